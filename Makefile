@@ -1,0 +1,35 @@
+export PATH := $(CURDIR)/.tools/bin:$(PATH)
+
+# The packages under test/ that need no program besides Go.
+GO_ONLY_PACKAGES := ./harness/... ./conformance/... ./e2e/etcdapi/...
+
+# Packages under test/ run one at a time, because each starts whole clusters.
+# Their results are never cached: go test cannot see that they depend on bin/kshard.
+CLUSTER_TEST := go -C test test -count=1 -p 1 -timeout 30m $(TEST_FLAGS)
+
+.PHONY: build test e2e lint tools
+
+# Builds bin/kshard and bin/kshard-bench.
+build:
+	go build -o bin/ ./cmd/kshard ./cmd/kshard-bench
+
+# Runs every test that needs only Go.
+test:
+	go test -race -timeout 30m $(TEST_FLAGS) ./...
+	$(CLUSTER_TEST) $(GO_ONLY_PACKAGES)
+
+# Runs every package under test/. Needs `make tools`.
+e2e:
+	$(CLUSTER_TEST) ./...
+
+# Checks both modules and the shell scripts. Needs `make tools`.
+lint:
+	go vet ./...
+	go -C test vet ./...
+	golangci-lint run ./...
+	cd test && golangci-lint run ./...
+	git ls-files -z '*.sh' .ci/run | xargs -0 shellcheck
+
+# Installs the linters, etcd and the Kubernetes programs into .tools/bin.
+tools:
+	bash scripts/install-tools.sh

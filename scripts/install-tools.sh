@@ -1,0 +1,60 @@
+#!/usr/bin/env bash
+# Installs the programs that `make lint`, `make e2e` and the benchmarks use into .tools/bin.
+# Needs Go and micromamba.
+set -euo pipefail
+
+kubernetes_version=1.34.3
+golangci_lint_version=v2.15.0
+
+repository_root=$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)
+binary_directory=$repository_root/.tools/bin
+
+# install_conda_programs ENVIRONMENT "PACKAGE..." PROGRAM...
+install_conda_programs() {
+  local environment=$1 packages program
+  read -ra packages <<<"$2"
+  shift 2
+  if [[ ! -x $binary_directory/../$environment/bin/$1 ]]; then
+    if ! command -v micromamba >/dev/null; then
+      echo "micromamba is not on PATH; it is needed to install ${packages[*]} from conda-forge" >&2
+      return 1
+    fi
+    micromamba create --yes --quiet --prefix "$repository_root/.tools/$environment" \
+      --channel conda-forge "${packages[@]}"
+  fi
+  for program; do
+    ln -sf "../$environment/bin/$program" "$binary_directory/$program"
+  done
+}
+
+install_from_conda_forge() {
+  install_conda_programs "kubernetes-$kubernetes_version" \
+    "kubernetes-server=$kubernetes_version kubernetes-client=$kubernetes_version" \
+    kube-apiserver kube-controller-manager kubectl
+  if ! command -v shellcheck >/dev/null; then
+    install_conda_programs shellcheck shellcheck shellcheck
+  fi
+}
+
+# The versions of etcd and etcdctl are pinned in test/go.mod.
+install_etcd() {
+  go -C "$repository_root/test" build -o "$binary_directory/etcd" go.etcd.io/etcd/server/v3
+  go -C "$repository_root/test" build -o "$binary_directory/etcdctl" go.etcd.io/etcd/etcdctl/v3
+}
+
+install_golangci_lint() {
+  GOBIN=$binary_directory go install \
+    "github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$golangci_lint_version"
+}
+
+mkdir -p "$binary_directory"
+process_ids=()
+for installer in install_from_conda_forge install_etcd install_golangci_lint; do
+  "$installer" &
+  process_ids+=($!)
+done
+exit_code=0
+for process_id in "${process_ids[@]}"; do
+  wait "$process_id" || exit_code=1
+done
+exit "$exit_code"

@@ -1,0 +1,62 @@
+// Package kube runs an unmodified Kubernetes control plane on loopback for tests. It is separate
+// from package harness so that tests of the etcd API do not compile client-go.
+package kube
+
+import (
+	"crypto/rand"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"k8s.io/client-go/util/cert"
+	"k8s.io/client-go/util/keyutil"
+)
+
+// The users that the API servers authenticate. Both are in the group system:masters.
+const (
+	AdminUser             = "admin"
+	ControllerManagerUser = "controller-manager"
+)
+
+// ControlPlane holds the generated credentials that API servers on one store share.
+type ControlPlane struct {
+	storeEndpoints        []string
+	tokensByUser          map[string]string
+	tokenPath             string
+	certificatePath       string
+	privateKeyPath        string
+	serviceAccountKeyPath string
+}
+
+// NewControlPlane generates credentials for API servers that store their objects at
+// storeEndpoints (HOST:PORT each). It starts no process.
+func NewControlPlane(t testing.TB, storeEndpoints []string) *ControlPlane {
+	t.Helper()
+	certificate, privateKey, err := cert.GenerateSelfSignedCertKey("127.0.0.1", nil, nil)
+	require.NoError(t, err)
+	serviceAccountKey, err := keyutil.MakeEllipticPrivateKeyPEM()
+	require.NoError(t, err)
+	tokensByUser := map[string]string{AdminUser: rand.Text(), ControllerManagerUser: rand.Text()}
+	var tokenFile []byte
+	for user, token := range tokensByUser {
+		tokenFile = fmt.Appendf(tokenFile, "%s,%s,%s,system:masters\n", token, user, user)
+	}
+	return &ControlPlane{
+		storeEndpoints:        storeEndpoints,
+		tokensByUser:          tokensByUser,
+		tokenPath:             WriteTemporaryFile(t, "tokens.csv", tokenFile),
+		certificatePath:       WriteTemporaryFile(t, "serving.crt", certificate),
+		privateKeyPath:        WriteTemporaryFile(t, "serving.key", privateKey),
+		serviceAccountKeyPath: WriteTemporaryFile(t, "service-account.key", serviceAccountKey),
+	}
+}
+
+// WriteTemporaryFile writes a file that is removed when the test ends and returns its path.
+func WriteTemporaryFile(t testing.TB, name string, content []byte) string {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), name)
+	require.NoError(t, os.WriteFile(path, content, 0o600))
+	return path
+}
