@@ -11,7 +11,8 @@ import (
 // Timeout bounds each wait. It detects a hang and is not a latency target.
 const Timeout = 2 * time.Minute
 
-const pollInterval = 25 * time.Millisecond
+// PollInterval is the time between two checks of a condition.
+const PollInterval = 25 * time.Millisecond
 
 // NewContext returns a context that ends after Timeout or with the test.
 func NewContext(t testing.TB) context.Context {
@@ -33,6 +34,6 @@ func WaitUntil(t testing.TB, description string, check func() error) {
 		if time.Now().After(deadline) {
 			require.NoError(t, err, "timeout after %s waiting until %s", Timeout, description)
 		}
-		time.Sleep(pollInterval)
+		time.Sleep(PollInterval)
 	}
 }

@@ -84,6 +84,12 @@ func (c *ControlPlane) StartAPIServer(t testing.TB, flags ...string) *APIServer 
 func (s *APIServer) Start(t testing.TB, extraFlags ...string) {
 	t.Helper()
 	s.process = harness.LaunchProcess(t, s.getLogPath(), slices.Concat(s.command, extraFlags))
+	s.WaitUntilReady(t)
+}
+
+// WaitUntilReady waits until /readyz, which includes a read from the store, succeeds.
+func (s *APIServer) WaitUntilReady(t testing.TB) {
+	t.Helper()
 	ctx := harness.NewContext(t)
 	s.process.WaitUntil(t, "kube-apiserver is ready", func() error {
 		body, err := s.Client.RESTClient().Get().AbsPath("/readyz").DoRaw(ctx)

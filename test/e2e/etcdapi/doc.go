@@ -1,0 +1,2 @@
+// Package etcdapi tests kshard through etcdctl and etcd's gRPC clients. It needs only Go.
+package etcdapi
