@@ -1,0 +1,101 @@
+// Package cluster defines the metadata that the catalog replicates and every node caches.
+package cluster
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/rovana-cloud/kshard/internal/keyspace"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+// Role is a function that a node performs.
+type Role string
+
+// The roles of a node.
+const (
+	RoleCoordinator Role = "coordinator"
+	RoleStorage     Role = "storage"
+	RoleGateway     Role = "gateway"
+)
+
+// Node is a registered process.
+type Node struct {
+	ID    wire.NodeID `json:"id"`
+	Roles []Role      `json:"roles"`
+	// PeerAddress is the HOST:PORT for node-to-node traffic.
+	PeerAddress string `json:"peer_address"`
+	// ClientAddress is a gateway's HOST:PORT for the etcd API.
+	ClientAddress string `json:"client_address,omitempty"`
+	// Zone is the failure domain.
+	Zone string `json:"zone,omitempty"`
+	// Disk is the node's current disk. It is zero for a node that is only a gateway.
+	Disk wire.DiskID `json:"disk,omitempty"`
+	// IsDraining makes the controller move all replicas off the node.
+	IsDraining bool `json:"is_draining,omitempty"`
+}
+
+// HasRole reports whether the node performs role.
+func (n Node) HasRole(role Role) bool { return slices.Contains(n.Roles, role) }
+
+// Replica is a member of a Raft group. A node runs it only while the node's disk is Disk.
+type Replica struct {
+	ID   wire.ReplicaID `json:"id"`
+	Disk wire.DiskID    `json:"disk"`
+	// IsLeaving marks a replica that keeps running until the group has removed it.
+	IsLeaving bool `json:"is_leaving,omitempty"`
+}
+
+// Shard is a Raft group. A node has at most one replica of it for each Disk.
+type Shard struct {
+	ID       wire.ShardID `json:"id"`
+	Replicas []Replica    `json:"replicas"`
+	// Founders are the voters of the group's first configuration. They never change.
+	Founders []wire.ReplicaID `json:"founders"`
+	// InitialSpans are the spans that the shard owned at its creation. They never change.
+	InitialSpans []keyspace.Span `json:"initial_spans,omitempty"`
+}
+
+// State is one version of the catalog. A published State is immutable, including its slices.
+type State struct {
+	ClusterID uint64 `json:"cluster_id"`
+	// Version increases with every change.
+	Version uint64 `json:"version"`
+	// KeyPrefix is the API servers' --etcd-prefix. It never changes.
+	KeyPrefix string `json:"key_prefix"`
+	// Nodes is sorted by ID.
+	Nodes []Node `json:"nodes"`
+	// Shards is sorted by ID and starts with wire.CatalogShard.
+	Shards  []Shard        `json:"shards"`
+	Routing keyspace.Table `json:"routing"`
+	// CompactRevision is the compaction in effect: reads below it expire, and shards discard
+	// events below it. It never decreases.
+	CompactRevision wire.Revision `json:"compact_revision"`
+	// HistoryFloor is set by a restore or an import. A watch that needs events at or below it
+	// expires, whatever its range.
+	HistoryFloor wire.Revision `json:"history_floor"`
+	// IsIngesting is set during a restore or an import. Gateways refuse clients, and shards
+	// neither expire keys nor discard history.
+	IsIngesting bool `json:"is_ingesting"`
+}
+
+// GetLayout returns the key layout of the cluster.
+func (s *State) GetLayout() keyspace.Layout { return keyspace.Layout{Prefix: s.KeyPrefix} }
+
+// FindNode returns the node with the given ID, or nil.
+func (s *State) FindNode(id wire.NodeID) *Node {
+	index, found := slices.BinarySearchFunc(s.Nodes, id, func(n Node, id wire.NodeID) int { return cmp.Compare(n.ID, id) })
+	if !found {
+		return nil
+	}
+	return &s.Nodes[index]
+}
+
+// FindShard returns the shard with the given ID, or nil.
+func (s *State) FindShard(id wire.ShardID) *Shard {
+	index, found := slices.BinarySearchFunc(s.Shards, id, func(s Shard, id wire.ShardID) int { return cmp.Compare(s.ID, id) })
+	if !found {
+		return nil
+	}
+	return &s.Shards[index]
+}

@@ -1,0 +1,98 @@
+package world
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+// Node is one simulated process. It implements eventloop.Driver.
+type Node struct {
+	Loop *eventloop.Loop
+	// HaltError is the argument of Halt, if the node stopped itself.
+	HaltError error
+
+	world       *World
+	origin      time.Duration
+	isDown      bool
+	pausedUntil time.Duration
+	wakeTime    time.Duration // earliest scheduled FinishBatch for timers, or zero
+}
+
+// StartNode starts a process with the given ID, after crashing any earlier one. Set up its
+// components inside Run.
+func (w *World) StartNode(id wire.NodeID) *Node {
+	if previous := w.nodes[id]; previous != nil {
+		previous.Crash()
+	}
+	node := &Node{world: w, origin: w.now}
+	node.Loop = eventloop.New(id, node, rand.New(rand.NewPCG(w.Random.Uint64(), 0)), w.Logger.With("node", id))
+	w.nodes[id] = node
+	return node
+}
+
+// Run runs callback on the node's loop: now, or after a pause, or never if the node is down.
+// It must not be called from inside a callback of the same node.
+func (n *Node) Run(callback func()) {
+	if n.isDown {
+		return
+	}
+	w := n.world
+	if n.pausedUntil > w.now {
+		w.Schedule(n.pausedUntil-w.now, func() { n.Run(callback) })
+		return
+	}
+	callback()
+	deadline, hasDeadline := n.Loop.FinishBatch()
+	if wakeTime := max(deadline+n.origin, w.now); hasDeadline && (n.wakeTime == 0 || wakeTime < n.wakeTime) {
+		n.wakeTime = wakeTime
+		w.Schedule(wakeTime-w.now, func() {
+			if n.wakeTime == wakeTime {
+				n.wakeTime = 0
+				n.Run(func() {})
+			}
+		})
+	}
+}
+
+// Crash stops the node. Its pending background work never runs.
+func (n *Node) Crash() {
+	n.isDown = true
+	n.Loop.Close()
+}
+
+// IsDown reports whether the node has crashed or halted.
+func (n *Node) IsDown() bool { return n.isDown }
+
+// Pause freezes the node for duration.
+func (n *Node) Pause(duration time.Duration) { n.pausedUntil = n.world.now + duration }
+
+// GetTime implements eventloop.Driver.
+func (n *Node) GetTime() time.Duration { return n.world.now - n.origin }
+
+// Send implements eventloop.Driver.
+func (n *Node) Send(to wire.NodeID, envelope wire.Envelope) {
+	if !n.isDown {
+		n.world.transmit(n, to, envelope)
+	}
+}
+
+// RunInBackground implements eventloop.Driver.
+func (n *Node) RunInBackground(work, done func()) {
+	w := n.world
+	w.Schedule(w.DrawDuration(0, w.MaxBackgroundTime), func() {
+		n.Run(func() {
+			work()
+			w.Schedule(w.DrawDuration(0, w.MaxBackgroundTime), func() { n.Run(done) })
+		})
+	})
+}
+
+// Halt implements eventloop.Driver.
+func (n *Node) Halt(err error) {
+	if !n.isDown {
+		n.isDown, n.HaltError = true, err
+	}
+}

@@ -1,0 +1,149 @@
+// Package world runs many event loops on one goroutine, over simulated time and a simulated
+// network. A seed determines every delay and every lost message.
+package world
+
+import (
+	"container/heap"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+// Conditions describe the network and the background threads. They may change at any time.
+type Conditions struct {
+	// MinLatency and MaxLatency bound the one-way delay of a message.
+	MinLatency, MaxLatency time.Duration
+	// LossRate and DuplicationRate are probabilities for each message.
+	LossRate, DuplicationRate float64
+	// DelayRate is the probability that a message takes up to MaxDelay longer, so that later
+	// messages overtake it. Other messages of one link stay in order.
+	DelayRate float64
+	MaxDelay  time.Duration
+	// MaxBackgroundTime bounds the delay before background work, and again after it.
+	MaxBackgroundTime time.Duration
+}
+
+// World is a simulated cluster. It is not safe for concurrent use.
+type World struct {
+	Conditions
+	Random *rand.Rand
+	// Logger receives the logs of nodes started later. The default discards them.
+	Logger *slog.Logger
+	// Filter, if set, drops each message for which it returns false.
+	Filter func(from, to wire.NodeID, message wire.Message) bool
+
+	now          time.Duration
+	events       eventHeap
+	eventSerial  uint64
+	nodes        map[wire.NodeID]*Node
+	lastArrivals map[[2]wire.NodeID]time.Duration
+}
+
+// New returns a world with a reliable network of about 0.3 ms latency.
+func New(seed uint64) *World {
+	return &World{
+		Conditions: Conditions{
+			MinLatency: 100 * time.Microsecond, MaxLatency: 500 * time.Microsecond,
+			MaxBackgroundTime: 500 * time.Microsecond,
+		},
+		Random: rand.New(rand.NewPCG(seed, 0)), Logger: slog.New(slog.DiscardHandler),
+		nodes: map[wire.NodeID]*Node{}, lastArrivals: map[[2]wire.NodeID]time.Duration{},
+	}
+}
+
+// GetTime returns the simulated time.
+func (w *World) GetTime() time.Duration { return w.now }
+
+// Schedule runs action after delay, outside any node.
+func (w *World) Schedule(delay time.Duration, action func()) {
+	w.eventSerial++
+	heap.Push(&w.events, event{time: w.now + delay, serial: w.eventSerial, action: action})
+}
+
+// RunUntil processes events until condition holds, and returns false if timeout passes first.
+func (w *World) RunUntil(timeout time.Duration, condition func() bool) bool {
+	deadline := w.now + timeout
+	for !condition() {
+		if len(w.events) == 0 || w.events[0].time > deadline {
+			w.now = deadline
+			return false
+		}
+		next := heap.Pop(&w.events).(event)
+		w.now = next.time
+		next.action()
+	}
+	return true
+}
+
+// RunFor processes events for duration.
+func (w *World) RunFor(duration time.Duration) { w.RunUntil(duration, func() bool { return false }) }
+
+// DrawDuration returns a uniform random duration in [low, high].
+func (w *World) DrawDuration(low, high time.Duration) time.Duration {
+	return low + time.Duration(w.Random.Int64N(int64(high-low)+1))
+}
+
+// Close crashes every node, which releases the goroutines of their tasks.
+func (w *World) Close() {
+	for _, node := range w.nodes {
+		node.Crash()
+	}
+}
+
+func (w *World) transmit(from *Node, to wire.NodeID, envelope wire.Envelope) {
+	id := from.Loop.ID
+	if id != to && (w.Random.Float64() < w.LossRate || (w.Filter != nil && !w.Filter(id, to, envelope.Message))) {
+		return
+	}
+	data := wire.Append(nil, &envelope)
+	deliver := func() {
+		recipient := w.nodes[to]
+		if recipient == nil || recipient.isDown {
+			from.Run(func() { from.Loop.DeliverDisconnect(to) })
+			return
+		}
+		var received wire.Envelope
+		if err := wire.Decode(data, &received); err != nil {
+			panic(err)
+		}
+		recipient.Run(func() { recipient.Loop.Deliver(id, received) })
+	}
+	w.Schedule(w.drawLatency(id, to), deliver)
+	if w.Random.Float64() < w.DuplicationRate {
+		w.Schedule(w.drawLatency(id, to)+w.DrawDuration(0, w.MaxDelay), deliver)
+	}
+}
+
+func (w *World) drawLatency(from, to wire.NodeID) time.Duration {
+	latency := w.DrawDuration(w.MinLatency, w.MaxLatency)
+	if w.Random.Float64() < w.DelayRate {
+		return latency + w.DrawDuration(0, w.MaxDelay)
+	}
+	link := [2]wire.NodeID{from, to}
+	w.lastArrivals[link] = max(w.lastArrivals[link], w.now+latency)
+	return w.lastArrivals[link] - w.now
+}
+
+type event struct {
+	time   time.Duration
+	serial uint64
+	action func()
+}
+
+type eventHeap []event
+
+func (h eventHeap) Len() int          { return len(h) }
+func (h eventHeap) Swap(i, j int)     { h[i], h[j] = h[j], h[i] }
+func (h *eventHeap) Push(element any) { *h = append(*h, element.(event)) }
+
+func (h eventHeap) Less(i, j int) bool {
+	return h[i].time < h[j].time || (h[i].time == h[j].time && h[i].serial < h[j].serial)
+}
+
+func (h *eventHeap) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = (*h)[:len(*h)-1]
+	return last
+}

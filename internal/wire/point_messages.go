@@ -1,0 +1,199 @@
+package wire
+
+import "time"
+
+// CompareTarget is the field of a key that a compare examines.
+type CompareTarget uint8
+
+// The fields that a compare can examine. All are zero for an absent key.
+const (
+	CompareModRevision CompareTarget = iota
+	CompareCreateRevision
+	CompareVersion
+	CompareLease
+)
+
+// CompareOperator relates the key's field, on the left, to the operand.
+type CompareOperator uint8
+
+// The operators of a compare.
+const (
+	OperatorEqual CompareOperator = iota
+	OperatorNotEqual
+	OperatorLess
+	OperatorGreater
+)
+
+// Compare is one condition of a write.
+type Compare struct {
+	Field    CompareTarget
+	Operator CompareOperator
+	Operand  int64
+}
+
+// Code implements Coder.
+func (m *Compare) Code(c *Codec) {
+	CodeInt(c, &m.Field)
+	CodeInt(c, &m.Operator)
+	CodeInt(c, &m.Operand)
+}
+
+// Mutation is the effect of a write whose compares all hold.
+type Mutation uint8
+
+// The effects of a write.
+const (
+	MutationNone Mutation = iota
+	MutationPut
+	MutationDelete
+)
+
+// Write is a single-key transaction.
+type Write struct {
+	Key      string
+	Compares []Compare
+	Mutation Mutation
+	Value    []byte
+	Lease    int64
+	TTL      time.Duration
+	// WithPrevious requests the previous value also when the compares hold.
+	WithPrevious bool
+
+	// The shard client sets the remaining fields.
+
+	Request RequestID
+	// RoutingVersion is the catalog version that routed this attempt. A shard refuses the
+	// attempt if it acquired the key at a later version.
+	RoutingVersion uint64
+	// IsRetry makes the shard search the versions above Since for Request before it compares.
+	IsRetry bool
+	Since   Revision
+}
+
+// Code implements Coder.
+func (m *Write) Code(c *Codec) {
+	c.CodeString(&m.Key)
+	CodeList(c, &m.Compares, (*Compare).Code)
+	CodeInt(c, &m.Mutation)
+	c.CodeBytes(&m.Value)
+	CodeInt(c, &m.Lease)
+	CodeInt(c, &m.TTL)
+	c.CodeBool(&m.WithPrevious)
+	m.Request.Code(c)
+	CodeInt(c, &m.RoutingVersion)
+	c.CodeBool(&m.IsRetry)
+	CodeInt(c, &m.Since)
+}
+
+// WriteRequest is one attempt at a write. Only the leader of Term accepts it. That leader executes
+// an attempt at most once and repeats its reply, so a copy may be sent again.
+type WriteRequest struct {
+	Target
+	Term uint64
+	// Attempt numbers the attempts of one session on one shard.
+	Attempt uint64
+	// OldestAttempt is the lowest attempt whose reply the session still awaits.
+	OldestAttempt uint64
+	Write
+}
+
+// Code implements Coder.
+func (m *WriteRequest) Code(c *Codec) {
+	CodeInt(c, &m.Shard)
+	CodeInt(c, &m.Term)
+	CodeInt(c, &m.Attempt)
+	CodeInt(c, &m.OldestAttempt)
+	m.Write.Code(c)
+}
+
+// GetKind implements Message.
+func (*WriteRequest) GetKind() Kind { return 1 }
+
+// WriteReply answers a WriteRequest.
+type WriteReply struct {
+	Header
+	// Revision is the write's position in the order, also if nothing changed.
+	Revision  Revision
+	Succeeded bool
+	// Previous is the key before the write. Its Value is omitted if Succeeded is true and
+	// WithPrevious was false.
+	Previous KeyValue
+}
+
+// Code implements Coder.
+func (m *WriteReply) Code(c *Codec) {
+	m.Header.Code(c)
+	CodeInt(c, &m.Revision)
+	c.CodeBool(&m.Succeeded)
+	m.Previous.Code(c)
+}
+
+// GetKind implements Message.
+func (*WriteReply) GetKind() Kind { return 2 }
+
+// ReadRequest asks the leader for a linearizable point read.
+type ReadRequest struct {
+	Target
+	Key string
+}
+
+// Code implements Coder.
+func (m *ReadRequest) Code(c *Codec) {
+	CodeInt(c, &m.Shard)
+	c.CodeString(&m.Key)
+}
+
+// GetKind implements Message.
+func (*ReadRequest) GetKind() Kind { return 3 }
+
+// ReadReply holds the state of the key at Revision. KeyValue is zero if the key is absent.
+type ReadReply struct {
+	Header
+	Revision Revision
+	KeyValue KeyValue
+}
+
+// Code implements Coder.
+func (m *ReadReply) Code(c *Codec) {
+	m.Header.Code(c)
+	CodeInt(c, &m.Revision)
+	m.KeyValue.Code(c)
+}
+
+// GetKind implements Message.
+func (*ReadReply) GetKind() Kind { return 4 }
+
+// LeaderRequest asks any replica who leads. The reply is a Refusal with StatusNotLeader.
+type LeaderRequest struct {
+	Target
+}
+
+// Code implements Coder.
+func (m *LeaderRequest) Code(c *Codec) {
+	CodeInt(c, &m.Shard)
+}
+
+// GetKind implements Message.
+func (*LeaderRequest) GetKind() Kind { return 5 }
+
+// Refusal is the reply to any shard request that carries only a header.
+type Refusal struct {
+	Header
+}
+
+// Code implements Coder.
+func (m *Refusal) Code(c *Codec) {
+	m.Header.Code(c)
+}
+
+// GetKind implements Message.
+func (*Refusal) GetKind() Kind { return 6 }
+
+func init() {
+	Register[WriteRequest]()
+	Register[WriteReply]()
+	Register[ReadRequest]()
+	Register[ReadReply]()
+	Register[LeaderRequest]()
+	Register[Refusal]()
+}

@@ -1,0 +1,202 @@
+package wire
+
+import (
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/keyspace"
+)
+
+// MaxPageBytes caps MaxBytes in ScanRequest and ChangesRequest. A reply holds at least one item,
+// and may exceed MaxBytes by its last item.
+const MaxPageBytes = 1 << 20
+
+// Timing of feeds.
+const (
+	// FeedHeartbeatInterval is the longest gap between updates while the replica hears a leader.
+	FeedHeartbeatInterval = 500 * time.Millisecond
+	// FeedLifetime is how long a replica keeps a feed after its last Subscribe.
+	FeedLifetime = 15 * time.Second
+)
+
+// ScanRequest asks any replica for the live keys of Span at Revision, in key order. The replica
+// first has Revision closed, so the sequencer must already have reached it.
+type ScanRequest struct {
+	Target
+	Span     keyspace.Span
+	Revision Revision
+	// Limit is the maximum number of keys. Zero returns none.
+	Limit    int64
+	MaxBytes int64
+	KeysOnly bool
+	// WithCount requests the exact number of live keys in all of Span.
+	WithCount bool
+	// IsContinuation gives the scan priority over first pages.
+	IsContinuation bool
+}
+
+// Code implements Coder.
+func (m *ScanRequest) Code(c *Codec) {
+	CodeInt(c, &m.Shard)
+	c.CodeSpan(&m.Span)
+	CodeInt(c, &m.Revision)
+	CodeInt(c, &m.Limit)
+	CodeInt(c, &m.MaxBytes)
+	c.CodeBool(&m.KeysOnly)
+	c.CodeBool(&m.WithCount)
+	c.CodeBool(&m.IsContinuation)
+}
+
+// GetKind implements Message.
+func (*ScanRequest) GetKind() Kind { return 10 }
+
+// ScanReply answers a ScanRequest.
+type ScanReply struct {
+	Header
+	KeyValues []KeyValue
+	// HasMore reports whether Span has a live key after KeyValues. It is unset if Limit is zero.
+	HasMore bool
+	Count   int64
+	// Elapsed is the shard's elapsed time, the base of each Deadline.
+	Elapsed time.Duration
+}
+
+// Code implements Coder.
+func (m *ScanReply) Code(c *Codec) {
+	m.Header.Code(c)
+	CodeList(c, &m.KeyValues, (*KeyValue).Code)
+	c.CodeBool(&m.HasMore)
+	CodeInt(c, &m.Count)
+	CodeInt(c, &m.Elapsed)
+}
+
+// GetKind implements Message.
+func (*ScanReply) GetKind() Kind { return 11 }
+
+// MarkBulk implements BulkMessage.
+func (*ScanReply) MarkBulk() {}
+
+// ChangesRequest asks any replica for the stored events of Span with revisions above After.
+type ChangesRequest struct {
+	Target
+	Span  keyspace.Span
+	After Revision
+	// Closed makes the replica wait until it has closed this revision, which the sequencer must
+	// already have reached. With zero, a lagging replica may reply with Through equal to After.
+	Closed Revision
+	// CompactRevision is the caller's view of the catalog. The reply has StatusCompacted if Span
+	// has or may have had an event above After and below this or the shard's own value.
+	CompactRevision Revision
+	MaxBytes        int64
+}
+
+// Code implements Coder.
+func (m *ChangesRequest) Code(c *Codec) {
+	CodeInt(c, &m.Shard)
+	c.CodeSpan(&m.Span)
+	CodeInt(c, &m.After)
+	CodeInt(c, &m.Closed)
+	CodeInt(c, &m.CompactRevision)
+	CodeInt(c, &m.MaxBytes)
+}
+
+// GetKind implements Message.
+func (*ChangesRequest) GetKind() Kind { return 12 }
+
+// ChangesReply holds all events of the span in (After, Through], in revision order.
+type ChangesReply struct {
+	Header
+	Events  []Event
+	Through Revision
+	// HasMore reports whether a limit, rather than the closed revision, determined Through.
+	HasMore bool
+	// CompactRevision accompanies StatusCompacted and is above After+1.
+	CompactRevision Revision
+}
+
+// Code implements Coder.
+func (m *ChangesReply) Code(c *Codec) {
+	m.Header.Code(c)
+	CodeList(c, &m.Events, (*Event).Code)
+	CodeInt(c, &m.Through)
+	c.CodeBool(&m.HasMore)
+	CodeInt(c, &m.CompactRevision)
+}
+
+// GetKind implements Message.
+func (*ChangesReply) GetKind() Kind { return 13 }
+
+// MarkBulk implements BulkMessage.
+func (*ChangesReply) MarkBulk() {}
+
+// Subscribe opens or renews a live feed on any replica. It is one-way and idempotent. A new feed
+// starts at the replica's closed revision, with an immediate update; older events come from
+// ChangesRequest.
+type Subscribe struct {
+	Target
+	// Feed is unique for the sending node, across restarts too.
+	Feed uint64
+	Span keyspace.Span
+	// Demand requests an update with Through at or above this revision, which the sequencer must
+	// already have reached. The replica remembers the highest demand.
+	Demand Revision
+}
+
+// Code implements Coder.
+func (m *Subscribe) Code(c *Codec) {
+	CodeInt(c, &m.Shard)
+	CodeInt(c, &m.Feed)
+	c.CodeSpan(&m.Span)
+	CodeInt(c, &m.Demand)
+}
+
+// GetKind implements Message.
+func (*Subscribe) GetKind() Kind { return 14 }
+
+// Unsubscribe closes a feed. It is one-way.
+type Unsubscribe struct {
+	Target
+	Feed uint64
+}
+
+// Code implements Coder.
+func (m *Unsubscribe) Code(c *Codec) {
+	CodeInt(c, &m.Shard)
+	CodeInt(c, &m.Feed)
+}
+
+// GetKind implements Message.
+func (*Unsubscribe) GetKind() Kind { return 15 }
+
+// FeedUpdate holds all events of the feed's span in (After, Through], in revision order. It is
+// one-way and may be lost, which shows as an After above the previous Through. A replica sends one
+// when there are events, when a demand is met and as a heartbeat. A status other than StatusOK ends
+// the feed, and the other fields are then zero.
+type FeedUpdate struct {
+	Header
+	Feed    uint64
+	After   Revision
+	Through Revision
+	Events  []Event
+}
+
+// Code implements Coder.
+func (m *FeedUpdate) Code(c *Codec) {
+	m.Header.Code(c)
+	CodeInt(c, &m.Feed)
+	CodeInt(c, &m.After)
+	CodeInt(c, &m.Through)
+	CodeList(c, &m.Events, (*Event).Code)
+}
+
+// GetKind implements Message.
+func (*FeedUpdate) GetKind() Kind { return 16 }
+
+func init() {
+	Register[ScanRequest]()
+	Register[ScanReply]()
+	Register[ChangesRequest]()
+	Register[ChangesReply]()
+	Register[Subscribe]()
+	Register[Unsubscribe]()
+	Register[FeedUpdate]()
+}
