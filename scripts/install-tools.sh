@@ -48,13 +48,6 @@ install_golangci_lint() {
 }
 
 mkdir -p "$binary_directory"
-process_ids=()
-for installer in install_from_conda_forge install_etcd install_golangci_lint; do
-  "$installer" &
-  process_ids+=($!)
-done
-exit_code=0
-for process_id in "${process_ids[@]}"; do
-  wait "$process_id" || exit_code=1
-done
-exit "$exit_code"
+install_from_conda_forge
+install_etcd
+install_golangci_lint

@@ -4,7 +4,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -15,9 +17,11 @@ import (
 const (
 	apiextensionsPackage   = "k8s.io/apiextensions-apiserver/test/integration"
 	apiextensionsTestCount = 79
-	// maxConcurrentProcesses limits the load from the API server that each upstream test embeds.
-	maxConcurrentProcesses = 8
 )
+
+// maxConcurrentProcesses exceeds the core count of a small machine, because the upstream tests
+// mostly wait.
+var maxConcurrentProcesses = min(2*runtime.GOMAXPROCS(0), 16)
 
 // TestAPIExtensions runs each upstream test in its own process. The tests share one cluster,
 // because each stores its objects under a random key prefix.
@@ -31,17 +35,21 @@ func TestAPIExtensions(t *testing.T) {
 
 	store := harness.StartStore(t, harness.ClusterOptions{})
 	semaphore := make(chan struct{}, maxConcurrentProcesses)
+	var group sync.WaitGroup
+	defer group.Wait()
 	for _, name := range testNames {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			semaphore <- struct{}{}
-			defer func() { <-semaphore }()
+		runUpstreamTest := func(t *testing.T) {
 			command := exec.CommandContext(t.Context(), binary, "-test.v", "-test.timeout=5m", "-test.run=^"+name+"$")
 			command.Dir = t.TempDir()
 			command.Env = append(os.Environ(), "KUBE_INTEGRATION_ETCD_URL=http://"+store.Endpoints[0])
 			output, err := command.CombinedOutput()
 			require.NoError(t, err, "%s", output)
 			require.Contains(t, string(output), "--- PASS: "+name+" (")
+		}
+		semaphore <- struct{}{}
+		group.Go(func() {
+			defer func() { <-semaphore }()
+			t.Run(name, runUpstreamTest)
 		})
 	}
 }

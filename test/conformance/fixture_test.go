@@ -42,6 +42,7 @@ var podResource = schema.GroupResource{Resource: "pods"}
 // functions take.
 type fixture struct {
 	storage.Interface
+	keyPrefix         string
 	client            *kubernetes.Client
 	readRecorder      *storagetesting.KVRecorder
 	listRecorder      *storagetesting.KubernetesRecorder
@@ -50,7 +51,7 @@ type fixture struct {
 	transformer       *replaceableTransformer
 }
 
-func newFixture(t *testing.T, endpoints []string, dialOptions []grpc.DialOption) *fixture {
+func newFixture(t *testing.T, endpoints []string, keyPrefix string, dialOptions []grpc.DialOption) *fixture {
 	client, err := kubernetes.New(harness.NewClientConfig(endpoints, dialOptions...))
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = client.Close() })
@@ -61,6 +62,7 @@ func newFixture(t *testing.T, endpoints []string, dialOptions []grpc.DialOption)
 	require.NoError(t, examplev1.AddToScheme(scheme))
 
 	f := &fixture{
+		keyPrefix:         keyPrefix,
 		client:            client,
 		listRecorder:      storagetesting.NewKubernetesRecorder(client.Kubernetes),
 		codec:             &faultyCodec{Codec: apitesting.TestCodec(serializer.NewCodecFactory(scheme), examplev1.SchemeGroupVersion)},
@@ -110,7 +112,7 @@ func (f *fixture) setTransformerFailing(isFailing bool) {
 
 // increaseRevision writes a key outside the pod range and returns the write's revision.
 func (f *fixture) increaseRevision(ctx context.Context, t *testing.T) int64 {
-	response, err := f.client.KV.Put(ctx, "increaseRV", "value")
+	response, err := f.client.Put(ctx, "increaseRV", "value")
 	require.NoError(t, err)
 	return response.Header.Revision
 }
@@ -133,7 +135,7 @@ func (f *fixture) compactHistory(ctx context.Context, t *testing.T, resourceVers
 
 // checkStoredPod asserts that key holds an encoded pod without the fields set on reading.
 func (f *fixture) checkStoredPod(ctx context.Context, t *testing.T, key string) {
-	response, err := f.client.KV.Get(ctx, keyPrefix+key)
+	response, err := f.readRecorder.Get(ctx, f.keyPrefix+key)
 	require.NoError(t, err)
 	require.Len(t, response.Kvs, 1)
 	encoded, hasPrefix := bytes.CutPrefix(response.Kvs[0].Value, []byte(valuePrefix))
@@ -157,7 +159,7 @@ func (f *fixture) checkReadCounts(t *testing.T, pageSize, objectCount uint64) {
 }
 
 func (f *fixture) listPodKeys(ctx context.Context) ([]string, error) {
-	response, err := f.client.KV.Get(ctx, podPrefix, clientv3.WithPrefix(), clientv3.WithKeysOnly())
+	response, err := f.readRecorder.Get(ctx, f.keyPrefix+"/pods/", clientv3.WithPrefix(), clientv3.WithKeysOnly())
 	if err != nil {
 		return nil, err
 	}

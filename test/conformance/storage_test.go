@@ -15,16 +15,34 @@ import (
 	utilfeature "k8s.io/apiserver/pkg/util/feature"
 )
 
-// TestStorage runs the functions of k8s.io/apiserver/pkg/storage/testing that do not compact.
-// RunTestOptionalWatchBookmarksWithCorrectResourceVersion is the only function that neither
-// this test nor TestStorageCompaction runs: it applies to the watch cache, not to a store.
+// The tests in this file run every function of k8s.io/apiserver/pkg/storage/testing except
+// RunTestOptionalWatchBookmarksWithCorrectResourceVersion, which applies only to the watch cache.
+
+// TestStorage runs the functions that need no special cluster.
 func TestStorage(t *testing.T) {
-	startSuite(t).runCases(t, slices.Concat(objectCases, corruptObjectCases, watchCases, varyRangeStream(rangeCases)))
+	startSuite(t, defaultKeyPrefix).runCases(t, slices.Concat(objectCases, watchCases, varyRangeStream(rangeCases))...)
+}
+
+// TestStorageCorruptObjects runs the functions that expect unprefixed keys in error messages.
+func TestStorageCorruptObjects(t *testing.T) {
+	startSuite(t, emptyKeyPrefix).runCases(t, corruptObjectCases...)
+}
+
+// TestStorageWatchSemantics starts a cluster for each case, because each watches from revision 1
+// and expects no history but its own.
+func TestStorageWatchSemantics(t *testing.T) {
+	for _, testCase := range varyRangeStream(watchSemanticsCases) {
+		t.Run("NewCluster", func(t *testing.T) { startSuite(t, defaultKeyPrefix).runCases(t, testCase) })
+	}
 }
 
 // TestStorageCompaction runs the functions that expect a compaction to take effect at once.
 func TestStorageCompaction(t *testing.T) {
-	startSuite(t, "--min-retention=0").runCases(t, varyRangeStream(compactionCases))
+	for name, keyPrefix := range map[string]string{"DefaultKeyPrefix": defaultKeyPrefix, "EmptyKeyPrefix": emptyKeyPrefix} {
+		t.Run(name, func(t *testing.T) {
+			startSuite(t, keyPrefix, "--min-retention=0").runCases(t, varyRangeStream(compactionCases)...)
+		})
+	}
 }
 
 // newCase adapts an upstream function that takes no hook. Store is an interface of fixture.
@@ -140,12 +158,6 @@ var rangeCases = []storageCase{
 	newCase("ListResourceVersionMatch", storagetesting.RunTestListResourceVersionMatch),
 	newCase("WatchSemanticInitialEventsExtended", storagetesting.RunWatchSemanticInitialEventsExtended),
 	newCase("WatchListMatchSingle", storagetesting.RunWatchListMatchSingle),
-	{name: "WatchSemantics", gates: featureGates{features.ConcurrentWatchObjectDecode: false}, run: func(ctx context.Context, t *testing.T, f *fixture) {
-		storagetesting.RunWatchSemantics(ctx, t, f)
-	}},
-	{name: "WatchSemanticsWithConcurrentDecode", gates: featureGates{features.ConcurrentWatchObjectDecode: true}, run: func(ctx context.Context, t *testing.T, f *fixture) {
-		storagetesting.RunWatchSemantics(ctx, t, f)
-	}},
 	{name: "GetListNonRecursive", run: func(ctx context.Context, t *testing.T, f *fixture) {
 		storagetesting.RunTestGetListNonRecursive(ctx, t, f.increaseRevision, f)
 	}},
@@ -176,5 +188,14 @@ var compactionCases = []storageCase{
 	{name: "List", usesOrdinals: true, run: func(ctx context.Context, t *testing.T, f *fixture) {
 		storagetesting.RunTestList(ctx, t, f, f.compactHistory, false, f.listRecorder)
 		assert.Equal(t, utilfeature.DefaultFeatureGate.Enabled(features.EtcdRangeStream), f.readRecorder.GetStreamReadsAndReset() > 0, "RangeStream was used")
+	}},
+}
+
+var watchSemanticsCases = []storageCase{
+	{name: "WatchSemantics", gates: featureGates{features.ConcurrentWatchObjectDecode: false}, run: func(ctx context.Context, t *testing.T, f *fixture) {
+		storagetesting.RunWatchSemantics(ctx, t, f)
+	}},
+	{name: "WatchSemanticsWithConcurrentDecode", gates: featureGates{features.ConcurrentWatchObjectDecode: true}, run: func(ctx context.Context, t *testing.T, f *fixture) {
+		storagetesting.RunWatchSemantics(ctx, t, f)
 	}},
 }

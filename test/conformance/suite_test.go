@@ -21,14 +21,16 @@ import (
 )
 
 const (
-	keyPrefix = "/registry"
-	podPrefix = keyPrefix + "/pods/"
+	// defaultKeyPrefix is the default of both kube-apiserver and kshard.
+	defaultKeyPrefix = "/registry"
+	// emptyKeyPrefix is what upstream uses. It puts the keys outside kshard's --key-prefix.
+	emptyKeyPrefix = ""
 	// minShardCount is the least number of shards that the keys of a suite must be stored on.
 	minShardCount = 3
 )
 
 // splitNamespaces separate the namespaces that the upstream functions use together.
-var splitNamespaces = []string{"3", "ns-3", "ns2", "second", "test-ns", "test-ns2", "third"}
+var splitNamespaces = []string{"3", "ns-2", "ns-5", "ns2", "second", "test-ns", "third"}
 
 type featureGates map[featuregate.Feature]bool
 
@@ -44,27 +46,28 @@ type storageCase struct {
 // suite runs cases on one store. They run serially, because feature gates are global and many
 // cases expect no other writer.
 type suite struct {
-	store  harness.Store
-	client *clientv3.Client
+	store     harness.Store
+	client    *clientv3.Client
+	keyPrefix string
 
 	mutex       sync.Mutex
 	writtenKeys map[string]bool
 }
 
-func startSuite(t *testing.T, flags ...string) *suite {
+func startSuite(t *testing.T, keyPrefix string, flags ...string) *suite {
 	store := harness.StartStore(t, harness.ClusterOptions{
 		ShardCount:   len(splitNamespaces) + 1,
 		GatewayCount: 2,
 		Flags:        append([]string{"--balancer=false", "--progress-notify-interval=1s"}, flags...),
 	}, "--watch-progress-notify-interval=1s")
 	if store.Cluster != nil {
-		store.Cluster.SplitPrefix(t, "pods", splitNamespaces...)
+		store.Cluster.SplitPrefix(t, keyPrefix+"/pods", splitNamespaces...)
 	}
-	return &suite{store: store, client: harness.NewClient(t, store.Endpoints), writtenKeys: map[string]bool{}}
+	return &suite{store: store, client: harness.NewClient(t, store.Endpoints), keyPrefix: keyPrefix, writtenKeys: map[string]bool{}}
 }
 
-// runCases runs each case on an empty store, and then asserts that their keys spanned shards.
-func (s *suite) runCases(t *testing.T, cases []storageCase) {
+// runCases runs each case on a store without pods, and then asserts that their keys spanned shards.
+func (s *suite) runCases(t *testing.T, cases ...storageCase) {
 	runCount := 0
 	for _, testCase := range cases {
 		t.Run(testCase.name, func(t *testing.T) {
@@ -72,12 +75,12 @@ func (s *suite) runCases(t *testing.T, cases []storageCase) {
 			for feature, isEnabled := range testCase.gates {
 				featuregatetesting.SetFeatureGateDuringTest(t, utilfeature.DefaultFeatureGate, feature, isEnabled)
 			}
-			s.deleteAllKeys(t)
+			s.deletePodKeys(t)
 			dialOptions := []grpc.DialOption{grpc.WithChainUnaryInterceptor(s.recordWrittenKey)}
 			if testCase.usesOrdinals {
 				dialOptions = append(dialOptions, newOrdinalAdaptor(t, s.getCurrentRevision(t)).getDialOptions()...)
 			}
-			testCase.run(harness.NewContext(t), t, newFixture(t, s.store.Endpoints, dialOptions))
+			testCase.run(harness.NewContext(t), t, newFixture(t, s.store.Endpoints, s.keyPrefix, dialOptions))
 		})
 	}
 	if s.store.Cluster != nil && runCount == len(cases) { // -run may select cases with one key.
@@ -100,14 +103,14 @@ func (s *suite) recordWrittenKey(ctx context.Context, method string, request, re
 }
 
 func (s *suite) getCurrentRevision(t *testing.T) int64 {
-	response, err := s.client.Get(harness.NewContext(t), keyPrefix+"/pods")
+	response, err := s.client.Get(harness.NewContext(t), s.keyPrefix+"/pods")
 	require.NoError(t, err)
 	return response.Header.Revision
 }
 
-func (s *suite) deleteAllKeys(t *testing.T) {
+func (s *suite) deletePodKeys(t *testing.T) {
 	ctx := harness.NewContext(t)
-	response, err := s.client.Get(ctx, podPrefix, clientv3.WithPrefix())
+	response, err := s.client.Get(ctx, s.keyPrefix+"/pods/", clientv3.WithPrefix())
 	require.NoError(t, err)
 	keys := []string{compactionKey}
 	for _, keyValue := range response.Kvs {
