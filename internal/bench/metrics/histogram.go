@@ -1,0 +1,66 @@
+// Package metrics aggregates latencies and CPU time for benchmark reports.
+package metrics
+
+import (
+	"math"
+	"math/bits"
+	"sync/atomic"
+	"time"
+)
+
+// subBucketBits gives 128 buckets per power of two, so an error below 0.8%.
+const subBucketBits = 7
+
+// Histogram counts durations. The zero value is ready for concurrent use, without locks.
+type Histogram struct {
+	buckets [(64 - subBucketBits) << subBucketBits]atomic.Int64
+	maximum atomic.Int64
+}
+
+// Latency summarizes a Histogram, in milliseconds.
+type Latency struct {
+	Count int64   `json:"count"`
+	P50   float64 `json:"p50_ms"`
+	P99   float64 `json:"p99_ms"`
+	P999  float64 `json:"p999_ms"`
+	Max   float64 `json:"max_ms"`
+}
+
+// Record adds one duration.
+func (h *Histogram) Record(duration time.Duration) {
+	value := max(0, int64(duration))
+	shift := max(0, bits.Len64(uint64(value))-subBucketBits-1)
+	h.buckets[shift<<subBucketBits+int(value>>shift)].Add(1)
+	StoreMax(&h.maximum, value)
+}
+
+// Summarize returns the percentiles, each rounded up to the limit of its bucket.
+func (h *Histogram) Summarize() Latency {
+	latency := Latency{Max: ToMilliseconds(time.Duration(h.maximum.Load()))}
+	for index := range h.buckets {
+		latency.Count += h.buckets[index].Load()
+	}
+	findQuantile := func(quantile float64) float64 {
+		remaining := int64(math.Ceil(quantile * float64(latency.Count)))
+		for index := range h.buckets {
+			if remaining -= h.buckets[index].Load(); remaining <= 0 {
+				shift := max(0, index>>subBucketBits-1)
+				limit := int64(index-shift<<subBucketBits+1)<<shift - 1
+				return min(latency.Max, ToMilliseconds(time.Duration(limit)))
+			}
+		}
+		return latency.Max
+	}
+	latency.P50, latency.P99, latency.P999 = findQuantile(0.5), findQuantile(0.99), findQuantile(0.999)
+	return latency
+}
+
+// ToMilliseconds converts duration to fractional milliseconds.
+func ToMilliseconds(duration time.Duration) float64 { return float64(duration) / 1e6 }
+
+// StoreMax raises target to value if it is lower.
+func StoreMax(target *atomic.Int64, value int64) {
+	for current := target.Load(); value > current && !target.CompareAndSwap(current, value); {
+		current = target.Load()
+	}
+}

@@ -1,0 +1,122 @@
+package workload
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/bench/dataset"
+	"github.com/rovana-cloud/kshard/internal/bench/metrics"
+)
+
+type operation int
+
+const (
+	operationRead operation = iota
+	operationWrite
+	operationWatch
+	operationList
+	operationCount
+	operationRelist
+	operationFullList
+	operationPage
+	operationChurn
+	operationCompact
+	operationLimit
+)
+
+// The keys of Report.Operations.
+const (
+	Read           = "read"
+	Write          = "write"
+	WriteToWatcher = "write_to_watcher"
+	List           = "list"
+	Count          = "count"
+	Relist         = "relist"
+	FullList       = "full_list"
+	FullListPage   = "full_list_page"
+	NamespaceChurn = "namespace_churn"
+	Compact        = "compact"
+)
+
+var operationNames = [operationLimit]string{Read, Write, WriteToWatcher, List, Count, Relist, FullList, FullListPage, NamespaceChurn, Compact}
+
+const maxDistinctErrors = 50
+
+type timelineCell struct{ successCount, errorCount, maxLatency atomic.Int64 }
+
+// statistics collects measurements. Times are offsets from the session's epoch.
+type statistics struct {
+	// loadStart is written before the drivers start, and only they read it.
+	loadStart time.Duration
+	// An operation is measured if its intended send time is in [windowStart, windowEnd).
+	timelineStart, windowStart, windowEnd atomic.Int64
+
+	latencies   [operationLimit]metrics.Histogram
+	errorCounts [operationLimit]atomic.Int64
+
+	schedulingLag, restartRecovery, stormRecovery metrics.Histogram
+
+	conflictCount, deliveryCount, unknownCount, retryCount     atomic.Int64
+	streamErrorCount, expiredCount, canceledCount, relistCount atomic.Int64
+
+	groupNames []string
+	typeGroups []int
+	// timeline is indexed by second of completion, then by group.
+	timeline [][][operationLimit]timelineCell
+
+	mutex  sync.Mutex
+	errors map[string]int64
+}
+
+func newStatistics(config *Config, data *dataset.Dataset) *statistics {
+	s := &statistics{groupNames: append([]string{"other"}, config.TimelineTypes...), errors: map[string]int64{}}
+	for _, resource := range data.Types {
+		s.typeGroups = append(s.typeGroups, slices.Index(config.TimelineTypes, resource.Name)+1)
+	}
+	for range (config.Warmup+config.Duration+config.RequestTimeout)/time.Second + 1 {
+		s.timeline = append(s.timeline, make([][operationLimit]timelineCell, len(s.groupNames)))
+	}
+	return s
+}
+
+func (s *statistics) startWindow(config *Config, now time.Duration) {
+	s.loadStart = now
+	s.timelineStart.Store(int64(now))
+	s.windowStart.Store(int64(now + config.Warmup))
+	s.windowEnd.Store(int64(now + config.Warmup + config.Duration))
+}
+
+func (s *statistics) isMeasured(instant time.Duration) bool {
+	return int64(instant) >= s.windowStart.Load() && int64(instant) < s.windowEnd.Load()
+}
+
+func (s *statistics) recordOperation(kind operation, resource *dataset.Type, intended, now time.Duration, err error) {
+	second := min(max(0, int((now-time.Duration(s.timelineStart.Load()))/time.Second)), len(s.timeline)-1)
+	cell := &s.timeline[second][s.typeGroups[resource.Index]][kind]
+	metrics.StoreMax(&cell.maxLatency, int64(now-intended))
+	if err == nil {
+		cell.successCount.Add(1)
+	} else {
+		cell.errorCount.Add(1)
+		s.recordError(operationNames[kind], err)
+	}
+	switch {
+	case !s.isMeasured(intended):
+	case err == nil:
+		s.latencies[kind].Record(now - intended)
+	default:
+		s.errorCounts[kind].Add(1)
+	}
+}
+
+func (s *statistics) recordError(source string, err error) {
+	message := source + ": " + err.Error()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.errors[message] == 0 && len(s.errors) >= maxDistinctErrors {
+		message = source + ": other errors"
+	}
+	s.errors[message]++
+}

@@ -1,0 +1,112 @@
+package workload
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/bench/checker"
+	"github.com/rovana-cloud/kshard/internal/bench/metrics"
+)
+
+const (
+	// catchUpPollInterval is the period of progress requests while a watch catches up.
+	catchUpPollInterval = 50 * time.Millisecond
+	// claimInterval bounds the revisions that a violation on a watch is attributed to.
+	claimInterval = 5 * time.Second
+)
+
+// visitStreams calls visit with each stream's mutex held.
+func (r *runner) visitStreams(visit func(*watchStream)) {
+	for _, stream := range r.watchStreams {
+		stream.mutex.Lock()
+		visit(stream)
+		stream.mutex.Unlock()
+	}
+}
+
+// startWatches opens the watches at the baseline revision, and waits until they exist.
+func (r *runner) startWatches(ctx, relistCtx context.Context) {
+	streams, random := map[*store]*watchStream{}, r.newRandom('w', 0)
+	for _, bounds := range r.planWatches() {
+		store := r.getStore(bounds.Type, random.Uint32())
+		if streams[store] == nil {
+			streams[store] = &watchStream{runner: r, store: store, ctx: relistCtx}
+			r.watchStreams = append(r.watchStreams, streams[store])
+		}
+		validator := checker.NewWatchValidator(&r.collector, bounds.Span, store.cluster.baselineRevision)
+		streams[store].watches = append(streams[store].watches, &watch{bounds: bounds, validator: validator})
+	}
+	r.visitStreams((*watchStream).resumeLocked)
+	pollUntil(ctx, r.config.RequestTimeout, func() bool {
+		isReady := true
+		r.visitStreams(func(s *watchStream) { isReady = isReady && len(s.active) == len(s.watches) })
+		return isReady
+	})
+}
+
+func pollUntil(ctx context.Context, timeout time.Duration, isDone func() bool) {
+	deadline := time.Now().Add(timeout)
+	for !isDone() {
+		if time.Now().After(deadline) || !sleep(ctx, catchUpPollInterval) {
+			return
+		}
+	}
+}
+
+func (r *runner) recordWatchClaims() {
+	r.visitStreams(func(s *watchStream) {
+		for _, w := range s.watches {
+			s.recordClaimLocked(w)
+		}
+	})
+}
+
+// disruptWatches drops every stream for downtime, and times each watch's recovery.
+func (r *runner) disruptWatches(ctx context.Context, downtime time.Duration, recovery *metrics.Histogram, mustRelist bool) {
+	now := r.getTime()
+	r.visitStreams(func(s *watchStream) {
+		s.reconnectLocked(downtime)
+		for _, w := range s.watches {
+			w.recovery, w.disruptedAt, w.targetRevision = recovery, now+downtime, 0
+		}
+		if mustRelist {
+			s.relistAllLocked()
+		}
+	})
+	pollUntil(ctx, r.config.Warmup+r.config.Duration, func() bool {
+		isRecovered := true
+		r.visitStreams(func(s *watchStream) {
+			if slices.ContainsFunc(s.watches, func(w *watch) bool { return w.recovery != nil }) {
+				isRecovered = false
+				s.requestProgressLocked()
+			}
+		})
+		return isRecovered
+	})
+}
+
+// drainWatches waits until every watch has reached the highest revision seen so far, which
+// exposes a missing last event. It returns the number of watches that did not.
+func (r *runner) drainWatches(ctx context.Context) (behindCount int) {
+	targets := map[*cluster]int64{}
+	for _, cluster := range r.clusters {
+		targets[cluster] = cluster.floor.Load()
+	}
+	pollUntil(ctx, r.config.DrainTimeout, func() bool {
+		behindCount = 0
+		r.visitStreams(func(s *watchStream) {
+			previousCount := behindCount
+			for _, w := range s.watches {
+				if w.recovery != nil || w.validator.GetRevision() < targets[s.store.cluster] {
+					behindCount++
+				}
+			}
+			if behindCount > previousCount {
+				s.requestProgressLocked()
+			}
+		})
+		return behindCount == 0
+	})
+	return behindCount
+}
