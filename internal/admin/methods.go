@@ -1,0 +1,136 @@
+package admin
+
+import (
+	"github.com/rovana-cloud/kshard/internal/keyspace"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+// The controller's methods, with their request and reply bodies.
+const (
+	MethodStatus      = "status"       // none, Status
+	MethodSplit       = "split"        // SplitRequest, Goal
+	MethodMove        = "move"         // MoveRequest, Goal
+	MethodCancel      = "cancel"       // CancelRequest, CancelReply
+	MethodProgress    = "progress"     // Goal, Progress
+	MethodAddShard    = "shard.add"    // AddShardRequest, Goal
+	MethodRemoveShard = "shard.remove" // ShardRequest, Goal
+	MethodDrainNode   = "node.drain"   // NodeRequest, Goal
+	MethodRemoveNode  = "node.remove"  // NodeRequest, Goal
+	MethodSetRule     = "rule.set"     // SetRuleRequest, Goal
+	MethodClearRules  = "rule.clear"   // ClearRulesRequest, []Rule that were cleared
+	MethodListRules   = "rule.list"    // none, []Rule
+	MethodSetBalancer = "balancer.set" // BalancerRequest, none
+)
+
+// SplitRequest divides Target into parts on distinct shards. Exactly one of At and Parts is set.
+type SplitRequest struct {
+	Target Target `json:"target"`
+	// At lists the namespaces that each start a part.
+	At []string `json:"at,omitempty"`
+	// Parts is the number of parts of about equal size.
+	Parts int `json:"parts,omitempty"`
+}
+
+// MoveRequest moves Target to one shard.
+type MoveRequest struct {
+	Target Target       `json:"target"`
+	To     wire.ShardID `json:"to"`
+}
+
+// CancelRequest stops unfinished work. Exactly one field is set.
+type CancelRequest struct {
+	// Target selects the moves and unmet rules that overlap it.
+	Target *Target `json:"target,omitempty"`
+	// Shard selects the removal of a shard.
+	Shard wire.ShardID `json:"shard,omitempty"`
+	// Node selects the drain of a node.
+	Node wire.NodeID `json:"node,omitempty"`
+}
+
+// CancelReply describes each piece of work that was cancelled.
+type CancelReply struct {
+	Cancelled []string `json:"cancelled"`
+}
+
+// AddShardRequest creates an empty shard.
+type AddShardRequest struct {
+	// Token is a random number that makes a repeated request return the same shard.
+	Token uint64 `json:"token"`
+	// Nodes hosts the replicas. If it is empty, the controller selects the nodes.
+	Nodes []wire.NodeID `json:"nodes,omitempty"`
+	// ReplicaCount is zero for the cluster's default.
+	ReplicaCount int `json:"replica_count,omitempty"`
+}
+
+// ShardRequest names a shard.
+type ShardRequest struct {
+	Shard wire.ShardID `json:"shard"`
+}
+
+// NodeRequest names a node.
+type NodeRequest struct {
+	Node wire.NodeID `json:"node"`
+}
+
+// The kinds of placement rule.
+const (
+	// RulePin keeps a span on the listed shards.
+	RulePin = "pin"
+	// RuleReserve is RulePin, and also keeps all other keys off those shards.
+	RuleReserve = "reserve"
+	// RuleSpread keeps a span on a number of shards.
+	RuleSpread = "spread"
+)
+
+// SetRuleRequest replaces the rules inside Target with one rule.
+type SetRuleRequest struct {
+	Target Target `json:"target"`
+	Kind   string `json:"kind"`
+	// Shards belongs to RulePin and RuleReserve.
+	Shards []wire.ShardID `json:"shards,omitempty"`
+	// ShardCount belongs to RuleSpread.
+	ShardCount int `json:"shard_count,omitempty"`
+}
+
+// ClearRulesRequest removes the rules inside Target, or all rules if Target is nil.
+type ClearRulesRequest struct {
+	Target *Target `json:"target,omitempty"`
+}
+
+// Rule is a constraint on placement.
+type Rule struct {
+	keyspace.Span
+	Kind       string         `json:"kind"`
+	Shards     []wire.ShardID `json:"shards,omitempty"`
+	ShardCount int            `json:"shard_count,omitempty"`
+	// IsSatisfied reports whether the routing table complies with the rule.
+	IsSatisfied bool `json:"is_satisfied"`
+}
+
+// BalancerRequest switches the balancer on or off.
+type BalancerRequest struct {
+	IsEnabled bool `json:"is_enabled"`
+}
+
+// Goal is the end state of an accepted command. The controller works toward it whether or not a
+// client is waiting. One field is set.
+type Goal struct {
+	// Rules are satisfied.
+	Rules []Rule `json:"rules,omitempty"`
+	// AddedShard has a leader.
+	AddedShard wire.ShardID `json:"added_shard,omitempty"`
+	// RemovedShard no longer exists.
+	RemovedShard wire.ShardID `json:"removed_shard,omitempty"`
+	// DrainedNode hosts no replica.
+	DrainedNode wire.NodeID `json:"drained_node,omitempty"`
+}
+
+// Progress is the distance to a Goal. A goal that was cancelled or replaced yields an error.
+type Progress struct {
+	IsDone bool `json:"is_done"`
+	// Remaining summarizes the work that is left.
+	Remaining string `json:"remaining,omitempty"`
+	Moves     []Move `json:"moves,omitempty"`
+	// Obstacles lists the conditions that currently prevent progress.
+	Obstacles []string `json:"obstacles,omitempty"`
+}

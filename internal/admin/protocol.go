@@ -1,0 +1,100 @@
+// Package admin defines the operator's API and its client.
+//
+// A call is one unary gRPC request to FullMethod on any gateway. Its payload is a JSON Request and
+// its reply a JSON Response. The gateway forwards it to the controller on the catalog leader. A
+// call may be delivered more than once, so every method is idempotent.
+package admin
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+)
+
+// The gRPC names of the admin call.
+const (
+	ServiceName = "kshard.Admin"
+	FullMethod  = "/" + ServiceName + "/Call"
+)
+
+// Version is the version of the admin API.
+const Version = 1
+
+// Request is the payload of an admin call.
+type Request struct {
+	Version int             `json:"version"`
+	Method  string          `json:"method"`
+	Body    json.RawMessage `json:"body,omitempty"`
+}
+
+// Response is the reply to an admin call. Error is empty on success.
+type Response struct {
+	Body  json.RawMessage `json:"body,omitempty"`
+	Error string          `json:"error,omitempty"`
+	// IsRetryable marks an Error that a later identical call may not get.
+	IsRetryable bool `json:"is_retryable,omitempty"`
+}
+
+// ErrUnavailable marks a failure after which the same call may succeed.
+var ErrUnavailable = errors.New("the cluster is unavailable")
+
+// EncodeRequest returns the payload that calls method with body.
+func EncodeRequest(method string, body any) ([]byte, error) {
+	encoded, err := json.Marshal(body)
+	if err != nil {
+		return nil, fmt.Errorf("encode the body of %q: %w", method, err)
+	}
+	return json.Marshal(Request{Version: Version, Method: method, Body: encoded})
+}
+
+// DecodeRequest parses a payload and checks its version.
+func DecodeRequest(payload []byte) (Request, error) {
+	var request Request
+	if err := json.Unmarshal(payload, &request); err != nil {
+		return Request{}, fmt.Errorf("malformed admin request: %w", err)
+	}
+	if request.Version != Version {
+		return Request{}, fmt.Errorf("admin request has version %d, but the cluster supports version %d: use the kshard binary that the cluster runs", request.Version, Version)
+	}
+	return request, nil
+}
+
+// EncodeResponse returns the payload that carries err, or body if err is nil.
+func EncodeResponse(body any, err error) []byte {
+	var response Response
+	if err == nil {
+		response.Body, err = json.Marshal(body)
+	}
+	if err != nil {
+		response = Response{Error: err.Error(), IsRetryable: errors.Is(err, ErrUnavailable)}
+	}
+	payload, _ := json.Marshal(response) // Body is valid JSON, so this cannot fail.
+	return payload
+}
+
+// DecodeResponse stores the payload's body in result, unless that is nil, or returns its error.
+func DecodeResponse(payload []byte, result any) error {
+	var response Response
+	if err := json.Unmarshal(payload, &response); err != nil {
+		return fmt.Errorf("malformed admin response: %w", err)
+	}
+	if response.Error != "" {
+		return remoteError{message: response.Error, isRetryable: response.IsRetryable}
+	}
+	if result == nil {
+		return nil
+	}
+	if err := json.Unmarshal(response.Body, result); err != nil {
+		return fmt.Errorf("malformed admin response body: %w", err)
+	}
+	return nil
+}
+
+type remoteError struct {
+	message     string
+	isRetryable bool
+}
+
+func (e remoteError) Error() string { return e.message }
+
+func (e remoteError) Is(target error) bool { return e.isRetryable && target == ErrUnavailable }

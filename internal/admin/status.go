@@ -1,0 +1,94 @@
+package admin
+
+import (
+	"github.com/rovana-cloud/kshard/internal/keyspace"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+// Status is the output of `kshard status --output json`. Scripts depend on its field names.
+type Status struct {
+	ClusterID string `json:"cluster_id"`
+	// IsReady reports that the cluster has formed and that every shard has a leader.
+	IsReady           bool          `json:"is_ready"`
+	IsBalancerEnabled bool          `json:"is_balancer_enabled"`
+	CompactRevision   wire.Revision `json:"compact_revision"`
+	Nodes             []Node        `json:"nodes"`
+	// Catalog is the Raft group of the cluster's metadata. Shards does not include it.
+	Catalog  Shard            `json:"catalog"`
+	Shards   []Shard          `json:"shards"`
+	Spans    []keyspace.Route `json:"spans"`
+	Types    []Type           `json:"types"`
+	Moves    []Move           `json:"moves"`
+	Rules    []Rule           `json:"rules"`
+	Problems []Problem        `json:"problems"`
+}
+
+// Node is one process of the cluster.
+type Node struct {
+	ID            wire.NodeID `json:"id"`
+	PID           int         `json:"pid"`
+	Roles         []string    `json:"roles"`
+	DataDirectory string      `json:"data_dir"`
+	// Command is the argv that restarts the node.
+	Command       []string `json:"command"`
+	Zone          string   `json:"zone"`
+	PeerAddress   string   `json:"peer_address"`
+	ClientAddress string   `json:"client_address"`
+	IsLive        bool     `json:"is_live"`
+	IsDraining    bool     `json:"is_draining"`
+}
+
+// Load is the size and traffic of a set of keys. Figures for a type are estimates from samples.
+type Load struct {
+	KeyCount           int64   `json:"key_count"`
+	ByteCount          int64   `json:"byte_count"`
+	ReadsPerSecond     float64 `json:"reads_per_second"`
+	WritesPerSecond    float64 `json:"writes_per_second"`
+	FeedBytesPerSecond float64 `json:"feed_bytes_per_second"`
+}
+
+// Add adds other to the receiver.
+func (l *Load) Add(other Load) {
+	l.KeyCount += other.KeyCount
+	l.ByteCount += other.ByteCount
+	l.ReadsPerSecond += other.ReadsPerSecond
+	l.WritesPerSecond += other.WritesPerSecond
+	l.FeedBytesPerSecond += other.FeedBytesPerSecond
+}
+
+// Shard is one replicated database.
+type Shard struct {
+	ID wire.ShardID `json:"id"`
+	// Leader is zero if no leader answers.
+	Leader   wire.NodeID   `json:"leader"`
+	Replicas []wire.NodeID `json:"replicas"`
+	Load
+	DiskBytes  int64 `json:"disk_bytes"`
+	IsDraining bool  `json:"is_draining"`
+}
+
+// Type is one resource type that has keys or traffic.
+type Type struct {
+	// Name is the type's key segment, such as "pods" or "example.com/sandboxes".
+	Name   string         `json:"name"`
+	Shards []wire.ShardID `json:"shards"`
+	Load
+}
+
+// Move is a transfer of one span that is under way.
+type Move struct {
+	ID wire.MoveID `json:"id"`
+	keyspace.Span
+	Source      wire.ShardID `json:"source"`
+	Destination wire.ShardID `json:"destination"`
+	// Phase is "copying", "committed" or "aborted".
+	Phase       string `json:"phase"`
+	CopiedBytes int64  `json:"copied_bytes"`
+}
+
+// Problem is a fault that needs time or an operator.
+type Problem struct {
+	Description string `json:"description"`
+	// AffectedTypes names the resource types whose requests stall or fail, or are at risk.
+	AffectedTypes []string `json:"affected_types,omitempty"`
+}
