@@ -4,6 +4,7 @@ package cluster
 import (
 	"cmp"
 	"slices"
+	"sort"
 
 	"github.com/rovana-cloud/kshard/internal/keyspace"
 	"github.com/rovana-cloud/kshard/internal/wire"
@@ -33,6 +34,8 @@ type Node struct {
 	Disk wire.DiskID `json:"disk,omitempty"`
 	// IsDraining makes the controller move all replicas off the node.
 	IsDraining bool `json:"is_draining,omitempty"`
+	// RegistrationVersion is the catalog version of the node's latest registration.
+	RegistrationVersion uint64 `json:"registration_version,omitempty"`
 }
 
 // HasRole reports whether the node performs role.
@@ -54,6 +57,19 @@ type Shard struct {
 	Founders []wire.ReplicaID `json:"founders"`
 	// InitialSpans are the spans that the shard owned at its creation. They never change.
 	InitialSpans []keyspace.Span `json:"initial_spans,omitempty"`
+	// IsDraining makes the controller move all spans off the shard.
+	IsDraining bool `json:"is_draining,omitempty"`
+}
+
+// ListVoters returns the replicas that are not leaving: the configuration that the group must reach.
+func (s *Shard) ListVoters() []wire.ReplicaID {
+	var voters []wire.ReplicaID
+	for _, replica := range s.Replicas {
+		if !replica.IsLeaving {
+			voters = append(voters, replica.ID)
+		}
+	}
+	return voters
 }
 
 // State is one version of the catalog. A published State is immutable, including its slices.
@@ -77,6 +93,26 @@ type State struct {
 	// IsIngesting is set during a restore or an import. Gateways refuse clients, and shards
 	// neither expire keys nor discard history.
 	IsIngesting bool `json:"is_ingesting"`
+	// IngestID identifies the running or the last restore or import.
+	IngestID uint64 `json:"ingest_id,omitempty"`
+	// RequestedCompactRevision is the highest revision of a client's Compact call. CompactRevision
+	// follows it with the delay Settings.MinRetention.
+	RequestedCompactRevision wire.Revision `json:"requested_compact_revision"`
+
+	Settings  Settings  `json:"settings"`
+	Sequencer Sequencer `json:"sequencer"`
+	// Rules is sorted by Prefix. No Prefix is a prefix of another.
+	Rules []PlacementRule `json:"rules"`
+	// Moves is sorted by ID. A move is removed once both of its shards have finished it.
+	Moves []Move `json:"moves"`
+	// Placements is sorted by ID. It holds all pending placements and the newest ended ones.
+	Placements []Placement `json:"placements"`
+
+	// These counters never decrease, so no identifier is reused.
+	LastShardID       wire.ShardID `json:"last_shard_id"`
+	LastReplicaSerial uint32       `json:"last_replica_serial"`
+	LastMoveID        wire.MoveID  `json:"last_move_id"`
+	LastPlacementID   PlacementID  `json:"last_placement_id"`
 }
 
 // GetLayout returns the key layout of the cluster.
@@ -84,18 +120,18 @@ func (s *State) GetLayout() keyspace.Layout { return keyspace.Layout{Prefix: s.K
 
 // FindNode returns the node with the given ID, or nil.
 func (s *State) FindNode(id wire.NodeID) *Node {
-	index, found := slices.BinarySearchFunc(s.Nodes, id, func(n Node, id wire.NodeID) int { return cmp.Compare(n.ID, id) })
-	if !found {
-		return nil
-	}
-	return &s.Nodes[index]
+	return findByID(s.Nodes, id, func(node *Node) wire.NodeID { return node.ID })
 }
 
 // FindShard returns the shard with the given ID, or nil.
 func (s *State) FindShard(id wire.ShardID) *Shard {
-	index, found := slices.BinarySearchFunc(s.Shards, id, func(s Shard, id wire.ShardID) int { return cmp.Compare(s.ID, id) })
-	if !found {
+	return findByID(s.Shards, id, func(shard *Shard) wire.ShardID { return shard.ID })
+}
+
+func findByID[T any, ID cmp.Ordered](sorted []T, id ID, getID func(*T) ID) *T {
+	index := sort.Search(len(sorted), func(index int) bool { return getID(&sorted[index]) >= id })
+	if index == len(sorted) || getID(&sorted[index]) != id {
 		return nil
 	}
-	return &s.Shards[index]
+	return &sorted[index]
 }

@@ -1,0 +1,101 @@
+package cluster
+
+import (
+	"github.com/rovana-cloud/kshard/internal/keyspace"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+// PlacementRule constrains the shards that may own the keys under Prefix.
+type PlacementRule struct {
+	// Prefix is a key prefix, such as "/registry/events/".
+	Prefix string `json:"prefix"`
+	// Shards, if not empty, pins the keys to these shards.
+	Shards []wire.ShardID `json:"shards,omitempty"`
+	// IsExclusive reserves Shards: they own only keys that a rule pins to them.
+	IsExclusive bool `json:"is_exclusive,omitempty"`
+	// SpreadCount, if positive, is the number of shards to spread the keys over.
+	SpreadCount int `json:"spread_count,omitempty"`
+}
+
+// GetSpan returns the keys that the rule covers.
+func (r PlacementRule) GetSpan() keyspace.Span { return keyspace.NewPrefixSpan(r.Prefix) }
+
+// MovePhase is the catalog's decision about a move. It changes once, from MoveCopying.
+type MovePhase string
+
+// The phases of a move.
+const (
+	MoveCopying   MovePhase = "copying"
+	MoveCommitted MovePhase = "committed"
+	MoveAborted   MovePhase = "aborted"
+)
+
+// Move transfers a span between two shards. A shard has at most one move that it has not finished.
+type Move struct {
+	ID          wire.MoveID   `json:"id"`
+	Span        keyspace.Span `json:"span"`
+	Source      wire.ShardID  `json:"source"`
+	Destination wire.ShardID  `json:"destination"`
+	Phase       MovePhase     `json:"phase"`
+	// RoutingVersion is the catalog version that committed the move, or zero.
+	RoutingVersion uint64 `json:"routing_version,omitempty"`
+	// IsSourceFinished reports that the source has released or aborted the move.
+	IsSourceFinished bool `json:"is_source_finished,omitempty"`
+	// IsDestinationFinished reports that the destination has activated or aborted the move.
+	IsDestinationFinished bool `json:"is_destination_finished,omitempty"`
+	// Placement is the operator request that the move serves, or zero.
+	Placement PlacementID `json:"placement,omitempty"`
+	// Reason tells the operator why the move was started.
+	Reason string `json:"reason,omitempty"`
+}
+
+// IsActiveOn reports whether shard takes part in the move and has not finished it.
+func (m *Move) IsActiveOn(shard wire.ShardID) bool {
+	return (shard == m.Source && !m.IsSourceFinished) || (shard == m.Destination && !m.IsDestinationFinished)
+}
+
+// PlacementID identifies a Placement. Zero means none.
+type PlacementID uint64
+
+// PlacementStatus is the progress of a Placement. It changes once, from PlacementPending.
+type PlacementStatus string
+
+// The statuses of a placement.
+const (
+	PlacementPending   PlacementStatus = "pending"
+	PlacementDone      PlacementStatus = "done"
+	PlacementFailed    PlacementStatus = "failed"
+	PlacementCancelled PlacementStatus = "cancelled"
+)
+
+// Placement is an operator's request to bring spans to given shards, by as many moves as needed.
+type Placement struct {
+	ID PlacementID `json:"id"`
+	// Targets are disjoint spans with their requested owners.
+	Targets []keyspace.Route `json:"targets"`
+	Status  PlacementStatus  `json:"status"`
+	// Description is the operator's request as text.
+	Description string `json:"description,omitempty"`
+	// Failure explains PlacementFailed.
+	Failure string `json:"failure,omitempty"`
+}
+
+// FindMove returns the move with the given ID, or nil if both of its shards have finished it.
+func (s *State) FindMove(id wire.MoveID) *Move {
+	return findByID(s.Moves, id, func(move *Move) wire.MoveID { return move.ID })
+}
+
+// FindActiveMove returns the move that shard has not finished, or nil.
+func (s *State) FindActiveMove(shard wire.ShardID) *Move {
+	for index := range s.Moves {
+		if s.Moves[index].IsActiveOn(shard) {
+			return &s.Moves[index]
+		}
+	}
+	return nil
+}
+
+// FindPlacement returns the placement with the given ID, or nil.
+func (s *State) FindPlacement(id PlacementID) *Placement {
+	return findByID(s.Placements, id, func(placement *Placement) PlacementID { return placement.ID })
+}
