@@ -113,7 +113,7 @@ type BalancerRequest struct {
 }
 
 // Goal is the end state of an accepted command. The controller works toward it whether or not a
-// client is waiting. One field is set.
+// client is waiting. Besides Warnings, one field is set.
 type Goal struct {
 	// Rules are satisfied.
 	Rules []Rule `json:"rules,omitempty"`
@@ -123,6 +123,10 @@ type Goal struct {
 	RemovedShard wire.ShardID `json:"removed_shard,omitempty"`
 	// DrainedNode hosts no replica.
 	DrainedNode wire.NodeID `json:"drained_node,omitempty"`
+	// RemovedNode no longer exists.
+	RemovedNode wire.NodeID `json:"removed_node,omitempty"`
+	// Warnings describe what the operator may not expect of the command.
+	Warnings []string `json:"warnings,omitempty"`
 }
 
 // Progress is the distance to a Goal. A goal that was cancelled or replaced yields an error.

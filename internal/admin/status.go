@@ -69,7 +69,7 @@ type Shard struct {
 
 // Type is one resource type that has keys or traffic.
 type Type struct {
-	// Name is the type's key segment, such as "pods" or "example.com/sandboxes".
+	// Name is the resource, such as "pods" or "sandboxes.example.com".
 	Name   string         `json:"name"`
 	Shards []wire.ShardID `json:"shards"`
 	Load

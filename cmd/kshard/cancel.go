@@ -1,0 +1,49 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/rovana-cloud/kshard/internal/admin"
+)
+
+func newCancelCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "cancel (PREFIX | --shard SHARD | --node NODE)",
+		Short: "Cancel an unfinished move, split, shard removal or node drain",
+		Long: `Abort the moves under way that overlap PREFIX and remove its unmet rules, or end the removal of a
+shard or the drain of a node. Whatever has already moved stays where it is.
+
+` + targetHelp,
+		Example: `  kshard cancel events
+  kshard cancel --shard 5
+  kshard cancel --node 12`,
+		Args: cobra.MaximumNArgs(1),
+	}
+	var request admin.CancelRequest
+	connection, buildTarget := addConnectionFlags(command), addTargetFlags(command)
+	command.Flags().Uint32Var((*uint32)(&request.Shard), "shard", 0, "keep this shard, which is being removed")
+	command.Flags().Uint32Var((*uint32)(&request.Node), "node", 0, "let this draining or drained node host replicas again")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if len(arguments)+int(min(request.Shard, 1))+int(min(request.Node, 1)) != 1 {
+			return errors.New("pass exactly one of PREFIX, --shard and --node")
+		}
+		if len(arguments) == 1 {
+			request.Target = new(buildTarget(arguments[0]))
+		}
+		var reply admin.CancelReply
+		if err := connection.callAdmin(command.Context(), admin.MethodCancel, request, &reply); err != nil {
+			return err
+		}
+		if len(reply.Cancelled) == 0 {
+			fmt.Fprintln(command.OutOrStdout(), "nothing to cancel")
+		}
+		for _, description := range reply.Cancelled {
+			fmt.Fprintln(command.OutOrStdout(), "cancelled:", description)
+		}
+		return nil
+	}
+	return command
+}

@@ -1,0 +1,90 @@
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/rovana-cloud/kshard/internal/admin"
+)
+
+// connectionFlags are the flags of every subcommand that talks to a running cluster.
+type connectionFlags struct {
+	endpoints       []string
+	authorityFile   string
+	certificateFile string
+	keyFile         string
+	timeout         time.Duration
+}
+
+func addConnectionFlags(command *cobra.Command) *connectionFlags {
+	connection := &connectionFlags{}
+	flags := command.Flags()
+	flags.StringSliceVar(&connection.endpoints, "endpoints", []string{"127.0.0.1:2379"}, "HOST:PORT of one or more gateways")
+	flags.StringVar(&connection.authorityFile, "cacert", "", "CA bundle that verifies the gateways")
+	flags.StringVar(&connection.certificateFile, "cert", "", "admin certificate")
+	flags.StringVar(&connection.keyFile, "key", "", "private key of --cert")
+	flags.DurationVar(&connection.timeout, "command-timeout", 15*time.Second, "how long to retry while the cluster does not answer")
+	return connection
+}
+
+// loadTLSConfig returns nil if neither the flags nor the endpoints ask for TLS.
+func (c *connectionFlags) loadTLSConfig() (*tls.Config, error) {
+	if c.authorityFile+c.certificateFile+c.keyFile == "" && !strings.Contains(strings.Join(c.endpoints, ","), "https://") {
+		return nil, nil
+	}
+	config := &tls.Config{MinVersion: tls.VersionTLS12}
+	if c.authorityFile != "" {
+		bundle, err := os.ReadFile(c.authorityFile)
+		if err != nil {
+			return nil, fmt.Errorf("read --cacert: %w", err)
+		}
+		config.RootCAs = x509.NewCertPool()
+		if !config.RootCAs.AppendCertsFromPEM(bundle) {
+			return nil, fmt.Errorf("--cacert %q contains no PEM certificate", c.authorityFile)
+		}
+	}
+	if (c.certificateFile == "") != (c.keyFile == "") {
+		return nil, errors.New("--cert and --key must be passed together")
+	}
+	if c.certificateFile != "" {
+		certificate, err := tls.LoadX509KeyPair(c.certificateFile, c.keyFile)
+		if err != nil {
+			return nil, fmt.Errorf("load --cert and --key: %w", err)
+		}
+		config.Certificates = []tls.Certificate{certificate}
+	}
+	return config, nil
+}
+
+// getAddresses returns the endpoints as HOST:PORT, without the URL schemes that etcdctl accepts.
+func (c *connectionFlags) getAddresses() []string {
+	var addresses []string
+	for _, endpoint := range c.endpoints {
+		addresses = append(addresses, strings.TrimPrefix(strings.TrimPrefix(endpoint, "http://"), "https://"))
+	}
+	return addresses
+}
+
+// callAdmin invokes one admin method, retrying for the command timeout.
+func (c *connectionFlags) callAdmin(ctx context.Context, method string, body, result any) error {
+	tlsConfig, err := c.loadTLSConfig()
+	if err != nil {
+		return err
+	}
+	client, err := admin.NewClient(c.getAddresses(), tlsConfig)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(ctx, c.timeout)
+	defer cancel()
+	return client.Call(ctx, method, body, result)
+}

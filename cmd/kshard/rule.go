@@ -1,0 +1,118 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/rovana-cloud/kshard/internal/admin"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+func newRuleCommand() *cobra.Command {
+	return newCommandGroup("rule", "List, set or clear placement rules",
+		newRuleListCommand(),
+		newRulePinCommand(admin.RulePin, "Keep keys on the given shards"),
+		newRulePinCommand(admin.RuleReserve, "Keep keys on the given shards, and all other keys off them"),
+		newRuleSpreadCommand(), newRuleClearCommand())
+}
+
+func newRuleListCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "list",
+		Short:   "List the rules, including those left by move and split",
+		Example: "  kshard rule list --output json",
+		Args:    cobra.NoArgs,
+	}
+	connection, printResult := addConnectionFlags(command), addOutputFlag(command, printRules)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		var rules []admin.Rule
+		if err := connection.callAdmin(command.Context(), admin.MethodListRules, nil, &rules); err != nil {
+			return err
+		}
+		return printResult(rules)
+	}
+	return command
+}
+
+func printRules(output io.Writer, rules []admin.Rule) {
+	if len(rules) == 0 {
+		fmt.Fprintln(output, "no placement rules")
+	}
+	for _, rule := range rules {
+		fmt.Fprintln(output, describeRule(rule)+selectText(rule.IsSatisfied, "", " (not yet satisfied)"))
+	}
+}
+
+func newRulePinCommand(kind, description string) *cobra.Command {
+	command := &cobra.Command{
+		Use:     kind + " PREFIX --shards SHARD,...",
+		Short:   description,
+		Long:    description + ". The balancer distributes the keys among those shards.\n\n" + targetHelp,
+		Example: "  kshard rule " + kind + " events --shards 5,6",
+		Args:    cobra.ExactArgs(1),
+	}
+	flags, buildTarget := addGoalFlags(command), addTargetFlags(command)
+	shardTexts := command.Flags().StringSlice("shards", nil, "IDs of the shards (required)")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		shards, err := parseIDs[wire.ShardID]("--shards", *shardTexts...)
+		if err != nil {
+			return err
+		}
+		return flags.runToGoal(command, admin.MethodSetRule, admin.SetRuleRequest{Target: buildTarget(arguments[0]), Kind: kind, Shards: shards})
+	}
+	return command
+}
+
+func newRuleSpreadCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "spread PREFIX --over N",
+		Short:   "Keep keys on exactly N shards",
+		Long:    "Keep keys on exactly N shards. The balancer selects the shards and adjusts the boundaries.\n\n" + targetHelp,
+		Example: "  kshard rule spread pods --over 8",
+		Args:    cobra.ExactArgs(1),
+	}
+	flags, buildTarget := addGoalFlags(command), addTargetFlags(command)
+	shardCount := command.Flags().Int("over", 0, "number of shards (required)")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		request := admin.SetRuleRequest{Target: buildTarget(arguments[0]), Kind: admin.RuleSpread, ShardCount: *shardCount}
+		return flags.runToGoal(command, admin.MethodSetRule, request)
+	}
+	return command
+}
+
+func newRuleClearCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "clear (PREFIX | --all)",
+		Short: "Remove rules, so that the balancer may move their keys",
+		Long:  "Remove the rules on the keys of PREFIX. The keys stay where they are until the balancer moves them.\n\n" + targetHelp,
+		Example: `  kshard rule clear pods
+  kshard rule clear --all`,
+		Args: cobra.MaximumNArgs(1),
+	}
+	connection, buildTarget := addConnectionFlags(command), addTargetFlags(command)
+	clearsAll := command.Flags().Bool("all", false, "remove every rule")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if *clearsAll == (len(arguments) == 1) {
+			return errors.New("pass either PREFIX or --all")
+		}
+		var request admin.ClearRulesRequest
+		if !*clearsAll {
+			request.Target = new(buildTarget(arguments[0]))
+		}
+		var rules []admin.Rule
+		if err := connection.callAdmin(command.Context(), admin.MethodClearRules, request, &rules); err != nil {
+			return err
+		}
+		if len(rules) == 0 {
+			fmt.Fprintln(command.OutOrStdout(), "no rule to clear")
+		}
+		for _, rule := range rules {
+			fmt.Fprintln(command.OutOrStdout(), "cleared:", describeRule(rule))
+		}
+		return nil
+	}
+	return command
+}

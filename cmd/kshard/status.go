@@ -1,0 +1,105 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/rovana-cloud/kshard/internal/admin"
+	"github.com/rovana-cloud/kshard/internal/keyspace"
+)
+
+// maxListedRows limits the long tables of the text output.
+const maxListedRows = 20
+
+func newStatusCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "status",
+		Short: "Show nodes, shards, load, moves and problems",
+		Example: `  kshard status --endpoints 127.0.0.1:2379
+  kshard status --output json`,
+		Args: cobra.NoArgs,
+	}
+	connection := addConnectionFlags(command)
+	showsAll := command.Flags().Bool("all", false, "list every type and span in the text output")
+	printResult := addOutputFlag(command, func(output io.Writer, status admin.Status) {
+		rowLimit := maxListedRows
+		if *showsAll {
+			rowLimit = max(len(status.Types), len(status.Spans))
+		}
+		printStatus(output, status, rowLimit)
+	})
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		var status admin.Status
+		if err := connection.callAdmin(command.Context(), admin.MethodStatus, nil, &status); err != nil {
+			return err
+		}
+		return printResult(status)
+	}
+	return command
+}
+
+const loadHeader = "KEYS\tSIZE\tREADS/S\tWRITES/S\tFEED/S"
+
+func formatLoad(load admin.Load) string {
+	return fmt.Sprintf("%d\t%s\t%.0f\t%.0f\t%s", load.KeyCount, formatBytes(float64(load.ByteCount)),
+		load.ReadsPerSecond, load.WritesPerSecond, formatBytes(load.FeedBytesPerSecond))
+}
+
+// quoteName keeps control characters of a name that comes from a key off the terminal.
+func quoteName(name string) string { return strings.Trim(strconv.Quote(name), `"`) }
+
+func printStatus(output io.Writer, status admin.Status, rowLimit int) {
+	fmt.Fprintf(output, "cluster %s: %d nodes, %d shards, balancer %s, compacted to revision %d\n", status.ClusterID,
+		len(status.Nodes), len(status.Shards), selectText(status.IsBalancerEnabled, "on", "off"), status.CompactRevision)
+	fmt.Fprintf(output, "catalog: leader %d, replicas %s\n", status.Catalog.Leader, joinValues(status.Catalog.Replicas))
+
+	printTable(output, "NODE\tROLES\tZONE\tPEER ADDRESS\tSTATE", status.Nodes, len(status.Nodes), func(node admin.Node) string {
+		return fmt.Sprintf("%d\t%s\t%s\t%s\t%s%s", node.ID, joinValues(node.Roles), cmp.Or(node.Zone, "-"), node.PeerAddress,
+			selectText(node.IsLive, "live", "DOWN"), selectText(node.IsDraining, ", draining", ""))
+	})
+	printTable(output, "SHARD\tLEADER\tREPLICAS\t"+loadHeader+"\tDISK", status.Shards, len(status.Shards), func(shard admin.Shard) string {
+		return fmt.Sprintf("%d%s\t%s\t%s\t%s\t%s", shard.ID, selectText(shard.IsDraining, " (removing)", ""),
+			selectText(shard.Leader == 0, "NONE", fmt.Sprint(shard.Leader)), joinValues(shard.Replicas), formatLoad(shard.Load), formatBytes(float64(shard.DiskBytes)))
+	})
+	types := slices.Clone(status.Types)
+	slices.SortStableFunc(types, func(a, b admin.Type) int {
+		return cmp.Or(cmp.Compare(b.ReadsPerSecond+b.WritesPerSecond, a.ReadsPerSecond+a.WritesPerSecond), cmp.Compare(b.ByteCount, a.ByteCount))
+	})
+	printTable(output, "TYPE\tSHARDS\t"+loadHeader, types, rowLimit, func(resourceType admin.Type) string {
+		return fmt.Sprintf("%s\t%s\t%s", quoteName(resourceType.Name), joinValues(resourceType.Shards), formatLoad(resourceType.Load))
+	})
+	printTable(output, "SPAN\tSHARD", status.Spans, rowLimit, func(route keyspace.Route) string { return fmt.Sprintf("%s\t%d", route.Span, route.Shard) })
+	printTable(output, "MOVE\tSPAN\tFROM\tTO\tPHASE\tCOPIED", status.Moves, len(status.Moves), func(move admin.Move) string {
+		return fmt.Sprintf("%d\t%s\t%d\t%d\t%s\t%s", move.ID, move.Span, move.Source, move.Destination, move.Phase, formatBytes(float64(move.CopiedBytes)))
+	})
+	if len(status.Rules) > 0 {
+		fmt.Fprintln(output, "\nRULES")
+		printRules(output, status.Rules)
+	}
+	fmt.Fprintln(output, selectText(len(status.Problems) == 0, "\nno problems", "\nPROBLEMS"))
+	for _, problem := range status.Problems {
+		fmt.Fprintln(output, "-", problem.Description)
+		if len(problem.AffectedTypes) > 0 {
+			fmt.Fprintln(output, "  affects:", quoteName(strings.Join(problem.AffectedTypes, ", ")))
+		}
+	}
+}
+
+// printTable prints nothing if rows is empty.
+func printTable[Row any](output io.Writer, header string, rows []Row, rowLimit int, formatRow func(Row) string) {
+	if len(rows) > 0 {
+		fmt.Fprintf(output, "\n%s\n", header)
+	}
+	for _, row := range rows[:min(len(rows), rowLimit)] {
+		fmt.Fprintln(output, formatRow(row))
+	}
+	if len(rows) > rowLimit {
+		fmt.Fprintf(output, "(%d more with --all)\n", len(rows)-rowLimit)
+	}
+}

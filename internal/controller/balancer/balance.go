@@ -1,0 +1,220 @@
+package balancer
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/rovana-cloud/kshard/internal/keyspace"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+// Balancing minimizes a cost: the sum, over shards and dimensions, of the fourth power of load
+// divided by its limit. Every move lowers the cost, so under steady load the moves end. A shard
+// sheds load only above its limit, and then down to the target, so noise does not restart them.
+
+// policy describes how one dimension is balanced.
+type policy struct {
+	name string
+	// minTarget is the per-shard load that is too small to be worth a move.
+	minTarget float64
+	// tolerance is the limit as a multiple of the target.
+	tolerance float64
+}
+
+var policies = [balancedDimensionCount]policy{
+	Requests:    {"requests", 150, 1.25},
+	Writes:      {"writes", 100, 1.5},
+	FeedBytes:   {"feed bytes", 2 << 20, 1.5},
+	StoredBytes: {"stored bytes", 256 << 20, 1.4},
+}
+
+// granularityFactors discount a move's gain by the finest boundary that it needs.
+var granularityFactors = [...]float64{byType: 1, byNamespace: 0.7, byKey: 0.4}
+
+const (
+	// adjacencyFactor favours a destination that already owns the neighbouring keys.
+	adjacencyFactor = 1.25
+	// copyCostBytes is the size at which copying halves a move's score.
+	copyCostBytes = 2 << 30
+	// minPieceFraction is the smallest part of the target that is worth a move.
+	minPieceFraction = 0.05
+	// minGapFraction is the smallest difference between source and destination, relative to the
+	// target, that is worth a move.
+	minGapFraction = 0.25
+	// minGainFraction is the smallest gain, relative to the cost of the source's overloaded
+	// dimension, that is worth a move.
+	minGainFraction = 0.05
+	// minRecentFraction rejects a piece whose traffic has just begun or ended, as in a bulk load.
+	minRecentFraction = 0.3
+	// destinationCount is how many of the least loaded shards are examined for each move.
+	destinationCount = 4
+)
+
+func (p *planner) computeTarget() Load {
+	var total Load
+	shardCount := 0
+	for _, shard := range p.Shards {
+		if shard.IsAvailable {
+			total = total.add(p.loads[shard.ID])
+			if !shard.IsDraining {
+				shardCount++
+			}
+		}
+	}
+	var target Load
+	for dimension, policy := range policies {
+		target[dimension] = max(total[dimension]/float64(max(shardCount, 1)), policy.minTarget)
+	}
+	return target
+}
+
+// getOverload returns load relative to the limit of dimension.
+func (p *planner) getOverload(load Load, dimension Dimension) float64 {
+	return load[dimension] / (p.target[dimension] * policies[dimension].tolerance)
+}
+
+func (p *planner) getDimensionCost(load Load, dimension Dimension) float64 {
+	overload := p.getOverload(load, dimension)
+	return overload * overload * overload * overload
+}
+
+func (p *planner) getCost(load Load) float64 {
+	cost := 0.0
+	for dimension := range balancedDimensionCount {
+		cost += p.getDimensionCost(load, dimension)
+	}
+	return cost
+}
+
+// candidate is a possible move with its discounted gain.
+type candidate struct {
+	Move
+	score float64
+}
+
+// balanceLoad plans one move for each free, overloaded shard, the most overloaded first.
+func (p *planner) balanceLoad() {
+	shards := slices.Clone(p.Shards)
+	slices.SortStableFunc(shards, func(a, b Shard) int { return cmp.Compare(p.getCost(p.loads[b.ID]), p.getCost(p.loads[a.ID])) })
+	for _, shard := range shards {
+		var best candidate
+		for dimension := range balancedDimensionCount {
+			if !p.isFree[shard.ID] || p.getOverload(p.loads[shard.ID], dimension) <= 1 {
+				continue
+			}
+			for index, segment := range p.segments {
+				if segment.Shard == shard.ID {
+					p.searchSegment(index, dimension, &best)
+				}
+			}
+		}
+		if best.score > 0 {
+			p.addMove(best.Move)
+		}
+	}
+}
+
+// searchSegment replaces best with any better move of a piece of one segment. A piece starts or
+// ends at a type boundary or at a bound of the segment, so that it cuts at most one type.
+func (p *planner) searchSegment(segmentIndex int, dimension Dimension, best *candidate) {
+	segment := p.segments[segmentIndex]
+	destinations := p.selectDestinations(segmentIndex, dimension)
+	if len(destinations) == 0 {
+		return
+	}
+	anchors := p.Profile.listBoundaries(p.Layout, segment.Span, byType)
+	for finest, factor := range granularityFactors {
+		boundaries := p.Profile.listBoundaries(p.Layout, segment.Span, granularity(finest))
+		for _, destination := range destinations {
+			amount := p.getIdealAmount(segment.Shard, destination, dimension)
+			evaluate := func(low, high boundary) {
+				move := Move{keyspace.Span{Start: low.key, End: high.key}, segment.Shard, destination, policies[dimension].name}
+				score := factor * p.scoreMove(move, high.below.subtract(low.below), dimension)
+				if score > best.score && p.keepsSpread(move.Span, destination) && !p.reversesRecentMove(move) {
+					*best = candidate{move, score}
+				}
+			}
+			for _, anchor := range anchors {
+				for _, index := range findNearest(boundaries, dimension, anchor.below[dimension]+amount) {
+					evaluate(anchor, boundaries[index])
+				}
+				for _, index := range findNearest(boundaries, dimension, anchor.below[dimension]-amount) {
+					evaluate(boundaries[index], anchor)
+				}
+			}
+		}
+	}
+}
+
+// selectDestinations returns the least loaded shards that may receive keys of a segment, and those
+// that hold adjacent keys or share its spread.
+func (p *planner) selectDestinations(segmentIndex int, dimension Dimension) []wire.ShardID {
+	segment := p.segments[segmentIndex]
+	var related []wire.ShardID
+	for _, neighbour := range p.segments[max(segmentIndex-1, 0):min(segmentIndex+2, len(p.segments))] {
+		related = append(related, neighbour.Shard)
+	}
+	for _, spread := range p.Rules.Spreads {
+		if spread.ContainsSpan(segment.Span) {
+			related = append(related, ListOwners(p.Routing, spread.Span)...)
+		}
+	}
+	allowed := p.listDestinations(segment)
+	slices.SortStableFunc(allowed, func(a, b wire.ShardID) int { return cmp.Compare(p.loads[a][dimension], p.loads[b][dimension]) })
+	var selected []wire.ShardID
+	for rank, shard := range allowed {
+		gap := p.loads[segment.Shard][dimension] - p.loads[shard][dimension]
+		if gap > minGapFraction*p.target[dimension] && (rank < destinationCount || slices.Contains(related, shard)) {
+			selected = append(selected, shard)
+		}
+	}
+	return selected
+}
+
+// getIdealAmount returns the load to transfer. A source with many times the target hands over
+// half, so that the number of shards that shed load in parallel doubles with each move.
+func (p *planner) getIdealAmount(source, destination wire.ShardID, dimension Dimension) float64 {
+	sourceLoad, destinationLoad, target := p.loads[source][dimension], p.loads[destination][dimension], p.target[dimension]
+	half := (sourceLoad - destinationLoad) / 2
+	if destinationLoad >= target {
+		return half
+	}
+	shareCount := max(math.Floor(math.Round(sourceLoad/target)/2), 1)
+	return min(half, shareCount*target-destinationLoad)
+}
+
+// scoreMove returns the discounted gain of a move whose span has load, or zero if the move is not
+// worthwhile.
+func (p *planner) scoreMove(move Move, load Load, dimension Dimension) float64 {
+	if load[dimension] < minPieceFraction*p.target[dimension] {
+		return 0
+	}
+	if recent := load[RecentRequests] / load[Requests]; dimension != StoredBytes && (recent < minRecentFraction || recent > 1-minRecentFraction) {
+		return 0
+	}
+	source, destination := p.loads[move.Source], p.loads[move.Destination]
+	gain := p.getCost(source) + p.getCost(destination) - p.getCost(source.subtract(load)) - p.getCost(destination.add(load))
+	if gain < minGainFraction*p.getDimensionCost(source, dimension) {
+		return 0
+	}
+	if p.isAdjacent(move) {
+		gain *= adjacencyFactor
+	}
+	return gain / (1 + load[StoredBytes]/copyCostBytes)
+}
+
+// isAdjacent reports whether the destination owns the keys just below or above the span.
+func (p *planner) isAdjacent(move Move) bool {
+	if move.End != "" && p.Routing.FindRoute(move.End).Shard == move.Destination {
+		return true
+	}
+	index, isBoundary := slices.BinarySearchFunc(p.Routing, move.Start, func(route keyspace.Route, key string) int { return cmp.Compare(route.Start, key) })
+	return isBoundary && index > 0 && p.Routing[index-1].Shard == move.Destination
+}
+
+func (p *planner) reversesRecentMove(move Move) bool {
+	return slices.ContainsFunc(p.RecentMoves, func(recent Move) bool {
+		return recent.Source == move.Destination && recent.Destination == move.Source && recent.Overlaps(move.Span)
+	})
+}

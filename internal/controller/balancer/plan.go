@@ -1,0 +1,151 @@
+// Package balancer decides which spans move between shards. It is pure: the same Input always
+// yields the same moves.
+//
+// A plan has three stages, in order of priority. Enforcement moves spans that violate a placement
+// rule or sit on a draining shard. Balancing relieves overloaded shards. Merging returns emptied
+// parts of a type to their neighbours. A shard takes part in at most one move at a time.
+package balancer
+
+import (
+	"slices"
+
+	"github.com/rovana-cloud/kshard/internal/keyspace"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+// Shard is a data shard as the planner sees it.
+type Shard struct {
+	ID wire.ShardID
+	// IsAvailable reports that a leader answers. Other shards take part in no new move.
+	IsAvailable bool
+	IsDraining  bool
+	IsNearFull  bool
+}
+
+// Move transfers Span, which Source owns, to Destination.
+type Move struct {
+	keyspace.Span
+	Source      wire.ShardID
+	Destination wire.ShardID
+	// Reason explains the move in logs.
+	Reason string
+}
+
+// Input is everything that a plan depends on.
+type Input struct {
+	Layout  keyspace.Layout
+	Routing keyspace.Table
+	// Shards is sorted by ID.
+	Shards  []Shard
+	Rules   Rules
+	Profile Profile
+	// ActiveMoves are under way.
+	ActiveMoves []Move
+	// RecentMoves finished within the last few minutes. Balancing does not reverse them, and
+	// merging leaves their spans alone.
+	RecentMoves []Move
+	// IsBalancing enables balancing and merging. Enforcement always runs.
+	IsBalancing bool
+}
+
+// planner holds the state of one call to Plan.
+type planner struct {
+	Input
+	// segments are the routes, joined and then cut at every rule's bounds, so that the same rules
+	// apply to all keys of a segment.
+	segments []keyspace.Route
+	reserved map[wire.ShardID]bool
+	loads    map[wire.ShardID]Load
+	// isFree marks the available shards that are in no active or planned move.
+	isFree map[wire.ShardID]bool
+	// target is the load that a shard should carry in each balanced dimension.
+	target Load
+	moves  []Move
+}
+
+// Plan returns the moves to start now. They involve disjoint shards that are in no active move.
+func Plan(input Input) []Move {
+	p := newPlanner(input)
+	p.enforceAssignments()
+	p.enforceSpreads()
+	if input.IsBalancing {
+		p.balanceLoad()
+		p.mergeEmptySpans()
+	}
+	return p.moves
+}
+
+func newPlanner(input Input) *planner {
+	p := &planner{Input: input, reserved: input.Rules.GetReservedShards(), loads: map[wire.ShardID]Load{}, isFree: map[wire.ShardID]bool{}}
+	for _, shard := range input.Shards {
+		p.isFree[shard.ID] = shard.IsAvailable
+	}
+	for _, move := range input.ActiveMoves {
+		p.reserveShards(move)
+	}
+	p.segments = p.Rules.cutRoutes(p.Routing)
+	for _, segment := range p.segments {
+		p.loads[segment.Shard] = p.loads[segment.Shard].add(p.Profile.GetLoad(segment.Span))
+	}
+	p.target = p.computeTarget()
+	return p
+}
+
+// reserveShards takes the shards of move out of the plan, and treats the move as finished.
+func (p *planner) reserveShards(move Move) {
+	p.isFree[move.Source], p.isFree[move.Destination] = false, false
+	p.Routing = p.Routing.Assign(move.Span, move.Destination)
+}
+
+func (p *planner) addMove(move Move) {
+	p.reserveShards(move)
+	p.moves = append(p.moves, move)
+}
+
+// listDestinations returns the free shards that the rules allow to receive keys of segment.
+func (p *planner) listDestinations(segment keyspace.Route) []wire.ShardID {
+	var destinations []wire.ShardID
+	for _, shard := range p.Shards {
+		if shard.ID != segment.Shard && p.isFree[shard.ID] && !shard.IsDraining && !shard.IsNearFull &&
+			p.Rules.isAllowed(segment.Start, shard.ID, p.reserved) {
+			destinations = append(destinations, shard.ID)
+		}
+	}
+	return destinations
+}
+
+func (p *planner) isDraining(id wire.ShardID) bool {
+	index := slices.IndexFunc(p.Shards, func(shard Shard) bool { return shard.ID == id })
+	return index >= 0 && p.Shards[index].IsDraining
+}
+
+// ListOwners returns the sorted, distinct shards that own keys of span.
+func ListOwners(routing keyspace.Table, span keyspace.Span) []wire.ShardID {
+	var owners []wire.ShardID
+	for _, route := range routing.Partition(span) {
+		owners = append(owners, route.Shard)
+	}
+	slices.Sort(owners)
+	return slices.Compact(owners)
+}
+
+// mergeEmptySpans moves each part of a type that has neither keys nor traffic to the shard of an
+// adjacent part of the same type.
+func (p *planner) mergeEmptySpans() {
+	for index, segment := range p.segments {
+		typePrefix := p.Layout.FindSpanScope(segment.Span).Type
+		load := p.Profile.GetLoad(segment.Span)
+		if typePrefix == "" || !p.isFree[segment.Shard] || load[Keys] > 0 || load[Requests] > 0 ||
+			slices.ContainsFunc(p.RecentMoves, func(move Move) bool { return move.Overlaps(segment.Span) }) {
+			continue
+		}
+		destinations := p.listDestinations(segment)
+		for _, neighbour := range p.segments[max(index-1, 0):min(index+2, len(p.segments))] {
+			if neighbour.Overlaps(keyspace.NewPrefixSpan(typePrefix)) && slices.Contains(destinations, neighbour.Shard) &&
+				p.keepsSpread(segment.Span, neighbour.Shard) {
+				p.addMove(Move{segment.Span, segment.Shard, neighbour.Shard, "merge an empty span"})
+				break
+			}
+		}
+	}
+}

@@ -1,0 +1,108 @@
+// Package placement selects the nodes of replicas and leaders. Its functions are pure.
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+// Node is a candidate host for a replica.
+type Node struct {
+	ID wire.NodeID
+	// Zone is the failure domain. A node without one is a failure domain of its own.
+	Zone         string
+	ReplicaCount int
+}
+
+// SelectNodes returns up to count candidates to join the members of a replica set, and increments
+// their ReplicaCount. It prefers, in order: a zone with the fewest members, a node with the fewest
+// replicas, and a zone with the most such nodes, which keeps later sets disjoint.
+func SelectNodes(candidates, members []Node, count int) []wire.NodeID {
+	members = slices.Clone(members)
+	var selected []wire.NodeID
+	for range count {
+		best := findBestCandidate(candidates, members)
+		if best == nil {
+			break
+		}
+		best.ReplicaCount++
+		members = append(members, *best)
+		selected = append(selected, best.ID)
+	}
+	return selected
+}
+
+func findBestCandidate(candidates, members []Node) *Node {
+	type tier struct {
+		zone         string
+		replicaCount int
+	}
+	tierSizes := map[tier]int{}
+	for _, node := range candidates {
+		tierSizes[tier{node.Zone, node.ReplicaCount}]++
+	}
+	memberCounts := map[string]int{}
+	for _, member := range members {
+		if member.Zone != "" {
+			memberCounts[member.Zone]++
+		}
+	}
+	var best *Node
+	for index := range candidates {
+		node := &candidates[index]
+		if slices.ContainsFunc(members, func(member Node) bool { return member.ID == node.ID }) {
+			continue
+		}
+		if best == nil || cmp.Or(
+			cmp.Compare(memberCounts[node.Zone], memberCounts[best.Zone]),
+			cmp.Compare(node.ReplicaCount, best.ReplicaCount),
+			cmp.Compare(tierSizes[tier{best.Zone, best.ReplicaCount}], tierSizes[tier{node.Zone, node.ReplicaCount}]),
+		) < 0 {
+			best = node
+		}
+	}
+	return best
+}
+
+// Group is a Raft group with a known leader.
+type Group struct {
+	Shard  wire.ShardID
+	Leader wire.NodeID
+	// Successors are the followers that could lead now.
+	Successors []wire.NodeID
+	// Weight is the positive cost of leading the group.
+	Weight float64
+}
+
+// Transfer hands the leadership of Shard to Node.
+type Transfer struct {
+	Shard wire.ShardID
+	Node  wire.NodeID
+}
+
+// transferMargin is the factor by which two nodes' difference must exceed a group's weight. Above
+// 1, every transfer lowers the sum of squared node weights, so transfers cannot cycle.
+const transferMargin = 1.25
+
+// PlanTransfers returns transfers that even out the leaders' weight over the nodes.
+func PlanTransfers(groups []Group) []Transfer {
+	weights := map[wire.NodeID]float64{}
+	for _, group := range groups {
+		weights[group.Leader] += group.Weight
+	}
+	var transfers []Transfer
+	for _, group := range groups {
+		if len(group.Successors) == 0 {
+			continue
+		}
+		successor := slices.MinFunc(group.Successors, func(a, b wire.NodeID) int { return cmp.Compare(weights[a], weights[b]) })
+		if weights[group.Leader]-weights[successor] > transferMargin*group.Weight {
+			weights[group.Leader] -= group.Weight
+			weights[successor] += group.Weight
+			transfers = append(transfers, Transfer{Shard: group.Shard, Node: successor})
+		}
+	}
+	return transfers
+}
