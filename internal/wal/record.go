@@ -1,0 +1,187 @@
+package wal
+
+import (
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+// A segment file is a file header followed by records. Integers are little-endian.
+//
+//	file header: magic (8) | format version (4) | checksum of both (4)
+//	record:      sequence (4) | offset (4) | checksum (4) | record length (4) | metadata length (4) |
+//	             metadata | data of each entry | padding to recordAlignment
+//
+// The checksum covers everything after it. The segment's sequence number and the record's own
+// offset distinguish a record from what a recycled file held before.
+const (
+	fileMagic        = "kshardwl"
+	formatVersion    = 1
+	fileHeaderSize   = 16
+	recordHeaderSize = 20
+	recordAlignment  = 8
+)
+
+var checksumTable = crc32.MakeTable(crc32.Castagnoli)
+
+// record is the metadata of one Write or of a checkpoint.
+type record struct {
+	// firstSequence is the oldest segment that must exist once this record is durable.
+	firstSequence uint32
+	// previousLength is, in a checkpoint, the valid length of the previous segment.
+	previousLength int64
+	updates        []updateRecord
+	values         []valueRecord
+}
+
+func (r *record) Code(c *wire.Codec) {
+	wire.CodeInt(c, &r.firstSequence)
+	wire.CodeInt(c, &r.previousLength)
+	wire.CodeList(c, &r.updates, (*updateRecord).code)
+	wire.CodeList(c, &r.values, (*valueRecord).code)
+}
+
+type hardState struct {
+	isSet              bool
+	term, vote, commit uint64
+}
+
+type updateRecord struct {
+	replica   wire.ReplicaID
+	isRemoved bool
+	hasReset  bool
+	reset     Position
+	// previous precedes entries[0]. Replay needs it when that entry's segment is gone.
+	previous Position
+	entries  []entryRecord
+	state    hardState
+}
+
+func (u *updateRecord) code(c *wire.Codec) {
+	wire.CodeInt(c, &u.replica)
+	c.CodeBool(&u.isRemoved)
+	if c.CodeBool(&u.hasReset); u.hasReset {
+		u.reset.code(c)
+	}
+	if wire.CodeList(c, &u.entries, (*entryRecord).code); len(u.entries) > 0 {
+		u.previous.code(c)
+	}
+	if c.CodeBool(&u.state.isSet); u.state.isSet {
+		wire.CodeInt(c, &u.state.term)
+		wire.CodeInt(c, &u.state.vote)
+		wire.CodeInt(c, &u.state.commit)
+	}
+}
+
+func (p *Position) code(c *wire.Codec) {
+	wire.CodeInt(c, &p.Index)
+	wire.CodeInt(c, &p.Term)
+}
+
+type entryRecord struct {
+	term      uint64
+	entryType raftpb.EntryType
+	length    uint32
+	checksum  uint32 // of the data, for reads after Open
+}
+
+func (e *entryRecord) code(c *wire.Codec) {
+	wire.CodeInt(c, &e.term)
+	wire.CodeInt(c, &e.entryType)
+	wire.CodeInt(c, &e.length)
+	wire.CodeInt(c, &e.checksum)
+}
+
+type valueRecord struct {
+	key       string
+	value     []byte
+	isDeleted bool
+}
+
+func (v *valueRecord) code(c *wire.Codec) {
+	c.CodeString(&v.key)
+	c.CodeBytes(&v.value)
+	c.CodeBool(&v.isDeleted)
+}
+
+func encodeFileHeader(version uint32) []byte {
+	header := binary.LittleEndian.AppendUint32([]byte(fileMagic), version)
+	return binary.LittleEndian.AppendUint32(header, crc32.Checksum(header, checksumTable))
+}
+
+// checkFileHeader does not report an unknown version as ErrCorrupt, because the remedy differs.
+func checkFileHeader(contents []byte) error {
+	if len(contents) < fileHeaderSize {
+		return fmt.Errorf("%w: file header is truncated", ErrCorrupt)
+	}
+	version := binary.LittleEndian.Uint32(contents[len(fileMagic):])
+	if string(contents[:fileHeaderSize]) != string(encodeFileHeader(version)) {
+		return fmt.Errorf("%w: file header is invalid", ErrCorrupt)
+	}
+	if version != formatVersion {
+		return fmt.Errorf("format version is %d, but this program reads version %d; run the kshard release that wrote it", version, formatVersion)
+	}
+	return nil
+}
+
+// appendRecord appends the record that belongs at offset of segment sequence. dataOffset is the
+// index of the entries' data in the result.
+func appendRecord(buffer []byte, sequence uint32, offset int64, metadata *record, updates []Update) (result []byte, dataOffset int) {
+	start := len(buffer)
+	buffer = wire.Append(append(buffer, make([]byte, recordHeaderSize)...), metadata)
+	dataOffset = len(buffer)
+	for _, update := range updates {
+		for _, entry := range update.Entries {
+			buffer = append(buffer, entry.Data...)
+		}
+	}
+	// At least one byte of padding keeps the address of an empty last entry inside the record.
+	buffer = append(buffer, make([]byte, recordAlignment-(len(buffer)-start)%recordAlignment)...)
+	encoded := buffer[start:]
+	binary.LittleEndian.PutUint32(encoded, sequence)
+	binary.LittleEndian.PutUint32(encoded[4:], uint32(offset))
+	binary.LittleEndian.PutUint32(encoded[12:], uint32(len(encoded)))
+	binary.LittleEndian.PutUint32(encoded[16:], uint32(dataOffset-start-recordHeaderSize))
+	binary.LittleEndian.PutUint32(encoded[8:], crc32.Checksum(encoded[12:], checksumTable))
+	return buffer, dataOffset
+}
+
+// findRecord returns the record at offset, or nil if there is none with a valid checksum.
+func findRecord(contents []byte, sequence uint32, offset int) []byte {
+	rest := contents[offset:]
+	if len(rest) < recordHeaderSize || binary.LittleEndian.Uint64(rest) != uint64(offset)<<32|uint64(sequence) {
+		return nil
+	}
+	length := int64(binary.LittleEndian.Uint32(rest[12:]))
+	if length < recordHeaderSize || length > int64(len(rest)) ||
+		binary.LittleEndian.Uint32(rest[8:]) != crc32.Checksum(rest[12:length], checksumTable) {
+		return nil
+	}
+	return rest[:length]
+}
+
+// decodeRecord parses a result of findRecord. dataOffset is the index of the entries' data.
+func decodeRecord(encoded []byte) (metadata *record, dataOffset int64, err error) {
+	dataOffset = recordHeaderSize + int64(binary.LittleEndian.Uint32(encoded[16:]))
+	if dataOffset > int64(len(encoded)) {
+		return nil, 0, fmt.Errorf("metadata ends at %d in a record of %d bytes", dataOffset, len(encoded))
+	}
+	metadata = &record{}
+	if err := wire.Decode(encoded[recordHeaderSize:dataOffset], metadata); err != nil {
+		return nil, 0, err
+	}
+	end := dataOffset
+	for _, update := range metadata.updates {
+		for _, entry := range update.entries {
+			end += int64(entry.length)
+		}
+	}
+	if end >= int64(len(encoded)) {
+		return nil, 0, fmt.Errorf("entries end at %d in a record of %d bytes", end, len(encoded))
+	}
+	return metadata, dataOffset, nil
+}
