@@ -1,0 +1,221 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// maxDirectWriteSize bounds the copying and encryption that one write does on the loop.
+	maxDirectWriteSize = 256 << 10
+
+	// A node that has received messages and sent nothing acknowledges them at its next check.
+	// A node that has sent messages and received nothing for maxSilentCheckCount checks closes
+	// the connection. Counting checks rather than time keeps a node that was itself paused from
+	// suspecting its peers. An idle connection carries no traffic.
+	checkInterval       = 200 * time.Millisecond
+	maxSilentCheckCount = 6
+)
+
+var (
+	errReplaced = errors.New("peer opened a newer connection")
+	errSilent   = errors.New("peer stopped acknowledging messages")
+)
+
+// connection is one TCP connection, from before its handshake until it fails. One goroutine
+// dials and reads. A second exists only while there is a backlog to write.
+type connection struct {
+	driver *Driver
+	ctx    context.Context
+	cancel context.CancelCauseFunc // closes the connection
+
+	// The fields of this group are constant after the handshake.
+	id        linkID
+	isInbound bool
+	socket    *socket
+	stream    net.Conn // the TCP connection, or TLS over socket
+
+	establishTime time.Duration // belongs to the loop; zero before the handshake ends
+
+	// mutex guards backlog and isQueueing, and is held during a direct write.
+	mutex   sync.Mutex
+	backlog net.Buffers
+	// isQueueing is set before the handshake ends and while writeBacklog runs.
+	isQueueing bool
+	queueSize  atomic.Int64 // bytes in backlog or being written from it
+
+	// silentCheckCount is zero unless messages were sent after the last received byte.
+	silentCheckCount    atomic.Int32
+	owesAcknowledgement atomic.Bool
+	isThrottled         atomic.Bool // the reader waits for the loop
+}
+
+func (d *Driver) newConnection() *connection {
+	c := &connection{driver: d, isQueueing: true}
+	c.ctx, c.cancel = context.WithCancelCause(d.ctx)
+	return c
+}
+
+// serveMessages delivers received messages until the connection fails.
+func (c *connection) serveMessages() error {
+	d := c.driver
+	d.mutex.Lock()
+	d.connections[c] = struct{}{}
+	d.mutex.Unlock()
+	d.Post(func() { d.handleEstablished(c) })
+	go c.writeBacklog()
+
+	reader := frameReader{source: c.stream, onPartialFrame: func() {
+		c.silentCheckCount.Store(0)
+		c.owesAcknowledgement.Store(true)
+	}}
+	var events []event
+	for {
+		d.waitForMailbox(&c.isThrottled)
+		frames, err := reader.readFrames()
+		if err == nil {
+			events, err = decodeFrames(events[:0], c.id.peer, frames)
+		}
+		if err != nil {
+			return err
+		}
+		if c.silentCheckCount.Store(0); len(events) == 0 {
+			continue
+		}
+		c.owesAcknowledgement.Store(true)
+		if d.enqueueEvents(len(frames), events...) {
+			c.isThrottled.Store(true)
+			d.runBatch()
+			c.isThrottled.Store(false)
+		}
+		clear(events)
+	}
+}
+
+func (c *connection) reportClosed(err error) {
+	c.cancel(err)
+	d := c.driver
+	d.mutex.Lock()
+	delete(d.connections, c)
+	d.mutex.Unlock()
+	d.Post(func() { d.handleClosed(c, context.Cause(c.ctx)) })
+}
+
+// sendFrames sends messages without blocking. It keeps frames only if isOwned is true.
+func (c *connection) sendFrames(frames []byte, isOwned bool) {
+	c.silentCheckCount.CompareAndSwap(0, 1)
+	c.writeFrames(frames, isOwned)
+}
+
+func (c *connection) writeFrames(frames []byte, isOwned bool) {
+	c.owesAcknowledgement.Store(false)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.isQueueing && len(frames) <= maxDirectWriteSize {
+		isComplete, err := c.writeDirectly(frames)
+		if err != nil {
+			c.cancel(err)
+		} else if !isComplete {
+			c.isQueueing = true
+			go c.writeBacklog()
+		}
+		return
+	}
+	if !isOwned {
+		frames = slices.Clone(frames)
+	}
+	c.backlog = append(c.backlog, frames)
+	c.queueSize.Add(int64(len(frames)))
+	if !c.isQueueing {
+		c.isQueueing = true
+		go c.writeBacklog()
+	}
+}
+
+func (c *connection) isEncrypted() bool { return c.stream != c.socket.Conn }
+
+// writeDirectly makes one non-blocking write. What does not fit stays in the socket's buffer.
+func (c *connection) writeDirectly(frames []byte) (isComplete bool, err error) {
+	if c.isEncrypted() {
+		if _, err := c.stream.Write(frames); err != nil {
+			return false, err
+		}
+		frames = nil
+	}
+	return c.socket.tryFlush(frames)
+}
+
+// writeBacklog blocks until everything queued is written, and then allows direct writes again.
+func (c *connection) writeBacklog() {
+	err := c.socket.flush()
+	for err == nil {
+		c.mutex.Lock()
+		buffers, size := c.backlog, c.queueSize.Load()
+		c.backlog, c.isQueueing = nil, len(buffers) > 0
+		c.mutex.Unlock()
+		if len(buffers) == 0 {
+			return
+		}
+		err = c.writeBuffers(buffers)
+		c.queueSize.Add(-size)
+	}
+	c.cancel(err)
+}
+
+func (c *connection) writeBuffers(buffers net.Buffers) error {
+	if !c.isEncrypted() {
+		_, err := buffers.WriteTo(c.stream)
+		return err
+	}
+	for _, buffer := range buffers {
+		for chunk := range slices.Chunk(buffer, maxDirectWriteSize) {
+			if _, err := c.stream.Write(chunk); err != nil {
+				return err
+			}
+			if err := c.socket.flush(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// monitorConnections sends acknowledgements and detects dead peers. It runs off the loop, so that
+// a long batch does not look like a dead node.
+func (d *Driver) monitorConnections() {
+	ticker := time.NewTicker(checkInterval)
+	defer ticker.Stop()
+	var connections []*connection
+	for {
+		select {
+		case <-ticker.C:
+		case <-d.ctx.Done():
+			return
+		}
+		d.mutex.Lock()
+		connections = slices.AppendSeq(connections[:0], maps.Keys(d.connections))
+		d.mutex.Unlock()
+		for _, c := range connections {
+			c.checkLiveness()
+		}
+		clear(connections)
+	}
+}
+
+func (c *connection) checkLiveness() {
+	// A throttled reader sees neither the peer's messages nor its acknowledgements.
+	isThrottled := c.isThrottled.Load()
+	if isThrottled || c.owesAcknowledgement.Load() {
+		c.writeFrames(acknowledgementFrame, false)
+	}
+	count := c.silentCheckCount.Load()
+	if count > 0 && !isThrottled && c.silentCheckCount.CompareAndSwap(count, count+1) && count >= maxSilentCheckCount {
+		c.cancel(errSilent)
+	}
+}

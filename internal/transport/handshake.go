@@ -1,0 +1,187 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+const (
+	// dialTimeout is short because a fresh attempt notices a healed partition sooner than the
+	// kernel's retransmissions do.
+	dialTimeout      = time.Second
+	handshakeTimeout = 5 * time.Second
+
+	// A hello is helloMagic, the format version (2 bytes), the body's length (2 bytes) and the body.
+	helloMagic      = "kshard\r\n"
+	helloHeaderSize = len(helloMagic) + 4
+)
+
+var errNotPeer = errors.New("the other end does not speak the kshard peer protocol; check its address, and that both nodes or neither use TLS")
+
+// hello is the first message in each direction. The dialler sends first.
+type hello struct {
+	clusterName string
+	clusterID   uint64
+	from, to    wire.NodeID
+	isBulk      bool
+}
+
+func (h *hello) Code(c *wire.Codec) {
+	c.CodeString(&h.clusterName)
+	wire.CodeInt(c, &h.clusterID)
+	wire.CodeInt(c, &h.from)
+	wire.CodeInt(c, &h.to)
+	c.CodeBool(&h.isBulk)
+}
+
+func (h *hello) encode(version uint16) []byte {
+	body := wire.Append(nil, h)
+	header := binary.LittleEndian.AppendUint16([]byte(helloMagic), version)
+	return append(binary.LittleEndian.AppendUint16(header, uint16(len(body))), body...)
+}
+
+func readHello(source io.Reader) (received hello, err error) {
+	header := make([]byte, helloHeaderSize)
+	if _, err := io.ReadFull(source, header); err != nil {
+		return received, err
+	}
+	if string(header[:len(helloMagic)]) != helloMagic {
+		return received, errNotPeer
+	}
+	body := make([]byte, binary.LittleEndian.Uint16(header[len(helloMagic)+2:]))
+	if _, err := io.ReadFull(source, body); err != nil {
+		return received, err
+	}
+	if version := binary.LittleEndian.Uint16(header[len(helloMagic):]); version != wire.FormatVersion {
+		return received, fmt.Errorf("peer uses wire format %d and this node uses %d; run compatible kshard releases", version, wire.FormatVersion)
+	}
+	err = wire.Decode(body, &received)
+	return received, err
+}
+
+// checkPeer returns an error unless received is the counterpart of the local hello h.
+func (h *hello) checkPeer(received hello) error {
+	switch {
+	case received.clusterName != h.clusterName:
+		return fmt.Errorf("peer belongs to cluster %q, not %q; check the peer addresses in the cluster file", received.clusterName, h.clusterName)
+	case received.clusterID != h.clusterID && received.clusterID != 0 && h.clusterID != 0:
+		return fmt.Errorf("peer has cluster ID %x, not %x; one of the data directories belongs to another cluster", received.clusterID, h.clusterID)
+	case received.from != h.to:
+		return fmt.Errorf("node %d answers at the address of node %d; check the peer addresses in the cluster file", received.from, h.to)
+	case received.to != h.from:
+		return fmt.Errorf("peer expects node %d at the address of node %d; check the peer addresses in the cluster file", received.to, h.from)
+	case received.from == 0 || received.from == h.from:
+		return fmt.Errorf("peer claims the invalid node ID %d", received.from)
+	}
+	return nil
+}
+
+// exchangeHellos establishes c over tcp. For an inbound connection it also sets c.id.
+func (c *connection) exchangeHellos(tcp net.Conn, host string) (err error) {
+	context.AfterFunc(c.ctx, func() { _ = tcp.Close() })
+	options := &c.driver.options
+	if c.socket, err = newSocket(tcp); err != nil {
+		return err
+	}
+	if c.stream = tcp; options.ServerTLS != nil && c.isInbound {
+		c.stream = tls.Server(c.socket, options.ServerTLS)
+	} else if options.ServerTLS != nil {
+		c.stream = tls.Client(c.socket, options.GetClientTLS(host))
+	}
+	if err := tcp.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
+		return err
+	}
+	var received hello
+	var readErr error
+	if c.isInbound {
+		// The answer is sent even if the peer is refused, so that it can report the cause too.
+		received, readErr = readHello(c.stream)
+		c.id = linkID{received.from, received.isBulk}
+	}
+	local := hello{clusterName: options.ClusterName, from: options.ID, to: c.id.peer, isBulk: c.id.isBulk}
+	if options.GetClusterID != nil {
+		local.clusterID = options.GetClusterID()
+	}
+	if _, err = c.stream.Write(local.encode(wire.FormatVersion)); err == nil && !c.isInbound {
+		received, readErr = readHello(c.stream)
+	}
+	if readErr != nil {
+		return readErr
+	}
+	if err == nil {
+		err = local.checkPeer(received)
+	}
+	if err != nil {
+		return err
+	}
+	c.socket.isBuffering = true
+	return tcp.SetDeadline(time.Time{})
+}
+
+// startDial returns a connection that queues messages while it waits for delay and then dials.
+func (d *Driver) startDial(id linkID, delay time.Duration) *connection {
+	c := d.newConnection()
+	c.id = id
+	d.goroutines.Go(func() {
+		time.Sleep(delay)
+		err := c.dialPeer()
+		if err == nil {
+			err = c.serveMessages()
+		}
+		c.reportClosed(err)
+	})
+	return c
+}
+
+func (c *connection) dialPeer() error {
+	address := c.driver.options.ResolveAddress(c.id.peer)
+	if address == "" {
+		return errors.New("peer address is unknown")
+	}
+	host, _, err := net.SplitHostPort(address)
+	if err != nil {
+		return err
+	}
+	tcp, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(c.ctx, "tcp", address)
+	if err != nil {
+		return err
+	}
+	if err = c.exchangeHellos(tcp, host); err != nil {
+		c.driver.logWarning("handshake with peer failed", "peer", c.id.peer, "address", address, "error", err)
+	}
+	return err
+}
+
+func (d *Driver) acceptConnections() {
+	for {
+		tcp, err := d.options.Listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			d.logWarning("cannot accept a peer connection", "error", err)
+			time.Sleep(maxDialBackoff)
+			continue
+		}
+		d.goroutines.Go(func() {
+			c := d.newConnection()
+			c.isInbound = true
+			if err := c.exchangeHellos(tcp, ""); err != nil {
+				c.cancel(err)
+				if !errors.Is(err, io.EOF) { // A port probe or an abandoned dial.
+					d.logWarning("refused a peer connection", "address", tcp.RemoteAddr().String(), "error", err)
+				}
+				return
+			}
+			c.reportClosed(c.serveMessages())
+		})
+	}
+}

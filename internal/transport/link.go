@@ -1,0 +1,140 @@
+package transport
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+const (
+	// maxQueueSize is the number of unsent bytes of one link at which messages are dropped.
+	maxQueueSize = 64 << 20
+	// maxRetainedBufferSize bounds the encoding buffer that a link keeps between batches.
+	maxRetainedBufferSize = 512 << 10
+	minDialBackoff        = 10 * time.Millisecond
+	maxDialBackoff        = 100 * time.Millisecond
+)
+
+// linkID names one of the two streams to a peer. Bulk messages have their own.
+type linkID struct {
+	peer   wire.NodeID
+	isBulk bool
+}
+
+// link is the sending state of one stream. It belongs to the loop.
+type link struct {
+	id linkID
+	// connections[0] carries the messages. There are two if both nodes dialled at the same time.
+	connections []*connection
+	// frames holds the messages of the current batch. If it is not empty, the link is in dirtyLinks.
+	frames       []byte
+	messageCount uint64
+	// envelope is the message being encoded. A local variable would escape to the heap.
+	envelope     wire.Envelope
+	dialBackoff  time.Duration
+	nextDialTime time.Duration
+	isFailing    bool // the last failure has been logged
+}
+
+func (d *Driver) getLink(id linkID) *link {
+	found := d.links[id]
+	if found == nil {
+		found = &link{id: id}
+		d.links[id] = found
+	}
+	return found
+}
+
+// Send implements eventloop.Driver.
+func (d *Driver) Send(to wire.NodeID, envelope wire.Envelope) {
+	_, isBulk := envelope.Message.(wire.BulkMessage)
+	l := d.getLink(linkID{to, isBulk})
+	start := len(l.frames)
+	if start > maxQueueSize || (len(l.connections) > 0 && int64(start)+l.connections[0].queueSize.Load() > maxQueueSize) {
+		d.Statistics.DroppedMessageCount.Add(1)
+		d.logWarning("dropping messages because the send queue is full", "peer", to, "limit_bytes", maxQueueSize)
+		return
+	}
+	l.envelope = envelope
+	frames := wire.Append(append(l.frames, make([]byte, frameHeaderSize)...), &l.envelope)
+	l.envelope = wire.Envelope{}
+	size := len(frames) - start - frameHeaderSize
+	if size > maxFrameSize {
+		d.Statistics.DroppedMessageCount.Add(1)
+		d.logWarning("dropping an oversized message", "peer", to, "kind", envelope.Message.GetKind(), "bytes", size, "limit_bytes", maxFrameSize)
+		return
+	}
+	binary.LittleEndian.PutUint32(frames[start:], uint32(size))
+	l.frames = frames
+	l.messageCount++
+	if start == 0 {
+		d.dirtyLinks = append(d.dirtyLinks, l)
+	}
+}
+
+// flushLinks hands the messages of the finished batch to their connections.
+func (d *Driver) flushLinks() {
+	for _, l := range d.dirtyLinks {
+		if d.isStopped.Load() {
+			return
+		}
+		d.Statistics.SentMessageCount.Add(l.messageCount)
+		d.Statistics.SentByteCount.Add(uint64(len(l.frames)))
+		isRetained := cap(l.frames) <= maxRetainedBufferSize
+		if l.id.peer == d.options.ID {
+			events, err := decodeFrames(nil, l.id.peer, slices.Clone(l.frames))
+			if err != nil {
+				d.Halt(err)
+			}
+			d.enqueueEvents(0, events...)
+		} else {
+			if len(l.connections) == 0 {
+				l.connections = append(l.connections, d.startDial(l.id, l.nextDialTime-d.GetTime()))
+			}
+			d.Statistics.WriteCount.Add(1)
+			l.connections[0].sendFrames(l.frames, !isRetained)
+		}
+		if l.frames, l.messageCount = l.frames[:0], 0; !isRetained {
+			l.frames = nil
+		}
+	}
+	d.dirtyLinks = d.dirtyLinks[:0]
+}
+
+// handleEstablished runs on the loop after a handshake, before the connection's first message.
+func (d *Driver) handleEstablished(c *connection) {
+	l := d.getLink(c.id)
+	if l.isFailing {
+		d.options.Logger.Info("connected to peer", "peer", c.id.peer, "bulk", c.id.isBulk)
+	}
+	c.establishTime, l.dialBackoff, l.isFailing = d.GetTime(), 0, false
+	if !c.isInbound {
+		return
+	}
+	// A peer dials only when it has no connection, so it has abandoned every earlier one, except
+	// possibly one that this node dialled at about the same time.
+	l.connections = slices.DeleteFunc(l.connections, func(old *connection) bool {
+		isAbandoned := old.isInbound || (old.establishTime != 0 && c.establishTime-old.establishTime > handshakeTimeout)
+		if isAbandoned {
+			old.cancel(errReplaced)
+		}
+		return isAbandoned
+	})
+	l.connections = append(l.connections, c)
+}
+
+// handleClosed runs on the loop after the last message of a connection, or after a failed dial.
+func (d *Driver) handleClosed(c *connection, cause error) {
+	l := d.getLink(c.id)
+	l.connections = slices.DeleteFunc(l.connections, func(other *connection) bool { return other == c })
+	l.dialBackoff = min(max(2*l.dialBackoff, minDialBackoff), maxDialBackoff)
+	l.nextDialTime = d.GetTime() + l.dialBackoff
+	if !l.isFailing {
+		l.isFailing = true
+		d.options.Logger.Info("no connection to peer", "peer", c.id.peer, "bulk", c.id.isBulk, "cause", cause)
+	}
+	d.Statistics.DisconnectCount.Add(1)
+	d.Loop.DeliverDisconnect(c.id.peer)
+}
