@@ -3,7 +3,7 @@
 //
 // Encoders append to a caller's buffer and take values in their stored form (package payload),
 // which they decompress directly into that buffer. After an error the appended bytes are
-// unspecified. All functions are safe for concurrent use.
+// unspecified. An Event is safe for concurrent use; other values serve one goroutine at a time.
 package etcdwire
 
 import (

@@ -2,6 +2,7 @@ package etcdwire
 
 import (
 	"fmt"
+	"math"
 
 	"github.com/rovana-cloud/kshard/internal/payload"
 	"github.com/rovana-cloud/kshard/internal/wire"
@@ -81,6 +82,9 @@ type RangeResponse struct {
 	KeyValues []wire.KeyValue
 	HasMore   bool
 	Count     int64
+
+	// encodedCount is the position of AppendChunk in KeyValues.
+	encodedCount int
 }
 
 // GetSize returns the encoded size.
@@ -97,10 +101,22 @@ func (r *RangeResponse) GetSize() int {
 
 // AppendTo appends the encoding to buffer.
 func (r *RangeResponse) AppendTo(buffer []byte) ([]byte, error) {
-	buffer = r.Header.appendTo(buffer)
-	for index := range r.KeyValues {
+	r.encodedCount = 0
+	return r.AppendChunk(buffer, math.MaxInt)
+}
+
+// AppendChunk appends the next minSize or more bytes of the encoding, or its rest. minSize must be
+// positive.
+func (r *RangeResponse) AppendChunk(buffer []byte, minSize int) ([]byte, error) {
+	if r.encodedCount == 0 {
+		buffer = r.Header.appendTo(buffer)
+	}
+	for start := len(buffer); r.encodedCount < len(r.KeyValues); r.encodedCount++ {
+		if len(buffer)-start >= minSize {
+			return buffer, nil
+		}
 		var err error
-		if buffer, err = appendKeyValue(buffer, 2, &r.KeyValues[index]); err != nil {
+		if buffer, err = appendKeyValue(buffer, 2, &r.KeyValues[r.encodedCount]); err != nil {
 			return buffer, err
 		}
 	}
@@ -119,6 +135,14 @@ func (r *RangeStreamResponse) GetSize() int { return getFieldSize(r.Chunk.GetSiz
 // AppendTo appends the encoding to buffer.
 func (r *RangeStreamResponse) AppendTo(buffer []byte) ([]byte, error) {
 	return r.Chunk.AppendTo(appendFieldStart(buffer, 1, r.Chunk.GetSize()))
+}
+
+// AppendChunk is like RangeResponse.AppendChunk.
+func (r *RangeStreamResponse) AppendChunk(buffer []byte, minSize int) ([]byte, error) {
+	if r.Chunk.encodedCount == 0 {
+		buffer = appendFieldStart(buffer, 1, r.Chunk.GetSize())
+	}
+	return r.Chunk.AppendChunk(buffer, minSize)
 }
 
 // OperationKind is the kind of an operation in a transaction. The values are the field numbers

@@ -1,0 +1,257 @@
+package grpcserver
+
+import (
+	"bytes"
+	"errors"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+	"golang.org/x/sys/unix"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+// phase is the life cycle of a connection. It only increases.
+type phase uint8
+
+const (
+	phasePreface phase = iota
+	phaseOpen
+	// phaseAnnounced follows the first GOAWAY. Calls that crossed it are still accepted, until
+	// the client acknowledges the PING behind it.
+	phaseAnnounced
+	// phaseDraining follows the final GOAWAY. The open calls finish.
+	phaseDraining
+	// phaseLingering follows the last write. Input is discarded until the client closes, because
+	// closing a socket with unread input could destroy responses in transit.
+	phaseLingering
+	phaseClosed
+)
+
+// closeTimeout bounds phaseAnnounced and phaseLingering.
+const closeTimeout = 2 * time.Second
+
+var errShuttingDown = status.Error(codes.Unavailable, "the server is shutting down: reconnect to another endpoint")
+
+// connection is the HTTP/2 state of one socket. It belongs to its worker's goroutine. An idle
+// connection holds no input or output buffer.
+type connection struct {
+	worker     *worker
+	descriptor int
+	// session is nil without TLS.
+	session   *tlsSession
+	phase     phase
+	phaseTime time.Duration
+	// hasFailed is set by a protocol error. Later input is discarded.
+	hasFailed bool
+
+	streams      map[uint32]*Stream
+	lastStreamID uint32
+
+	// partialFrame is the start of a frame, or of the preface, that spans reads.
+	partialFrame []byte
+	decoder      *hpack.Decoder
+	// partialHeaders is set between a HEADERS frame and its last CONTINUATION.
+	partialHeaders *headerBlock
+	// unacknowledgedInput counts the DATA bytes received since the last WINDOW_UPDATE.
+	unacknowledgedInput int
+
+	sendWindow          int64
+	initialStreamWindow int64
+	hasSentHeaders      bool
+	// controlFrames precede all stream output in the next write.
+	controlFrames []byte
+	// readyStreams may be able to send. Streams that wait for the connection's window are in
+	// waitingStreams, and those that wait for their own window are in neither list.
+	readyStreams, waitingStreams []*Stream
+	// queuedBytes is the size of all messages in the streams' queues.
+	queuedBytes int
+	// backlog is what the socket did not accept. While it is not empty, the worker neither reads
+	// nor encodes for this connection, which bounds its memory.
+	backlog     []byte
+	backlogTime time.Duration
+	isDirty     bool
+}
+
+func newConnection(w *worker, descriptor int, session *tlsSession) *connection {
+	c := &connection{
+		worker: w, descriptor: descriptor, session: session, phaseTime: w.now, streams: map[uint32]*Stream{},
+		decoder: hpack.NewDecoder(headerTableSize, w.headers.addField), sendWindow: defaultWindow, initialStreamWindow: defaultWindow,
+	}
+	c.decoder.SetMaxStringLength(maxHeaderSize)
+	c.sendSettings()
+	return c
+}
+
+func (c *connection) setPhase(next phase) { c.phase, c.phaseTime = next, c.worker.now }
+
+func (c *connection) markDirty() {
+	if !c.isDirty {
+		c.isDirty = true
+		c.worker.dirtyConnections = append(c.worker.dirtyConnections, c)
+	}
+}
+
+func (c *connection) addQueuedBytes(delta int) {
+	c.queuedBytes += delta
+	c.worker.queuedBytes += delta
+}
+
+func isRetryable(err error) bool { return errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EINTR) }
+
+// handleReadiness writes the backlog, and then reads the socket once.
+func (c *connection) handleReadiness() {
+	if len(c.backlog) > 0 && !c.writeBacklog() {
+		return
+	}
+	length, err := readSocket(c.descriptor, c.worker.readBuffer)
+	switch {
+	case length > 0:
+		c.consumeSocketData(c.worker.readBuffer[:length])
+	case !isRetryable(err):
+		c.close()
+	}
+}
+
+func (c *connection) consumeSocketData(data []byte) {
+	if c.session == nil {
+		c.consumeInput(data)
+	} else if err := c.session.decrypt(data, c.worker.plaintextBuffer, c.consumeInput); err != nil {
+		c.close()
+	}
+}
+
+// writeBacklog reports whether the socket accepted all of the backlog.
+func (c *connection) writeBacklog() bool {
+	if c.backlog = c.writeSome(c.backlog); len(c.backlog) > 0 || c.phase == phaseClosed {
+		return false
+	}
+	c.backlog = nil
+	c.setInterest(false)
+	c.markDirty()
+	return c.phase != phaseClosed
+}
+
+// writeSome writes data once and returns the unwritten rest.
+func (c *connection) writeSome(data []byte) []byte {
+	length, err := writeSocket(c.descriptor, data)
+	if err != nil && !isRetryable(err) {
+		c.close()
+		return nil
+	}
+	if length > 0 {
+		c.backlogTime = c.worker.now
+		return data[length:]
+	}
+	return data
+}
+
+func (c *connection) setInterest(isWriting bool) {
+	if c.worker.poller.setInterest(c.descriptor, isWriting) != nil {
+		c.close()
+	}
+}
+
+// flush sends the pending output in one write.
+func (c *connection) flush() {
+	if c.phase >= phaseLingering || len(c.backlog) > 0 {
+		return
+	}
+	w := c.worker
+	w.writeBuffer = c.appendOutput(w.writeBuffer[:0])
+	data := w.writeBuffer
+	if c.session != nil && len(data) > 0 {
+		var err error
+		if w.ciphertextBuffer, err = c.session.encrypt(w.ciphertextBuffer[:0], data); err != nil {
+			c.close()
+			return
+		}
+		data = w.ciphertextBuffer
+	}
+	if len(data) > 0 {
+		data = c.writeSome(data)
+	}
+	switch {
+	case len(data) > 0:
+		c.backlog, c.backlogTime = bytes.Clone(data), w.now
+		c.setInterest(true)
+	case c.phase == phaseDraining && len(c.streams) == 0 && len(c.controlFrames) == 0:
+		c.setPhase(phaseLingering)
+		if unix.Shutdown(c.descriptor, unix.SHUT_WR) != nil {
+			c.close()
+		}
+	}
+}
+
+func (c *connection) startDraining() {
+	if c.phase == phasePreface {
+		c.close()
+	}
+	if c.phase != phaseOpen {
+		return
+	}
+	c.setPhase(phaseAnnounced)
+	c.sendGoAway(maxStreamID, http2.ErrCodeNo, "")
+	c.sendControlFrame(http2.FramePing, 0, 0, drainPingData[:])
+	for _, stream := range c.streams {
+		if stream.method != nil && stream.method.IsBidirectional {
+			stream.fail(errShuttingDown)
+		}
+	}
+}
+
+func (c *connection) stopAcceptingStreams() {
+	c.setPhase(phaseDraining)
+	c.sendGoAway(c.lastStreamID, http2.ErrCodeNo, "")
+}
+
+// fail reports a connection error to the client and drops all calls.
+func (c *connection) fail(code http2.ErrCode, reason string) {
+	c.worker.options.Logger.Debug("closing a client connection after an HTTP/2 error", "code", code.String(), "reason", reason)
+	c.hasFailed = true
+	c.setPhase(phaseDraining)
+	c.sendGoAway(c.lastStreamID, code, reason)
+	c.releaseStreams()
+}
+
+func (c *connection) releaseStreams() {
+	for _, stream := range c.streams {
+		stream.release()
+	}
+	c.readyStreams, c.waitingStreams = nil, nil
+}
+
+func (c *connection) close() {
+	if c.phase == phaseClosed {
+		return
+	}
+	c.setPhase(phaseClosed)
+	c.releaseStreams()
+	c.backlog = nil
+	delete(c.worker.connections, c.descriptor)
+	c.worker.poller.remove(c.descriptor)
+	_ = unix.Close(c.descriptor)
+	c.worker.server.connectionCount.Add(-1)
+}
+
+func (c *connection) checkTimeouts() {
+	now, stallTimeout := c.worker.now, c.worker.options.StallTimeout
+	switch phaseAge := now - c.phaseTime; {
+	case c.phase == phasePreface && phaseAge > stallTimeout,
+		c.phase == phaseLingering && phaseAge > closeTimeout,
+		len(c.backlog) > 0 && now-c.backlogTime > stallTimeout:
+		c.close()
+	case c.phase == phaseAnnounced && phaseAge > closeTimeout:
+		c.stopAcceptingStreams()
+	}
+	for _, stream := range c.streams {
+		isLongLived := stream.method != nil && stream.method.IsBidirectional && !stream.isFinishing
+		isAwaitingClient := len(stream.partialInput) > 0 || (!isLongLived && (len(stream.queue) > 0 || !stream.hasRequest))
+		if isAwaitingClient && now-stream.progressTime > stallTimeout {
+			// Clients map CANCEL to Canceled and would resend a write; this code maps to
+			// ResourceExhausted.
+			c.resetStream(stream, http2.ErrCodeEnhanceYourCalm)
+		}
+	}
+}

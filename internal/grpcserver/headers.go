@@ -1,0 +1,174 @@
+package grpcserver
+
+import (
+	"bytes"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+const (
+	contentType = "application/grpc"
+	// maxStatusMessageLength keeps percent-encoded trailers within one frame.
+	maxStatusMessageLength = 4096
+	// minRefusedQueuedBytes is the backlog from which MaxQueuedBytes applies to a connection.
+	minRefusedQueuedBytes = 256 << 10
+	// emptyTableUpdate is the HPACK instruction that sets the dynamic table's size to zero.
+	// Responses use no dynamic table, so their header blocks are constants.
+	emptyTableUpdate = 0x20
+)
+
+var (
+	responseHeaderBlock = encodeFields(hpack.HeaderField{Name: ":status", Value: "200"}, hpack.HeaderField{Name: "content-type", Value: contentType})
+	successTrailerBlock = encodeFields(hpack.HeaderField{Name: "grpc-status", Value: "0"})
+
+	errNotGRPC        = status.Error(codes.InvalidArgument, "this port serves only gRPC: the method must be POST and the content-type application/grpc")
+	errHeadersTooLong = status.Errorf(codes.ResourceExhausted, "the request headers exceed %d bytes", maxHeaderSize)
+	errTooManyStreams = status.Error(codes.ResourceExhausted, "the server has too many open calls: retry later")
+	errQueuedBytes    = status.Error(codes.ResourceExhausted, "too many response bytes are queued: read the earlier responses of this connection")
+)
+
+func encodeFields(fields ...hpack.HeaderField) []byte {
+	var buffer bytes.Buffer
+	encoder := hpack.NewEncoder(&buffer)
+	encoder.SetMaxDynamicTableSize(0)
+	for _, field := range fields {
+		_ = encoder.WriteField(field) // A bytes.Buffer never fails.
+	}
+	return bytes.TrimPrefix(buffer.Bytes(), []byte{emptyTableUpdate})
+}
+
+// encodeTrailers returns the header block that carries the gRPC status of err.
+func encodeTrailers(err error) []byte {
+	if err == nil {
+		return successTrailerBlock
+	}
+	result := status.Convert(err)
+	var message strings.Builder
+	for _, character := range []byte(result.Message()[:min(len(result.Message()), maxStatusMessageLength)]) {
+		if character < ' ' || character > '~' || character == '%' {
+			fmt.Fprintf(&message, "%%%02X", character)
+		} else {
+			message.WriteByte(character)
+		}
+	}
+	return encodeFields(
+		hpack.HeaderField{Name: "grpc-status", Value: strconv.Itoa(int(result.Code()))},
+		hpack.HeaderField{Name: "grpc-message", Value: message.String()})
+}
+
+// requestHeaders collects the fields of the header block that is being decoded.
+type requestHeaders struct {
+	path           string
+	isPost, isGRPC bool
+	size           int
+}
+
+func (h *requestHeaders) addField(field hpack.HeaderField) {
+	h.size += int(field.Size())
+	switch field.Name {
+	case ":path":
+		h.path = field.Value
+	case ":method":
+		h.isPost = field.Value == "POST"
+	case "content-type":
+		h.isGRPC = strings.HasPrefix(field.Value, contentType)
+	}
+}
+
+// headerBlock is a header block that spans frames.
+type headerBlock struct {
+	streamID uint32
+	flags    http2.Flags
+	data     []byte
+}
+
+func (c *connection) handleContinuation(flags http2.Flags, fragment []byte) {
+	block := c.partialHeaders
+	if block.data = append(block.data, fragment...); len(block.data) > maxHeaderSize {
+		c.fail(http2.ErrCodeEnhanceYourCalm, "header block exceeds SETTINGS_MAX_HEADER_LIST_SIZE")
+	} else if flags.Has(http2.FlagContinuationEndHeaders) {
+		c.partialHeaders = nil
+		c.handleHeaders(block.streamID, block.flags|http2.FlagHeadersEndHeaders, block.data)
+	}
+}
+
+func (c *connection) handleHeaders(streamID uint32, flags http2.Flags, block []byte) {
+	if !flags.Has(http2.FlagHeadersEndHeaders) {
+		c.partialHeaders = &headerBlock{streamID: streamID, flags: flags, data: bytes.Clone(block)}
+		return
+	}
+	// Every block is decoded, also that of a refused call, to keep the HPACK table in step.
+	c.worker.headers = requestHeaders{}
+	if _, err := c.decoder.Write(block); err != nil || c.decoder.Close() != nil {
+		c.fail(http2.ErrCodeCompression, "malformed HPACK header block")
+		return
+	}
+	if streamID <= c.lastStreamID {
+		// gRPC requests have no trailers.
+		if stream := c.streams[streamID]; stream != nil {
+			c.resetStream(stream, http2.ErrCodeProtocol)
+		}
+		return
+	}
+	if c.phase == phaseDraining {
+		return
+	}
+	c.lastStreamID = streamID
+	if len(c.streams) >= c.worker.options.MaxStreamsPerConnection {
+		c.sendIntegerFrame(http2.FrameRSTStream, streamID, uint32(http2.ErrCodeRefusedStream))
+		return
+	}
+	stream := &Stream{connection: c, id: streamID, sendWindow: c.initialStreamWindow, progressTime: c.worker.now}
+	c.streams[streamID] = stream
+	c.worker.streamCount++
+	var err error
+	if stream.method, err = c.admitCall(&c.worker.headers); err != nil {
+		stream.fail(err)
+	}
+	if flags.Has(http2.FlagHeadersEndStream) {
+		stream.closeInput()
+	}
+}
+
+func (c *connection) admitCall(headers *requestHeaders) (*Method, error) {
+	w := c.worker
+	switch {
+	case headers.size > maxHeaderSize:
+		return nil, errHeadersTooLong
+	case !headers.isPost || !headers.isGRPC:
+		return nil, errNotGRPC
+	case w.isAboveShare(w.streamCount, w.options.MaxStreams):
+		return nil, errTooManyStreams
+	case c.queuedBytes >= minRefusedQueuedBytes && w.isAboveShare(w.queuedBytes, w.options.MaxQueuedBytes):
+		return nil, errQueuedBytes
+	}
+	method, err := w.handler.FindMethod(headers.path)
+	if err == nil && method.IsBidirectional && c.phase != phaseOpen {
+		return nil, errShuttingDown
+	}
+	return method, err
+}
+
+// appendHeadersFrame appends one HEADERS frame of stream. It starts with the response headers if
+// those have not been sent. Non-empty trailers end the stream.
+func (s *Stream) appendHeadersFrame(buffer, trailers []byte) []byte {
+	flags, length := http2.FlagHeadersEndHeaders, len(trailers)
+	if length > 0 {
+		flags |= http2.FlagHeadersEndStream
+	}
+	var headers []byte
+	if !s.hasSentHeaders {
+		s.hasSentHeaders, headers = true, responseHeaderBlock
+	}
+	if c := s.connection; !c.hasSentHeaders {
+		c.hasSentHeaders, headers = true, append([]byte{emptyTableUpdate}, headers...)
+	}
+	buffer = appendFrameHeader(buffer, len(headers)+length, http2.FrameHeaders, flags, s.id)
+	return append(append(buffer, headers...), trailers...)
+}

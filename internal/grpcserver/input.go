@@ -1,0 +1,263 @@
+package grpcserver
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+
+	"golang.org/x/net/http2"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+var (
+	errCompressed     = status.Error(codes.Unimplemented, "compressed messages are not supported: disable gRPC compression in the client")
+	errMissingRequest = status.Error(codes.InvalidArgument, "the call ended before a complete request message")
+	errPartialBytes   = status.Error(codes.ResourceExhausted, "too many bytes of incomplete requests are buffered: retry later")
+)
+
+// getUnitSize returns the size of the preface or frame that data starts with.
+func (c *connection) getUnitSize(data []byte) int {
+	if c.phase == phasePreface {
+		return len(http2.ClientPreface)
+	}
+	return getFrameSize(data)
+}
+
+// consumeInput handles the next bytes from the client. Only a frame that spans reads is copied.
+func (c *connection) consumeInput(data []byte) {
+	for len(data) > 0 && !c.hasFailed && c.phase < phaseLingering {
+		unit, size := data, c.getUnitSize(data)
+		if len(c.partialFrame) > 0 || size > len(data) {
+			length := min(len(data), c.getUnitSize(c.partialFrame)-len(c.partialFrame))
+			c.partialFrame, data = append(c.partialFrame, data[:length]...), data[length:]
+			unit, size = c.partialFrame, c.getUnitSize(c.partialFrame)
+		} else {
+			data = data[size:]
+		}
+		switch {
+		case size > frameHeaderSize+maxFrameSize:
+			c.fail(http2.ErrCodeFrameSize, "frame exceeds SETTINGS_MAX_FRAME_SIZE")
+		case size > len(unit):
+			continue
+		case c.phase != phasePreface:
+			c.handleFrame(unit[:size])
+		case string(unit[:size]) == http2.ClientPreface:
+			c.setPhase(phaseOpen)
+		default:
+			c.fail(http2.ErrCodeProtocol, "invalid connection preface: this port serves only gRPC over HTTP/2")
+		}
+		c.partialFrame = nil
+	}
+}
+
+// handleFrame parses the frames of every call in place, and leaves the others to http2.Framer.
+func (c *connection) handleFrame(frame []byte) {
+	frameType, flags, payload := http2.FrameType(frame[3]), http2.Flags(frame[4]), frame[frameHeaderSize:]
+	streamID := binary.BigEndian.Uint32(frame[5:]) & maxStreamID
+	isContinuation := frameType == http2.FrameContinuation
+	switch {
+	case isContinuation != (c.partialHeaders != nil), isContinuation && streamID != c.partialHeaders.streamID:
+		c.fail(http2.ErrCodeProtocol, "CONTINUATION frames must directly follow their HEADERS frame")
+	case isContinuation:
+		c.handleContinuation(flags, payload)
+	case frameType != http2.FrameData && frameType != http2.FrameHeaders:
+		c.handleControlFrame(frame)
+	default:
+		content, isValid := trimPayload(frameType, flags, payload)
+		switch {
+		case !isValid || streamID%2 == 0:
+			c.fail(http2.ErrCodeProtocol, "DATA or HEADERS frame has invalid padding or an even stream ID")
+		case frameType == http2.FrameHeaders:
+			c.handleHeaders(streamID, flags, content)
+		default:
+			c.handleData(streamID, flags, content, len(payload))
+		}
+	}
+}
+
+// trimPayload removes the padding and the priority from a DATA or HEADERS payload.
+func trimPayload(frameType http2.FrameType, flags http2.Flags, payload []byte) (content []byte, isValid bool) {
+	const prioritySize = 5
+	start, end := 0, len(payload)
+	if flags.Has(http2.FlagDataPadded) {
+		if end == 0 {
+			return nil, false
+		}
+		start, end = 1, end-int(payload[0])
+	}
+	if frameType == http2.FrameHeaders && flags.Has(http2.FlagHeadersPriority) {
+		start += prioritySize
+	}
+	if start > end {
+		return nil, false
+	}
+	return payload[start:end], true
+}
+
+// findStream returns nil for a stream that has ended. A stream that never began is an error.
+func (c *connection) findStream(streamID uint32) *Stream {
+	if streamID > c.lastStreamID && c.phase < phaseDraining {
+		c.fail(http2.ErrCodeProtocol, "frame for an idle stream")
+	}
+	return c.streams[streamID]
+}
+
+func (c *connection) handleData(streamID uint32, flags http2.Flags, content []byte, payloadLength int) {
+	c.acknowledgeInput(0, &c.unacknowledgedInput, payloadLength, connectionReceiveWindow)
+	stream := c.findStream(streamID)
+	if stream == nil {
+		return
+	}
+	if stream.isInputClosed {
+		c.resetStream(stream, http2.ErrCodeStreamClosed)
+		return
+	}
+	stream.consumeData(content)
+	if flags.Has(http2.FlagDataEndStream) {
+		stream.closeInput()
+	} else {
+		c.acknowledgeInput(streamID, &stream.unacknowledgedInput, payloadLength, streamReceiveWindow)
+	}
+}
+
+func (s *Stream) isExpectingRequest() bool {
+	return !s.isFinishing && (!s.hasRequest || s.method.IsBidirectional)
+}
+
+// consumeData passes each complete message to the method. Only a message that spans frames is
+// copied.
+func (s *Stream) consumeData(data []byte) {
+	if !s.isExpectingRequest() || len(data) == 0 {
+		return
+	}
+	w := s.connection.worker
+	s.progressTime = w.now
+	if len(s.partialInput) > 0 {
+		s.setPartialInput(append(s.partialInput, data...))
+		data = s.partialInput
+	}
+	for len(data) >= messagePrefixSize && s.isExpectingRequest() {
+		size := int(binary.BigEndian.Uint32(data[1:]))
+		if err := s.checkMessagePrefix(data[0], size); err != nil {
+			s.fail(err)
+			return
+		}
+		if size += messagePrefixSize; size > len(data) {
+			break
+		}
+		s.hasRequest = true
+		s.method.HandleMessage(s, data[messagePrefixSize:size:size])
+		data = data[size:]
+	}
+	switch {
+	case len(data) == 0 || !s.isExpectingRequest():
+		s.setPartialInput(nil)
+	case w.isAboveShare(w.partialBytes+len(data)-len(s.partialInput), w.options.MaxPartialBytes):
+		s.fail(errPartialBytes)
+	case len(s.partialInput) == 0 || &data[0] != &s.partialInput[0]:
+		s.setPartialInput(bytes.Clone(data))
+	}
+}
+
+func (s *Stream) checkMessagePrefix(compressionFlag byte, size int) error {
+	switch {
+	case compressionFlag != 0:
+		return errCompressed
+	case size <= s.method.MaxMessageSize:
+		return nil
+	case s.method.TooLargeError != nil:
+		return s.method.TooLargeError
+	default:
+		return status.Errorf(codes.ResourceExhausted, "the request has %d bytes, the limit is %d", size, s.method.MaxMessageSize)
+	}
+}
+
+func (s *Stream) closeInput() {
+	s.isInputClosed = true
+	if s.isExpectingRequest() && (len(s.partialInput) > 0 || !s.method.IsBidirectional) {
+		s.fail(errMissingRequest)
+	}
+}
+
+func (c *connection) handleControlFrame(data []byte) {
+	c.worker.frameReader.Reset(data)
+	frame, err := c.worker.framer.ReadFrame()
+	if err != nil {
+		code := http2.ConnectionError(http2.ErrCodeProtocol)
+		errors.As(err, &code)
+		c.fail(http2.ErrCode(code), "malformed "+http2.FrameType(data[3]).String()+" frame")
+		return
+	}
+	switch frame := frame.(type) {
+	case *http2.SettingsFrame:
+		c.handleSettings(frame)
+	case *http2.PingFrame:
+		c.handlePing(frame)
+	case *http2.WindowUpdateFrame:
+		c.handleWindowUpdate(frame)
+	case *http2.RSTStreamFrame:
+		if stream := c.findStream(frame.StreamID); stream != nil {
+			stream.release()
+		}
+	case *http2.PushPromiseFrame:
+		c.fail(http2.ErrCodeProtocol, "a client must not send PUSH_PROMISE")
+	}
+}
+
+func (c *connection) handleSettings(frame *http2.SettingsFrame) {
+	if frame.IsAck() {
+		return
+	}
+	window := c.initialStreamWindow
+	for index := range frame.NumSettings() {
+		setting := frame.Setting(index)
+		var code http2.ConnectionError
+		if errors.As(setting.Valid(), &code) {
+			c.fail(http2.ErrCode(code), "invalid value of SETTINGS_"+setting.ID.String())
+			return
+		}
+		if setting.ID == http2.SettingInitialWindowSize {
+			window = int64(setting.Val)
+		}
+	}
+	c.sendControlFrame(http2.FrameSettings, http2.FlagSettingsAck, 0, nil)
+	if delta := window - c.initialStreamWindow; delta != 0 {
+		c.initialStreamWindow = window
+		for _, stream := range c.streams {
+			stream.addSendWindow(delta)
+		}
+	}
+}
+
+func (c *connection) handlePing(frame *http2.PingFrame) {
+	switch {
+	case !frame.IsAck():
+		c.sendControlFrame(http2.FramePing, http2.FlagPingAck, 0, frame.Data[:])
+	case frame.Data == drainPingData && c.phase == phaseAnnounced:
+		c.stopAcceptingStreams()
+	}
+}
+
+func (c *connection) handleWindowUpdate(frame *http2.WindowUpdateFrame) {
+	if frame.StreamID != 0 {
+		if stream := c.findStream(frame.StreamID); stream != nil {
+			stream.addSendWindow(int64(frame.Increment))
+		}
+		return
+	}
+	if c.sendWindow += int64(frame.Increment); c.sendWindow > maxWindow {
+		c.fail(http2.ErrCodeFlowControl, "connection window exceeds 2^31-1")
+	} else if len(c.waitingStreams) > 0 {
+		c.readyStreams, c.waitingStreams = append(c.readyStreams, c.waitingStreams...), nil
+		c.markDirty()
+	}
+}
+
+func (s *Stream) addSendWindow(delta int64) {
+	if s.sendWindow += delta; s.sendWindow > maxWindow {
+		s.connection.resetStream(s, http2.ErrCodeFlowControl)
+	} else {
+		s.markReady()
+	}
+}

@@ -1,0 +1,193 @@
+package grpcserver
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+
+	"golang.org/x/net/http2"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+const (
+	// streamQuantum is how much one stream sends before the next has its turn.
+	streamQuantum = 64 << 10
+	// maxPooledTransferSize keeps the buffers of rare large messages out of the pool.
+	maxPooledTransferSize = 2 << 20
+	// maxIdleControlCapacity is the largest control-frame buffer that a connection keeps.
+	maxIdleControlCapacity = 128
+)
+
+// transfer is a message that does not fit in one frame or in the send window.
+type transfer struct {
+	// buffer[offset:] is encoded and unsent.
+	buffer []byte
+	offset int
+	// unencodedSize is the part of the message that follows buffer.
+	unencodedSize int
+}
+
+var transferPool = sync.Pool{New: func() any { return new(transfer) }}
+
+func (s *Stream) releaseTransfer() {
+	if s.transfer != nil && cap(s.transfer.buffer) <= maxPooledTransferSize {
+		transferPool.Put(s.transfer)
+	}
+	s.transfer = nil
+}
+
+// appendOutput appends the control frames, and then the output of the ready streams in
+// round-robin order, until about maxWriteSize.
+func (c *connection) appendOutput(buffer []byte) []byte {
+	buffer = append(buffer, c.controlFrames...)
+	if c.controlFrames = c.controlFrames[:0]; cap(c.controlFrames) > maxIdleControlCapacity {
+		c.controlFrames = nil
+	}
+	index := 0
+	for ; index < len(c.readyStreams) && len(buffer) < maxWriteSize; index++ {
+		stream := c.readyStreams[index]
+		buffer = stream.appendOutput(buffer)
+		switch {
+		case len(stream.queue) == 0 || stream.sendWindow <= 0:
+			stream.isReady = false
+		case c.sendWindow <= 0:
+			c.waitingStreams = append(c.waitingStreams, stream)
+		default:
+			c.readyStreams = append(c.readyStreams, stream)
+		}
+	}
+	if c.readyStreams = slices.Delete(c.readyStreams, 0, index); len(c.readyStreams) > 0 {
+		c.markDirty()
+	}
+	if len(c.waitingStreams) > 2*len(c.streams) {
+		c.waitingStreams = slices.DeleteFunc(c.waitingStreams, func(s *Stream) bool { return s.isClosed })
+	}
+	return buffer
+}
+
+// appendOutput appends about streamQuantum bytes at most. It stops earlier only if the queue is
+// empty or its first item is a message that lacks a send window.
+func (s *Stream) appendOutput(buffer []byte) []byte {
+	c, limit := s.connection, len(buffer)+streamQuantum
+	for len(s.queue) > 0 {
+		item := &s.queue[0]
+		if item.message != nil {
+			window := int(min(s.sendWindow, c.sendWindow, maxFrameSize))
+			if window <= 0 || len(buffer) >= limit {
+				return buffer
+			}
+			var err error
+			if buffer, err = s.appendDataFrame(buffer, item, window); err != nil {
+				return s.appendFailure(buffer, err)
+			}
+			if s.transfer != nil {
+				continue
+			}
+			c.addQueuedBytes(-item.size)
+		}
+		sent := *item
+		if *item = (outputItem{}); len(s.queue) == 1 {
+			s.queue = s.queue[:0]
+		} else {
+			s.queue = s.queue[1:]
+		}
+		if sent.callback != nil {
+			sent.callback()
+		}
+		if sent.isLast {
+			return s.appendStatus(buffer, sent.err)
+		}
+	}
+	return buffer
+}
+
+func appendMessagePrefix(buffer []byte, size int) []byte {
+	return binary.BigEndian.AppendUint32(append(buffer, 0), uint32(size))
+}
+
+// appendDataFrame appends up to window bytes of the item's message. It leaves s.transfer set if
+// more remains. After an error it has appended no part of the message.
+func (s *Stream) appendDataFrame(buffer []byte, item *outputItem, window int) ([]byte, error) {
+	if !s.hasSentHeaders {
+		buffer = s.appendHeadersFrame(buffer, nil)
+	}
+	length := messagePrefixSize + item.size
+	if s.transfer == nil && length <= window {
+		start := len(buffer)
+		extended, err := item.message.AppendTo(appendMessagePrefix(appendFrameHeader(buffer, length, http2.FrameData, 0, s.id), item.size))
+		if err == nil && len(extended)-start != frameHeaderSize+length {
+			err = newSizeError(item)
+		}
+		if err != nil {
+			return buffer, err
+		}
+		buffer = extended
+	} else {
+		if err := s.fillTransfer(item); err != nil {
+			return buffer, err
+		}
+		t := s.transfer
+		length = min(window, len(t.buffer)-t.offset)
+		buffer = append(appendFrameHeader(buffer, length, http2.FrameData, 0, s.id), t.buffer[t.offset:t.offset+length]...)
+		if t.offset += length; t.offset == len(t.buffer) && t.unencodedSize == 0 {
+			s.releaseTransfer()
+		}
+	}
+	s.sendWindow -= int64(length)
+	s.connection.sendWindow -= int64(length)
+	s.progressTime = s.connection.worker.now
+	return buffer, nil
+}
+
+func newSizeError(item *outputItem) error {
+	return fmt.Errorf("the encoding of %T differs from its declared size of %d bytes", item.message, item.size)
+}
+
+// fillTransfer makes sure that s.transfer has unsent bytes.
+func (s *Stream) fillTransfer(item *outputItem) error {
+	t := s.transfer
+	switch {
+	case t == nil && item.size > math.MaxInt32:
+		return fmt.Errorf("the response has %d bytes, the limit is %d", item.size, math.MaxInt32)
+	case t == nil:
+		t = transferPool.Get().(*transfer)
+		*t = transfer{buffer: appendMessagePrefix(t.buffer[:0], item.size), unencodedSize: item.size}
+		s.transfer = t
+	case t.offset == len(t.buffer):
+		t.buffer, t.offset = t.buffer[:0], 0
+	default:
+		return nil
+	}
+	start := len(t.buffer)
+	var err error
+	message, isChunked := item.message.(ChunkedMessage)
+	if isChunked {
+		t.buffer, err = message.AppendChunk(t.buffer, streamQuantum)
+	} else {
+		t.buffer, err = item.message.AppendTo(slices.Grow(t.buffer, item.size))
+	}
+	t.unencodedSize -= len(t.buffer) - start
+	if err == nil && (t.unencodedSize < 0 || (t.unencodedSize > 0 && (!isChunked || len(t.buffer) == start))) {
+		return newSizeError(item)
+	}
+	return err
+}
+
+// appendStatus ends the call.
+func (s *Stream) appendStatus(buffer []byte, err error) []byte {
+	buffer = s.appendHeadersFrame(buffer, encodeTrailers(err))
+	if !s.isInputClosed {
+		buffer = binary.BigEndian.AppendUint32(appendFrameHeader(buffer, 4, http2.FrameRSTStream, 0, s.id), uint32(http2.ErrCodeNo))
+	}
+	s.release()
+	return buffer
+}
+
+// appendFailure ends a call whose response cannot be encoded.
+func (s *Stream) appendFailure(buffer []byte, err error) []byte {
+	s.connection.worker.options.Logger.Error("cannot encode a response", "error", err)
+	return s.appendStatus(buffer, status.Errorf(codes.Internal, "cannot encode the response: %v", err))
+}

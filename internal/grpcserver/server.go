@@ -1,0 +1,211 @@
+// Package grpcserver is a gRPC server that runs directly on non-blocking sockets, with no
+// goroutine per call or per connection.
+//
+// A few workers share the connections. Each worker is one goroutine that owns all state of its
+// connections and repeats four steps: read every ready socket once and pass the complete request
+// messages to its Handler; take the responses that other goroutines have queued; encode them; and
+// write each connection once. Nothing blocks, so a client that stops reading delays only itself.
+//
+// The server ignores call metadata and grpc-timeout: a client cancels a call at its own deadline.
+// It supports neither message compression nor HTTP/1.
+package grpcserver
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Method is the implementation of one gRPC method.
+type Method struct {
+	// HandleMessage receives a request on the stream's worker and must not block. message is
+	// valid only until it returns.
+	HandleMessage func(stream *Stream, message []byte)
+	// IsBidirectional marks a long-lived call with any number of requests. Shutdown ends such a
+	// call with Unavailable instead of waiting for it, and StallTimeout does not apply to its
+	// flow-control window. Any other method receives exactly one request.
+	IsBidirectional bool
+	// MaxMessageSize is the size limit of one request, in bytes.
+	MaxMessageSize int
+	// TooLargeError replaces the ResourceExhausted status of a request above MaxMessageSize.
+	TooLargeError error
+}
+
+// Handler serves the calls of one worker. Its methods run on that worker and must not block.
+type Handler interface {
+	// FindMethod returns the method for a path such as "/package.Service/Method", or the status
+	// error with which the call is refused.
+	FindMethod(path string) (*Method, error)
+	// FinishBatch follows every group of callbacks, before the worker waits for more work.
+	FinishBatch()
+}
+
+// Options configures a Server. A zero limit selects its default.
+type Options struct {
+	// NewHandler is called once for each worker.
+	NewHandler func() Handler
+	// TLSConfig enables TLS. The listener itself must be a plain one.
+	TLSConfig *tls.Config
+	// Logger defaults to discarding.
+	Logger *slog.Logger
+	// WorkerCount defaults to half of GOMAXPROCS, from 1 to 8.
+	WorkerCount int
+	// MaxConnections defaults to 50,000. Further connections are closed at once.
+	MaxConnections int
+	// MaxStreamsPerConnection defaults to 65,536. Clients queue further calls themselves.
+	MaxStreamsPerConnection int
+	// MaxStreams bounds the open calls of all connections. It defaults to 1,000,000.
+	MaxStreams int
+	// MaxPartialBytes bounds the incompletely received requests. It defaults to 512 MiB.
+	MaxPartialBytes int
+	// MaxQueuedBytes is the size of all unsent responses above which connections with a backlog
+	// of their own are refused new calls. It defaults to 1 GiB.
+	MaxQueuedBytes int
+	// StallTimeout ends a connection or a call that has output to send, or a request to complete,
+	// and makes no progress. It also bounds the handshake. It defaults to one minute.
+	StallTimeout time.Duration
+}
+
+func (o *Options) setDefaults() {
+	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
+	o.WorkerCount = cmp.Or(o.WorkerCount, min(max(runtime.GOMAXPROCS(0)/2, 1), 8))
+	o.MaxConnections = cmp.Or(o.MaxConnections, 50_000)
+	o.MaxStreamsPerConnection = cmp.Or(o.MaxStreamsPerConnection, 1<<16)
+	o.MaxStreams = cmp.Or(o.MaxStreams, 1_000_000)
+	o.MaxPartialBytes = cmp.Or(o.MaxPartialBytes, 512<<20)
+	o.MaxQueuedBytes = cmp.Or(o.MaxQueuedBytes, 1<<30)
+	o.StallTimeout = cmp.Or(o.StallTimeout, time.Minute)
+	if o.TLSConfig != nil {
+		o.TLSConfig = adaptTLSConfig(o.TLSConfig)
+	}
+}
+
+// Server accepts connections from one listener. Its methods are safe for concurrent use.
+type Server struct {
+	options  Options
+	listener net.Listener
+	workers  []*worker
+
+	// connectionCount includes the connections that are still in their TLS handshake.
+	connectionCount atomic.Int64
+	acceptContext   context.Context
+	cancelAccepting context.CancelFunc
+	acceptGroup     sync.WaitGroup
+	workerGroup     sync.WaitGroup
+}
+
+// Start serves listener, which must yield TCP or Unix connections, until Shutdown or Close.
+func Start(listener net.Listener, options Options) (*Server, error) {
+	options.setDefaults()
+	s := &Server{options: options, listener: listener}
+	for range options.WorkerCount {
+		poller, err := newPoller()
+		if err != nil {
+			for _, w := range s.workers {
+				w.poller.close()
+			}
+			return nil, fmt.Errorf("create a socket poller: %w", err)
+		}
+		s.workers = append(s.workers, newWorker(s, poller))
+	}
+	for _, w := range s.workers {
+		s.workerGroup.Go(w.run)
+	}
+	s.acceptContext, s.cancelAccepting = context.WithCancel(context.Background())
+	s.acceptGroup.Go(s.acceptConnections)
+	return s, nil
+}
+
+func (s *Server) acceptConnections() {
+	const retryDelay = 100 * time.Millisecond
+	for index := 0; ; index++ {
+		socket, err := s.listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			s.options.Logger.Warn("cannot accept a client connection; check the open-file limit", "error", err)
+			time.Sleep(retryDelay)
+			continue
+		}
+		if s.connectionCount.Add(1) > int64(s.options.MaxConnections) {
+			s.connectionCount.Add(-1)
+			_ = socket.Close()
+			continue
+		}
+		w := s.workers[index%len(s.workers)]
+		s.acceptGroup.Go(func() {
+			if err := s.adoptSocket(socket, w); err != nil {
+				s.connectionCount.Add(-1)
+				s.options.Logger.Info("refused a client connection", "client", socket.RemoteAddr().String(), "error", err)
+			}
+		})
+	}
+}
+
+// adoptSocket completes the handshake and transfers the socket's descriptor to w.
+func (s *Server) adoptSocket(socket net.Conn, w *worker) error {
+	// Closing the original removes it from the runtime's poller; the duplicate stays open.
+	defer func() { _ = socket.Close() }()
+	var session *tlsSession
+	if s.options.TLSConfig != nil {
+		ctx, cancel := context.WithTimeout(s.acceptContext, s.options.StallTimeout)
+		defer cancel()
+		var err error
+		if session, err = startTLSSession(ctx, socket, s.options.TLSConfig); err != nil {
+			return err
+		}
+	}
+	descriptor, err := duplicateDescriptor(socket)
+	if err != nil {
+		return err
+	}
+	w.post(func() { w.addConnection(descriptor, session) })
+	return nil
+}
+
+// Flush wakes the workers that have queued output. A goroutine other than the stream's worker
+// must call it after a batch of calls to Stream methods.
+func (s *Server) Flush() {
+	for _, w := range s.workers {
+		w.wake()
+	}
+}
+
+// GetConnectionCount returns the number of open client connections.
+func (s *Server) GetConnectionCount() int { return int(s.connectionCount.Load()) }
+
+// Shutdown stops accepting, sends GOAWAY, ends bidirectional calls with Unavailable and waits for
+// all other calls. When ctx ends first, it closes the remaining connections and returns ctx.Err().
+func (s *Server) Shutdown(ctx context.Context) error {
+	s.stopWorkers((*worker).startDraining)
+	stop := context.AfterFunc(ctx, func() { s.stopWorkers((*worker).closeConnections) })
+	s.workerGroup.Wait()
+	if !stop() {
+		return ctx.Err()
+	}
+	return nil
+}
+
+// Close closes the listener and all connections, and waits for the workers.
+func (s *Server) Close() {
+	s.stopWorkers((*worker).closeConnections)
+	s.workerGroup.Wait()
+}
+
+func (s *Server) stopWorkers(stop func(*worker)) {
+	_ = s.listener.Close()
+	s.cancelAccepting()
+	s.acceptGroup.Wait()
+	for _, w := range s.workers {
+		w.post(func() { stop(w) })
+	}
+}

@@ -1,0 +1,172 @@
+package grpcserver
+
+import (
+	"crypto/tls"
+	"time"
+)
+
+// Message is a response that the worker encodes when flow control lets it be sent. It belongs to
+// the server from the moment it is queued.
+type Message interface {
+	// GetSize returns the exact encoded size.
+	GetSize() int
+	// AppendTo appends the encoding. An error ends the call with the status Internal.
+	AppendTo(buffer []byte) ([]byte, error)
+}
+
+// ChunkedMessage is a Message that may be large. The worker encodes it piece by piece, so that it
+// neither delays other calls nor occupies memory in encoded form.
+type ChunkedMessage interface {
+	Message
+	// AppendChunk appends the next part of the encoding: at least minSize bytes, or the rest.
+	AppendChunk(buffer []byte, minSize int) ([]byte, error)
+}
+
+// RawMessage is an encoded message.
+type RawMessage []byte
+
+// GetSize implements Message.
+func (m RawMessage) GetSize() int { return len(m) }
+
+// AppendTo implements Message.
+func (m RawMessage) AppendTo(buffer []byte) ([]byte, error) { return append(buffer, m...), nil }
+
+// outputItem is one step of a stream's output: a message, then either a callback or the status.
+type outputItem struct {
+	message Message
+	// size is the message's size, which the worker sets.
+	size     int
+	callback func()
+	isLast   bool
+	err      error
+}
+
+// Stream is one call. Send, AfterSent and Finish are safe on any goroutine, never block and keep
+// their order; off the worker they take effect at the next Server.Flush. Messages for a call that
+// has ended are dropped. Everything else belongs to the worker.
+type Stream struct {
+	// State is for the handler's use.
+	State any
+	// OnClose, if the handler sets it, runs once when the call has ended for any reason.
+	OnClose func()
+
+	connection *connection
+	method     *Method
+	id         uint32
+
+	hasRequest    bool
+	isInputClosed bool
+	// isFinishing is set once the status is queued. Later input and output are dropped.
+	isFinishing    bool
+	hasSentHeaders bool
+	// isReady is true while the stream is in connection.readyStreams.
+	isReady  bool
+	isClosed bool
+
+	// partialInput is the start of a request that spans frames.
+	partialInput []byte
+	// unacknowledgedInput counts the bytes received since the last WINDOW_UPDATE.
+	unacknowledgedInput int
+	sendWindow          int64
+	progressTime        time.Duration
+
+	// queue holds the unsent output. It starts in firstItem, which suffices for a unary call.
+	queue     []outputItem
+	firstItem [1]outputItem
+	// transfer is the state of queue[0].message while it spans frames.
+	transfer *transfer
+}
+
+// Send queues a message. The caller bounds what it queues by means of AfterSent.
+func (s *Stream) Send(message Message) { s.connection.worker.enqueue(s, outputItem{message: message}) }
+
+// AfterSent runs callback on the worker once everything queued before has passed flow control or
+// has been dropped. Only a server that has stopped omits the callback.
+func (s *Stream) AfterSent(callback func()) {
+	s.connection.worker.enqueue(s, outputItem{callback: callback})
+}
+
+// Finish queues message, unless it is nil, and then ends the call with the gRPC status of err.
+func (s *Stream) Finish(message Message, err error) {
+	s.connection.worker.enqueue(s, outputItem{message: message, isLast: true, err: err})
+}
+
+// GetTLSState returns the state of the client's TLS connection, or nil without TLS.
+func (s *Stream) GetTLSState() *tls.ConnectionState {
+	if s.connection.session == nil {
+		return nil
+	}
+	state := s.connection.session.connection.ConnectionState()
+	return &state
+}
+
+// addOutput appends item to the queue.
+func (s *Stream) addOutput(item outputItem) {
+	if s.isClosed {
+		if item.callback != nil {
+			item.callback()
+		}
+		return
+	}
+	if s.isFinishing && item.callback == nil {
+		return
+	}
+	if item.message != nil {
+		item.size = item.message.GetSize()
+		s.connection.addQueuedBytes(item.size)
+	}
+	if len(s.queue) == 0 {
+		s.progressTime = s.connection.worker.now
+		if cap(s.queue) == 0 {
+			s.queue = s.firstItem[:0]
+		}
+	}
+	s.queue = append(s.queue, item)
+	s.isFinishing = s.isFinishing || item.isLast
+	s.markReady()
+}
+
+// fail ends the call with err after the output that is already queued.
+func (s *Stream) fail(err error) {
+	s.setPartialInput(nil)
+	s.addOutput(outputItem{isLast: true, err: err})
+}
+
+func (s *Stream) markReady() {
+	if !s.isReady && len(s.queue) > 0 {
+		s.isReady = true
+		s.connection.readyStreams = append(s.connection.readyStreams, s)
+		s.connection.markDirty()
+	}
+}
+
+func (s *Stream) setPartialInput(data []byte) {
+	s.connection.worker.partialBytes += len(data) - len(s.partialInput)
+	s.partialInput = data
+}
+
+// release forgets the stream and drops its output.
+func (s *Stream) release() {
+	if s.isClosed {
+		return
+	}
+	s.isClosed, s.isFinishing = true, true
+	c := s.connection
+	delete(c.streams, s.id)
+	c.worker.streamCount--
+	s.setPartialInput(nil)
+	s.releaseTransfer()
+	for _, item := range s.queue {
+		c.addQueuedBytes(-item.size)
+		if item.callback != nil {
+			item.callback()
+		}
+	}
+	s.queue, s.firstItem = nil, [1]outputItem{}
+	if s.OnClose != nil {
+		s.OnClose()
+	}
+	if c.phase == phaseDraining {
+		c.markDirty()
+	}
+}

@@ -1,0 +1,98 @@
+package grpcserver
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+
+	"golang.org/x/net/http2"
+)
+
+// adaptTLSConfig returns a copy of config that negotiates HTTP/2.
+func adaptTLSConfig(config *tls.Config) *tls.Config {
+	config = config.Clone()
+	config.NextProtos = []string{http2.NextProtoTLS}
+	config.DynamicRecordSizingDisabled = true
+	if getConfig := config.GetConfigForClient; getConfig != nil {
+		config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+			selected, err := getConfig(hello)
+			if selected != nil {
+				selected = adaptTLSConfig(selected)
+			}
+			return selected, err
+		}
+	}
+	return config
+}
+
+// tlsSession runs crypto/tls without blocking. It is the net.Conn beneath its own tls.Conn: during
+// the handshake it forwards to the socket, and afterwards it reads from and writes to memory.
+type tlsSession struct {
+	net.Conn
+	connection    *tls.Conn
+	isDetached    bool
+	input, output []byte
+}
+
+func startTLSSession(ctx context.Context, socket net.Conn, config *tls.Config) (*tlsSession, error) {
+	session := &tlsSession{Conn: socket}
+	session.connection = tls.Server(session, config)
+	if err := session.connection.HandshakeContext(ctx); err != nil {
+		return nil, fmt.Errorf("TLS handshake: %w", err)
+	}
+	session.isDetached = true
+	return session, nil
+}
+
+// Read implements net.Conn. A tls.Conn keeps a partial record across a read timeout, which
+// therefore stands for the end of the available input.
+func (s *tlsSession) Read(buffer []byte) (int, error) {
+	if !s.isDetached {
+		return s.Conn.Read(buffer)
+	}
+	if len(s.input) == 0 {
+		return 0, os.ErrDeadlineExceeded
+	}
+	length := copy(buffer, s.input)
+	s.input = s.input[length:]
+	return length, nil
+}
+
+// Write implements net.Conn.
+func (s *tlsSession) Write(data []byte) (int, error) {
+	if !s.isDetached {
+		return s.Conn.Write(data)
+	}
+	s.output = append(s.output, data...)
+	return len(data), nil
+}
+
+// decrypt passes the plaintext of every complete record to consume, by way of scratch.
+func (s *tlsSession) decrypt(ciphertext, scratch []byte, consume func([]byte)) error {
+	// Replies to key updates wait in output for the next write.
+	const maxPendingOutput = 64 << 10
+	s.input = ciphertext
+	for {
+		length, err := s.connection.Read(scratch)
+		consume(scratch[:length])
+		switch {
+		case len(s.output) > maxPendingOutput:
+			return errors.New("too many TLS key updates")
+		case errors.Is(err, os.ErrDeadlineExceeded):
+			return nil
+		case err != nil:
+			return err
+		}
+	}
+}
+
+// encrypt appends the records for plaintext to buffer.
+func (s *tlsSession) encrypt(buffer, plaintext []byte) ([]byte, error) {
+	s.output = append(buffer, s.output...)
+	_, err := s.connection.Write(plaintext)
+	buffer, s.output = s.output, nil
+	return buffer, err
+}

@@ -1,0 +1,217 @@
+package grpcserver
+
+import (
+	"bytes"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/net/http2"
+)
+
+const (
+	readBufferSize = 128 << 10
+	// maxWriteSize is how much one connection writes before the others have their turn.
+	maxWriteSize = 256 << 10
+	// maxSweepInterval is the resolution of all timeouts.
+	maxSweepInterval = time.Second
+)
+
+// command is an entry of a worker's mailbox. Without a stream, the worker runs item.callback.
+type command struct {
+	stream *Stream
+	item   outputItem
+}
+
+// worker serves a share of the connections on one goroutine.
+type worker struct {
+	server  *Server
+	options *Options
+	handler Handler
+	poller  *poller
+
+	// hasMail lets Flush skip a worker without locking. It is written under mutex.
+	hasMail atomic.Bool
+	// mutex guards the next three fields.
+	mutex   sync.Mutex
+	mailbox []command
+	// isWaiting is true while the worker may block in the poller and nobody has interrupted it.
+	isWaiting bool
+	isStopped bool
+
+	// The remaining fields belong to the worker's goroutine.
+	connections map[int]*connection
+	// dirtyConnections have output to write. A connection is listed if its isDirty is set.
+	dirtyConnections []*connection
+	spareConnections []*connection
+	spareMailbox     []command
+	isStopping       bool
+	// now is the time since startTime, as of the last sweep.
+	now       time.Duration
+	startTime time.Time
+	// Each of these counts is limited to the worker's share of the server's limit.
+	streamCount, partialBytes, queuedBytes int
+
+	// These buffers and decoders serve one connection at a time and hold nothing between turns.
+	readBuffer, plaintextBuffer   []byte
+	writeBuffer, ciphertextBuffer []byte
+	frameReader                   bytes.Reader
+	framer                        *http2.Framer
+	headers                       requestHeaders
+}
+
+func newWorker(server *Server, poller *poller) *worker {
+	w := &worker{
+		server: server, options: &server.options, handler: server.options.NewHandler(), poller: poller,
+		connections: map[int]*connection{}, startTime: time.Now(), readBuffer: make([]byte, readBufferSize),
+	}
+	if w.options.TLSConfig != nil {
+		w.plaintextBuffer = make([]byte, maxFrameSize)
+	}
+	w.framer = http2.NewFramer(nil, &w.frameReader)
+	return w
+}
+
+// isAboveShare reports whether count exceeds this worker's part of a server-wide limit.
+func (w *worker) isAboveShare(count, limit int) bool { return count*w.options.WorkerCount > limit }
+
+func (w *worker) enqueue(stream *Stream, item outputItem) {
+	w.mutex.Lock()
+	if !w.isStopped {
+		if len(w.mailbox) == 0 {
+			w.hasMail.Store(true)
+		}
+		w.mailbox = append(w.mailbox, command{stream: stream, item: item})
+	}
+	w.mutex.Unlock()
+}
+
+func (w *worker) wake() {
+	if !w.hasMail.Load() {
+		return
+	}
+	w.mutex.Lock()
+	if w.isWaiting {
+		w.isWaiting = false
+		w.poller.interrupt()
+	}
+	w.mutex.Unlock()
+}
+
+// post runs callback on the worker.
+func (w *worker) post(callback func()) {
+	w.enqueue(nil, outputItem{callback: callback})
+	w.wake()
+}
+
+func (w *worker) run() {
+	w.scheduleSweep()
+	for !w.isStopping || len(w.connections) > 0 {
+		descriptors := w.waitForSockets()
+		for _, descriptor := range descriptors {
+			if c := w.connections[descriptor]; c != nil {
+				c.handleReadiness()
+			}
+		}
+		if len(descriptors) > 0 {
+			w.handler.FinishBatch()
+		}
+		w.runCommands()
+		w.flushConnections()
+		w.handler.FinishBatch()
+	}
+	w.mutex.Lock()
+	w.isStopped = true
+	w.mutex.Unlock()
+	w.runCommands()
+	w.handler.FinishBatch()
+	w.poller.close()
+}
+
+// waitForSockets returns the ready sockets. It blocks only if the worker has nothing else to do.
+func (w *worker) waitForSockets() []int {
+	w.mutex.Lock()
+	isIdle := len(w.mailbox) == 0 && len(w.dirtyConnections) == 0
+	w.isWaiting = isIdle
+	w.mutex.Unlock()
+	if !isIdle {
+		return w.poller.poll()
+	}
+	descriptors := w.poller.wait()
+	w.mutex.Lock()
+	if !w.isWaiting {
+		w.poller.clearInterrupt()
+	}
+	w.isWaiting = false
+	w.mutex.Unlock()
+	return descriptors
+}
+
+func (w *worker) runCommands() {
+	if !w.hasMail.Load() {
+		return
+	}
+	w.mutex.Lock()
+	commands := w.mailbox
+	w.mailbox = w.spareMailbox
+	w.hasMail.Store(false)
+	w.mutex.Unlock()
+	for index := range commands {
+		if next := &commands[index]; next.stream != nil {
+			next.stream.addOutput(next.item)
+		} else {
+			next.item.callback()
+		}
+	}
+	clear(commands)
+	w.spareMailbox = commands[:0]
+}
+
+func (w *worker) flushConnections() {
+	connections := w.dirtyConnections
+	w.dirtyConnections = w.spareConnections
+	for _, c := range connections {
+		c.isDirty = false
+		c.flush()
+	}
+	clear(connections)
+	w.spareConnections = connections[:0]
+}
+
+func (w *worker) scheduleSweep() {
+	time.AfterFunc(min(maxSweepInterval, w.options.StallTimeout/4), func() {
+		w.post(func() {
+			w.now = time.Since(w.startTime)
+			for _, c := range w.connections {
+				c.checkTimeouts()
+			}
+			w.scheduleSweep()
+		})
+	})
+}
+
+func (w *worker) addConnection(descriptor int, session *tlsSession) {
+	c := newConnection(w, descriptor, session)
+	w.connections[descriptor] = c
+	if err := w.poller.add(descriptor); err != nil {
+		w.options.Logger.Warn("cannot poll a client connection", "error", err)
+		c.close()
+		return
+	}
+	// The handshake may have read past its own end.
+	c.consumeSocketData(nil)
+}
+
+func (w *worker) startDraining() {
+	w.isStopping = true
+	for _, c := range w.connections {
+		c.startDraining()
+	}
+}
+
+func (w *worker) closeConnections() {
+	w.isStopping = true
+	for _, c := range w.connections {
+		c.close()
+	}
+}
