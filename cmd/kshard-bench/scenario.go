@@ -30,7 +30,7 @@ func newScenarioCommand() *cobra.Command {
 		newWorkloadCommand("large-values", "Read and write values of 1 MiB (use few --objects)", func(c *workload.Config) {
 			disableReferenceLoad(c)
 			c.Dataset.ValueSize, c.Dataset.FixedValueSize = dataset.MaxValueSize, true
-			c.ReadConcurrency, c.WriteConcurrency, c.CompactInterval = 8, 4, 5*time.Second
+			c.ReadConcurrency, c.WriteConcurrency, c.CompactInterval, c.ClientsPerServer = 8, 4, 5*time.Second, 2
 		}),
 		newWorkloadCommand("fan-out", "Make every watch type-wide", func(c *workload.Config) { c.FanOut, c.ReadRate = true, 0 }),
 		newWorkloadCommand("hot-key", "Add writers of one key, about 90% of whose writes conflict", func(c *workload.Config) { c.HotKeyWriters = 10 }),

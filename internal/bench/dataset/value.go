@@ -75,9 +75,10 @@ var getCorpus = sync.OnceValue(func() []byte {
 	conditions := []string{"Ready", "Initialized", "ContainersReady", "PodScheduled"}
 	corpus := make([]byte, 0, corpusOffsets+MaxValueSize+1024)
 	for len(corpus) < corpusOffsets+MaxValueSize {
-		corpus = fmt.Appendf(corpus, `{"name":"worker-%04x","uid":"%016x%08x","image":"registry.example.com/app:v%d",`+
+		corpus = fmt.Appendf(corpus, `{"name":"worker-%04x","uid":"%016x%016x","containerID":"%016x%016x","image":"registry.example.com/app:v%d",`+
 			`"resources":{"limits":{"cpu":"%dm"},"requests":{"cpu":"100m"}},"conditions":[`,
-			random.IntN(1<<16), random.Uint64(), random.Uint32(), random.IntN(90), 100*random.IntN(40))
+			random.IntN(1<<16), random.Uint64(), random.Uint64(), random.Uint64(), random.Uint64(),
+			random.IntN(90), 100*random.IntN(40))
 		for range 1 + random.IntN(2) {
 			corpus = fmt.Appendf(corpus, `{"type":%q,"status":"True","lastTransitionTime":"2026-03-%02dT%02d:%02d:%02dZ"},`,
 				conditions[random.IntN(len(conditions))], 1+random.IntN(28), random.IntN(24), random.IntN(60), random.IntN(60))

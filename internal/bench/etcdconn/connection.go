@@ -2,6 +2,7 @@ package etcdconn
 
 import (
 	"bytes"
+	"errors"
 	"math"
 	"net"
 	"slices"
@@ -79,8 +80,11 @@ func newConnection(client *Client, socket net.Conn, authority string) *connectio
 }
 
 // unlockAndFlush releases mutex and wakes the writer if frames are pending.
-func (c *connection) unlockAndFlush() {
-	if !c.closed && len(c.output.data) > 0 {
+func (c *connection) unlockAndFlush() { c.unlockAndFlushIfGrown(0) }
+
+// unlockAndFlushIfGrown wakes the writer only if output is longer than pendingSize.
+func (c *connection) unlockAndFlushIfGrown(pendingSize int) {
+	if !c.closed && len(c.output.data) > pendingSize {
 		select {
 		case c.flush <- struct{}{}:
 		default:
@@ -99,7 +103,7 @@ func (c *connection) runWriter() {
 			continue
 		}
 		if _, err := c.socket.Write(batch); err != nil {
-			c.fail(err.Error())
+			c.fail(formatCause(err))
 			return
 		}
 	}
@@ -204,7 +208,7 @@ func (c *connection) resumeLocked() {
 // removeStream forgets a stream that the server has ended, and returns it.
 func (c *connection) removeStream(id uint32) *Stream {
 	c.mutex.Lock()
-	defer c.unlockAndFlush()
+	defer c.unlockAndFlushIfGrown(len(c.output.data))
 	stream := c.streams[id]
 	if stream == nil {
 		return nil
@@ -273,6 +277,15 @@ func (c *connection) fail(reason string) {
 	for _, stream := range streams {
 		stream.finish(nil, &Error{Code: codes.Unavailable, Message: "connection lost: " + reason})
 	}
+}
+
+// formatCause omits a socket error's addresses, so that equal causes have equal messages.
+func formatCause(err error) string {
+	var socketError *net.OpError
+	if errors.As(err, &socketError) {
+		return socketError.Err.Error()
+	}
+	return err.Error()
 }
 
 // checkTimeouts enforces call deadlines and the keepalive, and closes a retired

@@ -36,7 +36,7 @@ func (c *connection) runReader() {
 		}
 		if err != nil {
 			c.client.pool.recordError(err)
-			c.fail(err.Error())
+			c.fail(formatCause(err))
 			return
 		}
 	}
@@ -62,18 +62,21 @@ func (r *frameReader) handleFrame(frame http2.Frame) error {
 		return r.handleSettings(frame)
 	case *http2.WindowUpdateFrame:
 		r.mutex.Lock()
+		pendingSize := len(r.output.data)
 		if frame.StreamID == 0 {
 			r.sendWindow += int64(frame.Increment)
 		} else if stream := r.streams[frame.StreamID]; stream != nil {
 			stream.sendWindow += int64(frame.Increment)
 		}
 		r.resumeLocked()
-		r.unlockAndFlush()
+		r.unlockAndFlushIfGrown(pendingSize)
 	case *http2.PingFrame:
 		if !frame.IsAck() {
+			// grpc-go pings after each request to estimate bandwidth. The acknowledgement
+			// leaves with the next frame or timeout check, which saves a system call.
 			r.mutex.Lock()
 			_ = r.framer.WritePing(true, frame.Data)
-			r.unlockAndFlush()
+			r.mutex.Unlock()
 		}
 	case *http2.GoAwayFrame:
 		r.drain(frame.LastStreamID)
@@ -83,12 +86,13 @@ func (r *frameReader) handleFrame(frame http2.Frame) error {
 
 func (r *frameReader) handleData(frame *http2.DataFrame) {
 	r.mutex.Lock()
+	pendingSize := len(r.output.data)
 	stream := r.streams[frame.StreamID]
 	r.acknowledgeLocked(0, &r.unacknowledged, frame.Length)
 	if stream != nil {
 		r.acknowledgeLocked(stream.id, &stream.unacknowledged, frame.Length)
 	}
-	r.unlockAndFlush()
+	r.unlockAndFlushIfGrown(pendingSize)
 	if stream == nil {
 		return
 	}

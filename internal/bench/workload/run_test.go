@@ -1,0 +1,178 @@
+package workload
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/rovana-cloud/kshard/internal/bench/checker"
+	"github.com/rovana-cloud/kshard/internal/bench/dataset"
+)
+
+// setUpStore starts a loaded server that shows fault from the start of the load.
+func setUpStore(t *testing.T, kind fault) (*testServer, Config) {
+	t.Parallel()
+	server, config := startTestServer(t), NewConfig(0)
+	config.Endpoints, config.HistoryDirectory = []string{server.address, server.address}, t.TempDir()
+	config.Dataset.ObjectCount, config.Dataset.ValueSize = 600, 100
+	config.Types = []string{dataset.Pods, dataset.Events, dataset.Leases, "minions"}
+	config.APIServerCount, config.WatchCount, config.PageSize = 2, 24, 7
+	config.ReadRate, config.WriteRate, config.ListFraction, config.RaceFraction = 400, 400, 0.05, 0.1
+	config.Warmup, config.Duration = 0, 600*time.Millisecond
+	config.EventTTL, config.CountInterval = 900*time.Millisecond, 50*time.Millisecond
+	config.StrictRevisions = true
+	_, err := Load(t.Context(), config)
+	require.NoError(t, err)
+	config.OnStart = func() { server.runLocked(func() { server.fault = kind }) }
+	return server, config
+}
+
+func runAndVerify(t *testing.T, config Config) *Report {
+	report, err := Run(t.Context(), config)
+	require.NoError(t, err)
+	require.NoError(t, report.Verify(), report.String())
+	return report
+}
+
+func TestLoadIsIdempotent(t *testing.T) {
+	_, config := setUpStore(t, faultNone)
+	config.Types = nil
+	first, err := Load(t.Context(), config)
+	require.NoError(t, err)
+	assert.Positive(t, first.ExistingCount)
+	assert.InDelta(t, 600, first.CreatedCount+first.ExistingCount, 30)
+	second, err := Load(t.Context(), config)
+	require.NoError(t, err)
+	assert.Zero(t, second.CreatedCount)
+	assert.Equal(t, first.CreatedCount+first.ExistingCount, second.ExistingCount)
+}
+
+func TestRunAcceptsAllScenariosOnACorrectStore(t *testing.T) {
+	_, config := setUpStore(t, faultNone)
+	config.Duration, config.CompactInterval, config.ProgressInterval = 2*time.Second, 100*time.Millisecond, time.Second
+	config.HotKeyWriters, config.ChurnWorkers, config.FullListType, config.PageSize = 2, 1, dataset.Pods, 50
+	config.RestartAt, config.RestartDowntime = 200*time.Millisecond, 500*time.Millisecond
+	report := runAndVerify(t, config)
+	for _, name := range []string{Read, Write, WriteToWatcher, List, Count, Compact, Relist, FullListPage} {
+		assert.Positive(t, report.Operations[name].Count, name)
+	}
+	assert.Positive(t, report.ConflictCount)
+	assert.Positive(t, report.Watches.ExpiredCount)
+	assert.EqualValues(t, config.WatchCount, report.Watches.RestartCatchUp.Count)
+	assert.NotEmpty(t, report.Timeline)
+
+	config.RestartAt, config.StormAt, config.RangeStream, config.Duration = 0, time.Millisecond, true, 500*time.Millisecond
+	report = runAndVerify(t, config)
+	assert.EqualValues(t, config.WatchCount, report.Watches.StormRecovery.Count)
+}
+
+func TestRunAcceptsUnknownOutcomes(t *testing.T) {
+	for _, watchCount := range []int{0, 24} {
+		for _, keysOnly := range []bool{false, true} {
+			t.Run(fmt.Sprintf("watches=%d,keysOnly=%t", watchCount, keysOnly), func(t *testing.T) {
+				_, config := setUpStore(t, faultUnknownOutcomes)
+				config.WatchCount, config.KeysOnlySnapshots, config.Duration = watchCount, keysOnly, 2*time.Second
+				config.Dataset.Prefix, config.Dataset.ObjectCount = "/sparse", 6000
+				report := runAndVerify(t, config)
+				assert.Positive(t, report.UnknownWriteCount)
+				assert.False(t, report.SLOMet)
+			})
+		}
+	}
+}
+
+func TestRunDetectsFaultyStores(t *testing.T) {
+	for kind, rule := range map[fault]string{
+		faultLoseWrite: checker.RuleLostWrite, faultIgnoreCompare: checker.RuleStaleWrite,
+		faultStaleRead: checker.RuleWrongRead, faultWrongCount: checker.RuleWrongCount,
+		faultUnpinnedPage: checker.RuleWrongList, faultDropEvent: checker.RuleWatchEvents,
+		faultRepeatEvent: checker.RuleWatchOrder, faultEarlyExpiry: checker.RuleEarlyExpiry,
+		faultCorruptValue: checker.RuleCorruptValue, faultFalseExpiry: checker.RuleFalseExpiry,
+	} {
+		t.Run(rule, func(t *testing.T) {
+			_, config := setUpStore(t, kind)
+			config.FullListType, config.EventTTL, config.WatchCount = dataset.Pods, time.Minute, 100
+			config.RestartAt, config.RestartDowntime = 100*time.Millisecond, 0
+			config.Duration = time.Second
+			report, err := Run(t.Context(), config)
+			require.NoError(t, err)
+			require.ErrorIs(t, report.Verify(), ErrViolation)
+			assert.Contains(t, report.Check.ViolationCounts, rule)
+		})
+	}
+}
+
+func TestProcessesAreCheckedTogether(t *testing.T) {
+	for kind, isValid := range map[fault]bool{faultUnknownOutcomes: true, faultWrongCount: false} {
+		t.Run(fmt.Sprint("valid=", isValid), func(t *testing.T) {
+			_, config := setUpStore(t, kind)
+			config.ProcessCount, config.Duration = 3, 1500*time.Millisecond
+			summaries := make([]*checker.Summary, config.ProcessCount)
+			var group errgroup.Group
+			for index := range summaries {
+				process := config
+				process.ProcessIndex, process.HistoryDirectory, process.SummaryPath = index, t.TempDir(), filepath.Join(t.TempDir(), "summary")
+				process.StartDelay = time.Duration(index) * 200 * time.Millisecond
+				group.Go(func() (err error) {
+					if _, err = Run(t.Context(), process); err == nil {
+						summaries[index], err = checker.ReadSummary(process.SummaryPath)
+					}
+					return err
+				})
+			}
+			require.NoError(t, group.Wait())
+			result, err := checker.CheckSummaries(summaries...)
+			require.NoError(t, err)
+			assert.Equal(t, isValid, result.ViolationCount == 0, FormatResult(result))
+			assert.Positive(t, result.ClaimCount)
+		})
+	}
+}
+
+func TestRoutesHaveIndependentRevisions(t *testing.T) {
+	_, config := setUpStore(t, faultNone)
+	second := startTestServer(t)
+	config.Routes = []Route{{Types: []string{dataset.Events}, Endpoints: []string{second.address}}}
+	runAndVerify(t, config)
+	second.runLocked(func() {
+		require.NotEmpty(t, second.keys)
+		for _, key := range second.keys {
+			assert.Contains(t, key, "/registry/events/")
+		}
+	})
+}
+
+func TestRunStaysInItsNamespacesAndStopsOnCancel(t *testing.T) {
+	server, config := setUpStore(t, faultNone)
+	data, err := dataset.New(config.Dataset)
+	require.NoError(t, err)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	config.Namespaces, config.Duration = data.Namespaces[:1], time.Hour
+	config.OnStart = func() { time.AfterFunc(300*time.Millisecond, cancel) }
+	var loadedCount int
+	server.runLocked(func() { loadedCount = len(server.log) })
+	report, err := Run(ctx, config)
+	require.NoError(t, err)
+	require.NoError(t, report.Verify())
+	assert.Less(t, report.MeasuredSeconds, 30.0)
+	server.runLocked(func() {
+		require.Greater(t, len(server.log), loadedCount)
+		for _, event := range server.log[loadedCount:] {
+			assert.Contains(t, string(event.Kv.Key), "/"+data.Namespaces[0]+"/")
+		}
+	})
+}
+
+func TestRunRefusesAnotherDataset(t *testing.T) {
+	_, config := setUpStore(t, faultNone)
+	config.Dataset.SequentialNamespaces = true
+	_, err := Run(t.Context(), config)
+	require.ErrorContains(t, err, "does not match the dataset")
+}
