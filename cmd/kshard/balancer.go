@@ -8,6 +8,8 @@ import (
 	"github.com/rovana-cloud/kshard/internal/admin"
 )
 
+func init() { addCommand(newBalancerCommand) }
+
 func newBalancerCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "balancer (on | off)",

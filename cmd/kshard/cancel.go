@@ -9,6 +9,8 @@ import (
 	"github.com/rovana-cloud/kshard/internal/admin"
 )
 
+func init() { addCommand(newCancelCommand) }
+
 func newCancelCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "cancel (PREFIX | --shard SHARD | --node NODE)",

@@ -7,6 +7,8 @@ import (
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
+func init() { addCommand(newMoveCommand) }
+
 func newMoveCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "move PREFIX --to SHARD",

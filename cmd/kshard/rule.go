@@ -11,6 +11,8 @@ import (
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
+func init() { addCommand(newRuleCommand) }
+
 func newRuleCommand() *cobra.Command {
 	return newCommandGroup("rule", "List, set or clear placement rules",
 		newRuleListCommand(),

@@ -9,6 +9,8 @@ import (
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
+func init() { addCommand(newShardCommand) }
+
 func newShardCommand() *cobra.Command {
 	return newCommandGroup("shard", "Add or remove a shard", newShardAddCommand(), newShardRemoveCommand())
 }

@@ -6,6 +6,8 @@ import (
 	"github.com/rovana-cloud/kshard/internal/admin"
 )
 
+func init() { addCommand(newSplitCommand) }
+
 func newSplitCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "split PREFIX (--at NAMESPACE,... | --parts N)",

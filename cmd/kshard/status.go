@@ -17,6 +17,8 @@ import (
 // maxListedRows limits the long tables of the text output.
 const maxListedRows = 20
 
+func init() { addCommand(newStatusCommand) }
+
 func newStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "status",

@@ -10,8 +10,8 @@ import (
 )
 
 // Balancing minimizes a cost: the sum, over shards and dimensions, of the fourth power of load
-// divided by its limit. Every move lowers the cost, so under steady load the moves end. A shard
-// sheds load only above its limit, and then down to the target, so noise does not restart them.
+// divided by its limit. Every move lowers the cost, so under steady load the moves end. A round of
+// moves starts somewhat above the limit and ends somewhat below it, so noise does not restart it.
 
 // policy describes how one dimension is balanced.
 type policy struct {
@@ -33,6 +33,8 @@ var policies = [balancedDimensionCount]policy{
 var granularityFactors = [...]float64{byType: 1, byNamespace: 0.7, byKey: 0.4}
 
 const (
+	// hysteresis is the fraction above the limit at which moves start, and below it at which they end.
+	hysteresis = 0.08
 	// adjacencyFactor favours a destination that already owns the neighbouring keys.
 	adjacencyFactor = 1.25
 	// copyCostBytes is the size at which copying halves a move's score.
@@ -97,10 +99,14 @@ type candidate struct {
 func (p *planner) balanceLoad() {
 	shards := slices.Clone(p.Shards)
 	slices.SortStableFunc(shards, func(a, b Shard) int { return cmp.Compare(p.getCost(p.loads[b.ID]), p.getCost(p.loads[a.ID])) })
+	threshold := 1 + hysteresis
+	if p.IsRebalancing {
+		threshold = 1 - hysteresis
+	}
 	for _, shard := range shards {
 		var best candidate
 		for dimension := range balancedDimensionCount {
-			if !p.isFree[shard.ID] || p.getOverload(p.loads[shard.ID], dimension) <= 1 {
+			if !p.isFree[shard.ID] || p.getOverload(p.loads[shard.ID], dimension) <= threshold {
 				continue
 			}
 			for index, segment := range p.segments {

@@ -46,6 +46,8 @@ type Input struct {
 	RecentMoves []Move
 	// IsBalancing enables balancing and merging. Enforcement always runs.
 	IsBalancing bool
+	// IsRebalancing reports that a move finished within the last seconds. It tightens the limits.
+	IsRebalancing bool
 }
 
 // planner holds the state of one call to Plan.
