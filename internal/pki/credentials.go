@@ -1,0 +1,146 @@
+// Package pki issues a cluster's certificates and builds its mutual TLS configurations.
+//
+// A certificate's organizational unit decides what its holder may do: NodeUnit allows node-to-node
+// connections and AdminUnit allows admin calls. Any trusted certificate may use the etcd API.
+package pki
+
+import (
+	"bytes"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"slices"
+	"sync"
+	"time"
+)
+
+// The organizational units of certificates.
+const (
+	NodeUnit   = "kshard-node"
+	AdminUnit  = "kshard-admin"
+	ClientUnit = "kshard-client"
+)
+
+// reloadInterval is the least time between two reads of the files.
+const reloadInterval = time.Second
+
+// Files are the paths of PEM files.
+type Files struct {
+	Certificate, Key, TrustedAuthorities string
+}
+
+// Credentials follow Files as they change: a handshake sees their contents of at most
+// reloadInterval ago. Established connections are not affected. The methods are safe for
+// concurrent use.
+type Credentials struct {
+	files  Files
+	logger *slog.Logger
+
+	mutex sync.Mutex
+	// contents is what was last read, even if it was invalid, so that each change is logged once.
+	contents    [3][]byte
+	readTime    time.Time
+	certificate tls.Certificate
+	authorities *x509.CertPool
+}
+
+// LoadCredentials reads files. After a later invalid change, the last valid contents stay in use.
+func LoadCredentials(files Files, logger *slog.Logger) (*Credentials, error) {
+	c := &Credentials{files: files, logger: logger}
+	if _, err := c.readFiles(); err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+func (c *Credentials) readFiles() (hasChanged bool, err error) {
+	c.readTime = time.Now()
+	var contents [3][]byte
+	for index, path := range []string{c.files.Certificate, c.files.Key, c.files.TrustedAuthorities} {
+		if contents[index], err = os.ReadFile(path); err != nil {
+			return false, err
+		}
+	}
+	if c.authorities != nil && slices.EqualFunc(contents[:], c.contents[:], bytes.Equal) {
+		return false, nil
+	}
+	c.contents = contents
+	certificate, err := tls.X509KeyPair(contents[0], contents[1])
+	if err != nil {
+		return false, fmt.Errorf("certificate %s with key %s: %w", c.files.Certificate, c.files.Key, err)
+	}
+	authorities := x509.NewCertPool()
+	if !authorities.AppendCertsFromPEM(contents[2]) {
+		return false, fmt.Errorf("CA file %s contains no PEM certificate", c.files.TrustedAuthorities)
+	}
+	c.certificate, c.authorities = certificate, authorities
+	return true, nil
+}
+
+func (c *Credentials) getCurrent() (tls.Certificate, *x509.CertPool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if time.Since(c.readTime) >= reloadInterval {
+		if hasChanged, err := c.readFiles(); err != nil {
+			c.logger.Error("cannot reload TLS files; keeping the previous ones", "error", err)
+		} else if hasChanged {
+			c.logger.Info("reloaded TLS files", "certificate", c.files.Certificate, "expiry", c.certificate.Leaf.NotAfter)
+		}
+	}
+	return c.certificate, c.authorities
+}
+
+// GetCertificate returns the current certificate.
+func (c *Credentials) GetCertificate() *x509.Certificate {
+	certificate, _ := c.getCurrent()
+	return certificate.Leaf
+}
+
+func (c *Credentials) createConfig(requiredUnit string) *tls.Config {
+	certificate, authorities := c.getCurrent()
+	config := &tls.Config{
+		MinVersion: tls.VersionTLS12, Certificates: []tls.Certificate{certificate},
+		RootCAs: authorities, ClientCAs: authorities, ClientAuth: tls.RequireAndVerifyClientCert,
+		// Every connection is verified against the current files.
+		SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true,
+	}
+	if requiredUnit != "" {
+		config.VerifyConnection = func(state tls.ConnectionState) error { return CheckPeer(&state, requiredUnit) }
+	}
+	return config
+}
+
+// NewServerConfig returns a configuration that requires a trusted client certificate, which must
+// have requiredUnit unless that is empty.
+func (c *Credentials) NewServerConfig(requiredUnit string) *tls.Config {
+	return &tls.Config{
+		MinVersion:         tls.VersionTLS12,
+		GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return c.createConfig(requiredUnit), nil },
+	}
+}
+
+// NewPeerDialConfig returns the configuration for one connection to the node at host.
+func (c *Credentials) NewPeerDialConfig(host string) *tls.Config {
+	config := c.createConfig(NodeUnit)
+	config.ServerName = host
+	return config
+}
+
+// CheckPeer returns an error unless the other end presented a verified certificate with unit.
+func CheckPeer(state *tls.ConnectionState, unit string) error {
+	if len(state.VerifiedChains) == 0 {
+		return errors.New("the connection has no verified certificate")
+	}
+	return CheckUnit(state.VerifiedChains[0][0], unit)
+}
+
+// CheckUnit returns an error unless certificate has the organizational unit.
+func CheckUnit(certificate *x509.Certificate, unit string) error {
+	if !slices.Contains(certificate.Subject.OrganizationalUnit, unit) {
+		return fmt.Errorf("certificate %q lacks the organizational unit %s", certificate.Subject, unit)
+	}
+	return nil
+}
