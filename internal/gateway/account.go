@@ -1,0 +1,215 @@
+package gateway
+
+import (
+	"container/list"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+// client sums the accounts of one ClientID.
+type client struct {
+	id           ClientID
+	accountCount int
+	unreadBytes  int64
+}
+
+// isOverLimit reports whether the client must read responses before it gets more.
+func (c *client) isOverLimit(class scanClass, memoryBytes int64) bool {
+	if class == classSmall {
+		return c.unreadBytes > memoryBytes/8
+	}
+	return c.unreadBytes > memoryBytes/16
+}
+
+// account tracks the memory of one list.
+type account struct {
+	admission *admission
+	client    *client
+	// abort must close the account.
+	abort func(stallDuration time.Duration)
+
+	// heldBytes is bufferedBytes, unreadBytes and the reservations of running scans together.
+	heldBytes int64
+	// bufferedBytes has been read from shards, and unreadBytes has been handed to the sink.
+	bufferedBytes, unreadBytes int64
+	// holderElement is set while heldBytes is positive.
+	holderElement *list.Element
+	// waitingTicket is the last ticket requested, until it starts.
+	waitingTicket    *ticket
+	lastProgressTime time.Duration
+	isClosed         bool
+}
+
+func (a *admission) openAccount(id ClientID, abort func(time.Duration)) *account {
+	owner := a.clients[id]
+	if owner == nil {
+		owner = &client{id: id}
+		a.clients[id] = owner
+	}
+	owner.accountCount++
+	return &account{admission: a, client: owner, abort: abort}
+}
+
+func (c *account) close() {
+	c.releaseUnread(c.unreadBytes)
+	c.addHeld(-c.heldBytes)
+	c.isClosed = true
+	if c.client.accountCount--; c.client.accountCount == 0 {
+		delete(c.admission.clients, c.client.id)
+	}
+}
+
+func (c *account) addHeld(size int64) {
+	if c.isClosed || size == 0 {
+		return
+	}
+	a := c.admission
+	c.heldBytes += size
+	a.statistics.ListBytes += size
+	if a.oversized != c {
+		a.sharedBytes += size
+	} else if c.heldBytes == 0 {
+		a.oversized = nil
+	}
+	if c.heldBytes == 0 {
+		a.holders.Remove(c.holderElement)
+		c.holderElement = nil
+	} else if c.holderElement == nil {
+		c.holderElement = a.holders.PushBack(c)
+	}
+	if size < 0 {
+		a.scheduleDispatch()
+	}
+}
+
+func (c *account) addBuffered(size int64) {
+	c.bufferedBytes += size
+	c.addHeld(size)
+}
+
+func (c *account) releaseBuffered() { c.addBuffered(-c.bufferedBytes) }
+
+// markBufferedUnread moves the buffered bytes to the client's side and returns their number.
+func (c *account) markBufferedUnread() int64 {
+	if c.unreadBytes == 0 {
+		c.recordProgress()
+	}
+	size := c.bufferedBytes
+	c.bufferedBytes = 0
+	c.unreadBytes += size
+	c.client.unreadBytes += size
+	return size
+}
+
+func (c *account) releaseUnread(size int64) {
+	c.unreadBytes -= size
+	c.client.unreadBytes -= size
+	c.addHeld(-size)
+	c.recordProgress()
+}
+
+func (c *account) recordProgress() { c.lastProgressTime = c.admission.loop.GetTime() }
+
+// isStalled reports whether the list has waited too long for its client or for a shard. Waiting
+// for admission is no stall while the shard answers.
+func (c *account) isStalled(now time.Duration) bool {
+	timeout := c.admission.options.StallTimeout
+	if t := c.waitingTicket; t != nil && c.unreadBytes == 0 {
+		if shard := t.flow.shard; shard.slowCount == 0 || now-shard.lastReplyTime < timeout {
+			return false
+		}
+	}
+	return now-c.lastProgressTime >= timeout
+}
+
+// ticket is the right of one scan to run.
+type ticket struct {
+	account     *account
+	flow        *flow
+	reservation int64
+	// element is set while the ticket waits in flow.tickets.
+	element *list.Element
+	resolve func()
+	// slowTimer is pending while the scan counts toward admission.slots.
+	slowTimer *eventloop.Timer
+}
+
+// requestScan queues a scan. The caller must call awaitAdmission at once, and finish in the end.
+func (c *account) requestScan(class scanClass, shard wire.ShardID, reservation int64) *ticket {
+	a, key := c.admission, flowKey{class, c.client.id, shard}
+	f := a.flows[key]
+	if f == nil {
+		if a.shards[shard] == nil {
+			a.shards[shard] = &shardLoad{}
+		}
+		f = &flow{key: key, shard: a.shards[shard]}
+		f.element = a.queues[class].PushBack(f)
+		a.flows[key] = f
+	}
+	t := &ticket{account: c, flow: f, reservation: reservation}
+	t.element = f.tickets.PushBack(t)
+	c.waitingTicket = t
+	a.statistics.QueuedScans++
+	a.scheduleDispatch()
+	return t
+}
+
+func (t *ticket) awaitAdmission(resolve func()) { t.resolve = resolve }
+
+func (t *ticket) leaveQueue() {
+	a, f := t.account.admission, t.flow
+	f.tickets.Remove(t.element)
+	t.element, t.account.waitingTicket = nil, nil
+	a.statistics.QueuedScans--
+	if f.tickets.Len() == 0 {
+		a.queues[f.key.class].Remove(f.element)
+		delete(a.flows, f.key)
+	}
+}
+
+func (t *ticket) start() {
+	c, class := t.account, t.flow.key.class
+	a := c.admission
+	t.leaveQueue()
+	*a.slots.getCounter(class)++
+	*t.flow.shard.slots.getCounter(class)++
+	a.statistics.RunningScans++
+	c.addHeld(t.reservation)
+	a.statistics.PeakListBytes = max(a.statistics.PeakListBytes, a.statistics.ListBytes)
+	if c.unreadBytes == 0 {
+		c.recordProgress()
+	}
+	t.slowTimer = a.loop.RunAfter(slowScanTimeout, func() {
+		t.flow.shard.slowCount++
+		t.releaseGatewaySlot()
+	})
+	t.resolve()
+}
+
+func (t *ticket) releaseGatewaySlot() {
+	a := t.account.admission
+	*a.slots.getCounter(t.flow.key.class)--
+	a.scheduleDispatch()
+}
+
+// finish releases the slots and the reservation, or withdraws a ticket that still waits.
+func (t *ticket) finish() {
+	if t.element != nil {
+		t.leaveQueue()
+		return
+	}
+	a := t.account.admission
+	if t.slowTimer.IsPending() {
+		t.slowTimer.Stop()
+		t.releaseGatewaySlot()
+		t.flow.shard.lastReplyTime = a.loop.GetTime()
+	} else {
+		t.flow.shard.slowCount--
+	}
+	*t.flow.shard.slots.getCounter(t.flow.key.class)--
+	a.statistics.RunningScans--
+	t.account.addHeld(-t.reservation)
+	a.scheduleDispatch()
+}

@@ -1,0 +1,220 @@
+package gateway
+
+import (
+	"container/list"
+	"math"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+// scanClass is the priority of a scan. Lower values go first.
+type scanClass uint8
+
+const (
+	// classSmall is a count, or a read of a few keys. It has concurrency slots of its own.
+	classSmall scanClass = iota
+	// classRunning continues a response that has started.
+	classRunning
+	// classContinuation starts a later page of a list.
+	classContinuation
+	// classNew starts a list.
+	classNew
+	classCount
+)
+
+const (
+	// smallScanFactor is the number of classSmall slots for each full-size slot.
+	smallScanFactor = 8
+	// slowScanTimeout is when a scan stops counting toward the gateway's concurrency. It keeps its
+	// shard's slot, so a dead shard holds a bounded amount and delays no other shard.
+	slowScanTimeout = 250 * time.Millisecond
+	// newListInterval is how often a classNew scan goes ahead of lists under way, so that a few
+	// long lists cannot starve all others.
+	newListInterval = 100 * time.Millisecond
+)
+
+// admission decides when each scan runs, and bounds the memory of lists.
+//
+// Half of the memory is shared. A scan reserves its page before it is sent, and is admitted only
+// while the shared use stays under a limit for its class, so the classes that finish lists always
+// have room that new lists cannot take. Responses that grow page by page could still fill the
+// shared half and wait for each other. Therefore one of them at a time moves to the other half,
+// where the largest response fits. Lists that hold memory without progress are aborted.
+type admission struct {
+	loop    *eventloop.Loop
+	options Options
+
+	// queues holds, for each class, the *flow values that have tickets, in round-robin order.
+	queues [classCount]list.List
+	flows  map[flowKey]*flow
+	// slots counts the scans that run and are not slow.
+	slots   slotCounts
+	shards  map[wire.ShardID]*shardLoad
+	clients map[ClientID]*client
+	// holders has the *account values that hold memory.
+	holders list.List
+
+	// sharedBytes is the memory of all accounts except oversized.
+	sharedBytes int64
+	// oversized is the account that uses the reserved half, or nil.
+	oversized *account
+
+	lastNewListTime  time.Duration
+	scheduleDispatch func()
+	stallTimer       *eventloop.Timer
+	statistics       Statistics
+}
+
+// slotCounts holds the number of small scans and of full-size scans.
+type slotCounts [2]int
+
+func (c *slotCounts) getCounter(class scanClass) *int { return &c[min(class, classRunning)] }
+
+// shardLoad describes the gateway's scans on one shard.
+type shardLoad struct {
+	// slots counts all scans that run, and slowCount those that have passed slowScanTimeout.
+	slots     slotCounts
+	slowCount int
+	// lastReplyTime is when a scan last ended before slowScanTimeout.
+	lastReplyTime time.Duration
+}
+
+type flowKey struct {
+	class  scanClass
+	client ClientID
+	shard  wire.ShardID
+}
+
+// flow holds the waiting scans of one class from one client to one shard, oldest first.
+type flow struct {
+	key     flowKey
+	shard   *shardLoad
+	element *list.Element
+	tickets list.List
+}
+
+func newAdmission(loop *eventloop.Loop, options Options) *admission {
+	a := &admission{
+		loop: loop, options: options,
+		flows: map[flowKey]*flow{}, shards: map[wire.ShardID]*shardLoad{}, clients: map[ClientID]*client{},
+	}
+	a.scheduleDispatch = loop.NewTrigger(a.dispatch)
+	return a
+}
+
+func (a *admission) getStatistics() Statistics { return a.statistics }
+
+func (a *admission) getMaxResponseBytes() int64 {
+	// gRPC clients accept less than 2 GiB.
+	return min(a.options.ListMemoryBytes/2, math.MaxInt32)
+}
+
+// getReservation returns the most decoded bytes of one page. A page has at least one key.
+func (a *admission) getReservation(class scanClass) int64 {
+	if class == classSmall {
+		return min(512<<10, a.options.ListMemoryBytes/512)
+	}
+	return min(4<<20, a.options.ListMemoryBytes/64)
+}
+
+// getSharedLimit returns the value of sharedBytes that a scan of class must not exceed.
+func (a *admission) getSharedLimit(class scanClass) int64 {
+	sixteenths := [classCount]int64{classSmall: 8, classRunning: 7, classContinuation: 5, classNew: 4}
+	return a.options.ListMemoryBytes / 16 * sixteenths[class]
+}
+
+func (a *admission) getSlotLimit(class scanClass) int {
+	if class == classSmall {
+		return a.options.ScanConcurrency * smallScanFactor
+	}
+	return a.options.ScanConcurrency
+}
+
+func (a *admission) dispatch() {
+	if a.loop.GetTime()-a.lastNewListTime >= newListInterval {
+		a.admitNext(classNew)
+	}
+	for class := range classCount {
+		for isAdmitted := true; isAdmitted; {
+			isAdmitted = a.admitNext(class)
+		}
+	}
+}
+
+// admitNext starts the first scan of class that has a slot and memory, and reports if one did.
+func (a *admission) admitNext(class scanClass) bool {
+	slotLimit := a.getSlotLimit(class)
+	if *a.slots.getCounter(class) >= slotLimit {
+		return false
+	}
+	queue := &a.queues[class]
+	for element := queue.Front(); element != nil; element = element.Next() {
+		f := element.Value.(*flow)
+		if *f.shard.slots.getCounter(class) >= max(slotLimit/2, 1) {
+			continue
+		}
+		if t := a.selectTicket(f); t != nil {
+			queue.MoveToBack(element)
+			if class == classNew {
+				a.lastNewListTime = a.loop.GetTime()
+			}
+			t.start()
+			return true
+		}
+	}
+	return false
+}
+
+// selectTicket returns a ticket of f that has memory, or nil.
+func (a *admission) selectTicket(f *flow) *ticket {
+	// Later tickets need the same reservation as the first, except for counts, which need none,
+	// and for responses that may use the reserved half.
+	for element := f.tickets.Front(); element != nil; element = element.Next() {
+		if t := element.Value.(*ticket); a.hasMemoryFor(t) {
+			return t
+		}
+		if !a.stallTimer.IsPending() {
+			a.stallTimer = a.loop.RunAfter(a.options.StallTimeout/8, a.abortStalledLists)
+		}
+		if f.key.class > classRunning {
+			break
+		}
+	}
+	return nil
+}
+
+func (a *admission) hasMemoryFor(t *ticket) bool {
+	c, class := t.account, t.flow.key.class
+	switch {
+	case t.reservation == 0 || c == a.oversized:
+		return true
+	case c.bufferedBytes == 0 && c.client.isOverLimit(class, a.options.ListMemoryBytes):
+		return false
+	case a.sharedBytes+t.reservation <= a.getSharedLimit(class):
+		return true
+	case c.bufferedBytes > 0 && a.oversized == nil:
+		a.oversized = c
+		a.sharedBytes -= c.heldBytes
+		a.scheduleDispatch()
+		return true
+	}
+	return false
+}
+
+// abortStalledLists runs periodically while a scan waits for memory.
+func (a *admission) abortStalledLists() {
+	now := a.loop.GetTime()
+	var stalled []*account
+	for element := a.holders.Front(); element != nil; element = element.Next() {
+		if c := element.Value.(*account); c.isStalled(now) {
+			stalled = append(stalled, c)
+		}
+	}
+	for _, c := range stalled {
+		a.statistics.AbortedLists++
+		c.abort(now - c.lastProgressTime)
+	}
+	a.scheduleDispatch()
+}

@@ -1,0 +1,132 @@
+// Package gateway is the deterministic core of a gateway: point operations, lists with scan
+// admission, compaction and watches. It has no sockets and holds only disposable state.
+//
+// Values stay in their stored form (package payload). Every method belongs to the event loop, and
+// every callback runs on it, possibly before the method returns. What a callback receives is
+// immutable and may be handed to another goroutine.
+package gateway
+
+import (
+	"cmp"
+	"errors"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/keyspace"
+	"github.com/rovana-cloud/kshard/internal/watch"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+// The errors of a Gateway. They may be wrapped, so test for them with errors.Is.
+var (
+	// ErrUnavailable means that the request may be retried, and that a write's outcome is unknown.
+	ErrUnavailable = errors.New("kshard: unavailable")
+	// ErrCompacted means that the requested revision is below the compaction revision.
+	ErrCompacted = errors.New("kshard: the revision has been compacted")
+	// ErrFutureRevision means that the requested revision is above a fresh sequencer read.
+	ErrFutureRevision = errors.New("kshard: the revision is in the future")
+	// ErrNoSpace means that the key's shard is near full and refuses growth.
+	ErrNoSpace = errors.New("kshard: the shard's disk is near full")
+	// ErrReservedKey refuses a write to a key that only names a resource type.
+	ErrReservedKey = errors.New("kshard: the key names a resource type and cannot hold a value")
+	// ErrResponseTooLarge refuses an unlimited list that does not fit in one response.
+	ErrResponseTooLarge = errors.New("kshard: the list is too large for one response")
+)
+
+// ShardClient is the part of shardclient.Client that a gateway uses.
+type ShardClient interface {
+	watch.ShardClient
+	Write(write wire.Write, done func(*wire.WriteReply))
+	Read(key string, done func(*wire.ReadReply))
+	Scan(task *eventloop.Task, request wire.ScanRequest) (*wire.ScanReply, keyspace.Span)
+}
+
+// Dependencies are the other components of the node.
+type Dependencies struct {
+	View      *cluster.View
+	Shards    ShardClient
+	Revisions watch.RevisionSource
+	// Compact commits a compaction request in the catalog, and returns once View shows its
+	// immediate effect. It may return ErrCompacted. Other errors become ErrUnavailable.
+	Compact func(task *eventloop.Task, revision wire.Revision) error
+}
+
+// Options configure a Gateway. A zero field selects its default.
+type Options struct {
+	// ListMemoryBytes bounds the decoded size of all list data in the gateway, including responses
+	// that clients have not read. One response may use half. The default is 1 GiB.
+	ListMemoryBytes int64
+	// ScanConcurrency is the number of full-size scans in flight. The default is 8.
+	ScanConcurrency int
+	// StallTimeout is how long a list may hold memory without progress while other lists wait for
+	// memory. The default is 5 seconds.
+	StallTimeout time.Duration
+	Watch        watch.Options
+}
+
+func (o Options) applyDefaults() Options {
+	o.ListMemoryBytes = cmp.Or(o.ListMemoryBytes, 1<<30)
+	o.ScanConcurrency = cmp.Or(o.ScanConcurrency, 8)
+	o.StallTimeout = cmp.Or(o.StallTimeout, 5*time.Second)
+	return o
+}
+
+// Statistics are the gauges and counters of a Gateway.
+type Statistics struct {
+	// ListBytes is the memory that lists hold or have reserved, and PeakListBytes its maximum.
+	ListBytes, PeakListBytes  int64
+	QueuedScans, RunningScans int
+	// AbortedLists counts the lists that were ended after Options.StallTimeout.
+	AbortedLists uint64
+	Watch        watch.Statistics
+}
+
+// Gateway routes the requests of etcd clients to shards.
+type Gateway struct {
+	loop         *eventloop.Loop
+	dependencies Dependencies
+	options      Options
+	admission    *admission
+	watches      *watch.Hub
+
+	// startupQueue holds the requests that arrived before the gateway could route them.
+	startupQueue []queuedRequest
+	// lastKnownRevision is the known revision at the last refresh check.
+	lastKnownRevision wire.Revision
+	isRefreshing      bool
+}
+
+// New returns the gateway of a node. It may be called before the first routing table exists.
+func New(loop *eventloop.Loop, dependencies Dependencies, options Options) *Gateway {
+	options = options.applyDefaults()
+	g := &Gateway{
+		loop: loop, dependencies: dependencies, options: options, admission: newAdmission(loop, options),
+		watches: watch.NewHub(loop, dependencies.View, dependencies.Shards, dependencies.Revisions, options.Watch),
+	}
+	dependencies.View.AddListener(func(*cluster.State) { g.drainStartupQueue() })
+	loop.Defer(g.refreshRevision)
+	loop.RunEvery(refreshInterval, func() {
+		g.refreshRevision()
+		g.drainStartupQueue()
+	})
+	return g
+}
+
+// OpenWatchStream returns the server side of an etcd Watch call. While the gateway cannot serve,
+// its watches are acknowledged and stall.
+func (g *Gateway) OpenWatchStream(sink watch.Sink) *watch.Stream { return g.watches.OpenStream(sink) }
+
+// GetKnownRevision returns a recent revision without waiting, for headers that promise nothing.
+func (g *Gateway) GetKnownRevision() wire.Revision {
+	return g.dependencies.Revisions.GetKnownRevision()
+}
+
+// GetStatistics returns the current gauges and counters.
+func (g *Gateway) GetStatistics() Statistics {
+	statistics := g.admission.getStatistics()
+	statistics.Watch = g.watches.GetStatistics()
+	return statistics
+}
+
+func (g *Gateway) getState() *cluster.State { return g.dependencies.View.GetState() }

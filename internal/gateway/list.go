@@ -1,0 +1,137 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/keyspace"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+// streamWindow is the number of unacknowledged chunks at which a stream stops prefetching.
+const streamWindow = 3
+
+// ClientID identifies a client, typically a connection, for fairness between lists.
+type ClientID uint64
+
+// ListRequest describes a read of a span at one revision.
+type ListRequest struct {
+	Client ClientID
+	Span   keyspace.Span
+	// Revision pins the snapshot. Zero selects a fresh sequencer read.
+	Revision wire.Revision
+	// Limit is the maximum number of keys. Zero means all.
+	Limit       int64
+	IsKeysOnly  bool
+	IsCountOnly bool
+	// IsStream delivers the result in chunks of bounded size instead of as one chunk.
+	IsStream bool
+}
+
+// Chunk is a part of a list's result. Only the last chunk can be empty.
+type Chunk struct {
+	// HeaderRevision is a sequencer read from after the list started. It is the snapshot of an
+	// unpinned list, and at or above the pin otherwise.
+	HeaderRevision wire.Revision
+	KeyValues      []wire.KeyValue
+	// Count is the exact number of keys in the span, whatever the limit.
+	Count int64
+	// HasMore reports whether the span has keys after KeyValues. A limited list that is not a
+	// stream stops early, with HasMore, if it reaches the maximum size of a response.
+	HasMore bool
+	IsLast  bool
+}
+
+// ListSink receives either a chunk or an error, and must not block. An error closes the list. It
+// can arrive even after the last chunk, if the client has stopped reading: the sink must then drop
+// the unsent chunks and fail the call, since their memory is no longer accounted.
+type ListSink func(*Chunk, error)
+
+// List is a list in progress. After it is closed, its methods do nothing.
+type List struct {
+	gateway *Gateway
+	request ListRequest
+	sink    ListSink
+	task    *eventloop.Task
+	account *account
+	// unreadSizes holds the size of each unacknowledged chunk, oldest first.
+	unreadSizes []int64
+	// resumeTask, if set, wakes a stream that waits for an acknowledgement.
+	resumeTask func()
+	isClosed   bool
+}
+
+// StartList starts a list. sink is never called before StartList returns. The caller must Close the
+// list when the last chunk has left the process or the client has gone.
+func (g *Gateway) StartList(request ListRequest, sink ListSink) *List {
+	l := &List{gateway: g, request: request, sink: sink}
+	l.account = g.admission.openAccount(request.Client, l.abortStalled)
+	l.task = g.loop.StartTask(l.run)
+	return l
+}
+
+// Acknowledge reports that the oldest unacknowledged chunk has left the process. It releases that
+// chunk's memory and lets a stream continue.
+func (l *List) Acknowledge() {
+	if l.isClosed || len(l.unreadSizes) == 0 {
+		return
+	}
+	l.account.releaseUnread(l.unreadSizes[0])
+	l.unreadSizes = l.unreadSizes[1:]
+	if l.resumeTask != nil {
+		l.resumeTask()
+	}
+}
+
+// RecordProgress reports that the client has read part of a chunk, which restarts
+// Options.StallTimeout.
+func (l *List) RecordProgress() { l.account.recordProgress() }
+
+// Close cancels the list if it is still running and releases its memory.
+func (l *List) Close() {
+	if !l.isClosed {
+		l.isClosed = true
+		l.task.Cancel()
+		l.account.close()
+	}
+}
+
+func (l *List) fail(err error) {
+	if !l.isClosed {
+		l.Close()
+		l.sink(nil, err)
+	}
+}
+
+func (l *List) abortStalled(duration time.Duration) {
+	l.fail(fmt.Errorf("%w: the list of %v held memory for %v without progress while other lists waited; the client is not reading or a shard is down",
+		ErrUnavailable, l.request.Span, duration.Round(time.Millisecond)))
+}
+
+func (l *List) run(task *eventloop.Task) {
+	const maxAttempts = 3
+	for attempt := 1; ; attempt++ {
+		reader := listReader{List: l}
+		err := reader.read(task)
+		if err == nil {
+			return
+		}
+		// An unpinned list whose snapshot expired in the queue takes a newer one.
+		if !errors.Is(err, ErrCompacted) || l.request.Revision != 0 || reader.hasSentChunk || attempt == maxAttempts {
+			l.fail(err)
+			return
+		}
+		l.account.releaseBuffered()
+	}
+}
+
+// sendChunk hands the buffered keys to the sink, and waits while the stream's window is full.
+func (l *List) sendChunk(task *eventloop.Task, chunk *Chunk) {
+	l.unreadSizes = append(l.unreadSizes, l.account.markBufferedUnread())
+	l.sink(chunk, nil)
+	if !chunk.IsLast && len(l.unreadSizes) >= streamWindow {
+		task.Wait(func(resolve func()) { l.resumeTask = resolve })
+	}
+}

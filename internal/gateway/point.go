@@ -1,0 +1,93 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/keyspace"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+// convertStatus returns the error for the final status of a request to the shard that owns key.
+func convertStatus(status wire.Status, key string) error {
+	switch status {
+	case wire.StatusOK:
+		return nil
+	case wire.StatusCompacted:
+		return ErrCompacted
+	case wire.StatusNoSpace:
+		return ErrNoSpace
+	default:
+		return fmt.Errorf("%w: no definite answer from the shard that owns key %q", ErrUnavailable, key)
+	}
+}
+
+// Read is a linearizable read of key. The reply is valid only if the error is nil. To read a key
+// at an earlier revision, list its keyspace.NewKeySpan.
+func (g *Gateway) Read(key string, done func(*wire.ReadReply, error)) {
+	switch {
+	case !g.IsReady():
+		g.runWhenReady(func(err error) {
+			if err != nil {
+				done(nil, err)
+			} else {
+				g.Read(key, done)
+			}
+		})
+	case g.getState().GetLayout().IsProbeKey(key):
+		g.dependencies.Revisions.FetchRevision(func(revision wire.Revision) { done(&wire.ReadReply{Revision: revision}, nil) })
+	default:
+		g.dependencies.Shards.Read(key, func(reply *wire.ReadReply) { done(reply, convertStatus(reply.Status, key)) })
+	}
+}
+
+// Write executes a single-key transaction at most once. The reply is valid only if the error is
+// nil. With ErrUnavailable the write may or may not have been applied.
+func (g *Gateway) Write(write wire.Write, done func(*wire.WriteReply, error)) {
+	key := write.Key
+	switch {
+	case !g.IsReady():
+		g.writeWhenReady(write, done)
+	case write.Mutation != wire.MutationNone && g.getState().GetLayout().IsProbeKey(key):
+		done(nil, fmt.Errorf("%w: %q; append a slash and a name", ErrReservedKey, key))
+	default:
+		g.dependencies.Shards.Write(write, func(reply *wire.WriteReply) { done(reply, convertStatus(reply.Status, key)) })
+	}
+}
+
+// writeWhenReady is separate from Write so that only this path moves write to the heap.
+func (g *Gateway) writeWhenReady(write wire.Write, done func(*wire.WriteReply, error)) {
+	g.runWhenReady(func(err error) {
+		if err != nil {
+			done(nil, err)
+		} else {
+			g.Write(write, done)
+		}
+	})
+}
+
+// isProbeSpan reports whether span holds only a probe key.
+func (g *Gateway) isProbeSpan(span keyspace.Span) bool {
+	return g.getState().GetLayout().IsProbeKey(span.Start) && span == keyspace.NewKeySpan(span.Start)
+}
+
+// Compact requests that history below revision be discarded once the minimum retention allows it.
+// It depends on no shard. done receives the current revision.
+func (g *Gateway) Compact(revision wire.Revision, done func(wire.Revision, error)) {
+	g.loop.StartTask(func(task *eventloop.Task) {
+		current, err := g.awaitRevision(task)
+		switch {
+		case err != nil:
+		case revision > current:
+			err = ErrFutureRevision
+		case revision <= g.getState().CompactRevision:
+			err = ErrCompacted
+		default:
+			if err = g.dependencies.Compact(task, revision); err != nil && !errors.Is(err, ErrCompacted) {
+				err = fmt.Errorf("%w: compaction at revision %d: %w", ErrUnavailable, revision, err)
+			}
+		}
+		done(current, err)
+	})
+}

@@ -1,0 +1,94 @@
+package gateway
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+const (
+	// refreshInterval is the period of sequencer reads on an otherwise idle gateway. Write retries
+	// search the history since the known revision, so it must stay recent.
+	refreshInterval = time.Second
+	// startupTimeout is how long a request waits for the gateway to become ready.
+	startupTimeout = 10 * time.Second
+)
+
+var (
+	errStarting  = fmt.Errorf("%w: the gateway has not reached the coordinators, or the cluster has no shard yet", ErrUnavailable)
+	errIngesting = fmt.Errorf("%w: a restore or an import is in progress", ErrUnavailable)
+)
+
+type queuedRequest struct {
+	deadline time.Duration
+	proceed  func(error)
+}
+
+// IsReady reports whether the gateway serves requests: it has a routing table and a revision, and
+// no restore or import is in progress.
+func (g *Gateway) IsReady() bool { return g.checkReadiness() == nil }
+
+func (g *Gateway) checkReadiness() error {
+	switch state := g.getState(); {
+	case state.IsIngesting:
+		return errIngesting
+	case len(state.Routing) == 0 || g.GetKnownRevision() == 0:
+		return errStarting
+	}
+	return nil
+}
+
+// runWhenReady calls proceed once the gateway is ready, or with the reason why it is not.
+func (g *Gateway) runWhenReady(proceed func(error)) {
+	g.startupQueue = append(g.startupQueue, queuedRequest{g.loop.GetTime() + startupTimeout, proceed})
+	g.drainStartupQueue()
+}
+
+func (g *Gateway) drainStartupQueue() {
+	for len(g.startupQueue) > 0 {
+		request, err := g.startupQueue[0], g.checkReadiness()
+		if err == errStarting && g.loop.GetTime() < request.deadline { //nolint:errorlint // never wrapped
+			return
+		}
+		g.startupQueue[0], g.startupQueue = queuedRequest{}, g.startupQueue[1:]
+		request.proceed(err)
+	}
+}
+
+// refreshRevision reads the sequencer unless other requests have advanced the known revision.
+func (g *Gateway) refreshRevision() {
+	if known := g.GetKnownRevision(); g.isRefreshing || known > g.lastKnownRevision {
+		g.lastKnownRevision = known
+		return
+	}
+	g.isRefreshing = true
+	g.dependencies.Revisions.FetchRevision(func(revision wire.Revision) {
+		g.isRefreshing, g.lastKnownRevision = false, revision
+		g.drainStartupQueue()
+	})
+}
+
+// ReadRevision reports a revision at or above that of every operation that has finished. It
+// depends on no shard.
+func (g *Gateway) ReadRevision(done func(wire.Revision, error)) {
+	g.runWhenReady(func(err error) {
+		if err != nil {
+			done(0, err)
+			return
+		}
+		g.dependencies.Revisions.FetchRevision(func(revision wire.Revision) { done(revision, nil) })
+	})
+}
+
+// awaitRevision is ReadRevision for a task.
+func (g *Gateway) awaitRevision(task *eventloop.Task) (revision wire.Revision, err error) {
+	task.Wait(func(resolve func()) {
+		g.ReadRevision(func(result wire.Revision, readErr error) {
+			revision, err = result, readErr
+			resolve()
+		})
+	})
+	return revision, err
+}

@@ -1,0 +1,222 @@
+package watch
+
+import (
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/etcdwire"
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+// watcherState names what a watcher waits for.
+type watcherState uint8
+
+const (
+	// stateLive waits for new events: the watcher has been sent all of its topic's log.
+	stateLive watcherState = iota
+	// stateBlocked waits in a queue of the stream for the client to read.
+	stateBlocked
+	// statePaced waits for paceTimer.
+	statePaced
+	// stateBehind waits for a batch of stored history.
+	stateBehind
+	// stateEnded is final.
+	stateEnded
+)
+
+// watcher is one watch.
+type watcher struct {
+	Request
+	stream *Stream
+	topic  *topic
+	// topicIndex and streamIndex are the positions in topic.watchers and stream.watchers.
+	topicIndex, streamIndex int
+	state                   watcherState
+
+	// position never decreases. Every event from StartRevision through position has been sent or
+	// filtered, and none above it. See getPosition for a live watcher.
+	position wire.Revision
+	// lastSentRevision is the revision that the client would resume after.
+	lastSentRevision wire.Revision
+	// compactRevision is the compaction at the watch's creation. An event below it expires the
+	// watch even if it is still buffered, so that the outcome does not depend on the gateway.
+	compactRevision wire.Revision
+
+	// historyDebt is the size of the history sent beyond the pace, as of paceTime and of the
+	// topic's log offset paceOffset.
+	historyDebt int64
+	paceOffset  int64
+	paceTime    time.Duration
+	paceTimer   *eventloop.Timer
+
+	// progressTarget, if positive, is the position at which a progress response is due.
+	progressTarget wire.Revision
+	// isInProgressRound is true if the stream's progress round waits for this watcher.
+	isInProgressRound bool
+	// hasRecentEvents is true if events were sent since the last periodic progress check.
+	hasRecentEvents bool
+	progressTimer   *eventloop.Timer
+}
+
+// getPosition returns the revision through which the watcher is complete. A live watcher advances
+// with its topic, without being visited.
+func (w *watcher) getPosition() wire.Revision {
+	if w.state == stateLive {
+		return max(w.position, w.topic.log.through)
+	}
+	return w.position
+}
+
+// handleNewEvents sends the events that a merge appended at firstIndex, above previousThrough.
+func (w *watcher) handleNewEvents(previousThrough wire.Revision, firstIndex int) {
+	if w.state != stateLive {
+		return
+	}
+	log := &w.topic.log
+	if w.position <= previousThrough {
+		w.position = previousThrough
+		if w.stream.getCapacity(priorityLive) > 0 {
+			w.sendEvents(log, firstIndex, priorityLive)
+		}
+	}
+	if w.state == stateLive && w.position < log.through {
+		w.resume()
+	}
+}
+
+// resume sends what is buffered above position, and then waits for whatever is missing.
+func (w *watcher) resume() {
+	t := w.topic
+	// The state is provisional. It keeps getPosition exact while responses are sent.
+	w.state = stateBehind
+	for w.position < t.log.through {
+		log, priority := &t.log, priorityLive
+		if w.position < log.after {
+			log, priority = &t.history.batch, priorityHistory
+		}
+		if w.stream.getCapacity(priority) <= 0 {
+			w.state = stateBlocked
+			w.stream.blocked[priority] = append(w.stream.blocked[priority], w)
+			break
+		}
+		if priority == priorityHistory && (w.waitForPace() || w.waitForHistory()) {
+			break
+		}
+		if w.sendEvents(log, log.findIndexAfter(w.position), priority); w.state == stateEnded {
+			return
+		}
+	}
+	if w.position >= t.log.through {
+		w.state = stateLive
+	}
+	w.checkProgress()
+}
+
+// waitForPace starts paceTimer and returns true if the watcher is replaying history too fast.
+// New events of the topic repay the debt too, so the watcher gains on any write rate.
+func (w *watcher) waitForPace() bool {
+	loop, rate := w.topic.hub.loop, w.topic.hub.options.CatchUpBytesPerSecond
+	now, offset := loop.GetTime(), w.topic.log.endOffset
+	repaid := (now-w.paceTime).Seconds()*float64(rate) + float64(offset-w.paceOffset)
+	w.historyDebt = int64(max(0, float64(w.historyDebt)-repaid))
+	w.paceTime, w.paceOffset = now, offset
+	if w.historyDebt <= rate {
+		return false
+	}
+	w.state = statePaced
+	delay := time.Duration(float64(w.historyDebt-rate) / float64(rate) * float64(time.Second))
+	w.paceTimer = loop.RunAfter(max(delay, time.Millisecond), w.resume)
+	return true
+}
+
+// waitForHistory requests a batch and returns true if the topic's batch does not follow position.
+func (w *watcher) waitForHistory() bool {
+	t := w.topic
+	if batch := &t.history.batch; batch.after <= w.position && w.position < batch.through {
+		return false
+	}
+	t.history.hasWaiters = true
+	t.scheduleCatchUp()
+	return true
+}
+
+// sendEvents sends at most one response, with the events of log from index start, and advances
+// position. The stream must have capacity.
+func (w *watcher) sendEvents(log *eventLog, start int, priority priority) {
+	if start == len(log.events) {
+		w.position = log.through
+		return
+	}
+	if log.getRevision(start) < w.compactRevision {
+		w.expire(w.compactRevision)
+		return
+	}
+	startOffset := log.offsets[start]
+	end := log.findIndexAtOffset(startOffset + min(w.stream.getCapacity(priority), maxResponseBytes))
+	if w.position = log.through; end < len(log.events) {
+		w.position = log.getRevision(end - 1)
+	}
+	size := log.getOffset(end) - startOffset
+	if priority == priorityHistory {
+		w.historyDebt += size
+	}
+	events := w.filterEvents(log.events[start:end:end])
+	if len(events) == 0 {
+		return
+	}
+	w.lastSentRevision, w.hasRecentEvents = events[len(events)-1].Current.ModRevision, true
+	w.topic.hub.statistics.DeliveredEvents += uint64(len(events))
+	w.stream.send(etcdwire.WatchResponse{
+		Header: etcdwire.Header{Revision: w.position}, WatchID: w.ID, Events: events, WithPrevious: w.WithPrevious,
+	}, size)
+}
+
+func (w *watcher) filterEvents(events []*etcdwire.Event) []*etcdwire.Event {
+	if !w.SkipsPuts && !w.SkipsDeletes {
+		return events
+	}
+	var remaining []*etcdwire.Event
+	for _, event := range events {
+		if isPut := event.Current.IsLive(); (isPut && !w.SkipsPuts) || (!isPut && !w.SkipsDeletes) {
+			remaining = append(remaining, event)
+		}
+	}
+	return remaining
+}
+
+// checkHistoryFloor expires a watch that started before a restore or an import. Its position is
+// irrelevant: feeds do not carry ingested data.
+func (w *watcher) checkHistoryFloor() {
+	if state := w.topic.hub.state; w.StartRevision <= state.HistoryFloor {
+		w.expire(max(state.HistoryFloor+1, state.CompactRevision))
+	}
+}
+
+func (w *watcher) expire(compactRevision wire.Revision) {
+	w.topic.hub.statistics.ExpiredWatches++
+	w.stream.sendControl(etcdwire.WatchResponse{WatchID: w.ID, IsCanceled: true, CompactRevision: compactRevision})
+	w.end()
+}
+
+// end removes the watcher from its topic and its stream.
+func (w *watcher) end() {
+	w.state = stateEnded
+	w.paceTimer.Stop()
+	w.progressTimer.Stop()
+	w.leaveProgressRound()
+	t, s := w.topic, w.stream
+	t.watchers[len(t.watchers)-1].topicIndex = w.topicIndex
+	t.watchers = removeUnordered(t.watchers, w.topicIndex)
+	s.watchers[len(s.watchers)-1].streamIndex = w.streamIndex
+	s.watchers = removeUnordered(s.watchers, w.streamIndex)
+	delete(s.watchersByID, w.ID)
+	t.hub.statistics.Watches--
+}
+
+// removeUnordered replaces the element at index with the last one.
+func removeUnordered[T any](list []*T, index int) []*T {
+	last := len(list) - 1
+	list[index] = list[last]
+	list[last] = nil
+	return list[:last]
+}
