@@ -1,0 +1,203 @@
+package mvcc
+
+import (
+	"encoding/binary"
+	"hash/maphash"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+const (
+	maxPartitionCount = 16
+	minSlabCount      = 8
+	maxSlabSize       = 1 << 20
+	stripeCount       = 256
+	// indexEntryCost is the approximate memory of one entry of cachePartition.index.
+	indexEntryCost = 32
+)
+
+// The offsets of the fields of a cache entry. The key and the value follow the header.
+const (
+	offsetOwner = 8 * iota
+	offsetSizes
+	offsetModRevision
+	offsetCreateRevision
+	offsetVersion
+	offsetLease
+	offsetDeadline
+	entryHeaderSize
+)
+
+// Cache holds the latest version of recently used keys for all stores of a node. It is safe for
+// concurrent use.
+//
+// Entries are appended to slabs without pointers, which the garbage collector does not scan. A
+// slab is never overwritten, only dropped, so a returned value stays valid without a copy. Eviction
+// is first-in first-out, and a hit in the oldest quarter appends the entry again.
+type Cache struct {
+	// seed affects only which entries are cached, never a result.
+	seed       maphash.Seed
+	lastOwner  atomic.Uint64
+	partitions []cachePartition
+}
+
+type cachePartition struct {
+	mutex sync.Mutex
+	seed  maphash.Seed
+	// index maps the hash of an owner and a key to the newest entry with that hash.
+	index map[uint64]cacheLocation
+	// slabs is a queue, oldest first. slabs[0] has the number firstSlab.
+	slabs     [][]byte
+	firstSlab uint32
+	slabSize  int
+	capacity  int
+	// writeCounts counts the writes per stripe of hashes, so that a fill can detect a race.
+	writeCounts [stripeCount]uint64
+}
+
+type cacheLocation struct{ slab, offset uint32 }
+
+// NewCache returns a cache that holds at most about the given number of bytes.
+func NewCache(bytes int64) *Cache {
+	partitionCount := min(max(bytes/(minSlabCount*maxSlabSize), 1), maxPartitionCount)
+	cache := &Cache{seed: maphash.MakeSeed(), partitions: make([]cachePartition, partitionCount)}
+	for index := range cache.partitions {
+		partition := &cache.partitions[index]
+		partition.seed = cache.seed
+		partition.index = map[uint64]cacheLocation{}
+		partition.capacity = int(max(bytes, 0) / partitionCount)
+		partition.slabSize = min(partition.capacity/minSlabCount, maxSlabSize)
+	}
+	return cache
+}
+
+// cacheKey identifies a key of one owner. A store takes a new owner number to drop its entries.
+type cacheKey struct {
+	partition   *cachePartition
+	owner, hash uint64
+	key         string
+}
+
+func mixOwner(keyHash, owner uint64) uint64 { return keyHash + owner*0x9e3779b97f4a7c15 }
+
+func (c *Cache) newKey(owner uint64, key string) cacheKey {
+	hash := mixOwner(maphash.String(c.seed, key), owner)
+	return cacheKey{&c.partitions[(hash>>32)*uint64(len(c.partitions))>>32], owner, hash, key}
+}
+
+// getVersion returns the latest version, which may be a tombstone, or zero for a key without any.
+// After a miss, writeCount is the argument for fillVersion.
+func (k cacheKey) getVersion() (version wire.KeyValue, writeCount uint64, isFound bool) {
+	p := k.partition
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	location, isFound := p.index[k.hash]
+	if !isFound {
+		return version, p.writeCounts[k.hash%stripeCount], false
+	}
+	age := int(location.slab - p.firstSlab)
+	entry := p.slabs[age][location.offset:]
+	key, value := splitEntry(entry)
+	if readField(entry, offsetOwner) != int64(k.owner) || string(key) != k.key {
+		return version, p.writeCounts[k.hash%stripeCount], false
+	}
+	version = wire.KeyValue{
+		Key:            k.key,
+		ModRevision:    wire.Revision(readField(entry, offsetModRevision)),
+		CreateRevision: wire.Revision(readField(entry, offsetCreateRevision)),
+		Version:        readField(entry, offsetVersion),
+		Lease:          readField(entry, offsetLease),
+		Deadline:       time.Duration(readField(entry, offsetDeadline)),
+	}
+	if len(value) > 0 {
+		version.Value = value
+	}
+	if age < len(p.slabs)/4 && p.getSize() > p.capacity*3/4 {
+		k.appendEntry(&version)
+	}
+	return version, 0, true
+}
+
+// setVersion records a committed write. A nil version removes the entry.
+func (k cacheKey) setVersion(version *wire.KeyValue) {
+	p := k.partition
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.writeCounts[k.hash%stripeCount]++
+	if version == nil || !k.appendEntry(version) {
+		delete(p.index, k.hash)
+	}
+}
+
+// fillVersion caches the latest version of a view that was opened after getVersion returned
+// writeCount, unless a write may have superseded it. It reports whether it did, and then points
+// version.Value at the cached copy.
+func (k cacheKey) fillVersion(version *wire.KeyValue, writeCount uint64) bool {
+	p := k.partition
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.writeCounts[k.hash%stripeCount] != writeCount || !k.appendEntry(version) {
+		return false
+	}
+	if slab := p.slabs[len(p.slabs)-1]; len(version.Value) > 0 {
+		version.Value = slab[len(slab)-len(version.Value) : len(slab) : len(slab)]
+	}
+	return true
+}
+
+// appendEntry requires the mutex. It reports false for an entry that exceeds a slab.
+func (k cacheKey) appendEntry(version *wire.KeyValue) bool {
+	p := k.partition
+	size := entryHeaderSize + len(k.key) + len(version.Value)
+	if size > p.slabSize {
+		return false
+	}
+	if len(p.slabs) == 0 || len(p.slabs[len(p.slabs)-1])+size > p.slabSize {
+		for len(p.slabs) > 0 && p.getSize()+p.slabSize > p.capacity {
+			p.evictSlab()
+		}
+		p.slabs = append(p.slabs, make([]byte, 0, p.slabSize))
+	}
+	last := len(p.slabs) - 1
+	slab := p.slabs[last]
+	p.index[k.hash] = cacheLocation{p.firstSlab + uint32(last), uint32(len(slab))}
+	for _, field := range [...]int64{
+		int64(k.owner), int64(len(k.key))<<32 | int64(len(version.Value)), int64(version.ModRevision),
+		int64(version.CreateRevision), version.Version, version.Lease, int64(version.Deadline),
+	} {
+		slab = binary.LittleEndian.AppendUint64(slab, uint64(field))
+	}
+	p.slabs[last] = append(append(slab, k.key...), version.Value...)
+	return true
+}
+
+func (p *cachePartition) getSize() int { return len(p.slabs)*p.slabSize + len(p.index)*indexEntryCost }
+
+func (p *cachePartition) evictSlab() {
+	slab := p.slabs[0]
+	for offset := 0; offset < len(slab); {
+		key, value := splitEntry(slab[offset:])
+		hash := mixOwner(maphash.Bytes(p.seed, key), uint64(readField(slab[offset:], offsetOwner)))
+		if p.index[hash] == (cacheLocation{p.firstSlab, uint32(offset)}) {
+			delete(p.index, hash)
+		}
+		offset += entryHeaderSize + len(key) + len(value)
+	}
+	p.slabs[0] = nil
+	p.slabs = p.slabs[1:]
+	p.firstSlab++
+}
+
+func readField(entry []byte, offset int) int64 {
+	return int64(binary.LittleEndian.Uint64(entry[offset:]))
+}
+
+func splitEntry(entry []byte) (key, value []byte) {
+	sizes := readField(entry, offsetSizes)
+	keyEnd := entryHeaderSize + sizes>>32
+	valueEnd := keyEnd + int64(uint32(sizes))
+	return entry[entryHeaderSize:keyEnd], entry[keyEnd:valueEnd:valueEnd]
+}

@@ -1,0 +1,138 @@
+package mvcc
+
+import (
+	"bytes"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/rovana-cloud/kshard/internal/keyspace"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+// visitBlocks partitions span, in order, into whole blocks and at most two edges. visitBlock gets
+// the start and the record of a block, which are valid only during the call.
+func (v *view) visitBlocks(span keyspace.Span, visitBlock func(start, record []byte) error,
+	visitEdge func(keyspace.Span) error) error {
+	if span.IsEmpty() {
+		return nil
+	}
+	keys := keyRange{appendBlockKey(nil, span.Start), []byte{tableBlocks + 1}}
+	if span.End != "" {
+		// A block that starts at span.End shows that its predecessor is whole.
+		keys.upper = append(appendBlockKey(nil, span.End), 0)
+	}
+	var start, record []byte
+	hasBlock := false
+	err := v.visitRecords(keys, func(key, value []byte) (_ bool, err error) {
+		if hasBlock {
+			err = visitBlock(start, record)
+		} else if string(key[1:]) != span.Start {
+			err = visitEdge(keyspace.Span{Start: span.Start, End: string(key[1:])})
+		}
+		start, record, hasBlock = append(start[:0], key[1:]...), append(record[:0], value...), true
+		return true, err
+	})
+	switch {
+	case err != nil:
+		return err
+	case !hasBlock:
+		return visitEdge(span)
+	case span.End == "":
+		return visitBlock(start, record)
+	case string(start) == span.End:
+		return nil
+	default:
+		return visitEdge(keyspace.Span{Start: string(start), End: span.End})
+	}
+}
+
+// countKeys returns the number of keys of span that are live at a retained revision.
+func (v *view) countKeys(span keyspace.Span, revision wire.Revision) (count int64, err error) {
+	var pages pageReader
+	var b block
+	err = v.visitBlocks(span, func(start, record []byte) error {
+		if err := b.decodeRecord(record, revision); err != nil {
+			return err
+		}
+		count += b.liveCount
+		for _, delta := range b.recent {
+			if delta.revision > revision {
+				count -= delta.amount
+			}
+		}
+		if b.newestPage <= revision {
+			return nil
+		}
+		sum, err := pages.readSum(v, string(start), revision)
+		count -= b.pagedSum - sum
+		return err
+	}, func(edge keyspace.Span) error {
+		versions, err := v.openVersions(newSpanRange(tableVersions, edge))
+		if err != nil {
+			return err
+		}
+		for versions.First(); versions.skipToLive(revision); versions.NextPrefix() {
+			count++
+		}
+		return versions.Error()
+	})
+	return count, err
+}
+
+// pageReader reads count pages through one iterator.
+type pageReader struct {
+	iterator *pebble.Iterator
+	key      []byte
+}
+
+// readSum returns the running sum of the paged deltas through revision, for a block that has a
+// page above revision.
+func (r *pageReader) readSum(v *view, start string, revision wire.Revision) (sum int64, err error) {
+	if r.iterator == nil {
+		if r.iterator, err = v.openIterator(newTableRange(tableCountPages)); err != nil {
+			return 0, err
+		}
+	}
+	r.key = appendPageKey(r.key[:0], start, revision+1)
+	if !r.iterator.SeekGE(r.key) || !bytes.HasPrefix(r.iterator.Key(), r.key[:len(r.key)-revisionSize]) {
+		return 0, errCorrupt
+	}
+	record, err := r.iterator.ValueAndErr()
+	if err != nil {
+		return 0, err
+	}
+	fields := decoder{data: record}
+	sum = fields.readSigned()
+	for current := wire.Revision(0); fields.hasMore(); sum += fields.readSigned() {
+		if current += wire.Revision(fields.readSigned()); current > revision {
+			break
+		}
+	}
+	return sum, fields.err
+}
+
+// ListBlocks returns the latest size distribution of span, in key order. The first block starts at
+// span.Start. KeyCount is exact and ByteCount is within 13%.
+func (s *Store) ListBlocks(span keyspace.Span) (blocks []wire.Block, err error) {
+	v := view{db: s.db}
+	defer v.close(&err)
+	err = v.visitBlocks(span, func(start, record []byte) error {
+		var b block
+		err := b.decodeRecord(record, maxRevision)
+		blocks = append(blocks, wire.Block{Start: string(start), KeyCount: b.liveCount, ByteCount: b.byteCount})
+		return err
+	}, func(edge keyspace.Span) error {
+		versions, err := v.openVersions(newSpanRange(tableVersions, edge))
+		if err != nil {
+			return err
+		}
+		b := wire.Block{Start: edge.Start}
+		for versions.First(); versions.skipToLive(maxRevision); versions.NextPrefix() {
+			b.KeyCount++
+			b.ByteCount += roundSize(len(versions.getUserKey()) + versions.getValueSize())
+		}
+		blocks = append(blocks, b)
+		return versions.Error()
+	})
+	return blocks, err
+}

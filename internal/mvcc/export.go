@@ -1,0 +1,129 @@
+package mvcc
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/rovana-cloud/kshard/internal/keyspace"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+// Chunk is a part of the contents of a span. A restore needs to set only Versions.
+type Chunk struct {
+	// Versions are in any order across keys, and ascending per key.
+	Versions []wire.StoredVersion
+	// Span is the exported span, which Marks describe.
+	Span            keyspace.Span
+	Marks           []Mark
+	CompactRevision wire.Revision
+}
+
+// Code implements wire.Coder.
+func (m *Chunk) Code(c *wire.Codec) {
+	codeFormatVersion(c)
+	wire.CodeList(c, &m.Versions, (*wire.StoredVersion).Code)
+	c.CodeSpan(&m.Span)
+	wire.CodeList(c, &m.Marks, (*Mark).Code)
+	wire.CodeInt(c, &m.CompactRevision)
+}
+
+// Export returns the next chunk of the retained versions of span at or below through, and of its
+// marks. A nil cursor starts, and a nil next ends. The cursor is valid on any replica while
+// discarding is suspended. A chunk may be empty, and may exceed maxBytes by one item.
+func (s *Store) Export(span keyspace.Span, cursor []byte, through wire.Revision, maxBytes int) (chunk *Chunk, next []byte, err error) {
+	v := view{db: s.db}
+	defer v.close(&err)
+	stored, err := v.readState()
+	if err != nil {
+		return nil, nil, err
+	}
+	chunk = &Chunk{Span: span, CompactRevision: stored.compactRevision}
+	switch {
+	case span.IsEmpty():
+	case len(cursor) == 0:
+		chunk.Marks = []Mark{stored.rootMark}
+		next, err = exportMarks(&v, chunk, cmp.Or(s.layout.ParseScope(span.Start).Type, span.Start), maxBytes)
+	case cursor[0] == tableMarks:
+		next, err = exportMarks(&v, chunk, string(cursor[1:]), maxBytes)
+	case cursor[0] >= tableVersions:
+		next, err = exportVersions(&v, chunk, cursor, through, maxBytes)
+	default:
+		err = fmt.Errorf("export cursor %q did not come from Export", cursor)
+	}
+	return chunk, next, err
+}
+
+func exportMarks(v *view, chunk *Chunk, start string, maxBytes int) (next []byte, err error) {
+	next = []byte{tableVersions + 1}
+	byteCount := 0
+	err = v.visitMarks(keyspace.Span{Start: start, End: chunk.Span.End}, func(mark *Mark) (bool, error) {
+		if byteCount >= max(maxBytes, 1) {
+			next = append([]byte{tableMarks}, mark.Prefix...)
+			return false, nil
+		}
+		byteCount += itemOverhead + len(mark.Prefix)
+		if keyspace.NewPrefixSpan(mark.Prefix).Overlaps(chunk.Span) {
+			chunk.Marks = append(chunk.Marks, Mark{Prefix: mark.Prefix, Highest: mark.Highest, Floor: mark.Floor})
+		}
+		return true, nil
+	})
+	return next, err
+}
+
+// exportVersions iterates backward from cursor, which yields each key's versions in ascending order.
+func exportVersions(v *view, chunk *Chunk, cursor []byte, through wire.Revision, maxBytes int) (next []byte, err error) {
+	versions, err := v.openVersions(newSpanRange(tableVersions, chunk.Span))
+	if err != nil {
+		return nil, err
+	}
+	var values arena
+	byteCount := 0
+	for versions.SeekLT(cursor); versions.Valid(); versions.Prev() {
+		if versions.getRevision() > through {
+			byteCount += itemOverhead
+		} else {
+			version, err := versions.copyVersion(versions.getUserKey(), &values)
+			if err != nil {
+				return nil, err
+			}
+			chunk.Versions = append(chunk.Versions, version)
+			byteCount += getItemSize(&version.KeyValue)
+		}
+		if byteCount >= maxBytes {
+			return append(next, versions.Key()...), nil
+		}
+	}
+	return nil, versions.Error()
+}
+
+// ExportChanges returns the versions of span in (after, reached], in revision order. reached is
+// below through only if a limit ended the chunk. It returns ErrCompacted if any change above after
+// has been discarded.
+func (s *Store) ExportChanges(span keyspace.Span, after, through wire.Revision, maxBytes int) (chunk *Chunk, reached wire.Revision, err error) {
+	v := view{db: s.db}
+	defer v.close(&err)
+	stored, err := v.readState()
+	if err != nil {
+		return nil, 0, err
+	}
+	if after < max(stored.discardedThrough[logAppended], stored.discardedThrough[logImported]) {
+		return nil, 0, ErrCompacted
+	}
+	chunk = &Chunk{Span: span, CompactRevision: stored.compactRevision}
+	if through <= after {
+		return chunk, after, nil
+	}
+	versions, err := v.openVersions(keyRange{})
+	if err != nil {
+		return nil, 0, err
+	}
+	var values arena
+	query := changeQuery{span: span, after: after, through: through, maxBytes: max(maxBytes, 1)}
+	query.visit = func(key string, revision wire.Revision) (int, error) {
+		version, err := versions.copyChange(key, revision, &values)
+		chunk.Versions = append(chunk.Versions, version)
+		return getItemSize(&version.KeyValue), err
+	}
+	reached, err = s.visitLog(&v, &stored, query)
+	return chunk, reached, err
+}

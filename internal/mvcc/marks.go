@@ -1,0 +1,249 @@
+package mvcc
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/rovana-cloud/kshard/internal/keyspace"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+// markLifetime is how long the mark of an empty namespace stays separate from its type's floor.
+const markLifetime = 24 * time.Hour
+
+// Mark bounds the discarded changes of a scope.
+type Mark struct {
+	// Prefix is that of a type or a namespace, or empty for the whole key space.
+	Prefix string
+	// Highest is at or above every discarded change in the scope.
+	Highest wire.Revision
+	// Floor of a type replaces the marks that its namespaces lack. Floor of the whole key space
+	// expires every watch from below it, which is what a restore needs.
+	Floor wire.Revision
+	// updateTime is the shard's elapsed time at the last update, or zero if not yet known.
+	updateTime time.Duration
+}
+
+// Code implements wire.Coder.
+func (m *Mark) Code(c *wire.Codec) {
+	c.CodeString(&m.Prefix)
+	wire.CodeInt(c, &m.Highest)
+	wire.CodeInt(c, &m.Floor)
+	wire.CodeInt(c, &m.updateTime)
+}
+
+func getNarrowestPrefix(scope keyspace.Scope) string { return cmp.Or(scope.Namespace, scope.Type) }
+
+func appendMarkKey(buffer []byte, prefix string) []byte {
+	return appendPrefix(buffer, tableMarks, prefix)
+}
+
+// markTable reads marks through one iterator and buffers a Writer's updates.
+type markTable struct {
+	iterator *pebble.Iterator
+	updates  map[string]*Mark
+	key      []byte
+}
+
+func (v *view) openMarks() (*markTable, error) {
+	iterator, err := v.openIterator(newTableRange(tableMarks))
+	return &markTable{iterator: iterator, updates: map[string]*Mark{}}, err
+}
+
+// findMark returns the mark of prefix, or nil.
+func (t *markTable) findMark(prefix string) (*Mark, error) {
+	if mark := t.updates[prefix]; mark != nil {
+		return mark, nil
+	}
+	t.key = appendMarkKey(t.key[:0], prefix)
+	if !t.iterator.SeekGE(t.key) || string(t.iterator.Key()) != string(t.key) {
+		return nil, t.iterator.Error()
+	}
+	mark := &Mark{}
+	return mark, wire.Decode(t.iterator.Value(), mark)
+}
+
+// updateMark returns the mark of prefix for modification. A new mark starts at seed.
+func (t *markTable) updateMark(prefix string, seed wire.Revision) (*Mark, error) {
+	mark, err := t.findMark(prefix)
+	if mark == nil {
+		mark = &Mark{Prefix: prefix, Highest: seed}
+	}
+	t.updates[prefix] = mark
+	return mark, err
+}
+
+func (w *Writer) writeMarks(marks *markTable) {
+	for _, prefix := range slices.Sorted(maps.Keys(marks.updates)) {
+		w.key, w.value = appendMarkKey(w.key[:0], prefix), wire.Append(w.value[:0], marks.updates[prefix])
+		w.setRecord(w.key, w.value)
+	}
+}
+
+// findDiscarded returns a revision at or above every discarded change in scope.
+func (v *view) findDiscarded(stored *state, scope keyspace.Scope) (wire.Revision, error) {
+	if scope.Type == "" {
+		return stored.rootMark.Highest, nil
+	}
+	marks, err := v.openMarks()
+	if err != nil {
+		return 0, err
+	}
+	if mark, err := marks.findMark(getNarrowestPrefix(scope)); err != nil {
+		return 0, err
+	} else if mark != nil {
+		return mark.Highest, nil
+	}
+	typeMark, err := marks.findMark(scope.Type)
+	if typeMark == nil {
+		return 0, err
+	}
+	return typeMark.Floor, err
+}
+
+// raiseMarks records the highest discarded revision of each type or namespace prefix.
+func (w *Writer) raiseMarks(highest map[string]wire.Revision, elapsed time.Duration) error {
+	marks, err := w.view.openMarks()
+	if err != nil {
+		return err
+	}
+	for _, prefix := range slices.Sorted(maps.Keys(highest)) {
+		scope := w.store.layout.ParseScope(prefix)
+		mark, err := marks.updateMark(scope.Type, 0)
+		if err != nil {
+			return err
+		}
+		mark.Highest = max(mark.Highest, highest[prefix])
+		if scope.Namespace != "" {
+			if mark, err = marks.updateMark(prefix, mark.Floor); err != nil {
+				return err
+			}
+			mark.Highest, mark.updateTime = max(mark.Highest, highest[prefix]), elapsed
+		}
+	}
+	w.writeMarks(marks)
+	return nil
+}
+
+// visitMarks calls visit on the marks whose prefix is in prefixes, until it returns false.
+func (v *view) visitMarks(prefixes keyspace.Span, visit func(*Mark) (bool, error)) error {
+	if prefixes.IsEmpty() {
+		return nil
+	}
+	return v.visitRecords(newSpanRange(tableMarks, prefixes), func(_, value []byte) (bool, error) {
+		mark := &Mark{}
+		if err := wire.Decode(value, mark); err != nil {
+			return false, err
+		}
+		return visit(mark)
+	})
+}
+
+// importMarks merges the marks that another store exported for span.
+func (w *Writer) importMarks(span keyspace.Span, imported []Mark) error {
+	marks, err := w.view.openMarks()
+	if err != nil {
+		return err
+	}
+	for _, source := range imported {
+		current, highest := w.updateState(), max(source.Highest, source.Floor)
+		current.rootMark.Highest = max(current.rootMark.Highest, highest)
+		if highest > 0 {
+			current.compactRevision = max(current.compactRevision, highest+1)
+		}
+		scope := w.store.layout.ParseScope(source.Prefix)
+		if scope.Type == "" {
+			current.rootMark.Floor = max(current.rootMark.Floor, source.Floor)
+			continue
+		}
+		mark, err := marks.updateMark(scope.Type, 0)
+		if err != nil {
+			return err
+		}
+		mark.Highest = max(mark.Highest, highest)
+		if scope.Namespace == "" {
+			mark.Floor = max(mark.Floor, source.Floor)
+			err = w.raiseToFloor(marks, span.Intersect(keyspace.NewPrefixSpan(scope.Type)), source.Floor)
+		} else {
+			// The local floor describes no key of a namespace that is imported whole.
+			seed := mark.Floor
+			if span.ContainsSpan(keyspace.NewPrefixSpan(scope.Namespace)) {
+				seed = 0
+			}
+			mark, err = marks.updateMark(scope.Namespace, seed)
+			mark.Highest = max(mark.Highest, highest)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	w.writeMarks(marks)
+	return nil
+}
+
+// raiseToFloor raises the stored marks of the namespaces that overlap span, which is within one
+// type: the source may have folded its marks of the same namespaces into floor.
+func (w *Writer) raiseToFloor(marks *markTable, span keyspace.Span, floor wire.Revision) error {
+	if floor == 0 || span.IsEmpty() {
+		return nil
+	}
+	span.Start = cmp.Or(w.store.layout.ParseScope(span.Start).Namespace, span.Start)
+	return w.view.visitMarks(span, func(stored *Mark) (bool, error) {
+		mark, err := marks.updateMark(stored.Prefix, 0)
+		mark.Highest = max(mark.Highest, floor)
+		return true, err
+	})
+}
+
+// foldMarks examines the next limit marks, in a cycle, and folds those of namespaces that have
+// been empty for markLifetime into their type's floor.
+func (w *Writer) foldMarks(limit int, elapsed time.Duration) error {
+	marks, err := w.view.openMarks()
+	if err != nil {
+		return err
+	}
+	versions, err := w.view.openVersions(newTableRange(tableVersions))
+	if err != nil {
+		return err
+	}
+	current := w.updateState()
+	prefixes := keyspace.Span{Start: current.foldCursor}
+	current.foldCursor = ""
+	err = w.view.visitMarks(prefixes, func(mark *Mark) (bool, error) {
+		if limit--; limit < 0 {
+			current.foldCursor = mark.Prefix
+			return false, nil
+		}
+		scope := w.store.layout.ParseScope(mark.Prefix)
+		if scope.Namespace == "" || (mark.updateTime != 0 && elapsed-mark.updateTime < markLifetime) {
+			return true, nil
+		}
+		keys := newSpanRange(tableVersions, keyspace.NewPrefixSpan(mark.Prefix))
+		if mark.updateTime == 0 || versions.SeekGEWithLimit(keys.lower, keys.upper) == pebble.IterValid &&
+			string(versions.Key()) < string(keys.upper) {
+			mark.updateTime = elapsed
+			marks.updates[mark.Prefix] = mark
+			return true, nil
+		}
+		typeMark, err := marks.updateMark(scope.Type, 0)
+		typeMark.Floor = max(typeMark.Floor, mark.Highest)
+		w.deleteRecord(appendMarkKey(nil, mark.Prefix))
+		return true, err
+	})
+	w.writeMarks(marks)
+	return err
+}
+
+// clearMarks deletes the marks of the scopes that span contains entirely.
+func (w *Writer) clearMarks(span keyspace.Span) error {
+	return w.view.visitMarks(span, func(mark *Mark) (bool, error) {
+		if span.ContainsSpan(keyspace.NewPrefixSpan(mark.Prefix)) {
+			w.deleteRecord(appendMarkKey(nil, mark.Prefix))
+		}
+		return true, nil
+	})
+}

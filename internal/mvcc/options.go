@@ -1,0 +1,82 @@
+package mvcc
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+)
+
+// comparer orders all keys bytewise. It splits only version keys, after their terminator, so that
+// bloom filters and NextPrefix work on user keys. Every byte string is a valid key.
+var comparer = func() *pebble.Comparer {
+	result := *pebble.DefaultComparer
+	result.Name = "kshard.v1"
+	result.Split = splitKey
+	result.ImmediateSuccessor = func(buffer, prefix []byte) []byte {
+		buffer = append(buffer, prefix...)
+		if len(prefix) > 0 && prefix[0] == tableVersions && prefix[len(prefix)-1] == terminator {
+			buffer[len(buffer)-1]++
+			return buffer
+		}
+		return append(buffer, 0)
+	}
+	return &result
+}()
+
+func splitKey(key []byte) int {
+	if len(key) > 0 && key[0] == tableVersions {
+		if index := bytes.IndexByte(key, terminator); index >= 0 {
+			return index + 1
+		}
+	}
+	return len(key)
+}
+
+// NewPebbleOptions returns the options of a database that holds a Store or the catalog. The caller
+// sets FS, DisableWAL and Logger. A database holds up to four memtables of memTableBytes.
+// journal/mvcc-pebble-tuning.md has the measurements behind the values.
+func NewPebbleOptions(blockCache *pebble.Cache, memTableBytes uint64) *pebble.Options {
+	options := &pebble.Options{
+		Cache:                       blockCache,
+		Comparer:                    comparer,
+		FormatMajorVersion:          pebble.FormatValueSeparation,
+		MemTableSize:                memTableBytes,
+		MemTableStopWritesThreshold: 4,
+		L0CompactionThreshold:       4,
+		// A write stall delays the Raft apply loop, so a deep L0 may slow reads but not stop writes.
+		L0StopWritesThreshold:      200,
+		LBaseMaxBytes:              256 << 20,
+		FlushSplitBytes:            64 << 20,
+		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 2 },
+	}
+	options.TargetFileSizes[0] = 32 << 20
+	options.Levels[0] = pebble.LevelOptions{
+		BlockSize:      8 << 10,
+		IndexBlockSize: 256 << 10,
+		FilterPolicy:   bloom.FilterPolicy(10),
+	}
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	options.Experimental.ReadSamplingMultiplier = -1
+	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		return pebble.ValueSeparationPolicy{
+			Enabled:               true,
+			MinimumSize:           128,
+			MaxBlobReferenceDepth: 100,
+			RewriteMinimumAge:     5 * time.Minute,
+			TargetGarbageRatio:    0.3,
+		}
+	}
+	options.Experimental.SpanPolicyFunc = getSpanPolicy
+	return options
+}
+
+// getSpanPolicy keeps the metadata tables in their own files, with their values inline.
+func getSpanPolicy(start []byte) (policy pebble.SpanPolicy, end []byte, err error) {
+	if len(start) > 0 && start[0] >= tableVersions {
+		return policy, nil, nil
+	}
+	policy.ValueStoragePolicy = pebble.ValueStorageLowReadLatency
+	return policy, []byte{tableVersions}, nil
+}

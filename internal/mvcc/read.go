@@ -1,0 +1,142 @@
+package mvcc
+
+import (
+	"bytes"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+// itemOverhead is the approximate encoded size of a version besides its key and value.
+const itemOverhead = 32
+
+// pointOptions are the options of an iterator that only calls seekVersion, which needs no bounds.
+var pointOptions = pebble.IterOptions{UseL6Filters: true}
+
+func getItemSize(version *wire.KeyValue) int {
+	return itemOverhead + len(version.Key) + len(version.Value)
+}
+
+// getByteLimit interprets the MaxBytes of a request.
+func getByteLimit(maxBytes int64) int {
+	if maxBytes <= 0 {
+		return wire.MaxPageBytes
+	}
+	return int(min(maxBytes, wire.MaxPageBytes))
+}
+
+func hideTombstone(version wire.KeyValue) wire.KeyValue {
+	if !version.IsLive() {
+		return wire.KeyValue{}
+	}
+	return version
+}
+
+// GetCached is Get without I/O. It reports false if the cache cannot answer. The Value is immutable.
+func (s *Store) GetCached(key string, revision wire.Revision) (wire.KeyValue, bool) {
+	version, _, isFound := s.newCacheKey(key).getVersion()
+	if !isFound || version.ModRevision > revision || revision < s.GetCompactRevision() {
+		return wire.KeyValue{}, false
+	}
+	return hideTombstone(version), true
+}
+
+// Get returns key as of revision, or zero if it is absent or deleted. The Value is immutable.
+func (s *Store) Get(key string, revision wire.Revision) (result wire.KeyValue, err error) {
+	cached := s.newCacheKey(key)
+	latest, writeCount, isCached := cached.getVersion()
+	if isCached && latest.ModRevision <= revision && revision >= s.GetCompactRevision() {
+		return hideTombstone(latest), nil
+	}
+	iterator, err := s.db.NewIter(&pointOptions)
+	if err != nil {
+		return result, err
+	}
+	defer func() {
+		if closeErr := iterator.Close(); err == nil {
+			err = closeErr
+		}
+	}()
+	if revision < s.GetCompactRevision() {
+		return result, ErrCompacted
+	}
+	versions := versionIterator{Iterator: iterator, seekKey: make([]byte, 0, len(key)+2+revisionSize)}
+	isLatest := !isCached
+	isFound := isLatest && versions.seekVersion(key, maxRevision)
+	if isCached || (isFound && versions.getRevision() > revision) {
+		isLatest, isFound = false, versions.seekVersion(key, revision)
+	}
+	if err := versions.Error(); err != nil {
+		return result, err
+	}
+	var version wire.StoredVersion
+	if isFound {
+		if version, err = versions.readVersion(key); err != nil {
+			return result, err
+		}
+	}
+	if !isLatest || !cached.fillVersion(&version.KeyValue, writeCount) {
+		version.Value = bytes.Clone(version.Value)
+	}
+	return hideTombstone(version.KeyValue), nil
+}
+
+// Scan returns the KeyValues, HasMore and Count of a reply, or ErrCompacted. A MaxBytes of zero
+// means wire.MaxPageBytes.
+func (s *Store) Scan(request *wire.ScanRequest) (reply *wire.ScanReply, err error) {
+	v := view{db: s.db}
+	defer v.close(&err)
+	keys := newSpanRange(tableVersions, request.Span)
+	if request.Span.IsEmpty() {
+		keys.upper = keys.lower
+	}
+	versions, err := v.openVersions(keys)
+	if err != nil {
+		return nil, err
+	}
+	if request.Revision < s.GetCompactRevision() {
+		return nil, ErrCompacted
+	}
+	reply = &wire.ScanReply{}
+	remaining := request.Span
+	if request.Limit > 0 {
+		if err := readPage(versions, request, reply); err != nil {
+			return nil, err
+		}
+		if reply.HasMore {
+			remaining.Start = versions.getUserKey()
+		}
+	}
+	if request.WithCount {
+		if request.Limit <= 0 || reply.HasMore {
+			reply.Count, err = v.countKeys(remaining, request.Revision)
+		}
+		reply.Count += int64(len(reply.KeyValues))
+	}
+	return reply, err
+}
+
+// readPage fills KeyValues and HasMore. With HasMore, versions is left on the next live key.
+func readPage(versions *versionIterator, request *wire.ScanRequest, reply *wire.ScanReply) (err error) {
+	var values arena
+	remainingBytes := getByteLimit(request.MaxBytes)
+	for versions.First(); versions.skipToLive(request.Revision); versions.NextPrefix() {
+		if int64(len(reply.KeyValues)) >= request.Limit || remainingBytes <= 0 {
+			reply.HasMore = true
+			break
+		}
+		var version wire.StoredVersion
+		if request.KeysOnly {
+			version.KeyValue, err = versions.readMetadata(versions.getUserKey())
+		} else {
+			version, err = versions.copyVersion(versions.getUserKey(), &values)
+		}
+		if err != nil {
+			return err
+		}
+		remainingBytes -= getItemSize(&version.KeyValue)
+		reply.KeyValues = append(reply.KeyValues, version.KeyValue)
+	}
+	return versions.Error()
+}

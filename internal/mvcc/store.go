@@ -1,0 +1,100 @@
+// Package mvcc stores the versions, change log, live-key counts and TTL index of one replica in a
+// Pebble database. docs/storage-format.md describes the layout.
+//
+// A Store has one Writer at a time and any number of concurrent readers. A reader may pass only a
+// revision for which Commit has returned for all writes to the keys that it reads. The stored bytes
+// depend only on the sequence of Writer calls and on Options.BlockKeyCount, never on caches or
+// restarts. The package starts no goroutine and reads no clock.
+package mvcc
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/rovana-cloud/kshard/internal/keyspace"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+const defaultBlockKeyCount = 4096
+
+// ErrCompacted reports a read of history below the compaction revision.
+var ErrCompacted = errors.New("revision has been compacted")
+
+// Options configures a Store.
+type Options struct {
+	// Layout defines the scopes of the change log's index and of the discard marks. It must not
+	// change during the life of a database.
+	Layout keyspace.Layout
+	// Cache may be nil, which disables caching.
+	Cache *Cache
+	// BlockKeyCount is the number of stored keys above which a block splits, and the number of
+	// changes in a segment of the change log. Zero selects the default.
+	BlockKeyCount int
+}
+
+// Store is the multi-version key-value store of one replica.
+type Store struct {
+	db            *pebble.DB
+	layout        keyspace.Layout
+	cache         *Cache
+	blockKeyCount int
+
+	cacheOwner atomic.Uint64
+	// compactRevision rises before the batch that discards history commits. A reader that loads it
+	// after opening its view therefore never sees a value below that view's.
+	compactRevision atomic.Int64
+	hasDeadlines    atomic.Bool
+	expiry          expiryCursor
+
+	// The remaining fields belong to the current Writer.
+	state   state
+	blocks  blockDirectory
+	segment segment
+	scratch writerScratch
+	// isUncommitted reports that the fields above are ahead of the database.
+	isUncommitted bool
+}
+
+// Open loads the store in db, which must use NewPebbleOptions. An empty database is an empty store.
+func Open(db *pebble.DB, options Options) (*Store, error) {
+	s := &Store{db: db, layout: options.Layout, cache: options.Cache, blockKeyCount: options.BlockKeyCount}
+	if s.cache == nil {
+		s.cache = NewCache(0)
+	}
+	if s.blockKeyCount <= 0 {
+		s.blockKeyCount = defaultBlockKeyCount
+	}
+	s.scratch.latest = map[string]int{}
+	s.dropCacheEntries()
+	if err := s.loadMetadata(); err != nil {
+		return nil, fmt.Errorf("open MVCC store: %w", err)
+	}
+	s.compactRevision.Store(int64(s.state.compactRevision))
+	s.hasDeadlines.Store(s.blocks.deadlineCount > 0)
+	return s, nil
+}
+
+func (s *Store) loadMetadata() (err error) {
+	v := view{db: s.db}
+	defer v.close(&err)
+	if s.state, err = v.readState(); err != nil {
+		return err
+	}
+	if err := s.loadBlocks(&v); err != nil {
+		return err
+	}
+	return s.loadSegment(&v)
+}
+
+// Close makes the store's cache entries unreachable. It does not close the database.
+func (s *Store) Close() { s.dropCacheEntries() }
+
+func (s *Store) dropCacheEntries() { s.cacheOwner.Store(s.cache.lastOwner.Add(1)) }
+
+func (s *Store) newCacheKey(key string) cacheKey { return s.cache.newKey(s.cacheOwner.Load(), key) }
+
+// GetCompactRevision returns the lowest readable revision. It does no I/O.
+func (s *Store) GetCompactRevision() wire.Revision { return wire.Revision(s.compactRevision.Load()) }
