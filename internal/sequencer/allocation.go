@@ -1,0 +1,75 @@
+package sequencer
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+// memberSet is a set of member indexes.
+type memberSet uint8
+
+func (s memberSet) hasMember(index int) bool { return s&(1<<index) != 0 }
+func (s memberSet) countMembers() int        { return bits.OnesCount8(uint8(s)) }
+func (s *memberSet) addMember(index int)     { *s |= 1 << index }
+func (s *memberSet) removeMember(index int)  { *s &^= 1 << index }
+
+// allocation is one run of the protocol, for one or more callers.
+type allocation struct {
+	tally
+	id      uint64
+	floor   wire.Revision
+	count   int64
+	waiters []waiter
+
+	startTime   time.Duration
+	hasMajority bool
+	resendDelay time.Duration
+	// timer ends the hedge delay or else resends the requests.
+	timer *eventloop.Timer
+}
+
+// tally holds the replies to one allocation in one epoch.
+type tally struct {
+	memberCount int
+	offered     memberSet
+	// offers holds the last value of each member's offer. A duplicated request reserves a second
+	// range; either is valid, so the first to arrive counts.
+	offers [cluster.MaxSequencerMembers]wire.Revision
+	// counters holds a lower bound of each member's counter.
+	counters [cluster.MaxSequencerMembers]wire.Revision
+	// chosen is the candidate at the time of the hedge, or zero.
+	chosen wire.Revision
+}
+
+func (t *tally) recordReply(index int, counter wire.Revision, isOffer bool) {
+	t.counters[index] = max(t.counters[index], counter)
+	if isOffer && !t.offered.hasMember(index) {
+		t.offers[index] = counter
+		t.offered.addMember(index)
+	}
+}
+
+// findCandidate returns the chosen or else the M-th lowest offer, or zero with fewer than M offers.
+func (t *tally) findCandidate() wire.Revision {
+	offerCount, majority := t.offered.countMembers(), getMajority(t.memberCount)
+	if t.chosen != 0 || offerCount < majority {
+		return t.chosen
+	}
+	sorted := t.offers
+	slices.Sort(sorted[:t.memberCount]) // Missing offers are zero and come first.
+	return sorted[t.memberCount-offerCount+majority-1]
+}
+
+func (t *tally) findMembersAtOrAbove(revision wire.Revision) (members memberSet) {
+	for index, counter := range t.counters[:t.memberCount] {
+		if counter >= revision {
+			members.addMember(index)
+		}
+	}
+	return members
+}

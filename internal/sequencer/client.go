@@ -1,0 +1,253 @@
+package sequencer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+const (
+	// hedgeDelay is how long an allocation with a majority of offers waits for the remaining ones.
+	hedgeDelay = 4 * time.Millisecond
+	// minPacingDelay is the shortest wait that is worth a timer.
+	minPacingDelay = 500 * time.Microsecond
+	minResendDelay = 10 * time.Millisecond
+	maxResendDelay = 200 * time.Millisecond
+)
+
+// Range is the result of one Allocate call.
+type Range struct {
+	// Last is the caller's last revision, or the current revision if it requested none.
+	Last  wire.Revision
+	count int
+}
+
+// GetRevision returns the caller's revision number index, counted from zero in ascending order.
+func (r Range) GetRevision(index int) wire.Revision {
+	return r.Last - wire.Revision(r.count-1-index)*stride
+}
+
+type waiter struct {
+	count int
+	done  func(Range)
+}
+
+// Client allocates revisions for all callers of one process.
+type Client struct {
+	loop *eventloop.Loop
+	// epoch and members are the newest known membership. The epoch is zero before the first.
+	epoch   uint64
+	members []wire.NodeID
+	// suspected holds the members that no allocation waits for. They still get every request.
+	suspected memberSet
+
+	// waiters are the calls for the next allocation.
+	waiters      []waiter
+	triggerStart func()
+	pacingTimer  *eventloop.Timer
+	// collecting is the shared allocation that has not chosen its offer yet, or nil.
+	collecting *allocation
+	// active holds the incomplete allocations, oldest first.
+	active           []*allocation
+	lastAllocationID uint64
+	lastStartTime    time.Duration
+	interval         time.Duration
+	// majorityLatency is a moving average of the time until a majority has replied.
+	majorityLatency time.Duration
+	knownRevision   wire.Revision
+}
+
+// NewClient returns the node's client. A node has at most one.
+func NewClient(loop *eventloop.Loop, view *cluster.View) *Client {
+	// A random origin keeps replies to an earlier process from matching new allocations.
+	c := &Client{loop: loop, lastAllocationID: loop.Random.Uint64() >> 9}
+	c.triggerStart = loop.NewTrigger(c.startSharedAllocation)
+	eventloop.Handle(loop, c.handleReply)
+	eventloop.Handle(loop, func(caller eventloop.Caller, refusal *allocateRefusal) {
+		if refusal.Epoch > c.epoch {
+			c.switchEpoch(refusal.Epoch, refusal.Members)
+		} else {
+			c.suspectMember(caller.Node)
+		}
+	})
+	loop.AddDisconnectListener(c.suspectMember)
+	followState := func(state *cluster.State) {
+		if state.Sequencer.Epoch > c.epoch {
+			c.switchEpoch(state.Sequencer.Epoch, listMemberNodes(state.Sequencer.Members))
+		}
+	}
+	view.AddListener(followState)
+	followState(view.GetState())
+	return c
+}
+
+// Allocate reserves count revisions and passes them to done, never before Allocate returns. They
+// are above the result of every call, on any node, that completed before this one began. With a
+// count of zero it reads the current revision, which is at or above those results. It retries until
+// a majority of the members answers. Calls may complete out of order.
+func (c *Client) Allocate(count int, done func(Range)) {
+	c.waiters = append(c.waiters, waiter{count: count, done: done})
+	c.triggerStart()
+}
+
+// Advance calls done once all later revisions will exceed floor. It waits for the catalog's ceiling
+// to reach floor, without delaying Allocate.
+func (c *Client) Advance(floor wire.Revision, done func()) {
+	c.startAllocation(&allocation{floor: floor, waiters: []waiter{{done: func(Range) { done() }}}})
+}
+
+// GetKnownRevision returns the highest result so far, or zero.
+func (c *Client) GetKnownRevision() wire.Revision { return c.knownRevision }
+
+func (c *Client) startSharedAllocation() {
+	if c.collecting != nil || len(c.waiters) == 0 || c.pacingTimer.IsPending() {
+		return
+	}
+	now := c.loop.GetTime()
+	if delay := c.lastStartTime + c.interval - now; delay >= minPacingDelay {
+		c.pacingTimer = c.loop.RunAfter(delay, c.triggerStart)
+		return
+	}
+	// The known revision as a floor keeps the counters close together.
+	a := &allocation{floor: c.knownRevision, waiters: c.waiters}
+	for _, caller := range c.waiters {
+		a.count += int64(caller.count)
+	}
+	c.collecting, c.waiters, c.lastStartTime = a, make([]waiter, 0, len(c.waiters)), now
+	c.startAllocation(a)
+}
+
+func (c *Client) startAllocation(a *allocation) {
+	c.lastAllocationID++
+	a.id = c.lastAllocationID
+	c.active = append(c.active, a)
+	c.restartAllocation(a)
+}
+
+// restartAllocation discards all replies, and asks the members of the current epoch.
+func (c *Client) restartAllocation(a *allocation) {
+	a.tally, a.startTime, a.hasMajority = tally{memberCount: len(c.members)}, c.loop.GetTime(), false
+	a.resendDelay = min(minResendDelay+2*c.majorityLatency, maxResendDelay)
+	c.sendRequests(a)
+}
+
+func (c *Client) switchEpoch(epoch uint64, members []wire.NodeID) {
+	if len(members) == 0 || len(members) > cluster.MaxSequencerMembers {
+		return
+	}
+	c.epoch, c.members, c.suspected = epoch, members, 0
+	for _, a := range c.active {
+		c.restartAllocation(a)
+	}
+}
+
+// sendRequests asks for the missing offers or, once an offer is chosen, raises the lower counters
+// to it. It repeats that with exponential backoff.
+func (c *Client) sendRequests(a *allocation) {
+	request := &allocateRequest{Epoch: c.epoch, Allocation: a.id, Floor: a.floor, Count: a.count, SendTime: c.loop.GetTime()}
+	answered := a.offered
+	if a.chosen != 0 {
+		request.Floor, request.Count, answered = a.chosen, 0, a.findMembersAtOrAbove(a.chosen)
+	}
+	for index, node := range c.members {
+		if !answered.hasMember(index) {
+			c.loop.Notify(node, request)
+		}
+	}
+	a.timer.Stop()
+	a.timer = c.loop.RunAfter(a.resendDelay, func() {
+		a.resendDelay = min(2*a.resendDelay, maxResendDelay)
+		c.sendRequests(a)
+	})
+}
+
+func (c *Client) suspectMember(node wire.NodeID) {
+	if index := slices.Index(c.members, node); index >= 0 && !c.suspected.hasMember(index) {
+		c.suspected.addMember(index)
+		if c.collecting != nil {
+			c.advanceAllocation(c.collecting)
+		}
+	}
+}
+
+func (c *Client) handleReply(caller eventloop.Caller, reply *allocateReply) {
+	index := slices.Index(c.members, caller.Node)
+	if reply.Epoch != c.epoch || index < 0 {
+		return
+	}
+	c.interval = reply.Interval
+	// A late reply does not end a suspicion, or a slow member would cost hedgeDelay every time.
+	if c.suspected.hasMember(index) && c.loop.GetTime()-reply.SendTime <= c.majorityLatency+hedgeDelay/2 {
+		c.suspected.removeMember(index)
+	}
+	for _, a := range c.active {
+		if a.id == reply.Allocation {
+			a.recordReply(index, reply.Counter, reply.Count == a.count)
+			c.advanceAllocation(a)
+			return
+		}
+	}
+}
+
+func (c *Client) advanceAllocation(a *allocation) {
+	candidate := a.findCandidate()
+	if candidate == 0 {
+		return
+	}
+	isFirstMajority := !a.hasMajority
+	if isFirstMajority {
+		a.hasMajority = true
+		latency := min(c.loop.GetTime()-a.startTime, maxResendDelay)
+		c.majorityLatency += (latency - c.majorityLatency) / 8
+	}
+	switch {
+	case a.findMembersAtOrAbove(candidate).countMembers() >= getMajority(len(c.members)):
+		c.completeAllocation(a, candidate)
+	case a.chosen != 0:
+	case (a.offered | c.suspected).countMembers() == len(c.members):
+		c.hedgeAllocation(a)
+	case isFirstMajority:
+		a.timer.Stop()
+		a.timer = c.loop.RunAfter(hedgeDelay, func() { c.hedgeAllocation(a) })
+	}
+}
+
+// hedgeAllocation stops waiting for offers. The choice is final even if a later offer would allow
+// a lower one: the raised counters would make an idle store report more than its last write.
+func (c *Client) hedgeAllocation(a *allocation) {
+	a.chosen = a.findCandidate()
+	for index := range c.members {
+		if !a.offered.hasMember(index) {
+			c.suspected.addMember(index)
+		}
+	}
+	a.resendDelay = min(minResendDelay+2*c.majorityLatency, maxResendDelay)
+	c.sendRequests(a)
+	c.allowNextAllocation(a)
+}
+
+func (c *Client) allowNextAllocation(a *allocation) {
+	if c.collecting == a {
+		c.collecting = nil
+		c.triggerStart()
+	}
+}
+
+func (c *Client) completeAllocation(a *allocation, last wire.Revision) {
+	a.timer.Stop()
+	c.active = slices.DeleteFunc(c.active, func(other *allocation) bool { return other == a })
+	c.knownRevision = max(c.knownRevision, last)
+	c.allowNextAllocation(a)
+	end := last - wire.Revision(a.count)*stride
+	for _, caller := range a.waiters {
+		if caller.count == 0 {
+			caller.done(Range{Last: last})
+			continue
+		}
+		end += wire.Revision(caller.count) * stride
+		caller.done(Range{Last: end, count: caller.count})
+	}
+}

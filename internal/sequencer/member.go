@@ -1,0 +1,165 @@
+package sequencer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+const (
+	catalogRetryDelay = 20 * time.Millisecond
+	// intervalPerClient limits the requests at a member to 50,000 per second, by pacing clients.
+	intervalPerClient = 20 * time.Microsecond
+	clientCountWindow = time.Second
+)
+
+// Catalog commits the sequencer's durable state. Each method returns after the local cluster.View
+// includes the change. After an error the change may or may not be committed.
+type Catalog interface {
+	// StartMember returns the member's initial counter. It fails unless epoch is open.
+	StartMember(task *eventloop.Task, epoch uint64, member cluster.SequencerMember) (wire.Revision, error)
+	// RaiseCeiling moves the ceiling far above counter. It fails unless epoch is open.
+	RaiseCeiling(task *eventloop.Task, epoch uint64, counter wire.Revision) error
+	// SealEpoch makes all later starts and raises of epoch fail.
+	SealEpoch(task *eventloop.Task, epoch uint64) error
+	// OpenEpoch starts the successor of the sealed epoch previous, above its ceiling.
+	OpenEpoch(task *eventloop.Task, previous uint64) error
+}
+
+// Disk is the identity of the node's data directory, whose lock the process holds.
+type Disk interface {
+	// GetDisk returns zero while the identity is unverified.
+	GetDisk() wire.DiskID
+	AddDiskListener(listener func())
+}
+
+// Member serves allocations whenever the current epoch names its node and disk.
+type Member struct {
+	loop    *eventloop.Loop
+	view    *cluster.View
+	catalog Catalog
+	disk    Disk
+	wakeup  eventloop.Signal
+
+	// epoch is the newest epoch in which this process has started. The next four fields belong to it.
+	epoch     uint64
+	boundDisk wire.DiskID
+	index     wire.Revision
+	// counter never decreases and never exceeds ceiling, which is committed in the catalog.
+	counter wire.Revision
+	ceiling wire.Revision
+	// stoppedEpoch is the newest epoch in which this process must not answer, or start.
+	stoppedEpoch uint64
+
+	clients     map[wire.NodeID]struct{} // the clients since windowStart
+	windowStart time.Duration
+	interval    time.Duration
+}
+
+// StartMember makes the node take part in every epoch that names it.
+func StartMember(loop *eventloop.Loop, view *cluster.View, catalog Catalog, disk Disk) *Member {
+	m := &Member{loop: loop, view: view, catalog: catalog, disk: disk, clients: map[wire.NodeID]struct{}{}}
+	eventloop.Handle(loop, m.handleAllocate)
+	eventloop.Handle(loop, m.handleStop)
+	view.AddListener(func(*cluster.State) {
+		m.updateCeiling()
+		m.wakeup.Broadcast()
+	})
+	disk.AddDiskListener(m.wakeup.Broadcast)
+	loop.StartTask(m.maintainMembership)
+	return m
+}
+
+// IsServing reports whether the member answers allocations.
+func (m *Member) IsServing() bool { return m.epoch > m.stoppedEpoch }
+
+func (m *Member) updateCeiling() {
+	switch state := &m.view.GetState().Sequencer; {
+	case state.Epoch == m.epoch:
+		m.ceiling = state.Ceiling
+	case state.Epoch > m.epoch:
+		m.stoppedEpoch = max(m.stoppedEpoch, state.Epoch-1)
+	}
+}
+
+func (m *Member) isNearCeiling() bool { return m.ceiling-m.counter < cluster.CeilingStep/2 }
+
+func (m *Member) maintainMembership(task *eventloop.Task) {
+	for {
+		state := &m.view.GetState().Sequencer
+		identity := cluster.SequencerMember{Node: m.loop.ID, Disk: m.disk.GetDisk()}
+		index := slices.IndexFunc(state.Members, identity.HasSameIdentity)
+		isOpen := !state.IsSealed && state.Epoch > m.stoppedEpoch
+		var err error
+		switch {
+		case isOpen && state.Epoch > m.epoch && index >= 0:
+			var counter wire.Revision
+			if counter, err = m.catalog.StartMember(task, state.Epoch, identity); err == nil {
+				m.epoch, m.boundDisk, m.index = state.Epoch, identity.Disk, wire.Revision(index)
+				m.counter, m.ceiling = counter, counter
+				m.updateCeiling()
+				m.loop.Logger.Info("sequencer member started", "epoch", m.epoch, "counter", counter)
+			}
+		case isOpen && state.Epoch == m.epoch && m.isNearCeiling():
+			err = m.catalog.RaiseCeiling(task, m.epoch, m.counter)
+		default:
+			m.wakeup.Wait(task, time.Minute)
+		}
+		if err != nil {
+			m.loop.Logger.Debug("sequencer member will retry a catalog command", "epoch", state.Epoch, "error", err)
+			task.Sleep(catalogRetryDelay)
+		}
+	}
+}
+
+func (m *Member) handleAllocate(caller eventloop.Caller, request *allocateRequest) {
+	if request.Epoch != m.epoch || !m.IsServing() || !m.reserveValues(request.Floor, request.Count) {
+		state := &m.view.GetState().Sequencer
+		m.loop.Notify(caller.Node, &allocateRefusal{Epoch: state.Epoch, Members: listMemberNodes(state.Members)})
+		return
+	}
+	m.countClient(caller.Node)
+	m.loop.Notify(caller.Node, &allocateReply{
+		Epoch: m.epoch, Allocation: request.Allocation, Count: request.Count,
+		Counter: m.counter, SendTime: request.SendTime, Interval: m.interval,
+	})
+}
+
+// reserveValues advances the counter, and returns false if that would exceed the ceiling.
+func (m *Member) reserveValues(floor wire.Revision, count int64) bool {
+	if floor > m.ceiling || count < 0 || count > int64(cluster.CeilingStep) {
+		return false
+	}
+	m.counter = max(m.counter, floor)
+	last := m.counter
+	if count > 0 {
+		first := last + 1 + (m.index-last-1)&(stride-1)
+		last = first + wire.Revision(count-1)*stride
+	}
+	if last <= m.ceiling {
+		m.counter = last
+	}
+	if m.isNearCeiling() {
+		m.wakeup.Broadcast()
+	}
+	return m.counter == last
+}
+
+func (m *Member) countClient(node wire.NodeID) {
+	if now := m.loop.GetTime(); now-m.windowStart >= clientCountWindow {
+		m.windowStart, m.interval = now, time.Duration(len(m.clients))*intervalPerClient
+		clear(m.clients)
+	}
+	m.clients[node] = struct{}{}
+}
+
+// handleStop confirms only for the member's own disk. Its lock proves that no other process runs
+// the member, and the seal keeps later processes from starting it.
+func (m *Member) handleStop(caller eventloop.Caller, request *stopRequest) {
+	isMember := request.Disk == m.disk.GetDisk() || (request.Epoch == m.epoch && request.Disk == m.boundDisk)
+	m.stoppedEpoch = max(m.stoppedEpoch, request.Epoch)
+	m.loop.Reply(caller, &stopReply{IsStopped: isMember})
+}
