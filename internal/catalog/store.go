@@ -1,0 +1,178 @@
+package catalog
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+// formatVersion is the first byte of every log entry, database value and node-level record.
+const formatVersion = 1
+
+// The first byte of each database key.
+const (
+	prefixRecord   = 'r' // followed by record.Key
+	prefixReceipt  = 'q' // followed by the big-endian log index
+	prefixTimeline = 't'
+	prefixEvicted  = 'e'
+)
+
+// maxReceiptCount bounds the outcomes that are kept to answer repeated proposals.
+const maxReceiptCount = 4096
+
+func encodeVersioned(value wire.Coder) []byte { return wire.Append([]byte{formatVersion}, value) }
+
+func decodeVersioned(data []byte, value wire.Coder) error {
+	if len(data) == 0 || data[0] != formatVersion {
+		return fmt.Errorf("catalog data of %d bytes is not in format %d; run the kshard version that wrote it", len(data), formatVersion)
+	}
+	return wire.Decode(data[1:], value)
+}
+
+// receipt remembers the outcome of a proposal.
+type receipt struct {
+	Index   uint64
+	ID      wire.RequestID
+	Outcome outcome
+}
+
+// Code implements wire.Coder.
+func (m *receipt) Code(c *wire.Codec) {
+	wire.CodeInt(c, &m.Index)
+	m.ID.Code(c)
+	m.Outcome.Code(c)
+}
+
+func (m *receipt) encodeKey() []byte {
+	return binary.BigEndian.AppendUint64([]byte{prefixReceipt}, m.Index)
+}
+
+// store is the replicated state. Only the goroutine that applies entries uses it.
+type store struct {
+	state    *cluster.State
+	timeline timeline
+	// receipts is in log order, and outcomes indexes it.
+	receipts []receipt
+	outcomes map[wire.RequestID]outcome
+	// evicted is the newest receipt that was dropped. Its version is below state.Version, and a
+	// proposal that began at or before that version may already have been applied.
+	evicted receipt
+}
+
+// appliedEntry is the immutable result of one log entry.
+type appliedEntry struct {
+	id       wire.RequestID
+	outcome  outcome
+	state    *cluster.State
+	timeline timeline
+	// records is empty if the state did not change.
+	records []record
+}
+
+// loadStore reads db, and also returns all records of the state.
+func loadStore(db pebble.Reader) (*store, []record, error) {
+	iterator, err := db.NewIter(&pebble.IterOptions{LowerBound: []byte{1}})
+	if err != nil {
+		return nil, nil, err
+	}
+	s := &store{state: &cluster.State{}, outcomes: map[wire.RequestID]outcome{}}
+	var records []record
+	for iterator.First(); iterator.Valid() && err == nil; iterator.Next() {
+		switch key, value := iterator.Key(), bytes.Clone(iterator.Value()); key[0] {
+		case prefixRecord:
+			records = append(records, record{})
+			err = decodeVersioned(value, &records[len(records)-1])
+		case prefixReceipt:
+			var stored receipt
+			err = decodeVersioned(value, &stored)
+			s.receipts, s.outcomes[stored.ID] = append(s.receipts, stored), stored.Outcome
+		case prefixTimeline:
+			err = decodeVersioned(value, &s.timeline)
+		case prefixEvicted:
+			err = decodeVersioned(value, &s.evicted)
+		default:
+			err = fmt.Errorf("unknown catalog key %q", key)
+		}
+	}
+	if err = errors.Join(err, iterator.Close()); err == nil && len(records) > 0 {
+		s.state, err = applyRecords(s.state, records)
+	}
+	return s, records, err
+}
+
+// applyEntry applies the log entry at index and writes the changes to batch. An error means that
+// this replica cannot interpret or store the entry; a refused command is an outcome.
+func (s *store) applyEntry(batch pebble.Writer, index uint64, data []byte) (*appliedEntry, error) {
+	var request proposal
+	if err := decodeVersioned(data, &request); err != nil {
+		return nil, err
+	}
+	command, err := decodeCommand(request.Name, request.Body)
+	if err != nil {
+		return nil, err
+	}
+	entry := &appliedEntry{id: request.ID}
+	hasID := request.ID != wire.RequestID{}
+	if previous, isRepeated := s.outcomes[request.ID]; isRepeated {
+		entry.outcome = previous
+	} else if hasID && s.evicted.Index != 0 && request.Since <= s.evicted.Outcome.Version {
+		entry.outcome = newErrorOutcome(newError(ErrUnavailable, "%s began at catalog version %d, which is too old; retry it", request.Name, request.Since))
+	} else {
+		err = s.applyCommand(batch, command, entry)
+		if hasID {
+			err = errors.Join(err, s.addReceipt(batch, index, entry))
+		}
+	}
+	for _, change := range entry.records {
+		key := append([]byte{prefixRecord}, change.Key...)
+		if len(change.Value) == 0 {
+			err = errors.Join(err, batch.Delete(key, nil))
+		} else {
+			err = errors.Join(err, batch.Set(key, encodeVersioned(&change), nil))
+		}
+	}
+	entry.state, entry.timeline = s.state, s.timeline
+	return entry, err
+}
+
+func (s *store) applyCommand(batch pebble.Writer, command Command, entry *appliedEntry) error {
+	t, records, refusal := runCommand(s.state, s.timeline, command)
+	if refusal != nil {
+		entry.outcome = newErrorOutcome(refusal)
+		entry.outcome.Version = s.state.Version
+		return nil
+	}
+	if entry.records = records; len(records) > 0 {
+		s.state = &t.State
+	}
+	entry.outcome = outcome{Version: s.state.Version, Value: t.value}
+	if t.timeline.Elapsed == s.timeline.Elapsed && len(t.timeline.Samples) == len(s.timeline.Samples) {
+		return nil
+	}
+	s.timeline = t.timeline
+	return batch.Set([]byte{prefixTimeline}, encodeVersioned(&s.timeline), nil)
+}
+
+func (s *store) addReceipt(batch pebble.Writer, index uint64, entry *appliedEntry) error {
+	added := receipt{Index: index, ID: entry.id, Outcome: entry.outcome}
+	s.receipts, s.outcomes[added.ID] = append(s.receipts, added), added.Outcome
+	err := batch.Set(added.encodeKey(), encodeVersioned(&added), nil)
+	if len(s.receipts) <= maxReceiptCount {
+		return err
+	}
+	s.evicted, s.receipts = s.receipts[0], s.receipts[1:]
+	delete(s.outcomes, s.evicted.ID)
+	if s.evicted.Outcome.Version == s.state.Version {
+		// Without a newer version, every new proposal would count as too old.
+		next := *s.state
+		next.Version++
+		s.state, entry.records = &next, []record{encodeHeader(&next)}
+	}
+	return errors.Join(err, batch.Delete(s.evicted.encodeKey(), nil), batch.Set([]byte{prefixEvicted}, encodeVersioned(&s.evicted), nil))
+}
