@@ -1,0 +1,111 @@
+package replication
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rovana-cloud/kshard/internal/wal"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+// appliedEntry carries the outcome of one entry from the background to the loop.
+type appliedEntry struct {
+	entry  *raftpb.Entry
+	state  appliedState
+	change *raftpb.ConfChange
+	result any
+}
+
+func (g *Group) startApply() {
+	if g.isApplying || g.isStopped || len(g.applyQueue) == 0 {
+		return
+	}
+	messages := g.applyQueue
+	g.applyQueue, g.isApplying, g.applyTime = nil, true, g.loop.GetTime()
+	var outcomes []appliedEntry
+	db, machine, state := g.database.db, g.machine, g.applied
+	g.RunInBackground(func() error {
+		for _, message := range messages {
+			for _, entry := range message.Entries {
+				outcome, err := applyEntry(db, machine, state, entry)
+				if err != nil {
+					return fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err)
+				}
+				outcomes, state = append(outcomes, outcome), outcome.state
+			}
+		}
+		return nil
+	}, func(err error) {
+		if err != nil || g.isStopped {
+			return
+		}
+		for _, outcome := range outcomes {
+			g.finishEntry(outcome)
+		}
+		for _, message := range messages {
+			g.releaseResponses(message)
+		}
+		g.isApplying = false
+		if g.updateLeadership(); g.onProgress != nil {
+			g.onProgress()
+		}
+		g.startApply()
+	})
+}
+
+func applyEntry(db *pebble.DB, machine Machine, state appliedState, entry *raftpb.Entry) (outcome appliedEntry, err error) {
+	outcome = appliedEntry{entry: entry, state: state}
+	outcome.state.Index, outcome.state.Term = entry.GetIndex(), entry.GetTerm()
+	if entry.GetType() == raftpb.EntryConfChange {
+		outcome.change = &raftpb.ConfChange{}
+		if err := proto.Unmarshal(entry.Data, outcome.change); err != nil {
+			return outcome, err
+		}
+		outcome.state.applyChange(outcome.change)
+	}
+	batch := db.NewBatch()
+	if err = batch.Set(appliedKey, wire.Append(nil, &outcome.state), nil); err != nil {
+		return outcome, err
+	}
+	if outcome.change != nil || len(entry.Data) == 0 {
+		err = batch.Commit(pebble.NoSync)
+	} else {
+		outcome.result, err = machine.Apply(batch, Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Data: entry.Data})
+	}
+	return outcome, errors.Join(err, batch.Close())
+}
+
+// applyChange replaces the member slices, because earlier states share them.
+func (m *appliedState) applyChange(change *raftpb.ConfChange) {
+	id := wire.ReplicaID(change.GetNodeId())
+	isChanged := func(member wire.ReplicaID) bool { return member == id }
+	m.Voters = slices.DeleteFunc(slices.Clone(m.Voters), isChanged)
+	m.Learners = slices.DeleteFunc(slices.Clone(m.Learners), isChanged)
+	switch change.GetType() {
+	case raftpb.ConfChangeAddNode:
+		m.Voters = append(m.Voters, id)
+	case raftpb.ConfChangeAddLearnerNode:
+		m.Learners = append(m.Learners, id)
+	}
+	m.ConfigurationVersion, _ = binary.Uvarint(change.Context)
+}
+
+func (g *Group) finishEntry(outcome appliedEntry) {
+	entry := outcome.entry
+	g.applied = outcome.state
+	if outcome.change != nil {
+		g.raft.ApplyConfChange(outcome.change)
+		// Without a durable commit index, a restart could return to a configuration whose
+		// removed member no longer exists.
+		g.host.writer.addUpdate(wal.Update{Replica: g.ID, HardState: g.hardState})
+		g.loop.Logger.Info("membership changed", "shard", g.Shard, "voters", len(g.applied.Voters), "learners", len(g.applied.Learners))
+	} else if len(entry.Data) > 0 {
+		g.machine.OnApplied(Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Data: entry.Data}, outcome.result)
+	}
+}

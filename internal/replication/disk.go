@@ -1,0 +1,195 @@
+package replication
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/rovana-cloud/kshard/internal/wal"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+// The layout of Options.Directory:
+//
+//	store/wal/                      the log of all replicas, and the records below
+//	store/replica-ID-GENERATION/    one Pebble database; each snapshot starts a new generation
+//	quarantine-N/                   a former store, kept until its replicas have been replaced
+const (
+	storeName        = "store"
+	logName          = "wal"
+	replicaPrefix    = "replica-"
+	quarantinePrefix = "quarantine-"
+
+	diskKey     = "replication/disk"
+	manifestKey = "replication/manifest"
+	marksKey    = "replication/marks"
+
+	diskFormatVersion = 1
+)
+
+// ErrUnsupportedData marks intact data that this version cannot read. It halts the node.
+var ErrUnsupportedData = errors.New("unsupported data")
+
+// diskRecord is rewritten with every log write that changes Raft state.
+type diskRecord struct {
+	Format   uint64
+	Node     wire.NodeID
+	Disk     wire.DiskID
+	Sequence uint64
+}
+
+// Code implements wire.Coder.
+func (m *diskRecord) Code(c *wire.Codec) {
+	wire.CodeInt(c, &m.Format)
+	wire.CodeInt(c, &m.Node)
+	wire.CodeInt(c, &m.Disk)
+	wire.CodeInt(c, &m.Sequence)
+}
+
+// replicaRecord names the database of one replica.
+type replicaRecord struct {
+	Shard      wire.ShardID
+	ID         wire.ReplicaID
+	Generation uint64
+}
+
+// Code implements wire.Coder.
+func (m *replicaRecord) Code(c *wire.Codec) {
+	wire.CodeInt(c, &m.Shard)
+	wire.CodeInt(c, &m.ID)
+	wire.CodeInt(c, &m.Generation)
+}
+
+// manifest lists the node's replicas. Writing it commits a creation, a snapshot or a deletion.
+type manifest struct {
+	// CatalogVersion is the newest catalog state that changed Replicas. An older state could
+	// recreate a deleted voter with an empty log.
+	CatalogVersion uint64
+	Replicas       []replicaRecord
+}
+
+// Code implements wire.Coder.
+func (m *manifest) Code(c *wire.Codec) {
+	wire.CodeInt(c, &m.CatalogVersion)
+	wire.CodeList(c, &m.Replicas, (*replicaRecord).Code)
+}
+
+func (r replicaRecord) getDirectoryName() string {
+	return fmt.Sprintf("%s%x-%d", replicaPrefix, uint64(r.ID), r.Generation)
+}
+
+func (h *Host) getStorePath(name string) string {
+	return h.options.FS.PathJoin(h.options.Directory, storeName, name)
+}
+
+func (h *Host) listNames(directory, prefix string) ([]string, error) {
+	names, err := h.options.FS.List(directory)
+	slices.Sort(names)
+	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, prefix) }), err
+}
+
+func (h *Host) syncDirectory(path string) error {
+	directory, err := h.options.FS.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// openDisk opens the log and loads its records. A damaged store is quarantined first.
+func (h *Host) openDisk() error {
+	err := h.loadStore()
+	if errors.Is(err, wal.ErrCorrupt) {
+		h.loop.Logger.Error("log is damaged; its replicas will be replaced", "error", err)
+		return h.replaceDisk()
+	}
+	return err
+}
+
+func (h *Host) loadStore() error {
+	fs := h.options.FS
+	if err := fs.MkdirAll(h.getStorePath(""), 0o700); err != nil {
+		return err
+	}
+	if err := errors.Join(h.syncDirectory(fs.PathDir(h.options.Directory)), h.syncDirectory(h.options.Directory)); err != nil {
+		return err
+	}
+	log, err := wal.Open(fs, h.getStorePath(logName), h.options.WAL)
+	if err != nil {
+		return err
+	}
+	h.log, h.manifest, h.hasQuarantine = log, manifest{}, true
+	if err := h.loadRecords(); err != nil {
+		return errors.Join(err, log.Close())
+	}
+	return nil
+}
+
+func (h *Host) loadRecords() error {
+	record := diskRecord{Format: diskFormatVersion, Node: h.loop.ID, Disk: wire.DiskID(h.loop.Random.Uint64()>>12 + 1)}
+	var marks markList
+	if h.log.GetValue(diskKey) == nil {
+		if names, err := h.listNames(h.getStorePath(""), replicaPrefix); err != nil {
+			return err
+		} else if len(names) > 0 {
+			return fmt.Errorf("%w: the log is empty but %s exists", wal.ErrCorrupt, names[0])
+		}
+	}
+	for key, value := range map[string]wire.Coder{diskKey: &record, manifestKey: &h.manifest, marksKey: &marks} {
+		if data := h.log.GetValue(key); data != nil {
+			if err := wire.Decode(data, value); err != nil {
+				return fmt.Errorf("%w in %q: %w", ErrUnsupportedData, h.options.Directory, err)
+			}
+		}
+	}
+	if record.Format != diskFormatVersion {
+		return fmt.Errorf("%w: %q has format %d, expected %d", ErrUnsupportedData, h.options.Directory, record.Format, diskFormatVersion)
+	}
+	if record.Node != h.loop.ID {
+		return fmt.Errorf("%q belongs to node %d, not node %d: check the node ID and the data directory", h.options.Directory, record.Node, h.loop.ID)
+	}
+	h.witness.reset(record, marks)
+	return nil
+}
+
+// replaceDisk moves the store aside and starts an empty one with a new identity. The log and all
+// databases must be closed.
+func (h *Host) replaceDisk() error {
+	fs := h.options.FS
+	for number := 1; ; number++ {
+		target := fs.PathJoin(h.options.Directory, fmt.Sprint(quarantinePrefix, number))
+		if _, err := fs.Stat(target); err == nil {
+			continue
+		} else if !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
+		if err := fs.Rename(fs.PathJoin(h.options.Directory, storeName), target); err != nil {
+			return err
+		}
+		h.loop.Logger.Warn("moved the store aside", "path", target)
+		return h.loadStore()
+	}
+}
+
+// removeDirectories deletes the entries of directory that start with prefix and are not in keep.
+func (h *Host) removeDirectories(directory, prefix string, keep []string) error {
+	names, err := h.listNames(directory, prefix)
+	for _, name := range names {
+		if !slices.Contains(keep, name) {
+			err = errors.Join(err, h.options.FS.RemoveAll(h.options.FS.PathJoin(directory, name)))
+		}
+	}
+	return err
+}
+
+// recordReplica replaces or, with a zero ID, removes the manifest's record of record.Shard in the
+// next log write.
+func (h *Host) recordReplica(record replicaRecord) {
+	h.manifest.Replicas = slices.DeleteFunc(h.manifest.Replicas, func(r replicaRecord) bool { return r.Shard == record.Shard })
+	if record.ID != 0 {
+		h.manifest.Replicas = append(h.manifest.Replicas, record)
+	}
+	h.writer.addValue(manifestKey, wire.Append(nil, &h.manifest))
+}

@@ -1,0 +1,118 @@
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+// Only leaders tick raft. Followers time elections here instead, because raft draws its timeouts
+// from a source that a seed cannot replay, and because a closed connection allows a faster failover.
+// None of these durations affects safety.
+const (
+	tickInterval     = 100 * time.Millisecond
+	quorumCheckTicks = 10
+	// leaderTimeout is the silence after which a follower forgets its leader.
+	leaderTimeout = 450 * time.Millisecond
+	// campaignStagger separates the first campaigns of the voters.
+	campaignStagger = 30 * time.Millisecond
+	// Further campaigns are between one and two campaignIntervals apart.
+	campaignInterval = 150 * time.Millisecond
+)
+
+type electionState struct {
+	leaderContactTime time.Duration
+	electionTimer     *eventloop.Timer
+	// wasDrained records that a draining host has asked this group to transfer leadership.
+	wasDrained bool
+}
+
+func (g *Group) tick() {
+	if g.isRaftLeader {
+		g.raft.Tick()
+		g.repeatConfirmation()
+		g.scheduleReady()
+	} else if g.leader != 0 && g.loop.GetTime()-g.leaderContactTime > leaderTimeout {
+		g.forgetLeader()
+	} else if g.leader == 0 && !g.electionTimer.IsPending() {
+		g.postponeElection()
+	}
+	g.expireTransfers()
+}
+
+func (g *Group) handleDisconnect(node wire.NodeID) {
+	for _, member := range g.applied.listMembers() {
+		if member.GetNode() != node || member == g.ID {
+			continue
+		}
+		g.getPeer(member).contactTime = 0
+		if g.isRaftLeader {
+			g.raft.ReportUnreachable(uint64(member))
+		} else if member == g.leader {
+			g.forgetLeader()
+		}
+	}
+}
+
+// forgetLeader lets this replica grant votes, and schedules its own campaign. If the leader is
+// alive, the other voters refuse the pre-vote and the term does not change.
+func (g *Group) forgetLeader() {
+	_ = g.raft.ForgetLeader() // fails for no state
+	g.scheduleFirstElection()
+	g.scheduleReady()
+}
+
+// scheduleFirstElection orders the voters differently for each shard, which spreads the leaders.
+func (g *Group) scheduleFirstElection() {
+	candidates := slices.DeleteFunc(slices.Clone(g.applied.Voters), func(id wire.ReplicaID) bool { return id == g.leader })
+	if index := slices.Index(candidates, g.ID); index >= 0 {
+		rank := (index + int(g.Shard)) % len(candidates)
+		g.scheduleElection(5*time.Millisecond + time.Duration(rank)*campaignStagger)
+	}
+}
+
+func (g *Group) postponeElection() {
+	g.scheduleElection(campaignInterval + time.Duration(g.loop.Random.Int64N(int64(campaignInterval))))
+}
+
+func (g *Group) scheduleElection(delay time.Duration) {
+	g.electionTimer.Stop()
+	g.electionTimer = g.loop.RunAfter(delay, func() {
+		// A campaign that starts before the previous vote is durable would never be counted.
+		if g.leader == 0 && g.unwrittenCount == 0 && !g.host.isDraining && slices.Contains(g.applied.Voters, g.ID) {
+			_ = g.raft.Campaign() // fails for no state
+			g.scheduleReady()
+		}
+		if g.leader == 0 {
+			g.postponeElection()
+		}
+	})
+}
+
+// transferLeadership starts a handover to the voter on node, or with zero to the one with the
+// longest log. It reports whether such a voter is active and caught up.
+func (g *Group) transferLeadership(node wire.NodeID) bool {
+	var best, bestMatch uint64
+	g.raft.WithProgress(func(id uint64, kind raft.ProgressType, progress tracker.Progress) {
+		replica := wire.ReplicaID(id)
+		if replica != g.ID && kind == raft.ProgressTypePeer && (node == 0 || replica.GetNode() == node) &&
+			g.isCaughtUp(replica, &progress) && progress.Match > bestMatch {
+			best, bestMatch = id, progress.Match
+		}
+	})
+	if best != 0 && g.raft.BasicStatus().LeadTransferee == 0 {
+		g.raft.TransferLeader(best)
+		g.scheduleReady()
+	}
+	return best != 0
+}
+
+func (g *Group) isCaughtUp(id wire.ReplicaID, progress *tracker.Progress) bool {
+	const maxLagEntries = 64
+	return g.isPeerActive(id) && progress.State == tracker.StateReplicate && progress.Match+maxLagEntries >= g.applied.Index
+}

@@ -1,0 +1,201 @@
+// Package replication runs the Raft groups of one node: their shared log, their databases,
+// elections, snapshots and membership changes, and the check that the node's disk has not lost
+// anything that it acknowledged.
+//
+// Everything runs on the node's event loop, except Machine.Apply and the work passed to
+// Group.RunInBackground.
+package replication
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/wal"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+const drainTimeout = 3 * time.Second
+
+// Options configure a Host.
+type Options struct {
+	FS        vfs.FS
+	Directory string
+	// NewMachine opens the state machine in db. The seed is the one that the group was founded with.
+	NewMachine       func(group *Group, db *pebble.DB, seed []byte) (Machine, error)
+	NewPebbleOptions func(shard wire.ShardID) *pebble.Options
+	// ListWitnesses returns the nodes, besides Raft peers, that remember this node's progress.
+	ListWitnesses func() []wire.NodeID
+	WAL           wal.Options
+	// MaxLogBytes is the size to which the log is truncated while no follower lags. Zero selects
+	// a size from the capacity of the disk.
+	MaxLogBytes int64
+	// SnapshotBytesPerSecond throttles each incoming snapshot. Zero selects 64 MiB/s.
+	SnapshotBytesPerSecond int64
+}
+
+// Host owns the disk and the Raft groups of a node.
+type Host struct {
+	loop    *eventloop.Loop
+	options Options
+	log     *wal.Log
+	writer  logWriter
+	witness witness
+	// groups is sorted by shard.
+	groups []*Group
+
+	// isVerified is true from the end of the witness check until the disk fails. Groups neither
+	// send nor receive messages without it.
+	isVerified    bool
+	diskFailure   error
+	diskListeners []func()
+	// backgroundError is set by Pebble's goroutines and handled on the next tick.
+	backgroundError atomic.Pointer[error]
+	usage           vfs.DiskUsage
+
+	manifest       manifest
+	desiredState   *cluster.State
+	bootstrap      *replicaSpecification
+	hasWork        bool
+	lifecycleWakes eventloop.Signal
+	hasQuarantine  bool
+	// retiringCount is the number of databases that are retired but not yet closed.
+	retiringCount int
+	isDraining    bool
+	onClosed      func()
+}
+
+// NewHost opens the node's log. Its replicas open after the current batch of events.
+func NewHost(loop *eventloop.Loop, options Options) (*Host, error) {
+	options.SnapshotBytesPerSecond = cmp.Or(options.SnapshotBytesPerSecond, 64<<20)
+	h := &Host{loop: loop, options: options}
+	h.writer.host, h.witness.host = h, h
+	h.writer.scheduleWrite = loop.NewTrigger(h.writer.startWrite)
+	if err := h.openDisk(); err != nil {
+		return nil, err
+	}
+	h.witness.registerHandlers()
+	h.registerPeerHandlers()
+	h.registerAdminHandlers()
+	loop.AddDisconnectListener(func(node wire.NodeID) {
+		for _, group := range h.listActiveGroups() {
+			group.handleDisconnect(node)
+		}
+	})
+	loop.RunEvery(tickInterval, func() {
+		if err := h.backgroundError.Swap(nil); err != nil {
+			h.ReportError(*err)
+		}
+		for _, group := range h.listActiveGroups() {
+			group.tick()
+		}
+	})
+	loop.RunEvery(maintenanceInterval, h.runMaintenance)
+	loop.StartTask(h.runLifecycle)
+	return h, nil
+}
+
+// GetDisk returns the identity of the disk, or zero while it is unverified or being replaced.
+func (h *Host) GetDisk() wire.DiskID {
+	if !h.isVerified {
+		return 0
+	}
+	return h.witness.own.Disk
+}
+
+// AddDiskListener calls listener whenever the result of GetDisk changes.
+func (h *Host) AddDiskListener(listener func()) { h.diskListeners = append(h.diskListeners, listener) }
+
+func (h *Host) setVerified(isVerified bool) {
+	if h.isVerified != isVerified {
+		h.isVerified = isVerified
+		for _, listener := range h.diskListeners {
+			listener()
+		}
+	}
+}
+
+// GetValue returns a node-level record, or nil. Records are lost with the disk.
+func (h *Host) GetValue(key string) []byte { return h.log.GetValue(key) }
+
+// SetValue stores a small node-level record and calls done, if not nil, once it is durable.
+func (h *Host) SetValue(key string, value []byte, done func()) {
+	h.writer.addValue(key, value)
+	h.writer.addCallback(done)
+}
+
+func (h *Host) findGroupIndex(shard wire.ShardID) (int, bool) {
+	return slices.BinarySearchFunc(h.groups, shard, func(g *Group, shard wire.ShardID) int { return cmp.Compare(g.Shard, shard) })
+}
+
+// FindGroup returns the node's replica of shard, or nil if it has none or the disk is unverified.
+func (h *Host) FindGroup(shard wire.ShardID) *Group {
+	if index, found := h.findGroupIndex(shard); found && h.isVerified {
+		return h.groups[index]
+	}
+	return nil
+}
+
+// ListGroups returns the node's replicas in shard order. The caller must not modify the slice.
+func (h *Host) ListGroups() []*Group { return h.groups }
+
+func (h *Host) listActiveGroups() []*Group {
+	if !h.isVerified {
+		return nil
+	}
+	return h.groups
+}
+
+// ReportError handles a storage error. Damaged data makes the host replace the disk. An error of
+// the operating system, such as a full disk, halts the node and leaves its files in place.
+func (h *Host) ReportError(err error) {
+	if isSystemError(err) || errors.Is(err, ErrUnsupportedData) {
+		h.loop.Halt(fmt.Errorf("storage in %q: %w", h.options.Directory, err))
+		return
+	}
+	if h.diskFailure == nil {
+		h.loop.Logger.Error("disk is damaged or rolled back; its replicas will be replaced", "error", err)
+		h.diskFailure = err
+		h.setVerified(false)
+		h.wakeLifecycle()
+	}
+}
+
+func isSystemError(err error) bool {
+	var errno syscall.Errno
+	return errors.As(err, &errno) && errno != syscall.ENOENT
+}
+
+// Drain hands over every leadership, stops campaigning, and then calls done.
+func (h *Host) Drain(done func()) {
+	h.isDraining = true
+	h.loop.StartTask(func(task *eventloop.Task) {
+		defer done()
+		for deadline := h.loop.GetTime() + drainTimeout; h.loop.GetTime() < deadline; task.Sleep(5 * time.Millisecond) {
+			isLeading := false
+			for _, group := range h.listActiveGroups() {
+				if group.isRaftLeader && group.transferLeadership(0) || group.leader == 0 && group.wasDrained {
+					isLeading, group.wasDrained = true, true
+				}
+			}
+			if !isLeading {
+				return
+			}
+		}
+	})
+}
+
+// Close flushes and closes every database and the log, and then calls done.
+func (h *Host) Close(done func()) {
+	h.onClosed = done
+	h.wakeLifecycle()
+}

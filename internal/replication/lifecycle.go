@@ -1,0 +1,222 @@
+package replication
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/wal"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+// replicaSpecification describes a replica to create. One without founders starts empty and
+// receives a snapshot.
+type replicaSpecification struct {
+	shard    wire.ShardID
+	id       wire.ReplicaID
+	founders []wire.ReplicaID
+	seed     []byte
+}
+
+// Bootstrap creates a founding replica of a group that the catalog cannot describe yet. It does
+// nothing if this disk has or ever had a replica.
+func (h *Host) Bootstrap(shard wire.ShardID, id wire.ReplicaID, founders []wire.ReplicaID, seed []byte) {
+	h.bootstrap = &replicaSpecification{shard: shard, id: id, founders: founders, seed: seed}
+	h.wakeLifecycle()
+}
+
+// Reconcile creates and deletes replicas until they match what state assigns to this disk. The
+// seed of a shard is its InitialSpans as JSON.
+func (h *Host) Reconcile(state *cluster.State) {
+	h.desiredState = state
+	h.wakeLifecycle()
+}
+
+func (h *Host) wakeLifecycle() {
+	h.hasWork = true
+	h.lifecycleWakes.Broadcast()
+}
+
+func (h *Host) isStopping() bool { return h.diskFailure != nil || h.onClosed != nil }
+
+// runLifecycle is the only code that opens, creates and deletes replicas. Each iteration covers
+// the life of one disk.
+func (h *Host) runLifecycle(task *eventloop.Task) {
+	for {
+		err := h.startDisk(task)
+		for h.hasWork = true; err == nil && !h.isStopping(); {
+			if h.hasWork {
+				h.hasWork = false
+				err = h.reconcileReplicas(task)
+			} else {
+				h.lifecycleWakes.Wait(task, time.Hour)
+			}
+		}
+		if err != nil {
+			h.ReportError(err)
+		}
+		h.stopDisk(task)
+		err = h.log.Close()
+		if h.onClosed != nil {
+			h.onClosed()
+			return
+		}
+		if h.diskFailure == nil {
+			return // ReportError halted the node.
+		}
+		if h.diskFailure, h.bootstrap = nil, nil; err == nil {
+			h.backgroundError.Store(nil)
+			err = h.replaceDisk()
+		}
+		if err != nil {
+			h.loop.Halt(fmt.Errorf("replace the store in %q: %w", h.options.Directory, err))
+			return
+		}
+		h.writer.resume()
+	}
+}
+
+func (h *Host) startDisk(task *eventloop.Task) (err error) {
+	var inUse []string
+	for _, record := range slices.Clone(h.manifest.Replicas) {
+		var opened *database
+		if task.RunInBackground(func() { opened, err = h.openDatabase(record) }); err != nil {
+			return err
+		}
+		if err = h.addGroup(opened); err != nil {
+			return err
+		}
+		inUse = append(inUse, record.getDirectoryName())
+	}
+	if h.witness.checkDisk(task); h.isStopping() {
+		return nil
+	}
+	h.writer.advanceSequence()
+	task.Wait(h.writer.addCallback)
+	if task.RunInBackground(func() { err = h.removeDirectories(h.getStorePath(""), replicaPrefix, inUse) }); err != nil || h.isStopping() {
+		return err
+	}
+	h.setVerified(true)
+	for _, group := range h.groups {
+		group.start()
+	}
+	return nil
+}
+
+func (h *Host) stopDisk(task *eventloop.Task) {
+	h.isVerified = false
+	for _, group := range h.groups {
+		group.close(retention{shouldFlush: h.diskFailure == nil})
+	}
+	h.groups = nil
+	for h.retiringCount > 0 || !h.writer.suspendIfIdle() {
+		task.Sleep(time.Millisecond)
+	}
+}
+
+func (h *Host) addGroup(opened *database) error {
+	group, err := newGroup(h, opened)
+	if err != nil {
+		h.retireDatabase(opened, retention{})
+		return fmt.Errorf("open replica of shard %d: %w", opened.record.Shard, err)
+	}
+	index, _ := h.findGroupIndex(group.Shard)
+	// Callers may be iterating over the old slice.
+	h.groups = slices.Insert(slices.Clone(h.groups), index, group)
+	if h.isVerified {
+		group.start()
+	}
+	return nil
+}
+
+func (h *Host) reconcileReplicas(task *eventloop.Task) (err error) {
+	if specification := h.bootstrap; specification != nil && h.manifest.CatalogVersion == 0 && len(h.groups) == 0 {
+		if err = h.createReplica(task, *specification); err != nil {
+			return err
+		}
+	}
+	state := h.desiredState
+	if state == nil || state.Version == 0 || state.Version < h.manifest.CatalogVersion {
+		return nil
+	}
+	assigned, hasFormerReplicas := h.listAssignedReplicas(state)
+	for _, group := range h.groups {
+		if !slices.ContainsFunc(assigned, func(s replicaSpecification) bool { return s.id == group.ID }) {
+			h.manifest.CatalogVersion = state.Version
+			h.deleteReplica(task, group)
+		}
+	}
+	for _, specification := range assigned {
+		if _, exists := h.findGroupIndex(specification.shard); !exists && !h.isStopping() {
+			h.manifest.CatalogVersion = state.Version
+			if err = h.createReplica(task, specification); err != nil {
+				return err
+			}
+		}
+	}
+	if node := state.FindNode(h.loop.ID); h.hasQuarantine && !hasFormerReplicas && node != nil && node.Disk == h.GetDisk() {
+		h.hasQuarantine = false
+		task.RunInBackground(func() { err = h.removeDirectories(h.options.Directory, quarantinePrefix, nil) })
+	}
+	return err
+}
+
+// listAssignedReplicas also reports whether state still lists replicas on former disks of this node.
+func (h *Host) listAssignedReplicas(state *cluster.State) (assigned []replicaSpecification, hasFormerReplicas bool) {
+	for _, shard := range state.Shards {
+		for _, replica := range shard.Replicas {
+			if replica.ID.GetNode() != h.loop.ID {
+				continue
+			}
+			if replica.Disk != h.witness.own.Disk {
+				hasFormerReplicas = true
+				continue
+			}
+			specification := replicaSpecification{shard: shard.ID, id: replica.ID}
+			if shard.ID != wire.CatalogShard && slices.Contains(shard.Founders, replica.ID) {
+				specification.founders = shard.Founders
+				specification.seed, _ = json.Marshal(shard.InitialSpans) // strings always encode
+			}
+			assigned = append(assigned, specification)
+		}
+	}
+	return assigned, hasFormerReplicas
+}
+
+func (h *Host) createReplica(task *eventloop.Task, specification replicaSpecification) (err error) {
+	record := replicaRecord{Shard: specification.shard, ID: specification.id}
+	var applied appliedState
+	if len(specification.founders) > 0 {
+		// Starting above index zero means that later members always need a snapshot, which
+		// carries the seed.
+		applied = appliedState{Index: 1, Term: 1, Voters: specification.founders}
+	}
+	var created *database
+	if task.RunInBackground(func() { created, err = h.createDatabase(record, applied, specification.seed) }); err != nil {
+		return err
+	}
+	h.recordReplica(record)
+	h.writer.addUpdate(wal.Update{
+		Replica:   record.ID,
+		Reset:     &wal.Position{Index: applied.Index, Term: applied.Term},
+		HardState: &raftpb.HardState{Term: new(applied.Term), Commit: new(applied.Index)},
+	})
+	task.Wait(h.writer.addCallback)
+	h.loop.Logger.Info("created replica", "shard", record.Shard, "is_founder", applied.Index > 0)
+	return h.addGroup(created)
+}
+
+func (h *Host) deleteReplica(task *eventloop.Task, group *Group) {
+	h.groups = slices.DeleteFunc(slices.Clone(h.groups), func(g *Group) bool { return g == group })
+	group.stop()
+	h.recordReplica(replicaRecord{Shard: group.Shard})
+	h.writer.addUpdate(wal.Update{Replica: group.ID, Remove: true})
+	task.Wait(h.writer.addCallback)
+	group.close(retention{shouldDelete: true})
+	h.loop.Logger.Info("deleted replica", "shard", group.Shard)
+}

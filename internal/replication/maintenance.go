@@ -1,0 +1,91 @@
+package replication
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+const (
+	maintenanceInterval = time.Second
+	// A log write that takes slowWriteAge makes the node hand over its leaderships. A log write
+	// or an apply that takes stallTimeout halts it.
+	slowWriteAge = 2 * time.Second
+	stallTimeout = time.Minute
+
+	defaultMaxLogBytes = 512 << 20
+	// laggingLogFactor times the usual log size is kept for a follower that lags.
+	laggingLogFactor = 4
+	maxReservedBytes = 2 << 30
+)
+
+// IsNearFull reports whether the disk has less than its reserve left: a fifth of its capacity, or
+// 2 GiB if that is less. Deletes and compaction run in the reserve.
+func (h *Host) IsNearFull() bool {
+	return h.usage.AvailBytes < min(h.usage.TotalBytes/5, maxReservedBytes)
+}
+
+func (h *Host) getMaxLogBytes() int64 {
+	if h.options.MaxLogBytes != 0 {
+		return h.options.MaxLogBytes
+	} else if h.usage.TotalBytes == 0 {
+		return defaultMaxLogBytes
+	}
+	return min(int64(h.usage.TotalBytes/32), defaultMaxLogBytes)
+}
+
+func (h *Host) runMaintenance() {
+	if h.writer.getWriteAge() > stallTimeout {
+		h.loop.Halt(fmt.Errorf("disk of %q stalled: a log write has taken over %v", h.options.Directory, stallTimeout))
+	}
+	if !h.isVerified {
+		return
+	}
+	h.witness.publishMarks()
+	var usage vfs.DiskUsage
+	// A file system that reports no usage counts as having room.
+	h.loop.RunInBackground(func() { usage, _ = h.options.FS.GetDiskUsage(h.options.Directory) }, func() { h.usage = usage })
+	for _, group := range h.groups {
+		if group.isApplying && h.loop.GetTime()-group.applyTime > stallTimeout {
+			h.loop.Halt(fmt.Errorf("disk of %q stalled: an apply of shard %d has taken over %v", h.options.Directory, group.Shard, stallTimeout))
+		}
+		if group.isRaftLeader && h.writer.getWriteAge() > slowWriteAge {
+			group.transferLeadership(0)
+		}
+		group.truncateLog()
+	}
+}
+
+// truncateLog releases the entries that are old, flushed, and not needed by a lagging follower.
+func (g *Group) truncateLog() {
+	if g.isStopped || g.isInstalling {
+		return
+	}
+	log, maxBytes := g.host.log, g.host.getMaxLogBytes()
+	index := log.GetRetentionIndex(g.ID, maxBytes)
+	if index > g.flushedIndex && g.applied.Index > g.flushedIndex && !g.isFlushing {
+		g.isFlushing = true
+		flushed, appliedIndex := g.database, g.applied.Index
+		g.RunInBackground(flushed.db.Flush, func(err error) {
+			if g.isFlushing = false; err == nil && g.database == flushed {
+				g.flushedIndex = appliedIndex
+			}
+		})
+	}
+	if g.isRaftLeader && !g.host.IsNearFull() {
+		floor := log.GetRetentionIndex(g.ID, maxBytes*laggingLogFactor)
+		g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+			needed := progress.Match
+			if t := g.findTransfer(wire.ReplicaID(id)); t != nil {
+				needed = max(needed, t.index)
+			}
+			index = min(index, max(needed, floor))
+		})
+	}
+	log.Truncate(g.ID, min(index, g.flushedIndex))
+}

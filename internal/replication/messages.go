@@ -1,0 +1,199 @@
+package replication
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+// peerHeader addresses a message from one replica to another.
+type peerHeader struct {
+	Shard wire.ShardID
+	From  wire.ReplicaID
+	To    wire.ReplicaID
+	Term  uint64
+	Mark  diskMark
+}
+
+// Code implements wire.Coder.
+func (m *peerHeader) Code(c *wire.Codec) {
+	wire.CodeInt(c, &m.Shard)
+	wire.CodeInt(c, &m.From)
+	wire.CodeInt(c, &m.To)
+	wire.CodeInt(c, &m.Term)
+	m.Mark.Code(c)
+}
+
+// raftMessage is a raftpb.Message whose entries decode without copying. A MsgSnap carries no
+// snapshot: it tells the recipient to fetch one.
+type raftMessage struct {
+	peerHeader
+	Type       int32
+	LogTerm    uint64
+	Index      uint64
+	Commit     uint64
+	Reject     bool
+	RejectHint uint64
+	Context    []byte
+	Entries    []raftEntry
+	IsNearFull bool
+}
+
+// Code implements wire.Coder.
+func (m *raftMessage) Code(c *wire.Codec) {
+	m.peerHeader.Code(c)
+	wire.CodeInt(c, &m.Type)
+	wire.CodeInt(c, &m.LogTerm)
+	wire.CodeInt(c, &m.Index)
+	wire.CodeInt(c, &m.Commit)
+	c.CodeBool(&m.Reject)
+	wire.CodeInt(c, &m.RejectHint)
+	c.CodeBytes(&m.Context)
+	wire.CodeList(c, &m.Entries, (*raftEntry).Code)
+	c.CodeBool(&m.IsNearFull)
+}
+
+// GetKind implements wire.Message.
+func (*raftMessage) GetKind() wire.Kind { return 40 }
+
+type raftEntry struct {
+	Term  uint64
+	Index uint64
+	Type  int32
+	Data  []byte
+}
+
+// Code implements wire.Coder.
+func (m *raftEntry) Code(c *wire.Codec) {
+	wire.CodeInt(c, &m.Term)
+	wire.CodeInt(c, &m.Index)
+	wire.CodeInt(c, &m.Type)
+	c.CodeBytes(&m.Data)
+}
+
+func newRaftMessage(header peerHeader, message *raftpb.Message) *raftMessage {
+	result := &raftMessage{
+		peerHeader: header, Type: int32(message.GetType()), LogTerm: message.GetLogTerm(), Index: message.GetIndex(),
+		Commit: message.GetCommit(), Reject: message.GetReject(), RejectHint: message.GetRejectHint(), Context: message.Context,
+	}
+	for _, entry := range message.Entries {
+		result.Entries = append(result.Entries, raftEntry{entry.GetTerm(), entry.GetIndex(), int32(entry.GetType()), entry.Data})
+	}
+	return result
+}
+
+func (m *raftMessage) convertToProtobuf() *raftpb.Message {
+	message := &raftpb.Message{
+		Type: (*raftpb.MessageType)(&m.Type), From: (*uint64)(&m.From), To: (*uint64)(&m.To), Term: &m.Term,
+		LogTerm: &m.LogTerm, Index: &m.Index, Commit: &m.Commit, Reject: &m.Reject, RejectHint: &m.RejectHint, Context: m.Context,
+	}
+	for index := range m.Entries {
+		entry := &m.Entries[index]
+		message.Entries = append(message.Entries, &raftpb.Entry{
+			Term: &entry.Term, Index: &entry.Index, Type: (*raftpb.EntryType)(&entry.Type), Data: entry.Data,
+		})
+	}
+	return message
+}
+
+// confirmMessage asks a voter whether it has seen a term above Term, or answers that it has not.
+type confirmMessage struct {
+	peerHeader
+	Number  uint64
+	IsReply bool
+}
+
+// Code implements wire.Coder.
+func (m *confirmMessage) Code(c *wire.Codec) {
+	m.peerHeader.Code(c)
+	wire.CodeInt(c, &m.Number)
+	c.CodeBool(&m.IsReply)
+}
+
+// GetKind implements wire.Message.
+func (*confirmMessage) GetKind() wire.Kind { return 41 }
+
+type witnessQuery struct {
+	Disk wire.DiskID
+}
+
+// Code implements wire.Coder.
+func (m *witnessQuery) Code(c *wire.Codec) {
+	wire.CodeInt(c, &m.Disk)
+}
+
+// GetKind implements wire.Message.
+func (*witnessQuery) GetKind() wire.Kind { return 42 }
+
+// witnessReply holds the witness's mark for the recipient's disk, or the zero mark.
+type witnessReply struct {
+	Mark diskMark
+}
+
+// Code implements wire.Coder.
+func (m *witnessReply) Code(c *wire.Codec) {
+	m.Mark.Code(c)
+}
+
+// GetKind implements wire.Message.
+func (*witnessReply) GetKind() wire.Kind { return 43 }
+
+type witnessReport struct {
+	Mark diskMark
+}
+
+// Code implements wire.Coder.
+func (m *witnessReport) Code(c *wire.Codec) {
+	m.Mark.Code(c)
+}
+
+// GetKind implements wire.Message.
+func (*witnessReport) GetKind() wire.Kind { return 44 }
+
+// chunkRequest asks for the keys from Cursor on. The leader of Term opens a snapshot for a new
+// Transfer with an empty Cursor.
+type chunkRequest struct {
+	peerHeader
+	Transfer uint64
+	Cursor   []byte
+}
+
+// Code implements wire.Coder.
+func (m *chunkRequest) Code(c *wire.Codec) {
+	m.peerHeader.Code(c)
+	wire.CodeInt(c, &m.Transfer)
+	c.CodeBytes(&m.Cursor)
+}
+
+// GetKind implements wire.Message.
+func (*chunkRequest) GetKind() wire.Kind { return 45 }
+
+// chunkReply holds a Pebble batch. NextCursor is empty after the last chunk.
+type chunkReply struct {
+	IsRefused  bool
+	Batch      []byte
+	NextCursor []byte
+}
+
+// Code implements wire.Coder.
+func (m *chunkReply) Code(c *wire.Codec) {
+	c.CodeBool(&m.IsRefused)
+	c.CodeBytes(&m.Batch)
+	c.CodeBytes(&m.NextCursor)
+}
+
+// GetKind implements wire.Message.
+func (*chunkReply) GetKind() wire.Kind { return 46 }
+
+// MarkBulk implements wire.BulkMessage.
+func (*chunkReply) MarkBulk() {}
+
+func init() {
+	wire.Register[raftMessage]()
+	wire.Register[confirmMessage]()
+	wire.Register[witnessQuery]()
+	wire.Register[witnessReply]()
+	wire.Register[witnessReport]()
+	wire.Register[chunkRequest]()
+	wire.Register[chunkReply]()
+}

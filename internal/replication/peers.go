@@ -1,0 +1,119 @@
+package replication
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+func (h *Host) registerPeerHandlers() {
+	eventloop.Handle(h.loop, func(_ eventloop.Caller, message *raftMessage) {
+		if group := h.acceptPeerMessage(&message.peerHeader); group != nil {
+			group.receiveRaftMessage(message)
+		}
+	})
+	eventloop.Handle(h.loop, func(_ eventloop.Caller, message *confirmMessage) {
+		if group := h.acceptPeerMessage(&message.peerHeader); group != nil {
+			group.receiveConfirmation(message)
+		}
+	})
+	eventloop.Handle(h.loop, func(caller eventloop.Caller, request *chunkRequest) {
+		if group := h.acceptPeerMessage(&request.peerHeader); group != nil {
+			group.serveChunk(caller, request)
+		} else {
+			h.loop.Reply(caller, &chunkReply{IsRefused: true})
+		}
+	})
+}
+
+// acceptPeerMessage returns the addressed replica, or nil if the message must be dropped.
+func (h *Host) acceptPeerMessage(header *peerHeader) *Group {
+	if !h.witness.acceptMark(header.From.GetNode(), header.Mark) {
+		return nil
+	}
+	group := h.FindGroup(header.Shard)
+	if group == nil || group.ID != header.To || group.isStopped {
+		return nil
+	}
+	group.getPeer(header.From).contactTime = h.loop.GetTime()
+	return group
+}
+
+func (g *Group) getPeer(id wire.ReplicaID) *peer {
+	known := g.peers[id]
+	if known == nil {
+		known = &peer{}
+		g.peers[id] = known
+	}
+	return known
+}
+
+func (g *Group) isPeerActive(id wire.ReplicaID) bool {
+	contactTime := g.getPeer(id).contactTime
+	return id == g.ID || (contactTime != 0 && g.loop.GetTime()-contactTime < leaderTimeout)
+}
+
+func (g *Group) newPeerHeader(to wire.ReplicaID, term uint64) peerHeader {
+	return peerHeader{Shard: g.Shard, From: g.ID, To: to, Term: term, Mark: g.host.witness.own}
+}
+
+func (g *Group) sendRaftMessage(message *raftpb.Message) {
+	if !g.host.isVerified {
+		return
+	}
+	to := wire.ReplicaID(message.GetTo())
+	if message.GetType() == raftpb.MsgSnap {
+		g.offerSnapshot(to)
+	}
+	encoded := newRaftMessage(g.newPeerHeader(to, message.GetTerm()), message)
+	encoded.IsNearFull = g.host.IsNearFull()
+	g.loop.Notify(to.GetNode(), encoded)
+}
+
+func (g *Group) receiveRaftMessage(message *raftMessage) {
+	g.getPeer(message.From).isNearFull = message.IsNearFull
+	switch raftpb.MessageType(message.Type) {
+	case raftpb.MsgHeartbeat:
+		// A leader sends a commit index only up to what this replica has acknowledged.
+		if _, lastIndex := g.host.log.GetBounds(g.ID); message.Commit > lastIndex {
+			g.host.ReportError(fmt.Errorf("log of shard %d ends at %d, but its leader has an acknowledgement of %d", g.Shard, lastIndex, message.Commit))
+			return
+		}
+		fallthrough
+	case raftpb.MsgApp:
+		if message.Term >= g.GetTerm() {
+			g.leaderContactTime = g.loop.GetTime()
+		}
+	case raftpb.MsgSnap:
+		g.startFetch(message.From, message.Term)
+		return
+	case raftpb.MsgTimeoutNow:
+		if g.host.isDraining {
+			return
+		}
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp, raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgPreVote, raftpb.MsgPreVoteResp:
+	default:
+		// Raft would forward proposals and read indexes to a leader other than the one that asked.
+		return
+	}
+	g.step(message.convertToProtobuf())
+}
+
+// IsNearFull reports whether fewer than a majority of the voters have free disk space.
+func (g *Group) IsNearFull() bool {
+	g.getPeer(g.ID).isNearFull = g.host.IsNearFull()
+	return !g.hasQuorum(func(id wire.ReplicaID) bool { return !g.getPeer(id).isNearFull })
+}
+
+func (g *Group) hasQuorum(isCounted func(wire.ReplicaID) bool) bool {
+	count := 0
+	for _, id := range g.applied.Voters {
+		if isCounted(id) {
+			count++
+		}
+	}
+	return count > len(g.applied.Voters)/2
+}

@@ -1,0 +1,42 @@
+package replication
+
+import (
+	"errors"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// raftStorage presents one replica's part of the shared log as a raft.Storage.
+type raftStorage struct{ group *Group }
+
+func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	return s.group.hardState, s.group.applied.buildSnapshot().Metadata.ConfState, nil
+}
+
+func (s raftStorage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
+	entries, err := s.group.host.log.GetEntries(s.group.ID, low, high, maxBytes)
+	if err != nil && !errors.Is(err, raft.ErrCompacted) {
+		// Raft panics after this. The next start verifies the whole log.
+		s.group.loop.Halt(err)
+	}
+	return entries, err
+}
+
+func (s raftStorage) Term(index uint64) (uint64, error) {
+	return s.group.host.log.GetTerm(s.group.ID, index)
+}
+
+func (s raftStorage) LastIndex() (uint64, error) {
+	_, lastIndex := s.group.host.log.GetBounds(s.group.ID)
+	return lastIndex, nil
+}
+
+func (s raftStorage) FirstIndex() (uint64, error) {
+	base, _ := s.group.host.log.GetBounds(s.group.ID)
+	return base.Index + 1, nil
+}
+
+func (s raftStorage) Snapshot() (*raftpb.Snapshot, error) {
+	return s.group.applied.buildSnapshot(), nil
+}

@@ -1,0 +1,129 @@
+package replication
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+type configurationState struct {
+	pendingChangeIndex uint64
+	// requestedVersion is the highest catalog version of any ReconfigureRequest.
+	requestedVersion uint64
+}
+
+// FindLeadingGroup returns the replica of shard if it leads. Otherwise it answers caller with
+// StatusNotLeader and returns nil.
+func (h *Host) FindLeadingGroup(caller eventloop.Caller, shard wire.ShardID) *Group {
+	group := h.FindGroup(shard)
+	if group != nil && group.isLeader {
+		return group
+	}
+	h.refuseAsNotLeader(caller, group)
+	return nil
+}
+
+func (h *Host) refuseAsNotLeader(caller eventloop.Caller, group *Group) {
+	header := wire.Header{Status: wire.StatusNotLeader}
+	if group != nil {
+		header = group.GetHeader(wire.StatusNotLeader)
+	}
+	h.loop.Reply(caller, &wire.Refusal{Header: header})
+}
+
+func (h *Host) registerAdminHandlers() {
+	eventloop.Handle(h.loop, func(caller eventloop.Caller, request *wire.LeaderRequest) {
+		h.refuseAsNotLeader(caller, h.FindGroup(request.Shard))
+	})
+	eventloop.Handle(h.loop, func(caller eventloop.Caller, request *wire.GroupRequest) {
+		if group := h.FindLeadingGroup(caller, request.Shard); group != nil {
+			h.loop.Reply(caller, group.buildGroupReply())
+		}
+	})
+	eventloop.Handle(h.loop, func(caller eventloop.Caller, request *wire.TransferRequest) {
+		if group := h.FindLeadingGroup(caller, request.Shard); group != nil {
+			reply := group.buildGroupReply()
+			if reply.IsComplete = request.Node == h.loop.ID; !reply.IsComplete {
+				group.transferLeadership(request.Node)
+			}
+			h.loop.Reply(caller, reply)
+		}
+	})
+	eventloop.Handle(h.loop, func(caller eventloop.Caller, request *wire.ReconfigureRequest) {
+		if group := h.FindLeadingGroup(caller, request.Shard); group != nil {
+			reply := group.buildGroupReply()
+			reply.IsComplete = group.reconfigure(request, reply.Replicas)
+			h.loop.Reply(caller, reply)
+		}
+	})
+}
+
+func (g *Group) buildGroupReply() *wire.GroupReply {
+	reply := &wire.GroupReply{Header: g.GetHeader(wire.StatusOK)}
+	g.raft.WithProgress(func(id uint64, kind raft.ProgressType, progress tracker.Progress) {
+		replica := wire.ReplicaID(id)
+		reply.Replicas = append(reply.Replicas, wire.ReplicaStatus{
+			ID: replica, IsVoter: kind == raft.ProgressTypePeer,
+			IsActive: g.isPeerActive(replica), IsCaughtUp: g.isCaughtUp(replica, &progress),
+		})
+	})
+	return reply
+}
+
+// reconfigure starts the next single change toward request.Voters, and reports whether the applied
+// configuration already matches. Raft may turn a change into a no-op; the next request repeats it.
+func (g *Group) reconfigure(request *wire.ReconfigureRequest, members []wire.ReplicaStatus) bool {
+	g.requestedVersion = max(g.requestedVersion, g.applied.ConfigurationVersion, request.Version)
+	if request.Version < g.requestedVersion || g.pendingChangeIndex > g.applied.Index || len(request.Voters) == 0 {
+		return false
+	}
+	proposeChange := func(kind raftpb.ConfChangeType, id wire.ReplicaID) bool {
+		change := &raftpb.ConfChange{Type: kind.Enum(), NodeId: new(uint64(id)), Context: binary.AppendUvarint(nil, request.Version)}
+		g.pendingChangeIndex, _ = g.appendEntry(func() error { return g.raft.ProposeConfChange(change) })
+		return false
+	}
+	for _, id := range request.Voters {
+		if !slices.Contains(g.applied.listMembers(), id) {
+			return proposeChange(raftpb.ConfChangeAddLearnerNode, id)
+		}
+	}
+	for _, member := range members {
+		if isRequested := slices.Contains(request.Voters, member.ID); !member.IsVoter && !isRequested {
+			return proposeChange(raftpb.ConfChangeRemoveNode, member.ID)
+		} else if !member.IsVoter && member.IsCaughtUp {
+			return proposeChange(raftpb.ConfChangeAddNode, member.ID)
+		}
+	}
+	if len(g.applied.Learners) > 0 {
+		return false
+	}
+	// Inactive voters leave first, and the leader last.
+	var leaving wire.ReplicaID
+	for _, member := range members {
+		if !slices.Contains(request.Voters, member.ID) && (leaving == 0 || leaving == g.ID || !member.IsActive) {
+			leaving = member.ID
+		}
+	}
+	if leaving == g.ID {
+		g.transferLeadership(0)
+	} else if leaving != 0 && g.keepsActiveQuorumWithout(leaving) {
+		proposeChange(raftpb.ConfChangeRemoveNode, leaving)
+	}
+	return leaving == 0
+}
+
+func (g *Group) keepsActiveQuorumWithout(leaving wire.ReplicaID) bool {
+	activeCount := 0
+	for _, id := range g.applied.Voters {
+		if id != leaving && g.isPeerActive(id) {
+			activeCount++
+		}
+	}
+	return activeCount > (len(g.applied.Voters)-1)/2
+}

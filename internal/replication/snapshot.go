@@ -1,0 +1,252 @@
+package replication
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+// A snapshot is pulled. The leader's MsgSnap only invites the follower, which copies a Pebble
+// snapshot chunk by chunk into a new database, flushes it, and then presents it to its own raft.
+// One log write resets the log and switches the manifest to the new database.
+const (
+	chunkBytes      = 1 << 20
+	chunkTimeout    = 2 * time.Second
+	chunkRetryCount = 3
+	// offerTimeout and transferTimeout are the silence after which a leader gives up on a
+	// follower that has not started, or has started, to fetch.
+	offerTimeout    = 500 * time.Millisecond
+	transferTimeout = 10 * time.Second
+)
+
+type snapshotState struct {
+	transfers []*transfer
+	fetchTask *eventloop.Task
+	// staged is the fetched database between Step and the Ready that installs it.
+	staged *database
+	// isInstalling is true from that Ready until the machine has been replaced.
+	isInstalling   bool
+	lastGeneration uint64
+}
+
+// transfer is the leader's side of one snapshot.
+type transfer struct {
+	to       wire.ReplicaID
+	id       uint64
+	deadline time.Duration
+	// index is at or below the snapshot's index. The log is retained from there.
+	index    uint64
+	snapshot *pebble.Snapshot
+	database *database
+	// useCount counts the list of transfers and each chunk being read.
+	useCount int
+}
+
+func (g *Group) findTransfer(to wire.ReplicaID) *transfer {
+	if index := slices.IndexFunc(g.transfers, func(t *transfer) bool { return t.to == to }); index >= 0 {
+		return g.transfers[index]
+	}
+	return nil
+}
+
+// replaceTransfer ends any transfer to the replica and adds next, if not nil.
+func (g *Group) replaceTransfer(to wire.ReplicaID, next *transfer) {
+	if previous := g.findTransfer(to); previous != nil {
+		g.transfers = slices.DeleteFunc(slices.Clone(g.transfers), func(t *transfer) bool { return t == previous })
+		previous.release()
+	}
+	if next != nil {
+		next.to, next.index, next.useCount = to, g.applied.Index, 1
+		g.transfers = append(g.transfers, next)
+	}
+}
+
+func (t *transfer) release() {
+	if t.useCount--; t.useCount == 0 && t.snapshot != nil {
+		_ = t.snapshot.Close() // never fails
+		t.database.release()
+	}
+}
+
+func (g *Group) offerSnapshot(to wire.ReplicaID) {
+	if g.findTransfer(to) == nil {
+		g.replaceTransfer(to, &transfer{deadline: g.loop.GetTime() + offerTimeout})
+	}
+}
+
+func (g *Group) expireTransfers() {
+	for _, t := range g.transfers {
+		if g.loop.GetTime() > t.deadline {
+			g.replaceTransfer(t.to, nil)
+			// Raft ignores this if the follower has acknowledged the snapshot.
+			g.raft.ReportSnapshot(uint64(t.to), raft.SnapshotFailure)
+		}
+	}
+}
+
+func (g *Group) stopSnapshots() {
+	for _, t := range g.transfers {
+		g.replaceTransfer(t.to, nil)
+	}
+	g.fetchTask.Cancel()
+}
+
+func (g *Group) serveChunk(caller eventloop.Caller, request *chunkRequest) {
+	t := g.findTransfer(request.From)
+	if t == nil || t.id != request.Transfer {
+		// A former leader could hold entries that the leader of request.Term lacks.
+		if len(request.Cursor) > 0 || !g.isRaftLeader || g.GetTerm() != request.Term {
+			g.loop.Reply(caller, &chunkReply{IsRefused: true})
+			return
+		}
+		t = &transfer{id: request.Transfer, snapshot: g.database.db.NewSnapshot(), database: g.database}
+		t.database.useCount++
+		g.replaceTransfer(request.From, t)
+	}
+	t.deadline = g.loop.GetTime() + transferTimeout
+	t.useCount++
+	reply := &chunkReply{}
+	g.host.useDatabase(t.database, func() error { return readChunk(t.snapshot, request.Cursor, reply) }, func(err error) {
+		if t.release(); err == nil {
+			g.loop.Reply(caller, reply)
+		}
+		if len(reply.NextCursor) == 0 {
+			t.deadline = g.loop.GetTime() + chunkTimeout + offerTimeout
+		}
+	})
+}
+
+func readChunk(snapshot *pebble.Snapshot, cursor []byte, reply *chunkReply) error {
+	iterator, err := snapshot.NewIter(&pebble.IterOptions{LowerBound: cursor})
+	if err != nil {
+		return err
+	}
+	var batch pebble.Batch
+	for isValid := iterator.First(); isValid && err == nil; isValid = iterator.Next() {
+		if batch.Len() >= chunkBytes {
+			reply.NextCursor = bytes.Clone(iterator.Key())
+			break
+		}
+		var value []byte
+		if value, err = iterator.ValueAndErr(); err == nil {
+			err = batch.Set(iterator.Key(), value, nil)
+		}
+	}
+	reply.Batch = batch.Repr()
+	return errors.Join(err, iterator.Close())
+}
+
+func (g *Group) startFetch(leader wire.ReplicaID, term uint64) {
+	if g.fetchTask != nil || g.isInstalling || term != g.GetTerm() || leader != g.leader {
+		return
+	}
+	g.fetchTask = g.loop.StartTask(func(task *eventloop.Task) {
+		g.lastGeneration = max(g.lastGeneration, g.database.record.Generation) + 1
+		record := replicaRecord{Shard: g.Shard, ID: g.ID, Generation: g.lastGeneration}
+		defer func() {
+			if g.fetchTask = nil; g.staged != nil {
+				g.host.retireDatabase(g.staged, retention{shouldDelete: true})
+				g.staged = nil
+			}
+		}()
+		if g.createStagedDatabase(task, record) && g.fetchChunks(task, leader, term) {
+			g.presentSnapshot(task)
+		}
+	})
+}
+
+func (g *Group) createStagedDatabase(task *eventloop.Task, record replicaRecord) bool {
+	var created *database
+	return eventloop.Await(task, func(resolve func(bool)) {
+		g.RunInBackground(func() (err error) {
+			created, err = g.host.openPebble(record, false)
+			return err
+		}, func(err error) {
+			if err == nil && g.isStopped {
+				g.host.retireDatabase(created, retention{shouldDelete: true})
+			} else {
+				g.staged = created
+			}
+			resolve(err == nil)
+		})
+	})
+}
+
+func (g *Group) fetchChunks(task *eventloop.Task, leader wire.ReplicaID, term uint64) bool {
+	staged := g.staged
+	request := &chunkRequest{Transfer: g.loop.Random.Uint64() | 1}
+	startTime, byteCount := g.loop.GetTime(), int64(0)
+	for failureCount := 0; failureCount < chunkRetryCount; {
+		request.peerHeader = g.newPeerHeader(leader, term)
+		message, _ := task.Call(leader.GetNode(), request, chunkTimeout)
+		reply, ok := message.(*chunkReply)
+		if !ok {
+			failureCount++
+			continue
+		}
+		if reply.IsRefused || eventloop.Await(task, func(resolve func(error)) {
+			g.host.useDatabase(staged, func() error { return staged.writeChunk(reply) }, resolve)
+		}) != nil {
+			return false
+		}
+		if byteCount += int64(len(reply.Batch)); len(reply.NextCursor) == 0 {
+			g.loop.Logger.Info("fetched snapshot", "shard", g.Shard, "bytes", byteCount, "duration", g.loop.GetTime()-startTime)
+			return true
+		}
+		request.Cursor, failureCount = reply.NextCursor, 0
+		earliest := startTime + time.Duration(float64(byteCount)/float64(g.host.options.SnapshotBytesPerSecond)*float64(time.Second))
+		task.Sleep(earliest - g.loop.GetTime())
+	}
+	return false
+}
+
+func (d *database) writeChunk(reply *chunkReply) error {
+	batch := d.db.NewBatch()
+	if err := batch.SetRepr(bytes.Clone(reply.Batch)); err != nil {
+		return err
+	}
+	if err := errors.Join(batch.Commit(pebble.NoSync), batch.Close()); err != nil || len(reply.NextCursor) > 0 {
+		return err
+	}
+	return errors.Join(d.db.Flush(), d.loadState())
+}
+
+// presentSnapshot steps the staged snapshot as if the current leader had sent it. That leader's term
+// is at least the source's, so its log includes every entry of the snapshot.
+func (g *Group) presentSnapshot(task *eventloop.Task) {
+	for g.processReady(); g.isApplying || g.leader == 0; g.processReady() {
+		task.Sleep(time.Millisecond)
+	}
+	if g.isRaftLeader {
+		return
+	}
+	g.step(&raftpb.Message{
+		Type: raftpb.MsgSnap.Enum(), From: new(uint64(g.leader)), To: new(uint64(g.ID)), Term: new(g.GetTerm()),
+		Snapshot: g.staged.flushed.buildSnapshot(),
+	})
+	g.processReady()
+	g.isInstalling = g.staged == nil
+}
+
+// installSnapshot switches to the fetched database, once the manifest that names it is durable.
+func (g *Group) installSnapshot(installed *database) {
+	if g.isInstalling = false; g.isStopped {
+		// The next start deletes whichever generation the manifest does not name.
+		g.host.retireDatabase(installed, retention{})
+		return
+	}
+	g.machine.Close()
+	g.host.retireDatabase(g.database, retention{shouldDelete: true})
+	if err := g.openMachine(installed); err != nil {
+		g.machine = nil
+		g.host.ReportError(err)
+	}
+}
