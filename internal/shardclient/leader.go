@@ -1,0 +1,172 @@
+package shardclient
+
+import (
+	"container/list"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+const (
+	// silenceTimeout is how long a leader may leave all requests unanswered before the client asks
+	// the other replicas whether it has been replaced.
+	silenceTimeout   = 100 * time.Millisecond
+	minProbeInterval = 5 * time.Millisecond
+)
+
+// shardState is what the client knows about one shard.
+type shardState struct {
+	client *Client
+	id     wire.ShardID
+	// leader is zero, or the node that some replica reported as the leader of term.
+	leader wire.NodeID
+	term   uint64
+	// contactTime is the time of the last reply from the leader, or of the end of an idle period.
+	contactTime time.Duration
+	// operations holds the unfinished *operation values that are routed to this shard.
+	operations list.List
+	monitor    *eventloop.Timer
+	probeTime  time.Duration
+	rotation   int
+
+	// openAttempts[i] is true while the reply to attempt oldestAttempt+i is awaited. The first
+	// element is always true.
+	openAttempts  []bool
+	oldestAttempt uint64
+}
+
+func (c *Client) getShard(id wire.ShardID) *shardState {
+	shard := c.shards[id]
+	if shard == nil {
+		shard = &shardState{client: c, id: id, oldestAttempt: 1, rotation: c.loop.Random.IntN(1 << 16)}
+		c.shards[id] = shard
+	}
+	return shard
+}
+
+func (s *shardState) openAttempt() uint64 {
+	s.openAttempts = append(s.openAttempts, true)
+	return s.oldestAttempt + uint64(len(s.openAttempts)) - 1
+}
+
+func (s *shardState) closeAttempt(attempt uint64) {
+	s.openAttempts[attempt-s.oldestAttempt] = false
+	for len(s.openAttempts) > 0 && !s.openAttempts[0] {
+		s.openAttempts = s.openAttempts[1:]
+		s.oldestAttempt++
+	}
+}
+
+// observeResult learns from the result of a call to node, and returns its reply or nil.
+func (s *shardState) observeResult(node wire.NodeID, message wire.Message, err error) wire.ShardReply {
+	reply, isReply := message.(wire.ShardReply)
+	if !isReply {
+		if s.client.Suspect(node); node == s.leader && err == eventloop.ErrDisconnected { //nolint:errorlint // never wrapped
+			s.forgetLeader()
+		}
+		return nil
+	}
+	if len(s.client.suspects) > 0 {
+		delete(s.client.suspects, node)
+	}
+	header := reply.GetHeader()
+	switch {
+	case header.Leader != 0 && (header.Term > s.term || header.Term == s.term && s.leader == 0 && header.Leader == node):
+		// Within a known term only the leader's own word counts, since followers learn of its
+		// failure no sooner than this client.
+		s.leader, s.term = header.Leader, header.Term
+		s.client.loop.Defer(s.resendOperations)
+		s.client.wakes.Broadcast()
+	case node == s.leader && header.Leader != node && header.Status == wire.StatusNotLeader:
+		s.forgetLeader()
+	}
+	if node == s.leader {
+		s.contactTime = s.client.loop.GetTime()
+	}
+	return reply
+}
+
+func (s *shardState) forgetLeader() {
+	s.leader = 0
+	s.monitor.Stop()
+	s.monitorLeader()
+}
+
+// probeReplicas asks every replica for the leader, less often the longer the shard is silent.
+func (s *shardState) probeReplicas() (interval time.Duration) {
+	loop := s.client.loop
+	now := loop.GetTime()
+	interval = min(max((now-s.contactTime)/8, minProbeInterval), silenceTimeout)
+	shard := s.client.view.GetState().FindShard(s.id)
+	if shard == nil || (s.probeTime != 0 && now-s.probeTime < interval) {
+		return interval
+	}
+	s.probeTime = now
+	for _, replica := range shard.Replicas {
+		s.probeNode(replica.ID.GetNode())
+	}
+	return interval
+}
+
+func (s *shardState) probeNode(node wire.NodeID) {
+	request := &wire.LeaderRequest{Target: wire.Target{Shard: s.id}}
+	s.client.loop.Call(node, request, replyTimeout, func(message wire.Message, err error) { s.observeResult(node, message, err) })
+}
+
+// monitorLeader runs while the shard has operations. It looks for a new leader when the known one
+// is silent, and expires the operations that wait for one.
+func (s *shardState) monitorLeader() {
+	if s.operations.Len() == 0 {
+		return
+	}
+	delay := silenceTimeout
+	if s.leader == 0 || s.client.loop.GetTime()-s.contactTime >= silenceTimeout {
+		delay = s.probeReplicas()
+	}
+	s.monitor = s.client.loop.RunAfter(delay, s.monitorLeader)
+	if s.leader == 0 {
+		s.dispatchOperations(func(op *operation) bool { return op.deadline <= s.client.loop.GetTime() })
+	}
+}
+
+// resendOperations sends the operations that have no call to the current leader.
+func (s *shardState) resendOperations() {
+	s.dispatchOperations(func(op *operation) bool { return !op.isSent || op.term != s.term })
+}
+
+func (s *shardState) rerouteOperations() {
+	s.dispatchOperations(func(op *operation) bool { return op.backoff.IsPending() || s.client.findOwner(op.key) != s })
+}
+
+func (s *shardState) dispatchOperations(isSelected func(*operation) bool) {
+	var selected []*operation
+	for element := s.operations.Front(); element != nil; element = element.Next() {
+		if op := element.Value.(*operation); isSelected(op) {
+			selected = append(selected, op)
+		}
+	}
+	for _, op := range selected {
+		op.dispatch()
+	}
+}
+
+// CallLeader sends an idempotent request to the leader of its target. It retries until the reply is
+// neither StatusNotLeader nor StatusBusy, and returns StatusUnavailable after timeout.
+func (c *Client) CallLeader(task *eventloop.Task, request wire.ShardRequest, timeout time.Duration) wire.ShardReply {
+	shard := c.getShard(request.GetTarget().Shard)
+	deadline := c.loop.GetTime() + timeout
+	for retryCount, timeoutCount := 0, 0; c.loop.GetTime() < deadline; retryCount++ {
+		if node := shard.leader; node != 0 {
+			message, err := task.Call(node, request, min(getReplyTimeout(timeoutCount), deadline-c.loop.GetTime()))
+			if reply := shard.observeResult(node, message, err); reply == nil {
+				timeoutCount++
+			} else if status := reply.GetHeader().Status; status != wire.StatusNotLeader && status != wire.StatusBusy {
+				return reply
+			}
+		}
+		shard.probeReplicas()
+		c.wakes.Wait(task, getBackoff(retryCount))
+	}
+	return &wire.Refusal{Header: wire.Header{Status: wire.StatusUnavailable}}
+}

@@ -1,0 +1,176 @@
+package shardclient
+
+import (
+	"container/list"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+// operation is an unfinished point read or write.
+//
+// A write has at most one open attempt, which is bound to a shard, a term and a routing version.
+// Copies of that attempt may be sent at any time. A new attempt starts only when the old one can no
+// longer apply after it: the leader refused it, the shard has a later term, or the key has moved.
+type operation struct {
+	client   *Client
+	key      string
+	deadline time.Duration
+	// Either write and finishWrite are set, or finishRead.
+	write       *wire.WriteRequest
+	finishWrite func(*wire.WriteReply)
+	finishRead  func(*wire.ReadReply)
+
+	shard   *shardState
+	element *list.Element
+	// term is the term of the leader that the last call went to.
+	term uint64
+	// callNumber identifies the only call whose result counts. isSent is true until that result.
+	callNumber   int
+	isSent       bool
+	isFinished   bool
+	backoff      *eventloop.Timer
+	retryCount   int
+	timeoutCount int
+}
+
+// Read performs a linearizable point read. The reply has StatusOK or StatusUnavailable.
+func (c *Client) Read(key string, done func(*wire.ReadReply)) {
+	op := &operation{client: c, key: key, deadline: c.loop.GetTime() + RequestTimeout, finishRead: done}
+	op.dispatch()
+}
+
+// Write performs write at most once. The reply has StatusOK, StatusNoSpace, which means that
+// nothing changed, or StatusUnavailable, which leaves the outcome unknown.
+func (c *Client) Write(write wire.Write, done func(*wire.WriteReply)) {
+	c.lastRequest.Number++
+	write.Request, write.IsRetry, write.Since = c.lastRequest, false, c.getKnownRevision()
+	op := &operation{
+		client: c, key: write.Key, deadline: c.loop.GetTime() + RequestTimeout,
+		write: &wire.WriteRequest{Write: write}, finishWrite: done,
+	}
+	op.dispatch()
+}
+
+// findOwner returns nil before the cluster has a shard.
+func (c *Client) findOwner(key string) *shardState {
+	routing := c.view.GetState().Routing
+	if len(routing) == 0 {
+		return nil
+	}
+	return c.getShard(routing.FindRoute(key).Shard)
+}
+
+// endAttempt closes the open attempt, if any. Unless the leader refused it, it may have applied, and
+// every later attempt must search for it.
+func (op *operation) endAttempt(wasRefused bool) {
+	if op.write != nil && op.write.Attempt != 0 {
+		op.shard.closeAttempt(op.write.Attempt)
+		op.write.Attempt, op.write.IsRetry = 0, op.write.IsRetry || !wasRefused
+	}
+}
+
+func (op *operation) setShard(shard *shardState) {
+	if op.shard == shard {
+		return
+	}
+	if op.shard != nil {
+		op.endAttempt(false)
+		op.shard.operations.Remove(op.element)
+	}
+	if op.shard = shard; shard == nil {
+		return
+	}
+	op.element = shard.operations.PushBack(op)
+	if !shard.monitor.IsPending() {
+		shard.contactTime = op.client.loop.GetTime()
+		shard.monitorLeader()
+	} else if shard.leader == 0 {
+		shard.probeReplicas()
+	}
+}
+
+func (op *operation) dispatch() {
+	c := op.client
+	op.backoff.Stop()
+	op.callNumber++
+	op.isSent = false
+	if op.isFinished || c.loop.GetTime() >= op.deadline {
+		op.finish(&wire.Refusal{Header: wire.Header{Status: wire.StatusUnavailable}})
+		return
+	}
+	if op.setShard(c.findOwner(op.key)); op.shard == nil {
+		op.retryLater()
+	} else if op.shard.leader != 0 {
+		op.send()
+	}
+}
+
+func (op *operation) send() {
+	c, shard := op.client, op.shard
+	target := wire.Target{Shard: shard.id}
+	var request wire.Message
+	if write := op.write; write == nil {
+		request = &wire.ReadRequest{Target: target, Key: op.key}
+	} else {
+		if write.Term != shard.term {
+			op.endAttempt(false)
+		}
+		if write.Attempt == 0 {
+			write.Target, write.Term, write.Attempt = target, shard.term, shard.openAttempt()
+			write.RoutingVersion = c.view.GetState().Version
+		}
+		write.OldestAttempt, request = shard.oldestAttempt, write
+	}
+	op.isSent, op.term = true, shard.term
+	node, callNumber := shard.leader, op.callNumber
+	c.loop.Call(node, request, getReplyTimeout(op.timeoutCount), func(message wire.Message, err error) {
+		if reply := shard.observeResult(node, message, err); callNumber == op.callNumber {
+			op.handleReply(reply)
+		}
+	})
+}
+
+func (op *operation) handleReply(reply wire.ShardReply) {
+	if op.isSent = false; reply == nil {
+		op.timeoutCount++
+		op.retryLater()
+		return
+	}
+	switch reply.GetHeader().Status {
+	case wire.StatusNotLeader:
+		op.retryLater()
+	case wire.StatusNotOwner, wire.StatusBusy:
+		op.endAttempt(true)
+		op.retryLater()
+	default:
+		op.finish(reply)
+	}
+}
+
+func (op *operation) retryLater() {
+	op.backoff = op.client.loop.RunAfter(getBackoff(op.retryCount), op.dispatch)
+	op.retryCount++
+}
+
+func (op *operation) finish(reply wire.ShardReply) {
+	if op.isFinished {
+		return
+	}
+	op.isFinished = true
+	op.callNumber++
+	op.setShard(nil)
+	switch typed := reply.(type) {
+	case *wire.ReadReply:
+		op.finishRead(typed)
+	case *wire.WriteReply:
+		op.finishWrite(typed)
+	default:
+		if op.write != nil {
+			op.finishWrite(&wire.WriteReply{Header: *reply.GetHeader()})
+		} else {
+			op.finishRead(&wire.ReadReply{Header: *reply.GetHeader()})
+		}
+	}
+}

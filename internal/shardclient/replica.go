@@ -1,0 +1,87 @@
+package shardclient
+
+import (
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/keyspace"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+const suspectProbeInterval = time.Second
+
+// Suspect makes the client avoid node, where it has a choice, until the node answers a probe.
+func (c *Client) Suspect(node wire.NodeID) {
+	if _, isSuspect := c.suspects[node]; !isSuspect {
+		c.suspects[node] = c.loop.GetTime()
+	}
+}
+
+// SelectReplica returns the node of one replica of shard, or zero if the shard is unknown. Repeated
+// calls rotate over the replicas that are not suspected.
+func (c *Client) SelectReplica(shard wire.ShardID) wire.NodeID {
+	return c.getShard(shard).selectReplica(false)
+}
+
+func (s *shardState) selectReplica(prefersFollower bool) (selected wire.NodeID) {
+	c := s.client
+	shard := c.view.GetState().FindShard(s.id)
+	if shard == nil {
+		return 0
+	}
+	lowestPenalty, first := 0, s.rotation+1
+	for position := first; position < first+len(shard.Replicas); position++ {
+		node, penalty := shard.Replicas[position%len(shard.Replicas)].ID.GetNode(), 0
+		if probeTime, isSuspect := c.suspects[node]; isSuspect {
+			if penalty = 2; c.loop.GetTime()-probeTime >= suspectProbeInterval {
+				c.suspects[node] = c.loop.GetTime()
+				s.probeNode(node)
+			}
+		} else if prefersFollower && node == s.leader {
+			penalty = 1
+		}
+		if selected == 0 || penalty < lowestPenalty {
+			selected, lowestPenalty, s.rotation = node, penalty, position
+		}
+	}
+	return selected
+}
+
+// Scan reads from the owner of request.Span.Start, and returns the part of the span that the reply
+// covers. The reply has StatusOK, StatusCompacted or StatusUnavailable.
+func (c *Client) Scan(task *eventloop.Task, request wire.ScanRequest) (*wire.ScanReply, keyspace.Span) {
+	reply := c.callOwner(task, &request, &request.Span)
+	if typed, ok := reply.(*wire.ScanReply); ok {
+		return typed, request.Span
+	}
+	return &wire.ScanReply{Header: *reply.GetHeader()}, request.Span
+}
+
+// ReadChanges is like Scan, for stored events.
+func (c *Client) ReadChanges(task *eventloop.Task, request wire.ChangesRequest) (*wire.ChangesReply, keyspace.Span) {
+	reply := c.callOwner(task, &request, &request.Span)
+	if typed, ok := reply.(*wire.ChangesReply); ok {
+		return typed, request.Span
+	}
+	return &wire.ChangesReply{Header: *reply.GetHeader()}, request.Span
+}
+
+// callOwner clips span, a field of request, to its first owner and tries that shard's replicas.
+func (c *Client) callOwner(task *eventloop.Task, request wire.ShardRequest, span *keyspace.Span) wire.ShardReply {
+	requested, deadline := *span, c.loop.GetTime()+RequestTimeout
+	for retryCount, timeoutCount := 0, 0; c.loop.GetTime() < deadline; retryCount++ {
+		if parts := c.view.GetState().Routing.Partition(requested); len(parts) > 0 {
+			shard := c.getShard(parts[0].Shard)
+			*span, request.GetTarget().Shard = parts[0].Span, shard.id
+			node := shard.selectReplica(retryCount == 0)
+			message, err := task.Call(node, request, getReplyTimeout(timeoutCount+1))
+			if reply := shard.observeResult(node, message, err); reply == nil {
+				timeoutCount++
+			} else if status := reply.GetHeader().Status; status == wire.StatusOK || status == wire.StatusCompacted {
+				return reply
+			}
+		}
+		c.wakes.Wait(task, getBackoff(retryCount))
+	}
+	return &wire.Refusal{Header: wire.Header{Status: wire.StatusUnavailable}}
+}
