@@ -38,6 +38,7 @@ var errShuttingDown = status.Error(codes.Unavailable, "the server is shutting do
 // connection holds no input or output buffer.
 type connection struct {
 	worker     *worker
+	id         uint64
 	descriptor int
 	// session is nil without TLS.
 	session   *tlsSession
@@ -76,7 +77,8 @@ type connection struct {
 
 func newConnection(w *worker, descriptor int, session *tlsSession) *connection {
 	c := &connection{
-		worker: w, descriptor: descriptor, session: session, phaseTime: w.now, streams: map[uint32]*Stream{},
+		worker: w, id: w.server.lastConnectionID.Add(1), descriptor: descriptor, session: session,
+		phaseTime: w.now, streams: map[uint32]*Stream{},
 		decoder: hpack.NewDecoder(headerTableSize, w.headers.addField), sendWindow: defaultWindow, initialStreamWindow: defaultWindow,
 	}
 	c.decoder.SetMaxStringLength(maxHeaderSize)

@@ -249,9 +249,13 @@ func (c *connection) handleWindowUpdate(frame *http2.WindowUpdateFrame) {
 	if c.sendWindow += int64(frame.Increment); c.sendWindow > maxWindow {
 		c.fail(http2.ErrCodeFlowControl, "connection window exceeds 2^31-1")
 	} else if len(c.waitingStreams) > 0 {
-		c.readyStreams, c.waitingStreams = append(c.readyStreams, c.waitingStreams...), nil
-		c.markDirty()
+		c.resumeWaitingStreams()
 	}
+}
+
+func (c *connection) resumeWaitingStreams() {
+	c.readyStreams, c.waitingStreams = append(c.readyStreams, c.waitingStreams...), nil
+	c.markDirty()
 }
 
 func (s *Stream) addSendWindow(delta int64) {

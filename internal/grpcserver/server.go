@@ -95,11 +95,12 @@ type Server struct {
 	workers  []*worker
 
 	// connectionCount includes the connections that are still in their TLS handshake.
-	connectionCount atomic.Int64
-	acceptContext   context.Context
-	cancelAccepting context.CancelFunc
-	acceptGroup     sync.WaitGroup
-	workerGroup     sync.WaitGroup
+	connectionCount  atomic.Int64
+	lastConnectionID atomic.Uint64
+	acceptContext    context.Context
+	cancelAccepting  context.CancelFunc
+	acceptGroup      sync.WaitGroup
+	workerGroup      sync.WaitGroup
 }
 
 // Start serves listener, which must yield TCP or Unix connections, until Shutdown or Close.

@@ -38,11 +38,13 @@ type outputItem struct {
 	size     int
 	callback func()
 	isLast   bool
-	err      error
+	// isAbort makes the item replace the unsent messages.
+	isAbort bool
+	err     error
 }
 
-// Stream is one call. Send, AfterSent and Finish are safe on any goroutine, never block and keep
-// their order; off the worker they take effect at the next Server.Flush. Messages for a call that
+// Stream is one call. Send, AfterSent, Finish and Abort are safe on any goroutine, never block and
+// keep their order; off the worker they take effect at the next Server.Flush. Messages for a call that
 // has ended are dropped. Everything else belongs to the worker.
 type Stream struct {
 	// State is for the handler's use.
@@ -91,6 +93,15 @@ func (s *Stream) Finish(message Message, err error) {
 	s.connection.worker.enqueue(s, outputItem{message: message, isLast: true, err: err})
 }
 
+// Abort drops the unsent messages and ends the call with the gRPC status of err. A client that has
+// part of a message may report a truncated message instead.
+func (s *Stream) Abort(err error) {
+	s.connection.worker.enqueue(s, outputItem{isLast: true, isAbort: true, err: err})
+}
+
+// GetConnectionID returns a number that is unique to the stream's connection within the server.
+func (s *Stream) GetConnectionID() uint64 { return s.connection.id }
+
 // GetTLSState returns the state of the client's TLS connection, or nil without TLS.
 func (s *Stream) GetTLSState() *tls.ConnectionState {
 	if s.connection.session == nil {
@@ -108,7 +119,10 @@ func (s *Stream) addOutput(item outputItem) {
 		}
 		return
 	}
-	if s.isFinishing && item.callback == nil {
+	if item.isAbort {
+		s.dropOutput()
+		s.setPartialInput(nil)
+	} else if s.isFinishing && item.callback == nil {
 		return
 	}
 	if item.message != nil {
@@ -123,6 +137,10 @@ func (s *Stream) addOutput(item outputItem) {
 	}
 	s.queue = append(s.queue, item)
 	s.isFinishing = s.isFinishing || item.isLast
+	if c := s.connection; item.isAbort && len(c.waitingStreams) > 0 {
+		// The status needs no window, and the stream may be waiting for one.
+		c.resumeWaitingStreams()
+	}
 	s.markReady()
 }
 
@@ -145,6 +163,17 @@ func (s *Stream) setPartialInput(data []byte) {
 	s.partialInput = data
 }
 
+func (s *Stream) dropOutput() {
+	s.releaseTransfer()
+	for _, item := range s.queue {
+		s.connection.addQueuedBytes(-item.size)
+		if item.callback != nil {
+			item.callback()
+		}
+	}
+	s.queue, s.firstItem = nil, [1]outputItem{}
+}
+
 // release forgets the stream and drops its output.
 func (s *Stream) release() {
 	if s.isClosed {
@@ -155,14 +184,7 @@ func (s *Stream) release() {
 	delete(c.streams, s.id)
 	c.worker.streamCount--
 	s.setPartialInput(nil)
-	s.releaseTransfer()
-	for _, item := range s.queue {
-		c.addQueuedBytes(-item.size)
-		if item.callback != nil {
-			item.callback()
-		}
-	}
-	s.queue, s.firstItem = nil, [1]outputItem{}
+	s.dropOutput()
 	if s.OnClose != nil {
 		s.OnClose()
 	}

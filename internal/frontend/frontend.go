@@ -1,0 +1,118 @@
+// Package frontend serves the etcd v3 gRPC API and the admin call on behalf of a gateway.
+//
+// Work is divided so that the event loop only routes. A gRPC worker decodes and validates a
+// request and compresses its value; all requests of one polling pass reach the loop in one post.
+// The loop queues results in their stored form and wakes the workers once per batch. They
+// decompress, encode and write. docs/etcd-api.md describes the API.
+package frontend
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"log/slog"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/codes"
+
+	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/etcdwire"
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/gateway"
+	"github.com/rovana-cloud/kshard/internal/grpcserver"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+// MaxKeyBytes is the size limit of a key. A range's bounds may be one byte longer.
+const MaxKeyBytes = 4096
+
+// Dependencies are the other components of the node.
+type Dependencies struct {
+	Loop *eventloop.Loop
+	// Post runs a callback on Loop, in order. It is safe on any goroutine and never blocks.
+	Post    func(func())
+	View    *cluster.View
+	Gateway *gateway.Gateway
+	// CallAdmin passes an admin request (package admin) to the controller and returns the
+	// response. It must time out. An error reaches the client as Unavailable.
+	CallAdmin func(task *eventloop.Task, request []byte) ([]byte, error)
+}
+
+// Options configure a Frontend. A zero limit selects its default.
+type Options struct {
+	// TLSConfig enables TLS on the listener, which must itself be a plain one.
+	TLSConfig *tls.Config
+	// IsAdmin reports whether a verified client certificate may make admin calls. It must be safe
+	// for concurrent use. With TLS and no IsAdmin, nobody may; without TLS, everybody may.
+	IsAdmin func(*x509.Certificate) bool
+	// ObserveCall, if set, runs on the loop for each call that reached the loop, except watches.
+	// method is a name such as "Range", "List" or "Txn".
+	ObserveCall func(method string, code codes.Code, duration time.Duration)
+	Logger      *slog.Logger
+
+	// WorkerCount and MaxConnections are those of grpcserver.Options.
+	WorkerCount, MaxConnections int
+	// MaxRequestBytes is the size limit of a request. The default is etcd's, 1.5 MiB.
+	MaxRequestBytes int
+	// MaxPendingBytesPerShard bounds the unanswered requests to one shard, each counted as its
+	// size plus 4 KiB. Lists have a separate allowance of that size. The default is 128 MiB.
+	MaxPendingBytesPerShard int
+	// MaxPendingBytes bounds the unanswered requests to all shards. The default is 1 GiB.
+	MaxPendingBytes int
+}
+
+// Frontend is a running server. Its methods are safe for concurrent use.
+type Frontend struct {
+	dependencies Dependencies
+	options      Options
+	server       *grpcserver.Server
+	// postedBytes is the cost of the requests that wait for the loop.
+	postedBytes atomic.Int64
+
+	// The remaining fields belong to the loop.
+	scheduleFlush func()
+	pending       pendingLimiter
+	leaseSerial   uint32
+	databaseSize  databaseSize
+}
+
+// Start serves listener until Shutdown or Close. It must be called on the loop, or before the loop
+// runs.
+func Start(listener net.Listener, dependencies Dependencies, options Options) (*Frontend, error) {
+	options.MaxRequestBytes = cmp.Or(options.MaxRequestBytes, 3<<19)
+	options.MaxPendingBytesPerShard = cmp.Or(options.MaxPendingBytesPerShard, 128<<20)
+	options.MaxPendingBytes = cmp.Or(options.MaxPendingBytes, 1<<30)
+	f := &Frontend{
+		dependencies: dependencies, options: options, leaseSerial: dependencies.Loop.Random.Uint32(),
+		pending: pendingLimiter{maxPoolBytes: options.MaxPendingBytesPerShard, maxTotalBytes: options.MaxPendingBytes, poolBytes: map[poolID]int{}},
+	}
+	f.scheduleFlush = dependencies.Loop.NewTrigger(func() { f.server.Flush() })
+	var err error
+	f.server, err = grpcserver.Start(listener, grpcserver.Options{
+		NewHandler: func() grpcserver.Handler { return newHandler(f) }, TLSConfig: options.TLSConfig,
+		Logger: options.Logger, WorkerCount: options.WorkerCount, MaxConnections: options.MaxConnections,
+	})
+	if err != nil {
+		return nil, err
+	}
+	return f, nil
+}
+
+// Shutdown tells clients to reconnect elsewhere, ends watch streams with Unavailable, and waits
+// for the other calls until ctx ends. The loop must keep running, so it must not be the caller.
+func (f *Frontend) Shutdown(ctx context.Context) error { return f.server.Shutdown(ctx) }
+
+// Close closes the listener and all connections.
+func (f *Frontend) Close() { f.server.Close() }
+
+// GetConnectionCount returns the number of open client connections.
+func (f *Frontend) GetConnectionCount() int { return f.server.GetConnectionCount() }
+
+func (f *Frontend) getState() *cluster.State { return f.dependencies.View.GetState() }
+
+func (f *Frontend) newHeader(revision wire.Revision) etcdwire.Header {
+	return etcdwire.Header{ClusterID: f.getState().ClusterID, MemberID: uint64(f.dependencies.Loop.ID), Revision: revision}
+}

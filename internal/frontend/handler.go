@@ -1,0 +1,92 @@
+package frontend
+
+import (
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+
+	"github.com/rovana-cloud/kshard/internal/admin"
+	"github.com/rovana-cloud/kshard/internal/etcdwire"
+	"github.com/rovana-cloud/kshard/internal/grpcserver"
+)
+
+const (
+	// maxPostedBytes bounds the requests that wait for an overloaded or stalled loop.
+	maxPostedBytes = 512 << 20
+	// maxControlRequestBytes bounds the requests that hold at most two keys.
+	maxControlRequestBytes = 2*MaxKeyBytes + 1024
+)
+
+// handler is the front end's state on one gRPC worker, and belongs to that worker.
+type handler struct {
+	frontend *Frontend
+	methods  map[string]*grpcserver.Method
+	// actions is the next post to the loop, and actionBytes the cost of the requests in it.
+	actions     []func()
+	actionBytes int
+	// txn is reused for decoding.
+	txn etcdwire.TxnRequest
+}
+
+func newHandler(f *Frontend) *handler {
+	h := &handler{frontend: f, methods: map[string]*grpcserver.Method{}}
+	for path, handle := range map[string]func(*grpcserver.Stream, []byte) error{
+		pb.KV_Range_FullMethodName:           h.handleRange,
+		pb.KV_RangeStream_FullMethodName:     h.handleRangeStream,
+		pb.KV_Put_FullMethodName:             h.handlePut,
+		pb.KV_DeleteRange_FullMethodName:     h.handleDelete,
+		pb.KV_Txn_FullMethodName:             h.handleTxn,
+		pb.KV_Compact_FullMethodName:         newTaskMethod(h, "Compact", f.compactHistory),
+		pb.Watch_Watch_FullMethodName:        h.handleWatchRequest,
+		pb.Lease_LeaseGrant_FullMethodName:   newTaskMethod(h, "LeaseGrant", f.grantLease),
+		pb.Maintenance_Status_FullMethodName: newTaskMethod(h, "Status", f.getStatus),
+		pb.Maintenance_Alarm_FullMethodName:  newTaskMethod(h, "Alarm", f.listAlarms),
+		pb.Cluster_MemberList_FullMethodName: newTaskMethod(h, "MemberList", f.listMembers),
+		healthpb.Health_Check_FullMethodName: newTaskMethod(h, "HealthCheck", f.checkHealth),
+		admin.FullMethod:                     h.handleAdminCall,
+	} {
+		h.methods[path] = &grpcserver.Method{
+			MaxMessageSize: f.options.MaxRequestBytes, TooLargeError: rpctypes.ErrGRPCRequestTooLarge,
+			HandleMessage: func(stream *grpcserver.Stream, message []byte) {
+				err := rpctypes.ErrGRPCRequestTooManyRequests
+				if f.postedBytes.Load() < maxPostedBytes {
+					h.actionBytes += getRequestCost(message)
+					err = handle(stream, message)
+				}
+				if err != nil {
+					stream.Finish(nil, err)
+				}
+			},
+		}
+	}
+	watchMethod := h.methods[pb.Watch_Watch_FullMethodName]
+	watchMethod.IsBidirectional, watchMethod.MaxMessageSize = true, maxControlRequestBytes
+	return h
+}
+
+// FindMethod implements grpcserver.Handler.
+func (h *handler) FindMethod(path string) (*grpcserver.Method, error) {
+	if method := h.methods[path]; method != nil {
+		return method, nil
+	}
+	return nil, newUnknownMethodError(path)
+}
+
+// runOnLoop adds action to the next post.
+func (h *handler) runOnLoop(action func()) { h.actions = append(h.actions, action) }
+
+// FinishBatch implements grpcserver.Handler.
+func (h *handler) FinishBatch() {
+	f, actions, cost := h.frontend, h.actions, int64(h.actionBytes)
+	if h.actionBytes = 0; len(actions) == 0 {
+		return
+	}
+	h.actions = make([]func(), 0, len(actions))
+	f.postedBytes.Add(cost)
+	f.dependencies.Post(func() {
+		f.postedBytes.Add(-cost)
+		for _, action := range actions {
+			action()
+		}
+	})
+}
