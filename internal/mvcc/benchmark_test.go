@@ -1,0 +1,209 @@
+package mvcc
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"runtime/pprof"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/keyspace"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+var (
+	benchmarkKeyCount  = flag.Int("keys", 500_000, "live keys in the benchmarks")
+	benchmarkValueSize = flag.Int("value-bytes", 1024, "value size in the benchmarks")
+	benchmarkBatchSize = flag.Int("batch", 16, "writes per commit in the benchmarks")
+)
+
+// benchmarkStore is a store on disk with the caches of a small node.
+type benchmarkStore struct {
+	*testStore
+	random   *rand.Rand
+	keys     []string
+	value    []byte
+	revision wire.Revision
+}
+
+func openBenchmarkStore(b *testing.B) *benchmarkStore {
+	blockCache := pebble.NewCache(256 << 20)
+	defer blockCache.Unref()
+	options := NewPebbleOptions(blockCache, 64<<20)
+	options.DisableWAL, options.Logger = true, silentLogger{pebble.DefaultLogger}
+	db, err := pebble.Open(b.TempDir(), options)
+	require.NoError(b, err)
+	store, err := Open(db, Options{Layout: keyspace.Layout{Prefix: keyspace.DefaultPrefix}, Cache: NewCache(128 << 20)})
+	require.NoError(b, err)
+	s := &benchmarkStore{testStore: &testStore{Store: store, t: b}, random: rand.New(rand.NewPCG(1, 2))}
+	b.Cleanup(s.closeDatabase)
+	s.value = make([]byte, *benchmarkValueSize)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(s.value)
+	namespaces := rand.NewZipf(s.random, 1.1, 1, 4999)
+	for range *benchmarkKeyCount {
+		s.keys = append(s.keys, fmt.Sprintf("/registry/pods/namespace-%d/workload-%016x", namespaces.Uint64(), s.random.Uint64()))
+	}
+	return s
+}
+
+func (s *benchmarkStore) drawKey(int) string { return s.keys[s.random.IntN(len(s.keys))] }
+
+func (s *benchmarkStore) writeKeys(count int, getKey func(index int) string, value []byte, hasTTL bool) {
+	for index := 0; index < count; {
+		s.runWriter(func(w *Writer) (err error) {
+			for end := min(index+*benchmarkBatchSize, count); index < end && err == nil; index++ {
+				var deadline time.Duration
+				if s.revision++; hasTTL {
+					deadline = time.Duration(s.revision) * time.Second / 15_000
+				}
+				err = appendValue(w, getKey(index), s.revision, value, deadline)
+			}
+			return err
+		})
+	}
+}
+
+func (s *benchmarkStore) waitUntilIdle() {
+	require.NoError(s.t, s.db.Flush())
+	for s.db.Metrics().Compact.NumInProgress > 0 {
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+func readCPUTime(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// measurePhase reports the process's CPU time per operation, flushes and compactions included.
+func (s *benchmarkStore) measurePhase(b *testing.B, name string, operationCount int, run func()) {
+	start := readCPUTime(b)
+	pprof.Do(b.Context(), pprof.Labels("phase", name), func(context.Context) { run() })
+	s.waitUntilIdle()
+	b.ReportMetric(float64(readCPUTime(b)-start)/1e3/float64(operationCount), "cpu-us/"+name)
+}
+
+func (s *benchmarkStore) scanSpan(request wire.ScanRequest) *wire.ScanReply {
+	reply, err := s.Scan(&request)
+	require.NoError(s.t, err)
+	return reply
+}
+
+// BenchmarkLifeCycle runs each operation on a store that the preceding ones have aged. Keys are
+// uniformly distributed, which is the worst case for the caches. Run it with -benchtime 1x.
+func BenchmarkLifeCycle(b *testing.B) {
+	for b.Loop() {
+		s, count := openBenchmarkStore(b), *benchmarkKeyCount
+		s.measurePhase(b, "create", count, func() { s.writeKeys(count, func(index int) string { return s.keys[index] }, s.value, false) })
+		s.measurePhase(b, "count-old", 10, func() {
+			for range 10 {
+				require.EqualValues(b, count/2, s.scanSpan(wire.ScanRequest{Revision: wire.Revision(count / 2), WithCount: true}).Count)
+			}
+		})
+		s.measurePhase(b, "overwrite", 2*count, func() {
+			for range 8 {
+				s.writeKeys(count/4, s.drawKey, s.value, false)
+				s.discardAll(s.revision-wire.Revision(count/2), 4096, time.Second)
+			}
+		})
+		s.measureReads(b)
+		s.measurePhase(b, "overwrite-zipf", count, func() {
+			ranks := rand.NewZipf(s.random, 1.01, 10, uint64(count-1))
+			for range 4 {
+				s.writeKeys(count/4, func(int) string { return s.keys[ranks.Uint64()] }, s.value, false)
+				s.discardAll(s.revision-wire.Revision(count/2), 4096, time.Second)
+			}
+		})
+		s.measureMove(b)
+		b.Log(s.db.Metrics())
+	}
+}
+
+func (s *benchmarkStore) measureReads(b *testing.B) {
+	const readCount = 200_000
+	s.measurePhase(b, "get-uncached", readCount, func() {
+		for range readCount {
+			s.dropCacheEntries()
+			if version, err := s.Get(s.drawKey(0), s.revision); err != nil || len(version.Value) != len(s.value) {
+				b.Fatal(err)
+			}
+		}
+	})
+	s.measurePhase(b, "get-cached", 10*readCount, func() {
+		for index := range 10 * readCount {
+			if version, err := s.Get(s.keys[index%min(len(s.keys), 10_000)], s.revision); err != nil || !version.IsLive() {
+				b.Fatal(err)
+			}
+		}
+	})
+	s.measurePhase(b, "scan-row", len(s.keys), func() {
+		request := wire.ScanRequest{Revision: s.revision, Limit: 1000}
+		for reply := s.scanSpan(request); reply.HasMore; reply = s.scanSpan(request) {
+			request.Span.Start = reply.KeyValues[len(reply.KeyValues)-1].Key + "\x00"
+		}
+	})
+	s.measurePhase(b, "count", 100, func() {
+		for range 100 {
+			s.scanSpan(wire.ScanRequest{Span: keyspace.Span{Start: s.drawKey(0), End: "/registry/pods0"}, Revision: s.revision, WithCount: true})
+		}
+	})
+	s.measurePhase(b, "quiet-namespace", 100, func() {
+		for index := range 100 {
+			span := keyspace.NewPrefixSpan(fmt.Sprintf("/registry/pods/namespace-%d/", 4000+index))
+			_, err := s.ReadChanges(&wire.ChangesRequest{Span: span, After: s.GetCompactRevision()}, s.revision)
+			require.NoError(b, err)
+		}
+	})
+	s.measurePhase(b, "event", len(s.keys)/2, func() {
+		request := &wire.ChangesRequest{Span: keyspace.NewPrefixSpan("/registry/pods/"), After: s.revision - wire.Revision(len(s.keys)/2)}
+		for request.After < s.revision {
+			reply, err := s.ReadChanges(request, s.revision)
+			require.NoError(b, err)
+			require.Equal(b, wire.StatusOK, reply.Status)
+			request.After = reply.Through
+		}
+	})
+}
+
+func (s *benchmarkStore) measureMove(b *testing.B) {
+	destination, versionCount := openBenchmarkStore(b), len(s.keys)*3/2
+	var importTime time.Duration
+	s.measurePhase(b, "moved-version", versionCount, func() {
+		for cursor, isFirst := []byte(nil), true; isFirst || cursor != nil; isFirst = false {
+			chunk, next, err := s.Export(keyspace.Span{}, cursor, s.revision, 1<<20)
+			require.NoError(b, err)
+			start := time.Now()
+			destination.runWriter(func(w *Writer) error { return w.Import(chunk) })
+			cursor, importTime = next, importTime+time.Since(start)
+		}
+		destination.waitUntilIdle()
+	})
+	b.ReportMetric(float64(versionCount)/importTime.Seconds(), "imports/s")
+	start := time.Now()
+	destination.runWriter(func(w *Writer) error { return w.Clear(keyspace.NewPrefixSpan("/registry/pods/")) })
+	b.ReportMetric(time.Since(start).Seconds()*1e3, "ms/clear")
+}
+
+// BenchmarkExpiry creates keys with a TTL and expires them. Run it with -benchtime 1x.
+func BenchmarkExpiry(b *testing.B) {
+	for b.Loop() {
+		s, count := openBenchmarkStore(b), *benchmarkKeyCount
+		s.measurePhase(b, "create", count, func() { s.writeKeys(count, func(index int) string { return s.keys[index] }, s.value, true) })
+		s.measurePhase(b, "expiry", count, func() {
+			for elapsed := time.Duration(0); s.HasDeadlines(); {
+				expired, err := s.ListExpired(elapsed, 500, func(string) bool { return true })
+				require.NoError(b, err)
+				if s.writeKeys(len(expired), func(index int) string { return expired[index].Key }, nil, false); len(expired) < 500 {
+					elapsed += 100 * time.Millisecond
+				}
+			}
+		})
+	}
+}

@@ -1,0 +1,120 @@
+package mvcc
+
+import (
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/keyspace"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+var testLayout = keyspace.Layout{Prefix: "/r"}
+
+type silentLogger struct{ pebble.Logger }
+
+func (silentLogger) Infof(string, ...any) {}
+
+// testStore is a Store on an in-memory file system, with methods that fail the test on an error.
+type testStore struct {
+	*Store
+	t       require.TestingT
+	fs      vfs.FS
+	options Options
+}
+
+func newTestStore(t require.TestingT, blockKeyCount int, cache *Cache) *testStore {
+	s := &testStore{t: t, fs: vfs.NewMem(), options: Options{Layout: testLayout, Cache: cache, BlockKeyCount: blockKeyCount}}
+	s.openDatabase()
+	return s
+}
+
+func (s *testStore) openDatabase() {
+	options := NewPebbleOptions(nil, 1<<20)
+	options.FS, options.DisableWAL, options.Logger = s.fs, true, silentLogger{pebble.DefaultLogger}
+	db, err := pebble.Open("db", options)
+	require.NoError(s.t, err)
+	s.Store, err = Open(db, s.options)
+	require.NoError(s.t, err)
+}
+
+func (s *testStore) closeDatabase() {
+	s.Close()
+	require.NoError(s.t, s.db.Close())
+}
+
+func (s *testStore) reopenDatabase() {
+	require.NoError(s.t, s.db.Flush())
+	s.closeDatabase()
+	s.openDatabase()
+}
+
+func (s *testStore) runWriter(change func(w *Writer) error) {
+	batch := s.db.NewBatch()
+	w := s.NewWriter(batch)
+	require.NoError(s.t, change(w))
+	require.NoError(s.t, w.Commit())
+	require.NoError(s.t, batch.Close())
+}
+
+// newPut returns the version that follows previous.
+func newPut(key string, revision wire.Revision, value []byte, previous wire.KeyValue) wire.StoredVersion {
+	version := wire.KeyValue{Key: key, Value: value, CreateRevision: revision, ModRevision: revision, Version: previous.Version + 1}
+	if previous.IsLive() {
+		version.CreateRevision = previous.CreateRevision
+	}
+	return wire.StoredVersion{KeyValue: version, Request: wire.RequestID{Session: 1, Number: uint64(revision)}}
+}
+
+// appendValue appends a put, or a tombstone if value is nil.
+func appendValue(w *Writer, key string, revision wire.Revision, value []byte, deadline time.Duration) error {
+	previous, err := w.GetLatest(key, false)
+	if err != nil {
+		return err
+	}
+	version := newPut(key, revision, value, previous)
+	if version.Deadline = deadline; value == nil {
+		version.KeyValue = wire.KeyValue{Key: key, ModRevision: revision}
+	}
+	return w.Append(version, previous)
+}
+
+func (s *testStore) writeValue(key string, revision wire.Revision, value []byte) {
+	s.runWriter(func(w *Writer) error { return appendValue(w, key, revision, value, 0) })
+}
+
+func (s *testStore) discardStep(revision wire.Revision, limit int, elapsed time.Duration) (isComplete bool) {
+	s.runWriter(func(w *Writer) (err error) {
+		isComplete, err = w.Discard(revision, limit, elapsed)
+		return err
+	})
+	return isComplete
+}
+
+func (s *testStore) discardAll(revision wire.Revision, limit int, elapsed time.Duration) {
+	for isComplete := false; !isComplete; {
+		isComplete = s.discardStep(revision, limit, elapsed)
+	}
+}
+
+// importChunk imports chunk through its encoding.
+func (s *testStore) importChunk(chunk *Chunk) {
+	var decoded Chunk
+	require.NoError(s.t, wire.Decode(wire.Append(nil, chunk), &decoded))
+	s.runWriter(func(w *Writer) error { return w.Import(&decoded) })
+}
+
+// dumpRecords returns the records of keys.
+func (s *testStore) dumpRecords(keys keyRange) (records [][2]string) {
+	v := view{db: s.db}
+	iterator, err := v.openIterator(keys)
+	require.NoError(s.t, err)
+	for iterator.First(); iterator.Valid(); iterator.Next() {
+		records = append(records, [2]string{string(iterator.Key()), string(iterator.Value())})
+	}
+	v.close(&err)
+	require.NoError(s.t, err)
+	return records
+}
