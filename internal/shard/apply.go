@@ -1,0 +1,230 @@
+package shard
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/rovana-cloud/kshard/internal/keyspace"
+	"github.com/rovana-cloud/kshard/internal/mvcc"
+	"github.com/rovana-cloud/kshard/internal/replication"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+// anyRoutingVersion exempts a request from the check of when the shard acquired its key.
+const anyRoutingVersion = math.MaxUint64
+
+// applier is the background half of a replica. Only its atomic fields are shared with the loop.
+type applier struct {
+	store *mvcc.Store
+	state state
+	// hasFeeds makes the applier collect events, which costs a read of each previous value.
+	hasFeeds atomic.Bool
+	// releaseCount is state.ReleaseCount, published before the deletion is committed. A background
+	// read is valid if it still equals the count under which ownership was checked.
+	releaseCount atomic.Uint64
+}
+
+// applyResult carries the outcome of one entry to the loop.
+type applyResult struct {
+	state state
+	// status is the outcome of any command but writes, which have replies.
+	status  wire.Status
+	replies []wire.WriteReply
+	// events is complete only if hasEvents is true.
+	events    []wire.Event
+	hasEvents bool
+	// hasNewOwnership makes the entry store the ownership record.
+	hasNewOwnership bool
+}
+
+func (a *applier) loadState(db *pebble.DB, seed []byte) error {
+	var initialSpans []keyspace.Span
+	if len(seed) > 0 {
+		if err := json.Unmarshal(seed, &initialSpans); err != nil {
+			return err
+		}
+	}
+	a.state.Format = formatVersion
+	for _, span := range initialSpans {
+		a.state.addSpan(ownedSpan{Span: span})
+	}
+	clockData, clockErr := replication.ReadValue(db, clockKey)
+	ownershipData, ownershipErr := replication.ReadValue(db, ownershipKey)
+	err := errors.Join(clockErr, ownershipErr)
+	if err == nil && clockData != nil {
+		err = wire.Decode(clockData, &a.state.clock)
+	}
+	if err == nil && ownershipData != nil {
+		err = wire.Decode(ownershipData, &a.state.ownership)
+	}
+	if a.state.Format != formatVersion {
+		return fmt.Errorf("%w: shard state has format %d, expected %d", replication.ErrUnsupportedData, a.state.Format, formatVersion)
+	}
+	a.releaseCount.Store(a.state.ReleaseCount)
+	return err
+}
+
+func (a *applier) applyEntry(batch *pebble.Batch, data []byte) (*applyResult, error) {
+	var entry logEntry
+	if err := wire.Decode(data, &entry); err != nil {
+		return nil, err
+	}
+	a.state.Elapsed = max(a.state.Elapsed, entry.elapsed)
+	result := &applyResult{hasEvents: true}
+	writer := a.store.NewWriter(batch)
+	if err := entry.command.apply(a, writer, result); err != nil {
+		return nil, err
+	}
+	err := batch.Set(clockKey, wire.Append(nil, &a.state.clock), nil)
+	if err == nil && result.hasNewOwnership {
+		a.releaseCount.Store(a.state.ReleaseCount)
+		err = batch.Set(ownershipKey, wire.Append(nil, &a.state.ownership), nil)
+	}
+	if err != nil {
+		return nil, err
+	}
+	result.state = a.state
+	return result, writer.Commit()
+}
+
+// takeRevision reports whether revision keeps log order equal to revision order, and records it.
+func (a *applier) takeRevision(revision wire.Revision) bool {
+	if revision <= a.state.LastRevision {
+		return false
+	}
+	a.state.LastRevision = revision
+	return true
+}
+
+func (m *writesCommand) apply(a *applier, writer *mvcc.Writer, result *applyResult) error {
+	result.replies, result.hasEvents = make([]wire.WriteReply, len(m.Writes)), a.hasFeeds.Load()
+	if result.hasEvents {
+		result.events = make([]wire.Event, 0, len(m.Writes))
+	}
+	for index := range m.Writes {
+		write, reply := &m.Writes[index], &result.replies[index]
+		if !a.takeRevision(write.Revision) {
+			reply.Status = wire.StatusBusy
+		} else if !a.state.canAccessKey(write.Key, write.RoutingVersion) {
+			reply.Status = wire.StatusNotOwner
+		} else if err := a.applyWrite(writer, write, reply, result); err != nil {
+			return err
+		}
+		if reply.Succeeded && !write.WithPrevious {
+			reply.Previous.Key, reply.Previous.Value = "", nil
+		}
+	}
+	return nil
+}
+
+func (a *applier) applyWrite(writer *mvcc.Writer, write *orderedWrite, reply *wire.WriteReply, result *applyResult) (err error) {
+	if write.IsRetry {
+		if isResolved, err := a.resolveRetry(writer, write, reply); isResolved || err != nil {
+			return err
+		}
+	}
+	withValue := result.hasEvents || write.WithPrevious
+	if reply.Previous, err = writer.GetLatest(write.Key, withValue); err != nil {
+		return err
+	}
+	previous := reply.Previous
+	reply.Revision, reply.Succeeded = write.Revision, evaluateCompares(write.Compares, &previous)
+	if !reply.Succeeded && !withValue {
+		reply.Previous, err = writer.GetLatest(write.Key, true)
+	}
+	if !reply.Succeeded || write.Mutation == wire.MutationNone || (write.Mutation == wire.MutationDelete && !previous.IsLive()) {
+		return err
+	}
+	current := wire.KeyValue{Key: write.Key, ModRevision: write.Revision}
+	if write.Mutation == wire.MutationPut {
+		current.Value, current.Lease = write.Value, write.Lease
+		if current.CreateRevision, current.Version = previous.CreateRevision, previous.Version+1; !previous.IsLive() {
+			current.CreateRevision = write.Revision
+		}
+		if write.TTL > 0 {
+			current.Deadline = a.state.Elapsed + write.TTL
+		}
+	}
+	if result.hasEvents {
+		result.events = append(result.events, wire.Event{Current: current, Previous: previous})
+	}
+	return writer.Append(wire.StoredVersion{KeyValue: current, Request: write.Request}, previous)
+}
+
+// resolveRetry answers a write whose earlier attempt has applied, or may have without leaving a trace.
+func (a *applier) resolveRetry(writer *mvcc.Writer, write *orderedWrite, reply *wire.WriteReply) (isResolved bool, err error) {
+	event, found, err := writer.FindRequest(write.Key, write.Request, write.Since)
+	if found && event.Current.ModRevision >= a.store.GetCompactRevision() {
+		reply.Revision, reply.Succeeded, reply.Previous = event.Current.ModRevision, true, event.Previous
+		return true, err
+	}
+	if write.Since+1 < a.store.GetCompactRevision() {
+		reply.Status = wire.StatusUnavailable
+		return true, err
+	}
+	return false, err
+}
+
+func evaluateCompares(compares []wire.Compare, current *wire.KeyValue) bool {
+	for _, compare := range compares {
+		var field int64
+		switch compare.Field {
+		case wire.CompareModRevision:
+			field = int64(current.ModRevision)
+		case wire.CompareCreateRevision:
+			field = int64(current.CreateRevision)
+		case wire.CompareVersion:
+			field = current.Version
+		case wire.CompareLease:
+			field = current.Lease
+		}
+		var isTrue bool
+		switch compare.Operator {
+		case wire.OperatorEqual:
+			isTrue = field == compare.Operand
+		case wire.OperatorNotEqual:
+			isTrue = field != compare.Operand
+		case wire.OperatorLess:
+			isTrue = field < compare.Operand
+		case wire.OperatorGreater:
+			isTrue = field > compare.Operand
+		}
+		if !isTrue {
+			return false
+		}
+	}
+	return true
+}
+
+func (m *discardCommand) apply(a *applier, writer *mvcc.Writer, _ *applyResult) error {
+	if a.state.Move.ID != 0 {
+		return nil
+	}
+	isComplete, err := writer.Discard(m.CompactRevision, m.Limit, a.state.Elapsed)
+	if isComplete {
+		a.state.DiscardedRevision = max(a.state.DiscardedRevision, m.CompactRevision)
+	}
+	return err
+}
+
+func (m *ingestCommand) apply(a *applier, writer *mvcc.Writer, result *applyResult) error {
+	// A move tails its source by revision, and would miss these versions.
+	if a.state.Move.ID != 0 {
+		result.status = wire.StatusBusy
+		return nil
+	}
+	for index := range m.Versions {
+		if !a.state.canAccessKey(m.Versions[index].Key, anyRoutingVersion) {
+			result.status = wire.StatusNotOwner
+			return nil
+		}
+		a.state.IngestedRevision = max(a.state.IngestedRevision, m.Versions[index].ModRevision)
+	}
+	shiftDeadlines(m.Versions, a.state.Elapsed)
+	return writer.Import(&mvcc.Chunk{Versions: m.Versions})
+}

@@ -1,0 +1,222 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/keyspace"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+const (
+	maxUpdateBytes = 256 << 10
+	// maxUnappliedEntries is the apply lag above which a replica stops its heartbeats, so that
+	// gateways switch to another.
+	maxUnappliedEntries = 1000
+)
+
+type feedKey struct {
+	node wire.NodeID
+	id   uint64
+}
+
+// feed is one gateway's live subscription. The replica keeps no history for it: a gateway that
+// misses an update sees the gap and reads the store.
+type feed struct {
+	feedKey
+	span keyspace.Span
+	// scope is the feed's entry in feedsByScope.
+	scope string
+	// through is the revision up to which updates have been sent or skipped.
+	through wire.Revision
+	// events are all of the span's applied events above through.
+	events              []wire.Event
+	byteCount           int
+	demand              wire.Revision
+	sendTime, renewTime time.Duration
+	isEnded             bool
+}
+
+type feedState struct {
+	feeds map[feedKey]*feed
+	// orderedFeeds holds the same feeds in a deterministic order.
+	orderedFeeds []*feed
+	// feedsByScope indexes each feed by the narrowest of key, namespace, type and "" that
+	// contains its span.
+	feedsByScope   map[string][]*feed
+	pendingFeeds   []*feed
+	demandingFeeds []*feed
+}
+
+func (r *replica) canServeFeed(span keyspace.Span) bool {
+	return r.state.ownsSpan(span) && !r.state.isFenced(span)
+}
+
+func (r *replica) isCurrent() bool {
+	return r.group.GetLeader() != 0 && r.group.GetUnappliedCount() < maxUnappliedEntries
+}
+
+func (r *replica) handleSubscribe(caller eventloop.Caller, request *wire.Subscribe) {
+	key := feedKey{node: caller.Node, id: request.Feed}
+	f := r.feeds[key]
+	if f == nil {
+		if !r.canServeFeed(request.Span) {
+			r.sendFeedEnd(key, wire.StatusNotOwner)
+			return
+		} else if !r.isCurrent() {
+			r.sendFeedEnd(key, wire.StatusBusy)
+			return
+		}
+		f = r.addFeed(key, request.Span)
+		r.sendUpdate(f, r.closed)
+	}
+	f.renewTime = r.loop.GetTime()
+	if request.Demand <= max(f.through, f.demand) {
+		return
+	}
+	if f.demand == 0 {
+		r.demandingFeeds = append(r.demandingFeeds, f)
+	}
+	if f.demand = request.Demand; f.demand > r.closed {
+		r.demandRevision(f.demand)
+	} else {
+		r.flushFeeds()
+	}
+}
+
+func (r *replica) addFeed(key feedKey, span keyspace.Span) *feed {
+	f := &feed{feedKey: key, span: span, through: r.closed}
+	if scope := r.layout.FindSpanScope(span); span == keyspace.NewKeySpan(span.Start) {
+		f.scope = span.Start
+	} else if scope.Namespace != "" {
+		f.scope = scope.Namespace
+	} else {
+		f.scope = scope.Type
+	}
+	r.feeds[key], r.orderedFeeds = f, append(r.orderedFeeds, f)
+	r.feedsByScope[f.scope] = append(r.feedsByScope[f.scope], f)
+	r.applier.hasFeeds.Store(true)
+	return f
+}
+
+func (r *replica) handleUnsubscribe(caller eventloop.Caller, request *wire.Unsubscribe) {
+	if f := r.feeds[feedKey{node: caller.Node, id: request.Feed}]; f != nil {
+		r.removeFeed(f)
+	}
+}
+
+// removeFeed leaves f in the ordered slices, which drop ended feeds when they are next visited.
+func (r *replica) removeFeed(f *feed) {
+	f.isEnded, f.events, f.demand = true, nil, 0
+	delete(r.feeds, f.feedKey)
+	if remaining := slices.DeleteFunc(r.feedsByScope[f.scope], func(other *feed) bool { return other == f }); len(remaining) > 0 {
+		r.feedsByScope[f.scope] = remaining
+	} else {
+		delete(r.feedsByScope, f.scope)
+	}
+	r.applier.hasFeeds.Store(len(r.feeds) > 0)
+}
+
+func (r *replica) sendFeedEnd(key feedKey, status wire.Status) {
+	r.loop.Notify(key.node, &wire.FeedUpdate{Header: r.group.GetHeader(status), Feed: key.id})
+}
+
+// endFeeds sends the selected feeds what they have, and then status.
+func (r *replica) endFeeds(status wire.Status, isSelected func(*feed) bool) {
+	for _, f := range r.orderedFeeds {
+		if !f.isEnded && isSelected(f) {
+			r.sendUpdate(f, r.closed)
+			r.sendFeedEnd(f.feedKey, status)
+			r.removeFeed(f)
+		}
+	}
+}
+
+func (r *replica) sendUpdate(f *feed, through wire.Revision) {
+	r.loop.Notify(f.node, &wire.FeedUpdate{Header: r.group.GetHeader(wire.StatusOK), Feed: f.id, After: f.through, Through: through, Events: f.events})
+	clear(f.events)
+	f.through, f.events, f.byteCount, f.sendTime = through, f.events[:0], 0, r.loop.GetTime()
+}
+
+// visitFeeds calls visit for each feed whose span contains key.
+func (r *replica) visitFeeds(key string, visit func(*feed)) {
+	scope := r.layout.ParseScope(key)
+	scopes := [...]string{key, scope.Namespace, scope.Type, ""}
+	for index, name := range scopes {
+		if slices.Contains(scopes[:index], name) {
+			continue
+		}
+		for _, f := range r.feedsByScope[name] {
+			if f.span.ContainsKey(key) {
+				visit(f)
+			}
+		}
+	}
+}
+
+// publishEvents runs after each entry, with closed at that entry's last revision.
+func (r *replica) publishEvents(result *applyResult) {
+	if len(r.feeds) == 0 {
+		return
+	}
+	if !result.hasEvents {
+		// The entry was applied just before the first feed opened. An update that skips it
+		// makes the gateway read it from the store.
+		for _, f := range r.orderedFeeds {
+			if f.through, f.events = r.closed, nil; !f.isEnded {
+				r.sendUpdate(f, r.closed)
+			}
+		}
+	}
+	for index := range result.events {
+		event := &result.events[index]
+		r.visitFeeds(event.Current.Key, func(f *feed) {
+			if len(f.events) == 0 {
+				r.pendingFeeds = append(r.pendingFeeds, f)
+			}
+			f.events = append(f.events, *event)
+			if f.byteCount += len(event.Current.Value) + len(event.Previous.Value); f.byteCount >= maxUpdateBytes {
+				r.sendUpdate(f, event.Current.ModRevision)
+			}
+		})
+	}
+	if result.hasNewOwnership {
+		r.endFeeds(wire.StatusNotOwner, func(f *feed) bool { return !r.canServeFeed(f.span) })
+	}
+}
+
+// flushFeeds updates the feeds that have events, and those that wait for progress and have some.
+func (r *replica) flushFeeds() {
+	for _, f := range r.pendingFeeds {
+		if len(f.events) > 0 {
+			r.sendUpdate(f, r.closed)
+		}
+	}
+	r.pendingFeeds = r.pendingFeeds[:0]
+	r.demandingFeeds = slices.DeleteFunc(r.demandingFeeds, func(f *feed) bool {
+		if f.through < min(f.demand, r.closed) {
+			r.sendUpdate(f, r.closed)
+		}
+		if f.demand <= f.through {
+			f.demand = 0
+		}
+		return f.demand == 0
+	})
+}
+
+func (r *replica) maintainFeeds() {
+	now, isCurrent := r.loop.GetTime(), r.isCurrent()
+	// Heartbeats are due at the same moments for all feeds, so that they share packets.
+	const period = wire.FeedHeartbeatInterval - tickInterval
+	r.orderedFeeds = slices.DeleteFunc(r.orderedFeeds, func(f *feed) bool {
+		switch {
+		case f.isEnded:
+		case now-f.renewTime > wire.FeedLifetime:
+			r.removeFeed(f)
+		case isCurrent && now/period != f.sendTime/period:
+			r.sendUpdate(f, r.closed)
+		}
+		return f.isEnded
+	})
+}

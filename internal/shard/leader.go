@@ -1,0 +1,123 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/replication"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+// leader is the state of one term of leadership. Nothing in it outlives the term.
+type leader struct {
+	*replica
+	term        uint64
+	hasResigned bool
+	// elapsedOffset converts the loop's time to the shard's elapsed time.
+	elapsedOffset time.Duration
+	proposalTime  time.Duration
+	// proposals are the unapplied entries of this term, in log order.
+	proposals      []proposal
+	unappliedBytes int
+	entryBuffer    []byte
+
+	sessions        map[uint64]*session
+	followerDemands []followerDemand
+	tasks           []*eventloop.Task
+	// stateChanges is broadcast after each entry that changes ownership, and copyWakes when the
+	// copy of an incoming move should run without delay.
+	stateChanges, copyWakes eventloop.Signal
+	// caughtUpTime is when the incoming move caughtUpMove last had little lag.
+	caughtUpMove wire.MoveID
+	caughtUpTime time.Duration
+
+	roundState
+	backgroundState
+	usage usageSampler
+}
+
+type proposal struct {
+	index     uint64
+	byteCount int
+	// done receives nil if leadership ends first.
+	done func(*applyResult)
+}
+
+func newLeader(r *replica) *leader {
+	l := &leader{
+		replica: r, term: r.group.GetTerm(), elapsedOffset: r.state.Elapsed - r.loop.GetTime(),
+		sessions: map[uint64]*session{},
+	}
+	l.unappliedKeys, l.usage.startTime = map[string]uint64{}, r.loop.GetTime()
+	l.tasks = append(l.tasks, r.loop.StartTask(l.runCopier))
+	return l
+}
+
+// resign answers every waiting request with StatusNotLeader.
+func (l *leader) resign() {
+	l.hasResigned = true
+	for _, task := range l.tasks {
+		task.Cancel()
+	}
+	for _, pending := range l.proposals {
+		pending.done(nil)
+	}
+	l.abandonRounds()
+	l.stateChanges.Broadcast()
+}
+
+func (l *leader) tick() {
+	l.expireSessions()
+	l.usage.finishWindow(l.loop.GetTime())
+	if !l.service.view.GetState().IsIngesting {
+		l.startExpiry()
+		l.startDiscard()
+	}
+}
+
+func (l *leader) getElapsed() time.Duration { return l.loop.GetTime() + l.elapsedOffset }
+
+// propose appends a command to the log. If it returns false, the command is in no log and done is
+// never called.
+func (l *leader) propose(body command, done func(*applyResult)) bool {
+	if l.hasResigned {
+		return false
+	}
+	l.entryBuffer = wire.Append(l.entryBuffer[:0], &logEntry{elapsed: l.getElapsed(), command: body})
+	index, ok := l.group.Propose(append([]byte(nil), l.entryBuffer...))
+	if ok {
+		l.proposals = append(l.proposals, proposal{index: index, byteCount: len(l.entryBuffer), done: done})
+		l.unappliedBytes, l.proposalTime = l.unappliedBytes+len(l.entryBuffer), l.loop.GetTime()
+	}
+	return ok
+}
+
+func (l *leader) finishProposal(entry replication.Entry, result *applyResult) {
+	if len(l.proposals) == 0 || l.proposals[0].index != entry.Index || entry.Term != l.term {
+		return
+	}
+	finished := l.proposals[0]
+	l.proposals[0], l.proposals = proposal{}, l.proposals[1:]
+	l.unappliedBytes -= finished.byteCount
+	finished.done(result)
+	if result.hasNewOwnership {
+		l.stateChanges.Broadcast()
+	}
+	l.requestRound()
+}
+
+func (l *leader) handleIngest(caller eventloop.Caller, request *wire.IngestRequest) {
+	done := func(result *applyResult) { l.refuse(caller, getResultStatus(result)) }
+	if l.group.IsNearFull() {
+		l.refuse(caller, wire.StatusNoSpace)
+	} else if !l.service.view.GetState().IsIngesting || l.unappliedBytes > maxUnappliedBytes || !l.propose(&ingestCommand{Versions: request.Versions}, done) {
+		l.refuse(caller, wire.StatusBusy)
+	}
+}
+
+func getResultStatus(result *applyResult) wire.Status {
+	if result == nil {
+		return wire.StatusNotLeader
+	}
+	return result.status
+}

@@ -1,0 +1,76 @@
+package shard
+
+import (
+	"errors"
+
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/mvcc"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+// missBatchSize bounds the cache misses that one background job reads, one after the other.
+const missBatchSize = 64
+
+type pendingRead struct {
+	caller eventloop.Caller
+	key    string
+	// index is the last entry that the read must wait for.
+	index uint64
+}
+
+func (l *leader) handleRead(caller eventloop.Caller, request *wire.ReadRequest) {
+	if len(l.queued.reads) >= maxQueuedReads {
+		l.refuse(caller, wire.StatusBusy)
+		return
+	}
+	l.sampleRequest(request.Key, nil)
+	l.queued.reads = append(l.queued.reads, pendingRead{caller: caller, key: request.Key})
+	l.requestRound()
+}
+
+// serveReads answers the reads of a confirmed round whose entries are applied, and returns the rest.
+func (l *leader) serveReads(reads []pendingRead, revision wire.Revision) (waiting []pendingRead) {
+	var misses []pendingRead
+	reply := &wire.ReadReply{Header: l.group.GetHeader(wire.StatusOK), Revision: revision}
+	for _, read := range reads {
+		var isCached bool
+		if read.index > l.group.GetAppliedIndex() {
+			waiting = append(waiting, read)
+		} else if !l.state.canAccessKey(read.key, anyRoutingVersion) {
+			l.refuse(read.caller, wire.StatusNotOwner)
+		} else if reply.KeyValue, isCached = l.store.GetCached(read.key, revision); isCached && l.applier.releaseCount.Load() == l.state.ReleaseCount {
+			l.loop.Reply(read.caller, reply)
+		} else if misses = append(misses, read); len(misses) == missBatchSize {
+			l.readMisses(misses, revision)
+			misses = nil
+		}
+	}
+	if len(misses) > 0 {
+		l.readMisses(misses, revision)
+	}
+	return waiting
+}
+
+func (l *leader) readMisses(reads []pendingRead, revision wire.Revision) {
+	replies := make([]wire.ReadReply, len(reads))
+	l.readInBackground(func() (err error) {
+		for index, read := range reads {
+			reply := &replies[index]
+			if reply.KeyValue, err = l.store.Get(read.key, revision); errors.Is(err, mvcc.ErrCompacted) {
+				reply.Status = wire.StatusBusy
+			} else if err != nil {
+				return err
+			}
+		}
+		return nil
+	}, func(isValid bool) {
+		for index, read := range reads {
+			if reply := &replies[index]; isValid && reply.Status == wire.StatusOK {
+				reply.Header, reply.Revision = l.group.GetHeader(wire.StatusOK), revision
+				l.loop.Reply(read.caller, reply)
+			} else {
+				l.refuse(read.caller, wire.StatusBusy)
+			}
+		}
+	})
+}

@@ -1,0 +1,111 @@
+package shard
+
+import (
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/keyspace"
+	"github.com/rovana-cloud/kshard/internal/mvcc"
+	"github.com/rovana-cloud/kshard/internal/replication"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+// replica is the loop's half of one replica. It implements replication.Machine.
+type replica struct {
+	service *Service
+	loop    *eventloop.Loop
+	group   *replication.Group
+	db      *pebble.DB
+	store   *mvcc.Store
+	layout  keyspace.Layout
+	applier applier
+	// state is the applier's state as of the last OnApplied.
+	state    state
+	isClosed bool
+	// leader is nil unless the group leads.
+	leader *leader
+
+	closingState
+	feedState
+}
+
+func openReplica(s *Service, group *replication.Group, db *pebble.DB, seed []byte) (replication.Machine, error) {
+	r := &replica{service: s, loop: s.loop, group: group, db: db, layout: keyspace.Layout{Prefix: s.options.KeyPrefix}}
+	if err := r.applier.loadState(db, seed); err != nil {
+		return nil, err
+	}
+	store, err := mvcc.Open(db, mvcc.Options{Layout: r.layout, Cache: s.options.Cache, BlockKeyCount: s.options.BlockKeyCount})
+	if err != nil {
+		return nil, err
+	}
+	r.store, r.applier.store, r.state, r.closed = store, store, r.applier.state, r.applier.state.LastRevision
+	r.scheduleDemand = s.loop.NewTrigger(r.forwardDemand)
+	r.feeds, r.feedsByScope = map[feedKey]*feed{}, map[string][]*feed{}
+	group.SetProgressListener(r.handleProgress)
+	return r, nil
+}
+
+func (r *replica) Apply(batch *pebble.Batch, entry replication.Entry) (any, error) {
+	return r.applier.applyEntry(batch, entry.Data)
+}
+
+func (r *replica) OnApplied(entry replication.Entry, outcome any) {
+	result := outcome.(*applyResult)
+	r.state = result.state
+	// Log order is revision order, so an applied revision is closed.
+	r.closed = max(r.closed, r.state.LastRevision)
+	r.publishEvents(result)
+	if r.leader != nil {
+		r.leader.finishProposal(entry, result)
+	}
+}
+
+func (r *replica) OnLeadership(isLeader bool) {
+	if r.leader != nil {
+		r.leader.resign()
+		r.leader = nil
+	}
+	if isLeader {
+		r.leader = newLeader(r)
+	}
+	r.repeatDemand()
+}
+
+func (r *replica) Close() {
+	r.isClosed = true
+	r.endFeeds(wire.StatusBusy, func(*feed) bool { return true })
+	r.releaseWaiters()
+	r.store.Close()
+}
+
+// handleProgress runs after the applied index or a confirmation has advanced.
+func (r *replica) handleProgress() {
+	if r.leader != nil {
+		r.leader.closeRounds()
+	}
+	r.adoptNotices()
+	r.flushFeeds()
+	r.releaseWaiters()
+}
+
+func (r *replica) tick() {
+	r.releaseWaiters()
+	r.repeatDemand()
+	r.maintainFeeds()
+	if r.leader != nil {
+		r.leader.tick()
+	}
+}
+
+func (r *replica) refuse(caller eventloop.Caller, status wire.Status) {
+	r.loop.Reply(caller, &wire.Refusal{Header: r.group.GetHeader(status)})
+}
+
+// readInBackground runs read, for which the caller has just checked ownership. isValid is false if
+// read failed or a span was deleted meanwhile.
+func (r *replica) readInBackground(read func() error, done func(isValid bool)) {
+	releaseCount := r.state.ReleaseCount
+	r.group.RunInBackground(read, func(err error) {
+		done(err == nil && !r.isClosed && r.applier.releaseCount.Load() == releaseCount)
+	})
+}

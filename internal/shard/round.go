@@ -1,0 +1,212 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/sequencer"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+// A leader works in pipelined rounds. A round takes the waiting requests and then:
+//
+//  1. allocates one revision for each write and move step, ending at R;
+//  2. proposes them, and confirms leadership with a quorum contacted after the allocation;
+//  3. once confirmed, answers its reads at R, unless an unapplied entry covers their key;
+//  4. once every entry up to its proposals is applied too, closes R and answers the other reads.
+//
+// Only step 1 is exclusive, which keeps log order equal to revision order. Committing the round's
+// own entry is a confirmation, so a round without reads that proposes something sends none. A
+// later leader allocates after its election, which follows the confirmation, and so above R.
+const (
+	maxRoundBytes  = 1 << 20
+	maxRoundWrites = 2048
+	// Above maxUnappliedBytes writes wait in the queue, and above maxQueuedBytes they are refused.
+	maxUnappliedBytes = 8 << 20
+	maxQueuedBytes    = 32 << 20
+	maxQueuedReads    = 1 << 16
+	// writeOverhead is the memory charged for a write besides its key and value.
+	writeOverhead = 256
+)
+
+// requests is the work of one round, or the work that waits for one.
+type requests struct {
+	writes []*attempt
+	steps  []moveStep
+	reads  []pendingRead
+}
+
+type round struct {
+	requests
+	revision wire.Revision
+	// index is the last index of the log after the round's proposals.
+	index       uint64
+	isConfirmed bool
+}
+
+type roundState struct {
+	queued      requests
+	queuedBytes int
+	// demanded is the highest revision demanded since the last round started.
+	demanded   wire.Revision
+	allocating *round
+	allocated  wire.Revision
+	// rounds have been allocated and are not closed yet, in order.
+	rounds []*round
+	// unappliedKeys maps each key with an unapplied write to the index of its last one.
+	unappliedKeys map[string]uint64
+	// stepIndex is the index of the last move step, which may be a fence.
+	stepIndex   uint64
+	isRequested bool
+	// retryTimer delays the next round after Raft has dropped a proposal.
+	retryTimer *eventloop.Timer
+}
+
+func getWriteSize(write *wire.Write) int { return len(write.Key) + len(write.Value) + writeOverhead }
+
+func (l *leader) enqueueWrite(accepted *attempt) {
+	l.queued.writes = append(l.queued.writes, accepted)
+	l.queuedBytes += getWriteSize(accepted.write)
+	l.requestRound()
+}
+
+func (l *leader) demandRound(revision wire.Revision) {
+	l.demanded = max(l.demanded, revision)
+	l.requestRound()
+}
+
+func (l *leader) canStartRound() bool {
+	if l.hasResigned || l.allocating != nil || l.retryTimer.IsPending() {
+		return false
+	}
+	return len(l.queued.reads) > 0 || len(l.queued.steps) > 0 || l.demanded > max(l.allocated, l.closed) ||
+		(len(l.queued.writes) > 0 && l.unappliedBytes < maxUnappliedBytes)
+}
+
+func (l *leader) requestRound() {
+	if !l.isRequested && l.canStartRound() {
+		l.isRequested = true
+		l.service.pacer.addLeader(l)
+	}
+}
+
+func (l *leader) startRound() {
+	if l.isRequested = false; !l.canStartRound() {
+		return
+	}
+	writeCount, byteCount := 0, 0
+	for writeCount < min(len(l.queued.writes), maxRoundWrites) && byteCount < maxRoundBytes && l.unappliedBytes < maxUnappliedBytes {
+		byteCount += getWriteSize(l.queued.writes[writeCount].write)
+		writeCount++
+	}
+	started := &round{requests: l.queued}
+	started.writes = l.queued.writes[:writeCount:writeCount]
+	l.queued = requests{writes: l.queued.writes[writeCount:], reads: make([]pendingRead, 0, len(started.reads))}
+	l.queuedBytes, l.demanded, l.allocating = l.queuedBytes-byteCount, 0, started
+	l.service.sequencer.Allocate(writeCount+len(started.steps), func(revisions sequencer.Range) {
+		if !l.hasResigned {
+			l.proposeRound(started, revisions)
+		}
+	})
+}
+
+func (l *leader) proposeRound(current *round, revisions sequencer.Range) {
+	lastIndex := l.group.GetLastIndex()
+	// Revisions of dropped proposals are never used: their requests join a later round.
+	if !l.proposeWrites(current.writes, revisions) {
+		for _, dropped := range current.writes {
+			l.queuedBytes += getWriteSize(dropped.write)
+		}
+		l.queued.writes = slices.Concat(current.writes, l.queued.writes)
+		l.delayNextRound()
+	}
+	for index, step := range current.steps {
+		l.proposeStep(step, revisions.GetRevision(len(current.writes)+index))
+	}
+	current.writes, current.steps = nil, nil
+	current.revision, current.index = revisions.Last, l.group.GetLastIndex()
+	l.rounds, l.allocating, l.allocated = append(l.rounds, current), nil, revisions.Last
+
+	hasProposed := current.index > lastIndex
+	if hasProposed && len(current.reads) == 0 {
+		current.isConfirmed = true // by the time that current.index is applied
+	} else {
+		for index := range current.reads {
+			read := &current.reads[index]
+			read.index = max(l.unappliedKeys[read.key], l.stepIndex)
+		}
+		l.group.Confirm(func() {
+			current.isConfirmed = true
+			current.reads = l.serveReads(current.reads, current.revision)
+			l.handleProgress()
+		})
+	}
+	l.requestRound()
+}
+
+func (l *leader) delayNextRound() {
+	l.retryTimer.Stop()
+	l.retryTimer = l.loop.RunAfter(maxPaceInterval, l.requestRound)
+}
+
+func (l *leader) proposeWrites(attempts []*attempt, revisions sequencer.Range) bool {
+	if len(attempts) == 0 {
+		return true
+	}
+	body := &writesCommand{Writes: make([]orderedWrite, len(attempts))}
+	for index, pending := range attempts {
+		body.Writes[index] = orderedWrite{Revision: revisions.GetRevision(index), Write: *pending.write}
+	}
+	entryIndex := l.group.GetLastIndex() + 1
+	if !l.propose(body, func(result *applyResult) { l.finishWrites(attempts, entryIndex, result) }) {
+		return false
+	}
+	for _, pending := range attempts {
+		l.unappliedKeys[pending.write.Key] = entryIndex
+	}
+	return true
+}
+
+func (l *leader) finishWrites(attempts []*attempt, entryIndex uint64, result *applyResult) {
+	if result == nil {
+		l.abandonRequests(requests{writes: attempts})
+		return
+	}
+	l.undiscardedCount += len(attempts)
+	for index, finished := range attempts {
+		if key := finished.write.Key; l.unappliedKeys[key] == entryIndex {
+			delete(l.unappliedKeys, key)
+		}
+		l.finishAttempt(finished, &result.replies[index])
+	}
+}
+
+func (l *leader) closeRounds() {
+	for len(l.rounds) > 0 && l.rounds[0].isConfirmed && l.rounds[0].index <= l.group.GetAppliedIndex() {
+		finished := l.rounds[0]
+		l.rounds[0], l.rounds = nil, l.rounds[1:]
+		l.closed = max(l.closed, finished.revision)
+		l.serveReads(finished.reads, finished.revision)
+	}
+	l.notifyFollowers()
+}
+
+func (l *leader) abandonRounds() {
+	for _, open := range append(l.rounds, l.allocating, &round{requests: l.queued}) {
+		if open != nil {
+			l.abandonRequests(open.requests)
+		}
+	}
+}
+
+func (l *leader) abandonRequests(abandoned requests) {
+	for _, write := range abandoned.writes {
+		l.refuse(write.caller, wire.StatusNotLeader)
+	}
+	for _, step := range abandoned.steps {
+		l.refuse(step.caller, wire.StatusNotLeader)
+	}
+	for _, read := range abandoned.reads {
+		l.refuse(read.caller, wire.StatusNotLeader)
+	}
+}

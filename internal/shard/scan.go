@@ -1,0 +1,104 @@
+package shard
+
+import (
+	"errors"
+
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/mvcc"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+func (r *replica) handleScan(caller eventloop.Caller, request *wire.ScanRequest) {
+	request.MaxBytes = clampPageBytes(request.MaxBytes)
+	class := classFirstPage
+	if request.Limit <= 1 || (!request.IsContinuation && r.layout.FindSpanScope(request.Span).Namespace != "") {
+		class = classSmall
+	} else if request.IsContinuation {
+		class = classContinuation
+	}
+	r.admitScan(caller, class, request.Revision, func() scanFunction {
+		if !r.state.canReadSpan(request.Span, request.Revision) {
+			return nil
+		}
+		elapsed := r.state.Elapsed
+		return func() (wire.ShardReply, error) {
+			reply, err := r.store.Scan(request)
+			if errors.Is(err, mvcc.ErrCompacted) {
+				return &wire.Refusal{Header: wire.Header{Status: wire.StatusCompacted}}, nil
+			} else if err == nil {
+				reply.Elapsed = elapsed
+			}
+			return reply, err
+		}
+	})
+}
+
+func (r *replica) handleChanges(caller eventloop.Caller, request *wire.ChangesRequest) {
+	request.MaxBytes = clampPageBytes(request.MaxBytes)
+	r.admitScan(caller, classSmall, request.Closed, func() scanFunction {
+		through := r.closed
+		if r.state.isFenced(request.Span) {
+			through = r.state.Move.Fence
+		}
+		if !r.state.canReadSpan(request.Span, max(request.After+1, request.Closed)) {
+			return nil
+		}
+		return func() (wire.ShardReply, error) {
+			if through <= request.After {
+				return &wire.ChangesReply{Through: request.After}, nil
+			}
+			return r.store.ReadChanges(request, through)
+		}
+	})
+}
+
+func clampPageBytes(maxBytes int64) int64 {
+	if maxBytes <= 0 {
+		return wire.MaxPageBytes
+	}
+	return min(maxBytes, wire.MaxPageBytes)
+}
+
+// scanFunction reads the store in the background.
+type scanFunction func() (wire.ShardReply, error)
+
+// admitScan waits for revision to close and for a free slot. It then runs the result of prepare,
+// which is nil if the shard does not own the keys.
+func (r *replica) admitScan(caller eventloop.Caller, class scanClass, revision wire.Revision, prepare func() scanFunction) {
+	run := func(isAdmitted bool, releaseSlot func()) {
+		var scan scanFunction
+		if !isAdmitted || r.isClosed {
+			r.refuse(caller, wire.StatusBusy)
+		} else if scan = prepare(); scan == nil {
+			r.refuse(caller, wire.StatusNotOwner)
+		}
+		if scan == nil {
+			releaseSlot()
+			return
+		}
+		var reply wire.ShardReply
+		r.readInBackground(func() (err error) {
+			reply, err = scan()
+			return err
+		}, func(isValid bool) {
+			if isValid {
+				*reply.GetHeader() = r.group.GetHeader(reply.GetHeader().Status)
+				r.loop.Reply(caller, reply)
+			} else {
+				r.refuse(caller, wire.StatusBusy)
+			}
+			releaseSlot()
+		})
+	}
+	if revision > r.closed && r.group.GetLeader() == 0 {
+		r.refuse(caller, wire.StatusBusy)
+		return
+	}
+	r.waitUntilClosed(revision, func(isClosed bool) {
+		if isClosed {
+			r.service.scans.addScan(class, run)
+		} else {
+			r.refuse(caller, wire.StatusBusy)
+		}
+	})
+}

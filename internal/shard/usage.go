@@ -1,0 +1,77 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+const (
+	usageWindow = 2 * time.Second
+	sampleCount = 512
+)
+
+// usageSampler keeps a uniform sample of the leader's point requests, for the balancer.
+type usageSampler struct {
+	startTime         time.Duration
+	current, finished wire.UsageReply
+}
+
+func (u *usageSampler) finishWindow(now time.Duration) {
+	if now-u.startTime >= usageWindow {
+		u.finished, u.finished.Window = u.current, now-u.startTime
+		u.current, u.startTime = wire.UsageReply{}, now
+	}
+}
+
+// sampleRequest counts a request. write is nil for a read.
+func (l *leader) sampleRequest(key string, write *wire.Write) {
+	l.service.pacer.requestCount++
+	window := &l.usage.current
+	if write != nil {
+		window.WriteCount++
+	} else {
+		window.ReadCount++
+	}
+	index := len(window.Samples)
+	if index < sampleCount {
+		window.Samples = append(window.Samples, wire.RequestSample{})
+	} else if index = int(l.loop.Random.Int64N(window.ReadCount + window.WriteCount)); index >= sampleCount {
+		return
+	}
+	sample := wire.RequestSample{Key: key, IsWrite: write != nil}
+	if write != nil {
+		// Feeds are spread over the replicas, and an event holds two values.
+		l.visitFeeds(key, func(*feed) { sample.FeedBytes += int64(2 * len(write.Value) * l.group.GetVoterCount()) })
+	}
+	window.Samples[index] = sample
+}
+
+func (l *leader) handleUsage(caller eventloop.Caller, request *wire.UsageRequest) {
+	reply, spans := l.usage.finished, l.state.Spans
+	reply.IsNearFull, reply.DiscardedRevision = l.group.IsNearFull(), l.state.DiscardedRevision
+	l.readInBackground(func() error {
+		reply.DiskBytes = int64(l.db.Metrics().DiskSpaceUsage())
+		for _, owned := range spans {
+			blocks, err := l.store.ListBlocks(owned.Span)
+			if err != nil {
+				return err
+			}
+			for _, block := range blocks {
+				reply.KeyCount += block.KeyCount
+			}
+			if request.WithBlocks {
+				reply.Blocks = append(reply.Blocks, blocks...)
+			}
+		}
+		return nil
+	}, func(isValid bool) {
+		if !isValid {
+			l.refuse(caller, wire.StatusBusy)
+			return
+		}
+		reply.Header = l.group.GetHeader(wire.StatusOK)
+		l.loop.Reply(caller, &reply)
+	})
+}
