@@ -29,6 +29,12 @@ func NewPrefixSpan(prefix string) Span {
 // IsEmpty reports whether the span contains no key.
 func (s Span) IsEmpty() bool { return s.End != "" && s.Start >= s.End }
 
+// IsSingleKey reports whether the span contains exactly one key, Start.
+func (s Span) IsSingleKey() bool {
+	length := len(s.Start)
+	return len(s.End) == length+1 && s.End[length] == 0 && s.End[:length] == s.Start
+}
+
 // ContainsKey reports whether key is in the span.
 func (s Span) ContainsKey(key string) bool { return key >= s.Start && (s.End == "" || key < s.End) }
 
