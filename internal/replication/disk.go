@@ -56,10 +56,10 @@ type replicaRecord struct {
 }
 
 // Code implements wire.Coder.
-func (m *replicaRecord) Code(c *wire.Codec) {
-	wire.CodeInt(c, &m.Shard)
-	wire.CodeInt(c, &m.ID)
-	wire.CodeInt(c, &m.Generation)
+func (r *replicaRecord) Code(c *wire.Codec) {
+	wire.CodeInt(c, &r.Shard)
+	wire.CodeInt(c, &r.ID)
+	wire.CodeInt(c, &r.Generation)
 }
 
 // manifest lists the node's replicas. Writing it commits a creation, a snapshot or a deletion.
@@ -76,7 +76,7 @@ func (m *manifest) Code(c *wire.Codec) {
 	wire.CodeList(c, &m.Replicas, (*replicaRecord).Code)
 }
 
-func (r replicaRecord) getDirectoryName() string {
+func (r *replicaRecord) getDirectoryName() string {
 	return fmt.Sprintf("%s%x-%d", replicaPrefix, uint64(r.ID), r.Generation)
 }
 

@@ -110,12 +110,12 @@ type ownership struct {
 }
 
 // Code implements wire.Coder.
-func (m *ownership) Code(c *wire.Codec) {
-	wire.CodeInt(c, &m.Format)
-	wire.CodeList(c, &m.Spans, (*ownedSpan).Code)
-	wire.CodeInt(c, &m.LastMove)
-	m.Move.Code(c)
-	wire.CodeInt(c, &m.ReleaseCount)
+func (o *ownership) Code(c *wire.Codec) {
+	wire.CodeInt(c, &o.Format)
+	wire.CodeList(c, &o.Spans, (*ownedSpan).Code)
+	wire.CodeInt(c, &o.LastMove)
+	o.Move.Code(c)
+	wire.CodeInt(c, &o.ReleaseCount)
 }
 
 // state is the replicated state of a shard, apart from its versions.
