@@ -13,6 +13,8 @@ type client struct {
 	id           ClientID
 	accountCount int
 	unreadBytes  int64
+	// hasShortage is true if isOverLimit has delayed a scan since the last reclaimMemory.
+	hasShortage bool
 }
 
 // isOverLimit reports whether the client must read responses before it gets more.
@@ -27,8 +29,7 @@ func (c *client) isOverLimit(class scanClass, memoryBytes int64) bool {
 type account struct {
 	admission *admission
 	client    *client
-	// abort must close the account.
-	abort func(stallDuration time.Duration)
+	list      *List
 
 	// heldBytes is bufferedBytes, unreadBytes and the reservations of running scans together.
 	heldBytes int64
@@ -36,20 +37,22 @@ type account struct {
 	bufferedBytes, unreadBytes int64
 	// holderElement is set while heldBytes is positive.
 	holderElement *list.Element
-	// waitingTicket is the last ticket requested, until it starts.
-	waitingTicket    *ticket
+	// lastShard is the target of the last scan requested.
+	lastShard *shardLoad
+	// lastProgressTime is when the client last read, or was last found to have read everything.
 	lastProgressTime time.Duration
 	isClosed         bool
 }
 
-func (a *admission) openAccount(id ClientID, abort func(time.Duration)) *account {
+func (a *admission) openAccount(l *List) *account {
+	id := l.request.Client
 	owner := a.clients[id]
 	if owner == nil {
 		owner = &client{id: id}
 		a.clients[id] = owner
 	}
 	owner.accountCount++
-	return &account{admission: a, client: owner, abort: abort}
+	return &account{admission: a, client: owner, list: l}
 }
 
 func (c *account) close() {
@@ -112,16 +115,14 @@ func (c *account) releaseUnread(size int64) {
 
 func (c *account) recordProgress() { c.lastProgressTime = c.admission.loop.GetTime() }
 
-// isStalled reports whether the list has waited too long for its client or for a shard. Waiting
-// for admission is no stall while the shard answers.
-func (c *account) isStalled(now time.Duration) bool {
-	timeout := c.admission.options.StallTimeout
-	if t := c.waitingTicket; t != nil && c.unreadBytes == 0 {
-		if shard := t.flow.shard; shard.slowCount == 0 || now-shard.lastReplyTime < timeout {
-			return false
-		}
-	}
-	return now-c.lastProgressTime >= timeout
+// isClientStalled reports whether the client has read nothing for Options.StallTimeout.
+func (c *account) isClientStalled(now time.Duration) bool {
+	return c.unreadBytes > 0 && now-c.lastProgressTime >= c.admission.options.StallTimeout
+}
+
+// isShardStalled reports whether a partial response waits for a shard that does not answer.
+func (c *account) isShardStalled(now time.Duration) bool {
+	return c.bufferedBytes > 0 && c.lastShard.isUnresponsive(now)
 }
 
 // ticket is the right of one scan to run.
@@ -150,7 +151,7 @@ func (c *account) requestScan(class scanClass, shard wire.ShardID, reservation i
 	}
 	t := &ticket{account: c, flow: f, reservation: reservation}
 	t.element = f.tickets.PushBack(t)
-	c.waitingTicket = t
+	c.lastShard = f.shard
 	a.statistics.QueuedScans++
 	a.scheduleDispatch()
 	return t
@@ -161,7 +162,7 @@ func (t *ticket) awaitAdmission(resolve func()) { t.resolve = resolve }
 func (t *ticket) leaveQueue() {
 	a, f := t.account.admission, t.flow
 	f.tickets.Remove(t.element)
-	t.element, t.account.waitingTicket = nil, nil
+	t.element = nil
 	a.statistics.QueuedScans--
 	if f.tickets.Len() == 0 {
 		a.queues[f.key.class].Remove(f.element)
@@ -178,9 +179,6 @@ func (t *ticket) start() {
 	a.statistics.RunningScans++
 	c.addHeld(t.reservation)
 	a.statistics.PeakListBytes = max(a.statistics.PeakListBytes, a.statistics.ListBytes)
-	if c.unreadBytes == 0 {
-		c.recordProgress()
-	}
 	t.slowTimer = a.loop.RunAfter(slowScanTimeout, func() {
 		t.flow.shard.slowCount++
 		t.releaseGatewaySlot()
@@ -194,6 +192,8 @@ func (t *ticket) releaseGatewaySlot() {
 	a.scheduleDispatch()
 }
 
+func (t *ticket) recordReply() { t.flow.shard.lastReplyTime = t.account.admission.loop.GetTime() }
+
 // finish releases the slots and the reservation, or withdraws a ticket that still waits.
 func (t *ticket) finish() {
 	if t.element != nil {
@@ -204,7 +204,6 @@ func (t *ticket) finish() {
 	if t.slowTimer.IsPending() {
 		t.slowTimer.Stop()
 		t.releaseGatewaySlot()
-		t.flow.shard.lastReplyTime = a.loop.GetTime()
 	} else {
 		t.flow.shard.slowCount--
 	}

@@ -3,6 +3,7 @@ package gateway
 import (
 	"container/list"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/eventloop"
@@ -30,6 +31,10 @@ const (
 	// slowScanTimeout is when a scan stops counting toward the gateway's concurrency. It keeps its
 	// shard's slot, so a dead shard holds a bounded amount and delays no other shard.
 	slowScanTimeout = 250 * time.Millisecond
+	// unresponsiveTimeout is how long a shard with slow scans may send no reply. It outlasts a
+	// usual failover.
+	unresponsiveTimeout = time.Second
+	reclaimInterval     = 100 * time.Millisecond
 	// newListInterval is how often a classNew scan goes ahead of lists under way, so that a few
 	// long lists cannot starve all others.
 	newListInterval = 100 * time.Millisecond
@@ -41,7 +46,7 @@ const (
 // while the shared use stays under a limit for its class, so the classes that finish lists always
 // have room that new lists cannot take. Responses that grow page by page could still fill the
 // shared half and wait for each other. Therefore one of them at a time moves to the other half,
-// where the largest response fits. Lists that hold memory without progress are aborted.
+// where the largest response fits. reclaimMemory deals with lists that make no progress.
 type admission struct {
 	loop    *eventloop.Loop
 	options Options
@@ -60,10 +65,12 @@ type admission struct {
 	sharedBytes int64
 	// oversized is the account that uses the reserved half, or nil.
 	oversized *account
+	// hasShortage is true if a scan has lacked shared memory since the last reclaimMemory.
+	hasShortage bool
 
 	lastNewListTime  time.Duration
 	scheduleDispatch func()
-	stallTimer       *eventloop.Timer
+	reclaimTimer     *eventloop.Timer
 	statistics       Statistics
 }
 
@@ -77,8 +84,13 @@ type shardLoad struct {
 	// slots counts all scans that run, and slowCount those that have passed slowScanTimeout.
 	slots     slotCounts
 	slowCount int
-	// lastReplyTime is when a scan last ended before slowScanTimeout.
+	// lastReplyTime is when a scan last succeeded.
 	lastReplyTime time.Duration
+}
+
+// isUnresponsive returns false for a nil shardLoad.
+func (s *shardLoad) isUnresponsive(now time.Duration) bool {
+	return s != nil && s.slowCount > 0 && now-s.lastReplyTime >= unresponsiveTimeout
 }
 
 type flowKey struct {
@@ -175,8 +187,8 @@ func (a *admission) selectTicket(f *flow) *ticket {
 		if t := element.Value.(*ticket); a.hasMemoryFor(t) {
 			return t
 		}
-		if !a.stallTimer.IsPending() {
-			a.stallTimer = a.loop.RunAfter(a.options.StallTimeout/8, a.abortStalledLists)
+		if !a.reclaimTimer.IsPending() {
+			a.reclaimTimer = a.loop.RunAfter(reclaimInterval, a.reclaimMemory)
 		}
 		if f.key.class > classRunning {
 			break
@@ -191,6 +203,7 @@ func (a *admission) hasMemoryFor(t *ticket) bool {
 	case t.reservation == 0 || c == a.oversized:
 		return true
 	case c.bufferedBytes == 0 && c.client.isOverLimit(class, a.options.ListMemoryBytes):
+		c.client.hasShortage = true
 		return false
 	case a.sharedBytes+t.reservation <= a.getSharedLimit(class):
 		return true
@@ -200,21 +213,31 @@ func (a *admission) hasMemoryFor(t *ticket) bool {
 		a.scheduleDispatch()
 		return true
 	}
+	a.hasShortage = true
 	return false
 }
 
-// abortStalledLists runs periodically while a scan waits for memory.
-func (a *admission) abortStalledLists() {
+// reclaimMemory runs periodically while a scan waits for memory. It aborts the lists whose clients
+// do not read, and restarts those whose shard does not answer. It spares memory that no list needs.
+func (a *admission) reclaimMemory() {
 	now := a.loop.GetTime()
-	var stalled []*account
+	var holders []*account
 	for element := a.holders.Front(); element != nil; element = element.Next() {
-		if c := element.Value.(*account); c.isStalled(now) {
-			stalled = append(stalled, c)
+		if c := element.Value.(*account); a.hasShortage || c.client.hasShortage {
+			holders = append(holders, c)
 		}
 	}
-	for _, c := range stalled {
-		a.statistics.AbortedLists++
-		c.abort(now - c.lastProgressTime)
+	a.hasShortage = false
+	for _, c := range holders {
+		c.client.hasShortage = false
+	}
+	for _, c := range slices.DeleteFunc(holders, func(c *account) bool { return !c.isClientStalled(now) && !c.isShardStalled(now) }) {
+		if c.isClientStalled(now) {
+			a.statistics.AbortedLists++
+			c.list.abort()
+		} else {
+			c.list.restart()
+		}
 	}
 	a.scheduleDispatch()
 }

@@ -13,7 +13,6 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/cluster"
 	"github.com/rovana-cloud/kshard/internal/eventloop"
-	"github.com/rovana-cloud/kshard/internal/keyspace"
 	"github.com/rovana-cloud/kshard/internal/watch"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
@@ -34,24 +33,6 @@ var (
 	ErrResponseTooLarge = errors.New("kshard: the list is too large for one response")
 )
 
-// ShardClient is the part of shardclient.Client that a gateway uses.
-type ShardClient interface {
-	watch.ShardClient
-	Write(write wire.Write, done func(*wire.WriteReply))
-	Read(key string, done func(*wire.ReadReply))
-	Scan(task *eventloop.Task, request wire.ScanRequest) (*wire.ScanReply, keyspace.Span)
-}
-
-// Dependencies are the other components of the node.
-type Dependencies struct {
-	View      *cluster.View
-	Shards    ShardClient
-	Revisions watch.RevisionSource
-	// Compact commits a compaction request in the catalog, and returns once View shows its
-	// immediate effect. It may return ErrCompacted. Other errors become ErrUnavailable.
-	Compact func(task *eventloop.Task, revision wire.Revision) error
-}
-
 // Options configure a Gateway. A zero field selects its default.
 type Options struct {
 	// ListMemoryBytes bounds the decoded size of all list data in the gateway, including responses
@@ -59,7 +40,7 @@ type Options struct {
 	ListMemoryBytes int64
 	// ScanConcurrency is the number of full-size scans in flight. The default is 8.
 	ScanConcurrency int
-	// StallTimeout is how long a list may hold memory without progress while other lists wait for
+	// StallTimeout is how long a client may read nothing of a list while other lists wait for
 	// memory. The default is 5 seconds.
 	StallTimeout time.Duration
 	Watch        watch.Options

@@ -3,7 +3,6 @@ package gateway
 import (
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/rovana-cloud/kshard/internal/eventloop"
 	"github.com/rovana-cloud/kshard/internal/keyspace"
@@ -12,6 +11,9 @@ import (
 
 // streamWindow is the number of unacknowledged chunks at which a stream stops prefetching.
 const streamWindow = 3
+
+// errRestart makes a list that has sent no chunk start again. It never reaches a sink.
+var errRestart = errors.New("restart the list")
 
 // ClientID identifies a client, typically a connection, for fairness between lists.
 type ClientID uint64
@@ -59,15 +61,17 @@ type List struct {
 	// unreadSizes holds the size of each unacknowledged chunk, oldest first.
 	unreadSizes []int64
 	// resumeTask, if set, wakes a stream that waits for an acknowledgement.
-	resumeTask func()
-	isClosed   bool
+	resumeTask   func()
+	expiryCount  int
+	hasSentChunk bool
+	isClosed     bool
 }
 
 // StartList starts a list. sink is never called before StartList returns. The caller must Close the
 // list when the last chunk has left the process or the client has gone.
 func (g *Gateway) StartList(request ListRequest, sink ListSink) *List {
 	l := &List{gateway: g, request: request, sink: sink}
-	l.account = g.admission.openAccount(request.Client, l.abortStalled)
+	l.account = g.admission.openAccount(l)
 	l.task = g.loop.StartTask(l.run)
 	return l
 }
@@ -105,31 +109,40 @@ func (l *List) fail(err error) {
 	}
 }
 
-func (l *List) abortStalled(duration time.Duration) {
-	l.fail(fmt.Errorf("%w: the list of %v held memory for %v without progress while other lists waited; the client is not reading or a shard is down",
-		ErrUnavailable, l.request.Span, duration.Round(time.Millisecond)))
+func (l *List) abort() {
+	l.fail(fmt.Errorf("%w: the client read nothing of the list of %v for %v while other lists waited for memory",
+		ErrUnavailable, l.request.Span, l.gateway.options.StallTimeout))
+}
+
+// restart discards what a list has read and starts it again, unless it has sent a chunk.
+func (l *List) restart() {
+	if !l.isClosed && !l.hasSentChunk {
+		l.task.Cancel()
+		l.account.releaseBuffered()
+		l.task = l.gateway.loop.StartTask(l.run)
+	}
 }
 
 func (l *List) run(task *eventloop.Task) {
-	const maxAttempts = 3
-	for attempt := 1; ; attempt++ {
-		reader := listReader{List: l}
-		err := reader.read(task)
-		if err == nil {
-			return
-		}
-		// An unpinned list whose snapshot expired in the queue takes a newer one.
-		if !errors.Is(err, ErrCompacted) || l.request.Revision != 0 || reader.hasSentChunk || attempt == maxAttempts {
-			l.fail(err)
-			return
-		}
-		l.account.releaseBuffered()
+	const maxExpiries = 3
+	reader := listReader{List: l}
+	err := reader.read(task)
+	// An unpinned list whose snapshot expired in the queue takes a newer one.
+	if errors.Is(err, ErrCompacted) && l.request.Revision <= 0 && !l.hasSentChunk && l.expiryCount < maxExpiries {
+		l.expiryCount++
+		err = errRestart
+	}
+	if errors.Is(err, errRestart) {
+		l.restart()
+	} else if err != nil {
+		l.fail(err)
 	}
 }
 
 // sendChunk hands the buffered keys to the sink, and waits while the stream's window is full.
 func (l *List) sendChunk(task *eventloop.Task, chunk *Chunk) {
 	l.unreadSizes = append(l.unreadSizes, l.account.markBufferedUnread())
+	l.hasSentChunk = true
 	l.sink(chunk, nil)
 	if !chunk.IsLast && len(l.unreadSizes) >= streamWindow {
 		task.Wait(func(resolve func()) { l.resumeTask = resolve })

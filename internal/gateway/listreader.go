@@ -44,7 +44,6 @@ type listReader struct {
 	keyValues []wire.KeyValue
 	// readCount, readBytes and storedBytes cover all keys read, sent or not.
 	readCount, readBytes, storedBytes int64
-	hasSentChunk                      bool
 }
 
 func (r *listReader) read(task *eventloop.Task) error {
@@ -108,7 +107,7 @@ func (r *listReader) countParts(task *eventloop.Task) error {
 	}
 	routes := state.Routing.Partition(span)
 	var firstLimit int64
-	isNarrow := state.GetLayout().FindSpanScope(span).Namespace != "" || span == keyspace.NewKeySpan(span.Start)
+	isNarrow := state.GetLayout().FindSpanScope(span).Namespace != "" || span.IsSingleKey()
 	if len(routes) == 1 && (isNarrow || r.getLimit() <= smallListKeys) {
 		firstLimit = min(r.getLimit(), smallListKeys)
 	}
@@ -199,10 +198,14 @@ func (r *listReader) scan(task *eventloop.Task, class scanClass, request wire.Sc
 	if err := r.checkCompaction(); err != nil {
 		return nil, keyspace.Span{}, err
 	}
+	if r.readCount == 0 && !r.request.IsStream && r.needsUnresponsiveShard() {
+		return nil, keyspace.Span{}, errRestart
+	}
 	reply, scanned := g.dependencies.Shards.Scan(task, request)
 	if err := convertStatus(reply.Status, request.Span.Start); err != nil {
 		return nil, scanned, err
 	}
+	ticket.recordReply()
 	// Values may decompress to more than was reserved. The surplus is read again.
 	size := int64(0)
 	for index := range reply.KeyValues {
@@ -215,6 +218,22 @@ func (r *listReader) scan(task *eventloop.Task, class scanClass, request wire.Sc
 	}
 	r.account.addBuffered(size)
 	return reply, scanned, nil
+}
+
+// needsUnresponsiveShard reports whether a shard after the first part has stopped answering since
+// it was counted. The list then counts again, in order to wait for that shard without memory.
+func (r *listReader) needsUnresponsiveShard() bool {
+	g, precedingCount := r.gateway, int64(0)
+	for _, p := range r.parts {
+		if precedingCount >= r.targetCount {
+			break
+		}
+		if precedingCount > 0 && g.admission.shards[g.getState().Routing.FindRoute(p.span.Start).Shard].isUnresponsive(g.loop.GetTime()) {
+			return true
+		}
+		precedingCount += p.count
+	}
+	return false
 }
 
 func getMemorySize(kv *wire.KeyValue) int64 {
@@ -275,6 +294,6 @@ func (r *listReader) flush(task *eventloop.Task, isLast bool) {
 		HeaderRevision: r.headerRevision, KeyValues: r.keyValues, Count: r.count,
 		HasMore: !r.request.IsCountOnly && r.readCount < r.count, IsLast: isLast,
 	}
-	r.keyValues, r.hasSentChunk = nil, true
+	r.keyValues = nil
 	r.sendChunk(task, chunk)
 }

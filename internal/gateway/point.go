@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/rovana-cloud/kshard/internal/catalog"
 	"github.com/rovana-cloud/kshard/internal/eventloop"
 	"github.com/rovana-cloud/kshard/internal/keyspace"
 	"github.com/rovana-cloud/kshard/internal/wire"
@@ -69,7 +70,7 @@ func (g *Gateway) writeWhenReady(write wire.Write, done func(*wire.WriteReply, e
 
 // isProbeSpan reports whether span holds only a probe key.
 func (g *Gateway) isProbeSpan(span keyspace.Span) bool {
-	return g.getState().GetLayout().IsProbeKey(span.Start) && span == keyspace.NewKeySpan(span.Start)
+	return g.getState().GetLayout().IsProbeKey(span.Start) && span.IsSingleKey()
 }
 
 // Compact requests that history below revision be discarded once the minimum retention allows it.
@@ -84,7 +85,9 @@ func (g *Gateway) Compact(revision wire.Revision, done func(wire.Revision, error
 		case revision <= g.getState().CompactRevision:
 			err = ErrCompacted
 		default:
-			if err = g.dependencies.Compact(task, revision); err != nil && !errors.Is(err, ErrCompacted) {
+			if err = g.dependencies.Compact(task, revision); errors.Is(err, catalog.ErrAlreadyCompacted) || errors.Is(err, ErrCompacted) {
+				err = ErrCompacted
+			} else if err != nil {
 				err = fmt.Errorf("%w: compaction at revision %d: %w", ErrUnavailable, revision, err)
 			}
 		}

@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"slices"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/etcdwire"
@@ -105,6 +106,9 @@ func (s *source) remove() {
 	f.sources = removeUnordered(f.sources, s.index)
 	if s.indexEntry.span == f.route.Span {
 		f.fullSourceCount--
+	}
+	if s.isWaiting {
+		f.waiters = slices.DeleteFunc(f.waiters, func(waiter *source) bool { return waiter == s })
 	}
 }
 

@@ -181,10 +181,16 @@ func (h *Hub) handleDisconnect(node wire.NodeID) {
 
 // reattachTopics finds new feeds for the topics that have lost one or have none.
 func (h *Hub) reattachTopics() {
+	var detached []*topic
 	for _, t := range h.topics {
 		if len(t.sources) == 0 || slices.ContainsFunc(t.sources, func(s *source) bool { return s.feed.isClosed }) {
-			t.attach()
+			detached = append(detached, t)
 		}
+	}
+	// A prefix sorts before the prefixes and keys inside it, which can then share its feeds.
+	slices.SortStableFunc(detached, func(a, b *topic) int { return cmp.Compare(a.span.Start, b.span.Start) })
+	for _, t := range detached {
+		t.attach()
 	}
 }
 

@@ -2,16 +2,19 @@ package watch
 
 import (
 	"math/rand/v2"
+	"slices"
 
 	"github.com/rovana-cloud/kshard/internal/keyspace"
 )
 
 // spanIndex finds the spans that contain a key, in time logarithmic in the number of spans for
-// each match. It is a treap ordered by span start. The zero value is empty.
+// each match. It is a hash table for spans of one key, and a treap ordered by span start for the
+// others. The zero value is empty.
 type spanIndex[T any] struct {
-	root       *spanEntry[T]
-	lastSerial uint64
-	priorities rand.PCG
+	entriesByKey map[string][]*spanEntry[T]
+	root         *spanEntry[T]
+	lastSerial   uint64
+	priorities   rand.PCG
 }
 
 type spanEntry[T any] struct {
@@ -26,24 +29,41 @@ type spanEntry[T any] struct {
 	left, right *spanEntry[T]
 }
 
-func (x *spanIndex[T]) isEmpty() bool { return x.root == nil }
+func (x *spanIndex[T]) isEmpty() bool { return x.root == nil && len(x.entriesByKey) == 0 }
 
 // insert adds a span and returns the handle for remove.
 func (x *spanIndex[T]) insert(span keyspace.Span, value T) *spanEntry[T] {
 	x.lastSerial++
 	entry := &spanEntry[T]{span: span, value: value, serial: x.lastSerial, priority: x.priorities.Uint64(), maxEnd: span.End}
+	if span.IsSingleKey() {
+		if x.entriesByKey == nil {
+			x.entriesByKey = map[string][]*spanEntry[T]{}
+		}
+		x.entriesByKey[span.Start] = append(x.entriesByKey[span.Start], entry)
+		return entry
+	}
 	lower, upper := x.root.splitAround(entry)
 	x.root = lower.joinWith(entry).joinWith(upper)
 	return entry
 }
 
 func (x *spanIndex[T]) remove(entry *spanEntry[T]) {
+	if key := entry.span.Start; entry.span.IsSingleKey() {
+		x.entriesByKey[key] = slices.DeleteFunc(x.entriesByKey[key], func(e *spanEntry[T]) bool { return e == entry })
+		if len(x.entriesByKey[key]) == 0 {
+			delete(x.entriesByKey, key)
+		}
+		return
+	}
 	lower, upper := x.root.splitAround(entry)
 	x.root = lower.joinWith(upper)
 }
 
-// appendMatches appends the values of the spans that contain key, ordered by span start.
+// appendMatches appends the values of the spans that contain key, in a deterministic order.
 func (x *spanIndex[T]) appendMatches(matches []T, key string) []T {
+	for _, entry := range x.entriesByKey[key] {
+		matches = append(matches, entry.value)
+	}
 	return x.root.appendMatches(matches, key)
 }
 

@@ -1,0 +1,68 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/keyspace"
+)
+
+func TestOversizedListIsRefusedOrTruncated(t *testing.T) {
+	s := newSyntheticStore(t, Options{ListMemoryBytes: 256 << 20}, make([]byte, 100_000))
+	unlimited := s.runList(ListRequest{Span: podsSpan})
+	require.ErrorIs(t, unlimited.err, ErrResponseTooLarge)
+	require.ErrorContains(t, unlimited.err, "the limit is 128 MiB")
+	require.Less(t, s.gateway.GetStatistics().PeakListBytes, int64(16<<20), "the refusal needs only a sample")
+
+	require.ErrorIs(t, s.runList(ListRequest{Span: getNamespaceSpan(1)}).err, ErrResponseTooLarge)
+
+	limited := s.runList(ListRequest{Span: podsSpan, Limit: 5000})
+	require.NoError(t, limited.err)
+	require.InDelta(t, 1300, limited.keyCount, 50)
+	require.True(t, limited.lastChunk.HasMore)
+
+	streamed := s.runList(ListRequest{Span: podsSpan, IsStream: true})
+	require.Equal(t, len(s.keyValues), streamed.keyCount)
+	require.False(t, streamed.lastChunk.HasMore)
+	s.requireIdle()
+}
+
+func TestListSurvivesRoutingChangesBetweenPages(t *testing.T) {
+	s := newSyntheticStore(t, Options{ListMemoryBytes: 16 << 20}, newIncompressibleValue())
+	call := s.startList(ListRequest{Span: podsSpan, IsStream: true}, time.Millisecond)
+	for !call.isDone {
+		key := s.keyValues[s.Random.IntN(len(s.keyValues))].Key
+		// The first span has no keys.
+		for index, span := range []keyspace.Span{keyspace.NewPrefixSpan(key + "x"), {Start: key + "y", End: key[:len(key)-1] + "z"}} {
+			s.updateState(func(state *cluster.State) { state.Routing = state.Routing.Assign(span, keyspace.ShardID(5+index)) })
+		}
+		s.RunFor(2 * time.Millisecond)
+	}
+	require.NoError(t, call.err)
+	require.Equal(t, len(s.keyValues), call.keyCount)
+}
+
+func TestSmallListTakesOneScan(t *testing.T) {
+	s := newSyntheticStore(t, Options{}, newIncompressibleValue())
+	require.Equal(t, smallNamespaceKeys, s.runList(ListRequest{Span: getNamespaceSpan(smallNamespace), Limit: 500}).keyCount)
+	require.Equal(t, 1, s.scanCount)
+}
+
+func TestRequestsWaitForTheFirstRoutingTable(t *testing.T) {
+	s := newSyntheticStore(t, Options{}, nil)
+	routing := s.view.GetState().Routing
+	s.updateState(func(state *cluster.State) { state.Routing = nil })
+	require.ErrorIs(t, s.runList(ListRequest{Span: podsSpan}).err, ErrUnavailable)
+
+	call := s.startList(ListRequest{Span: podsSpan}, time.Millisecond)
+	s.RunFor(startupTimeout / 2)
+	s.updateState(func(state *cluster.State) { state.Routing = routing })
+	s.waitForLists(call)
+	require.Equal(t, len(s.keyValues), call.keyCount)
+
+	s.updateState(func(state *cluster.State) { state.IsIngesting = true })
+	require.ErrorContains(t, s.runList(ListRequest{Span: podsSpan}).err, "restore or an import")
+}

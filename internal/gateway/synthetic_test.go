@@ -1,0 +1,188 @@
+package gateway
+
+import (
+	"fmt"
+	"sort"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/keyspace"
+	"github.com/rovana-cloud/kshard/internal/payload"
+	"github.com/rovana-cloud/kshard/internal/simulation/world"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+const (
+	syntheticRevision = 100
+	// Namespaces 0 to 3 are on shards 1 to 4. Namespace 4 is small, and shares shard 1.
+	largeNamespaceKeys = 2000
+	smallNamespace     = 4
+	smallNamespaceKeys = 10
+)
+
+var podsSpan = keyspace.NewPrefixSpan("/registry/pods/")
+
+func getNamespaceSpan(index int) keyspace.Span {
+	return keyspace.NewPrefixSpan(fmt.Sprintf("/registry/pods/n%d/", index))
+}
+
+// syntheticStore is a gateway in front of constant data whose keys share one value, so that a test
+// can move gigabytes through scan admission. A scan takes 1 ms plus 5 µs for each key.
+type syntheticStore struct {
+	*world.World
+	// ShardClient is nil: only Scan is implemented.
+	ShardClient
+	t         *testing.T
+	node      *world.Node
+	view      *cluster.View
+	gateway   *Gateway
+	keyValues []wire.KeyValue
+	deadShard wire.ShardID
+
+	scanCount, runningCount, peakRunningCount int
+}
+
+func newSyntheticStore(t *testing.T, options Options, value []byte) *syntheticStore {
+	s := &syntheticStore{World: world.New(1), t: t, view: cluster.NewView()}
+	t.Cleanup(s.Close)
+	routing := keyspace.Table{{Shard: 1}}
+	stored := payload.Encode(value)
+	for namespace := range smallNamespace + 1 {
+		span, keyCount := getNamespaceSpan(namespace), smallNamespaceKeys
+		if namespace != smallNamespace {
+			routing, keyCount = routing.Assign(span, wire.ShardID(namespace+1)), largeNamespaceKeys
+		}
+		for index := range keyCount {
+			s.keyValues = append(s.keyValues, wire.KeyValue{Key: fmt.Sprintf("%s%05d", span.Start, index), Value: stored, Version: 1})
+		}
+	}
+	s.node = s.StartNode(1)
+	s.node.Run(func() {
+		s.gateway = New(s.node.Loop, Dependencies{View: s.view, Shards: s, Revisions: s}, options)
+		s.view.Publish(&cluster.State{Version: 1, KeyPrefix: keyspace.DefaultPrefix, Routing: routing})
+	})
+	return s
+}
+
+func (s *syntheticStore) updateState(update func(*cluster.State)) {
+	state := *s.view.GetState()
+	state.Version++
+	update(&state)
+	s.node.Run(func() { s.view.Publish(&state) })
+}
+
+func (s *syntheticStore) GetKnownRevision() wire.Revision { return syntheticRevision }
+
+func (s *syntheticStore) FetchRevision(done func(wire.Revision)) {
+	s.node.Loop.RunAfter(time.Millisecond, func() { done(syntheticRevision) })
+}
+
+func (s *syntheticStore) selectKeyValues(span keyspace.Span) []wire.KeyValue {
+	findIndex := func(key string) int {
+		return sort.Search(len(s.keyValues), func(index int) bool { return s.keyValues[index].Key >= key })
+	}
+	start, end := findIndex(span.Start), findIndex(span.End)
+	return s.keyValues[start:end:end]
+}
+
+func (s *syntheticStore) Scan(task *eventloop.Task, request wire.ScanRequest) (*wire.ScanReply, keyspace.Span) {
+	route := s.view.GetState().Routing.Partition(request.Span)[0]
+	if route.Shard == s.deadShard {
+		task.Sleep(20 * time.Second)
+		return &wire.ScanReply{Header: wire.Header{Status: wire.StatusUnavailable}}, route.Span
+	}
+	all := s.selectKeyValues(route.Span)
+	count := min(int64(len(all)), request.Limit, 1+request.MaxBytes/int64(len(s.keyValues[0].Key)+len(s.keyValues[0].Value)))
+	s.scanCount++
+	if count > smallListKeys {
+		s.runningCount++
+		s.peakRunningCount = max(s.peakRunningCount, s.runningCount)
+		defer func() { s.runningCount-- }()
+	}
+	task.Sleep(time.Millisecond + time.Duration(count)*5*time.Microsecond)
+	return &wire.ScanReply{KeyValues: all[:count:count], Count: int64(len(all)), HasMore: count < int64(len(all))}, route.Span
+}
+
+// listCall is a client's view of one list.
+type listCall struct {
+	*List
+	keyCount, chunkCount int
+	lastChunk            *Chunk
+	err                  error
+	isDone               bool
+	startTime, endTime   time.Duration
+}
+
+const neverRead = time.Hour
+
+// startList checks the order of the keys, and acknowledges each chunk after readTime.
+func (s *syntheticStore) startList(request ListRequest, readTime time.Duration) *listCall {
+	call := &listCall{startTime: s.GetTime()}
+	expected := s.selectKeyValues(request.Span)
+	finish := func() {
+		call.Close()
+		call.isDone, call.endTime = true, s.GetTime()
+	}
+	s.node.Run(func() {
+		call.List = s.gateway.StartList(request, func(chunk *Chunk, err error) {
+			if call.err = err; err != nil {
+				finish()
+				return
+			}
+			for index, kv := range chunk.KeyValues {
+				if kv.Key != expected[call.keyCount+index].Key {
+					s.t.Errorf("key %d is %q, expected %q", call.keyCount+index, kv.Key, expected[call.keyCount+index].Key)
+				}
+			}
+			require.Equal(s.t, int64(len(expected)), chunk.Count)
+			require.True(s.t, chunk.IsLast || len(chunk.KeyValues) > 0)
+			call.keyCount += len(chunk.KeyValues)
+			call.chunkCount++
+			call.lastChunk = &Chunk{HeaderRevision: chunk.HeaderRevision, HasMore: chunk.HasMore}
+			isLast := chunk.IsLast
+			s.node.Loop.RunAfter(readTime, func() {
+				if call.Acknowledge(); isLast {
+					finish()
+				}
+			})
+		})
+	})
+	return call
+}
+
+func (s *syntheticStore) waitForLists(calls ...*listCall) {
+	require.True(s.t, s.RunUntil(10*time.Minute, func() bool {
+		for len(calls) > 0 && calls[0].isDone {
+			calls = calls[1:]
+		}
+		return len(calls) == 0
+	}), "a list did not finish")
+}
+
+func (s *syntheticStore) runList(request ListRequest) *listCall {
+	call := s.startList(request, time.Millisecond)
+	s.waitForLists(call)
+	return call
+}
+
+// measureList returns the duration of a list that must succeed.
+func (s *syntheticStore) measureList(request ListRequest) time.Duration {
+	call := s.runList(request)
+	require.NoError(s.t, call.err)
+	return call.endTime - call.startTime
+}
+
+func (s *syntheticStore) requireIdle() {
+	a := s.gateway.admission
+	statistics := s.gateway.GetStatistics()
+	require.Zero(s.t, statistics.ListBytes)
+	require.Zero(s.t, a.sharedBytes)
+	require.Nil(s.t, a.oversized)
+	require.Equal(s.t, slotCounts{}, a.slots)
+	require.Zero(s.t, statistics.QueuedScans+statistics.RunningScans+len(a.flows)+len(a.clients)+a.holders.Len())
+	require.LessOrEqual(s.t, statistics.PeakListBytes, a.options.ListMemoryBytes)
+}
