@@ -70,7 +70,7 @@ var commandTypes = []Command{
 	foundCluster{}, registerNode{}, SetNodeDraining{}, RemoveNode{}, UpdateSettings{},
 	AddShards{}, SetShardDraining{}, RemoveShard{}, ReplaceReplica{}, DropReplica{},
 	SplitRoutes{}, MergeRoutes{}, StartMove{}, DecideMove{}, FinishMove{},
-	SetRule{}, RemoveRule{}, EnqueuePlacement{}, FinishPlacement{}, CancelPlacement{},
+	ReplaceRules{}, SetRule{}, RemoveRule{}, EnqueuePlacement{}, FinishPlacement{}, CancelPlacement{},
 	requestCompaction{}, recordSample{}, ForceCompaction{}, BeginIngest{}, ReserveRevisions{}, FinishIngest{},
 	startMember{}, raiseCeiling{}, sealEpoch{}, openEpoch{},
 }

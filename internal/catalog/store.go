@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/replication"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
@@ -30,9 +31,18 @@ func encodeVersioned(value wire.Coder) []byte { return wire.Append([]byte{format
 
 func decodeVersioned(data []byte, value wire.Coder) error {
 	if len(data) == 0 || data[0] != formatVersion {
-		return fmt.Errorf("catalog data of %d bytes is not in format %d; run the kshard version that wrote it", len(data), formatVersion)
+		return markUnsupported(fmt.Errorf("catalog data of %d bytes is not in format %d", len(data), formatVersion))
 	}
-	return wire.Decode(data[1:], value)
+	return markUnsupported(wire.Decode(data[1:], value))
+}
+
+// markUnsupported makes a decoding error halt the node instead of replacing its disk. Checksums
+// have already passed, so another version wrote the data.
+func markUnsupported(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %w; run the kshard version that wrote it", replication.ErrUnsupportedData, err)
 }
 
 // receipt remembers the outcome of a proposal.
@@ -97,11 +107,12 @@ func loadStore(db pebble.Reader) (*store, []record, error) {
 		case prefixEvicted:
 			err = decodeVersioned(value, &s.evicted)
 		default:
-			err = fmt.Errorf("unknown catalog key %q", key)
+			err = markUnsupported(fmt.Errorf("unknown catalog key %q", key))
 		}
 	}
 	if err = errors.Join(err, iterator.Close()); err == nil && len(records) > 0 {
 		s.state, err = applyRecords(s.state, records)
+		err = markUnsupported(err)
 	}
 	return s, records, err
 }
@@ -115,7 +126,7 @@ func (s *store) applyEntry(batch pebble.Writer, index uint64, data []byte) (*app
 	}
 	command, err := decodeCommand(request.Name, request.Body)
 	if err != nil {
-		return nil, err
+		return nil, markUnsupported(err)
 	}
 	entry := &appliedEntry{id: request.ID}
 	hasID := request.ID != wire.RequestID{}

@@ -1,0 +1,104 @@
+package catalog
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/replication"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+type testStore struct {
+	*store
+	t         *testing.T
+	db        *pebble.DB
+	lastIndex uint64
+}
+
+func newTestStore(t *testing.T) *testStore {
+	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, db.Close()) })
+	s := &testStore{t: t, db: db}
+	s.reloadStore()
+	for _, command := range listSetupCommands() {
+		s.applyProposal(0, 0, command)
+	}
+	return s
+}
+
+func (s *testStore) reloadStore() {
+	var err error
+	s.store, _, err = loadStore(s.db)
+	require.NoError(s.t, err)
+}
+
+func (s *testStore) applyProposal(number, since uint64, command Command) *outcome {
+	s.lastIndex++
+	data := encodeVersioned(&proposal{ID: wire.RequestID{Number: number}, Since: since, Name: getCommandName(command), Body: encodeJSON(command)})
+	applied, err := s.applyEntry(s.db, s.lastIndex, data)
+	require.NoError(s.t, err)
+	return &applied.outcome
+}
+
+func TestStoreSurvivesReload(t *testing.T) {
+	s := newTestStore(t)
+	s.applyProposal(1, 1, RemoveNode{Node: 4})
+	s.applyProposal(2, 1, SplitRoutes{Keys: []string{"b\x00", "\"a\""}})
+	s.applyProposal(0, 0, recordSample{sample{Elapsed: time.Second, Revision: 9}})
+	expected := *s.store
+	s.reloadStore()
+	require.Equal(t, expected, *s.store)
+}
+
+func TestRepeatedProposalGetsFirstOutcome(t *testing.T) {
+	s := newTestStore(t)
+	since, move := s.state.Version, StartMove{Span: podSpan, Source: 1, Destination: 2}
+	started, refused := s.applyProposal(1, since, move), s.applyProposal(2, since, move)
+	require.ErrorIs(t, refused.getError(), ErrConflict)
+	for _, command := range []Command{DecideMove{1, cluster.MoveAborted}, FinishMove{1, 1}, FinishMove{1, 2}} {
+		s.applyProposal(0, 0, command)
+	}
+	s.reloadStore()
+	require.Equal(t, started, s.applyProposal(1, since, move))
+	require.Equal(t, refused, s.applyProposal(2, since, move))
+
+	// Commands that change nothing evict both receipts, and must not lock out new proposals.
+	for number := range uint64(2*maxReceiptCount + 2) {
+		require.NoError(t, s.applyProposal(3+number, s.state.Version, UpdateSettings{}).getError())
+	}
+	s.reloadStore()
+	require.Len(t, s.receipts, maxReceiptCount)
+	require.ErrorIs(t, s.applyProposal(1, since, move).getError(), ErrUnavailable)
+	require.Empty(t, s.state.Moves)
+}
+
+func TestNewerFormatIsUnsupported(t *testing.T) {
+	s := newTestStore(t)
+	for _, data := range [][]byte{{formatVersion + 1}, encodeVersioned(&proposal{Name: "FutureCommand"})} {
+		_, err := s.applyEntry(s.db, 99, data)
+		require.ErrorIs(t, err, replication.ErrUnsupportedData)
+	}
+	require.NoError(t, s.db.Set([]byte{prefixTimeline}, []byte{formatVersion + 1}, nil))
+	_, _, err := loadStore(s.db)
+	require.ErrorIs(t, err, replication.ErrUnsupportedData)
+}
+
+func FuzzDelta(f *testing.F) {
+	base := newTestState(f)
+	f.Add(wire.Append(nil, &delta{Records: diffStates(&cluster.State{}, base)}))
+	f.Add(wire.Append(nil, &delta{Records: diffStates(base, applyAll(f, base, RemoveNode{4}, SplitRoutes{Keys: []string{"a"}}))}))
+	expected := encodeJSON(base)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var change delta
+		if wire.Decode(data, &change) == nil {
+			_, _ = applyRecords(base, change.Records)
+			require.Equal(t, expected, encodeJSON(base))
+		}
+	})
+}

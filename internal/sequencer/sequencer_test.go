@@ -1,0 +1,265 @@
+package sequencer
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+func TestIdleReadReportsLastWrite(t *testing.T) {
+	for seed := range uint64(20) {
+		c := newTestCluster(t, seed, 3)
+		c.startMembers(1, 2)
+		writer, reader := c.startNode(10, 0), c.startNode(11, 0)
+		expected, _ := c.allocateRevisions(reader, 0)
+		require.Positive(t, expected)
+		for step := range 20 {
+			if step == int(seed%4) {
+				c.startMembers(3)
+				c.allocateRevisions(reader, 0) // The reply ends the reader's suspicion of member 3.
+				c.RunFor(time.Millisecond)
+			}
+			for range 3 {
+				current, _ := c.allocateRevisions(reader, 0)
+				require.Equal(t, expected, current, "seed %d, step %d", seed, step)
+			}
+			written, _ := c.allocateRevisions(writer, 1+step%3)
+			require.Greater(t, written, expected)
+			expected = written
+		}
+		require.Less(t, expected, wire.Revision(1000), "a first start must not jump to the ceiling")
+	}
+}
+
+func TestConcurrentCallersShareOneAllocation(t *testing.T) {
+	c := newTestCluster(t, 1, 3)
+	c.startMembers(1, 2, 3)
+	node, messageCount := c.startNode(10, 0), 0
+	c.Filter = func(_, _ wire.NodeID, _ wire.Message) bool {
+		messageCount++
+		return true
+	}
+	var results []Range
+	node.Run(func() {
+		for _, count := range []int{2, 0, 1} {
+			node.client.Allocate(count, func(result Range) { results = append(results, result) })
+		}
+	})
+	c.RunFor(time.Second)
+	require.Equal(t, 6, messageCount)
+	// Above the base 1, the members offer ranges from 8, 9 and 2. The median is chosen.
+	require.Equal(t, []wire.Revision{8, 16, 24}, []wire.Revision{results[0].GetRevision(0), results[0].GetRevision(1), results[2].GetRevision(0)})
+	require.Equal(t, wire.Revision(24), results[1].Last)
+	require.Equal(t, wire.Revision(24), node.client.GetKnownRevision())
+}
+
+func TestFailedMemberDelaysOnlyOneAllocation(t *testing.T) {
+	for name, inject := range map[string]func(*testCluster){
+		"crash": func(c *testCluster) { c.nodes[2].Crash() },
+		"pause": func(c *testCluster) { c.nodes[2].Pause(time.Hour) },
+		"slow": func(c *testCluster) {
+			for index := range time.Duration(20) {
+				c.Schedule(index*20*time.Millisecond, func() { c.nodes[2].Pause(19900 * time.Microsecond) })
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t, 1, 3)
+			c.startMembers(1, 2, 3)
+			node := c.startNode(10, 0)
+			inject(c)
+			twoRoundTrips, delayedCount := 4*c.MaxLatency, 0
+			for range 100 {
+				_, latency := c.allocateRevisions(node, 1)
+				require.LessOrEqual(t, latency, hedgeDelay+twoRoundTrips)
+				if latency > twoRoundTrips {
+					delayedCount++
+				}
+			}
+			// The slow member answers in time once every 20 ms, which ends the suspicion.
+			require.LessOrEqual(t, delayedCount, map[string]int{"crash": 0, "pause": 1, "slow": 15}[name])
+		})
+	}
+}
+
+func TestMinorityCannotAllocate(t *testing.T) {
+	c := newTestCluster(t, 1, 3)
+	c.startMembers(1)
+	node, isDone := c.startNode(10, 0), false
+	node.Run(func() { node.client.Allocate(0, func(Range) { isDone = true }) })
+	c.RunFor(5 * time.Second)
+	require.False(t, isDone)
+	c.startMembers(2)
+	c.waitUntil(func() bool { return isDone })
+}
+
+func TestAdvanceWaitsForCeiling(t *testing.T) {
+	const floor = 1 << 40
+	c := newTestCluster(t, 1, 3)
+	c.startMembers(1, 2, 3)
+	node, isDone := c.startNode(10, 0), false
+	node.Run(func() { node.client.Advance(floor, func() { isDone = true }) })
+	c.RunFor(time.Second)
+	current, _ := c.allocateRevisions(node, 1)
+	require.Less(t, current, cluster.CeilingStep)
+	require.False(t, isDone)
+
+	c.changeState(func(state *cluster.State) { state.Sequencer.Ceiling = floor })
+	c.waitUntil(func() bool { return isDone })
+	current, _ = c.allocateRevisions(c.startNode(11, 0), 1)
+	require.Greater(t, current, wire.Revision(floor))
+}
+
+func TestEpochChangeNeedsMajorityOfOriginalDisks(t *testing.T) {
+	c := newTestCluster(t, 1, 3)
+	c.startMembers(1, 2, 3)
+	c.startEpochChanges(10)
+	c.nodes[2].Crash()
+	c.startNode(1, 2)
+	c.setReplica(0, 1, 2)
+	c.RunFor(5 * time.Second)
+	require.True(t, c.state.Sequencer.IsSealed)
+
+	c.startNode(2, 1)
+	c.waitUntil(c.nodes[1].member.IsServing)
+	require.Equal(t, uint64(2), c.state.Sequencer.Epoch)
+}
+
+func TestPacingBoundsMemberLoad(t *testing.T) {
+	c := newTestCluster(t, 1, 3)
+	c.startMembers(1, 2, 3)
+	for id := range wire.NodeID(100) {
+		node := c.startNode(10+id, 0)
+		var allocateNext func(Range)
+		allocateNext = func(Range) { node.client.Allocate(1, allocateNext) }
+		c.Schedule(900*time.Millisecond, func() { node.Run(func() { allocateNext(Range{}) }) })
+	}
+	c.RunFor(1100 * time.Millisecond)
+	requestCount := 0
+	c.Filter = func(_, to wire.NodeID, _ wire.Message) bool {
+		if to == 1 {
+			requestCount++
+		}
+		return true
+	}
+	c.RunFor(100 * time.Millisecond)
+	require.InDelta(t, 5000, requestCount, 500)
+}
+
+// orderChecker verifies uniqueness and real-time order while results arrive.
+type orderChecker struct {
+	highest        wire.Revision
+	issued         map[wire.Revision]bool
+	completedCount int
+	violation      error
+}
+
+func (k *orderChecker) startCaller(c *testCluster, node *testNode) {
+	count, floor := c.Random.IntN(4), k.highest
+	if c.Random.IntN(50) == 0 {
+		count = int(cluster.CeilingStep / stride / 4) // drives the counters to the ceiling
+	}
+	node.client.Allocate(count, func(result Range) {
+		if result.Last < floor || (count > 0 && result.GetRevision(0) <= floor) || result.Last > c.state.Sequencer.Ceiling {
+			k.violation = fmt.Errorf("%d revisions up to %d follow %d; ceiling %d", count, result.Last, floor, c.state.Sequencer.Ceiling)
+		}
+		for index := max(count-4, 0); index < count; index++ {
+			if k.issued[result.GetRevision(index)] {
+				k.violation = fmt.Errorf("revision %d was issued twice", result.GetRevision(index))
+			}
+			k.issued[result.GetRevision(index)] = true
+		}
+		k.highest, k.completedCount = max(k.highest, result.Last), k.completedCount+1
+		node.Loop.RunAfter(c.DrawDuration(0, 10*time.Millisecond), func() { k.startCaller(c, node) })
+	})
+}
+
+func TestFaultsKeepRevisionsUniqueAndOrdered(t *testing.T) {
+	for seed := range uint64(60) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { runFaultScenario(t, seed) })
+	}
+}
+
+func runFaultScenario(t *testing.T, seed uint64) {
+	memberCount := []int{3, 5, 3, 4, 3, 1}[seed%6]
+	c := newTestCluster(t, seed, memberCount)
+	c.LossRate, c.DuplicationRate, c.DelayRate, c.MaxDelay = 0.1, 0.1, 0.1, 30*time.Millisecond
+	c.catalogDelay, c.replyLossRate = 20*time.Millisecond, 0.2
+	for id := range wire.NodeID(9) {
+		c.startNode(id+1, 1)
+	}
+	c.startEpochChanges(20)
+	c.startEpochChanges(21)
+	checker := &orderChecker{issued: map[wire.Revision]bool{}}
+	startClient := func(id wire.NodeID) {
+		node := c.startNode(id, 0)
+		node.Run(func() {
+			checker.startCaller(c, node)
+			checker.startCaller(c, node)
+		})
+	}
+	for id := range wire.NodeID(4) {
+		startClient(10 + id)
+	}
+	for range 30 {
+		c.RunFor(c.DrawDuration(0, 150*time.Millisecond))
+		replicas := c.state.Shards[0].Replicas
+		index := c.Random.IntN(memberCount)
+		switch id := replicas[index].ID.GetNode(); c.Random.IntN(6) {
+		case 0:
+			c.startNode(id, 1)
+		case 1:
+			c.nodes[id].Pause(c.DrawDuration(0, 300*time.Millisecond))
+		case 2:
+			startClient(10 + wire.NodeID(c.Random.IntN(4)))
+		case 3:
+			// One member cannot reach the nodes that change epochs, or half of the clients.
+			parity := wire.NodeID(c.Random.IntN(2))
+			c.Filter = func(from, to wire.NodeID, _ wire.Message) bool { return to != id || (from < 20 && from%2 == parity) }
+		case 4:
+			c.Filter = nil
+		case 5:
+			next := wire.NodeID(1 + c.Random.IntN(9))
+			if !slices.ContainsFunc(replicas, func(r cluster.Replica) bool { return r.ID.GetNode() == next }) {
+				c.setReplica(index, next, 1)
+			}
+		}
+	}
+	c.Filter = nil
+	expectedCount := checker.completedCount + 200
+	c.waitUntil(func() bool { return checker.completedCount >= expectedCount })
+	require.NoError(t, checker.violation)
+}
+
+func BenchmarkAllocation(b *testing.B) {
+	c := newTestCluster(b, 1, 3)
+	c.startMembers(1, 2, 3)
+	node := c.startNode(10, 0)
+	b.ReportAllocs()
+	for b.Loop() {
+		c.allocateRevisions(node, 10)
+	}
+}
+
+func FuzzMessages(f *testing.F) {
+	f.Add(wire.Append(nil, &wire.Envelope{Message: &allocateRequest{Epoch: 1, Floor: 5, Count: 2}}))
+	f.Add(wire.Append(nil, &wire.Envelope{Message: &allocateRefusal{Epoch: 2, Members: []wire.NodeID{1, 2}}}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var envelope wire.Envelope
+		if wire.Decode(data, &envelope) != nil {
+			return
+		}
+		c := newTestCluster(t, 1, 3)
+		c.startMembers(1)
+		node := c.nodes[1]
+		node.Run(func() { node.Loop.Deliver(2, envelope) })
+		require.Positive(t, node.member.counter)
+		require.LessOrEqual(t, node.member.counter, c.state.Sequencer.Ceiling)
+	})
+}
