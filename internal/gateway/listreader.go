@@ -191,7 +191,7 @@ func (r *listReader) scan(task *eventloop.Task, class scanClass, request wire.Sc
 		request.MaxBytes = r.estimateStoredBytes(reservation)
 	}
 	request.Revision, request.KeysOnly = r.snapshot, r.request.IsKeysOnly
-	request.IsContinuation = class != classNew
+	request.IsContinuation = class == classRunning || class == classContinuation
 	ticket := r.account.requestScan(class, g.getState().Routing.FindRoute(request.Span.Start).Shard, reservation)
 	defer ticket.finish()
 	task.Wait(ticket.awaitAdmission)

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/rovana-cloud/kshard/internal/catalog"
 	"github.com/rovana-cloud/kshard/internal/eventloop"
 	"github.com/rovana-cloud/kshard/internal/keyspace"
 	"github.com/rovana-cloud/kshard/internal/wire"
@@ -85,9 +84,7 @@ func (g *Gateway) Compact(revision wire.Revision, done func(wire.Revision, error
 		case revision <= g.getState().CompactRevision:
 			err = ErrCompacted
 		default:
-			if err = g.dependencies.Compact(task, revision); errors.Is(err, catalog.ErrAlreadyCompacted) || errors.Is(err, ErrCompacted) {
-				err = ErrCompacted
-			} else if err != nil {
+			if err = g.dependencies.Compact(task, revision); err != nil && !errors.Is(err, ErrCompacted) {
 				err = fmt.Errorf("%w: compaction at revision %d: %w", ErrUnavailable, revision, err)
 			}
 		}
