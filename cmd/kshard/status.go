@@ -38,7 +38,7 @@ func newStatusCommand() *cobra.Command {
 	})
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		var status admin.Status
-		if err := connection.callAdmin(command.Context(), admin.MethodStatus, nil, &status); err != nil {
+		if err := connection.callAdmin(command.Context(), admin.MethodStatus, admin.StatusRequest{WithKeyCounts: true}, &status); err != nil {
 			return err
 		}
 		return printResult(status)
@@ -77,8 +77,8 @@ func printStatus(output io.Writer, status admin.Status, rowLimit int) {
 		return fmt.Sprintf("%s\t%s\t%s", quoteName(resourceType.Name), joinValues(resourceType.Shards), formatLoad(resourceType.Load))
 	})
 	printTable(output, "SPAN\tSHARD", status.Spans, rowLimit, func(route keyspace.Route) string { return fmt.Sprintf("%s\t%d", route.Span, route.Shard) })
-	printTable(output, "MOVE\tSPAN\tFROM\tTO\tPHASE\tCOPIED", status.Moves, len(status.Moves), func(move admin.Move) string {
-		return fmt.Sprintf("%d\t%s\t%d\t%d\t%s\t%s", move.ID, move.Span, move.Source, move.Destination, move.Phase, formatBytes(float64(move.CopiedBytes)))
+	printTable(output, "MOVE\tSPAN\tFROM\tTO\tPHASE\tCOPIED\tREASON", status.Moves, len(status.Moves), func(move admin.Move) string {
+		return fmt.Sprintf("%d\t%s\t%d\t%d\t%s\t%s\t%s", move.ID, move.Span, move.Source, move.Destination, move.Phase, formatBytes(float64(move.CopiedBytes)), move.Reason)
 	})
 	if len(status.Rules) > 0 {
 		fmt.Fprintln(output, "\nRULES")

@@ -7,7 +7,7 @@ import (
 
 // The controller's methods, with their request and reply bodies.
 const (
-	MethodStatus      = "status"       // none, Status
+	MethodStatus      = "status"       // StatusRequest, Status
 	MethodSplit       = "split"        // SplitRequest, Goal
 	MethodMove        = "move"         // MoveRequest, Goal
 	MethodCancel      = "cancel"       // CancelRequest, CancelReply
@@ -21,6 +21,13 @@ const (
 	MethodListRules   = "rule.list"    // none, []Rule
 	MethodSetBalancer = "balancer.set" // BalancerRequest, none
 )
+
+// StatusRequest selects the detail of a Status.
+type StatusRequest struct {
+	// WithKeyCounts scans the shards for the number of keys of each type. Without it, those
+	// figures date from the last such scan.
+	WithKeyCounts bool `json:"with_key_counts,omitempty"`
+}
 
 // SplitRequest divides Target into parts on distinct shards. Exactly one of At and Parts is set.
 type SplitRequest struct {

@@ -90,6 +90,9 @@ func DecodeResponse(payload []byte, result any) error {
 	return nil
 }
 
+// MarkRetryable returns an error with the text of err that matches ErrUnavailable.
+func MarkRetryable(err error) error { return remoteError{message: err.Error(), isRetryable: true} }
+
 type remoteError struct {
 	message     string
 	isRetryable bool

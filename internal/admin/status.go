@@ -38,22 +38,13 @@ type Node struct {
 	IsDraining    bool     `json:"is_draining"`
 }
 
-// Load is the size and traffic of a set of keys. Figures for a type are estimates from samples.
+// Load is the size and traffic of a set of keys. A type's size and traffic are estimates.
 type Load struct {
 	KeyCount           int64   `json:"key_count"`
 	ByteCount          int64   `json:"byte_count"`
 	ReadsPerSecond     float64 `json:"reads_per_second"`
 	WritesPerSecond    float64 `json:"writes_per_second"`
 	FeedBytesPerSecond float64 `json:"feed_bytes_per_second"`
-}
-
-// Add adds other to the receiver.
-func (l *Load) Add(other Load) {
-	l.KeyCount += other.KeyCount
-	l.ByteCount += other.ByteCount
-	l.ReadsPerSecond += other.ReadsPerSecond
-	l.WritesPerSecond += other.WritesPerSecond
-	l.FeedBytesPerSecond += other.FeedBytesPerSecond
 }
 
 // Shard is one replicated database.
@@ -71,6 +62,7 @@ type Shard struct {
 type Type struct {
 	// Name is the resource, such as "pods" or "sandboxes.example.com".
 	Name   string         `json:"name"`
+	Prefix string         `json:"prefix"`
 	Shards []wire.ShardID `json:"shards"`
 	Load
 }
@@ -84,6 +76,7 @@ type Move struct {
 	// Phase is "copying", "committed" or "aborted".
 	Phase       string `json:"phase"`
 	CopiedBytes int64  `json:"copied_bytes"`
+	Reason      string `json:"reason"`
 }
 
 // Problem is a fault that needs time or an operator.

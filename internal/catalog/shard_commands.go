@@ -22,6 +22,8 @@ type AddShards struct {
 	// Routing is the initial routing table, allowed only while State.Routing is empty. By default
 	// the first shard of a cluster owns all keys.
 	Routing keyspace.Table
+	// CreationToken lets the caller recognize the new shards after a lost reply.
+	CreationToken uint64
 }
 
 func (c AddShards) apply(t *transaction) error {
@@ -41,7 +43,7 @@ func (c AddShards) apply(t *transaction) error {
 			return newError(ErrInvalid, "shard %d needs at least one node", t.LastShardID+1)
 		}
 		t.LastShardID++
-		shard := cluster.Shard{ID: t.LastShardID}
+		shard := cluster.Shard{ID: t.LastShardID, CreationToken: c.CreationToken}
 		for _, node := range nodes {
 			if err := t.addReplica(&shard, node); err != nil {
 				return err

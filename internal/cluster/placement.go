@@ -9,6 +9,8 @@ import (
 type PlacementRule struct {
 	// Prefix is a key prefix, such as "/registry/events/".
 	Prefix string `json:"prefix"`
+	// End, if not empty, makes the rule cover the keys in [Prefix, End) instead.
+	End string `json:"end,omitempty"`
 	// Shards, if not empty, pins the keys to these shards.
 	Shards []wire.ShardID `json:"shards,omitempty"`
 	// IsExclusive reserves Shards: they own only keys that a rule pins to them.
@@ -18,7 +20,12 @@ type PlacementRule struct {
 }
 
 // GetSpan returns the keys that the rule covers.
-func (r PlacementRule) GetSpan() keyspace.Span { return keyspace.NewPrefixSpan(r.Prefix) }
+func (r PlacementRule) GetSpan() keyspace.Span {
+	if r.End != "" {
+		return keyspace.Span{Start: r.Prefix, End: r.End}
+	}
+	return keyspace.NewPrefixSpan(r.Prefix)
+}
 
 // MovePhase is the catalog's decision about a move. It changes once, from MoveCopying.
 type MovePhase string

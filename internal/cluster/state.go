@@ -57,6 +57,8 @@ type Shard struct {
 	Founders []wire.ReplicaID `json:"founders"`
 	// InitialSpans are the spans that the shard owned at its creation. They never change.
 	InitialSpans []keyspace.Span `json:"initial_spans,omitempty"`
+	// CreationToken identifies the operator's request that added the shard, or is zero.
+	CreationToken uint64 `json:"creation_token,omitempty"`
 	// IsDraining makes the controller move all spans off the shard.
 	IsDraining bool `json:"is_draining,omitempty"`
 }

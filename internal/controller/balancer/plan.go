@@ -18,8 +18,10 @@ type Shard struct {
 	ID wire.ShardID
 	// IsAvailable reports that a leader answers. Other shards take part in no new move.
 	IsAvailable bool
-	IsDraining  bool
-	IsNearFull  bool
+	// IsBusy keeps an available shard out of this plan.
+	IsBusy     bool
+	IsDraining bool
+	IsNearFull bool
 }
 
 // Move transfers Span, which Source owns, to Destination.
@@ -80,7 +82,7 @@ func Plan(input Input) []Move {
 func newPlanner(input Input) *planner {
 	p := &planner{Input: input, reserved: input.Rules.GetReservedShards(), loads: map[wire.ShardID]Load{}, isFree: map[wire.ShardID]bool{}}
 	for _, shard := range input.Shards {
-		p.isFree[shard.ID] = shard.IsAvailable
+		p.isFree[shard.ID] = shard.IsAvailable && !shard.IsBusy
 	}
 	for _, move := range input.ActiveMoves {
 		p.reserveShards(move)

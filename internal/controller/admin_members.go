@@ -1,0 +1,126 @@
+package controller
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/rovana-cloud/kshard/internal/admin"
+	"github.com/rovana-cloud/kshard/internal/catalog"
+	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/controller/placement"
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+func findNode(state *cluster.State, id wire.NodeID) (*cluster.Node, error) {
+	if node := state.FindNode(id); node != nil {
+		return node, nil
+	}
+	return nil, fmt.Errorf("node %d does not exist; `kshard status` lists the nodes", id)
+}
+
+func (c *controller) addShard(task *eventloop.Task, request admin.AddShardRequest) (admin.Goal, error) {
+	c.planLock.acquire(task)
+	defer c.planLock.release()
+	state := c.View.GetState()
+	for _, shard := range listDataShards(state) {
+		if request.Token != 0 && shard.CreationToken == request.Token {
+			return admin.Goal{AddedShard: shard.ID}, nil
+		}
+	}
+	hosts, replicaCount := c.listHosts(state, cluster.RoleStorage), cmp.Or(len(request.Nodes), request.ReplicaCount, state.Settings.ReplicaCount)
+	if replicaCount != 3 && replicaCount != 5 && replicaCount != state.Settings.ReplicaCount {
+		return admin.Goal{}, fmt.Errorf("a shard has 3 or 5 replicas, not %d", replicaCount)
+	}
+	for _, id := range request.Nodes {
+		if !slices.ContainsFunc(hosts, func(host placement.Node) bool { return host.ID == id }) {
+			return admin.Goal{}, fmt.Errorf("node %d is not a live storage node, or is draining or nearly full; see `kshard status`", id)
+		}
+	}
+	if len(request.Nodes) == 0 {
+		if request.Nodes = placement.SelectNodes(hosts, nil, replicaCount); len(request.Nodes) < replicaCount {
+			return admin.Goal{}, fmt.Errorf("%d replicas need as many storage nodes, but only %d are live and neither draining nor nearly full; start more nodes", replicaCount, len(hosts))
+		}
+	}
+	command := catalog.AddShards{FirstID: state.LastShardID + 1, Nodes: [][]wire.NodeID{request.Nodes}, CreationToken: request.Token}
+	_, err := c.Catalog.Execute(task, command)
+	return admin.Goal{AddedShard: command.FirstID}, err
+}
+
+// removeShard takes the shard out of every rule and marks it as draining.
+func (c *controller) removeShard(task *eventloop.Task, request admin.ShardRequest) (admin.Goal, error) {
+	state, goal := c.View.GetState(), admin.Goal{RemovedShard: request.Shard}
+	if _, err := findDataShard(state, request.Shard); err != nil {
+		return goal, err
+	}
+	var commands []catalog.Command
+	for _, rule := range state.Rules {
+		if !slices.Contains(rule.Shards, request.Shard) {
+			continue
+		}
+		command := catalog.ReplaceRules{Span: rule.GetSpan()}
+		if rule.Shards = slices.DeleteFunc(slices.Clone(rule.Shards), func(id wire.ShardID) bool { return id == request.Shard }); len(rule.Shards) > 0 {
+			command.Rules = append(command.Rules, rule)
+		} else {
+			goal.Warnings = append(goal.Warnings, fmt.Sprintf("cleared the rule for %v, which named only shard %d", command.Span, request.Shard))
+		}
+		commands = append(commands, command)
+	}
+	drain := catalog.SetShardDraining{Shard: request.Shard, IsDraining: true}
+	remaining := slices.DeleteFunc(listGeneralShards(state, state.Rules), func(id wire.ShardID) bool { return id == request.Shard })
+	requiredCount := 1
+	for _, rule := range state.Rules {
+		requiredCount = max(requiredCount, rule.SpreadCount)
+	}
+	if len(remaining) < requiredCount {
+		return goal, fmt.Errorf("removing shard %d would leave %d unreserved shards, but the keys and spread rules need %d; add a shard or clear a rule first", request.Shard, len(remaining), requiredCount)
+	}
+	return goal, c.executeCommands(task, append(commands, drain)...)
+}
+
+// visitHostedReplicas calls visit for every replica on node, leaving ones included.
+func visitHostedReplicas(state *cluster.State, node wire.NodeID, visit func(cluster.Shard, cluster.Replica)) {
+	for _, shard := range state.Shards {
+		for _, replica := range shard.Replicas {
+			if replica.ID.GetNode() == node {
+				visit(shard, replica)
+			}
+		}
+	}
+}
+
+func (c *controller) drainNode(task *eventloop.Task, request admin.NodeRequest) (admin.Goal, error) {
+	state := c.View.GetState()
+	_, err := findNode(state, request.Node)
+	visitHostedReplicas(state, request.Node, func(shard cluster.Shard, replica cluster.Replica) {
+		if !replica.IsLeaving && !isReconfiguring(shard) && c.selectSpareNode(state, shard, replica.ID) == 0 {
+			err = fmt.Errorf("no other live %s node can take the replica of %s; start one first", getHostRole(shard.ID), nameGroup(shard.ID))
+		}
+	})
+	if err != nil {
+		return admin.Goal{}, err
+	}
+	return admin.Goal{DrainedNode: request.Node}, c.executeCommands(task, catalog.SetNodeDraining{Node: request.Node, IsDraining: true})
+}
+
+func (c *controller) removeNode(task *eventloop.Task, request admin.NodeRequest) (admin.Goal, error) {
+	command := catalog.RemoveNode{Node: request.Node}
+	if _, _, err := catalog.ApplyCommand(c.View.GetState(), command); err != nil {
+		return admin.Goal{}, err
+	}
+	// A running node would register again. One that has just stopped still counts as live.
+	for deadline := c.loop.GetTime() + liveNodeTimeout; c.isLive(request.Node); task.Sleep(retryInterval) {
+		if c.loop.GetTime() > deadline {
+			return admin.Goal{}, fmt.Errorf("node %d is running; stop its process first", request.Node)
+		}
+	}
+	return admin.Goal{RemovedNode: request.Node}, c.executeCommands(task, command)
+}
+
+func nameGroup(shard wire.ShardID) string {
+	if shard == wire.CatalogShard {
+		return "the catalog"
+	}
+	return fmt.Sprintf("shard %d", shard)
+}

@@ -1,0 +1,42 @@
+package controller
+
+import (
+	"slices"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/catalog"
+	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+)
+
+const (
+	diskPressureInterval = 5 * time.Second
+	// pressureEscalationDelay is how long disk pressure must last before history that no client
+	// has compacted is discarded.
+	pressureEscalationDelay = 30 * time.Second
+	// pressureRetention is the history that stays even then. It is kube-apiserver's default.
+	pressureRetention = 5 * time.Minute
+)
+
+// relieveDiskPressure shortens the history while a storage node is nearly full: first by applying
+// Compact calls without the minimum retention, and then without waiting for such calls. The catalog
+// itself paces compaction at all other times.
+func (c *controller) relieveDiskPressure(task *eventloop.Task) {
+	for lastReliefTime := c.loop.GetTime(); ; task.Sleep(diskPressureInterval) {
+		state := c.View.GetState()
+		if state.IsIngesting || !slices.ContainsFunc(state.Nodes, c.isUnderDiskPressure) {
+			lastReliefTime = c.loop.GetTime()
+			continue
+		}
+		if state.RequestedCompactRevision > state.CompactRevision {
+			c.tryCommand(task, catalog.ForceCompaction{IsRequestedOnly: true})
+		}
+		if c.loop.GetTime()-lastReliefTime >= pressureEscalationDelay {
+			c.tryCommand(task, catalog.ForceCompaction{Age: pressureRetention})
+		}
+	}
+}
+
+func (c *controller) isUnderDiskPressure(node cluster.Node) bool {
+	return node.HasRole(cluster.RoleStorage) && c.isLive(node.ID) && c.Catalog.GetContact(node.ID).Report.IsNearFull
+}

@@ -1,0 +1,73 @@
+package controller
+
+import (
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/catalog"
+	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/controller/placement"
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/keyspace"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+const formationPollInterval = 20 * time.Millisecond
+
+// formCluster creates the first shards once the configured storage nodes have registered, or once
+// enough have and no other has followed for FormationTimeout.
+func (c *controller) formCluster(task *eventloop.Task) {
+	lastCount, lastChangeTime := 0, c.loop.GetTime()
+	for ; len(c.View.GetState().Routing) == 0; task.Sleep(formationPollInterval) {
+		state := c.View.GetState()
+		settings, hosts := state.Settings, c.listHosts(state, cluster.RoleStorage)
+		if len(hosts) != lastCount {
+			lastCount, lastChangeTime = len(hosts), c.loop.GetTime()
+		}
+		isComplete := len(hosts) >= settings.InitialStorageNodeCount || c.loop.GetTime()-lastChangeTime >= c.FormationTimeout
+		if state.Version == 0 || len(hosts) < settings.ReplicaCount || !isComplete {
+			continue
+		}
+		command := catalog.AddShards{FirstID: state.LastShardID + 1}
+		for range max(settings.InitialShardCount, 1) {
+			command.Nodes = append(command.Nodes, placement.SelectNodes(hosts, nil, settings.ReplicaCount))
+		}
+		command.Routing = buildInitialRouting(state.GetLayout(), command.FirstID, len(command.Nodes))
+		if c.tryCommand(task, command) {
+			c.loop.Logger.Info("formed the cluster", "shard_count", len(command.Nodes), "storage_node_count", len(hosts))
+		}
+	}
+}
+
+// buildInitialRouting separates the types that are busiest in every large cluster. The first shard
+// owns all other keys, those outside the layout's prefix included.
+func buildInitialRouting(layout keyspace.Layout, first wire.ShardID, shardCount int) keyspace.Table {
+	table := keyspace.Table{{Shard: first}}
+	assignType := func(name string, shardIndex int) {
+		table = table.Assign(keyspace.NewPrefixSpan(layout.Prefix+"/"+name+"/"), first+wire.ShardID(shardIndex))
+	}
+	if shardCount >= 2 {
+		assignType("events", 1)
+		assignType("leases", min(2, shardCount-1))
+	}
+	if shardCount >= 4 {
+		assignType("pods", 3)
+	}
+	return table
+}
+
+// listHosts returns the live nodes with role that may receive a new replica.
+func (c *controller) listHosts(state *cluster.State, role cluster.Role) []placement.Node {
+	replicaCounts := map[wire.NodeID]int{}
+	for _, shard := range listDataShards(state) {
+		for _, voter := range shard.ListVoters() {
+			replicaCounts[voter.GetNode()]++
+		}
+	}
+	var hosts []placement.Node
+	for _, node := range state.Nodes {
+		if node.HasRole(role) && node.Disk != 0 && !node.IsDraining && c.isLive(node.ID) && !c.Catalog.GetContact(node.ID).Report.IsNearFull {
+			hosts = append(hosts, placement.Node{ID: node.ID, Zone: node.Zone, ReplicaCount: replicaCounts[node.ID]})
+		}
+	}
+	return hosts
+}

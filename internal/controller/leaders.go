@@ -1,0 +1,60 @@
+package controller
+
+import (
+	"slices"
+
+	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/controller/balancer"
+	"github.com/rovana-cloud/kshard/internal/controller/placement"
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+const (
+	leaderSpreadInterval = 2 * monitorInterval
+	// idleLeaderRequests is the cost of leading an idle shard, in requests per second.
+	idleLeaderRequests = 500
+)
+
+// spreadLeaders evens out the leaders' load over the nodes. It makes a transfer only if two
+// successive plans contain it, so a node that is restarting or stopping receives no leadership.
+func (c *controller) spreadLeaders(task *eventloop.Task) {
+	var previous []placement.Transfer
+	for {
+		task.Sleep(leaderSpreadInterval)
+		var planned []placement.Transfer
+		if state := c.View.GetState(); state.Settings.IsBalancerEnabled {
+			planned = placement.PlanTransfers(c.listLeaderGroups(state))
+		}
+		confirmed := slices.DeleteFunc(previous, func(transfer placement.Transfer) bool { return !slices.Contains(planned, transfer) })
+		runInParallel(task, confirmed, probeTimeout, func(task *eventloop.Task, transfer placement.Transfer) {
+			c.loop.Logger.Info("transferring leadership", "shard", transfer.Shard, "new_leader", transfer.Node)
+			c.Shards.CallLeader(task, &wire.TransferRequest{Target: wire.Target{Shard: transfer.Shard}, Node: transfer.Node}, probeTimeout)
+		})
+		previous = planned
+	}
+}
+
+func (c *controller) listLeaderGroups(state *cluster.State) []placement.Group {
+	requestRates := map[wire.ShardID]float64{}
+	for _, route := range state.Routing {
+		requestRates[route.Shard] += c.usage.profile.GetLoad(route.Span)[balancer.Requests]
+	}
+	var groups []placement.Group
+	for _, shard := range listDataShards(state) {
+		observation := c.observeShard(shard.ID)
+		if !observation.hasLeader() {
+			continue
+		}
+		group := placement.Group{Shard: shard.ID, Leader: observation.group.Leader, Weight: idleLeaderRequests + requestRates[shard.ID]}
+		isSettled := !isReconfiguring(shard) && state.FindActiveMove(shard.ID) == nil
+		for _, replica := range observation.group.Replicas {
+			node := state.FindNode(replica.ID.GetNode())
+			if isSettled && replica.IsVoter && replica.IsActive && replica.IsCaughtUp && node != nil && !node.IsDraining && c.isLive(node.ID) {
+				group.Successors = append(group.Successors, node.ID)
+			}
+		}
+		groups = append(groups, group)
+	}
+	return groups
+}

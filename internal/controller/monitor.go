@@ -1,0 +1,191 @@
+package controller
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/controller/balancer"
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+const (
+	monitorInterval = 3 * time.Second
+	// probeTimeout is short, because `kshard status` waits this long if a shard is down.
+	probeTimeout = 750 * time.Millisecond
+	usageTimeout = 2 * time.Second
+	// liveNodeTimeout is the silence after which a node counts as down.
+	liveNodeTimeout = 5 * time.Second
+	// historyRoundCount is the number of monitoring rounds that the load profile averages.
+	historyRoundCount = 6
+	// maxRoundSampleCount bounds the request samples that one round keeps for all shards together.
+	maxRoundSampleCount = 32768
+	// A shard that failed a move takes part in no other for a delay that doubles between these.
+	minFailureBackoff = time.Second
+	maxFailureBackoff = 30 * time.Second
+)
+
+// shardObservation is what the controller last learned about a Raft group.
+type shardObservation struct {
+	// group is zero if no leader answered the last probe.
+	group wire.GroupReply
+	// isUnreachable reports that all probes since outageStart have failed.
+	isUnreachable bool
+	outageStart   time.Duration
+	// usage is the last reply, whose traffic is that of the last complete window.
+	usage    wire.UsageReply
+	hasUsage bool
+
+	moveFailure     *moveFailure
+	moveFailureTime time.Duration
+	moveBackoff     time.Duration
+}
+
+func (c *controller) observeShard(id wire.ShardID) *shardObservation {
+	if c.shards[id] == nil {
+		c.shards[id] = &shardObservation{}
+	}
+	return c.shards[id]
+}
+
+func (o *shardObservation) hasLeader() bool { return o.group.Leader != 0 }
+
+func (o *shardObservation) getOutage(now time.Duration) time.Duration {
+	if !o.isUnreachable {
+		return 0
+	}
+	return now - o.outageStart
+}
+
+func (o *shardObservation) recordMoveFailure(now time.Duration, failure *moveFailure) {
+	if now-o.moveFailureTime > 2*maxFailureBackoff {
+		o.moveBackoff = 0
+	}
+	o.moveFailure, o.moveFailureTime = failure, now
+	o.moveBackoff = min(max(2*o.moveBackoff, minFailureBackoff), maxFailureBackoff)
+}
+
+func (o *shardObservation) isBackingOff(now time.Duration) bool {
+	return o.moveFailure != nil && now-o.moveFailureTime < o.moveBackoff
+}
+
+// isLive reports whether the node has sent a heartbeat lately. At the start of a term, all have.
+func (c *controller) isLive(node wire.NodeID) bool {
+	return c.Catalog.GetContact(node).Silence < liveNodeTimeout
+}
+
+// probeGroups asks each group's leader for the state of its replicas.
+func (c *controller) probeGroups(task *eventloop.Task, shards []cluster.Shard) {
+	runInParallel(task, shards, 2*probeTimeout, func(task *eventloop.Task, shard cluster.Shard) {
+		reply, ok := c.Shards.CallLeader(task, &wire.GroupRequest{Target: wire.Target{Shard: shard.ID}}, probeTimeout).(*wire.GroupReply)
+		observation := c.observeShard(shard.ID)
+		if ok && reply.Status == wire.StatusOK {
+			observation.group, observation.isUnreachable = *reply, false
+		} else if !observation.isUnreachable {
+			observation.group, observation.isUnreachable, observation.outageStart = wire.GroupReply{}, true, c.loop.GetTime()
+		}
+	})
+	c.changed.Broadcast()
+}
+
+func (c *controller) monitorShards(task *eventloop.Task) {
+	for {
+		nextTime := c.loop.GetTime() + monitorInterval
+		state := c.View.GetState()
+		maps.DeleteFunc(c.shards, func(id wire.ShardID, _ *shardObservation) bool { return state.FindShard(id) == nil })
+		c.probeGroups(task, state.Shards)
+		c.collectUsage(task, listDataShards(state))
+		c.changed.Broadcast()
+		task.Sleep(nextTime - c.loop.GetTime())
+	}
+}
+
+// usageHistory holds the measurements that the balancer plans from.
+type usageHistory struct {
+	// rounds holds the traffic of the last historyRoundCount rounds, oldest first.
+	rounds  [][]balancer.Point
+	profile balancer.Profile
+}
+
+// isComplete reports whether the profile covers enough time to balance by.
+func (h *usageHistory) isComplete() bool { return len(h.rounds) == historyRoundCount }
+
+func (c *controller) refreshUsage(task *eventloop.Task, shard wire.ShardID) {
+	observation := c.observeShard(shard)
+	if !observation.hasLeader() {
+		observation.usage.ReadCount, observation.usage.WriteCount, observation.usage.Samples = 0, 0, nil
+		return
+	}
+	request := &wire.UsageRequest{Target: wire.Target{Shard: shard}, WithBlocks: true}
+	if reply, ok := c.Shards.CallLeader(task, request, usageTimeout).(*wire.UsageReply); ok && reply.Status == wire.StatusOK {
+		if previous := observation.usage; reply.Window == 0 { // The leader is new.
+			reply.Window, reply.ReadCount, reply.WriteCount, reply.Samples = previous.Window, previous.ReadCount, previous.WriteCount, previous.Samples
+		}
+		observation.usage, observation.hasUsage = *reply, true
+	}
+}
+
+func (c *controller) collectUsage(task *eventloop.Task, shards []cluster.Shard) {
+	runInParallel(task, shards, usageTimeout, func(task *eventloop.Task, shard cluster.Shard) { c.refreshUsage(task, shard.ID) })
+	var usages []wire.UsageReply
+	for _, shard := range shards {
+		usages = append(usages, c.observeShard(shard.ID).usage)
+	}
+	history := c.usage
+	task.RunInBackground(func() { history = history.addRound(usages) })
+	c.usage = history
+}
+
+// addRound returns the history with the usage of every shard as its newest round.
+func (h usageHistory) addRound(usages []wire.UsageReply) usageHistory {
+	var traffic, points []balancer.Point
+	for _, usage := range usages {
+		traffic = append(traffic, convertSamples(usage, maxRoundSampleCount/len(usages))...)
+		points = append(points, convertBlocks(usage.Blocks)...)
+	}
+	rounds := append(slices.Clone(h.rounds[max(len(h.rounds)+1-historyRoundCount, 0):]), traffic)
+	for index, round := range rounds {
+		for _, point := range round {
+			for dimension := range point.Load {
+				point.Load[dimension] /= float64(len(rounds))
+			}
+			if index >= len(rounds)/2 {
+				point.Load[balancer.RecentRequests] = point.Load[balancer.Requests]
+			}
+			points = append(points, point)
+		}
+	}
+	return usageHistory{rounds: rounds, profile: balancer.NewProfile(points)}
+}
+
+// convertSamples returns about maxCount points at most, which sum to the shard's traffic per second.
+func convertSamples(usage wire.UsageReply, maxCount int) []balancer.Point {
+	if usage.Window <= 0 || len(usage.Samples) == 0 {
+		return nil
+	}
+	stride := cmp.Or(len(usage.Samples)/max(maxCount, 1), 1)
+	pointCount := (len(usage.Samples) + stride - 1) / stride
+	rate := float64(usage.ReadCount+usage.WriteCount) / usage.Window.Seconds() / float64(pointCount)
+	points := make([]balancer.Point, pointCount)
+	for index := range points {
+		sample := usage.Samples[index*stride]
+		points[index] = balancer.Point{Key: sample.Key, Load: balancer.Load{balancer.Requests: rate, balancer.FeedBytes: rate * float64(sample.FeedBytes)}}
+		if sample.IsWrite {
+			points[index].Load[balancer.Writes] = rate
+		}
+	}
+	return points
+}
+
+func convertBlocks(blocks []wire.Block) (points []balancer.Point) {
+	for _, block := range blocks {
+		if block.KeyCount > 0 {
+			load := balancer.Load{balancer.StoredBytes: float64(block.ByteCount), balancer.Keys: float64(block.KeyCount)}
+			points = append(points, balancer.Point{Key: block.Start, Load: load})
+		}
+	}
+	return points
+}

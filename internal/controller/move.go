@@ -1,0 +1,180 @@
+package controller
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/catalog"
+	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+// A move runs as up to three tasks, each derived from the move's record in the catalog:
+//
+//	copying:   prepare the source, let the destination catch up, fence, confirm, then decide
+//	committed: activate the destination | release the source
+//	aborted:   clear the destination    | unfence the source
+//
+// The decision is a compare-and-swap in the catalog. Its publication cancels the copying task and
+// starts the other two, so no activate or unfence can precede it, whichever controller decided.
+
+const (
+	// unreachableTimeout is how long a move that has not fenced waits for a shard's leader.
+	unreachableTimeout = 10 * time.Second
+	// fenceTimeout bounds the fence step. It allows for an election on the source.
+	fenceTimeout = 3 * time.Second
+	// confirmTimeout bounds how long a fenced source waits for the destination.
+	confirmTimeout = 500 * time.Millisecond
+	// releaseDelay is how long the source keeps its copy while the destination has not activated.
+	releaseDelay = 10 * time.Second
+
+	minCopyPollInterval = 2 * time.Millisecond
+	maxCopyPollInterval = 200 * time.Millisecond
+	retryInterval       = 100 * time.Millisecond
+)
+
+// moveStepKey identifies a task of a move. shard is zero while the move is copying.
+type moveStepKey struct {
+	move  wire.MoveID
+	shard wire.ShardID
+}
+
+func listMoveSteps(state *cluster.State) []moveStepKey {
+	var keys []moveStepKey
+	for _, move := range state.Moves {
+		if move.Phase == cluster.MoveCopying {
+			keys = append(keys, moveStepKey{move: move.ID})
+			continue
+		}
+		for _, shard := range []wire.ShardID{move.Destination, move.Source} {
+			if move.IsActiveOn(shard) {
+				keys = append(keys, moveStepKey{move.ID, shard})
+			}
+		}
+	}
+	return keys
+}
+
+func (c *controller) runMoveStep(task *eventloop.Task, key moveStepKey) {
+	move := *c.View.GetState().FindMove(key.move)
+	if key.shard != 0 {
+		c.finishMove(task, move, key.shard)
+		return
+	}
+	decision := catalog.DecideMove{Move: move.ID, Phase: cluster.MoveCommitted}
+	if failure := c.copySpan(task, move); failure != nil {
+		c.loop.Logger.Warn("aborting a move", "move", move.ID, "span", move.Span.String(), "error", failure)
+		c.observeShard(failure.shard).recordMoveFailure(c.loop.GetTime(), failure)
+		decision.Phase = cluster.MoveAborted
+	}
+	for !c.tryCommand(task, decision) {
+		task.Sleep(retryInterval)
+	}
+}
+
+// moveFailure is the reason to abort a move, attributed to one of its shards.
+type moveFailure struct {
+	shard  wire.ShardID
+	move   wire.MoveID
+	reason string
+}
+
+func (f *moveFailure) Error() string {
+	return fmt.Sprintf("move %d was aborted because shard %d %s", f.move, f.shard, f.reason)
+}
+
+var stepNames = map[wire.MoveStep]string{
+	wire.StepPrepare: "prepare", wire.StepReceive: "receive", wire.StepFence: "fence", wire.StepConfirm: "confirm",
+	wire.StepActivate: "activate", wire.StepRelease: "release", wire.StepAbort: "abort",
+}
+
+// callMoveStep sends one step to the leader of shard. fence is zero except for wire.StepConfirm.
+func (c *controller) callMoveStep(task *eventloop.Task, move cluster.Move, shard wire.ShardID, step wire.MoveStep, fence wire.Revision,
+	timeout time.Duration) (*wire.MoveReply, *moveFailure) {
+	reply := c.Shards.CallLeader(task, &wire.MoveRequest{
+		Target: wire.Target{Shard: shard}, Step: step, Move: move.ID, Span: move.Span, Source: move.Source,
+		BytesPerSecond: c.MoveBytesPerSecond, Fence: fence, RoutingVersion: move.RoutingVersion,
+	}, timeout)
+	moveReply, ok := reply.(*wire.MoveReply)
+	switch {
+	case !ok || moveReply.Status != wire.StatusOK:
+		return nil, &moveFailure{shard, move.ID, fmt.Sprintf("answered step %q with %q", stepNames[step], reply.GetHeader().Status)}
+	case moveReply.IsFinished && move.Phase == cluster.MoveCopying:
+		return nil, &moveFailure{shard, move.ID, "had already finished it"}
+	}
+	return moveReply, nil
+}
+
+// copySpan returns nil once the source is fenced and the destination durably holds all its data.
+func (c *controller) copySpan(task *eventloop.Task, move cluster.Move) *moveFailure {
+	defer delete(c.moveProgress, move.ID)
+	startTime := c.loop.GetTime()
+	source, failure := c.callMoveStep(task, move, move.Source, wire.StepPrepare, 0, unreachableTimeout)
+	if failure != nil {
+		return failure
+	}
+	// A predecessor may have fenced the source. It did so only after the destination caught up.
+	if source.Fence == 0 {
+		if failure = c.waitUntilCaughtUp(task, move); failure != nil {
+			return failure
+		}
+	}
+	fenceTime := c.loop.GetTime()
+	if source, failure = c.callMoveStep(task, move, move.Source, wire.StepFence, 0, fenceTimeout); failure != nil {
+		return failure
+	}
+	if _, failure = c.callMoveStep(task, move, move.Destination, wire.StepConfirm, source.Fence, confirmTimeout); failure != nil {
+		return failure
+	}
+	c.recordMove(move, moveTiming{copyDuration: fenceTime - startTime, fenceTime: fenceTime, copiedBytes: c.moveProgress[move.ID]})
+	return nil
+}
+
+func (c *controller) waitUntilCaughtUp(task *eventloop.Task, move cluster.Move) *moveFailure {
+	for interval := minCopyPollInterval; ; interval = min(interval*3/2, maxCopyPollInterval) {
+		destination, failure := c.callMoveStep(task, move, move.Destination, wire.StepReceive, 0, unreachableTimeout)
+		if failure != nil {
+			return failure
+		}
+		if c.moveProgress[move.ID] = destination.CopiedBytes; destination.IsCaughtUp {
+			return nil
+		}
+		if c.observeShard(move.Source).getOutage(c.loop.GetTime()) > unreachableTimeout {
+			return &moveFailure{move.Source, move.ID, "had no leader"}
+		}
+		if c.observeShard(move.Destination).usage.IsNearFull {
+			return &moveFailure{move.Destination, move.ID, "was nearly full"}
+		}
+		task.Sleep(interval)
+	}
+}
+
+// finishMove repeats the last step of a decided move on one shard until it is recorded as done.
+func (c *controller) finishMove(task *eventloop.Task, move cluster.Move, shard wire.ShardID) {
+	step := wire.StepAbort
+	if move.Phase == cluster.MoveCommitted && shard == move.Destination {
+		step = wire.StepActivate
+	} else if move.Phase == cluster.MoveCommitted {
+		// Deleting the copy would compete with the activation that writers are waiting for.
+		step = wire.StepRelease
+		for deadline := c.loop.GetTime() + releaseDelay; !c.View.GetState().FindMove(move.ID).IsDestinationFinished; {
+			if !c.changed.Wait(task, deadline-c.loop.GetTime()) {
+				break
+			}
+		}
+	}
+	for {
+		_, failure := c.callMoveStep(task, move, shard, step, 0, unreachableTimeout)
+		if failure == nil {
+			break
+		}
+		task.Sleep(retryInterval)
+	}
+	if step == wire.StepActivate {
+		c.logActivation(move)
+	}
+	for !c.tryCommand(task, catalog.FinishMove{Move: move.ID, Shard: shard}) {
+		task.Sleep(retryInterval)
+	}
+}

@@ -1,0 +1,60 @@
+package controller
+
+import (
+	"slices"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/controller/balancer"
+)
+
+const (
+	// recentMoveLifetime is how long the balancer refrains from reversing a move.
+	recentMoveLifetime = 5 * time.Minute
+	// rebalancingDuration is how long after one of its moves the balancer keeps its tighter limits.
+	rebalancingDuration = 10 * time.Second
+)
+
+type moveTiming struct {
+	copyDuration time.Duration
+	// fenceTime is when the controller requested the fence.
+	fenceTime   time.Duration
+	copiedBytes int64
+}
+
+// recentMove is a move that this controller has copied and confirmed.
+type recentMove struct {
+	cluster.Move
+	moveTiming
+}
+
+func (c *controller) recordMove(move cluster.Move, timing moveTiming) {
+	c.recentMoves = append(c.recentMoves, recentMove{move, timing})
+}
+
+// listRecentMoves forgets old moves and returns the others.
+func (c *controller) listRecentMoves() (moves []balancer.Move, isRebalancing bool) {
+	now := c.loop.GetTime()
+	c.recentMoves = slices.DeleteFunc(c.recentMoves, func(move recentMove) bool { return now-move.fenceTime > recentMoveLifetime })
+	for _, move := range c.recentMoves {
+		moves = append(moves, convertMove(move.Move))
+		isRebalancing = now-move.fenceTime < rebalancingDuration
+	}
+	return moves, isRebalancing
+}
+
+func convertMove(move cluster.Move) balancer.Move {
+	return balancer.Move{Span: move.Span, Source: move.Source, Destination: move.Destination, Reason: move.Reason}
+}
+
+// logActivation reports a move. Its pause, from the fence request to the activation's reply, is an
+// upper bound on how long the shards refused writes to the span.
+func (c *controller) logActivation(move cluster.Move) {
+	logger := c.loop.Logger.With("move", move.ID, "span", move.Span.String(), "source", move.Source, "destination", move.Destination, "reason", move.Reason)
+	for _, recent := range c.recentMoves {
+		if recent.ID == move.ID {
+			logger = logger.With("copied_bytes", recent.copiedBytes, "copy_duration", recent.copyDuration, "pause", c.loop.GetTime()-recent.fenceTime)
+		}
+	}
+	logger.Info("moved a span")
+}

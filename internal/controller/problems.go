@@ -1,0 +1,90 @@
+package controller
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/admin"
+	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/keyspace"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+// listProblems describes what is wrong: outages first, then reduced redundancy.
+func (c *controller) listProblems(state *cluster.State, types []admin.Type) []admin.Problem {
+	outages, risks := []admin.Problem{}, []admin.Problem{}
+	if len(state.Routing) == 0 {
+		outages = append(outages, admin.Problem{Description: fmt.Sprintf("the cluster is forming: %d of %d storage nodes have registered",
+			len(c.listHosts(state, cluster.RoleStorage)), max(state.Settings.InitialStorageNodeCount, state.Settings.ReplicaCount))})
+	}
+	if state.IsIngesting {
+		outages = append(outages, admin.Problem{Description: "a restore or an import has not finished, so gateways refuse clients"})
+	}
+	for _, shard := range state.Shards {
+		addProblem := func(problems *[]admin.Problem, format string, arguments ...any) {
+			description := nameGroup(shard.ID) + " " + fmt.Sprintf(format, arguments...)
+			*problems = append(*problems, admin.Problem{Description: description, AffectedTypes: listAffectedTypes(state, types, shard.ID)})
+		}
+		observation := c.observeShard(shard.ID)
+		if !observation.hasLeader() {
+			addProblem(&outages, "has no leader, so its requests stall; a majority of its nodes %v must run and reach each other", c.describeShard(shard).Replicas)
+			continue
+		}
+		if observation.usage.IsNearFull {
+			addProblem(&outages, "is nearly full and refuses growth; free disk space, or move keys to another shard")
+		}
+		if observation.isBackingOff(c.loop.GetTime()) {
+			addProblem(&risks, "failed a move: %v", observation.moveFailure)
+		}
+		for _, replica := range shard.Replicas {
+			if problem := c.describeReplicaProblem(state, shard, replica); problem != "" {
+				addProblem(&risks, "%s", problem)
+			}
+		}
+	}
+	for _, node := range state.Nodes {
+		if contact := c.Catalog.GetContact(node.ID); !c.isLive(node.ID) {
+			risks = append(risks, admin.Problem{Description: fmt.Sprintf("node %d %v has sent no heartbeat for %v", node.ID, node.Roles, contact.Silence.Round(time.Second))})
+		} else if contact.Report.IsNearFull {
+			risks = append(risks, admin.Problem{Description: fmt.Sprintf("the disk of node %d is nearly full", node.ID)})
+		}
+	}
+	return append(outages, risks...)
+}
+
+// describeReplicaProblem returns "" for a replica that is leaving or in good order.
+func (c *controller) describeReplicaProblem(state *cluster.State, shard cluster.Shard, replica cluster.Replica) string {
+	node, statuses := replica.ID.GetNode(), c.observeShard(shard.ID).group.Replicas
+	index := slices.IndexFunc(statuses, func(status wire.ReplicaStatus) bool { return status.ID == replica.ID })
+	switch {
+	case replica.IsLeaving:
+		return ""
+	case c.isDead(node) && c.selectSpareNode(state, shard, replica.ID) == 0:
+		return fmt.Sprintf("has lost its replica on node %d, and no spare node can replace it; restart that node or start a new %s node", node, getHostRole(shard.ID))
+	case !c.isLive(node):
+		return fmt.Sprintf("lacks its replica on node %d, which is replaced once it has been down for %v", node, c.DeadNodeTimeout)
+	case index < 0 || !statuses[index].IsVoter:
+		return fmt.Sprintf("is building a new replica on node %d", node)
+	case !statuses[index].IsActive:
+		return fmt.Sprintf("does not hear from its replica on node %d", node)
+	}
+	return ""
+}
+
+// listAffectedTypes names the known types with keys on shard. The catalog holds no type.
+func listAffectedTypes(state *cluster.State, types []admin.Type, shard wire.ShardID) (names []string) {
+	for _, resourceType := range types {
+		if slices.Contains(resourceType.Shards, shard) {
+			if names = append(names, resourceType.Name); len(resourceType.Shards) > 1 {
+				names[len(names)-1] += " (in part)"
+			}
+		}
+	}
+	if slices.ContainsFunc(state.Routing, func(route keyspace.Route) bool {
+		return route.Shard == shard && state.GetLayout().FindSpanScope(route.Span).Type == ""
+	}) {
+		names = append(names, "any other type in its spans")
+	}
+	return names
+}

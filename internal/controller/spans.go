@@ -1,0 +1,118 @@
+package controller
+
+import (
+	"slices"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/catalog"
+	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/controller/balancer"
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/keyspace"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+const minPlanInterval = 10 * time.Millisecond
+
+// placeSpans starts the moves that the rules, shard removals and the balancer call for.
+func (c *controller) placeSpans(task *eventloop.Task) {
+	c.reconcileForever(task, minPlanInterval, func(task *eventloop.Task) {
+		c.planLock.acquire(task)
+		defer c.planLock.release()
+		if state := c.View.GetState(); len(state.Routing) == 0 || state.IsIngesting {
+			return
+		}
+		c.abortForbiddenMoves(task)
+		c.removeDrainedShards(task)
+		c.startPlannedMoves(task)
+		c.mergeRoutes(task)
+	})
+}
+
+func convertRules(rules []cluster.PlacementRule) (converted balancer.Rules) {
+	for _, rule := range rules {
+		if rule.SpreadCount > 0 {
+			converted.Spreads = append(converted.Spreads, balancer.Spread{Span: rule.GetSpan(), ShardCount: rule.SpreadCount})
+		} else {
+			converted.Pins = append(converted.Pins, balancer.Pin{Span: rule.GetSpan(), Shards: rule.Shards, IsReserved: rule.IsExclusive})
+		}
+	}
+	return converted
+}
+
+func (c *controller) startPlannedMoves(task *eventloop.Task) {
+	state, now := c.View.GetState(), c.loop.GetTime()
+	input := balancer.Input{
+		Layout: state.GetLayout(), Routing: state.Routing, Rules: convertRules(state.Rules), Profile: c.usage.profile,
+		IsBalancing: state.Settings.IsBalancerEnabled && c.usage.isComplete(),
+	}
+	input.RecentMoves, input.IsRebalancing = c.listRecentMoves()
+	for _, shard := range listDataShards(state) {
+		observation := c.observeShard(shard.ID)
+		input.Shards = append(input.Shards, balancer.Shard{
+			ID: shard.ID, IsAvailable: observation.hasLeader(), IsDraining: shard.IsDraining, IsNearFull: observation.usage.IsNearFull,
+			IsBusy: state.FindActiveMove(shard.ID) != nil || observation.isBackingOff(now),
+		})
+		// The keys of a shard that was never measured would look empty.
+		input.IsBalancing = input.IsBalancing && (observation.hasUsage || !observation.hasLeader())
+	}
+	for _, move := range state.Moves {
+		if move.Phase == cluster.MoveCopying {
+			input.ActiveMoves = append(input.ActiveMoves, convertMove(move))
+		}
+	}
+	var moves []balancer.Move
+	task.RunInBackground(func() { moves = balancer.Plan(input) })
+	for _, move := range moves {
+		c.tryCommand(task, catalog.StartMove{Span: move.Span, Source: move.Source, Destination: move.Destination, Reason: move.Reason})
+	}
+}
+
+// abortForbiddenMoves aborts the moves whose destination a later command has excluded.
+func (c *controller) abortForbiddenMoves(task *eventloop.Task) {
+	state := c.View.GetState()
+	for _, move := range state.Moves {
+		if move.Phase != cluster.MoveCopying {
+			continue
+		}
+		violations := convertRules(state.Rules).ListViolations(state.Routing.Assign(move.Span, move.Destination))
+		if state.FindShard(move.Destination).IsDraining || slices.ContainsFunc(violations, func(route keyspace.Route) bool { return route.Overlaps(move.Span) }) {
+			c.tryCommand(task, catalog.DecideMove{Move: move.ID, Phase: cluster.MoveAborted})
+		}
+	}
+}
+
+func (c *controller) removeDrainedShards(task *eventloop.Task) {
+	state := c.View.GetState()
+	for _, shard := range listDataShards(state) {
+		move := state.FindActiveMove(shard.ID)
+		// A source keeps its copy until the destination has activated.
+		isNeeded := move != nil && (move.Phase == cluster.MoveCopying || (move.Phase == cluster.MoveCommitted && !move.IsDestinationFinished))
+		if shard.IsDraining && !isNeeded && countRoutes(state, shard.ID) == 0 {
+			c.tryCommand(task, catalog.RemoveShard{Shard: shard.ID})
+		}
+	}
+}
+
+func countRoutes(state *cluster.State, shard wire.ShardID) (count int) {
+	for _, route := range state.Routing {
+		if route.Shard == shard {
+			count++
+		}
+	}
+	return count
+}
+
+// mergeRoutes removes the boundaries between routes of one shard that no rule needs.
+func (c *controller) mergeRoutes(task *eventloop.Task) {
+	state := c.View.GetState()
+	isRuleBound := map[string]bool{}
+	for _, rule := range state.Rules {
+		isRuleBound[rule.GetSpan().Start], isRuleBound[rule.GetSpan().End] = true, true
+	}
+	for index, route := range state.Routing[1:] {
+		if previous := state.Routing[index]; previous.Shard == route.Shard && !isRuleBound[route.Start] {
+			c.tryCommand(task, catalog.MergeRoutes{Span: keyspace.Span{Start: previous.Start, End: route.End}})
+		}
+	}
+}
