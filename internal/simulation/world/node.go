@@ -13,18 +13,22 @@ type Node struct {
 	Loop *eventloop.Loop
 	// HaltError is the argument of Halt, if the node stopped itself.
 	HaltError error
+	// MaxDiskDelay bounds a further delay before each piece of background work.
+	MaxDiskDelay time.Duration
 
 	world       *World
 	origin      time.Duration
 	isDown      bool
+	isDetached  bool
+	isBatching  bool // the end of the current batch is scheduled
 	pausedUntil time.Duration
 	wakeTime    time.Duration // earliest scheduled FinishBatch for timers, or zero
 }
 
-// StartNode starts a process with the given ID, after crashing any earlier one. Set up its
-// components inside Run.
+// StartNode starts a process with the given ID, after crashing any earlier one that is not
+// detached. Set up its components inside Run.
 func (w *World) StartNode(id wire.NodeID) *Node {
-	if previous := w.nodes[id]; previous != nil {
+	if previous := w.nodes[id]; previous != nil && !previous.isDetached {
 		previous.Crash()
 	}
 	node := &Node{world: w, origin: w.now}
@@ -44,7 +48,22 @@ func (n *Node) Run(callback func()) {
 		w.Schedule(n.pausedUntil-w.now, func() { n.Run(callback) })
 		return
 	}
-	callback()
+	if callback(); n.isBatching {
+		return
+	}
+	if w.BatchRate == 0 || w.Random.Float64() >= w.BatchRate {
+		n.finishBatch()
+		return
+	}
+	n.isBatching = true
+	w.Schedule(w.DrawDuration(0, w.MaxLatency), func() {
+		n.isBatching = false
+		n.Run(func() {})
+	})
+}
+
+func (n *Node) finishBatch() {
+	w := n.world
 	deadline, hasDeadline := n.Loop.FinishBatch()
 	if wakeTime := max(deadline+n.origin, w.now); hasDeadline && (n.wakeTime == 0 || wakeTime < n.wakeTime) {
 		n.wakeTime = wakeTime
@@ -63,6 +82,10 @@ func (n *Node) Crash() {
 	n.Loop.Close()
 }
 
+// Detach makes the node look crashed to all others, and ends any pause. Its timers and background
+// work continue until Crash, so that it can release its resources.
+func (n *Node) Detach() { n.isDetached, n.pausedUntil, n.MaxDiskDelay = true, 0, 0 }
+
 // IsDown reports whether the node has crashed or halted.
 func (n *Node) IsDown() bool { return n.isDown }
 
@@ -74,7 +97,7 @@ func (n *Node) GetTime() time.Duration { return n.world.now - n.origin }
 
 // Send implements eventloop.Driver.
 func (n *Node) Send(to wire.NodeID, envelope wire.Envelope) {
-	if !n.isDown {
+	if !n.isDown && !n.isDetached {
 		n.world.transmit(n, to, envelope)
 	}
 }
@@ -82,7 +105,7 @@ func (n *Node) Send(to wire.NodeID, envelope wire.Envelope) {
 // RunInBackground implements eventloop.Driver.
 func (n *Node) RunInBackground(work, done func()) {
 	w := n.world
-	w.Schedule(w.DrawDuration(0, w.MaxBackgroundTime), func() {
+	w.Schedule(w.DrawDuration(0, w.MaxBackgroundTime+n.MaxDiskDelay), func() {
 		n.Run(func() {
 			work()
 			w.Schedule(w.DrawDuration(0, w.MaxBackgroundTime), func() { n.Run(done) })

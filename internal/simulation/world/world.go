@@ -23,6 +23,9 @@ type Conditions struct {
 	MaxDelay  time.Duration
 	// MaxBackgroundTime bounds the delay before background work, and again after it.
 	MaxBackgroundTime time.Duration
+	// BatchRate is the probability that a node finishes its batch up to MaxLatency after an event
+	// instead of immediately, so that further events join the batch.
+	BatchRate float64
 }
 
 // World is a simulated cluster. It is not safe for concurrent use.
@@ -33,6 +36,9 @@ type World struct {
 	Logger *slog.Logger
 	// Filter, if set, drops each message for which it returns false.
 	Filter func(from, to wire.NodeID, message wire.Message) bool
+	// GetExtraDelay, if set, returns a further delay for each message that passed Filter. Later
+	// messages overtake one whose result is positive.
+	GetExtraDelay func(from, to wire.NodeID, message wire.Message) time.Duration
 
 	now          time.Duration
 	events       eventHeap
@@ -100,7 +106,7 @@ func (w *World) transmit(from *Node, to wire.NodeID, envelope wire.Envelope) {
 	data := wire.Append(nil, &envelope)
 	deliver := func() {
 		recipient := w.nodes[to]
-		if recipient == nil || recipient.isDown {
+		if recipient == nil || recipient.isDown || recipient.isDetached {
 			from.Run(func() { from.Loop.DeliverDisconnect(to) })
 			return
 		}
@@ -110,7 +116,11 @@ func (w *World) transmit(from *Node, to wire.NodeID, envelope wire.Envelope) {
 		}
 		recipient.Run(func() { recipient.Loop.Deliver(id, received) })
 	}
-	w.Schedule(w.drawLatency(id, to), deliver)
+	var extraDelay time.Duration
+	if id != to && w.GetExtraDelay != nil {
+		extraDelay = w.GetExtraDelay(id, to, envelope.Message)
+	}
+	w.Schedule(w.drawLatency(id, to)+extraDelay, deliver)
 	if w.Random.Float64() < w.DuplicationRate {
 		w.Schedule(w.drawLatency(id, to)+w.DrawDuration(0, w.MaxDelay), deliver)
 	}
