@@ -1,0 +1,32 @@
+package node
+
+import (
+	"errors"
+
+	"github.com/rovana-cloud/kshard/internal/catalog"
+	"github.com/rovana-cloud/kshard/internal/controller"
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/gateway"
+	"github.com/rovana-cloud/kshard/internal/sequencer"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+// revisionSource implements watch.RevisionSource.
+type revisionSource struct{ *sequencer.Client }
+
+func (s revisionSource) FetchRevision(done func(wire.Revision)) {
+	s.Allocate(0, func(result sequencer.Range) { done(result.Last) })
+}
+
+func (n *Node) compactHistory(task *eventloop.Task, revision wire.Revision) error {
+	err := n.Catalog.Compact(task, revision)
+	if errors.Is(err, catalog.ErrAlreadyCompacted) {
+		return gateway.ErrCompacted
+	}
+	return err
+}
+
+// CallAdmin passes an encoded admin.Request to the controller and returns the encoded admin.Response.
+func (n *Node) CallAdmin(task *eventloop.Task, payload []byte) ([]byte, error) {
+	return controller.ForwardAdminCall(task, n.Catalog, payload), nil
+}

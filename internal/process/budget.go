@@ -1,0 +1,79 @@
+package process
+
+import (
+	"fmt"
+	"os"
+	"runtime/debug"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/config"
+)
+
+// MinMemoryLimit is the smallest memory budget of a node.
+const MinMemoryLimit = 256 << 20
+
+const (
+	minCacheSize   = 1 << 20
+	maxBallastSize = 128 << 20
+	// expectedMemTableCount is the number of memtables that a storage node is assumed to hold.
+	expectedMemTableCount = 12
+)
+
+// memoryBudget divides a node's memory. All fields are bytes. The shares sum to about two thirds
+// of limit; the rest is for connections, messages in flight and garbage.
+type memoryBudget struct {
+	limit int64
+
+	blockCache, valueCache, memTable, logCache int64
+	lists, watchBuffer, pendingRequests        int64
+	// offHeap is what Pebble may allocate outside the Go heap.
+	offHeap int64
+}
+
+// divideMemory sizes the caches and buffers of self. A cacheSize of zero selects the default.
+func divideMemory(limit, cacheSize int64, self *config.Node) (memoryBudget, error) {
+	if limit < MinMemoryLimit {
+		return memoryBudget{}, fmt.Errorf("--memory-limit is %s; use at least %s", formatSize(limit), formatSize(MinMemoryLimit))
+	}
+	if cacheSize != 0 && (cacheSize < minCacheSize || cacheSize > limit/2) {
+		return memoryBudget{}, fmt.Errorf("--cache-size is %s; use %s to half of --memory-limit, which is %s",
+			formatSize(cacheSize), formatSize(minCacheSize), formatSize(limit))
+	}
+	share, budget := limit, memoryBudget{limit: limit}
+	if self.HasRole(cluster.RoleStorage) && self.HasRole(cluster.RoleGateway) {
+		share /= 2
+	}
+	if self.HasRole(cluster.RoleGateway) {
+		budget.lists, budget.watchBuffer, budget.pendingRequests = share/4, min(share/16, 1<<30), min(share/4, 1<<30)
+	}
+	budget.blockCache, budget.valueCache, budget.memTable, budget.logCache = 8<<20, minCacheSize, 4<<20, 4<<20
+	if self.HasRole(cluster.RoleStorage) {
+		if cacheSize == 0 {
+			cacheSize = share / 5 * 2
+		}
+		budget.blockCache, budget.valueCache = cacheSize/2, cacheSize/2
+		budget.memTable, budget.logCache = min(share/5/expectedMemTableCount, 64<<20), min(share/32, 64<<20)
+		budget.offHeap = budget.blockCache + expectedMemTableCount*budget.memTable
+	}
+	return budget, nil
+}
+
+func formatSize(size int64) string { return humanize.IBytes(uint64(size)) }
+
+// configureGarbageCollector sets the runtime's soft memory limit unless GOMEMLIMIT does. The
+// caller must keep the result reachable: it is never touched, so it takes no physical memory, but
+// it counts as live heap and so keeps a small heap from being collected hundreds of times a second.
+func (b memoryBudget) configureGarbageCollector() (ballast []byte) {
+	if os.Getenv("GOMEMLIMIT") != "" {
+		return nil
+	}
+	ballast = make([]byte, min(b.limit/8, maxBallastSize))
+	heapLimit := b.limit + int64(len(ballast))
+	if isCgoEnabled {
+		heapLimit -= b.offHeap
+	}
+	debug.SetMemoryLimit(heapLimit)
+	return ballast
+}

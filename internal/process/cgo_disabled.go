@@ -1,0 +1,5 @@
+//go:build !cgo
+
+package process
+
+const isCgoEnabled = false
