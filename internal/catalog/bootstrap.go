@@ -65,7 +65,7 @@ func (c *Client) handleProbe(caller eventloop.Caller, _ *probeRequest) {
 // bootstrapCluster creates or adopts the founding record, and then the founding catalog replica.
 // It ends as soon as the node has seen a state, which from then on determines its replicas.
 func (c *Client) bootstrapCluster(task *eventloop.Task) {
-	host, startTime := c.options.Host, c.loop.GetTime()
+	host := c.options.Host
 	for delay := probeInterval; c.clusterID == 0; {
 		disk := host.GetDisk()
 		if disk == 0 {
@@ -73,7 +73,7 @@ func (c *Client) bootstrapCluster(task *eventloop.Task) {
 			continue
 		}
 		if c.founding == nil {
-			founding := c.findFounding(task, startTime)
+			founding := c.findFounding(task)
 			if founding == nil {
 				task.Sleep(delay)
 				delay = min(delay+probeInterval/5, maxRetryDelay)
@@ -95,7 +95,7 @@ func (c *Client) bootstrapCluster(task *eventloop.Task) {
 
 // findFounding returns a peer's founding record that names this node's disk, or a new record if
 // this node must found the cluster, or nil.
-func (c *Client) findFounding(task *eventloop.Task, startTime time.Duration) *foundCluster {
+func (c *Client) findFounding(task *eventloop.Task) *foundCluster {
 	coordinators := c.options.Coordinators
 	founding := &foundCluster{ClusterID: c.loop.Random.Uint64()>>11 | 1, KeyPrefix: c.options.KeyPrefix, Settings: c.options.Settings}
 	var missing []wire.NodeID
@@ -109,7 +109,7 @@ func (c *Client) findFounding(task *eventloop.Task, startTime time.Duration) *fo
 			founding.Coordinators = append(founding.Coordinators, reply.Node)
 		}
 	}
-	uptime := c.loop.GetTime() - startTime
+	uptime := c.loop.GetTime() - c.startTime
 	isFounder := coordinators[0] == c.loop.ID && len(missing) == 0 && (len(c.options.OtherNodes) > 0 || uptime >= foundingDelay)
 	if isFounder && c.reportedClusterID == 0 {
 		c.probeNodes(task, c.options.OtherNodes)

@@ -119,3 +119,17 @@ func TestNodeRegistersNewDiskAndStaysRemoved(t *testing.T) {
 	c.RunFor(5 * time.Second)
 	require.Nil(t, gateway.view.GetState().FindNode(20))
 }
+
+func TestNodeJoinsThroughReplacedCoordinator(t *testing.T) {
+	c := newTestCluster(t, 1)
+	c.coordinators = []wire.NodeID{1}
+	gateway := c.startCluster()
+	c.waitUntil("node 2 is registered", c.startNode(2, cluster.RoleCoordinator).client.IsRegistered)
+	before := c.allocateRevision(gateway, 1)
+	c.replaceReplica(gateway, 1, 2)
+	c.waitUntil("node 1 has deleted its replica", func() bool { return c.nodes[1].client.machine == nil })
+
+	storage := c.startNode(20, cluster.RoleStorage)
+	c.waitUntil("node 20 is registered", storage.client.IsRegistered)
+	require.Greater(t, c.allocateRevision(storage, 1), before)
+}

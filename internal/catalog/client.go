@@ -56,9 +56,10 @@ func (o *Options) validate() error {
 
 // Client is a node's access to the catalog.
 type Client struct {
-	loop    *eventloop.Loop
-	view    *cluster.View
-	options Options
+	loop      *eventloop.Loop
+	view      *cluster.View
+	options   Options
+	startTime time.Duration
 	// changed is broadcast when the view or the disk changes.
 	changed eventloop.Signal
 
@@ -94,7 +95,7 @@ func NewClient(loop *eventloop.Loop, view *cluster.View, options Options) (*Clie
 	if err := options.validate(); err != nil {
 		return nil, err
 	}
-	c := &Client{loop: loop, view: view, options: options, lastRequestID: wire.RequestID{Session: loop.Random.Uint64()}}
+	c := &Client{loop: loop, view: view, options: options, startTime: loop.GetTime(), lastRequestID: wire.RequestID{Session: loop.Random.Uint64()}}
 	c.triggerPublish = loop.NewTrigger(c.publishLocalState)
 	if options.Host != nil {
 		if err := c.loadMembership(); err != nil {

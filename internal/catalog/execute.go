@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -11,9 +12,12 @@ import (
 
 const (
 	executeTimeout = 10 * time.Second
-	attemptTimeout = 500 * time.Millisecond
-	minRetryDelay  = 5 * time.Millisecond
-	maxRetryDelay  = 200 * time.Millisecond
+	// The timeout of an attempt grows with each one that expires, so that retries cannot keep an
+	// overloaded leader from finishing any.
+	minAttemptTimeout = 500 * time.Millisecond
+	maxAttemptTimeout = 2 * time.Second
+	minRetryDelay     = 5 * time.Millisecond
+	maxRetryDelay     = 200 * time.Millisecond
 )
 
 // Execute applies command at most once, through the catalog leader. Unless it returns
@@ -108,7 +112,7 @@ func (c *Client) sleepBeforeRetry(task *eventloop.Task, delay time.Duration) tim
 
 // callLeader sends request until the catalog leader answers with a Reply, or timeout passes.
 func callLeader[Reply wire.Message](c *Client, task *eventloop.Task, request wire.Message, timeout time.Duration) (Reply, error) {
-	deadline, delay := c.loop.GetTime()+timeout, minRetryDelay
+	deadline, delay, attemptTimeout := c.loop.GetTime()+timeout, minRetryDelay, minAttemptTimeout
 	// The rotation is independent of the hints, so that a stale hint cannot hide a coordinator.
 	target, rotation := c.leaderHint, c.leaderHint
 	if c.IsLeader() {
@@ -119,10 +123,13 @@ func callLeader[Reply wire.Message](c *Client, task *eventloop.Task, request wir
 			rotation = c.selectCoordinator(rotation)
 			target = rotation
 		}
-		message, _ := task.Call(target, request, min(attemptTimeout, deadline-c.loop.GetTime()))
+		message, err := task.Call(target, request, min(attemptTimeout, deadline-c.loop.GetTime()))
 		if reply, ok := message.(Reply); ok {
 			c.leaderHint = target
 			return reply, nil
+		}
+		if errors.Is(err, eventloop.ErrTimeout) {
+			attemptTimeout = min(attemptTimeout+minAttemptTimeout/2, maxAttemptTimeout)
 		}
 		if c.leaderHint == target {
 			c.leaderHint = 0

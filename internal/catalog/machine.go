@@ -5,6 +5,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/rovana-cloud/kshard/internal/cluster"
 	"github.com/rovana-cloud/kshard/internal/eventloop"
 	"github.com/rovana-cloud/kshard/internal/replication"
 	"github.com/rovana-cloud/kshard/internal/wire"
@@ -117,11 +118,15 @@ func (c *Client) announceLeader(current *leader) {
 
 func (c *Client) handlePoll(caller eventloop.Caller, request *pollRequest) {
 	c.noteCluster(request.ClusterID)
-	if c.machine == nil {
+	switch state := c.view.GetState(); {
+	case c.machine != nil:
+		c.machine.publisher.handlePoll(caller, request)
+	case request.Version == 0 && state.Version > 0:
+		// The configured coordinators may all have been replaced. The state names their successors.
+		c.loop.Reply(caller, &pollReply{Delta: delta{position: c.getPosition(), Records: diffStates(&cluster.State{}, state)}})
+	default:
 		c.refuseRequest(caller)
-		return
 	}
-	c.machine.publisher.handlePoll(caller, request)
 }
 
 func (c *Client) refuseRequest(caller eventloop.Caller) {

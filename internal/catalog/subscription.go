@@ -46,7 +46,8 @@ func (c *Client) startPolling() {
 func (c *Client) pollSource(task *eventloop.Task, index int, source wire.NodeID, isUrgent bool) bool {
 	request, timeout := &pollRequest{position: c.getPosition(), IsUrgent: isUrgent}, pollTimeout
 	if request.Version == 0 {
-		timeout = time.Second
+		// Leave a paused coordinator quickly at first, but let an overloaded one finish later.
+		timeout = min(timeout, max(time.Second, c.loop.GetTime()-c.startTime))
 	}
 	return eventloop.Await(task, func(resolve func(bool)) {
 		c.interruptPolls[index] = func() { resolve(false) }

@@ -32,9 +32,9 @@ type timeline struct {
 }
 
 // Code implements wire.Coder.
-func (m *timeline) Code(c *wire.Codec) {
-	wire.CodeInt(c, &m.Elapsed)
-	wire.CodeList(c, &m.Samples, (*sample).Code)
+func (l *timeline) Code(c *wire.Codec) {
+	wire.CodeInt(c, &l.Elapsed)
+	wire.CodeList(c, &l.Samples, (*sample).Code)
 }
 
 // findRevision returns the highest revision known to be at least age old, or zero.

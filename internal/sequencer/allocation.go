@@ -27,7 +27,6 @@ type allocation struct {
 	waiters []waiter
 
 	startTime   time.Duration
-	hasMajority bool
 	resendDelay time.Duration
 	// timer ends the hedge delay or else resends the requests.
 	timer *eventloop.Timer
@@ -43,7 +42,10 @@ type tally struct {
 	// counters holds a lower bound of each member's counter.
 	counters [cluster.MaxSequencerMembers]wire.Revision
 	// chosen is the candidate at the time of the hedge, or zero.
-	chosen wire.Revision
+	chosen      wire.Revision
+	hasMajority bool
+	// hasIdleHedgeDelay reports that the hedge was scheduled with idleHedgeDelay.
+	hasIdleHedgeDelay bool
 }
 
 func (t *tally) recordReply(index int, counter wire.Revision, isOffer bool) {

@@ -12,6 +12,9 @@ import (
 const (
 	// hedgeDelay is how long an allocation with a majority of offers waits for the remaining ones.
 	hedgeDelay = 4 * time.Millisecond
+	// idleHedgeDelay replaces hedgeDelay for a read while no other call waits behind it. A hedged
+	// read can report more than an idle store's last write; see journal/quorum-sequencer.md.
+	idleHedgeDelay = 20 * time.Millisecond
 	// minPacingDelay is the shortest wait that is worth a timer.
 	minPacingDelay = 500 * time.Microsecond
 	minResendDelay = 10 * time.Millisecond
@@ -90,6 +93,9 @@ func NewClient(loop *eventloop.Loop, view *cluster.View) *Client {
 // a majority of the members answers. Calls may complete out of order.
 func (c *Client) Allocate(count int, done func(Range)) {
 	c.waiters = append(c.waiters, waiter{count: count, done: done})
+	if a := c.collecting; a != nil && a.hasIdleHedgeDelay {
+		c.scheduleHedge(a)
+	}
 	c.triggerStart()
 }
 
@@ -129,7 +135,7 @@ func (c *Client) startAllocation(a *allocation) {
 
 // restartAllocation discards all replies, and asks the members of the current epoch.
 func (c *Client) restartAllocation(a *allocation) {
-	a.tally, a.startTime, a.hasMajority = tally{memberCount: len(c.members)}, c.loop.GetTime(), false
+	a.tally, a.startTime = tally{memberCount: len(c.members)}, c.loop.GetTime()
 	a.resendDelay = min(minResendDelay+2*c.majorityLatency, maxResendDelay)
 	c.sendRequests(a)
 }
@@ -210,9 +216,17 @@ func (c *Client) advanceAllocation(a *allocation) {
 	case (a.offered | c.suspected).countMembers() == len(c.members):
 		c.hedgeAllocation(a)
 	case isFirstMajority:
-		a.timer.Stop()
-		a.timer = c.loop.RunAfter(hedgeDelay, func() { c.hedgeAllocation(a) })
+		c.scheduleHedge(a)
 	}
+}
+
+func (c *Client) scheduleHedge(a *allocation) {
+	delay := hedgeDelay
+	if a.hasIdleHedgeDelay = a.count == 0 && len(c.waiters) == 0; a.hasIdleHedgeDelay {
+		delay = idleHedgeDelay
+	}
+	a.timer.Stop()
+	a.timer = c.loop.RunAfter(delay, func() { c.hedgeAllocation(a) })
 }
 
 // hedgeAllocation stops waiting for offers. The choice is final even if a later offer would allow

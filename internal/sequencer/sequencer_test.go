@@ -37,6 +37,34 @@ func TestIdleReadReportsLastWrite(t *testing.T) {
 	}
 }
 
+func TestShortStallsDoNotMoveIdleReads(t *testing.T) {
+	c := newTestCluster(t, 1, 3)
+	c.startMembers(1, 2, 3)
+	writer, reader, jumpCount := c.startNode(10, 0), c.startNode(11, 0), 0
+	for range 1000 {
+		written, _ := c.allocateRevisions(writer, 1)
+		c.nodes[1+c.Random.IntN(3)].Pause(c.DrawDuration(0, 15*time.Millisecond))
+		if current, _ := c.allocateRevisions(reader, 0); current != written {
+			jumpCount++
+		}
+		c.RunFor(15 * time.Millisecond)
+	}
+	require.Zero(t, jumpCount)
+}
+
+func TestWaitingCallerShortensIdleHedgeDelay(t *testing.T) {
+	c := newTestCluster(t, 1, 3)
+	c.startMembers(1, 2, 3)
+	node := c.startNode(10, 0)
+	c.allocateRevisions(node, 1)
+	c.nodes[1].Pause(time.Hour)
+	node.Run(func() { node.client.Allocate(0, func(Range) {}) })
+	c.RunFor(2 * time.Millisecond)
+	require.True(t, node.client.collecting.hasIdleHedgeDelay)
+	_, latency := c.allocateRevisions(node, 1)
+	require.LessOrEqual(t, latency, hedgeDelay+4*c.MaxLatency)
+}
+
 func TestConcurrentCallersShareOneAllocation(t *testing.T) {
 	c := newTestCluster(t, 1, 3)
 	c.startMembers(1, 2, 3)
@@ -64,8 +92,12 @@ func TestFailedMemberDelaysOnlyOneAllocation(t *testing.T) {
 		"crash": func(c *testCluster) { c.nodes[2].Crash() },
 		"pause": func(c *testCluster) { c.nodes[2].Pause(time.Hour) },
 		"slow": func(c *testCluster) {
-			for index := range time.Duration(20) {
-				c.Schedule(index*20*time.Millisecond, func() { c.nodes[2].Pause(19900 * time.Microsecond) })
+			c.Filter = func(from, to wire.NodeID, message wire.Message) bool {
+				if from == 2 {
+					recipient := c.nodes[to]
+					c.Schedule(20*time.Millisecond, func() { recipient.Run(func() { recipient.Loop.Deliver(from, wire.Envelope{Message: message}) }) })
+				}
+				return from != 2
 			}
 		},
 	} {
@@ -82,8 +114,7 @@ func TestFailedMemberDelaysOnlyOneAllocation(t *testing.T) {
 					delayedCount++
 				}
 			}
-			// The slow member answers in time once every 20 ms, which ends the suspicion.
-			require.LessOrEqual(t, delayedCount, map[string]int{"crash": 0, "pause": 1, "slow": 15}[name])
+			require.LessOrEqual(t, delayedCount, 1)
 		})
 	}
 }
@@ -129,6 +160,46 @@ func TestEpochChangeNeedsMajorityOfOriginalDisks(t *testing.T) {
 	c.startNode(2, 1)
 	c.waitUntil(c.nodes[1].member.IsServing)
 	require.Equal(t, uint64(2), c.state.Sequencer.Epoch)
+}
+
+func TestOldEpochCannotCompleteAfterNewOne(t *testing.T) {
+	c := newTestCluster(t, 1, 3)
+	c.startMembers(1, 2, 3)
+	stale := c.startNode(10, 0)
+	// These nodes receive no further state from the catalog.
+	c.nodes[1], c.nodes[2], c.nodes[3], c.nodes[10] = nil, nil, nil, nil
+	for index := range 3 {
+		c.setReplica(index, c.startNode(wire.NodeID(4+index), 1).Loop.ID, 1)
+	}
+	c.startEpochChanges(20)
+	c.waitUntil(c.nodes[4].member.IsServing)
+	written, _ := c.allocateRevisions(c.startNode(11, 0), 1)
+
+	var current wire.Revision
+	stale.Run(func() { stale.client.Allocate(0, func(result Range) { current = result.Last }) })
+	c.RunFor(time.Second)
+	require.Zero(t, current)
+	stale.Run(func() { stale.view.Publish(c.state) })
+	c.waitUntil(func() bool { return current != 0 })
+	require.Equal(t, written, current)
+}
+
+func TestRepliesOfDifferentEpochsDoNotCombine(t *testing.T) {
+	c := newTestCluster(t, 1, 3)
+	node := c.startNode(10, 0)
+	var current wire.Revision
+	node.Run(func() { node.client.Allocate(0, func(result Range) { current = result.Last }) })
+	deliver := func(from wire.NodeID, message wire.Message) {
+		node.Run(func() { node.Loop.Deliver(from, wire.Envelope{Message: message}) })
+	}
+	id := node.client.lastAllocationID
+	deliver(1, &allocateReply{Epoch: 1, Allocation: id, Counter: 50})
+	deliver(2, &allocateRefusal{Epoch: 2, Members: []wire.NodeID{1, 2, 4}})
+	deliver(1, &allocateReply{Epoch: 1, Allocation: id, Counter: 50})
+	deliver(2, &allocateReply{Epoch: 2, Allocation: id, Counter: 50})
+	require.Zero(t, current)
+	deliver(4, &allocateReply{Epoch: 2, Allocation: id, Counter: 50})
+	require.Equal(t, wire.Revision(50), current)
 }
 
 func TestPacingBoundsMemberLoad(t *testing.T) {
