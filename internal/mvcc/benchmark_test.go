@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/keyspace"
@@ -36,7 +37,7 @@ func openBenchmarkStore(b *testing.B) *benchmarkStore {
 	blockCache := pebble.NewCache(256 << 20)
 	defer blockCache.Unref()
 	options := NewPebbleOptions(blockCache, 64<<20)
-	options.DisableWAL, options.Logger = true, silentLogger{pebble.DefaultLogger}
+	options.FS, options.DisableWAL, options.Logger = NewBufferedFS(vfs.Default), true, silentLogger{pebble.DefaultLogger}
 	db, err := pebble.Open(b.TempDir(), options)
 	require.NoError(b, err)
 	store, err := Open(db, Options{Layout: keyspace.Layout{Prefix: keyspace.DefaultPrefix}, Cache: NewCache(128 << 20)})

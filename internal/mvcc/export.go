@@ -76,24 +76,30 @@ func exportVersions(v *view, chunk *Chunk, cursor []byte, through wire.Revision,
 	if err != nil {
 		return nil, err
 	}
-	var values arena
+	var loader valueLoader
 	byteCount := 0
 	for versions.SeekLT(cursor); versions.Valid(); versions.Prev() {
 		if versions.getRevision() > through {
 			byteCount += itemOverhead
 		} else {
-			version, err := versions.copyVersion(versions.getUserKey(), &values)
+			version, err := loader.addVersion(versions, len(chunk.Versions))
 			if err != nil {
 				return nil, err
 			}
 			chunk.Versions = append(chunk.Versions, version)
-			byteCount += getItemSize(&version.KeyValue)
+			byteCount += itemOverhead + len(version.Key) + versions.getValueSize()
 		}
 		if byteCount >= maxBytes {
-			return append(next, versions.Key()...), nil
+			next = append(next, versions.Key()...)
+			break
 		}
 	}
-	return nil, versions.Error()
+	if err := versions.Error(); err != nil {
+		return nil, err
+	}
+	return next, loader.loadValues(func(index int, value []byte, request wire.RequestID) {
+		chunk.Versions[index].Value, chunk.Versions[index].Request = value, request
+	})
 }
 
 // ExportChanges returns the versions of span in (after, reached], in revision order. reached is

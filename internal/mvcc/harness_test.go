@@ -33,7 +33,7 @@ func newTestStore(t require.TestingT, blockKeyCount int, cache *Cache) *testStor
 
 func (s *testStore) openDatabase() {
 	options := NewPebbleOptions(nil, 1<<20)
-	options.FS, options.DisableWAL, options.Logger = s.fs, true, silentLogger{pebble.DefaultLogger}
+	options.FS, options.DisableWAL, options.Logger = NewBufferedFS(s.fs), true, silentLogger{pebble.DefaultLogger}
 	db, err := pebble.Open("db", options)
 	require.NoError(s.t, err)
 	s.Store, err = Open(db, s.options)

@@ -119,7 +119,7 @@ func (s *Store) Scan(request *wire.ScanRequest) (reply *wire.ScanReply, err erro
 
 // readPage fills KeyValues and HasMore. With HasMore, versions is left on the next live key.
 func readPage(versions *versionIterator, request *wire.ScanRequest, reply *wire.ScanReply) (err error) {
-	var values arena
+	var loader valueLoader
 	remainingBytes := getByteLimit(request.MaxBytes)
 	for versions.First(); versions.skipToLive(request.Revision); versions.NextPrefix() {
 		if int64(len(reply.KeyValues)) >= request.Limit || remainingBytes <= 0 {
@@ -130,13 +130,17 @@ func readPage(versions *versionIterator, request *wire.ScanRequest, reply *wire.
 		if request.KeysOnly {
 			version.KeyValue, err = versions.readMetadata(versions.getUserKey())
 		} else {
-			version, err = versions.copyVersion(versions.getUserKey(), &values)
+			version, err = loader.addVersion(versions, len(reply.KeyValues))
+			remainingBytes -= versions.getValueSize()
 		}
 		if err != nil {
 			return err
 		}
-		remainingBytes -= getItemSize(&version.KeyValue)
+		remainingBytes -= itemOverhead + len(version.Key)
 		reply.KeyValues = append(reply.KeyValues, version.KeyValue)
 	}
-	return versions.Error()
+	if err := versions.Error(); err != nil {
+		return err
+	}
+	return loader.loadValues(func(index int, value []byte, _ wire.RequestID) { reply.KeyValues[index].Value = value })
 }

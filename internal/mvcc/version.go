@@ -128,15 +128,20 @@ func (i *versionIterator) readVersion(key string) (version wire.StoredVersion, e
 	if err != nil {
 		return version, err
 	}
+	version.Value, version.Request, err = decodeValue(stored)
+	return version, err
+}
+
+// decodeValue splits the Pebble value of a version. value aliases stored.
+func decodeValue(stored []byte) (value []byte, request wire.RequestID, err error) {
 	if len(stored) < requestSize {
-		return version, errCorrupt
+		return nil, request, errCorrupt
 	}
-	version.Request.Session = binary.LittleEndian.Uint64(stored)
-	version.Request.Number = binary.LittleEndian.Uint64(stored[8:])
 	if len(stored) > requestSize {
-		version.Value = stored[requestSize:]
+		value = stored[requestSize:]
 	}
-	return version, nil
+	request = wire.RequestID{Session: binary.LittleEndian.Uint64(stored), Number: binary.LittleEndian.Uint64(stored[8:])}
+	return value, request, nil
 }
 
 // copyVersion returns the current version with its Value copied into values.
