@@ -1,0 +1,284 @@
+package gateway_test
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/catalog"
+	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/etcdwire"
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/gateway"
+	"github.com/rovana-cloud/kshard/internal/keyspace"
+	"github.com/rovana-cloud/kshard/internal/node"
+	"github.com/rovana-cloud/kshard/internal/payload"
+	"github.com/rovana-cloud/kshard/internal/simulation/world"
+	"github.com/rovana-cloud/kshard/internal/watch"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+const (
+	coordinatorID  wire.NodeID = 1
+	gatewayID      wire.NodeID = 2
+	firstStorageID wire.NodeID = 3
+	shardCount                 = 3
+	namespaceCount             = 4
+	timeout                    = time.Minute
+)
+
+var typeSpan = keyspace.NewPrefixSpan("/registry/secrets/")
+
+func getNamespaceSpan(index int) keyspace.Span {
+	return keyspace.NewPrefixSpan(fmt.Sprintf("%sn%d/", typeSpan.Start, index))
+}
+
+// simulatedCluster runs real nodes, with namespace i on shard i for i in 1 to shardCount. It records
+// every acknowledged write, as the reference for lists and watches.
+type simulatedCluster struct {
+	*world.World
+	t           *testing.T
+	gatewayNode *world.Node
+	components  *node.Node
+	gateway     *gateway.Gateway
+	nodes       map[wire.NodeID]*world.Node
+
+	changes           []wire.KeyValue
+	pendingWriteCount int
+}
+
+func startCluster(t *testing.T, seed uint64, storageNodeCount int, options gateway.Options) *simulatedCluster {
+	c := &simulatedCluster{World: world.New(seed), t: t, nodes: map[wire.NodeID]*world.Node{}}
+	c.Logger = slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn}))
+	records := []cluster.Node{
+		{ID: coordinatorID, Roles: []cluster.Role{cluster.RoleCoordinator}}, {ID: gatewayID, Roles: []cluster.Role{cluster.RoleGateway}},
+	}
+	for index := range storageNodeCount {
+		records = append(records, cluster.Node{ID: firstStorageID + wire.NodeID(index), Roles: []cluster.Role{cluster.RoleStorage}})
+	}
+	for index := range records {
+		records[index].PeerAddress = fmt.Sprintf("node%d:1", records[index].ID)
+	}
+	settings := cluster.Settings{ReplicaCount: 3, InitialShardCount: shardCount, InitialStorageNodeCount: storageNodeCount}
+	for _, record := range records {
+		process := c.StartNode(record.ID)
+		c.nodes[record.ID] = process
+		process.Run(func() {
+			started, err := node.Start(process.Loop, node.Options{
+				Nodes: records, KeyPrefix: keyspace.DefaultPrefix, Settings: settings, FS: vfs.NewMem(), Directory: "/data", Gateway: options,
+			})
+			require.NoError(t, err)
+			if record.ID == gatewayID {
+				c.gatewayNode, c.components, c.gateway = process, started, started.Gateway
+			}
+		})
+	}
+	t.Cleanup(func() {
+		for _, process := range c.nodes {
+			require.NoError(t, process.HaltError)
+		}
+		c.Close()
+	})
+	c.waitUntil("the gateway is ready", c.gateway.IsReady)
+	for shard := wire.ShardID(2); shard <= shardCount; shard++ {
+		span := getNamespaceSpan(int(shard))
+		c.startMove(span, shard)
+		c.waitUntil("the move has committed", func() bool { return c.findOwner(span) == shard })
+	}
+	return c
+}
+
+func (c *simulatedCluster) waitUntil(description string, condition func() bool) {
+	c.t.Helper()
+	require.True(c.t, c.RunUntil(timeout, condition), "timed out waiting until %s", description)
+}
+
+// callGateway runs start on the gateway's loop and returns what it passes to its callback.
+func callGateway[T any](c *simulatedCluster, start func(done func(T, error))) (result T, err error) {
+	isDone := false
+	c.gatewayNode.Run(func() { start(func(value T, callErr error) { result, err, isDone = value, callErr, true }) })
+	c.waitUntil("the gateway has answered", func() bool { return isDone })
+	return result, err
+}
+
+func (c *simulatedCluster) findOwner(span keyspace.Span) wire.ShardID {
+	return c.components.View.GetState().Routing.FindRoute(span.Start).Shard
+}
+
+func (c *simulatedCluster) startMove(span keyspace.Span, shard wire.ShardID) {
+	c.gatewayNode.Run(func() {
+		c.gatewayNode.Loop.StartTask(func(task *eventloop.Task) {
+			// The catalog refuses a move while either shard has another.
+			for ; c.findOwner(span) != shard; task.Sleep(50 * time.Millisecond) {
+				if _, err := c.components.Catalog.Execute(task, catalog.StartMove{Span: span, Source: c.findOwner(span), Destination: shard}); err == nil {
+					return
+				}
+			}
+		})
+	})
+}
+
+// startWrite puts a unique value, or deletes the key.
+func (c *simulatedCluster) startWrite(key string, mutation wire.Mutation) {
+	write := wire.Write{Key: key, Mutation: mutation}
+	if mutation == wire.MutationPut {
+		write.Value = payload.Encode(fmt.Appendf(nil, "%0500d", c.Random.Uint64()))
+	}
+	c.pendingWriteCount++
+	c.gatewayNode.Run(func() {
+		c.gateway.Write(write, func(reply *wire.WriteReply, err error) {
+			c.pendingWriteCount--
+			require.NoError(c.t, err)
+			if mutation == wire.MutationPut || reply.Previous.IsLive() {
+				change := wire.KeyValue{Key: key, Value: write.Value, ModRevision: reply.Revision}
+				index, _ := slices.BinarySearchFunc(c.changes, change, func(a, b wire.KeyValue) int { return cmp.Compare(a.ModRevision, b.ModRevision) })
+				c.changes = slices.Insert(c.changes, index, change)
+			}
+		})
+	})
+}
+
+func (c *simulatedCluster) waitForWrites() {
+	c.waitUntil("all writes are acknowledged", func() bool { return c.pendingWriteCount == 0 })
+}
+
+func (c *simulatedCluster) write(key string, mutation wire.Mutation) wire.Revision {
+	c.startWrite(key, mutation)
+	c.waitForWrites()
+	return c.getLastRevision()
+}
+
+func (c *simulatedCluster) getLastRevision() wire.Revision {
+	if len(c.changes) == 0 {
+		return 0
+	}
+	return c.changes[len(c.changes)-1].ModRevision
+}
+
+func (c *simulatedCluster) compact(revision wire.Revision) error {
+	_, err := callGateway(c, func(done func(wire.Revision, error)) { c.gateway.Compact(revision, done) })
+	return err
+}
+
+// startList passes done the list as one chunk. The client takes readTime for each chunk.
+func (c *simulatedCluster) startList(request gateway.ListRequest, readTime time.Duration, done func(*gateway.Chunk, error)) {
+	var list *gateway.List
+	var keyValues []wire.KeyValue
+	list = c.gateway.StartList(request, func(chunk *gateway.Chunk, err error) {
+		if err != nil {
+			done(nil, err)
+		} else if keyValues = append(keyValues, chunk.KeyValues...); chunk.IsLast {
+			list.Close()
+			done(&gateway.Chunk{HeaderRevision: chunk.HeaderRevision, KeyValues: keyValues, Count: chunk.Count, HasMore: chunk.HasMore}, nil)
+		} else {
+			c.gatewayNode.Loop.RunAfter(readTime, list.Acknowledge)
+		}
+	})
+}
+
+func (c *simulatedCluster) list(request gateway.ListRequest) (*gateway.Chunk, error) {
+	return callGateway(c, func(done func(*gateway.Chunk, error)) { c.startList(request, time.Millisecond, done) })
+}
+
+func describeVersion(kv wire.KeyValue) string {
+	return fmt.Sprintf("%q@%d=%x", kv.Key, kv.ModRevision, kv.Value)
+}
+
+// checkList compares a result with the recorded writes, which must all have been acknowledged.
+func (c *simulatedCluster) checkList(request gateway.ListRequest, result *gateway.Chunk) {
+	require.GreaterOrEqual(c.t, result.HeaderRevision, request.Revision)
+	versions := map[string]wire.KeyValue{}
+	for _, change := range c.changes {
+		if change.ModRevision <= cmp.Or(request.Revision, result.HeaderRevision) && request.Span.ContainsKey(change.Key) {
+			if versions[change.Key] = change; change.Value == nil {
+				delete(versions, change.Key)
+			}
+		}
+	}
+	var expected, actual []string
+	for _, key := range slices.Sorted(maps.Keys(versions)) {
+		version := versions[key]
+		if request.IsKeysOnly {
+			version.Value = nil
+		}
+		if !request.IsCountOnly && (request.Limit == 0 || int64(len(expected)) < request.Limit) {
+			expected = append(expected, describeVersion(version))
+		}
+	}
+	for _, kv := range result.KeyValues {
+		actual = append(actual, describeVersion(kv))
+	}
+	require.Equal(c.t, expected, actual, "%+v", request)
+	require.EqualValues(c.t, len(versions), result.Count)
+	require.Equal(c.t, !request.IsCountOnly && len(expected) < len(versions), result.HasMore)
+}
+
+// recordedWatch is a watch on a stream of its own.
+type recordedWatch struct {
+	request watch.Request
+	stream  *watch.Stream
+	events  []*etcdwire.Event
+	// position is the revision that a client would resume after.
+	position, compactRevision wire.Revision
+}
+
+func (c *simulatedCluster) startWatch(span keyspace.Span, startRevision wire.Revision, readTime time.Duration) *recordedWatch {
+	w := &recordedWatch{request: watch.Request{Span: span, StartRevision: startRevision, WithPrevious: true}, position: startRevision - 1}
+	c.gatewayNode.Run(func() {
+		w.stream = c.gateway.OpenWatchStream(func(responses []etcdwire.WatchResponse, size int64) {
+			for _, response := range responses {
+				w.recordResponse(c.t, response)
+			}
+			c.gatewayNode.Loop.RunAfter(readTime, func() { w.stream.Acknowledge(size) })
+		})
+		w.stream.Create(w.request)
+	})
+	return w
+}
+
+func (w *recordedWatch) recordResponse(t *testing.T, response etcdwire.WatchResponse) {
+	switch {
+	case response.IsCreated:
+	case response.IsCanceled:
+		w.compactRevision = response.CompactRevision
+	case len(response.Events) == 0:
+		require.GreaterOrEqual(t, response.Header.Revision, w.position)
+		w.position = response.Header.Revision
+	}
+	for _, event := range response.Events {
+		require.Greater(t, event.Current.ModRevision, w.position, "an event follows a later event or progress response")
+		w.position, w.events = event.Current.ModRevision, append(w.events, event)
+	}
+}
+
+// checkWatch waits until the watch has expired or caught up, and compares its events and their
+// previous values with the recorded writes.
+func (c *simulatedCluster) checkWatch(w *recordedWatch) {
+	c.gatewayNode.Run(w.stream.RequestProgress)
+	c.waitUntil("the watch has caught up", func() bool { return w.position >= c.getLastRevision() || w.compactRevision != 0 })
+	var expected, actual []string
+	previous := map[string]wire.KeyValue{}
+	for _, change := range c.changes {
+		if change.ModRevision >= w.request.StartRevision && change.ModRevision <= w.position && w.request.Span.ContainsKey(change.Key) {
+			expected = append(expected, describeVersion(change)+" after "+describeVersion(previous[change.Key]))
+		}
+		if previous[change.Key] = change; change.Value == nil {
+			delete(previous, change.Key)
+		}
+	}
+	for _, event := range w.events {
+		replaced := event.Previous
+		if !replaced.IsLive() {
+			replaced = wire.KeyValue{}
+		}
+		actual = append(actual, describeVersion(event.Current)+" after "+describeVersion(replaced))
+	}
+	require.Equal(c.t, expected, actual, "%+v", w.request)
+}
