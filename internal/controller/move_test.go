@@ -1,0 +1,127 @@
+package controller_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/admin"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+const podKey = "/registry/pods/default/web"
+
+var movePods = admin.MoveRequest{Target: admin.Target{Name: "pods"}, To: 2}
+
+// runUntilStep drops the messages of step, and returns when the first one has been sent.
+func (c *testCluster) runUntilStep(step wire.MoveStep, submit func()) (sender wire.NodeID) {
+	c.Filter = func(from, _ wire.NodeID, message wire.Message) bool {
+		request, isMove := message.(*wire.MoveRequest)
+		if isMove && request.Step == step {
+			sender = from
+		}
+		return !isMove || request.Step != step
+	}
+	submit()
+	require.True(c.t, c.RunUntil(waitTimeout, func() bool { return sender != 0 }))
+	c.Filter = nil
+	return sender
+}
+
+func TestSuccessorResumesAMoveAtEveryStep(t *testing.T) {
+	for step := wire.StepPrepare; step <= wire.StepRelease; step++ {
+		t.Run(fmt.Sprint("step ", step), func(t *testing.T) {
+			c := startCluster(t, 2, 3)
+			c.putKey(podKey, 10)
+			var goal admin.Goal
+			c.stopNode(c.runUntilStep(step, func() { goal = c.submitCommand(admin.MethodMove, movePods) }))
+			c.waitForGoal(goal)
+			require.EqualValues(t, 2, c.findOwner(podKey))
+			require.EqualValues(t, 1, c.nodes[gatewayID].View.GetState().LastMoveID, "the move was resumed, not repeated")
+			c.requireKey(podKey)
+		})
+	}
+}
+
+func TestFencedSourceDoesNotWaitForADeadDestination(t *testing.T) {
+	c := startCluster(t, 2, 6)
+	destinationNodes := c.getStatus().Shards[1].Replicas
+	var goal admin.Goal
+	c.runUntilStep(wire.StepConfirm, func() { goal = c.submitCommand(admin.MethodMove, movePods) })
+	fenceTime := c.GetTime()
+	for _, id := range destinationNodes {
+		c.processes[id].Pause(20 * time.Second)
+	}
+	c.putKey(podKey, 10)
+	require.Less(t, c.GetTime()-fenceTime, time.Second)
+	require.EqualValues(t, 1, c.findOwner(podKey))
+
+	var progress admin.Progress
+	require.NoError(t, c.callAdmin(admin.MethodProgress, goal, &progress))
+	require.Equal(t, []string{"shard 2 has no leader"}, progress.Obstacles)
+
+	c.waitForGoal(goal)
+	require.EqualValues(t, 2, c.findOwner(podKey))
+	c.requireKey(podKey)
+}
+
+func TestLaterCommandsAbortACopy(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		method  string
+		request any
+	}{
+		"cancel":              {admin.MethodCancel, admin.CancelRequest{Target: &movePods.Target}},
+		"another destination": {admin.MethodMove, admin.MoveRequest{Target: movePods.Target, To: 1}},
+		"destination removal": {admin.MethodRemoveShard, admin.ShardRequest{Shard: 2}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 2, 3)
+			c.options.Controller.MoveBytesPerSecond = 100 << 10
+			for _, configured := range c.options.Nodes {
+				c.startNode(configured.ID)
+			}
+			c.waitUntilHealthy()
+			for index := range 10 {
+				c.putKey(fmt.Sprint(podKey, index), 100<<10)
+			}
+			goal := c.submitCommand(admin.MethodMove, movePods)
+			c.waitUntil("the copy has begun", func() bool {
+				return slices.ContainsFunc(c.getStatus().Moves, func(move admin.Move) bool { return move.CopiedBytes > 0 })
+			})
+
+			require.NoError(t, c.callAdmin(testCase.method, testCase.request, nil))
+			require.ErrorContains(t, c.callAdmin(admin.MethodProgress, goal, nil), "cancelled, or replaced")
+			c.RunFor(time.Second)
+			require.False(t, slices.ContainsFunc(c.getStatus().Moves, func(move admin.Move) bool { return move.Destination == 2 }))
+			c.RunFor(15 * time.Second)
+			require.EqualValues(t, 1, c.findOwner(podKey))
+			c.requireKey(podKey + "9")
+		})
+	}
+}
+
+func TestClearedSplitOfAnEmptyTypeIsMerged(t *testing.T) {
+	c := startCluster(t, 3, 3)
+	spans := c.getStatus().Spans
+	c.waitForGoal(c.submitCommand(admin.MethodSplit, admin.SplitRequest{Target: movePods.Target, Parts: 3}))
+	require.NoError(t, c.callAdmin(admin.MethodClearRules, admin.ClearRulesRequest{}, nil))
+	require.Len(t, c.getStatus().Spans, len(spans)+3)
+	c.RunFor(5 * time.Minute)
+	c.waitUntil("one shard owns the type", func() bool {
+		status := c.getStatus()
+		return !slices.ContainsFunc(status.Types, func(resourceType admin.Type) bool { return len(resourceType.Shards) > 1 })
+	})
+}
+
+func TestRepeatedShardAdditionCreatesOneShard(t *testing.T) {
+	c := startCluster(t, 1, 3)
+	request := admin.AddShardRequest{Token: 7}
+	goal := c.submitCommand(admin.MethodAddShard, request)
+	c.stopNode(c.getStatus().Catalog.Leader)
+	require.Equal(t, goal, c.submitCommand(admin.MethodAddShard, request))
+	c.waitForGoal(goal)
+	require.Len(t, c.getStatus().Shards, 2)
+}
