@@ -77,7 +77,7 @@ func NewDefaultFile() *File {
 		Settings: Settings{
 			KeyPrefix: "/registry", MinRetention: defaults.MinRetention, MaxHistoryAge: defaults.MaxHistoryAge,
 			IsBalancerEnabled:      defaults.IsBalancerEnabled,
-			ProgressNotifyInterval: 10 * time.Minute, BookmarkInterval: time.Minute,
+			ProgressNotifyInterval: 5 * time.Second, BookmarkInterval: time.Minute,
 		},
 	}
 }
@@ -103,7 +103,7 @@ func Parse(data []byte) (*File, error) {
 		if err := decoder.Decode(&document); errors.Is(err, io.EOF) {
 			break
 		} else if err != nil {
-			return nil, err
+			return nil, fmt.Errorf("%w; the file must be plain YAML, indented with ordinary spaces and no tabs", err)
 		}
 		if root := document.Content[0]; root.ShortTag() == nullTag {
 			continue

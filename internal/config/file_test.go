@@ -53,6 +53,7 @@ func TestParseNamesTheCause(t *testing.T) {
 	for _, test := range []struct{ old, replacement, expectedError string }{
 		{sampleFile, "# nothing", "the file is empty"},
 		{sampleFile, sampleFile + "---\nname: b", "line 17: a second YAML document"},
+		{"  balancer", "\tbalancer", "no tabs"},
 		{"name: test", "", `name is ""`},
 		{"name: test", "name: test\nversion: 2", "version is 2"},
 		{"shards: 2", "shard: 2", `line 2: unknown field "shard"`},

@@ -48,7 +48,8 @@ func divideMemory(limit, cacheSize int64, self *config.Node) (memoryBudget, erro
 	if self.HasRole(cluster.RoleGateway) {
 		budget.lists, budget.watchBuffer, budget.pendingRequests = share/4, min(share/16, 1<<30), min(share/4, 1<<30)
 	}
-	budget.blockCache, budget.valueCache, budget.memTable, budget.logCache = 8<<20, minCacheSize, 4<<20, 4<<20
+	// These sizes suit the catalog.
+	budget.blockCache, budget.valueCache, budget.memTable, budget.logCache = 4<<20, minCacheSize, 1<<20, 4<<20
 	if self.HasRole(cluster.RoleStorage) {
 		if cacheSize == 0 {
 			cacheSize = share / 5 * 2

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -57,7 +58,8 @@ func CreateDirectory(fileSystem vfs.FS, directory string) error {
 		if err != nil {
 			return err
 		}
-		if err := errors.Join(file.Sync(), file.Close()); err != nil {
+		// An ancestor may be on a read-only file system, where nothing needs a sync.
+		if err := errors.Join(file.Sync(), file.Close()); err != nil && !errors.Is(err, syscall.EROFS) && !errors.Is(err, syscall.EINVAL) {
 			return err
 		}
 	}
