@@ -19,9 +19,10 @@ import (
 )
 
 var (
-	benchmarkKeyCount  = flag.Int("keys", 500_000, "live keys in the benchmarks")
-	benchmarkValueSize = flag.Int("value-bytes", 1024, "value size in the benchmarks")
-	benchmarkBatchSize = flag.Int("batch", 16, "writes per commit in the benchmarks")
+	benchmarkKeyCount     = flag.Int("keys", 500_000, "live keys in the benchmarks")
+	benchmarkValueSize    = flag.Int("value-bytes", 1024, "value size in the benchmarks")
+	benchmarkWithPrevious = flag.Bool("with-previous", false, "read the previous value of each write, as a replica with feeds does")
+	benchmarkBatchSize    = flag.Int("batch", 16, "writes per commit in the benchmarks")
 )
 
 // benchmarkStore is a store on disk with the caches of a small node.
@@ -38,6 +39,7 @@ func openBenchmarkStore(b *testing.B) *benchmarkStore {
 	defer blockCache.Unref()
 	options := NewPebbleOptions(blockCache, 64<<20)
 	options.FS, options.DisableWAL, options.Logger = NewBufferedFS(vfs.Default), true, silentLogger{pebble.DefaultLogger}
+	options.EventListener = &pebble.EventListener{WriteStallBegin: func(info pebble.WriteStallBeginInfo) { b.Log(info) }}
 	db, err := pebble.Open(b.TempDir(), options)
 	require.NoError(b, err)
 	store, err := Open(db, Options{Layout: keyspace.Layout{Prefix: keyspace.DefaultPrefix}, Cache: NewCache(128 << 20)})
@@ -129,14 +131,18 @@ func BenchmarkLifeCycle(b *testing.B) {
 
 func (s *benchmarkStore) measureReads(b *testing.B) {
 	const readCount = 200_000
-	s.measurePhase(b, "get-uncached", readCount, func() {
-		for range readCount {
-			s.dropCacheEntries()
-			if version, err := s.Get(s.drawKey(0), s.revision); err != nil || len(version.Value) != len(s.value) {
-				b.Fatal(err)
-			}
+	// Under load, the memtable is half full on average.
+	s.writeKeys(30_000, s.drawKey, s.value, false)
+	start := readCPUTime(b)
+	for range readCount {
+		key := s.drawKey(0)
+		s.newCacheKey(key).setVersion(nil)
+		if version, err := s.Get(key, s.revision); err != nil || len(version.Value) != len(s.value) {
+			b.Fatal(err)
 		}
-	})
+	}
+	b.ReportMetric(float64(readCPUTime(b)-start)/1e3/readCount, "cpu-us/get-uncached")
+	s.waitUntilIdle()
 	s.measurePhase(b, "get-cached", 10*readCount, func() {
 		for index := range 10 * readCount {
 			if version, err := s.Get(s.keys[index%min(len(s.keys), 10_000)], s.revision); err != nil || !version.IsLive() {

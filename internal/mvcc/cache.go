@@ -14,7 +14,10 @@ const (
 	maxPartitionCount = 16
 	minSlabCount      = 8
 	maxSlabSize       = 1 << 20
-	stripeCount       = 256
+	// bytesPerStripe is the capacity per element of cachePartition.lastAppended.
+	bytesPerStripe        = 512
+	stripeSize            = 8
+	writeCountStripeCount = 256
 	// indexEntryCost is the approximate memory of one entry of cachePartition.index.
 	indexEntryCost = 32
 )
@@ -55,7 +58,16 @@ type cachePartition struct {
 	slabSize  int
 	capacity  int
 	// writeCounts counts the writes per stripe of hashes, so that a fill can detect a race.
-	writeCounts [stripeCount]uint64
+	writeCounts [writeCountStripeCount]uint64
+	// lastAppended holds the highest appended revision per stripe of hashes, for flushFilter.
+	lastAppended []wire.Revision
+}
+
+// cacheMiss describes a key at the time of a failed lookup.
+type cacheMiss struct {
+	writeCount uint64
+	// lastAppended is at or above every revision that the key's owner has appended to it.
+	lastAppended wire.Revision
 }
 
 type cacheLocation struct{ slab, offset uint32 }
@@ -69,6 +81,8 @@ func NewCache(bytes int64) *Cache {
 		partition.seed = cache.seed
 		partition.index = map[uint64]cacheLocation{}
 		partition.capacity = int(max(bytes, 0) / partitionCount)
+		partition.lastAppended = make([]wire.Revision, 1+partition.capacity/bytesPerStripe)
+		partition.capacity -= (len(partition.lastAppended) - 1) * stripeSize
 		partition.slabSize = min(partition.capacity/minSlabCount, maxSlabSize)
 	}
 	return cache
@@ -89,20 +103,19 @@ func (c *Cache) newKey(owner uint64, key string) cacheKey {
 }
 
 // getVersion returns the latest version, which may be a tombstone, or zero for a key without any.
-// After a miss, writeCount is the argument for fillVersion.
-func (k cacheKey) getVersion() (version wire.KeyValue, writeCount uint64, isFound bool) {
+func (k cacheKey) getVersion() (version wire.KeyValue, miss cacheMiss, isFound bool) {
 	p := k.partition
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	location, isFound := p.index[k.hash]
 	if !isFound {
-		return version, p.writeCounts[k.hash%stripeCount], false
+		return version, k.describeMiss(), false
 	}
 	age := int(location.slab - p.firstSlab)
 	entry := p.slabs[age][location.offset:]
 	key, value := splitEntry(entry)
 	if readField(entry, offsetOwner) != int64(k.owner) || string(key) != k.key {
-		return version, p.writeCounts[k.hash%stripeCount], false
+		return version, k.describeMiss(), false
 	}
 	version = wire.KeyValue{
 		Key:            k.key,
@@ -118,7 +131,18 @@ func (k cacheKey) getVersion() (version wire.KeyValue, writeCount uint64, isFoun
 	if age < len(p.slabs)/4 && p.getSize() > p.capacity*3/4 {
 		k.appendEntry(&version)
 	}
-	return version, 0, true
+	return version, miss, true
+}
+
+// getStripe requires the mutex.
+func (k cacheKey) getStripe() *wire.Revision {
+	stripes := k.partition.lastAppended
+	return &stripes[uint64(uint32(k.hash))*uint64(len(stripes))>>32]
+}
+
+// describeMiss requires the mutex.
+func (k cacheKey) describeMiss() cacheMiss {
+	return cacheMiss{k.partition.writeCounts[k.hash%writeCountStripeCount], *k.getStripe()}
 }
 
 // setVersion records a committed write. A nil version removes the entry.
@@ -126,20 +150,23 @@ func (k cacheKey) setVersion(version *wire.KeyValue) {
 	p := k.partition
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.writeCounts[k.hash%stripeCount]++
+	p.writeCounts[k.hash%writeCountStripeCount]++
+	if version != nil {
+		*k.getStripe() = max(*k.getStripe(), version.ModRevision)
+	}
 	if version == nil || !k.appendEntry(version) {
 		delete(p.index, k.hash)
 	}
 }
 
 // fillVersion caches the latest version of a view that was opened after getVersion returned
-// writeCount, unless a write may have superseded it. It reports whether it did, and then points
+// miss, unless a write may have superseded it. It reports whether it did, and then points
 // version.Value at the cached copy.
-func (k cacheKey) fillVersion(version *wire.KeyValue, writeCount uint64) bool {
+func (k cacheKey) fillVersion(version *wire.KeyValue, miss cacheMiss) bool {
 	p := k.partition
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.writeCounts[k.hash%stripeCount] != writeCount || !k.appendEntry(version) {
+	if p.writeCounts[k.hash%writeCountStripeCount] != miss.writeCount || !k.appendEntry(version) {
 		return false
 	}
 	if slab := p.slabs[len(p.slabs)-1]; len(version.Value) > 0 {

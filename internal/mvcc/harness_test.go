@@ -70,7 +70,7 @@ func newPut(key string, revision wire.Revision, value []byte, previous wire.KeyV
 
 // appendValue appends a put, or a tombstone if value is nil.
 func appendValue(w *Writer, key string, revision wire.Revision, value []byte, deadline time.Duration) error {
-	previous, err := w.GetLatest(key, false)
+	previous, err := w.GetLatest(key, *benchmarkWithPrevious)
 	if err != nil {
 		return err
 	}

@@ -354,6 +354,7 @@ func TestStoreMatchesModel(t *testing.T) {
 			"copy":    m.copySpan,
 			"discard": m.discardHistory,
 			"clear":   func(t *rapid.T) { m.drawShard(t).clearSpan(spanGenerator.Draw(t, "span")) },
+			"flush":   func(t *rapid.T) { require.NoError(t, m.drawShard(t).replicas[0].db.Flush()) },
 			"reopen":  func(t *rapid.T) { m.drawShard(t).replicas[1].reopenDatabase() },
 		})
 		for _, shard := range m.shards {

@@ -35,7 +35,8 @@ func splitKey(key []byte) int {
 }
 
 // NewPebbleOptions returns the options of a database that holds a Store or the catalog. The caller
-// sets FS, DisableWAL and Logger. A database holds up to four memtables of memTableBytes.
+// sets FS (see NewBufferedFS), DisableWAL and Logger. A database holds two memtables of
+// memTableBytes under load and at most five, and Pebble subtracts them from blockCache's capacity.
 // journal/mvcc-pebble-tuning.md has the measurements behind the values.
 func NewPebbleOptions(blockCache *pebble.Cache, memTableBytes uint64) *pebble.Options {
 	options := &pebble.Options{
@@ -44,14 +45,17 @@ func NewPebbleOptions(blockCache *pebble.Cache, memTableBytes uint64) *pebble.Op
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		MemTableSize:                memTableBytes,
 		MemTableStopWritesThreshold: 4,
-		L0CompactionThreshold:       4,
+		L0CompactionThreshold:       8,
 		// A write stall delays the Raft apply loop, so a deep L0 may slow reads but not stop writes.
 		L0StopWritesThreshold:      200,
-		LBaseMaxBytes:              256 << 20,
+		LBaseMaxBytes:              2 << 30,
 		FlushSplitBytes:            64 << 20,
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 2 },
 	}
-	options.TargetFileSizes[0] = 32 << 20
+	// The sizes include separated values. They bound each bloom filter, which is one cache block.
+	for level := range options.TargetFileSizes {
+		options.TargetFileSizes[level] = 64 << 20
+	}
 	options.Levels[0] = pebble.LevelOptions{
 		BlockSize:      8 << 10,
 		IndexBlockSize: 256 << 10,

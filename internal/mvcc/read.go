@@ -45,11 +45,15 @@ func (s *Store) GetCached(key string, revision wire.Revision) (wire.KeyValue, bo
 // Get returns key as of revision, or zero if it is absent or deleted. The Value is immutable.
 func (s *Store) Get(key string, revision wire.Revision) (result wire.KeyValue, err error) {
 	cached := s.newCacheKey(key)
-	latest, writeCount, isCached := cached.getVersion()
+	latest, miss, isCached := cached.getVersion()
 	if isCached && latest.ModRevision <= revision && revision >= s.GetCompactRevision() {
 		return hideTombstone(latest), nil
 	}
-	iterator, err := s.db.NewIter(&pointOptions)
+	options := &pointOptions
+	if !isCached && s.filter.isFlushed(miss) {
+		options = &flushedOptions
+	}
+	iterator, err := s.db.NewIter(options)
 	if err != nil {
 		return result, err
 	}
@@ -76,7 +80,7 @@ func (s *Store) Get(key string, revision wire.Revision) (result wire.KeyValue, e
 			return result, err
 		}
 	}
-	if !isLatest || !cached.fillVersion(&version.KeyValue, writeCount) {
+	if !isLatest || !cached.fillVersion(&version.KeyValue, miss) {
 		version.Value = bytes.Clone(version.Value)
 	}
 	return hideTombstone(version.KeyValue), nil

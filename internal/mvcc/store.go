@@ -48,6 +48,7 @@ type Store struct {
 	compactRevision atomic.Int64
 	hasDeadlines    atomic.Bool
 	expiry          expiryCursor
+	filter          flushFilter
 
 	// The remaining fields belong to the current Writer.
 	state   state
@@ -72,6 +73,7 @@ func Open(db *pebble.DB, options Options) (*Store, error) {
 	if err := s.loadMetadata(); err != nil {
 		return nil, fmt.Errorf("open MVCC store: %w", err)
 	}
+	s.filter.setBarrier(s.segment.lastRevision)
 	s.compactRevision.Store(int64(s.state.compactRevision))
 	s.hasDeadlines.Store(s.blocks.deadlineCount > 0)
 	return s, nil

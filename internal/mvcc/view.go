@@ -10,10 +10,15 @@ import (
 type view struct {
 	db        *pebble.DB
 	iterators []*pebble.Iterator
+	// points is the iterator of seekLatest, once opened.
+	points *versionIterator
+	// skipsMemTables limits the view to flushed data.
+	skipsMemTables bool
 }
 
 func (v *view) openIterator(keys keyRange) (iterator *pebble.Iterator, err error) {
 	options := pebble.IterOptions{LowerBound: keys.lower, UpperBound: keys.upper, UseL6Filters: true}
+	options.OnlyReadGuaranteedDurable = v.skipsMemTables
 	if len(v.iterators) == 0 {
 		iterator, err = v.db.NewIter(&options)
 	} else {
@@ -28,6 +33,22 @@ func (v *view) openIterator(keys keyRange) (iterator *pebble.Iterator, err error
 func (v *view) openVersions(keys keyRange) (*versionIterator, error) {
 	iterator, err := v.openIterator(keys)
 	return &versionIterator{Iterator: iterator}, err
+}
+
+// seekLatest returns an iterator on the newest version of key, or nil if there is none. All calls
+// share one iterator.
+func (v *view) seekLatest(key string) (*versionIterator, error) {
+	if v.points == nil {
+		points, err := v.openVersions(keyRange{})
+		if err != nil {
+			return nil, err
+		}
+		v.points = points
+	}
+	if !v.points.seekVersion(key, maxRevision) {
+		return nil, v.points.Error()
+	}
+	return v.points, nil
 }
 
 // visitRecords calls visit on the records of keys in order, until it returns false or an error.
@@ -57,5 +78,5 @@ func (v *view) close(err *error) {
 			*err = errors.Join(*err, closeErr)
 		}
 	}
-	v.iterators = nil
+	v.iterators, v.points = nil, nil
 }

@@ -45,10 +45,9 @@ type Writer struct {
 	*writerScratch
 	store *Store
 	batch *pebble.Batch
-	// view shows the database without the batch.
-	view     view
-	versions *versionIterator
-	err      error
+	// view shows the database without the batch, and flushedView only its tables.
+	view, flushedView view
+	err               error
 
 	// lookup is the result of the last GetLatest, for lookupKey. Append resets hasLookup.
 	lookup    latestVersion
@@ -66,7 +65,8 @@ type Writer struct {
 // NewWriter returns a Writer for batch, which may already hold keys of other layers. The caller
 // still owns the batch and closes it after Commit.
 func (s *Store) NewWriter(batch *pebble.Batch) *Writer {
-	w := &Writer{writerScratch: &s.scratch, store: s, batch: batch, view: view{db: s.db}, lowestBucket: math.MaxUint64}
+	w := &Writer{writerScratch: &s.scratch, store: s, batch: batch, lowestBucket: math.MaxUint64}
+	w.view, w.flushedView = view{db: s.db}, view{db: s.db, skipsMemTables: true}
 	if s.isUncommitted {
 		w.err = errUncommitted
 	}
@@ -77,10 +77,14 @@ func (s *Store) NewWriter(batch *pebble.Batch) *Writer {
 // caller need not call Commit then.
 func (w *Writer) finishCall(err error) error {
 	if w.setError(err) != nil {
-		w.versions = nil
-		w.view.close(&w.err)
+		w.closeViews()
 	}
 	return w.err
+}
+
+func (w *Writer) closeViews() {
+	w.view.close(&w.err)
+	w.flushedView.close(&w.err)
 }
 
 // beginChange must precede every modification of the store's in-memory state.
@@ -95,16 +99,6 @@ func (w *Writer) updateState() *state {
 	return &w.store.state
 }
 
-// seekStored positions w.versions on the newest committed version of key.
-func (w *Writer) seekStored(key string) (isFound bool, err error) {
-	if w.versions == nil {
-		if w.versions, err = w.view.openVersions(keyRange{}); err != nil {
-			return false, err
-		}
-	}
-	return w.versions.seekVersion(key, maxRevision), w.versions.Error()
-}
-
 // findLatest returns the newest version of key. The cache may keep a discarded tombstone, so a
 // caller that uses the revision of a tombstone must not set canUseCache.
 func (w *Writer) findLatest(key string, withValue, canUseCache bool) (latest latestVersion, err error) {
@@ -112,21 +106,27 @@ func (w *Writer) findLatest(key string, withValue, canUseCache bool) (latest lat
 		version := w.pending[index].KeyValue
 		return latestVersion{version, len(version.Value)}, nil
 	}
+	source := &w.view
 	if canUseCache {
-		if version, _, isFound := w.store.newCacheKey(key).getVersion(); isFound {
+		version, miss, isFound := w.store.newCacheKey(key).getVersion()
+		if isFound {
 			return latestVersion{version, len(version.Value)}, nil
 		}
+		if w.store.filter.isFlushed(miss) {
+			source = &w.flushedView
+		}
 	}
-	if isFound, err := w.seekStored(key); !isFound {
+	versions, err := source.seekLatest(key)
+	if versions == nil {
 		return latest, err
 	}
-	latest.valueSize = w.versions.getValueSize()
+	latest.valueSize = versions.getValueSize()
 	if withValue {
-		version, err := w.versions.copyVersion(key, &arena{})
+		version, err := versions.copyVersion(key, &arena{})
 		latest.KeyValue = version.KeyValue
 		return latest, err
 	}
-	latest.KeyValue, err = w.versions.readMetadata(key)
+	latest.KeyValue, err = versions.readMetadata(key)
 	return latest, err
 }
 
@@ -222,12 +222,14 @@ func (w *Writer) FindRequest(key string, id wire.RequestID, since wire.Revision)
 			}
 		}
 	}
-	isValid, err := w.seekStored(key)
-	for ; isValid; isValid, err = w.versions.Next(), w.versions.Error() {
-		var version wire.StoredVersion
-		if version, err = w.versions.readVersion(key); err != nil || !visit(version) {
-			break
+	versions, err := w.view.seekLatest(key)
+	for ; versions != nil && versions.Valid(); versions.Next() {
+		if version, err := versions.readVersion(key); err != nil || !visit(version) {
+			return event, found, w.finishCall(err)
 		}
+	}
+	if versions != nil {
+		err = versions.Error()
 	}
 	return event, found, w.finishCall(err)
 }
@@ -244,8 +246,11 @@ func (w *Writer) Commit() error {
 			w.setRecord([]byte{tableState}, wire.Append(nil, &s.state))
 		}
 	}
-	if w.view.close(&w.err); w.err != nil {
+	if w.closeViews(); w.err != nil {
 		return w.err
+	}
+	if w.isImport || w.isClear {
+		s.filter.setBarrier(s.segment.lastRevision)
 	}
 	s.compactRevision.Store(int64(s.state.compactRevision))
 	if err := w.batch.Commit(pebble.NoSync); err != nil {
@@ -259,6 +264,9 @@ func (w *Writer) Commit() error {
 	clear(w.pending)
 	w.pending, w.queue, w.queueData = w.pending[:0], w.queue[:0], w.queueData[:0]
 	s.isUncommitted = false
+	if w.isStateDirty {
+		return s.filter.refreshFilter(s.db)
+	}
 	return nil
 }
 
