@@ -90,7 +90,7 @@ func TestWriteSurvivesPowerLossOfAllNodes(t *testing.T) {
 	c.runUntilDone(2, func(node *Node, done func()) {
 		node.Gateway.Read(testKey, func(reply *wire.ReadReply, err error) {
 			require.NoError(t, err)
-			require.Equal(t, value, reply.Current.Value)
+			require.Equal(t, value, reply.KeyValue.Value)
 			done()
 		})
 	})
