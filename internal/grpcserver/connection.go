@@ -73,6 +73,9 @@ type connection struct {
 	backlog     []byte
 	backlogTime time.Duration
 	isDirty     bool
+	// isHoldingProbe is true while the PING received at probeTime is unacknowledged.
+	isHoldingProbe bool
+	probeTime      time.Duration
 }
 
 func newConnection(w *worker, descriptor int, session *tlsSession) *connection {
@@ -246,6 +249,8 @@ func (c *connection) checkTimeouts() {
 		c.close()
 	case c.phase == phaseAnnounced && phaseAge > closeTimeout:
 		c.stopAcceptingStreams()
+	case c.isProbeOverdue():
+		c.markDirty()
 	}
 	for _, stream := range c.streams {
 		isLongLived := stream.method != nil && stream.method.IsBidirectional && !stream.isFinishing

@@ -26,8 +26,6 @@ const (
 	messagePrefixSize = 5
 )
 
-var drainPingData = [8]byte{'d', 'r', 'a', 'i', 'n'}
-
 func appendFrameHeader(buffer []byte, length int, frameType http2.FrameType, flags http2.Flags, streamID uint32) []byte {
 	return append(buffer, byte(length>>16), byte(length>>8), byte(length), byte(frameType), byte(flags),
 		byte(streamID>>24), byte(streamID>>16), byte(streamID>>8), byte(streamID))

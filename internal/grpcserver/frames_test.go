@@ -183,3 +183,31 @@ func TestShutdownAcceptsCallThatCrossedGoAway(t *testing.T) {
 	require.NoError(t, client.socket.Close())
 	assert.NoError(t, receiveValue(t, result))
 }
+
+func TestAbortNeedsNoWindow(t *testing.T) {
+	f := startFixture(t, Options{})
+	client := f.newFrameClient(t, http2.Setting{ID: http2.SettingInitialWindowSize, Val: maxWindow})
+	client.startCall(1, "Hold", nil)
+	stream := receiveValue(t, f.heldStreams)
+	stream.Finish(&patternMessage{size: 1 << 20}, nil)
+	f.server.Flush()
+	require.Equal(t, defaultWindow, client.countDataUntilPing())
+	stream.Abort(errShuttingDown)
+	f.server.Flush()
+	client.requireStatus(1, codes.Unavailable)
+}
+
+func TestBandwidthProbeIsHeldUntilBulkTransfer(t *testing.T) {
+	f := startFixture(t, Options{})
+	client := f.newFrameClient(t)
+	require.NoError(t, client.WritePing(false, probePingData))
+	client.startCall(1, "Echo", nil)
+	client.requireStatus(1, codes.OK)
+	require.NoError(t, client.WritePing(false, [8]byte{1}))
+	assert.Equal(t, [8]byte{1}, readUntil[*http2.PingFrame](client).Data)
+
+	client.startCall(3, "Hold", nil)
+	receiveValue(t, f.heldStreams).Finish(&patternMessage{size: 1 << 20}, nil)
+	f.server.Flush()
+	assert.Equal(t, probePingData, readUntil[*http2.PingFrame](client).Data)
+}

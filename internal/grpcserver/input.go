@@ -230,15 +230,6 @@ func (c *connection) handleSettings(frame *http2.SettingsFrame) {
 	}
 }
 
-func (c *connection) handlePing(frame *http2.PingFrame) {
-	switch {
-	case !frame.IsAck():
-		c.sendControlFrame(http2.FramePing, http2.FlagPingAck, 0, frame.Data[:])
-	case frame.Data == drainPingData && c.phase == phaseAnnounced:
-		c.stopAcceptingStreams()
-	}
-}
-
 func (c *connection) handleWindowUpdate(frame *http2.WindowUpdateFrame) {
 	if frame.StreamID != 0 {
 		if stream := c.findStream(frame.StreamID); stream != nil {

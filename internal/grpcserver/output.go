@@ -65,7 +65,7 @@ func (c *connection) appendOutput(buffer []byte) []byte {
 	if len(c.waitingStreams) > 2*len(c.streams) {
 		c.waitingStreams = slices.DeleteFunc(c.waitingStreams, func(s *Stream) bool { return s.isClosed })
 	}
-	return buffer
+	return c.appendProbeAcknowledgement(buffer)
 }
 
 // appendOutput appends about streamQuantum bytes at most. It stops earlier only if the queue is
