@@ -10,6 +10,9 @@ import (
 	"github.com/rovana-cloud/kshard/internal/bench/metrics"
 )
 
+// maxHealthyLagMS is the p99 scheduling lag above which the table shows a warning.
+const maxHealthyLagMS = 5
+
 // String formats the report, without its timeline, for a terminal.
 func (r *Report) String() string {
 	var text strings.Builder
@@ -37,6 +40,9 @@ func (r *Report) String() string {
 			list.ObjectCount, list.PageCount, list.Seconds, list.FirstPageMS, list.LastPageMS)
 	}
 	addLine("generator: %.2f cores, scheduling lag p99 %.2f ms, max %.2f ms", r.GeneratorCores, r.SchedulingLag.P99, r.SchedulingLag.Max)
+	if r.SchedulingLag.P99 > maxHealthyLagMS {
+		addLine("           the generator is short of CPU, and the latencies include its lag")
+	}
 	if len(r.ServerCoresByPID) > 0 {
 		addLine("server:    %.2f cores in %d processes", r.ServerCores, len(r.ServerCoresByPID))
 	}

@@ -1,0 +1,42 @@
+# The load generator
+
+## Problem
+
+The reference load is 175,000 requests and 125,000 watch deliveries a second over up to 10,000 connections. grpc-go's client was measured earlier at 34 to 200 CPU-µs a call, which is 6 to 35 cores: as much as the server under test.
+
+## Decisions
+
+- **Own HTTP/2 client** on `http2.Framer` and hpack, with protowire codecs that alias the read buffer. Responses are callbacks on the reader goroutine, so a request needs no goroutine, channel or timer. One sweep every 200 ms enforces all deadlines. I did not build a grpc-go variant; the comparison is with the earlier figure.
+- **Keys are slots.** A key contains its slot number and sorts by it, so state is an array and a key range is an integer interval. The price is a fixed key universe: creates and namespace churn reuse names, and never make the store's set of distinct keys grow without bound.
+- **Values are a header and a slice of a fixed corpus.** Producing one is a copy, and verifying it a `memcmp`. The first corpus compressed 4.7 times with DEFLATE; more random identifiers brought it between 3 and 4.
+- **The scheduler sleeps in select(2)**, because an idle Go runtime rounds timers to a millisecond. I did not measure the two against each other.
+- **Snapshots use small unpinned ranges.** A paged list of a whole type makes etcd count the rest for each page, and a pinned one can expire under another process's compaction.
+
+## Measurements
+
+One run each on the shared 32-core VM, point reads of 3 KB. "Null" is a throwaway server on a bare framer.
+
+| Server | Connections | Reads/s | Generator cores | CPU-µs a read | Read p99 |
+|---|---|---|---|---|---|
+| null, closed loop | 8 | 395,000 | 3.78 of 4 | 9.6 | 5.1 ms |
+| null | 8 | 50,000 | 1.90 | 38 | 1.6 ms |
+| null | 8 | 150,000 | 2.56 | 17 | 2.6 ms |
+| null | 160 | 50,000 | 2.61 | 52 | 1.9 ms |
+| null | 160 | 150,000 | 3.24 | 22 | 15 ms |
+| null | 10,020 | 50,000 | 3.02 | 60 | 25 ms |
+| null | 10,020 | 148,000 | 3.77 | 25 | 730 ms |
+| etcd 3.7.4, closed loop | 24 | 28,000 and 33,000 | 1.66 and 1.86 of 3 | 59 and 57 | |
+| the same, deferred PING acknowledgements | 24 | 37,000 and 32,000 | 1.59 and 1.53 | 42 and 48 | |
+
+I expected about 10 µs everywhere. That holds only with full batches. Against etcd, 55% of the profile was in the kernel: `write` (27%, which on loopback includes the peer's receive path), `read` and thread wake-ups. Below saturation the cost per request is mostly wake-ups, and it falls as the rate rises.
+
+grpc-go servers send a PING after receiving data, to estimate bandwidth, and each acknowledgement was one more `write`. Letting it leave with the next frame gave the gain in the last row. The runs were not alternated. It also lowers the number of PINGs that the server handles, compared with real clients.
+
+Not tried: one epoll loop per core in place of two goroutines per connection. It would save the `read` that returns EAGAIN and the hand-off to the writer, but not the `write`, which is the largest item.
+
+Not measured: writes and watch deliveries at the full rates, since etcd on 5 cores reached only 6,500 writes/s (0.73 generator cores) and was run at 34,000 deliveries/s (0.52 cores).
+
+## Failures
+
+- Against etcd, a restart scenario reported progress 31831 on a watch at 31848. The likely cause is that etcd queues created responses and progress responses separately, so the first can overtake an older broadcast; I did not confirm it. A watch created while a progress request is unanswered now ignores broadcasts until the next request.
+- Socket errors contain port numbers, which filled the report's table of 50 distinct errors during one kill. They are now stripped.
