@@ -13,6 +13,8 @@ type Node struct {
 	Loop *eventloop.Loop
 	// HaltError is the argument of Halt, if the node stopped itself.
 	HaltError error
+	// OnHalt, if set, receives HaltError.
+	OnHalt func(error)
 	// MaxDiskDelay bounds a further delay before each piece of background work.
 	MaxDiskDelay time.Duration
 
@@ -117,5 +119,8 @@ func (n *Node) RunInBackground(work, done func()) {
 func (n *Node) Halt(err error) {
 	if !n.isDown {
 		n.isDown, n.HaltError = true, err
+		if n.OnHalt != nil {
+			n.OnHalt(err)
+		}
 	}
 }

@@ -1,0 +1,311 @@
+package simulation
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/gateway"
+	"github.com/rovana-cloud/kshard/internal/keyspace"
+	"github.com/rovana-cloud/kshard/internal/payload"
+	"github.com/rovana-cloud/kshard/internal/simulation/oracle"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+// The names in Result.Counts that a run must reach minimums of.
+const (
+	countChanges = "answer: change"
+	countReads   = "answer: read"
+	countPages   = "answer: page"
+	countEvents  = "answer: event"
+	countFaults  = "faults"
+	countMoves   = "moves started"
+)
+
+const (
+	ttlPrefix = "/registry/events/"
+	// maxBurstInterval is the longest time between two bursts of requests.
+	maxBurstInterval = 80 * time.Millisecond
+	// maxOpenRequestCount bounds the unanswered requests of one gateway.
+	maxOpenRequestCount = 64
+)
+
+// keys are all keys that clients write, in order. Those under ttlPrefix usually have a TTL.
+var keys = []string{
+	"/registry/events/a/0", "/registry/events/a/1", "/registry/events/b/0",
+	"/registry/leases/a/0", "/registry/leases/a/1", "/registry/minions/0",
+	"/registry/pods/a-b/0", "/registry/pods/a/0", "/registry/pods/a/1", "/registry/pods/a/2",
+	"/registry/pods/b/0", "/registry/pods/b/1", "/registry/pods/c/0", keyspace.CompactionKey,
+}
+
+// querySpans are the spans of lists and watches.
+var querySpans = []keyspace.Span{
+	{}, keyspace.NewPrefixSpan("/registry/pods/"), keyspace.NewPrefixSpan("/registry/pods/"), keyspace.NewPrefixSpan("/registry/pods/a/"),
+	keyspace.NewPrefixSpan("/registry/pods/b/"), keyspace.NewPrefixSpan(ttlPrefix), keyspace.NewPrefixSpan("/registry/leases/a/"),
+	keyspace.NewKeySpan("/registry/pods/a/1"), keyspace.NewPrefixSpan("/registry/"),
+}
+
+// clients is the state of the workload. Clients reach a gateway without delay and never wait for
+// each other, so they observe the real-time order exactly and keep sending through an outage.
+type clients struct {
+	hasClients bool
+	hotKeys    []string
+	// versions holds the last version of each key that a client received, which may be stale.
+	versions   map[string]wire.KeyValue
+	valueCount int
+	// revisions holds the revisions of all answered writes, in the order of the answers.
+	revisions []wire.Revision
+	streams   []*watchStream
+	// auditedRevision is the revision through which the history has every change or a gap.
+	auditedRevision wire.Revision
+	isCompacting    bool
+}
+
+func (s *simulation) startClients() {
+	s.hasClients = true
+	for _, index := range s.random.Perm(len(keys))[:s.hotKeyCount] {
+		s.hotKeys = append(s.hotKeys, keys[index])
+	}
+	s.sendBursts()
+	for range 2 {
+		s.startWatchClient()
+	}
+	s.driver.Loop.StartTask(s.runCompactor)
+}
+
+func (s *simulation) sendBursts() {
+	if s.isStopping {
+		return
+	}
+	for range 1 + s.random.IntN(4) {
+		key := drawElement(s.random, keys...)
+		if s.drawChance(0.5) {
+			key = drawElement(s.random, s.hotKeys...)
+		}
+		s.scheduleRequest(key)
+	}
+	s.world.Schedule(s.world.DrawDuration(0, maxBurstInterval), s.sendBursts)
+}
+
+func (s *simulation) scheduleRequestsInSpan(span keyspace.Span) {
+	if contained := slices.DeleteFunc(slices.Clone(keys), func(key string) bool { return !span.ContainsKey(key) }); len(contained) > 0 {
+		s.scheduleRequest(drawElement(s.random, contained...))
+	}
+}
+
+// scheduleRequest sends a random request about key within a few network delays.
+func (s *simulation) scheduleRequest(key string) {
+	s.world.Schedule(s.drawSkewedDuration(8*s.world.MaxLatency), func() {
+		p := s.drawProcess(cluster.RoleGateway)
+		if p == nil || p.requestCount >= maxOpenRequestCount || s.isStopping {
+			return
+		}
+		// A request that directly follows an answer is the most likely to show a stale state.
+		followUp := func() {
+			if s.drawChance(0.4) {
+				s.scheduleRequest(key)
+			}
+		}
+		switch choice := s.random.IntN(20); {
+		case choice < 11:
+			s.sendWrite(p, s.drawWrite(key), func(*wire.WriteReply, error) { followUp() })
+		case choice < 16:
+			s.sendRead(p, key, func(*wire.ReadReply, error) { followUp() })
+		case choice < 18:
+			s.sendRead(p, "/registry/pods", func(*wire.ReadReply, error) { followUp() })
+		default:
+			s.listPages(p, s.drawList())
+		}
+	})
+}
+
+func (s *simulation) drawWrite(key string) wire.Write {
+	known := s.versions[key]
+	write := wire.Write{Key: key, Mutation: wire.MutationPut, WithPrevious: s.drawChance(0.3)}
+	switch choice := s.random.IntN(10); {
+	case choice < 6:
+		write.Compares = []wire.Compare{{Field: wire.CompareModRevision, Operand: int64(known.ModRevision)}}
+	case choice < 7:
+		write.Compares = []wire.Compare{{Field: wire.CompareModRevision}}
+	case choice < 8 && key == keyspace.CompactionKey:
+		write.Compares = []wire.Compare{{Field: wire.CompareVersion, Operand: known.Version}}
+	}
+	if known.IsLive() && s.drawChance(0.25) {
+		write.Mutation = wire.MutationDelete
+		return write
+	}
+	write.Value = s.createValue(drawElement(s.random, 0, 0, 0, 200))
+	if strings.HasPrefix(key, ttlPrefix) && s.drawChance(0.8) {
+		write.TTL = s.world.DrawDuration(10*time.Millisecond, time.Second)
+		write.Lease = int64(write.TTL)
+	}
+	return write
+}
+
+// createValue returns a stored value that no other write has.
+func (s *simulation) createValue(paddingBytes int) []byte {
+	s.valueCount++
+	value := fmt.Append(nil, "value ", s.valueCount, " ")
+	for range paddingBytes {
+		value = append(value, byte(s.random.Uint32()))
+	}
+	return payload.Encode(value)
+}
+
+func (s *simulation) rememberVersion(key string, version wire.KeyValue) {
+	if !version.IsLive() {
+		version = wire.KeyValue{}
+	}
+	s.versions[key] = version
+}
+
+// callGateway runs start on p. start must call finish once, and drop the answer if that returns false.
+func (s *simulation) callGateway(p *process, start func(finish func(err error) bool)) {
+	p.requestCount++
+	s.runOnProcess(p, func() {
+		start(func(err error) bool {
+			p.requestCount--
+			switch {
+			case p.isStopped || err == nil:
+			case errors.Is(err, gateway.ErrUnavailable):
+				s.result.Counts["answer: unavailable"]++
+			case errors.Is(err, gateway.ErrCompacted):
+				s.result.Counts["answer: compacted"]++
+			default:
+				s.reportViolation(RuleUnexpectedError, "gateway %d: %v", p.Loop.ID, err)
+			}
+			return !p.isStopped
+		})
+	})
+}
+
+// sendWrite sends write and records the outcome. done is never called if p stops first.
+func (s *simulation) sendWrite(p *process, write wire.Write, done func(*wire.WriteReply, error)) {
+	s.callGateway(p, func(finish func(error) bool) {
+		record, startTime := s.history.AddWrite(write), s.world.GetTime()
+		p.Gateway.Write(write, func(reply *wire.WriteReply, err error) {
+			if !finish(err) {
+				return
+			}
+			if s.options.Log != nil {
+				s.logger.Debug("write", "node", p.Loop.ID, "start", startTime, "request", fmt.Sprintf("%s %v %d %.12q", write.Key, write.Compares, write.Mutation, write.Value),
+					"reply", fmt.Sprintf("%+.100v", reply), "error", err)
+			}
+			if err == nil {
+				s.recordWriteReply(record, write, reply)
+			}
+			done(reply, err)
+		})
+	})
+}
+
+func (s *simulation) recordWriteReply(record *oracle.Write, write wire.Write, reply *wire.WriteReply) {
+	copied := *reply
+	copied.Previous.Value = bytes.Clone(reply.Previous.Value)
+	s.history.AddWriteReply(record, copied)
+	s.addToTrace(uint64(reply.Revision))
+	s.revisions = append(s.revisions, reply.Revision)
+	switch {
+	case !reply.Succeeded:
+		s.result.Counts["answer: conflict"]++
+		s.rememberVersion(write.Key, reply.Previous)
+	case write.Mutation == wire.MutationPut:
+		s.result.Counts[countChanges]++
+		s.rememberVersion(write.Key, wire.KeyValue{ModRevision: reply.Revision, Version: reply.Previous.Version + 1})
+	case reply.Previous.IsLive():
+		s.result.Counts[countChanges]++
+		s.rememberVersion(write.Key, wire.KeyValue{})
+	}
+}
+
+// sendRead is like sendWrite.
+func (s *simulation) sendRead(p *process, key string, done func(*wire.ReadReply, error)) {
+	s.callGateway(p, func(finish func(error) bool) {
+		floor, startTime := s.history.GetFloor(), s.world.GetTime()
+		p.Gateway.Read(key, func(reply *wire.ReadReply, err error) {
+			if !finish(err) {
+				return
+			}
+			if err == nil {
+				s.logger.Debug("read", "node", p.Loop.ID, "start", startTime, "key", key, "revision", reply.Revision, "mod_revision", reply.KeyValue.ModRevision)
+				s.history.AddRead(key, floor, reply)
+				s.addToTrace(uint64(reply.Revision))
+				s.rememberVersion(key, reply.KeyValue)
+				s.result.Counts[countReads]++
+			}
+			done(reply, err)
+		})
+	})
+}
+
+// drawPastRevision returns a recent revision, which may never have been issued, or zero.
+func (s *simulation) drawPastRevision() wire.Revision {
+	if len(s.revisions) == 0 {
+		return 0
+	}
+	age := s.random.IntN(min(len(s.revisions), 1<<s.random.IntN(8)))
+	return max(s.revisions[len(s.revisions)-1-age]-wire.Revision(s.random.IntN(3)), 1)
+}
+
+func (s *simulation) drawList() gateway.ListRequest {
+	request := gateway.ListRequest{
+		Client: gateway.ClientID(s.random.IntN(3)), Span: drawElement(s.random, querySpans...), Limit: drawElement[int64](s.random, 0, 2, 3, 5),
+		IsKeysOnly: s.drawChance(0.1), IsCountOnly: s.drawChance(0.1), IsStream: s.drawChance(0.3),
+	}
+	if s.drawChance(0.25) {
+		request.Revision = s.drawPastRevision()
+	}
+	return request
+}
+
+// listPages reads each page of request from another gateway.
+func (s *simulation) listPages(p *process, request gateway.ListRequest) {
+	s.sendList(p, request, func(page oracle.Page, err error) {
+		if err != nil || !page.HasMore || len(page.KeyValues) == 0 {
+			return
+		}
+		request.Span.Start, request.Revision = page.KeyValues[len(page.KeyValues)-1].Key+"\x00", page.Revision
+		s.world.Schedule(s.drawSkewedDuration(time.Second), func() {
+			if next := s.drawProcess(cluster.RoleGateway); next != nil && !s.isStopping {
+				s.listPages(next, request)
+			}
+		})
+	})
+}
+
+// sendList is like sendWrite. It joins the chunks of a stream into one page.
+func (s *simulation) sendList(p *process, request gateway.ListRequest, done func(oracle.Page, error)) {
+	s.callGateway(p, func(finish func(error) bool) {
+		floor := s.history.GetFloor()
+		page := oracle.Page{Span: request.Span, Revision: request.Revision, Limit: request.Limit, IsKeysOnly: request.IsKeysOnly, IsCountOnly: request.IsCountOnly}
+		var list *gateway.List
+		list = p.Gateway.StartList(request, func(chunk *gateway.Chunk, err error) {
+			if err == nil {
+				page.KeyValues, page.Count, page.HasMore = append(page.KeyValues, chunk.KeyValues...), chunk.Count, chunk.HasMore
+				if p.Loop.Defer(list.Acknowledge); !chunk.IsLast {
+					return
+				}
+			}
+			if p.Loop.Defer(list.Close); !finish(err) {
+				return
+			}
+			if err == nil {
+				if s.history.AddRevision(floor, chunk.HeaderRevision); page.Revision == 0 {
+					page.Revision = chunk.HeaderRevision
+				}
+				s.logger.Debug("page", "node", p.Loop.ID, "span", page.Span, "revision", page.Revision, "count", page.Count)
+				s.history.AddPage(page)
+				s.addToTrace(uint64(page.Revision), uint64(page.Count))
+				s.result.Counts[countPages]++
+			} else if errors.Is(err, gateway.ErrCompacted) {
+				s.history.AddExpiry(request.Span, cmp.Or(request.Revision, floor))
+			}
+			done(page, err)
+		})
+	})
+}

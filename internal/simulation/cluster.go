@@ -1,0 +1,255 @@
+package simulation
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/keyspace"
+	"github.com/rovana-cloud/kshard/internal/node"
+	"github.com/rovana-cloud/kshard/internal/simulation/world"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+const (
+	dataDirectory = "/data"
+	// memTableBytes is far above what a run writes, so Pebble never flushes by itself.
+	memTableBytes   = 64 << 20
+	logSegmentBytes = 8 << 10
+)
+
+// machine is a node across its restarts.
+type machine struct {
+	cluster.Node
+	fs *vfs.MemFS
+	// process is nil while the machine is down.
+	process *process
+	// downCount is the number of faults that keep the machine down.
+	downCount int
+	// verifiedDisk is the identity of fs, or zero if no process has verified it yet.
+	verifiedDisk wire.DiskID
+}
+
+// process is one start of a machine.
+type process struct {
+	*node.Node
+	runner    *world.Node
+	isStopped bool
+	// requestCount is the number of client requests that await an answer.
+	requestCount int
+}
+
+// runOnProcess runs callback on the process's loop, outside the caller's stack, unless the process stops first.
+func (s *simulation) runOnProcess(p *process, callback func()) {
+	s.world.Schedule(0, func() {
+		p.runner.Run(func() {
+			if !p.isStopped {
+				callback()
+			}
+		})
+	})
+}
+
+func (s *simulation) addMachines(count int, roles ...cluster.Role) {
+	for range count {
+		id := wire.NodeID(len(s.machines) + 1)
+		added := &machine{Node: cluster.Node{ID: id, Roles: roles, PeerAddress: fmt.Sprint("node", id, ":1")}, fs: vfs.NewCrashableMem(), downCount: 1}
+		s.machines = append(s.machines, added)
+	}
+}
+
+func (s *simulation) formCluster(task *eventloop.Task) {
+	if s.coordinatorsHaveStorage {
+		s.addMachines(s.coordinatorCount, cluster.RoleCoordinator, cluster.RoleStorage)
+	} else {
+		s.addMachines(s.coordinatorCount, cluster.RoleCoordinator)
+	}
+	s.addMachines(s.storageNodeCount, cluster.RoleStorage)
+	s.addMachines(s.gatewayCount, cluster.RoleGateway)
+	s.restartMachines(s.machines...)
+	s.waitUntil(task, "the cluster to form", func() bool {
+		return !slices.ContainsFunc(s.machines, func(m *machine) bool { return m.process.CheckReadiness() != nil })
+	})
+	if s.hasSpareCoordinator {
+		s.addMachines(1, cluster.RoleCoordinator)
+		s.restartMachines(s.machines[len(s.machines)-1])
+	}
+}
+
+func (s *simulation) buildNodeOptions(m *machine) node.Options {
+	options := node.Options{
+		KeyPrefix: keyspace.DefaultPrefix, FS: m.fs, Directory: dataDirectory, MemTableBytes: memTableBytes, ValueCacheBytes: s.valueCacheBytes,
+		Settings: cluster.Settings{
+			ReplicaCount: s.replicaCount, InitialShardCount: s.shardCount, InitialStorageNodeCount: len(s.listMachines(cluster.RoleStorage)),
+		},
+	}
+	for _, configured := range s.machines {
+		options.Nodes = append(options.Nodes, configured.Node)
+	}
+	options.Replication.MaxLogBytes, options.Replication.WAL.SegmentSize = s.maxLogBytes, logSegmentBytes
+	options.Shard.BlockKeyCount, options.Controller.DeadNodeTimeout = s.blockKeyCount, s.deadNodeTimeout
+	options.Gateway.Watch.BufferBytes, options.Gateway.Watch.ProgressInterval = s.watchBufferBytes, 300*time.Millisecond
+	return options
+}
+
+// restartMachines undoes one crashMachines or stopMachine for each of machines.
+func (s *simulation) restartMachines(machines ...*machine) {
+	for _, m := range machines {
+		if m.downCount--; m.downCount > 0 {
+			continue
+		}
+		s.logger.Debug("starting", "node", m.ID)
+		p := &process{runner: s.world.StartNode(m.ID)}
+		p.runner.OnHalt = func(err error) { s.reportViolation(RuleHalt, "node %d: %v", m.ID, err) }
+		p.runner.Run(func() {
+			var err error
+			if p.Node, err = node.Start(p.runner.Loop, s.buildNodeOptions(m)); err != nil {
+				panic(fmt.Sprintf("start node %d: %v", m.ID, err))
+			}
+			if p.Host != nil {
+				p.Host.AddDiskListener(func() { s.checkDiskVerdict(m, p) })
+			}
+		})
+		m.process = p
+	}
+}
+
+// checkDiskVerdict checks that a node keeps an intact disk and never serves from a rolled-back one.
+func (s *simulation) checkDiskVerdict(m *machine, p *process) {
+	switch disk := p.Host.GetDisk(); {
+	case disk == 0 || p.isStopped:
+	case s.lostDisks[disk]:
+		s.reportViolation(RuleDiskVerdict, "node %d accepted the rolled-back disk %x", m.ID, disk)
+	case m.verifiedDisk != 0 && disk != m.verifiedDisk:
+		s.reportViolation(RuleDiskVerdict, "node %d replaced the intact disk %x", m.ID, m.verifiedDisk)
+	default:
+		m.verifiedDisk = disk
+	}
+}
+
+// crashMachines stops machines at one instant and drops their unsynced writes.
+func (s *simulation) crashMachines(machines ...*machine) {
+	for _, m := range machines {
+		if m.downCount++; m.process != nil {
+			s.logger.Debug("crashing", "node", m.ID)
+			m.fs = m.fs.CrashClone(vfs.CrashCloneCfg{})
+			s.closeProcess(m)
+		}
+	}
+}
+
+// closeProcess detaches the machine's process, which then closes the files of the file system that
+// it started with. Otherwise Pebble's memory and goroutines would leak.
+func (s *simulation) closeProcess(m *machine) (isClosed *bool) {
+	p := m.process
+	m.process, p.isStopped, isClosed = nil, true, new(false)
+	s.closingCount++
+	p.runner.Detach()
+	s.world.Schedule(0, func() {
+		p.runner.Run(func() {
+			p.Close(func() {
+				s.world.Schedule(0, func() {
+					p.runner.Crash()
+					s.closingCount, *isClosed = s.closingCount-1, true
+				})
+			})
+		})
+	})
+	return isClosed
+}
+
+func (s *simulation) closeCluster() {
+	s.isStopping = true
+	s.driver.Crash()
+	for _, m := range s.machines {
+		if m.process != nil {
+			s.closeProcess(m)
+		}
+	}
+	if !s.world.RunUntil(10*time.Second, func() bool { return s.closingCount == 0 }) {
+		s.reportViolation(RuleLiveness, "%d processes have not closed their files", s.closingCount)
+	}
+	s.world.Close()
+}
+
+func (s *simulation) getMachine(id wire.NodeID) *machine { return s.machines[id-1] }
+
+func (s *simulation) listMachines(role cluster.Role) []*machine {
+	return slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool { return !m.HasRole(role) })
+}
+
+// drawProcess returns a running process with role, or nil.
+func (s *simulation) drawProcess(role cluster.Role) *process {
+	running := slices.DeleteFunc(s.listMachines(role), func(m *machine) bool { return m.process == nil })
+	if len(running) == 0 {
+		return nil
+	}
+	return drawElement(s.random, running...).process
+}
+
+// getState returns the newest catalog state that any process has had.
+func (s *simulation) getState() *cluster.State {
+	for _, m := range s.machines {
+		if m.process != nil && (s.newestState == nil || m.process.View.GetState().Version > s.newestState.Version) {
+			s.newestState = m.process.View.GetState()
+		}
+	}
+	return s.newestState
+}
+
+// listReplicaMachines returns the machines of a group's replicas, each once.
+func (s *simulation) listReplicaMachines(shard *cluster.Shard) (machines []*machine) {
+	for _, replica := range shard.Replicas {
+		if m := s.getMachine(replica.ID.GetNode()); !slices.Contains(machines, m) {
+			machines = append(machines, m)
+		}
+	}
+	return machines
+}
+
+// findLeader returns the machine that leads the highest term of shard, or else any of its machines.
+func (s *simulation) findLeader(shard *cluster.Shard) *machine {
+	getLeadingTerm := func(m *machine) uint64 {
+		if m.process != nil {
+			if group := m.process.Host.FindGroup(shard.ID); group != nil && group.IsLeader() {
+				return group.GetTerm()
+			}
+		}
+		return 0
+	}
+	return slices.MaxFunc(s.listReplicaMachines(shard), func(a, b *machine) int { return cmp.Compare(getLeadingTerm(a), getLeadingTerm(b)) })
+}
+
+// describeCluster lists the state that explains most failures to converge.
+func (s *simulation) describeCluster() string {
+	var text strings.Builder
+	state := s.getState()
+	fmt.Fprintf(&text, "catalog version %d, moves %+v, sequencer %+v\n", state.Version, state.Moves, state.Sequencer)
+	for _, shard := range state.Shards {
+		fmt.Fprintf(&text, "shard %d:", shard.ID)
+		for _, replica := range shard.Replicas {
+			fmt.Fprintf(&text, " %x (lost %t, leaving %t)", replica.ID, s.lostDisks[replica.Disk], replica.IsLeaving)
+		}
+		text.WriteByte('\n')
+	}
+	for _, m := range s.machines {
+		if m.process == nil {
+			continue
+		}
+		fmt.Fprintf(&text, "node %d: view %d, requests %d, readiness %v", m.ID, m.process.View.GetState().Version, m.process.requestCount, m.process.CheckReadiness())
+		if m.process.Host != nil {
+			for _, group := range m.process.Host.ListGroups() {
+				fmt.Fprintf(&text, "; shard %d (%x): term %d, leader %d, applied %d, voters %d",
+					group.Shard, group.ID, group.GetTerm(), group.GetLeader(), group.GetAppliedIndex(), group.GetVoterCount())
+			}
+		}
+		text.WriteByte('\n')
+	}
+	return text.String()
+}

@@ -1,0 +1,190 @@
+package simulation
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/gateway"
+	"github.com/rovana-cloud/kshard/internal/mvcc"
+	"github.com/rovana-cloud/kshard/internal/simulation/oracle"
+	"github.com/rovana-cloud/kshard/internal/watch"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+// checkConvergence checks that a cluster without faults finishes all its work and serves every key.
+func (s *simulation) checkConvergence(task *eventloop.Task) {
+	s.isStopping = true
+	s.world.LossRate, s.world.DelayRate = 0, 0
+	s.logger.Debug("all faults have ended")
+	s.waitUntil(task, "requests, moves and repairs to finish", s.isSettled)
+	s.waitUntil(task, "every key with a TTL to expire", func() bool { return s.hasExpiredAllKeys(task) })
+	gateways := s.listMachines(cluster.RoleGateway)
+	task.RunParallel(len(keys), func(task *eventloop.Task, index int) {
+		s.checkWritable(task, gateways[index%len(gateways)].process, keys[index])
+	})
+	for _, w := range s.streams {
+		target := s.history.GetFloor()
+		if !w.isConnected() {
+			s.connectStream(w)
+		}
+		s.callStream(w, (*watch.Stream).RequestProgress)
+		s.waitUntil(task, fmt.Sprint("a watch to reach revision ", target), func() bool { return w.hasReached(target) })
+		s.disconnectStream(w)
+	}
+	if !s.auditChanges(task, convergenceTimeout) {
+		s.failTask(task, RuleLiveness, "a watch of all keys stopped at revision %d", s.auditedRevision)
+	}
+	// A command whose outcome was unknown can still start a move, which the check must not overlap.
+	s.waitUntil(task, "a check of the owners without a move", func() bool { return s.isSettled() && s.checkOwners(task) })
+	s.waitUntil(task, "all replicas to apply their logs", func() bool { return s.isSettled() && s.haveReplicasCaughtUp() })
+}
+
+func (s *simulation) isSettled() bool {
+	state := s.getState()
+	return !s.isCompacting && len(state.Moves) == 0 && s.isRepaired() && !slices.ContainsFunc(state.Shards, isReconfiguring) &&
+		!state.Sequencer.IsSealed && slices.EqualFunc(state.Sequencer.Members, state.ListSequencerCandidates(), cluster.SequencerMember.HasSameIdentity) &&
+		!slices.ContainsFunc(s.machines, func(m *machine) bool {
+			return m.process.requestCount > 0 || m.process.CheckReadiness() != nil || m.process.View.GetState().Version != state.Version
+		})
+}
+
+func (s *simulation) hasExpiredAllKeys(task *eventloop.Task) (hasExpired bool) {
+	s.awaitCallback(task, convergenceTimeout, func(done func()) {
+		s.sendList(s.drawProcess(cluster.RoleGateway), gateway.ListRequest{}, func(page oracle.Page, err error) {
+			hasExpired = err == nil && !slices.ContainsFunc(page.KeyValues, func(version wire.KeyValue) bool { return version.Lease != 0 })
+			done()
+		})
+	})
+	if !hasExpired {
+		task.Sleep(10 * pollInterval)
+	}
+	return hasExpired
+}
+
+// checkWritable fails the run unless a put of key through p succeeds.
+func (s *simulation) checkWritable(task *eventloop.Task, p *process, key string) {
+	err := errors.New("no answer")
+	s.awaitCallback(task, convergenceTimeout, func(done func()) {
+		s.sendWrite(p, wire.Write{Key: key, Mutation: wire.MutationPut, Value: s.createValue(0)}, func(_ *wire.WriteReply, writeError error) {
+			err = writeError
+			done()
+		})
+	})
+	if err != nil {
+		s.failTask(task, RuleLiveness, "write %q through gateway %d: %v\n%s", key, p.Loop.ID, err, s.describeCluster())
+	}
+}
+
+// checkOwners asks every shard for every segment. It returns false if the catalog changed meanwhile.
+func (s *simulation) checkOwners(task *eventloop.Task) bool {
+	state, p := s.getState(), s.drawProcess(cluster.RoleGateway)
+	var failures []string
+	isDone := s.awaitCallback(task, convergenceTimeout, func(done func()) {
+		s.runOnProcess(p, func() {
+			p.Loop.StartTask(func(task *eventloop.Task) {
+				defer done()
+				for _, shard := range state.Shards[1:] {
+					for _, segment := range segments {
+						request := &wire.ScanRequest{Target: wire.Target{Shard: shard.ID}, Span: segment, Revision: s.history.GetFloor()}
+						expected := wire.StatusNotOwner
+						if state.Routing.FindRoute(segment.Start).Shard == shard.ID {
+							expected = wire.StatusOK
+						}
+						if status := p.Shards.CallLeader(task, request, convergenceTimeout).GetHeader().Status; status != expected {
+							failures = append(failures, fmt.Sprintf("shard %d answered a scan of %v with %q, expected %q", shard.ID, segment, status, expected))
+						}
+					}
+				}
+			})
+		})
+	})
+	if !isDone || s.getState().LastMoveID != state.LastMoveID {
+		return false
+	}
+	for _, failure := range failures {
+		s.result.Violations = append(s.result.Violations, oracle.Violation{Rule: RuleOwnership, Message: failure})
+	}
+	return true
+}
+
+// haveReplicasCaughtUp reports whether the nodes run exactly the catalog's replicas, and each has
+// applied the whole log of its leader.
+func (s *simulation) haveReplicasCaughtUp() bool {
+	unlistedCount := 0
+	for _, m := range s.machines {
+		if m.process.Host != nil {
+			unlistedCount += len(m.process.Host.ListGroups())
+		}
+	}
+	for _, shard := range s.getState().Shards {
+		leader := s.findLeader(&shard).process.Host.FindGroup(shard.ID)
+		if leader == nil || !leader.IsLeader() || leader.GetVoterCount() != len(shard.Replicas) {
+			return false
+		}
+		for _, replica := range shard.Replicas {
+			group := s.getMachine(replica.ID.GetNode()).process.Host.FindGroup(shard.ID)
+			if unlistedCount--; group == nil || group.ID != replica.ID || group.GetAppliedIndex() != leader.GetLastIndex() {
+				return false
+			}
+		}
+	}
+	return unlistedCount == 0
+}
+
+// compareReplicas checks that the closed databases of each group hold the same keys and values.
+func (s *simulation) compareReplicas() {
+	for _, shard := range s.getState().Shards {
+		var expected []string
+		for index, replica := range shard.Replicas {
+			rows, err := s.dumpReplica(replica.ID)
+			if err != nil {
+				s.reportViolation(RuleDivergence, "read replica %x of shard %d: %v", replica.ID, shard.ID, err)
+			} else if index == 0 {
+				expected = rows
+			} else if !slices.Equal(rows, expected) {
+				s.reportViolation(RuleDivergence, "shard %d: only replica %x has %.300q, and only replica %x has %.300q",
+					shard.ID, replica.ID, subtractRows(rows, expected), shard.Replicas[0].ID, subtractRows(expected, rows))
+			}
+		}
+	}
+}
+
+func subtractRows(rows, excluded []string) []string {
+	return slices.DeleteFunc(slices.Clone(rows), func(row string) bool { return slices.Contains(excluded, row) })
+}
+
+func (s *simulation) dumpReplica(id wire.ReplicaID) (rows []string, err error) {
+	fs := s.getMachine(id.GetNode()).fs
+	store := fs.PathJoin(dataDirectory, "store")
+	names, err := fs.List(store)
+	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, fmt.Sprintf("replica-%x-", uint64(id))) })
+	if err != nil || len(names) != 1 {
+		return nil, errors.Join(err, fmt.Errorf("found the databases %q, expected one", names))
+	}
+	options := mvcc.NewPebbleOptions(nil, memTableBytes)
+	options.FS, options.ReadOnly, options.DisableWAL, options.Logger = fs, true, true, silentLogger{pebble.DefaultLogger}
+	db, err := pebble.Open(fs.PathJoin(store, names[0]), options)
+	if err != nil {
+		return nil, err
+	}
+	iterator, err := db.NewIter(nil)
+	if err != nil {
+		return nil, errors.Join(err, db.Close())
+	}
+	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
+		rows = append(rows, string(bytes.Join([][]byte{iterator.Key(), iterator.Value()}, []byte("="))))
+	}
+	return rows, errors.Join(iterator.Close(), db.Close())
+}
+
+// silentLogger drops Pebble's informational messages.
+type silentLogger struct{ pebble.Logger }
+
+func (silentLogger) Infof(string, ...any) {}

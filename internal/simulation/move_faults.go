@@ -1,0 +1,115 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+// moveRole is a party to a move.
+type moveRole string
+
+const (
+	roleSourceLeader      moveRole = "source leader"
+	roleDestinationLeader moveRole = "destination leader"
+	roleController        moveRole = "controller"
+	roleGateway           moveRole = "gateway"
+)
+
+var moveRoles = []moveRole{roleSourceLeader, roleDestinationLeader, roleController, roleGateway}
+
+// moveFault is the failure of one party at one step of a move.
+type moveFault struct {
+	step wire.MoveStep
+	role moveRole
+	// isCrash is false for a partition.
+	isCrash bool
+}
+
+func (f moveFault) String() string {
+	return fmt.Sprintf("step %d, %s, crash %t", f.step, f.role, f.isCrash)
+}
+
+func listMoveFaults() (faults []moveFault) {
+	for step := wire.StepPrepare; step <= wire.StepAbort; step++ {
+		for _, role := range moveRoles {
+			faults = append(faults, moveFault{step, role, true}, moveFault{step, role, false})
+		}
+	}
+	return faults
+}
+
+// awaitMoveStep starts a move, and returns once the controller has sent step of that or another one.
+func (s *simulation) awaitMoveStep(task *eventloop.Task, step wire.MoveStep) (move cluster.Move, controller *machine, ok bool) {
+	s.startMove(s.drawMoveSpan(), s.drawDataShard().ID, step == wire.StepAbort)
+	ok = s.awaitMessage(task, time.Second, func(from, _ wire.NodeID, message wire.Message) bool {
+		request, isStep := message.(*wire.MoveRequest)
+		if !isStep || request.Step != step || s.getState().FindMove(request.Move) == nil {
+			return false
+		}
+		move, controller = *s.getState().FindMove(request.Move), s.getMachine(from)
+		return true
+	})
+	return move, controller, ok
+}
+
+func (s *simulation) injectRandomMoveFault(task *eventloop.Task) bool {
+	return s.injectMoveFault(task, drawElement(s.random, listMoveFaults()...))
+}
+
+func (s *simulation) injectMoveFault(task *eventloop.Task, selected moveFault) bool {
+	move, victim, ok := s.awaitMoveStep(task, selected.step)
+	if !ok {
+		return false
+	}
+	// The failure precedes the step's arrival, its commit or its reply.
+	task.Sleep(s.drawSkewedDuration(8 * (s.world.MaxLatency + s.world.MaxBackgroundTime)))
+	switch selected.role {
+	case roleSourceLeader:
+		victim = s.findLeader(s.getState().FindShard(move.Source))
+	case roleDestinationLeader:
+		victim = s.findLeader(s.getState().FindShard(move.Destination))
+	case roleGateway:
+		victim = drawElement(s.random, s.listMachines(cluster.RoleGateway)...)
+	}
+	s.logger.Debug("failing a party to a move", "move", move.ID, "fault", selected, "node", victim.ID)
+	if selected.isCrash {
+		s.crashTemporarily(task, victim)
+	} else {
+		defer s.partitionMachines([]*machine{victim}, excludeMachines(s.machines, victim))()
+		s.waitDuringFault(task)
+	}
+	return true
+}
+
+// injectLostDestination crashes every replica of a move's destination before the decision. The
+// source must serve the span again while they stay down.
+func (s *simulation) injectLostDestination(task *eventloop.Task) bool {
+	move, _, ok := s.awaitMoveStep(task, drawElement(s.random, wire.StepReceive, wire.StepFence, wire.StepConfirm))
+	if !ok {
+		return false
+	}
+	state := s.getState()
+	victims := s.listReplicaMachines(state.FindShard(move.Destination))
+	for _, id := range []wire.ShardID{wire.CatalogShard, move.Source} {
+		shard := state.FindShard(id)
+		if len(excludeMachines(s.listReplicaMachines(shard), victims...)) <= len(shard.Replicas)/2 || isReconfiguring(*shard) || !s.isRepaired() {
+			return false
+		}
+	}
+	s.crashMachines(victims...)
+	defer s.restartMachines(victims...)
+	s.waitUntil(task, "the source to finish a move whose destination is down", func() bool {
+		current := s.getState().FindMove(move.ID)
+		return current == nil || current.IsSourceFinished
+	})
+	index := slices.IndexFunc(keys, move.Span.ContainsKey)
+	if index >= 0 && s.getState().Routing.FindRoute(keys[index]).Shard == move.Source {
+		s.checkWritable(task, s.drawProcess(cluster.RoleGateway), keys[index])
+	}
+	return true
+}
