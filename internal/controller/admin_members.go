@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/rovana-cloud/kshard/internal/admin"
 	"github.com/rovana-cloud/kshard/internal/catalog"
@@ -12,6 +13,9 @@ import (
 	"github.com/rovana-cloud/kshard/internal/eventloop"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
+
+// newShardExemption is the operator's time to place keys on a new shard before the balancer does.
+const newShardExemption = 30 * time.Second
 
 func findNode(state *cluster.State, id wire.NodeID) (*cluster.Node, error) {
 	if node := state.FindNode(id); node != nil {
@@ -45,6 +49,7 @@ func (c *controller) addShard(task *eventloop.Task, request admin.AddShardReques
 	}
 	command := catalog.AddShards{FirstID: state.LastShardID + 1, Nodes: [][]wire.NodeID{request.Nodes}, CreationToken: request.Token}
 	_, err := c.Catalog.Execute(task, command)
+	c.observeShard(command.FirstID).exemptionEnd = c.loop.GetTime() + newShardExemption
 	return admin.Goal{AddedShard: command.FirstID}, err
 }
 

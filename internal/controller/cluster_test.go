@@ -61,11 +61,15 @@ func newCluster(t *testing.T, shardCount, storageNodeCount int) *testCluster {
 
 func startCluster(t *testing.T, shardCount, storageNodeCount int) *testCluster {
 	c := newCluster(t, shardCount, storageNodeCount)
+	c.startAllNodes()
+	return c
+}
+
+func (c *testCluster) startAllNodes() {
 	for _, configured := range c.options.Nodes {
 		c.startNode(configured.ID)
 	}
 	c.waitUntilHealthy()
-	return c
 }
 
 func (c *testCluster) addNodes(role cluster.Role, count int) {

@@ -38,6 +38,8 @@ type shardObservation struct {
 	// usage is the last reply, whose traffic is that of the last complete window.
 	usage    wire.UsageReply
 	hasUsage bool
+	// exemptionEnd is the time until which the balancer leaves a new shard to the operator.
+	exemptionEnd time.Duration
 
 	moveFailure     *moveFailure
 	moveFailureTime time.Duration

@@ -124,10 +124,11 @@ func (c *controller) copySpan(task *eventloop.Task, move cluster.Move) *moveFail
 	if source, failure = c.callMoveStep(task, move, move.Source, wire.StepFence, 0, fenceTimeout); failure != nil {
 		return failure
 	}
+	confirmTime := c.loop.GetTime()
 	if _, failure = c.callMoveStep(task, move, move.Destination, wire.StepConfirm, source.Fence, confirmTimeout); failure != nil {
 		return failure
 	}
-	c.recordMove(move, moveTiming{copyDuration: fenceTime - startTime, fenceTime: fenceTime, copiedBytes: c.moveProgress[move.ID]})
+	c.recentMoves = append(c.recentMoves, recentMove{move, c.moveProgress[move.ID], startTime, fenceTime, confirmTime, c.loop.GetTime()})
 	return nil
 }
 
@@ -164,6 +165,7 @@ func (c *controller) finishMove(task *eventloop.Task, move cluster.Move, shard w
 			}
 		}
 	}
+	startTime := c.loop.GetTime()
 	for {
 		_, failure := c.callMoveStep(task, move, shard, step, 0, unreachableTimeout)
 		if failure == nil {
@@ -172,7 +174,7 @@ func (c *controller) finishMove(task *eventloop.Task, move cluster.Move, shard w
 		task.Sleep(retryInterval)
 	}
 	if step == wire.StepActivate {
-		c.logActivation(move)
+		c.logActivation(move, startTime)
 	}
 	for !c.tryCommand(task, catalog.FinishMove{Move: move.ID, Shard: shard}) {
 		task.Sleep(retryInterval)

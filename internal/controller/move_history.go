@@ -11,25 +11,16 @@ import (
 const (
 	// recentMoveLifetime is how long the balancer refrains from reversing a move.
 	recentMoveLifetime = 5 * time.Minute
-	// rebalancingDuration is how long after one of its moves the balancer keeps its tighter limits.
+	// rebalancingDuration is how long after a move the balancer keeps its tighter limits.
 	rebalancingDuration = 10 * time.Second
 )
-
-type moveTiming struct {
-	copyDuration time.Duration
-	// fenceTime is when the controller requested the fence.
-	fenceTime   time.Duration
-	copiedBytes int64
-}
 
 // recentMove is a move that this controller has copied and confirmed.
 type recentMove struct {
 	cluster.Move
-	moveTiming
-}
-
-func (c *controller) recordMove(move cluster.Move, timing moveTiming) {
-	c.recentMoves = append(c.recentMoves, recentMove{move, timing})
+	copiedBytes int64
+	// These are the times at which the controller requested each step.
+	prepareTime, fenceTime, confirmTime, commitTime time.Duration
 }
 
 // listRecentMoves forgets old moves and returns the others.
@@ -49,11 +40,13 @@ func convertMove(move cluster.Move) balancer.Move {
 
 // logActivation reports a move. Its pause, from the fence request to the activation's reply, is an
 // upper bound on how long the shards refused writes to the span.
-func (c *controller) logActivation(move cluster.Move) {
+func (c *controller) logActivation(move cluster.Move, activateTime time.Duration) {
 	logger := c.loop.Logger.With("move", move.ID, "span", move.Span.String(), "source", move.Source, "destination", move.Destination, "reason", move.Reason)
 	for _, recent := range c.recentMoves {
 		if recent.ID == move.ID {
-			logger = logger.With("copied_bytes", recent.copiedBytes, "copy_duration", recent.copyDuration, "pause", c.loop.GetTime()-recent.fenceTime)
+			logger = logger.With("copied_bytes", recent.copiedBytes, "copy", recent.fenceTime-recent.prepareTime,
+				"pause", c.loop.GetTime()-recent.fenceTime, "fence", recent.confirmTime-recent.fenceTime, "confirm", recent.commitTime-recent.confirmTime,
+				"commit", activateTime-recent.commitTime, "activate", c.loop.GetTime()-activateTime)
 		}
 	}
 	logger.Info("moved a span")

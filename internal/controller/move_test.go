@@ -9,6 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/admin"
+	"github.com/rovana-cloud/kshard/internal/catalog"
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/keyspace"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
@@ -78,15 +81,7 @@ func TestLaterCommandsAbortACopy(t *testing.T) {
 		"destination removal": {admin.MethodRemoveShard, admin.ShardRequest{Shard: 2}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := newCluster(t, 2, 3)
-			c.options.Controller.MoveBytesPerSecond = 100 << 10
-			for _, configured := range c.options.Nodes {
-				c.startNode(configured.ID)
-			}
-			c.waitUntilHealthy()
-			for index := range 10 {
-				c.putKey(fmt.Sprint(podKey, index), 100<<10)
-			}
+			c := startThrottledCluster(t)
 			goal := c.submitCommand(admin.MethodMove, movePods)
 			c.waitUntil("the copy has begun", func() bool {
 				return slices.ContainsFunc(c.getStatus().Moves, func(move admin.Move) bool { return move.CopiedBytes > 0 })
@@ -124,4 +119,28 @@ func TestRepeatedShardAdditionCreatesOneShard(t *testing.T) {
 	require.Equal(t, goal, c.submitCommand(admin.MethodAddShard, request))
 	c.waitForGoal(goal)
 	require.Len(t, c.getStatus().Shards, 2)
+}
+
+func TestOperatorMovePreemptsTheBalancer(t *testing.T) {
+	c := startThrottledCluster(t)
+	c.runTask(func(task *eventloop.Task) {
+		command := catalog.StartMove{Span: keyspace.NewPrefixSpan("/registry/pods/"), Source: 1, Destination: 2, Reason: "balancer: requests"}
+		_, err := c.nodes[gatewayID].Catalog.Execute(task, command)
+		require.NoError(t, err)
+	})
+	startTime := c.GetTime()
+	c.waitForGoal(c.submitCommand(admin.MethodMove, admin.MoveRequest{Target: admin.Target{Name: "secrets"}, To: 2}))
+	require.Less(t, c.GetTime()-startTime, 5*time.Second)
+	require.EqualValues(t, 1, c.findOwner(podKey))
+}
+
+// startThrottledCluster returns a cluster whose pods take 10 seconds to copy.
+func startThrottledCluster(t *testing.T) *testCluster {
+	c := newCluster(t, 2, 3)
+	c.options.Controller.MoveBytesPerSecond = 100 << 10
+	c.startAllNodes()
+	for index := range 10 {
+		c.putKey(fmt.Sprint(podKey, index), 100<<10)
+	}
+	return c
 }

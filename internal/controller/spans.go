@@ -22,7 +22,7 @@ func (c *controller) placeSpans(task *eventloop.Task) {
 		if state := c.View.GetState(); len(state.Routing) == 0 || state.IsIngesting {
 			return
 		}
-		c.abortForbiddenMoves(task)
+		c.abortObsoleteMoves(task)
 		c.removeDrainedShards(task)
 		c.startPlannedMoves(task)
 		c.mergeRoutes(task)
@@ -47,19 +47,19 @@ func (c *controller) startPlannedMoves(task *eventloop.Task) {
 		IsBalancing: state.Settings.IsBalancerEnabled && c.usage.isComplete(),
 	}
 	input.RecentMoves, input.IsRebalancing = c.listRecentMoves()
+	isAwaited := c.findAwaitedShards(state)
 	for _, shard := range listDataShards(state) {
 		observation := c.observeShard(shard.ID)
 		input.Shards = append(input.Shards, balancer.Shard{
 			ID: shard.ID, IsAvailable: observation.hasLeader(), IsDraining: shard.IsDraining, IsNearFull: observation.usage.IsNearFull,
-			IsBusy: state.FindActiveMove(shard.ID) != nil || observation.isBackingOff(now),
+			IsBusy:   state.FindActiveMove(shard.ID) != nil || observation.isBackingOff(now),
+			IsExempt: isAwaited[shard.ID] || now < observation.exemptionEnd,
 		})
 		// The keys of a shard that was never measured would look empty.
 		input.IsBalancing = input.IsBalancing && (observation.hasUsage || !observation.hasLeader())
 	}
-	for _, move := range state.Moves {
-		if move.Phase == cluster.MoveCopying {
-			input.ActiveMoves = append(input.ActiveMoves, convertMove(move))
-		}
+	for _, move := range listCopyingMoves(state) {
+		input.ActiveMoves = append(input.ActiveMoves, convertMove(move))
 	}
 	var moves []balancer.Move
 	task.RunInBackground(func() { moves = balancer.Plan(input) })
@@ -68,18 +68,43 @@ func (c *controller) startPlannedMoves(task *eventloop.Task) {
 	}
 }
 
-// abortForbiddenMoves aborts the moves whose destination a later command has excluded.
-func (c *controller) abortForbiddenMoves(task *eventloop.Task) {
-	state := c.View.GetState()
-	for _, move := range state.Moves {
-		if move.Phase != cluster.MoveCopying {
+// findAwaitedShards returns the shards that an unmet pin needs and could use if they were free.
+func (c *controller) findAwaitedShards(state *cluster.State) map[wire.ShardID]bool {
+	rules, isAwaited := convertRules(state.Rules), map[wire.ShardID]bool{}
+	for _, route := range rules.ListViolations(state.Routing) {
+		pin := rules.FindPin(route.Start)
+		if pin == nil || !c.observeShard(route.Shard).hasLeader() {
 			continue
 		}
-		violations := convertRules(state.Rules).ListViolations(state.Routing.Assign(move.Span, move.Destination))
-		if state.FindShard(move.Destination).IsDraining || slices.ContainsFunc(violations, func(route keyspace.Route) bool { return route.Overlaps(move.Span) }) {
+		for _, destination := range pin.Shards {
+			if observation := c.observeShard(destination); observation.hasLeader() && !observation.usage.IsNearFull {
+				isAwaited[route.Shard], isAwaited[destination] = true, true
+			}
+		}
+	}
+	return isAwaited
+}
+
+// abortObsoleteMoves aborts the moves whose destination a later command has excluded, and the
+// balancer's moves that delay such a command.
+func (c *controller) abortObsoleteMoves(task *eventloop.Task) {
+	state := c.View.GetState()
+	moves, routing := listCopyingMoves(state), state.Routing
+	for _, move := range moves {
+		routing = routing.Assign(move.Span, move.Destination)
+	}
+	violations, isAwaited := convertRules(state.Rules).ListViolations(routing), c.findAwaitedShards(state)
+	for _, move := range moves {
+		isForbidden := state.FindShard(move.Destination).IsDraining ||
+			slices.ContainsFunc(violations, func(route keyspace.Route) bool { return route.Overlaps(move.Span) })
+		if isForbidden || (convertMove(move).IsOptional() && (isAwaited[move.Source] || isAwaited[move.Destination])) {
 			c.tryCommand(task, catalog.DecideMove{Move: move.ID, Phase: cluster.MoveAborted})
 		}
 	}
+}
+
+func listCopyingMoves(state *cluster.State) []cluster.Move {
+	return slices.DeleteFunc(slices.Clone(state.Moves), func(move cluster.Move) bool { return move.Phase != cluster.MoveCopying })
 }
 
 func (c *controller) removeDrainedShards(task *eventloop.Task) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/rovana-cloud/kshard/internal/admin"
+	"github.com/rovana-cloud/kshard/internal/catalog"
 	"github.com/rovana-cloud/kshard/internal/cluster"
 	"github.com/rovana-cloud/kshard/internal/controller/balancer"
 	"github.com/rovana-cloud/kshard/internal/eventloop"
@@ -15,6 +16,7 @@ import (
 
 // getStatus asks every group for its leader now. Load figures are a few seconds old.
 func (c *controller) getStatus(task *eventloop.Task, request admin.StatusRequest) (admin.Status, error) {
+	c.waitForReports(task)
 	c.probeGroups(task, c.View.GetState().Shards)
 	if request.WithKeyCounts && len(c.View.GetState().Routing) > 0 {
 		c.surveyTypes(task)
@@ -42,6 +44,16 @@ func (c *controller) getStatus(task *eventloop.Task, request admin.StatusRequest
 	}
 	status.Problems = c.listProblems(state, status.Types)
 	return status, nil
+}
+
+// waitForReports waits for the nodes' first heartbeats of this term, which carry their process IDs.
+func (c *controller) waitForReports(task *eventloop.Task) {
+	for slices.ContainsFunc(c.View.GetState().Nodes, func(node cluster.Node) bool {
+		contact := c.Catalog.GetContact(node.ID)
+		return !contact.HasReport && contact.Silence < catalog.HeartbeatInterval*3/2
+	}) {
+		task.Sleep(retryInterval)
+	}
 }
 
 func (c *controller) describeNode(node cluster.Node) admin.Node {

@@ -135,7 +135,7 @@ func (p *planner) searchSegment(segmentIndex int, dimension Dimension, best *can
 		for _, destination := range destinations {
 			amount := p.getIdealAmount(segment.Shard, destination, dimension)
 			evaluate := func(low, high boundary) {
-				move := Move{keyspace.Span{Start: low.key, End: high.key}, segment.Shard, destination, policies[dimension].name}
+				move := Move{keyspace.Span{Start: low.key, End: high.key}, segment.Shard, destination, optionalPrefix + policies[dimension].name}
 				score := factor * p.scoreMove(move, high.below.subtract(low.below), dimension)
 				if score > best.score && p.keepsSpread(move.Span, destination) && !p.reversesRecentMove(move) {
 					*best = candidate{move, score}

@@ -33,7 +33,7 @@ func newStoredPoint(key string, byteCount float64) Point {
 }
 
 // runToCompletion applies plans until one is empty, and returns the moves and the number of plans.
-func runToCompletion(t *testing.T, input *Input) (moves []Move, roundCount int) {
+func runToCompletion(t testing.TB, input *Input) (moves []Move, roundCount int) {
 	t.Helper()
 	for ; ; roundCount++ {
 		require.Less(t, roundCount, 200, "the plans do not end")
@@ -166,9 +166,10 @@ func TestTransientTrafficIsIgnored(t *testing.T) {
 }
 
 func TestIneligibleShardsReceiveNothing(t *testing.T) {
-	input := newInput(6, drawZipfPoints(rand.New(rand.NewPCG(1, 1)), false, 1000, 10000))
+	input := newInput(7, drawZipfPoints(rand.New(rand.NewPCG(1, 1)), false, 1000, 10000))
 	input.Routing = input.Routing.Assign(newSpan("events"), 5)
 	input.Shards[1].IsAvailable, input.Shards[2].IsDraining, input.Shards[3].IsNearFull = false, true, true
+	input.Shards[6].IsExempt = true
 	input.ActiveMoves = []Move{{Span: newSpan("events"), Source: 5, Destination: 6}}
 	require.Empty(t, Plan(input))
 
@@ -195,7 +196,7 @@ func TestEmptiedSpanIsMerged(t *testing.T) {
 
 	input.RecentMoves = nil
 	moves, _ := runToCompletion(t, &input)
-	require.Equal(t, []Move{{newSpan("pods/b"), 2, 1, "merge an empty span"}}, moves)
+	require.Equal(t, []Move{{newSpan("pods/b"), 2, 1, "balancer: empty span"}}, moves)
 }
 
 func TestDivideEvenly(t *testing.T) {
@@ -213,5 +214,16 @@ func TestDivideEvenly(t *testing.T) {
 		keys := profile.DivideEvenly(layout, prefix, partCount)
 		require.True(t, slices.IsSorted(keys))
 		require.Len(t, slices.Compact(keys), partCount-1)
+	}
+}
+
+func BenchmarkSpreadOver300Shards(b *testing.B) {
+	input := newInput(300, drawZipfPoints(rand.New(rand.NewPCG(1, 1)), false, 200_000, 175_000))
+	for b.Loop() {
+		current := input
+		moves, roundCount := runToCompletion(b, &current)
+		b.ReportMetric(float64(len(moves)), "moves")
+		b.ReportMetric(float64(roundCount), "rounds")
+		b.ReportMetric(getPeakToMean(current, Requests), "peak/mean")
 	}
 }

@@ -8,6 +8,7 @@ package balancer
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/rovana-cloud/kshard/internal/keyspace"
 	"github.com/rovana-cloud/kshard/internal/wire"
@@ -19,7 +20,9 @@ type Shard struct {
 	// IsAvailable reports that a leader answers. Other shards take part in no new move.
 	IsAvailable bool
 	// IsBusy keeps an available shard out of this plan.
-	IsBusy     bool
+	IsBusy bool
+	// IsExempt limits the shard to the moves of enforcement.
+	IsExempt   bool
 	IsDraining bool
 	IsNearFull bool
 }
@@ -32,6 +35,12 @@ type Move struct {
 	// Reason explains the move in logs.
 	Reason string
 }
+
+// optionalPrefix starts the Reason of the moves of balancing and merging.
+const optionalPrefix = "balancer: "
+
+// IsOptional reports whether the move came from balancing or merging rather than enforcement.
+func (m Move) IsOptional() bool { return strings.HasPrefix(m.Reason, optionalPrefix) }
 
 // Input is everything that a plan depends on.
 type Input struct {
@@ -73,6 +82,9 @@ func Plan(input Input) []Move {
 	p.enforceAssignments()
 	p.enforceSpreads()
 	if input.IsBalancing {
+		for _, shard := range input.Shards {
+			p.isFree[shard.ID] = p.isFree[shard.ID] && !shard.IsExempt
+		}
 		p.balanceLoad()
 		p.mergeEmptySpans()
 	}
@@ -147,7 +159,7 @@ func (p *planner) mergeEmptySpans() {
 		for _, neighbour := range p.segments[max(index-1, 0):min(index+2, len(p.segments))] {
 			if neighbour.Overlaps(keyspace.NewPrefixSpan(typePrefix)) && slices.Contains(destinations, neighbour.Shard) &&
 				p.keepsSpread(segment.Span, neighbour.Shard) {
-				p.addMove(Move{segment.Span, segment.Shard, neighbour.Shard, "merge an empty span"})
+				p.addMove(Move{segment.Span, segment.Shard, neighbour.Shard, optionalPrefix + "empty span"})
 				break
 			}
 		}

@@ -3,6 +3,7 @@ package balancer
 import (
 	"cmp"
 	"slices"
+	"sort"
 
 	"github.com/rovana-cloud/kshard/internal/keyspace"
 	"github.com/rovana-cloud/kshard/internal/wire"
@@ -22,8 +23,7 @@ type Spread struct {
 	ShardCount int
 }
 
-// Rules are the operator's constraints. Pins are disjoint, and so are spreads. A pin inside a
-// spread takes precedence over it.
+// Rules are the operator's constraints. All their spans are disjoint, and Pins is sorted.
 type Rules struct {
 	Pins    []Pin
 	Spreads []Spread
@@ -40,23 +40,39 @@ func (r Rules) GetReservedShards() map[wire.ShardID]bool {
 	return reserved
 }
 
+// FindPin returns the pin that covers key, or nil.
+func (r Rules) FindPin(key string) *Pin {
+	index := sort.Search(len(r.Pins), func(index int) bool { return r.Pins[index].Start > key }) - 1
+	if index < 0 || !r.Pins[index].ContainsKey(key) {
+		return nil
+	}
+	return &r.Pins[index]
+}
+
 func (r Rules) isAllowed(key string, shard wire.ShardID, reserved map[wire.ShardID]bool) bool {
-	for _, pin := range r.Pins {
-		if pin.ContainsKey(key) {
-			return slices.Contains(pin.Shards, shard)
-		}
+	if pin := r.FindPin(key); pin != nil {
+		return slices.Contains(pin.Shards, shard)
 	}
 	return !reserved[shard]
 }
 
 // cutRoutes joins the adjacent routes of each shard, and cuts the result at the rules' bounds.
 func (r Rules) cutRoutes(routing keyspace.Table) keyspace.Table {
-	table := keyspace.Table(routing.Partition(keyspace.Span{}))
+	var starts []string
+	for _, route := range routing.Partition(keyspace.Span{}) {
+		starts = append(starts, route.Start)
+	}
 	for _, pin := range r.Pins {
-		table = table.SplitAt(pin.Start).SplitAt(pin.End)
+		starts = append(starts, pin.Start, pin.End)
 	}
 	for _, spread := range r.Spreads {
-		table = table.SplitAt(spread.Start).SplitAt(spread.End)
+		starts = append(starts, spread.Start, spread.End)
+	}
+	slices.Sort(starts)
+	starts = slices.Compact(starts)
+	table := make(keyspace.Table, len(starts))
+	for index, end := range slices.Concat(starts[1:], []string{""}) {
+		table[index] = keyspace.Route{Span: keyspace.Span{Start: starts[index], End: end}, Shard: routing.FindRoute(starts[index]).Shard}
 	}
 	return table
 }

@@ -21,7 +21,7 @@ func TestRulesHoldAfterBalancing(t *testing.T) {
 		spreadCount := 1 + random.IntN(5)
 		input.Shards[7].IsDraining = true
 		input.Rules = Rules{
-			Pins:    []Pin{{Span: pinned, Shards: []wire.ShardID{2}}, {Span: reserved, Shards: []wire.ShardID{3, 4}, IsReserved: true}},
+			Pins:    []Pin{{Span: reserved, Shards: []wire.ShardID{3, 4}, IsReserved: true}, {Span: pinned, Shards: []wire.ShardID{2}}},
 			Spreads: []Spread{{Span: spread, ShardCount: spreadCount}},
 		}
 		runToCompletion(t, &input)
