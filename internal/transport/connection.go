@@ -39,7 +39,7 @@ type connection struct {
 	id        linkID
 	isInbound bool
 	socket    *socket
-	stream    net.Conn // the TCP connection, or TLS over socket
+	stream    net.Conn // socket, or TLS over it
 
 	establishTime time.Duration // belongs to the loop; zero before the handshake ends
 
@@ -138,7 +138,7 @@ func (c *connection) writeFrames(frames []byte, isOwned bool) {
 	}
 }
 
-func (c *connection) isEncrypted() bool { return c.stream != c.socket.Conn }
+func (c *connection) isEncrypted() bool { return c.stream != net.Conn(c.socket) }
 
 // writeDirectly makes one non-blocking write. What does not fit stays in the socket's buffer.
 func (c *connection) writeDirectly(frames []byte) (isComplete bool, err error) {
@@ -170,7 +170,7 @@ func (c *connection) writeBacklog() {
 
 func (c *connection) writeBuffers(buffers net.Buffers) error {
 	if !c.isEncrypted() {
-		_, err := buffers.WriteTo(c.stream)
+		_, err := buffers.WriteTo(c.socket.Conn)
 		return err
 	}
 	for _, buffer := range buffers {

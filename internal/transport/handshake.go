@@ -91,7 +91,7 @@ func (c *connection) exchangeHellos(tcp net.Conn, host string) (err error) {
 	if c.socket, err = newSocket(tcp); err != nil {
 		return err
 	}
-	if c.stream = tcp; options.ServerTLS != nil && c.isInbound {
+	if c.stream = c.socket; options.ServerTLS != nil && c.isInbound {
 		c.stream = tls.Server(c.socket, options.ServerTLS)
 	} else if options.ServerTLS != nil {
 		c.stream = tls.Client(c.socket, options.GetClientTLS(host))

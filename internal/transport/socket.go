@@ -1,11 +1,12 @@
 package transport
 
 import (
-	"errors"
 	"fmt"
+	"io"
 	"net"
 	"sync"
 	"syscall"
+	"unsafe"
 )
 
 // socket adds a send buffer and a non-blocking write to a TCP connection. Under TLS, the buffer
@@ -20,10 +21,41 @@ type socket struct {
 	mutex  sync.Mutex
 	buffer []byte
 
-	// writeOnce writes unsent and sets writeError. It is a field to avoid an allocation per write.
-	writeOnce  func(descriptor uintptr) bool
-	unsent     []byte
-	writeError error
+	input, output transfer
+}
+
+// transfer is one direction's system call. It bypasses the scheduler's bookkeeping for blocking
+// calls, which would wake the runtime's monitor thread on every message of a mostly idle node.
+type transfer struct {
+	// attempt is the argument for syscall.RawConn. It is a field to avoid an allocation per call.
+	attempt func(descriptor uintptr) (isDone bool)
+	data    []byte
+	count   int
+	errno   syscall.Errno
+}
+
+func (t *transfer) initialize(systemCall uintptr, shouldWait bool) {
+	t.attempt = func(descriptor uintptr) bool {
+		var count uintptr
+		for t.errno = syscall.EINTR; t.errno == syscall.EINTR; {
+			count, _, t.errno = syscall.RawSyscall(systemCall, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(t.data))), uintptr(len(t.data)))
+		}
+		t.count = max(int(count), 0)
+		return t.errno != syscall.EAGAIN || !shouldWait
+	}
+}
+
+// execute transfers a prefix of data through run, which is the Read or Write of a syscall.RawConn.
+func (t *transfer) execute(run func(func(uintptr) bool) error, data []byte) (int, error) {
+	t.data = data
+	err := run(t.attempt)
+	if t.data = nil; err != nil {
+		return 0, err
+	}
+	if t.errno != 0 && t.errno != syscall.EAGAIN {
+		return 0, t.errno
+	}
+	return t.count, nil
 }
 
 func newSocket(tcp net.Conn) (*socket, error) {
@@ -33,16 +65,18 @@ func newSocket(tcp net.Conn) (*socket, error) {
 	}
 	raw, err := system.SyscallConn()
 	s := &socket{Conn: tcp, raw: raw}
-	s.writeOnce = func(descriptor uintptr) bool {
-		count, err := syscall.Write(int(descriptor), s.unsent)
-		if err == nil {
-			s.unsent = s.unsent[count:]
-		} else if !errors.Is(err, syscall.EAGAIN) && !errors.Is(err, syscall.EINTR) {
-			s.writeError = err
-		}
-		return true
-	}
+	s.input.initialize(syscall.SYS_READ, true)
+	s.output.initialize(syscall.SYS_WRITE, false)
 	return s, err
+}
+
+// Read implements net.Conn, for one caller at a time.
+func (s *socket) Read(buffer []byte) (int, error) {
+	count, err := s.input.execute(s.raw.Read, buffer)
+	if count == 0 && err == nil && len(buffer) > 0 {
+		return 0, io.EOF
+	}
+	return count, err
 }
 
 // Write appends data to the buffer.
@@ -61,14 +95,12 @@ func (s *socket) Write(data []byte) (int, error) {
 func (s *socket) tryFlush(data []byte) (isComplete bool, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.unsent = data; len(s.buffer) > 0 {
-		s.unsent = append(s.buffer, data...)
+	if len(s.buffer) > 0 {
+		data = append(s.buffer, data...)
 	}
-	if err := s.raw.Write(s.writeOnce); err != nil {
-		return false, err
-	}
-	s.buffer, s.unsent = append(s.buffer[:0], s.unsent...), nil
-	return len(s.buffer) == 0, s.writeError
+	count, err := s.output.execute(s.raw.Write, data)
+	s.buffer = append(s.buffer[:0], data[count:]...)
+	return len(s.buffer) == 0, err
 }
 
 // flush blocks until the current contents of the buffer are written.
