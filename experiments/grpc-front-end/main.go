@@ -33,6 +33,7 @@ var (
 	rate            = flag.Int("rate", 0, "calls per second; 0 for a closed loop")
 	duration        = flag.Duration("duration", 3*time.Second, "length of the measurement")
 	profilePath     = flag.String("profile", "", "file for the server's CPU profile")
+	usePerf         = flag.Bool("perf", false, "count the server's system calls with perf, which slows it")
 	isChild         = flag.Bool("child", false, "run as the server (internal)")
 )
 
@@ -114,17 +115,20 @@ func main() {
 	empty := queryUsage("gc")
 	connections := openConnections(empty.Address)
 	sendLoad(connections, time.Second)
+	stopCounting := countSystemCalls(child.Process.Pid)
 	before := queryUsage("")
 	latencies := sendLoad(connections, *duration)
-	after, idle := queryUsage(""), queryUsage("gc")
+	after := queryUsage("")
+	systemCalls := stopCounting(len(latencies))
+	idle := queryUsage("gc")
 	checkError(input.Close())
 	checkError(child.Wait())
 
 	callCount := float64(len(latencies))
 	userTime, systemTime := float64(after.UserTime-before.UserTime)/1000/callCount, float64(after.SystemTime-before.SystemTime)/1000/callCount
-	fmt.Printf("%-10s connections=%d calls/s=%.0f cpu_us=%.1f (user %.1f, system %.1f) thread_wakeups=%.2f goroutine_runs=%.2f allocations=%.1f p50=%v p99=%v idle_bytes/connection=%d\n",
+	fmt.Printf("%-10s connections=%d calls/s=%.0f cpu_us=%.1f (user %.1f, system %.1f) thread_wakeups=%.2f goroutine_runs=%.2f allocations=%.1f p50=%v p99=%v idle_bytes/connection=%d%s\n",
 		*serverName, *connectionCount, callCount/duration.Seconds(), userTime+systemTime, userTime, systemTime,
 		float64(after.ThreadWakeups-before.ThreadWakeups)/callCount, float64(after.GoroutineRuns-before.GoroutineRuns)/callCount,
 		float64(after.Allocations-before.Allocations)/callCount, latencies[len(latencies)/2].Round(time.Microsecond),
-		latencies[len(latencies)*99/100].Round(time.Microsecond), (idle.Memory-empty.Memory)/int64(*connectionCount))
+		latencies[len(latencies)*99/100].Round(time.Microsecond), (idle.Memory-empty.Memory)/int64(*connectionCount), systemCalls)
 }

@@ -71,8 +71,10 @@ func (f *Frontend) getStatus(task *eventloop.Task, _ *pb.StatusRequest) (*pb.Sta
 		core.ReadRevision(done)
 	})
 	// Tools take a zero leader for an outage. Any gateway accepts writes, so each names itself.
+	// etcdctl divides by the size, which is zero until the shards have reported.
 	response := &pb.StatusResponse{
-		Header: header, Version: etcdVersion, StorageVersion: etcdVersion, Leader: header.MemberId, DbSize: size.diskBytes, DbSizeInUse: size.liveBytes,
+		Header: header, Version: etcdVersion, StorageVersion: etcdVersion, Leader: header.MemberId,
+		DbSize: max(size.diskBytes, 1), DbSizeInUse: size.liveBytes,
 	}
 	if err != nil {
 		header.Revision, response.Leader, response.Errors = int64(core.GetKnownRevision()), 0, []string{err.Error()}
