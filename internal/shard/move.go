@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"errors"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/eventloop"
@@ -118,15 +119,20 @@ func (l *leader) handleExport(caller eventloop.Caller, request *exportRequest) {
 		progress.Base = source.LastRevision
 	}
 	var chunk *mvcc.Chunk
+	var isCompacted bool
 	l.readInBackground(func() (err error) {
 		if progress.Through != 0 {
 			chunk, progress.Through, err = l.store.ExportChanges(source.Move.Span, progress.Through, source.LastRevision, exportBytes)
 		} else if chunk, progress.Cursor, err = l.store.Export(source.Move.Span, progress.Cursor, progress.Base, exportBytes); progress.Cursor == nil {
 			progress.Through = progress.Base
 		}
+		// Discarding resumes if the move ends while this read waits. That is no storage error.
+		if isCompacted = errors.Is(err, mvcc.ErrCompacted); isCompacted {
+			return nil
+		}
 		return err
 	}, func(isValid bool) {
-		if !isValid {
+		if !isValid || isCompacted {
 			l.refuse(caller, wire.StatusBusy)
 			return
 		}
