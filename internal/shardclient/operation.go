@@ -45,7 +45,9 @@ func (c *Client) Read(key string, done func(*wire.ReadReply)) {
 // nothing changed, or StatusUnavailable, which leaves the outcome unknown.
 func (c *Client) Write(write wire.Write, done func(*wire.WriteReply)) {
 	c.lastRequest.Number++
-	write.Request, write.IsRetry, write.Since = c.lastRequest, false, c.getKnownRevision()
+	write.Request, write.IsRetry = c.lastRequest, false
+	// The sequencer has reached the compaction revision too, which may be the newer of the two.
+	write.Since = max(c.getKnownRevision(), c.view.GetState().CompactRevision)
 	op := &operation{
 		client: c, key: write.Key, deadline: c.loop.GetTime() + RequestTimeout,
 		write: &wire.WriteRequest{Write: write}, finishWrite: done,
