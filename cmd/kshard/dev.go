@@ -58,6 +58,7 @@ that dies is not restarted; "kshard status --output json" has the command that r
 	flags.DurationVar(&settings.ProgressNotifyInterval, "progress-notify-interval", settings.ProgressNotifyInterval, "period of progress responses to idle watches that request them")
 	flags.StringArrayVar(&settings.BookmarkPrefixes, "bookmark-prefix", nil, "key prefix whose watches get unrequested progress responses (repeatable)")
 	flags.DurationVar(&settings.BookmarkInterval, "bookmark-interval", settings.BookmarkInterval, "period of those responses")
+	flags.DurationVar(&settings.DeadNodeTimeout, "dead-node-timeout", settings.DeadNodeTimeout, "silence after which a node's replicas are replaced")
 	flags.Var(&dev.memoryLimit, "memory-limit", "memory budget of each node (default: an equal share of the machine's)")
 	flags.Var(&dev.cacheSize, "cache-size", "read caches of each storage node (default: from --memory-limit)")
 	flags.StringVar(&dev.logLevel, "log-level", "info", "debug, info, warn or error")
@@ -144,6 +145,9 @@ func (d *devFlags) applyToFile(file *config.File) error {
 	}
 	if d.set.Changed("bookmark-prefix") {
 		settings.BookmarkPrefixes = requested.BookmarkPrefixes
+	}
+	if d.set.Changed("dead-node-timeout") {
+		settings.DeadNodeTimeout = requested.DeadNodeTimeout
 	}
 	if d.set.Changed("bookmark-interval") {
 		settings.BookmarkInterval = requested.BookmarkInterval

@@ -53,6 +53,14 @@ func formatLoad(load admin.Load) string {
 		load.ReadsPerSecond, load.WritesPerSecond, formatBytes(load.FeedBytesPerSecond))
 }
 
+func formatShards(shards []keyspace.ShardID) string {
+	const maxListedShards = 10
+	if len(shards) > maxListedShards {
+		return fmt.Sprintf("%d shards", len(shards))
+	}
+	return joinValues(shards)
+}
+
 // quoteName keeps control characters of a name that comes from a key off the terminal.
 func quoteName(name string) string { return strings.Trim(strconv.Quote(name), `"`) }
 
@@ -74,7 +82,7 @@ func printStatus(output io.Writer, status admin.Status, rowLimit int) {
 		return cmp.Or(cmp.Compare(b.ReadsPerSecond+b.WritesPerSecond, a.ReadsPerSecond+a.WritesPerSecond), cmp.Compare(b.ByteCount, a.ByteCount))
 	})
 	printTable(output, "TYPE\tSHARDS\t"+loadHeader, types, rowLimit, func(resourceType admin.Type) string {
-		return fmt.Sprintf("%s\t%s\t%s", quoteName(resourceType.Name), joinValues(resourceType.Shards), formatLoad(resourceType.Load))
+		return fmt.Sprintf("%s\t%s\t%s", quoteName(resourceType.Name), formatShards(resourceType.Shards), formatLoad(resourceType.Load))
 	})
 	printTable(output, "SPAN\tSHARD", status.Spans, rowLimit, func(route keyspace.Route) string { return fmt.Sprintf("%s\t%d", route.Span, route.Shard) })
 	printTable(output, "MOVE\tSPAN\tFROM\tTO\tPHASE\tCOPIED\tREASON", status.Moves, len(status.Moves), func(move admin.Move) string {

@@ -14,6 +14,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/controller"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
@@ -44,6 +45,10 @@ type Settings struct {
 	ProgressNotifyInterval time.Duration `yaml:"progress_notify_interval"`
 	BookmarkPrefixes       []string      `yaml:"bookmark_prefixes,omitempty"`
 	BookmarkInterval       time.Duration `yaml:"bookmark_interval"`
+
+	// A coordinator reads the settings of this group whenever it starts.
+	DeadNodeTimeout    time.Duration `yaml:"dead_node_timeout"`
+	MoveBytesPerSecond int64         `yaml:"move_bytes_per_second"`
 }
 
 // Node is one process. Its addresses are the ones that others connect to, as HOST:PORT.
@@ -78,6 +83,7 @@ func NewDefaultFile() *File {
 			KeyPrefix: "/registry", MinRetention: defaults.MinRetention, MaxHistoryAge: defaults.MaxHistoryAge,
 			IsBalancerEnabled:      defaults.IsBalancerEnabled,
 			ProgressNotifyInterval: 5 * time.Second, BookmarkInterval: time.Minute,
+			DeadNodeTimeout: controller.DefaultDeadNodeTimeout, MoveBytesPerSecond: controller.DefaultMoveBytesPerSecond,
 		},
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/controller"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
@@ -82,6 +83,10 @@ func (s Settings) validate() error {
 		return fmt.Errorf("progress_notify_interval is %v; use a positive duration", s.ProgressNotifyInterval)
 	case s.BookmarkInterval <= 0:
 		return fmt.Errorf("bookmark_interval is %v; use a positive duration", s.BookmarkInterval)
+	case s.DeadNodeTimeout < controller.MinDeadNodeTimeout:
+		return fmt.Errorf("dead_node_timeout is %v; use at least %v", s.DeadNodeTimeout, controller.MinDeadNodeTimeout)
+	case s.MoveBytesPerSecond <= 0:
+		return fmt.Errorf("move_bytes_per_second is %d; use a positive number", s.MoveBytesPerSecond)
 	}
 	for _, prefix := range s.BookmarkPrefixes {
 		if !prefixPattern.MatchString(prefix) {

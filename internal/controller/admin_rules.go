@@ -63,7 +63,7 @@ func (c *controller) replaceRules(task *eventloop.Task, target admin.Target, spa
 	var goal admin.Goal
 	// A misspelled resource is a valid prefix, so emptiness is the only sign of the mistake.
 	if target.IsResource() && c.isKnownEmpty(task, span) {
-		goal.Warnings = []string{fmt.Sprintf("%q has no keys under %q; a resource is named by its plural, and a custom resource as PLURAL.GROUP", target.Name, span.Start)}
+		goal.Warnings = []string{fmt.Sprintf("%q has no keys yet; if it should, check that %q is a plural, or PLURAL.GROUP for a custom resource", span.Start, target.Name)}
 	}
 	if err := c.executeCommands(task, catalog.ReplaceRules{Span: span, Rules: rules}); err != nil {
 		return admin.Goal{}, err

@@ -62,6 +62,9 @@ const (
 	DefaultMoveBytesPerSecond = 32 << 20
 )
 
+// MinDeadNodeTimeout is the silence after which a node counts as down at all.
+const MinDeadNodeTimeout = liveNodeTimeout
+
 // reconcileInterval is the longest time between two comparisons of the actual and requested state.
 const reconcileInterval = time.Second
 

@@ -164,6 +164,7 @@ func (p *process) createNodeOptions(view *cluster.View, budget memoryBudget) nod
 	}
 	options.Replication.WAL.CacheSize = budget.logCache
 	options.Shard.ScanConcurrency = min(max(runtime.GOMAXPROCS(0)/2, 1), 8)
+	options.Controller.DeadNodeTimeout, options.Controller.MoveBytesPerSecond = file.Settings.DeadNodeTimeout, file.Settings.MoveBytesPerSecond
 	options.Gateway.ListMemoryBytes = budget.lists
 	watch := &options.Gateway.Watch
 	watch.BufferBytes, watch.ProgressInterval = budget.watchBuffer, file.Settings.ProgressNotifyInterval

@@ -123,3 +123,13 @@ func TestMoveToAStoppedShardCanBeCancelledOrAwaited(t *testing.T) {
 		require.EqualValues(t, 1, response.Count)
 	}
 }
+
+func TestDeadNodeIsReplacedAfterTheConfiguredTimeout(t *testing.T) {
+	f := startCluster(t, 1, 4, "--dead-node-timeout=5s")
+	before := f.getStatus().Shards[0]
+	f.KillNode(t, uint64(before.Leader))
+	f.waitForStatus("the spare node has the replica", func(status admin.Status) bool {
+		return len(status.Shards[0].Replicas) == 3 && !slices.Contains(status.Shards[0].Replicas, before.Leader)
+	})
+	require.Regexp(t, fmt.Sprintf(`PROBLEMS\n- node %d \[storage\] has sent no heartbeat`, before.Leader), f.runCommand("status"))
+}
