@@ -194,7 +194,7 @@ func (s *simulation) sendWrite(p *process, write wire.Write, done func(*wire.Wri
 			}
 			if s.options.Log != nil {
 				s.logger.Debug("write", "node", p.Loop.ID, "start", startTime, "request", fmt.Sprintf("%s %v %d %.12q", write.Key, write.Compares, write.Mutation, write.Value),
-					"reply", fmt.Sprintf("%+.100v", reply), "error", err)
+					"reply", fmt.Sprintf("%+v", reply), "error", err)
 			}
 			if err == nil {
 				s.recordWriteReply(record, write, reply)

@@ -37,6 +37,7 @@ var allFaults = []fault{
 	{name: "crash of a group", inject: (*simulation).injectGroupCrash},
 	{name: "crash of all nodes", inject: (*simulation).injectClusterCrash},
 	{name: "graceful restart", inject: (*simulation).injectGracefulRestart},
+	{name: "sequencer churn", inject: (*simulation).injectSequencerChurn},
 	{name: "empty disk", inject: (*simulation).injectEmptyDisk},
 	{name: "old disk", inject: (*simulation).injectOldDisk, isExclusive: true},
 	{name: "failure at a move step", inject: (*simulation).injectRandomMoveFault},
@@ -190,11 +191,17 @@ func (s *simulation) injectTransfers(task *eventloop.Task) bool {
 	shard := s.drawGroup()
 	for range 1 + s.random.IntN(6) {
 		request := &wire.TransferRequest{Target: wire.Target{Shard: shard.ID}, Node: drawElement(s.random, shard.Replicas...).ID.GetNode()}
-		if p := s.findLeader(shard).process; p != nil {
+		leader, undo := s.findLeader(shard), func() {}
+		if p := leader.process; p != nil {
 			s.runOnProcess(p, func() { p.Loop.Notify(p.Loop.ID, request) })
+		}
+		// A leader whose handover fails drops proposals for a while, and then continues its term.
+		if s.drawChance(0.2) {
+			undo = s.blockLinks([]*machine{leader}, []*machine{s.getMachine(request.Node)})
 		}
 		s.scheduleRequestsInSpan(s.drawMoveSpan())
 		task.Sleep(s.drawSkewedDuration(time.Second / 2))
+		undo()
 	}
 	return true
 }

@@ -49,7 +49,7 @@ func (s *simulation) filterMessage(from, to wire.NodeID, message wire.Message) b
 	kind, isBlocked := message.GetKind(), s.blockCounts[from][to] > 0
 	s.addToTrace(uint64(s.world.GetTime()), uint64(from), uint64(to), uint64(kind))
 	if s.options.LogsMessages {
-		s.logger.Debug("message", "from", from, "to", to, "is_blocked", isBlocked, "content", fmt.Sprintf("%T%+.400v", message, message))
+		s.logger.Debug("message", "from", from, "to", to, "is_blocked", isBlocked, "content", fmt.Sprintf("%T%.400s", message, fmt.Sprintf("%+v", message)))
 	}
 	if !slices.Contains(s.seenKinds, kind) {
 		s.seenKinds = append(s.seenKinds, kind)

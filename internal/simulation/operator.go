@@ -34,10 +34,7 @@ func (s *simulation) runOperator(task *eventloop.Task) {
 		case choice < 3:
 			s.replaceReplica(s.drawDataShard().ID, cluster.RoleStorage)
 		case choice == 3:
-			s.runOnCoordinator(func(task *eventloop.Task, p *process) {
-				// An error leaves the epoch as it is, or sealed for the catalog leader to replace.
-				_ = p.Catalog.SealEpoch(task, p.View.GetState().Sequencer.Epoch)
-			})
+			s.sealEpoch()
 		default:
 			// Moving a span again soon exposes late messages of its previous move.
 			if span == (keyspace.Span{}) || s.drawChance(0.6) {
@@ -74,6 +71,14 @@ func (s *simulation) executeCommand(task *eventloop.Task, p *process, command ca
 	result, err := p.Catalog.Execute(task, command)
 	s.logger.Debug("operator", "command", fmt.Sprintf("%T%+v", command, command), "result", result, "error", err)
 	return result, err == nil
+}
+
+// sealEpoch makes the catalog leader open a new sequencer epoch with the same members.
+func (s *simulation) sealEpoch() {
+	s.runOnCoordinator(func(task *eventloop.Task, p *process) {
+		err := p.Catalog.SealEpoch(task, p.View.GetState().Sequencer.Epoch)
+		s.logger.Debug("operator", "command", "seal the epoch", "error", err)
+	})
 }
 
 // startMove moves the first owner's part of span to destination, or to another shard if that is the

@@ -176,3 +176,12 @@ func (h *History) AddProgress(watch *Watch, revision wire.Revision) {
 func formatVersion(version wire.KeyValue) string {
 	return fmt.Sprintf("%q (mod %d, create %d, version %d, value %.16q)", version.Key, version.ModRevision, version.CreateRevision, version.Version, version.Value)
 }
+
+// ListEvents returns the events that the watch has received.
+func (w *Watch) ListEvents() []wire.Event {
+	events := make([]wire.Event, len(w.events))
+	for index, event := range w.events {
+		events[index] = event.Event
+	}
+	return events
+}

@@ -1,0 +1,111 @@
+package oracle
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/bench/checker"
+	"github.com/rovana-cloud/kshard/internal/keyspace"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+// fixture is a correct history: key "a" was created at revision 10, with a TTL of one minute.
+type fixture struct {
+	*History
+	now     time.Duration
+	watch   *Watch
+	created wire.KeyValue
+}
+
+func newFixture() *fixture {
+	f := &fixture{created: wire.KeyValue{Key: "a", Value: []byte("first"), CreateRevision: 10, ModRevision: 10, Version: 1}}
+	f.History = NewHistory(func() time.Duration { return f.now })
+	f.watch = f.AddWatch(keyspace.Span{}, 0)
+	write := f.AddWrite(wire.Write{Key: "a", Mutation: wire.MutationPut, Value: f.created.Value, TTL: time.Minute})
+	f.AddWriteReply(write, wire.WriteReply{Revision: 10, Succeeded: true})
+	f.AddEvent(f.watch, wire.Event{Current: f.created})
+	return f
+}
+
+func (f *fixture) sendUpdate(compared int64) *Write {
+	return f.AddWrite(wire.Write{Key: "a", Mutation: wire.MutationPut, Value: []byte("second"), Compares: []wire.Compare{{Operand: compared}}})
+}
+
+func (f *fixture) deliverUpdate(previous wire.KeyValue, revision wire.Revision) wire.KeyValue {
+	updated := wire.KeyValue{Key: "a", Value: []byte("second"), CreateRevision: 10, ModRevision: revision, Version: previous.Version + 1}
+	f.AddEvent(f.watch, wire.Event{Current: updated, Previous: previous})
+	return updated
+}
+
+func (f *fixture) deliverDelete() {
+	f.AddEvent(f.watch, wire.Event{Current: wire.KeyValue{Key: "a", ModRevision: 20}, Previous: f.created})
+}
+
+func TestCheck(t *testing.T) {
+	for _, test := range []struct {
+		name string
+		// expectedRule is empty for a correct history.
+		expectedRule string
+		record       func(*fixture)
+	}{
+		{"unanswered write that applies", "", func(f *fixture) { f.sendUpdate(10); f.deliverUpdate(f.created, 20) }},
+		{"unanswered write that never applies", "", func(f *fixture) { f.sendUpdate(10); f.AddProgress(f.watch, 30) }},
+		{"timely expiry", "", func(f *fixture) { f.now = time.Minute; f.deliverDelete() }},
+		{"unseen expiry in a gap", "", func(f *fixture) {
+			f.AddGap(10, Page{Revision: 30})
+			f.AddRead("a", 10, &wire.ReadReply{Revision: 20})
+		}},
+		{"key that returns after a gap", checker.RuleWrongRead, func(f *fixture) {
+			f.AddGap(10, Page{Revision: 30})
+			f.AddRead("a", 10, &wire.ReadReply{Revision: 40, KeyValue: f.created})
+		}},
+		{"early expiry", checker.RuleEarlyExpiry, func(f *fixture) { f.deliverDelete() }},
+		{"write that nobody sent", checker.RulePhantomWrite, func(f *fixture) { f.deliverUpdate(f.created, 20) }},
+		{"write that applies twice", checker.RuleAppliedTwice, func(f *fixture) {
+			f.sendUpdate(10)
+			f.deliverUpdate(f.deliverUpdate(f.created, 20), 30)
+		}},
+		{"refused write that applied", checker.RulePhantomWrite, func(f *fixture) {
+			write := f.sendUpdate(10)
+			f.AddWriteReply(write, wire.WriteReply{Revision: 30, Previous: f.deliverUpdate(f.created, 20)})
+		}},
+		{"stale compare that succeeds", checker.RuleStaleWrite, func(f *fixture) {
+			f.AddWriteReply(f.sendUpdate(5), wire.WriteReply{Revision: 20, Succeeded: true, Previous: f.created})
+		}},
+		{"current compare that fails", checker.RuleFalseConflict, func(f *fixture) {
+			f.AddWriteReply(f.sendUpdate(10), wire.WriteReply{Revision: 20, Previous: f.created})
+		}},
+		{"write at a received revision", checker.RuleRealTimeOrder, func(f *fixture) {
+			f.AddRevision(10, 20)
+			f.AddWriteReply(f.sendUpdate(5), wire.WriteReply{Revision: 20, Previous: f.created})
+		}},
+		{"revision of two keys", checker.RuleSharedRevision, func(f *fixture) {
+			f.AddEvent(f.AddWatch(keyspace.Span{}, 9), wire.Event{Current: wire.KeyValue{Key: "b", ModRevision: 10}})
+		}},
+		{"lost write", checker.RuleWrongRead, func(f *fixture) { f.AddRead("a", 10, &wire.ReadReply{Revision: 20}) }},
+		{"list without a key", checker.RuleWrongList, func(f *fixture) { f.AddPage(Page{Revision: 10}) }},
+		{"list from the future", checker.RuleWrongList, func(f *fixture) { f.AddPage(Page{Revision: 9, KeyValues: []wire.KeyValue{f.created}, Count: 1}) }},
+		{"wrong count", checker.RuleWrongCount, func(f *fixture) { f.AddPage(Page{Revision: 10, Count: 2, IsCountOnly: true}) }},
+		{"repeated event", checker.RuleWatchOrder, func(f *fixture) { f.AddEvent(f.watch, wire.Event{Current: f.created}) }},
+		{"skipped event", checker.RuleWatchEvents, func(f *fixture) { f.AddProgress(f.AddWatch(keyspace.Span{}, 0), 10) }},
+		{"progress below an event", checker.RuleWatchProgress, func(f *fixture) { f.AddProgress(f.watch, 9) }},
+		{"event without its previous version", checker.RulePreviousValue, func(f *fixture) { f.sendUpdate(10); f.deliverUpdate(wire.KeyValue{}, 20) }},
+		{"expiry at the compaction revision", checker.RuleFalseExpiry, func(f *fixture) { f.AddCompaction(10); f.AddExpiry(keyspace.Span{}, 10) }},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			f := newFixture()
+			test.record(f)
+			var rules []string
+			for _, violation := range f.Check() {
+				rules = append(rules, violation.Rule)
+			}
+			if test.expectedRule == "" {
+				require.Empty(t, rules)
+			} else {
+				require.Contains(t, rules, test.expectedRule)
+			}
+		})
+	}
+}

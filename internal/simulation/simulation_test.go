@@ -1,0 +1,62 @@
+package simulation
+
+import (
+	"io"
+	"runtime"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// scaleSeedCount reduces count for the race detector, which makes a seed about ten times slower.
+func scaleSeedCount(count uint64) uint64 {
+	if isRaceEnabled || testing.Short() {
+		return max(count/10, 1)
+	}
+	return count
+}
+
+func requireNoViolations(t *testing.T, result *Result) {
+	t.Helper()
+	require.Empty(t, result.FormatViolations())
+}
+
+func TestSeeds(t *testing.T) {
+	const fullSeedCount = 300
+	counts, seedCount := map[string]int{}, scaleSeedCount(fullSeedCount)
+	RunSeeds(1, seedCount, runtime.GOMAXPROCS(0), func(result *Result) bool {
+		for name, count := range result.Counts {
+			counts[name] += count
+		}
+		return assert.Empty(t, result.FormatViolations(), "replay it: go run ./cmd/kshard-sim replay --seed %d", result.Seed)
+	})
+	expected := []string{
+		"answer: conflict", "answer: progress", "answer: compacted", "answer: expired watch", "moves cancelled",
+		"log: moved a span", "log: fetched snapshot", "log: deleted replica", "log: sequencer epoch opened",
+	}
+	if seedCount == fullSeedCount {
+		for _, f := range allFaults {
+			expected = append(expected, "fault: "+f.name)
+		}
+	}
+	for _, name := range expected {
+		assert.Positive(t, counts[name], "count of %q", name)
+	}
+}
+
+func TestSeedDeterminesTrace(t *testing.T) {
+	hashes := map[uint64]bool{}
+	RunSeeds(1001, scaleSeedCount(30), runtime.GOMAXPROCS(0), func(result *Result) bool {
+		assert.False(t, hashes[result.TraceHash], "seed %d repeats the trace of another seed", result.Seed)
+		hashes[result.TraceHash] = true
+		// Logging must not change the run, or a failure could not be inspected.
+		return assert.Equal(t, result, Run(Options{Seed: result.Seed, Log: io.Discard}))
+	})
+}
+
+func BenchmarkSeed(b *testing.B) {
+	for seed := uint64(1); b.Loop(); seed++ {
+		require.Empty(b, Run(Options{Seed: seed}).FormatViolations())
+	}
+}
