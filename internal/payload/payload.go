@@ -1,5 +1,5 @@
 // Package payload defines the stored form of values: one codec byte, which is also the format's
-// version, followed by the value as is or as an S2 block.
+// version, followed by the value as is or as a Snappy block.
 //
 // A gateway compresses a value once. Logs, replicas and feeds carry the stored form as opaque
 // bytes. An empty stored form stands for an empty or omitted value. All functions are safe for
@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	codecRaw byte = 0
-	codecS2  byte = 1
+	codecRaw    byte = 0
+	codecSnappy byte = 1
 
 	// MaxDecodedLength bounds the memory that a damaged length field can claim.
 	MaxDecodedLength = 64 << 20
@@ -35,8 +35,8 @@ func Encode(value []byte) []byte {
 		scratch := scratchPool.Get().(*[]byte)
 		defer scratchPool.Put(scratch)
 		*scratch = slices.Grow((*scratch)[:0], s2.MaxEncodedLen(len(value)))
-		if block := s2.Encode((*scratch)[:cap(*scratch)], value); len(block) <= len(value)-len(value)/8 {
-			codec, body = codecS2, block
+		if block := s2.EncodeSnappy((*scratch)[:cap(*scratch)], value); len(block) <= len(value)-len(value)/8 {
+			codec, body = codecSnappy, block
 		}
 	}
 	stored := make([]byte, 1+len(body))
@@ -53,7 +53,7 @@ func GetDecodedLength(stored []byte) (int, error) {
 	switch stored[0] {
 	case codecRaw:
 		return len(stored) - 1, nil
-	case codecS2:
+	case codecSnappy:
 		length, err := s2.DecodedLen(stored[1:])
 		if err != nil {
 			return 0, fmt.Errorf("read the length of a stored value: %w", err)

@@ -32,8 +32,8 @@ func TestDecodeRefusesDamage(t *testing.T) {
 	valid := Encode(bytes.Repeat([]byte("kubernetes"), 300))
 	for expected, stored := range map[string][]byte{
 		"unknown codec 9": {9, 1},
-		"the limit is":    binary.AppendUvarint([]byte{codecS2}, MaxDecodedLength+1),
-		"read the length": {codecS2},
+		"the limit is":    binary.AppendUvarint([]byte{codecSnappy}, MaxDecodedLength+1),
+		"read the length": {codecSnappy},
 		"decompress":      valid[:len(valid)-1],
 	} {
 		buffer, err := AppendDecoded([]byte("prefix"), stored)
