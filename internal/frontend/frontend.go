@@ -29,6 +29,9 @@ import (
 // MaxKeyBytes is the size limit of a key. A range's bounds may be one byte longer.
 const MaxKeyBytes = 4096
 
+// minPartialBytes lets each worker receive a few requests of the largest size at once.
+const minPartialBytes = 64 << 20
+
 // Dependencies are the other components of the node.
 type Dependencies struct {
 	Loop *eventloop.Loop
@@ -60,7 +63,9 @@ type Options struct {
 	// MaxPendingBytesPerShard bounds the unanswered requests to one shard, each counted as its
 	// size plus 4 KiB. Lists have a separate allowance of that size. The default is 128 MiB.
 	MaxPendingBytesPerShard int
-	// MaxPendingBytes bounds the unanswered requests to all shards. The default is 1 GiB.
+	// MaxPendingBytes bounds the unanswered requests to all shards. Separately, it bounds the
+	// incomplete requests, those that wait for the loop, and the unread responses other than lists
+	// and events. The default is 1 GiB.
 	MaxPendingBytes int
 }
 
@@ -94,6 +99,7 @@ func Start(listener net.Listener, dependencies Dependencies, options Options) (*
 	f.server, err = grpcserver.Start(listener, grpcserver.Options{
 		NewHandler: func() grpcserver.Handler { return newHandler(f) }, TLSConfig: options.TLSConfig,
 		Logger: options.Logger, WorkerCount: options.WorkerCount, MaxConnections: options.MaxConnections,
+		MaxPartialBytes: max(options.MaxPendingBytes, minPartialBytes), MaxQueuedBytes: options.MaxPendingBytes,
 	})
 	if err != nil {
 		return nil, err

@@ -10,12 +10,8 @@ import (
 	"github.com/rovana-cloud/kshard/internal/grpcserver"
 )
 
-const (
-	// maxPostedBytes bounds the requests that wait for an overloaded or stalled loop.
-	maxPostedBytes = 512 << 20
-	// maxControlRequestBytes bounds the requests that hold at most two keys.
-	maxControlRequestBytes = 2*MaxKeyBytes + 1024
-)
+// maxWatchRequestBytes leaves room for two keys.
+const maxWatchRequestBytes = 2*MaxKeyBytes + 1024
 
 // handler is the front end's state on one gRPC worker, and belongs to that worker.
 type handler struct {
@@ -45,11 +41,15 @@ func newHandler(f *Frontend) *handler {
 		healthpb.Health_Check_FullMethodName: newTaskMethod(h, "HealthCheck", f.checkHealth),
 		admin.FullMethod:                     h.handleAdminCall,
 	} {
+		overloadError := rpctypes.ErrGRPCRequestTooManyRequests
+		if path == pb.Watch_Watch_FullMethodName {
+			overloadError = errWatchBacklog
+		}
 		h.methods[path] = &grpcserver.Method{
 			MaxMessageSize: f.options.MaxRequestBytes, TooLargeError: rpctypes.ErrGRPCRequestTooLarge,
 			HandleMessage: func(stream *grpcserver.Stream, message []byte) {
-				err := rpctypes.ErrGRPCRequestTooManyRequests
-				if f.postedBytes.Load() < maxPostedBytes {
+				err := overloadError
+				if f.postedBytes.Load() < int64(f.options.MaxPendingBytes) {
 					h.actionBytes += getRequestCost(message)
 					err = handle(stream, message)
 				}
@@ -60,7 +60,7 @@ func newHandler(f *Frontend) *handler {
 		}
 	}
 	watchMethod := h.methods[pb.Watch_Watch_FullMethodName]
-	watchMethod.IsBidirectional, watchMethod.MaxMessageSize = true, maxControlRequestBytes
+	watchMethod.IsBidirectional, watchMethod.MaxMessageSize = true, maxWatchRequestBytes
 	return h
 }
 

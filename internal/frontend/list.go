@@ -38,6 +38,7 @@ func (h *handler) startList(stream *grpcserver.Stream, request *etcdwire.RangeRe
 		},
 	}
 	c.pool.isList = true
+	stream.HasOwnLimits = true
 	stream.OnClose = func() { h.runOnLoop(c.close) }
 	h.runOnLoop(c.start)
 }

@@ -21,7 +21,7 @@ const (
 	// statusTimeout bounds each wait of a Status call, which then reports cached figures.
 	statusTimeout = 500 * time.Millisecond
 	// databaseSizeMaxAge limits how often a gateway asks the controller for the size.
-	databaseSizeMaxAge = 30 * time.Second
+	databaseSizeMaxAge = 10 * time.Second
 )
 
 var errAlarmChange = newUnsupportedError("raising or clearing an alarm", "a shard accepts writes again by itself once it has free space")

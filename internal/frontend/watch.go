@@ -42,7 +42,7 @@ func (h *handler) handleWatchRequest(stream *grpcserver.Stream, message []byte) 
 	c, isOpen := stream.State.(*watchCall)
 	if !isOpen {
 		c = &watchCall{handler: h, stream: stream}
-		stream.State = c
+		stream.State, stream.HasOwnLimits = c, true
 		stream.OnClose = func() { h.runOnLoop(func() { c.watches.Close() }) }
 		h.runOnLoop(func() { c.watches = h.frontend.dependencies.Gateway.OpenWatchStream(c.sendResponses) })
 	}

@@ -66,7 +66,7 @@ type connection struct {
 	// readyStreams may be able to send. Streams that wait for the connection's window are in
 	// waitingStreams, and those that wait for their own window are in neither list.
 	readyStreams, waitingStreams []*Stream
-	// queuedBytes is the size of all messages in the streams' queues.
+	// queuedBytes is the size of the queued messages of streams without HasOwnLimits.
 	queuedBytes int
 	// backlog is what the socket did not accept. While it is not empty, the worker neither reads
 	// nor encodes for this connection, which bounds its memory.
@@ -96,11 +96,6 @@ func (c *connection) markDirty() {
 		c.isDirty = true
 		c.worker.dirtyConnections = append(c.worker.dirtyConnections, c)
 	}
-}
-
-func (c *connection) addQueuedBytes(delta int) {
-	c.queuedBytes += delta
-	c.worker.queuedBytes += delta
 }
 
 func isRetryable(err error) bool { return errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EINTR) }
@@ -253,9 +248,9 @@ func (c *connection) checkTimeouts() {
 		c.markDirty()
 	}
 	for _, stream := range c.streams {
-		isLongLived := stream.method != nil && stream.method.IsBidirectional && !stream.isFinishing
-		isAwaitingClient := len(stream.partialInput) > 0 || (!isLongLived && (len(stream.queue) > 0 || !stream.hasRequest))
-		if isAwaitingClient && now-stream.progressTime > stallTimeout {
+		isAwaitingRequest := len(stream.partialInput) > 0 || (stream.isExpectingRequest() && !stream.method.IsBidirectional)
+		isAwaitingWindow := len(stream.queue) > 0 && !stream.HasOwnLimits
+		if (isAwaitingRequest || isAwaitingWindow) && now-stream.progressTime > stallTimeout {
 			// Clients map CANCEL to Canceled and would resend a write; this code maps to
 			// ResourceExhausted.
 			c.resetStream(stream, http2.ErrCodeEnhanceYourCalm)

@@ -49,7 +49,10 @@ func (h *testHandler) FindMethod(path string) (*Method, error) {
 		method.HandleMessage = func(stream *Stream, message []byte) { stream.Finish(RawMessage(bytes.Clone(message)), nil) }
 	case "/test/EchoStream":
 		method.IsBidirectional = true
-		method.HandleMessage = func(stream *Stream, message []byte) { stream.Send(RawMessage(bytes.Clone(message))) }
+		method.HandleMessage = func(stream *Stream, message []byte) {
+			stream.HasOwnLimits = true
+			stream.Send(RawMessage(bytes.Clone(message)))
+		}
 	case "/test/Fail":
 		method.HandleMessage = func(stream *Stream, message []byte) {
 			stream.Finish(nil, status.Error(codes.OutOfRange, string(message)))

@@ -154,7 +154,7 @@ func TestUnreadSocketBlocksNoOtherConnectionAndTimesOut(t *testing.T) {
 	assert.Less(t, message.offset, 64<<20, "the server encodes only what the socket buffers hold")
 }
 
-func TestStallTimeoutSparesLongLivedAndUnansweredCalls(t *testing.T) {
+func TestStallTimeoutSparesUnansweredCallsAndThoseWithOwnLimits(t *testing.T) {
 	f := startFixture(t, Options{StallTimeout: 400 * time.Millisecond})
 	client := f.newFrameClient(t, http2.Setting{ID: http2.SettingInitialWindowSize, Val: 0})
 	client.startCall(1, "EchoStream", nil)

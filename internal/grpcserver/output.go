@@ -86,7 +86,7 @@ func (s *Stream) appendOutput(buffer []byte) []byte {
 			if s.transfer != nil {
 				continue
 			}
-			c.addQueuedBytes(-item.size)
+			s.addQueuedBytes(-item.size)
 		}
 		sent := *item
 		if *item = (outputItem{}); len(s.queue) == 1 {

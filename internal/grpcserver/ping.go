@@ -28,7 +28,7 @@ func (c *connection) handlePing(frame *http2.PingFrame) {
 		if frame.Data == drainPingData && c.phase == phaseAnnounced {
 			c.stopAcceptingStreams()
 		}
-	case frame.Data == probePingData && !c.isHoldingProbe && c.queuedBytes == 0:
+	case frame.Data == probePingData && !c.isHoldingProbe:
 		c.isHoldingProbe, c.probeTime = true, c.worker.now
 	default:
 		c.sendControlFrame(http2.FramePing, http2.FlagPingAck, 0, frame.Data[:])
@@ -41,7 +41,7 @@ func (c *connection) isProbeOverdue() bool {
 
 // appendProbeAcknowledgement adds the held acknowledgement, if it is due, to the output in buffer.
 func (c *connection) appendProbeAcknowledgement(buffer []byte) []byte {
-	if !c.isHoldingProbe || (len(buffer) < minBulkWriteSize && c.queuedBytes == 0 && !c.isProbeOverdue()) {
+	if !c.isHoldingProbe || (len(buffer) < minBulkWriteSize && !c.isProbeOverdue()) {
 		return buffer
 	}
 	c.isHoldingProbe = false

@@ -30,8 +30,7 @@ type Method struct {
 	// valid only until it returns.
 	HandleMessage func(stream *Stream, message []byte)
 	// IsBidirectional marks a long-lived call with any number of requests. Shutdown ends such a
-	// call with Unavailable instead of waiting for it, and StallTimeout does not apply to its
-	// flow-control window. Any other method receives exactly one request.
+	// call with Unavailable instead of waiting for it. Any other method receives one request.
 	IsBidirectional bool
 	// MaxMessageSize is the size limit of one request, in bytes.
 	MaxMessageSize int

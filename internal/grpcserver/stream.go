@@ -51,6 +51,9 @@ type Stream struct {
 	State any
 	// OnClose, if the handler sets it, runs once when the call has ended for any reason.
 	OnClose func()
+	// HasOwnLimits declares that the handler bounds the call's unsent output, which exempts that
+	// output from MaxQueuedBytes and StallTimeout. It must not change once output is queued.
+	HasOwnLimits bool
 
 	connection *connection
 	method     *Method
@@ -127,7 +130,7 @@ func (s *Stream) addOutput(item outputItem) {
 	}
 	if item.message != nil {
 		item.size = item.message.GetSize()
-		s.connection.addQueuedBytes(item.size)
+		s.addQueuedBytes(item.size)
 	}
 	if len(s.queue) == 0 {
 		s.progressTime = s.connection.worker.now
@@ -158,6 +161,13 @@ func (s *Stream) markReady() {
 	}
 }
 
+func (s *Stream) addQueuedBytes(delta int) {
+	if !s.HasOwnLimits {
+		s.connection.queuedBytes += delta
+		s.connection.worker.queuedBytes += delta
+	}
+}
+
 func (s *Stream) setPartialInput(data []byte) {
 	s.connection.worker.partialBytes += len(data) - len(s.partialInput)
 	s.partialInput = data
@@ -166,7 +176,7 @@ func (s *Stream) setPartialInput(data []byte) {
 func (s *Stream) dropOutput() {
 	s.releaseTransfer()
 	for _, item := range s.queue {
-		s.connection.addQueuedBytes(-item.size)
+		s.addQueuedBytes(-item.size)
 		if item.callback != nil {
 			item.callback()
 		}
