@@ -37,6 +37,12 @@ func StartProcess(t testing.TB, logPath string, argv ...string) *Process {
 // LaunchProcess is StartProcess for callers that own the process beyond the end of t.
 func LaunchProcess(t testing.TB, logPath string, argv []string) *Process {
 	t.Helper()
+	return LaunchProcessWithAttributes(t, logPath, argv, newProcessAttributes())
+}
+
+// LaunchProcessWithAttributes is LaunchProcess with other attributes, which must set Setpgid.
+func LaunchProcessWithAttributes(t testing.TB, logPath string, argv []string, attributes *syscall.SysProcAttr) *Process {
+	t.Helper()
 	logFile, err := os.OpenFile(logPath, os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
 	require.NoError(t, err)
 	defer func() { _ = logFile.Close() }()
@@ -45,7 +51,7 @@ func LaunchProcess(t testing.TB, logPath string, argv []string) *Process {
 
 	command := exec.Command(argv[0], argv[1:]...)
 	command.Stdout, command.Stderr = logFile, logFile
-	command.SysProcAttr = newProcessAttributes()
+	command.SysProcAttr = attributes
 	require.NoError(t, command.Start(), "start %s", command)
 
 	process := &Process{command: command, logPath: logPath, logOffset: logInfo.Size(), exited: make(chan struct{})}
@@ -68,7 +74,7 @@ func (p *Process) ReadLog(t testing.TB) string {
 func (p *Process) WaitUntil(t testing.TB, description string, check func() error) {
 	t.Helper()
 	WaitUntil(t, description, func() error {
-		if p.hasExited() {
+		if p.HasExited() {
 			require.FailNow(t, "process exited", "%s exited (%v) while waiting until %s", p.command, p.exitError, description)
 		}
 		return check()
@@ -81,24 +87,38 @@ func (p *Process) Stop(t testing.TB) {
 	if err := p.command.Process.Signal(syscall.SIGTERM); !errors.Is(err, os.ErrProcessDone) {
 		require.NoError(t, err)
 	}
-	select {
-	case <-p.exited:
-	case <-time.After(Timeout):
-		require.FailNow(t, "process ignored SIGTERM", "%s is still running after %s", p.command, Timeout)
-	}
+	p.WaitForExit(t)
 }
 
 // Kill sends SIGKILL to the process and its process group, and waits for the process to exit.
 // It does nothing on a nil or exited Process.
 func (p *Process) Kill() {
-	if p == nil || p.hasExited() {
+	if p == nil || p.HasExited() {
 		return
 	}
 	_ = syscall.Kill(-p.command.Process.Pid, syscall.SIGKILL) // Fails only if the group has just exited.
 	<-p.exited
 }
 
-func (p *Process) hasExited() bool {
+// SendSignal sends signal to the process, which must be running.
+func (p *Process) SendSignal(t testing.TB, signal syscall.Signal) {
+	t.Helper()
+	require.NoError(t, p.command.Process.Signal(signal), "send signal %d to %s", signal, p.command)
+}
+
+// WaitForExit waits until the process has exited and returns its exit code, or -1 after a signal.
+func (p *Process) WaitForExit(t testing.TB) int {
+	t.Helper()
+	select {
+	case <-p.exited:
+	case <-time.After(Timeout):
+		require.FailNow(t, "process did not exit", "%s is still running after %s", p.command, Timeout)
+	}
+	return p.command.ProcessState.ExitCode()
+}
+
+// HasExited reports whether the process has exited.
+func (p *Process) HasExited() bool {
 	select {
 	case <-p.exited:
 		return true
