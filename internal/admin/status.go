@@ -67,13 +67,16 @@ type Type struct {
 	Load
 }
 
+// PhaseFencing is the last part of a move before its decision, in which requests to the span wait.
+const PhaseFencing = "fencing"
+
 // Move is a transfer of one span that is under way.
 type Move struct {
 	ID wire.MoveID `json:"id"`
 	keyspace.Span
 	Source      wire.ShardID `json:"source"`
 	Destination wire.ShardID `json:"destination"`
-	// Phase is "copying", "committed" or "aborted".
+	// Phase is "copying", "fencing", "committed" or "aborted".
 	Phase       string `json:"phase"`
 	CopiedBytes int64  `json:"copied_bytes"`
 	Reason      string `json:"reason"`

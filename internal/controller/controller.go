@@ -87,7 +87,9 @@ type controller struct {
 	usage        usageHistory
 	survey       typeSurvey
 	moveProgress map[wire.MoveID]int64
-	recentMoves  []recentMove
+	// isFencing holds the undecided moves whose source this controller has asked to fence.
+	isFencing   map[wire.MoveID]bool
+	recentMoves []recentMove
 }
 
 // Start runs a controller on the loop whenever this node leads the catalog.
@@ -121,7 +123,7 @@ func Start(loop *eventloop.Loop, options Options) {
 func startTerm(loop *eventloop.Loop, options Options) *controller {
 	c := &controller{
 		Options: options, loop: loop,
-		shards: map[wire.ShardID]*shardObservation{}, moveProgress: map[wire.MoveID]int64{},
+		shards: map[wire.ShardID]*shardObservation{}, moveProgress: map[wire.MoveID]int64{}, isFencing: map[wire.MoveID]bool{},
 	}
 	for _, service := range []func(*eventloop.Task){c.formCluster, c.monitorShards, c.placeSpans, c.repairReplicas, c.spreadLeaders, c.relieveDiskPressure} {
 		c.services = append(c.services, loop.StartTask(service))

@@ -62,6 +62,7 @@ func (c *controller) runMoveStep(task *eventloop.Task, key moveStepKey) {
 		c.finishMove(task, move, key.shard)
 		return
 	}
+	defer delete(c.isFencing, move.ID)
 	decision := catalog.DecideMove{Move: move.ID, Phase: cluster.MoveCommitted}
 	if failure := c.copySpan(task, move); failure != nil {
 		c.loop.Logger.Warn("aborting a move", "move", move.ID, "span", move.Span.String(), "error", failure)
@@ -121,6 +122,7 @@ func (c *controller) copySpan(task *eventloop.Task, move cluster.Move) *moveFail
 		}
 	}
 	fenceTime := c.loop.GetTime()
+	c.isFencing[move.ID] = true
 	if source, failure = c.callMoveStep(task, move, move.Source, wire.StepFence, 0, fenceTimeout); failure != nil {
 		return failure
 	}

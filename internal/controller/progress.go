@@ -119,8 +119,12 @@ func (c *controller) listMoveObstacles(state *cluster.State, shards []wire.Shard
 }
 
 func (c *controller) describeMove(move cluster.Move) admin.Move {
+	phase := string(move.Phase)
+	if move.Phase == cluster.MoveCopying && c.isFencing[move.ID] {
+		phase = admin.PhaseFencing
+	}
 	return admin.Move{
 		ID: move.ID, Span: move.Span, Source: move.Source, Destination: move.Destination,
-		Phase: string(move.Phase), CopiedBytes: c.moveProgress[move.ID], Reason: move.Reason,
+		Phase: phase, CopiedBytes: c.moveProgress[move.ID], Reason: move.Reason,
 	}
 }
