@@ -24,8 +24,14 @@ const (
 	unreachableTimeout = 10 * time.Second
 	// fenceTimeout bounds the fence step. It allows for an election on the source.
 	fenceTimeout = 3 * time.Second
-	// confirmTimeout bounds how long a fenced source waits for the destination.
+	// confirmTimeout bounds how long a fenced source waits for a destination that makes no progress.
 	confirmTimeout = 500 * time.Millisecond
+	// maxConfirmDuration is when the wait ends regardless. An abort discards the whole copy.
+	maxConfirmDuration = 2 * time.Second
+	// stallTimeout is how long a copy may stand still, besides the throttle's delay for
+	// maxChunkBytes.
+	stallTimeout  = 30 * time.Second
+	maxChunkBytes = 4 << 20
 	// releaseDelay is how long the source keeps its copy while the destination has not activated.
 	releaseDelay = 10 * time.Second
 
@@ -127,7 +133,7 @@ func (c *controller) copySpan(task *eventloop.Task, move cluster.Move) *moveFail
 		return failure
 	}
 	confirmTime := c.loop.GetTime()
-	if _, failure = c.callMoveStep(task, move, move.Destination, wire.StepConfirm, source.Fence, confirmTimeout); failure != nil {
+	if failure = c.confirmCopy(task, move, source.Fence); failure != nil {
 		return failure
 	}
 	c.recentMoves = append(c.recentMoves, recentMove{move, c.moveProgress[move.ID], startTime, fenceTime, confirmTime, c.loop.GetTime()})
@@ -135,13 +141,20 @@ func (c *controller) copySpan(task *eventloop.Task, move cluster.Move) *moveFail
 }
 
 func (c *controller) waitUntilCaughtUp(task *eventloop.Task, move cluster.Move) *moveFailure {
+	progressTime, timeout := c.loop.GetTime(), stallTimeout+maxChunkBytes*time.Second/time.Duration(c.MoveBytesPerSecond)
 	for interval := minCopyPollInterval; ; interval = min(interval*3/2, maxCopyPollInterval) {
 		destination, failure := c.callMoveStep(task, move, move.Destination, wire.StepReceive, 0, unreachableTimeout)
 		if failure != nil {
 			return failure
 		}
-		if c.moveProgress[move.ID] = destination.CopiedBytes; destination.IsCaughtUp {
+		if c.recordProgress(move, destination) {
+			progressTime = c.loop.GetTime()
+		}
+		if destination.IsCaughtUp {
 			return nil
+		}
+		if c.loop.GetTime()-progressTime > timeout {
+			return &moveFailure{move.Destination, move.ID, fmt.Sprintf("copied nothing for %v", timeout.Round(time.Second))}
 		}
 		if c.observeShard(move.Source).getOutage(c.loop.GetTime()) > unreachableTimeout {
 			return &moveFailure{move.Source, move.ID, "had no leader"}
@@ -150,6 +163,26 @@ func (c *controller) waitUntilCaughtUp(task *eventloop.Task, move cluster.Move) 
 			return &moveFailure{move.Destination, move.ID, "was nearly full"}
 		}
 		task.Sleep(interval)
+	}
+}
+
+// recordProgress reports whether the destination has copied more since its previous reply.
+func (c *controller) recordProgress(move cluster.Move, destination *wire.MoveReply) bool {
+	previous := c.moveProgress[move.ID]
+	c.moveProgress[move.ID] = destination.CopiedBytes
+	return destination.CopiedBytes > previous
+}
+
+// confirmCopy waits until the destination holds everything through fence, while it makes progress.
+func (c *controller) confirmCopy(task *eventloop.Task, move cluster.Move, fence wire.Revision) *moveFailure {
+	for deadline := c.loop.GetTime() + maxConfirmDuration; ; {
+		_, failure := c.callMoveStep(task, move, move.Destination, wire.StepConfirm, fence, confirmTimeout)
+		if failure == nil || c.loop.GetTime() >= deadline {
+			return failure
+		}
+		if destination, _ := c.callMoveStep(task, move, move.Destination, wire.StepReceive, 0, retryInterval); destination == nil || !c.recordProgress(move, destination) {
+			return failure
+		}
 	}
 }
 

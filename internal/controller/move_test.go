@@ -3,6 +3,7 @@ package controller_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -143,4 +144,20 @@ func startThrottledCluster(t *testing.T) *testCluster {
 		c.putKey(fmt.Sprint(podKey, index), 100<<10)
 	}
 	return c
+}
+
+func TestStalledCopyIsAbortedAndRetried(t *testing.T) {
+	c := startCluster(t, 2, 6)
+	c.putKey(podKey, 10)
+	shards := c.getStatus().Shards
+	c.Filter = func(from, to wire.NodeID, _ wire.Message) bool {
+		return !slices.Contains(shards[1].Replicas, from) || !slices.Contains(shards[0].Replicas, to)
+	}
+	goal := c.submitCommand(admin.MethodMove, movePods)
+	c.waitUntil("the abort is reported", func() bool {
+		return slices.ContainsFunc(c.getStatus().Problems, func(problem admin.Problem) bool { return strings.Contains(problem.Description, "copied nothing") })
+	})
+	c.Filter = nil
+	c.waitForGoal(goal)
+	c.requireKey(podKey)
 }
