@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"container/list"
+	"slices"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/eventloop"
@@ -12,13 +13,20 @@ import (
 type client struct {
 	id           ClientID
 	accountCount int
-	unreadBytes  int64
+	// holderCount is the number of accounts that hold memory.
+	holderCount int
+	unreadBytes int64
+	// isStalled is true from the abort of a list until the client reads or cancels another.
+	isStalled bool
 	// hasShortage is true if isOverLimit has delayed a scan since the last reclaimMemory.
 	hasShortage bool
 }
 
 // isOverLimit reports whether the client must read responses before it gets more.
 func (c *client) isOverLimit(class scanClass, memoryBytes int64) bool {
+	if c.isStalled {
+		return c.holderCount > 0
+	}
 	if class == classSmall {
 		return c.unreadBytes > memoryBytes/8
 	}
@@ -37,8 +45,8 @@ type account struct {
 	bufferedBytes, unreadBytes int64
 	// holderElement is set while heldBytes is positive.
 	holderElement *list.Element
-	// lastShard is the target of the last scan requested.
-	lastShard *shardLoad
+	// tickets are the scans that wait or run.
+	tickets []*ticket
 	// lastProgressTime is when the client last read, or was last found to have read everything.
 	lastProgressTime time.Duration
 	isClosed         bool
@@ -79,8 +87,10 @@ func (c *account) addHeld(size int64) {
 	if c.heldBytes == 0 {
 		a.holders.Remove(c.holderElement)
 		c.holderElement = nil
+		c.client.holderCount--
 	} else if c.holderElement == nil {
 		c.holderElement = a.holders.PushBack(c)
+		c.client.holderCount++
 	}
 	if size < 0 {
 		a.scheduleDispatch()
@@ -107,6 +117,7 @@ func (c *account) markBufferedUnread() int64 {
 }
 
 func (c *account) releaseUnread(size int64) {
+	c.client.isStalled = c.client.isStalled && size == 0
 	c.unreadBytes -= size
 	c.client.unreadBytes -= size
 	c.addHeld(-size)
@@ -122,7 +133,7 @@ func (c *account) isClientStalled(now time.Duration) bool {
 
 // isShardStalled reports whether a partial response waits for a shard that does not answer.
 func (c *account) isShardStalled(now time.Duration) bool {
-	return c.bufferedBytes > 0 && c.lastShard.isUnresponsive(now)
+	return c.bufferedBytes > 0 && slices.ContainsFunc(c.tickets, func(t *ticket) bool { return t.flow.shard.isUnresponsive(now) })
 }
 
 // ticket is the right of one scan to run.
@@ -137,21 +148,30 @@ type ticket struct {
 	slowTimer *eventloop.Timer
 }
 
+// canStartAtOnce reports whether a first full-size scan would find a slot, memory and no queue.
+func (c *account) canStartAtOnce(class scanClass, shard wire.ShardID) bool {
+	a := c.admission
+	for other := classRunning; other <= class; other++ {
+		if a.queues[other].Len() > 0 {
+			return false
+		}
+	}
+	return a.hasGatewaySlot(class) && a.hasShardSlot(class, a.getShardLoad(shard)) &&
+		a.sharedBytes+a.getReservation(class) <= a.getSharedLimit(class) && !c.client.isOverLimit(class, a.options.ListMemoryBytes)
+}
+
 // requestScan queues a scan. The caller must call awaitAdmission at once, and finish in the end.
 func (c *account) requestScan(class scanClass, shard wire.ShardID, reservation int64) *ticket {
 	a, key := c.admission, flowKey{class, c.client.id, shard}
 	f := a.flows[key]
 	if f == nil {
-		if a.shards[shard] == nil {
-			a.shards[shard] = &shardLoad{}
-		}
-		f = &flow{key: key, shard: a.shards[shard]}
+		f = &flow{key: key, shard: a.getShardLoad(shard)}
 		f.element = a.queues[class].PushBack(f)
 		a.flows[key] = f
 	}
 	t := &ticket{account: c, flow: f, reservation: reservation}
 	t.element = f.tickets.PushBack(t)
-	c.lastShard = f.shard
+	c.tickets = append(c.tickets, t)
 	a.statistics.QueuedScans++
 	a.scheduleDispatch()
 	return t
@@ -196,6 +216,7 @@ func (t *ticket) recordReply() { t.flow.shard.lastReplyTime = t.account.admissio
 
 // finish releases the slots and the reservation, or withdraws a ticket that still waits.
 func (t *ticket) finish() {
+	t.account.tickets = slices.DeleteFunc(t.account.tickets, func(other *ticket) bool { return other == t })
 	if t.element != nil {
 		t.leaveQueue()
 		return

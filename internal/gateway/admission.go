@@ -88,9 +88,8 @@ type shardLoad struct {
 	lastReplyTime time.Duration
 }
 
-// isUnresponsive returns false for a nil shardLoad.
 func (s *shardLoad) isUnresponsive(now time.Duration) bool {
-	return s != nil && s.slowCount > 0 && now-s.lastReplyTime >= unresponsiveTimeout
+	return s.slowCount > 0 && now-s.lastReplyTime >= unresponsiveTimeout
 }
 
 type flowKey struct {
@@ -144,6 +143,25 @@ func (a *admission) getSlotLimit(class scanClass) int {
 	return a.options.ScanConcurrency
 }
 
+func (a *admission) hasGatewaySlot(class scanClass) bool {
+	return *a.slots.getCounter(class) < a.getSlotLimit(class)
+}
+
+func (a *admission) hasShardSlot(class scanClass, shard *shardLoad) bool {
+	return *shard.slots.getCounter(class) < max(a.getSlotLimit(class)/2, 1)
+}
+
+func (a *admission) getShardLoad(shard wire.ShardID) *shardLoad {
+	if a.shards[shard] == nil {
+		a.shards[shard] = &shardLoad{}
+	}
+	return a.shards[shard]
+}
+
+func (a *admission) isUnresponsive(shard wire.ShardID) bool {
+	return a.getShardLoad(shard).isUnresponsive(a.loop.GetTime())
+}
+
 func (a *admission) dispatch() {
 	if a.loop.GetTime()-a.lastNewListTime >= newListInterval {
 		a.admitNext(classNew)
@@ -157,14 +175,13 @@ func (a *admission) dispatch() {
 
 // admitNext starts the first scan of class that has a slot and memory, and reports if one did.
 func (a *admission) admitNext(class scanClass) bool {
-	slotLimit := a.getSlotLimit(class)
-	if *a.slots.getCounter(class) >= slotLimit {
+	if !a.hasGatewaySlot(class) {
 		return false
 	}
 	queue := &a.queues[class]
 	for element := queue.Front(); element != nil; element = element.Next() {
 		f := element.Value.(*flow)
-		if *f.shard.slots.getCounter(class) >= max(slotLimit/2, 1) {
+		if !a.hasShardSlot(class, f.shard) {
 			continue
 		}
 		if t := a.selectTicket(f); t != nil {
@@ -235,6 +252,7 @@ func (a *admission) reclaimMemory() {
 		if c.isClientStalled(now) {
 			a.statistics.AbortedLists++
 			c.list.abort()
+			c.client.isStalled = true
 		} else {
 			c.list.restart()
 		}

@@ -116,6 +116,18 @@ func TestClientThatNeverReadsDelaysNoOther(t *testing.T) {
 	require.Less(t, s.measureList(ListRequest{Client: 2, Span: podsSpan}), 100*time.Millisecond)
 }
 
+func TestStalledClientsHoldOneResponseEach(t *testing.T) {
+	s := newSyntheticStore(t, Options{ListMemoryBytes: 64 << 20}, newIncompressibleValue())
+	for index := range 500 {
+		s.startList(ListRequest{Client: ClientID(1 + index%5), Span: getNamespaceSpan(index % 4), Limit: 500}, neverRead)
+	}
+	s.RunFor(3 * s.gateway.options.StallTimeout)
+	for range 20 {
+		require.Less(t, s.measureList(ListRequest{Span: podsSpan, Limit: 500}), 50*time.Millisecond)
+		s.RunFor(time.Second)
+	}
+}
+
 func TestSlowReaderIsKeptWithoutMemoryPressure(t *testing.T) {
 	s := newSyntheticStore(t, Options{}, newIncompressibleValue())
 	call := s.startList(ListRequest{Span: podsSpan, IsStream: true}, 20*time.Second)

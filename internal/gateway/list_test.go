@@ -51,6 +51,12 @@ func TestSmallListTakesOneScan(t *testing.T) {
 	require.Equal(t, 1, s.scanCount)
 }
 
+func TestLaterPageTakesOneRoundTrip(t *testing.T) {
+	s := newSyntheticStore(t, Options{}, newIncompressibleValue())
+	// The client, the sequencer and each scan take 1 ms, and the keys 0.5 ms.
+	require.Equal(t, 2500*time.Microsecond, s.measureList(ListRequest{Span: podsSpan, Limit: 100, Revision: syntheticRevision}))
+}
+
 func TestRequestsWaitForTheFirstRoutingTable(t *testing.T) {
 	s := newSyntheticStore(t, Options{}, nil)
 	routing := s.view.GetState().Routing

@@ -30,11 +30,14 @@ type part struct {
 }
 
 // listReader reads one snapshot for a List. It counts all parts first, in parallel, and then reads
-// them in key order. So a list that includes a dead shard waits before it holds any memory, and
+// them in key order. So a list that includes a dead shard waits with at most its first page, and
 // every chunk knows whether it is the last.
 type listReader struct {
 	*List
-	headerRevision, snapshot wire.Revision
+	snapshot wire.Revision
+	// headerRevision is zero until the sequencer has answered, which then calls resumeFlush.
+	headerRevision wire.Revision
+	resumeFlush    func()
 	// parts are the unread, non-empty parts of the span, in key order.
 	parts []part
 	// count is the number of keys in the span, and targetCount the number to return.
@@ -69,10 +72,20 @@ func (r *listReader) read(task *eventloop.Task) error {
 }
 
 func (r *listReader) selectSnapshot(task *eventloop.Task) (err error) {
-	if r.headerRevision, err = r.gateway.awaitRevision(task); err != nil {
+	g := r.gateway
+	if r.snapshot = r.request.Revision; r.snapshot > 0 && r.snapshot <= g.GetKnownRevision() && g.IsReady() {
+		// The pin is not in the future, so only the header needs the sequencer.
+		g.dependencies.Revisions.FetchRevision(func(revision wire.Revision) {
+			if r.headerRevision = revision; r.resumeFlush != nil {
+				r.resumeFlush()
+			}
+		})
+		return r.checkCompaction()
+	}
+	if r.headerRevision, err = g.awaitRevision(task); err != nil {
 		return err
 	}
-	if r.snapshot = r.request.Revision; r.snapshot <= 0 {
+	if r.snapshot <= 0 {
 		r.snapshot = r.headerRevision
 	}
 	if r.snapshot > r.headerRevision {
@@ -98,31 +111,49 @@ func (r *listReader) getLimit() int64 {
 	return r.request.Limit
 }
 
-// countParts sets parts, count and targetCount. If the list is probably small, the same request
-// reads it.
+// planFirstScan returns the class and the limit of the request that counts the first route. It
+// also reads keys unless that could make a small list wait, or hold memory for a dead shard.
+func (r *listReader) planFirstScan(routes []keyspace.Route) (scanClass, int64) {
+	g, span, limit := r.gateway, r.request.Span, r.getLimit()
+	isAnyUnresponsive := slices.ContainsFunc(routes[1:], func(route keyspace.Route) bool { return g.admission.isUnresponsive(route.Shard) })
+	switch class := r.selectStartClass(); {
+	case isAnyUnresponsive:
+		return classSmall, 0
+	case limit <= smallListKeys || span.IsSingleKey():
+		return classSmall, min(limit, smallListKeys)
+	case r.account.canStartAtOnce(class, routes[0].Shard):
+		return class, limit
+	case len(routes) == 1 && g.getState().GetLayout().FindSpanScope(span).Namespace != "":
+		return classSmall, smallListKeys
+	}
+	return classSmall, 0
+}
+
+// countParts sets parts, count and targetCount, and may read the first page.
 func (r *listReader) countParts(task *eventloop.Task) error {
-	span, state := r.request.Span, r.gateway.getState()
+	span := r.request.Span
 	if span.IsEmpty() || r.gateway.isProbeSpan(span) {
 		return nil
 	}
-	routes := state.Routing.Partition(span)
-	var firstLimit int64
-	isNarrow := state.GetLayout().FindSpanScope(span).Namespace != "" || span.IsSingleKey()
-	if len(routes) == 1 && (isNarrow || r.getLimit() <= smallListKeys) {
-		firstLimit = min(r.getLimit(), smallListKeys)
-	}
+	routes := r.gateway.getState().Routing.Partition(span)
 	counted := make([][]part, len(routes))
 	var firstPage []wire.KeyValue
 	var firstError error
+	isProbe := false
 	task.RunParallel(len(routes), func(task *eventloop.Task, index int) {
-		for rest := routes[index].Span; firstError == nil; firstLimit = 0 {
-			reply, scanned, err := r.scan(task, classSmall, wire.ScanRequest{Span: rest, Limit: firstLimit, WithCount: true})
+		class, limit := classSmall, int64(0)
+		if index == 0 {
+			class, limit = r.planFirstScan(routes)
+			isProbe = class == classSmall
+		}
+		for rest := routes[index].Span; firstError == nil; class, limit = classSmall, 0 {
+			reply, scanned, err := r.scan(task, class, wire.ScanRequest{Span: rest, Limit: limit, WithCount: true})
 			if err != nil {
 				firstError = err
 				return
 			}
 			counted[index] = append(counted[index], part{scanned, reply.Count})
-			if firstLimit > 0 {
+			if limit > 0 {
 				firstPage = reply.KeyValues
 			}
 			if scanned.End == rest.End {
@@ -139,7 +170,7 @@ func (r *listReader) countParts(task *eventloop.Task) error {
 		r.count += p.count
 	}
 	r.targetCount = min(r.count, r.getLimit())
-	if int64(len(firstPage)) < r.targetCount && r.targetCount > smallListKeys {
+	if isProbe && r.targetCount > smallListKeys {
 		// Thousands of queued lists must not each hold a page.
 		r.account.releaseBuffered()
 	} else if len(firstPage) > 0 {
@@ -155,7 +186,12 @@ func (r *listReader) selectClass() scanClass {
 		return classSmall
 	case r.readCount > 0:
 		return classRunning
-	case r.request.Revision > 0:
+	}
+	return r.selectStartClass()
+}
+
+func (r *listReader) selectStartClass() scanClass {
+	if r.request.Revision > 0 {
 		return classContinuation
 	}
 	return classNew
@@ -228,7 +264,7 @@ func (r *listReader) needsUnresponsiveShard() bool {
 		if precedingCount >= r.targetCount {
 			break
 		}
-		if precedingCount > 0 && g.admission.shards[g.getState().Routing.FindRoute(p.span.Start).Shard].isUnresponsive(g.loop.GetTime()) {
+		if precedingCount > 0 && g.admission.isUnresponsive(g.getState().Routing.FindRoute(p.span.Start).Shard) {
 			return true
 		}
 		precedingCount += p.count
@@ -290,6 +326,9 @@ func (r *listReader) checkResponseSize() error {
 }
 
 func (r *listReader) flush(task *eventloop.Task, isLast bool) {
+	if r.headerRevision == 0 {
+		task.Wait(func(resolve func()) { r.resumeFlush = resolve })
+	}
 	chunk := &Chunk{
 		HeaderRevision: r.headerRevision, KeyValues: r.keyValues, Count: r.count,
 		HasMore: !r.request.IsCountOnly && r.readCount < r.count, IsLast: isLast,
