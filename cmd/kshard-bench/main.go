@@ -53,6 +53,6 @@ func newRootCommand() *cobra.Command {
 			"  kshard-bench run --endpoints 127.0.0.1:2379 --scale 0.01 --duration 30s",
 		SilenceUsage: true, SilenceErrors: true,
 	}
-	command.AddCommand(newLoadCommand(), newRunCommand(), newCheckCommand(), newDescribeCommand(), newScenarioCommand())
+	command.AddCommand(newLoadCommand(), newRunCommand(), newCheckCommand(), newDescribeCommand(), newPartitionCommand(), newScenarioCommand())
 	return command
 }

@@ -34,6 +34,8 @@ type SplitRequest struct {
 	Target Target `json:"target"`
 	// At lists the namespaces that each start a part.
 	At []string `json:"at,omitempty"`
+	// AtKeys lists the keys that each start a part.
+	AtKeys []string `json:"at_keys,omitempty"`
 	// Parts is the number of parts of about equal size.
 	Parts int `json:"parts,omitempty"`
 }

@@ -19,8 +19,8 @@ type Target struct {
 	Namespace string `json:"namespace,omitempty"`
 }
 
-// maxPrefixLength bounds the keys that an operator can add to the routing table.
-const maxPrefixLength = 1024
+// MaxPrefixLength bounds the keys that an operator can add to the routing table.
+const MaxPrefixLength = 1024
 
 var resourcePattern = regexp.MustCompile(`^[a-z0-9]([-a-z0-9]*[a-z0-9])?(\.[a-z0-9]([-a-z0-9]*[a-z0-9])?)*$`)
 
@@ -58,8 +58,8 @@ func (t Target) ResolvePrefix(layout keyspace.Layout) (string, error) {
 		}
 		prefix = layout.Prefix + "/" + typeName
 	}
-	if !utf8.ValidString(prefix) || len(prefix) > maxPrefixLength {
-		return "", fmt.Errorf("prefix %q must be valid UTF-8 of at most %d bytes", prefix, maxPrefixLength)
+	if !utf8.ValidString(prefix) || len(prefix) > MaxPrefixLength {
+		return "", fmt.Errorf("prefix %q must be valid UTF-8 of at most %d bytes", prefix, MaxPrefixLength)
 	}
 	prefix = strings.TrimSuffix(prefix, "/") + "/"
 	if t.Namespace == "" {
@@ -70,8 +70,8 @@ func (t Target) ResolvePrefix(layout keyspace.Layout) (string, error) {
 
 // AppendNamespace returns the prefix of namespace's keys under prefix.
 func AppendNamespace(prefix, namespace string) (string, error) {
-	if namespace == "" || strings.Contains(namespace, "/") || !utf8.ValidString(namespace) || len(namespace) > maxPrefixLength {
-		return "", fmt.Errorf("namespace %q must be non-empty UTF-8 of at most %d bytes, without a slash", namespace, maxPrefixLength)
+	if namespace == "" || strings.Contains(namespace, "/") || !utf8.ValidString(namespace) || len(namespace) > MaxPrefixLength {
+		return "", fmt.Errorf("namespace %q must be non-empty UTF-8 of at most %d bytes, without a slash", namespace, MaxPrefixLength)
 	}
 	return prefix + namespace + "/", nil
 }

@@ -49,7 +49,8 @@ func (c *controller) splitTarget(task *eventloop.Task, request admin.SplitReques
 
 // selectBoundaries returns the ascending keys inside span that each start a part.
 func (c *controller) selectBoundaries(task *eventloop.Task, span keyspace.Span, request admin.SplitRequest) ([]string, error) {
-	if len(request.At) == 0 {
+	boundaryCount := len(request.At) + len(request.AtKeys)
+	if boundaryCount == 0 {
 		if request.Parts < 2 || request.Parts > balancer.MaxPartCount {
 			return nil, fmt.Errorf("--parts is %d, but must be from 2 to %d", request.Parts, balancer.MaxPartCount)
 		}
@@ -62,10 +63,15 @@ func (c *controller) selectBoundaries(task *eventloop.Task, span keyspace.Span, 
 		task.RunInBackground(func() { boundaries = profile.DivideEvenly(layout, span.Start, request.Parts) })
 		return boundaries, nil
 	}
-	if request.Parts != 0 || len(request.At) >= balancer.MaxPartCount {
-		return nil, fmt.Errorf("pass either --parts, or --at with fewer than %d namespaces", balancer.MaxPartCount)
+	if request.Parts != 0 || boundaryCount >= balancer.MaxPartCount {
+		return nil, fmt.Errorf("pass either --parts, or --at or --at-key with fewer than %d elements", balancer.MaxPartCount)
 	}
-	var boundaries []string
+	boundaries := slices.Clone(request.AtKeys)
+	for _, key := range boundaries {
+		if key == span.Start || !span.ContainsKey(key) || len(key) > admin.MaxPrefixLength {
+			return nil, fmt.Errorf("--at-key %q must be a key under the prefix %q, of at most %d bytes", key, span.Start, admin.MaxPrefixLength)
+		}
+	}
 	for _, namespace := range request.At {
 		boundary, err := admin.AppendNamespace(span.Start, namespace)
 		if err != nil {

@@ -72,6 +72,7 @@ func TestBadCommandsChangeNothing(t *testing.T) {
 	f.requireFailure("neither a key prefix", "move", "registry/events", "--to", 1)
 	f.requireFailure("--parts is 1", "split", "pods", "--parts", 1)
 	f.requireFailure("without a slash", "split", "pods", "--at", "a/b")
+	f.requireFailure("must be a key under the prefix", "split", "pods", "--at-key", "/registry/secrets/a/b")
 	f.requireFailure("add a shard", "shard", "remove", 1)
 	f.requireFailure("5 replicas need as many storage nodes", "shard", "add", "--replicas", 5)
 	f.requireFailure("node 99 is not a live storage node", "shard", "add", "--nodes", "99,98,97")
