@@ -1,0 +1,82 @@
+#!/usr/bin/env python3
+"""Write the cluster file of a multi-machine test. The other scripts read it.
+
+The file is JSON, which `kshard node` reads as YAML. A host that is listed N times runs N processes.
+"""
+
+import argparse
+import json
+from collections import Counter
+from pathlib import Path
+from typing import Any, NotRequired, TypedDict
+
+PORTS_PER_NODE = 3
+ZONE_COUNT = 3
+
+
+class Node(TypedDict):
+    """One element of the file's nodes."""
+
+    id: int
+    roles: list[str]
+    zone: str
+    peer_address: str
+    metrics_address: str
+    client_address: NotRequired[str]
+
+
+def get_host(node: Node) -> str:
+    """Return the machine of node."""
+    return node["peer_address"].rpartition(":")[0]
+
+
+def read_nodes(path: Path, *, host: str | None = None, role: str | None = None) -> list[Node]:
+    """Return the nodes of the cluster file at path that match host and role."""
+    nodes: list[Node] = json.loads(path.read_text())["nodes"]
+    return [node for node in nodes if host in (None, get_host(node)) and role in (None, *node["roles"])]
+
+
+def build_nodes(hosts_by_role: dict[str, list[str]], first_port: int) -> list[Node]:
+    """Number the processes from 1. All processes of a host are in one zone."""
+    nodes: list[Node] = []
+    process_counts: Counter[str] = Counter()
+    zones: dict[str, str] = {}
+    for role, hosts in hosts_by_role.items():
+        for host in hosts:
+            port = first_port + PORTS_PER_NODE * process_counts[host]
+            process_counts[host] += 1
+            node = Node(
+                id=len(nodes) + 1,
+                roles=[role],
+                zone=zones.setdefault(host, f"zone-{len(zones) % ZONE_COUNT}"),
+                peer_address=f"{host}:{port}",
+                metrics_address=f"127.0.0.1:{port + 1}",
+            )
+            if role == "gateway":
+                node["client_address"] = f"{host}:{port + 2}"
+            nodes.append(node)
+    return nodes
+
+
+def main() -> None:
+    """Print the cluster file."""
+    parser = argparse.ArgumentParser(description=__doc__)
+    for flag in ("--coordinators", "--storage", "--gateways"):
+        parser.add_argument(flag, nargs="+", required=True, metavar="HOST")
+    parser.add_argument("--name", default="benchmark")
+    parser.add_argument("--shards", type=int, required=True)
+    parser.add_argument("--first-port", type=int, default=7000)
+    parser.add_argument("--settings", type=json.loads, default={}, help="the file's settings, as a JSON object")
+    arguments = parser.parse_args()
+    hosts_by_role = {"coordinator": arguments.coordinators, "storage": arguments.storage, "gateway": arguments.gateways}
+    document: dict[str, Any] = {
+        "name": arguments.name,
+        "shards": arguments.shards,
+        "settings": arguments.settings,
+        "nodes": build_nodes(hosts_by_role, arguments.first_port),
+    }
+    print(json.dumps(document, indent=1))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,152 @@
+#!/usr/bin/env python3
+"""Download the results of a run from every machine's monitor, check them together and print them.
+
+With --idle-seconds, print only the machines' counters of the last seconds.
+"""
+
+import argparse
+import json
+import statistics
+import subprocess
+import sys
+import time
+from collections import Counter, defaultdict
+from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime
+from pathlib import Path
+from typing import Any
+
+from cluster_file import get_host, read_nodes
+from monitor import DEFAULT_PORT, download_file
+
+Report = dict[str, Any]
+Sample = dict[str, float]
+DOWNLOAD_CONCURRENCY = 64
+
+
+def compute_usage(samples: list[Sample], start: float, end: float) -> Sample:
+    """Return the mean rates and the highest gauges between two times. Restarts are skipped."""
+    window = [sample for sample in samples if start <= sample["time"] <= end]
+    usage: Sample = defaultdict(float)
+    seconds: Sample = defaultdict(float)
+    for previous, current in zip(window, window[1:], strict=False):
+        for key, value in current.items():
+            if key.startswith("gauge:"):
+                usage[key] = max(usage[key], value)
+            elif key.startswith("rate:") and value >= previous.get(key, value + 1):
+                usage[key] += value - previous[key]
+                seconds[key] += current["time"] - previous["time"]
+    return {key: value / seconds.get(key, 1) for key, value in usage.items()}
+
+
+def print_usage(arguments: argparse.Namespace, start: float, end: float) -> None:
+    """Print the sum, median and maximum of each counter over the machines of each role."""
+    roles_by_host: dict[str, set[str]] = defaultdict(set)
+    for node in read_nodes(arguments.cluster_file):
+        roles_by_host[get_host(node)].update(node["roles"])
+
+    def download_usage(host: str) -> Sample:
+        try:
+            lines = download_file(host, arguments.monitor_port, "samples.jsonl", 0).splitlines()
+        except OSError:
+            return {}  # The machine is down, which the count of machines shows.
+        return compute_usage([json.loads(line) for line in lines if line.endswith(b"}")], start, end)
+
+    usages_by_role: dict[str, list[Sample]] = defaultdict(list)
+    with ThreadPoolExecutor(DOWNLOAD_CONCURRENCY) as executor:
+        for roles, usage in zip(roles_by_host.values(), executor.map(download_usage, roles_by_host), strict=True):
+            usages_by_role["+".join(sorted(roles))] += [usage] if usage else []
+    for role, usages in usages_by_role.items():
+        print(f"{role}, {len(usages)} machines: sum, median, maximum")
+        for key in sorted({key for usage in usages for key, value in usage.items() if value}):
+            values = [usage.get(key, 0) for usage in usages]
+            figures = " ".join(f"{value:.5g}" for value in (sum(values), statistics.median(values), max(values)))
+            print(f"  {key.partition(':')[2]}: {figures}")
+
+
+def format_latencies(latencies: list[Report]) -> str:
+    """Describe the processes' percentiles, which cannot be merged: the median and the worst."""
+    p50, p99, maximum = ([latency[key] for latency in latencies] for key in ("p50_ms", "p99_ms", "max_ms"))
+    return f"p50 {statistics.median(p50):.1f}, p99 {statistics.median(p99):.1f} (worst {max(p99):.1f}), max {max(maximum):.0f} ms"
+
+
+def print_reports(reports: list[Report]) -> None:
+    """Print the totals of the processes' reports."""
+    print(f"SLO met by {sum(report['slo_met'] for report in reports)} of {len(reports)} processes")
+    for name in sorted({name for report in reports for name in report["operations"]}):
+        operations = [report["operations"][name] for report in reports if name in report["operations"]]
+        rate, error_count = (sum(operation[key] for operation in operations) for key in ("per_second", "errors"))
+        print(f"  {name}: {rate:.0f}/s, {error_count} errors, {format_latencies(operations)}")
+    print("  scheduling lag:", format_latencies([report["scheduling_lag"] for report in reports]))
+    for key, value in reports[0]["watches"].items():
+        values = [report["watches"][key] for report in reports]
+        if not isinstance(value, dict):
+            print(f"  watch {key}: {sum(values):.0f}")
+        elif count := sum(latency["count"] for latency in values):
+            print(f"  watch {key}: {count}, {format_latencies(values)}")
+    errors = sum((Counter(report["errors"] or {}) for report in reports), Counter[str]())
+    print("  errors:", dict(errors.most_common(5)))
+    print("  incomplete:", [step for report in reports for step in report.get("incomplete", [])][:5])
+    print("  full lists:", [result for report in reports for result in report.get("full_lists", [])][:5])
+
+
+def print_timeline(reports: list[Report], step: int) -> None:
+    """Print each operation's highest latency in milliseconds for every step seconds."""
+    series: dict[str, dict[int, float]] = defaultdict(lambda: defaultdict(float))
+    for entry in (entry for report in reports for entry in report["timeline"]):
+        if entry["operation"] in ("Read", "Write", "WriteToWatcher"):
+            maxima = series[f"{entry['operation']} {entry['group']}"]
+            maxima[entry["second"] // step] = max(maxima[entry["second"] // step], entry["max_ms"])
+    for name, maxima in sorted(series.items()):
+        print(f"{name}:", *(f"{maxima[index]:.0f}" for index in range(max(maxima) + 1)))
+
+
+def collect_run(arguments: argparse.Namespace) -> int:
+    """Wait for every process of the run, and return the exit status of the joint check."""
+    directory: Path = arguments.output_directory / f"{arguments.name}-collected"
+    directory.mkdir(parents=True, exist_ok=True)
+    hosts = [get_host(node) for node in read_nodes(arguments.cluster_file, role="gateway")]
+
+    def download_results(index: int) -> Report:
+        for name in (f"report-{index}.json", f"summary-{index}.bin"):
+            timeout = arguments.timeout if name.endswith(".json") else 0
+            content = download_file(hosts[index], arguments.monitor_port, f"{arguments.name}/{name}", timeout)
+            if not content:
+                sys.exit(f"process {index} on {hosts[index]} failed; see {arguments.name}/log-{index}.txt there")
+            (directory / name).write_bytes(content)
+        return dict(json.loads((directory / f"report-{index}.json").read_text()))
+
+    with ThreadPoolExecutor(DOWNLOAD_CONCURRENCY) as executor:
+        reports = list(executor.map(download_results, range(len(hosts))))
+    starts = [datetime.fromisoformat(report["start_time"]).timestamp() for report in reports]
+    print(f"{arguments.name}: started at {min(starts):.0f}, within {max(starts) - min(starts):.1f} s")
+    print_reports(reports)
+    if arguments.timeline_step:
+        print_timeline(reports, arguments.timeline_step)
+    print_usage(arguments, max(starts), min(starts) + reports[0]["measured_seconds"])
+    sys.stdout.flush()
+    summaries = [directory / f"summary-{index}.bin" for index in range(len(hosts))]
+    return subprocess.run([arguments.kshard_bench, "check", *summaries], check=False).returncode
+
+
+def main() -> int:
+    """Return the exit status of `kshard-bench check`."""
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--cluster-file", type=Path, required=True)
+    parser.add_argument("--kshard-bench", type=Path, required=True, help="path of the kshard-bench program")
+    parser.add_argument("--output-directory", type=Path, required=True)
+    parser.add_argument("--monitor-port", type=int, default=DEFAULT_PORT)
+    parser.add_argument("--timeout", type=float, default=300, help="seconds to wait for a process's report")
+    parser.add_argument("--timeline-step", type=int, help="also print the highest latencies per this many seconds")
+    source = parser.add_mutually_exclusive_group(required=True)
+    source.add_argument("--name", help="name of the run, as given to run_load.py")
+    source.add_argument("--idle-seconds", type=float)
+    arguments = parser.parse_args()
+    if arguments.name:
+        return collect_run(arguments)
+    print_usage(arguments, time.time() - arguments.idle_seconds, time.time())
+    return 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,104 @@
+#!/usr/bin/env python3
+"""Start, stop or kill the nodes that the cluster file places on this machine.
+
+The nodes run without TLS, so use a trusted network. Starting skips nodes that already run.
+"""
+
+import argparse
+import fcntl
+import os
+import signal
+import struct
+import subprocess
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+from cluster_file import Node, read_nodes
+
+FLOCK_FORMAT = "hhqqi"  # struct flock on 64-bit Linux
+POLL_SECONDS = 0.02
+
+
+@dataclass(frozen=True)
+class LocalNode:
+    """A node of this machine."""
+
+    id: int
+    data_directory: Path
+    log_path: Path
+    command: list[str]
+
+    def find_pid(self) -> int | None:
+        """Return the process that holds the lock of the data directory."""
+        try:
+            with (self.data_directory / "LOCK").open("rb") as lock_file:
+                query = struct.pack(FLOCK_FORMAT, fcntl.F_WRLCK, 0, 0, 0, 0)
+                lock_type, _, _, _, pid = struct.unpack(FLOCK_FORMAT, fcntl.fcntl(lock_file, fcntl.F_GETLK, query))
+        except FileNotFoundError:
+            return None
+        return None if lock_type == fcntl.F_UNLCK else int(pid)
+
+    def start_process(self) -> None:
+        """Start the node in the background, unless it runs."""
+        if self.find_pid() is None:
+            with self.log_path.open("ab") as log:
+                subprocess.Popen(self.command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True)
+
+    def send_signal(self, number: signal.Signals) -> bool:
+        """Signal the node, and return whether it was running."""
+        pid = self.find_pid()
+        if pid is not None:
+            os.kill(pid, number)
+        return pid is not None
+
+    def stop_process(self, number: signal.Signals) -> None:
+        """Signal the node and wait until it has exited."""
+        self.send_signal(number)
+        while self.find_pid() is not None:
+            time.sleep(POLL_SECONDS)
+
+
+def add_node_arguments(parser: argparse.ArgumentParser) -> None:
+    """Add the flags that list_local_nodes needs."""
+    parser.add_argument("--cluster-file", type=Path, required=True)
+    parser.add_argument("--host", required=True, help="this machine's name in the cluster file")
+    parser.add_argument("--kshard", type=Path, required=True, help="path of the kshard program")
+    parser.add_argument("--data-directory", type=Path, required=True)
+    parser.add_argument("--output-directory", type=Path, required=True)
+    parser.add_argument("--memory-limit", help="memory budget of each process, such as 2GiB")
+
+
+def list_local_nodes(arguments: argparse.Namespace) -> list[LocalNode]:
+    """Return the nodes of arguments.host."""
+
+    def describe_node(node: Node) -> LocalNode:
+        data_directory = arguments.data_directory / str(node["id"])
+        command = [str(arguments.kshard), "node", "--insecure", "--enable-pprof", f"--id={node['id']}"]
+        command += [f"--cluster-file={arguments.cluster_file}", f"--data-dir={data_directory}"]
+        for flag, address in (("peer", node["peer_address"]), ("client", node.get("client_address"))):
+            if address:
+                command.append(f"--listen-{flag}=0.0.0.0:{address.rpartition(':')[2]}")
+        if arguments.memory_limit:
+            command.append(f"--memory-limit={arguments.memory_limit}")
+        return LocalNode(node["id"], data_directory, arguments.output_directory / f"node-{node['id']}.log", command)
+
+    return [describe_node(node) for node in read_nodes(arguments.cluster_file, host=arguments.host)]
+
+
+def main() -> None:
+    """Apply the action to every local node."""
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("action", choices=["start", "stop", "kill"])
+    add_node_arguments(parser)
+    arguments = parser.parse_args()
+    arguments.output_directory.mkdir(parents=True, exist_ok=True)
+    for node in list_local_nodes(arguments):
+        if arguments.action == "start":
+            node.start_process()
+        else:
+            node.stop_process(signal.SIGTERM if arguments.action == "stop" else signal.SIGKILL)
+
+
+if __name__ == "__main__":
+    main()

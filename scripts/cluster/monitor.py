@@ -1,0 +1,113 @@
+#!/usr/bin/env python3
+"""Sample this machine's counters into samples.jsonl, and serve the output directory over HTTP.
+
+The server is read-only and has no authentication. collect.py and run_load.py download from it.
+"""
+
+import argparse
+import contextlib
+import functools
+import json
+import os
+import shutil
+import threading
+import time
+import urllib.request
+from collections import Counter
+from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+
+from cluster_file import read_nodes
+
+DEFAULT_PORT = 6999
+TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
+PAGE_SIZE = os.sysconf("SC_PAGE_SIZE")
+POLL_SECONDS = 0.5
+
+
+def download_file(host: str, port: int, path: str, timeout: float) -> bytes:
+    """Return a file from the monitor of host, retrying for timeout seconds."""
+    deadline = time.monotonic() + timeout
+    while True:
+        try:
+            with urllib.request.urlopen(f"http://{host}:{port}/{path}", timeout=10) as response:
+                return bytes(response.read())
+        except OSError:
+            if time.monotonic() > deadline:
+                raise
+            time.sleep(POLL_SECONDS)
+
+
+def read_machine_counters() -> dict[str, float]:
+    """Return the machine's cumulative CPU seconds and TCP segments, and its connection count."""
+    ticks = [int(field) for field in Path("/proc/stat").read_text().split()[1:9]]
+    user, nice, system, _idle, _iowait, interrupt, soft_interrupt, steal = ticks
+    names, values = (line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if line[:4] == "Tcp:")
+    tcp = dict(zip(names, values, strict=True))
+    return {
+        "rate:cores busy": (user + nice + system + interrupt + soft_interrupt) / TICKS_PER_SECOND,
+        "rate:cores stolen": steal / TICKS_PER_SECOND,
+        "rate:tcp segments": int(tcp["InSegs"]) + int(tcp["OutSegs"]),
+        "rate:tcp retransmissions": int(tcp["RetransSegs"]),
+        "gauge:tcp connections": int(tcp["CurrEstab"]),
+        "gauge:cores installed": os.cpu_count() or 0,
+    }
+
+
+def read_process_counters(programs: list[str]) -> dict[str, float]:
+    """Return the cumulative CPU seconds and the resident memory of each program's processes."""
+    counters: dict[str, float] = {}
+    for path in Path("/proc").glob("[0-9]*/stat"):
+        with contextlib.suppress(OSError):  # The process has exited.
+            name, _, remainder = path.read_text().partition("(")[2].rpartition(")")
+            if name not in programs:
+                continue
+            fields = remainder.split()
+            for key, value in (
+                (f"rate:cores {name}", (int(fields[11]) + int(fields[12])) / TICKS_PER_SECOND),
+                (f"rate:cores {name} in kernel", int(fields[12]) / TICKS_PER_SECOND),
+                (f"gauge:MiB {name}", int(fields[21]) * PAGE_SIZE / 2**20),
+            ):
+                counters[key] = counters.get(key, 0) + value
+    return counters
+
+
+def read_node_counters(metrics_addresses: list[str]) -> dict[str, float]:
+    """Return the sums of the nodes' peer traffic counters."""
+    counters: Counter[str] = Counter()
+    for address in metrics_addresses:
+        with contextlib.suppress(OSError), urllib.request.urlopen(f"http://{address}/metrics", timeout=1) as response:
+            for line in response.read().decode().splitlines():
+                name, _, value = line.partition(" ")
+                if name.startswith("kshard_peer_") and name.endswith("_total"):
+                    counters["rate:" + name.removeprefix("kshard_").removesuffix("_total")] += int(float(value))
+    return dict(counters)
+
+
+def main() -> None:
+    """Sample and serve until the process is stopped."""
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--cluster-file", type=Path, required=True)
+    parser.add_argument("--host", required=True, help="this machine's name in the cluster file")
+    parser.add_argument("--data-directory", type=Path, required=True)
+    parser.add_argument("--output-directory", type=Path, required=True)
+    parser.add_argument("--port", type=int, default=DEFAULT_PORT)
+    parser.add_argument("--interval", type=float, default=5, help="seconds between two samples")
+    parser.add_argument("--programs", nargs="+", default=["kshard", "kshard-bench", "kube-apiserver"])
+    arguments = parser.parse_args()
+    handler = functools.partial(SimpleHTTPRequestHandler, directory=str(arguments.output_directory))
+    ThreadingHTTPServer.request_queue_size = 256
+    server = ThreadingHTTPServer((arguments.host, arguments.port), handler)
+    threading.Thread(target=server.serve_forever, daemon=True).start()
+    addresses = [node["metrics_address"] for node in read_nodes(arguments.cluster_file, host=arguments.host)]
+    while True:
+        sample = {"time": time.time()} | read_machine_counters() | read_process_counters(arguments.programs)
+        sample |= read_node_counters(addresses)
+        sample["gauge:MiB on disk"] = shutil.disk_usage(arguments.data_directory).used / 2**20
+        with (arguments.output_directory / "samples.jsonl").open("a") as output:
+            print(json.dumps(sample), file=output)
+        time.sleep(arguments.interval)
+
+
+if __name__ == "__main__":
+    main()

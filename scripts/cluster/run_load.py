@@ -1,0 +1,68 @@
+#!/usr/bin/env python3
+"""Run one kshard-bench process beside each gateway of this machine. Run it on all gateway machines.
+
+Arguments after -- go to kshard-bench, starting with the subcommand. Each process writes
+report-INDEX.json, log-INDEX.txt and, except for `load`, summary-INDEX.bin under the run's name.
+"""
+
+import argparse
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from cluster_file import get_host, read_nodes
+from monitor import DEFAULT_PORT, download_file
+
+START_TIMEOUT_SECONDS = 120
+
+
+def run_generator(command: list[str], directory: Path, index: int) -> int:
+    """Run one process and return its exit status. Its report appears only when it has ended."""
+    unfinished = directory / f"report-{index}.partial"
+    with unfinished.open("wb") as report, (directory / f"log-{index}.txt").open("wb") as log:
+        status = subprocess.run(command, stdout=report, stderr=log, check=False).returncode
+    unfinished.rename(unfinished.with_suffix(".json"))
+    return status
+
+
+def main() -> int:
+    """Return the highest exit status of the local processes."""
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--cluster-file", type=Path, required=True)
+    parser.add_argument("--host", required=True, help="this machine's name in the cluster file")
+    parser.add_argument("--kshard-bench", type=Path, required=True, help="path of the kshard-bench program")
+    parser.add_argument("--output-directory", type=Path, required=True)
+    parser.add_argument("--monitor-port", type=int, default=DEFAULT_PORT)
+    parser.add_argument("--name", required=True, help="name of the run, which must be new")
+    parser.add_argument("--start-delay", type=float, default=10, help="seconds for the initial list of all objects")
+    parser.add_argument("bench_arguments", nargs="+")
+    arguments = parser.parse_args()
+    gateways = read_nodes(arguments.cluster_file, role="gateway")
+    directory: Path = arguments.output_directory / arguments.name
+    directory.mkdir(parents=True)
+
+    # The first gateway's machine chooses the start, so the machines' wall clocks must agree.
+    first_host = get_host(gateways[0])
+    if arguments.host == first_host:
+        (directory / "start.partial").write_text(str(time.time() + arguments.start_delay))
+        (directory / "start.partial").rename(directory / "start")
+    start = float(download_file(first_host, arguments.monitor_port, f"{arguments.name}/start", START_TIMEOUT_SECONDS))
+
+    def run_local_generator(index: int) -> int:
+        port = gateways[index]["client_address"].rpartition(":")[2]
+        command = [str(arguments.kshard_bench), *arguments.bench_arguments, "--output=json"]
+        command += [f"--endpoints=127.0.0.1:{port}", f"--process-index={index}", f"--process-count={len(gateways)}"]
+        if arguments.bench_arguments[0] != "load":
+            command += ["--strict-revisions", f"--summary={directory}/summary-{index}.bin"]
+            command.append(f"--start-delay={max(start - time.time(), 0):.3f}s")
+        return run_generator(command, directory, index)
+
+    indexes = [index for index, gateway in enumerate(gateways) if get_host(gateway) == arguments.host]
+    with ThreadPoolExecutor(max(len(indexes), 1)) as executor:
+        return max(executor.map(run_local_generator, indexes), default=0)
+
+
+if __name__ == "__main__":
+    sys.exit(main())
