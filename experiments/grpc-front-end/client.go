@@ -13,14 +13,19 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 )
 
 func openConnections(address string) []pb.KVClient {
 	debug.SetGCPercent(400)
+	transportCredentials := insecure.NewCredentials()
+	if *tlsDirectory != "" {
+		transportCredentials = credentials.NewTLS(loadCredentials().NewPeerDialConfig(host))
+	}
 	clients := make([]pb.KVClient, *connectionCount)
 	for index := range clients {
-		connection, err := grpc.NewClient("passthrough:///"+address, grpc.WithTransportCredentials(insecure.NewCredentials()))
+		connection, err := grpc.NewClient("passthrough:///"+address, grpc.WithTransportCredentials(transportCredentials))
 		checkError(err)
 		clients[index] = pb.NewKVClient(connection)
 		readKey(clients[index])

@@ -14,8 +14,8 @@ import (
 )
 
 // serveWithGoroutines is the rejected design: http2.Framer with a reader and a writer goroutine
-// per connection. It serves only single-frame point reads and ignores the client's windows, so its
-// cost is a lower bound for that design.
+// per connection. It serves only single-frame point reads without TLS and ignores the client's
+// windows.
 func serveWithGoroutines(listener net.Listener, b *backend) {
 	for {
 		socket, err := listener.Accept()

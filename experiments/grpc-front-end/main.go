@@ -34,6 +34,7 @@ var (
 	duration        = flag.Duration("duration", 3*time.Second, "length of the measurement")
 	profilePath     = flag.String("profile", "", "file for the server's CPU profile")
 	usePerf         = flag.Bool("perf", false, "count the server's system calls with perf, which slows it")
+	tlsDirectory    = flag.String("tls-directory", "", "directory for generated certificates; empty for no TLS")
 	isChild         = flag.Bool("child", false, "run as the server (internal)")
 )
 
@@ -94,6 +95,7 @@ func main() {
 		runChild()
 		return
 	}
+	issueCertificate()
 	arguments := append([]string{os.Args[0], "-child"}, os.Args[1:]...)
 	if *serverCPUs != "" {
 		arguments = append([]string{"taskset", "-c", *serverCPUs}, arguments...)

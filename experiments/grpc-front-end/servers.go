@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"log"
 	"log/slog"
@@ -13,6 +14,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/mem"
 
 	"github.com/rovana-cloud/kshard/internal/cluster"
@@ -68,17 +71,24 @@ func startServer(name string, listener net.Listener) {
 	if name != "stock" {
 		debug.SetGCPercent(800)
 	}
+	var tlsConfig *tls.Config
+	transportCredentials := insecure.NewCredentials()
+	if *tlsDirectory != "" {
+		tlsConfig = loadCredentials().NewServerConfig("")
+		transportCredentials = credentials.NewTLS(tlsConfig)
+	}
 	switch name {
 	case "stock":
-		server := grpc.NewServer()
+		server := grpc.NewServer(grpc.Creds(transportCredentials))
 		pb.RegisterKVServer(server, &stockService{backend: b})
 		go func() { checkError(server.Serve(listener)) }()
 	case "tuned":
-		go func() { checkError(newTunedServer(b).Serve(listener)) }()
+		go func() { checkError(newTunedServer(b, transportCredentials).Serve(listener)) }()
 	case "goroutines":
 		go serveWithGoroutines(listener, b)
 	case "kshard":
-		_, err := frontend.Start(listener, frontend.Dependencies{Loop: driver.Loop, Post: driver.Post, View: view, Gateway: b.core}, frontend.Options{WorkerCount: *workerCount})
+		_, err := frontend.Start(listener, frontend.Dependencies{Loop: driver.Loop, Post: driver.Post, View: view, Gateway: b.core},
+			frontend.Options{WorkerCount: *workerCount, TLSConfig: tlsConfig})
 		checkError(err)
 	default:
 		log.Fatalf("unknown server %q", name)
@@ -131,9 +141,9 @@ func (directCodec) Marshal(message any) (mem.BufferSlice, error) {
 
 // newTunedServer uses directCodec, long-lived stream workers, and fixed windows, which stop the
 // server's own bandwidth PINGs.
-func newTunedServer(b *backend) *grpc.Server {
+func newTunedServer(b *backend, transportCredentials credentials.TransportCredentials) *grpc.Server {
 	server := grpc.NewServer(grpc.ForceServerCodecV2(directCodec{}), grpc.NumStreamWorkers(uint32(128*runtime.GOMAXPROCS(0))),
-		grpc.StaticStreamWindowSize(4<<20), grpc.StaticConnWindowSize(16<<20))
+		grpc.StaticStreamWindowSize(4<<20), grpc.StaticConnWindowSize(16<<20), grpc.Creds(transportCredentials))
 	server.RegisterService(&grpc.ServiceDesc{ServiceName: "etcdserverpb.KV", Methods: []grpc.MethodDesc{{
 		MethodName: "Range",
 		Handler: func(_ any, _ context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {

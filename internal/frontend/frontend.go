@@ -35,7 +35,8 @@ const minPartialBytes = 64 << 20
 // Dependencies are the other components of the node.
 type Dependencies struct {
 	Loop *eventloop.Loop
-	// Post runs a callback on Loop, in order. It is safe on any goroutine and never blocks.
+	// Post runs a callback on Loop, in order. It is safe on any goroutine and never waits. It may
+	// run an idle loop on the calling goroutine.
 	Post    func(func())
 	View    *cluster.View
 	Gateway *gateway.Gateway

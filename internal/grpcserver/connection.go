@@ -85,7 +85,6 @@ func newConnection(w *worker, descriptor int, session *tlsSession) *connection {
 		decoder: hpack.NewDecoder(headerTableSize, w.headers.addField), sendWindow: defaultWindow, initialStreamWindow: defaultWindow,
 	}
 	c.decoder.SetMaxStringLength(maxHeaderSize)
-	c.sendSettings()
 	return c
 }
 

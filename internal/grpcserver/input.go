@@ -43,7 +43,10 @@ func (c *connection) consumeInput(data []byte) {
 		case c.phase != phasePreface:
 			c.handleFrame(unit[:size])
 		case string(unit[:size]) == http2.ClientPreface:
+			// A gRPC client sends no call before it has the server's SETTINGS, so a shutdown can
+			// close a connection in phasePreface without failing one.
 			c.setPhase(phaseOpen)
+			c.sendSettings()
 		default:
 			c.fail(http2.ErrCodeProtocol, "invalid connection preface: this port serves only gRPC over HTTP/2")
 		}
