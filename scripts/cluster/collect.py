@@ -13,6 +13,7 @@ import time
 from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
+from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
@@ -29,7 +30,7 @@ def compute_usage(samples: list[Sample], start: float, end: float) -> Sample:
     window = [sample for sample in samples if start <= sample["time"] <= end]
     usage: Sample = defaultdict(float)
     seconds: Sample = defaultdict(float)
-    for previous, current in zip(window, window[1:], strict=False):
+    for previous, current in pairwise(window):
         for key, value in current.items():
             if key.startswith("gauge:"):
                 usage[key] = max(usage[key], value)
@@ -67,7 +68,8 @@ def print_usage(arguments: argparse.Namespace, start: float, end: float) -> None
 def format_latencies(latencies: list[Report]) -> str:
     """Describe the processes' percentiles, which cannot be merged: the median and the worst."""
     p50, p99, maximum = ([latency[key] for latency in latencies] for key in ("p50_ms", "p99_ms", "max_ms"))
-    return f"p50 {statistics.median(p50):.1f}, p99 {statistics.median(p99):.1f} (worst {max(p99):.1f}), max {max(maximum):.0f} ms"
+    medians = f"p50 {statistics.median(p50):.1f}, p99 {statistics.median(p99):.1f}"
+    return f"{medians} (worst {max(p99):.1f}), max {max(maximum):.0f} ms"
 
 
 def print_reports(reports: list[Report]) -> None:
@@ -94,7 +96,7 @@ def print_timeline(reports: list[Report], step: int) -> None:
     """Print each operation's highest latency in milliseconds for every step seconds."""
     series: dict[str, dict[int, float]] = defaultdict(lambda: defaultdict(float))
     for entry in (entry for report in reports for entry in report["timeline"]):
-        if entry["operation"] in ("Read", "Write", "WriteToWatcher"):
+        if entry["operation"] in ("read", "write", "write_to_watcher"):
             maxima = series[f"{entry['operation']} {entry['group']}"]
             maxima[entry["second"] // step] = max(maxima[entry["second"] // step], entry["max_ms"])
     for name, maxima in sorted(series.items()):
