@@ -7,7 +7,7 @@ GO_ONLY_PACKAGES := ./harness/... ./conformance/... ./e2e/etcdapi/...
 # Their results are never cached: go test cannot see that they depend on bin/kshard.
 CLUSTER_TEST := go -C test test -count=1 -p 1 -timeout 30m $(TEST_FLAGS)
 
-.PHONY: build test e2e lint tools
+.PHONY: build test e2e lint tools compare
 
 # Builds bin/kshard and bin/kshard-bench.
 build:
@@ -33,3 +33,9 @@ lint:
 # Installs the linters, etcd and the Kubernetes programs into .tools/bin.
 tools:
 	bash scripts/install-tools.sh
+
+# Measures kshard beside etcd. Needs `make tools`, 16 cores, 64 GiB of memory and 60 GB of disk.
+# The servers run on CPUs 0-7 and the load generator on GENERATOR_CPUS.
+GENERATOR_CPUS ?= 8-15
+compare:
+	taskset -c $(GENERATOR_CPUS) go -C test test ./compare -bench . -benchtime 1x -timeout 0 -args $(COMPARE_FLAGS)

@@ -25,6 +25,9 @@ type ClusterOptions struct {
 	GatewayCount     int
 	// Flags are appended to the command line.
 	Flags []string
+	// Binary replaces the result of BuildKshard, and Launcher precedes it on the command line.
+	Binary   string
+	Launcher []string
 }
 
 // Cluster is a running `kshard dev` cluster. Stop, Crash, Start and Restart must not run
@@ -49,10 +52,13 @@ type Cluster struct {
 // StartCluster runs `kshard dev` in a temporary directory and waits until it is ready.
 func StartCluster(t testing.TB, options ClusterOptions) *Cluster {
 	t.Helper()
+	if options.Binary == "" {
+		options.Binary = BuildKshard(t)
+	}
 	directory := t.TempDir()
 	cluster := &Cluster{
 		Directory:  filepath.Join(directory, "cluster"),
-		binary:     BuildKshard(t),
+		binary:     options.Binary,
 		devLogPath: filepath.Join(directory, "dev.log"),
 		nodes:      map[uint64]*nodeProcess{},
 	}
@@ -62,6 +68,7 @@ func StartCluster(t testing.TB, options ClusterOptions) *Cluster {
 		cluster.Endpoints = append(cluster.Endpoints, FormatLoopbackAddress(port+index))
 	}
 	cluster.devCommand = slices.Concat(
+		options.Launcher,
 		[]string{cluster.binary, "dev", "--data-dir", cluster.Directory, "--listen", cluster.Endpoints[0]},
 		formatCountFlag("--shards", options.ShardCount),
 		formatCountFlag("--storage-nodes", options.StorageNodeCount),

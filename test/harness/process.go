@@ -62,6 +62,9 @@ func LaunchProcessWithAttributes(t testing.TB, logPath string, argv []string, at
 	return process
 }
 
+// GetPID returns the process ID.
+func (p *Process) GetPID() int { return p.command.Process.Pid }
+
 // ReadLog returns what the process has written so far.
 func (p *Process) ReadLog(t testing.TB) string {
 	t.Helper()
