@@ -1,0 +1,164 @@
+//go:build linux
+
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/rovana-cloud/kshard/test/harness"
+)
+
+func TestNearFullShardRefusesOnlyGrowth(t *testing.T) {
+	const diskBytes, keyCount, prefix = 512 << 20, 100, eventsPrefix + "default/"
+	c := startCluster(t, clusterOptions{shardCount: 2, storageNodeCount: 6, diskBytes: diskBytes})
+	status := c.waitUntilHealthy()
+	replicas := c.listReplicas(status, findOwner(status, prefix))
+	for index := range keyCount {
+		c.putKey(fmt.Sprint(prefix, index), "value")
+	}
+	for _, n := range replicas {
+		n.disk.fillSpace(diskBytes / 10)
+	}
+	status = c.waitForProblem("is nearly full and refuses growth")
+	t.Log(status.Problems)
+
+	_, err := c.client.Put(harness.NewContext(t), prefix+"new", "value")
+	require.ErrorIs(t, err, rpctypes.ErrNoSpace)
+	require.Len(t, c.getRange(prefix+"0").Kvs, 1)
+	require.Len(t, c.getRange(prefix, clientv3.WithPrefix()).Kvs, keyCount)
+	watch := c.openWatch(prefix, c.getRevision()+1)
+	deleteRevision := c.deleteKey(prefix + "0")
+	require.Equal(t, deleteRevision, watch.receiveEvents(1)[0].Kv.ModRevision)
+	c.compactHistory(c.putKey(podsPrefix+"default/other-shard", "value"))
+	require.Positive(t, c.openWatch(prefix, 1).receiveResponse().CompactRevision)
+
+	for _, n := range replicas {
+		n.disk.releaseSpace()
+	}
+	c.waitUntilHealthy()
+	c.putKey(prefix+"new", "value")
+}
+
+func TestFullDiskStopsOnlyThatReplica(t *testing.T) {
+	c := startCluster(t, clusterOptions{shardCount: 2, storageNodeCount: 3, diskBytes: 512 << 20})
+	report := c.runUnderLoad(c.newLoadConfig(), func() {
+		victim := c.waitForLeader(1)
+		harness.WaitUntil(t, "the node halts", func() error {
+			if victim.disk.fillSpace(0); !victim.process.HasExited() {
+				return errors.New("the node is running")
+			}
+			return nil
+		})
+		victim.requireHalt("no space left on device")
+		c.waitForLeader(1, victim)
+
+		victim.disk.releaseSpace()
+		victim.startProcess()
+		c.waitUntilHealthy()
+		require.NotContains(t, victim.process.ReadLog(t), quarantineMessage)
+		// The read-back needs the victim's vote.
+		killNodes(excludeNodes(c.listNodes(storageRole), victim)[0])
+	})
+	require.Zero(t, report.UnknownWriteCount)
+	for message := range report.Errors {
+		require.Contains(t, message, rpctypes.ErrNoSpace.Error())
+	}
+}
+
+func TestStalledDiskHandsOverAndStopsThatReplica(t *testing.T) {
+	c := startCluster(t, clusterOptions{shardCount: 2, storageNodeCount: 3, diskBytes: 512 << 20})
+	config := c.newLoadConfig()
+	config.CompactInterval = 0
+	requireNoClientError(t, c.runUnderLoad(config, func() {
+		victim := c.waitForLeader(1)
+		victim.disk.blockWrites()
+		defer victim.disk.unblockWrites()
+		c.waitForLeader(1, victim)
+		c.waitForWrites(config)
+		if isFullSize() { // The node halts after a minute.
+			victim.waitForLog("node halted", 1)
+			victim.disk.unblockWrites()
+			victim.requireHalt("stalled")
+			victim.startProcess()
+		}
+		victim.disk.unblockWrites()
+		c.waitUntilHealthy()
+	}))
+}
+
+// measureDatabaseBytes returns the size of a node's databases, without the log that they share.
+func measureDatabaseBytes(n *node) (byteCount int64) {
+	directories, _ := filepath.Glob(filepath.Join(n.getDataDirectory(), "store", "replica-*")) // The pattern is valid.
+	for _, directory := range directories {
+		_ = filepath.Walk(directory, func(_ string, info fs.FileInfo, err error) error {
+			if err == nil { // Files vanish during the walk.
+				byteCount += info.Size()
+			}
+			return nil
+		})
+	}
+	return byteCount
+}
+
+// The writes exceed the disks' capacity, so a leak in the history or the log ends in refused writes.
+func TestHistoryStaysBoundedOnDisk(t *testing.T) {
+	const diskBytes, keyCount, valueSize, roundBytes = 512 << 20, 64, 64 << 10, 16 << 20
+	c := startCluster(t, clusterOptions{shardCount: 2, storageNodeCount: 6, diskBytes: diskBytes})
+	status := c.waitUntilHealthy()
+	shard := findOwner(status, eventsPrefix)
+	replicas, value := c.listReplicas(status, shard), newValue(valueSize)
+	var peakBytes int64
+	writeRound := func() {
+		require.NoError(t, runConcurrently(roundBytes/valueSize, 4, func(ctx context.Context, index int) error {
+			_, err := c.client.Put(ctx, fmt.Sprint(eventsPrefix, "default/", index%keyCount), value)
+			return err
+		}))
+		for _, n := range replicas {
+			peakBytes = max(peakBytes, diskBytes-n.disk.getFreeBytes())
+		}
+	}
+	writeAndCompact := func(byteCount int) {
+		for range byteCount / roundBytes {
+			writeRound()
+			c.compactHistory(c.getRevision())
+			time.Sleep(200 * time.Millisecond)
+		}
+	}
+	writeAndCompact(selectSize(1, 8) * diskBytes)
+	t.Logf("peak use of a disk under steady writes: %d MiB", peakBytes>>20)
+
+	// The shard misses three compactions, and no later one repeats them.
+	const missedBytes = 8 * roundBytes
+	var revisions []int64
+	for range missedBytes / roundBytes {
+		writeRound()
+		revisions = append(revisions, c.getRevision())
+	}
+	require.Greater(t, measureDatabaseBytes(replicas[0]), int64(missedBytes/2))
+	killNodes(replicas...)
+	for _, revision := range revisions[len(revisions)-3:] {
+		c.compactHistory(revision)
+	}
+	startNodes(replicas...)
+	c.waitUntilHealthy()
+	for _, n := range replicas {
+		harness.WaitUntil(t, n.String()+" has reclaimed the history", func() error {
+			if byteCount := measureDatabaseBytes(n); byteCount > missedBytes/2 {
+				return fmt.Errorf("its databases take %d MiB for %d MiB of live values", byteCount>>20, keyCount*valueSize>>20)
+			}
+			return nil
+		})
+	}
+	writeAndCompact(diskBytes / 4)
+	require.Len(t, c.getRange(eventsPrefix, clientv3.WithPrefix(), clientv3.WithKeysOnly()).Kvs, keyCount)
+}
