@@ -69,6 +69,7 @@ type Gateway struct {
 	dependencies Dependencies
 	options      Options
 	admission    *admission
+	counts       countCache
 	watches      *watch.Hub
 
 	// startupQueue holds the requests that arrived before the gateway could route them.

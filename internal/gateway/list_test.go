@@ -57,6 +57,18 @@ func TestLaterPageTakesOneRoundTrip(t *testing.T) {
 	require.Equal(t, 2500*time.Microsecond, s.measureList(ListRequest{Span: podsSpan, Limit: 100, Revision: syntheticRevision}))
 }
 
+func TestLaterPagesReuseCounts(t *testing.T) {
+	s := newSyntheticStore(t, Options{}, newIncompressibleValue())
+	request := ListRequest{Span: podsSpan, Limit: 100}
+	s.runList(request)
+	// Skipping pages stands for pages that another gateway served.
+	for _, index := range []int{100, 200, 700, 800} {
+		request.Span.Start, request.Revision, s.scanCount = s.keyValues[index-1].Key+"\x00", syntheticRevision, 0
+		require.Equal(t, 100, s.runList(request).keyCount)
+		require.Equal(t, 1, s.scanCount)
+	}
+}
+
 func TestRequestsWaitForTheFirstRoutingTable(t *testing.T) {
 	s := newSyntheticStore(t, Options{}, nil)
 	routing := s.view.GetState().Routing

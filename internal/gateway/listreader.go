@@ -3,7 +3,6 @@ package gateway
 import (
 	"fmt"
 	"math"
-	"slices"
 
 	"github.com/rovana-cloud/kshard/internal/etcdwire"
 	"github.com/rovana-cloud/kshard/internal/eventloop"
@@ -22,7 +21,7 @@ const (
 	estimateMargin = 3
 )
 
-// part is a span that one shard owned when it was counted.
+// part is a span that one shard owned when the list started.
 type part struct {
 	span keyspace.Span
 	// count is the number of keys in span at the snapshot.
@@ -67,6 +66,7 @@ func (r *listReader) read(task *eventloop.Task) error {
 			return err
 		}
 	}
+	r.cacheCounts()
 	r.flush(task, true)
 	return nil
 }
@@ -109,74 +109,6 @@ func (r *listReader) getLimit() int64 {
 		return math.MaxInt64
 	}
 	return r.request.Limit
-}
-
-// planFirstScan returns the class and the limit of the request that counts the first route. It
-// also reads keys unless that could make a small list wait, or hold memory for a dead shard.
-func (r *listReader) planFirstScan(routes []keyspace.Route) (scanClass, int64) {
-	g, span, limit := r.gateway, r.request.Span, r.getLimit()
-	isAnyUnresponsive := slices.ContainsFunc(routes[1:], func(route keyspace.Route) bool { return g.admission.isUnresponsive(route.Shard) })
-	switch class := r.selectStartClass(); {
-	case isAnyUnresponsive:
-		return classSmall, 0
-	case limit <= smallListKeys || span.IsSingleKey():
-		return classSmall, min(limit, smallListKeys)
-	case r.account.canStartAtOnce(class, routes[0].Shard):
-		return class, limit
-	case len(routes) == 1 && g.getState().GetLayout().FindSpanScope(span).Namespace != "":
-		return classSmall, smallListKeys
-	}
-	return classSmall, 0
-}
-
-// countParts sets parts, count and targetCount, and may read the first page.
-func (r *listReader) countParts(task *eventloop.Task) error {
-	span := r.request.Span
-	if span.IsEmpty() || r.gateway.isProbeSpan(span) {
-		return nil
-	}
-	routes := r.gateway.getState().Routing.Partition(span)
-	counted := make([][]part, len(routes))
-	var firstPage []wire.KeyValue
-	var firstError error
-	isProbe := false
-	task.RunParallel(len(routes), func(task *eventloop.Task, index int) {
-		class, limit := classSmall, int64(0)
-		if index == 0 {
-			class, limit = r.planFirstScan(routes)
-			isProbe = class == classSmall
-		}
-		for rest := routes[index].Span; firstError == nil; class, limit = classSmall, 0 {
-			reply, scanned, err := r.scan(task, class, wire.ScanRequest{Span: rest, Limit: limit, WithCount: true})
-			if err != nil {
-				firstError = err
-				return
-			}
-			counted[index] = append(counted[index], part{scanned, reply.Count})
-			if limit > 0 {
-				firstPage = reply.KeyValues
-			}
-			if scanned.End == rest.End {
-				return
-			}
-			rest.Start = scanned.End
-		}
-	})
-	if firstError != nil {
-		return firstError
-	}
-	r.parts = slices.DeleteFunc(slices.Concat(counted...), func(p part) bool { return p.count == 0 })
-	for _, p := range r.parts {
-		r.count += p.count
-	}
-	r.targetCount = min(r.count, r.getLimit())
-	if isProbe && r.targetCount > smallListKeys {
-		// Thousands of queued lists must not each hold a page.
-		r.account.releaseBuffered()
-	} else if len(firstPage) > 0 {
-		r.addPage(firstPage)
-	}
-	return nil
 }
 
 // selectClass returns the admission class of the next page.

@@ -1,0 +1,105 @@
+package gateway
+
+import (
+	"slices"
+
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/keyspace"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+// planFirstScan returns the class and the limit of the request that counts the first route. It
+// also reads keys unless that could make a small list wait, or hold memory for a dead shard.
+func (r *listReader) planFirstScan(routes []keyspace.Route) (scanClass, int64) {
+	g, span, limit := r.gateway, r.request.Span, r.getLimit()
+	isAnyUnresponsive := slices.ContainsFunc(routes[1:], func(route keyspace.Route) bool { return g.admission.isUnresponsive(route.Shard) })
+	switch class := r.selectStartClass(); {
+	case isAnyUnresponsive:
+		return classSmall, 0
+	case limit <= smallListKeys || span.IsSingleKey():
+		return classSmall, min(limit, smallListKeys)
+	case r.account.canStartAtOnce(class, routes[0].Shard):
+		return class, limit
+	case len(routes) == 1 && g.getState().GetLayout().FindSpanScope(span).Namespace != "":
+		return classSmall, smallListKeys
+	}
+	return classSmall, 0
+}
+
+// countParts sets parts, count and targetCount, and may read the first page.
+func (r *listReader) countParts(task *eventloop.Task) error {
+	span := r.request.Span
+	if span.IsEmpty() || r.gateway.isProbeSpan(span) {
+		return nil
+	}
+	routes := r.gateway.getState().Routing.Partition(span)
+	var uncounted []int
+	for index, route := range routes {
+		count, found := r.findCachedCount(route)
+		if r.parts = append(r.parts, part{route.Span, count}); !found {
+			uncounted = append(uncounted, index)
+		}
+	}
+	var firstPage []wire.KeyValue
+	var firstError error
+	isProbe := false
+	task.RunParallel(len(uncounted), func(task *eventloop.Task, position int) {
+		p, class, limit := &r.parts[uncounted[position]], classSmall, int64(0)
+		if uncounted[position] == 0 {
+			class, limit = r.planFirstScan(routes)
+			isProbe = class == classSmall
+		}
+		// There is more than one step only if the route is split meanwhile.
+		for rest := p.span; firstError == nil; class, limit = classSmall, 0 {
+			reply, scanned, err := r.scan(task, class, wire.ScanRequest{Span: rest, Limit: limit, WithCount: true})
+			if err != nil {
+				firstError = err
+				return
+			}
+			if p.count += reply.Count; limit > 0 {
+				firstPage = reply.KeyValues
+			}
+			if scanned.End == rest.End {
+				return
+			}
+			rest.Start = scanned.End
+		}
+	})
+	if firstError != nil {
+		return firstError
+	}
+	for _, p := range r.parts {
+		r.count += p.count
+	}
+	r.targetCount = min(r.count, r.getLimit())
+	r.cacheCounts()
+	r.parts = slices.DeleteFunc(r.parts, func(p part) bool { return p.count == 0 })
+	if isProbe && r.targetCount > smallListKeys {
+		// Thousands of queued lists must not each hold a page.
+		r.account.releaseBuffered()
+	} else if len(firstPage) > 0 {
+		r.addPage(firstPage)
+	}
+	return nil
+}
+
+func (r *listReader) getCountKey(span keyspace.Span) countKey {
+	return countKey{span, r.snapshot, r.gateway.getState().HistoryFloor}
+}
+
+// findCachedCount finds nothing for an unresponsive shard, so that the list waits while counting.
+func (r *listReader) findCachedCount(route keyspace.Route) (count int64, found bool) {
+	if r.request.Revision <= 0 || r.gateway.admission.isUnresponsive(route.Shard) {
+		return 0, false
+	}
+	return r.gateway.counts.findCount(r.getCountKey(route.Span))
+}
+
+// cacheCounts stores the counts of the unread parts if the client will request another page.
+func (r *listReader) cacheCounts() {
+	if r.targetCount > 0 && r.targetCount < r.count {
+		for _, p := range r.parts {
+			r.gateway.counts.addCount(r.getCountKey(p.span), p.count)
+		}
+	}
+}
