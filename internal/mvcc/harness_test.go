@@ -41,7 +41,6 @@ func (s *testStore) openDatabase() {
 }
 
 func (s *testStore) closeDatabase() {
-	s.Close()
 	require.NoError(s.t, s.db.Close())
 }
 

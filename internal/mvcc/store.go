@@ -91,9 +91,8 @@ func (s *Store) loadMetadata() (err error) {
 	return s.loadSegment(&v)
 }
 
-// Close makes the store's cache entries unreachable. It does not close the database.
-func (s *Store) Close() { s.dropCacheEntries() }
-
+// dropCacheEntries also forgets the bounds that flushFilter relies on, so the filter's barrier must
+// be set with it, and only Open and the Writer may call it.
 func (s *Store) dropCacheEntries() { s.cacheOwner.Store(s.cache.lastOwner.Add(1)) }
 
 func (s *Store) newCacheKey(key string) cacheKey { return s.cache.newKey(s.cacheOwner.Load(), key) }

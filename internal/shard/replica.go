@@ -75,7 +75,6 @@ func (r *replica) Close() {
 	r.isClosed = true
 	r.endFeeds(wire.StatusBusy, func(*feed) bool { return true })
 	r.releaseWaiters()
-	r.store.Close()
 }
 
 // handleProgress runs after the applied index or a confirmation has advanced.
