@@ -53,11 +53,13 @@ func (c *controller) listProblems(state *cluster.State, types []admin.Type) []ad
 	return append(outages, risks...)
 }
 
-// describeReplicaProblem returns "" for a replica that is leaving or in good order.
+// describeReplicaProblem returns "" for a replica that has left its group or is in good order.
 func (c *controller) describeReplicaProblem(state *cluster.State, shard cluster.Shard, replica cluster.Replica) string {
 	node, statuses := replica.ID.GetNode(), c.observeShard(shard.ID).group.Replicas
 	index := slices.IndexFunc(statuses, func(status wire.ReplicaStatus) bool { return status.ID == replica.ID })
 	switch {
+	case replica.IsLeaving && index >= 0 && statuses[index].IsVoter:
+		return fmt.Sprintf("still counts the vote of the replica that it is replacing on node %d; stop none of its other nodes yet", node)
 	case replica.IsLeaving:
 		return ""
 	case c.isDead(node) && c.selectSpareNode(state, shard, replica.ID) == 0:
