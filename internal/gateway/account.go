@@ -162,7 +162,7 @@ func (c *account) canStartAtOnce(class scanClass, shard wire.ShardID) bool {
 
 // requestScan queues a scan. The caller must call awaitAdmission at once, and finish in the end.
 func (c *account) requestScan(class scanClass, shard wire.ShardID, reservation int64) *ticket {
-	a, key := c.admission, flowKey{class, c.client.id, shard}
+	a, key := c.admission, flowKey{class, c.client.id, shard, c.list.request.IsCountOnly}
 	f := a.flows[key]
 	if f == nil {
 		f = &flow{key: key, shard: a.getShardLoad(shard)}

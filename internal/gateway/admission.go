@@ -96,6 +96,8 @@ type flowKey struct {
 	class  scanClass
 	client ClientID
 	shard  wire.ShardID
+	// isCountOnly keeps a client's count polls from queuing behind its own relists.
+	isCountOnly bool
 }
 
 // flow holds the waiting scans of one class from one client to one shard, oldest first.

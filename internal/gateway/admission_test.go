@@ -96,6 +96,14 @@ func TestSmallListsAndOtherClientsOvertakeAStorm(t *testing.T) {
 	s.requireIdle()
 }
 
+func TestCountPollOvertakesTheRelistsOfItsClient(t *testing.T) {
+	s := newSyntheticStore(t, Options{}, newIncompressibleValue())
+	for range 3000 {
+		s.startList(ListRequest{Span: getNamespaceSpan(smallNamespace), Limit: 500}, time.Millisecond)
+	}
+	require.Less(t, s.measureList(ListRequest{Span: podsSpan, IsCountOnly: true}), 10*time.Millisecond)
+}
+
 func TestListsUnderWayDoNotStarveNewLists(t *testing.T) {
 	s := newSyntheticStore(t, Options{}, newIncompressibleValue())
 	var pages []*listCall

@@ -37,7 +37,8 @@ type Chunk struct {
 	// HeaderRevision is a sequencer read from after the list started. It is the snapshot of an
 	// unpinned list, and at or above the pin otherwise.
 	HeaderRevision wire.Revision
-	KeyValues      []wire.KeyValue
+	// KeyValues have the remaining TTL as their Deadline.
+	KeyValues []wire.KeyValue
 	// Count is the exact number of keys in the span, whatever the limit.
 	Count int64
 	// HasMore reports whether the span has keys after KeyValues. A limited list that is not a

@@ -174,6 +174,7 @@ func (r *listReader) scan(task *eventloop.Task, class scanClass, request wire.Sc
 		return nil, scanned, err
 	}
 	ticket.recordReply()
+	reply.ConvertDeadlines()
 	// Values may decompress to more than was reserved. The surplus is read again.
 	size := int64(0)
 	for index := range reply.KeyValues {
