@@ -63,9 +63,15 @@ func (c *Client) Call(ctx context.Context, method string, body, result any) erro
 	if err != nil {
 		return err
 	}
+	return c.Invoke(ctx, FullMethod, payload, func(reply []byte) error { return DecodeResponse(reply, result) })
+}
+
+// Invoke sends payload to the gRPC method fullMethod and passes the reply to decode. It retries
+// like Call.
+func (c *Client) Invoke(ctx context.Context, fullMethod string, payload []byte, decode func([]byte) error) error {
 	var firstErr error
 	for {
-		err := c.attemptCall(ctx, payload, result)
+		err := c.attemptCall(ctx, fullMethod, payload, decode)
 		if !errors.Is(err, ErrUnavailable) {
 			return err
 		}
@@ -81,16 +87,16 @@ func (c *Client) Call(ctx context.Context, method string, body, result any) erro
 	}
 }
 
-func (c *Client) attemptCall(ctx context.Context, payload []byte, result any) error {
+func (c *Client) attemptCall(ctx context.Context, fullMethod string, payload []byte, decode func([]byte) error) error {
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
 	connection := c.connections[c.current]
 	endpoint := connection.Target()[len("passthrough:///"):]
 	var reply []byte
-	err := connection.Invoke(ctx, FullMethod, &payload, &reply)
+	err := connection.Invoke(ctx, fullMethod, &payload, &reply)
 	switch status.Code(err) {
 	case codes.OK:
-		return DecodeResponse(reply, result)
+		return decode(reply)
 	case codes.Unavailable, codes.DeadlineExceeded, codes.Canceled:
 		return fmt.Errorf("%w through %s (check --endpoints, the TLS flags, and that a majority of coordinators runs): %s", ErrUnavailable, endpoint, status.Convert(err).Message())
 	case codes.Unimplemented:

@@ -15,7 +15,12 @@ import (
 const (
 	ServiceName = "kshard.Admin"
 	FullMethod  = "/" + ServiceName + "/Call"
+	// DataMethod carries the binary calls of backup, restore and import (package ingest).
+	DataMethod = "/" + ServiceName + "/Data"
 )
+
+// MaxBatchBytes is the size at which a client must end a batch of versions for DataMethod.
+const MaxBatchBytes = 1 << 20
 
 // Version is the version of the admin API.
 const Version = 1

@@ -77,26 +77,29 @@ func (c ForceCompaction) apply(t *transaction) error {
 	return nil
 }
 
-// BeginIngest sets State.IsIngesting for the restore or import ID, a positive number that its
-// caller chooses. It fails while a move is unfinished or another ID is ingesting.
+// BeginIngest sets State.IsIngesting for the restore or import ID, a number above Replaces that
+// its caller chooses. It fails while a move is unfinished.
 type BeginIngest struct {
 	ID uint64
-	// Replaces is the State.IngestID of an interrupted ingest to take over, or zero.
+	// Replaces must be the current State.IngestID. If that ingest is unfinished, this one takes over.
 	Replaces uint64
+	// HistoryFloor raises State.HistoryFloor and State.CompactRevision.
+	HistoryFloor wire.Revision
 }
 
 func (c BeginIngest) apply(t *transaction) error {
 	switch {
-	case c.ID == 0:
-		return newError(ErrInvalid, "the ingest ID is zero")
-	case t.IsIngesting && t.IngestID != c.ID && t.IngestID != c.Replaces:
-		return newError(ErrConflict, "another restore or import (ID %x) has not finished", t.IngestID)
+	case c.ID <= c.Replaces:
+		return newError(ErrInvalid, "the ingest ID %x is not above %x", c.ID, c.Replaces)
+	case t.IngestID != c.ID && t.IngestID != c.Replaces:
+		return newError(ErrConflict, "another restore or import (ID %x) has started", t.IngestID)
 	case !t.IsIngesting && t.IngestID == c.ID:
 		return newError(ErrConflict, "restore or import %x has already finished", c.ID)
 	case len(t.Moves) > 0:
 		return newError(ErrConflict, "move %d is unfinished; wait for it or cancel it", t.Moves[0].ID)
 	}
 	t.IsIngesting, t.IngestID = true, c.ID
+	t.HistoryFloor, t.CompactRevision = max(t.HistoryFloor, c.HistoryFloor), max(t.CompactRevision, c.HistoryFloor)
 	return nil
 }
 
@@ -116,7 +119,9 @@ func (c ReserveRevisions) apply(t *transaction) error {
 // FinishIngest clears State.IsIngesting, and raises State.HistoryFloor and State.CompactRevision
 // to the given values. With zeros it abandons the ingest.
 type FinishIngest struct {
-	ID              uint64
+	ID uint64
+	// Revision raises State.IngestRevision.
+	Revision        wire.Revision
 	HistoryFloor    wire.Revision
 	CompactRevision wire.Revision
 }
@@ -130,7 +135,7 @@ func (c FinishIngest) apply(t *transaction) error {
 	case max(c.HistoryFloor, c.CompactRevision) > t.Sequencer.Ceiling:
 		return newError(ErrInvalid, "revision %d has not been reserved", max(c.HistoryFloor, c.CompactRevision))
 	}
-	t.IsIngesting = false
+	t.IsIngesting, t.IngestRevision = false, max(t.IngestRevision, c.Revision)
 	t.HistoryFloor, t.CompactRevision = max(t.HistoryFloor, c.HistoryFloor), max(t.CompactRevision, c.CompactRevision)
 	// Earlier samples would date ingested revisions to before the ingest.
 	t.timeline.Samples = nil

@@ -95,8 +95,11 @@ type State struct {
 	// IsIngesting is set during a restore or an import. Gateways refuse clients, and shards
 	// neither expire keys nor discard history.
 	IsIngesting bool `json:"is_ingesting"`
-	// IngestID identifies the running or the last restore or import.
+	// IngestID identifies the running or the last restore or import. It never decreases.
 	IngestID uint64 `json:"ingest_id,omitempty"`
+	// IngestRevision was allocated when the last restore or import finished. Feeds lack the changes
+	// through it, and a replica that has not closed it may lack ingested versions at any revision.
+	IngestRevision wire.Revision `json:"ingest_revision,omitempty"`
 	// RequestedCompactRevision is the highest revision of a client's Compact call. CompactRevision
 	// follows it with the delay Settings.MinRetention.
 	RequestedCompactRevision wire.Revision `json:"requested_compact_revision"`

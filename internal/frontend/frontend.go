@@ -23,11 +23,12 @@ import (
 	"github.com/rovana-cloud/kshard/internal/eventloop"
 	"github.com/rovana-cloud/kshard/internal/gateway"
 	"github.com/rovana-cloud/kshard/internal/grpcserver"
+	"github.com/rovana-cloud/kshard/internal/keyspace"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
 // MaxKeyBytes is the size limit of a key. A range's bounds may be one byte longer.
-const MaxKeyBytes = 4096
+const MaxKeyBytes = keyspace.MaxKeyBytes
 
 // minPartialBytes lets each worker receive a few requests of the largest size at once.
 const minPartialBytes = 64 << 20
@@ -43,6 +44,8 @@ type Dependencies struct {
 	// CallAdmin passes an admin request (package admin) to the controller and returns the
 	// response. It must time out. An error reaches the client as Unavailable.
 	CallAdmin func(task *eventloop.Task, request []byte) ([]byte, error)
+	// CallData executes a request of a backup, a restore or an import (package ingest).
+	CallData func(task *eventloop.Task, request []byte) ([]byte, error)
 }
 
 // Options configure a Frontend. A zero limit selects its default.

@@ -8,6 +8,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/admin"
 	"github.com/rovana-cloud/kshard/internal/etcdwire"
 	"github.com/rovana-cloud/kshard/internal/grpcserver"
+	"github.com/rovana-cloud/kshard/internal/keyspace"
 )
 
 // maxWatchRequestBytes leaves room for two keys.
@@ -39,7 +40,8 @@ func newHandler(f *Frontend) *handler {
 		pb.Maintenance_Alarm_FullMethodName:  newTaskMethod(h, "Alarm", f.listAlarms),
 		pb.Cluster_MemberList_FullMethodName: newTaskMethod(h, "MemberList", f.listMembers),
 		healthpb.Health_Check_FullMethodName: newTaskMethod(h, "HealthCheck", f.checkHealth),
-		admin.FullMethod:                     h.handleAdminCall,
+		admin.FullMethod:                     h.newAdminMethod("Admin", f.dependencies.CallAdmin),
+		admin.DataMethod:                     h.newAdminMethod("AdminData", f.dependencies.CallData),
 	} {
 		overloadError := rpctypes.ErrGRPCRequestTooManyRequests
 		if path == pb.Watch_Watch_FullMethodName {
@@ -59,6 +61,7 @@ func newHandler(f *Frontend) *handler {
 			},
 		}
 	}
+	h.methods[admin.DataMethod].MaxMessageSize += admin.MaxBatchBytes + keyspace.MaxKeyBytes
 	watchMethod := h.methods[pb.Watch_Watch_FullMethodName]
 	watchMethod.IsBidirectional, watchMethod.MaxMessageSize = true, maxWatchRequestBytes
 	return h

@@ -55,15 +55,17 @@ func newTaskMethod[Request any, RequestPointer interface {
 	}
 }
 
-func (h *handler) handleAdminCall(stream *grpcserver.Stream, message []byte) error {
-	f := h.frontend
-	if state := stream.GetTLSState(); state != nil &&
-		(f.options.IsAdmin == nil || len(state.VerifiedChains) == 0 || !f.options.IsAdmin(state.VerifiedChains[0][0])) {
-		return errNotAdmin
+// newAdminMethod returns the handler of a call that, with TLS, needs an admin certificate.
+func (h *handler) newAdminMethod(method string, serve func(*eventloop.Task, []byte) ([]byte, error)) func(*grpcserver.Stream, []byte) error {
+	isAdmin := h.frontend.options.IsAdmin
+	return func(stream *grpcserver.Stream, message []byte) error {
+		if state := stream.GetTLSState(); state != nil && (isAdmin == nil || len(state.VerifiedChains) == 0 || !isAdmin(state.VerifiedChains[0][0])) {
+			return errNotAdmin
+		}
+		request := bytes.Clone(message)
+		h.startTask(stream, method, message, func(task *eventloop.Task) ([]byte, error) { return serve(task, request) })
+		return nil
 	}
-	request := bytes.Clone(message)
-	h.startTask(stream, "Admin", message, func(task *eventloop.Task) ([]byte, error) { return f.dependencies.CallAdmin(task, request) })
-	return nil
 }
 
 func (f *Frontend) newProtoHeader(revision wire.Revision) *pb.ResponseHeader {

@@ -4,6 +4,9 @@ package keyspace
 
 import "fmt"
 
+// MaxKeyBytes is the size limit of a key.
+const MaxKeyBytes = 4096
+
 // Span is the half-open key range [Start, End). An empty End means no upper bound, so the zero
 // Span is the whole key space.
 type Span struct {

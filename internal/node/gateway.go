@@ -7,6 +7,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/controller"
 	"github.com/rovana-cloud/kshard/internal/eventloop"
 	"github.com/rovana-cloud/kshard/internal/gateway"
+	"github.com/rovana-cloud/kshard/internal/ingest"
 	"github.com/rovana-cloud/kshard/internal/sequencer"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
@@ -29,4 +30,9 @@ func (n *Node) compactHistory(task *eventloop.Task, revision wire.Revision) erro
 // CallAdmin passes an encoded admin.Request to the controller and returns the encoded admin.Response.
 func (n *Node) CallAdmin(task *eventloop.Task, payload []byte) ([]byte, error) {
 	return controller.ForwardAdminCall(task, n.Catalog, payload), nil
+}
+
+// NewIngestServer returns a gateway's side of backup, restore and import.
+func (n *Node) NewIngestServer() ingest.Server {
+	return ingest.Server{View: n.View, Catalog: n.Catalog, Sequencer: n.Sequencer, Shards: n.Shards, Gateway: n.Gateway}
 }

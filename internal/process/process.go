@@ -142,6 +142,7 @@ func (p *process) startComponents(sockets *listeners, loaded credentials, budget
 		}
 		if p.frontend, err = frontend.Start(sockets.client, frontend.Dependencies{
 			Loop: p.driver.Loop, Post: p.driver.Post, View: view, Gateway: p.node.Gateway, CallAdmin: p.node.CallAdmin,
+			CallData: p.node.NewIngestServer().HandleCall,
 		}, options); err != nil {
 			return err
 		}

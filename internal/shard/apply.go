@@ -108,7 +108,7 @@ func (m *writesCommand) apply(a *applier, writer *mvcc.Writer, result *applyResu
 	}
 	for index := range m.Writes {
 		write, reply := &m.Writes[index], &result.replies[index]
-		if !a.takeRevision(write.Revision) {
+		if !a.takeRevision(write.Revision) || write.Revision <= a.state.IngestedRevision {
 			reply.Status = wire.StatusBusy
 		} else if !a.state.canAccessKey(write.Key, write.RoutingVersion) {
 			reply.Status = wire.StatusNotOwner
@@ -210,21 +210,4 @@ func (m *discardCommand) apply(a *applier, writer *mvcc.Writer, _ *applyResult) 
 		a.state.DiscardedRevision = max(a.state.DiscardedRevision, m.CompactRevision)
 	}
 	return err
-}
-
-func (m *ingestCommand) apply(a *applier, writer *mvcc.Writer, result *applyResult) error {
-	// A move tails its source by revision, and would miss these versions.
-	if a.state.Move.ID != 0 {
-		result.status = wire.StatusBusy
-		return nil
-	}
-	for index := range m.Versions {
-		if !a.state.canAccessKey(m.Versions[index].Key, anyRoutingVersion) {
-			result.status = wire.StatusNotOwner
-			return nil
-		}
-		a.state.IngestedRevision = max(a.state.IngestedRevision, m.Versions[index].ModRevision)
-	}
-	shiftDeadlines(m.Versions, a.state.Elapsed)
-	return writer.Import(&mvcc.Chunk{Versions: m.Versions})
 }

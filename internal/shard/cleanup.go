@@ -28,7 +28,7 @@ type backgroundState struct {
 
 // startExpiry turns overdue keys into deletes that are conditional on their revision.
 func (l *leader) startExpiry() {
-	if l.expiryCount > 0 || !l.store.HasDeadlines() {
+	if l.expiryCount > 0 || l.isIngesting() || !l.store.HasDeadlines() {
 		return
 	}
 	if l.loop.GetTime()-l.proposalTime >= clockInterval {

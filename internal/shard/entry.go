@@ -119,11 +119,13 @@ func (*importCommand) getKind() uint8 { return kindImport }
 
 // ingestCommand stores versions of a restore or an import. Its deadlines are remaining TTLs.
 type ingestCommand struct {
+	ID       uint64
 	Versions []wire.StoredVersion
 }
 
 // Code implements wire.Coder.
 func (m *ingestCommand) Code(c *wire.Codec) {
+	wire.CodeInt(c, &m.ID)
 	wire.CodeList(c, &m.Versions, (*wire.StoredVersion).Code)
 }
 

@@ -69,7 +69,7 @@ func (l *leader) resign() {
 func (l *leader) tick() {
 	l.expireSessions()
 	l.usage.finishWindow(l.loop.GetTime())
-	if !l.service.view.GetState().IsIngesting {
+	if !l.isIngesting() {
 		l.startExpiry()
 		l.startDiscard()
 	}
@@ -104,15 +104,6 @@ func (l *leader) finishProposal(entry replication.Entry, result *applyResult) {
 		l.stateChanges.Broadcast()
 	}
 	l.requestRound()
-}
-
-func (l *leader) handleIngest(caller eventloop.Caller, request *wire.IngestRequest) {
-	done := func(result *applyResult) { l.refuse(caller, getResultStatus(result)) }
-	if l.group.IsNearFull() {
-		l.refuse(caller, wire.StatusNoSpace)
-	} else if !l.service.view.GetState().IsIngesting || l.unappliedBytes > maxUnappliedBytes || !l.propose(&ingestCommand{Versions: request.Versions}, done) {
-		l.refuse(caller, wire.StatusBusy)
-	}
 }
 
 func getResultStatus(result *applyResult) wire.Status {

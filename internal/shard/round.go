@@ -153,6 +153,12 @@ func (l *leader) proposeWrites(attempts []*attempt, revisions sequencer.Range) b
 	if len(attempts) == 0 {
 		return true
 	}
+	if l.isIngesting() {
+		for _, refused := range attempts {
+			l.finishAttempt(refused, &wire.WriteReply{Header: wire.Header{Status: wire.StatusBusy}})
+		}
+		return true
+	}
 	body := &writesCommand{Writes: make([]orderedWrite, len(attempts))}
 	for index, pending := range attempts {
 		body.Writes[index] = orderedWrite{Revision: revisions.GetRevision(index), Write: *pending.write}

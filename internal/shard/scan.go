@@ -16,7 +16,7 @@ func (r *replica) handleScan(caller eventloop.Caller, request *wire.ScanRequest)
 	} else if request.IsContinuation {
 		class = classContinuation
 	}
-	r.admitScan(caller, class, request.Revision, func() scanFunction {
+	r.admitScan(caller, class, max(request.Revision, request.Closed), func() scanFunction {
 		if !r.state.canReadSpan(request.Span, request.Revision) {
 			return nil
 		}

@@ -107,6 +107,10 @@ type ownership struct {
 	Move     activeMove
 	// ReleaseCount counts the deletions of spans that were readable.
 	ReleaseCount uint64
+	// IngestID is the last restore or import that reset the shard, and ResetRevision was
+	// LastRevision then. While the two revisions are equal, the shard holds only ingested data.
+	IngestID      uint64
+	ResetRevision wire.Revision
 }
 
 // Code implements wire.Coder.
@@ -116,6 +120,8 @@ func (o *ownership) Code(c *wire.Codec) {
 	wire.CodeInt(c, &o.LastMove)
 	o.Move.Code(c)
 	wire.CodeInt(c, &o.ReleaseCount)
+	wire.CodeInt(c, &o.IngestID)
+	wire.CodeInt(c, &o.ResetRevision)
 }
 
 // state is the replicated state of a shard, apart from its versions.

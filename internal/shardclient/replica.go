@@ -50,6 +50,7 @@ func (s *shardState) selectReplica(prefersFollower bool) (selected wire.NodeID) 
 // Scan reads from the owner of request.Span.Start, and returns the part of the span that the reply
 // covers. The reply has StatusOK, StatusCompacted or StatusUnavailable.
 func (c *Client) Scan(task *eventloop.Task, request wire.ScanRequest) (*wire.ScanReply, keyspace.Span) {
+	request.Closed = max(request.Closed, c.view.GetState().IngestRevision)
 	reply := c.callOwner(task, &request, &request.Span)
 	if typed, ok := reply.(*wire.ScanReply); ok {
 		return typed, request.Span
@@ -59,6 +60,7 @@ func (c *Client) Scan(task *eventloop.Task, request wire.ScanRequest) (*wire.Sca
 
 // ReadChanges is like Scan, for stored events.
 func (c *Client) ReadChanges(task *eventloop.Task, request wire.ChangesRequest) (*wire.ChangesReply, keyspace.Span) {
+	request.Closed = max(request.Closed, c.view.GetState().IngestRevision)
 	reply := c.callOwner(task, &request, &request.Span)
 	if typed, ok := reply.(*wire.ChangesReply); ok {
 		return typed, request.Span

@@ -159,6 +159,12 @@ func (h *Hub) handleState(state *cluster.State) {
 			t.visitWatchers((*watcher).checkHistoryFloor)
 		}
 	}
+	if state.IngestRevision > previous.IngestRevision {
+		for _, t := range h.topics {
+			t.skipTo(state.IngestRevision)
+			h.markChanged(t)
+		}
+	}
 	if state.IsIngesting == previous.IsIngesting && slices.Equal(state.Routing, previous.Routing) {
 		return
 	}

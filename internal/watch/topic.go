@@ -77,7 +77,7 @@ func (t *topic) attach() {
 	for _, route := range t.hub.getRoutes(t.span) {
 		s := t.hub.addSource(t, route)
 		t.sources = append(t.sources, s)
-		t.skipTo(s.feed.through)
+		t.skipTo(max(s.feed.through, t.hub.state.IngestRevision))
 	}
 	t.hub.markChanged(t)
 }

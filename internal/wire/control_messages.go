@@ -258,12 +258,16 @@ func (*UsageReply) MarkBulk() {}
 // StatusOK on success.
 type IngestRequest struct {
 	Target
+	// ID is the catalog's IngestID. The first request of an ID must have no Versions: it deletes
+	// what the shard holds, or gets StatusNotEmpty if that may include a client's live key.
+	ID       uint64
 	Versions []StoredVersion
 }
 
 // Code implements Coder.
 func (m *IngestRequest) Code(c *Codec) {
 	CodeInt(c, &m.Shard)
+	CodeInt(c, &m.ID)
 	CodeList(c, &m.Versions, (*StoredVersion).Code)
 }
 

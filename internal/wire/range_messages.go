@@ -32,6 +32,8 @@ type ScanRequest struct {
 	WithCount bool
 	// IsContinuation gives the scan priority over first pages.
 	IsContinuation bool
+	// Closed makes the replica also wait until it has closed this revision.
+	Closed Revision
 }
 
 // Code implements Coder.
@@ -44,6 +46,7 @@ func (m *ScanRequest) Code(c *Codec) {
 	c.CodeBool(&m.KeysOnly)
 	c.CodeBool(&m.WithCount)
 	c.CodeBool(&m.IsContinuation)
+	CodeInt(c, &m.Closed)
 }
 
 // GetKind implements Message.
@@ -58,6 +61,16 @@ type ScanReply struct {
 	Count   int64
 	// Elapsed is the shard's elapsed time, the base of each Deadline.
 	Elapsed time.Duration
+}
+
+// ConvertDeadlines replaces each Deadline with the remaining TTL, which is positive even if overdue.
+func (m *ScanReply) ConvertDeadlines() {
+	for index := range m.KeyValues {
+		if kv := &m.KeyValues[index]; kv.Deadline != 0 {
+			kv.Deadline = max(kv.Deadline-m.Elapsed, 1)
+		}
+	}
+	m.Elapsed = 0
 }
 
 // Code implements Coder.

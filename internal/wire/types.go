@@ -123,10 +123,12 @@ const (
 	StatusNoSpace
 	// StatusUnavailable means that the request timed out or that a write's outcome is unknown.
 	StatusUnavailable
+	// StatusNotEmpty means that a restore or an import would delete keys that clients wrote.
+	StatusNotEmpty
 )
 
 func (s Status) String() string {
-	names := [...]string{"ok", "not leader", "not owner", "compacted", "busy", "no space", "unavailable"}
+	names := [...]string{"ok", "not leader", "not owner", "compacted", "busy", "no space", "unavailable", "not empty"}
 	if int(s) < len(names) {
 		return names[s]
 	}

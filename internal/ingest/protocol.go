@@ -1,0 +1,93 @@
+// Package ingest is the gateway's side of backup, restore and import: it reads pages of a snapshot,
+// and stores versions with their original revisions.
+//
+// A call is one unary gRPC request to admin.DataMethod. The gateway keeps nothing between calls and
+// every operation is idempotent, so a client may repeat any call on any gateway.
+//
+// An ingest is Begin, any number of Store calls, and Finish. Its ID fences it: once a later ingest
+// has begun, the catalog and the shards refuse the calls of earlier ones.
+package ingest
+
+import (
+	"fmt"
+
+	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/keyspace"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+const protocolVersion = 1
+
+// Operation selects what a Request does.
+type Operation uint8
+
+// The operations, with the fields that they use.
+const (
+	// Describe returns State, and a Revision that the sequencer has reached.
+	Describe Operation = iota + 1
+	// ReadPage returns the first KeyValues of Span at Revision, and NextKey.
+	ReadPage
+	// CheckEmpty fails if the cluster holds a key.
+	CheckEmpty
+	// MoveSpan moves Span to Shard. It is unavailable until the move has finished.
+	MoveSpan
+	// Begin starts the ingest ID on an empty cluster, or replaces an unfinished ingest and deletes
+	// its data. PreviousID is the State.IngestID that the client has seen.
+	Begin
+	// Store adds KeyValues to the ingest ID. The versions of each key must ascend across calls.
+	Store
+	// Advance moves the sequencer above Revision, and returns a Revision at which ReadStored sees
+	// the effect of every finished Store call.
+	Advance
+	// ReadStored is ReadPage during the ingest ID.
+	ReadStored
+	// Finish ends the ingest ID. All later writes get revisions above Revision. Watches can replay
+	// the changes above HistoryFloor; a negative value keeps no history.
+	Finish
+)
+
+// Request is the payload of a call. Values are in their stored form (package payload), and each
+// Deadline is a remaining TTL.
+type Request struct {
+	Operation              Operation
+	ID, PreviousID         uint64
+	Span                   keyspace.Span
+	Shard                  wire.ShardID
+	Revision, HistoryFloor wire.Revision
+	IsKeysOnly             bool
+	KeyValues              []wire.KeyValue
+}
+
+// Code implements wire.Coder.
+func (m *Request) Code(c *wire.Codec) {
+	version := protocolVersion
+	if wire.CodeInt(c, &version); version != protocolVersion {
+		c.SetError(fmt.Errorf("the request has version %d, but the cluster supports version %d: use the kshard binary that the cluster runs", version, protocolVersion))
+	}
+	wire.CodeInt(c, &m.Operation)
+	wire.CodeInt(c, &m.ID)
+	wire.CodeInt(c, &m.PreviousID)
+	c.CodeSpan(&m.Span)
+	wire.CodeInt(c, &m.Shard)
+	wire.CodeInt(c, &m.Revision)
+	wire.CodeInt(c, &m.HistoryFloor)
+	c.CodeBool(&m.IsKeysOnly)
+	wire.CodeList(c, &m.KeyValues, (*wire.KeyValue).Code)
+}
+
+// Reply is the result of a call. KeyValues are as in Request.
+type Reply struct {
+	State     *cluster.State
+	Revision  wire.Revision
+	KeyValues []wire.KeyValue
+	// NextKey starts the next page. It is empty after the last page.
+	NextKey string
+}
+
+// Code implements wire.Coder.
+func (m *Reply) Code(c *wire.Codec) {
+	c.CodeJSON(&m.State)
+	wire.CodeInt(c, &m.Revision)
+	wire.CodeList(c, &m.KeyValues, (*wire.KeyValue).Code)
+	c.CodeString(&m.NextKey)
+}
