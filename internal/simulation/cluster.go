@@ -148,6 +148,7 @@ func (s *simulation) crashMachines(machines ...*machine) {
 // it started with. Otherwise Pebble's memory and goroutines would leak.
 func (s *simulation) closeProcess(m *machine) (isClosed *bool) {
 	p := m.process
+	s.getState() // Its view may be the newest one.
 	m.process, p.isStopped, isClosed = nil, true, new(false)
 	s.closingCount++
 	p.runner.Detach()

@@ -8,6 +8,8 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/cluster"
 	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/gateway"
+	"github.com/rovana-cloud/kshard/internal/keyspace"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
@@ -23,7 +25,10 @@ type fault struct {
 // String names the fault in the log of a scenario.
 func (f fault) String() string { return f.name }
 
-var allFaults = []fault{
+var nodeCrash = fault{name: "crash of a node", inject: (*simulation).injectNodeCrash}
+
+// optionalFaults are those that a scenario selects from.
+var optionalFaults = []fault{
 	{name: "partition", inject: (*simulation).injectPartition},
 	{name: "deposed leader", inject: (*simulation).injectDeposedLeader},
 	{name: "lossy network", inject: (*simulation).injectLossyNetwork},
@@ -33,11 +38,12 @@ var allFaults = []fault{
 	{name: "pause", inject: (*simulation).injectPause},
 	{name: "slow disk", inject: (*simulation).injectSlowDisk},
 	{name: "leader transfers", inject: (*simulation).injectTransfers},
-	{name: "crash of a node", inject: (*simulation).injectNodeCrash},
 	{name: "crash of a group", inject: (*simulation).injectGroupCrash},
 	{name: "crash of all nodes", inject: (*simulation).injectClusterCrash},
 	{name: "graceful restart", inject: (*simulation).injectGracefulRestart},
 	{name: "sequencer churn", inject: (*simulation).injectSequencerChurn},
+	{name: "stale sequencer members", inject: (*simulation).injectStaleMembers},
+	{name: "stale routing", inject: (*simulation).injectStaleRouting},
 	{name: "empty disk", inject: (*simulation).injectEmptyDisk},
 	{name: "old disk", inject: (*simulation).injectOldDisk, isExclusive: true},
 	{name: "failure at a move step", inject: (*simulation).injectRandomMoveFault},
@@ -97,12 +103,13 @@ func (s *simulation) injectDeposedLeader(task *eventloop.Task) bool {
 	shard := s.drawGroup()
 	leader := s.findLeader(shard)
 	followers := excludeMachines(s.listReplicaMachines(shard), leader)
-	defer s.partitionMachines([]*machine{drawElement(s.random, s.listMachines(cluster.RoleGateway)...)}, followers)()
+	staleGateway := drawElement(s.random, s.listMachines(cluster.RoleGateway)...)
+	defer s.partitionMachines([]*machine{staleGateway}, followers)()
 	if s.drawChance(0.5) {
 		defer s.partitionMachines([]*machine{leader}, followers)()
 	} else {
-		defer s.addDelayRule(time.Hour, func(from, to wire.NodeID, kind wire.Kind) bool {
-			return kind == raftMessageKind && (from == leader.ID || to == leader.ID)
+		defer s.addDelayRule(time.Hour, func(from, to wire.NodeID, message wire.Message) bool {
+			return message.GetKind() == raftMessageKind && (from == leader.ID || to == leader.ID)
 		})()
 	}
 	if s.drawChance(0.5) {
@@ -110,8 +117,27 @@ func (s *simulation) injectDeposedLeader(task *eventloop.Task) bool {
 			s.deliverDisconnect(follower, leader)
 		}
 	}
-	task.Sleep(s.world.DrawDuration(300*time.Millisecond, 1500*time.Millisecond))
+	for range 3 + s.random.IntN(12) {
+		if key := drawElement(s.random, keys...); s.getState().Routing.FindRoute(key).Shard == shard.ID {
+			s.writeAndReadThrough(staleGateway, key)
+		}
+		task.Sleep(100 * time.Millisecond)
+	}
 	return true
+}
+
+// writeAndReadThrough writes key through any other gateway, and then reads and lists it through reader.
+func (s *simulation) writeAndReadThrough(reader *machine, key string) {
+	writer := drawElement(s.random, excludeMachines(s.listMachines(cluster.RoleGateway), reader)...).process
+	if writer == nil {
+		return
+	}
+	s.sendWrite(writer, wire.Write{Key: key, Mutation: wire.MutationPut, Value: s.createValue(0)}, func(*wire.WriteReply, error) {
+		if p := reader.process; p != nil && !s.isStopping {
+			s.sendRead(p, key, func(*wire.ReadReply, error) {})
+			s.listPages(p, gateway.ListRequest{Span: keyspace.NewKeySpan(key)})
+		}
+	})
 }
 
 // raftMessageKind is the kind of the messages that carry Raft, as opposed to confirmations.
@@ -126,7 +152,7 @@ func (s *simulation) injectLossyNetwork(task *eventloop.Task) bool {
 
 func (s *simulation) injectSlowLinks(task *eventloop.Task) bool {
 	victim, direction := s.drawVictim().ID, s.random.IntN(3)
-	defer s.addDelayRule(s.drawSkewedDuration(4*time.Second), func(from, to wire.NodeID, _ wire.Kind) bool {
+	defer s.addDelayRule(s.drawSkewedDuration(4*time.Second), func(from, to wire.NodeID, _ wire.Message) bool {
 		return (from == victim && direction != 0) || (to == victim && direction != 1)
 	})()
 	s.waitDuringFault(task)
@@ -136,8 +162,8 @@ func (s *simulation) injectSlowLinks(task *eventloop.Task) bool {
 func (s *simulation) injectSlowKind(task *eventloop.Task) bool {
 	slowKinds := []wire.Kind{drawElement(s.random, s.seenKinds...), drawElement(s.random, s.seenKinds...), (*wire.WriteRequest)(nil).GetKind()}
 	slowKinds, rate := slowKinds[:1+s.random.IntN(3)], drawElement(s.random, 0.2, 0.5, 1)
-	defer s.addDelayRule(s.world.DrawDuration(0, 2*time.Second), func(_, _ wire.NodeID, kind wire.Kind) bool {
-		return slices.Contains(slowKinds, kind) && s.drawChance(rate)
+	defer s.addDelayRule(s.world.DrawDuration(0, 2*time.Second), func(_, _ wire.NodeID, message wire.Message) bool {
+		return slices.Contains(slowKinds, message.GetKind()) && s.drawChance(rate)
 	})()
 	s.waitDuringFault(task)
 	return true

@@ -7,6 +7,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/cluster"
 	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/keyspace"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
@@ -110,6 +111,34 @@ func (s *simulation) injectLostDestination(task *eventloop.Task) bool {
 	index := slices.IndexFunc(keys, move.Span.ContainsKey)
 	if index >= 0 && s.getState().Routing.FindRoute(keys[index]).Shard == move.Source {
 		s.checkWritable(task, s.drawProcess(cluster.RoleGateway), keys[index])
+	}
+	return true
+}
+
+// The messages of the catalog have kinds in this range.
+const firstCatalogKind, lastCatalogKind wire.Kind = 70, 99
+
+// injectStaleRouting moves a key away and back, while one gateway learns of that late, the source
+// keeps its copy for long, and writes that were routed to the source arrive late.
+func (s *simulation) injectStaleRouting(task *eventloop.Task) bool {
+	key, staleGateway := drawElement(s.random, keys...), drawElement(s.random, s.listMachines(cluster.RoleGateway)...)
+	segment := segments[slices.IndexFunc(segments, func(span keyspace.Span) bool { return span.ContainsKey(key) })]
+	source, delaysWrites := s.getState().Routing.FindRoute(key).Shard, s.drawChance(0.5)
+	defer s.addDelayRule(1500*time.Millisecond, func(_, to wire.NodeID, message wire.Message) bool {
+		switch typed := message.(type) {
+		case *wire.MoveRequest:
+			return !delaysWrites && typed.Step == wire.StepRelease
+		case *wire.WriteRequest:
+			return delaysWrites && typed.Shard == source
+		}
+		return to == staleGateway.ID && message.GetKind() >= firstCatalogKind && message.GetKind() <= lastCatalogKind
+	})()
+	for _, destination := range []wire.ShardID{s.drawDataShard().ID, source} {
+		s.startMove(segment, destination, false)
+		for range 3 {
+			s.writeAndReadThrough(staleGateway, key)
+			task.Sleep(s.world.DrawDuration(0, 200*time.Millisecond))
+		}
 	}
 	return true
 }

@@ -26,7 +26,7 @@ type network struct {
 
 // delayRule delays the selected messages by up to maxDelay.
 type delayRule struct {
-	isSelected func(from, to wire.NodeID, kind wire.Kind) bool
+	isSelected func(from, to wire.NodeID, message wire.Message) bool
 	maxDelay   time.Duration
 }
 
@@ -56,6 +56,9 @@ func (s *simulation) filterMessage(from, to wire.NodeID, message wire.Message) b
 	}
 	if request, ok := message.(*wire.MoveRequest); ok {
 		s.observeStep(from, *request)
+	}
+	if request, ok := message.(*wire.WriteRequest); ok && s.drawChance(4*s.conditions.DuplicationRate) {
+		s.duplicateWriteLater(from, to, *request)
 	}
 	s.triggers = slices.DeleteFunc(s.triggers, func(t *trigger) bool { return (*t)(from, to, message) })
 	return !isBlocked
@@ -88,9 +91,18 @@ func (s *simulation) observeStep(from wire.NodeID, request wire.MoveRequest) {
 	}
 }
 
+// duplicateWriteLater delivers a copy of request seconds later, when its term may have ended.
+func (s *simulation) duplicateWriteLater(from, to wire.NodeID, request wire.WriteRequest) {
+	s.world.Schedule(s.world.DrawDuration(0, 3*time.Second), func() {
+		if p := s.getMachine(to).process; p != nil && !s.isStopping {
+			s.runOnProcess(p, func() { p.Loop.Deliver(from, wire.Envelope{Message: &request}) })
+		}
+	})
+}
+
 func (s *simulation) getExtraDelay(from, to wire.NodeID, message wire.Message) (delay time.Duration) {
 	for _, rule := range s.delayRules {
-		if rule.isSelected(from, to, message.GetKind()) {
+		if rule.isSelected(from, to, message) {
 			delay += s.world.DrawDuration(0, rule.maxDelay)
 		}
 	}
@@ -98,7 +110,7 @@ func (s *simulation) getExtraDelay(from, to wire.NodeID, message wire.Message) (
 }
 
 // addDelayRule delays the selected messages until undo is called.
-func (s *simulation) addDelayRule(maxDelay time.Duration, isSelected func(from, to wire.NodeID, kind wire.Kind) bool) (undo func()) {
+func (s *simulation) addDelayRule(maxDelay time.Duration, isSelected func(from, to wire.NodeID, message wire.Message) bool) (undo func()) {
 	rule := &delayRule{isSelected: isSelected, maxDelay: maxDelay}
 	s.delayRules = append(s.delayRules, rule)
 	return func() {

@@ -66,8 +66,9 @@ func drawScenario(seed uint64) scenario {
 	case 3, 4:
 		drawn.storageNodeCount, drawn.shardCount = 6, 2 // The replica sets start disjoint.
 	}
-	drawn.faults = slices.DeleteFunc(slices.Clone(allFaults), func(f fault) bool { return f.isExclusive && drawn.injectorCount > 1 })
+	drawn.faults = slices.DeleteFunc(slices.Clone(optionalFaults), func(f fault) bool { return f.isExclusive && drawn.injectorCount > 1 })
 	random.Shuffle(len(drawn.faults), func(i, j int) { drawn.faults[i], drawn.faults[j] = drawn.faults[j], drawn.faults[i] })
-	drawn.faults = drawn.faults[:2+random.IntN(5)]
+	// Some faults need a certain topology, so every scenario has a crash, which needs none.
+	drawn.faults = append(drawn.faults[:2+random.IntN(5)], nodeCrash)
 	return drawn
 }

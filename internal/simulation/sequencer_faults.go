@@ -1,11 +1,14 @@
 package simulation
 
 import (
+	"slices"
 	"time"
 
+	"github.com/rovana-cloud/kshard/internal/catalog"
 	"github.com/rovana-cloud/kshard/internal/cluster"
 	"github.com/rovana-cloud/kshard/internal/eventloop"
 	"github.com/rovana-cloud/kshard/internal/sequencer"
+	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
 // injectSequencerChurn drives the members' counters apart with large allocations over links that
@@ -16,12 +19,11 @@ func (s *simulation) injectSequencerChurn(task *eventloop.Task) bool {
 	callers := excludeMachines(s.machines, coordinators...)
 	for range 4 + s.random.IntN(8) {
 		var undos []func()
+		// With less than a majority in reach, allocations collect their offers over several iterations.
+		reachableCount := (len(coordinators)-1)/2 + s.random.IntN(2)
 		for _, caller := range callers {
-			for _, coordinator := range coordinators {
-				if s.drawChance(0.45) {
-					undos = append(undos, s.blockLinks([]*machine{caller}, []*machine{coordinator}))
-				}
-			}
+			s.random.Shuffle(len(coordinators), func(i, j int) { coordinators[i], coordinators[j] = coordinators[j], coordinators[i] })
+			undos = append(undos, s.blockLinks([]*machine{caller}, slices.Clone(coordinators[reachableCount:])))
 		}
 		for range 6 {
 			s.allocateRevisions(drawElement(s.random, callers...).process, 2)
@@ -37,6 +39,30 @@ func (s *simulation) injectSequencerChurn(task *eventloop.Task) bool {
 		for _, undo := range undos {
 			undo()
 		}
+	}
+	return true
+}
+
+// injectStaleMembers replaces a coordinator while one gateway reaches only that one and a slow
+// member, which both learn of the new epoch late.
+func (s *simulation) injectStaleMembers(task *eventloop.Task) bool {
+	shard := s.getState().FindShard(wire.CatalogShard)
+	members, gateways := s.listReplicaMachines(shard), s.listMachines(cluster.RoleGateway)
+	spares, followers := excludeMachines(s.listMachines(cluster.RoleCoordinator), members...), excludeMachines(members, s.findLeader(shard))
+	if len(spares) == 0 || isReconfiguring(*shard) || followers[1].process == nil {
+		return false
+	}
+	old, slow := followers[0], followers[1].process
+	side := []*machine{old, gateways[0]}
+	defer s.partitionMachines(side, excludeMachines(s.machines, old, gateways[0], followers[1]))()
+	slow.runner.MaxDiskDelay = 100 * time.Millisecond
+	defer func() { slow.runner.MaxDiskDelay = 0 }()
+	voters := shard.ListVoters()
+	command := catalog.ReplaceReplica{Node: spares[0].ID, Old: voters[slices.IndexFunc(voters, func(id wire.ReplicaID) bool { return id.GetNode() == old.ID })]}
+	s.runOnCoordinator(func(task *eventloop.Task, p *process) { s.executeCommand(task, p, command) })
+	for range 100 {
+		s.allocateRevisions(drawElement(s.random, gateways...).process, 0)
+		task.Sleep(10 * time.Millisecond)
 	}
 	return true
 }

@@ -36,7 +36,7 @@ func TestSeeds(t *testing.T) {
 		"log: moved a span", "log: fetched snapshot", "log: deleted replica", "log: sequencer epoch opened",
 	}
 	if seedCount == fullSeedCount {
-		for _, f := range allFaults {
+		for _, f := range optionalFaults {
 			expected = append(expected, "fault: "+f.name)
 		}
 	}
