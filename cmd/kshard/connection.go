@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
-	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -22,6 +21,8 @@ type connectionFlags struct {
 	certificateFile string
 	keyFile         string
 	timeout         time.Duration
+	// flagPrefix precedes the names of the TLS flags in errors.
+	flagPrefix string
 }
 
 func addConnectionFlags(command *cobra.Command) *connectionFlags {
@@ -44,20 +45,20 @@ func (c *connectionFlags) loadTLSConfig() (*tls.Config, error) {
 	if c.authorityFile != "" {
 		bundle, err := os.ReadFile(c.authorityFile)
 		if err != nil {
-			return nil, fmt.Errorf("read --cacert: %w", err)
+			return nil, fmt.Errorf("read --%scacert: %w", c.flagPrefix, err)
 		}
 		config.RootCAs = x509.NewCertPool()
 		if !config.RootCAs.AppendCertsFromPEM(bundle) {
-			return nil, fmt.Errorf("--cacert %q contains no PEM certificate", c.authorityFile)
+			return nil, fmt.Errorf("--%scacert %q contains no PEM certificate", c.flagPrefix, c.authorityFile)
 		}
 	}
 	if (c.certificateFile == "") != (c.keyFile == "") {
-		return nil, errors.New("--cert and --key must be passed together")
+		return nil, fmt.Errorf("--%[1]scert and --%[1]skey must be passed together", c.flagPrefix)
 	}
 	if c.certificateFile != "" {
 		certificate, err := tls.LoadX509KeyPair(c.certificateFile, c.keyFile)
 		if err != nil {
-			return nil, fmt.Errorf("load --cert and --key: %w", err)
+			return nil, fmt.Errorf("load --%[1]scert and --%[1]skey: %[2]w", c.flagPrefix, err)
 		}
 		config.Certificates = []tls.Certificate{certificate}
 	}
