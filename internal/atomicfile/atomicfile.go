@@ -1,20 +1,36 @@
-// Package atomicfile replaces small files so that readers and crashes never see a partial one.
+// Package atomicfile replaces files so that readers and crashes never see a partial one.
 package atomicfile
 
 import (
 	"errors"
+	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 )
 
 // Write durably replaces path with a file that holds data and is private to its owner.
 func Write(path string, data []byte) error {
+	return WriteStream(path, func(output io.Writer) error {
+		_, err := output.Write(data)
+		return err
+	})
+}
+
+// WriteStream is Write for content that produce writes. If produce fails, path is unchanged.
+func WriteStream(path string, produce func(io.Writer) error) error {
+	// The rename would replace a device or a pipe, and fail late on a directory.
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		return fmt.Errorf("%q exists and is not a regular file", path)
+	}
 	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+"-*")
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(data)
-	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
+	if err = produce(file); err == nil {
+		err = file.Sync()
+	}
+	if err = errors.Join(err, file.Close()); err == nil {
 		err = os.Rename(file.Name(), path)
 	}
 	if err != nil {

@@ -1,0 +1,84 @@
+package main
+
+import (
+	"errors"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/rovana-cloud/kshard/internal/transfer"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+func init() { addCommand(newRestoreCommand) }
+
+type restoreFlags struct {
+	*connectionFlags
+	isVerifyOnly, isToEtcd, allowsLowerRevisions bool
+	minRevision                                  int64
+}
+
+func newRestoreCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "restore (PATH | --abort)",
+		Short: "Load a backup into a running, empty cluster, or into etcd",
+		Long: `Load a backup into a running, empty cluster of any shape. Objects keep their revisions and their
+remaining TTLs, new revisions start far above the old cluster's, and old watches and continue
+tokens expire. A damaged backup or a cluster that holds keys is refused with nothing changed.
+
+Stop the API servers first: the cluster refuses clients until the restore has finished. An
+interrupted restore can be repeated.`,
+		Example: `  kshard restore kshard.backup --endpoints 10.0.0.7:2379
+  kshard restore kshard.backup --verify-only
+  kshard restore kshard.backup --to-etcd --endpoints 10.0.1.1:2379`,
+		Args: cobra.MaximumNArgs(1),
+	}
+	flags, isAbort := &restoreFlags{connectionFlags: addConnectionFlags(command)}, addAbortFlag(command)
+	command.Flags().BoolVar(&flags.isVerifyOnly, "verify-only", false, "check the whole file, and contact no cluster")
+	command.Flags().Int64Var(&flags.minRevision, "min-revision", 0, "also continue above this revision")
+	command.Flags().BoolVar(&flags.isToEtcd, "to-etcd", false, "--endpoints and the TLS flags name an empty etcd, which assigns new revisions")
+	command.Flags().BoolVar(&flags.allowsLowerRevisions, "allow-lower-revisions", false, "with --to-etcd, accept an etcd whose revision has not been raised")
+	command.MarkFlagsMutuallyExclusive("abort", "verify-only", "to-etcd", "min-revision")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		switch {
+		case *isAbort == (len(arguments) == 1):
+			return errors.New("pass either the PATH of a backup or --abort")
+		case flags.allowsLowerRevisions && !flags.isToEtcd:
+			return errors.New("--allow-lower-revisions needs --to-etcd")
+		case *isAbort:
+			return flags.runAbort(command)
+		}
+		return flags.runRestore(command, arguments[0])
+	}
+	return command
+}
+
+func (f *restoreFlags) runRestore(command *cobra.Command, path string) error {
+	ctx, reporter := command.Context(), newTransferReporter(command)
+	file, err := transfer.OpenFile(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	reporter.ReportMessage("backup of cluster %x at revision %d, started %s", file.Manifest.ClusterID, file.Manifest.Revision, file.Manifest.StartTime.Format(time.RFC3339))
+	if f.isVerifyOnly {
+		result, err := file.Verify(ctx, reporter)
+		return reporter.printResult("verified", result, err)
+	}
+	if f.isToEtcd {
+		etcd, err := f.connectEtcd(ctx)
+		if err != nil {
+			return err
+		}
+		defer etcd.Close()
+		result, err := etcd.LoadFile(ctx, file, f.allowsLowerRevisions, reporter)
+		return reporter.printResult("loaded", result, err)
+	}
+	cluster, err := f.connectCluster(ctx)
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	result, err := cluster.Restore(ctx, file, wire.Revision(f.minRevision), reporter)
+	return reporter.printResult("restored", result, err)
+}

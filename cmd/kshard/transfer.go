@@ -1,0 +1,80 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/rovana-cloud/kshard/internal/transfer"
+)
+
+// connectCluster opens the connection of a backup, a restore or an import.
+func (c *connectionFlags) connectCluster(ctx context.Context) (*transfer.Cluster, error) {
+	tlsConfig, err := c.loadTLSConfig()
+	if err != nil {
+		return nil, err
+	}
+	return transfer.Connect(ctx, c.getAddresses(), tlsConfig, c.timeout)
+}
+
+// connectEtcd is connectCluster for flags that name an etcd cluster.
+func (c *connectionFlags) connectEtcd(ctx context.Context) (*transfer.Etcd, error) {
+	tlsConfig, err := c.loadTLSConfig()
+	if err != nil {
+		return nil, err
+	}
+	return transfer.ConnectEtcd(ctx, c.getAddresses(), tlsConfig, c.timeout)
+}
+
+// addAbortFlag adds the flag that selects runAbort.
+func addAbortFlag(command *cobra.Command) *bool {
+	return command.Flags().Bool("abort", false, "delete the data of an unfinished restore or import, and open the empty cluster to clients")
+}
+
+func (c *connectionFlags) runAbort(command *cobra.Command) error {
+	cluster, err := c.connectCluster(command.Context())
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	if err := cluster.Abort(command.Context()); err != nil {
+		return err
+	}
+	fmt.Fprintln(command.OutOrStdout(), "aborted: the cluster is empty and serves clients")
+	return nil
+}
+
+// transferReporter prints progress to standard error, at most once per progressInterval.
+type transferReporter struct {
+	command              *cobra.Command
+	startTime, printTime time.Time
+}
+
+func newTransferReporter(command *cobra.Command) *transferReporter {
+	return &transferReporter{command: command, startTime: time.Now(), printTime: time.Now()}
+}
+
+func (r *transferReporter) ReportProgress(step string, totals transfer.Totals) {
+	if time.Since(r.printTime) >= progressInterval {
+		r.printTime = time.Now()
+		r.ReportMessage("%s: %s", step, describeTotals(totals))
+	}
+}
+
+func (r *transferReporter) ReportMessage(format string, arguments ...any) {
+	fmt.Fprintf(r.command.ErrOrStderr(), format+"\n", arguments...)
+}
+
+// printResult prints the summary of a command that succeeded, or returns err.
+func (r *transferReporter) printResult(verb string, result transfer.Result, err error) error {
+	if err == nil {
+		fmt.Fprintf(r.command.OutOrStdout(), "%s %s at revision %d in %.1f s\n", verb, describeTotals(result.Totals), result.Revision, time.Since(r.startTime).Seconds())
+	}
+	return err
+}
+
+func describeTotals(totals transfer.Totals) string {
+	return fmt.Sprintf("%d objects (%s)", totals.ObjectCount, formatBytes(float64(totals.ByteCount)))
+}

@@ -1,0 +1,63 @@
+package transfer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+
+	"github.com/rovana-cloud/kshard/internal/backup"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+// File is an open backup. It can be read repeatedly, also after its path has been replaced.
+type File struct {
+	Manifest backup.Manifest
+	file     *os.File
+}
+
+// OpenFile opens a backup and reads its manifest.
+func OpenFile(path string) (*File, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	f := &File{file: file}
+	reader, err := f.newReader()
+	if err != nil {
+		f.Close()
+		return nil, fmt.Errorf("%q: %w", path, err)
+	}
+	f.Manifest = reader.Manifest
+	return f, nil
+}
+
+// Close closes the file.
+func (f *File) Close() { _ = f.file.Close() }
+
+func (f *File) newReader() (*backup.Reader, error) {
+	return backup.NewReader(io.NewSectionReader(f.file, 0, math.MaxInt64))
+}
+
+func (f *File) readPages() pages {
+	return func(yield func([]wire.KeyValue, error) bool) {
+		reader, err := f.newReader()
+		for err == nil {
+			var page []wire.KeyValue
+			if page, err = reader.ReadObjects(); err == nil && !yield(page, nil) {
+				return
+			}
+		}
+		if !errors.Is(err, io.EOF) {
+			yield(nil, fmt.Errorf("%q: %w", f.file.Name(), err))
+		}
+	}
+}
+
+// Verify reads the whole file.
+func (f *File) Verify(ctx context.Context, reporter Reporter) (Result, error) {
+	totals, err := visitPages(ctx, f.readPages(), 1, reporter, "checking", func(context.Context, []wire.KeyValue) error { return nil })
+	return Result{Totals: totals, Revision: f.Manifest.Revision}, err
+}

@@ -1,0 +1,80 @@
+package transfer
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"iter"
+
+	"github.com/rovana-cloud/kshard/internal/ingest"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+// verifyCopy compares what the shards hold with the source at i.revision.
+func (i *importer) verifyCopy(ctx context.Context) (Totals, error) {
+	reply, err := i.target.callGateway(ctx, ingest.Request{Operation: ingest.Advance, Revision: i.revision})
+	if err != nil {
+		return Totals{}, err
+	}
+	stored := i.target.readObjects(ctx, ingest.Request{Operation: ingest.ReadStored, ID: i.id, Revision: reply.Revision, IsKeysOnly: i.VerifiesKeysOnly})
+	totals, err := compareSnapshots(i.source.readPages(ctx, i.revision, i.VerifiesKeysOnly), stored, i.VerifiesKeysOnly, i.reporter)
+	if err != nil {
+		err = fmt.Errorf("verify the copy at revision %d: %w", i.revision, err)
+	}
+	return totals, err
+}
+
+// compareSnapshots returns an error that describes the first difference.
+func compareSnapshots(source, stored pages, isKeysOnly bool, reporter Reporter) (totals Totals, err error) {
+	nextPage, stop := iter.Pull2(stored)
+	defer stop()
+	var unread []wire.KeyValue
+	// readStored returns the zero value after the last object.
+	readStored := func() (object wire.KeyValue, err error) {
+		for hasMore := true; len(unread) == 0; {
+			if unread, err, hasMore = nextPage(); err != nil || !hasMore {
+				return object, err
+			}
+		}
+		object, unread = unread[0], unread[1:]
+		return object, nil
+	}
+	for page, err := range source {
+		for index := 0; err == nil && index < len(page); index++ {
+			var actual wire.KeyValue
+			if actual, err = readStored(); err == nil {
+				err = compareObjects(&page[index], &actual, isKeysOnly)
+			}
+		}
+		if err != nil {
+			return totals, err
+		}
+		totals.addPage(page)
+		reporter.ReportProgress("verifying", totals)
+	}
+	surplus, err := readStored()
+	if err == nil {
+		err = compareObjects(&wire.KeyValue{}, &surplus, isKeysOnly)
+	}
+	return totals, err
+}
+
+// compareObjects takes an empty key for the end of a snapshot. etcd may omit leases with the values.
+func compareObjects(expected, actual *wire.KeyValue, isKeysOnly bool) error {
+	switch {
+	case expected.Key != actual.Key && (actual.Key == "" || (expected.Key != "" && expected.Key < actual.Key)):
+		return fmt.Errorf("key %q is in etcd but not in kshard", expected.Key)
+	case expected.Key != actual.Key:
+		return fmt.Errorf("key %q is in kshard but not in etcd", actual.Key)
+	case expected.CreateRevision != actual.CreateRevision || expected.ModRevision != actual.ModRevision || expected.Version != actual.Version:
+		return fmt.Errorf("key %q has create revision, mod revision and version (%d, %d, %d) in etcd, but (%d, %d, %d) in kshard", expected.Key,
+			expected.CreateRevision, expected.ModRevision, expected.Version, actual.CreateRevision, actual.ModRevision, actual.Version)
+	case isKeysOnly:
+		return nil
+	case expected.Lease != actual.Lease || (expected.Lease != 0) != (actual.Deadline != 0):
+		return fmt.Errorf("key %q has lease %x in etcd, but lease %x and TTL %v in kshard", expected.Key, expected.Lease, actual.Lease, actual.Deadline)
+	case !bytes.Equal(expected.Value, actual.Value):
+		return fmt.Errorf("key %q has different values in etcd and in kshard", expected.Key)
+	}
+	return nil
+}
