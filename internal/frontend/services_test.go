@@ -5,6 +5,9 @@ import (
 	"crypto/x509"
 	"log/slog"
 	"os"
+	"runtime"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -99,6 +102,26 @@ func TestShutdownEndsWatchStreamWithUnavailable(t *testing.T) {
 	f.waitUntil(t, func() bool { return f.dependencies.Gateway.GetStatistics().Watch.UnreadBytes == 0 })
 	require.NoError(t, f.Shutdown(f.ctx))
 	assert.Equal(t, codes.Unavailable, status.Code(getError(stream.Recv())))
+}
+
+func TestShutdownUnderLoadFailsNoWrite(t *testing.T) {
+	stopping, remaining := startFixture(t, Options{}), startFixture(t, Options{})
+	client := remaining.client
+	client.SetEndpoints(stopping.address, remaining.address)
+	var isDone atomic.Bool
+	var group sync.WaitGroup
+	for range 16 {
+		group.Go(func() {
+			// clientv3 does not retry a write that may have reached a server.
+			for !isDone.Load() && assert.NoError(t, getError(client.Delete(remaining.ctx, podKey))) {
+				runtime.Gosched()
+			}
+		})
+	}
+	stopping.waitUntil(t, func() bool { return stopping.store.revision > 2000 })
+	assert.NoError(t, stopping.Shutdown(stopping.ctx))
+	isDone.Store(true)
+	group.Wait()
 }
 
 func TestMaintenanceCalls(t *testing.T) {
