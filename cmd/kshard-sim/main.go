@@ -11,6 +11,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -39,7 +40,8 @@ func newRootCommand() *cobra.Command {
 }
 
 type runOptions struct {
-	firstSeed, seedCount         uint64
+	first                        simulation.Options
+	seedCount                    uint64
 	workerCount, maxFailureCount int
 }
 
@@ -53,11 +55,23 @@ func newRunCommand() *cobra.Command {
 		RunE:    func(command *cobra.Command, _ []string) error { return runSeeds(command.OutOrStdout(), options) },
 	}
 	flags := command.Flags()
-	flags.Uint64Var(&options.firstSeed, "first-seed", 1, "the first seed")
+	flags.Uint64Var(&options.first.Seed, "first-seed", 1, "the first seed")
 	flags.Uint64Var(&options.seedCount, "seeds", 1000, "the number of seeds")
+	addFaultFlag(command, &options.first.Fault)
 	flags.IntVar(&options.workerCount, "workers", runtime.GOMAXPROCS(0), "the number of seeds that run at the same time")
 	flags.IntVar(&options.maxFailureCount, "max-failures", 10, "stop after this many failed seeds")
 	return command
+}
+
+func addFaultFlag(command *cobra.Command, fault *string) {
+	names := simulation.ListFaults()
+	command.Flags().StringVar(fault, "fault", "", "inject only this fault and single crashes; one of: "+strings.Join(names, ", "))
+	command.PreRunE = func(*cobra.Command, []string) error {
+		if *fault != "" && !slices.Contains(names, *fault) {
+			return fmt.Errorf("--fault %q is unknown; use one of %q", *fault, names)
+		}
+		return nil
+	}
 }
 
 func runSeeds(output io.Writer, options runOptions) error {
@@ -71,7 +85,7 @@ func runSeeds(output io.Writer, options runOptions) error {
 		fmt.Fprintf(output, "%d of %d seeds, %d failed, %v simulated in %v\n",
 			finishedCount, options.seedCount, failureCount, simulatedTime.Round(time.Second), time.Since(startTime).Round(time.Second))
 	}
-	simulation.RunSeeds(options.firstSeed, options.seedCount, options.workerCount, func(result *simulation.Result) bool {
+	simulation.RunSeeds(options.first, options.seedCount, options.workerCount, func(result *simulation.Result) bool {
 		finishedCount, simulatedTime = finishedCount+1, simulatedTime+result.Duration
 		for name, count := range result.Counts {
 			counts[name] += count
@@ -88,7 +102,7 @@ func runSeeds(output io.Writer, options runOptions) error {
 	})
 	printCounts(output, counts)
 	if printProgress(); failureCount > 0 {
-		return fmt.Errorf("%d seeds failed; inspect one with: kshard-sim replay --seed SEED", failureCount)
+		return fmt.Errorf("%d seeds failed; inspect one with: kshard-sim replay --seed SEED, and any --fault of this run", failureCount)
 	}
 	return nil
 }
@@ -119,6 +133,7 @@ func newReplayCommand() *cobra.Command {
 		},
 	}
 	command.Flags().Uint64Var(&options.Seed, "seed", 1, "the seed")
+	addFaultFlag(command, &options.Fault)
 	command.Flags().BoolVar(&options.LogsMessages, "messages", false, "also print every message between nodes")
 	return command
 }

@@ -43,11 +43,20 @@ var optionalFaults = []fault{
 	{name: "graceful restart", inject: (*simulation).injectGracefulRestart},
 	{name: "sequencer churn", inject: (*simulation).injectSequencerChurn},
 	{name: "stale sequencer members", inject: (*simulation).injectStaleMembers},
+	{name: "restart after an offer", inject: (*simulation).injectRestartAfterOffer},
 	{name: "stale routing", inject: (*simulation).injectStaleRouting},
 	{name: "empty disk", inject: (*simulation).injectEmptyDisk},
 	{name: "old disk", inject: (*simulation).injectOldDisk, isExclusive: true},
 	{name: "failure at a move step", inject: (*simulation).injectRandomMoveFault},
 	{name: "lost destination", inject: (*simulation).injectLostDestination, isExclusive: true},
+}
+
+// ListFaults returns the valid values of Options.Fault.
+func ListFaults() (names []string) {
+	for _, f := range optionalFaults {
+		names = append(names, f.name)
+	}
+	return names
 }
 
 func (s *simulation) injectFaults(task *eventloop.Task) {

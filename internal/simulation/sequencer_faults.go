@@ -26,7 +26,7 @@ func (s *simulation) injectSequencerChurn(task *eventloop.Task) bool {
 			undos = append(undos, s.blockLinks([]*machine{caller}, slices.Clone(coordinators[reachableCount:])))
 		}
 		for range 6 {
-			s.allocateRevisions(drawElement(s.random, callers...).process, 2)
+			s.allocateRevisions(drawElement(s.random, callers...).process, s.drawRevisionCount(), 2)
 			task.Sleep(s.drawSkewedDuration(20 * time.Millisecond))
 		}
 		if victim := drawElement(s.random, coordinators...); s.drawChance(0.4) {
@@ -61,20 +61,53 @@ func (s *simulation) injectStaleMembers(task *eventloop.Task) bool {
 	command := catalog.ReplaceReplica{Node: spares[0].ID, Old: voters[slices.IndexFunc(voters, func(id wire.ReplicaID) bool { return id.GetNode() == old.ID })]}
 	s.runOnCoordinator(func(task *eventloop.Task, p *process) { s.executeCommand(task, p, command) })
 	for range 100 {
-		s.allocateRevisions(drawElement(s.random, gateways...).process, 0)
+		s.allocateRevisions(drawElement(s.random, gateways...).process, s.drawRevisionCount(), 0)
 		task.Sleep(10 * time.Millisecond)
 	}
 	return true
 }
 
+// injectRestartAfterOffer restarts the only member with a high counter, after it has offered that
+// to a caller and before the caller has written it back to another member.
+func (s *simulation) injectRestartAfterOffer(task *eventloop.Task) bool {
+	shard, gateways := s.getState().FindShard(wire.CatalogShard), s.listMachines(cluster.RoleGateway)
+	members := s.listReplicaMachines(shard)
+	followers := excludeMachines(members, s.findLeader(shard))
+	victim, writeBackMembers := followers[0], followers[1:len(members)/2+1]
+	writer, reader := gateways[0], gateways[1]
+	defer s.blockLinks(excludeMachines(s.machines, append(slices.Clone(members), reader)...), writeBackMembers)()
+	defer s.blockLinks([]*machine{writer, reader}, excludeMachines(members, append(slices.Clone(writeBackMembers), victim)...))()
+	undoWriteBack := s.blockLinks([]*machine{reader}, writeBackMembers)
+	undoOthers := s.blockLinks(excludeMachines(s.machines, append(slices.Clone(members), writer, reader)...), []*machine{victim})
+	for _, call := range []struct {
+		caller *machine
+		count  int
+	}{{writer, 1000}, {reader, 0}} {
+		s.allocateRevisions(call.caller.process, call.count, 3)
+		task.Sleep(2 * s.world.MaxLatency)
+	}
+	defer s.blockLinks([]*machine{writer, reader}, []*machine{victim})()
+	s.crashMachines(victim)
+	s.restartMachines(victim)
+	undoOthers()
+	task.Sleep(200 * time.Millisecond)
+	undoWriteBack()
+	task.Sleep(300 * time.Millisecond)
+	return true
+}
+
+func (s *simulation) drawRevisionCount() int {
+	return drawElement(s.random, 0, 0, 1, 1+s.random.IntN(1000))
+}
+
 // allocateRevisions calls the sequencer from p, if not nil, and directly after its answer from up
 // to followUpCount other processes in turn.
-func (s *simulation) allocateRevisions(p *process, followUpCount int) {
+func (s *simulation) allocateRevisions(p *process, count, followUpCount int) {
 	if p == nil || s.isStopping {
 		return
 	}
 	s.runOnProcess(p, func() {
-		floor, count := s.history.GetFloor(), drawElement(s.random, 0, 0, 1, 1+s.random.IntN(1000))
+		floor := s.history.GetFloor()
 		p.Sequencer.Allocate(count, func(allocated sequencer.Range) {
 			if p.isStopped || s.isStopping {
 				return
@@ -84,7 +117,7 @@ func (s *simulation) allocateRevisions(p *process, followUpCount int) {
 				s.history.AddRevision(floor+1, allocated.GetRevision(0))
 			}
 			if s.history.AddRevision(floor, allocated.Last); followUpCount > 0 {
-				s.allocateRevisions(drawElement(s.random, s.machines...).process, followUpCount-1)
+				s.allocateRevisions(drawElement(s.random, s.machines...).process, s.drawRevisionCount(), followUpCount-1)
 			}
 		})
 	})

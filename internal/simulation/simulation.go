@@ -21,6 +21,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"runtime/debug"
+	"slices"
 	"strings"
 	"time"
 
@@ -63,6 +64,8 @@ const (
 // Options configure one run.
 type Options struct {
 	Seed uint64
+	// Fault, if set, is the one of ListFaults to inject, besides crashes of single nodes.
+	Fault string
 	// Log, if set, receives the nodes' logs, the faults and the clients' results.
 	Log io.Writer
 	// LogsMessages adds every message between nodes to Log.
@@ -118,7 +121,11 @@ type simulation struct {
 
 // Run simulates one seed.
 func Run(options Options) *Result {
-	return runScenario(options, drawScenario(options.Seed), (*simulation).runWorkload)
+	selected := drawScenario(options.Seed)
+	if index := slices.Index(ListFaults(), options.Fault); index >= 0 {
+		selected.faults, selected.injectorCount = append(slices.Repeat(optionalFaults[index:index+1], 4), nodeCrash), 1
+	}
+	return runScenario(options, selected, (*simulation).runWorkload)
 }
 
 // runScenario runs body between the formation and the convergence of the cluster.

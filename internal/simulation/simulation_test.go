@@ -25,7 +25,7 @@ func requireNoViolations(t *testing.T, result *Result) {
 func TestSeeds(t *testing.T) {
 	const fullSeedCount = 300
 	counts, seedCount := map[string]int{}, scaleSeedCount(fullSeedCount)
-	RunSeeds(1, seedCount, runtime.GOMAXPROCS(0), func(result *Result) bool {
+	RunSeeds(Options{Seed: 1}, seedCount, runtime.GOMAXPROCS(0), func(result *Result) bool {
 		for name, count := range result.Counts {
 			counts[name] += count
 		}
@@ -36,8 +36,8 @@ func TestSeeds(t *testing.T) {
 		"log: moved a span", "log: fetched snapshot", "log: deleted replica", "log: sequencer epoch opened",
 	}
 	if seedCount == fullSeedCount {
-		for _, f := range optionalFaults {
-			expected = append(expected, "fault: "+f.name)
+		for _, name := range ListFaults() {
+			expected = append(expected, "fault: "+name)
 		}
 	}
 	for _, name := range expected {
@@ -47,7 +47,7 @@ func TestSeeds(t *testing.T) {
 
 func TestSeedDeterminesTrace(t *testing.T) {
 	hashes := map[uint64]bool{}
-	RunSeeds(1001, scaleSeedCount(30), runtime.GOMAXPROCS(0), func(result *Result) bool {
+	RunSeeds(Options{Seed: 1001}, scaleSeedCount(30), runtime.GOMAXPROCS(0), func(result *Result) bool {
 		assert.False(t, hashes[result.TraceHash], "seed %d repeats the trace of another seed", result.Seed)
 		hashes[result.TraceHash] = true
 		// Logging must not change the run, or a failure could not be inspected.

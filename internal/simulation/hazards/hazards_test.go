@@ -1,3 +1,5 @@
+//go:build !race
+
 package hazards
 
 import (
@@ -19,8 +21,9 @@ import (
 const hazardVariable = "KSHARD_PLANTED_HAZARD"
 
 var (
-	maxSeedCount = flag.Int("seeds", 5000, "the number of seeds within which each hazard must be caught")
-	failureCount = flag.Int("failures", 1, "the number of failed seeds to find for each hazard; more measure its rate")
+	maxSeedCount  = flag.Int("seeds", 5000, "the number of seeds within which each hazard must be caught")
+	failureCount  = flag.Int("failures", 1, "the number of failed seeds to find for each hazard; more measure its rate")
+	usesAllFaults = flag.Bool("all-faults", false, "use the usual mix of faults for every hazard")
 
 	violationPattern = regexp.MustCompile(`(?m)^seed \d+: (\S+): .*`)
 	summaryPattern   = regexp.MustCompile(`(\d+) of \d+ seeds, (\d+) failed.*\n(Error: .*\n)?$`)
@@ -68,6 +71,9 @@ func buildSimulator(t *testing.T) string {
 
 func runSimulator(t *testing.T, program, hazardName string, seedCount int) (string, error) {
 	command := exec.CommandContext(t.Context(), program, "run", "--seeds", fmt.Sprint(seedCount), "--max-failures", fmt.Sprint(*failureCount))
+	if !*usesAllFaults {
+		command.Args = append(command.Args, "--fault", revealingFaults[hazardName])
+	}
 	command.Env = append(os.Environ(), hazardVariable+"="+hazardName)
 	output, err := command.CombinedOutput()
 	return string(output), err
@@ -75,9 +81,6 @@ func runSimulator(t *testing.T, program, hazardName string, seedCount int) (stri
 
 func TestSimulationCatchesHazards(t *testing.T) {
 	program := buildSimulator(t)
-	if testing.Short() {
-		t.Skip("the substitutions compile; running them takes minutes")
-	}
 	output, err := runSimulator(t, program, "", 20)
 	require.NoError(t, err, "the simulation fails without a hazard:\n%s", output)
 	for _, planted := range hazards {

@@ -1,3 +1,5 @@
+//go:build !race
+
 package hazards
 
 // substitution replaces the only occurrence of old in a file under internal/. In replacement, OLD
@@ -18,6 +20,18 @@ func plantFalse(path, old string) substitution { return substitution{path, old, 
 // plantBefore runs statement before the statement old while the hazard is active.
 func plantBefore(path, old, statement string) substitution {
 	return substitution{path, old, "if PLANTED {\n" + statement + "\n}\nOLD"}
+}
+
+// revealingFaults names the fault to inject for each hazard that few seeds of the usual mix reveal.
+var revealingFaults = map[string]string{
+	"confirmation-ignores-term":    "deposed leader",
+	"no-confirmation":              "deposed leader",
+	"re-proposed-revision":         "leader transfers",
+	"member-starts-from-peers":     "restart after an offer",
+	"epoch-opens-without-stop":     "stale sequencer members",
+	"attempt-of-another-ownership": "stale routing",
+	"scan-above-fence":             "stale routing",
+	"no-witness-check":             "old disk",
 }
 
 var hazards = []hazard{
