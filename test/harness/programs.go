@@ -18,6 +18,7 @@ import (
 const (
 	etcdPackage    = "go.etcd.io/etcd/server/v3"
 	etcdctlPackage = "go.etcd.io/etcd/etcdctl/v3"
+	etcdutlPackage = "go.etcd.io/etcd/etcdutl/v3"
 )
 
 var findRepositoryRoot = sync.OnceValues(func() (string, error) {
@@ -63,6 +64,18 @@ func BuildCommand(t testing.TB, name string) string {
 		_, err = RunCommand(context.Background(), "go", "-C", root, "build", "-o", path, "./cmd/"+name)
 		return path, err
 	})
+}
+
+// BuildEtcd returns the path of etcd, built at the version pinned in test/go.mod.
+func BuildEtcd(t testing.TB) string {
+	t.Helper()
+	return buildTool(t, etcdPackage)
+}
+
+// BuildEtcdutl returns the path of etcdutl, built at the version pinned in test/go.mod.
+func BuildEtcdutl(t testing.TB) string {
+	t.Helper()
+	return buildTool(t, etcdutlPackage)
 }
 
 // BuildEtcdctl returns the path of etcdctl, built at the version pinned in test/go.mod.

@@ -82,6 +82,12 @@ func TestMutualTLS(t *testing.T) {
 			require.ErrorContains(t, err, "requires an admin client certificate")
 		}
 	})
+	t.Run("only the admin certificate takes a backup", func(t *testing.T) {
+		arguments := []string{"backup", d.getPath("test.backup")}
+		_, err := harness.RunCommand(harness.NewContext(t), d.binary, append(arguments, d.listClientFlags(3, "client")...)...)
+		require.ErrorContains(t, err, "requires an admin client certificate")
+		require.Contains(t, harness.RequireCommand(t, d.binary, append(arguments, d.listClientFlags(3, "admin")...)...), "saved 1 objects")
+	})
 	t.Run("only node certificates open peer connections", func(t *testing.T) {
 		requireRefusal(t, d.getPeerAddress(2), d.loadTLSConfig(t, "client"))
 		requireRefusal(t, d.getPeerAddress(2), d.loadTLSConfig(t, "admin"))

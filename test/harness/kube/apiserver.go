@@ -87,6 +87,12 @@ func (s *APIServer) Start(t testing.TB, extraFlags ...string) {
 	s.WaitUntilReady(t)
 }
 
+// SetStoreEndpoints replaces --etcd-servers for later runs. Repeating that flag would extend it.
+func (s *APIServer) SetStoreEndpoints(endpoints ...string) {
+	index := slices.IndexFunc(s.command, func(argument string) bool { return strings.HasPrefix(argument, "--etcd-servers=") })
+	s.command[index] = "--etcd-servers=http://" + strings.Join(endpoints, ",http://")
+}
+
 // WaitUntilReady waits until /readyz, which includes a read from the store, succeeds.
 func (s *APIServer) WaitUntilReady(t testing.TB) {
 	t.Helper()

@@ -1,0 +1,100 @@
+package transfer
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/backup"
+	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/keyspace"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+type silentReporter struct{}
+
+func (silentReporter) ReportProgress(string, Totals) {}
+func (silentReporter) ReportMessage(string, ...any)  {}
+
+func listPages(pageSize int, objects ...wire.KeyValue) pages {
+	return func(yield func([]wire.KeyValue, error) bool) {
+		for page := range slices.Chunk(objects, pageSize) {
+			if !yield(nil, nil) || !yield(page, nil) {
+				return
+			}
+		}
+	}
+}
+
+func TestComparisonFindsEveryKindOfDifference(t *testing.T) {
+	a := wire.KeyValue{Key: "a", Value: []byte("1"), CreateRevision: 1, ModRevision: 2, Version: 2}
+	b := wire.KeyValue{Key: "b", CreateRevision: 3, ModRevision: 3, Version: 1, Lease: 5, Deadline: time.Second}
+	compare := func(stored ...wire.KeyValue) error {
+		_, err := compareSnapshots(listPages(2, a, b), listPages(1, stored...), false, silentReporter{})
+		return err
+	}
+	require.NoError(t, compare(a, b))
+	require.ErrorContains(t, compare(a), `"b" is in etcd but not`)
+	require.ErrorContains(t, compare(b), `"a" is in etcd but not`)
+	require.ErrorContains(t, compare(a, wire.KeyValue{Key: "aa"}, b), `"aa" is in kshard but not`)
+	require.ErrorContains(t, compare(a, b, wire.KeyValue{Key: "c"}), `"c" is in kshard but not`)
+	for _, change := range []func(*wire.KeyValue){
+		func(kv *wire.KeyValue) { kv.Value = []byte("2") }, func(kv *wire.KeyValue) { kv.CreateRevision-- },
+		func(kv *wire.KeyValue) { kv.ModRevision++ }, func(kv *wire.KeyValue) { kv.Version++ },
+		func(kv *wire.KeyValue) { kv.Lease++ }, func(kv *wire.KeyValue) { kv.Deadline = 0 },
+	} {
+		changed := b
+		change(&changed)
+		require.ErrorContains(t, compare(a, changed), `key "b" has`)
+	}
+}
+
+func TestRepeatedRestoresStayAboveEachOther(t *testing.T) {
+	manifest, start := backup.Manifest{Ceiling: 1 << 30}, revisionEpoch.AddDate(1, 0, 0)
+	const writesPerDay, revisionsPerWrite = 200_000 * 86_400, 8
+	require.Greater(t, computeRevisionFloor(manifest, start.AddDate(0, 0, 1)), computeRevisionFloor(manifest, start)+writesPerDay*revisionsPerWrite)
+	require.Equal(t, manifest.Ceiling+revisionJump, computeRevisionFloor(manifest, time.Unix(0, 0)), "with a clock that was reset")
+	require.Less(t, computeRevisionFloor(manifest, revisionEpoch.AddDate(70, 0, 0)), cluster.MaxRevision/2)
+}
+
+func TestPlanSpreadsLargeTypesAndObeysRules(t *testing.T) {
+	state := &cluster.State{Routing: keyspace.Table{{Shard: 1}}, Rules: []cluster.PlacementRule{{Prefix: "/registry/events/", Shards: []wire.ShardID{5}, IsExclusive: true}}}
+	state.Routing = state.Routing.Assign(keyspace.NewPrefixSpan("/registry/events/"), 5)
+	for id := range wire.ShardID(6) {
+		state.Shards = append(state.Shards, cluster.Shard{ID: id})
+	}
+	var keys []string
+	addKeys := func(format string, namespaceCount, nameCount int) {
+		for index := range namespaceCount * nameCount {
+			keys = append(keys, fmt.Sprintf(format, index/nameCount, index))
+		}
+	}
+	addKeys("/registry/configmaps/%03d/%06d", 10, 10)
+	addKeys("/registry/events/%03d/%06d", 10, 1000)
+	addKeys("/registry/leases/%03d/%06d", 1, 30_000)
+	addKeys("/registry/minions/%03d-%06d", 1, 5000)
+	addKeys("/registry/pods/%03d/%06d", 200, 300)
+	sizes := sizeProfile{layout: keyspace.Layout{Prefix: "/registry"}}
+	for _, key := range keys {
+		sizes.addObject(key, 3000)
+	}
+	routing := state.Routing
+	for _, route := range sizes.planRoutes(state) {
+		routing = routing.Assign(route.Span, route.Shard)
+	}
+	counts := map[wire.ShardID]int{}
+	for _, key := range keys {
+		counts[routing.FindRoute(key).Shard]++
+	}
+	require.Equal(t, 10_000, counts[5], "the reserved shard holds only events")
+	for shard := range wire.ShardID(4) {
+		require.InEpsilon(t, 95_100/4, counts[shard+1], 0.3, "%v", counts)
+	}
+	require.Len(t, routing.Partition(keyspace.NewPrefixSpan("/registry/minions/")), 1)
+	for _, route := range routing.Partition(keyspace.NewPrefixSpan("/registry/pods/")) {
+		require.Regexp(t, "/$", route.Start, "a boundary divides a namespace")
+	}
+}

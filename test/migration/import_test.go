@@ -1,0 +1,153 @@
+package migration
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/rovana-cloud/kshard/test/harness"
+)
+
+// runningImport is a `kshard import` that has caught up and waits for the cut-over.
+type runningImport struct {
+	*harness.Process
+	cutoverFile      string
+	snapshotRevision int64
+}
+
+func startImport(t *testing.T, cluster *harness.Cluster, source string) runningImport {
+	t.Helper()
+	started := runningImport{cutoverFile: filepath.Join(t.TempDir(), "cutover")}
+	started.Process = startSubcommand(t, cluster.Endpoints, "import", "--source-endpoints", source, "--cutover-file", started.cutoverFile, "--quiet-period=1s")
+	waitForOutput(t, started.Process, "ready for the cut-over")
+	started.snapshotRevision = parseNumber(t, started.ReadLog(t), "copied revision")
+	return started
+}
+
+func (i runningImport) requestCutover(t *testing.T) {
+	require.NoError(t, os.WriteFile(i.cutoverFile, nil, 0o600))
+}
+
+// readChanges returns the current and previous versions of the changes of prefix in (after, through].
+// A change at through must exist.
+func readChanges(t *testing.T, client *clientv3.Client, prefix string, after, through int64) (changes [][2]object) {
+	t.Helper()
+	for response := range client.Watch(harness.NewContext(t), prefix, clientv3.WithPrefix(), clientv3.WithRev(after+1), clientv3.WithPrevKV()) {
+		require.NoError(t, response.Err())
+		for _, event := range response.Events {
+			change := [2]object{newObject(event.Kv)}
+			if event.PrevKv != nil {
+				change[1] = newObject(event.PrevKv)
+			}
+			changes = append(changes, change)
+		}
+		if len(changes) > 0 && changes[len(changes)-1][0].ModRevision >= through {
+			// The order within one revision is unspecified.
+			slices.SortStableFunc(changes, func(a, b [2]object) int {
+				if a[0].ModRevision != b[0].ModRevision {
+					return 0
+				}
+				return strings.Compare(a[0].Key, b[0].Key)
+			})
+			return changes
+		}
+	}
+	require.FailNow(t, "the watch ended early", "after %d changes", len(changes))
+	return nil
+}
+
+func TestImportKeepsRevisionsHistoryAndTTLs(t *testing.T) {
+	endpoint := harness.StartEtcd(t)
+	cluster := harness.StartCluster(t, harness.ClusterOptions{GatewayCount: 2})
+	source, target, ctx := harness.NewClient(t, []string{endpoint}), harness.NewClient(t, cluster.Endpoints[1:]), harness.NewContext(t)
+	cluster.SplitPrefix(t, podPrefix, "ns-10", "ns-20")
+	createObjects(t, source, 300)
+	// Restarts put the cluster's own revisions above the source's.
+	cluster.Restart(t)
+	stopWriter := startWriter(t, source)
+
+	// Neither an aborted nor an interrupted attempt leaves a key behind.
+	startImport(t, cluster, endpoint).Kill()
+	cluster.RequireSubcommand(t, "import", "--abort")
+	require.Empty(t, listObjects(t, target, 0))
+	interrupted := startImport(t, cluster, endpoint)
+	interrupted.Stop(t)
+	require.Contains(t, interrupted.ReadLog(t), "Repeat the command")
+	_, err := source.Delete(ctx, getPodKey(200))
+	require.NoError(t, err)
+
+	running := startImport(t, cluster, endpoint)
+	_, err = target.Put(ctx, getPodKey(0), "early")
+	require.ErrorContains(t, err, "an import is in progress")
+	earlyWatch := target.Watch(ctx, podPrefix, clientv3.WithPrefix(), clientv3.WithRev(running.snapshotRevision+1))
+	status := cluster.GetStatus(t)
+	cluster.KillNode(t, status.GetNodesWithRole(harness.RoleGateway)[0].ID)
+	cluster.RestartNode(t, status.GetNodesWithRole(harness.RoleStorage)[0].ID)
+	running.requestCutover(t)
+	waitForOutput(t, running.Process, "stop every API server")
+
+	// A revocation deletes several keys at one revision.
+	shared := grantLease(t, source, 3600)
+	for _, index := range []int{1000, 1025, 1040, 1080} {
+		putValue(t, source, getPodKey(index), "leased", clientv3.WithLease(shared))
+	}
+	_, err = source.Revoke(ctx, shared)
+	require.NoError(t, err)
+	const ttl = 8 * time.Second
+	grantTime := time.Now()
+	putValue(t, source, eventKey, "event", clientv3.WithLease(grantLease(t, source, int64(ttl.Seconds()))))
+	stopWriter()
+	lastRevision := putValue(t, source, getPodKey(0), "last")
+	require.Zero(t, running.WaitForExit(t))
+
+	for _, revision := range []int64{running.snapshotRevision, (running.snapshotRevision + lastRevision) / 2, lastRevision} {
+		require.Equal(t, listObjects(t, source, revision), listObjects(t, target, revision))
+	}
+	expected := readChanges(t, source, podPrefix, running.snapshotRevision, lastRevision)
+	require.Equal(t, expected, readChanges(t, target, podPrefix, running.snapshotRevision, lastRevision))
+	require.Equal(t, readChanges(t, source, podPrefix+"ns-00/", running.snapshotRevision, lastRevision),
+		readChanges(t, target, podPrefix+"ns-00/", running.snapshotRevision, lastRevision))
+	response := <-earlyWatch
+	require.NotEmpty(t, response.Events, "%v", response.Err())
+	require.Equal(t, expected[0][0], newObject(response.Events[0].Kv))
+	requireExpiry(t, target.Watch(ctx, podPrefix, clientv3.WithPrefix(), clientv3.WithRev(running.snapshotRevision)))
+
+	update, err := target.Txn(ctx).If(clientv3.Compare(clientv3.ModRevision(getPodKey(0)), "=", lastRevision)).Then(clientv3.OpPut(getPodKey(0), "new")).Commit()
+	require.NoError(t, err)
+	require.True(t, update.Succeeded)
+	require.Greater(t, update.Header.Revision, lastRevision+1)
+	waitForDeletion(t, target, eventKey)
+	require.GreaterOrEqual(t, time.Since(grantTime), ttl)
+	requireFailure(t, cluster, "the cluster is not empty", "import", "--source-endpoints", endpoint)
+}
+
+func TestImportFromEtcdWithMutualTLS(t *testing.T) {
+	cluster, directory := harness.StartCluster(t, harness.ClusterOptions{ShardCount: 1}), t.TempDir()
+	getPath := func(name string) string { return filepath.Join(directory, "pki", name) }
+	harness.RequireCommand(t, harness.BuildKshard(t), "certs", "--cluster-file", filepath.Join(cluster.Directory, "cluster.yaml"), "--output-dir", getPath(""))
+	port := harness.ReservePorts(t, 3)
+	plainEndpoint, secureURL, peerURL := harness.FormatLoopbackAddress(port), "https://"+harness.FormatLoopbackAddress(port+1), "http://"+harness.FormatLoopbackAddress(port+2)
+	harness.StartProcess(t, filepath.Join(directory, "etcd.log"), harness.BuildEtcd(t), "--data-dir="+filepath.Join(directory, "etcd"),
+		"--listen-client-urls=http://"+plainEndpoint+","+secureURL, "--advertise-client-urls="+secureURL,
+		"--listen-peer-urls="+peerURL, "--initial-advertise-peer-urls="+peerURL, "--initial-cluster=default="+peerURL,
+		"--client-cert-auth", "--trusted-ca-file="+getPath("ca.crt"), "--cert-file="+getPath("node-1.crt"), "--key-file="+getPath("node-1.key"))
+	source, target := harness.NewClient(t, []string{plainEndpoint}), harness.NewClient(t, cluster.Endpoints)
+	createObjects(t, source, 3)
+
+	arguments := []string{"import", "--source-endpoints", secureURL, "--source-cacert", getPath("ca.crt"), "--quiet-period=0"}
+	requireFailure(t, cluster, "check its endpoints and TLS flags", append(arguments, "--command-timeout=1s")...)
+	arguments = append(arguments, "--source-cert", getPath("client.crt"), "--source-key", getPath("client.key"), "--verify-keys-only")
+	putValue(t, source, "/registry/pods", "unsupported")
+	requireFailure(t, cluster, "only names a resource type", arguments...)
+	require.Empty(t, listObjects(t, target, 0))
+	_, err := source.Delete(harness.NewContext(t), "/registry/pods")
+	require.NoError(t, err)
+	cluster.RequireSubcommand(t, arguments...)
+	require.Equal(t, listObjects(t, source, 0), listObjects(t, target, 0))
+}
