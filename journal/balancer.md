@@ -38,12 +38,13 @@ exceeded the test's bound of 2 moves per shard, which is now 3.)
 
 ## On real processes
 
-8 shards on 3 storage nodes, 20,000 objects, the reference mix at 1,750 requests/s, every answer checked. One run each:
+8 shards on 3 storage nodes, 20,000 objects, the reference mix at 1,750 requests/s, every answer checked. Two runs each; the
+ratio before, the moves and the spans are from the first:
 
 | Namespace names | Busiest / mean before | After | Last move, from the start of the load | Moves | Spans |
 |---|---|---|---|---|---|
-| random | 3.6 to 4.5 | 1.07 | 21 s | 12 | 17 |
-| sequential | 3.6 to 4.0 | 1.12 | 20 s | 16 | 25 |
+| random | 3.6 to 4.5 | 1.07, 1.17 | 21 s, 20 s | 12 | 17 |
+| sequential | 3.6 to 4.0 | 1.12, 1.05 | 20 s, 22 s | 16 | 25 |
 
 Nothing moved in the following 25 s. About half of the time passes before the first move, because the profile must be full
 and a piece's traffic must be similar in its older and newer half. That check keeps the balancer from chasing a bulk load.

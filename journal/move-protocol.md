@@ -59,7 +59,7 @@ where a range is given.
 |---|---|---|---|
 | One 256 KiB chunk at a time: export, then import | 6 to 8 MiB/s (3 runs) | 31.6 s | not finished under load |
 | Up to 5 imports in flight | 18 MiB/s | not run | not finished in 29 s of load |
-| The same with 1 MiB chunks | 10 to 23 MiB/s (2 runs) | 4.9 s | caught up once after 25 s, and hit the 500 ms abort; once not under load |
+| The same with 1 MiB chunks | 10 to 24 MiB/s (2 runs) | 4.9 s | caught up once after 25 s, and hit the 500 ms abort; once not under load |
 
 I expected the 32 MiB/s throttle to be the limit. It was the latency of one export plus one replicated import per chunk.
 The last two rows were experiments on a copy of `shard/move.go`. Client p99 in these runs ranged from 0.1 to 1.2 s with

@@ -2,6 +2,7 @@ package moves
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -59,14 +60,13 @@ func TestBalancerSpreadsZipfLoadAndStops(t *testing.T) {
 				}
 				t.Logf("last move after %v; peak to mean since then %.2f", changeTime.Sub(startTime).Round(time.Second), getPeakToMean(rateSums))
 				require.Equal(t, []wire.ShardID{5}, f.listOwners("secrets"), "the operator's move")
-
-				leaderCounts := map[wire.NodeID]int{}
-				for _, shard := range status.Shards {
-					leaderCounts[shard.Leader]++
-				}
-				for _, node := range status.Shards[0].Replicas {
-					require.InDelta(t, 2.5, leaderCounts[node], 0.5, "leaders by node: %v", leaderCounts)
-				}
+				f.waitForStatus("no node leads more than 3 of the 8 shards", func(status admin.Status) bool {
+					leaderCounts := map[wire.NodeID]int{}
+					for _, shard := range status.Shards {
+						leaderCounts[shard.Leader]++
+					}
+					return slices.Max(slices.Collect(maps.Values(leaderCounts))) <= 3
+				})
 			})
 			f.logMoves()
 		})
