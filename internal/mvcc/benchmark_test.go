@@ -19,10 +19,12 @@ import (
 )
 
 var (
-	benchmarkKeyCount     = flag.Int("keys", 500_000, "live keys in the benchmarks")
-	benchmarkValueSize    = flag.Int("value-bytes", 1024, "value size in the benchmarks")
-	benchmarkWithPrevious = flag.Bool("with-previous", false, "read the previous value of each write, as a replica with feeds does")
-	benchmarkBatchSize    = flag.Int("batch", 16, "writes per commit in the benchmarks")
+	benchmarkKeyCount       = flag.Int("keys", 500_000, "live keys in the benchmarks")
+	benchmarkValueSize      = flag.Int("value-bytes", 1024, "value size in the benchmarks")
+	benchmarkWithPrevious   = flag.Bool("with-previous", false, "read the previous value of each write, as a replica with feeds does")
+	benchmarkBlockCacheSize = flag.Int64("block-cache-mib", 256, "block cache in the benchmarks, memtables included")
+	benchmarkValueCacheSize = flag.Int64("value-cache-mib", 128, "value cache in the benchmarks")
+	benchmarkBatchSize      = flag.Int("batch", 16, "writes per commit in the benchmarks")
 )
 
 // benchmarkStore is a store on disk with the caches of a small node.
@@ -35,14 +37,14 @@ type benchmarkStore struct {
 }
 
 func openBenchmarkStore(b *testing.B) *benchmarkStore {
-	blockCache := pebble.NewCache(256 << 20)
+	blockCache := pebble.NewCache(*benchmarkBlockCacheSize << 20)
 	defer blockCache.Unref()
 	options := NewPebbleOptions(blockCache, 64<<20)
 	options.FS, options.DisableWAL, options.Logger = NewBufferedFS(vfs.Default), true, silentLogger{pebble.DefaultLogger}
 	options.EventListener = &pebble.EventListener{WriteStallBegin: func(info pebble.WriteStallBeginInfo) { b.Log(info) }}
 	db, err := pebble.Open(b.TempDir(), options)
 	require.NoError(b, err)
-	store, err := Open(db, Options{Layout: keyspace.Layout{Prefix: keyspace.DefaultPrefix}, Cache: NewCache(128 << 20)})
+	store, err := Open(db, Options{Layout: keyspace.Layout{Prefix: keyspace.DefaultPrefix}, Cache: NewCache(*benchmarkValueCacheSize << 20)})
 	require.NoError(b, err)
 	s := &benchmarkStore{testStore: &testStore{Store: store, t: b}, random: rand.New(rand.NewPCG(1, 2))}
 	b.Cleanup(s.closeDatabase)
@@ -105,11 +107,6 @@ func BenchmarkLifeCycle(b *testing.B) {
 	for b.Loop() {
 		s, count := openBenchmarkStore(b), *benchmarkKeyCount
 		s.measurePhase(b, "create", count, func() { s.writeKeys(count, func(index int) string { return s.keys[index] }, s.value, false) })
-		s.measurePhase(b, "count-old", 10, func() {
-			for range 10 {
-				require.EqualValues(b, count/2, s.scanSpan(wire.ScanRequest{Revision: wire.Revision(count / 2), WithCount: true}).Count)
-			}
-		})
 		s.measurePhase(b, "overwrite", 2*count, func() {
 			for range 8 {
 				s.writeKeys(count/4, s.drawKey, s.value, false)
@@ -212,5 +209,27 @@ func BenchmarkExpiry(b *testing.B) {
 				}
 			}
 		})
+	}
+}
+
+// BenchmarkCount counts all keys at revisions since which every block has changed, and at the
+// latest one. Run it with -benchtime 1x.
+func BenchmarkCount(b *testing.B) {
+	for b.Loop() {
+		s, count := openBenchmarkStore(b), *benchmarkKeyCount
+		s.writeKeys(count, func(index int) string { return s.keys[index] }, s.value, false)
+		s.waitUntilIdle()
+		measureCount := func(name string, callCount int, getRevision func() int) {
+			s.measurePhase(b, name, callCount, func() {
+				for range callCount {
+					revision := getRevision()
+					require.EqualValues(b, revision, s.scanSpan(wire.ScanRequest{Revision: wire.Revision(revision), WithCount: true}).Count)
+				}
+			})
+		}
+		measureCount("first-old", 1, func() int { return count / 2 })
+		measureCount("same-old", 100, func() int { return count / 2 })
+		measureCount("random-old", 100, func() int { return 1 + s.random.IntN(count) })
+		measureCount("latest", 100, func() int { return count })
 	}
 }

@@ -11,7 +11,7 @@ import (
 // flushedOptions are the options of an iterator that only calls seekVersion, and skips memtables.
 var flushedOptions = pebble.IterOptions{UseL6Filters: true, OnlyReadGuaranteedDurable: true}
 
-// flushFilter lets a point read skip the memtables, whose search takes a third of its time, if no
+// flushFilter lets a point read skip the memtables, whose search takes about a sixth of its time, if no
 // version of its key can be there. The Cache keeps an upper bound of the last appended revision
 // of every key, and the filter knows through which revision the appends are in tables.
 //
