@@ -140,6 +140,9 @@ func (d *database) loadState() (err error) {
 	if err != nil {
 		return err
 	}
+	if data == nil {
+		return fmt.Errorf("database %s has no applied index", d.record.getDirectoryName())
+	}
 	return wire.Decode(data, &d.flushed)
 }
 

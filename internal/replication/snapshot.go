@@ -124,6 +124,9 @@ func (g *Group) serveChunk(caller eventloop.Caller, request *chunkRequest) {
 	})
 }
 
+// readChunk sends appliedKey last. The follower's database passes through several flushes, and
+// Pebble reopens at an earlier one if the end of its manifest is damaged. That state must not claim
+// the snapshot's index.
 func readChunk(snapshot *pebble.Snapshot, cursor []byte, reply *chunkReply) error {
 	iterator, err := snapshot.NewIter(&pebble.IterOptions{LowerBound: cursor})
 	if err != nil {
@@ -136,8 +139,14 @@ func readChunk(snapshot *pebble.Snapshot, cursor []byte, reply *chunkReply) erro
 			break
 		}
 		var value []byte
-		if value, err = iterator.ValueAndErr(); err == nil {
+		if value, err = iterator.ValueAndErr(); err == nil && !bytes.Equal(iterator.Key(), appliedKey) {
 			err = batch.Set(iterator.Key(), value, nil)
+		}
+	}
+	if err == nil && len(reply.NextCursor) == 0 {
+		var applied []byte
+		if applied, err = ReadValue(snapshot, appliedKey); err == nil {
+			err = batch.Set(appliedKey, applied, nil)
 		}
 	}
 	reply.Batch = batch.Repr()
