@@ -73,6 +73,7 @@ type Group struct {
 	confirmationState
 	snapshotState
 	configurationState
+	reclaimState
 }
 
 // peer is what a replica knows about another member.
@@ -129,6 +130,9 @@ func (g *Group) stop() {
 	g.isStopped, g.isRaftLeader, g.leader = true, false, 0
 	g.electionTimer.Stop()
 	g.stopSnapshots()
+	if g.cancelReclaim != nil {
+		g.cancelReclaim()
+	}
 	g.updateLeadership()
 	if g.machine != nil {
 		g.machine.Close()

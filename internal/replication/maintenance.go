@@ -58,6 +58,7 @@ func (h *Host) runMaintenance() {
 			group.transferLeadership(0)
 		}
 		group.truncateLog()
+		group.reclaimSpace()
 	}
 }
 

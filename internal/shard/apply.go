@@ -40,6 +40,8 @@ type applyResult struct {
 	hasEvents bool
 	// hasNewOwnership makes the entry store the ownership record.
 	hasNewOwnership bool
+	// hasGarbage is true if the entry deleted history.
+	hasGarbage bool
 }
 
 func (a *applier) loadState(db *pebble.DB, seed []byte) error {
@@ -201,12 +203,12 @@ func evaluateCompares(compares []wire.Compare, current *wire.KeyValue) bool {
 	return true
 }
 
-func (m *discardCommand) apply(a *applier, writer *mvcc.Writer, _ *applyResult) error {
+func (m *discardCommand) apply(a *applier, writer *mvcc.Writer, result *applyResult) error {
 	if a.state.Move.ID != 0 {
 		return nil
 	}
 	isComplete, err := writer.Discard(m.CompactRevision, m.Limit, a.state.Elapsed)
-	if isComplete {
+	if result.hasGarbage = !isComplete; isComplete {
 		a.state.DiscardedRevision = max(a.state.DiscardedRevision, m.CompactRevision)
 	}
 	return err

@@ -81,9 +81,11 @@ func (m *moveCommand) apply(a *applier, writer *mvcc.Writer, result *applyResult
 	case wire.StepRelease:
 		s.removeSpan(move.Span)
 		s.ReleaseCount++
+		result.hasGarbage = true
 		return writer.Clear(move.Span)
 	case wire.StepAbort:
 		if move.ID != 0 && !move.IsSource {
+			result.hasGarbage = true
 			return writer.Clear(move.Span)
 		}
 	}

@@ -54,6 +54,9 @@ func (r *replica) OnApplied(entry replication.Entry, outcome any) {
 	r.state = result.state
 	// Log order is revision order, so an applied revision is closed.
 	r.closed = max(r.closed, r.state.LastRevision)
+	if result.hasGarbage {
+		r.group.ReportGarbage()
+	}
 	r.publishEvents(result)
 	if r.leader != nil {
 		r.leader.finishProposal(entry, result)
