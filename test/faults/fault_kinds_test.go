@@ -60,10 +60,15 @@ func listFaultKinds() []faultKind {
 		faultKind{name: "full disk", needsIsolation: true, inject: (*nemesis).injectFullDisk},
 		faultKind{name: "empty disk", inject: (*nemesis).injectEmptyDisk},
 		faultKind{name: "old disk", inject: (*nemesis).injectOldDisk},
-		faultKind{name: "corrupt log", inject: func(n *nemesis, victims []*node) func() bool { return n.injectCorruption(victims, "wal/*.wal") }},
-		faultKind{name: "corrupt database", inject: func(n *nemesis, victims []*node) func() bool {
-			return n.injectCorruption(victims, "replica-*/"+selectElement(n.random, []string{"*.sst", "MANIFEST-*"}))
+		faultKind{name: "corrupt log", inject: func(n *nemesis, victims []*node) func() bool {
+			n.corruptFiles(victims, "wal/*.wal")
+			return n.startOnBadDisks(victims)
 		}},
+		faultKind{name: "corrupt tables", inject: func(n *nemesis, victims []*node) func() bool {
+			n.corruptFiles(victims, "replica-*/*.sst")
+			return n.startOnBadDisks(victims)
+		}},
+		faultKind{name: "corrupt manifest", inject: (*nemesis).injectCorruptManifest},
 	)
 	return kinds
 }
@@ -174,9 +179,23 @@ func (n *nemesis) injectOldDisk(victims []*node) func() bool {
 	return n.startOnBadDisks(victims)
 }
 
-// injectCorruption inverts one bit in every 64 bytes of the files of the store that match pattern,
+// injectCorruptManifest accepts two recoveries. Pebble takes a damaged end of its manifest for a
+// torn write and opens an earlier state, which the Raft log repairs if it reaches back that far.
+// Otherwise the node discards its store.
+func (n *nemesis) injectCorruptManifest(victims []*node) func() bool {
+	n.corruptFiles(victims, "replica-*/MANIFEST-*")
+	startNodes(victims...)
+	for _, victim := range victims {
+		if victim.waitUntilReady(); strings.Contains(victim.process.ReadLog(n.t), quarantineMessage) {
+			n.expectNewReplicas(victim)
+		}
+	}
+	return func() bool { return true }
+}
+
+// corruptFiles inverts one bit in every 64 bytes of the files of the store that match pattern,
 // and spares only a header. The graceful stop flushes every database, so each has tables.
-func (n *nemesis) injectCorruption(victims []*node, pattern string) func() bool {
+func (n *nemesis) corruptFiles(victims []*node, pattern string) {
 	const headerSize, stride = 32, 64
 	for _, victim := range victims {
 		victim.stopProcess()
@@ -192,7 +211,6 @@ func (n *nemesis) injectCorruption(victims []*node, pattern string) func() bool 
 			require.NoError(n.t, os.WriteFile(path, content, 0o600))
 		}
 	}
-	return n.startOnBadDisks(victims)
 }
 
 // startOnBadDisks requires that each victim discards its store. An overlapping fault then

@@ -19,8 +19,14 @@ import (
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
-// A fault lasts up to maxFaultDuration, which is over twice the followers' leader timeout.
-const maxFaultDuration = 1200 * time.Millisecond
+const (
+	// A fault lasts up to maxFaultDuration, which is over twice the followers' leader timeout.
+	maxFaultDuration = 1200 * time.Millisecond
+	// In a long run, one round in longRoundPeriod outlasts the timeouts of requests, connections
+	// and moves.
+	longRoundPeriod   = 50
+	longRoundDuration = 22 * time.Second
+)
 
 // faultKind is one way to fail.
 type faultKind struct {
@@ -40,6 +46,7 @@ type nemesis struct {
 	*testCluster
 	random       *rand.Rand
 	minoritySize int
+	roundCount   int
 	// status is from the start of the round.
 	status admin.Status
 	// unaffected holds the nodes that no fault of the round has selected.
@@ -137,6 +144,9 @@ func (n *nemesis) runRound(kinds []faultKind) (remaining []faultKind) {
 			}
 		})
 		time.Sleep(time.Duration(n.random.Int64N(int64(maxFaultDuration) / int64(len(repairs)))))
+	}
+	if n.roundCount++; n.roundCount%longRoundPeriod == 0 {
+		time.Sleep(longRoundDuration)
 	}
 	for _, step := range append(repairs, n.afterRepair...) {
 		step()

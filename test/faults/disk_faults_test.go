@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -19,15 +20,16 @@ import (
 )
 
 func TestNearFullShardRefusesOnlyGrowth(t *testing.T) {
-	const diskBytes, keyCount, prefix = 512 << 20, 100, eventsPrefix + "default/"
+	const diskBytes, keyCount, valueSize, prefix = 512 << 20, 200, 512 << 10, eventsPrefix + "default/"
 	c := startCluster(t, clusterOptions{shardCount: 2, storageNodeCount: 6, diskBytes: diskBytes})
 	status := c.waitUntilHealthy()
 	replicas := c.listReplicas(status, findOwner(status, prefix))
+	value := newValue(valueSize)
 	for index := range keyCount {
-		c.putKey(fmt.Sprint(prefix, index), "value")
+		c.putKey(fmt.Sprint(prefix, index), value)
 	}
 	for _, n := range replicas {
-		n.disk.fillSpace(diskBytes / 10)
+		n.disk.fillSpace(diskBytes / 8)
 	}
 	status = c.waitForProblem("is nearly full and refuses growth")
 	t.Log(status.Problems)
@@ -35,16 +37,18 @@ func TestNearFullShardRefusesOnlyGrowth(t *testing.T) {
 	_, err := c.client.Put(harness.NewContext(t), prefix+"new", "value")
 	require.ErrorIs(t, err, rpctypes.ErrNoSpace)
 	require.Len(t, c.getRange(prefix+"0").Kvs, 1)
-	require.Len(t, c.getRange(prefix, clientv3.WithPrefix()).Kvs, keyCount)
+	require.Len(t, c.getRange(prefix, clientv3.WithPrefix(), clientv3.WithKeysOnly()).Kvs, keyCount)
 	watch := c.openWatch(prefix, c.getRevision()+1)
 	deleteRevision := c.deleteKey(prefix + "0")
 	require.Equal(t, deleteRevision, watch.receiveEvents(1)[0].Kv.ModRevision)
 	c.compactHistory(c.putKey(podsPrefix+"default/other-shard", "value"))
 	require.Positive(t, c.openWatch(prefix, 1).receiveResponse().CompactRevision)
 
-	for _, n := range replicas {
-		n.disk.releaseSpace()
+	// Deletes and a compaction alone end the condition.
+	for index := 1; index < keyCount; index++ {
+		c.deleteKey(fmt.Sprint(prefix, index))
 	}
+	c.compactHistory(c.putKey(podsPrefix+"default/other-shard", "value"))
 	c.waitUntilHealthy()
 	c.putKey(prefix+"new", "value")
 }
@@ -161,4 +165,36 @@ func TestHistoryStaysBoundedOnDisk(t *testing.T) {
 	}
 	writeAndCompact(diskBytes / 4)
 	require.Len(t, c.getRange(eventsPrefix, clientv3.WithPrefix(), clientv3.WithKeysOnly()).Kvs, keyCount)
+}
+
+// A snapshot reaches the disk in several flushes. A manifest that has lost its end describes only
+// the first of them, and the Raft log cannot supply the rest.
+func TestTruncatedManifestOfASnapshotIsDetected(t *testing.T) {
+	const keyCount, valueSize = 512, 64 << 10
+	c := startCluster(t, clusterOptions{shardCount: 1, storageNodeCount: 3, memoryLimit: "256MiB"})
+	value := newValue(valueSize)
+	require.NoError(t, runConcurrently(keyCount, 4, func(ctx context.Context, index int) error {
+		_, err := c.client.Put(ctx, fmt.Sprint(podsPrefix, "default/", index), value)
+		return err
+	}))
+	victim := c.listNodes(storageRole)[0]
+	killNodes(victim)
+	require.NoError(t, os.RemoveAll(victim.getDataDirectory()))
+	victim.startProcess()
+	victim.waitForLog("fetched snapshot", 1)
+	c.waitUntilHealthy()
+	victim.stopProcess()
+
+	paths, err := filepath.Glob(filepath.Join(victim.getDataDirectory(), "store", "replica-*", "MANIFEST-*"))
+	require.NoError(t, err)
+	require.Len(t, paths, 1)
+	info, err := os.Stat(paths[0])
+	require.NoError(t, err)
+	require.NoError(t, os.Truncate(paths[0], info.Size()/2))
+	victim.startProcess()
+	c.waitUntilHealthy()
+	for range 10 { // Lists rotate over the replicas.
+		require.Equal(t, keyCount, len(c.getRange(podsPrefix, clientv3.WithPrefix(), clientv3.WithKeysOnly()).Kvs))
+	}
+	require.Contains(t, victim.process.ReadLog(t), quarantineMessage)
 }
