@@ -212,7 +212,9 @@ func (h *Hub) mergeChangedTopics() {
 	for index := 0; index < len(h.changedTopics); index++ {
 		t := h.changedTopics[index]
 		t.isChanged = false
-		t.merge()
+		if !t.postponeMerge() {
+			t.merge()
+		}
 		t.awaitFeeds()
 	}
 	clear(h.changedTopics)
