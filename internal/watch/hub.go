@@ -212,9 +212,7 @@ func (h *Hub) mergeChangedTopics() {
 	for index := 0; index < len(h.changedTopics); index++ {
 		t := h.changedTopics[index]
 		t.isChanged = false
-		if !t.postponeMerge() {
-			t.merge()
-		}
+		t.merge()
 		t.awaitFeeds()
 	}
 	clear(h.changedTopics)

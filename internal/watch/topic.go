@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/rovana-cloud/kshard/internal/eventloop"
 	"github.com/rovana-cloud/kshard/internal/keyspace"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
@@ -15,11 +14,6 @@ const (
 	topicBufferShare = 8
 	// logRetention is the shortest time for which a log keeps an event if memory allows.
 	logRetention = time.Second
-	// A topic with at least fanOutWatchers delivers once per fanOutInterval or per fanOutBytes. Each
-	// delivery costs a socket write for every watcher, which then carries more events.
-	fanOutWatchers = 8
-	fanOutInterval = 8 * time.Millisecond
-	fanOutBytes    = 256 << 10
 )
 
 // topic merges the feeds of one span for all watchers of that span.
@@ -45,9 +39,6 @@ type topic struct {
 	hasProgressWaiters bool
 	// isChanged is true while the topic is in hub.changedTopics.
 	isChanged bool
-	// nextDeliveryTime is fanOutInterval after the last delivery. mergeTimer waits for it.
-	nextDeliveryTime time.Duration
-	mergeTimer       *eventloop.Timer
 
 	history history
 }
@@ -141,18 +132,6 @@ func (t *topic) getClosedRevision() wire.Revision {
 	return closed
 }
 
-// postponeMerge reports whether the next merge should wait for more events, and if so schedules it.
-func (t *topic) postponeMerge() bool {
-	if len(t.watchers) < fanOutWatchers || t.unmergedBytes >= fanOutBytes {
-		return false
-	}
-	delay := t.nextDeliveryTime - t.hub.loop.GetTime()
-	if delay > 0 && !t.mergeTimer.IsPending() {
-		t.mergeTimer = t.hub.loop.RunAfter(delay, func() { t.hub.markChanged(t) })
-	}
-	return delay > 0
-}
-
 // merge extends the log to the closed revision and delivers the new events to the live watchers.
 func (t *topic) merge() {
 	closed := t.getClosedRevision()
@@ -168,7 +147,6 @@ func (t *topic) merge() {
 	t.removeUnmerged(count)
 	t.log.through = closed
 	if count > 0 {
-		t.nextDeliveryTime = t.hub.loop.GetTime() + fanOutInterval
 		t.visitWatchers(func(w *watcher) { w.handleNewEvents(previousThrough, firstIndex) })
 		t.limitLogSize()
 	}
