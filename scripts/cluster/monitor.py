@@ -25,12 +25,13 @@ PAGE_SIZE = os.sysconf("SC_PAGE_SIZE")
 POLL_SECONDS = 0.5
 
 
-def download_file(host: str, port: int, path: str, timeout: float) -> bytes:
+def download_file(host: str, port: int, path: str, timeout: float, method: str = "GET") -> bytes:
     """Return a file from the monitor of host, retrying for timeout seconds."""
+    request = urllib.request.Request(f"http://{host}:{port}/{path}", method=method)
     deadline = time.monotonic() + timeout
     while True:
         try:
-            with urllib.request.urlopen(f"http://{host}:{port}/{path}", timeout=10) as response:
+            with urllib.request.urlopen(request, timeout=10) as response:
                 return bytes(response.read())
         except OSError:
             if time.monotonic() > deadline:
@@ -39,7 +40,7 @@ def download_file(host: str, port: int, path: str, timeout: float) -> bytes:
 
 
 def read_machine_counters() -> dict[str, float]:
-    """Return the machine's cumulative CPU seconds and TCP segments, and its connection count."""
+    """Return the machine's cumulative CPU seconds and TCP retransmissions."""
     ticks = [int(field) for field in Path("/proc/stat").read_text().split()[1:9]]
     user, nice, system, _idle, _iowait, interrupt, soft_interrupt, steal = ticks
     names, values = (line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if line[:4] == "Tcp:")
@@ -47,15 +48,13 @@ def read_machine_counters() -> dict[str, float]:
     return {
         "rate:cores busy": (user + nice + system + interrupt + soft_interrupt) / TICKS_PER_SECOND,
         "rate:cores stolen": steal / TICKS_PER_SECOND,
-        "rate:tcp segments": int(tcp["InSegs"]) + int(tcp["OutSegs"]),
         "rate:tcp retransmissions": int(tcp["RetransSegs"]),
-        "gauge:tcp connections": int(tcp["CurrEstab"]),
         "gauge:cores installed": os.cpu_count() or 0,
     }
 
 
 def read_process_counters(programs: list[str]) -> dict[str, float]:
-    """Return the cumulative CPU seconds and the resident memory of each program's processes."""
+    """Return the cumulative CPU seconds, resident memory and open descriptors of each program's processes."""
     counters: dict[str, float] = {}
     for path in Path("/proc").glob("[0-9]*/stat"):
         with contextlib.suppress(OSError):  # The process has exited.
@@ -67,6 +66,7 @@ def read_process_counters(programs: list[str]) -> dict[str, float]:
                 (f"rate:cores {name}", (int(fields[11]) + int(fields[12])) / TICKS_PER_SECOND),
                 (f"rate:cores {name} in kernel", int(fields[12]) / TICKS_PER_SECOND),
                 (f"gauge:MiB {name}", int(fields[21]) * PAGE_SIZE / 2**20),
+                (f"gauge:descriptors {name}", sum(1 for _ in path.with_name("fd").iterdir())),
             ):
                 counters[key] = counters.get(key, 0) + value
     return counters

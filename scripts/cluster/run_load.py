@@ -16,6 +16,7 @@ from cluster_file import get_host, read_nodes
 from monitor import DEFAULT_PORT, download_file
 
 START_TIMEOUT_SECONDS = 120
+FINISH_TIMEOUT_SECONDS = 600
 
 
 def run_generator(command: list[str], directory: Path, index: int) -> int:
@@ -28,7 +29,7 @@ def run_generator(command: list[str], directory: Path, index: int) -> int:
 
 
 def main() -> int:
-    """Return the highest exit status of the local processes."""
+    """Wait for the processes of all machines, and return the highest exit status of the local ones."""
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--cluster-file", type=Path, required=True)
     parser.add_argument("--host", required=True, help="this machine's name in the cluster file")
@@ -61,7 +62,12 @@ def main() -> int:
 
     indexes = [index for index, gateway in enumerate(gateways) if get_host(gateway) == arguments.host]
     with ThreadPoolExecutor(max(len(indexes), 1)) as executor:
-        return max(executor.map(run_local_generator, indexes), default=0)
+        status = max(executor.map(run_local_generator, indexes), default=0)
+    # A run that began while another machine still wrote would report those writes as violations.
+    for index, gateway in enumerate(gateways):
+        path = f"{arguments.name}/report-{index}.json"
+        download_file(get_host(gateway), arguments.monitor_port, path, FINISH_TIMEOUT_SECONDS, method="HEAD")
+    return status
 
 
 if __name__ == "__main__":
