@@ -7,7 +7,7 @@ GO_ONLY_PACKAGES := ./harness/... ./conformance/... ./e2e/etcdapi/...
 # Their results are never cached: go test cannot see that they depend on bin/kshard.
 CLUSTER_TEST := go -C test test -count=1 -p 1 -timeout 30m $(TEST_FLAGS)
 
-.PHONY: build test e2e lint tools compare
+.PHONY: build test simulate e2e lint tools compare
 
 # Builds bin/kshard and bin/kshard-bench.
 build:
@@ -17,6 +17,10 @@ build:
 test:
 	go test -race -timeout 30m $(TEST_FLAGS) ./...
 	$(CLUSTER_TEST) $(GO_ONLY_PACKAGES)
+
+# Runs the simulation's tests at full size: `make test` runs a tenth of the seeds and no hazards.
+simulate:
+	go test -timeout 30m $(TEST_FLAGS) ./internal/simulation/...
 
 # Runs every package under test/. Needs `make tools`.
 e2e:

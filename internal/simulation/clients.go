@@ -176,6 +176,8 @@ func (s *simulation) callGateway(p *process, start func(finish func(err error) b
 				s.result.Counts["answer: unavailable"]++
 			case errors.Is(err, gateway.ErrCompacted):
 				s.result.Counts["answer: compacted"]++
+			case errors.Is(err, gateway.ErrNoSpace):
+				s.result.Counts["answer: no space"]++
 			default:
 				s.reportViolation(RuleUnexpectedError, "gateway %d: %v", p.Loop.ID, err)
 			}
@@ -198,6 +200,8 @@ func (s *simulation) sendWrite(p *process, write wire.Write, done func(*wire.Wri
 			}
 			if err == nil {
 				s.recordWriteReply(record, write, reply)
+			} else if errors.Is(err, gateway.ErrNoSpace) {
+				s.history.RemoveWrite(record)
 			}
 			done(reply, err)
 		})

@@ -3,11 +3,13 @@ package simulation
 import (
 	"cmp"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/rovana-cloud/kshard/internal/cluster"
 	"github.com/rovana-cloud/kshard/internal/eventloop"
@@ -43,6 +45,16 @@ type process struct {
 	isStopped bool
 	// requestCount is the number of client requests that await an answer.
 	requestCount int
+	// beforeFileOperation, if set, runs before each file operation of the log.
+	beforeFileOperation func()
+}
+
+// observeFileOperation ignores the databases, since Pebble's goroutines use them at any time.
+func (p *process) observeFileOperation(operation errorfs.Op) error {
+	if strings.Contains(operation.Path, "/wal") && p.beforeFileOperation != nil {
+		p.beforeFileOperation()
+	}
+	return nil
 }
 
 // runOnProcess runs callback on the process's loop, outside the caller's stack, unless the process stops first.
@@ -82,9 +94,9 @@ func (s *simulation) formCluster(task *eventloop.Task) {
 	}
 }
 
-func (s *simulation) buildNodeOptions(m *machine) node.Options {
+func (s *simulation) buildNodeOptions(fs vfs.FS) node.Options {
 	options := node.Options{
-		KeyPrefix: keyspace.DefaultPrefix, FS: m.fs, Directory: dataDirectory, MemTableBytes: memTableBytes, ValueCacheBytes: s.valueCacheBytes,
+		KeyPrefix: keyspace.DefaultPrefix, FS: fs, Directory: dataDirectory, MemTableBytes: memTableBytes, ValueCacheBytes: s.valueCacheBytes,
 		Settings: cluster.Settings{
 			ReplicaCount: s.replicaCount, InitialShardCount: s.shardCount, InitialStorageNodeCount: len(s.listMachines(cluster.RoleStorage)),
 		},
@@ -109,7 +121,7 @@ func (s *simulation) restartMachines(machines ...*machine) {
 		p.runner.OnHalt = func(err error) { s.reportViolation(RuleHalt, "node %d: %v", m.ID, err) }
 		p.runner.Run(func() {
 			var err error
-			if p.Node, err = node.Start(p.runner.Loop, s.buildNodeOptions(m)); err != nil {
+			if p.Node, err = node.Start(p.runner.Loop, s.buildNodeOptions(errorfs.Wrap(m.fs, errorfs.InjectorFunc(p.observeFileOperation)))); err != nil {
 				panic(fmt.Sprintf("start node %d: %v", m.ID, err))
 			}
 			if p.Host != nil {
@@ -133,12 +145,14 @@ func (s *simulation) checkDiskVerdict(m *machine, p *process) {
 	}
 }
 
-// crashMachines stops machines at one instant and drops their unsynced writes.
+// crashMachines stops machines at one instant. Usually all their unsynced writes are lost.
 func (s *simulation) crashMachines(machines ...*machine) {
 	for _, m := range machines {
 		if m.downCount++; m.process != nil {
 			s.logger.Debug("crashing", "node", m.ID)
-			m.fs = m.fs.CrashClone(vfs.CrashCloneCfg{})
+			// Any other percentage would depend on the order of a map inside CrashClone.
+			keptPercent := drawElement(s.random, 0, 0, 0, 100)
+			m.fs = m.fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: keptPercent, RNG: rand.New(rand.NewPCG(0, 0))})
 			s.closeProcess(m)
 		}
 	}

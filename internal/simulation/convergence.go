@@ -12,7 +12,9 @@ import (
 	"github.com/rovana-cloud/kshard/internal/cluster"
 	"github.com/rovana-cloud/kshard/internal/eventloop"
 	"github.com/rovana-cloud/kshard/internal/gateway"
+	"github.com/rovana-cloud/kshard/internal/keyspace"
 	"github.com/rovana-cloud/kshard/internal/mvcc"
+	"github.com/rovana-cloud/kshard/internal/replication"
 	"github.com/rovana-cloud/kshard/internal/simulation/oracle"
 	"github.com/rovana-cloud/kshard/internal/watch"
 	"github.com/rovana-cloud/kshard/internal/wire"
@@ -25,10 +27,7 @@ func (s *simulation) checkConvergence(task *eventloop.Task) {
 	s.logger.Debug("all faults have ended")
 	s.waitUntil(task, "requests, moves and repairs to finish", s.isSettled)
 	s.waitUntil(task, "every key with a TTL to expire", func() bool { return s.hasExpiredAllKeys(task) })
-	gateways := s.listMachines(cluster.RoleGateway)
-	task.RunParallel(len(keys), func(task *eventloop.Task, index int) {
-		s.checkWritable(task, gateways[index%len(gateways)].process, keys[index])
-	})
+	s.checkAllKeysWritable(task)
 	for _, w := range s.streams {
 		target := s.history.GetFloor()
 		if !w.isConnected() {
@@ -48,7 +47,8 @@ func (s *simulation) checkConvergence(task *eventloop.Task) {
 
 func (s *simulation) isSettled() bool {
 	state := s.getState()
-	return !s.isCompacting && len(state.Moves) == 0 && s.isRepaired() && !slices.ContainsFunc(state.Shards, isReconfiguring) &&
+	return !s.isCompacting && len(state.Moves) == 0 && s.isRepaired() &&
+		!slices.ContainsFunc(state.Shards, func(shard cluster.Shard) bool { return shard.IsDraining || isReconfiguring(shard) }) &&
 		!state.Sequencer.IsSealed && slices.EqualFunc(state.Sequencer.Members, state.ListSequencerCandidates(), cluster.SequencerMember.HasSameIdentity) &&
 		!slices.ContainsFunc(s.machines, func(m *machine) bool {
 			return m.process.requestCount > 0 || m.process.CheckReadiness() != nil || m.process.View.GetState().Version != state.Version
@@ -68,15 +68,38 @@ func (s *simulation) hasExpiredAllKeys(task *eventloop.Task) (hasExpired bool) {
 	return hasExpired
 }
 
-// checkWritable fails the run unless a put of key through p succeeds.
-func (s *simulation) checkWritable(task *eventloop.Task, p *process, key string) {
-	err := errors.New("no answer")
-	s.awaitCallback(task, convergenceTimeout, func(done func()) {
-		s.sendWrite(p, wire.Write{Key: key, Mutation: wire.MutationPut, Value: s.createValue(0)}, func(_ *wire.WriteReply, writeError error) {
-			err = writeError
-			done()
+// waitUntilDisksHaveSpace waits for every replica to notice the end of injectNearFullDisks.
+func (s *simulation) waitUntilDisksHaveSpace(task *eventloop.Task) {
+	s.waitUntil(task, "the shards to accept growth", func() bool {
+		return !slices.ContainsFunc(s.machines, func(m *machine) bool {
+			return m.process != nil && m.process.Host != nil && (m.process.Host.IsNearFull() ||
+				slices.ContainsFunc(m.process.Host.ListGroups(), func(group *replication.Group) bool { return group.IsLeader() && group.IsNearFull() }))
 		})
 	})
+}
+
+func (s *simulation) checkAllKeysWritable(task *eventloop.Task) {
+	gateways := s.listMachines(cluster.RoleGateway)
+	task.RunParallel(len(keys), func(task *eventloop.Task, index int) {
+		s.checkWritable(task, gateways[index%len(gateways)].process, keys[index])
+	})
+}
+
+// checkWritable fails the run unless a put of key through p succeeds. While the compactor runs, a
+// retry may find its history discarded, so it gets three puts.
+func (s *simulation) checkWritable(task *eventloop.Task, p *process, key string) {
+	err, attemptCount := errors.New("no answer"), 1
+	if !s.isStopping || s.isCompacting {
+		attemptCount = 3
+	}
+	for ; attemptCount > 0 && err != nil; attemptCount-- {
+		s.awaitCallback(task, convergenceTimeout, func(done func()) {
+			s.sendWrite(p, wire.Write{Key: key, Mutation: wire.MutationPut, Value: s.createValue(0)}, func(_ *wire.WriteReply, writeError error) {
+				err = writeError
+				done()
+			})
+		})
+	}
 	if err != nil {
 		s.failTask(task, RuleLiveness, "write %q through gateway %d: %v\n%s", key, p.Loop.ID, err, s.describeCluster())
 	}
@@ -86,26 +109,30 @@ func (s *simulation) checkWritable(task *eventloop.Task, p *process, key string)
 func (s *simulation) checkOwners(task *eventloop.Task) bool {
 	state, p := s.getState(), s.drawProcess(cluster.RoleGateway)
 	var failures []string
+	var routes []keyspace.Route
+	for _, segment := range segments {
+		routes = append(routes, state.Routing.Partition(segment)...)
+	}
 	isDone := s.awaitCallback(task, convergenceTimeout, func(done func()) {
 		s.runOnProcess(p, func() {
 			p.Loop.StartTask(func(task *eventloop.Task) {
 				defer done()
 				for _, shard := range state.Shards[1:] {
-					for _, segment := range segments {
-						request := &wire.ScanRequest{Target: wire.Target{Shard: shard.ID}, Span: segment, Revision: s.history.GetFloor()}
+					for _, route := range routes {
+						request := &wire.ScanRequest{Target: wire.Target{Shard: shard.ID}, Span: route.Span, Revision: s.history.GetFloor()}
 						expected := wire.StatusNotOwner
-						if state.Routing.FindRoute(segment.Start).Shard == shard.ID {
+						if route.Shard == shard.ID {
 							expected = wire.StatusOK
 						}
 						if status := p.Shards.CallLeader(task, request, convergenceTimeout).GetHeader().Status; status != expected {
-							failures = append(failures, fmt.Sprintf("shard %d answered a scan of %v with %q, expected %q", shard.ID, segment, status, expected))
+							failures = append(failures, fmt.Sprintf("shard %d answered a scan of %v with %q, expected %q", shard.ID, route.Span, status, expected))
 						}
 					}
 				}
 			})
 		})
 	})
-	if !isDone || s.getState().LastMoveID != state.LastMoveID {
+	if !isDone || s.getState().Version != state.Version {
 		return false
 	}
 	for _, failure := range failures {

@@ -1,7 +1,9 @@
 package simulation
 
 import (
+	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -36,14 +38,89 @@ func (s *simulation) crashAndReplaceDisk(m *machine, fs *vfs.MemFS) {
 	s.lostDisks[m.verifiedDisk], m.verifiedDisk, m.fs = true, 0, fs
 }
 
-func (s *simulation) injectEmptyDisk(task *eventloop.Task) bool {
+func (s *simulation) injectLostDisk(task *eventloop.Task) bool {
 	victim := s.awaitRandomMessage(task)
 	if !s.canLoseDisk(victim) {
 		return false
 	}
-	s.crashAndReplaceDisk(victim, vfs.NewCrashableMem())
+	fs := vfs.NewCrashableMem()
+	if s.drawChance(0.3) {
+		fs = victim.fs.CrashClone(vfs.CrashCloneCfg{})
+		if err := damageLog(fs); err != nil {
+			panic(err)
+		}
+	}
+	s.crashAndReplaceDisk(victim, fs)
 	task.Sleep(s.drawSkewedDuration(3 * time.Second))
 	s.restartMachines(victim)
+	return true
+}
+
+// damageLog overwrites a part of the first record of the newest segment of the log.
+func damageLog(fs vfs.FS) error {
+	directory := fs.PathJoin(dataDirectory, "store", "wal")
+	names, err := fs.List(directory)
+	if err != nil {
+		return err
+	}
+	newest := slices.Max(slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".wal") }))
+	file, err := fs.OpenReadWrite(fs.PathJoin(directory, newest), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt([]byte("damaged"), 24)
+	return errors.Join(err, file.Sync(), file.Close())
+}
+
+// injectNearFullDisks makes the disks of a shard report so little free space that it refuses puts.
+func (s *simulation) injectNearFullDisks(task *eventloop.Task) bool {
+	victims := s.listReplicaMachines(s.drawDataShard())
+	setFreeSpace := func(byteCount uint64) {
+		for _, m := range victims {
+			m.fs.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: byteCount})
+		}
+	}
+	setFreeSpace(1 << 20)
+	task.Sleep(s.world.DrawDuration(time.Second, 2*time.Second))
+	setFreeSpace(1 << 30)
+	s.waitUntilDisksHaveSpace(task)
+	return true
+}
+
+// injectCrashInLogWrite crashes a node between two file operations of one write to its log.
+func (s *simulation) injectCrashInLogWrite(task *eventloop.Task) bool {
+	victim := s.drawVictim()
+	p, remainingCount, hasCrashed := victim.process, 1+s.random.IntN(40), false
+	if p == nil {
+		return false
+	}
+	s.awaitCallback(task, time.Second, func(done func()) {
+		p.beforeFileOperation = func() {
+			if remainingCount--; remainingCount == 0 && !p.isStopped {
+				s.crashMachines(victim)
+				hasCrashed = true
+				done()
+			}
+		}
+	})
+	if p.beforeFileOperation = nil; hasCrashed {
+		s.waitDuringFault(task)
+		s.restartMachines(victim)
+	}
+	return hasCrashed
+}
+
+// injectPowerLossWithDeadNode crashes all nodes. The cluster must serve every key again while one
+// of them stays down.
+func (s *simulation) injectPowerLossWithDeadNode(task *eventloop.Task) bool {
+	dead := s.awaitRandomMessage(task)
+	if !s.isRepaired() || dead.HasRole(cluster.RoleGateway) {
+		return false
+	}
+	s.crashMachines(s.machines...)
+	s.restartMachines(excludeMachines(s.machines, dead)...)
+	defer s.restartMachines(dead)
+	s.checkAllKeysWritable(task)
 	return true
 }
 

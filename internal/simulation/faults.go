@@ -45,7 +45,10 @@ var optionalFaults = []fault{
 	{name: "stale sequencer members", inject: (*simulation).injectStaleMembers},
 	{name: "restart after an offer", inject: (*simulation).injectRestartAfterOffer},
 	{name: "stale routing", inject: (*simulation).injectStaleRouting},
-	{name: "empty disk", inject: (*simulation).injectEmptyDisk},
+	{name: "crash in a log write", inject: (*simulation).injectCrashInLogWrite},
+	{name: "power loss with a dead node", inject: (*simulation).injectPowerLossWithDeadNode, isExclusive: true},
+	{name: "empty or damaged disk", inject: (*simulation).injectLostDisk},
+	{name: "near-full disks", inject: (*simulation).injectNearFullDisks},
 	{name: "old disk", inject: (*simulation).injectOldDisk, isExclusive: true},
 	{name: "failure at a move step", inject: (*simulation).injectRandomMoveFault},
 	{name: "lost destination", inject: (*simulation).injectLostDestination, isExclusive: true},
@@ -301,6 +304,12 @@ func (s *simulation) injectGracefulRestart(task *eventloop.Task) bool {
 		return false
 	}
 	s.awaitCallback(task, 5*time.Second, func(done func()) { s.runOnProcess(p, func() { p.Drain(done) }) })
+	// The stop should find applies and log writes in flight.
+	p.runner.MaxDiskDelay = 30 * time.Millisecond
+	for range 10 {
+		s.scheduleRequest(drawElement(s.random, keys...))
+		task.Sleep(10 * time.Millisecond)
+	}
 	if victim.process != p {
 		return false
 	}

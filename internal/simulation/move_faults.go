@@ -69,11 +69,15 @@ func (s *simulation) injectMoveFault(task *eventloop.Task, selected moveFault) b
 	}
 	// The failure precedes the step's arrival, its commit or its reply.
 	task.Sleep(s.drawSkewedDuration(8 * (s.world.MaxLatency + s.world.MaxBackgroundTime)))
+	source, destination := s.getState().FindShard(move.Source), s.getState().FindShard(move.Destination)
+	if source == nil || destination == nil {
+		return false
+	}
 	switch selected.role {
 	case roleSourceLeader:
-		victim = s.findLeader(s.getState().FindShard(move.Source))
+		victim = s.findLeader(source)
 	case roleDestinationLeader:
-		victim = s.findLeader(s.getState().FindShard(move.Destination))
+		victim = s.findLeader(destination)
 	case roleGateway:
 		victim = drawElement(s.random, s.listMachines(cluster.RoleGateway)...)
 	}
@@ -91,10 +95,11 @@ func (s *simulation) injectMoveFault(task *eventloop.Task, selected moveFault) b
 // source must serve the span again while they stay down.
 func (s *simulation) injectLostDestination(task *eventloop.Task) bool {
 	move, _, ok := s.awaitMoveStep(task, drawElement(s.random, wire.StepReceive, wire.StepFence, wire.StepConfirm))
-	if !ok {
+	state := s.getState()
+	// With changesShards, the source itself could be drained and removed meanwhile.
+	if !ok || s.changesShards {
 		return false
 	}
-	state := s.getState()
 	victims := s.listReplicaMachines(state.FindShard(move.Destination))
 	for _, id := range []wire.ShardID{wire.CatalogShard, move.Source} {
 		shard := state.FindShard(id)

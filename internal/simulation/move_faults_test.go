@@ -38,6 +38,7 @@ func TestLossOfDestinationBeforeDecision(t *testing.T) {
 	for seed := range scaleSeedCount(5) {
 		result := runWithFault(t, seed, func(selected *scenario) {
 			selected.storageNodeCount, selected.shardCount, selected.replicaCount, selected.coordinatorsHaveStorage = 9, 2, 3, false
+			selected.changesShards = false
 		}, (*simulation).injectLostDestination)
 		require.Positive(t, result.Counts["log: aborting a move"])
 	}

@@ -35,6 +35,8 @@ func (s *simulation) runOperator(task *eventloop.Task) {
 			s.replaceReplica(s.drawDataShard().ID, cluster.RoleStorage)
 		case choice == 3:
 			s.sealEpoch()
+		case choice < 6 && s.changesShards:
+			s.addOrRemoveShard()
 		default:
 			// Moving a span again soon exposes late messages of its previous move.
 			if span == (keyspace.Span{}) || s.drawChance(0.6) {
@@ -71,6 +73,24 @@ func (s *simulation) executeCommand(task *eventloop.Task, p *process, command ca
 	result, err := p.Catalog.Execute(task, command)
 	s.logger.Debug("operator", "command", fmt.Sprintf("%T%+v", command, command), "result", result, "error", err)
 	return result, err == nil
+}
+
+// addOrRemoveShard keeps two or three shards. The controller moves the keys off a draining one.
+func (s *simulation) addOrRemoveShard() {
+	state := s.getState()
+	var command catalog.Command = catalog.SetShardDraining{Shard: s.drawDataShard().ID, IsDraining: true}
+	if slices.ContainsFunc(state.Shards, func(shard cluster.Shard) bool { return shard.IsDraining }) {
+		return
+	} else if len(state.Shards[1:]) < 3 {
+		nodes := listIDs(s.listMachines(cluster.RoleStorage))
+		s.random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+		command = catalog.AddShards{FirstID: state.LastShardID + 1, Nodes: [][]wire.NodeID{nodes[:s.replicaCount]}}
+	}
+	s.runOnCoordinator(func(task *eventloop.Task, p *process) {
+		if _, isDone := s.executeCommand(task, p, command); isDone {
+			s.result.Counts["shards added or drained"]++
+		}
+	})
 }
 
 // sealEpoch makes the catalog leader open a new sequencer epoch with the same members.

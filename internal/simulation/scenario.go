@@ -18,6 +18,9 @@ type scenario struct {
 	coordinatorsHaveStorage  bool
 	shardCount, replicaCount int
 
+	// changesShards lets the operator add and remove shards.
+	changesShards bool
+
 	// maxLogBytes, when small, makes lagging replicas need snapshots.
 	maxLogBytes int64
 	// watchBufferBytes and valueCacheBytes, when small, force reads from the store.
@@ -39,6 +42,7 @@ func drawScenario(seed uint64) scenario {
 	drawn := scenario{
 		coordinatorCount: 3, storageNodeCount: drawElement(random, 3, 4, 5), gatewayCount: drawElement(random, 2, 3),
 		shardCount: drawElement(random, 2, 2, 3), replicaCount: 3, hasSpareCoordinator: random.IntN(3) == 0,
+		changesShards: random.IntN(3) == 0,
 
 		maxLogBytes:      drawElement[int64](random, 1<<10, 8<<10, 1<<20),
 		watchBufferBytes: drawElement[int64](random, 2<<10, 1<<20),

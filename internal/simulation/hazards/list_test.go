@@ -24,14 +24,16 @@ func plantBefore(path, old, statement string) substitution {
 
 // revealingFaults names the fault to inject for each hazard that few seeds of the usual mix reveal.
 var revealingFaults = map[string]string{
-	"confirmation-ignores-term":    "deposed leader",
-	"no-confirmation":              "deposed leader",
-	"re-proposed-revision":         "leader transfers",
-	"member-starts-from-peers":     "restart after an offer",
-	"epoch-opens-without-stop":     "stale sequencer members",
-	"attempt-of-another-ownership": "stale routing",
-	"scan-above-fence":             "stale routing",
-	"no-witness-check":             "old disk",
+	"confirmation-ignores-term":         "deposed leader",
+	"no-confirmation":                   "deposed leader",
+	"re-proposed-revision":              "leader transfers",
+	"member-starts-from-peers":          "restart after an offer",
+	"epoch-opens-without-stop":          "stale sequencer members",
+	"attempt-of-another-ownership":      "stale routing",
+	"scan-above-fence":                  "stale routing",
+	"cache-dropped-under-running-apply": "graceful restart",
+	"late-export-replaces-disk":         "slow disk",
+	"no-witness-check":                  "old disk",
 }
 
 var hazards = []hazard{
@@ -114,6 +116,13 @@ var hazards = []hazard{
 	}},
 	{"feed-gap-ignored", []substitution{{"watch/feed.go", "if update.After > f.through {", "if update.After > f.through && !(PLANTED && f.through > 0) {"}}},
 	{"watch-skips-discarded-events", []substitution{plantFalse("mvcc/changes.go", "after < stored.rootMark.Highest")}},
+
+	// Errors that the simulation has found in this code.
+	{"cache-dropped-under-running-apply", []substitution{
+		{"mvcc/store.go", "// GetCompactRevision returns", "func (s *Store) DropCache() { s.dropCacheEntries() }\n\nOLD"},
+		plantBefore("shard/replica.go", "r.isClosed = true", "r.store.DropCache()"),
+	}},
+	{"late-export-replaces-disk", []substitution{plantFalse("shard/move.go", "errors.Is(err, mvcc.ErrCompacted)")}},
 
 	// Disks.
 	{"no-witness-check", []substitution{

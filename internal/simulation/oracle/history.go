@@ -11,6 +11,7 @@ package oracle
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/bench/checker"
@@ -90,6 +91,11 @@ func (h *History) AddWrite(request wire.Write) *Write {
 func (h *History) AddWriteReply(write *Write, reply wire.WriteReply) {
 	write.reply = &reply
 	h.AddRevision(write.floor+1, reply.Revision)
+}
+
+// RemoveWrite records that write was refused without a revision, so it must never apply.
+func (h *History) RemoveWrite(write *Write) {
+	h.writes = slices.DeleteFunc(h.writes, func(other *Write) bool { return other == write })
 }
 
 // Page claims that KeyValues are the first live keys of Span at Revision.
