@@ -27,7 +27,7 @@ func WriteStream(path string, produce func(io.Writer) error) error {
 	if err != nil {
 		return err
 	}
-	if err = produce(file); err == nil {
+	if err = produce(&syncingWriter{file: file}); err == nil {
 		err = file.Sync()
 	}
 	if err = errors.Join(err, file.Close()); err == nil {
@@ -41,4 +41,20 @@ func WriteStream(path string, produce func(io.Writer) error) error {
 		return err
 	}
 	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// syncIntervalBytes keeps each fsync short, since a long one delays those of a node on the same disk.
+const syncIntervalBytes = 4 << 20
+
+type syncingWriter struct {
+	file          *os.File
+	unsyncedBytes int
+}
+
+func (w *syncingWriter) Write(data []byte) (int, error) {
+	count, err := w.file.Write(data)
+	if w.unsyncedBytes += count; err == nil && w.unsyncedBytes >= syncIntervalBytes {
+		w.unsyncedBytes, err = 0, w.file.Sync()
+	}
+	return count, err
 }

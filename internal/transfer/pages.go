@@ -61,7 +61,7 @@ func prefetchPages(ctx context.Context, open func(context.Context) pages) pages 
 		defer func() {
 			cancel()
 			close(stopped)
-			for range elements { //nolint:revive // waits for the goroutine
+			for range elements { // until the goroutine has ended
 			}
 		}()
 		for next := range elements {

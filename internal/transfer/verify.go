@@ -31,7 +31,8 @@ func compareSnapshots(source, stored pages, isKeysOnly bool, reporter Reporter) 
 	var unread []wire.KeyValue
 	// readStored returns the zero value after the last object.
 	readStored := func() (object wire.KeyValue, err error) {
-		for hasMore := true; len(unread) == 0; {
+		for len(unread) == 0 {
+			var hasMore bool
 			if unread, err, hasMore = nextPage(); err != nil || !hasMore {
 				return object, err
 			}
