@@ -147,8 +147,11 @@ func (w *watcher) sendEvents(log *eventLog, start int, priority priority) {
 		w.position = log.through
 		return
 	}
-	if log.getRevision(start) < w.compactRevision {
-		w.expire(w.compactRevision)
+	// In etcd, an update at exactly the compaction revision has lost its previous value, and the
+	// Kubernetes storage suite expects such a watch to fail.
+	if first, revision := log.events[start], log.getRevision(start); revision < w.compactRevision ||
+		(revision == w.compactRevision && w.WithPrevious && first.Current.IsLive() && first.Previous.IsLive()) {
+		w.expire(max(w.compactRevision, revision+1))
 		return
 	}
 	startOffset := log.offsets[start]
