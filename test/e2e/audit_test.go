@@ -36,7 +36,9 @@ type informerActivity struct {
 	stableWatchCounts map[informerID]int
 	// openWatchCount counts the open watches of any age.
 	openWatchCount int
-	// listed holds the informers that read their whole range, by a list or by a streaming list.
+	// listed holds the informers that read their whole range, by a list or by a streaming list,
+	// after this server had accepted a watch from them. Storage can cause a relist only inside
+	// such a watch; a reflector also relists if its connection to a starting server fails.
 	listed map[informerID]bool
 }
 
@@ -59,6 +61,7 @@ func (a auditLog) readActivity(t *testing.T) informerActivity {
 	}
 	openWatches := map[types.UID]openWatch{}
 	activity := informerActivity{stableWatchCounts: map[informerID]int{}, listed: map[informerID]bool{}}
+	hasWatched := map[informerID]bool{}
 	for line := range bytes.Lines(content) {
 		var event auditv1.Event
 		require.NoError(t, json.Unmarshal(line, &event))
@@ -69,7 +72,9 @@ func (a auditLog) readActivity(t *testing.T) informerActivity {
 		require.NoError(t, err)
 		query := requestURL.Query()
 		informer := informerID{event.User.Username, requestURL.Path, query.Get("labelSelector") + query.Get("fieldSelector")}
-		if event.Verb == "list" || query.Get("sendInitialEvents") == "true" {
+		if event.Verb != "list" && query.Get("sendInitialEvents") != "true" {
+			hasWatched[informer] = true
+		} else if hasWatched[informer] {
 			activity.listed[informer] = true
 		}
 		if event.Verb == "watch" && event.Stage == auditv1.StageResponseStarted {
