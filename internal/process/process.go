@@ -158,7 +158,8 @@ func (p *process) createNodeOptions(view *cluster.View, budget memoryBudget) nod
 	options := node.Options{
 		KeyPrefix: file.Settings.KeyPrefix, Settings: file.GetInitialSettings(), View: view,
 		FS: vfs.Default, Directory: p.options.Directory, ProcessID: os.Getpid(), Command: p.options.Command,
-		BlockCacheBytes: budget.blockCache, ValueCacheBytes: budget.valueCache, MemTableBytes: budget.memTable,
+		// Pebble counts its memtables against the block cache.
+		BlockCacheBytes: max(budget.blockCache, budget.offHeap), ValueCacheBytes: budget.valueCache, MemTableBytes: budget.memTable,
 	}
 	for _, configured := range file.Nodes {
 		options.Nodes = append(options.Nodes, configured.GetRecord())

@@ -30,6 +30,8 @@ const drainTimeout = 3 * time.Second
 type Options struct {
 	FS        vfs.FS
 	Directory string
+	// DatabaseFS is the same file system as the databases see it. Nil selects FS.
+	DatabaseFS vfs.FS
 	// NewMachine opens the state machine in db. The seed is the one that the group was founded with.
 	NewMachine       func(group *Group, db *pebble.DB, seed []byte) (Machine, error)
 	NewPebbleOptions func(shard wire.ShardID) *pebble.Options
@@ -77,6 +79,7 @@ type Host struct {
 // NewHost opens the node's log. Its replicas open after the current batch of events.
 func NewHost(loop *eventloop.Loop, options Options) (*Host, error) {
 	options.SnapshotBytesPerSecond = cmp.Or(options.SnapshotBytesPerSecond, 64<<20)
+	options.DatabaseFS = cmp.Or(options.DatabaseFS, options.FS)
 	h := &Host{loop: loop, options: options}
 	h.writer.host, h.witness.host = h, h
 	h.writer.scheduleWrite = loop.NewTrigger(h.writer.startWrite)
