@@ -23,6 +23,7 @@ from monitor import DEFAULT_PORT, download_file
 Report = dict[str, Any]
 Sample = dict[str, float]
 DOWNLOAD_CONCURRENCY = 64
+INCOMPLETE_STATUS = 3  # as in kshard-bench
 
 
 def compute_usage(samples: list[Sample], start: float, end: float) -> Sample:
@@ -88,7 +89,7 @@ def print_reports(reports: list[Report]) -> None:
             print(f"  watch {key}: {count}, {format_latencies(values)}")
     errors = sum((Counter(report["errors"] or {}) for report in reports), Counter[str]())
     print("  errors:", dict(errors.most_common(5)))
-    print("  incomplete:", [step for report in reports for step in report.get("incomplete", [])][:5])
+    print("  incomplete:", [step for report in reports for step in report.get("incomplete", [])][:1])
     print("  full lists:", [result for report in reports for result in report.get("full_lists", [])][:5])
 
 
@@ -128,7 +129,8 @@ def collect_run(arguments: argparse.Namespace) -> int:
     print_usage(arguments, max(starts), min(starts) + reports[0]["measured_seconds"])
     sys.stdout.flush()
     summaries = [directory / f"summary-{index}.bin" for index in range(len(hosts))]
-    return subprocess.run([arguments.kshard_bench, "check", *summaries], check=False).returncode
+    status = subprocess.run([arguments.kshard_bench, "check", *summaries], check=False).returncode
+    return status or (INCOMPLETE_STATUS if any(report.get("incomplete") for report in reports) else 0)
 
 
 def main() -> int:
