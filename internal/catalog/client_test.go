@@ -25,7 +25,7 @@ func TestGatewayLearnsRoutingWhileOneCoordinatorIsPaused(t *testing.T) {
 		if c.nodes[id] != leader {
 			c.nodes[id].Pause(time.Second)
 		}
-		version := c.executeCommand(leader, SplitRoutes{Keys: []string{fmt.Sprint("/", id)}}).Version
+		version := c.executeCommand(leader, newPinCommand(keyspace.NewKeySpan(fmt.Sprint("/", id)), 1)).Version
 		require.True(t, c.RunUntil(2*time.Millisecond, func() bool { return gateway.view.GetState().Version >= version }))
 	}
 }
@@ -39,7 +39,7 @@ func TestNodeLeavesPartitionedCoordinator(t *testing.T) {
 			return from > 3 || to > 3 || (from != isolated && to != isolated)
 		}
 		c.RunFor(4 * time.Second)
-		version := c.executeCommand(gateway, SplitRoutes{Keys: []string{fmt.Sprint("/", isolated)}}).Version
+		version := c.executeCommand(gateway, newPinCommand(keyspace.NewKeySpan(fmt.Sprint("/", isolated)), 1)).Version
 		require.True(t, c.RunUntil(2*time.Second, func() bool { return c.nodes[20].view.GetState().Version >= version }))
 		c.Filter = nil
 		c.RunFor(4 * time.Second)
@@ -193,15 +193,23 @@ func runFaultScenario(t *testing.T, seed uint64) {
 	c.addShards(gateway)
 	c.degradeNetwork()
 
-	// Each command takes the next placement ID, so a second application would skip one.
+	// Each StartMove takes the next move ID, so a second application would skip one or conflict.
 	successCount, unknownCount, allocationCount := 0, 0, 0
 	var violations []error
 	var highest wire.Revision
 	gateway.Run(func() {
 		gateway.Loop.StartTask(func(task *eventloop.Task) {
-			for index := 0; ; index++ {
-				target := keyspace.Route{Span: keyspace.NewKeySpan(fmt.Sprint(index)), Shard: 2}
-				result, err := gateway.client.Execute(task, EnqueuePlacement{Targets: []keyspace.Route{target}})
+			for {
+				if moves := gateway.view.GetState().Moves; len(moves) > 0 {
+					for _, command := range []Command{DecideMove{moves[0].ID, cluster.MoveAborted}, FinishMove{moves[0].ID, 1}, FinishMove{moves[0].ID, 2}} {
+						_, _ = gateway.client.Execute(task, command)
+					}
+					continue
+				}
+				result, err := gateway.client.Execute(task, StartMove{Span: podSpan, Source: 1, Destination: 2})
+				if errors.Is(err, ErrConflict) && int(gateway.view.GetState().LastMoveID) <= successCount+unknownCount {
+					continue // A command with an unknown outcome has started a move.
+				}
 				if errors.Is(err, ErrUnavailable) {
 					unknownCount++
 					continue
@@ -210,7 +218,6 @@ func runFaultScenario(t *testing.T, seed uint64) {
 				if id := int(result.Value); err != nil || id < successCount || id > successCount+unknownCount {
 					violations = append(violations, fmt.Errorf("command %d returned ID %d: %w", successCount, id, err))
 				}
-				_, _ = gateway.client.Execute(task, CancelPlacement{Placement: cluster.PlacementID(result.Value)})
 				task.Sleep(50 * time.Millisecond)
 			}
 		})

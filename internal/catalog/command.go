@@ -69,8 +69,7 @@ type transaction struct {
 var commandTypes = []Command{
 	foundCluster{}, registerNode{}, SetNodeDraining{}, RemoveNode{}, UpdateSettings{},
 	AddShards{}, SetShardDraining{}, RemoveShard{}, ReplaceReplica{}, DropReplica{},
-	SplitRoutes{}, MergeRoutes{}, StartMove{}, DecideMove{}, FinishMove{},
-	ReplaceRules{}, SetRule{}, RemoveRule{}, EnqueuePlacement{}, FinishPlacement{}, CancelPlacement{},
+	MergeRoutes{}, StartMove{}, DecideMove{}, FinishMove{}, ReplaceRules{},
 	requestCompaction{}, recordSample{}, ForceCompaction{}, BeginIngest{}, ReserveRevisions{}, FinishIngest{},
 	startMember{}, raiseCeiling{}, sealEpoch{}, openEpoch{},
 }

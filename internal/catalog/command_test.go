@@ -20,6 +20,11 @@ func newNode(id wire.NodeID, role cluster.Role) cluster.Node {
 	return cluster.Node{ID: id, Roles: []cluster.Role{role}, Disk: wire.DiskID(id)}
 }
 
+// newPinCommand pins span to shard, which makes its bounds route boundaries.
+func newPinCommand(span keyspace.Span, shard wire.ShardID) ReplaceRules {
+	return ReplaceRules{Span: span, Rules: []cluster.PlacementRule{{Prefix: span.Start, End: span.End, Shards: []wire.ShardID{shard}}}}
+}
+
 // listSetupCommands founds a cluster with coordinator 1, storage nodes 2 to 4, and shards 1 to 3
 // on nodes 2 and 3. Shard 1 owns all keys.
 func listSetupCommands() []Command {
@@ -68,54 +73,49 @@ func newTestState(t testing.TB, commands ...Command) *cluster.State {
 func TestRefusedCommands(t *testing.T) {
 	movePods := StartMove{Span: podSpan, Source: 1, Destination: 2}
 	commit, abort := DecideMove{Move: 1, Phase: cluster.MoveCommitted}, DecideMove{Move: 1, Phase: cluster.MoveAborted}
-	placePods := EnqueuePlacement{Targets: []keyspace.Route{{Span: podSpan, Shard: 2}}}
-	pinPods := SetRule{cluster.PlacementRule{Prefix: podSpan.Start, Shards: []wire.ShardID{2}}}
+	pinPods := newPinCommand(podSpan, 2)
 	member := cluster.SequencerMember{Node: 1, Disk: 1}
 	for name, test := range map[string]struct {
 		// All commands but the last succeed.
 		commands []Command
 		expected error
 	}{
-		"second founding":            {listSetupCommands()[:1], ErrConflict},
-		"delayed registration":       {[]Command{registerNode{newNode(2, cluster.RoleStorage)}}, ErrConflict},
-		"removal of a used node":     {[]Command{RemoveNode{Node: 2}}, ErrConflict},
-		"even replica count":         {[]Command{UpdateSettings{ReplicaCount: new(2)}}, ErrInvalid},
-		"repeated shard creation":    {listSetupCommands()[4:], ErrConflict},
-		"two replicas on one node":   {[]Command{AddShards{FirstID: 4, Nodes: [][]wire.NodeID{{2, 2}}}}, ErrConflict},
-		"replica on a coordinator":   {[]Command{ReplaceReplica{Shard: 1, Node: 1}}, ErrInvalid},
-		"replacement on same disk":   {[]Command{ReplaceReplica{Shard: 1, Old: wire.NewReplicaID(2, 2), Node: 2}}, ErrConflict},
-		"removal of last replica":    {[]Command{ReplaceReplica{Old: wire.NewReplicaID(1, 1)}}, ErrConflict},
-		"drop of a voter":            {[]Command{DropReplica{Shard: 1, Replica: wire.NewReplicaID(2, 2)}}, ErrConflict},
-		"removal of an owner":        {[]Command{SetShardDraining{1, true}, RemoveShard{1}}, ErrConflict},
-		"removal during a copy":      {[]Command{movePods, SetShardDraining{2, true}, RemoveShard{2}}, ErrConflict},
-		"removal of the catalog":     {[]Command{RemoveShard{wire.CatalogShard}}, ErrInvalid},
-		"drain of all shards":        {[]Command{SetShardDraining{1, true}, SetShardDraining{2, true}, SetShardDraining{3, true}}, ErrConflict},
-		"drain of a pinned shard":    {[]Command{pinPods, SetShardDraining{2, true}}, ErrConflict},
-		"move from a non-owner":      {[]Command{StartMove{Span: podSpan, Source: 2, Destination: 3}}, ErrConflict},
-		"second move of a shard":     {[]Command{movePods, StartMove{Span: eventSpan, Source: 1, Destination: 3}}, ErrConflict},
-		"move before activation":     {[]Command{movePods, commit, StartMove{Span: podSpan, Source: 2, Destination: 3}}, ErrConflict},
-		"move to a draining shard":   {[]Command{SetShardDraining{2, true}, movePods}, ErrConflict},
-		"move during an ingest":      {[]Command{BeginIngest{ID: 1}, movePods}, ErrConflict},
-		"abort after commit":         {[]Command{movePods, commit, commit, abort}, ErrConflict},
-		"commit after abort":         {[]Command{movePods, abort, abort, commit}, ErrConflict},
-		"finish before decision":     {[]Command{movePods, FinishMove{1, 1}}, ErrConflict},
-		"commit after cancellation":  {[]Command{placePods, StartMove{Span: podSpan, Source: 1, Destination: 2, Placement: 1}, CancelPlacement{1}, commit}, ErrConflict},
-		"move after cancellation":    {[]Command{placePods, CancelPlacement{1}, StartMove{Span: podSpan, Source: 1, Destination: 2, Placement: 1}}, ErrConflict},
-		"cancellation after the end": {[]Command{placePods, FinishPlacement{Placement: 1}, CancelPlacement{1}}, ErrConflict},
-		"overlapping targets":        {[]Command{EnqueuePlacement{Targets: []keyspace.Route{{Span: podSpan, Shard: 2}, {Shard: 3}}}}, ErrInvalid},
-		"nested rules":               {[]Command{pinPods, SetRule{cluster.PlacementRule{Prefix: "/registry/", SpreadCount: 2}}}, ErrConflict},
-		"reservation of all shards":  {[]Command{SetRule{cluster.PlacementRule{Prefix: "/a/", Shards: []wire.ShardID{1, 2, 3}, IsExclusive: true}}}, ErrConflict},
-		"concurrent ingest":          {[]Command{BeginIngest{ID: 1}, BeginIngest{ID: 2}}, ErrConflict},
-		"end of a replaced ingest":   {[]Command{BeginIngest{ID: 1}, BeginIngest{ID: 2, Replaces: 1}, FinishIngest{ID: 1}}, ErrConflict},
-		"delayed ingest start":       {[]Command{BeginIngest{ID: 1}, FinishIngest{ID: 1}, BeginIngest{ID: 1}}, ErrConflict},
-		"unreserved history floor":   {[]Command{BeginIngest{ID: 1}, FinishIngest{ID: 1, HistoryFloor: 1 << 40}}, ErrInvalid},
-		"reservation near 2^53":      {[]Command{ReserveRevisions{Through: cluster.MaxRevision}}, ErrInvalid},
-		"lower compaction":           {[]Command{requestCompaction{9}, requestCompaction{8}}, ErrAlreadyCompacted},
-		"start on another disk":      {[]Command{startMember{1, cluster.SequencerMember{Node: 1, Disk: 2}}}, ErrConflict},
-		"start after the seal":       {[]Command{sealEpoch{1}, startMember{1, member}}, ErrConflict},
-		"raise after the seal":       {[]Command{sealEpoch{1}, raiseCeiling{Epoch: 1}}, ErrConflict},
-		"opening without a seal":     {[]Command{openEpoch{1}}, ErrConflict},
-		"delayed opening":            {[]Command{sealEpoch{1}, openEpoch{1}, sealEpoch{2}, openEpoch{1}}, ErrConflict},
+		"second founding":           {listSetupCommands()[:1], ErrConflict},
+		"delayed registration":      {[]Command{registerNode{newNode(2, cluster.RoleStorage)}}, ErrConflict},
+		"removal of a used node":    {[]Command{RemoveNode{Node: 2}}, ErrConflict},
+		"even replica count":        {[]Command{UpdateSettings{ReplicaCount: new(2)}}, ErrInvalid},
+		"repeated shard creation":   {listSetupCommands()[4:], ErrConflict},
+		"two replicas on one node":  {[]Command{AddShards{FirstID: 4, Nodes: [][]wire.NodeID{{2, 2}}}}, ErrConflict},
+		"replica on a coordinator":  {[]Command{ReplaceReplica{Shard: 1, Node: 1}}, ErrInvalid},
+		"replacement on same disk":  {[]Command{ReplaceReplica{Shard: 1, Old: wire.NewReplicaID(2, 2), Node: 2}}, ErrConflict},
+		"removal of last replica":   {[]Command{ReplaceReplica{Old: wire.NewReplicaID(1, 1)}}, ErrConflict},
+		"drop of a voter":           {[]Command{DropReplica{Shard: 1, Replica: wire.NewReplicaID(2, 2)}}, ErrConflict},
+		"removal of an owner":       {[]Command{SetShardDraining{1, true}, RemoveShard{1}}, ErrConflict},
+		"removal during a copy":     {[]Command{movePods, SetShardDraining{2, true}, RemoveShard{2}}, ErrConflict},
+		"removal of the catalog":    {[]Command{RemoveShard{wire.CatalogShard}}, ErrInvalid},
+		"drain of all shards":       {[]Command{SetShardDraining{1, true}, SetShardDraining{2, true}, SetShardDraining{3, true}}, ErrConflict},
+		"drain of a pinned shard":   {[]Command{pinPods, SetShardDraining{2, true}}, ErrConflict},
+		"move from a non-owner":     {[]Command{StartMove{Span: podSpan, Source: 2, Destination: 3}}, ErrConflict},
+		"second move of a shard":    {[]Command{movePods, StartMove{Span: eventSpan, Source: 1, Destination: 3}}, ErrConflict},
+		"move before activation":    {[]Command{movePods, commit, StartMove{Span: podSpan, Source: 2, Destination: 3}}, ErrConflict},
+		"move to a draining shard":  {[]Command{SetShardDraining{2, true}, movePods}, ErrConflict},
+		"move during an ingest":     {[]Command{BeginIngest{ID: 1}, movePods}, ErrConflict},
+		"abort after commit":        {[]Command{movePods, commit, commit, abort}, ErrConflict},
+		"commit after abort":        {[]Command{movePods, abort, abort, commit}, ErrConflict},
+		"finish before decision":    {[]Command{movePods, FinishMove{1, 1}}, ErrConflict},
+		"pin inside a spread":       {[]Command{ReplaceRules{Rules: []cluster.PlacementRule{{Prefix: "/registry/", SpreadCount: 2}}}, pinPods}, ErrConflict},
+		"reservation of all shards": {[]Command{ReplaceRules{Rules: []cluster.PlacementRule{{Prefix: "/a/", Shards: []wire.ShardID{1, 2, 3}, IsExclusive: true}}}}, ErrConflict},
+		"concurrent ingest":         {[]Command{BeginIngest{ID: 1}, BeginIngest{ID: 2}}, ErrConflict},
+		"end of a replaced ingest":  {[]Command{BeginIngest{ID: 1}, BeginIngest{ID: 2, Replaces: 1}, FinishIngest{ID: 1}}, ErrConflict},
+		"delayed ingest start":      {[]Command{BeginIngest{ID: 1}, FinishIngest{ID: 1}, BeginIngest{ID: 1}}, ErrConflict},
+		"unreserved history floor":  {[]Command{BeginIngest{ID: 1}, FinishIngest{ID: 1, HistoryFloor: 1 << 40}}, ErrInvalid},
+		"reservation near 2^53":     {[]Command{ReserveRevisions{Through: cluster.MaxRevision}}, ErrInvalid},
+		"lower compaction":          {[]Command{requestCompaction{9}, requestCompaction{8}}, ErrAlreadyCompacted},
+		"start on another disk":     {[]Command{startMember{1, cluster.SequencerMember{Node: 1, Disk: 2}}}, ErrConflict},
+		"start after the seal":      {[]Command{sealEpoch{1}, startMember{1, member}}, ErrConflict},
+		"raise after the seal":      {[]Command{sealEpoch{1}, raiseCeiling{Epoch: 1}}, ErrConflict},
+		"opening without a seal":    {[]Command{openEpoch{1}}, ErrConflict},
+		"delayed opening":           {[]Command{sealEpoch{1}, openEpoch{1}, sealEpoch{2}, openEpoch{1}}, ErrConflict},
 	} {
 		t.Run(name, func(t *testing.T) {
 			last := len(test.commands) - 1
@@ -140,7 +140,7 @@ func TestMoveSidesFinishSeparately(t *testing.T) {
 }
 
 func TestSplitAndMergeKeepOwners(t *testing.T) {
-	state := newTestState(t, SplitRoutes{Keys: []string{"d", "b", "a", "e"}},
+	state := newTestState(t, newPinCommand(keyspace.Span{Start: "d", End: "e"}, 1), newPinCommand(keyspace.Span{Start: "a", End: "b"}, 1),
 		StartMove{Span: keyspace.Span{Start: "c", End: "d"}, Source: 1, Destination: 2}, DecideMove{1, cluster.MoveCommitted},
 		MergeRoutes{Span: keyspace.Span{Start: "a"}})
 	require.Equal(t, keyspace.Table{
@@ -148,9 +148,9 @@ func TestSplitAndMergeKeepOwners(t *testing.T) {
 		{Span: keyspace.Span{Start: "c", End: "d"}, Shard: 2}, {Span: keyspace.Span{Start: "d"}, Shard: 1},
 	}, state.Routing)
 
-	_, _, err := encodeCommand(SplitRoutes{Keys: []string{"a\xff"}})
+	_, _, err := encodeCommand(MergeRoutes{Span: keyspace.Span{Start: "a\xff"}})
 	require.ErrorIs(t, err, ErrInvalid)
-	_, _, err = encodeCommand(SplitRoutes{Keys: []string{"\ufffd", `\ufffd`, "a\x00"}})
+	_, _, err = encodeCommand(MergeRoutes{Span: keyspace.Span{Start: "a\x00" + `\ufffd`, End: "\ufffd"}})
 	require.NoError(t, err)
 }
 
@@ -169,17 +169,6 @@ func TestMemberRestartsAtOldCeiling(t *testing.T) {
 	state, result, _ = ApplyCommand(state, start)
 	require.Equal(t, uint64(ceiling), result.Value)
 	require.Equal(t, ceiling+cluster.CeilingStep, applyAll(t, state, sealEpoch{1}, openEpoch{1}).Sequencer.Base)
-}
-
-func TestEndedPlacementsAreBounded(t *testing.T) {
-	state := newTestState(t, EnqueuePlacement{Targets: []keyspace.Route{{Span: eventSpan, Shard: 2}}})
-	for id := range cluster.PlacementID(maxEndedPlacementCount + 5) {
-		enqueue := EnqueuePlacement{Targets: []keyspace.Route{{Span: podSpan, Shard: 2}}}
-		state = applyAll(t, state, enqueue, enqueue, FinishPlacement{Placement: id + 2, Failure: "no space"})
-	}
-	require.Len(t, state.Placements, maxEndedPlacementCount+1)
-	require.Equal(t, cluster.PlacementPending, state.FindPlacement(1).Status)
-	require.Equal(t, cluster.PlacementFailed, state.FindPlacement(state.LastPlacementID).Status)
 }
 
 func TestTimelineNeverOverestimatesAge(t *testing.T) {
@@ -210,7 +199,7 @@ func TestForcedCompactionIgnoresRetention(t *testing.T) {
 }
 
 func FuzzCommand(f *testing.F) {
-	state := newTestState(f, StartMove{Span: podSpan, Source: 1, Destination: 2}, EnqueuePlacement{Targets: []keyspace.Route{{Span: eventSpan, Shard: 3}}})
+	state := newTestState(f, StartMove{Span: podSpan, Source: 1, Destination: 2}, newPinCommand(eventSpan, 3))
 	for _, command := range append(listSetupCommands(), commandTypes...) {
 		f.Add(getCommandName(command), encodeJSON(command))
 	}

@@ -23,21 +23,6 @@ func (t *transaction) checkSpan(span keyspace.Span) error {
 	return nil
 }
 
-// SplitRoutes adds a route boundary at each of Keys. No key changes its owner.
-type SplitRoutes struct {
-	Keys []string
-}
-
-func (c SplitRoutes) apply(t *transaction) error {
-	for _, key := range c.Keys {
-		if err := t.checkSpan(keyspace.Span{Start: key}); err != nil {
-			return err
-		}
-		t.Routing = t.Routing.SplitAt(key)
-	}
-	return nil
-}
-
 // MergeRoutes removes the boundaries strictly inside Span that separate routes of one shard.
 type MergeRoutes struct {
 	Span keyspace.Span
@@ -66,16 +51,14 @@ type StartMove struct {
 	Span        keyspace.Span
 	Source      wire.ShardID
 	Destination wire.ShardID
-	// Placement, if not zero, must be pending.
-	Placement cluster.PlacementID
-	Reason    string
+	Reason      string
 }
 
 func (c StartMove) apply(t *transaction) error {
 	if err := t.checkTarget(keyspace.Route{Span: c.Span, Shard: c.Destination}); err != nil {
 		return err
 	}
-	owners, placement := t.Routing.Partition(c.Span), t.FindPlacement(c.Placement)
+	owners := t.Routing.Partition(c.Span)
 	switch {
 	case c.Source == c.Destination:
 		return newError(ErrInvalid, "shard %d is both source and destination", c.Source)
@@ -83,8 +66,6 @@ func (c StartMove) apply(t *transaction) error {
 		return newError(ErrConflict, "shard %d does not own all of %v", c.Source, c.Span)
 	case t.IsIngesting:
 		return newError(ErrConflict, "a restore or an import is running")
-	case c.Placement != 0 && (placement == nil || placement.Status != cluster.PlacementPending):
-		return newError(ErrConflict, "placement %d is not pending", c.Placement)
 	}
 	for _, shard := range []wire.ShardID{c.Source, c.Destination} {
 		if move := t.FindActiveMove(shard); move != nil {
@@ -95,7 +76,7 @@ func (c StartMove) apply(t *transaction) error {
 	t.value = uint64(t.LastMoveID)
 	t.Moves = append(slices.Clip(t.Moves), cluster.Move{
 		ID: t.LastMoveID, Span: c.Span, Source: c.Source, Destination: c.Destination,
-		Phase: cluster.MoveCopying, Placement: c.Placement, Reason: c.Reason,
+		Phase: cluster.MoveCopying, Reason: c.Reason,
 	})
 	return nil
 }

@@ -62,10 +62,6 @@ var recordLists = []recordList{
 		tag: 'm', getList: func(s *cluster.State) *[]cluster.Move { return &s.Moves },
 		getID: func(m *cluster.Move) wire.MoveID { return m.ID },
 	},
-	sortedList[cluster.Placement, cluster.PlacementID]{
-		tag: 'p', getList: func(s *cluster.State) *[]cluster.Placement { return &s.Placements },
-		getID: func(p *cluster.Placement) cluster.PlacementID { return p.ID },
-	},
 }
 
 type sortedList[T any, ID cmp.Ordered] struct {

@@ -65,3 +65,10 @@ func (t *transaction) checkRule(rule cluster.PlacementRule, bounds keyspace.Span
 	}
 	return t.checkSpan(span)
 }
+
+// isGeneralShard reports whether shard may receive keys that no rule pins.
+func (t *transaction) isGeneralShard(shard cluster.Shard) bool {
+	return !shard.IsDraining && !slices.ContainsFunc(t.Rules, func(rule cluster.PlacementRule) bool {
+		return rule.IsExclusive && slices.Contains(rule.Shards, shard.ID)
+	})
+}

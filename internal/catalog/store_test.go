@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/keyspace"
 	"github.com/rovana-cloud/kshard/internal/replication"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
@@ -49,7 +50,7 @@ func (s *testStore) applyProposal(number, since uint64, command Command) *outcom
 func TestStoreSurvivesReload(t *testing.T) {
 	s := newTestStore(t)
 	s.applyProposal(1, 1, RemoveNode{Node: 4})
-	s.applyProposal(2, 1, SplitRoutes{Keys: []string{"b\x00", "\"a\""}})
+	s.applyProposal(2, 1, newPinCommand(keyspace.Span{Start: "\"a\"", End: "b\x00"}, 1))
 	s.applyProposal(0, 0, recordSample{sample{Elapsed: time.Second, Revision: 9}})
 	expected := *s.store
 	s.reloadStore()
@@ -92,7 +93,7 @@ func TestNewerFormatIsUnsupported(t *testing.T) {
 func FuzzDelta(f *testing.F) {
 	base := newTestState(f)
 	f.Add(wire.Append(nil, &delta{Records: diffStates(&cluster.State{}, base)}))
-	f.Add(wire.Append(nil, &delta{Records: diffStates(base, applyAll(f, base, RemoveNode{4}, SplitRoutes{Keys: []string{"a"}}))}))
+	f.Add(wire.Append(nil, &delta{Records: diffStates(base, applyAll(f, base, RemoveNode{4}, newPinCommand(podSpan, 1)))}))
 	expected := encodeJSON(base)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var change delta

@@ -50,8 +50,6 @@ type Move struct {
 	IsSourceFinished bool `json:"is_source_finished,omitempty"`
 	// IsDestinationFinished reports that the destination has activated or aborted the move.
 	IsDestinationFinished bool `json:"is_destination_finished,omitempty"`
-	// Placement is the operator request that the move serves, or zero.
-	Placement PlacementID `json:"placement,omitempty"`
 	// Reason tells the operator why the move was started.
 	Reason string `json:"reason,omitempty"`
 }
@@ -59,32 +57,6 @@ type Move struct {
 // IsActiveOn reports whether shard takes part in the move and has not finished it.
 func (m *Move) IsActiveOn(shard wire.ShardID) bool {
 	return (shard == m.Source && !m.IsSourceFinished) || (shard == m.Destination && !m.IsDestinationFinished)
-}
-
-// PlacementID identifies a Placement. Zero means none.
-type PlacementID uint64
-
-// PlacementStatus is the progress of a Placement. It changes once, from PlacementPending.
-type PlacementStatus string
-
-// The statuses of a placement.
-const (
-	PlacementPending   PlacementStatus = "pending"
-	PlacementDone      PlacementStatus = "done"
-	PlacementFailed    PlacementStatus = "failed"
-	PlacementCancelled PlacementStatus = "cancelled"
-)
-
-// Placement is an operator's request to bring spans to given shards, by as many moves as needed.
-type Placement struct {
-	ID PlacementID `json:"id"`
-	// Targets are disjoint spans with their requested owners.
-	Targets []keyspace.Route `json:"targets"`
-	Status  PlacementStatus  `json:"status"`
-	// Description is the operator's request as text.
-	Description string `json:"description,omitempty"`
-	// Failure explains PlacementFailed.
-	Failure string `json:"failure,omitempty"`
 }
 
 // FindMove returns the move with the given ID, or nil if both of its shards have finished it.
@@ -100,9 +72,4 @@ func (s *State) FindActiveMove(shard wire.ShardID) *Move {
 		}
 	}
 	return nil
-}
-
-// FindPlacement returns the placement with the given ID, or nil.
-func (s *State) FindPlacement(id PlacementID) *Placement {
-	return findByID(s.Placements, id, func(placement *Placement) PlacementID { return placement.ID })
 }

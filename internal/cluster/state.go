@@ -106,18 +106,15 @@ type State struct {
 
 	Settings  Settings  `json:"settings"`
 	Sequencer Sequencer `json:"sequencer"`
-	// Rules is sorted by Prefix. No Prefix is a prefix of another.
+	// Rules is sorted by Prefix, and their spans are disjoint.
 	Rules []PlacementRule `json:"rules"`
 	// Moves is sorted by ID. A move is removed once both of its shards have finished it.
 	Moves []Move `json:"moves"`
-	// Placements is sorted by ID. It holds all pending placements and the newest ended ones.
-	Placements []Placement `json:"placements"`
 
 	// These counters never decrease, so no identifier is reused.
 	LastShardID       wire.ShardID `json:"last_shard_id"`
 	LastReplicaSerial uint32       `json:"last_replica_serial"`
 	LastMoveID        wire.MoveID  `json:"last_move_id"`
-	LastPlacementID   PlacementID  `json:"last_placement_id"`
 }
 
 // GetLayout returns the key layout of the cluster.
