@@ -136,7 +136,9 @@ func (m *Member) reserveValues(floor wire.Revision, count int64) bool {
 	m.counter = max(m.counter, floor)
 	last := m.counter
 	if count > 0 {
-		first := last + 1 + (m.index-last-1)&(stride-1)
+		// No revision directly follows a completed one, so a watch resumed from one always starts
+		// below the next. Whether it expires then does not depend on which member was chosen.
+		first := last + 2 + (m.index-last-2)&(stride-1)
 		last = first + wire.Revision(count-1)*stride
 	}
 	if last <= m.ceiling {

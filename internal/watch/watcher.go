@@ -147,11 +147,11 @@ func (w *watcher) sendEvents(log *eventLog, start int, priority priority) {
 		w.position = log.through
 		return
 	}
-	// In etcd, an update at exactly the compaction revision has lost its previous value, and the
-	// Kubernetes storage suite expects such a watch to fail.
+	// The Kubernetes storage suite expects a watch that starts below the compaction revision to
+	// fail if it needs the value that an update at exactly that revision replaced.
 	if first, revision := log.events[start], log.getRevision(start); revision < w.compactRevision ||
-		(revision == w.compactRevision && w.WithPrevious && first.Current.IsLive() && first.Previous.IsLive()) {
-		w.expire(max(w.compactRevision, revision+1))
+		(revision == w.compactRevision && w.position+1 < revision && w.WithPrevious && first.Current.IsLive() && first.Previous.IsLive()) {
+		w.expire(w.compactRevision)
 		return
 	}
 	startOffset := log.offsets[start]
