@@ -81,10 +81,10 @@ func TestConcurrentCallersShareOneAllocation(t *testing.T) {
 	})
 	c.RunFor(time.Second)
 	require.Equal(t, 6, messageCount)
-	// Above the base 1, the members offer ranges from 8, 9 and 2. The median is chosen.
-	require.Equal(t, []wire.Revision{8, 16, 24}, []wire.Revision{results[0].GetRevision(0), results[0].GetRevision(1), results[2].GetRevision(0)})
-	require.Equal(t, wire.Revision(24), results[1].Last)
-	require.Equal(t, wire.Revision(24), node.client.GetKnownRevision())
+	// Above the base 1, the members offer ranges from 8, 9 and 10. The median is chosen.
+	require.Equal(t, []wire.Revision{9, 17, 25}, []wire.Revision{results[0].GetRevision(0), results[0].GetRevision(1), results[2].GetRevision(0)})
+	require.Equal(t, wire.Revision(25), results[1].Last)
+	require.Equal(t, wire.Revision(25), node.client.GetKnownRevision())
 }
 
 func TestFailedMemberDelaysOnlyOneAllocation(t *testing.T) {
