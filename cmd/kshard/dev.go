@@ -136,7 +136,7 @@ func (d *devFlags) applyToFile(file *config.File) error {
 		{"coordinators", len(file.ListNodeIDs(cluster.RoleCoordinator)), d.coordinatorCount},
 	} {
 		if !isNew && d.set.Changed(initial.name) && initial.stored != initial.current {
-			return fmt.Errorf("the cluster in %s was created with --%s=%v, not %v; omit the flag or use a new --data-dir",
+			return fmt.Errorf("the cluster in %s was created with --%s=%v, not %v; omit the flag or use a new --data-dir (`kshard settings` changes a running cluster)",
 				d.directory, initial.name, initial.stored, initial.current)
 		}
 	}

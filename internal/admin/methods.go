@@ -1,6 +1,8 @@
 package admin
 
 import (
+	"time"
+
 	"github.com/rovana-cloud/kshard/internal/keyspace"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
@@ -20,6 +22,7 @@ const (
 	MethodClearRules  = "rule.clear"   // ClearRulesRequest, []Rule that were cleared
 	MethodListRules   = "rule.list"    // none, []Rule
 	MethodSetBalancer = "balancer.set" // BalancerRequest, none
+	MethodSettings    = "settings"     // SettingsRequest, Settings
 )
 
 // StatusRequest selects the detail of a Status.
@@ -119,6 +122,24 @@ type Rule struct {
 // BalancerRequest switches the balancer on or off.
 type BalancerRequest struct {
 	IsEnabled bool `json:"is_enabled"`
+}
+
+// SettingsRequest changes the settings whose fields are not nil.
+type SettingsRequest struct {
+	ReplicaCount  *int           `json:"replicas,omitempty"`
+	MinRetention  *time.Duration `json:"min_retention,omitempty"`
+	MaxHistoryAge *time.Duration `json:"max_history_age,omitempty"`
+}
+
+// Settings is the output of `kshard settings --output json`. Names and durations are spelled as in
+// the cluster file.
+type Settings struct {
+	MinRetention      string `json:"min_retention"`
+	MaxHistoryAge     string `json:"max_history_age"`
+	ReplicaCount      int    `json:"replicas"`
+	IsBalancerEnabled bool   `json:"balancer"`
+	// Warnings describe where the cluster does not follow a setting.
+	Warnings []string `json:"warnings,omitempty"`
 }
 
 // Goal is the end state of an accepted command. The controller works toward it whether or not a

@@ -63,11 +63,13 @@ type transaction struct {
 	cluster.State
 	timeline timeline
 	value    uint64
+	// process is the changed process record, or nil.
+	process *recordProcess
 }
 
 // commandTypes lists all commands. Type names and field names are part of the log format.
 var commandTypes = []Command{
-	foundCluster{}, registerNode{}, SetNodeDraining{}, RemoveNode{}, UpdateSettings{},
+	foundCluster{}, registerNode{}, recordProcess{}, SetNodeDraining{}, RemoveNode{}, UpdateSettings{},
 	AddShards{}, SetShardDraining{}, RemoveShard{}, ReplaceReplica{}, DropReplica{},
 	MergeRoutes{}, StartMove{}, DecideMove{}, FinishMove{}, ReplaceRules{},
 	requestCompaction{}, recordSample{}, ForceCompaction{}, BeginIngest{}, ReserveRevisions{}, FinishIngest{},

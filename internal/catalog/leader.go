@@ -21,7 +21,8 @@ type Contact struct {
 	// Silence is the time since the node's last heartbeat or, without one, since the term began.
 	Silence   time.Duration
 	HasReport bool
-	Report    Report
+	// Without HasReport, Report has only the Process that an earlier leader recorded.
+	Report Report
 }
 
 type heartbeat struct {
@@ -155,6 +156,7 @@ func (l *leader) answerProposal(applied *appliedEntry) {
 func (c *Client) handleHeartbeat(caller eventloop.Caller, request *heartbeatRequest) {
 	if l := c.findLeader(caller, request.position); l != nil {
 		l.heartbeats[caller.Node] = heartbeat{arrivalTime: c.loop.GetTime(), report: request.Report}
+		l.saveProcess(caller.Node, request.Report.Process)
 		c.loop.Reply(caller, &heartbeatReply{Header: l.machine.group.GetHeader(wire.StatusOK), position: c.getPosition()})
 	}
 }
@@ -174,5 +176,17 @@ func (c *Client) GetContact(node wire.NodeID) Contact {
 		return Contact{}
 	}
 	last, ok := c.leader.heartbeats[node]
+	if !ok {
+		last.report.Process = c.leader.machine.processes[node]
+	}
 	return Contact{Silence: c.loop.GetTime() - max(last.arrivalTime, c.leader.startTime), HasReport: ok, Report: last.report}
+}
+
+// GetHistoryAge returns the age of the oldest retained history, to within the sampling interval. It
+// is zero on a node without a catalog replica.
+func (c *Client) GetHistoryAge() time.Duration {
+	if c.machine == nil || len(c.machine.timeline.Samples) == 0 {
+		return 0
+	}
+	return c.machine.timeline.Elapsed - c.machine.timeline.Samples[0].Elapsed
 }

@@ -22,10 +22,11 @@ type Group interface {
 type machine struct {
 	client *Client
 	group  Group
-	// store belongs to Apply. The loop sees its contents through publisher and timeline.
+	// store belongs to Apply. The loop sees its contents through the fields below.
 	store     *store
 	publisher *publisher
 	timeline  timeline
+	processes map[wire.NodeID]Process
 }
 
 // NewMachine returns the state machine for the local replica of wire.CatalogShard. The group has
@@ -36,7 +37,7 @@ func (c *Client) NewMachine(group Group, db *pebble.DB) (replication.Machine, er
 		return nil, fmt.Errorf("load the catalog: %w", err)
 	}
 	m := &machine{
-		client: c, group: group, store: loaded, timeline: loaded.timeline,
+		client: c, group: group, store: loaded, timeline: loaded.timeline, processes: loaded.loadedProcesses,
 		publisher: newPublisher(c.loop, group, loaded.state, records),
 	}
 	c.machine = m
@@ -57,6 +58,9 @@ func (m *machine) Apply(batch *pebble.Batch, entry replication.Entry) (any, erro
 func (m *machine) OnApplied(_ replication.Entry, result any) {
 	applied := result.(*appliedEntry)
 	m.timeline = applied.timeline
+	if applied.process != nil {
+		m.processes[applied.process.Node] = applied.process.Process
+	}
 	if len(applied.records) > 0 {
 		m.publisher.publishChange(applied.state, applied.records)
 		m.client.triggerPublish()

@@ -175,19 +175,16 @@ func (m *HostedGroup) Code(c *wire.Codec) {
 
 // Report is what a node tells the catalog leader in each heartbeat.
 type Report struct {
-	ProcessID     int
-	DataDirectory string
-	// Command is the argument vector that restarts the node.
-	Command    []string
-	IsNearFull bool
-	Groups     []HostedGroup
+	Process
+	// IsLowOnSpace precedes IsNearFull, at which shards refuse growth.
+	IsLowOnSpace, IsNearFull bool
+	Groups                   []HostedGroup
 }
 
 // Code implements wire.Coder.
 func (m *Report) Code(c *wire.Codec) {
-	wire.CodeInt(c, &m.ProcessID)
-	c.CodeString(&m.DataDirectory)
-	wire.CodeList(c, &m.Command, func(argument *string, c *wire.Codec) { c.CodeString(argument) })
+	m.Process.Code(c)
+	c.CodeBool(&m.IsLowOnSpace)
 	c.CodeBool(&m.IsNearFull)
 	wire.CodeList(c, &m.Groups, (*HostedGroup).Code)
 }

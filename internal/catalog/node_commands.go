@@ -110,6 +110,7 @@ func (c RemoveNode) apply(t *transaction) error {
 		return newError(ErrConflict, "node %d is still a member of sequencer epoch %d; retry after the epoch change", c.Node, t.Sequencer.Epoch)
 	}
 	t.Nodes = slices.DeleteFunc(slices.Clone(t.Nodes), func(n cluster.Node) bool { return n.ID == c.Node })
+	t.process = &recordProcess{Node: c.Node}
 	return nil
 }
 

@@ -20,6 +20,7 @@ const formatVersion = 1
 const (
 	prefixRecord   = 'r' // followed by record.Key
 	prefixReceipt  = 'q' // followed by the big-endian log index
+	prefixProcess  = 'p' // followed by the big-endian node ID
 	prefixTimeline = 't'
 	prefixEvicted  = 'e'
 )
@@ -73,6 +74,8 @@ type store struct {
 	// evicted is the newest receipt that was dropped. Its version is below state.Version, and a
 	// proposal that began at or before that version may already have been applied.
 	evicted receipt
+	// loadedProcesses holds the process records that loadStore found. Entries do not update it.
+	loadedProcesses map[wire.NodeID]Process
 }
 
 // appliedEntry is the immutable result of one log entry.
@@ -83,6 +86,8 @@ type appliedEntry struct {
 	timeline timeline
 	// records is empty if the state did not change.
 	records []record
+	// process is the changed process record, or nil.
+	process *recordProcess
 }
 
 // loadStore reads db, and also returns all records of the state.
@@ -91,7 +96,7 @@ func loadStore(db pebble.Reader) (*store, []record, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	s := &store{state: &cluster.State{}, outcomes: map[wire.RequestID]outcome{}}
+	s := &store{state: &cluster.State{}, outcomes: map[wire.RequestID]outcome{}, loadedProcesses: map[wire.NodeID]Process{}}
 	var records []record
 	for iterator.First(); iterator.Valid() && err == nil; iterator.Next() {
 		switch key, value := iterator.Key(), bytes.Clone(iterator.Value()); key[0] {
@@ -102,6 +107,10 @@ func loadStore(db pebble.Reader) (*store, []record, error) {
 			var stored receipt
 			err = decodeVersioned(value, &stored)
 			s.receipts, s.outcomes[stored.ID] = append(s.receipts, stored), stored.Outcome
+		case prefixProcess:
+			var stored recordProcess
+			err = decodeVersioned(value, &stored)
+			s.loadedProcesses[stored.Node] = stored.Process
 		case prefixTimeline:
 			err = decodeVersioned(value, &s.timeline)
 		case prefixEvicted:
@@ -148,6 +157,9 @@ func (s *store) applyEntry(batch pebble.Writer, index uint64, data []byte) (*app
 			err = errors.Join(err, batch.Set(key, encodeVersioned(&change), nil))
 		}
 	}
+	if entry.process != nil {
+		err = errors.Join(err, entry.process.writeRecord(batch))
+	}
 	entry.state, entry.timeline = s.state, s.timeline
 	return entry, err
 }
@@ -162,7 +174,7 @@ func (s *store) applyCommand(batch pebble.Writer, command Command, entry *applie
 	if entry.records = records; len(records) > 0 {
 		s.state = &t.State
 	}
-	entry.outcome = outcome{Version: s.state.Version, Value: t.value}
+	entry.outcome, entry.process = outcome{Version: s.state.Version, Value: t.value}, t.process
 	if t.timeline.Elapsed == s.timeline.Elapsed && len(t.timeline.Samples) == len(s.timeline.Samples) {
 		return nil
 	}

@@ -57,6 +57,20 @@ func TestStoreSurvivesReload(t *testing.T) {
 	require.Equal(t, expected, *s.store)
 }
 
+func TestProcessRecordLastsUntilItsNodeIsRemoved(t *testing.T) {
+	s := newTestStore(t)
+	version, process := s.state.Version, Process{ProcessID: 9, DataDirectory: "/data", Command: []string{"kshard", "node"}}
+	s.applyProposal(0, 0, recordProcess{Node: 4, Process: process})
+	s.reloadStore()
+	require.Equal(t, map[wire.NodeID]Process{4: process}, s.loadedProcesses)
+	require.Equal(t, version, s.state.Version)
+
+	s.applyProposal(0, 0, RemoveNode{Node: 4})
+	s.applyProposal(0, 0, recordProcess{Node: 4, Process: process})
+	s.reloadStore()
+	require.Empty(t, s.loadedProcesses)
+}
+
 func TestRepeatedProposalGetsFirstOutcome(t *testing.T) {
 	s := newTestStore(t)
 	since, move := s.state.Version, StartMove{Span: podSpan, Source: 1, Destination: 2}

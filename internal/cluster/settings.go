@@ -7,7 +7,7 @@ import (
 
 // Settings are the cluster-wide options that an operator can change at run time.
 type Settings struct {
-	// ReplicaCount is the number of voters of each shard.
+	// ReplicaCount is the number of voters of each new shard.
 	ReplicaCount int `json:"replica_count"`
 	// InitialShardCount is the number of shards that the controller creates in a new cluster.
 	InitialShardCount int `json:"initial_shard_count"`

@@ -57,6 +57,7 @@ var adminHandlers = map[string]adminHandler{
 	admin.MethodClearRules:  newAdminHandler((*controller).clearRules),
 	admin.MethodListRules:   newAdminHandler((*controller).listRules),
 	admin.MethodSetBalancer: newAdminHandler((*controller).setBalancer),
+	admin.MethodSettings:    newAdminHandler((*controller).updateSettings),
 	admin.MethodAddShard:    newAdminHandler((*controller).addShard),
 	admin.MethodRemoveShard: newAdminHandler((*controller).removeShard),
 	admin.MethodDrainNode:   newAdminHandler((*controller).drainNode),
@@ -108,8 +109,4 @@ func findDataShard(state *cluster.State, id wire.ShardID) (*cluster.Shard, error
 		return shard, nil
 	}
 	return nil, fmt.Errorf("shard %d does not exist; `kshard status` lists the shards", id)
-}
-
-func (c *controller) setBalancer(task *eventloop.Task, request admin.BalancerRequest) (struct{}, error) {
-	return struct{}{}, c.executeCommands(task, catalog.UpdateSettings{IsBalancerEnabled: &request.IsEnabled})
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/catalog"
 	"github.com/rovana-cloud/kshard/internal/cluster"
 	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
 const (
@@ -18,9 +19,9 @@ const (
 	pressureRetention = 5 * time.Minute
 )
 
-// relieveDiskPressure shortens the history while a storage node is nearly full: first by applying
-// Compact calls without the minimum retention, and then without waiting for such calls. The catalog
-// itself paces compaction at all other times.
+// relieveDiskPressure shortens the history while a storage node is low on space, before shards refuse
+// growth: first by applying Compact calls without the minimum retention, and then without waiting
+// for such calls. The catalog itself paces compaction at all other times.
 func (c *controller) relieveDiskPressure(task *eventloop.Task) {
 	for lastReliefTime := c.loop.GetTime(); ; task.Sleep(diskPressureInterval) {
 		state := c.View.GetState()
@@ -38,5 +39,11 @@ func (c *controller) relieveDiskPressure(task *eventloop.Task) {
 }
 
 func (c *controller) isUnderDiskPressure(node cluster.Node) bool {
-	return node.HasRole(cluster.RoleStorage) && c.isLive(node.ID) && c.Catalog.GetContact(node.ID).Report.IsNearFull
+	return node.HasRole(cluster.RoleStorage) && c.isLive(node.ID) && c.Catalog.GetContact(node.ID).Report.IsLowOnSpace
+}
+
+// isLowOnSpace reports whether any replica of shard is on a node under disk pressure. One suffices,
+// since a node whose disk fills up stops.
+func (c *controller) isLowOnSpace(state *cluster.State, shard cluster.Shard) bool {
+	return slices.ContainsFunc(shard.ListVoters(), func(voter wire.ReplicaID) bool { return c.isUnderDiskPressure(*state.FindNode(voter.GetNode())) })
 }

@@ -39,7 +39,7 @@ func TestDiskPressureShortensHistoryInTwoStages(t *testing.T) {
 	simulation.RunFor(time.Minute)
 	require.Empty(t, recorder.commands)
 
-	recorder.report.IsNearFull = true
+	recorder.report.IsLowOnSpace = true
 	unrequested := catalog.ForceCompaction{Age: pressureRetention}
 	simulation.RunFor(pressureEscalationDelay - 2*diskPressureInterval)
 	require.Contains(t, recorder.commands, catalog.ForceCompaction{IsRequestedOnly: true})

@@ -44,11 +44,25 @@ func (c *controller) listProblems(state *cluster.State, types []admin.Type) []ad
 		}
 	}
 	for _, node := range state.Nodes {
-		if contact := c.Catalog.GetContact(node.ID); !c.isLive(node.ID) {
-			risks = append(risks, admin.Problem{Description: fmt.Sprintf("node %d %v has sent no heartbeat for %v", node.ID, node.Roles, contact.Silence.Round(time.Second))})
-		} else if contact.Report.IsNearFull {
-			risks = append(risks, admin.Problem{Description: fmt.Sprintf("the disk of node %d is nearly full", node.ID)})
+		var problem admin.Problem
+		switch contact := c.Catalog.GetContact(node.ID); {
+		case !c.isLive(node.ID):
+			problem.Description = fmt.Sprintf("node %d %v has sent no heartbeat for %v", node.ID, node.Roles, contact.Silence.Round(time.Second))
+		case contact.Report.IsNearFull:
+			problem.Description = fmt.Sprintf("the disk of node %d is nearly full; free space on it, or drain the node", node.ID)
+		case c.isUnderDiskPressure(node):
+			problem.Description = fmt.Sprintf("the disk of node %d is low on space, so the cluster keeps less history; free space on it, or drain the node", node.ID)
+		default:
+			continue
 		}
+		var hosted []wire.ShardID
+		for _, shard := range listDataShards(state) {
+			if slices.ContainsFunc(shard.Replicas, func(replica cluster.Replica) bool { return replica.ID.GetNode() == node.ID }) {
+				hosted = append(hosted, shard.ID)
+			}
+		}
+		problem.AffectedTypes = listAffectedTypes(state, types, hosted...)
+		risks = append(risks, problem)
 	}
 	return append(outages, risks...)
 }
@@ -74,17 +88,18 @@ func (c *controller) describeReplicaProblem(state *cluster.State, shard cluster.
 	return ""
 }
 
-// listAffectedTypes names the known types with keys on shard. The catalog holds no type.
-func listAffectedTypes(state *cluster.State, types []admin.Type, shard wire.ShardID) (names []string) {
+// listAffectedTypes names the known types with keys on shards. The catalog holds no type.
+func listAffectedTypes(state *cluster.State, types []admin.Type, shards ...wire.ShardID) (names []string) {
+	isAffected := func(shard wire.ShardID) bool { return slices.Contains(shards, shard) }
 	for _, resourceType := range types {
-		if slices.Contains(resourceType.Shards, shard) {
-			if names = append(names, resourceType.Name); len(resourceType.Shards) > 1 {
+		if slices.ContainsFunc(resourceType.Shards, isAffected) {
+			if names = append(names, resourceType.Name); slices.ContainsFunc(resourceType.Shards, func(shard wire.ShardID) bool { return !isAffected(shard) }) {
 				names[len(names)-1] += " (in part)"
 			}
 		}
 	}
 	if slices.ContainsFunc(state.Routing, func(route keyspace.Route) bool {
-		return route.Shard == shard && state.GetLayout().FindSpanScope(route.Span).Type == ""
+		return isAffected(route.Shard) && state.GetLayout().FindSpanScope(route.Span).Type == ""
 	}) {
 		names = append(names, "any other type in its spans")
 	}

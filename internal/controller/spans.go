@@ -52,8 +52,9 @@ func (c *controller) startPlannedMoves(task *eventloop.Task) {
 		observation := c.observeShard(shard.ID)
 		input.Shards = append(input.Shards, balancer.Shard{
 			ID: shard.ID, IsAvailable: observation.hasLeader(), IsDraining: shard.IsDraining, IsNearFull: observation.usage.IsNearFull,
-			IsBusy:   state.FindActiveMove(shard.ID) != nil || observation.isBackingOff(now),
-			IsExempt: isAwaited[shard.ID] || now < observation.exemptionEnd,
+			IsLowOnSpace: c.isLowOnSpace(state, shard),
+			IsBusy:       state.FindActiveMove(shard.ID) != nil || observation.isBackingOff(now),
+			IsExempt:     isAwaited[shard.ID] || now < observation.exemptionEnd,
 		})
 		// The keys of a shard that was never measured would look empty.
 		input.IsBalancing = input.IsBalancing && (observation.hasUsage || !observation.hasLeader())

@@ -61,7 +61,7 @@ func AddNodes(file *config.File, role cluster.Role, count int) {
 
 // assignAddresses gives gateway i the client port firstClientPort+i, and every node peer and
 // metrics ports. A node keeps its ports unless another program has taken them.
-func assignAddresses(file *config.File, clientHost string, firstClientPort int, isRunning func(config.Node) bool) error {
+func assignAddresses(file *config.File, locks *portLocks, clientHost string, firstClientPort int, isRunning func(config.Node) bool) error {
 	isTaken := map[string]bool{}
 	for index, id := range file.ListNodeIDs(cluster.RoleGateway) {
 		address := net.JoinHostPort(clientHost, strconv.Itoa(firstClientPort+index))
@@ -72,7 +72,7 @@ func assignAddresses(file *config.File, clientHost string, firstClientPort int, 
 		node := &file.Nodes[index]
 		isKept := isRunning(*node)
 		for _, address := range []*string{&node.PeerAddress, &node.MetricsAddress} {
-			if *address == "" || (!isKept && (isTaken[*address] || !isAddressFree(*address))) {
+			if isLocked := *address != "" && !isTaken[*address] && locks.tryLock(*address, isKept); !isLocked && (*address == "" || !isKept) {
 				unassigned = append(unassigned, address)
 			}
 			isTaken[*address] = true
@@ -81,7 +81,7 @@ func assignAddresses(file *config.File, clientHost string, firstClientPort int, 
 	start := mathrand.IntN(portCount)
 	for offset := 0; offset < portCount && len(unassigned) > 0; offset++ {
 		address := fmt.Sprint("127.0.0.1:", firstPort+(start+offset)%portCount)
-		if !isTaken[address] && isAddressFree(address) {
+		if !isTaken[address] && locks.tryLock(address, false) {
 			*unassigned[0] = address
 			unassigned = slices.Delete(unassigned, 0, 1)
 		}
@@ -90,12 +90,4 @@ func assignAddresses(file *config.File, clientHost string, firstClientPort int, 
 		return fmt.Errorf("%d more free loopback ports are needed from %d to %d; use fewer nodes", len(unassigned), firstPort, firstPort+portCount-1)
 	}
 	return nil
-}
-
-func isAddressFree(address string) bool {
-	if !config.IsLoopback(address) {
-		return false
-	}
-	listener, err := net.Listen("tcp", address)
-	return err == nil && listener.Close() == nil
 }

@@ -76,7 +76,9 @@ func Run(ctx context.Context, options Options) (err error) {
 		advertisedHost = "127.0.0.1"
 	}
 	isRunning := func(node config.Node) bool { return s.findRunningProcess(node.ID) != 0 }
-	if err := assignAddresses(s.File, advertisedHost, port, isRunning); err != nil {
+	var locks portLocks
+	defer locks.releaseAll()
+	if err := assignAddresses(s.File, &locks, advertisedHost, port, isRunning); err != nil {
 		return err
 	}
 	if err := s.File.Validate(); err != nil {

@@ -135,9 +135,9 @@ func (n *Node) checkKeyPrefix(actual string) error {
 }
 
 func (n *Node) createReport() catalog.Report {
-	report := catalog.Report{ProcessID: n.options.ProcessID, DataDirectory: n.options.Directory, Command: n.options.Command}
+	report := catalog.Report{Process: catalog.Process{ProcessID: n.options.ProcessID, DataDirectory: n.options.Directory, Command: n.options.Command}}
 	if n.Host != nil {
-		report.IsNearFull = n.Host.IsNearFull()
+		report.IsLowOnSpace, report.IsNearFull = n.Host.IsLowOnSpace(), n.Host.IsNearFull()
 		for _, group := range n.Host.ListGroups() {
 			report.Groups = append(report.Groups,
 				catalog.HostedGroup{Shard: group.Shard, Replica: group.ID, IsLeader: group.IsLeader(), Term: group.GetTerm()})

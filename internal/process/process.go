@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/signal"
 	"runtime"
+	"sync"
 	"syscall"
 	"time"
 
@@ -120,6 +121,8 @@ func Run(ctx context.Context, options Options) error {
 
 func (p *process) startComponents(sockets *listeners, loaded credentials, budget memoryBudget) (err error) {
 	view := cluster.NewView()
+	var firstState sync.Once
+	view.AddListener(func(state *cluster.State) { firstState.Do(func() { p.warnOfIgnoredSettings(state.Settings) }) })
 	transportOptions := transport.Options{
 		ID: p.options.ID, ClusterName: p.options.File.Name, Listener: sockets.peer, Logger: p.logger,
 		GetClusterID:   func() uint64 { return view.GetState().ClusterID },

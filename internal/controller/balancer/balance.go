@@ -166,8 +166,8 @@ func (p *planner) selectDestinations(segmentIndex int, dimension Dimension) []wi
 			related = append(related, ListOwners(p.Routing, spread.Span)...)
 		}
 	}
-	allowed := p.listDestinations(segment)
-	slices.SortStableFunc(allowed, func(a, b wire.ShardID) int { return cmp.Compare(p.loads[a][dimension], p.loads[b][dimension]) })
+	allowed := p.listOptionalDestinations(segment)
+	sortByLoad(allowed, p.loads, dimension)
 	var selected []wire.ShardID
 	for rank, shard := range allowed {
 		gap := p.loads[segment.Shard][dimension] - p.loads[shard][dimension]
@@ -176,6 +176,10 @@ func (p *planner) selectDestinations(segmentIndex int, dimension Dimension) []wi
 		}
 	}
 	return selected
+}
+
+func sortByLoad(shards []wire.ShardID, loads map[wire.ShardID]Load, dimension Dimension) {
+	slices.SortStableFunc(shards, func(a, b wire.ShardID) int { return cmp.Compare(loads[a][dimension], loads[b][dimension]) })
 }
 
 // getIdealAmount returns the load to transfer. A source with many times the target hands over

@@ -1,9 +1,10 @@
 // Package balancer decides which spans move between shards. It is pure: the same Input always
 // yields the same moves.
 //
-// A plan has three stages, in order of priority. Enforcement moves spans that violate a placement
-// rule or sit on a draining shard. Balancing relieves overloaded shards. Merging returns emptied
-// parts of a type to their neighbours. A shard takes part in at most one move at a time.
+// A plan has four stages, in order of priority. Enforcement moves spans that violate a placement
+// rule or sit on a draining shard. Shedding relieves shards that are low on disk space, and
+// balancing those that are overloaded. Merging returns emptied parts of a type to their neighbours.
+// A shard takes part in at most one move at a time.
 package balancer
 
 import (
@@ -24,7 +25,8 @@ type Shard struct {
 	// IsExempt limits the shard to the moves of enforcement.
 	IsExempt   bool
 	IsDraining bool
-	IsNearFull bool
+	// IsNearFull marks a shard that refuses keys. IsLowOnSpace marks one that should get fewer.
+	IsNearFull, IsLowOnSpace bool
 }
 
 // Move transfers Span, which Source owns, to Destination.
@@ -55,7 +57,7 @@ type Input struct {
 	// RecentMoves finished within the last few minutes. Balancing does not reverse them, and
 	// merging leaves their spans alone.
 	RecentMoves []Move
-	// IsBalancing enables balancing and merging. Enforcement always runs.
+	// IsBalancing enables shedding, balancing and merging. Enforcement always runs.
 	IsBalancing bool
 	// IsRebalancing reports that a move finished within the last seconds. It tightens the limits.
 	IsRebalancing bool
@@ -70,7 +72,8 @@ type planner struct {
 	reserved map[wire.ShardID]bool
 	loads    map[wire.ShardID]Load
 	// isFree marks the available shards that are in no active or planned move.
-	isFree map[wire.ShardID]bool
+	isFree       map[wire.ShardID]bool
+	isLowOnSpace map[wire.ShardID]bool
 	// target is the load that a shard should carry in each balanced dimension.
 	target Load
 	moves  []Move
@@ -85,6 +88,7 @@ func Plan(input Input) []Move {
 		for _, shard := range input.Shards {
 			p.isFree[shard.ID] = p.isFree[shard.ID] && !shard.IsExempt
 		}
+		p.shedData()
 		p.balanceLoad()
 		p.mergeEmptySpans()
 	}
@@ -93,8 +97,9 @@ func Plan(input Input) []Move {
 
 func newPlanner(input Input) *planner {
 	p := &planner{Input: input, reserved: input.Rules.GetReservedShards(), loads: map[wire.ShardID]Load{}, isFree: map[wire.ShardID]bool{}}
+	p.isLowOnSpace = map[wire.ShardID]bool{}
 	for _, shard := range input.Shards {
-		p.isFree[shard.ID] = shard.IsAvailable && !shard.IsBusy
+		p.isFree[shard.ID], p.isLowOnSpace[shard.ID] = shard.IsAvailable && !shard.IsBusy, shard.IsLowOnSpace
 	}
 	for _, move := range input.ActiveMoves {
 		p.reserveShards(move)
@@ -155,7 +160,7 @@ func (p *planner) mergeEmptySpans() {
 			slices.ContainsFunc(p.RecentMoves, func(move Move) bool { return move.Overlaps(segment.Span) }) {
 			continue
 		}
-		destinations := p.listDestinations(segment)
+		destinations := p.listOptionalDestinations(segment)
 		for _, neighbour := range p.segments[max(index-1, 0):min(index+2, len(p.segments))] {
 			if neighbour.Overlaps(keyspace.NewPrefixSpan(typePrefix)) && slices.Contains(destinations, neighbour.Shard) &&
 				p.keepsSpread(segment.Span, neighbour.Shard) {

@@ -1,0 +1,66 @@
+package catalog
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+// Process describes the operating system process of a node.
+type Process struct {
+	ProcessID     int
+	DataDirectory string
+	// Command is the argument vector that restarts the node.
+	Command []string
+}
+
+// Code implements wire.Coder.
+func (m *Process) Code(c *wire.Codec) {
+	wire.CodeInt(c, &m.ProcessID)
+	c.CodeString(&m.DataDirectory)
+	wire.CodeList(c, &m.Command, func(argument *string, c *wire.Codec) { c.CodeString(argument) })
+}
+
+func (m *Process) isEqual(other Process) bool {
+	return m.ProcessID == other.ProcessID && m.DataDirectory == other.DataDirectory && slices.Equal(m.Command, other.Command)
+}
+
+// recordProcess stores the process that a registered node reported last, so that later leaders know
+// it while the node is down. The zero Process deletes the record. The records are replicated but
+// not part of cluster.State, so that a restart does not cause a message to every node.
+type recordProcess struct {
+	Node    wire.NodeID
+	Process Process
+}
+
+// Code implements wire.Coder.
+func (c *recordProcess) Code(codec *wire.Codec) {
+	wire.CodeInt(codec, &c.Node)
+	c.Process.Code(codec)
+}
+
+func (c recordProcess) apply(t *transaction) error {
+	if t.FindNode(c.Node) == nil {
+		return newError(ErrInvalid, "node %d is not registered", c.Node)
+	}
+	t.process = &c
+	return nil
+}
+
+func (c *recordProcess) writeRecord(batch pebble.Writer) error {
+	key := binary.BigEndian.AppendUint32([]byte{prefixProcess}, uint32(c.Node))
+	if c.Process.isEqual(Process{}) {
+		return batch.Delete(key, nil)
+	}
+	return batch.Set(key, encodeVersioned(c), nil)
+}
+
+// saveProcess proposes a record if process differs from the stored one. Every heartbeat repeats it.
+func (l *leader) saveProcess(node wire.NodeID, process Process) {
+	if !process.isEqual(l.machine.processes[node]) && l.machine.publisher.state.FindNode(node) != nil {
+		l.proposeCommand(recordProcess{Node: node, Process: process})
+	}
+}

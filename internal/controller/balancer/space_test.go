@@ -1,0 +1,46 @@
+package balancer
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+func newPodInput(shardCount int, namespaceBytes float64) Input {
+	var points []Point
+	for index := range 12 {
+		points = append(points, newStoredPoint(fmt.Sprintf("/registry/pods/ns%02d/name", index), namespaceBytes))
+	}
+	return newInput(shardCount, points)
+}
+
+func TestShardThatIsLowOnSpaceShedsData(t *testing.T) {
+	input := newPodInput(3, 10<<20)
+	require.Empty(t, Plan(input))
+
+	input.Shards[0].IsLowOnSpace, input.Shards[1].IsLowOnSpace = true, true
+	moves := Plan(input)
+	require.Len(t, moves, 1)
+	require.Equal(t, wire.ShardID(3), moves[0].Destination)
+	require.Equal(t, float64(40<<20), input.Profile.GetLoad(moves[0].Span)[StoredBytes])
+
+	input.Routing, input.RecentMoves = input.Routing.Assign(moves[0].Span, 3), moves
+	require.Empty(t, Plan(input), "the source has had no time to return the space")
+	input.RecentMoves = nil
+	require.Len(t, Plan(input), 1)
+	input.Rules.Pins = []Pin{{Span: newSpan("pods"), Shards: []wire.ShardID{1}}}
+	input.Routing = input.Routing.Assign(moves[0].Span, 1)
+	require.Empty(t, Plan(input), "the keys are pinned")
+}
+
+func TestOnlyRulesMoveKeysToAShardThatIsLowOnSpace(t *testing.T) {
+	input := newPodInput(2, 1<<30)
+	require.Len(t, Plan(input), 1)
+	input.Shards[1].IsLowOnSpace = true
+	require.Empty(t, Plan(input))
+	input.Rules.Pins = []Pin{{Span: newSpan("pods"), Shards: []wire.ShardID{2}}}
+	require.Len(t, Plan(input), 1)
+}
