@@ -7,11 +7,15 @@ GO_ONLY_PACKAGES := ./harness/... ./conformance/... ./e2e/etcdapi/...
 # Their results are never cached: go test cannot see that they depend on bin/kshard.
 CLUSTER_TEST := go -C test test -count=1 -p 1 -timeout 30m $(TEST_FLAGS)
 
-.PHONY: build test simulate e2e lint tools compare
+.PHONY: build demo test simulate e2e lint tools compare
 
 # Builds bin/kshard and bin/kshard-bench.
 build:
 	go build -o bin/ ./cmd/kshard ./cmd/kshard-bench
+
+# Runs a checked load on a temporary cluster, through a move and the death of a leader.
+demo: build
+	bash scripts/demo.sh
 
 # Runs every test that needs only Go.
 test:
