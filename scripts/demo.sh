@@ -27,4 +27,3 @@ leader=$(bin/kshard status --endpoints "$endpoint" | awk '/^SHARD/ { getline; pr
 echo "killing node $leader, the leader of shard 1"
 pkill -KILL --parent "$dev_pid" --full -- "--id $leader "
 wait "$bench_pid"
-bin/kshard status --endpoints "$endpoint" | sed '/^TYPE/,/^$/d; /^SPAN/,/^$/d'
