@@ -1,0 +1,54 @@
+# Scan admission on the gateway
+
+## The problem
+
+After a restart, 3,000 informers may relist at once. No backend error becomes a 429, so the gateway has to queue. It must keep a memory limit although responses grow page by page, decompress to an unknown size, and may never be read.
+
+Process figures are from one 32-core VM that other builds and tests kept at a load average of 28 to 90. Point reads without any storm had a p99 between 8 and 76 ms there, so only alternating runs and ratios say anything.
+
+## Decisions
+
+**Admit scans, not lists.** A limit on active lists lets a few slow readers occupy every slot. A slot therefore covers one request to a shard, and memory is accounted separately until the response has left the process.
+
+**Reserve before reading, and trim.** Charging a page on arrival overshoots by the compression ratio, which is unbounded. Each scan reserves its decoded size first, asks for as many stored bytes as the list's ratio so far predicts, and drops the keys that do not fit.
+
+**Half of the memory for one response.** Responses that each hold part of the memory and need more deadlock. Reserving a whole response up front needs its size, which is unknown. Letting one response at a time move to a reserved half guarantees progress, and defines the largest response.
+
+**Count first.** With all counts known, each chunk knows whether it is the last, as RangeStream requires. Empty shards are skipped, small lists are recognized, and a list that needs a dead shard waits with little memory.
+
+## Wrong guesses
+
+- *Counting first keeps lists on a dead shard from holding memory.* Only those that count after the failure. In simulation, lists that had already counted refilled the memory after each 5 s abort, and a list on a healthy shard waited 15.9 s. Now such lists drop their data and count again, without an error; the same list takes under 50 ms from 1.5 s after the failure.
+- *A per-connection limit on unread bytes contains clients that never read.* They overshoot it with the lists already running, and start over after each abort. The test with 3,000 lists under a 256 MiB node limit took 38.8 s. Serving an aborted connection one list at a time made it 13.7 s (one run each). The gateway peaked at 104 MiB resident.
+- *Lower concurrency protects point reads.* No effect was visible above the noise, and recovery got slower:
+
+| Full-size and small slots | Read p99 of another client, ms | Relists' p99, s |
+|---|---|---|
+| 8 and 64 (kept) | 33, 83, 45 | 0.99, 1.28, 1.60 |
+| 8 and 16 | 30, 75, 42 | 1.01, 1.23, 0.90 |
+| 2 and 16 | 54, 40, 33 | 2.97, 2.11, 1.89 |
+
+## The cost of a page
+
+A 500-object page of 1M pods on eight shards first took three round trips: the sequencer, eight counts, the scan. The table gives its median as a multiple of the median point read of the same run.
+
+| Change | Before | After |
+|---|---|---|
+| Read the sequencer concurrently for a known pin, and read the page in the request that counts its shard | 3.5, 4.2, 4.5 | 2.6, 2.7, 3.1 |
+| Cache counts by span and revision: one shard request a page instead of eight | 2.9, 3.7, 2.8 | 2.9, 2.6, 2.4 |
+
+A page of 5,000 objects is about seven scans of 1 MiB in sequence, and took 87 ms before these changes, at a load average of 60. Listing 4M pods in 30 s allows 37 ms. If an idle machine misses that, the next step is to find split keys with a keys-only scan and read the segments in parallel. It was not built: by estimate it saves a quarter of the time and costs a third more CPU on replicas.
+
+## Beside etcd
+
+Two gateways and three storage nodes against a single etcd 3.7 member; 240,000 objects of 3 KB, 80,000 of them pods on eight shards; alternating runs; every answer checked.
+
+| Case | kshard | etcd |
+|---|---|---|
+| 3,000 relists: the last watch has caught up, s | 2.7, 2.8, 2.6 | 9.3, 8.3, 8.4 |
+| The same, p99, s | 1.2, 1.3, 1.1 | 2.8, 2.1, 2.3 |
+| Read p99 of another client meanwhile, ms | 33, 39, 50 (8, 9, 9 without the storm) | 1,124, 1,040, 877 |
+| Median page of 500, ms | 7.8, 8.7, 8.7 | 49, 55, 50 |
+| RangeStream of all pods, s | 0.52, 0.63, 0.68 | 0.98, 1.38, 1.02 |
+
+The read p99 during the storm misses the 25 ms objective. The gateway's event loop used 17% of a core in a profile of a storm, so CPU contention from other processes is the likely cause, but that needs a run on idle cores. Recovery is about 3 times faster than etcd's, against a target of 5; the tail is the type-wide lists, which read their pages in sequence.

@@ -1,0 +1,47 @@
+# Merging feeds into watches
+
+## The problem
+
+A watch over several shards must deliver every event once, in revision order, through lost messages, failover, moves and clients that stop reading. A gateway must also hold 30,000 idle watches for next to nothing, and deliver 1.25M events/s in the fan-out case, which leaves 800 ns of one event loop for each delivery.
+
+All figures are from one 32-core VM that other builds and tests kept at a load average of 35 to 90. Latencies from it are upper bounds, and differences under about 30% are noise.
+
+## Decisions
+
+**Merge once per span, not once per watcher.** The first sketch gave each feed a buffer and each watcher a cursor per feed. Fifty type-wide watchers would then repeat the same eight-way merge. Instead a *topic* merges once, and its watchers share slices of one log. Only this design was built. `BenchmarkDelivery` (decoded update to sink):
+
+| Watchers of the span | Other watches | Events per update | ns per delivery |
+|---|---|---|---|
+| 50 | 0 | 1 | 180 |
+| 50 | 0 | 16 | 18 |
+| 5 | 0 | 1 | 262 |
+| 5 | 30,000 on single keys | 1 | 864 to 916 |
+
+**One recovery mechanism.** A lost update could be repaired inside the feed, by reading the gap and queuing live updates meanwhile. That is a second catch-up path with its own memory bound and its own compaction case. Instead any gap restarts the topic's log, and watchers below it read history, exactly as a resumed or slow watcher does. Moves, failover, a dead shard that lets unmerged events pile up, and the replacement of a redundant feed all reduce to `skipTo`. To keep a gap from multiplying reads by the fan-out, the watchers of a topic share each history batch.
+
+**Pace relative to the write rate.** A fixed replay limit would never catch up with a type written faster than the limit. New events of the topic therefore add to a watcher's allowance.
+
+**Progress falls back to single watches.** A response for the whole stream must be at or below every watch's position and at or above every event already sent, or clientv3 loses or replays events. With a stalled watch, a future watch, or busy watches on different shards, no such revision may exist. Holding events back would let one watch block others, so the stream then sends one response per watch.
+
+**Bookmarks are off by default**, per prefix, and start one interval after a watch's creation. The API server forwards them to clients that did not allow bookmarks. Their effect on relists was not measured here.
+
+## Tried
+
+| Change | Result | Kept |
+|---|---|---|
+| Hash table for single-key spans, beside the interval treap | An event with 30,000 object watches: 7.66, 7.34, 6.89 µs before; 4.51, 4.63, 4.36 µs after | Yes |
+| Deliver a topic with 8 or more watchers at most once per 8 ms (commit e4580c1) | At 150,000 deliveries/s, gateway cores 1.69, 1.81, 2.14 before; 1.55, 1.42, 2.08 after. The median delivery trailed the write's by 6.3, 5.1, 3.9 ms before; 10.4, 11.1, 7.9 ms after | No |
+
+The guess behind the second was that batching would halve the cost, since socket writes were 28% of the gateway's profile and the event loop 20%. It did not: on a busy machine the front end already batches by being late. It may be worth another run on idle cores.
+
+## Measured on processes
+
+Two gateways, three storage nodes, 240,000 objects of 3 KB, pods on eight shards, every answer checked. etcd 3.7 ran as a single member.
+
+| Case | kshard | etcd |
+|---|---|---|
+| 3,000 watches resume after 1 s away, p99 until caught up | 437, 836, 454 ms | 2,072, 1,007, 1,137 ms |
+| Gateway CPU with 0 and with 3,000 idle watches | 0.02 and 0.02 cores | |
+| 151,000 deliveries/s with `prev_kv`, and 3,000 writes/s | 1.5 gateway cores, 10 µs a delivery | |
+
+1.25M deliveries/s was not run over sockets. At the cost above it needs about 12 cores, most of them in socket writes.
