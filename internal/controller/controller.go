@@ -90,34 +90,42 @@ type controller struct {
 	// isFencing holds the undecided moves whose source this controller has asked to fence.
 	isFencing   map[wire.MoveID]bool
 	recentMoves []recentMove
+
+	completedMoveCount, failedMoveCount uint64
+}
+
+// Runner holds the controller of the current term, if the node leads the catalog.
+type Runner struct {
+	current *controller
 }
 
 // Start runs a controller on the loop whenever this node leads the catalog.
-func Start(loop *eventloop.Loop, options Options) {
+func Start(loop *eventloop.Loop, options Options) *Runner {
 	options.DeadNodeTimeout = cmp.Or(options.DeadNodeTimeout, DefaultDeadNodeTimeout)
 	options.FormationTimeout = cmp.Or(options.FormationTimeout, DefaultFormationTimeout)
 	options.MoveBytesPerSecond = cmp.Or(options.MoveBytesPerSecond, DefaultMoveBytesPerSecond)
 
-	var current *controller
+	r := &Runner{}
 	options.Catalog.AddLeadershipListener(func(isLeader bool) {
-		if current != nil {
-			current.stop()
+		if r.current != nil {
+			r.current.stop()
 		}
-		if current = nil; isLeader {
-			current = startTerm(loop, options)
+		if r.current = nil; isLeader {
+			r.current = startTerm(loop, options)
 		}
 	})
 	options.View.AddListener(func(*cluster.State) {
-		if current != nil {
-			current.handleCatalogChange()
+		if r.current != nil {
+			r.current.handleCatalogChange()
 		}
 	})
 	options.Catalog.SetAdminHandler(func(task *eventloop.Task, method string, body []byte) ([]byte, error) {
-		if current == nil {
+		if r.current == nil {
 			return nil, catalog.ErrUnavailable
 		}
-		return current.serveAdmin(task, method, body)
+		return r.current.serveAdmin(task, method, body)
 	})
+	return r
 }
 
 func startTerm(loop *eventloop.Loop, options Options) *controller {

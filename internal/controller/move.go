@@ -74,6 +74,7 @@ func (c *controller) runMoveStep(task *eventloop.Task, key moveStepKey) {
 		c.loop.Logger.Warn("aborting a move", "move", move.ID, "span", move.Span.String(), "error", failure)
 		c.observeShard(failure.shard).recordMoveFailure(c.loop.GetTime(), failure)
 		decision.Phase = cluster.MoveAborted
+		c.failedMoveCount++
 	}
 	for !c.tryCommand(task, decision) {
 		task.Sleep(retryInterval)

@@ -49,5 +49,6 @@ func (c *controller) logActivation(move cluster.Move, activateTime time.Duration
 				"commit", activateTime-recent.commitTime, "activate", c.loop.GetTime()-activateTime)
 		}
 	}
+	c.completedMoveCount++
 	logger.Info("moved a span")
 }

@@ -21,6 +21,10 @@ func (c *controller) getStatus(task *eventloop.Task, request admin.StatusRequest
 	if request.WithKeyCounts && len(c.View.GetState().Routing) > 0 {
 		c.surveyTypes(task)
 	}
+	return c.describeCluster(), nil
+}
+
+func (c *controller) describeCluster() admin.Status {
 	state := c.View.GetState()
 	status := admin.Status{
 		ClusterID: fmt.Sprintf("%x", state.ClusterID), IsReady: len(state.Routing) > 0,
@@ -43,7 +47,7 @@ func (c *controller) getStatus(task *eventloop.Task, request admin.StatusRequest
 		status.Moves = append(status.Moves, c.describeMove(move))
 	}
 	status.Problems = c.listProblems(state, status.Types)
-	return status, nil
+	return status
 }
 
 // waitForReports waits for the nodes' first heartbeats of this term, which carry their process IDs.

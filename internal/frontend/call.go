@@ -56,6 +56,7 @@ type call struct {
 	frontend  *Frontend
 	stream    *grpcserver.Stream
 	method    string
+	typeName  string
 	pool      poolID
 	cost      int
 	startTime time.Duration
@@ -65,7 +66,7 @@ type call struct {
 func (h *handler) newCall(stream *grpcserver.Stream, method, key string, message []byte) call {
 	c := call{frontend: h.frontend, stream: stream, method: method, cost: getRequestCost(message)}
 	if state := h.frontend.getState(); key != "" && len(state.Routing) > 0 && !state.GetLayout().IsProbeKey(key) {
-		c.pool.shard = state.Routing.FindRoute(key).Shard
+		c.pool.shard, c.typeName = state.Routing.FindRoute(key).Shard, state.GetLayout().GetTypeName(key)
 	}
 	return c
 }
@@ -89,7 +90,7 @@ func (c *call) release(err error) {
 	f := c.frontend
 	f.pending.release(c.pool, c.cost)
 	if f.options.ObserveCall != nil {
-		f.options.ObserveCall(c.method, status.Code(err), f.dependencies.Loop.GetTime()-c.startTime)
+		f.options.ObserveCall(c.method, c.typeName, status.Code(err), f.dependencies.Loop.GetTime()-c.startTime)
 	}
 }
 

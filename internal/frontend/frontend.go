@@ -56,8 +56,8 @@ type Options struct {
 	// for concurrent use. With TLS and no IsAdmin, nobody may; without TLS, everybody may.
 	IsAdmin func(*x509.Certificate) bool
 	// ObserveCall, if set, runs on the loop for each call that reached the loop, except watches.
-	// method is a name such as "Range", "List" or "Txn".
-	ObserveCall func(method string, code codes.Code, duration time.Duration)
+	// method is a name such as "Range", "List" or "Txn", and typeName is that of keyspace.Layout.
+	ObserveCall func(method, typeName string, code codes.Code, duration time.Duration)
 	Logger      *slog.Logger
 
 	// WorkerCount and MaxConnections are those of grpcserver.Options.
@@ -79,7 +79,8 @@ type Frontend struct {
 	options      Options
 	server       *grpcserver.Server
 	// postedBytes is the cost of the requests that wait for the loop.
-	postedBytes atomic.Int64
+	postedBytes   atomic.Int64
+	rejectedCount atomic.Uint64
 
 	// The remaining fields belong to the loop.
 	scheduleFlush func()
@@ -118,8 +119,20 @@ func (f *Frontend) Shutdown(ctx context.Context) error { return f.server.Shutdow
 // Close closes the listener and all connections.
 func (f *Frontend) Close() { f.server.Close() }
 
-// GetConnectionCount returns the number of open client connections.
-func (f *Frontend) GetConnectionCount() int { return f.server.GetConnectionCount() }
+// Statistics are the gauges and counters of a Frontend.
+type Statistics struct {
+	ConnectionCount, PendingBytes, MaxPendingBytes int
+	// RejectedCount counts the requests that a worker refused, which ObserveCall does not see.
+	RejectedCount uint64
+}
+
+// GetStatistics must be called on the loop.
+func (f *Frontend) GetStatistics() Statistics {
+	return Statistics{
+		ConnectionCount: f.server.GetConnectionCount(), RejectedCount: f.rejectedCount.Load(),
+		PendingBytes: f.pending.totalBytes, MaxPendingBytes: f.options.MaxPendingBytes,
+	}
+}
 
 func (f *Frontend) getState() *cluster.State { return f.dependencies.View.GetState() }
 

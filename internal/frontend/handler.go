@@ -56,6 +56,7 @@ func newHandler(f *Frontend) *handler {
 					err = handle(stream, message)
 				}
 				if err != nil {
+					f.rejectedCount.Add(1)
 					stream.Finish(nil, err)
 				}
 			},

@@ -126,9 +126,11 @@ func TestShutdownUnderLoadFailsNoWrite(t *testing.T) {
 
 func TestMaintenanceCalls(t *testing.T) {
 	observed := make(chan string, 16)
-	f := startFixture(t, Options{ObserveCall: func(method string, code codes.Code, _ time.Duration) { observed <- method + " " + code.String() }})
+	f := startFixture(t, Options{ObserveCall: func(method, typeName string, code codes.Code, _ time.Duration) {
+		observed <- method + " " + typeName + " " + code.String()
+	}})
 	revision := f.putKey(t, podKey, "value")
-	assert.Equal(t, "Put OK", <-observed)
+	assert.Equal(t, "Put pods OK", <-observed)
 
 	response, err := f.client.Status(f.ctx, f.address)
 	require.NoError(t, err)

@@ -111,4 +111,7 @@ func (g *Gateway) GetStatistics() Statistics {
 	return statistics
 }
 
+// MeasureWatchLag returns the lag of the watches that trail the most. It visits every watch.
+func (g *Gateway) MeasureWatchLag() watch.Lag { return g.watches.MeasureLag() }
+
 func (g *Gateway) getState() *cluster.State { return g.dependencies.View.GetState() }

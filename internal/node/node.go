@@ -68,6 +68,7 @@ type Node struct {
 	options    Options
 	self       cluster.Node
 	service    *shard.Service
+	controller *controller.Runner
 	blockCache *pebble.Cache
 }
 
@@ -108,7 +109,7 @@ func Start(loop *eventloop.Loop, options Options) (*Node, error) {
 	if n.self.HasRole(cluster.RoleCoordinator) {
 		settings := options.Controller
 		settings.View, settings.Catalog, settings.Shards, settings.Sequencer = n.View, n.Catalog, n.Shards, n.Sequencer
-		controller.Start(loop, settings)
+		n.controller = controller.Start(loop, settings)
 	}
 	if n.self.HasRole(cluster.RoleGateway) {
 		n.Gateway = gateway.New(loop, gateway.Dependencies{

@@ -15,6 +15,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/rovana-cloud/kshard/internal/monitoring"
+	"github.com/rovana-cloud/kshard/internal/pki"
 )
 
 const (
@@ -33,7 +36,7 @@ func (p *process) serveMonitoring(listener net.Listener, loaded credentials) {
 		}
 		return p.node.CheckReadiness()
 	}))
-	mux.Handle("GET /metrics", promhttp.HandlerFor(p.createRegistry(), promhttp.HandlerOpts{}))
+	mux.Handle("GET /metrics", promhttp.HandlerFor(p.createRegistry(loaded), promhttp.HandlerOpts{}))
 	if p.options.IsProfilingEnabled {
 		mux.HandleFunc("/debug/pprof/", pprof.Index)
 		mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
@@ -70,9 +73,21 @@ func (p *process) newHealthHandler(check func() error) http.HandlerFunc {
 	}
 }
 
-func (p *process) createRegistry() *prometheus.Registry {
+func (p *process) createRegistry(loaded credentials) *prometheus.Registry {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry.MustRegister(&monitoring.Collector{Post: p.driver.Post, Node: p.node, Frontend: p.frontend, Calls: p.calls})
+	addGauge := func(name, help string, labels prometheus.Labels, getValue func() float64) {
+		registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help, ConstLabels: labels}, getValue))
+	}
+	addGauge("kshard_build_info", "Always 1.", prometheus.Labels{"version": p.options.Version}, func() float64 { return 1 })
+	addGauge("kshard_memory_limit_bytes", "The node's memory budget.", nil, func() float64 { return float64(p.memoryLimit) })
+	for use, files := range map[string]*pki.Credentials{"client": loaded.client, "peer": loaded.peer} {
+		if files != nil {
+			addGauge("kshard_certificate_expiry_timestamp_seconds", "Unix time at which the node's certificate expires.",
+				prometheus.Labels{"use": use}, func() float64 { return float64(files.GetCertificate().NotAfter.Unix()) })
+		}
+	}
 	addCounter := func(name, help string, counter *atomic.Uint64) {
 		registry.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help},
 			func() float64 { return float64(counter.Load()) }))

@@ -21,6 +21,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/cluster"
 	"github.com/rovana-cloud/kshard/internal/config"
 	"github.com/rovana-cloud/kshard/internal/frontend"
+	"github.com/rovana-cloud/kshard/internal/monitoring"
 	"github.com/rovana-cloud/kshard/internal/node"
 	"github.com/rovana-cloud/kshard/internal/pki"
 	"github.com/rovana-cloud/kshard/internal/transport"
@@ -60,12 +61,14 @@ type Options struct {
 
 // process holds the running parts of a node.
 type process struct {
-	options Options
-	logger  *slog.Logger
-	driver  *transport.Driver
-	node    *node.Node
-	// frontend is nil without the gateway role.
+	options     Options
+	logger      *slog.Logger
+	driver      *transport.Driver
+	node        *node.Node
+	memoryLimit int64
+	// frontend and calls are nil without the gateway role.
 	frontend *frontend.Frontend
+	calls    *monitoring.CallRecorder
 	// stopContext ends when the graceful stop begins.
 	stopContext context.Context
 }
@@ -88,6 +91,7 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
+	p.memoryLimit = budget.limit
 	loaded, err := loadCredentials(options, p.logger)
 	if err != nil {
 		return err
@@ -140,6 +144,8 @@ func (p *process) startComponents(sockets *listeners, loaded credentials, budget
 			Logger: p.logger, MaxPendingBytes: int(budget.pendingRequests), MaxPendingBytesPerShard: int(budget.pendingRequests / 4),
 			IsAdmin: func(certificate *x509.Certificate) bool { return pki.CheckUnit(certificate, pki.AdminUnit) == nil },
 		}
+		p.calls = monitoring.NewCallRecorder()
+		options.ObserveCall = p.calls.ObserveCall
 		if loaded.client != nil {
 			options.TLSConfig = loaded.client.NewServerConfig("")
 		}

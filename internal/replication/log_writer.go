@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/rovana-cloud/kshard/internal/measure"
 	"github.com/rovana-cloud/kshard/internal/wal"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
@@ -20,6 +21,7 @@ type logWriter struct {
 	isWriting     bool
 	isSuspended   bool
 	startTime     time.Duration
+	durations     measure.Histogram
 }
 
 func (w *logWriter) addUpdate(update wal.Update) {
@@ -73,6 +75,7 @@ func (w *logWriter) startWrite() {
 			h.loop.Halt(fmt.Errorf("write the log in %q: %w", h.options.Directory, err))
 			return
 		}
+		w.durations.AddDuration(w.getWriteAge())
 		w.isWriting, h.witness.own.Sequence = false, record.Sequence
 		runCallbacks(callbacks)
 		w.scheduleWrite()

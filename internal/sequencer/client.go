@@ -6,6 +6,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/cluster"
 	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/measure"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
@@ -61,6 +62,7 @@ type Client struct {
 	// majorityLatency is a moving average of the time until a majority has replied.
 	majorityLatency time.Duration
 	knownRevision   wire.Revision
+	durations       measure.Histogram
 }
 
 // NewClient returns the node's client. A node has at most one.
@@ -254,6 +256,7 @@ func (c *Client) completeAllocation(a *allocation, last wire.Revision) {
 	a.timer.Stop()
 	c.active = slices.DeleteFunc(c.active, func(other *allocation) bool { return other == a })
 	c.knownRevision = max(c.knownRevision, last)
+	c.durations.AddDuration(c.loop.GetTime() - a.startTime)
 	c.allowNextAllocation(a)
 	end := last - wire.Revision(a.count)*stride
 	for _, caller := range a.waiters {

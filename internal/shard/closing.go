@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/measure"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
@@ -55,6 +56,7 @@ type closingState struct {
 	// that the leader has been asked for since the last tick.
 	demand, forwardedDemand wire.Revision
 	scheduleDemand          func()
+	closedLag               measure.LagTracker
 }
 
 type closeWaiter struct {

@@ -93,6 +93,7 @@ func (r *replica) handleProgress() {
 func (r *replica) tick() {
 	r.releaseWaiters()
 	r.repeatDemand()
+	r.closedLag.UpdateLag(r.loop.GetTime(), r.closed, r.demand)
 	r.maintainFeeds()
 	if r.leader != nil {
 		r.leader.tick()

@@ -7,6 +7,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/etcdwire"
 	"github.com/rovana-cloud/kshard/internal/eventloop"
 	"github.com/rovana-cloud/kshard/internal/keyspace"
+	"github.com/rovana-cloud/kshard/internal/measure"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
@@ -57,6 +58,7 @@ type feed struct {
 	lastUpdateTime, lastSubscribeTime, lastDemandTime time.Duration
 	// lastUsefulTime is when the feed last was neither too wide nor a duplicate.
 	lastUsefulTime time.Duration
+	lag            measure.LagTracker
 }
 
 // source connects a topic to the feed for one part of its span.

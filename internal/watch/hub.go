@@ -79,7 +79,7 @@ func (o Options) applyDefaults() Options {
 
 // Statistics are the gauges and counters of a Hub.
 type Statistics struct {
-	Streams, Watches, Feeds int
+	Streams, Watches, MaxWatches, Feeds int
 	// BufferedBytes is the size of recent events and of history batches.
 	BufferedBytes int64
 	// UnmergedBytes is the size of events that wait for another shard to close their revision.
@@ -112,6 +112,8 @@ type Hub struct {
 	scheduleMerge func()
 	catchUp       catchUpScheduler
 	statistics    Statistics
+	// revisionSamples ascend in both fields.
+	revisionSamples []revisionSample
 }
 
 // NewHub returns a hub that handles the feed updates of loop.
@@ -138,7 +140,7 @@ func NewHub(loop *eventloop.Loop, view *cluster.View, shards ShardClient, revisi
 // GetStatistics returns the current gauges and counters.
 func (h *Hub) GetStatistics() Statistics {
 	statistics := h.statistics
-	statistics.Feeds = len(h.feedsByID)
+	statistics.Feeds, statistics.MaxWatches = len(h.feedsByID), h.options.MaxWatches
 	return statistics
 }
 
@@ -248,4 +250,5 @@ func (h *Hub) runMaintenance() {
 		h.reattachTopics()
 	}
 	h.feeds = slices.DeleteFunc(h.feeds, func(f *feed) bool { return f.isClosed })
+	h.sampleLag(now)
 }

@@ -1,0 +1,47 @@
+package controller
+
+import (
+	"github.com/rovana-cloud/kshard/internal/admin"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+// Statistics describe the cluster from the controller's last measurements, a few seconds old.
+type Statistics struct {
+	Status admin.Status
+	// Groups holds the catalog and every shard.
+	Groups []GroupStatistics
+	// The counts of moves start at zero in each term of catalog leadership.
+	CompletedMoveCount, FailedMoveCount uint64
+}
+
+// GroupStatistics describe the health of one Raft group.
+type GroupStatistics struct {
+	Shard                 wire.ShardID
+	HasLeader, IsNearFull bool
+	// HealthyCount is the number of voters that the leader hears from, and VoterCount the number
+	// that the group should have.
+	HealthyCount, VoterCount int
+}
+
+// GetStatistics returns nil unless the node leads the catalog. It sends no message.
+func (r *Runner) GetStatistics() *Statistics {
+	c := r.current
+	if c == nil {
+		return nil
+	}
+	state := c.View.GetState()
+	statistics := &Statistics{Status: c.describeCluster(), CompletedMoveCount: c.completedMoveCount, FailedMoveCount: c.failedMoveCount}
+	for _, shard := range state.Shards {
+		observation := c.observeShard(shard.ID)
+		group := GroupStatistics{
+			Shard: shard.ID, HasLeader: observation.hasLeader(), IsNearFull: observation.usage.IsNearFull, VoterCount: len(shard.ListVoters()),
+		}
+		for _, replica := range observation.group.Replicas {
+			if replica.IsVoter && replica.IsActive {
+				group.HealthyCount++
+			}
+		}
+		statistics.Groups = append(statistics.Groups, group)
+	}
+	return statistics
+}

@@ -1,0 +1,46 @@
+package monitoring
+
+import (
+	"fmt"
+
+	"github.com/rovana-cloud/kshard/internal/replication"
+	"github.com/rovana-cloud/kshard/internal/sequencer"
+	"github.com/rovana-cloud/kshard/internal/shard"
+)
+
+func writeSequencer(w writer, client sequencer.Statistics) {
+	w.writeHistogram("sequencer_allocation_duration_seconds", "Time to allocate or read revisions on a majority of the coordinators.", &client.Allocations)
+	w.writeGauge("sequencer_waiting_calls", "Calls that wait for an allocation.", float64(client.WaitingCount))
+	w.writeGauge("sequencer_suspected_members", "Coordinators that were slow or unreachable at the node's last allocations.", float64(client.SuspectedCount))
+	w.writeGauge("sequencer_epoch", "Newest membership of the sequencer that the node knows.", float64(client.Epoch))
+	w.writeGauge("sequencer_known_revision", "Highest revision that the node has allocated or read.", float64(client.KnownRevision))
+}
+
+func writeHost(w writer, host *replication.Statistics) {
+	w.writeGauge("disk_verified", "Whether the disk has passed its check against other nodes and has not failed.", convertBool(host.IsVerified))
+	w.writeGauge("disk_capacity_bytes", "Size of the file system of the data directory.", float64(host.DiskBytes))
+	w.writeGauge("disk_available_bytes", "Free space of that file system.", float64(host.AvailableBytes))
+	w.writeGauge("disk_low_on_space", "Whether the disk has less than 30% or 8 GiB free, whichever is less.", convertBool(host.IsLowOnSpace))
+	w.writeGauge("disk_near_full", "Whether the disk has less than 20% or 2 GiB free, whichever is less.", convertBool(host.IsNearFull))
+	w.writeGauge("log_size_bytes", "Size of the Raft log that the node's replicas share.", float64(host.LogBytes))
+	w.writeHistogram("log_sync_duration_seconds", "Time of one log write with its fdatasync.", &host.LogWrites)
+	w.writeGauge("log_sync_age_seconds", "Duration so far of the current log write.", host.LogWriteAge.Seconds())
+	for _, group := range host.Groups {
+		w := w.addLabel("shard", fmt.Sprint(group.Shard))
+		w.writeGauge("replica_is_leader", "Whether the replica leads its group.", convertBool(group.IsLeader))
+		w.writeGauge("replica_has_leader", "Whether the replica knows a leader.", convertBool(group.HasLeader))
+		w.writeGauge("replica_term", "Raft term, which rises with each election.", float64(group.Term))
+		w.writeGauge("replica_applied_index", "Index of the last applied log entry.", float64(group.AppliedIndex))
+		w.writeGauge("replica_unapplied_entries", "Log entries that are committed but not applied.", float64(group.UnappliedCount))
+	}
+}
+
+func writeShards(w writer, service *shard.Statistics) {
+	w.writeGauge("storage_scans_queued", "Scans and history reads that wait on the storage node.", float64(service.QueuedScanCount))
+	for _, replica := range service.Replicas {
+		w := w.addLabel("shard", fmt.Sprint(replica.Shard))
+		w.writeGauge("replica_closed_revision_lag_seconds", "Time that a scan or a feed has waited for a revision to close.", replica.ClosedLag.Seconds())
+		w.writeGauge("replica_discarded_revision", "Compaction revision through which the replica has discarded history.", float64(replica.DiscardedRevision))
+		w.writeGauge("replica_feeds", "Subscriptions of gateways to the replica.", float64(replica.FeedCount))
+	}
+}

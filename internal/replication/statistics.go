@@ -1,0 +1,45 @@
+package replication
+
+import (
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/measure"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+// Statistics are the gauges and counters of a Host.
+type Statistics struct {
+	IsVerified, IsLowOnSpace, IsNearFull bool
+	DiskBytes, AvailableBytes            uint64
+	LogBytes                             int64
+	// LogWrites includes fdatasync. LogWriteAge is the duration so far of the current write.
+	LogWrites   measure.Histogram
+	LogWriteAge time.Duration
+	Groups      []GroupStatistics
+}
+
+// GroupStatistics describe one replica.
+type GroupStatistics struct {
+	Shard                              wire.ShardID
+	IsLeader, HasLeader                bool
+	Term, AppliedIndex, UnappliedCount uint64
+}
+
+// GetStatistics returns the current gauges and counters.
+func (h *Host) GetStatistics() Statistics {
+	statistics := Statistics{
+		IsVerified: h.isVerified, IsLowOnSpace: h.IsLowOnSpace(), IsNearFull: h.IsNearFull(),
+		DiskBytes: h.usage.TotalBytes, AvailableBytes: h.usage.AvailBytes,
+		LogWrites: h.writer.durations, LogWriteAge: h.writer.getWriteAge(),
+	}
+	if h.isVerified { // Otherwise the log may be closing.
+		statistics.LogBytes = h.log.GetSize()
+	}
+	for _, g := range h.listActiveGroups() {
+		statistics.Groups = append(statistics.Groups, GroupStatistics{
+			Shard: g.Shard, IsLeader: g.isLeader, HasLeader: g.leader != 0,
+			Term: g.GetTerm(), AppliedIndex: g.applied.Index, UnappliedCount: g.GetUnappliedCount(),
+		})
+	}
+	return statistics
+}

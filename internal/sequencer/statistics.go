@@ -1,0 +1,30 @@
+package sequencer
+
+import (
+	"github.com/rovana-cloud/kshard/internal/measure"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+// Statistics are the gauges and counters of a Client.
+type Statistics struct {
+	Epoch         uint64
+	KnownRevision wire.Revision
+	// SuspectedCount is the number of members that allocations do not wait for.
+	SuspectedCount int
+	// WaitingCount is the number of unanswered calls.
+	WaitingCount int
+	// Allocations has the duration of each completed allocation, which many calls may share.
+	Allocations measure.Histogram
+}
+
+// GetStatistics returns the current gauges and counters.
+func (c *Client) GetStatistics() Statistics {
+	statistics := Statistics{
+		Epoch: c.epoch, KnownRevision: c.knownRevision, SuspectedCount: c.suspected.countMembers(),
+		WaitingCount: len(c.waiters), Allocations: c.durations,
+	}
+	for _, a := range c.active {
+		statistics.WaitingCount += len(a.waiters)
+	}
+	return statistics
+}
