@@ -35,6 +35,13 @@ const (
 	// releaseDelay is how long the source keeps its copy while the destination has not activated.
 	releaseDelay = 10 * time.Second
 
+	// The source is fenced once the destination's lag, which adds to the pause, is at most
+	// minAllowedLag. The limit rises by allowedLagStep with each poll, so that slow shards finish too.
+	minAllowedLag   = 15 * time.Millisecond
+	allowedLagStep  = 500 * time.Microsecond
+	maxAllowedLag   = time.Second
+	lagPollInterval = 10 * time.Millisecond
+
 	minCopyPollInterval = 2 * time.Millisecond
 	maxCopyPollInterval = 200 * time.Millisecond
 	retryInterval       = 100 * time.Millisecond
@@ -143,6 +150,7 @@ func (c *controller) copySpan(task *eventloop.Task, move cluster.Move) *moveFail
 
 func (c *controller) waitUntilCaughtUp(task *eventloop.Task, move cluster.Move) *moveFailure {
 	progressTime, timeout := c.loop.GetTime(), stallTimeout+maxChunkBytes*time.Second/time.Duration(c.MoveBytesPerSecond)
+	allowedLag := minAllowedLag
 	for interval := minCopyPollInterval; ; interval = min(interval*3/2, maxCopyPollInterval) {
 		destination, failure := c.callMoveStep(task, move, move.Destination, wire.StepReceive, 0, unreachableTimeout)
 		if failure != nil {
@@ -151,8 +159,11 @@ func (c *controller) waitUntilCaughtUp(task *eventloop.Task, move cluster.Move) 
 		if c.recordProgress(move, destination) {
 			progressTime = c.loop.GetTime()
 		}
-		if destination.IsCaughtUp {
-			return nil
+		if destination.Lag > 0 {
+			if destination.Lag <= allowedLag {
+				return nil
+			}
+			interval, allowedLag = lagPollInterval, min(allowedLag+allowedLagStep, maxAllowedLag)
 		}
 		if c.loop.GetTime()-progressTime > timeout {
 			return &moveFailure{move.Destination, move.ID, fmt.Sprintf("copied nothing for %v", timeout.Round(time.Second))}

@@ -235,12 +235,19 @@ func appendBlockKey(buffer []byte, start string) []byte {
 	return append(append(buffer, tableBlocks), start...)
 }
 
+// shouldDeferPages reports whether b is receiving imported history. That arrives in key order, so
+// paging it would rewrite all pages of b for every chunk.
+func (w *Writer) shouldDeferPages(b *block) bool {
+	return w.hasHistory && len(b.recent) < 2*w.store.blockKeyCount &&
+		slices.ContainsFunc(b.recent, func(delta countDelta) bool { return delta.revision <= b.newestPage })
+}
+
 // writeBlocks adds the dirty blocks to the batch.
 func (w *Writer) writeBlocks() error {
 	d := &w.store.blocks
 	pageSize := min(maxPageDeltaCount, w.store.blockKeyCount)
 	for _, b := range d.dirty {
-		if len(b.recent) >= pageSize {
+		if len(b.recent) >= pageSize && !w.shouldDeferPages(b) {
 			if err := w.writePages(b, pageSize); err != nil {
 				return err
 			}

@@ -128,7 +128,7 @@ func (s *Store) ReadChanges(request *wire.ChangesRequest, through wire.Revision)
 		}
 		previous, err := versions.copyPrevious(key, &values)
 		reply.Events = append(reply.Events, wire.Event{Current: current.KeyValue, Previous: previous})
-		return getItemSize(&current.KeyValue) + getItemSize(&previous), err
+		return GetItemSize(&current.KeyValue) + GetItemSize(&previous), err
 	}
 	if isKey {
 		reply.Through, err = visitKey(&v, query)

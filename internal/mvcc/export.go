@@ -30,6 +30,9 @@ func (m *Chunk) Code(c *wire.Codec) {
 // Export returns the next chunk of the retained versions of span at or below through, and of its
 // marks. A nil cursor starts, and a nil next ends. The cursor is valid on any replica while
 // discarding is suspended. A chunk may be empty, and may exceed maxBytes by one item.
+//
+// through may rise between calls if the caller exports the changes of GetExportedSpan up to the new
+// value first.
 func (s *Store) Export(span keyspace.Span, cursor []byte, through wire.Revision, maxBytes int) (chunk *Chunk, next []byte, err error) {
 	v := view{db: s.db}
 	defer v.close(&err)
@@ -51,6 +54,21 @@ func (s *Store) Export(span keyspace.Span, cursor []byte, through wire.Revision,
 		err = fmt.Errorf("export cursor %q did not come from Export", cursor)
 	}
 	return chunk, next, err
+}
+
+// GetExportedSpan returns the part of span that Export does not visit from cursor on. isFound is
+// false if that part is empty.
+func GetExportedSpan(span keyspace.Span, cursor []byte) (exported keyspace.Span, isFound bool) {
+	if len(cursor) == 0 || cursor[0] != tableVersions {
+		return exported, false
+	}
+	prefix := cursor[:splitKey(cursor)]
+	exported = keyspace.Span{Start: decodePrefix(prefix), End: span.End}
+	if len(prefix) < len(cursor) {
+		// The newer versions of the cursor's key are still to be visited.
+		exported.Start = keyspace.NewKeySpan(exported.Start).End
+	}
+	return exported, !exported.IsEmpty()
 }
 
 func exportMarks(v *view, chunk *Chunk, start string, maxBytes int) (next []byte, err error) {
@@ -79,7 +97,10 @@ func exportVersions(v *view, chunk *Chunk, cursor []byte, through wire.Revision,
 	var loader valueLoader
 	byteCount := 0
 	for versions.SeekLT(cursor); versions.Valid(); versions.Prev() {
+		position := versions.Key()
 		if versions.getRevision() > through {
+			// The rest of the key is above through too, so the cursor passes the whole key.
+			position = versions.getPrefix()
 			byteCount += itemOverhead
 		} else {
 			version, err := loader.addVersion(versions, len(chunk.Versions))
@@ -90,7 +111,7 @@ func exportVersions(v *view, chunk *Chunk, cursor []byte, through wire.Revision,
 			byteCount += itemOverhead + len(version.Key) + versions.getValueSize()
 		}
 		if byteCount >= maxBytes {
-			next = append(next, versions.Key()...)
+			next = append(next, position...)
 			break
 		}
 	}
@@ -128,7 +149,7 @@ func (s *Store) ExportChanges(span keyspace.Span, after, through wire.Revision, 
 	query.visit = func(key string, revision wire.Revision) (int, error) {
 		version, err := versions.copyChange(key, revision, &values)
 		chunk.Versions = append(chunk.Versions, version)
-		return getItemSize(&version.KeyValue), err
+		return GetItemSize(&version.KeyValue), err
 	}
 	reached, err = s.visitLog(&v, &stored, query)
 	return chunk, reached, err

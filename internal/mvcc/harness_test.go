@@ -98,11 +98,13 @@ func (s *testStore) discardAll(revision wire.Revision, limit int, elapsed time.D
 	}
 }
 
-// importChunk imports chunk through its encoding.
-func (s *testStore) importChunk(chunk *Chunk) {
+func (s *testStore) importChunk(chunk *Chunk) { s.importWithRecent(chunk, maxRevision) }
+
+// importWithRecent imports chunk through its encoding.
+func (s *testStore) importWithRecent(chunk *Chunk, recentAfter wire.Revision) {
 	var decoded Chunk
 	require.NoError(s.t, wire.Decode(wire.Append(nil, chunk), &decoded))
-	s.runWriter(func(w *Writer) error { return w.Import(&decoded) })
+	s.runWriter(func(w *Writer) error { return w.ImportWithRecent(&decoded, recentAfter) })
 }
 
 // dumpRecords returns the records of keys.

@@ -68,9 +68,11 @@ func (m *modelShard) clearSpan(span keyspace.Span) {
 	m.hasCoarseMarks = true
 }
 
-func (m *modelShard) importChunk(chunk *Chunk) {
+func (m *modelShard) importChunk(chunk *Chunk) { m.importWithRecent(chunk, maxRevision) }
+
+func (m *modelShard) importWithRecent(chunk *Chunk, recentAfter wire.Revision) {
 	for _, replica := range m.replicas {
-		replica.importChunk(chunk)
+		replica.importWithRecent(chunk, recentAfter)
 	}
 	m.compactRevision = max(m.compactRevision, chunk.CompactRevision)
 }
@@ -180,20 +182,29 @@ func (m *model) copySpan(t *rapid.T) {
 	through := drawRevision(t, min(source.compactRevision, m.revision), m.revision)
 	maxBytes := rapid.IntRange(0, 2000).Draw(t, "maxBytes")
 	destination.clearSpan(span)
+	copyTail := func(tail keyspace.Span, target wire.Revision) {
+		for through < target {
+			chunk, reached, err := source.replicas[0].ExportChanges(tail, through, target, maxBytes)
+			require.NoError(t, err)
+			require.Greater(t, reached, through)
+			destination.importWithRecent(chunk, through)
+			through = reached
+		}
+	}
 	var cursor []byte
 	for step := 0; step == 0 || cursor != nil; step++ {
+		// The scan's revision rises between chunks, as it does while the source takes writes.
+		recentAfter, target := through, min(through+wire.Revision(rapid.IntRange(0, 3).Draw(t, "advance")), m.revision)
+		if exported, isFound := GetExportedSpan(span, cursor); isFound {
+			copyTail(exported, target)
+		}
+		through = target
 		chunk, next, err := source.replicas[step%2].Export(span, cursor, through, maxBytes)
 		require.NoError(t, err)
-		destination.importChunk(chunk)
+		destination.importWithRecent(chunk, recentAfter)
 		cursor = next
 	}
-	for through < m.revision {
-		chunk, reached, err := source.replicas[0].ExportChanges(span, through, m.revision, maxBytes)
-		require.NoError(t, err)
-		require.Greater(t, reached, through)
-		destination.importChunk(chunk)
-		through = reached
-	}
+	copyTail(span, m.revision)
 	for key, versions := range source.history {
 		if span.ContainsKey(key) {
 			destination.history[key] = slices.Clone(versions)

@@ -14,7 +14,8 @@ const itemOverhead = 32
 // pointOptions are the options of an iterator that only calls seekVersion, which needs no bounds.
 var pointOptions = pebble.IterOptions{UseL6Filters: true}
 
-func getItemSize(version *wire.KeyValue) int {
+// GetItemSize returns the size that a version counts toward the byte limit of a page or a chunk.
+func GetItemSize(version *wire.KeyValue) int {
 	return itemOverhead + len(version.Key) + len(version.Value)
 }
 

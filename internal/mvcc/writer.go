@@ -60,6 +60,10 @@ type Writer struct {
 	isStateDirty     bool
 	isImport         bool
 	isClear          bool
+	// recentAfter is the argument of ImportWithRecent. hasHistory reports an imported version at or
+	// below it.
+	recentAfter wire.Revision
+	hasHistory  bool
 }
 
 // NewWriter returns a Writer for batch, which may already hold keys of other layers. The caller
@@ -169,11 +173,12 @@ func (w *Writer) Append(version wire.StoredVersion, previous wire.KeyValue) erro
 		}
 	}
 	w.addVersion(&version, &w.lookup)
+	w.indexDeadline(&version.KeyValue, &w.lookup.KeyValue)
 	w.logAppend(&version.KeyValue, &w.lookup.KeyValue)
 	return w.finishCall(nil)
 }
 
-// addVersion updates everything but the change log.
+// addVersion updates everything but the change log and the deadline index.
 func (w *Writer) addVersion(version *wire.StoredVersion, previous *latestVersion) {
 	if !version.IsLive() {
 		version.KeyValue = wire.KeyValue{Key: version.Key, ModRevision: version.ModRevision}
@@ -187,7 +192,6 @@ func (w *Writer) addVersion(version *wire.StoredVersion, previous *latestVersion
 	_ = w.setError(operation.Finish())
 
 	w.countChange(&version.KeyValue, previous)
-	w.indexDeadline(&version.KeyValue, &previous.KeyValue)
 	index, isPending := w.latest[version.Key]
 	if !isPending {
 		index = -1
@@ -281,7 +285,7 @@ func (w *Writer) updateCache() {
 		}
 		delete(w.latest, version.Key)
 		cached := w.store.newCacheKey(version.Key)
-		if w.isImport {
+		if w.isImport && version.ModRevision <= w.recentAfter {
 			// A bulk copy must not evict the keys that are in use.
 			version = nil
 		}

@@ -38,6 +38,8 @@ type applyResult struct {
 	// events is complete only if hasEvents is true.
 	events    []wire.Event
 	hasEvents bool
+	// movingVersions are the versions that the entry added to the span of an outgoing move.
+	movingVersions []wire.StoredVersion
 	// hasNewOwnership makes the entry store the ownership record.
 	hasNewOwnership bool
 	// hasGarbage is true if the entry deleted history.
@@ -155,7 +157,11 @@ func (a *applier) applyWrite(writer *mvcc.Writer, write *orderedWrite, reply *wi
 	if result.hasEvents {
 		result.events = append(result.events, wire.Event{Current: current, Previous: previous})
 	}
-	return writer.Append(wire.StoredVersion{KeyValue: current, Request: write.Request}, previous)
+	version := wire.StoredVersion{KeyValue: current, Request: write.Request}
+	if move := &a.state.Move; move.IsSource && move.Span.ContainsKey(write.Key) {
+		result.movingVersions = append(result.movingVersions, version)
+	}
+	return writer.Append(version, previous)
 }
 
 // resolveRetry answers a write whose earlier attempt has applied, or may have without leaving a trace.

@@ -98,10 +98,11 @@ func (m *importCommand) apply(a *applier, writer *mvcc.Writer, result *applyResu
 		result.status = wire.StatusNotOwner
 		return nil
 	}
+	recentAfter := move.Progress.getRevision()
 	move.Progress, result.hasNewOwnership = m.Progress, true
 	move.Progress.Cursor = bytes.Clone(m.Progress.Cursor)
 	shiftDeadlines(m.Chunk.Versions, a.state.Elapsed)
-	return writer.Import(&m.Chunk)
+	return writer.ImportWithRecent(&m.Chunk, recentAfter)
 }
 
 // shiftDeadlines converts between deadlines and remaining TTLs. An overdue version stays due.

@@ -24,12 +24,10 @@ type leader struct {
 	sessions        map[uint64]*session
 	followerDemands []followerDemand
 	tasks           []*eventloop.Task
-	// stateChanges is broadcast after each entry that changes ownership, and copyWakes when the
-	// copy of an incoming move should run without delay.
-	stateChanges, copyWakes eventloop.Signal
-	// caughtUpTime is when the incoming move caughtUpMove last had little lag.
-	caughtUpMove wire.MoveID
-	caughtUpTime time.Duration
+	// stateChanges is broadcast after each entry that changes ownership.
+	stateChanges eventloop.Signal
+	copier       copierState
+	outgoing     outgoingMove
 
 	roundState
 	backgroundState

@@ -59,6 +59,7 @@ func (r *replica) OnApplied(entry replication.Entry, outcome any) {
 	}
 	r.publishEvents(result)
 	if r.leader != nil {
+		r.leader.outgoing.recordEntry(result, len(entry.Data))
 		r.leader.finishProposal(entry, result)
 	}
 }

@@ -89,6 +89,8 @@ func (l *leader) admitWrite(write *wire.Write) wire.Status {
 		// A retry must learn whether its earlier attempt applied, and API servers compact only
 		// after writing CompactionKey.
 		return wire.StatusNoSpace
+	case l.outgoing.move != 0 && l.state.Move.Span.ContainsKey(write.Key) && !l.outgoing.admitWrite(l.loop.GetTime(), getWriteSize(write)):
+		return wire.StatusBusy
 	default:
 		return wire.StatusOK
 	}

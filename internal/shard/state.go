@@ -51,14 +51,14 @@ func (m *ownedSpan) Code(c *wire.Codec) {
 	wire.CodeInt(c, &m.RoutingVersion)
 }
 
-// copyProgress is the position of an incoming move. The copy first covers all versions through
-// Base in key order, and then tails the source in revision order.
+// copyProgress is the position of an incoming move. During the scan, the keys that Cursor has
+// passed are complete through Base. After it, the whole span is complete through Through.
 type copyProgress struct {
 	// ChunkCount makes each import entry valid only directly after its predecessor.
 	ChunkCount uint64
 	Base       wire.Revision
 	Cursor     []byte
-	// Through is zero until the first phase is complete.
+	// Through is zero until the scan is complete.
 	Through   wire.Revision
 	ByteCount int64
 }
@@ -71,6 +71,9 @@ func (m *copyProgress) Code(c *wire.Codec) {
 	wire.CodeInt(c, &m.Through)
 	wire.CodeInt(c, &m.ByteCount)
 }
+
+// getRevision returns a revision at or above every copied version.
+func (m *copyProgress) getRevision() wire.Revision { return max(m.Base, m.Through) }
 
 // activeMove is the one move that the shard takes part in. Its ID is zero if there is none.
 type activeMove struct {

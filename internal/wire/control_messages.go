@@ -37,7 +37,7 @@ type MoveRequest struct {
 	Move   MoveID
 	Span   keyspace.Span
 	Source ShardID
-	// BytesPerSecond throttles the copy of StepReceive, but not the tail. Zero means no limit.
+	// BytesPerSecond throttles the copy of StepReceive, not counting new writes. Zero means no limit.
 	BytesPerSecond int64
 	// Fence belongs to StepConfirm.
 	Fence Revision
@@ -68,8 +68,9 @@ type MoveReply struct {
 	IsFinished bool
 	// Fence is the source's fence revision, or zero.
 	Fence Revision
-	// IsCaughtUp reports that the destination's lag is small enough to fence.
-	IsCaughtUp  bool
+	// Lag bounds how far the destination is behind the source. It is zero until the destination's
+	// leader has caught up once.
+	Lag         time.Duration
 	CopiedBytes int64
 }
 
@@ -78,7 +79,7 @@ func (m *MoveReply) Code(c *Codec) {
 	m.Header.Code(c)
 	c.CodeBool(&m.IsFinished)
 	CodeInt(c, &m.Fence)
-	c.CodeBool(&m.IsCaughtUp)
+	CodeInt(c, &m.Lag)
 	CodeInt(c, &m.CopiedBytes)
 }
 
@@ -106,6 +107,7 @@ func (m *ReconfigureRequest) Code(c *Codec) {
 func (*ReconfigureRequest) GetKind() Kind { return 22 }
 
 // TransferRequest asks the leader to hand leadership to the voter on Node, if that is caught up.
+// That voter also accepts the request, and passes it on for a caller that cannot reach the leader.
 type TransferRequest struct {
 	Target
 	Node NodeID

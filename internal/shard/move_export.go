@@ -1,0 +1,208 @@
+package shard
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/keyspace"
+	"github.com/rovana-cloud/kshard/internal/mvcc"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+// A move scans its span once, from the last key to the first, and follows the writes meanwhile.
+// Each chunk covers the span's writes since the preceding chunk:
+//
+//   - it holds those to the keys that the scan has passed, which is the tail;
+//   - it extends the scan by the size of the others, plus scanBytes.
+//
+// What remains to be copied therefore shrinks by scanBytes per chunk at any write rate, and the
+// tail stays recent enough to come from memory.
+const (
+	// scanBytes keeps each import entry short, since it delays the destination's own writes.
+	scanBytes = 256 << 10
+	// maxTailBytes bounds the writes that one chunk covers.
+	maxTailBytes = 2 << 20
+)
+
+// exportRequest asks the source's leader for the chunk that follows Progress.
+type exportRequest struct {
+	wire.Target
+	Move     wire.MoveID
+	Progress copyProgress
+}
+
+// Code implements wire.Coder.
+func (m *exportRequest) Code(c *wire.Codec) {
+	wire.CodeInt(c, &m.Shard)
+	wire.CodeInt(c, &m.Move)
+	m.Progress.Code(c)
+}
+
+// GetKind implements wire.Message.
+func (*exportRequest) GetKind() wire.Kind { return 32 }
+
+// exportReply holds a chunk whose deadlines are remaining TTLs.
+type exportReply struct {
+	wire.Header
+	Chunk    mvcc.Chunk
+	Progress copyProgress
+	// IsLast reports that the chunk completes the span through the source's last revision.
+	IsLast bool
+	Fence  wire.Revision
+	// ThrottledBytes is the part of the chunk that does not make up for new writes.
+	ThrottledBytes int64
+}
+
+// Code implements wire.Coder.
+func (m *exportReply) Code(c *wire.Codec) {
+	m.Header.Code(c)
+	m.Chunk.Code(c)
+	m.Progress.Code(c)
+	c.CodeBool(&m.IsLast)
+	wire.CodeInt(c, &m.Fence)
+	wire.CodeInt(c, &m.ThrottledBytes)
+}
+
+// GetKind implements wire.Message.
+func (*exportReply) GetKind() wire.Kind { return 33 }
+
+// MarkBulk implements wire.BulkMessage.
+func (*exportReply) MarkBulk() {}
+
+// chunkExport builds one reply.
+type chunkExport struct {
+	exportReply
+	span         keyspace.Span
+	lastRevision wire.Revision
+	// tailSpan is the part of span that the scan has passed. It is valid if hasTail is set.
+	tailSpan keyspace.Span
+	hasTail  bool
+	// reached is the revision through which Chunk holds the tail.
+	reached wire.Revision
+	// growthBytes is the size of the covered writes outside tailSpan.
+	growthBytes int
+}
+
+// handleExport needs no check after its read: once the move ends, nothing uses the reply.
+func (l *leader) handleExport(caller eventloop.Caller, request *exportRequest) {
+	source := l.state
+	if source.Move.ID != request.Move || !source.Move.IsSource || source.LastRevision < request.Progress.getRevision() {
+		l.refuse(caller, wire.StatusNotOwner)
+		return
+	}
+	export := newChunkExport(&source, request.Progress)
+	if l.outgoing.move != request.Move {
+		l.outgoing = outgoingMove{move: request.Move, after: source.LastRevision, caughtUpTime: l.loop.GetTime()}
+	}
+	isBuffered := export.readBufferedTail(&l.outgoing)
+	reply := func() {
+		l.outgoing.recordExport(l.loop.GetTime(), export.reached == source.LastRevision)
+		export.Header = l.group.GetHeader(wire.StatusOK)
+		export.finishReply()
+		shiftDeadlines(export.Chunk.Versions, -source.Elapsed)
+		l.loop.Reply(caller, &export.exportReply)
+	}
+	if isBuffered && request.Progress.Through != 0 {
+		reply()
+		return
+	}
+	var isCompacted bool
+	l.readInBackground(func() (err error) {
+		if !isBuffered {
+			err = export.readStoredTail(l.store)
+		}
+		if err == nil && export.Progress.Through == 0 {
+			err = export.continueScan(l.store)
+		}
+		// Discarding resumes if the move ends while this read waits. That is no storage error.
+		if isCompacted = errors.Is(err, mvcc.ErrCompacted); isCompacted {
+			return nil
+		}
+		return err
+	}, func(isValid bool) {
+		if isValid && !isCompacted {
+			reply()
+		} else {
+			l.refuse(caller, wire.StatusBusy)
+		}
+	})
+}
+
+func newChunkExport(source *state, progress copyProgress) *chunkExport {
+	e := &chunkExport{span: source.Move.Span, lastRevision: source.LastRevision, tailSpan: source.Move.Span, hasTail: true}
+	e.Progress, e.Fence = progress, source.Move.Fence
+	if progress.Through == 0 {
+		e.tailSpan, e.hasTail = mvcc.GetExportedSpan(e.span, progress.Cursor)
+	}
+	return e
+}
+
+// readBufferedTail reports false if the tail must be read from the store.
+func (e *chunkExport) readBufferedTail(outgoing *outgoingMove) bool {
+	if !e.hasTail {
+		e.reached = e.lastRevision
+		return true
+	}
+	after := e.Progress.getRevision()
+	if outgoing.dropChanges(after); after < outgoing.after {
+		return false
+	}
+	e.reached = outgoing.visitChanges(after, e.lastRevision, func(version *wire.StoredVersion) {
+		if e.tailSpan.ContainsKey(version.Key) {
+			e.Chunk.Versions = append(e.Chunk.Versions, *version)
+		} else {
+			e.growthBytes += mvcc.GetItemSize(&version.KeyValue)
+		}
+	})
+	return true
+}
+
+func (e *chunkExport) readStoredTail(store *mvcc.Store) error {
+	chunk, reached, err := store.ExportChanges(e.tailSpan, e.Progress.getRevision(), e.lastRevision, maxTailBytes)
+	if err == nil {
+		e.Chunk.Versions, e.reached = chunk.Versions, reached
+	}
+	return err
+}
+
+// continueScan gains on the writers only if the tail is complete, which has priority.
+func (e *chunkExport) continueScan(store *mvcc.Store) error {
+	maxBytes := e.growthBytes
+	if e.reached == e.lastRevision {
+		maxBytes += scanBytes
+	}
+	if e.Progress.Base = e.reached; maxBytes == 0 {
+		return nil
+	}
+	chunk, cursor, err := store.Export(e.span, e.Progress.Cursor, e.reached, maxBytes)
+	if err != nil {
+		return err
+	}
+	e.ThrottledBytes = max(sumVersionBytes(chunk.Versions)-int64(e.growthBytes), 0)
+	chunk.Versions = slices.Concat(chunk.Versions, e.Chunk.Versions)
+	if e.Chunk, e.Progress.Cursor = *chunk, cursor; cursor == nil {
+		e.Progress.Through = e.reached
+	}
+	return nil
+}
+
+func (e *chunkExport) finishReply() {
+	if e.Progress.Through != 0 {
+		e.Progress.Through = e.reached
+	}
+	e.Progress.ByteCount += sumVersionBytes(e.Chunk.Versions)
+	e.IsLast = e.Progress.Through == e.lastRevision
+}
+
+func sumVersionBytes(versions []wire.StoredVersion) (byteCount int64) {
+	for index := range versions {
+		byteCount += int64(mvcc.GetItemSize(&versions[index].KeyValue))
+	}
+	return byteCount
+}
+
+func init() {
+	wire.Register[exportRequest]()
+	wire.Register[exportReply]()
+}
