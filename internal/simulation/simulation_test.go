@@ -23,9 +23,8 @@ func requireNoViolations(t *testing.T, result *Result) {
 }
 
 func TestSeeds(t *testing.T) {
-	const fullSeedCount = 300
-	counts, seedCount := map[string]int{}, scaleSeedCount(fullSeedCount)
-	RunSeeds(Options{Seed: 1}, seedCount, runtime.GOMAXPROCS(0), func(result *Result) bool {
+	counts := map[string]int{}
+	RunSeeds(Options{Seed: 1}, scaleSeedCount(300), runtime.GOMAXPROCS(0), func(result *Result) bool {
 		for name, count := range result.Counts {
 			counts[name] += count
 		}
@@ -35,13 +34,28 @@ func TestSeeds(t *testing.T) {
 		"answer: conflict", "answer: progress", "answer: compacted", "answer: expired watch", "moves cancelled",
 		"log: moved a span", "log: fetched snapshot", "log: deleted replica", "log: sequencer epoch opened",
 	}
-	if seedCount == fullSeedCount {
-		for _, name := range ListFaults() {
-			expected = append(expected, "fault: "+name)
-		}
-	}
 	for _, name := range expected {
 		assert.Positive(t, counts[name], "count of %q", name)
+	}
+}
+
+// Some faults need a certain topology, so a seed may pass without them.
+func TestEachFaultOccurs(t *testing.T) {
+	if isRaceEnabled {
+		t.Skip("TestSeeds covers the same code with the race detector")
+	}
+	const maxSeedCount = 50
+	for _, name := range ListFaults() {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			hasOccurred := false
+			for seed := uint64(1); seed <= maxSeedCount && !hasOccurred; seed++ {
+				result := Run(Options{Seed: seed, Fault: name})
+				requireNoViolations(t, result)
+				hasOccurred = result.Counts["fault: "+name] > 0
+			}
+			require.True(t, hasOccurred)
+		})
 	}
 }
 
