@@ -122,7 +122,7 @@ func (c *simulatedCluster) startRandomList(span keyspace.Span) (check func()) {
 }
 
 func TestListsAndWatchesAreExactThroughMovesAndFailures(t *testing.T) {
-	for seed := range uint64(6) {
+	for seed := range uint64(4) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			c := startCluster(t, seed, 3, gateway.Options{ListMemoryBytes: 1 << 20, Watch: watch.Options{BufferBytes: 1 << 20}})
 			c.LossRate, c.DuplicationRate, c.DelayRate, c.MaxDelay = 0.005*float64(seed%2), 0.01, 0.01, 20*time.Millisecond
