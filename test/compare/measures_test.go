@@ -3,14 +3,12 @@ package compare
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/bench/workload"
 )
-
-// rateStep is the factor between the rates that the search tries.
-const rateStep = 1.15
 
 // figures maps the name of a result to its value.
 type figures map[string]float64
@@ -28,6 +26,10 @@ var measures = map[string]func(*testing.B, *system) figures{
 			result[operation+" p99.9 ms"] = report.Operations[operation].P999
 		}
 		return result
+	},
+	"curve": func(b *testing.B, s *system) figures {
+		s.printCurve(b)
+		return nil
 	},
 	"idle": func(b *testing.B, s *system) figures {
 		report := s.runReferenceMix(b, 140)
@@ -67,40 +69,15 @@ func (s *system) measureRatePerCore(b *testing.B, operation string, config workl
 	return figures{operation + "s/s": rate, operation + "s/s per core": rate / report.ServerCores}
 }
 
-// runReferenceMix applies rate operations per second, six reads to one write.
-func (s *system) runReferenceMix(b *testing.B, rate float64) *workload.Report {
-	config := s.newConfig()
-	config.ReadRate, config.WriteRate = rate*6/7, rate/7
-	return s.runTrial(b, fmt.Sprintf("mix at %.0f/s", rate), config)
-}
-
-// searchPeakRate steps from peakRate until the SLO verdict changes, sets peakRate to the highest
-// rate that met the SLO, and returns that trial.
-func (s *system) searchPeakRate(b *testing.B) *workload.Report {
-	report := s.runReferenceMix(b, s.peakRate)
-	for report.SLOMet {
-		next := s.runReferenceMix(b, s.peakRate*rateStep)
-		if !next.SLOMet {
-			return report
-		}
-		report, s.peakRate = next, s.peakRate*rateStep
-	}
-	for !report.SLOMet {
-		s.peakRate /= rateStep
-		require.Greater(b, s.peakRate, 500.0, "%s meets the SLO at no rate", s.name)
-		report = s.runReferenceMix(b, s.peakRate)
-	}
-	return report
-}
-
 // runTrial fails the benchmark unless every answer was right.
 func (s *system) runTrial(b *testing.B, label string, config workload.Config) *workload.Report {
+	startTime := time.Now()
 	report, err := workload.Run(b.Context(), config)
 	require.NoError(b, err)
 	require.NoError(b, report.Verify(), "%s\n%s", s.name, report)
 	operations := report.Operations
-	fmt.Printf("trial %s %s: p99 %.1f/%.1f/%.1f ms, %.2f cores, lag %.1f ms, SLO %t\n", s.name, label,
+	fmt.Printf("trial %s %s: p99 %.1f/%.1f/%.1f ms, %.2f cores, lag %.1f ms, SLO %t, %.0f s\n", s.name, label,
 		operations[workload.Read].P99, operations[workload.Write].P99, operations[workload.WriteToWatcher].P99,
-		report.ServerCores, report.SchedulingLag.P99, report.SLOMet)
+		report.ServerCores, report.SchedulingLag.P99, report.SLOMet, time.Since(startTime).Seconds())
 	return report
 }

@@ -3,20 +3,16 @@ package compare
 import (
 	"fmt"
 	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rovana-cloud/kshard/internal/bench/dataset"
 	"github.com/rovana-cloud/kshard/internal/bench/metrics"
 	"github.com/rovana-cloud/kshard/internal/bench/workload"
 	"github.com/rovana-cloud/kshard/test/harness"
 )
-
-const etcdMemberCount = 3
 
 // system is a running store under comparison.
 type system struct {
@@ -27,12 +23,14 @@ type system struct {
 	isKshard  bool
 	// peakRate is the last result of the rate search, and the start of the next.
 	peakRate float64
+	// missCounts holds the number of trials of the current search that missed the SLO, by getRateKey.
+	missCounts map[string]int
 }
 
 // startSystem starts "etcd", "etcd-split", "kshard", or "NAME=PATH" for another kshard binary.
 func startSystem(b *testing.B, specification string) *system {
 	name, binary, hasBinary := strings.Cut(specification, "=")
-	s := &system{name: name, peakRate: *etcdRate}
+	s := &system{name: name, peakRate: *etcdRate, missCounts: map[string]int{}}
 	switch {
 	case hasBinary || name == "kshard":
 		s.startKshard(b, binary)
@@ -40,8 +38,8 @@ func startSystem(b *testing.B, specification string) *system {
 		s.endpoints = s.startEtcdCluster(b)
 	case name == "etcd-split":
 		s.endpoints = s.startEtcdCluster(b)
-		for _, types := range [][]string{{dataset.Events}, {dataset.Leases}, {dataset.Pods}} {
-			s.routes = append(s.routes, workload.Route{Types: types, Endpoints: s.startEtcdCluster(b)})
+		for types := range strings.SplitSeq(*etcdSplit, ",") {
+			s.routes = append(s.routes, workload.Route{Types: strings.Split(types, "+"), Endpoints: s.startEtcdCluster(b)})
 		}
 	default:
 		b.Fatalf("unknown system %q: expected etcd, etcd-split, kshard or NAME=PATH", specification)
@@ -59,34 +57,6 @@ func (s *system) startKshard(b *testing.B, binary string) {
 	for _, node := range cluster.GetStatus(b).Nodes {
 		s.pids = append(s.pids, node.PID)
 	}
-}
-
-// startEtcdCluster starts members that are tuned for throughput: rare garbage collections and Raft
-// snapshots, no quota in reach, and no logging of slow requests.
-func (s *system) startEtcdCluster(b *testing.B) (endpoints []string) {
-	firstPort := harness.ReservePorts(b, 2*etcdMemberCount)
-	formatURL := func(offset int) string { return "http://" + harness.FormatLoopbackAddress(firstPort+offset) }
-	var members []string
-	for index := range etcdMemberCount {
-		members = append(members, fmt.Sprintf("m%d=%s", index, formatURL(etcdMemberCount+index)))
-		endpoints = append(endpoints, harness.FormatLoopbackAddress(firstPort+index))
-	}
-	for index := range etcdMemberCount {
-		directory, clientURL, peerURL := b.TempDir(), formatURL(index), formatURL(etcdMemberCount+index)
-		argv := append(getLauncher(), "env", "GOGC=400", harness.FindProgram(b, "etcd"),
-			"--name", fmt.Sprint("m", index), "--data-dir", filepath.Join(directory, "data"), "--initial-cluster", strings.Join(members, ","),
-			"--listen-client-urls", clientURL, "--advertise-client-urls", clientURL,
-			"--listen-peer-urls", peerURL, "--initial-advertise-peer-urls", peerURL,
-			"--quota-backend-bytes", "68719476736", "--snapshot-count", "100000", "--log-level", "error",
-			"--warning-apply-duration", "1m", "--warning-unary-request-duration", "1m")
-		s.pids = append(s.pids, harness.StartProcess(b, filepath.Join(directory, "etcd.log"), argv...).GetPID())
-	}
-	client := harness.NewClient(b, endpoints)
-	harness.WaitUntil(b, "etcd has a leader", func() error {
-		_, err := client.Get(harness.NewContext(b), "health")
-		return err
-	})
-	return endpoints
 }
 
 // newConfig returns the reference load, without rates. etcd never compacts, which favours it: its
