@@ -14,22 +14,20 @@ import (
 // Each chunk covers the span's writes since the preceding chunk:
 //
 //   - it holds those to the keys that the scan has passed, which is the tail;
-//   - it extends the scan by the size of the others, plus scanBytes.
+//   - it extends the scan by the size of the others, plus the request's ScanBytes.
 //
-// What remains to be copied therefore shrinks by scanBytes per chunk at any write rate, and the
+// What remains to be copied therefore shrinks by ScanBytes per chunk at any write rate, and the
 // tail stays recent enough to come from memory.
-const (
-	// scanBytes keeps each import entry short, since it delays the destination's own writes.
-	scanBytes = 256 << 10
-	// maxTailBytes bounds the writes that one chunk covers.
-	maxTailBytes = 2 << 20
-)
+
+// maxTailBytes bounds the writes that one chunk covers.
+const maxTailBytes = 2 << 20
 
 // exportRequest asks the source's leader for the chunk that follows Progress.
 type exportRequest struct {
 	wire.Target
-	Move     wire.MoveID
-	Progress copyProgress
+	Move      wire.MoveID
+	Progress  copyProgress
+	ScanBytes int
 }
 
 // Code implements wire.Coder.
@@ -37,6 +35,7 @@ func (m *exportRequest) Code(c *wire.Codec) {
 	wire.CodeInt(c, &m.Shard)
 	wire.CodeInt(c, &m.Move)
 	m.Progress.Code(c)
+	wire.CodeInt(c, &m.ScanBytes)
 }
 
 // GetKind implements wire.Message.
@@ -113,7 +112,7 @@ func (l *leader) handleExport(caller eventloop.Caller, request *exportRequest) {
 			err = export.readStoredTail(l.store)
 		}
 		if err == nil && export.Progress.Through == 0 {
-			err = export.continueScan(l.store)
+			err = export.continueScan(l.store, request.ScanBytes)
 		}
 		// Discarding resumes if the move ends while this read waits. That is no storage error.
 		if isCompacted = errors.Is(err, mvcc.ErrCompacted); isCompacted {
@@ -167,12 +166,12 @@ func (e *chunkExport) readStoredTail(store *mvcc.Store) error {
 }
 
 // continueScan gains on the writers only if the tail is complete, which has priority.
-func (e *chunkExport) continueScan(store *mvcc.Store) error {
+func (e *chunkExport) continueScan(store *mvcc.Store, scanBytes int) error {
 	maxBytes := e.growthBytes
 	if e.reached == e.lastRevision {
 		maxBytes += scanBytes
 	}
-	if e.Progress.Base = e.reached; maxBytes == 0 {
+	if e.Progress.Base = e.reached; maxBytes <= 0 {
 		return nil
 	}
 	chunk, cursor, err := store.Export(e.span, e.Progress.Cursor, e.reached, maxBytes)

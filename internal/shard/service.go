@@ -31,6 +31,11 @@ type Options struct {
 	ScanConcurrency int
 	// BlockKeyCount is passed to the store. Zero selects its default.
 	BlockKeyCount int
+	// MoveChunkBytes is the size of the scanned part of each chunk of a move, and PageBytes that of
+	// each page of a scan or of history. Zero selects the defaults. Small values let a simulation
+	// split little data into many parts.
+	MoveChunkBytes int
+	PageBytes      int64
 }
 
 // Service serves the shard protocol for all replicas of a node.
