@@ -9,6 +9,10 @@ import (
 
 const (
 	exportTimeout = 2 * time.Second
+	// A chunk advances the scan by what the throttle allows in the time of one export, within these
+	// bounds. Small chunks are preferred, since an import delays the destination's own writes.
+	minScanBytes = 256 << 10
+	maxScanBytes = 1 << 20
 	// maxPendingChunkCount bounds the unapplied imports, behind which the destination's own writes wait.
 	maxPendingChunkCount = 3
 	// A copy that has caught up waits tailInterval after a chunk, and idleInterval after an empty one.
@@ -59,7 +63,7 @@ func (l *leader) runCopier(task *eventloop.Task) {
 
 // copySpan returns when the move ends or a chunk fails. Each export overlaps the preceding imports.
 func (l *leader) copySpan(task *eventloop.Task, move activeMove, window *importWindow) {
-	request := &exportRequest{Target: wire.Target{Shard: move.Source}, Move: move.ID, Progress: move.Progress}
+	request := &exportRequest{Target: wire.Target{Shard: move.Source}, Move: move.ID, Progress: move.Progress, ScanBytes: minScanBytes}
 	proposedThrough, nextTime := move.Progress.Through, l.loop.GetTime()
 	for window.waitForCount(task, maxPendingChunkCount-1) && l.state.Move.ID == move.ID && !l.group.IsNearFull() {
 		startTime := l.loop.GetTime()
@@ -67,6 +71,7 @@ func (l *leader) copySpan(task *eventloop.Task, move activeMove, window *importW
 		if !ok {
 			return
 		}
+		request.ScanBytes = int(min(max(float64(move.BytesPerSecond)*(l.loop.GetTime()-startTime).Seconds(), minScanBytes), maxScanBytes))
 		isLast := reply.IsLast
 		recordProgress := func() {
 			if isLast {
