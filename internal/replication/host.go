@@ -43,6 +43,8 @@ type Options struct {
 	MaxLogBytes int64
 	// SnapshotBytesPerSecond throttles each incoming snapshot. Zero selects 64 MiB/s.
 	SnapshotBytesPerSecond int64
+	// SnapshotChunkBytes is the size of each part of an outgoing snapshot. Zero selects 1 MiB.
+	SnapshotChunkBytes int
 }
 
 // Host owns the disk and the Raft groups of a node.
@@ -79,6 +81,7 @@ type Host struct {
 // NewHost opens the node's log. Its replicas open after the current batch of events.
 func NewHost(loop *eventloop.Loop, options Options) (*Host, error) {
 	options.SnapshotBytesPerSecond = cmp.Or(options.SnapshotBytesPerSecond, 64<<20)
+	options.SnapshotChunkBytes = cmp.Or(options.SnapshotChunkBytes, 1<<20)
 	options.DatabaseFS = cmp.Or(options.DatabaseFS, options.FS)
 	h := &Host{loop: loop, options: options}
 	h.writer.host, h.witness.host = h, h

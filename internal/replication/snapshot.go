@@ -18,7 +18,6 @@ import (
 // snapshot chunk by chunk into a new database, flushes it, and then presents it to its own raft.
 // One log write resets the log and switches the manifest to the new database.
 const (
-	chunkBytes      = 1 << 20
 	chunkTimeout    = 2 * time.Second
 	chunkRetryCount = 3
 	// offerTimeout and transferTimeout are the silence after which a leader gives up on a
@@ -114,7 +113,7 @@ func (g *Group) serveChunk(caller eventloop.Caller, request *chunkRequest) {
 	t.deadline = g.loop.GetTime() + transferTimeout
 	t.useCount++
 	reply := &chunkReply{}
-	g.host.useDatabase(t.database, func() error { return readChunk(t.snapshot, request.Cursor, reply) }, func(err error) {
+	g.host.useDatabase(t.database, func() error { return readChunk(t.snapshot, request.Cursor, g.host.options.SnapshotChunkBytes, reply) }, func(err error) {
 		if t.release(); err == nil {
 			g.loop.Reply(caller, reply)
 		}
@@ -127,7 +126,7 @@ func (g *Group) serveChunk(caller eventloop.Caller, request *chunkRequest) {
 // readChunk sends appliedKey last. The follower's database passes through several flushes, and
 // Pebble reopens at an earlier one if the end of its manifest is damaged. That state must not claim
 // the snapshot's index.
-func readChunk(snapshot *pebble.Snapshot, cursor []byte, reply *chunkReply) error {
+func readChunk(snapshot *pebble.Snapshot, cursor []byte, chunkBytes int, reply *chunkReply) error {
 	iterator, err := snapshot.NewIter(&pebble.IterOptions{LowerBound: cursor})
 	if err != nil {
 		return err

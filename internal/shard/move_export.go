@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -74,6 +75,8 @@ type chunkExport struct {
 	exportReply
 	span         keyspace.Span
 	lastRevision wire.Revision
+	// maxBytes bounds the scan step and the tail, each.
+	maxBytes int
 	// tailSpan is the part of span that the scan has passed. It is valid if hasTail is set.
 	tailSpan keyspace.Span
 	hasTail  bool
@@ -91,6 +94,7 @@ func (l *leader) handleExport(caller eventloop.Caller, request *exportRequest) {
 		return
 	}
 	export := newChunkExport(&source, request.Progress)
+	export.maxBytes = cmp.Or(l.service.options.MoveChunkBytes, maxTailBytes)
 	if l.outgoing.move != request.Move {
 		l.outgoing = outgoingMove{move: request.Move, after: source.LastRevision, caughtUpTime: l.loop.GetTime()}
 	}
@@ -147,7 +151,7 @@ func (e *chunkExport) readBufferedTail(outgoing *outgoingMove) bool {
 	if outgoing.dropChanges(after); after < outgoing.after {
 		return false
 	}
-	e.reached = outgoing.visitChanges(after, e.lastRevision, func(version *wire.StoredVersion) {
+	e.reached = outgoing.visitChanges(after, e.lastRevision, e.maxBytes, func(version *wire.StoredVersion) {
 		if e.tailSpan.ContainsKey(version.Key) {
 			e.Chunk.Versions = append(e.Chunk.Versions, *version)
 		} else {
@@ -158,7 +162,7 @@ func (e *chunkExport) readBufferedTail(outgoing *outgoingMove) bool {
 }
 
 func (e *chunkExport) readStoredTail(store *mvcc.Store) error {
-	chunk, reached, err := store.ExportChanges(e.tailSpan, e.Progress.getRevision(), e.lastRevision, maxTailBytes)
+	chunk, reached, err := store.ExportChanges(e.tailSpan, e.Progress.getRevision(), e.lastRevision, e.maxBytes)
 	if err == nil {
 		e.Chunk.Versions, e.reached = chunk.Versions, reached
 	}
@@ -169,7 +173,7 @@ func (e *chunkExport) readStoredTail(store *mvcc.Store) error {
 func (e *chunkExport) continueScan(store *mvcc.Store, scanBytes int) error {
 	maxBytes := e.growthBytes
 	if e.reached == e.lastRevision {
-		maxBytes += scanBytes
+		maxBytes += min(scanBytes, e.maxBytes)
 	}
 	if e.Progress.Base = e.reached; maxBytes <= 0 {
 		return nil

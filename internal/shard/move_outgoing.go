@@ -65,14 +65,14 @@ func (o *outgoingMove) dropChanges(through wire.Revision) {
 	}
 }
 
-// visitChanges visits about maxTailBytes of the buffered changes above after, and returns the
+// visitChanges visits about maxBytes of the buffered changes above after, and returns the
 // revision through which it visited all. lastRevision is the shard's last applied revision.
-func (o *outgoingMove) visitChanges(after, lastRevision wire.Revision, visit func(*wire.StoredVersion)) (reached wire.Revision) {
+func (o *outgoingMove) visitChanges(after, lastRevision wire.Revision, maxBytes int, visit func(*wire.StoredVersion)) (reached wire.Revision) {
 	byteCount := 0
 	for _, batch := range o.batches {
 		for index := range batch.versions {
 			version := &batch.versions[index]
-			if byteCount >= maxTailBytes {
+			if byteCount >= maxBytes {
 				return version.ModRevision - 1
 			}
 			if version.ModRevision > after {

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/rovana-cloud/kshard/internal/eventloop"
@@ -9,7 +10,7 @@ import (
 )
 
 func (r *replica) handleScan(caller eventloop.Caller, request *wire.ScanRequest) {
-	request.MaxBytes = clampPageBytes(request.MaxBytes)
+	request.MaxBytes = r.clampPageBytes(request.MaxBytes)
 	class := classFirstPage
 	if request.Limit <= 1 || (!request.IsContinuation && r.layout.FindSpanScope(request.Span).Namespace != "") {
 		class = classSmall
@@ -34,7 +35,7 @@ func (r *replica) handleScan(caller eventloop.Caller, request *wire.ScanRequest)
 }
 
 func (r *replica) handleChanges(caller eventloop.Caller, request *wire.ChangesRequest) {
-	request.MaxBytes = clampPageBytes(request.MaxBytes)
+	request.MaxBytes = r.clampPageBytes(request.MaxBytes)
 	r.admitScan(caller, classSmall, request.Closed, func() scanFunction {
 		through := r.closed
 		if r.state.isFenced(request.Span) {
@@ -52,11 +53,12 @@ func (r *replica) handleChanges(caller eventloop.Caller, request *wire.ChangesRe
 	})
 }
 
-func clampPageBytes(maxBytes int64) int64 {
+func (r *replica) clampPageBytes(maxBytes int64) int64 {
+	limit := cmp.Or(r.service.options.PageBytes, wire.MaxPageBytes)
 	if maxBytes <= 0 {
-		return wire.MaxPageBytes
+		return limit
 	}
-	return min(maxBytes, wire.MaxPageBytes)
+	return min(maxBytes, limit)
 }
 
 // scanFunction reads the store in the background.

@@ -31,9 +31,9 @@ type Options struct {
 	ScanConcurrency int
 	// BlockKeyCount is passed to the store. Zero selects its default.
 	BlockKeyCount int
-	// MoveChunkBytes is the size of the scanned part of each chunk of a move, and PageBytes that of
-	// each page of a scan or of history. Zero selects the defaults. Small values let a simulation
-	// split little data into many parts.
+	// MoveChunkBytes bounds the scan step and the tail of each chunk of a move, and PageBytes each
+	// page of a scan or of history. Zero selects the defaults. Small values let a simulation split
+	// little data into many parts.
 	MoveChunkBytes int
 	PageBytes      int64
 }
