@@ -122,7 +122,7 @@ var hazards = []hazard{
 		{"mvcc/store.go", "// GetCompactRevision returns", "func (s *Store) DropCache() { s.dropCacheEntries() }\n\nOLD"},
 		plantBefore("shard/replica.go", "r.isClosed = true", "r.store.DropCache()"),
 	}},
-	{"late-export-replaces-disk", []substitution{plantFalse("shard/move.go", "errors.Is(err, mvcc.ErrCompacted)")}},
+	{"late-export-replaces-disk", []substitution{plantFalse("shard/move_export.go", "errors.Is(err, mvcc.ErrCompacted)")}},
 
 	// Disks.
 	{"no-witness-check", []substitution{
