@@ -1,7 +1,7 @@
 export PATH := $(CURDIR)/.tools/bin:$(PATH)
 
 # The packages under test/ that need no program besides Go.
-GO_ONLY_PACKAGES := ./harness/... ./conformance/... ./e2e/etcdapi/...
+GO_ONLY_PACKAGES := ./harness/... ./conformance/... ./e2e/etcdapi/... ./operations/...
 
 # Packages under test/ run one at a time, because each starts whole clusters.
 # Their results are never cached: go test cannot see that they depend on bin/kshard.

@@ -28,9 +28,11 @@ func (m *Process) isEqual(other Process) bool {
 	return m.ProcessID == other.ProcessID && m.DataDirectory == other.DataDirectory && slices.Equal(m.Command, other.Command)
 }
 
-// recordProcess stores the process that a registered node reported last, so that later leaders know
-// it while the node is down. The zero Process deletes the record. The records are replicated but
-// not part of cluster.State, so that a restart does not cause a message to every node.
+// recordProcess stores the process that a node reported last, perhaps before it registered, so that
+// later leaders know it while the node is down.
+//
+// The zero Process deletes the record. The records are replicated but not part of cluster.State,
+// so that a restart does not cause a message to every node.
 type recordProcess struct {
 	Node    wire.NodeID
 	Process Process
@@ -43,9 +45,6 @@ func (c *recordProcess) Code(codec *wire.Codec) {
 }
 
 func (c recordProcess) apply(t *transaction) error {
-	if t.FindNode(c.Node) == nil {
-		return newError(ErrInvalid, "node %d is not registered", c.Node)
-	}
 	t.process = &c
 	return nil
 }
@@ -60,7 +59,7 @@ func (c *recordProcess) writeRecord(batch pebble.Writer) error {
 
 // saveProcess proposes a record if process differs from the stored one. Every heartbeat repeats it.
 func (l *leader) saveProcess(node wire.NodeID, process Process) {
-	if !process.isEqual(l.machine.processes[node]) && l.machine.publisher.state.FindNode(node) != nil {
+	if !process.isEqual(l.machine.processes[node]) {
 		l.proposeCommand(recordProcess{Node: node, Process: process})
 	}
 }

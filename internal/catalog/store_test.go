@@ -66,7 +66,6 @@ func TestProcessRecordLastsUntilItsNodeIsRemoved(t *testing.T) {
 	require.Equal(t, version, s.state.Version)
 
 	s.applyProposal(0, 0, RemoveNode{Node: 4})
-	s.applyProposal(0, 0, recordProcess{Node: 4, Process: process})
 	s.reloadStore()
 	require.Empty(t, s.loadedProcesses)
 }
