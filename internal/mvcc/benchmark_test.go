@@ -212,6 +212,35 @@ func BenchmarkExpiry(b *testing.B) {
 	}
 }
 
+// BenchmarkMoveHistory copies the history of keys that were created with a TTL and expired, as that
+// of events is. Run it with -benchtime 1x.
+func BenchmarkMoveHistory(b *testing.B) {
+	const liveCount = 45_000
+	for b.Loop() {
+		s, destination, count := openBenchmarkStore(b), openBenchmarkStore(b), *benchmarkKeyCount
+		for start := 0; start < count; start += 1000 {
+			s.writeKeys(1000, func(index int) string { return s.keys[(start+index)%count] }, s.value, true)
+			if start >= liveCount {
+				s.writeKeys(1000, func(index int) string { return s.keys[start+index-liveCount] }, nil, false)
+			}
+		}
+		s.waitUntilIdle()
+		var chunks []*Chunk
+		s.measurePhase(b, "export", int(s.revision), func() {
+			for cursor := []byte(nil); len(chunks) == 0 || cursor != nil; {
+				chunk, next, err := s.Export(keyspace.Span{}, cursor, s.revision, 256<<10)
+				require.NoError(b, err)
+				chunks, cursor = append(chunks, chunk), next
+			}
+		})
+		destination.measurePhase(b, "import", int(s.revision), func() {
+			for _, chunk := range chunks {
+				destination.runWriter(func(w *Writer) error { return w.Import(chunk) })
+			}
+		})
+	}
+}
+
 // BenchmarkCount counts all keys at revisions since which every block has changed, and at the
 // latest one. Run it with -benchtime 1x.
 func BenchmarkCount(b *testing.B) {

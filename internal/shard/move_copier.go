@@ -9,10 +9,10 @@ import (
 
 const (
 	exportTimeout = 2 * time.Second
-	// A chunk advances the scan by what the throttle allows in the time of one export, within these
-	// bounds. Small chunks are preferred, since an import delays the destination's own writes.
-	minScanBytes = 256 << 10
-	maxScanBytes = 1 << 20
+	// A chunk advances the scan by what the throttle allows in minScanInterval, or in the time of one
+	// export if that is longer. Small chunks are preferred: an import delays the destination's writes.
+	minScanInterval = time.Second / 128
+	maxScanBytes    = 1 << 20
 	// maxPendingChunkCount bounds the unapplied imports, behind which the destination's own writes wait.
 	maxPendingChunkCount = 3
 	// A copy that has caught up waits tailInterval after a chunk, and idleInterval after an empty one.
@@ -63,7 +63,7 @@ func (l *leader) runCopier(task *eventloop.Task) {
 
 // copySpan returns when the move ends or a chunk fails. Each export overlaps the preceding imports.
 func (l *leader) copySpan(task *eventloop.Task, move activeMove, window *importWindow) {
-	request := &exportRequest{Target: wire.Target{Shard: move.Source}, Move: move.ID, Progress: move.Progress, ScanBytes: minScanBytes}
+	request := &exportRequest{Target: wire.Target{Shard: move.Source}, Move: move.ID, Progress: move.Progress, ScanBytes: move.getScanBytes(0)}
 	proposedThrough, nextTime := move.Progress.Through, l.loop.GetTime()
 	for window.waitForCount(task, maxPendingChunkCount-1) && l.state.Move.ID == move.ID && !l.group.IsNearFull() {
 		startTime := l.loop.GetTime()
@@ -71,7 +71,7 @@ func (l *leader) copySpan(task *eventloop.Task, move activeMove, window *importW
 		if !ok {
 			return
 		}
-		request.ScanBytes = int(min(max(float64(move.BytesPerSecond)*(l.loop.GetTime()-startTime).Seconds(), minScanBytes), maxScanBytes))
+		request.ScanBytes = move.getScanBytes(l.loop.GetTime() - startTime)
 		isLast := reply.IsLast
 		recordProgress := func() {
 			if isLast {
@@ -95,6 +95,13 @@ func (l *leader) copySpan(task *eventloop.Task, move activeMove, window *importW
 			task.Sleep(nextTime - l.loop.GetTime())
 		}
 	}
+}
+
+func (m *activeMove) getScanBytes(exportLatency time.Duration) int {
+	if m.BytesPerSecond == 0 {
+		return maxScanBytes
+	}
+	return int(min(1+float64(m.BytesPerSecond)*max(exportLatency, minScanInterval).Seconds(), maxScanBytes))
 }
 
 // proposeImport calls onApplied if the chunk is stored.

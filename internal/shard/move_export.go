@@ -100,7 +100,7 @@ func (l *leader) handleExport(caller eventloop.Caller, request *exportRequest) {
 	}
 	isBuffered := export.readBufferedTail(&l.outgoing)
 	reply := func() {
-		l.outgoing.recordExport(l.loop.GetTime(), export.reached == source.LastRevision)
+		l.outgoing.recordExport(l.loop.GetTime(), export.reached == source.LastRevision, export.maxBytes)
 		export.Header = l.group.GetHeader(wire.StatusOK)
 		export.finishReply()
 		shiftDeadlines(export.Chunk.Versions, -source.Elapsed)

@@ -10,12 +10,11 @@ import (
 const (
 	// maxBufferedBytes bounds the log entries that a source keeps in memory for the tail.
 	maxBufferedBytes = 64 << 20
-	// After the tail has been incomplete for maxLagDuration, the source admits only
-	// writeBytesPerExport of writes to the span per export, for the rest of the move. The limit
-	// does not apply while no export has been answered for writeLimitLifetime.
-	maxLagDuration      = 10 * time.Second
-	writeBytesPerExport = maxTailBytes / 2
-	writeLimitLifetime  = 500 * time.Millisecond
+	// After the tail has been incomplete for maxLagDuration, the source admits only half a chunk
+	// of writes to the span per export, for the rest of the move. The limit does not apply while
+	// no export has been answered for writeLimitLifetime.
+	maxLagDuration     = 10 * time.Second
+	writeLimitLifetime = 500 * time.Millisecond
 )
 
 // changeBatch holds the versions that one log entry added to the moving span, in revision order.
@@ -41,7 +40,8 @@ type outgoingMove struct {
 	// exportTime is the time of the last export, and caughtUpTime of the last with a complete tail.
 	exportTime, caughtUpTime time.Duration
 	isLimitingWrites         bool
-	admittedBytes            int
+	// admissibleBytes is what remains of the limit until the next export.
+	admissibleBytes int
 }
 
 // recordEntry must be called for every applied entry.
@@ -84,20 +84,20 @@ func (o *outgoingMove) visitChanges(after, lastRevision wire.Revision, maxBytes 
 	return lastRevision
 }
 
-func (o *outgoingMove) recordExport(now time.Duration, isTailComplete bool) {
+func (o *outgoingMove) recordExport(now time.Duration, isTailComplete bool, chunkBytes int) {
 	// An absent destination is not a slow one.
 	if isTailComplete || now-o.exportTime > exportTimeout {
 		o.caughtUpTime = now
 	}
-	o.exportTime, o.admittedBytes = now, 0
+	o.exportTime, o.admissibleBytes = now, chunkBytes/2
 	o.isLimitingWrites = o.isLimitingWrites || now-o.caughtUpTime > maxLagDuration
 }
 
 // admitWrite reports whether a write of byteCount bytes to the moving span may proceed.
 func (o *outgoingMove) admitWrite(now time.Duration, byteCount int) bool {
-	if o.isLimitingWrites && o.admittedBytes >= writeBytesPerExport && now-o.exportTime < writeLimitLifetime {
+	if o.isLimitingWrites && o.admissibleBytes <= 0 && now-o.exportTime < writeLimitLifetime {
 		return false
 	}
-	o.admittedBytes += byteCount
+	o.admissibleBytes -= byteCount
 	return true
 }

@@ -1,0 +1,113 @@
+package controller_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/admin"
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/keyspace"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+// podWriters create pods with random names, each one write at a time.
+type podWriters struct {
+	keyCount   int64
+	maxLatency time.Duration
+	openCount  int
+	isStopped  bool
+}
+
+func (c *testCluster) startPodWriters(writerCount, valueBytes int, interval time.Duration) *podWriters {
+	writers, gateway := &podWriters{openCount: writerCount}, c.nodes[gatewayID]
+	runWriter := func(task *eventloop.Task) {
+		for ; !writers.isStopped; writers.keyCount++ {
+			write := wire.Write{Key: fmt.Sprint(podKey, c.Random.Uint64()), Mutation: wire.MutationPut, Value: make([]byte, valueBytes)}
+			startTime := c.GetTime()
+			reply := eventloop.Await(task, func(resolve func(*wire.WriteReply)) { gateway.Shards.Write(write, resolve) })
+			if reply.Status != wire.StatusOK {
+				c.t.Errorf("write of key %q has status %v", write.Key, reply.Status)
+			}
+			writers.maxLatency = max(writers.maxLatency, c.GetTime()-startTime)
+			task.Sleep(startTime + interval - c.GetTime())
+		}
+		writers.openCount--
+	}
+	c.processes[gatewayID].Run(func() {
+		for range writerCount {
+			gateway.Loop.StartTask(runWriter)
+		}
+	})
+	return writers
+}
+
+// requireMovedPods stops writers and checks that the first move gave shard 2 all of their keys.
+func (c *testCluster) requireMovedPods(writers *podWriters) {
+	writers.isStopped = true
+	c.waitUntil("the writers stop", func() bool { return writers.openCount == 0 })
+	require.EqualValues(c.t, 2, c.findOwner(podKey))
+	require.EqualValues(c.t, 1, c.nodes[gatewayID].View.GetState().LastMoveID)
+	var reply *wire.ScanReply
+	c.runTask(func(task *eventloop.Task) {
+		client := c.nodes[gatewayID].Shards
+		read := eventloop.Await(task, func(resolve func(*wire.ReadReply)) { client.Read(podKey, resolve) })
+		reply, _ = client.Scan(task, wire.ScanRequest{Span: keyspace.NewPrefixSpan("/registry/pods/"), Revision: read.Revision, WithCount: true})
+	})
+	require.Equal(c.t, writers.keyCount, reply.Count)
+}
+
+// delayExports delays every export reply, which is the only bulk message between healthy shards.
+func (c *testCluster) delayExports(delay time.Duration) {
+	c.GetExtraDelay = func(_, to wire.NodeID, message wire.Message) time.Duration {
+		if _, isBulk := message.(wire.BulkMessage); isBulk && to >= firstStorageID {
+			return delay
+		}
+		return 0
+	}
+}
+
+func TestMoveOutrunsWritesAboveItsThrottle(t *testing.T) {
+	c := newCluster(t, 2, 6)
+	c.options.Controller.MoveBytesPerSecond = 100 << 10
+	c.startAllNodes()
+	writers := c.startPodWriters(4, 1<<10, 10*time.Millisecond)
+	c.RunFor(time.Second)
+
+	// The throttle allows 4 seconds for what was written before the move, whatever is written later.
+	startTime := c.GetTime()
+	c.waitForGoal(c.submitCommand(admin.MethodMove, movePods))
+	require.InDelta(t, 4.5, (c.GetTime() - startTime).Seconds(), 1)
+	c.requireMovedPods(writers)
+	require.Less(t, writers.maxLatency, 50*time.Millisecond)
+}
+
+func TestScanUnderWritesSurvivesTheLossOfEachLeader(t *testing.T) {
+	c := newCluster(t, 2, 6)
+	c.options.Controller.MoveBytesPerSecond = 20 << 10
+	c.startAllNodes()
+	writers := c.startPodWriters(2, 500, 10*time.Millisecond)
+	c.RunFor(time.Second)
+	goal := c.submitCommand(admin.MethodMove, movePods)
+	for _, shard := range c.getStatus().Shards {
+		c.RunFor(time.Second)
+		require.EqualValues(t, 1, c.findOwner(podKey))
+		c.stopNode(shard.Leader)
+	}
+	c.waitForGoal(goal)
+	c.requireMovedPods(writers)
+}
+
+func TestMoveSlowsWritersThatItCannotOutrun(t *testing.T) {
+	c := newCluster(t, 2, 2)
+	c.options.Settings.ReplicaCount = 1
+	c.startAllNodes()
+	// Exports carry at most 2 MiB of writes per 400 ms, and the writers produce 6.25 MiB/s.
+	c.delayExports(400 * time.Millisecond)
+	writers := c.startPodWriters(1, 128<<10, 20*time.Millisecond)
+	c.RunFor(500 * time.Millisecond)
+	c.waitForGoal(c.submitCommand(admin.MethodMove, movePods))
+	c.requireMovedPods(writers)
+}
