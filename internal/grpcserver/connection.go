@@ -107,6 +107,7 @@ func (c *connection) handleReadiness() {
 	length, err := readSocket(c.descriptor, c.worker.readBuffer)
 	switch {
 	case length > 0:
+		c.worker.pacer.hasBacklog = c.worker.pacer.hasBacklog || length == readBufferSize
 		c.consumeSocketData(c.worker.readBuffer[:length])
 	case !isRetryable(err):
 		c.close()

@@ -12,20 +12,20 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// maxPollEvents bounds the sockets that a worker reads before it writes.
-const maxPollEvents = 128
-
-// poller is a level-triggered epoll set. The set itself is registered with the runtime's poller,
-// so a waiting worker is a parked goroutine, and interrupting it needs no system call of its own.
+// poller is a level-triggered epoll set. It is the only member of a second set, the gate, which is
+// registered with the runtime's poller. A waiting worker is thus a parked goroutine, and interrupting
+// it needs no system call of its own. A worker that sleeps until its next tick disarms the gate, so
+// that traffic wakes no thread meanwhile.
 // Only interrupt may be called from another goroutine.
 type poller struct {
-	descriptor int
-	file       *os.File
-	rawFile    syscall.RawConn
+	descriptor, gate int
+	file             *os.File
+	rawFile          syscall.RawConn
 	// hasEvents is the callback of rawFile.Read, allocated once.
 	hasEvents func(uintptr) bool
 	events    [maxPollEvents]unix.EpollEvent
 	ready     []int
+	isArmed   bool
 }
 
 func newPoller() (*poller, error) {
@@ -33,8 +33,12 @@ func newPoller() (*poller, error) {
 	if err != nil {
 		return nil, err
 	}
-	modeErr := unix.SetNonblock(descriptor, true)
-	p := &poller{descriptor: descriptor, file: os.NewFile(uintptr(descriptor), "epoll")}
+	gate, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return nil, errors.Join(err, unix.Close(descriptor))
+	}
+	modeErr := errors.Join(unix.SetNonblock(gate, true), unix.EpollCtl(gate, unix.EPOLL_CTL_ADD, descriptor, &unix.EpollEvent{}))
+	p := &poller{descriptor: descriptor, gate: gate, file: os.NewFile(uintptr(gate), "epoll")}
 	p.hasEvents = func(uintptr) bool { return len(p.poll()) > 0 }
 	p.rawFile, err = p.file.SyscallConn()
 	// Setting a deadline fails unless the runtime polls the file.
@@ -74,8 +78,26 @@ func (p *poller) poll() []int {
 	return p.ready
 }
 
+func (p *poller) setGate(isArmed bool) {
+	var event unix.EpollEvent
+	if p.isArmed = isArmed; isArmed {
+		event.Events = unix.EPOLLIN
+	}
+	_ = unix.EpollCtl(p.gate, unix.EPOLL_CTL_MOD, p.descriptor, &event) // Both descriptors are open.
+}
+
+// suspendWakeups stops traffic from waking any thread, until the next wait.
+func (p *poller) suspendWakeups() {
+	if p.isArmed {
+		p.setGate(false)
+	}
+}
+
 // wait is like poll, but blocks until a socket is ready or an interrupt is pending.
 func (p *poller) wait() []int {
+	if !p.isArmed {
+		p.setGate(true)
+	}
 	if p.rawFile.Read(p.hasEvents) != nil {
 		return nil
 	}
@@ -84,7 +106,7 @@ func (p *poller) wait() []int {
 
 func (p *poller) interrupt()      { _ = p.file.SetReadDeadline(time.Unix(1, 0)) }
 func (p *poller) clearInterrupt() { _ = p.file.SetReadDeadline(time.Time{}) }
-func (p *poller) close()          { _ = p.file.Close() }
+func (p *poller) close()          { _, _ = p.file.Close(), unix.Close(p.descriptor) }
 
 func readSocket(descriptor int, buffer []byte) (int, error) {
 	return transferBytes(unix.SYS_RECVFROM, descriptor, buffer, 0)

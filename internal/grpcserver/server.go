@@ -89,9 +89,10 @@ func (o *Options) setDefaults() {
 
 // Server accepts connections from one listener. Its methods are safe for concurrent use.
 type Server struct {
-	options  Options
-	listener net.Listener
-	workers  []*worker
+	options   Options
+	listener  net.Listener
+	workers   []*worker
+	startTime time.Time
 
 	// connectionCount includes the connections that are still in their TLS handshake.
 	connectionCount  atomic.Int64
@@ -105,7 +106,7 @@ type Server struct {
 // Start serves listener, which must yield TCP or Unix connections, until Shutdown or Close.
 func Start(listener net.Listener, options Options) (*Server, error) {
 	options.setDefaults()
-	s := &Server{options: options, listener: listener}
+	s := &Server{options: options, listener: listener, startTime: time.Now()}
 	for range options.WorkerCount {
 		poller, err := newPoller()
 		if err != nil {

@@ -11,6 +11,8 @@ import (
 
 const (
 	readBufferSize = 128 << 10
+	// maxPollEvents bounds the sockets that a worker reads before it writes.
+	maxPollEvents = 128
 	// maxWriteSize is how much one connection writes before the others have their turn.
 	maxWriteSize = 256 << 10
 	// maxSweepInterval is the resolution of all timeouts.
@@ -47,8 +49,8 @@ type worker struct {
 	spareMailbox     []command
 	isStopping       bool
 	// now is the time since startTime, as of the last sweep.
-	now       time.Duration
-	startTime time.Time
+	now   time.Duration
+	pacer workerPacer
 	// Each of these counts is limited to the worker's share of the server's limit.
 	streamCount, partialBytes, queuedBytes int
 
@@ -63,7 +65,7 @@ type worker struct {
 func newWorker(server *Server, poller *poller) *worker {
 	w := &worker{
 		server: server, options: &server.options, handler: server.options.NewHandler(), poller: poller,
-		connections: map[int]*connection{}, startTime: time.Now(), readBuffer: make([]byte, readBufferSize),
+		connections: map[int]*connection{}, readBuffer: make([]byte, readBufferSize),
 	}
 	if w.options.TLSConfig != nil {
 		w.plaintextBuffer = make([]byte, maxFrameSize)
@@ -108,6 +110,8 @@ func (w *worker) run() {
 	w.scheduleSweep()
 	for !w.isStopping || len(w.connections) > 0 {
 		descriptors := w.waitForSockets()
+		w.pacer.eventCount += len(descriptors)
+		w.pacer.hasBacklog = len(descriptors) >= maxPollEvents
 		for _, descriptor := range descriptors {
 			if c := w.connections[descriptor]; c != nil {
 				c.handleReadiness()
@@ -130,6 +134,11 @@ func (w *worker) run() {
 
 // waitForSockets returns the ready sockets. It blocks only if the worker has nothing else to do.
 func (w *worker) waitForSockets() []int {
+	w.pacer.hasBacklog = w.pacer.hasBacklog || len(w.dirtyConnections) > 0
+	if w.pacer.waitForTick(time.Since(w.server.startTime)) {
+		w.poller.suspendWakeups()
+		return w.poller.poll()
+	}
 	w.mutex.Lock()
 	isIdle := len(w.mailbox) == 0 && len(w.dirtyConnections) == 0
 	w.isWaiting = isIdle
@@ -156,6 +165,7 @@ func (w *worker) runCommands() {
 	w.mailbox = w.spareMailbox
 	w.hasMail.Store(false)
 	w.mutex.Unlock()
+	w.pacer.eventCount += len(commands)
 	for index := range commands {
 		if next := &commands[index]; next.stream != nil {
 			next.stream.addOutput(next.item)
@@ -181,7 +191,7 @@ func (w *worker) flushConnections() {
 func (w *worker) scheduleSweep() {
 	time.AfterFunc(min(maxSweepInterval, w.options.StallTimeout/4), func() {
 		w.post(func() {
-			w.now = time.Since(w.startTime)
+			w.now = time.Since(w.server.startTime)
 			for _, c := range w.connections {
 				c.checkTimeouts()
 			}
