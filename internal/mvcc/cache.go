@@ -13,7 +13,9 @@ import (
 const (
 	maxPartitionCount = 16
 	minSlabCount      = 8
-	maxSlabSize       = 1 << 20
+	maxSlabSize       = 256 << 10
+	// maxCleanedSlabCount bounds the slabs that one insertion copies.
+	maxCleanedSlabCount = 3
 	// bytesPerStripe is the capacity per element of cachePartition.lastAppended.
 	bytesPerStripe        = 512
 	stripeSize            = 8
@@ -25,6 +27,7 @@ const (
 // The offsets of the fields of a cache entry. The key and the value follow the header.
 const (
 	offsetOwner = 8 * iota
+	offsetClearCount
 	offsetSizes
 	offsetModRevision
 	offsetCreateRevision
@@ -38,8 +41,11 @@ const (
 // concurrent use.
 //
 // Entries are appended to slabs without pointers, which the garbage collector does not scan. A
-// slab is never overwritten, only dropped, so a returned value stays valid without a copy. Eviction
-// is first-in first-out, and a hit in the oldest quarter appends the entry again.
+// slab is never overwritten, only dropped, so a returned value stays valid without a copy. While
+// at least half of the slabs' bytes are superseded, the oldest slab is cleaned: its current entries
+// are appended again. The cache therefore grows only to twice the size of its current entries, and
+// overwrites of a few keys do not displace the rest. At its capacity, eviction is first-in
+// first-out, and a hit in the oldest quarter appends the entry again.
 type Cache struct {
 	// seed affects only which entries are cached, never a result.
 	seed       maphash.Seed
@@ -57,6 +63,8 @@ type cachePartition struct {
 	firstSlab uint32
 	slabSize  int
 	capacity  int
+	// currentSize is the size of the entries that index refers to.
+	currentSize int
 	// writeCounts counts the writes per stripe of hashes, so that a fill can detect a race.
 	writeCounts [writeCountStripeCount]uint64
 	// lastAppended holds the highest appended revision per stripe of hashes, for flushFilter.
@@ -70,11 +78,11 @@ type cacheMiss struct {
 	lastAppended wire.Revision
 }
 
-type cacheLocation struct{ slab, offset uint32 }
+type cacheLocation struct{ slab, offset, size uint32 }
 
 // NewCache returns a cache that holds at most about the given number of bytes.
 func NewCache(bytes int64) *Cache {
-	partitionCount := min(max(bytes/(minSlabCount*maxSlabSize), 1), maxPartitionCount)
+	partitionCount := min(max(bytes/(4*minSlabCount*maxSlabSize), 1), maxPartitionCount)
 	cache := &Cache{seed: maphash.MakeSeed(), partitions: make([]cachePartition, partitionCount)}
 	for index := range cache.partitions {
 		partition := &cache.partitions[index]
@@ -88,17 +96,18 @@ func NewCache(bytes int64) *Cache {
 	return cache
 }
 
-// cacheKey identifies a key of one owner. A store takes a new owner number to drop its entries.
+// cacheKey identifies a key of one owner.
 type cacheKey struct {
-	partition   *cachePartition
-	owner, hash uint64
-	key         string
+	partition *cachePartition
+	owner     *cacheOwner
+	hash      uint64
+	key       string
 }
 
 func mixOwner(keyHash, owner uint64) uint64 { return keyHash + owner*0x9e3779b97f4a7c15 }
 
-func (c *Cache) newKey(owner uint64, key string) cacheKey {
-	hash := mixOwner(maphash.String(c.seed, key), owner)
+func (c *Cache) newKey(owner *cacheOwner, key string) cacheKey {
+	hash := mixOwner(maphash.String(c.seed, key), owner.number)
 	return cacheKey{&c.partitions[(hash>>32)*uint64(len(c.partitions))>>32], owner, hash, key}
 }
 
@@ -113,8 +122,7 @@ func (k cacheKey) getVersion() (version wire.KeyValue, miss cacheMiss, isFound b
 	}
 	age := int(location.slab - p.firstSlab)
 	entry := p.slabs[age][location.offset:]
-	key, value := splitEntry(entry)
-	if readField(entry, offsetOwner) != int64(k.owner) || string(key) != k.key {
+	if !k.owner.isEntryValid(entry, k.key) {
 		return version, k.describeMiss(), false
 	}
 	version = wire.KeyValue{
@@ -125,7 +133,7 @@ func (k cacheKey) getVersion() (version wire.KeyValue, miss cacheMiss, isFound b
 		Lease:          readField(entry, offsetLease),
 		Deadline:       time.Duration(readField(entry, offsetDeadline)),
 	}
-	if len(value) > 0 {
+	if _, value := splitEntry(entry); len(value) > 0 {
 		version.Value = value
 	}
 	if age < len(p.slabs)/4 && p.getSize() > p.capacity*3/4 {
@@ -155,6 +163,7 @@ func (k cacheKey) setVersion(version *wire.KeyValue) {
 		*k.getStripe() = max(*k.getStripe(), version.ModRevision)
 	}
 	if version == nil || !k.appendEntry(version) {
+		p.currentSize -= int(p.index[k.hash].size)
 		delete(p.index, k.hash)
 	}
 }
@@ -182,36 +191,62 @@ func (k cacheKey) appendEntry(version *wire.KeyValue) bool {
 	if size > p.slabSize {
 		return false
 	}
-	if len(p.slabs) == 0 || len(p.slabs[len(p.slabs)-1])+size > p.slabSize {
-		for len(p.slabs) > 0 && p.getSize()+p.slabSize > p.capacity {
-			p.evictSlab()
-		}
+	if !p.hasRoom(size) {
+		p.reclaimSlabs()
+	}
+	entry := p.allocateEntry(k.hash, size)[:0]
+	for _, field := range [...]int64{
+		int64(k.owner.number), int64(len(k.owner.clearedSpans)), int64(len(k.key))<<32 | int64(len(version.Value)),
+		int64(version.ModRevision), int64(version.CreateRevision), version.Version, version.Lease, int64(version.Deadline),
+	} {
+		entry = binary.LittleEndian.AppendUint64(entry, uint64(field))
+	}
+	_ = append(append(entry, k.key...), version.Value...) // fills the entry
+	return true
+}
+
+func (p *cachePartition) hasRoom(size int) bool {
+	return len(p.slabs) > 0 && len(p.slabs[len(p.slabs)-1])+size <= p.slabSize
+}
+
+// allocateEntry returns size bytes at the end of the newest slab, and indexes them under hash.
+func (p *cachePartition) allocateEntry(hash uint64, size int) []byte {
+	if !p.hasRoom(size) {
 		p.slabs = append(p.slabs, make([]byte, 0, p.slabSize))
 	}
 	last := len(p.slabs) - 1
-	slab := p.slabs[last]
-	p.index[k.hash] = cacheLocation{p.firstSlab + uint32(last), uint32(len(slab))}
-	for _, field := range [...]int64{
-		int64(k.owner), int64(len(k.key))<<32 | int64(len(version.Value)), int64(version.ModRevision),
-		int64(version.CreateRevision), version.Version, version.Lease, int64(version.Deadline),
-	} {
-		slab = binary.LittleEndian.AppendUint64(slab, uint64(field))
-	}
-	p.slabs[last] = append(append(slab, k.key...), version.Value...)
-	return true
+	offset := len(p.slabs[last])
+	p.currentSize += size - int(p.index[hash].size)
+	p.index[hash] = cacheLocation{p.firstSlab + uint32(last), uint32(offset), uint32(size)}
+	p.slabs[last] = p.slabs[last][:offset+size]
+	return p.slabs[last][offset:]
 }
 
 func (p *cachePartition) getSize() int { return len(p.slabs)*p.slabSize + len(p.index)*indexEntryCost }
 
-func (p *cachePartition) evictSlab() {
+// reclaimSlabs makes room for one more slab.
+func (p *cachePartition) reclaimSlabs() {
+	for count := 0; count < maxCleanedSlabCount && (len(p.slabs)-minSlabCount)*p.slabSize > 2*p.currentSize; count++ {
+		p.removeOldestSlab(true)
+	}
+	for len(p.slabs) > 0 && p.getSize()+p.slabSize > p.capacity {
+		p.removeOldestSlab(false)
+	}
+}
+
+func (p *cachePartition) removeOldestSlab(keepsEntries bool) {
 	slab := p.slabs[0]
 	for offset := 0; offset < len(slab); {
 		key, value := splitEntry(slab[offset:])
+		size := entryHeaderSize + len(key) + len(value)
 		hash := mixOwner(maphash.Bytes(p.seed, key), uint64(readField(slab[offset:], offsetOwner)))
-		if p.index[hash] == (cacheLocation{p.firstSlab, uint32(offset)}) {
+		if isCurrent := p.index[hash] == (cacheLocation{p.firstSlab, uint32(offset), uint32(size)}); isCurrent && keepsEntries {
+			copy(p.allocateEntry(hash, size), slab[offset:])
+		} else if isCurrent {
+			p.currentSize -= size
 			delete(p.index, hash)
 		}
-		offset += entryHeaderSize + len(key) + len(value)
+		offset += size
 	}
 	p.slabs[0] = nil
 	p.slabs = p.slabs[1:]

@@ -7,30 +7,33 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rovana-cloud/kshard/internal/keyspace"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
+
+var testOwner = &cacheOwner{number: 1}
 
 func TestCacheIsBoundedAndKeepsHotKeys(t *testing.T) {
 	const capacity = 256 << 10
 	cache := NewCache(capacity)
 	hot := wire.KeyValue{Key: "hot", Value: []byte("value"), ModRevision: 1, CreateRevision: 1, Version: 1, Lease: -2, Deadline: 3}
-	cache.newKey(1, hot.Key).setVersion(&hot)
-	first, _, _ := cache.newKey(1, hot.Key).getVersion()
+	cache.newKey(testOwner, hot.Key).setVersion(&hot)
+	first, _, _ := cache.newKey(testOwner, hot.Key).getVersion()
 	for index := range 20_000 {
-		cache.newKey(1, fmt.Sprint(index)).setVersion(&wire.KeyValue{Value: bytes.Repeat([]byte{1}, index%300), Version: 1})
-		actual, _, _ := cache.newKey(1, hot.Key).getVersion()
+		cache.newKey(testOwner, fmt.Sprint(index)).setVersion(&wire.KeyValue{Value: bytes.Repeat([]byte{1}, index%300), Version: 1})
+		actual, _, _ := cache.newKey(testOwner, hot.Key).getVersion()
 		require.Equal(t, hot, actual)
 		require.LessOrEqual(t, cache.partitions[0].getSize(), capacity*11/10)
 	}
 	require.Equal(t, hot, first, "an evicted value must not change")
-	_, _, isFound := cache.newKey(1, "0").getVersion()
+	_, _, isFound := cache.newKey(testOwner, "0").getVersion()
 	require.False(t, isFound)
-	_, _, isFound = cache.newKey(2, hot.Key).getVersion()
+	_, _, isFound = cache.newKey(&cacheOwner{number: 2}, hot.Key).getVersion()
 	require.False(t, isFound)
 }
 
 func TestCacheRefusesFillAfterWrite(t *testing.T) {
-	key := NewCache(64<<10).newKey(1, "k")
+	key := NewCache(64<<10).newKey(testOwner, "k")
 	_, miss, _ := key.getVersion()
 	key.setVersion(nil)
 	require.False(t, key.fillVersion(&wire.KeyValue{ModRevision: 1}, miss))
@@ -40,10 +43,38 @@ func TestCacheRefusesFillAfterWrite(t *testing.T) {
 }
 
 func TestCacheDropsEntryForOversizedWrite(t *testing.T) {
-	key := NewCache(64<<10).newKey(1, "k")
+	key := NewCache(64<<10).newKey(testOwner, "k")
 	key.setVersion(&wire.KeyValue{ModRevision: 1})
 	key.setVersion(&wire.KeyValue{ModRevision: 2, Value: make([]byte, 64<<10)})
 	_, miss, isFound := key.getVersion()
 	require.False(t, isFound)
 	require.EqualValues(t, 2, miss.lastAppended)
+}
+
+func TestOverwritesNeitherDisplaceOtherKeysNorFillTheCache(t *testing.T) {
+	const capacity = 64 << 20
+	cache, value := NewCache(capacity), make([]byte, 1000)
+	for index := range 200_000 {
+		key := fmt.Sprint(min(index, 1000+index%10))
+		cache.newKey(testOwner, key).setVersion(&wire.KeyValue{Value: value, Version: int64(index + 1)})
+	}
+	for index := range 1000 {
+		version, _, isFound := cache.newKey(testOwner, fmt.Sprint(index)).getVersion()
+		require.True(t, isFound)
+		require.EqualValues(t, index+1, version.Version)
+	}
+	require.Less(t, cache.partitions[0].getSize(), capacity/len(cache.partitions)/4)
+}
+
+func TestClearVoidsOnlyItsSpan(t *testing.T) {
+	cache := NewCache(1 << 20)
+	owner := cache.newOwner()
+	for _, key := range []string{"a", "b"} {
+		cache.newKey(owner, key).setVersion(&wire.KeyValue{Version: 1})
+	}
+	owner = cache.voidSpan(owner, keyspace.NewKeySpan("a"))
+	for key, expected := range map[string]bool{"a": false, "b": true} {
+		_, _, isFound := cache.newKey(owner, key).getVersion()
+		require.Equal(t, expected, isFound, key)
+	}
 }

@@ -4,8 +4,7 @@ import "github.com/rovana-cloud/kshard/internal/keyspace"
 
 // Clear removes the versions, changes, deadlines and marks of span, so that the span can be
 // imported again. Its cost does not depend on the number of keys: the log entries of the span
-// become void at once, and Discard deletes them later. It drops all of the store's cache entries,
-// and must be the only change of its Writer.
+// become void at once, and Discard deletes them later. It must be the only change of its Writer.
 func (w *Writer) Clear(span keyspace.Span) error {
 	if err := w.beginExclusive("Clear"); err != nil || span.IsEmpty() {
 		return err
@@ -23,7 +22,7 @@ func (w *Writer) clearSpan(span keyspace.Span) error {
 		// Every log entry that is not void has its version, so nothing else refers to the span.
 		return err
 	}
-	w.isClear = true
+	w.clearedSpan = &span
 	w.deleteRange(keys)
 	current := w.updateState()
 	current.generation++

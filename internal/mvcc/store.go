@@ -42,7 +42,9 @@ type Store struct {
 	cache         *Cache
 	blockKeyCount int
 
-	cacheOwner atomic.Uint64
+	// cacheOwner may change only in Open and in a Writer, together with the barrier of filter: a
+	// new owner forgets the bounds that the filter relies on.
+	cacheOwner atomic.Pointer[cacheOwner]
 	// compactRevision rises before the batch that discards history commits. A reader that loads it
 	// after opening its view therefore never sees a value below that view's.
 	compactRevision atomic.Int64
@@ -69,7 +71,7 @@ func Open(db *pebble.DB, options Options) (*Store, error) {
 		s.blockKeyCount = defaultBlockKeyCount
 	}
 	s.scratch.latest = map[string]int{}
-	s.dropCacheEntries()
+	s.cacheOwner.Store(s.cache.newOwner())
 	if err := s.loadMetadata(); err != nil {
 		return nil, fmt.Errorf("open MVCC store: %w", err)
 	}
@@ -90,10 +92,6 @@ func (s *Store) loadMetadata() (err error) {
 	}
 	return s.loadSegment(&v)
 }
-
-// dropCacheEntries also forgets the bounds that flushFilter relies on, so the filter's barrier must
-// be set with it, and only Open and the Writer may call it.
-func (s *Store) dropCacheEntries() { s.cacheOwner.Store(s.cache.lastOwner.Add(1)) }
 
 func (s *Store) newCacheKey(key string) cacheKey { return s.cache.newKey(s.cacheOwner.Load(), key) }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/rovana-cloud/kshard/internal/keyspace"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
@@ -59,11 +60,12 @@ type Writer struct {
 	hasChanges       bool
 	isStateDirty     bool
 	isImport         bool
-	isClear          bool
 	// recentAfter is the argument of ImportWithRecent. hasHistory reports an imported version at or
 	// below it.
 	recentAfter wire.Revision
 	hasHistory  bool
+	// clearedSpan is set if Clear has removed anything.
+	clearedSpan *keyspace.Span
 }
 
 // NewWriter returns a Writer for batch, which may already hold keys of other layers. The caller
@@ -253,7 +255,7 @@ func (w *Writer) Commit() error {
 	if w.closeViews(); w.err != nil {
 		return w.err
 	}
-	if w.isImport || w.isClear {
+	if w.isImport || w.clearedSpan != nil {
 		s.filter.setBarrier(s.segment.lastRevision)
 	}
 	s.compactRevision.Store(int64(s.state.compactRevision))
@@ -275,8 +277,8 @@ func (w *Writer) Commit() error {
 }
 
 func (w *Writer) updateCache() {
-	if w.isClear {
-		w.store.dropCacheEntries()
+	if s := w.store; w.clearedSpan != nil {
+		s.cacheOwner.Store(s.cache.voidSpan(s.cacheOwner.Load(), *w.clearedSpan))
 	}
 	for index := range w.pending {
 		version := &w.pending[index].KeyValue
