@@ -2,8 +2,6 @@ package process
 
 import (
 	"fmt"
-	"os"
-	"runtime/debug"
 
 	"github.com/dustin/go-humanize"
 
@@ -15,8 +13,7 @@ import (
 const MinMemoryLimit = 256 << 20
 
 const (
-	minCacheSize   = 1 << 20
-	maxBallastSize = 128 << 20
+	minCacheSize = 1 << 20
 	// expectedMemTableCount is the number of memtables that a storage node is assumed to hold.
 	expectedMemTableCount = 12
 )
@@ -54,7 +51,7 @@ func divideMemory(limit, cacheSize int64, self *config.Node) (memoryBudget, erro
 		if cacheSize == 0 {
 			cacheSize = share / 5 * 2
 		}
-		budget.blockCache, budget.valueCache = cacheSize/2, cacheSize/2
+		budget.blockCache, budget.valueCache = cacheSize/3, cacheSize-cacheSize/3
 		budget.memTable, budget.logCache = min(share/5/expectedMemTableCount, 64<<20), min(share/32, 64<<20)
 		budget.offHeap = budget.blockCache + expectedMemTableCount*budget.memTable
 	}
@@ -62,19 +59,3 @@ func divideMemory(limit, cacheSize int64, self *config.Node) (memoryBudget, erro
 }
 
 func formatSize(size int64) string { return humanize.IBytes(uint64(size)) }
-
-// configureGarbageCollector sets the runtime's soft memory limit unless GOMEMLIMIT does. The
-// caller must keep the result reachable: it is never touched, so it takes no physical memory, but
-// it counts as live heap and so keeps a small heap from being collected hundreds of times a second.
-func (b memoryBudget) configureGarbageCollector() (ballast []byte) {
-	if os.Getenv("GOMEMLIMIT") != "" {
-		return nil
-	}
-	ballast = make([]byte, min(b.limit/8, maxBallastSize))
-	heapLimit := b.limit + int64(len(ballast))
-	if isCgoEnabled {
-		heapLimit -= b.offHeap
-	}
-	debug.SetMemoryLimit(heapLimit)
-	return ballast
-}

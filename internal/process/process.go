@@ -107,7 +107,7 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	defer sockets.closeAll()
-	defer runtime.KeepAlive(budget.configureGarbageCollector())
+	go budget.tuneGarbageCollector(ctx)
 
 	if err := p.startComponents(sockets, loaded, budget); err != nil {
 		return err

@@ -1,0 +1,48 @@
+package process
+
+import (
+	"context"
+	"os"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+)
+
+const (
+	maxGarbageSize  = 256 << 20
+	retuneInterval  = 250 * time.Millisecond
+	minGarbageShare = 5 // percent of the live heap
+)
+
+// tuneGarbageCollector sets the soft memory limit and, until ctx ends, keeps the garbage between two
+// collections near a fixed size. GOMEMLIMIT and GOGC take precedence.
+//
+// The default, garbage as large as the live heap, suits neither end: a small heap is collected
+// hundreds of times a second, and gigabytes of caches, which hold no pointers and cost nothing to
+// mark, would double the resident memory.
+func (b memoryBudget) tuneGarbageCollector(ctx context.Context) {
+	if os.Getenv("GOMEMLIMIT") == "" {
+		heapLimit := b.limit
+		if isCgoEnabled {
+			heapLimit -= b.offHeap
+		}
+		debug.SetMemoryLimit(heapLimit)
+	}
+	if os.Getenv("GOGC") != "" {
+		return
+	}
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
+	ticker := time.NewTicker(retuneInterval)
+	defer ticker.Stop()
+	for currentPercent := 0; ctx.Err() == nil; <-ticker.C {
+		metrics.Read(samples)
+		// The runtime treats a heap below 4 MiB as that size.
+		liveSize, scannedSize := max(samples[0].Value.Uint64(), 4<<20), samples[1].Value.Uint64()
+		garbageSize := max(uint64(min(b.limit/8, maxGarbageSize)), min(scannedSize, liveSize))
+		// The cap bounds the overshoot if the live heap grows quickly before the next tick.
+		if percent := min(max(int(100*garbageSize/liveSize), minGarbageShare), 1600); percent != currentPercent {
+			debug.SetGCPercent(percent)
+			currentPercent = percent
+		}
+	}
+}
