@@ -24,6 +24,8 @@ type shardState struct {
 	term   uint64
 	// contactTime is the time of the last reply from the leader, or of the end of an idle period.
 	contactTime time.Duration
+	// latency is the duration of the last answered point request.
+	latency time.Duration
 	// operations holds the unfinished *operation values that are routed to this shard.
 	operations list.List
 	monitor    *eventloop.Timer

@@ -126,8 +126,13 @@ func (op *operation) send() {
 		write.OldestAttempt, request = shard.oldestAttempt, write
 	}
 	op.isSent, op.term = true, shard.term
-	node, callNumber := shard.leader, op.callNumber
-	c.loop.Call(node, request, getReplyTimeout(op.timeoutCount), func(message wire.Message, err error) {
+	node, callNumber, sendTime := shard.leader, op.callNumber, c.loop.GetTime()
+	// Copies would add to the load of a leader that is slow because it is overloaded.
+	timeout := min(max(getReplyTimeout(op.timeoutCount), 4*shard.latency), maxReplyTimeout)
+	c.loop.Call(node, request, timeout, func(message wire.Message, err error) {
+		if err == nil {
+			shard.latency = c.loop.GetTime() - sendTime
+		}
 		if reply := shard.observeResult(node, message, err); callNumber == op.callNumber {
 			op.handleReply(reply)
 		}
