@@ -69,6 +69,7 @@ type Group struct {
 	onProgress   func()
 
 	peers map[wire.ReplicaID]*peer
+	commitDelayState
 	electionState
 	confirmationState
 	snapshotState

@@ -74,6 +74,7 @@ type Host struct {
 	hasQuarantine  bool
 	// retiringCount is the number of databases that are retired but not yet closed.
 	retiringCount int
+	commitDelay   time.Duration
 	isDraining    bool
 	onClosed      func()
 }

@@ -61,12 +61,18 @@ func (g *Group) newPeerHeader(to wire.ReplicaID, term uint64) peerHeader {
 }
 
 func (g *Group) sendRaftMessage(message *raftpb.Message) {
-	if !g.host.isVerified {
-		return
-	}
 	to := wire.ReplicaID(message.GetTo())
 	if message.GetType() == raftpb.MsgSnap {
 		g.offerSnapshot(to)
+	}
+	if message.GetType() != raftpb.MsgApp || !g.holdAppend(message) {
+		g.transmitRaftMessage(to, message)
+	}
+}
+
+func (g *Group) transmitRaftMessage(to wire.ReplicaID, message *raftpb.Message) {
+	if !g.host.isVerified {
+		return
 	}
 	encoded := newRaftMessage(g.newPeerHeader(to, message.GetTerm()), message)
 	encoded.IsNearFull = g.host.IsNearFull()

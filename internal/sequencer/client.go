@@ -107,6 +107,14 @@ func (c *Client) Advance(floor wire.Revision, done func()) {
 	c.startAllocation(&allocation{floor: floor, waiters: []waiter{{done: func(Range) { done() }}}})
 }
 
+// GetInterval returns the least time between two allocations that the members currently ask for.
+func (c *Client) GetInterval() time.Duration {
+	if c.interval < minPacingDelay {
+		return 0
+	}
+	return c.interval
+}
+
 // GetKnownRevision returns the highest result so far, or zero.
 func (c *Client) GetKnownRevision() wire.Revision { return c.knownRevision }
 

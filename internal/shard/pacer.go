@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"math"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/eventloop"
@@ -8,16 +9,13 @@ import (
 
 // A round costs about a dozen packets and an fsync on each replica, however few requests it has.
 // The pacer starts the rounds of all of a node's shards together, so that they share those, and
-// spaces them out as the load rises.
+// spaces them out with the square root of the load. journal/pacing.md has the measurements.
 const (
-	maxPaceInterval = 2 * time.Millisecond
+	maxPaceInterval = 4 * time.Millisecond
 	// fullPaceRate is the node's requests per second at which rounds are maxPaceInterval apart.
 	// Below minPaceRate they are not delayed.
-	fullPaceRate = 10_000
-	minPaceRate  = 3_000
-	// sequencerInterval for each node that leads shards bounds the rate of allocations, all of
-	// which reach every sequencer member.
-	sequencerInterval = 25 * time.Microsecond
+	fullPaceRate = 16_000
+	minPaceRate  = 1_000
 )
 
 type pacer struct {
@@ -57,13 +55,14 @@ func (p *pacer) startRounds() {
 
 func (p *pacer) updateInterval() {
 	p.rate, p.requestCount = (p.rate+float64(p.requestCount)/tickInterval.Seconds())/2, 0
-	state := p.service.view.GetState()
-	if p.interval = time.Duration(min(len(state.Shards), len(state.Nodes))) * sequencerInterval; p.interval < maxPaceInterval/4 {
-		p.interval = 0
-	}
+	// Waiting here rather than in the sequencer client lets later requests join the round.
+	p.interval = p.service.sequencer.GetInterval()
+	var commitDelay time.Duration
 	if p.isBusy() {
-		p.interval = max(p.interval, time.Duration(min(p.rate/fullPaceRate, 1)*float64(maxPaceInterval)))
+		p.interval = max(p.interval, time.Duration(math.Sqrt(min(p.rate/fullPaceRate, 1))*float64(maxPaceInterval)))
+		commitDelay = p.interval + time.Millisecond
 	}
+	p.service.host.SetCommitDelay(commitDelay)
 }
 
 func (p *pacer) isBusy() bool { return p.rate >= minPaceRate }
