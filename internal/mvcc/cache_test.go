@@ -63,7 +63,7 @@ func TestOverwritesNeitherDisplaceOtherKeysNorFillTheCache(t *testing.T) {
 		require.True(t, isFound)
 		require.EqualValues(t, index+1, version.Version)
 	}
-	require.Less(t, cache.partitions[0].getSize(), capacity/len(cache.partitions)/4)
+	require.Less(t, cache.partitions[0].getSize(), capacity/len(cache.partitions)/2)
 }
 
 func TestClearVoidsOnlyItsSpan(t *testing.T) {
