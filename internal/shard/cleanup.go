@@ -11,9 +11,10 @@ const (
 	clockInterval   = 500 * time.Millisecond
 	expiryBatchSize = 256
 	// A discard step covers minDiscardLimit versions plus twice the writes since the last step,
-	// so discarding outpaces any write rate without bursts that delay writes.
-	minDiscardLimit = 256
-	maxDiscardLimit = 4096
+	// so discarding outpaces any write rate without bursts that delay writes. Without such writes
+	// it covers maxDiscardLimit.
+	minDiscardLimit = 64
+	maxDiscardLimit = 1024
 	discardInterval = 5 * time.Millisecond
 )
 
@@ -75,6 +76,9 @@ func (l *leader) startDiscard() {
 		return
 	}
 	step := &discardCommand{CompactRevision: revision, Limit: min(minDiscardLimit+2*l.undiscardedCount, maxDiscardLimit)}
+	if l.undiscardedCount == 0 && !l.service.pacer.isBusy() {
+		step.Limit = maxDiscardLimit
+	}
 	l.undiscardedCount = 0
 	l.isDiscarding = l.propose(step, func(*applyResult) {
 		l.loop.RunAfter(discardInterval, func() {
