@@ -43,6 +43,7 @@ type Loop struct {
 	deferred            []func()
 	handlers            [256]func(Caller, wire.Message)
 	calls               map[uint64]*call
+	spareCalls          []*call
 	lastCallID          uint64
 	disconnectListeners []func(wire.NodeID)
 	tasks               map[*Task]struct{}

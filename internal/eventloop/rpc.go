@@ -20,7 +20,11 @@ type Caller struct {
 	CallID uint64
 }
 
+// maxSpareCallCount bounds the finished calls that a loop keeps for reuse.
+const maxSpareCallCount = 4096
+
 type call struct {
+	id    uint64
 	to    wire.NodeID
 	timer Timer
 	done  func(wire.Message, error)
@@ -47,19 +51,33 @@ func (l *Loop) Reply(caller Caller, message wire.Message) {
 // Call sends request and later runs done exactly once, with the first reply or an error.
 func (l *Loop) Call(to wire.NodeID, request wire.Message, timeout time.Duration, done func(wire.Message, error)) {
 	l.lastCallID++
-	id := l.lastCallID
-	pending := &call{to: to, done: done}
-	pending.timer.callback = func() { l.finishCall(id, to, nil, ErrTimeout) }
+	pending := l.allocateCall()
+	pending.id, pending.to, pending.done = l.lastCallID, to, done
 	l.scheduleTimer(&pending.timer, timeout)
-	l.calls[id] = pending
-	l.Send(to, wire.Envelope{CallID: id, Message: request})
+	l.calls[pending.id] = pending
+	l.Send(to, wire.Envelope{CallID: pending.id, Message: request})
+}
+
+func (l *Loop) allocateCall() *call {
+	if last := len(l.spareCalls) - 1; last >= 0 {
+		spare := l.spareCalls[last]
+		l.spareCalls = l.spareCalls[:last]
+		return spare
+	}
+	created := &call{}
+	created.timer.callback = func() { l.finishCall(created.id, created.to, nil, ErrTimeout) }
+	return created
 }
 
 func (l *Loop) finishCall(id uint64, from wire.NodeID, reply wire.Message, err error) {
 	if pending := l.calls[id]; pending != nil && pending.to == from {
 		delete(l.calls, id)
 		pending.timer.Stop()
-		pending.done(reply, err)
+		done := pending.done
+		if pending.done = nil; len(l.spareCalls) < maxSpareCallCount {
+			l.spareCalls = append(l.spareCalls, pending)
+		}
+		done(reply, err)
 	}
 }
 

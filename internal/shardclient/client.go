@@ -29,8 +29,10 @@ type Client struct {
 	loop             *eventloop.Loop
 	view             *cluster.View
 	getKnownRevision func() wire.Revision
-	lastRequest      wire.RequestID
-	shards           map[wire.ShardID]*shardState
+	// readRequest is reused, since sending encodes it at once.
+	readRequest wire.ReadRequest
+	lastRequest wire.RequestID
+	shards      map[wire.ShardID]*shardState
 	// suspects maps each node that failed to answer to the time of its last probe.
 	suspects map[wire.NodeID]time.Duration
 	// wakes is broadcast when the routing or a leader changes.

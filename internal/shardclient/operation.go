@@ -114,7 +114,8 @@ func (op *operation) send() {
 	target := wire.Target{Shard: shard.id}
 	var request wire.Message
 	if write := op.write; write == nil {
-		request = &wire.ReadRequest{Target: target, Key: op.key}
+		c.readRequest = wire.ReadRequest{Target: target, Key: op.key}
+		request = &c.readRequest
 	} else {
 		if write.Term != shard.term {
 			op.endAttempt(false)

@@ -10,6 +10,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/rovana-cloud/kshard/internal/keyspace"
 )
@@ -35,20 +36,30 @@ type Codec struct {
 
 // Append appends the encoding of value to buffer.
 func Append(buffer []byte, value Coder) []byte {
-	c := Codec{buffer: buffer}
-	value.Code(&c)
-	return c.buffer
+	buffer, _ = runCodec(Codec{buffer: buffer}, value)
+	return buffer
+}
+
+// codecs avoids an allocation per message: a Codec escapes through the Coder interface.
+var codecs = sync.Pool{New: func() any { return new(Codec) }}
+
+func runCodec(initial Codec, value Coder) (buffer []byte, err error) {
+	c := codecs.Get().(*Codec)
+	*c = initial
+	value.Code(c)
+	buffer, err, *c = c.buffer, c.err, Codec{}
+	codecs.Put(c)
+	return buffer, err
 }
 
 // Decode fills value from data, which must hold exactly one encoding.
 func Decode(data []byte, value Coder) error {
-	c := Codec{buffer: data, isDecoding: true}
-	value.Code(&c)
-	if c.err == nil && len(c.buffer) != 0 {
-		c.err = fmt.Errorf("%d trailing bytes", len(c.buffer))
+	rest, err := runCodec(Codec{buffer: data, isDecoding: true}, value)
+	if err == nil && len(rest) != 0 {
+		err = fmt.Errorf("%d trailing bytes", len(rest))
 	}
-	if c.err != nil {
-		return fmt.Errorf("decode %T: %w", value, c.err)
+	if err != nil {
+		return fmt.Errorf("decode %T: %w", value, err)
 	}
 	return nil
 }
