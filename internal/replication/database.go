@@ -81,7 +81,7 @@ func (h *Host) openPebble(record replicaRecord, shouldExist bool) (*database, er
 				reportError(err)
 			}
 		},
-		DataCorruption: func(info pebble.DataCorruptionInfo) { reportError(info.Details) },
+		DataCorruption: func(info pebble.DataCorruptionInfo) { reportError(fmt.Errorf("%w: %w", errDamaged, info.Details)) },
 	})
 	path := h.getStorePath(record.getDirectoryName())
 	if !shouldExist {
@@ -98,13 +98,16 @@ func (h *Host) openPebble(record replicaRecord, shouldExist bool) (*database, er
 
 func (h *Host) openDatabase(record replicaRecord) (*database, error) {
 	opened, err := h.openPebble(record, true)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		if err = opened.loadState(); err != nil {
+			err = errors.Join(err, opened.db.Close())
+		}
 	}
-	if err := opened.loadState(); err != nil {
-		return nil, errors.Join(err, opened.db.Close())
+	// The manifest has vouched for the format, and Pebble does not mark every damaged file as corrupt.
+	if err != nil && !isSystemError(err) {
+		err = fmt.Errorf("%w: %w", errDamaged, err)
 	}
-	return opened, nil
+	return opened, err
 }
 
 func (h *Host) createDatabase(record replicaRecord, applied appliedState, seed []byte) (*database, error) {
@@ -159,7 +162,7 @@ func (h *Host) useDatabase(d *database, work func() error, done func(error)) {
 	d.useCount++
 	h.loop.RunInBackground(func() { err = work() }, func() {
 		if err != nil {
-			h.ReportError(fmt.Errorf("shard %d: %w", d.record.Shard, err))
+			h.reportError(fmt.Errorf("shard %d: %w", d.record.Shard, err))
 		}
 		done(err)
 		d.release()

@@ -32,6 +32,9 @@ const (
 // ErrUnsupportedData marks intact data that this version cannot read. It halts the node.
 var ErrUnsupportedData = errors.New("unsupported data")
 
+// errDamaged marks an error that shows the loss of stored data.
+var errDamaged = errors.New("damaged data")
+
 // diskRecord is rewritten with every log write that changes Raft state.
 type diskRecord struct {
 	Format   uint64

@@ -93,7 +93,7 @@ func newGroup(h *Host, opened *database) (*Group, error) {
 	g.scheduleReady = h.loop.NewTrigger(g.processReady)
 	base, lastIndex := h.log.GetBounds(g.ID)
 	if g.applied.Index < base.Index || g.applied.Index > lastIndex {
-		return nil, fmt.Errorf("database is at index %d, outside the log (%d, %d]", g.applied.Index, base.Index, lastIndex)
+		return nil, fmt.Errorf("%w: database is at index %d, outside the log (%d, %d]", errDamaged, g.applied.Index, base.Index, lastIndex)
 	}
 	// A commit index is written only along with other changes, so it may trail the database.
 	stored := h.log.GetHardState(g.ID)

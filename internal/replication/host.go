@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"sync/atomic"
 	"syscall"
@@ -100,7 +101,7 @@ func NewHost(loop *eventloop.Loop, options Options) (*Host, error) {
 	})
 	loop.RunEvery(tickInterval, func() {
 		if err := h.backgroundError.Swap(nil); err != nil {
-			h.ReportError(*err)
+			h.reportError(*err)
 		}
 		for _, group := range h.listActiveGroups() {
 			group.tick()
@@ -162,13 +163,18 @@ func (h *Host) listActiveGroups() []*Group {
 	return h.groups
 }
 
-// ReportError handles a storage error. Damaged data makes the host replace the disk. An error of
-// the operating system, such as a full disk, halts the node and leaves its files in place.
-func (h *Host) ReportError(err error) {
-	if isSystemError(err) || errors.Is(err, ErrUnsupportedData) {
+// reportError handles a storage error. Only evidence of damage makes the host replace the disk. Any
+// other error halts the node and leaves its files in place: a full disk may recover, and a defect
+// or an unknown format would fail on every replica alike.
+func (h *Host) reportError(err error) {
+	if errors.Is(err, errDamaged) || errors.Is(err, os.ErrNotExist) || pebble.IsCorruptionError(err) {
+		h.reportDamage(err)
+	} else {
 		h.loop.Halt(fmt.Errorf("storage in %q: %w", h.options.Directory, err))
-		return
 	}
+}
+
+func (h *Host) reportDamage(err error) {
 	if h.diskFailure == nil {
 		h.loop.Logger.Error("disk is damaged or rolled back; its replicas will be replaced", "error", err)
 		h.diskFailure = err

@@ -58,7 +58,7 @@ func (h *Host) runLifecycle(task *eventloop.Task) {
 			}
 		}
 		if err != nil {
-			h.ReportError(err)
+			h.reportError(err)
 		}
 		h.stopDisk(task)
 		err = h.log.Close()
@@ -67,7 +67,7 @@ func (h *Host) runLifecycle(task *eventloop.Task) {
 			return
 		}
 		if h.diskFailure == nil {
-			return // ReportError halted the node.
+			return // reportError halted the node.
 		}
 		if h.diskFailure, h.bootstrap = nil, nil; err == nil {
 			h.backgroundError.Store(nil)

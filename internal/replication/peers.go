@@ -85,7 +85,7 @@ func (g *Group) receiveRaftMessage(message *raftMessage) {
 	case raftpb.MsgHeartbeat:
 		// A leader sends a commit index only up to what this replica has acknowledged.
 		if _, lastIndex := g.host.log.GetBounds(g.ID); message.Commit > lastIndex {
-			g.host.ReportError(fmt.Errorf("log of shard %d ends at %d, but its leader has an acknowledgement of %d", g.Shard, lastIndex, message.Commit))
+			g.host.reportDamage(fmt.Errorf("log of shard %d ends at %d, but its leader has an acknowledgement of %d", g.Shard, lastIndex, message.Commit))
 			return
 		}
 		fallthrough

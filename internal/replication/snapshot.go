@@ -255,6 +255,6 @@ func (g *Group) installSnapshot(installed *database) {
 	g.host.retireDatabase(g.database, retention{shouldDelete: true})
 	if err := g.openMachine(installed); err != nil {
 		g.machine = nil
-		g.host.ReportError(err)
+		g.host.reportError(err)
 	}
 }

@@ -100,7 +100,7 @@ func (w *witness) acceptMark(node wire.NodeID, mark diskMark) bool {
 
 func (w *witness) compareOwnMark(node wire.NodeID, remembered diskMark) {
 	if w.own.isBehind(remembered) {
-		w.host.ReportError(fmt.Errorf("disk started at sequence %d, but node %d witnessed %d", w.own.Start, node, remembered.Sequence))
+		w.host.reportDamage(fmt.Errorf("disk started at sequence %d, but node %d witnessed %d", w.own.Start, node, remembered.Sequence))
 	}
 }
 
