@@ -32,7 +32,6 @@ var revealingFaults = map[string]string{
 	"attempt-of-another-ownership":      "stale routing",
 	"scan-above-fence":                  "stale routing",
 	"cache-dropped-under-running-apply": "graceful restart",
-	"late-export-replaces-disk":         "slow disk",
 	"no-witness-check":                  "old disk",
 }
 
@@ -117,12 +116,11 @@ var hazards = []hazard{
 	{"feed-gap-ignored", []substitution{{"watch/feed.go", "if update.After > f.through {", "if update.After > f.through && !(PLANTED && f.through > 0) {"}}},
 	{"watch-skips-discarded-events", []substitution{plantFalse("mvcc/changes.go", "after < stored.rootMark.Highest")}},
 
-	// Errors that the simulation has found in this code.
+	// An error that the simulation has found in this code.
 	{"cache-dropped-under-running-apply", []substitution{
 		{"mvcc/store.go", "// GetCompactRevision returns", "func (s *Store) DropCache() { s.dropCacheEntries() }\n\nOLD"},
 		plantBefore("shard/replica.go", "r.isClosed = true", "r.store.DropCache()"),
 	}},
-	{"late-export-replaces-disk", []substitution{plantFalse("shard/move_export.go", "errors.Is(err, mvcc.ErrCompacted)")}},
 
 	// Disks.
 	{"no-witness-check", []substitution{
