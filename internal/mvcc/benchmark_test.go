@@ -262,3 +262,35 @@ func BenchmarkCount(b *testing.B) {
 		measureCount("latest", 100, func() int { return count })
 	}
 }
+
+// BenchmarkClearDeadlines clears keys whose deadlines spread over an hour, as those of events do,
+// with and without deadlines outside the span. Run it with -benchtime 1x.
+func BenchmarkClearDeadlines(b *testing.B) {
+	for _, otherKeyCount := range []int{0, 1, 20_000} {
+		b.Run(fmt.Sprint("other-keys=", otherKeyCount), func(b *testing.B) {
+			for b.Loop() {
+				s := openBenchmarkStore(b)
+				writeKeys := func(count int, getKey func(index int) string) {
+					for start := 0; start < count; start += 1000 {
+						s.runWriter(func(w *Writer) (err error) {
+							for index := start; index < min(start+1000, count) && err == nil; index++ {
+								s.revision++
+								err = appendValue(w, getKey(index), s.revision, s.value[:8], time.Hour*time.Duration(1+index)/time.Duration(count))
+							}
+							return err
+						})
+					}
+				}
+				writeKeys(len(s.keys), func(index int) string { return s.keys[index] })
+				writeKeys(otherKeyCount, func(index int) string { return fmt.Sprint("/registry/secrets/default/", index) })
+				s.waitUntilIdle()
+				start := time.Now()
+				s.runWriter(func(w *Writer) error { return w.Clear(keyspace.NewPrefixSpan("/registry/pods/")) })
+				b.ReportMetric(time.Since(start).Seconds()*1e3, "ms/clear")
+				start = time.Now()
+				s.writeValue("/registry/secrets/default/0", s.revision+1, s.value)
+				b.ReportMetric(time.Since(start).Seconds()*1e3, "ms/next-write")
+			}
+		})
+	}
+}

@@ -110,8 +110,46 @@ func (w *Writer) indexDeadline(version, previous *wire.KeyValue) {
 	}
 }
 
-// clearDeadlines deletes the index records of span.
+// clearDeadlines deletes the index records of span, whose blocks must have been cleared.
 func (w *Writer) clearDeadlines(span keyspace.Span) error {
+	// An hour of deadlines has 13,000 buckets, so indexing a few blocks again is much faster.
+	const maxRebuiltBlockCount = 4
+	var remaining []keyspace.Span
+	for index, b := range w.store.blocks.list {
+		if b.deadlineCount > 0 {
+			remaining = append(remaining, w.store.blocks.getSpan(index))
+		}
+	}
+	if len(remaining) > maxRebuiltBlockCount {
+		return w.clearBuckets(span)
+	}
+	w.deleteRange(newTableRange(tableDeadlines))
+	for _, kept := range remaining {
+		if err := w.indexSpanDeadlines(kept); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// indexSpanDeadlines adds the index records of the stored keys of span.
+func (w *Writer) indexSpanDeadlines(span keyspace.Span) error {
+	versions, err := w.view.openVersions(newSpanRange(tableVersions, span))
+	if err != nil {
+		return err
+	}
+	for versions.First(); versions.skipToLive(maxRevision); versions.NextPrefix() {
+		version, err := versions.readMetadata(versions.getUserKey())
+		if err != nil {
+			return err
+		}
+		w.indexDeadline(&version, &wire.KeyValue{})
+	}
+	return versions.Error()
+}
+
+// clearBuckets deletes the index records of span from each bucket.
+func (w *Writer) clearBuckets(span keyspace.Span) error {
 	// Range deletions slow all readers, so a few records get point deletions.
 	const maxPointDeletionCount = 8
 	iterator, err := w.view.openIterator(newTableRange(tableDeadlines))
