@@ -142,6 +142,21 @@ func (k cacheKey) getVersion() (version wire.KeyValue, miss cacheMiss, isFound b
 	return version, miss, true
 }
 
+// peekValue returns the value of the version at modRevision, if that is cached. It does not count as
+// a use, so a scan keeps nothing in the cache.
+func (k cacheKey) peekValue(modRevision wire.Revision) (value []byte, isFound bool) {
+	p := k.partition
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	location, isFound := p.index[k.hash]
+	if !isFound {
+		return nil, false
+	}
+	entry := p.slabs[location.slab-p.firstSlab][location.offset:]
+	_, value = splitEntry(entry)
+	return value, len(value) > 0 && readField(entry, offsetModRevision) == int64(modRevision) && k.owner.isEntryValid(entry, k.key)
+}
+
 // getStripe requires the mutex.
 func (k cacheKey) getStripe() *wire.Revision {
 	stripes := k.partition.lastAppended

@@ -106,7 +106,7 @@ func (s *Store) Scan(request *wire.ScanRequest) (reply *wire.ScanReply, err erro
 	reply = &wire.ScanReply{}
 	remaining := request.Span
 	if request.Limit > 0 {
-		if err := readPage(versions, request, reply); err != nil {
+		if err := s.readPage(versions, request, reply); err != nil {
 			return nil, err
 		}
 		if reply.HasMore {
@@ -123,7 +123,7 @@ func (s *Store) Scan(request *wire.ScanRequest) (reply *wire.ScanReply, err erro
 }
 
 // readPage fills KeyValues and HasMore. With HasMore, versions is left on the next live key.
-func readPage(versions *versionIterator, request *wire.ScanRequest, reply *wire.ScanReply) (err error) {
+func (s *Store) readPage(versions *versionIterator, request *wire.ScanRequest, reply *wire.ScanReply) (err error) {
 	var loader valueLoader
 	remainingBytes := getByteLimit(request.MaxBytes)
 	for versions.First(); versions.skipToLive(request.Revision); versions.NextPrefix() {
@@ -132,10 +132,11 @@ func readPage(versions *versionIterator, request *wire.ScanRequest, reply *wire.
 			break
 		}
 		var version wire.StoredVersion
-		if request.KeysOnly {
-			version.KeyValue, err = versions.readMetadata(versions.getUserKey())
-		} else {
-			version, err = loader.addVersion(versions, len(reply.KeyValues))
+		if version.KeyValue, err = versions.readMetadata(versions.getUserKey()); err == nil && !request.KeysOnly {
+			var isCached bool
+			if version.Value, isCached = s.newCacheKey(version.Key).peekValue(version.ModRevision); !isCached {
+				version, err = loader.addVersion(versions, len(reply.KeyValues))
+			}
 			remainingBytes -= versions.getValueSize()
 		}
 		if err != nil {
