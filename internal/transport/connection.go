@@ -119,6 +119,9 @@ func (c *connection) writeFrames(frames []byte, isOwned bool) {
 	defer c.mutex.Unlock()
 	if !c.isQueueing && len(frames) <= maxDirectWriteSize {
 		isComplete, err := c.writeDirectly(frames)
+		if isOwned {
+			recycleBuffer(frames)
+		}
 		if err != nil {
 			c.cancel(err)
 		} else if !isComplete {
@@ -162,7 +165,10 @@ func (c *connection) writeBacklog() {
 		if len(buffers) == 0 {
 			return
 		}
-		err = c.writeBuffers(buffers)
+		err = c.writeBuffers(slices.Clone(buffers)) // Writing consumes the list.
+		for _, buffer := range buffers {
+			recycleBuffer(buffer)
+		}
 		c.queueSize.Add(-size)
 	}
 	c.cancel(err)

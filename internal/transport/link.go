@@ -57,6 +57,9 @@ func (d *Driver) Send(to wire.NodeID, envelope wire.Envelope) {
 		d.logWarning("dropping messages because the send queue is full", "peer", to, "limit_bytes", maxQueueSize)
 		return
 	}
+	if l.frames == nil && isBulk {
+		l.frames = getLargeBuffer()
+	}
 	l.envelope = envelope
 	frames := wire.Append(append(l.frames, make([]byte, frameHeaderSize)...), &l.envelope)
 	l.envelope = wire.Envelope{}
