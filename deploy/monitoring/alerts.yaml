@@ -107,7 +107,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Gateway {{ $labels.instance }} approaches its limit of watches.
-          action: Add gateways.
+          action: Add gateways, or raise the gateway's --memory-limit.
       - alert: KshardClosedRevisionLags
         expr: kshard_replica_closed_revision_lag_seconds > 1
         for: 2m

@@ -60,8 +60,8 @@ type Options struct {
 	ObserveCall func(method, typeName string, code codes.Code, duration time.Duration)
 	Logger      *slog.Logger
 
-	// WorkerCount and MaxConnections are those of grpcserver.Options.
-	WorkerCount, MaxConnections int
+	// WorkerCount, MaxConnections and MaxStreams are those of grpcserver.Options.
+	WorkerCount, MaxConnections, MaxStreams int
 	// MaxRequestBytes is the size limit of a request. The default is etcd's, 1.5 MiB.
 	MaxRequestBytes int
 	// MaxPendingBytesPerShard bounds the unanswered requests to one shard, each counted as its
@@ -85,8 +85,10 @@ type Frontend struct {
 	// The remaining fields belong to the loop.
 	scheduleFlush func()
 	pending       pendingLimiter
-	leaseSerial   uint32
-	databaseSize  databaseSize
+	// watchBacklogBytes is the sum of watchCall.backlogBytes.
+	watchBacklogBytes int
+	leaseSerial       uint32
+	databaseSize      databaseSize
 }
 
 // Start serves listener until Shutdown or Close. It must be called on the loop, or before the loop
@@ -103,7 +105,7 @@ func Start(listener net.Listener, dependencies Dependencies, options Options) (*
 	var err error
 	f.server, err = grpcserver.Start(listener, grpcserver.Options{
 		NewHandler: func() grpcserver.Handler { return newHandler(f) }, TLSConfig: options.TLSConfig,
-		Logger: options.Logger, WorkerCount: options.WorkerCount, MaxConnections: options.MaxConnections,
+		Logger: options.Logger, WorkerCount: options.WorkerCount, MaxConnections: options.MaxConnections, MaxStreams: options.MaxStreams,
 		MaxPartialBytes: max(options.MaxPendingBytes, minPartialBytes), MaxQueuedBytes: options.MaxPendingBytes,
 	})
 	if err != nil {

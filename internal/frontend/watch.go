@@ -19,6 +19,11 @@ import (
 const (
 	maxUnreadWatchBytes        = 64 << 20
 	maxUnansweredWatchRequests = 100_000
+	// watchRequestOverheadBytes approximates the memory of a request and its response, without keys.
+	watchRequestOverheadBytes = 1 << 10
+	// reservedWatchBacklogBytes is the backlog that a stream may have even when all streams together
+	// exceed Options.MaxPendingBytes.
+	reservedWatchBacklogBytes = 16 << 10
 )
 
 // errWatchBacklog is Unavailable, so that clients resume their watches instead of relisting.
@@ -32,6 +37,8 @@ type watchCall struct {
 	// unansweredCount counts the create and cancel requests since the last response.
 	unansweredCount int
 	unreadBytes     int64
+	// backlogBytes is the cost of those requests since the client last had read every response.
+	backlogBytes int
 }
 
 func (h *handler) handleWatchRequest(stream *grpcserver.Stream, message []byte) error {
@@ -43,7 +50,7 @@ func (h *handler) handleWatchRequest(stream *grpcserver.Stream, message []byte) 
 	if !isOpen {
 		c = &watchCall{handler: h, stream: stream}
 		stream.State, stream.HasOwnLimits = c, true
-		stream.OnClose = func() { h.runOnLoop(func() { c.watches.Close() }) }
+		stream.OnClose = func() { h.runOnLoop(c.close) }
 		h.runOnLoop(func() { c.watches = h.frontend.dependencies.Gateway.OpenWatchStream(c.sendResponses) })
 	}
 	h.runOnLoop(func() { c.handleRequest(&request) })
@@ -69,18 +76,33 @@ func (c *watchCall) handleRequest(request *pb.WatchRequest) {
 	switch request := request.RequestUnion.(type) {
 	case *pb.WatchRequest_CreateRequest:
 		c.unansweredCount++
+		c.addBacklog(watchRequestOverheadBytes + len(request.CreateRequest.Key) + len(request.CreateRequest.RangeEnd))
 		c.watches.Create(convertCreateRequest(request.CreateRequest))
 	case *pb.WatchRequest_CancelRequest:
 		c.unansweredCount++
+		c.addBacklog(watchRequestOverheadBytes)
 		c.watches.Cancel(request.CancelRequest.WatchId)
 	case *pb.WatchRequest_ProgressRequest:
 		c.watches.RequestProgress()
 	}
-	if c.unansweredCount > maxUnansweredWatchRequests || c.unreadBytes > maxUnreadWatchBytes {
-		c.watches.Close()
+	f := c.handler.frontend
+	if c.unansweredCount > maxUnansweredWatchRequests || c.unreadBytes > maxUnreadWatchBytes ||
+		(c.backlogBytes > reservedWatchBacklogBytes && f.watchBacklogBytes > f.options.MaxPendingBytes) {
+		c.close()
 		c.stream.Abort(errWatchBacklog)
-		c.handler.frontend.scheduleFlush()
+		f.scheduleFlush()
 	}
+}
+
+func (c *watchCall) addBacklog(size int) {
+	c.backlogBytes += size
+	c.handler.frontend.watchBacklogBytes += size
+}
+
+// close runs again after the stream's last request, so no backlog outlives the call.
+func (c *watchCall) close() {
+	c.watches.Close()
+	c.addBacklog(-c.backlogBytes)
 }
 
 func (c *watchCall) sendResponses(responses []etcdwire.WatchResponse, size int64) {
@@ -94,7 +116,9 @@ func (c *watchCall) sendResponses(responses []etcdwire.WatchResponse, size int64
 	c.unreadBytes += size
 	c.stream.AfterSent(func() {
 		c.handler.runOnLoop(func() {
-			c.unreadBytes -= size
+			if c.unreadBytes -= size; c.unreadBytes == 0 {
+				c.addBacklog(-c.backlogBytes)
+			}
 			c.watches.Acknowledge(size)
 		})
 	})

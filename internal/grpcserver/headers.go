@@ -18,6 +18,8 @@ const (
 	maxStatusMessageLength = 4096
 	// minRefusedQueuedBytes is the backlog from which MaxQueuedBytes applies to a connection.
 	minRefusedQueuedBytes = 256 << 10
+	// minDroppedQueuedBytes is the backlog that a connection may have beyond twice MaxQueuedBytes.
+	minDroppedQueuedBytes = 16 << 10
 	// emptyTableUpdate is the HPACK instruction that sets the dynamic table's size to zero.
 	// Responses use no dynamic table, so their header blocks are constants.
 	emptyTableUpdate = 0x20
@@ -31,6 +33,8 @@ var (
 	errHeadersTooLong = status.Errorf(codes.ResourceExhausted, "the request headers exceed %d bytes", maxHeaderSize)
 	errTooManyStreams = status.Error(codes.ResourceExhausted, "the server has too many open calls: retry later")
 	errQueuedBytes    = status.Error(codes.ResourceExhausted, "too many response bytes are queued: read the earlier responses of this connection")
+	// errResponseDropped is Unavailable, because the call may have taken effect.
+	errResponseDropped = status.Error(codes.Unavailable, "too many response bytes are queued: the response was dropped")
 )
 
 func encodeFields(fields ...hpack.HeaderField) []byte {

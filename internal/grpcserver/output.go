@@ -173,6 +173,9 @@ func (s *Stream) fillTransfer(item *outputItem) error {
 	if err == nil && (t.unencodedSize < 0 || (t.unencodedSize > 0 && (!isChunked || len(t.buffer) == start))) {
 		return newSizeError(item)
 	}
+	if err == nil && t.unencodedSize == 0 {
+		item.message = RawMessage(nil) // A stalled transfer must not retain its data twice.
+	}
 	return err
 }
 

@@ -66,7 +66,8 @@ type Options struct {
 	// MaxPartialBytes bounds the incompletely received requests. It defaults to 512 MiB.
 	MaxPartialBytes int
 	// MaxQueuedBytes is the size of all unsent responses above which connections with a backlog
-	// of their own are refused new calls. It defaults to 1 GiB.
+	// of their own are refused new calls. Above twice that size, calls in progress lose their
+	// responses too. It defaults to 1 GiB.
 	MaxQueuedBytes int
 	// StallTimeout ends a connection or a call that has output to send, or a request to complete,
 	// and makes no progress. It also bounds the handshake. It defaults to one minute.

@@ -129,7 +129,9 @@ func (s *Stream) addOutput(item outputItem) {
 		return
 	}
 	if item.message != nil {
-		item.size = item.message.GetSize()
+		if item.size = item.message.GetSize(); item.isLast && s.isResponseOverBudget(item.size) {
+			item = outputItem{isLast: true, err: errResponseDropped}
+		}
 		s.addQueuedBytes(item.size)
 	}
 	if len(s.queue) == 0 {
@@ -159,6 +161,13 @@ func (s *Stream) markReady() {
 		s.connection.readyStreams = append(s.connection.readyStreams, s)
 		s.connection.markDirty()
 	}
+}
+
+// isResponseOverBudget covers what admitCall cannot foresee: many calls in progress whose responses
+// turn out to be large, and many connections with a small backlog each.
+func (s *Stream) isResponseOverBudget(size int) bool {
+	w := s.connection.worker
+	return s.connection.queuedBytes+size > minDroppedQueuedBytes && !s.HasOwnLimits && w.isAboveShare(w.queuedBytes/2, w.options.MaxQueuedBytes)
 }
 
 func (s *Stream) addQueuedBytes(delta int) {

@@ -18,13 +18,15 @@ const (
 	expectedMemTableCount = 12
 )
 
-// memoryBudget divides a node's memory. All fields are bytes. The shares sum to about two thirds
+// memoryBudget divides a node's memory, in bytes. The shares sum to about two thirds
 // of limit; the rest is for connections, messages in flight and garbage.
 type memoryBudget struct {
 	limit int64
 
 	blockCache, valueCache, memTable, logCache int64
 	lists, watchBuffer, pendingRequests        int64
+	// These fields are counts.
+	connections, calls, watches int
 	// offHeap is what Pebble may allocate outside the Go heap.
 	offHeap int64
 }
@@ -44,6 +46,8 @@ func divideMemory(limit, cacheSize int64, self *config.Node) (memoryBudget, erro
 	}
 	if self.HasRole(cluster.RoleGateway) {
 		budget.lists, budget.watchBuffer, budget.pendingRequests = share/4, min(share/16, 1<<30), min(share/4, 1<<30)
+		// Idle connections, calls and watches each take at most a quarter of share.
+		budget.connections, budget.calls, budget.watches = int(min(share>>16, 50_000)), int(min(share>>12, 1_000_000)), int(min(share>>14, 100_000))
 	}
 	// These sizes suit the catalog.
 	budget.blockCache, budget.valueCache, budget.memTable, budget.logCache = 4<<20, minCacheSize, 1<<20, 4<<20

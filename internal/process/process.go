@@ -142,6 +142,7 @@ func (p *process) startComponents(sockets *listeners, loaded credentials, budget
 	if sockets.client != nil {
 		options := frontend.Options{
 			Logger: p.logger, MaxPendingBytes: int(budget.pendingRequests), MaxPendingBytesPerShard: int(budget.pendingRequests / 4),
+			MaxConnections: budget.connections, MaxStreams: budget.calls,
 			IsAdmin: func(certificate *x509.Certificate) bool { return pki.CheckUnit(certificate, pki.AdminUnit) == nil },
 		}
 		p.calls = monitoring.NewCallRecorder()
@@ -178,7 +179,7 @@ func (p *process) createNodeOptions(view *cluster.View, budget memoryBudget) nod
 	options.Controller.DeadNodeTimeout, options.Controller.MoveBytesPerSecond = file.Settings.DeadNodeTimeout, file.Settings.MoveBytesPerSecond
 	options.Gateway.ListMemoryBytes = budget.lists
 	watch := &options.Gateway.Watch
-	watch.BufferBytes, watch.ProgressInterval = budget.watchBuffer, file.Settings.ProgressNotifyInterval
+	watch.MaxWatches, watch.BufferBytes, watch.ProgressInterval = budget.watches, budget.watchBuffer, file.Settings.ProgressNotifyInterval
 	watch.BookmarkPrefixes, watch.BookmarkInterval = file.Settings.BookmarkPrefixes, file.Settings.BookmarkInterval
 	return options
 }

@@ -45,7 +45,8 @@ type RevisionSource interface {
 
 // Options configure a Hub. A zero field selects its default.
 type Options struct {
-	// MaxWatches limits the watches of all streams together. The default is 100,000.
+	// MaxWatches limits the watches of all streams together. One with long keys counts several
+	// times. The default is 100,000.
 	MaxWatches int
 	// BufferBytes bounds the decoded size of buffered events, and separately that of responses
 	// which clients have not read. The default is 256 MiB.
@@ -112,6 +113,8 @@ type Hub struct {
 	scheduleMerge func()
 	catchUp       catchUpScheduler
 	statistics    Statistics
+	// watchWeight is the sum of Request.getWeight over all watches.
+	watchWeight int
 	// revisionSamples ascend in both fields.
 	revisionSamples []revisionSample
 }

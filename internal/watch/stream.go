@@ -48,6 +48,9 @@ type Request struct {
 	SkipsDeletes bool
 }
 
+// getWeight returns how many times the watch counts toward Options.MaxWatches.
+func (r Request) getWeight() int { return 1 + (len(r.Span.Start)+len(r.Span.End))/2048 }
+
 // Sink receives a stream's responses on the loop, in order, at most once per batch of loop events.
 // It must not block, and it owns the slice. Of each Header only Revision is set. Once the
 // responses have left the process, size must be passed to Stream.Acknowledge; sizes may be summed.
@@ -184,8 +187,8 @@ func (s *Stream) findRefusalReason(request Request) string {
 		return "mvcc: duplicate watch ID provided on the WatchStream"
 	case request.ID < 0 || request.StartRevision < 0:
 		return fmt.Sprintf("kshard: watch_id %d and start_revision %d must not be negative", request.ID, request.StartRevision)
-	case s.hub.statistics.Watches >= limit:
-		return fmt.Sprintf("kshard: the gateway has reached its limit of %d watches; raise the limit or add gateways", limit)
+	case s.hub.watchWeight+request.getWeight() > limit:
+		return fmt.Sprintf("kshard: the gateway has reached its limit of %d watches; raise its --memory-limit or add gateways", limit)
 	}
 	return ""
 }
@@ -218,6 +221,7 @@ func (s *Stream) startWatcher(request Request, headerRevision wire.Revision) {
 	t.watchers, s.watchers = append(t.watchers, w), append(s.watchers, w)
 	s.watchersByID[w.ID] = w
 	h.statistics.Watches++
+	h.watchWeight += request.getWeight()
 	w.startPeriodicProgress()
 	if w.checkHistoryFloor(); !isEnded(w) {
 		w.resume()

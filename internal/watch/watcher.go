@@ -214,6 +214,7 @@ func (w *watcher) end() {
 	s.watchers = removeUnordered(s.watchers, w.streamIndex)
 	delete(s.watchersByID, w.ID)
 	t.hub.statistics.Watches--
+	t.hub.watchWeight -= w.getWeight()
 }
 
 // removeUnordered replaces the element at index with the last one.
