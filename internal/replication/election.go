@@ -112,6 +112,14 @@ func (g *Group) transferLeadership(node wire.NodeID) bool {
 	return best != 0
 }
 
+// requestLeadership makes a follower ask its leader for a handover.
+func (g *Group) requestLeadership() {
+	if g.leader != 0 && !g.isRaftLeader && !g.host.isDraining && g.host.writer.getWriteAge() < slowWriteAge {
+		g.raft.TransferLeader(uint64(g.ID))
+		g.scheduleReady()
+	}
+}
+
 func (g *Group) isCaughtUp(id wire.ReplicaID, progress *tracker.Progress) bool {
 	const maxLagEntries = 64
 	return g.isPeerActive(id) && progress.State == tracker.StateReplicate && progress.Match+maxLagEntries >= g.applied.Index

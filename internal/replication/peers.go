@@ -75,12 +75,13 @@ func (g *Group) transmitRaftMessage(to wire.ReplicaID, message *raftpb.Message) 
 		return
 	}
 	encoded := newRaftMessage(g.newPeerHeader(to, message.GetTerm()), message)
-	encoded.IsNearFull = g.host.IsNearFull()
+	encoded.IsNearFull, encoded.SenderCommit = g.host.IsNearFull(), g.hardState.GetCommit()
 	g.loop.Notify(to.GetNode(), encoded)
 }
 
 func (g *Group) receiveRaftMessage(message *raftMessage) {
 	g.getPeer(message.From).isNearFull = message.IsNearFull
+	g.peerCommitIndex = max(g.peerCommitIndex, message.SenderCommit)
 	switch raftpb.MessageType(message.Type) {
 	case raftpb.MsgHeartbeat:
 		// A leader sends a commit index only up to what this replica has acknowledged.
@@ -95,6 +96,12 @@ func (g *Group) receiveRaftMessage(message *raftMessage) {
 		}
 	case raftpb.MsgSnap:
 		g.startFetch(message.From, message.Term)
+		return
+	case raftpb.MsgTransferLeader:
+		// Raft itself would stop proposing for a follower that is far behind.
+		if g.isRaftLeader && message.Term == g.GetTerm() {
+			g.transferLeadership(message.From.GetNode())
+		}
 		return
 	case raftpb.MsgTimeoutNow:
 		if g.host.isDraining {

@@ -13,6 +13,10 @@ const (
 	// the other replicas whether it has been replaced.
 	silenceTimeout   = 100 * time.Millisecond
 	minProbeInterval = 5 * time.Millisecond
+	// After maxSilentProbeCount probes at the longest interval, a follower that still hears the
+	// leader is asked to take over. Counting probes rather than time keeps a client that was itself
+	// paused from doing so.
+	maxSilentProbeCount = 6
 )
 
 // shardState is what the client knows about one shard.
@@ -31,6 +35,8 @@ type shardState struct {
 	monitor    *eventloop.Timer
 	probeTime  time.Duration
 	rotation   int
+	// silentProbeCount is the number of probes at the longest interval since the leader's last reply.
+	silentProbeCount int
 
 	// openAttempts[i] is true while the reply to attempt oldestAttempt+i is awaited. The first
 	// element is always true.
@@ -77,14 +83,18 @@ func (s *shardState) observeResult(node wire.NodeID, message wire.Message, err e
 	case header.Leader != 0 && (header.Term > s.term || header.Term == s.term && s.leader == 0 && header.Leader == node):
 		// Within a known term only the leader's own word counts, since followers learn of its
 		// failure no sooner than this client.
-		s.leader, s.term = header.Leader, header.Term
+		s.leader, s.term, s.silentProbeCount = header.Leader, header.Term, 0
 		s.client.loop.Defer(s.resendOperations)
 		s.client.wakes.Broadcast()
 	case node == s.leader && header.Leader != node && header.Status == wire.StatusNotLeader:
 		s.forgetLeader()
 	}
 	if node == s.leader {
-		s.contactTime = s.client.loop.GetTime()
+		s.contactTime, s.silentProbeCount = s.client.loop.GetTime(), 0
+	} else if header.Leader != 0 && header.Leader != node && s.silentProbeCount >= maxSilentProbeCount {
+		s.silentProbeCount = 0
+		request := &wire.TransferRequest{Target: wire.Target{Shard: s.id}, Node: node}
+		s.client.loop.Call(node, request, replyTimeout, func(wire.Message, error) {})
 	}
 	return reply
 }
@@ -104,7 +114,9 @@ func (s *shardState) probeReplicas() (interval time.Duration) {
 	if shard == nil || (s.probeTime != 0 && now-s.probeTime < interval) {
 		return interval
 	}
-	s.probeTime = now
+	if s.probeTime = now; interval == silenceTimeout {
+		s.silentProbeCount++
+	}
 	for _, replica := range shard.Replicas {
 		s.probeNode(replica.ID.GetNode())
 	}
