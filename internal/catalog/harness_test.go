@@ -123,7 +123,9 @@ func (c *testCluster) startNode(id wire.NodeID, role cluster.Role) *testNode {
 		options := Options{
 			Node:         cluster.Node{Roles: []cluster.Role{role}, PeerAddress: fmt.Sprintf("node%d:7000", id)},
 			Coordinators: c.coordinators, OtherNodes: c.otherNodes, KeyPrefix: "/registry", Settings: c.settings, Sequencer: node.sequencer,
-			GetReport: func() Report { return Report{Process: Process{ProcessID: int(id), Command: []string{"kshard", "node"}}} },
+			GetReport: func() Report {
+				return Report{Process: Process{ProcessID: int(id), Command: []string{"kshard", "node"}}}
+			},
 		}
 		switch role {
 		case cluster.RoleCoordinator:

@@ -66,7 +66,7 @@ func TestMassExpiryDuringElectionsAndAMove(t *testing.T) {
 			return err
 		}))
 		isMoved := false
-		for deadline := time.Now().Add(ttl + selectSize(1, time.Duration(3))*harness.Timeout); deleteCount.Load() < int64(keyCount); electionCount++ {
+		for deadline := time.Now().Add(ttl + selectSize(harness.Timeout, 3*harness.Timeout)); deleteCount.Load() < int64(keyCount); electionCount++ {
 			require.True(t, time.Now().Before(deadline), "only %d of %d keys have expired", deleteCount.Load(), keyCount)
 			if !isMoved && deleteCount.Load() > 0 {
 				_, err := requestMove(harness.NewContext(t), c.adminClient, prefix, 2)
