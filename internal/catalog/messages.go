@@ -157,28 +157,11 @@ func (m *executeReply) Code(c *wire.Codec) {
 // GetKind implements wire.Message.
 func (*executeReply) GetKind() wire.Kind { return 73 }
 
-// HostedGroup is a replica that runs on a node.
-type HostedGroup struct {
-	Shard    wire.ShardID
-	Replica  wire.ReplicaID
-	IsLeader bool
-	Term     uint64
-}
-
-// Code implements wire.Coder.
-func (m *HostedGroup) Code(c *wire.Codec) {
-	wire.CodeInt(c, &m.Shard)
-	wire.CodeInt(c, &m.Replica)
-	c.CodeBool(&m.IsLeader)
-	wire.CodeInt(c, &m.Term)
-}
-
 // Report is what a node tells the catalog leader in each heartbeat.
 type Report struct {
 	Process
 	// IsLowOnSpace precedes IsNearFull, at which shards refuse growth.
 	IsLowOnSpace, IsNearFull bool
-	Groups                   []HostedGroup
 }
 
 // Code implements wire.Coder.
@@ -186,7 +169,6 @@ func (m *Report) Code(c *wire.Codec) {
 	m.Process.Code(c)
 	c.CodeBool(&m.IsLowOnSpace)
 	c.CodeBool(&m.IsNearFull)
-	wire.CodeList(c, &m.Groups, (*HostedGroup).Code)
 }
 
 // heartbeatRequest tells the catalog leader that the sender is alive.

@@ -139,10 +139,6 @@ func (n *Node) createReport() catalog.Report {
 	report := catalog.Report{Process: catalog.Process{ProcessID: n.options.ProcessID, DataDirectory: n.options.Directory, Command: n.options.Command}}
 	if n.Host != nil {
 		report.IsLowOnSpace, report.IsNearFull = n.Host.IsLowOnSpace(), n.Host.IsNearFull()
-		for _, group := range n.Host.ListGroups() {
-			report.Groups = append(report.Groups,
-				catalog.HostedGroup{Shard: group.Shard, Replica: group.ID, IsLeader: group.IsLeader(), Term: group.GetTerm()})
-		}
 	}
 	return report
 }

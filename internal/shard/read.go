@@ -11,6 +11,10 @@ import (
 // missBatchSize bounds the cache misses that one background job reads, one after the other.
 const missBatchSize = 64
 
+// maxMissBytes bounds the values that all jobs of a node have read and not yet sent. Further misses
+// get StatusBusy, which the client retries.
+const maxMissBytes = 16 << 20
+
 type pendingRead struct {
 	caller eventloop.Caller
 	key    string
@@ -52,19 +56,24 @@ func (l *leader) serveReads(reads []pendingRead, revision wire.Revision) (waitin
 }
 
 func (l *leader) readMisses(reads []pendingRead, revision wire.Revision) {
-	replies := make([]wire.ReadReply, len(reads))
+	replies, heldBytes := make([]wire.ReadReply, len(reads)), &l.service.missBytes
 	l.readInBackground(func() (err error) {
 		for index, read := range reads {
 			reply := &replies[index]
-			if reply.KeyValue, err = l.store.Get(read.key, revision); errors.Is(err, mvcc.ErrCompacted) {
+			if heldBytes.Load() > maxMissBytes {
+				reply.Status = wire.StatusBusy
+			} else if reply.KeyValue, err = l.store.Get(read.key, revision); errors.Is(err, mvcc.ErrCompacted) {
 				reply.Status = wire.StatusBusy
 			} else if err != nil {
+				reply.KeyValue = wire.KeyValue{}
 				return err
 			}
+			heldBytes.Add(int64(len(reply.KeyValue.Value)))
 		}
 		return nil
 	}, func(isValid bool) {
 		for index, read := range reads {
+			heldBytes.Add(-int64(len(replies[index].KeyValue.Value)))
 			if reply := &replies[index]; isValid && reply.Status == wire.StatusOK {
 				reply.Header, reply.Revision = l.group.GetHeader(wire.StatusOK), revision
 				l.loop.Reply(read.caller, reply)

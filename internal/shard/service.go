@@ -7,6 +7,7 @@ package shard
 
 import (
 	"cmp"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -48,6 +49,8 @@ type Service struct {
 	options   Options
 	pacer     pacer
 	scans     scanQueue
+	// missBytes is what maxMissBytes bounds.
+	missBytes atomic.Int64
 }
 
 // NewService registers the shard protocol's handlers on loop.

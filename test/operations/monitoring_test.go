@@ -13,7 +13,10 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
 
 	"github.com/rovana-cloud/kshard/test/harness"
 )
@@ -121,6 +124,25 @@ func TestMetricsDescribeTheCluster(t *testing.T) {
 				require.True(t, strings.Contains(page, "`"+name+"`"), "docs/monitoring.md lacks %s", name)
 			}
 		}
+	})
+	t.Run("a client that does not read makes its watch lag", func(t *testing.T) {
+		connection, err := grpc.NewClient(d.getClientAddress(1),
+			grpc.WithTransportCredentials(credentials.NewTLS(d.loadTLSConfig(t, "client"))), grpc.WithStaticStreamWindowSize(64<<10))
+		require.NoError(t, err)
+		stream, err := pb.NewWatchClient(connection).Watch(ctx)
+		require.NoError(t, err)
+		require.NoError(t, stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte(testKey)}}}))
+		_, err = stream.Recv()
+		require.NoError(t, err)
+		for range 12 {
+			waitForPut(t, client, strings.Repeat("x", 1<<20))
+		}
+		harness.WaitUntil(t, "the watch is behind", func() error {
+			stalled := scrapeMetrics(t, httpClient, urls[0])
+			return errors.Join(stalled.checkValue("kshard_watches_behind", 1), stalled.checkRange("kshard_watch_lag_seconds", 1, large), stalled.checkValue("kshard_watch_feed_lag_seconds", 0))
+		})
+		require.NoError(t, connection.Close())
+		harness.WaitUntil(t, "the lag ends", func() error { return scrapeMetrics(t, httpClient, urls[0]).checkValue("kshard_watch_lag_seconds", 0) })
 	})
 	t.Run("metrics and status name the resources of a dead shard", func(t *testing.T) {
 		var status harness.Status
