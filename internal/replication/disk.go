@@ -176,6 +176,17 @@ func (h *Host) replaceDisk() error {
 	}
 }
 
+// checkNoQuarantine guards the founding of a cluster. A node whose damaged store held the only
+// record of its cluster would otherwise serve an empty one, and then delete the quarantine.
+func (h *Host) checkNoQuarantine() error {
+	names, err := h.listNames(h.options.Directory, quarantinePrefix)
+	if err != nil || len(names) == 0 {
+		return err
+	}
+	return fmt.Errorf("not founding an empty cluster, because %q holds the damaged store of an earlier one; "+
+		"move it out of the data directory, start the node and restore a backup", names[0])
+}
+
 // removeDirectories deletes the entries of directory that start with prefix and are not in keep.
 func (h *Host) removeDirectories(directory, prefix string, keep []string) error {
 	names, err := h.listNames(directory, prefix)

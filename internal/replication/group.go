@@ -57,6 +57,8 @@ type Group struct {
 	isLeader bool
 	// lastIndex is the last index of the log while isLeader is true.
 	lastIndex uint64
+	// peerCommitIndex is the highest commit index of any member, which may be beyond the local log.
+	peerCommitIndex uint64
 	// unwrittenCount is the number of storage appends that wait for the log writer.
 	unwrittenCount int
 
@@ -83,6 +85,8 @@ type peer struct {
 	isNearFull  bool
 	// confirmedNumber is the last confirmation that the peer answered in the current term.
 	confirmedNumber uint64
+	// snapshotIndex is zero except from the start of the peer's snapshot until it has caught up.
+	snapshotIndex uint64
 }
 
 func newGroup(h *Host, opened *database) (*Group, error) {
@@ -170,7 +174,7 @@ func (g *Group) GetLastIndex() uint64 { return g.lastIndex }
 
 // GetUnappliedCount returns the number of entries that are known to be committed but not applied.
 func (g *Group) GetUnappliedCount() uint64 {
-	return max(g.hardState.GetCommit(), g.applied.Index) - g.applied.Index
+	return max(g.hardState.GetCommit(), g.peerCommitIndex, g.applied.Index) - g.applied.Index
 }
 
 // GetVoterCount returns the number of voters.

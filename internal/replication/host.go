@@ -66,6 +66,9 @@ type Host struct {
 	// backgroundError is set by Pebble's goroutines and handled on the next tick.
 	backgroundError atomic.Pointer[error]
 	usage           vfs.DiskUsage
+	// maintenanceTime is the time of the last maintenance run, and resumeTime of the first one
+	// after the last pause.
+	maintenanceTime, resumeTime time.Duration
 
 	manifest       manifest
 	desiredState   *cluster.State

@@ -136,6 +136,9 @@ func (h *Host) addGroup(opened *database) error {
 
 func (h *Host) reconcileReplicas(task *eventloop.Task) (err error) {
 	if specification := h.bootstrap; specification != nil && h.manifest.CatalogVersion == 0 && len(h.groups) == 0 {
+		if task.RunInBackground(func() { err = h.checkNoQuarantine() }); err != nil {
+			return err
+		}
 		if err = h.createReplica(task, *specification); err != nil {
 			return err
 		}

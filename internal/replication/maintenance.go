@@ -17,6 +17,8 @@ const (
 	// or an apply that takes stallTimeout halts it.
 	slowWriteAge = 2 * time.Second
 	stallTimeout = time.Minute
+	// pauseThreshold is the gap between two maintenance runs that shows a pause of the process.
+	pauseThreshold = 10 * maintenanceInterval
 
 	defaultMaxLogBytes = 512 << 20
 	// laggingLogFactor times the usual log size is kept for a follower that lags.
@@ -47,7 +49,14 @@ func (h *Host) getMaxLogBytes() int64 {
 }
 
 func (h *Host) runMaintenance() {
-	if h.writer.getWriteAge() > stallTimeout {
+	// A pause of the process also ages the work in flight, which is no evidence against the disk.
+	now := h.loop.GetTime()
+	if now-h.maintenanceTime > pauseThreshold {
+		h.resumeTime = now
+	}
+	h.maintenanceTime = now
+	canDetectStall := now-h.resumeTime > stallTimeout
+	if canDetectStall && h.writer.getWriteAge() > stallTimeout {
 		h.loop.Halt(fmt.Errorf("disk of %q stalled: a log write has taken over %v", h.options.Directory, stallTimeout))
 	}
 	if !h.isVerified {
@@ -58,7 +67,7 @@ func (h *Host) runMaintenance() {
 	// A file system that reports no usage counts as having room.
 	h.loop.RunInBackground(func() { usage, _ = h.options.FS.GetDiskUsage(h.options.Directory) }, func() { h.usage = usage })
 	for _, group := range h.groups {
-		if group.isApplying && h.loop.GetTime()-group.applyTime > stallTimeout {
+		if canDetectStall && group.isApplying && now-group.applyTime > stallTimeout {
 			h.loop.Halt(fmt.Errorf("disk of %q stalled: an apply of shard %d has taken over %v", h.options.Directory, group.Shard, stallTimeout))
 		}
 		if group.isRaftLeader && h.writer.getWriteAge() > slowWriteAge {
@@ -86,14 +95,28 @@ func (g *Group) truncateLog() {
 		})
 	}
 	if g.isRaftLeader && !g.host.IsNearFull() {
-		floor := log.GetRetentionIndex(g.ID, maxBytes*laggingLogFactor)
+		usualIndex := index
 		g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-			needed := progress.Match
-			if t := g.findTransfer(wire.ReplicaID(id)); t != nil {
-				needed = max(needed, t.index)
-			}
-			index = min(index, max(needed, floor))
+			index = min(index, g.findRetentionIndex(wire.ReplicaID(id), progress.Match, usualIndex))
 		})
 	}
 	log.Truncate(g.ID, min(index, g.flushedIndex))
+}
+
+// findRetentionIndex returns the index above which the leader keeps its log for the follower id.
+// usualIndex is where the log would start if no follower lagged.
+func (g *Group) findRetentionIndex(id wire.ReplicaID, matchIndex, usualIndex uint64) uint64 {
+	h, follower := g.host, g.getPeer(id)
+	needed, keepBytes := matchIndex, h.getMaxLogBytes()*laggingLogFactor
+	if matchIndex >= max(follower.snapshotIndex, usualIndex) {
+		follower.snapshotIndex = 0
+	}
+	if follower.snapshotIndex != 0 && g.loop.GetTime()-follower.contactTime < transferTimeout {
+		// Without the entries written during its snapshot, the follower would need the next one at
+		// once, for as long as the load lasts. They may take a quarter of the free space.
+		needed, keepBytes = max(needed, follower.snapshotIndex), max(keepBytes, (int64(h.usage.AvailBytes)+h.log.GetSize())/4)
+	} else if t := g.findTransfer(id); t != nil {
+		needed = max(needed, t.index)
+	}
+	return max(needed, h.log.GetRetentionIndex(g.ID, keepBytes))
 }

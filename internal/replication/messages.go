@@ -37,6 +37,8 @@ type raftMessage struct {
 	Context    []byte
 	Entries    []raftEntry
 	IsNearFull bool
+	// SenderCommit is the sender's commit index. Raft limits Commit to the recipient's log.
+	SenderCommit uint64
 }
 
 // Code implements wire.Coder.
@@ -51,6 +53,7 @@ func (m *raftMessage) Code(c *wire.Codec) {
 	c.CodeBytes(&m.Context)
 	wire.CodeList(c, &m.Entries, (*raftEntry).Code)
 	c.CodeBool(&m.IsNearFull)
+	wire.CodeInt(c, &m.SenderCommit)
 }
 
 // GetKind implements wire.Message.

@@ -109,6 +109,7 @@ func (g *Group) serveChunk(caller eventloop.Caller, request *chunkRequest) {
 		t = &transfer{id: request.Transfer, snapshot: g.database.db.NewSnapshot(), database: g.database}
 		t.database.useCount++
 		g.replaceTransfer(request.From, t)
+		g.getPeer(request.From).snapshotIndex = t.index
 	}
 	t.deadline = g.loop.GetTime() + transferTimeout
 	t.useCount++

@@ -1,0 +1,62 @@
+package replication
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+// checkRoundTrip decodes data and, if that succeeds, requires the value to survive an encoding.
+func checkRoundTrip[T any, P interface {
+	*T
+	wire.Coder
+}](t *testing.T, data []byte) {
+	var first, second T
+	if wire.Decode(data, P(&first)) == nil {
+		require.NoError(t, wire.Decode(wire.Append(nil, P(&first)), P(&second)))
+		require.Equal(t, first, second)
+	}
+}
+
+func FuzzDiskRecords(f *testing.F) {
+	for _, seed := range []wire.Coder{
+		&diskRecord{Format: diskFormatVersion, Node: 1, Disk: 2, Sequence: 3},
+		&manifest{CatalogVersion: 1, Replicas: []replicaRecord{{Shard: 2, ID: 3, Generation: 4}}},
+		&markList{Marks: []diskMark{{Disk: 1, Incarnation: 2, Start: 3, Sequence: 4}}},
+		&appliedState{Index: 1, Term: 2, Voters: []wire.ReplicaID{3}, Learners: []wire.ReplicaID{4}},
+	} {
+		f.Add(wire.Append(nil, seed))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		checkRoundTrip[diskRecord](t, data)
+		checkRoundTrip[manifest](t, data)
+		checkRoundTrip[markList](t, data)
+		checkRoundTrip[appliedState](t, data)
+	})
+}
+
+func FuzzMessages(f *testing.F) {
+	header := peerHeader{Shard: 1, From: 2, To: 3, Term: 4, Mark: diskMark{Disk: 5, Sequence: 6}}
+	for _, seed := range []wire.Coder{
+		&raftMessage{peerHeader: header, Type: int32(raftpb.MsgApp), Commit: 7, Entries: []raftEntry{{Term: 4, Index: 8, Data: []byte("entry")}}},
+		&confirmMessage{peerHeader: header, Number: 7, IsReply: true},
+		&witnessQuery{Disk: 5},
+		&witnessReply{Mark: header.Mark},
+		&chunkRequest{peerHeader: header, Transfer: 7, Cursor: []byte("cursor")},
+		&chunkReply{Batch: []byte("batch"), NextCursor: []byte("cursor")},
+	} {
+		f.Add(wire.Append(nil, seed))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		checkRoundTrip[raftMessage](t, data)
+		checkRoundTrip[confirmMessage](t, data)
+		checkRoundTrip[witnessQuery](t, data)
+		checkRoundTrip[witnessReply](t, data)
+		checkRoundTrip[witnessReport](t, data)
+		checkRoundTrip[chunkRequest](t, data)
+		checkRoundTrip[chunkReply](t, data)
+	})
+}

@@ -1,0 +1,86 @@
+package replication
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+func TestDeposedLeaderGetsNoConfirmation(t *testing.T) {
+	c := startCluster(t, 3, Options{})
+	deposed, others := c.waitForLeader(c.nodes)
+	confirmationCount := 0
+	requestConfirmation := func() { deposed.getGroup().Confirm(func() { confirmationCount++ }) }
+	deposed.Run(requestConfirmation)
+	c.waitUntil("the leader is confirmed", func() bool { return confirmationCount == 1 })
+
+	c.isolateNode(deposed)
+	c.waitForLeader(others)
+	// Confirmations pass again, but no Raft message reveals the new term.
+	c.Filter = func(from, to wire.NodeID, message wire.Message) bool {
+		_, isConfirmation := message.(*confirmMessage)
+		return isConfirmation || (from != deposed.id && to != deposed.id)
+	}
+	require.True(t, deposed.isLeader(), "the deposed leader must not have stepped down yet")
+	deposed.Run(requestConfirmation)
+	c.RunFor(5 * time.Second)
+	require.Equal(t, 1, confirmationCount)
+	require.False(t, deposed.isLeader())
+}
+
+func TestCommittedEntrySurvivesPowerLossOfAllNodes(t *testing.T) {
+	c := startCluster(t, 3, Options{})
+	leader, followers := c.waitForLeader(c.nodes)
+	index := c.commitEntry(leader, []byte("saved"))
+	leader.Crash()
+	for _, node := range followers {
+		require.NoError(t, c.restartNode(node, node.copyDisk()))
+	}
+	successor, _ := c.waitForLeader(followers)
+	entries, err := successor.host.log.GetEntries(successor.getGroup().ID, index, index+1, 1<<10)
+	require.NoError(t, err)
+	require.Equal(t, "saved", string(entries[0].Data))
+}
+
+func TestOlderReconfigurationIsIgnored(t *testing.T) {
+	c := startCluster(t, 3, Options{})
+	leader, followers := c.waitForLeader(c.nodes)
+	group := leader.getGroup()
+	reconfigure := func(version uint64, voters ...wire.ReplicaID) (isComplete bool) {
+		leader.Run(func() {
+			isComplete = group.reconfigure(&wire.ReconfigureRequest{Version: version, Voters: voters}, group.buildGroupReply().Replicas)
+		})
+		c.RunFor(time.Second)
+		return isComplete
+	}
+	remaining := []wire.ReplicaID{group.ID, followers[0].getGroup().ID}
+	require.False(t, reconfigure(5, remaining...))
+	require.True(t, reconfigure(5, remaining...))
+	require.False(t, reconfigure(4, c.founders...))
+	require.ElementsMatch(t, remaining, group.applied.listMembers())
+}
+
+// The writes during each snapshot exceed the log that is kept for a follower that merely lags.
+func TestFollowerCatchesUpFromASlowSnapshotUnderLoad(t *testing.T) {
+	c := startCluster(t, 3, Options{MaxLogBytes: 4 << 10, SnapshotBytesPerSecond: 100 << 10, SnapshotChunkBytes: 16 << 10})
+	leader, followers := c.waitForLeader(c.nodes)
+	writeFor := func(duration time.Duration) (lastIndex uint64) {
+		for range duration / (50 * time.Millisecond) {
+			lastIndex = c.commitEntry(leader, make([]byte, 1<<10))
+			c.RunFor(50 * time.Millisecond)
+		}
+		return lastIndex
+	}
+	c.isolateNode(followers[0])
+	writeFor(20 * time.Second)
+	c.Filter = nil
+	lastIndex := writeFor(20 * time.Second)
+	group := followers[0].getGroup()
+	require.Equal(t, lastIndex, group.GetAppliedIndex())
+	require.EqualValues(t, 1, group.database.record.Generation, "number of snapshots")
+	base, _ := leader.host.log.GetBounds(leader.getGroup().ID)
+	require.Less(t, lastIndex-base.Index, uint64(100), "entries in the log after the catch-up")
+}
