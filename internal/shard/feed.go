@@ -11,9 +11,9 @@ import (
 
 const (
 	maxUpdateBytes = 256 << 10
-	// maxUnappliedEntries is the apply lag above which a replica stops its heartbeats, so that
-	// gateways switch to another.
-	maxUnappliedEntries = 1000
+	// maxApplyLag is how long a follower may leave a committed entry unapplied before it ends its
+	// feeds, so that gateways switch to another replica.
+	maxApplyLag = 1500 * time.Millisecond
 )
 
 type feedKey struct {
@@ -47,6 +47,11 @@ type feedState struct {
 	feedsByScope   map[string][]*feed
 	pendingFeeds   []*feed
 	demandingFeeds []*feed
+	// awaitedIndex was known to be committed at awaitedTime.
+	awaitedIndex uint64
+	awaitedTime  time.Duration
+	// isLagging is true on a follower that has not applied awaitedIndex within maxApplyLag.
+	isLagging bool
 }
 
 func (r *replica) canServeFeed(span keyspace.Span) bool {
@@ -54,7 +59,18 @@ func (r *replica) canServeFeed(span keyspace.Span) bool {
 }
 
 func (r *replica) isCurrent() bool {
-	return r.group.GetLeader() != 0 && r.group.GetUnappliedCount() < maxUnappliedEntries
+	return r.group.GetLeader() != 0 && !r.isLagging
+}
+
+// checkApplyLag ends the feeds of a follower that waits for its disk or for a snapshot. It still
+// hears its leader, and a watch on one shard sends no demand that would reveal the lag.
+func (r *replica) checkApplyLag(now time.Duration) {
+	if applied := r.group.GetAppliedIndex(); applied >= r.awaitedIndex {
+		r.awaitedIndex, r.awaitedTime = applied+r.group.GetUnappliedCount(), now
+	}
+	if r.isLagging = r.leader == nil && now-r.awaitedTime > maxApplyLag; r.isLagging {
+		r.endFeeds(wire.StatusBusy, func(*feed) bool { return true })
+	}
 }
 
 func (r *replica) handleSubscribe(caller eventloop.Caller, request *wire.Subscribe) {
@@ -206,7 +222,9 @@ func (r *replica) flushFeeds() {
 }
 
 func (r *replica) maintainFeeds() {
-	now, isCurrent := r.loop.GetTime(), r.isCurrent()
+	now := r.loop.GetTime()
+	r.checkApplyLag(now)
+	isCurrent := r.isCurrent()
 	// Heartbeats are due at the same moments for all feeds, so that they share packets.
 	const period = wire.FeedHeartbeatInterval - tickInterval
 	r.orderedFeeds = slices.DeleteFunc(r.orderedFeeds, func(f *feed) bool {

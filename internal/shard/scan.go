@@ -95,7 +95,7 @@ func (r *replica) admitScan(caller eventloop.Caller, class scanClass, revision w
 			releaseSlot()
 		})
 	}
-	if revision > r.closed && r.group.GetLeader() == 0 {
+	if revision > r.closed && !r.isCurrent() {
 		r.refuse(caller, wire.StatusBusy)
 		return
 	}

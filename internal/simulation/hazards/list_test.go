@@ -55,7 +55,7 @@ var hazards = []hazard{
 	{"read-overtakes-unapplied-write", []substitution{plantFalse("shard/read.go", "read.index > l.group.GetAppliedIndex()")}},
 	{"close-before-apply", []substitution{plantTrue("shard/round.go", "l.rounds[0].index <= l.group.GetAppliedIndex()")}},
 	{"follower-closes-before-apply", []substitution{plantTrue("shard/closing.go", "notice.Index <= r.group.GetAppliedIndex()")}},
-	{"scan-before-close", []substitution{plantBefore("shard/scan.go", "if revision > r.closed && r.group.GetLeader() == 0 {", "revision = 0")}},
+	{"scan-before-close", []substitution{plantBefore("shard/scan.go", "if revision > r.closed && !r.isCurrent() {", "revision = 0")}},
 
 	// The sequencer.
 	{"no-write-back", []substitution{

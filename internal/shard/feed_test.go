@@ -1,0 +1,64 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+func TestFeedEndsAtAFence(t *testing.T) {
+	c := startCluster(t)
+	require.Equal(t, wire.StatusOK, c.openFeed(c.followers[0], 1))
+	c.runMoveStep(wire.StepPrepare)
+	revision := c.putKey()
+	fence := c.runMoveStep(wire.StepFence).Fence
+	c.waitUntil("the feed ends", func() bool { return c.getLastUpdate().Status == wire.StatusNotOwner })
+
+	var revisions []wire.Revision
+	through := c.updates[0].After
+	for _, update := range c.updates[:len(c.updates)-1] {
+		require.Equal(t, through, update.After)
+		through = update.Through
+		for _, event := range update.Events {
+			revisions = append(revisions, event.Current.ModRevision)
+		}
+	}
+	require.Equal(t, []wire.Revision{revision}, revisions)
+	require.Equal(t, fence, through)
+	require.Equal(t, wire.StatusNotOwner, c.openFeed(c.followers[0], 2))
+}
+
+// Heartbeats of a follower that hears its leader but applies nothing would keep the gateway's
+// watches on it, without events.
+func TestFollowerThatAppliesNothingEndsItsFeeds(t *testing.T) {
+	c := startCluster(t)
+	stalled := c.followers[0]
+	require.Equal(t, wire.StatusOK, c.openFeed(stalled, 1))
+	stalled.MaxDiskDelay = time.Hour
+	c.putKey()
+	c.RunFor(3 * time.Second)
+	require.Equal(t, wire.StatusBusy, c.getLastUpdate().Status)
+	require.Equal(t, wire.StatusBusy, c.openFeed(stalled, 2))
+}
+
+func TestFollowerThatReceivesNoEntriesEndsItsFeedsUntilItCatchesUp(t *testing.T) {
+	c := startCluster(t)
+	lagging := c.followers[0]
+	require.Equal(t, wire.StatusOK, c.openFeed(lagging, 1))
+	// As during a snapshot, only the leader's heartbeats arrive.
+	request := c.newPutRequest()
+	request.Value = make([]byte, 1<<10)
+	c.Filter = func(_, to wire.NodeID, message wire.Message) bool {
+		return to != lagging.Loop.ID || len(wire.Append(nil, message)) < len(request.Value)
+	}
+	c.callNode(c.leader, request)
+	c.RunFor(3 * time.Second)
+	require.Equal(t, wire.StatusBusy, c.getLastUpdate().Status)
+
+	c.Filter = nil
+	c.RunFor(time.Second)
+	require.Equal(t, wire.StatusOK, c.openFeed(lagging, 2))
+}

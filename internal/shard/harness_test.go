@@ -1,0 +1,163 @@
+package shard
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/keyspace"
+	"github.com/rovana-cloud/kshard/internal/mvcc"
+	"github.com/rovana-cloud/kshard/internal/replication"
+	"github.com/rovana-cloud/kshard/internal/sequencer"
+	"github.com/rovana-cloud/kshard/internal/shardclient"
+	"github.com/rovana-cloud/kshard/internal/simulation/world"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+const (
+	testShard   = 1
+	testKey     = "/registry/pods/default/test"
+	testTimeout = 10 * time.Second
+	// clientNode sends the requests and runs the only sequencer member.
+	clientNode = 9
+	// allKeysSeed founds a shard that owns every key.
+	allKeysSeed = `[{"start":"","end":""}]`
+)
+
+var (
+	testTarget = wire.Target{Shard: testShard}
+	testSpan   = keyspace.NewPrefixSpan("/registry/pods/")
+)
+
+// fixedEpoch stands in for the catalog and the disk of a sequencer member that never restarts.
+type fixedEpoch struct{ sequencer.Catalog }
+
+func (fixedEpoch) StartMember(*eventloop.Task, uint64, cluster.SequencerMember) (wire.Revision, error) {
+	return 1, nil
+}
+func (fixedEpoch) GetDisk() wire.DiskID   { return 1 }
+func (fixedEpoch) AddDiskListener(func()) {}
+
+func newTestView() *cluster.View {
+	view := cluster.NewView()
+	view.Publish(&cluster.State{Version: 1, Sequencer: cluster.Sequencer{
+		Epoch: 1, Ceiling: cluster.MaxRevision, Members: []cluster.SequencerMember{{Node: clientNode, Disk: 1}},
+	}})
+	return view
+}
+
+type testNode struct {
+	*world.Node
+	service *Service
+}
+
+func (n *testNode) isLeader() bool {
+	r := n.service.findReplica(testShard)
+	return r != nil && r.leader != nil
+}
+
+// testCluster is one shard of three replicas, without a catalog, in a simulated world.
+type testCluster struct {
+	*world.World
+	t         *testing.T
+	client    *world.Node
+	leader    *testNode
+	followers []*testNode
+	// updates are the feed updates that the client has received.
+	updates     []*wire.FeedUpdate
+	lastAttempt uint64
+}
+
+func startCluster(t *testing.T) *testCluster {
+	c := &testCluster{World: world.New(1), t: t}
+	t.Cleanup(c.Close)
+	c.client = c.StartNode(clientNode)
+	c.client.Run(func() {
+		sequencer.StartMember(c.client.Loop, newTestView(), fixedEpoch{}, fixedEpoch{})
+		eventloop.Handle(c.client.Loop, func(_ eventloop.Caller, update *wire.FeedUpdate) { c.updates = append(c.updates, update) })
+	})
+	founders := []wire.ReplicaID{wire.NewReplicaID(1, 1), wire.NewReplicaID(2, 2), wire.NewReplicaID(3, 3)}
+	var nodes []*testNode
+	for _, id := range founders {
+		node := &testNode{Node: c.StartNode(id.GetNode())}
+		node.Run(func() { c.startService(node).Bootstrap(testShard, id, founders, []byte(allKeysSeed)) })
+		nodes = append(nodes, node)
+	}
+	c.waitUntil("a node leads", func() bool { return slices.ContainsFunc(nodes, (*testNode).isLeader) })
+	c.RunFor(time.Second)
+	c.leader = nodes[slices.IndexFunc(nodes, (*testNode).isLeader)]
+	c.followers = slices.DeleteFunc(nodes, (*testNode).isLeader)
+	return c
+}
+
+func (c *testCluster) startService(node *testNode) *replication.Host {
+	host, err := replication.NewHost(node.Loop, replication.Options{
+		FS: vfs.NewMem(), Directory: "/data", ListWitnesses: func() []wire.NodeID { return nil },
+		NewPebbleOptions: func(wire.ShardID) *pebble.Options { return mvcc.NewPebbleOptions(nil, 256<<10) },
+		NewMachine: func(group *replication.Group, db *pebble.DB, seed []byte) (replication.Machine, error) {
+			return node.service.NewMachine(group, db, seed)
+		},
+	})
+	require.NoError(c.t, err)
+	view := newTestView()
+	revisions := sequencer.NewClient(node.Loop, view)
+	client := shardclient.New(node.Loop, view, revisions.GetKnownRevision)
+	node.service = NewService(node.Loop, host, view, revisions, client, Options{KeyPrefix: keyspace.DefaultPrefix})
+	return host
+}
+
+func (c *testCluster) waitUntil(description string, condition func() bool) {
+	c.t.Helper()
+	require.True(c.t, c.RunUntil(testTimeout, condition), "timeout waiting until %s", description)
+}
+
+func (c *testCluster) callNode(node *testNode, request wire.Message) (reply wire.ShardReply) {
+	c.t.Helper()
+	c.client.Run(func() {
+		c.client.Loop.Call(node.Loop.ID, request, testTimeout, func(message wire.Message, _ error) { reply, _ = message.(wire.ShardReply) })
+	})
+	c.waitUntil("the node replies", func() bool { return reply != nil })
+	return reply
+}
+
+// newPutRequest returns the next attempt of the client's session, which puts testKey.
+func (c *testCluster) newPutRequest() *wire.WriteRequest {
+	c.lastAttempt++
+	return &wire.WriteRequest{
+		Target: testTarget, Term: c.leader.service.findReplica(testShard).leader.term, Attempt: c.lastAttempt, OldestAttempt: c.lastAttempt,
+		Write: wire.Write{Key: testKey, Mutation: wire.MutationPut, Request: wire.RequestID{Session: 1, Number: c.lastAttempt}},
+	}
+}
+
+func (c *testCluster) putKey() wire.Revision {
+	c.t.Helper()
+	reply := c.callNode(c.leader, c.newPutRequest())
+	require.Equal(c.t, wire.StatusOK, reply.GetHeader().Status)
+	return reply.(*wire.WriteReply).Revision
+}
+
+func (c *testCluster) readKey() wire.KeyValue {
+	return c.callNode(c.leader, &wire.ReadRequest{Target: testTarget, Key: testKey}).(*wire.ReadReply).KeyValue
+}
+
+func (c *testCluster) runMoveStep(step wire.MoveStep) *wire.MoveReply {
+	return c.callNode(c.leader, &wire.MoveRequest{Target: testTarget, Step: step, Move: 1, Span: testSpan}).(*wire.MoveReply)
+}
+
+// openFeed returns the status of the first update of a new feed of testSpan.
+func (c *testCluster) openFeed(node *testNode, id uint64) wire.Status {
+	c.t.Helper()
+	c.client.Run(func() {
+		c.client.Loop.Notify(node.Loop.ID, &wire.Subscribe{Target: testTarget, Feed: id, Span: testSpan})
+	})
+	c.waitUntil("the feed has an update", func() bool { return len(c.updates) > 0 && c.getLastUpdate().Feed == id })
+	return c.getLastUpdate().Status
+}
+
+func (c *testCluster) getLastUpdate() *wire.FeedUpdate { return c.updates[len(c.updates)-1] }
