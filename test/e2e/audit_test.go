@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -37,10 +38,16 @@ type informerActivity struct {
 	// openWatchCount counts the open watches of any age.
 	openWatchCount int
 	// listed holds the informers that read their whole range, by a list or by a streaming list,
-	// after this server had accepted a watch from them. Storage can cause a relist only inside
-	// such a watch; a reflector also relists if its connection to a starting server fails.
+	// after a watch of theirs had reached this server's storage. A reflector also relists if its
+	// connection to a starting server fails, whatever the storage does.
 	listed map[informerID]bool
+	// resumed holds the informers whose first request to reach the storage was a plain watch.
+	resumed map[informerID]bool
 }
+
+// storageStatusCodes are the answers to a watch that the storage can determine. A starting server
+// refuses requests with other codes.
+var storageStatusCodes = []int32{http.StatusOK, http.StatusGone, http.StatusInternalServerError, http.StatusGatewayTimeout}
 
 func newAuditLog(t *testing.T) auditLog {
 	return auditLog(filepath.Join(t.TempDir(), "audit.log"))
@@ -60,24 +67,27 @@ func (a auditLog) readActivity(t *testing.T) informerActivity {
 		startTime time.Time
 	}
 	openWatches := map[types.UID]openWatch{}
-	activity := informerActivity{stableWatchCounts: map[informerID]int{}, listed: map[informerID]bool{}}
-	hasWatched := map[informerID]bool{}
+	activity := informerActivity{stableWatchCounts: map[informerID]int{}, listed: map[informerID]bool{}, resumed: map[informerID]bool{}}
+	hasWatched, hasListed := map[informerID]bool{}, map[informerID]bool{}
 	for line := range bytes.Lines(content) {
 		var event auditv1.Event
 		require.NoError(t, json.Unmarshal(line, &event))
-		if event.ResponseStatus == nil || event.ResponseStatus.Code != http.StatusOK {
+		if event.ResponseStatus == nil || !slices.Contains(storageStatusCodes, event.ResponseStatus.Code) {
 			continue
 		}
 		requestURL, err := url.ParseRequestURI(event.RequestURI)
 		require.NoError(t, err)
 		query := requestURL.Query()
 		informer := informerID{event.User.Username, requestURL.Path, query.Get("labelSelector") + query.Get("fieldSelector")}
-		if event.Verb != "list" && query.Get("sendInitialEvents") != "true" {
+		isStart := event.Verb == "watch" && event.Stage == auditv1.StageResponseStarted
+		if event.Verb == "list" || (isStart && query.Get("sendInitialEvents") == "true") {
+			hasListed[informer], activity.listed[informer] = true, hasWatched[informer]
+		} else {
+			// The end of a streaming list counts too, since the storage may have ended it.
 			hasWatched[informer] = true
-		} else if hasWatched[informer] {
-			activity.listed[informer] = true
+			activity.resumed[informer] = activity.resumed[informer] || !hasListed[informer]
 		}
-		if event.Verb == "watch" && event.Stage == auditv1.StageResponseStarted {
+		if isStart && event.ResponseStatus.Code == http.StatusOK {
 			openWatches[event.AuditID] = openWatch{informer, event.StageTimestamp.Time}
 		} else {
 			delete(openWatches, event.AuditID)

@@ -20,7 +20,8 @@ import (
 const (
 	busyNamespace  = "busy"
 	quietNamespace = "quiet"
-	// minInformerCount guards against a run in which the controller manager's informers are absent.
+	// minInformerCount guards against a run in which the controller manager's informers are absent,
+	// or relist without trying to resume.
 	minInformerCount = 40
 )
 
@@ -94,11 +95,14 @@ func measureRelists(t *testing.T, endpoints []string, discardsAtOnce bool) relis
 	}
 
 	var result relists
-	informerCount := 0
+	informerCount, resumedCount := 0, 0
 	for index, before := range activitiesBefore {
 		after := waitForStableWatches(t, logsAfter[index], before.stableWatchCounts)
 		for informer := range before.stableWatchCounts {
 			informerCount++
+			if after.resumed[informer] {
+				resumedCount++
+			}
 			switch {
 			case !after.listed[informer]:
 			case informer.Selector == "":
@@ -108,8 +112,9 @@ func measureRelists(t *testing.T, endpoints []string, discardsAtOnce bool) relis
 			}
 		}
 	}
-	require.GreaterOrEqual(t, informerCount, minInformerCount)
-	t.Logf("of %d informers, %d unfiltered and %d filtered relisted", informerCount, len(result.unfiltered), len(result.filtered))
+	t.Logf("of %d informers, %d tried to resume, and %d unfiltered and %d filtered relisted",
+		informerCount, resumedCount, len(result.unfiltered), len(result.filtered))
+	require.GreaterOrEqual(t, resumedCount, minInformerCount, "informers that tried to resume a watch")
 	return result
 }
 
