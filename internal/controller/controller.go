@@ -133,7 +133,7 @@ func startTerm(loop *eventloop.Loop, options Options) *controller {
 		Options: options, loop: loop,
 		shards: map[wire.ShardID]*shardObservation{}, moveProgress: map[wire.MoveID]int64{}, isFencing: map[wire.MoveID]bool{},
 	}
-	for _, service := range []func(*eventloop.Task){c.formCluster, c.monitorShards, c.placeSpans, c.repairReplicas, c.spreadLeaders, c.relieveDiskPressure} {
+	for _, service := range []func(*eventloop.Task){c.formCluster, c.monitorShards, c.placeSpans, c.repairReplicas, c.spreadLeaders, c.relieveDiskPressure, c.repeatSurveys} {
 		c.services = append(c.services, loop.StartTask(service))
 	}
 	c.handleCatalogChange()

@@ -20,6 +20,7 @@ const (
 	surveyTimeout = time.Second
 	// surveyLifetime bounds the scans that repeated status calls cause.
 	surveyLifetime = 2 * time.Second
+	surveyInterval = time.Minute
 	measureTimeout = 6 * time.Second
 	// minBlocksPerPart is how many blocks a part must have for their bounds to be precise enough.
 	minBlocksPerPart = 10
@@ -157,6 +158,16 @@ func (c *controller) surveyTypes(task *eventloop.Task) {
 	})
 	slices.SortFunc(c.survey.counts, func(a, b typeCount) int { return cmp.Compare(a.span.Start, b.span.Start) })
 	c.survey.expiryTime = c.loop.GetTime() + surveyLifetime
+}
+
+// repeatSurveys learns the types of each shard before it fails, for status and metrics to name them.
+func (c *controller) repeatSurveys(task *eventloop.Task) {
+	for {
+		task.Sleep(surveyInterval)
+		if state := c.View.GetState(); len(state.Routing) > 0 && !state.IsIngesting {
+			c.surveyTypes(task)
+		}
+	}
 }
 
 // countTypes finds each type in the request's span by its first key, counts it and skips past it.
