@@ -27,13 +27,13 @@ func TestLagGrowsOnlyWhileAnAwaitedRevisionIsMissing(t *testing.T) {
 	var tracker LagTracker
 	for second, step := range []struct {
 		reached, awaited wire.Revision
-		expectedSeconds  time.Duration
+		expectedSeconds  float64
 	}{
 		{5, 0, 0}, {5, 9, 0}, {6, 12, 1}, {8, 15, 2}, // Revision 9 is late.
 		{9, 15, 0}, {9, 15, 1},
 		{9, 0, 0}, {9, 0, 0}, // The consumer has left.
 	} {
 		tracker.UpdateLag(time.Duration(second)*time.Second, step.reached, step.awaited)
-		require.Equal(t, step.expectedSeconds*time.Second, tracker.GetLag(), "second %d", second)
+		require.Equal(t, step.expectedSeconds, tracker.GetLag().Seconds(), "second %d", second)
 	}
 }
