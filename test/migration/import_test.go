@@ -127,16 +127,19 @@ func TestImportKeepsRevisionsHistoryAndTTLs(t *testing.T) {
 	requireFailure(t, cluster, "the cluster is not empty", "import", "--source-endpoints", endpoint)
 }
 
-func TestImportFromEtcdWithMutualTLS(t *testing.T) {
+func TestImportOverMutualTLSSurvivesRestartOfEtcd(t *testing.T) {
 	cluster, directory := harness.StartCluster(t, harness.ClusterOptions{ShardCount: 1}), t.TempDir()
 	getPath := func(name string) string { return filepath.Join(directory, "pki", name) }
 	harness.RequireCommand(t, harness.BuildKshard(t), "certs", "--cluster-file", filepath.Join(cluster.Directory, "cluster.yaml"), "--output-dir", getPath(""))
 	port := harness.ReservePorts(t, 3)
 	plainEndpoint, secureURL, peerURL := harness.FormatLoopbackAddress(port), "https://"+harness.FormatLoopbackAddress(port+1), "http://"+harness.FormatLoopbackAddress(port+2)
-	harness.StartProcess(t, filepath.Join(directory, "etcd.log"), harness.BuildEtcd(t), "--data-dir="+filepath.Join(directory, "etcd"),
-		"--listen-client-urls=http://"+plainEndpoint+","+secureURL, "--advertise-client-urls="+secureURL,
-		"--listen-peer-urls="+peerURL, "--initial-advertise-peer-urls="+peerURL, "--initial-cluster=default="+peerURL,
-		"--client-cert-auth", "--trusted-ca-file="+getPath("ca.crt"), "--cert-file="+getPath("node-1.crt"), "--key-file="+getPath("node-1.key"))
+	etcdCommand := []string{
+		harness.BuildEtcd(t), "--data-dir=" + filepath.Join(directory, "etcd"),
+		"--listen-client-urls=http://" + plainEndpoint + "," + secureURL, "--advertise-client-urls=" + secureURL,
+		"--listen-peer-urls=" + peerURL, "--initial-advertise-peer-urls=" + peerURL, "--initial-cluster=default=" + peerURL,
+		"--client-cert-auth", "--trusted-ca-file=" + getPath("ca.crt"), "--cert-file=" + getPath("node-1.crt"), "--key-file=" + getPath("node-1.key"),
+	}
+	etcd := harness.StartProcess(t, filepath.Join(directory, "etcd.log"), etcdCommand...)
 	source, target := harness.NewClient(t, []string{plainEndpoint}), harness.NewClient(t, cluster.Endpoints)
 	createObjects(t, source, 3)
 
@@ -148,6 +151,16 @@ func TestImportFromEtcdWithMutualTLS(t *testing.T) {
 	require.Empty(t, listObjects(t, target, 0))
 	_, err := source.Delete(harness.NewContext(t), "/registry/pods")
 	require.NoError(t, err)
-	cluster.RequireSubcommand(t, arguments...)
+
+	running := runningImport{cutoverFile: filepath.Join(directory, "cutover")}
+	running.Process = startSubcommand(t, cluster.Endpoints, append(arguments, "--cutover-file", running.cutoverFile)...)
+	waitForOutput(t, running.Process, "ready for the cut-over")
+	etcd.Kill()
+	harness.StartProcess(t, filepath.Join(directory, "restarted.log"), etcdCommand...)
+	// A read is retried until the client has reconnected, and a write is not.
+	require.NotEmpty(t, listObjects(t, source, 0))
+	putValue(t, source, getPodKey(0), "after the restart")
+	running.requestCutover(t)
+	require.Zero(t, running.WaitForExit(t))
 	require.Equal(t, listObjects(t, source, 0), listObjects(t, target, 0))
 }
