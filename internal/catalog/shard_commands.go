@@ -111,10 +111,14 @@ func (t *transaction) addReplica(shard *cluster.Shard, id wire.NodeID) error {
 	case t.LastReplicaSerial == math.MaxUint32:
 		return newError(ErrConflict, "all replica serial numbers are used")
 	}
-	for _, replica := range shard.Replicas {
-		if replica.ID.GetNode() == id && (replica.Disk == node.Disk || !replica.IsLeaving) {
-			return newError(ErrConflict, "node %d already hosts a replica of shard %d", id, shard.ID)
-		}
+	if slices.ContainsFunc(shard.Replicas, func(r cluster.Replica) bool { return r.ID.GetNode() == id && !r.IsLeaving }) {
+		return newError(ErrConflict, "node %d already hosts a replica of shard %d", id, shard.ID)
+	}
+	// A disk holds one replica of a shard. A leaving one is there if an earlier disk has been put
+	// back; its state is intact, so it stays.
+	if index := slices.IndexFunc(shard.Replicas, func(r cluster.Replica) bool { return r.ID.GetNode() == id && r.Disk == node.Disk }); index >= 0 {
+		shard.Replicas[index].IsLeaving, t.value = false, uint64(shard.Replicas[index].ID)
+		return nil
 	}
 	t.LastReplicaSerial++
 	replica := cluster.Replica{ID: wire.NewReplicaID(t.LastReplicaSerial, id), Disk: node.Disk}
@@ -194,7 +198,10 @@ func (c ReplaceReplica) apply(t *transaction) error {
 		shard.Replicas[index].IsLeaving = true
 	}
 	if c.Node != 0 {
-		return t.addReplica(shard, c.Node)
+		if err = t.addReplica(shard, c.Node); err == nil && t.value == uint64(c.Old) {
+			return newError(ErrConflict, "replica %x of shard %d cannot replace itself", c.Old, c.Shard)
+		}
+		return err
 	}
 	if len(shard.ListVoters()) == 0 {
 		return newError(ErrConflict, "replica %x is the last one of shard %d", c.Old, c.Shard)

@@ -41,14 +41,6 @@ func isReconfiguring(shard cluster.Shard) bool {
 	return slices.ContainsFunc(shard.Replicas, func(replica cluster.Replica) bool { return replica.IsLeaving })
 }
 
-// hasReplicaOnDisk reports whether the node's current disk holds a replica of shard, which rules
-// out a second one. A leaving replica can be there if an earlier disk has been put back.
-func hasReplicaOnDisk(shard cluster.Shard, node *cluster.Node) bool {
-	return slices.ContainsFunc(shard.Replicas, func(replica cluster.Replica) bool {
-		return replica.ID.GetNode() == node.ID && replica.Disk == node.Disk
-	})
-}
-
 // planReplacement returns the most urgent replacement that can start now.
 func (c *controller) planReplacement(state *cluster.State) (catalog.ReplaceReplica, bool) {
 	var dead, draining []catalog.ReplaceReplica
@@ -64,7 +56,7 @@ func (c *controller) planReplacement(state *cluster.State) (catalog.ReplaceRepli
 			command := catalog.ReplaceReplica{Shard: shard.ID, Old: replica.ID}
 			switch {
 			case replica.IsLeaving:
-			case c.isDead(node.ID) || (node.Disk != replica.Disk && hasReplicaOnDisk(shard, node)):
+			case c.isDead(node.ID):
 				if hasLeader {
 					dead = append(dead, command)
 				}

@@ -112,6 +112,24 @@ func TestEmptyDisksAreRefilledOnTheSameNodes(t *testing.T) {
 	c.requireKey(podKey)
 }
 
+func TestDiskThatIsPutBackDuringItsReplacementRejoins(t *testing.T) {
+	c := startCluster(t, 1, 3)
+	c.putKey(podKey, 10)
+	const id = wire.NodeID(firstStorageID)
+	original := c.disks[id]
+	c.stopNode(id)
+	delete(c.disks, id)
+	c.startNode(id)
+	require.True(t, c.RunUntil(time.Minute, func() bool { return len(c.nodes[gatewayID].View.GetState().FindShard(1).Replicas) == 4 }))
+	c.stopNode(id)
+	c.disks[id] = original
+	c.startNode(id)
+	c.RunFor(5 * time.Second)
+	c.waitUntilHealthy()
+	require.Len(t, c.nodes[gatewayID].View.GetState().FindShard(1).Replicas, 3)
+	c.requireKey(podKey)
+}
+
 func TestCatalogLeaderCanBeDrainedAndRemoved(t *testing.T) {
 	c := startCluster(t, 1, 3)
 	leader := admin.NodeRequest{Node: c.getStatus().Catalog.Leader}
