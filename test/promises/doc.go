@@ -1,0 +1,9 @@
+// Package promises records what etcd clients send and receive while the nodes of a real cluster
+// fail and its spans move, and checks that history against the promises in docs/architecture.md.
+// It shares no logic with kshard-bench or the simulation.
+//
+// Environment variables:
+//
+//	KSHARD_PROMISE_DURATION  minimum duration of the faults, such as 6m; by default each kind runs once
+//	KSHARD_PROMISE_SEED      seed of the requests and of the order of the faults; default 1
+package promises
