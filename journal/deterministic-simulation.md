@@ -111,4 +111,5 @@ come from memory. That is too slow for CI, so it is not in the list.
 
 Seeds 1,001 to 11,000 at commit `ee7d84e`, with no violation: 19.5 simulated hours, 61,532 faults,
 2.1 million changes, 4.2 million events, 676,000 pages, 70,838 moves, 16,809 snapshots, 10,344
-sequencer epochs and 938 quarantined disks. The run of 100,000 seeds has not been made.
+sequencer epochs and 938 quarantined disks. Another 9,900 seeds at `7f102bf` had none either. The run
+of 100,000 seeds has not been made.
