@@ -118,7 +118,7 @@ var hazards = []hazard{
 
 	// An error that the simulation has found in this code.
 	{"cache-dropped-under-running-apply", []substitution{
-		{"mvcc/store.go", "// GetCompactRevision returns", "func (s *Store) DropCache() { s.dropCacheEntries() }\n\nOLD"},
+		{"mvcc/store.go", "// GetCompactRevision returns", "func (s *Store) DropCache() { s.cacheOwner.Store(s.cache.newOwner()) }\n\nOLD"},
 		plantBefore("shard/replica.go", "r.isClosed = true", "r.store.DropCache()"),
 	}},
 
