@@ -47,6 +47,9 @@ type Client struct {
 	members []wire.NodeID
 	// suspected holds the members that no allocation waits for. They still get every request.
 	suspected memberSet
+	// relayOffset selects this client's relay among the members, if usesRelays is set.
+	usesRelays  bool
+	relayOffset int
 
 	// waiters are the calls for the next allocation.
 	waiters      []waiter
@@ -71,6 +74,7 @@ func NewClient(loop *eventloop.Loop, view *cluster.View) *Client {
 	c := &Client{loop: loop, lastAllocationID: loop.Random.Uint64() >> 9}
 	c.triggerStart = loop.NewTrigger(c.startSharedAllocation)
 	eventloop.Handle(loop, c.handleReply)
+	eventloop.Handle(loop, c.handleRelayRequest)
 	eventloop.Handle(loop, func(caller eventloop.Caller, refusal *allocateRefusal) {
 		if refusal.Epoch > c.epoch {
 			c.switchEpoch(refusal.Epoch, refusal.Members)
@@ -80,6 +84,7 @@ func NewClient(loop *eventloop.Loop, view *cluster.View) *Client {
 	})
 	loop.AddDisconnectListener(c.suspectMember)
 	followState := func(state *cluster.State) {
+		c.usesRelays = needsRelays(state)
 		if state.Sequencer.Epoch > c.epoch {
 			c.switchEpoch(state.Sequencer.Epoch, listMemberNodes(state.Sequencer.Members))
 		}
@@ -133,7 +138,9 @@ func (c *Client) startSharedAllocation() {
 		a.count += int64(caller.count)
 	}
 	c.collecting, c.waiters, c.lastStartTime = a, make([]waiter, 0, len(c.waiters)), now
-	c.startAllocation(a)
+	if !c.relayAllocation(a) {
+		c.startAllocation(a)
+	}
 }
 
 func (c *Client) startAllocation(a *allocation) {

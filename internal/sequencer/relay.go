@@ -1,0 +1,80 @@
+package sequencer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+// Every member sees every direct allocation, which saturates the members of a large cluster. There,
+// a client asks one member's node, its relay, whose own client combines the requests into one
+// allocation. That allocation starts after the request and ends before the reply, so both invariants
+// hold. A relay costs about 1.5 round trips more; see journal/scale-sequencer-relays.md.
+const (
+	// minRelayClientCount is the number of nodes that may lead shards from which relays are used.
+	minRelayClientCount = 64
+	// relayTimeout is how long a client waits before it allocates directly and changes its relay.
+	relayTimeout = 40 * time.Millisecond
+)
+
+// relayRequest asks the receiver's client to allocate Count revisions.
+type relayRequest struct {
+	Count int64
+}
+
+// Code implements wire.Coder.
+func (m *relayRequest) Code(c *wire.Codec) { wire.CodeInt(c, &m.Count) }
+
+// GetKind implements wire.Message.
+func (*relayRequest) GetKind() wire.Kind { return 65 }
+
+// relayReply holds Range.Last of a relayRequest.
+type relayReply struct {
+	Last wire.Revision
+}
+
+// Code implements wire.Coder.
+func (m *relayReply) Code(c *wire.Codec) { wire.CodeInt(c, &m.Last) }
+
+// GetKind implements wire.Message.
+func (*relayReply) GetKind() wire.Kind { return 66 }
+
+func needsRelays(state *cluster.State) bool {
+	return min(len(state.Shards), len(state.Nodes)) >= minRelayClientCount
+}
+
+// relayAllocation sends a to the relay, and reports whether the client has one.
+func (c *Client) relayAllocation(a *allocation) bool {
+	if !c.usesRelays || len(c.members) == 0 || slices.Contains(c.members, c.loop.ID) {
+		return false
+	}
+	relay := c.members[(int(c.loop.ID)+c.relayOffset)%len(c.members)]
+	c.loop.Call(relay, &relayRequest{Count: a.count}, relayTimeout, func(message wire.Message, _ error) {
+		if reply, ok := message.(*relayReply); ok {
+			c.interval = 0 // Only direct allocations are paced.
+			c.completeAllocation(a, reply.Last)
+			return
+		}
+		// A random step spreads the clients of a failed relay over all others.
+		c.relayOffset += 1 + c.loop.Random.IntN(max(len(c.members)-1, 1))
+		c.startAllocation(a)
+	})
+	return true
+}
+
+func (c *Client) handleRelayRequest(caller eventloop.Caller, request *relayRequest) {
+	// A node that is no member might relay the request again.
+	if request.Count < 0 || request.Count > int64(cluster.CeilingStep) || !slices.Contains(c.members, c.loop.ID) {
+		c.loop.Reply(caller, &wire.Refusal{Header: wire.Header{Status: wire.StatusBusy}})
+		return
+	}
+	c.Allocate(int(request.Count), func(result Range) { c.loop.Reply(caller, &relayReply{Last: result.Last}) })
+}
+
+func init() {
+	wire.Register[relayRequest]()
+	wire.Register[relayReply]()
+}
