@@ -19,7 +19,7 @@ const (
 	maxSlowReads    = 256
 	// historyBatchBytes is the stored size that one turn requests from all shards together.
 	historyBatchBytes = 512 << 10
-	minCursorBytes    = 16 << 10
+	minCursorBytes    = 64 << 10
 	historyRetryDelay = 20 * time.Millisecond
 )
 
@@ -206,10 +206,18 @@ func (t *topic) readBatch(task *eventloop.Task, after wire.Revision) *wire.Chang
 	return nil
 }
 
-// fillCursors advances, in parallel, every cursor that ends at after.
+func (c *cursor) getSize() (size int64) {
+	for _, event := range c.events {
+		size += event.size
+	}
+	return size
+}
+
+// fillCursors advances, in parallel, every cursor that ends at after or holds less than one read.
+// Cursors end at different revisions, so advancing only the exhausted ones would read one shard a turn.
 func (t *topic) fillCursors(task *eventloop.Task, after wire.Revision) (failure *wire.ChangesReply) {
 	h, history := t.hub, &t.history
-	var cursors, exhausted []*cursor
+	var cursors []*cursor
 	for _, c := range history.cursors {
 		routes := h.getRoutes(c.span)
 		if c.through > after || len(routes) == 0 {
@@ -217,18 +225,22 @@ func (t *topic) fillCursors(task *eventloop.Task, after wire.Revision) (failure 
 			continue
 		}
 		for _, route := range routes {
-			exhausted = append(exhausted, &cursor{span: route.Span, through: after})
+			cursors = append(cursors, &cursor{span: route.Span, through: after})
 		}
 	}
-	history.cursors = append(cursors, exhausted...)
 	request := wire.ChangesRequest{
-		After: after, Closed: t.log.after, CompactRevision: h.state.CompactRevision,
-		MaxBytes: max(historyBatchBytes/int64(len(history.cursors)), minCursorBytes),
+		Closed: t.log.after, CompactRevision: h.state.CompactRevision,
+		MaxBytes: max(historyBatchBytes/int64(len(cursors)), minCursorBytes),
 	}
-	task.RunParallel(len(exhausted), func(task *eventloop.Task, index int) {
-		c := exhausted[index]
+	history.cursors = cursors
+	advancing := slices.DeleteFunc(slices.Clone(cursors), func(c *cursor) bool {
+		isFilled := c.through > after && (c.through >= request.Closed || c.getSize() >= request.MaxBytes)
+		return isFilled || len(h.getRoutes(c.span)) == 0
+	})
+	task.RunParallel(len(advancing), func(task *eventloop.Task, index int) {
+		c := advancing[index]
 		request := request
-		request.Span = c.span
+		request.Span, request.After = c.span, c.through
 		h.statistics.HistoryReads++
 		reply, readSpan := h.shards.ReadChanges(task, request)
 		if reply.Status != wire.StatusOK {
@@ -239,9 +251,9 @@ func (t *topic) fillCursors(task *eventloop.Task, after wire.Revision) (failure 
 		}
 		// If the routing table has changed, the rest of the span waits for the next turn.
 		for _, rest := range c.span.Subtract(readSpan) {
-			history.cursors = append(history.cursors, &cursor{span: rest, through: after})
+			history.cursors = append(history.cursors, &cursor{span: rest, through: request.After})
 		}
-		c.span, c.through = readSpan, max(after, reply.Through)
+		c.span, c.through = readSpan, max(request.After, reply.Through)
 		for _, event := range reply.Events {
 			c.events = append(c.events, newSizedEvent(etcdwire.NewEvent(event)))
 		}
