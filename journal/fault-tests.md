@@ -1,0 +1,95 @@
+# Fault tests on real processes
+
+## Problem
+
+The simulation replays protocol logic, but has no sockets, file system or signals. The promises must also
+hold on real processes, and a fault that silently does nothing must not count.
+
+## Decisions
+
+| Need | Options | Choice |
+|---|---|---|
+| Partitions | A TCP proxy per link; a namespace per node; one namespace with nftables | One namespace. Each node runs under its own group ID, which marks its connections. Addresses stay on loopback, and a drop counter proves the effect. |
+| One-way partitions | Drop all packets in one direction; drop only data | Only segments with PSH. Dropping acknowledgements too stalls both directions of a TCP connection. |
+| Disk faults | tmpfs; ext4 on a loop device | ext4, with the image on a tmpfs. It gives `ENOSPC`, a stall (`FIFREEZE`) and power loss (shutdown without a journal flush). A kill alone loses no unsynced write. |
+| Starting nodes | `kshard dev`; `kshard node` | `kshard node`, since the tests need zones, groups and mounts per node. |
+| Phases of a move | Random offsets; polling the phase | Poll, wait 0 to 1 ms at random, send SIGSTOP, and then kill or partition. The status gained the phase `fencing` for this. The move may pass into its next phase before the signal. |
+
+Only the chosen options were built.
+
+## Bugs found
+
+1. **Wrong answer after a damaged manifest.** A snapshot was copied in key order, so its applied index reached
+   the disk in the first of several flushes. Pebble takes a damaged end of its manifest for a torn write and opens
+   an earlier state. The replica then had the full index and a part of the data: a list returned 192 of 512 keys.
+   The index is now sent last, and a database without one is replaced. The nemesis exposed Pebble's behavior,
+   reading the snapshot code gave the hypothesis, and `TestTruncatedManifestOfASnapshotIsDetected` reproduced it.
+2. **Discarded history stayed on disk.** Pebble compacts only in response to writes. Two minutes after its missed
+   compactions, an idle replica held 127 MiB for 4 MiB of live values. A near-full shard refuses writes, so deletes
+   could not have freed it. Replicas now compact when they have garbage and are idle or near full.
+3. **A partly cut-off leader kept its shard down.** It reached its followers but no coordinator, so it stayed
+   leader and could allocate no revision; writes failed after 20 s. A caller that hears only from followers now
+   asks one to take over. Service resumed after 5.4 and 6.3 s without coordinators, where the caller is the
+   controller, and after 1.4 and 1.5 s without gateways. The alternative, a leader that resigns when an allocation
+   is slow, would cause endless elections on every shard while the coordinators are down.
+4. **The status hid a reduced quorum**, found by reading. During a replacement a group has four voters, one on a
+   lost disk, yet no problem was listed. It is now.
+
+## Tests that were wrong
+
+Nobody but their author has checked these two corrections.
+
+- The nemesis expected a quarantine after every corrupt manifest. Reopening an earlier state and replaying the
+  Raft log is also right. Manifests now have their own fault kind, which accepts both. Logs and tables must still
+  end in a quarantine, and bug 1's test requires one where replay is impossible.
+- `TestClusterServesWhileALeaderIsCutOff` first compacted to the head with `min_retention: 0s` during failovers.
+  221 retried writes ended with `Unavailable`, the documented result of discarding the history that resolves them.
+  It now uses the default retention and still requires no error.
+
+## Long runs
+
+Both ran at 1,500 reads/s and 600 writes/s with 300 watches, on a machine at a load average of 28 to 100. They
+include the fixes of bugs 1, 2 and 4, and precede that of bug 3; the 53 faults of the short run passed after it.
+
+| Run | Faults | Without effect | Seconds | Moves | Records | Violations |
+|---|---|---|---|---|---|---|
+| 3 replicas, seed 2 | 400 | 0 | 479 | 1,235 | 2,202,825 | 0 |
+| 5 replicas, seed 3 | 320 | 0 | 419 | 970 | 1,994,947 | 0 |
+
+Each of the 40 kinds occurred 18 times:
+
+| Fault | Storage | Coordinator | Gateway | Group | Total |
+|---|---|---|---|---|---|
+| Kill | 18 | 18 | 18 | 54 | 108 |
+| Pause | 18 | 18 | 18 | | 54 |
+| Graceful stop | 18 | 18 | 18 | | 54 |
+| Symmetric partition | 18 | 18 | 18 | 18 | 72 |
+| Inbound or outbound partition | 36 | 36 | 36 | | 108 |
+| Some links cut | 18 | | | | 18 |
+| Power loss | 18 | 18 | | 36 | 72 |
+| Empty disk | 18 | 18 | | | 36 |
+| Old disk | 18 | 18 | | | 36 |
+| Corrupt log, tables or manifest | 54 | 54 | | | 108 |
+| Full disk | 18 | 18 | | | 36 |
+| Stalled disk | 18 | | | | 18 |
+
+Kills, pauses, stops, stalls and power losses count as effective once the signal or the system call has succeeded.
+A partition must drop a packet, and a full disk must be reported or halt the node.
+
+## Full size, once
+
+| Test | Result |
+|---|---|
+| Faults in the phases of a move | 72 faults, no violation |
+| 1 million expiries, 14 leader kills, a move | Deletes late by 1.6 s at p50 and 2.6 s at most. Other writes had a p99 of 171 ms, which includes the kills and the creation of the keys at 17,000/s; quiet runs had 18 ms. That they keep their p99 is therefore not shown. |
+| Two shard outages of 70 s | No error on the other shard; p99 of 10 ms for reads and 18 ms for writes |
+| Stalled disk of a leader | No error, the slowest write took 2.3 s, and the node halted after a minute |
+| 90% conflicts, 40 kills | Watch lag of at most 81 ms after a kill |
+
+## Failover times
+
+`docs/failures.md` has the table. The machine was never idle. Two results remain open:
+
+- One series of 8 kills of a coordinator that did not lead the catalog had a maximum of 253 ms. The cause is unknown.
+- A paused replica delays the slowest request by 1 s, which is the timeout of a list page. A page could go to a
+  second replica sooner, once the first fails a probe.
