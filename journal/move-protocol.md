@@ -1,6 +1,6 @@
 # Driving moves
 
-All times come from one 32-core VM with a load average of 35 to 75 from other jobs.
+All times come from one 32-core VM with a load average of 35 to 75 from other jobs, unless another is given.
 
 ## Problem
 
@@ -50,8 +50,11 @@ Now the wait repeats, for up to 2 s, while the destination answers and its copie
 costs under 1 s. A copy that stands still for 30 s with both leaders alive (a partition between the two shards) is
 aborted too; the first version waited forever.
 
-## Convergence under 15,000 writes/s: a miss
+## Convergence under 15,000 writes/s
 
+### Copy, then tail
+
+The first copier scanned the span at one revision, and then read the change log with a point read per version.
 50,000 events of 3 KB with a 3 s TTL, moved between disjoint replica sets while being written. One run per cell, except
 where a range is given.
 
@@ -64,3 +67,55 @@ where a range is given.
 I expected the 32 MiB/s throttle to be the limit. It was the latency of one export plus one replicated import per chunk.
 The last two rows were experiments on a copy of `shard/move.go`. Client p99 in these runs ranged from 0.1 to 1.2 s with
 either copier, so they do not show what the faster one costs other traffic.
+
+### What the profiles showed
+
+With the first copier, the source leader spent 0.10 s of 4 s in the export and the destination 0.53 s in the import.
+Neither was busy: the copy waited for round trips. Half of the import (0.28 s) rewrote count pages. History arrives in
+key order, so each chunk had deltas older than its block's last page, and all pages of the block were read and replaced.
+
+### Options
+
+1. Keep both phases and pipeline them (the table above). The scan leaves a backlog that must be read from disk, at more
+   than the write rate.
+2. Follow the writes during the scan. The scan's revision rises with each chunk, and the chunk also holds the new writes
+   to the keys already scanned. These are milliseconds old, so the source leader keeps them in memory (64 MiB at most),
+   and reads the change log only after an election or an overflow. Writes to the other keys lengthen the scan step and do
+   not count toward the throttle, so the remainder shrinks by a fixed amount per chunk at any write rate.
+
+Chose 2. The replicated progress record is unchanged, and losing the buffer costs only time.
+
+### Each change and its gain
+
+| Change | Measured |
+|---|---|
+| Keep out-of-order count deltas in the block record, and page them once | Import of event history: 54 and 56 to 19 and 20 CPU-µs per version, flushes and compactions included (`BenchmarkMoveHistory -keys 300000`). Export costs 2.5. |
+| Index only the last deadline of a key in a chunk | No gain: 49 and 52 without it, 54 and 56 with it, both without the first change. |
+| Option 2, three imports in flight, fixed 256 KiB scan steps | 23 MiB/s, and not finished under load, at load average 84 to 93. The source missed the SLO there before the move began. |
+| Scan steps of what the throttle allows per export round trip, 1 MiB at most | The same at load average 86 to 91. At 29 to 35: 47 MiB/s, finished under load in 7.1 s, pause 24 ms, p99 20.6, 37.5 and 40.9 ms. The first copier was not run at that load, so the two rows' shares are unknown. |
+| Recent versions enter the destination's cache, and recent creations skip the lookup | Not measured alone. |
+| Fence at a lag of 15 ms, a limit that rises by 50 ms a second | Not measured alone. Before, any chunk that had reached the end within 500 ms allowed the fence. The longest pause of any run since was 48 ms. |
+| Release: delete the whole deadline table and index the few other blocks again | With an hour of deadlines, 105 to 118 ms of blocked writes on the source fell to 0.6 to 0.8 ms (`BenchmarkClearDeadlines -keys 300000`). Runs with a TTL of seconds hid this. |
+| Limit the span's writers after 10 s of an incomplete tail | Tested in simulated time only, with exports delayed by 400 ms. |
+
+docs/operations.md has the resulting figures. At 105,000 reads/s and 17,500 writes/s (load average 27 to 37) the moves
+finished with pauses of 24 and 6 ms, but p99 was 116, 145 and 153 ms, and latency was high before they began.
+The first three runs at 45,000 reads/s (load average 35 to 51) had read p99 39.8, 15.8 and 34.6 ms, and write p99 56.9, 39.8
+and 47.7 ms.
+
+### Suspects that were not the cause
+
+- Rescanning the expired keys of an incoming span. Their deletes now arrive within milliseconds, and `ListExpired` was
+  not among the 65 most expensive functions of a destination's profile.
+- The three log records per imported version. The apply thread needs 8 µs per version in all, 5 of them in the memtable.
+- Suspended compaction. With a compaction every 2 s and 15,000 writes/s, no write took over 36 ms from 2 s after the
+  activation on, while the destination caught up (load average 25 to 33).
+
+### Open
+
+- A move adds 2 to 3 cores to the servers' 4 to 5. When other jobs left none free, p99 rose to 450 ms and more, and some
+  watches fell 5 to 27 s behind. The throttle does not back off.
+- Two runs had one stall of 200 to 370 ms during a move. One coincided with a peak of I/O pressure; neither was traced.
+- Releasing a span still blocks the source for about 125 ms if an hour of deadlines remains in more than four other
+  blocks, as when one namespace of events moves.
+- The longest history copied was 40 s of writes. The 17 minutes for a history of 30 minutes are an extrapolation.
