@@ -46,4 +46,4 @@ tools:
 # The servers run on CPUs 0-7 and the load generator on GENERATOR_CPUS.
 GENERATOR_CPUS ?= 8-15
 compare:
-	taskset -c $(GENERATOR_CPUS) go -C test test ./compare -bench . -benchtime 1x -timeout 0 -args $(COMPARE_FLAGS)
+	taskset -c $(GENERATOR_CPUS) go -C test test ./compare -bench Comparison -benchtime 1x -timeout 0 -args $(COMPARE_FLAGS)

@@ -21,12 +21,13 @@ var (
 	measureList     = flag.String("measures", "idle,peak,latency,reads,writes,fan-out", "measures to take")
 	serverCPUs      = flag.String("server-cpus", "0-7", "CPUs of all server processes, as for taskset -c")
 	objectCount     = flag.Int("objects", 1_000_000, "number of objects")
+	valueSize       = flag.Int("value-size", 0, "size of every value in bytes; 0 is the reference distribution")
 	repeatCount     = flag.Int("repeats", 3, "number of times that the systems take turns")
 	warmup          = flag.Duration("warmup", 5*time.Second, "load before each measured window")
 	duration        = flag.Duration("duration", 20*time.Second, "length of each measured window")
-	etcdRate        = flag.Float64("etcd-rate", 15_000, "operations/s at which the search starts for etcd")
-	kshardRate      = flag.Float64("kshard-rate", 100_000, "operations/s at which the search starts for kshard")
-	latencyRate     = flag.Float64("latency-rate", 15_000, "operations/s of the latency measure")
+	etcdRate        = flag.Float64("etcd-rate", 7_000, "operations/s at which the search starts for etcd")
+	kshardRate      = flag.Float64("kshard-rate", 80_000, "operations/s at which the search starts for kshard")
+	latencyRate     = flag.Float64("latency-rate", 7_000, "operations/s of the latency measure")
 	fanOutWriteRate = flag.Float64("fan-out-write-rate", 5_000, "writes/s of the fan-out measure")
 	concurrency     = flag.Int("concurrency", 2048, "closed-loop clients of the reads and writes measures")
 )
@@ -36,11 +37,9 @@ func BenchmarkComparison(b *testing.B) {
 	var systems []*system
 	for specification := range strings.SplitSeq(*systemList, ",") {
 		s := startSystem(b, specification)
-		config := s.newConfig()
-		config.LoadConcurrency, config.ClientsPerServer = 1024, 2
-		report, err := workload.Load(b.Context(), config)
-		require.NoError(b, err)
-		fmt.Printf("loaded %s in %.0f s\n", s.name, report.Seconds)
+		if *objectCount > 0 {
+			s.loadObjects(b)
+		}
 		s.waitUntilIdle(b)
 		systems = append(systems, s)
 	}
@@ -49,7 +48,7 @@ func BenchmarkComparison(b *testing.B) {
 		for _, s := range systems {
 			for name := range strings.SplitSeq(*measureList, ",") {
 				require.Contains(b, measures, name)
-				for figure, value := range measures[name](b, s) {
+				for figure, value := range measures[name](s, b) {
 					if results[figure] == nil {
 						results[figure] = map[*system][]string{}
 					}
@@ -71,6 +70,14 @@ func BenchmarkComparison(b *testing.B) {
 	_, err := fmt.Fprint(writer, table.String())
 	require.NoError(b, err)
 	require.NoError(b, writer.Flush())
+}
+
+func (s *system) loadObjects(b *testing.B) {
+	config := s.newConfig()
+	config.LoadConcurrency, config.ClientsPerServer = min(*concurrency, 1024), 2
+	report, err := workload.Load(b.Context(), config)
+	require.NoError(b, err)
+	fmt.Printf("loaded %s in %.0f s\n", s.name, report.Seconds)
 }
 
 func formatValue(value float64) string {

@@ -20,32 +20,36 @@ var (
 	etcdEnvironment = flag.String("etcd-environment", "GOGC=400", "space-separated environment variables of each etcd member")
 	etcdFlags       = flag.String("etcd-flags", "", "space-separated additional flags of each etcd member")
 	etcdLeaderOnly  = flag.Bool("etcd-leader-only", false, "connect to each etcd cluster's leader instead of to all members")
-	etcdSplit       = flag.String("etcd-split", "events,leases,pods", "types of each additional cluster of etcd-split; + joins types")
+	etcdSplit       = flag.String("etcd-split", "events+leases", "types of each additional cluster of etcd-split; + joins types")
 )
 
 // startEtcdCluster starts members that are tuned for throughput: rare garbage collections and Raft
 // snapshots, no quota in reach, and no logging of slow requests.
 func (s *system) startEtcdCluster(b *testing.B) (endpoints []string) {
 	firstPort := harness.ReservePorts(b, 2*etcdMemberCount)
-	formatURL := func(offset int) string { return "http://" + harness.FormatLoopbackAddress(firstPort+offset) }
+	certificateDirectory, scheme := s.createEtcdCertificates(b), "http://"
+	if *isTLSEnabled {
+		scheme = "https://"
+	}
+	formatURL := func(offset int) string { return scheme + harness.FormatLoopbackAddress(firstPort+offset) }
 	var members []string
 	for index := range etcdMemberCount {
 		members = append(members, fmt.Sprintf("m%d=%s", index, formatURL(etcdMemberCount+index)))
 		endpoints = append(endpoints, harness.FormatLoopbackAddress(firstPort+index))
 	}
 	for index := range etcdMemberCount {
-		directory, clientURL, peerURL := b.TempDir(), formatURL(index), formatURL(etcdMemberCount+index)
-		argv := slices.Concat(getLauncher(), []string{"env"}, strings.Fields(*etcdEnvironment), []string{
+		directory, clientURL, peerURL := filepath.Join(b.TempDir(), "data"), formatURL(index), formatURL(etcdMemberCount+index)
+		argv := slices.Concat([]string{"env"}, strings.Fields(*etcdEnvironment), []string{
 			harness.FindProgram(b, "etcd"),
-			"--name", fmt.Sprint("m", index), "--data-dir", filepath.Join(directory, "data"), "--initial-cluster", strings.Join(members, ","),
+			"--name", fmt.Sprint("m", index), "--data-dir", directory, "--initial-cluster", strings.Join(members, ","),
 			"--listen-client-urls", clientURL, "--advertise-client-urls", clientURL,
 			"--listen-peer-urls", peerURL, "--initial-advertise-peer-urls", peerURL,
 			"--quota-backend-bytes", "68719476736", "--snapshot-count", "100000", "--log-level", "error",
 			"--warning-apply-duration", "1m", "--warning-unary-request-duration", "1m",
-		}, strings.Fields(*etcdFlags))
-		s.pids = append(s.pids, harness.StartProcess(b, filepath.Join(directory, "etcd.log"), argv...).GetPID())
+		}, listTLSFlags(certificateDirectory, "node-1"), strings.Fields(*etcdFlags))
+		s.addServer(b, *serverCPUs, directory, argv)
 	}
-	leader := waitForEtcdLeader(b, endpoints)
+	leader := s.waitForEtcdLeader(b, endpoints)
 	if *etcdLeaderOnly {
 		return []string{leader}
 	}
@@ -53,8 +57,8 @@ func (s *system) startEtcdCluster(b *testing.B) (endpoints []string) {
 }
 
 // waitForEtcdLeader returns the endpoint of the leader once it serves reads.
-func waitForEtcdLeader(b *testing.B, endpoints []string) string {
-	client, ctx := harness.NewClient(b, endpoints), harness.NewContext(b)
+func (s *system) waitForEtcdLeader(b *testing.B, endpoints []string) string {
+	client, ctx := s.newClient(b, endpoints), harness.NewContext(b)
 	harness.WaitUntil(b, "etcd has a leader", func() error {
 		_, err := client.Get(ctx, "health")
 		return err

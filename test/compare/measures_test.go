@@ -13,25 +13,29 @@ import (
 // figures maps the name of a result to its value.
 type figures map[string]float64
 
-var measures = map[string]func(*testing.B, *system) figures{
-	"peak": func(b *testing.B, s *system) figures {
+var measures = map[string]func(*system, *testing.B) figures{
+	"hot-key":    (*system).measureHotKey,
+	"churn":      (*system).measureChurn,
+	"expiry":     (*system).measureExpiry,
+	"restart":    (*system).measureRestart,
+	"memory":     (*system).measureMemory,
+	"commands":   (*system).measureCommands,
+	"kubernetes": (*system).measureKubernetes,
+	"peak": func(s *system, b *testing.B) figures {
 		report := s.searchPeakRate(b)
 		return figures{"operations/s within the SLO": s.peakRate, "cores at that rate": report.ServerCores}
 	},
-	"latency": func(b *testing.B, s *system) figures {
+	"latency": func(s *system, b *testing.B) figures {
 		report := s.runReferenceMix(b, *latencyRate)
-		result := figures{"cores at the fixed rate": report.ServerCores}
-		for _, operation := range []string{workload.Read, workload.Write, workload.WriteToWatcher} {
-			result[operation+" p99 ms"] = report.Operations[operation].P99
-			result[operation+" p99.9 ms"] = report.Operations[operation].P999
-		}
+		result := getTailLatencies("", report, workload.Read, workload.Write, workload.WriteToWatcher)
+		result["cores at the fixed rate"] = report.ServerCores
 		return result
 	},
-	"curve": func(b *testing.B, s *system) figures {
+	"curve": func(s *system, b *testing.B) figures {
 		s.printCurve(b)
 		return nil
 	},
-	"idle": func(b *testing.B, s *system) figures {
+	"idle": func(s *system, b *testing.B) figures {
 		report := s.runReferenceMix(b, 140)
 		result := figures{}
 		for _, operation := range []string{workload.Read, workload.Write, workload.WriteToWatcher} {
@@ -39,22 +43,31 @@ var measures = map[string]func(*testing.B, *system) figures{
 		}
 		return result
 	},
-	"writes": func(b *testing.B, s *system) figures {
+	"writes": func(s *system, b *testing.B) figures {
 		config := s.newSaturationConfig()
 		config.WriteConcurrency = *concurrency
 		return s.measureRatePerCore(b, workload.Write, config)
 	},
-	"reads": func(b *testing.B, s *system) figures {
+	"reads": func(s *system, b *testing.B) figures {
 		config := s.newSaturationConfig()
 		config.ReadConcurrency = *concurrency
 		return s.measureRatePerCore(b, workload.Read, config)
 	},
-	"fan-out": func(b *testing.B, s *system) figures {
+	"fan-out": func(s *system, b *testing.B) figures {
 		config := s.newConfig()
 		config.FanOut, config.WriteRate = true, *fanOutWriteRate
 		report := s.runTrial(b, "fan-out", config)
 		return figures{"deliveries/s": report.Watches.DeliveryRate, "deliveries/s per core": report.Watches.DeliveryRate / report.ServerCores}
 	},
+}
+
+func getTailLatencies(prefix string, report *workload.Report, operations ...string) figures {
+	result := figures{}
+	for _, operation := range operations {
+		result[prefix+operation+" p99 ms"] = report.Operations[operation].P99
+		result[prefix+operation+" p99.9 ms"] = report.Operations[operation].P999
+	}
+	return result
 }
 
 func (s *system) newSaturationConfig() workload.Config {

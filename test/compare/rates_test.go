@@ -51,12 +51,17 @@ func (s *system) printCurve(b *testing.B) {
 	}
 }
 
-// runReferenceMix applies rate operations per second, six reads to one write, and prints a CSV row
-// for ../plot: "point", system, rate, the p99 in ms of reads, writes and deliveries, and cores.
-func (s *system) runReferenceMix(b *testing.B, rate float64) *workload.Report {
+// newMixConfig returns the reference mix at rate operations per second, six reads to one write.
+func (s *system) newMixConfig(rate float64) workload.Config {
 	config := s.newConfig()
 	config.ReadRate, config.WriteRate = rate*6/7, rate/7
-	report := s.runTrial(b, fmt.Sprintf("mix at %.0f/s", rate), config)
+	return config
+}
+
+// runReferenceMix applies rate operations per second and prints a CSV row for ../plot:
+// "point", system, rate, the p99 in ms of reads, writes and deliveries, and cores.
+func (s *system) runReferenceMix(b *testing.B, rate float64) *workload.Report {
+	report := s.runTrial(b, fmt.Sprintf("mix at %.0f/s", rate), s.newMixConfig(rate))
 	operations := report.Operations
 	fmt.Printf("point,%s,%.0f,%.1f,%.1f,%.1f,%.1f\n", s.name, rate, operations[workload.Read].P99,
 		operations[workload.Write].P99, operations[workload.WriteToWatcher].P99, report.ServerCores)

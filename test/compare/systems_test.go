@@ -1,30 +1,45 @@
 package compare
 
 import (
+	"crypto/tls"
+	"flag"
 	"fmt"
-	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/rovana-cloud/kshard/internal/bench/metrics"
 	"github.com/rovana-cloud/kshard/internal/bench/workload"
 	"github.com/rovana-cloud/kshard/test/harness"
 )
 
+var settleTimeout = flag.Duration("settle-timeout", time.Minute, "longest wait for a system's background work to end")
+
 // system is a running store under comparison.
 type system struct {
 	name      string
 	endpoints []string
 	routes    []workload.Route
-	pids      []int
-	isKshard  bool
+	servers   []*server
+	// tlsConfig is the clients' configuration, or nil without -tls.
+	tlsConfig *tls.Config
+	// kshardBinary is empty for etcd.
+	kshardBinary string
 	// peakRate is the last result of the rate search, and the start of the next.
 	peakRate float64
 	// missCounts holds the number of trials of the current search that missed the SLO, by getRateKey.
 	missCounts map[string]int
+}
+
+// server is one process of a system.
+type server struct {
+	argv          []string
+	dataDirectory string
+	process       *harness.Process
 }
 
 // startSystem starts "etcd", "etcd-split", "kshard", or "NAME=PATH" for another kshard binary.
@@ -32,8 +47,10 @@ func startSystem(b *testing.B, specification string) *system {
 	name, binary, hasBinary := strings.Cut(specification, "=")
 	s := &system{name: name, peakRate: *etcdRate, missCounts: map[string]int{}}
 	switch {
-	case hasBinary || name == "kshard":
+	case hasBinary:
 		s.startKshard(b, binary)
+	case name == "kshard":
+		s.startKshard(b, harness.BuildKshard(b))
 	case name == "etcd":
 		s.endpoints = s.startEtcdCluster(b)
 	case name == "etcd-split":
@@ -47,48 +64,67 @@ func startSystem(b *testing.B, specification string) *system {
 	return s
 }
 
-func getLauncher() []string { return []string{"taskset", "-c", *serverCPUs} }
+func (s *system) isKshard() bool { return s.kshardBinary != "" }
 
-// startKshard keeps every default but the retention. With the default, no history would be discarded
-// within a trial, and kshard would not pay for compaction.
-func (s *system) startKshard(b *testing.B, binary string) {
-	cluster := harness.StartCluster(b, harness.ClusterOptions{Binary: binary, Launcher: getLauncher(), Flags: []string{"--min-retention", "0"}})
-	s.endpoints, s.isKshard, s.peakRate = cluster.Endpoints, true, *kshardRate
-	for _, node := range cluster.GetStatus(b).Nodes {
-		s.pids = append(s.pids, node.PID)
+func (s *system) addServer(b *testing.B, cpus, dataDirectory string, argv []string) {
+	added := &server{argv: append([]string{"taskset", "-c", cpus}, argv...), dataDirectory: dataDirectory}
+	added.start(b)
+	s.servers = append(s.servers, added)
+}
+
+func (s *server) start(b *testing.B) {
+	s.process = harness.StartProcess(b, filepath.Join(b.TempDir(), "server.log"), s.argv...)
+}
+
+func (s *system) listPIDs() (pids []int) {
+	for _, server := range s.servers {
+		pids = append(pids, server.process.GetPID())
 	}
+	return pids
+}
+
+func (s *system) newClient(b *testing.B, endpoints []string) *clientv3.Client {
+	config := harness.NewClientConfig(endpoints)
+	config.TLS = s.tlsConfig
+	client, err := clientv3.New(config)
+	require.NoError(b, err)
+	b.Cleanup(func() { _ = client.Close() })
+	return client
 }
 
 // newConfig returns the reference load, without rates. etcd never compacts, which favours it: its
 // compaction visits every key, so at the interval of a short trial it would never stop.
 func (s *system) newConfig() workload.Config {
 	config := workload.NewConfig(0)
-	config.Endpoints, config.Routes, config.ServerPIDs = s.endpoints, s.routes, s.pids
-	config.Dataset.ObjectCount, config.KeysOnlySnapshots, config.StrictRevisions = *objectCount, true, s.isKshard
+	config.Endpoints, config.Routes, config.ServerPIDs, config.TLS = s.endpoints, s.routes, s.listPIDs(), s.tlsConfig
+	config.Dataset.ObjectCount, config.KeysOnlySnapshots, config.StrictRevisions = *objectCount, true, s.isKshard()
+	if *valueSize > 0 {
+		config.Dataset.ValueSize, config.Dataset.FixedValueSize = *valueSize, true
+	}
 	config.Warmup, config.Duration, config.CompactInterval = *warmup, *duration, 0
 	config.Seed = uint64(time.Now().UnixNano())
-	if s.isKshard {
+	if s.isKshard() {
 		config.CompactInterval, config.ExternalCompaction = *duration/3, true
 	}
 	return config
 }
 
-// waitUntilIdle waits for the system's background work to end, so that it does not disturb the next.
+// waitUntilIdle waits for the system's background work to end, so that it does not disturb the next trial.
 func (s *system) waitUntilIdle(b *testing.B) {
 	const idleCores = 0.4
 	readCPUSeconds := func() (total float64) {
-		for _, pid := range s.pids {
+		for _, pid := range s.listPIDs() {
 			seconds, err := metrics.ReadCPUSeconds(pid)
 			require.NoError(b, err)
 			total += seconds
 		}
 		return total
 	}
-	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); {
+	for deadline := time.Now().Add(*settleTimeout); time.Now().Before(deadline); {
 		before := readCPUSeconds()
 		if time.Sleep(time.Second); readCPUSeconds()-before < idleCores {
 			return
 		}
 	}
-	fmt.Fprintf(os.Stderr, "%s is still busy after a minute\n", s.name)
+	fmt.Printf("%s is still busy after %s\n", s.name, *settleTimeout)
 }
