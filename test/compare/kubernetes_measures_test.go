@@ -57,12 +57,12 @@ func (s *system) measureKubernetes(b *testing.B) figures {
 			return client.DeleteCollection(ctx, metav1.DeleteOptions{}, metav1.ListOptions{})
 		})
 	}
-	timeLifecycle("100B", 100, 300, 1)
-	timeLifecycle("1MB", 1_000_000, 30, 1)
+	timeLifecycle("100B", 100, 100, 1)
+	timeLifecycle("1MB", 1_000_000, 20, 1)
 	timeLifecycle("3KB x64", 3000, objectCount, concurrency)
 
 	server.RunKubectl(b, "--namespace", namespace, "create", "configmap", "hot")
-	timeRequests("hot commit", 300, 10, func(index int) error {
+	timeRequests("hot commit", 100, 10, func(index int) error {
 		for {
 			object, err := client.Get(ctx, "hot", metav1.GetOptions{})
 			if err == nil {
