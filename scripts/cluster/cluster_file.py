@@ -68,7 +68,8 @@ def main() -> None:
     parser.add_argument("--first-port", type=int, default=7000)
     parser.add_argument("--settings", type=json.loads, default={}, help="the file's settings, as a JSON object")
     arguments = parser.parse_args()
-    hosts_by_role = {"coordinator": arguments.coordinators, "storage": arguments.storage, "gateway": arguments.gateways}
+    # Storage comes last, so that adding storage hosts changes no ID.
+    hosts_by_role = {"coordinator": arguments.coordinators, "gateway": arguments.gateways, "storage": arguments.storage}
     document: dict[str, Any] = {
         "name": arguments.name,
         "shards": arguments.shards,
