@@ -1,6 +1,6 @@
 export PATH := $(CURDIR)/.tools/bin:$(PATH)
 
-# The packages under test/ that need no program besides Go.
+# The packages under test/ that `make test` runs. They need no program besides Go.
 GO_ONLY_PACKAGES := ./harness/... ./conformance/... ./e2e/etcdapi/... ./operations/...
 
 # Packages under test/ run one at a time, because each starts whole clusters.
@@ -17,7 +17,7 @@ build:
 demo: build
 	bash scripts/demo.sh
 
-# Runs every test that needs only Go.
+# Runs the unit, conformance and operations tests, which need only Go.
 test:
 	go test -race -timeout 30m $(TEST_FLAGS) ./...
 	$(CLUSTER_TEST) $(GO_ONLY_PACKAGES)
