@@ -16,7 +16,7 @@ import (
 )
 
 // FormatVersion is the version of the node-to-node message format.
-const FormatVersion = 1
+const FormatVersion = 2
 
 var errMalformed = errors.New("truncated or malformed field")
 
