@@ -75,9 +75,7 @@ func (c *Client) callOwner(task *eventloop.Task, request wire.ShardRequest, span
 		if parts := c.view.GetState().Routing.Partition(requested); len(parts) > 0 {
 			shard := c.getShard(parts[0].Shard)
 			*span, request.GetTarget().Shard = parts[0].Span, shard.id
-			node := shard.selectReplica(retryCount == 0)
-			message, err := task.Call(node, request, getReplyTimeout(timeoutCount+1))
-			if reply := shard.observeResult(node, message, err); reply == nil {
+			if reply := shard.callReplica(task, shard.selectReplica(retryCount == 0), request, timeoutCount); reply == nil {
 				timeoutCount++
 			} else if status := reply.GetHeader().Status; status == wire.StatusOK || status == wire.StatusCompacted {
 				return reply
@@ -86,4 +84,24 @@ func (c *Client) callOwner(task *eventloop.Task, request wire.ShardRequest, span
 		c.wakes.Wait(task, getBackoff(retryCount))
 	}
 	return &wire.Refusal{Header: wire.Header{Status: wire.StatusUnavailable}}
+}
+
+// callReplica returns nil without a reply. A scan may queue for long, so the client tells a frozen
+// node from a busy one by a probe, which no queue delays.
+func (s *shardState) callReplica(task *eventloop.Task, node wire.NodeID, request wire.ShardRequest, timeoutCount int) wire.ShardReply {
+	loop := s.client.loop
+	return eventloop.Await(task, func(resolve func(wire.ShardReply)) {
+		probeTimer := loop.RunAfter(silenceTimeout, func() {
+			probe := &wire.LeaderRequest{Target: wire.Target{Shard: s.id}}
+			loop.Call(node, probe, getReplyTimeout(timeoutCount)/2, func(message wire.Message, err error) {
+				if s.observeResult(node, message, err) == nil {
+					resolve(nil)
+				}
+			})
+		})
+		loop.Call(node, request, getReplyTimeout(timeoutCount+1), func(message wire.Message, err error) {
+			probeTimer.Stop()
+			resolve(s.observeResult(node, message, err))
+		})
+	})
 }
