@@ -46,7 +46,7 @@ type fault struct {
 }
 
 var faults = []fault{
-	{"kill a shard leader", func(i *injector) { i.replaceLeader(i.cluster.KillNode, i.cluster.StartNode) }, true},
+	{"kill shard leaders", (*injector).killLeaders, true},
 	{"pause a shard leader", func(i *injector) { i.replaceLeader(i.cluster.PauseNode, i.cluster.ResumeNode) }, true},
 	{"stop a shard leader", func(i *injector) { i.replaceLeader(i.cluster.StopNode, i.cluster.StartNode) }, true},
 	{"kill a gateway and the catalog leader", func(i *injector) { i.interruptFrontNodes(i.cluster.KillNode, i.cluster.StartNode) }, true},
@@ -133,6 +133,14 @@ func (i *injector) replaceLeader(interrupt, resume nodeAction) {
 	i.cluster.WaitForLeader(i.t, shard.ID, leader)
 	i.sleepRandomly(500 * time.Millisecond)
 	resume(i.t, leader)
+}
+
+// killLeaders kills several leaders in turn, because only some kills fall between the replication
+// of a write and its reply, where a retry could apply the write twice.
+func (i *injector) killLeaders() {
+	for range 6 {
+		i.replaceLeader(i.cluster.KillNode, func(_ testing.TB, nodeID uint64) { i.startAndWaitForNode(nodeID) })
+	}
 }
 
 func (i *injector) interruptFrontNodes(interrupt, resume nodeAction) {
