@@ -68,6 +68,14 @@ func (c *testCluster) changeState(change func(*cluster.State)) {
 	}
 }
 
+// enableRelays makes the catalog list enough shards and nodes for clients to use relays.
+func (c *testCluster) enableRelays() {
+	c.changeState(func(state *cluster.State) {
+		state.Shards = slices.Concat(state.Shards, make([]cluster.Shard, minRelayClientCount))
+		state.Nodes = make([]cluster.Node, minRelayClientCount)
+	})
+}
+
 func (c *testCluster) startNode(id wire.NodeID, disk wire.DiskID) *testNode {
 	node := &testNode{Node: c.StartNode(id), cluster: c, disk: disk, view: cluster.NewView()}
 	c.nodes[id] = node
@@ -156,7 +164,8 @@ func (n *testNode) OpenEpoch(task *eventloop.Task, previous uint64) error {
 // setReplica makes the catalog list the given node and disk as its replica number index.
 func (c *testCluster) setReplica(index int, id wire.NodeID, disk wire.DiskID) {
 	c.changeState(func(state *cluster.State) {
-		state.Shards = []cluster.Shard{{Replicas: slices.Clone(state.Shards[0].Replicas)}}
+		state.Shards = slices.Clone(state.Shards)
+		state.Shards[0].Replicas = slices.Clone(state.Shards[0].Replicas)
 		state.Shards[0].Replicas[index] = cluster.Replica{ID: wire.NewReplicaID(1, id), Disk: disk}
 	})
 }

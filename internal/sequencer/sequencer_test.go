@@ -253,13 +253,17 @@ func (k *orderChecker) startCaller(c *testCluster, node *testNode) {
 
 func TestFaultsKeepRevisionsUniqueAndOrdered(t *testing.T) {
 	for seed := range uint64(60) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) { runFaultScenario(t, seed) })
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { runFaultScenario(t, seed, false) })
+		t.Run(fmt.Sprint(seed, "-relayed"), func(t *testing.T) { runFaultScenario(t, seed, true) })
 	}
 }
 
-func runFaultScenario(t *testing.T, seed uint64) {
+func runFaultScenario(t *testing.T, seed uint64, usesRelays bool) {
 	memberCount := []int{3, 5, 3, 4, 3, 1}[seed%6]
 	c := newTestCluster(t, seed, memberCount)
+	if usesRelays {
+		c.enableRelays()
+	}
 	c.LossRate, c.DuplicationRate, c.DelayRate, c.MaxDelay = 0.1, 0.1, 0.1, 30*time.Millisecond
 	c.catalogDelay, c.replyLossRate = 20*time.Millisecond, 0.2
 	for id := range wire.NodeID(9) {
@@ -321,6 +325,7 @@ func BenchmarkAllocation(b *testing.B) {
 func FuzzMessages(f *testing.F) {
 	f.Add(wire.Append(nil, &wire.Envelope{Message: &allocateRequest{Epoch: 1, Floor: 5, Count: 2}}))
 	f.Add(wire.Append(nil, &wire.Envelope{Message: &allocateRefusal{Epoch: 2, Members: []wire.NodeID{1, 2}}}))
+	f.Add(wire.Append(nil, &wire.Envelope{Message: &relayRequest{Count: 2}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var envelope wire.Envelope
 		if wire.Decode(data, &envelope) != nil {

@@ -1,0 +1,49 @@
+package sequencer
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+func TestRelaysDivideMemberLoad(t *testing.T) {
+	const clientCount, memberCount = 300, 5
+	c := newTestCluster(t, 1, memberCount)
+	c.enableRelays()
+	c.startMembers(1, 2, 3, 4, 5)
+	requestCounts, completedCount := map[wire.NodeID]int{}, 0
+	c.Filter = func(_, to wire.NodeID, _ wire.Message) bool {
+		requestCounts[to]++
+		return true
+	}
+	for id := range wire.NodeID(clientCount) {
+		node := c.startNode(10+id, 0)
+		node.Run(func() { node.client.Allocate(1, func(Range) { completedCount++ }) })
+	}
+	c.waitUntil(func() bool { return completedCount == clientCount })
+	for id := range wire.NodeID(memberCount) {
+		require.Less(t, requestCounts[id+1], clientCount/2, "member %d", id+1)
+	}
+}
+
+func TestSilentRelayDelaysOnlyOneAllocation(t *testing.T) {
+	c := newTestCluster(t, 1, 3)
+	c.enableRelays()
+	c.startMembers(1, 2, 3)
+	node := c.startNode(12, 0) // Its relay is the first member.
+	previous, _ := c.allocateRevisions(node, 1)
+	c.nodes[1].Pause(time.Hour)
+	delayedCount := 0
+	for range 20 {
+		current, latency := c.allocateRevisions(node, 1)
+		require.Greater(t, current, previous)
+		require.LessOrEqual(t, latency, relayTimeout+hedgeDelay+4*c.MaxLatency)
+		if previous = current; latency >= relayTimeout {
+			delayedCount++
+		}
+	}
+	require.Equal(t, 1, delayedCount)
+}
