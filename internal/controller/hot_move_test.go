@@ -71,9 +71,9 @@ func (c *testCluster) delayExports(delay time.Duration) {
 
 func TestMoveOutrunsWritesAboveItsThrottle(t *testing.T) {
 	c := newCluster(t, 2, 6)
-	c.options.Controller.MoveBytesPerSecond = 100 << 10
+	c.options.Controller.MoveBytesPerSecond = 5 << 10
 	c.startAllNodes()
-	writers := c.startPodWriters(4, 1<<10, 10*time.Millisecond)
+	writers := c.startPodWriters(1, 1<<10, 50*time.Millisecond)
 	c.RunFor(time.Second)
 
 	// The throttle allows 4 seconds for what was written before the move, whatever is written later.
@@ -86,9 +86,9 @@ func TestMoveOutrunsWritesAboveItsThrottle(t *testing.T) {
 
 func TestScanUnderWritesSurvivesTheLossOfEachLeader(t *testing.T) {
 	c := newCluster(t, 2, 6)
-	c.options.Controller.MoveBytesPerSecond = 20 << 10
+	c.options.Controller.MoveBytesPerSecond = 2 << 10
 	c.startAllNodes()
-	writers := c.startPodWriters(2, 500, 10*time.Millisecond)
+	writers := c.startPodWriters(1, 500, 50*time.Millisecond)
 	c.RunFor(time.Second)
 	goal := c.submitCommand(admin.MethodMove, movePods)
 	for _, shard := range c.getStatus().Shards {
@@ -102,11 +102,11 @@ func TestScanUnderWritesSurvivesTheLossOfEachLeader(t *testing.T) {
 
 func TestMoveSlowsWritersThatItCannotOutrun(t *testing.T) {
 	c := newCluster(t, 2, 2)
-	c.options.Settings.ReplicaCount = 1
+	c.options.Settings.ReplicaCount, c.options.Shard.MoveChunkBytes = 1, 8<<10
 	c.startAllNodes()
-	// Exports carry at most 2 MiB of writes per 400 ms, and the writers produce 6.25 MiB/s.
+	// Exports carry about 8 KiB of writes per 400 ms, and the writer produces 16 KiB in that time.
 	c.delayExports(400 * time.Millisecond)
-	writers := c.startPodWriters(1, 128<<10, 20*time.Millisecond)
+	writers := c.startPodWriters(1, 2<<10, 50*time.Millisecond)
 	c.RunFor(500 * time.Millisecond)
 	c.waitForGoal(c.submitCommand(admin.MethodMove, movePods))
 	c.requireMovedPods(writers)
