@@ -99,14 +99,15 @@ func (s *memoryStore) Scan(_ *eventloop.Task, request wire.ScanRequest) (*wire.S
 	const maxPageKeys = 40
 	snapshot := s.getSnapshot(request.Span, request.Revision)
 	reply := &wire.ScanReply{Count: int64(len(snapshot))}
-	for _, key := range slices.Sorted(maps.Keys(snapshot))[:min(reply.Count, request.Limit, maxPageKeys)] {
+	keys := slices.Sorted(maps.Keys(snapshot))[min(reply.Count, request.SkipCount):]
+	for _, key := range keys[:min(int64(len(keys)), request.Limit, maxPageKeys)] {
 		kv := snapshot[key]
 		if request.KeysOnly {
 			kv.Value = nil
 		}
 		reply.KeyValues = append(reply.KeyValues, kv)
 	}
-	reply.HasMore = request.Limit > 0 && len(reply.KeyValues) < len(snapshot)
+	reply.HasMore = request.Limit > 0 && len(reply.KeyValues) < len(keys)
 	return reply, request.Span
 }
 

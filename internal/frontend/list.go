@@ -34,7 +34,7 @@ func (h *handler) startList(stream *grpcserver.Stream, request *etcdwire.RangeRe
 		call: h.newCall(stream, method, span.Start, message), handler: h, status: rpctypes.ErrGRPCCanceled,
 		request: gateway.ListRequest{
 			Client: gateway.ClientID(stream.GetConnectionID()), Span: span, Revision: max(request.Revision, 0), Limit: max(request.Limit, 0),
-			IsKeysOnly: request.IsKeysOnly, IsCountOnly: request.IsCountOnly, IsStream: isStream,
+			IsKeysOnly: request.IsKeysOnly, IsCountOnly: request.IsCountOnly, IsStream: isStream, ShouldDecompress: !request.IsKeysOnly,
 		},
 	}
 	c.pool.isList = true

@@ -39,8 +39,10 @@ type account struct {
 	client    *client
 	list      *List
 
-	// heldBytes is bufferedBytes, unreadBytes and the reservations of running scans together.
+	// heldBytes is the sum of the three sizes below and the reservations of running scans.
 	heldBytes int64
+	// readAheadBytes is the size of the segments that have been read but not consumed.
+	readAheadBytes int64
 	// bufferedBytes has been read from shards, and unreadBytes has been handed to the sink.
 	bufferedBytes, unreadBytes int64
 	// holderElement is set while heldBytes is positive.
@@ -102,6 +104,11 @@ func (c *account) addBuffered(size int64) {
 	c.addHeld(size)
 }
 
+func (c *account) addReadAhead(size int64) {
+	c.readAheadBytes += size
+	c.addHeld(size)
+}
+
 func (c *account) releaseBuffered() { c.addBuffered(-c.bufferedBytes) }
 
 // markBufferedUnread moves the buffered bytes to the client's side and returns their number.
@@ -133,7 +140,7 @@ func (c *account) isClientStalled(now time.Duration) bool {
 
 // isShardStalled reports whether a partial response waits for a shard that does not answer.
 func (c *account) isShardStalled(now time.Duration) bool {
-	return c.bufferedBytes > 0 && slices.ContainsFunc(c.tickets, func(t *ticket) bool { return t.flow.shard.isUnresponsive(now) })
+	return c.bufferedBytes+c.readAheadBytes > 0 && slices.ContainsFunc(c.tickets, func(t *ticket) bool { return t.flow.shard.isUnresponsive(now) })
 }
 
 // ticket is the right of one scan to run.
@@ -174,6 +181,14 @@ func (c *account) requestScan(class scanClass, shard wire.ShardID, reservation i
 	c.tickets = append(c.tickets, t)
 	a.statistics.QueuedScans++
 	a.scheduleDispatch()
+	return t
+}
+
+// startScan starts a scan for which canStartAtOnce holds. The caller must call finish in the end.
+func (c *account) startScan(class scanClass, shard wire.ShardID, reservation int64) *ticket {
+	t := c.requestScan(class, shard, reservation)
+	t.resolve = func() {}
+	t.start()
 	return t
 }
 

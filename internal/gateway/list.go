@@ -30,6 +30,11 @@ type ListRequest struct {
 	IsCountOnly bool
 	// IsStream delivers the result in chunks of bounded size instead of as one chunk.
 	IsStream bool
+	// IsSequential disables read-ahead, for a caller that may close the list before its end.
+	IsSequential bool
+	// ShouldDecompress lets the list use spare cores to decompress values that the caller would
+	// otherwise decompress in sequence. The values remain in a valid stored form.
+	ShouldDecompress bool
 }
 
 // Chunk is a part of a list's result. Only the last chunk can be empty.

@@ -8,13 +8,16 @@ import (
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
+func (g *Gateway) isAnyUnresponsive(routes []keyspace.Route) bool {
+	return slices.ContainsFunc(routes, func(route keyspace.Route) bool { return g.admission.isUnresponsive(route.Shard) })
+}
+
 // planFirstScan returns the class and the limit of the request that counts the first route. It
 // also reads keys unless that could make a small list wait, or hold memory for a dead shard.
 func (r *listReader) planFirstScan(routes []keyspace.Route) (scanClass, int64) {
 	g, span, limit := r.gateway, r.request.Span, r.getLimit()
-	isAnyUnresponsive := slices.ContainsFunc(routes[1:], func(route keyspace.Route) bool { return g.admission.isUnresponsive(route.Shard) })
 	switch class := r.selectStartClass(); {
-	case isAnyUnresponsive:
+	case len(r.segments) > 0 || g.isAnyUnresponsive(routes[1:]):
 		return classSmall, 0
 	case limit <= smallListKeys || span.IsSingleKey():
 		return classSmall, min(limit, smallListKeys)
@@ -40,7 +43,11 @@ func (r *listReader) countParts(task *eventloop.Task) error {
 			uncounted = append(uncounted, index)
 		}
 	}
-	var firstPage []wire.KeyValue
+	if r.request.Revision > 0 && r.request.Limit > 0 && !r.gateway.isAnyUnresponsive(routes) {
+		// A pinned page follows a full one, so it is probably full too.
+		r.startSegments(r.getLimit())
+	}
+	var firstPage scanResult
 	var firstError error
 	isProbe := false
 	task.RunParallel(len(uncounted), func(task *eventloop.Task, position int) {
@@ -51,18 +58,18 @@ func (r *listReader) countParts(task *eventloop.Task) error {
 		}
 		// There is more than one step only if the route is split meanwhile.
 		for rest := p.span; firstError == nil; class, limit = classSmall, 0 {
-			reply, scanned, err := r.scan(task, class, wire.ScanRequest{Span: rest, Limit: limit, WithCount: true})
+			result, err := r.scan(task, class, wire.ScanRequest{Span: rest, Limit: limit, WithCount: true})
 			if err != nil {
 				firstError = err
 				return
 			}
-			if p.count += reply.Count; limit > 0 {
-				firstPage = reply.KeyValues
+			if p.count += result.count; limit > 0 {
+				firstPage = result
 			}
-			if scanned.End == rest.End {
+			if result.span.End == rest.End {
 				return
 			}
-			rest.Start = scanned.End
+			rest.Start = result.span.End
 		}
 	})
 	if firstError != nil {
@@ -73,11 +80,14 @@ func (r *listReader) countParts(task *eventloop.Task) error {
 	}
 	r.targetCount = min(r.count, r.getLimit())
 	r.cacheCounts()
+	if r.parts[0].count == 0 {
+		r.cancelSegments()
+	}
 	r.parts = slices.DeleteFunc(r.parts, func(p part) bool { return p.count == 0 })
 	if isProbe && r.targetCount > smallListKeys {
 		// Thousands of queued lists must not each hold a page.
 		r.account.releaseBuffered()
-	} else if len(firstPage) > 0 {
+	} else if len(firstPage.keyValues) > 0 {
 		r.addPage(firstPage)
 	}
 	return nil

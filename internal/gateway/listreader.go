@@ -29,8 +29,8 @@ type part struct {
 }
 
 // listReader reads one snapshot for a List. It counts all parts first, in parallel, and then reads
-// them in key order. So a list that includes a dead shard waits with at most its first page, and
-// every chunk knows whether it is the last.
+// them in key order. So a list that includes a dead shard waits with at most its first segments,
+// and every chunk knows whether it is the last.
 type listReader struct {
 	*List
 	snapshot wire.Revision
@@ -42,6 +42,9 @@ type listReader struct {
 	// count is the number of keys in the span, and targetCount the number to return.
 	count, targetCount int64
 
+	// segments cover the next unread keys of parts[0], in order and without a gap.
+	segments []*segment
+
 	// keyValues are read but not yet sent.
 	keyValues []wire.KeyValue
 	// readCount, readBytes and storedBytes cover all keys read, sent or not.
@@ -49,6 +52,7 @@ type listReader struct {
 }
 
 func (r *listReader) read(task *eventloop.Task) error {
+	defer r.cancelSegments()
 	if err := r.selectSnapshot(task); err != nil {
 		return err
 	}
@@ -56,10 +60,15 @@ func (r *listReader) read(task *eventloop.Task) error {
 		return err
 	}
 	for r.readCount < r.targetCount {
+		r.refillSegments()
 		if r.request.IsStream && len(r.keyValues) > 0 {
 			r.flush(task, false)
 		}
-		if err := r.readPage(task); err != nil {
+		readNext := r.readPage
+		if len(r.segments) > 0 {
+			readNext = r.consumeSegment
+		}
+		if err := readNext(task); err != nil {
 			return err
 		}
 		if err := r.checkResponseSize(); err != nil {
@@ -129,19 +138,19 @@ func (r *listReader) selectStartClass() scanClass {
 	return classNew
 }
 
-// readPage reads the next keys of the first part.
+// readPage reads the next keys of the first part. The list must have no segments.
 func (r *listReader) readPage(task *eventloop.Task) error {
 	first := &r.parts[0]
 	limit := min(first.count, r.targetCount-r.readCount)
-	reply, scanned, err := r.scan(task, r.selectClass(), wire.ScanRequest{Span: first.span, Limit: limit})
+	result, err := r.scan(task, r.selectClass(), wire.ScanRequest{Span: first.span, Limit: limit})
 	switch {
 	case err != nil:
 		return err
-	case len(reply.KeyValues) > 0:
-		r.addPage(reply.KeyValues)
-	case scanned.End != first.span.End:
+	case len(result.keyValues) > 0:
+		r.addPage(result)
+	case result.span.End != first.span.End:
 		// The part has been split since it was counted.
-		first.span.Start = scanned.End
+		first.span.Start = result.span.End
 	default:
 		r.gateway.loop.Logger.Error("scan and count disagree", "span", first.span, "revision", r.snapshot, "missing_keys", first.count)
 		return fmt.Errorf("%w: span %v has %d fewer keys at revision %d than were counted", ErrUnavailable, first.span, first.count, r.snapshot)
@@ -149,44 +158,64 @@ func (r *listReader) readPage(task *eventloop.Task) error {
 	return nil
 }
 
+// scanResult is the answer of one shard.
+type scanResult struct {
+	// span is the part of the requested span that the shard owns, and count the keys in it.
+	span      keyspace.Span
+	count     int64
+	keyValues []wire.KeyValue
+	// size is the decoded size of keyValues, and storedSize their size as the shard sent them.
+	size, storedSize int64
+}
+
 // scan waits for admission and reads from the owner of request.Span.Start. The keys that it
 // returns are charged to the account.
-func (r *listReader) scan(task *eventloop.Task, class scanClass, request wire.ScanRequest) (*wire.ScanReply, keyspace.Span, error) {
+func (r *listReader) scan(task *eventloop.Task, class scanClass, request wire.ScanRequest) (scanResult, error) {
 	g := r.gateway
 	var reservation int64
 	if request.Limit > 0 {
 		reservation = g.admission.getReservation(class)
-		request.MaxBytes = r.estimateStoredBytes(reservation)
 	}
-	request.Revision, request.KeysOnly = r.snapshot, r.request.IsKeysOnly
-	request.IsContinuation = class == classRunning || class == classContinuation
 	ticket := r.account.requestScan(class, g.getState().Routing.FindRoute(request.Span.Start).Shard, reservation)
 	defer ticket.finish()
 	task.Wait(ticket.awaitAdmission)
 	if err := r.checkCompaction(); err != nil {
-		return nil, keyspace.Span{}, err
+		return scanResult{}, err
 	}
 	if r.readCount == 0 && !r.request.IsStream && r.needsUnresponsiveShard() {
-		return nil, keyspace.Span{}, errRestart
+		return scanResult{}, errRestart
 	}
-	reply, scanned := g.dependencies.Shards.Scan(task, request)
+	result, err := r.callShard(task, ticket, request)
+	r.account.addBuffered(result.size)
+	return result, err
+}
+
+// callShard runs an admitted scan. The result fits the ticket's reservation or has one key.
+func (r *listReader) callShard(task *eventloop.Task, ticket *ticket, request wire.ScanRequest) (scanResult, error) {
+	if request.Limit > 0 {
+		request.MaxBytes = r.estimateStoredBytes(ticket.reservation)
+	}
+	request.Revision, request.KeysOnly = r.snapshot, r.request.IsKeysOnly
+	request.IsContinuation = ticket.flow.key.class == classRunning || ticket.flow.key.class == classContinuation
+	reply, scanned := r.gateway.dependencies.Shards.Scan(task, request)
 	if err := convertStatus(reply.Status, request.Span.Start); err != nil {
-		return nil, scanned, err
+		return scanResult{}, err
 	}
 	ticket.recordReply()
 	reply.ConvertDeadlines()
+	result := scanResult{span: scanned, count: reply.Count, keyValues: reply.KeyValues}
 	// Values may decompress to more than was reserved. The surplus is read again.
-	size := int64(0)
 	for index := range reply.KeyValues {
-		keySize := getMemorySize(&reply.KeyValues[index])
-		if index > 0 && size+keySize > reservation {
-			reply.KeyValues = reply.KeyValues[:index]
+		kv := &reply.KeyValues[index]
+		keySize := getMemorySize(kv)
+		if index > 0 && result.size+keySize > ticket.reservation {
+			result.keyValues = reply.KeyValues[:index]
 			break
 		}
-		size += keySize
+		result.size += keySize
+		result.storedSize += int64(len(kv.Key) + len(kv.Value))
 	}
-	r.account.addBuffered(size)
-	return reply, scanned, nil
+	return result, nil
 }
 
 // needsUnresponsiveShard reports whether a shard after the first part has stopped answering since
@@ -219,11 +248,10 @@ func (r *listReader) estimateStoredBytes(size int64) int64 {
 }
 
 // addPage appends the next keys of the first part.
-func (r *listReader) addPage(page []wire.KeyValue) {
-	for index := range page {
-		r.readBytes += getMemorySize(&page[index])
-		r.storedBytes += int64(len(page[index].Key) + len(page[index].Value))
-	}
+func (r *listReader) addPage(result scanResult) {
+	page := result.keyValues
+	r.readBytes += result.size
+	r.storedBytes += result.storedSize
 	r.readCount += int64(len(page))
 	if len(r.keyValues) == 0 {
 		r.keyValues = page
@@ -235,6 +263,11 @@ func (r *listReader) addPage(page []wire.KeyValue) {
 	if first.count -= int64(len(page)); first.count <= 0 {
 		r.parts = r.parts[1:]
 	}
+}
+
+// estimateTotalBytes extrapolates the decoded size of the span. readCount must be positive.
+func (r *listReader) estimateTotalBytes() float64 {
+	return float64(r.readBytes) / float64(r.readCount) * float64(r.count)
 }
 
 // checkResponseSize ends a limited list, and refuses an unlimited one, that outgrows a response.
@@ -250,7 +283,7 @@ func (r *listReader) checkResponseSize() error {
 		}
 		return nil
 	}
-	estimate := float64(r.readBytes) / float64(r.readCount) * float64(r.count)
+	estimate := r.estimateTotalBytes()
 	if !isFull && (r.readBytes < sampleBytes || estimate < estimateMargin*float64(maxBytes)) {
 		return nil
 	}

@@ -96,6 +96,7 @@ func (s *syntheticStore) Scan(task *eventloop.Task, request wire.ScanRequest) (*
 		return &wire.ScanReply{Header: wire.Header{Status: wire.StatusUnavailable}}, route.Span
 	}
 	all := s.selectKeyValues(route.Span)
+	all = all[min(request.SkipCount, int64(len(all))):]
 	count := min(int64(len(all)), request.Limit, 1+request.MaxBytes/int64(len(s.keyValues[0].Key)+len(s.keyValues[0].Value)))
 	s.scanCount++
 	if count > smallListKeys {

@@ -105,7 +105,7 @@ func (s Server) readPage(task *eventloop.Task, request *Request) (Reply, error) 
 	span, byteCount, hasMore := parts[0].Span, 0, false
 	defer func() { list.Close() }()
 	err := eventloop.Await(task, func(resolve func(error)) {
-		list = s.Gateway.StartList(gateway.ListRequest{Span: span, Revision: request.Revision, IsStream: true}, func(chunk *gateway.Chunk, err error) {
+		list = s.Gateway.StartList(gateway.ListRequest{Span: span, Revision: request.Revision, IsStream: true, IsSequential: true}, func(chunk *gateway.Chunk, err error) {
 			if err != nil {
 				resolve(err)
 				return

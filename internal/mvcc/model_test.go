@@ -258,6 +258,12 @@ func (m *model) checkReads(t *rapid.T, shard *modelShard, store *testStore) {
 		}
 		require.Equal(t, live[index], actual)
 	}
+	if request.SkipCount = int64(len(reply.KeyValues)) - 1; request.SkipCount > 0 {
+		request.Limit, request.WithCount = 1, false
+		skipped, err := store.Scan(request)
+		require.NoError(t, err)
+		require.Equal(t, reply.KeyValues[request.SkipCount:], skipped.KeyValues)
+	}
 	reply, err := store.Scan(&wire.ScanRequest{Revision: revision, WithCount: true})
 	require.NoError(t, err)
 	require.EqualValues(t, len(shard.listLive(keyspace.Span{}, revision)), reply.Count)

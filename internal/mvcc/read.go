@@ -125,8 +125,12 @@ func (s *Store) Scan(request *wire.ScanRequest) (reply *wire.ScanReply, err erro
 // readPage fills KeyValues and HasMore. With HasMore, versions is left on the next live key.
 func (s *Store) readPage(versions *versionIterator, request *wire.ScanRequest, reply *wire.ScanReply) (err error) {
 	var loader valueLoader
-	remainingBytes := getByteLimit(request.MaxBytes)
+	remainingBytes, skipCount := getByteLimit(request.MaxBytes), request.SkipCount
 	for versions.First(); versions.skipToLive(request.Revision); versions.NextPrefix() {
+		if skipCount > 0 {
+			skipCount--
+			continue
+		}
 		if int64(len(reply.KeyValues)) >= request.Limit || remainingBytes <= 0 {
 			reply.HasMore = true
 			break

@@ -83,3 +83,8 @@ func AppendDecoded(buffer, stored []byte) ([]byte, error) {
 	}
 	return buffer[:end], nil
 }
+
+// AppendUncompressed appends a stored form of the same value that needs no decompression.
+func AppendUncompressed(buffer, stored []byte) ([]byte, error) {
+	return AppendDecoded(append(buffer, codecRaw), stored)
+}

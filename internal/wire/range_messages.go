@@ -34,6 +34,9 @@ type ScanRequest struct {
 	IsContinuation bool
 	// Closed makes the replica also wait until it has closed this revision.
 	Closed Revision
+	// SkipCount is the number of live keys at the start of Span that the reply omits. It must be
+	// zero if WithCount is set.
+	SkipCount int64
 }
 
 // Code implements Coder.
@@ -47,6 +50,7 @@ func (m *ScanRequest) Code(c *Codec) {
 	c.CodeBool(&m.WithCount)
 	c.CodeBool(&m.IsContinuation)
 	CodeInt(c, &m.Closed)
+	CodeInt(c, &m.SkipCount)
 }
 
 // GetKind implements Message.

@@ -1,0 +1,171 @@
+package gateway
+
+import (
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/payload"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+const (
+	// maxSegmentCount bounds the segments of a list that are being read or wait to be consumed.
+	maxSegmentCount = 8
+	// A limit is divided into segmentsPerLimit segments of at least minSegmentKeys keys. Until the
+	// size of the objects is known, a segment has at most initialSegmentKeys.
+	segmentsPerLimit   = 4
+	minSegmentKeys     = 100
+	initialSegmentKeys = 625
+	// itemOverhead is what a replica counts for each key besides the key and the value.
+	itemOverhead = 32
+)
+
+// segment is a read of consecutive keys of the first part, concurrent with the list's other
+// segments. It is addressed by the number of keys before it, which is constant at one revision.
+//
+// A segment never queues: it starts only if the gateway has a spare slot and spare memory. Under
+// overload a list therefore has no segments and reads one page at a time.
+type segment struct {
+	request wire.ScanRequest
+	task    *eventloop.Task
+	// ticket is nil once the shard has answered.
+	ticket *ticket
+	// result and err are valid if isDone. result.size is charged to account.readAheadBytes.
+	result scanResult
+	err    error
+	isDone bool
+	// resumeReader, if set, wakes the list's task.
+	resumeReader func()
+}
+
+// getSegmentKeys returns the number of keys in a full segment.
+func (r *listReader) getSegmentKeys() int64 {
+	maxKeys := int64(initialSegmentKeys)
+	if r.readCount > 0 {
+		// The margin makes it rare that larger objects truncate a segment.
+		maxBytes := r.estimateStoredBytes(r.gateway.admission.getReservation(classRunning)) * 9 / 10
+		maxKeys = max(maxBytes/(r.storedBytes/r.readCount+itemOverhead), 1)
+	}
+	return min(max((r.getLimit()-1)/segmentsPerLimit+1, minSegmentKeys), maxKeys)
+}
+
+// startSegments extends the segments toward the first keyCount unread keys of the first part.
+func (r *listReader) startSegments(keyCount int64) {
+	a, segmentKeys, skipCount := r.gateway.admission, r.getSegmentKeys(), int64(0)
+	for _, s := range r.segments {
+		skipCount += s.request.Limit
+	}
+	if r.request.IsSequential || (skipCount == 0 && keyCount <= segmentKeys) {
+		return
+	}
+	for skipCount < keyCount && len(r.segments) < maxSegmentCount {
+		if !r.request.IsStream && r.readBytes+int64(len(r.segments)+1)*a.getReservation(classRunning) > a.getMaxResponseBytes() {
+			return
+		}
+		s := r.tryStartSegment(skipCount, min(segmentKeys, keyCount-skipCount))
+		if s == nil {
+			return
+		}
+		r.segments = append(r.segments, s)
+		skipCount += s.request.Limit
+	}
+}
+
+// refillSegments starts as many segments as the counted parts allow.
+func (r *listReader) refillSegments() {
+	if r.readCount >= r.targetCount || (r.readCount == 0 && len(r.segments) == 0) {
+		return
+	}
+	// An unlimited list that will probably be refused reads no more than its sample.
+	if r.request.IsStream || r.request.Limit > 0 || r.estimateTotalBytes() <= float64(r.gateway.admission.getMaxResponseBytes()) {
+		r.startSegments(min(r.parts[0].count, r.targetCount-r.readCount))
+	}
+}
+
+// tryStartSegment returns nil if the gateway has no spare capacity.
+func (r *listReader) tryStartSegment(skipCount, limit int64) *segment {
+	g, span := r.gateway, r.parts[0].span
+	shard := g.getState().Routing.FindRoute(span.Start).Shard
+	// classNew has the lowest priority, so a segment overtakes no queued scan.
+	if !r.account.canStartAtOnce(classNew, shard) || g.admission.isUnresponsive(shard) || r.checkCompaction() != nil {
+		return nil
+	}
+	s := &segment{request: wire.ScanRequest{Span: span, SkipCount: skipCount, Limit: limit}}
+	s.ticket = r.account.startScan(classRunning, shard, g.admission.getReservation(classRunning))
+	s.task = g.loop.StartTask(func(task *eventloop.Task) {
+		s.result, s.err = r.callShard(task, s.ticket, s.request)
+		r.account.addReadAhead(s.result.size)
+		s.releaseTicket()
+		if s.err == nil {
+			r.refillSegments()
+			if page := s.result.keyValues; r.request.ShouldDecompress && len(page) > 0 {
+				task.RunInBackground(func() { decompressValues(page) })
+			}
+		}
+		if s.isDone = true; s.resumeReader != nil {
+			s.resumeReader()
+		}
+	})
+	return s
+}
+
+func (s *segment) releaseTicket() {
+	if s.ticket != nil {
+		s.ticket.finish()
+		s.ticket = nil
+	}
+}
+
+// consumeSegment waits for the first segment and adds its keys to the list.
+func (r *listReader) consumeSegment(task *eventloop.Task) error {
+	s := r.segments[0]
+	if !s.isDone {
+		task.Wait(func(resolve func()) { s.resumeReader = resolve })
+	}
+	if s.err != nil {
+		return s.err
+	}
+	r.segments[0], r.segments = nil, r.segments[1:]
+	r.account.addBuffered(s.result.size)
+	r.account.addReadAhead(-s.result.size)
+	partCount, missingCount := len(r.parts), s.request.Limit-int64(len(s.result.keyValues))
+	if len(s.result.keyValues) == 0 {
+		// The part has been split. readPage continues on the next owner.
+		r.cancelSegments()
+		return r.readPage(task)
+	}
+	if r.addPage(s.result); len(r.parts) != partCount {
+		r.cancelSegments()
+	} else if missingCount > 0 && len(r.segments) > 0 {
+		// The byte limit truncated the segment, which leaves a gap before the next one.
+		if gap := r.tryStartSegment(0, missingCount); gap != nil {
+			r.segments = append([]*segment{gap}, r.segments...)
+		} else {
+			r.cancelSegments()
+		}
+	}
+	return nil
+}
+
+func (r *listReader) cancelSegments() {
+	for _, s := range r.segments {
+		s.task.Cancel()
+		s.releaseTicket()
+		r.account.addReadAhead(-s.result.size)
+	}
+	r.segments = nil
+}
+
+// decompressValues replaces each value with its uncompressed stored form. It leaves a corrupt value
+// for the encoder of the response to report.
+func decompressValues(page []wire.KeyValue) {
+	size := 0
+	for index := range page {
+		length, _ := payload.GetDecodedLength(page[index].Value)
+		size += 1 + length
+	}
+	buffer := make([]byte, 0, size)
+	for index := range page {
+		if extended, err := payload.AppendUncompressed(buffer, page[index].Value); err == nil {
+			page[index].Value, buffer = extended[len(buffer):], extended
+		}
+	}
+}

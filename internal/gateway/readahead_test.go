@@ -1,0 +1,71 @@
+package gateway
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/keyspace"
+	"github.com/rovana-cloud/kshard/internal/payload"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+func TestPinnedPageReadsItsSegmentsConcurrently(t *testing.T) {
+	s := newSyntheticStore(t, Options{}, newIncompressibleValue())
+	request := ListRequest{Span: podsSpan, Limit: 800, Revision: syntheticRevision}
+	// The client and each scan take 1 ms, and the 200 keys of a segment 1 ms.
+	require.Equal(t, 3*time.Millisecond, s.measureList(request))
+	require.Equal(t, segmentsPerLimit, s.peakRunningCount)
+
+	request.IsSequential, s.peakRunningCount = true, 0
+	require.Greater(t, s.measureList(request), 5*time.Millisecond)
+	require.Equal(t, 1, s.peakRunningCount)
+	s.requireIdle()
+}
+
+// Small memory limits truncate segments, and the spans start anywhere before a shard boundary.
+func TestSegmentsLeaveNoGapThroughTruncationAndSplits(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for range 100 {
+		s := newSyntheticStore(t, Options{ListMemoryBytes: 32 << 20 << random.IntN(4)}, newIncompressibleValue())
+		start := random.IntN(len(s.keyValues))
+		request := ListRequest{
+			Span: keyspace.Span{Start: s.keyValues[start].Key, End: podsSpan.End}, Revision: syntheticRevision,
+			Limit: 1 + random.Int64N(3000), IsStream: random.IntN(2) == 0,
+		}
+		call, cancelled := s.startList(request, time.Millisecond), s.startList(request, time.Millisecond)
+		s.RunFor(time.Duration(random.IntN(4000)) * time.Microsecond)
+		s.node.Run(cancelled.Close)
+		key := s.keyValues[min(start+random.IntN(500), len(s.keyValues)-1)].Key
+		s.updateState(func(state *cluster.State) {
+			state.Routing = state.Routing.Assign(keyspace.Span{Start: key, End: podsSpan.End}, 5)
+		})
+		s.waitForLists(call)
+		require.NoError(t, call.err)
+		require.Equal(t, min(int(request.Limit), len(s.keyValues)-start), call.keyCount)
+		s.requireIdle()
+	}
+}
+
+func TestDecompressValuesKeepsEachValue(t *testing.T) {
+	values := [][]byte{bytes.Repeat([]byte("pod"), 1000), {}, newIncompressibleValue(), bytes.Repeat([]byte("node"), 100)}
+	corrupt := payload.Encode(values[0])
+	corrupt = corrupt[:len(corrupt)-1]
+	page := []wire.KeyValue{{Value: slices.Clone(corrupt)}}
+	for _, value := range values {
+		page = append(page, wire.KeyValue{Value: payload.Encode(value)})
+	}
+	decompressValues(page)
+	require.Equal(t, corrupt, page[0].Value)
+	for index, expected := range values {
+		require.Len(t, page[index+1].Value, 1+len(expected))
+		actual, err := payload.AppendDecoded([]byte{}, page[index+1].Value)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+	}
+}
