@@ -26,9 +26,9 @@ var (
 	warmup          = flag.Duration("warmup", 5*time.Second, "load before each measured window")
 	duration        = flag.Duration("duration", 20*time.Second, "length of each measured window")
 	etcdRate        = flag.Float64("etcd-rate", 7_000, "operations/s at which the search starts for etcd")
-	kshardRate      = flag.Float64("kshard-rate", 80_000, "operations/s at which the search starts for kshard")
+	kshardRate      = flag.Float64("kshard-rate", 60_000, "operations/s at which the search starts for kshard")
 	latencyRate     = flag.Float64("latency-rate", 7_000, "operations/s of the latency measure")
-	fanOutWriteRate = flag.Float64("fan-out-write-rate", 5_000, "writes/s of the fan-out measure")
+	fanOutWriteRate = flag.Float64("fan-out-write-rate", 15_000, "writes/s of the fan-out measure for kshard")
 	concurrency     = flag.Int("concurrency", 2048, "closed-loop clients of the reads and writes measures")
 )
 

@@ -17,9 +17,10 @@ const etcdMemberCount = 3
 
 // The defaults are the best settings of journal/baselines.md.
 var (
-	etcdEnvironment = flag.String("etcd-environment", "GOGC=400", "space-separated environment variables of each etcd member")
-	etcdFlags       = flag.String("etcd-flags", "", "space-separated additional flags of each etcd member")
+	etcdEnvironment = flag.String("etcd-environment", "GOGC=800", "space-separated environment variables of each etcd member")
+	etcdFlags       = flag.String("etcd-flags", "--backend-batch-limit=100", "space-separated additional flags of each etcd member")
 	etcdLeaderOnly  = flag.Bool("etcd-leader-only", false, "connect to each etcd cluster's leader instead of to all members")
+	etcdFanOutRate  = flag.Float64("etcd-fan-out-write-rate", 2_000, "writes/s of the fan-out measure for etcd")
 	etcdSplit       = flag.String("etcd-split", "events+leases", "types of each additional cluster of etcd-split; + joins types")
 )
 

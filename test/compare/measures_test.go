@@ -55,7 +55,10 @@ var measures = map[string]func(*system, *testing.B) figures{
 	},
 	"fan-out": func(s *system, b *testing.B) figures {
 		config := s.newConfig()
-		config.FanOut, config.WriteRate = true, *fanOutWriteRate
+		config.FanOut, config.WriteRate = true, *etcdFanOutRate
+		if s.isKshard() {
+			config.WriteRate = *fanOutWriteRate
+		}
 		report := s.runTrial(b, "fan-out", config)
 		return figures{"deliveries/s": report.Watches.DeliveryRate, "deliveries/s per core": report.Watches.DeliveryRate / report.ServerCores}
 	},

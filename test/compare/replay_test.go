@@ -4,6 +4,7 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"path"
 	"regexp"
 	"strconv"
 	"strings"
@@ -14,7 +15,11 @@ import (
 	"golang.org/x/sync/errgroup"
 	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/apis/meta/v1/unstructured"
+	"k8s.io/apimachinery/pkg/runtime"
+	"k8s.io/apimachinery/pkg/runtime/schema"
 	"k8s.io/apimachinery/pkg/watch"
+	"k8s.io/client-go/dynamic"
 
 	"github.com/rovana-cloud/kshard/test/harness"
 	"github.com/rovana-cloud/kshard/test/harness/kube"
@@ -23,53 +28,67 @@ import (
 var (
 	replayEventCounts = flag.String("replay-events", "150000,900000", "ascending lengths of the history that BenchmarkReplay replays")
 	replayWatchCount  = flag.Int("replay-watches", 1, "concurrent watches of BenchmarkReplay")
+	isReplayCustom    = flag.Bool("replay-custom", false, "replay a custom resource, which is stored as JSON, instead of pods")
 )
 
 // BenchmarkReplay measures what a kube-apiserver spends on watches that resume from an old
-// revision, with a selector that discards every pod update but the last.
+// revision, with a selector that discards every change but the last.
 func BenchmarkReplay(b *testing.B) {
-	const podCount = 500
+	const objectCount = 500
 	for specification := range strings.SplitSeq(*systemList, ",") {
 		s := startSystem(b, specification)
 		server := kube.NewControlPlane(b, s.endpoints).StartAPIServer(b, "--etcd-compaction-interval=0")
-		ctx, client, pods := b.Context(), s.newClient(b, s.endpoints), server.Client.CoreV1().Pods(metav1.NamespaceDefault)
-		getKey := func(index int) string { return fmt.Sprint("/registry/pods/default/pod-", index%podCount) }
+		ctx, client := b.Context(), s.newClient(b, s.endpoints)
+		resource, kind := corev1.SchemeGroupVersion.WithResource("pods"), "Pod"
+		if *isReplayCustom {
+			resource, kind = createWidgetDefinition(b, server), "Widget"
+		}
+		objects := server.DynamicClient.Resource(resource).Namespace(metav1.NamespaceDefault)
+		createObject := func(name string) (resourceVersion string) {
+			pod := newPod(name)
+			pod.APIVersion, pod.Kind = resource.GroupVersion().String(), kind
+			content, err := runtime.DefaultUnstructuredConverter.ToUnstructured(pod)
+			require.NoError(b, err)
+			created, err := objects.Create(ctx, &unstructured.Unstructured{Object: content}, metav1.CreateOptions{})
+			require.NoError(b, err)
+			return created.GetResourceVersion()
+		}
+		getKey := func(index int) string {
+			return path.Join("/registry", resource.Group, resource.Resource, "default", fmt.Sprint("object-", index%objectCount))
+		}
 		var values []string
 		var startVersion string
-		for index := range podCount {
-			pod, err := pods.Create(ctx, newPod(fmt.Sprint("pod-", index), "other"), metav1.CreateOptions{})
-			require.NoError(b, err)
+		for index := range objectCount {
+			startVersion = createObject(fmt.Sprint("object-", index))
 			stored, err := client.Get(ctx, getKey(index))
 			require.NoError(b, err)
-			values, startVersion = append(values, string(stored.Kvs[0].Value)), pod.ResourceVersion
+			values = append(values, string(stored.Kvs[0].Value))
 		}
 		writtenCount := 0
 		for text := range strings.SplitSeq(*replayEventCounts, ",") {
 			eventCount, err := strconv.Atoi(text)
 			require.NoError(b, err, "-replay-events")
-			runConcurrently(b, eventCount-writtenCount, podCount, func(index int) error {
-				_, err := client.Put(ctx, getKey(index), values[index%podCount])
+			runConcurrently(b, eventCount-writtenCount, objectCount, func(index int) error {
+				_, err := client.Put(ctx, getKey(index), values[index%objectCount])
 				return err
 			})
 			writtenCount = eventCount
-			nodeName := "node-" + text
-			_, err = pods.Create(ctx, newPod(nodeName, nodeName), metav1.CreateOptions{})
-			require.NoError(b, err)
+			createObject("last-" + text)
 			server.Restart(b)
 			fmt.Printf("replay %s, %d watches, %d events of %d B: %s\n", s.name, *replayWatchCount, eventCount, len(values[0]),
-				measureReplay(b, server, startVersion, nodeName))
+				measureReplay(b, server, objects, metav1.ListOptions{ResourceVersion: startVersion, LabelSelector: "instance=last-" + text}))
 		}
 		server.Stop(b)
 	}
 }
 
-// measureReplay watches the pods of nodeName from startVersion until the first one arrives.
-func measureReplay(b *testing.B, server *kube.APIServer, startVersion, nodeName string) string {
+// measureReplay watches objects with options until the first event arrives.
+func measureReplay(b *testing.B, server *kube.APIServer, objects dynamic.ResourceInterface, options metav1.ListOptions) string {
 	const memoryMetric, cpuMetric = "process_resident_memory_bytes", "process_cpu_seconds_total"
 	startMemory, startCPU, startTime := readMetric(b, server, memoryMetric), readMetric(b, server, cpuMetric), time.Now()
 	group, ctx := errgroup.WithContext(b.Context())
 	for range *replayWatchCount {
-		group.Go(func() error { return receiveFirstPod(ctx, server, startVersion, nodeName) })
+		group.Go(func() error { return receiveFirstEvent(ctx, objects, options) })
 	}
 	finished := make(chan error)
 	go func() { finished <- group.Wait() }()
@@ -85,16 +104,14 @@ func measureReplay(b *testing.B, server *kube.APIServer, startVersion, nodeName 
 	}
 }
 
-func receiveFirstPod(ctx context.Context, server *kube.APIServer, startVersion, nodeName string) error {
-	watcher, err := server.Client.CoreV1().Pods("").Watch(ctx, metav1.ListOptions{
-		ResourceVersion: startVersion, FieldSelector: "spec.nodeName=" + nodeName,
-	})
+func receiveFirstEvent(ctx context.Context, objects dynamic.ResourceInterface, options metav1.ListOptions) error {
+	watcher, err := objects.Watch(ctx, options)
 	if err != nil {
 		return err
 	}
 	defer watcher.Stop()
 	if event := <-watcher.ResultChan(); event.Type != watch.Added {
-		return fmt.Errorf("first event is %+v, expected the creation of a pod on %s", event, nodeName)
+		return fmt.Errorf("first event is %+v, expected the creation of an object with %s", event, options.LabelSelector)
 	}
 	return nil
 }
@@ -110,10 +127,10 @@ func readMetric(b *testing.B, server *kube.APIServer, name string) float64 {
 }
 
 // newPod returns a pod that is stored in about 3 KB.
-func newPod(name, nodeName string) *corev1.Pod {
+func newPod(name string) *corev1.Pod {
 	pod := &corev1.Pod{
 		ObjectMeta: metav1.ObjectMeta{Name: name, Labels: map[string]string{"app": "web", "tier": "front", "instance": name}},
-		Spec:       corev1.PodSpec{NodeName: nodeName},
+		Spec:       corev1.PodSpec{NodeName: "node"},
 	}
 	for _, containerName := range []string{"server", "proxy"} {
 		container := corev1.Container{Name: containerName, Image: "registry.example.com/" + containerName + ":1.0"}
@@ -123,4 +140,24 @@ func newPod(name, nodeName string) *corev1.Pod {
 		pod.Spec.Containers = append(pod.Spec.Containers, container)
 	}
 	return pod
+}
+
+func createWidgetDefinition(b *testing.B, server *kube.APIServer) schema.GroupVersionResource {
+	server.RunKubectl(b, "create", "--filename", kube.WriteTemporaryFile(b, "widgets.yaml", []byte(`
+apiVersion: apiextensions.k8s.io/v1
+kind: CustomResourceDefinition
+metadata: {name: widgets.example.com}
+spec:
+  group: example.com
+  scope: Namespaced
+  names: {plural: widgets, kind: Widget}
+  versions:
+  - {name: v1, served: true, storage: true, schema: {openAPIV3Schema: {type: object, x-kubernetes-preserve-unknown-fields: true}}}
+`)))
+	resource := schema.GroupVersionResource{Group: "example.com", Version: "v1", Resource: "widgets"}
+	harness.WaitUntil(b, "the API server serves widgets", func() error {
+		_, err := server.DynamicClient.Resource(resource).List(b.Context(), metav1.ListOptions{})
+		return err
+	})
+	return resource
 }
