@@ -33,6 +33,7 @@ func (c *controller) relieveDiskPressure(task *eventloop.Task) {
 			c.tryCommand(task, catalog.ForceCompaction{IsRequestedOnly: true})
 		}
 		if c.loop.GetTime()-lastReliefTime >= pressureEscalationDelay {
+			c.loop.Logger.Warn("a storage node is low on disk space; discarding history that no client has compacted", "older_than", pressureRetention)
 			c.tryCommand(task, catalog.ForceCompaction{Age: pressureRetention})
 		}
 	}
