@@ -114,6 +114,10 @@ func (i *injector) waitUntilHealthy() {
 		}
 		i.status = clusterStatus{}
 		require.NoError(i.t, json.Unmarshal([]byte(output), &i.status))
+		// The free space of the test machine does not affect the tolerance of a fault.
+		i.status.Problems = slices.DeleteFunc(i.status.Problems, func(problem json.RawMessage) bool {
+			return strings.Contains(string(problem), "is low on space")
+		})
 		if len(i.status.Problems)+len(i.status.Moves) > 0 {
 			return fmt.Errorf("problems %s, moves %s", i.status.Problems, i.status.Moves)
 		}

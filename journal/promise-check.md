@@ -1,0 +1,99 @@
+# The independent promise check
+
+The author of `test/promises` wrote none of the product and did not read `internal/bench` or
+`internal/simulation`. The statements below come from the design and from `docs/`.
+
+## Promises and verdicts
+
+| Source | Checkable statement | Verdict |
+|---|---|---|
+| P1 | Every acknowledged write is in the change log at its header revision, with its value, lease, version and create revision. Every change has a request or a TTL as its cause. | Held |
+| P2 | A write applies only if its compare held just before its revision. A refused write never applies, its compare was false, and its failure branch returns the state at its header. | Held |
+| Retries | No write applies twice, also after `Unavailable` or a timeout. | Held |
+| P3 | A watch receives exactly the changes of its range from its start, in order, with `prev_kv`, also when resumed on another gateway. Progress is neither below a delivered event nor at or above an undelivered one. Only expiry ends a watch, and all watches catch up at the end. | Held |
+| Expiry by range | A watch expires only if an undelivered change in its range (for one key: its namespace) is at or below a requested compaction. | Held |
+| P4 | Each point read, page, RangeStream and count equals the state at its pin or header, with exact `count` and `more`. It expires only below a requested compaction. | Held |
+| P5 | With all replicas of one shard killed, `/registry/health` and each shard with a majority serve writes, reads, lists and watches. The dead shard acknowledges nothing. | Held; latency was not checked |
+| P6 | Revisions of changes are unique and below 2^53. No header is below a revision that any client received earlier in a header, an event or a progress response, and a write's is higher. | Held |
+| P7 | All of this while spans move and split. | Held for moves. **Clock skew was not tested.** |
+| TTL | No key expires before its TTL after its write. Each expiry is one event, and all TTL keys expire. | Held |
+| Errors | The workload gets only `Unavailable`, the compacted error and its own timeout. | Held |
+| Disks | An old disk is quarantined. After an old or empty disk the status returns to no problems, without an operator. | Held |
+
+## Method
+
+A `kshard dev` cluster has 3 shards on 9 storage nodes, 3 coordinators, 2 gateways, `--min-retention 0s` and the
+balancer off. clientv3 runs 12 writers on 360 keys (half of the traffic on 12), 4 point readers, 4 listers,
+10 watchers, progress requests and compaction.
+
+One more watch records all changes. The checker does not trust it: it first proves that this log is a legal
+execution of the writes sent, and only then compares every other answer with the log. Revisions name the serial
+order, so no search is needed and porcupine was not used. Unlike a search per key, this also covers lists across
+keys. Each put has a unique value, so a write with an unknown outcome may appear once, at any later revision.
+One ambiguity remains: a delete with an unknown outcome can explain an early expiry of the same version.
+
+The faults run one at a time in a seeded order: kill, pause and graceful stop of a shard leader; the same three
+for a gateway together with the catalog leader; kill of all coordinators; an empty disk; an old disk; a crash of the
+cluster; kill of a whole shard. Moves and splits run during all but the last.
+
+```sh
+go -C test test ./promises     # each fault once: about 30 s, and up to about 60 s at a load average of 140 on 32 cores
+KSHARD_PROMISE_DURATION=6m KSHARD_PROMISE_SEED=2 go -C test test -count=1 -v -timeout 30m ./promises
+```
+
+## Results
+
+Binaries were built from `git archive` of the commit. Other jobs kept the load average between 35 and 160.
+
+| Seed | 2 | 3 | 4 | 5 | 6 | Total |
+|---|---|---|---|---|---|---|
+| Commit | 196082d | 196082d | 196082d | 3cf179b | 3cf179b | |
+| Seconds | 129 | 134 | 133 | 152 | 152 | 700 |
+| Faults | 55 | 55 | 33 | 55 | 55 | 253 |
+| Move and split commands | 582 | 368 | 242 | 573 | 608 | 2,373 |
+| Acknowledged writes | 35,103 | 36,953 | 14,041 | 42,451 | 45,299 | 173,847 |
+| Conflicts | 22,788 | 24,272 | 8,642 | 27,704 | 29,730 | 113,136 |
+| Unknown writes | 188 | 219 | 148 | 205 | 177 | 937 |
+| Unknown writes that applied | 35 | 63 | 47 | 68 | 51 | 264 |
+| TTL expiries | 2,558 | 2,684 | 1,590 | 3,095 | 3,242 | 13,169 |
+| Point reads | 54,685 | 57,633 | 22,882 | 66,537 | 70,979 | 272,716 |
+| List pages | 13,784 | 16,199 | 6,873 | 16,794 | 17,183 | 70,833 |
+| Range streams | 7,691 | 7,820 | 2,959 | 8,077 | 8,670 | 35,217 |
+| Counts | 1,313 | 1,454 | 616 | 1,491 | 1,425 | 6,299 |
+| Expired reads | 255 | 349 | 188 | 267 | 278 | 1,337 |
+| Failed reads | 217 | 228 | 184 | 221 | 231 | 1,081 |
+| Watches | 887 | 944 | 874 | 1,028 | 980 | 4,713 |
+| Expired watches | 65 | 80 | 70 | 80 | 71 | 366 |
+| Watch events | 138,227 | 132,172 | 64,746 | 173,316 | 182,226 | 690,687 |
+| Progress responses | 72,667 | 85,670 | 40,810 | 87,278 | 89,513 | 375,938 |
+| Compactions | 35 | 42 | 40 | 37 | 48 | 202 |
+| Violations | 0 | 0 | 0 | 0 | 0 | 0 |
+
+For seeds 5 and 6, the fault "kill shard leaders" is six kills and counts once.
+
+## Can the check fail?
+
+`TestCheckerDetectsPlantedErrors` plants 22 errors in a valid history, and each is reported under its promise.
+Two bugs were also planted in a scratch copy of the product:
+
+| Bug | Result of the default run |
+|---|---|
+| A merged watch uses the highest closed revision of its shards, not the lowest | Thousands of violations of P1 to P4 |
+| Apply skips the search for a retried request | **Missed at first**: one leader kill rarely falls between a write's replication and its reply. With six kills, one run found a refused write that had applied and a write that applied twice. Seeds 2 to 4 precede this change. |
+
+## The documents, as a user
+
+About 90 `etcdctl` and `kshard` commands covered the errors, refusals and request limits of `etcd-api.md`, the
+commands and JSON fields of `operations.md`, the metric names, health checks, file modes, backup and restore.
+A write to a dead shard returned `Unavailable` after 20.06 s, while Compact and the other shard worked.
+Three statements were false or incomplete, and were corrected:
+
+- `make test` did not run "every test that needs only Go": it omits several packages under `test/`.
+- `split --parts` divides the alphabet for any type with fewer keys than parts, not only for an empty one.
+- Compact is refused at or below an earlier call's revision, also before that compaction is in effect.
+
+## Not covered
+
+Clock skew, partitions, power loss, corrupt or full disks, 5 replicas, the balancer, TLS, import, bookmarks, overload
+limits, latency targets, and two independent faults at once. "Pause a gateway and the catalog leader" usually took
+3 to 10 s and once 14.6 s. The test's own 3 s timeouts on the paused gateway may explain that; it was not verified.
