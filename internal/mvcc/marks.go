@@ -15,6 +15,9 @@ import (
 // markLifetime is how long the mark of an empty namespace stays separate from its type's floor.
 const markLifetime = 24 * time.Hour
 
+// maxRaisedMarkCount bounds Store.raisedMarks to about 10 MB.
+const maxRaisedMarkCount = 50_000
+
 // Mark bounds the discarded changes of a scope.
 type Mark struct {
 	// Prefix is that of a type or a namespace, or empty for the whole key space.
@@ -46,7 +49,9 @@ func appendMarkKey(buffer []byte, prefix string) []byte {
 type markTable struct {
 	iterator *pebble.Iterator
 	updates  map[string]*Mark
-	key      []byte
+	// known, if set, holds copies of stored marks, which then need no seek.
+	known map[string]Mark
+	key   []byte
 }
 
 func (v *view) openMarks() (*markTable, error) {
@@ -58,6 +63,9 @@ func (v *view) openMarks() (*markTable, error) {
 func (t *markTable) findMark(prefix string) (*Mark, error) {
 	if mark := t.updates[prefix]; mark != nil {
 		return mark, nil
+	}
+	if mark, isKnown := t.known[prefix]; isKnown {
+		return &mark, nil
 	}
 	t.key = appendMarkKey(t.key[:0], prefix)
 	if !t.iterator.SeekGE(t.key) || string(t.iterator.Key()) != string(t.key) {
@@ -111,6 +119,10 @@ func (w *Writer) raiseMarks(highest map[string]wire.Revision, elapsed time.Durat
 	if err != nil {
 		return err
 	}
+	if len(w.store.raisedMarks) > maxRaisedMarkCount || w.store.raisedMarks == nil {
+		w.store.raisedMarks = map[string]Mark{}
+	}
+	marks.known = w.store.raisedMarks
 	for _, prefix := range slices.Sorted(maps.Keys(highest)) {
 		scope := w.store.layout.ParseScope(prefix)
 		mark, err := marks.updateMark(scope.Type, 0)
@@ -126,6 +138,9 @@ func (w *Writer) raiseMarks(highest map[string]wire.Revision, elapsed time.Durat
 		}
 	}
 	w.writeMarks(marks)
+	for prefix, mark := range marks.updates {
+		marks.known[prefix] = *mark
+	}
 	return nil
 }
 
@@ -145,6 +160,7 @@ func (v *view) visitMarks(prefixes keyspace.Span, visit func(*Mark) (bool, error
 
 // importMarks merges the marks that another store exported for span.
 func (w *Writer) importMarks(span keyspace.Span, imported []Mark) error {
+	w.store.raisedMarks = nil
 	marks, err := w.view.openMarks()
 	if err != nil {
 		return err
@@ -202,6 +218,7 @@ func (w *Writer) raiseToFloor(marks *markTable, span keyspace.Span, floor wire.R
 // foldMarks examines the next limit marks, in a cycle, and folds those of namespaces that have
 // been empty for markLifetime into their type's floor.
 func (w *Writer) foldMarks(limit int, elapsed time.Duration) error {
+	w.store.raisedMarks = nil
 	marks, err := w.view.openMarks()
 	if err != nil {
 		return err
@@ -240,6 +257,7 @@ func (w *Writer) foldMarks(limit int, elapsed time.Duration) error {
 
 // clearMarks deletes the marks of the scopes that span contains entirely.
 func (w *Writer) clearMarks(span keyspace.Span) error {
+	w.store.raisedMarks = nil
 	return w.view.visitMarks(span, func(mark *Mark) (bool, error) {
 		if span.ContainsSpan(keyspace.NewPrefixSpan(mark.Prefix)) {
 			w.deleteRecord(appendMarkKey(nil, mark.Prefix))
