@@ -26,9 +26,9 @@ test:
 simulate:
 	go test -timeout 30m $(TEST_FLAGS) ./internal/simulation/...
 
-# Runs every package under test/. Needs `make tools`.
+# Runs the packages under test/ that `make test` does not. Needs `make tools`.
 e2e:
-	$(CLUSTER_TEST) ./...
+	$(CLUSTER_TEST) $$(go -C test list ./... | grep -vxF "$$(go -C test list $(GO_ONLY_PACKAGES))")
 
 # Checks both modules and the shell scripts. Needs `make tools`.
 lint:
