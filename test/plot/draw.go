@@ -75,9 +75,8 @@ func newPanel(title string, limitMS float64, curves []curve, getLatency func(poi
 	limit.Dashes = plotutil.Dashes(1)
 	panel.Add(limit)
 	panel.Legend.Add(fmt.Sprintf("SLO, %g ms", limitMS), limit)
-	panel.Legend.Top, panel.Legend.Left = true, true
 	panel.X.Min, panel.X.Max = panel.X.Min/1.3, panel.X.Max*1.3
-	panel.Y.Min, panel.Y.Max = panel.Y.Min/1.3, max(panel.Y.Max, limitMS)*2
+	panel.Y.Min, panel.Y.Max = panel.Y.Min/2.5, max(panel.Y.Max, limitMS)*2
 	return panel, nil
 }
 
