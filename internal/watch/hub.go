@@ -52,9 +52,10 @@ type Options struct {
 	// which clients have not read. The default is 256 MiB.
 	BufferBytes int64
 	// CatchUpBytesPerSecond is how much faster than its range's write rate one watch may replay
-	// history, after a burst of one second's worth. API servers buffer watch events without
-	// bound. The default is 32 MiB/s.
-	CatchUpBytesPerSecond int64
+	// history, after a burst of CatchUpBurstBytes. API servers buffer watch events without bound,
+	// and decode a custom resource at about 10 MiB/s (journal/retention-default.md). The defaults
+	// are 8 MiB/s and 32 MiB.
+	CatchUpBytesPerSecond, CatchUpBurstBytes int64
 	// ProgressInterval is the period of progress responses to idle watches that requested
 	// progress_notify. The default is 5 seconds.
 	ProgressInterval time.Duration
@@ -72,7 +73,8 @@ type Options struct {
 func (o Options) applyDefaults() Options {
 	o.MaxWatches = cmp.Or(o.MaxWatches, 100_000)
 	o.BufferBytes = cmp.Or(o.BufferBytes, 256<<20)
-	o.CatchUpBytesPerSecond = cmp.Or(o.CatchUpBytesPerSecond, 32<<20)
+	o.CatchUpBytesPerSecond = cmp.Or(o.CatchUpBytesPerSecond, 8<<20)
+	o.CatchUpBurstBytes = cmp.Or(o.CatchUpBurstBytes, 32<<20)
 	o.ProgressInterval = cmp.Or(o.ProgressInterval, 5*time.Second)
 	o.BookmarkInterval = cmp.Or(o.BookmarkInterval, time.Minute)
 	return o

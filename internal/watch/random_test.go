@@ -58,7 +58,8 @@ func TestWatchesAreExactUnderRandomFaults(t *testing.T) {
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			m := newModel(t, seed, Options{
-				BufferBytes: 64 << 10 << (seed % 3 * 4), CatchUpBytesPerSecond: 256 << 10, ProgressInterval: 300 * time.Millisecond,
+				BufferBytes: 64 << 10 << (seed % 3 * 4), CatchUpBytesPerSecond: 256 << 10, CatchUpBurstBytes: 256 << 10,
+				ProgressInterval: 300 * time.Millisecond,
 			})
 			m.LossRate, m.DuplicationRate = 0.03*float64(seed%2), 0.03
 			m.DelayRate, m.MaxDelay = 0.03*float64(seed%2), 30*time.Millisecond

@@ -178,7 +178,7 @@ func TestSlowClientGetsAllEventsOrAPrefixAndExpiry(t *testing.T) {
 }
 
 func TestReplayIsPacedAndSharedAndOvertakesWrites(t *testing.T) {
-	m := newModel(t, 1, Options{CatchUpBytesPerSecond: 500_000})
+	m := newModel(t, 1, Options{CatchUpBytesPerSecond: 500_000, CatchUpBurstBytes: 500_000})
 	for index := range 4000 {
 		m.put(index % 5)
 	}

@@ -115,16 +115,17 @@ func (w *watcher) resume() {
 // waitForPace starts paceTimer and returns true if the watcher is replaying history too fast.
 // New events of the topic repay the debt too, so the watcher gains on any write rate.
 func (w *watcher) waitForPace() bool {
-	loop, rate := w.topic.hub.loop, w.topic.hub.options.CatchUpBytesPerSecond
+	loop, options := w.topic.hub.loop, &w.topic.hub.options
+	rate, burst := options.CatchUpBytesPerSecond, options.CatchUpBurstBytes
 	now, offset := loop.GetTime(), w.topic.log.endOffset
 	repaid := (now-w.paceTime).Seconds()*float64(rate) + float64(offset-w.paceOffset)
 	w.historyDebt = int64(max(0, float64(w.historyDebt)-repaid))
 	w.paceTime, w.paceOffset = now, offset
-	if w.historyDebt <= rate {
+	if w.historyDebt <= burst {
 		return false
 	}
 	w.state = statePaced
-	delay := time.Duration(float64(w.historyDebt-rate) / float64(rate) * float64(time.Second))
+	delay := time.Duration(float64(w.historyDebt-burst) / float64(rate) * float64(time.Second))
 	w.paceTimer = loop.RunAfter(max(delay, time.Millisecond), w.resume)
 	return true
 }
