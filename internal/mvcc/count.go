@@ -46,8 +46,33 @@ func (v *view) visitBlocks(span keyspace.Span, visitBlock func(start, record []b
 	}
 }
 
+// widenSpan extends span to the nearest stored key on each side. The result has the same keys, and
+// no edge where a block holds keys of span only, as at the ends of a shard's part of a type.
+func (v *view) widenSpan(span keyspace.Span) (widened keyspace.Span, err error) {
+	versions, err := v.openVersions(newTableRange(tableVersions))
+	if err != nil {
+		return span, err
+	}
+	keys := newSpanRange(tableVersions, span)
+	if versions.SeekLT(keys.lower) {
+		widened.Start = versions.getUserKey() + "\x00"
+	} else if err := versions.Error(); err != nil {
+		return span, err
+	}
+	if versions.SeekGE(keys.upper) {
+		widened.End = versions.getUserKey()
+	}
+	return widened, versions.Error()
+}
+
 // countKeys returns the number of keys of span that are live at a retained revision.
 func (v *view) countKeys(span keyspace.Span, revision wire.Revision) (count int64, err error) {
+	if span.IsEmpty() {
+		return 0, nil
+	}
+	if span, err = v.widenSpan(span); err != nil {
+		return 0, err
+	}
 	var pages pageReader
 	var b block
 	err = v.visitBlocks(span, func(start, record []byte) error {
