@@ -34,7 +34,7 @@ func startSplitCluster(t *testing.T, namespaceCount int, flags ...string) *harne
 }
 
 // putKeys writes value to getKey(0) through getKey(count-1), concurrently.
-func putKeys(t *testing.T, client *clientv3.Client, count int, getKey func(int) string, value string) {
+func putKeys(t testing.TB, client *clientv3.Client, count int, getKey func(int) string, value string) {
 	group, ctx := errgroup.WithContext(harness.NewContext(t))
 	group.SetLimit(256)
 	for index := range count {

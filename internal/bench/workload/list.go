@@ -83,7 +83,8 @@ type ListResult struct {
 	PageCount   int     `json:"pages"`
 	Seconds     float64 `json:"seconds"`
 	FirstPageMS float64 `json:"first_page_ms"`
-	LastPageMS  float64 `json:"last_page_ms"`
+	// LastPageMS ignores a final partial page, so that it is comparable with FirstPageMS.
+	LastPageMS float64 `json:"last_page_ms"`
 }
 
 // listRange lists bounds at one revision, and accounts for it as an operation of kind.
@@ -126,7 +127,10 @@ func (r *runner) listPages(ctx context.Context, kind operation, store *store, bo
 		if kind == operationFullList {
 			r.statistics.recordOperation(operationPage, bounds.Type, start, end, nil)
 		}
-		result.Revision, result.LastPageMS = page.GetRevision(), metrics.ToMilliseconds(end-start)
+		result.Revision = page.GetRevision()
+		if result.PageCount == 0 || len(page.Objects) == r.config.PageSize {
+			result.LastPageMS = metrics.ToMilliseconds(end - start)
+		}
 		result.ObjectCount += len(page.Objects)
 		if result.PageCount++; result.PageCount == 1 {
 			result.FirstPageMS = result.LastPageMS
