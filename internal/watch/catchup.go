@@ -17,8 +17,11 @@ const (
 	// failing shard does not delay the others. At most maxSlowReads do so.
 	slowReadTimeout = 200 * time.Millisecond
 	maxSlowReads    = 256
-	// historyBatchBytes is the stored size that one turn requests from all shards together.
+	// historyBatchBytes is the stored size that a first turn requests from all shards together. It
+	// doubles in consecutive turns, at most maxBatchDoublings times: one batch per round trip must
+	// exceed the range's write rate, or the watcher never catches up.
 	historyBatchBytes = 512 << 10
+	maxBatchDoublings = 4
 	minCursorBytes    = 64 << 10
 	historyRetryDelay = 20 * time.Millisecond
 )
@@ -32,6 +35,8 @@ type history struct {
 	// size is what batch and cursors add to Statistics.BufferedBytes.
 	size         int64
 	lastReadTime time.Duration
+	// doublingCount scales historyBatchBytes.
+	doublingCount int
 
 	// hasWaiters is true if a watcher may be in stateBehind.
 	hasWaiters bool
@@ -172,6 +177,11 @@ func (t *topic) readBatch(task *eventloop.Task, after wire.Revision) *wire.Chang
 		t.dropHistory()
 		history.batch = eventLog{after: after, through: after}
 		history.cursors = []*cursor{{span: t.span, through: after}}
+		history.doublingCount = 0
+	} else if hub := t.hub; hub.statistics.BufferedBytes < hub.options.BufferBytes/4 && history.size < hub.options.BufferBytes/topicBufferShare/2 {
+		history.doublingCount = min(history.doublingCount+1, maxBatchDoublings)
+	} else {
+		history.doublingCount = max(history.doublingCount-1, 0)
 	}
 	failure := t.fillCursors(task, after)
 	history.lastReadTime = t.hub.loop.GetTime()
@@ -230,7 +240,7 @@ func (t *topic) fillCursors(task *eventloop.Task, after wire.Revision) (failure 
 	}
 	request := wire.ChangesRequest{
 		Closed: t.log.after, CompactRevision: h.state.CompactRevision,
-		MaxBytes: max(historyBatchBytes/int64(len(cursors)), minCursorBytes),
+		MaxBytes: max(int64(historyBatchBytes)<<history.doublingCount/int64(len(cursors)), minCursorBytes),
 	}
 	history.cursors = cursors
 	advancing := slices.DeleteFunc(slices.Clone(cursors), func(c *cursor) bool {
