@@ -15,6 +15,15 @@ type countDelta struct {
 	amount   int64
 }
 
+func sumDeltasAbove(deltas []countDelta, revision wire.Revision) (sum int64) {
+	for _, delta := range deltas {
+		if delta.revision > revision {
+			sum += delta.amount
+		}
+	}
+	return sum
+}
+
 // block summarizes the keys from start to the next block's start. Its count at a retained revision
 // R is liveCount minus the deltas above R, each of which is either in recent or in one count page.
 type block struct {

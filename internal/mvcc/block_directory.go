@@ -13,7 +13,8 @@ import (
 // maxPageDeltaCount is the number of deltas in a count page.
 const maxPageDeltaCount = 32
 
-// blockDirectory is the writer's copy of tableBlocks. Readers use the stored records.
+// blockDirectory is the writer's copy of tableBlocks. Readers use the stored records and
+// blockSummaries.
 type blockDirectory struct {
 	// list is in key order and covers the key space: list[0].start is empty.
 	list  []*block
@@ -256,9 +257,17 @@ func (w *Writer) writeBlocks() error {
 		w.setRecord(w.key, w.value)
 		b.isDirty = false
 	}
-	clear(d.dirty)
-	d.dirty = d.dirty[:0]
 	return nil
+}
+
+// publishBlocks passes the blocks that writeBlocks has written to readers.
+func (s *Store) publishBlocks() {
+	d := &s.blocks
+	if len(d.dirty) > 0 {
+		s.summaries.publishBlocks(d)
+		clear(d.dirty)
+		d.dirty = d.dirty[:0]
+	}
 }
 
 // trimBlocks deletes compacted count pages and joins small neighbors without history. It requires

@@ -66,10 +66,28 @@ func (v *view) widenSpan(span keyspace.Span) (widened keyspace.Span, err error) 
 }
 
 // countKeys returns the number of keys of span that are live at a retained revision.
-func (v *view) countKeys(span keyspace.Span, revision wire.Revision) (count int64, err error) {
+func (s *Store) countKeys(v *view, span keyspace.Span, revision wire.Revision) (count int64, err error) {
 	if span.IsEmpty() {
 		return 0, nil
 	}
+	// span must not be widened here: an import or a Clear next to it may separate v from summaries.
+	count, covered, found := s.summaries.sumBlocks(span, revision)
+	// A compaction after v was opened may have dropped deltas from the summaries.
+	if !found || revision < s.GetCompactRevision() {
+		return v.countStoredKeys(span, revision)
+	}
+	for _, edge := range span.Subtract(covered) {
+		edgeCount, err := v.countStoredKeys(edge, revision)
+		if err != nil {
+			return 0, err
+		}
+		count += edgeCount
+	}
+	return count, nil
+}
+
+// countStoredKeys is countKeys from the stored records alone.
+func (v *view) countStoredKeys(span keyspace.Span, revision wire.Revision) (count int64, err error) {
 	if span, err = v.widenSpan(span); err != nil {
 		return 0, err
 	}
@@ -79,12 +97,7 @@ func (v *view) countKeys(span keyspace.Span, revision wire.Revision) (count int6
 		if err := b.decodeRecord(record, revision); err != nil {
 			return err
 		}
-		count += b.liveCount
-		for _, delta := range b.recent {
-			if delta.revision > revision {
-				count -= delta.amount
-			}
-		}
+		count += b.liveCount - sumDeltasAbove(b.recent, revision)
 		if b.newestPage <= revision {
 			return nil
 		}

@@ -115,7 +115,7 @@ func (s *Store) Scan(request *wire.ScanRequest) (reply *wire.ScanReply, err erro
 	}
 	if request.WithCount {
 		if request.Limit <= 0 || reply.HasMore {
-			reply.Count, err = v.countKeys(remaining, request.Revision)
+			reply.Count, err = s.countKeys(&v, remaining, request.Revision)
 		}
 		reply.Count += int64(len(reply.KeyValues))
 	}

@@ -51,6 +51,8 @@ type Store struct {
 	hasDeadlines    atomic.Bool
 	expiry          expiryCursor
 	filter          flushFilter
+	// summaries changes after compactRevision has risen, and before Commit returns.
+	summaries blockSummaries
 
 	// The remaining fields belong to the current Writer.
 	state   state
@@ -80,6 +82,7 @@ func Open(db *pebble.DB, options Options) (*Store, error) {
 	s.filter.setBarrier(s.segment.lastRevision)
 	s.compactRevision.Store(int64(s.state.compactRevision))
 	s.hasDeadlines.Store(s.blocks.deadlineCount > 0)
+	s.summaries.publishBlocks(&s.blocks)
 	return s, nil
 }
 

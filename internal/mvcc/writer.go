@@ -263,6 +263,7 @@ func (w *Writer) Commit() error {
 		return w.setError(err)
 	}
 	w.updateCache()
+	s.publishBlocks()
 	s.hasDeadlines.Store(s.blocks.deadlineCount > 0)
 	if w.lowestBucket != math.MaxUint64 {
 		s.expiry.noteInsertion(w.lowestBucket)
