@@ -126,7 +126,9 @@ func (w *watcher) waitForPace() bool {
 	}
 	w.state = statePaced
 	delay := time.Duration(float64(w.historyDebt-burst) / float64(rate) * float64(time.Second))
-	w.paceTimer = loop.RunAfter(max(delay, time.Millisecond), w.resume)
+	// The delay ignores repayment by new events, whose surplus would be lost during a long one.
+	const maxDelay = 20 * time.Millisecond
+	w.paceTimer = loop.RunAfter(min(max(delay, time.Millisecond), maxDelay), w.resume)
 	return true
 }
 
