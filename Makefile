@@ -30,13 +30,14 @@ simulate:
 e2e:
 	$(CLUSTER_TEST) $$(go -C test list ./... | grep -vxF "$$(go -C test list $(GO_ONLY_PACKAGES))")
 
-# Checks both modules and the shell scripts. Needs `make tools`.
+# Checks both modules and the scripts. Needs `make tools`.
 lint:
 	go vet ./...
 	go -C test vet ./...
 	golangci-lint run ./...
 	cd test && golangci-lint run ./...
 	git ls-files -z '*.sh' .ci/run | xargs -0 shellcheck
+	cd scripts/cluster && ruff check --no-cache . && ruff format --no-cache --check . && mypy --cache-dir /dev/null .
 
 # Installs the linters, etcd and the Kubernetes programs into .tools/bin.
 tools:
