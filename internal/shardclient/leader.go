@@ -35,6 +35,10 @@ type shardState struct {
 	monitor    *eventloop.Timer
 	probeTime  time.Duration
 	rotation   int
+	// waiting holds the new operations that exceed maxActiveOperations, oldest first. Unless it is
+	// empty, operations is full or triggerAdmission has been called.
+	waiting          []*operation
+	triggerAdmission func()
 	// silentProbeCount is the number of probes at the longest interval since the leader's last reply.
 	silentProbeCount int
 
@@ -48,6 +52,7 @@ func (c *Client) getShard(id wire.ShardID) *shardState {
 	shard := c.shards[id]
 	if shard == nil {
 		shard = &shardState{client: c, id: id, oldestAttempt: 1, rotation: c.loop.Random.IntN(1 << 16)}
+		shard.triggerAdmission = c.loop.NewTrigger(shard.admitOperations)
 		c.shards[id] = shard
 	}
 	return shard

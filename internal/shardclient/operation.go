@@ -38,7 +38,7 @@ type operation struct {
 // Read performs a linearizable point read. The reply has StatusOK or StatusUnavailable.
 func (c *Client) Read(key string, done func(*wire.ReadReply)) {
 	op := &operation{client: c, key: key, deadline: c.loop.GetTime() + RequestTimeout, finishRead: done}
-	op.dispatch()
+	op.start()
 }
 
 // Write performs write at most once. The reply has StatusOK, StatusNoSpace, which means that
@@ -52,7 +52,7 @@ func (c *Client) Write(write wire.Write, done func(*wire.WriteReply)) {
 		client: c, key: write.Key, deadline: c.loop.GetTime() + RequestTimeout,
 		write: &wire.WriteRequest{Write: write}, finishWrite: done,
 	}
-	op.dispatch()
+	op.start()
 }
 
 // findOwner returns nil before the cluster has a shard.
@@ -80,6 +80,9 @@ func (op *operation) setShard(shard *shardState) {
 	if op.shard != nil {
 		op.endAttempt(false)
 		op.shard.operations.Remove(op.element)
+		if len(op.shard.waiting) > 0 {
+			op.shard.triggerAdmission()
+		}
 	}
 	if op.shard = shard; shard == nil {
 		return
