@@ -52,3 +52,40 @@ Two gateways and three storage nodes against a single etcd 3.7 member; 240,000 o
 | RangeStream of all pods, s | 0.52, 0.63, 0.68 | 0.98, 1.38, 1.02 |
 
 The read p99 during the storm misses the 25 ms objective. The gateway's event loop used 17% of a core in a profile of a storm, so CPU contention from other processes is the likely cause, but that needs a run on idle cores. Recovery is about 3 times faster than etcd's, against a target of 5; the tail is the type-wide lists, which read their pages in sequence.
+
+## Segments
+
+The sections above predate this one; docs/lists-and-watches.md has the current figures and their method.
+
+A page of 5,000 was seven scans in sequence and then one worker's decompression and socket writes. Split keys from a keys-only scan, the earlier plan, cost a round trip. They are unnecessary: at one revision, "skip n live keys" names the same position on every replica, so all segments can start at once. A segment that the byte limit truncates leaves a gap, which one more segment fills.
+
+Segments never queue. They start only if a new list could, so the memory and fairness arguments above hold unchanged, and a storm turns them off. Backups disable them, since each call abandons its stream after 2 MiB.
+
+Median page of 5,000 of 4M pods in ms, alternating 4 s runs after a restart, load average 18 to 46:
+
+| Build | Page | Server cores |
+|---|---|---|
+| Sequential | 53, 52, 50 | 5.0, 4.6, 5.3 |
+| Segments | 45, 41, 27 | 6.0, 5.7, 4.9 |
+| Segments, decompressed in the background (kept) | 35, 39, 23 | 6.3, 6.1, 5.7 |
+
+At a load average of 138 and 30% steal, both together took a page from 174 to 73 ms (one run each). The time that remains is mostly one connection's 15 MB through a socket, and the client's check of it.
+
+Not built: reading the next page ahead. It may go to another gateway, so the work would often be wasted.
+
+- *Wrong guess: any list may read ahead.* An unlimited list that was about to be refused held 34 MB instead of its sample. A test caught it.
+- *Wrong guess: segments fix the storm's tail.* It went from about 3 times faster than etcd to 3.3 to 4.5, in a setup that also differs (60 types instead of eight). Segments are off while scans queue, and the generator's four cores lag by 100 ms and more. The second client's read p99 follows the steal: 20 ms at 0%, 36 ms at 4 to 5%, 30 to 37 ms at 7 to 11%, 77 to 176 ms at 30 to 35%.
+
+## The cost of a count
+
+A count of 4M pods on eight shards, 40 a second, after a minute of 1,000 writes/s. The memtable matters: just after a restart the first build took 4.0 ms (p99 7.2) and the second 3.0 ms (p99 6.0).
+
+| Build | Median, ms | p99, ms | Scans' CPU on one storage node, cores |
+|---|---|---|---|
+| Scan both edges, read each block's record | 9.5 | 19.7 | 0.59 |
+| Widen the span to the neighboring keys, so that a block with no other keys counts as a whole | 6.8, 8.5, 7.2, 6.8 | 13.7 to 20.4 | 0.29, 0.35 |
+| Also sum whole blocks from a copy in memory (kept) | 6.1, 5.4, 7.4 | 11.5 to 20.1 | Not profiled |
+
+The runs were not alternating, and the load average was 15, 26 to 35, and 14 to 17, so the last step's gain is within the noise. It was made because the profile before it had 90% of a count in Pebble's search past overwritten block records. A count of 400,000 pods takes 4.5 ms (p99 10.0), so most of what remains does not depend on the size.
+
+The first draft summed the copy over the widened span. That is wrong if an import or a clear next to the span falls between the Pebble view and the copy. Only the edges are widened now, against the view alone.

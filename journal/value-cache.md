@@ -20,6 +20,8 @@ restart, misses were a third of the storage nodes' time. Three things caused mis
 | Reuse the 1 MiB buffers of replies, instead of growing a new one for each | 52 to 45 ms a page, one run each. |
 | Limit garbage to 256 MiB between collections, instead of the size of the live heap | The caches hold no pointers, so marking them is free, and the default doubled the resident memory. Not timed alone. |
 
+scan-admission.md continues the cost of a page with concurrent segments.
+
 ## Not built
 
 Values in a log of their own, with Pebble as an index only. At 100,000 operations/s on a contended machine, Pebble's

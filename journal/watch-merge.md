@@ -45,3 +45,9 @@ Two gateways, three storage nodes, 240,000 objects of 3 KB, pods on eight shards
 | 151,000 deliveries/s with `prev_kv`, and 3,000 writes/s | 1.5 gateway cores, 10 µs a delivery | |
 
 1.25M deliveries/s was not run over sockets. At the cost above it needs about 12 cores, most of them in socket writes.
+
+## Expiry of watches on absent objects
+
+With compaction every 3 s, 26 to 47 of 3,000 resumed watches expired, against 2,235 on etcd. A build of the generator that printed them showed only watches on single keys, 118 of 119 on keys that did not exist. The other key existed at the expiry; whether it did at the watch's revision was not checked.
+
+A key with a version at or below the watch's revision has all later ones, so the answer for it is exact. For an absent key, a create and a delete may both have been discarded, and only the namespace's mark is left. An exact answer needs a record for every key ever deleted. A hashed table of deletions would be bounded, but saturates at the rate at which events are deleted. Neither was built, since such a watch relists one key.
