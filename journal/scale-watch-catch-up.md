@@ -26,3 +26,17 @@ simulated replay has no such difference. Neither measurement separates the refil
 ## Not done
 
 Raising the merge buffer alone would only have hidden the problem until the first restart of an API server.
+
+## A second limit: one batch per round trip
+
+In the 15-minute run at the peak load, one gateway's watch on all leases fell 39 s behind. That gateway made 22,000
+history reads, which I estimate at 22 turns a second of 512 KiB: 11 MB/s, against 20 MB/s of changes with their previous
+values. A batch now doubles in consecutive turns, up to 8 MiB, while the buffers have room.
+
+Larger batches made an existing test fail. The pace timer slept for the whole debt of a response, and the repayment by
+new events during that sleep was lost. It now wakes every 20 ms.
+
+Afterwards, all 3,000 watches caught up from 5 s of downtime within 4.0 s. The 15-minute run was not repeated.
+
+A replay gains only 8 MiB/s on its range's writes, by design. After the forced storm, watches on the busiest types were
+minutes behind, and nine had not caught up when the run ended.
