@@ -37,14 +37,43 @@ Only the chosen options were built.
 
 ## Tests that were wrong
 
-Nobody but their author has checked these two corrections.
-
 - The nemesis expected a quarantine after every corrupt manifest. Reopening an earlier state and replaying the
   Raft log is also right. Manifests now have their own fault kind, which accepts both. Logs and tables must still
   end in a quarantine, and bug 1's test requires one where replay is impossible.
 - `TestClusterServesWhileALeaderIsCutOff` first compacted to the head with `min_retention: 0s` during failovers.
   221 retried writes ended with `Unavailable`, the documented result of discarding the history that resolves them.
   It now uses the default retention and still requires no error.
+
+### The check by a second helper
+
+A helper that wrote none of these tests checked both corrections, and a third change.
+
+| Change | Was the original wrong? | As strict? | Action |
+|---|---|---|---|
+| Corrupt manifest | Yes. No promise names the means of recovery. | **No.** Without a quarantine it required only `/readyz`. Nothing showed that replay ever ran, and the load might never read the victim. | Added `TestTruncatedManifestIsRepairedFromTheLog`. |
+| Leader cut off | Yes. `docs/architecture.md` gave `Unavailable` for an inconclusive search before the test existed. | **No.** With 30 minutes of retention, no compaction took effect during a partition. | The test now runs with both retentions. |
+| 89fe186, smaller data in the controller's tests of moves under writes | No, only slower: 7.7 s against 1.0 s. | **Yes**, for all 8 planted bugs below. No assertion changed. | None. |
+
+The new manifest test cuts off the last flush, forbids a quarantine, makes the victim the leader and reads every key
+from it. A listing of the directory confirmed that the database reopened without that flush's tables. It passed 10 of
+10 runs. It covers a storage node; a coordinator's replay is still covered only by the nemesis.
+
+`ZeroRetention` requires service during each partition, no violation and no failed point read. Its other errors may only
+be `Unavailable` for a write, or expiry. One run reproduced the original result with 213 such writes and no violation.
+Two drafts of this subtest were wrong themselves. The first did not tell the checker about the test's own Compact calls,
+so 3 runs reported false expiries against a "highest requested compaction" of 0. The second did not expect that the
+report groups messages after the 50th, whose text the subtest therefore cannot check. The final form passed 3 of 3 runs.
+
+Each bug was planted in `internal/shard` with `go test -overlay`. The old and the new tests failed in the same cases:
+
+| Planted bug | Failing tests |
+|---|---|
+| No throttle; the throttle counts the tail; the scan step ignores new writes | `MoveOutrunsWrites`, `ScanUnderWrites` |
+| The throttle counts the scan's growth | `MoveOutrunsWrites` |
+| The stored tail is dropped; the store is not read below the buffer | `ScanUnderWrites` |
+| Writers are never limited (the old test ran into a 25 s limit); a truncated tail skips a revision | `MoveSlowsWriters` |
+
+The smaller tests no longer have concurrent writers, and no longer reach the default tail limit of 2 MiB.
 
 ## Long runs
 

@@ -9,18 +9,36 @@ import (
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/rovana-cloud/kshard/internal/bench/workload"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
 // The nemesis ends each fault after a fixed time. Here a fault lasts until the cluster has worked
 // around it, so a leader that is useless but keeps its followers fails the test.
 func TestClusterServesWhileALeaderIsCutOff(t *testing.T) {
+	t.Run("DefaultRetention", func(t *testing.T) {
+		requireNoClientError(t, runLeaderPartitions(t, "30m"))
+	})
+	// Each compaction takes effect at once, and can discard the history that resolves a retried
+	// write. Such a write may end with Unavailable, and lists and watches may expire.
+	t.Run("ZeroRetention", func(t *testing.T) {
+		report := runLeaderPartitions(t, "0s")
+		require.Zero(t, report.Operations[workload.Read].ErrorCount, "failed reads: %v", report.Errors)
+		// The report groups all messages after the 50th distinct one as "other errors".
+		for message := range report.Errors {
+			require.Regexp(t, "no definite answer from the shard|required revision has been compacted|^(write|list|count): other errors$", message)
+		}
+	})
+}
+
+// runLeaderPartitions cuts off the leaders of the catalog and of shard 1 in several ways, under
+// load. During each partition it requires a write, its event, a list and a Compact at the head.
+func runLeaderPartitions(t *testing.T, minRetention string) *workload.Report {
 	skipUnlessIsolated(t)
 	const prefix = "/availability/"
-	// The default retention keeps the history that resolves retried writes.
-	c := startCluster(t, clusterOptions{shardCount: 2, storageNodeCount: 3, settings: map[string]string{"min_retention": "30m"}})
+	c := startCluster(t, clusterOptions{shardCount: 2, storageNodeCount: 3, settings: map[string]string{"min_retention": minRetention}})
 	config := c.newLoadConfig()
-	config.CompactInterval = 0
+	config.CompactInterval, config.ExternalCompaction = 0, minRetention == "0s"
 	partitions := []struct {
 		name     string
 		cutLinks func(leader []*node) partition
@@ -32,7 +50,7 @@ func TestClusterServesWhileALeaderIsCutOff(t *testing.T) {
 		}},
 		{"from the gateways", func(leader []*node) partition { return c.network.cutLinks(leader, c.listNodes(gatewayRole)) }},
 	}
-	requireNoClientError(t, c.runUnderLoad(config, func() {
+	return c.runUnderLoad(config, func() {
 		watch := c.openWatch(prefix, c.getRevision()+1)
 		for _, shard := range []wire.ShardID{wire.CatalogShard, 1} {
 			for _, kind := range partitions {
@@ -49,5 +67,5 @@ func TestClusterServesWhileALeaderIsCutOff(t *testing.T) {
 				c.waitUntilHealthy()
 			}
 		}
-	}))
+	})
 }

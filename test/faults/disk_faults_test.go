@@ -185,16 +185,62 @@ func TestTruncatedManifestOfASnapshotIsDetected(t *testing.T) {
 	c.waitUntilHealthy()
 	victim.stopProcess()
 
-	paths, err := filepath.Glob(filepath.Join(victim.getDataDirectory(), "store", "replica-*", "MANIFEST-*"))
-	require.NoError(t, err)
-	require.Len(t, paths, 1)
-	info, err := os.Stat(paths[0])
-	require.NoError(t, err)
-	require.NoError(t, os.Truncate(paths[0], info.Size()/2))
+	truncateManifest(t, victim, func(size int64) int64 { return size / 2 })
 	victim.startProcess()
 	c.waitUntilHealthy()
 	for range 10 { // Lists rotate over the replicas.
 		require.Equal(t, keyCount, len(c.getRange(podsPrefix, clientv3.WithPrefix(), clientv3.WithKeysOnly()).Kvs))
 	}
 	require.Contains(t, victim.process.ReadLog(t), quarantineMessage)
+}
+
+// The nemesis accepts a damaged manifest without a quarantine. This test forces that recovery: the
+// database opens without its last flush, and the replica itself must then serve every write.
+func TestTruncatedManifestIsRepairedFromTheLog(t *testing.T) {
+	const keyCount, prefix = 200, podsPrefix + "default/"
+	c := startCluster(t, clusterOptions{shardCount: 1, storageNodeCount: 3})
+	victim := c.waitForLeader(1)
+	expectedRevisions := map[string]int64{}
+	for index := range 2 * keyCount {
+		key := fmt.Sprint(prefix, index%keyCount)
+		if expectedRevisions[key] = c.putKey(key, fmt.Sprint(index)); index >= keyCount && index%4 == 0 {
+			c.deleteKey(key)
+			expectedRevisions[key] = 0
+		}
+	}
+	victim.stopProcess() // The flush of these writes is the manifest's last record.
+	truncateManifest(t, victim, func(size int64) int64 { return size - 1 })
+	victim.startProcess()
+	c.waitUntilHealthy()
+
+	// Only the leader answers point reads.
+	harness.WaitUntil(t, victim.String()+" leads the shard", func() error {
+		if leader := c.waitForLeader(1); leader != victim {
+			c.restartLeader(1)
+			return fmt.Errorf("the leader was %s", leader)
+		}
+		return nil
+	})
+	for key, expectedRevision := range expectedRevisions {
+		var revision int64
+		for _, keyValue := range c.getRange(key).Kvs {
+			revision = keyValue.ModRevision
+		}
+		require.Equal(t, expectedRevision, revision, "mod_revision of key %q", key)
+	}
+	for range 10 { // Lists rotate over the replicas.
+		require.EqualValues(t, keyCount*3/4, c.getRange(prefix, clientv3.WithPrefix(), clientv3.WithCountOnly()).Count)
+	}
+	require.NotContains(t, victim.process.ReadLog(t), quarantineMessage)
+}
+
+// truncateManifest shortens the manifest of the only replica of a stopped node.
+func truncateManifest(t *testing.T, n *node, getNewSize func(size int64) int64) {
+	t.Helper()
+	paths, err := filepath.Glob(filepath.Join(n.getDataDirectory(), "store", "replica-*", "MANIFEST-*"))
+	require.NoError(t, err)
+	require.Len(t, paths, 1)
+	info, err := os.Stat(paths[0])
+	require.NoError(t, err)
+	require.NoError(t, os.Truncate(paths[0], getNewSize(info.Size())))
 }
