@@ -118,8 +118,9 @@ A partition must drop a packet, and a full disk must be reported or halt the nod
 
 ## Failover times
 
-`docs/failures.md` has the table. The machine was never idle. Two results remain open:
+`docs/failures.md` has the current table, from 8885179. The machine was never idle. An earlier series, at a load average
+of 22 to 29 and with a maximum of 17 ms without faults, had two worse results:
 
-- One series of 8 kills of a coordinator that did not lead the catalog had a maximum of 253 ms. The cause is unknown.
-- A paused replica delays the slowest request by 1 s, which is the timeout of a list page. A page could go to a
-  second replica sooner, once the first fails a probe.
+- One of 8 kills of a coordinator that did not lead the catalog took 253 ms. The cause is unknown, and it did not recur.
+- A paused leader or follower delayed the slowest request by 1.0 to 1.2 s, the timeout of a list page. A page now goes to
+  another replica once the first fails a probe, which made that 0.77 s for a leader and 0.36 s for a follower.
