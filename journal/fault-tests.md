@@ -114,7 +114,7 @@ A partition must drop a packet, and a full disk must be reported or halt the nod
 | Two shard outages of 70 s | No error on the other shard; p99 of 10 ms for reads and 18 ms for writes |
 | Stalled disk of a leader | No error, the slowest write took 2.3 s, and the node halted after a minute |
 | 90% conflicts, 40 kills | Watch lag of at most 81 ms after a kill |
-| Bounded history, 4 GiB written to disks of 512 MiB | Unfinished: a 200 s limit ended it while it was still writing, at a load average of up to 130. The reduced size, 512 MiB, peaked at 138 MiB. |
+| Bounded history, 4 GiB written to disks of 512 MiB | Peaked at 174 MiB, in 207 s. A first attempt hit a 200 s limit at a load average of up to 130. The reduced size, 512 MiB, peaked at 138 MiB. |
 
 ## Failover times
 
