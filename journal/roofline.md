@@ -1,0 +1,57 @@
+# Roofline of the reference mix
+
+## Problem
+
+How much CPU must an operation cost on a 32-core AMD EPYC VM, given the measured components, and where does the rest go?
+
+## Sum of the components
+
+An average operation is 6/7 of a read, 1/7 of a write and 5/7 of a watch delivery. "Best" assumes full batches and cache
+hits; "worst" assumes one call per connection, an unbatched hop to the leader and cache misses. All costs are CPU-µs.
+
+| Component | Source | Unit cost, best / worst | Per operation | Best | Worst |
+|---|---|---|---|---|---|
+| gRPC call | [grpc-front-end.md](grpc-front-end.md) | 8.6 / 33 | 1 | 8.6 | 33 |
+| Gateway to leader and back | [transport.md](transport.md) | 4.4 / 24 | 1 | 4.4 | 24 |
+| Lookup | [value-cache.md](value-cache.md), [mvcc-pebble-tuning.md](mvcc-pebble-tuning.md) | 1 / 24 | 6/7 | 0.9 | 20.6 |
+| Hops to two followers and to a watching gateway | transport.md | 4.4 | 3/7 | 1.9 | 1.9 |
+| Pebble overwrite on three replicas | mvcc-pebble-tuning.md | 25 / 52 | 3/7 | 10.7 | 22.3 |
+| Watch delivery | Assumed equal to a gRPC call | 8.6 / 33 | 5/7 | 6.1 | 23.6 |
+| A round every 4 ms: 22 packets and 3 syncs | [pacing.md](pacing.md) | 910 / 1,420 | 250/69,000 | 3.3 | 5.1 |
+| **Sum** | | | | **36** | **131** |
+
+A packet costs 25 to 40 µs. A sync is taken as 120 to 180 CPU-µs, from an earlier measurement on this kind of VM;
+[write-ahead-log.md](write-ahead-log.md) has only its elapsed time. Lists, counts, expiry and garbage collection are omitted.
+The components were measured on a contended machine and with values of 1 to 1.5 KB, so the sum is an estimate.
+
+At 36 µs, 8 cores give a roofline of about **220,000 operations/s**.
+
+## Measured
+
+Medians of the three runs in [docs/performance.md](../docs/performance.md), in CPU-µs.
+
+| Case | Best sum | kshard | etcd |
+|---|---|---|---|
+| Saturated read | 14 | 22 | 102 |
+| Saturated write | 97 | 100 | 536 |
+| Delivery in the fan-out case | 8.6 | 10.5 | 50 |
+| The mix, weighted from these three rows | 32 | 40 | 200 |
+| The mix at the highest rate within the SLO | 36 | **80** (88, 69, 80) | 576 |
+
+## The remaining gap
+
+kshard holds 69,000 operations/s, 31% of the roofline. That is the product of two factors.
+
+1. **An operation costs 2.2 times the roofline, and the excess is a fixed cost.** The mix uses 3.6 cores at 7,000/s and 5.3
+   at 60,000/s. The slope is 32 µs an operation, which is at the roofline. The intercept is 3.4 cores, or 49 µs an
+   operation at 69,000/s, where the table allows 0.2 to 0.4 cores for rounds. These runs were not profiled. The
+   candidates are thread wake-ups for small batches, which dominated the profile in pacing.md, and background work after
+   the bulk load: the first trial used 2.3 cores at 140 operations/s. A cluster with only 100,000 objects also used 3.3 cores at
+   7,000/s ([wide-measurements.md](wide-measurements.md)), which points to the wake-ups.
+2. **The SLO fails with 69% of the cores in use.** Read p99 exceeded 25 ms in every trial of the mix that missed, at 6.0 to 6.9
+   cores. A read waits for a round among processes that compete for the same cores, so my guess is that one descheduled
+   process delays the whole round.
+
+Ten times the better baseline is 106,000 operations/s. At the measured slope that needs 6.8 cores, and the two trials at
+104,940/s used 6.9 and 6.8, with a read p99 of 51 and 35 ms. The capacity is there, and the tail latency is not. Reducing the fixed
+cost is the next step. After it comes Pebble, which is three quarters of the best sum for a write.
