@@ -12,7 +12,7 @@ machines' network tunnel ran at 65 to 100%.
 
 The rehearsal (1,005 processes on 110 machines) showed 13,000 requests a second using 2.4 of a coordinator's 8 cores. I
 extrapolated to 7 cores at 40,000 and skipped the relays. The limit was per thread, not per machine. Finding that on
-1,000 machines cost about 100 core-hours; driving one member to saturation in the rehearsal would have cost 5.
+1,000 machines cost about 90 core-hours. The rehearsal should have driven one member to saturation.
 
 ## Options
 
