@@ -71,6 +71,68 @@ Binaries were built from `git archive` of the commit. Other jobs kept the load a
 
 For seeds 5 and 6, the fault "kill shard leaders" is six kills and counts once.
 
+## The repeat after the last fixes
+
+A second helper, which wrote neither the product nor the check, ran the unchanged check on a clean clone of **270c608**,
+with `KSHARD_PROMISE_DURATION=4m` on 8 CPUs, at a load average of about 20 to 37. Seeds 101 and 102 started together,
+and 103 followed.
+
+**Verdict: no violation in the two runs that finished. Seed 102 failed on a race in the test, and its history was not
+checked.**
+
+| Seed | 101 | 103 | Total |
+|---|---|---|---|
+| Seconds | 268 | 258 | 526 |
+| Faults | 99 | 88 | 187 |
+| Move and split commands | 606 | 689 | 1,295 |
+| Acknowledged writes | 49,340 | 53,890 | 103,230 |
+| Conflicts | 32,329 | 35,674 | 68,003 |
+| Unknown writes | 322 | 299 | 621 |
+| Unknown writes that applied | 87 | 86 | 173 |
+| TTL expiries | 4,901 | 5,123 | 10,024 |
+| Point reads | 82,007 | 88,262 | 170,269 |
+| List pages | 22,013 | 20,884 | 42,897 |
+| Range streams | 10,668 | 9,758 | 20,426 |
+| Counts | 1,894 | 1,871 | 3,765 |
+| Expired reads | 501 | 464 | 965 |
+| Failed reads | 347 | 314 | 661 |
+| Watches | 1,776 | 1,715 | 3,491 |
+| Expired watches | 115 | 116 | 231 |
+| Watch events | 215,243 | 205,969 | 421,212 |
+| Progress responses | 134,930 | 124,713 | 259,643 |
+| Compactions | 91 | 81 | 172 |
+| Violations | 0 | 0 | 0 |
+
+### Seed 102
+
+Its 30th fault, an old disk, failed after 81 s with `"0" is not greater than "0"` for the quarantines in the log of node
+8. The node did quarantine its store:
+
+| Time | Log |
+|---|---|
+| 51.448 | Node 8 starts |
+| 51.520 | `disk started at sequence 5170, but node 3 witnessed 5477` |
+| 51.524 | `moved the store aside` |
+| 51.581 | The controller replaces its replica |
+
+`replaceDisk` reads the log once, as soon as the status shows the node's new PID. The PID comes from the first heartbeat,
+which `sendHeartbeats` sends without waiting for the disk check, so the read can precede the quarantine. No promise
+orders the two: `startDisk` starts the Raft groups only after the check. The test should wait for the log line. It was
+not changed, seed 102 was not run again, and the race can fail any run of this package.
+
+### The check against the documents
+
+P1 to P7 and the retry and TTL rules of `docs/architecture.md` match the first table, and each has an assertion that
+does what the table says, with these limits:
+
+- "All watches catch up at the end" is strict only for the watch of the change log. Another watcher can reach the final
+  revision through a new list, so a stall of one of those watches is not detected.
+- The errors of Compact calls are recorded but not checked.
+- Expiry is accepted for any change at the compaction revision. `docs/lists-and-watches.md` allows that only for an
+  update, in a watch that starts below it.
+- The load does not reach a list of several 1 MiB segments, the pacing of a replay, or the gateway's queue beyond 1,024
+  active operations of a shard. It uses no retention above 0, no watch filter and no `start_revision` 0.
+
 ## Can the check fail?
 
 `TestCheckerDetectsPlantedErrors` plants 22 errors in a valid history, and each is reported under its promise.
