@@ -196,7 +196,13 @@ func (i *injector) replaceDisk(isOld bool) {
 	previousCount := countQuarantines()
 	i.startAndWaitForNode(nodeID)
 	if isOld {
-		require.Greater(i.t, countQuarantines(), previousCount, "quarantines in the log of node %d", nodeID)
+		// The heartbeat that reports the new process does not wait for the check of the disk.
+		harness.WaitUntil(i.t, "the old store is quarantined", func() error {
+			if countQuarantines() == previousCount {
+				return fmt.Errorf("the log of node %d has no new quarantine", nodeID)
+			}
+			return nil
+		})
 	}
 }
 
