@@ -64,6 +64,12 @@ Two drafts of this subtest were wrong themselves. The first did not tell the che
 so 3 runs reported false expiries against a "highest requested compaction" of 0. The second did not expect that the
 report groups messages after the 50th, whose text the subtest therefore cannot check. The final form passed 3 of 3 runs.
 
+An independent review of 3f8bdb7 found both additions sound, and both passed one run on 1e1151e; the manifest test is as
+strict as the original, although it does not assert that the flush was lost and compares revisions but not values.
+`ZeroRetention` is as strict about wrong answers but not about errors: `ExternalCompaction` disables the false-expiry
+rule, canceled watches are not checked, and the pattern accepts `Unavailable` for lists and counts too, as well as any
+write, list or count error after the 50th distinct message.
+
 Each bug was planted in `internal/shard` with `go test -overlay`. The old and the new tests failed in the same cases:
 
 | Planted bug | Failing tests |

@@ -77,8 +77,9 @@ A second helper, which wrote neither the product nor the check, ran the unchange
 with `KSHARD_PROMISE_DURATION=4m` on 8 CPUs, at a load average of about 20 to 37. Seeds 101 and 102 started together,
 and 103 followed.
 
-**Verdict: no violation in the two runs that finished. Seed 102 failed on a race in the test, and its history was not
-checked.**
+**Verdict: no violation in three checked histories, with 286 faults and 164,525 acknowledged writes: seeds 101 and 103 on
+270c608, and seed 102 on 1e1151e, which has the same product code. The first run of seed 102 failed on a race in the
+test, and its history was not checked.**
 
 | Seed | 101 | 103 | Total |
 |---|---|---|---|
@@ -105,8 +106,8 @@ checked.**
 
 ### Seed 102
 
-Its 30th fault, an old disk, failed after 81 s with `"0" is not greater than "0"` for the quarantines in the log of node
-8. The node did quarantine its store:
+On 270c608 its 30th fault, an old disk, failed after 81 s with `"0" is not greater than "0"` for the quarantines in the
+log of node 8. The node did quarantine its store:
 
 | Time | Log |
 |---|---|
@@ -115,10 +116,47 @@ Its 30th fault, an old disk, failed after 81 s with `"0" is not greater than "0"
 | 51.524 | `moved the store aside` |
 | 51.581 | The controller replaces its replica |
 
-`replaceDisk` reads the log once, as soon as the status shows the node's new PID. The PID comes from the first heartbeat,
-which `sendHeartbeats` sends without waiting for the disk check, so the read can precede the quarantine. No promise
-orders the two: `startDisk` starts the Raft groups only after the check. The test should wait for the log line. It was
-not changed, seed 102 was not run again, and the race can fail any run of this package.
+`replaceDisk` read the log once, as soon as the status showed the node's new PID. The PID comes from the first heartbeat,
+which `sendHeartbeats` sends without waiting for the disk check, so the read could precede the quarantine. No promise
+orders the two: `startDisk` starts the Raft groups only after the check.
+
+**Correction.** Since 1e1151e, `replaceDisk` polls the log until it has a new quarantine line, with the harness's timeout
+of 2 minutes. The workload, the fault schedule and the checker are unchanged.
+
+**Review, independent of the correction's author: it is as strict about the promises.**
+
+- The condition is the same. The log is append-only and the first count is taken while the node is down, so only the new
+  process can raise it. An old store that is never quarantined still fails the test.
+- The load continues during the wait, so the checker sees every answer given before the quarantine.
+- Only the deadline is later, and no document promises one. Neither version directly asserts that the node does not vote
+  before its quarantine; both detect that only through a wrong answer in the history.
+
+**Result.** Seed 102 ran once on a clean clone of **1e1151e**, with `KSHARD_PROMISE_DURATION=4m` on 32 CPUs at a load
+average of about 25 to 35, and **passed**. Nine faults were old disks, including the 30th. The seed does not fix the
+timing, so the run does not show that the race recurred.
+
+| Count | Seed 102 |
+|---|---|
+| Seconds | 273 |
+| Faults | 99 |
+| Move and split commands | 635 |
+| Acknowledged writes | 61,295 |
+| Conflicts | 40,513 |
+| Unknown writes | 307 |
+| Unknown writes that applied | 69 |
+| TTL expiries | 5,314 |
+| Point reads | 101,119 |
+| List pages | 25,204 |
+| Range streams | 12,001 |
+| Counts | 2,193 |
+| Expired reads | 488 |
+| Failed reads | 376 |
+| Watches | 1,753 |
+| Expired watches | 102 |
+| Watch events | 226,629 |
+| Progress responses | 153,647 |
+| Compactions | 83 |
+| Violations | 0 |
 
 ### The check against the documents
 
