@@ -44,9 +44,9 @@ Only the chosen options were built.
   221 retried writes ended with `Unavailable`, the documented result of discarding the history that resolves them.
   It now uses the default retention and still requires no error.
 
-### The check by a second helper
+### The independent check
 
-A helper that wrote none of these tests checked both corrections, and a third change.
+A model that wrote none of these tests checked both corrections, and a third change.
 
 | Change | Was the original wrong? | As strict? | Action |
 |---|---|---|---|

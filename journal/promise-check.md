@@ -73,7 +73,7 @@ For seeds 5 and 6, the fault "kill shard leaders" is six kills and counts once.
 
 ## The repeat after the last fixes
 
-A second helper, which wrote neither the product nor the check, ran the unchanged check on a clean clone of **270c608**,
+A second model, which wrote neither the product nor the check, ran the unchanged check on a clean clone of **270c608**,
 with `KSHARD_PROMISE_DURATION=4m` on 8 CPUs, at a load average of about 20 to 37. Seeds 101 and 102 started together,
 and 103 followed.
 
