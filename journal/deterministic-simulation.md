@@ -113,3 +113,7 @@ Seeds 1,001 to 11,000 at commit `ee7d84e`, with no violation: 19.5 simulated hou
 2.1 million changes, 4.2 million events, 676,000 pages, 70,838 moves, 16,809 snapshots, 10,344
 sequencer epochs and 938 quarantined disks. Another 9,900 seeds at `7f102bf` had none either. The run
 of 100,000 seeds has not been made.
+
+## The last run
+
+25000 seeds from 100000 on, at eeccdf5, found no violation.
