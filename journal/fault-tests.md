@@ -68,7 +68,9 @@ An independent review of 3f8bdb7 found both additions sound, and both passed one
 strict as the original, although it does not assert that the flush was lost and compares revisions but not values.
 `ZeroRetention` is as strict about wrong answers but not about errors: `ExternalCompaction` disables the false-expiry
 rule, canceled watches are not checked, and the pattern accepts `Unavailable` for lists and counts too, as well as any
-write, list or count error after the 50th distinct message.
+write, list or count error after the 50th distinct message. The subtest now also requires that no watch is canceled and
+accepts `Unavailable` for writes only; it passed 4 of 4 runs. The other two gaps remain, and `DefaultRetention` covers
+them only without immediate compaction.
 
 Each bug was planted in `internal/shard` with `go test -overlay`. The old and the new tests failed in the same cases:
 

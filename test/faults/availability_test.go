@@ -24,9 +24,10 @@ func TestClusterServesWhileALeaderIsCutOff(t *testing.T) {
 	t.Run("ZeroRetention", func(t *testing.T) {
 		report := runLeaderPartitions(t, "0s")
 		require.Zero(t, report.Operations[workload.Read].ErrorCount, "failed reads: %v", report.Errors)
+		require.Zero(t, report.Watches.CanceledCount, "canceled watches")
 		// The report groups all messages after the 50th distinct one as "other errors".
 		for message := range report.Errors {
-			require.Regexp(t, "no definite answer from the shard|required revision has been compacted|^(write|list|count): other errors$", message)
+			require.Regexp(t, "^write: .*no definite answer from the shard|required revision has been compacted|^(write|list|count): other errors$", message)
 		}
 	})
 }
