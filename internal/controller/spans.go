@@ -50,8 +50,12 @@ func (c *controller) startPlannedMoves(task *eventloop.Task) {
 	isAwaited := c.findAwaitedShards(state)
 	for _, shard := range listDataShards(state) {
 		observation := c.observeShard(shard.ID)
+		var nodes []wire.NodeID
+		for _, voter := range shard.ListVoters() {
+			nodes = append(nodes, voter.GetNode())
+		}
 		input.Shards = append(input.Shards, balancer.Shard{
-			ID: shard.ID, IsAvailable: observation.hasLeader(), IsDraining: shard.IsDraining, IsNearFull: observation.usage.IsNearFull,
+			ID: shard.ID, Nodes: nodes, IsAvailable: observation.hasLeader(), IsDraining: shard.IsDraining, IsNearFull: observation.usage.IsNearFull,
 			IsLowOnSpace: c.isLowOnSpace(state, shard),
 			IsBusy:       state.FindActiveMove(shard.ID) != nil || observation.isBackingOff(now),
 			IsExempt:     isAwaited[shard.ID] || now < observation.exemptionEnd,

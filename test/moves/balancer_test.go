@@ -37,7 +37,7 @@ func getPeakToMean(rates []float64) float64 {
 func TestBalancerSpreadsZipfLoadAndStops(t *testing.T) {
 	for _, isSequential := range []bool{false, true} {
 		t.Run(fmt.Sprintf("sequential_namespaces=%t", isSequential), func(t *testing.T) {
-			f := startCluster(t, 8, 3)
+			f := startCluster(t, 8, 24) // No two shards share a node.
 			f.runCommand("move", "secrets", "--to", 5)
 			config := f.newLoadConfig()
 			config.Dataset.SequentialNamespaces = isSequential
@@ -60,15 +60,27 @@ func TestBalancerSpreadsZipfLoadAndStops(t *testing.T) {
 				}
 				t.Logf("last move after %v; peak to mean since then %.2f", changeTime.Sub(startTime).Round(time.Second), getPeakToMean(rateSums))
 				require.Equal(t, []wire.ShardID{5}, f.listOwners("secrets"), "the operator's move")
-				f.waitForStatus("no node leads more than 3 of the 8 shards", func(status admin.Status) bool {
-					leaderCounts := map[wire.NodeID]int{}
-					for _, shard := range status.Shards {
-						leaderCounts[shard.Leader]++
-					}
-					return slices.Max(slices.Collect(maps.Values(leaderCounts))) <= 3
-				})
 			})
 			f.logMoves()
 		})
 	}
+}
+
+func TestBalancerSpreadsOnlyLeadersIfAllShardsShareTheirNodes(t *testing.T) {
+	f := startCluster(t, 8, 3)
+	initialSpans := f.getStatus().Spans
+	f.runUnderLoad(f.newLoadConfig(), func() {
+		time.Sleep(quietDuration)
+		status := f.getStatus()
+		require.Greater(t, getPeakToMean(getRequestRates(status)), 2.0, "the load is uneven")
+		require.Empty(t, status.Moves)
+		require.Equal(t, initialSpans, status.Spans)
+		f.waitForStatus("no node leads more than 3 of the 8 shards", func(status admin.Status) bool {
+			leaderCounts := map[wire.NodeID]int{}
+			for _, shard := range status.Shards {
+				leaderCounts[shard.Leader]++
+			}
+			return slices.Max(slices.Collect(maps.Values(leaderCounts))) <= 3
+		})
+	})
 }

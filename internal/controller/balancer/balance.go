@@ -12,6 +12,7 @@ import (
 // Balancing minimizes a cost: the sum, over shards and dimensions, of the fourth power of load
 // divided by its limit. Every move lowers the cost, so under steady load the moves end. A round of
 // moves starts somewhat above the limit and ends somewhat below it, so noise does not restart it.
+// A move must also relieve an overloaded node, unless its source is near the capacity of one shard.
 
 // policy describes how one dimension is balanced.
 type policy struct {
@@ -20,13 +21,16 @@ type policy struct {
 	minTarget float64
 	// tolerance is the limit as a multiple of the target.
 	tolerance float64
+	// capacity is about half of the load at which a shard's serial work limits it: one event loop for
+	// requests, and one apply thread for writes.
+	capacity float64
 }
 
 var policies = [balancedDimensionCount]policy{
-	Requests:    {"requests", 150, 1.25},
-	Writes:      {"writes", 100, 1.5},
-	FeedBytes:   {"feed bytes", 2 << 20, 1.5},
-	StoredBytes: {"stored bytes", 256 << 20, 1.4},
+	Requests:    {"requests", 150, 1.25, 150_000},
+	Writes:      {"writes", 100, 1.5, 35_000},
+	FeedBytes:   {"feed bytes", 2 << 20, 1.5, math.Inf(1)},
+	StoredBytes: {"stored bytes", 256 << 20, 1.4, math.Inf(1)},
 }
 
 // granularityFactors discount a move's gain by the finest boundary that it needs.
@@ -53,7 +57,7 @@ const (
 	destinationCount = 4
 )
 
-func (p *planner) computeTarget() Load {
+func (p *planner) computeShardTarget() Load {
 	var total Load
 	shardCount := 0
 	for _, shard := range p.Shards {
@@ -64,30 +68,36 @@ func (p *planner) computeTarget() Load {
 			}
 		}
 	}
-	var target Load
+	return computeTarget(total, shardCount)
+}
+
+// computeTarget returns the load that each of count shards or nodes should carry.
+func computeTarget(total Load, count int) (target Load) {
 	for dimension, policy := range policies {
-		target[dimension] = max(total[dimension]/float64(max(shardCount, 1)), policy.minTarget)
+		target[dimension] = max(total[dimension]/float64(max(count, 1)), policy.minTarget)
 	}
 	return target
 }
 
-// getOverload returns load relative to the limit of dimension.
-func (p *planner) getOverload(load Load, dimension Dimension) float64 {
-	return load[dimension] / (p.target[dimension] * policies[dimension].tolerance)
+// getOverload returns amount relative to the limit of dimension.
+func getOverload(amount float64, target Load, dimension Dimension) float64 {
+	return amount / (target[dimension] * policies[dimension].tolerance)
 }
 
-func (p *planner) getDimensionCost(load Load, dimension Dimension) float64 {
-	overload := p.getOverload(load, dimension)
+func getDimensionCost(load, target Load, dimension Dimension) float64 {
+	overload := getOverload(load[dimension], target, dimension)
 	return overload * overload * overload * overload
 }
 
-func (p *planner) getCost(load Load) float64 {
+func getCost(load, target Load) float64 {
 	cost := 0.0
 	for dimension := range balancedDimensionCount {
-		cost += p.getDimensionCost(load, dimension)
+		cost += getDimensionCost(load, target, dimension)
 	}
 	return cost
 }
+
+func (p *planner) getShardCost(load Load) float64 { return getCost(load, p.target) }
 
 // candidate is a possible move with its discounted gain.
 type candidate struct {
@@ -98,15 +108,11 @@ type candidate struct {
 // balanceLoad plans one move for each free, overloaded shard, the most overloaded first.
 func (p *planner) balanceLoad() {
 	shards := slices.Clone(p.Shards)
-	slices.SortStableFunc(shards, func(a, b Shard) int { return cmp.Compare(p.getCost(p.loads[b.ID]), p.getCost(p.loads[a.ID])) })
-	threshold := 1 + hysteresis
-	if p.IsRebalancing {
-		threshold = 1 - hysteresis
-	}
+	slices.SortStableFunc(shards, func(a, b Shard) int { return cmp.Compare(p.getShardCost(p.loads[b.ID]), p.getShardCost(p.loads[a.ID])) })
 	for _, shard := range shards {
 		var best candidate
 		for dimension := range balancedDimensionCount {
-			if !p.isFree[shard.ID] || p.getOverload(p.loads[shard.ID], dimension) <= threshold {
+			if !p.isFree[shard.ID] || getOverload(p.loads[shard.ID][dimension], p.target, dimension) <= p.threshold {
 				continue
 			}
 			for index, segment := range p.segments {
@@ -133,7 +139,7 @@ func (p *planner) searchSegment(segmentIndex int, dimension Dimension, best *can
 	for finest, factor := range granularityFactors {
 		boundaries := p.Profile.listBoundaries(p.Layout, segment.Span, granularity(finest))
 		for _, destination := range destinations {
-			amount := p.getIdealAmount(segment.Shard, destination, dimension)
+			amount := min(p.getIdealAmount(segment.Shard, destination, dimension), p.getMaxRelief(segment.Shard, destination, dimension))
 			evaluate := func(low, high boundary) {
 				move := Move{keyspace.Span{Start: low.key, End: high.key}, segment.Shard, destination, optionalPrefix + policies[dimension].name}
 				score := factor * p.scoreMove(move, high.below.subtract(low.below), dimension)
@@ -153,8 +159,8 @@ func (p *planner) searchSegment(segmentIndex int, dimension Dimension, best *can
 	}
 }
 
-// selectDestinations returns the least loaded shards that may receive keys of a segment, and those
-// that hold adjacent keys or share its spread.
+// selectDestinations returns the shards on the least loaded nodes that may receive keys of a
+// segment, and those that hold adjacent keys or share its spread.
 func (p *planner) selectDestinations(segmentIndex int, dimension Dimension) []wire.ShardID {
 	segment := p.segments[segmentIndex]
 	var related []wire.ShardID
@@ -166,12 +172,17 @@ func (p *planner) selectDestinations(segmentIndex int, dimension Dimension) []wi
 			related = append(related, ListOwners(p.Routing, spread.Span)...)
 		}
 	}
-	allowed := p.listOptionalDestinations(segment)
+	allowed := slices.DeleteFunc(p.listOptionalDestinations(segment), func(shard wire.ShardID) bool {
+		return p.loads[segment.Shard][dimension]-p.loads[shard][dimension] <= minGapFraction*p.target[dimension] ||
+			p.getMaxRelief(segment.Shard, shard, dimension) <= 0
+	})
 	sortByLoad(allowed, p.loads, dimension)
+	slices.SortStableFunc(allowed, func(a, b wire.ShardID) int {
+		return cmp.Compare(p.getPeakLoad(p.nodes[a], dimension), p.getPeakLoad(p.nodes[b], dimension))
+	})
 	var selected []wire.ShardID
 	for rank, shard := range allowed {
-		gap := p.loads[segment.Shard][dimension] - p.loads[shard][dimension]
-		if gap > minGapFraction*p.target[dimension] && (rank < destinationCount || slices.Contains(related, shard)) {
+		if rank < destinationCount || slices.Contains(related, shard) {
 			selected = append(selected, shard)
 		}
 	}
@@ -194,8 +205,8 @@ func (p *planner) getIdealAmount(source, destination wire.ShardID, dimension Dim
 	return min(half, shareCount*target-destinationLoad)
 }
 
-// scoreMove returns the discounted gain of a move whose span has load, or zero if the move is not
-// worthwhile.
+// scoreMove returns the discounted gain of a move whose span has load. It is positive only if the
+// move is worthwhile.
 func (p *planner) scoreMove(move Move, load Load, dimension Dimension) float64 {
 	if load[dimension] < minPieceFraction*p.target[dimension] {
 		return 0
@@ -204,9 +215,12 @@ func (p *planner) scoreMove(move Move, load Load, dimension Dimension) float64 {
 		return 0
 	}
 	source, destination := p.loads[move.Source], p.loads[move.Destination]
-	gain := p.getCost(source) + p.getCost(destination) - p.getCost(source.subtract(load)) - p.getCost(destination.add(load))
-	if gain < minGainFraction*p.getDimensionCost(source, dimension) {
+	gain := p.getShardCost(source) + p.getShardCost(destination) - p.getShardCost(source.subtract(load)) - p.getShardCost(destination.add(load))
+	if gain < minGainFraction*getDimensionCost(source, p.target, dimension) {
 		return 0
+	}
+	if !p.isNearCapacity(move.Source, dimension) {
+		gain = p.getNodeGain(move, load)
 	}
 	if p.isAdjacent(move) {
 		gain *= adjacencyFactor

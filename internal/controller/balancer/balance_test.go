@@ -16,10 +16,11 @@ var layout = keyspace.Layout{Prefix: keyspace.DefaultPrefix}
 
 func newSpan(name string) keyspace.Span { return keyspace.NewPrefixSpan("/registry/" + name + "/") }
 
+// newInput returns shards that share no node, of which the first owns all keys.
 func newInput(shardCount int, points []Point) Input {
 	input := Input{Layout: layout, Routing: keyspace.Table{{Shard: 1}}, Profile: NewProfile(points), IsBalancing: true}
 	for index := range shardCount {
-		input.Shards = append(input.Shards, Shard{ID: wire.ShardID(index + 1), IsAvailable: true})
+		input.Shards = append(input.Shards, Shard{ID: wire.ShardID(index + 1), Nodes: []wire.NodeID{wire.NodeID(index + 1)}, IsAvailable: true})
 	}
 	return input
 }

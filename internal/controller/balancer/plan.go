@@ -3,8 +3,8 @@
 //
 // A plan has four stages, in order of priority. Enforcement moves spans that violate a placement
 // rule or sit on a draining shard. Shedding relieves shards that are low on disk space, and
-// balancing those that are overloaded. Merging returns emptied parts of a type to their neighbours.
-// A shard takes part in at most one move at a time.
+// balancing those that overload their nodes or near their capacity. Merging returns emptied parts
+// of a type to their neighbours. A shard takes part in at most one move at a time.
 package balancer
 
 import (
@@ -18,6 +18,8 @@ import (
 // Shard is a data shard as the planner sees it.
 type Shard struct {
 	ID wire.ShardID
+	// Nodes hold its voters.
+	Nodes []wire.NodeID
 	// IsAvailable reports that a leader answers. Other shards take part in no new move.
 	IsAvailable bool
 	// IsBusy keeps an available shard out of this plan.
@@ -74,9 +76,14 @@ type planner struct {
 	// isFree marks the available shards that are in no active or planned move.
 	isFree       map[wire.ShardID]bool
 	isLowOnSpace map[wire.ShardID]bool
-	// target is the load that a shard should carry in each balanced dimension.
-	target Load
-	moves  []Move
+	nodes        map[wire.ShardID][]wire.NodeID
+	// nodeLoads counts the active and the planned moves as finished.
+	nodeLoads map[wire.NodeID]Load
+	// target and nodeTarget are the loads that a shard and a node should carry in each balanced dimension.
+	target, nodeTarget Load
+	// threshold is the multiple of a limit above which balancing moves keys.
+	threshold float64
+	moves     []Move
 }
 
 // Plan returns the moves to start now. They involve disjoint shards that are in no active move.
@@ -97,9 +104,10 @@ func Plan(input Input) []Move {
 
 func newPlanner(input Input) *planner {
 	p := &planner{Input: input, reserved: input.Rules.GetReservedShards(), loads: map[wire.ShardID]Load{}, isFree: map[wire.ShardID]bool{}}
-	p.isLowOnSpace = map[wire.ShardID]bool{}
+	p.isLowOnSpace, p.nodes, p.nodeLoads = map[wire.ShardID]bool{}, map[wire.ShardID][]wire.NodeID{}, map[wire.NodeID]Load{}
 	for _, shard := range input.Shards {
 		p.isFree[shard.ID], p.isLowOnSpace[shard.ID] = shard.IsAvailable && !shard.IsBusy, shard.IsLowOnSpace
+		p.nodes[shard.ID] = shard.Nodes
 	}
 	for _, move := range input.ActiveMoves {
 		p.reserveShards(move)
@@ -108,7 +116,11 @@ func newPlanner(input Input) *planner {
 	for _, segment := range p.segments {
 		p.loads[segment.Shard] = p.loads[segment.Shard].add(p.Profile.GetLoad(segment.Span))
 	}
-	p.target = p.computeTarget()
+	p.target, p.threshold = p.computeShardTarget(), 1+hysteresis
+	if input.IsRebalancing {
+		p.threshold = 1 - hysteresis
+	}
+	p.measureNodes()
 	return p
 }
 
@@ -120,6 +132,7 @@ func (p *planner) reserveShards(move Move) {
 
 func (p *planner) addMove(move Move) {
 	p.reserveShards(move)
+	p.visitNodeChanges(move, p.Profile.GetLoad(move.Span), func(node wire.NodeID, newLoad Load) { p.nodeLoads[node] = newLoad })
 	p.moves = append(p.moves, move)
 }
 

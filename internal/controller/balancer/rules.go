@@ -102,7 +102,9 @@ func (p *planner) enforceAssignments() {
 }
 
 func (p *planner) selectLeastLoaded(shards []wire.ShardID) wire.ShardID {
-	return slices.MinFunc(shards, func(a, b wire.ShardID) int { return cmp.Compare(p.getCost(p.loads[a]), p.getCost(p.loads[b])) })
+	return slices.MinFunc(shards, func(a, b wire.ShardID) int {
+		return cmp.Compare(p.getShardCost(p.loads[a]), p.getShardCost(p.loads[b]))
+	})
 }
 
 // enforceSpreads adds or removes one owner of each spread that has the wrong number. It waits for
