@@ -1,12 +1,23 @@
 package shardclient
 
-// maxActiveOperations bounds the operations of one shard that a client sends and retries at once.
-// Without it, retries grow with the backlog until refusing them takes all of the leader's time, and
-// the overload outlasts its cause; see journal/scale-overload.md.
-const maxActiveOperations = 1024
+import "time"
 
-// start dispatches a new operation, or queues it behind those of its shard. The active operations
-// have earlier deadlines, so a queued one needs no timer of its own.
+// journal/scale-overload.md has the measurements behind these limits.
+const (
+	// maxActiveOperations bounds the operations of one shard that a client sends and retries at once.
+	// Without it, retries grow with the backlog until refusing them takes all of the leader's time,
+	// and the overload outlasts its cause.
+	maxActiveOperations = 1024
+	// Once a queued operation has waited for backlogAge, which exceeds a failover, the newest are
+	// admitted first. A shard with little spare capacity would otherwise delay every request by the
+	// whole backlog for a multiple of the outage's duration.
+	backlogAge = time.Second
+	// One in oldestAdmissionPeriod admissions still takes the oldest operation. Closed-loop clients
+	// leave no spare capacity, and would starve the backlog.
+	oldestAdmissionPeriod = 16
+)
+
+// start dispatches a new operation, or queues it behind those of its shard.
 func (op *operation) start() {
 	if shard := op.client.findOwner(op.key); shard != nil && (len(shard.waiting) > 0 || shard.operations.Len() >= maxActiveOperations) {
 		shard.waiting = append(shard.waiting, op)
@@ -15,14 +26,36 @@ func (op *operation) start() {
 	}
 }
 
+// admitOperations fills the free part of the window, and ends the queued operations that have expired.
 func (s *shardState) admitOperations() {
-	for len(s.waiting) > 0 && s.operations.Len() < maxActiveOperations {
-		op := s.waiting[0]
-		s.waiting[0], s.waiting = nil, s.waiting[1:]
-		if s.client.findOwner(op.key) == s {
+	for now := s.client.loop.GetTime(); len(s.waiting) > 0; {
+		var op *operation
+		switch age := now - (s.waiting[0].deadline - RequestTimeout); {
+		case age >= RequestTimeout:
+			s.popOldest().dispatch()
+			continue
+		case s.operations.Len() >= maxActiveOperations:
+			return
+		case age < backlogAge || s.admissionCount%oldestAdmissionPeriod == 0:
+			op = s.popOldest()
+		default:
+			op = s.popNewest()
+		}
+		if s.admissionCount++; s.client.findOwner(op.key) == s {
 			op.dispatch()
 		} else {
 			op.start()
 		}
 	}
+}
+
+func (s *shardState) popOldest() (op *operation) {
+	op, s.waiting[0], s.waiting = s.waiting[0], nil, s.waiting[1:]
+	return op
+}
+
+func (s *shardState) popNewest() (op *operation) {
+	last := len(s.waiting) - 1
+	op, s.waiting[last], s.waiting = s.waiting[last], nil, s.waiting[:last]
+	return op
 }

@@ -13,11 +13,19 @@ import (
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
+func newSingleShardView() *cluster.View {
+	view := cluster.NewView()
+	view.Publish(&cluster.State{Version: 1, Routing: keyspace.Table{{Shard: 1}}, Shards: []cluster.Shard{
+		{ID: 1, Replicas: []cluster.Replica{{ID: wire.NewReplicaID(1, 1)}}},
+	}})
+	return view
+}
+
 func TestBacklogDoesNotMultiplyRetries(t *testing.T) {
 	const readCount = 10 * maxActiveOperations
 	for name, finalStatus := range map[string]wire.Status{"recovery": wire.StatusOK, "timeout": wire.StatusUnavailable} {
 		t.Run(name, func(t *testing.T) {
-			w, view := world.New(1), cluster.NewView()
+			w := world.New(1)
 			defer w.Close()
 			leader, header, requestCount := w.StartNode(1).Loop, wire.Header{Status: wire.StatusBusy, Leader: 1, Term: 1}, 0
 			eventloop.Handle(leader, func(caller eventloop.Caller, _ *wire.LeaderRequest) {
@@ -27,12 +35,9 @@ func TestBacklogDoesNotMultiplyRetries(t *testing.T) {
 				requestCount++
 				leader.Reply(caller, &wire.ReadReply{Header: header})
 			})
-			view.Publish(&cluster.State{Version: 1, Routing: keyspace.Table{{Shard: 1}}, Shards: []cluster.Shard{
-				{ID: 1, Replicas: []cluster.Replica{{ID: wire.NewReplicaID(1, 1)}}},
-			}})
 			gateway, statusCounts := w.StartNode(2), map[wire.Status]int{}
 			gateway.Run(func() {
-				client := New(gateway.Loop, view, nil)
+				client := New(gateway.Loop, newSingleShardView(), nil)
 				for range readCount {
 					client.Read("key", func(reply *wire.ReadReply) { statusCounts[reply.Status]++ })
 				}
@@ -49,4 +54,79 @@ func TestBacklogDoesNotMultiplyRetries(t *testing.T) {
 			require.Equal(t, map[wire.Status]int{finalStatus: readCount}, statusCounts)
 		})
 	}
+}
+
+// slowShard is a client of one scripted shard that answers one read per serviceTime, in order,
+// from recoveryTime on.
+type slowShard struct {
+	*world.World
+	gateway *world.Node
+	client  *Client
+}
+
+const (
+	serviceTime  = 200 * time.Microsecond
+	recoveryTime = 12 * time.Second
+)
+
+func startSlowShard(t *testing.T) *slowShard {
+	s := &slowShard{World: world.New(1)}
+	t.Cleanup(s.Close)
+	leader, header := s.StartNode(1).Loop, wire.Header{Leader: 1, Term: 1}
+	eventloop.Handle(leader, func(caller eventloop.Caller, _ *wire.LeaderRequest) {
+		if s.GetTime() >= recoveryTime {
+			leader.Reply(caller, &wire.Refusal{Header: header})
+		}
+	})
+	var replyTime time.Duration
+	eventloop.Handle(leader, func(caller eventloop.Caller, _ *wire.ReadRequest) {
+		replyTime = max(replyTime, s.GetTime()) + serviceTime
+		leader.RunAfter(replyTime-s.GetTime(), func() { leader.Reply(caller, &wire.ReadReply{Header: header}) })
+	})
+	s.gateway = s.StartNode(2)
+	s.gateway.Run(func() { s.client = New(s.gateway.Loop, newSingleShardView(), nil) })
+	return s
+}
+
+func TestNewOperationsOvertakeTheBacklogOfAnOutage(t *testing.T) {
+	s := startSlowShard(t)
+	// The load is 80% of the capacity, so the backlog takes 48 s to clear in order.
+	const interval = serviceTime * 5 / 4
+	var maxLatency, maxRecoveredLatency time.Duration
+	openCount := 0
+	for ; s.GetTime() < recoveryTime+RequestTimeout; s.RunFor(interval) {
+		startTime := s.GetTime()
+		openCount++
+		s.gateway.Run(func() {
+			s.client.Read("key", func(reply *wire.ReadReply) {
+				openCount--
+				if maxLatency = max(maxLatency, s.GetTime()-startTime); startTime > recoveryTime+time.Second {
+					require.Equal(t, wire.StatusOK, reply.Status)
+					maxRecoveredLatency = max(maxRecoveredLatency, s.GetTime()-startTime)
+				}
+			})
+		})
+	}
+	s.RunFor(time.Second)
+	require.Zero(t, openCount)
+	require.Less(t, maxRecoveredLatency, 2*maxActiveOperations*serviceTime)
+	require.Less(t, maxLatency, RequestTimeout+time.Second)
+}
+
+func TestClosedLoopClientsDoNotStarveTheBacklog(t *testing.T) {
+	s := startSlowShard(t)
+	s.RunFor(recoveryTime - 2*backlogAge)
+	statusCounts := map[wire.Status]int{}
+	var read func()
+	read = func() {
+		s.client.Read("key", func(reply *wire.ReadReply) { statusCounts[reply.Status]++; read() })
+	}
+	s.gateway.Run(func() {
+		for range 4 * maxActiveOperations {
+			read()
+		}
+	})
+	s.RunFor(RequestTimeout + time.Second)
+	require.Positive(t, statusCounts[wire.StatusOK])
+	require.Zero(t, statusCounts[wire.StatusUnavailable])
 }

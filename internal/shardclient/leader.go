@@ -39,6 +39,7 @@ type shardState struct {
 	// empty, operations is full or triggerAdmission has been called.
 	waiting          []*operation
 	triggerAdmission func()
+	admissionCount   int
 	// silentProbeCount is the number of probes at the longest interval since the leader's last reply.
 	silentProbeCount int
 
@@ -134,7 +135,7 @@ func (s *shardState) probeNode(node wire.NodeID) {
 }
 
 // monitorLeader runs while the shard has operations. It looks for a new leader when the known one
-// is silent, and expires the operations that wait for one.
+// is silent, and expires the operations that wait for one or for admission.
 func (s *shardState) monitorLeader() {
 	if s.operations.Len() == 0 {
 		return
@@ -144,6 +145,9 @@ func (s *shardState) monitorLeader() {
 		delay = s.probeReplicas()
 	}
 	s.monitor = s.client.loop.RunAfter(delay, s.monitorLeader)
+	if len(s.waiting) > 0 {
+		s.triggerAdmission()
+	}
 	if s.leader == 0 {
 		s.dispatchOperations(func(op *operation) bool { return op.deadline <= s.client.loop.GetTime() })
 	}
