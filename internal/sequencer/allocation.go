@@ -25,6 +25,8 @@ type allocation struct {
 	floor   wire.Revision
 	count   int64
 	waiters []waiter
+	// claims are those of the waiters. Every request of the allocation carries them.
+	claims []Claim
 
 	startTime   time.Duration
 	resendDelay time.Duration
@@ -41,6 +43,8 @@ type tally struct {
 	offers [cluster.MaxSequencerMembers]wire.Revision
 	// counters holds a lower bound of each member's counter.
 	counters [cluster.MaxSequencerMembers]wire.Revision
+	// attested holds each member's attestation with the highest counter.
+	attested [cluster.MaxSequencerMembers]attestation
 	// chosen is the candidate at the time of the hedge, or zero.
 	chosen      wire.Revision
 	hasMajority bool

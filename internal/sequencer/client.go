@@ -25,8 +25,9 @@ const (
 // Range is the result of one Allocate call.
 type Range struct {
 	// Last is the caller's last revision, or the current revision if it requested none.
-	Last  wire.Revision
-	count int
+	Last         wire.Revision
+	count        int
+	attestations attestations
 }
 
 // GetRevision returns the caller's revision number index, counted from zero in ascending order.
@@ -51,8 +52,9 @@ type Client struct {
 	usesRelays  bool
 	relayOffset int
 
-	// waiters are the calls for the next allocation.
+	// waiters and claims are those of the calls for the next allocation.
 	waiters      []waiter
+	claims       []Claim
 	triggerStart func()
 	pacingTimer  *eventloop.Timer
 	// collecting is the shared allocation that has not chosen its offer yet, or nil.
@@ -106,6 +108,13 @@ func (c *Client) Allocate(count int, done func(Range)) {
 	c.triggerStart()
 }
 
+// AllocateAsLeader is Allocate for the leader of a shard, which must use no other way to allocate
+// the revisions of its log. Trust interprets the result.
+func (c *Client) AllocateAsLeader(claim Claim, count int, done func(Range)) {
+	c.claims = append(c.claims, claim)
+	c.Allocate(count, done)
+}
+
 // Advance calls done once all later revisions will exceed floor. It waits for the catalog's ceiling
 // to reach floor, without delaying Allocate.
 func (c *Client) Advance(floor wire.Revision, done func()) {
@@ -133,11 +142,11 @@ func (c *Client) startSharedAllocation() {
 		return
 	}
 	// The known revision as a floor keeps the counters close together.
-	a := &allocation{floor: c.knownRevision, waiters: c.waiters}
+	a := &allocation{floor: c.knownRevision, waiters: c.waiters, claims: c.claims}
 	for _, caller := range c.waiters {
 		a.count += int64(caller.count)
 	}
-	c.collecting, c.waiters, c.lastStartTime = a, make([]waiter, 0, len(c.waiters)), now
+	c.collecting, c.waiters, c.claims, c.lastStartTime = a, make([]waiter, 0, len(c.waiters)), nil, now
 	if !c.relayAllocation(a) {
 		c.startAllocation(a)
 	}
@@ -170,7 +179,7 @@ func (c *Client) switchEpoch(epoch uint64, members []wire.NodeID) {
 // sendRequests asks for the missing offers or, once an offer is chosen, raises the lower counters
 // to it. It repeats that with exponential backoff.
 func (c *Client) sendRequests(a *allocation) {
-	request := &allocateRequest{Epoch: c.epoch, Allocation: a.id, Floor: a.floor, Count: a.count, SendTime: c.loop.GetTime()}
+	request := &allocateRequest{Epoch: c.epoch, Allocation: a.id, Floor: a.floor, Count: a.count, Claims: a.claims, SendTime: c.loop.GetTime()}
 	answered := a.offered
 	if a.chosen != 0 {
 		request.Floor, request.Count, answered = a.chosen, 0, a.findMembersAtOrAbove(a.chosen)
@@ -209,6 +218,7 @@ func (c *Client) handleReply(caller eventloop.Caller, reply *allocateReply) {
 	for _, a := range c.active {
 		if a.id == reply.Allocation {
 			a.recordReply(index, reply.Counter, reply.Count == a.count)
+			a.recordAttestation(index, reply)
 			c.advanceAllocation(a)
 			return
 		}
@@ -228,7 +238,7 @@ func (c *Client) advanceAllocation(a *allocation) {
 	}
 	switch {
 	case a.findMembersAtOrAbove(candidate).countMembers() >= getMajority(len(c.members)):
-		c.completeAllocation(a, candidate)
+		c.completeAllocation(a, candidate, a.listAttestations(candidate))
 	case a.chosen != 0:
 	case (a.offered | c.suspected).countMembers() == len(c.members):
 		c.hedgeAllocation(a)
@@ -267,7 +277,7 @@ func (c *Client) allowNextAllocation(a *allocation) {
 	}
 }
 
-func (c *Client) completeAllocation(a *allocation, last wire.Revision) {
+func (c *Client) completeAllocation(a *allocation, last wire.Revision, attested attestations) {
 	a.timer.Stop()
 	c.active = slices.DeleteFunc(c.active, func(other *allocation) bool { return other == a })
 	c.knownRevision = max(c.knownRevision, last)
@@ -276,10 +286,10 @@ func (c *Client) completeAllocation(a *allocation, last wire.Revision) {
 	end := last - wire.Revision(a.count)*stride
 	for _, caller := range a.waiters {
 		if caller.count == 0 {
-			caller.done(Range{Last: last})
+			caller.done(Range{Last: last, attestations: attested})
 			continue
 		}
 		end += wire.Revision(caller.count) * stride
-		caller.done(Range{Last: end, count: caller.count})
+		caller.done(Range{Last: end, count: caller.count, attestations: attested})
 	}
 }

@@ -44,15 +44,19 @@ type Member struct {
 	disk    Disk
 	wakeup  eventloop.Signal
 
-	// epoch is the newest epoch in which this process has started. The next four fields belong to it.
-	epoch     uint64
-	boundDisk wire.DiskID
-	index     wire.Revision
+	// epoch is the newest epoch in which this process has started. The next five fields belong to it.
+	epoch       uint64
+	boundDisk   wire.DiskID
+	index       wire.Revision
+	incarnation incarnation
 	// counter never decreases and never exceeds ceiling, which is committed in the catalog.
 	counter wire.Revision
 	ceiling wire.Revision
 	// stoppedEpoch is the newest epoch in which this process must not answer, or start.
 	stoppedEpoch uint64
+
+	// terms holds the highest term that each shard's leaders have claimed.
+	terms map[wire.ShardID]uint64
 
 	clients     map[wire.NodeID]struct{} // the clients since windowStart
 	windowStart time.Duration
@@ -61,7 +65,7 @@ type Member struct {
 
 // StartMember makes the node take part in every epoch that names it.
 func StartMember(loop *eventloop.Loop, view *cluster.View, catalog Catalog, disk Disk) *Member {
-	m := &Member{loop: loop, view: view, catalog: catalog, disk: disk, clients: map[wire.NodeID]struct{}{}}
+	m := &Member{loop: loop, view: view, catalog: catalog, disk: disk, terms: map[wire.ShardID]uint64{}, clients: map[wire.NodeID]struct{}{}}
 	eventloop.Handle(loop, m.handleAllocate)
 	eventloop.Handle(loop, m.handleStop)
 	view.AddListener(func(*cluster.State) {
@@ -99,7 +103,8 @@ func (m *Member) maintainMembership(task *eventloop.Task) {
 			var counter wire.Revision
 			if counter, err = m.catalog.StartMember(task, state.Epoch, identity); err == nil {
 				m.epoch, m.boundDisk, m.index = state.Epoch, identity.Disk, wire.Revision(index)
-				m.counter, m.ceiling = counter, counter
+				// The catalog gives no two starts the same counter.
+				m.counter, m.ceiling, m.incarnation = counter, counter, incarnation(counter+1)
 				m.updateCeiling()
 				m.loop.Logger.Info("sequencer member started", "epoch", m.epoch, "counter", counter)
 			}
@@ -122,10 +127,14 @@ func (m *Member) handleAllocate(caller eventloop.Caller, request *allocateReques
 		return
 	}
 	m.countClient(caller.Node)
-	m.loop.Notify(caller.Node, &allocateReply{
+	reply := &allocateReply{
 		Epoch: m.epoch, Allocation: request.Allocation, Count: request.Count,
 		Counter: m.counter, SendTime: request.SendTime, Interval: m.interval,
-	})
+	}
+	if m.recordClaims(request.Claims) {
+		reply.Attester = m.incarnation
+	}
+	m.loop.Notify(caller.Node, reply)
 }
 
 // reserveValues advances the counter, and returns false if that would exceed the ceiling.

@@ -20,6 +20,7 @@ type allocateRequest struct {
 	Allocation uint64
 	Floor      wire.Revision
 	Count      int64
+	Claims     []Claim
 	// SendTime is the client's clock, which the reply repeats.
 	SendTime time.Duration
 }
@@ -30,6 +31,7 @@ func (m *allocateRequest) Code(c *wire.Codec) {
 	wire.CodeInt(c, &m.Allocation)
 	wire.CodeInt(c, &m.Floor)
 	wire.CodeInt(c, &m.Count)
+	wire.CodeList(c, &m.Claims, (*Claim).Code)
 	wire.CodeInt(c, &m.SendTime)
 }
 
@@ -46,6 +48,8 @@ type allocateReply struct {
 	SendTime time.Duration
 	// Interval is the time that each client should leave between its allocations.
 	Interval time.Duration
+	// Attester is the member's incarnation, or zero if it knows a later term than one of the claims.
+	Attester incarnation
 }
 
 // Code implements wire.Coder.
@@ -56,6 +60,7 @@ func (m *allocateReply) Code(c *wire.Codec) {
 	wire.CodeInt(c, &m.Counter)
 	wire.CodeInt(c, &m.SendTime)
 	wire.CodeInt(c, &m.Interval)
+	wire.CodeInt(c, &m.Attester)
 }
 
 // GetKind implements wire.Message.

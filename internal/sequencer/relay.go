@@ -20,24 +20,32 @@ const (
 	relayTimeout = 40 * time.Millisecond
 )
 
-// relayRequest asks the receiver's client to allocate Count revisions.
+// relayRequest asks the receiver's client to allocate Count revisions under Claims.
 type relayRequest struct {
-	Count int64
+	Count  int64
+	Claims []Claim
 }
 
 // Code implements wire.Coder.
-func (m *relayRequest) Code(c *wire.Codec) { wire.CodeInt(c, &m.Count) }
+func (m *relayRequest) Code(c *wire.Codec) {
+	wire.CodeInt(c, &m.Count)
+	wire.CodeList(c, &m.Claims, (*Claim).Code)
+}
 
 // GetKind implements wire.Message.
 func (*relayRequest) GetKind() wire.Kind { return 65 }
 
-// relayReply holds Range.Last of a relayRequest.
+// relayReply holds the Range of a relayRequest.
 type relayReply struct {
-	Last wire.Revision
+	Last         wire.Revision
+	Attestations attestations
 }
 
 // Code implements wire.Coder.
-func (m *relayReply) Code(c *wire.Codec) { wire.CodeInt(c, &m.Last) }
+func (m *relayReply) Code(c *wire.Codec) {
+	wire.CodeInt(c, &m.Last)
+	m.Attestations.Code(c)
+}
 
 // GetKind implements wire.Message.
 func (*relayReply) GetKind() wire.Kind { return 66 }
@@ -52,10 +60,10 @@ func (c *Client) relayAllocation(a *allocation) bool {
 		return false
 	}
 	relay := c.members[(int(c.loop.ID)+c.relayOffset)%len(c.members)]
-	c.loop.Call(relay, &relayRequest{Count: a.count}, relayTimeout, func(message wire.Message, _ error) {
-		if reply, ok := message.(*relayReply); ok {
+	c.loop.Call(relay, &relayRequest{Count: a.count, Claims: a.claims}, relayTimeout, func(message wire.Message, _ error) {
+		if reply, ok := message.(*relayReply); ok && len(reply.Attestations) <= cluster.MaxSequencerMembers {
 			c.interval = 0 // Only direct allocations are paced.
-			c.completeAllocation(a, reply.Last)
+			c.completeAllocation(a, reply.Last, reply.Attestations)
 			return
 		}
 		// A random step spreads the clients of a failed relay over all others.
@@ -71,7 +79,10 @@ func (c *Client) handleRelayRequest(caller eventloop.Caller, request *relayReque
 		c.loop.Reply(caller, &wire.Refusal{Header: wire.Header{Status: wire.StatusBusy}})
 		return
 	}
-	c.Allocate(int(request.Count), func(result Range) { c.loop.Reply(caller, &relayReply{Last: result.Last}) })
+	c.claims = append(c.claims, request.Claims...)
+	c.Allocate(int(request.Count), func(result Range) {
+		c.loop.Reply(caller, &relayReply{Last: result.Last, Attestations: result.attestations})
+	})
 }
 
 func init() {

@@ -16,6 +16,9 @@ func (l *leader) handleIngest(caller eventloop.Caller, request *wire.IngestReque
 		l.refuse(caller, wire.StatusNotOwner)
 	case len(request.Versions) > 0 && l.group.IsNearFull():
 		l.refuse(caller, wire.StatusNoSpace)
+	case !l.hasClaimedTerm:
+		// An ingest allocates nothing, so an earlier leader could answer reads without its versions.
+		l.refuse(caller, wire.StatusBusy)
 	case !state.IsIngesting || request.ID != state.IngestID || l.unappliedBytes > maxUnappliedBytes ||
 		!l.propose(&ingestCommand{ID: request.ID, Versions: request.Versions}, done):
 		l.refuse(caller, wire.StatusBusy)

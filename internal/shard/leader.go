@@ -48,6 +48,7 @@ func newLeader(r *replica) *leader {
 	}
 	l.unappliedKeys, l.usage.startTime = map[string]uint64{}, r.loop.GetTime()
 	l.tasks = append(l.tasks, r.loop.StartTask(l.runCopier))
+	l.requestRound()
 	return l
 }
 

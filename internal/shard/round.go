@@ -11,13 +11,14 @@ import (
 // A leader works in pipelined rounds. A round takes the waiting requests and then:
 //
 //  1. allocates one revision for each write and move step, ending at R;
-//  2. proposes them, and confirms leadership with a quorum contacted after the allocation;
+//  2. proposes them, and confirms leadership, unless the allocation has done that too;
 //  3. once confirmed, answers its reads at R, unless an unapplied entry covers their key;
 //  4. once every entry up to its proposals is applied too, closes R and answers the other reads.
 //
-// Only step 1 is exclusive, which keeps log order equal to revision order. Committing the round's
-// own entry is a confirmation, so a round without reads that proposes something sends none. A
-// later leader allocates after its election, which follows the confirmation, and so above R.
+// Only step 1 is exclusive, which keeps log order equal to revision order. A confirmation shows
+// that every later leader allocates above R. Usually the sequencer gives it; see sequencer.Trust.
+// Otherwise the leader contacts a quorum after the allocation, so that any election follows both.
+// Committing the round's own entry does that too, so a round without reads may need no message.
 const (
 	maxRoundBytes  = 1 << 20
 	maxRoundWrites = 2048
@@ -51,6 +52,10 @@ type roundState struct {
 	demanded   wire.Revision
 	allocating *round
 	allocated  wire.Revision
+	// hasClaimedTerm is true once an allocation has told the sequencer of this term, which keeps it
+	// from confirming earlier leaders.
+	hasClaimedTerm bool
+	trust          sequencer.Trust
 	// rounds have been allocated and are not closed yet, in order.
 	rounds []*round
 	// unappliedKeys maps each key with an unapplied write to the index of its last one.
@@ -79,7 +84,7 @@ func (l *leader) canStartRound() bool {
 	if l.hasResigned || l.allocating != nil || l.retryTimer.IsPending() {
 		return false
 	}
-	return len(l.queued.reads) > 0 || len(l.queued.steps) > 0 || l.demanded > max(l.allocated, l.closed) ||
+	return !l.hasClaimedTerm || len(l.queued.reads) > 0 || len(l.queued.steps) > 0 || l.demanded > max(l.allocated, l.closed) ||
 		(len(l.queued.writes) > 0 && l.unappliedBytes < maxUnappliedBytes)
 }
 
@@ -103,7 +108,8 @@ func (l *leader) startRound() {
 	started.writes = l.queued.writes[:writeCount:writeCount]
 	l.queued = requests{writes: l.queued.writes[writeCount:], reads: make([]pendingRead, 0, len(started.reads))}
 	l.queuedBytes, l.demanded, l.allocating = l.queuedBytes-byteCount, 0, started
-	l.service.sequencer.Allocate(writeCount+len(started.steps), func(revisions sequencer.Range) {
+	claim := sequencer.Claim{Shard: l.group.Shard, Term: l.term}
+	l.service.sequencer.AllocateAsLeader(claim, writeCount+len(started.steps), func(revisions sequencer.Range) {
 		if !l.hasResigned {
 			l.proposeRound(started, revisions)
 		}
@@ -125,7 +131,7 @@ func (l *leader) proposeRound(current *round, revisions sequencer.Range) {
 	}
 	current.writes, current.steps = nil, nil
 	current.revision, current.index = revisions.Last, l.group.GetLastIndex()
-	l.rounds, l.allocating, l.allocated = append(l.rounds, current), nil, revisions.Last
+	l.rounds, l.allocating, l.allocated, l.hasClaimedTerm = append(l.rounds, current), nil, revisions.Last, true
 
 	hasProposed := current.index > lastIndex
 	if hasProposed && len(current.reads) == 0 {
@@ -135,13 +141,25 @@ func (l *leader) proposeRound(current *round, revisions sequencer.Range) {
 			read := &current.reads[index]
 			read.index = max(l.unappliedKeys[read.key], l.stepIndex)
 		}
-		l.group.Confirm(func() {
-			current.isConfirmed = true
-			current.reads = l.serveReads(current.reads, current.revision)
-			l.handleProgress()
-		})
+		l.confirmRound(current, revisions)
 	}
 	l.requestRound()
+}
+
+func (l *leader) confirmRound(current *round, revisions sequencer.Range) {
+	finish := func() {
+		current.isConfirmed = true
+		current.reads = l.serveReads(current.reads, current.revision)
+		l.handleProgress()
+	}
+	if l.trust.ConfirmsLeadership(revisions) {
+		finish()
+		return
+	}
+	l.group.Confirm(func() {
+		l.trust.AddMembers(revisions)
+		finish()
+	})
 }
 
 func (l *leader) delayNextRound() {

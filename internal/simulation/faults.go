@@ -44,6 +44,7 @@ var optionalFaults = []fault{
 	{name: "sequencer churn", inject: (*simulation).injectSequencerChurn},
 	{name: "stale sequencer members", inject: (*simulation).injectStaleMembers},
 	{name: "restart after an offer", inject: (*simulation).injectRestartAfterOffer},
+	{name: "deposed leader and restarted members", inject: (*simulation).injectForgottenTerm},
 	{name: "stale routing", inject: (*simulation).injectStaleRouting},
 	{name: "crash in a log write", inject: (*simulation).injectCrashInLogWrite},
 	{name: "power loss with a dead node", inject: (*simulation).injectPowerLossWithDeadNode, isExclusive: true},

@@ -96,6 +96,33 @@ func (s *simulation) injectRestartAfterOffer(task *eventloop.Task) bool {
 	return true
 }
 
+// injectForgottenTerm pauses a leader while its successor writes and all sequencer members restart.
+// The old leader then resumes, and is the first to claim a term of its shard.
+func (s *simulation) injectForgottenTerm(task *eventloop.Task) bool {
+	const writeDuration, restartDuration = time.Second, 1500 * time.Millisecond
+	key, gateways := drawElement(s.random, keys...), s.listMachines(cluster.RoleGateway)
+	state := s.getState()
+	shard := state.FindShard(state.Routing.FindRoute(key).Shard)
+	leader, reader, writer := s.findLeader(shard), gateways[0], gateways[1].process
+	if leader.process == nil || writer == nil {
+		return false
+	}
+	followers, members := excludeMachines(s.listReplicaMachines(shard), leader), s.listReplicaMachines(state.FindShard(wire.CatalogShard))
+	defer s.partitionMachines([]*machine{leader, reader}, followers)()
+	leader.process.runner.Pause(writeDuration + restartDuration)
+	s.sendWrite(writer, wire.Write{Key: key, Mutation: wire.MutationPut, Value: s.createValue(0)}, func(*wire.WriteReply, error) {})
+	task.Sleep(writeDuration)
+	defer s.blockLinks(followers, members)()
+	s.crashMachines(members...)
+	s.restartMachines(members...)
+	task.Sleep(restartDuration)
+	if p := reader.process; p != nil && !s.isStopping {
+		s.sendRead(p, key, func(*wire.ReadReply, error) {})
+	}
+	task.Sleep(200 * time.Millisecond)
+	return true
+}
+
 func (s *simulation) drawRevisionCount() int {
 	return drawElement(s.random, 0, 0, 1, 1+s.random.IntN(1000))
 }

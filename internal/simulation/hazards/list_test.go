@@ -26,6 +26,8 @@ func plantBefore(path, old, statement string) substitution {
 var revealingFaults = map[string]string{
 	"confirmation-ignores-term":         "deposed leader",
 	"no-confirmation":                   "deposed leader",
+	"attestation-ignores-term":          "deposed leader",
+	"attestation-of-restarted-member":   "deposed leader and restarted members",
 	"re-proposed-revision":              "leader transfers",
 	"member-starts-from-peers":          "restart after an offer",
 	"epoch-opens-without-stop":          "stale sequencer members",
@@ -44,6 +46,10 @@ var hazards = []hazard{
 		plantTrue("replication/confirmation.go", "len(g.applied.Voters) == 1"),
 		plantTrue("replication/confirmation.go", "g.getPeer(id).confirmedNumber >= oldest.number"),
 	}},
+	{"attestation-ignores-term", []substitution{plantTrue("sequencer/claim.go", "claim.Term == m.terms[claim.Shard]")}},
+	{"attestation-of-restarted-member", []substitution{
+		{"sequencer/claim.go", "member == t.members[index]", "(OLD || (PLANTED && t.members[index] != 0))"},
+	}},
 	{"re-proposed-revision", []substitution{
 		{"shard/session.go", "type attempt struct {", "OLD\nfirstRevision wire.Revision"},
 		{"shard/round.go", "body.Writes[index] = orderedWrite{Revision: revisions.GetRevision(index), Write: *pending.write}", `OLD
@@ -59,7 +65,7 @@ var hazards = []hazard{
 
 	// The sequencer.
 	{"no-write-back", []substitution{
-		plantBefore("sequencer/client.go", "a.chosen = a.findCandidate()", "c.completeAllocation(a, a.findCandidate())\nreturn"),
+		plantBefore("sequencer/client.go", "a.chosen = a.findCandidate()", "c.completeAllocation(a, a.findCandidate(), nil)\nreturn"),
 	}},
 	{"member-starts-from-peers", []substitution{
 		{"catalog/execute.go", "result, err := c.Execute(task, startMember{Epoch: epoch, Member: member})", `OLD
