@@ -60,15 +60,19 @@ func (t *tally) recordReply(index int, counter wire.Revision, isOffer bool) {
 	}
 }
 
-// findCandidate returns the chosen or else the M-th lowest offer, or zero with fewer than M offers.
-func (t *tally) findCandidate() wire.Revision {
-	offerCount, majority := t.offered.countMembers(), getMajority(t.memberCount)
-	if t.chosen != 0 || offerCount < majority {
-		return t.chosen
+func (a *allocation) isBusy() bool { return a.count > 1 }
+
+// findCandidate returns the M-th lowest offer, or zero with fewer than M offers. Unless the store is
+// busy, a chosen offer is final even if a later one would allow a lower choice: the raised counters
+// would make an idle store report more than its last write.
+func (a *allocation) findCandidate() wire.Revision {
+	offerCount, majority := a.offered.countMembers(), getMajority(a.memberCount)
+	if (a.chosen != 0 && !a.isBusy()) || offerCount < majority {
+		return a.chosen
 	}
-	sorted := t.offers
-	slices.Sort(sorted[:t.memberCount]) // Missing offers are zero and come first.
-	return sorted[t.memberCount-offerCount+majority-1]
+	sorted := a.offers
+	slices.Sort(sorted[:a.memberCount]) // Missing offers are zero and come first.
+	return sorted[a.memberCount-offerCount+majority-1]
 }
 
 func (t *tally) findMembersAtOrAbove(revision wire.Revision) (members memberSet) {

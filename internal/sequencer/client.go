@@ -16,6 +16,8 @@ const (
 	// idleHedgeDelay replaces hedgeDelay for a read while no other call waits behind it. A hedged
 	// read can report more than an idle store's last write; see journal/quorum-sequencer.md.
 	idleHedgeDelay = 20 * time.Millisecond
+	// busyHedgeDelay replaces hedgeDelay for several writes, which show that the store is not idle.
+	busyHedgeDelay = time.Millisecond
 	// minPacingDelay is the shortest wait that is worth a timer.
 	minPacingDelay = 500 * time.Microsecond
 	minResendDelay = 10 * time.Millisecond
@@ -251,13 +253,14 @@ func (c *Client) scheduleHedge(a *allocation) {
 	delay := hedgeDelay
 	if a.hasIdleHedgeDelay = a.count == 0 && len(c.waiters) == 0; a.hasIdleHedgeDelay {
 		delay = idleHedgeDelay
+	} else if a.isBusy() {
+		delay = busyHedgeDelay
 	}
 	a.timer.Stop()
 	a.timer = c.loop.RunAfter(delay, func() { c.hedgeAllocation(a) })
 }
 
-// hedgeAllocation stops waiting for offers. The choice is final even if a later offer would allow
-// a lower one: the raised counters would make an idle store report more than its last write.
+// hedgeAllocation stops waiting for offers.
 func (c *Client) hedgeAllocation(a *allocation) {
 	a.chosen = a.findCandidate()
 	for index := range c.members {

@@ -65,6 +65,23 @@ func TestWaitingCallerShortensIdleHedgeDelay(t *testing.T) {
 	require.LessOrEqual(t, latency, hedgeDelay+4*c.MaxLatency)
 }
 
+func TestBusyAllocationCompletesOnLateOfferWithoutWriteBack(t *testing.T) {
+	c := newTestCluster(t, 1, 3)
+	c.startMembers(1, 2, 3)
+	node, writeBackCount := c.startNode(10, 0), 0
+	c.Filter = func(_, _ wire.NodeID, message wire.Message) bool {
+		if request, ok := message.(*allocateRequest); ok && request.Count == 0 {
+			writeBackCount++
+			return false
+		}
+		return true
+	}
+	c.nodes[1].Pause(hedgeDelay - time.Millisecond)
+	last, _ := c.allocateRevisions(node, 2)
+	require.Positive(t, writeBackCount, "the hedge must precede the late offer")
+	require.Equal(t, wire.Revision(17), last, "the median of the offers 16, 17 and 18")
+}
+
 func TestConcurrentCallersShareOneAllocation(t *testing.T) {
 	c := newTestCluster(t, 1, 3)
 	c.startMembers(1, 2, 3)
