@@ -115,23 +115,39 @@ func getGroups(scope dataset.Span) []dataset.Span {
 	return scope.Type.Groups
 }
 
-// planWatches returns this process's watches: up to three for each whole scope, then
-// namespaces until they add two deliveries per write, then single objects.
+// pickWatchedGroup chooses a namespace, and returns its share of all writes. The choice is uniform
+// within a type, or else in proportion to the writes.
+func (r *runner) pickWatchedGroup(random *rand.Rand, isWeighted bool) (group dataset.Span, share float64) {
+	source := &r.readScopes
+	if isWeighted {
+		source = &r.writeScopes
+	}
+	scopeIndex := source.pickIndex(random)
+	scope := r.scopes[scopeIndex]
+	if groups := getGroups(scope); isWeighted && len(groups) > 1 {
+		group = *scope.Type.FindGroup(scope.Start + random.Uint32N(scope.CountSlots()))
+	} else {
+		group = groups[random.IntN(len(groups))]
+	}
+	return group, r.writeScopes.getShare(scopeIndex) * float64(group.CountSlots()) / float64(scope.CountSlots())
+}
+
+// planWatches returns this process's watches: up to three for each whole scope, then namespaces
+// that add two deliveries per write, and single objects. Most namespaces of a large dataset are
+// nearly idle, so busy ones are chosen whenever the deliveries lag behind their proportional part.
 func (r *runner) planWatches() (ranges []keyRange) {
 	const wideWatchesPerScope, namespaceDeliveries = 3, 2.0
 	random, deliveries := rand.New(rand.NewPCG(r.config.Seed, 0)), 0.0
+	wideCount := wideWatchesPerScope * len(r.scopes)
 	for index := range r.config.WatchCount {
 		planned := newPrefixRange(r.scopes[index%len(r.scopes)])
-		if !r.config.FanOut && index >= wideWatchesPerScope*len(r.scopes) {
-			scopeIndex := r.readScopes.pickIndex(random)
-			scope := r.scopes[scopeIndex]
-			groups := getGroups(scope)
-			group := groups[random.IntN(len(groups))]
-			share := r.writeScopes.getShare(scopeIndex) * float64(group.CountSlots()) / float64(scope.CountSlots())
+		if !r.config.FanOut && index >= wideCount {
+			progress := float64(index+1-wideCount) / float64(r.config.WatchCount-wideCount)
+			group, share := r.pickWatchedGroup(random, deliveries < progress*namespaceDeliveries)
 			if deliveries+share <= namespaceDeliveries && share < namespaceDeliveries/20 && random.IntN(4) > 0 {
 				planned, deliveries = newPrefixRange(group), deliveries+share
 			} else {
-				planned = newObjectRange(scope.Type, scope.Start+random.Uint32N(scope.CountSlots()))
+				planned = newObjectRange(group.Type, group.Start+random.Uint32N(group.CountSlots()))
 			}
 		}
 		if index%r.config.ProcessCount == r.config.ProcessIndex {
