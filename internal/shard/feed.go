@@ -14,6 +14,11 @@ const (
 	// maxApplyLag is how long a follower may leave a committed entry unapplied before it ends its
 	// feeds, so that gateways switch to another replica.
 	maxApplyLag = 1500 * time.Millisecond
+	// A replica accepts optional feeds while its feeds carry fewer stored bytes per second than
+	// optionalFeedRate, and ends one per tick above maxOptionalFeedRate. Gateways prefer the leader,
+	// and this spreads the feeds of a heavily watched shard over all its replicas.
+	optionalFeedRate    = 32 << 20
+	maxOptionalFeedRate = 48 << 20
 )
 
 type feedKey struct {
@@ -35,7 +40,11 @@ type feed struct {
 	byteCount           int
 	demand              wire.Revision
 	sendTime, renewTime time.Duration
-	isEnded             bool
+	// isContinuous and isOptional are the fields of wire.Subscribe.
+	isContinuous, isOptional bool
+	// isDemanding is true while the feed is in demandingFeeds.
+	isDemanding bool
+	isEnded     bool
 }
 
 type feedState struct {
@@ -44,9 +53,14 @@ type feedState struct {
 	orderedFeeds []*feed
 	// feedsByScope indexes each feed by the narrowest of key, namespace, type and "" that
 	// contains its span.
-	feedsByScope   map[string][]*feed
-	pendingFeeds   []*feed
+	feedsByScope map[string][]*feed
+	pendingFeeds []*feed
+	// demandingFeeds holds the feeds that have a demand or are continuous.
 	demandingFeeds []*feed
+	// sentBytes counts the stored bytes of events since the last tick. sendRate is their smoothed
+	// rate per second.
+	sentBytes int
+	sendRate  float64
 	// awaitedIndex was known to be committed at awaitedTime.
 	awaitedIndex uint64
 	awaitedTime  time.Duration
@@ -80,19 +94,21 @@ func (r *replica) handleSubscribe(caller eventloop.Caller, request *wire.Subscri
 		if !r.canServeFeed(request.Span) {
 			r.sendFeedEnd(key, wire.StatusNotOwner)
 			return
-		} else if !r.isCurrent() {
+		} else if !r.isCurrent() || (request.IsOptional && r.sendRate >= optionalFeedRate) {
 			r.sendFeedEnd(key, wire.StatusBusy)
 			return
 		}
 		f = r.addFeed(key, request.Span)
+		f.isOptional = request.IsOptional
 		r.sendUpdate(f, r.closed)
 	}
-	f.renewTime = r.loop.GetTime()
-	if request.Demand <= max(f.through, f.demand) {
-		return
+	f.renewTime, f.isContinuous = r.loop.GetTime(), request.IsContinuous
+	hasNewDemand := request.Demand > max(f.through, f.demand)
+	if !f.isDemanding && (hasNewDemand || f.isContinuous) {
+		f.isDemanding, r.demandingFeeds = true, append(r.demandingFeeds, f)
 	}
-	if f.demand == 0 {
-		r.demandingFeeds = append(r.demandingFeeds, f)
+	if !hasNewDemand {
+		return
 	}
 	if f.demand = request.Demand; f.demand > r.closed {
 		r.demandRevision(f.demand)
@@ -124,7 +140,7 @@ func (r *replica) handleUnsubscribe(caller eventloop.Caller, request *wire.Unsub
 
 // removeFeed leaves f in the ordered slices, which drop ended feeds when they are next visited.
 func (r *replica) removeFeed(f *feed) {
-	f.isEnded, f.events, f.demand = true, nil, 0
+	f.isEnded, f.events, f.demand, f.isContinuous = true, nil, 0, false
 	delete(r.feeds, f.feedKey)
 	if remaining := slices.DeleteFunc(r.feedsByScope[f.scope], func(other *feed) bool { return other == f }); len(remaining) > 0 {
 		r.feedsByScope[f.scope] = remaining
@@ -152,6 +168,7 @@ func (r *replica) endFeeds(status wire.Status, isSelected func(*feed) bool) {
 func (r *replica) sendUpdate(f *feed, through wire.Revision) {
 	r.loop.Notify(f.node, &wire.FeedUpdate{Header: r.group.GetHeader(wire.StatusOK), Feed: f.id, After: f.through, Through: through, Events: f.events})
 	clear(f.events)
+	r.sentBytes += f.byteCount
 	f.through, f.events, f.byteCount, f.sendTime = through, f.events[:0], 0, r.loop.GetTime()
 }
 
@@ -211,19 +228,35 @@ func (r *replica) flushFeeds() {
 	}
 	r.pendingFeeds = r.pendingFeeds[:0]
 	r.demandingFeeds = slices.DeleteFunc(r.demandingFeeds, func(f *feed) bool {
-		if f.through < min(f.demand, r.closed) {
+		if f.through < r.closed && (f.isContinuous || f.through < f.demand) {
 			r.sendUpdate(f, r.closed)
 		}
 		if f.demand <= f.through {
 			f.demand = 0
 		}
-		return f.demand == 0
+		f.isDemanding = f.demand > 0 || f.isContinuous
+		return !f.isDemanding
 	})
+}
+
+// limitSendRate ends the newest optional feed if the replica's feeds carry too much.
+func (r *replica) limitSendRate() {
+	r.sendRate, r.sentBytes = (r.sendRate+float64(r.sentBytes)/tickInterval.Seconds())/2, 0
+	if r.sendRate <= maxOptionalFeedRate {
+		return
+	}
+	for _, newest := range slices.Backward(r.orderedFeeds) {
+		if newest.isOptional && !newest.isEnded {
+			r.endFeeds(wire.StatusBusy, func(f *feed) bool { return f == newest })
+			return
+		}
+	}
 }
 
 func (r *replica) maintainFeeds() {
 	now := r.loop.GetTime()
 	r.checkApplyLag(now)
+	r.limitSendRate()
 	isCurrent := r.isCurrent()
 	// Heartbeats are due at the same moments for all feeds, so that they share packets.
 	const period = wire.FeedHeartbeatInterval - tickInterval

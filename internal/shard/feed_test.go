@@ -62,3 +62,30 @@ func TestFollowerThatReceivesNoEntriesEndsItsFeedsUntilItCatchesUp(t *testing.T)
 	c.RunFor(time.Second)
 	require.Equal(t, wire.StatusOK, c.openFeed(lagging, 2))
 }
+
+func TestContinuousFeedFollowsRoundsWithoutEvents(t *testing.T) {
+	c := startCluster(t)
+	require.Equal(t, wire.StatusOK, c.sendSubscribe(c.leader, wire.Subscribe{Feed: 1, IsContinuous: true}))
+	for range 20 {
+		request := c.newPutRequest()
+		request.Key = "/registry/nodes/test"
+		revision := c.callNode(c.leader, request).(*wire.WriteReply).Revision
+		c.RunFor(10 * time.Millisecond)
+		require.GreaterOrEqual(t, c.getLastUpdate().Through, revision)
+	}
+}
+
+func TestBusyReplicaShedsOnlyOptionalFeeds(t *testing.T) {
+	c := startCluster(t)
+	r := c.leader.service.findReplica(testShard)
+	require.Equal(t, wire.StatusOK, c.sendSubscribe(c.leader, wire.Subscribe{Feed: 1, IsOptional: true}))
+	require.Equal(t, wire.StatusOK, c.openFeed(c.leader, 2))
+	r.sentBytes = 100 * maxOptionalFeedRate
+	c.RunFor(3 * tickInterval)
+	require.NotContains(t, r.feeds, feedKey{clientNode, 1})
+	require.Contains(t, r.feeds, feedKey{clientNode, 2})
+	require.Equal(t, wire.StatusBusy, c.sendSubscribe(c.leader, wire.Subscribe{Feed: 3, IsOptional: true}))
+	require.Equal(t, wire.StatusOK, c.openFeed(c.leader, 4))
+	c.RunFor(2 * time.Second)
+	require.Equal(t, wire.StatusOK, c.sendSubscribe(c.leader, wire.Subscribe{Feed: 5, IsOptional: true}))
+}

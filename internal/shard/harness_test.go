@@ -153,10 +153,15 @@ func (c *testCluster) runMoveStep(step wire.MoveStep) *wire.MoveReply {
 // openFeed returns the status of the first update of a new feed of testSpan.
 func (c *testCluster) openFeed(node *testNode, id uint64) wire.Status {
 	c.t.Helper()
-	c.client.Run(func() {
-		c.client.Loop.Notify(node.Loop.ID, &wire.Subscribe{Target: testTarget, Feed: id, Span: testSpan})
-	})
-	c.waitUntil("the feed has an update", func() bool { return len(c.updates) > 0 && c.getLastUpdate().Feed == id })
+	return c.sendSubscribe(node, wire.Subscribe{Feed: id})
+}
+
+// sendSubscribe is openFeed with the feed's ID and options in request.
+func (c *testCluster) sendSubscribe(node *testNode, request wire.Subscribe) wire.Status {
+	c.t.Helper()
+	request.Target, request.Span = testTarget, testSpan
+	c.client.Run(func() { c.client.Loop.Notify(node.Loop.ID, &request) })
+	c.waitUntil("the feed has an update", func() bool { return len(c.updates) > 0 && c.getLastUpdate().Feed == request.Feed })
 	return c.getLastUpdate().Status
 }
 

@@ -44,6 +44,9 @@ func (r *replica) handleChanges(caller eventloop.Caller, request *wire.ChangesRe
 		if r.state.isFenced(request.Span) {
 			through = r.state.Move.Fence
 		}
+		if request.Through > 0 {
+			through = min(through, request.Through)
+		}
 		if !r.state.canReadSpan(request.Span, max(request.After+1, request.Closed)) {
 			return nil
 		}

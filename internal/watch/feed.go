@@ -20,6 +20,9 @@ const (
 	// demandInterval is the shortest time between two demands of a feed. It bounds the rounds that
 	// one busy shard causes on the idle shards of the same watch.
 	demandInterval = 5 * time.Millisecond
+	// continuousDemandCount is the number of demands in a maintenance interval at which a feed asks
+	// for an update after every round instead. That takes about as many messages, and no round trip.
+	continuousDemandCount = 16
 	// replacementDelay is how long a feed may be wider than needed, or duplicate a wider feed.
 	replacementDelay = 10 * time.Second
 )
@@ -49,6 +52,18 @@ type feed struct {
 	isClosed   bool
 	retryDelay time.Duration
 	retryTimer *eventloop.Timer
+
+	// leader is the shard's leader according to the last update.
+	leader           wire.NodeID
+	handover         *handover
+	nextHandoverTime time.Duration
+	// hasRecentEvents and recentDemandCount cover the time since the last checkActivity.
+	hasRecentEvents   bool
+	recentDemandCount int
+	// isContinuous is the value of Subscribe.IsContinuous. Such a feed sends no demand until
+	// demandInterval after lastAdvanceTime, when through last rose without one.
+	isContinuous    bool
+	lastAdvanceTime time.Duration
 
 	// demand is the highest revision that a topic awaits, and sentDemand the highest one sent.
 	// At most one demand is outstanding.
@@ -148,26 +163,36 @@ func (f *feed) subscribe() {
 		f.resubscribeLater()
 		return
 	}
-	h.lastFeedID++
-	f.id = h.lastFeedID
-	h.feedsByID[f.id] = f
+	f.id = h.registerFeed(f)
 	f.lastUpdateTime = h.loop.GetTime()
 	f.sentDemand, f.lastDemandTime = f.demand, f.lastUpdateTime
 	f.sendSubscribe()
 }
 
+// registerFeed returns the ID of a new subscription for f.
+func (h *Hub) registerFeed(f *feed) uint64 {
+	h.lastFeedID++
+	h.feedsByID[h.lastFeedID] = f
+	return h.lastFeedID
+}
+
+func (f *feed) endSubscription(node wire.NodeID, id uint64) {
+	f.hub.loop.Notify(node, &wire.Unsubscribe{Target: wire.Target{Shard: f.route.Shard}, Feed: id})
+	delete(f.hub.feedsByID, id)
+}
+
 func (f *feed) sendSubscribe() {
 	f.lastSubscribeTime = f.hub.loop.GetTime()
 	f.hub.loop.Notify(f.node, &wire.Subscribe{
-		Target: wire.Target{Shard: f.route.Shard}, Feed: f.id, Span: f.route.Span, Demand: f.sentDemand,
+		Target: wire.Target{Shard: f.route.Shard}, Feed: f.id, Span: f.route.Span, Demand: f.sentDemand, IsContinuous: f.isContinuous,
 	})
 }
 
 func (f *feed) unsubscribe() {
 	if f.node != 0 {
-		f.hub.loop.Notify(f.node, &wire.Unsubscribe{Target: wire.Target{Shard: f.route.Shard}, Feed: f.id})
-		delete(f.hub.feedsByID, f.id)
+		f.endSubscription(f.node, f.id)
 	}
+	f.cancelHandover()
 	f.id, f.node, f.isHealthy = 0, 0, false
 	f.retryTimer.Stop()
 	f.demandTimer.Stop()
@@ -196,10 +221,22 @@ func (f *feed) checkSubscription(now time.Duration) {
 	}
 }
 
+// checkActivity adapts the subscription to the events and demands since the last call.
+func (f *feed) checkActivity(now time.Duration) {
+	if isContinuous := f.recentDemandCount >= continuousDemandCount; isContinuous != f.isContinuous {
+		if f.isContinuous = isContinuous; f.node != 0 {
+			f.sendSubscribe()
+		}
+	}
+	f.checkHandover(now, f.hasRecentEvents || f.recentDemandCount > 1)
+	f.hasRecentEvents, f.recentDemandCount = false, 0
+}
+
 // raiseDemand asks the shard to close revision, which the sequencer must already have reached.
 func (f *feed) raiseDemand(revision wire.Revision) {
 	if revision > f.demand {
 		f.demand = revision
+		f.recentDemandCount++
 		f.sendDemand()
 	}
 }
@@ -209,7 +246,7 @@ func (f *feed) sendDemand() {
 		return
 	}
 	now := f.hub.loop.GetTime()
-	if delay := f.lastDemandTime + demandInterval - now; delay > 0 {
+	if delay := max(f.lastDemandTime, f.lastAdvanceTime) + demandInterval - now; delay > 0 {
 		f.demandTimer = f.hub.loop.RunAfter(delay, f.sendDemand)
 		return
 	}
@@ -225,6 +262,10 @@ func (f *feed) handleUpdate(update *wire.FeedUpdate) {
 	}
 	h := f.hub
 	f.isHealthy, f.retryDelay, f.lastUpdateTime = true, 0, h.loop.GetTime()
+	f.leader, f.hasRecentEvents = update.Leader, f.hasRecentEvents || len(update.Events) > 0
+	if f.isContinuous && f.sentDemand <= f.through && update.Through > f.through {
+		f.lastAdvanceTime = f.lastUpdateTime
+	}
 	if update.After > f.through {
 		if f.through > 0 {
 			h.statistics.FeedGaps++
@@ -255,5 +296,6 @@ func (f *feed) handleUpdate(update *wire.FeedUpdate) {
 	}
 	clear(f.waiters)
 	f.waiters = f.waiters[:0]
+	f.tryFinishHandover()
 	f.sendDemand()
 }

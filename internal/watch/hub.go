@@ -48,13 +48,12 @@ type Options struct {
 	// MaxWatches limits the watches of all streams together. One with long keys counts several
 	// times. The default is 100,000.
 	MaxWatches int
-	// BufferBytes bounds the decoded size of buffered events, and separately that of responses
-	// which clients have not read. The default is 256 MiB.
+	// BufferBytes bounds the decoded size of responses that clients have not read. Half of it
+	// bounds each of recent events, unmerged events and history batches. The default is 256 MiB.
 	BufferBytes int64
-	// CatchUpBytesPerSecond is how much faster than its range's write rate one watch may replay
-	// history, after a burst of CatchUpBurstBytes. API servers buffer watch events without bound,
-	// and decode a custom resource at about 10 MiB/s (journal/retention-default.md). The defaults
-	// are 8 MiB/s and 32 MiB.
+	// CatchUpBytesPerSecond is the least by which a replay may exceed its range's write rate, after
+	// a burst of CatchUpBurstBytes; see pace. API servers decode a custom resource at about 10 MiB/s
+	// (journal/retention-default.md). The defaults are 8 MiB/s and 32 MiB.
 	CatchUpBytesPerSecond, CatchUpBurstBytes int64
 	// ProgressInterval is the period of progress responses to idle watches that requested
 	// progress_notify. The default is 5 seconds.
@@ -106,7 +105,7 @@ type Hub struct {
 	topics       []*topic
 	topicsBySpan map[keyspace.Span]*topic
 	feeds        []*feed
-	// feedsByID holds the feeds that have a subscription.
+	// feedsByID holds each feed under the ID of its subscription, and under that of its handover.
 	feedsByID  map[uint64]*feed
 	feedIndex  spanIndex[*feed]
 	lastFeedID uint64
@@ -114,7 +113,9 @@ type Hub struct {
 	changedTopics []*topic
 	scheduleMerge func()
 	catchUp       catchUpScheduler
-	statistics    Statistics
+	// statistics.BufferedBytes covers only the logs of topics, and historyBytes their batches.
+	statistics   Statistics
+	historyBytes int64
 	// watchWeight is the sum of Request.getWeight over all watches.
 	watchWeight int
 	// revisionSamples ascend in both fields.
@@ -132,8 +133,12 @@ func NewHub(loop *eventloop.Loop, view *cluster.View, shards ShardClient, revisi
 	h.catchUp.initialize(h)
 	h.scheduleMerge = loop.NewTrigger(h.mergeChangedTopics)
 	eventloop.Handle(loop, func(caller eventloop.Caller, update *wire.FeedUpdate) {
-		if f := h.feedsByID[update.Feed]; f != nil && f.node == caller.Node {
+		switch f := h.feedsByID[update.Feed]; {
+		case f == nil:
+		case f.id == update.Feed && f.node == caller.Node:
 			f.handleUpdate(update)
+		case f.id != update.Feed && f.handover.node == caller.Node:
+			f.handleHandoverUpdate(update)
 		}
 	})
 	loop.AddDisconnectListener(h.handleDisconnect)
@@ -145,6 +150,7 @@ func NewHub(loop *eventloop.Loop, view *cluster.View, shards ShardClient, revisi
 // GetStatistics returns the current gauges and counters.
 func (h *Hub) GetStatistics() Statistics {
 	statistics := h.statistics
+	statistics.BufferedBytes += h.historyBytes
 	statistics.Feeds, statistics.MaxWatches = len(h.feedsByID), h.options.MaxWatches
 	return statistics
 }
@@ -249,6 +255,7 @@ func (h *Hub) runMaintenance() {
 			replacementCount++
 		default:
 			f.checkSubscription(now)
+			f.checkActivity(now)
 		}
 	}
 	if replacementCount > 0 {

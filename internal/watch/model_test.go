@@ -20,11 +20,13 @@ import (
 const (
 	gatewayNodeID   = 100
 	modelShardCount = 4
+	// leaderNodeOffset is the node of a shard's leader minus the shard's ID.
+	leaderNodeOffset = 10
 )
 
 // model is a hub in front of shards that are reduced to the feed and history protocol. It produces
 // what real shards produce only rarely or slowly, such as shared revisions and thousands of gaps.
-// Shard i runs on node i. The tests in package gateway use real nodes.
+// Shard i has a follower on node i, which SelectReplica returns. The tests in package gateway use real nodes.
 type model struct {
 	*world.World
 	t       testing.TB
@@ -37,11 +39,12 @@ type model struct {
 	events                  []wire.Event
 	revision, knownRevision wire.Revision
 	value                   []byte
+	// readDelay is added to each history read.
+	readDelay time.Duration
 }
 
 type modelShard struct {
 	id     wire.ShardID
-	node   *world.Node
 	closed wire.Revision
 	feeds  []*modelFeed
 	isDown bool
@@ -49,6 +52,7 @@ type modelShard struct {
 
 type modelFeed struct {
 	wire.Subscribe
+	node    *world.Node
 	through wire.Revision
 }
 
@@ -85,28 +89,36 @@ func (m *model) updateState(update func(*cluster.State)) {
 }
 
 func (m *model) startShard(id wire.ShardID) {
-	s := &modelShard{id: id, node: m.StartNode(wire.NodeID(id)), closed: 1}
+	s := &modelShard{id: id, closed: 1}
 	m.shards[id] = s
-	s.node.Run(func() {
-		eventloop.Handle(s.node.Loop, func(_ eventloop.Caller, request *wire.Subscribe) {
+	m.startReplica(s, m.StartNode(wire.NodeID(id)))
+	m.startReplica(s, m.StartNode(wire.NodeID(id)+leaderNodeOffset))
+}
+
+func (m *model) startReplica(s *modelShard, node *world.Node) {
+	node.Run(func() {
+		eventloop.Handle(node.Loop, func(_ eventloop.Caller, request *wire.Subscribe) {
 			if request.Demand > m.revision {
 				m.t.Errorf("demand %d is above the sequencer's revision %d", request.Demand, m.revision)
 			}
 			index := slices.IndexFunc(s.feeds, func(f *modelFeed) bool { return f.Feed == request.Feed })
 			if index < 0 {
-				index, s.feeds = len(s.feeds), append(s.feeds, &modelFeed{*request, s.closed})
+				index, s.feeds = len(s.feeds), append(s.feeds, &modelFeed{*request, node, s.closed})
 			}
+			s.feeds[index].IsContinuous = request.IsContinuous
 			if !s.isDown {
 				s.closed = max(s.closed, request.Demand)
 				m.sendUpdate(s, s.feeds[index], true)
 			}
 		})
-		eventloop.Handle(s.node.Loop, func(_ eventloop.Caller, request *wire.Unsubscribe) {
+		eventloop.Handle(node.Loop, func(_ eventloop.Caller, request *wire.Unsubscribe) {
 			s.feeds = slices.DeleteFunc(s.feeds, func(f *modelFeed) bool { return f.Feed == request.Feed })
 		})
-		s.node.Loop.RunEvery(wire.FeedHeartbeatInterval, func() {
+		node.Loop.RunEvery(wire.FeedHeartbeatInterval, func() {
 			for _, f := range s.feeds {
-				m.sendUpdate(s, f, true)
+				if f.node == node {
+					m.sendUpdate(s, f, true)
+				}
 			}
 		})
 	})
@@ -117,16 +129,16 @@ func (m *model) isOwner(shard wire.ShardID, span keyspace.Span) bool {
 }
 
 func (m *model) sendUpdate(s *modelShard, f *modelFeed, isForced bool) {
-	update := &wire.FeedUpdate{Feed: f.Feed}
+	update := &wire.FeedUpdate{Header: wire.Header{Leader: wire.NodeID(s.id) + leaderNodeOffset}, Feed: f.Feed}
 	if !m.isOwner(s.id, f.Span) {
 		update.Status = wire.StatusNotOwner
-	} else if update.Events = m.selectEvents(f.Span, f.through, s.closed); isForced || len(update.Events) > 0 {
+	} else if update.Events = m.selectEvents(f.Span, f.through, s.closed); isForced || f.IsContinuous || len(update.Events) > 0 {
 		update.After, update.Through, f.through = f.through, s.closed, s.closed
 	} else {
 		return
 	}
 	if !s.isDown {
-		s.node.Loop.Notify(gatewayNodeID, update)
+		f.node.Loop.Notify(gatewayNodeID, update)
 	}
 }
 
@@ -155,11 +167,16 @@ func (m *model) commit(isDelete bool, keys ...string) wire.Revision {
 		}
 		m.events = append(m.events, wire.Event{Current: current})
 	}
+	m.runRound(s)
+	return m.revision
+}
+
+// runRound closes the current revision on s.
+func (m *model) runRound(s *modelShard) {
 	s.closed = m.revision
 	for _, f := range s.feeds {
 		m.sendUpdate(s, f, false)
 	}
-	return m.revision
 }
 
 func (m *model) put(namespace int) wire.Revision {
@@ -174,7 +191,7 @@ func (m *model) moveNamespace(namespace int, shard wire.ShardID, delay time.Dura
 }
 
 func (m *model) ReadChanges(task *eventloop.Task, request wire.ChangesRequest) (*wire.ChangesReply, keyspace.Span) {
-	task.Sleep(m.DrawDuration(time.Millisecond, 3*time.Millisecond))
+	task.Sleep(m.readDelay + m.DrawDuration(time.Millisecond, 3*time.Millisecond))
 	route := m.routing.Partition(request.Span)[0]
 	s := m.shards[route.Shard]
 	if s.isDown {
@@ -182,7 +199,8 @@ func (m *model) ReadChanges(task *eventloop.Task, request wire.ChangesRequest) (
 		return &wire.ChangesReply{Header: wire.Header{Status: wire.StatusUnavailable}}, route.Span
 	}
 	s.closed = max(s.closed, request.Closed)
-	reply := &wire.ChangesReply{Events: m.selectEvents(route.Span, request.After, s.closed), Through: s.closed}
+	through := min(s.closed, request.Through)
+	reply := &wire.ChangesReply{Events: m.selectEvents(route.Span, request.After, through), Through: through}
 	if len(reply.Events) > 0 && reply.Events[0].Current.ModRevision < request.CompactRevision {
 		return &wire.ChangesReply{Header: wire.Header{Status: wire.StatusCompacted}, CompactRevision: request.CompactRevision}, route.Span
 	}

@@ -26,9 +26,13 @@ type topic struct {
 
 	// log.through never decreases, and the sequencer has reached it.
 	log eventLog
-	// trimOffset was log.endOffset at trimTime.
-	trimOffset int64
-	trimTime   time.Duration
+	// receivedBytes is the size of all events from feeds, including those that were never merged.
+	receivedBytes int64
+	// trimOffset and trimReceivedBytes were log.endOffset and receivedBytes at trimTime.
+	trimOffset, trimReceivedBytes int64
+	trimTime                      time.Duration
+	// writeRate is the growth of receivedBytes per second, in the interval that ended at trimTime.
+	writeRate float64
 
 	// unmerged holds events above log.through that some source has not closed yet.
 	unmerged      []sizedEvent
@@ -46,7 +50,7 @@ type topic struct {
 func (h *Hub) openTopic(span keyspace.Span) *topic {
 	t := h.topicsBySpan[span]
 	if t == nil {
-		t = &topic{hub: h, span: span}
+		t = &topic{hub: h, span: span, trimTime: h.loop.GetTime()}
 		h.topicsBySpan[span] = t
 		h.topics = append(h.topics, t)
 		t.attach()
@@ -57,8 +61,7 @@ func (h *Hub) openTopic(span keyspace.Span) *topic {
 func (t *topic) close() {
 	t.detach()
 	t.trimLog(t.log.endOffset)
-	t.cancelTurn()
-	t.dropHistory()
+	t.dropBatches(func(*batch) bool { return true })
 	delete(t.hub.topicsBySpan, t.span)
 }
 
@@ -90,7 +93,7 @@ func (t *topic) visitWatchers(visit func(*watcher)) {
 }
 
 func (t *topic) addUnmerged(event sizedEvent) {
-	if event.revision > t.log.through {
+	if t.receivedBytes += event.size; event.revision > t.log.through {
 		t.unmerged = append(t.unmerged, event)
 		t.unmergedBytes += event.size
 		t.hub.statistics.UnmergedBytes += event.size
@@ -198,14 +201,13 @@ func (t *topic) limitLogSize() {
 	}
 }
 
-// trimBuffers drops the events that have been buffered for logRetention.
+// trimBuffers drops the events that have been buffered for logRetention, and updates writeRate.
 func (t *topic) trimBuffers(now time.Duration) {
 	if now-t.trimTime < logRetention {
 		return
 	}
 	t.trimLog(t.trimOffset)
-	t.trimOffset, t.trimTime = t.log.endOffset, now
-	if t.history.task == nil && now-t.history.lastReadTime >= logRetention {
-		t.dropHistory()
-	}
+	t.writeRate = float64(t.receivedBytes-t.trimReceivedBytes) / (now - t.trimTime).Seconds()
+	t.trimOffset, t.trimReceivedBytes, t.trimTime = t.log.endOffset, t.receivedBytes, now
+	t.trimHistory()
 }

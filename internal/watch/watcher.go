@@ -1,8 +1,6 @@
 package watch
 
 import (
-	"time"
-
 	"github.com/rovana-cloud/kshard/internal/etcdwire"
 	"github.com/rovana-cloud/kshard/internal/eventloop"
 	"github.com/rovana-cloud/kshard/internal/wire"
@@ -16,7 +14,7 @@ const (
 	stateLive watcherState = iota
 	// stateBlocked waits in a queue of the stream for the client to read.
 	stateBlocked
-	// statePaced waits for paceTimer.
+	// statePaced waits for the pace timer.
 	statePaced
 	// stateBehind waits for a batch of stored history.
 	stateBehind
@@ -42,12 +40,8 @@ type watcher struct {
 	// watch even if it is still buffered, so that the outcome does not depend on the gateway.
 	compactRevision wire.Revision
 
-	// historyDebt is the size of the history sent beyond the pace, as of paceTime and of the
-	// topic's log offset paceOffset.
-	historyDebt int64
-	paceOffset  int64
-	paceTime    time.Duration
-	paceTimer   *eventloop.Timer
+	replay replay
+	pace   pace
 
 	// progressTarget, if positive, is the position at which a progress response is due.
 	progressTarget wire.Revision
@@ -92,55 +86,29 @@ func (w *watcher) resume() {
 	for w.position < t.log.through {
 		log, priority := &t.log, priorityLive
 		if w.position < log.after {
-			log, priority = &t.history.batch, priorityHistory
+			priority = priorityHistory
 		}
 		if w.stream.getCapacity(priority) <= 0 {
 			w.state = stateBlocked
 			w.stream.blocked[priority] = append(w.stream.blocked[priority], w)
 			break
 		}
-		if priority == priorityHistory && (w.waitForPace() || w.waitForHistory()) {
-			break
+		if priority == priorityHistory {
+			if w.waitForPace() {
+				break
+			}
+			if log = w.findHistory(); log == nil {
+				break
+			}
 		}
 		if w.sendEvents(log, log.findIndexAfter(w.position), priority); w.state == stateEnded {
 			return
 		}
 	}
 	if w.position >= t.log.through {
-		w.state = stateLive
+		w.state, w.replay = stateLive, replay{}
 	}
 	w.checkProgress()
-}
-
-// waitForPace starts paceTimer and returns true if the watcher is replaying history too fast.
-// New events of the topic repay the debt too, so the watcher gains on any write rate.
-func (w *watcher) waitForPace() bool {
-	loop, options := w.topic.hub.loop, &w.topic.hub.options
-	rate, burst := options.CatchUpBytesPerSecond, options.CatchUpBurstBytes
-	now, offset := loop.GetTime(), w.topic.log.endOffset
-	repaid := (now-w.paceTime).Seconds()*float64(rate) + float64(offset-w.paceOffset)
-	w.historyDebt = int64(max(0, float64(w.historyDebt)-repaid))
-	w.paceTime, w.paceOffset = now, offset
-	if w.historyDebt <= burst {
-		return false
-	}
-	w.state = statePaced
-	delay := time.Duration(float64(w.historyDebt-burst) / float64(rate) * float64(time.Second))
-	// The delay ignores repayment by new events, whose surplus would be lost during a long one.
-	const maxDelay = 20 * time.Millisecond
-	w.paceTimer = loop.RunAfter(min(max(delay, time.Millisecond), maxDelay), w.resume)
-	return true
-}
-
-// waitForHistory requests a batch and returns true if the topic's batch does not follow position.
-func (w *watcher) waitForHistory() bool {
-	t := w.topic
-	if batch := &t.history.batch; batch.after <= w.position && w.position < batch.through {
-		return false
-	}
-	t.history.hasWaiters = true
-	t.scheduleCatchUp()
-	return true
 }
 
 // sendEvents sends at most one response, with the events of log from index start, and advances
@@ -164,7 +132,7 @@ func (w *watcher) sendEvents(log *eventLog, start int, priority priority) {
 	}
 	size := log.getOffset(end) - startOffset
 	if priority == priorityHistory {
-		w.historyDebt += size
+		w.pace.debt += size
 	}
 	events := w.filterEvents(log.events[start:end:end])
 	if len(events) == 0 {
@@ -207,7 +175,7 @@ func (w *watcher) expire(compactRevision wire.Revision) {
 // end removes the watcher from its topic and its stream.
 func (w *watcher) end() {
 	w.state = stateEnded
-	w.paceTimer.Stop()
+	w.pace.timer.Stop()
 	w.progressTimer.Stop()
 	w.leaveProgressRound()
 	t, s := w.topic, w.stream

@@ -97,6 +97,8 @@ type ChangesRequest struct {
 	Target
 	Span  keyspace.Span
 	After Revision
+	// Through, if positive, is the highest revision to return.
+	Through Revision
 	// Closed makes the replica wait until it has closed this revision, which the sequencer must
 	// already have reached. With zero, a lagging replica may reply with Through equal to After.
 	Closed Revision
@@ -111,6 +113,7 @@ func (m *ChangesRequest) Code(c *Codec) {
 	CodeInt(c, &m.Shard)
 	c.CodeSpan(&m.Span)
 	CodeInt(c, &m.After)
+	CodeInt(c, &m.Through)
 	CodeInt(c, &m.Closed)
 	CodeInt(c, &m.CompactRevision)
 	CodeInt(c, &m.MaxBytes)
@@ -124,7 +127,7 @@ type ChangesReply struct {
 	Header
 	Events  []Event
 	Through Revision
-	// HasMore reports whether a limit, rather than the closed revision, determined Through.
+	// HasMore reports whether a limit, rather than the requested or closed revision, determined Through.
 	HasMore bool
 	// CompactRevision accompanies StatusCompacted and is above After+1.
 	CompactRevision Revision
@@ -156,6 +159,11 @@ type Subscribe struct {
 	// Demand requests an update with Through at or above this revision, which the sequencer must
 	// already have reached. The replica remembers the highest demand.
 	Demand Revision
+	// IsContinuous requests an update whenever the replica's closed revision rises.
+	IsContinuous bool
+	// IsOptional, in the message that opens the feed, states that another replica can serve it. A
+	// replica that sends too many events refuses or ends such a feed with StatusBusy.
+	IsOptional bool
 }
 
 // Code implements Coder.
@@ -164,6 +172,8 @@ func (m *Subscribe) Code(c *Codec) {
 	CodeInt(c, &m.Feed)
 	c.CodeSpan(&m.Span)
 	CodeInt(c, &m.Demand)
+	c.CodeBool(&m.IsContinuous)
+	c.CodeBool(&m.IsOptional)
 }
 
 // GetKind implements Message.

@@ -28,6 +28,7 @@ import (
 var (
 	replayEventCounts = flag.String("replay-events", "150000,900000", "ascending lengths of the history that BenchmarkReplay replays")
 	replayWatchCount  = flag.Int("replay-watches", 1, "concurrent watches of BenchmarkReplay")
+	replayWriteRate   = flag.Int("replay-write-rate", 0, "updates per second of the watched type during a replay")
 	isReplayCustom    = flag.Bool("replay-custom", false, "replay a custom resource, which is stored as JSON, instead of pods")
 )
 
@@ -64,21 +65,45 @@ func BenchmarkReplay(b *testing.B) {
 			require.NoError(b, err)
 			values = append(values, string(stored.Kvs[0].Value))
 		}
+		updateObject := func(index int) error {
+			_, err := client.Put(ctx, getKey(index), values[index%objectCount])
+			return err
+		}
 		writtenCount := 0
 		for text := range strings.SplitSeq(*replayEventCounts, ",") {
 			eventCount, err := strconv.Atoi(text)
 			require.NoError(b, err, "-replay-events")
-			runConcurrently(b, eventCount-writtenCount, objectCount, func(index int) error {
-				_, err := client.Put(ctx, getKey(index), values[index%objectCount])
-				return err
-			})
+			runConcurrently(b, eventCount-writtenCount, objectCount, updateObject)
 			writtenCount = eventCount
 			createObject("last-" + text)
 			server.Restart(b)
+			stopUpdates := startUpdates(b, *replayWriteRate, updateObject)
 			fmt.Printf("replay %s, %d watches, %d events of %d B: %s\n", s.name, *replayWatchCount, eventCount, len(values[0]),
 				measureReplay(b, server, objects, metav1.ListOptions{ResourceVersion: startVersion, LabelSelector: "instance=last-" + text}))
+			writtenCount += stopUpdates()
 		}
 		server.Stop(b)
+	}
+}
+
+// startUpdates calls update rate times a second, until stop, which returns the number of calls.
+func startUpdates(b *testing.B, rate int, update func(index int) error) (stop func() int) {
+	ctx, cancel := context.WithCancel(b.Context())
+	var group errgroup.Group
+	count, startTime := 0, time.Now()
+	group.Go(func() error {
+		for ; ctx.Err() == nil; time.Sleep(time.Millisecond) {
+			for ; float64(count) < time.Since(startTime).Seconds()*float64(rate); count++ {
+				index := count
+				group.Go(func() error { return update(index) })
+			}
+		}
+		return nil
+	})
+	return func() int {
+		cancel()
+		require.NoError(b, group.Wait())
+		return count
 	}
 }
 
