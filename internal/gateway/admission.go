@@ -22,6 +22,8 @@ const (
 	classContinuation
 	// classNew starts a list.
 	classNew
+	// classReadAhead is a segment. It has concurrency slots of its own, and never queues.
+	classReadAhead
 	classCount
 )
 
@@ -74,10 +76,19 @@ type admission struct {
 	statistics       Statistics
 }
 
-// slotCounts holds the number of small scans and of full-size scans.
-type slotCounts [2]int
+// slotCounts holds the number of running scans by kind.
+type slotCounts struct{ small, fullSize, readAhead int }
 
-func (c *slotCounts) getCounter(class scanClass) *int { return &c[min(class, classRunning)] }
+func (c *slotCounts) getCounter(class scanClass) *int {
+	switch class {
+	case classSmall:
+		return &c.small
+	case classReadAhead:
+		return &c.readAhead
+	default:
+		return &c.fullSize
+	}
+}
 
 // shardLoad describes the gateway's scans on one shard.
 type shardLoad struct {
@@ -134,7 +145,7 @@ func (a *admission) getReservation(class scanClass) int64 {
 
 // getSharedLimit returns the value of sharedBytes that a scan of class must not exceed.
 func (a *admission) getSharedLimit(class scanClass) int64 {
-	sixteenths := [classCount]int64{classSmall: 8, classRunning: 7, classContinuation: 5, classNew: 4}
+	sixteenths := [classCount]int64{classSmall: 8, classRunning: 7, classContinuation: 5, classNew: 4, classReadAhead: 4}
 	return a.options.ListMemoryBytes / 16 * sixteenths[class]
 }
 
@@ -146,11 +157,19 @@ func (a *admission) getSlotLimit(class scanClass) int {
 }
 
 func (a *admission) hasGatewaySlot(class scanClass) bool {
+	// Many lists at once keep the shards busy without reading ahead.
+	if class == classReadAhead && a.slots.fullSize > a.options.ScanConcurrency/2 {
+		return false
+	}
 	return *a.slots.getCounter(class) < a.getSlotLimit(class)
 }
 
 func (a *admission) hasShardSlot(class scanClass, shard *shardLoad) bool {
-	return *shard.slots.getCounter(class) < max(a.getSlotLimit(class)/2, 1)
+	limit := a.getSlotLimit(class)
+	if class != classReadAhead {
+		limit = max(limit/2, 1)
+	}
+	return *shard.slots.getCounter(class) < limit
 }
 
 func (a *admission) getShardLoad(shard wire.ShardID) *shardLoad {
@@ -237,7 +256,8 @@ func (a *admission) hasMemoryFor(t *ticket) bool {
 }
 
 // reclaimMemory runs periodically while a scan waits for memory. It aborts the lists whose clients
-// do not read, and restarts those whose shard does not answer. It spares memory that no list needs.
+// do not read, restarts those whose shard does not answer, and closes speculative ones. It spares
+// memory that no list needs.
 func (a *admission) reclaimMemory() {
 	now := a.loop.GetTime()
 	var holders []*account
@@ -250,7 +270,10 @@ func (a *admission) reclaimMemory() {
 	for _, c := range holders {
 		c.client.hasShortage = false
 	}
-	for _, c := range slices.DeleteFunc(holders, func(c *account) bool { return !c.isClientStalled(now) && !c.isShardStalled(now) }) {
+	isSpared := func(c *account) bool {
+		return !c.isClientStalled(now) && !c.isShardStalled(now) && !c.list.isSpeculative()
+	}
+	for _, c := range slices.DeleteFunc(holders, isSpared) {
 		if c.isClientStalled(now) {
 			a.statistics.AbortedLists++
 			c.list.abort()

@@ -38,7 +38,8 @@ type Options struct {
 	// ListMemoryBytes bounds the decoded size of all list data in the gateway, including responses
 	// that clients have not read. One response may use half. The default is 1 GiB.
 	ListMemoryBytes int64
-	// ScanConcurrency is the number of full-size scans in flight. The default is 8.
+	// ScanConcurrency is the number of full-size scans in flight, and separately that of segments
+	// which are read ahead. The default is 8.
 	ScanConcurrency int
 	// StallTimeout is how long a client may read nothing of a list while other lists wait for
 	// memory. The default is 5 seconds.
@@ -70,6 +71,7 @@ type Gateway struct {
 	options      Options
 	admission    *admission
 	counts       countCache
+	nextPages    map[ListRequest]*nextPage
 	watches      *watch.Hub
 
 	// startupQueue holds the requests that arrived before the gateway could route them.
@@ -84,7 +86,8 @@ func New(loop *eventloop.Loop, dependencies Dependencies, options Options) *Gate
 	options = options.applyDefaults()
 	g := &Gateway{
 		loop: loop, dependencies: dependencies, options: options, admission: newAdmission(loop, options),
-		watches: watch.NewHub(loop, dependencies.View, dependencies.Shards, dependencies.Revisions, options.Watch),
+		nextPages: map[ListRequest]*nextPage{},
+		watches:   watch.NewHub(loop, dependencies.View, dependencies.Shards, dependencies.Revisions, options.Watch),
 	}
 	dependencies.View.AddListener(func(*cluster.State) { g.drainStartupQueue() })
 	loop.Defer(g.refreshRevision)

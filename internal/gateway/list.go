@@ -61,13 +61,19 @@ type ListSink func(*Chunk, error)
 type List struct {
 	gateway *Gateway
 	request ListRequest
+	// sink is nil while the list is speculative: no client has requested it yet.
 	sink    ListSink
 	task    *eventloop.Task
 	account *account
 	// unreadSizes holds the size of each unacknowledged chunk, oldest first.
 	unreadSizes []int64
 	// resumeTask, if set, wakes a stream that waits for an acknowledgement.
-	resumeTask   func()
+	resumeTask func()
+	// headerRevision is zero until the sequencer has answered, which then calls resumeFlush.
+	headerRevision wire.Revision
+	resumeFlush    func()
+	// pageStreak is the number of consecutive earlier pages that this gateway has served.
+	pageStreak   int
 	expiryCount  int
 	hasSentChunk bool
 	isClosed     bool
@@ -76,10 +82,32 @@ type List struct {
 // StartList starts a list. sink is never called before StartList returns. The caller must Close the
 // list when the last chunk has left the process or the client has gone.
 func (g *Gateway) StartList(request ListRequest, sink ListSink) *List {
+	streak, l := g.takeNextPage(request)
+	if l == nil {
+		l = g.newList(request, sink)
+	} else {
+		l.sink = sink
+		l.fetchHeaderRevision()
+	}
+	l.pageStreak = streak
+	return l
+}
+
+func (g *Gateway) newList(request ListRequest, sink ListSink) *List {
 	l := &List{gateway: g, request: request, sink: sink}
 	l.account = g.admission.openAccount(l)
 	l.task = g.loop.StartTask(l.run)
 	return l
+}
+
+func (l *List) isSpeculative() bool { return l.sink == nil }
+
+func (l *List) fetchHeaderRevision() {
+	l.gateway.dependencies.Revisions.FetchRevision(func(revision wire.Revision) {
+		if l.headerRevision = max(l.headerRevision, revision); l.resumeFlush != nil {
+			l.resumeFlush()
+		}
+	})
 }
 
 // Acknowledge reports that the oldest unacknowledged chunk has left the process. It releases that
@@ -110,8 +138,9 @@ func (l *List) Close() {
 
 func (l *List) fail(err error) {
 	if !l.isClosed {
-		l.Close()
-		l.sink(nil, err)
+		if l.Close(); !l.isSpeculative() {
+			l.sink(nil, err)
+		}
 	}
 }
 
@@ -120,9 +149,12 @@ func (l *List) abort() {
 		ErrUnavailable, l.request.Span, l.gateway.options.StallTimeout))
 }
 
-// restart discards what a list has read and starts it again, unless it has sent a chunk.
+// restart discards what a list has read and starts it again, unless it has sent a chunk. It
+// closes a speculative list.
 func (l *List) restart() {
-	if !l.isClosed && !l.hasSentChunk {
+	if l.isSpeculative() {
+		l.Close()
+	} else if !l.isClosed && !l.hasSentChunk {
 		l.task.Cancel()
 		l.account.releaseBuffered()
 		l.task = l.gateway.loop.StartTask(l.run)

@@ -62,7 +62,7 @@ func TestLaterPagesReuseCounts(t *testing.T) {
 	request := ListRequest{Span: podsSpan, Limit: 100}
 	s.runList(request)
 	// Skipping pages stands for pages that another gateway served.
-	for _, index := range []int{100, 200, 700, 800} {
+	for _, index := range []int{100, 300, 700, 800} {
 		request.Span.Start, request.Revision, s.scanCount = s.keyValues[index-1].Key+"\x00", syntheticRevision, 0
 		require.Equal(t, 100, s.runList(request).keyCount)
 		require.Equal(t, 1, s.scanCount)

@@ -34,9 +34,6 @@ type part struct {
 type listReader struct {
 	*List
 	snapshot wire.Revision
-	// headerRevision is zero until the sequencer has answered, which then calls resumeFlush.
-	headerRevision wire.Revision
-	resumeFlush    func()
 	// parts are the unread, non-empty parts of the span, in key order.
 	parts []part
 	// count is the number of keys in the span, and targetCount the number to return.
@@ -82,13 +79,12 @@ func (r *listReader) read(task *eventloop.Task) error {
 
 func (r *listReader) selectSnapshot(task *eventloop.Task) (err error) {
 	g := r.gateway
-	if r.snapshot = r.request.Revision; r.snapshot > 0 && r.snapshot <= g.GetKnownRevision() && g.IsReady() {
+	if r.snapshot = r.request.Revision; r.isSpeculative() {
+		return r.checkCompaction()
+	}
+	if r.snapshot > 0 && r.snapshot <= g.GetKnownRevision() && g.IsReady() {
 		// The pin is not in the future, so only the header needs the sequencer.
-		g.dependencies.Revisions.FetchRevision(func(revision wire.Revision) {
-			if r.headerRevision = revision; r.resumeFlush != nil {
-				r.resumeFlush()
-			}
-		})
+		r.fetchHeaderRevision()
 		return r.checkCompaction()
 	}
 	if r.headerRevision, err = g.awaitRevision(task); err != nil {
@@ -196,7 +192,7 @@ func (r *listReader) callShard(task *eventloop.Task, ticket *ticket, request wir
 		request.MaxBytes = r.estimateStoredBytes(ticket.reservation)
 	}
 	request.Revision, request.KeysOnly = r.snapshot, r.request.IsKeysOnly
-	request.IsContinuation = ticket.flow.key.class == classRunning || ticket.flow.key.class == classContinuation
+	request.IsContinuation = ticket.flow.key.class != classSmall && ticket.flow.key.class != classNew
 	reply, scanned := r.gateway.dependencies.Shards.Scan(task, request)
 	if err := convertStatus(reply.Status, request.Span.Start); err != nil {
 		return scanResult{}, err
@@ -301,4 +297,7 @@ func (r *listReader) flush(task *eventloop.Task, isLast bool) {
 	}
 	r.keyValues = nil
 	r.sendChunk(task, chunk)
+	if isLast && chunk.HasMore && len(chunk.KeyValues) > 0 {
+		r.expectNextPage(r.snapshot, chunk.KeyValues[len(chunk.KeyValues)-1].Key)
+	}
 }

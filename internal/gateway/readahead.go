@@ -84,12 +84,11 @@ func (r *listReader) refillSegments() {
 func (r *listReader) tryStartSegment(skipCount, limit int64) *segment {
 	g, span := r.gateway, r.parts[0].span
 	shard := g.getState().Routing.FindRoute(span.Start).Shard
-	// classNew has the lowest priority, so a segment overtakes no queued scan.
-	if !r.account.canStartAtOnce(classNew, shard) || g.admission.isUnresponsive(shard) || r.checkCompaction() != nil {
+	if !r.account.canStartAtOnce(classReadAhead, shard) || g.admission.isUnresponsive(shard) || r.checkCompaction() != nil {
 		return nil
 	}
 	s := &segment{request: wire.ScanRequest{Span: span, SkipCount: skipCount, Limit: limit}}
-	s.ticket = r.account.startScan(classRunning, shard, g.admission.getReservation(classRunning))
+	s.ticket = r.account.startScan(classReadAhead, shard, g.admission.getReservation(classReadAhead))
 	s.task = g.loop.StartTask(func(task *eventloop.Task) {
 		s.result, s.err = r.callShard(task, s.ticket, s.request)
 		r.account.addReadAhead(s.result.size)

@@ -19,12 +19,18 @@ var classDelays = [classCount]time.Duration{0, 20 * time.Millisecond, 200 * time
 // maxScanWait is below the client's first timeout, so that a queue holds few abandoned scans.
 const maxScanWait = 800 * time.Millisecond
 
+// minScanBacklog is the number of waiting large scans that counts as a backlog. It exceeds what one
+// list sends to a replica at once.
+const minScanBacklog = 5
+
 // scanQueue bounds the concurrency of scans across all replicas of a node. With the limit on the
 // size of a page, that bounds their memory.
 type scanQueue struct {
 	service   *Service
 	freeSlots int
-	queues    [classCount][]queuedScan
+	// pausedCount is the number of free slots that only classSmall may take.
+	pausedCount int
+	queues      [classCount][]queuedScan
 }
 
 type queuedScan struct {
@@ -50,11 +56,14 @@ func (q *scanQueue) startScans() {
 		q.freeSlots--
 		next.run(startTime-next.arrivalTime < maxScanWait, func() {
 			// While point requests are arriving, a backlog of large scans gets half of each slot.
-			if class != classSmall && q.service.pacer.isBusy() && q.selectClass() != classCount {
-				loop.RunAfter(loop.GetTime()-startTime, q.releaseSlot)
-			} else {
-				loop.Defer(q.releaseSlot)
+			if class != classSmall && q.service.pacer.isBusy() && len(q.queues[classContinuation])+len(q.queues[classFirstPage]) >= minScanBacklog {
+				q.pausedCount++
+				loop.RunAfter(loop.GetTime()-startTime, func() {
+					q.pausedCount--
+					q.startScans()
+				})
 			}
+			loop.Defer(q.releaseSlot)
 		})
 	}
 }
@@ -64,11 +73,11 @@ func (q *scanQueue) releaseSlot() {
 	q.startScans()
 }
 
-// selectClass returns the class whose oldest scan is due first, or classCount if none waits.
+// selectClass returns the class whose oldest scan is due first, or classCount if none may start.
 func (q *scanQueue) selectClass() scanClass {
 	selected, earliest := classCount, time.Duration(0)
 	for class := range classCount {
-		if len(q.queues[class]) == 0 {
+		if len(q.queues[class]) == 0 || (class != classSmall && q.freeSlots <= q.pausedCount) {
 			continue
 		}
 		if dueTime := q.queues[class][0].arrivalTime + classDelays[class]; selected == classCount || dueTime < earliest {

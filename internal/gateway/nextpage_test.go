@@ -1,0 +1,78 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/cluster"
+)
+
+const testPageSize = 800
+
+// getPageRequest returns the request for a pinned page of all pods.
+func (s *syntheticStore) getPageRequest(pageIndex int) ListRequest {
+	request := ListRequest{Span: podsSpan, Limit: testPageSize, Revision: syntheticRevision}
+	if pageIndex > 0 {
+		request.Span.Start = s.keyValues[pageIndex*testPageSize-1].Key + "\x00"
+	}
+	return request
+}
+
+// startSpeculativePage reads the first pages, and returns the request for the one that is read ahead.
+func (s *syntheticStore) startSpeculativePage() ListRequest {
+	for pageIndex := range minPageStreak {
+		require.Zero(s.t, s.gateway.GetStatistics().ListBytes)
+		s.measureList(s.getPageRequest(pageIndex))
+	}
+	s.RunFor(10 * time.Millisecond)
+	require.Positive(s.t, s.gateway.GetStatistics().ListBytes)
+	return s.getPageRequest(minPageStreak)
+}
+
+func TestConsecutivePagesWaitOnlyForTheSequencer(t *testing.T) {
+	s := newSyntheticStore(t, Options{}, newIncompressibleValue())
+	s.startSpeculativePage()
+	for pageIndex := minPageStreak; pageIndex*testPageSize < len(s.keyValues); pageIndex++ {
+		call := s.runList(s.getPageRequest(pageIndex))
+		require.NoError(t, call.err)
+		require.Equal(t, min(testPageSize, len(s.keyValues)-pageIndex*testPageSize), call.keyCount)
+		// The client and the sequencer take 1 ms each.
+		require.Equal(t, 2*time.Millisecond, call.endTime-call.startTime)
+		s.RunFor(10 * time.Millisecond)
+	}
+	s.requireIdle()
+}
+
+func TestUnrequestedPageIsReleased(t *testing.T) {
+	s := newSyntheticStore(t, Options{}, newIncompressibleValue())
+	s.startSpeculativePage()
+	s.RunFor(nextPageTimeout)
+	s.requireIdle()
+	require.Empty(t, s.gateway.nextPages)
+}
+
+func TestSpeculativePageYieldsItsMemory(t *testing.T) {
+	s := newSyntheticStore(t, Options{ListMemoryBytes: 64 << 20}, newIncompressibleValue())
+	request := s.startSpeculativePage()
+	page := s.gateway.nextPages[request]
+	var calls []*listCall
+	for client := range ClientID(20) {
+		calls = append(calls, s.startList(ListRequest{Client: 1 + client, Span: podsSpan, Limit: testPageSize}, 300*time.Millisecond))
+	}
+	s.RunFor(2 * reclaimInterval)
+	require.True(t, page.list.isClosed)
+	call := s.runList(request)
+	require.NoError(t, call.err)
+	require.Equal(t, testPageSize, call.keyCount)
+	s.waitForLists(calls...)
+}
+
+func TestCompactionInvalidatesASpeculativePage(t *testing.T) {
+	s := newSyntheticStore(t, Options{}, newIncompressibleValue())
+	request := s.startSpeculativePage()
+	s.updateState(func(state *cluster.State) { state.CompactRevision = syntheticRevision + 1 })
+	require.ErrorIs(t, s.runList(request).err, ErrCompacted)
+	s.requireIdle()
+}
