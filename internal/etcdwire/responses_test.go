@@ -153,6 +153,16 @@ func TestWatchResponseMatchesGeneratedCode(t *testing.T) {
 			event.PrevKv = nil
 		}
 		requireEncoding(t, expected, &response)
+
+		response.WithPrevious = rapid.Bool().Draw(t, "withPrevious")
+		whole, err := response.AppendTo([]byte{})
+		require.NoError(t, err)
+		for pieces := []byte{}; len(pieces) < len(whole); {
+			end := min(len(pieces)+rapid.IntRange(1, 100).Draw(t, "pieceSize"), len(whole))
+			pieces, err = response.AppendNext(pieces, end-len(pieces))
+			require.NoError(t, err)
+			require.Equal(t, whole[:end], pieces)
+		}
 	})
 }
 

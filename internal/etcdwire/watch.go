@@ -12,7 +12,9 @@ import (
 type Event struct {
 	wire.Event
 
-	once sync.Once
+	// bodySizes are the encoded sizes without and with prev_kv.
+	bodySizes [2]int
+	once      sync.Once
 	// encoded is an mvccpb.Event whose last field is prev_kv, so a prefix serves the watchers
 	// that did not request it.
 	encoded []byte
@@ -20,17 +22,23 @@ type Event struct {
 }
 
 // NewEvent returns a shared event. The values of event stay aliased.
-func NewEvent(event wire.Event) *Event { return &Event{Event: event} }
-
-func (e *Event) getBodySize(withPrevious bool) int {
-	size := GetKeyValueSize(&e.Current)
-	if !e.Current.IsLive() {
+func NewEvent(event wire.Event) *Event {
+	size := GetKeyValueSize(&event.Current)
+	if !event.Current.IsLive() {
 		size += 2
 	}
-	if withPrevious && e.Previous.IsLive() {
-		size += GetKeyValueSize(&e.Previous)
+	e := &Event{Event: event, bodySizes: [2]int{size, size}}
+	if event.Previous.IsLive() {
+		e.bodySizes[1] += GetKeyValueSize(&e.Previous)
 	}
-	return size
+	return e
+}
+
+func (e *Event) getBodySize(withPrevious bool) int {
+	if withPrevious {
+		return e.bodySizes[1]
+	}
+	return e.bodySizes[0]
 }
 
 // GetSize returns the bytes that the event adds to a WatchResponse, without encoding it.
@@ -45,15 +53,12 @@ func (e *Event) encode() {
 	}
 }
 
-func (e *Event) appendTo(buffer []byte, withPrevious bool) ([]byte, error) {
+// getBody returns the encoded mvccpb.Event, which the caller must not change.
+func (e *Event) getBody(withPrevious bool) ([]byte, error) {
 	if e.once.Do(e.encode); e.err != nil {
-		return buffer, e.err
+		return nil, e.err
 	}
-	size := len(e.encoded)
-	if !withPrevious {
-		size = e.getBodySize(false)
-	}
-	return append(appendFieldStart(buffer, 11, size), e.encoded[:size]...), nil
+	return e.encoded[:e.getBodySize(withPrevious)], nil
 }
 
 // WatchResponse is etcd's message of that name.
@@ -67,6 +72,10 @@ type WatchResponse struct {
 	Events          []*Event
 	// WithPrevious includes prev_kv in the events.
 	WithPrevious bool
+
+	// AppendNext has appended partIndex parts and partOffset bytes of the next. Part 0 holds the
+	// fields before the events, and each further part one event.
+	partIndex, partOffset int
 }
 
 // GetSize returns the encoded size, without encoding any event.
@@ -87,17 +96,46 @@ func (r *WatchResponse) GetSize() int {
 	return size
 }
 
-// AppendTo appends the encoding to buffer.
-func (r *WatchResponse) AppendTo(buffer []byte) ([]byte, error) {
+// appendPartStart appends the part with the given index, except for the body of its event, which
+// it returns.
+func (r *WatchResponse) appendPartStart(buffer []byte, partIndex int) (extended, body []byte, err error) {
+	if partIndex > 0 {
+		body, err = r.Events[partIndex-1].getBody(r.WithPrevious)
+		return appendFieldStart(buffer, 11, len(body)), body, err
+	}
 	buffer = appendInt(r.Header.appendTo(buffer), 2, r.WatchID)
 	buffer = appendBool(buffer, 3, r.IsCreated)
 	buffer = appendBool(buffer, 4, r.IsCanceled)
 	buffer = appendInt(buffer, 5, r.CompactRevision)
-	buffer = appendString(buffer, 6, r.CancelReason)
-	for _, event := range r.Events {
-		var err error
-		if buffer, err = event.appendTo(buffer, r.WithPrevious); err != nil {
+	return appendString(buffer, 6, r.CancelReason), nil, nil
+}
+
+// AppendTo appends the encoding to buffer.
+func (r *WatchResponse) AppendTo(buffer []byte) ([]byte, error) {
+	for partIndex := range len(r.Events) + 1 {
+		extended, body, err := r.appendPartStart(buffer, partIndex)
+		if err != nil {
 			return buffer, err
+		}
+		buffer = append(extended, body...)
+	}
+	return buffer, nil
+}
+
+// AppendNext appends the next size bytes of the encoding, or the rest if that is shorter.
+func (r *WatchResponse) AppendNext(buffer []byte, size int) ([]byte, error) {
+	for size > 0 && r.partIndex <= len(r.Events) {
+		var scratch [64]byte
+		start, body, err := r.appendPartStart(scratch[:0], r.partIndex)
+		if err != nil {
+			return buffer, err
+		}
+		partSize := len(start) + len(body)
+		from, to := r.partOffset, min(r.partOffset+size, partSize)
+		buffer = append(buffer, start[min(from, len(start)):min(to, len(start))]...)
+		buffer = append(buffer, body[max(from-len(start), 0):max(to-len(start), 0)]...)
+		if size, r.partOffset = size-(to-from), to; to == partSize {
+			r.partIndex, r.partOffset = r.partIndex+1, 0
 		}
 	}
 	return buffer, nil

@@ -130,9 +130,13 @@ func (s *Stream) appendDataFrame(buffer []byte, item *outputItem, window int) ([
 			return buffer, err
 		}
 		t := s.transfer
-		length = min(window, len(t.buffer)-t.offset)
-		buffer = append(appendFrameHeader(buffer, length, http2.FrameData, 0, s.id), t.buffer[t.offset:t.offset+length]...)
-		if t.offset += length; t.offset == len(t.buffer) && t.unencodedSize == 0 {
+		start := len(buffer)
+		extended, err := t.appendFrame(buffer, item, s.id, window)
+		if err != nil {
+			return buffer, err
+		}
+		buffer, length = extended, len(extended)-start-frameHeaderSize
+		if t.offset == len(t.buffer) && t.unencodedSize == 0 {
 			s.releaseTransfer()
 		}
 	}
@@ -142,11 +146,32 @@ func (s *Stream) appendDataFrame(buffer []byte, item *outputItem, window int) ([
 	return buffer, nil
 }
 
+// appendFrame appends a frame with up to window bytes from t.buffer, and then directly from the
+// item's message if that is splittable.
+func (t *transfer) appendFrame(buffer []byte, item *outputItem, streamID uint32, window int) ([]byte, error) {
+	bufferedSize, directSize := min(window, len(t.buffer)-t.offset), 0
+	message, isSplittable := item.message.(SplittableMessage)
+	if isSplittable {
+		directSize = min(window-bufferedSize, t.unencodedSize)
+	}
+	buffer = appendFrameHeader(buffer, bufferedSize+directSize, http2.FrameData, 0, streamID)
+	buffer = append(buffer, t.buffer[t.offset:t.offset+bufferedSize]...)
+	t.offset, t.unencodedSize = t.offset+bufferedSize, t.unencodedSize-directSize
+	if directSize == 0 {
+		return buffer, nil
+	}
+	extended, err := message.AppendNext(buffer, directSize)
+	if err == nil && len(extended)-len(buffer) != directSize {
+		err = newSizeError(item)
+	}
+	return extended, err
+}
+
 func newSizeError(item *outputItem) error {
 	return fmt.Errorf("the encoding of %T differs from its declared size of %d bytes", item.message, item.size)
 }
 
-// fillTransfer makes sure that s.transfer has unsent bytes.
+// fillTransfer makes sure that s.transfer exists and, unless the message is splittable, has unsent bytes.
 func (s *Stream) fillTransfer(item *outputItem) error {
 	t := s.transfer
 	switch {
@@ -159,6 +184,9 @@ func (s *Stream) fillTransfer(item *outputItem) error {
 	case t.offset == len(t.buffer):
 		t.buffer, t.offset = t.buffer[:0], 0
 	default:
+		return nil
+	}
+	if _, isSplittable := item.message.(SplittableMessage); isSplittable {
 		return nil
 	}
 	start := len(t.buffer)

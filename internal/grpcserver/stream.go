@@ -22,6 +22,14 @@ type ChunkedMessage interface {
 	AppendChunk(buffer []byte, minSize int) ([]byte, error)
 }
 
+// SplittableMessage is a Message whose encoding can stop at any byte. The worker encodes it directly
+// into frames, which saves a copy.
+type SplittableMessage interface {
+	Message
+	// AppendNext appends the next size bytes of the encoding.
+	AppendNext(buffer []byte, size int) ([]byte, error)
+}
+
 // RawMessage is an encoded message.
 type RawMessage []byte
 

@@ -1,0 +1,50 @@
+package grpcserver
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/net/http2"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+// splittablePattern is a patternMessage as a SplittableMessage.
+type splittablePattern struct{ patternMessage }
+
+func (m *splittablePattern) AppendNext(buffer []byte, size int) ([]byte, error) {
+	return m.AppendChunk(buffer, size)
+}
+
+func TestSplittableMessagesArriveWholeOrFail(t *testing.T) {
+	f := startFixture(t, Options{})
+	client := f.newClient(t)
+	for _, invalid := range []patternMessage{{size: 1 << 20, failureOffset: 1 << 19}, {size: 1 << 20, offset: 1}} {
+		clientStream, stream := f.holdCall(f.ctx, t, client)
+		sizes := []int{1, maxFrameSize - messagePrefixSize, maxFrameSize - messagePrefixSize + 1, 1 << 20}
+		for _, size := range sizes {
+			stream.Send(&splittablePattern{patternMessage{size: size}})
+		}
+		stream.Finish(&splittablePattern{invalid}, nil)
+		f.server.Flush()
+		var response []byte
+		for _, size := range sizes {
+			require.NoError(t, clientStream.RecvMsg(&response))
+			assert.True(t, bytes.Equal(newPattern(size), response), "size %d", size)
+		}
+		assert.Equal(t, codes.Internal, status.Code(clientStream.RecvMsg(&response)))
+	}
+}
+
+func TestSplittableMessageObeysAWindowBelowItsPrefix(t *testing.T) {
+	f := startFixture(t, Options{})
+	client := f.newFrameClient(t, http2.Setting{ID: http2.SettingInitialWindowSize, Val: 3})
+	client.startCall(1, "Hold", nil)
+	receiveValue(t, f.heldStreams).Send(&splittablePattern{patternMessage{size: 100}})
+	f.server.Flush()
+	assert.Equal(t, 3, client.countDataUntilPing())
+	require.NoError(t, client.WriteWindowUpdate(1, 1000))
+	assert.Equal(t, messagePrefixSize+100-3, client.countDataUntilPing())
+}
