@@ -42,9 +42,8 @@ type Loop struct {
 	timerSerial         uint64
 	deferred            []func()
 	handlers            [256]func(Caller, wire.Message)
-	calls               map[uint64]*call
-	spareCalls          []*call
-	lastCallID          uint64
+	calls               callTable
+	callTimer           *Timer
 	disconnectListeners []func(wire.NodeID)
 	tasks               map[*Task]struct{}
 }
@@ -53,9 +52,9 @@ type Loop struct {
 func New(id wire.NodeID, driver Driver, random *rand.Rand, logger *slog.Logger) *Loop {
 	return &Loop{
 		Driver: driver, ID: id, Random: random, Logger: logger,
-		calls: map[uint64]*call{}, tasks: map[*Task]struct{}{},
+		tasks: map[*Task]struct{}{},
 		// A random origin keeps replies to an earlier process from matching new calls.
-		lastCallID: random.Uint64() >> 9,
+		calls: callTable{lastSerial: random.Uint64() >> (slotBits + 1)},
 	}
 }
 

@@ -42,6 +42,48 @@ func TestCallEndsExactlyOnce(t *testing.T) {
 	require.Equal(t, map[wire.NodeID][]error{2: {nil}, 3: {eventloop.ErrTimeout}, 4: {eventloop.ErrDisconnected}}, results)
 }
 
+func TestEachCallTimesOutAtItsOwnDeadline(t *testing.T) {
+	const callCount = 500
+	w := world.New(1)
+	defer w.Close()
+	client, timeoutCount := w.StartNode(1), 0
+	w.StartNode(2) // has no handler
+	for range callCount {
+		timeout := w.DrawDuration(0, time.Second)
+		client.Run(func() {
+			deadline := client.Loop.GetTime() + timeout
+			client.Loop.Call(2, &wire.LeaderRequest{}, timeout, func(_ wire.Message, err error) {
+				require.ErrorIs(t, err, eventloop.ErrTimeout)
+				require.GreaterOrEqual(t, client.Loop.GetTime(), deadline)
+				require.LessOrEqual(t, client.Loop.GetTime(), deadline+2*time.Millisecond)
+				timeoutCount++
+			})
+		})
+		w.RunFor(w.DrawDuration(0, 10*time.Millisecond))
+	}
+	w.RunFor(2 * time.Second)
+	require.Equal(t, callCount, timeoutCount)
+}
+
+func TestLateReplyDoesNotAnswerTheNextCall(t *testing.T) {
+	w := world.New(1)
+	defer w.Close()
+	client, server := w.StartNode(1), w.StartNode(2)
+	eventloop.Handle(server.Loop, func(caller eventloop.Caller, request *wire.LeaderRequest) {
+		server.Loop.RunAfter(time.Second, func() {
+			server.Loop.Reply(caller, &wire.Refusal{Header: wire.Header{Term: uint64(request.Shard)}})
+		})
+	})
+	var answer wire.Message
+	client.Run(func() {
+		client.Loop.Call(2, &wire.LeaderRequest{Target: wire.Target{Shard: 1}}, time.Second/2, func(wire.Message, error) {
+			client.Loop.Call(2, &wire.LeaderRequest{Target: wire.Target{Shard: 2}}, time.Minute, func(reply wire.Message, _ error) { answer = reply })
+		})
+	})
+	w.RunFor(time.Minute)
+	require.Equal(t, &wire.Refusal{Header: wire.Header{Term: 2}}, answer)
+}
+
 func TestCancelUnwindsSuspendedTask(t *testing.T) {
 	w := world.New(1)
 	node := w.StartNode(1)

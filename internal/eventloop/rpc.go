@@ -2,7 +2,6 @@ package eventloop
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/wire"
@@ -14,20 +13,13 @@ var (
 	ErrDisconnected = errors.New("connection to the node was lost or refused")
 )
 
+// minExpiryInterval bounds how often a loop scans its calls while many of them time out.
+const minExpiryInterval = time.Millisecond
+
 // Caller identifies the sender of a message, for Reply.
 type Caller struct {
 	Node   wire.NodeID
 	CallID uint64
-}
-
-// maxSpareCallCount bounds the finished calls that a loop keeps for reuse.
-const maxSpareCallCount = 4096
-
-type call struct {
-	id    uint64
-	to    wire.NodeID
-	timer Timer
-	done  func(wire.Message, error)
 }
 
 // Handle makes handler receive every message of type M. Messages without a handler are dropped.
@@ -50,33 +42,37 @@ func (l *Loop) Reply(caller Caller, message wire.Message) {
 
 // Call sends request and later runs done exactly once, with the first reply or an error.
 func (l *Loop) Call(to wire.NodeID, request wire.Message, timeout time.Duration, done func(wire.Message, error)) {
-	l.lastCallID++
-	pending := l.allocateCall()
-	pending.id, pending.to, pending.done = l.lastCallID, to, done
-	l.scheduleTimer(&pending.timer, timeout)
-	l.calls[pending.id] = pending
-	l.Send(to, wire.Envelope{CallID: pending.id, Message: request})
+	deadline := l.GetTime() + timeout
+	id := l.calls.addCall(call{to: to, deadline: deadline, done: done})
+	l.scheduleCallExpiry(deadline)
+	l.Send(to, wire.Envelope{CallID: id, Message: request})
 }
 
-func (l *Loop) allocateCall() *call {
-	if last := len(l.spareCalls) - 1; last >= 0 {
-		spare := l.spareCalls[last]
-		l.spareCalls = l.spareCalls[:last]
-		return spare
+// scheduleCallExpiry makes expireCalls run at deadline or earlier. Nearly all calls end long before
+// their timeout, so they share one timer.
+func (l *Loop) scheduleCallExpiry(deadline time.Duration) {
+	if !l.callTimer.IsPending() || deadline < l.callTimer.deadline {
+		l.callTimer.Stop()
+		l.callTimer = l.RunAfter(deadline-l.GetTime(), l.expireCalls)
 	}
-	created := &call{}
-	created.timer.callback = func() { l.finishCall(created.id, created.to, nil, ErrTimeout) }
-	return created
+}
+
+func (l *Loop) expireCalls() {
+	now := l.GetTime()
+	l.failCalls(ErrTimeout, l.calls.listCalls(func(pending *call) bool { return pending.deadline <= now }))
+	if deadline, hasCall := l.calls.findEarliestDeadline(); hasCall {
+		l.scheduleCallExpiry(max(deadline, now+minExpiryInterval))
+	}
+}
+
+func (l *Loop) failCalls(err error, failed []call) {
+	for _, pending := range failed {
+		l.finishCall(pending.id, pending.to, nil, err)
+	}
 }
 
 func (l *Loop) finishCall(id uint64, from wire.NodeID, reply wire.Message, err error) {
-	if pending := l.calls[id]; pending != nil && pending.to == from {
-		delete(l.calls, id)
-		pending.timer.Stop()
-		done := pending.done
-		if pending.done = nil; len(l.spareCalls) < maxSpareCallCount {
-			l.spareCalls = append(l.spareCalls, pending)
-		}
+	if done := l.calls.removeCall(id, from); done != nil {
 		done(reply, err)
 	}
 }
@@ -99,17 +95,9 @@ func (l *Loop) Deliver(from wire.NodeID, envelope wire.Envelope) {
 // DeliverDisconnect notifies the listeners and fails the pending calls to node. Only a driver
 // calls it.
 func (l *Loop) DeliverDisconnect(node wire.NodeID) {
-	var ids []uint64
-	for id, pending := range l.calls {
-		if pending.to == node {
-			ids = append(ids, id)
-		}
-	}
-	slices.Sort(ids)
+	failed := l.calls.listCalls(func(pending *call) bool { return pending.to == node })
 	for _, listener := range l.disconnectListeners {
 		listener(node)
 	}
-	for _, id := range ids {
-		l.finishCall(id, node, nil, ErrDisconnected)
-	}
+	l.failCalls(ErrDisconnected, failed)
 }
