@@ -89,7 +89,13 @@ func (w *Writer) writeMarks(marks *markTable) {
 	for _, prefix := range slices.Sorted(maps.Keys(marks.updates)) {
 		w.key, w.value = appendMarkKey(w.key[:0], prefix), wire.Append(w.value[:0], marks.updates[prefix])
 		w.setRecord(w.key, w.value)
+		delete(w.store.raisedMarks, prefix)
 	}
+}
+
+func (w *Writer) deleteMark(prefix string) {
+	w.deleteRecord(appendMarkKey(nil, prefix))
+	delete(w.store.raisedMarks, prefix)
 }
 
 // findDiscarded returns a revision at or above every discarded change in scope.
@@ -160,7 +166,6 @@ func (v *view) visitMarks(prefixes keyspace.Span, visit func(*Mark) (bool, error
 
 // importMarks merges the marks that another store exported for span.
 func (w *Writer) importMarks(span keyspace.Span, imported []Mark) error {
-	w.store.raisedMarks = nil
 	marks, err := w.view.openMarks()
 	if err != nil {
 		return err
@@ -218,7 +223,6 @@ func (w *Writer) raiseToFloor(marks *markTable, span keyspace.Span, floor wire.R
 // foldMarks examines the next limit marks, in a cycle, and folds those of namespaces that have
 // been empty for markLifetime into their type's floor.
 func (w *Writer) foldMarks(limit int, elapsed time.Duration) error {
-	w.store.raisedMarks = nil
 	marks, err := w.view.openMarks()
 	if err != nil {
 		return err
@@ -248,7 +252,7 @@ func (w *Writer) foldMarks(limit int, elapsed time.Duration) error {
 		}
 		typeMark, err := marks.updateMark(scope.Type, 0)
 		typeMark.Floor = max(typeMark.Floor, mark.Highest)
-		w.deleteRecord(appendMarkKey(nil, mark.Prefix))
+		w.deleteMark(mark.Prefix)
 		return true, err
 	})
 	w.writeMarks(marks)
@@ -257,10 +261,9 @@ func (w *Writer) foldMarks(limit int, elapsed time.Duration) error {
 
 // clearMarks deletes the marks of the scopes that span contains entirely.
 func (w *Writer) clearMarks(span keyspace.Span) error {
-	w.store.raisedMarks = nil
 	return w.view.visitMarks(span, func(mark *Mark) (bool, error) {
 		if span.ContainsSpan(keyspace.NewPrefixSpan(mark.Prefix)) {
-			w.deleteRecord(appendMarkKey(nil, mark.Prefix))
+			w.deleteMark(mark.Prefix)
 		}
 		return true, nil
 	})

@@ -59,7 +59,7 @@ type Store struct {
 	blocks  blockDirectory
 	segment segment
 	scratch writerScratch
-	// raisedMarks holds the marks that raiseMarks has written. Any other change of a mark resets it.
+	// raisedMarks holds the marks that raiseMarks has written. Any other change of a mark removes it.
 	raisedMarks map[string]Mark
 	// isUncommitted reports that the fields above are ahead of the database.
 	isUncommitted bool

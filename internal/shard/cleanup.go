@@ -13,9 +13,10 @@ const (
 	// A discard step covers minDiscardLimit versions plus twice the writes since the last step,
 	// so discarding outpaces any write rate without bursts that delay writes. Without such writes
 	// it covers maxDiscardLimit.
-	minDiscardLimit = 64
-	maxDiscardLimit = 1024
-	discardInterval = 5 * time.Millisecond
+	minDiscardLimit    = 128
+	maxDiscardLimit    = 1024
+	minDiscardInterval = 2 * time.Millisecond
+	maxDiscardInterval = 15 * time.Millisecond
 )
 
 // backgroundState tracks the leader's expiry and compaction. Each has one step in flight.
@@ -25,6 +26,8 @@ type backgroundState struct {
 	hasMoreExpiries  bool
 	isDiscarding     bool
 	undiscardedCount int
+	// isDiscardQueued is true while the step waits for a round.
+	isDiscardQueued bool
 }
 
 // startExpiry turns overdue keys into deletes that are conditional on their revision.
@@ -61,27 +64,47 @@ func (l *leader) finishExpiry() {
 	}
 }
 
-func (l *leader) startDiscard() {
+// findDiscardRevision returns the compaction revision if a step may discard below it now, or zero.
+func (l *leader) findDiscardRevision() wire.Revision {
 	revision := l.service.view.GetState().CompactRevision
-	if l.isDiscarding || l.state.Move.ID != 0 {
-		return
-	}
-	if revision <= l.state.DiscardedRevision {
+	switch {
+	case l.state.Move.ID != 0 || l.isIngesting():
+	case revision <= l.state.DiscardedRevision:
 		l.undiscardedCount = 0
-		return
-	}
-	// No write below the compaction revision may follow the discard in the log.
-	if revision > l.closed {
+	case revision > l.closed:
+		// No write below the compaction revision may follow the discard in the log.
 		l.demandRound(revision)
+	default:
+		return revision
+	}
+	return 0
+}
+
+// startDiscard asks the next round for a discard step, which then shares its packets and its fsync.
+func (l *leader) startDiscard() {
+	if !l.isDiscarding && l.findDiscardRevision() != 0 {
+		l.isDiscarding, l.isDiscardQueued = true, true
+		l.requestRound()
+	}
+}
+
+func (l *leader) proposeDiscard() {
+	l.isDiscarding, l.isDiscardQueued = false, false
+	step := &discardCommand{CompactRevision: l.findDiscardRevision(), Limit: min(minDiscardLimit+2*l.undiscardedCount, maxDiscardLimit)}
+	if step.CompactRevision == 0 {
 		return
 	}
-	step := &discardCommand{CompactRevision: revision, Limit: min(minDiscardLimit+2*l.undiscardedCount, maxDiscardLimit)}
 	if l.undiscardedCount == 0 && !l.service.pacer.isBusy() {
 		step.Limit = maxDiscardLimit
 	}
+	// Small steps are spaced further apart, because each rewrites the marks of the scopes that it covers.
+	interval := maxDiscardInterval
+	if step.Limit == maxDiscardLimit {
+		interval = minDiscardInterval
+	}
 	l.undiscardedCount = 0
 	l.isDiscarding = l.propose(step, func(*applyResult) {
-		l.loop.RunAfter(discardInterval, func() {
+		l.loop.RunAfter(interval, func() {
 			if l.isDiscarding = false; !l.hasResigned {
 				l.startDiscard()
 			}

@@ -68,10 +68,8 @@ func (l *leader) resign() {
 func (l *leader) tick() {
 	l.expireSessions()
 	l.usage.finishWindow(l.loop.GetTime())
-	if !l.isIngesting() {
-		l.startExpiry()
-		l.startDiscard()
-	}
+	l.startExpiry()
+	l.startDiscard()
 }
 
 func (l *leader) getElapsed() time.Duration { return l.loop.GetTime() + l.elapsedOffset }

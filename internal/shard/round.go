@@ -84,7 +84,8 @@ func (l *leader) canStartRound() bool {
 	if l.hasResigned || l.allocating != nil || l.retryTimer.IsPending() {
 		return false
 	}
-	return !l.hasClaimedTerm || len(l.queued.reads) > 0 || len(l.queued.steps) > 0 || l.demanded > max(l.allocated, l.closed) ||
+	return !l.hasClaimedTerm || len(l.queued.reads) > 0 || len(l.queued.steps) > 0 || l.isDiscardQueued ||
+		l.demanded > max(l.allocated, l.closed) ||
 		(len(l.queued.writes) > 0 && l.unappliedBytes < maxUnappliedBytes)
 }
 
@@ -132,6 +133,10 @@ func (l *leader) proposeRound(current *round, revisions sequencer.Range) {
 	current.writes, current.steps = nil, nil
 	current.revision, current.index = revisions.Last, l.group.GetLastIndex()
 	l.rounds, l.allocating, l.allocated, l.hasClaimedTerm = append(l.rounds, current), nil, revisions.Last, true
+
+	if l.isDiscardQueued {
+		l.proposeDiscard()
+	}
 
 	hasProposed := current.index > lastIndex
 	if hasProposed && len(current.reads) == 0 {
