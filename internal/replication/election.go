@@ -28,6 +28,7 @@ const (
 type electionState struct {
 	leaderContactTime time.Duration
 	electionTimer     *eventloop.Timer
+	silenceTimer      *eventloop.Timer
 	// wasDrained records that a draining host has asked this group to transfer leadership.
 	wasDrained bool
 }
@@ -37,12 +38,25 @@ func (g *Group) tick() {
 		g.raft.Tick()
 		g.repeatConfirmation()
 		g.scheduleReady()
-	} else if g.leader != 0 && g.loop.GetTime()-g.leaderContactTime > leaderTimeout {
-		g.forgetLeader()
-	} else if g.leader == 0 && !g.electionTimer.IsPending() {
+	} else if g.leader != 0 {
+		g.checkLeaderSilence()
+	} else if !g.electionTimer.IsPending() {
 		g.postponeElection()
 	}
 	g.expireTransfers()
+}
+
+// checkLeaderSilence forgets the leader at the timeout itself rather than at the next tick, so that
+// all followers do so together. One that still knows the leader would refuse the first campaign.
+func (g *Group) checkLeaderSilence() {
+	if g.isStopped || g.isRaftLeader || g.leader == 0 {
+		return
+	}
+	if remaining := g.leaderContactTime + leaderTimeout - g.loop.GetTime(); remaining <= 0 {
+		g.forgetLeader()
+	} else if remaining < tickInterval && !g.silenceTimer.IsPending() {
+		g.silenceTimer = g.loop.RunAfter(remaining, g.checkLeaderSilence)
+	}
 }
 
 func (g *Group) handleDisconnect(node wire.NodeID) {

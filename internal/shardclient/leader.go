@@ -11,8 +11,12 @@ import (
 const (
 	// silenceTimeout is how long a leader may leave all requests unanswered before the client asks
 	// the other replicas whether it has been replaced.
-	silenceTimeout   = 100 * time.Millisecond
-	minProbeInterval = 5 * time.Millisecond
+	silenceTimeout = 100 * time.Millisecond
+	// Probes are an eighth of the silence apart, within these bounds. From failoverDuration on they are
+	// silenceTimeout apart.
+	minProbeInterval         = 5 * time.Millisecond
+	maxFailoverProbeInterval = 20 * time.Millisecond
+	failoverDuration         = 800 * time.Millisecond
 	// After maxSilentProbeCount probes at the longest interval, a follower that still hears the
 	// leader is asked to take over. Counting probes rather than time keeps a client that was itself
 	// paused from doing so.
@@ -89,6 +93,9 @@ func (s *shardState) observeResult(node wire.NodeID, message wire.Message, err e
 	case header.Leader != 0 && (header.Term > s.term || header.Term == s.term && s.leader == 0 && header.Leader == node):
 		// Within a known term only the leader's own word counts, since followers learn of its
 		// failure no sooner than this client.
+		if s.leader != 0 && s.leader != header.Leader && s.leader != node && s.isLeaderSilent() {
+			s.client.Suspect(s.leader)
+		}
 		s.leader, s.term, s.silentProbeCount = header.Leader, header.Term, 0
 		s.client.loop.Defer(s.resendOperations)
 		s.client.wakes.Broadcast()
@@ -115,7 +122,9 @@ func (s *shardState) forgetLeader() {
 func (s *shardState) probeReplicas() (interval time.Duration) {
 	loop := s.client.loop
 	now := loop.GetTime()
-	interval = min(max((now-s.contactTime)/8, minProbeInterval), silenceTimeout)
+	if interval = silenceTimeout; now-s.contactTime < failoverDuration {
+		interval = min(max((now-s.contactTime)/8, minProbeInterval), maxFailoverProbeInterval)
+	}
 	shard := s.client.view.GetState().FindShard(s.id)
 	if shard == nil || (s.probeTime != 0 && now-s.probeTime < interval) {
 		return interval
@@ -134,6 +143,10 @@ func (s *shardState) probeNode(node wire.NodeID) {
 	s.client.loop.Call(node, request, replyTimeout, func(message wire.Message, err error) { s.observeResult(node, message, err) })
 }
 
+func (s *shardState) isLeaderSilent() bool {
+	return s.client.loop.GetTime()-s.contactTime >= silenceTimeout
+}
+
 // monitorLeader runs while the shard has operations. It looks for a new leader when the known one
 // is silent, and expires the operations that wait for one or for admission.
 func (s *shardState) monitorLeader() {
@@ -141,7 +154,7 @@ func (s *shardState) monitorLeader() {
 		return
 	}
 	delay := silenceTimeout
-	if s.leader == 0 || s.client.loop.GetTime()-s.contactTime >= silenceTimeout {
+	if s.leader == 0 || s.isLeaderSilent() {
 		delay = s.probeReplicas()
 	}
 	s.monitor = s.client.loop.RunAfter(delay, s.monitorLeader)

@@ -70,12 +70,14 @@ func (c *Client) ReadChanges(task *eventloop.Task, request wire.ChangesRequest) 
 
 // callOwner clips span, a field of request, to its first owner and tries that shard's replicas.
 func (c *Client) callOwner(task *eventloop.Task, request wire.ShardRequest, span *keyspace.Span) wire.ShardReply {
-	requested, deadline := *span, c.loop.GetTime()+RequestTimeout
-	for retryCount, timeoutCount := 0, 0; c.loop.GetTime() < deadline; retryCount++ {
+	requested, startTime := *span, c.loop.GetTime()
+	for retryCount, timeoutCount := 0, 0; c.loop.GetTime()-startTime < RequestTimeout; retryCount++ {
 		if parts := c.view.GetState().Routing.Partition(requested); len(parts) > 0 {
 			shard := c.getShard(parts[0].Shard)
 			*span, request.GetTarget().Shard = parts[0].Span, shard.id
-			if reply := shard.callReplica(task, shard.selectReplica(retryCount == 0), request, timeoutCount); reply == nil {
+			// Followers also refuse requests when their leader is lost, so retries avoid a silent leader at first.
+			node := shard.selectReplica(retryCount == 0 || (shard.isLeaderSilent() && c.loop.GetTime()-startTime < failoverDuration))
+			if reply := shard.callReplica(task, node, request, timeoutCount); reply == nil {
 				timeoutCount++
 			} else if status := reply.GetHeader().Status; status == wire.StatusOK || status == wire.StatusCompacted {
 				return reply
