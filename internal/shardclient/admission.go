@@ -4,10 +4,16 @@ import "time"
 
 // journal/scale-overload.md has the measurements behind these limits.
 const (
-	// maxActiveOperations bounds the operations of one shard that a client sends and retries at once.
-	// Without it, retries grow with the backlog until refusing them takes all of the leader's time,
-	// and the overload outlasts its cause.
-	maxActiveOperations = 1024
+	// A window bounds the operations of one shard that a client sends and retries at once. Without
+	// it, retries grow with the backlog until refusing them takes all of the leader's time, and the
+	// overload outlasts its cause.
+	minWindow = 1024
+	maxWindow = 16 * minWindow
+	// Each operation that succeeds within targetLatency widens the window by one, and each slower one
+	// narrows it. It returns to minWindow if the leader is silent or maxRetryingCount operations are
+	// being retried.
+	targetLatency    = 100 * time.Millisecond
+	maxRetryingCount = minWindow / 4
 	// Once a queued operation has waited for backlogAge, which exceeds a failover, the newest are
 	// admitted first. A shard with little spare capacity would otherwise delay every request by the
 	// whole backlog for a multiple of the outage's duration.
@@ -19,10 +25,26 @@ const (
 
 // start dispatches a new operation, or queues it behind those of its shard.
 func (op *operation) start() {
-	if shard := op.client.findOwner(op.key); shard != nil && (len(shard.waiting) > 0 || shard.operations.Len() >= maxActiveOperations) {
+	if shard := op.client.findOwner(op.key); shard != nil && (len(shard.waiting) > 0 || shard.isWindowFull()) {
 		shard.waiting = append(shard.waiting, op)
 	} else {
 		op.dispatch()
+	}
+}
+
+func (s *shardState) isWindowFull() bool {
+	if s.operations.Len() >= minWindow && (s.leader == 0 || s.isLeaderSilent() || s.retryingCount >= maxRetryingCount) {
+		s.window = minWindow
+	}
+	return s.operations.Len() >= s.window
+}
+
+// adjustWindow accounts for an operation that the leader has just answered.
+func (s *shardState) adjustWindow() {
+	if s.latency <= targetLatency {
+		s.window = min(s.window+1, maxWindow)
+	} else {
+		s.window = max(s.window-1, minWindow)
 	}
 }
 
@@ -34,7 +56,7 @@ func (s *shardState) admitOperations() {
 		case age >= RequestTimeout:
 			s.popOldest().dispatch()
 			continue
-		case s.operations.Len() >= maxActiveOperations:
+		case s.isWindowFull():
 			return
 		case age < backlogAge || s.admissionCount%oldestAdmissionPeriod == 0:
 			op = s.popOldest()

@@ -22,7 +22,7 @@ func newSingleShardView() *cluster.View {
 }
 
 func TestBacklogDoesNotMultiplyRetries(t *testing.T) {
-	const readCount = 10 * maxActiveOperations
+	const readCount = 10 * minWindow
 	for name, finalStatus := range map[string]wire.Status{"recovery": wire.StatusOK, "timeout": wire.StatusUnavailable} {
 		t.Run(name, func(t *testing.T) {
 			w := world.New(1)
@@ -45,7 +45,7 @@ func TestBacklogDoesNotMultiplyRetries(t *testing.T) {
 			w.RunFor(time.Second)
 			requestCount = 0
 			w.RunFor(time.Second)
-			require.InDelta(t, maxActiveOperations*int(time.Second/maxBackoff), requestCount, maxActiveOperations)
+			require.InDelta(t, minWindow*int(time.Second/maxBackoff), requestCount, minWindow)
 
 			if finalStatus == wire.StatusOK {
 				header.Status = wire.StatusOK
@@ -109,7 +109,7 @@ func TestNewOperationsOvertakeTheBacklogOfAnOutage(t *testing.T) {
 	}
 	s.RunFor(time.Second)
 	require.Zero(t, openCount)
-	require.Less(t, maxRecoveredLatency, 2*maxActiveOperations*serviceTime)
+	require.Less(t, maxRecoveredLatency, 2*minWindow*serviceTime)
 	require.Less(t, maxLatency, RequestTimeout+time.Second)
 }
 
@@ -122,11 +122,45 @@ func TestClosedLoopClientsDoNotStarveTheBacklog(t *testing.T) {
 		s.client.Read("key", func(reply *wire.ReadReply) { statusCounts[reply.Status]++; read() })
 	}
 	s.gateway.Run(func() {
-		for range 4 * maxActiveOperations {
+		for range 4 * minWindow {
 			read()
 		}
 	})
 	s.RunFor(RequestTimeout + time.Second)
 	require.Positive(t, statusCounts[wire.StatusOK])
 	require.Zero(t, statusCounts[wire.StatusUnavailable])
+}
+
+func TestWindowWidensOnlyWhileTheShardIsHealthy(t *testing.T) {
+	const latency, readsPerMillisecond = 50 * time.Millisecond, 50
+	w := world.New(1)
+	defer w.Close()
+	leader, header, requestCount := w.StartNode(1).Loop, wire.Header{Leader: 1, Term: 1}, 0
+	eventloop.Handle(leader, func(caller eventloop.Caller, _ *wire.LeaderRequest) {
+		leader.Reply(caller, &wire.Refusal{Header: header})
+	})
+	eventloop.Handle(leader, func(caller eventloop.Caller, _ *wire.ReadRequest) {
+		requestCount++
+		leader.RunAfter(latency, func() { leader.Reply(caller, &wire.ReadReply{Header: header}) })
+	})
+	gateway := w.StartNode(2)
+	var lastLatency time.Duration
+	gateway.Run(func() {
+		client := New(gateway.Loop, newSingleShardView(), nil)
+		gateway.Loop.RunEvery(time.Millisecond, func() {
+			startTime := w.GetTime()
+			for range readsPerMillisecond {
+				client.Read("key", func(*wire.ReadReply) { lastLatency = w.GetTime() - startTime })
+			}
+		})
+	})
+	// The load needs 2,500 active operations.
+	w.RunFor(500 * time.Millisecond)
+	require.Less(t, lastLatency, latency+5*time.Millisecond)
+
+	header.Status = wire.StatusBusy
+	w.RunFor(time.Second)
+	requestCount = 0
+	w.RunFor(500 * time.Millisecond)
+	require.Less(t, requestCount, 3*minWindow*int(500*time.Millisecond/latency), "operations that are admitted to a refusing shard")
 }

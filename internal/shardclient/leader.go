@@ -39,11 +39,14 @@ type shardState struct {
 	monitor    *eventloop.Timer
 	probeTime  time.Duration
 	rotation   int
-	// waiting holds the new operations that exceed maxActiveOperations, oldest first. Unless it is
+	// waiting holds the new operations that exceed window, oldest first. Unless it is
 	// empty, operations is full or triggerAdmission has been called.
 	waiting          []*operation
 	triggerAdmission func()
-	admissionCount   int
+	window           int
+	// retryingCount is the number of elements of operations with isRetrying set.
+	retryingCount  int
+	admissionCount int
 	// silentProbeCount is the number of probes at the longest interval since the leader's last reply.
 	silentProbeCount int
 
@@ -56,7 +59,7 @@ type shardState struct {
 func (c *Client) getShard(id wire.ShardID) *shardState {
 	shard := c.shards[id]
 	if shard == nil {
-		shard = &shardState{client: c, id: id, oldestAttempt: 1, rotation: c.loop.Random.IntN(1 << 16)}
+		shard = &shardState{client: c, id: id, window: minWindow, oldestAttempt: 1, rotation: c.loop.Random.IntN(1 << 16)}
 		shard.triggerAdmission = c.loop.NewTrigger(shard.admitOperations)
 		c.shards[id] = shard
 	}

@@ -27,9 +27,11 @@ type operation struct {
 	// term is the term of the leader that the last call went to.
 	term uint64
 	// callNumber identifies the only call whose result counts. isSent is true until that result.
-	callNumber   int
-	isSent       bool
-	isFinished   bool
+	callNumber int
+	isSent     bool
+	isFinished bool
+	// isRetrying is true from the first failed call to shard on.
+	isRetrying   bool
 	backoff      *eventloop.Timer
 	retryCount   int
 	timeoutCount int
@@ -80,6 +82,10 @@ func (op *operation) setShard(shard *shardState) {
 	if op.shard != nil {
 		op.endAttempt(false)
 		op.shard.operations.Remove(op.element)
+		if op.isRetrying {
+			op.isRetrying = false
+			op.shard.retryingCount--
+		}
 		if len(op.shard.waiting) > 0 {
 			op.shard.triggerAdmission()
 		}
@@ -156,11 +162,16 @@ func (op *operation) handleReply(reply wire.ShardReply) {
 		op.endAttempt(true)
 		op.retryLater()
 	default:
+		op.shard.adjustWindow()
 		op.finish(reply)
 	}
 }
 
 func (op *operation) retryLater() {
+	if op.shard != nil && !op.isRetrying {
+		op.isRetrying = true
+		op.shard.retryingCount++
+	}
 	op.backoff = op.client.loop.RunAfter(getBackoff(op.retryCount), op.dispatch)
 	op.retryCount++
 }
