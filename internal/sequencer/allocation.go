@@ -60,7 +60,7 @@ func (t *tally) recordReply(index int, counter wire.Revision, isOffer bool) {
 	}
 }
 
-func (a *allocation) isBusy() bool { return a.count > 1 }
+func (a *allocation) isBusy() bool { return a.count >= minBusyCount }
 
 // findCandidate returns the M-th lowest offer, or zero with fewer than M offers. Unless the store is
 // busy, a chosen offer is final even if a later one would allow a lower choice: the raised counters

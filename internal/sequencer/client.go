@@ -16,8 +16,9 @@ const (
 	// idleHedgeDelay replaces hedgeDelay for a read while no other call waits behind it. A hedged
 	// read can report more than an idle store's last write; see journal/quorum-sequencer.md.
 	idleHedgeDelay = 20 * time.Millisecond
-	// busyHedgeDelay replaces hedgeDelay for several writes, which show that the store is not idle.
+	// busyHedgeDelay replaces hedgeDelay for minBusyCount writes, which show that the store is not idle.
 	busyHedgeDelay = time.Millisecond
+	minBusyCount   = 4
 	// minPacingDelay is the shortest wait that is worth a timer.
 	minPacingDelay = 500 * time.Microsecond
 	minResendDelay = 10 * time.Millisecond

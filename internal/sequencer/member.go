@@ -103,7 +103,7 @@ func (m *Member) maintainMembership(task *eventloop.Task) {
 			var counter wire.Revision
 			if counter, err = m.catalog.StartMember(task, state.Epoch, identity); err == nil {
 				m.epoch, m.boundDisk, m.index = state.Epoch, identity.Disk, wire.Revision(index)
-				// The catalog gives no two starts the same counter.
+				// The catalog gives no two starts of one member index the same counter.
 				m.counter, m.ceiling, m.incarnation = counter, counter, incarnation(counter+1)
 				m.updateCeiling()
 				m.loop.Logger.Info("sequencer member started", "epoch", m.epoch, "counter", counter)

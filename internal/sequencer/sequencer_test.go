@@ -77,9 +77,9 @@ func TestBusyAllocationCompletesOnLateOfferWithoutWriteBack(t *testing.T) {
 		return true
 	}
 	c.nodes[1].Pause(hedgeDelay - time.Millisecond)
-	last, _ := c.allocateRevisions(node, 2)
+	last, _ := c.allocateRevisions(node, minBusyCount)
 	require.Positive(t, writeBackCount, "the hedge must precede the late offer")
-	require.Equal(t, wire.Revision(17), last, "the median of the offers 16, 17 and 18")
+	require.Equal(t, wire.Revision(33), last, "the median of the offers 32, 33 and 34")
 }
 
 func TestConcurrentCallersShareOneAllocation(t *testing.T) {
