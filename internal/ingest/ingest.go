@@ -11,6 +11,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/catalog"
 	"github.com/rovana-cloud/kshard/internal/cluster"
 	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/gateway"
 	"github.com/rovana-cloud/kshard/internal/keyspace"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
@@ -66,11 +67,24 @@ func (s Server) findHistoryFloor(task *eventloop.Task) (floor wire.Revision, err
 	return floor, err
 }
 
+// moveSpan waits briefly for the move, because that of an empty span ends well before a client's retry.
 func (s Server) moveSpan(task *eventloop.Task, span keyspace.Span, destination wire.ShardID) error {
+	const pollInterval, maxPollCount = 2 * time.Millisecond, 250
 	state, err := s.fetchState(task)
 	if err != nil {
 		return err
 	}
+	for pollCount := 0; ; pollCount++ {
+		if err := s.startMove(task, state, span, destination); !errors.Is(err, gateway.ErrUnavailable) || pollCount == maxPollCount {
+			return err
+		}
+		task.Sleep(pollInterval)
+		state = s.View.GetState()
+	}
+}
+
+// startMove returns nil if destination owns span. Otherwise it starts the next move, if it can.
+func (s Server) startMove(task *eventloop.Task, state *cluster.State, span keyspace.Span, destination wire.ShardID) (err error) {
 	for _, route := range state.Routing.Partition(span) {
 		if route.Shard == destination {
 			continue

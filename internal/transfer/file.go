@@ -16,6 +16,8 @@ import (
 type File struct {
 	Manifest backup.Manifest
 	file     *os.File
+	// positions holds the pages that the last readPages has yielded.
+	positions []backup.Position
 }
 
 // OpenFile opens a backup and reads its manifest.
@@ -44,14 +46,36 @@ func (f *File) newReader() (*backup.Reader, error) {
 func (f *File) readPages() pages {
 	return func(yield func([]wire.KeyValue, error) bool) {
 		reader, err := f.newReader()
-		for err == nil {
+		for f.positions = nil; err == nil; {
 			var page []wire.KeyValue
-			if page, err = reader.ReadObjects(); err == nil && !yield(page, nil) {
+			if page, err = reader.ReadObjects(); err != nil {
+				break
+			}
+			if f.positions = append(f.positions, reader.GetPosition()); !yield(page, nil) {
 				return
 			}
 		}
 		if !errors.Is(err, io.EOF) {
 			yield(nil, fmt.Errorf("%q: %w", f.file.Name(), err))
+		}
+	}
+}
+
+// interleavePages yields the pages of a finished readPages again, in turn from maxCallCount sections
+// of the file. In key order, all concurrent calls would wait for one shard.
+func (f *File) interleavePages() pages {
+	return func(yield func([]wire.KeyValue, error) bool) {
+		sectionLength := (len(f.positions) + maxCallCount - 1) / maxCallCount
+		for first := range sectionLength {
+			for index := first; index < len(f.positions); index += sectionLength {
+				page, err := backup.RereadObjects(f.file, f.positions[index])
+				if err != nil {
+					err = fmt.Errorf("%q: %w", f.file.Name(), err)
+				}
+				if !yield(page, err) || err != nil {
+					return
+				}
+			}
 		}
 	}
 }

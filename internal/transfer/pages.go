@@ -9,7 +9,8 @@ import (
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
-// pages is a snapshot in ascending key order. A page may be empty, and an error is the last element.
+// pages is a snapshot, in ascending key order unless its source says otherwise. A page may be empty,
+// and an error is the last element.
 type pages = iter.Seq2[[]wire.KeyValue, error]
 
 // Totals counts objects and the size of their keys and values.

@@ -42,7 +42,7 @@ func (c *Cluster) Restore(ctx context.Context, file *File, minRevision wire.Revi
 	if err != nil {
 		return result, err
 	}
-	if result.Totals, err = c.storeSnapshot(ctx, id, file.readPages(), reporter); err == nil {
+	if result.Totals, err = c.storeSnapshot(ctx, id, file.interleavePages(), reporter); err == nil {
 		_, err = c.callGateway(ctx, ingest.Request{Operation: ingest.Finish, ID: id, Revision: floor, HistoryFloor: -1})
 	}
 	return result, explainInterruption(err)
