@@ -119,6 +119,9 @@ type Config struct {
 	Log io.Writer
 	// OnStart, if not nil, is called when the load starts, and must not block.
 	OnStart func()
+	// OnLatency, if not nil, is called concurrently for each measured operation that succeeded.
+	// intendedOffset is relative to the start of the measured window. It must not block.
+	OnLatency func(operation string, intendedOffset, latency time.Duration)
 }
 
 // NewConfig returns the reference load with its objects and rates multiplied by scale.

@@ -55,6 +55,7 @@ type statistics struct {
 
 	latencies   [operationLimit]metrics.Histogram
 	errorCounts [operationLimit]atomic.Int64
+	onLatency   func(operation string, intendedOffset, latency time.Duration)
 
 	schedulingLag, restartRecovery, stormRecovery metrics.Histogram
 
@@ -71,7 +72,7 @@ type statistics struct {
 }
 
 func newStatistics(config *Config, data *dataset.Dataset) *statistics {
-	s := &statistics{groupNames: append([]string{"other"}, config.TimelineTypes...), errors: map[string]int64{}}
+	s := &statistics{groupNames: append([]string{"other"}, config.TimelineTypes...), errors: map[string]int64{}, onLatency: config.OnLatency}
 	for _, resource := range data.Types {
 		s.typeGroups = append(s.typeGroups, slices.Index(config.TimelineTypes, resource.Name)+1)
 	}
@@ -106,6 +107,9 @@ func (s *statistics) recordOperation(kind operation, resource *dataset.Type, int
 	case !s.isMeasured(intended):
 	case err == nil:
 		s.latencies[kind].Record(now - intended)
+		if s.onLatency != nil {
+			s.onLatency(operationNames[kind], intended-time.Duration(s.windowStart.Load()), now-intended)
+		}
 	default:
 		s.errorCounts[kind].Add(1)
 	}
