@@ -2,7 +2,8 @@
 // goroutines, and TCP or mutual TLS between nodes.
 //
 // Events are processed in batches. All messages that a batch sends to one peer leave in one
-// non-blocking write at its end, so batching grows with load and adds no delay when idle.
+// non-blocking write at its end, unless they are large, so batching grows with load and adds no
+// delay when idle.
 //
 // At most one goroutine runs the loop at a time. A goroutine that has just read messages or
 // finished background work runs one batch itself if the loop is idle, which saves a wake-up; the

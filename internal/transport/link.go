@@ -13,8 +13,11 @@ const (
 	maxQueueSize = 64 << 20
 	// maxRetainedBufferSize bounds the encoding buffer that a link keeps between batches.
 	maxRetainedBufferSize = 512 << 10
-	minDialBackoff        = 10 * time.Millisecond
-	maxDialBackoff        = 100 * time.Millisecond
+	// earlyFlushSize is the size at which a link does not wait for the end of the batch. The receiver
+	// then works in parallel with the sender, and the buffer stays in the CPU's cache.
+	earlyFlushSize = 128 << 10
+	minDialBackoff = 10 * time.Millisecond
+	maxDialBackoff = 100 * time.Millisecond
 )
 
 // linkID names one of the two streams to a peer. Bulk messages have their own.
@@ -28,9 +31,10 @@ type link struct {
 	id linkID
 	// connections[0] carries the messages. There are two if both nodes dialled at the same time.
 	connections []*connection
-	// frames holds the messages of the current batch. If it is not empty, the link is in dirtyLinks.
+	// frames holds the unsent messages of the current batch. If it is not empty, isDirty is set.
 	frames       []byte
 	messageCount uint64
+	isDirty      bool // the link is in dirtyLinks
 	// envelope is the message being encoded. A local variable would escape to the heap.
 	envelope     wire.Envelope
 	dialBackoff  time.Duration
@@ -72,38 +76,45 @@ func (d *Driver) Send(to wire.NodeID, envelope wire.Envelope) {
 	binary.LittleEndian.PutUint32(frames[start:], uint32(size))
 	l.frames = frames
 	l.messageCount++
-	if start == 0 {
-		d.dirtyLinks = append(d.dirtyLinks, l)
+	if !isBulk && len(frames) >= earlyFlushSize {
+		d.flushLink(l)
+	} else if !l.isDirty {
+		l.isDirty, d.dirtyLinks = true, append(d.dirtyLinks, l)
 	}
 }
 
-// flushLinks hands the messages of the finished batch to their connections.
+// flushLinks hands the remaining messages of the finished batch to their connections.
 func (d *Driver) flushLinks() {
 	for _, l := range d.dirtyLinks {
-		if d.isStopped.Load() {
-			return
-		}
-		d.Statistics.SentMessageCount.Add(l.messageCount)
-		d.Statistics.SentByteCount.Add(uint64(len(l.frames)))
-		isRetained := cap(l.frames) <= maxRetainedBufferSize
-		if l.id.peer == d.options.ID {
-			events, err := decodeFrames(nil, l.id.peer, slices.Clone(l.frames))
-			if err != nil {
-				d.Halt(err)
-			}
-			d.enqueueEvents(0, events...)
-		} else {
-			if len(l.connections) == 0 {
-				l.connections = append(l.connections, d.startDial(l.id, l.nextDialTime-d.GetTime()))
-			}
-			d.Statistics.WriteCount.Add(1)
-			l.connections[0].sendFrames(l.frames, !isRetained)
-		}
-		if l.frames, l.messageCount = l.frames[:0], 0; !isRetained {
-			l.frames = nil
-		}
+		l.isDirty = false
+		d.flushLink(l)
 	}
 	d.dirtyLinks = d.dirtyLinks[:0]
+}
+
+func (d *Driver) flushLink(l *link) {
+	if len(l.frames) == 0 || d.isStopped.Load() {
+		return
+	}
+	d.Statistics.SentMessageCount.Add(l.messageCount)
+	d.Statistics.SentByteCount.Add(uint64(len(l.frames)))
+	isRetained := cap(l.frames) <= maxRetainedBufferSize
+	if l.id.peer == d.options.ID {
+		events, err := decodeFrames(nil, l.id.peer, slices.Clone(l.frames))
+		if err != nil {
+			d.Halt(err)
+		}
+		d.enqueueEvents(0, events...)
+	} else {
+		if len(l.connections) == 0 {
+			l.connections = append(l.connections, d.startDial(l.id, l.nextDialTime-d.GetTime()))
+		}
+		d.Statistics.WriteCount.Add(1)
+		l.connections[0].sendFrames(l.frames, !isRetained)
+	}
+	if l.frames, l.messageCount = l.frames[:0], 0; !isRetained {
+		l.frames = nil
+	}
 }
 
 // handleEstablished runs on the loop after a handshake, before the connection's first message.
