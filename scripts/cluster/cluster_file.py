@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Write the cluster file of a multi-machine test. The other scripts read it.
 
-The file is JSON, which `kshard node` reads as YAML. A host that is listed N times runs N processes.
+The file is JSON, which `kshard node` reads as YAML. A host that is listed N times runs N processes,
+except that a storage host's coordinator runs in its first storage process.
 """
 
 import argparse
@@ -12,6 +13,7 @@ from typing import Any, NotRequired, TypedDict
 
 PORTS_PER_NODE = 3
 ZONE_COUNT = 3
+COORDINATOR_ONLY = ["coordinator"]
 
 
 class Node(TypedDict):
@@ -43,6 +45,12 @@ def build_nodes(hosts_by_role: dict[str, list[str]], first_port: int) -> list[No
     zones: dict[str, str] = {}
     for role, hosts in hosts_by_role.items():
         for host in hosts:
+            coordinator = next(
+                (node for node in nodes if (get_host(node), node["roles"]) == (host, COORDINATOR_ONLY)), None
+            )
+            if role == "storage" and coordinator:
+                coordinator["roles"].append(role)
+                continue
             port = first_port + PORTS_PER_NODE * process_counts[host]
             process_counts[host] += 1
             node = Node(

@@ -56,8 +56,16 @@ def print_usage(arguments: argparse.Namespace, start: float, end: float) -> None
 
     usages_by_role: dict[str, list[Sample]] = defaultdict(list)
     with ThreadPoolExecutor(DOWNLOAD_CONCURRENCY) as executor:
-        for roles, usage in zip(roles_by_host.values(), executor.map(download_usage, roles_by_host), strict=True):
-            usages_by_role["+".join(sorted(roles))] += [usage] if usage else []
+        usages_by_host = dict(zip(roles_by_host, executor.map(download_usage, roles_by_host), strict=True))
+    for host, usage in usages_by_host.items():
+        usages_by_role["+".join(sorted(roles_by_host[host]))] += [usage] if usage else []
+    busy, own, generators = (
+        sum(usage.get(f"rate:cores {name}", 0) for usage in usages_by_host.values())
+        for name in ("busy", "kshard", "kshard-bench")
+    )
+    print(f"cores: {own:.1f} in kshard, {busy - generators:.1f} in everything but the generators")
+    stolen = sorted(((usage.get("rate:cores stolen", 0), host) for host, usage in usages_by_host.items()), reverse=True)
+    print("most cores stolen:", ", ".join(f"{host} {cores:.1f}" for cores, host in stolen[:5]))
     for role, usages in usages_by_role.items():
         print(f"{role}, {len(usages)} machines: sum, median, maximum")
         for key in sorted({key for usage in usages for key, value in usage.items() if value}):

@@ -99,8 +99,10 @@ def main() -> None:
     ThreadingHTTPServer.request_queue_size = 256
     server = ThreadingHTTPServer((arguments.host, arguments.port), handler)
     threading.Thread(target=server.serve_forever, daemon=True).start()
-    addresses = [node["metrics_address"] for node in read_nodes(arguments.cluster_file, host=arguments.host)]
     while True:
+        addresses = []
+        with contextlib.suppress(OSError, ValueError):  # The cluster is being replaced.
+            addresses = [node["metrics_address"] for node in read_nodes(arguments.cluster_file, host=arguments.host)]
         sample = {"time": time.time()} | read_machine_counters() | read_process_counters(arguments.programs)
         sample |= read_node_counters(addresses)
         sample["gauge:MiB on disk"] = shutil.disk_usage(arguments.data_directory).used / 2**20

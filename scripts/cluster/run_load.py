@@ -15,7 +15,7 @@ from pathlib import Path
 from cluster_file import get_host, read_nodes
 from monitor import DEFAULT_PORT, download_file
 
-START_TIMEOUT_SECONDS = 120
+START_TIMEOUT_SECONDS = 600
 FINISH_TIMEOUT_SECONDS = 600
 
 

@@ -1,0 +1,220 @@
+#!/usr/bin/env python3
+"""Run one step of the full-scale test. Run the same command on every machine at about the same time.
+
+The first gateway's machine prints the result and saves it as NAME.txt in the output directory.
+Arguments after -- go to `kshard-bench run` and override the scenario's.
+"""
+
+import argparse
+import json
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from pathlib import Path
+from typing import Any
+
+from cluster_file import get_host, read_nodes
+from launch import add_node_arguments, list_local_nodes
+from monitor import DEFAULT_PORT, download_file
+
+SCRIPT_DIRECTORY = Path(__file__).parent
+FORMATION_TIMEOUT_SECONDS = 300
+STEP_TIMEOUT_SECONDS = 3600
+PARTS_PER_SHARD = 3
+WARMUP_SECONDS = 10
+# A scenario's event happens this long after the start of the load, warm-up included.
+EVENT_SECONDS = 25
+MOVED_TYPES = ("leases", "events")
+
+REFERENCE_FLAGS = f"--api-servers=80 --keys-only-snapshots --warmup={WARMUP_SECONDS}s --compact-interval=1m"
+SCENARIO_FLAGS = {
+    "peak": "--duration=15m",
+    "restart": f"--duration=45s --restart-at={EVENT_SECONDS}s --restart-downtime=5s",
+    "storm": f"--duration=3m --storm-at={EVENT_SECONDS}s",
+    "list": "--duration=2m --list-type=pods --page-size=5000",
+    "fan-out": "--duration=20s --fan-out --read-rate=0",
+    "move": "--duration=4m",
+    "lose-storage": "--duration=3m",
+    "lose-coordinator": "--duration=45s",
+    "lose-shard": "--duration=75s",
+}
+# Seconds from the kill of a scenario's victims to their restart.
+DOWNTIMES = {"lose-storage": 150, "lose-coordinator": 20, "lose-shard": 12}
+RESTART_INTERVAL_SECONDS = 2
+
+
+class Machine:
+    """This machine's part in a step."""
+
+    def __init__(self, arguments: argparse.Namespace) -> None:
+        self.arguments = arguments
+        self.gateways = read_nodes(arguments.cluster_file, role="gateway")
+        self.gateway_hosts = list(dict.fromkeys(map(get_host, self.gateways)))
+        self.is_first = arguments.host == self.gateway_hosts[0]
+        self.nodes = list_local_nodes(arguments)
+
+    def build_command(self, script: str, *flags: str) -> list[str]:
+        """Return the command line of a sibling script."""
+        arguments = self.arguments
+        paths = [f"--cluster-file={arguments.cluster_file}", f"--output-directory={arguments.output_directory}"]
+        return [sys.executable, str(SCRIPT_DIRECTORY / script), *paths, *flags]
+
+    def run_admin_command(self, *words: str) -> str:
+        """Run a kshard subcommand against the first gateway, and return its output."""
+        command = [self.arguments.kshard, *words, f"--endpoints={self.gateways[0]['client_address']}"]
+        return subprocess.run(command, stdout=subprocess.PIPE, text=True, check=True).stdout
+
+    def get_status(self) -> dict[str, Any]:
+        """Return the output of `kshard status`."""
+        return dict(json.loads(self.run_admin_command("status", "--output=json")))
+
+    def start_generators(self, flags: list[str], bench_arguments: list[str]) -> subprocess.Popen[bytes] | None:
+        """Start run_load.py if this machine has a gateway."""
+        arguments = self.arguments
+        if arguments.host not in self.gateway_hosts:
+            return None
+        flags = [f"--host={arguments.host}", f"--kshard-bench={arguments.kshard_bench}", *flags]
+        size = [f"--scale={arguments.scale}", f"--objects={arguments.objects}"]
+        bench_arguments = [bench_arguments[0], *size, *bench_arguments[1:]]
+        return subprocess.Popen(self.build_command("run_load.py", *flags, "--", *bench_arguments))
+
+    def download_first_file(self, path: str) -> bytes:
+        """Wait for a file of the first gateway's machine."""
+        return download_file(self.gateway_hosts[0], DEFAULT_PORT, path, STEP_TIMEOUT_SECONDS)
+
+    def split_keys(self) -> None:
+        """Wait until the cluster has formed, and divide the keys by expected load."""
+        deadline = time.monotonic() + FORMATION_TIMEOUT_SECONDS
+        while True:
+            try:
+                if (status := self.get_status())["is_ready"]:
+                    break
+            except subprocess.CalledProcessError:
+                pass  # The gateway or the catalog is still starting.
+            if time.monotonic() > deadline:
+                sys.exit(f"the cluster did not form within {FORMATION_TIMEOUT_SECONDS} s")
+            time.sleep(1)
+        part_count = PARTS_PER_SHARD * len(status["shards"])
+        flags = [f"--objects={self.arguments.objects}", f"--parts={part_count}"]
+        keys = subprocess.check_output([self.arguments.kshard_bench, "partition", *flags], text=True).split()
+        self.run_admin_command("split", "/registry", f"--at-key={','.join(keys)}")
+
+    def create_cluster(self) -> int:
+        """Start the nodes and the monitor, split the keys and create the objects."""
+        arguments = self.arguments
+        if not self.nodes:
+            return 0
+        arguments.data_directory.mkdir(parents=True, exist_ok=True)
+        for node in self.nodes:
+            node.start_process()
+        flags = [f"--host={arguments.host}", f"--data-directory={arguments.data_directory}"]
+        # If the monitor of an earlier cluster still holds the port, it takes over and the new one exits.
+        with (arguments.output_directory / "monitor.log").open("ab") as log:
+            subprocess.Popen(self.build_command("monitor.py", *flags), stdout=log, stderr=log, start_new_session=True)
+        if self.is_first:
+            self.split_keys()
+        generators = self.start_generators([f"--name={arguments.name}"], ["load", "--concurrency=768"])
+        return generators.wait() if generators else 0
+
+    def destroy_cluster(self) -> int:
+        """Kill the local nodes, and delete their data."""
+        for node in self.nodes:
+            node.stop_process(signal.SIGKILL)
+            if node.data_directory.exists():
+                shutil.rmtree(node.data_directory)
+        return 0
+
+    def select_victims(self) -> list[int]:
+        """Return the IDs of the nodes that the scenario kills."""
+        status = self.get_status()
+        if self.arguments.step == "lose-coordinator":
+            return [status["catalog"]["leader"]]
+        event_shard = next(item["shards"][-1] for item in status["types"] if item["name"] == "events")
+        shard = next(shard for shard in status["shards"] if shard["id"] == event_shard)
+        return list(shard["replicas"]) if self.arguments.step == "lose-shard" else [shard["leader"]]
+
+    def move_types(self) -> None:
+        """Move MOVED_TYPES to a new shard, and print the time that each takes."""
+        self.run_admin_command("shard", "add")
+        shard = max(shard["id"] for shard in self.get_status()["shards"])
+        for name in MOVED_TYPES:
+            start = time.monotonic()
+            self.run_admin_command("move", name, f"--to={shard}")
+            print(f"moved {name} to shard {shard} in {time.monotonic() - start:.0f} s", flush=True)
+
+    def cause_event(self) -> None:
+        """Carry out this machine's part of the scenario's move or fault."""
+        arguments = self.arguments
+        event_time = float(self.download_first_file(f"{arguments.name}/start")) + EVENT_SECONDS
+        victims_path = f"{arguments.name}/victims.json"
+        if self.is_first and arguments.step in DOWNTIMES:
+            sleep_until(event_time - 3)
+            partial = arguments.output_directory / f"{victims_path}.partial"
+            partial.write_text(json.dumps(self.select_victims()))
+            partial.rename(partial.with_suffix(""))
+        if arguments.step in DOWNTIMES:
+            victim_ids = json.loads(self.download_first_file(victims_path))
+            victims = [node for node in self.nodes if node.id in victim_ids]
+            sleep_until(event_time)
+            for node in victims:
+                node.stop_process(signal.SIGKILL)
+            for node in victims:
+                sleep_until(event_time + DOWNTIMES[arguments.step])
+                node.start_process()
+        elif self.is_first:
+            sleep_until(event_time)
+            self.move_types()
+
+    def run_scenario(self) -> int:
+        """Apply the load with the scenario's event, and return the exit status of the joint check."""
+        arguments = self.arguments
+        bench_arguments = ["run", *REFERENCE_FLAGS.split(), *SCENARIO_FLAGS[arguments.step].split()]
+        if arguments.step == "restart" and arguments.host in self.gateway_hosts:
+            delay = RESTART_INTERVAL_SECONDS * self.gateway_hosts.index(arguments.host)
+            bench_arguments.append(f"--restart-at={EVENT_SECONDS + delay}s")
+        if arguments.step == "list" and not self.is_first:
+            bench_arguments.append("--list-type=")
+        flags = [f"--name={arguments.name}", f"--start-delay={arguments.start_delay}"]
+        generators = self.start_generators(flags, bench_arguments + arguments.bench_arguments)
+        if self.nodes and arguments.step in ("move", *DOWNTIMES):
+            self.cause_event()
+        status = generators.wait() if generators else 0
+        if not self.is_first:
+            return status
+        flags = [f"--kshard-bench={arguments.kshard_bench}", f"--name={arguments.name}"]
+        command = self.build_command("collect.py", *flags, f"--timeline-step={arguments.timeline_step}")
+        result = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, check=False)
+        (arguments.output_directory / f"{arguments.name}.txt").write_text(result.stdout)
+        print(result.stdout, end="")
+        return result.returncode
+
+
+def sleep_until(wall_time: float) -> None:
+    """Return at wall_time, or at once if it has passed."""
+    time.sleep(max(wall_time - time.time(), 0))
+
+
+def main() -> int:
+    """Run the step, and return its exit status."""
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("step", choices=["create", "destroy", *SCENARIO_FLAGS])
+    add_node_arguments(parser)
+    parser.add_argument("--kshard-bench", type=Path, required=True, help="path of the kshard-bench program")
+    parser.add_argument("--name", help="name of the results, which must be new; default: the step")
+    parser.add_argument("--objects", type=int, default=12_000_000, help="must be equal in all steps on one cluster")
+    parser.add_argument("--scale", type=float, default=1, help="multiplies the reference rates")
+    parser.add_argument("--start-delay", type=float, default=30, help="seconds for the initial list of all objects")
+    parser.add_argument("--timeline-step", type=int, default=5, help="seconds in each element of the timelines")
+    parser.add_argument("bench_arguments", nargs="*")
+    arguments = parser.parse_intermixed_args()
+    arguments.name = arguments.name or arguments.step
+    arguments.output_directory.mkdir(parents=True, exist_ok=True)
+    machine = Machine(arguments)
+    steps = {"create": machine.create_cluster, "destroy": machine.destroy_cluster}
+    return steps.get(arguments.step, machine.run_scenario)()
+
+
+if __name__ == "__main__":
+    sys.exit(main())
