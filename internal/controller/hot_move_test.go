@@ -111,3 +111,41 @@ func TestMoveSlowsWritersThatItCannotOutrun(t *testing.T) {
 	c.waitForGoal(c.submitCommand(admin.MethodMove, movePods))
 	c.requireMovedPods(writers)
 }
+
+// startSmallChunkCluster returns a cluster whose pods need about 200 chunks of a move.
+func startSmallChunkCluster(t *testing.T) (*testCluster, *podWriters) {
+	c := newCluster(t, 2, 2)
+	c.options.Settings.ReplicaCount, c.options.Shard.MoveChunkBytes = 1, 1<<10
+	c.startAllNodes()
+	writers := c.startPodWriters(10, 1<<10, 50*time.Millisecond)
+	c.RunFor(time.Second)
+	writers.isStopped = true
+	return c, writers
+}
+
+func TestScanKeepsSeveralExportsInFlight(t *testing.T) {
+	const exportLatency = 50 * time.Millisecond
+	c, writers := startSmallChunkCluster(t)
+	c.delayExports(exportLatency)
+	startTime := c.GetTime()
+	c.waitForGoal(c.submitCommand(admin.MethodMove, movePods))
+	require.Less(t, c.GetTime()-startTime, time.Duration(writers.keyCount)*exportLatency/4)
+	c.requireMovedPods(writers)
+}
+
+func TestScanHasNoGapIfExportsAreLostRepeatedOrReordered(t *testing.T) {
+	c, writers := startSmallChunkCluster(t)
+	c.DuplicationRate, c.MaxDelay = 0.1, 20*time.Millisecond
+	c.GetExtraDelay = func(_, _ wire.NodeID, message wire.Message) time.Duration {
+		if _, isBulk := message.(wire.BulkMessage); isBulk {
+			return c.DrawDuration(0, 20*time.Millisecond)
+		}
+		return 0
+	}
+	c.Filter = func(_, _ wire.NodeID, message wire.Message) bool {
+		_, isBulk := message.(wire.BulkMessage)
+		return !isBulk || c.Random.IntN(20) > 0
+	}
+	c.waitForGoal(c.submitCommand(admin.MethodMove, movePods))
+	c.requireMovedPods(writers)
+}

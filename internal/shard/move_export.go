@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"time"
 
-	"github.com/rovana-cloud/kshard/internal/eventloop"
 	"github.com/rovana-cloud/kshard/internal/keyspace"
 	"github.com/rovana-cloud/kshard/internal/mvcc"
 	"github.com/rovana-cloud/kshard/internal/wire"
@@ -29,6 +29,8 @@ type exportRequest struct {
 	Move      wire.MoveID
 	Progress  copyProgress
 	ScanBytes int
+	// IsContinuation replaces Progress with the end of the last chunk that the leader exported.
+	IsContinuation bool
 }
 
 // Code implements wire.Coder.
@@ -37,6 +39,7 @@ func (m *exportRequest) Code(c *wire.Codec) {
 	wire.CodeInt(c, &m.Move)
 	m.Progress.Code(c)
 	wire.CodeInt(c, &m.ScanBytes)
+	c.CodeBool(&m.IsContinuation)
 }
 
 // GetKind implements wire.Message.
@@ -45,23 +48,28 @@ func (*exportRequest) GetKind() wire.Kind { return 32 }
 // exportReply holds a chunk whose deadlines are remaining TTLs.
 type exportReply struct {
 	wire.Header
-	Chunk    mvcc.Chunk
-	Progress copyProgress
+	Chunk mvcc.Chunk
+	// Start and Progress are the state of the copy before and after Chunk.
+	Start, Progress copyProgress
 	// IsLast reports that the chunk completes the span through the source's last revision.
 	IsLast bool
 	Fence  wire.Revision
 	// ThrottledBytes is the part of the chunk that does not make up for new writes.
 	ThrottledBytes int64
+	// CommitLatency is the source's result of probeCommitLatency during the scan.
+	CommitLatency time.Duration
 }
 
 // Code implements wire.Coder.
 func (m *exportReply) Code(c *wire.Codec) {
 	m.Header.Code(c)
 	m.Chunk.Code(c)
+	m.Start.Code(c)
 	m.Progress.Code(c)
 	c.CodeBool(&m.IsLast)
 	wire.CodeInt(c, &m.Fence)
 	wire.CodeInt(c, &m.ThrottledBytes)
+	wire.CodeInt(c, &m.CommitLatency)
 }
 
 // GetKind implements wire.Message.
@@ -86,11 +94,12 @@ type chunkExport struct {
 	growthBytes int
 }
 
-// handleExport needs no check after its read: once the move ends, nothing uses the reply.
-func (l *leader) handleExport(caller eventloop.Caller, request *exportRequest) {
+// exportChunk passes done a reply with StatusOK, or a refusal's status. It needs no check after its
+// read: once the move ends, nothing uses the reply.
+func (l *leader) exportChunk(request *exportRequest, done func(*exportReply, wire.Status)) {
 	source := l.state
 	if source.Move.ID != request.Move || !source.Move.IsSource || source.LastRevision < request.Progress.getRevision() {
-		l.refuse(caller, wire.StatusNotOwner)
+		done(nil, wire.StatusNotOwner)
 		return
 	}
 	export := newChunkExport(&source, request.Progress)
@@ -98,13 +107,16 @@ func (l *leader) handleExport(caller eventloop.Caller, request *exportRequest) {
 	if l.outgoing.move != request.Move {
 		l.outgoing = outgoingMove{move: request.Move, after: source.LastRevision, caughtUpTime: l.loop.GetTime()}
 	}
+	if request.Progress.Through == 0 {
+		export.CommitLatency = l.probeCommitLatency()
+	}
 	isBuffered := export.readBufferedTail(&l.outgoing)
 	reply := func() {
 		l.outgoing.recordExport(l.loop.GetTime(), export.reached == source.LastRevision, export.maxBytes)
 		export.Header = l.group.GetHeader(wire.StatusOK)
 		export.finishReply()
 		shiftDeadlines(export.Chunk.Versions, -source.Elapsed)
-		l.loop.Reply(caller, &export.exportReply)
+		done(&export.exportReply, wire.StatusOK)
 	}
 	if isBuffered && request.Progress.Through != 0 {
 		reply()
@@ -127,14 +139,14 @@ func (l *leader) handleExport(caller eventloop.Caller, request *exportRequest) {
 		if isValid && !isCompacted {
 			reply()
 		} else {
-			l.refuse(caller, wire.StatusBusy)
+			done(nil, wire.StatusBusy)
 		}
 	})
 }
 
 func newChunkExport(source *state, progress copyProgress) *chunkExport {
 	e := &chunkExport{span: source.Move.Span, lastRevision: source.LastRevision, tailSpan: source.Move.Span, hasTail: true}
-	e.Progress, e.Fence = progress, source.Move.Fence
+	e.Start, e.Progress, e.Fence = progress, progress, source.Move.Fence
 	if progress.Through == 0 {
 		e.tailSpan, e.hasTail = mvcc.GetExportedSpan(e.span, progress.Cursor)
 	}
