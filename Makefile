@@ -7,7 +7,7 @@ GO_ONLY_PACKAGES := ./harness/... ./conformance/... ./e2e/etcdapi/... ./operatio
 # Their results are never cached: go test cannot see that they depend on bin/kshard.
 CLUSTER_TEST := go -C test test -count=1 -p 1 -timeout 30m $(TEST_FLAGS)
 
-.PHONY: build demo test simulate e2e lint tools compare
+.PHONY: build demo test simulate e2e lint tools compare compare-wide bin/compare.test
 
 # Builds bin/kshard and bin/kshard-bench.
 build:
@@ -46,5 +46,26 @@ tools:
 # Measures kshard beside etcd. Needs `make tools`, 16 cores, 64 GiB of memory and 60 GB of disk.
 # The servers run on CPUs 0-7 and the load generator on GENERATOR_CPUS.
 GENERATOR_CPUS ?= 8-15
-compare:
-	taskset -c $(GENERATOR_CPUS) go -C test test ./compare -bench Comparison -benchtime 1x -timeout 0 -args $(COMPARE_FLAGS)
+COMPARE := cd test/compare && taskset -c $(GENERATOR_CPUS) ../../bin/compare.test -test.bench Comparison -test.benchtime 1x
+compare: bin/compare.test
+	$(COMPARE) $(COMPARE_FLAGS)
+
+bin/compare.test:
+	go -C test test -c -o ../$@ ./compare
+
+# Takes the measures beyond the reference mix once, in about 10 minutes. Each part is a target too,
+# such as compare-tails. To enforce the limit of compare-memory, add to COMPARE_FLAGS:
+# -storage-memory-limit 4G -control-group DIRECTORY
+WIDE_PARTS := scenarios tails kubernetes kubernetes-tls tls small large memory
+WIDE_FLAGS_scenarios := -objects 100000 -measures hot-key,churn,expiry,restart,commands
+WIDE_FLAGS_tails := -objects 200000 -measures compaction,leader-kill,snapshot -duration 8s -sustained-seconds 32
+WIDE_FLAGS_kubernetes := -objects 0 -measures kubernetes
+WIDE_FLAGS_kubernetes-tls := $(WIDE_FLAGS_kubernetes) -tls
+WIDE_FLAGS_tls := -objects 50000 -measures latency,reads,writes -tls
+WIDE_FLAGS_small := -objects 50000 -value-size 100 -measures reads,writes
+WIDE_FLAGS_large := -objects 200 -value-size 1048576 -concurrency 8 -measures reads,writes
+WIDE_FLAGS_memory := -systems kshard -objects 1500000 -measures memory -kshard-flags "--shards 1 --memory-limit 3GiB" \
+	-storage-cpus "0 1 2" -server-cpus 3-7
+compare-wide: $(addprefix compare-,$(WIDE_PARTS))
+$(addprefix compare-,$(WIDE_PARTS)): compare-%: bin/compare.test
+	$(COMPARE) -systems etcd,kshard -repeats 1 -warmup 1s -duration 3s -settle-timeout 10s $(WIDE_FLAGS_$*) $(COMPARE_FLAGS)

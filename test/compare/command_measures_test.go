@@ -1,6 +1,7 @@
 package compare
 
 import (
+	"maps"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -24,7 +25,9 @@ func (s *system) measureCommands(b *testing.B) figures {
 			require.NoError(b, err)
 		})
 	}
-	target := harness.StartCluster(b, harness.ClusterOptions{Binary: s.kshardBinary, Launcher: []string{"taskset", "-c", *serverCPUs}})
+	target := harness.StartCluster(b, harness.ClusterOptions{
+		Binary: s.kshardBinary, Launcher: []string{"taskset", "-c", s.cpus}, StorageNodeCount: 4, // One is spare, for the drain.
+	})
 	defer target.Crash(b)
 	targetEndpoints := "--endpoints=" + target.Endpoints[0]
 	if !s.isKshard() {
@@ -33,17 +36,41 @@ func (s *system) measureCommands(b *testing.B) figures {
 		timeCommand("backup", etcdctl, "snapshot", "save", backupPath, "--endpoints", s.endpoints[0])
 		timeCommand("restore", etcdutl, "snapshot", "restore", backupPath, "--data-dir", filepath.Join(directory, "restored"))
 		timeCommand("import", harness.BuildKshard(b), "import", "--source-endpoints", s.endpoints[0], "--quiet-period", "1s", targetEndpoints)
+		learner, err := s.newClient(b, s.endpoints).MemberAddAsLearner(b.Context(), []string{"http://" + harness.FormatLoopbackAddress(harness.ReservePorts(b, 1))})
+		require.NoError(b, err)
+		timeCommand("node remove", etcdctl, "member", "remove", strconv.FormatUint(learner.Member.ID, 16), endpoints)
 		return result
 	}
 	timeCommand("status", s.kshardBinary, "status", endpoints)
 	timeCommand("backup", s.kshardBinary, "backup", backupPath, endpoints)
 	timeCommand("restore", s.kshardBinary, "restore", backupPath, targetEndpoints)
-	// The placement commands run on the restored copy, so that they do not change later measures.
-	timeCommand("balancer off", s.kshardBinary, "balancer", "off", targetEndpoints)
-	timeCommand("shard add", s.kshardBinary, "shard", "add", targetEndpoints)
-	shards := target.GetStatus(b).Shards
-	addedShard := strconv.FormatUint(shards[len(shards)-1].ID, 10)
-	timeCommand("move events", s.kshardBinary, "move", "events", "--to", addedShard, targetEndpoints)
-	timeCommand("split pods", s.kshardBinary, "split", "pods", "--parts", "4", targetEndpoints)
+	timeCommand("certs", s.kshardBinary, "certs", "--cluster-file", filepath.Join(target.Directory, "cluster.yaml"), "--output-dir", filepath.Join(directory, "pki"))
+	maps.Copy(result, measurePlacementCommands(b, target))
+	return result
+}
+
+// measurePlacementCommands runs on the restored copy, so that it does not change later measures.
+func measurePlacementCommands(b *testing.B, cluster *harness.Cluster) figures {
+	result := figures{}
+	timeCommand := func(name string, arguments ...string) {
+		result[name+" s"] = measureSeconds(func() { cluster.RequireSubcommand(b, append(strings.Fields(name), arguments...)...) })
+	}
+	timeCommand("balancer off")
+	timeCommand("settings", "--min-retention", "10m")
+	timeCommand("shard add")
+	status := cluster.GetStatus(b)
+	addedShard := strconv.FormatUint(status.Shards[len(status.Shards)-1].ID, 10)
+	timeCommand("move events", "--to", addedShard)
+	timeCommand("rule pin leases", "--shards", addedShard)
+	timeCommand("rule list")
+	timeCommand("split pods", "--parts", "4")
+	cluster.RequireSubcommand(b, "move", "pods", "--to", addedShard, "--no-wait")
+	timeCommand("cancel", "pods")
+	timeCommand("rule clear", "--all")
+	timeCommand("shard remove", addedShard)
+	nodeID := status.Shards[0].Replicas[0]
+	timeCommand("node drain", strconv.FormatUint(nodeID, 10))
+	cluster.StopNode(b, nodeID)
+	timeCommand("node remove", strconv.FormatUint(nodeID, 10))
 	return result
 }

@@ -48,7 +48,7 @@ func (s *system) startEtcdCluster(b *testing.B) (endpoints []string) {
 			"--quota-backend-bytes", "68719476736", "--snapshot-count", "100000", "--log-level", "error",
 			"--warning-apply-duration", "1m", "--warning-unary-request-duration", "1m",
 		}, listTLSFlags(certificateDirectory, "node-1"), strings.Fields(*etcdFlags))
-		s.addServer(b, *serverCPUs, directory, argv)
+		s.addServer(b, s.cpus, directory, argv).endpoint = endpoints[index]
 	}
 	leader := s.waitForEtcdLeader(b, endpoints)
 	if *etcdLeaderOnly {

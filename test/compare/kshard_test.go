@@ -23,16 +23,18 @@ func (s *system) startKshard(b *testing.B, binary string) {
 	cluster := harness.StartCluster(b, harness.ClusterOptions{
 		Binary: binary, Flags: append([]string{"--min-retention", "0"}, strings.Fields(*kshardFlags)...),
 	})
-	s.endpoints, s.kshardBinary, s.peakRate = cluster.Endpoints, binary, *kshardRate
+	s.cluster, s.endpoints, s.kshardBinary, s.peakRate = cluster, cluster.Endpoints, binary, *kshardRate
 	nodes, storageCPUList := cluster.GetStatus(b).Nodes, strings.Fields(*storageCPUs)
 	cluster.Stop(b)
 	certificateDirectory := s.createCertificates(b, filepath.Join(cluster.Directory, "cluster.yaml"))
 	for _, node := range nodes {
-		cpus := *serverCPUs
-		if slices.Contains(node.Roles, harness.RoleStorage) && len(storageCPUList) > 0 {
-			cpus, storageCPUList = storageCPUList[0], storageCPUList[1:]
+		cpus, argv := s.cpus, slices.Concat(node.Command, listTLSFlags(certificateDirectory, fmt.Sprint("node-", node.ID)))
+		if slices.Contains(node.Roles, harness.RoleStorage) {
+			if argv = s.limitMemory(b, argv); len(storageCPUList) > 0 {
+				cpus, storageCPUList = storageCPUList[0], storageCPUList[1:]
+			}
 		}
-		s.addServer(b, cpus, node.DataDirectory, slices.Concat(node.Command, listTLSFlags(certificateDirectory, fmt.Sprint("node-", node.ID))))
+		s.addServer(b, cpus, node.DataDirectory, argv).nodeID = node.ID
 	}
 	s.waitUntilServing(b)
 }

@@ -2,12 +2,8 @@ package compare
 
 import (
 	"context"
-	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
-	"regexp"
-	"strconv"
 	"testing"
 	"time"
 
@@ -18,26 +14,31 @@ import (
 	"github.com/rovana-cloud/kshard/test/harness"
 )
 
-// measureRestart kills every server, evicts the data from the page cache, times the start, and then
-// applies the fixed rate with no warm-up. Only the generator's list of all keys precedes that load.
+// measureRestart applies the latency rate after a cold start, with no warm-up. Only the generator's
+// list of all keys precedes that load.
 func (s *system) measureRestart(b *testing.B) figures {
+	seconds := s.restartCold(b)
+	config := s.newMixConfig(s.getLatencyRate())
+	config.Warmup = 0
+	result := getTailLatencies("cold ", s.runTrial(b, "cold", config), workload.Read, workload.Write)
+	result["restart s"] = seconds
+	return result
+}
+
+// restartCold kills every server, evicts the data from the page cache, and times the start.
+func (s *system) restartCold(b *testing.B) (seconds float64) {
 	for _, server := range s.servers {
 		server.process.Kill()
 	}
 	for _, server := range s.servers {
 		evictFromPageCache(b, server.dataDirectory)
 	}
-	seconds := measureSeconds(func() {
+	return measureSeconds(func() {
 		for _, server := range s.servers {
 			server.start(b)
 		}
 		s.waitUntilServing(b)
 	})
-	config := s.newMixConfig(*latencyRate)
-	config.Warmup = 0
-	result := getTailLatencies("cold ", s.runTrial(b, "cold", config), workload.Read, workload.Write)
-	result["restart s"] = seconds
-	return result
 }
 
 // waitUntilServing waits until every cluster counts all its keys, which needs every shard.
@@ -60,21 +61,6 @@ func evictFromPageCache(b *testing.B, directory string) {
 		}
 		return err
 	}))
-}
-
-var peakMemoryPattern = regexp.MustCompile(`VmHWM:\s+(\d+) kB`)
-
-// measureMemory reports peak resident sizes since the servers started. They include etcd's mapped file.
-func (s *system) measureMemory(b *testing.B) figures {
-	var largest, total float64
-	for _, pid := range s.listPIDs() {
-		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
-		require.NoError(b, err)
-		kibibytes, err := strconv.ParseFloat(string(peakMemoryPattern.FindSubmatch(status)[1]), 64)
-		require.NoError(b, err)
-		largest, total = max(largest, kibibytes/1024), total+kibibytes/1024
-	}
-	return figures{"peak MiB, largest server": largest, "peak MiB, sum": total}
 }
 
 func measureSeconds(action func()) float64 {

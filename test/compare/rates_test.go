@@ -1,8 +1,10 @@
 package compare
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -15,7 +17,7 @@ import (
 // rateStep is the factor between the rates that the search tries.
 const rateStep = 1.15
 
-var curveFactors = flag.String("curve", "0.25,0.5,0.75,1,1.15,1.3", "rates of the curve measure, as multiples of each system's peak rate")
+var curveRates = flag.String("curve", "20000,40000,60000", "operations/s of the curve measure, which skips those at or above a system's peak")
 
 // searchPeakRate steps from peakRate until the SLO verdict changes, sets peakRate to the highest
 // rate that met the SLO, and returns that trial.
@@ -42,12 +44,23 @@ func (s *system) searchPeakRate(b *testing.B) *workload.Report {
 // getRateKey rounds away the floating-point error of repeated steps.
 func getRateKey(rate float64) string { return fmt.Sprintf("%.4g", rate) }
 
-// printCurve runs the reference mix at multiples of peakRate.
+// getLatencyRate returns the rate at which all systems are compared.
+func (s *system) getLatencyRate() float64 {
+	index := slices.IndexFunc(s.peers, func(peer *system) bool { return peer.name == "etcd" })
+	if *latencyRate > 0 || index < 0 {
+		return cmp.Or(*latencyRate, *etcdRate)
+	}
+	return s.peers[index].peakRate
+}
+
+// printCurve fills the gap in the plot between etcd's rates and peakRate.
 func (s *system) printCurve(b *testing.B) {
-	for text := range strings.SplitSeq(*curveFactors, ",") {
-		factor, err := strconv.ParseFloat(text, 64)
+	for text := range strings.SplitSeq(*curveRates, ",") {
+		rate, err := strconv.ParseFloat(text, 64)
 		require.NoError(b, err, "-curve")
-		s.runReferenceMix(b, factor*s.peakRate)
+		if rate < s.peakRate {
+			s.runReferenceMix(b, rate)
+		}
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"flag"
 	"fmt"
 	"path"
-	"regexp"
 	"strconv"
 	"strings"
 	"testing"
@@ -36,8 +35,8 @@ var (
 // revision, with a selector that discards every change but the last.
 func BenchmarkReplay(b *testing.B) {
 	const objectCount = 500
-	for specification := range strings.SplitSeq(*systemList, ",") {
-		s := startSystem(b, specification)
+	for index, specification := range strings.Split(*systemList, ",") {
+		s := startSystem(b, index, specification)
 		server := kube.NewControlPlane(b, s.endpoints).StartAPIServer(b, "--etcd-compaction-interval=0")
 		ctx, client := b.Context(), s.newClient(b, s.endpoints)
 		resource, kind := corev1.SchemeGroupVersion.WithResource("pods"), "Pod"
@@ -144,11 +143,7 @@ func receiveFirstEvent(ctx context.Context, objects dynamic.ResourceInterface, o
 func readMetric(b *testing.B, server *kube.APIServer, name string) float64 {
 	body, err := server.Client.RESTClient().Get().AbsPath("/metrics").DoRaw(harness.NewContext(b))
 	require.NoError(b, err)
-	match := regexp.MustCompile(`\n` + name + ` (\S+)`).FindSubmatch(body)
-	require.NotNil(b, match, "metric %s is missing", name)
-	value, err := strconv.ParseFloat(string(match[1]), 64)
-	require.NoError(b, err)
-	return value
+	return findNumber(b, body, `\n`+name+` (\S+)`)
 }
 
 // newPod returns a pod that is stored in about 3 KB.

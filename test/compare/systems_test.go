@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -22,13 +23,20 @@ var settleTimeout = flag.Duration("settle-timeout", time.Minute, "longest wait f
 // system is a running store under comparison.
 type system struct {
 	name      string
+	cpus      string
 	endpoints []string
 	routes    []workload.Route
 	servers   []*server
-	// tlsConfig is the clients' configuration, or nil without -tls.
-	tlsConfig *tls.Config
-	// kshardBinary is empty for etcd.
+	// peers are all systems of the comparison, including this one.
+	peers []*system
+	// tlsConfig is the clients' configuration, from the files in certificateDirectory. Both are zero without -tls.
+	tlsConfig            *tls.Config
+	certificateDirectory string
+	// kshardBinary and cluster are zero for etcd. cluster only runs subcommands: servers owns the processes.
 	kshardBinary string
+	cluster      *harness.Cluster
+	// controlGroups are the directories of the control groups that enforce -storage-memory-limit.
+	controlGroups []string
 	// peakRate is the last result of the rate search, and the start of the next.
 	peakRate float64
 	// missCounts holds the number of trials of the current search that missed the SLO, by getRateKey.
@@ -37,15 +45,21 @@ type system struct {
 
 // server is one process of a system.
 type server struct {
+	// nodeID is zero for etcd, and endpoint is empty for kshard.
+	nodeID        uint64
+	endpoint      string
 	argv          []string
 	dataDirectory string
 	process       *harness.Process
 }
 
 // startSystem starts "etcd", "etcd-split", "kshard", or "NAME=PATH" for another kshard binary.
-func startSystem(b *testing.B, specification string) *system {
+// index selects its entry of -server-cpus.
+func startSystem(b *testing.B, index int, specification string) *system {
 	name, binary, hasBinary := strings.Cut(specification, "=")
-	s := &system{name: name, peakRate: *etcdRate, missCounts: map[string]int{}}
+	cpuLists := strings.Fields(*serverCPUs)
+	require.NotEmpty(b, cpuLists, "-server-cpus")
+	s := &system{name: name, cpus: cpuLists[index%len(cpuLists)], peakRate: *etcdRate, missCounts: map[string]int{}}
 	switch {
 	case hasBinary:
 		s.startKshard(b, binary)
@@ -61,15 +75,23 @@ func startSystem(b *testing.B, specification string) *system {
 	default:
 		b.Fatalf("unknown system %q: expected etcd, etcd-split, kshard or NAME=PATH", specification)
 	}
+	for entry := range strings.FieldsSeq(*startRates) {
+		if text, isOwn := strings.CutPrefix(entry, name+"="); isOwn {
+			rate, err := strconv.ParseFloat(text, 64)
+			require.NoError(b, err, "-start-rates")
+			s.peakRate = rate
+		}
+	}
 	return s
 }
 
 func (s *system) isKshard() bool { return s.kshardBinary != "" }
 
-func (s *system) addServer(b *testing.B, cpus, dataDirectory string, argv []string) {
+func (s *system) addServer(b *testing.B, cpus, dataDirectory string, argv []string) *server {
 	added := &server{argv: append([]string{"taskset", "-c", cpus}, argv...), dataDirectory: dataDirectory}
 	added.start(b)
 	s.servers = append(s.servers, added)
+	return added
 }
 
 func (s *server) start(b *testing.B) {
@@ -78,7 +100,9 @@ func (s *server) start(b *testing.B) {
 
 func (s *system) listPIDs() (pids []int) {
 	for _, server := range s.servers {
-		pids = append(pids, server.process.GetPID())
+		if !server.process.HasExited() {
+			pids = append(pids, server.process.GetPID())
+		}
 	}
 	return pids
 }

@@ -13,9 +13,9 @@ import (
 	"github.com/rovana-cloud/kshard/test/harness"
 )
 
-var isTLSEnabled = flag.Bool("tls", false, "use mutual TLS for clients and between servers; not for etcd-split, commands or kubernetes")
+var isTLSEnabled = flag.Bool("tls", false, "use mutual TLS for clients and between servers; not for etcd-split, commands, leader-kill or snapshot")
 
-// createCertificates sets tlsConfig and returns the directory of the certificates, or "" without -tls.
+// createCertificates sets tlsConfig and certificateDirectory, and returns the latter, which is "" without -tls.
 func (s *system) createCertificates(b *testing.B, clusterFile string) string {
 	if !*isTLSEnabled {
 		return ""
@@ -28,6 +28,7 @@ func (s *system) createCertificates(b *testing.B, clusterFile string) string {
 	require.NoError(b, err)
 	s.tlsConfig = &tls.Config{RootCAs: x509.NewCertPool(), Certificates: []tls.Certificate{pair}}
 	require.True(b, s.tlsConfig.RootCAs.AppendCertsFromPEM(authority))
+	s.certificateDirectory = directory
 	return directory
 }
 

@@ -11,9 +11,15 @@ const (
 
 // Status is the documented part of the output of `kshard status --output json`.
 type Status struct {
-	Nodes  []Node  `json:"nodes"`
-	Shards []Shard `json:"shards"`
-	Spans  []Span  `json:"spans"`
+	Nodes    []Node    `json:"nodes"`
+	Shards   []Shard   `json:"shards"`
+	Spans    []Span    `json:"spans"`
+	Problems []Problem `json:"problems"`
+}
+
+// Problem is a fault that needs time or an operator.
+type Problem struct {
+	Description string `json:"description"`
 }
 
 // Node is one process of a cluster.

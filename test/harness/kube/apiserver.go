@@ -52,7 +52,7 @@ func (c *ControlPlane) StartAPIServer(t testing.TB, flags ...string) *APIServer 
 		directory:     t.TempDir(),
 		command: slices.Concat([]string{
 			harness.FindProgram(t, "kube-apiserver"),
-			"--etcd-servers=http://" + strings.Join(c.storeEndpoints, ",http://"),
+			c.formatStoreFlag(c.storeEndpoints),
 			"--watch-cache=false",
 			"--bind-address=127.0.0.1",
 			"--advertise-address=127.0.0.1",
@@ -69,7 +69,7 @@ func (c *ControlPlane) StartAPIServer(t testing.TB, flags ...string) *APIServer 
 			"--disable-admission-plugins=ServiceAccount", // Admits pods without a controller manager.
 			"--shutdown-watch-termination-grace-period=1s",
 			"--shutdown-send-retry-after=true",
-		}, flags),
+		}, c.storeTLSFlags, flags),
 	}
 	t.Cleanup(func() {
 		server.process.Kill()
@@ -90,7 +90,7 @@ func (s *APIServer) Start(t testing.TB, extraFlags ...string) {
 // SetStoreEndpoints replaces --etcd-servers for later runs. Repeating that flag would extend it.
 func (s *APIServer) SetStoreEndpoints(endpoints ...string) {
 	index := slices.IndexFunc(s.command, func(argument string) bool { return strings.HasPrefix(argument, "--etcd-servers=") })
-	s.command[index] = "--etcd-servers=http://" + strings.Join(endpoints, ",http://")
+	s.command[index] = s.controlPlane.formatStoreFlag(endpoints)
 }
 
 // WaitUntilReady waits until /readyz, which includes a read from the store, succeeds.

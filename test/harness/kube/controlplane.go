@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -23,6 +24,8 @@ const (
 // ControlPlane holds the generated credentials that API servers on one store share.
 type ControlPlane struct {
 	storeEndpoints        []string
+	storeScheme           string
+	storeTLSFlags         []string
 	tokensByUser          map[string]string
 	tokenPath             string
 	certificatePath       string
@@ -45,12 +48,23 @@ func NewControlPlane(t testing.TB, storeEndpoints []string) *ControlPlane {
 	}
 	return &ControlPlane{
 		storeEndpoints:        storeEndpoints,
+		storeScheme:           "http://",
 		tokensByUser:          tokensByUser,
 		tokenPath:             WriteTemporaryFile(t, "tokens.csv", tokenFile),
 		certificatePath:       WriteTemporaryFile(t, "serving.crt", certificate),
 		privateKeyPath:        WriteTemporaryFile(t, "serving.key", privateKey),
 		serviceAccountKeyPath: WriteTemporaryFile(t, "service-account.key", serviceAccountKey),
 	}
+}
+
+// EnableStoreTLS makes the API servers that start later use mutual TLS with the store.
+func (c *ControlPlane) EnableStoreTLS(authorityPath, certificatePath, privateKeyPath string) {
+	c.storeScheme = "https://"
+	c.storeTLSFlags = []string{"--etcd-cafile=" + authorityPath, "--etcd-certfile=" + certificatePath, "--etcd-keyfile=" + privateKeyPath}
+}
+
+func (c *ControlPlane) formatStoreFlag(endpoints []string) string {
+	return "--etcd-servers=" + c.storeScheme + strings.Join(endpoints, ","+c.storeScheme)
 }
 
 // WriteTemporaryFile writes a file that is removed when the test ends and returns its path.
