@@ -25,7 +25,7 @@ const (
 
 func (n *Node) startStorage() (err error) {
 	hostOptions := n.options.Replication
-	hostOptions.FS, hostOptions.DatabaseFS, hostOptions.Directory = n.options.FS, mvcc.NewBufferedFS(n.options.FS), n.options.Directory
+	hostOptions.FS, hostOptions.Directory = n.options.FS, n.options.Directory
 	hostOptions.NewMachine, hostOptions.NewPebbleOptions, hostOptions.ListWitnesses = n.newMachine, n.newPebbleOptions, n.listWitnesses
 	if n.Host, err = replication.NewHost(n.Loop, hostOptions); err != nil {
 		return err
@@ -62,6 +62,7 @@ func (n *Node) newPebbleOptions(id wire.ShardID) *pebble.Options {
 		memTableBytes = min(memTableBytes, maxCatalogMemTableBytes)
 	}
 	options := mvcc.NewPebbleOptions(n.blockCache, uint64(memTableBytes))
+	options.FS = mvcc.NewBufferedFS(n.options.FS)
 	if n.options.AdjustPebbleOptions != nil {
 		n.options.AdjustPebbleOptions(options)
 	}

@@ -16,6 +16,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/rovana-cloud/kshard/internal/cluster"
@@ -170,6 +171,7 @@ func (p *process) createNodeOptions(view *cluster.View, budget memoryBudget) nod
 		FS: vfs.Default, Directory: p.options.Directory, ProcessID: os.Getpid(), Command: p.options.Command,
 		// Pebble counts its memtables against the block cache.
 		BlockCacheBytes: max(budget.blockCache, budget.offHeap), ValueCacheBytes: budget.valueCache, MemTableBytes: budget.memTable,
+		AdjustPebbleOptions: func(options *pebble.Options) { options.FS = newPacedFS(options.FS) },
 	}
 	for _, configured := range file.Nodes {
 		options.Nodes = append(options.Nodes, configured.GetRecord())

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -72,7 +73,7 @@ type retention struct {
 
 func (h *Host) openPebble(record replicaRecord, shouldExist bool) (*database, error) {
 	options := h.options.NewPebbleOptions(record.Shard)
-	options.FS, options.DisableWAL, options.ErrorIfNotExists = h.options.DatabaseFS, true, shouldExist
+	options.FS, options.DisableWAL, options.ErrorIfNotExists = cmp.Or(options.FS, h.options.FS), true, shouldExist
 	options.Logger = pebbleLogger{h.loop.Logger.With("shard", record.Shard)}
 	reportError := func(err error) { h.backgroundError.CompareAndSwap(nil, &err) }
 	options.AddEventListener(pebble.EventListener{

@@ -31,10 +31,9 @@ const drainTimeout = 3 * time.Second
 type Options struct {
 	FS        vfs.FS
 	Directory string
-	// DatabaseFS is the same file system as the databases see it. Nil selects FS.
-	DatabaseFS vfs.FS
 	// NewMachine opens the state machine in db. The seed is the one that the group was founded with.
-	NewMachine       func(group *Group, db *pebble.DB, seed []byte) (Machine, error)
+	NewMachine func(group *Group, db *pebble.DB, seed []byte) (Machine, error)
+	// NewPebbleOptions may set the result's FS to a wrapper of FS.
 	NewPebbleOptions func(shard wire.ShardID) *pebble.Options
 	// ListWitnesses returns the nodes, besides Raft peers, that remember this node's progress.
 	ListWitnesses func() []wire.NodeID
@@ -87,7 +86,6 @@ type Host struct {
 func NewHost(loop *eventloop.Loop, options Options) (*Host, error) {
 	options.SnapshotBytesPerSecond = cmp.Or(options.SnapshotBytesPerSecond, 64<<20)
 	options.SnapshotChunkBytes = cmp.Or(options.SnapshotChunkBytes, 1<<20)
-	options.DatabaseFS = cmp.Or(options.DatabaseFS, options.FS)
 	h := &Host{loop: loop, options: options}
 	h.writer.host, h.witness.host = h, h
 	h.writer.scheduleWrite = loop.NewTrigger(h.writer.startWrite)
