@@ -94,6 +94,7 @@ type Server struct {
 	listener  net.Listener
 	workers   []*worker
 	startTime time.Time
+	load      loadMeter
 
 	// connectionCount includes the connections that are still in their TLS handshake.
 	connectionCount  atomic.Int64

@@ -135,7 +135,7 @@ func (w *worker) run() {
 // waitForSockets returns the ready sockets. It blocks only if the worker has nothing else to do.
 func (w *worker) waitForSockets() []int {
 	w.pacer.hasBacklog = w.pacer.hasBacklog || len(w.dirtyConnections) > 0
-	if w.pacer.waitForTick(time.Since(w.server.startTime)) {
+	if w.pacer.waitForTick(&w.server.load, time.Since(w.server.startTime)) {
 		w.poller.suspendWakeups()
 		return w.poller.poll()
 	}

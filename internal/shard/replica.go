@@ -57,6 +57,11 @@ func (r *replica) OnApplied(entry replication.Entry, outcome any) {
 	if result.hasGarbage {
 		r.group.ReportGarbage()
 	}
+	for index := range result.replies {
+		if result.replies[index].Succeeded {
+			r.service.pacer.appliedWriteCount++
+		}
+	}
 	r.publishEvents(result)
 	if r.leader != nil {
 		r.leader.outgoing.recordEntry(result, len(entry.Data))

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"slices"
+	"time"
 
 	"github.com/rovana-cloud/kshard/internal/eventloop"
 	"github.com/rovana-cloud/kshard/internal/sequencer"
@@ -27,7 +28,8 @@ const (
 	maxQueuedBytes    = 32 << 20
 	maxQueuedReads    = 1 << 16
 	// writeOverhead is the memory charged for a write besides its key and value.
-	writeOverhead = 256
+	writeOverhead      = 256
+	proposalRetryDelay = 4 * time.Millisecond
 )
 
 // requests is the work of one round, or the work that waits for one.
@@ -169,7 +171,7 @@ func (l *leader) confirmRound(current *round, revisions sequencer.Range) {
 
 func (l *leader) delayNextRound() {
 	l.retryTimer.Stop()
-	l.retryTimer = l.loop.RunAfter(maxPaceInterval, l.requestRound)
+	l.retryTimer = l.loop.RunAfter(proposalRetryDelay, l.requestRound)
 }
 
 func (l *leader) proposeWrites(attempts []*attempt, revisions sequencer.Range) bool {

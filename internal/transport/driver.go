@@ -98,8 +98,9 @@ type Driver struct {
 
 // New returns a driver whose loop starts with Run. Until then, the caller may use Loop directly.
 func New(options Options) *Driver {
+	now := time.Now()
 	d := &Driver{
-		options: options, origin: time.Now(), isOwned: true,
+		options: options, origin: now.Add(now.Truncate(time.Second).Sub(now)), isOwned: true,
 		wake: make(chan struct{}, 1), timer: time.NewTimer(time.Hour), jobs: make(chan job),
 		connections: map[*connection]struct{}{}, links: map[linkID]*link{},
 	}
@@ -158,7 +159,8 @@ func (d *Driver) Halt(err error) {
 	d.cancel()
 }
 
-// GetTime implements eventloop.Driver.
+// GetTime implements eventloop.Driver. Its origin is a whole second of the wall clock, so that
+// periodic work on different nodes coincides and shares packets. No result depends on that.
 func (d *Driver) GetTime() time.Duration { return time.Since(d.origin) }
 
 // Post runs callback on the loop, in order of posting, unless the driver stops first. It never
