@@ -21,14 +21,14 @@ type policy struct {
 	minTarget float64
 	// tolerance is the limit as a multiple of the target.
 	tolerance float64
-	// capacity is about half of the load at which a shard's serial work limits it: one event loop for
-	// requests, and one apply thread for writes.
+	// capacity is about 80% of the load at which a shard's serial work limits it: one event loop for
+	// requests, and for writes one apply thread that misses the cache. See journal/balancer.md.
 	capacity float64
 }
 
 var policies = [balancedDimensionCount]policy{
-	Requests:    {"requests", 150, 1.25, 150_000},
-	Writes:      {"writes", 100, 1.5, 35_000},
+	Requests:    {"requests", 150, 1.25, 100_000},
+	Writes:      {"writes", 100, 1.5, 20_000},
 	FeedBytes:   {"feed bytes", 2 << 20, 1.5, math.Inf(1)},
 	StoredBytes: {"stored bytes", 256 << 20, 1.4, math.Inf(1)},
 }
