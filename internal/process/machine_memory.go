@@ -28,9 +28,18 @@ func detectMemory(root fs.FS) int64 {
 	limitFiles := []string{"sys/fs/cgroup/memory/memory.limit_in_bytes", "sys/fs/cgroup/memory.max"}
 	groups, _ := fs.ReadFile(root, "proc/self/cgroup")
 	for line := range strings.Lines(string(groups)) {
-		group, isUnified := strings.CutPrefix(strings.TrimSpace(line), "0::/")
-		for ; isUnified && group != "" && group != "." && group != "/"; group = path.Dir(group) {
-			limitFiles = append(limitFiles, path.Join("sys/fs/cgroup", group, "memory.max"))
+		_, membership, _ := strings.Cut(strings.TrimSpace(line), ":")
+		group, isUnified := strings.CutPrefix(membership, ":/")
+		mountPoint, limitName := "sys/fs/cgroup", "memory.max"
+		if !isUnified {
+			var isMemory bool
+			if group, isMemory = strings.CutPrefix(membership, "memory:/"); !isMemory {
+				continue
+			}
+			mountPoint, limitName = "sys/fs/cgroup/memory", "memory.limit_in_bytes"
+		}
+		for ; group != "" && group != "." && group != "/"; group = path.Dir(group) {
+			limitFiles = append(limitFiles, path.Join(mountPoint, group, limitName))
 		}
 	}
 	for _, name := range limitFiles {
