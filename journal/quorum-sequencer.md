@@ -37,6 +37,13 @@ the rest; it adds half again as many messages and was not built.
 For the same reason, a hedged allocation keeps its choice when the missing offer arrives and would
 allow a lower one: the other counters are already being raised.
 
+**Busy allocations.** On separate machines a majority answered in 3.5 ms, but an allocation took 6.0, because it waited
+for the slowest member. An allocation of four or more writes now hedges after 1 ms, and may still take a lower offer that
+arrives later. With one coordinator's host overloaded, read p50 went from 22.1 to 19.6 ms. I took that for a general gain.
+On quiet hosts, hedging at once raised p50 from 14.8 to 15.4 ms and lowered p99 from 42 to 37, so it only buys the tail.
+The price is that a store which falls idle after such an allocation may report more than its last write: 30 of 200
+simulated cases with one member up to 3 ms late, when the threshold was two writes.
+
 **First start.** A fetch-and-add at every start puts the three members of a new cluster 2^28 apart,
 and each hedge then jumps to the next one. The catalog records whether a member has ever started in
 the epoch. If not, no process has answered for it, and the base is its true counter.
