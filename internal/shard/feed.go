@@ -239,6 +239,18 @@ func (r *replica) flushFeeds() {
 	})
 }
 
+// getFeedWeight returns the number of the shard's feeds that f stands for. Active feeds are all on
+// the leader, unless it refuses optional ones. The others are then a sample of one replica.
+func (l *leader) getFeedWeight(f *feed) int {
+	switch {
+	case l.sendRate < optionalFeedRate:
+		return 1
+	case f.isOptional:
+		return 0
+	}
+	return l.group.GetVoterCount()
+}
+
 // limitSendRate ends the newest optional feed if the replica's feeds carry too much.
 func (r *replica) limitSendRate() {
 	r.sendRate, r.sentBytes = (r.sendRate+float64(r.sentBytes)/tickInterval.Seconds())/2, 0

@@ -42,8 +42,8 @@ func (l *leader) sampleRequest(key string, write *wire.Write) {
 	}
 	sample := wire.RequestSample{Key: key, IsWrite: write != nil}
 	if write != nil {
-		// Feeds are spread over the replicas, and an event holds two values.
-		l.visitFeeds(key, func(*feed) { sample.FeedBytes += int64(2 * len(write.Value) * l.group.GetVoterCount()) })
+		// An event holds two values.
+		l.visitFeeds(key, func(f *feed) { sample.FeedBytes += int64(2 * len(write.Value) * l.getFeedWeight(f)) })
 	}
 	window.Samples[index] = sample
 }
