@@ -122,6 +122,12 @@ type Config struct {
 	// OnLatency, if not nil, is called concurrently for each measured operation that succeeded.
 	// intendedOffset is relative to the start of the measured window. It must not block.
 	OnLatency func(operation string, intendedOffset, latency time.Duration)
+	// OnError, if not nil, is called concurrently with each message that Report.Errors counts, also
+	// those that it groups. It must not block.
+	OnError func(message string)
+	// OnExpiry, if not nil, is called concurrently when a list or a watch fails because revision is
+	// compacted. It must not block.
+	OnExpiry func(revision int64)
 }
 
 // NewConfig returns the reference load with its objects and rates multiplied by scale.

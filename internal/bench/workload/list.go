@@ -72,6 +72,9 @@ func (r *runner) recordPage(kind history.Kind, page *checker.Page, claims []hist
 }
 
 func (r *runner) recordExpiry(store *store, bounds keyRange, revision int64) {
+	if r.config.OnExpiry != nil {
+		r.config.OnExpiry(revision)
+	}
 	r.recorder.AddClaim(history.Claim{Kind: history.ExpiredClaim, Start: bounds.Start, End: bounds.End,
 		From: revision, Revision: store.cluster.compactRevision.Load()})
 }

@@ -56,6 +56,7 @@ type statistics struct {
 	latencies   [operationLimit]metrics.Histogram
 	errorCounts [operationLimit]atomic.Int64
 	onLatency   func(operation string, intendedOffset, latency time.Duration)
+	onError     func(message string)
 
 	schedulingLag, restartRecovery, stormRecovery metrics.Histogram
 
@@ -72,7 +73,7 @@ type statistics struct {
 }
 
 func newStatistics(config *Config, data *dataset.Dataset) *statistics {
-	s := &statistics{groupNames: append([]string{"other"}, config.TimelineTypes...), errors: map[string]int64{}, onLatency: config.OnLatency}
+	s := &statistics{groupNames: append([]string{"other"}, config.TimelineTypes...), errors: map[string]int64{}, onLatency: config.OnLatency, onError: config.OnError}
 	for _, resource := range data.Types {
 		s.typeGroups = append(s.typeGroups, slices.Index(config.TimelineTypes, resource.Name)+1)
 	}
@@ -117,6 +118,9 @@ func (s *statistics) recordOperation(kind operation, resource *dataset.Type, int
 
 func (s *statistics) recordError(source string, err error) {
 	message := source + ": " + err.Error()
+	if s.onError != nil {
+		s.onError(message)
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.errors[message] == 0 && len(s.errors) >= maxDistinctErrors {
