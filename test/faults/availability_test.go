@@ -3,9 +3,11 @@
 package faults
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -17,29 +19,33 @@ import (
 // around it, so a leader that is useless but keeps its followers fails the test.
 func TestClusterServesWhileALeaderIsCutOff(t *testing.T) {
 	t.Run("DefaultRetention", func(t *testing.T) {
-		requireNoClientError(t, runLeaderPartitions(t, "30m"))
+		requireNoClientError(t, runLeaderPartitions(t, "30m", nil))
 	})
 	// Each compaction takes effect at once, and can discard the history that resolves a retried
 	// write. Such a write may end with Unavailable, and lists and watches may expire.
 	t.Run("ZeroRetention", func(t *testing.T) {
-		report := runLeaderPartitions(t, "0s")
+		report := runLeaderPartitions(t, "0s", func(message string) {
+			assert.Regexp(t, "^write: .*no definite answer from the shard|required revision has been compacted", message)
+		})
 		require.Zero(t, report.Operations[workload.Read].ErrorCount, "failed reads: %v", report.Errors)
 		require.Zero(t, report.Watches.CanceledCount, "canceled watches")
-		// The report groups all messages after the 50th distinct one as "other errors".
-		for message := range report.Errors {
-			require.Regexp(t, "^write: .*no definite answer from the shard|required revision has been compacted|^(write|list|count): other errors$", message)
-		}
 	})
 }
 
 // runLeaderPartitions cuts off the leaders of the catalog and of shard 1 in several ways, under
 // load. During each partition it requires a write, its event, a list and a Compact at the head.
-func runLeaderPartitions(t *testing.T, minRetention string) *workload.Report {
+// checkError, unless it is nil, receives every error of the load.
+func runLeaderPartitions(t *testing.T, minRetention string, checkError func(message string)) *workload.Report {
 	skipUnlessIsolated(t)
 	const prefix = "/availability/"
 	c := startCluster(t, clusterOptions{shardCount: 2, storageNodeCount: 3, settings: map[string]string{"min_retention": minRetention}})
 	config := c.newLoadConfig()
 	config.CompactInterval, config.ExternalCompaction = 0, minRetention == "0s"
+	// ExternalCompaction disables the checker's rule against a false expiry, which this replaces.
+	var requestedCompaction atomic.Int64
+	config.OnError, config.OnExpiry = checkError, func(revision int64) {
+		assert.Less(t, revision, requestedCompaction.Load(), "an expired revision must be below a requested compaction")
+	}
 	partitions := []struct {
 		name     string
 		cutLinks func(leader []*node) partition
@@ -62,7 +68,8 @@ func runLeaderPartitions(t *testing.T, minRetention string) *workload.Report {
 				revision := c.putKey(prefix+"key", kind.name)
 				require.Equal(t, revision, watch.receiveEvents(1)[0].Kv.ModRevision)
 				require.Equal(t, revision, c.getRange(prefix, clientv3.WithPrefix()).Kvs[0].ModRevision)
-				c.compactHistory(c.putKey("/compaction-marker", "")) // It commits in the catalog.
+				requestedCompaction.Store(c.putKey("/compaction-marker", ""))
+				c.compactHistory(requestedCompaction.Load()) // It commits in the catalog.
 				t.Logf("shard %d, partition %s: served after %v", shard, kind.name, time.Since(startTime))
 				require.True(t, cut.restoreLinks(), "the partition dropped no packet")
 				c.waitUntilHealthy()

@@ -14,6 +14,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/bench/workload"
 	"github.com/rovana-cloud/kshard/test/harness"
+	"github.com/rovana-cloud/kshard/test/underload"
 )
 
 const (
@@ -44,31 +45,11 @@ func (c *testCluster) runUnderLoad(config workload.Config, action func()) *workl
 	t := c.t
 	t.Helper()
 	c.loadObjects(config)
-	ctx, stopLoad := context.WithCancel(context.Background())
-	started, finished := make(chan struct{}), make(chan struct{})
-	config.OnStart = func() { close(started) }
-	var report *workload.Report
-	var err error
-	go func() {
-		defer close(finished)
-		report, err = workload.Run(ctx, config)
-	}()
-	func() {
-		defer func() { stopLoad(); <-finished }()
-		select {
-		case <-started:
-			time.Sleep(500 * time.Millisecond)
-			action()
-			time.Sleep(500 * time.Millisecond)
-		case <-finished:
-		}
-	}()
-
-	require.NoError(t, err)
-	if _, isTest := t.(*testing.T); isTest {
-		t.Log(report)
-	}
-	require.NoError(t, report.Verify(), "history: %s", report.HistoryDirectory)
+	report := underload.RunAction(t, config, func() {
+		time.Sleep(500 * time.Millisecond)
+		action()
+		time.Sleep(500 * time.Millisecond)
+	})
 	require.Greater(t, report.Operations[workload.Read].Rate, config.ReadRate/2, "too little traffic: successful reads per second")
 	require.Greater(t, report.Operations[workload.Write].Rate, config.WriteRate/2, "too little traffic: successful writes per second")
 	require.Positive(t, report.Watches.DeliveryRate, "too little traffic: watch deliveries per second")

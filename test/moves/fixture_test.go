@@ -1,7 +1,6 @@
 package moves
 
 import (
-	"context"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -17,6 +16,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/keyspace"
 	"github.com/rovana-cloud/kshard/internal/wire"
 	"github.com/rovana-cloud/kshard/test/harness"
+	"github.com/rovana-cloud/kshard/test/underload"
 )
 
 const defaultScale = 0.01
@@ -102,27 +102,7 @@ func (f fixture) runUnderLoad(config workload.Config, action func()) *workload.R
 	f.t.Helper()
 	_, err := workload.Load(f.t.Context(), config)
 	require.NoError(f.t, err)
-
-	ctx, stopLoad := context.WithCancel(f.t.Context())
-	started, finished := make(chan struct{}), make(chan struct{})
-	config.OnStart = func() { close(started) }
-	var report *workload.Report
-	go func() {
-		defer close(finished)
-		report, err = workload.Run(ctx, config)
-	}()
-	func() {
-		defer func() { stopLoad(); <-finished }()
-		select {
-		case <-started:
-			action()
-		case <-finished:
-		}
-	}()
-
-	require.NoError(f.t, err)
-	f.t.Log(report)
-	require.NoError(f.t, report.Verify())
+	report := underload.RunAction(f.t, config, action)
 	require.Empty(f.t, report.Errors)
 	require.Zero(f.t, report.UnknownWriteCount)
 	require.Positive(f.t, report.Operations[workload.Write].Rate)
