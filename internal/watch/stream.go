@@ -19,6 +19,9 @@ const (
 	reducedWindowBytes = 32 << 10
 	// maxResponseBytes bounds a response, except for the events of its last revision.
 	maxResponseBytes = 1 << 20
+	// turnBytes bounds it while watchers wait for the window. They take turns of one response, so
+	// those of one topic advance together and find their events in the processor's cache.
+	turnBytes = 64 << 10
 	// controlResponseBytes is the accounted size of a response without events.
 	controlResponseBytes = 128
 )
@@ -238,6 +241,14 @@ func (s *Stream) getCapacity(priority priority) int64 {
 		window /= 2
 	}
 	return window - s.unreadBytes
+}
+
+// getResponseLimit returns the size after which a response of the given priority ends.
+func (s *Stream) getResponseLimit(priority priority) int64 {
+	if len(s.blocked[priority]) > 0 {
+		return min(s.getCapacity(priority), turnBytes)
+	}
+	return min(s.getCapacity(priority), maxResponseBytes)
 }
 
 func (s *Stream) addUnreadBytes(size int64) {

@@ -83,12 +83,12 @@ func (w *watcher) resume() {
 	t := w.topic
 	// The state is provisional. It keeps getPosition exact while responses are sent.
 	w.state = stateBehind
-	for w.position < t.log.through {
+	for hasSent := false; w.position < t.log.through; hasSent = true {
 		log, priority := &t.log, priorityLive
 		if w.position < log.after {
 			priority = priorityHistory
 		}
-		if w.stream.getCapacity(priority) <= 0 {
+		if w.stream.getCapacity(priority) <= 0 || (hasSent && len(w.stream.blocked[priority]) > 0) {
 			w.state = stateBlocked
 			w.stream.blocked[priority] = append(w.stream.blocked[priority], w)
 			break
@@ -126,7 +126,7 @@ func (w *watcher) sendEvents(log *eventLog, start int, priority priority) {
 		return
 	}
 	startOffset := log.offsets[start]
-	end := log.findIndexAtOffset(startOffset + min(w.stream.getCapacity(priority), maxResponseBytes))
+	end := log.findIndexAtOffset(startOffset + w.stream.getResponseLimit(priority))
 	if w.position = log.through; end < len(log.events) {
 		w.position = log.getRevision(end - 1)
 	}
