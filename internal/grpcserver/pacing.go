@@ -13,7 +13,7 @@ const (
 	// The rates count the server's socket reads and responses per second. Below shortTickRate, a few
 	// clients that wait for each response would lose more than the server saves.
 	shortTickRate, shortTickInterval = 14_000, time.Millisecond
-	longTickRate, longTickInterval   = 100_000, 2 * time.Millisecond
+	longTickRate, longTickInterval   = 150_000, 2 * time.Millisecond
 )
 
 // loadMeter chooses the tick interval of all workers of a server. It is safe for concurrent use.

@@ -23,7 +23,7 @@ const (
 var paceSteps = [...]struct {
 	minLoad  float64
 	interval time.Duration
-}{{56_000, 8 * time.Millisecond}, {16_000, 4 * time.Millisecond}, {5_000, 2 * time.Millisecond}}
+}{{84_000, 8 * time.Millisecond}, {16_000, 4 * time.Millisecond}, {5_000, 2 * time.Millisecond}}
 
 type pacer struct {
 	service  *Service

@@ -9,7 +9,7 @@ import (
 )
 
 // missBatchSize bounds the cache misses that one background job reads, one after the other.
-const missBatchSize = 64
+const missBatchSize = 16
 
 // maxMissBytes bounds the values that all jobs of a node have read and not yet sent. Further misses
 // get StatusBusy, which the client retries.
