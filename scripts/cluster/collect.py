@@ -15,12 +15,11 @@ from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
 from itertools import pairwise
 from pathlib import Path
-from typing import Any
 
 from cluster_file import get_host, read_nodes
-from monitor import DEFAULT_PORT, download_file
+from monitor import DEFAULT_INTERVAL_SECONDS, DEFAULT_PORT, download_file
+from timeline import Report, print_percentiles, print_timelines
 
-Report = dict[str, Any]
 Sample = dict[str, float]
 DOWNLOAD_CONCURRENCY = 64
 INCOMPLETE_STATUS = 3  # as in kshard-bench
@@ -41,29 +40,46 @@ def compute_usage(samples: list[Sample], start: float, end: float) -> Sample:
     return {key: value / seconds.get(key, 1) for key, value in usage.items()}
 
 
+def print_steal_timeline(machines: list[list[Sample]], start: float, end: float, step: int) -> None:
+    """Print the cores stolen from all machines, and from the most affected one, for every step seconds."""
+    margin = DEFAULT_INTERVAL_SECONDS / 2
+    intervals = [
+        [
+            compute_usage(samples, begin - margin, begin + step + margin).get("rate:cores stolen", 0)
+            for samples in machines
+        ]
+        for begin in range(round(start), round(end), step)
+    ]
+    print("stolen from all machines:", *(f"{sum(cores):.1f}" for cores in intervals))
+    print("stolen from one machine:", *(f"{max(cores):.1f}" for cores in intervals))
+
+
 def print_usage(arguments: argparse.Namespace, start: float, end: float) -> None:
     """Print the sum, median and maximum of each counter over the machines of each role."""
     roles_by_host: dict[str, set[str]] = defaultdict(set)
     for node in read_nodes(arguments.cluster_file):
         roles_by_host[get_host(node)].update(node["roles"])
 
-    def download_usage(host: str) -> Sample:
+    def download_samples(host: str) -> list[Sample]:
         try:
             lines = download_file(host, arguments.monitor_port, "samples.jsonl", 0).splitlines()
         except OSError:
-            return {}  # The machine is down, which the count of machines shows.
-        return compute_usage([json.loads(line) for line in lines if line.endswith(b"}")], start, end)
+            return []  # The machine is down, which the count of machines shows.
+        return [json.loads(line) for line in lines if line.endswith(b"}")]
 
     usages_by_role: dict[str, list[Sample]] = defaultdict(list)
     with ThreadPoolExecutor(DOWNLOAD_CONCURRENCY) as executor:
-        usages_by_host = dict(zip(roles_by_host, executor.map(download_usage, roles_by_host), strict=True))
+        samples_by_host = dict(zip(roles_by_host, executor.map(download_samples, roles_by_host), strict=True))
+    usages_by_host = {host: compute_usage(samples, start, end) for host, samples in samples_by_host.items()}
+    if arguments.timeline_step:
+        print_steal_timeline(list(samples_by_host.values()), start, end, arguments.timeline_step)
     for host, usage in usages_by_host.items():
         usages_by_role["+".join(sorted(roles_by_host[host]))] += [usage] if usage else []
-    busy, own, generators = (
+    busy, own, generators, api_servers = (
         sum(usage.get(f"rate:cores {name}", 0) for usage in usages_by_host.values())
-        for name in ("busy", "kshard", "kshard-bench")
+        for name in ("busy", "kshard", "kshard-bench", "kube-apiserver")
     )
-    print(f"cores: {own:.1f} in kshard, {busy - generators:.1f} in everything but the generators")
+    print(f"cores: {own:.1f} in kshard, {busy - generators - api_servers:.1f} in everything but the clients")
     stolen = sorted(((usage.get("rate:cores stolen", 0), host) for host, usage in usages_by_host.items()), reverse=True)
     print("most cores stolen:", ", ".join(f"{host} {cores:.1f}" for cores, host in stolen[:5]))
     for role, usages in usages_by_role.items():
@@ -75,7 +91,7 @@ def print_usage(arguments: argparse.Namespace, start: float, end: float) -> None
 
 
 def format_latencies(latencies: list[Report]) -> str:
-    """Describe the processes' percentiles, which cannot be merged: the median and the worst."""
+    """Describe the percentiles of the median process, and the p99 of the worst."""
     p50, p99, maximum = ([latency[key] for latency in latencies] for key in ("p50_ms", "p99_ms", "max_ms"))
     medians = f"p50 {statistics.median(p50):.1f}, p99 {statistics.median(p99):.1f}"
     return f"{medians} (worst {max(p99):.1f}), max {max(maximum):.0f} ms"
@@ -101,17 +117,6 @@ def print_reports(reports: list[Report]) -> None:
     print("  full lists:", [result for report in reports for result in report.get("full_lists", [])][:5])
 
 
-def print_timeline(reports: list[Report], step: int) -> None:
-    """Print each operation's highest latency in milliseconds for every step seconds."""
-    series: dict[str, dict[int, float]] = defaultdict(lambda: defaultdict(float))
-    for entry in (entry for report in reports for entry in report["timeline"]):
-        if entry["operation"] in ("read", "write", "write_to_watcher"):
-            maxima = series[f"{entry['operation']} {entry['group']}"]
-            maxima[entry["second"] // step] = max(maxima[entry["second"] // step], entry["max_ms"])
-    for name, maxima in sorted(series.items()):
-        print(f"{name}:", *(f"{maxima[index]:.0f}" for index in range(max(maxima) + 1)))
-
-
 def collect_run(arguments: argparse.Namespace) -> int:
     """Wait for every process of the run, and return the exit status of the joint check."""
     directory: Path = arguments.output_directory / f"{arguments.name}-collected"
@@ -132,9 +137,11 @@ def collect_run(arguments: argparse.Namespace) -> int:
     starts = [datetime.fromisoformat(report["start_time"]).timestamp() for report in reports]
     print(f"{arguments.name}: started at {min(starts):.0f}, within {max(starts) - min(starts):.1f} s")
     print_reports(reports)
+    print_percentiles(reports)
     if arguments.timeline_step:
-        print_timeline(reports, arguments.timeline_step)
-    print_usage(arguments, max(starts), min(starts) + reports[0]["measured_seconds"])
+        print_timelines(reports, arguments.timeline_step)
+    warmup_seconds, measured_seconds = reports[0]["warmup_seconds"], reports[0]["measured_seconds"]
+    print_usage(arguments, max(starts) + warmup_seconds, min(starts) + warmup_seconds + measured_seconds)
     sys.stdout.flush()
     summaries = [directory / f"summary-{index}.bin" for index in range(len(hosts))]
     status = subprocess.run([arguments.kshard_bench, "check", *summaries], check=False).returncode
@@ -149,7 +156,7 @@ def main() -> int:
     parser.add_argument("--output-directory", type=Path, required=True)
     parser.add_argument("--monitor-port", type=int, default=DEFAULT_PORT)
     parser.add_argument("--timeout", type=float, default=300, help="seconds to wait for a process's report")
-    parser.add_argument("--timeline-step", type=int, help="also print the highest latencies per this many seconds")
+    parser.add_argument("--timeline-step", type=int, help="also print latencies and stolen cores per this many seconds")
     source = parser.add_mutually_exclusive_group(required=True)
     source.add_argument("--name", help="name of the run, as given to run_load.py")
     source.add_argument("--idle-seconds", type=float)

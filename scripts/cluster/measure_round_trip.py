@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Print the latency of the network itself: one TCP round trip, and three in a row as in a read.
+"""Print the latency of the network itself: one TCP round trip, and two in a row as in a read.
 
 The peer is another machine's monitor, whose kernel completes the handshakes that are timed.
 """
@@ -11,7 +11,7 @@ import time
 
 from monitor import DEFAULT_PORT
 
-ROUND_TRIPS_PER_READ = 3
+ROUND_TRIPS_PER_READ = 2
 PAUSE_SECONDS = 0.02
 
 
@@ -37,7 +37,7 @@ def main() -> None:
         address = addresses[len(series) % len(addresses)]
         series.append([time_handshake(address) for _ in range(ROUND_TRIPS_PER_READ)])
         time.sleep(PAUSE_SECONDS)
-    for name, values in (("one", [times[0] for times in series]), ("three", [sum(times) for times in series])):
+    for name, values in (("one", [times[0] for times in series]), ("two", [sum(times) for times in series])):
         percentiles = statistics.quantiles(values, n=100)
         print(f"{name}: {len(values)} samples, p50 {percentiles[49]:.1f} ms, p99 {percentiles[98]:.1f} ms")
 

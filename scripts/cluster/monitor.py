@@ -20,6 +20,7 @@ from pathlib import Path
 from cluster_file import read_nodes
 
 DEFAULT_PORT = 6999
+DEFAULT_INTERVAL_SECONDS = 5
 TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
 PAGE_SIZE = os.sysconf("SC_PAGE_SIZE")
 POLL_SECONDS = 0.5
@@ -47,6 +48,7 @@ def read_machine_counters() -> dict[str, float]:
     tcp = dict(zip(names, values, strict=True))
     return {
         "rate:cores busy": (user + nice + system + interrupt + soft_interrupt) / TICKS_PER_SECOND,
+        "rate:cores in interrupts": (interrupt + soft_interrupt) / TICKS_PER_SECOND,
         "rate:cores stolen": steal / TICKS_PER_SECOND,
         "rate:tcp retransmissions": int(tcp["RetransSegs"]),
         "gauge:cores installed": os.cpu_count() or 0,
@@ -92,7 +94,7 @@ def main() -> None:
     parser.add_argument("--data-directory", type=Path, required=True)
     parser.add_argument("--output-directory", type=Path, required=True)
     parser.add_argument("--port", type=int, default=DEFAULT_PORT)
-    parser.add_argument("--interval", type=float, default=5, help="seconds between two samples")
+    parser.add_argument("--interval", type=float, default=DEFAULT_INTERVAL_SECONDS, help="seconds between two samples")
     parser.add_argument("--programs", nargs="+", default=["kshard", "kshard-bench", "kube-apiserver"])
     arguments = parser.parse_args()
     handler = functools.partial(SimpleHTTPRequestHandler, directory=str(arguments.output_directory))

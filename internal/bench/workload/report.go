@@ -24,6 +24,7 @@ var (
 type Report struct {
 	// StartTime is when the load started, and the origin of Timeline.
 	StartTime       time.Time `json:"start_time"`
+	WarmupSeconds   float64   `json:"warmup_seconds"`
 	MeasuredSeconds float64   `json:"measured_seconds"`
 	ObjectCount     int64     `json:"objects"`
 	ConnectionCount int       `json:"connections"`
@@ -88,6 +89,8 @@ type TimelineEntry struct {
 	SuccessCount int64   `json:"succeeded"`
 	ErrorCount   int64   `json:"errors"`
 	MaxLatencyMS float64 `json:"max_ms"`
+	// LatencyCounts has the number of successes for each latency in milliseconds, rounded up.
+	LatencyCounts map[int64]int64 `json:"latency_counts,omitempty"`
 }
 
 // VerifyResult returns an error that wraps ErrViolation if result holds a violation.
@@ -109,6 +112,7 @@ func (r *Report) Verify() error {
 func (s *statistics) fillReport(report *Report) {
 	seconds := time.Duration(max(0, s.windowEnd.Load()-s.windowStart.Load())).Seconds()
 	getRate := func(count int64) float64 { return float64(count) / max(seconds, 1e-9) }
+	report.WarmupSeconds = time.Duration(s.windowStart.Load() - s.timelineStart.Load()).Seconds()
 	report.MeasuredSeconds, report.Operations = seconds, map[string]OperationReport{}
 	for kind := range operationLimit {
 		latency, errorCount, name := s.latencies[kind].Summarize(), s.errorCounts[kind].Load(), operationNames[kind]
@@ -145,7 +149,7 @@ func (s *statistics) getTimeline() (entries []TimelineEntry) {
 			for kind := range operationLimit {
 				cell := &groups[group][kind]
 				entry := TimelineEntry{second, s.groupNames[group], operationNames[kind], cell.successCount.Load(),
-					cell.errorCount.Load(), metrics.ToMilliseconds(time.Duration(cell.maxLatency.Load()))}
+					cell.errorCount.Load(), metrics.ToMilliseconds(time.Duration(cell.maxLatency.Load())), cell.latencies.GetCounts()}
 				if entry.SuccessCount+entry.ErrorCount > 0 {
 					entries = append(entries, entry)
 				}

@@ -66,6 +66,13 @@ func TestRunAcceptsAllScenariosOnACorrectStore(t *testing.T) {
 	assert.Positive(t, report.Watches.ExpiredCount)
 	assert.EqualValues(t, config.WatchCount, report.Watches.RestartCatchUp.Count)
 	assert.NotEmpty(t, report.Timeline)
+	for _, entry := range report.Timeline {
+		var histogramCount int64
+		for _, count := range entry.LatencyCounts {
+			histogramCount += count
+		}
+		assert.Equal(t, entry.SuccessCount, histogramCount, "%s in second %d", entry.Operation, entry.Second)
+	}
 
 	config.RestartAt, config.StormAt, config.RangeStream, config.Duration = 0, time.Millisecond, true, 500*time.Millisecond
 	report = runAndVerify(t, config)

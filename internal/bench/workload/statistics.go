@@ -44,7 +44,10 @@ var operationNames = [operationLimit]string{Read, Write, WriteToWatcher, List, C
 
 const maxDistinctErrors = 50
 
-type timelineCell struct{ successCount, errorCount, maxLatency atomic.Int64 }
+type timelineCell struct {
+	successCount, errorCount, maxLatency atomic.Int64
+	latencies                            metrics.SparseHistogram
+}
 
 // statistics collects measurements. Times are offsets from the session's epoch.
 type statistics struct {
@@ -100,6 +103,7 @@ func (s *statistics) recordOperation(kind operation, resource *dataset.Type, int
 	metrics.StoreMax(&cell.maxLatency, int64(now-intended))
 	if err == nil {
 		cell.successCount.Add(1)
+		cell.latencies.Record(now - intended)
 	} else {
 		cell.errorCount.Add(1)
 		s.recordError(operationNames[kind], err)
