@@ -13,9 +13,9 @@ const (
 	minBytesPerSecond     = 4 << 20
 	bytesPerSecondStep    = 1 << 20
 	throttleBackoffFactor = 0.7
-	// A commit latency is tolerated up to the higher of minLatencyLimit, which leaves room within the
-	// SLO for reads, and latencyTolerance times the baseline.
-	minLatencyLimit  = 12 * time.Millisecond
+	// The scan slows only if a commit takes over toleratedLatency, which leaves room within the SLO for
+	// reads, and the mean is over latencyTolerance times the baseline. Peaks alone are too noisy.
+	toleratedLatency = 12 * time.Millisecond
 	latencyTolerance = 1.5
 	// The first baselineIntervalCount of every baselinePeriod intervals run at the minimum rate. Without
 	// that, the latency that the scan causes would become its own baseline.
@@ -54,18 +54,24 @@ func (l *leader) probeCommitLatency() time.Duration {
 
 // latencyMonitor judges one shard's commit latency.
 type latencyMonitor struct {
-	// peak is the highest latency of the current interval, and baseline the moving average of the peaks
-	// at the minimum rate.
-	peak, baseline time.Duration
+	// These describe the samples of the current interval.
+	peak, sum   time.Duration
+	sampleCount int
+	// baseline is the moving average of the intervals' means at the minimum rate.
+	baseline time.Duration
 }
 
-// finishInterval reports whether the interval's peak was above the limit.
+func (m *latencyMonitor) addSample(latency time.Duration) {
+	m.peak, m.sum, m.sampleCount = max(m.peak, latency), m.sum+latency, m.sampleCount+1
+}
+
+// finishInterval reports whether the interval, which must have a sample, was above both limits.
 func (m *latencyMonitor) finishInterval(isAtMinimumRate bool) (isCongested bool) {
-	peak := m.peak
-	if m.peak = 0; isAtMinimumRate {
-		m.baseline = (m.baseline + peak) / 2
+	peak, mean := m.peak, m.sum/time.Duration(m.sampleCount)
+	if *m = (latencyMonitor{baseline: m.baseline}); isAtMinimumRate {
+		m.baseline = (m.baseline + mean) / 2
 	}
-	return peak > max(minLatencyLimit, time.Duration(latencyTolerance*float64(m.baseline)))
+	return peak > toleratedLatency && float64(mean) > latencyTolerance*float64(m.baseline)
 }
 
 // scanThrottle paces the scan of one incoming move.
@@ -108,7 +114,8 @@ func (t *scanThrottle) chargeBytes(byteCount int64) {
 
 // recordLatencies takes the results of probeCommitLatency on both leaders.
 func (t *scanThrottle) recordLatencies(now, source, destination time.Duration) {
-	t.source.peak, t.destination.peak = max(t.source.peak, source), max(t.destination.peak, destination)
+	t.source.addSample(source)
+	t.destination.addSample(destination)
 	if t.intervalEnd == 0 && source+destination > 0 {
 		t.intervalEnd = now + throttleInterval
 	}
@@ -116,12 +123,12 @@ func (t *scanThrottle) recordLatencies(now, source, destination time.Duration) {
 		return
 	}
 	t.intervalEnd = now + throttleInterval
-	if t.source.peak+t.destination.peak == 0 {
+	isIdle, isAtMinimumRate := t.source.peak+t.destination.peak == 0, t.rate == t.minRate
+	isSourceCongested, isDestinationCongested := t.source.finishInterval(isAtMinimumRate), t.destination.finishInterval(isAtMinimumRate)
+	if isIdle {
 		t.rate, t.allowedRate, t.busyIntervalCount = t.maxRate, t.maxRate, 0
 		return
 	}
-	isAtMinimumRate := t.rate == t.minRate
-	isSourceCongested, isDestinationCongested := t.source.finishInterval(isAtMinimumRate), t.destination.finishInterval(isAtMinimumRate)
 	switch {
 	case t.busyIntervalCount%baselinePeriod < baselineIntervalCount:
 	case isSourceCongested || isDestinationCongested:

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"math"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -41,4 +42,18 @@ func TestScanThrottleFollowsTheCommitLatency(t *testing.T) {
 			require.LessOrEqual(t, rateSum/float64(sampleCount), testCase.maxMeanRate, name)
 		}
 	}
+}
+
+func TestScanThrottleIgnoresNoiseThatTheScanDoesNotCause(t *testing.T) {
+	const maxRate = 128 << 20
+	random, throttle := rand.New(rand.NewPCG(1, 1)), newScanThrottle(maxRate, 0)
+	rateSum, sampleCount := 0.0, 0.0
+	for now := time.Duration(0); now < 10*time.Minute; now += latencyProbeInterval {
+		// The median is 15 ms and the p99 is 35 ms on both shards.
+		drawLatency := func() time.Duration { return time.Duration(15e6 * math.Exp(0.37*random.NormFloat64())) }
+		throttle.recordLatencies(now, drawLatency(), drawLatency())
+		rateSum, sampleCount = rateSum+throttle.rate, sampleCount+1
+	}
+	t.Logf("mean rate %.0f MiB/s", rateSum/sampleCount/(1<<20))
+	require.Greater(t, rateSum/sampleCount, maxRate/3.0)
 }
