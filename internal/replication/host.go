@@ -41,7 +41,8 @@ type Options struct {
 	// MaxLogBytes is the size to which the log is truncated while no follower lags. Zero selects
 	// a size from the capacity of the disk.
 	MaxLogBytes int64
-	// SnapshotBytesPerSecond throttles each incoming snapshot. Zero selects 64 MiB/s.
+	// SnapshotBytesPerSecond throttles each incoming snapshot, and twice that all of them together.
+	// Zero selects 64 MiB/s.
 	SnapshotBytesPerSecond int64
 	// SnapshotChunkBytes is the size of each part of an outgoing snapshot. Zero selects 1 MiB.
 	SnapshotChunkBytes int
@@ -78,6 +79,8 @@ type Host struct {
 	// retiringCount is the number of databases that are retired but not yet closed.
 	retiringCount int
 	commitDelay   time.Duration
+	// nextChunkTime is when the throttle of all snapshots allows the next request.
+	nextChunkTime time.Duration
 	isDraining    bool
 	onClosed      func()
 }

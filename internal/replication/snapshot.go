@@ -211,10 +211,21 @@ func (g *Group) fetchChunks(task *eventloop.Task, leader wire.ReplicaID, term ui
 			return true
 		}
 		request.Cursor, failureCount = reply.NextCursor, 0
-		earliest := startTime + time.Duration(float64(byteCount)/float64(g.host.options.SnapshotBytesPerSecond)*float64(time.Second))
-		task.Sleep(earliest - g.loop.GetTime())
+		task.Sleep(max(startTime+g.host.getTransferDuration(byteCount), g.host.chargeSnapshotBytes(len(reply.Batch))) - g.loop.GetTime())
 	}
 	return false
+}
+
+func (h *Host) getTransferDuration(byteCount int64) time.Duration {
+	return time.Duration(float64(byteCount) / float64(h.options.SnapshotBytesPerSecond) * float64(time.Second))
+}
+
+// chargeSnapshotBytes returns the earliest time of the caller's next chunk. A node that lost its disk
+// fetches all its shards at once, which together get the rate of two snapshots.
+func (h *Host) chargeSnapshotBytes(byteCount int) time.Duration {
+	earliest := max(h.nextChunkTime, h.loop.GetTime())
+	h.nextChunkTime = earliest + h.getTransferDuration(int64(byteCount))/2
+	return earliest
 }
 
 func (d *database) writeChunk(reply *chunkReply) error {
