@@ -149,3 +149,32 @@ func TestScanHasNoGapIfExportsAreLostRepeatedOrReordered(t *testing.T) {
 	c.waitForGoal(c.submitCommand(admin.MethodMove, movePods))
 	c.requireMovedPods(writers)
 }
+
+// slowDiskDriver starts each background job of loop after delay.
+type slowDiskDriver struct {
+	eventloop.Driver
+	loop  *eventloop.Loop
+	delay time.Duration
+}
+
+func (d slowDiskDriver) RunInBackground(work, done func()) {
+	d.loop.RunAfter(d.delay, func() { d.Driver.RunInBackground(work, done) })
+}
+
+// The open exports together take longer than the timeout of one, and each takes longer than the
+// first timeout of a call to a leader.
+func TestScanFinishesIfEachExportIsSlow(t *testing.T) {
+	const readDelay = 600 * time.Millisecond
+	c := newCluster(t, 2, 2)
+	c.options.Settings.ReplicaCount, c.options.Shard.MoveChunkBytes = 1, 1<<10
+	c.startAllNodes()
+	writers := c.startPodWriters(1, 1<<10, 50*time.Millisecond)
+	c.RunFor(time.Second)
+	writers.isStopped = true
+	source := c.processes[c.getStatus().Shards[0].Leader].Loop
+	source.Driver = slowDiskDriver{source.Driver, source, readDelay}
+	c.submitCommand(admin.MethodMove, movePods)
+	c.waitUntil("shard 2 owns the pods", func() bool { return c.findOwner(podKey) == 2 })
+	source.Driver = source.Driver.(slowDiskDriver).Driver
+	c.requireMovedPods(writers)
+}

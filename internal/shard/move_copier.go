@@ -20,7 +20,8 @@ const (
 
 // copierState is a leader's state of the copy between two shards.
 type copierState struct {
-	exports exportQueue
+	// exports is the queue of the latest pipeline, or nil.
+	exports *exportQueue
 	probe   latencyProbe
 
 	// The shard has applied all that the source of caughtUpMove had applied at caughtUpTime.

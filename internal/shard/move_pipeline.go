@@ -20,7 +20,9 @@ const (
 	maxScanBytes = 1 << 20
 	// maxOpenExportCount bounds the exports that have been requested and not yet proposed.
 	maxOpenExportCount = 8
-	exportTimeout      = 2 * time.Second
+	// exportTimeout bounds the wait for the next reply. A continuation's own call may take longer,
+	// because the source serves the earlier ones first.
+	exportTimeout = 2 * time.Second
 )
 
 // exportResult is the outcome of one export. reply is nil after a failure.
@@ -42,6 +44,8 @@ type exportPipeline struct {
 	openCount int
 	results   []exportResult
 	arrivals  eventloop.Signal
+	// replyDeadline is when the next reply is due. It is valid while a continuation is unanswered.
+	replyDeadline time.Duration
 }
 
 // receiveChunk returns the chunk that follows p.progress. After a failure p must not be used again.
@@ -58,7 +62,7 @@ func (p *exportPipeline) receiveChunk(task *eventloop.Task) exportResult {
 func (p *exportPipeline) waitForResult(task *eventloop.Task) (result exportResult) {
 	loop, isScanning := p.leader.loop, p.progress.Through == 0
 	for {
-		delay := p.throttle.nextTime - loop.GetTime()
+		delay, replyDelay := p.throttle.nextTime-loop.GetTime(), p.replyDeadline-loop.GetTime()
 		canRequest := isScanning && p.openCount < maxOpenExportCount
 		switch {
 		case p.openCount == 0 && (!isScanning || (p.sourceNode == 0 && delay <= 0)):
@@ -69,10 +73,14 @@ func (p *exportPipeline) waitForResult(task *eventloop.Task) (result exportResul
 			result, p.results[0], p.results = p.results[0], exportResult{}, p.results[1:]
 			p.openCount--
 			return result
-		case canRequest:
+		case p.openCount == 0:
 			p.arrivals.Wait(task, delay)
+		case replyDelay <= 0:
+			return exportResult{}
+		case canRequest:
+			p.arrivals.Wait(task, min(delay, replyDelay))
 		default:
-			p.arrivals.Wait(task, time.Hour)
+			p.arrivals.Wait(task, replyDelay)
 		}
 	}
 }
@@ -94,8 +102,12 @@ func (p *exportPipeline) requestChunk(task *eventloop.Task) exportResult {
 func (p *exportPipeline) requestContinuation() {
 	request, startTime := p.newRequest(), p.leader.loop.GetTime()
 	request.IsContinuation = true
+	if p.openCount == len(p.results) {
+		p.replyDeadline = startTime + exportTimeout
+	}
 	p.openCount++
-	p.leader.loop.Call(p.sourceNode, request, exportTimeout, func(message wire.Message, _ error) {
+	p.leader.loop.Call(p.sourceNode, request, maxOpenExportCount*exportTimeout, func(message wire.Message, _ error) {
+		p.replyDeadline = p.leader.loop.GetTime() + exportTimeout
 		p.results = append(p.results, p.convertReply(request, message, startTime))
 		p.arrivals.Broadcast()
 	})
@@ -114,7 +126,7 @@ func (m *copyProgress) isSamePosition(other *copyProgress) bool {
 	return m.Base == other.Base && m.Through == other.Through && bytes.Equal(m.Cursor, other.Cursor)
 }
 
-// exportQueue is the source's side of the pipeline. It builds one chunk at a time.
+// exportQueue is the source's side of one pipeline. It builds one chunk at a time.
 type exportQueue struct {
 	// calls[0] is being served.
 	calls []exportCall
@@ -129,16 +141,20 @@ type exportCall struct {
 }
 
 func (l *leader) handleExport(caller eventloop.Caller, request *exportRequest) {
-	queue := &l.copier.exports
+	// A request with its own progress starts a new pipeline. If it waited for the calls that its
+	// sender has abandoned, a slow source would answer every request after its timeout.
+	if !request.IsContinuation || l.copier.exports == nil {
+		l.copier.exports = &exportQueue{}
+	}
+	queue := l.copier.exports
 	if len(queue.calls) >= 2*maxOpenExportCount {
 		l.refuse(caller, wire.StatusBusy)
 	} else if queue.calls = append(queue.calls, exportCall{caller, request}); len(queue.calls) == 1 {
-		l.serveNextExport()
+		l.serveNextExport(queue)
 	}
 }
 
-func (l *leader) serveNextExport() {
-	queue := &l.copier.exports
+func (l *leader) serveNextExport(queue *exportQueue) {
 	call := queue.calls[0]
 	finish := func(reply *exportReply, status wire.Status) {
 		if status == wire.StatusOK {
@@ -148,7 +164,7 @@ func (l *leader) serveNextExport() {
 			l.refuse(call.caller, status)
 		}
 		if queue.calls = queue.calls[1:]; len(queue.calls) > 0 {
-			l.serveNextExport()
+			l.serveNextExport(queue)
 		}
 	}
 	switch {
@@ -156,7 +172,7 @@ func (l *leader) serveNextExport() {
 		finish(nil, wire.StatusNotLeader)
 	case !call.request.IsContinuation:
 		l.exportChunk(call.request, finish)
-	case queue.move == call.request.Move:
+	case queue == l.copier.exports && queue.move == call.request.Move:
 		call.request.Progress = queue.progress
 		l.exportChunk(call.request, finish)
 	default:
