@@ -89,3 +89,42 @@ A count of 4M pods on eight shards, 40 a second, after a minute of 1,000 writes/
 The runs were not alternating, and the load average was 15, 26 to 35, and 14 to 17, so the last step's gain is within the noise. It was made because the profile before it had 90% of a count in Pebble's search past overwritten block records. A count of 400,000 pods takes 4.5 ms (p99 10.0), so most of what remains does not depend on the size.
 
 The first draft summed the copy over the widened span. That is wrong if an import or a clear next to the span falls between the Pebble view and the copy. Only the edges are widened now, against the view alone.
+
+## Pages on separate machines
+
+4M pods took 109 s on 23 machines. A page of 5,000 was eight segments in two waves of four, and no shard worked while the
+client received it. A replica with two scan slots also idled a slot after each scan if any other scan was waiting.
+
+Median page of 5,000 in ms, on one machine with 1.25 ms added to every message between nodes, 100 MB/s per connection,
+two scan slots per node and 11,000 operations/s. Alternating 6 s runs at a load average of 24 to 52:
+
+| Build | Page |
+|---|---|
+| Before (d72bdf2) | 71, 106, 109 |
+| All changes (kept) | 49, 55, 47 |
+| Without reading the next page ahead | 73, 86, 64 |
+| With four segments per shard instead of eight | 47, 63, 61 |
+| With a pause after any waiting large scan | 65, 56, 45 |
+
+Only the first of the three changes is clearly above the noise. Three earlier pairs of 12 s gave 81, 74 and 82 before, and
+44, 45 and 61 after.
+
+The next page was rejected above because it may go to another gateway. It is now read only after three consecutive pages
+at one gateway. Predicting a round-robin stride was not built: an API server's point reads share the rotation, so its pages
+go to gateways at random.
+
+On 23 machines (1300395, one run) the list took 65.5 s, with a median page of 72 ms. A build with timers gave these
+medians in ms, under the same load:
+
+| Page | One scan | All scans of the page | Sequencer read | Sending | Whole page |
+|---|---|---|---|---|---|
+| 500 | 10 | 14 to 15 | 6 to 7 | 3 | 17 |
+| 5,000 | 28 to 31 | 64 to 69 | 7 | 22 to 26 | 72 to 77 |
+
+The replies of a large page arrive one after another, from 17 to 60 ms. Two lists of different shards on one gateway
+together got no more than one (95 MB/s), and three got 150 MB/s, besides 38 MB/s of other traffic. So what remains is
+mostly the receiving machine's network.
+
+*Wrong guess: cold reads.* During the storm, scans cost about 10 µs of CPU a key, and a disk read 0.2 to 0.4 ms, at most
+470 times a second. A page of 500 cannot get much below the sequencer read for its header plus the sending, so a client
+with that page size needs over 100 s for 4M objects on this network.

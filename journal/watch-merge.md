@@ -51,3 +51,47 @@ Two gateways, three storage nodes, 240,000 objects of 3 KB, pods on eight shards
 With compaction every 3 s, 26 to 47 of 3,000 resumed watches expired, against 2,235 on etcd. A build of the generator that printed them showed only watches on single keys, 118 of 119 on keys that did not exist. The other key existed at the expiry; whether it did at the watch's revision was not checked.
 
 A key with a version at or below the watch's revision has all later ones, so the answer for it is exact. For an absent key, a create and a delete may both have been discarded, and only the namespace's mark is left. An exact answer needs a record for every key ever deleted. A hashed table of deletions would be bounded, but saturates at the rate at which events are deleted. Neither was built, since such a watch relists one key.
+
+## From the write to the watcher
+
+An event trailed its write by 3 ms on one machine. Two of three feeds were on followers, which learn of a commit up to a
+round late. A topic on several shards then sent a demand, at most every 5 ms, through a follower to the leader and back.
+
+Active feeds now move to the leader, and a feed with many demands gets the closed revision after every round. Those updates
+share packets with the round's replies. The table gives the median from write to watcher minus the median write, in ms, at
+7,000 operations/s on four shards; alternating runs at a load average of 20 to 49.
+
+| Build | No added delay | 1.25 ms added each way | Socket writes/s between nodes, no delay |
+|---|---|---|---|
+| Before (d72bdf2) | 3.0, 2.9, 3.3 | 6.2, 7.6, 5.8 | 23,000, 24,100, 23,200 |
+| Both changes (kept) | 0.8, 1.0, 0.9 | 2.9, 2.5, 2.9 | 20,800, 21,000, 20,400 |
+| A later series: both | 1.2, 1.4, 1.3 | | 19,200, 17,700, 19,600 |
+| Only the updates after every round | 3.5, 2.4, 3.7 | | 22,300, 22,700, 20,700 |
+| Only the move to the leader | 1.9, 1.6, 1.5 | | 17,400, 20,700, 22,500 |
+
+On 8 idle cores, watcher p99 minus write p99 was 1.2, 2.0 and 2.7 ms before, and 1.2, -0.1 and 0.7 ms after. At 42,000
+operations/s, messages were 105,000, 98,000 and 107,000 a second before, and 102,000, 104,000 and 104,000 after. Socket writes
+were 17,600, 8,000 and 20,400 before, and 13,400, 14,600 and 16,800 after; the second run before was starved of CPU.
+
+What remains is inherent in the merge: an event waits for the next round of every other shard of its span. On 23 machines
+(1300395, one run) the medians were 21.8 ms for a write and 29.4 ms to its watcher, and p99 was 54 and 67 ms.
+
+Subscribing to the leader directly was not tried. A gateway that cannot reach it would stall for 1.5 s at each attempt.
+
+## Fan-out
+
+At 15,000 writes/s and 3,000 type-wide watches, the gateway's four workers are saturated. Socket writes are 43% of its CPU
+time, most of it the loopback's delivery and wake-up of the reader. Copying events into frames is 16%, nearly all cache
+misses on the source. The event loop is 11%, and decompression under 2%: events were already encoded once.
+
+| Change | Deliveries/s per server core, before | After |
+|---|---|---|
+| Encode directly into frames and cache each event's size, together with the other changes up to 44489c9; 8 idle cores | 77,000, 82,000, 113,000 | 83,000, 99,000, 100,000 |
+| Blocked watchers of a stream take turns of 64 KiB; 8 shared cores, load average 20 to 36 | 63,000, 73,000, 83,000 | 93,000, 91,000, 107,000 |
+
+*Wrong guess: the second copy was the cost.* The first row is within the noise, because that copy read from the cache. The
+misses came from one watcher sending up to 8 MiB before the next sent the same events. With turns, the median delivery
+took 2.2, 0.5 and 0.09 s instead of 8.1, 8.0 and 7.4 s. Both builds were overloaded on the shared cores.
+
+`writev` from the shared encodings was not built. It would move the misses into the kernel, and save a copy that is 3% of
+the gateway's time.

@@ -220,3 +220,23 @@ func TestFeedsConvergeOnTheWatchedSpans(t *testing.T) {
 	m.gateway.Run(func() { c.stream.Cancel(wide.ID) })
 	require.Equal(t, 3, writeAndCountFeeds())
 }
+
+func TestBlockedWatchersOfAStreamAdvanceTogether(t *testing.T) {
+	const watchCount, eventCount = 20, 4000
+	m := newModel(t, 1, Options{})
+	c := m.openClient()
+	for range watchCount {
+		c.create(Request{Span: getNamespaceSpan(2), StartRevision: 1})
+	}
+	m.RunFor(settleTime)
+	c.setPaused(true)
+	m.putEachMillisecond(2, eventCount/100, 100*time.Millisecond)
+	m.RunFor(settleTime)
+	c.setPaused(false)
+	require.True(t, m.RunUntil(time.Second, func() bool { return c.watches[0].eventCount > eventCount/2 }))
+	for _, w := range c.watches {
+		require.InDelta(t, c.watches[0].eventCount, w.eventCount, eventCount/20)
+	}
+	m.RunFor(settleTime)
+	c.requireComplete()
+}
