@@ -31,7 +31,8 @@ type nextPage struct {
 func (l *List) expectNextPage(snapshot wire.Revision, lastKey string) {
 	g, request := l.gateway, l.request
 	request.Span.Start, request.Revision = lastKey+"\x00", snapshot
-	if request.Limit <= smallListKeys || request.IsStream || request.IsSequential || g.nextPages[request] != nil ||
+	isForced := g.options.ReadsEveryPageAhead
+	if (request.Limit <= smallListKeys && !isForced) || request.IsStream || request.IsSequential || g.nextPages[request] != nil ||
 		len(g.nextPages) >= maxNextPageCount || len(request.Span.Start)+len(request.Span.End) > maxCachedSpanBytes {
 		return
 	}
@@ -42,7 +43,7 @@ func (l *List) expectNextPage(snapshot wire.Revision, lastKey string) {
 		delete(g.nextPages, request)
 		page.closeList()
 	})
-	if page.streak >= minPageStreak && l.account.canStartAtOnce(classReadAhead, state.Routing.FindRoute(request.Span.Start).Shard) {
+	if (page.streak >= minPageStreak || isForced) && l.account.canStartAtOnce(classReadAhead, state.Routing.FindRoute(request.Span.Start).Shard) {
 		page.list = g.newList(request, nil)
 	}
 }

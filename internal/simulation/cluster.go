@@ -107,6 +107,7 @@ func (s *simulation) buildNodeOptions(fs vfs.FS) node.Options {
 	options.Replication.MaxLogBytes, options.Replication.WAL.SegmentSize = s.maxLogBytes, logSegmentBytes
 	options.Shard.BlockKeyCount, options.Controller.DeadNodeTimeout = s.blockKeyCount, s.deadNodeTimeout
 	options.Shard.MoveChunkBytes, options.Shard.PageBytes, options.Replication.SnapshotChunkBytes = s.chunkBytes, 2*int64(s.chunkBytes), 4*s.chunkBytes
+	options.Gateway.ReadsEveryPageAhead = s.readsEveryPageAhead
 	options.Controller.MoveBytesPerSecond = s.moveBytesPerSecond
 	options.Gateway.Watch.BufferBytes, options.Gateway.Watch.ProgressInterval = s.watchBufferBytes, 300*time.Millisecond
 	return options

@@ -25,6 +25,7 @@ type scenario struct {
 	maxLogBytes int64
 	// watchBufferBytes and valueCacheBytes, when small, force reads from the store.
 	watchBufferBytes, valueCacheBytes int64
+	readsEveryPageAhead               bool
 	// chunkBytes, unless zero, is the size of the parts of moves, snapshots, lists and history.
 	chunkBytes         int
 	moveBytesPerSecond int64
@@ -47,13 +48,14 @@ func drawScenario(seed uint64) scenario {
 		shardCount: drawElement(random, 2, 2, 3), replicaCount: 3, hasSpareCoordinator: random.IntN(3) == 0,
 		changesShards: random.IntN(3) == 0,
 
-		maxLogBytes:        drawElement[int64](random, 1<<10, 8<<10, 1<<20),
-		watchBufferBytes:   drawElement[int64](random, 2<<10, 1<<20),
-		valueCacheBytes:    drawElement[int64](random, 1<<10, 1<<20),
-		chunkBytes:         drawElement(random, 0, 80, 300),
-		moveBytesPerSecond: drawElement[int64](random, 0, 0, 10<<10),
-		blockKeyCount:      drawElement(random, 4, 4, 0),
-		deadNodeTimeout:    drawElement(random, 2*time.Second, time.Minute),
+		maxLogBytes:         drawElement[int64](random, 1<<10, 8<<10, 1<<20),
+		watchBufferBytes:    drawElement[int64](random, 2<<10, 1<<20),
+		readsEveryPageAhead: random.IntN(2) == 0,
+		valueCacheBytes:     drawElement[int64](random, 1<<10, 1<<20),
+		chunkBytes:          drawElement(random, 0, 80, 300),
+		moveBytesPerSecond:  drawElement[int64](random, 0, 0, 10<<10),
+		blockKeyCount:       drawElement(random, 4, 4, 0),
+		deadNodeTimeout:     drawElement(random, 2*time.Second, time.Minute),
 
 		conditions: world.Conditions{
 			MinLatency: 50 * time.Microsecond, MaxLatency: drawElement(random, 300*time.Microsecond, time.Millisecond, 4*time.Millisecond),
