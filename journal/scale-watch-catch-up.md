@@ -77,7 +77,8 @@ kube-apiserver 1.34.3, one watch, one run each, starting at about 240 MiB:
 | 200,000 pod updates, 1.2 GiB | 0 | None | 9.3 | **2,346** |
 | | 0 | 32 MiB/s for protobuf (kept) | 39.9 | 290 |
 | | 3,700 | Writes plus 8 MiB/s (before) | 39.9 | 414 |
-| | 3,700 | Twice the writes (kept, measured before the protobuf rule) | 26.7 | 367 |
+| | 3,700 | Twice the writes | 26.7 | 367 |
+| | 3,700 | Writes plus 32 MiB/s for protobuf (kept) | 22.7 | 353 |
 | 100,000 custom resource updates | 1,000 | Writes plus 8 MiB/s (unchanged) | 36.7 | 455 |
 
 So it decodes about 130 MiB/s of pods, ten times its rate for JSON, and a pace is still needed. Twice the write rate
