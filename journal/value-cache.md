@@ -20,6 +20,21 @@ restart, misses were a third of the storage nodes' time. Three things caused mis
 | Reuse the 1 MiB buffers of replies, instead of growing a new one for each | 52 to 45 ms a page, one run each. |
 | Limit garbage to 256 MiB between collections, instead of the size of the live heap | The caches hold no pointers, so marking them is free, and the default doubled the resident memory. Not timed alone. |
 
+Later I switched these off one at a time, in the reference mix at 115,000 operations/s with 1M objects on 8 cores, by the method
+of [pacing.md](pacing.md). Runs in which the host took over 100 CPU-seconds are marked with an asterisk.
+
+| Variant | Cores | Read p99, ms | With the change: cores, p99 |
+|---|---|---|---|
+| Pages ignore the cache | 5.70, 5.79 | 27.7, 20.3 | 5.43, 5.56; 18.6, 17.8 |
+| `GOGC=100` | 5.54, 5.66 | 23.2, 18.5 | The same |
+| No cleaning of slabs, 17 s | 6.51, 6.07*, 5.62 | 51.4, 34.1*, 18.9 | 5.48, 6.55*, 5.80; 18.0, 138*, 21.8 |
+| Marks of discarded changes read again after each compaction, 17 s | 5.34, 6.45*, 5.56 | 17.8, 47.7*, 18.5 | The same |
+| Added: huge pages for the heap and the memtables, 17 s | 4.85, 5.52*, 5.64 | 17.2, 22.7*, 20.6 | The same |
+
+None is outside the noise. The cache never filled in these runs, so they cannot show what cleaning is for, and they have no
+move. Huge pages saved 0.2 to 0.6 cores here and 0.3 in another pair, but Go has no way to request them for its heap; the
+experiment scanned `/proc/self/maps`. They are left to the system's `transparent_hugepage` setting.
+
 scan-admission.md continues the cost of a page with concurrent segments.
 
 ## Not built
