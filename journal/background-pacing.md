@@ -4,7 +4,7 @@
 
 At 95,000 to 120,000 operations/s the cluster used 5 to 6.4 of its 8 cores and read p50 was 7 to 14 ms, yet p99 was
 anywhere from 16 to 400 ms. The slow reads came in episodes of 0.3 to 1.5 s. I logged every slow fsync, apply, loop batch,
-flush and compaction with its time. The large episodes all contained three or more flushes: the replicas of a shard
+flush and compaction with its time. The four largest episodes of that run each contained three or more flushes: the replicas of a shard
 receive the same writes, so their memtables fill at the same moment, and each flush takes more than a core for 200 to 500 ms.
 
 ## Options
@@ -30,7 +30,7 @@ guess at why it fails, not confirmed, is that a descheduled thread still holds P
 | 120,000/s, the host took 51 CPU-seconds | 216 | 55.8 |
 | 115,000/s, the host took 109 CPU-seconds | 150 | 138 |
 
-It costs 0.1 to 0.2 cores in four of those pairs. A flush now lasts about 1.3 s.
+It used up to 0.2 cores more in four of those pairs, and 0.35 fewer in the first. A flush now lasts about 1.3 s.
 
 ## Why it cannot cause a backlog
 

@@ -32,7 +32,7 @@ of [pacing.md](pacing.md). Runs in which the host took over 100 CPU-seconds are 
 | Added: huge pages for the heap and the memtables, 17 s | 4.85, 5.52*, 5.64 | 17.2, 22.7*, 20.6 | The same |
 
 None is outside the noise. The cache never filled in these runs, so they cannot show what cleaning is for, and they have no
-move. Huge pages saved 0.2 to 0.6 cores here and 0.3 in another pair, but Go has no way to request them for its heap; the
+move. Huge pages saved 0.2 and 0.6 cores in the undisturbed runs, and 0.1 and 0.3 in two other pairs, but Go has no way to request them for its heap; the
 experiment scanned `/proc/self/maps`. They are left to the system's `transparent_hugepage` setting.
 
 scan-admission.md continues the cost of a page with concurrent segments.
