@@ -58,3 +58,31 @@ spread that, and the steadiness check ignores a fast one.
 Key blocks hold thousands of keys and ignore type boundaries. That is enough for balancing, which starts at 256 MiB, but a
 small type would be invisible in `status`, and `split --parts` would have nothing to cut. Both therefore scan: two
 requests per type and shard for the counts, and a list of keys for a span with under 10 blocks per part.
+
+## Moves that relieve nothing
+
+In `kshard dev` all shards have their replicas on the same three nodes. After a bulk load the balancer still evened out
+their sizes and requests. A cluster at 140 operations/s used 2.3 cores, and trials missed the SLO during the moves.
+
+| Option | Verdict |
+|---|---|
+| Never move between shards with equal replica sets | Leaves a saturated shard alone, and misses overlapping sets. With 12 shards on 4 sets, it would move keys between two equally loaded sets. Not built. |
+| Replace the shards' cost by the nodes' | The search for a piece works in shares of a shard. Not built. |
+| Keep the shards' cost, and also require that an overloaded node gains (kept) | The shards' cost still falls with every move, so the moves end. With disjoint sets the counts of moves above are unchanged. |
+
+Zipf load on one of 12 shards, with three replicas in rotation:
+
+| Nodes | 4 | 5 | 6 | 8 | 12 | 18 |
+|---|---|---|---|---|---|---|
+| Moves | 0 | 4 | 1 | 8 | 8 | 13 |
+| Busiest node / mean | 1.33 | 1.05 | 1.03 | 1.14 | 1.11 | 1.06 |
+
+A shard near its capacity is relieved on any nodes. My first capacities, 150,000 requests/s and 35,000 writes/s, were
+guesses and too high: a shard that saturates below its capacity is never relieved. A leader's loop on a cloud machine
+was 68% busy at 87,000 requests/s, and a restarted shard here took at most 70,000 operations/s, a third of them writes.
+They are now 100,000 and 20,000. Measuring the busy time of the loop and the apply thread would suit any hardware, and
+is not built.
+
+`TestBalancerSpreadsZipfLoadAndStops` required exactly the useless moves, on 3 nodes. It keeps its load and limits, and now
+has 24 nodes: 1.11 and 1.20 times the mean, with the last move after 20 and 21 s. Its check of the leaders would be empty
+there, so a new test makes it on 3 nodes, and requires that nothing moves.

@@ -69,8 +69,10 @@ strict as the original, although it does not assert that the flush was lost and 
 `ZeroRetention` is as strict about wrong answers but not about errors: `ExternalCompaction` disables the false-expiry
 rule, canceled watches are not checked, and the pattern accepts `Unavailable` for lists and counts too, as well as any
 write, list or count error after the 50th distinct message. The subtest now also requires that no watch is canceled and
-accepts `Unavailable` for writes only; it passed 4 of 4 runs. The other two gaps remain, and `DefaultRetention` covers
-them only without immediate compaction.
+accepts `Unavailable` for writes only; it passed 4 of 4 runs. It then closed the other two gaps with
+callbacks of the load: it matches every error's text, and requires each expired revision to be below a compaction that the
+test had requested by then. A planted expiry of continuation pages fails it. Two earlier plants did not: the second also hit the
+first page, which the gateway retries, and the first was probably too rare. No rule covers the expiry of a first page.
 
 Each bug was planted in `internal/shard` with `go test -overlay`. The old and the new tests failed in the same cases:
 

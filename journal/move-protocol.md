@@ -114,7 +114,8 @@ and 47.7 ms.
 ### Open
 
 - A move adds 2 to 3 cores to the servers' 4 to 5. When other jobs left none free, p99 rose to 450 ms and more, and some
-  watches fell 5 to 27 s behind. The throttle does not back off.
+  watches fell 5 to 27 s behind. The throttle did not back off then; see
+  [move-throttle.md](move-throttle.md).
 - Two runs had one stall of 200 to 370 ms during a move. One coincided with a peak of I/O pressure; neither was traced.
 - Releasing a span still blocks the source for about 125 ms if an hour of deadlines remains in more than four other
   blocks, as when one namespace of events moves.

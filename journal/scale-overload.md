@@ -25,3 +25,39 @@ The next run, with the window, had no error. It also had the balancer on and war
 window. The failure run in [docs/sizing.md](../docs/sizing.md) and `TestBacklogDoesNotMultiplyRetries` cover the backlog.
 
 The window caps one gateway at 1,024 operations per latency for one shard: 50,000 a second at 20 ms.
+
+## A window that widens
+
+That cap also limited a healthy shard's recovery from a short stall, with cores idle. The window now grows by one with
+each reply within 100 ms, up to 16,384, and shrinks by one with each slower reply. It returns to 1,024 when the leader is
+silent or 256 operations are being retried. In simulated time one gateway holds 50,000 reads/s at 50 ms, where the fixed
+window allows 20,000. It was not measured alone on real processes.
+
+## The backlog after an outage
+
+After 12 s without the busiest shard, its backlog took 48 s more to clear. I repeated that on one machine, with 15,000
+writes/s and 30,000 reads/s on one shard, 4 gateways, and 1.25 ms added to each message between nodes.
+
+The restarted shard took 70,000 operations/s at most, 1.5 times the load. Its apply thread was on a CPU for 56% of the time on the
+overloaded machine, and 55 to 60% of that was cache misses, one after the other. The same work on a slower machine leaves
+little spare capacity, and a queue in order then delays everybody: at 1.25 times the load, 12 s of backlog last 48 s.
+Cancelled calls were not the cause, since the generator's timeout of 34 s exceeds the gateway's 20 s.
+
+| Option | Verdict |
+|---|---|
+| Drop cancelled calls from the queue | Would not have changed this run, and costs an allocation per call. Drafted and removed. |
+| Read an entry's uncached keys in parallel | Should raise a cold shard's capacity. Not built. |
+| Newest first | Closed-loop clients leave no spare capacity, and would starve the backlog until it times out. |
+| Newest first once the oldest has waited 1 s, and the oldest with one admission in 16 (kept) | A failover keeps its order. More of the backlog may time out than in order. |
+
+In simulated time, at 1.25 times the load, no request that starts 1 s or more after the recovery takes over 0.41 s
+(`TestNewOperationsOvertakeTheBacklogOfAnOutage`).
+
+On real processes, for the requests sent 3 to 8 s after the restart, alternately, with the load average in brackets. The
+nodes needed up to 3 s to answer, and in several runs the shard could not even hold the load. The new build also has the
+window that widens.
+
+| Build | Read p50, ms | Read p99, ms | Failed requests in the whole run |
+|---|---|---|---|
+| In order | 5,100 (40), 5,570 (51), 1,132 (27) | 5,906, 6,140, 2,584 | 555,000, 547,000, 459,000 |
+| Newest first | 1,468 (49), 18 (42), 193 (32) | 5,335, 667, 1,686 | 598,000, 380,000, 497,000 |

@@ -42,4 +42,3 @@
 - The read tail on 23 machines (p99 of 60 to 89 ms) is well above the network's 26 ms, and has no identified cause.
 - After a storm or a long stall, watches on the busiest types need many minutes at the default replay pace.
 - At 50M objects and 100,000 writes/s, three watches fell up to 48 s behind even with the larger catch-up batches.
-- After an outage, a shard works through queued requests oldest first, so it serves many that are about to time out.

@@ -1,0 +1,67 @@
+# Pipelined exports and a throttle that yields
+
+## Problem
+
+On separate machines a move under the peak load ran at 17 MB/s although 128 MiB/s was allowed. On one machine, moves
+under heavy load often broke the SLO of other traffic.
+
+## Method
+
+`kshard dev` with 6 storage nodes and 2 gateways, on 14 CPUs that other jobs shared. This kernel has no netem, so a build
+overlay delayed received messages by 1.25 ms and limited each connection to 150 MB/s. The pods of 400,000 objects moved
+between disjoint nodes, with 128 MiB/s allowed. Old and new ran alternately. The load average is in brackets.
+
+## Pipelining
+
+The copier had one export of at most 1 MiB in flight, so reading, transfer and the round trip added up.
+
+| Option | Verdict |
+|---|---|
+| Larger chunks | An import blocks the destination's writes for about 16 ms per MiB. Not built. |
+| The source reads one chunk ahead | Still one round trip and one transfer per chunk. Not built. |
+| Up to 8 requests for "the chunk after your last", each reply naming its start (kept) | Small chunks at any latency up to 62 ms. A mismatch restarts from the replicated progress. |
+
+| Idle cluster, 170 MB | Seconds |
+|---|---|
+| One export at a time | 5.6 (35), 3.9 (29), 5.3 (31) |
+| Pipelined | 2.7 (34), 2.9 (23), 2.9 (25) |
+
+That is 58 to 63 MB/s, about what one apply thread imports at 20 µs per version. So 128 MiB/s is out of reach, and a
+slower destination that also takes writes may have been the limit on the separate machines too.
+
+The first version gave each queued export the timeout of a single one. A review found that a move from a slow disk then
+never finished; 0fdd84b fixes that.
+
+## The throttle
+
+Each leader times an empty entry through its log every 20 ms. The rate rises by a step and falls by a factor. A fixed
+latency limit would hold a move at its minimum on any slow network, so the limit is relative to the latency at the
+minimum rate.
+
+Two designs failed in the model of `move_throttle_test.go`:
+
+- Learning the baseline only when the rate happened to be at its minimum. After a stall at the start, the scan's own
+  latency kept the baseline high: 35 MiB/s where 20 saturates. It is now measured again every 5 s.
+- Comparing each interval's peak with the baseline. Log-normal noise with a median of 15 ms and a p99 of 35 ms held the rate
+  at 25 of 128 MiB/s. With the mean it is 80.
+
+At 45,000 reads/s and 7,500 writes/s, with p99 over 12 s from the start of the move. "New" also has the changes of
+[scale-overload.md](scale-overload.md).
+
+| Build | Copy, s | Read p99, ms | Write p99, ms |
+|---|---|---|---|
+| Old | 5.2 (21), 3.9 (14), 4.2 (14) | 505, 35, 42 | 700, 51, 60 |
+| New | 8.0 (18), 9.0 (13), 6.6 (11) | 34, 37, 38 | 49, 52, 53 |
+| Old, an earlier series | 4.2 (14), 4.1 (24), 7.3 (29) | 255, 41, 1,686 | 310, 62, 1,711 |
+| New with peaks, the same series | 11.8 (37), 10.4 (20), 11.1 (32) | 998, 141, 154 | 1,061, 245, 285 |
+
+One more pair, with 600,000 objects and peaks, had a read p99 of 8,422 ms (old, 33) and 146 ms (new, 31). The old copier
+caused refused requests there and in the run with 1,686 ms, and the new one never did.
+
+Other jobs dominate these figures, and there was no run without a move. They show that a busy move now takes about twice
+as long, and suggest that it avoids the worst cases. They do not show that the SLO holds.
+
+## Open
+
+- The copy of new writes is not throttled, so a span with 15,000 writes/s still costs their import.
+- Only the leaders' commits are measured, not reads, watch deliveries or other shards on the followers' nodes.

@@ -1,0 +1,35 @@
+# Failover from a silent leader
+
+## Problem
+
+Destroying a storage machine gave a longest request of 1.05 s, against a target of 1 s. Followers give up on a leader
+after 450 ms, so over half of that time was spent elsewhere.
+
+## Each change and its gain
+
+`TestSilentLeaderIsReplacedSoonAfterItsTimeout`, with 200 failovers in simulated time and 1 to 2 ms each way. Each cell is
+the median, p90 and maximum of the longest request in ms. The changes are cumulative.
+
+| Change | Write | Scan |
+|---|---|---|
+| None | 591, 657, 713 | 568, 836, 853 |
+| Clients probe every 20 ms in the first 800 ms of silence, instead of up to 100 ms | 542, 577, 597 | 570, 840, 851 |
+| A scan's first retry avoids a silent leader | The same | 530, 837, 853 |
+| Followers time out at 450 ms, instead of at their next tick. Their ticks were up to 100 ms apart, and the later follower refused the earlier one's pre-vote. | 489, 497, 504 | 470, 815, 827 |
+| A client suspects a silent leader that has been replaced | The same | 470, 485, 822 |
+| All of a scan's retries in the first 800 ms avoid a silent leader | The same | 471, 477, 492 |
+
+A scan waited 400 ms on a follower for its revision to close, and then 350 ms on the lost leader.
+
+On real processes, `BenchmarkFailover/PausedShardLeader` with 8 faults a run, alternately, in ms:
+
+| Build | Median | Maximum |
+|---|---|---|
+| 83e7f11 | 815, 798, 559 | 850, 832, 850 |
+| c9ef938 | 472, 483, 476 | 483, 500, 486 |
+
+## What did not help
+
+- A second campaign after 60 ms instead of 150 to 300 ms. With 1 to 12 ms each way, the longest write took 627 ms with it
+  and 620 ms without. Removed.
+- A shorter `leaderTimeout` was not tried. Hosts stall machines for hundreds of milliseconds.
