@@ -57,6 +57,9 @@ var faults = []fault{
 	{"old disk", func(i *injector) { i.replaceDisk(true) }, true},
 	{"crash the cluster", func(i *injector) { i.cluster.Crash(i.t); i.cluster.Start(i.t) }, true},
 	{"kill a whole shard", (*injector).killShard, false},
+	{"partition a leader from its followers", (*injector).partitionLeaders, true},
+	{"pause a leader while coordinators restart", (*injector).pauseLeaderAndRestartCoordinators, true},
+	{"pause a shard under a backlog", (*injector).pauseShardUnderBacklog, false},
 }
 
 type nodeAction func(t testing.TB, nodeID uint64)
@@ -86,11 +89,15 @@ func (i *injector) runFault(f fault) {
 	f.inject(i)
 	stopMoves()
 	i.moveCount += <-moveCount
-	var revision int64
+	waitForPosition(i.t, &i.workload.logPosition, i.writeProbes())
+}
+
+// writeProbes writes to every namespace of pods, and returns the last revision.
+func (i *injector) writeProbes() (revision int64) {
 	for _, namespace := range namespaces {
 		revision = i.workload.requirePut(i.t, podPrefix+namespace+"/probe")
 	}
-	waitForPosition(i.t, &i.workload.logPosition, revision)
+	return revision
 }
 
 func (i *injector) moveSpan(ctx context.Context, random *rand.Rand) error {
@@ -101,6 +108,7 @@ func (i *injector) moveSpan(ctx context.Context, random *rand.Rand) error {
 		{"move", selectElement(random, []string{"events", quietPrefix}), "--to", destination},
 		{"split", "pods", "--parts", strconv.Itoa(2 + random.IntN(shardCount-1))},
 		{"split", "events", "--at", selectElement(random, namespaces)},
+		{"move", selectElement(random, []string{bulkPrefix, selectBulkNamespacePrefix(random)}), "--to", destination},
 	})...)
 	return err
 }
@@ -174,8 +182,7 @@ func (i *injector) killCoordinators() {
 // replaceDisk restarts the leader of a shard or of the catalog with an empty or an old store.
 func (i *injector) replaceDisk(isOld bool) {
 	nodeID := selectElement(i.random, []uint64{i.selectShard().Leader, i.selectShard().Leader, i.status.Catalog.Leader})
-	node := i.status.Nodes[slices.IndexFunc(i.status.Nodes, func(node harness.Node) bool { return node.ID == nodeID })]
-	storeDirectory := filepath.Join(node.DataDirectory, "store")
+	storeDirectory := filepath.Join(getNode(i.status.Status, nodeID).DataDirectory, "store")
 	copyDirectory := filepath.Join(i.t.TempDir(), "store")
 	if isOld {
 		i.cluster.KillNode(i.t, nodeID)
@@ -208,13 +215,18 @@ func (i *injector) replaceDisk(isOld bool) {
 
 // startAndWaitForNode returns once the status names a new process for the node.
 func (i *injector) startAndWaitForNode(nodeID uint64) {
-	getPID := func(status harness.Status) int {
-		return status.Nodes[slices.IndexFunc(status.Nodes, func(node harness.Node) bool { return node.ID == nodeID })].PID
-	}
-	previousPID := getPID(i.cluster.GetStatus(i.t))
+	previousPID := getNode(i.cluster.GetStatus(i.t), nodeID).PID
 	i.cluster.StartNode(i.t, nodeID)
+	i.waitForNewProcess(nodeID, previousPID)
+}
+
+func getNode(status harness.Status, nodeID uint64) harness.Node {
+	return status.Nodes[slices.IndexFunc(status.Nodes, func(node harness.Node) bool { return node.ID == nodeID })]
+}
+
+func (i *injector) waitForNewProcess(nodeID uint64, previousPID int) {
 	i.cluster.WaitForStatus(i.t, "the node has registered", func(status harness.Status) error {
-		if getPID(status) == previousPID {
+		if getNode(status, nodeID).PID == previousPID {
 			return fmt.Errorf("node %d still has pid %d", nodeID, previousPID)
 		}
 		return nil
@@ -238,7 +250,7 @@ func (i *injector) killShard() {
 		shard, prefix := i.status.GetShard(uint64(index+1)), podPrefix+namespaces[index]+"/"
 		survivors := slices.DeleteFunc(slices.Clone(shard.Replicas), func(nodeID uint64) bool { return slices.Contains(victim.Replicas, nodeID) })
 		if len(survivors) <= len(shard.Replicas)/2 {
-			result := w.sendWrite(w.getSharedClient(), write{key: prefix + "probe", expectedRevision: unconditional}, 0)
+			result := w.sendWrite(w.getSharedClient(), write{key: prefix + "probe", expectedRevision: unconditional}, "")
 			require.Equal(i.t, outcomeUnknown, result.outcome, "write to shard %d, which has no majority", shard.ID)
 			continue
 		}

@@ -26,6 +26,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	})
 	cluster.RequireSubcommand(t, "balancer", "off") // killShard needs to know the owner of each span.
 	cluster.SplitPrefix(t, "pods", "c", "r")
+	cluster.SplitPrefix(t, "configmaps", "c", "r")
 	clients := startWorkload(t, cluster.Endpoints, seed)
 	faultInjector := &injector{t: t, cluster: cluster, workload: clients, random: rand.New(rand.NewPCG(seed, 0))}
 	faultCount := 0
@@ -50,7 +51,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	for name, minimum := range map[string]int{
 		"acknowledged writes": 500, "conflicts": 100, "unknown writes": 1, "TTL expiries": 5,
 		string(readPoint): 500, string(readPage): 100, string(readStream): 20, string(readCount): 20,
-		"watch events": 2000, "progress responses": 100, "compactions": 1, "move and split commands": 3,
+		"watch events": 2000, "progress responses": 100, "compactions": 1, "move and split commands": 3, "large pages": 50,
 	} {
 		assert.GreaterOrEqual(t, counts[name], minimum, "too little traffic: %s", name)
 	}
@@ -63,6 +64,9 @@ func countTraffic(c *checker) map[string]int {
 	}
 	for _, r := range c.reads {
 		counts[map[outcome]string{outcomeSucceeded: string(r.kind), outcomeCompacted: "expired reads", outcomeUnknown: "failed reads"}[r.outcome]]++
+		if r.kind == readPage && r.limit > 64 && r.hasMore && newPrefixRange(bulkPrefix).containsKey(r.start) {
+			counts["large pages"]++
+		}
 	}
 	for _, w := range c.watches {
 		if w.isExpired {

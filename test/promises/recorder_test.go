@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -53,10 +52,10 @@ func (r *recorder) runCall(send func(ctx context.Context) (*etcdserverpb.Respons
 }
 
 // sendWrite completes w, whose key, isDelete, expectedRevision, lease and ttl are set.
-func (r *recorder) sendWrite(client *clientv3.Client, w write, paddingLength int) write {
+func (r *recorder) sendWrite(client *clientv3.Client, w write, padding string) write {
 	operation := clientv3.OpDelete(w.key)
 	if !w.isDelete {
-		value := fmt.Sprint(r.valueCount.Add(1), strings.Repeat("x", paddingLength))
+		value := fmt.Sprint(r.valueCount.Add(1), "x", padding)
 		w.valueHash = hashValue([]byte(value))
 		operation = clientv3.OpPut(w.key, value, clientv3.WithLease(clientv3.LeaseID(w.lease)))
 	}

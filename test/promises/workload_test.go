@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/rovana-cloud/kshard/test/harness"
 )
@@ -35,7 +36,7 @@ type workload struct {
 	lease           int64
 	// logPosition is the revision through which the change log is complete. Compaction never passes it.
 	logPosition  atomic.Int64
-	watchCursors [watcherCount]atomic.Int64
+	watchCursors [watcherCount + bulkWatcherCount]atomic.Int64
 	// changeLogWatch is set when watchTasks has ended.
 	changeLogWatch            watch
 	requestTasks, watchTasks  sync.WaitGroup
@@ -56,7 +57,11 @@ func selectKey(random *rand.Rand) string {
 }
 
 func selectRange(random *rand.Rand) keyRange {
-	return newPrefixRange(selectElement(random, []string{rootPrefix, podPrefix, podPrefix, eventPrefix, quietPrefix, selectNamespacePrefix(random), selectNamespacePrefix(random)}))
+	prefix := selectElement(random, []string{rootPrefix, podPrefix, podPrefix, eventPrefix, quietPrefix, selectNamespacePrefix(random), selectNamespacePrefix(random)})
+	if prefix == rootPrefix { // Without bulkPrefix, whose size would lower the rate of these clients.
+		return keyRange{eventPrefix, newPrefixRange(rootPrefix).end}
+	}
+	return newPrefixRange(prefix)
 }
 
 func startWorkload(t *testing.T, endpoints []string, seed uint64) *workload {
@@ -78,7 +83,10 @@ func startWorkload(t *testing.T, endpoints []string, seed uint64) *workload {
 		w.changeLogWatch = w.receiveWatch(watchContext, w.getSharedClient(), watch{keyRange: newPrefixRange(rootPrefix), startRevision: 1}, &w.logPosition)
 	})
 	for index := range watcherCount {
-		w.startTask(watchContext, &w.watchTasks, 20*time.Millisecond, func(random *rand.Rand) { w.runWatch(watchContext, random, &w.watchCursors[index]) })
+		w.startTask(watchContext, &w.watchTasks, 20*time.Millisecond, func(random *rand.Rand) {
+			watched := selectElement(random, []keyRange{selectRange(random), selectRange(random), newSingleKeyRange(selectKey(random))})
+			w.runWatch(watchContext, random, watched, &w.watchCursors[index])
+		})
 	}
 	for _, client := range w.clients {
 		w.startTask(watchContext, &w.watchTasks, 20*time.Millisecond, func(*rand.Rand) {
@@ -87,12 +95,13 @@ func startWorkload(t *testing.T, endpoints []string, seed uint64) *workload {
 	}
 	for range writerCount {
 		knownRevisions := map[string]int64{}
-		w.startTask(requestContext, &w.requestTasks, 8*time.Millisecond, func(random *rand.Rand) { w.runWrite(random, knownRevisions) })
+		w.startTask(requestContext, &w.requestTasks, 8*time.Millisecond, func(random *rand.Rand) { w.runWrite(random, selectKey(random), knownRevisions) })
 	}
 	for range 4 {
 		w.startTask(requestContext, &w.requestTasks, 8*time.Millisecond, func(random *rand.Rand) { w.readKey(random, selectKey(random)) })
 		w.startTask(requestContext, &w.requestTasks, 40*time.Millisecond, w.runList)
 	}
+	w.startBulkClients(requestContext, watchContext)
 	var previousPosition int64
 	w.startTask(requestContext, &w.requestTasks, 4*time.Second, func(random *rand.Rand) {
 		position := w.logPosition.Load()
@@ -125,8 +134,7 @@ func (w *workload) readKey(random *rand.Rand, key string) read {
 }
 
 // runWrite compares with the mod_revision that this writer last saw, which is often stale.
-func (w *workload) runWrite(random *rand.Rand, knownRevisions map[string]int64) {
-	key := selectKey(random)
+func (w *workload) runWrite(random *rand.Rand, key string, knownRevisions map[string]int64) {
 	if random.IntN(2) == 0 {
 		knownRevisions[key] = 0
 		for _, current := range w.readKey(random, key).records {
@@ -142,7 +150,7 @@ func (w *workload) runWrite(random *rand.Rand, knownRevisions map[string]int64) 
 	if newPrefixRange(eventPrefix).containsKey(key) {
 		request.lease, request.ttl = w.lease, eventTTL
 	}
-	result := w.sendWrite(selectElement(random, w.clients), request, 1<<random.IntN(15))
+	result := w.sendWrite(selectElement(random, w.clients), request, generatePadding(random, key))
 	knownRevisions[key] = result.conflictRecord.modRevision
 	if result.outcome == outcomeSucceeded && !result.isDelete {
 		knownRevisions[key] = result.headerRevision
@@ -165,8 +173,13 @@ func (w *workload) runList(random *rand.Rand) {
 	if random.IntN(4) == 0 {
 		request.pinnedRevision = w.selectOldRevision(random)
 	}
+	w.readPages(request, func() *clientv3.Client { return selectElement(random, w.clients) })
+}
+
+// readPages sends request, and continues it at the same revision until its range ends or a page fails.
+func (w *workload) readPages(request read, selectClient func() *clientv3.Client) {
 	for {
-		page := w.sendRead(selectElement(random, w.clients), request)
+		page := w.sendRead(selectClient(), request)
 		if !page.hasMore || len(page.records) == 0 {
 			return
 		}
@@ -178,8 +191,7 @@ func (w *workload) runList(random *rand.Rand) {
 }
 
 // runWatch watches one range from a past revision, and resumes it through several gateways.
-func (w *workload) runWatch(ctx context.Context, random *rand.Rand, cursor *atomic.Int64) {
-	watched := selectElement(random, []keyRange{selectRange(random), selectRange(random), newSingleKeyRange(selectKey(random))})
+func (w *workload) runWatch(ctx context.Context, random *rand.Rand, watched keyRange, cursor *atomic.Int64) {
 	startRevision := w.selectOldRevision(random)
 	if random.IntN(2) == 0 {
 		startRevision = w.sendRead(w.getSharedClient(), read{kind: readPage, keyRange: watched}).headerRevision
@@ -200,7 +212,7 @@ func (w *workload) runWatch(ctx context.Context, random *rand.Rand, cursor *atom
 func (w *workload) requirePut(t *testing.T, key string) (revision int64) {
 	t.Helper()
 	harness.WaitUntil(t, "a put of "+key+" succeeds", func() error {
-		result := w.sendWrite(w.getSharedClient(), write{key: key, expectedRevision: unconditional}, 0)
+		result := w.sendWrite(w.getSharedClient(), write{key: key, expectedRevision: unconditional}, "")
 		revision = result.headerRevision
 		return result.getError()
 	})

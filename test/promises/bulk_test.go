@@ -1,0 +1,84 @@
+package promises
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+// The keys below bulkPrefix hold about 5 MiB of incompressible values. Their lists therefore have
+// several segments and pages that are read ahead, their replays several batches, and their moves
+// several exports.
+const (
+	bulkPrefix           = rootPrefix + "configmaps/"
+	bulkKeysPerNamespace = 120
+	bulkWatcherCount     = 3
+)
+
+func selectBulkNamespacePrefix(random *rand.Rand) string {
+	return bulkPrefix + selectElement(random, namespaces) + "/"
+}
+
+// generatePadding returns the part of a value of key that follows the unique number.
+func generatePadding(random *rand.Rand, key string) string {
+	if !strings.HasPrefix(key, bulkPrefix) {
+		return strings.Repeat("x", 1<<random.IntN(15))
+	}
+	padding := make([]byte, 1<<random.IntN(17))
+	_, _ = rand.NewChaCha8([32]byte{byte(random.Uint32()), byte(random.Uint32())}).Read(padding) // Never fails.
+	return string(padding)
+}
+
+func (w *workload) startBulkClients(requestContext, watchContext context.Context) {
+	var creators sync.WaitGroup
+	for namespaceIndex, namespace := range namespaces {
+		random := rand.New(rand.NewPCG(w.seed, ^uint64(namespaceIndex)))
+		creators.Go(func() {
+			for index := range bulkKeysPerNamespace {
+				key := fmt.Sprintf("%s%s/object-%d", bulkPrefix, namespace, index)
+				w.sendWrite(w.getSharedClient(), write{key: key}, generatePadding(random, key))
+			}
+		})
+	}
+	creators.Wait()
+	for range 4 {
+		knownRevisions := map[string]int64{}
+		w.startTask(requestContext, &w.requestTasks, 10*time.Millisecond, func(random *rand.Rand) {
+			w.runWrite(random, fmt.Sprintf("%sobject-%d", selectBulkNamespacePrefix(random), random.IntN(bulkKeysPerNamespace)), knownRevisions)
+		})
+	}
+	for range 2 {
+		w.startTask(requestContext, &w.requestTasks, 400*time.Millisecond, w.runBulkList)
+	}
+	for index := range bulkWatcherCount {
+		w.startTask(watchContext, &w.watchTasks, 100*time.Millisecond, func(random *rand.Rand) {
+			watched := newPrefixRange(selectElement(random, []string{rootPrefix, bulkPrefix, selectBulkNamespacePrefix(random)}))
+			w.runWatch(watchContext, random, watched, &w.watchCursors[watcherCount+index])
+		})
+	}
+}
+
+// runBulkList sends all pages of one list to one gateway, which reads ahead after three pages of
+// more than 64 keys. Some lists wait between pages, so that moves and compactions pass a page that
+// has been read ahead.
+func (w *workload) runBulkList(random *rand.Rand) {
+	request := read{
+		keyRange: newPrefixRange(selectElement(random, []string{bulkPrefix, bulkPrefix, rootPrefix})),
+		kind:     selectElement(random, []readKind{readPage, readPage, readPage, readStream}),
+		limit:    selectElement(random, []int64{65, 65, 80, 130, 500, 0}),
+	}
+	if random.IntN(4) == 0 {
+		request.pinnedRevision = w.selectOldRevision(random)
+	}
+	client := selectElement(random, w.clients[:len(w.clients)-1])
+	delay := selectElement(random, []time.Duration{0, 0, 5 * time.Millisecond, 100 * time.Millisecond})
+	w.readPages(request, func() *clientv3.Client {
+		time.Sleep(delay)
+		return client
+	})
+}

@@ -1,0 +1,158 @@
+package promises
+
+import (
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/test/harness"
+)
+
+// relayedNode is a node that runs outside the harness's control, behind a relay on its peer address.
+type relayedNode struct {
+	process *harness.Process
+	relay   net.Listener
+}
+
+func (i *injector) getPeerAddress(nodeID uint64) string {
+	type node struct {
+		ID          uint64 `json:"id"`
+		PeerAddress string `json:"peer_address"`
+	}
+	var status struct {
+		Nodes []node `json:"nodes"`
+	}
+	harness.WaitUntil(i.t, "kshard status succeeds", func() error {
+		output, err := i.cluster.RunSubcommand(harness.NewContext(i.t), "status", "--output", "json")
+		if err != nil {
+			return err
+		}
+		return json.Unmarshal([]byte(output), &status)
+	})
+	return status.Nodes[slices.IndexFunc(status.Nodes, func(n node) bool { return n.ID == nodeID })].PeerAddress
+}
+
+func (i *injector) restartBehindRelay(relays *relaySet, nodeID uint64) relayedNode {
+	peerAddress := i.getPeerAddress(nodeID)
+	node := getNode(i.status.Status, nodeID)
+	nodeAddress := harness.FormatLoopbackAddress(harness.ReservePorts(i.t, 1))
+	i.cluster.KillNode(i.t, nodeID)
+	relayed := relayedNode{
+		relay:   relays.startRelay(i.t, peerAddress, nodeAddress),
+		process: harness.StartProcess(i.t, filepath.Join(i.t.TempDir(), "node.log"), slices.Concat(node.Command, []string{"--listen-peer", nodeAddress})...),
+	}
+	i.waitForNewProcess(nodeID, node.PID)
+	return relayed
+}
+
+// partitionLeaders twice separates a leader from its followers, while it still reaches the gateways
+// and the coordinators. Only the terms that the coordinators hold tell it of its successor.
+func (i *injector) partitionLeaders() {
+	w, shard := i.workload, i.selectShard()
+	relays, nodes := &relaySet{nodeIDs: map[uint64]bool{}}, map[uint64]relayedNode{}
+	for _, nodeID := range shard.Replicas {
+		relays.nodeIDs[nodeID] = true
+	}
+	for _, nodeID := range shard.Replicas {
+		nodes[nodeID] = i.restartBehindRelay(relays, nodeID)
+	}
+	for _, duringPartition := range []func(leader uint64){
+		func(leader uint64) {
+			if i.random.IntN(2) == 0 {
+				i.restartCoordinators()
+			}
+			i.cluster.WaitForLeader(i.t, shard.ID, leader)
+		},
+		// The old leader resumes with queued reads and its old term, after its successor has committed
+		// writes. The restarted coordinators know no term, and the paused successor cannot report its own.
+		// One gateway reaches only the old leader, so it would accept that leader's answers.
+		func(leader uint64) {
+			gatewayIndex := i.random.IntN(2)
+			relays.gatewayID.Store(i.status.GetNodesWithRole(harness.RoleGateway)[gatewayIndex].ID)
+			nodes[leader].process.SendSignal(i.t, syscall.SIGSTOP)
+			successor := i.cluster.WaitForLeader(i.t, shard.ID, leader)
+			for _, namespace := range namespaces {
+				w.sendWrite(w.clients[1-gatewayIndex], write{key: podPrefix + namespace + "/probe", expectedRevision: unconditional}, "")
+				w.sendWrite(w.clients[1-gatewayIndex], write{key: eventPrefix + namespace + "/probe", expectedRevision: unconditional, lease: w.lease, ttl: eventTTL}, "")
+			}
+			nodes[successor].process.SendSignal(i.t, syscall.SIGSTOP)
+			i.killCoordinators()
+			w.requireRead(i.t, read{kind: readPoint, keyRange: newSingleKeyRange(rootPrefix + "health")})
+			var reads sync.WaitGroup
+			defer reads.Wait()
+			for index := range 10 * len(namespaces) {
+				key := []string{podPrefix, eventPrefix}[index/len(namespaces)%2] + namespaces[index%len(namespaces)] + "/probe"
+				reads.Go(func() {
+					time.Sleep(time.Duration(index) * 5 * time.Millisecond)
+					w.sendRead(w.clients[gatewayIndex], read{kind: readPoint, keyRange: newSingleKeyRange(key)})
+				})
+			}
+			time.Sleep(100 * time.Millisecond) // The first reads wait in the paused leader's socket.
+			nodes[leader].process.SendSignal(i.t, syscall.SIGCONT)
+			time.Sleep(time.Second)
+			nodes[successor].process.SendSignal(i.t, syscall.SIGCONT)
+		},
+	} {
+		i.writeProbes()
+		leader := i.cluster.WaitForLeader(i.t, shard.ID)
+		previousCount := relays.delayedCount.Load()
+		relays.isolatedID.Store(leader)
+		duringPartition(leader)
+		i.sleepRandomly(500 * time.Millisecond)
+		relays.isolatedID.Store(0)
+		require.Greater(i.t, relays.delayedCount.Load(), previousCount, "reads that the partition delayed")
+	}
+	for _, nodeID := range shard.Replicas {
+		nodes[nodeID].process.Kill()
+		require.NoError(i.t, nodes[nodeID].relay.Close())
+		i.startAndWaitForNode(nodeID)
+	}
+}
+
+// restartCoordinators restarts one coordinator after another, without waiting for any of them.
+func (i *injector) restartCoordinators() {
+	for _, node := range i.status.GetNodesWithRole(harness.RoleCoordinator) {
+		i.cluster.RestartNode(i.t, node.ID)
+		i.sleepRandomly(300 * time.Millisecond)
+	}
+}
+
+func (i *injector) pauseLeaderAndRestartCoordinators() {
+	i.replaceLeader(i.cluster.PauseNode, func(_ testing.TB, leader uint64) {
+		i.restartCoordinators()
+		i.cluster.ResumeNode(i.t, leader)
+	})
+}
+
+// pauseShardUnderBacklog sends a paused shard more requests than the gateways' windows of 1,024
+// operations hold, for long enough that they admit the newest first.
+func (i *injector) pauseShardUnderBacklog() {
+	const requestCount, duration = 5000, 2500 * time.Millisecond
+	prefix := podPrefix + selectElement(i.random, namespaces) + "/"
+	shard := i.status.GetShard(i.status.GetShardIDsOfKeys(prefix + "object-0")[0])
+	for _, nodeID := range shard.Replicas {
+		i.cluster.PauseNode(i.t, nodeID)
+	}
+	var requests sync.WaitGroup
+	for range requestCount {
+		random := rand.New(rand.NewPCG(i.random.Uint64(), 0))
+		requests.Go(func() {
+			time.Sleep(time.Duration(random.Int64N(int64(duration))))
+			i.workload.runWrite(random, fmt.Sprint(prefix, "object-", random.IntN(30)), map[string]int64{})
+		})
+	}
+	time.Sleep(duration)
+	for _, nodeID := range shard.Replicas {
+		i.cluster.ResumeNode(i.t, nodeID)
+	}
+	requests.Wait()
+}
