@@ -37,7 +37,7 @@ for a gateway together with the catalog leader; kill of all coordinators; an emp
 cluster; kill of a whole shard. Moves and splits run during all but the last.
 
 ```sh
-go -C test test ./promises     # each fault once: about 30 s, and up to about 60 s at a load average of 140 on 32 cores
+go -C test test ./promises     # each fault once: about 45 s
 KSHARD_PROMISE_DURATION=6m KSHARD_PROMISE_SEED=2 go -C test test -count=1 -v -timeout 30m ./promises
 ```
 
@@ -171,6 +171,84 @@ does what the table says, with these limits:
 - The load does not reach a list of several 1 MiB segments, the pacing of a replay, or the gateway's queue beyond 1,024
   active operations of a shard. It uses no retention above 0, no watch filter and no `start_revision` 0.
 
+## The repeat after confirmation by the sequencer
+
+A third model, which wrote none of the product, checked the product code of **34e1359** with the check of **6f03aef**.
+The promises of the first table are unchanged in the design and in `docs/`. **Verdict: no violation in five runs.**
+
+### What was added
+
+The checker, the 11 faults and the earlier clients remain. Those clients' range of all keys still holds the same keys.
+
+| Product change | Addition |
+|---|---|
+| The sequencer confirms leadership | A TCP relay cuts a leader off from its followers only, with a rolling restart of the coordinators half of the time. The next leader is cut off too, with one gateway on its side, and is paused until its successor has committed writes. It resumes with queued reads after all coordinators have restarted. Another fault pauses a leader during a rolling restart of the coordinators. |
+| Read-ahead of pages and segments | 720 more keys with about 5 MiB of incompressible values, 4 writers, and 2 listers that stay on one gateway, mostly with pages of 65 to 500 keys |
+| Concurrent batches, feeds from leaders | 3 watchers that replay those keys |
+| Pipelined moves | Moves of those keys. They take longer, so a run has fewer move commands than before. |
+| Backlogs, newest first | 5,000 requests in 2.5 s to a shard whose replicas are all paused |
+
+A default run (seed 3) on a binary with coverage counters executed `takeNextPage`, `consumeSegment`, `planReadAhead`,
+`tryFinishHandover`, `requestContinuation`, `popNewest` and `ConfirmsLeadership`.
+
+A bug was planted in a scratch copy: a leader trusts a restarted sequencer member. **The first version of the partition
+missed it** (seed 2). That version had no gateway on the old leader's side and sent no reads of its own. With both, the same
+seed reported 20 stale reads under P4.
+
+### Results
+
+`KSHARD_PROMISE_DURATION=4m`, two runs at a time on 14 shared CPUs, at load averages of up to 60. No run was repeated.
+Before them, default runs of the first version passed with seeds 1 and 3. A default run with `-race` for the test passed
+on 2 CPUs in 74 s.
+
+| Seed | 201 | 202 | 203 | 204 | 205 | Total |
+|---|---|---|---|---|---|---|
+| Seconds | 265 | 251 | 278 | 267 | 251 | 1,312 |
+| Faults | 70 | 70 | 84 | 84 | 70 | 378 |
+| TTL expiries | 4,517 | 4,851 | 5,257 | 5,591 | 4,898 | 25,114 |
+| Acknowledged writes | 81,524 | 87,905 | 100,031 | 96,533 | 109,644 | 475,637 |
+| Compactions | 81 | 76 | 84 | 83 | 78 | 402 |
+| Conflicts | 67,575 | 71,428 | 82,057 | 80,852 | 84,125 | 386,037 |
+| Counts | 1,909 | 2,225 | 2,346 | 2,288 | 2,402 | 11,170 |
+| Expired reads | 488 | 459 | 472 | 503 | 476 | 2,398 |
+| Expired watches | 139 | 121 | 101 | 112 | 103 | 576 |
+| Failed reads | 545 | 436 | 422 | 428 | 466 | 2,297 |
+| Large pages | 2,113 | 2,211 | 2,355 | 2,585 | 2,415 | 11,679 |
+| List pages | 25,812 | 25,779 | 29,336 | 29,449 | 32,668 | 143,044 |
+| Move and split commands | 570 | 365 | 593 | 505 | 550 | 2,583 |
+| Point reads | 115,950 | 125,620 | 143,206 | 139,329 | 153,608 | 677,713 |
+| Progress responses | 152,687 | 153,515 | 164,033 | 162,664 | 166,603 | 799,502 |
+| Range streams | 11,172 | 12,869 | 14,480 | 14,073 | 14,896 | 67,490 |
+| Unknown writes | 395 | 589 | 312 | 319 | 342 | 1,957 |
+| Unknown writes that applied | 117 | 136 | 89 | 66 | 109 | 517 |
+| Watch events | 348,129 | 380,316 | 457,705 | 411,773 | 527,163 | 2,125,086 |
+| Watches | 2,119 | 2,132 | 2,270 | 2,217 | 2,019 | 10,757 |
+| Violations | 0 | 0 | 0 | 0 | 0 | 0 |
+
+Large pages have a limit above 64 and a following page. Still not covered: the sequencer's relays, which need about
+64 shards, the reclaiming of list memory, and the limits under "The check against the documents" other than segments,
+the replay pace and the gateway's queue.
+
+### The balancer's test
+
+af49500 runs `TestBalancerSpreadsZipfLoadAndStops` on 24 storage nodes instead of 3. **It is as strict for the behaviour
+that is now documented, but does not test the same statement.**
+
+- The load, the ratio of 1.5, the timeout, the 25 s without a move and the check of the operator's move are unchanged.
+- The limit of 3 leaders per node, which 24 nodes would satisfy trivially, moved unchanged to a new test on 3 nodes.
+  It is no longer checked after the balancer has moved keys.
+- On 3 nodes the assertion is reversed: no key may move. That is a change of the product, stated in `docs/operations.md`.
+  Neither test has partly shared nodes or a shard near its capacity.
+
+Both tests passed once on 34e1359: ratios of 1.05 and 1.13, with the last move after 22 and 21 s.
+
+### The documents
+
+README's `dev`, `split`, `status`, `etcdctl`, kube-apiserver and `kubectl` commands worked on other ports, as did
+`make build` and `make demo`. `make test` and `make tools` were not run. The live metric names equal those of
+`monitoring.md`, except the one that needs TLS. c8f1407 corrects the numbers of hazards and of faults, the memory shares
+of watches, the page size that read-ahead needs, the snapshot rate, the package table and a statement on `kshard dev`.
+
 ## Can the check fail?
 
 `TestCheckerDetectsPlantedErrors` plants 22 errors in a valid history, and each is reported under its promise.
@@ -194,6 +272,6 @@ Three statements were false or incomplete, and were corrected:
 
 ## Not covered
 
-Clock skew, partitions, power loss, corrupt or full disks, 5 replicas, the balancer, TLS, import, bookmarks, overload
+Clock skew, partitions other than those of a leader, power loss, corrupt or full disks, 5 replicas, the balancer, TLS, import, bookmarks, overload
 limits, latency targets, and two independent faults at once. "Pause a gateway and the catalog leader" usually took
 3 to 10 s and once 14.6 s. The test's own 3 s timeouts on the paused gateway may explain that; it was not verified.
