@@ -46,7 +46,7 @@ Cancelled calls were not the cause, since the generator's timeout of 34 s exceed
 | Option | Verdict |
 |---|---|
 | Drop cancelled calls from the queue | Would not have changed this run, and costs an allocation per call. Drafted and removed. |
-| Read an entry's uncached keys in parallel | Should raise a cold shard's capacity. Not built. |
+| Read an entry's uncached keys in parallel | Kept; see the last section. |
 | Newest first | Closed-loop clients leave no spare capacity, and would starve the backlog until it times out. |
 | Newest first once the oldest has waited 1 s, and the oldest with one admission in 16 (kept) | A failover keeps its order. More of the backlog may time out than in order. |
 
@@ -61,3 +61,13 @@ window that widens.
 |---|---|---|---|
 | In order | 5,100 (40), 5,570 (51), 1,132 (27) | 5,906, 6,140, 2,584 | 555,000, 547,000, 459,000 |
 | Newest first | 1,468 (49), 18 (42), 193 (32) | 5,335, 667, 1,686 | 598,000, 380,000, 497,000 |
+
+## Prefetch on a cold shard
+
+A replica with feeds now reads the uncached keys of an entry of 128 or more writes on four goroutines before it applies the entry.
+Conditional writes per second in the first 4 s after a restart, with one shard, 1M objects, 1,024 writers and a warm page cache, alternately:
+
+| | Without | With |
+|---|---|---|
+| Cores shared with a simulation | 16,388, 18,671, 14,729 | 18,238, 18,119, 22,872 |
+| Own cores | 22,487, 20,813, 16,229 | 28,171, 33,099, 28,100 |

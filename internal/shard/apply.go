@@ -109,6 +109,7 @@ func (m *writesCommand) apply(a *applier, writer *mvcc.Writer, result *applyResu
 	result.replies, result.hasEvents = make([]wire.WriteReply, len(m.Writes)), a.hasFeeds.Load()
 	if result.hasEvents {
 		result.events = make([]wire.Event, 0, len(m.Writes))
+		m.prefetchValues(a.store)
 	}
 	for index := range m.Writes {
 		write, reply := &m.Writes[index], &result.replies[index]
@@ -124,6 +125,19 @@ func (m *writesCommand) apply(a *applier, writer *mvcc.Writer, result *applyResu
 		}
 	}
 	return nil
+}
+
+// prefetchValues loads the previous values of a large entry, which shows that writes are queueing.
+func (m *writesCommand) prefetchValues(store *mvcc.Store) {
+	const minWriteCount = 128
+	if len(m.Writes) < minWriteCount {
+		return
+	}
+	keys := make([]string, len(m.Writes))
+	for index := range m.Writes {
+		keys[index] = m.Writes[index].Key
+	}
+	store.Prefetch(keys)
 }
 
 func (a *applier) applyWrite(writer *mvcc.Writer, write *orderedWrite, reply *wire.WriteReply, result *applyResult) (err error) {
