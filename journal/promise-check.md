@@ -275,3 +275,68 @@ Three statements were false or incomplete, and were corrected:
 Clock skew, partitions other than those of a leader, power loss, corrupt or full disks, 5 replicas, the balancer, TLS, import, bookmarks, overload
 limits, latency targets, and two independent faults at once. "Pause a gateway and the catalog leader" usually took
 3 to 10 s and once 14.6 s. The test's own 3 s timeouts on the paused gateway may explain that; it was not verified.
+
+## The repeat after the prefetch of large entries
+
+A model that did not write **5e1abca** ran the unchanged check on a clean clone of that commit.
+**Verdict: no violation in four runs, nor in two more on a build that logs prefetches.** No run was repeated after a failure, since none failed.
+
+`KSHARD_PROMISE_DURATION=4m`, all four at once on 32 CPUs. The two other runs overlapped them, and the sampled load averages were 35 to 85.
+
+| Seed | 301 | 302 | 303 | 304 | Total |
+|---|---|---|---|---|---|
+| Seconds | 290 | 261 | 274 | 275 | 1,100 |
+| Faults | 84 | 70 | 70 | 70 | 294 |
+| TTL expiries | 5,490 | 4,753 | 4,709 | 5,032 | 19,984 |
+| Acknowledged writes | 113,002 | 94,054 | 93,110 | 97,307 | 397,473 |
+| Compactions | 91 | 74 | 74 | 72 | 311 |
+| Conflicts | 89,823 | 75,408 | 74,515 | 77,492 | 317,238 |
+| Counts | 2,565 | 2,247 | 2,209 | 2,287 | 9,308 |
+| Expired reads | 505 | 439 | 429 | 416 | 1,789 |
+| Expired watches | 142 | 103 | 136 | 128 | 509 |
+| Failed reads | 436 | 389 | 475 | 451 | 1,751 |
+| Large pages | 2,339 | 2,312 | 2,075 | 2,138 | 8,864 |
+| List pages | 32,732 | 28,888 | 27,161 | 29,588 | 118,369 |
+| Move and split commands | 603 | 446 | 594 | 587 | 2,230 |
+| Point reads | 159,220 | 134,030 | 132,452 | 139,039 | 564,741 |
+| Progress responses | 176,253 | 159,153 | 169,119 | 163,496 | 668,021 |
+| Range streams | 14,843 | 13,853 | 13,359 | 15,316 | 57,371 |
+| Unknown writes | 346 | 344 | 379 | 393 | 1,462 |
+| Unknown writes that applied | 72 | 99 | 95 | 138 | 404 |
+| Watch events | 468,926 | 444,978 | 406,734 | 436,188 | 1,756,826 |
+| Watches | 2,283 | 2,055 | 2,076 | 2,126 | 8,540 |
+| Violations | 0 | 0 | 0 | 0 | 0 |
+
+### Coverage of `Store.Prefetch`
+
+A scratch build logged each call that starts goroutines. **The check reaches them, but rarely:** 12 calls over all
+replicas, in a run of seed 301 with `KSHARD_PROMISE_DURATION=2m` and 42 faults, which passed. The four runs above were not instrumented.
+
+The same build therefore also ran a checked load on a `kshard dev` cluster with 2 shards, 3 storage nodes and
+`--min-retention 0s`, restarted after `kshard-bench load` for a cold cache:
+
+```sh
+kshard-bench run --objects 200000 --value-size 1000 --write-concurrency 1024 --read-rate 2000 \
+  --watches 300 --duration 50s --compact-interval 15s --keys-only-snapshots
+```
+
+Meanwhile the pods moved to shard 2 and back. The source's leader was killed during the first copy, and restarted 4 s later.
+The run made 1,952 parallel prefetches of 107,819 keys, 1,165,111 writes, 100,475 reads and 3 compactions, with no error and
+**0 violations in 6,331,844 records**. It missed the latency targets (p99 of 105 ms for reads and 164 ms for writes), with
+closed-loop writers on oversubscribed CPUs.
+
+### Review of 5e1abca
+
+The review found no way to cache a wrong version. `Prefetch` fills the cache through `Store.Get`, as client reads do. It runs
+before the entry's first change and waits for its goroutines, so no commit of that store overlaps it.
+
+| Case | Why the cache stays correct |
+|---|---|
+| A key that the shard does not own | The prefetch precedes the ownership check, so it can cache an absent key or a partly imported one. That is the store's latest version, and requests check ownership separately. |
+| A move into the shard | Each imported version replaces or removes the key's entry at commit. |
+| `Clear` | It voids the span's entries. If it finds no version, only absent keys and discarded tombstones can be cached there. |
+| `Discard` | It deletes no latest live version. A discarded tombstone can stay cached, as before, and reads as absent. |
+| Reads that skip the memtables | `Open`, `Import` and `Clear` disable the filter until a later append is flushed. |
+| A reopened store | It has a new cache owner. |
+
+One comment is false at 5e1abca: the package comment in `internal/mvcc/store.go` says that the package starts no goroutine.
