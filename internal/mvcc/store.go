@@ -4,7 +4,7 @@
 // A Store has one Writer at a time and any number of concurrent readers. A reader may pass only a
 // revision for which Commit has returned for all writes to the keys that it reads. The stored bytes
 // depend only on the sequence of Writer calls and on Options.BlockKeyCount, never on caches or
-// restarts. Only Prefetch starts goroutines and reads no clock.
+// restarts. The package reads no clock, and only Prefetch starts goroutines.
 package mvcc
 
 import (
