@@ -26,9 +26,9 @@ The components were measured on a contended machine and with values of 1 to 1.5 
 
 At 36 µs, 8 cores give a roofline of about **220,000 operations/s**.
 
-## Measured
+## Measured at 701e90c
 
-Medians of the three runs in [docs/performance.md](../docs/performance.md), in CPU-µs.
+Medians of three runs, in CPU-µs.
 
 | Case | Best sum | kshard | etcd |
 |---|---|---|---|
@@ -38,9 +38,9 @@ Medians of the three runs in [docs/performance.md](../docs/performance.md), in C
 | The mix, weighted from these three rows | 32 | 40 | 200 |
 | The mix at the highest rate within the SLO | 36 | **80** (88, 69, 80) | 576 |
 
-## The remaining gap
+## The gap at 701e90c
 
-kshard holds 69,000 operations/s, 31% of the roofline. That is the product of two factors.
+kshard held 69,000 operations/s, 31% of the roofline. That is the product of two factors.
 
 1. **An operation costs 2.2 times the roofline, and the excess is a fixed cost.** The mix uses 3.6 cores at 7,000/s and 5.3
    at 60,000/s. The slope is 32 µs an operation, which is at the roofline. The intercept is 3.4 cores, or 49 µs an
@@ -55,3 +55,25 @@ kshard holds 69,000 operations/s, 31% of the roofline. That is the product of tw
 Ten times the better baseline is 106,000 operations/s. At the measured slope that needs 6.8 cores, and the two trials at
 104,940/s used 6.9 and 6.8, with a read p99 of 51 and 35 ms. The capacity is there, and the tail latency is not. Reducing the fixed
 cost is the next step. After it comes Pebble, which is three quarters of the best sum for a write.
+
+## After the profile
+
+Both conclusions above were mostly wrong. The "fixed cost" was not fixed: rounds were 1.5 ms apart at 7,000/s and 4 ms apart at the
+peak, so the intercept overstated it. The balancer was also moving spans between shards on the same nodes. And the tail came from
+[simultaneous flushes](background-pacing.md) rather than from a descheduled round.
+
+At ac08cbf the peak is 138,862/s at 48 µs an operation: 63% of the roofline's rate, at 1.3 times its cost. A saturated read costs 17 µs, a write 95 and a
+delivery 7.8. A profile at 110,000/s, shortly before that commit, divides 5.4 cores like this:
+
+| Part | Cores |
+|---|---|
+| Gateway: gRPC workers, of which socket calls 0.7 | 1.7 |
+| Gateway: loop and runtime | 0.6 |
+| Memtable insertions | 0.8 |
+| The rest of apply, with discard | 0.8 |
+| Flushes and compactions | 0.3 |
+| Storage loops, sockets, the log and the scheduler | 1.2 |
+
+The memtable is the top single cost. A write makes 4.4 insertions, counting its later discard, and each misses the CPU caches at most levels
+of the skiplist. The engine as a whole is 35% of the CPU, and values in a log of their own would remove neither the insertions nor the
+lookups ([value-cache.md](value-cache.md)), so that alternative is still not built.

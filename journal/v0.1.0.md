@@ -1,8 +1,28 @@
 # v0.1.0 beside etcd and the current version
 
-The tag `v0.1.0` is commit `2163838b53fcc93d0c239d69241691cb8e4c7f27`. "Current" is 701e90c, whose generator drove all
-four systems. [docs/performance.md](../docs/performance.md) has the method: 1M objects, 8 server cores, three alternating
-runs. To repeat it, build the tag and pass `-systems kshard,v0.1.0=PATH` to `make compare`.
+The tag `v0.1.0` is commit `2163838b53fcc93d0c239d69241691cb8e4c7f27`. [docs/performance.md](../docs/performance.md) has the
+method: 1M objects, 8 server cores, three alternating runs. To repeat it, build the tag and pass `-systems kshard,v0.1.0=PATH`
+to `make compare`.
+
+## Against ac08cbf
+
+| Measure; runs 1, 2 and 3 | v0.1.0 | ac08cbf |
+|---|---|---|
+| Operations/s within the SLO | 52,174; 69,000; 60,000 | 138,862; 120,750; 138,862 |
+| CPU-µs per operation at that rate | 131; 97; 111 | 48; 52; 45 |
+| At 7,000, 3,026 and 5,292/s: cores | 5.5; 3.5; 4.9 | 2.8; 2.7; 2.9 |
+| Read p99, ms | 5.8; 4.2; 5.0 | 8.5; 6.8; 6.6 |
+| Write p99, ms | 7.9; 5.9; 8.3 | 12.5; 10.7; 9.4 |
+| Write to watcher p99, ms | 10.4; 9.1; 10.3 | 13.6; 12.4; 10.2 |
+
+The highest rate is 2.3 times that of v0.1.0. **At low rates the tail is 1 to 5 ms worse**, for about half the CPU. I did not
+isolate the cause. That trial follows the search, which leaves ac08cbf about twice as many events to expire and versions to discard.
+Discard steps also travel with writes now, whose replies wait for both. At 9,000/s and without an overload before it, the p99s were 6.1, 7.8
+and 7.8 ms.
+
+## Against 701e90c
+
+"Current" below is 701e90c. Its generator drove all four systems, with 8 s windows and only 3.6 watch deliveries per write.
 
 | Measure; runs 1, 2 and 3 | v0.1.0 | Current | etcd 3.7.4 | Split etcd |
 |---|---|---|---|---|
