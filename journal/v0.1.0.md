@@ -15,7 +15,7 @@ to `make compare`.
 | Write p99, ms | 7.9; 5.9; 8.3 | 12.5; 10.7; 9.4 |
 | Write to watcher p99, ms | 10.4; 9.1; 10.3 | 13.6; 12.4; 10.2 |
 
-The highest rate is 2.3 times that of v0.1.0. **At low rates the tail is 1 to 5 ms worse**, for about half the CPU. I did not
+The highest rate is 2.3 times that of v0.1.0. **At low rates the tail is 1 to 5 ms worse**, for 23 to 49% less CPU. I did not
 isolate the cause. That trial follows the search, which leaves ac08cbf about twice as many events to expire and versions to discard.
 Discard steps also travel with writes now, whose replies wait for both. At 9,000/s and without an overload before it, the p99s were 6.1, 7.8
 and 7.8 ms.
