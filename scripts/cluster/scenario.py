@@ -23,6 +23,7 @@ SCRIPT_DIRECTORY = Path(__file__).parent
 FORMATION_TIMEOUT_SECONDS = 300
 STEP_TIMEOUT_SECONDS = 3600
 PARTS_PER_SHARD = 3
+MAX_PART_COUNT = 675  # `kshard split` refuses more
 WARMUP_SECONDS = 10
 # A scenario's event happens this long after the start of the load, warm-up included.
 EVENT_SECONDS = 25
@@ -32,7 +33,7 @@ REFERENCE_FLAGS = f"--api-servers=80 --keys-only-snapshots --warmup={WARMUP_SECO
 SCENARIO_FLAGS = {
     "peak": "--duration=15m",
     "restart": f"--duration=45s --restart-at={EVENT_SECONDS}s --restart-downtime=5s",
-    "storm": f"--duration=3m --storm-at={EVENT_SECONDS}s",
+    "storm": f"--duration=15m --storm-at={EVENT_SECONDS}s",
     "list": "--duration=2m --list-type=pods --page-size=5000",
     "fan-out": "--duration=20s --fan-out --read-rate=0",
     "move": "--duration=4m",
@@ -96,7 +97,8 @@ class Machine:
             if time.monotonic() > deadline:
                 sys.exit(f"the cluster did not form within {FORMATION_TIMEOUT_SECONDS} s")
             time.sleep(1)
-        part_count = PARTS_PER_SHARD * len(status["shards"])
+        shard_count = len(status["shards"])
+        part_count = min(PARTS_PER_SHARD, max(MAX_PART_COUNT // shard_count, 1)) * shard_count
         flags = [f"--objects={self.arguments.objects}", f"--parts={part_count}"]
         keys = subprocess.check_output([self.arguments.kshard_bench, "partition", *flags], text=True).split()
         self.run_admin_command("split", "/registry", f"--at-key={','.join(keys)}")
