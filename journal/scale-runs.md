@@ -82,7 +82,16 @@ which `kshard split` refuses, so I split into 300 by hand. The first gateway mac
 The first machine's generators were slow in their initial lists already, and one failed there. They had 13,000 requests
 in flight each, and their read-back stalled. I guess that this machine passed the tunnel's packet limit and that retries
 and reconnects kept it there. That does not explain the leadership changes. The budget ended before the results could be
-collected or an older build compared, so a regression is not ruled out.
+collected or an older build compared on those machines.
+
+I then compared the builds on one 32-core machine, once each: 900 storage nodes, 300 shards, 5 coordinators, one gateway, and 7,000
+operations/s for 20 s at a load average of 200 to 300. Neither had an error, a violation or a change of leader in that window. This
+checks the relays, but does not reproduce the failure, which had 80 gateways.
+
+| Build | Creation of 60,000 objects | Read p50, p99 in ms | Write p99 | Silent peers |
+|---|---|---|---|---|
+| 83e7f11 | 36 s | 204, 898 | 1,208 | 203 |
+| 518bfca | Stopped by my timeout of 40 s | 86, 721 | 1,053 | 70 |
 
 ### Wrong guesses in the final runs
 
@@ -95,7 +104,7 @@ collected or an older build compared, so a regression is not ruled out.
 
 - No storm at the reference load has had a complete check. By its replay's pace, storm 2 needed about 11 minutes of load.
 - Cold caches: a full restart or a bulk load, followed by the full load, fails requests for 35 to 48 s. Reading an entry's
-  uncached keys in parallel is the untested candidate.
+  uncached keys in parallel ([scale-overload.md](scale-overload.md)) came later, and has not been tried on separate machines.
 - At 100,000 writes/s, type-wide watches that have fallen behind do not catch up.
 - A move under load ran at 13 MB/s, below the 17 MB/s of the build without the yielding throttle.
 - The run of 1,000 processes, and the queue at 2 shards and 60,000 operations/s, are unexplained.

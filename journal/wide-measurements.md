@@ -4,6 +4,7 @@
 
 Tuning for one load can hide a case in which kshard is slower than etcd. `make compare-wide` takes all measures of this
 page. [The first survey](#the-first-survey) ran on a quiet machine and found the gaps.
+[docs/performance.md](../docs/performance.md) has the repeat on a quiet machine after the fixes.
 
 **Everything before that section ran on 14 cores of the same VM that other jobs kept at a load average of 15 to 50.**
 Equal runs differed by up to a factor of two, so only alternating runs and memory sizes are evidence.
