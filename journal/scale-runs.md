@@ -12,6 +12,7 @@
 | List, restart, storm, move and failure scenarios | Storage 1650d77, gateways 6321b2f; coordinators f9a9876 from the move on | |
 | Headroom, fan-out, third fault run (160 faults) | f9a9876 | |
 | Final runs, below | 125610f, 34e1359 | 373 |
+| Storm 4 | 518bfca | 34 |
 
 ## Rehearsals
 
@@ -59,6 +60,13 @@ separate machines. They may have shared hosts.
 | Four times again, with 15 minutes of history; twice; fan-out | 34e1359 | In the manual |
 | 1,000 processes | 34e1359 | Failed; see below |
 
+Storms 1 to 3 ended before the last watches had caught up. Storm 2 had no error: its slowest relist took 302 s, and three watches were up
+to 110 s behind after 9 minutes. Storm 4 ran for 13 minutes on a new cluster of nine storage machines, directly after the bulk load, with
+`min_retention` at 7 minutes and `max_history_age` at 30. Its check was complete, with no violation in 204M records. However, 36,641 reads and
+20,193 writes failed, all through two gateways. The longest read grew from under 1 s to 21 s between about 160 and 210 s into the run,
+and was normal again by 270 s. No node logged an election. I took no profile; a saturated tunnel or loop on the gateways that
+relisted the pods would fit.
+
 ### Twelve reports of false expiry, caused by my settings
 
 `P3-false-expiry` assumes that only Compact calls discard history. I had also set `max_history_age`.
@@ -102,7 +110,7 @@ checks the relays, but does not reproduce the failure, which had 80 gateways.
 
 ## Open
 
-- No storm at the reference load has had a complete check. By its replay's pace, storm 2 needed about 11 minutes of load.
+- The one storm with a complete check failed 57,000 requests on two gateways.
 - Cold caches: a full restart or a bulk load, followed by the full load, fails requests for 35 to 48 s. Reading an entry's
   uncached keys in parallel ([scale-overload.md](scale-overload.md)) came later, and has not been tried on separate machines.
 - At 100,000 writes/s, type-wide watches that have fallen behind do not catch up.
