@@ -253,7 +253,7 @@ func (l *leader) getFeedWeight(f *feed) int {
 
 // limitSendRate ends the newest optional feed if the replica's feeds carry too much.
 func (r *replica) limitSendRate() {
-	r.sendRate, r.sentBytes = (r.sendRate+float64(r.sentBytes)/tickInterval.Seconds())/2, 0
+	r.sendRate = takeRate(&r.sentBytes, r.sendRate)
 	if r.sendRate <= maxOptionalFeedRate {
 		return
 	}
