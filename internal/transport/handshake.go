@@ -67,6 +67,13 @@ func readHello(source io.Reader) (received hello, err error) {
 	return received, err
 }
 
+// ReadNodeIDs consumes the first message of a connection without TLS, and returns its sender and its
+// recipient. A relay between nodes needs them to partition a cluster.
+func ReadNodeIDs(source io.Reader) (from, to wire.NodeID, err error) {
+	received, err := readHello(source)
+	return received.from, received.to, err
+}
+
 // checkPeer returns an error unless received is the counterpart of the local hello h.
 func (h *hello) checkPeer(received hello) error {
 	switch {

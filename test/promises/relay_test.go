@@ -2,7 +2,6 @@ package promises
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"io"
 	"net"
@@ -13,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rovana-cloud/kshard/internal/transport"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
@@ -29,35 +29,8 @@ type relaySet struct {
 	delayedCount atomic.Int64
 }
 
-// peerHello is the body of a peer connection's first message.
-type peerHello struct {
-	clusterName string
-	clusterID   uint64
-	from, to    wire.NodeID
-	isBulk      bool
-}
-
-func (h *peerHello) Code(c *wire.Codec) {
-	c.CodeString(&h.clusterName)
-	wire.CodeInt(c, &h.clusterID)
-	wire.CodeInt(c, &h.from)
-	wire.CodeInt(c, &h.to)
-	c.CodeBool(&h.isBulk)
-}
-
-// readPeerHello reads a header of 12 bytes, whose last two are the length of the body, and the body.
-func readPeerHello(source io.Reader) (hello peerHello, err error) {
-	header := make([]byte, 12)
-	if _, err := io.ReadFull(source, header); err != nil {
-		return hello, err
-	}
-	body := make([]byte, binary.LittleEndian.Uint16(header[10:]))
-	if _, err := io.ReadFull(source, body); err != nil {
-		return hello, err
-	}
-	err = wire.Decode(body, &hello)
-	return hello, err
-}
+// peerLink names the node that dialled a connection and the one that accepted it.
+type peerLink struct{ from, to wire.NodeID }
 
 // startRelay forwards connections from listenAddress to nodeAddress until the listener is closed.
 // Each connection ends with the process at either end.
@@ -82,7 +55,7 @@ func (r *relaySet) startRelay(t *testing.T, listenAddress, nodeAddress string) n
 func (r *relaySet) relayConnection(inbound net.Conn, nodeAddress string) {
 	defer func() { _ = inbound.Close() }()
 	var consumed bytes.Buffer
-	hello, err := readPeerHello(io.TeeReader(inbound, &consumed))
+	from, to, err := transport.ReadNodeIDs(io.TeeReader(inbound, &consumed))
 	if err != nil {
 		return
 	}
@@ -91,13 +64,13 @@ func (r *relaySet) relayConnection(inbound net.Conn, nodeAddress string) {
 		return
 	}
 	var directions sync.WaitGroup
-	directions.Go(func() { r.copyData(outbound, io.MultiReader(&consumed, inbound), hello) })
-	r.copyData(inbound, outbound, hello)
+	directions.Go(func() { r.copyData(outbound, io.MultiReader(&consumed, inbound), peerLink{from, to}) })
+	r.copyData(inbound, outbound, peerLink{from, to})
 	directions.Wait()
 }
 
 // copyData closes destination after the first error.
-func (r *relaySet) copyData(destination net.Conn, source io.Reader, link peerHello) {
+func (r *relaySet) copyData(destination net.Conn, source io.Reader, link peerLink) {
 	defer func() { _ = destination.Close() }()
 	buffer := make([]byte, 64<<10)
 	for {
@@ -114,7 +87,7 @@ func (r *relaySet) copyData(destination net.Conn, source io.Reader, link peerHel
 	}
 }
 
-func (r *relaySet) isPartitioned(link peerHello) bool {
+func (r *relaySet) isPartitioned(link peerLink) bool {
 	isolatedID := r.isolatedID.Load()
 	if isolatedID != 0 && r.gatewayID.Load() == uint64(link.from) {
 		return isolatedID != uint64(link.to)
