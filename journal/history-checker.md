@@ -17,11 +17,22 @@ Fifteen minutes of the reference load are more than 200 million operations, from
 
 **Versions.** Every write is conditional on a version that its process saw. So the versions of a key that appear in any record form a chain, with two possible gaps: a deletion (unknown delete or expiry), and an unknown put that nobody saw. Without a TTL, such a put can only be the last version. Reads narrow each gap to an interval of revisions, and an empty interval is a violation.
 
-**Real time without clocks.** Each request records the highest revision that its process had received. That is the whole of P6 within a process, with no sorting by timestamp. The monotonic clock is used for early expiry only.
+**Real time without clocks.** Each request records the highest revision that its process had received. That is the whole of P6 within a process, with no sorting by timestamp. The monotonic clock is used only for TTLs and for the age of expired history.
 
 **Ranges.** A page, count or 5-second interval of a watch becomes a claim: a slot interval, a revision, a count and a 32-bit sum of hashes. The final stage replays all changes of a type through a Fenwick tree, so a claim costs O(log n) whatever its size. Undetermined keys widen the allowed count. If the count equals the number of certain objects, the sum must match too. Otherwise the sum is not checked, although each object that the process owns still is.
 
 An expiry with no DELETE event would pass such a widened claim. A separate rule catches it: a deletion whose interval lies within what a watch covered must have been delivered.
+
+**Expiry by age.** `max_history_age` caused twelve false reports of `P3-false-expiry` in the runs on separate machines. Accepting an expiry needs an upper bound on an age.
+
+| Option | Verdict |
+|---|---|
+| `--external-compaction` | It accepts every expiry. |
+| Time since the process first received the revision | Not built. That is a lower bound, so a delayed watch would cause a false report. |
+| Time since the start of the run | Not built. It accepts everything once the run is older than the limit. |
+| Time since the last request that was answered with no higher revision | Chosen. It needs one process's clock, and one atomic load for each response. |
+
+The bound is always recorded, in the `Count` of the claim, so `check` can take the limit afterwards. Older histories have 0 there and keep the strict rule, so the format version stays.
 
 ## Measurements
 

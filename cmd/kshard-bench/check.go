@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -10,19 +11,28 @@ import (
 	"github.com/rovana-cloud/kshard/internal/bench/workload"
 )
 
+const maxHistoryAgeUsage = "age at which the store compacts without a Compact call; 0 means never"
+
 func newCheckCommand() *cobra.Command {
 	var output outputFormat
+	var maxHistoryAge time.Duration
 	command := &cobra.Command{
 		Use:     "check PATH...",
 		Short:   "Check a run, given a history directory or a summary file from each process",
 		Example: "  kshard-bench check history/\n  kshard-bench check node*/summary.bin",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {
+			if maxHistoryAge < 0 {
+				return fmt.Errorf("--max-history-age is %v, expected at least 0", maxHistoryAge)
+			}
 			var summaries []*checker.Summary
 			for _, path := range paths {
 				summary, err := loadSummary(path)
 				if err != nil {
 					return err
+				}
+				if command.Flags().Changed("max-history-age") {
+					summary.Metadata.MaxHistoryAge = maxHistoryAge
 				}
 				summaries = append(summaries, summary)
 			}
@@ -40,6 +50,7 @@ func newCheckCommand() *cobra.Command {
 		},
 	}
 	output.addFlag(command)
+	command.Flags().DurationVar(&maxHistoryAge, "max-history-age", 0, maxHistoryAgeUsage+" (default as in the run)")
 	return command
 }
 

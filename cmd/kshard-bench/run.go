@@ -70,6 +70,7 @@ func addCheckFlags(command *cobra.Command, c *workload.Config) {
 	flags.BoolVar(&c.KeysOnlySnapshots, "keys-only-snapshots", false, "omit values from the lists before and after the load")
 	flags.BoolVar(&c.StrictRevisions, "strict-revisions", false, "forbid TTL expiries to share a revision, as they do in etcd")
 	flags.BoolVar(&c.ExternalCompaction, "external-compaction", false, "accept any expired error, because something else compacts")
+	flags.DurationVar(&c.MaxHistoryAge, "max-history-age", 0, maxHistoryAgeUsage)
 	flags.DurationVar(&c.DrainTimeout, "drain-timeout", c.DrainTimeout, "how long the final read-back and the watches may stall")
 	flags.StringSliceVar(&c.TimelineTypes, "timeline-types", c.TimelineTypes, "types with their own series in the JSON timeline")
 	flags.IntSliceVar(&c.ServerPIDs, "server-pids", nil, "local processes whose CPU time is reported")

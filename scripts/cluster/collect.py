@@ -144,7 +144,8 @@ def collect_run(arguments: argparse.Namespace) -> int:
     print_usage(arguments, max(starts) + warmup_seconds, min(starts) + warmup_seconds + measured_seconds)
     sys.stdout.flush()
     summaries = [directory / f"summary-{index}.bin" for index in range(len(hosts))]
-    status = subprocess.run([arguments.kshard_bench, "check", *summaries], check=False).returncode
+    flags = [f"--max-history-age={arguments.max_history_age}"] if arguments.max_history_age else []
+    status = subprocess.run([arguments.kshard_bench, "check", *flags, *summaries], check=False).returncode
     return status or (INCOMPLETE_STATUS if any(report.get("incomplete") for report in reports) else 0)
 
 
@@ -157,6 +158,7 @@ def main() -> int:
     parser.add_argument("--monitor-port", type=int, default=DEFAULT_PORT)
     parser.add_argument("--timeout", type=float, default=300, help="seconds to wait for a process's report")
     parser.add_argument("--timeline-step", type=int, help="also print latencies and stolen cores per this many seconds")
+    parser.add_argument("--max-history-age", help="for `kshard-bench check`, such as 3m; default: as in the run")
     source = parser.add_mutually_exclusive_group(required=True)
     source.add_argument("--name", help="name of the run, as given to run_load.py")
     source.add_argument("--idle-seconds", type=float)

@@ -7,6 +7,7 @@ Arguments after -- go to `kshard-bench run` and override the scenario's.
 
 import argparse
 import json
+import re
 import shutil
 import signal
 import subprocess
@@ -44,6 +45,7 @@ SCENARIO_FLAGS = {
 # Seconds from the kill of a scenario's victims to their restart.
 DOWNTIMES = {"lose-storage": 150, "lose-coordinator": 20, "lose-shard": 12}
 RESTART_INTERVAL_SECONDS = 2
+SECONDS_PER_UNIT = {"h": 3600, "m": 60, "s": 1, "ms": 1e-3, "µs": 1e-6, "ns": 1e-9}
 
 
 class Machine:
@@ -70,6 +72,21 @@ class Machine:
     def get_status(self) -> dict[str, Any]:
         """Return the output of `kshard status`."""
         return dict(json.loads(self.run_admin_command("status", "--output=json")))
+
+    def get_max_history_age(self) -> float:
+        """Return the seconds after which the cluster now compacts without a Compact call, or 0 for never."""
+        settings = json.loads(self.run_admin_command("settings", "--output=json"))
+        max_age, min_retention = (parse_duration(settings[key]) for key in ("max_history_age", "min_retention"))
+        return max(max_age, min_retention) if max_age else 0
+
+    def build_check_flags(self, initial_age: float) -> list[str]:
+        """Return collect.py's --max-history-age if the cluster's has dropped below initial_age during the step."""
+        try:
+            final_age = self.get_max_history_age()
+        except subprocess.CalledProcessError:
+            return []  # The results of a cluster that has failed are still needed.
+        is_lower = final_age > 0 and (initial_age == 0 or final_age < initial_age)
+        return [f"--max-history-age={final_age:f}s"] if is_lower else []
 
     def start_generators(self, flags: list[str], bench_arguments: list[str]) -> subprocess.Popen[bytes] | None:
         """Start run_load.py if this machine has a gateway."""
@@ -173,6 +190,8 @@ class Machine:
         """Apply the load with the scenario's event, and return the exit status of the joint check."""
         arguments = self.arguments
         bench_arguments = ["run", *REFERENCE_FLAGS.split(), *SCENARIO_FLAGS[arguments.step].split()]
+        max_history_age = self.get_max_history_age() if arguments.host in self.gateway_hosts else 0
+        bench_arguments.append(f"--max-history-age={max_history_age:f}s")
         if arguments.step == "restart" and arguments.host in self.gateway_hosts:
             delay = RESTART_INTERVAL_SECONDS * self.gateway_hosts.index(arguments.host)
             bench_arguments.append(f"--restart-at={EVENT_SECONDS + delay}s")
@@ -186,11 +205,17 @@ class Machine:
         if not self.is_first:
             return status
         flags = [f"--kshard-bench={arguments.kshard_bench}", f"--name={arguments.name}"]
+        flags += self.build_check_flags(max_history_age)
         command = self.build_command("collect.py", *flags, f"--timeline-step={arguments.timeline_step}")
         result = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, check=False)
         (arguments.output_directory / f"{arguments.name}.txt").write_text(result.stdout)
         print(result.stdout, end="")
         return result.returncode
+
+
+def parse_duration(text: str) -> float:
+    """Return the seconds of a duration as Go prints it, such as 1h2m0.5s."""
+    return sum(float(number) * SECONDS_PER_UNIT[unit] for number, unit in re.findall(r"([\d.]+)([^\d.]+)", text))
 
 
 def sleep_until(wall_time: float) -> None:

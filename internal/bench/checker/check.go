@@ -56,7 +56,7 @@ func CheckSummaries(summaries ...*Summary) (*Result, error) {
 				result.SkippedClaimCount++
 				continue
 			case claim.Kind == history.ExpiredClaim:
-				checkExpiry(&collector, metadata, cluster, resource, &claim)
+				checkExpiry(&collector, &summary.Metadata, cluster, resource, &claim)
 			default:
 				claims[index] = append(claims[index], claim)
 			}
@@ -128,9 +128,12 @@ func checkExpiry(collector *Collector, metadata *history.Metadata, cluster histo
 		// The order of another process's compaction and this response is not recorded.
 		compactRevision = cluster.CompactRevision
 	}
-	if claim.From >= compactRevision && !metadata.ExternalCompaction {
-		collector.Report(RuleFalseExpiry, "%s was expired at revision %d, but the highest requested compaction was %d",
-			formatRange(resource, claim), claim.From, compactRevision)
+	// Only a compaction at a revision above From expires From, so the age is that of such a revision.
+	isOldEnough := metadata.MaxHistoryAge > 0 && claim.GetMaxAge() >= metadata.MaxHistoryAge
+	if claim.From >= compactRevision && !isOldEnough && !metadata.ExternalCompaction {
+		collector.Report(RuleFalseExpiry, "%s was expired at revision %d, which was superseded at most %v earlier, "+
+			"but the highest requested compaction was %d and --max-history-age is %v",
+			formatRange(resource, claim), claim.From, claim.GetMaxAge(), compactRevision, metadata.MaxHistoryAge)
 	}
 }
 

@@ -174,6 +174,27 @@ func TestViolations(t *testing.T) {
 	}
 }
 
+func TestExpiryIsAcceptedFromTheMaxHistoryAge(t *testing.T) {
+	for _, test := range []struct {
+		age, maxHistoryAge time.Duration
+		violationCount     int64
+	}{
+		{time.Minute, time.Minute, 0},
+		{time.Minute - 1, time.Minute, 1},
+		{0, time.Minute, 1},
+		{time.Hour, 0, 1},
+	} {
+		claim := newClaim(history.ExpiredClaim, podA, 20, 0)
+		claim.Count = int64(test.age)
+		summary, err := Summarize(writeHistory(t, true, claim))
+		require.NoError(t, err)
+		summary.Metadata.MaxHistoryAge = test.maxHistoryAge
+		result, err := CheckSummaries(summary)
+		require.NoError(t, err)
+		assert.Equal(t, test.violationCount, result.ViolationCounts[RuleFalseExpiry], "age %v, limit %v", test.age, test.maxHistoryAge)
+	}
+}
+
 func TestDamagedInputIsRefused(t *testing.T) {
 	directory := writeHistory(t, false, newClaim(list, podA, 0, 20, 5))
 	summary, err := Summarize(directory)

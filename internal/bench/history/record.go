@@ -96,7 +96,8 @@ const (
 	// WatchClaim states that Count events with Checksum occurred in (From, Revision].
 	WatchClaim
 	// ExpiredClaim states that a read or watch at From was refused as compacted when the
-	// highest compaction that the process had requested was Revision.
+	// highest compaction that the process had requested was Revision, and when no revision
+	// above From was older than Count nanoseconds. A zero Count means that no age is known.
 	ExpiredClaim
 )
 
@@ -113,6 +114,9 @@ type Claim struct {
 	// Checksum is the sum of HashVersion over the objects or events.
 	Checksum uint32
 }
+
+// GetMaxAge returns the age that an ExpiredClaim states.
+func (c *Claim) GetMaxAge() time.Duration { return time.Duration(c.Count) }
 
 // HashVersion returns a version's contribution to Claim.Checksum.
 func HashVersion(slot uint32, revision int64, isDelete bool) uint32 {
@@ -157,6 +161,8 @@ type Metadata struct {
 	StrictRevisions bool `json:"strict_revisions"`
 	// ExternalCompaction means that other clients compact, so any expiry is allowed.
 	ExternalCompaction bool `json:"external_compaction"`
+	// MaxHistoryAge, unless it is 0, is the age at which the store may compact a revision unasked.
+	MaxHistoryAge time.Duration `json:"max_history_age_ns"`
 	// Findings are the violations that were evident from single responses.
 	Findings Findings `json:"findings"`
 }

@@ -108,8 +108,9 @@ type Config struct {
 	SummaryPath string
 	// KeysOnlySnapshots omits values from the lists before and after the load.
 	KeysOnlySnapshots bool
-	// StrictRevisions and ExternalCompaction are as in history.Metadata.
+	// StrictRevisions, ExternalCompaction and MaxHistoryAge are as in history.Metadata.
 	StrictRevisions, ExternalCompaction bool
+	MaxHistoryAge                       time.Duration
 
 	// TimelineTypes have their own series in the timeline. All others share "other".
 	TimelineTypes []string
@@ -175,7 +176,7 @@ func (c *Config) validate() error {
 	}
 	for name, value := range map[string]float64{
 		"read rate": c.ReadRate, "write rate": c.WriteRate, "watch count": float64(c.WatchCount), "page size": float64(c.PageSize),
-		"clients per server": float64(c.ClientsPerServer), "warmup": c.Warmup.Seconds(),
+		"clients per server": float64(c.ClientsPerServer), "warmup": c.Warmup.Seconds(), "max history age": c.MaxHistoryAge.Seconds(),
 	} {
 		require(value >= 0, name, value, "at least 0")
 	}

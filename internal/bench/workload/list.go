@@ -29,7 +29,7 @@ func (r *runner) fetchPage(ctx context.Context, store *store, bounds keyRange, r
 			invalid = errInvalidResponse
 		}
 	}
-	done := make(chan error, 1)
+	done, sendTime := make(chan error, 1), r.getTime()
 	call := etcdconn.Call{Method: etcdconn.MethodRange, Request: request.Append(nil), Deadline: time.Now().Add(r.config.ListTimeout),
 		OnDone: func(message []byte, err error) {
 			if err == nil {
@@ -53,7 +53,9 @@ func (r *runner) fetchPage(ctx context.Context, store *store, bounds keyRange, r
 	if claims == nil {
 		return nil, nil, errInvalidResponse
 	}
-	metrics.StoreMax(&store.cluster.floor, page.GetRevision())
+	if request.Revision == 0 { // The floor already includes a pinned revision, which is not current.
+		store.cluster.observeHeader(sendTime, page.GetRevision())
+	}
 	return page, claims, nil
 }
 
@@ -76,7 +78,7 @@ func (r *runner) recordExpiry(store *store, bounds keyRange, revision int64) {
 		r.config.OnExpiry(revision)
 	}
 	r.recorder.AddClaim(history.Claim{Kind: history.ExpiredClaim, Start: bounds.Start, End: bounds.End,
-		From: revision, Revision: store.cluster.compactRevision.Load()})
+		From: revision, Revision: store.cluster.compactRevision.Load(), Count: int64(store.cluster.ages.getMaxAgeAbove(revision, r.getTime()))})
 }
 
 // ListResult describes one complete list.
@@ -158,7 +160,7 @@ func (r *runner) countRange(ctx context.Context, store *store, bounds keyRange, 
 		if err == nil {
 			r.recorder.AddClaim(history.Claim{Kind: history.CountClaim, Start: bounds.Start, End: bounds.End,
 				Revision: response.Revision, Floor: floor, Count: response.Count})
-			metrics.StoreMax(&store.cluster.floor, response.Revision)
+			store.cluster.observeHeader(intended, response.Revision)
 		}
 		return err
 	})

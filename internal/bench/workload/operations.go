@@ -34,7 +34,7 @@ func (r *runner) getModRevision(slot uint32) int64 {
 }
 
 // recordObservation records a response that shows the state of one key.
-func (r *runner) recordObservation(store *store, record history.Record, response *etcdconn.KeyResponse) error {
+func (r *runner) recordObservation(store *store, intended time.Duration, record history.Record, response *etcdconn.KeyResponse) error {
 	record.Revision, record.Time = response.Revision, int64(r.getTime())
 	if response.KeyValue.Key != nil {
 		span := store.resource.Span
@@ -47,7 +47,7 @@ func (r *runner) recordObservation(store *store, record history.Record, response
 	}
 	r.recorder.AddRecord(record)
 	r.learnState(record.Slot, record.ModRevision, record.Revision)
-	metrics.StoreMax(&store.cluster.floor, record.Revision)
+	store.cluster.observeHeader(intended, record.Revision)
 	return nil
 }
 
@@ -99,7 +99,7 @@ func (o *readOperation) handleResponse(message []byte, err error) {
 	if err == nil {
 		response, decodeErr := etcdconn.DecodeGet(message)
 		if err = r.checkDecoding(o.store, decodeErr); err == nil {
-			err = r.recordObservation(o.store, history.Record{Kind: history.Read, Slot: o.slot, Floor: o.floor}, &response)
+			err = r.recordObservation(o.store, o.intended, history.Record{Kind: history.Read, Slot: o.slot, Floor: o.floor}, &response)
 		}
 	} else if etcdconn.GetCode(err) == codes.Unavailable && r.getTime()+retryDelay < o.intended+r.config.RequestTimeout {
 		r.statistics.retryCount.Add(1)
@@ -192,7 +192,7 @@ func (o *writeOperation) handleResponse(message []byte, err error) {
 			modRevision = 0
 		}
 		r.learnState(o.slot, modRevision, response.Revision)
-		metrics.StoreMax(&o.store.cluster.floor, response.Revision)
+		o.store.cluster.observeHeader(o.intended, response.Revision)
 	default:
 		err = o.handleConflict(&response)
 	}
@@ -213,11 +213,11 @@ func (o *writeOperation) handleConflict(response *etcdconn.KeyResponse) error {
 	}
 	if o.expected != 0 {
 		o.record.Kind = history.Conflict
-		return r.recordObservation(o.store, o.record, response)
+		return r.recordObservation(o.store, o.intended, o.record, response)
 	}
 	o.record.Kind, o.record.Revision = history.CreateConflict, response.Revision
 	r.recorder.AddRecord(o.record)
-	metrics.StoreMax(&o.store.cluster.floor, response.Revision)
+	o.store.cluster.observeHeader(o.intended, response.Revision)
 	r.startRead(o.store, o.slot, r.getTime(), nil)
 	return nil
 }

@@ -153,7 +153,7 @@ func (r *runner) readBaseline(ctx context.Context) (err error) {
 			continue
 		}
 		// kube-apiserver's probe of the current revision reads the type's name without a slash.
-		prefix := cluster.resource.Prefix
+		prefix, sendTime := cluster.resource.Prefix, r.getTime()
 		err := retryTransient(ctx, r.config.DrainTimeout, func() error {
 			response, err := r.invokeRange(r.getStore(cluster.resource, 0), etcdconn.RangeRequest{Key: []byte(prefix[:len(prefix)-1]), Limit: 1})
 			cluster.baselineRevision = response.Revision
@@ -165,7 +165,7 @@ func (r *runner) readBaseline(ctx context.Context) (err error) {
 		if floor := cluster.floor.Load(); cluster.baselineRevision < floor {
 			r.collector.Report(checker.RuleRealTimeOrder, "a revision probe sent after revision %d returned %d", floor, cluster.baselineRevision)
 		}
-		metrics.StoreMax(&cluster.floor, cluster.baselineRevision)
+		cluster.observeHeader(sendTime, cluster.baselineRevision)
 	}
 	return nil
 }
@@ -208,7 +208,7 @@ func (r *runner) getMetadata() history.Metadata {
 	metadata := history.Metadata{
 		Dataset: config.Dataset, ProcessIndex: config.ProcessIndex, ProcessCount: config.ProcessCount,
 		TypeClusters: r.typeClusters, EventTTL: config.EventTTL, Findings: r.collector.GetFindings(),
-		StrictRevisions: config.StrictRevisions, ExternalCompaction: config.ExternalCompaction,
+		StrictRevisions: config.StrictRevisions, ExternalCompaction: config.ExternalCompaction, MaxHistoryAge: config.MaxHistoryAge,
 	}
 	for _, cluster := range r.clusters {
 		metadata.Clusters = append(metadata.Clusters,

@@ -49,6 +49,7 @@ type testServer struct {
 	random                    *rand.Rand
 	fault                     fault
 	revision, compactRevision int64
+	maxHistoryAge             time.Duration
 	keys                      []string
 	versions                  map[string][]*mvccpb.Event
 	log                       []*mvccpb.Event
@@ -151,6 +152,9 @@ func (s *testServer) RangeStream(request *pb.RangeRequest, stream grpc.ServerStr
 func (s *testServer) applyChange(key []byte, put *pb.PutRequest) {
 	previous := s.getPair(string(key), s.revision)
 	s.revision += 1 + s.random.Int64N(9)
+	if revision := s.revision; s.maxHistoryAge > 0 {
+		s.runLater(s.maxHistoryAge, func() { s.compactRevision = max(s.compactRevision, revision) })
+	}
 	event := &mvccpb.Event{Type: mvccpb.Event_DELETE, Kv: &mvccpb.KeyValue{Key: key, ModRevision: s.revision}, PrevKv: previous}
 	if put != nil {
 		event.Type, event.Kv.Value, event.Kv.Version, event.Kv.CreateRevision = mvccpb.Event_PUT, put.Value, previous.GetVersion()+1, s.revision

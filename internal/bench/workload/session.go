@@ -13,6 +13,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/bench/dataset"
 	"github.com/rovana-cloud/kshard/internal/bench/etcdconn"
+	"github.com/rovana-cloud/kshard/internal/bench/metrics"
 )
 
 // retryDelay is clientv3's delay between attempts.
@@ -27,6 +28,13 @@ type cluster struct {
 	floor            atomic.Int64
 	compactRevision  atomic.Int64
 	baselineRevision int64
+	ages             revisionAges
+}
+
+// observeHeader notes the current revision from the response to a request sent at or after sendTime.
+func (c *cluster) observeHeader(sendTime time.Duration, revision int64) {
+	metrics.StoreMax(&c.floor, revision)
+	c.ages.addResponse(sendTime, revision)
 }
 
 // store is one API server's access to one type.
