@@ -14,6 +14,10 @@ import (
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
+// maxExplicitPartCount bounds a split with --at or --at-key. It allows three parts for each of 300
+// shards. Each part is a rule and a move, and moves become slower as the number of rules grows.
+const maxExplicitPartCount = 1024
+
 func (c *controller) splitTarget(task *eventloop.Task, request admin.SplitRequest) (admin.Goal, error) {
 	span, err := c.resolveTarget(request.Target)
 	if err != nil {
@@ -63,8 +67,8 @@ func (c *controller) selectBoundaries(task *eventloop.Task, span keyspace.Span, 
 		task.RunInBackground(func() { boundaries = profile.DivideEvenly(layout, span.Start, request.Parts) })
 		return boundaries, nil
 	}
-	if request.Parts != 0 || boundaryCount >= balancer.MaxPartCount {
-		return nil, fmt.Errorf("pass either --parts, or --at or --at-key with fewer than %d elements", balancer.MaxPartCount)
+	if request.Parts != 0 || boundaryCount >= maxExplicitPartCount {
+		return nil, fmt.Errorf("pass either --parts, or --at or --at-key with fewer than %d elements", maxExplicitPartCount)
 	}
 	boundaries := slices.Clone(request.AtKeys)
 	for _, key := range boundaries {

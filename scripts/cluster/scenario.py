@@ -24,7 +24,7 @@ SCRIPT_DIRECTORY = Path(__file__).parent
 FORMATION_TIMEOUT_SECONDS = 300
 STEP_TIMEOUT_SECONDS = 3600
 PARTS_PER_SHARD = 3
-MAX_PART_COUNT = 675  # `kshard split` refuses more
+MAX_PART_COUNT = 1024  # `kshard split` refuses more
 WARMUP_SECONDS = 10
 # A scenario's event happens this long after the start of the load, warm-up included.
 EVENT_SECONDS = 25
