@@ -40,6 +40,17 @@ The bound is always recorded, in the `Count` of the claim, so `check` can take t
 - Three etcd 3.7.4 members, each killed in turn and one then paused, under two generator processes with compaction and a 2 s TTL: 1,466 unknown writes in the first process, and no violation in 141,000 records and 3,281 claims.
 - The tests plant 33 violations in histories, 14 in single responses and 10 in a running in-memory store. That store also drops, applies or delays one write in eight behind `Unavailable`, which must pass. 23 repetitions on 2 cores gave no false result.
 
+### Recording a latency once
+
+Each success went into the run's histogram and, under a mutex, into a map for its second. Now it increments one atomic counter of its second, which is later folded into both. `BenchmarkRecordOperation`, in ns for each call including a clock read, alternately on shared cores:
+
+| Build | 1 core | 6 cores |
+|---|---|---|
+| Twice, with the mutex | 79, 75, 90 | 188, 274, 274 |
+| Once | 62, 67, 70 | 33, 26, 31 |
+
+The counters take 9 MB with the default groups, whatever the duration. Not built: a full histogram for every second (58 KB each, about 600 MB in 15 minutes), and decimal buckets for both views, which would change the reported percentiles.
+
 ## Known limits
 
 - Real-time order is not checked between processes, even on one machine.

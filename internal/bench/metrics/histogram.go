@@ -8,12 +8,15 @@ import (
 	"time"
 )
 
-// subBucketBits gives 128 buckets per power of two, so an error below 0.8%.
-const subBucketBits = 7
+const (
+	// subBucketBits gives 128 buckets per power of two, so an error below 0.8%. Timeline needs it below 1%.
+	subBucketBits = 7
+	bucketCount   = (64 - subBucketBits) << subBucketBits
+)
 
 // Histogram counts durations. The zero value is ready for concurrent use, without locks.
 type Histogram struct {
-	buckets [(64 - subBucketBits) << subBucketBits]atomic.Int64
+	buckets [bucketCount]atomic.Int64
 	maximum atomic.Int64
 }
 
@@ -26,11 +29,21 @@ type Latency struct {
 	Max   float64 `json:"max_ms"`
 }
 
+func getBucketIndex(value int64) int {
+	shift := max(0, bits.Len64(uint64(value))-subBucketBits-1)
+	return shift<<subBucketBits + int(value>>shift)
+}
+
+func getBucketBounds(index int) (lowest, highest int64) {
+	shift := max(0, index>>subBucketBits-1)
+	lowest = int64(index-shift<<subBucketBits) << shift
+	return lowest, lowest + (1<<shift - 1)
+}
+
 // Record adds one duration.
 func (h *Histogram) Record(duration time.Duration) {
 	value := max(0, int64(duration))
-	shift := max(0, bits.Len64(uint64(value))-subBucketBits-1)
-	h.buckets[shift<<subBucketBits+int(value>>shift)].Add(1)
+	h.buckets[getBucketIndex(value)].Add(1)
 	StoreMax(&h.maximum, value)
 }
 
@@ -44,8 +57,7 @@ func (h *Histogram) Summarize() Latency {
 		remaining := int64(math.Ceil(quantile * float64(latency.Count)))
 		for index := range h.buckets {
 			if remaining -= h.buckets[index].Load(); remaining <= 0 {
-				shift := max(0, index>>subBucketBits-1)
-				limit := int64(index-shift<<subBucketBits+1)<<shift - 1
+				_, limit := getBucketBounds(index)
 				return min(latency.Max, ToMilliseconds(time.Duration(limit)))
 			}
 		}

@@ -18,12 +18,3 @@ func TestHistogramPercentiles(t *testing.T) {
 	assert.InEpsilonSlice(t, []float64{5000, 9900, 9990, 10000}, []float64{latency.P50, latency.P99, latency.P999, latency.Max}, 0.008)
 	assert.GreaterOrEqual(t, latency.P99, 9900.0)
 }
-
-func TestSparseHistogramRoundsUp(t *testing.T) {
-	var histogram SparseHistogram
-	assert.Empty(t, histogram.GetCounts())
-	for _, microseconds := range []int{1, 24_001, 25_000, 25_001, 100_000, 100_001, 1_234_000} {
-		histogram.Record(time.Duration(microseconds) * time.Microsecond)
-	}
-	assert.Equal(t, map[int64]int64{1: 1, 25: 2, 26: 1, 100: 1, 110: 1, 1300: 1}, histogram.GetCounts())
-}

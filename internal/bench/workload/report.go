@@ -110,6 +110,11 @@ func (r *Report) Verify() error {
 }
 
 func (s *statistics) fillReport(report *Report) {
+	for _, timelines := range s.successes {
+		for _, timeline := range timelines {
+			timeline.Flush()
+		}
+	}
 	seconds := time.Duration(max(0, s.windowEnd.Load()-s.windowStart.Load())).Seconds()
 	getRate := func(count int64) float64 { return float64(count) / max(seconds, 1e-9) }
 	report.WarmupSeconds = time.Duration(s.windowStart.Load() - s.timelineStart.Load()).Seconds()
@@ -148,8 +153,11 @@ func (s *statistics) getTimeline() (entries []TimelineEntry) {
 		for group := range groups {
 			for kind := range operationLimit {
 				cell := &groups[group][kind]
-				entry := TimelineEntry{second, s.groupNames[group], operationNames[kind], cell.successCount.Load(),
-					cell.errorCount.Load(), metrics.ToMilliseconds(time.Duration(cell.maxLatency.Load())), cell.latencies.GetCounts()}
+				entry := TimelineEntry{second, s.groupNames[group], operationNames[kind], 0, cell.errorCount.Load(),
+					metrics.ToMilliseconds(time.Duration(cell.maxLatency.Load())), s.successes[group][kind].GetCounts(second)}
+				for _, count := range entry.LatencyCounts {
+					entry.SuccessCount += count
+				}
 				if entry.SuccessCount+entry.ErrorCount > 0 {
 					entries = append(entries, entry)
 				}

@@ -66,12 +66,17 @@ func TestRunAcceptsAllScenariosOnACorrectStore(t *testing.T) {
 	assert.Positive(t, report.Watches.ExpiredCount)
 	assert.EqualValues(t, config.WatchCount, report.Watches.RestartCatchUp.Count)
 	assert.NotEmpty(t, report.Timeline)
+	successCounts := map[string]int64{}
 	for _, entry := range report.Timeline {
 		var histogramCount int64
 		for _, count := range entry.LatencyCounts {
 			histogramCount += count
 		}
 		assert.Equal(t, entry.SuccessCount, histogramCount, "%s in second %d", entry.Operation, entry.Second)
+		successCounts[entry.Operation] += entry.SuccessCount
+	}
+	for name, operation := range report.Operations {
+		assert.GreaterOrEqual(t, successCounts[name], operation.Count, name)
 	}
 
 	config.RestartAt, config.StormAt, config.RangeStream, config.Duration = 0, time.Millisecond, true, 500*time.Millisecond

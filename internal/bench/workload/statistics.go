@@ -45,8 +45,7 @@ var operationNames = [operationLimit]string{Read, Write, WriteToWatcher, List, C
 const maxDistinctErrors = 50
 
 type timelineCell struct {
-	successCount, errorCount, maxLatency atomic.Int64
-	latencies                            metrics.SparseHistogram
+	errorCount, maxLatency atomic.Int64
 }
 
 // statistics collects measurements. Times are offsets from the session's epoch.
@@ -56,6 +55,8 @@ type statistics struct {
 	// An operation is measured if its intended send time is in [windowStart, windowEnd).
 	timelineStart, windowStart, windowEnd atomic.Int64
 
+	// successes is indexed by group. Flushing it completes latencies.
+	successes   [][operationLimit]*metrics.Timeline
 	latencies   [operationLimit]metrics.Histogram
 	errorCounts [operationLimit]atomic.Int64
 	onLatency   func(operation string, intendedOffset, latency time.Duration)
@@ -80,6 +81,12 @@ func newStatistics(config *Config, data *dataset.Dataset) *statistics {
 	for _, resource := range data.Types {
 		s.typeGroups = append(s.typeGroups, slices.Index(config.TimelineTypes, resource.Name)+1)
 	}
+	s.successes = make([][operationLimit]*metrics.Timeline, len(s.groupNames))
+	for group := range s.successes {
+		for kind := range operationLimit {
+			s.successes[group][kind] = metrics.NewTimeline(&s.latencies[kind])
+		}
+	}
 	for range (config.Warmup+config.Duration+config.RequestTimeout)/time.Second + 1 {
 		s.timeline = append(s.timeline, make([][operationLimit]timelineCell, len(s.groupNames)))
 	}
@@ -99,19 +106,18 @@ func (s *statistics) isMeasured(instant time.Duration) bool {
 
 func (s *statistics) recordOperation(kind operation, resource *dataset.Type, intended, now time.Duration, err error) {
 	second := min(max(0, int((now-time.Duration(s.timelineStart.Load()))/time.Second)), len(s.timeline)-1)
-	cell := &s.timeline[second][s.typeGroups[resource.Index]][kind]
+	group, isMeasured := s.typeGroups[resource.Index], s.isMeasured(intended)
+	cell := &s.timeline[second][group][kind]
 	metrics.StoreMax(&cell.maxLatency, int64(now-intended))
 	if err == nil {
-		cell.successCount.Add(1)
-		cell.latencies.Record(now - intended)
+		s.successes[group][kind].Record(second, now-intended, isMeasured)
 	} else {
 		cell.errorCount.Add(1)
 		s.recordError(operationNames[kind], err)
 	}
 	switch {
-	case !s.isMeasured(intended):
+	case !isMeasured:
 	case err == nil:
-		s.latencies[kind].Record(now - intended)
 		if s.onLatency != nil {
 			s.onLatency(operationNames[kind], intended-time.Duration(s.windowStart.Load()), now-intended)
 		}
