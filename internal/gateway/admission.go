@@ -18,7 +18,7 @@ const (
 	classSmall scanClass = iota
 	// classRunning continues a response that has started.
 	classRunning
-	// classContinuation starts a later page of a list.
+	// classContinuation starts a later page of a list, or its only page.
 	classContinuation
 	// classNew starts a list.
 	classNew

@@ -115,6 +115,22 @@ func TestListsUnderWayDoNotStarveNewLists(t *testing.T) {
 	require.False(t, pages[2000].isDone)
 }
 
+func TestListsOfOnePageDoNotWaitForListsUnderWay(t *testing.T) {
+	s := newSyntheticStore(t, Options{}, newIncompressibleValue())
+	var pages, singlePages []*listCall
+	for range 3000 {
+		pages = append(pages, s.startList(ListRequest{Span: podsSpan, Limit: 500, Revision: syntheticRevision}, time.Millisecond))
+	}
+	s.RunFor(time.Second)
+	startTime := s.GetTime()
+	for range 30 {
+		singlePages = append(singlePages, s.startList(ListRequest{Client: 1, Span: getNamespaceSpan(0), Limit: largeNamespaceKeys}, time.Millisecond))
+	}
+	s.waitForLists(singlePages...)
+	require.Less(t, s.GetTime()-startTime, 10*newListInterval)
+	require.False(t, pages[2000].isDone)
+}
+
 func TestClientThatNeverReadsDelaysNoOther(t *testing.T) {
 	s := newSyntheticStore(t, Options{ListMemoryBytes: 256 << 20}, newIncompressibleValue())
 	for index := range 500 {

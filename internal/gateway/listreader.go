@@ -12,7 +12,7 @@ import (
 
 const (
 	// smallListKeys is the most keys that a list reads in classSmall.
-	smallListKeys = 64
+	smallListKeys = wire.MaxSmallLimit
 	// keyValueOverhead is the memory of a wire.KeyValue besides its key and value.
 	keyValueOverhead = 80
 	// An unlimited list is refused early if, after sampleBytes, its extrapolated size exceeds the
@@ -123,6 +123,9 @@ func (r *listReader) selectClass() scanClass {
 		return classSmall
 	case r.readCount > 0:
 		return classRunning
+	case r.targetCount == r.count && r.request.Limit > 0:
+		// This page ends the list, so it adds no list to those under way.
+		return classContinuation
 	}
 	return r.selectStartClass()
 }

@@ -2,6 +2,8 @@ package shard
 
 import (
 	"time"
+
+	"github.com/rovana-cloud/kshard/internal/measure"
 )
 
 // A move's scan yields to other traffic. Both leaders measure the latency of a commit, and the
@@ -13,10 +15,8 @@ const (
 	minBytesPerSecond     = 4 << 20
 	bytesPerSecondStep    = 1 << 20
 	throttleBackoffFactor = 0.7
-	// The scan slows only if a commit takes over toleratedLatency, which leaves room within the SLO for
-	// reads, and the mean is over latencyTolerance times the baseline. Peaks alone are too noisy.
+	// The scan slows only if a commit takes over toleratedLatency, which leaves room within the SLO for reads.
 	toleratedLatency = 12 * time.Millisecond
-	latencyTolerance = 1.5
 	// The first baselineIntervalCount of every baselinePeriod intervals run at the minimum rate. Without
 	// that, the latency that the scan causes would become its own baseline.
 	baselineIntervalCount = 4
@@ -52,28 +52,6 @@ func (l *leader) probeCommitLatency() time.Duration {
 	return max(probe.lastLatency, 1)
 }
 
-// latencyMonitor judges one shard's commit latency.
-type latencyMonitor struct {
-	// These describe the samples of the current interval.
-	peak, sum   time.Duration
-	sampleCount int
-	// baseline is the moving average of the intervals' means at the minimum rate.
-	baseline time.Duration
-}
-
-func (m *latencyMonitor) addSample(latency time.Duration) {
-	m.peak, m.sum, m.sampleCount = max(m.peak, latency), m.sum+latency, m.sampleCount+1
-}
-
-// finishInterval reports whether the interval, which must have a sample, was above both limits.
-func (m *latencyMonitor) finishInterval(isAtMinimumRate bool) (isCongested bool) {
-	peak, mean := m.peak, m.sum/time.Duration(m.sampleCount)
-	if *m = (latencyMonitor{baseline: m.baseline}); isAtMinimumRate {
-		m.baseline = (m.baseline + mean) / 2
-	}
-	return peak > toleratedLatency && float64(mean) > latencyTolerance*float64(m.baseline)
-}
-
 // scanThrottle paces the scan of one incoming move.
 type scanThrottle struct {
 	// The rates are in bytes per second, and minRate <= rate <= allowedRate <= maxRate. rate is
@@ -82,7 +60,7 @@ type scanThrottle struct {
 	// nextTime is the earliest time of the next export.
 	nextTime time.Duration
 
-	source, destination latencyMonitor
+	source, destination measure.CongestionMonitor
 	intervalEnd         time.Duration
 	// busyIntervalCount is the number of consecutive intervals in which either node had traffic.
 	busyIntervalCount int
@@ -114,8 +92,8 @@ func (t *scanThrottle) chargeBytes(byteCount int64) {
 
 // recordLatencies takes the results of probeCommitLatency on both leaders.
 func (t *scanThrottle) recordLatencies(now, source, destination time.Duration) {
-	t.source.addSample(source)
-	t.destination.addSample(destination)
+	t.source.AddSample(source)
+	t.destination.AddSample(destination)
 	if t.intervalEnd == 0 && source+destination > 0 {
 		t.intervalEnd = now + throttleInterval
 	}
@@ -123,8 +101,9 @@ func (t *scanThrottle) recordLatencies(now, source, destination time.Duration) {
 		return
 	}
 	t.intervalEnd = now + throttleInterval
-	isIdle, isAtMinimumRate := t.source.peak+t.destination.peak == 0, t.rate == t.minRate
-	isSourceCongested, isDestinationCongested := t.source.finishInterval(isAtMinimumRate), t.destination.finishInterval(isAtMinimumRate)
+	isIdle, isAtMinimumRate := t.source.Peak+t.destination.Peak == 0, t.rate == t.minRate
+	isSourceCongested := t.source.FinishInterval(toleratedLatency, isAtMinimumRate)
+	isDestinationCongested := t.destination.FinishInterval(toleratedLatency, isAtMinimumRate)
 	if isIdle {
 		t.rate, t.allowedRate, t.busyIntervalCount = t.maxRate, t.maxRate, 0
 		return

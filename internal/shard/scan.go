@@ -9,13 +9,10 @@ import (
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
-// maxSmallLimit is the highest limit of a scan that counts as small, whatever its span.
-const maxSmallLimit = 64
-
 func (r *replica) handleScan(caller eventloop.Caller, request *wire.ScanRequest) {
 	request.MaxBytes = r.clampPageBytes(request.MaxBytes)
 	class := classFirstPage
-	if request.Limit <= maxSmallLimit || (!request.IsContinuation && r.layout.FindSpanScope(request.Span).Namespace != "") {
+	if request.Limit <= wire.MaxSmallLimit || (!request.IsContinuation && r.layout.FindSpanScope(request.Span).Namespace != "") {
 		class = classSmall
 	} else if request.IsContinuation {
 		class = classContinuation

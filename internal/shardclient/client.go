@@ -37,13 +37,14 @@ type Client struct {
 	suspects map[wire.NodeID]time.Duration
 	// wakes is broadcast when the routing or a leader changes.
 	wakes eventloop.Signal
+	bulk  *bulkWindow
 }
 
 // New returns a client. getKnownRevision returns a recent revision that the sequencer has issued;
 // a retried write can be resolved only while the history above that revision is retained.
 func New(loop *eventloop.Loop, view *cluster.View, getKnownRevision func() wire.Revision) *Client {
 	c := &Client{
-		loop: loop, view: view, getKnownRevision: getKnownRevision,
+		loop: loop, view: view, getKnownRevision: getKnownRevision, bulk: newBulkWindow(loop),
 		lastRequest: wire.RequestID{Session: loop.Random.Uint64() | 1},
 		shards:      map[wire.ShardID]*shardState{}, suspects: map[wire.NodeID]time.Duration{},
 	}

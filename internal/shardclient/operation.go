@@ -141,7 +141,9 @@ func (op *operation) send() {
 	timeout := min(max(getReplyTimeout(op.timeoutCount), 4*shard.latency), maxReplyTimeout)
 	c.loop.Call(node, request, timeout, func(message wire.Message, err error) {
 		if err == nil {
-			shard.latency = c.loop.GetTime() - sendTime
+			now := c.loop.GetTime()
+			shard.latency = now - sendTime
+			c.bulk.recordLatency(now, shard.latency)
 		}
 		if reply := shard.observeResult(node, message, err); callNumber == op.callNumber {
 			op.handleReply(reply)

@@ -88,22 +88,41 @@ func (c *Client) callOwner(task *eventloop.Task, request wire.ShardRequest, span
 	return &wire.Refusal{Header: wire.Header{Status: wire.StatusUnavailable}}
 }
 
-// callReplica returns nil without a reply. A scan may queue for long, so the client tells a frozen
-// node from a busy one by a probe, which no queue delays.
+// callReplica waits for the bulk window and calls node. It returns nil without a reply.
 func (s *shardState) callReplica(task *eventloop.Task, node wire.NodeID, request wire.ShardRequest, timeoutCount int) wire.ShardReply {
-	loop := s.client.loop
+	call := s.client.bulk.newCall(request)
+	defer call.leaveQueue()
 	return eventloop.Await(task, func(resolve func(wire.ShardReply)) {
-		probeTimer := loop.RunAfter(silenceTimeout, func() {
-			probe := &wire.LeaderRequest{Target: wire.Target{Shard: s.id}}
-			loop.Call(node, probe, getReplyTimeout(timeoutCount)/2, func(message wire.Message, err error) {
-				if s.observeResult(node, message, err) == nil {
-					resolve(nil)
-				}
+		// The reply of a cancelled task still uses the network, so it keeps its part of the window.
+		send := func() {
+			s.sendToReplica(node, request, timeoutCount, func(reply wire.ShardReply) {
+				call.finish(reply)
+				resolve(reply)
 			})
+		}
+		// Retries to a dead shard must not hold the window.
+		if _, isSuspect := s.client.suspects[node]; isSuspect {
+			send()
+		} else {
+			call.start(send)
+		}
+	})
+}
+
+// sendToReplica calls done at least once, with nil if there is no reply. A scan may queue for long, so
+// the client tells a frozen node from a busy one by a probe, which no queue delays.
+func (s *shardState) sendToReplica(node wire.NodeID, request wire.ShardRequest, timeoutCount int, done func(wire.ShardReply)) {
+	loop := s.client.loop
+	probeTimer := loop.RunAfter(silenceTimeout, func() {
+		probe := &wire.LeaderRequest{Target: wire.Target{Shard: s.id}}
+		loop.Call(node, probe, getReplyTimeout(timeoutCount)/2, func(message wire.Message, err error) {
+			if s.observeResult(node, message, err) == nil {
+				done(nil)
+			}
 		})
-		loop.Call(node, request, getReplyTimeout(timeoutCount+1), func(message wire.Message, err error) {
-			probeTimer.Stop()
-			resolve(s.observeResult(node, message, err))
-		})
+	})
+	loop.Call(node, request, getReplyTimeout(timeoutCount+1), func(message wire.Message, err error) {
+		probeTimer.Stop()
+		done(s.observeResult(node, message, err))
 	})
 }
