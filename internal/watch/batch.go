@@ -115,8 +115,9 @@ func (t *topic) requestChanges(task *eventloop.Task, b *batch) (replies []*wire.
 	if len(routes) == 0 {
 		return nil, unavailable
 	}
+	// Closed is no higher than b needs, because a shard whose apply thread lags closes revisions late.
 	common := wire.ChangesRequest{
-		After: b.after, Through: b.through, Closed: t.log.after, CompactRevision: h.state.CompactRevision, MaxBytes: b.maxReplyBytes,
+		After: b.after, Through: b.through, Closed: min(b.through, t.log.after), CompactRevision: h.state.CompactRevision, MaxBytes: b.maxReplyBytes,
 	}
 	task.RunParallel(len(routes), func(task *eventloop.Task, index int) {
 		request := common

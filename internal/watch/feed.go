@@ -30,11 +30,11 @@ const (
 // feed keeps a subscription to some replica of route.Shard and hands each event to the topics
 // that contain its key.
 type feed struct {
-	hub        *Hub
-	route      keyspace.Route
-	indexEntry *spanEntry[*feed]
-	topics     spanIndex[*topic]
-	// sources are the entries of topics, in no particular order.
+	hub         *Hub
+	route       keyspace.Route
+	indexEntry  *spanEntry[*feed]
+	sourceIndex spanIndex[*source]
+	// sources are the entries of sourceIndex, in no particular order.
 	sources []*source
 	// fullSourceCount is the number of sources that need all of route.
 	fullSourceCount int
@@ -71,6 +71,8 @@ type feed struct {
 	demandTimer        *eventloop.Timer
 
 	lastUpdateTime, lastSubscribeTime, lastDemandTime time.Duration
+	// outageTime is when the shard counts as unreachable, unless some replica sends an update before.
+	outageTime time.Duration
 	// lastUsefulTime is when the feed last was neither too wide nor a duplicate.
 	lastUsefulTime time.Duration
 	lag            measure.LagTracker
@@ -80,10 +82,12 @@ type feed struct {
 type source struct {
 	topic      *topic
 	feed       *feed
-	indexEntry *spanEntry[*topic]
+	indexEntry *spanEntry[*source]
 	// index is the position in feed.sources.
 	index     int
 	isWaiting bool
+	// unmerged holds the events above the topic's log.through, in revision order.
+	unmerged []sizedEvent
 }
 
 // findWidestFeed returns the widest open feed that covers route, or nil.
@@ -108,7 +112,8 @@ func (h *Hub) addSource(t *topic, route keyspace.Route) *source {
 		h.feeds = append(h.feeds, f)
 		f.subscribe()
 	}
-	s := &source{topic: t, feed: f, indexEntry: f.topics.insert(route.Span, t), index: len(f.sources)}
+	s := &source{topic: t, feed: f, index: len(f.sources)}
+	s.indexEntry = f.sourceIndex.insert(route.Span, s)
 	f.sources = append(f.sources, s)
 	if route == f.route {
 		f.fullSourceCount++
@@ -118,7 +123,7 @@ func (h *Hub) addSource(t *topic, route keyspace.Route) *source {
 
 func (s *source) remove() {
 	f := s.feed
-	f.topics.remove(s.indexEntry)
+	f.sourceIndex.remove(s.indexEntry)
 	f.sources[len(f.sources)-1].index = s.index
 	f.sources = removeUnordered(f.sources, s.index)
 	if s.indexEntry.span == f.route.Span {
@@ -262,6 +267,7 @@ func (f *feed) handleUpdate(update *wire.FeedUpdate) {
 	}
 	h := f.hub
 	f.isHealthy, f.retryDelay, f.lastUpdateTime = true, 0, h.loop.GetTime()
+	f.outageTime = f.lastUpdateTime + 2*silenceTimeout
 	f.leader, f.hasRecentEvents = update.Leader, f.hasRecentEvents || len(update.Events) > 0
 	if f.isContinuous && f.sentDemand <= f.through && update.Through > f.through {
 		f.lastAdvanceTime = f.lastUpdateTime
@@ -275,17 +281,17 @@ func (f *feed) handleUpdate(update *wire.FeedUpdate) {
 			s.topic.skipTo(update.After)
 		}
 	}
-	var buffer [8]*topic
+	var buffer [8]*source
 	matches := buffer[:0]
 	for index := range update.Events {
 		event := &update.Events[index]
 		if event.Current.ModRevision <= f.through {
 			continue
 		}
-		if matches = f.topics.appendMatches(matches[:0], event.Current.Key); len(matches) > 0 {
+		if matches = f.sourceIndex.appendMatches(matches[:0], event.Current.Key); len(matches) > 0 {
 			shared := newSizedEvent(etcdwire.NewEvent(*event))
-			for _, t := range matches {
-				t.addUnmerged(shared)
+			for _, s := range matches {
+				s.addUnmerged(shared)
 			}
 		}
 	}

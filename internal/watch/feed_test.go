@@ -63,3 +63,13 @@ func TestBusyTopicSendsNoDemandsToAShardThatRunsRounds(t *testing.T) {
 	require.Equal(t, len(m.events), w.eventCount)
 	require.False(t, m.shards[3].feeds[0].IsContinuous)
 }
+
+func TestHandoverCountsAsOneFeed(t *testing.T) {
+	m := newModel(t, 1, Options{})
+	m.Filter = func(_, to wire.NodeID, _ wire.Message) bool { return to != 2+leaderNodeOffset }
+	m.openClient().create(Request{Span: getNamespaceSpan(2), StartRevision: 1})
+	m.RunFor(settleTime)
+	m.put(2)
+	require.True(t, m.RunUntil(time.Second, func() bool { return m.hub.feeds[0].handover != nil }))
+	require.Equal(t, 1, m.hub.GetStatistics().Feeds)
+}

@@ -81,7 +81,9 @@ func (o Options) applyDefaults() Options {
 
 // Statistics are the gauges and counters of a Hub.
 type Statistics struct {
-	Streams, Watches, MaxWatches, Feeds int
+	Streams, Watches, MaxWatches int
+	// Feeds is the number of feeds that have a subscription. A handover does not add to it.
+	Feeds int
 	// BufferedBytes is the size of recent events and of history batches.
 	BufferedBytes int64
 	// UnmergedBytes is the size of events that wait for another shard to close their revision.
@@ -112,7 +114,9 @@ type Hub struct {
 
 	changedTopics []*topic
 	scheduleMerge func()
-	catchUp       catchUpScheduler
+	// mergeBuffer is empty between merges.
+	mergeBuffer []sizedEvent
+	catchUp     catchUpScheduler
 	// statistics.BufferedBytes covers only the logs of topics, and historyBytes their batches.
 	statistics   Statistics
 	historyBytes int64
@@ -151,7 +155,12 @@ func NewHub(loop *eventloop.Loop, view *cluster.View, shards ShardClient, revisi
 func (h *Hub) GetStatistics() Statistics {
 	statistics := h.statistics
 	statistics.BufferedBytes += h.historyBytes
-	statistics.Feeds, statistics.MaxWatches = len(h.feedsByID), h.options.MaxWatches
+	statistics.MaxWatches = h.options.MaxWatches
+	for _, f := range h.feeds {
+		if f.id != 0 {
+			statistics.Feeds++
+		}
+	}
 	return statistics
 }
 
@@ -248,7 +257,7 @@ func (h *Hub) runMaintenance() {
 	for _, f := range h.feeds {
 		switch {
 		case f.isClosed:
-		case f.topics.isEmpty():
+		case f.sourceIndex.isEmpty():
 			f.close()
 		case replacementCount < maxReplacementsPerRun && f.isWasteful(now):
 			f.close()

@@ -48,6 +48,8 @@ type modelShard struct {
 	closed wire.Revision
 	feeds  []*modelFeed
 	isDown bool
+	// applyDelay is the time from a commit or a demand until its revision is closed.
+	applyDelay time.Duration
 }
 
 type modelFeed struct {
@@ -107,7 +109,7 @@ func (m *model) startReplica(s *modelShard, node *world.Node) {
 			}
 			s.feeds[index].IsContinuous = request.IsContinuous
 			if !s.isDown {
-				s.closed = max(s.closed, request.Demand)
+				m.closeRevision(s, request.Demand)
 				m.sendUpdate(s, s.feeds[index], true)
 			}
 		})
@@ -173,10 +175,23 @@ func (m *model) commit(isDelete bool, keys ...string) wire.Revision {
 
 // runRound closes the current revision on s.
 func (m *model) runRound(s *modelShard) {
-	s.closed = m.revision
+	m.closeRevision(s, m.revision)
 	for _, f := range s.feeds {
 		m.sendUpdate(s, f, false)
 	}
+}
+
+func (m *model) closeRevision(s *modelShard, revision wire.Revision) {
+	if s.applyDelay == 0 {
+		s.closed = max(s.closed, revision)
+		return
+	}
+	m.Schedule(s.applyDelay, func() {
+		s.closed = max(s.closed, revision)
+		for _, f := range s.feeds {
+			m.sendUpdate(s, f, true)
+		}
+	})
 }
 
 func (m *model) put(namespace int) wire.Revision {
@@ -198,7 +213,9 @@ func (m *model) ReadChanges(task *eventloop.Task, request wire.ChangesRequest) (
 		task.Sleep(3 * time.Second)
 		return &wire.ChangesReply{Header: wire.Header{Status: wire.StatusUnavailable}}, route.Span
 	}
-	s.closed = max(s.closed, request.Closed)
+	for m.closeRevision(s, request.Closed); s.closed < request.Closed; {
+		task.Sleep(10 * time.Millisecond)
+	}
 	through := min(s.closed, request.Through)
 	reply := &wire.ChangesReply{Events: m.selectEvents(route.Span, request.After, through), Through: through}
 	if len(reply.Events) > 0 && reply.Events[0].Current.ModRevision < request.CompactRevision {

@@ -26,29 +26,43 @@ func hasProtobufValue(event *etcdwire.Event) bool {
 // pace limits how fast a watcher replays history. An API server reads its stream at once and
 // queues the events that it has not decoded without bound, so flow control does not protect it.
 //
-// A replay may send what its topic receives, plus Options.CatchUpBytesPerSecond or the topic's write
-// rate again, whichever is higher. It therefore takes no longer than the time that it is behind. A
-// client whose range is written faster than CatchUpBytesPerSecond needs that decoding speed anyway.
+// A replay may send what its topic receives, plus a gain; see getGain.
 type pace struct {
-	// debt is the size of the history sent beyond the pace, as of time and of the topic's receivedBytes.
-	debt          int64
-	receivedBytes int64
-	time          time.Duration
-	timer         *eventloop.Timer
+	// debt is the size of the history sent beyond the pace, as of repayment.
+	debt int64
+	// creation and repayment are the topic's counts at the watcher's start and at the last update of debt.
+	creation, repayment writeCount
+	timer               *eventloop.Timer
+}
+
+// getGain returns the bytes per second by which the replay may exceed the topic's writes. That is
+// the highest of Options.CatchUpBytesPerSecond, the current write rate, and a rate that outlasts the
+// writes:
+//
+//   - History that is younger than the watcher has the rate at which it was written. A live watcher
+//     would have been sent the same events at the same speed.
+//   - Older history may be a bulk update that the client cannot decode at that speed. It has the mean
+//     write rate since the watcher's start, to which a short burst adds little.
+func (w *watcher) getGain(now writeCount) float64 {
+	writes, minGain := &w.topic.writes, w.topic.hub.options.CatchUpBytesPerSecond
+	if w.replay.sample.isProtobuf {
+		minGain *= protobufPaceFactor
+	}
+	pastRate := now.getRateSince(w.pace.creation)
+	if interval := writes.findBusyInterval(w.position); interval.endTime > w.pace.creation.time {
+		pastRate = interval.rate
+	}
+	return max(float64(minGain), writes.rate, pastRate)
 }
 
 // waitForPace starts the pace timer and returns true if the watcher is replaying history too fast.
 func (w *watcher) waitForPace() bool {
 	t, p := w.topic, &w.pace
 	loop, options := t.hub.loop, &t.hub.options
-	minGain := options.CatchUpBytesPerSecond
-	if w.replay.sample.isProtobuf {
-		minGain *= protobufPaceFactor
-	}
-	now, gain := loop.GetTime(), max(float64(minGain), t.writeRate)
-	repaid := (now-p.time).Seconds()*gain + float64(t.receivedBytes-p.receivedBytes)
-	p.debt = int64(max(0, float64(p.debt)-repaid))
-	p.time, p.receivedBytes = now, t.receivedBytes
+	now := t.writes.getCount(loop.GetTime())
+	gain := w.getGain(now)
+	repaid := (now.time-p.repayment.time).Seconds()*gain + float64(now.byteCount-p.repayment.byteCount)
+	p.debt, p.repayment = int64(max(0, float64(p.debt)-repaid)), now
 	excess := p.debt - options.CatchUpBurstBytes
 	if excess <= 0 {
 		return false

@@ -1,19 +1,11 @@
 package watch
 
 import (
-	"slices"
-	"time"
+	"math"
+	"sort"
 
 	"github.com/rovana-cloud/kshard/internal/keyspace"
 	"github.com/rovana-cloud/kshard/internal/wire"
-)
-
-const (
-	// topicBufferShare is the fraction of Options.BufferBytes that one topic's log may use, and
-	// likewise its unmerged events.
-	topicBufferShare = 8
-	// logRetention is the shortest time for which a log keeps an event if memory allows.
-	logRetention = time.Second
 )
 
 // topic merges the feeds of one span for all watchers of that span.
@@ -25,17 +17,13 @@ type topic struct {
 	watchers []*watcher
 
 	// log.through never decreases, and the sequencer has reached it.
-	log eventLog
-	// receivedBytes is the size of all events from feeds, including those that were never merged.
-	receivedBytes int64
-	// trimOffset and trimReceivedBytes were log.endOffset and receivedBytes at trimTime.
-	trimOffset, trimReceivedBytes int64
-	trimTime                      time.Duration
-	// writeRate is the growth of receivedBytes per second, in the interval that ended at trimTime.
-	writeRate float64
+	log    eventLog
+	writes writeMeter
+	// trimOffset was log.endOffset at the end of the last interval of writes.
+	trimOffset int64
 
-	// unmerged holds events above log.through that some source has not closed yet.
-	unmerged      []sizedEvent
+	// unmergedBytes is the size of the events in sources, which wait for another source to close
+	// their revision.
 	unmergedBytes int64
 	// target is the highest revision that an unmerged event or a progress response awaits.
 	target wire.Revision
@@ -50,7 +38,7 @@ type topic struct {
 func (h *Hub) openTopic(span keyspace.Span) *topic {
 	t := h.topicsBySpan[span]
 	if t == nil {
-		t = &topic{hub: h, span: span, trimTime: h.loop.GetTime()}
+		t = &topic{hub: h, span: span, writes: writeMeter{intervalStart: writeCount{time: h.loop.GetTime()}}}
 		h.topicsBySpan[span] = t
 		h.topics = append(h.topics, t)
 		t.attach()
@@ -66,11 +54,11 @@ func (t *topic) close() {
 }
 
 func (t *topic) detach() {
+	t.discardUnmerged(math.MaxInt64)
 	for _, s := range t.sources {
 		s.remove()
 	}
 	t.sources = nil
-	t.removeUnmerged(len(t.unmerged))
 }
 
 // attach replaces the sources with those of the current routing table.
@@ -92,36 +80,46 @@ func (t *topic) visitWatchers(visit func(*watcher)) {
 	}
 }
 
-func (t *topic) addUnmerged(event sizedEvent) {
-	if t.receivedBytes += event.size; event.revision > t.log.through {
-		t.unmerged = append(t.unmerged, event)
-		t.unmergedBytes += event.size
-		t.hub.statistics.UnmergedBytes += event.size
+func (s *source) addUnmerged(event sizedEvent) {
+	t := s.topic
+	if t.writes.addEvent(event); event.revision > t.log.through {
+		s.unmerged = append(s.unmerged, event)
+		t.addUnmergedBytes(event.size)
 		t.target = max(t.target, event.revision)
 		t.hub.markChanged(t)
 	}
 }
 
-// removeUnmerged removes the first count unmerged events.
-func (t *topic) removeUnmerged(count int) {
-	for _, event := range t.unmerged[:count] {
-		t.unmergedBytes -= event.size
-		t.hub.statistics.UnmergedBytes -= event.size
-	}
-	t.unmerged = slices.Delete(t.unmerged, 0, count)
+func (t *topic) addUnmergedBytes(size int64) {
+	t.unmergedBytes += size
+	t.hub.statistics.UnmergedBytes += size
 }
 
-// sortUnmerged sorts the unmerged events and returns how many are at or below revision.
-func (t *topic) sortUnmerged(revision wire.Revision) int {
-	if len(t.sources) > 1 {
-		sortEvents(t.unmerged)
+// takeUnmerged removes the unmerged events at or below revision, and appends them to events in the
+// order of the sources. Its cost does not depend on the events that remain.
+func (t *topic) takeUnmerged(events []sizedEvent, revision wire.Revision) []sizedEvent {
+	// maxIdleCapacity keeps a source from retaining the array of a past backlog.
+	const maxIdleCapacity = 1024
+	for _, s := range t.sources {
+		count := sort.Search(len(s.unmerged), func(index int) bool { return s.unmerged[index].revision > revision })
+		taken := s.unmerged[:count]
+		for _, event := range taken {
+			t.addUnmergedBytes(-event.size)
+		}
+		events = append(events, taken...)
+		switch clear(taken); {
+		case count < len(s.unmerged):
+			s.unmerged = s.unmerged[count:]
+		case cap(taken) <= maxIdleCapacity:
+			s.unmerged = taken[:0]
+		default:
+			s.unmerged = nil
+		}
 	}
-	count := 0
-	for count < len(t.unmerged) && t.unmerged[count].revision <= revision {
-		count++
-	}
-	return count
+	return events
 }
+
+func (t *topic) discardUnmerged(revision wire.Revision) { t.takeUnmerged(nil, revision) }
 
 // getClosedRevision returns the highest revision that every source has closed.
 func (t *topic) getClosedRevision() wire.Revision {
@@ -142,14 +140,17 @@ func (t *topic) merge() {
 		return
 	}
 	previousThrough, firstIndex := t.log.through, len(t.log.events)
-	count := t.sortUnmerged(closed)
-	for _, event := range t.unmerged[:count] {
+	events := t.takeUnmerged(t.hub.mergeBuffer, closed)
+	if len(t.sources) > 1 {
+		sortEvents(events)
+	}
+	for _, event := range events {
 		t.log.appendEvent(event)
 		t.hub.statistics.BufferedBytes += event.size
 	}
-	t.removeUnmerged(count)
-	t.log.through = closed
-	if count > 0 {
+	clear(events)
+	t.log.through, t.hub.mergeBuffer = closed, events[:0]
+	if len(t.log.events) > firstIndex {
 		t.visitWatchers(func(w *watcher) { w.handleNewEvents(previousThrough, firstIndex) })
 		t.limitLogSize()
 	}
@@ -161,8 +162,7 @@ func (t *topic) merge() {
 
 // awaitFeeds demands the target from the sources that lag, and arranges the next merge.
 func (t *topic) awaitFeeds() {
-	budget := t.hub.options.BufferBytes
-	if t.unmergedBytes > budget/topicBufferShare || (t.unmergedBytes > 0 && t.hub.statistics.UnmergedBytes > budget/2) {
+	if t.hasTooManyUnmerged() {
 		t.skipTo(t.target)
 	}
 	for _, s := range t.sources {
@@ -181,7 +181,7 @@ func (t *topic) skipTo(revision wire.Revision) {
 	if revision <= previousThrough {
 		return
 	}
-	t.removeUnmerged(t.sortUnmerged(revision))
+	t.discardUnmerged(revision)
 	t.trimLog(t.log.endOffset)
 	t.log.after, t.log.through = revision, revision
 	t.visitWatchers(func(w *watcher) {
@@ -190,24 +190,4 @@ func (t *topic) skipTo(revision wire.Revision) {
 			w.resume()
 		}
 	})
-}
-
-func (t *topic) trimLog(offset int64) { t.hub.statistics.BufferedBytes -= t.log.trimToOffset(offset) }
-
-func (t *topic) limitLogSize() {
-	budget, size := t.hub.options.BufferBytes, t.log.getSize()
-	if size > budget/topicBufferShare || t.hub.statistics.BufferedBytes > budget/2 {
-		t.trimLog(t.log.endOffset - min(size, budget/topicBufferShare)/2)
-	}
-}
-
-// trimBuffers drops the events that have been buffered for logRetention, and updates writeRate.
-func (t *topic) trimBuffers(now time.Duration) {
-	if now-t.trimTime < logRetention {
-		return
-	}
-	t.trimLog(t.trimOffset)
-	t.writeRate = float64(t.receivedBytes-t.trimReceivedBytes) / (now - t.trimTime).Seconds()
-	t.trimOffset, t.trimReceivedBytes, t.trimTime = t.log.endOffset, t.receivedBytes, now
-	t.trimHistory()
 }

@@ -1,0 +1,100 @@
+package watch
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	// busyValueSize makes one event a millisecond about 10 MiB/s.
+	busyValueSize     = 10_000
+	eventsInOneSecond = 1000
+)
+
+// newBusyModel returns a type-wide watch that has been live for two seconds of writes.
+func newBusyModel(t *testing.T, options Options) (*client, *clientWatch) {
+	m := newModel(t, 1, options)
+	m.value = make([]byte, busyValueSize)
+	c := m.openClient()
+	w := c.create(Request{Span: typeSpan, StartRevision: 1})
+	m.putEachMillisecond(3, 1, 2*time.Second)
+	return c, w
+}
+
+// The lag of shard 2 exceeds every buffer, so all events come from history.
+func TestReplayKeepsUpWithAShardThatAppliesLate(t *testing.T) {
+	c, w := newBusyModel(t, Options{BufferBytes: 8 << 20})
+	c.shards[2].applyDelay = time.Second
+	c.putEachMillisecond(3, 1, 10*time.Second)
+	require.Less(t, len(c.events)-w.eventCount, 3*eventsInOneSecond)
+}
+
+// One share of the buffers holds 0.8 s of writes, and a backlog 2.4 s.
+func TestBusyTopicBuffersABacklog(t *testing.T) {
+	for name, stall := range map[string]func(c *client, isStalled bool){
+		"client": (*client).setPaused,
+		"shard": func(c *client, isStalled bool) {
+			if c.shards[2].applyDelay = 0; isStalled {
+				c.shards[2].applyDelay = time.Minute
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const bufferBytes = 64 << 20
+			c, w := newBusyModel(t, Options{BufferBytes: bufferBytes})
+			countReads := func(stallDuration time.Duration) uint64 {
+				previousCount := c.hub.GetStatistics().HistoryReads
+				stall(c, true)
+				for range stallDuration / settleTime {
+					c.putEachMillisecond(3, 1, settleTime)
+					require.Less(t, c.hub.statistics.BufferedBytes, int64(bufferBytes/2))
+					require.Less(t, c.hub.statistics.UnmergedBytes, int64(bufferBytes/2))
+				}
+				stall(c, false)
+				c.runRound(c.shards[2])
+				c.putEachMillisecond(3, 1, stallDuration)
+				require.Greater(t, w.eventCount, len(c.events)-100)
+				return c.hub.GetStatistics().HistoryReads - previousCount
+			}
+			require.Zero(t, countReads(2*time.Second))
+			require.Positive(t, countReads(5*time.Second))
+		})
+	}
+}
+
+// slowPace is a tenth of the write rate of newBusyModel.
+var slowPace = Options{BufferBytes: 16 << 20, CatchUpBytesPerSecond: 1 << 20, CatchUpBurstBytes: 1 << 20}
+
+func TestReplayKeepsTheRateOfChangesDuringTheWatch(t *testing.T) {
+	c, w := newBusyModel(t, slowPace)
+	c.setPaused(true)
+	c.putEachMillisecond(3, 1, 10*time.Second)
+	c.RunFor(time.Minute)
+	startCount := w.eventCount
+	c.setPaused(false)
+	c.RunFor(5 * time.Second)
+	require.InDelta(t, 5*eventsInOneSecond, w.eventCount-startCount, eventsInOneSecond/2)
+	c.RunFor(5 * time.Second)
+	c.requireComplete()
+}
+
+func TestReplayOfOlderChangesFollowsTheMeanWriteRate(t *testing.T) {
+	// countEvents returns what a new watch replays in the 4 s after writeDuration of further writes.
+	countEvents := func(writeDuration time.Duration) int {
+		c, _ := newBusyModel(t, slowPace)
+		c.putEachMillisecond(3, 1, 12*time.Second)
+		c.RunFor(3 * time.Second)
+		w := c.openClient().create(Request{Span: typeSpan, StartRevision: 1})
+		c.putEachMillisecond(3, 1, writeDuration)
+		startCount := w.eventCount
+		c.RunFor(4 * time.Second)
+		return w.eventCount - startCount
+	}
+	// The topic saw the bulk update, but the watch did not: the burst and 4 s at 100 events/s.
+	require.InDelta(t, 500, countEvents(0), 150)
+	require.Less(t, countEvents(settleTime), 800)
+	// 4,000 events × ln(8 s / 4 s), and the gain until the topic notices that the writes have stopped.
+	require.InDelta(t, 2900, countEvents(4*time.Second), 300)
+}
