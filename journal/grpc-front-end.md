@@ -55,6 +55,25 @@ At 15,000 calls/s, where little is batched; one run each, under `perf`.
 
 The guess that pacing would be a large gain was wrong: with one call per connection, the read and the write remain however calls are grouped.
 
+### One interface for large messages
+
+`experiments/splittable-lists.patch` makes lists a `SplittableMessage` and removes `ChunkedMessage`; it does not update the tests. A compressed value decodes only as a whole, so the response must then keep the bytes that exceed a frame. That moves the buffer from the worker's pool into each message, and saves 12 lines.
+
+Full lists of 300 MB with `kshard-bench scenario list`, through one gateway on 6 shared cores at a load average of 38 on 32. The builds alternated.
+
+| List | Build | Median time, ms | Gateway CPU for a list, ms | Gateway's peak RSS, MiB |
+|---|---|---|---|---|
+| 3 KB values, pages of 5,000 | Kept | 478, 472, 587 | 534, 533, 619 | 328, 331, 331 |
+| | Patch | 565, 461, 510 | 638, 537, 551 | 333, 329, 328 |
+| 3 KB values, RangeStream | Kept | 348, 425, 346 | 542, 592, 541 | 386, 340, 362 |
+| | Patch | 376, 326, 357 | 603, 559, 582 | 360, 372, 363 |
+| 1 MB values, pages of 20 | Kept | 478, 571, 501 | 442, 475, 417 | 332, 327, 327 |
+| | Patch | 612, 531, 551 | 504, 469, 474 | 324, 329, 324 |
+| 1 MB values, RangeStream | Kept | 386, 358, 311 | 444, 448, 393 | 348, 350, 347 |
+| | Patch | 426, 414, 385 | 518, 513, 489 | 352, 354, 401 |
+
+Small values gained nothing measurable, and streams of large ones took 10 to 24% longer. The likely cause is that each message allocates its own buffer; I took no profile. A second pool in `etcdwire`, not built, would add back about as many lines as the patch removes. Both interfaces stay.
+
 ## What is left
 
 - **Running the loop on the worker.** If `Post` runs an idle loop on the calling goroutine, as the transport's readers do, an unbatched call saves a wake-up. A one-line prototype in `transport.Driver.Post` took 63 to 47 and 53 to 44 µs at 8 connections, and 71 to 51 and 47 to 37 µs at 1,000 (15,000 calls/s, under `perf`). The front end is safe with such a `Post`. It was not measured on a real cluster, where a long batch would delay that worker's sockets.
