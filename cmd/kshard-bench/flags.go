@@ -89,7 +89,7 @@ func (o *options) addClientFlags(command *cobra.Command) {
 // buildConfig applies the flags that are not bound to a field of the configuration.
 func (o *options) buildConfig(command *cobra.Command) (workload.Config, error) {
 	config, flags := o.config, command.Flags()
-	config.Log = command.ErrOrStderr()
+	config.Log, config.ExtendsDrain = command.ErrOrStderr(), true
 	scaled := workload.NewConfig(o.scale)
 	if !flags.Changed("objects") {
 		config.Dataset.ObjectCount = scaled.Dataset.ObjectCount

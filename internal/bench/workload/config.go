@@ -62,6 +62,9 @@ type Config struct {
 	// DrainTimeout limits each wait that follows the load: for the store to answer the
 	// read-back, and for the watches to reach the final revision.
 	DrainTimeout time.Duration
+	// ExtendsDrain restarts DrainTimeout whenever a lagging watch advances. The command sets it.
+	// Tests leave it off, since it would accept a store whose watches catch up arbitrarily slowly.
+	ExtendsDrain bool
 
 	// ReadRate and WriteRate are open-loop Poisson rates per second.
 	ReadRate, WriteRate float64

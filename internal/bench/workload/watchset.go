@@ -93,13 +93,15 @@ func (r *runner) drainWatches(ctx context.Context) (behindCount int) {
 	for _, cluster := range r.clusters {
 		targets[cluster] = cluster.floor.Load()
 	}
-	pollUntil(ctx, r.config.DrainTimeout, func() bool {
-		behindCount = 0
+	// backlog is the sum of the revisions that the watches lack. It never rises, so the loop ends.
+	var backlog int64
+	isDrained := func() bool {
+		behindCount, backlog = 0, 0
 		r.visitStreams(func(s *watchStream) {
 			previousCount := behindCount
 			for _, w := range s.watches {
-				if w.recovery != nil || w.validator.GetRevision() < targets[s.store.cluster] {
-					behindCount++
+				if lag := max(0, targets[s.store.cluster]-w.validator.GetRevision()); lag > 0 || w.recovery != nil {
+					behindCount, backlog = behindCount+1, backlog+lag
 				}
 			}
 			if behindCount > previousCount {
@@ -107,6 +109,13 @@ func (r *runner) drainWatches(ctx context.Context) (behindCount int) {
 			}
 		})
 		return behindCount == 0
-	})
+	}
+	for isDrained(); behindCount > 0; {
+		previousBacklog := backlog
+		hasAdvanced := func() bool { return r.config.ExtendsDrain && backlog < previousBacklog }
+		if pollUntil(ctx, r.config.DrainTimeout, func() bool { return isDrained() || hasAdvanced() }); !hasAdvanced() {
+			break
+		}
+	}
 	return behindCount
 }
