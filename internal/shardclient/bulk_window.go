@@ -17,6 +17,9 @@ const (
 	// minBulkWindow makes every list and replay finish.
 	minBulkWindow = wire.MaxPageBytes
 	maxBulkWindow = 1 << 30
+	// A window that delays no call shrinks to twice its use or to initialBulkWindow, so that a storm
+	// does not start with a burst.
+	initialBulkWindow = 4 * minBulkWindow
 
 	// At the end of each bulkInterval, the window shrinks if point requests were delayed, and
 	// otherwise grows if it delayed a call.
@@ -185,6 +188,8 @@ func (w *bulkWindow) adjustSize(now time.Duration) {
 		}
 	case w.wasFull && !isCongested:
 		w.size = min(int64(bulkGrowthFactor*float64(w.size)), maxBulkWindow)
+	case !w.wasFull:
+		w.size = min(w.size, max(2*w.peakBytes, initialBulkWindow))
 	}
 	w.intervalEnd, w.peakBytes, w.wasFull = now+bulkInterval, w.usedBytes, false
 }
