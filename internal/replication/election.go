@@ -30,7 +30,8 @@ type electionState struct {
 	electionTimer     *eventloop.Timer
 	silenceTimer      *eventloop.Timer
 	// wasDrained records that a draining host has asked this group to transfer leadership.
-	wasDrained bool
+	wasDrained    bool
+	leaderWaiters []leaderWaiter
 }
 
 func (g *Group) tick() {
@@ -44,6 +45,7 @@ func (g *Group) tick() {
 		g.postponeElection()
 	}
 	g.expireTransfers()
+	g.answerLeaderWaiters()
 }
 
 // checkLeaderSilence forgets the leader at the timeout itself rather than at the next tick, so that

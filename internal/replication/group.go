@@ -236,6 +236,9 @@ func (g *Group) processReady() {
 			g.postponeElection()
 		}
 		g.updateLeadership()
+		if ready.SoftState != nil {
+			g.answerLeaderWaiters()
+		}
 		g.startApply()
 	}
 }

@@ -84,3 +84,33 @@ func TestFollowerCatchesUpFromASlowSnapshotUnderLoad(t *testing.T) {
 	base, _ := leader.host.log.GetBounds(leader.getGroup().ID)
 	require.Less(t, lastIndex-base.Index, uint64(100), "entries in the log after the catch-up")
 }
+
+func TestFollowerAnswersALeaderRequestAfterAnElectionOrTheTimeout(t *testing.T) {
+	c := startCluster(t, 3, Options{})
+	leader, followers := c.waitForLeader(c.nodes)
+	client, group := c.StartNode(9), leader.getGroup()
+	term := group.GetTerm()
+	askForLeader := func(node wire.NodeID, minTerm uint64) (header wire.Header, duration time.Duration) {
+		startTime := c.GetTime()
+		client.Run(func() {
+			request := &wire.LeaderRequest{Target: wire.Target{Shard: group.Shard}, MinTerm: minTerm}
+			client.Loop.Call(node, request, time.Minute, func(reply wire.Message, _ error) { header = reply.(*wire.Refusal).Header })
+		})
+		c.waitUntil("the request is answered", func() bool { return header.Leader != 0 })
+		return header, c.GetTime() - startTime
+	}
+	for node, minTerm := range []uint64{0, term} {
+		_, duration := askForLeader(followers[node].id, minTerm)
+		require.Less(t, duration, tickInterval, "a follower that knows a leader of MinTerm %d", minTerm)
+	}
+	_, duration := askForLeader(leader.id, term+1)
+	require.Less(t, duration, tickInterval, "the leader")
+	header, duration := askForLeader(followers[0].id, term+1)
+	require.Equal(t, leader.id, header.Leader)
+	require.GreaterOrEqual(t, duration, wire.LeaderWaitTimeout)
+
+	c.Schedule(tickInterval, func() { leader.Run(func() { group.transferLeadership(followers[1].id) }) })
+	header, duration = askForLeader(followers[0].id, term+1)
+	require.Equal(t, followers[1].id, header.Leader)
+	require.Less(t, duration, 2*tickInterval)
+}

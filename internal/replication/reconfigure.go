@@ -38,9 +38,7 @@ func (h *Host) refuseAsNotLeader(caller eventloop.Caller, group *Group) {
 }
 
 func (h *Host) registerAdminHandlers() {
-	eventloop.Handle(h.loop, func(caller eventloop.Caller, request *wire.LeaderRequest) {
-		h.refuseAsNotLeader(caller, h.FindGroup(request.Shard))
-	})
+	eventloop.Handle(h.loop, h.handleLeaderRequest)
 	eventloop.Handle(h.loop, func(caller eventloop.Caller, request *wire.GroupRequest) {
 		if group := h.FindLeadingGroup(caller, request.Shard); group != nil {
 			h.loop.Reply(caller, group.buildGroupReply())

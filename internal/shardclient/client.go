@@ -36,15 +36,16 @@ type Client struct {
 	// suspects maps each node that failed to answer to the time of its last probe.
 	suspects map[wire.NodeID]time.Duration
 	// wakes is broadcast when the routing or a leader changes.
-	wakes eventloop.Signal
-	bulk  *bulkWindow
+	wakes      eventloop.Signal
+	bulk       *bulkWindow
+	congestion congestion
 }
 
 // New returns a client. getKnownRevision returns a recent revision that the sequencer has issued;
 // a retried write can be resolved only while the history above that revision is retained.
 func New(loop *eventloop.Loop, view *cluster.View, getKnownRevision func() wire.Revision) *Client {
 	c := &Client{
-		loop: loop, view: view, getKnownRevision: getKnownRevision, bulk: newBulkWindow(loop),
+		loop: loop, view: view, getKnownRevision: getKnownRevision, bulk: newBulkWindow(loop), congestion: congestion{loop: loop},
 		lastRequest: wire.RequestID{Session: loop.Random.Uint64() | 1},
 		shards:      map[wire.ShardID]*shardState{}, suspects: map[wire.NodeID]time.Duration{},
 	}

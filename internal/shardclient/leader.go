@@ -8,21 +8,6 @@ import (
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
-const (
-	// silenceTimeout is how long a leader may leave all requests unanswered before the client asks
-	// the other replicas whether it has been replaced.
-	silenceTimeout = 100 * time.Millisecond
-	// Probes are an eighth of the silence apart, within these bounds. From failoverDuration on they are
-	// silenceTimeout apart.
-	minProbeInterval         = 5 * time.Millisecond
-	maxFailoverProbeInterval = 20 * time.Millisecond
-	failoverDuration         = 800 * time.Millisecond
-	// After maxSilentProbeCount probes at the longest interval, a follower that still hears the
-	// leader is asked to take over. Counting probes rather than time keeps a client that was itself
-	// paused from doing so.
-	maxSilentProbeCount = 6
-)
-
 // shardState is what the client knows about one shard.
 type shardState struct {
 	client *Client
@@ -30,14 +15,14 @@ type shardState struct {
 	// leader is zero, or the node that some replica reported as the leader of term.
 	leader wire.NodeID
 	term   uint64
-	// contactTime is the time of the last reply from the leader, or of the end of an idle period.
+	// contactTime is the time of the last reply from the leader, of the news of its election, or of
+	// the end of an idle period.
 	contactTime time.Duration
 	// latency is the duration of the last answered point request.
 	latency time.Duration
 	// operations holds the unfinished *operation values that are routed to this shard.
 	operations list.List
 	monitor    *eventloop.Timer
-	probeTime  time.Duration
 	rotation   int
 	// waiting holds the new operations that exceed window, oldest first. Unless it is
 	// empty, operations is full or triggerAdmission has been called.
@@ -47,8 +32,7 @@ type shardState struct {
 	// retryingCount is the number of elements of operations with isRetrying set.
 	retryingCount  int
 	admissionCount int
-	// silentProbeCount is the number of probes at the longest interval since the leader's last reply.
-	silentProbeCount int
+	probeState
 
 	// openAttempts[i] is true while the reply to attempt oldestAttempt+i is awaited. The first
 	// element is always true.
@@ -99,20 +83,30 @@ func (s *shardState) observeResult(node wire.NodeID, message wire.Message, err e
 		if s.leader != 0 && s.leader != header.Leader && s.leader != node && s.isLeaderSilent() {
 			s.client.Suspect(s.leader)
 		}
-		s.leader, s.term, s.silentProbeCount = header.Leader, header.Term, 0
+		if header.Term > s.term {
+			s.recordContact()
+		}
+		s.leader, s.term = header.Leader, header.Term
 		s.client.loop.Defer(s.resendOperations)
 		s.client.wakes.Broadcast()
 	case node == s.leader && header.Leader != node && header.Status == wire.StatusNotLeader:
 		s.forgetLeader()
 	}
 	if node == s.leader {
-		s.contactTime, s.silentProbeCount = s.client.loop.GetTime(), 0
-	} else if header.Leader != 0 && header.Leader != node && s.silentProbeCount >= maxSilentProbeCount {
-		s.silentProbeCount = 0
-		request := &wire.TransferRequest{Target: wire.Target{Shard: s.id}, Node: node}
-		s.client.loop.Call(node, request, replyTimeout, func(wire.Message, error) {})
+		if s.isLeaderProbed {
+			s.client.congestion.recordNeedlessProbe()
+		}
+		if s.operations.Len() > 0 && s.getSilence() >= lateSilence {
+			s.client.congestion.recordLateReply(node)
+		}
+		s.recordContact()
 	}
 	return reply
+}
+
+func (s *shardState) recordContact() {
+	s.contactTime, s.isLeaderProbed, s.silentProbeCount = s.client.loop.GetTime(), false, 0
+	s.probeTime = min(s.probeTime, s.contactTime)
 }
 
 func (s *shardState) forgetLeader() {
@@ -121,34 +115,9 @@ func (s *shardState) forgetLeader() {
 	s.monitorLeader()
 }
 
-// probeReplicas asks every replica for the leader, less often the longer the shard is silent.
-func (s *shardState) probeReplicas() (interval time.Duration) {
-	loop := s.client.loop
-	now := loop.GetTime()
-	if interval = silenceTimeout; now-s.contactTime < failoverDuration {
-		interval = min(max((now-s.contactTime)/8, minProbeInterval), maxFailoverProbeInterval)
-	}
-	shard := s.client.view.GetState().FindShard(s.id)
-	if shard == nil || (s.probeTime != 0 && now-s.probeTime < interval) {
-		return interval
-	}
-	if s.probeTime = now; interval == silenceTimeout {
-		s.silentProbeCount++
-	}
-	for _, replica := range shard.Replicas {
-		s.probeNode(replica.ID.GetNode())
-	}
-	return interval
-}
+func (s *shardState) getSilence() time.Duration { return s.client.loop.GetTime() - s.contactTime }
 
-func (s *shardState) probeNode(node wire.NodeID) {
-	request := &wire.LeaderRequest{Target: wire.Target{Shard: s.id}}
-	s.client.loop.Call(node, request, replyTimeout, func(message wire.Message, err error) { s.observeResult(node, message, err) })
-}
-
-func (s *shardState) isLeaderSilent() bool {
-	return s.client.loop.GetTime()-s.contactTime >= silenceTimeout
-}
+func (s *shardState) isLeaderSilent() bool { return s.getSilence() >= silenceTimeout }
 
 // monitorLeader runs while the shard has operations. It looks for a new leader when the known one
 // is silent, and expires the operations that wait for one or for admission.
@@ -156,11 +125,7 @@ func (s *shardState) monitorLeader() {
 	if s.operations.Len() == 0 {
 		return
 	}
-	delay := silenceTimeout
-	if s.leader == 0 || s.isLeaderSilent() {
-		delay = s.probeReplicas()
-	}
-	s.monitor = s.client.loop.RunAfter(delay, s.monitorLeader)
+	s.monitor = s.client.loop.RunAfter(s.probeSilentLeader(), s.monitorLeader)
 	if len(s.waiting) > 0 {
 		s.triggerAdmission()
 	}

@@ -139,7 +139,7 @@ func (op *operation) send() {
 	node, callNumber, sendTime := shard.leader, op.callNumber, c.loop.GetTime()
 	// Copies would add to the load of a leader that is slow because it is overloaded.
 	timeout := min(max(getReplyTimeout(op.timeoutCount), 4*shard.latency), maxReplyTimeout)
-	c.loop.Call(node, request, timeout, func(message wire.Message, err error) {
+	c.loop.Call(node, request, c.congestion.extendTimeout(timeout), func(message wire.Message, err error) {
 		if err == nil {
 			now := c.loop.GetTime()
 			shard.latency = now - sendTime

@@ -35,7 +35,7 @@ func (s *shardState) selectReplica(prefersFollower bool) (selected wire.NodeID) 
 		if probeTime, isSuspect := c.suspects[node]; isSuspect {
 			if penalty = 2; c.loop.GetTime()-probeTime >= suspectProbeInterval {
 				c.suspects[node] = c.loop.GetTime()
-				s.probeNode(node)
+				s.probeNode(node, replyTimeout, func() {})
 			}
 		} else if prefersFollower && node == s.leader {
 			penalty = 1
@@ -112,17 +112,22 @@ func (s *shardState) callReplica(task *eventloop.Task, node wire.NodeID, request
 // sendToReplica calls done at least once, with nil if there is no reply. A scan may queue for long, so
 // the client tells a frozen node from a busy one by a probe, which no queue delays.
 func (s *shardState) sendToReplica(node wire.NodeID, request wire.ShardRequest, timeoutCount int, done func(wire.ShardReply)) {
-	loop := s.client.loop
-	probeTimer := loop.RunAfter(silenceTimeout, func() {
-		probe := &wire.LeaderRequest{Target: wire.Target{Shard: s.id}}
-		loop.Call(node, probe, getReplyTimeout(timeoutCount)/2, func(message wire.Message, err error) {
-			if s.observeResult(node, message, err) == nil {
-				done(nil)
-			}
-		})
+	loop, congestion := s.client.loop, &s.client.congestion
+	probeTimer := loop.RunAfter(congestion.getSilenceTimeout(), func() {
+		s.probeNode(node, getReplyTimeout(timeoutCount)/2, func() { done(nil) })
 	})
-	loop.Call(node, request, getReplyTimeout(timeoutCount+1), func(message wire.Message, err error) {
+	loop.Call(node, request, congestion.extendTimeout(getReplyTimeout(timeoutCount+1)), func(message wire.Message, err error) {
 		probeTimer.Stop()
 		done(s.observeResult(node, message, err))
+	})
+}
+
+// probeNode calls onFailure unless node shows within timeout that it is alive.
+func (s *shardState) probeNode(node wire.NodeID, timeout time.Duration, onFailure func()) {
+	request := &wire.LeaderRequest{Target: wire.Target{Shard: s.id}}
+	s.client.loop.Call(node, request, s.client.congestion.extendTimeout(timeout), func(message wire.Message, err error) {
+		if s.observeResult(node, message, err) == nil {
+			onFailure()
+		}
 	})
 }

@@ -163,14 +163,21 @@ func (m *ReadReply) Code(c *Codec) {
 // GetKind implements Message.
 func (*ReadReply) GetKind() Kind { return 4 }
 
+// LeaderWaitTimeout is how long a replica delays the reply to a LeaderRequest, rounded up to its next tick.
+const LeaderWaitTimeout = 500 * time.Millisecond
+
 // LeaderRequest asks any replica who leads. The reply is a Refusal with StatusNotLeader.
 type LeaderRequest struct {
 	Target
+	// MinTerm, unless it is zero, makes a replica that does not lead delay its reply until it knows a
+	// leader of that term or a later one, or LeaderWaitTimeout has passed.
+	MinTerm uint64
 }
 
 // Code implements Coder.
 func (m *LeaderRequest) Code(c *Codec) {
 	CodeInt(c, &m.Shard)
+	CodeInt(c, &m.MinTerm)
 }
 
 // GetKind implements Message.

@@ -1,0 +1,113 @@
+package shardclient
+
+import (
+	"slices"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+// A client whose own machine or link is slow finds all leaders silent. Probes must not add to that
+// congestion, so a replica has one open probe at most, and followers answer only after an election or
+// wire.LeaderWaitTimeout. journal/congestion.md has the measurements.
+const (
+	// silenceTimeout is how long a leader may leave all requests unanswered before the client probes
+	// it, unless the network is congested.
+	silenceTimeout = 100 * time.Millisecond
+	// followerProbeDelay is the further silence before the followers are probed. They cannot have
+	// replaced the leader sooner.
+	followerProbeDelay = 200 * time.Millisecond
+	// Finished probes are repeated after an eighth of the silence, within these bounds. From
+	// failoverDuration on they are repeated after silenceTimeout.
+	minProbeInterval         = 5 * time.Millisecond
+	maxFailoverProbeInterval = 20 * time.Millisecond
+	failoverDuration         = 800 * time.Millisecond
+	// probeTimeout is long because a late reply is still useful, and a lost connection ends a probe at once.
+	probeTimeout = 2 * time.Second
+	// After takeoverProbeCount consecutive probes during which a follower heard the leader and the
+	// client did not, that follower is asked to take over. Counting probes rather than time keeps a
+	// client that was itself paused from doing so.
+	takeoverProbeCount = 2
+	// congestedProbeDelay follows such a probe instead while congestion is widespread.
+	congestedProbeDelay = 2 * time.Second
+)
+
+// probeState is the part of shardState that searches for the leader.
+type probeState struct {
+	// probeTime is when all replicas were last probed. It is in the future during congestedProbeDelay.
+	probeTime time.Duration
+	// probedNodes are the replicas with an open probe.
+	probedNodes []wire.NodeID
+	// isLeaderProbed is true from a probe of a silent leader until a leader's next reply.
+	isLeaderProbed bool
+	// silentProbeCount counts toward takeoverProbeCount. The last counted probe ended at silentProbeTime.
+	silentProbeCount int
+	silentProbeTime  time.Duration
+}
+
+func (s *shardState) getProbeInterval() time.Duration {
+	if silence := s.getSilence(); silence < failoverDuration {
+		return min(max(silence/8, minProbeInterval), maxFailoverProbeInterval)
+	}
+	return silenceTimeout
+}
+
+// probeSilentLeader probes the leader, and later its followers. It returns the delay until the next call.
+func (s *shardState) probeSilentLeader() time.Duration {
+	excess := s.getSilence() - s.client.congestion.getSilenceTimeout()
+	if s.leader != 0 && excess < 0 {
+		return silenceTimeout
+	}
+	if s.isLeaderProbed = s.leader != 0; s.leader == 0 || excess >= followerProbeDelay {
+		s.probeReplicas()
+	} else {
+		s.awaitElection(s.leader)
+	}
+	return s.getProbeInterval()
+}
+
+// probeReplicas asks every replica for the leader, less often the longer the shard is silent.
+func (s *shardState) probeReplicas() {
+	now, shard := s.client.loop.GetTime(), s.client.view.GetState().FindShard(s.id)
+	if shard == nil || (s.probeTime != 0 && now-s.probeTime < s.getProbeInterval()) {
+		return
+	}
+	s.probeTime = now
+	for _, replica := range shard.Replicas {
+		s.awaitElection(replica.ID.GetNode())
+	}
+}
+
+// awaitElection asks node to report itself as the leader, or the leader of a later term.
+func (s *shardState) awaitElection(node wire.NodeID) {
+	if slices.Contains(s.probedNodes, node) {
+		return
+	}
+	s.probedNodes = append(s.probedNodes, node)
+	c, term, sendTime := s.client, s.term, s.client.loop.GetTime()
+	timeout := c.congestion.extendTimeout(probeTimeout)
+	c.loop.Call(node, &wire.LeaderRequest{Target: wire.Target{Shard: s.id}, MinTerm: term + 1}, timeout, func(message wire.Message, err error) {
+		s.probedNodes = slices.DeleteFunc(s.probedNodes, func(probed wire.NodeID) bool { return probed == node })
+		reply := s.observeResult(node, message, err)
+		if reply == nil || s.term != term || sendTime < max(s.contactTime, s.silentProbeTime) {
+			return
+		}
+		if leader := reply.GetHeader().Leader; leader != 0 && leader != node {
+			s.countSilentProbe(node)
+		}
+	})
+}
+
+// countSilentProbe records that follower still hears the leader, which has not answered this client.
+func (s *shardState) countSilentProbe(follower wire.NodeID) {
+	c := s.client
+	s.silentProbeTime = c.loop.GetTime()
+	if s.silentProbeCount++; c.congestion.isWidespread() {
+		// Another leader would be no easier to reach, and would cost all clients an election.
+		s.silentProbeCount, s.probeTime = 0, s.silentProbeTime+congestedProbeDelay
+	} else if s.silentProbeCount >= takeoverProbeCount {
+		s.silentProbeCount = 0
+		request := &wire.TransferRequest{Target: wire.Target{Shard: s.id}, Node: follower}
+		c.loop.Call(follower, request, replyTimeout, func(wire.Message, error) {})
+	}
+}

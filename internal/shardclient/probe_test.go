@@ -1,0 +1,126 @@
+package shardclient
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/keyspace"
+	"github.com/rovana-cloud/kshard/internal/simulation/world"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+const (
+	wideShardCount = 200
+	wideGatewayID  = 1000
+)
+
+// wideCluster is a client of many scripted shards. Node N leads shard N, and node wideShardCount+N follows it.
+type wideCluster struct {
+	*world.World
+	gateway                              *world.Node
+	client                               *Client
+	readCount, probeCount, transferCount int
+}
+
+func getWideKey(shard int) string { return fmt.Sprintf("%03d/", shard) }
+
+func startWideCluster(t *testing.T) *wideCluster {
+	c := &wideCluster{World: world.New(1)}
+	t.Cleanup(c.Close)
+	state := &cluster.State{Version: 1, Routing: keyspace.Table{{Shard: 1}}}
+	for number := 1; number <= wideShardCount; number++ {
+		shard, leader := cluster.Shard{ID: wire.ShardID(number)}, wire.NodeID(number)
+		for _, node := range []wire.NodeID{leader, leader + wideShardCount} {
+			shard.Replicas = append(shard.Replicas, cluster.Replica{ID: wire.NewReplicaID(1, node)})
+			c.startReplica(c.StartNode(node).Loop, wire.Header{Leader: leader, Term: 1})
+		}
+		state.Shards = append(state.Shards, shard)
+		state.Routing = state.Routing.Assign(keyspace.NewPrefixSpan(getWideKey(number)), shard.ID)
+	}
+	view := cluster.NewView()
+	view.Publish(state)
+	c.gateway = c.StartNode(wideGatewayID)
+	c.gateway.Run(func() { c.client = New(c.gateway.Loop, view, nil) })
+	c.readAllShards(1)
+	c.readCount, c.probeCount = 0, 0
+	return c
+}
+
+func (c *wideCluster) startReplica(loop *eventloop.Loop, header wire.Header) {
+	eventloop.Handle(loop, func(caller eventloop.Caller, _ *wire.ReadRequest) {
+		loop.Reply(caller, &wire.ReadReply{Header: header})
+	})
+	eventloop.Handle(loop, func(eventloop.Caller, *wire.TransferRequest) { c.transferCount++ })
+	eventloop.Handle(loop, func(caller eventloop.Caller, request *wire.LeaderRequest) {
+		var delay time.Duration
+		if c.probeCount++; loop.ID != header.Leader && request.MinTerm > header.Term {
+			delay = wire.LeaderWaitTimeout
+		}
+		loop.RunAfter(delay, func() { loop.Reply(caller, &wire.Refusal{Header: header}) })
+	})
+}
+
+// readAllShards reads from each shard roundCount times, a second apart.
+func (c *wideCluster) readAllShards(roundCount int) {
+	for index := range roundCount * wideShardCount {
+		c.gateway.Run(func() {
+			c.client.Read(getWideKey(1+index%wideShardCount), func(reply *wire.ReadReply) {
+				if reply.Status == wire.StatusOK {
+					c.readCount++
+				}
+			})
+		})
+		c.RunFor(time.Second / wideShardCount)
+	}
+}
+
+// delayReplies delays the messages from each node to the client.
+func (c *wideCluster) delayReplies(getDelay func(wire.NodeID) time.Duration) {
+	c.GetExtraDelay = func(from, to wire.NodeID, _ wire.Message) time.Duration {
+		if to != wideGatewayID {
+			return 0
+		}
+		return getDelay(from)
+	}
+}
+
+func TestClientWithASlowLinkSendsFewProbes(t *testing.T) {
+	const roundCount = 10
+	c := startWideCluster(t)
+	c.delayReplies(func(wire.NodeID) time.Duration { return 400 * time.Millisecond })
+	c.readAllShards(roundCount)
+	c.GetExtraDelay = nil
+	c.RunFor(2 * time.Second)
+	require.Equal(t, roundCount*wideShardCount, c.readCount)
+	require.Less(t, c.probeCount, c.readCount/3)
+	require.Equal(t, silenceTimeout, c.client.congestion.getSilenceTimeout())
+}
+
+func TestTakeoverIsRequestedOnlyWhileOtherLeadersAnswerInTime(t *testing.T) {
+	c := startWideCluster(t)
+	c.Filter = func(from, _ wire.NodeID, _ wire.Message) bool { return from != 1 }
+	c.delayReplies(func(node wire.NodeID) time.Duration {
+		if node <= 2*minLateNodeCount {
+			return 2 * lateSilence
+		}
+		return 0
+	})
+	c.readAllShards(5)
+	require.Zero(t, c.transferCount)
+	c.GetExtraDelay = nil
+	require.True(t, c.RunUntil(lateReplyLifetime+2*congestedProbeDelay, func() bool { return c.transferCount > 0 }))
+}
+
+func TestSilentLeaderCostsFewProbesBeforeATakeover(t *testing.T) {
+	c := startWideCluster(t)
+	c.Filter = func(from, _ wire.NodeID, _ wire.Message) bool { return from != 1 }
+	c.readAllShards(1)
+	require.Zero(t, c.transferCount)
+	require.True(t, c.RunUntil(time.Second, func() bool { return c.transferCount > 0 }))
+	require.LessOrEqual(t, c.probeCount, 2*takeoverProbeCount)
+}
