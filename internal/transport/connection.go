@@ -15,12 +15,18 @@ const (
 	// maxDirectWriteSize bounds the copying and encryption that one write does on the loop.
 	maxDirectWriteSize = 256 << 10
 
-	// A node that has received messages and sent nothing acknowledges them at its next check.
-	// A node that has sent messages and received nothing for maxSilentCheckCount checks closes
-	// the connection. Counting checks rather than time keeps a node that was itself paused from
-	// suspecting its peers. An idle connection carries no traffic.
-	checkInterval       = 200 * time.Millisecond
-	maxSilentCheckCount = 6
+	// A node that has received messages and then sent nothing for acknowledgementCheckCount checks
+	// acknowledges them. A node that has sent messages and received nothing for maxSilentCheckCount
+	// checks closes the connection. Failover does not wait for that, so the limit allows for several
+	// retransmissions. Counting checks rather than time keeps a node that was itself paused from
+	// suspecting its peers.
+	checkInterval             = 200 * time.Millisecond
+	acknowledgementCheckCount = 8
+	maxSilentCheckCount       = 20
+
+	// keepAlivePeriod is the idle time before TCP checks whether the peer still exists. A gateway of a
+	// large cluster has thousands of idle connections.
+	keepAlivePeriod = 5 * time.Minute
 )
 
 var (
@@ -51,9 +57,11 @@ type connection struct {
 	queueSize  atomic.Int64 // bytes in backlog or being written from it
 
 	// silentCheckCount is zero unless messages were sent after the last received byte.
-	silentCheckCount    atomic.Int32
-	owesAcknowledgement atomic.Bool
-	isThrottled         atomic.Bool // the reader waits for the loop
+	silentCheckCount atomic.Int32
+	// unacknowledgedCheckCount is zero unless messages were received after the last sent byte.
+	unacknowledgedCheckCount atomic.Int32
+	isPeerReachable          atomic.Bool // the peer has dialled this node, which ends the backoff
+	isThrottled              atomic.Bool // the reader waits for the loop
 }
 
 func (d *Driver) newConnection() *connection {
@@ -73,7 +81,7 @@ func (c *connection) serveMessages() error {
 
 	reader := frameReader{source: c.stream, onPartialFrame: func() {
 		c.silentCheckCount.Store(0)
-		c.owesAcknowledgement.Store(true)
+		c.unacknowledgedCheckCount.CompareAndSwap(0, 1)
 	}}
 	var events []event
 	for {
@@ -88,7 +96,7 @@ func (c *connection) serveMessages() error {
 		if c.silentCheckCount.Store(0); len(events) == 0 {
 			continue
 		}
-		c.owesAcknowledgement.Store(true)
+		c.unacknowledgedCheckCount.CompareAndSwap(0, 1)
 		if d.enqueueEvents(len(frames), events...) {
 			c.isThrottled.Store(true)
 			d.runBatch()
@@ -114,7 +122,7 @@ func (c *connection) sendFrames(frames []byte, isOwned bool) {
 }
 
 func (c *connection) writeFrames(frames []byte, isOwned bool) {
-	c.owesAcknowledgement.Store(false)
+	c.unacknowledgedCheckCount.Store(0)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if !c.isQueueing && len(frames) <= maxDirectWriteSize {
@@ -217,11 +225,18 @@ func (d *Driver) monitorConnections() {
 func (c *connection) checkLiveness() {
 	// A throttled reader sees neither the peer's messages nor its acknowledgements.
 	isThrottled := c.isThrottled.Load()
-	if isThrottled || c.owesAcknowledgement.Load() {
+	if isThrottled || countCheck(&c.unacknowledgedCheckCount) >= acknowledgementCheckCount {
 		c.writeFrames(acknowledgementFrame, false)
 	}
-	count := c.silentCheckCount.Load()
-	if count > 0 && !isThrottled && c.silentCheckCount.CompareAndSwap(count, count+1) && count >= maxSilentCheckCount {
+	if !isThrottled && countCheck(&c.silentCheckCount) >= maxSilentCheckCount {
 		c.cancel(errSilent)
 	}
+}
+
+// countCheck increments counter unless it is zero, and returns its previous value.
+func countCheck(counter *atomic.Int32) int32 {
+	if count := counter.Load(); count > 0 && counter.CompareAndSwap(count, count+1) {
+		return count
+	}
+	return 0
 }

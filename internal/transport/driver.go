@@ -79,6 +79,8 @@ type Driver struct {
 	jobs            chan job
 	idleWorkerCount atomic.Int32
 	lastWarningTime atomic.Int64
+	// redialCount is the number of failed links that wait for their backoff or are dialling.
+	redialCount atomic.Int32
 
 	// mutex guards the fields of this group.
 	mutex          sync.Mutex

@@ -14,9 +14,6 @@ import (
 )
 
 const (
-	// dialTimeout is short because a fresh attempt notices a healed partition sooner than the
-	// kernel's retransmissions do.
-	dialTimeout      = time.Second
 	handshakeTimeout = 5 * time.Second
 
 	// A hello is helloMagic, the format version (2 bytes), the body's length (2 bytes) and the body.
@@ -133,21 +130,6 @@ func (c *connection) exchangeHellos(tcp net.Conn, host string) (err error) {
 	return tcp.SetDeadline(time.Time{})
 }
 
-// startDial returns a connection that queues messages while it waits for delay and then dials.
-func (d *Driver) startDial(id linkID, delay time.Duration) *connection {
-	c := d.newConnection()
-	c.id = id
-	d.goroutines.Go(func() {
-		time.Sleep(delay)
-		err := c.dialPeer()
-		if err == nil {
-			err = c.serveMessages()
-		}
-		c.reportClosed(err)
-	})
-	return c
-}
-
 func (c *connection) dialPeer() error {
 	address := c.driver.options.ResolveAddress(c.id.peer)
 	if address == "" {
@@ -157,7 +139,7 @@ func (c *connection) dialPeer() error {
 	if err != nil {
 		return err
 	}
-	tcp, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(c.ctx, "tcp", address)
+	tcp, err := (&net.Dialer{Timeout: c.driver.getDialTimeout()}).DialContext(c.ctx, "tcp", address)
 	if err != nil {
 		return err
 	}
@@ -175,7 +157,7 @@ func (d *Driver) acceptConnections() {
 		}
 		if err != nil {
 			d.logWarning("cannot accept a peer connection", "error", err)
-			time.Sleep(maxDialBackoff)
+			time.Sleep(fastDialBackoff)
 			continue
 		}
 		d.goroutines.Go(func() {

@@ -16,8 +16,6 @@ const (
 	// earlyFlushSize is the size at which a link does not wait for the end of the batch. The receiver
 	// then works in parallel with the sender, and the buffer stays in the CPU's cache.
 	earlyFlushSize = 128 << 10
-	minDialBackoff = 10 * time.Millisecond
-	maxDialBackoff = 100 * time.Millisecond
 )
 
 // linkID names one of the two streams to a peer. Bulk messages have their own.
@@ -36,10 +34,10 @@ type link struct {
 	messageCount uint64
 	isDirty      bool // the link is in dirtyLinks
 	// envelope is the message being encoded. A local variable would escape to the heap.
-	envelope     wire.Envelope
-	dialBackoff  time.Duration
-	nextDialTime time.Duration
-	isFailing    bool // the last failure has been logged
+	envelope wire.Envelope
+	// dialBackoff is zero unless the last connection or dial has failed, at closeTime.
+	dialBackoff, closeTime time.Duration
+	isFailing              bool // the last failure has been logged
 }
 
 func (d *Driver) getLink(id linkID) *link {
@@ -107,7 +105,7 @@ func (d *Driver) flushLink(l *link) {
 		d.enqueueEvents(0, events...)
 	} else {
 		if len(l.connections) == 0 {
-			l.connections = append(l.connections, d.startDial(l.id, l.nextDialTime-d.GetTime()))
+			l.connections = append(l.connections, d.startDial(l))
 		}
 		d.Statistics.WriteCount.Add(1)
 		l.connections[0].sendFrames(l.frames, !isRetained)
@@ -130,6 +128,7 @@ func (d *Driver) handleEstablished(c *connection) {
 	// A peer dials only when it has no connection, so it has abandoned every earlier one, except
 	// possibly one that this node dialled at about the same time.
 	l.connections = slices.DeleteFunc(l.connections, func(old *connection) bool {
+		old.isPeerReachable.Store(true)
 		isAbandoned := old.isInbound || (old.establishTime != 0 && c.establishTime-old.establishTime > handshakeTimeout)
 		if isAbandoned {
 			old.cancel(errReplaced)
@@ -144,7 +143,7 @@ func (d *Driver) handleClosed(c *connection, cause error) {
 	l := d.getLink(c.id)
 	l.connections = slices.DeleteFunc(l.connections, func(other *connection) bool { return other == c })
 	l.dialBackoff = min(max(2*l.dialBackoff, minDialBackoff), maxDialBackoff)
-	l.nextDialTime = d.GetTime() + l.dialBackoff
+	l.closeTime = d.GetTime()
 	if !l.isFailing {
 		l.isFailing = true
 		d.options.Logger.Info("no connection to peer", "peer", c.id.peer, "bulk", c.id.isBulk, "cause", cause)

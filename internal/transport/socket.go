@@ -63,6 +63,11 @@ func newSocket(tcp net.Conn) (*socket, error) {
 	if !hasDescriptor {
 		return nil, fmt.Errorf("connection of type %T has no file descriptor", tcp)
 	}
+	if connection, isTCP := tcp.(*net.TCPConn); isTCP {
+		if err := connection.SetKeepAlivePeriod(keepAlivePeriod); err != nil {
+			return nil, err
+		}
+	}
 	raw, err := system.SyscallConn()
 	s := &socket{Conn: tcp, raw: raw}
 	s.input.initialize(syscall.SYS_READ, true)

@@ -1,0 +1,63 @@
+package transport
+
+import (
+	"math/rand/v2"
+	"time"
+)
+
+// A node that has lost a few peers redials them every fastDialBackoff, so it soon notices a restart or
+// the end of a partition. One that has lost hundreds probably has a congested link, and makes only one
+// dial per redialSpacing in all. journal/congestion.md has the measurements.
+const (
+	minDialBackoff  = 10 * time.Millisecond
+	fastDialBackoff = 100 * time.Millisecond
+	maxDialBackoff  = 4 * time.Second
+	redialSpacing   = 10 * time.Millisecond
+
+	// minDialTimeout is short because a fresh attempt notices a healed partition sooner than the
+	// kernel's retransmissions do.
+	minDialTimeout = time.Second
+)
+
+// getBackoffLimit returns the longest backoff for the current number of failed links that have messages.
+func (d *Driver) getBackoffLimit() time.Duration {
+	return min(max(time.Duration(d.redialCount.Load())*redialSpacing, fastDialBackoff), maxDialBackoff)
+}
+
+// getDialTimeout allows for a long round trip while many links have failed.
+func (d *Driver) getDialTimeout() time.Duration { return max(minDialTimeout, 2*d.getBackoffLimit()) }
+
+// waitForBackoff returns between a half and all of backoff after closeTime. It follows the current
+// getBackoffLimit, so the remaining links reconnect sooner as others succeed.
+func (c *connection) waitForBackoff(closeTime, backoff time.Duration) {
+	d, jitter := c.driver, (1+rand.Float64())/2
+	for !c.isPeerReachable.Load() && c.ctx.Err() == nil {
+		remaining := closeTime + time.Duration(jitter*float64(min(backoff, d.getBackoffLimit()))) - d.GetTime()
+		if remaining <= 0 {
+			return
+		}
+		time.Sleep(min(remaining, fastDialBackoff))
+	}
+}
+
+// startDial returns a connection that queues the messages of l while it waits for the backoff and dials.
+func (d *Driver) startDial(l *link) *connection {
+	c := d.newConnection()
+	c.id = l.id
+	closeTime, backoff := l.closeTime, l.dialBackoff
+	d.goroutines.Go(func() {
+		if backoff > 0 {
+			d.redialCount.Add(1)
+			c.waitForBackoff(closeTime, backoff)
+		}
+		err := c.dialPeer()
+		if backoff > 0 {
+			d.redialCount.Add(-1)
+		}
+		if err == nil {
+			err = c.serveMessages()
+		}
+		c.reportClosed(err)
+	})
+	return c
+}
