@@ -17,9 +17,6 @@ const (
 	renewalInterval = wire.FeedLifetime / 4
 	minRetryDelay   = 2 * time.Millisecond
 	maxRetryDelay   = 500 * time.Millisecond
-	// demandInterval is the shortest time between two demands of a feed. It bounds the rounds that
-	// one busy shard causes on the idle shards of the same watch.
-	demandInterval = 5 * time.Millisecond
 	// continuousDemandCount is the number of demands in a maintenance interval at which a feed asks
 	// for an update after every round instead. That takes about as many messages, and no round trip.
 	continuousDemandCount = 16
@@ -61,7 +58,7 @@ type feed struct {
 	hasRecentEvents   bool
 	recentDemandCount int
 	// isContinuous is the value of Subscribe.IsContinuous. Such a feed sends no demand until
-	// demandInterval after lastAdvanceTime, when through last rose without one.
+	// Hub.demandInterval after lastAdvanceTime, when through last rose without one.
 	isContinuous    bool
 	lastAdvanceTime time.Duration
 
@@ -228,7 +225,7 @@ func (f *feed) checkSubscription(now time.Duration) {
 
 // checkActivity adapts the subscription to the events and demands since the last call.
 func (f *feed) checkActivity(now time.Duration) {
-	if isContinuous := f.recentDemandCount >= continuousDemandCount; isContinuous != f.isContinuous {
+	if isContinuous := f.recentDemandCount >= continuousDemandCount && f.hub.demandInterval == minDemandInterval; isContinuous != f.isContinuous {
 		if f.isContinuous = isContinuous; f.node != 0 {
 			f.sendSubscribe()
 		}
@@ -251,7 +248,7 @@ func (f *feed) sendDemand() {
 		return
 	}
 	now := f.hub.loop.GetTime()
-	if delay := max(f.lastDemandTime, f.lastAdvanceTime) + demandInterval - now; delay > 0 {
+	if delay := max(f.lastDemandTime, f.lastAdvanceTime) + f.hub.demandInterval - now; delay > 0 {
 		f.demandTimer = f.hub.loop.RunAfter(delay, f.sendDemand)
 		return
 	}

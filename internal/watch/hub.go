@@ -111,6 +111,8 @@ type Hub struct {
 	feedsByID  map[uint64]*feed
 	feedIndex  spanIndex[*feed]
 	lastFeedID uint64
+	// demandInterval is the shortest time between two demands of a feed.
+	demandInterval time.Duration
 
 	changedTopics []*topic
 	scheduleMerge func()
@@ -130,7 +132,7 @@ type Hub struct {
 func NewHub(loop *eventloop.Loop, view *cluster.View, shards ShardClient, revisions RevisionSource, options Options) *Hub {
 	h := &Hub{
 		loop: loop, shards: shards, revisions: revisions, options: options.applyDefaults(), state: view.GetState(),
-		topicsBySpan: map[keyspace.Span]*topic{}, feedsByID: map[uint64]*feed{},
+		topicsBySpan: map[keyspace.Span]*topic{}, feedsByID: map[uint64]*feed{}, demandInterval: minDemandInterval,
 		// A random origin keeps updates for an earlier process from matching new feeds.
 		lastFeedID: loop.Random.Uint64() >> 16,
 	}
@@ -253,6 +255,7 @@ func (h *Hub) runMaintenance() {
 		t.trimBuffers(now)
 		return false
 	})
+	h.updateDemandInterval()
 	replacementCount := 0
 	for _, f := range h.feeds {
 		switch {
