@@ -165,8 +165,21 @@ func (c *Client) startAllocation(a *allocation) {
 // restartAllocation discards all replies, and asks the members of the current epoch.
 func (c *Client) restartAllocation(a *allocation) {
 	a.tally, a.startTime = tally{memberCount: len(c.members)}, c.loop.GetTime()
-	a.resendDelay = min(minResendDelay+2*c.majorityLatency, maxResendDelay)
+	a.resendDelay = c.getFirstResendDelay()
 	c.sendRequests(a)
+}
+
+// getFirstResendDelay is longer for a client whose relay has just been slow, as all members may be.
+func (c *Client) getFirstResendDelay() time.Duration {
+	delay := minResendDelay
+	if c.hasRelay() {
+		delay = relayTimeout
+	}
+	return min(delay+2*c.majorityLatency, maxResendDelay)
+}
+
+func (c *Client) recordMajorityLatency(latency time.Duration) {
+	c.majorityLatency += (min(latency, maxResendDelay) - c.majorityLatency) / 8
 }
 
 func (c *Client) switchEpoch(epoch uint64, members []wire.NodeID) {
@@ -236,8 +249,7 @@ func (c *Client) advanceAllocation(a *allocation) {
 	isFirstMajority := !a.hasMajority
 	if isFirstMajority {
 		a.hasMajority = true
-		latency := min(c.loop.GetTime()-a.startTime, maxResendDelay)
-		c.majorityLatency += (latency - c.majorityLatency) / 8
+		c.recordMajorityLatency(c.loop.GetTime() - a.startTime)
 	}
 	switch {
 	case a.findMembersAtOrAbove(candidate).countMembers() >= getMajority(len(c.members)):
@@ -269,7 +281,7 @@ func (c *Client) hedgeAllocation(a *allocation) {
 			c.suspected.addMember(index)
 		}
 	}
-	a.resendDelay = min(minResendDelay+2*c.majorityLatency, maxResendDelay)
+	a.resendDelay = c.getFirstResendDelay()
 	c.sendRequests(a)
 	c.allowNextAllocation(a)
 }

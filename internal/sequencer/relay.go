@@ -18,6 +18,9 @@ const (
 	minRelayClientCount = 64
 	// relayTimeout is how long a client waits before it allocates directly and changes its relay.
 	relayTimeout = 40 * time.Millisecond
+	// A direct allocation costs the members several times the packets of a relayed one. While a majority
+	// of them is slow, the timeout is therefore this multiple of their latency; see journal/congestion.md.
+	relayTimeoutFactor = 4
 )
 
 // relayRequest asks the receiver's client to allocate Count revisions under Claims.
@@ -54,15 +57,22 @@ func needsRelays(state *cluster.State) bool {
 	return min(len(state.Shards), len(state.Nodes)) >= minRelayClientCount
 }
 
+func (c *Client) hasRelay() bool {
+	return c.usesRelays && len(c.members) > 0 && !slices.Contains(c.members, c.loop.ID)
+}
+
 // relayAllocation sends a to the relay, and reports whether the client has one.
 func (c *Client) relayAllocation(a *allocation) bool {
-	if !c.usesRelays || len(c.members) == 0 || slices.Contains(c.members, c.loop.ID) {
+	if !c.hasRelay() {
 		return false
 	}
 	relay := c.members[(int(c.loop.ID)+c.relayOffset)%len(c.members)]
-	c.loop.Call(relay, &relayRequest{Count: a.count, Claims: a.claims}, relayTimeout, func(message wire.Message, _ error) {
+	sendTime, timeout := c.loop.GetTime(), max(relayTimeout, relayTimeoutFactor*c.majorityLatency)
+	c.loop.Call(relay, &relayRequest{Count: a.count, Claims: a.claims}, timeout, func(message wire.Message, _ error) {
 		if reply, ok := message.(*relayReply); ok && len(reply.Attestations) <= cluster.MaxSequencerMembers {
 			c.interval = 0 // Only direct allocations are paced.
+			// The reply may show that the members are fast again, but one slow relay says nothing about the others.
+			c.recordMajorityLatency(min((c.loop.GetTime()-sendTime)/2, c.majorityLatency))
 			c.completeAllocation(a, reply.Last, reply.Attestations)
 			return
 		}

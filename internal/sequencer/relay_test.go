@@ -47,3 +47,28 @@ func TestSilentRelayDelaysOnlyOneAllocation(t *testing.T) {
 	}
 	require.Equal(t, 1, delayedCount)
 }
+
+func TestClientKeepsItsRelayWhileAllMembersAreSlow(t *testing.T) {
+	const allocationCount = 50
+	c := newTestCluster(t, 1, 3)
+	c.enableRelays()
+	c.startMembers(1, 2, 3)
+	node, sentCount := c.startNode(12, 0), 0
+	c.Filter = func(from, _ wire.NodeID, _ wire.Message) bool {
+		if from == 12 {
+			sentCount++
+		}
+		return true
+	}
+	c.GetExtraDelay = func(_, _ wire.NodeID, _ wire.Message) time.Duration { return relayTimeout / 2 }
+	for range allocationCount {
+		c.allocateRevisions(node, 1)
+	}
+	require.Less(t, sentCount, 2*allocationCount)
+
+	c.GetExtraDelay = nil
+	for range allocationCount {
+		c.allocateRevisions(node, 1)
+	}
+	require.Less(t, relayTimeoutFactor*node.client.majorityLatency, relayTimeout, "the timeout must return to its minimum")
+}
