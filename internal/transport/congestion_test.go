@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"net"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -89,4 +90,33 @@ func TestInboundConnectionEndsTheBackoff(t *testing.T) {
 	closeTime := node.GetTime()
 	waiting.waitForBackoff(closeTime, maxDialBackoff)
 	require.Less(t, node.GetTime()-closeTime, maxDialBackoff/2)
+}
+
+func TestNodesThatDialEachOtherSendOnOneConnection(t *testing.T) {
+	// Neither dial proceeds before both have started.
+	var addresses [2]string
+	var dials sync.WaitGroup
+	dials.Add(len(addresses))
+	resolve := func(o *Options) {
+		o.ResolveAddress = func(id wire.NodeID) string {
+			dials.Done()
+			dials.Wait()
+			return addresses[id-1]
+		}
+	}
+	nodes := []*testNode{startNode(t, 1, "", resolve), startNode(t, 2, "", resolve)}
+	addresses = [2]string{nodes[0].address, nodes[1].address}
+	for _, node := range nodes {
+		node.Post(func() { node.Loop.Notify(3-node.Loop.ID, &echoMessage{}) })
+	}
+	for _, node := range nodes {
+		require.Eventually(t, func() (isSelected bool) {
+			node.runOnLoop(func() {
+				connections := node.getLink(linkID{peer: 3 - node.Loop.ID}).connections
+				isSelected = len(connections) == 2 && connections[0].isInbound == (node.Loop.ID == 2)
+			})
+			return isSelected
+		}, testTimeout, time.Millisecond)
+		node.requireEcho(t, 3-node.Loop.ID)
+	}
 }

@@ -122,11 +122,19 @@ func (d *Driver) handleEstablished(c *connection) {
 		d.options.Logger.Info("connected to peer", "peer", c.id.peer, "bulk", c.id.isBulk)
 	}
 	c.establishTime, l.dialBackoff, l.isFailing = d.GetTime(), 0, false
-	if !c.isInbound {
-		return
+	if c.isInbound {
+		l.addInboundConnection(c)
 	}
-	// A peer dials only when it has no connection, so it has abandoned every earlier one, except
-	// possibly one that this node dialled at about the same time.
+	// Both nodes select the connection that the lower ID dialled. With one for each direction, no
+	// reply could carry the TCP acknowledgement of its request.
+	if last := len(l.connections) - 1; last > 0 && l.connections[last].establishTime != 0 && l.connections[last].isInbound == (c.id.peer < d.options.ID) {
+		slices.Reverse(l.connections)
+	}
+}
+
+// addInboundConnection closes the earlier connections. A peer dials only when it has none, so it has
+// abandoned them all, except possibly one that this node dialled at about the same time.
+func (l *link) addInboundConnection(c *connection) {
 	l.connections = slices.DeleteFunc(l.connections, func(old *connection) bool {
 		old.isPeerReachable.Store(true)
 		isAbandoned := old.isInbound || (old.establishTime != 0 && c.establishTime-old.establishTime > handshakeTimeout)
