@@ -12,7 +12,7 @@ import (
 // Pages and history share the node's network link with point requests and feeds. TCP divides a
 // saturated link by connection, so bulk replies from many nodes would starve the one connection that
 // carries a busy shard. The bulk window therefore bounds the bytes of all requested replies, and
-// adapts to the latency of point requests. journal/scale-overload.md has the measurements.
+// adapts to the latency of point requests. journal/bulk-window.md has the measurements.
 const (
 	// minBulkWindow makes every list and replay finish.
 	minBulkWindow = wire.MaxPageBytes
