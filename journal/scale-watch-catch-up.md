@@ -100,3 +100,80 @@ Rejected without a run:
   times because they outlasted it. I raised it 215 s into the storm. Half of the watches recovered in 0.15 s, 2,995 within
   298 s, and two had not reached the final revision when the run ended, so its check is incomplete. It found no violation.
   A relist of all pods is 8,000 pages in sequence, and its replay then takes as long again.
+
+## A shard that applies late
+
+At 100,000 writes/s on 57 machines, type-wide watches fell behind by 0.4 to 0.7 s per second. The same run had writes to pods
+with a p99 of 0.9 to 5.2 s.
+
+The setup here is that of "One watch at 25,000 writes/s" in [lists-and-watches.md](../docs/lists-and-watches.md). A build overlay
+added the delay, the rate limit and a 25 ms stall each second. The old build (e274338) recovered from 4 s of downtime in 2.4 to
+2.7 s, also with one shard or with `--memory-limit 3GiB`. It failed only when the overlay made one shard sleep for 1 s before each
+batch of entries. That shard then closes revisions 1 to 2 s late, and the watch lost 0.7 s per second. The machines' run was not
+repeated, so the matching rate is the only evidence that it had the same cause.
+
+1. The other shards' events overflowed the topic's 128 MiB within 0.8 s, and the log restarted at the newest revision.
+2. Every history read made its shard close the start of the log. The slow shard held each read for its whole lag, although it had
+   applied the requested revisions long before. Five batches of 16 MiB per lag are less than the write rate.
+
+| Build, alternating | Lag after 18 s, in s | History reads until then |
+|---|---|---|
+| Before | 13.4, 12.3, 13.6 | 464, 640, 528 |
+| A read waits only for its own revisions | 2.5, 1.5, 1.7 | 1,800, 2,160, 1,872 |
+| Also a backlog of up to 4 s, and the pace below (kept, 05c6fcb) | 1.5, 1.8, 0.8 | 136, 0, 0 |
+
+The first change stops the growth. The backlog saves the second transfer of every event, about 60 MB/s, which matters on a link
+of 150 MB/s. It applies only while all shards answer. Unmerged events are now queued by source, because each merge sorted all of
+them; I did not measure that change alone. The slow shard could not take its share of the writes, so the watch had about 22,500
+events/s in these runs.
+
+Single runs with the bulk window and the demand interval of beedde1:
+
+| Case | Lag in the last 10 s of the writes |
+|---|---|
+| A sleep of 2 s, which exceeds the backlog | 1.8 to 5.5 s |
+| `--memory-limit 4GiB` | 1.2 to 2.5 s |
+| Three replicas, 15,000 writes/s, `--memory-limit 8GiB` | 0.8 to 3.1 s; the old build reached 11.2 s |
+
+After a storage node was paused for 3 s, the old and the new build were both live 3 to 4 s later, three times each.
+
+### Roofline of one stream
+
+| Stage | Cost for an event of 6.3 KB | Limit, events/s |
+|---|---|---|
+| The connection's worker: 5.0 µs to allocate and decompress, 2.5 µs in `write`, 1 µs to frame | 8.5 µs | 118,000 |
+| History read, mostly the seek in the memtable | 19 µs | 52,000 for each scan slot |
+| A link of 150 MB/s | 2.4 KB | 62,000, of which the feeds take the write rate |
+
+Without a pace, a replay reached 112,000 to 121,000 events/s, and 40,000 to 76,000 while the same connection carried the writes.
+An API server decodes about 21,000, so I did not spread the decompression over threads. On the machines the link is the lowest
+limit: at 25,000 writes/s it leaves a replay at most 37,000 events/s.
+
+### A pace that outlasts the writes
+
+Both rules that were rejected above fail on history that the watch would never have received live. The new rule separates the cases.
+
+- A change made during the watch is replayed at least at the rate of the second in which it arrived. The API server's queue is then
+  that of a live watch, later.
+- Older changes get the mean write rate since the watch began. If W bytes arrive in T seconds and then stop, that adds W ln(t/T)
+  bytes until time t. A burst adds a small multiple of its own size, and a bulk update before the watch adds nothing.
+
+| The watch resumes after 8 s, and the writes stop 5 s later | Events/s after the stop | Until complete |
+|---|---|---|
+| Before, three runs | 1,400 to 1,500 | Not within 10 s |
+| After, three runs | 21,500 to 25,300 | Within 4 s |
+
+The custom resource replay through kube-apiserver took 34.3 s and peaked at 381 MiB (one run; 36.7 s and 455 MiB before). Its write
+rate is below the fixed gain, so it shows only that this case is unchanged. No API server was run against the new gains.
+
+A replay after a relist still takes as long as the relist, if the values are JSON and written faster than 8 MiB/s. A higher gain
+would exceed what an API server decodes.
+
+### Wrong guesses and rejected options
+
+- *The stream window limits a replay.* A stream acknowledges its 4 MiB at once, so sending and refilling alternate. With an
+  acknowledgement for each MiB, 225,000 events took 1.99, 2.09 and 1.95 s instead of 2.15, 2.11 and 1.90 s. Not kept.
+- *The round trip, the decompression or the generator limits a live watch.* It stayed live at 25,000 writes/s with the network
+  emulation, and at 30,000 without.
+- *Feeds could omit events while their watchers are far behind.* That would save a third of a replay's traffic, but narrower watches
+  share those feeds and need the events. Not built.

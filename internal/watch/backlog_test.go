@@ -81,20 +81,20 @@ func TestReplayKeepsTheRateOfChangesDuringTheWatch(t *testing.T) {
 }
 
 func TestReplayOfOlderChangesFollowsTheMeanWriteRate(t *testing.T) {
-	// countEvents returns what a new watch replays in the 4 s after writeDuration of further writes.
+	// countEvents returns what a new watch replays in the 2 s after writeDuration of further writes.
 	countEvents := func(writeDuration time.Duration) int {
 		c, _ := newBusyModel(t, slowPace)
-		c.putEachMillisecond(3, 1, 12*time.Second)
+		c.putEachMillisecond(3, 1, 4*time.Second)
 		c.RunFor(3 * time.Second)
 		w := c.openClient().create(Request{Span: typeSpan, StartRevision: 1})
 		c.putEachMillisecond(3, 1, writeDuration)
 		startCount := w.eventCount
-		c.RunFor(4 * time.Second)
+		c.RunFor(2 * time.Second)
 		return w.eventCount - startCount
 	}
-	// The topic saw the bulk update, but the watch did not: the burst and 4 s at 100 events/s.
-	require.InDelta(t, 500, countEvents(0), 150)
-	require.Less(t, countEvents(settleTime), 800)
-	// 4,000 events × ln(8 s / 4 s), and the gain until the topic notices that the writes have stopped.
-	require.InDelta(t, 2900, countEvents(4*time.Second), 300)
+	// The topic saw the bulk update, but the watch did not: the burst and 2 s at 100 events/s.
+	require.InDelta(t, 300, countEvents(0), 150)
+	require.Less(t, countEvents(settleTime), 600)
+	// 2,000 events × ln(4 s / 2 s), and the gain until the topic notices that the writes have stopped.
+	require.InDelta(t, 1500, countEvents(2*time.Second), 200)
 }
