@@ -28,6 +28,8 @@ On real processes, `BenchmarkFailover/PausedShardLeader` with 8 faults a run, al
 | 83e7f11 | 815, 798, 559 | 850, 832, 850 |
 | c9ef938 | 472, 483, 476 | 483, 500, 486 |
 
+Followers now delay their answer to a probe until the election, so clients no longer poll; see [congestion.md](congestion.md).
+
 ## What did not help
 
 - A second campaign after 60 ms instead of 150 to 300 ms. With 1 to 12 ms each way, the longest write took 627 ms with it

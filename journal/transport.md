@@ -74,6 +74,8 @@ The checks run off the loop, so a long batch does not look like a failure. They 
 that was paused does not suspect all its peers when it resumes. The price is that a link with a round trip near one
 second does not work.
 
+Those were the first limits. [congestion.md](congestion.md) has the longer ones that replaced them, and the reason.
+
 ## Not tried
 
 - A minimum interval between batches. The cluster above spent 350 to 730 CPU-µs per operation at 7,000 operations/s,
