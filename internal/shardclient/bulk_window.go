@@ -174,22 +174,23 @@ func (w *bulkWindow) adjustSize(now time.Duration) {
 		return
 	}
 	isIdle, isAtMinimum := w.monitor.SampleCount < minSampleCount, w.peakBytes <= minBulkWindow
-	// Above targetLatency the shards' windows narrow, whatever the baseline is.
-	isCongested := w.monitor.GetMean() > targetLatency
-	isCongested = w.monitor.FinishInterval(toleratedLatency, isAtMinimum && !isIdle) || isCongested
+	// One slow shard can hold the mean above targetLatency, so that only renews the baseline.
+	needsBaseline := w.monitor.GetMean() > targetLatency && !isAtMinimum
+	isCongested := w.monitor.FinishInterval(toleratedLatency, isAtMinimum && !isIdle)
 	switch {
 	case isIdle:
 		w.size, w.baselineEnd = maxBulkWindow, 0
 	case w.intervalEnd <= w.baselineEnd+bulkInterval/2:
 	case isCongested && !isAtMinimum:
 		w.size = max(int64(bulkBackoffFactor*float64(min(w.size, w.peakBytes))), minBulkWindow)
-		if now >= w.nextBaselineTime {
-			w.baselineEnd, w.nextBaselineTime = now+baselineDuration, now+baselinePeriod
-		}
+		needsBaseline = true
 	case w.wasFull && !isCongested:
 		w.size = min(int64(bulkGrowthFactor*float64(w.size)), maxBulkWindow)
 	case !w.wasFull:
 		w.size = min(w.size, max(2*w.peakBytes, initialBulkWindow))
+	}
+	if needsBaseline && !isIdle && now >= w.nextBaselineTime {
+		w.baselineEnd, w.nextBaselineTime = now+baselineDuration, now+baselinePeriod
 	}
 	w.intervalEnd, w.peakBytes, w.wasFull = now+bulkInterval, w.usedBytes, false
 }

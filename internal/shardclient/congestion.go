@@ -15,8 +15,8 @@ const (
 	// single slow shard cannot cause. Failed leaders never raise it.
 	timeoutGrowthDivisor = 16
 	timeoutHalfLife      = 500 * time.Millisecond
-	// Congestion is widespread while minLateNodeCount leaders on different nodes have ended a silence
-	// of lateSilence within lateReplyLifetime.
+	// Congestion is widespread while minLateNodeCount leaders on different nodes have answered a probe
+	// after lateSilence or more within lateReplyLifetime.
 	minLateNodeCount  = 3
 	lateSilence       = silenceTimeout + followerProbeDelay
 	lateReplyLifetime = 5 * time.Second

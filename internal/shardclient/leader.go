@@ -96,9 +96,6 @@ func (s *shardState) observeResult(node wire.NodeID, message wire.Message, err e
 		if s.isLeaderProbed {
 			s.client.congestion.recordNeedlessProbe()
 		}
-		if s.operations.Len() > 0 && s.getSilence() >= lateSilence {
-			s.client.congestion.recordLateReply(node)
-		}
 		s.recordContact()
 	}
 	return reply

@@ -43,6 +43,8 @@ type probeState struct {
 	// silentProbeCount counts toward takeoverProbeCount. The last counted probe ended at silentProbeTime.
 	silentProbeCount int
 	silentProbeTime  time.Duration
+	// takeoverCount is the number of takeovers that this client has requested.
+	takeoverCount int
 }
 
 func (s *shardState) getProbeInterval() time.Duration {
@@ -88,7 +90,11 @@ func (s *shardState) awaitElection(node wire.NodeID) {
 	timeout := c.congestion.extendTimeout(probeTimeout)
 	c.loop.Call(node, &wire.LeaderRequest{Target: wire.Target{Shard: s.id}, MinTerm: term + 1}, timeout, func(message wire.Message, err error) {
 		s.probedNodes = slices.DeleteFunc(s.probedNodes, func(probed wire.NodeID) bool { return probed == node })
+		// A leader answers a probe at once, so only the network or a busy node makes that reply late.
 		reply := s.observeResult(node, message, err)
+		if reply != nil && node == s.leader && s.term == term && c.loop.GetTime()-sendTime >= lateSilence {
+			c.congestion.recordLateReply(node)
+		}
 		if reply == nil || s.term != term || sendTime < max(s.contactTime, s.silentProbeTime) {
 			return
 		}
@@ -107,7 +113,24 @@ func (s *shardState) countSilentProbe(follower wire.NodeID) {
 		s.silentProbeCount, s.probeTime = 0, s.silentProbeTime+congestedProbeDelay
 	} else if s.silentProbeCount >= takeoverProbeCount {
 		s.silentProbeCount = 0
-		request := &wire.TransferRequest{Target: wire.Target{Shard: s.id}, Node: follower}
-		c.loop.Call(follower, request, replyTimeout, func(wire.Message, error) {})
+		s.requestTakeover(follower)
 	}
+}
+
+// requestTakeover asks follower and the other reachable followers in turn. The same follower tends to
+// answer first each time, and a learner, a draining node or one with a slow disk ignores the request.
+func (s *shardState) requestTakeover(follower wire.NodeID) {
+	if shard := s.client.view.GetState().FindShard(s.id); shard != nil {
+		candidates := []wire.NodeID{follower}
+		for _, replica := range shard.Replicas {
+			node := replica.ID.GetNode()
+			if _, isSuspect := s.client.suspects[node]; !isSuspect && node != follower && node != s.leader {
+				candidates = append(candidates, node)
+			}
+		}
+		follower = candidates[s.takeoverCount%len(candidates)]
+	}
+	s.takeoverCount++
+	request := &wire.TransferRequest{Target: wire.Target{Shard: s.id}, Node: follower}
+	s.client.loop.Call(follower, request, replyTimeout, func(wire.Message, error) {})
 }
