@@ -44,6 +44,8 @@ type syntheticStore struct {
 	deadShard wire.ShardID
 
 	scanCount, runningCount, peakRunningCount int
+	// continuationCount is the number of scans with IsContinuation.
+	continuationCount int
 }
 
 func newSyntheticStore(t *testing.T, options Options, value []byte) *syntheticStore {
@@ -98,7 +100,9 @@ func (s *syntheticStore) Scan(task *eventloop.Task, request wire.ScanRequest) (*
 	all := s.selectKeyValues(route.Span)
 	all = all[min(request.SkipCount, int64(len(all))):]
 	count := min(int64(len(all)), request.Limit, 1+request.MaxBytes/int64(len(s.keyValues[0].Key)+len(s.keyValues[0].Value)))
-	s.scanCount++
+	if s.scanCount++; request.IsContinuation {
+		s.continuationCount++
+	}
 	if count > smallListKeys {
 		s.runningCount++
 		s.peakRunningCount = max(s.peakRunningCount, s.runningCount)
