@@ -134,6 +134,7 @@ func (g *Group) stop() {
 	}
 	g.isStopped, g.isRaftLeader, g.leader = true, false, 0
 	g.electionTimer.Stop()
+	g.answerLeaderWaiters()
 	g.stopSnapshots()
 	if g.cancelReclaim != nil {
 		g.cancelReclaim()

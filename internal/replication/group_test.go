@@ -114,3 +114,18 @@ func TestFollowerAnswersALeaderRequestAfterAnElectionOrTheTimeout(t *testing.T) 
 	require.Equal(t, followers[1].id, header.Leader)
 	require.Less(t, duration, 2*tickInterval)
 }
+
+func TestStoppedReplicaAnswersItsLeaderRequests(t *testing.T) {
+	c := startCluster(t, 3, Options{})
+	_, followers := c.waitForLeader(c.nodes)
+	client, group, isAnswered := c.StartNode(9), followers[0].getGroup(), false
+	client.Run(func() {
+		request := &wire.LeaderRequest{Target: wire.Target{Shard: group.Shard}, MinTerm: group.GetTerm() + 1}
+		client.Loop.Call(followers[0].id, request, time.Minute, func(_ wire.Message, err error) { isAnswered = err == nil })
+	})
+	c.RunFor(tickInterval)
+	require.False(t, isAnswered)
+	followers[0].Run(group.stop)
+	c.RunFor(tickInterval)
+	require.True(t, isAnswered)
+}

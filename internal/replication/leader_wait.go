@@ -25,7 +25,7 @@ func (h *Host) handleLeaderRequest(caller eventloop.Caller, request *wire.Leader
 }
 
 func (g *Group) canReportLeader(minTerm uint64) bool {
-	return minTerm == 0 || g.isRaftLeader || (g.leader != 0 && g.GetTerm() >= minTerm)
+	return minTerm == 0 || g.isStopped || g.isRaftLeader || (g.leader != 0 && g.GetTerm() >= minTerm)
 }
 
 func (g *Group) answerLeaderWaiters() {
