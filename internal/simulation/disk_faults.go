@@ -84,6 +84,9 @@ func (s *simulation) injectNearFullDisks(task *eventloop.Task) bool {
 	task.Sleep(s.world.DrawDuration(time.Second, 2*time.Second))
 	setFreeSpace(1 << 30)
 	s.waitUntilDisksHaveSpace(task)
+	// A delayed Raft message can report a near-full disk again, until its sender's next message.
+	task.Sleep(s.world.MaxDelay)
+	s.waitUntilDisksHaveSpace(task)
 	return true
 }
 
