@@ -14,11 +14,6 @@ const (
 	// maxApplyLag is how long a follower may leave a committed entry unapplied before it ends its
 	// feeds, so that gateways switch to another replica.
 	maxApplyLag = 1500 * time.Millisecond
-	// A replica accepts optional feeds while its feeds carry fewer stored bytes per second than
-	// optionalFeedRate, and ends one per tick above maxOptionalFeedRate. Gateways prefer the leader,
-	// and this spreads the feeds of a heavily watched shard over all its replicas.
-	optionalFeedRate    = 32 << 20
-	maxOptionalFeedRate = 48 << 20
 )
 
 type feedKey struct {
@@ -36,10 +31,12 @@ type feed struct {
 	// through is the revision up to which updates have been sent or skipped.
 	through wire.Revision
 	// events are all of the span's applied events above through.
-	events              []wire.Event
-	byteCount           int
-	demand              wire.Revision
-	sendTime, renewTime time.Duration
+	events                        []wire.Event
+	byteCount                     int
+	demand                        wire.Revision
+	openTime, sendTime, renewTime time.Duration
+	// sentBytes is the feed's part of feedState.sentBytes.
+	sentBytes int
 	// isContinuous and isOptional are the fields of wire.Subscribe.
 	isContinuous, isOptional bool
 	// isDemanding is true while the feed is in demandingFeeds.
@@ -118,7 +115,7 @@ func (r *replica) handleSubscribe(caller eventloop.Caller, request *wire.Subscri
 }
 
 func (r *replica) addFeed(key feedKey, span keyspace.Span) *feed {
-	f := &feed{feedKey: key, span: span, through: r.closed}
+	f := &feed{feedKey: key, span: span, through: r.closed, openTime: r.loop.GetTime()}
 	if scope := r.layout.FindSpanScope(span); span == keyspace.NewKeySpan(span.Start) {
 		f.scope = span.Start
 	} else if scope.Namespace != "" {
@@ -168,7 +165,7 @@ func (r *replica) endFeeds(status wire.Status, isSelected func(*feed) bool) {
 func (r *replica) sendUpdate(f *feed, through wire.Revision) {
 	r.loop.Notify(f.node, &wire.FeedUpdate{Header: r.group.GetHeader(wire.StatusOK), Feed: f.id, After: f.through, Through: through, Events: f.events})
 	clear(f.events)
-	r.sentBytes += f.byteCount
+	r.sentBytes, f.sentBytes = r.sentBytes+f.byteCount, f.sentBytes+f.byteCount
 	f.through, f.events, f.byteCount, f.sendTime = through, f.events[:0], 0, r.loop.GetTime()
 }
 
@@ -237,32 +234,6 @@ func (r *replica) flushFeeds() {
 		f.isDemanding = f.demand > 0 || f.isContinuous
 		return !f.isDemanding
 	})
-}
-
-// getFeedWeight returns the number of the shard's feeds that f stands for. Active feeds are all on
-// the leader, unless it refuses optional ones. The others are then a sample of one replica.
-func (l *leader) getFeedWeight(f *feed) int {
-	switch {
-	case l.sendRate < optionalFeedRate:
-		return 1
-	case f.isOptional:
-		return 0
-	}
-	return l.group.GetVoterCount()
-}
-
-// limitSendRate ends the newest optional feed if the replica's feeds carry too much.
-func (r *replica) limitSendRate() {
-	r.sendRate = takeRate(&r.sentBytes, r.sendRate)
-	if r.sendRate <= maxOptionalFeedRate {
-		return
-	}
-	for _, newest := range slices.Backward(r.orderedFeeds) {
-		if newest.isOptional && !newest.isEnded {
-			r.endFeeds(wire.StatusBusy, func(f *feed) bool { return f == newest })
-			return
-		}
-	}
 }
 
 func (r *replica) maintainFeeds() {

@@ -75,7 +75,7 @@ func TestContinuousFeedFollowsRoundsWithoutEvents(t *testing.T) {
 	}
 }
 
-func TestBusyReplicaShedsOnlyOptionalFeeds(t *testing.T) {
+func TestBusyReplicaShedsOnlyOptionalFeedsAtFirst(t *testing.T) {
 	c := startCluster(t)
 	r := c.leader.service.findReplica(testShard)
 	require.Equal(t, wire.StatusOK, c.sendSubscribe(c.leader, wire.Subscribe{Feed: 1, IsOptional: true}))
@@ -88,4 +88,25 @@ func TestBusyReplicaShedsOnlyOptionalFeeds(t *testing.T) {
 	require.Equal(t, wire.StatusOK, c.openFeed(c.leader, 4))
 	c.RunFor(2 * time.Second)
 	require.Equal(t, wire.StatusOK, c.sendSubscribe(c.leader, wire.Subscribe{Feed: 5, IsOptional: true}))
+}
+
+func TestBusyLeaderShedsItsBusiestOldFeed(t *testing.T) {
+	c := startCluster(t)
+	follower := c.followers[0]
+	require.Equal(t, wire.StatusOK, c.openFeed(c.leader, 1))
+	require.Equal(t, wire.StatusOK, c.openFeed(c.leader, 2))
+	require.Equal(t, wire.StatusOK, c.openFeed(follower, 3))
+	c.RunFor(minShedAge)
+	require.Equal(t, wire.StatusOK, c.openFeed(c.leader, 4))
+	leaderReplica, followerReplica := c.leader.service.findReplica(testShard), follower.service.findReplica(testShard)
+	for _, r := range []*replica{leaderReplica, followerReplica} {
+		for key, f := range r.feeds {
+			f.sentBytes = int(key.id)
+		}
+		r.sentBytes = 100 * maxOptionalFeedRate
+	}
+	c.RunFor(3 * tickInterval)
+	require.Len(t, leaderReplica.feeds, 2)
+	require.NotContains(t, leaderReplica.feeds, feedKey{clientNode, 2})
+	require.Len(t, followerReplica.feeds, 1)
 }
