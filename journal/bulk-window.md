@@ -55,8 +55,21 @@ added the shrinking for that. It shows no gain here, and stays because it bounds
 
 At 137 MB/s the median watch recovered in 6.6, 7.2 and 8.0 s before, and in 9.9, 6.5 and 7.6 s with the window.
 
+## Review
+
+A review in simulated time found two regressions, both fixed.
+
+- A mean above 100 ms counted as congestion whatever the baseline. One slow shard then held the window at its minimum and filled it:
+  a healthy shard served 8 history reads in 10 s instead of 496. Such a mean now only renews the baseline, which gives 438.
+  At 65 MB/s that build had a read p99 of 81, 103 and 66 ms and no failed request, with complete checks.
+- A namespace list of one page had lost its priority at the storage node.
+
+Left as found: a call waits for the window without a deadline, and its node is checked for suspicion only when it is queued.
+
+On separate machines, two storms with the first version failed no request ([scale-runs.md](scale-runs.md)).
+
 ## Cost
 
 Without a link limit, at 10,000 reads/s and 2,000 writes/s, the median list of 300,000 pods took 1.76, 1.79 and 1.81 s before
 and 1.90, 1.80 and 1.80 s afterwards. The p99 of the namespace lists beside it rose from 20, 23 and 21 ms to 22, 40 and 42 ms,
-since they now wait in order with its pages.
+probably because they wait in order with its pages. That was before the review's fixes.

@@ -94,6 +94,14 @@ List the gateways' hosts in rotation rather than in blocks, so that those watche
 - *Reconnects congest storage and cause the elections.* The slow gateways requested them.
 - *A probe may time out after 500 ms.* Under a longer round trip no reply counted, and the probes were repeated. They now wait 2 s.
 
+## Review
+
+A review in simulated time found two regressions, both fixed. The emulation was not repeated; the run of 1,000 processes in
+[docs/sizing.md](../docs/sizing.md#1000-processes) has the fixes.
+
+- Slow shards on a fast network counted as congestion, and suppressed takeovers for as long as they were slow. Only slow probes count now.
+- The same follower always answered first and got every takeover request, which a learner ignores. Requests now rotate.
+
 ## Open
 
 - With a round trip of 4 s, a gateway completes nothing until its link recovers. It caught up within 10 s afterwards.

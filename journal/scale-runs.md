@@ -13,6 +13,7 @@
 | Headroom, fan-out, third fault run (160 faults) | f9a9876 | |
 | Final runs, below | 125610f, 34e1359 | 373 |
 | Storm 4 | 518bfca | 34 |
+| Runs after the congestion fixes, below | 5494787 to 2c76a19 | 85 |
 
 ## Rehearsals
 
@@ -108,14 +109,44 @@ checks the relays, but does not reproduce the failure, which had 80 gateways.
 - *The median second hides host steal.* Steal lasts minutes, so it is close to the whole run's p99.
 - *The median generator stands for the cluster.* Its read p99 was 48 ms where that of all requests was 73.
 
+## Runs after the congestion fixes
+
+Storm 4 led to [bulk-window.md](bulk-window.md), and the 1,000 processes to [congestion.md](congestion.md). These are all later runs.
+
+| Run | Build | Outcome |
+|---|---|---|
+| 2 shards at 60,000, 80,000 and 87,500 operations/s | 5494787 | No error. Read p99 480, 5,400 and 870 ms. Only one shard queued, and its loop and apply thread were 28% and 25% busy. In the last run its connection had 1 to 2 MB unsent at 65 MB/s, with a round trip of 19 to 24 ms instead of 2.7. |
+| Storm 5: 7 minutes of load and of history | beedde1 | No failed request, longest read 604 ms, no violation. **Incomplete:** the pod relists took 327 s, the load ended before their watches had caught up, and their replay then slowed until they expired. I had repeated the mistake of storms 1 to 3. |
+| Restart of all nodes, then storm 6 after 70 s, 15 minutes | beedde1 | In the manual. Read p99 64 ms over the whole run. One generator started 7 s late and had no error in the cold start. |
+| 1,000 processes, five runs | afd6046 | In the manual. The gateways' hosts were listed in rotation, unlike in the failed run, so the comparison does not isolate the fixes. |
+| Shard outage, twice | afd6046, 2c76a19 | Below |
+
+The slowest relist took 252 s in storm 4, and 327 and 285 s with the bulk window. The storage machines had 6 cores instead of 8.
+
+### Feeds after a shard's outage
+
+One shard with events and leases, three gateways, and all replicas killed for 12 s. Two gateways were normal 11 s after the
+restart. The third stayed at 7,500 of its 11,400 operations/s and a latency of 140 ms until the end, 73 s after the restart.
+864,000 requests failed in all.
+
+I first suspected its history replay, but the followers sent only 1 MB/s. All feeds were on the leader: followers refuse feeds while they
+catch up, and a leader ended only those that had been handed over to it. The path from the leader to that gateway carried 62 MB/s
+when idle, against 230 to the others, and before the outage a follower had served a part of its feeds.
+
+| Option | Verdict |
+|---|---|
+| A gateway moves its feeds off a leader that answers slowly | Addresses the one slow path, but needs a new signal between the shard client and the watch hub. Not built. |
+| A leader above its limit also ends feeds that are over 10 s old (kept) | A few lines. The balancer's estimate of a shard's feed traffic now saturates at about three times that limit. |
+
+With it, the leader's traffic fell from 202 to 97 MB/s within 15 s, one follower took 75 MB/s, and all gateways recovered. The other
+follower took none; I did not find out why. That was one run on other machines, whose slowest paths were again the leader's, at
+37 to 59 MB/s. A gateway whose path to a leader cannot carry its point requests stays overloaded in either build.
+
 ## Open
 
-- The one storm with a complete check failed 57,000 requests on two gateways.
-- Cold caches: a full restart or a bulk load, followed by the full load, fails requests for 35 to 48 s. Reading an entry's
-  uncached keys in parallel ([scale-overload.md](scale-overload.md)) came later, and has not been tried on separate machines.
-- At 100,000 writes/s, type-wide watches that have fallen behind do not catch up.
+- Cold caches: a full restart followed by the full load still fails requests for about half a minute.
+- The run at 100,000 writes/s has not been repeated with the fix in [scale-watch-catch-up.md](scale-watch-catch-up.md).
 - A move under load ran at 13 MB/s, below the 17 MB/s of the build without the yielding throttle.
-- The run of 1,000 processes, and the queue at 2 shards and 60,000 operations/s, are unexplained.
 
 ## Superseded figures
 
