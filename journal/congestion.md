@@ -94,6 +94,16 @@ List the gateways' hosts in rotation rather than in blocks, so that those watche
 - *Reconnects congest storage and cause the elections.* The slow gateways requested them.
 - *A probe may time out after 500 ms.* Under a longer round trip no reply counted, and the probes were repeated. They now wait 2 s.
 
+## Cost on one machine
+
+These changes, the [bulk window](bulk-window.md) and the watch backlog together, alternately on an otherwise idle 32-core VM:
+`kshard dev` on 8 cores, 1M objects, 90,000 operations/s of the reference mix for 20 s. The differences are within the noise.
+
+| Build | Read p99, ms | Write p99, ms | Cores |
+|---|---|---|---|
+| e274338 | 23.5, 15.2, 16.9 | 27.9, 17.8, 20.8 | 5.75, 5.39, 5.76 |
+| 66bf437 | 15.1, 18.4, 15.1 | 17.3, 21.9, 17.2 | 5.13, 5.72, 5.31 |
+
 ## Review
 
 A review in simulated time found two regressions, both fixed. The emulation was not repeated; the run of 1,000 processes in
