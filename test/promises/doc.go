@@ -6,4 +6,6 @@
 //
 //	KSHARD_PROMISE_DURATION  minimum duration of the faults, such as 6m; by default each kind runs once
 //	KSHARD_PROMISE_SEED      seed of the requests and of the order of the faults; default 1
+//	KSHARD_PROMISE_SHARDS    number of shards; default 3; 64 or more use sequencer relays
+//	KSHARD_PROMISE_FAULT     inject only the faults whose name contains this, such as "slow links"
 package promises

@@ -15,11 +15,13 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/rovana-cloud/kshard/test/harness"
 )
 
-const shardCount = 3
+// minShardCount is also the default.
+const minShardCount = 3
 
 // injector applies one fault at a time, on the test's goroutine. Each method waits for evidence of
 // its fault's effect, and then starts or resumes the nodes.
@@ -30,6 +32,10 @@ type injector struct {
 	random    *rand.Rand
 	status    clusterStatus // From just before the current fault.
 	moveCount int
+	// shardCount is constant.
+	shardCount int
+	// portBlocks holds the first port of each block that getAddressBehindRelay has reserved.
+	portBlocks []int
 }
 
 type clusterStatus struct {
@@ -60,6 +66,7 @@ var faults = []fault{
 	{"partition a leader from its followers", (*injector).partitionLeaders, true},
 	{"pause a leader while coordinators restart", (*injector).pauseLeaderAndRestartCoordinators, true},
 	{"pause a shard under a backlog", (*injector).pauseShardUnderBacklog, false},
+	{"slow links", (*injector).slowLinks, true},
 }
 
 type nodeAction func(t testing.TB, nodeID uint64)
@@ -93,20 +100,22 @@ func (i *injector) runFault(f fault) {
 }
 
 // writeProbes writes to every namespace of pods, and returns the last revision.
-func (i *injector) writeProbes() (revision int64) {
+func (i *injector) writeProbes() int64 { return i.writeProbesThrough(i.workload.getSharedClient()) }
+
+func (i *injector) writeProbesThrough(client *clientv3.Client) (revision int64) {
 	for _, namespace := range namespaces {
-		revision = i.workload.requirePut(i.t, podPrefix+namespace+"/probe")
+		revision = i.workload.requirePutThrough(i.t, client, podPrefix+namespace+"/probe")
 	}
 	return revision
 }
 
 func (i *injector) moveSpan(ctx context.Context, random *rand.Rand) error {
-	destination := strconv.Itoa(1 + random.IntN(shardCount))
+	destination := strconv.Itoa(1 + random.IntN(i.shardCount))
 	_, err := i.cluster.RunSubcommand(ctx, selectElement(random, [][]string{
 		{"move", selectNamespacePrefix(random), "--to", destination},
 		{"move", selectNamespacePrefix(random), "--to", destination},
 		{"move", selectElement(random, []string{"events", quietPrefix}), "--to", destination},
-		{"split", "pods", "--parts", strconv.Itoa(2 + random.IntN(shardCount-1))},
+		{"split", "pods", "--parts", strconv.Itoa(2 + random.IntN(i.shardCount-1))},
 		{"split", "events", "--at", selectElement(random, namespaces)},
 		{"move", selectElement(random, []string{bulkPrefix, selectBulkNamespacePrefix(random)}), "--to", destination},
 	})...)
@@ -233,20 +242,20 @@ func (i *injector) waitForNewProcess(nodeID uint64, previousPID int) {
 	})
 }
 
-// killShard checks P5: a namespace on each other shard serves writes, reads, lists and watches.
+// killShard checks P5: a namespace on each of two other shards serves writes, reads, lists and watches.
 func (i *injector) killShard() {
-	for index := range shardCount {
+	for index := range minShardCount {
 		i.cluster.MovePrefix(i.t, podPrefix+namespaces[index]+"/", uint64(index+1))
 	}
 	i.waitUntilHealthy()
-	victim := selectElement(i.random, i.status.Shards)
+	victim := i.status.GetShard(uint64(1 + i.random.IntN(minShardCount)))
 	for _, nodeID := range victim.Replicas {
 		i.cluster.KillNode(i.t, nodeID)
 	}
 	w := i.workload
 	w.requireRead(i.t, read{kind: readPoint, keyRange: newSingleKeyRange(rootPrefix + "health")})
 	servingCount := 0
-	for index := range shardCount {
+	for index := range minShardCount {
 		shard, prefix := i.status.GetShard(uint64(index+1)), podPrefix+namespaces[index]+"/"
 		survivors := slices.DeleteFunc(slices.Clone(shard.Replicas), func(nodeID uint64) bool { return slices.Contains(victim.Replicas, nodeID) })
 		if len(survivors) <= len(shard.Replicas)/2 {

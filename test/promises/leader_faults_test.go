@@ -41,10 +41,25 @@ func (i *injector) getPeerAddress(nodeID uint64) string {
 	return status.Nodes[slices.IndexFunc(status.Nodes, func(n node) bool { return n.ID == nodeID })].PeerAddress
 }
 
+// getAddressBehindRelay reserves one port per node for the whole run, because port blocks are limited.
+func (i *injector) getAddressBehindRelay(nodeID uint64) string {
+	const portsPerBlock = 32
+	for int(nodeID)/portsPerBlock >= len(i.portBlocks) {
+		i.portBlocks = append(i.portBlocks, harness.ReservePorts(i.t, portsPerBlock))
+	}
+	return harness.FormatLoopbackAddress(i.portBlocks[nodeID/portsPerBlock] + int(nodeID%portsPerBlock))
+}
+
+func (i *injector) restartWithoutRelay(nodeID uint64, relayed relayedNode) {
+	relayed.process.Kill()
+	require.NoError(i.t, relayed.relay.Close())
+	i.startAndWaitForNode(nodeID)
+}
+
 func (i *injector) restartBehindRelay(relays *relaySet, nodeID uint64) relayedNode {
 	peerAddress := i.getPeerAddress(nodeID)
 	node := getNode(i.status.Status, nodeID)
-	nodeAddress := harness.FormatLoopbackAddress(harness.ReservePorts(i.t, 1))
+	nodeAddress := i.getAddressBehindRelay(nodeID)
 	i.cluster.KillNode(i.t, nodeID)
 	relayed := relayedNode{
 		relay:   relays.startRelay(i.t, peerAddress, nodeAddress),
@@ -112,9 +127,7 @@ func (i *injector) partitionLeaders() {
 		require.Greater(i.t, relays.delayedCount.Load(), previousCount, "reads that the partition delayed")
 	}
 	for _, nodeID := range shard.Replicas {
-		nodes[nodeID].process.Kill()
-		require.NoError(i.t, nodes[nodeID].relay.Close())
-		i.startAndWaitForNode(nodeID)
+		i.restartWithoutRelay(nodeID, nodes[nodeID])
 	}
 }
 

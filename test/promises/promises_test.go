@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -20,20 +22,26 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	require.NoError(t, err, "parse KSHARD_PROMISE_DURATION")
 	seed, err := strconv.ParseUint(cmp.Or(os.Getenv("KSHARD_PROMISE_SEED"), "1"), 10, 64)
 	require.NoError(t, err, "parse KSHARD_PROMISE_SEED")
+	// From 64 shards on, nodes allocate revisions through sequencer relays.
+	shardCount, err := strconv.Atoi(cmp.Or(os.Getenv("KSHARD_PROMISE_SHARDS"), strconv.Itoa(minShardCount)))
+	require.NoError(t, err, "parse KSHARD_PROMISE_SHARDS")
+	require.GreaterOrEqual(t, shardCount, minShardCount, "KSHARD_PROMISE_SHARDS")
+	selectedFaults := slices.DeleteFunc(slices.Clone(faults), func(f fault) bool { return !strings.Contains(f.name, os.Getenv("KSHARD_PROMISE_FAULT")) })
+	require.NotEmpty(t, selectedFaults, "faults whose name contains KSHARD_PROMISE_FAULT")
 
 	cluster := harness.StartCluster(t, harness.ClusterOptions{
-		ShardCount: shardCount, StorageNodeCount: 3 * shardCount, GatewayCount: 2, Flags: []string{"--min-retention", "0s"},
+		ShardCount: shardCount, StorageNodeCount: max(3*minShardCount, shardCount), GatewayCount: 2, Flags: []string{"--min-retention", "0s"},
 	})
 	cluster.RequireSubcommand(t, "balancer", "off") // killShard needs to know the owner of each span.
 	cluster.SplitPrefix(t, "pods", "c", "r")
 	cluster.SplitPrefix(t, "configmaps", "c", "r")
 	clients := startWorkload(t, cluster.Endpoints, seed)
-	faultInjector := &injector{t: t, cluster: cluster, workload: clients, random: rand.New(rand.NewPCG(seed, 0))}
+	faultInjector := &injector{t: t, cluster: cluster, shardCount: shardCount, workload: clients, random: rand.New(rand.NewPCG(seed, 0))}
 	faultCount := 0
 	for faultCount == 0 || clients.getTime() < duration {
-		for _, index := range faultInjector.random.Perm(len(faults)) {
-			t.Logf("%.1f s: %s", clients.getTime().Seconds(), faults[index].name)
-			faultInjector.runFault(faults[index])
+		for _, index := range faultInjector.random.Perm(len(selectedFaults)) {
+			t.Logf("%.1f s: %s", clients.getTime().Seconds(), selectedFaults[index].name)
+			faultInjector.runFault(selectedFaults[index])
 			faultCount++
 		}
 	}

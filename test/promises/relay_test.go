@@ -16,7 +16,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
-// relaySet forwards the peer connections of some nodes, and partitions them without privileges.
+// relaySet forwards the peer connections of some nodes, and partitions or slows them without privileges.
 type relaySet struct {
 	// nodeIDs are the nodes behind a relay. It is constant.
 	nodeIDs map[uint64]bool
@@ -27,10 +27,22 @@ type relaySet struct {
 	gatewayID atomic.Uint64
 	// delayedCount counts the reads that a partition has delayed.
 	delayedCount atomic.Int64
+	// slowLink, unless nil, applies to data that is read from now on.
+	slowLink atomic.Pointer[slowLink]
+	// connections maps each accepted net.Conn that is open to its peerLink.
+	connections sync.Map
+}
+
+// chunk is the result of one read, which is forwarded at deliveryTime.
+type chunk struct {
+	data         []byte
+	deliveryTime time.Time
 }
 
 // peerLink names the node that dialled a connection and the one that accepted it.
 type peerLink struct{ from, to wire.NodeID }
+
+func (l peerLink) containsNode(nodeID wire.NodeID) bool { return l.from == nodeID || l.to == nodeID }
 
 // startRelay forwards connections from listenAddress to nodeAddress until the listener is closed.
 // Each connection ends with the process at either end.
@@ -63,28 +75,58 @@ func (r *relaySet) relayConnection(inbound net.Conn, nodeAddress string) {
 	if err != nil {
 		return
 	}
+	r.connections.Store(inbound, peerLink{from, to})
+	defer r.connections.Delete(inbound)
 	var directions sync.WaitGroup
-	directions.Go(func() { r.copyData(outbound, io.MultiReader(&consumed, inbound), peerLink{from, to}) })
-	r.copyData(inbound, outbound, peerLink{from, to})
+	directions.Go(func() { r.copyData(outbound, io.MultiReader(&consumed, inbound), peerLink{from, to}, from) })
+	r.copyData(inbound, outbound, peerLink{from, to}, to)
 	directions.Wait()
 }
 
-// copyData closes destination after the first error.
-func (r *relaySet) copyData(destination net.Conn, source io.Reader, link peerLink) {
-	defer func() { _ = destination.Close() }()
+// closeConnections makes nodeID and all its peers redial at the same time.
+func (r *relaySet) closeConnections(nodeID wire.NodeID) {
+	for connection, link := range r.connections.Range {
+		if link.(peerLink).containsNode(nodeID) {
+			_ = connection.(net.Conn).Close()
+		}
+	}
+}
+
+// copyData forwards what sender writes to source, until a read fails.
+func (r *relaySet) copyData(destination net.Conn, source io.Reader, link peerLink, sender wire.NodeID) {
+	chunks := make(chan chunk, 4096)
+	defer close(chunks)
+	go writeChunks(destination, chunks)
 	buffer := make([]byte, 64<<10)
-	for {
-		length, readErr := source.Read(buffer)
+	for readSize := len(buffer); ; {
+		length, err := source.Read(buffer[:readSize])
 		if r.isPartitioned(link) {
 			r.delayedCount.Add(1)
 		}
 		for r.isPartitioned(link) {
 			time.Sleep(5 * time.Millisecond)
 		}
-		if _, err := destination.Write(buffer[:length]); err != nil || readErr != nil {
+		next := chunk{data: bytes.Clone(buffer[:length])}
+		readSize = len(buffer)
+		if slow := r.slowLink.Load(); slow != nil && slow.containsConnection(link) {
+			// Short reads let the connections share the rate.
+			next.deliveryTime, readSize = slow.transmitBytes(sender, length), 8<<10
+		}
+		if chunks <- next; err != nil {
 			return
 		}
 	}
+}
+
+// writeChunks closes destination after the first error or the last chunk.
+func writeChunks(destination net.Conn, chunks <-chan chunk) {
+	for next := range chunks {
+		time.Sleep(time.Until(next.deliveryTime))
+		if _, err := destination.Write(next.data); err != nil {
+			_ = destination.Close()
+		}
+	}
+	_ = destination.Close()
 }
 
 func (r *relaySet) isPartitioned(link peerLink) bool {

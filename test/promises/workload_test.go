@@ -209,10 +209,15 @@ func (w *workload) runWatch(ctx context.Context, random *rand.Rand, watched keyR
 }
 
 // requirePut repeats an unconditional put, with new values, until one is acknowledged.
-func (w *workload) requirePut(t *testing.T, key string) (revision int64) {
+func (w *workload) requirePut(t *testing.T, key string) int64 {
+	t.Helper()
+	return w.requirePutThrough(t, w.getSharedClient(), key)
+}
+
+func (w *workload) requirePutThrough(t *testing.T, client *clientv3.Client, key string) (revision int64) {
 	t.Helper()
 	harness.WaitUntil(t, "a put of "+key+" succeeds", func() error {
-		result := w.sendWrite(w.getSharedClient(), write{key: key, expectedRevision: unconditional}, "")
+		result := w.sendWrite(client, write{key: key, expectedRevision: unconditional}, "")
 		revision = result.headerRevision
 		return result.getError()
 	})
