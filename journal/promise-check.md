@@ -340,3 +340,102 @@ before the entry's first change and waits for its goroutines, so no commit of th
 | A reopened store | It has a new cache owner. |
 
 One comment is false at 5e1abca: the package comment in `internal/mvcc/store.go` says that the package starts no goroutine.
+
+## The repeat after the congestion fixes
+
+A model that wrote none of the product checked **afd6046**, and then **2c76a19**, which also sheds old feeds
+(built at 66bf437, with the same code). **Verdict: no violation in 11 runs.** No run failed on the product, and none was repeated.
+
+### The promises
+
+P1 to P7 and the first table are unchanged. Since e274338, `docs/` also states:
+
+| Statement | Coverage |
+|---|---|
+| An overloaded gateway delays only its own clients | Asserted without a latency limit: the other gateway serves writes to every namespace meanwhile |
+| It catches up when the overload ends | Asserted: each gateway serves writes, and its watch from before the fault reaches them or expires as the checker allows. That took at most 3.1 s. |
+| It asks for no election if it uses leaders on three nodes | Not asserted. A build that logs takeover requests sent none in 21 slow periods of a gateway, on 9 shards (seed 450). |
+| Backlogs, paced demands, history reads at a lagging shard, the bulk window, shedding of feeds | Their answers are checked under P3 and P4. Their sizes and times are not. |
+| Replay pace, probe and redial rates, the 1,024 parts of a split | Not covered |
+
+### What was added
+
+The checker, the clients and the 14 faults remain. The 15th, `slow links`, restarts every node behind the TCP relay, since
+either end may dial. It then slows five links in turn for 2 to 7 s: those of a shard leader, a follower, a coordinator and a gateway,
+and the one between a gateway and a leader. Each gets a delay of 150 ms to 2.6 s or a rate of 32 KiB/s to 1 MiB/s, in one
+direction or both. A third of the periods start by closing the node's connections, which causes simultaneous dials.
+
+`KSHARD_PROMISE_SHARDS=64` runs 69 processes, which use sequencer relays. `KSHARD_PROMISE_FAULT` selects faults by name.
+
+### Results
+
+`KSHARD_PROMISE_DURATION=4m` on 20 CPUs, shared with the runs below, at sampled load averages of up to 87.
+
+| Seed | Commit | Shards | Faults | Slow periods | Acknowledged writes | Unknown writes | Point reads | List pages | Watch events |
+|---|---|---|---|---|---|---|---|---|---|
+| 401 | afd6046 | 3 | 84 | 0 | 96,247 | 335 | 139,023 | 29,475 | 400,451 |
+| 402 | afd6046 | 3 | 70 | 0 | 88,675 | 295 | 127,228 | 27,336 | 377,524 |
+| 404 | afd6046 | 64 | 30 | 8 | 63,779 | 208 | 86,210 | 18,551 | 303,454 |
+| 405 | afd6046 | 3 | 45 | 12 | 64,585 | 333 | 94,611 | 23,200 | 319,397 |
+| 406 | afd6046 | 3 | 7 | 28 | 75,236 | 310 | 104,927 | 25,045 | 421,372 |
+| 407 | afd6046 | 64 | 30 | 8 | 60,259 | 234 | 82,628 | 18,515 | 301,985 |
+| 408 | afd6046 | 3 | 60 | 16 | 93,584 | 421 | 135,904 | 32,465 | 449,453 |
+| 409 | 2c76a19 | 3 | 45 | 12 | 83,476 | 322 | 116,981 | 27,181 | 395,735 |
+| 410 | 2c76a19 | 3 | 45 | 12 | 87,832 | 358 | 123,970 | 29,361 | 418,187 |
+| 411 | 2c76a19 | 3 | 45 | 15 | 66,308 | 319 | 95,728 | 23,939 | 336,963 |
+| 412 | 2c76a19 | 3 | 6 | 30 | 74,813 | 293 | 105,034 | 28,535 | 439,542 |
+| Total | | | 467 | 141 | 854,794 | 3,428 | 1,212,244 | 283,603 | 4,164,063 |
+
+Seeds 401 and 402 ran the unchanged check, and 406 and 412 only `slow links`. Only 411 and 412 have the fifth link.
+Before it was added, one round of `slow links` passed (seed 403), as did a default run with `-race` for the test, on 2 CPUs in 135 s (seed 454).
+
+### Does the check reach the changes?
+
+Scratch builds logged the first execution of each changed branch in a process. All four runs passed.
+The table counts processes, and a restart makes a new one.
+
+| Branch | Seed 452: slow links, `--memory-limit 256MiB` | 453: all faults, low feed limits | 455: slow links, 64 shards | 456: slow links |
+|---|---|---|---|---|
+| Takeover requested | 0 | 0 | 0 | 3 |
+| Takeover suppressed | 1 | 0 | 0 | 0 |
+| Silent connection closed | 21 | 38 | 0 | 11 |
+| Connection selected after simultaneous dials | 60 | 89 | 90 | 47 |
+| Bulk window shrinks | 16 | 17 | 10 | 18 |
+| Relay timeout above 40 ms | 0 | 0 | 97 | 0 |
+| Relay bypassed | 0 | 0 | 229 | 0 |
+| Demands paced | 0 | 0 | 10 | 0 |
+| History read with a lowered `Closed` | 24 | 23 | 9 | 15 |
+| Backlog of unmerged events | 6 | 0 | 0 | 0 |
+| Backlog for a blocked watcher | 0 | 1 | 0 | 0 |
+| Old feed shed | | 71 | | |
+
+**The first version of the fault caused no takeover request** in seeds 452 and 453, so the fifth link was added for 455 and 456.
+Backlogs and suppressed takeovers are reached rarely. No client of the check stops reading.
+
+The workload is far below the 48 MiB/s at which a leader sheds feeds, so seeds 409 to 412 do not test that branch. Seed 453 lowered
+the limits to 32 and 48 KiB/s and `minShedAge` to 300 ms. A review of 2c76a19 found no risk to P3: it only selects another feed for
+`endFeeds`, which first sends the events through the closed revision. The gateway reads any gap before its next subscription from history.
+
+A bug was planted in a scratch copy: a relay answers a read with its previous allocation. With 64 shards, a run of 10 s
+reported 186 violations of P6 (seed 451).
+
+### The simulation's near-full disks
+
+afd6046 makes `injectNearFullDisks` wait `MaxDelay` after the leaders accept growth, and then check that again.
+**The old test was wrong, the new one is as strict, and the product needs no fix.**
+
+In seed 7846 on b2fce71, the simulation declared all faults ended at 8.14 s, while messages that it had delayed were still in flight.
+A trace of the flag shows two of them, one from each follower, that reached the leader of shard 1 at 8.402 and 8.441 s. They had
+commit indexes 319 and 320, and followed newer ones with 328. They reported near-full disks, so the put that failed at 8.444 s was refused.
+Such a refusal changes nothing, and the next heartbeat response, within 100 ms, corrects the flag. The documents promise
+only that writes resume by themselves.
+
+- Every assertion, timeout and fault remains, and the final put must still succeed. Neither version bounds the time until writes
+  resume, other than by the timeout of 1 minute, which now applies to each of two waits.
+- With only this change applied to b2fce71, seed 7846 injects the same four faults at the same times and passes.
+- With a planted flag that never clears, the old test failed 5 of 40 seeds and the new one 4, three of them the same. The schedules
+  differ after the first such fault. Why both miss it in most seeds was not examined.
+- Without it, both passed 500 seeds of `--fault "near-full disks"`.
+- The next fault of the same injector starts up to 1 s later. A second injector is not delayed.
+- **The wait is not an upper bound.** A duplicate can take twice `MaxDelay`, and the delay rules of other faults add seconds.
+  A rare seed can therefore still fail in this way. That follows from the code and was not observed.
