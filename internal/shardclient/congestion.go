@@ -25,7 +25,7 @@ const (
 // congestion tells a slow network from failed leaders, by the silences that end in a reply.
 type congestion struct {
 	loop *eventloop.Loop
-	// raisedTimeout is the silence timeout at raiseTime.
+	// raisedTimeout is the silence timeout at raiseTime, or zero once that has decayed to silenceTimeout.
 	raisedTimeout, raiseTime time.Duration
 	// lateReplies holds the newest one of each of the last minLateNodeCount nodes, oldest first.
 	lateReplies []lateReply
@@ -36,10 +36,17 @@ type lateReply struct {
 	time time.Duration
 }
 
-// getSilenceTimeout returns a duration between silenceTimeout and maxReplyTimeout.
+// getSilenceTimeout returns a duration between silenceTimeout and maxReplyTimeout. Every point request
+// calls it, so it reads the clock only while the timeout is raised.
 func (c *congestion) getSilenceTimeout() time.Duration {
-	decay := math.Exp2(float64(c.raiseTime-c.loop.GetTime()) / float64(timeoutHalfLife))
-	return max(time.Duration(float64(c.raisedTimeout)*decay), silenceTimeout)
+	if c.raisedTimeout > 0 {
+		decay := math.Exp2(float64(c.raiseTime-c.loop.GetTime()) / float64(timeoutHalfLife))
+		if timeout := time.Duration(float64(c.raisedTimeout) * decay); timeout > silenceTimeout {
+			return timeout
+		}
+		c.raisedTimeout = 0
+	}
+	return silenceTimeout
 }
 
 // extendTimeout returns timeout, or a longer one if replies currently take that long.
