@@ -6,20 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rovana-cloud/kshard/internal/cluster"
 	"github.com/rovana-cloud/kshard/internal/eventloop"
-	"github.com/rovana-cloud/kshard/internal/keyspace"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
-
-func newSingleShardView() *cluster.View {
-	view := cluster.NewView()
-	view.Publish(&cluster.State{Version: 1, Routing: keyspace.Table{{Shard: 1}}, Shards: []cluster.Shard{
-		{ID: 1, Replicas: []cluster.Replica{{ID: wire.NewReplicaID(1, 1)}}},
-	}})
-	return view
-}
 
 func TestBacklogDoesNotMultiplyRetries(t *testing.T) {
 	const readCount = 10 * minWindow
@@ -28,16 +18,14 @@ func TestBacklogDoesNotMultiplyRetries(t *testing.T) {
 			w := world.New(1)
 			defer w.Close()
 			leader, header, requestCount := w.StartNode(1).Loop, wire.Header{Status: wire.StatusBusy, Leader: 1, Term: 1}, 0
-			eventloop.Handle(leader, func(caller eventloop.Caller, _ *wire.LeaderRequest) {
-				leader.Reply(caller, &wire.Refusal{Header: header})
-			})
+			answerProbes(leader, &header)
 			eventloop.Handle(leader, func(caller eventloop.Caller, _ *wire.ReadRequest) {
 				requestCount++
 				leader.Reply(caller, &wire.ReadReply{Header: header})
 			})
 			gateway, statusCounts := w.StartNode(2), map[wire.Status]int{}
 			gateway.Run(func() {
-				client := New(gateway.Loop, newSingleShardView(), nil)
+				client := New(gateway.Loop, newView([]wire.NodeID{1}), nil)
 				for range readCount {
 					client.Read("key", func(reply *wire.ReadReply) { statusCounts[reply.Status]++ })
 				}
@@ -84,7 +72,7 @@ func startSlowShard(t *testing.T) *slowShard {
 		leader.RunAfter(replyTime-s.GetTime(), func() { leader.Reply(caller, &wire.ReadReply{Header: header}) })
 	})
 	s.gateway = s.StartNode(2)
-	s.gateway.Run(func() { s.client = New(s.gateway.Loop, newSingleShardView(), nil) })
+	s.gateway.Run(func() { s.client = New(s.gateway.Loop, newView([]wire.NodeID{1}), nil) })
 	return s
 }
 
@@ -136,9 +124,7 @@ func TestWindowWidensOnlyWhileTheShardIsHealthy(t *testing.T) {
 	w := world.New(1)
 	defer w.Close()
 	leader, header, requestCount := w.StartNode(1).Loop, wire.Header{Leader: 1, Term: 1}, 0
-	eventloop.Handle(leader, func(caller eventloop.Caller, _ *wire.LeaderRequest) {
-		leader.Reply(caller, &wire.Refusal{Header: header})
-	})
+	answerProbes(leader, &header)
 	eventloop.Handle(leader, func(caller eventloop.Caller, _ *wire.ReadRequest) {
 		requestCount++
 		leader.RunAfter(latency, func() { leader.Reply(caller, &wire.ReadReply{Header: header}) })
@@ -146,7 +132,7 @@ func TestWindowWidensOnlyWhileTheShardIsHealthy(t *testing.T) {
 	gateway := w.StartNode(2)
 	var lastLatency time.Duration
 	gateway.Run(func() {
-		client := New(gateway.Loop, newSingleShardView(), nil)
+		client := New(gateway.Loop, newView([]wire.NodeID{1}), nil)
 		gateway.Loop.RunEvery(time.Millisecond, func() {
 			startTime := w.GetTime()
 			for range readsPerMillisecond {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rovana-cloud/kshard/internal/cluster"
 	"github.com/rovana-cloud/kshard/internal/eventloop"
 	"github.com/rovana-cloud/kshard/internal/keyspace"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
@@ -20,13 +19,8 @@ const (
 	pageTime = time.Millisecond
 )
 
-var (
-	liveSpan   = keyspace.Span{Start: "a", End: "b"}
-	frozenSpan = keyspace.Span{Start: "x", End: "y"}
-)
-
 // sharedLink is a client with 1,000 reads a second, whose replies wait in one queue with its pages.
-// Shard 1 has liveSpan. Shard 2 has frozenSpan, and never answers.
+// Shard 2 never answers.
 type sharedLink struct {
 	*world.World
 	gateway *world.Node
@@ -53,22 +47,15 @@ func startSharedLink(t *testing.T) *sharedLink {
 	}
 	leader, header := s.StartNode(1).Loop, wire.Header{Leader: 1, Term: 1}
 	page := &wire.ScanReply{Header: header, KeyValues: []wire.KeyValue{{Value: make([]byte, pageBytes)}}}
-	eventloop.Handle(leader, func(caller eventloop.Caller, _ *wire.LeaderRequest) {
-		leader.Reply(caller, &wire.Refusal{Header: header})
-	})
+	answerProbes(leader, &header)
 	eventloop.Handle(leader, func(caller eventloop.Caller, _ *wire.ScanRequest) { leader.Reply(caller, page) })
 	eventloop.Handle(leader, func(caller eventloop.Caller, _ *wire.ReadRequest) {
 		leader.RunAfter(s.readDelay, func() { leader.Reply(caller, &wire.ReadReply{Header: header}) })
 	})
 	s.StartNode(2).Pause(time.Hour)
-	view := cluster.NewView()
-	view.Publish(&cluster.State{Version: 1, Routing: keyspace.Table{{Shard: 1}}.Assign(frozenSpan, 2), Shards: []cluster.Shard{
-		{ID: 1, Replicas: []cluster.Replica{{ID: wire.NewReplicaID(1, 1)}}},
-		{ID: 2, Replicas: []cluster.Replica{{ID: wire.NewReplicaID(2, 2)}}},
-	}})
 	s.gateway = s.StartNode(3)
 	s.gateway.Run(func() {
-		s.client = New(s.gateway.Loop, view, nil)
+		s.client = New(s.gateway.Loop, newView([]wire.NodeID{1}, []wire.NodeID{2}), nil)
 		s.gateway.Loop.RunEvery(time.Millisecond, func() {
 			startTime := s.GetTime()
 			s.client.Read("key", func(*wire.ReadReply) { s.latencies = append(s.latencies, s.GetTime()-startTime) })
@@ -106,7 +93,7 @@ func (s *sharedLink) measureSteadyState() (latency time.Duration, utilization fl
 func TestPagesYieldToReadsOnASaturatedLink(t *testing.T) {
 	s := startSharedLink(t)
 	// Without the window, each read would wait for 200 pages.
-	s.startScanners(liveSpan, 200)
+	s.startScanners(firstSpan, 200)
 	latency, utilization := s.measureSteadyState()
 	require.Less(t, latency, 70*time.Millisecond)
 	require.Greater(t, utilization, 0.9)
@@ -115,22 +102,22 @@ func TestPagesYieldToReadsOnASaturatedLink(t *testing.T) {
 func TestBulkWindowIgnoresLatencyThatPagesDoNotCause(t *testing.T) {
 	s := startSharedLink(t)
 	s.readDelay = 70 * time.Millisecond
-	s.startScanners(liveSpan, 20)
+	s.startScanners(firstSpan, 20)
 	s.measureSteadyState()
 	require.GreaterOrEqual(t, s.client.bulk.size, int64(20*pageBytes))
 }
 
 func TestFrozenShardDoesNotHoldTheBulkWindow(t *testing.T) {
 	s := startSharedLink(t)
-	s.startScanners(frozenSpan, 200)
-	s.startScanners(liveSpan, 200)
+	s.startScanners(secondSpan, 200)
+	s.startScanners(firstSpan, 200)
 	_, utilization := s.measureSteadyState()
 	require.Greater(t, utilization, 0.9)
 }
 
 func TestCancelledScansReleaseTheBulkWindow(t *testing.T) {
 	s := startSharedLink(t)
-	tasks := s.startScanners(liveSpan, 200)
+	tasks := s.startScanners(firstSpan, 200)
 	s.RunFor(2 * time.Second)
 	require.Positive(t, s.client.bulk.waiting.Len())
 	s.gateway.Run(func() {
@@ -141,4 +128,73 @@ func TestCancelledScansReleaseTheBulkWindow(t *testing.T) {
 	s.RunFor(time.Second)
 	require.Zero(t, s.client.bulk.waiting.Len())
 	require.Zero(t, s.client.bulk.usedBytes)
+}
+
+// slowShardScenario describes shard 2, which answers probes at once. Shard 1 is healthy, and the link is idle.
+type slowShardScenario struct {
+	readDelay, pageDelay time.Duration
+	// scannerCount tasks read pages of shard 2.
+	scannerCount int
+}
+
+// measureHealthyShard returns the sorted latencies of the history reads of 4 tasks on shard 1, over 10 s.
+// The client sends 750 point reads a second to shard 1 and 250 to shard 2.
+func measureHealthyShard(t *testing.T, scenario slowShardScenario) (latencies []time.Duration) {
+	w := world.New(1)
+	t.Cleanup(w.Close)
+	events := []wire.Event{{Current: wire.KeyValue{Value: make([]byte, wire.MaxPageBytes*7/10)}}}
+	for index, delays := range []slowShardScenario{{readDelay: time.Millisecond, pageDelay: 80 * time.Millisecond}, scenario} {
+		node := wire.NodeID(1 + index)
+		loop, header := w.StartNode(node).Loop, wire.Header{Leader: node, Term: 1}
+		answerProbes(loop, &header)
+		eventloop.Handle(loop, func(caller eventloop.Caller, _ *wire.ReadRequest) {
+			loop.RunAfter(delays.readDelay, func() { loop.Reply(caller, &wire.ReadReply{Header: header}) })
+		})
+		eventloop.Handle(loop, func(caller eventloop.Caller, _ *wire.ChangesRequest) {
+			loop.RunAfter(delays.pageDelay, func() { loop.Reply(caller, &wire.ChangesReply{Header: header, Events: events}) })
+		})
+	}
+	view, gateway := newView([]wire.NodeID{1}, []wire.NodeID{2}), w.StartNode(3)
+	var client *Client
+	gateway.Run(func() {
+		client = New(gateway.Loop, view, nil)
+		gateway.Loop.RunEvery(4*time.Millisecond, func() {
+			for _, key := range []string{"a", "a", "a", "x"} {
+				client.Read(key, func(*wire.ReadReply) {})
+			}
+		})
+	})
+	w.RunFor(2 * time.Second)
+	gateway.Run(func() {
+		for _, span := range append(slices.Repeat([]keyspace.Span{firstSpan}, 4), slices.Repeat([]keyspace.Span{secondSpan}, scenario.scannerCount)...) {
+			gateway.Loop.StartTask(func(task *eventloop.Task) {
+				for {
+					startTime := w.GetTime()
+					client.ReadChanges(task, wire.ChangesRequest{Span: span, MaxBytes: wire.MaxPageBytes})
+					if span == firstSpan {
+						latencies = append(latencies, w.GetTime()-startTime)
+					}
+				}
+			})
+		}
+	})
+	w.RunFor(10 * time.Second)
+	slices.Sort(latencies)
+	return latencies
+}
+
+func TestSlowShardDoesNotDelayThePagesOfAnother(t *testing.T) {
+	const delay = 450 * time.Millisecond
+	expectedCount := len(measureHealthyShard(t, slowShardScenario{readDelay: time.Millisecond}))
+	for name, scenario := range map[string]slowShardScenario{
+		"slow point reads": {readDelay: delay},
+		"both":             {readDelay: delay, pageDelay: delay, scannerCount: 16},
+	} {
+		t.Run(name, func(t *testing.T) {
+			latencies := measureHealthyShard(t, scenario)
+			t.Logf("%d of %d pages, median %v, maximum %v", len(latencies), expectedCount, latencies[len(latencies)/2], latencies[len(latencies)-1])
+			require.Greater(t, len(latencies), expectedCount*3/4)
+			require.Less(t, latencies[len(latencies)-1], time.Second)
+		})
+	}
 }

@@ -124,3 +124,47 @@ func TestSilentLeaderCostsFewProbesBeforeATakeover(t *testing.T) {
 	require.True(t, c.RunUntil(time.Second, func() bool { return c.transferCount > 0 }))
 	require.LessOrEqual(t, c.probeCount, 2*takeoverProbeCount)
 }
+
+// The slow leaders answer probes at once, so the network is not congested.
+func TestSlowShardsDoNotSuppressATakeover(t *testing.T) {
+	const slowShardCount = 40
+	c := startWideCluster(t)
+	c.GetExtraDelay = func(from, _ wire.NodeID, message wire.Message) time.Duration {
+		if _, isRead := message.(*wire.ReadReply); isRead && from > 1 && from <= 1+slowShardCount {
+			return 450 * time.Millisecond
+		}
+		return 0
+	}
+	c.readAllShards(5)
+	c.Filter = func(from, _ wire.NodeID, _ wire.Message) bool { return from != 1 }
+	c.readAllShards(30)
+	require.Positive(t, c.transferCount)
+}
+
+// A learner, a draining node or one with a slow disk ignores a TransferRequest.
+func TestTakeoverIsRequestedFromEveryFollower(t *testing.T) {
+	const tickInterval, followerCount = 100 * time.Millisecond, 2
+	for seed := range uint64(10) {
+		w, header := world.New(seed), wire.Header{Leader: 1, Term: 1}
+		t.Cleanup(w.Close)
+		transferCounts := map[wire.NodeID]int{}
+		w.Filter = func(from, _ wire.NodeID, _ wire.Message) bool { return from != header.Leader }
+		var nodes []wire.NodeID
+		for node := wire.NodeID(1); node <= 1+followerCount; node++ {
+			nodes = append(nodes, node)
+			loop, tickOffset := w.StartNode(node).Loop, w.DrawDuration(0, tickInterval)
+			eventloop.Handle(loop, func(eventloop.Caller, *wire.TransferRequest) { transferCounts[node]++ })
+			eventloop.Handle(loop, func(caller eventloop.Caller, request *wire.LeaderRequest) {
+				var delay time.Duration
+				if request.MinTerm > header.Term { // A replica answers at its first tick after the timeout.
+					delay = wire.LeaderWaitTimeout + tickInterval - (w.GetTime()+tickOffset)%tickInterval
+				}
+				loop.RunAfter(delay, func() { loop.Reply(caller, &wire.Refusal{Header: header}) })
+			})
+		}
+		view, gateway := newView(nodes), w.StartNode(9)
+		gateway.Run(func() { New(gateway.Loop, view, nil).Read("key", func(*wire.ReadReply) {}) })
+		w.RunFor(RequestTimeout)
+		require.Len(t, transferCounts, followerCount, "seed %d", seed)
+	}
+}
