@@ -27,6 +27,7 @@ type Node struct {
 	ID            uint64   `json:"id"`
 	PID           int      `json:"pid"`
 	Roles         []string `json:"roles"`
+	PeerAddress   string   `json:"peer_address"`
 	DataDirectory string   `json:"data_dir"`
 	Command       []string `json:"command"`
 }

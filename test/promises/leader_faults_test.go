@@ -1,7 +1,6 @@
 package promises
 
 import (
-	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -23,24 +22,6 @@ type relayedNode struct {
 	relay   net.Listener
 }
 
-func (i *injector) getPeerAddress(nodeID uint64) string {
-	type node struct {
-		ID          uint64 `json:"id"`
-		PeerAddress string `json:"peer_address"`
-	}
-	var status struct {
-		Nodes []node `json:"nodes"`
-	}
-	harness.WaitUntil(i.t, "kshard status succeeds", func() error {
-		output, err := i.cluster.RunSubcommand(harness.NewContext(i.t), "status", "--output", "json")
-		if err != nil {
-			return err
-		}
-		return json.Unmarshal([]byte(output), &status)
-	})
-	return status.Nodes[slices.IndexFunc(status.Nodes, func(n node) bool { return n.ID == nodeID })].PeerAddress
-}
-
 // getAddressBehindRelay reserves one port per node for the whole run, because port blocks are limited.
 func (i *injector) getAddressBehindRelay(nodeID uint64) string {
 	const portsPerBlock = 32
@@ -57,12 +38,11 @@ func (i *injector) restartWithoutRelay(nodeID uint64, relayed relayedNode) {
 }
 
 func (i *injector) restartBehindRelay(relays *relaySet, nodeID uint64) relayedNode {
-	peerAddress := i.getPeerAddress(nodeID)
 	node := getNode(i.status.Status, nodeID)
 	nodeAddress := i.getAddressBehindRelay(nodeID)
 	i.cluster.KillNode(i.t, nodeID)
 	relayed := relayedNode{
-		relay:   relays.startRelay(i.t, peerAddress, nodeAddress),
+		relay:   relays.startRelay(i.t, node.PeerAddress, nodeAddress),
 		process: harness.StartProcess(i.t, filepath.Join(i.t.TempDir(), "node.log"), slices.Concat(node.Command, []string{"--listen-peer", nodeAddress})...),
 	}
 	i.waitForNewProcess(nodeID, node.PID)
