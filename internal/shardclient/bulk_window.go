@@ -31,7 +31,8 @@ const (
 	// An interval with fewer than minSampleCount point replies lifts the limit.
 	minSampleCount = 10
 	// The window is minBulkWindow for baselineDuration, at most once per baselinePeriod, after it has
-	// shrunk. Without that, the latency that bulk replies cause would become their own baseline.
+	// shrunk or point requests were very slow. Without that, the latency that bulk replies cause would
+	// become their own baseline.
 	baselineDuration = 4 * bulkInterval
 	baselinePeriod   = 50 * bulkInterval
 
@@ -181,6 +182,7 @@ func (w *bulkWindow) adjustSize(now time.Duration) {
 	case isIdle:
 		w.size, w.baselineEnd = maxBulkWindow, 0
 	case w.intervalEnd <= w.baselineEnd+bulkInterval/2:
+		// The interval measured the baseline, and says nothing about size.
 	case isCongested && !isAtMinimum:
 		w.size = max(int64(bulkBackoffFactor*float64(min(w.size, w.peakBytes))), minBulkWindow)
 		needsBaseline = true

@@ -10,10 +10,11 @@ import (
 // and may exceed MaxBytes by its last item.
 const MaxPageBytes = 1 << 20
 
+// MaxSmallLimit is the highest limit of a scan that takes priority over larger ones, whatever its span.
+const MaxSmallLimit = 64
+
 // Timing of feeds.
 const (
-	// MaxSmallLimit is the highest limit of a scan that takes priority over larger ones, whatever its span.
-	MaxSmallLimit = 64
 	// FeedHeartbeatInterval is the longest gap between updates while the replica hears a leader.
 	FeedHeartbeatInterval = 500 * time.Millisecond
 	// FeedLifetime is how long a replica keeps a feed after its last Subscribe.
