@@ -121,6 +121,9 @@ Storm 4 led to [bulk-window.md](bulk-window.md), and the 1,000 processes to [con
 | 1,000 processes, five runs | afd6046 | In the manual. The gateways' hosts were listed in rotation, unlike in the failed run, so the comparison does not isolate the fixes. |
 | Shard outage, twice | afd6046, 2c76a19 | Below |
 
+I changed the number of ranges in a copy of `scenario.py`: 30 for the storms, and 300 instead of 900 for the 1,000 processes.
+The shard outages loaded only events and leases.
+
 The slowest relist took 252 s in storm 4, and 327 and 285 s with the bulk window. The storage machines had 6 cores instead of 8.
 
 ### Feeds after a shard's outage
