@@ -12,6 +12,16 @@ import (
 	"github.com/rovana-cloud/kshard/internal/eventloop"
 )
 
+func init() {
+	registerFaults([]fault{
+		{name: "crash in a log write", inject: (*simulation).injectCrashInLogWrite},
+		{name: "power loss with a dead node", inject: (*simulation).injectPowerLossWithDeadNode, isExclusive: true},
+		{name: "empty or damaged disk", inject: (*simulation).injectLostDisk},
+		{name: "near-full disks", inject: (*simulation).injectNearFullDisks},
+		{name: "old disk", inject: (*simulation).injectOldDisk, isExclusive: true},
+	})
+}
+
 // witnessDelay is the time within which the witnesses learn of a start, on a reliable network.
 const witnessDelay = 1200 * time.Millisecond
 

@@ -28,31 +28,26 @@ func (f fault) String() string { return f.name }
 var nodeCrash = fault{name: "crash of a node", inject: (*simulation).injectNodeCrash}
 
 // optionalFaults are those that a scenario selects from.
-var optionalFaults = []fault{
-	{name: "partition", inject: (*simulation).injectPartition},
-	{name: "deposed leader", inject: (*simulation).injectDeposedLeader},
-	{name: "lossy network", inject: (*simulation).injectLossyNetwork},
-	{name: "slow links", inject: (*simulation).injectSlowLinks},
-	{name: "slow kind of message", inject: (*simulation).injectSlowKind},
-	{name: "false disconnects", inject: (*simulation).injectDisconnects},
-	{name: "pause", inject: (*simulation).injectPause},
-	{name: "slow disk", inject: (*simulation).injectSlowDisk},
-	{name: "leader transfers", inject: (*simulation).injectTransfers},
-	{name: "crash of a group", inject: (*simulation).injectGroupCrash},
-	{name: "crash of all nodes", inject: (*simulation).injectClusterCrash},
-	{name: "graceful restart", inject: (*simulation).injectGracefulRestart},
-	{name: "sequencer churn", inject: (*simulation).injectSequencerChurn},
-	{name: "stale sequencer members", inject: (*simulation).injectStaleMembers},
-	{name: "restart after an offer", inject: (*simulation).injectRestartAfterOffer},
-	{name: "deposed leader and restarted members", inject: (*simulation).injectForgottenTerm},
-	{name: "stale routing", inject: (*simulation).injectStaleRouting},
-	{name: "crash in a log write", inject: (*simulation).injectCrashInLogWrite},
-	{name: "power loss with a dead node", inject: (*simulation).injectPowerLossWithDeadNode, isExclusive: true},
-	{name: "empty or damaged disk", inject: (*simulation).injectLostDisk},
-	{name: "near-full disks", inject: (*simulation).injectNearFullDisks},
-	{name: "old disk", inject: (*simulation).injectOldDisk, isExclusive: true},
-	{name: "failure at a move step", inject: (*simulation).injectRandomMoveFault},
-	{name: "lost destination", inject: (*simulation).injectLostDestination, isExclusive: true},
+var optionalFaults []fault
+
+// registerFaults adds the faults of one topic. Each topic's file calls it from init.
+func registerFaults(added []fault) { optionalFaults = append(optionalFaults, added...) }
+
+func init() {
+	registerFaults([]fault{
+		{name: "partition", inject: (*simulation).injectPartition},
+		{name: "deposed leader", inject: (*simulation).injectDeposedLeader},
+		{name: "lossy network", inject: (*simulation).injectLossyNetwork},
+		{name: "slow links", inject: (*simulation).injectSlowLinks},
+		{name: "slow kind of message", inject: (*simulation).injectSlowKind},
+		{name: "false disconnects", inject: (*simulation).injectDisconnects},
+		{name: "pause", inject: (*simulation).injectPause},
+		{name: "slow disk", inject: (*simulation).injectSlowDisk},
+		{name: "leader transfers", inject: (*simulation).injectTransfers},
+		{name: "crash of a group", inject: (*simulation).injectGroupCrash},
+		{name: "crash of all nodes", inject: (*simulation).injectClusterCrash},
+		{name: "graceful restart", inject: (*simulation).injectGracefulRestart},
+	})
 }
 
 // ListFaults returns the valid values of Options.Fault.

@@ -11,6 +11,14 @@ import (
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
+func init() {
+	registerFaults([]fault{
+		{name: "stale routing", inject: (*simulation).injectStaleRouting},
+		{name: "failure at a move step", inject: (*simulation).injectRandomMoveFault},
+		{name: "lost destination", inject: (*simulation).injectLostDestination, isExclusive: true},
+	})
+}
+
 // moveRole is a party to a move.
 type moveRole string
 

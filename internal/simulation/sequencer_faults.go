@@ -11,6 +11,15 @@ import (
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
+func init() {
+	registerFaults([]fault{
+		{name: "sequencer churn", inject: (*simulation).injectSequencerChurn},
+		{name: "stale sequencer members", inject: (*simulation).injectStaleMembers},
+		{name: "restart after an offer", inject: (*simulation).injectRestartAfterOffer},
+		{name: "deposed leader and restarted members", inject: (*simulation).injectForgottenTerm},
+	})
+}
+
 // injectSequencerChurn drives the members' counters apart with large allocations over links that
 // keep failing, while members restart and epochs change. Ordinary traffic keeps the counters so
 // close together that a wrong choice among them rarely shows.

@@ -3,5 +3,5 @@
 //
 // The test builds kshard-sim once, with an overlay that holds all substitutions. An environment
 // variable selects the one that is active. The production sources stay unchanged. The race
-// detector would not reach that program, so builds with -race omit the test.
+// detector would not reach that program, so builds with -race only compile it.
 package hazards

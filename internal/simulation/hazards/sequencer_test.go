@@ -1,0 +1,27 @@
+package hazards
+
+func init() {
+	registerHazards([]hazard{
+		{name: "no-write-back", substitutions: []substitution{
+			plantBefore("sequencer/client.go", "a.chosen = a.findCandidate()", "c.completeAllocation(a, a.findCandidate(), nil)\nreturn"),
+		}},
+		{name: "member-starts-from-peers", fault: "restart after an offer", substitutions: []substitution{
+			{"catalog/execute.go", "result, err := c.Execute(task, startMember{Epoch: epoch, Member: member})", `OLD
+			if PLANTED && err == nil && wire.Revision(result.Value) != c.view.GetState().Sequencer.Base {
+				task.Wait(func(resolve func()) {
+					c.loop.RunAfter(time.Second, resolve)
+					c.options.Sequencer.Allocate(0, func(current sequencerRange) {
+						result.Value = uint64(current.Last)
+						resolve()
+					})
+				})
+			}`},
+			{"catalog/execute.go", "import (", "OLD\nplantedSequencer \"github.com/rovana-cloud/kshard/internal/sequencer\""},
+			{"catalog/execute.go", "// StartMember implements", "type sequencerRange = plantedSequencer.Range\n\nOLD"},
+		}},
+		{name: "epoch-opens-without-stop", fault: "stale sequencer members", substitutions: []substitution{plantFalse("sequencer/epoch.go", "!stopMajority(task, current)")}},
+		{name: "epoch-opens-below-ceiling", substitutions: []substitution{
+			{"catalog/sequencer_commands.go", "base := t.Sequencer.Ceiling", "OLD\nif PLANTED {\nbase = max(base-cluster.CeilingStep, 1)\n}"},
+		}},
+	})
+}
