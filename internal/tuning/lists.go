@@ -1,0 +1,28 @@
+package tuning
+
+import (
+	"math/rand/v2"
+
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+// Lists holds the thresholds by which a gateway divides and schedules the reads of a list.
+type Lists struct {
+	// SmallKeyCount is the most keys that a list reads in the concurrency slots of small scans.
+	SmallKeyCount int64
+	// A segment has at least MinSegmentKeyCount keys. Until the size of the objects is known, it has at
+	// most InitialSegmentKeyCount.
+	MinSegmentKeyCount, InitialSegmentKeyCount int64
+	// MinPageStreak is the number of consecutive pages of a list after which the gateway reads the
+	// next one before it is requested. A client that spreads its pages over gateways rarely gets there.
+	MinPageStreak int
+}
+
+func drawLists(random *rand.Rand) Lists {
+	return Lists{
+		SmallKeyCount:          drawValue[int64](random, wire.MaxSmallLimit, 1, 2),
+		MinSegmentKeyCount:     drawValue[int64](random, 100, 1, 2),
+		InitialSegmentKeyCount: drawValue[int64](random, 625, 1),
+		MinPageStreak:          drawValue(random, 3, 1),
+	}
+}

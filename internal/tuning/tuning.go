@@ -1,0 +1,42 @@
+// Package tuning holds the thresholds of all protocol components as one value, which they read from
+// eventloop.Loop.Tuning.
+//
+// A threshold affects speed and memory, never a result. The simulation checks that by drawing other
+// values, which also lets a few keys and nodes reach the code that production runs only at scale.
+//
+// Each section has a file with its type and one constructor. That lists, for each field, the
+// production value and then the alternatives for the simulation.
+package tuning
+
+import "math/rand/v2"
+
+// Values are the thresholds of one node. They are constant once its components exist.
+type Values struct {
+	Balancer    Balancer
+	Feeds       Feeds
+	Lists       Lists
+	Sequencer   Sequencer
+	ShardClient ShardClient
+}
+
+// NewDefault returns the production values.
+func NewDefault() Values { return DrawValues(nil) }
+
+// DrawValues selects each threshold among its production value and its alternatives. If random is
+// nil, it selects the production values.
+func DrawValues(random *rand.Rand) Values {
+	return Values{
+		Balancer:    drawBalancer(random),
+		Feeds:       drawFeeds(random),
+		Lists:       drawLists(random),
+		Sequencer:   drawSequencer(random),
+		ShardClient: drawShardClient(random),
+	}
+}
+
+func drawValue[T any](random *rand.Rand, production T, alternatives ...T) T {
+	if random == nil {
+		return production
+	}
+	return append(alternatives, production)[random.IntN(len(alternatives)+1)]
+}
