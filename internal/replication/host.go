@@ -55,6 +55,7 @@ type Host struct {
 	log     *wal.Log
 	writer  logWriter
 	witness witness
+	alarms  alarmList
 	// groups is sorted by shard.
 	groups []*Group
 
@@ -89,7 +90,7 @@ type Host struct {
 func NewHost(loop *eventloop.Loop, options Options) (*Host, error) {
 	options.SnapshotBytesPerSecond = cmp.Or(options.SnapshotBytesPerSecond, 64<<20)
 	options.SnapshotChunkBytes = cmp.Or(options.SnapshotChunkBytes, 1<<20)
-	h := &Host{loop: loop, options: options}
+	h := &Host{loop: loop, options: options, alarms: alarmList{loop: loop}}
 	h.writer.host, h.witness.host = h, h
 	h.writer.scheduleWrite = loop.NewTrigger(h.writer.startWrite)
 	if err := h.openDisk(); err != nil {
