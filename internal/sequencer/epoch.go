@@ -11,7 +11,10 @@ import (
 
 const (
 	epochCheckInterval = 100 * time.Millisecond
-	stopTimeout        = 200 * time.Millisecond
+	// A stop request is repeated every stopResendInterval, while the earlier copies stay open for
+	// stopTimeout. A lost message is thus replaced quickly, and the reply on a slow link still counts.
+	stopResendInterval = 100 * time.Millisecond
+	stopTimeout        = 30 * time.Second
 )
 
 // ChangeEpochs keeps the sequencer's members equal to the catalog's replicas that are not leaving,
@@ -28,9 +31,11 @@ func ChangeEpochs(task *eventloop.Task, view *cluster.View, catalog Catalog) {
 		var err error
 		switch {
 		case current.IsSealed:
-			if !stopMajority(task, current) {
-				task.Sleep(catalogRetryDelay)
-			} else if err = catalog.OpenEpoch(task, current.Epoch); err == nil {
+			if !stopMajority(task, view, current) {
+				continue
+			}
+			err = catalog.OpenEpoch(task, current.Epoch)
+			if err == nil {
 				task.Loop.Logger.Info("sequencer epoch opened", "epoch", current.Epoch+1)
 			}
 		case !slices.EqualFunc(current.Members, state.ListSequencerCandidates(), cluster.SequencerMember.HasSameIdentity):
@@ -45,21 +50,28 @@ func ChangeEpochs(task *eventloop.Task, view *cluster.View, catalog Catalog) {
 	}
 }
 
-// stopMajority reports whether a majority of the sealed epoch confirmed that it has stopped.
-func stopMajority(task *eventloop.Task, sealed cluster.Sequencer) bool {
-	return eventloop.Await(task, func(resolve func(bool)) {
-		pendingCount, stoppedCount := len(sealed.Members), 0
-		for _, member := range sealed.Members {
+// stopMajority returns true once a majority of the sealed epoch has confirmed that it has stopped, or
+// false if view shows a later epoch first. A stop is permanent, so confirmations never expire.
+func stopMajority(task *eventloop.Task, view *cluster.View, sealed cluster.Sequencer) bool {
+	var stopped memberSet
+	var confirmations eventloop.Signal
+	for view.GetState().Sequencer.Epoch == sealed.Epoch {
+		for index, member := range sealed.Members {
+			if stopped.hasMember(index) {
+				continue
+			}
 			request := &stopRequest{Epoch: sealed.Epoch, Disk: member.Disk}
 			task.Loop.Call(member.Node, request, stopTimeout, func(message wire.Message, _ error) {
 				if reply, ok := message.(*stopReply); ok && reply.IsStopped {
-					stoppedCount++
-				}
-				hasMajority := stoppedCount >= getMajority(len(sealed.Members))
-				if pendingCount--; hasMajority || pendingCount == 0 {
-					resolve(hasMajority)
+					stopped.addMember(index)
+					confirmations.Broadcast()
 				}
 			})
 		}
-	})
+		confirmations.Wait(task, stopResendInterval)
+		if stopped.countMembers() >= getMajority(len(sealed.Members)) {
+			return true
+		}
+	}
+	return false
 }

@@ -1,6 +1,8 @@
 package sequencer
 
 import (
+	"time"
+
 	"github.com/rovana-cloud/kshard/internal/measure"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
@@ -27,4 +29,13 @@ func (c *Client) GetStatistics() Statistics {
 		statistics.WaitingCount += len(a.waiters)
 	}
 	return statistics
+}
+
+// GetWaitTime returns how long the oldest incomplete allocation has waited for the members of the
+// current epoch, or zero if there is none.
+func (c *Client) GetWaitTime() time.Duration {
+	if len(c.active) == 0 {
+		return 0
+	}
+	return c.loop.GetTime() - c.active[0].startTime
 }
