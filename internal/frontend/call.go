@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/rovana-cloud/kshard/internal/grpcserver"
+	"github.com/rovana-cloud/kshard/internal/keyspace"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
@@ -24,6 +25,9 @@ func getRequestCost(message []byte) int { return callOverheadBytes + len(message
 type poolID struct {
 	shard  wire.ShardID
 	isList bool
+	// isUnrouted marks a call that needs a shard but arrived before the routing table. It may wait
+	// for a dead shard, so it must not share the allowance of health checks.
+	isUnrouted bool
 }
 
 // pendingLimiter bounds the memory of unanswered calls. A call counts until the gateway has
@@ -65,7 +69,11 @@ type call struct {
 // newCall returns a call that is charged to the shard of key. An empty key means no shard.
 func (h *handler) newCall(stream *grpcserver.Stream, method, key string, message []byte) call {
 	c := call{frontend: h.frontend, stream: stream, method: method, cost: getRequestCost(message)}
-	if state := h.frontend.getState(); key != "" && len(state.Routing) > 0 && !state.GetLayout().IsProbeKey(key) {
+	switch state := h.frontend.getState(); {
+	case key == "":
+	case len(state.Routing) == 0:
+		c.pool.isUnrouted = !keyspace.Layout{Prefix: h.frontend.options.KeyPrefix}.IsProbeKey(key)
+	case !state.GetLayout().IsProbeKey(key):
 		c.pool.shard, c.typeName = state.Routing.FindRoute(key).Shard, state.GetLayout().GetTypeName(key)
 	}
 	return c

@@ -50,6 +50,8 @@ type Dependencies struct {
 
 // Options configure a Frontend. A zero limit selects its default.
 type Options struct {
+	// KeyPrefix is the cluster's. It identifies health checks before the catalog is known.
+	KeyPrefix string
 	// TLSConfig enables TLS on the listener, which must itself be a plain one.
 	TLSConfig *tls.Config
 	// IsAdmin reports whether a verified client certificate may make admin calls. It must be safe
@@ -117,6 +119,9 @@ func Start(listener net.Listener, dependencies Dependencies, options Options) (*
 // Shutdown tells clients to reconnect elsewhere, ends watch streams with Unavailable, and waits
 // for the other calls until ctx ends. The loop must keep running, so it must not be the caller.
 func (f *Frontend) Shutdown(ctx context.Context) error { return f.server.Shutdown(ctx) }
+
+// SetWithdrawn with true moves all clients to other gateways and refuses new connections.
+func (f *Frontend) SetWithdrawn(isWithdrawn bool) { f.server.SetSuspended(isWithdrawn) }
 
 // Close closes the listener and all connections.
 func (f *Frontend) Close() { f.server.Close() }

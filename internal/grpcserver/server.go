@@ -99,6 +99,7 @@ type Server struct {
 	// connectionCount includes the connections that are still in their TLS handshake.
 	connectionCount  atomic.Int64
 	lastConnectionID atomic.Uint64
+	isSuspended      atomic.Bool
 	acceptContext    context.Context
 	cancelAccepting  context.CancelFunc
 	acceptGroup      sync.WaitGroup
@@ -139,7 +140,7 @@ func (s *Server) acceptConnections() {
 			time.Sleep(retryDelay)
 			continue
 		}
-		if s.connectionCount.Add(1) > int64(s.options.MaxConnections) {
+		if s.connectionCount.Add(1) > int64(s.options.MaxConnections) || s.isSuspended.Load() {
 			s.connectionCount.Add(-1)
 			_ = socket.Close()
 			continue

@@ -208,6 +208,10 @@ func (w *worker) addConnection(descriptor int, session *tlsSession) {
 		c.close()
 		return
 	}
+	if w.server.isSuspended.Load() { // The suspension began during the handshake.
+		c.close()
+		return
+	}
 	// The handshake may have read past its own end.
 	c.consumeSocketData(nil)
 }

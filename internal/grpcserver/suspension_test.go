@@ -1,0 +1,29 @@
+package grpcserver
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+func TestSuspensionEndsCallsAndRefusesConnectionsUntilItEnds(t *testing.T) {
+	runWithAndWithoutTLS(t, func(t *testing.T, f *fixture) {
+		client := f.newClient(t)
+		bidirectional := f.openStream(f.ctx, t, client, "EchoStream")
+		unary, _ := f.holdCall(f.ctx, t, client)
+
+		f.server.SetSuspended(true)
+		assert.Equal(t, codes.Unavailable, status.Code(bidirectional.RecvMsg(new([]byte))))
+		assert.Equal(t, codes.Unavailable, status.Code(unary.RecvMsg(new([]byte))))
+		_, err := f.invokeMethod(f.newClient(t), "Echo", nil)
+		assert.Equal(t, codes.Unavailable, status.Code(err))
+		assert.Eventually(t, func() bool { return f.server.GetConnectionCount() == 0 }, testTimeout, time.Millisecond)
+
+		f.server.SetSuspended(false)
+		_, err = f.invokeMethod(f.newClient(t), "Echo", nil)
+		assert.NoError(t, err)
+	})
+}
