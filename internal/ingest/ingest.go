@@ -119,10 +119,11 @@ func (s Server) beginIngest(task *eventloop.Task, request *Request) error {
 	} else if err != nil {
 		return err
 	}
-	// A shard resets itself at the first request with a new ID.
+	// A shard resets itself at the first request with a new ID. One without a span must do so too: it
+	// may get back a span that a stale gateway still routes to it.
 	batches := map[wire.ShardID][]wire.StoredVersion{}
-	for _, route := range s.View.GetState().Routing {
-		batches[route.Shard] = nil
+	for _, shard := range s.View.GetState().Shards[1:] {
+		batches[shard.ID] = nil
 	}
 	if err = s.sendBatches(task, request.ID, batches); errors.Is(err, ErrNotEmpty) {
 		// A client wrote between the check and the catalog command. Its shard has kept the key.

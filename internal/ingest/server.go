@@ -128,7 +128,9 @@ func (s Server) readPage(task *eventloop.Task, request *Request) (Reply, error) 
 
 // readStored bypasses the gateway, which refuses lists during an ingest.
 func (s Server) readStored(task *eventloop.Task, request *Request) (Reply, error) {
-	reply, span := s.Shards.Scan(task, wire.ScanRequest{Span: request.Span, Revision: request.Revision, Limit: math.MaxInt32, KeysOnly: request.IsKeysOnly})
+	reply, span := s.Shards.Scan(task, wire.ScanRequest{
+		Span: request.Span, Revision: request.Revision, Closed: request.Revision, Limit: math.MaxInt32, KeysOnly: request.IsKeysOnly,
+	})
 	if reply.Status != wire.StatusOK {
 		return Reply{}, newUnavailableError("the owner of key %q answered %q", span.Start, reply.Status)
 	}

@@ -65,8 +65,10 @@ type feedState struct {
 	isLagging bool
 }
 
+// canServeFeed is false during an ingest, whose versions bypass feeds. The next feed then starts with
+// a gap, for which the gateway reads the store.
 func (r *replica) canServeFeed(span keyspace.Span) bool {
-	return r.state.ownsSpan(span) && !r.state.isFenced(span)
+	return r.state.ownsSpan(span) && !r.state.isFenced(span) && !r.isIngesting()
 }
 
 func (r *replica) isCurrent() bool {

@@ -25,11 +25,18 @@ func (l *leader) handleIngest(caller eventloop.Caller, request *wire.IngestReque
 	}
 }
 
-// isIngesting reports whether an ingest may be running. The view of a new leader can be older than
-// the log. While it is true the leader proposes no write, so none lands between ingested versions.
-func (l *leader) isIngesting() bool {
-	state := l.service.view.GetState()
-	return state.IsIngesting || state.IngestID < l.state.IngestID
+// sealIngest records the catalog's finish in the log, as a write without a mutation at the revision
+// that the finish allocated. Until then the leader proposes no write, move step or discard.
+func (l *leader) sealIngest() {
+	catalog := l.service.view.GetState()
+	switch {
+	case l.state.LastRevision >= catalog.IngestRevision || l.state.mayBeInIngest(catalog) || len(l.proposals) > 0:
+	case l.store.GetCompactRevision() < catalog.HistoryFloor && l.state.Move.ID == 0:
+		// The reset has deleted request IDs, so a retried write must find its history compacted.
+		l.propose(&discardCommand{CompactRevision: catalog.HistoryFloor}, func(*applyResult) { l.sealIngest() })
+	default:
+		l.propose(&writesCommand{Writes: []orderedWrite{{Revision: catalog.IngestRevision}}}, func(*applyResult) {})
+	}
 }
 
 func (m *ingestCommand) apply(a *applier, writer *mvcc.Writer, result *applyResult) error {
@@ -40,7 +47,8 @@ func (m *ingestCommand) apply(a *applier, writer *mvcc.Writer, result *applyResu
 		return nil
 	case m.ID > a.state.IngestID && len(m.Versions) == 0:
 		return a.resetForIngest(m.ID, writer, result)
-	case m.ID != a.state.IngestID:
+	case m.ID != a.state.IngestID || a.state.LastRevision != a.state.ResetRevision:
+		// After the seal, a duplicate could recreate a key whose deletion has been discarded.
 		result.status = wire.StatusNotOwner
 		return nil
 	}

@@ -68,6 +68,7 @@ func (l *leader) resign() {
 func (l *leader) tick() {
 	l.expireSessions()
 	l.usage.finishWindow(l.loop.GetTime())
+	l.sealIngest()
 	l.startExpiry()
 	l.startDiscard()
 }

@@ -41,7 +41,7 @@ func (l *leader) handleMove(caller eventloop.Caller, request *wire.MoveRequest) 
 
 func (l *leader) proposeStep(step moveStep, revision wire.Revision) {
 	done := func(result *applyResult) { l.replyToStep(step, getResultStatus(result)) }
-	if l.propose(&moveCommand{Revision: revision, Request: *step.request}, done) {
+	if !l.isIngesting() && l.propose(&moveCommand{Revision: revision, Request: *step.request}, done) {
 		l.stepIndex = l.group.GetLastIndex()
 	} else {
 		l.refuse(step.caller, wire.StatusBusy)

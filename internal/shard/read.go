@@ -36,10 +36,13 @@ func (l *leader) handleRead(caller eventloop.Caller, request *wire.ReadRequest) 
 func (l *leader) serveReads(reads []pendingRead, revision wire.Revision) (waiting []pendingRead) {
 	var misses []pendingRead
 	reply := &wire.ReadReply{Header: l.group.GetHeader(wire.StatusOK), Revision: revision}
+	isVisible := l.canServeRead(revision)
 	for _, read := range reads {
 		var isCached bool
 		if read.index > l.group.GetAppliedIndex() {
 			waiting = append(waiting, read)
+		} else if !isVisible {
+			l.refuse(read.caller, wire.StatusBusy)
 		} else if !l.state.canAccessKey(read.key, anyRoutingVersion) {
 			l.refuse(read.caller, wire.StatusNotOwner)
 		} else if reply.KeyValue, isCached = l.store.GetCached(read.key, revision); isCached && l.applier.releaseCount.Load() == l.state.ReleaseCount {

@@ -17,9 +17,12 @@ func (r *replica) handleScan(caller eventloop.Caller, request *wire.ScanRequest)
 	} else if request.IsContinuation {
 		class = classContinuation
 	}
-	r.admitScan(caller, class, max(request.Revision, request.Closed), func() scanFunction {
+	r.admitScan(caller, class, max(request.Revision, request.Closed), func() (scanFunction, wire.Status) {
+		if status := r.checkScanVisibility(request); status != wire.StatusOK {
+			return nil, status
+		}
 		if !r.state.canReadSpan(request.Span, request.Revision) {
-			return nil
+			return nil, wire.StatusNotOwner
 		}
 		elapsed := r.state.Elapsed
 		return func() (wire.ShardReply, error) {
@@ -30,13 +33,16 @@ func (r *replica) handleScan(caller eventloop.Caller, request *wire.ScanRequest)
 				reply.Elapsed = elapsed
 			}
 			return reply, err
-		}
+		}, wire.StatusOK
 	})
 }
 
 func (r *replica) handleChanges(caller eventloop.Caller, request *wire.ChangesRequest) {
 	request.MaxBytes = r.clampPageBytes(request.MaxBytes)
-	r.admitScan(caller, classSmall, request.Closed, func() scanFunction {
+	r.admitScan(caller, classSmall, request.Closed, func() (scanFunction, wire.Status) {
+		if status := r.checkChangesVisibility(request); status != wire.StatusOK {
+			return nil, status
+		}
 		through := r.closed
 		if r.state.isFenced(request.Span) {
 			through = r.state.Move.Fence
@@ -45,14 +51,14 @@ func (r *replica) handleChanges(caller eventloop.Caller, request *wire.ChangesRe
 			through = min(through, request.Through)
 		}
 		if !r.state.canReadSpan(request.Span, max(request.After+1, request.Closed)) {
-			return nil
+			return nil, wire.StatusNotOwner
 		}
 		return func() (wire.ShardReply, error) {
 			if through <= request.After {
 				return &wire.ChangesReply{Through: request.After}, nil
 			}
 			return r.store.ReadChanges(request, through)
-		}
+		}, wire.StatusOK
 	})
 }
 
@@ -68,16 +74,16 @@ func (r *replica) clampPageBytes(maxBytes int64) int64 {
 type scanFunction func() (wire.ShardReply, error)
 
 // admitScan waits for revision to close and for a free slot. It then runs the result of prepare,
-// which is nil if the shard does not own the keys.
-func (r *replica) admitScan(caller eventloop.Caller, class scanClass, revision wire.Revision, prepare func() scanFunction) {
+// or refuses the caller with the status that accompanies nil.
+func (r *replica) admitScan(caller eventloop.Caller, class scanClass, revision wire.Revision, prepare func() (scanFunction, wire.Status)) {
 	run := func(isAdmitted bool, releaseSlot func()) {
 		var scan scanFunction
-		if !isAdmitted || r.isClosed {
-			r.refuse(caller, wire.StatusBusy)
-		} else if scan = prepare(); scan == nil {
-			r.refuse(caller, wire.StatusNotOwner)
+		status := wire.StatusBusy
+		if isAdmitted && !r.isClosed {
+			scan, status = prepare()
 		}
 		if scan == nil {
+			r.refuse(caller, status)
 			releaseSlot()
 			return
 		}
