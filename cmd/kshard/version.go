@@ -22,7 +22,7 @@ func newVersionCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		Run: func(command *cobra.Command, _ []string) {
 			fmt.Fprintf(command.OutOrStdout(), "kshard %s (wire format %d, %s, %s/%s)\n",
-				getVersion(), wire.FormatVersion, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+				getVersion(), wire.MaxVersion, runtime.Version(), runtime.GOOS, runtime.GOARCH)
 		},
 	}
 }

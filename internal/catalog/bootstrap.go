@@ -11,12 +11,6 @@ import (
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
-// The keys of the node-level records.
-const (
-	clusterIDKey = "catalog/cluster-id"
-	foundingKey  = "catalog/founding"
-)
-
 const (
 	probeTimeout  = 500 * time.Millisecond
 	probeInterval = 25 * time.Millisecond
@@ -28,34 +22,11 @@ const (
 // Code implements wire.Coder.
 func (c *foundCluster) Code(codec *wire.Codec) { codec.CodeJSON(c) }
 
-func (c *Client) loadMembership() error {
-	var joined position
-	if data := c.options.Host.GetValue(clusterIDKey); data != nil {
-		if err := decodeVersioned(data, &joined); err != nil {
-			return fmt.Errorf("read the cluster ID: %w", err)
-		}
-	}
-	c.clusterID = joined.ClusterID
-	if data := c.options.Host.GetValue(foundingKey); data != nil {
-		c.founding = &foundCluster{}
-		if err := decodeVersioned(data, c.founding); err != nil {
-			return fmt.Errorf("read the founding record: %w", err)
-		}
-	}
-	return nil
-}
-
-func (c *Client) saveClusterID() {
-	if host := c.options.Host; host != nil && c.clusterID != 0 && host.GetValue(clusterIDKey) == nil {
-		host.SetValue(clusterIDKey, encodeVersioned(&position{ClusterID: c.clusterID}), func() {})
-	}
-}
-
 // noteCluster remembers that another node belongs to the cluster id, unless that is zero.
 func (c *Client) noteCluster(id uint64) { c.reportedClusterID = cmp.Or(id, c.reportedClusterID) }
 
 func (c *Client) handleProbe(caller eventloop.Caller, _ *probeRequest) {
-	reply := &probeReply{Node: c.describeNode(), ClusterID: cmp.Or(c.clusterID, c.reportedClusterID), Founding: c.founding}
+	reply := &probeReply{Node: c.describeNode(), ClusterID: cmp.Or(c.clusterID, c.reportedClusterID), Founding: c.founding, MaxVersion: c.options.MaxVersion}
 	if c.founding != nil {
 		reply.ClusterID = c.founding.ClusterID
 	}
@@ -79,6 +50,7 @@ func (c *Client) bootstrapCluster(task *eventloop.Task) {
 				delay = min(delay+probeInterval/5, maxRetryDelay)
 				continue
 			}
+			c.loop.RaiseActiveVersion(founding.FormatVersion)
 			task.Wait(func(resolve func()) { host.SetValue(foundingKey, encodeVersioned(founding), resolve) })
 			c.founding = founding
 			continue
@@ -99,7 +71,8 @@ func (c *Client) findFounding(task *eventloop.Task) *foundCluster {
 	coordinators := c.options.Coordinators
 	founding := &foundCluster{ClusterID: c.loop.Random.Uint64()>>11 | 1, KeyPrefix: c.options.KeyPrefix, Settings: c.options.Settings}
 	var missing []wire.NodeID
-	for index, reply := range c.probeNodes(task, coordinators) {
+	replies := c.probeNodes(task, coordinators)
+	for index, reply := range replies {
 		switch {
 		case reply != nil && reply.Founding != nil && slices.ContainsFunc(reply.Founding.Coordinators, c.isOwnDisk):
 			return reply.Founding
@@ -112,8 +85,9 @@ func (c *Client) findFounding(task *eventloop.Task) *foundCluster {
 	uptime := c.loop.GetTime() - c.startTime
 	isFounder := coordinators[0] == c.loop.ID && len(missing) == 0 && (len(c.options.OtherNodes) > 0 || uptime >= foundingDelay)
 	if isFounder && c.reportedClusterID == 0 {
-		c.probeNodes(task, c.options.OtherNodes)
+		replies = append(replies, c.probeNodes(task, c.options.OtherNodes)...)
 	}
+	founding.FormatVersion = omitVersion2(findCommonVersion(replies))
 	switch {
 	case isFounder && c.reportedClusterID == 0 && c.clusterID == 0:
 		c.loop.Logger.Info("founding a cluster", "cluster", fmt.Sprintf("%x", founding.ClusterID), "coordinators", coordinators)

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -32,6 +33,8 @@ type Options struct {
 	// KeyPrefix and Settings take effect only if this node founds the cluster.
 	KeyPrefix string
 	Settings  cluster.Settings
+	// MaxVersion is the highest format version to whose activation the node agrees. Zero selects wire.MaxVersion.
+	MaxVersion wire.Version
 	// Host is the node's *replication.Host, or a nil interface for a node without a disk.
 	Host Host
 	// Sequencer is the node's sequencer client. A coordinator needs it.
@@ -90,7 +93,7 @@ type Client struct {
 // NewClient starts the node's client, which publishes every state that it learns to view. On a
 // coordinator it also starts the sequencer member. A node has exactly one client.
 func NewClient(loop *eventloop.Loop, view *cluster.View, options Options) (*Client, error) {
-	options.Node.ID = loop.ID
+	options.Node.ID, options.MaxVersion = loop.ID, cmp.Or(options.MaxVersion, wire.MaxVersion)
 	options.Coordinators = slices.Compact(slices.Sorted(slices.Values(options.Coordinators)))
 	if err := options.validate(); err != nil {
 		return nil, err
@@ -101,8 +104,9 @@ func NewClient(loop *eventloop.Loop, view *cluster.View, options Options) (*Clie
 		if err := c.loadMembership(); err != nil {
 			return nil, err
 		}
+		loop.AddVersionListener(c.saveMembership)
 		options.Host.AddDiskListener(func() {
-			c.saveClusterID()
+			c.saveMembership()
 			c.changed.Broadcast()
 		})
 	}

@@ -67,9 +67,10 @@ type transaction struct {
 	process *recordProcess
 }
 
-// commandTypes lists all commands. Type names and field names are part of the log format.
+// commandTypes lists all commands. Type names and field names are part of the log format. See
+// wire.GetFieldVersion for new commands and fields.
 var commandTypes = []Command{
-	foundCluster{}, registerNode{}, recordProcess{}, SetNodeDraining{}, RemoveNode{}, UpdateSettings{},
+	foundCluster{}, registerNode{}, recordProcess{}, SetNodeDraining{}, RemoveNode{}, UpdateSettings{}, ActivateVersion{},
 	AddShards{}, SetShardDraining{}, RemoveShard{}, ReplaceReplica{}, DropReplica{},
 	MergeRoutes{}, StartMove{}, DecideMove{}, FinishMove{}, ReplaceRules{},
 	requestCompaction{}, recordSample{}, ForceCompaction{}, BeginIngest{}, ReserveRevisions{}, FinishIngest{},

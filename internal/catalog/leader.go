@@ -91,6 +91,10 @@ func sortRequestIDs[T any](calls map[wire.RequestID]T) []wire.RequestID {
 
 // proposeCommand proposes an idempotent command without awaiting it. It may be dropped.
 func (l *leader) proposeCommand(command Command) {
+	if err := checkCommandVersion(l.machine.publisher.state, command); err != nil {
+		l.client.loop.Halt(err)
+		return
+	}
 	l.machine.group.Propose(encodeVersioned(&proposal{Name: getCommandName(command), Body: encodeJSON(command)}))
 }
 
@@ -135,7 +139,11 @@ func (c *Client) handleExecute(caller eventloop.Caller, request *executeRequest)
 		return
 	}
 	// An entry that cannot be decoded would halt every replica.
-	if _, err := decodeCommand(request.Proposal.Name, request.Proposal.Body); err != nil {
+	command, err := decodeCommand(request.Proposal.Name, request.Proposal.Body)
+	if err == nil {
+		err = checkCommandVersion(l.machine.publisher.state, command)
+	}
+	if err != nil {
 		c.loop.Reply(caller, &executeReply{Header: l.machine.group.GetHeader(wire.StatusOK), Outcome: newErrorOutcome(err)})
 	} else if _, ok := l.machine.group.Propose(encodeVersioned(&request.Proposal)); ok {
 		l.proposals[request.Proposal.ID] = pendingCall{caller: caller, from: request.position}

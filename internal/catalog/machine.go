@@ -41,6 +41,7 @@ func (c *Client) NewMachine(group Group, db *pebble.DB) (replication.Machine, er
 		publisher: newPublisher(c.loop, group, loaded.state, records),
 	}
 	c.machine = m
+	c.loop.RaiseActiveVersion(loaded.state.GetFormatVersion())
 	m.client.triggerPublish()
 	return m, nil
 }
@@ -62,6 +63,7 @@ func (m *machine) OnApplied(_ replication.Entry, result any) {
 		m.processes[applied.process.Node] = applied.process.Process
 	}
 	if len(applied.records) > 0 {
+		m.client.loop.RaiseActiveVersion(applied.state.GetFormatVersion())
 		m.publisher.publishChange(applied.state, applied.records)
 		m.client.triggerPublish()
 	}

@@ -259,6 +259,8 @@ type probeReply struct {
 	ClusterID uint64
 	// Founding is the node's founding record, or nil.
 	Founding *foundCluster
+	// MaxVersion is Options.MaxVersion. Release v0.2.0 omits the field, and ignores it.
+	MaxVersion wire.Version `json:",omitempty"`
 }
 
 // Code implements wire.Coder.

@@ -16,6 +16,8 @@ type foundCluster struct {
 	Settings  cluster.Settings
 	// Coordinators is sorted by ID.
 	Coordinators []cluster.Node
+	// FormatVersion is the first value of State.FormatVersion.
+	FormatVersion wire.Version `json:",omitempty" since:"3"`
 }
 
 func (c foundCluster) listReplicas() []cluster.Replica {
@@ -36,7 +38,7 @@ func (c foundCluster) apply(t *transaction) error {
 	if err := c.Settings.Validate(); err != nil {
 		return newError(ErrInvalid, "%v", err)
 	}
-	t.ClusterID, t.KeyPrefix, t.Settings = c.ClusterID, c.KeyPrefix, c.Settings
+	t.ClusterID, t.KeyPrefix, t.Settings, t.FormatVersion = c.ClusterID, c.KeyPrefix, c.Settings, c.FormatVersion
 	for _, node := range c.Coordinators {
 		if err := (registerNode{Node: node}).apply(t); err != nil {
 			return err

@@ -28,13 +28,23 @@ const (
 // maxReceiptCount bounds the outcomes that are kept to answer repeated proposals.
 const maxReceiptCount = 4096
 
-func encodeVersioned(value wire.Coder) []byte { return wire.Append([]byte{formatVersion}, value) }
+// versionedValue is value after formatVersion.
+type versionedValue struct{ value wire.Coder }
+
+// Code implements wire.Coder.
+func (v *versionedValue) Code(c *wire.Codec) {
+	format := formatVersion
+	wire.CodeInt(c, &format)
+	if format != formatVersion {
+		c.SetError(fmt.Errorf("catalog data is in format %d, not in format %d", format, formatVersion))
+	}
+	v.value.Code(c)
+}
+
+func encodeVersioned(value wire.Coder) []byte { return wire.Append(nil, &versionedValue{value}) }
 
 func decodeVersioned(data []byte, value wire.Coder) error {
-	if len(data) == 0 || data[0] != formatVersion {
-		return markUnsupported(fmt.Errorf("catalog data of %d bytes is not in format %d", len(data), formatVersion))
-	}
-	return markUnsupported(wire.Decode(data[1:], value))
+	return markUnsupported(wire.Decode(data, &versionedValue{value}))
 }
 
 // markUnsupported makes a decoding error halt the node instead of replacing its disk. Checksums

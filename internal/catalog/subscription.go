@@ -125,8 +125,9 @@ func (c *Client) publishState(state *cluster.State) {
 	}
 	if c.clusterID == 0 {
 		c.clusterID = state.ClusterID
-		c.saveClusterID()
+		c.saveMembership()
 	}
+	c.loop.RaiseActiveVersion(state.GetFormatVersion())
 	c.view.Publish(state)
 	c.changed.Broadcast()
 }

@@ -79,6 +79,8 @@ type State struct {
 	ClusterID uint64 `json:"cluster_id"`
 	// Version increases with every change.
 	Version uint64 `json:"version"`
+	// FormatVersion is the active format version, or zero for wire.Version2. It never decreases.
+	FormatVersion wire.Version `json:"format_version,omitempty" since:"3"`
 	// KeyPrefix is the API servers' --etcd-prefix. It never changes.
 	KeyPrefix string `json:"key_prefix"`
 	// Nodes is sorted by ID.
@@ -116,6 +118,9 @@ type State struct {
 	LastReplicaSerial uint32       `json:"last_replica_serial"`
 	LastMoveID        wire.MoveID  `json:"last_move_id"`
 }
+
+// GetFormatVersion returns the active format version: every node reads it and all earlier ones.
+func (s *State) GetFormatVersion() wire.Version { return cmp.Or(s.FormatVersion, wire.Version2) }
 
 // GetLayout returns the key layout of the cluster.
 func (s *State) GetLayout() keyspace.Layout { return keyspace.Layout{Prefix: s.KeyPrefix} }

@@ -20,8 +20,8 @@ import (
 type Driver interface {
 	// GetTime returns monotonic time since an arbitrary origin.
 	GetTime() time.Duration
-	// Send encodes envelope before it returns and never blocks. Messages may be lost, delayed,
-	// reordered or duplicated. The recipient may be the node itself.
+	// Send encodes envelope in the loop's active version before it returns, and never blocks. Messages
+	// may be lost, delayed, reordered or duplicated. The recipient may be the node itself.
 	Send(to wire.NodeID, envelope wire.Envelope)
 	// RunInBackground runs work off the loop, and then done on the loop.
 	RunInBackground(work, done func())
@@ -32,6 +32,7 @@ type Driver interface {
 // Loop is the environment of one node's protocol logic.
 type Loop struct {
 	Driver
+	ActiveVersion
 	// ID is the node's identity.
 	ID wire.NodeID
 	// Random is the only source of randomness. Its seed differs for every process start.

@@ -85,6 +85,7 @@ func (l *Loop) AddDisconnectListener(listener func(wire.NodeID)) {
 
 // Deliver dispatches a received message. Only a driver calls it.
 func (l *Loop) Deliver(from wire.NodeID, envelope wire.Envelope) {
+	l.RaiseActiveVersion(envelope.Version)
 	if envelope.IsReply {
 		l.finishCall(envelope.CallID, from, envelope.Message, nil)
 	} else if handler := l.handlers[envelope.Message.GetKind()]; handler != nil {

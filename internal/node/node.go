@@ -21,6 +21,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/sequencer"
 	"github.com/rovana-cloud/kshard/internal/shard"
 	"github.com/rovana-cloud/kshard/internal/shardclient"
+	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
 // Options configure a Node. Zero sizes select small defaults that suit a simulation.
@@ -30,6 +31,8 @@ type Options struct {
 	// KeyPrefix must be the cluster's. Settings take effect only if this node founds the cluster.
 	KeyPrefix string
 	Settings  cluster.Settings
+	// MaxVersion is the highest format version to whose activation the node agrees. Zero selects the newest.
+	MaxVersion wire.Version
 	// View, if set, is the empty view that the node keeps fresh.
 	View *cluster.View
 
@@ -88,6 +91,7 @@ func Start(loop *eventloop.Loop, options Options) (*Node, error) {
 
 	catalogOptions := catalog.Options{
 		Node: n.self, KeyPrefix: options.KeyPrefix, Settings: options.Settings, Sequencer: n.Sequencer, GetReport: n.createReport,
+		MaxVersion: options.MaxVersion,
 	}
 	for _, node := range options.Nodes {
 		if node.HasRole(cluster.RoleCoordinator) {

@@ -188,6 +188,10 @@ func (g *Group) SetProgressListener(listener func()) { g.onProgress = listener }
 // Propose appends data, which must not be empty, to the leader's log. It fails if the replica does
 // not lead or is handing leadership over, and data is then in no log.
 func (g *Group) Propose(data []byte) (index uint64, ok bool) {
+	if err := g.host.loop.CheckFormat(data); err != nil {
+		g.host.loop.Halt(fmt.Errorf("propose an entry to shard %d: %w", g.Shard, err))
+		return 0, false
+	}
 	return g.appendEntry(func() error { return g.raft.Propose(data) })
 }
 

@@ -35,6 +35,10 @@ func (w *logWriter) advanceSequence() {
 }
 
 func (w *logWriter) addValue(key string, value []byte) {
+	if err := w.host.loop.CheckFormat(value); err != nil {
+		w.host.loop.Halt(fmt.Errorf("store the record %q: %w", key, err))
+		return
+	}
 	if w.pending.Values == nil {
 		w.pending.Values = map[string][]byte{}
 	}

@@ -22,7 +22,7 @@ func acceptPeer(t *testing.T, listener net.Listener) net.Conn {
 	require.NoError(t, peer.SetDeadline(time.Now().Add(testTimeout)))
 	_, err = readHello(peer)
 	require.NoError(t, err)
-	_, err = peer.Write((&hello{clusterName: "test", from: 2, to: 1}).encode(wire.FormatVersion))
+	_, err = peer.Write((&hello{minVersion: wire.MinVersion, clusterName: "test", from: 2, to: 1}).encode())
 	require.NoError(t, err)
 	return peer
 }

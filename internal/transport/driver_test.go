@@ -108,11 +108,11 @@ func TestMismatchedPeersAreRefused(t *testing.T) {
 }
 
 func TestInvalidInputClosesTheConnection(t *testing.T) {
-	server, valid := startNode(t, 2, ""), &hello{clusterName: "test", from: 1, to: 2}
+	server, valid := startNode(t, 2, ""), &hello{minVersion: wire.MinVersion, clusterName: "test", from: 1, to: 2}
 	for name, input := range map[string][]byte{
-		"version":      valid.encode(wire.FormatVersion + 1),
-		"frame size":   append(valid.encode(wire.FormatVersion), 0xff, 0xff, 0xff, 0xff),
-		"message kind": append(valid.encode(wire.FormatVersion), 3, 0, 0, 0, 0, 0, 0),
+		"version":      (&hello{minVersion: wire.MaxVersion + 1, clusterName: "test", from: 1, to: 2}).encode(),
+		"frame size":   append(valid.encode(), 0xff, 0xff, 0xff, 0xff),
+		"message kind": append(valid.encode(), 3, 0, 0, 0, 0, 0, 0),
 	} {
 		connection, err := net.Dial("tcp", server.address)
 		require.NoError(t, err)
@@ -226,11 +226,12 @@ func FuzzReadFrames(f *testing.F) {
 }
 
 func FuzzReadHello(f *testing.F) {
-	f.Add((&hello{clusterName: "test", from: 1, to: 2}).encode(wire.FormatVersion))
+	f.Add((&hello{minVersion: wire.MinVersion, clusterName: "test", from: 1, to: 2}).encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if decoded, err := readHello(bytes.NewReader(data)); err == nil {
-			again, err := readHello(bytes.NewReader(decoded.encode(wire.FormatVersion)))
+			again, err := readHello(bytes.NewReader(decoded.encode()))
 			require.NoError(t, err)
+			again.maxVersion = decoded.maxVersion // wire.Version2 omits it.
 			require.Equal(t, decoded, again)
 		}
 	})

@@ -16,7 +16,7 @@ import (
 const (
 	handshakeTimeout = 5 * time.Second
 
-	// A hello is helloMagic, the format version (2 bytes), the body's length (2 bytes) and the body.
+	// A hello is helloMagic, its minVersion (2 bytes), the body's length (2 bytes) and the body.
 	helloMagic      = "kshard\r\n"
 	helloHeaderSize = len(helloMagic) + 4
 )
@@ -29,6 +29,9 @@ type hello struct {
 	clusterID   uint64
 	from, to    wire.NodeID
 	isBulk      bool
+	// minVersion is the version that the sender knows to be active, and the version of this encoding.
+	// maxVersion is the highest version of its program, or zero: wire.Version2 has no field for it.
+	minVersion, maxVersion wire.Version
 }
 
 func (h *hello) Code(c *wire.Codec) {
@@ -37,11 +40,14 @@ func (h *hello) Code(c *wire.Codec) {
 	wire.CodeInt(c, &h.from)
 	wire.CodeInt(c, &h.to)
 	c.CodeBool(&h.isBulk)
+	if c.HasVersion(wire.Version3) {
+		wire.CodeInt(c, &h.maxVersion)
+	}
 }
 
-func (h *hello) encode(version uint16) []byte {
-	body := wire.Append(nil, h)
-	header := binary.LittleEndian.AppendUint16([]byte(helloMagic), version)
+func (h *hello) encode() []byte {
+	body, _ := wire.AppendInVersion(nil, h.minVersion, h) // No field requires a version.
+	header := binary.LittleEndian.AppendUint16([]byte(helloMagic), uint16(h.minVersion))
 	return append(binary.LittleEndian.AppendUint16(header, uint16(len(body))), body...)
 }
 
@@ -57,9 +63,11 @@ func readHello(source io.Reader) (received hello, err error) {
 	if _, err := io.ReadFull(source, body); err != nil {
 		return received, err
 	}
-	if version := binary.LittleEndian.Uint16(header[len(helloMagic):]); version != wire.FormatVersion {
-		return received, fmt.Errorf("peer uses wire format %d and this node uses %d; run compatible kshard releases", version, wire.FormatVersion)
+	version := binary.LittleEndian.Uint16(header[len(helloMagic):])
+	if version < uint16(wire.MinVersion) || version > uint16(wire.MaxVersion) {
+		return received, fmt.Errorf("peer uses format version %d and this node supports %d to %d; run compatible kshard releases", version, wire.MinVersion, wire.MaxVersion)
 	}
+	received.minVersion = wire.Version(version)
 	err = wire.Decode(body, &received)
 	return received, err
 }
@@ -78,6 +86,8 @@ func (h *hello) checkPeer(received hello) error {
 		return fmt.Errorf("peer belongs to cluster %q, not %q; check the peer addresses in the cluster file", received.clusterName, h.clusterName)
 	case received.clusterID != h.clusterID && received.clusterID != 0 && h.clusterID != 0:
 		return fmt.Errorf("peer has cluster ID %x, not %x; one of the data directories belongs to another cluster", received.clusterID, h.clusterID)
+	case received.maxVersion != 0 && received.maxVersion < h.minVersion:
+		return fmt.Errorf("format version %d is active, but the peer supports %d at most; upgrade the peer", h.minVersion, received.maxVersion)
 	case received.from != h.to:
 		return fmt.Errorf("node %d answers at the address of node %d; check the peer addresses in the cluster file", received.from, h.to)
 	case received.to != h.from:
@@ -111,10 +121,11 @@ func (c *connection) exchangeHellos(tcp net.Conn, host string) (err error) {
 		c.id = linkID{received.from, received.isBulk}
 	}
 	local := hello{clusterName: options.ClusterName, from: options.ID, to: c.id.peer, isBulk: c.id.isBulk}
+	local.minVersion, local.maxVersion = c.driver.Loop.GetActiveVersion(), wire.MaxVersion
 	if options.GetClusterID != nil {
 		local.clusterID = options.GetClusterID()
 	}
-	if _, err = c.stream.Write(local.encode(wire.FormatVersion)); err == nil && !c.isInbound {
+	if _, err = c.stream.Write(local.encode()); err == nil && !c.isInbound {
 		received, readErr = readHello(c.stream)
 	}
 	if readErr != nil {

@@ -63,8 +63,13 @@ func (d *Driver) Send(to wire.NodeID, envelope wire.Envelope) {
 		l.frames = getLargeBuffer()
 	}
 	l.envelope = envelope
-	frames := wire.Append(append(l.frames, make([]byte, frameHeaderSize)...), &l.envelope)
+	frames, err := wire.AppendInVersion(append(l.frames, make([]byte, frameHeaderSize)...), d.Loop.GetActiveVersion(), &l.envelope)
 	l.envelope = wire.Envelope{}
+	if err != nil {
+		d.Statistics.DroppedMessageCount.Add(1)
+		d.logWarning("dropping a message that the peer may be unable to read", "peer", to, "kind", envelope.Message.GetKind(), "error", err)
+		return
+	}
 	size := len(frames) - start - frameHeaderSize
 	if size > maxFrameSize {
 		d.Statistics.DroppedMessageCount.Add(1)

@@ -3,6 +3,9 @@
 //
 // A type describes its fields once, in a Code method that both encodes and decodes. Decoded byte
 // slices alias the input; a holder that keeps one for long should copy it.
+//
+// The encoding of a released Version never changes. A Code method guards the fields of later versions
+// with Codec.HasVersion or Codec.RequireVersion, and package wiretest pins the bytes of each version.
 package wire
 
 import (
@@ -14,9 +17,6 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/keyspace"
 )
-
-// FormatVersion is the version of the node-to-node message format.
-const FormatVersion = 2
 
 var errMalformed = errors.New("truncated or malformed field")
 
@@ -32,29 +32,56 @@ type Codec struct {
 	buffer     []byte
 	isDecoding bool
 	err        error
+	version    Version
+	// requiredVersion is the lowest version that can hold the fields encoded so far. It includes the
+	// fields that HasVersion guards only if isLossless is set.
+	requiredVersion Version
+	isLossless      bool
 }
 
-// Append appends the encoding of value to buffer.
+// Append appends the encoding of value to buffer, in the lowest version that holds all its fields. The
+// result depends on value alone, so all replicas store the same bytes.
 func Append(buffer []byte, value Coder) []byte {
-	buffer, _ = runCodec(Codec{buffer: buffer}, value)
-	return buffer
+	for version := MinVersion; ; {
+		result := runCodec(Codec{buffer: appendVersionPrefix(buffer, version), version: version, isLossless: true}, value)
+		if result.requiredVersion <= version {
+			return result.buffer
+		}
+		version = result.requiredVersion
+	}
+}
+
+// AppendInVersion appends the encoding of value in version to buffer. If value requires a later version,
+// it returns an error, and an encoding without the fields of that version.
+func AppendInVersion(buffer []byte, version Version, value Coder) ([]byte, error) {
+	result := runCodec(Codec{buffer: appendVersionPrefix(buffer, version), version: version}, value)
+	if result.requiredVersion > version {
+		return result.buffer, fmt.Errorf("the value requires format version %d, but version %d is active", result.requiredVersion, version)
+	}
+	return result.buffer, nil
 }
 
 // codecs avoids an allocation per message: a Codec escapes through the Coder interface.
 var codecs = sync.Pool{New: func() any { return new(Codec) }}
 
-func runCodec(initial Codec, value Coder) (buffer []byte, err error) {
+func runCodec(initial Codec, value Coder) (final Codec) {
 	c := codecs.Get().(*Codec)
 	*c = initial
 	value.Code(c)
-	buffer, err, *c = c.buffer, c.err, Codec{}
+	final, *c = *c, Codec{}
 	codecs.Put(c)
-	return buffer, err
+	return final
 }
 
-// Decode fills value from data, which must hold exactly one encoding.
+// Decode fills value from data, which must hold exactly one encoding. It leaves the fields of later
+// versions unchanged.
 func Decode(data []byte, value Coder) error {
-	rest, err := runCodec(Codec{buffer: data, isDecoding: true}, value)
+	version, fields := splitVersionPrefix(data)
+	if version < MinVersion || version > MaxVersion {
+		return fmt.Errorf("decode %T: format version is %d, but this program reads versions %d to %d", value, version, MinVersion, MaxVersion)
+	}
+	result := runCodec(Codec{buffer: fields, isDecoding: true, version: version}, value)
+	rest, err := result.buffer, result.err
 	if err == nil && len(rest) != 0 {
 		err = fmt.Errorf("%d trailing bytes", len(rest))
 	}
@@ -142,10 +169,12 @@ func (c *Codec) CodeSpan(span *keyspace.Span) {
 }
 
 // CodeJSON codes the value that pointer refers to as JSON, for messages off the request path.
-// JSON replaces invalid UTF-8, so keys that come from clients need CodeString.
+// JSON replaces invalid UTF-8, so keys that come from clients need CodeString. See GetFieldVersion
+// for new fields.
 func (c *Codec) CodeJSON(pointer any) {
 	var data []byte
 	if !c.isDecoding {
+		c.RequireVersion(FindJSONVersion(pointer), true)
 		var err error
 		if data, err = json.Marshal(pointer); err != nil {
 			panic(fmt.Sprintf("encode %T: %v", pointer, err))

@@ -24,6 +24,7 @@ func listSampleEnvelopes() []Envelope {
 func TestEnvelopeRoundTripAndTruncation(t *testing.T) {
 	for _, expected := range listSampleEnvelopes() {
 		data := Append(nil, &expected)
+		expected.Version = GetVersion(data)
 		var decoded Envelope
 		require.NoError(t, Decode(data, &decoded))
 		require.Equal(t, expected, decoded)
@@ -42,6 +43,7 @@ func FuzzDecodeEnvelope(f *testing.F) {
 		var first, second Envelope
 		if Decode(data, &first) == nil {
 			require.NoError(t, Decode(Append(nil, &first), &second))
+			second.Version = first.Version
 			require.Equal(t, first, second)
 		}
 	})

@@ -3,8 +3,11 @@ package wire
 import "fmt"
 
 // Kind identifies a message type on the wire. The ranges are: shard 1-39, replication 40-59,
-// sequencer 60-69, catalog 70-99, controller 100-119, tests 240-255.
+// sequencer 60-69, catalog 70-99, controller 100-119.
 type Kind uint8
+
+// FirstTestKind starts the range of the kinds that only tests use.
+const FirstTestKind Kind = 240
 
 // Message is a node-to-node message. Implementations are pointers to structs.
 type Message interface {
@@ -33,12 +36,24 @@ func Register[T any, P interface {
 	constructors[kind] = func() Message { return P(new(T)) }
 }
 
+// ListMessages returns a new, zero message of each registered type.
+func ListMessages() (messages []Message) {
+	for _, newMessage := range constructors {
+		if newMessage != nil {
+			messages = append(messages, newMessage())
+		}
+	}
+	return messages
+}
+
 // Envelope is a message with its RPC correlation.
 type Envelope struct {
 	// CallID is zero for a one-way message.
 	CallID  uint64
 	IsReply bool
 	Message Message
+	// Version is the version in which a received message was encoded.
+	Version Version
 }
 
 // Code implements Coder.
@@ -55,7 +70,7 @@ func (e *Envelope) Code(c *Codec) {
 			c.SetError(fmt.Errorf("unknown message kind %d", kind))
 			return
 		}
-		e.Message = constructors[kind]()
+		e.Message, e.Version = constructors[kind](), c.version
 	}
 	e.Message.Code(c)
 }

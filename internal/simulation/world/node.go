@@ -35,6 +35,7 @@ func (w *World) StartNode(id wire.NodeID) *Node {
 	}
 	node := &Node{world: w, origin: w.now}
 	node.Loop = eventloop.New(id, node, rand.New(rand.NewPCG(w.Random.Uint64(), 0)), w.Logger.With("node", id))
+	node.Loop.RaiseActiveVersion(w.InitialVersion)
 	w.nodes[id] = node
 	return node
 }

@@ -4,6 +4,7 @@ package world
 
 import (
 	"container/heap"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"time"
@@ -31,7 +32,10 @@ type Conditions struct {
 // World is a simulated cluster. It is not safe for concurrent use.
 type World struct {
 	Conditions
-	Random *rand.Rand
+	// InitialVersion is the format version that nodes know to be active when they start. A real node starts
+	// with wire.MinVersion. The default, wire.MaxVersion, suits tests that run no catalog.
+	InitialVersion wire.Version
+	Random         *rand.Rand
 	// Logger receives the logs of nodes started later. The default discards them.
 	Logger *slog.Logger
 	// Filter, if set, drops each message for which it returns false.
@@ -54,7 +58,7 @@ func New(seed uint64) *World {
 			MinLatency: 100 * time.Microsecond, MaxLatency: 500 * time.Microsecond,
 			MaxBackgroundTime: 500 * time.Microsecond,
 		},
-		Random: rand.New(rand.NewPCG(seed, 0)), Logger: slog.New(slog.DiscardHandler),
+		InitialVersion: wire.MaxVersion, Random: rand.New(rand.NewPCG(seed, 0)), Logger: slog.New(slog.DiscardHandler),
 		nodes: map[wire.NodeID]*Node{}, lastArrivals: map[[2]wire.NodeID]time.Duration{},
 	}
 }
@@ -103,7 +107,11 @@ func (w *World) transmit(from *Node, to wire.NodeID, envelope wire.Envelope) {
 	if id != to && (w.Random.Float64() < w.LossRate || (w.Filter != nil && !w.Filter(id, to, envelope.Message))) {
 		return
 	}
-	data := wire.Append(nil, &envelope)
+	data, err := wire.AppendInVersion(nil, from.Loop.GetActiveVersion(), &envelope)
+	if err != nil {
+		from.Halt(fmt.Errorf("send %T: %w", envelope.Message, err))
+		return
+	}
 	deliver := func() {
 		recipient := w.nodes[to]
 		if recipient == nil || recipient.isDown || recipient.isDetached {

@@ -1,0 +1,69 @@
+package catalog
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+// The keys of the node-level records.
+const (
+	membershipKey = "catalog/cluster-id"
+	foundingKey   = "catalog/founding"
+)
+
+// membershipRecord ties a disk to its cluster.
+type membershipRecord struct {
+	ClusterID uint64
+	// FormatVersion is zero or a version above wire.Version2 that is active. It is durable no later than
+	// any data in that version, so a program that cannot read such data refuses the disk when it starts.
+	FormatVersion wire.Version
+}
+
+// Code implements wire.Coder.
+func (m *membershipRecord) Code(c *wire.Codec) {
+	wire.CodeInt(c, &m.ClusterID)
+	wire.CodeInt(c, new(uint64)) // reserved
+	if c.RequireVersion(max(m.FormatVersion, wire.Version3), m.FormatVersion != 0) {
+		wire.CodeInt(c, &m.FormatVersion)
+	}
+}
+
+// omitVersion2 returns the stored form of version: wire.Version2 has no field for it.
+func omitVersion2(version wire.Version) wire.Version {
+	if version == wire.Version2 {
+		return 0
+	}
+	return version
+}
+
+func (c *Client) loadMembership() error {
+	var joined membershipRecord
+	if data := c.options.Host.GetValue(membershipKey); data != nil {
+		if err := decodeVersioned(data, &joined); err != nil {
+			return fmt.Errorf("read the cluster ID: %w", err)
+		}
+	}
+	c.clusterID = joined.ClusterID
+	c.loop.RaiseActiveVersion(joined.FormatVersion)
+	if data := c.options.Host.GetValue(foundingKey); data != nil {
+		c.founding = &foundCluster{}
+		if err := decodeVersioned(data, c.founding); err != nil {
+			return fmt.Errorf("read the founding record: %w", err)
+		}
+		c.loop.RaiseActiveVersion(c.founding.FormatVersion)
+	}
+	return nil
+}
+
+func (c *Client) saveMembership() {
+	host := c.options.Host
+	if host == nil || c.clusterID == 0 {
+		return
+	}
+	data := encodeVersioned(&membershipRecord{ClusterID: c.clusterID, FormatVersion: omitVersion2(c.loop.GetActiveVersion())})
+	if !bytes.Equal(data, host.GetValue(membershipKey)) {
+		host.SetValue(membershipKey, data, func() {})
+	}
+}

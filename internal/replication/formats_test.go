@@ -1,0 +1,16 @@
+package replication
+
+import (
+	"testing"
+
+	"github.com/rovana-cloud/kshard/internal/wire/wiretest"
+)
+
+func TestFormats(t *testing.T) {
+	wiretest.CheckFormats(t, wiretest.Samples{
+		"appliedState": wiretest.NewZero[appliedState],
+		"diskRecord":   wiretest.NewZero[diskRecord],
+		"manifest":     wiretest.NewZero[manifest],
+		"markList":     wiretest.NewZero[markList],
+	})
+}
