@@ -157,7 +157,7 @@ func checkArchivedData(t *testing.T, c *testCluster) {
 	var events []wire.Event
 	current := c.requireIngest(ingest.Request{Operation: ingest.Describe}).Revision
 	c.runGatewayTask(func(node *Node, task *eventloop.Task) {
-		reply, _ := node.Shards.ReadChanges(task, wire.ChangesRequest{After: importedRevision, Closed: current})
+		reply, _ := node.Shards.ReadChanges(task, wire.ChangesRequest{After: importedRevision, Closed: current, CompactRevision: importedRevision})
 		events = reply.Events
 	})
 	require.Len(t, events, len(archivedWrites))
