@@ -11,17 +11,21 @@ import (
 
 // Write durably replaces path with a file that holds data and is private to its owner.
 func Write(path string, data []byte) error {
-	return WriteStream(path, func(output io.Writer) error {
+	return WriteStream(path, func() error { return nil }, func(output io.Writer) error {
 		_, err := output.Write(data)
 		return err
 	})
 }
 
-// WriteStream is Write for content that produce writes. If produce fails, path is unchanged.
-func WriteStream(path string, produce func(io.Writer) error) error {
+// WriteStream is Write for content that produce writes. It calls checkTarget before produce, and again
+// directly before it replaces path. If either function fails, path is unchanged.
+func WriteStream(path string, checkTarget func() error, produce func(io.Writer) error) error {
 	// The rename would replace a device or a pipe, and fail late on a directory.
 	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
 		return fmt.Errorf("%q exists and is not a regular file", path)
+	}
+	if err := checkTarget(); err != nil {
+		return err
 	}
 	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+"-*")
 	if err != nil {
@@ -31,6 +35,9 @@ func WriteStream(path string, produce func(io.Writer) error) error {
 		err = file.Sync()
 	}
 	if err = errors.Join(err, file.Close()); err == nil {
+		err = checkTarget()
+	}
+	if err == nil {
 		err = os.Rename(file.Name(), path)
 	}
 	if err != nil {

@@ -25,7 +25,8 @@ type Operation uint8
 const (
 	// Describe returns State, and a Revision that the sequencer has reached.
 	Describe Operation = iota + 1
-	// ReadPage returns the first KeyValues of Span at Revision, and NextKey.
+	// ReadPage returns the first KeyValues of Span at Revision, and NextKey. Unless ID is zero, it
+	// must be the cluster's, so that no backup combines the pages of two clusters.
 	ReadPage
 	// CheckEmpty fails if the cluster holds a key.
 	CheckEmpty

@@ -96,7 +96,11 @@ func (s Server) allocateRevision(task *eventloop.Task, count int) wire.Revision 
 
 // readPage reads from one shard through the gateway's scan admission.
 func (s Server) readPage(task *eventloop.Task, request *Request) (Reply, error) {
-	parts := s.View.GetState().Routing.Partition(request.Span)
+	state := s.View.GetState()
+	if request.ID != 0 && request.ID != state.ClusterID {
+		return Reply{}, fmt.Errorf("the backup started on cluster %x, but this gateway belongs to cluster %x; --endpoints must name one cluster", request.ID, state.ClusterID)
+	}
+	parts := state.Routing.Partition(request.Span)
 	if len(parts) == 0 || request.Revision <= 0 {
 		return Reply{}, fmt.Errorf("span %v is empty or revision %d is not positive", request.Span, request.Revision)
 	}
