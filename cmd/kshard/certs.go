@@ -21,13 +21,14 @@ func newCertsCommand() *cobra.Command {
 	var isRenewing bool
 	command := &cobra.Command{
 		Use:   "certs --cluster-file FILE --output-dir DIR",
-		Short: "Create a CA and the node, client and admin certificates of a cluster",
+		Short: "Create a CA and the node, client, admin and metrics certificates of a cluster",
 		Long: `Create a CA and the certificates of a cluster in DIR:
 
   ca.crt, ca.key            the CA; ca.key belongs on no node
   node-ID.crt, node-ID.key  one node, for peers, clients and metrics
   client.crt, client.key    the etcd API only, for API servers and etcdctl
   admin.crt, admin.key      the etcd API and admin commands
+  metrics.crt, metrics.key  metrics and health checks only, for Prometheus
 
 Existing certificates are kept unless they have expired or no longer match the cluster
 file, so run the command again after adding a node.`,
@@ -65,7 +66,7 @@ file, so run the command again after adding a node.`,
 }
 
 func listSubjects(file *config.File, extraClientHosts []string) []pki.Subject {
-	subjects := []pki.Subject{{Name: "client", Unit: pki.ClientUnit}, {Name: "admin", Unit: pki.AdminUnit}}
+	subjects := []pki.Subject{{Name: "client", Unit: pki.ClientUnit}, {Name: "admin", Unit: pki.AdminUnit}, {Name: "metrics", Unit: pki.MetricsUnit}}
 	for _, node := range file.Nodes {
 		subject := pki.Subject{Name: fmt.Sprint("node-", node.ID), Unit: pki.NodeUnit, Hosts: []string{"localhost", "127.0.0.1", "::1"}}
 		for _, address := range node.ListAddresses() {

@@ -24,6 +24,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/gateway"
 	"github.com/rovana-cloud/kshard/internal/keyspace"
 	"github.com/rovana-cloud/kshard/internal/payload"
+	"github.com/rovana-cloud/kshard/internal/pki"
 	"github.com/rovana-cloud/kshard/internal/transport"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
@@ -74,7 +75,7 @@ func startServer(name string, listener net.Listener) {
 	var tlsConfig *tls.Config
 	transportCredentials := insecure.NewCredentials()
 	if *tlsDirectory != "" {
-		tlsConfig = loadCredentials().NewServerConfig("")
+		tlsConfig = loadCredentials().NewServerConfig(pki.AuthorizeClient)
 		transportCredentials = credentials.NewTLS(tlsConfig)
 	}
 	switch name {

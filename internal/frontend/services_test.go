@@ -179,7 +179,7 @@ func TestAdminCallRequiresAdminCertificateUnderTLS(t *testing.T) {
 		require.NoError(t, err)
 		return credentials
 	}
-	serverConfig := issueCredentials(pki.NodeUnit).NewServerConfig("")
+	serverConfig := issueCredentials(pki.NodeUnit).NewServerConfig(pki.AuthorizeClient)
 	adminConfig, clientConfig := issueCredentials(pki.AdminUnit).NewPeerDialConfig("127.0.0.1"), issueCredentials(pki.ClientUnit).NewPeerDialConfig("127.0.0.1")
 	f := startFixture(t, Options{
 		TLSConfig: serverConfig, IsAdmin: func(certificate *x509.Certificate) bool { return pki.CheckUnit(certificate, pki.AdminUnit) == nil },

@@ -1,7 +1,8 @@
 // Package pki issues a cluster's certificates and builds its mutual TLS configurations.
 //
 // A certificate's organizational unit decides what its holder may do: NodeUnit allows node-to-node
-// connections and AdminUnit allows admin calls. Any trusted certificate may use the etcd API.
+// connections, AdminUnit allows admin calls, and MetricsUnit allows nothing but metrics and health
+// checks. Any other trusted certificate may use the etcd API.
 package pki
 
 import (
@@ -19,9 +20,10 @@ import (
 
 // The organizational units of certificates.
 const (
-	NodeUnit   = "kshard-node"
-	AdminUnit  = "kshard-admin"
-	ClientUnit = "kshard-client"
+	NodeUnit    = "kshard-node"
+	AdminUnit   = "kshard-admin"
+	ClientUnit  = "kshard-client"
+	MetricsUnit = "kshard-metrics"
 )
 
 // reloadInterval is the least time between two reads of the files.
@@ -99,48 +101,33 @@ func (c *Credentials) GetCertificate() *x509.Certificate {
 	return certificate.Leaf
 }
 
-func (c *Credentials) createConfig(requiredUnit string) *tls.Config {
+func (c *Credentials) createConfig(authorize Authorizer) *tls.Config {
 	certificate, authorities := c.getCurrent()
-	config := &tls.Config{
+	return &tls.Config{
 		MinVersion: tls.VersionTLS12, Certificates: []tls.Certificate{certificate},
 		RootCAs: authorities, ClientCAs: authorities, ClientAuth: tls.RequireAndVerifyClientCert,
 		// Every connection is verified against the current files.
 		SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			if len(state.VerifiedChains) == 0 {
+				return errors.New("the connection has no verified certificate")
+			}
+			return authorize(state.VerifiedChains[0][0])
+		},
 	}
-	if requiredUnit != "" {
-		config.VerifyConnection = func(state tls.ConnectionState) error { return CheckPeer(&state, requiredUnit) }
-	}
-	return config
 }
 
-// NewServerConfig returns a configuration that requires a trusted client certificate, which must
-// have requiredUnit unless that is empty.
-func (c *Credentials) NewServerConfig(requiredUnit string) *tls.Config {
+// NewServerConfig returns a configuration that requires a trusted client certificate that authorize accepts.
+func (c *Credentials) NewServerConfig(authorize Authorizer) *tls.Config {
 	return &tls.Config{
 		MinVersion:         tls.VersionTLS12,
-		GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return c.createConfig(requiredUnit), nil },
+		GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return c.createConfig(authorize), nil },
 	}
 }
 
 // NewPeerDialConfig returns the configuration for one connection to the node at host.
 func (c *Credentials) NewPeerDialConfig(host string) *tls.Config {
-	config := c.createConfig(NodeUnit)
+	config := c.createConfig(AuthorizePeer)
 	config.ServerName = host
 	return config
-}
-
-// CheckPeer returns an error unless the other end presented a verified certificate with unit.
-func CheckPeer(state *tls.ConnectionState, unit string) error {
-	if len(state.VerifiedChains) == 0 {
-		return errors.New("the connection has no verified certificate")
-	}
-	return CheckUnit(state.VerifiedChains[0][0], unit)
-}
-
-// CheckUnit returns an error unless certificate has the organizational unit.
-func CheckUnit(certificate *x509.Certificate, unit string) error {
-	if !slices.Contains(certificate.Subject.OrganizationalUnit, unit) {
-		return fmt.Errorf("certificate %q lacks the organizational unit %s", certificate.Subject, unit)
-	}
-	return nil
 }

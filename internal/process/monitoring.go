@@ -44,7 +44,7 @@ func (p *process) serveMonitoring(listener net.Listener, loaded credentials) {
 		mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
 	}
 	if loaded.client != nil {
-		listener = tls.NewListener(listener, loaded.client.NewServerConfig(""))
+		listener = tls.NewListener(listener, loaded.client.NewServerConfig(pki.AuthorizeMetrics))
 	}
 	server := &http.Server{Handler: mux, ReadHeaderTimeout: headerTimeout, ErrorLog: slog.NewLogLogger(p.logger.Handler(), slog.LevelDebug)}
 	if err := server.Serve(listener); !errors.Is(err, net.ErrClosed) {

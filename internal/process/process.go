@@ -134,7 +134,7 @@ func (p *process) startComponents(sockets *listeners, loaded credentials, budget
 		ResolveAddress: newAddressResolver(p.options.File, view).resolveAddress,
 	}
 	if loaded.peer != nil {
-		transportOptions.ServerTLS, transportOptions.GetClientTLS = loaded.peer.NewServerConfig(pki.NodeUnit), loaded.peer.NewPeerDialConfig
+		transportOptions.ServerTLS, transportOptions.GetClientTLS = loaded.peer.NewServerConfig(pki.AuthorizePeer), loaded.peer.NewPeerDialConfig
 	}
 	p.driver = transport.New(transportOptions)
 	if p.node, err = node.Start(p.driver.Loop, p.createNodeOptions(view, budget)); err != nil {
@@ -149,7 +149,7 @@ func (p *process) startComponents(sockets *listeners, loaded credentials, budget
 		p.calls = monitoring.NewCallRecorder()
 		options.ObserveCall = p.calls.ObserveCall
 		if loaded.client != nil {
-			options.TLSConfig = loaded.client.NewServerConfig("")
+			options.TLSConfig = loaded.client.NewServerConfig(pki.AuthorizeClient)
 		}
 		if p.frontend, err = frontend.Start(sockets.client, frontend.Dependencies{
 			Loop: p.driver.Loop, Post: p.driver.Post, View: view, Gateway: p.node.Gateway, CallAdmin: p.node.CallAdmin,

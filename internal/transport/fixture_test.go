@@ -118,7 +118,7 @@ func createTLSModifier(t testing.TB, directory, unit string) func(*Options) {
 	credentials, err := pki.LoadCredentials(pki.GetFiles(directory, unit), slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	return func(options *Options) {
-		options.ServerTLS, options.GetClientTLS = credentials.NewServerConfig(pki.NodeUnit), credentials.NewPeerDialConfig
+		options.ServerTLS, options.GetClientTLS = credentials.NewServerConfig(pki.AuthorizePeer), credentials.NewPeerDialConfig
 	}
 }
 

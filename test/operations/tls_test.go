@@ -49,6 +49,13 @@ func (d *deployment) connectWithTLS(t *testing.T, id int, identity string) *clie
 	return createClient(t, clientv3.Config{Endpoints: []string{d.getClientAddress(id)}, TLS: d.loadTLSConfig(t, identity)})
 }
 
+func (d *deployment) fetchMetricsWithTLS(t *testing.T, id int, identity string) string {
+	transport := &http.Transport{TLSClientConfig: d.loadTLSConfig(t, identity), DisableKeepAlives: true}
+	metrics, err := fetchURL(&http.Client{Transport: transport}, "https://"+d.getMetricsAddress(id)+"/metrics")
+	require.NoError(t, err)
+	return metrics
+}
+
 // requireRefusal reads after the handshake, because TLS 1.3 reports a refused client only then.
 func requireRefusal(t *testing.T, address string, config *tls.Config) {
 	t.Helper()
@@ -107,10 +114,13 @@ func TestMutualTLS(t *testing.T) {
 			requireRefusal(t, address, anonymous)
 			requireRefusal(t, address, foreign)
 		}
-		transport := &http.Transport{TLSClientConfig: d.loadTLSConfig(t, "client"), DisableKeepAlives: true}
-		metrics, err := fetchURL(&http.Client{Transport: transport}, "https://"+d.getMetricsAddress(3)+"/metrics")
-		require.NoError(t, err)
-		require.Contains(t, metrics, "kshard_peer_sent_messages_total")
+		require.Contains(t, d.fetchMetricsWithTLS(t, 3, "client"), "kshard_peer_sent_messages_total")
+	})
+	t.Run("the metrics certificate reads only metrics", func(t *testing.T) {
+		config := d.loadTLSConfig(t, "metrics")
+		requireRefusal(t, d.getClientAddress(3), config)
+		requireRefusal(t, d.getPeerAddress(3), config)
+		require.Contains(t, d.fetchMetricsWithTLS(t, 3, "metrics"), "kshard_peer_sent_messages_total")
 	})
 	t.Run("an added node gets a certificate and joins", func(t *testing.T) {
 		d.roles = append(d.roles, harness.RoleGateway)

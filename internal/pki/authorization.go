@@ -1,0 +1,33 @@
+package pki
+
+import (
+	"crypto/x509"
+	"fmt"
+	"slices"
+)
+
+// Authorizer returns an error unless the holder of a trusted certificate may use a service.
+type Authorizer func(*x509.Certificate) error
+
+// AuthorizePeer accepts the certificates of nodes.
+func AuthorizePeer(certificate *x509.Certificate) error { return CheckUnit(certificate, NodeUnit) }
+
+// AuthorizeClient accepts the certificates that may use the etcd API. It requires no unit, because an
+// API server's certificate often comes from a CA that sets none.
+func AuthorizeClient(certificate *x509.Certificate) error {
+	if CheckUnit(certificate, MetricsUnit) == nil {
+		return fmt.Errorf("certificate %q has the organizational unit %s, which allows only metrics", certificate.Subject, MetricsUnit)
+	}
+	return nil
+}
+
+// AuthorizeMetrics accepts every trusted certificate.
+func AuthorizeMetrics(*x509.Certificate) error { return nil }
+
+// CheckUnit returns an error unless certificate has the organizational unit.
+func CheckUnit(certificate *x509.Certificate, unit string) error {
+	if !slices.Contains(certificate.Subject.OrganizationalUnit, unit) {
+		return fmt.Errorf("certificate %q lacks the organizational unit %s", certificate.Subject, unit)
+	}
+	return nil
+}
