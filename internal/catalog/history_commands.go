@@ -83,6 +83,9 @@ type BeginIngest struct {
 	ID uint64
 	// Replaces must be the current State.IngestID. If that ingest is unfinished, this one takes over.
 	Replaces uint64
+	// IsTakeover requires that Replaces is unfinished. A caller that does not set it must have found
+	// the cluster empty after the finish of Replaces.
+	IsTakeover bool `json:",omitempty" since:"3"`
 	// HistoryFloor raises State.HistoryFloor and State.CompactRevision.
 	HistoryFloor wire.Revision
 }
@@ -93,8 +96,8 @@ func (c BeginIngest) apply(t *transaction) error {
 		return newError(ErrInvalid, "the ingest ID %x is not above %x", c.ID, c.Replaces)
 	case t.IngestID != c.ID && t.IngestID != c.Replaces:
 		return newError(ErrConflict, "another restore or import (ID %x) has started", t.IngestID)
-	case !t.IsIngesting && t.IngestID == c.ID:
-		return newError(ErrConflict, "restore or import %x has already finished", c.ID)
+	case !t.IsIngesting && (t.IngestID == c.ID || c.IsTakeover):
+		return newError(ErrConflict, "restore or import %x has already finished, and its data is kept", t.IngestID)
 	case len(t.Moves) > 0:
 		return newError(ErrConflict, "move %d is unfinished; wait for it or cancel it", t.Moves[0].ID)
 	}
@@ -117,13 +120,15 @@ func (c ReserveRevisions) apply(t *transaction) error {
 }
 
 // FinishIngest clears State.IsIngesting, and raises State.HistoryFloor and State.CompactRevision
-// to the given values. With zeros it abandons the ingest.
+// to the given values.
 type FinishIngest struct {
 	ID uint64
 	// Revision raises State.IngestRevision.
 	Revision        wire.Revision
 	HistoryFloor    wire.Revision
 	CompactRevision wire.Revision
+	// ImportedRevision replaces State.ImportedRevision.
+	ImportedRevision wire.Revision `json:",omitempty" since:"3"`
 }
 
 func (c FinishIngest) apply(t *transaction) error {
@@ -135,7 +140,7 @@ func (c FinishIngest) apply(t *transaction) error {
 	case max(c.HistoryFloor, c.CompactRevision) > t.Sequencer.Ceiling:
 		return newError(ErrInvalid, "revision %d has not been reserved", max(c.HistoryFloor, c.CompactRevision))
 	}
-	t.IsIngesting, t.IngestRevision = false, max(t.IngestRevision, c.Revision)
+	t.IsIngesting, t.IngestRevision, t.ImportedRevision = false, max(t.IngestRevision, c.Revision), c.ImportedRevision
 	t.HistoryFloor, t.CompactRevision = max(t.HistoryFloor, c.HistoryFloor), max(t.CompactRevision, c.CompactRevision)
 	// Earlier samples would date ingested revisions to before the ingest.
 	t.timeline.Samples = nil

@@ -102,6 +102,8 @@ type State struct {
 	// IngestRevision was allocated when the last restore or import finished. Feeds lack the changes
 	// through it, and a replica that has not closed it may lack ingested versions at any revision.
 	IngestRevision wire.Revision `json:"ingest_revision,omitempty"`
+	// ImportedRevision is the source's last revision if the last ingest kept the source's history, or zero.
+	ImportedRevision wire.Revision `json:"imported_revision,omitempty" since:"3"`
 	// RequestedCompactRevision is the highest revision of a client's Compact call. CompactRevision
 	// follows it with the delay Settings.MinRetention.
 	RequestedCompactRevision wire.Revision `json:"requested_compact_revision"`
@@ -121,6 +123,12 @@ type State struct {
 
 // GetFormatVersion returns the active format version: every node reads it and all earlier ones.
 func (s *State) GetFormatVersion() wire.Version { return cmp.Or(s.FormatVersion, wire.Version2) }
+
+// IsReplacedRevision reports whether a client that holds revision has it from before the last restore
+// or import. The empty cluster may have issued revisions above those that an import then kept.
+func (s *State) IsReplacedRevision(revision wire.Revision) bool {
+	return revision < s.HistoryFloor || (s.ImportedRevision > 0 && s.ImportedRevision < revision && revision < s.IngestRevision)
+}
 
 // GetLayout returns the key layout of the cluster.
 func (s *State) GetLayout() keyspace.Layout { return keyspace.Layout{Prefix: s.KeyPrefix} }

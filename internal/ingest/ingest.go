@@ -34,6 +34,19 @@ func (s Server) visitRoutes(task *eventloop.Task, visit func(*eventloop.Task, ke
 	return cmp.Or(errs...)
 }
 
+// checkUnused fails at once during an ingest, for whose end the scans of checkEmpty would wait.
+func (s Server) checkUnused(task *eventloop.Task) error {
+	state, err := s.fetchState(task)
+	if err != nil {
+		return err
+	}
+	if state.IsIngesting {
+		return ErrReplaced
+	}
+	return s.checkEmpty(task)
+}
+
+// checkEmpty spares a cluster with keys the outage of a refused ingest. The shards check again.
 func (s Server) checkEmpty(task *eventloop.Task) error {
 	revision := s.allocateRevision(task, 0)
 	return s.visitRoutes(task, func(task *eventloop.Task, span keyspace.Span) error {
@@ -105,7 +118,7 @@ func (s Server) beginIngest(task *eventloop.Task, request *Request) error {
 	if err != nil {
 		return err
 	}
-	command := catalog.BeginIngest{ID: request.ID, Replaces: request.PreviousID}
+	command := catalog.BeginIngest{ID: request.ID, Replaces: request.PreviousID, IsTakeover: state.IsIngesting && state.IngestID != request.ID}
 	if !state.IsIngesting {
 		if err := s.checkEmpty(task); err != nil {
 			return err
@@ -126,9 +139,9 @@ func (s Server) beginIngest(task *eventloop.Task, request *Request) error {
 		batches[shard.ID] = nil
 	}
 	if err = s.sendBatches(task, request.ID, batches); errors.Is(err, ErrNotEmpty) {
-		// A client wrote between the check and the catalog command. Its shard has kept the key.
-		_, finishErr := s.Catalog.Execute(task, catalog.FinishIngest{ID: request.ID})
-		return cmp.Or(finishErr, err)
+		// A client wrote between the check and the catalog command. Its shard has kept the change and
+		// refuses every copy of this call, so nothing is stored under the ID.
+		return cmp.Or(s.finishIngest(task, &Request{ID: request.ID}), err)
 	}
 	return err
 }
@@ -213,11 +226,19 @@ func (s Server) finishIngest(task *eventloop.Task, request *Request) error {
 	if err != nil {
 		return err
 	}
-	floor := request.HistoryFloor
-	if floor < 0 {
-		floor = revision
+	state, command := s.View.GetState(), catalog.FinishIngest{ID: request.ID, Revision: revision}
+	switch {
+	case request.HistoryFloor > state.CompactRevision:
+		command.HistoryFloor = request.HistoryFloor
+		if state.GetFormatVersion() >= wire.Version3 {
+			command.ImportedRevision = request.Revision
+		}
+	case request.HistoryFloor != 0:
+		// Shards recognize a stale gateway by its compaction revision, so new data must raise that.
+		command.HistoryFloor = revision
 	}
-	_, err = s.Catalog.Execute(task, catalog.FinishIngest{ID: request.ID, Revision: revision, HistoryFloor: floor, CompactRevision: floor})
+	command.CompactRevision = command.HistoryFloor
+	_, err = s.Catalog.Execute(task, command)
 	if errors.Is(err, catalog.ErrConflict) {
 		return ErrReplaced
 	}

@@ -43,7 +43,7 @@ const (
 	// ReadStored is ReadPage during the ingest ID.
 	ReadStored
 	// Finish ends the ingest ID. All later writes get revisions above Revision. Watches can replay
-	// the changes above HistoryFloor; a negative value keeps no history.
+	// the changes above HistoryFloor; a negative value keeps no history. Zero states that nothing was stored.
 	Finish
 )
 

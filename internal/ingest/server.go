@@ -60,7 +60,7 @@ func (s Server) Execute(task *eventloop.Task, request *Request) (reply Reply, er
 	case ReadPage:
 		return s.readPage(task, request)
 	case CheckEmpty:
-		err = s.checkEmpty(task)
+		err = s.checkUnused(task)
 	case MoveSpan:
 		err = s.moveSpan(task, request.Span, request.Shard)
 	case Begin:

@@ -121,12 +121,20 @@ func (*importCommand) getKind() uint8 { return kindImport }
 type ingestCommand struct {
 	ID       uint64
 	Versions []wire.StoredVersion
+	// IsChecked is false only in the entries of format version 2, which apply with fewer preconditions.
+	IsChecked bool
+	// HistoryFloor is the catalog's. A reset may delete no client's change above it.
+	HistoryFloor wire.Revision
 }
 
 // Code implements wire.Coder.
 func (m *ingestCommand) Code(c *wire.Codec) {
 	wire.CodeInt(c, &m.ID)
 	wire.CodeList(c, &m.Versions, (*wire.StoredVersion).Code)
+	if c.RequireVersion(wire.Version3, m.IsChecked) {
+		c.CodeBool(&m.IsChecked)
+		wire.CodeInt(c, &m.HistoryFloor)
+	}
 }
 
 func (*ingestCommand) getKind() uint8 { return kindIngest }

@@ -11,6 +11,7 @@ import (
 func (l *leader) handleIngest(caller eventloop.Caller, request *wire.IngestRequest) {
 	state := l.service.view.GetState()
 	done := func(result *applyResult) { l.refuse(caller, getResultStatus(result)) }
+	body := &ingestCommand{ID: request.ID, Versions: request.Versions, IsChecked: l.loop.IsVersionActive(wire.Version3), HistoryFloor: state.HistoryFloor}
 	switch {
 	case request.ID < state.IngestID:
 		l.refuse(caller, wire.StatusNotOwner)
@@ -19,8 +20,10 @@ func (l *leader) handleIngest(caller eventloop.Caller, request *wire.IngestReque
 	case !l.hasClaimedTerm:
 		// An ingest allocates nothing, so an earlier leader could answer reads without its versions.
 		l.refuse(caller, wire.StatusBusy)
-	case !state.IsIngesting || request.ID != state.IngestID || l.unappliedBytes > maxUnappliedBytes ||
-		!l.propose(&ingestCommand{ID: request.ID, Versions: request.Versions}, done):
+	case !state.IsIngesting || request.ID != state.IngestID || state.LastMoveID < l.state.LastMove:
+		// No move starts during an ingest, so one that the view lacks shows that the ingest has finished.
+		l.refuse(caller, wire.StatusBusy)
+	case l.unappliedBytes > maxUnappliedBytes || !l.propose(body, done):
 		l.refuse(caller, wire.StatusBusy)
 	}
 }
@@ -39,6 +42,11 @@ func (l *leader) sealIngest() {
 	}
 }
 
+// hasOnlyIngestedData reports whether the shard has taken no revision since its last reset.
+func (s *state) hasOnlyIngestedData() bool {
+	return s.IngestID != 0 && s.LastRevision == s.ResetRevision
+}
+
 func (m *ingestCommand) apply(a *applier, writer *mvcc.Writer, result *applyResult) error {
 	switch {
 	case a.state.Move.ID != 0:
@@ -46,10 +54,14 @@ func (m *ingestCommand) apply(a *applier, writer *mvcc.Writer, result *applyResu
 		result.status = wire.StatusBusy
 		return nil
 	case m.ID > a.state.IngestID && len(m.Versions) == 0:
-		return a.resetForIngest(m.ID, writer, result)
-	case m.ID != a.state.IngestID || a.state.LastRevision != a.state.ResetRevision:
-		// After the seal, a duplicate could recreate a key whose deletion has been discarded.
+		return m.resetShard(a, writer, result)
+	case m.ID != a.state.IngestID:
 		result.status = wire.StatusNotOwner
+		return nil
+	case m.IsChecked && !a.state.hasOnlyIngestedData():
+		// The reset was refused, or the ingest is sealed. A duplicate could recreate a key whose
+		// deletion has been discarded.
+		result.status = wire.StatusNotEmpty
 		return nil
 	}
 	for index := range m.Versions {
@@ -63,18 +75,44 @@ func (m *ingestCommand) apply(a *applier, writer *mvcc.Writer, result *applyResu
 	return writer.Import(&mvcc.Chunk{Versions: m.Versions})
 }
 
-// resetForIngest deletes all versions, unless a live key may have come from a client.
-func (a *applier) resetForIngest(id uint64, writer *mvcc.Writer, result *applyResult) error {
+// resetShard deletes all versions, unless clients may need any of them. A refusal also records the ID,
+// so that every copy of the request gets the same answer.
+func (m *ingestCommand) resetShard(a *applier, writer *mvcc.Writer, result *applyResult) error {
 	s := &a.state
-	if s.IngestID == 0 || s.LastRevision != s.ResetRevision {
-		reply, err := a.store.Scan(&wire.ScanRequest{Revision: cluster.MaxRevision, WithCount: true})
-		if err != nil || reply.Count > 0 {
-			result.status = wire.StatusNotEmpty
-			return err
+	hasClientData, err := m.findClientData(a)
+	if err != nil || hasClientData {
+		result.status = wire.StatusNotEmpty
+		if m.IsChecked {
+			s.IngestID, result.hasNewOwnership = m.ID, true
 		}
+		return err
 	}
-	s.IngestID, s.ResetRevision, s.IngestedRevision, s.DiscardedRevision = id, s.LastRevision, 0, 0
+	s.IngestID, s.ResetRevision, s.IngestedRevision, s.DiscardedRevision = m.ID, s.LastRevision, 0, 0
 	s.ReleaseCount++
 	result.hasNewOwnership = true
 	return writer.Clear(keyspace.Span{})
+}
+
+// findClientData reports whether clients can have seen a live key, or a change above HistoryFloor.
+func (m *ingestCommand) findClientData(a *applier) (isFound bool, err error) {
+	if a.state.hasOnlyIngestedData() {
+		return false, nil
+	}
+	live, err := a.store.Scan(&wire.ScanRequest{Revision: cluster.MaxRevision, WithCount: true})
+	if err != nil || live.Count > 0 {
+		return true, err
+	}
+	if !m.IsChecked {
+		return false, nil
+	}
+	for after := m.HistoryFloor; ; {
+		changes, err := a.store.ReadChanges(&wire.ChangesRequest{After: after, MaxBytes: 1}, a.state.LastRevision)
+		if err != nil || len(changes.Events) > 0 {
+			return true, err
+		}
+		if !changes.HasMore {
+			return false, nil
+		}
+		after = changes.Through
+	}
 }

@@ -158,7 +158,10 @@ func (c *Cluster) Abort(ctx context.Context) error {
 	if err == nil {
 		_, err = c.callGateway(ctx, ingest.Request{Operation: ingest.Finish, ID: id})
 	}
-	return err
+	if err != nil {
+		return fmt.Errorf("abort restore or import %x: %w\n`kshard status` shows whether one is still unfinished", c.state.IngestID, err)
+	}
+	return nil
 }
 
 // explainInterruption adds the remedy to an error that followed beginIngest.
@@ -166,5 +169,5 @@ func explainInterruption(err error) error {
 	if err == nil {
 		return nil
 	}
-	return fmt.Errorf("%w\nThe cluster refuses clients until a restore or an import finishes. Repeat the command, or pass --abort to empty the cluster", err)
+	return fmt.Errorf("%w\nUnless a restore or an import has finished meanwhile, the cluster refuses clients. Repeat the command, or pass --abort to delete the partial data", err)
 }

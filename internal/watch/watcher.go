@@ -161,8 +161,8 @@ func (w *watcher) filterEvents(events []*etcdwire.Event) []*etcdwire.Event {
 // checkHistoryFloor expires a watch that started before a restore or an import. Its position is
 // irrelevant: feeds do not carry ingested data.
 func (w *watcher) checkHistoryFloor() {
-	if state := w.topic.hub.state; w.StartRevision <= state.HistoryFloor {
-		w.expire(max(state.HistoryFloor+1, state.CompactRevision))
+	if state := w.topic.hub.state; state.IsReplacedRevision(w.StartRevision - 1) {
+		w.expire(max(state.HistoryFloor+1, state.CompactRevision, w.StartRevision+1))
 	}
 }
 
