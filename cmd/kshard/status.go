@@ -12,6 +12,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/admin"
 	"github.com/rovana-cloud/kshard/internal/keyspace"
+	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
 // maxListedRows limits the long tables of the text output.
@@ -68,6 +69,7 @@ func printStatus(output io.Writer, status admin.Status, rowLimit int) {
 	fmt.Fprintf(output, "cluster %s: %d nodes, %d shards, balancer %s, compacted to revision %d\n", status.ClusterID,
 		len(status.Nodes), len(status.Shards), selectText(status.IsBalancerEnabled, "on", "off"), status.CompactRevision)
 	fmt.Fprintf(output, "catalog: leader %d, replicas %s\n", status.Catalog.Leader, joinValues(status.Catalog.Replicas))
+	printVersions(output, status)
 
 	printTable(output, "NODE\tROLES\tZONE\tPEER ADDRESS\tSTATE", status.Nodes, len(status.Nodes), func(node admin.Node) string {
 		return fmt.Sprintf("%d\t%s\t%s\t%s\t%s%s", node.ID, joinValues(node.Roles), cmp.Or(node.Zone, "-"), node.PeerAddress,
@@ -98,6 +100,24 @@ func printStatus(output io.Writer, status admin.Status, rowLimit int) {
 		if len(problem.AffectedTypes) > 0 {
 			fmt.Fprintln(output, "  affects:", quoteName(strings.Join(problem.AffectedTypes, ", ")))
 		}
+	}
+}
+
+func printVersions(output io.Writer, status admin.Status) {
+	var remaining []wire.NodeID
+	for _, node := range status.Nodes {
+		if node.MaxFormatVersion <= status.FormatVersion {
+			remaining = append(remaining, node.ID)
+		}
+	}
+	fmt.Fprintf(output, "format version: %d", cmp.Or(status.FormatVersion, wire.Version2))
+	switch len(remaining) {
+	case len(status.Nodes):
+		fmt.Fprintln(output)
+	case 0:
+		fmt.Fprintln(output, "; all nodes accept the next one, see `kshard finish-upgrade --help`")
+	default:
+		fmt.Fprintln(output, "; the next one waits for nodes", joinValues(remaining))
 	}
 }
 

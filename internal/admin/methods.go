@@ -23,6 +23,8 @@ const (
 	MethodListRules   = "rule.list"    // none, []Rule
 	MethodSetBalancer = "balancer.set" // BalancerRequest, none
 	MethodSettings    = "settings"     // SettingsRequest, Settings
+
+	MethodFinishUpgrade = "upgrade.finish" // none, the active wire.Version
 )
 
 // StatusRequest selects the detail of a Status.

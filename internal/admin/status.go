@@ -8,6 +8,8 @@ import (
 // Status is the output of `kshard status --output json`. Scripts depend on its field names.
 type Status struct {
 	ClusterID string `json:"cluster_id"`
+	// FormatVersion is the active version of the formats of messages and stored data.
+	FormatVersion wire.Version `json:"format_version"`
 	// IsReady reports that the cluster has formed and that every shard has a leader.
 	IsReady           bool          `json:"is_ready"`
 	IsBalancerEnabled bool          `json:"is_balancer_enabled"`
@@ -36,6 +38,8 @@ type Node struct {
 	ClientAddress string   `json:"client_address"`
 	IsLive        bool     `json:"is_live"`
 	IsDraining    bool     `json:"is_draining"`
+	// MaxFormatVersion is the highest version that the node is known to accept.
+	MaxFormatVersion wire.Version `json:"max_format_version"`
 }
 
 // Load is the size and traffic of a set of keys. A type's size and traffic are estimates.

@@ -62,6 +62,8 @@ var adminHandlers = map[string]adminHandler{
 	admin.MethodRemoveShard: newAdminHandler((*controller).removeShard),
 	admin.MethodDrainNode:   newAdminHandler((*controller).drainNode),
 	admin.MethodRemoveNode:  newAdminHandler((*controller).removeNode),
+
+	admin.MethodFinishUpgrade: newAdminHandler((*controller).finishUpgrade),
 }
 
 func (c *controller) serveAdmin(task *eventloop.Task, method string, body []byte) ([]byte, error) {

@@ -27,6 +27,7 @@ type Catalog interface {
 	SetAdminHandler(handler catalog.AdminHandler)
 	Execute(task *eventloop.Task, command catalog.Command) (catalog.Result, error)
 	GetContact(node wire.NodeID) catalog.Contact
+	ProbeVersions(task *eventloop.Task, nodes []wire.NodeID) []catalog.NodeVersion
 }
 
 // ShardClient is the part of *shardclient.Client that the controller uses.
@@ -51,6 +52,8 @@ type Options struct {
 	// FormationTimeout is how long a new cluster waits for absent storage nodes after the latest
 	// registration.
 	FormationTimeout time.Duration
+	// ActivationDelay is how long all nodes must have accepted a new format version before it becomes active.
+	ActivationDelay time.Duration
 	// MoveBytesPerSecond throttles the copy of each move.
 	MoveBytesPerSecond int64
 }
@@ -102,6 +105,7 @@ type Runner struct {
 // Start runs a controller on the loop whenever this node leads the catalog.
 func Start(loop *eventloop.Loop, options Options) *Runner {
 	options.DeadNodeTimeout = cmp.Or(options.DeadNodeTimeout, DefaultDeadNodeTimeout)
+	options.ActivationDelay = cmp.Or(options.ActivationDelay, DefaultActivationDelay)
 	options.FormationTimeout = cmp.Or(options.FormationTimeout, DefaultFormationTimeout)
 	options.MoveBytesPerSecond = cmp.Or(options.MoveBytesPerSecond, DefaultMoveBytesPerSecond)
 
@@ -133,7 +137,10 @@ func startTerm(loop *eventloop.Loop, options Options) *controller {
 		Options: options, loop: loop,
 		shards: map[wire.ShardID]*shardObservation{}, moveProgress: map[wire.MoveID]int64{}, isFencing: map[wire.MoveID]bool{},
 	}
-	for _, service := range []func(*eventloop.Task){c.formCluster, c.monitorShards, c.placeSpans, c.repairReplicas, c.spreadLeaders, c.relieveDiskPressure, c.repeatSurveys} {
+	for _, service := range []func(*eventloop.Task){
+		c.formCluster, c.monitorShards, c.placeSpans, c.repairReplicas, c.spreadLeaders, c.relieveDiskPressure, c.repeatSurveys,
+		c.activateVersionAfterDelay,
+	} {
 		c.services = append(c.services, loop.StartTask(service))
 	}
 	c.handleCatalogChange()

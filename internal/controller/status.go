@@ -17,11 +17,14 @@ import (
 // getStatus asks every group for its leader now. Load figures are a few seconds old.
 func (c *controller) getStatus(task *eventloop.Task, request admin.StatusRequest) (admin.Status, error) {
 	c.waitForReports(task)
+	versions := c.prepareActivation(task).Nodes
 	c.probeGroups(task, c.View.GetState().Shards)
 	if request.WithKeyCounts && len(c.View.GetState().Routing) > 0 {
 		c.surveyTypes(task)
 	}
-	return c.describeCluster(), nil
+	status := c.describeCluster()
+	addVersions(&status, c.View.GetState().GetFormatVersion(), versions)
+	return status, nil
 }
 
 func (c *controller) describeCluster() admin.Status {

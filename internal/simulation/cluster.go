@@ -36,6 +36,8 @@ type machine struct {
 	downCount int
 	// verifiedDisk is the identity of fs, or zero if no process has verified it yet.
 	verifiedDisk wire.DiskID
+	// maxVersion is node.Options.MaxVersion.
+	maxVersion wire.Version
 }
 
 // process is one start of a machine.
@@ -85,6 +87,7 @@ func (s *simulation) formCluster(task *eventloop.Task) {
 	}
 	s.addMachines(s.storageNodeCount, cluster.RoleStorage)
 	s.addMachines(s.gatewayCount, cluster.RoleGateway)
+	s.planUpgrade()
 	s.restartMachines(s.machines...)
 	s.waitUntil(task, "the cluster to form", func() bool {
 		return !slices.ContainsFunc(s.machines, func(m *machine) bool { return m.process.CheckReadiness() != nil })
@@ -125,9 +128,12 @@ func (s *simulation) restartMachines(machines ...*machine) {
 		p.runner.OnHalt = func(err error) { s.reportViolation(RuleHalt, "node %d: %v", m.ID, err) }
 		p.runner.Run(func() {
 			var err error
-			if p.Node, err = node.Start(p.runner.Loop, s.buildNodeOptions(errorfs.Wrap(m.fs, errorfs.InjectorFunc(p.observeFileOperation)))); err != nil {
+			options := s.buildNodeOptions(errorfs.Wrap(m.fs, errorfs.InjectorFunc(p.observeFileOperation)))
+			options.MaxVersion, options.Controller.ActivationDelay = m.maxVersion, activationDelay
+			if p.Node, err = node.Start(p.runner.Loop, options); err != nil {
 				panic(fmt.Sprintf("start node %d: %v", m.ID, err))
 			}
+			p.View.AddListener(s.checkVersions)
 			if p.Host != nil {
 				p.Host.AddDiskListener(func() { s.checkDiskVerdict(m, p) })
 			}

@@ -1,0 +1,35 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/rovana-cloud/kshard/internal/admin"
+	"github.com/rovana-cloud/kshard/internal/controller"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+func init() { addCommand(newFinishUpgradeCommand) }
+
+func newFinishUpgradeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "finish-upgrade",
+		Short: "Activate the newest format version now",
+		Long: fmt.Sprintf(`Activate the newest format version, once every node runs a release that supports it. After that,
+no node can return to an earlier release. Without this command, the cluster does the same after all
+nodes have run the new release for %v, unless one was started with --max-format-version.`, controller.DefaultActivationDelay),
+		Example: "  kshard finish-upgrade --endpoints 127.0.0.1:2379",
+		Args:    cobra.NoArgs,
+	}
+	connection := addConnectionFlags(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		var version wire.Version
+		if err := connection.callAdmin(command.Context(), admin.MethodFinishUpgrade, nil, &version); err != nil {
+			return err
+		}
+		fmt.Fprintf(command.OutOrStdout(), "format version %d is active\n", version)
+		return nil
+	}
+	return command
+}

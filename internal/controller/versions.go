@@ -1,0 +1,63 @@
+package controller
+
+import (
+	"slices"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/admin"
+	"github.com/rovana-cloud/kshard/internal/catalog"
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+const (
+	// DefaultActivationDelay is the default of Options.ActivationDelay.
+	DefaultActivationDelay = 10 * time.Minute
+	// activationProbeCount is the number of times that the nodes are asked during Options.ActivationDelay.
+	activationProbeCount = 20
+)
+
+// activateVersionAfterDelay activates the newest format version once every node has accepted it throughout
+// Options.ActivationDelay. The delay is only the operator's time to go back; catalog.ActivateVersion is the check.
+func (c *controller) activateVersionAfterDelay(task *eventloop.Task) {
+	for successCount := 0; c.View.GetState().GetFormatVersion() < wire.MaxVersion; task.Sleep(c.ActivationDelay / activationProbeCount) {
+		command := c.prepareActivation(task)
+		_, _, err := catalog.ApplyCommand(c.View.GetState(), command)
+		switch {
+		case err != nil:
+			successCount = 0
+		case successCount < activationProbeCount:
+			successCount++
+		case c.tryCommand(task, command):
+			c.loop.Logger.Info("activated a format version", "format_version", command.Version)
+		}
+	}
+}
+
+// prepareActivation asks the live nodes for their versions, unless the newest one is active.
+func (c *controller) prepareActivation(task *eventloop.Task) catalog.ActivateVersion {
+	state := c.View.GetState()
+	var nodes []wire.NodeID
+	for _, node := range state.Nodes {
+		if state.GetFormatVersion() < wire.MaxVersion && c.Catalog.GetContact(node.ID).Silence < liveNodeTimeout {
+			nodes = append(nodes, node.ID)
+		}
+	}
+	return catalog.ActivateVersion{Version: wire.MaxVersion, Nodes: c.Catalog.ProbeVersions(task, nodes)}
+}
+
+func (c *controller) finishUpgrade(task *eventloop.Task, _ struct{}) (wire.Version, error) {
+	return wire.MaxVersion, c.executeCommands(task, c.prepareActivation(task))
+}
+
+// addVersions sets the format versions of status and of its nodes.
+func addVersions(status *admin.Status, active wire.Version, stated []catalog.NodeVersion) {
+	status.FormatVersion = active
+	for index := range status.Nodes {
+		node := &status.Nodes[index]
+		node.MaxFormatVersion = active
+		if found := slices.IndexFunc(stated, func(version catalog.NodeVersion) bool { return version.Node == node.ID }); found >= 0 {
+			node.MaxFormatVersion = stated[found].MaxVersion
+		}
+	}
+}
