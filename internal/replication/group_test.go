@@ -57,7 +57,8 @@ func TestOlderReconfigurationIsIgnored(t *testing.T) {
 		return isComplete
 	}
 	remaining := []wire.ReplicaID{group.ID, followers[0].getGroup().ID}
-	require.False(t, reconfigure(5, remaining...))
+	require.False(t, reconfigure(5, remaining...), "removal")
+	require.False(t, reconfigure(5, remaining...), "barrier")
 	require.True(t, reconfigure(5, remaining...))
 	require.False(t, reconfigure(4, c.founders...))
 	require.ElementsMatch(t, remaining, group.applied.listMembers())

@@ -2,7 +2,6 @@ package replication
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -13,7 +12,12 @@ import (
 )
 
 type configurationState struct {
+	// pendingChangeIndex is the last entry that reconfigure proposed in this term, or zero.
 	pendingChangeIndex uint64
+	// barrierIndex is an empty entry that was proposed after the last change had been applied. A
+	// follower stores the commit index along with it. Until a majority has, the loss of the leader
+	// would leave followers that still need the vote of a removed replica.
+	barrierIndex uint64
 	// requestedVersion is the highest catalog version of any ReconfigureRequest.
 	requestedVersion uint64
 }
@@ -77,54 +81,27 @@ func (g *Group) buildGroupReply() *wire.GroupReply {
 	return reply
 }
 
-// reconfigure starts the next single change toward request.Voters, and reports whether the applied
-// configuration already matches. Raft may turn a change into a no-op; the next request repeats it.
-func (g *Group) reconfigure(request *wire.ReconfigureRequest, members []wire.ReplicaStatus) bool {
+// reconfigure starts the next single change toward request.Voters, and reports whether the group has
+// reached them and no longer needs any other replica. Raft may turn a change into a no-op; the next
+// request repeats it.
+func (g *Group) reconfigure(request *wire.ReconfigureRequest, members membership) bool {
 	g.requestedVersion = max(g.requestedVersion, g.applied.ConfigurationVersion, request.Version)
 	if request.Version < g.requestedVersion || g.pendingChangeIndex > g.applied.Index || len(request.Voters) == 0 {
 		return false
 	}
-	proposeChange := func(kind raftpb.ConfChangeType, id wire.ReplicaID) bool {
+	kind, id := members.planChange(request.Voters, g.ID)
+	switch {
+	case id == g.ID:
+		g.transferLeadership(0)
+	case id != 0:
 		change := &raftpb.ConfChange{Type: kind.Enum(), NodeId: new(uint64(id)), Context: binary.AppendUvarint(nil, request.Version)}
 		g.pendingChangeIndex, _ = g.appendEntry(func() error { return g.raft.ProposeConfChange(change) })
-		return false
+	case !members.hasExactVoters(request.Voters):
+	case g.barrierIndex == 0 || g.barrierIndex != g.pendingChangeIndex:
+		g.barrierIndex, _ = g.appendEntry(func() error { return g.raft.Propose(nil) })
+		g.pendingChangeIndex = g.barrierIndex
+	default:
+		return true
 	}
-	for _, id := range request.Voters {
-		if !slices.Contains(g.applied.listMembers(), id) {
-			return proposeChange(raftpb.ConfChangeAddLearnerNode, id)
-		}
-	}
-	for _, member := range members {
-		if isRequested := slices.Contains(request.Voters, member.ID); !member.IsVoter && !isRequested {
-			return proposeChange(raftpb.ConfChangeRemoveNode, member.ID)
-		} else if !member.IsVoter && member.IsCaughtUp {
-			return proposeChange(raftpb.ConfChangeAddNode, member.ID)
-		}
-	}
-	if len(g.applied.Learners) > 0 {
-		return false
-	}
-	// Inactive voters leave first, and the leader last.
-	var leaving wire.ReplicaID
-	for _, member := range members {
-		if !slices.Contains(request.Voters, member.ID) && (leaving == 0 || leaving == g.ID || !member.IsActive) {
-			leaving = member.ID
-		}
-	}
-	if leaving == g.ID {
-		g.transferLeadership(0)
-	} else if leaving != 0 && g.keepsActiveQuorumWithout(leaving) {
-		proposeChange(raftpb.ConfChangeRemoveNode, leaving)
-	}
-	return leaving == 0
-}
-
-func (g *Group) keepsActiveQuorumWithout(leaving wire.ReplicaID) bool {
-	activeCount := 0
-	for _, id := range g.applied.Voters {
-		if id != leaving && g.isPeerActive(id) {
-			activeCount++
-		}
-	}
-	return activeCount > (len(g.applied.Voters)-1)/2
+	return false
 }

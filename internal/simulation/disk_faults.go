@@ -10,6 +10,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/cluster"
 	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
 func init() {
@@ -27,12 +28,16 @@ const witnessDelay = 1200 * time.Millisecond
 
 // isRepaired reports whether the catalog no longer depends on a lost disk. Only then may another
 // disk be lost, since a group survives the loss of a minority only.
-func (s *simulation) isRepaired() bool {
+func (s *simulation) isRepaired() bool { return s.isRepairedExcept(0) }
+
+// isRepairedExcept is isRepaired without regard to the disks of the node excluded.
+func (s *simulation) isRepairedExcept(excluded wire.NodeID) bool {
 	state := s.getState()
-	return !slices.ContainsFunc(state.Nodes, func(node cluster.Node) bool { return s.lostDisks[node.Disk] }) &&
-		!slices.ContainsFunc(state.Sequencer.Members, func(member cluster.SequencerMember) bool { return s.lostDisks[member.Disk] }) &&
+	isLost := func(node wire.NodeID, disk wire.DiskID) bool { return node != excluded && s.lostDisks[disk] }
+	return !slices.ContainsFunc(state.Nodes, func(node cluster.Node) bool { return isLost(node.ID, node.Disk) }) &&
+		!slices.ContainsFunc(state.Sequencer.Members, func(member cluster.SequencerMember) bool { return isLost(member.Node, member.Disk) }) &&
 		!slices.ContainsFunc(state.Shards, func(shard cluster.Shard) bool {
-			return slices.ContainsFunc(shard.Replicas, func(replica cluster.Replica) bool { return s.lostDisks[replica.Disk] })
+			return slices.ContainsFunc(shard.Replicas, func(replica cluster.Replica) bool { return isLost(replica.ID.GetNode(), replica.Disk) })
 		})
 }
 
