@@ -7,7 +7,7 @@ GO_ONLY_PACKAGES := ./harness/... ./conformance/... ./e2e/etcdapi/... ./operatio
 # Their results are never cached: go test cannot see that they depend on bin/kshard.
 CLUSTER_TEST := go -C test test -count=1 -p 1 -timeout 30m $(TEST_FLAGS)
 
-.PHONY: build demo test simulate e2e lint tools compare compare-wide bin/compare.test
+.PHONY: build demo test simulate simulation-coverage e2e lint tools compare compare-wide bin/compare.test
 
 # Builds bin/kshard and bin/kshard-bench.
 build:
@@ -25,6 +25,10 @@ test:
 # Runs the simulation's tests at full size: `make test` runs a tenth of the seeds and no hazards.
 simulate:
 	go test -timeout 30m $(TEST_FLAGS) ./internal/simulation/...
+
+# Prints the part of each package's statements that the simulation's seeds execute.
+simulation-coverage:
+	go test -count=1 -v ./internal/simulation/coverage $(TEST_FLAGS)
 
 # Runs the packages under test/ that `make test` does not. Needs `make tools`.
 e2e:

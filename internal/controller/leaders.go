@@ -10,18 +10,15 @@ import (
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
-const (
-	leaderSpreadInterval = 2 * monitorInterval
-	// idleLeaderRequests is the cost of leading an idle shard, in requests per second.
-	idleLeaderRequests = 500
-)
+// idleLeaderRequests is the cost of leading an idle shard, in requests per second.
+const idleLeaderRequests = 500
 
 // spreadLeaders evens out the leaders' load over the nodes. It makes a transfer only if two
 // successive plans contain it, so a node that is restarting or stopping receives no leadership.
 func (c *controller) spreadLeaders(task *eventloop.Task) {
 	var previous []placement.Transfer
 	for {
-		task.Sleep(leaderSpreadInterval)
+		task.Sleep(2 * c.loop.Tuning.Balancer.MonitorInterval)
 		var planned []placement.Transfer
 		if state := c.View.GetState(); state.Settings.IsBalancerEnabled {
 			planned = placement.PlanTransfers(c.listLeaderGroups(state))

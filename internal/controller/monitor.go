@@ -13,7 +13,6 @@ import (
 )
 
 const (
-	monitorInterval = 3 * time.Second
 	// probeTimeout is short, because `kshard status` waits this long if a shard is down.
 	probeTimeout = 750 * time.Millisecond
 	usageTimeout = 2 * time.Second
@@ -95,7 +94,7 @@ func (c *controller) probeGroups(task *eventloop.Task, shards []cluster.Shard) {
 
 func (c *controller) monitorShards(task *eventloop.Task) {
 	for {
-		nextTime := c.loop.GetTime() + monitorInterval
+		nextTime := c.loop.GetTime() + c.loop.Tuning.Balancer.MonitorInterval
 		state := c.View.GetState()
 		maps.DeleteFunc(c.shards, func(id wire.ShardID, _ *shardObservation) bool { return state.FindShard(id) == nil })
 		c.probeGroups(task, state.Shards)
@@ -134,7 +133,10 @@ func (c *controller) collectUsage(task *eventloop.Task, shards []cluster.Shard) 
 	runInParallel(task, shards, usageTimeout, func(task *eventloop.Task, shard cluster.Shard) { c.refreshUsage(task, shard.ID) })
 	var usages []wire.UsageReply
 	for _, shard := range shards {
-		usages = append(usages, c.observeShard(shard.ID).usage)
+		usage := c.observeShard(shard.ID).usage
+		usage.ReadCount *= c.loop.Tuning.Balancer.TrafficFactor
+		usage.WriteCount *= c.loop.Tuning.Balancer.TrafficFactor
+		usages = append(usages, usage)
 	}
 	history := c.usage
 	task.RunInBackground(func() { history = history.addRound(usages) })

@@ -13,6 +13,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/rovana-cloud/kshard/internal/tuning"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
@@ -38,6 +39,8 @@ type Loop struct {
 	// Random is the only source of randomness. Its seed differs for every process start.
 	Random *rand.Rand
 	Logger *slog.Logger
+	// Tuning holds the thresholds of all components. A driver may replace it before any of them exists.
+	Tuning tuning.Values
 
 	timers              timerHeap
 	timerSerial         uint64
@@ -52,7 +55,7 @@ type Loop struct {
 // New returns a loop for the node id.
 func New(id wire.NodeID, driver Driver, random *rand.Rand, logger *slog.Logger) *Loop {
 	return &Loop{
-		Driver: driver, ID: id, Random: random, Logger: logger,
+		Driver: driver, ID: id, Random: random, Logger: logger, Tuning: tuning.NewDefault(),
 		tasks: map[*Task]struct{}{},
 		// A random origin keeps replies to an earlier process from matching new calls.
 		calls: callTable{lastSerial: random.Uint64() >> (slotBits + 1)},

@@ -44,10 +44,7 @@ type Options struct {
 	// StallTimeout is how long a client may read nothing of a list while other lists wait for
 	// memory. The default is 5 seconds.
 	StallTimeout time.Duration
-	// ReadsEveryPageAhead lets a simulation reach speculative lists with a few keys. It wastes reads
-	// on real clients; see journal/scan-admission.md.
-	ReadsEveryPageAhead bool
-	Watch               watch.Options
+	Watch        watch.Options
 }
 
 func (o Options) applyDefaults() Options {

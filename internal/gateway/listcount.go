@@ -16,15 +16,16 @@ func (g *Gateway) isAnyUnresponsive(routes []keyspace.Route) bool {
 // also reads keys unless that could make a small list wait, or hold memory for a dead shard.
 func (r *listReader) planFirstScan(routes []keyspace.Route) (scanClass, int64) {
 	g, span, limit := r.gateway, r.request.Span, r.getLimit()
+	smallKeyCount := g.loop.Tuning.Lists.SmallKeyCount
 	switch class := r.selectStartClass(); {
 	case len(r.segments) > 0 || g.isAnyUnresponsive(routes[1:]):
 		return classSmall, 0
-	case limit <= smallListKeys || span.IsSingleKey():
-		return classSmall, min(limit, smallListKeys)
+	case limit <= smallKeyCount || span.IsSingleKey():
+		return classSmall, min(limit, smallKeyCount)
 	case r.account.canStartAtOnce(class, routes[0].Shard):
 		return class, limit
 	case len(routes) == 1 && g.getState().GetLayout().FindSpanScope(span).Namespace != "":
-		return classSmall, smallListKeys
+		return classSmall, smallKeyCount
 	}
 	return classSmall, 0
 }
@@ -84,7 +85,7 @@ func (r *listReader) countParts(task *eventloop.Task) error {
 		r.cancelSegments()
 	}
 	r.parts = slices.DeleteFunc(r.parts, func(p part) bool { return p.count == 0 })
-	if isProbe && r.targetCount > smallListKeys {
+	if isProbe && r.targetCount > r.gateway.loop.Tuning.Lists.SmallKeyCount {
 		// Thousands of queued lists must not each hold a page.
 		r.account.releaseBuffered()
 	} else if len(firstPage.keyValues) > 0 {

@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	// smallListKeys is the most keys that a list reads in classSmall.
-	smallListKeys = wire.MaxSmallLimit
 	// keyValueOverhead is the memory of a wire.KeyValue besides its key and value.
 	keyValueOverhead = 80
 	// An unlimited list is refused early if, after sampleBytes, its extrapolated size exceeds the
@@ -119,7 +117,7 @@ func (r *listReader) getLimit() int64 {
 // selectClass returns the admission class of the next page.
 func (r *listReader) selectClass() scanClass {
 	switch {
-	case r.targetCount <= smallListKeys && r.readBytes < r.gateway.admission.getReservation(classSmall)/2:
+	case r.targetCount <= r.gateway.loop.Tuning.Lists.SmallKeyCount && r.readBytes < r.gateway.admission.getReservation(classSmall)/2:
 		return classSmall
 	case r.readCount > 0:
 		return classRunning

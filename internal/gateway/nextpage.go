@@ -8,9 +8,6 @@ import (
 )
 
 const (
-	// minPageStreak is the number of consecutive pages of a list after which the gateway reads the
-	// next one before it is requested. A client that spreads its pages over gateways rarely gets there.
-	minPageStreak = 3
 	// nextPageTimeout is how long the gateway expects the request for a next page.
 	nextPageTimeout  = 5 * time.Second
 	maxNextPageCount = 1024
@@ -31,8 +28,8 @@ type nextPage struct {
 func (l *List) expectNextPage(snapshot wire.Revision, lastKey string) {
 	g, request := l.gateway, l.request
 	request.Span.Start, request.Revision = lastKey+"\x00", snapshot
-	isForced := g.options.ReadsEveryPageAhead
-	if (request.Limit <= smallListKeys && !isForced) || request.IsStream || request.IsSequential || g.nextPages[request] != nil ||
+	thresholds := g.loop.Tuning.Lists
+	if request.Limit <= thresholds.SmallKeyCount || request.IsStream || request.IsSequential || g.nextPages[request] != nil ||
 		len(g.nextPages) >= maxNextPageCount || len(request.Span.Start)+len(request.Span.End) > maxCachedSpanBytes {
 		return
 	}
@@ -43,7 +40,7 @@ func (l *List) expectNextPage(snapshot wire.Revision, lastKey string) {
 		delete(g.nextPages, request)
 		page.closeList()
 	})
-	if (page.streak >= minPageStreak || isForced) && l.account.canStartAtOnce(classReadAhead, state.Routing.FindRoute(request.Span.Start).Shard) {
+	if page.streak >= thresholds.MinPageStreak && l.account.canStartAtOnce(classReadAhead, state.Routing.FindRoute(request.Span.Start).Shard) {
 		page.list = g.newList(request, nil)
 	}
 }

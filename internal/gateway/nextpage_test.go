@@ -7,7 +7,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/tuning"
 )
+
+var minPageStreak = tuning.NewDefault().Lists.MinPageStreak
 
 const testPageSize = 800
 

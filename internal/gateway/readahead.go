@@ -9,11 +9,8 @@ import (
 const (
 	// maxSegmentCount bounds the segments of a list that are being read or wait to be consumed.
 	maxSegmentCount = 8
-	// A limit is divided into segmentsPerLimit segments of at least minSegmentKeys keys. Until the
-	// size of the objects is known, a segment has at most initialSegmentKeys.
-	segmentsPerLimit   = 4
-	minSegmentKeys     = 100
-	initialSegmentKeys = 625
+	// A limit is divided into segmentsPerLimit segments, within the bounds of tuning.Lists.
+	segmentsPerLimit = 4
 	// itemOverhead is what a replica counts for each key besides the key and the value.
 	itemOverhead = 32
 )
@@ -38,13 +35,14 @@ type segment struct {
 
 // getSegmentKeys returns the number of keys in a full segment.
 func (r *listReader) getSegmentKeys() int64 {
-	maxKeys := int64(initialSegmentKeys)
+	thresholds := r.gateway.loop.Tuning.Lists
+	maxKeys := thresholds.InitialSegmentKeyCount
 	if r.readCount > 0 {
 		// The margin makes it rare that larger objects truncate a segment.
 		maxBytes := r.estimateStoredBytes(r.gateway.admission.getReservation(classRunning)) * 9 / 10
 		maxKeys = max(maxBytes/(r.storedBytes/r.readCount+itemOverhead), 1)
 	}
-	return min(max((r.getLimit()-1)/segmentsPerLimit+1, minSegmentKeys), maxKeys)
+	return min(max((r.getLimit()-1)/segmentsPerLimit+1, thresholds.MinSegmentKeyCount), maxKeys)
 }
 
 // startSegments extends the segments toward the first keyCount unread keys of the first part.

@@ -103,7 +103,7 @@ func (s *syntheticStore) Scan(task *eventloop.Task, request wire.ScanRequest) (*
 	if s.scanCount++; request.IsContinuation {
 		s.continuationCount++
 	}
-	if count > smallListKeys {
+	if count > wire.MaxSmallLimit {
 		s.runningCount++
 		s.peakRunningCount = max(s.peakRunningCount, s.runningCount)
 		defer func() { s.runningCount-- }()

@@ -89,7 +89,7 @@ func NewClient(loop *eventloop.Loop, view *cluster.View) *Client {
 	})
 	loop.AddDisconnectListener(c.suspectMember)
 	followState := func(state *cluster.State) {
-		c.usesRelays = needsRelays(state)
+		c.usesRelays = c.needsRelays(state)
 		if state.Sequencer.Epoch > c.epoch {
 			c.switchEpoch(state.Sequencer.Epoch, listMemberNodes(state.Sequencer.Members))
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/cluster"
 	"github.com/rovana-cloud/kshard/internal/eventloop"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
+	"github.com/rovana-cloud/kshard/internal/tuning"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
@@ -70,6 +71,7 @@ func (c *testCluster) changeState(change func(*cluster.State)) {
 
 // enableRelays makes the catalog list enough shards and nodes for clients to use relays.
 func (c *testCluster) enableRelays() {
+	minRelayClientCount := tuning.NewDefault().Sequencer.MinRelayClientCount
 	c.changeState(func(state *cluster.State) {
 		state.Shards = slices.Concat(state.Shards, make([]cluster.Shard, minRelayClientCount))
 		state.Nodes = make([]cluster.Node, minRelayClientCount)

@@ -14,8 +14,6 @@ import (
 // allocation. That allocation starts after the request and ends before the reply, so both invariants
 // hold. A relay costs about 1.5 round trips more; see journal/scale-sequencer-relays.md.
 const (
-	// minRelayClientCount is the number of nodes that may lead shards from which relays are used.
-	minRelayClientCount = 64
 	// relayTimeout is how long a client waits before it allocates directly and changes its relay.
 	relayTimeout = 40 * time.Millisecond
 	// A direct allocation costs the members several times the packets of a relayed one. While a majority
@@ -53,8 +51,8 @@ func (m *relayReply) Code(c *wire.Codec) {
 // GetKind implements wire.Message.
 func (*relayReply) GetKind() wire.Kind { return 66 }
 
-func needsRelays(state *cluster.State) bool {
-	return min(len(state.Shards), len(state.Nodes)) >= minRelayClientCount
+func (c *Client) needsRelays(state *cluster.State) bool {
+	return min(len(state.Shards), len(state.Nodes)) >= c.loop.Tuning.Sequencer.MinRelayClientCount
 }
 
 func (c *Client) hasRelay() bool {

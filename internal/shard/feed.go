@@ -93,7 +93,7 @@ func (r *replica) handleSubscribe(caller eventloop.Caller, request *wire.Subscri
 		if !r.canServeFeed(request.Span) {
 			r.sendFeedEnd(key, wire.StatusNotOwner)
 			return
-		} else if !r.isCurrent() || (request.IsOptional && r.sendRate >= optionalFeedRate) {
+		} else if !r.isCurrent() || (request.IsOptional && r.sendRate >= r.loop.Tuning.Feeds.OptionalRate) {
 			r.sendFeedEnd(key, wire.StatusBusy)
 			return
 		}

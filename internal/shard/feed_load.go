@@ -1,28 +1,12 @@
 package shard
 
-import (
-	"time"
-
-	"github.com/rovana-cloud/kshard/internal/wire"
-)
-
-const (
-	// A replica accepts optional feeds while its feeds carry fewer stored bytes per second than
-	// optionalFeedRate, and ends one per tick above maxOptionalFeedRate. Gateways prefer the leader,
-	// and this spreads the feeds of a heavily watched shard over all its replicas.
-	optionalFeedRate    = 32 << 20
-	maxOptionalFeedRate = 48 << 20
-	// Followers refuse feeds while they catch up, which leaves all feeds on the leader after an outage.
-	// A leader therefore also ends feeds that are not optional, once they are minShedAge old. That
-	// bounds the interruptions of a gateway that can use no other replica.
-	minShedAge = 10 * time.Second
-)
+import "github.com/rovana-cloud/kshard/internal/wire"
 
 // getFeedWeight returns the number of the shard's feeds that f stands for. Active feeds are all on
 // the leader, unless it refuses optional ones. The others are then a sample of one replica.
 func (l *leader) getFeedWeight(f *feed) int {
 	switch {
-	case l.sendRate < optionalFeedRate:
+	case l.sendRate < l.loop.Tuning.Feeds.OptionalRate:
 		return 1
 	case f.isOptional:
 		return 0
@@ -32,7 +16,8 @@ func (l *leader) getFeedWeight(f *feed) int {
 
 // limitSendRate ends one feed if the replica's feeds carry too much.
 func (r *replica) limitSendRate() {
-	if r.sendRate = takeRate(&r.sentBytes, r.sendRate); r.sendRate > maxOptionalFeedRate {
+	r.sendRate = takeRate(&r.sentBytes, r.sendRate)
+	if r.sendRate > r.loop.Tuning.Feeds.ShedRate {
 		selected := r.selectFeedToShed()
 		r.endFeeds(wire.StatusBusy, func(f *feed) bool { return f == selected })
 	}
@@ -50,7 +35,7 @@ func (r *replica) selectFeedToShed() *feed {
 		case f.isEnded:
 		case f.isOptional:
 			newestOptional = f
-		case f.sentBytes > highestBytes && now-f.openTime >= minShedAge:
+		case f.sentBytes > highestBytes && now-f.openTime >= r.loop.Tuning.Feeds.MinShedAge:
 			busiest, highestBytes = f, f.sentBytes
 		}
 	}

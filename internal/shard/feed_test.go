@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rovana-cloud/kshard/internal/tuning"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
@@ -80,7 +81,7 @@ func TestBusyReplicaShedsOnlyOptionalFeedsAtFirst(t *testing.T) {
 	r := c.leader.service.findReplica(testShard)
 	require.Equal(t, wire.StatusOK, c.sendSubscribe(c.leader, wire.Subscribe{Feed: 1, IsOptional: true}))
 	require.Equal(t, wire.StatusOK, c.openFeed(c.leader, 2))
-	r.sentBytes = 100 * maxOptionalFeedRate
+	r.sentBytes = 100 * int(r.loop.Tuning.Feeds.ShedRate)
 	c.RunFor(3 * tickInterval)
 	require.NotContains(t, r.feeds, feedKey{clientNode, 1})
 	require.Contains(t, r.feeds, feedKey{clientNode, 2})
@@ -96,14 +97,14 @@ func TestBusyLeaderShedsItsBusiestOldFeed(t *testing.T) {
 	require.Equal(t, wire.StatusOK, c.openFeed(c.leader, 1))
 	require.Equal(t, wire.StatusOK, c.openFeed(c.leader, 2))
 	require.Equal(t, wire.StatusOK, c.openFeed(follower, 3))
-	c.RunFor(minShedAge)
+	c.RunFor(tuning.NewDefault().Feeds.MinShedAge)
 	require.Equal(t, wire.StatusOK, c.openFeed(c.leader, 4))
 	leaderReplica, followerReplica := c.leader.service.findReplica(testShard), follower.service.findReplica(testShard)
 	for _, r := range []*replica{leaderReplica, followerReplica} {
 		for key, f := range r.feeds {
 			f.sentBytes = int(key.id)
 		}
-		r.sentBytes = 100 * maxOptionalFeedRate
+		r.sentBytes = 100 * int(r.loop.Tuning.Feeds.ShedRate)
 	}
 	c.RunFor(3 * tickInterval)
 	require.Len(t, leaderReplica.feeds, 2)

@@ -4,16 +4,12 @@ import "time"
 
 // journal/scale-overload.md has the measurements behind these limits.
 const (
-	// A window bounds the operations of one shard that a client sends and retries at once. Without
-	// it, retries grow with the backlog until refusing them takes all of the leader's time, and the
-	// overload outlasts its cause.
-	minWindow = 1024
-	maxWindow = 16 * minWindow
-	// Each operation that succeeds within targetLatency widens the window by one, and each slower one
-	// narrows it. It returns to minWindow if the leader is silent or maxRetryingCount operations are
-	// being retried.
-	targetLatency    = 100 * time.Millisecond
-	maxRetryingCount = minWindow / 4
+	// Each operation that succeeds within targetLatency widens a shard's window by one, up to
+	// maxWindowFactor times tuning.ShardClient.MinWindow, and each slower one narrows it. It returns to
+	// that minimum if the leader is silent or 1/retryingDivisor as many operations are being retried.
+	targetLatency   = 100 * time.Millisecond
+	maxWindowFactor = 16
+	retryingDivisor = 4
 	// Once a queued operation has waited for backlogAge, which exceeds a failover, the newest are
 	// admitted first. A shard with little spare capacity would otherwise delay every request by the
 	// whole backlog for a multiple of the outage's duration.
@@ -33,7 +29,8 @@ func (op *operation) start() {
 }
 
 func (s *shardState) isWindowFull() bool {
-	if s.operations.Len() >= minWindow && (s.leader == 0 || s.isLeaderSilent() || s.retryingCount >= maxRetryingCount) {
+	minWindow := s.client.loop.Tuning.ShardClient.MinWindow
+	if s.operations.Len() >= minWindow && (s.leader == 0 || s.isLeaderSilent() || s.retryingCount >= minWindow/retryingDivisor) {
 		s.window = minWindow
 	}
 	return s.operations.Len() >= s.window
@@ -41,8 +38,9 @@ func (s *shardState) isWindowFull() bool {
 
 // adjustWindow accounts for an operation that the leader has just answered.
 func (s *shardState) adjustWindow() {
+	minWindow := s.client.loop.Tuning.ShardClient.MinWindow
 	if s.latency <= targetLatency {
-		s.window = min(s.window+1, maxWindow)
+		s.window = min(s.window+1, maxWindowFactor*minWindow)
 	} else {
 		s.window = max(s.window-1, minWindow)
 	}

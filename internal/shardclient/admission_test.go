@@ -8,11 +8,14 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/eventloop"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
+	"github.com/rovana-cloud/kshard/internal/tuning"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
+var minWindow = tuning.NewDefault().ShardClient.MinWindow
+
 func TestBacklogDoesNotMultiplyRetries(t *testing.T) {
-	const readCount = 10 * minWindow
+	readCount := 10 * minWindow
 	for name, finalStatus := range map[string]wire.Status{"recovery": wire.StatusOK, "timeout": wire.StatusUnavailable} {
 		t.Run(name, func(t *testing.T) {
 			w := world.New(1)
@@ -33,7 +36,7 @@ func TestBacklogDoesNotMultiplyRetries(t *testing.T) {
 			w.RunFor(time.Second)
 			requestCount = 0
 			w.RunFor(time.Second)
-			require.InDelta(t, minWindow*int(time.Second/maxBackoff), requestCount, minWindow)
+			require.InDelta(t, minWindow*int(time.Second/maxBackoff), requestCount, float64(minWindow))
 
 			if finalStatus == wire.StatusOK {
 				header.Status = wire.StatusOK
@@ -97,7 +100,7 @@ func TestNewOperationsOvertakeTheBacklogOfAnOutage(t *testing.T) {
 	}
 	s.RunFor(time.Second)
 	require.Zero(t, openCount)
-	require.Less(t, maxRecoveredLatency, 2*minWindow*serviceTime)
+	require.Less(t, maxRecoveredLatency, 2*time.Duration(minWindow)*serviceTime)
 	require.Less(t, maxLatency, RequestTimeout+time.Second)
 }
 

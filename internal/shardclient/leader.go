@@ -43,7 +43,7 @@ type shardState struct {
 func (c *Client) getShard(id wire.ShardID) *shardState {
 	shard := c.shards[id]
 	if shard == nil {
-		shard = &shardState{client: c, id: id, window: minWindow, oldestAttempt: 1, rotation: c.loop.Random.IntN(1 << 16)}
+		shard = &shardState{client: c, id: id, window: c.loop.Tuning.ShardClient.MinWindow, oldestAttempt: 1, rotation: c.loop.Random.IntN(1 << 16)}
 		shard.triggerAdmission = c.loop.NewTrigger(shard.admitOperations)
 		c.shards[id] = shard
 	}

@@ -111,7 +111,8 @@ func (s *simulation) buildNodeOptions(fs vfs.FS) node.Options {
 	options.Replication.MaxLogBytes, options.Replication.WAL.SegmentSize = s.maxLogBytes, logSegmentBytes
 	options.Shard.BlockKeyCount, options.Controller.DeadNodeTimeout = s.blockKeyCount, s.deadNodeTimeout
 	options.Shard.MoveChunkBytes, options.Shard.PageBytes, options.Replication.SnapshotChunkBytes = s.chunkBytes, 2*int64(s.chunkBytes), 4*s.chunkBytes
-	options.Gateway.ReadsEveryPageAhead = s.readsEveryPageAhead
+	options.Gateway.ListMemoryBytes, options.Gateway.ScanConcurrency = s.listMemoryBytes, s.scanConcurrency
+	options.Settings.IsBalancerEnabled = s.isBalancerEnabled
 	options.Controller.MoveBytesPerSecond = s.moveBytesPerSecond
 	options.Gateway.Watch.BufferBytes, options.Gateway.Watch.ProgressInterval = s.watchBufferBytes, 300*time.Millisecond
 	return options
@@ -125,6 +126,7 @@ func (s *simulation) restartMachines(machines ...*machine) {
 		}
 		s.logger.Debug("starting", "node", m.ID)
 		p := &process{runner: s.world.StartNode(m.ID)}
+		p.runner.Loop.Tuning = s.tuning
 		p.runner.OnHalt = func(err error) { s.reportViolation(RuleHalt, "node %d: %v", m.ID, err) }
 		p.runner.Run(func() {
 			var err error

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
+	"github.com/rovana-cloud/kshard/internal/tuning"
 )
 
 // scenario is the configuration of a run. Each seed enables only some of the faults, so that those
@@ -19,13 +20,17 @@ type scenario struct {
 	shardCount, replicaCount int
 
 	// changesShards lets the operator add and remove shards.
-	changesShards bool
+	changesShards     bool
+	isBalancerEnabled bool
 
+	tuning tuning.Values
 	// maxLogBytes, when small, makes lagging replicas need snapshots.
 	maxLogBytes int64
 	// watchBufferBytes and valueCacheBytes, when small, force reads from the store.
 	watchBufferBytes, valueCacheBytes int64
-	readsEveryPageAhead               bool
+	// listMemoryBytes and scanConcurrency, unless zero, make lists wait for each other.
+	listMemoryBytes int64
+	scanConcurrency int
 	// chunkBytes, unless zero, is the size of the parts of moves, snapshots, lists and history.
 	chunkBytes         int
 	moveBytesPerSecond int64
@@ -46,16 +51,19 @@ func drawScenario(seed uint64) scenario {
 	drawn := scenario{
 		coordinatorCount: 3, storageNodeCount: drawElement(random, 3, 4, 5), gatewayCount: drawElement(random, 2, 3),
 		shardCount: drawElement(random, 2, 2, 3), replicaCount: 3, hasSpareCoordinator: random.IntN(3) == 0,
-		changesShards: random.IntN(3) == 0,
+		changesShards: random.IntN(3) == 0, isBalancerEnabled: random.IntN(2) == 0,
 
-		maxLogBytes:         drawElement[int64](random, 1<<10, 8<<10, 1<<20),
-		watchBufferBytes:    drawElement[int64](random, 2<<10, 1<<20),
-		readsEveryPageAhead: random.IntN(2) == 0,
-		valueCacheBytes:     drawElement[int64](random, 1<<10, 1<<20),
-		chunkBytes:          drawElement(random, 0, 80, 300),
-		moveBytesPerSecond:  drawElement[int64](random, 0, 0, 10<<10),
-		blockKeyCount:       drawElement(random, 4, 4, 0),
-		deadNodeTimeout:     drawElement(random, 2*time.Second, time.Minute),
+		// Its own generator keeps a new threshold from changing the topology and the faults of each seed.
+		tuning:             tuning.DrawValues(rand.New(rand.NewPCG(seed, 2))),
+		maxLogBytes:        drawElement[int64](random, 1<<10, 8<<10, 1<<20),
+		watchBufferBytes:   drawElement[int64](random, 2<<10, 1<<20),
+		listMemoryBytes:    drawElement[int64](random, 0, 16<<10),
+		scanConcurrency:    drawElement(random, 0, 0, 1),
+		valueCacheBytes:    drawElement[int64](random, 1<<10, 1<<20),
+		chunkBytes:         drawElement(random, 0, 80, 300),
+		moveBytesPerSecond: drawElement[int64](random, 0, 0, 10<<10),
+		blockKeyCount:      drawElement(random, 4, 4, 0),
+		deadNodeTimeout:    drawElement(random, 2*time.Second, time.Minute),
 
 		conditions: world.Conditions{
 			MinLatency: 50 * time.Microsecond, MaxLatency: drawElement(random, 300*time.Microsecond, time.Millisecond, 4*time.Millisecond),

@@ -1,0 +1,65 @@
+//go:build !race
+
+package coverage
+
+import (
+	"flag"
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+const internalPath = "github.com/rovana-cloud/kshard/internal/"
+
+var (
+	seedCount = flag.Int("seeds", 300, "the number of seeds")
+
+	// The patterns match the lines of `go tool covdata percent` and `go tool covdata func`.
+	packagePattern  = regexp.MustCompile(internalPath + `(\S+)\s+coverage: (\S+)`)
+	functionPattern = regexp.MustCompile(`(\w+)/\w+\.go:\d+:\s+(?:\S+\.)?(\w+)\s+(\S+)%`)
+)
+
+// requiredFunctions holds, for each mechanism, a function that runs only if the mechanism has acted.
+var requiredFunctions = map[string]string{
+	"sequencer relays":                  "sequencer.handleRelayRequest",
+	"list segments":                     "gateway.consumeSegment",
+	"shortage of list memory":           "gateway.reclaimMemory",
+	"admission queue of point requests": "shardclient.popOldest",
+	"backlog of point requests":         "shardclient.popNewest",
+	"feed shedding":                     "shard.selectFeedToShed",
+	"balancing of spans":                "balancer.scoreMove",
+	"balancing of leaders":              "placement.PlanTransfers",
+}
+
+func runCommand(t *testing.T, program string, arguments ...string) string {
+	t.Helper()
+	output, err := exec.CommandContext(t.Context(), program, arguments...).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return string(output)
+}
+
+func TestSeedsReachMechanismsOfLargeClusters(t *testing.T) {
+	program, counterDirectory := filepath.Join(t.TempDir(), "kshard-sim"), t.TempDir()
+	runCommand(t, "go", "build", "-cover", "-o", program, "../../../cmd/kshard-sim")
+	t.Setenv("GOCOVERDIR", counterDirectory)
+	runCommand(t, program, "run", "--seeds", fmt.Sprint(*seedCount))
+
+	for _, match := range packagePattern.FindAllStringSubmatch(runCommand(t, "go", "tool", "covdata", "percent", "-i", counterDirectory), -1) {
+		if !strings.HasPrefix(match[1], "bench") && !strings.HasPrefix(match[1], "simulation") {
+			t.Logf("%-22s %6s of statements", match[1], match[2])
+		}
+	}
+	isReached := map[string]bool{}
+	for _, match := range functionPattern.FindAllStringSubmatch(runCommand(t, "go", "tool", "covdata", "func", "-i", counterDirectory), -1) {
+		isReached[match[1]+"."+match[2]] = match[3] != "0.0"
+	}
+	for mechanism, function := range requiredFunctions {
+		assert.True(t, isReached[function], "%s: function %s does not exist, or none of %d seeds runs it", mechanism, function, *seedCount)
+	}
+}
