@@ -60,6 +60,8 @@ type Shard struct {
 	Load
 	DiskBytes  int64 `json:"disk_bytes"`
 	IsDraining bool  `json:"is_draining"`
+	// CompactRevision exceeds that of the Status after disk pressure has shortened this shard's history.
+	CompactRevision wire.Revision `json:"compact_revision"`
 }
 
 // Type is one resource type that has keys or traffic.

@@ -20,6 +20,16 @@ const (
 	RoleGateway     Role = "gateway"
 )
 
+// Resource is a part of a machine whose latency nodes measure.
+type Resource string
+
+// The resources of a machine.
+const (
+	ResourceCPU     Resource = "CPU"
+	ResourceDisk    Resource = "disk"
+	ResourceNetwork Resource = "network"
+)
+
 // Node is a registered process.
 type Node struct {
 	ID    wire.NodeID `json:"id"`
@@ -34,6 +44,9 @@ type Node struct {
 	Disk wire.DiskID `json:"disk,omitempty"`
 	// IsDraining makes the controller move all replicas off the node.
 	IsDraining bool `json:"is_draining,omitempty"`
+	// SlowResource, unless empty, is the resource in which the node is far slower than its peers. The
+	// node then gets no leadership, feed or list page that another replica can take.
+	SlowResource Resource `json:"slow_resource,omitempty" since:"3"`
 	// RegistrationVersion is the catalog version of the node's latest registration.
 	RegistrationVersion uint64 `json:"registration_version,omitempty"`
 }
@@ -61,6 +74,11 @@ type Shard struct {
 	CreationToken uint64 `json:"creation_token,omitempty"`
 	// IsDraining makes the controller move all spans off the shard.
 	IsDraining bool `json:"is_draining,omitempty"`
+	// HasPinnedNodes reports that an operator named the shard's nodes, so the balancer moves no replica.
+	HasPinnedNodes bool `json:"has_pinned_nodes,omitempty" since:"3"`
+	// CompactRevision is the compaction that disk pressure has forced on this shard alone. It never
+	// decreases, and has no effect at or below State.CompactRevision.
+	CompactRevision wire.Revision `json:"compact_revision,omitempty" since:"3"`
 }
 
 // ListVoters returns the replicas that are not leaving: the configuration that the group must reach.
@@ -141,6 +159,20 @@ func (s *State) FindNode(id wire.NodeID) *Node {
 // FindShard returns the shard with the given ID, or nil.
 func (s *State) FindShard(id wire.ShardID) *Shard {
 	return findByID(s.Shards, id, func(shard *Shard) wire.ShardID { return shard.ID })
+}
+
+// GetShardCompactRevision returns the revision below which the shard discards its history.
+func (s *State) GetShardCompactRevision(id wire.ShardID) wire.Revision {
+	if shard := s.FindShard(id); shard != nil {
+		return max(s.CompactRevision, shard.CompactRevision)
+	}
+	return s.CompactRevision
+}
+
+// IsSlowNode reports whether the node is registered and has a SlowResource.
+func (s *State) IsSlowNode(id wire.NodeID) bool {
+	node := s.FindNode(id)
+	return node != nil && node.SlowResource != ""
 }
 
 func findByID[T any, ID cmp.Ordered](sorted []T, id ID, getID func(*T) ID) *T {

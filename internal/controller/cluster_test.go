@@ -159,15 +159,16 @@ func (c *testCluster) waitUntilHealthy() {
 	c.waitUntil("there is no problem", func() bool { return len(c.getStatus().Problems) == 0 })
 }
 
+func (c *testCluster) sendWrite(write wire.Write) (reply *wire.WriteReply) {
+	c.runTask(func(task *eventloop.Task) {
+		reply = eventloop.Await(task, func(resolve func(*wire.WriteReply)) { c.nodes[gatewayID].Shards.Write(write, resolve) })
+	})
+	return reply
+}
+
 func (c *testCluster) putKey(key string, size int) {
 	c.t.Helper()
-	var reply *wire.WriteReply
-	c.runTask(func(task *eventloop.Task) {
-		reply = eventloop.Await(task, func(resolve func(*wire.WriteReply)) {
-			c.nodes[gatewayID].Shards.Write(wire.Write{Key: key, Mutation: wire.MutationPut, Value: make([]byte, size)}, resolve)
-		})
-	})
-	require.Equal(c.t, wire.StatusOK, reply.Status)
+	require.Equal(c.t, wire.StatusOK, c.sendWrite(wire.Write{Key: key, Mutation: wire.MutationPut, Value: make([]byte, size)}).Status)
 }
 
 func (c *testCluster) requireKey(key string) {

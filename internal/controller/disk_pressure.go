@@ -19,23 +19,44 @@ const (
 	pressureRetention = 5 * time.Minute
 )
 
-// relieveDiskPressure shortens the history while a storage node is low on space, before shards refuse
+// relieveDiskPressure shortens the history of the shards that are low on space, before they refuse
 // growth: first by applying Compact calls without the minimum retention, and then without waiting
-// for such calls. The catalog itself paces compaction at all other times.
+// for such calls. The catalog itself paces the compaction of all other shards.
 func (c *controller) relieveDiskPressure(task *eventloop.Task) {
-	for lastReliefTime := c.loop.GetTime(); ; task.Sleep(diskPressureInterval) {
-		state := c.View.GetState()
-		if state.IsIngesting || !slices.ContainsFunc(state.Nodes, c.isUnderDiskPressure) {
-			lastReliefTime = c.loop.GetTime()
-			continue
+	// durations holds, for each shard that is low on space, how long that has lasted.
+	var durations map[wire.ShardID]time.Duration
+	for ; ; task.Sleep(diskPressureInterval) {
+		state, previous := c.View.GetState(), durations
+		durations = map[wire.ShardID]time.Duration{}
+		var requested, escalated []wire.ShardID
+		for _, shard := range listDataShards(state) {
+			if state.IsIngesting || !c.isLowOnSpace(state, shard) {
+				continue
+			}
+			durations[shard.ID] = previous[shard.ID] + diskPressureInterval
+			if state.RequestedCompactRevision > state.GetShardCompactRevision(shard.ID) {
+				requested = append(requested, shard.ID)
+			}
+			if durations[shard.ID] >= pressureEscalationDelay {
+				escalated = append(escalated, shard.ID)
+			}
 		}
-		if state.RequestedCompactRevision > state.CompactRevision {
-			c.tryCommand(task, catalog.ForceCompaction{IsRequestedOnly: true})
-		}
-		if c.loop.GetTime()-lastReliefTime >= pressureEscalationDelay {
-			c.loop.Logger.Warn("a storage node is low on disk space; discarding history that no client has compacted", "older_than", pressureRetention)
-			c.tryCommand(task, catalog.ForceCompaction{Age: pressureRetention})
-		}
+		c.compactShards(task, requested, catalog.ForceCompaction{IsRequestedOnly: true})
+		c.compactShards(task, escalated, catalog.ForceCompaction{Age: pressureRetention})
+	}
+}
+
+func (c *controller) compactShards(task *eventloop.Task, shards []wire.ShardID, compaction catalog.ForceCompaction) {
+	if len(shards) == 0 {
+		return
+	}
+	c.loop.Logger.Warn("shards are low on disk space; discarding history before min_retention",
+		"shards", shards, "older_than", compaction.Age, "is_requested_only", compaction.IsRequestedOnly)
+	if c.loop.IsVersionActive(wire.Version3) {
+		c.tryCommand(task, catalog.CompactShards{ForceCompaction: compaction, Shards: shards})
+	} else {
+		// Format version 2 has one compaction revision for all shards.
+		c.tryCommand(task, compaction)
 	}
 }
 

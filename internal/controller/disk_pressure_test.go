@@ -1,49 +1,92 @@
-package controller
+package controller_test
 
 import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/rovana-cloud/kshard/internal/catalog"
-	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/admin"
 	"github.com/rovana-cloud/kshard/internal/eventloop"
-	"github.com/rovana-cloud/kshard/internal/simulation/world"
+	"github.com/rovana-cloud/kshard/internal/keyspace"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
-// recordingCatalog records commands without applying them, and has one report for all nodes.
-type recordingCatalog struct {
-	Catalog
-	report   catalog.Report
-	commands []catalog.Command
+const (
+	eventKey        = "/registry/events/default/web"
+	lowSpacePercent = 25
+)
+
+func (c *testCluster) setFreeSpace(percent uint64, nodes ...wire.NodeID) {
+	for _, id := range nodes {
+		c.disks[id].(*vfs.MemFS).TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 100 << 22, AvailBytes: percent << 22})
+	}
 }
 
-func (r *recordingCatalog) GetContact(wire.NodeID) catalog.Contact {
-	return catalog.Contact{HasReport: true, Report: r.report}
+// writeHistory writes podKey and eventKey twice, and returns a revision between the two rounds.
+func (c *testCluster) writeHistory() (revision wire.Revision) {
+	for range 2 {
+		revision = c.sendWrite(wire.Write{Key: podKey}).Revision
+		c.putKey(podKey, 10)
+		c.putKey(eventKey, 10)
+	}
+	return revision
 }
 
-func (r *recordingCatalog) Execute(_ *eventloop.Task, command catalog.Command) (catalog.Result, error) {
-	r.commands = append(r.commands, command)
-	return catalog.Result{}, nil
+func (c *testCluster) requestCompaction() {
+	revision := c.sendWrite(wire.Write{Key: podKey}).Revision
+	c.runTask(func(task *eventloop.Task) { require.NoError(c.t, c.nodes[gatewayID].Catalog.Compact(task, revision)) })
 }
 
-func TestDiskPressureShortensHistoryInTwoStages(t *testing.T) {
-	simulation, recorder, view := world.New(1), &recordingCatalog{}, cluster.NewView()
-	defer simulation.Close()
-	view.Publish(&cluster.State{Version: 1, RequestedCompactRevision: 9, Nodes: []cluster.Node{{ID: 1, Roles: []cluster.Role{cluster.RoleStorage}}}})
-	node := simulation.StartNode(1)
-	c := &controller{Options: Options{View: view, Catalog: recorder}, loop: node.Loop}
-	node.Run(func() { node.Loop.StartTask(c.relieveDiskPressure) })
-	simulation.RunFor(time.Minute)
-	require.Empty(t, recorder.commands)
+// requireHistory requires the expected status from a list of key at revision and from a watch after it.
+func (c *testCluster) requireHistory(key string, revision wire.Revision, expected wire.Status) {
+	c.t.Helper()
+	var scanned *wire.ScanReply
+	var changes *wire.ChangesReply
+	current := c.sendWrite(wire.Write{Key: key}).Revision
+	c.runTask(func(task *eventloop.Task) {
+		shards, span := c.nodes[gatewayID].Shards, keyspace.NewKeySpan(key)
+		scanned, _ = shards.Scan(task, wire.ScanRequest{Span: span, Revision: revision, Closed: current, Limit: 1})
+		changes, _ = shards.ReadChanges(task, wire.ChangesRequest{Span: span, After: revision, Closed: current})
+	})
+	require.Equal(c.t, expected, scanned.Status, "list of %q", key)
+	require.Equal(c.t, expected, changes.Status, "watch of %q", key)
+}
 
-	recorder.report.IsLowOnSpace = true
-	unrequested := catalog.ForceCompaction{Age: pressureRetention}
-	simulation.RunFor(pressureEscalationDelay - 2*diskPressureInterval)
-	require.Contains(t, recorder.commands, catalog.ForceCompaction{IsRequestedOnly: true})
-	require.NotContains(t, recorder.commands, unrequested)
-	simulation.RunFor(3 * diskPressureInterval)
-	require.Contains(t, recorder.commands, unrequested)
+func TestEmptyNodeThatIsLowOnSpaceCostsNoHistory(t *testing.T) {
+	c := startCluster(t, 2, 4)
+	c.waitForGoal(c.submitCommand(admin.MethodDrainNode, admin.NodeRequest{Node: firstStorageID}))
+	revision := c.writeHistory()
+	c.requestCompaction()
+	c.setFreeSpace(lowSpacePercent, firstStorageID)
+	c.RunFor(time.Minute)
+	c.requireHistory(podKey, revision, wire.StatusOK)
+	c.requireHistory(eventKey, revision, wire.StatusOK)
+}
+
+func TestOnlyTheKeysOfAShardThatIsLowOnSpaceLoseHistory(t *testing.T) {
+	c := startCluster(t, 2, 6)
+	revision := c.writeHistory()
+	c.requestCompaction()
+	c.setFreeSpace(lowSpacePercent, c.getStatus().Shards[0].Replicas[0])
+	c.RunFor(10 * time.Second)
+	c.requireHistory(podKey, revision, wire.StatusCompacted)
+	c.requireHistory(eventKey, revision, wire.StatusOK)
+
+	c.waitForGoal(c.submitCommand(admin.MethodMove, movePods))
+	require.Equal(t, c.findOwner(eventKey), c.findOwner(podKey))
+	c.requireHistory(podKey, revision, wire.StatusCompacted)
+	c.requireHistory(eventKey, revision, wire.StatusOK)
+}
+
+func TestLastingDiskPressureDiscardsHistoryAfterFiveMinutes(t *testing.T) {
+	c := startCluster(t, 2, 6)
+	revision := c.writeHistory()
+	c.setFreeSpace(lowSpacePercent, c.getStatus().Shards[0].Replicas[0])
+	c.RunFor(290 * time.Second)
+	c.requireHistory(podKey, revision, wire.StatusOK)
+	c.RunFor(time.Minute)
+	c.requireHistory(podKey, revision, wire.StatusCompacted)
+	c.requireHistory(eventKey, revision, wire.StatusOK)
 }

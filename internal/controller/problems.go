@@ -51,7 +51,7 @@ func (c *controller) listProblems(state *cluster.State, types []admin.Type) []ad
 		case contact.Report.IsNearFull:
 			problem.Description = fmt.Sprintf("the disk of node %d is nearly full; free space on it, or drain the node", node.ID)
 		case c.isUnderDiskPressure(node):
-			problem.Description = fmt.Sprintf("the disk of node %d is low on space, so the cluster keeps less history; free space on it, or drain the node", node.ID)
+			problem.Description = fmt.Sprintf("the disk of node %d is low on space, so any shard on it keeps less history; free space on it, or drain the node", node.ID)
 		default:
 			continue
 		}

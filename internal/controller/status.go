@@ -79,6 +79,7 @@ func (c *controller) describeShard(shard cluster.Shard) admin.Shard {
 	observation := c.observeShard(shard.ID)
 	described := admin.Shard{
 		ID: shard.ID, Leader: observation.group.Leader, Load: observation.getLoad(), DiskBytes: observation.usage.DiskBytes, IsDraining: shard.IsDraining,
+		CompactRevision: c.View.GetState().GetShardCompactRevision(shard.ID),
 	}
 	for _, replica := range shard.Replicas {
 		if node := replica.ID.GetNode(); !slices.Contains(described.Replicas, node) {

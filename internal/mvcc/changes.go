@@ -101,8 +101,8 @@ func (s *Store) ReadChanges(request *wire.ChangesRequest, through wire.Revision)
 	}
 	span, after := request.Span, max(request.After, 0)
 	isKey := span == keyspace.NewKeySpan(span.Start)
-	compactRevision := max(stored.compactRevision, request.CompactRevision)
-	compacted := &wire.ChangesReply{Header: wire.Header{Status: wire.StatusCompacted}, CompactRevision: compactRevision}
+	compactRevision := max(stored.getCompaction().findRevision(span.Overlaps), request.CompactRevision)
+	compacted := &wire.ChangesReply{Header: wire.Header{Status: wire.StatusCompacted}, CompactRevision: max(compactRevision, after+2)}
 	if after < stored.rootMark.Floor {
 		return compacted, nil
 	}

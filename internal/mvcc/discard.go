@@ -14,8 +14,7 @@ func (w *Writer) Discard(compactRevision wire.Revision, limit int, elapsed time.
 	if err := w.beginExclusive("Discard"); err != nil {
 		return false, err
 	}
-	current := w.updateState()
-	current.compactRevision = max(current.compactRevision, compactRevision)
+	w.updateState().raiseCompaction(compactRevision)
 	isComplete, err = w.collectGarbage(max(limit, 1), elapsed)
 	return isComplete, w.finishCall(err)
 }

@@ -16,6 +16,9 @@ type Chunk struct {
 	Span            keyspace.Span
 	Marks           []Mark
 	CompactRevision wire.Revision
+	// IsCompactionScoped limits the effect of CompactRevision to Span, so that the other keys of the
+	// importing store keep their history.
+	IsCompactionScoped bool
 }
 
 // Code implements wire.Coder.
@@ -25,6 +28,9 @@ func (m *Chunk) Code(c *wire.Codec) {
 	c.CodeSpan(&m.Span)
 	wire.CodeList(c, &m.Marks, (*Mark).Code)
 	wire.CodeInt(c, &m.CompactRevision)
+	if c.RequireVersion(wire.Version3, m.IsCompactionScoped) {
+		c.CodeBool(&m.IsCompactionScoped)
+	}
 }
 
 // Export returns the next chunk of the retained versions of span at or below through, and of its
@@ -40,7 +46,7 @@ func (s *Store) Export(span keyspace.Span, cursor []byte, through wire.Revision,
 	if err != nil {
 		return nil, nil, err
 	}
-	chunk = &Chunk{Span: span, CompactRevision: stored.compactRevision}
+	chunk = &Chunk{Span: span, CompactRevision: stored.getCompaction().findRevision(span.Overlaps)}
 	switch {
 	case span.IsEmpty():
 	case len(cursor) == 0:
@@ -136,7 +142,7 @@ func (s *Store) ExportChanges(span keyspace.Span, after, through wire.Revision, 
 	if after < max(stored.discardedThrough[logAppended], stored.discardedThrough[logImported]) {
 		return nil, 0, ErrCompacted
 	}
-	chunk = &Chunk{Span: span, CompactRevision: stored.compactRevision}
+	chunk = &Chunk{Span: span, CompactRevision: stored.getCompaction().findRevision(span.Overlaps)}
 	if through <= after {
 		return chunk, after, nil
 	}

@@ -25,7 +25,11 @@ func (w *Writer) ImportWithRecent(chunk *Chunk, recentAfter wire.Revision) error
 
 func (w *Writer) importChunk(chunk *Chunk) error {
 	current := w.updateState()
-	current.compactRevision = max(current.compactRevision, chunk.CompactRevision)
+	if chunk.IsCompactionScoped {
+		current.raiseSpanCompaction(chunk.Span, chunk.CompactRevision)
+	} else {
+		current.raiseCompaction(max(chunk.CompactRevision, findRevisionAboveMarks(chunk.Marks)))
+	}
 	if err := w.importMarks(chunk.Span, chunk.Marks); err != nil {
 		return err
 	}

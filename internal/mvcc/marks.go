@@ -164,6 +164,16 @@ func (v *view) visitMarks(prefixes keyspace.Span, visit func(*Mark) (bool, error
 	})
 }
 
+// findRevisionAboveMarks returns the lowest compaction revision that explains marks.
+func findRevisionAboveMarks(marks []Mark) (revision wire.Revision) {
+	for _, mark := range marks {
+		if highest := max(mark.Highest, mark.Floor); highest > 0 {
+			revision = max(revision, highest+1)
+		}
+	}
+	return revision
+}
+
 // importMarks merges the marks that another store exported for span.
 func (w *Writer) importMarks(span keyspace.Span, imported []Mark) error {
 	marks, err := w.view.openMarks()
@@ -173,9 +183,6 @@ func (w *Writer) importMarks(span keyspace.Span, imported []Mark) error {
 	for _, source := range imported {
 		current, highest := w.updateState(), max(source.Highest, source.Floor)
 		current.rootMark.Highest = max(current.rootMark.Highest, highest)
-		if highest > 0 {
-			current.compactRevision = max(current.compactRevision, highest+1)
-		}
 		scope := w.store.layout.ParseScope(source.Prefix)
 		if scope.Type == "" {
 			current.rootMark.Floor = max(current.rootMark.Floor, source.Floor)

@@ -22,6 +22,8 @@ type modelShard struct {
 	replicas        [2]*testStore
 	history         map[string][]wire.StoredVersion
 	compactRevision wire.Revision
+	// scopedChunks are the imported chunks that have IsCompactionScoped.
+	scopedChunks []*Chunk
 	// hasCoarseMarks reports that a move or a fold may cause needless expiry.
 	hasCoarseMarks bool
 }
@@ -74,13 +76,29 @@ func (m *modelShard) importWithRecent(chunk *Chunk, recentAfter wire.Revision) {
 	for _, replica := range m.replicas {
 		replica.importWithRecent(chunk, recentAfter)
 	}
-	m.compactRevision = max(m.compactRevision, chunk.CompactRevision)
+	if chunk.IsCompactionScoped {
+		m.scopedChunks = append(m.scopedChunks, chunk)
+	} else {
+		m.compactRevision = max(m.compactRevision, chunk.CompactRevision)
+	}
+}
+
+func (m *modelShard) getCompactRevision(span keyspace.Span) wire.Revision {
+	revision := m.compactRevision
+	for _, chunk := range m.scopedChunks {
+		if chunk.Span.Overlaps(span) {
+			revision = max(revision, chunk.CompactRevision)
+		}
+	}
+	return revision
 }
 
 type model struct {
 	shards   [2]*modelShard
 	revision wire.Revision
 	elapsed  time.Duration
+	// isCompactionScoped never returns to false, like the format version that it stands for.
+	isCompactionScoped bool
 }
 
 var (
@@ -141,7 +159,7 @@ func (m *model) appendVersions(t *rapid.T) {
 				require.NoError(t, w.Append(version, previous))
 			}
 			key := versions[0].Key
-			for _, event := range shard.listEvents(keyspace.NewKeySpan(key), shard.compactRevision-1, m.revision) {
+			for _, event := range shard.listEvents(keyspace.NewKeySpan(key), shard.getCompactRevision(keyspace.NewKeySpan(key))-1, m.revision) {
 				revision := event.Current.ModRevision
 				id := wire.RequestID{Session: 1, Number: uint64(revision)}
 				actual, isFound, err := w.FindRequest(key, id, revision-1)
@@ -182,11 +200,13 @@ func (m *model) copySpan(t *rapid.T) {
 	through := drawRevision(t, min(source.compactRevision, m.revision), m.revision)
 	maxBytes := rapid.IntRange(0, 2000).Draw(t, "maxBytes")
 	destination.clearSpan(span)
+	m.isCompactionScoped = m.isCompactionScoped || rapid.Bool().Draw(t, "isCompactionScoped")
 	copyTail := func(tail keyspace.Span, target wire.Revision) {
 		for through < target {
 			chunk, reached, err := source.replicas[0].ExportChanges(tail, through, target, maxBytes)
 			require.NoError(t, err)
 			require.Greater(t, reached, through)
+			chunk.IsCompactionScoped = m.isCompactionScoped
 			destination.importWithRecent(chunk, through)
 			through = reached
 		}
@@ -201,6 +221,7 @@ func (m *model) copySpan(t *rapid.T) {
 		through = target
 		chunk, next, err := source.replicas[step%2].Export(span, cursor, through, maxBytes)
 		require.NoError(t, err)
+		chunk.IsCompactionScoped = m.isCompactionScoped
 		destination.importWithRecent(chunk, recentAfter)
 		cursor = next
 	}
@@ -236,17 +257,21 @@ func (m *model) checkReads(t *rapid.T, shard *modelShard, store *testStore) {
 	version, getErr := store.Get(key, revision)
 	cached, isCached := store.GetCached(key, revision)
 	reply, scanErr := store.Scan(request)
-	if revision < shard.compactRevision {
+	if revision < shard.getCompactRevision(keyspace.NewKeySpan(key)) {
 		require.ErrorIs(t, getErr, ErrCompacted)
-		require.ErrorIs(t, scanErr, ErrCompacted)
 		require.False(t, isCached)
-		return
+	} else {
+		require.NoError(t, getErr)
+		require.Equal(t, shard.getVersion(key, revision), version)
 	}
-	require.NoError(t, cmp.Or(getErr, scanErr))
-	require.Equal(t, shard.getVersion(key, revision), version)
 	if isCached {
 		require.Equal(t, version, cached)
 	}
+	if revision < shard.getCompactRevision(request.Span) {
+		require.ErrorIs(t, scanErr, ErrCompacted)
+		return
+	}
+	require.NoError(t, scanErr)
 	live := shard.listLive(request.Span, revision)
 	require.EqualValues(t, len(live), reply.Count)
 	require.Equal(t, request.Limit > 0 && len(reply.KeyValues) < len(live), reply.HasMore)
@@ -264,6 +289,7 @@ func (m *model) checkReads(t *rapid.T, shard *modelShard, store *testStore) {
 		require.NoError(t, err)
 		require.Equal(t, reply.KeyValues[request.SkipCount:], skipped.KeyValues)
 	}
+	revision = max(revision, shard.getCompactRevision(keyspace.Span{}))
 	reply, err := store.Scan(&wire.ScanRequest{Revision: revision, WithCount: true})
 	require.NoError(t, err)
 	require.EqualValues(t, len(shard.listLive(keyspace.Span{}, revision)), reply.Count)
@@ -276,7 +302,7 @@ func (m *model) checkChanges(t *rapid.T, shard *modelShard, store *testStore) {
 	if rapid.Bool().Draw(t, "hasCompactRevision") {
 		request.CompactRevision = drawRevision(t, 0, m.revision)
 	}
-	compactRevision, through := max(request.CompactRevision, shard.compactRevision), drawRevision(t, request.After, m.revision)
+	compactRevision, through := max(request.CompactRevision, shard.getCompactRevision(request.Span)), drawRevision(t, request.After, m.revision)
 	for {
 		reply, err := store.ReadChanges(request, through)
 		require.NoError(t, err)

@@ -37,7 +37,7 @@ func hideTombstone(version wire.KeyValue) wire.KeyValue {
 // GetCached is Get without I/O. It reports false if the cache cannot answer. The Value is immutable.
 func (s *Store) GetCached(key string, revision wire.Revision) (wire.KeyValue, bool) {
 	version, _, isFound := s.newCacheKey(key).getVersion()
-	if !isFound || version.ModRevision > revision || revision < s.GetCompactRevision() {
+	if !isFound || version.ModRevision > revision || revision < s.GetKeyCompactRevision(key) {
 		return wire.KeyValue{}, false
 	}
 	return hideTombstone(version), true
@@ -47,7 +47,7 @@ func (s *Store) GetCached(key string, revision wire.Revision) (wire.KeyValue, bo
 func (s *Store) Get(key string, revision wire.Revision) (result wire.KeyValue, err error) {
 	cached := s.newCacheKey(key)
 	latest, miss, isCached := cached.getVersion()
-	if isCached && latest.ModRevision <= revision && revision >= s.GetCompactRevision() {
+	if isCached && latest.ModRevision <= revision && revision >= s.GetKeyCompactRevision(key) {
 		return hideTombstone(latest), nil
 	}
 	options := &pointOptions
@@ -63,7 +63,7 @@ func (s *Store) Get(key string, revision wire.Revision) (result wire.KeyValue, e
 			err = closeErr
 		}
 	}()
-	if revision < s.GetCompactRevision() {
+	if revision < s.GetKeyCompactRevision(key) {
 		return result, ErrCompacted
 	}
 	versions := versionIterator{Iterator: iterator, seekKey: make([]byte, 0, len(key)+2+revisionSize)}
@@ -100,7 +100,7 @@ func (s *Store) Scan(request *wire.ScanRequest) (reply *wire.ScanReply, err erro
 	if err != nil {
 		return nil, err
 	}
-	if request.Revision < s.GetCompactRevision() {
+	if request.Revision < s.compaction.Load().findRevision(request.Span.Overlaps) {
 		return nil, ErrCompacted
 	}
 	reply = &wire.ScanReply{}

@@ -14,6 +14,8 @@ const formatVersion = 1
 type state struct {
 	isStored        bool
 	compactRevision wire.Revision
+	// spanCompactions are all above compactRevision. Readers share the slice, so a change copies it.
+	spanCompactions []spanCompaction
 	// rootMark is the discard mark of the whole key space.
 	rootMark Mark
 	// indexedThrough is the last revision of the last sealed segment.
@@ -61,6 +63,9 @@ func (s *state) Code(c *wire.Codec) {
 		wire.CodeInt(c, &cleared.lastRevision)
 	})
 	c.CodeString(&s.foldCursor)
+	if c.RequireVersion(wire.Version3, len(s.spanCompactions) > 0) {
+		wire.CodeList(c, &s.spanCompactions, (*spanCompaction).Code)
+	}
 }
 
 func (v *view) readState() (result state, err error) {

@@ -45,13 +45,13 @@ type Store struct {
 	// cacheOwner may change only in Open and in a Writer, together with the barrier of filter: a
 	// new owner forgets the bounds that the filter relies on.
 	cacheOwner atomic.Pointer[cacheOwner]
-	// compactRevision rises before the batch that discards history commits. A reader that loads it
+	// compaction rises before the batch that discards history commits. A reader that loads it
 	// after opening its view therefore never sees a value below that view's.
-	compactRevision atomic.Int64
-	hasDeadlines    atomic.Bool
-	expiry          expiryCursor
-	filter          flushFilter
-	// summaries changes after compactRevision has risen, and before Commit returns.
+	compaction   atomic.Pointer[compaction]
+	hasDeadlines atomic.Bool
+	expiry       expiryCursor
+	filter       flushFilter
+	// summaries changes after compaction has risen, and before Commit returns.
 	summaries blockSummaries
 
 	// The remaining fields belong to the current Writer.
@@ -80,7 +80,7 @@ func Open(db *pebble.DB, options Options) (*Store, error) {
 		return nil, fmt.Errorf("open MVCC store: %w", err)
 	}
 	s.filter.setBarrier(s.segment.lastRevision)
-	s.compactRevision.Store(int64(s.state.compactRevision))
+	s.compaction.Store(s.state.getCompaction())
 	s.hasDeadlines.Store(s.blocks.deadlineCount > 0)
 	s.summaries.publishBlocks(&s.blocks)
 	return s, nil
@@ -100,5 +100,5 @@ func (s *Store) loadMetadata() (err error) {
 
 func (s *Store) newCacheKey(key string) cacheKey { return s.cache.newKey(s.cacheOwner.Load(), key) }
 
-// GetCompactRevision returns the lowest readable revision. It does no I/O.
-func (s *Store) GetCompactRevision() wire.Revision { return wire.Revision(s.compactRevision.Load()) }
+// GetCompactRevision returns the revision below which no key is readable. It does no I/O.
+func (s *Store) GetCompactRevision() wire.Revision { return s.compaction.Load().revision }

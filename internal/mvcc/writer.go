@@ -258,7 +258,9 @@ func (w *Writer) Commit() error {
 	if w.isImport || w.clearedSpan != nil {
 		s.filter.setBarrier(s.segment.lastRevision)
 	}
-	s.compactRevision.Store(int64(s.state.compactRevision))
+	if w.isStateDirty {
+		s.compaction.Store(s.state.getCompaction())
+	}
 	if err := w.batch.Commit(pebble.NoSync); err != nil {
 		return w.setError(err)
 	}

@@ -181,11 +181,11 @@ func (a *applier) applyWrite(writer *mvcc.Writer, write *orderedWrite, reply *wi
 // resolveRetry answers a write whose earlier attempt has applied, or may have without leaving a trace.
 func (a *applier) resolveRetry(writer *mvcc.Writer, write *orderedWrite, reply *wire.WriteReply) (isResolved bool, err error) {
 	event, found, err := writer.FindRequest(write.Key, write.Request, write.Since)
-	if found && event.Current.ModRevision >= a.store.GetCompactRevision() {
+	if found && event.Current.ModRevision >= a.store.GetKeyCompactRevision(write.Key) {
 		reply.Revision, reply.Succeeded, reply.Previous = event.Current.ModRevision, true, event.Previous
 		return true, err
 	}
-	if write.Since+1 < a.store.GetCompactRevision() {
+	if write.Since+1 < a.store.GetKeyCompactRevision(write.Key) {
 		reply.Status = wire.StatusUnavailable
 		return true, err
 	}

@@ -66,7 +66,7 @@ func (l *leader) finishExpiry() {
 
 // findDiscardRevision returns the compaction revision if a step may discard below it now, or zero.
 func (l *leader) findDiscardRevision() wire.Revision {
-	revision := l.service.view.GetState().CompactRevision
+	revision := l.service.view.GetState().GetShardCompactRevision(l.group.Shard)
 	switch {
 	case l.state.Move.ID != 0 || l.isIngesting():
 	case revision <= l.state.DiscardedRevision:

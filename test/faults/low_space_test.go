@@ -41,14 +41,15 @@ func TestLowSpaceIsRelievedBeforeWritesAreRefused(t *testing.T) {
 	c.putKey(prefix+"0", "value")
 
 	c.waitForStatus("history is compacted and the keys have moved", func(status admin.Status) error {
-		if int64(status.CompactRevision) < revision || findOwner(status, prefix) == source {
+		if int64(findShard(status, source).CompactRevision) < revision || findOwner(status, prefix) == source {
 			if len(status.Moves) == 0 {
 				fillDisks()
 			}
-			return fmt.Errorf("compaction revision %d, spans %v, problems %v", status.CompactRevision, status.Spans, status.Problems)
+			return fmt.Errorf("compaction revision %d, spans %v, problems %v", findShard(status, source).CompactRevision, status.Spans, status.Problems)
 		}
 		return nil
 	})
-	c.waitUntilHealthy()
+	status = c.waitUntilHealthy()
+	require.Zero(t, findShard(status, findOwner(status, prefix)).CompactRevision, "the destination keeps its history")
 	require.Len(t, c.getRange(prefix, clientv3.WithPrefix(), clientv3.WithKeysOnly()).Kvs, keyCount)
 }

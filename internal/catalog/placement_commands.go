@@ -1,0 +1,24 @@
+package catalog
+
+import "github.com/rovana-cloud/kshard/internal/wire"
+
+// CompactShards is ForceCompaction for the listed shards only. It ignores those that do not exist.
+type CompactShards struct {
+	_ struct{} `since:"3"`
+	ForceCompaction
+	Shards []wire.ShardID
+}
+
+func (c CompactShards) apply(t *transaction) error {
+	forced := *t
+	if err := c.ForceCompaction.apply(&forced); err != nil {
+		return err
+	}
+	for _, id := range c.Shards {
+		shard, err := t.editShard(id)
+		if err == nil && forced.CompactRevision > t.GetShardCompactRevision(id) {
+			shard.CompactRevision = forced.CompactRevision
+		}
+	}
+	return nil
+}

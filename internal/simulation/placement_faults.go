@@ -1,0 +1,29 @@
+package simulation
+
+import (
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/catalog"
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+func init() {
+	registerFaults([]fault{{name: "shorter history on one shard", inject: (*simulation).injectShardCompaction}})
+}
+
+// injectShardCompaction applies the clients' Compact calls to one shard only, as disk pressure does.
+// Moves then carry keys with a short history to shards with a long one.
+func (s *simulation) injectShardCompaction(task *eventloop.Task) bool {
+	execute := func(command catalog.Command) {
+		s.runOnCoordinator(func(task *eventloop.Task, p *process) { s.executeCommand(task, p, command) })
+	}
+	execute(catalog.UpdateSettings{MinRetention: new(time.Hour)})
+	command := catalog.CompactShards{ForceCompaction: catalog.ForceCompaction{IsRequestedOnly: true}, Shards: []wire.ShardID{s.drawDataShard().ID}}
+	for range 5 {
+		task.Sleep(s.world.DrawDuration(0, 600*time.Millisecond))
+		execute(command)
+	}
+	execute(catalog.UpdateSettings{MinRetention: new(time.Duration(0))})
+	return true
+}
