@@ -16,6 +16,7 @@ func newRunCommand() *cobra.Command {
 // newWorkloadCommand returns a command that runs a load whose defaults setDefaults adjusts.
 func newWorkloadCommand(name, description string, setDefaults func(*workload.Config)) *cobra.Command {
 	o := newOptions()
+	o.config.UseReferenceClients()
 	setDefaults(&o.config)
 	command := &cobra.Command{
 		Use: name, Short: description, Args: cobra.NoArgs,
@@ -57,6 +58,9 @@ func addLoadFlags(command *cobra.Command, c *workload.Config) {
 	flags.BoolVar(&c.RangeStream, "range-stream", false, "list with RangeStream instead of pages")
 	flags.DurationVar(&c.CountInterval, "count-interval", c.CountInterval, "mean period of each API server's count of each type; 0 disables")
 	flags.Float64Var(&c.RaceFraction, "race-fraction", c.RaceFraction, "share of the writes that get a competing write from the same revision")
+	flags.BoolVar(&c.ReadsBeforeWrites, "read-before-write", c.ReadsBeforeWrites, "read the key of each update and delete first, as part of --read-rate")
+	flags.Float64Var(&c.EventReadFraction, "event-read-fraction", c.EventReadFraction, "share of the delivered puts that a read of their key follows, as part of --read-rate")
+	flags.Float64Var(&c.Clientv3Fraction, "clientv3-fraction", c.Clientv3Fraction, "share of the point requests that go through etcd's client library")
 	flags.DurationVar(&c.EventTTL, "event-ttl", c.EventTTL, "TTL of the events that the run writes")
 	flags.DurationVar(&c.CompactInterval, "compact-interval", c.CompactInterval, "period of compaction; 0 disables")
 	flags.IntVar(&c.WatchCount, "watches", c.WatchCount, "number of watches, over all processes")

@@ -102,26 +102,29 @@ class Machine:
         """Wait for a file of the first gateway's machine."""
         return download_file(self.gateway_hosts[0], DEFAULT_PORT, path, STEP_TIMEOUT_SECONDS)
 
-    def split_keys(self) -> None:
-        """Wait until the cluster has formed, and divide the keys by expected load."""
+    def wait_for_formation(self) -> None:
+        """Return once the cluster has formed."""
         deadline = time.monotonic() + FORMATION_TIMEOUT_SECONDS
         while True:
             try:
-                if (status := self.get_status())["is_ready"]:
-                    break
+                if self.get_status()["is_ready"]:
+                    return
             except subprocess.CalledProcessError:
                 pass  # The gateway or the catalog is still starting.
             if time.monotonic() > deadline:
                 sys.exit(f"the cluster did not form within {FORMATION_TIMEOUT_SECONDS} s")
             time.sleep(1)
-        shard_count = len(status["shards"])
+
+    def split_keys(self) -> None:
+        """Divide the keys by expected load."""
+        shard_count = len(self.get_status()["shards"])
         part_count = min(PARTS_PER_SHARD, max(MAX_PART_COUNT // shard_count, 1)) * shard_count
         flags = [f"--objects={self.arguments.objects}", f"--parts={part_count}"]
         keys = subprocess.check_output([self.arguments.kshard_bench, "partition", *flags], text=True).split()
         self.run_admin_command("split", "/registry", f"--at-key={','.join(keys)}")
 
     def create_cluster(self) -> int:
-        """Start the nodes and the monitor, split the keys and create the objects."""
+        """Start the nodes and the monitor, and create the objects."""
         arguments = self.arguments
         if not self.nodes:
             return 0
@@ -133,7 +136,9 @@ class Machine:
         with (arguments.output_directory / "monitor.log").open("ab") as log:
             subprocess.Popen(self.build_command("monitor.py", *flags), stdout=log, stderr=log, start_new_session=True)
         if self.is_first:
-            self.split_keys()
+            self.wait_for_formation()
+            if arguments.split_keys:
+                self.split_keys()
         generators = self.start_generators([f"--name={arguments.name}"], ["load", "--concurrency=768"])
         return generators.wait() if generators else 0
 
@@ -231,6 +236,7 @@ def main() -> int:
     parser.add_argument("--kshard-bench", type=Path, required=True, help="path of the kshard-bench program")
     parser.add_argument("--name", help="name of the results, which must be new; default: the step")
     parser.add_argument("--objects", type=int, default=12_000_000, help="must be equal in all steps on one cluster")
+    parser.add_argument("--split-keys", action="store_true", help="divide the keys in `create`, not by the balancer")
     parser.add_argument("--scale", type=float, default=1, help="multiplies the reference rates")
     parser.add_argument("--start-delay", type=float, default=30, help="seconds for the initial list of all objects")
     parser.add_argument("--timeline-step", type=int, default=5, help="seconds in each element of the timelines")

@@ -120,6 +120,7 @@ func (s *system) newClient(b *testing.B, endpoints []string) *clientv3.Client {
 // compaction visits every key, so at the interval of a short trial it would never stop.
 func (s *system) newConfig() workload.Config {
 	config := workload.NewConfig(0)
+	config.UseReferenceClients()
 	config.Endpoints, config.Routes, config.ServerPIDs, config.TLS = s.endpoints, s.routes, s.listPIDs(), s.tlsConfig
 	config.Dataset.ObjectCount, config.KeysOnlySnapshots, config.StrictRevisions = *objectCount, true, s.isKshard()
 	if *valueSize > 0 {

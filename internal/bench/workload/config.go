@@ -80,7 +80,13 @@ type Config struct {
 	CountInterval time.Duration
 	// RaceFraction is the share of writes that are sent twice from one revision.
 	RaceFraction float64
-	EventTTL     time.Duration
+	// ReadsBeforeWrites makes each update and delete follow a read of its key, and EventReadFraction is
+	// the share of delivered puts that a read of their key follows. Both count toward ReadRate.
+	ReadsBeforeWrites bool
+	EventReadFraction float64
+	// Clientv3Fraction is the share of point requests that go through etcd's client library.
+	Clientv3Fraction float64
+	EventTTL         time.Duration
 	// CompactInterval is the period of kube-apiserver's compactor; 0 disables it.
 	CompactInterval time.Duration
 
@@ -154,6 +160,11 @@ func NewConfig(scale float64) Config {
 	}
 }
 
+// UseReferenceClients selects the client behavior with which latency is measured.
+func (c *Config) UseReferenceClients() {
+	c.ReadsBeforeWrites, c.EventReadFraction, c.Clientv3Fraction = true, 0.02, 0.01
+}
+
 func (c *Config) validate() error {
 	var problems []error
 	require := func(isValid bool, name string, value any, expected string) {
@@ -183,7 +194,10 @@ func (c *Config) validate() error {
 	} {
 		require(value >= 0, name, value, "at least 0")
 	}
-	for name, value := range map[string]float64{"list fraction": c.ListFraction, "race fraction": c.RaceFraction} {
+	for name, value := range map[string]float64{
+		"list fraction": c.ListFraction, "race fraction": c.RaceFraction,
+		"event read fraction": c.EventReadFraction, "clientv3 fraction": c.Clientv3Fraction,
+	} {
 		require(value >= 0 && value <= 1, name, value, "0 to 1")
 	}
 	for name, value := range map[string]time.Duration{"restart time": c.RestartAt, "storm time": c.StormAt} {

@@ -94,7 +94,7 @@ func (r *runner) startOpenLoop(ctx context.Context) {
 			})
 		case choice < config.WriteRate+listRate+countRate:
 			r.startScan(random, r.scopes, func(store *store, bounds keyRange) { r.countRange(context.Background(), store, bounds, intended) })
-		default:
+		case !r.consumeDependentRead():
 			r.issueRead(random, intended, nil)
 		}
 	}
@@ -152,7 +152,7 @@ func (r *runner) issueWrite(random *rand.Rand, intended time.Duration, done func
 	}
 	parameters.isDelete = isDelete && parameters.expected != 0 && !resource.HasTTL()
 	parameters.store, parameters.done = r.getStore(resource, server), done
-	r.startWrite(parameters)
+	r.startWriteAfterRead(parameters)
 }
 
 func (r *runner) issueHotWrite(random *rand.Rand, intended time.Duration, done func()) {

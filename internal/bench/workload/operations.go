@@ -61,8 +61,12 @@ func (r *runner) checkDecoding(store *store, err error) error {
 }
 
 // finishOperation accounts for a point request, and calls done unless it is nil.
-func (r *runner) finishOperation(kind operation, store *store, intended time.Duration, err error, done func()) {
-	r.statistics.recordOperation(kind, store.resource, intended, r.getTime(), err)
+func (r *runner) finishOperation(kind operation, usesClientv3 bool, store *store, intended time.Duration, err error, done func()) {
+	now := r.getTime()
+	r.statistics.recordOperation(kind, store.resource, intended, now, err)
+	if usesClientv3 && err == nil {
+		r.statistics.recordOperation(clientv3Operations[kind], store.resource, intended, now, nil)
+	}
 	if done != nil {
 		done()
 	}
@@ -70,14 +74,15 @@ func (r *runner) finishOperation(kind operation, store *store, intended time.Dur
 }
 
 type readOperation struct {
-	runner   *runner
-	store    *store
-	slot     uint32
-	floor    int64
-	intended time.Duration
-	request  []byte
-	done     func()
-	storage  [112]byte
+	runner       *runner
+	store        *store
+	slot         uint32
+	floor        int64
+	intended     time.Duration
+	request      []byte
+	done         func()
+	storage      [112]byte
+	usesClientv3 bool
 }
 
 // startRead sends a point read. Like clientv3, it retries on Unavailable.
@@ -85,13 +90,14 @@ func (r *runner) startRead(store *store, slot uint32, intended time.Duration, do
 	var key [128]byte
 	o := &readOperation{runner: r, store: store, slot: slot, floor: store.cluster.floor.Load(), intended: intended, done: done}
 	o.request = etcdconn.RangeRequest{Key: store.resource.AppendKey(key[:0], slot), Limit: 1}.Append(o.storage[:0])
+	o.usesClientv3 = r.drawChance(r.config.Clientv3Fraction)
 	r.inFlight.Add(1)
 	o.sendRequest()
 }
 
 func (o *readOperation) sendRequest() {
 	deadline := o.runner.epoch.Add(o.intended + o.runner.config.RequestTimeout)
-	o.store.client.Start(etcdconn.Call{Method: etcdconn.MethodRange, Request: o.request, Deadline: deadline, OnDone: o.handleResponse})
+	o.store.startPointCall(etcdconn.Call{Method: etcdconn.MethodRange, Request: o.request, Deadline: deadline, OnDone: o.handleResponse}, o.usesClientv3)
 }
 
 func (o *readOperation) handleResponse(message []byte, err error) {
@@ -106,7 +112,7 @@ func (o *readOperation) handleResponse(message []byte, err error) {
 		time.AfterFunc(retryDelay, o.sendRequest)
 		return
 	}
-	r.finishOperation(operationRead, o.store, o.intended, err, o.done)
+	r.finishOperation(operationRead, o.usesClientv3, o.store, o.intended, err, o.done)
 }
 
 // write is a conditional put or delete of a key that this process owns.
@@ -124,6 +130,7 @@ type writeOperation struct {
 	runner              *runner
 	record              history.Record
 	key, value, request []byte
+	usesClientv3        bool
 }
 
 var writeOperationPool = sync.Pool{New: func() any { return new(writeOperation) }}
@@ -131,7 +138,7 @@ var writeOperationPool = sync.Pool{New: func() any { return new(writeOperation) 
 // startWrite sends a write once.
 func (r *runner) startWrite(parameters write) {
 	o := writeOperationPool.Get().(*writeOperation)
-	o.write, o.runner = parameters, r
+	o.write, o.runner, o.usesClientv3 = parameters, r, r.drawChance(r.config.Clientv3Fraction)
 	r.inFlight.Add(1)
 	r.writing[o.slot].Store(true)
 	if o.store.leases != nil && !o.isDelete {
@@ -156,10 +163,10 @@ func (o *writeOperation) sendRequest(granted lease, err error) {
 	o.request = etcdconn.TxnRequest{
 		Key: o.key, Value: o.value, Expected: o.expected, Lease: granted.id, Delete: o.isDelete, GetOnFailure: o.expected != 0,
 	}.Append(o.request[:0])
-	o.store.client.Start(etcdconn.Call{
+	o.store.startPointCall(etcdconn.Call{
 		Method: etcdconn.MethodTxn, Request: o.request, OnDone: o.handleResponse,
 		Deadline: r.epoch.Add(o.intended + r.config.RequestTimeout),
-	})
+	}, o.usesClientv3)
 }
 
 // isRefusal reports whether err proves that a write was not applied.
@@ -224,7 +231,7 @@ func (o *writeOperation) handleConflict(response *etcdconn.KeyResponse) error {
 
 func (o *writeOperation) finish(err error) {
 	o.runner.writing[o.slot].Store(false)
-	o.runner.finishOperation(operationWrite, o.store, o.intended, err, o.done)
+	o.runner.finishOperation(operationWrite, o.usesClientv3, o.store, o.intended, err, o.done)
 	if err == nil { // after an error the client may still refer to the request
 		o.write, o.runner = write{}, nil
 		writeOperationPool.Put(o)

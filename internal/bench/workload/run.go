@@ -32,6 +32,10 @@ type runner struct {
 	writing     []atomic.Bool
 	lastWriteID atomic.Uint32
 	inFlight    atomic.Int64
+	isLoading   atomic.Bool
+	drawCount   atomic.Uint64
+	// dependentReadCount is the number of dependent reads that have not yet replaced an arrival.
+	dependentReadCount atomic.Int64
 
 	drivers, relists sync.WaitGroup
 	watchStreams     []*watchStream
@@ -118,6 +122,9 @@ func (r *runner) executePhases(ctx context.Context) error {
 	}
 	relistCtx, stopRelists := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopRelists()
+	if err := r.connectClientv3(relistCtx); err != nil {
+		return err
+	}
 	r.startWatches(ctx, relistCtx)
 	sleep(ctx, r.config.StartDelay-r.getTime())
 	r.applyLoad(ctx)
@@ -179,6 +186,7 @@ func (r *runner) applyLoad(ctx context.Context) {
 	ctx, stop := context.WithCancel(ctx)
 	r.report.StartTime = time.Now()
 	r.statistics.startWindow(config, r.getTime())
+	r.isLoading.Store(true)
 	r.startDrivers(ctx)
 	if config.OnStart != nil {
 		config.OnStart()
@@ -194,6 +202,7 @@ func (r *runner) applyLoad(ctx context.Context) {
 		}
 	}
 	stop()
+	r.isLoading.Store(false)
 	r.statistics.windowEnd.Store(int64(min(end, r.getTime())))
 	cpu.fillReport(r.report)
 	r.drivers.Wait()

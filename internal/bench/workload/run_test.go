@@ -84,6 +84,20 @@ func TestRunAcceptsAllScenariosOnACorrectStore(t *testing.T) {
 	assert.EqualValues(t, config.WatchCount, report.Watches.StormRecovery.Count)
 }
 
+func TestDependentReadsReplaceOtherReads(t *testing.T) {
+	_, config := setUpStore(t, faultNone)
+	config.UseReferenceClients()
+	config.Duration, config.ReadRate, config.Clientv3Fraction, config.EventReadFraction = 2*time.Second, 100, 0.5, 1
+	config.RaceFraction, config.Types = 0, []string{dataset.Pods}
+	report := runAndVerify(t, config)
+	// Every write and delivery asks for a read, and those may be one second of the read rate ahead.
+	assert.Less(t, float64(report.Operations[Read].Count-report.ConflictCount), 4*config.ReadRate)
+	for name, total := range map[string]string{Clientv3Read: Read, Clientv3Write: Write} {
+		assert.Positive(t, report.Operations[name].Count, name)
+		assert.Less(t, report.Operations[name].Count, report.Operations[total].Count, name)
+	}
+}
+
 func TestRunAcceptsUnknownOutcomes(t *testing.T) {
 	for _, watchCount := range []int{0, 24} {
 		for _, keysOnly := range []bool{false, true} {

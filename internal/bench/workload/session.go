@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/codes"
 
 	"github.com/rovana-cloud/kshard/internal/bench/dataset"
@@ -22,6 +23,8 @@ const retryDelay = 25 * time.Millisecond
 // cluster is one revision space.
 type cluster struct {
 	endpoints []string
+	// clientv3 is nil unless Config.Clientv3Fraction is positive.
+	clientv3 pb.KVClient
 	// resource is one selected type of the cluster, or nil if the run does not use it.
 	resource *dataset.Type
 	// floor is the highest revision received so far.

@@ -23,8 +23,13 @@ const (
 	operationPage
 	operationChurn
 	operationCompact
+	operationClientv3Read
+	operationClientv3Write
 	operationLimit
 )
+
+// clientv3Operations maps a point operation to the one that also counts its successes through clientv3.
+var clientv3Operations = [...]operation{operationRead: operationClientv3Read, operationWrite: operationClientv3Write}
 
 // The keys of Report.Operations.
 const (
@@ -38,9 +43,13 @@ const (
 	FullListPage   = "full_list_page"
 	NamespaceChurn = "namespace_churn"
 	Compact        = "compact"
+	Clientv3Read   = "clientv3_read"
+	Clientv3Write  = "clientv3_write"
 )
 
-var operationNames = [operationLimit]string{Read, Write, WriteToWatcher, List, Count, Relist, FullList, FullListPage, NamespaceChurn, Compact}
+var operationNames = [operationLimit]string{
+	Read, Write, WriteToWatcher, List, Count, Relist, FullList, FullListPage, NamespaceChurn, Compact, Clientv3Read, Clientv3Write,
+}
 
 const maxDistinctErrors = 50
 

@@ -227,6 +227,7 @@ func (s *watchStream) handleUpdateLocked(w *watch) {
 		}
 		r.learnState(record.Slot, record.Revision, 0)
 		r.statistics.recordOperation(operationWatch, s.store.resource, time.Duration(sendTime), now, nil)
+		r.startReadAfterEvent(s.store, record.Slot)
 	})
 	metrics.StoreMax(&s.store.cluster.floor, w.validator.GetRevision())
 	s.checkRecovery(w)
