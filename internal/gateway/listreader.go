@@ -32,6 +32,8 @@ type part struct {
 type listReader struct {
 	*List
 	snapshot wire.Revision
+	// ingestRevision is the view's before the first scan. A later ingest may add keys at snapshot.
+	ingestRevision wire.Revision
 	// parts are the unread, non-empty parts of the span, in key order.
 	parts []part
 	// count is the number of keys in the span, and targetCount the number to return.
@@ -51,6 +53,7 @@ func (r *listReader) read(task *eventloop.Task) error {
 	if err := r.selectSnapshot(task); err != nil {
 		return err
 	}
+	r.ingestRevision = r.gateway.getState().IngestRevision
 	if err := r.countParts(task); err != nil {
 		return err
 	}
@@ -98,7 +101,7 @@ func (r *listReader) selectSnapshot(task *eventloop.Task) (err error) {
 }
 
 func (r *listReader) checkCompaction() error {
-	if r.snapshot < r.gateway.getState().CompactRevision {
+	if state := r.gateway.getState(); r.snapshot < state.CompactRevision || state.IsReplacedRevision(r.snapshot) {
 		return ErrCompacted
 	}
 	return nil
@@ -202,6 +205,9 @@ func (r *listReader) callShard(task *eventloop.Task, ticket *ticket, request wir
 		return scanResult{}, err
 	}
 	ticket.recordReply()
+	if r.gateway.getState().IngestRevision > max(r.ingestRevision, r.snapshot) {
+		return scanResult{}, ErrCompacted
+	}
 	reply.ConvertDeadlines()
 	result := scanResult{span: scanned, count: reply.Count, keyValues: reply.KeyValues}
 	// Values may decompress to more than was reserved. The surplus is read again.

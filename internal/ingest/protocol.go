@@ -18,6 +18,10 @@ import (
 
 const protocolVersion = 1
 
+// NewID returns the ID of an ingest that follows previousID. The upper half orders the ingests, and
+// the lower half, nonce, distinguishes concurrent commands.
+func NewID(previousID uint64, nonce uint32) uint64 { return (previousID>>32+1)<<32 | uint64(nonce) }
+
 // Operation selects what a Request does.
 type Operation uint8
 

@@ -113,8 +113,7 @@ func (c *Cluster) readObjects(ctx context.Context, request ingest.Request) pages
 
 // beginIngest makes the gateways refuse clients, and deletes the data of an unfinished ingest.
 func (c *Cluster) beginIngest(ctx context.Context) (id uint64, err error) {
-	// The upper half orders the ingests. The lower half distinguishes concurrent commands.
-	id = (c.state.IngestID>>32+1)<<32 | uint64(rand.Uint32())
+	id = ingest.NewID(c.state.IngestID, rand.Uint32())
 	_, err = c.callGateway(ctx, ingest.Request{Operation: ingest.Begin, ID: id, PreviousID: c.state.IngestID})
 	return id, err
 }
