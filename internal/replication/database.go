@@ -7,10 +7,13 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/rovana-cloud/kshard/internal/eventloop"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
@@ -53,14 +56,20 @@ func (m *appliedState) buildSnapshot() *raftpb.Snapshot {
 	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: new(m.Index), Term: new(m.Term), ConfState: configuration}}
 }
 
-// database is an open Pebble database of a replica.
+// database is the Pebble database of a replica.
 type database struct {
-	db     *pebble.DB
-	record replicaRecord
+	// db is nil until openPebble has succeeded.
+	db      *pebble.DB
+	options *pebble.Options
+	record  replicaRecord
 	// flushed is the durable state when the database was opened or filled.
 	flushed appliedState
 	seed    []byte
-	// useCount counts background work and open snapshots. onUnused runs when it reaches zero.
+	// damage is the first evidence that the replica's data is wrong or lost. Any goroutine may set it.
+	// No work on the database succeeds afterward, even if it has ignored the error of a read.
+	damage atomic.Pointer[error]
+	// useCount counts background work and open views. onUnused is nil until the database is retired,
+	// and runs when the count reaches zero.
 	useCount int
 	onUnused func()
 }
@@ -71,49 +80,79 @@ type retention struct {
 	shouldDelete bool
 }
 
-func (h *Host) openPebble(record replicaRecord, shouldExist bool) (*database, error) {
-	options := h.options.NewPebbleOptions(record.Shard)
-	options.FS, options.DisableWAL, options.ErrorIfNotExists = cmp.Or(options.FS, h.options.FS), true, shouldExist
-	options.Logger = pebbleLogger{h.loop.Logger.With("shard", record.Shard)}
-	reportError := func(err error) { h.backgroundError.CompareAndSwap(nil, &err) }
+type openMode int
+
+const (
+	modeCreate openMode = iota
+	modeReadOnly
+	modeReadWrite
+)
+
+func (h *Host) openPebble(d *database, mode openMode) (err error) {
+	options := h.options.NewPebbleOptions(d.record.Shard)
+	guard := &blobGuard{FS: cmp.Or(options.FS, h.options.FS), database: d}
+	options.FS, options.DisableWAL, options.ErrorIfNotExists, options.ReadOnly = guard, true, mode != modeCreate, mode == modeReadOnly
+	options.Logger = pebbleLogger{h.loop.Logger.With("shard", d.record.Shard)}
 	options.AddEventListener(pebble.EventListener{
 		BackgroundError: func(err error) {
-			if isSystemError(err) {
-				reportError(err)
+			if isDamage(err) {
+				d.recordDamage(err)
+			} else if isSystemError(err) {
+				h.backgroundError.CompareAndSwap(nil, &err)
 			}
 		},
-		DataCorruption: func(info pebble.DataCorruptionInfo) { reportError(fmt.Errorf("%w: %w", errDamaged, info.Details)) },
+		DataCorruption:       func(info pebble.DataCorruptionInfo) { d.recordDamage(info.Details) },
+		BlobFileRewriteBegin: guard.beginRewrite,
 	})
-	path := h.getStorePath(record.getDirectoryName())
-	if !shouldExist {
+	options.EnsureDefaults()
+	path := h.getStorePath(d.record.getDirectoryName())
+	if mode == modeCreate {
 		if err := errors.Join(h.options.FS.RemoveAll(path), h.options.FS.MkdirAll(path, 0o700), h.syncDirectory(h.getStorePath(""))); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	db, err := pebble.Open(path, options)
+	d.options = options
+	d.db, err = pebble.Open(path, options)
 	if err != nil {
-		return nil, fmt.Errorf("open %q: %w", path, err)
+		return fmt.Errorf("open %q: %w", path, err)
 	}
-	return &database{db: db, record: record}, nil
+	return nil
+}
+
+// inspectDatabase loads the state of d and changes no file. Pebble takes a damaged record of its
+// manifest for the end, and a writable open would delete the tables that the later records added.
+func (h *Host) inspectDatabase(d *database) error {
+	if err := h.openPebble(d, modeReadOnly); err != nil {
+		return err
+	}
+	if err := errors.Join(d.loadState(), d.db.Close()); err != nil {
+		return err
+	}
+	base, lastIndex := h.log.GetBounds(d.record.ID)
+	if d.flushed.Index > lastIndex {
+		return fmt.Errorf("%w: shard %d is at index %d, but its log ends at %d", errLogRolledBack, d.record.Shard, d.flushed.Index, lastIndex)
+	} else if d.flushed.Index < base.Index {
+		return fmt.Errorf("database is at index %d, but the log starts after %d", d.flushed.Index, base.Index)
+	}
+	return nil
 }
 
 func (h *Host) openDatabase(record replicaRecord) (*database, error) {
-	opened, err := h.openPebble(record, true)
+	opened := &database{record: record}
+	err := h.inspectDatabase(opened)
 	if err == nil {
-		if err = opened.loadState(); err != nil {
-			err = errors.Join(err, opened.db.Close())
-		}
+		err = h.openPebble(opened, modeReadWrite)
 	}
 	// The manifest has vouched for the format, and Pebble does not mark every damaged file as corrupt.
-	if err != nil && !isSystemError(err) {
+	if err != nil && !isSystemError(err) && !errors.Is(err, errLogRolledBack) {
 		err = fmt.Errorf("%w: %w", errDamaged, err)
 	}
 	return opened, err
 }
 
 func (h *Host) createDatabase(record replicaRecord, applied appliedState, seed []byte) (*database, error) {
-	created, err := h.openPebble(record, false)
-	if err != nil {
+	created := &database{record: record}
+	if err := h.openPebble(created, modeCreate); err != nil {
 		return nil, err
 	}
 	created.flushed, created.seed = applied, seed
@@ -156,40 +195,69 @@ func (d *database) release() {
 	}
 }
 
-// useDatabase runs work in the background and keeps d open meanwhile. An error is reported to the
-// host before done receives it.
+// useDatabase runs work in the background and keeps d open meanwhile. done receives the result of
+// checkDatabase.
 func (h *Host) useDatabase(d *database, work func() error, done func(error)) {
 	var err error
 	d.useCount++
 	h.loop.RunInBackground(func() { err = work() }, func() {
-		if err != nil {
-			h.reportError(fmt.Errorf("shard %d: %w", d.record.Shard, err))
-		}
-		done(err)
+		done(h.checkDatabase(d, err))
 		d.release()
 	})
 }
 
+// checkDatabase takes the result of work on d, and returns nil if that work is valid. Otherwise
+// damage has stopped the replica that uses d, or any other error has halted the node.
+func (h *Host) checkDatabase(d *database, err error) error {
+	if err != nil && isDamage(err) {
+		d.recordDamage(err)
+	}
+	if damage := d.getDamage(); damage != nil {
+		h.stopDamagedGroups()
+		return damage
+	}
+	if err != nil {
+		h.reportError(fmt.Errorf("shard %d: %w", d.record.Shard, err))
+	}
+	return err
+}
+
+// awaitDatabase is useDatabase for a task. It reports whether work ran and succeeded.
+func (h *Host) awaitDatabase(task *eventloop.Task, d *database, work func() error) bool {
+	return d.onUnused == nil && eventloop.Await(task, func(resolve func(error)) { h.useDatabase(d, work, resolve) }) == nil
+}
+
 // retireDatabase closes d once nothing uses it. No new use may start.
 func (h *Host) retireDatabase(d *database, policy retention) {
-	h.retiringCount++
+	h.retiring = append(h.retiring, d)
 	d.onUnused = func() {
 		var err error
 		h.loop.RunInBackground(func() {
 			if policy.shouldFlush {
 				err = d.db.Flush()
 			}
-			if err = errors.Join(err, d.db.Close()); policy.shouldDelete {
+			if d.db != nil {
+				err = errors.Join(err, d.db.Close())
+			}
+			if policy.shouldDelete {
 				err = errors.Join(err, h.options.FS.RemoveAll(h.getStorePath(d.record.getDirectoryName())))
 			}
 		}, func() {
-			if h.retiringCount--; err != nil {
+			h.retiring = slices.DeleteFunc(h.retiring, func(other *database) bool { return other == d })
+			if err != nil {
 				h.loop.Logger.Warn("closing a database failed", "shard", d.record.Shard, "error", err)
 			}
 		})
 	}
 	d.useCount++
 	d.release()
+}
+
+// waitForRetiredDatabases returns once no retired database of the replica id is open or being deleted.
+func (h *Host) waitForRetiredDatabases(task *eventloop.Task, id wire.ReplicaID) {
+	for slices.ContainsFunc(h.retiring, func(d *database) bool { return d.record.ID == id }) {
+		task.Sleep(time.Millisecond)
+	}
 }
 
 type pebbleLogger struct{ logger *slog.Logger }

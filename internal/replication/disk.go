@@ -3,7 +3,6 @@ package replication
 import (
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 
@@ -32,8 +31,8 @@ const (
 // ErrUnsupportedData marks intact data that this version cannot read. It halts the node.
 var ErrUnsupportedData = errors.New("unsupported data")
 
-// errDamaged marks an error that shows the loss of stored data.
-var errDamaged = errors.New("damaged data")
+// errLogRolledBack marks evidence that the log has lost writes, which may be those of any replica.
+var errLogRolledBack = errors.New("the log has lost its end")
 
 // diskRecord is rewritten with every log write that changes Raft state.
 type diskRecord struct {
@@ -79,8 +78,19 @@ func (m *manifest) Code(c *wire.Codec) {
 	wire.CodeList(c, &m.Replicas, (*replicaRecord).Code)
 }
 
+func (m *manifest) findReplica(shard wire.ShardID) *replicaRecord {
+	if index := slices.IndexFunc(m.Replicas, func(r replicaRecord) bool { return r.Shard == shard }); index >= 0 {
+		return &m.Replicas[index]
+	}
+	return nil
+}
+
+func getDirectoryPrefix(id wire.ReplicaID) string {
+	return fmt.Sprintf("%s%x-", replicaPrefix, uint64(id))
+}
+
 func (r *replicaRecord) getDirectoryName() string {
-	return fmt.Sprintf("%s%x-%d", replicaPrefix, uint64(r.ID), r.Generation)
+	return fmt.Sprint(getDirectoryPrefix(r.ID), r.Generation)
 }
 
 func (h *Host) getStorePath(name string) string {
@@ -123,7 +133,7 @@ func (h *Host) loadStore() error {
 	if err != nil {
 		return err
 	}
-	h.log, h.manifest, h.hasQuarantine = log, manifest{}, true
+	h.log, h.manifest = log, manifest{}
 	if err := h.loadRecords(); err != nil {
 		return errors.Join(err, log.Close())
 	}
@@ -155,36 +165,6 @@ func (h *Host) loadRecords() error {
 	}
 	h.witness.reset(record, marks)
 	return nil
-}
-
-// replaceDisk moves the store aside and starts an empty one with a new identity. The log and all
-// databases must be closed.
-func (h *Host) replaceDisk() error {
-	fs := h.options.FS
-	for number := 1; ; number++ {
-		target := fs.PathJoin(h.options.Directory, fmt.Sprint(quarantinePrefix, number))
-		if _, err := fs.Stat(target); err == nil {
-			continue
-		} else if !errors.Is(err, os.ErrNotExist) {
-			return err
-		}
-		if err := fs.Rename(fs.PathJoin(h.options.Directory, storeName), target); err != nil {
-			return err
-		}
-		h.loop.Logger.Warn("moved the store aside", "path", target)
-		return h.loadStore()
-	}
-}
-
-// checkNoQuarantine guards the founding of a cluster. A node whose damaged store held the only
-// record of its cluster would otherwise serve an empty one, and then delete the quarantine.
-func (h *Host) checkNoQuarantine() error {
-	names, err := h.listNames(h.options.Directory, quarantinePrefix)
-	if err != nil || len(names) == 0 {
-		return err
-	}
-	return fmt.Errorf("not founding an empty cluster, because %q holds the damaged store of an earlier one; "+
-		"move it out of the data directory, start the node and restore a backup", names[0])
 }
 
 // removeDirectories deletes the entries of directory that start with prefix and are not in keep.

@@ -76,7 +76,9 @@ type testCluster struct {
 func startCluster(t *testing.T, nodeCount int, options Options) *testCluster {
 	options.Directory, options.WAL.SegmentSize = testDirectory, 64<<10
 	options.NewMachine = func(*Group, *pebble.DB, []byte) (Machine, error) { return testMachine{}, nil }
-	options.NewPebbleOptions = func(wire.ShardID) *pebble.Options { return &pebble.Options{} }
+	if options.NewPebbleOptions == nil {
+		options.NewPebbleOptions = func(wire.ShardID) *pebble.Options { return &pebble.Options{} }
+	}
 	options.ListWitnesses = func() []wire.NodeID { return nil }
 	c := &testCluster{World: world.New(1), t: t, options: options}
 	t.Cleanup(c.Close)

@@ -10,7 +10,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"sync/atomic"
 	"syscall"
@@ -46,18 +45,23 @@ type Options struct {
 	SnapshotBytesPerSecond int64
 	// SnapshotChunkBytes is the size of each part of an outgoing snapshot. Zero selects 1 MiB.
 	SnapshotChunkBytes int
+	// ScrubInterval is the shortest time between two passes of the scrub. Zero selects 30 s.
+	ScrubInterval time.Duration
 }
 
 // Host owns the disk and the Raft groups of a node.
 type Host struct {
-	loop    *eventloop.Loop
-	options Options
-	log     *wal.Log
-	writer  logWriter
-	witness witness
-	alarms  alarmList
+	loop     *eventloop.Loop
+	options  Options
+	log      *wal.Log
+	writer   logWriter
+	witness  witness
+	alarms   alarmList
+	scrubber scrubber
 	// groups is sorted by shard.
 	groups []*Group
+	// rebuilds holds the replicas of the manifest that have no group because they are damaged.
+	rebuilds []*rebuild
 
 	// isVerified is true from the end of the witness check until the disk fails. Groups neither
 	// send nor receive messages without it.
@@ -76,10 +80,11 @@ type Host struct {
 	bootstrap      *replicaSpecification
 	hasWork        bool
 	lifecycleWakes eventloop.Signal
-	hasQuarantine  bool
-	// retiringCount is the number of databases that are retired but not yet closed.
-	retiringCount int
-	commitDelay   time.Duration
+	// newQuarantines names the stores that this process has moved aside, until the log records them.
+	newQuarantines []string
+	// retiring holds the databases that are retired but not yet closed.
+	retiring    []*database
+	commitDelay time.Duration
 	// nextChunkTime is when the throttle of all snapshots allows the next request.
 	nextChunkTime time.Duration
 	isDraining    bool
@@ -90,8 +95,9 @@ type Host struct {
 func NewHost(loop *eventloop.Loop, options Options) (*Host, error) {
 	options.SnapshotBytesPerSecond = cmp.Or(options.SnapshotBytesPerSecond, 64<<20)
 	options.SnapshotChunkBytes = cmp.Or(options.SnapshotChunkBytes, 1<<20)
+	options.ScrubInterval = cmp.Or(options.ScrubInterval, defaultScrubInterval)
 	h := &Host{loop: loop, options: options, alarms: alarmList{loop: loop}}
-	h.writer.host, h.witness.host = h, h
+	h.writer.host, h.witness.host, h.scrubber.host = h, h, h
 	h.writer.scheduleWrite = loop.NewTrigger(h.writer.startWrite)
 	if err := h.openDisk(); err != nil {
 		return nil, err
@@ -108,6 +114,7 @@ func NewHost(loop *eventloop.Loop, options Options) (*Host, error) {
 		if err := h.backgroundError.Swap(nil); err != nil {
 			h.reportError(*err)
 		}
+		h.stopDamagedGroups()
 		for _, group := range h.listActiveGroups() {
 			group.tick()
 		}
@@ -168,11 +175,11 @@ func (h *Host) listActiveGroups() []*Group {
 	return h.groups
 }
 
-// reportError handles a storage error. Only evidence of damage makes the host replace the disk. Any
+// reportError handles a storage error. Only a loss in the shared log makes the host replace the disk. Any
 // other error halts the node and leaves its files in place: a full disk may recover, and a defect
 // or an unknown format would fail on every replica alike.
 func (h *Host) reportError(err error) {
-	if errors.Is(err, errDamaged) || errors.Is(err, os.ErrNotExist) || pebble.IsCorruptionError(err) {
+	if errors.Is(err, errLogRolledBack) {
 		h.reportDamage(err)
 	} else {
 		h.loop.Halt(fmt.Errorf("storage in %q: %w", h.options.Directory, err))

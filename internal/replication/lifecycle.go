@@ -85,10 +85,12 @@ func (h *Host) startDisk(task *eventloop.Task) (err error) {
 	var inUse []string
 	for _, record := range slices.Clone(h.manifest.Replicas) {
 		var opened *database
-		if task.RunInBackground(func() { opened, err = h.openDatabase(record) }); err != nil {
+		task.RunInBackground(func() { opened, err = h.openDatabase(record) })
+		if isDamage(err) {
+			h.startRebuild(record, err)
+		} else if err != nil {
 			return err
-		}
-		if err = h.addGroup(opened); err != nil {
+		} else if err := h.addGroup(opened); err != nil {
 			return err
 		}
 		inUse = append(inUse, record.getDirectoryName())
@@ -102,6 +104,7 @@ func (h *Host) startDisk(task *eventloop.Task) (err error) {
 		return err
 	}
 	h.setVerified(true)
+	h.scrubber.task = h.loop.StartTask(h.scrubber.runPasses)
 	for _, group := range h.groups {
 		group.start()
 	}
@@ -110,12 +113,23 @@ func (h *Host) startDisk(task *eventloop.Task) (err error) {
 
 func (h *Host) stopDisk(task *eventloop.Task) {
 	h.isVerified = false
-	for _, group := range h.groups {
-		group.close(retention{shouldFlush: h.diskFailure == nil})
+	h.scrubber.task.Cancel()
+	for _, record := range h.manifest.Replicas {
+		h.stopReplica(record.Shard, retention{shouldFlush: h.diskFailure == nil})
 	}
-	h.groups = nil
-	for h.retiringCount > 0 || !h.writer.suspendIfIdle() {
+	for len(h.retiring) > 0 || !h.writer.suspendIfIdle() {
 		task.Sleep(time.Millisecond)
+	}
+}
+
+// stopReplica ends the group or the rebuild of shard.
+func (h *Host) stopReplica(shard wire.ShardID, policy retention) {
+	if r := h.findRebuild(shard); r != nil {
+		r.stopRebuild()
+	} else if index, found := h.findGroupIndex(shard); found {
+		group := h.groups[index]
+		h.groups = slices.Delete(slices.Clone(h.groups), index, index+1)
+		group.close(policy)
 	}
 }
 
@@ -123,7 +137,11 @@ func (h *Host) addGroup(opened *database) error {
 	group, err := newGroup(h, opened)
 	if err != nil {
 		h.retireDatabase(opened, retention{})
-		return fmt.Errorf("open replica of shard %d: %w", opened.record.Shard, err)
+		if !isDamage(err) {
+			return fmt.Errorf("open replica of shard %d: %w", opened.record.Shard, err)
+		}
+		h.startRebuild(opened.record, err)
+		return nil
 	}
 	index, _ := h.findGroupIndex(group.Shard)
 	// Callers may be iterating over the old slice.
@@ -135,11 +153,19 @@ func (h *Host) addGroup(opened *database) error {
 }
 
 func (h *Host) reconcileReplicas(task *eventloop.Task) (err error) {
-	if specification := h.bootstrap; specification != nil && h.manifest.CatalogVersion == 0 && len(h.groups) == 0 {
+	if specification := h.bootstrap; specification != nil && h.manifest.CatalogVersion == 0 && len(h.manifest.Replicas) == 0 {
 		if task.RunInBackground(func() { err = h.checkNoQuarantine() }); err != nil {
 			return err
 		}
 		if err = h.createReplica(task, *specification); err != nil {
+			return err
+		}
+	}
+	for _, r := range h.rebuilds {
+		if r.fetched == nil {
+			continue
+		}
+		if err := r.installCopy(task); err != nil {
 			return err
 		}
 	}
@@ -148,25 +174,23 @@ func (h *Host) reconcileReplicas(task *eventloop.Task) (err error) {
 		return nil
 	}
 	assigned, hasFormerReplicas := h.listAssignedReplicas(state)
-	for _, group := range h.groups {
-		if !slices.ContainsFunc(assigned, func(s replicaSpecification) bool { return s.id == group.ID }) {
+	for _, record := range slices.Clone(h.manifest.Replicas) {
+		if !slices.ContainsFunc(assigned, func(s replicaSpecification) bool { return s.id == record.ID }) {
 			h.manifest.CatalogVersion = state.Version
-			h.deleteReplica(task, group)
+			if err := h.deleteReplica(task, record); err != nil {
+				return err
+			}
 		}
 	}
 	for _, specification := range assigned {
-		if _, exists := h.findGroupIndex(specification.shard); !exists && !h.isStopping() {
+		if h.manifest.findReplica(specification.shard) == nil && !h.isStopping() {
 			h.manifest.CatalogVersion = state.Version
 			if err = h.createReplica(task, specification); err != nil {
 				return err
 			}
 		}
 	}
-	if node := state.FindNode(h.loop.ID); h.hasQuarantine && !hasFormerReplicas && node != nil && node.Disk == h.GetDisk() {
-		h.hasQuarantine = false
-		task.RunInBackground(func() { err = h.removeDirectories(h.options.Directory, quarantinePrefix, nil) })
-	}
-	return err
+	return h.removeReplacedQuarantines(task, state, hasFormerReplicas)
 }
 
 // listAssignedReplicas also reports whether state still lists replicas on former disks of this node.
@@ -214,12 +238,19 @@ func (h *Host) createReplica(task *eventloop.Task, specification replicaSpecific
 	return h.addGroup(created)
 }
 
-func (h *Host) deleteReplica(task *eventloop.Task, group *Group) {
-	h.groups = slices.DeleteFunc(slices.Clone(h.groups), func(g *Group) bool { return g == group })
-	group.stop()
-	h.recordReplica(replicaRecord{Shard: group.Shard})
-	h.writer.addUpdate(wal.Update{Replica: group.ID, Remove: true})
+func (h *Host) deleteReplica(task *eventloop.Task, record replicaRecord) error {
+	h.stopReplica(record.Shard, retention{})
+	h.recordReplica(replicaRecord{Shard: record.Shard})
+	h.writer.addUpdate(wal.Update{Replica: record.ID, Remove: true})
 	task.Wait(h.writer.addCallback)
-	group.close(retention{shouldDelete: true})
-	h.loop.Logger.Info("deleted replica", "shard", group.Shard)
+	h.loop.Logger.Info("deleted replica", "shard", record.Shard)
+	h.alarms.resolveAlarms(record.Shard, cluster.AlarmDamaged, cluster.AlarmDiverged, cluster.AlarmNoMajority, cluster.AlarmUnknownEntries)
+	return h.removeDatabases(task, record.ID)
+}
+
+// removeDatabases deletes the directories of the stopped replica id that are not in keep.
+func (h *Host) removeDatabases(task *eventloop.Task, id wire.ReplicaID, keep ...string) (err error) {
+	h.waitForRetiredDatabases(task, id)
+	task.RunInBackground(func() { err = h.removeDirectories(h.getStorePath(""), getDirectoryPrefix(id), keep) })
+	return err
 }

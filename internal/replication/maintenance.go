@@ -64,6 +64,7 @@ func (h *Host) runMaintenance() {
 		return
 	}
 	h.witness.publishMarks()
+	h.repairLog()
 	var usage vfs.DiskUsage
 	// A file system that reports no usage counts as having room.
 	h.loop.RunInBackground(func() { usage, _ = h.options.FS.GetDiskUsage(h.options.Directory) }, func() { h.usage = usage })

@@ -24,6 +24,8 @@ const (
 	// follower that has not started, or has started, to fetch.
 	offerTimeout    = 500 * time.Millisecond
 	transferTimeout = 10 * time.Second
+	// anyReplicaTerm, as the term of a chunkRequest, asks for the state of a replica that need not lead.
+	anyReplicaTerm = 0
 )
 
 type snapshotState struct {
@@ -43,7 +45,7 @@ type transfer struct {
 	deadline time.Duration
 	// index is at or below the snapshot's index. The log is retained from there.
 	index    uint64
-	snapshot *pebble.Snapshot
+	view     *stateView
 	database *database
 	// useCount counts the list of transfers and each chunk being read.
 	useCount int
@@ -69,8 +71,9 @@ func (g *Group) replaceTransfer(to wire.ReplicaID, next *transfer) {
 }
 
 func (t *transfer) release() {
-	if t.useCount--; t.useCount == 0 && t.snapshot != nil {
-		_ = t.snapshot.Close() // never fails
+	t.useCount--
+	if t.useCount == 0 && t.view != nil {
+		t.view.close()
 		t.database.release()
 	}
 }
@@ -102,11 +105,11 @@ func (g *Group) serveChunk(caller eventloop.Caller, request *chunkRequest) {
 	t := g.findTransfer(request.From)
 	if t == nil || t.id != request.Transfer {
 		// A former leader could hold entries that the leader of request.Term lacks.
-		if len(request.Cursor) > 0 || !g.isRaftLeader || g.GetTerm() != request.Term {
+		if len(request.Cursor) > 0 || (request.Term != anyReplicaTerm && (!g.isRaftLeader || g.GetTerm() != request.Term)) {
 			g.loop.Reply(caller, &chunkReply{IsRefused: true})
 			return
 		}
-		t = &transfer{id: request.Transfer, snapshot: g.database.db.NewSnapshot(), database: g.database}
+		t = &transfer{id: request.Transfer, view: g.database.openView(), database: g.database}
 		t.database.useCount++
 		g.replaceTransfer(request.From, t)
 		g.getPeer(request.From).snapshotIndex = t.index
@@ -114,7 +117,7 @@ func (g *Group) serveChunk(caller eventloop.Caller, request *chunkRequest) {
 	t.deadline = g.loop.GetTime() + transferTimeout
 	t.useCount++
 	reply := &chunkReply{}
-	g.host.useDatabase(t.database, func() error { return readChunk(t.snapshot, request.Cursor, g.host.options.SnapshotChunkBytes, reply) }, func(err error) {
+	g.host.useDatabase(t.database, func() error { return readChunk(t.view, request.Cursor, g.host.options.SnapshotChunkBytes, reply) }, func(err error) {
 		if t.release(); err == nil {
 			g.loop.Reply(caller, reply)
 		}
@@ -124,33 +127,11 @@ func (g *Group) serveChunk(caller eventloop.Caller, request *chunkRequest) {
 	})
 }
 
-// readChunk sends appliedKey last. The follower's database passes through several flushes, and
-// Pebble reopens at an earlier one if the end of its manifest is damaged. That state must not claim
-// the snapshot's index.
-func readChunk(snapshot *pebble.Snapshot, cursor []byte, chunkBytes int, reply *chunkReply) error {
-	iterator, err := snapshot.NewIter(&pebble.IterOptions{LowerBound: cursor})
-	if err != nil {
-		return err
-	}
+func readChunk(view *stateView, cursor []byte, chunkBytes int, reply *chunkReply) (err error) {
 	var batch pebble.Batch
-	for isValid := iterator.First(); isValid && err == nil; isValid = iterator.Next() {
-		if batch.Len() >= chunkBytes {
-			reply.NextCursor = bytes.Clone(iterator.Key())
-			break
-		}
-		var value []byte
-		if value, err = iterator.ValueAndErr(); err == nil && !bytes.Equal(iterator.Key(), appliedKey) {
-			err = batch.Set(iterator.Key(), value, nil)
-		}
-	}
-	if err == nil && len(reply.NextCursor) == 0 {
-		var applied []byte
-		if applied, err = ReadValue(snapshot, appliedKey); err == nil {
-			err = batch.Set(appliedKey, applied, nil)
-		}
-	}
+	reply.NextCursor, err = view.visitRecords(cursor, chunkBytes, func(key, value []byte) error { return batch.Set(key, value, nil) })
 	reply.Batch = batch.Repr()
-	return errors.Join(err, iterator.Close())
+	return err
 }
 
 func (g *Group) startFetch(leader wire.ReplicaID, term uint64) {
@@ -159,59 +140,56 @@ func (g *Group) startFetch(leader wire.ReplicaID, term uint64) {
 	}
 	g.fetchTask = g.loop.StartTask(func(task *eventloop.Task) {
 		g.lastGeneration = max(g.lastGeneration, g.database.record.Generation) + 1
-		record := replicaRecord{Shard: g.Shard, ID: g.ID, Generation: g.lastGeneration}
 		defer func() {
-			if g.fetchTask = nil; g.staged != nil {
+			g.fetchTask = nil
+			if g.staged != nil {
 				g.host.retireDatabase(g.staged, retention{shouldDelete: true})
 				g.staged = nil
 			}
 		}()
-		if g.createStagedDatabase(task, record) && g.fetchChunks(task, leader, term) {
+		g.staged = g.host.fetchSnapshot(task, replicaRecord{Shard: g.Shard, ID: g.ID, Generation: g.lastGeneration}, leader, term)
+		if g.staged != nil {
 			g.presentSnapshot(task)
 		}
 	})
 }
 
-func (g *Group) createStagedDatabase(task *eventloop.Task, record replicaRecord) bool {
-	var created *database
-	return eventloop.Await(task, func(resolve func(bool)) {
-		g.RunInBackground(func() (err error) {
-			created, err = g.host.openPebble(record, false)
-			return err
-		}, func(err error) {
-			if err == nil && g.isStopped {
-				g.host.retireDatabase(created, retention{shouldDelete: true})
-			} else {
-				g.staged = created
-			}
-			resolve(err == nil)
-		})
-	})
+// fetchSnapshot copies the state of source, the leader of term, into a new database. It returns nil
+// after a failure.
+func (h *Host) fetchSnapshot(task *eventloop.Task, record replicaRecord, source wire.ReplicaID, term uint64) (fetched *database) {
+	staged := &database{record: record}
+	defer func() {
+		if fetched == nil {
+			h.retireDatabase(staged, retention{shouldDelete: true})
+		}
+	}()
+	if h.awaitDatabase(task, staged, func() error { return h.openPebble(staged, modeCreate) }) && h.fetchChunks(task, staged, source, term) {
+		return staged
+	}
+	return nil
 }
 
-func (g *Group) fetchChunks(task *eventloop.Task, leader wire.ReplicaID, term uint64) bool {
-	staged := g.staged
-	request := &chunkRequest{Transfer: g.loop.Random.Uint64() | 1}
-	startTime, byteCount := g.loop.GetTime(), int64(0)
+func (h *Host) fetchChunks(task *eventloop.Task, staged *database, source wire.ReplicaID, term uint64) bool {
+	request := &chunkRequest{Transfer: h.loop.Random.Uint64() | 1}
+	startTime, byteCount := h.loop.GetTime(), int64(0)
 	for failureCount := 0; failureCount < chunkRetryCount; {
-		request.peerHeader = g.newPeerHeader(leader, term)
-		message, _ := task.Call(leader.GetNode(), request, chunkTimeout)
+		request.peerHeader = peerHeader{Shard: staged.record.Shard, From: staged.record.ID, To: source, Term: term, Mark: h.witness.own}
+		message, _ := task.Call(source.GetNode(), request, chunkTimeout)
 		reply, ok := message.(*chunkReply)
 		if !ok {
 			failureCount++
 			continue
 		}
-		if reply.IsRefused || eventloop.Await(task, func(resolve func(error)) {
-			g.host.useDatabase(staged, func() error { return staged.writeChunk(reply) }, resolve)
-		}) != nil {
+		if reply.IsRefused || !h.awaitDatabase(task, staged, func() error { return staged.writeChunk(reply) }) {
 			return false
 		}
-		if byteCount += int64(len(reply.Batch)); len(reply.NextCursor) == 0 {
-			g.loop.Logger.Info("fetched snapshot", "shard", g.Shard, "bytes", byteCount, "duration", g.loop.GetTime()-startTime)
+		byteCount += int64(len(reply.Batch))
+		if len(reply.NextCursor) == 0 {
+			h.loop.Logger.Info("fetched snapshot", "shard", request.Shard, "bytes", byteCount, "duration", h.loop.GetTime()-startTime)
 			return true
 		}
 		request.Cursor, failureCount = reply.NextCursor, 0
-		task.Sleep(max(startTime+g.host.getTransferDuration(byteCount), g.host.chargeSnapshotBytes(len(reply.Batch))) - g.loop.GetTime())
+		task.Sleep(max(startTime+h.getTransferDuration(byteCount), h.chargeSnapshotBytes(len(reply.Batch))) - h.loop.GetTime())
 	}
 	return false
 }
@@ -267,6 +245,6 @@ func (g *Group) installSnapshot(installed *database) {
 	g.host.retireDatabase(g.database, retention{shouldDelete: true})
 	if err := g.openMachine(installed); err != nil {
 		g.machine = nil
-		g.host.reportError(err)
+		_ = g.host.checkDatabase(installed, err)
 	}
 }

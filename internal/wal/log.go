@@ -92,6 +92,9 @@ type Log struct {
 	replicas map[wire.ReplicaID]*replicaLog
 	values   map[string][]byte
 	cache    entryCache
+	// damagedSequence is the newest segment that was found damaged, and damage the result of TakeDamage.
+	damagedSequence uint32
+	damage          error
 }
 
 // Write applies batch atomically and returns once it is durable. An invalid batch changes nothing.
@@ -110,8 +113,15 @@ func (l *Log) Write(batch Batch) error {
 	return l.writeError
 }
 
+func (l *Log) needsNewSegment() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	active := l.getActiveSegment()
+	return active.length >= l.options.SegmentSize || active.sequence == l.damagedSequence
+}
+
 func (l *Log) appendBatch(metadata *record, batch Batch) error {
-	if l.getActiveSegment().length >= l.options.SegmentSize {
+	if l.needsNewSegment() {
 		if err := l.startSegment(); err != nil {
 			return err
 		}

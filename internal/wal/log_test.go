@@ -188,33 +188,63 @@ func overwriteSegment(t testing.TB, fs vfs.FS, sequence uint32, offset int64, da
 	require.NoError(t, errors.Join(err, file.Close()))
 }
 
-func TestDamageIsDetected(t *testing.T) {
+func TestDamageCostsTheSmallestUnit(t *testing.T) {
 	original, log := createFilledLog(t, 40)
 	require.Len(t, log.segments, 3)
-	lastRecord := log.replicas[1].entries[39].address
+	entries := log.replicas[1].entries
+	lastRecord := entries[39].address
 	for _, damaged := range log.segments {
 		for offset := int64(0); offset < damaged.length; offset += 37 {
-			fs := original.CrashClone(vfs.CrashCloneCfg{})
+			fs, address := original.CrashClone(vfs.CrashCloneCfg{}), damaged.startAddress+offset
 			overwriteSegment(t, fs, damaged.sequence, offset, []byte{0xa5, 0x5a})
 			reopened, err := Open(fs, testDirectory, testOptions)
-			if address := damaged.startAddress + offset; address >= lastRecord {
+			index := slices.IndexFunc(entries, func(e storedEntry) bool { return address >= e.address && address < e.address+int64(e.length) })
+			switch {
+			case address >= lastRecord:
 				require.NoError(t, err)
 				_, lastIndex := reopened.GetBounds(1)
 				require.Equal(t, uint64(39), lastIndex)
-			} else if address < lastRecord-64 {
-				require.ErrorIs(t, err, ErrCorrupt, "segment %d, offset %d", damaged.sequence, offset)
+			case address >= lastRecord-64:
+			case index >= 0 && log.findSegment(entries[index+1].address) == damaged:
+				require.NoError(t, err)
+				require.Equal(t, []uint64{uint64(index + 1)}, listLostEntries(t, log, reopened))
+			case err != nil:
+				require.ErrorIs(t, err, ErrCorrupt)
+				require.Same(t, log.getActiveSegment(), damaged)
+			default:
+				for _, lost := range listLostEntries(t, log, reopened) {
+					require.Less(t, entries[lost-1].address, damaged.getEndAddress())
+				}
 			}
 		}
 	}
 	for _, sequence := range []uint32{1, 2} {
 		fs := original.CrashClone(vfs.CrashCloneCfg{})
 		require.NoError(t, fs.Remove(log.getPath(formatFileName(sequence, segmentSuffix))))
-		_, err := Open(fs, testDirectory, testOptions)
-		require.ErrorIs(t, err, ErrCorrupt)
+		require.NotEmpty(t, listLostEntries(t, log, openLog(t, fs)))
+		_, err := fs.Stat(log.getPath(DamagedPrefix + formatFileName(1, segmentSuffix)))
+		require.Equal(t, sequence == 2, err == nil, "the skipped segment is kept")
 	}
-	overwriteSegment(t, original, 1, log.replicas[1].entries[0].address, []byte{1})
+	overwriteSegment(t, original, 1, entries[0].address, []byte{1})
 	_, err := log.GetEntries(1, 1, 2, math.MaxUint64)
 	require.ErrorIs(t, err, ErrCorrupt)
+}
+
+// listLostEntries requires that damaged reports damage, ends where intact does, and returns no wrong entry.
+func listLostEntries(t *testing.T, intact, damaged *Log) (lost []uint64) {
+	require.ErrorIs(t, damaged.TakeDamage(), ErrCorrupt)
+	require.Equal(t, intact.replicas[1].getLastPosition(), damaged.replicas[1].getLastPosition())
+	for index := uint64(1); index <= intact.replicas[1].getLastIndex(); index++ {
+		expected, err := intact.GetEntries(1, index, index+1, 0)
+		require.NoError(t, err)
+		if actual, err := damaged.GetEntries(1, index, index+1, 0); err != nil {
+			lost = append(lost, index)
+		} else {
+			require.Equal(t, expected[0].Data, actual[0].Data)
+			require.Equal(t, expected[0].GetTerm(), actual[0].GetTerm())
+		}
+	}
+	return lost
 }
 
 func TestUnknownVersionIsNotCorruption(t *testing.T) {

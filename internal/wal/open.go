@@ -15,8 +15,8 @@ import (
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
-// Open replays the log in directory, or creates it. It discards a torn last write and returns an
-// error that wraps ErrCorrupt for any other damage.
+// Open replays the log in directory, or creates it. It discards a torn last write, and returns an
+// error that wraps ErrCorrupt for damage that may hide more than entries. See TakeDamage for the rest.
 func Open(fs vfs.FS, directory string, options Options) (*Log, error) {
 	options.SegmentSize = cmp.Or(options.SegmentSize, defaultSegmentSize)
 	options.CacheSize = cmp.Or(options.CacheSize, min(defaultCacheSize, 2*options.SegmentSize))
@@ -114,12 +114,16 @@ func (l *Log) replaySegments() error {
 		if count, err := current.file.ReadAt(contents, 0); count < len(contents) {
 			return fmt.Errorf("read segment %s: %w", name, err)
 		}
-		if firstSequence, err = l.replayActiveSegment(contents); err != nil {
+		firstSequence, err = l.replayActiveSegment(contents)
+		if errors.Is(err, ErrCorrupt) && sequence < slices.Max(sequences) {
+			err = l.skipSegments(sequence, err)
+		}
+		if err != nil {
 			return fmt.Errorf("segment %s: %w", name, err)
 		}
 	}
-	if firstSequence < sequences[start] {
-		return fmt.Errorf("%w: segment %s is missing", ErrCorrupt, formatFileName(sequences[start]-1, segmentSuffix))
+	if firstSequence < l.segments[0].sequence && l.damage == nil {
+		l.recordDamage(l.segments[0].sequence-1, fmt.Errorf("%w: the file is missing", ErrCorrupt))
 	}
 	active := l.getActiveSegment()
 	for offset := int(active.length) + recordAlignment; offset < len(contents); offset += recordAlignment {
@@ -132,12 +136,14 @@ func (l *Log) replaySegments() error {
 	if err := errors.Join(active.file.SyncData(), l.directoryFile.Sync()); err != nil {
 		return err
 	}
-	for _, sequence := range sequences[:start] {
-		if err := l.fs.Remove(l.getPath(formatFileName(sequence, segmentSuffix))); err != nil {
-			return err
+	for _, sequence := range sequences[:len(sequences)-len(l.segments)] {
+		if name := formatFileName(sequence, segmentSuffix); sequence < firstSequence {
+			err = errors.Join(err, l.fs.Remove(l.getPath(name)))
+		} else {
+			err = errors.Join(err, l.fs.Rename(l.getPath(name), l.getPath(DamagedPrefix+name)))
 		}
 	}
-	return nil
+	return errors.Join(err, l.directoryFile.Sync())
 }
 
 // replayActiveSegment applies the valid prefix of contents, and returns the firstSequence of its
@@ -154,15 +160,18 @@ func (l *Log) replayActiveSegment(contents []byte) (firstSequence uint32, err er
 			return 0, fmt.Errorf("%w: checkpoint is invalid", ErrCorrupt)
 		}
 		if encoded == nil {
-			return firstSequence, nil
+			encoded = findRecordWithDamagedData(contents, active.sequence, int(active.length))
+			if encoded == nil {
+				return firstSequence, nil
+			}
+			l.recordDamage(active.sequence, newRecordError(active.length))
 		}
 		metadata, dataOffset, err := decodeRecord(encoded)
-		switch {
-		case err != nil:
-		case !isCheckpoint || len(l.segments) == 1:
+		if previous := l.findLiveSegment(active.sequence - 1); err == nil && isCheckpoint && previous != nil && previous.length != metadata.previousLength {
+			err = l.skipSegments(previous.sequence, newRecordError(previous.length))
+		}
+		if err == nil && (!isCheckpoint || len(l.segments) == 1) {
 			err = l.applyRecord(metadata, active.getEndAddress()+dataOffset)
-		case metadata.previousLength != l.segments[len(l.segments)-2].length:
-			err = fmt.Errorf("previous segment has %d valid bytes, expected %d", l.segments[len(l.segments)-2].length, metadata.previousLength)
 		}
 		if err != nil {
 			return 0, fmt.Errorf("%w: record at offset %d: %w", ErrCorrupt, active.length, err)

@@ -150,18 +150,26 @@ func appendRecord(buffer []byte, sequence uint32, offset int64, metadata *record
 	return buffer, dataOffset
 }
 
-// findRecord returns the record at offset, or nil if there is none with a valid checksum.
-func findRecord(contents []byte, sequence uint32, offset int) []byte {
+// delimitRecord returns the record at offset without verifying it, or nil if its header is invalid.
+func delimitRecord(contents []byte, sequence uint32, offset int) []byte {
 	rest := contents[offset:]
 	if len(rest) < recordHeaderSize || binary.LittleEndian.Uint64(rest) != uint64(offset)<<32|uint64(sequence) {
 		return nil
 	}
 	length := int64(binary.LittleEndian.Uint32(rest[12:]))
-	if length < recordHeaderSize || length > int64(len(rest)) ||
-		binary.LittleEndian.Uint32(rest[8:]) != crc32.Checksum(rest[12:length], checksumTable) {
+	if length < recordHeaderSize || length > int64(len(rest)) {
 		return nil
 	}
 	return rest[:length]
+}
+
+// findRecord returns the record at offset, or nil if there is none with a valid checksum.
+func findRecord(contents []byte, sequence uint32, offset int) []byte {
+	encoded := delimitRecord(contents, sequence, offset)
+	if encoded == nil || binary.LittleEndian.Uint32(encoded[8:]) != crc32.Checksum(encoded[12:], checksumTable) {
+		return nil
+	}
+	return encoded
 }
 
 // decodeRecord parses a result of findRecord. dataOffset is the index of the entries' data.

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"sort"
@@ -118,7 +119,7 @@ func (l *Log) GetTerm(id wire.ReplicaID, index uint64) (uint64, error) {
 
 // GetEntries returns the longest prefix of [low, high) that fits in maxBytes, but at least one
 // entry. The caller owns the slice and must not modify the entries. Outside the bounds it returns
-// raft.ErrCompacted or raft.ErrUnavailable.
+// raft.ErrCompacted or raft.ErrUnavailable, and for damaged data an EntryError.
 func (l *Log) GetEntries(id wire.ReplicaID, low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
 	l.fileMutex.RLock()
 	defer l.fileMutex.RUnlock()
@@ -127,8 +128,12 @@ func (l *Log) GetEntries(id wire.ReplicaID, low, high, maxBytes uint64) ([]*raft
 		return nil, err
 	}
 	for _, read := range reads {
-		if entries[read.index-low], err = read.execute(); err != nil {
-			return nil, fmt.Errorf("read entry %d of replica %d from log %s: %w", read.index, id, l.directory, err)
+		entries[read.index-low], err = read.execute()
+		if errors.Is(err, ErrCorrupt) {
+			l.recordDamage(read.segment.sequence, err)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("read replica %x from log %s: %w", uint64(id), l.directory, err)
 		}
 	}
 	return entries, nil
@@ -146,14 +151,18 @@ func (r entryRead) execute() (*raftpb.Entry, error) {
 		return nil, errClosed
 	}
 	var data []byte
+	var err error
 	if r.length > 0 {
 		data = make([]byte, r.length)
-		if count, err := r.segment.file.ReadAt(data, r.address-r.segment.startAddress); count < len(data) {
-			return nil, err
-		}
+		_, err = r.segment.file.ReadAt(data, r.address-r.segment.startAddress)
 	}
-	if crc32.Checksum(data, checksumTable) != r.checksum {
-		return nil, fmt.Errorf("%w: checksum mismatch in segment %d", ErrCorrupt, r.segment.sequence)
+	if err == nil && crc32.Checksum(data, checksumTable) != r.checksum {
+		err = errors.New("checksum mismatch")
+	} else if err != nil && !isDamage(err) {
+		return nil, err
+	}
+	if err != nil {
+		return nil, &EntryError{Position{Index: r.index, Term: r.term}, err}
 	}
 	return &raftpb.Entry{Index: new(r.index), Term: new(r.term), Type: new(r.entryType), Data: data}, nil
 }
@@ -198,13 +207,16 @@ func (l *Log) Truncate(id wire.ReplicaID, index uint64) {
 	replica.entries = replica.entries[count:]
 }
 
-// GetRetentionIndex returns the replica's highest index outside the newest keepBytes of the log,
-// or zero. Truncating every replica to it bounds the log at keepBytes plus one segment.
+// GetRetentionIndex returns the replica's highest index outside the newest keepBytes of the log or in a
+// damaged segment, or zero. Truncating every replica to it bounds the log at keepBytes plus one segment.
 func (l *Log) GetRetentionIndex(id wire.ReplicaID, keepBytes int64) uint64 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	replica := l.getReplica(id)
 	limit := l.getActiveSegment().getEndAddress() - keepBytes
+	if damaged := l.findLiveSegment(l.damagedSequence); damaged != nil {
+		limit = max(limit, damaged.getEndAddress())
+	}
 	count := sort.Search(len(replica.entries), func(index int) bool { return replica.entries[index].address >= limit })
 	if count == 0 {
 		return 0

@@ -138,7 +138,7 @@ func (l *Log) retireSegments(firstSequence uint32) error {
 		return nil
 	}
 	l.mutex.Lock()
-	retired := l.segments[:count]
+	retired, damagedSequence := l.segments[:count], l.damagedSequence
 	l.segments = l.segments[count:]
 	l.mutex.Unlock()
 	if err := l.closeSegments(retired); err != nil {
@@ -147,11 +147,11 @@ func (l *Log) retireSegments(firstSequence uint32) error {
 	for _, old := range retired {
 		path := l.getPath(formatFileName(old.sequence, segmentSuffix))
 		var err error
-		if len(l.spareNames) < maxSpareCount {
+		if len(l.spareNames) < maxSpareCount && old.sequence > damagedSequence {
 			name := formatFileName(old.sequence, spareSuffix)
 			l.spareNames, err = append(l.spareNames, name), l.fs.Rename(path, l.getPath(name))
 		} else {
-			err = l.fs.Remove(path)
+			err = l.fs.RemoveAll(path) // A damaged segment may be missing.
 		}
 		if err != nil {
 			return err

@@ -1,0 +1,180 @@
+package replication
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
+
+	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/wal"
+)
+
+const (
+	defaultScrubInterval = 30 * time.Second
+	scrubBytesPerSecond  = 32 << 20
+	// scrubDelayFactor limits the scrub to a tenth of the time.
+	scrubDelayFactor = 10
+	// checkpointName has replicaPrefix, so that a start deletes one that a crash has left.
+	checkpointName = replicaPrefix + "checkpoint"
+)
+
+// scrubber reads all files of the node, one pass after another, so that damage is repaired while
+// the other replicas are intact. journal/damage.md has its cost.
+type scrubber struct {
+	host *Host
+	// task runs from the verification of the disk until its replicas stop.
+	task *eventloop.Task
+	// nextReadTime and nextPassTime pace the passes together with the replicas' checksums.
+	nextReadTime, nextPassTime time.Duration
+	statistics                 ScrubStatistics
+}
+
+// ScrubStatistics count from the start of the process.
+type ScrubStatistics struct {
+	PassCount, ByteCount uint64
+	// ComparisonCount is the number of checksums of local replicas that matched those of a majority.
+	ComparisonCount uint64
+}
+
+func (s *scrubber) runPasses(task *eventloop.Task) {
+	h := s.host
+	task.Sleep(h.options.ScrubInterval / scrubDelayFactor)
+	for {
+		s.nextPassTime = h.loop.GetTime() + h.options.ScrubInterval
+		for _, group := range h.groups {
+			s.verifyDatabase(task, group.database)
+		}
+		s.verifyLog(task)
+		s.statistics.PassCount++
+		for h.loop.GetTime() < s.nextPassTime {
+			task.Sleep(s.nextPassTime - h.loop.GetTime())
+		}
+	}
+}
+
+// chargeBytes suspends task for the time that a read of byteCount bytes may take.
+func (s *scrubber) chargeBytes(task *eventloop.Task, byteCount int) {
+	now, duration := s.host.loop.GetTime(), time.Duration(byteCount)*time.Second/scrubBytesPerSecond
+	s.nextReadTime = max(s.nextReadTime, now) + duration
+	s.nextPassTime += scrubDelayFactor * duration
+	task.Sleep(s.nextReadTime - now)
+}
+
+// verifyDatabase reports whether d is intact and still in use.
+func (s *scrubber) verifyDatabase(task *eventloop.Task, d *database) bool {
+	h, fs := s.host, s.host.options.FS
+	directory := h.getStorePath(d.record.getDirectoryName())
+	var names []string
+	if !h.awaitDatabase(task, d, func() (err error) {
+		names, err = h.listLiveFiles(d.db, directory)
+		return err
+	}) {
+		return false
+	}
+	for _, name := range names {
+		path := fs.PathJoin(directory, name)
+		file := scrubbedFile{host: h, database: d, path: path}
+		for isComplete := !strings.HasSuffix(name, tableSuffix) && !strings.HasSuffix(name, blobSuffix); !isComplete; isComplete = len(file.blocks) == 0 {
+			if !h.awaitDatabase(task, d, file.verifyNextBlocks) {
+				return false
+			}
+			s.statistics.ByteCount += uint64(file.byteCount)
+			s.chargeBytes(task, file.byteCount)
+		}
+	}
+	return true
+}
+
+// listLiveFiles returns the files that db depends on, as opposed to the incomplete outputs of its
+// compactions. Only a checkpoint names them all. It also finds missing files and a damaged manifest.
+func (h *Host) listLiveFiles(db *pebble.DB, directory string) (names []string, err error) {
+	path := h.getStorePath(checkpointName)
+	description, err := pebble.Peek(directory, h.options.FS)
+	if err == nil && (!description.Exists || description.FormatMajorVersion != db.FormatMajorVersion()) {
+		err = errors.New("a marker file is missing")
+	}
+	if err == nil {
+		err = db.Checkpoint(path)
+	}
+	if err != nil {
+		return nil, classifyReadError(directory, err)
+	}
+	names, err = h.listNames(path, "")
+	return names, errors.Join(err, h.options.FS.RemoveAll(path))
+}
+
+// classifyReadError takes an unreadable sector for damage. If the whole disk has failed, the writes
+// of the rebuild halt the node.
+func classifyReadError(path string, err error) error {
+	if isSystemError(err) && !errors.Is(err, syscall.EIO) {
+		return err
+	}
+	return fmt.Errorf("%w in %q: %w", errDamaged, path, err)
+}
+
+// scrubbedFile is the progress in one table or blob file.
+type scrubbedFile struct {
+	host     *Host
+	database *database
+	path     string
+	// blocks remain to be verified, and byteCount is the size of the last read.
+	blocks    []block.Handle
+	byteCount int
+}
+
+func (f *scrubbedFile) verifyNextBlocks() (err error) {
+	fs := f.host.options.FS
+	if f.blocks == nil && strings.HasSuffix(f.path, blobSuffix) {
+		f.blocks, err = listBlobBlocks(fs, f.path)
+	} else if f.blocks == nil {
+		f.blocks, err = listTableBlocks(fs, f.path, f.database.options.MakeReaderOptions())
+	}
+	if err == nil && len(f.blocks) > 0 {
+		f.blocks, f.byteCount, err = verifyBlocks(fs, f.path, f.blocks)
+	}
+	if errors.Is(err, os.ErrNotExist) {
+		f.blocks = nil // A compaction has deleted the file, or else the next checkpoint misses it.
+	} else if err != nil {
+		return classifyReadError(f.path, err)
+	}
+	return nil
+}
+
+func (s *scrubber) verifyLog(task *eventloop.Task) {
+	h, log := s.host, s.host.log
+	var byteCount int
+	var err error
+	for sequence, last := log.GetSegmentRange(); sequence <= last && err == nil; sequence++ {
+		task.RunInBackground(func() { byteCount, err = log.VerifySegment(sequence) })
+		s.statistics.ByteCount += uint64(byteCount)
+		s.chargeBytes(task, byteCount)
+	}
+	// The segments that the log skipped may hold the last copy of entries that a damaged replica needs.
+	if err == nil && len(h.rebuilds) == 0 {
+		task.RunInBackground(func() { err = h.removeDirectories(h.getStorePath(logName), wal.DamagedPrefix, nil) })
+	}
+	if err != nil {
+		h.reportError(err)
+	}
+}
+
+// repairLog keeps the log writing until it has retired its damaged segments. truncateLog meanwhile
+// flushes the databases that depend on them.
+func (h *Host) repairLog() {
+	if damage := h.log.TakeDamage(); damage != nil {
+		h.loop.Logger.Error("a segment of the log is damaged; it will be retired", "error", damage)
+		h.alarms.raiseAlarm(0, cluster.AlarmDamagedLog, damage.Error())
+	}
+	if h.log.HasDamagedSegment() {
+		h.writer.advanceSequence()
+	} else {
+		h.alarms.resolveAlarms(0, cluster.AlarmDamagedLog)
+	}
+}
