@@ -29,19 +29,26 @@ func (g *Group) startApply() {
 	messages := g.applyQueue
 	g.applyQueue, g.isApplying, g.applyTime = nil, true, g.loop.GetTime()
 	var outcomes []appliedEntry
-	db, machine, state := g.database.db, g.machine, g.applied
+	var view *stateView
+	d, machine, state, comparedIndex := g.database, g.machine, g.applied, g.database.comparison.index
 	g.RunInBackground(func() error {
 		for _, message := range messages {
 			for _, entry := range message.Entries {
-				outcome, err := applyEntry(db, machine, state, entry)
+				outcome, err := applyEntry(d.db, machine, state, entry)
 				if err != nil {
 					return fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err)
 				}
 				outcomes, state = append(outcomes, outcome), outcome.state
+				if state.Index == comparedIndex {
+					view = d.openView()
+				}
 			}
 		}
 		return nil
 	}, func(err error) {
+		if view != nil {
+			d.comparison.compareView(g, view, comparedIndex)
+		}
 		if err != nil || g.isStopped {
 			return
 		}

@@ -40,6 +40,18 @@ type blobGuard struct {
 	rewrittenName atomic.Pointer[string]
 }
 
+// checkBlobFilesExist covers a blob file that is missing when the database opens: Pebble would panic
+// at its first use, without a call to the guard. d must be read-only, so that its version is constant.
+func (h *Host) checkBlobFilesExist(d *database) error {
+	fs, directory := h.options.FS, h.getStorePath(d.record.getDirectoryName())
+	for file := range d.db.DebugCurrentVersion().BlobFiles.All() {
+		if _, err := fs.Stat(fs.PathJoin(directory, file.Physical.FileNum.String()+blobSuffix)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // Unwrap implements vfs.FS.
 func (fs *blobGuard) Unwrap() vfs.FS { return fs.FS }
 

@@ -67,7 +67,8 @@ type database struct {
 	seed    []byte
 	// damage is the first evidence that the replica's data is wrong or lost. Any goroutine may set it.
 	// No work on the database succeeds afterward, even if it has ignored the error of a read.
-	damage atomic.Pointer[error]
+	damage     atomic.Pointer[error]
+	comparison comparison
 	// useCount counts background work and open views. onUnused is nil until the database is retired,
 	// and runs when the count reaches zero.
 	useCount int
@@ -125,7 +126,11 @@ func (h *Host) inspectDatabase(d *database) error {
 	if err := h.openPebble(d, modeReadOnly); err != nil {
 		return err
 	}
-	if err := errors.Join(d.loadState(), d.db.Close()); err != nil {
+	err := h.checkBlobFilesExist(d)
+	if err == nil {
+		err = d.loadState()
+	}
+	if err := errors.Join(err, d.db.Close()); err != nil {
 		return err
 	}
 	base, lastIndex := h.log.GetBounds(d.record.ID)
@@ -189,6 +194,8 @@ func (d *database) loadState() (err error) {
 	return wire.Decode(data, &d.flushed)
 }
 
+func (d *database) isRetired() bool { return d.onUnused != nil }
+
 func (d *database) release() {
 	if d.useCount--; d.useCount == 0 && d.onUnused != nil {
 		d.onUnused()
@@ -224,7 +231,7 @@ func (h *Host) checkDatabase(d *database, err error) error {
 
 // awaitDatabase is useDatabase for a task. It reports whether work ran and succeeded.
 func (h *Host) awaitDatabase(task *eventloop.Task, d *database, work func() error) bool {
-	return d.onUnused == nil && eventloop.Await(task, func(resolve func(error)) { h.useDatabase(d, work, resolve) }) == nil
+	return !d.isRetired() && eventloop.Await(task, func(resolve func(error)) { h.useDatabase(d, work, resolve) }) == nil
 }
 
 // retireDatabase closes d once nothing uses it. No new use may start.

@@ -14,11 +14,13 @@ import (
 //
 //	store/wal/                      the log of all replicas, and the records below
 //	store/replica-ID-GENERATION/    one Pebble database; each snapshot starts a new generation
+//	store/diverged-shard-N/         a database that differed from its peers, kept for diagnosis
 //	quarantine-N/                   a former store, kept until its replicas have been replaced
 const (
 	storeName        = "store"
 	logName          = "wal"
 	replicaPrefix    = "replica-"
+	divergedPrefix   = "diverged-shard-"
 	quarantinePrefix = "quarantine-"
 
 	diskKey     = "replication/disk"

@@ -95,10 +95,6 @@ func newGroup(h *Host, opened *database) (*Group, error) {
 		applied: opened.flushed, peers: map[wire.ReplicaID]*peer{},
 	}
 	g.scheduleReady = h.loop.NewTrigger(g.processReady)
-	base, lastIndex := h.log.GetBounds(g.ID)
-	if g.applied.Index < base.Index || g.applied.Index > lastIndex {
-		return nil, fmt.Errorf("%w: database is at index %d, outside the log (%d, %d]", errDamaged, g.applied.Index, base.Index, lastIndex)
-	}
 	// A commit index is written only along with other changes, so it may trail the database.
 	stored := h.log.GetHardState(g.ID)
 	g.hardState = &raftpb.HardState{Term: new(stored.GetTerm()), Vote: new(stored.GetVote()), Commit: new(max(stored.GetCommit(), g.applied.Index))}
@@ -219,6 +215,9 @@ func (g *Group) step(message *raftpb.Message) {
 func (g *Group) processReady() {
 	for !g.isStopped && g.host.isVerified && g.raft.HasReady() {
 		ready := g.raft.Ready()
+		if g.host.checkDatabase(g.database, nil) != nil {
+			return // See raftStorage.Entries.
+		}
 		previous := g.hardState
 		if !raft.IsEmptyHardState(ready.HardState) {
 			g.hardState = ready.HardState

@@ -105,6 +105,7 @@ func NewHost(loop *eventloop.Loop, options Options) (*Host, error) {
 	h.witness.registerHandlers()
 	h.registerPeerHandlers()
 	h.registerAdminHandlers()
+	eventloop.Handle(loop, h.handleChecksumRequest)
 	loop.AddDisconnectListener(func(node wire.NodeID) {
 		for _, group := range h.listActiveGroups() {
 			group.handleDisconnect(node)

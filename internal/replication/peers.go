@@ -13,6 +13,8 @@ func (h *Host) registerPeerHandlers() {
 	eventloop.Handle(h.loop, func(_ eventloop.Caller, message *raftMessage) {
 		if group := h.acceptPeerMessage(&message.peerHeader); group != nil {
 			group.receiveRaftMessage(message)
+		} else {
+			h.offerRebuildSource(message)
 		}
 	})
 	eventloop.Handle(h.loop, func(_ eventloop.Caller, message *confirmMessage) {

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -50,7 +51,11 @@ func (h *Host) stopDamagedGroups() {
 
 func (h *Host) startRebuild(record replicaRecord, cause error) {
 	h.loop.Logger.Error("replica is damaged; it will be rebuilt from another replica", "shard", record.Shard, "error", cause)
-	h.alarms.raiseAlarm(record.Shard, cluster.AlarmDamaged, cause.Error())
+	kind := cluster.AlarmDamaged
+	if errors.Is(cause, errDiverged) {
+		kind = cluster.AlarmDiverged
+	}
+	h.alarms.raiseAlarm(record.Shard, kind, cause.Error())
 	r := &rebuild{host: h, shard: record.Shard, id: record.ID, cause: cause}
 	r.task, h.rebuilds = h.loop.StartTask(r.fetchCopy), append(h.rebuilds, r)
 }
@@ -81,6 +86,9 @@ func (r *rebuild) fetchCopy(task *eventloop.Task) {
 	h := r.host
 	task.Wait(h.writer.addCallback) // The stopped group's last writes may include a snapshot.
 	record := *h.manifest.findReplica(r.shard)
+	if errors.Is(r.cause, errDiverged) {
+		h.moveDivergedDatabase(task, record)
+	}
 	record.Generation++
 	for ; ; task.Sleep(rebuildRetryInterval) {
 		// An incomplete snapshot or an earlier attempt may still use the directory.
@@ -103,6 +111,20 @@ func (r *rebuild) fetchCopy(task *eventloop.Task) {
 		h.loop.Logger.Warn("the source of a rebuild lacks entries that the damaged replica had", "shard", r.shard, "source_node", source.GetNode())
 		h.retireDatabase(fetched, retention{shouldDelete: true})
 		task.Sleep(time.Second + staleCopyDelayFactor*duration)
+	}
+}
+
+// moveDivergedDatabase keeps the shard's latest diverged database for diagnosis. A restart would
+// open it without an error under its old name.
+func (h *Host) moveDivergedDatabase(task *eventloop.Task, record replicaRecord) {
+	h.waitForRetiredDatabases(task, record.ID)
+	fs, path := h.options.FS, h.getStorePath(fmt.Sprint(divergedPrefix, record.Shard))
+	var err error
+	task.RunInBackground(func() {
+		err = errors.Join(fs.RemoveAll(path), fs.Rename(h.getStorePath(record.getDirectoryName()), path), h.syncDirectory(h.getStorePath("")))
+	})
+	if err != nil {
+		h.reportError(err)
 	}
 }
 

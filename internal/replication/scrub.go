@@ -49,7 +49,9 @@ func (s *scrubber) runPasses(task *eventloop.Task) {
 	for {
 		s.nextPassTime = h.loop.GetTime() + h.options.ScrubInterval
 		for _, group := range h.groups {
-			s.verifyDatabase(task, group.database)
+			if s.verifyDatabase(task, group.database) {
+				group.requestComparison()
+			}
 		}
 		s.verifyLog(task)
 		s.statistics.PassCount++

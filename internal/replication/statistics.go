@@ -3,6 +3,7 @@ package replication
 import (
 	"time"
 
+	"github.com/rovana-cloud/kshard/internal/cluster"
 	"github.com/rovana-cloud/kshard/internal/measure"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
@@ -16,6 +17,8 @@ type Statistics struct {
 	LogWrites   measure.Histogram
 	LogWriteAge time.Duration
 	Groups      []GroupStatistics
+	Scrub       ScrubStatistics
+	Alarms      []cluster.Alarm
 }
 
 // GroupStatistics describe one replica.
@@ -30,7 +33,7 @@ func (h *Host) GetStatistics() Statistics {
 	statistics := Statistics{
 		IsVerified: h.isVerified, IsLowOnSpace: h.IsLowOnSpace(), IsNearFull: h.IsNearFull(),
 		DiskBytes: h.usage.TotalBytes, AvailableBytes: h.usage.AvailBytes,
-		LogWrites: h.writer.durations, LogWriteAge: h.writer.getWriteAge(),
+		LogWrites: h.writer.durations, LogWriteAge: h.writer.getWriteAge(), Scrub: h.scrubber.statistics, Alarms: h.ListAlarms(),
 	}
 	if h.isVerified { // Otherwise the log may be closing.
 		statistics.LogBytes = h.log.GetSize()

@@ -3,11 +3,13 @@ package simulation
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
@@ -24,6 +26,7 @@ const (
 	// memTableBytes is far above what a run writes, so Pebble never flushes by itself.
 	memTableBytes   = 64 << 20
 	logSegmentBytes = 8 << 10
+	scrubInterval   = 3 * time.Second
 )
 
 // machine is a node across its restarts.
@@ -36,6 +39,8 @@ type machine struct {
 	downCount int
 	// verifiedDisk is the identity of fs, or zero if no process has verified it yet.
 	verifiedDisk wire.DiskID
+	// hasDamage is true from the damage of a file until its repair.
+	hasDamage bool
 	// maxVersion is node.Options.MaxVersion.
 	maxVersion wire.Version
 }
@@ -115,7 +120,15 @@ func (s *simulation) buildNodeOptions(fs vfs.FS) node.Options {
 	options.Settings.IsBalancerEnabled = s.isBalancerEnabled
 	options.Controller.MoveBytesPerSecond = s.moveBytesPerSecond
 	options.Gateway.Watch.BufferBytes, options.Gateway.Watch.ProgressInterval = s.watchBufferBytes, 300*time.Millisecond
+	options.Replication.ScrubInterval = scrubInterval
+	options.AdjustPebbleOptions = disableBackgroundWork
 	return options
+}
+
+// disableBackgroundWork makes a database's files depend only on the seed. The scrub reads them.
+func disableBackgroundWork(options *pebble.Options) {
+	options.DisableAutomaticCompactions, options.DisableTableStats, options.L0StopWritesThreshold = true, true, math.MaxInt32
+	options.CompactionConcurrencyRange = func() (lower, upper int) { return 1, 1 }
 }
 
 // restartMachines undoes one crashMachines or stopMachine for each of machines.

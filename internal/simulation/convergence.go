@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/rovana-cloud/kshard/internal/cluster"
 	"github.com/rovana-cloud/kshard/internal/eventloop"
@@ -170,7 +171,7 @@ func (s *simulation) compareReplicas() {
 	for _, shard := range s.getState().Shards {
 		var expected []string
 		for index, replica := range shard.Replicas {
-			rows, err := s.dumpReplica(replica.ID)
+			rows, err := dumpReplica(s.getMachine(replica.ID.GetNode()).fs, replica.ID)
 			if err != nil {
 				s.reportViolation(RuleDivergence, "read replica %x of shard %d: %v", replica.ID, shard.ID, err)
 			} else if index == 0 {
@@ -187,17 +188,30 @@ func subtractRows(rows, excluded []string) []string {
 	return slices.DeleteFunc(slices.Clone(rows), func(row string) bool { return slices.Contains(excluded, row) })
 }
 
-func (s *simulation) dumpReplica(id wire.ReplicaID) (rows []string, err error) {
-	fs := s.getMachine(id.GetNode()).fs
+// findDatabase returns the directory of a replica that has exactly one.
+func findDatabase(fs vfs.FS, id wire.ReplicaID) (string, error) {
 	store := fs.PathJoin(dataDirectory, "store")
 	names, err := fs.List(store)
 	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, fmt.Sprintf("replica-%x-", uint64(id))) })
 	if err != nil || len(names) != 1 {
-		return nil, errors.Join(err, fmt.Errorf("found the databases %q, expected one", names))
+		return "", errors.Join(err, fmt.Errorf("found the databases %q, expected one", names))
 	}
+	return fs.PathJoin(store, names[0]), nil
+}
+
+func openDatabase(fs vfs.FS, directory string, isReadOnly bool) (*pebble.DB, error) {
 	options := mvcc.NewPebbleOptions(nil, memTableBytes)
-	options.FS, options.ReadOnly, options.DisableWAL, options.Logger = fs, true, true, silentLogger{pebble.DefaultLogger}
-	db, err := pebble.Open(fs.PathJoin(store, names[0]), options)
+	disableBackgroundWork(options)
+	options.FS, options.ReadOnly, options.DisableWAL, options.Logger = fs, isReadOnly, true, silentLogger{pebble.DefaultLogger}
+	return pebble.Open(directory, options)
+}
+
+func dumpReplica(fs vfs.FS, id wire.ReplicaID) (rows []string, err error) {
+	directory, err := findDatabase(fs, id)
+	if err != nil {
+		return nil, err
+	}
+	db, err := openDatabase(fs, directory, true)
 	if err != nil {
 		return nil, err
 	}

@@ -34,7 +34,8 @@ func (s *simulation) isRepaired() bool { return s.isRepairedExcept(0) }
 func (s *simulation) isRepairedExcept(excluded wire.NodeID) bool {
 	state := s.getState()
 	isLost := func(node wire.NodeID, disk wire.DiskID) bool { return node != excluded && s.lostDisks[disk] }
-	return !slices.ContainsFunc(state.Nodes, func(node cluster.Node) bool { return isLost(node.ID, node.Disk) }) &&
+	return !slices.ContainsFunc(s.machines, func(m *machine) bool { return m.hasDamage }) &&
+		!slices.ContainsFunc(state.Nodes, func(node cluster.Node) bool { return isLost(node.ID, node.Disk) }) &&
 		!slices.ContainsFunc(state.Sequencer.Members, func(member cluster.SequencerMember) bool { return isLost(member.Node, member.Disk) }) &&
 		!slices.ContainsFunc(state.Shards, func(shard cluster.Shard) bool {
 			return slices.ContainsFunc(shard.Replicas, func(replica cluster.Replica) bool { return isLost(replica.ID.GetNode(), replica.Disk) })

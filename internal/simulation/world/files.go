@@ -33,7 +33,9 @@ func EditFile(fs vfs.FS, path string, edit func(contents []byte) []byte) error {
 }
 
 // RemoveFile durably deletes the file at path.
-func RemoveFile(fs vfs.FS, path string) error { return errors.Join(fs.Remove(path), syncParent(fs, path)) }
+func RemoveFile(fs vfs.FS, path string) error {
+	return errors.Join(fs.Remove(path), syncParent(fs, path))
+}
 
 func syncParent(fs vfs.FS, path string) error {
 	directory, err := fs.OpenDir(fs.PathDir(path))

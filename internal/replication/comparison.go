@@ -1,0 +1,220 @@
+package replication
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+// A comparison finds wrong data in files whose checksums are valid. During each scrub of its node,
+// the leader names its last index. Every member opens a view when it has applied that index, computes
+// the view's checksum and asks the voters for theirs. A replica judges only itself, and has itself
+// rebuilt only if a majority of the voters agree on another checksum.
+const (
+	checksumPollInterval = time.Second
+	// maxChecksumFailureCount is the number of consecutive unanswered polls after which a voter is left out.
+	maxChecksumFailureCount = 3
+	checksumStepBytes       = 256 << 10
+	// checksumCostFactor is about the bytes read for each byte of state, since neighboring keys have
+	// their values in different blocks.
+	checksumCostFactor = 4
+	// termKeyPrefix starts the keys of the term history. A checksum omits them, because a replica
+	// has none for the terms that it applied in release 0.2.
+	termKeyPrefix = "\x00term"
+)
+
+// errDiverged marks the damage of a database that is readable but wrong.
+var errDiverged = errors.New("the state differs from that of a majority")
+
+// comparison is one replica's part in the latest comparison. It ends with its database.
+type comparison struct {
+	id, index uint64
+	// isRunning is true from the opening of the view until the verdict. No other comparison starts meanwhile.
+	isRunning bool
+	// checksum is empty until it is complete.
+	checksum string
+}
+
+// checksumRequest asks for the recipient's checksum in a comparison, or starts that comparison.
+type checksumRequest struct {
+	peerHeader
+	Comparison uint64
+	// StartIndex is zero unless the request starts the comparison.
+	StartIndex uint64
+}
+
+// Code implements wire.Coder.
+func (m *checksumRequest) Code(c *wire.Codec) {
+	c.RequireVersion(wire.Version3, true)
+	m.peerHeader.Code(c)
+	wire.CodeInt(c, &m.Comparison)
+	wire.CodeInt(c, &m.StartIndex)
+}
+
+// GetKind implements wire.Message.
+func (*checksumRequest) GetKind() wire.Kind { return 58 }
+
+// checksumReply has neither field set if the replica takes no part in the comparison.
+type checksumReply struct {
+	Checksum  string
+	IsPending bool
+}
+
+// Code implements wire.Coder.
+func (m *checksumReply) Code(c *wire.Codec) {
+	c.RequireVersion(wire.Version3, true)
+	c.CodeString(&m.Checksum)
+	c.CodeBool(&m.IsPending)
+}
+
+// GetKind implements wire.Message.
+func (*checksumReply) GetKind() wire.Kind { return 59 }
+
+func init() {
+	wire.Register[checksumRequest]()
+	wire.Register[checksumReply]()
+}
+
+// requestComparison starts a comparison if the replica leads and has finished the previous one.
+func (g *Group) requestComparison() {
+	if !g.isLeader || g.database.comparison.isRunning || len(g.applied.Voters) == 1 || !g.loop.IsVersionActive(wire.Version3) {
+		return
+	}
+	id := g.loop.Random.Uint64() | 1
+	for _, member := range g.applied.listMembers() {
+		if member != g.ID {
+			g.loop.Notify(member.GetNode(), &checksumRequest{peerHeader: g.newPeerHeader(member, 0), Comparison: id, StartIndex: g.lastIndex})
+		}
+	}
+	g.database.comparison.joinComparison(g, id, g.lastIndex)
+}
+
+func (h *Host) handleChecksumRequest(caller eventloop.Caller, request *checksumRequest) {
+	reply := &checksumReply{}
+	if g := h.acceptPeerMessage(&request.peerHeader); g != nil {
+		c := &g.database.comparison
+		if c.id == request.Comparison {
+			reply.Checksum, reply.IsPending = c.checksum, c.isRunning || g.applied.Index < c.index
+		} else if request.StartIndex != 0 && !c.isRunning {
+			c.joinComparison(g, request.Comparison, request.StartIndex)
+		}
+	}
+	h.loop.Reply(caller, reply)
+}
+
+// joinComparison leaves the opening of the view to startApply if index has not been applied yet.
+func (c *comparison) joinComparison(g *Group, id, index uint64) {
+	*c = comparison{id: id, index: index}
+	if g.applied.Index == index && !g.isApplying {
+		c.compareView(g, g.database.openView(), index)
+	}
+}
+
+// compareView takes over view, which shows the state at index.
+func (c *comparison) compareView(g *Group, view *stateView, index uint64) {
+	d := g.database
+	if c.index != index || c.isRunning || d.isRetired() {
+		view.close()
+		return
+	}
+	d.useCount++
+	c.isRunning = true
+	g.loop.StartTask(func(task *eventloop.Task) {
+		c.checksum = g.host.computeChecksum(task, d, view)
+		view.close()
+		d.release()
+		if c.checksum != "" {
+			c.judgeReplica(g, d, c.collectChecksums(task, g, d))
+		}
+		c.isRunning = false
+	})
+}
+
+// computeChecksum returns "" if d fails or retires, or if the disk cannot spare the files that view retains.
+func (h *Host) computeChecksum(task *eventloop.Task, d *database, view *stateView) string {
+	hash := sha256.New()
+	var cursor, lengths []byte
+	for {
+		byteCount := 0
+		if h.IsLowOnSpace() || !h.awaitDatabase(task, d, func() (err error) {
+			cursor, err = view.visitRecords(cursor, checksumStepBytes, func(key, value []byte) error {
+				if bytes.HasPrefix(key, []byte(termKeyPrefix)) {
+					return nil
+				}
+				lengths = binary.AppendUvarint(binary.AppendUvarint(lengths[:0], uint64(len(key))), uint64(len(value)))
+				hash.Write(lengths)
+				hash.Write(key)
+				hash.Write(value)
+				byteCount += len(key) + len(value)
+				return nil
+			})
+			return err
+		}) {
+			return ""
+		}
+		h.scrubber.chargeBytes(task, checksumCostFactor*byteCount)
+		if len(cursor) == 0 {
+			return string(hash.Sum(nil))
+		}
+	}
+}
+
+// collectChecksums returns the checksum of each voter, or "" for one that has none.
+func (c *comparison) collectChecksums(task *eventloop.Task, g *Group, d *database) []string {
+	voters := g.applied.Voters
+	checksums := make([]string, len(voters))
+	task.RunParallel(len(voters), func(task *eventloop.Task, index int) {
+		for failureCount := 0; failureCount < maxChecksumFailureCount && !d.isRetired(); task.Sleep(checksumPollInterval) {
+			request := &checksumRequest{peerHeader: g.newPeerHeader(voters[index], 0), Comparison: c.id}
+			message, _ := task.Call(voters[index].GetNode(), request, checksumPollInterval)
+			reply, ok := message.(*checksumReply)
+			switch {
+			case !ok:
+				failureCount++
+			case reply.Checksum == "" && reply.IsPending:
+				failureCount = 0
+			default:
+				checksums[index] = reply.Checksum
+				return
+			}
+		}
+	})
+	return checksums
+}
+
+func (c *comparison) judgeReplica(g *Group, d *database, checksums []string) {
+	h := g.host
+	switch majority := findMajority(checksums); {
+	case d.isRetired():
+	case majority == c.checksum:
+		h.scrubber.statistics.ComparisonCount++
+		h.alarms.resolveAlarms(g.Shard, cluster.AlarmNoMajority)
+	case majority != "":
+		d.recordDamage(fmt.Errorf("%w: its checksum at index %d is %.8x, expected %.8x", errDiverged, c.index, c.checksum, majority))
+		h.stopDamagedGroups()
+	case slices.ContainsFunc(checksums, func(other string) bool { return other != "" && other != c.checksum }):
+		description := fmt.Sprintf("its checksum at index %d is %.8x, and those of the voters are %.8x", c.index, c.checksum, checksums)
+		h.loop.Logger.Error("replicas differ and no majority agrees; nothing is rebuilt", "shard", g.Shard, "error", description)
+		h.alarms.raiseAlarm(g.Shard, cluster.AlarmNoMajority, description)
+	}
+}
+
+// findMajority returns the value of more than half of checksums, or "".
+func findMajority(checksums []string) string {
+	counts := map[string]int{}
+	for _, checksum := range checksums {
+		counts[checksum]++
+		if counts[checksum] > len(checksums)/2 {
+			return checksum
+		}
+	}
+	return ""
+}

@@ -1,0 +1,82 @@
+package replication
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+const alteredKey = "0000000005"
+
+func (n *testNode) alterState(t *testing.T, value string) {
+	db := n.getGroup().database.db
+	require.NoError(t, db.Set([]byte(alteredKey), []byte(value), pebble.NoSync))
+	require.NoError(t, db.Flush())
+}
+
+func TestEqualReplicasMatchDuringWrites(t *testing.T) {
+	c, leader, _ := startFilledCluster(t, 3, Options{ScrubInterval: time.Second})
+	for range 1000 {
+		c.proposeEntry(leader, []byte("first"))
+		c.proposeEntry(leader, []byte("second"))
+		leader.Run(leader.getGroup().requestComparison)
+		c.proposeEntry(leader, []byte("third"))
+		c.RunFor(5 * time.Millisecond)
+	}
+	for _, node := range c.nodes {
+		require.Greater(t, node.host.scrubber.statistics.ComparisonCount, uint64(3))
+		require.Empty(t, node.host.ListAlarms())
+	}
+}
+
+func TestDivergedMinorityIsRebuilt(t *testing.T) {
+	for index, name := range []string{"leader", "follower"} {
+		t.Run(name, func(t *testing.T) {
+			c, leader, followers := startFilledCluster(t, 3, Options{ScrubInterval: time.Second})
+			victim := []*testNode{leader, followers[0]}[index]
+			victim.alterState(t, "wrong")
+			c.requireRepaired(victim, cluster.AlarmDiverged, c.nodes...)
+			require.NotContains(t, victim.readState(t), alteredKey+"=wrong")
+			victim.findFile(t, divergedPrefix+"1", "*.sst")
+		})
+	}
+}
+
+func TestDivergedReplicaStaysStoppedAfterARestart(t *testing.T) {
+	c, _, followers := startFilledCluster(t, 3, Options{ScrubInterval: time.Second})
+	victim := followers[0]
+	victim.alterState(t, "wrong")
+	c.Filter = func(_, _ wire.NodeID, message wire.Message) bool {
+		_, isChunk := message.(*chunkReply)
+		return !isChunk
+	}
+	c.waitUntil("the divergence is found", func() bool { return victim.hasAlarm(cluster.AlarmDiverged, false) })
+	c.RunFor(100 * time.Millisecond)
+	c.options.ScrubInterval = noScrub
+	require.NoError(t, c.restartNode(victim, victim.copyDisk()))
+	c.RunFor(3 * time.Second)
+	require.NotZero(t, victim.host.GetDisk())
+	require.Nil(t, victim.getGroup())
+	c.Filter = nil
+	c.requireRepaired(victim, cluster.AlarmDamaged, c.nodes...)
+}
+
+func TestDivergenceWithoutAMajorityOnlyRaisesAnAlarm(t *testing.T) {
+	c, leader, followers := startFilledCluster(t, 3, Options{ScrubInterval: time.Second})
+	victim := followers[0]
+	c.isolateNode(followers[1])
+	victim.alterState(t, "wrong")
+	c.RunFor(2 * testTimeout)
+	for _, node := range []*testNode{leader, victim} {
+		require.True(t, node.hasAlarm(cluster.AlarmNoMajority, false))
+		require.Zero(t, node.getGroup().database.record.Generation)
+	}
+	c.Filter = nil
+	c.requireRepaired(victim, cluster.AlarmDiverged, c.nodes...)
+	require.True(t, leader.hasAlarm(cluster.AlarmNoMajority, true))
+}

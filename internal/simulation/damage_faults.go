@@ -1,0 +1,183 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/simulation/world"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+func init() {
+	registerFaults([]fault{
+		{name: "latent damage", inject: func(s *simulation, task *eventloop.Task) bool { return s.injectLatentDamage(task, false) }},
+		{name: "latent damage and a lost disk", inject: func(s *simulation, task *eventloop.Task) bool { return s.injectLatentDamage(task, true) }, isExclusive: true},
+		{name: "diverged replica", inject: (*simulation).injectDivergence, isExclusive: true},
+	})
+}
+
+// divergentKey is in the replication layer's table, so that no client can see it.
+const divergentKey = "\x00divergent"
+
+// drawIntactReplica returns a running replica whose group can survive its loss, or a nil machine.
+func (s *simulation) drawIntactReplica() (*machine, wire.ShardID, wire.ReplicaID) {
+	shard := s.drawGroup()
+	id := drawElement(s.random, shard.Replicas...).ID
+	m := s.getMachine(id.GetNode())
+	if !s.canLoseDisk(m) || isReconfiguring(*shard) || m.process.Host.FindGroup(shard.ID) == nil {
+		return nil, 0, 0
+	}
+	return m, shard.ID, id
+}
+
+// injectLatentDamage alters one file of a replica's database while its node is down. With
+// shouldLoseDisk, another node starts with an empty disk before anything has noticed the damage.
+func (s *simulation) injectLatentDamage(task *eventloop.Task, shouldLoseDisk bool) bool {
+	s.awaitRandomMessage(task)
+	victim, shard, id := s.drawIntactReplica()
+	if victim == nil {
+		return false
+	}
+	victims, appliedIndex := []*machine{victim}, victim.process.Host.FindGroup(shard).GetAppliedIndex()
+	s.crashMachines(victim)
+	isDamaged := s.damageDatabase(victim.fs, id)
+	if shouldLoseDisk {
+		// Otherwise the two faults could destroy both copies of a committed entry.
+		s.waitUntil(task, "the other replicas to catch up", func() bool { return s.haveOthersApplied(victim, shard, appliedIndex) })
+		if other := drawElement(s.random, s.listReplicaMachines(s.drawGroupOf(victim))...); s.canLoseDisk(other) {
+			s.crashAndReplaceDisk(other, vfs.NewCrashableMem())
+			victims = append(victims, other)
+		}
+	}
+	victim.hasDamage = true
+	defer func() { victim.hasDamage = false }()
+	s.restartMachines(victims...)
+	s.waitUntil(task, "a scrub and the repair of the damage", func() bool {
+		return victim.process != nil && victim.process.Host.GetStatistics().Scrub.PassCount > 0 && !hasActiveAlarm(victim)
+	})
+	return isDamaged
+}
+
+func hasActiveAlarm(m *machine) bool {
+	return slices.ContainsFunc(m.process.Host.ListAlarms(), func(alarm cluster.Alarm) bool { return !alarm.IsResolved })
+}
+
+// drawGroupOf prefers a group with a replica on m.
+func (s *simulation) drawGroupOf(m *machine) *cluster.Shard {
+	shard := s.drawGroup()
+	for count := 0; count < 10 && !slices.Contains(s.listReplicaMachines(shard), m); count++ {
+		shard = s.drawGroup()
+	}
+	return shard
+}
+
+func (s *simulation) haveOthersApplied(excluded *machine, id wire.ShardID, index uint64) bool {
+	shard := s.getState().FindShard(id)
+	return shard == nil || !slices.ContainsFunc(excludeMachines(s.listReplicaMachines(shard), excluded), func(m *machine) bool {
+		group := m.process.Host.FindGroup(id)
+		return group == nil || group.GetAppliedIndex() < index
+	})
+}
+
+// damageDatabase flips a byte in, truncates or deletes one file. It does nothing during a snapshot.
+func (s *simulation) damageDatabase(fs vfs.FS, id wire.ReplicaID) bool {
+	directory, err := findDatabase(fs, id)
+	if err != nil {
+		return false
+	}
+	names, err := listDatabaseFiles(fs, directory)
+	if err != nil {
+		panic(err)
+	}
+	path, kind, fraction := fs.PathJoin(directory, drawElement(s.random, names...)), s.random.IntN(4), s.random.Float64()
+	s.logger.Debug("damaging a file", "node", id.GetNode(), "path", path, "kind", kind, "fraction", fraction)
+	if kind == 0 {
+		err = world.RemoveFile(fs, path)
+	} else {
+		err = world.EditFile(fs, path, func(contents []byte) []byte {
+			offset := int(fraction * float64(len(contents)))
+			if kind == 1 {
+				return contents[:offset]
+			}
+			contents[offset] ^= 0x10
+			return contents
+		})
+	}
+	if err != nil {
+		panic(err)
+	}
+	return true
+}
+
+// listDatabaseFiles omits obsolete files, which Pebble deletes at a time that no seed determines.
+func listDatabaseFiles(fs vfs.FS, directory string) ([]string, error) {
+	description, err := pebble.Peek(directory, fs)
+	if err != nil {
+		return nil, err
+	}
+	db, err := openDatabase(fs, directory, true)
+	if err != nil {
+		return nil, err
+	}
+	names := []string{fs.PathBase(description.ManifestFilename)}
+	levels, err := db.SSTables()
+	for _, table := range slices.Concat(levels...) {
+		names = append(names, fmt.Sprint(table.BackingSSTNum, ".sst"))
+		for _, number := range table.GetBlobReferenceFiles() {
+			names = append(names, fmt.Sprintf("%06d.blob", uint64(number)))
+		}
+	}
+	return names, errors.Join(err, db.Close())
+}
+
+// injectDivergence adds a key to one replica, with valid checksums, and waits until the replicas agree.
+func (s *simulation) injectDivergence(task *eventloop.Task) bool {
+	victim, shardID, id := s.drawIntactReplica()
+	if victim == nil || s.getState().GetFormatVersion() < wire.Version3 {
+		return false
+	}
+	s.crashMachines(victim)
+	directory, err := findDatabase(victim.fs, id)
+	if err == nil {
+		addDivergentKey(victim.fs, directory)
+	}
+	s.restartMachines(victim)
+	// A snapshot may spread the key to a majority.
+	s.waitUntil(task, "a diverged replica to be rebuilt", func() bool {
+		task.Sleep(time.Second / 2)
+		shard, keyCount := s.getState().FindShard(shardID), 0
+		if shard == nil {
+			return true
+		}
+		for _, replica := range shard.Replicas {
+			m := s.getMachine(replica.ID.GetNode())
+			rows, err := dumpReplica(m.fs.CrashClone(vfs.CrashCloneCfg{}), replica.ID)
+			if err != nil || len(rows) == 0 || hasActiveAlarm(m) {
+				return false
+			}
+			if slices.ContainsFunc(rows, func(row string) bool { return strings.HasPrefix(row, divergentKey) }) {
+				keyCount++
+			}
+		}
+		return keyCount == 0 || keyCount == len(shard.Replicas)
+	})
+	return err == nil
+}
+
+func addDivergentKey(fs vfs.FS, directory string) {
+	db, err := openDatabase(fs, directory, false)
+	if err == nil {
+		err = errors.Join(db.Set([]byte(divergentKey), nil, pebble.NoSync), db.Flush(), db.Close())
+	}
+	if err != nil {
+		panic(err)
+	}
+}
