@@ -191,7 +191,8 @@ func TestTruncatedManifestOfASnapshotIsDetected(t *testing.T) {
 	for range 10 { // Lists rotate over the replicas.
 		require.Equal(t, keyCount, len(c.getRange(podsPrefix, clientv3.WithPrefix(), clientv3.WithKeysOnly()).Kvs))
 	}
-	require.Contains(t, victim.process.ReadLog(t), quarantineMessage)
+	victim.waitForLog(rebuildMessage, 1)
+	require.NotContains(t, victim.process.ReadLog(t), quarantineMessage)
 }
 
 // The nemesis accepts a damaged manifest without a quarantine. This test forces that recovery: the
@@ -231,6 +232,7 @@ func TestTruncatedManifestIsRepairedFromTheLog(t *testing.T) {
 	for range 10 { // Lists rotate over the replicas.
 		require.EqualValues(t, keyCount*3/4, c.getRange(prefix, clientv3.WithPrefix(), clientv3.WithCountOnly()).Count)
 	}
+	require.NotContains(t, victim.process.ReadLog(t), damageMessage)
 	require.NotContains(t, victim.process.ReadLog(t), quarantineMessage)
 }
 

@@ -17,7 +17,11 @@ import (
 	"github.com/rovana-cloud/kshard/test/harness"
 )
 
-const quarantineMessage = "moved the store aside"
+const (
+	quarantineMessage = "moved the store aside"
+	damageMessage     = "replica is damaged"
+	rebuildMessage    = "rebuilt replica"
+)
 
 func listFaultKinds() []faultKind {
 	kinds := []faultKind{
@@ -66,7 +70,7 @@ func listFaultKinds() []faultKind {
 		}},
 		faultKind{name: "corrupt tables", inject: func(n *nemesis, victims []*node) func() bool {
 			n.corruptFiles(victims, "replica-*/*.sst")
-			return n.startOnBadDisks(victims)
+			return n.startWithDamagedReplicas(victims, n.countReplicas)
 		}},
 		faultKind{name: "corrupt manifest", inject: (*nemesis).injectCorruptManifest},
 	)
@@ -181,14 +185,22 @@ func (n *nemesis) injectOldDisk(victims []*node) func() bool {
 
 // injectCorruptManifest accepts two recoveries. Pebble takes a damaged end of its manifest for a
 // torn write and opens an earlier state, which the Raft log repairs if it reaches back that far.
-// Otherwise the node discards its store.
+// Otherwise the node rebuilds the replica.
 func (n *nemesis) injectCorruptManifest(victims []*node) func() bool {
 	n.corruptFiles(victims, "replica-*/MANIFEST-*")
+	return n.startWithDamagedReplicas(victims, func(victim *node) int { return strings.Count(victim.process.ReadLog(n.t), damageMessage) })
+}
+
+// startWithDamagedReplicas requires that each victim keeps its store and rebuilds the damaged replicas.
+func (n *nemesis) startWithDamagedReplicas(victims []*node, countDamagedReplicas func(*node) int) func() bool {
 	startNodes(victims...)
 	for _, victim := range victims {
-		if victim.waitUntilReady(); strings.Contains(victim.process.ReadLog(n.t), quarantineMessage) {
-			n.expectNewReplicas(victim)
-		}
+		victim.waitUntilReady()
+		expectedCount := countDamagedReplicas(victim)
+		n.afterRepair = append(n.afterRepair, func() {
+			victim.waitForLog(rebuildMessage, expectedCount)
+			require.NotContains(n.t, victim.process.ReadLog(n.t), quarantineMessage)
+		})
 	}
 	return func() bool { return true }
 }
@@ -226,11 +238,15 @@ func (n *nemesis) startOnBadDisks(victims []*node) func() bool {
 
 // expectNewReplicas makes the round wait until victim has recreated each of its replicas.
 func (n *nemesis) expectNewReplicas(victim *node) {
-	replicaCount := 0
+	replicaCount := n.countReplicas(victim)
+	n.afterRepair = append(n.afterRepair, func() { victim.waitForLog("created replica", replicaCount) })
+}
+
+func (n *nemesis) countReplicas(victim *node) (replicaCount int) {
 	for _, shard := range append(slices.Clone(n.status.Shards), n.status.Catalog) {
 		if slices.Contains(shard.Replicas, victim.ID) {
 			replicaCount++
 		}
 	}
-	n.afterRepair = append(n.afterRepair, func() { victim.waitForLog("created replica", replicaCount) })
+	return replicaCount
 }
