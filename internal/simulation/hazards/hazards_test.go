@@ -15,6 +15,10 @@ import (
 	"github.com/rovana-cloud/kshard/internal/simulation"
 )
 
+// workerCount is the number of concurrent seeds of one hazard. Most hazards fail one of their first
+// seeds, so the cores run different hazards instead of further seeds of the same one.
+const workerCount = 2
+
 var (
 	maxSeedCount  = flag.Int("seeds", 5000, "the number of seeds within which each hazard must be caught")
 	failureCount  = flag.Int("failures", 1, "the number of failed seeds to find for each hazard; more measure its rate")
@@ -29,7 +33,7 @@ func runSimulator(t *testing.T, program string, planted hazard, seedCount int) (
 	if !*usesAllFaults {
 		command.Args = append(command.Args, "--fault", planted.fault)
 	}
-	command.Env = append(os.Environ(), hazardVariable+"="+planted.name)
+	command.Env = append(os.Environ(), hazardVariable+"="+planted.name, fmt.Sprint("GOMAXPROCS=", workerCount))
 	output, err := command.CombinedOutput()
 	return string(output), err
 }
@@ -40,6 +44,7 @@ func TestSimulationCatchesHazards(t *testing.T) {
 	require.NoError(t, err, "the simulation fails without a hazard:\n%s", output)
 	for _, planted := range hazards {
 		t.Run(planted.name, func(t *testing.T) {
+			t.Parallel()
 			output, _ := runSimulator(t, program, planted, *maxSeedCount)
 			violation, summary := violationPattern.FindStringSubmatch(output), summaryPattern.FindStringSubmatch(output)
 			require.NotNil(t, violation, "not caught:\n%s", output)

@@ -19,7 +19,7 @@ func init() {
 			{"catalog/execute.go", "import (", "OLD\nplantedSequencer \"github.com/rovana-cloud/kshard/internal/sequencer\""},
 			{"catalog/execute.go", "// StartMember implements", "type sequencerRange = plantedSequencer.Range\n\nOLD"},
 		}},
-		{name: "epoch-opens-without-stop", fault: "stale sequencer members", substitutions: []substitution{plantFalse("sequencer/epoch.go", "!stopMajority(task, current)")}},
+		{name: "epoch-opens-without-stop", fault: "stale sequencer members", substitutions: []substitution{plantFalse("sequencer/epoch.go", "!stopMajority(task, view, current)")}},
 		{name: "epoch-opens-below-ceiling", substitutions: []substitution{
 			{"catalog/sequencer_commands.go", "base := t.Sequencer.Ceiling", "OLD\nif PLANTED {\nbase = max(base-cluster.CeilingStep, 1)\n}"},
 		}},
