@@ -22,6 +22,8 @@ import (
 
 const (
 	binaryVariable = "KSHARD_TEST_BINARY"
+	// unprivilegedVariable, if set, omits the faults that need root. Otherwise a missing privilege is a failure.
+	unprivilegedVariable = "KSHARD_FAULT_UNPRIVILEGED"
 	// namespaceVariable holds the network namespace of the parent of the re-executed test binary.
 	namespaceVariable = "KSHARD_FAULT_PARENT_NAMESPACE"
 )
@@ -65,17 +67,16 @@ func runTests(m *testing.M) (int, error) {
 			return 0, err
 		}
 	}
-	if os.Geteuid() != 0 {
+	if os.Getenv(unprivilegedVariable) != "" {
 		return m.Run(), nil
 	}
 	runtime.LockOSThread() // Pdeathsig refers to the thread that starts the child.
 	child := exec.Command("/proc/self/exe", os.Args[1:]...)
 	child.Stdout, child.Stderr, child.Env = os.Stdout, os.Stderr, append(os.Environ(), namespaceVariable+"="+namespace)
 	child.SysProcAttr = &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNET | syscall.CLONE_NEWNS, Pdeathsig: syscall.SIGKILL}
-	if err := child.Start(); errors.Is(err, syscall.EPERM) {
-		return m.Run(), nil
-	} else if err != nil {
-		return 0, err
+	err = child.Start()
+	if err != nil {
+		return 0, fmt.Errorf("create network and mount namespaces: %w; run as root with CAP_SYS_ADMIN, or set %s=1 to omit partitions and disk faults", err, unprivilegedVariable)
 	}
 	return 0, child.Wait()
 }
@@ -83,7 +84,7 @@ func runTests(m *testing.M) (int, error) {
 func skipUnlessIsolated(t testing.TB) {
 	t.Helper()
 	if !isIsolated {
-		t.Skip("partitions and disk faults need root with CAP_SYS_ADMIN, to create network and mount namespaces")
+		t.Skip(unprivilegedVariable + " is set, and partitions and disk faults need root")
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -17,12 +18,16 @@ import (
 
 var droppedPacketsPattern = regexp.MustCompile(`counter packets [1-9]`)
 
+var networkCount atomic.Int64
+
 // network drops packets between the peer ports of nodes. Client connections are unaffected.
 //
 // Every connection is marked with the group ID of the process that opened it. That mark and the
 // listener's port identify both ends.
 type network struct {
-	t              testing.TB
+	t testing.TB
+	// table is the family and the name of the cluster's nftables table.
+	table          string
 	partitionCount int
 }
 
@@ -33,13 +38,13 @@ type partition struct {
 }
 
 func createNetwork(t testing.TB, nodes []*node) *network {
-	n := &network{t: t}
-	script := "add table ip faults\nadd chain ip faults output { type filter hook output priority 0; }"
+	n := &network{t: t, table: fmt.Sprint("ip faults", networkCount.Add(1))}
+	script := fmt.Sprintf("add table %[1]s\nadd chain %[1]s output { type filter hook output priority 0; }", n.table)
 	for _, member := range nodes {
-		script += fmt.Sprintf("\nadd rule ip faults output tcp flags == syn meta skgid %[1]d ct mark set %[1]d", member.getGroupID())
+		script += fmt.Sprintf("\nadd rule %s output tcp flags == syn meta skgid %[2]d ct mark set %[2]d", n.table, member.getGroupID())
 	}
 	n.runScript(script)
-	t.Cleanup(func() { n.runScript("delete table ip faults") })
+	t.Cleanup(func() { n.runScript("delete table " + n.table) })
 	return n
 }
 
@@ -78,7 +83,7 @@ func formatRules(senders, receivers []*node, condition string) []string {
 
 func (n *network) addPartition(rules []string) partition {
 	n.partitionCount++
-	p := partition{n, fmt.Sprint("ip faults partition", n.partitionCount)}
+	p := partition{n, fmt.Sprint(n.table, " partition", n.partitionCount)}
 	// A drop in the input hook is silent, whereas the output hook reports it to the sender.
 	script := fmt.Sprintf("add chain %s { type filter hook input priority 0; }", p.chain)
 	for _, rule := range rules {
