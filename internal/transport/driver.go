@@ -43,6 +43,8 @@ type Options struct {
 	// ResolveAddress returns a node's HOST:PORT, or "" if it is unknown. A node without an
 	// address is reachable only while it keeps a connection open.
 	ResolveAddress func(wire.NodeID) string
+	// Resolver looks up the host names in those addresses. Nil selects the system's.
+	Resolver *net.Resolver
 	// ServerTLS and GetClientTLS are both nil for plain TCP.
 	ServerTLS    *tls.Config
 	GetClientTLS func(host string) *tls.Config
@@ -81,6 +83,7 @@ type Driver struct {
 	lastWarningTime atomic.Int64
 	// redialCount is the number of failed links that wait for their backoff or are dialling.
 	redialCount atomic.Int32
+	hosts       hostResolver
 
 	// mutex guards the fields of this group.
 	mutex          sync.Mutex

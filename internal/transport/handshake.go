@@ -146,11 +146,11 @@ func (c *connection) dialPeer() error {
 	if address == "" {
 		return errors.New("peer address is unknown")
 	}
-	host, _, err := net.SplitHostPort(address)
+	host, port, err := net.SplitHostPort(address)
 	if err != nil {
 		return err
 	}
-	tcp, err := (&net.Dialer{Timeout: c.driver.getDialTimeout()}).DialContext(c.ctx, "tcp", address)
+	tcp, err := c.driver.dialHost(c.ctx, host, port)
 	if err != nil {
 		return err
 	}
