@@ -23,12 +23,21 @@ const (
 	campaignStagger = 30 * time.Millisecond
 	// Further campaigns are between one and two campaignIntervals apart.
 	campaignInterval = 150 * time.Millisecond
+	// From the third term in a row that commits nothing, the wait for a term's votes doubles, up to
+	// maxVoteBackoff times. Otherwise a round trip above campaignInterval would never elect a leader.
+	maxVoteBackoff = 4
+	// The leader of such a term ticks raft once in slowTickCount ticks until its first commit, which
+	// extends its quorum check. Its heartbeats stay within leaderTimeout.
+	slowTickCount = 3
 )
 
 type electionState struct {
 	leaderContactTime time.Duration
 	electionTimer     *eventloop.Timer
 	silenceTimer      *eventloop.Timer
+	// No campaign interrupts the election of votingTerm before votingEnd.
+	votingTerm uint64
+	votingEnd  time.Duration
 	// wasDrained records that a draining host has asked this group to transfer leadership.
 	wasDrained    bool
 	leaderWaiters []leaderWaiter
@@ -36,7 +45,9 @@ type electionState struct {
 
 func (g *Group) tick() {
 	if g.isRaftLeader {
-		g.raft.Tick()
+		if g.getVoteBackoff() == 0 || g.loop.GetTime()/tickInterval%slowTickCount == 0 {
+			g.raft.Tick()
+		}
 		g.repeatConfirmation()
 		g.scheduleReady()
 	} else if g.leader != 0 {
@@ -92,8 +103,16 @@ func (g *Group) scheduleFirstElection() {
 	}
 }
 
+func (g *Group) getVoteBackoff() int {
+	return min(max(int(g.GetTerm()-g.applied.Term)-2, 0), maxVoteBackoff)
+}
+
 func (g *Group) postponeElection() {
-	g.scheduleElection(campaignInterval + time.Duration(g.loop.Random.Int64N(int64(campaignInterval))))
+	now, delay := g.loop.GetTime(), campaignInterval+time.Duration(g.loop.Random.Int64N(int64(campaignInterval)))
+	if g.votingTerm != g.GetTerm() {
+		g.votingTerm, g.votingEnd = g.GetTerm(), now+delay<<g.getVoteBackoff()
+	}
+	g.scheduleElection(max(delay, g.votingEnd-now))
 }
 
 func (g *Group) scheduleElection(delay time.Duration) {
