@@ -41,6 +41,10 @@ const (
 	allowedLagStep  = 500 * time.Microsecond
 	maxAllowedLag   = time.Second
 	lagPollInterval = 10 * time.Millisecond
+	// On slow links the limits follow the measured latency. A poll also raises the allowed lag by its
+	// duration over slowPollDivisor, and the confirmation may take latencyFactor times an earlier step.
+	slowPollDivisor = 4
+	latencyFactor   = 4
 
 	minCopyPollInterval = 2 * time.Millisecond
 	maxCopyPollInterval = 200 * time.Millisecond
@@ -130,8 +134,10 @@ func (c *controller) copySpan(task *eventloop.Task, move cluster.Move) *moveFail
 		return failure
 	}
 	// A predecessor may have fenced the source. It did so only after the destination caught up.
+	var latency time.Duration
 	if source.Fence == 0 {
-		if failure = c.waitUntilCaughtUp(task, move); failure != nil {
+		latency, failure = c.waitUntilCaughtUp(task, move)
+		if failure != nil {
 			return failure
 		}
 	}
@@ -141,38 +147,41 @@ func (c *controller) copySpan(task *eventloop.Task, move cluster.Move) *moveFail
 		return failure
 	}
 	confirmTime := c.loop.GetTime()
-	if failure = c.confirmCopy(task, move, source.Fence); failure != nil {
+	if failure = c.confirmCopy(task, move, source.Fence, latencyFactor*max(latency, confirmTime-fenceTime)); failure != nil {
 		return failure
 	}
 	c.recentMoves = append(c.recentMoves, recentMove{move, c.moveProgress[move.ID], startTime, fenceTime, confirmTime, c.loop.GetTime()})
 	return nil
 }
 
-func (c *controller) waitUntilCaughtUp(task *eventloop.Task, move cluster.Move) *moveFailure {
+// waitUntilCaughtUp returns the destination's lag plus the duration of one call to it.
+func (c *controller) waitUntilCaughtUp(task *eventloop.Task, move cluster.Move) (time.Duration, *moveFailure) {
 	progressTime, timeout := c.loop.GetTime(), stallTimeout+maxChunkBytes*time.Second/time.Duration(c.MoveBytesPerSecond)
 	allowedLag := minAllowedLag
 	for interval := minCopyPollInterval; ; interval = min(interval*3/2, maxCopyPollInterval) {
+		callTime := c.loop.GetTime()
 		destination, failure := c.callMoveStep(task, move, move.Destination, wire.StepReceive, 0, unreachableTimeout)
 		if failure != nil {
-			return failure
+			return 0, failure
 		}
+		callDuration := c.loop.GetTime() - callTime
 		if c.recordProgress(move, destination) {
 			progressTime = c.loop.GetTime()
 		}
 		if destination.Lag > 0 {
 			if destination.Lag <= allowedLag {
-				return nil
+				return destination.Lag + callDuration, nil
 			}
-			interval, allowedLag = lagPollInterval, min(allowedLag+allowedLagStep, maxAllowedLag)
+			interval, allowedLag = lagPollInterval, min(allowedLag+allowedLagStep+callDuration/slowPollDivisor, maxAllowedLag+latencyFactor*callDuration)
 		}
 		if c.loop.GetTime()-progressTime > timeout {
-			return &moveFailure{move.Destination, move.ID, fmt.Sprintf("copied nothing for %v", timeout.Round(time.Second))}
+			return 0, &moveFailure{move.Destination, move.ID, fmt.Sprintf("copied nothing for %v", timeout.Round(time.Second))}
 		}
 		if c.observeShard(move.Source).getOutage(c.loop.GetTime()) > unreachableTimeout {
-			return &moveFailure{move.Source, move.ID, "had no leader"}
+			return 0, &moveFailure{move.Source, move.ID, "had no leader"}
 		}
 		if c.observeShard(move.Destination).usage.IsNearFull {
-			return &moveFailure{move.Destination, move.ID, "was nearly full"}
+			return 0, &moveFailure{move.Destination, move.ID, "was nearly full"}
 		}
 		task.Sleep(interval)
 	}
@@ -186,13 +195,13 @@ func (c *controller) recordProgress(move cluster.Move, destination *wire.MoveRep
 }
 
 // confirmCopy waits until the destination holds everything through fence, while it makes progress.
-func (c *controller) confirmCopy(task *eventloop.Task, move cluster.Move, fence wire.Revision) *moveFailure {
-	for deadline := c.loop.GetTime() + maxConfirmDuration; ; {
-		_, failure := c.callMoveStep(task, move, move.Destination, wire.StepConfirm, fence, confirmTimeout)
+func (c *controller) confirmCopy(task *eventloop.Task, move cluster.Move, fence wire.Revision, allowance time.Duration) *moveFailure {
+	for deadline := c.loop.GetTime() + maxConfirmDuration + allowance; ; {
+		_, failure := c.callMoveStep(task, move, move.Destination, wire.StepConfirm, fence, max(confirmTimeout, allowance))
 		if failure == nil || c.loop.GetTime() >= deadline {
 			return failure
 		}
-		if destination, _ := c.callMoveStep(task, move, move.Destination, wire.StepReceive, 0, retryInterval); destination == nil || !c.recordProgress(move, destination) {
+		if destination, _ := c.callMoveStep(task, move, move.Destination, wire.StepReceive, 0, max(retryInterval, allowance)); destination == nil || !c.recordProgress(move, destination) {
 			return failure
 		}
 	}

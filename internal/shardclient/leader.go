@@ -151,23 +151,3 @@ func (s *shardState) dispatchOperations(isSelected func(*operation) bool) {
 		op.dispatch()
 	}
 }
-
-// CallLeader sends an idempotent request to the leader of its target. It retries until the reply is
-// neither StatusNotLeader nor StatusBusy, and returns StatusUnavailable after timeout.
-func (c *Client) CallLeader(task *eventloop.Task, request wire.ShardRequest, timeout time.Duration) wire.ShardReply {
-	shard := c.getShard(request.GetTarget().Shard)
-	deadline := c.loop.GetTime() + timeout
-	for retryCount, timeoutCount := 0, 0; c.loop.GetTime() < deadline; retryCount++ {
-		if node := shard.leader; node != 0 {
-			message, err := task.Call(node, request, min(getReplyTimeout(timeoutCount), deadline-c.loop.GetTime()))
-			if reply := shard.observeResult(node, message, err); reply == nil {
-				timeoutCount++
-			} else if status := reply.GetHeader().Status; status != wire.StatusNotLeader && status != wire.StatusBusy {
-				return reply
-			}
-		}
-		shard.probeReplicas()
-		c.wakes.Wait(task, getBackoff(retryCount))
-	}
-	return &wire.Refusal{Header: wire.Header{Status: wire.StatusUnavailable}}
-}
