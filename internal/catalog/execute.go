@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"errors"
 	"slices"
 	"time"
 
@@ -12,12 +11,8 @@ import (
 
 const (
 	executeTimeout = 10 * time.Second
-	// The timeout of an attempt grows with each one that expires, so that retries cannot keep an
-	// overloaded leader from finishing any.
-	minAttemptTimeout = 500 * time.Millisecond
-	maxAttemptTimeout = 2 * time.Second
-	minRetryDelay     = 5 * time.Millisecond
-	maxRetryDelay     = 200 * time.Millisecond
+	minRetryDelay  = 5 * time.Millisecond
+	maxRetryDelay  = 200 * time.Millisecond
 )
 
 // Execute applies command at most once, through the catalog leader. Unless it returns
@@ -108,39 +103,4 @@ func (c *Client) selectCoordinator(previous wire.NodeID) wire.NodeID {
 func (c *Client) sleepBeforeRetry(task *eventloop.Task, delay time.Duration) time.Duration {
 	task.Sleep(delay/2 + time.Duration(c.loop.Random.Int64N(int64(delay))))
 	return min(2*delay, maxRetryDelay)
-}
-
-// callLeader sends request until the catalog leader answers with a Reply, or timeout passes.
-func callLeader[Reply wire.Message](c *Client, task *eventloop.Task, request wire.Message, timeout time.Duration) (Reply, error) {
-	deadline, delay, attemptTimeout := c.loop.GetTime()+timeout, minRetryDelay, minAttemptTimeout
-	// The rotation is independent of the hints, so that a stale hint cannot hide a coordinator.
-	target, rotation := c.leaderHint, c.leaderHint
-	if c.IsLeader() {
-		target = c.loop.ID
-	}
-	for isHint := false; c.loop.GetTime() < deadline; {
-		if target == 0 {
-			rotation = c.selectCoordinator(rotation)
-			target = rotation
-		}
-		message, err := task.Call(target, request, min(attemptTimeout, deadline-c.loop.GetTime()))
-		if reply, ok := message.(Reply); ok {
-			c.leaderHint = target
-			return reply, nil
-		}
-		if errors.Is(err, eventloop.ErrTimeout) {
-			attemptTimeout = min(attemptTimeout+minAttemptTimeout/2, maxAttemptTimeout)
-		}
-		if c.leaderHint == target {
-			c.leaderHint = 0
-		}
-		if refusal, ok := message.(*wire.Refusal); ok && !isHint && refusal.Leader != 0 && refusal.Leader != target {
-			target, isHint = refusal.Leader, true
-			continue
-		}
-		delay = c.sleepBeforeRetry(task, delay)
-		target, isHint = c.leaderHint, false
-	}
-	var none Reply
-	return none, ErrUnavailable
 }

@@ -127,8 +127,8 @@ func (c *Client) handlePoll(caller eventloop.Caller, request *pollRequest) {
 	switch state := c.view.GetState(); {
 	case c.machine != nil:
 		c.machine.publisher.handlePoll(caller, request)
-	case request.Version == 0 && state.Version > 0:
-		// The configured coordinators may all have been replaced. The state names their successors.
+	case request.Version < state.Version && (request.Version == 0 || request.IsImmediate):
+		// The coordinators that the caller knows may all have been replaced. The state names their successors.
 		c.loop.Reply(caller, &pollReply{Delta: delta{position: c.getPosition(), Records: diffStates(&cluster.State{}, state)}})
 	default:
 		c.refuseRequest(caller)

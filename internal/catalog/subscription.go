@@ -60,7 +60,9 @@ func (c *Client) pollSource(task *eventloop.Task, index int, source wire.NodeID,
 
 func (c *Client) sendHeartbeats(task *eventloop.Task) {
 	for c.view.GetState().Version == 0 {
-		c.changed.Wait(task, time.Minute)
+		if !c.changed.Wait(task, HeartbeatInterval) {
+			c.discoverCoordinators()
+		}
 	}
 	for {
 		request := &heartbeatRequest{position: c.getPosition()}
@@ -69,6 +71,7 @@ func (c *Client) sendHeartbeats(task *eventloop.Task) {
 		}
 		reply, err := callLeader[*heartbeatReply](c, task, request, 2*HeartbeatInterval)
 		if err != nil {
+			c.discoverCoordinators()
 			continue
 		}
 		if source := c.leaderHint; reply.Version > c.view.GetState().Version {
@@ -85,11 +88,7 @@ func (c *Client) recoverIfStale(leaderNode wire.NodeID, version uint64) {
 	if c.view.GetState().Version >= version {
 		return
 	}
-	c.loop.Call(leaderNode, &pollRequest{position: c.getPosition(), IsImmediate: true}, pollTimeout, func(message wire.Message, _ error) {
-		if reply, ok := message.(*pollReply); ok {
-			c.applyDelta(&reply.Delta)
-		}
-	})
+	c.fetchState(leaderNode)
 	for _, interrupt := range c.interruptPolls {
 		interrupt()
 	}

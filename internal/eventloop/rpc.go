@@ -1,6 +1,7 @@
 package eventloop
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -18,7 +19,9 @@ const minExpiryInterval = time.Millisecond
 
 // Caller identifies the sender of a message, for Reply.
 type Caller struct {
-	Node   wire.NodeID
+	Node wire.NodeID
+	// relay is the node that forwarded the request and passes the reply back, or zero.
+	relay  wire.NodeID
 	CallID uint64
 }
 
@@ -36,7 +39,7 @@ func (l *Loop) Notify(to wire.NodeID, message wire.Message) {
 // Reply answers a call. It does nothing for a one-way message.
 func (l *Loop) Reply(caller Caller, message wire.Message) {
 	if caller.CallID != 0 {
-		l.Send(caller.Node, wire.Envelope{CallID: caller.CallID, IsReply: true, Message: message})
+		l.Send(cmp.Or(caller.relay, caller.Node), wire.Envelope{CallID: caller.CallID, IsReply: true, Message: message})
 	}
 }
 
@@ -88,6 +91,8 @@ func (l *Loop) Deliver(from wire.NodeID, envelope wire.Envelope) {
 	l.RaiseActiveVersion(envelope.Version)
 	if envelope.IsReply {
 		l.finishCall(envelope.CallID, from, envelope.Message, nil)
+	} else if forwarded, ok := envelope.Message.(*forwardRequest); ok {
+		l.handleForwardRequest(Caller{Node: from, CallID: envelope.CallID}, forwarded)
 	} else if handler := l.handlers[envelope.Message.GetKind()]; handler != nil {
 		handler(Caller{Node: from, CallID: envelope.CallID}, envelope.Message)
 	}

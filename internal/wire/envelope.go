@@ -3,7 +3,7 @@ package wire
 import "fmt"
 
 // Kind identifies a message type on the wire. The ranges are: shard 1-39, replication 40-59,
-// sequencer 60-69, catalog 70-99, controller 100-119.
+// sequencer 60-69, catalog 70-99, controller 100-119, progress and forwarding 120-129.
 type Kind uint8
 
 // FirstTestKind starts the range of the kinds that only tests use.
