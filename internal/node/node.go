@@ -17,6 +17,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/controller"
 	"github.com/rovana-cloud/kshard/internal/eventloop"
 	"github.com/rovana-cloud/kshard/internal/gateway"
+	"github.com/rovana-cloud/kshard/internal/progress"
 	"github.com/rovana-cloud/kshard/internal/replication"
 	"github.com/rovana-cloud/kshard/internal/sequencer"
 	"github.com/rovana-cloud/kshard/internal/shard"
@@ -66,12 +67,14 @@ type Node struct {
 	// Host is nil for a node that is only a gateway.
 	Host *replication.Host
 	// Gateway is nil without the gateway role.
-	Gateway *gateway.Gateway
+	Gateway    *gateway.Gateway
+	Withdrawal Withdrawal
 
 	options    Options
 	self       cluster.Node
 	service    *shard.Service
 	controller *controller.Runner
+	monitor    *progress.Monitor
 	blockCache *pebble.Cache
 }
 
@@ -120,6 +123,7 @@ func Start(loop *eventloop.Loop, options Options) (*Node, error) {
 			View: n.View, Shards: n.Shards, Revisions: revisionSource{n.Sequencer}, Compact: n.compactHistory,
 		}, options.Gateway)
 	}
+	n.startMonitor()
 	return n, nil
 }
 
@@ -162,6 +166,9 @@ func (n *Node) CheckMembership() error {
 
 // CheckReadiness returns nil if the node performs its roles. It depends on no single shard.
 func (n *Node) CheckReadiness() error {
+	if n.Withdrawal.IsWithdrawn() {
+		return errWithdrawn
+	}
 	err := n.CheckMembership()
 	if err == nil && n.Gateway != nil && !n.Gateway.IsReady() {
 		return errors.New("the gateway has no routing table or revision, or a restore or an import is in progress")

@@ -142,7 +142,8 @@ func (p *process) startComponents(sockets *listeners, loaded credentials, budget
 	}
 	if sockets.client != nil {
 		options := frontend.Options{
-			Logger: p.logger, MaxPendingBytes: int(budget.pendingRequests), MaxPendingBytesPerShard: int(budget.pendingRequests / 4),
+			KeyPrefix: p.options.File.Settings.KeyPrefix,
+			Logger:    p.logger, MaxPendingBytes: int(budget.pendingRequests), MaxPendingBytesPerShard: int(budget.pendingRequests / 4),
 			MaxConnections: budget.connections, MaxStreams: budget.calls,
 			IsAdmin: func(certificate *x509.Certificate) bool { return pki.CheckUnit(certificate, pki.AdminUnit) == nil },
 		}
@@ -157,6 +158,7 @@ func (p *process) startComponents(sockets *listeners, loaded credentials, budget
 		}, options); err != nil {
 			return err
 		}
+		p.node.Withdrawal.AddListener(p.frontend.SetWithdrawn)
 	}
 	if sockets.metrics != nil {
 		go p.serveMonitoring(sockets.metrics, loaded)

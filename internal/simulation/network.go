@@ -16,8 +16,10 @@ const maxNodeID = 31
 type network struct {
 	// blockCounts holds the number of faults that block each link, by sender and recipient.
 	blockCounts [maxNodeID + 1][maxNodeID + 1]int
-	delayRules  []*delayRule
-	triggers    []*trigger
+	// linkDelays holds the constant delay of each link, indexed in the same way.
+	linkDelays [maxNodeID + 1][maxNodeID + 1]time.Duration
+	delayRules []*delayRule
+	triggers   []*trigger
 	// seenKinds holds each kind of message that has been sent.
 	seenKinds []wire.Kind
 	// sentSteps holds the last few steps of moves, for late duplicates.
@@ -106,7 +108,7 @@ func (s *simulation) getExtraDelay(from, to wire.NodeID, message wire.Message) (
 			delay += s.world.DrawDuration(0, rule.maxDelay)
 		}
 	}
-	return delay
+	return delay + s.linkDelays[from][to]
 }
 
 // addDelayRule delays the selected messages until undo is called.

@@ -42,8 +42,11 @@ func (w *watchStream) isConnected() bool {
 
 // connectStream resumes all watches of w on a random gateway, if one is running.
 func (s *simulation) connectStream(w *watchStream) {
+	s.connectStreamTo(w, s.drawProcess(cluster.RoleGateway))
+}
+
+func (s *simulation) connectStreamTo(w *watchStream, p *process) {
 	s.disconnectStream(w)
-	p := s.drawProcess(cluster.RoleGateway)
 	if p == nil {
 		return
 	}

@@ -1,0 +1,85 @@
+package node
+
+import (
+	"slices"
+
+	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/progress"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+// startMonitor makes the node give up each kind of work that a peer can finish and it cannot.
+func (n *Node) startMonitor() {
+	n.monitor = progress.NewMonitor(n.Loop, n.View, n.Sequencer, n.Shards)
+	if n.Host != nil {
+		n.addLeadershipDuty(false)
+		n.addLeadershipDuty(true)
+	}
+	if n.Gateway != nil {
+		n.monitor.AddDuty(progress.Duty{
+			NeedsShards: true, IsActive: func() bool { return true }, ListPeers: n.listGateways,
+			Apply: func(verdict progress.Verdict) { n.Withdrawal.applyVerdict(n.Loop, verdict) },
+		})
+	}
+}
+
+// addLeadershipDuty covers either the data shards or the catalog, whose controller needs all shards.
+func (n *Node) addLeadershipDuty(isCatalog bool) {
+	n.monitor.AddDuty(progress.Duty{
+		NeedsShards: isCatalog,
+		IsActive:    func() bool { return len(n.listLedShards(isCatalog)) > 0 },
+		ListPeers: func() (peers []wire.NodeID) {
+			for _, shard := range n.listLedShards(isCatalog) {
+				peers = append(peers, listReplicaNodes(shard)...)
+			}
+			return peers
+		},
+		Apply: func(verdict progress.Verdict) {
+			if len(verdict.BetterPeers) > 0 {
+				n.transferLeaderships(n.listLedShards(isCatalog), verdict.BetterPeers)
+			}
+		},
+	})
+}
+
+func (n *Node) listLedShards(isCatalog bool) (shards []*cluster.Shard) {
+	for _, group := range n.Host.ListGroups() {
+		if shard := n.View.GetState().FindShard(group.Shard); shard != nil && group.IsLeader() && (shard.ID == wire.CatalogShard) == isCatalog {
+			shards = append(shards, shard)
+		}
+	}
+	return shards
+}
+
+func listReplicaNodes(shard *cluster.Shard) (nodes []wire.NodeID) {
+	for _, replica := range shard.Replicas {
+		nodes = append(nodes, replica.ID.GetNode())
+	}
+	return nodes
+}
+
+// transferLeaderships selects each successor at random, because the group ignores one that lags.
+func (n *Node) transferLeaderships(shards []*cluster.Shard, betterPeers []wire.NodeID) {
+	for _, shard := range shards {
+		successors := slices.DeleteFunc(listReplicaNodes(shard), func(id wire.NodeID) bool { return !slices.Contains(betterPeers, id) })
+		if len(successors) > 0 {
+			successor := successors[n.Loop.Random.IntN(len(successors))]
+			n.Loop.Logger.Warn("handing over a leadership that makes no progress", "shard", shard.ID, "new_leader", successor)
+			n.Loop.Notify(n.Loop.ID, &wire.TransferRequest{Target: wire.Target{Shard: shard.ID}, Node: successor})
+		}
+	}
+}
+
+// listGateways returns the registered gateways or, before the catalog is known, the configured ones.
+func (n *Node) listGateways() (gateways []wire.NodeID) {
+	nodes := n.View.GetState().Nodes
+	if len(nodes) == 0 {
+		nodes = n.options.Nodes
+	}
+	for _, node := range nodes {
+		if node.HasRole(cluster.RoleGateway) {
+			gateways = append(gateways, node.ID)
+		}
+	}
+	return gateways
+}

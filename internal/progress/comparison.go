@@ -1,0 +1,159 @@
+package progress
+
+import (
+	"slices"
+
+	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+const (
+	queryIntervalTicks tick = 2
+	// replyTicks is how long a reply counts. It covers one lost query.
+	replyTicks tick = 2*queryIntervalTicks + 1
+	// verdictTicks is how long the reason to give up a duty must hold.
+	verdictTicks tick = 3
+)
+
+// Duty is work that the node can leave to a peer.
+type Duty struct {
+	// NeedsShards is false for work that needs only the sequencer.
+	NeedsShards bool
+	// IsActive reports whether the node has such work, and ListPeers which nodes could take it over.
+	// The list may include this node and duplicates.
+	IsActive  func() bool
+	ListPeers func() []wire.NodeID
+	// Apply receives the verdict several times a second while the duty is active.
+	Apply func(Verdict)
+}
+
+// Verdict says whether a node should give up a duty. With the zero value it should not.
+type Verdict struct {
+	// BetterPeers have a strictly lower penalty than this node.
+	BetterPeers []wire.NodeID
+	// IsIsolated reports that the node lacks the sequencer, and reaches too few nodes to rule out that
+	// some peer has it.
+	IsIsolated bool
+	// HasFailure reports that one of the duty's services fails, whatever the state of the peers.
+	HasFailure bool
+}
+
+// ShouldGiveUp reports whether the verdict has any reason to give up the duty.
+func (v Verdict) ShouldGiveUp() bool { return len(v.BetterPeers) > 0 || v.IsIsolated }
+
+// comparison decides on one duty.
+type comparison struct {
+	Duty
+	monitor *Monitor
+	// answers holds the last answer of each peer, and relayEnds the tick until which each node counts as
+	// reachable. Both are empty while no service is suspect.
+	answers   map[wire.NodeID]receivedAnswer
+	relayEnds map[wire.NodeID]tick
+	// verdictAge is the number of consecutive ticks with a reason to give up the duty.
+	verdictAge tick
+}
+
+type receivedAnswer struct {
+	penalty penalty
+	end     tick
+}
+
+func newComparison(monitor *Monitor, duty Duty) *comparison {
+	return &comparison{Duty: duty, monitor: monitor, answers: map[wire.NodeID]receivedAnswer{}, relayEnds: map[wire.NodeID]tick{}}
+}
+
+func (c *comparison) runTick() {
+	m, request := c.monitor, &query{NeedsShards: c.NeedsShards}
+	if c.NeedsShards {
+		request.SuspectShards = m.listShards((*service).isSuspect)
+	}
+	var verdict Verdict
+	isActive := c.IsActive()
+	if isActive && (m.sequencer.isSuspect() || len(request.SuspectShards) > 0) {
+		peers := slices.Compact(slices.Sorted(slices.Values(c.ListPeers())))
+		peers = slices.DeleteFunc(peers, func(peer wire.NodeID) bool { return peer == m.loop.ID })
+		if m.now%queryIntervalTicks == 0 {
+			c.sendQueries(peers, request)
+		}
+		verdict = c.compareWithPeers(peers)
+	} else {
+		clear(c.answers)
+		clear(c.relayEnds)
+	}
+	c.verdictAge++
+	if !verdict.ShouldGiveUp() {
+		c.verdictAge = 0
+	} else if c.verdictAge < verdictTicks {
+		verdict = Verdict{HasFailure: true}
+	}
+	if isActive {
+		c.Apply(verdict)
+	}
+}
+
+func (c *comparison) isSilent(peer wire.NodeID) bool { return c.answers[peer].end <= c.monitor.now }
+
+// listRelayGroups returns the catalog and the first shard. A working peer reaches a majority of each,
+// so any majority of either has a node that can forward a query to that peer. The shard covers an
+// outage of the coordinators.
+func (c *comparison) listRelayGroups() []cluster.Shard {
+	shards := c.monitor.view.GetState().Shards
+	return shards[:min(len(shards), 2)]
+}
+
+func (c *comparison) listReachableRelays(group cluster.Shard) (relays []wire.NodeID) {
+	for _, voter := range group.ListVoters() {
+		if c.monitor.now < c.relayEnds[voter.GetNode()] {
+			relays = append(relays, voter.GetNode())
+		}
+	}
+	return relays
+}
+
+// sendQueries asks every peer, and the silent ones through the relays too.
+func (c *comparison) sendQueries(peers []wire.NodeID, request *query) {
+	m := c.monitor
+	var relays []wire.NodeID
+	for _, group := range c.listRelayGroups() {
+		relays = append(relays, c.listReachableRelays(group)...)
+		for _, voter := range group.ListVoters() {
+			m.loop.Call(voter.GetNode(), &wire.LeaderRequest{Target: wire.Target{Shard: group.ID}}, checkTimeout, func(_ wire.Message, err error) {
+				if err == nil {
+					c.relayEnds[voter.GetNode()] = m.now + replyTicks
+				}
+			})
+		}
+	}
+	if !m.loop.IsVersionActive(wire.Version3) {
+		return
+	}
+	for _, peer := range peers {
+		recordAnswer := func(message wire.Message, _ error) {
+			if reply, ok := message.(*answer); ok {
+				c.answers[peer] = receivedAnswer{penalty: reply.Penalty, end: m.now + replyTicks}
+			}
+		}
+		m.loop.Call(peer, request, checkTimeout, recordAnswer)
+		// Unless the previous query was answered, the peer's last answer would expire.
+		if c.answers[peer].end-m.now < replyTicks-queryIntervalTicks {
+			for _, relay := range relays {
+				m.loop.Call(relay, m.loop.NewForwardRequest(peer, request), checkTimeout, recordAnswer)
+			}
+		}
+	}
+}
+
+func (c *comparison) compareWithPeers(peers []wire.NodeID) (verdict Verdict) {
+	ownPenalty, _ := c.monitor.getPenalties(c.NeedsShards)
+	for _, peer := range peers {
+		if !c.isSilent(peer) && c.answers[peer].penalty < ownPenalty {
+			verdict.BetterPeers = append(verdict.BetterPeers, peer)
+		}
+	}
+	reachesMajority := slices.ContainsFunc(c.listRelayGroups(), func(group cluster.Shard) bool {
+		return len(c.listReachableRelays(group)) > len(group.ListVoters())/2
+	})
+	verdict.HasFailure = ownPenalty > 0
+	verdict.IsIsolated = c.monitor.sequencer.isFailing() && !reachesMajority && slices.ContainsFunc(peers, c.isSilent)
+	return verdict
+}
