@@ -92,11 +92,12 @@ func (s *simulation) formCluster(task *eventloop.Task) {
 	}
 	s.addMachines(s.storageNodeCount, cluster.RoleStorage)
 	s.addMachines(s.gatewayCount, cluster.RoleGateway)
-	s.planUpgrade()
+	s.limitVersion()
 	s.restartMachines(s.machines...)
 	s.waitUntil(task, "the cluster to form", func() bool {
 		return !slices.ContainsFunc(s.machines, func(m *machine) bool { return m.process.CheckReadiness() != nil })
 	})
+	s.startUpgrade(task)
 	if s.hasSpareCoordinator {
 		s.addMachines(1, cluster.RoleCoordinator)
 		s.restartMachines(s.machines[len(s.machines)-1])

@@ -3,31 +3,41 @@ package simulation
 import (
 	"time"
 
+	"github.com/rovana-cloud/kshard/internal/admin"
 	"github.com/rovana-cloud/kshard/internal/cluster"
 	"github.com/rovana-cloud/kshard/internal/eventloop"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
-const activationDelay = 100 * time.Millisecond
+const activationDelay = 2 * time.Second
 
-// planUpgrade makes a quarter of the seeds found their cluster in wire.MinVersion, because one gateway
-// accepts no other. Half of those restart that gateway without the limit during the faults.
-func (s *simulation) planUpgrade() {
-	if s.options.Seed%4 != 2 {
+// limitVersion makes a quarter of the seeds found their cluster in wire.MinVersion, because one gateway
+// accepts no other.
+func (s *simulation) limitVersion() {
+	if s.options.Seed%4 == 2 {
+		s.listMachines(cluster.RoleGateway)[0].maxVersion = wire.MinVersion
+	}
+}
+
+// startUpgrade lifts that limit in half of those seeds. The newest version then becomes active during the
+// faults, after activationDelay or by the operator's command.
+func (s *simulation) startUpgrade(task *eventloop.Task) {
+	if s.options.Seed%8 != 6 {
 		return
 	}
-	limited := s.listMachines(cluster.RoleGateway)[0]
-	limited.maxVersion = wire.MinVersion
-	if s.options.Seed%8 == 2 {
-		return
-	}
-	s.driver.Loop.StartTask(func(task *eventloop.Task) {
-		hasClients := s.pollUntil(task, convergenceTimeout, func() bool { return s.hasClients })
-		task.Sleep(s.world.DrawDuration(0, minFaultPhase))
-		if hasClients && !s.isStopping {
-			limited.maxVersion = wire.MaxVersion
-			s.crashMachines(limited)
-			s.restartMachines(limited)
+	upgraded := s.listMachines(cluster.RoleGateway)[0]
+	upgraded.maxVersion = wire.MaxVersion
+	s.crashMachines(upgraded)
+	s.restartMachines(upgraded)
+	s.waitUntil(task, "the upgraded gateway to be ready", func() bool { return upgraded.process.CheckReadiness() == nil })
+	s.world.Schedule(s.world.DrawDuration(0, minFaultPhase), func() {
+		if p := upgraded.process; p != nil && !s.isStopping {
+			s.runOnProcess(p, func() {
+				p.Loop.StartTask(func(task *eventloop.Task) {
+					_, err := p.Catalog.CallAdmin(task, admin.MethodFinishUpgrade, nil, activationDelay)
+					s.logger.Debug("asked to finish the upgrade", "error", err)
+				})
+			})
 		}
 	})
 }
