@@ -60,6 +60,34 @@ groups:
           summary: Most nodes find a coordinator slow or unreachable.
           action: Check the CPU and the network of the coordinators.
 
+  - name: kshard-data
+    rules:
+      - alert: KshardDataDamaged
+        expr: kshard_data_alarms{kind=~"damaged|damaged_log"} + kshard_data_alarms_resolved > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has found a damaged file in the last 24 hours."
+          action: The repair is automatic, and kshard status names the file. Check the disk, and drain the node if it recurs.
+      - alert: KshardDataNotRepaired
+        expr: kshard_data_alarms > 0
+        for: 15m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot repair its data ({{ $labels.kind }})."
+          action: Start the other nodes of the shard that kshard status names. Delete no data directory.
+      - alert: KshardReplicasDiffer
+        expr: kshard_data_alarms{kind=~"diverged|no_majority|unknown_entries"} > 0 or kshard_data_alarms_resolved{kind="diverged"} > 0
+        labels: {severity: critical}
+        annotations:
+          summary: A replica on {{ $labels.instance }} holds or held other data than its peers ({{ $labels.kind }}).
+          action: Take a backup to a new file, keep the node's data directory, and see docs/damage.md.
+      - alert: KshardScrubDoesNotFinish
+        expr: increase(kshard_scrub_passes_total[3d]) == 0 and kshard_scrub_passes_total offset 3d
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has not verified all its files for 3 days."
+          action: Check that the node does not keep restarting, or give it less data.
+
   - name: kshard-requests
     rules:
       - alert: KshardRequestsFail

@@ -20,6 +20,9 @@ const (
 	AlarmDamagedLog AlarmKind = "damaged_log"
 )
 
+// ReplicaAlarmKinds are the kinds that concern one replica.
+var ReplicaAlarmKinds = []AlarmKind{AlarmDamaged, AlarmDiverged, AlarmNoMajority, AlarmUnknownEntries}
+
 // Alarm is a defect that a node has found in its stored data.
 type Alarm struct {
 	Shard       wire.ShardID `json:"shard"`

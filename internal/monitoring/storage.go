@@ -3,6 +3,7 @@ package monitoring
 import (
 	"fmt"
 
+	"github.com/rovana-cloud/kshard/internal/cluster"
 	"github.com/rovana-cloud/kshard/internal/replication"
 	"github.com/rovana-cloud/kshard/internal/sequencer"
 	"github.com/rovana-cloud/kshard/internal/shard"
@@ -25,6 +26,7 @@ func writeHost(w writer, host *replication.Statistics) {
 	w.writeGauge("log_size_bytes", "Size of the Raft log that the node's replicas share.", float64(host.LogBytes))
 	w.writeHistogram("log_sync_duration_seconds", "Time of one log write with its fdatasync.", &host.LogWrites)
 	w.writeGauge("log_sync_age_seconds", "Duration so far of the current log write.", host.LogWriteAge.Seconds())
+	writeScrub(w, host)
 	for _, group := range host.Groups {
 		w := w.addLabel("shard", fmt.Sprint(group.Shard))
 		w.writeGauge("replica_is_leader", "Whether the replica leads its group.", convertBool(group.IsLeader))
@@ -32,6 +34,22 @@ func writeHost(w writer, host *replication.Statistics) {
 		w.writeGauge("replica_term", "Raft term, which rises with each election.", float64(group.Term))
 		w.writeGauge("replica_applied_index", "Index of the last applied log entry.", float64(group.AppliedIndex))
 		w.writeGauge("replica_unapplied_entries", "Log entries that are committed but not applied.", float64(group.UnappliedCount))
+	}
+}
+
+func writeScrub(w writer, host *replication.Statistics) {
+	w.writeCounter("scrub_passes_total", "Complete passes of the scrub over the node's files.", host.Scrub.PassCount)
+	w.writeCounter("scrub_bytes_total", "Bytes of files that the scrub has verified.", host.Scrub.ByteCount)
+	w.writeCounter("scrub_matching_checksums_total", "Checksums of the node's replicas that matched those of a majority.", host.Scrub.ComparisonCount)
+	activeCounts, resolvedCounts := map[cluster.AlarmKind]float64{}, map[cluster.AlarmKind]float64{}
+	for _, alarm := range host.Alarms {
+		activeCounts[alarm.Kind] += convertBool(!alarm.IsResolved)
+		resolvedCounts[alarm.Kind] += convertBool(alarm.IsResolved)
+	}
+	for _, kind := range append([]cluster.AlarmKind{cluster.AlarmDamagedLog}, cluster.ReplicaAlarmKinds...) {
+		w := w.addLabel("kind", string(kind))
+		w.writeGauge("data_alarms", "Defects in the node's stored data that are not repaired.", activeCounts[kind])
+		w.writeGauge("data_alarms_resolved", "Defects that were repaired in the last 24 hours.", resolvedCounts[kind])
 	}
 }
 

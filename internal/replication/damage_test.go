@@ -16,6 +16,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/cluster"
 	"github.com/rovana-cloud/kshard/internal/mvcc"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
+	"github.com/rovana-cloud/kshard/internal/wal"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
@@ -294,5 +295,35 @@ func TestQuarantineIsDeletedOnlyByTheClusterThatReplacedIt(t *testing.T) {
 		require.True(t, node.hasQuarantine())
 		registerDisk(node.host.GetDisk())
 		require.Equal(t, !isSameCluster, node.hasQuarantine())
+	}
+}
+
+func TestStalledReplicaDoesNotRetainTheLog(t *testing.T) {
+	const maxLogBytes = 1 << 20
+	for _, isDamaged := range []bool{false, true} {
+		t.Run(fmt.Sprint("damaged=", isDamaged), func(t *testing.T) {
+			c, victim, followers := startFilledCluster(t, 3, Options{ScrubInterval: time.Second, MaxLogBytes: maxLogBytes})
+			c.isolateNode(followers[1]) // The leader keeps its log for this follower.
+			for range 20 {
+				c.commitEntry(victim, make([]byte, maxLogBytes/10))
+			}
+			c.RunFor(time.Second)
+			c.Filter = func(wire.NodeID, wire.NodeID, wire.Message) bool { return false }
+			index := c.proposeEntry(victim, []byte("uncommitted"))
+			if isDamaged {
+				victim.getGroup().database.recordDamage(errDamaged)
+			}
+			for range 20 { // The records stand for the writes of other shards.
+				victim.Run(func() { victim.host.SetValue("filler", make([]byte, maxLogBytes/4), nil) })
+				c.RunFor(time.Second)
+				require.Less(t, victim.host.log.GetSize(), int64((laggingLogFactor+3)*maxLogBytes))
+			}
+			if isDamaged {
+				victim.findFile(t, logName, wal.ArchivePrefix+"*")
+			}
+			c.isolateNode(followers[1])
+			c.waitUntilApplied(followers[0], index)
+			require.Contains(t, followers[0].readState(t), fmt.Sprintf("%010d=uncommitted", index))
+		})
 	}
 }

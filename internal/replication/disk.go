@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/rovana-cloud/kshard/internal/cluster"
 	"github.com/rovana-cloud/kshard/internal/wal"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
@@ -118,6 +119,7 @@ func (h *Host) openDisk() error {
 	err := h.loadStore()
 	if errors.Is(err, wal.ErrCorrupt) {
 		h.loop.Logger.Error("log is damaged; its replicas will be replaced", "error", err)
+		h.alarms.raiseAlarm(0, cluster.AlarmDamagedLog, err.Error())
 		return h.replaceDisk()
 	}
 	return err

@@ -51,13 +51,14 @@ type Options struct {
 
 // Host owns the disk and the Raft groups of a node.
 type Host struct {
-	loop     *eventloop.Loop
-	options  Options
-	log      *wal.Log
-	writer   logWriter
-	witness  witness
-	alarms   alarmList
-	scrubber scrubber
+	loop      *eventloop.Loop
+	options   Options
+	log       *wal.Log
+	writer    logWriter
+	witness   witness
+	alarms    alarmList
+	scrubber  scrubber
+	relocator relocator
 	// groups is sorted by shard.
 	groups []*Group
 	// rebuilds holds the replicas of the manifest that have no group because they are damaged.
@@ -97,7 +98,7 @@ func NewHost(loop *eventloop.Loop, options Options) (*Host, error) {
 	options.SnapshotChunkBytes = cmp.Or(options.SnapshotChunkBytes, 1<<20)
 	options.ScrubInterval = cmp.Or(options.ScrubInterval, defaultScrubInterval)
 	h := &Host{loop: loop, options: options, alarms: alarmList{loop: loop}}
-	h.writer.host, h.witness.host, h.scrubber.host = h, h, h
+	h.writer.host, h.witness.host, h.scrubber.host, h.relocator.host = h, h, h, h
 	h.writer.scheduleWrite = loop.NewTrigger(h.writer.startWrite)
 	if err := h.openDisk(); err != nil {
 		return nil, err

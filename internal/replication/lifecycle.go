@@ -244,7 +244,7 @@ func (h *Host) deleteReplica(task *eventloop.Task, record replicaRecord) error {
 	h.writer.addUpdate(wal.Update{Replica: record.ID, Remove: true})
 	task.Wait(h.writer.addCallback)
 	h.loop.Logger.Info("deleted replica", "shard", record.Shard)
-	h.alarms.resolveAlarms(record.Shard, cluster.AlarmDamaged, cluster.AlarmDiverged, cluster.AlarmNoMajority, cluster.AlarmUnknownEntries)
+	h.alarms.resolveAlarms(record.Shard, cluster.ReplicaAlarmKinds...)
 	return h.removeDatabases(task, record.ID)
 }
 

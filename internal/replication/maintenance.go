@@ -78,11 +78,12 @@ func (h *Host) runMaintenance() {
 		group.truncateLog()
 		group.reclaimSpace()
 	}
+	h.relocator.relocateEntries()
 }
 
 // truncateLog releases the entries that are old, flushed, and not needed by a lagging follower.
 func (g *Group) truncateLog() {
-	if g.isStopped || g.isInstalling {
+	if g.isStopped || g.isInstalling || g.host.relocator.isActive {
 		return
 	}
 	log, maxBytes := g.host.log, g.host.getMaxLogBytes()

@@ -21,6 +21,9 @@ func (h *Host) replaceDisk() error {
 	if h.log != nil {
 		h.newQuarantines = append(h.newQuarantines, h.listReplacedQuarantines()...)
 	}
+	for _, record := range h.manifest.Replicas {
+		h.alarms.resolveAlarms(record.Shard, cluster.ReplicaAlarmKinds...)
+	}
 	for number := 1; ; number++ {
 		name := fmt.Sprint(quarantinePrefix, number)
 		target := fs.PathJoin(h.options.Directory, name)

@@ -21,8 +21,7 @@ const (
 	scrubBytesPerSecond  = 32 << 20
 	// scrubDelayFactor limits the scrub to a tenth of the time.
 	scrubDelayFactor = 10
-	// checkpointName has replicaPrefix, so that a start deletes one that a crash has left.
-	checkpointName = replicaPrefix + "checkpoint"
+	checkpointName   = "scrub-checkpoint"
 )
 
 // scrubber reads all files of the node, one pass after another, so that damage is repaired while
@@ -103,7 +102,7 @@ func (h *Host) listLiveFiles(db *pebble.DB, directory string) (names []string, e
 		err = errors.New("a marker file is missing")
 	}
 	if err == nil {
-		err = db.Checkpoint(path)
+		err = errors.Join(h.options.FS.RemoveAll(path), db.Checkpoint(path))
 	}
 	if err != nil {
 		return nil, classifyReadError(directory, err)
@@ -158,9 +157,9 @@ func (s *scrubber) verifyLog(task *eventloop.Task) {
 		s.statistics.ByteCount += uint64(byteCount)
 		s.chargeBytes(task, byteCount)
 	}
-	// The segments that the log skipped may hold the last copy of entries that a damaged replica needs.
+	// Archived segments may hold the last copy of entries that a damaged replica needs.
 	if err == nil && len(h.rebuilds) == 0 {
-		task.RunInBackground(func() { err = h.removeDirectories(h.getStorePath(logName), wal.DamagedPrefix, nil) })
+		task.RunInBackground(func() { err = h.removeDirectories(h.getStorePath(logName), wal.ArchivePrefix, nil) })
 	}
 	if err != nil {
 		h.reportError(err)

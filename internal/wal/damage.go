@@ -9,6 +9,8 @@ import (
 	"io/fs"
 	"slices"
 	"syscall"
+
+	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
 // Damage costs as little as the evidence allows:
@@ -20,8 +22,9 @@ import (
 //     the earlier entries, but no hard state, last position or value.
 //   - Any other damage in the last segment may hide a vote of any replica, so Open fails.
 
-// DamagedPrefix starts the names of the segments that Open has skipped. The log never deletes them.
-const DamagedPrefix = "damaged-"
+// ArchivePrefix starts the names of the segments that Open has skipped or Archive has released. They
+// may hold the last copy of an entry, so the log never deletes them.
+const ArchivePrefix = "archived-"
 
 // EntryError reports an entry whose data is unreadable. It wraps ErrCorrupt.
 type EntryError struct {
@@ -154,4 +157,26 @@ func (l *Log) skipSegments(sequence uint32, damage error) error {
 	clear(l.replicas)
 	clear(l.values)
 	return err
+}
+
+// FindSuffix returns the lowest index from which the replica's entries have at most maxBytes of data.
+func (l *Log) FindSuffix(id wire.ReplicaID, maxBytes int64) uint64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	replica := l.getReplica(id)
+	count := len(replica.entries)
+	for ; count > 0 && int64(replica.entries[count-1].length) <= maxBytes; count-- {
+		maxBytes -= int64(replica.entries[count-1].length)
+	}
+	return replica.base.Index + uint64(count) + 1
+}
+
+// Archive is Truncate for entries that no database holds. Their segments get ArchivePrefix when they retire.
+func (l *Log) Archive(id wire.ReplicaID, index uint64) {
+	l.mutex.Lock()
+	if last := l.getReplica(id).findEntry(index); last != nil {
+		l.archivedSequence = max(l.archivedSequence, l.findSegment(last.address).sequence)
+	}
+	l.mutex.Unlock()
+	l.Truncate(id, index)
 }

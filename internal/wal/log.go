@@ -95,6 +95,8 @@ type Log struct {
 	// damagedSequence is the newest segment that was found damaged, and damage the result of TakeDamage.
 	damagedSequence uint32
 	damage          error
+	// archivedSequence is the newest segment with entries that Archive has released.
+	archivedSequence uint32
 }
 
 // Write applies batch atomically and returns once it is durable. An invalid batch changes nothing.

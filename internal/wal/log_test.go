@@ -222,7 +222,7 @@ func TestDamageCostsTheSmallestUnit(t *testing.T) {
 		fs := original.CrashClone(vfs.CrashCloneCfg{})
 		require.NoError(t, fs.Remove(log.getPath(formatFileName(sequence, segmentSuffix))))
 		require.NotEmpty(t, listLostEntries(t, log, openLog(t, fs)))
-		_, err := fs.Stat(log.getPath(DamagedPrefix + formatFileName(1, segmentSuffix)))
+		_, err := fs.Stat(log.getPath(ArchivePrefix + formatFileName(1, segmentSuffix)))
 		require.Equal(t, sequence == 2, err == nil, "the skipped segment is kept")
 	}
 	overwriteSegment(t, original, 1, entries[0].address, []byte{1})

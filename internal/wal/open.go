@@ -140,7 +140,7 @@ func (l *Log) replaySegments() error {
 		if name := formatFileName(sequence, segmentSuffix); sequence < firstSequence {
 			err = errors.Join(err, l.fs.Remove(l.getPath(name)))
 		} else {
-			err = errors.Join(err, l.fs.Rename(l.getPath(name), l.getPath(DamagedPrefix+name)))
+			err = errors.Join(err, l.fs.Rename(l.getPath(name), l.getPath(ArchivePrefix+name)))
 		}
 	}
 	return errors.Join(err, l.directoryFile.Sync())

@@ -3,6 +3,7 @@ package wal
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"slices"
 	"sort"
@@ -138,7 +139,7 @@ func (l *Log) retireSegments(firstSequence uint32) error {
 		return nil
 	}
 	l.mutex.Lock()
-	retired, damagedSequence := l.segments[:count], l.damagedSequence
+	retired, damagedSequence, archivedSequence := l.segments[:count], l.damagedSequence, l.archivedSequence
 	l.segments = l.segments[count:]
 	l.mutex.Unlock()
 	if err := l.closeSegments(retired); err != nil {
@@ -147,13 +148,15 @@ func (l *Log) retireSegments(firstSequence uint32) error {
 	for _, old := range retired {
 		path := l.getPath(formatFileName(old.sequence, segmentSuffix))
 		var err error
-		if len(l.spareNames) < maxSpareCount && old.sequence > damagedSequence {
+		if old.sequence <= archivedSequence {
+			err = l.fs.Rename(path, l.getPath(ArchivePrefix+l.fs.PathBase(path)))
+		} else if len(l.spareNames) < maxSpareCount && old.sequence > damagedSequence {
 			name := formatFileName(old.sequence, spareSuffix)
 			l.spareNames, err = append(l.spareNames, name), l.fs.Rename(path, l.getPath(name))
 		} else {
-			err = l.fs.RemoveAll(path) // A damaged segment may be missing.
+			err = l.fs.Remove(path)
 		}
-		if err != nil {
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
