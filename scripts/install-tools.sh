@@ -4,6 +4,7 @@
 set -euo pipefail
 
 kubernetes_version=1.34.3
+newest_kubernetes_version=1.37.2
 golangci_lint_version=v2.15.0
 
 repository_root=$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)
@@ -43,6 +44,28 @@ install_etcd() {
   go -C "$repository_root/test" build -o "$binary_directory/etcdctl" go.etcd.io/etcd/etcdctl/v3
 }
 
+# Builds the newest kube-apiserver from its Go module. The go.mod of k8s.io/kubernetes replaces its
+# staging modules by directories that the module does not contain, so their releases are used.
+install_newest_kube_apiserver() (
+  program=$binary_directory/kube-apiserver-${newest_kubernetes_version%.*}
+  if [[ -x $program && $("$program" --version) == "Kubernetes v$newest_kubernetes_version" ]]; then
+    return
+  fi
+  module_directory=$(mktemp -d)
+  trap 'rm -rf "$module_directory"' EXIT
+  cd "$module_directory"
+  module=k8s.io/kubernetes@v$newest_kubernetes_version
+  go mod init kube-apiserver-build 2>/dev/null
+  upstream_go_mod=$(go list -m -f '{{.GoMod}}' "$module")
+  go mod edit -require "$module"
+  awk '$2 == "=>" { print $1 }' "$upstream_go_mod" | while read -r staging_module; do
+    go mod edit -replace "$staging_module=$staging_module@v0.${newest_kubernetes_version#1.}"
+  done
+  CGO_ENABLED=0 go build -mod=mod -o "$program" \
+    -ldflags "-s -w -X k8s.io/component-base/version.gitVersion=v$newest_kubernetes_version" \
+    k8s.io/kubernetes/cmd/kube-apiserver
+)
+
 install_golangci_lint() {
   GOBIN=$binary_directory go install \
     "github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$golangci_lint_version"
@@ -51,4 +74,5 @@ install_golangci_lint() {
 mkdir -p "$binary_directory"
 install_from_conda_forge
 install_etcd
+install_newest_kube_apiserver
 install_golangci_lint
