@@ -49,6 +49,7 @@ type connection struct {
 
 	streams      map[uint32]*Stream
 	lastStreamID uint32
+	budgets      budgets
 
 	// partialFrame is the start of a frame, or of the preface, that spans reads.
 	partialFrame []byte
@@ -66,8 +67,6 @@ type connection struct {
 	// readyStreams may be able to send. Streams that wait for the connection's window are in
 	// waitingStreams, and those that wait for their own window are in neither list.
 	readyStreams, waitingStreams []*Stream
-	// queuedBytes is the size of the queued messages of streams without HasOwnLimits.
-	queuedBytes int
 	// backlog is what the socket did not accept. While it is not empty, the worker neither reads
 	// nor encodes for this connection, which bounds its memory.
 	backlog     []byte
@@ -81,7 +80,7 @@ type connection struct {
 func newConnection(w *worker, descriptor int, session *tlsSession) *connection {
 	c := &connection{
 		worker: w, id: w.server.lastConnectionID.Add(1), descriptor: descriptor, session: session,
-		phaseTime: w.now, streams: map[uint32]*Stream{},
+		phaseTime: w.now, streams: map[uint32]*Stream{}, budgets: w.budgets.newShares(),
 		decoder: hpack.NewDecoder(headerTableSize, w.headers.addField), sendWindow: defaultWindow, initialStreamWindow: defaultWindow,
 	}
 	c.decoder.SetMaxStringLength(maxHeaderSize)
@@ -248,9 +247,7 @@ func (c *connection) checkTimeouts() {
 		c.markDirty()
 	}
 	for _, stream := range c.streams {
-		isAwaitingRequest := len(stream.partialInput) > 0 || (stream.isExpectingRequest() && !stream.method.IsBidirectional)
-		isAwaitingWindow := len(stream.queue) > 0 && !stream.HasOwnLimits
-		if (isAwaitingRequest || isAwaitingWindow) && now-stream.progressTime > stallTimeout {
+		if stream.isStalled() {
 			// Clients map CANCEL to Canceled and would resend a write; this code maps to
 			// ResourceExhausted.
 			c.resetStream(stream, http2.ErrCodeEnhanceYourCalm)

@@ -119,7 +119,9 @@ func startFixture(t *testing.T, options Options) *fixture {
 	t.Cleanup(func() {
 		f.server.Close()
 		for _, w := range f.server.workers {
-			require.Equal(t, [3]int{}, [3]int{w.streamCount, w.partialBytes, w.queuedBytes}, "leaked streams, partial bytes or queued bytes")
+			for kind, budget := range w.budgets {
+				require.Zero(t, budget.GetUsed(), "memory of kind %d", kind)
+			}
 		}
 		require.Zero(t, f.server.GetConnectionCount())
 	})

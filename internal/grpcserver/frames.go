@@ -18,9 +18,13 @@ const (
 	defaultWindow = 1<<16 - 1
 	maxWindow     = 1<<31 - 1
 	// The server consumes input as it arrives and renews a receive window when a quarter of it is
-	// used. Memory is bounded by MaxPartialBytes instead, so that no call blocks another.
-	streamReceiveWindow     = 4 << 20
+	// used, so that no call blocks another. Only a request that awaits admission gets no renewal.
+	streamReceiveWindow     = 32 << 10
 	connectionReceiveWindow = 16 << 20
+	// MaxSmallMessageSize is the size of the largest request that needs no Method.AdmitMessage.
+	MaxSmallMessageSize = streamReceiveWindow - messagePrefixSize
+	// admissionPrefixSize is how much of a larger request Method.AdmitMessage sees, at least.
+	admissionPrefixSize = streamReceiveWindow / 4
 
 	// messagePrefixSize is the compression flag and the length before each gRPC message.
 	messagePrefixSize = 5

@@ -99,8 +99,19 @@ func TestLimitsRefuseSingleCalls(t *testing.T) {
 		client.startCall(3, "Echo", nil)
 		client.requireStatus(3, codes.ResourceExhausted)
 	})
+	t.Run("StreamsOnOneOfManyWorkers", func(t *testing.T) {
+		const maxStreams = 64
+		f := startFixture(t, Options{MaxStreams: maxStreams, WorkerCount: 6})
+		client := f.newFrameClient(t)
+		for index := range uint32(maxStreams + 1) {
+			client.openStream(2*index+1, "Echo")
+		}
+		client.requireStatus(2*maxStreams+1, codes.ResourceExhausted)
+		_, err := f.invokeMethod(f.newClient(t), "Echo", nil)
+		assert.NoError(t, err, "a connection with few calls is served")
+	})
 	t.Run("PartialBytes", func(t *testing.T) {
-		client := startFixture(t, Options{MaxPartialBytes: 1000, WorkerCount: 1}).newFrameClient(t)
+		client := startFixture(t, Options{MaxPartialBytes: 2000, WorkerCount: 1}).newFrameClient(t)
 		message := encodeMessage(make([]byte, 700))
 		for _, streamID := range []uint32{1, 3} {
 			client.openStream(streamID, "Echo")
@@ -111,15 +122,20 @@ func TestLimitsRefuseSingleCalls(t *testing.T) {
 		client.requireStatus(1, codes.OK)
 	})
 	t.Run("QueuedBytes", func(t *testing.T) {
-		f := startFixture(t, Options{MaxQueuedBytes: 1 << 20, WorkerCount: 1})
+		f := startFixture(t, Options{MaxQueuedBytes: 4 << 20, WorkerCount: 1})
 		client := f.newFrameClient(t, http2.Setting{ID: http2.SettingInitialWindowSize, Val: 0})
 		client.startCall(1, "Hold", nil)
 		receiveValue(t, f.heldStreams).Finish(&patternMessage{size: 2 << 20}, nil)
 		f.server.Flush()
 		require.Zero(t, client.countDataUntilPing())
-		client.startCall(3, "Echo", nil)
-		client.requireStatus(3, codes.ResourceExhausted)
-		_, err := f.invokeMethod(f.newClient(t), "Echo", nil)
+		client.startCall(3, "Hold", nil)
+		receiveValue(t, f.heldStreams).Finish(&patternMessage{size: 1 << 19}, nil)
+		f.server.Flush()
+		client.requireStatus(3, codes.Unavailable)
+		client.startCall(5, "Echo", []byte("small"))
+		require.NoError(t, client.WriteWindowUpdate(5, 100))
+		client.requireStatus(5, codes.OK)
+		_, err := f.invokeMethod(f.newClient(t), "Echo", make([]byte, 1<<19))
 		assert.NoError(t, err, "a connection without a backlog is served")
 	})
 	t.Run("DecodedHeaderSize", func(t *testing.T) {

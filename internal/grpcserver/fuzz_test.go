@@ -18,6 +18,7 @@ func runConnection(t *testing.T, input []byte, readSize int, isInterleaved bool)
 		return &testHandler{heldStreams: make(chan *Stream, len(input)), closedStreams: make(chan *Stream, len(input))}
 	}}}
 	server.options.setDefaults()
+	server.budgets = newServerBudgets(&server.options)
 	w := newWorker(server, nil)
 	c := newConnection(w, -1, nil)
 	var output []byte
@@ -35,7 +36,9 @@ func runConnection(t *testing.T, input []byte, readSize int, isInterleaved bool)
 	collectOutput()
 	require.GreaterOrEqual(t, c.sendWindow, int64(0))
 	c.releaseStreams()
-	require.Equal(t, [4]int{}, [4]int{w.streamCount, w.partialBytes, w.queuedBytes, c.queuedBytes})
+	for kind, budget := range w.budgets {
+		require.Zero(t, budget.GetUsed(), "memory of kind %d", kind)
+	}
 	return output
 }
 

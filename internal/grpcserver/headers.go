@@ -16,10 +16,6 @@ const (
 	contentType = "application/grpc"
 	// maxStatusMessageLength keeps percent-encoded trailers within one frame.
 	maxStatusMessageLength = 4096
-	// minRefusedQueuedBytes is the backlog from which MaxQueuedBytes applies to a connection.
-	minRefusedQueuedBytes = 256 << 10
-	// minDroppedQueuedBytes is the backlog that a connection may have beyond twice MaxQueuedBytes.
-	minDroppedQueuedBytes = 16 << 10
 	// emptyTableUpdate is the HPACK instruction that sets the dynamic table's size to zero.
 	// Responses use no dynamic table, so their header blocks are constants.
 	emptyTableUpdate = 0x20
@@ -31,10 +27,6 @@ var (
 
 	errNotGRPC        = status.Error(codes.InvalidArgument, "this port serves only gRPC: the method must be POST and the content-type application/grpc")
 	errHeadersTooLong = status.Errorf(codes.ResourceExhausted, "the request headers exceed %d bytes", maxHeaderSize)
-	errTooManyStreams = status.Error(codes.ResourceExhausted, "the server has too many open calls: retry later")
-	errQueuedBytes    = status.Error(codes.ResourceExhausted, "too many response bytes are queued: read the earlier responses of this connection")
-	// errResponseDropped is Unavailable, because the call may have taken effect.
-	errResponseDropped = status.Error(codes.Unavailable, "too many response bytes are queued: the response was dropped")
 )
 
 func encodeFields(fields ...hpack.HeaderField) []byte {
@@ -130,29 +122,27 @@ func (c *connection) handleHeaders(streamID uint32, flags http2.Flags, block []b
 	}
 	stream := &Stream{connection: c, id: streamID, sendWindow: c.initialStreamWindow, progressTime: c.worker.now}
 	c.streams[streamID] = stream
-	c.worker.streamCount++
+	c.budgets[kindOpenCalls].Add(openCallBytes)
 	var err error
-	if stream.method, err = c.admitCall(&c.worker.headers); err != nil {
+	stream.method, err = c.findMethod(&c.worker.headers)
+	if err != nil {
 		stream.fail(err)
+	} else if c.hasTooManyCalls() {
+		stream.refuse(errTooManyStreams)
 	}
 	if flags.Has(http2.FlagHeadersEndStream) {
 		stream.closeInput()
 	}
 }
 
-func (c *connection) admitCall(headers *requestHeaders) (*Method, error) {
-	w := c.worker
+func (c *connection) findMethod(headers *requestHeaders) (*Method, error) {
 	switch {
 	case headers.size > maxHeaderSize:
 		return nil, errHeadersTooLong
 	case !headers.isPost || !headers.isGRPC:
 		return nil, errNotGRPC
-	case w.isAboveShare(w.streamCount, w.options.MaxStreams):
-		return nil, errTooManyStreams
-	case c.queuedBytes >= minRefusedQueuedBytes && w.isAboveShare(w.queuedBytes, w.options.MaxQueuedBytes):
-		return nil, errQueuedBytes
 	}
-	method, err := w.handler.FindMethod(headers.path)
+	method, err := c.worker.handler.FindMethod(headers.path)
 	if err == nil && method.IsBidirectional && c.phase != phaseOpen {
 		return nil, errShuttingDown
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc/codes"
@@ -13,7 +14,17 @@ import (
 var (
 	errCompressed     = status.Error(codes.Unimplemented, "compressed messages are not supported: disable gRPC compression in the client")
 	errMissingRequest = status.Error(codes.InvalidArgument, "the call ended before a complete request message")
-	errPartialBytes   = status.Error(codes.ResourceExhausted, "too many bytes of incomplete requests are buffered: retry later")
+)
+
+// inputState is the progress of a request through Method.AdmitMessage.
+type inputState uint8
+
+const (
+	// inputUnannounced is also the only state of a request that needs no admission.
+	inputUnannounced inputState = iota
+	inputPaused
+	// inputAdmitted means that the handler accounts for the request's memory.
+	inputAdmitted
 )
 
 // getUnitSize returns the size of the preface or frame that data starts with.
@@ -119,7 +130,7 @@ func (c *connection) handleData(streamID uint32, flags http2.Flags, content []by
 	stream.consumeData(content)
 	if flags.Has(http2.FlagDataEndStream) {
 		stream.closeInput()
-	} else {
+	} else if stream.inputState != inputPaused && stream.isExpectingRequest() {
 		c.acknowledgeInput(streamID, &stream.unacknowledgedInput, payloadLength, streamReceiveWindow)
 	}
 }
@@ -134,33 +145,85 @@ func (s *Stream) consumeData(data []byte) {
 	if !s.isExpectingRequest() || len(data) == 0 {
 		return
 	}
-	w := s.connection.worker
-	s.progressTime = w.now
-	if len(s.partialInput) > 0 {
-		s.setPartialInput(append(s.partialInput, data...))
-		data = s.partialInput
+	s.progressTime = s.connection.worker.now
+	isCopied := len(s.partialInput) > 0
+	if isCopied {
+		data = append(s.partialInput, data...)
 	}
 	for len(data) >= messagePrefixSize && s.isExpectingRequest() {
-		size := int(binary.BigEndian.Uint32(data[1:]))
+		size := getMessageSize(data)
 		if err := s.checkMessagePrefix(data[0], size); err != nil {
 			s.fail(err)
 			return
 		}
-		if size += messagePrefixSize; size > len(data) {
+		size += messagePrefixSize
+		if size > len(data) {
 			break
 		}
 		s.hasRequest = true
 		s.method.HandleMessage(s, data[messagePrefixSize:size:size])
-		data = data[size:]
+		data, isCopied = data[size:], false
 	}
-	switch {
-	case len(data) == 0 || !s.isExpectingRequest():
+	if len(data) == 0 || !s.isExpectingRequest() {
 		s.setPartialInput(nil)
-	case w.isAboveShare(w.partialBytes+len(data)-len(s.partialInput), w.options.MaxPartialBytes):
-		s.fail(errPartialBytes)
-	case len(s.partialInput) == 0 || &data[0] != &s.partialInput[0]:
-		s.setPartialInput(bytes.Clone(data))
+		return
 	}
+	if !isCopied {
+		data = bytes.Clone(data)
+	}
+	s.setPartialInput(data)
+	if s.inputState != inputAdmitted {
+		s.checkPartialInput()
+	}
+}
+
+// getMessageSize returns the size of the message that data starts with, or zero if its prefix is incomplete.
+func getMessageSize(data []byte) int {
+	if len(data) < messagePrefixSize {
+		return 0
+	}
+	return int(binary.BigEndian.Uint32(data[1:]))
+}
+
+// setPartialInput replaces the incomplete request and its charge.
+func (s *Stream) setPartialInput(data []byte) {
+	if s.inputState != inputAdmitted && len(s.partialInput)+len(data) > 0 {
+		s.connection.budgets[s.inputKind].Add(-int64(len(s.partialInput)))
+		s.inputKind = getRequestKind(getMessageSize(data))
+		s.connection.budgets[s.inputKind].Add(int64(len(data)))
+	}
+	s.partialInput = data
+}
+
+// checkPartialInput refuses an incomplete request that exceeds its budget, and announces a large one.
+func (s *Stream) checkPartialInput() {
+	switch data := s.partialInput; {
+	case s.connection.budgets[s.inputKind].GetHeadroom() < 0:
+		s.refuse(errPartialBytes)
+	case s.inputState == inputUnannounced && s.inputKind == kindLargeRequests && s.method.AdmitMessage != nil && len(data) >= admissionPrefixSize:
+		s.inputState = inputPaused
+		s.method.AdmitMessage(s, data[messagePrefixSize:], getMessageSize(data))
+	}
+}
+
+// ResumeInput lets the client send the rest of a request that Method.AdmitMessage has received. It is
+// safe on any goroutine, like Send.
+func (s *Stream) ResumeInput() {
+	s.connection.worker.enqueue(nil, outputItem{callback: s.admitInput})
+}
+
+func (s *Stream) admitInput() {
+	if !s.isExpectingRequest() {
+		return
+	}
+	data := s.partialInput
+	missingSize := messagePrefixSize + getMessageSize(data) - len(data)
+	s.setPartialInput(nil)
+	s.inputState, s.progressTime = inputAdmitted, s.connection.worker.now
+	s.setPartialInput(slices.Grow(data, missingSize))
+	s.connection.sendIntegerFrame(http2.FrameWindowUpdate, s.id, uint32(missingSize))
+	// The new window covers the message, so only padding could make a renewal necessary.
+	s.unacknowledgedInput -= missingSize
 }
 
 func (s *Stream) checkMessagePrefix(compressionFlag byte, size int) error {

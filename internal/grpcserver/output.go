@@ -86,7 +86,7 @@ func (s *Stream) appendOutput(buffer []byte) []byte {
 			if s.transfer != nil {
 				continue
 			}
-			s.addQueuedBytes(-item.size)
+			s.releaseResponse(item.size)
 		}
 		sent := *item
 		if *item = (outputItem{}); len(s.queue) == 1 {
@@ -104,8 +104,12 @@ func (s *Stream) appendOutput(buffer []byte) []byte {
 	return buffer
 }
 
-func appendMessagePrefix(buffer []byte, size int) []byte {
-	return binary.BigEndian.AppendUint32(append(buffer, 0), uint32(size))
+// appendPrefix appends the compression flag and the length, unless the item continues a message.
+func (i *outputItem) appendPrefix(buffer []byte) []byte {
+	if i.isContinuation {
+		return buffer
+	}
+	return binary.BigEndian.AppendUint32(append(buffer, 0), uint32(i.size+i.followingSize))
 }
 
 // appendDataFrame appends up to window bytes of the item's message. It leaves s.transfer set if
@@ -114,10 +118,13 @@ func (s *Stream) appendDataFrame(buffer []byte, item *outputItem, window int) ([
 	if !s.hasSentHeaders {
 		buffer = s.appendHeadersFrame(buffer, nil)
 	}
-	length := messagePrefixSize + item.size
+	length := item.size
+	if !item.isContinuation {
+		length += messagePrefixSize
+	}
 	if s.transfer == nil && length <= window {
 		start := len(buffer)
-		extended, err := item.message.AppendTo(appendMessagePrefix(appendFrameHeader(buffer, length, http2.FrameData, 0, s.id), item.size))
+		extended, err := item.message.AppendTo(item.appendPrefix(appendFrameHeader(buffer, length, http2.FrameData, 0, s.id)))
 		if err == nil && len(extended)-start != frameHeaderSize+length {
 			err = newSizeError(item)
 		}
@@ -179,7 +186,7 @@ func (s *Stream) fillTransfer(item *outputItem) error {
 		return fmt.Errorf("the response has %d bytes, the limit is %d", item.size, math.MaxInt32)
 	case t == nil:
 		t = transferPool.Get().(*transfer)
-		*t = transfer{buffer: appendMessagePrefix(t.buffer[:0], item.size), unencodedSize: item.size}
+		*t = transfer{buffer: item.appendPrefix(t.buffer[:0]), unencodedSize: item.size}
 		s.transfer = t
 	case t.offset == len(t.buffer):
 		t.buffer, t.offset = t.buffer[:0], 0

@@ -22,6 +22,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/rovana-cloud/kshard/internal/flowcontrol"
 )
 
 // Method is the implementation of one gRPC method.
@@ -29,6 +31,10 @@ type Method struct {
 	// HandleMessage receives a request on the stream's worker and must not block. message is
 	// valid only until it returns.
 	HandleMessage func(stream *Stream, message []byte)
+	// AdmitMessage, if set, receives the start and the size of a request above MaxSmallMessageSize, under
+	// the rules of HandleMessage. The client keeps the rest until the handler has reserved memory for the
+	// request and calls Stream.ResumeInput. A bidirectional method must not set it.
+	AdmitMessage func(stream *Stream, prefix []byte, size int)
 	// IsBidirectional marks a long-lived call with any number of requests. Shutdown ends such a
 	// call with Unavailable instead of waiting for it. Any other method receives one request.
 	IsBidirectional bool
@@ -61,14 +67,17 @@ type Options struct {
 	MaxConnections int
 	// MaxStreamsPerConnection defaults to 65,536. Clients queue further calls themselves.
 	MaxStreamsPerConnection int
-	// MaxStreams bounds the open calls of all connections. It defaults to 1,000,000.
+	// MaxStreams bounds the open calls of all connections, except for a reserve for those that have few.
+	// It defaults to 1,000,000.
 	MaxStreams int
-	// MaxPartialBytes bounds the incompletely received requests. It defaults to 512 MiB.
+	// MaxPartialBytes bounds the incompletely received small requests, and separately the large ones that
+	// have not been admitted. It defaults to 512 MiB.
 	MaxPartialBytes int
-	// MaxQueuedBytes is the size of all unsent responses above which connections with a backlog
-	// of their own are refused new calls. Above twice that size, calls in progress lose their
-	// responses too. It defaults to 1 GiB.
+	// MaxQueuedBytes bounds the unsent small responses, and separately the large ones. It defaults to 1 GiB.
 	MaxQueuedBytes int
+	// CallMemory is charged for open calls, and MessageMemory for those requests and responses. They may
+	// have other users. By default, only the limits above apply.
+	CallMemory, MessageMemory *flowcontrol.Budget
 	// StallTimeout ends a connection or a call that has output to send, or a request to complete,
 	// and makes no progress. It also bounds the handshake. It defaults to one minute.
 	StallTimeout time.Duration
@@ -82,6 +91,9 @@ func (o *Options) setDefaults() {
 	o.MaxStreams = cmp.Or(o.MaxStreams, 1_000_000)
 	o.MaxPartialBytes = cmp.Or(o.MaxPartialBytes, 512<<20)
 	o.MaxQueuedBytes = cmp.Or(o.MaxQueuedBytes, 1<<30)
+	const unlimitedBytes = 1 << 50
+	o.CallMemory = cmp.Or(o.CallMemory, flowcontrol.NewBudget(unlimitedBytes))
+	o.MessageMemory = cmp.Or(o.MessageMemory, flowcontrol.NewBudget(unlimitedBytes))
 	o.StallTimeout = cmp.Or(o.StallTimeout, time.Minute)
 	if o.TLSConfig != nil {
 		o.TLSConfig = adaptTLSConfig(o.TLSConfig)
@@ -95,6 +107,7 @@ type Server struct {
 	workers   []*worker
 	startTime time.Time
 	load      loadMeter
+	budgets   budgets
 
 	// connectionCount includes the connections that are still in their TLS handshake.
 	connectionCount  atomic.Int64
@@ -109,7 +122,7 @@ type Server struct {
 // Start serves listener, which must yield TCP or Unix connections, until Shutdown or Close.
 func Start(listener net.Listener, options Options) (*Server, error) {
 	options.setDefaults()
-	s := &Server{options: options, listener: listener, startTime: time.Now()}
+	s := &Server{options: options, listener: listener, startTime: time.Now(), budgets: newServerBudgets(&options)}
 	for range options.WorkerCount {
 		poller, err := newPoller()
 		if err != nil {

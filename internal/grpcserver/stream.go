@@ -44,9 +44,13 @@ func (m RawMessage) AppendTo(buffer []byte) ([]byte, error) { return append(buff
 type outputItem struct {
 	message Message
 	// size is the message's size, which the worker sets.
-	size     int
-	callback func()
-	isLast   bool
+	size int
+	// followingSize is the size of the later parts of the message, and isContinuation is true unless
+	// this is its first part.
+	followingSize  int
+	isContinuation bool
+	callback       func()
+	isLast         bool
 	// isAbort makes the item replace the unsent messages.
 	isAbort bool
 	err     error
@@ -79,6 +83,11 @@ type Stream struct {
 
 	// partialInput is the start of a request that spans frames.
 	partialInput []byte
+	// inputKind is the budget that holds partialInput, unless inputState is inputAdmitted.
+	inputKind  memoryKind
+	inputState inputState
+	// isInsideMessage is true from the first queued part of a message until its last.
+	isInsideMessage bool
 	// unacknowledgedInput counts the bytes received since the last WINDOW_UPDATE.
 	unacknowledgedInput int
 	sendWindow          int64
@@ -93,6 +102,12 @@ type Stream struct {
 
 // Send queues a message. The caller bounds what it queues by means of AfterSent.
 func (s *Stream) Send(message Message) { s.connection.worker.enqueue(s, outputItem{message: message}) }
+
+// SendPart queues a part of a message, so that the whole never has to be in memory. The next calls of
+// SendPart, Send or Finish must supply exactly followingSize more bytes.
+func (s *Stream) SendPart(part Message, followingSize int) {
+	s.connection.worker.enqueue(s, outputItem{message: part, followingSize: followingSize})
+}
 
 // AfterSent runs callback on the worker once everything queued before has passed flow control or
 // has been dropped. Only a server that has stopped omits the callback.
@@ -138,10 +153,10 @@ func (s *Stream) addOutput(item outputItem) {
 		return
 	}
 	if item.message != nil {
-		if item.size = item.message.GetSize(); item.isLast && s.isResponseOverBudget(item.size) {
+		item.size, item.isContinuation, s.isInsideMessage = item.message.GetSize(), s.isInsideMessage, item.followingSize > 0
+		if !s.HasOwnLimits && !s.connection.budgets[getResponseKind(item.size)].TryAdd(int64(item.size)) {
 			item = outputItem{isLast: true, err: errResponseDropped}
 		}
-		s.addQueuedBytes(item.size)
 	}
 	if len(s.queue) == 0 {
 		s.progressTime = s.connection.worker.now
@@ -172,29 +187,17 @@ func (s *Stream) markReady() {
 	}
 }
 
-// isResponseOverBudget covers what admitCall cannot foresee: many calls in progress whose responses
-// turn out to be large, and many connections with a small backlog each.
-func (s *Stream) isResponseOverBudget(size int) bool {
-	w := s.connection.worker
-	return s.connection.queuedBytes+size > minDroppedQueuedBytes && !s.HasOwnLimits && w.isAboveShare(w.queuedBytes/2, w.options.MaxQueuedBytes)
-}
-
-func (s *Stream) addQueuedBytes(delta int) {
+// releaseResponse ends the charge for a message of size bytes.
+func (s *Stream) releaseResponse(size int) {
 	if !s.HasOwnLimits {
-		s.connection.queuedBytes += delta
-		s.connection.worker.queuedBytes += delta
+		s.connection.budgets[getResponseKind(size)].Add(-int64(size))
 	}
-}
-
-func (s *Stream) setPartialInput(data []byte) {
-	s.connection.worker.partialBytes += len(data) - len(s.partialInput)
-	s.partialInput = data
 }
 
 func (s *Stream) dropOutput() {
 	s.releaseTransfer()
 	for _, item := range s.queue {
-		s.addQueuedBytes(-item.size)
+		s.releaseResponse(item.size)
 		if item.callback != nil {
 			item.callback()
 		}
@@ -210,7 +213,7 @@ func (s *Stream) release() {
 	s.isClosed, s.isFinishing = true, true
 	c := s.connection
 	delete(c.streams, s.id)
-	c.worker.streamCount--
+	c.budgets[kindOpenCalls].Add(-openCallBytes)
 	s.setPartialInput(nil)
 	s.dropOutput()
 	if s.OnClose != nil {

@@ -49,10 +49,9 @@ type worker struct {
 	spareMailbox     []command
 	isStopping       bool
 	// now is the time since startTime, as of the last sweep.
-	now   time.Duration
-	pacer workerPacer
-	// Each of these counts is limited to the worker's share of the server's limit.
-	streamCount, partialBytes, queuedBytes int
+	now     time.Duration
+	pacer   workerPacer
+	budgets budgets
 
 	// These buffers and decoders serve one connection at a time and hold nothing between turns.
 	readBuffer, plaintextBuffer   []byte
@@ -65,7 +64,7 @@ type worker struct {
 func newWorker(server *Server, poller *poller) *worker {
 	w := &worker{
 		server: server, options: &server.options, handler: server.options.NewHandler(), poller: poller,
-		connections: map[int]*connection{}, readBuffer: make([]byte, readBufferSize),
+		connections: map[int]*connection{}, readBuffer: make([]byte, readBufferSize), budgets: server.budgets.newBuffers(),
 	}
 	if w.options.TLSConfig != nil {
 		w.plaintextBuffer = make([]byte, maxFrameSize)
@@ -73,9 +72,6 @@ func newWorker(server *Server, poller *poller) *worker {
 	w.framer = http2.NewFramer(nil, &w.frameReader)
 	return w
 }
-
-// isAboveShare reports whether count exceeds this worker's part of a server-wide limit.
-func (w *worker) isAboveShare(count, limit int) bool { return count*w.options.WorkerCount > limit }
 
 func (w *worker) enqueue(stream *Stream, item outputItem) {
 	w.mutex.Lock()
@@ -122,6 +118,7 @@ func (w *worker) run() {
 		}
 		w.runCommands()
 		w.flushConnections()
+		w.budgets.flushBuffers()
 		w.handler.FinishBatch()
 	}
 	w.mutex.Lock()

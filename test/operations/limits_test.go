@@ -150,21 +150,24 @@ func exceedConnectionLimit(f *limitsFixture) {
 	require.EqualValues(f.t, expectedLimit, f.getMetric("kshard_client_connections"))
 }
 
-// exceedOpenCallLimit opens watch streams, which are the largest idle calls, on enough connections
-// to reach every worker of the gateway.
+// exceedOpenCallLimit opens watch streams, which are the largest idle calls. For most core counts,
+// the gateway's workers get unequal numbers of the connections.
 func exceedOpenCallLimit(f *limitsFixture) {
 	const expectedLimit, connectionCount = memoryLimitMiB * 256, 8
 	request := &pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}}
+	var connection *grpc.ClientConn
 	for range connectionCount {
-		connection := f.dialGateway()
+		connection = f.dialGateway()
 		for range expectedLimit/connectionCount + 10 {
 			f.startCall(connection, pb.Watch_Watch_FullMethodName, request)
 		}
 		_, _ = pb.NewKVClient(connection).Range(f.ctx, &pb.RangeRequest{Key: []byte(testKey)}) // Waits for the earlier calls.
 	}
 	require.InDelta(f.t, expectedLimit, f.getMetric("kshard_watch_streams"), 100)
-	_, err := pb.NewKVClient(f.dialGateway()).Range(f.ctx, &pb.RangeRequest{Key: []byte(testKey)})
+	_, err := pb.NewKVClient(connection).Range(f.ctx, &pb.RangeRequest{Key: []byte(testKey)})
 	require.ErrorContains(f.t, err, "too many open calls")
+	_, err = pb.NewKVClient(f.dialGateway()).Range(f.ctx, &pb.RangeRequest{Key: []byte(testKey)})
+	require.NoError(f.t, err, "a connection with few calls is served")
 }
 
 // exceedPendingLimit sends reads, or writes if valueSize is positive, to a shard that is paused.

@@ -1,0 +1,130 @@
+package grpcserver
+
+import (
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/rovana-cloud/kshard/internal/flowcontrol"
+)
+
+// memoryKind names a budget. Small and large messages have separate ones, so that large messages
+// cannot displace small ones, even on their own connection.
+type memoryKind uint8
+
+const (
+	kindOpenCalls memoryKind = iota
+	kindSmallRequests
+	kindLargeRequests
+	kindSmallResponses
+	kindLargeResponses
+	memoryKindCount
+)
+
+const (
+	// openCallBytes approximates the memory of an idle call, with the handler's state.
+	openCallBytes = 1 << 10
+	// Beyond Options.MaxStreams, another 1/reservedCallDivisor of it is open to the connections that have
+	// few calls.
+	reservedCallDivisor = 8
+	// memoryShare is the part of the remaining memory that one kind, and one connection within it, may hold.
+	memoryShare = 0.5
+	// workerFlushBytes bounds how far the server's budgets trail one worker during a turn.
+	workerFlushBytes = 32 << 10
+	// contendedStallTimeout replaces Options.StallTimeout for a call whose kind of memory is scarce.
+	contendedStallTimeout = 3 * maxSweepInterval / 2
+)
+
+var (
+	errTooManyStreams = status.Error(codes.ResourceExhausted, "the server has too many open calls: retry later")
+	errPartialBytes   = status.Error(codes.ResourceExhausted, "too many bytes of incomplete requests are buffered: retry later")
+	// errResponseDropped is Unavailable, because the call may have taken effect.
+	errResponseDropped = status.Error(codes.Unavailable, "too many response bytes are queued: the response was dropped")
+)
+
+// budgets holds a budget of each kind. Those of a connection are children of its worker's, which are
+// buffers of the server's. No limit therefore depends on the number of workers.
+type budgets [memoryKindCount]*flowcontrol.Budget
+
+func newServerBudgets(options *Options) budgets {
+	newKind := func(limit int) *flowcontrol.Budget { return options.MessageMemory.NewChild(int64(limit), memoryShare) }
+	callCount := options.MaxStreams + options.MaxStreams/reservedCallDivisor
+	return budgets{
+		kindOpenCalls:     options.CallMemory.NewChild(int64(callCount)*openCallBytes, 1),
+		kindSmallRequests: newKind(options.MaxPartialBytes), kindLargeRequests: newKind(options.MaxPartialBytes),
+		kindSmallResponses: newKind(options.MaxQueuedBytes), kindLargeResponses: newKind(options.MaxQueuedBytes),
+	}
+}
+
+func (b *budgets) newBuffers() (buffers budgets) {
+	for kind, budget := range b {
+		buffers[kind] = budget.NewBuffer(workerFlushBytes)
+	}
+	return buffers
+}
+
+func (b *budgets) newShares() (shares budgets) {
+	for kind, budget := range b {
+		shares[kind] = budget.NewShare(memoryShare)
+	}
+	return shares
+}
+
+func (b *budgets) flushBuffers() {
+	for _, buffer := range b {
+		buffer.Flush()
+	}
+}
+
+func getRequestKind(size int) memoryKind {
+	if size > MaxSmallMessageSize {
+		return kindLargeRequests
+	}
+	return kindSmallRequests
+}
+
+func getResponseKind(size int) memoryKind {
+	if size > MaxSmallMessageSize {
+		return kindLargeResponses
+	}
+	return kindSmallResponses
+}
+
+// hasTooManyCalls reports whether the newest call of c, which is already charged, exceeds a limit.
+func (c *connection) hasTooManyCalls() bool {
+	reservedBytes := int64(c.worker.options.MaxStreams/reservedCallDivisor) * openCallBytes
+	return c.worker.budgets[kindOpenCalls].GetHeadroom() < reservedBytes && c.budgets[kindOpenCalls].GetHeadroom() < 0
+}
+
+// getStallTimeout returns how long a call may hold memory of kind without progress.
+func (w *worker) getStallTimeout(kind memoryKind) time.Duration {
+	if budget := w.server.budgets[kind]; budget.GetHeadroom() < budget.GetUsed()/2 {
+		return min(contendedStallTimeout, w.options.StallTimeout)
+	}
+	return w.options.StallTimeout
+}
+
+// isStalled reports whether the client has held an incomplete request or an unread response for too long.
+func (s *Stream) isStalled() bool {
+	w := s.connection.worker
+	switch idleDuration := w.now - s.progressTime; {
+	case len(s.queue) > 0 && !s.HasOwnLimits:
+		return idleDuration > w.getStallTimeout(getResponseKind(s.queue[0].size))
+	case s.inputState == inputPaused:
+		return false
+	case len(s.partialInput) > 0:
+		return idleDuration > w.getStallTimeout(s.inputKind)
+	default:
+		return s.isExpectingRequest() && !s.method.IsBidirectional && idleDuration > w.options.StallTimeout
+	}
+}
+
+// refuse ends the call because a limit is reached. A bidirectional call gets Unavailable instead of the
+// code of err, after which its client resumes on another endpoint.
+func (s *Stream) refuse(err error) {
+	if s.method.IsBidirectional {
+		err = status.Error(codes.Unavailable, status.Convert(err).Message())
+	}
+	s.fail(err)
+}
