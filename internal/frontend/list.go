@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"errors"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -23,6 +24,8 @@ type listCall struct {
 	list *gateway.List
 	// status is reported at release.
 	status error
+	// followingBytes is the unsent rest of a response that is sent in parts.
+	followingBytes int
 }
 
 func (h *handler) startList(stream *grpcserver.Stream, request *etcdwire.RangeRequest, isStream bool, message []byte) {
@@ -59,23 +62,40 @@ func (c *listCall) close() {
 func (c *listCall) handleChunk(chunk *gateway.Chunk, err error) {
 	defer c.frontend.scheduleFlush()
 	if err != nil {
-		c.status = convertError(err)
-		c.stream.Abort(c.status)
+		c.fail(err)
 		return
 	}
 	response := &etcdwire.RangeStreamResponse{Chunk: etcdwire.RangeResponse{KeyValues: chunk.KeyValues}}
 	message := &listMessage{ChunkedMessage: response, call: c}
+	// A stream has the summary in its last message. A single message has it in its first part, so that the
+	// following parts hold only keys.
+	hasSummary := chunk.IsLast
 	if !c.request.IsStream {
-		message.ChunkedMessage = &response.Chunk
+		message.ChunkedMessage, hasSummary = &response.Chunk, c.followingBytes == 0
 	}
-	if !chunk.IsLast {
-		c.stream.Send(message)
-		c.stream.AfterSent(func() { c.handler.runOnLoop(c.list.Acknowledge) })
+	if hasSummary {
+		response.Chunk.Header, response.Chunk.HasMore, response.Chunk.Count = c.frontend.newHeader(chunk.HeaderRevision), chunk.HasMore, chunk.Count
+	}
+	c.followingBytes = int(chunk.FollowingBytes)
+	if chunk.IsLast {
+		c.status = nil
+		c.stream.Finish(message, nil)
 		return
 	}
-	response.Chunk.Header, response.Chunk.HasMore, response.Chunk.Count = c.frontend.newHeader(chunk.HeaderRevision), chunk.HasMore, chunk.Count
-	c.status = nil
-	c.stream.Finish(message, nil)
+	c.stream.SendPart(message, c.followingBytes)
+	c.stream.AfterSent(func() { c.handler.runOnLoop(c.list.Acknowledge) })
+}
+
+func (c *listCall) fail(err error) {
+	c.status = convertError(err)
+	switch {
+	case errors.Is(err, gateway.ErrClientStalled):
+		c.stream.Abort(c.status)
+	case c.followingBytes > 0:
+		c.stream.Finish(&listMessage{ChunkedMessage: &etcdwire.Padding{Size: c.followingBytes}, call: c}, c.status)
+	default:
+		c.stream.Finish(nil, c.status)
+	}
 }
 
 // listMessage reports that its client is reading, so that the gateway does not take a long

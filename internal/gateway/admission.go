@@ -2,19 +2,18 @@ package gateway
 
 import (
 	"container/list"
-	"math"
-	"slices"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/flowcontrol"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
-// scanClass is the priority of a scan. Lower values go first.
+// scanClass selects the concurrency slots of a scan, and its weight in their queue.
 type scanClass uint8
 
 const (
-	// classSmall is a count, or a read of a few keys. It has concurrency slots of its own.
+	// classSmall is a count, or a read of a few keys.
 	classSmall scanClass = iota
 	// classRunning continues a response that has started.
 	classRunning
@@ -22,14 +21,35 @@ const (
 	classContinuation
 	// classNew starts a list.
 	classNew
-	// classReadAhead is a segment. It has concurrency slots of its own, and never queues.
+	// classReadAhead is a segment. It never queues.
 	classReadAhead
 	classCount
 )
 
+// slotKind names a set of concurrency slots.
+type slotKind uint8
+
 const (
-	// smallScanFactor is the number of classSmall slots for each full-size slot.
+	slotSmall slotKind = iota
+	slotFullSize
+	slotReadAhead
+	slotKindCount
+)
+
+// classProperties gives lists under way the lower costs, because a list is of no use until it has ended.
+var classProperties = [classCount]struct {
+	slot slotKind
+	cost int64
+}{
+	classSmall: {slotSmall, 1}, classReadAhead: {slotReadAhead, 1},
+	classRunning: {slotFullSize, 1}, classContinuation: {slotFullSize, 4}, classNew: {slotFullSize, 128},
+}
+
+const (
+	// smallScanFactor is the most slots of slotSmall for each of slotFullSize.
 	smallScanFactor = 8
+	// maxKeyValueBytes bounds one key with its value, by which a page can exceed its reservation.
+	maxKeyValueBytes = 2 << 20
 	// slowScanTimeout is when a scan stops counting toward the gateway's concurrency. It keeps its
 	// shard's slot, so a dead shard holds a bounded amount and delays no other shard.
 	slowScanTimeout = 250 * time.Millisecond
@@ -37,63 +57,44 @@ const (
 	// usual failover.
 	unresponsiveTimeout = time.Second
 	reclaimInterval     = 100 * time.Millisecond
-	// newListInterval is how often a classNew scan goes ahead of lists under way, so that a few
-	// long lists cannot starve all others.
-	newListInterval = 100 * time.Millisecond
 )
 
-// admission decides when each scan runs, and bounds the memory of lists.
-//
-// Half of the memory is shared. A scan reserves its page before it is sent, and is admitted only
-// while the shared use stays under a limit for its class, so the classes that finish lists always
-// have room that new lists cannot take. Responses that grow page by page could still fill the
-// shared half and wait for each other. Therefore one of them at a time moves to the other half,
-// where the largest response fits. reclaimMemory deals with lists that make no progress.
+// admission decides when each scan runs. A scan waits in a fair queue until the gateway and its shard
+// have a slot and its account has memory. It holds none of these while it waits.
 type admission struct {
 	loop    *eventloop.Loop
 	options Options
 
-	// queues holds, for each class, the *flow values that have tickets, in round-robin order.
-	queues [classCount]list.List
-	flows  map[flowKey]*flow
+	queues [slotKindCount]flowcontrol.FairQueue[flowKey, *ticket]
 	// slots counts the scans that run and are not slow.
-	slots   slotCounts
-	shards  map[wire.ShardID]*shardLoad
-	clients map[ClientID]*client
+	slots  [slotKindCount]int
+	shards map[wire.ShardID]*shardLoad
+	memory *listMemory
 	// holders has the *account values that hold memory.
 	holders list.List
 
-	// sharedBytes is the memory of all accounts except oversized.
-	sharedBytes int64
-	// oversized is the account that uses the reserved half, or nil.
-	oversized *account
-	// hasShortage is true if a scan has lacked shared memory since the last reclaimMemory.
-	hasShortage bool
-
-	lastNewListTime  time.Duration
 	scheduleDispatch func()
 	reclaimTimer     *eventloop.Timer
 	statistics       Statistics
 }
 
-// slotCounts holds the number of running scans by kind.
-type slotCounts struct{ small, fullSize, readAhead int }
-
-func (c *slotCounts) getCounter(class scanClass) *int {
-	switch class {
-	case classSmall:
-		return &c.small
-	case classReadAhead:
-		return &c.readAhead
-	default:
-		return &c.fullSize
-	}
+// flowKey groups the scans that share one turn.
+type flowKey struct {
+	class  scanClass
+	client ClientID
+	shard  wire.ShardID
+	// memory is nil for counts, which therefore never wait behind a page that lacks memory.
+	memory *allowance
+	// isCountOnly keeps a client's count polls from queuing behind its own relists.
+	isCountOnly bool
+	// isGrowing separates the responses that may overdraw the allowance.
+	isGrowing bool
 }
 
 // shardLoad describes the gateway's scans on one shard.
 type shardLoad struct {
 	// slots counts all scans that run, and slowCount those that have passed slowScanTimeout.
-	slots     slotCounts
+	slots     [slotKindCount]int
 	slowCount int
 	// lastReplyTime is when a scan last succeeded.
 	lastReplyTime time.Duration
@@ -103,73 +104,57 @@ func (s *shardLoad) isUnresponsive(now time.Duration) bool {
 	return s.slowCount > 0 && now-s.lastReplyTime >= unresponsiveTimeout
 }
 
-type flowKey struct {
-	class  scanClass
-	client ClientID
-	shard  wire.ShardID
-	// isCountOnly keeps a client's count polls from queuing behind its own relists.
-	isCountOnly bool
-}
-
-// flow holds the waiting scans of one class from one client to one shard, oldest first.
-type flow struct {
-	key     flowKey
-	shard   *shardLoad
-	element *list.Element
-	tickets list.List
-}
-
 func newAdmission(loop *eventloop.Loop, options Options) *admission {
-	a := &admission{
-		loop: loop, options: options,
-		flows: map[flowKey]*flow{}, shards: map[wire.ShardID]*shardLoad{}, clients: map[ClientID]*client{},
-	}
+	a := &admission{loop: loop, options: options, shards: map[wire.ShardID]*shardLoad{}, memory: newListMemory(options.ListMemoryBytes)}
 	a.scheduleDispatch = loop.NewTrigger(a.dispatch)
 	return a
 }
 
-func (a *admission) getStatistics() Statistics { return a.statistics }
+func (a *admission) getStatistics() Statistics {
+	statistics := a.statistics
+	statistics.ListBytes = a.memory.root.GetUsed()
+	for slot := range a.queues {
+		statistics.QueuedScans += a.queues[slot].GetLength()
+	}
+	return statistics
+}
 
-func (a *admission) getMaxResponseBytes() int64 {
-	// gRPC clients accept less than 2 GiB.
-	return min(a.options.ListMemoryBytes/2, math.MaxInt32)
+// getMaxBufferedBytes returns the size above which a response is measured and then sent in parts.
+func (a *admission) getMaxBufferedBytes() int64 {
+	return int64(float64(a.options.ListMemoryBytes) * a.loop.Tuning.Lists.BufferedResponseShare)
 }
 
 // getReservation returns the most decoded bytes of one page. A page has at least one key.
 func (a *admission) getReservation(class scanClass) int64 {
+	fullSize := min(a.loop.Tuning.Lists.MaxPageBytes, a.options.ListMemoryBytes/48)
 	if class == classSmall {
-		return min(512<<10, a.options.ListMemoryBytes/512)
+		return fullSize / smallScanFactor
 	}
-	return min(4<<20, a.options.ListMemoryBytes/64)
+	return fullSize
 }
 
-// getSharedLimit returns the value of sharedBytes that a scan of class must not exceed.
-func (a *admission) getSharedLimit(class scanClass) int64 {
-	sixteenths := [classCount]int64{classSmall: 8, classRunning: 7, classContinuation: 5, classNew: 4, classReadAhead: 4}
-	return a.options.ListMemoryBytes / 16 * sixteenths[class]
-}
-
-func (a *admission) getSlotLimit(class scanClass) int {
-	if class == classSmall {
-		return a.options.ScanConcurrency * smallScanFactor
+func (a *admission) getSlotLimit(slot slotKind) int {
+	limit := a.options.ScanConcurrency
+	if slot == slotSmall {
+		return max(min(limit*smallScanFactor, int(a.options.ListMemoryBytes/maxKeyValueBytes)), limit)
 	}
-	return a.options.ScanConcurrency
+	return limit
 }
 
-func (a *admission) hasGatewaySlot(class scanClass) bool {
+func (a *admission) hasGatewaySlot(slot slotKind) bool {
 	// Many lists at once keep the shards busy without reading ahead.
-	if class == classReadAhead && a.slots.fullSize > a.options.ScanConcurrency/2 {
+	if slot == slotReadAhead && a.slots[slotFullSize] > a.options.ScanConcurrency/2 {
 		return false
 	}
-	return *a.slots.getCounter(class) < a.getSlotLimit(class)
+	return a.slots[slot] < a.getSlotLimit(slot)
 }
 
-func (a *admission) hasShardSlot(class scanClass, shard *shardLoad) bool {
-	limit := a.getSlotLimit(class)
-	if class != classReadAhead {
+func (a *admission) hasShardSlot(slot slotKind, shard *shardLoad) bool {
+	limit := a.getSlotLimit(slot)
+	if slot != slotReadAhead {
 		limit = max(limit/2, 1)
 	}
-	return *shard.slots.getCounter(class) < limit
+	return shard.slots[slot] < limit
 }
 
 func (a *admission) getShardLoad(shard wire.ShardID) *shardLoad {
@@ -184,101 +169,52 @@ func (a *admission) isUnresponsive(shard wire.ShardID) bool {
 }
 
 func (a *admission) dispatch() {
-	if a.loop.GetTime()-a.lastNewListTime >= newListInterval {
-		a.admitNext(classNew)
-	}
-	for class := range classCount {
-		for isAdmitted := true; isAdmitted; {
-			isAdmitted = a.admitNext(class)
-		}
-	}
-}
-
-// admitNext starts the first scan of class that has a slot and memory, and reports if one did.
-func (a *admission) admitNext(class scanClass) bool {
-	if !a.hasGatewaySlot(class) {
-		return false
-	}
-	queue := &a.queues[class]
-	for element := queue.Front(); element != nil; element = element.Next() {
-		f := element.Value.(*flow)
-		if !a.hasShardSlot(class, f.shard) {
-			continue
-		}
-		if t := a.selectTicket(f); t != nil {
-			queue.MoveToBack(element)
-			if class == classNew {
-				a.lastNewListTime = a.loop.GetTime()
+	for slot := range slotKindCount {
+		queue := &a.queues[slot]
+		for a.hasGatewaySlot(slot) {
+			item := queue.FindFirst((*ticket).canStart)
+			if item == nil {
+				break
 			}
-			t.start()
-			return true
+			if memory := item.Value.key.memory; memory != nil && memory.isStalled {
+				// The older lists of a client that has stopped reading are probably abandoned too.
+				item = item.GetNewestOfFlow()
+			}
+			queue.Serve(item).start()
 		}
 	}
-	return false
 }
 
-// selectTicket returns a ticket of f that has memory, or nil.
-func (a *admission) selectTicket(f *flow) *ticket {
-	// Later tickets need the same reservation as the first, except for counts, which need none,
-	// and for responses that may use the reserved half.
-	for element := f.tickets.Front(); element != nil; element = element.Next() {
-		if t := element.Value.(*ticket); a.hasMemoryFor(t) {
-			return t
-		}
-		if !a.reclaimTimer.IsPending() {
-			a.reclaimTimer = a.loop.RunAfter(reclaimInterval, a.reclaimMemory)
-		}
-		if f.key.class > classRunning {
-			break
-		}
+// reportShortage records that a scan waits for the memory of owner.
+func (a *admission) reportShortage(owner *allowance) {
+	a.memory.recordShortage(owner)
+	if !a.reclaimTimer.IsPending() {
+		a.reclaimTimer = a.loop.RunAfter(reclaimInterval, a.reclaimMemory)
 	}
-	return nil
 }
 
-func (a *admission) hasMemoryFor(t *ticket) bool {
-	c, class := t.account, t.flow.key.class
-	switch {
-	case t.reservation == 0 || c == a.oversized:
-		return true
-	case c.bufferedBytes == 0 && c.client.isOverLimit(class, a.options.ListMemoryBytes):
-		c.client.hasShortage = true
-		return false
-	case a.sharedBytes+t.reservation <= a.getSharedLimit(class):
-		return true
-	case c.bufferedBytes > 0 && a.oversized == nil:
-		a.oversized = c
-		a.sharedBytes -= c.heldBytes
-		a.scheduleDispatch()
-		return true
-	}
-	a.hasShortage = true
-	return false
-}
-
-// reclaimMemory runs periodically while a scan waits for memory. It aborts the lists whose clients
-// do not read, restarts those whose shard does not answer, and closes speculative ones. It spares
-// memory that no list needs.
+// reclaimMemory runs periodically while a scan waits for memory. Of the lists that hold that memory, it
+// aborts those whose clients do not read. It restarts those that cannot finish their response, so no
+// two lists wait for each other.
 func (a *admission) reclaimMemory() {
 	now := a.loop.GetTime()
 	var holders []*account
 	for element := a.holders.Front(); element != nil; element = element.Next() {
-		if c := element.Value.(*account); a.hasShortage || c.client.hasShortage {
+		if c := element.Value.(*account); c.list.isSpeculative() || a.memory.isContended(c.memory) {
 			holders = append(holders, c)
 		}
 	}
-	a.hasShortage = false
+	a.memory.clearShortages()
 	for _, c := range holders {
-		c.client.hasShortage = false
-	}
-	isSpared := func(c *account) bool {
-		return !c.isClientStalled(now) && !c.isShardStalled(now) && !c.list.isSpeculative()
-	}
-	for _, c := range slices.DeleteFunc(holders, isSpared) {
-		if c.isClientStalled(now) {
+		switch {
+		case c.isClientStalled(now):
 			a.statistics.AbortedLists++
 			c.list.abort()
-			c.client.isStalled = true
-		} else {
+			c.memory.isStalled = true
+		case c.isGrowthStalled(now):
+			c.list.isBulk = true
+			c.list.restart()
+		case c.isShardStalled(now) || c.list.isSpeculative():
 			c.list.restart()
 		}
 	}

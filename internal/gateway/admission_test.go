@@ -46,7 +46,7 @@ func TestStormFinishesUnderTheMemoryLimit(t *testing.T) {
 		s.node.Run(call.Close)
 	}
 	require.Positive(t, s.gateway.GetStatistics().AbortedLists)
-	require.LessOrEqual(t, s.peakRunningCount, s.gateway.options.ScanConcurrency)
+	require.LessOrEqual(t, s.peakRunningCount, 2*s.gateway.options.ScanConcurrency, "pages and segments")
 	s.requireIdle()
 }
 
@@ -111,7 +111,7 @@ func TestListsUnderWayDoNotStarveNewLists(t *testing.T) {
 		pages = append(pages, s.startList(ListRequest{Span: podsSpan, Limit: 500, Revision: syntheticRevision}, time.Millisecond))
 	}
 	s.RunFor(time.Second)
-	require.Less(t, s.measureList(ListRequest{Span: podsSpan, Limit: 500}), 2*newListInterval)
+	require.Less(t, s.measureList(ListRequest{Span: podsSpan, Limit: 500}), 200*time.Millisecond)
 	require.False(t, pages[2000].isDone)
 }
 
@@ -127,7 +127,7 @@ func TestListsOfOnePageDoNotWaitForListsUnderWay(t *testing.T) {
 		singlePages = append(singlePages, s.startList(ListRequest{Client: 1, Span: getNamespaceSpan(0), Limit: largeNamespaceKeys}, time.Millisecond))
 	}
 	s.waitForLists(singlePages...)
-	require.Less(t, s.GetTime()-startTime, 10*newListInterval)
+	require.Less(t, s.GetTime()-startTime, time.Second)
 	require.False(t, pages[2000].isDone)
 }
 
@@ -149,6 +149,39 @@ func TestClientThatNeverReadsDelaysNoOther(t *testing.T) {
 	}
 	s.RunFor(time.Second)
 	require.Less(t, s.measureList(ListRequest{Client: 2, Span: podsSpan}), 100*time.Millisecond)
+}
+
+func TestSlowStreamsDelayNoOtherListOfTheirClient(t *testing.T) {
+	for _, value := range [][]byte{newIncompressibleValue(), make([]byte, 1<<20)} {
+		for _, streamCount := range []int{16, 300} {
+			s := newSyntheticStore(t, Options{ListMemoryBytes: 192 << 20}, value)
+			var streams []*listCall
+			for range streamCount {
+				streams = append(streams, s.startList(ListRequest{Span: podsSpan, IsStream: true}, 4*time.Second))
+			}
+			s.RunFor(25 * time.Second)
+			for _, isStream := range []bool{false, true} {
+				require.Less(t, s.measureList(ListRequest{Span: getNamespaceSpan(smallNamespace), Limit: 500, IsStream: isStream}), 30*time.Millisecond)
+				require.Less(t, s.measureList(ListRequest{Span: podsSpan, Limit: 1, IsStream: isStream}), 5*time.Millisecond)
+			}
+			for _, stream := range streams {
+				require.NoError(t, stream.err)
+				require.Positive(t, stream.keyCount)
+				s.node.Run(stream.Close)
+			}
+			s.requireIdle()
+		}
+	}
+}
+
+func TestNewListOvertakesTheAbandonedListsOfItsClient(t *testing.T) {
+	s := newSyntheticStore(t, Options{ListMemoryBytes: 64 << 20}, newIncompressibleValue())
+	request := ListRequest{Span: podsSpan, Limit: 500}
+	for range 500 {
+		s.startList(request, neverRead)
+	}
+	s.RunFor(time.Second)
+	require.Less(t, s.measureList(request), s.gateway.options.StallTimeout)
 }
 
 func TestStalledClientsHoldOneResponseEach(t *testing.T) {

@@ -29,14 +29,14 @@ var (
 	ErrNoSpace = errors.New("kshard: the shard's disk is near full")
 	// ErrReservedKey refuses a write to a key that only names a resource type.
 	ErrReservedKey = errors.New("kshard: the key names a resource type and cannot hold a value")
-	// ErrResponseTooLarge refuses an unlimited list that does not fit in one response.
+	// ErrResponseTooLarge refuses a list that does not fit in one gRPC message.
 	ErrResponseTooLarge = errors.New("kshard: the list is too large for one response")
 )
 
 // Options configure a Gateway. A zero field selects its default.
 type Options struct {
 	// ListMemoryBytes bounds the decoded size of all list data in the gateway, including responses
-	// that clients have not read. One response may use half. The default is 1 GiB.
+	// that clients have not read. The default is 1 GiB.
 	ListMemoryBytes int64
 	// ScanConcurrency is the number of full-size scans in flight, and separately that of segments
 	// which are read ahead. The default is 8.

@@ -15,6 +15,9 @@ const streamWindow = 3
 // errRestart makes a list that has sent no chunk start again. It never reaches a sink.
 var errRestart = errors.New("restart the list")
 
+// ErrClientStalled ends a list after Options.StallTimeout. It wraps ErrUnavailable.
+var ErrClientStalled = fmt.Errorf("%w: the client stopped reading a list while other lists waited for memory", ErrUnavailable)
+
 // ClientID identifies a client, typically a connection, for fairness between lists.
 type ClientID uint64
 
@@ -28,7 +31,8 @@ type ListRequest struct {
 	Limit       int64
 	IsKeysOnly  bool
 	IsCountOnly bool
-	// IsStream delivers the result in chunks of bounded size instead of as one chunk.
+	// IsStream declares that each chunk is a message of its own. Otherwise the chunks are parts of one
+	// message, and there are several only if it is large.
 	IsStream bool
 	// IsSequential disables read-ahead, for a caller that may close the list before its end.
 	IsSequential bool
@@ -46,15 +50,16 @@ type Chunk struct {
 	KeyValues []wire.KeyValue
 	// Count is the exact number of keys in the span, whatever the limit.
 	Count int64
-	// HasMore reports whether the span has keys after KeyValues. A limited list that is not a
-	// stream stops early, with HasMore, if it reaches the maximum size of a response.
+	// HasMore reports whether the span has keys after those of the last chunk.
 	HasMore bool
 	IsLast  bool
+	// FollowingBytes is the encoded size of the keys in all later chunks. It is zero for a stream.
+	FollowingBytes int64
 }
 
-// ListSink receives either a chunk or an error, and must not block. An error closes the list. It
-// can arrive even after the last chunk, if the client has stopped reading: the sink must then drop
-// the unsent chunks and fail the call, since their memory is no longer accounted.
+// ListSink receives either a chunk or an error, and must not block. No chunk follows an error.
+// ErrClientStalled closes the list and can arrive even after the last chunk or another error: the sink
+// must then drop the unsent chunks and fail the call, since their memory is no longer accounted.
 type ListSink func(*Chunk, error)
 
 // List is a list in progress. After it is closed, its methods do nothing.
@@ -76,7 +81,9 @@ type List struct {
 	pageStreak   int
 	expiryCount  int
 	hasSentChunk bool
-	isClosed     bool
+	// isBulk is set once the result has been found too large to hold in memory at once.
+	isBulk   bool
+	isClosed bool
 }
 
 // StartList starts a list. sink is never called before StartList returns. The caller must Close the
@@ -136,17 +143,23 @@ func (l *List) Close() {
 	}
 }
 
+// fail reports err. The chunks that the client has yet to read keep their memory until Close.
 func (l *List) fail(err error) {
-	if !l.isClosed {
-		if l.Close(); !l.isSpeculative() {
-			l.sink(nil, err)
-		}
+	if l.isClosed {
+		return
+	}
+	l.account.releaseBuffered()
+	if len(l.unreadSizes) == 0 {
+		l.Close()
+	}
+	if !l.isSpeculative() {
+		l.sink(nil, err)
 	}
 }
 
 func (l *List) abort() {
-	l.fail(fmt.Errorf("%w: the client read nothing of the list of %v for %v while other lists waited for memory",
-		ErrUnavailable, l.request.Span, l.gateway.options.StallTimeout))
+	l.Close()
+	l.sink(nil, fmt.Errorf("%w: span %v, timeout %v", ErrClientStalled, l.request.Span, l.gateway.options.StallTimeout))
 }
 
 // restart discards what a list has read and starts it again, unless it has sent a chunk. It
@@ -182,7 +195,11 @@ func (l *List) sendChunk(task *eventloop.Task, chunk *Chunk) {
 	l.unreadSizes = append(l.unreadSizes, l.account.markBufferedUnread())
 	l.hasSentChunk = true
 	l.sink(chunk, nil)
-	if !chunk.IsLast && len(l.unreadSizes) >= streamWindow {
+	for !chunk.IsLast && l.isWindowFull() {
 		task.Wait(func(resolve func()) { l.resumeTask = resolve })
 	}
+}
+
+func (l *List) isWindowFull() bool {
+	return len(l.unreadSizes) >= streamWindow || (len(l.unreadSizes) > 0 && !l.account.hasSpareMemory(0))
 }

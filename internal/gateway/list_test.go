@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"cmp"
+	"math"
 	"testing"
 	"time"
 
@@ -10,23 +12,41 @@ import (
 	"github.com/rovana-cloud/kshard/internal/keyspace"
 )
 
-func TestOversizedListIsRefusedOrTruncated(t *testing.T) {
+func TestResponseAboveTheMemoryLimitIsComplete(t *testing.T) {
 	s := newSyntheticStore(t, Options{ListMemoryBytes: 256 << 20}, make([]byte, 100_000))
-	unlimited := s.runList(ListRequest{Span: podsSpan})
-	require.ErrorIs(t, unlimited.err, ErrResponseTooLarge)
-	require.ErrorContains(t, unlimited.err, "the limit is 128 MiB")
-	require.Less(t, s.gateway.GetStatistics().PeakListBytes, int64(16<<20), "the refusal needs only a sample")
-
-	require.ErrorIs(t, s.runList(ListRequest{Span: getNamespaceSpan(1)}).err, ErrResponseTooLarge)
-
-	limited := s.runList(ListRequest{Span: podsSpan, Limit: 5000})
-	require.NoError(t, limited.err)
-	require.InDelta(t, 1300, limited.keyCount, 50)
-	require.True(t, limited.lastChunk.HasMore)
+	for _, limit := range []int{0, 1, 90, 700, 5000, len(s.keyValues) - 1, len(s.keyValues), math.MaxInt} {
+		call := s.runList(ListRequest{Span: podsSpan, Limit: int64(limit)})
+		require.NoError(t, call.err)
+		require.Equal(t, min(cmp.Or(limit, math.MaxInt), len(s.keyValues)), call.keyCount)
+		require.Equal(t, call.keyCount < len(s.keyValues), call.lastChunk.HasMore)
+	}
 
 	streamed := s.runList(ListRequest{Span: podsSpan, IsStream: true})
 	require.Equal(t, len(s.keyValues), streamed.keyCount)
 	require.False(t, streamed.lastChunk.HasMore)
+	s.requireIdle()
+}
+
+func TestOnlyAResponseAboveTheGRPCLimitIsRefused(t *testing.T) {
+	s := newSyntheticStore(t, Options{ListMemoryBytes: 64 << 20}, make([]byte, 1<<20))
+	require.ErrorIs(t, s.runList(ListRequest{Span: podsSpan}).err, ErrResponseTooLarge)
+	require.ErrorIs(t, s.runList(ListRequest{Span: podsSpan, Limit: 2048}).err, ErrResponseTooLarge)
+	require.Equal(t, 2047, s.runList(ListRequest{Span: podsSpan, Limit: 2047}).keyCount)
+	// The first keys now predict 8 GiB.
+	for index := 100; index < len(s.keyValues); index++ {
+		s.keyValues[index].Value = nil
+	}
+	require.Equal(t, len(s.keyValues), s.runList(ListRequest{Span: podsSpan}).keyCount)
+	s.requireIdle()
+}
+
+func TestCompactionExpiresAResponseBetweenItsParts(t *testing.T) {
+	s := newSyntheticStore(t, Options{ListMemoryBytes: 16 << 20}, newIncompressibleValue())
+	call := s.startList(ListRequest{Span: podsSpan}, 10*time.Millisecond)
+	require.True(t, s.RunUntil(time.Minute, func() bool { return call.chunkCount > 0 }))
+	s.updateState(func(state *cluster.State) { state.CompactRevision = syntheticRevision + 1 })
+	s.waitForLists(call)
+	require.ErrorIs(t, call.err, ErrCompacted)
 	s.requireIdle()
 }
 

@@ -10,14 +10,8 @@ import (
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
-const (
-	// keyValueOverhead is the memory of a wire.KeyValue besides its key and value.
-	keyValueOverhead = 80
-	// An unlimited list is refused early if, after sampleBytes, its extrapolated size exceeds the
-	// maximum by estimateMargin. The margin allows for object sizes that vary along the span.
-	sampleBytes    = 4 << 20
-	estimateMargin = 3
-)
+// keyValueOverhead is the memory of a wire.KeyValue besides its key and value.
+const keyValueOverhead = 80
 
 // part is a span that one shard owned when the list started.
 type part struct {
@@ -32,6 +26,9 @@ type part struct {
 type listReader struct {
 	*List
 	snapshot wire.Revision
+	mode     deliveryMode
+	// responseBytes is the encoded size of all keys to return, if an earlier reader has measured it.
+	responseBytes int64
 	// ingestRevision is the view's before the first scan. A later ingest may add keys at snapshot.
 	ingestRevision wire.Revision
 	// parts are the unread, non-empty parts of the span, in key order.
@@ -49,27 +46,40 @@ type listReader struct {
 }
 
 func (r *listReader) read(task *eventloop.Task) error {
-	defer r.cancelSegments()
 	if err := r.selectSnapshot(task); err != nil {
 		return err
 	}
 	r.ingestRevision = r.gateway.getState().IngestRevision
+	if r.request.IsStream {
+		r.mode = deliverChunks
+	} else if r.isBulk {
+		return r.readInParts(task)
+	}
+	return r.readKeys(task)
+}
+
+func (r *listReader) readKeys(task *eventloop.Task) error {
+	defer r.cancelSegments()
+	r.account.setMemoryKind(r.selectMemoryKind(classNew))
 	if err := r.countParts(task); err != nil {
 		return err
 	}
-	for r.readCount < r.targetCount {
-		r.refillSegments()
-		if r.request.IsStream && len(r.keyValues) > 0 {
+	for {
+		if err := r.checkResponseSize(); err != nil {
+			return err
+		}
+		if r.readCount >= r.targetCount {
+			break
+		}
+		if r.mode != deliverWhole && len(r.keyValues) > 0 {
 			r.flush(task, false)
 		}
+		r.refillSegments()
 		readNext := r.readPage
 		if len(r.segments) > 0 {
 			readNext = r.consumeSegment
 		}
 		if err := readNext(task); err != nil {
-			return err
-		}
-		if err := r.checkResponseSize(); err != nil {
 			return err
 		}
 	}
@@ -122,13 +132,24 @@ func (r *listReader) selectClass() scanClass {
 	switch {
 	case r.targetCount <= r.gateway.loop.Tuning.Lists.SmallKeyCount && r.readBytes < r.gateway.admission.getReservation(classSmall)/2:
 		return classSmall
-	case r.readCount > 0:
+	case r.readCount > 0 || r.isBulk:
 		return classRunning
 	case r.targetCount == r.count && r.request.Limit > 0:
 		// This page ends the list, so it adds no list to those under way.
 		return classContinuation
 	}
 	return r.selectStartClass()
+}
+
+// selectMemoryKind returns the kind of memory for the next page, which is of class.
+func (r *listReader) selectMemoryKind(class scanClass) memoryKind {
+	switch {
+	case r.isBulk:
+		return memoryBulk
+	case class == classSmall && len(r.segments) == 0:
+		return memorySmall
+	}
+	return memoryPage
 }
 
 func (r *listReader) selectStartClass() scanClass {
@@ -172,17 +193,16 @@ type scanResult struct {
 // returns are charged to the account.
 func (r *listReader) scan(task *eventloop.Task, class scanClass, request wire.ScanRequest) (scanResult, error) {
 	g := r.gateway
-	var reservation int64
 	if request.Limit > 0 {
-		reservation = g.admission.getReservation(class)
+		r.account.setMemoryKind(r.selectMemoryKind(class))
 	}
-	ticket := r.account.requestScan(class, g.getState().Routing.FindRoute(request.Span.Start).Shard, reservation)
+	ticket := r.account.newTicket(class, g.getState().Routing.FindRoute(request.Span.Start).Shard, request.Limit > 0)
 	defer ticket.finish()
 	task.Wait(ticket.awaitAdmission)
 	if err := r.checkCompaction(); err != nil {
 		return scanResult{}, err
 	}
-	if r.readCount == 0 && !r.request.IsStream && r.needsUnresponsiveShard() {
+	if r.readCount == 0 && r.mode == deliverWhole && r.needsUnresponsiveShard() {
 		return scanResult{}, errRestart
 	}
 	result, err := r.callShard(task, ticket, request)
@@ -198,7 +218,7 @@ func (r *listReader) callShard(task *eventloop.Task, ticket *ticket, request wir
 	request.Revision, request.KeysOnly = r.snapshot, r.request.IsKeysOnly
 	// The only page of a list has classContinuation here, but is a first page to the shard, which
 	// prefers those of one namespace.
-	class := ticket.flow.key.class
+	class := ticket.key.class
 	request.IsContinuation = class == classRunning || class == classReadAhead || (class == classContinuation && r.request.Revision > 0)
 	reply, scanned := r.gateway.dependencies.Shards.Scan(task, request)
 	if err := convertStatus(reply.Status, request.Span.Start); err != nil {
@@ -271,43 +291,23 @@ func (r *listReader) addPage(result scanResult) {
 	}
 }
 
-// estimateTotalBytes extrapolates the decoded size of the span. readCount must be positive.
-func (r *listReader) estimateTotalBytes() float64 {
-	return float64(r.readBytes) / float64(r.readCount) * float64(r.count)
-}
-
-// checkResponseSize ends a limited list, and refuses an unlimited one, that outgrows a response.
-func (r *listReader) checkResponseSize() error {
-	if r.request.IsStream || r.readCount == 0 || r.readCount == r.targetCount {
-		return nil
-	}
-	maxBytes := r.gateway.admission.getMaxResponseBytes()
-	isFull := r.readBytes+r.gateway.admission.getReservation(classRunning) > maxBytes
-	if r.request.Limit > 0 {
-		if isFull {
-			r.targetCount = r.readCount
-		}
-		return nil
-	}
-	estimate := r.estimateTotalBytes()
-	if !isFull && (r.readBytes < sampleBytes || estimate < estimateMargin*float64(maxBytes)) {
-		return nil
-	}
-	return fmt.Errorf("%w: the %d keys of %v take about %.0f MiB and the limit is %d MiB, half of the gateway's list memory; page with a limit or use RangeStream",
-		ErrResponseTooLarge, r.count, r.request.Span, estimate/(1<<20), maxBytes>>20)
-}
-
+// flush delivers keyValues.
 func (r *listReader) flush(task *eventloop.Task, isLast bool) {
+	if r.mode == deliverNothing {
+		r.keyValues = nil
+		r.account.releaseBuffered()
+		return
+	}
 	if r.headerRevision == 0 {
 		task.Wait(func(resolve func()) { r.resumeFlush = resolve })
 	}
 	chunk := &Chunk{
 		HeaderRevision: r.headerRevision, KeyValues: r.keyValues, Count: r.count,
-		HasMore: !r.request.IsCountOnly && r.readCount < r.count, IsLast: isLast,
+		HasMore: !r.request.IsCountOnly && r.targetCount < r.count, IsLast: isLast, FollowingBytes: max(r.responseBytes-r.getEncodedBytes(), 0),
 	}
 	r.keyValues = nil
 	r.sendChunk(task, chunk)
-	if isLast && chunk.HasMore && len(chunk.KeyValues) > 0 {
+	if r.mode == deliverWhole && chunk.HasMore && len(chunk.KeyValues) > 0 {
 		r.expectNextPage(r.snapshot, chunk.KeyValues[len(chunk.KeyValues)-1].Key)
 	}
 }

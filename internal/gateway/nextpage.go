@@ -29,7 +29,7 @@ func (l *List) expectNextPage(snapshot wire.Revision, lastKey string) {
 	g, request := l.gateway, l.request
 	request.Span.Start, request.Revision = lastKey+"\x00", snapshot
 	thresholds := g.loop.Tuning.Lists
-	if request.Limit <= thresholds.SmallKeyCount || request.IsStream || request.IsSequential || g.nextPages[request] != nil ||
+	if request.Limit <= thresholds.SmallKeyCount || request.IsSequential || g.nextPages[request] != nil ||
 		len(g.nextPages) >= maxNextPageCount || len(request.Span.Start)+len(request.Span.End) > maxCachedSpanBytes {
 		return
 	}

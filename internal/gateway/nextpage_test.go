@@ -61,7 +61,7 @@ func TestSpeculativePageYieldsItsMemory(t *testing.T) {
 	request := s.startSpeculativePage()
 	page := s.gateway.nextPages[request]
 	var calls []*listCall
-	for client := range ClientID(20) {
+	for client := range ClientID(40) {
 		calls = append(calls, s.startList(ListRequest{Client: 1 + client, Span: podsSpan, Limit: testPageSize}, 300*time.Millisecond))
 	}
 	s.RunFor(2 * reclaimInterval)

@@ -39,7 +39,7 @@ func (r *listReader) getSegmentKeys() int64 {
 	maxKeys := thresholds.InitialSegmentKeyCount
 	if r.readCount > 0 {
 		// The margin makes it rare that larger objects truncate a segment.
-		maxBytes := r.estimateStoredBytes(r.gateway.admission.getReservation(classRunning)) * 9 / 10
+		maxBytes := r.estimateStoredBytes(r.account.getPageBytes(classReadAhead)) * 9 / 10
 		maxKeys = max(maxBytes/(r.storedBytes/r.readCount+itemOverhead), 1)
 	}
 	return min(max((r.getLimit()-1)/segmentsPerLimit+1, thresholds.MinSegmentKeyCount), maxKeys)
@@ -55,7 +55,7 @@ func (r *listReader) startSegments(keyCount int64) {
 		return
 	}
 	for skipCount < keyCount && len(r.segments) < maxSegmentCount {
-		if !r.request.IsStream && r.readBytes+int64(len(r.segments)+1)*a.getReservation(classRunning) > a.getMaxResponseBytes() {
+		if r.mode == deliverWhole && len(r.segments) > 0 && r.readBytes+int64(len(r.segments)+1)*a.getReservation(classRunning) > a.getMaxBufferedBytes() {
 			return
 		}
 		s := r.tryStartSegment(skipCount, min(segmentKeys, keyCount-skipCount))
@@ -72,8 +72,7 @@ func (r *listReader) refillSegments() {
 	if r.readCount >= r.targetCount || (r.readCount == 0 && len(r.segments) == 0) {
 		return
 	}
-	// An unlimited list that will probably be refused reads no more than its sample.
-	if r.request.IsStream || r.request.Limit > 0 || r.estimateTotalBytes() <= float64(r.gateway.admission.getMaxResponseBytes()) {
+	if !r.isTooLargeToBuffer() {
 		r.startSegments(min(r.parts[0].count, r.targetCount-r.readCount))
 	}
 }
@@ -82,18 +81,20 @@ func (r *listReader) refillSegments() {
 func (r *listReader) tryStartSegment(skipCount, limit int64) *segment {
 	g, span := r.gateway, r.parts[0].span
 	shard := g.getState().Routing.FindRoute(span.Start).Shard
+	r.account.setMemoryKind(r.selectMemoryKind(classReadAhead))
 	if !r.account.canStartAtOnce(classReadAhead, shard) || g.admission.isUnresponsive(shard) || r.checkCompaction() != nil {
 		return nil
 	}
 	s := &segment{request: wire.ScanRequest{Span: span, SkipCount: skipCount, Limit: limit}}
-	s.ticket = r.account.startScan(classReadAhead, shard, g.admission.getReservation(classReadAhead))
+	s.ticket = r.account.newTicket(classReadAhead, shard, true)
+	s.ticket.start()
 	s.task = g.loop.StartTask(func(task *eventloop.Task) {
 		s.result, s.err = r.callShard(task, s.ticket, s.request)
 		r.account.addReadAhead(s.result.size)
 		s.releaseTicket()
 		if s.err == nil {
 			r.refillSegments()
-			if page := s.result.keyValues; r.request.ShouldDecompress && len(page) > 0 {
+			if page := s.result.keyValues; r.request.ShouldDecompress && r.mode != deliverNothing && len(page) > 0 {
 				task.RunInBackground(func() { decompressValues(page) })
 			}
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/etcdwire"
 	"github.com/rovana-cloud/kshard/internal/eventloop"
 	"github.com/rovana-cloud/kshard/internal/keyspace"
 	"github.com/rovana-cloud/kshard/internal/payload"
@@ -145,9 +146,17 @@ func (s *syntheticStore) startList(request ListRequest, readTime time.Duration) 
 			}
 			require.Equal(s.t, int64(len(expected)), chunk.Count)
 			require.True(s.t, chunk.IsLast || len(chunk.KeyValues) > 0)
+			if !request.IsStream && call.chunkCount > 0 {
+				size := chunk.FollowingBytes
+				for index := range chunk.KeyValues {
+					size += int64(etcdwire.GetKeyValueSize(&chunk.KeyValues[index]))
+				}
+				require.Equal(s.t, call.lastChunk.FollowingBytes, size)
+			}
+			require.True(s.t, request.IsStream || chunk.IsLast == (chunk.FollowingBytes == 0))
 			call.keyCount += len(chunk.KeyValues)
 			call.chunkCount++
-			call.lastChunk = &Chunk{HeaderRevision: chunk.HeaderRevision, HasMore: chunk.HasMore}
+			call.lastChunk = &Chunk{HeaderRevision: chunk.HeaderRevision, HasMore: chunk.HasMore, FollowingBytes: chunk.FollowingBytes}
 			isLast := chunk.IsLast
 			s.node.Loop.RunAfter(readTime, func() {
 				if call.Acknowledge(); isLast {
@@ -185,9 +194,7 @@ func (s *syntheticStore) requireIdle() {
 	a := s.gateway.admission
 	statistics := s.gateway.GetStatistics()
 	require.Zero(s.t, statistics.ListBytes)
-	require.Zero(s.t, a.sharedBytes)
-	require.Nil(s.t, a.oversized)
-	require.Equal(s.t, slotCounts{}, a.slots)
-	require.Zero(s.t, statistics.QueuedScans+statistics.RunningScans+len(a.flows)+len(a.clients)+a.holders.Len())
+	require.Zero(s.t, a.slots)
+	require.Zero(s.t, statistics.QueuedScans+statistics.RunningScans+len(a.memory.allowances)+a.holders.Len())
 	require.LessOrEqual(s.t, statistics.PeakListBytes, a.options.ListMemoryBytes)
 }

@@ -16,6 +16,10 @@ type Lists struct {
 	// MinPageStreak is the number of consecutive pages of a list after which the gateway reads the
 	// next one before it is requested. A client that spreads its pages over gateways rarely gets there.
 	MinPageStreak int
+	// MaxPageBytes bounds the decoded size of one read from a shard.
+	MaxPageBytes int64
+	// A response above BufferedResponseShare of the list memory is read twice and sent in parts.
+	BufferedResponseShare float64
 }
 
 func drawLists(random *rand.Rand) Lists {
@@ -24,5 +28,7 @@ func drawLists(random *rand.Rand) Lists {
 		MinSegmentKeyCount:     drawValue[int64](random, 100, 1, 2),
 		InitialSegmentKeyCount: drawValue[int64](random, 625, 1),
 		MinPageStreak:          drawValue(random, 3, 1),
+		MaxPageBytes:           drawValue[int64](random, 4<<20, 256),
+		BufferedResponseShare:  drawValue(random, 0.25, 0),
 	}
 }

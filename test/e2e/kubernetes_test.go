@@ -28,10 +28,14 @@ type deployment struct {
 
 func TestKubernetes(t *testing.T) {
 	t.Parallel()
+	kube.RunOnEachVersion(t, testKubernetes)
+}
+
+func testKubernetes(t *testing.T, version kube.Version) {
 	for _, hasWatchCache := range []bool{false, true} {
 		t.Run(fmt.Sprintf("WatchCache=%t", hasWatchCache), func(t *testing.T) {
 			t.Parallel()
-			d := startDeployment(t, hasWatchCache)
+			d := startDeployment(t, version, hasWatchCache)
 			t.Run("CustomResources", d.testCustomResources)
 			t.Run("Pagination", d.testPagination)
 			t.Run("Conflicts", d.testConflicts)
@@ -47,7 +51,7 @@ func TestKubernetes(t *testing.T) {
 	}
 }
 
-func startDeployment(t *testing.T, hasWatchCache bool) *deployment {
+func startDeployment(t *testing.T, version kube.Version, hasWatchCache bool) *deployment {
 	d := &deployment{store: harness.StartStore(t, harness.ClusterOptions{
 		ShardCount:   shardCount,
 		GatewayCount: 2,
@@ -65,6 +69,7 @@ func startDeployment(t *testing.T, hasWatchCache bool) *deployment {
 	}
 
 	controlPlane := kube.NewControlPlane(t, d.store.Endpoints)
+	controlPlane.Version = version
 	flags := []string{
 		fmt.Sprintf("--watch-cache=%t", hasWatchCache),
 		"--event-ttl=" + eventTTL.String(),

@@ -42,8 +42,13 @@ type writeLoad struct {
 // TestMoveEventsAndLeases moves both resources to other shards while they are being written.
 func TestMoveEventsAndLeases(t *testing.T) {
 	t.Parallel()
+	kube.RunOnEachVersion(t, testMoveEventsAndLeases)
+}
+
+func testMoveEventsAndLeases(t *testing.T, version kube.Version) {
 	store := harness.StartStore(t, harness.ClusterOptions{ShardCount: 4, GatewayCount: 2, Flags: []string{"--balancer=false"}})
 	controlPlane := kube.NewControlPlane(t, store.Endpoints)
+	controlPlane.Version = version
 	servers := []*kube.APIServer{controlPlane.StartAPIServer(t), controlPlane.StartAPIServer(t)}
 	createNamespace(t, servers[0], loadNamespace)
 

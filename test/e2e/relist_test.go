@@ -35,29 +35,33 @@ type relists struct {
 // after the informers' revisions have been compacted.
 func TestRelistsAfterRollingRestart(t *testing.T) {
 	t.Parallel()
+	kube.RunOnEachVersion(t, testRelistsAfterRollingRestart)
+}
+
+func testRelistsAfterRollingRestart(t *testing.T, version kube.Version) {
 	startKshard := func(t *testing.T, flags ...string) []string {
 		harness.SkipOnEtcd(t)
 		return harness.StartCluster(t, harness.ClusterOptions{GatewayCount: 2, Flags: flags}).Endpoints
 	}
 	t.Run("etcd", func(t *testing.T) {
 		t.Parallel()
-		result := measureRelists(t, []string{harness.StartEtcd(t)}, true)
+		result := measureRelists(t, version, []string{harness.StartEtcd(t)}, true)
 		assert.NotEmpty(t, result.unfiltered, "the workload must make quiet informers relist on the baseline")
 		assert.NotEmpty(t, result.filtered)
 	})
 	t.Run("Default", func(t *testing.T) {
 		t.Parallel()
-		assert.Empty(t, measureRelists(t, startKshard(t), false).unfiltered)
+		assert.Empty(t, measureRelists(t, version, startKshard(t), false).unfiltered)
 	})
 	// Without a minimum retention, only expiry by range and bookmarks prevent relists.
 	t.Run("NoMinRetention", func(t *testing.T) {
 		t.Parallel()
-		assert.Empty(t, measureRelists(t, startKshard(t, "--min-retention=0"), true).unfiltered)
+		assert.Empty(t, measureRelists(t, version, startKshard(t, "--min-retention=0"), true).unfiltered)
 	})
 	t.Run("NoMinRetentionWithBookmarks", func(t *testing.T) {
 		t.Parallel()
 		endpoints := startKshard(t, "--min-retention=0", "--bookmark-prefix=/registry/", "--bookmark-interval=500ms")
-		assert.Equal(t, relists{}, measureRelists(t, endpoints, true))
+		assert.Equal(t, relists{}, measureRelists(t, version, endpoints, true))
 	})
 }
 
@@ -65,8 +69,9 @@ func TestRelistsAfterRollingRestart(t *testing.T) {
 //
 // Only the first run of the first API server compacts. No compaction therefore passes an informer
 // while it is disconnected, as with the default interval of five minutes and a short restart.
-func measureRelists(t *testing.T, endpoints []string, discardsAtOnce bool) relists {
+func measureRelists(t *testing.T, version kube.Version, endpoints []string, discardsAtOnce bool) relists {
 	controlPlane := kube.NewControlPlane(t, endpoints)
+	controlPlane.Version = version
 	logsBefore := []auditLog{newAuditLog(t), newAuditLog(t)}
 	servers := []*kube.APIServer{
 		controlPlane.StartAPIServer(t, append(logsBefore[0].getFlags(), "--etcd-compaction-interval=3s")...),

@@ -23,11 +23,8 @@ import (
 	"github.com/rovana-cloud/kshard/test/harness"
 )
 
-const (
-	// memoryLimitMiB is each node's budget. The lists of the test total 5 GiB.
-	memoryLimitMiB = 256
-	maxResponseMiB = memoryLimitMiB / 8
-)
+// memoryLimitMiB is each node's budget. The lists of the test total 5 GiB.
+const memoryLimitMiB = 256
 
 func getPeakResidentMiB(t *testing.T, pid int) int {
 	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
@@ -134,9 +131,10 @@ func TestConcurrentListsStayUnderTheMemoryLimit(t *testing.T) {
 	require.NoError(t, group.Wait())
 
 	client := pb.NewKVClient(dialGateway(t, endpoint))
-	_, err := client.Range(ctx, newPrefixRequest(podsPrefix))
-	require.ErrorContains(t, err, fmt.Sprintf("the limit is %d MiB", maxResponseMiB))
-	keyCount, err := countByStreaming(ctx, client, newPrefixRequest(podsPrefix))
+	keyCount, err := countByPaging(ctx, client, newPrefixRequest(podsPrefix))
+	require.NoError(t, err)
+	require.Equal(t, namespaceCount*keysPerNamespace, keyCount)
+	keyCount, err = countByStreaming(ctx, client, newPrefixRequest(podsPrefix))
 	require.NoError(t, err)
 	require.Equal(t, namespaceCount*keysPerNamespace, keyCount)
 

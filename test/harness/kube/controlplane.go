@@ -21,8 +21,37 @@ const (
 	ControllerManagerUser = "controller-manager"
 )
 
+// Version is a minor version of kube-apiserver.
+type Version string
+
+// The versions that scripts/install-tools.sh installs. NewestVersion lists with RangeStream.
+const (
+	OldestVersion Version = "1.34"
+	NewestVersion Version = "1.37"
+)
+
+func (v Version) getProgramName() string {
+	if v == OldestVersion {
+		return "kube-apiserver"
+	}
+	return "kube-apiserver-" + string(v)
+}
+
+// RunOnEachVersion runs test as a parallel subtest for each version.
+func RunOnEachVersion(t *testing.T, test func(*testing.T, Version)) {
+	for _, version := range []Version{OldestVersion, NewestVersion} {
+		t.Run(string(version), func(t *testing.T) {
+			t.Parallel()
+			test(t, version)
+		})
+	}
+}
+
 // ControlPlane holds the generated credentials that API servers on one store share.
 type ControlPlane struct {
+	// Version is that of the API servers that start later. The default is OldestVersion.
+	Version Version
+
 	storeEndpoints        []string
 	storeScheme           string
 	storeTLSFlags         []string
@@ -47,6 +76,7 @@ func NewControlPlane(t testing.TB, storeEndpoints []string) *ControlPlane {
 		tokenFile = fmt.Appendf(tokenFile, "%s,%s,%s,system:masters\n", token, user, user)
 	}
 	return &ControlPlane{
+		Version:               OldestVersion,
 		storeEndpoints:        storeEndpoints,
 		storeScheme:           "http://",
 		tokensByUser:          tokensByUser,

@@ -1,0 +1,94 @@
+package gateway
+
+import "github.com/rovana-cloud/kshard/internal/flowcontrol"
+
+// memoryKind separates lists by how long they hold memory, so that the slow ones cannot displace the
+// quick ones, even those of the same client.
+type memoryKind uint8
+
+const (
+	// memorySmall holds the results of classSmall.
+	memorySmall memoryKind = iota
+	memoryPage
+	// memoryBulk holds the lists with isBulk, which advance only as fast as their clients read.
+	memoryBulk
+	memoryKindCount
+)
+
+// Of the memory that the others leave, a kind may hold kindShare, and a client within it clientShare.
+const (
+	kindShare   = 0.75
+	clientShare = 0.5
+)
+
+// listMemory divides Options.ListMemoryBytes by kind, and each kind by client.
+type listMemory struct {
+	root       *flowcontrol.Budget
+	kinds      [memoryKindCount]*flowcontrol.Budget
+	allowances map[allowanceKey]*allowance
+	// shortages holds the allowances that have delayed a scan since clearShortages.
+	shortages map[*allowance]struct{}
+}
+
+type allowanceKey struct {
+	client ClientID
+	kind   memoryKind
+}
+
+// allowance is the memory of one kind that one client may hold. It exists while an account uses it.
+type allowance struct {
+	*flowcontrol.Budget
+	key          allowanceKey
+	accountCount int
+	// isStalled is true from the abort of a list until the client reads or cancels another. Meanwhile
+	// only one of its lists at a time holds memory.
+	isStalled bool
+}
+
+func newListMemory(limit int64) *listMemory {
+	m := &listMemory{root: flowcontrol.NewBudget(limit), allowances: map[allowanceKey]*allowance{}, shortages: map[*allowance]struct{}{}}
+	for kind := range m.kinds {
+		m.kinds[kind] = m.root.NewShare(kindShare)
+	}
+	return m
+}
+
+// openAllowance must be paired with closeAllowance.
+func (m *listMemory) openAllowance(key allowanceKey) *allowance {
+	opened := m.allowances[key]
+	if opened == nil {
+		opened = &allowance{Budget: m.kinds[key.kind].NewShare(clientShare), key: key}
+		m.allowances[key] = opened
+	}
+	opened.accountCount++
+	return opened
+}
+
+func (m *listMemory) closeAllowance(closed *allowance) {
+	closed.accountCount--
+	if closed.accountCount == 0 {
+		delete(m.allowances, closed.key)
+	}
+}
+
+// canReserve reports whether owner may take size more bytes, and thereby exceed its share by overdraft.
+func (m *listMemory) canReserve(owner *allowance, size, overdraft int64) bool {
+	if owner.isStalled && owner.GetUsed() > 0 && overdraft == 0 {
+		return false
+	}
+	// An overdraft leaves memory for small lists, as a share does.
+	return size <= min(owner.GetHeadroom()+overdraft, int64(kindShare*float64(m.root.GetHeadroom())))
+}
+
+func (m *listMemory) recordShortage(owner *allowance) { m.shortages[owner] = struct{}{} }
+func (m *listMemory) clearShortages()                 { clear(m.shortages) }
+
+// isContended reports whether owner lacks memory itself, or holds more than an allowance that does.
+func (m *listMemory) isContended(owner *allowance) bool {
+	for short := range m.shortages {
+		if short.GetUsed() <= owner.GetUsed() && (short == owner || !short.isStalled) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,122 @@
+package gateway
+
+import (
+	"slices"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/flowcontrol"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+// ticket is the right of one scan to run. Its owner calls either start or awaitAdmission, and then finish.
+type ticket struct {
+	account     *account
+	key         flowKey
+	shard       *shardLoad
+	requestTime time.Duration
+	// reservation is set when the scan starts. It is zero for a count.
+	reservation int64
+	item        *flowcontrol.Item[flowKey, *ticket]
+	resolve     func()
+	// slowTimer is nil until the scan starts, and pending while it counts toward admission.slots.
+	slowTimer *eventloop.Timer
+}
+
+// canStartAtOnce reports whether a first full-size scan would find a slot, spare memory and no queue.
+func (c *account) canStartAtOnce(class scanClass, shard wire.ShardID) bool {
+	a, slot := c.admission, classProperties[class].slot
+	return a.hasGatewaySlot(slot) && a.hasShardSlot(slot, a.getShardLoad(shard)) && c.hasSpareMemory(a.getReservation(class)) &&
+		a.queues[slotFullSize].FindFirst((*ticket).hasMemory) == nil
+}
+
+func (c *account) newTicket(class scanClass, shard wire.ShardID, readsKeys bool) *ticket {
+	a, request := c.admission, &c.list.request
+	t := &ticket{
+		account: c, shard: a.getShardLoad(shard), requestTime: a.loop.GetTime(),
+		key: flowKey{class: class, client: request.Client, shard: shard, isCountOnly: request.IsCountOnly},
+	}
+	if readsKeys {
+		t.key.memory, t.key.isGrowing = c.memory, c.bufferedBytes > 0
+	}
+	c.tickets = append(c.tickets, t)
+	return t
+}
+
+func (t *ticket) getSlotKind() slotKind { return classProperties[t.key.class].slot }
+
+// awaitAdmission queues the scan, and calls resolve once it has started.
+func (t *ticket) awaitAdmission(resolve func()) {
+	a := t.account.admission
+	t.resolve, t.item = resolve, a.queues[t.getSlotKind()].Push(t.key, classProperties[t.key.class].cost, t)
+	a.scheduleDispatch()
+}
+
+func (t *ticket) hasMemory() bool {
+	a := t.account.admission
+	var overdraft int64
+	if t.key.isGrowing {
+		// A partial response releases nothing until it is complete.
+		overdraft = a.getMaxBufferedBytes()
+	}
+	return t.key.memory == nil || a.memory.canReserve(t.key.memory, t.account.getPageBytes(t.key.class), overdraft)
+}
+
+func (t *ticket) canStart() bool {
+	a := t.account.admission
+	if !a.hasShardSlot(t.getSlotKind(), t.shard) {
+		return false
+	}
+	hasMemory := t.hasMemory()
+	if !hasMemory {
+		a.reportShortage(t.key.memory)
+	}
+	return hasMemory
+}
+
+func (t *ticket) start() {
+	c, a := t.account, t.account.admission
+	a.slots[t.getSlotKind()]++
+	t.shard.slots[t.getSlotKind()]++
+	a.statistics.RunningScans++
+	if t.key.memory != nil {
+		t.reservation = c.getPageBytes(t.key.class)
+		c.addHeld(t.reservation)
+	}
+	a.statistics.PeakListBytes = max(a.statistics.PeakListBytes, a.memory.root.GetUsed())
+	t.slowTimer = a.loop.RunAfter(slowScanTimeout, func() {
+		t.shard.slowCount++
+		t.releaseGatewaySlot()
+	})
+	if t.resolve != nil {
+		t.resolve()
+	}
+}
+
+func (t *ticket) releaseGatewaySlot() {
+	a := t.account.admission
+	a.slots[t.getSlotKind()]--
+	a.scheduleDispatch()
+}
+
+func (t *ticket) recordReply() { t.shard.lastReplyTime = t.account.admission.loop.GetTime() }
+
+// finish releases the slots and the reservation, or withdraws a ticket that has not started.
+func (t *ticket) finish() {
+	c, a := t.account, t.account.admission
+	c.tickets = slices.DeleteFunc(c.tickets, func(other *ticket) bool { return other == t })
+	switch {
+	case t.slowTimer == nil:
+		a.queues[t.getSlotKind()].Remove(t.item)
+		return
+	case t.slowTimer.IsPending():
+		t.slowTimer.Stop()
+		t.releaseGatewaySlot()
+	default:
+		t.shard.slowCount--
+	}
+	t.shard.slots[t.getSlotKind()]--
+	a.statistics.RunningScans--
+	c.addHeld(-t.reservation)
+	a.scheduleDispatch()
+}
