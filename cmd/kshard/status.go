@@ -2,11 +2,13 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -25,11 +27,13 @@ func newStatusCommand() *cobra.Command {
 		Use:   "status",
 		Short: "Show nodes, shards, load, moves and problems",
 		Example: `  kshard status --endpoints 127.0.0.1:2379
-  kshard status --output json`,
+  kshard status --output json
+  kshard status --wait-until-safe 10m && systemctl restart kshard@4`,
 		Args: cobra.NoArgs,
 	}
 	connection := addConnectionFlags(command)
 	showsAll := command.Flags().Bool("all", false, "list every type and span in the text output")
+	waitTimeout := command.Flags().Duration("wait-until-safe", 0, "wait up to this long until it is safe to stop any one node, and fail otherwise; 0s checks once")
 	printResult := addOutputFlag(command, func(output io.Writer, status admin.Status) {
 		rowLimit := maxListedRows
 		if *showsAll {
@@ -38,13 +42,36 @@ func newStatusCommand() *cobra.Command {
 		printStatus(output, status, rowLimit)
 	})
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		var status admin.Status
-		if err := connection.callAdmin(command.Context(), admin.MethodStatus, admin.StatusRequest{WithKeyCounts: true}, &status); err != nil {
-			return err
+		if *waitTimeout < 0 {
+			return fmt.Errorf("--wait-until-safe is %v; it must not be negative", *waitTimeout)
 		}
-		return printResult(status)
+		requiresSafety, deadline := command.Flags().Changed("wait-until-safe"), time.Now().Add(*waitTimeout)
+		for ctx := command.Context(); ; time.Sleep(maxPollInterval) {
+			var status admin.Status
+			callError := connection.callAdmin(ctx, admin.MethodStatus, admin.StatusRequest{WithKeyCounts: true}, &status)
+			err := callError
+			if err == nil && requiresSafety {
+				err = checkSafeToStop(status)
+			}
+			switch {
+			case err != nil && ctx.Err() == nil && time.Now().Before(deadline):
+			case callError != nil:
+				return callError
+			default:
+				return errors.Join(printResult(status), err)
+			}
+		}
 	}
 	return command
+}
+
+func checkSafeToStop(status admin.Status) error {
+	for _, problem := range status.Problems {
+		if !problem.IsAdvisory {
+			return fmt.Errorf("it is not safe to stop a node: %s", problem.Description)
+		}
+	}
+	return nil
 }
 
 const loadHeader = "KEYS\tSIZE\tREADS/S\tWRITES/S\tFEED/S"
@@ -73,7 +100,7 @@ func printStatus(output io.Writer, status admin.Status, rowLimit int) {
 
 	printTable(output, "NODE\tROLES\tZONE\tPEER ADDRESS\tSTATE", status.Nodes, len(status.Nodes), func(node admin.Node) string {
 		return fmt.Sprintf("%d\t%s\t%s\t%s\t%s%s", node.ID, joinValues(node.Roles), cmp.Or(node.Zone, "-"), node.PeerAddress,
-			selectText(node.IsLive, "live", "DOWN"), selectText(node.IsDraining, ", draining", ""))
+			selectText(node.IsLive, "live", "DOWN"), selectText(node.IsDraining, ", draining", "")+selectText(node.SlowResource != "", ", slow "+node.SlowResource, ""))
 	})
 	printTable(output, "SHARD\tLEADER\tREPLICAS\t"+loadHeader+"\tDISK", status.Shards, len(status.Shards), func(shard admin.Shard) string {
 		return fmt.Sprintf("%d%s\t%s\t%s\t%s\t%s", shard.ID, selectText(shard.IsDraining, " (removing)", ""),

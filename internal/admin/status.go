@@ -38,6 +38,8 @@ type Node struct {
 	ClientAddress string   `json:"client_address"`
 	IsLive        bool     `json:"is_live"`
 	IsDraining    bool     `json:"is_draining"`
+	// SlowResource is "CPU", "disk" or "network" while the node is far slower than its peers.
+	SlowResource string `json:"slow_resource,omitempty"`
 	// MaxFormatVersion is the highest version that the node is known to accept.
 	MaxFormatVersion wire.Version `json:"max_format_version"`
 }
@@ -93,4 +95,6 @@ type Problem struct {
 	Description string `json:"description"`
 	// AffectedTypes names the resource types whose requests stall or fail, or are at risk.
 	AffectedTypes []string `json:"affected_types,omitempty"`
+	// IsAdvisory marks a problem despite which it is safe to stop any one node.
+	IsAdvisory bool `json:"is_advisory,omitempty"`
 }

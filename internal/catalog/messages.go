@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/latency"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
@@ -162,6 +163,9 @@ type Report struct {
 	Process
 	// IsLowOnSpace precedes IsNearFull, at which shards refuse growth.
 	IsLowOnSpace, IsNearFull bool
+	// SpareBytes is what the disk can take before it is low on space. Without IsLowOnSpace, zero means unknown.
+	SpareBytes int64
+	Latencies  latency.Sample
 }
 
 // Code implements wire.Coder.
@@ -169,6 +173,10 @@ func (m *Report) Code(c *wire.Codec) {
 	m.Process.Code(c)
 	c.CodeBool(&m.IsLowOnSpace)
 	c.CodeBool(&m.IsNearFull)
+	if c.HasVersion(wire.Version3) {
+		wire.CodeInt(c, &m.SpareBytes)
+		m.Latencies.Code(c)
+	}
 }
 
 // heartbeatRequest tells the catalog leader that the sender is alive.

@@ -72,7 +72,7 @@ func (c registerNode) apply(t *transaction) error {
 	if current.RegistrationVersion != c.Node.RegistrationVersion {
 		return newError(ErrConflict, "node %d registered again at version %d", node.ID, current.RegistrationVersion)
 	}
-	node.IsDraining = current.IsDraining
+	node.IsDraining, node.SlowResource = current.IsDraining, current.SlowResource
 	t.Nodes = slices.Clone(t.Nodes)
 	t.Nodes[index] = node
 	return nil
@@ -85,12 +85,17 @@ type SetNodeDraining struct {
 }
 
 func (c SetNodeDraining) apply(t *transaction) error {
+	return t.editNode(c.Node, func(node *cluster.Node) { node.IsDraining = c.IsDraining })
+}
+
+// editNode passes edit a private copy of a node, installed in the state.
+func (t *transaction) editNode(id wire.NodeID, edit func(*cluster.Node)) error {
 	t.Nodes = slices.Clone(t.Nodes)
-	node := t.FindNode(c.Node)
+	node := t.FindNode(id)
 	if node == nil {
-		return newError(ErrInvalid, "node %d is not registered", c.Node)
+		return newError(ErrInvalid, "node %d is not registered", id)
 	}
-	node.IsDraining = c.IsDraining
+	edit(node)
 	return nil
 }
 

@@ -1,6 +1,9 @@
 package catalog
 
-import "github.com/rovana-cloud/kshard/internal/wire"
+import (
+	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
 
 // CompactShards is ForceCompaction for the listed shards only. It ignores those that do not exist.
 type CompactShards struct {
@@ -21,4 +24,15 @@ func (c CompactShards) apply(t *transaction) error {
 		}
 	}
 	return nil
+}
+
+// SetSlowResource sets or clears Node.SlowResource.
+type SetSlowResource struct {
+	_        struct{} `since:"3"`
+	Node     wire.NodeID
+	Resource cluster.Resource
+}
+
+func (c SetSlowResource) apply(t *transaction) error {
+	return t.editNode(c.Node, func(node *cluster.Node) { node.SlowResource = c.Resource })
 }

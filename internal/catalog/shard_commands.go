@@ -23,7 +23,8 @@ type AddShards struct {
 	// the first shard of a cluster owns all keys.
 	Routing keyspace.Table
 	// CreationToken lets the caller recognize the new shards after a lost reply.
-	CreationToken uint64
+	CreationToken  uint64
+	HasPinnedNodes bool `json:",omitempty" since:"3"`
 }
 
 func (c AddShards) apply(t *transaction) error {
@@ -43,7 +44,7 @@ func (c AddShards) apply(t *transaction) error {
 			return newError(ErrInvalid, "shard %d needs at least one node", t.LastShardID+1)
 		}
 		t.LastShardID++
-		shard := cluster.Shard{ID: t.LastShardID, CreationToken: c.CreationToken}
+		shard := cluster.Shard{ID: t.LastShardID, CreationToken: c.CreationToken, HasPinnedNodes: c.HasPinnedNodes}
 		for _, node := range nodes {
 			if err := t.addReplica(&shard, node); err != nil {
 				return err

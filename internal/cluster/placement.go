@@ -1,6 +1,8 @@
 package cluster
 
 import (
+	"slices"
+
 	"github.com/rovana-cloud/kshard/internal/keyspace"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
@@ -72,4 +74,9 @@ func (s *State) FindActiveMove(shard wire.ShardID) *Move {
 		}
 	}
 	return nil
+}
+
+// HasReplicaOn reports whether node hosts a replica of the shard, which may be leaving.
+func (s *Shard) HasReplicaOn(node wire.NodeID) bool {
+	return slices.ContainsFunc(s.Replicas, func(replica Replica) bool { return replica.ID.GetNode() == node })
 }

@@ -42,12 +42,13 @@ func (c *controller) addShard(task *eventloop.Task, request admin.AddShardReques
 			return admin.Goal{}, fmt.Errorf("node %d is not a live storage node, or is draining or nearly full; see `kshard status`", id)
 		}
 	}
+	hasPinnedNodes := len(request.Nodes) > 0 && c.loop.IsVersionActive(wire.Version3)
 	if len(request.Nodes) == 0 {
 		if request.Nodes = placement.SelectNodes(hosts, nil, replicaCount); len(request.Nodes) < replicaCount {
 			return admin.Goal{}, fmt.Errorf("%d replicas need as many storage nodes, but only %d are live and neither draining nor nearly full; start more nodes", replicaCount, len(hosts))
 		}
 	}
-	command := catalog.AddShards{FirstID: state.LastShardID + 1, Nodes: [][]wire.NodeID{request.Nodes}, CreationToken: request.Token}
+	command := catalog.AddShards{FirstID: state.LastShardID + 1, Nodes: [][]wire.NodeID{request.Nodes}, CreationToken: request.Token, HasPinnedNodes: hasPinnedNodes}
 	_, err := c.Catalog.Execute(task, command)
 	c.observeShard(command.FirstID).exemptionEnd = c.loop.GetTime() + newShardExemption
 	return admin.Goal{AddedShard: command.FirstID}, err
@@ -99,7 +100,7 @@ func (c *controller) drainNode(task *eventloop.Task, request admin.NodeRequest) 
 	state := c.View.GetState()
 	_, err := findNode(state, request.Node)
 	visitHostedReplicas(state, request.Node, func(shard cluster.Shard, replica cluster.Replica) {
-		if !replica.IsLeaving && !isReconfiguring(shard) && c.selectSpareNode(state, shard, replica.ID) == 0 {
+		if !replica.IsLeaving && !isReconfiguring(shard) && !canShrink(shard) && c.selectSpareNode(state, shard, replica.ID) == 0 {
 			err = fmt.Errorf("no other live %s node can take the replica of %s; start one first", getHostRole(shard.ID), nameGroup(shard.ID))
 		}
 	})

@@ -2,6 +2,8 @@ package controller_test
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -156,7 +158,11 @@ func (c *testCluster) getStatus() (status admin.Status) {
 
 func (c *testCluster) waitUntilHealthy() {
 	c.t.Helper()
-	c.waitUntil("there is no problem", func() bool { return len(c.getStatus().Problems) == 0 })
+	c.waitUntil("there is no problem", func() bool {
+		return !slices.ContainsFunc(c.getStatus().Problems, func(problem admin.Problem) bool {
+			return c.options.Settings.ReplicaCount > 1 || !strings.Contains(problem.Description, "has 1 of the 3 replicas")
+		})
+	})
 }
 
 func (c *testCluster) sendWrite(write wire.Write) (reply *wire.WriteReply) {

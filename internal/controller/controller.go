@@ -139,7 +139,7 @@ func startTerm(loop *eventloop.Loop, options Options) *controller {
 	}
 	for _, service := range []func(*eventloop.Task){
 		c.formCluster, c.monitorShards, c.placeSpans, c.repairReplicas, c.spreadLeaders, c.relieveDiskPressure, c.repeatSurveys,
-		c.activateVersionAfterDelay,
+		c.activateVersionAfterDelay, c.moveReplicas, c.markSlowNodes, c.evacuateLeaders,
 	} {
 		c.services = append(c.services, loop.StartTask(service))
 	}

@@ -57,12 +57,7 @@ func buildInitialRouting(layout keyspace.Layout, first wire.ShardID, shardCount 
 
 // listHosts returns the live nodes with role that may receive a new replica.
 func (c *controller) listHosts(state *cluster.State, role cluster.Role) []placement.Node {
-	replicaCounts := map[wire.NodeID]int{}
-	for _, shard := range listDataShards(state) {
-		for _, voter := range shard.ListVoters() {
-			replicaCounts[voter.GetNode()]++
-		}
-	}
+	replicaCounts := countReplicas(state)
 	var hosts []placement.Node
 	for _, node := range state.Nodes {
 		if node.HasRole(role) && node.Disk != 0 && !node.IsDraining && c.isLive(node.ID) && !c.Catalog.GetContact(node.ID).Report.IsNearFull {

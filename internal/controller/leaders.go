@@ -21,33 +21,39 @@ func (c *controller) spreadLeaders(task *eventloop.Task) {
 		task.Sleep(2 * c.loop.Tuning.Balancer.MonitorInterval)
 		var planned []placement.Transfer
 		if state := c.View.GetState(); state.Settings.IsBalancerEnabled {
-			planned = placement.PlanTransfers(c.listLeaderGroups(state))
+			planned = placement.PlanTransfers(c.listLeaderGroups(state, listDataShards(state)))
 		}
 		confirmed := slices.DeleteFunc(previous, func(transfer placement.Transfer) bool { return !slices.Contains(planned, transfer) })
-		runInParallel(task, confirmed, probeTimeout, func(task *eventloop.Task, transfer placement.Transfer) {
-			c.loop.Logger.Info("transferring leadership", "shard", transfer.Shard, "new_leader", transfer.Node)
-			c.Shards.CallLeader(task, &wire.TransferRequest{Target: wire.Target{Shard: transfer.Shard}, Node: transfer.Node}, probeTimeout)
-		})
+		c.transferLeaderships(task, confirmed)
 		previous = planned
 	}
 }
 
-func (c *controller) listLeaderGroups(state *cluster.State) []placement.Group {
+func (c *controller) transferLeaderships(task *eventloop.Task, transfers []placement.Transfer) {
+	runInParallel(task, transfers, probeTimeout, func(task *eventloop.Task, transfer placement.Transfer) {
+		c.loop.Logger.Info("transferring leadership", "shard", transfer.Shard, "new_leader", transfer.Node)
+		c.Shards.CallLeader(task, &wire.TransferRequest{Target: wire.Target{Shard: transfer.Shard}, Node: transfer.Node}, probeTimeout)
+	})
+}
+
+// listLeaderGroups describes the elements of shards that have a leader.
+func (c *controller) listLeaderGroups(state *cluster.State, shards []cluster.Shard) []placement.Group {
 	requestRates := map[wire.ShardID]float64{}
 	for _, route := range state.Routing {
 		requestRates[route.Shard] += c.usage.profile.GetLoad(route.Span)[balancer.Requests]
 	}
 	var groups []placement.Group
-	for _, shard := range listDataShards(state) {
+	for _, shard := range shards {
 		observation := c.observeShard(shard.ID)
 		if !observation.hasLeader() {
 			continue
 		}
 		group := placement.Group{Shard: shard.ID, Leader: observation.group.Leader, Weight: idleLeaderRequests + requestRates[shard.ID]}
-		isSettled := !isReconfiguring(shard) && state.FindActiveMove(shard.ID) == nil
+		group.IsBusy = isReconfiguring(shard) || state.FindActiveMove(shard.ID) != nil
 		for _, replica := range observation.group.Replicas {
 			node := state.FindNode(replica.ID.GetNode())
-			if isSettled && replica.IsVoter && replica.IsActive && replica.IsCaughtUp && node != nil && !node.IsDraining && c.isLive(node.ID) {
+			isCurrent := replica.IsVoter && replica.IsActive && replica.IsCaughtUp && slices.Contains(shard.ListVoters(), replica.ID)
+			if isCurrent && node != nil && !node.IsDraining && node.SlowResource == "" && c.isLive(node.ID) {
 				group.Successors = append(group.Successors, node.ID)
 			}
 		}

@@ -51,20 +51,25 @@ func (c *controller) listProblems(state *cluster.State, types []admin.Type) []ad
 		case contact.Report.IsNearFull:
 			problem.Description = fmt.Sprintf("the disk of node %d is nearly full; free space on it, or drain the node", node.ID)
 		case c.isUnderDiskPressure(node):
+			problem.IsAdvisory = true
 			problem.Description = fmt.Sprintf("the disk of node %d is low on space, so any shard on it keeps less history; free space on it, or drain the node", node.ID)
 		default:
 			continue
 		}
-		var hosted []wire.ShardID
-		for _, shard := range listDataShards(state) {
-			if slices.ContainsFunc(shard.Replicas, func(replica cluster.Replica) bool { return replica.ID.GetNode() == node.ID }) {
-				hosted = append(hosted, shard.ID)
-			}
-		}
-		problem.AffectedTypes = listAffectedTypes(state, types, hosted...)
+		problem.AffectedTypes = listAffectedTypes(state, types, listHostedShards(state, node.ID)...)
 		risks = append(risks, problem)
 	}
+	risks = append(risks, c.listPlacementProblems(state, types)...)
 	return append(outages, risks...)
+}
+
+func listHostedShards(state *cluster.State, node wire.NodeID) (hosted []wire.ShardID) {
+	for _, shard := range listDataShards(state) {
+		if shard.HasReplicaOn(node) {
+			hosted = append(hosted, shard.ID)
+		}
+	}
+	return hosted
 }
 
 // describeReplicaProblem returns "" for a replica that has left its group or is in good order.
@@ -84,6 +89,8 @@ func (c *controller) describeReplicaProblem(state *cluster.State, shard cluster.
 		return fmt.Sprintf("is building a new replica on node %d", node)
 	case !statuses[index].IsActive:
 		return fmt.Sprintf("does not hear from its replica on node %d", node)
+	case !statuses[index].IsCaughtUp:
+		return fmt.Sprintf("has a lagging replica on node %d; stop none of its other nodes until that has caught up", node)
 	}
 	return ""
 }

@@ -90,7 +90,7 @@ func (c *controller) getDrainProgress(state *cluster.State, id wire.NodeID) (adm
 		replicaCount++
 		if c.observeShard(shard.ID).isUnreachable {
 			progress.Obstacles = append(progress.Obstacles, nameGroup(shard.ID)+" has no leader")
-		} else if !replica.IsLeaving && c.selectSpareNode(state, shard, replica.ID) == 0 {
+		} else if !replica.IsLeaving && !canShrink(shard) && c.selectSpareNode(state, shard, replica.ID) == 0 {
 			progress.Obstacles = append(progress.Obstacles, nameGroup(shard.ID)+" has no spare node")
 		}
 	})

@@ -71,13 +71,23 @@ func (c *controller) planReplacement(state *cluster.State) (catalog.ReplaceRepli
 	for _, command := range append(dead, draining...) {
 		shard := *state.FindShard(command.Shard)
 		// A group whose new replica has died already counts as a repair.
-		if repairCount < max(minConcurrentRepairs, len(state.Nodes)/nodesPerRepair) || isReconfiguring(shard) {
-			if command.Node = c.selectSpareNode(state, shard, command.Old); command.Node != 0 {
+		if repairCount < getRepairLimit(state) || isReconfiguring(shard) {
+			command.Node = c.selectSpareNode(state, shard, command.Old)
+			if command.Node != 0 || (canShrink(shard) && !isReconfiguring(shard) && state.FindNode(command.Old.GetNode()).IsDraining) {
 				return command, true
 			}
 		}
 	}
 	return catalog.ReplaceReplica{}, false
+}
+
+func getRepairLimit(state *cluster.State) int {
+	return max(minConcurrentRepairs, len(state.Nodes)/nodesPerRepair)
+}
+
+// canShrink reports whether a drain may remove a replica of the group if no spare node can take it.
+func canShrink(shard cluster.Shard) bool {
+	return shard.ID == wire.CatalogShard && len(shard.ListVoters()) > minRedundantCount
 }
 
 func getHostRole(shard wire.ShardID) cluster.Role {
@@ -109,20 +119,24 @@ type reconfigurationKey struct {
 	shard wire.ShardID
 	// newestVoter changes with every replacement, since replica serial numbers only grow.
 	newestVoter wire.ReplicaID
+	// The counts change with a removal, and when a leaving replica is kept after all.
+	voterCount, replicaCount int
 }
 
 func listReconfigurations(state *cluster.State) []reconfigurationKey {
 	var keys []reconfigurationKey
 	for _, shard := range state.Shards {
-		if isReconfiguring(shard) {
-			keys = append(keys, reconfigurationKey{shard.ID, slices.Max(shard.ListVoters())})
+		// The catalog can grow, which no leaving replica shows.
+		if isReconfiguring(shard) || shard.ID == wire.CatalogShard {
+			voters := shard.ListVoters()
+			keys = append(keys, reconfigurationKey{shard.ID, slices.Max(voters), len(voters), len(shard.Replicas)})
 		}
 	}
 	return keys
 }
 
 // reconfigureGroup repeats the request until the group has exactly the catalog's voters, and then
-// drops the leaving replicas, which removes key and so cancels the task.
+// drops the leaving replicas.
 func (c *controller) reconfigureGroup(task *eventloop.Task, key reconfigurationKey) {
 	for ; ; task.Sleep(retryInterval) {
 		state := c.View.GetState()
@@ -131,6 +145,9 @@ func (c *controller) reconfigureGroup(task *eventloop.Task, key reconfigurationK
 		reply, ok := c.Shards.CallLeader(task, request, unreachableTimeout).(*wire.GroupReply)
 		if !ok || reply.Status != wire.StatusOK || !reply.IsComplete {
 			continue
+		}
+		if !isReconfiguring(*shard) {
+			return
 		}
 		for _, replica := range shard.Replicas {
 			if replica.IsLeaving {

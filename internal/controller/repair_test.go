@@ -22,6 +22,10 @@ func requireThreeZones(t *testing.T, shard admin.Shard) {
 	require.ElementsMatch(t, []wire.NodeID{0, 1, 2}, zones, "shard %d has replicas %v", shard.ID, shard.Replicas)
 }
 
+func countReconfiguringGroups(state *cluster.State) int {
+	return len(slices.DeleteFunc(slices.Clone(state.Shards), func(shard cluster.Shard) bool { return len(shard.Replicas) == 3 }))
+}
+
 func TestFormationUsesDisjointSetsAndSeparatesBusyTypes(t *testing.T) {
 	c := startCluster(t, 3, 9)
 	usedNodes := map[wire.NodeID]bool{}
@@ -67,7 +71,7 @@ func TestDeadNodeIsReplacedFromItsZoneAFewReplicasAtATime(t *testing.T) {
 
 	maxRepairCount := 0
 	c.nodes[status.Catalog.Leader].View.AddListener(func(state *cluster.State) {
-		maxRepairCount = max(maxRepairCount, len(slices.DeleteFunc(slices.Clone(state.Shards), func(shard cluster.Shard) bool { return len(shard.Replicas) == 3 })))
+		maxRepairCount = max(maxRepairCount, countReconfiguringGroups(state))
 	})
 	c.waitUntil("the dead node has no replica", func() bool { return !slices.ContainsFunc(c.getStatus().Shards, isOnDeadNode) })
 	require.Equal(t, 3, maxRepairCount)
@@ -135,11 +139,7 @@ func TestCatalogLeaderCanBeDrainedAndRemoved(t *testing.T) {
 	leader := admin.NodeRequest{Node: c.getStatus().Catalog.Leader}
 	require.ErrorContains(t, c.callAdmin(admin.MethodDrainNode, leader, nil), "no other live coordinator node")
 
-	spare := wire.NodeID(firstStorageID + 3)
-	configured := c.options.Nodes
-	c.addNodes(cluster.RoleCoordinator, 1)
-	c.startNode(spare)
-	c.waitUntil("the spare coordinator has registered", func() bool { return len(c.getStatus().Nodes) > len(configured) })
+	spare := c.startNewNode(cluster.RoleCoordinator, c.options.Nodes[leader.Node-1].Zone)
 	c.waitForGoal(c.submitCommand(admin.MethodDrainNode, leader))
 	c.stopNode(leader.Node)
 	c.submitCommand(admin.MethodRemoveNode, leader)

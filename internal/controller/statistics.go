@@ -16,9 +16,9 @@ type Statistics struct {
 
 // GroupStatistics describe the health of one Raft group.
 type GroupStatistics struct {
-	Shard                 wire.ShardID
-	HasLeader, IsNearFull bool
-	// HealthyCount is the number of voters that the leader hears from, and VoterCount the number
+	Shard                                   wire.ShardID
+	HasLeader, IsNearFull, HasZoneViolation bool
+	// HealthyCount is the number of voters that are caught up, and VoterCount the number
 	// that the group should have.
 	HealthyCount, VoterCount int
 }
@@ -36,8 +36,10 @@ func (r *Runner) GetStatistics() *Statistics {
 		group := GroupStatistics{
 			Shard: shard.ID, HasLeader: observation.hasLeader(), IsNearFull: observation.usage.IsNearFull, VoterCount: len(shard.ListVoters()),
 		}
+		zone, _ := findZoneViolation(state, shard)
+		group.HasZoneViolation = zone != ""
 		for _, replica := range observation.group.Replicas {
-			if replica.IsVoter && replica.IsActive {
+			if replica.IsVoter && replica.IsCaughtUp {
 				group.HealthyCount++
 			}
 		}

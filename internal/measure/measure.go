@@ -34,6 +34,15 @@ func (h *Histogram) AddDuration(duration time.Duration) {
 	h.SumSeconds += float64(duration) * 1e-9
 }
 
+// GetMeanSince returns the mean of the durations that were added after the copy earlier, or zero.
+func (h *Histogram) GetMeanSince(earlier *Histogram) time.Duration {
+	var count uint64
+	for index := range h.Counts {
+		count += h.Counts[index] - earlier.Counts[index]
+	}
+	return time.Duration((h.SumSeconds - earlier.SumSeconds) / float64(max(count, 1)) * 1e9)
+}
+
 // LagTracker measures how long a consumer waits for a revision. It follows one awaited revision at
 // a time, so it reports no lag that is shorter than the time between two updates.
 type LagTracker struct {

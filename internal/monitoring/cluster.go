@@ -17,7 +17,9 @@ func writeCluster(w writer, statistics *controller.Statistics) {
 	status := &statistics.Status
 	w.writeGauge("cluster_problems", "Problems that kshard status lists.", float64(len(status.Problems)))
 	for _, node := range status.Nodes {
-		w.addLabel("node", fmt.Sprint(node.ID)).writeGauge("cluster_node_live", "Whether the node sends heartbeats.", convertBool(node.IsLive))
+		w := w.addLabel("node", fmt.Sprint(node.ID))
+		w.writeGauge("cluster_node_live", "Whether the node sends heartbeats.", convertBool(node.IsLive))
+		w.writeGauge("cluster_node_slow", "Whether the node's CPU, disk or network is far slower than its peers'.", convertBool(node.SlowResource != ""))
 	}
 	hasLeader := map[wire.ShardID]bool{}
 	for _, group := range statistics.Groups {
@@ -25,7 +27,8 @@ func writeCluster(w writer, statistics *controller.Statistics) {
 		w := w.addLabel("shard", fmt.Sprint(group.Shard))
 		w.writeGauge("shard_has_leader", "Whether a leader answers.", convertBool(group.HasLeader))
 		w.writeGauge("shard_replicas", "Voters that the shard should have.", float64(group.VoterCount))
-		w.writeGauge("shard_healthy_replicas", "Voters that the leader hears from, itself included.", float64(group.HealthyCount))
+		w.writeGauge("shard_healthy_replicas", "Voters that are caught up, the leader included.", float64(group.HealthyCount))
+		w.writeGauge("shard_zone_violation", "Whether the loss of one of three or more zones would stop the shard.", convertBool(group.HasZoneViolation))
 		w.writeGauge("shard_near_full", "Whether the shard refuses growth.", convertBool(group.IsNearFull))
 	}
 	for _, shard := range status.Shards {

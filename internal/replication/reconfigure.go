@@ -43,6 +43,13 @@ func (h *Host) refuseAsNotLeader(caller eventloop.Caller, group *Group) {
 
 func (h *Host) registerAdminHandlers() {
 	eventloop.Handle(h.loop, h.handleLeaderRequest)
+	eventloop.Handle(h.loop, func(caller eventloop.Caller, request *wire.AppliedRequest) {
+		if group := h.FindGroup(request.Shard); group != nil && !group.isStopped {
+			h.loop.Reply(caller, &wire.AppliedReply{Replica: group.ID, Index: group.applied.Index})
+		} else {
+			h.refuseAsNotLeader(caller, nil)
+		}
+	})
 	eventloop.Handle(h.loop, func(caller eventloop.Caller, request *wire.GroupRequest) {
 		if group := h.FindLeadingGroup(caller, request.Shard); group != nil {
 			h.loop.Reply(caller, group.buildGroupReply())

@@ -8,7 +8,12 @@ import (
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
-const suspectProbeInterval = time.Second
+const (
+	suspectProbeInterval = time.Second
+	// One in slowNodeOdds subscriptions and retries treats a slow node like any other, because it may be
+	// the only replica that accepts them.
+	slowNodeOdds = 4
+)
 
 // Suspect makes the client avoid node, where it has a choice, until the node answers a probe.
 func (c *Client) Suspect(node wire.NodeID) {
@@ -33,10 +38,13 @@ func (s *shardState) selectReplica(prefersFollower bool) (selected wire.NodeID) 
 	for position := first; position < first+len(shard.Replicas); position++ {
 		node, penalty := shard.Replicas[position%len(shard.Replicas)].ID.GetNode(), 0
 		if probeTime, isSuspect := c.suspects[node]; isSuspect {
-			if penalty = 2; c.loop.GetTime()-probeTime >= suspectProbeInterval {
+			penalty = 3
+			if c.loop.GetTime()-probeTime >= suspectProbeInterval {
 				c.suspects[node] = c.loop.GetTime()
 				s.probeNode(node, replyTimeout, func() {})
 			}
+		} else if c.view.GetState().IsSlowNode(node) && (prefersFollower || s.client.loop.Random.IntN(slowNodeOdds) != 0) {
+			penalty = 2
 		} else if prefersFollower && node == s.leader {
 			penalty = 1
 		}

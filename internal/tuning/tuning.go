@@ -15,6 +15,7 @@ type Values struct {
 	Balancer    Balancer
 	Feeds       Feeds
 	Lists       Lists
+	Placement   Placement
 	Sequencer   Sequencer
 	ShardClient ShardClient
 }
@@ -29,6 +30,7 @@ func DrawValues(random *rand.Rand) Values {
 		Balancer:    drawBalancer(random),
 		Feeds:       drawFeeds(random),
 		Lists:       drawLists(random),
+		Placement:   drawPlacement(random),
 		Sequencer:   drawSequencer(random),
 		ShardClient: drawShardClient(random),
 	}

@@ -10,11 +10,12 @@ import (
 const handoverInterval = 5 * time.Second
 
 // handover moves an active feed to the shard's leader, which learns of commits and closed revisions
-// before its followers. The feed keeps its subscription until that has reached the start of the new
-// one. So there is no gap, and a leader that refuses or is unreachable delays no watch.
+// before its followers, or any feed off a slow node. The feed keeps its subscription until that has reached
+// the start of the new one. So there is no gap, and a replica that refuses or is unreachable delays no watch.
 type handover struct {
-	id   uint64
-	node wire.NodeID
+	id        uint64
+	node      wire.NodeID
+	startTime time.Duration
 	// updates have arrived for id and wait for the feed to reach the After of the first one.
 	updates []*wire.FeedUpdate
 }
@@ -22,14 +23,30 @@ type handover struct {
 // checkHandover abandons a handover that has not finished since the last call, or starts one.
 func (f *feed) checkHandover(now time.Duration, isActive bool) {
 	h := f.hub
-	if f.handover != nil {
-		f.cancelHandover()
-	} else if isActive && f.isHealthy && f.leader != 0 && f.leader != f.node && now >= f.nextHandoverTime {
-		f.handover, f.nextHandoverTime = &handover{id: h.registerFeed(f), node: f.leader}, now+handoverInterval
-		h.loop.Notify(f.leader, &wire.Subscribe{
-			Target: wire.Target{Shard: f.route.Shard}, Feed: f.handover.id, Span: f.route.Span, IsOptional: true, IsContinuous: f.isContinuous,
-		})
+	switch isOnSlowNode := h.state.IsSlowNode(f.node); {
+	case f.handover != nil:
+		// A slow replica may need longer than one call to reach the start of the new subscription.
+		if !isOnSlowNode || now-f.handover.startTime >= silenceTimeout {
+			f.cancelHandover()
+		}
+	case !f.isHealthy:
+	case isOnSlowNode:
+		node := h.shards.SelectReplica(f.route.Shard)
+		if node != 0 && !h.state.IsSlowNode(node) {
+			f.startHandover(node, false)
+		}
+	case isActive && f.leader != 0 && f.leader != f.node && !h.state.IsSlowNode(f.leader) && now >= f.nextHandoverTime:
+		f.nextHandoverTime = now + handoverInterval
+		f.startHandover(f.leader, true)
 	}
+}
+
+func (f *feed) startHandover(node wire.NodeID, isOptional bool) {
+	h := f.hub
+	f.handover = &handover{id: h.registerFeed(f), node: node, startTime: h.loop.GetTime()}
+	h.loop.Notify(node, &wire.Subscribe{
+		Target: wire.Target{Shard: f.route.Shard}, Feed: f.handover.id, Span: f.route.Span, IsOptional: isOptional, IsContinuous: f.isContinuous,
+	})
 }
 
 func (f *feed) cancelHandover() {

@@ -14,6 +14,8 @@ type Node struct {
 	// Zone is the failure domain. A node without one is a failure domain of its own.
 	Zone         string
 	ReplicaCount int
+	// SpareBytes is the disk space that replica moves may fill.
+	SpareBytes int64
 }
 
 // SelectNodes returns up to count candidates to join the members of a replica set, and increments
@@ -74,6 +76,8 @@ type Group struct {
 	Successors []wire.NodeID
 	// Weight is the positive cost of leading the group.
 	Weight float64
+	// IsBusy marks a group that is copying data, which a new leader would have to restart.
+	IsBusy bool
 }
 
 // Transfer hands the leadership of Shard to Node.
@@ -88,6 +92,19 @@ const transferMargin = 1.25
 
 // PlanTransfers returns transfers that even out the leaders' weight over the nodes.
 func PlanTransfers(groups []Group) []Transfer {
+	return planTransfers(groups, func(group Group, weightDifference float64) bool {
+		return !group.IsBusy && weightDifference > transferMargin*group.Weight
+	})
+}
+
+// PlanEvacuation returns transfers of all leaderships off the nodes that isEvacuated selects.
+func PlanEvacuation(groups []Group, isEvacuated func(wire.NodeID) bool) []Transfer {
+	return planTransfers(groups, func(group Group, _ float64) bool { return isEvacuated(group.Leader) })
+}
+
+// planTransfers offers each group to its successor with the lowest weight. weightDifference is the
+// leader's weight minus that successor's.
+func planTransfers(groups []Group, shouldTransfer func(group Group, weightDifference float64) bool) []Transfer {
 	weights := map[wire.NodeID]float64{}
 	for _, group := range groups {
 		weights[group.Leader] += group.Weight
@@ -98,7 +115,7 @@ func PlanTransfers(groups []Group) []Transfer {
 			continue
 		}
 		successor := slices.MinFunc(group.Successors, func(a, b wire.NodeID) int { return cmp.Compare(weights[a], weights[b]) })
-		if weights[group.Leader]-weights[successor] > transferMargin*group.Weight {
+		if shouldTransfer(group, weights[group.Leader]-weights[successor]) {
 			weights[group.Leader] -= group.Weight
 			weights[successor] += group.Weight
 			transfers = append(transfers, Transfer{Shard: group.Shard, Node: successor})

@@ -1,0 +1,46 @@
+package controller
+
+import (
+	"slices"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+const (
+	// maxReplicaLag is the time within which a follower must apply what its leader has applied. It
+	// bounds the stall if that follower must complete the quorum or take over.
+	maxReplicaLag       = 300 * time.Millisecond
+	appliedPollInterval = 50 * time.Millisecond
+)
+
+// markLaggingReplicas sets IsCaughtUp of each active follower from what that has applied. The leader
+// knows only the follower's log, of which gigabytes may be unapplied.
+func (c *controller) markLaggingReplicas(task *eventloop.Task, shard wire.ShardID, group *wire.GroupReply) {
+	if !c.loop.IsVersionActive(wire.Version3) {
+		return
+	}
+	fetchProgress := func(task *eventloop.Task, node wire.NodeID) *wire.AppliedReply {
+		message, _ := task.Call(node, &wire.AppliedRequest{Target: wire.Target{Shard: shard}}, probeTimeout)
+		reply, _ := message.(*wire.AppliedReply)
+		return reply
+	}
+	leader := fetchProgress(task, group.Leader)
+	var current []wire.ReplicaID
+	runInParallel(task, group.Replicas, probeTimeout, func(task *eventloop.Task, replica wire.ReplicaStatus) {
+		for deadline := c.loop.GetTime() + maxReplicaLag; leader != nil && replica.IsActive && c.loop.GetTime() <= deadline; task.Sleep(appliedPollInterval) {
+			progress := leader
+			if replica.ID != leader.Replica {
+				progress = fetchProgress(task, replica.ID.GetNode())
+			}
+			if progress != nil && progress.Replica == replica.ID && progress.Index >= leader.Index {
+				current = append(current, replica.ID)
+				return
+			}
+		}
+	})
+	for index, replica := range group.Replicas {
+		group.Replicas[index].IsCaughtUp = slices.Contains(current, replica.ID)
+	}
+}

@@ -1,0 +1,130 @@
+package latency
+
+import (
+	"slices"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/measure"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+const (
+	windowDuration = time.Second
+	// The time between two measurements is random around meanInterval. A fixed one could stay in phase
+	// with the period of a CPU or disk quota, and never see its stalls.
+	meanInterval = 100 * time.Millisecond
+	// pingedPeerCount bounds the peers that a node pings in turn.
+	pingedPeerCount = 3
+	pingTimeout     = 2 * time.Second
+)
+
+// Log is the part of *replication.Host that a Meter uses.
+type Log interface {
+	// GetLogWrites returns the durations of all finished log writes, and the age of the current one.
+	GetLogWrites() (finished measure.Histogram, currentAge time.Duration)
+}
+
+// Meter measures the latencies of one node. It belongs to the node's event loop.
+type Meter struct {
+	loop *eventloop.Loop
+	view *cluster.View
+	log  Log
+	// logWrites is the histogram at the last measurement.
+	logWrites measure.Histogram
+	pingCount int
+	cpu, disk window
+	// roundTrips[i] belongs to element i of ListPeers.
+	roundTrips [pingedPeerCount]window
+}
+
+// StartMeter measures for as long as loop runs.
+func StartMeter(loop *eventloop.Loop, view *cluster.View, log Log) *Meter {
+	m := &Meter{loop: loop, view: view, log: log}
+	loop.StartTask(func(task *eventloop.Task) {
+		for {
+			dueTime := loop.GetTime() + meanInterval/2 + time.Duration(loop.Random.Int64N(int64(meanInterval)))
+			task.Sleep(dueTime - loop.GetTime())
+			m.cpu.addLatency(loop.GetTime(), loop.GetTime()-dueTime)
+			m.measureDisk()
+			m.pingPeer()
+		}
+	})
+	return m
+}
+
+// GetSample returns the current means.
+func (m *Meter) GetSample() Sample {
+	now := m.loop.GetTime()
+	sample := Sample{CPU: m.cpu.getMean(now), Disk: m.disk.getMean(now)}
+	for index := range m.roundTrips {
+		if mean := m.roundTrips[index].getMean(now); mean != 0 && (sample.Network == 0 || mean < sample.Network) {
+			sample.Network = mean
+		}
+	}
+	return sample
+}
+
+// measureDisk includes the current write. A disk with a quota finishes many writes quickly and then
+// stalls, so the mean of the finished ones is far below what a request waits.
+func (m *Meter) measureDisk() {
+	finished, currentAge := m.log.GetLogWrites()
+	if latency := max(finished.GetMeanSince(&m.logWrites), currentAge); latency > 0 {
+		m.disk.addLatency(m.loop.GetTime(), latency)
+	}
+	m.logWrites = finished
+}
+
+// pingPeer ignores a failure, since elections deal with nodes that do not answer.
+func (m *Meter) pingPeer() {
+	peers := ListPeers(m.view.GetState(), m.loop.ID)
+	if len(peers) == 0 {
+		return
+	}
+	m.pingCount++
+	index, startTime := m.pingCount%min(len(peers), pingedPeerCount), m.loop.GetTime()
+	m.loop.Call(peers[index], &wire.LeaderRequest{}, pingTimeout, func(_ wire.Message, err error) {
+		if err == nil {
+			m.roundTrips[index].addLatency(m.loop.GetTime(), m.loop.GetTime()-startTime)
+		}
+	})
+}
+
+// ListPeers returns the nodes that share a Raft group with node, ordered by group.
+func ListPeers(state *cluster.State, node wire.NodeID) (peers []wire.NodeID) {
+	for _, shard := range state.Shards {
+		if !shard.HasReplicaOn(node) {
+			continue
+		}
+		for _, replica := range shard.Replicas {
+			if peer := replica.ID.GetNode(); peer != node && !slices.Contains(peers, peer) {
+				peers = append(peers, peer)
+			}
+		}
+	}
+	return peers
+}
+
+type measurement struct{ endTime, latency time.Duration }
+
+// window holds the measurements that ended within windowDuration.
+type window []measurement
+
+func (w *window) dropExpired(now time.Duration) {
+	*w = slices.DeleteFunc(*w, func(m measurement) bool { return now-m.endTime > windowDuration })
+}
+
+func (w *window) addLatency(now, latency time.Duration) {
+	w.dropExpired(now)
+	*w = append(*w, measurement{now, latency})
+}
+
+// getMean returns zero only for an empty window.
+func (w *window) getMean(now time.Duration) (mean time.Duration) {
+	w.dropExpired(now)
+	for _, m := range *w {
+		mean += max(m.latency/time.Duration(len(*w)), 1)
+	}
+	return mean
+}

@@ -1,0 +1,40 @@
+// Package latency finds the nodes that are far slower than their peers. Each node with a disk measures
+// itself with a Meter and sends the result in its heartbeats. The controller compares those with a
+// Detector. The verdict affects only which replica does the work, never a result.
+package latency
+
+import (
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+// Sample holds the mean latencies of one node over the last second. Zero means not measured.
+type Sample struct {
+	// CPU is how late the event loop runs a timer.
+	CPU time.Duration
+	// Disk is the duration of a log write with its fsync.
+	Disk time.Duration
+	// Network is the round trip to the nearest Raft peer, so one slow peer does not raise it.
+	Network time.Duration
+}
+
+// Code implements wire.Coder.
+func (m *Sample) Code(c *wire.Codec) {
+	wire.CodeInt(c, &m.CPU)
+	wire.CodeInt(c, &m.Disk)
+	wire.CodeInt(c, &m.Network)
+}
+
+// GetLatency returns the field for resource.
+func (m *Sample) GetLatency(resource cluster.Resource) time.Duration {
+	switch resource {
+	case cluster.ResourceCPU:
+		return m.CPU
+	case cluster.ResourceDisk:
+		return m.Disk
+	default:
+		return m.Network
+	}
+}
