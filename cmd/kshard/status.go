@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/rovana-cloud/kshard/internal/admin"
+	"github.com/rovana-cloud/kshard/internal/cluster"
 	"github.com/rovana-cloud/kshard/internal/keyspace"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
@@ -121,6 +122,7 @@ func printStatus(output io.Writer, status admin.Status, rowLimit int) {
 		fmt.Fprintln(output, "\nRULES")
 		printRules(output, status.Rules)
 	}
+	printResolvedAlarms(output, status.Nodes)
 	fmt.Fprintln(output, selectText(len(status.Problems) == 0, "\nno problems", "\nPROBLEMS"))
 	for _, problem := range status.Problems {
 		fmt.Fprintln(output, "-", problem.Description)
@@ -128,6 +130,19 @@ func printStatus(output io.Writer, status admin.Status, rowLimit int) {
 			fmt.Fprintln(output, "  affects:", quoteName(strings.Join(problem.AffectedTypes, ", ")))
 		}
 	}
+}
+
+func printResolvedAlarms(output io.Writer, nodes []admin.Node) {
+	var rows []string
+	for _, node := range nodes {
+		for _, alarm := range node.Alarms {
+			if alarm.IsResolved {
+				shard := selectText(alarm.Kind == cluster.AlarmDamagedLog, "-", fmt.Sprint(alarm.Shard))
+				rows = append(rows, fmt.Sprintf("%s\t%d\t%s\t%s", alarm.Kind, node.ID, shard, alarm.Description))
+			}
+		}
+	}
+	printTable(output, "RESOLVED ALARM\tNODE\tSHARD\tCAUSE", rows, len(rows), func(row string) string { return row })
 }
 
 func printVersions(output io.Writer, status admin.Status) {

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"github.com/rovana-cloud/kshard/internal/cluster"
 	"github.com/rovana-cloud/kshard/internal/keyspace"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
@@ -40,6 +41,8 @@ type Node struct {
 	IsDraining    bool     `json:"is_draining"`
 	// SlowResource is "CPU", "disk" or "network" while the node is far slower than its peers.
 	SlowResource string `json:"slow_resource,omitempty"`
+	// Alarms are the defects that the node has found in its data, including those repaired in the last day.
+	Alarms []cluster.Alarm `json:"alarms,omitempty"`
 	// MaxFormatVersion is the highest version that the node is known to accept.
 	MaxFormatVersion wire.Version `json:"max_format_version"`
 }

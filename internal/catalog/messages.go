@@ -166,6 +166,7 @@ type Report struct {
 	// SpareBytes is what the disk can take before it is low on space. Without IsLowOnSpace, zero means unknown.
 	SpareBytes int64
 	Latencies  latency.Sample
+	Alarms     []cluster.Alarm
 }
 
 // Code implements wire.Coder.
@@ -176,6 +177,7 @@ func (m *Report) Code(c *wire.Codec) {
 	if c.HasVersion(wire.Version3) {
 		wire.CodeInt(c, &m.SpareBytes)
 		m.Latencies.Code(c)
+		wire.CodeList(c, &m.Alarms, (*cluster.Alarm).Code)
 	}
 }
 

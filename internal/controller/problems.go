@@ -13,7 +13,7 @@ import (
 
 // listProblems describes what is wrong: outages first, then reduced redundancy.
 func (c *controller) listProblems(state *cluster.State, types []admin.Type) []admin.Problem {
-	outages, risks := []admin.Problem{}, []admin.Problem{}
+	outages, risks := []admin.Problem{}, c.listAlarmProblems(state, types)
 	if len(state.Routing) == 0 {
 		outages = append(outages, admin.Problem{Description: fmt.Sprintf("the cluster is forming: %d of %d storage nodes have registered",
 			len(c.listHosts(state, cluster.RoleStorage)), max(state.Settings.InitialStorageNodeCount, state.Settings.ReplicaCount))})

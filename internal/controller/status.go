@@ -68,7 +68,7 @@ func (c *controller) describeNode(node cluster.Node) admin.Node {
 	described := admin.Node{
 		ID: node.ID, PID: report.ProcessID, DataDirectory: report.DataDirectory, Command: report.Command, Zone: node.Zone,
 		PeerAddress: node.PeerAddress, ClientAddress: node.ClientAddress, IsLive: c.isLive(node.ID), IsDraining: node.IsDraining,
-		SlowResource: string(node.SlowResource),
+		SlowResource: string(node.SlowResource), Alarms: report.Alarms,
 	}
 	for _, role := range node.Roles {
 		described.Roles = append(described.Roles, string(role))

@@ -147,6 +147,7 @@ func (n *Node) createReport() catalog.Report {
 	report := catalog.Report{Process: catalog.Process{ProcessID: n.options.ProcessID, DataDirectory: n.options.Directory, Command: n.options.Command}}
 	if n.Host != nil {
 		report.IsLowOnSpace, report.IsNearFull = n.Host.IsLowOnSpace(), n.Host.IsNearFull()
+		report.Alarms = n.Host.ListAlarms()
 	}
 	return report
 }
