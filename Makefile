@@ -7,7 +7,7 @@ GO_ONLY_PACKAGES := ./harness/... ./conformance/... ./e2e/etcdapi/... ./operatio
 # Their results are never cached: go test cannot see that they depend on bin/kshard.
 CLUSTER_TEST := go -C test test -count=1 -p 1 -timeout 30m $(TEST_FLAGS)
 
-.PHONY: build demo test simulate simulation-coverage e2e lint tools compare compare-wide bin/compare.test
+.PHONY: build demo test simulate simulation-coverage e2e e2e-accidents e2e-faults e2e-others lint tools compare compare-wide bin/compare.test
 
 # Builds bin/kshard and bin/kshard-bench.
 build:
@@ -20,6 +20,7 @@ demo: build
 # Runs the unit, conformance and operations tests, which need only Go.
 test:
 	go test -race -timeout 30m $(TEST_FLAGS) ./...
+	go test -race -tags portablepoll $(TEST_FLAGS) ./internal/grpcserver
 	$(CLUSTER_TEST) $(GO_ONLY_PACKAGES)
 
 # Runs the simulation's tests at full size: `make test` runs a tenth of the seeds and no hazards.
@@ -31,8 +32,17 @@ simulation-coverage:
 	go test -count=1 -v ./internal/simulation/coverage $(TEST_FLAGS)
 
 # Runs the packages under test/ that `make test` does not. Needs `make tools`.
-e2e:
-	$(CLUSTER_TEST) $$(go -C test list ./... | grep -vxF "$$(go -C test list $(GO_ONLY_PACKAGES))")
+# The parts are separate targets, so that CI can run them on separate CPUs.
+e2e: e2e-accidents e2e-faults e2e-others
+
+e2e-accidents:
+	$(CLUSTER_TEST) -run '^TestAccidents$$' ./faults
+
+e2e-faults:
+	$(CLUSTER_TEST) -skip '^TestAccidents$$' ./faults
+
+e2e-others:
+	$(CLUSTER_TEST) $$(go -C test list ./... | grep -vxF "$$(go -C test list ./faults $(GO_ONLY_PACKAGES))")
 
 # Checks both modules and the scripts. Needs `make tools`.
 lint:

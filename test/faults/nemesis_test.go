@@ -72,10 +72,6 @@ func TestNemesis(t *testing.T) {
 			c := startCluster(t, options)
 			n := &nemesis{testCluster: c, random: newRandom(t, uint64(replicaCount)), minoritySize: replicaCount / 2, effectiveCounts: map[string]int{}}
 			minimumCount := getIntegerVariable(t, "KSHARD_FAULT_COUNT", 0)
-			if minimumCount == 0 && replicaCount == 5 {
-				n.shuffleKinds(kinds)
-				kinds = kinds[:len(kinds)/3]
-			}
 			config := c.newLoadConfig()
 			c.loadObjects(config)
 			c.runSubcommand("split", "pods", "--parts", "4")
