@@ -148,7 +148,7 @@ func (c *testCluster) startHost(node *testNode) *replication.Host {
 			return node.client.NewMachine(group, db)
 		},
 		NewPebbleOptions: func(wire.ShardID) *pebble.Options { return &pebble.Options{} },
-		ListWitnesses:    func() []wire.NodeID { return c.coordinators },
+		GetWitnesses:     func() replication.Witnesses { return replication.Witnesses{Coordinators: c.coordinators} },
 	})
 	require.NoError(c.t, err)
 	node.view.AddListener(host.Reconcile)

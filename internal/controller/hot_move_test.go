@@ -142,9 +142,13 @@ func TestScanHasNoGapIfExportsAreLostRepeatedOrReordered(t *testing.T) {
 		}
 		return 0
 	}
+	// The scan ends before the fence. A later loss rightly aborts the move, which bounds the pause.
+	isFenced := false
 	c.Filter = func(_, _ wire.NodeID, message wire.Message) bool {
+		request, isStep := message.(*wire.MoveRequest)
+		isFenced = isFenced || (isStep && request.Step == wire.StepFence)
 		_, isBulk := message.(wire.BulkMessage)
-		return !isBulk || c.Random.IntN(20) > 0
+		return !isBulk || isFenced || c.Random.IntN(20) > 0
 	}
 	c.waitForGoal(c.submitCommand(admin.MethodMove, movePods))
 	c.requireMovedPods(writers)

@@ -17,8 +17,6 @@ const (
 	defaultCacheBytes       = 1 << 20
 	defaultMemTableBytes    = 256 << 10
 	maxCatalogMemTableBytes = 4 << 20
-	// storageWitnessCount is the number of storage nodes that witness a coordinator's disk.
-	storageWitnessCount = 3
 	// keyPrefixKey records the cluster's key prefix, which replicas need before the catalog answers.
 	keyPrefixKey = "node/key-prefix"
 )
@@ -26,7 +24,7 @@ const (
 func (n *Node) startStorage() (err error) {
 	hostOptions := n.options.Replication
 	hostOptions.FS, hostOptions.Directory = n.options.FS, n.options.Directory
-	hostOptions.NewMachine, hostOptions.NewPebbleOptions, hostOptions.ListWitnesses = n.newMachine, n.newPebbleOptions, n.listWitnesses
+	hostOptions.NewMachine, hostOptions.NewPebbleOptions, hostOptions.GetWitnesses = n.newMachine, n.newPebbleOptions, n.getWitnesses
 	if n.Host, err = replication.NewHost(n.Loop, hostOptions); err != nil {
 		return err
 	}
@@ -69,23 +67,24 @@ func (n *Node) newPebbleOptions(id wire.ShardID) *pebble.Options {
 	return options
 }
 
-// listWitnesses returns the coordinators and, for a coordinator, a few storage nodes. It includes
-// configured nodes, since the view is empty when the disk is checked.
-func (n *Node) listWitnesses() []wire.NodeID {
-	var witnesses []wire.NodeID
-	for _, nodes := range [][]cluster.Node{n.options.Nodes, n.View.GetState().Nodes} {
-		remainingCount := 0
-		if n.self.HasRole(cluster.RoleCoordinator) {
-			remainingCount = storageWitnessCount
-		}
-		for index := range nodes {
-			if node := &nodes[index]; node.HasRole(cluster.RoleCoordinator) {
-				witnesses = append(witnesses, node.ID)
-			} else if remainingCount > 0 && node.HasRole(cluster.RoleStorage) {
-				witnesses, remainingCount = append(witnesses, node.ID), remainingCount-1
-			}
+// getWitnesses takes the witnesses from the catalog, since a cluster file may be partial or out of
+// date. Only a coordinator falls back on that file: it may have to found the cluster.
+func (n *Node) getWitnesses() (witnesses replication.Witnesses) {
+	state := n.View.GetState()
+	nodes := state.Nodes
+	if len(state.Routing) == 0 {
+		nodes = n.options.Nodes
+	}
+	witnesses.IsIncomplete = state.Version == 0 && !n.self.HasRole(cluster.RoleCoordinator)
+	for _, member := range state.ListSequencerCandidates() {
+		witnesses.Coordinators = append(witnesses.Coordinators, member.Node)
+	}
+	for _, node := range nodes {
+		if state.Version == 0 && node.HasRole(cluster.RoleCoordinator) {
+			witnesses.Coordinators = append(witnesses.Coordinators, node.ID)
+		} else if node.HasRole(cluster.RoleStorage) && !slices.Contains(witnesses.Coordinators, node.ID) {
+			witnesses.StorageNodes = append(witnesses.StorageNodes, node.ID)
 		}
 	}
-	slices.Sort(witnesses)
-	return slices.Compact(witnesses)
+	return witnesses
 }

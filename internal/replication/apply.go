@@ -109,8 +109,10 @@ func (g *Group) finishEntry(outcome appliedEntry) {
 	if outcome.change != nil {
 		g.raft.ApplyConfChange(outcome.change)
 		// Without a durable commit index, a restart could return to a configuration whose
-		// removed member no longer exists.
-		g.host.writer.addUpdate(wal.Update{Replica: g.ID, HardState: g.hardState})
+		// removed member no longer exists. A replay during the disk check has one already.
+		if g.host.isVerified {
+			g.host.writer.addUpdate(wal.Update{Replica: g.ID, HardState: g.hardState})
+		}
 		g.loop.Logger.Info("membership changed", "shard", g.Shard, "voters", len(g.applied.Voters), "learners", len(g.applied.Learners))
 	} else if len(entry.Data) > 0 {
 		g.machine.OnApplied(Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Data: entry.Data}, outcome.result)

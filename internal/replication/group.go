@@ -82,6 +82,7 @@ type Group struct {
 // peer is what a replica knows about another member.
 type peer struct {
 	contactTime time.Duration
+	disk        wire.DiskID
 	isNearFull  bool
 	// confirmedNumber is the last confirmation that the peer answered in the current term.
 	confirmedNumber uint64
@@ -213,7 +214,7 @@ func (g *Group) step(message *raftpb.Message) {
 }
 
 func (g *Group) processReady() {
-	for !g.isStopped && g.host.isVerified && g.raft.HasReady() {
+	for !g.isStopped && g.host.diskFailure == nil && g.raft.HasReady() {
 		ready := g.raft.Ready()
 		if g.host.checkDatabase(g.database, nil) != nil {
 			return // See raftStorage.Entries.

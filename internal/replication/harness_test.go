@@ -79,7 +79,9 @@ func startCluster(t *testing.T, nodeCount int, options Options) *testCluster {
 	if options.NewPebbleOptions == nil {
 		options.NewPebbleOptions = func(wire.ShardID) *pebble.Options { return &pebble.Options{} }
 	}
-	options.ListWitnesses = func() []wire.NodeID { return nil }
+	if options.GetWitnesses == nil {
+		options.GetWitnesses = func() Witnesses { return Witnesses{} }
+	}
 	c := &testCluster{World: world.New(1), t: t, options: options}
 	t.Cleanup(c.Close)
 	for index := range nodeCount {

@@ -34,9 +34,9 @@ type Options struct {
 	NewMachine func(group *Group, db *pebble.DB, seed []byte) (Machine, error)
 	// NewPebbleOptions may set the result's FS to a wrapper of FS.
 	NewPebbleOptions func(shard wire.ShardID) *pebble.Options
-	// ListWitnesses returns the nodes, besides Raft peers, that remember this node's progress.
-	ListWitnesses func() []wire.NodeID
-	WAL           wal.Options
+	// GetWitnesses returns the nodes, besides Raft peers, that remember the progress of disks.
+	GetWitnesses func() Witnesses
+	WAL          wal.Options
 	// MaxLogBytes is the size to which the log is truncated while no follower lags. Zero selects
 	// a size from the capacity of the disk.
 	MaxLogBytes int64

@@ -95,11 +95,10 @@ func (h *Host) startDisk(task *eventloop.Task) (err error) {
 		}
 		inUse = append(inUse, record.getDirectoryName())
 	}
-	if h.witness.checkDisk(task); h.isStopping() {
+	h.witness.checkDisk(task)
+	if h.isStopping() {
 		return nil
 	}
-	h.writer.advanceSequence()
-	task.Wait(h.writer.addCallback)
 	if task.RunInBackground(func() { err = h.removeDirectories(h.getStorePath(""), replicaPrefix, inUse) }); err != nil || h.isStopping() {
 		return err
 	}

@@ -117,7 +117,11 @@ func (g *Group) findRetentionIndex(id wire.ReplicaID, matchIndex, usualIndex uin
 	if follower.snapshotIndex != 0 && g.loop.GetTime()-follower.contactTime < transferTimeout {
 		// Without the entries written during its snapshot, the follower would need the next one at
 		// once, for as long as the load lasts. They may take a quarter of the free space.
-		needed, keepBytes = max(needed, follower.snapshotIndex), max(keepBytes, (int64(h.usage.AvailBytes)+h.log.GetSize())/4)
+		freeBytes := int64(h.usage.AvailBytes)
+		if h.usage.TotalBytes == 0 {
+			freeBytes = maxLowSpaceBytes
+		}
+		needed, keepBytes = max(needed, follower.snapshotIndex), max(keepBytes, (freeBytes+h.log.GetSize())/4)
 	} else if t := g.findTransfer(id); t != nil {
 		needed = max(needed, t.index)
 	}

@@ -40,7 +40,8 @@ func (h *Host) acceptPeerMessage(header *peerHeader) *Group {
 	if group == nil || group.ID != header.To || group.isStopped {
 		return nil
 	}
-	group.getPeer(header.From).contactTime = h.loop.GetTime()
+	sender := group.getPeer(header.From)
+	sender.contactTime, sender.disk = h.loop.GetTime(), header.Mark.Disk
 	return group
 }
 

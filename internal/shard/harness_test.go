@@ -98,7 +98,7 @@ func startCluster(t *testing.T) *testCluster {
 
 func (c *testCluster) startService(node *testNode) *replication.Host {
 	host, err := replication.NewHost(node.Loop, replication.Options{
-		FS: vfs.NewMem(), Directory: "/data", ListWitnesses: func() []wire.NodeID { return nil },
+		FS: vfs.NewMem(), Directory: "/data", GetWitnesses: func() replication.Witnesses { return replication.Witnesses{} },
 		NewPebbleOptions: func(wire.ShardID) *pebble.Options { return mvcc.NewPebbleOptions(nil, 256<<10) },
 		NewMachine: func(group *replication.Group, db *pebble.DB, seed []byte) (replication.Machine, error) {
 			return node.service.NewMachine(group, db, seed)

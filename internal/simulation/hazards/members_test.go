@@ -7,5 +7,11 @@ func init() {
 		{name: "promotion-before-removal", fault: "disk loss at a repair step", substitutions: []substitution{
 			{"replication/membership.go", "case !learner.IsCaughtUp:", "OLD\ncase PLANTED:\nreturn raftpb.ConfChangeAddNode, learner.ID"},
 		}},
+		{name: "witness-check-times-out", fault: "old disk with absent witnesses", substitutions: []substitution{
+			{"replication/disk_check.go", "missingCount <= 0 && !w.IsIncomplete", "OLD || (PLANTED && len(hasAnswered) > 0)"},
+		}},
+		{name: "coordinator-witnesses-itself", fault: "old disk with absent witnesses", substitutions: []substitution{
+			plantTrue("replication/disk_check.go", "2*countAnswers(w.StorageNodes) >= len(w.StorageNodes)"),
+		}},
 	})
 }

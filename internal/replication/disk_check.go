@@ -1,0 +1,142 @@
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+const (
+	// witnessGracePeriod is how long a check that has a quorum waits for the other witnesses and the
+	// Raft peers. Their answers can only fail the check, so no guarantee depends on it.
+	witnessGracePeriod     = 1500 * time.Millisecond
+	witnessCallTimeout     = 10 * time.Second
+	witnessRetryInterval   = 50 * time.Millisecond
+	witnessWarningInterval = 10 * time.Second
+)
+
+// Witnesses are the nodes that store the marks of disks with which they may share no group.
+//
+// The Raft peers alone cannot vouch for a disk. Of three replicas, the one that saw its last write
+// may be down for good, and the other may have been down earlier. So the evidence has to be where any
+// two quorums share a node other than the disk's owner:
+//
+//   - A majority of Coordinators that does not count the owner is a quorum. It shares another node
+//     with every majority of Coordinators.
+//   - A coordinator must also start when it is needed for that majority. Two majorities that count it
+//     may share nothing else, so they are a quorum only along with half of StorageNodes. That half
+//     shares a node with every majority of StorageNodes.
+//
+// A minority of each list may thus be down, for any time.
+type Witnesses struct {
+	// Coordinators host the replicas of the catalog.
+	Coordinators []wire.NodeID
+	// StorageNodes are the storage nodes that are not in Coordinators.
+	StorageNodes []wire.NodeID
+	// IsIncomplete is true while the node has yet to learn the witnesses. There is no quorum then.
+	IsIncomplete bool
+}
+
+// listNodes returns the witnesses of the disk of owner.
+func (w Witnesses) listNodes(owner wire.NodeID) []wire.NodeID {
+	index := slices.Index(w.Coordinators, owner)
+	if index < 0 {
+		return slices.Clone(w.Coordinators)
+	}
+	return slices.Concat(w.Coordinators[:index], w.Coordinators[index+1:], w.StorageNodes)
+}
+
+// hasQuorum reports whether the nodes of hasAnswered, which excludes owner, can vouch for its disk.
+func (w Witnesses) hasQuorum(owner wire.NodeID, hasAnswered map[wire.NodeID]bool) bool {
+	countAnswers := func(nodes []wire.NodeID) int {
+		return len(slices.DeleteFunc(slices.Clone(nodes), func(node wire.NodeID) bool { return !hasAnswered[node] }))
+	}
+	missingCount := min(getMajority(len(w.Coordinators)), len(w.Coordinators)) - countAnswers(w.Coordinators)
+	if slices.Contains(w.Coordinators, owner) && 2*countAnswers(w.StorageNodes) >= len(w.StorageNodes) {
+		missingCount--
+	}
+	return missingCount <= 0 && !w.IsIncomplete
+}
+
+// checkDisk returns once a quorum of the witnesses knows no write that the disk lacks and has stored
+// this start, or once the host is stopping. It has no timeout.
+//
+// The node acknowledges nothing before that, so a copy of the disk from before any start in which it
+// did is below the mark of a quorum. The sequence number rises only after the first step, or a node
+// that kept crashing would count its way up to that mark.
+func (w *witness) checkDisk(task *eventloop.Task) {
+	h, isNew := w.host, w.own.Start == 0
+	if !isNew {
+		w.replayCatalog(task)
+		w.awaitQuorum(task, 0, witnessGracePeriod)
+	}
+	if h.isStopping() {
+		return
+	}
+	h.writer.advanceSequence()
+	task.Wait(h.writer.addCallback)
+	if !isNew {
+		w.awaitQuorum(task, w.own.Sequence, 0)
+	}
+}
+
+// replayCatalog applies the committed entries of the node's catalog replica. After a power loss, the
+// databases alone may name witnesses that were removed long ago. On an old disk they are committed too.
+func (w *witness) replayCatalog(task *eventloop.Task) {
+	index, found := w.host.findGroupIndex(wire.CatalogShard)
+	if !found {
+		return
+	}
+	group := w.host.groups[index]
+	group.scheduleReady()
+	for group.GetUnappliedCount() > 0 && !group.isStopped && !w.host.isStopping() {
+		task.Sleep(time.Millisecond)
+	}
+}
+
+// awaitQuorum compares the disk with what the witnesses and the Raft peers have stored, until a quorum
+// has at least minSequence, and either all have or gracePeriod has passed.
+func (w *witness) awaitQuorum(task *eventloop.Task, minSequence uint64, gracePeriod time.Duration) {
+	h, hasAnswered := w.host, map[wire.NodeID]bool{}
+	var answers eventloop.Signal
+	listAbsentNodes := func() []wire.NodeID {
+		return slices.DeleteFunc(w.listWitnessesAndPeers(), func(node wire.NodeID) bool { return hasAnswered[node] || node == h.loop.ID })
+	}
+	sendQueries := func() {
+		for _, node := range listAbsentNodes() {
+			if minSequence > 0 {
+				h.loop.Notify(node, &witnessReport{Mark: w.own})
+			}
+			h.loop.Call(node, &witnessQuery{Disk: w.own.Disk}, witnessCallTimeout, func(message wire.Message, _ error) {
+				if reply, ok := message.(*witnessReply); ok && reply.Mark.Sequence >= minSequence {
+					hasAnswered[node] = true
+					w.compareOwnMark(node, reply.Mark)
+					answers.Broadcast()
+				}
+			})
+		}
+	}
+	sendQueries()
+	defer h.loop.RunEvery(witnessRetryInterval, sendQueries).Stop()
+	defer h.loop.RunEvery(witnessWarningInterval, func() {
+		h.loop.Logger.Warn("too few nodes have confirmed that the disk is current; start the absent ones", "absent", listAbsentNodes())
+	}).Stop()
+	for graceEnd := h.loop.GetTime() + gracePeriod; !h.isStopping(); answers.Wait(task, witnessRetryInterval) {
+		if h.options.GetWitnesses().hasQuorum(h.loop.ID, hasAnswered) && (h.loop.GetTime() >= graceEnd || len(listAbsentNodes()) == 0) {
+			return
+		}
+	}
+}
+
+func (w *witness) listWitnessesAndPeers() []wire.NodeID {
+	nodes := w.host.options.GetWitnesses().listNodes(w.host.loop.ID)
+	for _, group := range w.host.groups {
+		for _, member := range group.applied.listMembers() {
+			nodes = append(nodes, member.GetNode())
+		}
+	}
+	slices.Sort(nodes)
+	return slices.Compact(nodes)
+}

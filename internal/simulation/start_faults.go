@@ -1,0 +1,83 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+)
+
+func init() {
+	registerFaults([]fault{
+		{name: "start in any order", inject: (*simulation).injectStartInAnyOrder, isExclusive: true},
+		{name: "old disk with absent witnesses", inject: (*simulation).injectOldDiskWithAbsentWitnesses, isExclusive: true},
+	})
+}
+
+// drawStartGap returns a time that is above every timeout of a starting node.
+func (s *simulation) drawStartGap() time.Duration {
+	return s.world.DrawDuration(2*time.Second, 5*time.Second)
+}
+
+// restartInAnyOrder restarts machines in a random order, with about two long gaps.
+func (s *simulation) restartInAnyOrder(task *eventloop.Task, machines []*machine) {
+	for _, index := range s.random.Perm(len(machines)) {
+		s.restartMachines(machines[index])
+		if s.random.IntN(len(machines)) < 2 {
+			task.Sleep(s.drawStartGap())
+		}
+	}
+}
+
+func (s *simulation) injectStartInAnyOrder(task *eventloop.Task) bool {
+	s.awaitRandomMessage(task)
+	s.crashMachines(s.machines...)
+	s.restartInAnyOrder(task, s.machines)
+	s.checkAllKeysWritable(task)
+	return true
+}
+
+// injectOldDiskWithAbsentWitnesses stops a minority of a group, copies the disk of another member,
+// and later crashes all nodes and puts the copy back. That member and the stale minority are a
+// majority without the latest entries, and all other nodes start late or are cut off from the member.
+func (s *simulation) injectOldDiskWithAbsentWitnesses(task *eventloop.Task) bool {
+	shard := s.drawGroup()
+	members := s.listReplicaMachines(shard)
+	s.random.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+	majority := members[:len(members)/2+1]
+	victim, stale, others := majority[0], majority[1:], excludeMachines(s.machines, majority...)
+	// Some node with a disk must run and be outside the group, or only members could be witnesses.
+	hasOutsideWitness := slices.ContainsFunc(excludeMachines(s.machines, members...), func(m *machine) bool {
+		return !m.HasRole(cluster.RoleGateway) && m.HasRole(cluster.RoleCoordinator) != victim.HasRole(cluster.RoleCoordinator)
+	})
+	if !s.canLoseDisk(victim) || isReconfiguring(*shard) || !hasOutsideWitness {
+		return false
+	}
+	s.crashMachines(majority...)
+	old := victim.fs.CrashClone(vfs.CrashCloneCfg{})
+	s.restartMachines(victim)
+	if !s.pollUntil(task, 5*time.Second, func() bool { return victim.process.Host.GetDisk() != 0 }) {
+		s.restartMachines(stale...)
+		return false
+	}
+	task.Sleep(s.drawSkewedDuration(4 * time.Second))
+
+	s.crashAndReplaceDisk(victim, old)
+	s.crashMachines(others...)
+	s.restartMachines(majority...)
+	if s.drawChance(0.5) {
+		task.Sleep(s.drawStartGap())
+		s.restartInAnyOrder(task, others)
+	} else {
+		undo := s.partitionMachines([]*machine{victim}, others)
+		s.restartMachines(others...)
+		task.Sleep(s.drawStartGap())
+		undo()
+	}
+	s.waitUntil(task, "a rolled-back node to replace its disk", func() bool { return victim.verifiedDisk != 0 })
+	s.checkAllKeysWritable(task)
+	return true
+}
