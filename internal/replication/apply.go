@@ -1,14 +1,11 @@
 package replication
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/rovana-cloud/kshard/internal/wal"
 	"github.com/rovana-cloud/kshard/internal/wire"
@@ -18,7 +15,7 @@ import (
 type appliedEntry struct {
 	entry  *raftpb.Entry
 	state  appliedState
-	change *raftpb.ConfChange
+	change raftpb.ConfChangeI
 	result any
 }
 
@@ -69,12 +66,12 @@ func (g *Group) startApply() {
 func applyEntry(db *pebble.DB, machine Machine, state appliedState, entry *raftpb.Entry) (outcome appliedEntry, err error) {
 	outcome = appliedEntry{entry: entry, state: state}
 	outcome.state.Index, outcome.state.Term = entry.GetIndex(), entry.GetTerm()
-	if entry.GetType() == raftpb.EntryConfChange {
-		outcome.change = &raftpb.ConfChange{}
-		if err := proto.Unmarshal(entry.Data, outcome.change); err != nil {
-			return outcome, err
-		}
-		outcome.state.applyChange(outcome.change)
+	outcome.change, err = decodeChange(entry)
+	if err != nil {
+		return outcome, err
+	}
+	if outcome.change != nil {
+		outcome.state.applyChange(outcome.change.AsV2())
 	}
 	batch := db.NewBatch()
 	if err = batch.Set(appliedKey, wire.Append(nil, &outcome.state), nil); err != nil {
@@ -86,21 +83,6 @@ func applyEntry(db *pebble.DB, machine Machine, state appliedState, entry *raftp
 		outcome.result, err = machine.Apply(batch, Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Data: entry.Data})
 	}
 	return outcome, errors.Join(err, batch.Close())
-}
-
-// applyChange replaces the member slices, because earlier states share them.
-func (m *appliedState) applyChange(change *raftpb.ConfChange) {
-	id := wire.ReplicaID(change.GetNodeId())
-	isChanged := func(member wire.ReplicaID) bool { return member == id }
-	m.Voters = slices.DeleteFunc(slices.Clone(m.Voters), isChanged)
-	m.Learners = slices.DeleteFunc(slices.Clone(m.Learners), isChanged)
-	switch change.GetType() {
-	case raftpb.ConfChangeAddNode:
-		m.Voters = append(m.Voters, id)
-	case raftpb.ConfChangeAddLearnerNode:
-		m.Learners = append(m.Learners, id)
-	}
-	m.ConfigurationVersion, _ = binary.Uvarint(change.Context)
 }
 
 func (g *Group) finishEntry(outcome appliedEntry) {

@@ -32,6 +32,9 @@ type appliedState struct {
 	Learners []wire.ReplicaID
 	// ConfigurationVersion is the catalog version that requested the last membership change.
 	ConfigurationVersion uint64
+	// Predecessor and Successor are zero except in a joint configuration. Both are then in Voters,
+	// and a quorum needs a majority without the one and a majority without the other.
+	Predecessor, Successor wire.ReplicaID
 }
 
 // Code implements wire.Coder.
@@ -41,19 +44,16 @@ func (m *appliedState) Code(c *wire.Codec) {
 	wire.CodeList(c, &m.Voters, (*wire.ReplicaID).Code)
 	wire.CodeList(c, &m.Learners, (*wire.ReplicaID).Code)
 	wire.CodeInt(c, &m.ConfigurationVersion)
+	if c.RequireVersion(wire.Version3, m.Predecessor != 0) {
+		wire.CodeInt(c, &m.Predecessor)
+		wire.CodeInt(c, &m.Successor)
+	}
 }
 
 func (m *appliedState) listMembers() []wire.ReplicaID { return slices.Concat(m.Voters, m.Learners) }
 
 func (m *appliedState) buildSnapshot() *raftpb.Snapshot {
-	configuration := &raftpb.ConfState{}
-	for _, id := range m.Voters {
-		configuration.Voters = append(configuration.Voters, uint64(id))
-	}
-	for _, id := range m.Learners {
-		configuration.Learners = append(configuration.Learners, uint64(id))
-	}
-	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: new(m.Index), Term: new(m.Term), ConfState: configuration}}
+	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: new(m.Index), Term: new(m.Term), ConfState: m.buildConfiguration()}}
 }
 
 // database is the Pebble database of a replica.

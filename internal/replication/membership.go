@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"cmp"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -9,59 +8,72 @@ import (
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
-// membership is a leader's view of its group. It orders the single changes of a reconfiguration so
-// that these invariants hold:
+// membership is a leader's view of its group. It orders the changes of a reconfiguration so that
+// these invariants hold:
 //
 //  1. No node has two votes. This does not depend on IsActive, which may be out of date.
-//  2. Unless all voters are active, no promotion makes the quorum depend on the promoted replica.
-//     Voters that were a majority therefore stay one if the successor of a lost replica is lost too.
-//  3. No removal leaves the group without an active quorum.
-//  4. A voter leaves only once a successor has caught up, since its disk may yet come back. The
-//     group never falls more than one voter below the requested number.
+//  2. A voter leaves only once a successor has caught up, since its disk may yet come back.
+//  3. A successor on another node takes over the vote in one joint change. With its promotion first,
+//     the loss of both would stop an intact majority. With the removal first, two of three voters
+//     would remain, and one lost disk would stop them.
+//  4. Unless all voters are active, no added vote makes the quorum depend on it.
+//  5. No removal leaves the group without an active quorum.
 type membership []wire.ReplicaStatus
 
-// planChange returns the next change toward the voters requested. id is zero if there is none, or if
-// none is safe yet.
-func (m membership) planChange(requested []wire.ReplicaID, leader wire.ReplicaID) (kind raftpb.ConfChangeType, id wire.ReplicaID) {
+// membershipChange adds the learner id, promotes it or removes id. The zero value changes nothing.
+type membershipChange struct {
+	kind raftpb.ConfChangeType
+	id   wire.ReplicaID
+	// predecessor is the voter whose vote a promotion takes over, or zero.
+	predecessor wire.ReplicaID
+}
+
+// planChange returns the next change toward the voters requested, if there is one and it is safe.
+func (m membership) planChange(requested []wire.ReplicaID, leader wire.ReplicaID) membershipChange {
 	isRequested := func(member wire.ReplicaStatus) bool { return slices.Contains(requested, member.ID) }
 	voters, learners := m.partitionMembers(func(member wire.ReplicaStatus) bool { return member.IsVoter })
 	_, leaving := voters.partitionMembers(isRequested)
 	joining, abandoned := learners.partitionMembers(isRequested)
 
-	removable := voters.selectRemovableVoter(leaving, leader)
-	if len(voters) > len(requested) && removable.ID != 0 {
-		return raftpb.ConfChangeRemoveNode, removable.ID
+	if removable, _ := leaving.partitionMembers(voters.keepsActiveQuorumWithout); len(voters) > len(requested) && len(removable) > 0 {
+		return membershipChange{kind: raftpb.ConfChangeRemoveNode, id: removable.selectFirstToLeave(leader)}
 	}
 	for _, id := range requested {
 		if !slices.ContainsFunc(m, func(member wire.ReplicaStatus) bool { return member.ID == id }) {
-			return raftpb.ConfChangeAddLearnerNode, id
+			return membershipChange{kind: raftpb.ConfChangeAddLearnerNode, id: id}
 		}
 	}
 	if len(abandoned) > 0 {
-		return raftpb.ConfChangeRemoveNode, abandoned[0].ID
+		return membershipChange{kind: raftpb.ConfChangeRemoveNode, id: abandoned[0].ID}
 	}
 	for _, learner := range joining {
 		colocated, _ := voters.partitionMembers(func(voter wire.ReplicaStatus) bool { return voter.ID.GetNode() == learner.ID.GetNode() })
-		predecessor := cmp.Or(voters.selectRemovableVoter(colocated, leader), removable)
-		mustLeaveFirst := predecessor.ID != 0 && (!predecessor.IsActive || slices.Contains(colocated, predecessor))
 		switch {
 		case !learner.IsCaughtUp:
-		case mustLeaveFirst && len(voters) >= len(requested):
-			return raftpb.ConfChangeRemoveNode, predecessor.ID
-		case len(colocated) == 0 && voters.countActiveMembers() >= min(len(voters), getMajority(len(voters)+1)):
-			return raftpb.ConfChangeAddNode, learner.ID
+		case len(colocated) > 0:
+			// Only one vote is missing at a time.
+			if len(voters) >= len(requested) && voters.keepsActiveQuorumWithout(colocated[0]) {
+				return membershipChange{kind: raftpb.ConfChangeRemoveNode, id: colocated[0].ID}
+			}
+		case len(voters) < len(requested) && voters.countActiveMembers() >= min(len(voters), getMajority(len(voters)+1)):
+			return membershipChange{kind: raftpb.ConfChangeAddNode, id: learner.ID}
+		case len(leaving) > 0:
+			return membershipChange{kind: raftpb.ConfChangeAddNode, id: learner.ID, predecessor: leaving.selectFirstToLeave(leader)}
 		}
 	}
-	return 0, 0
+	return membershipChange{}
 }
 
-// selectRemovableVoter returns one of candidates without which the voters m have an active quorum,
-// or the zero status. It prefers an inactive one, and any other to the leader.
-func (m membership) selectRemovableVoter(candidates membership, leader wire.ReplicaID) (selected wire.ReplicaStatus) {
-	for _, candidate := range candidates {
-		remaining, _ := m.partitionMembers(func(voter wire.ReplicaStatus) bool { return voter.ID != candidate.ID })
-		if remaining.countActiveMembers() >= getMajority(len(remaining)) && (selected.ID == 0 || selected.ID == leader || !candidate.IsActive) {
-			selected = candidate
+func (m membership) keepsActiveQuorumWithout(leaving wire.ReplicaStatus) bool {
+	remaining, _ := m.partitionMembers(func(voter wire.ReplicaStatus) bool { return voter.ID != leaving.ID })
+	return remaining.countActiveMembers() >= getMajority(len(remaining))
+}
+
+// selectFirstToLeave prefers an inactive member, and any other to the leader.
+func (m membership) selectFirstToLeave(leader wire.ReplicaID) (selected wire.ReplicaID) {
+	for _, member := range m {
+		if selected == 0 || selected == leader || !member.IsActive {
+			selected = member.ID
 		}
 	}
 	return selected

@@ -5,9 +5,11 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/rovana-cloud/kshard/internal/cluster"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
@@ -44,15 +46,18 @@ func (m *membershipModel) applyNextChange(random *rand.Rand) {
 			m.members[index].IsActive, m.members[index].IsCaughtUp = true, true
 		}
 	}
-	switch kind, id := m.members.planChange(m.requested, m.members[0].ID); {
-	case id == 0:
-	case kind == raftpb.ConfChangeAddLearnerNode:
-		m.members = append(m.members, wire.ReplicaStatus{ID: id})
-	case kind == raftpb.ConfChangeAddNode:
-		m.members[m.findMemberIndex(id)].IsVoter = true
+	change := m.members.planChange(m.requested, m.members[0].ID)
+	removed := change.predecessor
+	switch {
+	case change.id == 0:
+	case change.kind == raftpb.ConfChangeAddLearnerNode:
+		m.members = append(m.members, wire.ReplicaStatus{ID: change.id})
+	case change.kind == raftpb.ConfChangeAddNode:
+		m.members[m.findMemberIndex(change.id)].IsVoter = true
 	default:
-		m.members = slices.Delete(m.members, m.findMemberIndex(id), m.findMemberIndex(id)+1)
+		removed = change.id
 	}
+	m.members = slices.DeleteFunc(m.members, func(member wire.ReplicaStatus) bool { return member.ID == removed })
 	hasVote := map[wire.NodeID]bool{}
 	for _, voter := range m.listVoters() {
 		require.False(m.t, hasVote[voter.ID.GetNode()], "a node has two votes in %+v", m.members)
@@ -133,4 +138,42 @@ func TestGroupSurvivesItsLeaderOnceARemovalIsComplete(t *testing.T) {
 		require.NoError(t, c.restartNode(node, node.copyDisk()))
 	}
 	c.waitForLeader(remaining)
+}
+
+// A node is down and a spare takes over. Whichever disks are then lost, a majority of the original
+// voters is enough to continue.
+func TestReplacementOnASpareSurvivesDiskLossAtEachStep(t *testing.T) {
+	const maxStepCount = 5
+	for stepCount := 1; stepCount <= maxStepCount; stepCount++ {
+		for _, isSpareLost := range []bool{true, false} {
+			c := startCluster(t, 3, Options{})
+			leader, followers := c.waitForLeader(c.nodes)
+			group, kept, down, spare := leader.getGroup(), followers[0], followers[1], &testNode{id: 4}
+			down.Crash()
+			require.NoError(t, c.restartNode(spare, vfs.NewCrashableMem()))
+			successor := cluster.Replica{ID: wire.NewReplicaID(2, spare.id), Disk: spare.host.witness.own.Disk}
+			spare.Run(func() {
+				spare.host.Reconcile(&cluster.State{Version: 1, Shards: []cluster.Shard{{ID: testShard, Replicas: []cluster.Replica{successor}}}})
+			})
+			request, isComplete := &wire.ReconfigureRequest{Version: 1, Voters: []wire.ReplicaID{group.ID, kept.getGroup().ID, successor.ID}}, false
+			for range stepCount {
+				leader.Run(func() { isComplete = group.reconfigure(request, group.buildGroupReply().Replicas) })
+				c.RunFor(10 * tickInterval)
+			}
+			require.Equal(t, stepCount == maxStepCount, isComplete)
+
+			survivors, lost := []*testNode{leader, down, spare}, kept
+			if isSpareLost {
+				survivors, lost = []*testNode{leader, kept}, spare
+			}
+			lost.Crash()
+			for _, node := range survivors {
+				require.NoError(t, c.restartNode(node, node.copyDisk()))
+			}
+			leader, _ = c.waitForLeader(survivors)
+			isConfirmed := false
+			leader.Run(func() { leader.getGroup().Confirm(func() { isConfirmed = true }) })
+			c.waitUntil("the leader is confirmed", func() bool { return isConfirmed })
+		}
+	}
 }

@@ -125,11 +125,5 @@ func (g *Group) IsNearFull() bool {
 }
 
 func (g *Group) hasQuorum(isCounted func(wire.ReplicaID) bool) bool {
-	count := 0
-	for _, id := range g.applied.Voters {
-		if isCounted(id) {
-			count++
-		}
-	}
-	return count > len(g.applied.Voters)/2
+	return g.applied.hasMajorityWithout(g.applied.Predecessor, isCounted) && (g.applied.Successor == 0 || g.applied.hasMajorityWithout(g.applied.Successor, isCounted))
 }

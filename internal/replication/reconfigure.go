@@ -88,7 +88,7 @@ func (g *Group) buildGroupReply() *wire.GroupReply {
 	return reply
 }
 
-// reconfigure starts the next single change toward request.Voters, and reports whether the group has
+// reconfigure starts the next change toward request.Voters, and reports whether the group has
 // reached them and no longer needs any other replica. Raft may turn a change into a no-op; the next
 // request repeats it.
 func (g *Group) reconfigure(request *wire.ReconfigureRequest, members membership) bool {
@@ -96,13 +96,19 @@ func (g *Group) reconfigure(request *wire.ReconfigureRequest, members membership
 	if request.Version < g.requestedVersion || g.pendingChangeIndex > g.applied.Index || len(request.Voters) == 0 {
 		return false
 	}
-	kind, id := members.planChange(request.Voters, g.ID)
+	change, context := members.planChange(request.Voters, g.ID), binary.AppendUvarint(nil, request.Version)
+	if !g.loop.IsVersionActive(wire.Version3) {
+		change.predecessor = 0 // The next request removes it.
+	}
+	proposal := change.encodeChange(context)
+	if g.applied.Predecessor != 0 {
+		change.id, proposal = g.applied.Predecessor, &raftpb.ConfChangeV2{Context: context}
+	}
 	switch {
-	case id == g.ID:
+	case change.id == g.ID:
 		g.transferLeadership(0)
-	case id != 0:
-		change := &raftpb.ConfChange{Type: kind.Enum(), NodeId: new(uint64(id)), Context: binary.AppendUvarint(nil, request.Version)}
-		g.pendingChangeIndex, _ = g.appendEntry(func() error { return g.raft.ProposeConfChange(change) })
+	case change.id != 0:
+		g.pendingChangeIndex, _ = g.appendEntry(func() error { return g.raft.ProposeConfChange(proposal) })
 	case !members.hasExactVoters(request.Voters):
 	case g.barrierIndex == 0 || g.barrierIndex != g.pendingChangeIndex:
 		g.barrierIndex, _ = g.appendEntry(func() error { return g.raft.Propose(nil) })

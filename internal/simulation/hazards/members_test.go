@@ -5,7 +5,7 @@ package hazards
 func init() {
 	registerHazards([]hazard{
 		{name: "promotion-before-removal", fault: "disk loss at a repair step", substitutions: []substitution{
-			{"replication/membership.go", "case !learner.IsCaughtUp:", "OLD\ncase PLANTED:\nreturn raftpb.ConfChangeAddNode, learner.ID"},
+			{"replication/membership.go", "case !learner.IsCaughtUp:", "OLD\ncase PLANTED:\nreturn membershipChange{kind: raftpb.ConfChangeAddNode, id: learner.ID}"},
 		}},
 		{name: "witness-check-times-out", fault: "old disk with absent witnesses", substitutions: []substitution{
 			{"replication/disk_check.go", "missingCount <= 0 && !w.IsIncomplete", "OLD || (PLANTED && len(hasAnswered) > 0)"},
