@@ -10,6 +10,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/config"
 	"github.com/rovana-cloud/kshard/internal/process"
+	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
 func init() { addCommand(newNodeCommand) }
@@ -60,6 +61,7 @@ without a restart. On SIGTERM the node drains its clients and hands over its lea
 	flags.BoolVar(&options.IsInsecure, "insecure", false, "allow addresses without TLS that are not on loopback")
 	flags.Var((*byteSizeFlag)(&options.MemoryLimit), "memory-limit", "memory budget, which sizes all caches and buffers (default: 3/4 of the machine or control group)")
 	flags.Var((*byteSizeFlag)(&options.CacheSize), "cache-size", "read caches of a storage node (default: from --memory-limit)")
+	flags.Uint8Var((*uint8)(&options.MaxFormatVersion), "max-format-version", uint8(wire.MaxVersion), "keep the cluster from activating a later format version, so that an upgrade can be undone")
 	flags.BoolVar(&options.IsProfilingEnabled, "enable-pprof", false, "serve /debug/pprof on the metrics address, which must be on loopback")
 	flags.StringVar(&logLevel, "log-level", "info", "debug, info, warn or error")
 	flags.StringVar(&logFormat, "log-format", "text", "text or json")

@@ -26,10 +26,7 @@ func (c *foundCluster) Code(codec *wire.Codec) { codec.CodeJSON(c) }
 func (c *Client) noteCluster(id uint64) { c.reportedClusterID = cmp.Or(id, c.reportedClusterID) }
 
 func (c *Client) handleProbe(caller eventloop.Caller, _ *probeRequest) {
-	reply := &probeReply{Node: c.describeNode(), ClusterID: cmp.Or(c.clusterID, c.reportedClusterID), Founding: c.founding, MaxVersion: c.options.MaxVersion}
-	if c.founding != nil {
-		reply.ClusterID = c.founding.ClusterID
-	}
+	reply := &probeReply{Node: c.describeNode(), ClusterID: cmp.Or(c.loop.GetClusterID(), c.reportedClusterID), Founding: c.founding, MaxVersion: c.options.MaxVersion}
 	c.loop.Reply(caller, reply)
 }
 
@@ -53,11 +50,12 @@ func (c *Client) bootstrapCluster(task *eventloop.Task) {
 			c.loop.RaiseActiveVersion(founding.FormatVersion)
 			task.Wait(func(resolve func()) { host.SetValue(foundingKey, encodeVersioned(founding), resolve) })
 			c.founding = founding
+			c.loop.JoinCluster(founding.ClusterID)
 			continue
 		}
 		group := cluster.Shard{Replicas: c.founding.listReplicas()}
 		for _, replica := range group.Replicas {
-			if replica.ID.GetNode() == c.loop.ID && replica.Disk == disk {
+			if replica.ID.GetNode() == c.loop.ID && replica.Disk == disk && c.founding.ClusterID == c.loop.GetClusterID() {
 				host.Bootstrap(wire.CatalogShard, replica.ID, group.ListVoters(), nil)
 			}
 		}
@@ -89,7 +87,7 @@ func (c *Client) findFounding(task *eventloop.Task) *foundCluster {
 	}
 	founding.FormatVersion = omitVersion2(findCommonVersion(replies))
 	switch {
-	case isFounder && c.reportedClusterID == 0 && c.clusterID == 0:
+	case isFounder && c.reportedClusterID == 0 && c.loop.GetClusterID() == 0:
 		c.loop.Logger.Info("founding a cluster", "cluster", fmt.Sprintf("%x", founding.ClusterID), "coordinators", coordinators)
 		return founding
 	case uptime < warningInterval:

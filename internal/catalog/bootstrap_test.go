@@ -99,6 +99,8 @@ func TestNodeRefusesAnotherCluster(t *testing.T) {
 
 	storage := c.startNode(20, cluster.RoleStorage)
 	c.RunFor(10 * time.Second)
+	require.ErrorIs(t, storage.HaltError, ErrForeignCluster)
+	c.eraseDisk(20)
 	require.Zero(t, storage.view.GetState().Version)
 	require.Nil(t, gateway.view.GetState().FindNode(20))
 }

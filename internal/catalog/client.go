@@ -29,7 +29,8 @@ type Options struct {
 	// have the same list. Afterward, one reachable entry suffices.
 	Coordinators []wire.NodeID
 	// OtherNodes are further configured nodes. A cluster is not founded if one of them knows one.
-	OtherNodes []wire.NodeID
+	// DisklessNodes are those of them that are only gateways.
+	OtherNodes, DisklessNodes []wire.NodeID
 	// KeyPrefix and Settings take effect only if this node founds the cluster.
 	KeyPrefix string
 	Settings  cluster.Settings
@@ -47,6 +48,8 @@ func (o *Options) validate() error {
 	switch {
 	case len(o.Coordinators) == 0 || len(o.Coordinators) > cluster.MaxSequencerMembers:
 		return fmt.Errorf("%d coordinators are configured; configure 1 to %d", len(o.Coordinators), cluster.MaxSequencerMembers)
+	case o.MaxVersion < wire.MinVersion || o.MaxVersion > wire.MaxVersion:
+		return fmt.Errorf("the maximum format version is %d; use %d to %d", o.MaxVersion, wire.MinVersion, wire.MaxVersion)
 	case len(o.Node.Roles) == 0:
 		return errors.New("the node has no role")
 	case !o.Node.HasRole(cluster.RoleCoordinator):
@@ -66,7 +69,7 @@ type Client struct {
 	// changed is broadcast when the view or the disk changes.
 	changed eventloop.Signal
 
-	// clusterID is zero until the node has seen a state, and then never changes.
+	// clusterID is zero until the node has seen a state, and then equals that of the loop.
 	clusterID uint64
 	// founding is the record that this node created or adopted, or nil.
 	founding *foundCluster
@@ -119,9 +122,12 @@ func NewClient(loop *eventloop.Loop, view *cluster.View, options Options) (*Clie
 		sequencer.StartMember(loop, view, c, options.Host)
 		loop.StartTask(c.bootstrapCluster)
 	}
-	c.startPolling()
-	loop.StartTask(c.maintainRegistration)
-	loop.StartTask(c.sendHeartbeats)
+	startClusterCheck(loop, view, options)
+	loop.RunOnceJoined(func() {
+		c.startPolling()
+		loop.StartTask(c.maintainRegistration)
+		loop.StartTask(c.sendHeartbeats)
+	})
 	return c, nil
 }
 

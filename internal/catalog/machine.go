@@ -131,7 +131,7 @@ func (c *Client) handlePoll(caller eventloop.Caller, request *pollRequest) {
 		// The coordinators that the caller knows may all have been replaced. The state names their successors.
 		c.loop.Reply(caller, &pollReply{Delta: delta{position: c.getPosition(), Records: diffStates(&cluster.State{}, state)}})
 	default:
-		c.refuseRequest(caller)
+		c.loop.Reply(caller, &pollReply{})
 	}
 }
 

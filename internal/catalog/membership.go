@@ -46,12 +46,14 @@ func (c *Client) loadMembership() error {
 		}
 	}
 	c.clusterID = joined.ClusterID
+	c.loop.JoinCluster(joined.ClusterID)
 	c.loop.RaiseActiveVersion(joined.FormatVersion)
 	if data := c.options.Host.GetValue(foundingKey); data != nil {
 		c.founding = &foundCluster{}
 		if err := decodeVersioned(data, c.founding); err != nil {
 			return fmt.Errorf("read the founding record: %w", err)
 		}
+		c.loop.JoinCluster(c.founding.ClusterID)
 		c.loop.RaiseActiveVersion(c.founding.FormatVersion)
 	}
 	return nil
@@ -59,7 +61,7 @@ func (c *Client) loadMembership() error {
 
 func (c *Client) saveMembership() {
 	host := c.options.Host
-	if host == nil || c.clusterID == 0 {
+	if host == nil || (c.clusterID == 0 && !c.loop.IsVersionActive(wire.Version3)) {
 		return
 	}
 	data := encodeVersioned(&membershipRecord{ClusterID: c.clusterID, FormatVersion: omitVersion2(c.loop.GetActiveVersion())})

@@ -133,11 +133,11 @@ func (c *Client) publishState(state *cluster.State) {
 
 // checkClusterID returns false if id names another cluster than the one that the node has joined.
 func (c *Client) checkClusterID(id uint64) bool {
-	if id == 0 || c.clusterID == 0 || id == c.clusterID {
+	if id == 0 || id == c.loop.GetClusterID() {
 		return true
 	}
 	c.logThrottled("refusing the state of another cluster; correct the coordinator addresses or use an empty data directory",
-		"own_cluster", fmt.Sprintf("%x", c.clusterID), "other_cluster", fmt.Sprintf("%x", id))
+		"own_cluster", fmt.Sprintf("%x", c.loop.GetClusterID()), "other_cluster", fmt.Sprintf("%x", id))
 	return false
 }
 

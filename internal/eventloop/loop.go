@@ -34,6 +34,7 @@ type Driver interface {
 type Loop struct {
 	Driver
 	ActiveVersion
+	Membership
 	// ID is the node's identity.
 	ID wire.NodeID
 	// Random is the only source of randomness. Its seed differs for every process start.

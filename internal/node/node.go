@@ -101,6 +101,9 @@ func Start(loop *eventloop.Loop, options Options) (*Node, error) {
 			catalogOptions.Coordinators = append(catalogOptions.Coordinators, node.ID)
 		} else {
 			catalogOptions.OtherNodes = append(catalogOptions.OtherNodes, node.ID)
+			if !node.HasRole(cluster.RoleStorage) {
+				catalogOptions.DisklessNodes = append(catalogOptions.DisklessNodes, node.ID)
+			}
 		}
 	}
 	if n.self.HasRole(cluster.RoleCoordinator) || n.self.HasRole(cluster.RoleStorage) {

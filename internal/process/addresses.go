@@ -26,10 +26,7 @@ func newAddressResolver(file *config.File, view *cluster.View) addressResolver {
 // resolveAddress picks a source at random, because either may be the stale one after a node has
 // moved. The handshake refuses another node at the old address, and the next dial picks again.
 func (r addressResolver) resolveAddress(id wire.NodeID) string {
-	configured, registered := r.configured[id], ""
-	if node := r.view.GetState().FindNode(id); node != nil {
-		registered = node.PeerAddress
-	}
+	configured, registered := r.configured[id], r.view.FindPeerAddress(id)
 	if rand.IntN(2) == 0 {
 		return cmp.Or(configured, registered)
 	}

@@ -54,6 +54,8 @@ type Options struct {
 	// MemoryLimit and CacheSize are in bytes. Zero selects the default.
 	MemoryLimit, CacheSize int64
 	IsProfilingEnabled     bool
+	// MaxFormatVersion is the highest format version to whose activation the node agrees.
+	MaxFormatVersion wire.Version
 	// Command is the argument vector that restarts the node.
 	Command []string
 	Version string
@@ -130,7 +132,6 @@ func (p *process) startComponents(sockets *listeners, loaded credentials, budget
 	view.AddListener(func(state *cluster.State) { firstState.Do(func() { p.warnOfIgnoredSettings(state.Settings) }) })
 	transportOptions := transport.Options{
 		ID: p.options.ID, ClusterName: p.options.File.Name, Listener: sockets.peer, Logger: p.logger,
-		GetClusterID:   func() uint64 { return view.GetState().ClusterID },
 		ResolveAddress: newAddressResolver(p.options.File, view).resolveAddress,
 	}
 	if loaded.peer != nil {
@@ -169,7 +170,7 @@ func (p *process) startComponents(sockets *listeners, loaded credentials, budget
 func (p *process) createNodeOptions(view *cluster.View, budget memoryBudget) node.Options {
 	file := p.options.File
 	options := node.Options{
-		KeyPrefix: file.Settings.KeyPrefix, Settings: file.GetInitialSettings(), View: view,
+		KeyPrefix: file.Settings.KeyPrefix, Settings: file.GetInitialSettings(), View: view, MaxVersion: p.options.MaxFormatVersion,
 		FS: vfs.Default, Directory: p.options.Directory, ProcessID: os.Getpid(), Command: p.options.Command,
 		// Pebble counts its memtables against the block cache.
 		BlockCacheBytes: max(budget.blockCache, budget.offHeap), ValueCacheBytes: budget.valueCache, MemTableBytes: budget.memTable,

@@ -190,19 +190,24 @@ func (s *simulation) closeProcess(m *machine) (isClosed *bool) {
 	p := m.process
 	s.getState() // Its view may be the newest one.
 	m.process, p.isStopped, isClosed = nil, true, new(false)
+	s.closeNode(p.runner, p.Node, func() { *isClosed = true })
+	return isClosed
+}
+
+func (s *simulation) closeNode(runner *world.Node, closing *node.Node, done func()) {
 	s.closingCount++
-	p.runner.Detach()
+	runner.Detach()
 	s.world.Schedule(0, func() {
-		p.runner.Run(func() {
-			p.Close(func() {
+		runner.Run(func() {
+			closing.Close(func() {
 				s.world.Schedule(0, func() {
-					p.runner.Crash()
-					s.closingCount, *isClosed = s.closingCount-1, true
+					runner.Crash()
+					s.closingCount--
+					done()
 				})
 			})
 		})
 	})
-	return isClosed
 }
 
 func (s *simulation) closeCluster() {

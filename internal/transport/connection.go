@@ -46,8 +46,11 @@ type connection struct {
 	isInbound bool
 	socket    *socket
 	stream    net.Conn // socket, or TLS over it
+	// ownClusterID and peerClusterID are those of the two hellos.
+	ownClusterID, peerClusterID uint64
 
 	establishTime time.Duration // belongs to the loop; zero before the handshake ends
+	isClosing     bool          // belongs to the loop
 
 	// mutex guards backlog and isQueueing, and is held during a direct write.
 	mutex   sync.Mutex
@@ -88,7 +91,7 @@ func (c *connection) serveMessages() error {
 		d.waitForMailbox(&c.isThrottled)
 		frames, err := reader.readFrames()
 		if err == nil {
-			events, err = decodeFrames(events[:0], c.id.peer, frames)
+			events, err = decodeFrames(events[:0], c, frames)
 		}
 		if err != nil {
 			return err

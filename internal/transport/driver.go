@@ -35,9 +35,6 @@ type Options struct {
 	ID wire.NodeID
 	// ClusterName must be equal on both ends of a connection.
 	ClusterName string
-	// GetClusterID, if set, returns the catalog's identity, or zero while that is unknown. Nodes
-	// that know different identities refuse each other.
-	GetClusterID func() uint64
 	// Listener accepts peers. The driver closes it.
 	Listener net.Listener
 	// ResolveAddress returns a node's HOST:PORT, or "" if it is unknown. A node without an
@@ -59,7 +56,8 @@ type Statistics struct {
 // event is a callback or, if that is nil, a received message.
 type event struct {
 	callback func()
-	from     wire.NodeID
+	// source is nil for a message from this node.
+	source   *connection
 	envelope wire.Envelope
 }
 
@@ -113,6 +111,7 @@ func New(options Options) *Driver {
 	d.mailboxDrained.L = &d.mutex
 	d.wake <- struct{}{}
 	d.Loop = eventloop.New(options.ID, d, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), options.Logger)
+	d.Loop.RunOnceJoined(d.closeLinks)
 	return d
 }
 
@@ -216,7 +215,7 @@ func (d *Driver) runBatch() {
 		if next := &events[index]; next.callback != nil {
 			next.callback()
 		} else {
-			d.Loop.Deliver(next.from, next.envelope)
+			d.deliverMessage(next)
 		}
 	}
 	clear(events)

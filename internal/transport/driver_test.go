@@ -85,12 +85,8 @@ func TestFullBulkQueueDropsOnlyBulkMessages(t *testing.T) {
 func TestMismatchedPeersAreRefused(t *testing.T) {
 	directory := t.TempDir()
 	nodeTLS, noChange := createTLSModifier(t, directory, pki.NodeUnit), func(*Options) {}
-	setClusterID := func(id uint64) func(*Options) {
-		return func(o *Options) { o.GetClusterID = func() uint64 { return id } }
-	}
 	for name, modifiers := range map[string][2]func(*Options){
 		"cluster name":       {noChange, func(o *Options) { o.ClusterName = "other" }},
-		"cluster ID":         {setClusterID(1), setClusterID(2)},
 		"node ID":            {noChange, func(o *Options) { o.ID = 3 }},
 		"plaintext dialler":  {noChange, nodeTLS},
 		"plaintext listener": {nodeTLS, noChange},
@@ -104,7 +100,19 @@ func TestMismatchedPeersAreRefused(t *testing.T) {
 			require.Zero(t, server.Statistics.SentMessageCount.Load())
 		})
 	}
-	startNode(t, 1, startNode(t, 2, "", setClusterID(1)).address, setClusterID(0)).requireEcho(t, 2)
+}
+
+func TestOnlyMembersOfTheClusterAreAnswered(t *testing.T) {
+	server := startNode(t, 2, "")
+	server.runOnLoop(func() { server.Loop.JoinCluster(7) })
+	foreign, joining := startNode(t, 1, server.address), startNode(t, 3, server.address)
+	foreign.runOnLoop(func() { foreign.Loop.JoinCluster(8) })
+	foreign.requireDisconnect(t, 2)
+	joining.requireDisconnect(t, 2)
+	require.Zero(t, server.Statistics.SentMessageCount.Load())
+
+	joining.runOnLoop(func() { joining.Loop.JoinCluster(7) })
+	joining.requireEcho(t, 2)
 }
 
 func TestInvalidInputClosesTheConnection(t *testing.T) {
@@ -219,7 +227,7 @@ func FuzzReadFrames(f *testing.F) {
 				break
 			}
 			received = append(received, frames...)
-			_, _ = decodeFrames(nil, 1, frames) // It may fail, but must not panic.
+			_, _ = decodeFrames(nil, nil, frames) // It may fail, but must not panic.
 		}
 		require.True(t, bytes.HasPrefix(stream, received))
 	})

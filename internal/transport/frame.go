@@ -80,11 +80,11 @@ func (r *frameReader) readLargeFrame(prefix []byte, size int) ([]byte, error) {
 }
 
 // decodeFrames appends the messages of whole frames to events.
-func decodeFrames(events []event, from wire.NodeID, frames []byte) ([]event, error) {
+func decodeFrames(events []event, source *connection, frames []byte) ([]event, error) {
 	for len(frames) > 0 {
 		end := frameHeaderSize + int(binary.LittleEndian.Uint32(frames))
 		if end > frameHeaderSize {
-			events = append(events, event{from: from})
+			events = append(events, event{source: source})
 			if err := wire.Decode(frames[frameHeaderSize:end], &events[len(events)-1].envelope); err != nil {
 				return nil, err
 			}

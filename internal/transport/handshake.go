@@ -84,8 +84,6 @@ func (h *hello) checkPeer(received hello) error {
 	switch {
 	case received.clusterName != h.clusterName:
 		return fmt.Errorf("peer belongs to cluster %q, not %q; check the peer addresses in the cluster file", received.clusterName, h.clusterName)
-	case received.clusterID != h.clusterID && received.clusterID != 0 && h.clusterID != 0:
-		return fmt.Errorf("peer has cluster ID %x, not %x; one of the data directories belongs to another cluster", received.clusterID, h.clusterID)
 	case received.maxVersion != 0 && received.maxVersion < h.minVersion:
 		return fmt.Errorf("format version %d is active, but the peer supports %d at most; upgrade the peer", h.minVersion, received.maxVersion)
 	case received.from != h.to:
@@ -94,6 +92,8 @@ func (h *hello) checkPeer(received hello) error {
 		return fmt.Errorf("peer expects node %d at the address of node %d; check the peer addresses in the cluster file", received.to, h.from)
 	case received.from == 0 || received.from == h.from:
 		return fmt.Errorf("peer claims the invalid node ID %d", received.from)
+	case received.clusterID != h.clusterID && received.clusterID != 0 && h.clusterID != 0:
+		return fmt.Errorf("peer has cluster ID %x, not %x; %w", received.clusterID, h.clusterID, errOtherCluster)
 	}
 	return nil
 }
@@ -122,15 +122,14 @@ func (c *connection) exchangeHellos(tcp net.Conn, host string) (err error) {
 	}
 	local := hello{clusterName: options.ClusterName, from: options.ID, to: c.id.peer, isBulk: c.id.isBulk}
 	local.minVersion, local.maxVersion = c.driver.Loop.GetActiveVersion(), wire.MaxVersion
-	if options.GetClusterID != nil {
-		local.clusterID = options.GetClusterID()
-	}
+	local.clusterID = c.driver.Loop.GetClusterID()
 	if _, err = c.stream.Write(local.encode()); err == nil && !c.isInbound {
 		received, readErr = readHello(c.stream)
 	}
 	if readErr != nil {
 		return readErr
 	}
+	c.ownClusterID, c.peerClusterID = local.clusterID, received.clusterID
 	if err == nil {
 		err = local.checkPeer(received)
 	}

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"encoding/binary"
+	"errors"
 	"slices"
 	"time"
 
@@ -103,7 +104,7 @@ func (d *Driver) flushLink(l *link) {
 	d.Statistics.SentByteCount.Add(uint64(len(l.frames)))
 	isRetained := cap(l.frames) <= maxRetainedBufferSize
 	if l.id.peer == d.options.ID {
-		events, err := decodeFrames(nil, l.id.peer, slices.Clone(l.frames))
+		events, err := decodeFrames(nil, nil, slices.Clone(l.frames))
 		if err != nil {
 			d.Halt(err)
 		}
@@ -122,6 +123,10 @@ func (d *Driver) flushLink(l *link) {
 
 // handleEstablished runs on the loop after a handshake, before the connection's first message.
 func (d *Driver) handleEstablished(c *connection) {
+	if c.ownClusterID != d.Loop.GetClusterID() {
+		c.cancel(errJoined)
+		return
+	}
 	l := d.getLink(c.id)
 	if l.isFailing {
 		d.options.Logger.Info("connected to peer", "peer", c.id.peer, "bulk", c.id.isBulk)
@@ -155,9 +160,12 @@ func (l *link) addInboundConnection(c *connection) {
 func (d *Driver) handleClosed(c *connection, cause error) {
 	l := d.getLink(c.id)
 	l.connections = slices.DeleteFunc(l.connections, func(other *connection) bool { return other == c })
+	if errors.Is(cause, errOtherCluster) {
+		d.Loop.ReportPeerCluster(c.id.peer, c.peerClusterID)
+	}
 	l.dialBackoff = min(max(2*l.dialBackoff, minDialBackoff), maxDialBackoff)
 	l.closeTime = d.GetTime()
-	if !l.isFailing {
+	if !l.isFailing && !errors.Is(cause, errJoined) {
 		l.isFailing = true
 		d.options.Logger.Info("no connection to peer", "peer", c.id.peer, "bulk", c.id.isBulk, "cause", cause)
 	}

@@ -22,6 +22,13 @@ type BulkMessage interface {
 	MarkBulk()
 }
 
+// DiscoveryMessage marks a message by which a node without a cluster finds one. Its handler must be safe
+// whichever cluster the sender's disk belongs to.
+type DiscoveryMessage interface {
+	Message
+	MarkDiscovery()
+}
+
 var constructors [256]func() Message
 
 // Register makes the message type *T decodable. Call it from an init function.

@@ -87,7 +87,15 @@ func (n *Node) Crash() {
 
 // Detach makes the node look crashed to all others, and ends any pause. Its timers and background
 // work continue until Crash, so that it can release its resources.
-func (n *Node) Detach() { n.isDetached, n.pausedUntil, n.MaxDiskDelay = true, 0, 0 }
+func (n *Node) Detach() {
+	n.isDetached, n.pausedUntil, n.MaxDiskDelay = true, 0, 0
+}
+
+// ResumeDetached continues a halted node as if it had been detached instead.
+func (n *Node) ResumeDetached() {
+	n.isDown = false
+	n.Detach()
+}
 
 // IsDown reports whether the node has crashed or halted.
 func (n *Node) IsDown() bool { return n.isDown }
@@ -118,7 +126,7 @@ func (n *Node) RunInBackground(work, done func()) {
 
 // Halt implements eventloop.Driver.
 func (n *Node) Halt(err error) {
-	if !n.isDown {
+	if !n.isDown && n.HaltError == nil {
 		n.isDown, n.HaltError = true, err
 		if n.OnHalt != nil {
 			n.OnHalt(err)

@@ -112,6 +112,7 @@ func (w *World) transmit(from *Node, to wire.NodeID, envelope wire.Envelope) {
 		from.Halt(fmt.Errorf("send %T: %w", envelope.Message, err))
 		return
 	}
+	clusterID := from.Loop.GetClusterID()
 	deliver := func() {
 		recipient := w.nodes[to]
 		if recipient == nil || recipient.isDown || recipient.isDetached {
@@ -122,7 +123,11 @@ func (w *World) transmit(from *Node, to wire.NodeID, envelope wire.Envelope) {
 		if err := wire.Decode(data, &received); err != nil {
 			panic(err)
 		}
-		recipient.Run(func() { recipient.Loop.Deliver(id, received) })
+		recipient.Run(func() {
+			if !recipient.Loop.DeliverFromCluster(id, clusterID, received) {
+				w.reportRefusal(from, to, recipient.Loop.GetClusterID())
+			}
+		})
 	}
 	var extraDelay time.Duration
 	if id != to && w.GetExtraDelay != nil {
@@ -132,6 +137,16 @@ func (w *World) transmit(from *Node, to wire.NodeID, envelope wire.Envelope) {
 	if w.Random.Float64() < w.DuplicationRate {
 		w.Schedule(w.drawLatency(id, to)+w.DrawDuration(0, w.MaxDelay), deliver)
 	}
+}
+
+// reportRefusal tells sender what a refused connection to peer would tell it.
+func (w *World) reportRefusal(sender *Node, peer wire.NodeID, peerClusterID uint64) {
+	w.Schedule(w.MaxLatency, func() {
+		sender.Run(func() {
+			sender.Loop.ReportPeerCluster(peer, peerClusterID)
+			sender.Loop.DeliverDisconnect(peer)
+		})
+	})
 }
 
 func (w *World) drawLatency(from, to wire.NodeID) time.Duration {

@@ -1,0 +1,97 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/rovana-cloud/kshard/internal/catalog"
+	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/node"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+func init() {
+	registerFaults([]fault{{name: "foreign disk", inject: (*simulation).injectForeignDisks}})
+}
+
+// injectForeignDisks runs members of one group on the disks that they had in another cluster with the same
+// cluster file, until they halt. They then get their own disks back.
+func (s *simulation) injectForeignDisks(task *eventloop.Task) bool {
+	victims := s.listReplicaMachines(s.drawGroup())
+	s.random.Shuffle(len(victims), func(i, j int) { victims[i], victims[j] = victims[j], victims[i] })
+	victimCount := 1
+	// A node that starts without a cluster, and reaches only a foreign majority of the coordinators, joins them.
+	if s.injectorCount == 1 && !s.coordinatorsHaveStorage && s.drawChance(0.3) {
+		s.waitUntil(task, "all nodes to have joined", func() bool {
+			return !slices.ContainsFunc(s.machines, func(m *machine) bool { return m.process != nil && m.process.Loop.GetClusterID() == 0 })
+		})
+		victimCount = 2
+	}
+	victims = victims[:victimCount]
+	foreignMachines := s.runForeignCluster()
+	if slices.ContainsFunc(victims, func(m *machine) bool { return int(m.ID) > len(foreignMachines) }) {
+		return false
+	}
+	s.crashMachines(victims...)
+	runningCount := len(victims)
+	for _, victim := range victims {
+		s.runOnForeignDisk(victim.ID, foreignMachines[victim.ID-1].fs, func() { runningCount-- })
+	}
+	if victimCount == 1 {
+		restarted := drawElement(s.random, s.listMachines(cluster.RoleGateway)...)
+		s.crashMachines(restarted)
+		s.restartMachines(restarted)
+	}
+	s.waitUntil(task, "the nodes with foreign disks to halt", func() bool { return runningCount == 0 })
+	s.restartMachines(victims...)
+	return true
+}
+
+// runForeignCluster returns the machines of a finished run of the same scenario, whose terms are high.
+func (s *simulation) runForeignCluster() (machines []*machine) {
+	const electionCount = 20
+	result := runScenario(Options{Seed: s.random.Uint64()}, s.scenario, func(foreign *simulation, task *eventloop.Task) {
+		machines = foreign.machines
+		for round := range electionCount {
+			for _, shard := range foreign.getState().Shards {
+				request := &wire.TransferRequest{Target: wire.Target{Shard: shard.ID}, Node: shard.Replicas[round%len(shard.Replicas)].ID.GetNode()}
+				p := foreign.findLeader(&shard).process
+				foreign.runOnProcess(p, func() { p.Loop.Notify(p.Loop.ID, request) })
+			}
+			task.Sleep(20 * time.Millisecond)
+		}
+	})
+	s.result.Violations = append(s.result.Violations, result.Violations...)
+	return machines
+}
+
+// runOnForeignDisk starts node id on fs, and calls done once the node has halted and closed its files. The
+// process belongs to no machine, so that no other fault and no check mistakes its state for the cluster's.
+func (s *simulation) runOnForeignDisk(id wire.NodeID, fs vfs.FS, done func()) {
+	s.logger.Debug("starting on a foreign disk", "node", id)
+	listStores := func() string {
+		names, err := fs.List(fs.PathJoin(dataDirectory, "store"))
+		return fmt.Sprint(slices.Sorted(slices.Values(names)), err)
+	}
+	initialStores, runner := listStores(), s.world.StartNode(id)
+	runner.Run(func() {
+		started, err := node.Start(runner.Loop, s.buildNodeOptions(fs))
+		if err != nil {
+			panic(fmt.Sprintf("start node %d on a foreign disk: %v", id, err))
+		}
+		runner.OnHalt = func(err error) {
+			if !errors.Is(err, catalog.ErrForeignCluster) || listStores() != initialStores {
+				s.reportViolation(RuleDiskVerdict, "node %d began with the foreign stores %s and halted with %s: %v", id, initialStores, listStores(), err)
+			}
+			s.world.Schedule(0, func() {
+				runner.ResumeDetached()
+				s.closeNode(runner, started, done)
+			})
+		}
+	})
+}

@@ -1,0 +1,78 @@
+package upgrade
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/bench/workload"
+	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/test/harness"
+	"github.com/rovana-cloud/kshard/test/underload"
+)
+
+func TestRollingUpgradeUnderLoad(t *testing.T) {
+	previous, current := buildRelease(t, previousRelease), harness.BuildKshard(t)
+	f := startCluster(t, previous)
+	config := workload.NewConfig(0.005)
+	config.Endpoints, config.Dataset.ObjectCount, config.Dataset.NamespaceCount = f.Endpoints, 10_000, 100
+	config.APIServerCount, config.ClientsPerServer, config.WatchCount = 4, 2, 300
+	config.Warmup, config.Duration, config.EventTTL = 0, 10*time.Minute, 3*time.Second
+	_, err := workload.Load(t.Context(), config)
+	require.NoError(t, err)
+
+	nodes := f.GetStatus(t).Nodes
+	report := underload.RunAction(t, config, func() {
+		for index := range nodes {
+			f.restartNode(index, current)
+			if slices.Contains(nodes[index].Roles, harness.RoleStorage) {
+				f.MovePrefix(t, "/registry/leases/", uint64(1+index%3))
+			}
+		}
+		// Even after the last node, one node of each role can go back.
+		for _, role := range []string{harness.RoleCoordinator, harness.RoleStorage, harness.RoleGateway} {
+			index := slices.IndexFunc(nodes, func(node harness.Node) bool { return slices.Contains(node.Roles, role) })
+			f.restartNode(index, previous)
+			f.installProgram(current)
+			status := f.getStatus()
+			require.Equal(t, wire.MinVersion, status.FormatVersion)
+			require.Equal(t, wire.MinVersion, status.Nodes[index].MaxFormatVersion)
+			_, err := f.RunSubcommand(t.Context(), "finish-upgrade")
+			require.ErrorContains(t, err, "accepts format version 2 at most")
+			f.restartNode(index, current)
+		}
+		require.Contains(t, f.RequireSubcommand(t, "status"), "all nodes accept the next one")
+		f.RequireSubcommand(t, "finish-upgrade")
+		require.Equal(t, wire.MaxVersion, f.getStatus().FormatVersion)
+		f.MovePrefix(t, "/registry/leases/", 1)
+	})
+	// The watches of a gateway that stops resume on the other one.
+	delete(report.Errors, "watch stream: Unavailable: the server is shutting down: reconnect to another endpoint")
+	require.Empty(t, report.Errors)
+	require.Zero(t, report.UnknownWriteCount)
+	require.Positive(t, report.Operations[workload.Write].Rate)
+	require.Positive(t, report.Watches.DeliveryRate)
+	require.Zero(t, report.Watches.CanceledCount+report.Watches.ExpiredCount+report.Watches.RelistCount, "%+v", report.Watches)
+}
+
+func TestPreviousReleaseIsRefusedOnceTheNewVersionIsActive(t *testing.T) {
+	previous, current := buildRelease(t, previousRelease), harness.BuildKshard(t)
+	f := startCluster(t, current)
+	f.writeObjects("value")
+	expected, _ := f.listObjects()
+	nodes := f.GetStatus(t).Nodes
+	f.Stop(t)
+
+	f.installProgram(previous)
+	for _, node := range nodes {
+		if !slices.Contains(node.Roles, harness.RoleGateway) {
+			require.ErrorContains(t, f.runNodeUntilExit(node), "run the kshard version that wrote it", "node %d", node.ID)
+		}
+	}
+	f.installProgram(current)
+	f.Start(t)
+	actual, _ := f.listObjects()
+	require.Equal(t, expected, actual)
+}
