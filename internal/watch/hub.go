@@ -180,7 +180,10 @@ func (h *Hub) handleState(state *cluster.State) {
 	h.state = state
 	if state.HistoryFloor > previous.HistoryFloor {
 		for _, t := range h.topics {
-			t.visitWatchers((*watcher).checkHistoryFloor)
+			// An import has added events at revisions that batches and watchers may already cover.
+			t.dropBatches(func(*batch) bool { return true })
+			t.visitWatchers((*watcher).handleIngest)
+			t.requestTurn()
 		}
 	}
 	if state.IngestRevision > previous.IngestRevision {

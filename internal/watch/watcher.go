@@ -161,9 +161,23 @@ func (w *watcher) filterEvents(events []*etcdwire.Event) []*etcdwire.Event {
 // checkHistoryFloor expires a watch that started before a restore or an import. Its position is
 // irrelevant: feeds do not carry ingested data.
 func (w *watcher) checkHistoryFloor() {
-	if state := w.topic.hub.state; state.IsReplacedRevision(w.StartRevision - 1) {
-		w.expire(max(state.HistoryFloor+1, state.CompactRevision, w.StartRevision+1))
+	if w.topic.hub.state.IsReplacedRevision(w.StartRevision - 1) {
+		w.expireReplacedHistory()
 	}
+}
+
+// handleIngest keeps only a watch that starts in an import's history and has not advanced without it.
+func (w *watcher) handleIngest() {
+	if w.getPosition() >= w.StartRevision {
+		w.expireReplacedHistory()
+	} else {
+		w.checkHistoryFloor()
+	}
+}
+
+func (w *watcher) expireReplacedHistory() {
+	state := w.topic.hub.state
+	w.expire(max(state.HistoryFloor+1, state.CompactRevision, w.StartRevision+1))
 }
 
 func (w *watcher) expire(compactRevision wire.Revision) {
