@@ -55,7 +55,7 @@ func ListFaults() (names []string) {
 	for _, f := range optionalFaults {
 		names = append(names, f.name)
 	}
-	return names
+	return append(names, ingestWorkloadName)
 }
 
 func (s *simulation) injectFaults(task *eventloop.Task) {

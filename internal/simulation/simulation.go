@@ -122,6 +122,9 @@ type simulation struct {
 // Run simulates one seed.
 func Run(options Options) *Result {
 	selected := drawScenario(options.Seed)
+	if options.Fault == ingestWorkloadName || (options.Fault == "" && options.Seed%16 == 15) {
+		return runScenario(options, selected, runIngestWorkload)
+	}
 	if index := slices.Index(ListFaults(), options.Fault); index >= 0 {
 		selected.faults, selected.injectorCount = append(slices.Repeat(optionalFaults[index:index+1], 4), nodeCrash), 1
 	}
