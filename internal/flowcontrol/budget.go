@@ -1,9 +1,9 @@
 package flowcontrol
 
-import (
-	"math"
-	"sync/atomic"
-)
+import "sync/atomic"
+
+// Unlimited is a limit that no usage reaches.
+const Unlimited = 1 << 50
 
 // Budget is a node in a tree of memory limits. Its usage includes that of its descendants.
 //
@@ -32,7 +32,7 @@ func (b *Budget) NewChild(limit int64, share float64) *Budget {
 }
 
 // NewShare is NewChild without a fixed limit.
-func (b *Budget) NewShare(share float64) *Budget { return b.NewChild(math.MaxInt64, share) }
+func (b *Budget) NewShare(share float64) *Budget { return b.NewChild(Unlimited, share) }
 
 // NewBuffer returns a child that may use all of b, and charges b only in steps of flushSize bytes or
 // at Flush. That keeps goroutines from contending for the counters of b. Only one goroutine may use

@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"cmp"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -8,74 +9,45 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/grpcserver"
 	"github.com/rovana-cloud/kshard/internal/keyspace"
-	"github.com/rovana-cloud/kshard/internal/wire"
 )
-
-const (
-	// callOverheadBytes approximates the memory of an unanswered call, apart from its request.
-	callOverheadBytes = 4 << 10
-	// reservedPoolBytes is what a pool may hold even when the total is at its limit, so that any
-	// number of dead shards leaves the others usable.
-	reservedPoolBytes = 4 << 20
-)
-
-func getRequestCost(message []byte) int { return callOverheadBytes + len(message) }
-
-// poolID names an allowance for unanswered calls. Calls that need no shard use the zero value.
-type poolID struct {
-	shard  wire.ShardID
-	isList bool
-	// isUnrouted marks a call that needs a shard but arrived before the routing table. It may wait
-	// for a dead shard, so it must not share the allowance of health checks.
-	isUnrouted bool
-}
-
-// pendingLimiter bounds the memory of unanswered calls. A call counts until the gateway has
-// answered it, also if its client has cancelled it.
-type pendingLimiter struct {
-	maxPoolBytes, maxTotalBytes int
-	// totalBytes is the sum of poolBytes.
-	totalBytes int
-	poolBytes  map[poolID]int
-}
-
-func (l *pendingLimiter) tryAcquire(pool poolID, cost int) bool {
-	usedBytes := l.poolBytes[pool]
-	if usedBytes >= l.maxPoolBytes || (usedBytes >= reservedPoolBytes && l.totalBytes >= l.maxTotalBytes) {
-		return false
-	}
-	l.poolBytes[pool] = usedBytes + cost
-	l.totalBytes += cost
-	return true
-}
-
-func (l *pendingLimiter) release(pool poolID, cost int) {
-	l.poolBytes[pool] -= cost
-	l.totalBytes -= cost
-}
 
 // call is the state that all calls but watches share. A worker creates it; its methods belong to
 // the loop.
 type call struct {
-	frontend  *Frontend
-	stream    *grpcserver.Stream
-	method    string
-	typeName  string
-	pool      poolID
-	cost      int
+	frontend *Frontend
+	stream   *grpcserver.Stream
+	method   string
+	typeName string
+	flow     flowID
+	cost     int64
+	// large is set if the request has been admitted before it was received.
+	large     *largeRequest
+	charge    charge
 	startTime time.Duration
 }
 
-// newCall returns a call that is charged to the shard of key. An empty key means no shard.
-func (h *handler) newCall(stream *grpcserver.Stream, method, key string, message []byte) call {
-	c := call{frontend: h.frontend, stream: stream, method: method, cost: getRequestCost(message)}
-	switch state := h.frontend.getState(); {
-	case key == "":
+// classifyCall returns the flow of a call and the type of its key. An empty key means no shard. It is safe
+// on any goroutine.
+func (f *Frontend) classifyCall(stream *grpcserver.Stream, kind callKind, method, key string) (flow flowID, typeName string) {
+	flow = flowID{pool: poolID{kind: kind}, group: cmp.Or(key, method), connection: stream.GetConnectionID()}
+	state := f.getState()
+	layout := keyspace.Layout{Prefix: cmp.Or(state.KeyPrefix, f.options.KeyPrefix)}
+	switch {
+	case key == "" || layout.IsProbeKey(key):
+		return flow, ""
 	case len(state.Routing) == 0:
-		c.pool.isUnrouted = !keyspace.Layout{Prefix: h.frontend.options.KeyPrefix}.IsProbeKey(key)
-	case !state.GetLayout().IsProbeKey(key):
-		c.pool.shard, c.typeName = state.Routing.FindRoute(key).Shard, state.GetLayout().GetTypeName(key)
+		flow.pool.isUnrouted = true
+	default:
+		flow.pool.shard = state.Routing.FindRoute(key).Shard
 	}
+	flow.group, flow.namespace = layout.GetTypeName(key), layout.ParseScope(key).Namespace
+	return flow, flow.group
+}
+
+func (h *handler) newCall(stream *grpcserver.Stream, kind callKind, method, key string, message []byte) call {
+	c := call{frontend: h.frontend, stream: stream, method: method, cost: getRequestCost(len(message))}
+	c.flow, c.typeName = h.frontend.classifyCall(stream, kind, method, key)
+	c.large, _ = stream.State.(*largeRequest)
 	return c
 }
 
@@ -85,10 +57,14 @@ func (c *call) tryAdmit() bool {
 	if f.options.ObserveCall != nil {
 		c.startTime = f.dependencies.Loop.GetTime()
 	}
-	if f.pending.tryAcquire(c.pool, c.cost) {
+	if c.large != nil {
+		c.charge, c.large.charge = c.large.charge, charge{}
+	} else {
+		c.charge = f.pending.tryAcquire(&c.flow, c.cost)
+	}
+	if c.charge.budget != nil {
 		return true
 	}
-	c.cost = 0
 	c.finish(nil, rpctypes.ErrGRPCRequestTooManyRequests)
 	return false
 }
@@ -96,7 +72,7 @@ func (c *call) tryAdmit() bool {
 // release ends the accounting of the call, whose status is err.
 func (c *call) release(err error) {
 	f := c.frontend
-	f.pending.release(c.pool, c.cost)
+	f.pending.release(&c.charge)
 	if f.options.ObserveCall != nil {
 		f.options.ObserveCall(c.method, c.typeName, status.Code(err), f.dependencies.Loop.GetTime()-c.startTime)
 	}

@@ -176,7 +176,7 @@ func startFixture(t *testing.T, options Options) *fixture {
 	t.Cleanup(func() {
 		f.Close()
 		f.runOnLoop(func() {
-			assert.Zero(t, f.pending.totalBytes, "pending bytes")
+			assert.Zero(t, f.options.Memory.GetUsed(), "memory of calls")
 			assert.Zero(t, core.GetStatistics().ListBytes, "list bytes")
 			assert.Zero(t, core.GetStatistics().Watch.Streams, "watch streams")
 		})

@@ -21,17 +21,19 @@ import (
 	"github.com/rovana-cloud/kshard/internal/cluster"
 	"github.com/rovana-cloud/kshard/internal/etcdwire"
 	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/flowcontrol"
 	"github.com/rovana-cloud/kshard/internal/gateway"
 	"github.com/rovana-cloud/kshard/internal/grpcserver"
 	"github.com/rovana-cloud/kshard/internal/keyspace"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
-// MaxKeyBytes is the size limit of a key. A range's bounds may be one byte longer.
+// MaxKeyBytes is the size limit of a stored key. A request that stores nothing may name a longer one.
 const MaxKeyBytes = keyspace.MaxKeyBytes
 
-// minPartialBytes lets each worker receive a few requests of the largest size at once.
-const minPartialBytes = 64 << 20
+// memoryShare is the part of the remaining Options.Memory that the unanswered calls may hold, and likewise
+// the requests of watch streams.
+const memoryShare = 0.5
 
 // Dependencies are the other components of the node.
 type Dependencies struct {
@@ -66,13 +68,11 @@ type Options struct {
 	WorkerCount, MaxConnections, MaxStreams int
 	// MaxRequestBytes is the size limit of a request. The default is etcd's, 1.5 MiB.
 	MaxRequestBytes int
-	// MaxPendingBytesPerShard bounds the unanswered requests to one shard, each counted as its
-	// size plus 4 KiB. Lists have a separate allowance of that size. The default is 128 MiB.
-	MaxPendingBytesPerShard int
-	// MaxPendingBytes bounds the unanswered requests to all shards. Separately, it bounds the
-	// incomplete requests, those that wait for the loop, and the unread responses other than lists
-	// and events. The default is 1 GiB.
-	MaxPendingBytes int
+	// Memory is charged for incomplete requests, unanswered calls, and the unread responses other than
+	// lists and events. The default is 1 GiB.
+	Memory *flowcontrol.Budget
+	// CallMemory is that of grpcserver.Options.
+	CallMemory *flowcontrol.Budget
 }
 
 // Frontend is a running server. Its methods are safe for concurrent use.
@@ -87,28 +87,30 @@ type Frontend struct {
 	// The remaining fields belong to the loop.
 	scheduleFlush func()
 	pending       pendingLimiter
-	// watchBacklogBytes is the sum of watchCall.backlogBytes.
-	watchBacklogBytes int
-	leaseSerial       uint32
-	databaseSize      databaseSize
+	// watchBacklog is the parent of each watchCall.backlog.
+	watchBacklog *flowcontrol.Budget
+	leaseSerial  uint32
+	databaseSize databaseSize
 }
 
 // Start serves listener until Shutdown or Close. It must be called on the loop, or before the loop
 // runs.
 func Start(listener net.Listener, dependencies Dependencies, options Options) (*Frontend, error) {
 	options.MaxRequestBytes = cmp.Or(options.MaxRequestBytes, 3<<19)
-	options.MaxPendingBytesPerShard = cmp.Or(options.MaxPendingBytesPerShard, 128<<20)
-	options.MaxPendingBytes = cmp.Or(options.MaxPendingBytes, 1<<30)
+	options.Memory = cmp.Or(options.Memory, flowcontrol.NewBudget(1<<30))
 	f := &Frontend{
 		dependencies: dependencies, options: options, leaseSerial: dependencies.Loop.Random.Uint32(),
-		pending: pendingLimiter{maxPoolBytes: options.MaxPendingBytesPerShard, maxTotalBytes: options.MaxPendingBytes, poolBytes: map[poolID]int{}},
+		watchBacklog: options.Memory.NewShare(memoryShare),
 	}
+	f.pending.root.Budget = options.Memory.NewChild(int64(memoryShare*float64(options.Memory.GetLimit())), memoryShare)
+	f.pending.scheduleDispatch = dependencies.Loop.NewTrigger(f.admitLargeRequests)
 	f.scheduleFlush = dependencies.Loop.NewTrigger(func() { f.server.Flush() })
 	var err error
 	f.server, err = grpcserver.Start(listener, grpcserver.Options{
 		NewHandler: func() grpcserver.Handler { return newHandler(f) }, TLSConfig: options.TLSConfig,
 		Logger: options.Logger, WorkerCount: options.WorkerCount, MaxConnections: options.MaxConnections, MaxStreams: options.MaxStreams,
-		MaxPartialBytes: max(options.MaxPendingBytes, minPartialBytes), MaxQueuedBytes: options.MaxPendingBytes,
+		MessageMemory: options.Memory, CallMemory: options.CallMemory,
+		IsSaturated: func() bool { return f.postedBytes.Load() >= maxPostedBytes },
 	})
 	if err != nil {
 		return nil, err
@@ -137,7 +139,7 @@ type Statistics struct {
 func (f *Frontend) GetStatistics() Statistics {
 	return Statistics{
 		ConnectionCount: f.server.GetConnectionCount(), RejectedCount: f.rejectedCount.Load(),
-		PendingBytes: f.pending.totalBytes, MaxPendingBytes: f.options.MaxPendingBytes,
+		PendingBytes: int(f.pending.root.GetUsed()), MaxPendingBytes: int(f.pending.root.GetLimit()),
 	}
 }
 

@@ -11,8 +11,12 @@ import (
 	"github.com/rovana-cloud/kshard/internal/keyspace"
 )
 
-// maxWatchRequestBytes leaves room for two keys.
-const maxWatchRequestBytes = 2*MaxKeyBytes + 1024
+const (
+	// maxWatchRequestBytes is what clientv3 can send. A larger request ends the stream with all its watches.
+	maxWatchRequestBytes = 2 << 20
+	// maxPostedBytes is the cost of the requests that wait for the loop at which the workers stop reading.
+	maxPostedBytes = 8 << 20
+)
 
 // handler is the front end's state on one gRPC worker, and belongs to that worker.
 type handler struct {
@@ -20,7 +24,7 @@ type handler struct {
 	methods  map[string]*grpcserver.Method
 	// actions is the next post to the loop, and actionBytes the cost of the requests in it.
 	actions     []func()
-	actionBytes int
+	actionBytes int64
 	// txn is reused for decoding.
 	txn etcdwire.TxnRequest
 }
@@ -43,18 +47,16 @@ func newHandler(f *Frontend) *handler {
 		admin.FullMethod:                     h.newAdminMethod("Admin", f.dependencies.CallAdmin),
 		admin.DataMethod:                     h.newAdminMethod("AdminData", f.dependencies.CallData),
 	} {
-		overloadError := rpctypes.ErrGRPCRequestTooManyRequests
-		if path == pb.Watch_Watch_FullMethodName {
-			overloadError = errWatchBacklog
+		findKey := etcdwire.FindKeyInPrefix
+		if path == pb.KV_Txn_FullMethodName {
+			findKey = etcdwire.FindTxnKeyInPrefix
 		}
 		h.methods[path] = &grpcserver.Method{
 			MaxMessageSize: f.options.MaxRequestBytes, TooLargeError: rpctypes.ErrGRPCRequestTooLarge,
+			AdmitMessage: h.newAdmitFunction(path, findKey),
 			HandleMessage: func(stream *grpcserver.Stream, message []byte) {
-				err := overloadError
-				if f.postedBytes.Load() < int64(f.options.MaxPendingBytes) {
-					h.actionBytes += getRequestCost(message)
-					err = handle(stream, message)
-				}
+				h.actionBytes += getRequestCost(len(message))
+				err := handle(stream, message)
 				if err != nil {
 					f.rejectedCount.Add(1)
 					stream.Finish(nil, err)
@@ -64,7 +66,7 @@ func newHandler(f *Frontend) *handler {
 	}
 	h.methods[admin.DataMethod].MaxMessageSize += admin.MaxBatchBytes + keyspace.MaxKeyBytes
 	watchMethod := h.methods[pb.Watch_Watch_FullMethodName]
-	watchMethod.IsBidirectional, watchMethod.MaxMessageSize = true, maxWatchRequestBytes
+	watchMethod.IsBidirectional, watchMethod.MaxMessageSize, watchMethod.AdmitMessage = true, maxWatchRequestBytes, nil
 	return h
 }
 
@@ -81,8 +83,9 @@ func (h *handler) runOnLoop(action func()) { h.actions = append(h.actions, actio
 
 // FinishBatch implements grpcserver.Handler.
 func (h *handler) FinishBatch() {
-	f, actions, cost := h.frontend, h.actions, int64(h.actionBytes)
-	if h.actionBytes = 0; len(actions) == 0 {
+	f, actions, cost := h.frontend, h.actions, h.actionBytes
+	h.actionBytes = 0
+	if len(actions) == 0 {
 		return
 	}
 	h.actions = make([]func(), 0, len(actions))

@@ -20,6 +20,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/cluster"
 	"github.com/rovana-cloud/kshard/internal/etcdwire"
+	"github.com/rovana-cloud/kshard/internal/flowcontrol"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
@@ -226,12 +227,14 @@ func TestCancelledRangeStreamReleasesMemory(t *testing.T) {
 	require.NoError(t, err)
 	f.waitUntil(t, func() bool { return f.dependencies.Gateway.GetStatistics().ListBytes > 0 })
 	cancel()
-	f.waitUntil(t, func() bool { return f.dependencies.Gateway.GetStatistics().ListBytes == 0 && f.pending.totalBytes == 0 })
+	f.waitUntil(t, func() bool {
+		return f.dependencies.Gateway.GetStatistics().ListBytes == 0 && f.GetStatistics().PendingBytes == 0
+	})
 }
 
 func TestDeadShardBlocksNoOtherShard(t *testing.T) {
 	const callCount = 3000
-	f := startFixture(t, Options{MaxPendingBytesPerShard: callCount * callOverheadBytes, MaxPendingBytes: callCount * callOverheadBytes})
+	f := startFixture(t, Options{Memory: flowcontrol.NewBudget(10 * callCount * callOverheadBytes)})
 	results := make(chan error, callCount)
 	var group sync.WaitGroup
 	for range callCount {

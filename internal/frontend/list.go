@@ -34,13 +34,12 @@ func (h *handler) startList(stream *grpcserver.Stream, request *etcdwire.RangeRe
 		method = "Count"
 	}
 	c := &listCall{
-		call: h.newCall(stream, method, span.Start, message), handler: h, status: rpctypes.ErrGRPCCanceled,
+		call: h.newCall(stream, kindList, method, span.Start, message), handler: h, status: rpctypes.ErrGRPCCanceled,
 		request: gateway.ListRequest{
 			Client: gateway.ClientID(stream.GetConnectionID()), Span: span, Revision: max(request.Revision, 0), Limit: max(request.Limit, 0),
 			IsKeysOnly: request.IsKeysOnly, IsCountOnly: request.IsCountOnly, IsStream: isStream, ShouldDecompress: !request.IsKeysOnly,
 		},
 	}
-	c.pool.isList = true
 	stream.HasOwnLimits = true
 	stream.OnClose = func() { h.runOnLoop(c.close) }
 	h.runOnLoop(c.start)

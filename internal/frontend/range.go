@@ -1,6 +1,8 @@
 package frontend
 
 import (
+	"bytes"
+
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
@@ -17,16 +19,9 @@ var (
 
 // checkRange validates the keys and the read options of any operation.
 func checkRange(request *etcdwire.RangeRequest) error {
-	keyLength := len(request.Key)
-	if len(request.RangeEnd) > 0 {
-		// A page continues at the last key plus a zero byte.
-		keyLength = max(keyLength, len(request.RangeEnd)) - 1
-	}
 	switch {
 	case len(request.Key) == 0:
 		return rpctypes.ErrGRPCEmptyKey
-	case keyLength > MaxKeyBytes:
-		return newInvalidError("the key has %d bytes, the limit is %d", keyLength, MaxKeyBytes)
 	case request.SortTarget != pb.RangeRequest_KEY,
 		request.SortOrder != pb.RangeRequest_NONE && request.SortOrder != pb.RangeRequest_ASCEND:
 		return errSortOrder
@@ -36,15 +31,20 @@ func checkRange(request *etcdwire.RangeRequest) error {
 	return nil
 }
 
-// convertSpan returns the span of etcd's key and range_end.
+// convertKey truncates a key or a bound to one byte more than any stored key. The result has the same
+// order relative to every stored key, and likewise names none.
+func convertKey(key []byte) string { return string(key[:min(len(key), MaxKeyBytes+1)]) }
+
+// convertSpan returns a span with the stored keys of etcd's key and range_end. It is empty only if
+// that range is.
 func convertSpan(key, rangeEnd []byte) keyspace.Span {
-	switch string(rangeEnd) {
-	case "":
-		return keyspace.NewKeySpan(string(key))
-	case "\x00":
-		return keyspace.Span{Start: string(key)}
+	switch start, end := convertKey(key), convertKey(rangeEnd); {
+	case end == "", start == end && bytes.Compare(key, rangeEnd) < 0:
+		return keyspace.NewKeySpan(start)
+	case end == "\x00":
+		return keyspace.Span{Start: start}
 	default:
-		return keyspace.Span{Start: string(key), End: string(rangeEnd)}
+		return keyspace.Span{Start: start, End: end}
 	}
 }
 
@@ -64,8 +64,8 @@ func (h *handler) handleRange(stream *grpcserver.Stream, message []byte) error {
 		h.startList(stream, &request, false, message)
 		return nil
 	}
-	key := string(request.Key)
-	read := &readCall{call: h.newCall(stream, "Range", key, message), key: key, shape: getReadShape(&request)}
+	key := convertKey(request.Key)
+	read := &readCall{call: h.newCall(stream, kindRead, "Range", key, message), key: key, shape: getReadShape(&request)}
 	h.runOnLoop(read.start)
 	return nil
 }

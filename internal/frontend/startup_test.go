@@ -8,13 +8,14 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/flowcontrol"
 	"github.com/rovana-cloud/kshard/internal/keyspace"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
 func TestCallsBeforeRoutingTableBlockNoHealthCheck(t *testing.T) {
 	const callCount = 200
-	f := startFixture(t, Options{KeyPrefix: keyspace.DefaultPrefix, MaxPendingBytesPerShard: callCount / 2 * callOverheadBytes})
+	f := startFixture(t, Options{KeyPrefix: keyspace.DefaultPrefix, Memory: flowcontrol.NewBudget(5 * callCount * callOverheadBytes)})
 	complete := *f.getState()
 	f.runOnLoop(func() { f.changeState(func(state *cluster.State) { state.Routing, state.KeyPrefix = nil, "" }) })
 	results := make(chan error, callCount)

@@ -17,7 +17,7 @@ var errNotAdmin = status.Error(codes.PermissionDenied, "kshard: the admin API re
 
 // startTask runs an infrequent call as a task on the loop. body returns the encoded response.
 func (h *handler) startTask(stream *grpcserver.Stream, method string, message []byte, body func(*eventloop.Task) ([]byte, error)) {
-	c := h.newCall(stream, method, "", message)
+	c := h.newCall(stream, kindRead, method, "", message)
 	h.runOnLoop(func() {
 		if !c.tryAdmit() {
 			return

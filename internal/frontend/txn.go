@@ -78,8 +78,8 @@ func (t *transaction) addKey(target *etcdwire.RangeRequest) error {
 	case target.Revision > 0:
 		return errTxnRevision
 	case t.write.Key == "":
-		t.write.Key = string(target.Key)
-	case t.write.Key != string(target.Key):
+		t.write.Key = convertKey(target.Key)
+	case t.write.Key != convertKey(target.Key):
 		return errSeveralKeys
 	}
 	return nil
@@ -135,6 +135,8 @@ func (t *transaction) setMutation(operation *etcdwire.Operation) error {
 	case operation.Kind == etcdwire.OperationDelete:
 		t.write.Mutation = wire.MutationDelete
 		return nil
+	case len(operation.Key) > MaxKeyBytes:
+		return newInvalidError("the key has %d bytes, the limit is %d", len(operation.Key), MaxKeyBytes)
 	case operation.Lease != 0:
 		ttl, isValid := decodeLeaseID(operation.Lease)
 		if !isValid {

@@ -9,22 +9,14 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rovana-cloud/kshard/internal/etcdwire"
+	"github.com/rovana-cloud/kshard/internal/flowcontrol"
 	"github.com/rovana-cloud/kshard/internal/grpcserver"
 	"github.com/rovana-cloud/kshard/internal/watch"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
-// Flow control bounds events, but not the requests of a client or their responses. These limits
-// stop a client that keeps sending and never reads.
-const (
-	maxUnreadWatchBytes        = 64 << 20
-	maxUnansweredWatchRequests = 100_000
-	// watchRequestOverheadBytes approximates the memory of a request and its response, without keys.
-	watchRequestOverheadBytes = 1 << 10
-	// reservedWatchBacklogBytes is the backlog that a stream may have even when all streams together
-	// exceed Options.MaxPendingBytes.
-	reservedWatchBacklogBytes = 16 << 10
-)
+// watchRequestOverheadBytes approximates the memory of a request and its response, without keys.
+const watchRequestOverheadBytes = 1 << 10
 
 // errWatchBacklog is Unavailable, so that clients resume their watches instead of relisting.
 var errWatchBacklog = status.Error(codes.Unavailable, "kshard: the watch stream has too many unanswered requests or unread responses")
@@ -34,11 +26,12 @@ type watchCall struct {
 	handler *handler
 	stream  *grpcserver.Stream
 	watches *watch.Stream
-	// unansweredCount counts the create and cancel requests since the last response.
-	unansweredCount int
-	unreadBytes     int64
-	// backlogBytes is the cost of those requests since the client last had read every response.
-	backlogBytes int
+	// backlog is charged for each create and cancel request until the client has read the next responses.
+	// The stream's window bounds events, but not a client that keeps sending and never reads.
+	backlog *flowcontrol.Budget
+	// unansweredBytes is the part of backlog that no responses follow yet.
+	unansweredBytes int64
+	isClosed        bool
 }
 
 func (h *handler) handleWatchRequest(stream *grpcserver.Stream, message []byte) error {
@@ -48,12 +41,26 @@ func (h *handler) handleWatchRequest(stream *grpcserver.Stream, message []byte) 
 	}
 	c, isOpen := stream.State.(*watchCall)
 	if !isOpen {
-		c = &watchCall{handler: h, stream: stream}
+		c = &watchCall{handler: h, stream: stream, backlog: h.frontend.watchBacklog.NewShare(memoryShare)}
 		stream.State, stream.HasOwnLimits = c, true
 		stream.OnClose = func() { h.runOnLoop(c.close) }
 		h.runOnLoop(func() { c.watches = h.frontend.dependencies.Gateway.OpenWatchStream(c.sendResponses) })
 	}
-	h.runOnLoop(func() { c.handleRequest(&request) })
+	switch request := request.RequestUnion.(type) {
+	case *pb.WatchRequest_CreateRequest:
+		converted := convertCreateRequest(request.CreateRequest)
+		h.runOnLoop(func() {
+			c.chargeRequest(len(converted.Span.Start) + len(converted.Span.End))
+			c.watches.Create(converted)
+		})
+	case *pb.WatchRequest_CancelRequest:
+		h.runOnLoop(func() {
+			c.chargeRequest(0)
+			c.watches.Cancel(request.CancelRequest.WatchId)
+		})
+	case *pb.WatchRequest_ProgressRequest:
+		h.runOnLoop(func() { c.watches.RequestProgress() })
+	}
 	return nil
 }
 
@@ -72,37 +79,23 @@ func convertCreateRequest(request *pb.WatchCreateRequest) watch.Request {
 	}
 }
 
-func (c *watchCall) handleRequest(request *pb.WatchRequest) {
-	switch request := request.RequestUnion.(type) {
-	case *pb.WatchRequest_CreateRequest:
-		c.unansweredCount++
-		c.addBacklog(watchRequestOverheadBytes + len(request.CreateRequest.Key) + len(request.CreateRequest.RangeEnd))
-		c.watches.Create(convertCreateRequest(request.CreateRequest))
-	case *pb.WatchRequest_CancelRequest:
-		c.unansweredCount++
-		c.addBacklog(watchRequestOverheadBytes)
-		c.watches.Cancel(request.CancelRequest.WatchId)
-	case *pb.WatchRequest_ProgressRequest:
-		c.watches.RequestProgress()
-	}
-	f := c.handler.frontend
-	if c.unansweredCount > maxUnansweredWatchRequests || c.unreadBytes > maxUnreadWatchBytes ||
-		(c.backlogBytes > reservedWatchBacklogBytes && f.watchBacklogBytes > f.options.MaxPendingBytes) {
+// chargeRequest ends the call if its backlog is full.
+func (c *watchCall) chargeRequest(keyBytes int) {
+	switch cost := int64(watchRequestOverheadBytes + keyBytes); {
+	case c.isClosed:
+	case c.backlog.TryAdd(cost):
+		c.unansweredBytes += cost
+	default:
 		c.close()
 		c.stream.Abort(errWatchBacklog)
-		f.scheduleFlush()
+		c.handler.frontend.scheduleFlush()
 	}
 }
 
-func (c *watchCall) addBacklog(size int) {
-	c.backlogBytes += size
-	c.handler.frontend.watchBacklogBytes += size
-}
-
-// close runs again after the stream's last request, so no backlog outlives the call.
 func (c *watchCall) close() {
+	c.isClosed = true
 	c.watches.Close()
-	c.addBacklog(-c.backlogBytes)
+	c.backlog.Add(-c.backlog.GetUsed())
 }
 
 func (c *watchCall) sendResponses(responses []etcdwire.WatchResponse, size int64) {
@@ -112,12 +105,12 @@ func (c *watchCall) sendResponses(responses []etcdwire.WatchResponse, size int64
 		response.Header = f.newHeader(response.Header.Revision)
 		c.stream.Send(response)
 	}
-	c.unansweredCount = 0
-	c.unreadBytes += size
+	answeredBytes := c.unansweredBytes
+	c.unansweredBytes = 0
 	c.stream.AfterSent(func() {
 		c.handler.runOnLoop(func() {
-			if c.unreadBytes -= size; c.unreadBytes == 0 {
-				c.addBacklog(-c.backlogBytes)
+			if !c.isClosed {
+				c.backlog.Add(-answeredBytes)
 			}
 			c.watches.Acknowledge(size)
 		})

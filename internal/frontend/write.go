@@ -33,7 +33,7 @@ func (h *handler) handleTxn(stream *grpcserver.Stream, message []byte) error {
 	if err := c.addRequest(&h.txn); err != nil {
 		return err
 	}
-	c.call = h.newCall(stream, "Txn", c.write.Key, message)
+	c.call = h.newCall(stream, kindWrite, "Txn", c.write.Key, message)
 	h.runOnLoop(c.start)
 	return nil
 }
@@ -55,7 +55,7 @@ func (h *handler) handleMutation(stream *grpcserver.Stream, method string, kind 
 	if err := c.addOperation(&operation, true); err != nil {
 		return err
 	}
-	c.call = h.newCall(stream, method, c.write.Key, message)
+	c.call = h.newCall(stream, kindWrite, method, c.write.Key, message)
 	h.runOnLoop(c.start)
 	return nil
 }

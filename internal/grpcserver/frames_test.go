@@ -11,6 +11,8 @@ import (
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc/codes"
+
+	"github.com/rovana-cloud/kshard/internal/flowcontrol"
 )
 
 func TestOutputObeysBothSendWindows(t *testing.T) {
@@ -111,7 +113,7 @@ func TestLimitsRefuseSingleCalls(t *testing.T) {
 		assert.NoError(t, err, "a connection with few calls is served")
 	})
 	t.Run("PartialBytes", func(t *testing.T) {
-		client := startFixture(t, Options{MaxPartialBytes: 2000, WorkerCount: 1}).newFrameClient(t)
+		client := startFixture(t, Options{MessageMemory: flowcontrol.NewBudget(4000), WorkerCount: 1}).newFrameClient(t)
 		message := encodeMessage(make([]byte, 700))
 		for _, streamID := range []uint32{1, 3} {
 			client.openStream(streamID, "Echo")
@@ -122,7 +124,7 @@ func TestLimitsRefuseSingleCalls(t *testing.T) {
 		client.requireStatus(1, codes.OK)
 	})
 	t.Run("QueuedBytes", func(t *testing.T) {
-		f := startFixture(t, Options{MaxQueuedBytes: 4 << 20, WorkerCount: 1})
+		f := startFixture(t, Options{MessageMemory: flowcontrol.NewBudget(8 << 20), WorkerCount: 1})
 		client := f.newFrameClient(t, http2.Setting{ID: http2.SettingInitialWindowSize, Val: 0})
 		client.startCall(1, "Hold", nil)
 		receiveValue(t, f.heldStreams).Finish(&patternMessage{size: 2 << 20}, nil)

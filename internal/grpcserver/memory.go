@@ -48,13 +48,12 @@ var (
 type budgets [memoryKindCount]*flowcontrol.Budget
 
 func newServerBudgets(options *Options) budgets {
-	newKind := func(limit int) *flowcontrol.Budget { return options.MessageMemory.NewChild(int64(limit), memoryShare) }
 	callCount := options.MaxStreams + options.MaxStreams/reservedCallDivisor
-	return budgets{
-		kindOpenCalls:     options.CallMemory.NewChild(int64(callCount)*openCallBytes, 1),
-		kindSmallRequests: newKind(options.MaxPartialBytes), kindLargeRequests: newKind(options.MaxPartialBytes),
-		kindSmallResponses: newKind(options.MaxQueuedBytes), kindLargeResponses: newKind(options.MaxQueuedBytes),
+	all := budgets{kindOpenCalls: options.CallMemory.NewChild(int64(callCount)*openCallBytes, 1)}
+	for kind := kindSmallRequests; kind < memoryKindCount; kind++ {
+		all[kind] = options.MessageMemory.NewShare(memoryShare)
 	}
+	return all
 }
 
 func (b *budgets) newBuffers() (buffers budgets) {

@@ -57,6 +57,9 @@ type Handler interface {
 type Options struct {
 	// NewHandler is called once for each worker.
 	NewHandler func() Handler
+	// IsSaturated, if set, reports whether the handlers' consumer has a backlog. Meanwhile the workers only
+	// write, so that requests wait at their clients. It must be safe for concurrent use.
+	IsSaturated func() bool
 	// TLSConfig enables TLS. The listener itself must be a plain one.
 	TLSConfig *tls.Config
 	// Logger defaults to discarding.
@@ -70,13 +73,8 @@ type Options struct {
 	// MaxStreams bounds the open calls of all connections, except for a reserve for those that have few.
 	// It defaults to 1,000,000.
 	MaxStreams int
-	// MaxPartialBytes bounds the incompletely received small requests, and separately the large ones that
-	// have not been admitted. It defaults to 512 MiB.
-	MaxPartialBytes int
-	// MaxQueuedBytes bounds the unsent small responses, and separately the large ones. It defaults to 1 GiB.
-	MaxQueuedBytes int
-	// CallMemory is charged for open calls, and MessageMemory for those requests and responses. They may
-	// have other users. By default, only the limits above apply.
+	// CallMemory is charged for open calls, and is unlimited by default. MessageMemory is charged for
+	// incomplete requests and unsent responses, and defaults to 4 GiB. Both may have other users.
 	CallMemory, MessageMemory *flowcontrol.Budget
 	// StallTimeout ends a connection or a call that has output to send, or a request to complete,
 	// and makes no progress. It also bounds the handshake. It defaults to one minute.
@@ -89,11 +87,8 @@ func (o *Options) setDefaults() {
 	o.MaxConnections = cmp.Or(o.MaxConnections, 50_000)
 	o.MaxStreamsPerConnection = cmp.Or(o.MaxStreamsPerConnection, 1<<16)
 	o.MaxStreams = cmp.Or(o.MaxStreams, 1_000_000)
-	o.MaxPartialBytes = cmp.Or(o.MaxPartialBytes, 512<<20)
-	o.MaxQueuedBytes = cmp.Or(o.MaxQueuedBytes, 1<<30)
-	const unlimitedBytes = 1 << 50
-	o.CallMemory = cmp.Or(o.CallMemory, flowcontrol.NewBudget(unlimitedBytes))
-	o.MessageMemory = cmp.Or(o.MessageMemory, flowcontrol.NewBudget(unlimitedBytes))
+	o.CallMemory = cmp.Or(o.CallMemory, flowcontrol.NewBudget(flowcontrol.Unlimited))
+	o.MessageMemory = cmp.Or(o.MessageMemory, flowcontrol.NewBudget(4<<30))
 	o.StallTimeout = cmp.Or(o.StallTimeout, time.Minute)
 	if o.TLSConfig != nil {
 		o.TLSConfig = adaptTLSConfig(o.TLSConfig)

@@ -65,7 +65,7 @@ type Stream struct {
 	// OnClose, if the handler sets it, runs once when the call has ended for any reason.
 	OnClose func()
 	// HasOwnLimits declares that the handler bounds the call's unsent output, which exempts that
-	// output from MaxQueuedBytes and StallTimeout. It must not change once output is queued.
+	// output from MessageMemory and StallTimeout. It must not change once output is queued.
 	HasOwnLimits bool
 
 	connection *connection

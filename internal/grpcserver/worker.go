@@ -126,11 +126,16 @@ func (w *worker) run() {
 	w.mutex.Unlock()
 	w.runCommands()
 	w.handler.FinishBatch()
+	w.budgets.flushBuffers()
 	w.poller.close()
 }
 
 // waitForSockets returns the ready sockets. It blocks only if the worker has nothing else to do.
 func (w *worker) waitForSockets() []int {
+	if w.options.IsSaturated != nil && w.options.IsSaturated() {
+		time.Sleep(shortTickInterval)
+		return nil
+	}
 	w.pacer.hasBacklog = w.pacer.hasBacklog || len(w.dirtyConnections) > 0
 	if w.pacer.waitForTick(&w.server.load, time.Since(w.server.startTime)) {
 		w.poller.suspendWakeups()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/cluster"
 	"github.com/rovana-cloud/kshard/internal/config"
+	"github.com/rovana-cloud/kshard/internal/flowcontrol"
 )
 
 // MinMemoryLimit is the smallest memory budget of a node.
@@ -18,13 +19,16 @@ const (
 	expectedMemTableCount = 12
 )
 
-// memoryBudget divides a node's memory, in bytes. The shares sum to about two thirds
+// memoryBudget divides a node's memory, in bytes. The shares sum to about 70%
 // of limit; the rest is for connections, messages in flight and garbage.
 type memoryBudget struct {
 	limit int64
 
 	blockCache, valueCache, memTable, logCache int64
-	lists, watchBuffer, pendingRequests        int64
+	lists, watchBuffer                         int64
+	// sessions holds open calls and watches, and messages their requests and responses. They have a common
+	// parent, so either may use what the other leaves.
+	sessions, messages *flowcontrol.Budget
 	// These fields are counts.
 	connections, calls, watches int
 	// offHeap is what Pebble may allocate outside the Go heap.
@@ -45,8 +49,10 @@ func divideMemory(limit, cacheSize int64, self *config.Node) (memoryBudget, erro
 		share /= 2
 	}
 	if self.HasRole(cluster.RoleGateway) {
-		budget.lists, budget.watchBuffer, budget.pendingRequests = share/4, min(share/16, 1<<30), min(share/4, 1<<30)
-		// Idle connections, calls and watches each take at most a quarter of share.
+		budget.lists, budget.watchBuffer = share/16*3, min(share/16, 1<<30)
+		clients := flowcontrol.NewBudget(share / 20 * 7)
+		budget.sessions, budget.messages = clients.NewChild(share/32*9, 1), clients.NewChild(min(clients.GetLimit(), 2<<30), 1)
+		// Calls, or watches, fill sessions at these counts plus their reserves.
 		budget.connections, budget.calls, budget.watches = int(min(share>>16, 50_000)), int(min(share>>12, 1_000_000)), int(min(share>>14, 100_000))
 	}
 	// These sizes suit the catalog.

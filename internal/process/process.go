@@ -144,7 +144,7 @@ func (p *process) startComponents(sockets *listeners, loaded credentials, budget
 	if sockets.client != nil {
 		options := frontend.Options{
 			KeyPrefix: p.options.File.Settings.KeyPrefix,
-			Logger:    p.logger, MaxPendingBytes: int(budget.pendingRequests), MaxPendingBytesPerShard: int(budget.pendingRequests / 4),
+			Logger:    p.logger, Memory: budget.messages, CallMemory: budget.sessions,
 			MaxConnections: budget.connections, MaxStreams: budget.calls,
 			IsAdmin: func(certificate *x509.Certificate) bool { return pki.CheckUnit(certificate, pki.AdminUnit) == nil },
 		}
