@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -16,11 +17,11 @@ import (
 
 // A comparison finds wrong data in files whose checksums are valid. During each scrub of its node,
 // the leader names its last index. Every member opens a view when it has applied that index, computes
-// the view's checksum and asks the voters for theirs. A replica judges only itself, and has itself
+// the view's checksum and asks the others for theirs. A replica judges only itself, and has itself
 // rebuilt only if a majority of the voters agree on another checksum.
 const (
 	checksumPollInterval = time.Second
-	// maxChecksumFailureCount is the number of consecutive unanswered polls after which a voter is left out.
+	// maxChecksumFailureCount is the number of consecutive unanswered polls after which a member is left out.
 	maxChecksumFailureCount = 3
 	checksumStepBytes       = 256 << 10
 	// checksumCostFactor is about the bytes read for each byte of state, since neighboring keys have
@@ -167,14 +168,13 @@ func (h *Host) computeChecksum(task *eventloop.Task, d *database, view *stateVie
 	}
 }
 
-// collectChecksums returns the checksum of each voter, or "" for one that has none.
-func (c *comparison) collectChecksums(task *eventloop.Task, g *Group, d *database) []string {
-	voters := g.applied.Voters
-	checksums := make([]string, len(voters))
-	task.RunParallel(len(voters), func(task *eventloop.Task, index int) {
+// collectChecksums returns the checksum of each member, or "" for one that has none.
+func (c *comparison) collectChecksums(task *eventloop.Task, g *Group, d *database) map[wire.ReplicaID]string {
+	members, checksums := g.applied.listMembers(), map[wire.ReplicaID]string{}
+	task.RunParallel(len(members), func(task *eventloop.Task, index int) {
 		for failureCount := 0; failureCount < maxChecksumFailureCount && !d.isRetired(); task.Sleep(checksumPollInterval) {
-			request := &checksumRequest{peerHeader: g.newPeerHeader(voters[index], 0), Comparison: c.id}
-			message, _ := task.Call(voters[index].GetNode(), request, checksumPollInterval)
+			request := &checksumRequest{peerHeader: g.newPeerHeader(members[index], 0), Comparison: c.id}
+			message, _ := task.Call(members[index].GetNode(), request, checksumPollInterval)
 			reply, ok := message.(*checksumReply)
 			switch {
 			case !ok:
@@ -182,7 +182,7 @@ func (c *comparison) collectChecksums(task *eventloop.Task, g *Group, d *databas
 			case reply.Checksum == "" && reply.IsPending:
 				failureCount = 0
 			default:
-				checksums[index] = reply.Checksum
+				checksums[members[index]] = reply.Checksum
 				return
 			}
 		}
@@ -190,9 +190,14 @@ func (c *comparison) collectChecksums(task *eventloop.Task, g *Group, d *databas
 	return checksums
 }
 
-func (c *comparison) judgeReplica(g *Group, d *database, checksums []string) {
-	h := g.host
-	switch majority := findMajority(checksums); {
+func (c *comparison) judgeReplica(g *Group, d *database, checksumsByMember map[wire.ReplicaID]string) {
+	h, checksums, majority := g.host, slices.Sorted(maps.Values(checksumsByMember)), ""
+	for _, checksum := range checksums {
+		if g.hasQuorum(func(id wire.ReplicaID) bool { return checksumsByMember[id] == checksum }) {
+			majority = checksum
+		}
+	}
+	switch {
 	case d.isRetired():
 	case majority == c.checksum:
 		h.scrubber.statistics.ComparisonCount++
@@ -201,20 +206,8 @@ func (c *comparison) judgeReplica(g *Group, d *database, checksums []string) {
 		d.recordDamage(fmt.Errorf("%w: its checksum at index %d is %.8x, expected %.8x", errDiverged, c.index, c.checksum, majority))
 		h.stopDamagedGroups()
 	case slices.ContainsFunc(checksums, func(other string) bool { return other != "" && other != c.checksum }):
-		description := fmt.Sprintf("its checksum at index %d is %.8x, and those of the voters are %.8x", c.index, c.checksum, checksums)
+		description := fmt.Sprintf("its checksum at index %d is %.8x, and those of all members are %.8x", c.index, c.checksum, checksums)
 		h.loop.Logger.Error("replicas differ and no majority agrees; nothing is rebuilt", "shard", g.Shard, "error", description)
 		h.alarms.raiseAlarm(g.Shard, cluster.AlarmNoMajority, description)
 	}
-}
-
-// findMajority returns the value of more than half of checksums, or "".
-func findMajority(checksums []string) string {
-	counts := map[string]int{}
-	for _, checksum := range checksums {
-		counts[checksum]++
-		if counts[checksum] > len(checksums)/2 {
-			return checksum
-		}
-	}
-	return ""
 }

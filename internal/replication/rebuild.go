@@ -50,7 +50,7 @@ func (h *Host) stopDamagedGroups() {
 }
 
 func (h *Host) startRebuild(record replicaRecord, cause error) {
-	h.loop.Logger.Error("replica is damaged; it will be rebuilt from another replica", "shard", record.Shard, "error", cause)
+	h.loop.Logger.Error("replica is damaged; it will be rebuilt from another replica", "shard", record.Shard, "error", cause.Error())
 	kind := cluster.AlarmDamaged
 	if errors.Is(cause, errDiverged) {
 		kind = cluster.AlarmDiverged

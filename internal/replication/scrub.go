@@ -13,13 +13,14 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/cluster"
 	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/flowcontrol"
 	"github.com/rovana-cloud/kshard/internal/wal"
 )
 
 const (
 	defaultScrubInterval = 30 * time.Second
 	scrubBytesPerSecond  = 32 << 20
-	// scrubDelayFactor limits the scrub to a tenth of the time.
+	// scrubDelayFactor limits the passes to a tenth of the time, and the comparisons to another.
 	scrubDelayFactor = 10
 	checkpointName   = "scrub-checkpoint"
 )
@@ -30,9 +31,9 @@ type scrubber struct {
 	host *Host
 	// task runs from the verification of the disk until its replicas stop.
 	task *eventloop.Task
-	// nextReadTime and nextPassTime pace the passes together with the replicas' checksums.
-	nextReadTime, nextPassTime time.Duration
-	statistics                 ScrubStatistics
+	// readBudget paces the passes together with the checksums of all replicas.
+	readBudget flowcontrol.TokenBucket
+	statistics ScrubStatistics
 }
 
 // ScrubStatistics count from the start of the process.
@@ -45,27 +46,33 @@ type ScrubStatistics struct {
 func (s *scrubber) runPasses(task *eventloop.Task) {
 	h := s.host
 	task.Sleep(h.options.ScrubInterval / scrubDelayFactor)
+	var nextComparisonTime time.Duration
 	for {
-		s.nextPassTime = h.loop.GetTime() + h.options.ScrubInterval
+		startTime, startByteCount := h.loop.GetTime(), s.statistics.ByteCount
+		getNextTime := func(costFactor float64) time.Duration {
+			seconds := scrubDelayFactor * costFactor * float64(s.statistics.ByteCount-startByteCount) / scrubBytesPerSecond
+			return startTime + max(h.options.ScrubInterval, time.Duration(seconds*float64(time.Second)))
+		}
+		shouldCompare := startTime >= nextComparisonTime
 		for _, group := range h.groups {
-			if s.verifyDatabase(task, group.database) {
+			if s.verifyDatabase(task, group.database) && shouldCompare {
 				group.requestComparison()
 			}
 		}
+		if shouldCompare {
+			nextComparisonTime = getNextTime(checksumCostFactor)
+		}
 		s.verifyLog(task)
 		s.statistics.PassCount++
-		for h.loop.GetTime() < s.nextPassTime {
-			task.Sleep(s.nextPassTime - h.loop.GetTime())
-		}
+		task.Sleep(getNextTime(1) - h.loop.GetTime())
 	}
 }
 
 // chargeBytes suspends task for the time that a read of byteCount bytes may take.
 func (s *scrubber) chargeBytes(task *eventloop.Task, byteCount int) {
-	now, duration := s.host.loop.GetTime(), time.Duration(byteCount)*time.Second/scrubBytesPerSecond
-	s.nextReadTime = max(s.nextReadTime, now) + duration
-	s.nextPassTime += scrubDelayFactor * duration
-	task.Sleep(s.nextReadTime - now)
+	s.readBudget.Refill(s.host.loop.GetTime(), scrubBytesPerSecond)
+	s.readBudget.Take(float64(byteCount))
+	task.Sleep(s.readBudget.GetDelay(scrubBytesPerSecond))
 }
 
 // verifyDatabase reports whether d is intact and still in use.

@@ -203,6 +203,8 @@ func openDatabase(fs vfs.FS, directory string, isReadOnly bool) (*pebble.DB, err
 	options := mvcc.NewPebbleOptions(nil, memTableBytes)
 	disableBackgroundWork(options)
 	options.FS, options.ReadOnly, options.DisableWAL, options.Logger = fs, isReadOnly, true, silentLogger{pebble.DefaultLogger}
+	// By default, corruption ends the process. The read also returns it.
+	options.EventListener = &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}}
 	return pebble.Open(directory, options)
 }
 

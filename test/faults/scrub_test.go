@@ -1,0 +1,94 @@
+//go:build linux
+
+package faults
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/rovana-cloud/kshard/internal/admin"
+	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/mvcc"
+)
+
+// No client reads between a defect and its repair, so only the scrub can find it.
+func TestScrubRepairsDefectsThatNoRequestTouches(t *testing.T) {
+	const keyCount = 200
+	c := startCluster(t, clusterOptions{shardCount: 1, storageNodeCount: 3})
+	value := newValue(4 << 10)
+	require.NoError(t, runConcurrently(keyCount, 4, func(ctx context.Context, index int) error {
+		_, err := c.client.Put(ctx, fmt.Sprint(podsPrefix, "default/", index), value)
+		return err
+	}))
+	storageNodes, coordinator := c.listNodes(storageRole), c.listNodes(coordinatorRole)[0]
+	for _, defect := range []struct {
+		victim  *node
+		pattern string
+		inject  func(t *testing.T, path string)
+		kind    cluster.AlarmKind
+	}{
+		{storageNodes[0], "replica-*/*.blob", flipMiddleByte, cluster.AlarmDamaged},
+		{storageNodes[1], "replica-*", deleteLastRecord, cluster.AlarmDiverged},
+		{coordinator, "replica-*", deleteLastRecord, cluster.AlarmDiverged},
+	} {
+		// A node's first pass follows its start, and the leader's pass starts the comparison.
+		members := c.listNodes(defect.victim.Roles[0])
+		defect.victim.stopProcess()
+		killNodes(excludeNodes(members, defect.victim)...)
+		paths, err := filepath.Glob(filepath.Join(defect.victim.getDataDirectory(), "store", defect.pattern))
+		require.NoError(t, err)
+		require.NotEmpty(t, paths)
+		defect.inject(t, paths[0])
+		startNodes(members...)
+		c.waitForStatus(fmt.Sprintf("%s has resolved the alarm %q", defect.victim, defect.kind), func(status admin.Status) error {
+			for _, member := range members {
+				alarms := status.Nodes[member.ID-1].Alarms
+				isRepaired := slices.ContainsFunc(alarms, func(alarm cluster.Alarm) bool { return alarm.Kind == defect.kind && alarm.IsResolved })
+				if isRepaired != (member == defect.victim) {
+					return fmt.Errorf("%s has the alarms %v", member, alarms)
+				}
+			}
+			return nil
+		})
+		c.waitUntilHealthy()
+		require.NotContains(t, defect.victim.process.ReadLog(t), quarantineMessage)
+	}
+	killNodes(storageNodes[2]) // Only rebuilt replicas remain.
+	for range 10 {             // Lists rotate over the replicas.
+		keyValues := c.getRange(podsPrefix, clientv3.WithPrefix()).Kvs
+		require.Equal(t, keyCount, len(keyValues))
+		for _, keyValue := range keyValues {
+			require.Equal(t, value, string(keyValue.Value))
+		}
+	}
+}
+
+func flipMiddleByte(t *testing.T, path string) {
+	contents, err := os.ReadFile(path)
+	require.NoError(t, err)
+	contents[len(contents)/2] ^= 1
+	require.NoError(t, os.WriteFile(path, contents, 0o600))
+}
+
+// deleteLastRecord changes the database at path and leaves its checksums valid.
+func deleteLastRecord(t *testing.T, path string) {
+	options := mvcc.NewPebbleOptions(nil, 1<<20)
+	options.DisableWAL = true
+	db, err := pebble.Open(path, options)
+	require.NoError(t, err)
+	iterator, err := db.NewIter(nil)
+	require.NoError(t, err)
+	require.True(t, iterator.Last())
+	require.NoError(t, db.Delete(iterator.Key(), pebble.NoSync))
+	require.NoError(t, iterator.Close())
+	require.NoError(t, db.Flush())
+	require.NoError(t, db.Close())
+}
