@@ -17,6 +17,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/controller"
 	"github.com/rovana-cloud/kshard/internal/eventloop"
 	"github.com/rovana-cloud/kshard/internal/gateway"
+	"github.com/rovana-cloud/kshard/internal/latency"
 	"github.com/rovana-cloud/kshard/internal/progress"
 	"github.com/rovana-cloud/kshard/internal/replication"
 	"github.com/rovana-cloud/kshard/internal/sequencer"
@@ -75,6 +76,7 @@ type Node struct {
 	service    *shard.Service
 	controller *controller.Runner
 	monitor    *progress.Monitor
+	meter      *latency.Meter
 	blockCache *pebble.Cache
 }
 
@@ -110,7 +112,7 @@ func Start(loop *eventloop.Loop, options Options) (*Node, error) {
 		if err := n.startStorage(); err != nil {
 			return nil, err
 		}
-		catalogOptions.Host = n.Host
+		catalogOptions.Host, n.meter = n.Host, latency.StartMeter(loop, n.View, n.Host)
 	}
 	var err error
 	if n.Catalog, err = catalog.NewClient(loop, n.View, catalogOptions); err != nil {
@@ -150,6 +152,7 @@ func (n *Node) createReport() catalog.Report {
 	report := catalog.Report{Process: catalog.Process{ProcessID: n.options.ProcessID, DataDirectory: n.options.Directory, Command: n.options.Command}}
 	if n.Host != nil {
 		report.IsLowOnSpace, report.IsNearFull = n.Host.IsLowOnSpace(), n.Host.IsNearFull()
+		report.SpareBytes, report.Latencies = n.Host.GetSpareBytes(), n.meter.GetSample()
 		report.Alarms = n.Host.ListAlarms()
 	}
 	return report

@@ -24,21 +24,7 @@ const (
 	defaultMaxLogBytes = 512 << 20
 	// laggingLogFactor times the usual log size is kept for a follower that lags.
 	laggingLogFactor = 4
-	maxReservedBytes = 2 << 30
-	maxLowSpaceBytes = 8 << 30
 )
-
-// IsNearFull reports whether the disk has less than its reserve left: a fifth of its capacity, or
-// 2 GiB if that is less. Deletes and compaction run in the reserve.
-func (h *Host) IsNearFull() bool {
-	return h.usage.AvailBytes < min(h.usage.TotalBytes/5, maxReservedBytes)
-}
-
-// IsLowOnSpace reports whether the disk is near full or approaches that: it has less than 30% of its
-// capacity left, or 8 GiB if that is less.
-func (h *Host) IsLowOnSpace() bool {
-	return h.usage.AvailBytes < min(h.usage.TotalBytes/10*3, maxLowSpaceBytes)
-}
 
 func (h *Host) getMaxLogBytes() int64 {
 	if h.options.MaxLogBytes != 0 {

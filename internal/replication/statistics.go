@@ -46,3 +46,8 @@ func (h *Host) GetStatistics() Statistics {
 	}
 	return statistics
 }
+
+// GetLogWrites returns Statistics.LogWrites and Statistics.LogWriteAge.
+func (h *Host) GetLogWrites() (finished measure.Histogram, currentAge time.Duration) {
+	return h.writer.durations, h.writer.getWriteAge()
+}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/cluster"
 	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/flowcontrol"
 	"github.com/rovana-cloud/kshard/internal/mvcc"
 	"github.com/rovana-cloud/kshard/internal/replication"
 	"github.com/rovana-cloud/kshard/internal/sequencer"
@@ -49,6 +50,7 @@ type Service struct {
 	options   Options
 	pacer     pacer
 	scans     scanQueue
+	reserve   reserveBudget
 	// missBytes is what maxMissBytes bounds.
 	missBytes atomic.Int64
 }
@@ -57,6 +59,7 @@ type Service struct {
 func NewService(loop *eventloop.Loop, host *replication.Host, view *cluster.View, sequencerClient *sequencer.Client, client *shardclient.Client, options Options) *Service {
 	s := &Service{loop: loop, host: host, view: view, sequencer: sequencerClient, client: client, options: options}
 	s.pacer.initialize(s)
+	s.reserve = reserveBudget{service: s, buckets: map[updateClass]flowcontrol.TokenBucket{}}
 	s.scans = scanQueue{service: s, freeSlots: cmp.Or(options.ScanConcurrency, 1)}
 
 	handleOnLeader(s, (*leader).handleWrite)

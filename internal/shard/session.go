@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/eventloop"
-	"github.com/rovana-cloud/kshard/internal/keyspace"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
@@ -76,7 +75,11 @@ func (l *leader) handleWrite(caller eventloop.Caller, request *wire.WriteRequest
 		return
 	}
 	l.sampleRequest(request.Key, &request.Write)
-	l.enqueueWrite(accepted)
+	if l.needsReserve(accepted.write) {
+		l.enqueueUnlessGrowing(accepted)
+	} else {
+		l.enqueueWrite(accepted)
+	}
 }
 
 func (l *leader) admitWrite(write *wire.Write) wire.Status {
@@ -85,9 +88,7 @@ func (l *leader) admitWrite(write *wire.Write) wire.Status {
 		return wire.StatusNotOwner
 	case l.queuedBytes > maxQueuedBytes:
 		return wire.StatusBusy
-	case write.Mutation == wire.MutationPut && !write.IsRetry && write.Key != keyspace.CompactionKey && l.group.IsNearFull():
-		// A retry must learn whether its earlier attempt applied, and API servers compact only
-		// after writing CompactionKey.
+	case l.needsReserve(write) && !l.service.reserve.chargeUpdate(l.group.Shard, write):
 		return wire.StatusNoSpace
 	case l.outgoing.move != 0 && l.state.Move.Span.ContainsKey(write.Key) && !l.outgoing.admitWrite(l.loop.GetTime(), getWriteSize(write)):
 		return wire.StatusBusy

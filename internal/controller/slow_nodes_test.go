@@ -1,0 +1,125 @@
+package controller_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+// slowdowns set the delay of one resource of every node to the current result of getDelay.
+var slowdowns = map[cluster.Resource]func(c *testCluster, getDelay func(wire.NodeID) time.Duration){
+	cluster.ResourceNetwork: func(c *testCluster, getDelay func(wire.NodeID) time.Duration) {
+		c.GetExtraDelay = func(from, _ wire.NodeID, _ wire.Message) time.Duration { return getDelay(from) }
+	},
+	cluster.ResourceDisk: func(c *testCluster, getDelay func(wire.NodeID) time.Duration) {
+		for id, process := range c.processes {
+			process.MaxDiskDelay = 2 * getDelay(id)
+		}
+	},
+	cluster.ResourceCPU: func(c *testCluster, getDelay func(wire.NodeID) time.Duration) {
+		for id, process := range c.processes {
+			process.Pause(2 * getDelay(id))
+		}
+	},
+}
+
+// startSlowCluster returns a cluster under load, in which resource is slow on the nodes that isSlow selects.
+// Its balancer is off, so every change of leader is a reaction to that.
+func startSlowCluster(t *testing.T, resource cluster.Resource, isSlow func(wire.NodeID) bool) *testCluster {
+	c := newCluster(t, 6, 3)
+	c.options.Settings.IsBalancerEnabled = false
+	c.startAllNodes()
+	var repeat func()
+	repeat = func() {
+		slowdowns[resource](c, func(id wire.NodeID) time.Duration {
+			if id != gatewayID && isSlow(id) {
+				return 40 * time.Millisecond
+			}
+			return 0
+		})
+		if process := c.processes[gatewayID]; process != nil {
+			process.Run(func() {
+				c.nodes[gatewayID].Shards.Write(wire.Write{Key: podKey, Mutation: wire.MutationPut}, func(*wire.WriteReply) {})
+			})
+			c.Schedule(100*time.Millisecond, repeat)
+		}
+	}
+	c.Schedule(0, repeat)
+	return c
+}
+
+func (c *testCluster) listLedShards(node wire.NodeID) (shards []wire.ShardID) {
+	for _, group := range c.nodes[node].Host.ListGroups() {
+		if group.IsLeader() {
+			shards = append(shards, group.Shard)
+		}
+	}
+	return shards
+}
+
+// countElections returns the number of terms that the shards start during action.
+func (c *testCluster) countElections(action func()) (count int) {
+	for _, group := range c.nodes[firstStorageID].Host.ListGroups() {
+		before := group.GetTerm()
+		defer func() { count += int(group.GetTerm() - before) }()
+	}
+	action()
+	return 0
+}
+
+func TestSlowNodeLosesItsLeadershipsAndRegainsThem(t *testing.T) {
+	for resource := range slowdowns {
+		t.Run(string(resource), func(t *testing.T) {
+			var slowNode wire.NodeID
+			c := startSlowCluster(t, resource, func(id wire.NodeID) bool { return id == slowNode })
+			led := c.listLedShards(firstStorageID)
+			require.NotEmpty(t, led)
+			require.Equal(t, 2*len(led), c.countElections(func() {
+				slowNode = firstStorageID
+				c.RunFor(5 * time.Second)
+				require.Empty(t, c.listLedShards(firstStorageID))
+				c.RunFor(30 * time.Second)
+				require.NotNil(t, c.findProblem(fmt.Sprintf("node %d has a slow %s", slowNode, resource)))
+				slowNode = 0
+				c.RunFor(10 * time.Second)
+			}))
+			require.Equal(t, led, c.listLedShards(firstStorageID))
+			require.Empty(t, c.getStatus().Problems)
+		})
+	}
+}
+
+func TestSlowCatalogLeaderHandsOver(t *testing.T) {
+	var slowNode wire.NodeID
+	c := startSlowCluster(t, cluster.ResourceNetwork, func(id wire.NodeID) bool { return id == slowNode })
+	slowNode = c.getStatus().Catalog.Leader
+	c.RunFor(5 * time.Second)
+	require.Empty(t, c.listLedShards(slowNode))
+}
+
+func TestUniformSlownessAndNoiseCauseNoElection(t *testing.T) {
+	for resource := range slowdowns {
+		t.Run(string(resource), func(t *testing.T) {
+			isSlow := func(wire.NodeID) bool { return true }
+			c := startSlowCluster(t, resource, func(id wire.NodeID) bool { return isSlow(id) })
+			require.Zero(t, c.countElections(func() {
+				c.RunFor(20 * time.Second)
+				isSlow = func(id wire.NodeID) bool { return wire.NodeID(c.GetTime()/(500*time.Millisecond))%8 == id }
+				c.RunFor(40 * time.Second)
+			}))
+		})
+	}
+}
+
+func TestNodeThatIsSlowOnlyAsLeaderIsRetriedEverMoreRarely(t *testing.T) {
+	var c *testCluster
+	c = startSlowCluster(t, cluster.ResourceCPU, func(id wire.NodeID) bool { return id == firstStorageID && len(c.listLedShards(id)) > 0 })
+	ledCount := len(c.listLedShards(firstStorageID))
+	// The node recovers after 5 and after 20 seconds, and then needs 80.
+	require.Equal(t, 5*ledCount, c.countElections(func() { c.RunFor(110 * time.Second) }))
+}
