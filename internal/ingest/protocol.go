@@ -91,7 +91,7 @@ type Reply struct {
 
 // Code implements wire.Coder.
 func (m *Reply) Code(c *wire.Codec) {
-	c.CodeJSON(&m.State)
+	c.CodeExtensibleJSON(&m.State) // A scheduled backup may still run the previous release.
 	wire.CodeInt(c, &m.Revision)
 	wire.CodeList(c, &m.KeyValues, (*wire.KeyValue).Code)
 	c.CodeString(&m.NextKey)

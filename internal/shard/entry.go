@@ -73,7 +73,7 @@ type orderedWrite struct {
 // Code implements wire.Coder.
 func (m *orderedWrite) Code(c *wire.Codec) {
 	wire.CodeInt(c, &m.Revision)
-	m.Write.Code(c)
+	(*loggedWrite)(&m.Write).code(c)
 }
 
 // writesCommand holds the writes of one round. Without any, it only advances the elapsed time.
@@ -96,7 +96,7 @@ type moveCommand struct {
 // Code implements wire.Coder.
 func (m *moveCommand) Code(c *wire.Codec) {
 	wire.CodeInt(c, &m.Revision)
-	m.Request.Code(c)
+	(*loggedMoveStep)(&m.Request).code(c)
 }
 
 func (*moveCommand) getKind() uint8 { return kindMove }

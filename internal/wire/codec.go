@@ -172,9 +172,16 @@ func (c *Codec) CodeSpan(span *keyspace.Span) {
 // JSON replaces invalid UTF-8, so keys that come from clients need CodeString. See GetFieldVersion
 // for new fields.
 func (c *Codec) CodeJSON(pointer any) {
-	var data []byte
 	if !c.isDecoding {
 		c.RequireVersion(FindJSONVersion(pointer), true)
+	}
+	c.CodeExtensibleJSON(pointer)
+}
+
+// CodeExtensibleJSON is CodeJSON for a value whose readers may safely ignore the fields of later versions.
+func (c *Codec) CodeExtensibleJSON(pointer any) {
+	var data []byte
+	if !c.isDecoding {
 		var err error
 		if data, err = json.Marshal(pointer); err != nil {
 			panic(fmt.Sprintf("encode %T: %v", pointer, err))

@@ -85,9 +85,16 @@ type StoredVersion struct {
 	Request RequestID
 }
 
-// Code implements Coder.
+// Code implements Coder. Log entries hold this encoding, so it is independent of KeyValue.Code, which
+// belongs to replies.
 func (v *StoredVersion) Code(c *Codec) {
-	v.KeyValue.Code(c)
+	c.CodeString(&v.Key)
+	c.CodeBytes(&v.Value)
+	CodeInt(c, &v.CreateRevision)
+	CodeInt(c, &v.ModRevision)
+	CodeInt(c, &v.Version)
+	CodeInt(c, &v.Lease)
+	CodeInt(c, &v.Deadline)
 	v.Request.Code(c)
 }
 

@@ -1,6 +1,7 @@
 package upgrade
 
 import (
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -62,6 +63,8 @@ func TestPreviousReleaseIsRefusedOnceTheNewVersionIsActive(t *testing.T) {
 	f := startCluster(t, current)
 	f.writeObjects("value")
 	expected, _ := f.listObjects()
+	// Its commands keep working.
+	harness.RequireCommand(t, previous, "backup", filepath.Join(t.TempDir(), "backup"), "--endpoints", f.Endpoints[0])
 	nodes := f.GetStatus(t).Nodes
 	f.Stop(t)
 
