@@ -13,7 +13,7 @@ var alarmSummaries = map[cluster.AlarmKind]string{
 	cluster.AlarmDamaged:        "is damaged, and is rebuilt once another replica of it runs",
 	cluster.AlarmDiverged:       "differs from the majority and is being rebuilt",
 	cluster.AlarmNoMajority:     "differs from another one, and no majority agrees; start all its replicas, and see docs/damage.md",
-	cluster.AlarmUnknownEntries: "holds committed writes that its leader lacks, and has stopped; keep its files, and see docs/damage.md",
+	cluster.AlarmUnknownEntries: "had committed writes that its group has lost; keep its files, and see docs/disks.md",
 }
 
 // listAlarmProblems describes the active alarms of the nodes' last heartbeats.

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 
@@ -76,6 +77,11 @@ func applyEntry(db *pebble.DB, machine Machine, state appliedState, entry *raftp
 	batch := db.NewBatch()
 	if err = batch.Set(appliedKey, wire.Append(nil, &outcome.state), nil); err != nil {
 		return outcome, err
+	}
+	if entry.GetTerm() != state.Term {
+		if err = batch.Set(encodeTermKey(entry.GetTerm()), binary.AppendUvarint(nil, entry.GetIndex()), nil); err != nil {
+			return outcome, err
+		}
 	}
 	if outcome.change != nil || len(entry.Data) == 0 {
 		err = batch.Commit(pebble.NoSync)

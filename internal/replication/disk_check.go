@@ -11,7 +11,10 @@ import (
 const (
 	// witnessGracePeriod is how long a check that has a quorum waits for the other witnesses and the
 	// Raft peers. Their answers can only fail the check, so no guarantee depends on it.
-	witnessGracePeriod     = 1500 * time.Millisecond
+	witnessGracePeriod = 1500 * time.Millisecond
+	// coldStartGracePeriod replaces it in a cluster without Witnesses.StorageNodes while no peer runs.
+	// The absent coordinator may then be the only witness of a rollback, and may just be slow to start.
+	coldStartGracePeriod   = 10 * time.Second
 	witnessCallTimeout     = 10 * time.Second
 	witnessRetryInterval   = 50 * time.Millisecond
 	witnessWarningInterval = 10 * time.Second
@@ -70,7 +73,7 @@ func (w *witness) checkDisk(task *eventloop.Task) {
 	h, isNew := w.host, w.own.Start == 0
 	if !isNew {
 		w.replayCatalog(task)
-		w.awaitQuorum(task, 0, witnessGracePeriod)
+		w.awaitQuorum(task, 0)
 	}
 	if h.isStopping() {
 		return
@@ -78,7 +81,7 @@ func (w *witness) checkDisk(task *eventloop.Task) {
 	h.writer.advanceSequence()
 	task.Wait(h.writer.addCallback)
 	if !isNew {
-		w.awaitQuorum(task, w.own.Sequence, 0)
+		w.awaitQuorum(task, w.own.Sequence)
 	}
 }
 
@@ -97,8 +100,8 @@ func (w *witness) replayCatalog(task *eventloop.Task) {
 }
 
 // awaitQuorum compares the disk with what the witnesses and the Raft peers have stored, until a quorum
-// has at least minSequence, and either all have or gracePeriod has passed.
-func (w *witness) awaitQuorum(task *eventloop.Task, minSequence uint64, gracePeriod time.Duration) {
+// has at least minSequence. If that is zero, the others then have a grace period to answer.
+func (w *witness) awaitQuorum(task *eventloop.Task, minSequence uint64) {
 	h, hasAnswered := w.host, map[wire.NodeID]bool{}
 	var answers eventloop.Signal
 	listAbsentNodes := func() []wire.NodeID {
@@ -123,8 +126,14 @@ func (w *witness) awaitQuorum(task *eventloop.Task, minSequence uint64, gracePer
 	defer h.loop.RunEvery(witnessWarningInterval, func() {
 		h.loop.Logger.Warn("too few nodes have confirmed that the disk is current; start the absent ones", "absent", listAbsentNodes())
 	}).Stop()
-	for graceEnd := h.loop.GetTime() + gracePeriod; !h.isStopping(); answers.Wait(task, witnessRetryInterval) {
-		if h.options.GetWitnesses().hasQuorum(h.loop.ID, hasAnswered) && (h.loop.GetTime() >= graceEnd || len(listAbsentNodes()) == 0) {
+	for quorumTime := h.loop.GetTime(); !h.isStopping(); answers.Wait(task, witnessRetryInterval) {
+		witnesses, gracePeriod := h.options.GetWitnesses(), witnessGracePeriod
+		if len(witnesses.StorageNodes) == 0 && slices.Contains(witnesses.Coordinators, h.loop.ID) && !w.hasVerifiedPeer {
+			gracePeriod = coldStartGracePeriod
+		}
+		if !witnesses.hasQuorum(h.loop.ID, hasAnswered) {
+			quorumTime = h.loop.GetTime()
+		} else if minSequence > 0 || len(listAbsentNodes()) == 0 || h.loop.GetTime()-quorumTime >= gracePeriod {
 			return
 		}
 	}

@@ -47,6 +47,8 @@ type Group struct {
 	machine       Machine
 	scheduleReady func()
 	isStopped     bool
+	// isForked marks a replica with committed entries that its group lacks. It accepts no message.
+	isForked bool
 
 	// hardState, leader and isRaftLeader reflect the last Ready. A newer term inside raft has not
 	// yet produced a vote, because votes leave only through a Ready.

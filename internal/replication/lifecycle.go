@@ -47,6 +47,7 @@ func (h *Host) isStopping() bool { return h.diskFailure != nil || h.onClosed != 
 // runLifecycle is the only code that opens, creates and deletes replicas. Each iteration covers
 // the life of one disk.
 func (h *Host) runLifecycle(task *eventloop.Task) {
+	h.loop.StartTask(h.raiseForkAlarms)
 	for {
 		err := h.startDisk(task)
 		for h.hasWork = true; err == nil && !h.isStopping(); {
@@ -168,13 +169,16 @@ func (h *Host) reconcileReplicas(task *eventloop.Task) (err error) {
 			return err
 		}
 	}
+	if err = h.preserveForkedReplicas(task); err != nil {
+		return err
+	}
 	state := h.desiredState
 	if state == nil || state.Version == 0 || state.Version < h.manifest.CatalogVersion {
 		return nil
 	}
 	assigned, hasFormerReplicas := h.listAssignedReplicas(state)
 	for _, record := range slices.Clone(h.manifest.Replicas) {
-		if !slices.ContainsFunc(assigned, func(s replicaSpecification) bool { return s.id == record.ID }) {
+		if !slices.ContainsFunc(assigned, func(s replicaSpecification) bool { return s.id == record.ID }) && h.canDeleteReplica(task, state.FindShard(record.Shard)) {
 			h.manifest.CatalogVersion = state.Version
 			if err := h.deleteReplica(task, record); err != nil {
 				return err

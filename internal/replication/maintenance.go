@@ -61,6 +61,7 @@ func (h *Host) runMaintenance() {
 		if group.isRaftLeader && (h.writer.getWriteAge() > slowWriteAge || (group.isApplying && now-max(group.applyTime, h.resumeTime) > slowApplyAge)) {
 			group.transferLeadership(0)
 		}
+		group.storeCommitIndex()
 		group.truncateLog()
 		group.reclaimSpace()
 	}

@@ -10,6 +10,7 @@ import (
 )
 
 func (h *Host) registerPeerHandlers() {
+	eventloop.Handle(h.loop, h.handleDeletionQuery)
 	eventloop.Handle(h.loop, func(_ eventloop.Caller, message *raftMessage) {
 		if group := h.acceptPeerMessage(&message.peerHeader); group != nil {
 			group.receiveRaftMessage(message)
@@ -36,8 +37,9 @@ func (h *Host) acceptPeerMessage(header *peerHeader) *Group {
 	if !h.witness.acceptMark(header.From.GetNode(), header.Mark) {
 		return nil
 	}
+	h.witness.hasVerifiedPeer = true
 	group := h.FindGroup(header.Shard)
-	if group == nil || group.ID != header.To || group.isStopped {
+	if group == nil || group.ID != header.To || group.isStopped || group.isForked {
 		return nil
 	}
 	sender := group.getPeer(header.From)
@@ -115,7 +117,9 @@ func (g *Group) receiveRaftMessage(message *raftMessage) {
 		// Raft would forward proposals and read indexes to a leader other than the one that asked.
 		return
 	}
-	g.step(message.convertToProtobuf())
+	if g.checkHistory(message) {
+		g.step(message.convertToProtobuf())
+	}
 }
 
 // IsNearFull reports whether fewer than a majority of the voters have free disk space.

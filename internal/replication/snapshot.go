@@ -148,7 +148,7 @@ func (g *Group) startFetch(leader wire.ReplicaID, term uint64) {
 			}
 		}()
 		g.staged = g.host.fetchSnapshot(task, replicaRecord{Shard: g.Shard, ID: g.ID, Generation: g.lastGeneration}, leader, term)
-		if g.staged != nil {
+		if g.staged != nil && g.checkStagedHistory(task) {
 			g.presentSnapshot(task)
 		}
 	})

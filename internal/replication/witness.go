@@ -54,6 +54,8 @@ type witness struct {
 	isDirty       bool
 	scheduleStore func()
 	reporter      *markReporter
+	// hasVerifiedPeer records a message from another replica, whose node must have passed its check.
+	hasVerifiedPeer bool
 }
 
 func (w *witness) reset(record diskRecord, stored markList) {

@@ -166,6 +166,10 @@ func runScenario(options Options, selected scenario, body func(*simulation, *eve
 	if !isComplete && len(s.result.Violations) == 0 {
 		s.reportViolation(RuleLiveness, "the run has not ended after %d events", eventCount)
 	}
+	// Every injected rollback has a witness, and a forked replica would be rebuilt without a trace.
+	if count := s.result.Counts["log: replica has committed entries that its group lacks"]; count > 0 {
+		s.reportViolation(RuleDivergence, "%d replicas had committed entries that their group lacked", count)
+	}
 	s.closeCluster()
 	if isComplete {
 		s.compareReplicas()

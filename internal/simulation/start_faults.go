@@ -8,6 +8,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/cluster"
 	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/replication"
 )
 
 func init() {
@@ -56,14 +57,13 @@ func (s *simulation) injectOldDiskWithAbsentWitnesses(task *eventloop.Task) bool
 	if !s.canLoseDisk(victim) || isReconfiguring(*shard) || !hasOutsideWitness {
 		return false
 	}
-	s.crashMachines(majority...)
-	old := victim.fs.CrashClone(vfs.CrashCloneCfg{})
-	s.restartMachines(victim)
-	if !s.pollUntil(task, 5*time.Second, func() bool { return victim.process.Host.GetDisk() != 0 }) {
+	s.crashMachines(stale...)
+	old := drawElement(s.random, s.copyStoppedDisk, s.copyRunningDisk)(task, victim, shard)
+	task.Sleep(s.drawSkewedDuration(4 * time.Second))
+	if old == nil {
 		s.restartMachines(stale...)
 		return false
 	}
-	task.Sleep(s.drawSkewedDuration(4 * time.Second))
 
 	s.crashAndReplaceDisk(victim, old)
 	s.crashMachines(others...)
@@ -80,4 +80,39 @@ func (s *simulation) injectOldDiskWithAbsentWitnesses(task *eventloop.Task) bool
 	s.waitUntil(task, "a rolled-back node to replace its disk", func() bool { return victim.verifiedDisk != 0 })
 	s.checkAllKeysWritable(task)
 	return true
+}
+
+// copyStoppedDisk copies the disk of m between two starts. It returns nil unless the second one
+// passes its check, which alone makes the copy detectable, on any network.
+func (s *simulation) copyStoppedDisk(task *eventloop.Task, m *machine, _ *cluster.Shard) *vfs.MemFS {
+	s.crashMachines(m)
+	copied := m.fs.CrashClone(vfs.CrashCloneCfg{})
+	s.restartMachines(m)
+	if !s.pollUntil(task, 5*time.Second, func() bool { return m.process != nil && m.process.Host.GetDisk() != 0 }) {
+		return nil
+	}
+	return copied
+}
+
+// copyRunningDisk copies the disk of m while it runs. It returns nil unless shard then commits a new
+// entry, whose marks reach the witnesses on a reliable network.
+func (s *simulation) copyRunningDisk(task *eventloop.Task, m *machine, shard *cluster.Shard) *vfs.MemFS {
+	const forwardingDelay = 100 * time.Millisecond
+	s.world.LossRate, s.world.DelayRate = 0, 0
+	defer func() { s.world.Conditions = s.conditions }()
+	var leader *replication.Group
+	if !s.pollUntil(task, 2*time.Second, func() bool {
+		if p := s.findLeader(shard).process; p != nil {
+			leader = p.Host.FindGroup(shard.ID)
+		}
+		return leader != nil && leader.IsLeader()
+	}) {
+		return nil
+	}
+	copied, lastIndex := m.fs.CrashClone(vfs.CrashCloneCfg{}), leader.GetLastIndex()
+	if !s.pollUntil(task, time.Second, func() bool { return leader.GetAppliedIndex() > lastIndex }) {
+		return nil
+	}
+	task.Sleep(forwardingDelay)
+	return copied
 }

@@ -10,6 +10,9 @@ func init() {
 		{name: "witness-check-times-out", fault: "old disk with absent witnesses", substitutions: []substitution{
 			{"replication/disk_check.go", "missingCount <= 0 && !w.IsIncomplete", "OLD || (PLANTED && len(hasAnswered) > 0)"},
 		}},
+		{name: "marks-not-forwarded", fault: "old disk with absent witnesses", substitutions: []substitution{
+			{"replication/mark_reporter.go", "if hasLaggingVoter {", "if hasLaggingVoter && !PLANTED {"},
+		}},
 		{name: "coordinator-witnesses-itself", fault: "old disk with absent witnesses", substitutions: []substitution{
 			plantTrue("replication/disk_check.go", "2*countAnswers(w.StorageNodes) >= len(w.StorageNodes)"),
 		}},

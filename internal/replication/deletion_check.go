@@ -1,0 +1,99 @@
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/wal"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+const (
+	deletionQueryTimeout  = 2 * time.Second
+	deletionRetryInterval = 100 * time.Millisecond
+)
+
+// deletionQuery asks a voter whether its group can do without Replica, whose last applied entry is Position.
+type deletionQuery struct {
+	Shard    wire.ShardID
+	Replica  wire.ReplicaID
+	Position wal.Position
+}
+
+// Code implements wire.Coder.
+func (m *deletionQuery) Code(c *wire.Codec) {
+	c.RequireVersion(wire.Version3, true)
+	wire.CodeInt(c, &m.Shard)
+	wire.CodeInt(c, &m.Replica)
+	wire.CodeInt(c, &m.Position.Index)
+	wire.CodeInt(c, &m.Position.Term)
+}
+
+// GetKind implements wire.Message.
+func (*deletionQuery) GetKind() wire.Kind { return 47 }
+
+// deletionReply has neither field set if the node has no replica that has come so far.
+type deletionReply struct {
+	IsRedundant, IsForked bool
+}
+
+// Code implements wire.Coder.
+func (m *deletionReply) Code(c *wire.Codec) {
+	c.RequireVersion(wire.Version3, true)
+	c.CodeBool(&m.IsRedundant)
+	c.CodeBool(&m.IsForked)
+}
+
+// GetKind implements wire.Message.
+func (*deletionReply) GetKind() wire.Kind { return 48 }
+
+func init() {
+	wire.Register[deletionQuery]()
+	wire.Register[deletionReply]()
+}
+
+func (h *Host) handleDeletionQuery(caller eventloop.Caller, query *deletionQuery) {
+	group, reply := h.FindGroup(query.Shard), &deletionReply{}
+	if group == nil || group.isStopped || group.isForked {
+		h.loop.Reply(caller, reply)
+		return
+	}
+	db, applied := group.database.db, group.applied
+	group.RunInBackground(func() (err error) {
+		reply.IsForked, err = contradictsPosition(db, query.Position)
+		reply.IsRedundant = !reply.IsForked && applied.Index >= query.Position.Index && applied.Term >= query.Position.Term &&
+			!slices.Contains(applied.listMembers(), query.Replica)
+		return err
+	}, func(err error) {
+		if err == nil {
+			h.loop.Reply(caller, reply)
+		}
+	})
+}
+
+// canDeleteReplica takes a shard that no longer lists the node's replica, or nil for a removed shard. It
+// reports whether a voter has applied that replica's removal and all its entries. The catalog cannot
+// know either. Without an answer, it schedules another reconciliation.
+func (h *Host) canDeleteReplica(task *eventloop.Task, shard *cluster.Shard) bool {
+	if shard == nil || h.FindGroup(shard.ID) == nil || !h.loop.IsVersionActive(wire.Version3) {
+		return true
+	}
+	group := h.FindGroup(shard.ID)
+	for _, voter := range shard.ListVoters() {
+		if group.applied.Index < group.hardState.GetCommit() || voter.GetNode() == h.loop.ID || h.isStopping() {
+			continue
+		}
+		query := &deletionQuery{Shard: shard.ID, Replica: group.ID, Position: group.applied.getPosition()}
+		message, _ := task.Call(voter.GetNode(), query, deletionQueryTimeout)
+		if reply, ok := message.(*deletionReply); ok && reply.IsForked {
+			group.reportFork(query.Position.Index)
+			return false
+		} else if ok && reply.IsRedundant {
+			return true
+		}
+	}
+	h.loop.RunAfter(deletionRetryInterval, h.wakeLifecycle)
+	return false
+}

@@ -1,0 +1,95 @@
+package replication
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/wal"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+// forkNameFormat names the database of a forked replica in Options.Directory, by its shard and its
+// last entry that is known to be committed. Only the operator deletes it.
+const (
+	forkPrefix     = "fork-"
+	forkNameFormat = forkPrefix + "shard-%d-term-%d-index-%d"
+)
+
+// preserveForkedReplicas moves the database of each forked replica out of the store, and then rebuilds
+// the replica from its group, which may need its vote.
+func (h *Host) preserveForkedReplicas(task *eventloop.Task) (err error) {
+	for _, group := range h.groups {
+		for group.isForked && !group.isStopped && (group.isApplying || group.unwrittenCount > 0) {
+			task.Sleep(time.Millisecond)
+		}
+		if !group.isForked || group.isStopped {
+			continue
+		}
+		group.stop()
+		// Only damage lets the node continue after a failure, and that database is kept as it is.
+		h.awaitDatabase(task, group.database, group.applyRemainingEntries)
+		h.stopReplica(group.Shard, retention{})
+		h.waitForRetiredDatabases(task, group.ID)
+		fs, record := h.options.FS, group.database.record
+		target := fs.PathJoin(h.options.Directory, fmt.Sprintf(forkNameFormat, group.Shard, group.applied.Term, group.applied.Index))
+		task.RunInBackground(func() {
+			err = errors.Join(fs.Rename(h.getStorePath(record.getDirectoryName()), target), h.syncDirectory(h.options.Directory), h.syncDirectory(h.getStorePath("")))
+		})
+		if err != nil {
+			return err
+		}
+		hardState := h.log.GetHardState(group.ID)
+		hardState.Commit = nil
+		h.writer.addUpdate(wal.Update{Replica: group.ID, Reset: &wal.Position{}, HardState: hardState})
+		h.startRebuild(record, fmt.Errorf("its database has been moved to %q", target))
+		h.loop.StartTask(h.raiseForkAlarms)
+	}
+	return nil
+}
+
+// applyRemainingEntries puts the whole log of a stopped replica into its database, and flushes that.
+// The stored commit index trails, so the last entries may have been acknowledged too.
+func (g *Group) applyRemainingEntries() error {
+	_, lastIndex := g.host.log.GetBounds(g.ID)
+	for state := g.applied; state.Index < lastIndex; {
+		entries, err := g.host.log.GetEntries(g.ID, state.Index+1, state.Index+2, 0)
+		if err != nil {
+			return err
+		}
+		outcome, err := applyEntry(g.database.db, g.machine, state, entries[0])
+		if err != nil {
+			return err
+		}
+		state = outcome.state
+	}
+	return g.database.db.Flush()
+}
+
+// raiseForkAlarms keeps an alarm active for each preserved database, until none is left.
+func (h *Host) raiseForkAlarms(task *eventloop.Task) {
+	for shards := []wire.ShardID(nil); ; task.Sleep(maintenanceInterval) {
+		var names []string
+		var err error
+		task.RunInBackground(func() { names, err = h.listNames(h.options.Directory, forkPrefix) })
+		if err != nil {
+			continue
+		}
+		for _, shard := range shards {
+			h.alarms.resolveAlarms(shard, cluster.AlarmUnknownEntries)
+		}
+		shards = nil
+		for _, name := range names {
+			var shard wire.ShardID
+			if _, err := fmt.Sscanf(name, forkNameFormat, &shard, new(uint64), new(uint64)); err == nil {
+				h.alarms.raiseAlarm(shard, cluster.AlarmUnknownEntries, fmt.Sprintf("its database is kept as %s in the data directory", name))
+				shards = append(shards, shard)
+			}
+		}
+		if len(shards) == 0 {
+			return
+		}
+	}
+}

@@ -1,0 +1,138 @@
+package replication
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+// forkedCluster has rolled back the nodes of majority together, while intact was down.
+type forkedCluster struct {
+	*testCluster
+	intact   *testNode
+	majority []*testNode
+	// lostIndex is an entry that only intact has.
+	lostIndex uint64
+}
+
+const lostEntryCount = 5
+
+func startForkedCluster(t *testing.T, isTermRepeated bool) *forkedCluster {
+	c := &forkedCluster{testCluster: startCluster(t, 3, Options{MaxLogBytes: 4 << 10})}
+	leader, followers := c.waitForLeader(c.nodes)
+	c.RunFor(time.Second)
+	c.intact, c.majority = leader, followers
+	if isTermRepeated {
+		c.intact, c.majority = followers[0], []*testNode{leader, followers[1]}
+	}
+	firstDisk, secondDisk := c.majority[0].copyDisk(), c.majority[1].copyDisk()
+	leader.Run(func() { leader.getGroup().transferLeadership(c.intact.id) })
+	c.waitUntil("the intact node leads", c.intact.isLeader)
+	for range lostEntryCount {
+		c.lostIndex = c.commitEntry(c.intact, []byte("lost"))
+	}
+	c.RunFor(2 * maintenanceInterval)
+	// Without its marks, the intact node cannot refuse the old disks as a late witness.
+	c.isolateNode(c.intact)
+	c.intact.Run(func() { c.intact.host.SetValue(marksKey, wire.Append(nil, &markList{}), nil) })
+	c.RunFor(tickInterval)
+	c.intact.Crash()
+	c.Filter = nil
+	require.NoError(t, c.restartNode(c.majority[0], firstDisk))
+	require.NoError(t, c.restartNode(c.majority[1], secondDisk))
+	return c
+}
+
+func (c *forkedCluster) commitOtherEntries(count, size int) (lastIndex uint64) {
+	leader, _ := c.waitForLeader(c.majority)
+	for range count {
+		lastIndex = c.commitEntry(leader, make([]byte, size))
+	}
+	c.RunFor(3 * maintenanceInterval)
+	return lastIndex
+}
+
+func (c *forkedCluster) hasForkAlarm() bool {
+	return slices.ContainsFunc(c.intact.host.ListAlarms(), func(alarm cluster.Alarm) bool {
+		return alarm.Kind == cluster.AlarmUnknownEntries && alarm.Shard == testShard && !alarm.IsResolved
+	})
+}
+
+// requirePreservedEntries checks that the lost entries and the alarm last until the operator deletes them.
+func (c *forkedCluster) requirePreservedEntries() {
+	c.waitUntil("the alarm is raised", c.hasForkAlarm)
+	c.RunFor(5 * time.Second)
+	require.NoError(c.t, c.restartNode(c.intact, c.intact.copyDisk()))
+	c.waitUntil("the alarm is raised again", c.hasForkAlarm)
+
+	names, err := c.intact.host.listNames(testDirectory, forkPrefix)
+	require.NoError(c.t, err)
+	require.Len(c.t, names, 1)
+	path := testDirectory + "/" + names[0]
+	db, err := pebble.Open(path, &pebble.Options{FS: c.intact.disk, ReadOnly: true})
+	require.NoError(c.t, err)
+	value, err := ReadValue(db, fmt.Appendf(nil, "%010d", c.lostIndex))
+	require.NoError(c.t, err)
+	require.Equal(c.t, "lost", string(value))
+	require.NoError(c.t, db.Close())
+
+	require.NoError(c.t, c.intact.disk.RemoveAll(path))
+	c.waitUntil("the alarm is resolved", func() bool { return !c.hasForkAlarm() })
+}
+
+func TestLeaderNeverOverwritesCommittedEntries(t *testing.T) {
+	for name, test := range map[string]struct {
+		isTermRepeated        bool
+		entryCount, entrySize int
+	}{
+		"shorter log":                  {},
+		"longer log":                   {entryCount: 2 * lostEntryCount, entrySize: 1},
+		"shorter log of the same term": {isTermRepeated: true},
+		"longer log of the same term":  {isTermRepeated: true, entryCount: 2 * lostEntryCount, entrySize: 1},
+		"snapshot":                     {entryCount: 100, entrySize: 4 << 10},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startForkedCluster(t, test.isTermRepeated)
+			c.commitOtherEntries(test.entryCount, test.entrySize)
+			require.NoError(t, c.restartNode(c.intact, c.intact.copyDisk()))
+			c.RunFor(time.Second)
+			c.commitOtherEntries(1, 1)
+			c.requirePreservedEntries()
+			c.waitUntilApplied(c.intact, c.commitOtherEntries(2*lostEntryCount, 1))
+			value, err := ReadValue(c.intact.getGroup().database.db, fmt.Appendf(nil, "%010d", c.lostIndex))
+			require.NoError(t, err)
+			require.NotEqual(t, "lost", string(value), "the rebuilt replica must equal its group")
+		})
+	}
+}
+
+func TestRemovedReplicaIsDeletedOnlyIfItsGroupHasItsEntries(t *testing.T) {
+	c := startForkedCluster(t, false)
+	c.commitOtherEntries(2*lostEntryCount, 1)
+	leader, followers := c.waitForLeader(c.majority)
+	group, redundant := leader.getGroup(), followers[0]
+	state := &cluster.State{Version: 1, Shards: []cluster.Shard{{ID: testShard, Replicas: []cluster.Replica{{ID: group.ID}}}}}
+	redundant.Run(func() { redundant.host.Reconcile(state) })
+	c.RunFor(time.Second)
+	require.NotNil(t, redundant.getGroup(), "the group still counts its vote")
+
+	for range 3 {
+		leader.Run(func() {
+			group.reconfigure(&wire.ReconfigureRequest{Version: 1, Voters: []wire.ReplicaID{group.ID}}, group.buildGroupReply().Replicas)
+		})
+		c.RunFor(time.Second)
+	}
+	require.Nil(t, redundant.getGroup())
+
+	require.NoError(t, c.restartNode(c.intact, c.intact.copyDisk()))
+	c.intact.Run(func() { c.intact.host.Reconcile(state) })
+	c.requirePreservedEntries()
+	require.Empty(t, c.intact.host.manifest.Replicas)
+}
