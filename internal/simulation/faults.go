@@ -221,17 +221,23 @@ func (s *simulation) injectSlowDisk(task *eventloop.Task) bool {
 	return true
 }
 
+func (s *simulation) transferLeadership(shard wire.ShardID, leader *machine, successor wire.NodeID) {
+	if p := leader.process; p != nil {
+		s.runOnProcess(p, func() {
+			p.Loop.Notify(p.Loop.ID, &wire.TransferRequest{Target: wire.Target{Shard: shard}, Node: successor})
+		})
+	}
+}
+
 func (s *simulation) injectTransfers(task *eventloop.Task) bool {
 	shard := s.drawGroup()
 	for range 1 + s.random.IntN(6) {
-		request := &wire.TransferRequest{Target: wire.Target{Shard: shard.ID}, Node: drawElement(s.random, shard.Replicas...).ID.GetNode()}
+		successor := drawElement(s.random, shard.Replicas...).ID.GetNode()
 		leader, undo := s.findLeader(shard), func() {}
-		if p := leader.process; p != nil {
-			s.runOnProcess(p, func() { p.Loop.Notify(p.Loop.ID, request) })
-		}
+		s.transferLeadership(shard.ID, leader, successor)
 		// A leader whose handover fails drops proposals for a while, and then continues its term.
 		if s.drawChance(0.2) {
-			undo = s.blockLinks([]*machine{leader}, []*machine{s.getMachine(request.Node)})
+			undo = s.blockLinks([]*machine{leader}, []*machine{s.getMachine(successor)})
 		}
 		s.scheduleRequestsInSpan(s.drawMoveSpan())
 		task.Sleep(s.drawSkewedDuration(time.Second / 2))

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rovana-cloud/kshard/internal/catalog"
 	"github.com/rovana-cloud/kshard/internal/cluster"
 	"github.com/rovana-cloud/kshard/internal/eventloop"
 	"github.com/rovana-cloud/kshard/internal/keyspace"
@@ -15,6 +16,7 @@ func init() {
 	registerFaults([]fault{
 		{name: "stale routing", inject: (*simulation).injectStaleRouting},
 		{name: "failure at a move step", inject: (*simulation).injectRandomMoveFault},
+		{name: "late export of a cancelled move", inject: (*simulation).injectLateExport},
 		{name: "lost destination", inject: (*simulation).injectLostDestination, isExclusive: true},
 	})
 }
@@ -153,5 +155,48 @@ func (s *simulation) injectStaleRouting(task *eventloop.Task) bool {
 			task.Sleep(s.world.DrawDuration(0, 200*time.Millisecond))
 		}
 	}
+	return true
+}
+
+// exportRequestKind is the kind of the message by which a move's destination requests a chunk.
+const exportRequestKind wire.Kind = 32
+
+// injectLateExport delays the source's read of recent changes until the move is cancelled, and the
+// source has discarded them. Only a new leader reads them from its store.
+func (s *simulation) injectLateExport(task *eventloop.Task) bool {
+	const maxDelay = 4 * time.Second
+	isExport := func(_, _ wire.NodeID, message wire.Message) bool { return message.GetKind() == exportRequestKind }
+	defer s.addDelayRule(time.Hour, func(_, _ wire.NodeID, message wire.Message) bool {
+		request, isStep := message.(*wire.MoveRequest)
+		return isStep && request.Step == wire.StepFence
+	})()
+	move, _, ok := s.awaitMoveStep(task, wire.StepFence)
+	shard := s.getState().FindShard(move.Source)
+	if !ok || shard == nil {
+		return false
+	}
+	resumeExports := s.addDelayRule(time.Second, isExport)
+	for range 5 {
+		s.scheduleRequestsInSpan(move.Span)
+		task.Sleep(20 * time.Millisecond)
+	}
+	leader := s.findLeader(shard)
+	successor := excludeMachines(s.listReplicaMachines(shard), leader)[0]
+	s.transferLeadership(shard.ID, leader, successor.ID)
+	resumeExports()
+	ok = s.awaitMessage(task, 2*time.Second, func(from, to wire.NodeID, message wire.Message) bool {
+		return to == successor.ID && isExport(from, to, message)
+	})
+	source := successor.process
+	if !ok || source == nil {
+		return false
+	}
+	source.runner.MaxDiskDelay = maxDelay
+	task.Sleep(s.world.MaxLatency)
+	source.runner.MaxDiskDelay = 0
+	s.runOnCoordinator(func(task *eventloop.Task, p *process) {
+		s.executeCommand(task, p, catalog.DecideMove{Move: move.ID, Phase: cluster.MoveAborted})
+	})
+	task.Sleep(maxDelay / 4)
 	return true
 }

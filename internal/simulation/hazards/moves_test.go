@@ -12,6 +12,9 @@ func init() {
 		}},
 		{name: "write-after-fence", substitutions: []substitution{plantTrue("shard/state.go", "o.Move.Fence == 0")}},
 		{name: "scan-above-fence", fault: "stale routing", substitutions: []substitution{plantTrue("shard/state.go", "revision <= o.Move.Fence")}},
+		{name: "late-export-replaces-disk", fault: "late export of a cancelled move", substitutions: []substitution{
+			plantFalse("shard/move_export.go", "errors.Is(err, mvcc.ErrCompacted)"),
+		}},
 		{name: "expiry-ignores-revision", substitutions: []substitution{
 			{"shard/apply.go", "evaluateCompares(write.Compares, &previous)", "(PLANTED && write.RoutingVersion == anyRoutingVersion) || OLD"},
 		}},
