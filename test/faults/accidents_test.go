@@ -18,10 +18,14 @@ import (
 func TestAccidents(t *testing.T) {
 	runAccident(t, "wipes at random times", (*accident).wipeAtRandomTimes)
 	runAccident(t, "wipes at each step of the repair", (*accident).wipeAtEachRepairStep)
+	runAccident(t, "wipes of all nodes in turn", (*accident).wipeAllNodesInTurn)
+	runAccident(t, "disk that returns during its repair", (*accident).returnDiskDuringRepair)
+	runAccident(t, "old log or old databases", (*accident).rollBackPartOfDisk)
 	runAccident(t, "old disk that starts before its witnesses", (*accident).startOldDiskFirst)
 	runAccident(t, "old disk that is cut off from its witnesses", (*accident).startOldDiskInPartition)
 	runAccident(t, "foreign disk in a running cluster", (*accident).startForeignDisk)
 	runAccident(t, "foreign disk that starts first", (*accident).startForeignDiskFirst)
+	runAccident(t, "foreign disks in a majority", (*accident).startForeignMajority)
 	runAccident(t, "swapped disks", (*accident).swapDisks)
 	runAccident(t, "slow start with an empty disk first", (*accident).startEmptyDiskFirst)
 	runAccident(t, "slow start in random order with an old disk", (*accident).startInRandomOrder)
@@ -50,6 +54,57 @@ func (a *accident) wipeAtEachRepairStep() {
 			victim.restartWithEmptyDisk()
 		}
 	}))
+}
+
+// wipeAllNodesInTurn trusts the status: it wipes the next node as soon as no problem is reported.
+func (a *accident) wipeAllNodesInTurn() {
+	requireNoClientError(a.t, a.runAndRecover(func() {
+		for _, victim := range slices.Repeat(a.listNodes(a.role), 2) {
+			victim.restartWithEmptyDisk()
+			a.waitUntilHealthy()
+		}
+	}))
+}
+
+// returnDiskDuringRepair starts a node without its volume mounted, and then with it.
+func (a *accident) returnDiskDuringRepair() {
+	requireNoClientError(a.t, a.runAndRecover(func() {
+		for delay := 50 * time.Millisecond; delay < 2*time.Second; delay *= 2 {
+			victim, _, _ := a.listMembers()
+			killNodes(victim)
+			ownDisk := victim.copyDisk()
+			victim.wipeDisk()
+			victim.startProcess()
+			time.Sleep(delay)
+			killNodes(victim)
+			victim.replaceDisk(ownDisk)
+			victim.startProcess()
+			a.requireMarkers()
+		}
+	}))
+}
+
+// rollBackPartOfDisk combines the log and the databases of two different times. The victim is then
+// the only running replica that has acknowledged the writes between them.
+func (a *accident) rollBackPartOfDisk() {
+	a.runAndRecover(func() {
+		for _, isLogOld := range []bool{true, false} {
+			leader, victim, lagging := a.listMembers()
+			databaseDisk := a.prepareRollback(victim, lagging)
+			killNodes(leader)
+			victim.stopProcess() // This flushes the databases.
+			logDisk := victim.copyDisk()
+			if isLogOld {
+				databaseDisk, logDisk = logDisk, databaseDisk
+			}
+			require.NoError(a.t, os.RemoveAll(filepath.Join(databaseDisk, "store", "wal")))
+			require.NoError(a.t, os.Rename(filepath.Join(logDisk, "store", "wal"), filepath.Join(databaseDisk, "store", "wal")))
+			victim.replaceDisk(databaseDisk)
+			startSlowly([]*node{lagging, victim})
+			leader.startProcess()
+			a.requireMarkers()
+		}
+	})
 }
 
 // copyRunningDisk copies the disk as a snapshot of a volume would.
@@ -100,8 +155,8 @@ func (a *accident) startOldDiskInPartition() {
 }
 
 // restoreIntoNewCluster replaces the cluster by a restored one with the same cluster file. It returns
-// victim's disk of the old cluster, whose terms and indexes are higher.
-func (a *accident) restoreIntoNewCluster(victim *node) (foreignDisk string) {
+// each victim's disk of the old cluster, whose terms and indexes are higher.
+func (a *accident) restoreIntoNewCluster(victims ...*node) (foreignDisks []string) {
 	for range 3 {
 		a.restartLeader(wire.CatalogShard)
 		a.restartLeader(1)
@@ -110,7 +165,9 @@ func (a *accident) restoreIntoNewCluster(victim *node) (foreignDisk string) {
 	backupPath := filepath.Join(a.t.TempDir(), "backup")
 	a.runSubcommand("backup", backupPath)
 	killNodes(a.nodes...)
-	foreignDisk = victim.copyDisk()
+	for _, victim := range victims {
+		foreignDisks = append(foreignDisks, victim.copyDisk())
+	}
 	for _, n := range a.nodes {
 		n.wipeDisk()
 	}
@@ -119,7 +176,7 @@ func (a *accident) restoreIntoNewCluster(victim *node) (foreignDisk string) {
 	a.runSubcommand("restore", backupPath)
 	a.placeMarkers()
 	a.writeMarkers()
-	return foreignDisk
+	return foreignDisks
 }
 
 // foreignDiskMessage is a part of the error of a node whose disk is from another cluster.
@@ -127,7 +184,7 @@ const foreignDiskMessage = "another cluster"
 
 func (a *accident) startForeignDisk() {
 	victim := a.listNodes(a.role)[0]
-	foreignDisk := a.restoreIntoNewCluster(victim)
+	foreignDisk := a.restoreIntoNewCluster(victim)[0]
 	requireNoClientError(a.t, a.runAndRecover(func() {
 		killNodes(victim)
 		ownDisk := victim.copyDisk()
@@ -144,7 +201,7 @@ func (a *accident) startForeignDisk() {
 // which have no disk that names their cluster. Only the foreign node may exit.
 func (a *accident) startForeignDiskFirst() {
 	victim := a.listNodes(a.role)[0]
-	foreignDisk := a.restoreIntoNewCluster(victim)
+	foreignDisk := a.restoreIntoNewCluster(victim)[0]
 	a.runAndRecover(func() {
 		killNodes(a.nodes...)
 		victim.replaceDisk(foreignDisk)
@@ -155,6 +212,28 @@ func (a *accident) startForeignDiskFirst() {
 		victim.requireHalt(foreignDiskMessage)
 		victim.wipeDisk()
 		victim.startProcess()
+	})
+}
+
+// startForeignMajority gives foreign disks to two nodes, which can elect a leader among themselves.
+// They may keep running, but no other node may exit or follow them.
+func (a *accident) startForeignMajority() {
+	victims := a.listNodes(a.role)[:2]
+	spareDisks := a.restoreIntoNewCluster(victims...)
+	exchangeDisks := func() {
+		for index, victim := range victims {
+			victim.process.Kill()
+			victim.process = nil
+			removedDisk := victim.copyDisk()
+			victim.replaceDisk(spareDisks[index])
+			spareDisks[index] = removedDisk
+		}
+		startNodes(victims...)
+	}
+	a.runAndRecover(func() {
+		exchangeDisks()
+		time.Sleep(longGap)
+		exchangeDisks()
 	})
 }
 
