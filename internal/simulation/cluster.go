@@ -79,6 +79,9 @@ func (s *simulation) addMachines(count int, roles ...cluster.Role) {
 	for range count {
 		id := wire.NodeID(len(s.machines) + 1)
 		added := &machine{Node: cluster.Node{ID: id, Roles: roles, PeerAddress: fmt.Sprint("node", id, ":1")}, fs: vfs.NewCrashableMem(), downCount: 1}
+		if s.hasZones {
+			added.Zone = fmt.Sprint("zone-", id%3)
+		}
 		s.machines = append(s.machines, added)
 	}
 }
@@ -98,10 +101,10 @@ func (s *simulation) formCluster(task *eventloop.Task) {
 		return !slices.ContainsFunc(s.machines, func(m *machine) bool { return m.process.CheckReadiness() != nil })
 	})
 	s.startUpgrade(task)
-	if s.hasSpareCoordinator {
-		s.addMachines(1, cluster.RoleCoordinator)
-		s.restartMachines(s.machines[len(s.machines)-1])
-	}
+	founderCount := len(s.machines)
+	s.addMachines(s.lateCoordinatorCount, cluster.RoleCoordinator)
+	s.addMachines(s.lateStorageNodeCount, cluster.RoleStorage)
+	s.restartMachines(s.machines[founderCount:]...)
 }
 
 func (s *simulation) buildNodeOptions(fs vfs.FS) node.Options {

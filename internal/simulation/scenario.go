@@ -13,8 +13,10 @@ import (
 // occur often enough to interact.
 type scenario struct {
 	coordinatorCount, storageNodeCount, gatewayCount int
-	// hasSpareCoordinator adds a coordinator after the cluster has formed.
-	hasSpareCoordinator bool
+	// The late nodes start after the cluster has formed. Two late coordinators make a catalog of three grow.
+	lateCoordinatorCount, lateStorageNodeCount int
+	// hasZones assigns the nodes to three zones in turn. The controller then undoes some replica moves of the operator.
+	hasZones bool
 	// coordinatorsHaveStorage gives the storage role to the founding coordinators too.
 	coordinatorsHaveStorage  bool
 	shardCount, replicaCount int
@@ -50,7 +52,8 @@ func drawScenario(seed uint64) scenario {
 	random := rand.New(rand.NewPCG(seed, 1))
 	drawn := scenario{
 		coordinatorCount: 3, storageNodeCount: drawElement(random, 3, 4, 5), gatewayCount: drawElement(random, 2, 3),
-		shardCount: drawElement(random, 2, 2, 3), replicaCount: 3, hasSpareCoordinator: random.IntN(3) == 0,
+		shardCount: drawElement(random, 2, 2, 3), replicaCount: 3, hasZones: random.IntN(3) == 0,
+		lateCoordinatorCount: drawElement(random, 0, 0, 0, 0, 1, 1, 2), lateStorageNodeCount: drawElement(random, 0, 0, 0, 1),
 		changesShards: random.IntN(3) == 0, isBalancerEnabled: random.IntN(2) == 0,
 
 		// Its own generator keeps a new threshold from changing the topology and the faults of each seed.

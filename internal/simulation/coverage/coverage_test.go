@@ -34,6 +34,9 @@ var requiredFunctions = map[string]string{
 	"backlog of point requests":         "shardclient.popNewest",
 	"feed shedding":                     "shard.selectFeedToShed",
 	"balancing of spans":                "balancer.scoreMove",
+	"replica moves":                     "controller.startReplicaMove",
+	"evacuation of slow nodes":          "placement.PlanEvacuation",
+	"updates in the disk reserve":       "shard.enqueueUnlessGrowing",
 	"balancing of leaders":              "placement.PlanTransfers",
 }
 
