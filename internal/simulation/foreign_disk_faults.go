@@ -20,7 +20,7 @@ func init() {
 }
 
 // injectForeignDisks runs members of one group on the disks that they had in another cluster with the same
-// cluster file, until they halt. They then get their own disks back.
+// cluster file, until they halt or the operator stops them. They then get their own disks back.
 func (s *simulation) injectForeignDisks(task *eventloop.Task) bool {
 	victims := s.listReplicaMachines(s.drawGroup())
 	s.random.Shuffle(len(victims), func(i, j int) { victims[i], victims[j] = victims[j], victims[i] })
@@ -38,16 +38,21 @@ func (s *simulation) injectForeignDisks(task *eventloop.Task) bool {
 		return false
 	}
 	s.crashMachines(victims...)
-	runningCount := len(victims)
+	var processes []*process
 	for _, victim := range victims {
-		s.runOnForeignDisk(victim.ID, foreignMachines[victim.ID-1].fs, func() { runningCount-- })
+		processes = append(processes, s.startOnForeignDisk(victim.ID, foreignMachines[victim.ID-1].fs))
 	}
 	if victimCount == 1 {
 		restarted := drawElement(s.random, s.listMachines(cluster.RoleGateway)...)
 		s.crashMachines(restarted)
 		s.restartMachines(restarted)
 	}
-	s.waitUntil(task, "the nodes with foreign disks to halt", func() bool { return runningCount == 0 })
+	s.pollUntil(task, s.world.DrawDuration(0, 2*time.Second), func() bool {
+		return !slices.ContainsFunc(processes, func(p *process) bool { return p.runner.HaltError == nil })
+	})
+	for _, p := range processes {
+		s.closeNode(p.runner, p.Node, func() {})
+	}
 	s.restartMachines(victims...)
 	return true
 }
@@ -70,28 +75,28 @@ func (s *simulation) runForeignCluster() (machines []*machine) {
 	return machines
 }
 
-// runOnForeignDisk starts node id on fs, and calls done once the node has halted and closed its files. The
-// process belongs to no machine, so that no other fault and no check mistakes its state for the cluster's.
-func (s *simulation) runOnForeignDisk(id wire.NodeID, fs vfs.FS, done func()) {
+// startOnForeignDisk starts node id on fs. The process belongs to no machine, so that no other fault and no
+// check mistakes its state for the cluster's.
+func (s *simulation) startOnForeignDisk(id wire.NodeID, fs vfs.FS) *process {
 	s.logger.Debug("starting on a foreign disk", "node", id)
 	listStores := func() string {
 		names, err := fs.List(fs.PathJoin(dataDirectory, "store"))
 		return fmt.Sprint(slices.Sorted(slices.Values(names)), err)
 	}
-	initialStores, runner := listStores(), s.world.StartNode(id)
-	runner.Run(func() {
-		started, err := node.Start(runner.Loop, s.buildNodeOptions(fs))
+	initialStores, p := listStores(), &process{runner: s.world.StartNode(id)}
+	p.runner.OnHalt = func(err error) {
+		p.runner.ResumeDetached() // Its background work must finish before it can close its files.
+		s.result.Counts["foreign nodes halted"]++
+		if !errors.Is(err, catalog.ErrForeignCluster) || listStores() != initialStores {
+			s.reportViolation(RuleDiskVerdict, "node %d began with the foreign stores %s and halted with %s: %v", id, initialStores, listStores(), err)
+		}
+	}
+	p.runner.Run(func() {
+		var err error
+		p.Node, err = node.Start(p.runner.Loop, s.buildNodeOptions(fs))
 		if err != nil {
 			panic(fmt.Sprintf("start node %d on a foreign disk: %v", id, err))
 		}
-		runner.OnHalt = func(err error) {
-			if !errors.Is(err, catalog.ErrForeignCluster) || listStores() != initialStores {
-				s.reportViolation(RuleDiskVerdict, "node %d began with the foreign stores %s and halted with %s: %v", id, initialStores, listStores(), err)
-			}
-			s.world.Schedule(0, func() {
-				runner.ResumeDetached()
-				s.closeNode(runner, started, done)
-			})
-		}
 	})
+	return p
 }
