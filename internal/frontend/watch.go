@@ -44,7 +44,10 @@ func (h *handler) handleWatchRequest(stream *grpcserver.Stream, message []byte) 
 		c = &watchCall{handler: h, stream: stream, backlog: h.frontend.watchBacklog.NewShare(memoryShare)}
 		stream.State, stream.HasOwnLimits = c, true
 		stream.OnClose = func() { h.runOnLoop(c.close) }
-		h.runOnLoop(func() { c.watches = h.frontend.dependencies.Gateway.OpenWatchStream(c.sendResponses) })
+		h.runOnLoop(func() {
+			c.watches = h.frontend.dependencies.Gateway.OpenWatchStream(c.sendResponses)
+			c.watches.OnStall = c.abort
+		})
 	}
 	switch request := request.RequestUnion.(type) {
 	case *pb.WatchRequest_CreateRequest:
@@ -86,10 +89,14 @@ func (c *watchCall) chargeRequest(keyBytes int) {
 	case c.backlog.TryAdd(cost):
 		c.unansweredBytes += cost
 	default:
-		c.close()
-		c.stream.Abort(errWatchBacklog)
-		c.handler.frontend.scheduleFlush()
+		c.abort()
 	}
+}
+
+func (c *watchCall) abort() {
+	c.close()
+	c.stream.Abort(errWatchBacklog)
+	c.handler.frontend.scheduleFlush()
 }
 
 func (c *watchCall) close() {

@@ -184,6 +184,7 @@ func (p *process) createNodeOptions(view *cluster.View, budget memoryBudget) nod
 	options.Controller.DeadNodeTimeout, options.Controller.MoveBytesPerSecond = file.Settings.DeadNodeTimeout, file.Settings.MoveBytesPerSecond
 	options.Gateway.ListMemoryBytes = budget.lists
 	watch := &options.Gateway.Watch
+	watch.Memory = budget.sessions
 	watch.MaxWatches, watch.BufferBytes, watch.ProgressInterval = budget.watches, budget.watchBuffer, file.Settings.ProgressNotifyInterval
 	watch.BookmarkPrefixes, watch.BookmarkInterval = file.Settings.BookmarkPrefixes, file.Settings.BookmarkInterval
 	return options

@@ -14,10 +14,12 @@ import "math/rand/v2"
 type Values struct {
 	Balancer    Balancer
 	Feeds       Feeds
+	LargeValues LargeValues
 	Lists       Lists
 	Placement   Placement
 	Sequencer   Sequencer
 	ShardClient ShardClient
+	Watches     Watches
 }
 
 // NewDefault returns the production values.
@@ -29,10 +31,12 @@ func DrawValues(random *rand.Rand) Values {
 	return Values{
 		Balancer:    drawBalancer(random),
 		Feeds:       drawFeeds(random),
+		LargeValues: drawLargeValues(random),
 		Lists:       drawLists(random),
 		Placement:   drawPlacement(random),
 		Sequencer:   drawSequencer(random),
 		ShardClient: drawShardClient(random),
+		Watches:     drawWatches(random),
 	}
 }
 

@@ -21,6 +21,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/cluster"
 	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/flowcontrol"
 	"github.com/rovana-cloud/kshard/internal/keyspace"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
@@ -48,6 +49,8 @@ type Options struct {
 	// MaxWatches limits the watches of all streams together. One with long keys counts several
 	// times. The default is 100,000.
 	MaxWatches int
+	// Memory is charged for the state of watches. It may have other users. By default, only MaxWatches applies.
+	Memory *flowcontrol.Budget
 	// BufferBytes bounds the decoded size of responses that clients have not read. Half of it
 	// bounds each of recent events, unmerged events and history batches. The default is 256 MiB.
 	BufferBytes int64
@@ -71,6 +74,7 @@ type Options struct {
 
 func (o Options) applyDefaults() Options {
 	o.MaxWatches = cmp.Or(o.MaxWatches, 100_000)
+	o.Memory = cmp.Or(o.Memory, flowcontrol.NewBudget(flowcontrol.Unlimited))
 	o.BufferBytes = cmp.Or(o.BufferBytes, 256<<20)
 	o.CatchUpBytesPerSecond = cmp.Or(o.CatchUpBytesPerSecond, 8<<20)
 	o.CatchUpBurstBytes = cmp.Or(o.CatchUpBurstBytes, 32<<20)
@@ -122,10 +126,10 @@ type Hub struct {
 	// statistics.BufferedBytes covers only the logs of topics, and historyBytes their batches.
 	statistics   Statistics
 	historyBytes int64
-	// watchWeight is the sum of Request.getWeight over all watches.
-	watchWeight int
-	// revisionSamples ascend in both fields.
-	revisionSamples []revisionSample
+	// unread is the parent of each stream's window.
+	unread      *flowcontrol.Budget
+	watchMemory *flowcontrol.KeyedBudget[watchOwner]
+	timeline    revisionTimeline
 }
 
 // NewHub returns a hub that handles the feed updates of loop.
@@ -136,6 +140,7 @@ func NewHub(loop *eventloop.Loop, view *cluster.View, shards ShardClient, revisi
 		// A random origin keeps updates for an earlier process from matching new feeds.
 		lastFeedID: loop.Random.Uint64() >> 16,
 	}
+	h.unread, h.watchMemory = flowcontrol.NewBudget(h.options.BufferBytes), h.options.newWatchMemory()
 	h.catchUp.initialize(h)
 	h.scheduleMerge = loop.NewTrigger(h.mergeChangedTopics)
 	eventloop.Handle(loop, func(caller eventloop.Caller, update *wire.FeedUpdate) {
@@ -157,7 +162,7 @@ func NewHub(loop *eventloop.Loop, view *cluster.View, shards ShardClient, revisi
 func (h *Hub) GetStatistics() Statistics {
 	statistics := h.statistics
 	statistics.BufferedBytes += h.historyBytes
-	statistics.MaxWatches = h.options.MaxWatches
+	statistics.MaxWatches, statistics.UnreadBytes = h.options.MaxWatches, h.unread.GetUsed()
 	for _, f := range h.feeds {
 		if f.id != 0 {
 			statistics.Feeds++

@@ -1,20 +1,6 @@
 package watch
 
-import (
-	"sort"
-	"time"
-
-	"github.com/rovana-cloud/kshard/internal/wire"
-)
-
-// maxRevisionSampleCount covers ten minutes of maintenance runs, which is the highest Lag.History.
-const maxRevisionSampleCount = int(10 * time.Minute / maintenanceInterval)
-
-// revisionSample states that the gateway knew of revision at time.
-type revisionSample struct {
-	time     time.Duration
-	revision wire.Revision
-}
+import "time"
 
 // Lag describes the watches that trail the most.
 type Lag struct {
@@ -27,8 +13,7 @@ type Lag struct {
 }
 
 func (h *Hub) sampleLag(now time.Duration) {
-	h.revisionSamples = append(h.revisionSamples[max(len(h.revisionSamples)+1-maxRevisionSampleCount, 0):],
-		revisionSample{now, h.revisions.GetKnownRevision()})
+	h.sampleRevision()
 	for _, f := range h.feeds {
 		awaited := f.demand
 		if !f.isHealthy {
@@ -51,9 +36,8 @@ func (h *Hub) MeasureLag() (lag Lag) {
 			}
 		}
 	}
-	samples := h.revisionSamples
-	if index := sort.Search(len(samples), func(index int) bool { return samples[index].revision > oldest }); index < len(samples) {
-		lag.History = h.loop.GetTime() - samples[index].time
+	if index := h.timeline.findIndexAbove(oldest); index < len(h.timeline.samples) {
+		lag.History = h.loop.GetTime() - h.timeline.samples[index].time
 	}
 	return lag
 }

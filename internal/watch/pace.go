@@ -6,6 +6,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/etcdwire"
 	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/flowcontrol"
 	"github.com/rovana-cloud/kshard/internal/payload"
 )
 
@@ -26,16 +27,23 @@ func hasProtobufValue(event *etcdwire.Event) bool {
 // pace limits how fast a watcher replays history. An API server reads its stream at once and
 // queues the events that it has not decoded without bound, so flow control does not protect it.
 //
-// A replay may send what its topic receives, plus a gain; see getGain.
+// A replay may send what its topic receives, plus getCatchUpRate.
 type pace struct {
-	// debt is the size of the history sent beyond the pace, as of repayment.
-	debt int64
-	// creation and repayment are the topic's counts at the watcher's start and at the last update of debt.
-	creation, repayment writeCount
-	timer               *eventloop.Timer
+	bucket flowcontrol.TokenBucket
+	// creation is the topic's count at the watcher's start, and refilledBytes its size at the last refill.
+	creation      writeCount
+	refilledBytes int64
+	timer         *eventloop.Timer
 }
 
-// getGain returns the bytes per second by which the replay may exceed the topic's writes. That is
+func (t *topic) newPace() pace {
+	return pace{
+		bucket:   flowcontrol.TokenBucket{Capacity: float64(t.hub.options.CatchUpBurstBytes)},
+		creation: t.writes.getCount(t.hub.loop.GetTime()),
+	}
+}
+
+// getCatchUpRate returns the bytes per second by which the replay may exceed the topic's writes. That is
 // the highest of Options.CatchUpBytesPerSecond, the current write rate, and a rate that outlasts the
 // writes:
 //
@@ -43,33 +51,34 @@ type pace struct {
 //     would have been sent the same events at the same speed.
 //   - Older history may be a bulk update that the client cannot decode at that speed. It has the mean
 //     write rate since the watcher's start, to which a short burst adds little.
-func (w *watcher) getGain(now writeCount) float64 {
-	writes, minGain := &w.topic.writes, w.topic.hub.options.CatchUpBytesPerSecond
-	if w.replay.sample.isProtobuf {
-		minGain *= protobufPaceFactor
+func (w *watcher) getCatchUpRate(now writeCount) float64 {
+	h, batch := w.topic.hub, w.replay.sample
+	minRate := h.options.CatchUpBytesPerSecond
+	if batch.isProtobuf {
+		minRate *= protobufPaceFactor
 	}
 	pastRate := now.getRateSince(w.pace.creation)
-	if interval := writes.findBusyInterval(w.position); interval.endTime > w.pace.creation.time {
-		pastRate = interval.rate
+	startTime, isKnown := h.timeline.estimateTime(batch.after, now.time)
+	if endTime, _ := h.timeline.estimateTime(batch.through-1, now.time); isKnown && startTime >= w.pace.creation.time && endTime > startTime {
+		pastRate = float64(batch.size) / (endTime - startTime).Seconds()
 	}
-	return max(float64(minGain), writes.rate, pastRate)
+	return max(float64(minRate), w.topic.writes.rate, pastRate)
 }
 
 // waitForPace starts the pace timer and returns true if the watcher is replaying history too fast.
 func (w *watcher) waitForPace() bool {
-	t, p := w.topic, &w.pace
-	loop, options := t.hub.loop, &t.hub.options
-	now := t.writes.getCount(loop.GetTime())
-	gain := w.getGain(now)
-	repaid := (now.time-p.repayment.time).Seconds()*gain + float64(now.byteCount-p.repayment.byteCount)
-	p.debt, p.repayment = int64(max(0, float64(p.debt)-repaid)), now
-	excess := p.debt - options.CatchUpBurstBytes
-	if excess <= 0 {
+	loop, p := w.topic.hub.loop, &w.pace
+	now := w.topic.writes.getCount(loop.GetTime())
+	rate := w.getCatchUpRate(now)
+	p.bucket.Refill(now.time, rate)
+	p.bucket.Take(float64(p.refilledBytes - now.byteCount))
+	p.refilledBytes = now.byteCount
+	delay := p.bucket.GetDelay(rate)
+	if delay == 0 {
 		return false
 	}
 	w.state, w.replay.wasPaced = statePaced, true
-	delay := time.Duration(float64(excess) / gain * float64(time.Second))
-	// The delay ignores repayment by new events, whose surplus would be lost during a long one.
+	// The delay ignores the tokens of new events, whose surplus would be lost during a long one.
 	const maxDelay = 20 * time.Millisecond
 	p.timer = loop.RunAfter(min(max(delay, time.Millisecond), maxDelay), w.resume)
 	return true

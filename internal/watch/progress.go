@@ -40,7 +40,7 @@ func (s *Stream) RequestProgress() {
 
 func (s *Stream) startProgressRound() {
 	round := &s.progress
-	if !round.isRequested || round.isRunning || s.isClosed || s.getCapacity(priorityLive) <= 0 {
+	if !round.isRequested || round.isRunning || s.isClosed || s.window.isOverfull() {
 		return
 	}
 	round.isRequested, round.isRunning = false, true
@@ -162,7 +162,7 @@ func (w *watcher) startPeriodicProgress() {
 		// A busy watch needs bookmarks too: the API server's selector may discard all its events.
 		isDue := !w.WithProgress || !w.hasRecentEvents
 		w.hasRecentEvents = false
-		if isDue && w.progressTarget == 0 && w.stream.getCapacity(priorityLive) > 0 {
+		if isDue && w.progressTarget == 0 && !w.stream.window.isOverfull() {
 			w.awaitProgress(h.revisions.GetKnownRevision())
 			w.checkProgress()
 		}

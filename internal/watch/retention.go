@@ -72,7 +72,7 @@ func (t *topic) trimBuffers(now time.Duration) {
 	if now-t.writes.intervalStart.time < logRetention {
 		return
 	}
-	t.writes.finishInterval(now, float64(t.hub.options.CatchUpBytesPerSecond))
+	t.writes.finishInterval(now)
 	t.trimLog(min(t.trimOffset, t.findBacklogOffset()))
 	t.trimOffset = t.log.endOffset
 	t.trimHistory()

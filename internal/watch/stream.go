@@ -2,7 +2,6 @@ package watch
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/rovana-cloud/kshard/internal/etcdwire"
 	"github.com/rovana-cloud/kshard/internal/keyspace"
@@ -12,29 +11,8 @@ import (
 // NoWatchID is the watch ID of a refused create, and of progress for a whole stream.
 const NoWatchID = -1
 
-const (
-	// streamWindowBytes bounds the unread responses of a stream. While all streams together exceed
-	// Options.BufferBytes, reducedWindowBytes does.
-	streamWindowBytes  = 8 << 20
-	reducedWindowBytes = 32 << 10
-	// maxResponseBytes bounds a response, except for the events of its last revision.
-	maxResponseBytes = 1 << 20
-	// turnBytes bounds it while watchers wait for the window. They take turns of one response, so
-	// those of one topic advance together and find their events in the processor's cache.
-	turnBytes = 64 << 10
-	// controlResponseBytes is the accounted size of a response without events.
-	controlResponseBytes = 128
-)
-
-// priority orders the watchers that compete for a stream's window.
-type priority uint8
-
-const (
-	priorityLive priority = iota
-	// priorityHistory may fill only half of the window, so a replay never blocks live events.
-	priorityHistory
-	priorityCount
-)
+// controlResponseBytes is the accounted size of a response without events.
+const controlResponseBytes = 128
 
 // Request describes a watch.
 type Request struct {
@@ -51,9 +29,6 @@ type Request struct {
 	SkipsDeletes bool
 }
 
-// getWeight returns how many times the watch counts toward Options.MaxWatches.
-func (r Request) getWeight() int { return 1 + (len(r.Span.Start)+len(r.Span.End))/2048 }
-
 // Sink receives a stream's responses on the loop, in order, at most once per batch of loop events.
 // It must not block, and it owns the slice. Of each Header only Revision is set. Once the
 // responses have left the process, size must be passed to Stream.Acknowledge; sizes may be summed.
@@ -61,6 +36,10 @@ type Sink func(responses []etcdwire.WatchResponse, size int64)
 
 // Stream is the server side of one etcd Watch call. After Close, its methods do nothing.
 type Stream struct {
+	// OnStall, if set, runs when the client has stopped reading while other streams need its memory. It
+	// should end the call and Close the stream.
+	OnStall func()
+
 	hub  *Hub
 	sink Sink
 
@@ -74,10 +53,7 @@ type Stream struct {
 	output        []etcdwire.WatchResponse
 	outputBytes   int64
 	scheduleFlush func()
-	// unreadBytes covers output and the responses that the sink has not acknowledged. It is
-	// positive whenever a watcher is blocked, so an Acknowledge will follow.
-	unreadBytes int64
-	blocked     [priorityCount][]*watcher
+	window        window
 
 	progress progressRound
 	isClosed bool
@@ -86,6 +62,7 @@ type Stream struct {
 // OpenStream returns a stream without watches. The caller must Close it.
 func (h *Hub) OpenStream(sink Sink) *Stream {
 	s := &Stream{hub: h, sink: sink, watchersByID: map[int64]*watcher{}}
+	s.window.unread = h.unread.NewChild(h.loop.Tuning.Watches.StreamWindowBytes, streamShare)
 	s.scheduleFlush = h.loop.NewTrigger(s.flush)
 	h.statistics.Streams++
 	return s
@@ -115,8 +92,6 @@ func (s *Stream) Cancel(watchID int64) {
 	s.runInOrder(func() {
 		if w := s.watchersByID[watchID]; w != nil {
 			w.end()
-			s.blocked[priorityLive] = slices.DeleteFunc(s.blocked[priorityLive], isEnded)
-			s.blocked[priorityHistory] = slices.DeleteFunc(s.blocked[priorityHistory], isEnded)
 			s.sendControl(etcdwire.WatchResponse{WatchID: watchID, IsCanceled: true})
 		}
 		s.finishCommand()
@@ -130,16 +105,9 @@ func (s *Stream) Acknowledge(size int64) {
 	if s.isClosed {
 		return
 	}
-	s.addUnreadBytes(-size)
-	for priority := range priorityCount {
-		for len(s.blocked[priority]) > 0 && s.getCapacity(priority) > 0 {
-			w := s.blocked[priority][0]
-			s.blocked[priority] = s.blocked[priority][1:]
-			if !isEnded(w) {
-				w.resume()
-			}
-		}
-	}
+	s.window.unread.Add(-size)
+	s.window.stallTimer.Stop()
+	s.grantTurns()
 	s.startProgressRound()
 }
 
@@ -152,8 +120,8 @@ func (s *Stream) Close() {
 	for len(s.watchers) > 0 {
 		s.watchers[0].end()
 	}
-	s.addUnreadBytes(-s.unreadBytes)
-	s.output, s.commands, s.blocked = nil, nil, [priorityCount][]*watcher{}
+	s.window.close()
+	s.output, s.commands = nil, nil
 	s.hub.statistics.Streams--
 }
 
@@ -183,15 +151,15 @@ func (s *Stream) finishCommand() {
 
 // findRefusalReason returns why the watch cannot be created, or an empty string.
 func (s *Stream) findRefusalReason(request Request) string {
-	switch limit := s.hub.options.MaxWatches; {
+	switch {
 	case request.Span.IsEmpty():
 		return "mvcc: watcher range is empty"
 	case request.ID != 0 && s.watchersByID[request.ID] != nil:
 		return "mvcc: duplicate watch ID provided on the WatchStream"
 	case request.ID < 0 || request.StartRevision < 0:
 		return fmt.Sprintf("kshard: watch_id %d and start_revision %d must not be negative", request.ID, request.StartRevision)
-	case s.hub.watchWeight+request.getWeight() > limit:
-		return fmt.Sprintf("kshard: the gateway has reached its limit of %d watches; raise its --memory-limit or add gateways", limit)
+	case !s.hasWatchMemory(request):
+		return fmt.Sprintf("kshard: the gateway has reached its limit of %d watches; raise its --memory-limit or add gateways", s.hub.options.MaxWatches)
 	}
 	return ""
 }
@@ -219,41 +187,20 @@ func (s *Stream) startWatcher(request Request, headerRevision wire.Revision) {
 	w := &watcher{
 		Request: request, stream: s, topic: t, topicIndex: len(t.watchers), streamIndex: len(s.watchers),
 		position: request.StartRevision - 1, lastSentRevision: request.StartRevision - 1,
-		compactRevision: h.state.CompactRevision, pace: pace{creation: t.writes.getCount(h.loop.GetTime())},
+		compactRevision: h.state.CompactRevision, pace: t.newPace(),
 	}
 	t.watchers, s.watchers = append(t.watchers, w), append(s.watchers, w)
 	s.watchersByID[w.ID] = w
 	h.statistics.Watches++
-	h.watchWeight += request.getWeight()
+	if h.statistics.Watches == 1 {
+		h.sampleRevision()
+	}
+	w.memory = s.getWatchMemory(request)
+	w.memory.Add(request.getCost())
 	w.startPeriodicProgress()
 	if w.checkHistoryFloor(); !isEnded(w) {
 		w.resume()
 	}
-}
-
-// getCapacity returns how many more bytes watchers of the given priority may send.
-func (s *Stream) getCapacity(priority priority) int64 {
-	window := int64(streamWindowBytes)
-	if s.hub.statistics.UnreadBytes > s.hub.options.BufferBytes {
-		window = reducedWindowBytes
-	}
-	if priority == priorityHistory {
-		window /= 2
-	}
-	return window - s.unreadBytes
-}
-
-// getResponseLimit returns the size after which a response of the given priority ends.
-func (s *Stream) getResponseLimit(priority priority) int64 {
-	if len(s.blocked[priority]) > 0 {
-		return min(s.getCapacity(priority), turnBytes)
-	}
-	return min(s.getCapacity(priority), maxResponseBytes)
-}
-
-func (s *Stream) addUnreadBytes(size int64) {
-	s.unreadBytes += size
-	s.hub.statistics.UnreadBytes += size
 }
 
 // sendControl sends a response whose header revision has no meaning to the client.
@@ -265,7 +212,7 @@ func (s *Stream) sendControl(response etcdwire.WatchResponse) {
 func (s *Stream) send(response etcdwire.WatchResponse, size int64) {
 	s.output = append(s.output, response)
 	s.outputBytes += size
-	s.addUnreadBytes(size)
+	s.window.unread.Add(size)
 	s.scheduleFlush()
 }
 
@@ -273,5 +220,6 @@ func (s *Stream) flush() {
 	if output, size := s.output, s.outputBytes; len(output) > 0 {
 		s.output, s.outputBytes = nil, 0
 		s.sink(output, size)
+		s.monitorClient()
 	}
 }

@@ -82,7 +82,8 @@ func (t *topic) visitWatchers(visit func(*watcher)) {
 
 func (s *source) addUnmerged(event sizedEvent) {
 	t := s.topic
-	if t.writes.addEvent(event); event.revision > t.log.through {
+	t.writes.byteCount += event.size
+	if event.revision > t.log.through {
 		s.unmerged = append(s.unmerged, event)
 		t.addUnmergedBytes(event.size)
 		t.target = max(t.target, event.revision)

@@ -3,6 +3,7 @@ package watch
 import (
 	"github.com/rovana-cloud/kshard/internal/etcdwire"
 	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/flowcontrol"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
@@ -40,6 +41,12 @@ type watcher struct {
 	// watch even if it is still buffered, so that the outcome does not depend on the gateway.
 	compactRevision wire.Revision
 
+	// blockedItem is queued in stateBlocked. hasTurn is true from the end of that wait until the next
+	// response, which may first have to wait for history.
+	blockedItem *flowcontrol.Item[*watcher, *watcher]
+	hasTurn     bool
+	memory      *flowcontrol.KeyedBudget[watchOwner]
+
 	replay replay
 	pace   pace
 
@@ -69,8 +76,8 @@ func (w *watcher) handleNewEvents(previousThrough wire.Revision, firstIndex int)
 	log := &w.topic.log
 	if w.position <= previousThrough {
 		w.position = previousThrough
-		if w.stream.getCapacity(priorityLive) > 0 {
-			w.sendEvents(log, firstIndex, priorityLive)
+		if w.canSend() {
+			w.sendEvents(log, firstIndex)
 		}
 	}
 	if w.state == stateLive && w.position < log.through {
@@ -83,37 +90,35 @@ func (w *watcher) resume() {
 	t := w.topic
 	// The state is provisional. It keeps getPosition exact while responses are sent.
 	w.state = stateBehind
-	for hasSent := false; w.position < t.log.through; hasSent = true {
-		log, priority := &t.log, priorityLive
-		if w.position < log.after {
-			priority = priorityHistory
-		}
-		if w.stream.getCapacity(priority) <= 0 || (hasSent && len(w.stream.blocked[priority]) > 0) {
-			w.state = stateBlocked
-			w.stream.blocked[priority] = append(w.stream.blocked[priority], w)
+	for w.position < t.log.through {
+		if !w.canSend() {
+			w.awaitTurn()
 			break
 		}
-		if priority == priorityHistory {
+		log := &t.log
+		if w.position < log.after {
 			if w.waitForPace() {
 				break
 			}
-			if log = w.findHistory(); log == nil {
+			log = w.findHistory()
+			if log == nil {
 				break
 			}
 		}
-		if w.sendEvents(log, log.findIndexAfter(w.position), priority); w.state == stateEnded {
+		w.sendEvents(log, log.findIndexAfter(w.position))
+		if w.state == stateEnded {
 			return
 		}
 	}
 	if w.position >= t.log.through {
-		w.state, w.replay = stateLive, replay{}
+		w.state, w.replay, w.hasTurn = stateLive, replay{}, false
 	}
 	w.checkProgress()
 }
 
 // sendEvents sends at most one response, with the events of log from index start, and advances
-// position. The stream must have capacity.
-func (w *watcher) sendEvents(log *eventLog, start int, priority priority) {
+// position. canSend must hold.
+func (w *watcher) sendEvents(log *eventLog, start int) {
 	if start == len(log.events) {
 		w.position = log.through
 		return
@@ -126,13 +131,14 @@ func (w *watcher) sendEvents(log *eventLog, start int, priority priority) {
 		return
 	}
 	startOffset := log.offsets[start]
-	end := log.findIndexAtOffset(startOffset + w.stream.getResponseLimit(priority))
+	end := log.findIndexAtOffset(startOffset + w.getResponseLimit())
+	w.hasTurn = false
 	if w.position = log.through; end < len(log.events) {
 		w.position = log.getRevision(end - 1)
 	}
 	size := log.getOffset(end) - startOffset
-	if priority == priorityHistory {
-		w.pace.debt += size
+	if log != &w.topic.log {
+		w.pace.bucket.Take(float64(size))
 	}
 	events := w.filterEvents(log.events[start:end:end])
 	if len(events) == 0 {
@@ -199,7 +205,8 @@ func (w *watcher) end() {
 	s.watchers = removeUnordered(s.watchers, w.streamIndex)
 	delete(s.watchersByID, w.ID)
 	t.hub.statistics.Watches--
-	t.hub.watchWeight -= w.getWeight()
+	s.window.blocked.Remove(w.blockedItem)
+	w.memory.Release(w.getCost())
 }
 
 // removeUnordered replaces the element at index with the last one.
