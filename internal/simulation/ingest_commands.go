@@ -40,31 +40,31 @@ type ingestCommand struct {
 }
 
 // newIngestCommand returns a command with values of its own, and with revisions above base.
-func (s *simulation) newIngestCommand(kind ingestKind, base wire.Revision) *ingestCommand {
+func (w *ingestWorkload) newIngestCommand(kind ingestKind, base wire.Revision) *ingestCommand {
 	command := &ingestCommand{kind: kind}
 	if kind == kindAbort {
 		return command
 	}
 	for index, key := range keys {
 		revision := base + wire.Revision(index+1)
-		command.Versions = append(command.Versions, wire.KeyValue{Key: key, Value: s.createValue(0), CreateRevision: revision, ModRevision: revision, Version: 1})
+		command.Versions = append(command.Versions, wire.KeyValue{Key: key, Value: w.createValue(0), CreateRevision: revision, ModRevision: revision, Version: 1})
 	}
 	if kind == kindRestore {
 		return command
 	}
 	command.Snapshot = command.GetLastRevision()
-	for _, index := range s.random.Perm(len(keys))[:len(keys)/2] {
+	for _, index := range w.random.Perm(len(keys))[:len(keys)/2] {
 		changed := wire.KeyValue{Key: keys[index], ModRevision: command.GetLastRevision() + 1}
-		if s.drawChance(0.6) {
-			changed.Value, changed.CreateRevision, changed.Version = s.createValue(0), command.Versions[index].CreateRevision, 2
+		if w.drawChance(0.6) {
+			changed.Value, changed.CreateRevision, changed.Version = w.createValue(0), command.Versions[index].CreateRevision, 2
 		}
 		command.Versions = append(command.Versions, changed)
 	}
 	return command
 }
 
-func (s *simulation) runIngestCommand(task *eventloop.Task, command *ingestCommand) error {
-	described, err := s.callIngest(task, ingest.Request{Operation: ingest.Describe})
+func (w *ingestWorkload) runIngestCommand(task *eventloop.Task, command *ingestCommand) error {
+	described, err := w.callIngest(task, ingest.Request{Operation: ingest.Describe})
 	if err != nil {
 		return err
 	}
@@ -72,7 +72,7 @@ func (s *simulation) runIngestCommand(task *eventloop.Task, command *ingestComma
 	if command.kind == kindAbort && !previous.IsIngesting {
 		return errNothingToAbort
 	}
-	command.id = ingest.NewID(previous.IngestID, s.random.Uint32())
+	command.id = ingest.NewID(previous.IngestID, w.random.Uint32())
 	requests := []ingest.Request{{Operation: ingest.Begin, PreviousID: previous.IngestID}}
 	for batch := range slices.Chunk(command.Versions, 5) {
 		requests = append(requests, ingest.Request{Operation: ingest.Store, KeyValues: batch})
@@ -86,12 +86,12 @@ func (s *simulation) runIngestCommand(task *eventloop.Task, command *ingestComma
 	case kindAbort:
 	}
 	for _, request := range append(requests, finish) {
-		task.Sleep(s.drawSkewedDuration(time.Second))
-		if s.drawChance(0.03) {
+		task.Sleep(w.drawSkewedDuration(time.Second))
+		if w.drawChance(0.03) {
 			return errors.New("the command was killed")
 		}
 		request.ID, command.hasSentFinish = command.id, request.Operation == ingest.Finish
-		if _, err := s.callIngest(task, request); err != nil {
+		if _, err := w.callIngest(task, request); err != nil {
 			return err
 		}
 	}
@@ -99,20 +99,20 @@ func (s *simulation) runIngestCommand(task *eventloop.Task, command *ingestComma
 }
 
 // callIngest retries request on random gateways. Attempts outlive their timeout, and some are repeated late.
-func (s *simulation) callIngest(task *eventloop.Task, request ingest.Request) (ingest.Reply, error) {
-	for deadline := s.world.GetTime() + convergenceTimeout; s.world.GetTime() < deadline; task.Sleep(5 * pollInterval) {
+func (w *ingestWorkload) callIngest(task *eventloop.Task, request ingest.Request) (ingest.Reply, error) {
+	for deadline := w.world.GetTime() + convergenceTimeout; w.world.GetTime() < deadline; task.Sleep(5 * pollInterval) {
 		var reply ingest.Reply
 		var err error
-		if s.drawChance(0.2) {
-			task.Loop.RunAfter(s.drawSkewedDuration(4*time.Second), func() {
+		if w.drawChance(0.2) {
+			task.Loop.RunAfter(w.drawSkewedDuration(4*time.Second), func() {
 				// The run ends by deleting all keys, after which a refused Begin would be valid.
-				if !s.isStopping {
-					s.sendIngestRequest(request, func(ingest.Reply, error) {})
+				if !w.isStopping {
+					w.sendIngestRequest(request, func(ingest.Reply, error) {})
 				}
 			})
 		}
-		isAnswered := s.awaitCallback(task, drawElement(s.random, 300*time.Millisecond, 3*time.Second), func(done func()) {
-			s.sendIngestRequest(request, func(result ingest.Reply, resultError error) {
+		isAnswered := w.awaitCallback(task, drawElement(w.random, 300*time.Millisecond, 3*time.Second), func(done func()) {
+			w.sendIngestRequest(request, func(result ingest.Reply, resultError error) {
 				reply, err = result, resultError
 				done()
 			})
@@ -124,15 +124,16 @@ func (s *simulation) callIngest(task *eventloop.Task, request ingest.Request) (i
 	return ingest.Reply{}, gateway.ErrUnavailable
 }
 
-func (s *simulation) sendIngestRequest(request ingest.Request, done func(ingest.Reply, error)) {
-	p := s.drawProcess(cluster.RoleGateway)
-	if p == nil {
+func (w *ingestWorkload) sendIngestRequest(request ingest.Request, done func(ingest.Reply, error)) {
+	p := w.drawProcess(cluster.RoleGateway)
+	if p == nil || p.Loop.ID == w.isolatedGateway {
+		done(ingest.Reply{}, gateway.ErrUnavailable)
 		return
 	}
-	s.callGateway(p, func(finish func(error) bool) {
+	w.callGateway(p, func(finish func(error) bool) {
 		p.Loop.StartTask(func(task *eventloop.Task) {
 			reply, err := p.NewIngestServer().Execute(task, &request)
-			s.logger.Debug("ingest", "node", p.Loop.ID, "operation", request.Operation, "id", request.ID, "error", err)
+			w.logger.Debug("ingest", "node", p.Loop.ID, "operation", request.Operation, "id", request.ID, "error", err)
 			if finish(nil) {
 				done(reply, err)
 			}

@@ -34,6 +34,8 @@ var ingestFaults = []fault{
 type ingestWorkload struct {
 	*simulation
 	commands []*ingestCommand
+	// isolatedGateway, unless zero, serves clients but no command.
+	isolatedGateway wire.NodeID
 	// taskCount is the number of tasks of repeatUntilStopped that have not ended.
 	taskCount int
 }
@@ -75,12 +77,18 @@ func (w *ingestWorkload) startTasks() {
 	}
 	w.repeatUntilStopped(maxBurstInterval, w.sendQuery)
 	writesEarly := w.drawChance(0.4)
-	w.repeatUntilStopped(time.Second, func(task *eventloop.Task) {
-		if (writesEarly && len(w.commands) < 10) || w.findFinishedCommand() != nil {
-			w.createAndDeleteKey(task)
-		}
-	})
-	w.repeatUntilStopped(time.Second, w.freezeView)
+	for writerIndex := range 4 {
+		w.repeatUntilStopped(time.Second/2, func(task *eventloop.Task) {
+			if (writesEarly && writerIndex == 0 && len(w.commands) < 10) || w.findFinishedCommand() != nil {
+				w.createAndDeleteKey(task)
+			}
+		})
+	}
+	if w.drawChance(0.5) {
+		w.repeatUntilStopped(time.Second, w.freezeView)
+	} else {
+		w.repeatUntilStopped(0, w.isolateGateway)
+	}
 	w.repeatUntilStopped(time.Second, w.delayIngestMessages)
 	w.repeatUntilStopped(0, w.injectFaults)
 	if w.drawChance(0.3) {
@@ -139,6 +147,13 @@ func (w *ingestWorkload) freezeView(task *eventloop.Task) {
 		})()
 	}
 	task.Sleep(w.world.DrawDuration(0, 4*time.Second))
+}
+
+// isolateGateway cuts one gateway off from the coordinators for all ingests.
+func (w *ingestWorkload) isolateGateway(task *eventloop.Task) {
+	w.isolatedGateway = drawElement(w.random, w.listMachines(cluster.RoleGateway)...).ID
+	defer w.partitionMachines([]*machine{w.getMachine(w.isolatedGateway)}, w.listMachines(cluster.RoleCoordinator))()
+	w.pollUntil(task, faultPhaseTimeout, func() bool { return w.isStopping })
 }
 
 // delayIngestMessages lets the other steps of ingests overtake one step, or the scans of lists.
