@@ -3,6 +3,7 @@ package transfer
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"time"
@@ -43,8 +44,9 @@ func findRefusalReason(path string, manifest backup.Manifest, isEmpty bool) stri
 
 // mayHaveObjects reports whether anything but an intact trailer follows the manifest.
 func (f *File) mayHaveObjects() bool {
-	for range f.readPages() {
-		return true
+	reader, err := f.newReader()
+	if err == nil {
+		_, err = reader.ReadObjects()
 	}
-	return false
+	return !errors.Is(err, io.EOF)
 }
