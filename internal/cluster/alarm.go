@@ -34,6 +34,7 @@ type Alarm struct {
 
 // Code implements wire.Coder.
 func (m *Alarm) Code(c *wire.Codec) {
+	c.RequireVersion(wire.Version3, true)
 	wire.CodeInt(c, &m.Shard)
 	c.CodeString((*string)(&m.Kind))
 	c.CodeString(&m.Description)

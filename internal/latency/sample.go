@@ -22,6 +22,7 @@ type Sample struct {
 
 // Code implements wire.Coder.
 func (m *Sample) Code(c *wire.Codec) {
+	c.RequireVersion(wire.Version3, true)
 	wire.CodeInt(c, &m.CPU)
 	wire.CodeInt(c, &m.Disk)
 	wire.CodeInt(c, &m.Network)

@@ -79,3 +79,17 @@ func TestPreviousReleaseIsRefusedOnceTheNewVersionIsActive(t *testing.T) {
 	actual, _ := f.listObjects()
 	require.Equal(t, expected, actual)
 }
+
+func TestMaxFormatVersionPreventsTheActivation(t *testing.T) {
+	f := startCluster(t, buildRelease(t, previousRelease))
+	f.installProgram(harness.BuildKshard(t))
+	f.Restart(t)
+	node := f.GetStatus(t).Nodes[0]
+	f.StopNode(t, node.ID)
+	require.ErrorContains(t, f.runNodeUntilExit(node, "--max-format-version", "9"), "use 2 to 3")
+	harness.StartProcess(t, filepath.Join(t.TempDir(), "node.log"), slices.Concat(node.Command, []string{"--max-format-version", "2"})...)
+	f.waitForRestart(0, node.PID)
+	_, err := f.RunSubcommand(t.Context(), "finish-upgrade")
+	require.ErrorContains(t, err, "accepts format version 2 at most")
+	require.Contains(t, f.RequireSubcommand(t, "status"), "the next one waits for nodes 1\n")
+}
