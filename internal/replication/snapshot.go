@@ -20,6 +20,8 @@ import (
 const (
 	chunkTimeout    = 2 * time.Second
 	chunkRetryCount = 3
+	// slowChunkTimeout applies from the first failure of a fetch on, since its link may have little bandwidth.
+	slowChunkTimeout = transferTimeout - time.Second
 	// offerTimeout and transferTimeout are the silence after which a leader gives up on a
 	// follower that has not started, or has started, to fetch.
 	offerTimeout    = 500 * time.Millisecond
@@ -172,12 +174,12 @@ func (h *Host) fetchSnapshot(task *eventloop.Task, record replicaRecord, source 
 func (h *Host) fetchChunks(task *eventloop.Task, staged *database, source wire.ReplicaID, term uint64) bool {
 	request := &chunkRequest{Transfer: h.loop.Random.Uint64() | 1}
 	startTime, byteCount := h.loop.GetTime(), int64(0)
-	for failureCount := 0; failureCount < chunkRetryCount; {
+	for failureCount, timeout := 0, chunkTimeout; failureCount < chunkRetryCount; {
 		request.peerHeader = peerHeader{Shard: staged.record.Shard, From: staged.record.ID, To: source, Term: term, Mark: h.witness.own}
-		message, _ := task.Call(source.GetNode(), request, chunkTimeout)
+		message, _ := task.Call(source.GetNode(), request, timeout)
 		reply, ok := message.(*chunkReply)
 		if !ok {
-			failureCount++
+			failureCount, timeout = failureCount+1, slowChunkTimeout
 			continue
 		}
 		if reply.IsRefused || !h.awaitDatabase(task, staged, func() error { return staged.writeChunk(reply) }) {

@@ -52,6 +52,7 @@ func (w *importWindow) waitForCount(task *eventloop.Task, count int) bool {
 // runCopier pulls each incoming move from its source, resuming from the replicated progress.
 func (l *leader) runCopier(task *eventloop.Task) {
 	var throttle *scanThrottle
+	var timeout time.Duration
 	for throttledMove := wire.MoveID(0); ; {
 		move := l.state.Move
 		if move.ID == 0 || move.IsSource {
@@ -59,10 +60,14 @@ func (l *leader) runCopier(task *eventloop.Task) {
 			continue
 		}
 		if throttledMove != move.ID {
-			throttledMove, throttle = move.ID, newScanThrottle(move.BytesPerSecond, l.loop.GetTime())
+			throttledMove, throttle, timeout = move.ID, newScanThrottle(move.BytesPerSecond, l.loop.GetTime()), exportTimeout
 		}
-		window := &importWindow{}
-		l.copySpan(task, &exportPipeline{leader: l, move: move, throttle: throttle, progress: move.Progress}, window)
+		window, deadline := &importWindow{}, l.loop.GetTime()+timeout
+		exports := &exportPipeline{leader: l, move: move, throttle: throttle, timeout: timeout, progress: move.Progress}
+		l.copySpan(task, exports, window)
+		if exports.sourceNode == 0 && l.loop.GetTime() >= deadline {
+			timeout = min(2*timeout, maxExportTimeout)
+		}
 		if window.waitForCount(task, 0); l.state.Move.ID == move.ID {
 			task.Sleep(idleInterval)
 		}

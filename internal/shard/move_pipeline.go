@@ -23,6 +23,8 @@ const (
 	// exportTimeout bounds the wait for the next reply. A continuation's own call may take longer,
 	// because the source serves the earlier ones first.
 	exportTimeout = 2 * time.Second
+	// The timeout of a move doubles up to maxExportTimeout whenever not even one chunk has arrived within it.
+	maxExportTimeout = 16 * time.Second
 )
 
 // exportResult is the outcome of one export. reply is nil after a failure.
@@ -36,6 +38,7 @@ type exportPipeline struct {
 	leader   *leader
 	move     activeMove
 	throttle *scanThrottle
+	timeout  time.Duration
 	// progress follows the last chunk that receiveChunk returned.
 	progress copyProgress
 	// sourceNode is zero before the first reply.
@@ -96,18 +99,18 @@ func (p *exportPipeline) newRequest() *exportRequest {
 func (p *exportPipeline) requestChunk(task *eventloop.Task) exportResult {
 	request, startTime := p.newRequest(), p.leader.loop.GetTime()
 	request.Progress = p.progress
-	return p.convertReply(request, p.leader.service.client.CallLeader(task, request, exportTimeout), startTime)
+	return p.convertReply(request, p.leader.service.client.CallLeader(task, request, p.timeout), startTime)
 }
 
 func (p *exportPipeline) requestContinuation() {
 	request, startTime := p.newRequest(), p.leader.loop.GetTime()
 	request.IsContinuation = true
 	if p.openCount == len(p.results) {
-		p.replyDeadline = startTime + exportTimeout
+		p.replyDeadline = startTime + p.timeout
 	}
 	p.openCount++
-	p.leader.loop.Call(p.sourceNode, request, maxOpenExportCount*exportTimeout, func(message wire.Message, _ error) {
-		p.replyDeadline = p.leader.loop.GetTime() + exportTimeout
+	p.leader.loop.Call(p.sourceNode, request, maxOpenExportCount*p.timeout, func(message wire.Message, _ error) {
+		p.replyDeadline = p.leader.loop.GetTime() + p.timeout
 		p.results = append(p.results, p.convertReply(request, message, startTime))
 		p.arrivals.Broadcast()
 	})

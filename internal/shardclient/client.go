@@ -18,7 +18,8 @@ const (
 	// RequestTimeout bounds the retries of one request. It is below kube-apiserver's 34 s deadline.
 	RequestTimeout = 20 * time.Second
 	// replyTimeout is the first wait for a reply. It doubles with each timeout of a request.
-	replyTimeout    = 500 * time.Millisecond
+	replyTimeout = 500 * time.Millisecond
+	// maxReplyTimeout bounds the waits that follow from the latency of other requests.
 	maxReplyTimeout = 4 * time.Second
 	minBackoff      = time.Millisecond
 	maxBackoff      = 100 * time.Millisecond
@@ -36,9 +37,10 @@ type Client struct {
 	// suspects maps each node that failed to answer to the time of its last probe.
 	suspects map[wire.NodeID]time.Duration
 	// wakes is broadcast when the routing or a leader changes.
-	wakes      eventloop.Signal
-	bulk       *bulkWindow
-	congestion congestion
+	wakes       eventloop.Signal
+	bulk        *bulkWindow
+	congestion  congestion
+	isWithdrawn bool
 }
 
 // New returns a client. getKnownRevision returns a recent revision that the sequencer has issued;
@@ -58,10 +60,13 @@ func New(loop *eventloop.Loop, view *cluster.View, getKnownRevision func() wire.
 	return c
 }
 
+// SetWithdrawn tells the client whether its gateway has sent all its clients to other gateways.
+func (c *Client) SetWithdrawn(isWithdrawn bool) { c.isWithdrawn = isWithdrawn }
+
 func getBackoff(retryCount int) time.Duration {
 	return min(minBackoff<<min(retryCount/2, 16), maxBackoff)
 }
 
 func getReplyTimeout(timeoutCount int) time.Duration {
-	return min(replyTimeout<<min(timeoutCount, 16), maxReplyTimeout)
+	return min(replyTimeout<<min(timeoutCount, 16), RequestTimeout/2)
 }

@@ -24,13 +24,13 @@ type leaderCall struct {
 }
 
 // CallLeader sends an idempotent request to the leader of its target. It retries until the reply is
-// neither StatusNotLeader nor StatusBusy, and returns StatusUnavailable after timeout.
+// neither StatusNotLeader nor StatusBusy, and returns StatusUnavailable after timeout plus two round trips.
 func (c *Client) CallLeader(task *eventloop.Task, request wire.ShardRequest, timeout time.Duration) wire.ShardReply {
 	shard, now := c.getShard(request.GetTarget().Shard), c.loop.GetTime()
 	if !shard.monitor.IsPending() && !shard.isLeaderProbed {
 		shard.contactTime = now
 	}
-	call := &leaderCall{shard: shard, request: request, deadline: now + timeout}
+	call := &leaderCall{shard: shard, request: request, deadline: now + timeout + 2*shard.roundTrip}
 	for ; call.reply == nil; now = c.loop.GetTime() {
 		if now >= call.deadline {
 			return &wire.Refusal{Header: wire.Header{Status: wire.StatusUnavailable}}
@@ -58,7 +58,7 @@ func (c *leaderCall) sendIfDue(now time.Duration) {
 		}
 		reply := c.shard.observeResult(node, message, err)
 		if reply != nil && reply.GetHeader().Status != wire.StatusNotLeader && reply.GetHeader().Status != wire.StatusBusy {
-			c.reply = reply
+			c.reply, c.shard.roundTrip = reply, min(c.shard.roundTrip, loop.GetTime()-now)
 		}
 		c.resendTime = min(c.resendTime, loop.GetTime()+getBackoff(c.failureCount))
 		c.openCount, c.failureCount = c.openCount-1, c.failureCount+1

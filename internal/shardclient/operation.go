@@ -138,7 +138,7 @@ func (op *operation) send() {
 	op.isSent, op.term = true, shard.term
 	node, callNumber, sendTime := shard.leader, op.callNumber, c.loop.GetTime()
 	// Copies would add to the load of a leader that is slow because it is overloaded.
-	timeout := min(max(getReplyTimeout(op.timeoutCount), 4*shard.latency), maxReplyTimeout)
+	timeout := max(getReplyTimeout(op.timeoutCount), min(4*shard.latency, maxReplyTimeout))
 	c.loop.Call(node, request, c.congestion.extendTimeout(timeout), func(message wire.Message, err error) {
 		if err == nil {
 			now := c.loop.GetTime()

@@ -1,6 +1,7 @@
 package shardclient
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -28,6 +29,10 @@ const (
 	// client did not, that follower is asked to take over. Counting probes rather than time keeps a
 	// client that was itself paused from doing so.
 	takeoverProbeCount = 2
+	// Clients that each reach a majority of the replicas have one in common, at which the leadership comes
+	// to rest. Others would take it from each other forever, so they wait for minorityProbeCount probes.
+	// A gateway has withdrawn by then, unless no other is better.
+	minorityProbeCount = 8
 	// congestedProbeDelay follows such a probe instead while congestion is widespread.
 	congestedProbeDelay = 2 * time.Second
 )
@@ -43,8 +48,13 @@ type probeState struct {
 	// silentProbeCount counts toward takeoverProbeCount. The last counted probe ended at silentProbeTime.
 	silentProbeCount int
 	silentProbeTime  time.Duration
+	// replyTimes holds when each replica last answered a probe.
+	replyTimes map[wire.NodeID]time.Duration
 	// takeoverCount is the number of takeovers that this client has requested.
 	takeoverCount int
+	// roundTrip is the duration of the last probe of the leader, or of a faster call since. Timeouts
+	// include it, so that a slow link makes calls slow rather than impossible.
+	roundTrip time.Duration
 }
 
 func (s *shardState) getProbeInterval() time.Duration {
@@ -92,8 +102,14 @@ func (s *shardState) awaitElection(node wire.NodeID) {
 		s.probedNodes = slices.DeleteFunc(s.probedNodes, func(probed wire.NodeID) bool { return probed == node })
 		// A leader answers a probe at once, so only the network or a busy node makes that reply late.
 		reply := s.observeResult(node, message, err)
-		if reply != nil && node == s.leader && s.term == term && c.loop.GetTime()-sendTime >= lateSilence {
-			c.congestion.recordLateReply(node)
+		if reply != nil && node == s.leader && s.term == term {
+			s.roundTrip = c.loop.GetTime() - sendTime
+			if s.roundTrip >= lateSilence {
+				c.congestion.recordLateReply(node)
+			}
+		}
+		if reply != nil {
+			s.recordProbeReply(node)
 		}
 		if reply == nil || s.term != term || sendTime < max(s.contactTime, s.silentProbeTime) {
 			return
@@ -104,6 +120,20 @@ func (s *shardState) awaitElection(node wire.NodeID) {
 	})
 }
 
+func (s *shardState) recordProbeReply(node wire.NodeID) {
+	if s.replyTimes == nil {
+		s.replyTimes = map[wire.NodeID]time.Duration{}
+	}
+	s.replyTimes[node] = s.client.loop.GetTime()
+}
+
+// reachesMajority reports whether at least half of the replicas have answered since the leader became silent.
+func (s *shardState) reachesMajority() bool {
+	maps.DeleteFunc(s.replyTimes, func(_ wire.NodeID, replyTime time.Duration) bool { return replyTime <= s.contactTime })
+	shard := s.client.view.GetState().FindShard(s.id)
+	return shard != nil && 2*len(s.replyTimes) >= len(shard.ListVoters())
+}
+
 // countSilentProbe records that follower still hears the leader, which has not answered this client.
 func (s *shardState) countSilentProbe(follower wire.NodeID) {
 	c := s.client
@@ -111,7 +141,7 @@ func (s *shardState) countSilentProbe(follower wire.NodeID) {
 	if s.silentProbeCount++; c.congestion.isWidespread() {
 		// Another leader would be no easier to reach, and would cost all clients an election.
 		s.silentProbeCount, s.probeTime = 0, s.silentProbeTime+congestedProbeDelay
-	} else if s.silentProbeCount >= takeoverProbeCount {
+	} else if s.silentProbeCount >= takeoverProbeCount && (s.reachesMajority() || (s.silentProbeCount >= minorityProbeCount && !c.isWithdrawn)) {
 		s.silentProbeCount = 0
 		s.requestTakeover(follower)
 	}

@@ -124,7 +124,7 @@ func (s *shardState) sendToReplica(node wire.NodeID, request wire.ShardRequest, 
 	probeTimer := loop.RunAfter(congestion.getSilenceTimeout(), func() {
 		s.probeNode(node, getReplyTimeout(timeoutCount)/2, func() { done(nil) })
 	})
-	loop.Call(node, request, congestion.extendTimeout(getReplyTimeout(timeoutCount+1)), func(message wire.Message, err error) {
+	loop.Call(node, request, congestion.extendTimeout(getReplyTimeout(timeoutCount+1)+2*s.roundTrip), func(message wire.Message, err error) {
 		probeTimer.Stop()
 		done(s.observeResult(node, message, err))
 	})
@@ -133,7 +133,7 @@ func (s *shardState) sendToReplica(node wire.NodeID, request wire.ShardRequest, 
 // probeNode calls onFailure unless node shows within timeout that it is alive.
 func (s *shardState) probeNode(node wire.NodeID, timeout time.Duration, onFailure func()) {
 	request := &wire.LeaderRequest{Target: wire.Target{Shard: s.id}}
-	s.client.loop.Call(node, request, s.client.congestion.extendTimeout(timeout), func(message wire.Message, err error) {
+	s.client.loop.Call(node, request, s.client.congestion.extendTimeout(timeout+2*s.roundTrip), func(message wire.Message, err error) {
 		if s.observeResult(node, message, err) == nil {
 			onFailure()
 		}

@@ -17,6 +17,9 @@ const (
 	// minDialTimeout is short because a fresh attempt notices a healed partition sooner than the
 	// kernel's retransmissions do.
 	minDialTimeout = time.Second
+	// One dial in longDialOdds waits longDialTimeout instead, so that a slower link connects too.
+	longDialOdds    = 4
+	longDialTimeout = 5 * time.Second / 2
 )
 
 // getBackoffLimit returns the longest backoff for the current number of failed links that have messages.
@@ -25,7 +28,13 @@ func (d *Driver) getBackoffLimit() time.Duration {
 }
 
 // getDialTimeout allows for a long round trip while many links have failed.
-func (d *Driver) getDialTimeout() time.Duration { return max(minDialTimeout, 2*d.getBackoffLimit()) }
+func (d *Driver) getDialTimeout() time.Duration {
+	timeout := minDialTimeout
+	if rand.IntN(longDialOdds) == 0 {
+		timeout = longDialTimeout
+	}
+	return max(timeout, 2*d.getBackoffLimit())
+}
 
 // waitForBackoff returns between a half and all of backoff after closeTime. It follows the current
 // getBackoffLimit, so the remaining links reconnect sooner as others succeed.

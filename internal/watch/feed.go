@@ -49,6 +49,8 @@ type feed struct {
 	isClosed   bool
 	retryDelay time.Duration
 	retryTimer *eventloop.Timer
+	// timeoutCount is the number of subscriptions that have timed out since a demand was last met in time.
+	timeoutCount int
 
 	// leader is the shard's leader according to the last update.
 	leader           wire.NodeID
@@ -213,8 +215,11 @@ func (f *feed) checkSubscription(now time.Duration) {
 		return
 	}
 	hasOpenDemand := f.sentDemand > f.through
+	// Once several replicas have timed out, the links may merely be slow.
+	timeout := silenceTimeout << min(f.timeoutCount/3, 2)
 	switch sinceSubscribe := now - f.lastSubscribeTime; {
-	case now-f.lastUpdateTime >= silenceTimeout, hasOpenDemand && now-f.lastDemandTime >= silenceTimeout:
+	case now-f.lastUpdateTime >= timeout, hasOpenDemand && now-f.lastDemandTime >= timeout:
+		f.timeoutCount++
 		f.hub.shards.Suspect(f.node)
 		f.unsubscribe()
 		f.subscribe()
@@ -265,6 +270,9 @@ func (f *feed) handleUpdate(update *wire.FeedUpdate) {
 	h := f.hub
 	f.isHealthy, f.retryDelay, f.lastUpdateTime = true, 0, h.loop.GetTime()
 	f.outageTime = f.lastUpdateTime + 2*silenceTimeout
+	if update.Through >= f.sentDemand && f.lastUpdateTime-f.lastDemandTime < silenceTimeout {
+		f.timeoutCount = 0
+	}
 	f.leader, f.hasRecentEvents = update.Leader, f.hasRecentEvents || len(update.Events) > 0
 	if f.isContinuous && f.sentDemand <= f.through && update.Through > f.through {
 		f.lastAdvanceTime = f.lastUpdateTime
