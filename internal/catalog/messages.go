@@ -167,6 +167,9 @@ type Report struct {
 	SpareBytes int64
 	Latencies  latency.Sample
 	Alarms     []cluster.Alarm
+	// LacksSequencer reports that the node's allocations do not complete, and IsWithdrawn that its
+	// gateway accepts no clients.
+	LacksSequencer, IsWithdrawn bool
 }
 
 // Code implements wire.Coder.
@@ -178,6 +181,8 @@ func (m *Report) Code(c *wire.Codec) {
 		wire.CodeInt(c, &m.SpareBytes)
 		m.Latencies.Code(c)
 		wire.CodeList(c, &m.Alarms, (*cluster.Alarm).Code)
+		c.CodeBool(&m.LacksSequencer)
+		c.CodeBool(&m.IsWithdrawn)
 	}
 }
 

@@ -11,6 +11,7 @@ package controller
 
 import (
 	"cmp"
+	"maps"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/catalog"
@@ -90,6 +91,8 @@ type controller struct {
 	usage        usageHistory
 	survey       typeSurvey
 	moveProgress map[wire.MoveID]int64
+	// moveProgressTimes holds when each move last changed its phase or copied data.
+	moveProgressTimes map[wire.MoveID]time.Duration
 	// isFencing holds the undecided moves whose source this controller has asked to fence.
 	isFencing   map[wire.MoveID]bool
 	recentMoves []recentMove
@@ -136,6 +139,7 @@ func startTerm(loop *eventloop.Loop, options Options) *controller {
 	c := &controller{
 		Options: options, loop: loop,
 		shards: map[wire.ShardID]*shardObservation{}, moveProgress: map[wire.MoveID]int64{}, isFencing: map[wire.MoveID]bool{},
+		moveProgressTimes: map[wire.MoveID]time.Duration{},
 	}
 	for _, service := range []func(*eventloop.Task){
 		c.formCluster, c.monitorShards, c.placeSpans, c.repairReplicas, c.spreadLeaders, c.relieveDiskPressure, c.repeatSurveys,
@@ -157,6 +161,7 @@ func (c *controller) stop() {
 
 func (c *controller) handleCatalogChange() {
 	state := c.View.GetState()
+	maps.DeleteFunc(c.moveProgressTimes, func(id wire.MoveID, _ time.Duration) bool { return state.FindMove(id) == nil })
 	c.moveSteps.synchronize(c.loop, listMoveSteps(state), c.runMoveStep)
 	c.reconfigurations.synchronize(c.loop, listReconfigurations(state), c.reconfigureGroup)
 	c.changed.Broadcast()

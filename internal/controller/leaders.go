@@ -53,7 +53,7 @@ func (c *controller) listLeaderGroups(state *cluster.State, shards []cluster.Sha
 		for _, replica := range observation.group.Replicas {
 			node := state.FindNode(replica.ID.GetNode())
 			isCurrent := replica.IsVoter && replica.IsActive && replica.IsCaughtUp && slices.Contains(shard.ListVoters(), replica.ID)
-			if isCurrent && node != nil && !node.IsDraining && node.SlowResource == "" && c.isLive(node.ID) {
+			if isCurrent && node != nil && !node.IsDraining && node.SlowResource == "" && c.isLive(node.ID) && !c.Catalog.GetContact(node.ID).Report.LacksSequencer {
 				group.Successors = append(group.Successors, node.ID)
 			}
 		}

@@ -75,6 +75,7 @@ func listMoveSteps(state *cluster.State) []moveStepKey {
 
 func (c *controller) runMoveStep(task *eventloop.Task, key moveStepKey) {
 	move := *c.View.GetState().FindMove(key.move)
+	c.moveProgressTimes[move.ID] = c.loop.GetTime()
 	if key.shard != 0 {
 		c.finishMove(task, move, key.shard)
 		return
@@ -156,8 +157,7 @@ func (c *controller) copySpan(task *eventloop.Task, move cluster.Move) *moveFail
 
 // waitUntilCaughtUp returns the destination's lag plus the duration of one call to it.
 func (c *controller) waitUntilCaughtUp(task *eventloop.Task, move cluster.Move) (time.Duration, *moveFailure) {
-	progressTime, timeout := c.loop.GetTime(), stallTimeout+maxChunkBytes*time.Second/time.Duration(c.MoveBytesPerSecond)
-	allowedLag := minAllowedLag
+	timeout, allowedLag := stallTimeout+c.getChunkDelay(), minAllowedLag
 	for interval := minCopyPollInterval; ; interval = min(interval*3/2, maxCopyPollInterval) {
 		callTime := c.loop.GetTime()
 		destination, failure := c.callMoveStep(task, move, move.Destination, wire.StepReceive, 0, unreachableTimeout)
@@ -165,16 +165,14 @@ func (c *controller) waitUntilCaughtUp(task *eventloop.Task, move cluster.Move) 
 			return 0, failure
 		}
 		callDuration := c.loop.GetTime() - callTime
-		if c.recordProgress(move, destination) {
-			progressTime = c.loop.GetTime()
-		}
+		c.recordProgress(move, destination)
 		if destination.Lag > 0 {
 			if destination.Lag <= allowedLag {
 				return destination.Lag + callDuration, nil
 			}
 			interval, allowedLag = lagPollInterval, min(allowedLag+allowedLagStep+callDuration/slowPollDivisor, maxAllowedLag+latencyFactor*callDuration)
 		}
-		if c.loop.GetTime()-progressTime > timeout {
+		if c.loop.GetTime()-c.moveProgressTimes[move.ID] > timeout {
 			return 0, &moveFailure{move.Destination, move.ID, fmt.Sprintf("copied nothing for %v", timeout.Round(time.Second))}
 		}
 		if c.observeShard(move.Source).getOutage(c.loop.GetTime()) > unreachableTimeout {
@@ -191,7 +189,15 @@ func (c *controller) waitUntilCaughtUp(task *eventloop.Task, move cluster.Move) 
 func (c *controller) recordProgress(move cluster.Move, destination *wire.MoveReply) bool {
 	previous := c.moveProgress[move.ID]
 	c.moveProgress[move.ID] = destination.CopiedBytes
+	if destination.CopiedBytes > previous {
+		c.moveProgressTimes[move.ID] = c.loop.GetTime()
+	}
 	return destination.CopiedBytes > previous
+}
+
+// getChunkDelay returns the longest time for which the throttle suspends a copy.
+func (c *controller) getChunkDelay() time.Duration {
+	return maxChunkBytes * time.Second / time.Duration(c.MoveBytesPerSecond)
 }
 
 // confirmCopy waits until the destination holds everything through fence, while it makes progress.

@@ -2,10 +2,17 @@ package node
 
 import (
 	"slices"
+	"time"
 
 	"github.com/rovana-cloud/kshard/internal/cluster"
 	"github.com/rovana-cloud/kshard/internal/progress"
 	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+// A group takes no writes during a handover, so the attempts of a node that keeps failing become rarer.
+const (
+	minHandoverInterval = 500 * time.Millisecond
+	maxHandoverInterval = 4 * time.Second
 )
 
 // startMonitor makes the node give up each kind of work that a peer can finish and it cannot.
@@ -16,6 +23,7 @@ func (n *Node) startMonitor() {
 		n.addLeadershipDuty(true)
 	}
 	if n.Gateway != nil {
+		n.Withdrawal.AddListener(n.Shards.SetWithdrawn)
 		n.monitor.AddDuty(progress.Duty{
 			NeedsShards: true, IsActive: func() bool { return true }, ListPeers: n.listGateways,
 			Apply: func(verdict progress.Verdict) { n.Withdrawal.applyVerdict(n.Loop, verdict) },
@@ -25,9 +33,11 @@ func (n *Node) startMonitor() {
 
 // addLeadershipDuty covers either the data shards or the catalog, whose controller needs all shards.
 func (n *Node) addLeadershipDuty(isCatalog bool) {
+	var nextTime time.Duration
+	interval := minHandoverInterval
 	n.monitor.AddDuty(progress.Duty{
-		NeedsShards: isCatalog,
-		IsActive:    func() bool { return len(n.listLedShards(isCatalog)) > 0 },
+		NeedsShards: isCatalog, NeedsDirectLink: true,
+		IsActive: func() bool { return len(n.listLedShards(isCatalog)) > 0 },
 		ListPeers: func() (peers []wire.NodeID) {
 			for _, shard := range n.listLedShards(isCatalog) {
 				peers = append(peers, listReplicaNodes(shard)...)
@@ -35,7 +45,10 @@ func (n *Node) addLeadershipDuty(isCatalog bool) {
 			return peers
 		},
 		Apply: func(verdict progress.Verdict) {
-			if len(verdict.BetterPeers) > 0 {
+			if !verdict.HasFailure {
+				interval = minHandoverInterval
+			} else if now := n.Loop.GetTime(); len(verdict.BetterPeers) > 0 && now >= nextTime {
+				nextTime, interval = now+interval, min(2*interval, maxHandoverInterval)
 				n.transferLeaderships(n.listLedShards(isCatalog), verdict.BetterPeers)
 			}
 		},
@@ -44,7 +57,7 @@ func (n *Node) addLeadershipDuty(isCatalog bool) {
 
 func (n *Node) listLedShards(isCatalog bool) (shards []*cluster.Shard) {
 	for _, group := range n.Host.ListGroups() {
-		if shard := n.View.GetState().FindShard(group.Shard); shard != nil && group.IsLeader() && (shard.ID == wire.CatalogShard) == isCatalog {
+		if shard := n.View.GetState().FindShard(group.Shard); shard != nil && n.Host.GetDisk() != 0 && group.IsLeader() && (shard.ID == wire.CatalogShard) == isCatalog {
 			shards = append(shards, shard)
 		}
 	}
@@ -58,14 +71,14 @@ func listReplicaNodes(shard *cluster.Shard) (nodes []wire.NodeID) {
 	return nodes
 }
 
-// transferLeaderships selects each successor at random, because the group ignores one that lags.
+// transferLeaderships selects each successor at random, because one that lags cannot win.
 func (n *Node) transferLeaderships(shards []*cluster.Shard, betterPeers []wire.NodeID) {
 	for _, shard := range shards {
 		successors := slices.DeleteFunc(listReplicaNodes(shard), func(id wire.NodeID) bool { return !slices.Contains(betterPeers, id) })
 		if len(successors) > 0 {
 			successor := successors[n.Loop.Random.IntN(len(successors))]
 			n.Loop.Logger.Warn("handing over a leadership that makes no progress", "shard", shard.ID, "new_leader", successor)
-			n.Loop.Notify(n.Loop.ID, &wire.TransferRequest{Target: wire.Target{Shard: shard.ID}, Node: successor})
+			n.Host.FindGroup(shard.ID).ForceHandover(successor)
 		}
 	}
 }

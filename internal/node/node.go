@@ -150,6 +150,7 @@ func (n *Node) checkKeyPrefix(actual string) error {
 
 func (n *Node) createReport() catalog.Report {
 	report := catalog.Report{Process: catalog.Process{ProcessID: n.options.ProcessID, DataDirectory: n.options.Directory, Command: n.options.Command}}
+	report.LacksSequencer, report.IsWithdrawn = n.monitor.IsSequencerFailing(), n.Withdrawal.IsWithdrawn()
 	if n.Host != nil {
 		report.IsLowOnSpace, report.IsNearFull = n.Host.IsLowOnSpace(), n.Host.IsNearFull()
 		report.SpareBytes, report.Latencies = n.Host.GetSpareBytes(), n.meter.GetSample()

@@ -19,6 +19,8 @@ const (
 type Duty struct {
 	// NeedsShards is false for work that needs only the sequencer.
 	NeedsShards bool
+	// NeedsDirectLink is true for work that the node can give only to a peer that it reaches itself.
+	NeedsDirectLink bool
 	// IsActive reports whether the node has such work, and ListPeers which nodes could take it over.
 	// The list may include this node and duplicates.
 	IsActive  func() bool
@@ -97,6 +99,9 @@ func (c *comparison) isSilent(peer wire.NodeID) bool { return c.answers[peer].en
 // so any majority of either has a node that can forward a query to that peer. The shard covers an
 // outage of the coordinators.
 func (c *comparison) listRelayGroups() []cluster.Shard {
+	if c.NeedsDirectLink {
+		return nil
+	}
 	shards := c.monitor.view.GetState().Shards
 	return shards[:min(len(shards), 2)]
 }
@@ -154,6 +159,6 @@ func (c *comparison) compareWithPeers(peers []wire.NodeID) (verdict Verdict) {
 		return len(c.listReachableRelays(group)) > len(group.ListVoters())/2
 	})
 	verdict.HasFailure = ownPenalty > 0
-	verdict.IsIsolated = c.monitor.sequencer.isFailing() && !reachesMajority && slices.ContainsFunc(peers, c.isSilent)
+	verdict.IsIsolated = !c.NeedsDirectLink && c.monitor.sequencer.isFailing() && !reachesMajority && slices.ContainsFunc(peers, c.isSilent)
 	return verdict
 }

@@ -14,6 +14,8 @@ const (
 	routineCheckTicks tick = 4
 	// suspectTicks is the duration of a check from which the node queries its peers.
 	suspectTicks tick = 2
+	// Two checks of slowTicks in a row are a failure too. Unlike one, they are not explained by an election.
+	slowTicks tick = 5
 	// recoveryTicks after a failure, the node still reports it to its peers. Nodes notice the end of an
 	// outage at different times, and the first one must not attract the work of the others.
 	recoveryTicks tick = 16
@@ -44,6 +46,8 @@ type service struct {
 	// isChecking is true while the only check runs. That check started checkAge ticks ago.
 	isChecking bool
 	checkAge   tick
+	// wasSlow reports that the previous check took slowTicks.
+	wasSlow bool
 	// queryEnd is the end of queryTicks.
 	queryEnd tick
 	failures [len(severities)]failure
@@ -63,14 +67,14 @@ func (s *service) advance(now tick, isDue bool) bool {
 		s.checkAge++
 	}
 	for index, degree := range severities {
-		if state := &s.failures[index]; state.isPresent || s.checkAge >= degree.failureTicks {
+		if state := &s.failures[index]; state.isPresent || s.checkAge >= degree.failureTicks || (index == 0 && s.wasSlow && s.checkAge >= slowTicks) {
 			state.isPresent, state.recoveryEnd = true, now+recoveryTicks
 		}
 	}
 	if s.isChecking {
 		return false
 	}
-	s.isChecking = isDue || s.isFailing() || now < s.queryEnd
+	s.isChecking = isDue || s.isSuspect() || now < s.queryEnd
 	return s.isChecking
 }
 
@@ -80,12 +84,12 @@ func (s *service) finishCheck(now tick, isAnswered bool) {
 			s.failures[index].isPresent, s.failures[index].successEnd = false, now+degree.failureTicks-1
 		}
 	}
-	s.isChecking, s.checkAge = false, 0
+	s.isChecking, s.checkAge, s.wasSlow = false, 0, s.checkAge >= slowTicks
 }
 
 func (s *service) isFailing() bool { return s.failures[0].isPresent }
 
-func (s *service) isSuspect() bool { return s.isFailing() || s.checkAge >= suspectTicks }
+func (s *service) isSuspect() bool { return s.isFailing() || s.wasSlow || s.checkAge >= suspectTicks }
 
 // getPenalties returns the penalty of the known failures, and that of all which are not known to be absent.
 func (s *service) getPenalties(now tick) (lowerBound, upperBound penalty) {

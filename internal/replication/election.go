@@ -26,6 +26,8 @@ const (
 	// From the third term in a row that commits nothing, the wait for a term's votes doubles, up to
 	// maxVoteBackoff times. Otherwise a round trip above campaignInterval would never elect a leader.
 	maxVoteBackoff = 4
+	// Elections that follow within voteBackoffLifetime keep the wait, so a repeated handover succeeds too.
+	voteBackoffLifetime = 10 * time.Second
 	// The leader of such a term ticks raft once in slowTickCount ticks until its first commit, which
 	// extends its quorum check. Its heartbeats stay within leaderTimeout.
 	slowTickCount = 3
@@ -38,6 +40,8 @@ type electionState struct {
 	// No campaign interrupts the election of votingTerm before votingEnd.
 	votingTerm uint64
 	votingEnd  time.Duration
+	// voteBackoff is the number of doublings of the wait in votingTerm.
+	voteBackoff int
 	// wasDrained records that a draining host has asked this group to transfer leadership.
 	wasDrained    bool
 	leaderWaiters []leaderWaiter
@@ -45,7 +49,7 @@ type electionState struct {
 
 func (g *Group) tick() {
 	if g.isRaftLeader {
-		if g.getVoteBackoff() == 0 || g.loop.GetTime()/tickInterval%slowTickCount == 0 {
+		if g.isLeader || g.voteBackoff == 0 || g.loop.GetTime()/tickInterval%slowTickCount == 0 {
 			g.raft.Tick()
 		}
 		g.repeatConfirmation()
@@ -103,14 +107,14 @@ func (g *Group) scheduleFirstElection() {
 	}
 }
 
-func (g *Group) getVoteBackoff() int {
-	return min(max(int(g.GetTerm()-g.applied.Term)-2, 0), maxVoteBackoff)
-}
-
 func (g *Group) postponeElection() {
 	now, delay := g.loop.GetTime(), campaignInterval+time.Duration(g.loop.Random.Int64N(int64(campaignInterval)))
 	if g.votingTerm != g.GetTerm() {
-		g.votingTerm, g.votingEnd = g.GetTerm(), now+delay<<g.getVoteBackoff()
+		if now > g.votingEnd+voteBackoffLifetime {
+			g.voteBackoff = 0
+		}
+		g.voteBackoff = min(max(int(g.GetTerm()-g.applied.Term)-2, g.voteBackoff), maxVoteBackoff)
+		g.votingTerm, g.votingEnd = g.GetTerm(), now+delay<<g.voteBackoff
 	}
 	g.scheduleElection(max(delay, g.votingEnd-now))
 }

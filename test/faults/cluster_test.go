@@ -29,7 +29,8 @@ const (
 	coordinatorRole = cluster.RoleCoordinator
 	storageRole     = cluster.RoleStorage
 	gatewayRole     = cluster.RoleGateway
-	gatewayCount    = 2
+
+	defaultGatewayCount = 2
 	// attemptTimeout bounds one attempt of a request that is retried.
 	attemptTimeout = 5 * time.Second
 )
@@ -38,6 +39,7 @@ const (
 // settings changes that.
 type clusterOptions struct {
 	shardCount, storageNodeCount int
+	gatewayCount                 int
 	// replicaCount is also the number of coordinators. The default is 3.
 	replicaCount int
 	// diskBytes, if not zero, gives each coordinator and storage node a disk of that size.
@@ -119,7 +121,7 @@ func listNodeRecords(options clusterOptions) (records []cluster.Node) {
 	}
 	addNodes(options.replicaCount, coordinatorRole, nil)
 	addNodes(options.storageNodeCount, storageRole, options.storageZones)
-	addNodes(gatewayCount, gatewayRole, nil)
+	addNodes(cmp.Or(options.gatewayCount, defaultGatewayCount), gatewayRole, nil)
 	return records
 }
 

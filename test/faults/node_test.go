@@ -67,17 +67,19 @@ func (n *node) requireHalt(expectedCause string) {
 }
 
 func (n *node) waitUntilReady() {
-	n.process.WaitUntil(n.t, n.String()+" is ready", func() error {
-		response, err := http.Get("http://" + n.metricsAddress + "/readyz")
-		if err != nil {
-			return err
-		}
-		defer func() { _ = response.Body.Close() }()
-		if body, _ := io.ReadAll(response.Body); response.StatusCode != http.StatusOK {
-			return fmt.Errorf("%s: %s", response.Status, body)
-		}
-		return nil
-	})
+	n.process.WaitUntil(n.t, n.String()+" is ready", n.checkReadiness)
+}
+
+func (n *node) checkReadiness() error {
+	response, err := http.Get("http://" + n.metricsAddress + "/readyz")
+	if err != nil {
+		return err
+	}
+	defer func() { _ = response.Body.Close() }()
+	if body, _ := io.ReadAll(response.Body); response.StatusCode != http.StatusOK {
+		return fmt.Errorf("%s: %s", response.Status, body)
+	}
+	return nil
 }
 
 // waitForLog waits until the current process has logged message at least expectedCount times.

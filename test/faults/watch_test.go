@@ -260,7 +260,7 @@ func TestConflictsAndKillsDoNotStallWatches(t *testing.T) {
 	report := c.runUnderLoad(config, func() {
 		watch := c.openWatch("/registry/", c.getRevision()+1)
 		for round := range selectSize(4, 40) {
-			victim := c.listNodes(gatewayRole)[round/2%gatewayCount]
+			victim := c.listNodes(gatewayRole)[round/2%defaultGatewayCount]
 			if round%2 == 0 {
 				victim = c.waitForLeader(findOwner(c.waitUntilHealthy(), podsPrefix))
 			}
