@@ -25,3 +25,45 @@ Option 2. Every Raft message carries (disk, incarnation, number at start, curren
 
 The cost is granularity: damage to one replica replaces all replicas of that node. They share a disk, so that
 is usually what has happened anyway.
+
+## Whose evidence is needed
+
+Version 0.2.0 passed the check after 1.5 s with any one answer. That answer could come from the stale third replica, and the
+two then elected a leader without acknowledged writes. A simulation of that start order failed 20 of 20 seeds.
+
+Let B start, with C stale and A absent. B with an intact disk and A dead for good must start; B with an old disk must not.
+B and C have the same bytes in both cases, so only a node outside the group can tell them apart.
+
+| Option | Result |
+|---|---|
+| Wait for all Raft peers | Exact, but one dead node blocks every restart |
+| A longer timeout | Moves the fault to a longer gap |
+| A majority of the coordinators, counting the starting node | Right for storage nodes. For the catalog, B and C are such a majority: 6 of 8 seeds failed. |
+| The same, and for such a coordinator three fixed storage nodes | They may share a zone with the dead coordinator |
+| The same, with half of all storage nodes | Chosen |
+| Acknowledge a write only once its mark is on the witnesses or all replicas have it | Exact for copies of running nodes too. Not built: each write would wait for its slowest replica, or for a round trip and an fsync on the coordinators. |
+
+Each further part closes one gap:
+
+- A start is stored by a quorum before the node acknowledges anything. That makes a copy of a stopped node detectable
+  without any timing, for one round trip and one fsync per start.
+- A leader with a lagging voter forwards its voters' marks, at most every 25 ms, and witnesses store them as often. Before,
+  a mark took up to 2 s to become durable, and never arrived from a follower that reached no coordinator. Without the
+  forwarding, 3 of 8 seeds fail.
+- Coordinators repeat all marks to each other every 10 s. Otherwise replacing them one by one forgot a stopped node.
+- A coordinator replays its committed catalog entries before the check. Its flushed state may name removed coordinators,
+  for which it would now wait forever.
+
+The cost: a coordinator cannot restart while another one and most storage nodes are down.
+
+## A rollback that nobody saw
+
+Raft answers an append below its commit index with that index and compares nothing, so the intact replica diverged silently.
+It now compares terms, and also data, because a rolled-back voter can elect a second leader of one term. Logs are truncated, so
+each database records the first index of each term for the checks before a snapshot and a deletion. Those two miss a fork
+within one term.
+
+Stopping the replica in place was the first plan. But the same node is usually the late witness that makes the rolled-back one
+drop its disk, which leaves one voter of three. So the database moves aside and the replica is rebuilt. The first test of that
+lacked the last write: the stored commit index trails the acknowledgement. The whole log is now applied to the kept database,
+and an idle replica stores its commit index within a second.
