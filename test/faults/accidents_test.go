@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/test/harness"
 )
 
 func TestAccidents(t *testing.T) {
@@ -310,6 +311,10 @@ func (a *accident) wipeBesideLatentDamage() {
 		killNodes(damaged) // Its block cache may have hidden the damage.
 		damaged.startProcess()
 		wiped.restartWithEmptyDisk()
+		harness.WaitUntil(a.t, damaged.String()+" has found the damage", func() error {
+			_, err := harness.RunCommand(a.t.Context(), "grep", "--quiet", "replica is damaged", damaged.getLogPath())
+			return err
+		})
 	})
 }
 
