@@ -85,6 +85,6 @@ func (c openEpoch) apply(t *transaction) error {
 		return newError(ErrConflict, "sequencer epoch %d is not the current sealed epoch", c.Previous)
 	}
 	base := t.Sequencer.Ceiling
-	t.Sequencer = cluster.Sequencer{Epoch: c.Previous + 1, Members: t.ListSequencerCandidates(), Base: base}
+	t.Sequencer = cluster.Sequencer{Epoch: c.Previous + 1, Members: t.ListSequencerCandidates(), Base: base, HasBounds: t.SupportsBounds()}
 	return t.raiseCeilingAbove(base)
 }

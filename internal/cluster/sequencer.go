@@ -37,7 +37,13 @@ type Sequencer struct {
 	Base wire.Revision `json:"base"`
 	// Ceiling is at or above every counter. It never decreases.
 	Ceiling wire.Revision `json:"ceiling"`
+	// HasBounds makes the members refuse allocations that do not declare their keys, and report the
+	// bounds of keys. It is constant within an epoch, and never cleared.
+	HasBounds bool `json:"has_bounds,omitempty" since:"3"`
 }
+
+// SupportsBounds reports whether a new epoch has Sequencer.HasBounds.
+func (s *State) SupportsBounds() bool { return s.GetFormatVersion() >= wire.Version3 }
 
 // ListSequencerCandidates returns the members that the sequencer should have: one for each catalog
 // replica that is not leaving, sorted by Node.

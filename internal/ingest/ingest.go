@@ -217,6 +217,9 @@ func (s Server) advanceSequencer(task *eventloop.Task, floor wire.Revision) (wir
 	if _, err := s.Catalog.Execute(task, catalog.ReserveRevisions{Through: floor}); err != nil {
 		return 0, err
 	}
+	// Ingested versions were never declared, so every copy of a key from before them must become invalid.
+	bound := max(floor, s.allocateRevision(task, 0))
+	task.Wait(func(resolve func()) { s.Sequencer.RaiseAllBounds(bound, resolve) })
 	task.Wait(func(resolve func()) { s.Sequencer.Advance(floor, resolve) })
 	return s.allocateRevision(task, 1), nil
 }

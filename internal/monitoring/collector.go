@@ -65,6 +65,7 @@ func (c *Collector) Collect(output chan<- prometheus.Metric) {
 	}
 	if taken.Gateway != nil {
 		writeCalls(w, taken.calls)
+		writePointReads(w, taken.PointReads)
 		writeAdmission(w, taken.Gateway, taken.frontend)
 		writeWatches(w, taken.Gateway.Watch, taken.WatchLag)
 	}

@@ -8,7 +8,9 @@ import (
 	"github.com/rovana-cloud/kshard/internal/eventloop"
 	"github.com/rovana-cloud/kshard/internal/gateway"
 	"github.com/rovana-cloud/kshard/internal/ingest"
+	"github.com/rovana-cloud/kshard/internal/pointread"
 	"github.com/rovana-cloud/kshard/internal/sequencer"
+	"github.com/rovana-cloud/kshard/internal/shardclient"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
@@ -18,6 +20,14 @@ type revisionSource struct{ *sequencer.Client }
 func (s revisionSource) FetchRevision(done func(wire.Revision)) {
 	s.Allocate(0, func(result sequencer.Range) { done(result.Last) })
 }
+
+// gatewayShards implements gateway.ShardClient. It sends point reads to any replica.
+type gatewayShards struct {
+	*shardclient.Client
+	reader *pointread.Reader
+}
+
+func (s gatewayShards) Read(key string, done func(*wire.ReadReply)) { s.reader.Read(key, done) }
 
 func (n *Node) compactHistory(task *eventloop.Task, revision wire.Revision) error {
 	err := n.Catalog.Compact(task, revision)

@@ -18,6 +18,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/eventloop"
 	"github.com/rovana-cloud/kshard/internal/gateway"
 	"github.com/rovana-cloud/kshard/internal/latency"
+	"github.com/rovana-cloud/kshard/internal/pointread"
 	"github.com/rovana-cloud/kshard/internal/progress"
 	"github.com/rovana-cloud/kshard/internal/replication"
 	"github.com/rovana-cloud/kshard/internal/sequencer"
@@ -77,6 +78,7 @@ type Node struct {
 	controller *controller.Runner
 	monitor    *progress.Monitor
 	meter      *latency.Meter
+	reader     *pointread.Reader
 	blockCache *pebble.Cache
 }
 
@@ -124,8 +126,9 @@ func Start(loop *eventloop.Loop, options Options) (*Node, error) {
 		n.controller = controller.Start(loop, settings)
 	}
 	if n.self.HasRole(cluster.RoleGateway) {
+		n.reader = pointread.NewReader(loop, n.View, n.Sequencer, n.Shards)
 		n.Gateway = gateway.New(loop, gateway.Dependencies{
-			View: n.View, Shards: n.Shards, Revisions: revisionSource{n.Sequencer}, Compact: n.compactHistory,
+			View: n.View, Shards: gatewayShards{n.Shards, n.reader}, Revisions: revisionSource{n.Sequencer}, Compact: n.compactHistory,
 		}, options.Gateway)
 	}
 	n.startMonitor()

@@ -6,6 +6,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/cluster"
 	"github.com/rovana-cloud/kshard/internal/controller"
 	"github.com/rovana-cloud/kshard/internal/gateway"
+	"github.com/rovana-cloud/kshard/internal/pointread"
 	"github.com/rovana-cloud/kshard/internal/replication"
 	"github.com/rovana-cloud/kshard/internal/sequencer"
 	"github.com/rovana-cloud/kshard/internal/shard"
@@ -21,6 +22,7 @@ type Statistics struct {
 	Host       *replication.Statistics
 	Shards     *shard.Statistics
 	Gateway    *gateway.Statistics
+	PointReads *pointread.Statistics
 	WatchLag   watch.Lag
 	Controller *controller.Statistics
 	// HistoryAge is valid with Controller.
@@ -35,6 +37,7 @@ func (n *Node) GetStatistics() Statistics {
 	}
 	if n.Gateway != nil {
 		statistics.Gateway, statistics.WatchLag = new(n.Gateway.GetStatistics()), n.Gateway.MeasureWatchLag()
+		statistics.PointReads = new(n.reader.GetStatistics())
 	}
 	if n.controller != nil {
 		statistics.Controller, statistics.HistoryAge = n.controller.GetStatistics(), n.Catalog.GetHistoryAge()

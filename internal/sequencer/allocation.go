@@ -27,6 +27,9 @@ type allocation struct {
 	waiters []waiter
 	// claims are those of the waiters. Every request of the allocation carries them.
 	claims []Claim
+	// The next three fields are those of allocateRequest.
+	writtenKeys, readKeys []KeyHash
+	minBound              wire.Revision
 
 	startTime   time.Duration
 	resendDelay time.Duration
@@ -45,11 +48,19 @@ type tally struct {
 	counters [cluster.MaxSequencerMembers]wire.Revision
 	// attested holds each member's attestation with the highest counter.
 	attested [cluster.MaxSequencerMembers]attestation
+	// bounds holds each member's report with the highest counter.
+	bounds [cluster.MaxSequencerMembers]reportedBounds
 	// chosen is the candidate at the time of the hedge, or zero.
 	chosen      wire.Revision
 	hasMajority bool
 	// hasIdleHedgeDelay reports that the hedge was scheduled with idleHedgeDelay.
 	hasIdleHedgeDelay bool
+}
+
+// reportedBounds are a member's bounds of the read keys when it had counter.
+type reportedBounds struct {
+	counter wire.Revision
+	values  []wire.Revision
 }
 
 func (t *tally) recordReply(index int, counter wire.Revision, isOffer bool) {
@@ -60,7 +71,7 @@ func (t *tally) recordReply(index int, counter wire.Revision, isOffer bool) {
 	}
 }
 
-func (a *allocation) isBusy() bool { return a.count >= minBusyCount }
+func (a *allocation) isBusy() bool { return a.count+int64(len(a.readKeys)) >= minBusyCount }
 
 // findCandidate returns the M-th lowest offer, or zero with fewer than M offers. Unless the store is
 // busy, a chosen offer is final even if a later one would allow a lower choice: the raised counters

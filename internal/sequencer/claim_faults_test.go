@@ -35,7 +35,7 @@ func (k *claimChecker) startLeader(node *testNode) {
 func (k *claimChecker) startRound(node *testNode, claim Claim, trust *Trust) {
 	c := k.cluster
 	count, isSuperseded := []int{0, 0, 1, 2, 500}[c.Random.IntN(5)], k.claimedTerm > claim.Term
-	node.client.AllocateAsLeader(claim, count, func(result Range) {
+	node.client.AllocateAsLeader(claim, nil, count, func(result Range) {
 		k.claimedTerm = max(k.claimedTerm, claim.Term)
 		if _, exists := k.lowest[claim.Term]; !exists {
 			if k.lowest[claim.Term] = result.Last; count > 0 {

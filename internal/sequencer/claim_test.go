@@ -12,7 +12,7 @@ import (
 
 func (c *testCluster) allocateAsLeader(node *testNode, claim Claim) (result Range) {
 	c.t.Helper()
-	node.Run(func() { node.client.AllocateAsLeader(claim, 1, func(allocated Range) { result = allocated }) })
+	node.Run(func() { node.client.AllocateAsLeader(claim, nil, 1, func(allocated Range) { result = allocated }) })
 	c.waitUntil(func() bool { return result.Last != 0 })
 	return result
 }

@@ -16,11 +16,9 @@ const (
 	// idleHedgeDelay replaces hedgeDelay for a read while no other call waits behind it. A hedged
 	// read can report more than an idle store's last write; see journal/quorum-sequencer.md.
 	idleHedgeDelay = 20 * time.Millisecond
-	// busyHedgeDelay replaces hedgeDelay for minBusyCount writes, which show that the store is not idle.
+	// busyHedgeDelay replaces hedgeDelay for minBusyCount writes or reads, which show that the store is not idle.
 	busyHedgeDelay = time.Millisecond
 	minBusyCount   = 4
-	// minPacingDelay is the shortest wait that is worth a timer.
-	minPacingDelay = 500 * time.Microsecond
 	minResendDelay = 10 * time.Millisecond
 	maxResendDelay = 200 * time.Millisecond
 )
@@ -49,15 +47,18 @@ type Client struct {
 	// epoch and members are the newest known membership. The epoch is zero before the first.
 	epoch   uint64
 	members []wire.NodeID
+	// undeclaredEpoch is the newest epoch that is known to accept writes without a declaration.
+	undeclaredEpoch uint64
 	// suspected holds the members that no allocation waits for. They still get every request.
 	suspected memberSet
 	// relayOffset selects this client's relay among the members, if usesRelays is set.
 	usesRelays  bool
 	relayOffset int
 
-	// waiters and claims are those of the calls for the next allocation.
+	// waiters, claims and writtenKeys are those of the calls for the next allocation.
 	waiters      []waiter
 	claims       []Claim
+	writtenKeys  []KeyHash
 	triggerStart func()
 	pacingTimer  *eventloop.Timer
 	// collecting is the shared allocation that has not chosen its offer yet, or nil.
@@ -67,6 +68,8 @@ type Client struct {
 	lastAllocationID uint64
 	lastStartTime    time.Duration
 	interval         time.Duration
+	readInterval     time.Duration
+	isAdvancing      bool
 	// majorityLatency is a moving average of the time until a majority has replied.
 	majorityLatency time.Duration
 	knownRevision   wire.Revision
@@ -90,6 +93,9 @@ func NewClient(loop *eventloop.Loop, view *cluster.View) *Client {
 	loop.AddDisconnectListener(c.suspectMember)
 	followState := func(state *cluster.State) {
 		c.usesRelays = c.needsRelays(state)
+		if !state.Sequencer.HasBounds {
+			c.undeclaredEpoch = state.Sequencer.Epoch
+		}
 		if state.Sequencer.Epoch > c.epoch {
 			c.switchEpoch(state.Sequencer.Epoch, listMemberNodes(state.Sequencer.Members))
 		}
@@ -105,16 +111,19 @@ func NewClient(loop *eventloop.Loop, view *cluster.View) *Client {
 // a majority of the members answers. Calls may complete out of order.
 func (c *Client) Allocate(count int, done func(Range)) {
 	c.waiters = append(c.waiters, waiter{count: count, done: done})
-	if a := c.collecting; a != nil && a.hasIdleHedgeDelay {
-		c.scheduleHedge(a)
+	if c.collecting != nil {
+		c.shortenHedgeDelay(c.collecting)
 	}
 	c.triggerStart()
 }
 
 // AllocateAsLeader is Allocate for the leader of a shard, which must use no other way to allocate
 // the revisions of its log. Trust interprets the result.
-func (c *Client) AllocateAsLeader(claim Claim, count int, done func(Range)) {
-	c.claims = append(c.claims, claim)
+//
+// writtenKeys are the keys that the revisions may change. Unless there are none, the shard must close no
+// revision between GetKnownRevision, as of this call, and the last of those changes.
+func (c *Client) AllocateAsLeader(claim Claim, writtenKeys []KeyHash, count int, done func(Range)) {
+	c.claims, c.writtenKeys = append(c.claims, claim), append(c.writtenKeys, writtenKeys...)
 	c.Allocate(count, done)
 }
 
@@ -125,12 +134,7 @@ func (c *Client) Advance(floor wire.Revision, done func()) {
 }
 
 // GetInterval returns the least time between two allocations that the members currently ask for.
-func (c *Client) GetInterval() time.Duration {
-	if c.interval < minPacingDelay {
-		return 0
-	}
-	return c.interval
-}
+func (c *Client) GetInterval() time.Duration { return dropShortInterval(c.interval) }
 
 // GetKnownRevision returns the highest result so far, or zero.
 func (c *Client) GetKnownRevision() wire.Revision { return c.knownRevision }
@@ -144,12 +148,13 @@ func (c *Client) startSharedAllocation() {
 		c.pacingTimer = c.loop.RunAfter(delay, c.triggerStart)
 		return
 	}
-	// The known revision as a floor keeps the counters close together.
-	a := &allocation{floor: c.knownRevision, waiters: c.waiters, claims: c.claims}
+	// The known revision as a floor keeps the counters close together, and is the base of the written keys.
+	a := &allocation{floor: c.knownRevision, waiters: c.waiters, claims: c.claims, writtenKeys: c.writtenKeys}
 	for _, caller := range c.waiters {
 		a.count += int64(caller.count)
 	}
-	c.collecting, c.waiters, c.claims, c.lastStartTime = a, make([]waiter, 0, len(c.waiters)), nil, now
+	c.collecting, c.lastStartTime = a, now
+	c.waiters, c.claims, c.writtenKeys = make([]waiter, 0, len(c.waiters)), nil, nil
 	if !c.relayAllocation(a) {
 		c.startAllocation(a)
 	}
@@ -195,10 +200,13 @@ func (c *Client) switchEpoch(epoch uint64, members []wire.NodeID) {
 // sendRequests asks for the missing offers or, once an offer is chosen, raises the lower counters
 // to it. It repeats that with exponential backoff.
 func (c *Client) sendRequests(a *allocation) {
-	request := &allocateRequest{Epoch: c.epoch, Allocation: a.id, Floor: a.floor, Count: a.count, Claims: a.claims, SendTime: c.loop.GetTime()}
+	request := &allocateRequest{
+		Epoch: c.epoch, Allocation: a.id, Floor: a.floor, Count: a.count, Claims: a.claims, SendTime: c.loop.GetTime(),
+		IsDeclared: true, WrittenKeys: a.writtenKeys, ReadKeys: a.readKeys, MinBound: a.minBound,
+	}
 	answered := a.offered
 	if a.chosen != 0 {
-		request.Floor, request.Count, answered = a.chosen, 0, a.findMembersAtOrAbove(a.chosen)
+		request.Floor, request.Count, request.WrittenKeys, answered = a.chosen, 0, nil, a.findMembersAtOrAbove(a.chosen)
 	}
 	for index, node := range c.members {
 		if !answered.hasMember(index) {
@@ -226,7 +234,11 @@ func (c *Client) handleReply(caller eventloop.Caller, reply *allocateReply) {
 	if reply.Epoch != c.epoch || index < 0 {
 		return
 	}
-	c.interval = reply.Interval
+	if len(reply.Bounds) > 0 {
+		c.readInterval = reply.Interval
+	} else {
+		c.interval = reply.Interval
+	}
 	// A late reply does not end a suspicion, or a slow member would cost hedgeDelay every time.
 	if c.suspected.hasMember(index) && c.loop.GetTime()-reply.SendTime <= c.majorityLatency+hedgeDelay/2 {
 		c.suspected.removeMember(index)
@@ -235,6 +247,7 @@ func (c *Client) handleReply(caller eventloop.Caller, reply *allocateReply) {
 		if a.id == reply.Allocation {
 			a.recordReply(index, reply.Counter, reply.Count == a.count)
 			a.recordAttestation(index, reply)
+			a.recordBounds(index, reply)
 			c.advanceAllocation(a)
 			return
 		}
@@ -258,13 +271,21 @@ func (c *Client) advanceAllocation(a *allocation) {
 	case (a.offered | c.suspected).countMembers() == len(c.members):
 		c.hedgeAllocation(a)
 	case isFirstMajority:
-		c.scheduleHedge(a)
+		c.scheduleHedge(a, len(c.waiters) == 0 && len(c.active) == 1)
 	}
 }
 
-func (c *Client) scheduleHedge(a *allocation) {
+// shortenHedgeDelay runs when another call arrives, which shows that the store is not idle.
+func (c *Client) shortenHedgeDelay(a *allocation) {
+	if a.hasIdleHedgeDelay {
+		c.scheduleHedge(a, false)
+	}
+}
+
+func (c *Client) scheduleHedge(a *allocation, isOnlyCall bool) {
 	delay := hedgeDelay
-	if a.hasIdleHedgeDelay = a.count == 0 && len(c.waiters) == 0; a.hasIdleHedgeDelay {
+	a.hasIdleHedgeDelay = isOnlyCall && a.count == 0 && !a.isBusy()
+	if a.hasIdleHedgeDelay {
 		delay = idleHedgeDelay
 	} else if a.isBusy() {
 		delay = busyHedgeDelay
@@ -276,6 +297,7 @@ func (c *Client) scheduleHedge(a *allocation) {
 // hedgeAllocation stops waiting for offers.
 func (c *Client) hedgeAllocation(a *allocation) {
 	a.chosen = a.findCandidate()
+	a.hasIdleHedgeDelay = false
 	for index := range c.members {
 		if !a.offered.hasMember(index) {
 			c.suspected.addMember(index)

@@ -18,7 +18,8 @@ const (
 )
 
 // ChangeEpochs keeps the sequencer's members equal to the catalog's replicas that are not leaving,
-// until task is cancelled. The catalog leader runs it; a successor resumes a partial change, and
+// and replaces an epoch without bounds after an upgrade, until task is cancelled.
+// The catalog leader runs it; a successor resumes a partial change, and
 // concurrent runs are safe.
 //
 // A change has three steps. The seal keeps a stopped member from starting again. Stopping a
@@ -38,7 +39,8 @@ func ChangeEpochs(task *eventloop.Task, view *cluster.View, catalog Catalog) {
 			if err == nil {
 				task.Loop.Logger.Info("sequencer epoch opened", "epoch", current.Epoch+1)
 			}
-		case !slices.EqualFunc(current.Members, state.ListSequencerCandidates(), cluster.SequencerMember.HasSameIdentity):
+		case !slices.EqualFunc(current.Members, state.ListSequencerCandidates(), cluster.SequencerMember.HasSameIdentity),
+			!current.HasBounds && state.SupportsBounds():
 			err = catalog.SealEpoch(task, current.Epoch)
 		default:
 			task.Sleep(epochCheckInterval)

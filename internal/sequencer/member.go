@@ -9,12 +9,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
-const (
-	catalogRetryDelay = 20 * time.Millisecond
-	// intervalPerClient limits the requests at a member to 50,000 per second, by pacing clients.
-	intervalPerClient = 20 * time.Microsecond
-	clientCountWindow = time.Second
-)
+const catalogRetryDelay = 20 * time.Millisecond
 
 // Catalog commits the sequencer's durable state. Each method returns after the local cluster.View
 // includes the change. After an error the change may or may not be committed.
@@ -44,7 +39,7 @@ type Member struct {
 	disk    Disk
 	wakeup  eventloop.Signal
 
-	// epoch is the newest epoch in which this process has started. The next five fields belong to it.
+	// epoch is the newest epoch in which this process has started. The next six fields belong to it.
 	epoch       uint64
 	boundDisk   wire.DiskID
 	index       wire.Revision
@@ -52,20 +47,20 @@ type Member struct {
 	// counter never decreases and never exceeds ceiling, which is committed in the catalog.
 	counter wire.Revision
 	ceiling wire.Revision
+	// bounds is nil unless the epoch has bounds.
+	bounds *boundTable
 	// stoppedEpoch is the newest epoch in which this process must not answer, or start.
 	stoppedEpoch uint64
 
 	// terms holds the highest term that each shard's leaders have claimed.
 	terms map[wire.ShardID]uint64
 
-	clients     map[wire.NodeID]struct{} // the clients since windowStart
-	windowStart time.Duration
-	interval    time.Duration
+	clients, readers clientCounter
 }
 
 // StartMember makes the node take part in every epoch that names it.
 func StartMember(loop *eventloop.Loop, view *cluster.View, catalog Catalog, disk Disk) *Member {
-	m := &Member{loop: loop, view: view, catalog: catalog, disk: disk, terms: map[wire.ShardID]uint64{}, clients: map[wire.NodeID]struct{}{}}
+	m := &Member{loop: loop, view: view, catalog: catalog, disk: disk, terms: map[wire.ShardID]uint64{}}
 	eventloop.Handle(loop, m.handleAllocate)
 	eventloop.Handle(loop, m.handleStop)
 	view.AddListener(func(*cluster.State) {
@@ -106,6 +101,10 @@ func (m *Member) maintainMembership(task *eventloop.Task) {
 				// The catalog gives no two starts of one member index the same counter.
 				m.counter, m.ceiling, m.incarnation = counter, counter, incarnation(counter+1)
 				m.updateCeiling()
+				if state.HasBounds {
+					// The first counter is at or above every bound of an earlier process or epoch.
+					m.bounds = &boundTable{sets: make([]boundSet, m.loop.Tuning.Sequencer.BoundSetCount), minBound: counter}
+				}
 				m.loop.Logger.Info("sequencer member started", "epoch", m.epoch, "counter", counter)
 			}
 		case isOpen && state.Epoch == m.epoch && m.isNearCeiling():
@@ -121,20 +120,33 @@ func (m *Member) maintainMembership(task *eventloop.Task) {
 }
 
 func (m *Member) handleAllocate(caller eventloop.Caller, request *allocateRequest) {
-	if request.Epoch != m.epoch || !m.IsServing() || !m.reserveValues(request.Floor, request.Count) {
+	if !m.canServe(request) || !m.reserveValues(request.Floor, request.Count) {
 		state := &m.view.GetState().Sequencer
 		m.loop.Notify(caller.Node, &allocateRefusal{Epoch: state.Epoch, Members: listMemberNodes(state.Members)})
 		return
 	}
-	m.countClient(caller.Node)
-	reply := &allocateReply{
-		Epoch: m.epoch, Allocation: request.Allocation, Count: request.Count,
-		Counter: m.counter, SendTime: request.SendTime, Interval: m.interval,
+	reply := &allocateReply{Epoch: m.epoch, Allocation: request.Allocation, Count: request.Count, Counter: m.counter, SendTime: request.SendTime}
+	if m.bounds != nil {
+		for _, key := range request.WrittenKeys {
+			m.bounds.raiseBound(key, request.Floor)
+		}
+		m.bounds.minBound = max(m.bounds.minBound, request.MinBound)
+		reply.Bounds = m.bounds.listBounds(request.ReadKeys)
+	}
+	if len(reply.Bounds) > 0 {
+		reply.Interval = time.Duration(m.readers.addClient(m.loop.GetTime(), caller.Node)) * intervalPerReader
+	} else {
+		reply.Interval = time.Duration(m.clients.addClient(m.loop.GetTime(), caller.Node)) * intervalPerClient
 	}
 	if m.recordClaims(request.Claims) {
 		reply.Attester = m.incarnation
 	}
 	m.loop.Notify(caller.Node, reply)
+}
+
+func (m *Member) canServe(request *allocateRequest) bool {
+	hasUndeclaredWrites := m.bounds != nil && request.Count > 0 && !request.IsDeclared
+	return request.Epoch == m.epoch && m.IsServing() && !hasUndeclaredWrites && request.MinBound <= m.ceiling
 }
 
 // reserveValues advances the counter, and returns false if that would exceed the ceiling.
@@ -157,14 +169,6 @@ func (m *Member) reserveValues(floor wire.Revision, count int64) bool {
 		m.wakeup.Broadcast()
 	}
 	return m.counter == last
-}
-
-func (m *Member) countClient(node wire.NodeID) {
-	if now := m.loop.GetTime(); now-m.windowStart >= clientCountWindow {
-		m.windowStart, m.interval = now, time.Duration(len(m.clients))*intervalPerClient
-		clear(m.clients)
-	}
-	m.clients[node] = struct{}{}
 }
 
 // handleStop confirms only for the member's own disk. Its lock proves that no other process runs

@@ -23,6 +23,11 @@ type allocateRequest struct {
 	Claims     []Claim
 	// SendTime is the client's clock, which the reply repeats.
 	SendTime time.Duration
+	// IsDeclared is false only in version 2, which lacks the fields from here on.
+	IsDeclared bool
+	// The member raises the bounds of WrittenKeys to Floor and all bounds to MinBound. It reports those of ReadKeys.
+	WrittenKeys, ReadKeys []KeyHash
+	MinBound              wire.Revision
 }
 
 // Code implements wire.Coder.
@@ -33,6 +38,12 @@ func (m *allocateRequest) Code(c *wire.Codec) {
 	wire.CodeInt(c, &m.Count)
 	wire.CodeList(c, &m.Claims, (*Claim).Code)
 	wire.CodeInt(c, &m.SendTime)
+	if c.HasVersion(wire.Version3) {
+		c.CodeBool(&m.IsDeclared)
+		wire.CodeList(c, &m.WrittenKeys, (*KeyHash).Code)
+		wire.CodeList(c, &m.ReadKeys, (*KeyHash).Code)
+		wire.CodeInt(c, &m.MinBound)
+	}
 }
 
 // GetKind implements wire.Message.
@@ -46,10 +57,12 @@ type allocateReply struct {
 	Count    int64
 	Counter  wire.Revision
 	SendTime time.Duration
-	// Interval is the time that each client should leave between its allocations.
+	// Interval is the time that each client should leave between requests like this one.
 	Interval time.Duration
 	// Attester is the member's incarnation, or zero if it knows a later term than one of the claims.
 	Attester incarnation
+	// Bounds has an element for each read key, or none if the epoch has no bounds.
+	Bounds []wire.Revision
 }
 
 // Code implements wire.Coder.
@@ -61,6 +74,9 @@ func (m *allocateReply) Code(c *wire.Codec) {
 	wire.CodeInt(c, &m.SendTime)
 	wire.CodeInt(c, &m.Interval)
 	wire.CodeInt(c, &m.Attester)
+	if c.HasVersion(wire.Version3) {
+		wire.CodeList(c, &m.Bounds, func(bound *wire.Revision, c *wire.Codec) { wire.CodeInt(c, bound) })
+	}
 }
 
 // GetKind implements wire.Message.

@@ -25,12 +25,21 @@ const (
 type relayRequest struct {
 	Count  int64
 	Claims []Claim
+	// The remaining fields are those of allocateRequest.
+	IsDeclared  bool
+	Floor       wire.Revision
+	WrittenKeys []KeyHash
 }
 
 // Code implements wire.Coder.
 func (m *relayRequest) Code(c *wire.Codec) {
 	wire.CodeInt(c, &m.Count)
 	wire.CodeList(c, &m.Claims, (*Claim).Code)
+	if c.HasVersion(wire.Version3) {
+		c.CodeBool(&m.IsDeclared)
+		wire.CodeInt(c, &m.Floor)
+		wire.CodeList(c, &m.WrittenKeys, (*KeyHash).Code)
+	}
 }
 
 // GetKind implements wire.Message.
@@ -66,7 +75,8 @@ func (c *Client) relayAllocation(a *allocation) bool {
 	}
 	relay := c.members[(int(c.loop.ID)+c.relayOffset)%len(c.members)]
 	sendTime, timeout := c.loop.GetTime(), max(relayTimeout, relayTimeoutFactor*c.majorityLatency)
-	c.loop.Call(relay, &relayRequest{Count: a.count, Claims: a.claims}, timeout, func(message wire.Message, _ error) {
+	request := &relayRequest{Count: a.count, Claims: a.claims, IsDeclared: true, Floor: a.floor, WrittenKeys: a.writtenKeys}
+	c.loop.Call(relay, request, timeout, func(message wire.Message, _ error) {
 		if reply, ok := message.(*relayReply); ok && len(reply.Attestations) <= cluster.MaxSequencerMembers {
 			c.interval = 0 // Only direct allocations are paced.
 			// The reply may show that the members are fast again, but one slow relay says nothing about the others.
@@ -87,8 +97,14 @@ func (c *Client) handleRelayRequest(caller eventloop.Caller, request *relayReque
 		c.loop.Reply(caller, &wire.Refusal{Header: wire.Header{Status: wire.StatusBusy}})
 		return
 	}
-	c.claims = append(c.claims, request.Claims...)
+	c.claims, c.writtenKeys = append(c.claims, request.Claims...), append(c.writtenKeys, request.WrittenKeys...)
+	// The floor is a result of the caller, and the base of the combined allocation must not be lower.
+	c.knownRevision = max(c.knownRevision, request.Floor)
 	c.Allocate(int(request.Count), func(result Range) {
+		if !request.IsDeclared && c.epoch > c.undeclaredEpoch {
+			c.loop.Reply(caller, &wire.Refusal{Header: wire.Header{Status: wire.StatusBusy}})
+			return
+		}
 		c.loop.Reply(caller, &relayReply{Last: result.Last, Attestations: result.attestations})
 	})
 }

@@ -23,7 +23,9 @@ type replica struct {
 	state    state
 	isClosed bool
 	// leader is nil unless the group leads.
-	leader *leader
+	leader          *leader
+	keys            *keyReader
+	unreportedReads followerReads
 
 	closingState
 	feedState
@@ -39,7 +41,7 @@ func openReplica(s *Service, group *replication.Group, db *pebble.DB, seed []byt
 		return nil, err
 	}
 	r.store, r.applier.store, r.state, r.closed = store, store, r.applier.state, r.applier.state.LastRevision
-	r.scheduleDemand = s.loop.NewTrigger(r.forwardDemand)
+	r.scheduleDemand, r.keys = s.loop.NewTrigger(r.forwardDemand), newKeyReader(r)
 	r.feeds, r.feedsByScope = map[feedKey]*feed{}, map[string][]*feed{}
 	group.SetProgressListener(r.handleProgress)
 	return r, nil
@@ -101,6 +103,7 @@ func (r *replica) tick() {
 	r.repeatDemand()
 	r.closedLag.UpdateLag(r.loop.GetTime(), r.closed, r.demand)
 	r.maintainFeeds()
+	r.reportReads()
 	if r.leader != nil {
 		r.leader.tick()
 	}

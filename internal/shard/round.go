@@ -20,6 +20,10 @@ import (
 // that every later leader allocates above R. Usually the sequencer gives it; see sequencer.Trust.
 // Otherwise the leader contacts a quorum after the allocation, so that any election follows both.
 // Committing the round's own entry does that too, so a round without reads may need no message.
+//
+// Copies (see copyResponder) rely on one more property: no replica closes a revision between a round's base,
+// the node's known revision at its start, and its last write. So a round's writes are one entry, and a
+// term's first round is empty, because its base may be below what earlier leaders have closed.
 const (
 	maxRoundBytes  = 1 << 20
 	maxRoundWrites = 2048
@@ -41,7 +45,7 @@ type requests struct {
 
 type round struct {
 	requests
-	revision wire.Revision
+	base, revision wire.Revision
 	// index is the last index of the log after the round's proposals.
 	index       uint64
 	isConfirmed bool
@@ -99,30 +103,45 @@ func (l *leader) requestRound() {
 }
 
 func (l *leader) startRound() {
-	if l.isRequested = false; !l.canStartRound() {
+	l.isRequested = false
+	if !l.canStartRound() {
 		return
 	}
-	writeCount, byteCount := 0, 0
-	for writeCount < min(len(l.queued.writes), maxRoundWrites) && byteCount < maxRoundBytes && l.unappliedBytes < maxUnappliedBytes {
-		byteCount += getWriteSize(l.queued.writes[writeCount].write)
-		writeCount++
+	started := &round{base: l.service.sequencer.GetKnownRevision()}
+	if l.hasClaimedTerm {
+		started.requests = l.dequeueRequests()
 	}
-	started := &round{requests: l.queued}
-	started.writes = l.queued.writes[:writeCount:writeCount]
-	l.queued = requests{writes: l.queued.writes[writeCount:], reads: make([]pendingRead, 0, len(started.reads))}
-	l.queuedBytes, l.demanded, l.allocating = l.queuedBytes-byteCount, 0, started
+	writtenKeys := make([]sequencer.KeyHash, len(started.writes))
+	for index, pending := range started.writes {
+		writtenKeys[index] = sequencer.HashKey(pending.write.Key)
+	}
+	l.demanded, l.allocating = 0, started
 	claim := sequencer.Claim{Shard: l.group.Shard, Term: l.term}
-	l.service.sequencer.AllocateAsLeader(claim, writeCount+len(started.steps), func(revisions sequencer.Range) {
+	l.service.sequencer.AllocateAsLeader(claim, writtenKeys, len(started.writes)+len(started.steps), func(revisions sequencer.Range) {
 		if !l.hasResigned {
 			l.proposeRound(started, revisions)
 		}
 	})
 }
 
+// dequeueRequests takes as many of the waiting requests as one round may have.
+func (l *leader) dequeueRequests() requests {
+	writeCount, byteCount := 0, 0
+	for writeCount < min(len(l.queued.writes), maxRoundWrites) && byteCount < maxRoundBytes && l.unappliedBytes < maxUnappliedBytes {
+		byteCount += getWriteSize(l.queued.writes[writeCount].write)
+		writeCount++
+	}
+	taken := l.queued
+	taken.writes = l.queued.writes[:writeCount:writeCount]
+	l.queued = requests{writes: l.queued.writes[writeCount:], reads: make([]pendingRead, 0, len(taken.reads))}
+	l.queuedBytes -= byteCount
+	return taken
+}
+
 func (l *leader) proposeRound(current *round, revisions sequencer.Range) {
 	lastIndex := l.group.GetLastIndex()
 	// Revisions of dropped proposals are never used: their requests join a later round.
-	if !l.proposeWrites(current.writes, revisions) {
+	if !l.proposeWrites(current.writes, current.base, revisions) {
 		for _, dropped := range current.writes {
 			l.queuedBytes += getWriteSize(dropped.write)
 		}
@@ -174,11 +193,12 @@ func (l *leader) delayNextRound() {
 	l.retryTimer = l.loop.RunAfter(proposalRetryDelay, l.requestRound)
 }
 
-func (l *leader) proposeWrites(attempts []*attempt, revisions sequencer.Range) bool {
+func (l *leader) proposeWrites(attempts []*attempt, base wire.Revision, revisions sequencer.Range) bool {
 	if len(attempts) == 0 {
 		return true
 	}
-	if l.isIngesting() {
+	// The seal of an ingest closes a revision outside any round, which must not be above base.
+	if !l.canServeRead(base) {
 		for _, refused := range attempts {
 			l.finishAttempt(refused, &wire.WriteReply{Header: wire.Header{Status: wire.StatusBusy}})
 		}

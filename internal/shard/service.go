@@ -69,6 +69,8 @@ func NewService(loop *eventloop.Loop, host *replication.Host, view *cluster.View
 	handleOnLeader(s, (*leader).handleExport)
 	handleOnLeader(s, (*leader).handleIngest)
 	handleOnLeader(s, (*leader).handleUsage)
+	handleOnLeader(s, (*leader).handleFollowerReads)
+	eventloop.Handle(loop, s.handleCopyRequest)
 	handleOnReplica(s, (*replica).handleScan)
 	handleOnReplica(s, (*replica).handleChanges)
 	handleOnReplica(s, (*replica).handleClosedNotice)

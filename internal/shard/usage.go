@@ -28,6 +28,11 @@ func (u *usageSampler) finishWindow(now time.Duration) {
 // sampleRequest counts a request. write is nil for a read.
 func (l *leader) sampleRequest(key string, write *wire.Write) {
 	l.service.pacer.requestCount++
+	l.sampleUsage(key, write)
+}
+
+// sampleUsage is sampleRequest without adding to this node's load.
+func (l *leader) sampleUsage(key string, write *wire.Write) {
 	window := &l.usage.current
 	if write != nil {
 		window.WriteCount++

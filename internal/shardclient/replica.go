@@ -22,6 +22,9 @@ func (c *Client) Suspect(node wire.NodeID) {
 	}
 }
 
+// GetKnownLeader returns the node that last led shard, or zero if the client knows none.
+func (c *Client) GetKnownLeader(shard wire.ShardID) wire.NodeID { return c.getShard(shard).leader }
+
 // SelectReplica returns the node of one replica of shard, or zero if the shard is unknown. Repeated
 // calls rotate over the replicas that are not suspected.
 func (c *Client) SelectReplica(shard wire.ShardID) wire.NodeID {

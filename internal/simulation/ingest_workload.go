@@ -84,10 +84,13 @@ func (w *ingestWorkload) startTasks() {
 			}
 		})
 	}
-	if w.drawChance(0.5) {
+	switch w.random.IntN(3) {
+	case 0:
 		w.repeatUntilStopped(time.Second, w.freezeView)
-	} else {
+	case 1:
 		w.repeatUntilStopped(0, w.isolateGateway)
+	default:
+		w.repeatUntilStopped(0, w.hideIngestsFromReader)
 	}
 	w.repeatUntilStopped(time.Second, w.delayIngestMessages)
 	w.repeatUntilStopped(0, w.injectFaults)
@@ -154,6 +157,18 @@ func (w *ingestWorkload) isolateGateway(task *eventloop.Task) {
 	w.isolatedGateway = drawElement(w.random, w.listMachines(cluster.RoleGateway)...).ID
 	defer w.partitionMachines([]*machine{w.getMachine(w.isolatedGateway)}, w.listMachines(cluster.RoleCoordinator))()
 	w.pollUntil(task, faultPhaseTimeout, func() bool { return w.isStopping })
+}
+
+// hideIngestsFromReader keeps all ingests from one gateway and one storage node, which still reach each other
+// and the sequencer. Only the sequencer's bounds then show that the node's copies are stale.
+func (w *ingestWorkload) hideIngestsFromReader(task *eventloop.Task) {
+	w.isolatedGateway = drawElement(w.random, w.listMachines(cluster.RoleGateway)...).ID
+	replica := drawElement(w.random, w.listReplicaMachines(w.drawDataShard())...).ID
+	defer w.addDelayRule(time.Hour, func(_, to wire.NodeID, message wire.Message) bool {
+		kind := message.GetKind()
+		return (to == w.isolatedGateway || to == replica) && (kind == raftMessageKind || (kind >= firstCatalogKind && kind <= lastCatalogKind))
+	})()
+	w.pollUntil(task, faultPhaseTimeout/4, func() bool { return w.isStopping })
 }
 
 // delayIngestMessages lets the other steps of ingests overtake one step, or the scans of lists.

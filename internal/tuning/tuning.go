@@ -17,6 +17,7 @@ type Values struct {
 	LargeValues LargeValues
 	Lists       Lists
 	Placement   Placement
+	PointReads  PointReads
 	Sequencer   Sequencer
 	ShardClient ShardClient
 	Watches     Watches
@@ -34,6 +35,7 @@ func DrawValues(random *rand.Rand) Values {
 		LargeValues: drawLargeValues(random),
 		Lists:       drawLists(random),
 		Placement:   drawPlacement(random),
+		PointReads:  drawPointReads(random),
 		Sequencer:   drawSequencer(random),
 		ShardClient: drawShardClient(random),
 		Watches:     drawWatches(random),

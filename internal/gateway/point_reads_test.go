@@ -1,0 +1,65 @@
+package gateway_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/gateway"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+// timeReads reads key every 5 ms for duration while another shard takes writes, and returns the latencies.
+func (c *simulatedCluster) timeReads(key string, expected wire.Revision, duration time.Duration) (latencies []time.Duration) {
+	for end := c.GetTime() + duration; c.GetTime() < end; c.RunFor(5 * time.Millisecond) {
+		c.startWrite(fmt.Sprint(getNamespaceSpan(2).Start, len(latencies)), wire.MutationPut)
+		floor, startTime := c.getLastRevision(), c.GetTime()
+		reply, err := callGateway(c, func(done func(*wire.ReadReply, error)) { c.gateway.Read(key, done) })
+		require.NoError(c.t, err)
+		require.Equal(c.t, expected, reply.KeyValue.ModRevision)
+		require.GreaterOrEqual(c.t, reply.Revision, floor)
+		latencies = append(latencies, c.GetTime()-startTime)
+	}
+	return latencies
+}
+
+func TestReadsDoNotWaitForAFailedLeader(t *testing.T) {
+	for name, injectFault := range map[string]func(*simulatedCluster, wire.NodeID){
+		"paused": func(c *simulatedCluster, leader wire.NodeID) { c.nodes[leader].Pause(time.Hour) },
+		"killed": func(c *simulatedCluster, leader wire.NodeID) { c.nodes[leader].Crash() },
+		"delayed": func(c *simulatedCluster, leader wire.NodeID) {
+			c.GetExtraDelay = func(from, _ wire.NodeID, _ wire.Message) time.Duration {
+				if from == leader {
+					return 40 * time.Millisecond
+				}
+				return 0
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, key := startCluster(t, 1, 3, gateway.Options{}), getNamespaceSpan(1).Start+"a"
+			revision := c.write(key, wire.MutationPut)
+			c.timeReads(key, revision, time.Second)
+			injectFault(c, c.components.Shards.GetKnownLeader(1))
+			// The times are simulated. An election takes hundreds of milliseconds.
+			for _, latency := range c.timeReads(key, revision, 2*time.Second) {
+				require.Less(t, latency, 10*time.Millisecond)
+			}
+			statistics := c.components.GetStatistics().PointReads
+			require.Zero(t, statistics.LeaderCount)
+			require.Positive(t, statistics.HedgeCount)
+			require.Less(t, statistics.HedgeCount, uint64(10))
+		})
+	}
+}
+
+func TestLargeValueIsReadFromTheLeader(t *testing.T) {
+	c, key := startCluster(t, 1, 3, gateway.Options{}), getNamespaceSpan(1).Start+"a"
+	for _, process := range c.nodes {
+		process.Loop.Tuning.PointReads.MaxValueBytes = 1
+	}
+	latencies := c.timeReads(key, c.write(key, wire.MutationPut), 100*time.Millisecond)
+	require.EqualValues(t, len(latencies), c.components.GetStatistics().PointReads.LeaderCount)
+}

@@ -1,0 +1,95 @@
+package sequencer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+// A read of the sequencer can tell whether a replica's copy of a key is current.
+//
+// An allocation declares the keys that it may change. Its floor, the base, is at or above every
+// revision that their shards have closed. A member raises the bound of each key to the base in the step
+// that makes its offer. A read that ends at R takes, among the replies whose counter is at least R, the
+// M-th lowest bound B.
+//
+// Take a write to the key at a revision r <= R. M members made it an offer that starts at or below r, and M
+// members reported a bound of at most B with a counter of at least R. One member did both, and made its
+// offer first, because a later offer would start above R. The write's base is therefore at most B. A shard's
+// closed revision moves from at most the base directly to the end of the round, so a replica that has
+// closed a revision above B has the write.
+
+// KeyHash stands for a key in declarations and reads. A collision only raises a bound.
+type KeyHash uint32
+
+// HashKey is part of the wire format.
+func HashKey(key string) KeyHash { return KeyHash(xxhash.Sum64String(key)) }
+
+// Code implements wire.Coder.
+func (h *KeyHash) Code(c *wire.Codec) { wire.CodeInt(c, h) }
+
+// ReadBounds reads the current revision as Allocate(0) does, and a bound for each of keys. A replica that
+// has closed a revision above the bound has every change of the key through the current revision.
+//
+// The call uses no relay and waits for no other call. Callers leave GetReadInterval between calls.
+func (c *Client) ReadBounds(keys []KeyHash, done func(current wire.Revision, bounds []wire.Revision)) {
+	for _, earlier := range c.active {
+		c.shortenHedgeDelay(earlier)
+	}
+	a := &allocation{floor: c.knownRevision, readKeys: keys}
+	a.waiters = []waiter{{done: func(result Range) {
+		bounds := a.selectBounds(result.Last)
+		c.advanceToBound(result.Last, min(slices.Max(bounds), slices.Max(a.counters[:])))
+		done(result.Last, bounds)
+	}}}
+	c.startAllocation(a)
+}
+
+// GetReadInterval returns the least time between two calls of ReadBounds that the members currently ask for.
+func (c *Client) GetReadInterval() time.Duration { return dropShortInterval(c.readInterval) }
+
+// RaiseAllBounds calls done once every later read gets bounds of at least bound. It is for changes that
+// allocate no revision. Like Advance, it waits for the catalog's ceiling to reach bound.
+func (c *Client) RaiseAllBounds(bound wire.Revision, done func()) {
+	c.startAllocation(&allocation{minBound: bound, waiters: []waiter{{done: func(Range) { done() }}}})
+}
+
+// advanceToBound moves the store past the first counter of a restarted member. That is the member's bound
+// of all keys, and until then no replica can close a revision above it.
+func (c *Client) advanceToBound(current, bound wire.Revision) {
+	if bound > current && !c.isAdvancing {
+		c.isAdvancing = true
+		c.Advance(bound, func() { c.isAdvancing = false })
+	}
+}
+
+func (a *allocation) recordBounds(index int, reply *allocateReply) {
+	if len(reply.Bounds) == len(a.readKeys) && reply.Counter > a.bounds[index].counter {
+		a.bounds[index] = reportedBounds{counter: reply.Counter, values: reply.Bounds}
+	}
+}
+
+// selectBounds returns the bound of each read key. Without a majority of reports that is current itself,
+// which is always true.
+func (a *allocation) selectBounds(current wire.Revision) []wire.Revision {
+	majority, bounds := getMajority(a.memberCount), make([]wire.Revision, len(a.readKeys))
+	candidates := make([]wire.Revision, 0, cluster.MaxSequencerMembers)
+	for keyIndex := range bounds {
+		candidates = candidates[:0]
+		for _, reported := range a.bounds[:a.memberCount] {
+			if reported.counter >= current {
+				candidates = append(candidates, reported.values[keyIndex])
+			}
+		}
+		bounds[keyIndex] = current
+		if len(candidates) >= majority {
+			slices.Sort(candidates)
+			bounds[keyIndex] = candidates[majority-1]
+		}
+	}
+	return bounds
+}

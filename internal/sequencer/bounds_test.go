@@ -1,0 +1,85 @@
+package sequencer
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+func TestKeyHashIsStable(t *testing.T) {
+	// The low half of XXH64's published result for the empty input.
+	require.Equal(t, KeyHash(0x51d8e999), HashKey(""))
+}
+
+func TestBoundTableNeverForgetsABound(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	table, keys := boundTable{sets: make([]boundSet, 4)}, make([]KeyHash, 40)
+	for index := range keys {
+		keys[index] = KeyHash(random.Uint32())
+	}
+	expected := make([]wire.Revision, len(keys))
+	for step := range 2000 {
+		index, bound := random.IntN(len(keys)), wire.Revision(step+random.IntN(100))
+		table.raiseBound(keys[index], bound)
+		expected[index] = max(expected[index], bound)
+		actual := table.listBounds(keys)
+		for index := range keys {
+			require.GreaterOrEqual(t, actual[index], expected[index])
+		}
+		expected = actual
+	}
+}
+
+func TestBoundTableSeparatesTheKeysOfOneSet(t *testing.T) {
+	table := boundTable{sets: make([]boundSet, 1)}
+	for key := range KeyHash(wayCount) {
+		table.raiseBound(key+1, wire.Revision(key+1))
+	}
+	require.Equal(t, []wire.Revision{1, wayCount, 0}, table.listBounds([]KeyHash{1, wayCount, wayCount + 1}))
+}
+
+func startClusterWithBounds(t *testing.T) (*testCluster, *testNode) {
+	c := newTestCluster(t, 1, 3)
+	c.changeState(func(state *cluster.State) { state.Sequencer.HasBounds = true })
+	c.startMembers(1, 2, 3)
+	return c, c.startNode(10, 0)
+}
+
+func (c *testCluster) readBound(node *testNode, key KeyHash) (current, bound wire.Revision) {
+	node.Run(func() {
+		node.client.ReadBounds([]KeyHash{key}, func(revision wire.Revision, bounds []wire.Revision) { current, bound = revision, bounds[0] })
+	})
+	c.waitUntil(func() bool { return current != 0 })
+	return current, bound
+}
+
+func TestReaderAdvancesTheStorePastARestartedMember(t *testing.T) {
+	c, node := startClusterWithBounds(t)
+	c.startMembers(1)
+	c.allocateRevisions(node, 1)
+	current, bound := c.readBound(c.startNode(11, 0), 1)
+	require.Greater(t, bound, current)
+	c.RunFor(time.Second)
+	c.allocateRevisions(node, 1)
+	current, bound = c.readBound(node, 1)
+	require.Less(t, bound, current)
+}
+
+func TestEpochWithBoundsRefusesUndeclaredWrites(t *testing.T) {
+	c, node := startClusterWithBounds(t)
+	var relayed wire.Message
+	isRefused := false
+	node.Run(func() {
+		eventloop.Handle(node.Loop, func(eventloop.Caller, *allocateRefusal) { isRefused = true })
+		node.Loop.Notify(1, &allocateRequest{Epoch: 1, Count: 1})
+		node.Loop.Call(1, &relayRequest{Count: 1}, time.Second, func(reply wire.Message, _ error) { relayed = reply })
+	})
+	c.waitUntil(func() bool { return isRefused && relayed != nil })
+	require.IsType(t, &wire.Refusal{}, relayed)
+}
