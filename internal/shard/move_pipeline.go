@@ -65,7 +65,7 @@ func (p *exportPipeline) receiveChunk(task *eventloop.Task) exportResult {
 func (p *exportPipeline) waitForResult(task *eventloop.Task) (result exportResult) {
 	loop, isScanning := p.leader.loop, p.progress.Through == 0
 	for {
-		delay, replyDelay := p.throttle.nextTime-loop.GetTime(), p.replyDeadline-loop.GetTime()
+		delay, replyDelay := p.throttle.getDelay(loop.GetTime()), p.replyDeadline-loop.GetTime()
 		canRequest := isScanning && p.openCount < maxOpenExportCount
 		switch {
 		case p.openCount == 0 && (!isScanning || (p.sourceNode == 0 && delay <= 0)):

@@ -3,24 +3,19 @@ package shard
 import (
 	"time"
 
-	"github.com/rovana-cloud/kshard/internal/measure"
+	"github.com/rovana-cloud/kshard/internal/flowcontrol"
 )
 
 // A move's scan yields to other traffic. Both leaders measure the latency of a commit, and the
-// destination adjusts the scan's rate once per throttleInterval: down by a factor if either latency
+// destination adjusts the scan's rate: down by a factor if either latency
 // is well above what it is at the minimum rate, and otherwise up by a step. The minimum rate makes
 // every move finish. journal/move-protocol.md has the measurements.
 const (
-	throttleInterval      = 100 * time.Millisecond
 	minBytesPerSecond     = 4 << 20
 	bytesPerSecondStep    = 1 << 20
 	throttleBackoffFactor = 0.7
 	// The scan slows only if a commit takes over toleratedLatency, which leaves room within the SLO for reads.
 	toleratedLatency = 12 * time.Millisecond
-	// The first baselineIntervalCount of every baselinePeriod intervals run at the minimum rate. Without
-	// that, the latency that the scan causes would become its own baseline.
-	baselineIntervalCount = 4
-	baselinePeriod        = 50
 
 	// Below minProtectedRate requests per second, a node's latency does not slow a move.
 	minProtectedRate     = 100
@@ -54,16 +49,10 @@ func (l *leader) probeCommitLatency() time.Duration {
 
 // scanThrottle paces the scan of one incoming move.
 type scanThrottle struct {
-	// The rates are in bytes per second, and minRate <= rate <= allowedRate <= maxRate. rate is
-	// below allowedRate only while the baselines are measured.
-	rate, allowedRate, minRate, maxRate float64
-	// nextTime is the earliest time of the next export.
-	nextTime time.Duration
-
-	source, destination measure.CongestionMonitor
-	intervalEnd         time.Duration
-	// busyIntervalCount is the number of consecutive intervals in which either node had traffic.
-	busyIntervalCount int
+	// limit is in bytes per second, and has a signal for each leader. rate is its last value.
+	limit  *flowcontrol.AdaptiveLimit
+	rate   float64
+	bucket flowcontrol.TokenBucket
 }
 
 // newScanThrottle returns a throttle of at most bytesPerSecond. Zero selects the highest rate.
@@ -73,50 +62,39 @@ func newScanThrottle(bytesPerSecond int64, now time.Duration) *scanThrottle {
 		maxRate = maxScanBytes / scanInterval.Seconds()
 	}
 	minRate := min(maxRate, minBytesPerSecond)
-	return &scanThrottle{rate: minRate, allowedRate: minRate, minRate: minRate, maxRate: maxRate, nextTime: now}
+	return &scanThrottle{rate: minRate, limit: flowcontrol.NewAdaptiveLimit(flowcontrol.AdaptiveOptions{
+		Min: minRate, Initial: minRate, Resting: maxRate, Max: maxRate,
+		BackoffFactor: throttleBackoffFactor, GrowthFactor: 1, GrowthStep: bytesPerSecondStep,
+		ToleratedLatency: toleratedLatency, MinSampleCount: 1,
+	}, 2, now)}
+}
+
+// getDelay returns the time until the next export is allowed.
+func (t *scanThrottle) getDelay(now time.Duration) time.Duration {
+	t.bucket.Refill(now, t.rate)
+	return t.bucket.GetDelay(t.rate)
 }
 
 // reserveScanBytes returns the size of the next scan step, and charges it.
 func (t *scanThrottle) reserveScanBytes(now time.Duration) int {
 	scanBytes := int(min(1+t.rate*scanInterval.Seconds(), maxScanBytes))
 	// A late wake-up is made up for, up to idleInterval.
-	t.nextTime = max(t.nextTime, now-idleInterval)
+	t.bucket.Capacity = t.rate * idleInterval.Seconds()
+	t.bucket.Refill(now, t.rate)
 	t.chargeBytes(int64(scanBytes))
 	return scanBytes
 }
 
 // chargeBytes delays the next export. A negative byteCount is a refund.
-func (t *scanThrottle) chargeBytes(byteCount int64) {
-	t.nextTime += time.Duration(float64(byteCount) / t.rate * float64(time.Second))
-}
+func (t *scanThrottle) chargeBytes(byteCount int64) { t.bucket.Take(float64(byteCount)) }
 
 // recordLatencies takes the results of probeCommitLatency on both leaders.
 func (t *scanThrottle) recordLatencies(now, source, destination time.Duration) {
-	t.source.AddSample(source)
-	t.destination.AddSample(destination)
-	if t.intervalEnd == 0 && source+destination > 0 {
-		t.intervalEnd = now + throttleInterval
+	for index, latency := range [...]time.Duration{source, destination} {
+		if latency > 0 {
+			t.limit.AddSample(now, index, latency)
+		}
 	}
-	if now < t.intervalEnd {
-		return
-	}
-	t.intervalEnd = now + throttleInterval
-	isIdle, isAtMinimumRate := t.source.Peak+t.destination.Peak == 0, t.rate == t.minRate
-	isSourceCongested := t.source.FinishInterval(toleratedLatency, isAtMinimumRate)
-	isDestinationCongested := t.destination.FinishInterval(toleratedLatency, isAtMinimumRate)
-	if isIdle {
-		t.rate, t.allowedRate, t.busyIntervalCount = t.maxRate, t.maxRate, 0
-		return
-	}
-	switch {
-	case t.busyIntervalCount%baselinePeriod < baselineIntervalCount:
-	case isSourceCongested || isDestinationCongested:
-		t.allowedRate = max(t.allowedRate*throttleBackoffFactor, t.minRate)
-	default:
-		t.allowedRate = min(t.allowedRate+bytesPerSecondStep, t.maxRate)
-	}
-	t.busyIntervalCount++
-	if t.rate = t.allowedRate; t.busyIntervalCount%baselinePeriod < baselineIntervalCount {
-		t.rate = t.minRate
-	}
+	t.rate = t.limit.GetLimit(now)
+	t.limit.RecordUsage(t.rate, true)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/flowcontrol"
 	"github.com/rovana-cloud/kshard/internal/keyspace"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
 	"github.com/rovana-cloud/kshard/internal/wire"
@@ -85,9 +86,9 @@ func (s *sharedLink) startScanners(span keyspace.Span, taskCount int) (tasks []*
 func (s *sharedLink) measureSteadyState() (latency time.Duration, utilization float64) {
 	s.RunFor(2 * time.Second)
 	s.latencies, s.pageCount = nil, 0
-	s.RunFor(baselinePeriod)
+	s.RunFor(flowcontrol.BaselinePeriod)
 	slices.Sort(s.latencies)
-	return s.latencies[len(s.latencies)*99/100], float64(s.pageCount) * float64(pageTime) / float64(baselinePeriod)
+	return s.latencies[len(s.latencies)*99/100], float64(s.pageCount) * float64(pageTime) / float64(flowcontrol.BaselinePeriod)
 }
 
 func TestPagesYieldToReadsOnASaturatedLink(t *testing.T) {
@@ -104,7 +105,8 @@ func TestBulkWindowIgnoresLatencyThatPagesDoNotCause(t *testing.T) {
 	s.readDelay = 70 * time.Millisecond
 	s.startScanners(firstSpan, 20)
 	s.measureSteadyState()
-	require.GreaterOrEqual(t, s.client.bulk.size, int64(20*pageBytes))
+	// A measurement of the baseline takes less than a second.
+	require.True(t, s.RunUntil(time.Second, func() bool { return s.client.bulk.usedBytes >= 20*pageBytes }))
 }
 
 func TestFrozenShardDoesNotHoldTheBulkWindow(t *testing.T) {
@@ -119,14 +121,14 @@ func TestCancelledScansReleaseTheBulkWindow(t *testing.T) {
 	s := startSharedLink(t)
 	tasks := s.startScanners(firstSpan, 200)
 	s.RunFor(2 * time.Second)
-	require.Positive(t, s.client.bulk.waiting.Len())
+	require.Positive(t, s.client.bulk.waiting.GetLength())
 	s.gateway.Run(func() {
 		for _, task := range tasks {
 			task.Cancel()
 		}
 	})
 	s.RunFor(time.Second)
-	require.Zero(t, s.client.bulk.waiting.Len())
+	require.Zero(t, s.client.bulk.waiting.GetLength())
 	require.Zero(t, s.client.bulk.usedBytes)
 }
 
