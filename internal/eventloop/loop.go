@@ -24,6 +24,8 @@ type Driver interface {
 	// Send encodes envelope in the loop's active version before it returns, and never blocks. Messages
 	// may be lost, delayed, reordered or duplicated. The recipient may be the node itself.
 	Send(to wire.NodeID, envelope wire.Envelope)
+	// GetUnsentBytes returns the size of the messages to a node that wait in this process, except bulk ones.
+	GetUnsentBytes(to wire.NodeID) int
 	// RunInBackground runs work off the loop, and then done on the loop.
 	RunInBackground(work, done func())
 	// Halt stops the node after an unrecoverable error. No later message leaves it.

@@ -12,6 +12,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/keyspace"
 	"github.com/rovana-cloud/kshard/internal/mvcc"
 	"github.com/rovana-cloud/kshard/internal/replication"
+	"github.com/rovana-cloud/kshard/internal/tuning"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
@@ -20,8 +21,9 @@ const anyRoutingVersion = math.MaxUint64
 
 // applier is the background half of a replica. Only its atomic fields are shared with the loop.
 type applier struct {
-	store *mvcc.Store
-	state state
+	store       *mvcc.Store
+	state       state
+	largeValues tuning.LargeValues
 	// hasFeeds makes the applier collect events, which costs a read of each previous value.
 	hasFeeds atomic.Bool
 	// releaseCount is state.ReleaseCount, published before the deletion is committed. A background
@@ -36,8 +38,9 @@ type applyResult struct {
 	status  wire.Status
 	replies []wire.WriteReply
 	// events is complete only if hasEvents is true.
-	events    []wire.Event
-	hasEvents bool
+	events         []wire.Event
+	hasEvents      bool
+	previousValues previousValueMeter
 	// movingVersions are the versions that the entry added to the span of an outgoing move.
 	movingVersions []wire.StoredVersion
 	// hasNewOwnership makes the entry store the ownership record.
@@ -54,6 +57,7 @@ func (a *applier) loadState(db *pebble.DB, seed []byte) error {
 		}
 	}
 	a.state.Format = formatVersion
+	a.largeValues = tuning.NewDefault().LargeValues
 	for _, span := range initialSpans {
 		a.state.addSpan(ownedSpan{Span: span})
 	}
@@ -79,7 +83,7 @@ func (a *applier) applyEntry(batch *pebble.Batch, data []byte) (*applyResult, er
 		return nil, err
 	}
 	a.state.Elapsed = max(a.state.Elapsed, entry.elapsed)
-	result := &applyResult{hasEvents: true}
+	result := &applyResult{hasEvents: true, previousValues: previousValueMeter{LargeValues: a.largeValues}}
 	writer := a.store.NewWriter(batch)
 	if err := entry.command.apply(a, writer, result); err != nil {
 		return nil, err
@@ -152,6 +156,13 @@ func (a *applier) applyWrite(writer *mvcc.Writer, write *orderedWrite, reply *wi
 	}
 	previous := reply.Previous
 	reply.Revision, reply.Succeeded = write.Revision, evaluateCompares(write.Compares, &previous)
+	if (withValue || !reply.Succeeded) && !result.previousValues.tryAddValue(writer.GetLatestValueSize()) {
+		if !reply.Succeeded || write.Mutation == wire.MutationNone {
+			*reply = wire.WriteReply{Header: wire.Header{Status: wire.StatusBusy}}
+			return nil
+		}
+		result.hasEvents, result.events = false, nil
+	}
 	if !reply.Succeeded && !withValue {
 		reply.Previous, err = writer.GetLatest(write.Key, true)
 	}

@@ -193,8 +193,8 @@ func (r *replica) publishEvents(result *applyResult) {
 		return
 	}
 	if !result.hasEvents {
-		// The entry was applied just before the first feed opened. An update that skips it
-		// makes the gateway read it from the store.
+		// The entry was applied just before the first feed opened, or its previous values are too large.
+		// An update that skips it makes the gateway read it from the store.
 		for _, f := range r.orderedFeeds {
 			if f.through, f.events = r.closed, nil; !f.isEnded {
 				r.sendUpdate(f, r.closed)

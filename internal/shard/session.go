@@ -83,10 +83,10 @@ func (l *leader) handleWrite(caller eventloop.Caller, request *wire.WriteRequest
 }
 
 func (l *leader) admitWrite(write *wire.Write) wire.Status {
-	switch {
+	switch large := l.loop.Tuning.LargeValues; {
 	case !l.state.canAccessKey(write.Key, write.RoutingVersion):
 		return wire.StatusNotOwner
-	case l.queuedBytes > maxQueuedBytes:
+	case l.queuedBytes > maxQueuedBytes, len(write.Value) > large.MinBytes && l.queuedBytes > large.BacklogBytes:
 		return wire.StatusBusy
 	case l.needsReserve(write) && !l.service.reserve.chargeUpdate(l.group.Shard, write):
 		return wire.StatusNoSpace
@@ -99,7 +99,17 @@ func (l *leader) admitWrite(write *wire.Write) wire.Status {
 
 func (l *leader) finishAttempt(finished *attempt, reply *wire.WriteReply) {
 	reply.Header = l.group.GetHeader(reply.Status)
+	hasEffect := reply.Succeeded && finished.write.Mutation != wire.MutationNone
 	finished.write, finished.reply = nil, reply
+	if valueSize := len(reply.Previous.Value); !hasEffect && valueSize > l.loop.Tuning.LargeValues.MinBytes {
+		// The session does not retain the value, not even through the entry's array of replies. A copy of
+		// the attempt makes its client start another.
+		sent := *reply
+		*reply = wire.WriteReply{Header: l.group.GetHeader(wire.StatusBusy)}
+		if l.canSendValue(finished.caller, valueSize) {
+			reply = &sent
+		}
+	}
 	if finished.caller.Node == 0 {
 		l.finishExpiry()
 	} else {

@@ -10,22 +10,24 @@ const (
 	targetLatency   = 100 * time.Millisecond
 	maxWindowFactor = 16
 	retryingDivisor = 4
-	// Once a queued operation has waited for backlogAge, which exceeds a failover, the newest are
-	// admitted first. A shard with little spare capacity would otherwise delay every request by the
-	// whole backlog for a multiple of the outage's duration.
-	backlogAge = time.Second
-	// One in oldestAdmissionPeriod admissions still takes the oldest operation. Closed-loop clients
-	// leave no spare capacity, and would starve the backlog.
-	oldestAdmissionPeriod = 16
 )
 
 // start dispatches a new operation, or queues it behind those of its shard.
 func (op *operation) start() {
-	if shard := op.client.findOwner(op.key); shard != nil && (len(shard.waiting) > 0 || shard.isWindowFull()) {
-		shard.waiting = append(shard.waiting, op)
+	if shard := op.client.findOwner(op.key); shard != nil && (!shard.waiting.isEmpty() || shard.isWindowFull() || op.getLargeBytes() > 0) {
+		shard.waiting.pushOperation(op, op.client.view.GetState().GetLayout().ParseScope(op.key))
+		shard.triggerAdmission()
 	} else {
 		op.dispatch()
 	}
+}
+
+// getLargeBytes returns the size of the operation's value if that is large, and otherwise zero.
+func (op *operation) getLargeBytes() int {
+	if op.write == nil || len(op.write.Value) <= op.client.loop.Tuning.LargeValues.MinBytes {
+		return 0
+	}
+	return len(op.write.Value)
 }
 
 func (s *shardState) isWindowFull() bool {
@@ -48,34 +50,19 @@ func (s *shardState) adjustWindow() {
 
 // admitOperations fills the free part of the window, and ends the queued operations that have expired.
 func (s *shardState) admitOperations() {
-	for now := s.client.loop.GetTime(); len(s.waiting) > 0; {
-		var op *operation
-		switch age := now - (s.waiting[0].deadline - RequestTimeout); {
-		case age >= RequestTimeout:
-			s.popOldest().dispatch()
-			continue
-		case s.isWindowFull():
+	loop := s.client.loop
+	now := loop.GetTime()
+	for op := s.waiting.popExpired(now); op != nil; op = s.waiting.popExpired(now) {
+		op.dispatch()
+	}
+	for !s.isWindowFull() {
+		switch op := s.waiting.popNext(now, s.largeBytes < loop.Tuning.LargeValues.BacklogBytes); {
+		case op == nil:
 			return
-		case age < backlogAge || s.admissionCount%oldestAdmissionPeriod == 0:
-			op = s.popOldest()
-		default:
-			op = s.popNewest()
-		}
-		if s.admissionCount++; s.client.findOwner(op.key) == s {
+		case s.client.findOwner(op.key) == s:
 			op.dispatch()
-		} else {
+		default:
 			op.start()
 		}
 	}
-}
-
-func (s *shardState) popOldest() (op *operation) {
-	op, s.waiting[0], s.waiting = s.waiting[0], nil, s.waiting[1:]
-	return op
-}
-
-func (s *shardState) popNewest() (op *operation) {
-	last := len(s.waiting) - 1
-	op, s.waiting[last], s.waiting = s.waiting[last], nil, s.waiting[:last]
-	return op
 }

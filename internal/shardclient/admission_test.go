@@ -1,12 +1,14 @@
 package shardclient
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/keyspace"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
 	"github.com/rovana-cloud/kshard/internal/tuning"
 	"github.com/rovana-cloud/kshard/internal/wire"
@@ -120,6 +122,49 @@ func TestClosedLoopClientsDoNotStarveTheBacklog(t *testing.T) {
 	s.RunFor(RequestTimeout + time.Second)
 	require.Positive(t, statusCounts[wire.StatusOK])
 	require.Zero(t, statusCounts[wire.StatusUnavailable])
+}
+
+func TestFloodDelaysNoOtherTypeOrNamespaceBeyondTheWindow(t *testing.T) {
+	for otherKey, floodedNamespaceCount := range map[string]int{"/registry/leases/n0/a": 5000, "/registry/pods/other/a": 1} {
+		s := startSlowShard(t)
+		s.RunFor(recoveryTime)
+		answeredCount := 0
+		s.gateway.Run(func() {
+			s.client.view.GetState().KeyPrefix = keyspace.DefaultPrefix
+			for index := range 20 * minWindow {
+				s.client.Read(fmt.Sprintf("/registry/pods/n%d/a", index%floodedNamespaceCount), func(*wire.ReadReply) {})
+			}
+			for range 100 {
+				s.client.Read(otherKey, func(*wire.ReadReply) { answeredCount++ })
+			}
+		})
+		s.RunFor(2 * time.Duration(minWindow) * serviceTime)
+		require.Equal(t, 100, answeredCount, otherKey)
+	}
+}
+
+func TestLargeWritesHaveAWindowOfTheirOwn(t *testing.T) {
+	w := world.New(1)
+	defer w.Close()
+	leader, header := w.StartNode(1).Loop, wire.Header{Leader: 1, Term: 1}
+	answerProbes(leader, &header)
+	receivedCounts, answeredCount := map[string]int{}, 0
+	eventloop.Handle(leader, func(caller eventloop.Caller, request *wire.WriteRequest) {
+		receivedCounts[request.Key]++
+		leader.RunAfter(50*time.Millisecond, func() { leader.Reply(caller, &wire.WriteReply{Header: header}) })
+	})
+	gateway := w.StartNode(2)
+	gateway.Run(func() {
+		client := New(gateway.Loop, newView([]wire.NodeID{1}), func() wire.Revision { return 1 })
+		for range 20 {
+			client.Write(wire.Write{Key: "large", Value: make([]byte, 1<<20)}, func(*wire.WriteReply) { answeredCount++ })
+		}
+		client.Write(wire.Write{Key: "small"}, func(*wire.WriteReply) { answeredCount++ })
+	})
+	w.RunFor(40 * time.Millisecond)
+	require.Equal(t, map[string]int{"large": 4, "small": 1}, receivedCounts)
+	w.RunFor(time.Second)
+	require.Equal(t, 21, answeredCount)
 }
 
 func TestWindowWidensOnlyWhileTheShardIsHealthy(t *testing.T) {

@@ -24,14 +24,15 @@ type shardState struct {
 	operations list.List
 	monitor    *eventloop.Timer
 	rotation   int
-	// waiting holds the new operations that exceed window, oldest first. Unless it is
-	// empty, operations is full or triggerAdmission has been called.
-	waiting          []*operation
+	// waiting holds the new operations that exceed window, or the limit of largeBytes. Unless it is
+	// empty, one of those is full or triggerAdmission has been called.
+	waiting          operationQueue
 	triggerAdmission func()
 	window           int
 	// retryingCount is the number of elements of operations with isRetrying set.
-	retryingCount  int
-	admissionCount int
+	retryingCount int
+	// largeBytes is the sum of getLargeBytes over operations.
+	largeBytes int
 	probeState
 
 	// openAttempts[i] is true while the reply to attempt oldestAttempt+i is awaited. The first
@@ -123,7 +124,7 @@ func (s *shardState) monitorLeader() {
 		return
 	}
 	s.monitor = s.client.loop.RunAfter(s.probeSilentLeader(), s.monitorLeader)
-	if len(s.waiting) > 0 {
+	if !s.waiting.isEmpty() {
 		s.triggerAdmission()
 	}
 	if s.leader == 0 {

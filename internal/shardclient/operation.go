@@ -82,11 +82,12 @@ func (op *operation) setShard(shard *shardState) {
 	if op.shard != nil {
 		op.endAttempt(false)
 		op.shard.operations.Remove(op.element)
+		op.shard.largeBytes -= op.getLargeBytes()
 		if op.isRetrying {
 			op.isRetrying = false
 			op.shard.retryingCount--
 		}
-		if len(op.shard.waiting) > 0 {
+		if !op.shard.waiting.isEmpty() {
 			op.shard.triggerAdmission()
 		}
 	}
@@ -94,6 +95,7 @@ func (op *operation) setShard(shard *shardState) {
 		return
 	}
 	op.element = shard.operations.PushBack(op)
+	shard.largeBytes += op.getLargeBytes()
 	if !shard.monitor.IsPending() {
 		shard.contactTime = op.client.loop.GetTime()
 		shard.monitorLeader()

@@ -50,12 +50,24 @@ func (d *Driver) getLink(id linkID) *link {
 	return found
 }
 
+func (l *link) getUnsentBytes() int {
+	if len(l.connections) == 0 {
+		return len(l.frames)
+	}
+	return len(l.frames) + int(l.connections[0].queueSize.Load())
+}
+
+// GetUnsentBytes implements eventloop.Driver.
+func (d *Driver) GetUnsentBytes(to wire.NodeID) int {
+	return d.getLink(linkID{peer: to}).getUnsentBytes()
+}
+
 // Send implements eventloop.Driver.
 func (d *Driver) Send(to wire.NodeID, envelope wire.Envelope) {
 	_, isBulk := envelope.Message.(wire.BulkMessage)
 	l := d.getLink(linkID{to, isBulk})
 	start := len(l.frames)
-	if start > maxQueueSize || (len(l.connections) > 0 && int64(start)+l.connections[0].queueSize.Load() > maxQueueSize) {
+	if l.getUnsentBytes() > maxQueueSize {
 		d.Statistics.DroppedMessageCount.Add(1)
 		d.logWarning("dropping messages because the send queue is full", "peer", to, "limit_bytes", maxQueueSize)
 		return

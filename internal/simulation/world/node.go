@@ -133,3 +133,6 @@ func (n *Node) Halt(err error) {
 		}
 	}
 }
+
+// GetUnsentBytes implements eventloop.Driver. A simulated message leaves its node at once.
+func (n *Node) GetUnsentBytes(wire.NodeID) int { return 0 }
