@@ -47,15 +47,17 @@ type clusterOptions struct {
 	// memoryLimit is the value of --memory-limit. The default is 512MiB.
 	memoryLimit string
 	// settings go into the cluster file.
-	settings             map[string]string
-	storageZones         []string
-	hasGatewaysOnStorage bool
+	settings                       map[string]string
+	coordinatorZones, storageZones []string
+	hasGatewaysOnStorage           bool
 }
 
 // testCluster is a cluster whose nodes the test starts itself. Only its clients may be used
 // outside the test's goroutine.
 type testCluster struct {
-	t testing.TB
+	t         testing.TB
+	options   clusterOptions
+	directory string
 	// nodes[i] has ID i+1.
 	nodes     []*node
 	endpoints []string
@@ -79,23 +81,11 @@ func startCluster(t testing.TB, options clusterOptions) *testCluster {
 			require.NoError(t, os.RemoveAll(directory))
 		}
 	})
-	c, filePath := &testCluster{t: t}, filepath.Join(directory, "cluster.yaml")
 	options.replicaCount = cmp.Or(options.replicaCount, 3)
+	c := &testCluster{t: t, options: options, directory: directory}
 	for _, record := range listNodeRecords(options) {
-		n, port := &node{Node: record, t: t, directory: filepath.Join(directory, fmt.Sprint(record.ID))}, harness.ReservePorts(t, 3)
-		n.PeerAddress, n.metricsAddress = harness.FormatLoopbackAddress(port), harness.FormatLoopbackAddress(port+1)
-		n.command = []string{harness.BuildKshard(t), "node", "--cluster-file", filePath, "--id", fmt.Sprint(n.ID),
-			"--data-dir", n.getDataDirectory(), "--memory-limit", cmp.Or(options.memoryLimit, "512MiB"), "--enable-pprof"}
-		require.NoError(t, os.MkdirAll(n.getMountPoint(), 0o700))
-		if options.diskBytes != 0 && (n.HasRole(coordinatorRole) || n.HasRole(storageRole)) {
-			n.disk = createDisk(t, n.getMountPoint(), options.diskBytes)
-		}
-		if c.nodes = append(c.nodes, n); n.HasRole(gatewayRole) {
-			n.ClientAddress = harness.FormatLoopbackAddress(port + 2)
-			c.endpoints = append(c.endpoints, n.ClientAddress)
-		}
+		c.addNode(record)
 	}
-	require.NoError(t, os.WriteFile(filePath, []byte(formatClusterFile(options, c.nodes)), 0o600))
 	if isIsolated {
 		c.network = createNetwork(t, c.nodes)
 	}
@@ -104,6 +94,25 @@ func startCluster(t testing.TB, options clusterOptions) *testCluster {
 	c.client, c.adminClient = harness.NewClient(t, c.endpoints), c.newAdminClient()
 	c.waitUntilHealthy()
 	return c
+}
+
+// addNode adds a node to the cluster file, without starting it.
+func (c *testCluster) addNode(record cluster.Node) *node {
+	t, options, directory, filePath := c.t, c.options, c.directory, filepath.Join(c.directory, "cluster.yaml")
+	n, port := &node{Node: record, t: t, directory: filepath.Join(directory, fmt.Sprint(record.ID))}, harness.ReservePorts(t, 3)
+	n.PeerAddress, n.metricsAddress = harness.FormatLoopbackAddress(port), harness.FormatLoopbackAddress(port+1)
+	n.command = []string{harness.BuildKshard(t), "node", "--cluster-file", filePath, "--id", fmt.Sprint(n.ID),
+		"--data-dir", n.getDataDirectory(), "--memory-limit", cmp.Or(options.memoryLimit, "512MiB"), "--enable-pprof"}
+	require.NoError(t, os.MkdirAll(n.getMountPoint(), 0o700))
+	if options.diskBytes != 0 && (n.HasRole(coordinatorRole) || n.HasRole(storageRole)) {
+		n.disk = createDisk(t, n.getMountPoint(), options.diskBytes)
+	}
+	if c.nodes = append(c.nodes, n); n.HasRole(gatewayRole) {
+		n.ClientAddress = harness.FormatLoopbackAddress(port + 2)
+		c.endpoints = append(c.endpoints, n.ClientAddress)
+	}
+	require.NoError(t, os.WriteFile(filePath, []byte(formatClusterFile(options, c.nodes)), 0o600))
+	return n
 }
 
 func listNodeRecords(options clusterOptions) (records []cluster.Node) {
@@ -119,7 +128,7 @@ func listNodeRecords(options clusterOptions) (records []cluster.Node) {
 			records = append(records, record)
 		}
 	}
-	addNodes(options.replicaCount, coordinatorRole, nil)
+	addNodes(options.replicaCount, coordinatorRole, options.coordinatorZones)
 	addNodes(options.storageNodeCount, storageRole, options.storageZones)
 	addNodes(cmp.Or(options.gatewayCount, defaultGatewayCount), gatewayRole, nil)
 	return records
