@@ -46,6 +46,8 @@ func (g *Group) startApply() {
 	}, func(err error) {
 		if view != nil {
 			d.comparison.compareView(g, view, comparedIndex)
+		} else if err == nil && state.Index == d.comparison.index { // The comparison began during this work.
+			d.comparison.compareView(g, d.openView(), state.Index)
 		}
 		if err != nil || g.isStopped {
 			return

@@ -34,6 +34,14 @@ func TestEqualReplicasMatchDuringWrites(t *testing.T) {
 	}
 }
 
+func TestComparisonIncludesAReplicaThatIsApplyingItsIndex(t *testing.T) {
+	c, leader, _ := startFilledCluster(t, 3, Options{ScrubInterval: noScrub})
+	c.proposeEntry(leader, []byte("entry"))
+	c.waitUntil("the apply starts", func() bool { return leader.getGroup().isApplying })
+	leader.Run(leader.getGroup().requestComparison)
+	c.waitUntil("the checksum matches", func() bool { return leader.host.scrubber.statistics.ComparisonCount == 1 })
+}
+
 func TestDivergedMinorityIsRebuilt(t *testing.T) {
 	for index, name := range []string{"leader", "follower"} {
 		t.Run(name, func(t *testing.T) {

@@ -129,6 +129,7 @@ func TestDamagedFileCostsOnlyItsDatabase(t *testing.T) {
 					continue // Markers are empty.
 				}
 				t.Run(fmt.Sprintf("%s/%s/restart=%t", pattern, name, shouldRestart), func(t *testing.T) {
+					t.Parallel()
 					c, victim, others := startFilledCluster(t, 3, Options{ScrubInterval: time.Second, MaxLogBytes: 1})
 					c.commitValues(victim, 70) // The log no longer starts at the first entry.
 					c.RunFor(3 * time.Second)
