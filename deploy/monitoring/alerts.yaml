@@ -45,6 +45,20 @@ groups:
         annotations:
           summary: Shard {{ $labels.shard }} lacks {{ $value }} replicas.
           action: Restart the missing node or add a spare one. Stop no other node of the shard.
+      - alert: KshardShardDependsOnOneZone
+        expr: max by (job, shard) (kshard_shard_zone_violation) == 1
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: Shard {{ $labels.shard }} would stop without one zone, which kshard status names.
+          action: Start or add a node in a zone without a replica of the shard. Shard 0 needs a coordinator.
+      - alert: KshardNodeSlow
+        expr: max by (job, node) (kshard_cluster_node_slow) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Node {{ $labels.node }} is far slower than its peers, so it gets no leadership.
+          action: Repair its CPU, disk or network, whichever kshard status names, or drain the node.
       - alert: KshardFrequentElections
         expr: max by (job, shard) (delta(kshard_replica_term[15m])) > 8
         for: 5m
@@ -150,7 +164,7 @@ groups:
         expr: max by (job, shard) (kshard_shard_near_full) == 1
         labels: {severity: critical}
         annotations:
-          summary: Shard {{ $labels.shard }} refuses creates and updates.
+          summary: Shard {{ $labels.shard }} refuses creates and limits updates.
           action: Free space on its nodes, delete objects, or move keys to another shard.
       - alert: KshardDiskLowOnSpace
         expr: kshard_disk_low_on_space == 1
@@ -158,7 +172,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The disk of {{ $labels.instance }} is low on space.
-          action: Free space, or drain the node. While a storage node is low on space, the cluster keeps less history.
+          action: Free space, or drain the node. While a storage node is low on space, its shards keep less history.
       - alert: KshardDiskFillsUp
         expr: predict_linear(kshard_disk_available_bytes[6h], 86400) < 0 and kshard_disk_available_bytes < 0.4 * kshard_disk_capacity_bytes
         for: 1h
