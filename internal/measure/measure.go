@@ -43,6 +43,12 @@ func (h *Histogram) GetMeanSince(earlier *Histogram) time.Duration {
 	return time.Duration((h.SumSeconds - earlier.SumSeconds) / float64(max(count, 1)) * 1e9)
 }
 
+// FinishStage counts the time from startTime to now, and makes now the start of the next stage.
+func (h *Histogram) FinishStage(startTime *time.Duration, now time.Duration) {
+	h.AddDuration(now - *startTime)
+	*startTime = now
+}
+
 // LagTracker measures how long a consumer waits for a revision. It follows one awaited revision at
 // a time, so it reports no lag that is shorter than the time between two updates.
 type LagTracker struct {

@@ -10,9 +10,7 @@ func writePointReads(w writer, reads *pointread.Statistics) {
 		w.addLabel("path", path).writeCounter("point_reads_total", "Point reads by what answered them.", count)
 	}
 	w.writeCounter("point_read_hedges_total", "Late point reads that were requested from a second replica.", reads.HedgeCount)
-	for stage, times := range map[string]*measure.Histogram{
+	w.writeStages("point_read_stage_duration_seconds", "Time that a batch of point reads spends in each stage.", map[string]*measure.Histogram{
 		"queue": &reads.QueueTimes, "sequencer": &reads.SequencerTimes, "replica": &reads.ReplicaTimes, "batch": &reads.BatchTimes,
-	} {
-		w.addLabel("stage", stage).writeHistogram("point_read_stage_duration_seconds", "Time that a batch of point reads spends in each stage.", times)
-	}
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/measure"
 	"github.com/rovana-cloud/kshard/internal/replication"
 	"github.com/rovana-cloud/kshard/internal/sequencer"
 	"github.com/rovana-cloud/kshard/internal/shard"
@@ -55,6 +56,9 @@ func writeScrub(w writer, host *replication.Statistics) {
 
 func writeShards(w writer, service *shard.Statistics) {
 	w.writeGauge("storage_scans_queued", "Scans and history reads that wait on the storage node.", float64(service.QueuedScanCount))
+	w.writeStages("round_stage_duration_seconds", "Time that a round of writes spends in each stage.", map[string]*measure.Histogram{
+		"queue": &service.Rounds.Queue, "sequencer": &service.Rounds.Allocation, "commit": &service.Rounds.Commit,
+	})
 	for _, replica := range service.Replicas {
 		w := w.addLabel("shard", fmt.Sprint(replica.Shard))
 		w.writeGauge("replica_closed_revision_lag_seconds", "Time that a scan or a feed has waited for a revision to close.", replica.ClosedLag.Seconds())

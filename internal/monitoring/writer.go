@@ -50,6 +50,13 @@ func (w writer) writeHistogram(name, help string, histogram *measure.Histogram) 
 	w.output <- prometheus.MustNewConstHistogram(w.getDescription(name, help), count, histogram.SumSeconds, buckets, w.labelValues...)
 }
 
+// writeStages writes a histogram for each value of the label "stage".
+func (w writer) writeStages(name, help string, stages map[string]*measure.Histogram) {
+	for stage, histogram := range stages {
+		w.addLabel("stage", stage).writeHistogram(name, help, histogram)
+	}
+}
+
 func convertBool(value bool) float64 {
 	if value {
 		return 1

@@ -49,6 +49,8 @@ type round struct {
 	// index is the last index of the log after the round's proposals.
 	index       uint64
 	isConfirmed bool
+	// stageTime is the start of the round's current stage.
+	stageTime time.Duration
 }
 
 type roundState struct {
@@ -67,8 +69,10 @@ type roundState struct {
 	// unappliedKeys maps each key with an unapplied write to the index of its last one.
 	unappliedKeys map[string]uint64
 	// stepIndex is the index of the last move step, which may be a fence.
-	stepIndex   uint64
+	stepIndex uint64
+	// isRequested is true from requestTime until the pacer starts a round.
 	isRequested bool
+	requestTime time.Duration
 	// retryTimer delays the next round after Raft has dropped a proposal.
 	retryTimer *eventloop.Timer
 }
@@ -97,7 +101,7 @@ func (l *leader) canStartRound() bool {
 
 func (l *leader) requestRound() {
 	if !l.isRequested && l.canStartRound() {
-		l.isRequested = true
+		l.isRequested, l.requestTime = true, l.loop.GetTime()
 		l.service.pacer.addLeader(l)
 	}
 }
@@ -107,7 +111,8 @@ func (l *leader) startRound() {
 	if !l.canStartRound() {
 		return
 	}
-	started := &round{base: l.service.sequencer.GetKnownRevision()}
+	started := &round{base: l.service.sequencer.GetKnownRevision(), stageTime: l.requestTime}
+	l.service.roundTimes.Queue.FinishStage(&started.stageTime, l.loop.GetTime())
 	if l.hasClaimedTerm {
 		started.requests = l.dequeueRequests()
 	}
@@ -139,6 +144,7 @@ func (l *leader) dequeueRequests() requests {
 }
 
 func (l *leader) proposeRound(current *round, revisions sequencer.Range) {
+	l.service.roundTimes.Allocation.FinishStage(&current.stageTime, l.loop.GetTime())
 	lastIndex := l.group.GetLastIndex()
 	// Revisions of dropped proposals are never used: their requests join a later round.
 	if !l.proposeWrites(current.writes, current.base, revisions) {
@@ -237,6 +243,7 @@ func (l *leader) closeRounds() {
 		finished := l.rounds[0]
 		l.rounds[0], l.rounds = nil, l.rounds[1:]
 		l.closed = max(l.closed, finished.revision)
+		l.service.roundTimes.Commit.FinishStage(&finished.stageTime, l.loop.GetTime())
 		l.serveReads(finished.reads, finished.revision)
 	}
 	l.notifyFollowers()

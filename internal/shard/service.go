@@ -42,15 +42,16 @@ type Options struct {
 
 // Service serves the shard protocol for all replicas of a node.
 type Service struct {
-	loop      *eventloop.Loop
-	host      *replication.Host
-	view      *cluster.View
-	sequencer *sequencer.Client
-	client    *shardclient.Client
-	options   Options
-	pacer     pacer
-	scans     scanQueue
-	reserve   reserveBudget
+	loop       *eventloop.Loop
+	host       *replication.Host
+	view       *cluster.View
+	sequencer  *sequencer.Client
+	client     *shardclient.Client
+	options    Options
+	pacer      pacer
+	scans      scanQueue
+	reserve    reserveBudget
+	roundTimes RoundTimes
 	// missBytes is what maxMissBytes bounds.
 	missBytes atomic.Int64
 }

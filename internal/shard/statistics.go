@@ -3,13 +3,21 @@ package shard
 import (
 	"time"
 
+	"github.com/rovana-cloud/kshard/internal/measure"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
 // Statistics are the gauges of a Service.
 type Statistics struct {
+	Rounds          RoundTimes
 	QueuedScanCount int
 	Replicas        []ReplicaStatistics
+}
+
+// RoundTimes are the durations of the stages of a node's rounds: the wait for the pacer, the sequencer, and
+// the replication and application of the round's entries.
+type RoundTimes struct {
+	Queue, Allocation, Commit measure.Histogram
 }
 
 // ReplicaStatistics describe one replica.
@@ -25,6 +33,7 @@ type ReplicaStatistics struct {
 
 // GetStatistics returns the current gauges.
 func (s *Service) GetStatistics() (statistics Statistics) {
+	statistics.Rounds = s.roundTimes
 	for _, queue := range s.scans.queues {
 		statistics.QueuedScanCount += len(queue)
 	}
