@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
@@ -52,6 +53,7 @@ func (g *Group) startApply() {
 		if err != nil || g.isStopped {
 			return
 		}
+		g.applyDuration += g.loop.GetTime() - g.applyTime
 		for _, outcome := range outcomes {
 			g.finishEntry(outcome)
 		}
@@ -65,6 +67,9 @@ func (g *Group) startApply() {
 		g.startApply()
 	})
 }
+
+// GetApplyDuration returns the total time that the replica has spent applying entries, which is serial work.
+func (g *Group) GetApplyDuration() time.Duration { return g.applyDuration }
 
 func applyEntry(db *pebble.DB, machine Machine, state appliedState, entry *raftpb.Entry) (outcome appliedEntry, err error) {
 	outcome = appliedEntry{entry: entry, state: state}

@@ -69,8 +69,9 @@ type Group struct {
 	isFlushing   bool
 	applyQueue   []*raftpb.Message
 	isApplying   bool
-	applyTime    time.Duration
-	onProgress   func()
+	// applyTime is the start of the last batch. applyDuration sums the durations of the finished ones.
+	applyTime, applyDuration time.Duration
+	onProgress               func()
 
 	peers map[wire.ReplicaID]*peer
 	commitDelayState

@@ -46,7 +46,8 @@ func newLeader(r *replica) *leader {
 		replica: r, term: r.group.GetTerm(), elapsedOffset: r.state.Elapsed - r.loop.GetTime(),
 		sessions: map[uint64]*session{},
 	}
-	l.unappliedKeys, l.usage.startTime = map[string]uint64{}, r.loop.GetTime()
+	l.unappliedKeys = map[string]uint64{}
+	l.usage.startWindow(r.loop.GetTime(), r.group.GetApplyDuration())
 	l.tasks = append(l.tasks, r.loop.StartTask(l.runCopier))
 	l.requestRound()
 	return l
@@ -67,7 +68,7 @@ func (l *leader) resign() {
 
 func (l *leader) tick() {
 	l.expireSessions()
-	l.usage.finishWindow(l.loop.GetTime())
+	l.usage.finishWindow(l.loop.GetTime(), l.group.GetApplyDuration())
 	l.sealIngest()
 	l.startExpiry()
 	l.startDiscard()

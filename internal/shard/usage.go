@@ -14,14 +14,20 @@ const (
 
 // usageSampler keeps a uniform sample of the leader's point requests, for the balancer.
 type usageSampler struct {
-	startTime         time.Duration
-	current, finished wire.UsageReply
+	// The current window began at startTime, when the group's apply duration was startApplyDuration.
+	startTime, startApplyDuration time.Duration
+	current, finished             wire.UsageReply
 }
 
-func (u *usageSampler) finishWindow(now time.Duration) {
+func (u *usageSampler) startWindow(now, applyDuration time.Duration) {
+	u.current, u.startTime, u.startApplyDuration = wire.UsageReply{}, now, applyDuration
+}
+
+func (u *usageSampler) finishWindow(now, applyDuration time.Duration) {
 	if now-u.startTime >= usageWindow {
-		u.finished, u.finished.Window = u.current, now-u.startTime
-		u.current, u.startTime = wire.UsageReply{}, now
+		u.finished = u.current
+		u.finished.Window, u.finished.ApplyDuration = now-u.startTime, applyDuration-u.startApplyDuration
+		u.startWindow(now, applyDuration)
 	}
 }
 

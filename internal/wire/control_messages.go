@@ -231,6 +231,8 @@ type UsageReply struct {
 	IsNearFull bool
 	// DiscardedRevision is the compaction revision through which discarding is complete.
 	DiscardedRevision Revision
+	// ApplyDuration is the part of Window in which the leader was applying log entries.
+	ApplyDuration time.Duration
 }
 
 // Code implements Coder.
@@ -245,6 +247,9 @@ func (m *UsageReply) Code(c *Codec) {
 	CodeInt(c, &m.DiskBytes)
 	c.CodeBool(&m.IsNearFull)
 	CodeInt(c, &m.DiscardedRevision)
+	if c.HasVersion(Version3) {
+		CodeInt(c, &m.ApplyDuration)
+	}
 }
 
 // GetKind implements Message.
