@@ -60,7 +60,7 @@ func drawScenario(seed uint64) scenario {
 		tuning:             tuning.DrawValues(rand.New(rand.NewPCG(seed, 2))),
 		maxLogBytes:        drawElement[int64](random, 1<<10, 8<<10, 1<<20),
 		watchBufferBytes:   drawElement[int64](random, 2<<10, 1<<20),
-		listMemoryBytes:    drawElement[int64](random, 0, 16<<10),
+		listMemoryBytes:    drawElement[int64](random, 0, 2<<10, 16<<10),
 		scanConcurrency:    drawElement(random, 0, 0, 1),
 		valueCacheBytes:    drawElement[int64](random, 1<<10, 1<<20),
 		chunkBytes:         drawElement(random, 0, 80, 300),
