@@ -13,6 +13,8 @@ const (
 	// leaves the others usable. Each level within a pool may hold flowShare of what its siblings leave.
 	poolShare = 0.25
 	flowShare = 0.875
+	// A flow is light while it holds less than 1/lightFlowDivisor of the free memory.
+	lightFlowDivisor = 64
 	// Calls are attributed to no pool while those without one hold less than 1/unattributedDivisor of the
 	// limit. That spares a gateway without a backlog the map operations.
 	unattributedDivisor = 32
@@ -86,11 +88,14 @@ func (l *pendingLimiter) getBudgets(flow *flowID) (pool, leaf *flowcontrol.Keyed
 		GetChild(flowID{namespace: flow.namespace}, flowShare)
 }
 
-// hasHeadroom is true for the first call of a pool, so that a waiting request always awaits a release.
+// hasHeadroom is true for the first call of a pool, so that a waiting request always awaits a release. A light
+// flow may exceed the shares within its pool: they leave nothing while a flood is above its own.
 func (l *pendingLimiter) hasHeadroom(flow *flowID, cost int64) bool {
 	pool, leaf := l.getBudgets(flow)
 	defer leaf.Release(0)
-	return pool.GetUsed() == 0 || cost <= leaf.GetHeadroom()
+	freeBytes := l.root.GetHeadroom()
+	isLight := leaf.GetUsed()+cost <= freeBytes/lightFlowDivisor
+	return pool.GetUsed() == 0 || cost <= leaf.GetHeadroom() || (isLight && pool.GetUsed() < freeBytes)
 }
 
 func (l *pendingLimiter) acquire(flow *flowID, cost int64) charge {

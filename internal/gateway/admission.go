@@ -82,7 +82,9 @@ type admission struct {
 type flowKey struct {
 	class  scanClass
 	client ClientID
-	shard  wire.ShardID
+	// namespace stands for the user, since an API server shares one connection among all.
+	namespace string
+	shard     wire.ShardID
 	// memory is nil for counts, which therefore never wait behind a page that lacks memory.
 	memory *allowance
 	// isCountOnly keeps a client's count polls from queuing behind its own relists.

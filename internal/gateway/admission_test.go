@@ -159,7 +159,7 @@ func TestSlowStreamsDelayNoOtherListOfTheirClient(t *testing.T) {
 			for range streamCount {
 				streams = append(streams, s.startList(ListRequest{Span: podsSpan, IsStream: true}, 4*time.Second))
 			}
-			s.RunFor(25 * time.Second)
+			s.RunFor(50 * time.Second)
 			for _, isStream := range []bool{false, true} {
 				require.Less(t, s.measureList(ListRequest{Span: getNamespaceSpan(smallNamespace), Limit: 500, IsStream: isStream}), 30*time.Millisecond)
 				require.Less(t, s.measureList(ListRequest{Span: podsSpan, Limit: 1, IsStream: isStream}), 5*time.Millisecond)

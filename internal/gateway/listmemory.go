@@ -19,6 +19,8 @@ const (
 const (
 	kindShare   = 0.75
 	clientShare = 0.5
+	// maxBulkFraction caps memoryBulk, which slow readers hold for minutes.
+	maxBulkFraction = 0.375
 )
 
 // listMemory divides Options.ListMemoryBytes by kind, and each kind by client.
@@ -50,6 +52,7 @@ func newListMemory(limit int64) *listMemory {
 	for kind := range m.kinds {
 		m.kinds[kind] = m.root.NewShare(kindShare)
 	}
+	m.kinds[memoryBulk] = m.root.NewChild(int64(maxBulkFraction*float64(limit)), kindShare)
 	return m
 }
 
@@ -75,6 +78,10 @@ func (m *listMemory) closeAllowance(closed *allowance) {
 func (m *listMemory) canReserve(owner *allowance, size, overdraft int64) bool {
 	if owner.isStalled && owner.GetUsed() > 0 && overdraft == 0 {
 		return false
+	}
+	if owner.GetUsed() == 0 && owner.key.kind != memoryBulk {
+		// The other clients may be above their shares, which fall as other kinds grow.
+		overdraft = m.root.GetLimit() / 16
 	}
 	// An overdraft leaves memory for small lists, as a share does.
 	return size <= min(owner.GetHeadroom()+overdraft, int64(kindShare*float64(m.root.GetHeadroom())))

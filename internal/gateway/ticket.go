@@ -36,6 +36,7 @@ func (c *account) newTicket(class scanClass, shard wire.ShardID, readsKeys bool)
 		account: c, shard: a.getShardLoad(shard), requestTime: a.loop.GetTime(),
 		key: flowKey{class: class, client: request.Client, shard: shard, isCountOnly: request.IsCountOnly},
 	}
+	t.key.namespace = c.list.gateway.getState().GetLayout().FindSpanScope(request.Span).Namespace
 	if readsKeys {
 		t.key.memory, t.key.isGrowing = c.memory, c.bufferedBytes > 0
 	}

@@ -57,7 +57,6 @@ func (a *applier) loadState(db *pebble.DB, seed []byte) error {
 		}
 	}
 	a.state.Format = formatVersion
-	a.largeValues = tuning.NewDefault().LargeValues
 	for _, span := range initialSpans {
 		a.state.addSpan(ownedSpan{Span: span})
 	}
@@ -150,23 +149,25 @@ func (a *applier) applyWrite(writer *mvcc.Writer, write *orderedWrite, reply *wi
 			return err
 		}
 	}
-	withValue := result.hasEvents || write.WithPrevious
+	withValue := (result.hasEvents || write.WithPrevious) && !result.previousValues.isFull()
 	if reply.Previous, err = writer.GetLatest(write.Key, withValue); err != nil {
 		return err
 	}
 	previous := reply.Previous
 	reply.Revision, reply.Succeeded = write.Revision, evaluateCompares(write.Compares, &previous)
-	if (withValue || !reply.Succeeded) && !result.previousValues.tryAddValue(writer.GetLatestValueSize()) {
+	needsValue := func() bool { return result.hasEvents || write.WithPrevious || !reply.Succeeded }
+	if needsValue() && !result.previousValues.tryAddValue(writer.GetLatestValueSize()) {
 		if !reply.Succeeded || write.Mutation == wire.MutationNone {
 			*reply = wire.WriteReply{Header: wire.Header{Status: wire.StatusBusy}}
 			return nil
 		}
 		result.hasEvents, result.events = false, nil
 	}
-	if !reply.Succeeded && !withValue {
+	if needsValue() && !withValue {
 		reply.Previous, err = writer.GetLatest(write.Key, true)
+		previous = reply.Previous
 	}
-	if !reply.Succeeded || write.Mutation == wire.MutationNone || (write.Mutation == wire.MutationDelete && !previous.IsLive()) {
+	if err != nil || !reply.Succeeded || write.Mutation == wire.MutationNone || (write.Mutation == wire.MutationDelete && !previous.IsLive()) {
 		return err
 	}
 	current := wire.KeyValue{Key: write.Key, ModRevision: write.Revision}

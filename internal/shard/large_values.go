@@ -21,9 +21,14 @@ func (m *previousValueMeter) tryAddValue(size int) bool {
 	if size <= m.MinBytes {
 		return true
 	}
+	if m.isFull() {
+		return false
+	}
 	m.largeBytes += size
-	return m.largeBytes-size < m.BacklogBytes
+	return true
 }
+
+func (m *previousValueMeter) isFull() bool { return m.largeBytes >= m.BacklogBytes }
 
 // canSendValue reports whether a reply with a value of size bytes would leave the connection to caller
 // usable for other messages.

@@ -34,7 +34,7 @@ func (l *leader) serveReads(reads []pendingRead, revision wire.Revision) (waitin
 			l.refuse(read.caller, wire.StatusNotOwner)
 		} else {
 			l.keys.readKey(read.key, revision, func(version wire.KeyValue, isValid bool) {
-				if isValid {
+				if isValid && l.canSendValue(read.caller, len(version.Value)) {
 					l.loop.Reply(read.caller, &wire.ReadReply{Header: l.group.GetHeader(wire.StatusOK), Revision: revision, KeyValue: version})
 				} else {
 					l.refuse(read.caller, wire.StatusBusy)

@@ -41,6 +41,7 @@ func openReplica(s *Service, group *replication.Group, db *pebble.DB, seed []byt
 		return nil, err
 	}
 	r.store, r.applier.store, r.state, r.closed = store, store, r.applier.state, r.applier.state.LastRevision
+	r.applier.largeValues = r.loop.Tuning.LargeValues
 	r.scheduleDemand, r.keys = s.loop.NewTrigger(r.forwardDemand), newKeyReader(r)
 	r.feeds, r.feedsByScope = map[feedKey]*feed{}, map[string][]*feed{}
 	group.SetProgressListener(r.handleProgress)
