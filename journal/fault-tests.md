@@ -134,3 +134,23 @@ of 22 to 29 and with a maximum of 17 ms without faults, had two worse results:
 - One of 8 kills of a coordinator that did not lead the catalog took 253 ms. The cause is unknown, and it did not recur.
 - A paused leader or follower delayed the slowest request by 1.0 to 1.2 s, the timeout of a list page. A page now goes to
   another replica once the first fails a probe, which made that 0.77 s for a leader and 0.36 s for a follower.
+
+## Accidents with disks
+
+The nemesis waits for a healthy cluster between two disk faults, so it never met a second accident during a repair.
+`TestAccidents` was written from the descriptions of four such losses, before their fixes. Each row runs for storage
+nodes and for coordinators, with the same outcome. All 28 tests pass with the fixes.
+
+| Accident | v0.2.0 |
+|---|---|
+| Wipes at random times; wipes at each step of the repair | Shards, or the catalog, have no leader for 2 minutes |
+| Old disk that starts before its witnesses; or cut off from them | Acknowledged writes or moves are lost, or a coordinator never registers again |
+| Foreign disk in a running cluster; or starting first | The node does not exit |
+| Latent damage and an empty disk | The damaged group does not recover in 2 minutes |
+| Swapped disks, both slow starts, wipes in turn, a returning disk, an old log or old databases, two foreign disks | Pass |
+
+The foreign disks have higher terms, but too little data for their logs to be truncated. These tests therefore check
+the refusal, and do not reproduce the overwriting by snapshots.
+
+Without root, the suite had dropped 18 of the nemesis's 40 kinds and the partitions of two other tests, and passed. It
+now fails. With 5 replicas it had run a third of the kinds; all 40 take 48 s.
