@@ -59,9 +59,12 @@ The cost: a coordinator cannot restart while another one and most storage nodes 
 ## A rollback that nobody saw
 
 Raft answers an append below its commit index with that index and compares nothing, so the intact replica diverged silently.
-It now compares terms, and also data, because a rolled-back voter can elect a second leader of one term. Logs are truncated, so
-each database records the first index of each term for the checks before a snapshot and a deletion. Those two miss a fork
-within one term.
+It now compares terms. Logs are truncated, so each database records the first index of each term for the checks before a
+snapshot and a deletion.
+
+The guess that a second leader of the same term would be rare was wrong: both histories continue from one term. On real processes,
+the first comparison missed 3 of 6 forked replicas. A leader's probe now carries the checksum of the entry that it names, and each term's
+record has the checksum of its first entry with data.
 
 Stopping the replica in place was the first plan. But the same node is usually the late witness that makes the rolled-back one
 drop its disk, which leaves one voter of three. So the database moves aside and the replica is rebuilt. The first test of that

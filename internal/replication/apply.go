@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"time"
@@ -73,6 +72,10 @@ func (g *Group) GetApplyDuration() time.Duration { return g.applyDuration }
 
 func applyEntry(db *pebble.DB, machine Machine, state appliedState, entry *raftpb.Entry) (outcome appliedEntry, err error) {
 	outcome = appliedEntry{entry: entry, state: state}
+	batch := db.NewBatch()
+	if err = outcome.state.recordTerm(batch, entry); err != nil {
+		return outcome, err
+	}
 	outcome.state.Index, outcome.state.Term = entry.GetIndex(), entry.GetTerm()
 	outcome.change, err = decodeChange(entry)
 	if err != nil {
@@ -81,14 +84,8 @@ func applyEntry(db *pebble.DB, machine Machine, state appliedState, entry *raftp
 	if outcome.change != nil {
 		outcome.state.applyChange(outcome.change.AsV2())
 	}
-	batch := db.NewBatch()
 	if err = batch.Set(appliedKey, wire.Append(nil, &outcome.state), nil); err != nil {
 		return outcome, err
-	}
-	if entry.GetTerm() != state.Term {
-		if err = batch.Set(encodeTermKey(entry.GetTerm()), binary.AppendUvarint(nil, entry.GetIndex()), nil); err != nil {
-			return outcome, err
-		}
 	}
 	if outcome.change != nil || len(entry.Data) == 0 {
 		err = batch.Commit(pebble.NoSync)

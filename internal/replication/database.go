@@ -35,6 +35,8 @@ type appliedState struct {
 	// Predecessor and Successor are zero except in a joint configuration. Both are then in Voters,
 	// and a quorum needs a majority without the one and a majority without the other.
 	Predecessor, Successor wire.ReplicaID
+	// lacksTermChecksum is true while the database has no checksum record of Term. It is not encoded.
+	lacksTermChecksum bool
 }
 
 // Code implements wire.Coder.
@@ -191,7 +193,12 @@ func (d *database) loadState() (err error) {
 	if data == nil {
 		return fmt.Errorf("database %s has no applied index", d.record.getDirectoryName())
 	}
-	return wire.Decode(data, &d.flushed)
+	if err = wire.Decode(data, &d.flushed); err != nil {
+		return err
+	}
+	checksum, err := ReadValue(d.db, encodeTermChecksumKey(d.flushed.Term))
+	d.flushed.lacksTermChecksum = checksum == nil
+	return err
 }
 
 func (d *database) isRetired() bool { return d.onUnused != nil }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/cluster"
 	"github.com/rovana-cloud/kshard/internal/eventloop"
-	"github.com/rovana-cloud/kshard/internal/wal"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
@@ -15,11 +14,11 @@ const (
 	deletionRetryInterval = 100 * time.Millisecond
 )
 
-// deletionQuery asks a voter whether its group can do without Replica, whose last applied entry is Position.
+// deletionQuery asks a voter whether its group can do without Replica, whose last applied entry is Last.
 type deletionQuery struct {
-	Shard    wire.ShardID
-	Replica  wire.ReplicaID
-	Position wal.Position
+	Shard   wire.ShardID
+	Replica wire.ReplicaID
+	Last    historyPoint
 }
 
 // Code implements wire.Coder.
@@ -27,8 +26,7 @@ func (m *deletionQuery) Code(c *wire.Codec) {
 	c.RequireVersion(wire.Version3, true)
 	wire.CodeInt(c, &m.Shard)
 	wire.CodeInt(c, &m.Replica)
-	wire.CodeInt(c, &m.Position.Index)
-	wire.CodeInt(c, &m.Position.Term)
+	m.Last.Code(c)
 }
 
 // GetKind implements wire.Message.
@@ -62,8 +60,8 @@ func (h *Host) handleDeletionQuery(caller eventloop.Caller, query *deletionQuery
 	}
 	db, applied := group.database.db, group.applied
 	group.RunInBackground(func() (err error) {
-		reply.IsForked, err = contradictsPosition(db, query.Position)
-		reply.IsRedundant = !reply.IsForked && applied.Index >= query.Position.Index && applied.Term >= query.Position.Term &&
+		reply.IsForked, err = query.Last.isContradictedBy(db)
+		reply.IsRedundant = !reply.IsForked && applied.Index >= query.Last.Index && applied.Term >= query.Last.Term &&
 			!slices.Contains(applied.listMembers(), query.Replica)
 		return err
 	}, func(err error) {
@@ -81,14 +79,15 @@ func (h *Host) canDeleteReplica(task *eventloop.Task, shard *cluster.Shard) bool
 		return true
 	}
 	group := h.FindGroup(shard.ID)
+	last, isRead := group.readHistoryPoint(task)
 	for _, voter := range shard.ListVoters() {
-		if group.applied.Index < group.hardState.GetCommit() || voter.GetNode() == h.loop.ID || h.isStopping() {
+		if !isRead || last.Index < group.hardState.GetCommit() || voter.GetNode() == h.loop.ID || h.isStopping() {
 			continue
 		}
-		query := &deletionQuery{Shard: shard.ID, Replica: group.ID, Position: group.applied.getPosition()}
+		query := &deletionQuery{Shard: shard.ID, Replica: group.ID, Last: last}
 		message, _ := task.Call(voter.GetNode(), query, deletionQueryTimeout)
 		if reply, ok := message.(*deletionReply); ok && reply.IsForked {
-			group.reportFork(query.Position.Index)
+			group.reportFork(query.Last.Index)
 			return false
 		} else if ok && reply.IsRedundant {
 			return true

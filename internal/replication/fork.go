@@ -1,12 +1,8 @@
 package replication
 
 import (
-	"bytes"
-	"encoding/binary"
-	"errors"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rovana-cloud/kshard/internal/eventloop"
@@ -17,31 +13,17 @@ import (
 // committed entries. Raft assumes that this cannot happen, and never compares committed entries. A
 // replica therefore does so itself, before it accepts an append or a snapshot and before it is deleted.
 
-// encodeTermKey returns the key of the first index of term. That record outlives the log.
-func encodeTermKey(term uint64) []byte {
-	return binary.BigEndian.AppendUint64([]byte(termKeyPrefix), term)
-}
-
-// contradictsPosition reports whether db has applied an entry of a later term at or below position.
-func contradictsPosition(db pebble.Reader, position wal.Position) (isContradicted bool, err error) {
-	iterator, err := db.NewIter(&pebble.IterOptions{LowerBound: encodeTermKey(position.Term + 1), UpperBound: []byte(termKeyPrefix + "\xff")})
-	if err != nil {
-		return false, err
-	}
-	if iterator.First() {
-		firstIndex, _ := binary.Uvarint(iterator.Value())
-		isContradicted = firstIndex <= position.Index
-	}
-	return isContradicted, errors.Join(iterator.Error(), iterator.Close())
-}
-
-func (m *appliedState) getPosition() wal.Position { return wal.Position{Index: m.Index, Term: m.Term} }
-
 // checkHistory reports whether Raft may receive message.
 func (g *Group) checkHistory(message *raftMessage) bool {
 	switch raftpb.MessageType(message.Type) {
 	case raftpb.MsgAppResp:
-		return !g.isBeyondLog(message)
+		if message.Reject || message.Term != g.GetTerm() {
+			break
+		}
+		if g.isBeyondLog(message.Index) {
+			return false
+		}
+		g.getPeer(message.From).matchedTerm = message.Term
 	case raftpb.MsgApp:
 		if index := g.findForkIndex(message); index != 0 {
 			g.reportFork(index)
@@ -53,7 +35,12 @@ func (g *Group) checkHistory(message *raftMessage) bool {
 // findForkIndex returns an index at which the append of a current leader differs from a committed
 // entry, or zero. It uses the durable commit index, since the log may lack newer entries.
 func (g *Group) findForkIndex(message *raftMessage) uint64 {
-	if message.Term < g.GetTerm() || message.Index > g.hardState.GetCommit() {
+	switch {
+	case message.Term < g.GetTerm():
+		return 0
+	case message.LogChecksum != 0 && g.hasOtherData(message.Index, message.LogTerm, message.LogChecksum):
+		return message.Index
+	case message.Index > g.hardState.GetCommit():
 		return 0
 	}
 	log := g.host.log
@@ -73,24 +60,36 @@ func (g *Group) findForkIndex(message *raftMessage) uint64 {
 		if entry.Index > commitIndex {
 			break
 		}
-		// A rolled-back voter can also elect a second leader of one term.
-		own, _ := log.GetEntries(g.ID, entry.Index, entry.Index+1, 0)
-		if hasOtherTerm(entry.Index, entry.Term) || (len(own) > 0 && !bytes.Equal(own[0].Data, entry.Data)) {
+		if hasOtherTerm(entry.Index, entry.Term) || g.hasOtherData(entry.Index, entry.Term, computeEntryChecksum(entry.Data)) {
 			return entry.Index
 		}
 	}
 	return 0
 }
 
-// isBeyondLog reports whether a follower acknowledges an entry that this leader does not have, which
-// Raft would trust. The follower finds the fork in a later append.
-func (g *Group) isBeyondLog(response *raftMessage) bool {
-	if response.Reject || response.Term != g.GetTerm() || response.Index <= g.lastIndex {
-		return false
+// isBeyondLog reports whether this leader lacks an index that a follower has acknowledged, which Raft
+// would trust. The follower finds the fork in a later append.
+func (g *Group) isBeyondLog(index uint64) bool {
+	if g.isLeader {
+		return index > g.lastIndex
 	}
 	// Until isLeader is true, only the first entry of the term can be missing from the stored log.
 	_, storedIndex := g.host.log.GetBounds(g.ID)
-	return g.isLeader || response.Index > storedIndex+1
+	return index > storedIndex+1
+}
+
+// readEntryChecksum returns zero unless the stored log has an entry of term at index.
+func (g *Group) readEntryChecksum(index, term uint64) uint32 {
+	entries, err := g.host.log.GetEntries(g.ID, index, index+1, 0)
+	if err != nil || entries[0].GetTerm() != term {
+		return 0
+	}
+	return computeEntryChecksum(entries[0].Data)
+}
+
+func (g *Group) hasOtherData(index, term uint64, checksum uint32) bool {
+	own := g.readEntryChecksum(index, term)
+	return own != 0 && own != checksum
 }
 
 // checkStagedHistory reports whether the staged snapshot may replace the replica's state.
@@ -98,13 +97,14 @@ func (g *Group) checkStagedHistory(task *eventloop.Task) bool {
 	for g.applied.Index < g.hardState.GetCommit() {
 		task.Sleep(time.Millisecond)
 	}
-	staged, position, isForked := g.staged, g.applied.getPosition(), false
-	isRead := g.host.awaitDatabase(task, staged, func() (err error) {
-		isForked, err = contradictsPosition(staged.db, position)
+	point, isRead := g.readHistoryPoint(task)
+	staged, isForked := g.staged, false
+	isRead = isRead && g.host.awaitDatabase(task, staged, func() (err error) {
+		isForked, err = point.isContradictedBy(staged.db)
 		return err
 	})
 	if isRead && isForked {
-		g.reportFork(position.Index)
+		g.reportFork(point.Index)
 	}
 	return isRead && !isForked
 }

@@ -89,18 +89,26 @@ func (c *forkedCluster) requirePreservedEntries() {
 
 func TestLeaderNeverOverwritesCommittedEntries(t *testing.T) {
 	for name, test := range map[string]struct {
-		isTermRepeated        bool
-		entryCount, entrySize int
+		isTermRepeated, hasLaterTerm bool
+		entryCount, entrySize        int
 	}{
-		"shorter log":                  {},
-		"longer log":                   {entryCount: 2 * lostEntryCount, entrySize: 1},
-		"shorter log of the same term": {isTermRepeated: true},
-		"longer log of the same term":  {isTermRepeated: true, entryCount: 2 * lostEntryCount, entrySize: 1},
-		"snapshot":                     {entryCount: 100, entrySize: 4 << 10},
+		"shorter log":                          {},
+		"longer log":                           {entryCount: 2 * lostEntryCount, entrySize: 1},
+		"shorter log of the same term":         {isTermRepeated: true},
+		"longer log of the same term":          {isTermRepeated: true, entryCount: 2 * lostEntryCount, entrySize: 1},
+		"later term after the same term":       {isTermRepeated: true, hasLaterTerm: true, entryCount: 2 * lostEntryCount, entrySize: 1},
+		"later term after an equally long one": {isTermRepeated: true, hasLaterTerm: true, entryCount: lostEntryCount, entrySize: 1},
+		"snapshot of the same term":            {isTermRepeated: true, entryCount: 100, entrySize: 4 << 10},
+		"snapshot":                             {entryCount: 100, entrySize: 4 << 10},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startForkedCluster(t, test.isTermRepeated)
 			c.commitOtherEntries(test.entryCount, test.entrySize)
+			if test.hasLaterTerm {
+				leader, followers := c.waitForLeader(c.majority)
+				leader.Run(func() { leader.getGroup().transferLeadership(0) })
+				c.waitForLeader(followers)
+			}
 			require.NoError(t, c.restartNode(c.intact, c.intact.copyDisk()))
 			c.RunFor(time.Second)
 			c.commitOtherEntries(1, 1)

@@ -12,5 +12,5 @@ func TestFormats(t *testing.T) {
 		"diskRecord":   wiretest.NewZero[diskRecord],
 		"manifest":     wiretest.NewZero[manifest],
 		"markList":     wiretest.NewZero[markList],
-	})
+	}, "appliedState.lacksTermChecksum")
 }

@@ -87,6 +87,8 @@ type peer struct {
 	contactTime time.Duration
 	disk        wire.DiskID
 	isNearFull  bool
+	// matchedTerm is the last term in which the peer accepted an append of this replica.
+	matchedTerm uint64
 	// confirmedNumber is the last confirmation that the peer answered in the current term.
 	confirmedNumber uint64
 	// snapshotIndex is zero except from the start of the peer's snapshot until it has caught up.

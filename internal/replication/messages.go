@@ -39,6 +39,8 @@ type raftMessage struct {
 	IsNearFull bool
 	// SenderCommit is the sender's commit index. Raft limits Commit to the recipient's log.
 	SenderCommit uint64
+	// LogChecksum is that of the entry at Index, or zero. A leader sends it until a follower has accepted an append.
+	LogChecksum uint32
 }
 
 // Code implements wire.Coder.
@@ -54,6 +56,9 @@ func (m *raftMessage) Code(c *wire.Codec) {
 	wire.CodeList(c, &m.Entries, (*raftEntry).Code)
 	c.CodeBool(&m.IsNearFull)
 	wire.CodeInt(c, &m.SenderCommit)
+	if c.HasVersion(wire.Version3) {
+		wire.CodeInt(c, &m.LogChecksum)
+	}
 }
 
 // GetKind implements wire.Message.

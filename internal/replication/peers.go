@@ -81,6 +81,9 @@ func (g *Group) transmitRaftMessage(to wire.ReplicaID, message *raftpb.Message) 
 	}
 	encoded := newRaftMessage(g.newPeerHeader(to, message.GetTerm()), message)
 	encoded.IsNearFull, encoded.SenderCommit = g.host.IsNearFull(), g.hardState.GetCommit()
+	if message.GetType() == raftpb.MsgApp && g.getPeer(to).matchedTerm != message.GetTerm() {
+		encoded.LogChecksum = g.readEntryChecksum(encoded.Index, encoded.LogTerm)
+	}
 	g.loop.Notify(to.GetNode(), encoded)
 }
 
