@@ -18,6 +18,8 @@ const (
 	minSampleWeight = 1.0 / 16
 	// refusalLifetime is how long a replica is avoided after it has refused a key.
 	refusalLifetime = time.Second
+	// maxHedgeDelay bounds the waits of a batch. The estimate of a silent node is as long as its outage.
+	maxHedgeDelay = 200 * time.Millisecond
 )
 
 // nodeLatency estimates how long a node takes to return a copy.
@@ -129,7 +131,7 @@ func (s *sourceSelector) selectSources(shard wire.ShardID, now time.Duration) *s
 	s.rankCandidates(shard, sources, now)
 	s.candidates = append(s.candidates, candidate{}, candidate{})
 	first, second := s.candidates[0], s.candidates[1]
-	sources.first, sources.second, sources.hedgeDelay, sources.selectionTime = first.node, second.node, s.getSlowLatency(first.latency), now
+	sources.first, sources.second, sources.hedgeDelay, sources.selectionTime = first.node, second.node, min(s.getSlowLatency(first.latency), maxHedgeDelay), now
 	return sources
 }
 
