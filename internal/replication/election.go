@@ -23,12 +23,7 @@ const (
 	campaignStagger = 30 * time.Millisecond
 	// Further campaigns are between one and two campaignIntervals apart.
 	campaignInterval = 150 * time.Millisecond
-	// From the third term in a row that commits nothing, the wait for a term's votes doubles, up to
-	// maxVoteBackoff times. Otherwise a round trip above campaignInterval would never elect a leader.
-	maxVoteBackoff = 4
-	// Elections that follow within voteBackoffLifetime keep the wait, so a repeated handover succeeds too.
-	voteBackoffLifetime = 10 * time.Second
-	// The leader of such a term ticks raft once in slowTickCount ticks until its first commit, which
+	// After a slow election, the leader ticks raft once in slowTickCount ticks until its first commit, which
 	// extends its quorum check. Its heartbeats stay within leaderTimeout.
 	slowTickCount = 3
 )
@@ -37,19 +32,18 @@ type electionState struct {
 	leaderContactTime time.Duration
 	electionTimer     *eventloop.Timer
 	silenceTimer      *eventloop.Timer
-	// No campaign interrupts the election of votingTerm before votingEnd.
-	votingTerm uint64
-	votingEnd  time.Duration
-	// voteBackoff is the number of doublings of the wait in votingTerm.
-	voteBackoff int
+	voteWait          voteWait
 	// wasDrained records that a draining host has asked this group to transfer leadership.
 	wasDrained    bool
 	leaderWaiters []leaderWaiter
 }
 
 func (g *Group) tick() {
+	if g.applied.Term == g.GetTerm() {
+		g.voteWait.termCount = 0
+	}
 	if g.isRaftLeader {
-		if g.isLeader || g.voteBackoff == 0 || g.loop.GetTime()/tickInterval%slowTickCount == 0 {
+		if g.isLeader || g.voteWait.backoff == 0 || g.loop.GetTime()/tickInterval%slowTickCount == 0 {
 			g.raft.Tick()
 		}
 		g.repeatConfirmation()
@@ -108,15 +102,8 @@ func (g *Group) scheduleFirstElection() {
 }
 
 func (g *Group) postponeElection() {
-	now, delay := g.loop.GetTime(), campaignInterval+time.Duration(g.loop.Random.Int64N(int64(campaignInterval)))
-	if g.votingTerm != g.GetTerm() {
-		if now > g.votingEnd+voteBackoffLifetime {
-			g.voteBackoff = 0
-		}
-		g.voteBackoff = min(max(int(g.GetTerm()-g.applied.Term)-2, g.voteBackoff), maxVoteBackoff)
-		g.votingTerm, g.votingEnd = g.GetTerm(), now+delay<<g.voteBackoff
-	}
-	g.scheduleElection(max(delay, g.votingEnd-now))
+	wait := g.voteWait.getRemaining(g.loop.GetTime(), g.GetTerm(), max(slices.Index(g.applied.Voters, g.ID), 0))
+	g.scheduleElection(max(wait, campaignInterval) + time.Duration(g.loop.Random.Int64N(int64(campaignInterval))))
 }
 
 func (g *Group) scheduleElection(delay time.Duration) {

@@ -32,6 +32,8 @@ const (
 
 type snapshotState struct {
 	transfers []*transfer
+	// fetchTerm is the term of the leader from which fetchTask copies.
+	fetchTerm uint64
 	fetchTask *eventloop.Task
 	// staged is the fetched database between Step and the Ready that installs it.
 	staged *database
@@ -137,9 +139,12 @@ func readChunk(view *stateView, cursor []byte, chunkBytes int, reply *chunkReply
 }
 
 func (g *Group) startFetch(leader wire.ReplicaID, term uint64) {
-	if g.fetchTask != nil || g.isInstalling || term != g.GetTerm() || leader != g.leader {
+	if (g.fetchTask != nil && g.fetchTerm == term) || g.isInstalling || term != g.GetTerm() || leader != g.leader {
 		return
 	}
+	// The previous leader may be unreachable, and the new one may need this replica to commit anything.
+	g.fetchTask.Cancel()
+	g.fetchTerm = term
 	g.fetchTask = g.loop.StartTask(func(task *eventloop.Task) {
 		g.lastGeneration = max(g.lastGeneration, g.database.record.Generation) + 1
 		defer func() {
