@@ -64,6 +64,9 @@ type clients struct {
 	// auditedRevision is the revision through which the history has every change or a gap.
 	auditedRevision wire.Revision
 	isCompacting    bool
+	// isCheckingRecovery pauses the operator, so that majorities stay where they are. It also pauses the
+	// compactor and limits clients to idle gateways, since both would outpace any slow link.
+	isCheckingRecovery bool
 }
 
 func (s *simulation) startClients() {
@@ -102,7 +105,7 @@ func (s *simulation) scheduleRequestsInSpan(span keyspace.Span) {
 func (s *simulation) scheduleRequest(key string) {
 	s.world.Schedule(s.drawSkewedDuration(8*s.world.MaxLatency), func() {
 		p := s.drawProcess(cluster.RoleGateway)
-		if p == nil || p.requestCount >= maxOpenRequestCount || s.isStopping {
+		if p == nil || p.requestCount >= maxOpenRequestCount || s.isStopping || (s.isCheckingRecovery && p.requestCount > 0) {
 			return
 		}
 		// A request that directly follows an answer is the most likely to show a stale state.

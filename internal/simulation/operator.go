@@ -29,6 +29,7 @@ func (s *simulation) runOperator(task *eventloop.Task) {
 	var span keyspace.Span
 	for ; !s.isStopping; task.Sleep(s.world.DrawDuration(0, 400*time.Millisecond)) {
 		switch choice := s.random.IntN(40); {
+		case s.isCheckingRecovery:
 		case choice == 0:
 			s.replaceReplica(wire.CatalogShard, cluster.RoleCoordinator)
 		case choice < 3:

@@ -207,7 +207,7 @@ func (s *simulation) runCompactor(task *eventloop.Task) {
 		if !s.auditChanges(task, 200*time.Millisecond) && s.drawChance(0.7) {
 			revision = min(revision, s.auditedRevision)
 		}
-		if p := s.drawProcess(cluster.RoleGateway); p != nil && revision > 0 {
+		if p := s.drawProcess(cluster.RoleGateway); p != nil && revision > 0 && !s.isCheckingRecovery {
 			s.logger.Debug("compacting", "revision", revision)
 			s.history.AddCompaction(revision)
 			s.callGateway(p, func(finish func(error) bool) {

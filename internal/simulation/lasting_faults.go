@@ -1,0 +1,174 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/catalog"
+	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/gateway"
+	"github.com/rovana-cloud/kshard/internal/keyspace"
+	"github.com/rovana-cloud/kshard/internal/simulation/oracle"
+	"github.com/rovana-cloud/kshard/internal/watch"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+const (
+	// recoveryTimeout is the bound of P8: how long a request or a watch may stall while the fault lasts.
+	// Slow links within the core add recoveryRoundTripCount of their round trips.
+	recoveryTimeout        = 10 * time.Second
+	recoveryRoundTripCount = 20
+	countRecoveries        = "recoveries during a lasting fault"
+)
+
+func init() {
+	registerFaults([]fault{{name: "lasting link faults", inject: (*simulation).injectLastingLinkFaults, isExclusive: true}})
+}
+
+// injectLastingLinkFaults checks P8 under a random pattern, which may begin at a step of a move or
+// with a change of the sequencer's epoch.
+func (s *simulation) injectLastingLinkFaults(task *eventloop.Task) bool {
+	s.isCheckingRecovery = true
+	defer func() { s.isCheckingRecovery = false }()
+	if s.getState().GetFormatVersion() < wire.Version3 || !s.pollUntil(task, 5*time.Second, s.isHealthy) {
+		return false
+	}
+	s.waitUntilDisksHaveSpace(task)
+	if s.drawChance(0.5) {
+		s.awaitMoveStep(task, drawElement(s.random, wire.StepFence, wire.StepConfirm, wire.StepActivate))
+	} else if s.drawChance(0.5) {
+		s.sealEpoch()
+	}
+	return s.checkRecovery(task, s.drawLinkPattern())
+}
+
+func (s *simulation) isHealthy() bool {
+	return s.isRepaired() && !slices.ContainsFunc(s.getState().Shards, isReconfiguring) &&
+		!slices.ContainsFunc(s.machines, func(m *machine) bool { return m.process == nil || m.process.CheckReadiness() != nil })
+}
+
+// checkRecovery runs a client from each gateway, at once and again after the cluster has reacted. It
+// then ends pattern. It returns false if a replica move has taken a majority out of the core meanwhile.
+func (s *simulation) checkRecovery(task *eventloop.Task, pattern *linkPattern) (isPromised bool) {
+	defer pattern.restoreLinks()
+	isPromised = true
+	defer task.Loop.RunEvery(pollInterval, func() { isPromised = isPromised && pattern.hasAllMajorities(s) }).Stop()
+	gateways := s.listMachines(cluster.RoleGateway)
+	task.RunParallel(len(gateways), func(task *eventloop.Task, index int) {
+		client := &failoverClient{simulation: s, gateway: gateways[index].process, isPromised: &isPromised}
+		client.timeout = recoveryTimeout + 2*recoveryRoundTripCount*pattern.coreDelay
+		client.checkAllOperations(task)
+		task.Sleep(s.world.DrawDuration(0, recoveryTimeout/2))
+		client.checkAllOperations(task)
+	})
+	if isPromised {
+		s.result.Counts[countRecoveries]++
+	}
+	return isPromised
+}
+
+// failoverClient leaves a gateway only when that withdraws, like a watch of etcd's client.
+type failoverClient struct {
+	*simulation
+	gateway *process
+	timeout time.Duration
+	// isPromised is false once the condition of P8 no longer holds.
+	isPromised *bool
+}
+
+func (c *failoverClient) checkAllOperations(task *eventloop.Task) {
+	stream := &watchStream{watches: []*oracle.Watch{c.history.AddWatch(keyspace.Span{}, c.history.GetFloor())}}
+	selected := c.selectKeys()
+	task.RunParallel(len(selected), func(task *eventloop.Task, index int) { c.checkKey(task, selected[index]) })
+	c.requireSuccess(task, "a catalog command", func(p *process, done func(error)) {
+		c.history.AddCompaction(1)
+		c.runOnProcess(p, func() {
+			p.Loop.StartTask(func(task *eventloop.Task) {
+				err := p.Catalog.Compact(task, 1)
+				if errors.Is(err, catalog.ErrAlreadyCompacted) {
+					err = nil
+				}
+				done(err)
+			})
+		})
+	})
+	c.checkWatch(task, stream, c.history.GetFloor())
+}
+
+// selectKeys returns a random key of each shard and of each moving span.
+func (c *failoverClient) selectKeys() (selected []string) {
+	state, shuffled := c.getState(), slices.Clone(keys)
+	c.random.Shuffle(len(shuffled), func(i, j int) { shuffled[i], shuffled[j] = shuffled[j], shuffled[i] })
+	addFirstKey := func(isMatch func(string) bool) {
+		if index := slices.IndexFunc(shuffled, isMatch); index >= 0 {
+			selected = append(selected, shuffled[index])
+		}
+	}
+	for _, shard := range state.Shards {
+		addFirstKey(func(key string) bool { return state.Routing.FindRoute(key).Shard == shard.ID })
+	}
+	for _, move := range state.Moves {
+		addFirstKey(move.Span.ContainsKey)
+	}
+	return selected
+}
+
+func (c *failoverClient) checkKey(task *eventloop.Task, key string) {
+	c.requireSuccess(task, "a write of "+key, func(p *process, done func(error)) {
+		c.sendWrite(p, wire.Write{Key: key, Mutation: wire.MutationPut, Value: c.createValue(0)}, func(_ *wire.WriteReply, err error) { done(err) })
+	})
+	c.requireSuccess(task, "a read of "+key, func(p *process, done func(error)) {
+		c.sendRead(p, key, func(_ *wire.ReadReply, err error) { done(err) })
+	})
+	c.requireSuccess(task, "a list of "+key, func(p *process, done func(error)) {
+		c.sendList(p, gateway.ListRequest{Span: keyspace.NewKeySpan(key)}, func(_ oracle.Page, err error) { done(err) })
+	})
+}
+
+// checkWatch requires each response within the timeout, until the only watch of stream has reached target.
+func (c *failoverClient) checkWatch(task *eventloop.Task, stream *watchStream, target wire.Revision) {
+	defer c.disconnectStream(stream)
+	for *c.isPromised && !stream.hasReached(target) {
+		next := stream.watches[0].Position + 1
+		c.requireSuccess(task, fmt.Sprint("a watch from revision ", next), func(p *process, done func(error)) {
+			stream.onResponse = func() {
+				if stream.hasReached(next) {
+					done(nil)
+				}
+			}
+			if stream.connection == nil || stream.connection.process != p {
+				c.connectStreamTo(stream, p)
+			}
+			c.callStream(stream, (*watch.Stream).RequestProgress)
+			stream.onResponse()
+		})
+	}
+}
+
+// requireSuccess repeats start until it succeeds, and fails the run if that takes the timeout.
+func (c *failoverClient) requireSuccess(task *eventloop.Task, description string, start func(p *process, done func(error))) {
+	var pending *process
+	hasSucceeded := false
+	if !c.pollUntil(task, c.timeout, func() bool {
+		switch p := c.gateway; {
+		case hasSucceeded || !*c.isPromised:
+			return true
+		case p.Withdrawal.IsWithdrawn():
+			c.gateway, pending = c.drawProcess(cluster.RoleGateway), nil
+		case pending != p:
+			pending = p
+			start(p, func(err error) {
+				hasSucceeded = hasSucceeded || err == nil
+				if pending == p {
+					pending = nil
+				}
+			})
+		}
+		return false
+	}) {
+		c.failTask(task, RuleLiveness, "%s through gateway %d has stalled for %v under lasting link faults\n%s", description, c.gateway.Loop.ID, c.timeout, c.describeCluster())
+	}
+}

@@ -1,0 +1,126 @@
+package simulation
+
+import (
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/simulation/world"
+	"github.com/rovana-cloud/kshard/internal/tuning"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+const (
+	countWithdrawals  = "log: gateway is cut off and sheds its clients"
+	countHandovers    = "log: handing over a leadership that makes no progress"
+	withdrawalTimeout = 5 * time.Second
+)
+
+func TestRecoveryUnderLastingLinkFaults(t *testing.T) {
+	recoveryCount := 0
+	RunSeeds(Options{Seed: 1, Fault: "lasting link faults"}, scaleSeedCount(20), runtime.GOMAXPROCS(0), func(result *Result) bool {
+		recoveryCount += result.Counts[countRecoveries]
+		return assert.Empty(t, result.FormatViolations())
+	})
+	assert.Positive(t, recoveryCount)
+}
+
+// topology is a cluster with three machines of each role.
+type topology struct {
+	*simulation
+	coordinators, storageNodes, gateways []*machine
+}
+
+func runOnTopology(t *testing.T, body func(topology, *eventloop.Task)) *Result {
+	t.Helper()
+	selected := scenario{
+		coordinatorCount: 3, storageNodeCount: 3, gatewayCount: 3, shardCount: 2, replicaCount: 3,
+		tuning: tuning.NewDefault(), conditions: world.New(1).Conditions,
+	}
+	result := runScenario(Options{Seed: 1}, selected, func(s *simulation, task *eventloop.Task) {
+		s.checkAllKeysWritable(task)
+		task.Sleep(time.Second)
+		body(topology{s, s.listMachines(cluster.RoleCoordinator), s.listMachines(cluster.RoleStorage), s.listMachines(cluster.RoleGateway)}, task)
+	})
+	requireNoViolations(t, result)
+	return result
+}
+
+// checkPartition checks P8 while victim is cut off from peers.
+func (c topology) checkPartition(task *eventloop.Task, victim *machine, peers []*machine) {
+	c.checkRecovery(task, &linkPattern{core: excludeMachines(c.machines, victim), undoes: []func(){c.partitionMachines([]*machine{victim}, peers)}})
+}
+
+func TestLeaderHandsOverWorkThatItCannotFinish(t *testing.T) {
+	for name, body := range map[string]func(topology, *eventloop.Task){
+		"a shard leader reaches one coordinator": func(c topology, task *eventloop.Task) {
+			state := c.getState()
+			c.checkPartition(task, c.findLeader(&state.Shards[1]), excludeMachines(c.coordinators, c.findLeader(&state.Shards[0])))
+		},
+		"the catalog leader loses the storage nodes after a fence": func(c topology, task *eventloop.Task) {
+			_, controller, _ := c.awaitMoveStep(task, wire.StepConfirm)
+			c.checkPartition(task, controller, c.storageNodes)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			result := runOnTopology(t, body)
+			assert.Equal(t, 1, result.Counts[countRecoveries])
+			assert.Positive(t, result.Counts[countHandovers])
+		})
+	}
+}
+
+func TestOnlyGatewaysThatAloneCannotServeWithdraw(t *testing.T) {
+	for name, cut := range map[string]struct {
+		getSides func(topology) (side, otherSide []*machine)
+		// expectedCount is the number of gateways that withdraw, starting with the first.
+		expectedCount int
+	}{
+		"one from everything":           {func(c topology) (_, _ []*machine) { return c.gateways[:1], c.machines }, 1},
+		"one from storage":              {func(c topology) (_, _ []*machine) { return c.gateways[:1], c.storageNodes }, 1},
+		"one from coordinators":         {func(c topology) (_, _ []*machine) { return c.gateways[:1], c.coordinators[1:] }, 1},
+		"one from storage and gateways": {func(c topology) (_, _ []*machine) { return c.gateways[:1], slices.Concat(c.storageNodes, c.gateways) }, 1},
+		"two from all others": {func(c topology) (_, _ []*machine) {
+			return c.gateways[:2], excludeMachines(c.machines, c.gateways[:2]...)
+		}, 2},
+		"one from a shard leader": {func(c topology) (_, _ []*machine) {
+			return c.gateways[:1], []*machine{c.findLeader(&c.getState().Shards[1])}
+		}, 0},
+		"all from storage":                     {func(c topology) (_, _ []*machine) { return c.gateways, c.storageNodes }, 0},
+		"all from storage and each other":      {func(c topology) (_, _ []*machine) { return c.gateways, slices.Concat(c.storageNodes, c.gateways) }, 0},
+		"all from coordinators and each other": {func(c topology) (_, _ []*machine) { return c.gateways, slices.Concat(c.coordinators, c.gateways) }, 0},
+		"all from the rest":                    {func(c topology) (_, _ []*machine) { return c.gateways, slices.Concat(c.coordinators, c.storageNodes) }, 0},
+		"no shard has a majority":              {func(c topology) (_, _ []*machine) { return c.storageNodes, c.storageNodes }, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			result := runOnTopology(t, func(c topology, task *eventloop.Task) {
+				undo := c.partitionMachines(cut.getSides(c))
+				for range 3 {
+					task.Sleep(withdrawalTimeout)
+					for index, m := range c.gateways {
+						assert.Equal(t, index < cut.expectedCount, m.process.CheckReadiness() != nil, "gateway %d is unready", m.ID)
+					}
+				}
+				undo()
+				task.Sleep(withdrawalTimeout)
+			})
+			require.Equal(t, cut.expectedCount, result.Counts[countWithdrawals])
+		})
+	}
+}
+
+func TestGatewayThatStartsCutOffWithdraws(t *testing.T) {
+	runOnTopology(t, func(c topology, task *eventloop.Task) {
+		defer c.partitionMachines(c.gateways[:1], c.machines)()
+		c.crashMachines(c.gateways[0])
+		c.restartMachines(c.gateways[0])
+		task.Sleep(withdrawalTimeout)
+		assert.True(t, c.gateways[0].process.Withdrawal.IsWithdrawn())
+	})
+}

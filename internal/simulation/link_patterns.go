@@ -1,0 +1,122 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/cluster"
+)
+
+const (
+	// maxCoreDelay bounds the one-way delay between two healthy machines, and maxLinkDelay that of any other link.
+	maxCoreDelay = 250 * time.Millisecond
+	maxLinkDelay = 4 * time.Second
+)
+
+// linkPattern is a lasting state of all links.
+type linkPattern struct {
+	// core holds the healthy machines, which all reach each other: a majority of every group, and a gateway.
+	core []*machine
+	// coreDelay is the longest one-way delay within the core.
+	coreDelay time.Duration
+	// undoes end the faults of the other links.
+	undoes []func()
+}
+
+func (p *linkPattern) restoreLinks() {
+	for _, undo := range p.undoes {
+		undo()
+	}
+}
+
+// hasMajority allows for every configuration that a group passes through while it is reconfigured.
+func (p *linkPattern) hasMajority(s *simulation, shard cluster.Shard) bool {
+	outsiders := excludeMachines(s.listReplicaMachines(&shard), p.core...)
+	voterCount := len(shard.ListVoters())
+	if isReconfiguring(shard) {
+		voterCount--
+	}
+	return 2*len(outsiders) < voterCount
+}
+
+func (p *linkPattern) hasAllMajorities(s *simulation) bool {
+	return !slices.ContainsFunc(s.getState().Shards, func(shard cluster.Shard) bool { return !p.hasMajority(s, shard) }) &&
+		slices.ContainsFunc(p.core, func(m *machine) bool { return m.HasRole(cluster.RoleGateway) })
+}
+
+// drawLinkPattern removes up to all dispensable machines from the core, leaders first, and degrades their links.
+func (s *simulation) drawLinkPattern() *linkPattern {
+	pattern := &linkPattern{core: s.machines}
+	for range drawElement(s.random, 1, 3, 4*len(s.machines)) {
+		smaller := &linkPattern{core: excludeMachines(pattern.core, s.drawVictim())}
+		if smaller.hasAllMajorities(s) {
+			pattern = smaller
+		}
+	}
+	s.logger.Debug("lasting link faults", "core", listIDs(pattern.core))
+	for _, victim := range excludeMachines(s.machines, pattern.core...) {
+		for _, peers := range s.drawPeerSets() {
+			if s.drawChance(0.6) {
+				pattern.undoes = append(pattern.undoes, s.degradeLinks(victim, excludeMachines(peers, victim)))
+			}
+		}
+	}
+	if s.drawChance(0.25) {
+		// Loss and reordering would multiply the delay, and a connection between healthy machines has neither.
+		s.world.LossRate, s.world.DelayRate = 0, 0
+		slow := drawElement(s.random, pattern.core...)
+		pattern.coreDelay = s.world.DrawDuration(0, maxCoreDelay)
+		pattern.undoes = append(pattern.undoes, s.delayLinks(slow, pattern.core, pattern.coreDelay), func() { s.world.Conditions = s.conditions })
+	}
+	return pattern
+}
+
+// drawPeerSets returns sets of machines whose links to a victim fail alike: all, each role, or each machine.
+func (s *simulation) drawPeerSets() [][]*machine {
+	return drawElement(s.random,
+		[][]*machine{s.machines},
+		[][]*machine{s.listMachines(cluster.RoleCoordinator), s.listMachines(cluster.RoleStorage), s.listMachines(cluster.RoleGateway)},
+		slices.Collect(slices.Chunk(s.machines, 1)), slices.Collect(slices.Chunk(s.machines, 1)))
+}
+
+func (s *simulation) degradeLinks(victim *machine, peers []*machine) (undo func()) {
+	switch s.random.IntN(6) {
+	case 0:
+		return s.blockLinks([]*machine{victim}, peers)
+	case 1:
+		return s.blockLinks(peers, []*machine{victim})
+	case 2:
+		return s.partitionMachines([]*machine{victim}, peers)
+	case 3:
+		return s.refuseConnections(victim, peers)
+	}
+	return s.delayLinks(victim, peers, s.world.DrawDuration(0, maxLinkDelay>>s.random.IntN(4)))
+}
+
+// refuseConnections is a partition in which both ends see their dials fail.
+func (s *simulation) refuseConnections(victim *machine, peers []*machine) (undo func()) {
+	undoPartition := s.partitionMachines([]*machine{victim}, peers)
+	timer := s.driver.Loop.RunEvery(drawElement(s.random, 100*time.Millisecond, time.Second), func() {
+		for _, peer := range peers {
+			s.deliverDisconnect(victim, peer)
+			s.deliverDisconnect(peer, victim)
+		}
+	})
+	return func() {
+		undoPartition()
+		timer.Stop()
+	}
+}
+
+// delayLinks adds exactly delay to each message between victim and peers, so messages stay in order.
+func (s *simulation) delayLinks(victim *machine, peers []*machine, delay time.Duration) (undo func()) {
+	s.logger.Debug("delaying links", "node", victim.ID, "peers", listIDs(peers), "delay", delay)
+	addDelay := func(delta time.Duration) {
+		for _, peer := range peers {
+			s.linkDelays[victim.ID][peer.ID] += delta
+			s.linkDelays[peer.ID][victim.ID] += delta
+		}
+	}
+	addDelay(delay)
+	return func() { addDelay(-delay) }
+}
