@@ -110,6 +110,10 @@ type usageHistory struct {
 	// rounds holds the traffic of the last historyRoundCount rounds, oldest first.
 	rounds  [][]balancer.Point
 	profile balancer.Profile
+	// earlierProfiles preceded profile, one for each older element of rounds.
+	earlierProfiles []balancer.Profile
+	// utilization is the moving average of balancer.Input.Utilization.
+	utilization float64
 }
 
 // isComplete reports whether the profile covers enough time to balance by.
@@ -137,6 +141,7 @@ func (c *controller) collectUsage(task *eventloop.Task, shards []cluster.Shard) 
 		usage := c.observeShard(shard.ID).usage
 		usage.ReadCount *= c.loop.Tuning.Balancer.TrafficFactor
 		usage.WriteCount *= c.loop.Tuning.Balancer.TrafficFactor
+		usage.ApplyDuration *= time.Duration(c.loop.Tuning.Balancer.TrafficFactor)
 		usages = append(usages, usage)
 	}
 	history := c.usage
@@ -147,7 +152,9 @@ func (c *controller) collectUsage(task *eventloop.Task, shards []cluster.Shard) 
 // addRound returns the history with the usage of every shard as its newest round.
 func (h usageHistory) addRound(usages []wire.UsageReply) usageHistory {
 	var traffic, points []balancer.Point
+	utilization := 0.0
 	for _, usage := range usages {
+		utilization += float64(usage.ApplyDuration) / float64(max(usage.Window, 1))
 		traffic = append(traffic, convertSamples(usage, maxRoundSampleCount/len(usages))...)
 		points = append(points, convertBlocks(usage.Blocks)...)
 	}
@@ -163,7 +170,11 @@ func (h usageHistory) addRound(usages []wire.UsageReply) usageHistory {
 			points = append(points, point)
 		}
 	}
-	return usageHistory{rounds: rounds, profile: balancer.NewProfile(points)}
+	profiles := append(slices.Clone(h.earlierProfiles), h.profile)
+	return usageHistory{
+		rounds: rounds, profile: balancer.NewProfile(points), earlierProfiles: profiles[len(profiles)+1-len(rounds):],
+		utilization: h.utilization + (utilization-h.utilization)/float64(len(rounds)),
+	}
 }
 
 // convertSamples returns about maxCount points at most, which sum to the shard's traffic per second.

@@ -44,6 +44,7 @@ func (c *controller) startPlannedMoves(task *eventloop.Task) {
 	state, now := c.View.GetState(), c.loop.GetTime()
 	input := balancer.Input{
 		Layout: state.GetLayout(), Routing: state.Routing, Rules: convertRules(state.Rules), Profile: c.usage.profile,
+		EarlierProfiles: c.usage.earlierProfiles, Utilization: c.usage.utilization, SpareBytes: c.listSpareBytes(state),
 		IsBalancing: state.Settings.IsBalancerEnabled && c.usage.isComplete(),
 	}
 	input.RecentMoves, input.IsRebalancing = c.listRecentMoves()
@@ -56,9 +57,9 @@ func (c *controller) startPlannedMoves(task *eventloop.Task) {
 		}
 		input.Shards = append(input.Shards, balancer.Shard{
 			ID: shard.ID, Nodes: nodes, IsAvailable: observation.hasLeader(), IsDraining: shard.IsDraining, IsNearFull: observation.usage.IsNearFull,
-			IsLowOnSpace: c.isLowOnSpace(state, shard),
-			IsBusy:       state.FindActiveMove(shard.ID) != nil || observation.isBackingOff(now),
-			IsExempt:     isAwaited[shard.ID] || now < observation.exemptionEnd,
+			IsLowOnSpace: c.isLowOnSpace(state, shard), DiskBytes: float64(observation.usage.DiskBytes),
+			IsBusy:   state.FindActiveMove(shard.ID) != nil || observation.isBackingOff(now),
+			IsExempt: isAwaited[shard.ID] || now < observation.exemptionEnd,
 		})
 		// The keys of a shard that was never measured would look empty.
 		input.IsBalancing = input.IsBalancing && (observation.hasUsage || !observation.hasLeader())
@@ -71,6 +72,17 @@ func (c *controller) startPlannedMoves(task *eventloop.Task) {
 	for _, move := range moves {
 		c.tryCommand(task, catalog.StartMove{Span: move.Span, Source: move.Source, Destination: move.Destination, Reason: move.Reason})
 	}
+}
+
+// listSpareBytes returns balancer.Input.SpareBytes.
+func (c *controller) listSpareBytes(state *cluster.State) map[wire.NodeID]float64 {
+	spareBytes := map[wire.NodeID]float64{}
+	for _, node := range state.Nodes {
+		if report := c.Catalog.GetContact(node.ID).Report; report.SpareBytes > 0 || report.IsLowOnSpace {
+			spareBytes[node.ID] = float64(report.SpareBytes)
+		}
+	}
+	return spareBytes
 }
 
 // findAwaitedShards returns the shards that an unmet pin needs and could use if they were free.

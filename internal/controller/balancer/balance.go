@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sort"
 
 	"github.com/rovana-cloud/kshard/internal/keyspace"
 	"github.com/rovana-cloud/kshard/internal/wire"
@@ -12,7 +13,8 @@ import (
 // Balancing minimizes a cost: the sum, over shards and dimensions, of the fourth power of load
 // divided by its limit. Every move lowers the cost, so under steady load the moves end. A round of
 // moves starts somewhat above the limit and ends somewhat below it, so noise does not restart it.
-// A move must also relieve an overloaded node, unless its source is near the capacity of one shard.
+// A move must also relieve an overloaded node, unless the cluster is busy. Every active shard has a
+// fixed cost per round, so a light load stays on few shards.
 
 // policy describes how one dimension is balanced.
 type policy struct {
@@ -21,16 +23,13 @@ type policy struct {
 	minTarget float64
 	// tolerance is the limit as a multiple of the target.
 	tolerance float64
-	// capacity is about 80% of the load at which a shard's serial work limits it: one event loop for
-	// requests, and for writes one apply thread that misses the cache. See journal/balancer.md.
-	capacity float64
 }
 
 var policies = [balancedDimensionCount]policy{
-	Requests:    {"requests", 150, 1.25, 100_000},
-	Writes:      {"writes", 100, 1.5, 20_000},
-	FeedBytes:   {"feed bytes", 2 << 20, 1.5, math.Inf(1)},
-	StoredBytes: {"stored bytes", 256 << 20, 1.4, math.Inf(1)},
+	Requests:    {"requests", 150, 1.25},
+	Writes:      {"writes", 100, 1.35},
+	FeedBytes:   {"feed bytes", 2 << 20, 1.5},
+	StoredBytes: {"stored bytes", 256 << 20, 1.35},
 }
 
 // granularityFactors discount a move's gain by the finest boundary that it needs.
@@ -39,6 +38,10 @@ var granularityFactors = [...]float64{byType: 1, byNamespace: 0.7, byKey: 0.4}
 const (
 	// hysteresis is the fraction above the limit at which moves start, and below it at which they end.
 	hysteresis = 0.08
+	// A cluster is busy above an Input.Utilization of busyUtilization, which leaves a shard room for
+	// bursts and for a move. Below minBusyRequests that measure is mostly scheduling delay.
+	busyUtilization = 0.25
+	minBusyRequests = 5000
 	// adjacencyFactor favours a destination that already owns the neighbouring keys.
 	adjacencyFactor = 1.25
 	// copyCostBytes is the size at which copying halves a move's score.
@@ -51,8 +54,6 @@ const (
 	// minGainFraction is the smallest gain, relative to the cost of the source's overloaded
 	// dimension, that is worth a move.
 	minGainFraction = 0.05
-	// minRecentFraction rejects a piece whose traffic has just begun or ended, as in a bulk load.
-	minRecentFraction = 0.3
 	// destinationCount is how many of the least loaded shards are examined for each move.
 	destinationCount = 4
 )
@@ -68,7 +69,11 @@ func (p *planner) computeShardTarget() Load {
 			}
 		}
 	}
-	return computeTarget(total, shardCount)
+	target := computeTarget(total, shardCount)
+	if p.isFilling() {
+		target[StoredBytes] = max(target[StoredBytes], minFillTarget)
+	}
+	return target
 }
 
 // computeTarget returns the load that each of count shards or nodes should carry.
@@ -135,32 +140,45 @@ func (p *planner) searchSegment(segmentIndex int, dimension Dimension, best *can
 	if len(destinations) == 0 {
 		return
 	}
+	maxStoredBytes := math.Inf(1)
+	if p.hasAppends {
+		maxStoredBytes = maxFillCopyBytes
+	}
 	anchors := p.Profile.listBoundaries(p.Layout, segment.Span, byType)
 	for finest, factor := range granularityFactors {
 		boundaries := p.Profile.listBoundaries(p.Layout, segment.Span, granularity(finest))
 		for _, destination := range destinations {
 			amount := min(p.getIdealAmount(segment.Shard, destination, dimension), p.getMaxRelief(segment.Shard, destination, dimension))
+			maxCopyBytes := max(p.getMaxCopyBytes(destination), 0)
 			evaluate := func(low, high boundary) {
 				move := Move{keyspace.Span{Start: low.key, End: high.key}, segment.Shard, destination, optionalPrefix + policies[dimension].name}
 				score := factor * p.scoreMove(move, high.below.subtract(low.below), dimension)
-				if score > best.score && p.keepsSpread(move.Span, destination) && !p.reversesRecentMove(move) {
+				if score > best.score && (dimension == StoredBytes || p.Profile.hasSteadyTraffic(move.Span)) &&
+					p.keepsSpread(move.Span, destination) && !p.reversesRecentMove(move) {
 					*best = candidate{move, score}
 				}
 			}
+			isTooLarge := func(low, high boundary) bool {
+				load := high.below.subtract(low.below)
+				return load[StoredBytes] > maxStoredBytes || p.getCopyBytes(segment.Shard, load) > maxCopyBytes
+			}
 			for _, anchor := range anchors {
+				// The pieces from boundaries[first] to anchor and from anchor to boundaries[last] are the largest allowed.
+				first := sort.Search(len(boundaries), func(index int) bool { return !isTooLarge(boundaries[index], anchor) })
+				last := sort.Search(len(boundaries), func(index int) bool { return isTooLarge(anchor, boundaries[index]) }) - 1
 				for _, index := range findNearest(boundaries, dimension, anchor.below[dimension]+amount) {
-					evaluate(anchor, boundaries[index])
+					evaluate(anchor, boundaries[min(index, last)])
 				}
 				for _, index := range findNearest(boundaries, dimension, anchor.below[dimension]-amount) {
-					evaluate(boundaries[index], anchor)
+					evaluate(boundaries[max(index, first)], anchor)
 				}
 			}
 		}
 	}
 }
 
-// selectDestinations returns the shards on the least loaded nodes that may receive keys of a
-// segment, and those that hold adjacent keys or share its spread.
+// selectDestinations returns, of the shards that may receive keys of a segment, the least loaded,
+// those on the least loaded nodes, and those that hold adjacent keys or share its spread.
 func (p *planner) selectDestinations(segmentIndex int, dimension Dimension) []wire.ShardID {
 	segment := p.segments[segmentIndex]
 	var related []wire.ShardID
@@ -173,12 +191,12 @@ func (p *planner) selectDestinations(segmentIndex int, dimension Dimension) []wi
 		}
 	}
 	allowed := slices.DeleteFunc(p.listOptionalDestinations(segment), func(shard wire.ShardID) bool {
-		return p.loads[segment.Shard][dimension]-p.loads[shard][dimension] <= minGapFraction*p.target[dimension] ||
-			p.getMaxRelief(segment.Shard, shard, dimension) <= 0
+		return !p.hasLoadGap(segment.Shard, shard, dimension) || p.getMaxRelief(segment.Shard, shard, dimension) <= 0
 	})
 	sortByLoad(allowed, p.loads, dimension)
+	related = append(related, allowed[:min(destinationCount, len(allowed))]...)
 	slices.SortStableFunc(allowed, func(a, b wire.ShardID) int {
-		return cmp.Compare(p.getPeakLoad(p.nodes[a], dimension), p.getPeakLoad(p.nodes[b], dimension))
+		return cmp.Compare(p.getPeakLoad(p.shards[a].Nodes, dimension), p.getPeakLoad(p.shards[b].Nodes, dimension))
 	})
 	var selected []wire.ShardID
 	for rank, shard := range allowed {
@@ -187,6 +205,10 @@ func (p *planner) selectDestinations(segmentIndex int, dimension Dimension) []wi
 		}
 	}
 	return selected
+}
+
+func (p *planner) hasLoadGap(source, destination wire.ShardID, dimension Dimension) bool {
+	return p.loads[source][dimension]-p.loads[destination][dimension] > minGapFraction*p.target[dimension]
 }
 
 func sortByLoad(shards []wire.ShardID, loads map[wire.ShardID]Load, dimension Dimension) {
@@ -211,17 +233,18 @@ func (p *planner) scoreMove(move Move, load Load, dimension Dimension) float64 {
 	if load[dimension] < minPieceFraction*p.target[dimension] {
 		return 0
 	}
-	if recent := load[RecentRequests] / load[Requests]; dimension != StoredBytes && (recent < minRecentFraction || recent > 1-minRecentFraction) {
-		return 0
-	}
 	source, destination := p.loads[move.Source], p.loads[move.Destination]
 	gain := p.getShardCost(source) + p.getShardCost(destination) - p.getShardCost(source.subtract(load)) - p.getShardCost(destination.add(load))
 	if gain < minGainFraction*getDimensionCost(source, p.target, dimension) {
 		return 0
 	}
-	if !p.isNearCapacity(move.Source, dimension) {
-		gain = p.getNodeGain(move, load)
+	if nodeGain := p.getNodeGain(move, load); p.isBusy {
+		// The nodes only rank the moves: this factor is between 0 and 2.
+		gain *= 1 + nodeGain/(1+math.Abs(nodeGain))
+	} else {
+		gain = nodeGain
 	}
+	gain *= p.getSeparationFactor(move.Span, move.Destination)
 	if p.isAdjacent(move) {
 		gain *= adjacencyFactor
 	}

@@ -166,6 +166,13 @@ func TestTransientTrafficIsIgnored(t *testing.T) {
 	require.Empty(t, Plan(newInput(4, points)))
 }
 
+func TestTrafficThatAdvancesThroughTheKeysIsIgnored(t *testing.T) {
+	points := []Point{newTrafficPoint("/registry/a/default/x", 1000), newTrafficPoint("/registry/b/default/x", 1000)}
+	require.True(t, NewProfile(points).hasSteadyTraffic(keyspace.Span{}))
+	points[0].Load[RecentRequests], points[1].Load[RecentRequests] = 0, 1000
+	require.False(t, NewProfile(points).hasSteadyTraffic(keyspace.Span{}))
+}
+
 func TestIneligibleShardsReceiveNothing(t *testing.T) {
 	input := newInput(7, drawZipfPoints(rand.New(rand.NewPCG(1, 1)), false, 1000, 10000))
 	input.Routing = input.Routing.Assign(newSpan("events"), 5)

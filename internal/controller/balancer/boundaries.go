@@ -21,6 +21,9 @@ const (
 // maxBoundaryLength bounds the size of the routing table.
 const maxBoundaryLength = 512
 
+// isValidBoundary rejects invalid UTF-8, because the catalog stores boundaries as JSON.
+func isValidBoundary(key string) bool { return len(key) <= maxBoundaryLength && utf8.ValidString(key) }
+
 // boundary is a key at which a span can be divided.
 type boundary struct {
 	key string
@@ -36,8 +39,7 @@ func (p Profile) listBoundaries(layout keyspace.Layout, span keyspace.Span, fine
 		scope := layout.ParseScope(p.keys[index])
 		// The coarsest key that separates this point from the previous one represents it.
 		for _, key := range []string{scope.Type, scope.Namespace, p.keys[index]}[:finest+1] {
-			// The catalog stores boundaries as JSON, which cannot hold invalid UTF-8.
-			if key > p.keys[index-1] && len(key) <= maxBoundaryLength && utf8.ValidString(key) {
+			if key > p.keys[index-1] && isValidBoundary(key) {
 				boundaries = append(boundaries, boundary{key, p.sumBefore(index)})
 				break
 			}

@@ -31,7 +31,7 @@ func (p *planner) measureNodes() {
 
 // listExclusiveNodes returns the nodes that hold a replica of shard and none of other.
 func (p *planner) listExclusiveNodes(shard, other wire.ShardID) []wire.NodeID {
-	return slices.DeleteFunc(slices.Clone(p.nodes[shard]), func(node wire.NodeID) bool { return slices.Contains(p.nodes[other], node) })
+	return slices.DeleteFunc(slices.Clone(p.shards[shard].Nodes), func(node wire.NodeID) bool { return slices.Contains(p.shards[other].Nodes, node) })
 }
 
 // getPeakLoad returns the highest load among nodes, or zero if there is none.
@@ -42,15 +42,10 @@ func (p *planner) getPeakLoad(nodes []wire.NodeID, dimension Dimension) (peak fl
 	return peak
 }
 
-// isNearCapacity reports whether the serial work of shard limits it, however idle its nodes are.
-func (p *planner) isNearCapacity(shard wire.ShardID, dimension Dimension) bool {
-	return p.loads[shard][dimension] > policies[dimension].capacity*p.threshold
-}
-
 // getMaxRelief returns the most load that is worth moving from source to destination. It is not
-// positive unless source is near its capacity or the move relieves an overloaded node.
+// positive unless the cluster is busy or the move relieves an overloaded node.
 func (p *planner) getMaxRelief(source, destination wire.ShardID, dimension Dimension) float64 {
-	if p.isNearCapacity(source, dimension) {
+	if p.isBusy {
 		return math.Inf(1)
 	}
 	relieved := p.getPeakLoad(p.listExclusiveNodes(source, destination), dimension)
@@ -65,7 +60,7 @@ func (p *planner) getNodeGain(move Move, load Load) (gain float64) {
 	p.visitNodeChanges(move, load, func(node wire.NodeID, newLoad Load) {
 		gain += getCost(p.nodeLoads[node], p.nodeTarget) - getCost(newLoad, p.nodeTarget)
 	})
-	return gain / float64(max(len(p.nodes[move.Source]), 1))
+	return gain / float64(max(len(p.shards[move.Source].Nodes), 1))
 }
 
 // visitNodeChanges passes visit each node whose load changes when move transfers load.

@@ -39,26 +39,15 @@ func getNodePeakToMean(input Input) float64 {
 	return slices.Max(slices.Collect(maps.Values(loads))) * float64(len(loads)) / total
 }
 
-func TestShardsOnTheSameNodesAreBalancedOnlyNearCapacity(t *testing.T) {
-	for _, dimension := range []Dimension{Requests, Writes} {
-		t.Run(policies[dimension].name, func(t *testing.T) {
-			createInput := func(capacityMultiple float64) Input {
-				var points []Point
-				for index := range 100 {
-					point := newTrafficPoint(fmt.Sprintf("/registry/pods/ns%02d/x", index), capacityMultiple*policies[dimension].capacity/100)
-					point.Load[dimension], point.Load[FeedBytes], point.Load[StoredBytes] = point.Load[Requests], 1<<20, 100<<20
-					points = append(points, point)
-				}
-				return placeReplicas(newInput(8, points), 3)
-			}
-			require.Empty(t, Plan(createInput(1)))
+func TestShardsOnTheSameNodesAreBalancedOnlyIfTheClusterIsBusy(t *testing.T) {
+	input := placeReplicas(newInput(8, drawZipfPoints(rand.New(rand.NewPCG(1, 1)), false, 8000, 20_000)), 3)
+	input.Utilization = busyUtilization / 2
+	require.Empty(t, Plan(input))
 
-			input := createInput(3)
-			moves, _ := runToCompletion(t, &input)
-			require.LessOrEqual(t, getPeakToMean(input, dimension)*3/8, 1.0, "the busiest shard, relative to its capacity")
-			require.LessOrEqual(t, len(moves), 3)
-		})
-	}
+	input.Utilization = 2 * busyUtilization
+	runToCompletion(t, &input)
+	require.Less(t, getPeakToMean(input, Requests), 1.5)
+	require.Less(t, getPeakToMean(input, Writes), 1.5)
 }
 
 func TestBusyShardStaysIfItsNodesAreNotOverloaded(t *testing.T) {

@@ -1,10 +1,11 @@
 // Package balancer decides which spans move between shards. It is pure: the same Input always
 // yields the same moves.
 //
-// A plan has four stages, in order of priority. Enforcement moves spans that violate a placement
-// rule or sit on a draining shard. Shedding relieves shards that are low on disk space, and
-// balancing those that overload their nodes or near their capacity. Merging returns emptied parts
-// of a type to their neighbours. A shard takes part in at most one move at a time.
+// A plan has five stages, in order of priority. Enforcement moves spans that violate a placement
+// rule or sit on a draining shard. Redirection passes a bulk load on to the next shard. Shedding
+// relieves shards that are low on disk space, and balancing those with more than their share of the
+// load. Merging returns emptied parts of a type to their neighbours. A shard takes part in at most
+// one move at a time.
 package balancer
 
 import (
@@ -29,6 +30,8 @@ type Shard struct {
 	IsDraining bool
 	// IsNearFull marks a shard that refuses keys. IsLowOnSpace marks one that should get fewer.
 	IsNearFull, IsLowOnSpace bool
+	// DiskBytes is the size of one replica, history included.
+	DiskBytes float64
 }
 
 // Move transfers Span, which Source owns, to Destination.
@@ -54,12 +57,19 @@ type Input struct {
 	Shards  []Shard
 	Rules   Rules
 	Profile Profile
+	// EarlierProfiles are those of the preceding measurements, oldest first.
+	EarlierProfiles []Profile
+	// Utilization is the fraction of the time in which a shard applies its log, summed over the shards.
+	// Moves change it little, and at 1 a single shard could not carry the cluster's load.
+	Utilization float64
+	// SpareBytes is what each node's disk can take before it is low on space. Unknown values are absent.
+	SpareBytes map[wire.NodeID]float64
 	// ActiveMoves are under way.
 	ActiveMoves []Move
 	// RecentMoves finished within the last few minutes. Balancing does not reverse them, and
 	// merging leaves their spans alone.
 	RecentMoves []Move
-	// IsBalancing enables shedding, balancing and merging. Enforcement always runs.
+	// IsBalancing enables all stages after enforcement.
 	IsBalancing bool
 	// IsRebalancing reports that a move finished within the last seconds. It tightens the limits.
 	IsRebalancing bool
@@ -74,9 +84,15 @@ type planner struct {
 	reserved map[wire.ShardID]bool
 	loads    map[wire.ShardID]Load
 	// isFree marks the available shards that are in no active or planned move.
-	isFree       map[wire.ShardID]bool
-	isLowOnSpace map[wire.ShardID]bool
-	nodes        map[wire.ShardID][]wire.NodeID
+	isFree          map[wire.ShardID]bool
+	shards          map[wire.ShardID]Shard
+	writeHeavySpans map[wire.ShardID]keyspace.Span
+	// incomingBytes is what the active and the planned moves copy to each node.
+	incomingBytes map[wire.NodeID]float64
+	// isBusy reports that the shards' serial work matters, and not only the load of their nodes.
+	isBusy bool
+	// hasAppends reports that redirectAppends has found a bulk load.
+	hasAppends bool
 	// nodeLoads counts the active and the planned moves as finished.
 	nodeLoads map[wire.NodeID]Load
 	// target and nodeTarget are the loads that a shard and a node should carry in each balanced dimension.
@@ -95,6 +111,7 @@ func Plan(input Input) []Move {
 		for _, shard := range input.Shards {
 			p.isFree[shard.ID] = p.isFree[shard.ID] && !shard.IsExempt
 		}
+		p.redirectAppends()
 		p.shedData()
 		p.balanceLoad()
 		p.mergeEmptySpans()
@@ -104,10 +121,9 @@ func Plan(input Input) []Move {
 
 func newPlanner(input Input) *planner {
 	p := &planner{Input: input, reserved: input.Rules.GetReservedShards(), loads: map[wire.ShardID]Load{}, isFree: map[wire.ShardID]bool{}}
-	p.isLowOnSpace, p.nodes, p.nodeLoads = map[wire.ShardID]bool{}, map[wire.ShardID][]wire.NodeID{}, map[wire.NodeID]Load{}
+	p.shards, p.nodeLoads, p.incomingBytes = map[wire.ShardID]Shard{}, map[wire.NodeID]Load{}, map[wire.NodeID]float64{}
 	for _, shard := range input.Shards {
-		p.isFree[shard.ID], p.isLowOnSpace[shard.ID] = shard.IsAvailable && !shard.IsBusy, shard.IsLowOnSpace
-		p.nodes[shard.ID] = shard.Nodes
+		p.isFree[shard.ID], p.shards[shard.ID] = shard.IsAvailable && !shard.IsBusy, shard
 	}
 	for _, move := range input.ActiveMoves {
 		p.reserveShards(move)
@@ -120,7 +136,12 @@ func newPlanner(input Input) *planner {
 	if input.IsRebalancing {
 		p.threshold = 1 - hysteresis
 	}
+	p.isBusy = input.Utilization > busyUtilization*p.threshold && p.Profile.GetLoad(keyspace.Span{})[Requests] > minBusyRequests
+	p.writeHeavySpans = p.findWriteHeavyShards()
 	p.measureNodes()
+	for _, move := range input.ActiveMoves {
+		p.reserveSpace(move)
+	}
 	return p
 }
 
@@ -132,6 +153,7 @@ func (p *planner) reserveShards(move Move) {
 
 func (p *planner) addMove(move Move) {
 	p.reserveShards(move)
+	p.reserveSpace(move)
 	p.visitNodeChanges(move, p.Profile.GetLoad(move.Span), func(node wire.NodeID, newLoad Load) { p.nodeLoads[node] = newLoad })
 	p.moves = append(p.moves, move)
 }
@@ -146,11 +168,6 @@ func (p *planner) listDestinations(segment keyspace.Route) []wire.ShardID {
 		}
 	}
 	return destinations
-}
-
-func (p *planner) isDraining(id wire.ShardID) bool {
-	index := slices.IndexFunc(p.Shards, func(shard Shard) bool { return shard.ID == id })
-	return index >= 0 && p.Shards[index].IsDraining
 }
 
 // ListOwners returns the sorted, distinct shards that own keys of span.

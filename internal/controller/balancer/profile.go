@@ -1,6 +1,7 @@
 package balancer
 
 import (
+	"math"
 	"slices"
 	"sort"
 	"strings"
@@ -95,6 +96,21 @@ func (p Profile) sumBefore(index int) Load {
 func (p Profile) GetLoad(span keyspace.Span) Load {
 	low, high := p.findRange(span)
 	return p.sumBefore(high).subtract(p.sumBefore(low))
+}
+
+// minRecentFraction is the least part of steady traffic that each half of the measurements contributes.
+const minRecentFraction = 0.3
+
+// hasSteadyTraffic reports false if the traffic of span has just begun or ended. It tests the lower
+// and the upper half separately, to detect a bulk load that advances from one to the other.
+func (p Profile) hasSteadyTraffic(span keyspace.Span) bool {
+	low, high := p.findRange(span)
+	start, end := p.sumBefore(low), p.sumBefore(high)
+	median := p.sumBefore(low + sort.Search(high-low, func(offset int) bool { return 2*p.sums[low+offset][Requests] > start[Requests]+end[Requests] }))
+	isSteady := func(load Load) bool {
+		return math.Abs(load[RecentRequests]-load[Requests]/2) <= (0.5-minRecentFraction)*max(load[Requests], (end[Requests]-start[Requests])/2)
+	}
+	return isSteady(median.subtract(start)) && isSteady(end.subtract(median))
 }
 
 // ListTypes returns the prefixes of the resource types that have load, in key order.

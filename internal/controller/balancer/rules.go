@@ -90,7 +90,7 @@ func (p *planner) enforceAssignments() {
 			continue
 		}
 		reason := "placement rule"
-		if p.isDraining(segment.Shard) {
+		if p.shards[segment.Shard].IsDraining {
 			reason = "shard removal"
 		} else if p.Rules.isAllowed(segment.Start, segment.Shard, p.reserved) {
 			continue

@@ -15,12 +15,45 @@ const (
 	shedFraction = 1.0 / 3
 	minShedBytes = 4 << 20
 	maxShedBytes = 2 << 30
+	// maxSpareFraction is the part of a node's spare space that moves may take at once. The rest keeps
+	// a move from making its destination low on space, which would send the keys back.
+	maxSpareFraction = 0.5
 )
 
 // listOptionalDestinations is listDestinations without the shards that are low on disk space. Only
 // enforcement may use those.
 func (p *planner) listOptionalDestinations(segment keyspace.Route) []wire.ShardID {
-	return slices.DeleteFunc(p.listDestinations(segment), func(id wire.ShardID) bool { return p.isLowOnSpace[id] })
+	return slices.DeleteFunc(p.listDestinations(segment), func(id wire.ShardID) bool { return p.shards[id].IsLowOnSpace })
+}
+
+// getCopyBytes estimates the disk space that keys with load take on source. A move copies their
+// history too, which is in proportion to the writes.
+func (p *planner) getCopyBytes(source wire.ShardID, load Load) float64 {
+	historyBytes := max(p.shards[source].DiskBytes-p.loads[source][StoredBytes], 0)
+	return load[StoredBytes] + historyBytes*load[Writes]/max(p.loads[source][Writes], load[Writes], 1)
+}
+
+// getMaxCopyBytes returns the most that an optional move may copy to destination. A node that also
+// holds the source needs the space too, because it has both copies for a while.
+func (p *planner) getMaxCopyBytes(destination wire.ShardID) float64 {
+	byteCount := math.Inf(1)
+	for _, node := range p.shards[destination].Nodes {
+		if spareBytes, isKnown := p.SpareBytes[node]; isKnown {
+			byteCount = min(byteCount, maxSpareFraction*spareBytes-p.incomingBytes[node])
+		}
+	}
+	return byteCount
+}
+
+// hasSpaceFor reports whether the destination of move can take its span, which has load.
+func (p *planner) hasSpaceFor(move Move, load Load) bool {
+	return p.getCopyBytes(move.Source, load) <= p.getMaxCopyBytes(move.Destination)
+}
+
+func (p *planner) reserveSpace(move Move) {
+	for _, node := range p.shards[move.Destination].Nodes {
+		p.incomingBytes[node] += p.getCopyBytes(move.Source, p.Profile.GetLoad(move.Span))
+	}
 }
 
 // shedData plans one move for each free shard that is low on disk space, to the shard with the
@@ -28,7 +61,7 @@ func (p *planner) listOptionalDestinations(segment keyspace.Route) []wire.ShardI
 // RecentMoves, in which time the source's databases return its space.
 func (p *planner) shedData() {
 	for _, shard := range p.Shards {
-		if !p.isLowOnSpace[shard.ID] || !p.isFree[shard.ID] ||
+		if !shard.IsLowOnSpace || !p.isFree[shard.ID] ||
 			slices.ContainsFunc(p.RecentMoves, func(move Move) bool { return move.Source == shard.ID && move.Reason == lowSpaceReason }) {
 			continue
 		}
@@ -50,15 +83,15 @@ func (p *planner) searchShedPiece(segment keyspace.Route, amount float64, best *
 	sortByLoad(destinations, p.loads, StoredBytes)
 	for finest, factor := range granularityFactors {
 		boundaries := p.Profile.listBoundaries(p.Layout, segment.Span, granularity(finest))
-		base := boundaries[0].below[StoredBytes]
-		for _, index := range findNearest(boundaries, StoredBytes, base+amount) {
-			span, size := keyspace.Span{Start: segment.Start, End: boundaries[index].key}, boundaries[index].below[StoredBytes]-base
-			score := factor * math.Min(size/amount, amount/size)
-			if size < minShedBytes || score <= best.score {
-				continue
-			}
-			if rank := slices.IndexFunc(destinations, func(id wire.ShardID) bool { return p.keepsSpread(span, id) }); rank >= 0 {
-				*best = candidate{Move{span, segment.Shard, destinations[rank], lowSpaceReason}, score}
+		base := boundaries[0].below
+		for _, destination := range destinations {
+			for _, index := range findNearest(boundaries, StoredBytes, base[StoredBytes]+min(amount, p.getMaxCopyBytes(destination))) {
+				move := Move{keyspace.Span{Start: segment.Start, End: boundaries[index].key}, segment.Shard, destination, lowSpaceReason}
+				load := boundaries[index].below.subtract(base)
+				score := factor * min(load[StoredBytes]/amount, amount/load[StoredBytes]) * p.getSeparationFactor(move.Span, destination)
+				if load[StoredBytes] >= minShedBytes && score > best.score && p.hasSpaceFor(move, load) && p.keepsSpread(move.Span, destination) {
+					*best = candidate{move, score}
+				}
 			}
 		}
 	}

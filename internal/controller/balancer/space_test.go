@@ -44,3 +44,16 @@ func TestOnlyRulesMoveKeysToAShardThatIsLowOnSpace(t *testing.T) {
 	input.Rules.Pins = []Pin{{Span: newSpan("pods"), Shards: []wire.ShardID{2}}}
 	require.Len(t, Plan(input), 1)
 }
+
+func TestMoveDoesNotMakeItsDestinationLowOnSpace(t *testing.T) {
+	for _, isSourceLowOnSpace := range []bool{false, true} {
+		input := newPodInput(2, 100<<20)
+		input.Shards[0].IsLowOnSpace, input.SpareBytes = isSourceLowOnSpace, map[wire.NodeID]float64{2: 500 << 20}
+		moves := Plan(input)
+		require.Len(t, moves, 1)
+		require.Equal(t, float64(200<<20), input.Profile.GetLoad(moves[0].Span)[StoredBytes])
+
+		input.SpareBytes[2] = 100 << 20
+		require.Empty(t, Plan(input))
+	}
+}
