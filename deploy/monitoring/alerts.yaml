@@ -194,6 +194,20 @@ groups:
         annotations:
           summary: The cluster keeps far more history than min_retention.
           action: Enable compaction in the API servers, or set --max-history-age with kshard settings.
+      - alert: KshardDiscardLags
+        expr: kshard_replica_discard_lag_seconds > 900
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Shard {{ $labels.shard }} on {{ $labels.instance }} has kept compacted history for {{ $value | humanizeDuration }}.
+          action: A move suspends discarding, so look for one in kshard status. Otherwise check the node's CPU and disk.
+      - alert: KshardExpiryLags
+        expr: kshard_replica_expiry_lag_seconds > 60
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Keys of shard {{ $labels.shard }} outlive their TTL by up to {{ $value | humanizeDuration }}.
+          action: Check the CPU and disk of {{ $labels.instance }}, or spread the type over more shards.
       - alert: KshardMovesFail
         expr: sum by (job) (increase(kshard_moves_failed_total[30m])) > 3
         labels: {severity: warning}

@@ -63,6 +63,8 @@ func writeShards(w writer, service *shard.Statistics) {
 		w := w.addLabel("shard", fmt.Sprint(replica.Shard))
 		w.writeGauge("replica_closed_revision_lag_seconds", "Time that a scan or a feed has waited for a revision to close.", replica.ClosedLag.Seconds())
 		w.writeGauge("replica_discarded_revision", "Compaction revision through which the replica has discarded history.", float64(replica.DiscardedRevision))
+		w.writeGauge("replica_discard_lag_seconds", "Time for which a compaction has been unfinished on the replica.", replica.DiscardLag.Seconds())
+		w.writeGauge("replica_expiry_lag_seconds", "Upper bound on the time by which a key has outlived its TTL. Zero on followers.", replica.ExpiryLag.Seconds())
 		w.writeGauge("replica_feeds", "Subscriptions of gateways to the replica.", float64(replica.FeedCount))
 	}
 }

@@ -30,8 +30,9 @@ type leader struct {
 	outgoing     outgoingMove
 
 	roundState
-	backgroundState
-	usage usageSampler
+	expirer   *expirer
+	discarder *discarder
+	usage     usageSampler
 }
 
 type proposal struct {
@@ -48,6 +49,7 @@ func newLeader(r *replica) *leader {
 	}
 	l.unappliedKeys = map[string]uint64{}
 	l.usage.startWindow(r.loop.GetTime(), r.group.GetApplyDuration())
+	l.expirer, l.discarder = newExpirer(l), &discarder{leader: l}
 	l.tasks = append(l.tasks, r.loop.StartTask(l.runCopier))
 	l.requestRound()
 	return l
@@ -70,8 +72,8 @@ func (l *leader) tick() {
 	l.expireSessions()
 	l.usage.finishWindow(l.loop.GetTime(), l.group.GetApplyDuration())
 	l.sealIngest()
-	l.startExpiry()
-	l.startDiscard()
+	l.expirer.tick()
+	l.discarder.requestPeriodicStep()
 }
 
 func (l *leader) getElapsed() time.Duration { return l.loop.GetTime() + l.elapsedOffset }

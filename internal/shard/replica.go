@@ -5,6 +5,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/eventloop"
 	"github.com/rovana-cloud/kshard/internal/keyspace"
+	"github.com/rovana-cloud/kshard/internal/measure"
 	"github.com/rovana-cloud/kshard/internal/mvcc"
 	"github.com/rovana-cloud/kshard/internal/replication"
 	"github.com/rovana-cloud/kshard/internal/wire"
@@ -26,6 +27,7 @@ type replica struct {
 	leader          *leader
 	keys            *keyReader
 	unreportedReads followerReads
+	discardLag      measure.LagTracker
 
 	closingState
 	feedState
@@ -103,6 +105,7 @@ func (r *replica) tick() {
 	r.releaseWaiters()
 	r.repeatDemand()
 	r.closedLag.UpdateLag(r.loop.GetTime(), r.closed, r.demand)
+	r.discardLag.UpdateLag(r.loop.GetTime(), r.state.DiscardedRevision, r.getCompactRevision())
 	r.maintainFeeds()
 	r.reportReads()
 	if r.leader != nil {

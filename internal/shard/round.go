@@ -94,7 +94,7 @@ func (l *leader) canStartRound() bool {
 	if l.hasResigned || l.allocating != nil || l.retryTimer.IsPending() {
 		return false
 	}
-	return !l.hasClaimedTerm || len(l.queued.reads) > 0 || len(l.queued.steps) > 0 || l.isDiscardQueued ||
+	return !l.hasClaimedTerm || len(l.queued.reads) > 0 || len(l.queued.steps) > 0 || l.discarder.isStepDue ||
 		l.demanded > max(l.allocated, l.closed) ||
 		(len(l.queued.writes) > 0 && l.unappliedBytes < maxUnappliedBytes)
 }
@@ -157,13 +157,11 @@ func (l *leader) proposeRound(current *round, revisions sequencer.Range) {
 	for index, step := range current.steps {
 		l.proposeStep(step, revisions.GetRevision(len(current.writes)+index))
 	}
-	current.writes, current.steps = nil, nil
 	current.revision, current.index = revisions.Last, l.group.GetLastIndex()
 	l.rounds, l.allocating, l.allocated, l.hasClaimedTerm = append(l.rounds, current), nil, revisions.Last, true
 
-	if l.isDiscardQueued {
-		l.proposeDiscard()
-	}
+	l.continueCleanup(current.writes)
+	current.writes, current.steps = nil, nil
 
 	hasProposed := current.index > lastIndex
 	if hasProposed && len(current.reads) == 0 {
@@ -229,7 +227,6 @@ func (l *leader) finishWrites(attempts []*attempt, entryIndex uint64, result *ap
 		l.abandonRequests(requests{writes: attempts})
 		return
 	}
-	l.undiscardedCount += len(attempts)
 	for index, finished := range attempts {
 		if key := finished.write.Key; l.unappliedKeys[key] == entryIndex {
 			delete(l.unappliedKeys, key)

@@ -110,8 +110,8 @@ func (l *leader) finishAttempt(finished *attempt, reply *wire.WriteReply) {
 			reply = &sent
 		}
 	}
-	if finished.caller.Node == 0 {
-		l.finishExpiry()
+	if finished.isExpiry() {
+		l.expirer.finishDelete()
 	} else {
 		l.loop.Reply(finished.caller, reply)
 	}

@@ -29,6 +29,10 @@ type ReplicaStatistics struct {
 	ClosedLag time.Duration
 	// DiscardedRevision is the compaction that the replica has finished.
 	DiscardedRevision wire.Revision
+	// DiscardLag is how long a compaction has been unfinished.
+	DiscardLag time.Duration
+	// ExpiryLag bounds how long a key has outlived its TTL. It is zero on a follower.
+	ExpiryLag time.Duration
 }
 
 // GetStatistics returns the current gauges.
@@ -39,10 +43,19 @@ func (s *Service) GetStatistics() (statistics Statistics) {
 	}
 	for _, group := range s.host.ListGroups() {
 		if r := s.findReplica(group.Shard); r != nil {
-			statistics.Replicas = append(statistics.Replicas, ReplicaStatistics{
-				Shard: group.Shard, FeedCount: len(r.feeds), ClosedLag: r.closedLag.GetLag(), DiscardedRevision: r.state.DiscardedRevision,
-			})
+			statistics.Replicas = append(statistics.Replicas, r.getStatistics())
 		}
+	}
+	return statistics
+}
+
+func (r *replica) getStatistics() ReplicaStatistics {
+	statistics := ReplicaStatistics{
+		Shard: r.group.Shard, FeedCount: len(r.feeds), ClosedLag: r.closedLag.GetLag(),
+		DiscardedRevision: r.state.DiscardedRevision, DiscardLag: r.discardLag.GetLag(),
+	}
+	if r.leader != nil {
+		statistics.ExpiryLag = r.leader.expirer.getLag()
 	}
 	return statistics
 }
