@@ -49,7 +49,7 @@ func newStatusCommand() *cobra.Command {
 		requiresSafety, deadline := command.Flags().Changed("wait-until-safe"), time.Now().Add(*waitTimeout)
 		for ctx := command.Context(); ; time.Sleep(maxPollInterval) {
 			var status admin.Status
-			callError := connection.callAdmin(ctx, admin.MethodStatus, admin.StatusRequest{WithKeyCounts: true}, &status)
+			callError := connection.callAdmin(ctx, admin.MethodStatus, admin.StatusRequest{WithKeyCounts: true, AwaitsHeartbeats: requiresSafety}, &status)
 			err := callError
 			if err == nil && requiresSafety {
 				err = checkSafeToStop(status)

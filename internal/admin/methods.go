@@ -32,6 +32,9 @@ type StatusRequest struct {
 	// WithKeyCounts scans the shards for the number of keys of each type. Without it, those
 	// figures date from the last such scan.
 	WithKeyCounts bool `json:"with_key_counts,omitempty"`
+	// AwaitsHeartbeats reports every node that sends no heartbeat during the call, which then takes about
+	// a second. Without it, a gateway that has just stopped counts as live for 5 seconds.
+	AwaitsHeartbeats bool `json:"awaits_heartbeats,omitempty"`
 }
 
 // SplitRequest divides Target into parts on distinct shards. Exactly one of At and Parts is set.

@@ -158,3 +158,14 @@ func TestStatusNamesAShardWithOneReplica(t *testing.T) {
 	c.waitForGoal(c.submitCommand(admin.MethodAddShard, admin.AddShardRequest{}))
 	require.NotNil(t, c.findProblem("shard 2 has 1 of the 3 replicas"))
 }
+
+func TestStatusCanAwaitHeartbeatsToNoticeAStoppedGateway(t *testing.T) {
+	c := startCluster(t, 1, 3)
+	gateway := c.startNewNode(cluster.RoleGateway, "")
+	var status admin.Status
+	require.NoError(t, c.callAdmin(admin.MethodStatus, admin.StatusRequest{AwaitsHeartbeats: true}, &status))
+	require.Empty(t, status.Problems)
+	c.stopNode(gateway)
+	require.NoError(t, c.callAdmin(admin.MethodStatus, admin.StatusRequest{AwaitsHeartbeats: true}, &status))
+	require.Equal(t, []admin.Problem{{Description: fmt.Sprintf("node %d has missed a heartbeat", gateway)}}, status.Problems)
+}

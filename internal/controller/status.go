@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/rovana-cloud/kshard/internal/admin"
 	"github.com/rovana-cloud/kshard/internal/catalog"
@@ -16,13 +17,20 @@ import (
 
 // getStatus asks every group for its leader now. Load figures are a few seconds old.
 func (c *controller) getStatus(task *eventloop.Task, request admin.StatusRequest) (admin.Status, error) {
-	c.waitForReports(task)
+	var minReportTime time.Duration
+	if request.AwaitsHeartbeats {
+		minReportTime = c.loop.GetTime()
+	}
+	silentNodes := c.waitForReports(task, minReportTime)
 	versions := c.prepareActivation(task).Nodes
 	c.probeGroups(task, c.View.GetState().Shards)
 	if request.WithKeyCounts && len(c.View.GetState().Routing) > 0 {
 		c.surveyTypes(task)
 	}
 	status := c.describeCluster()
+	for _, node := range silentNodes {
+		status.Problems = append(status.Problems, admin.Problem{Description: fmt.Sprintf("node %d has missed a heartbeat", node)})
+	}
 	addVersions(&status, c.View.GetState().GetFormatVersion(), versions)
 	return status, nil
 }
@@ -53,13 +61,21 @@ func (c *controller) describeCluster() admin.Status {
 	return status
 }
 
-// waitForReports waits for the nodes' first heartbeats of this term, which carry their process IDs.
-func (c *controller) waitForReports(task *eventloop.Task) {
-	for slices.ContainsFunc(c.View.GetState().Nodes, func(node cluster.Node) bool {
-		contact := c.Catalog.GetContact(node.ID)
-		return !contact.HasReport && contact.Silence < catalog.HeartbeatInterval*3/2
-	}) {
-		task.Sleep(retryInterval)
+// waitForReports waits for a heartbeat of each live node that arrives in this term and not before minTime.
+// Heartbeats carry the process IDs. It returns the nodes that have sent none when it is overdue.
+func (c *controller) waitForReports(task *eventloop.Task, minTime time.Duration) []wire.NodeID {
+	for ; ; task.Sleep(retryInterval) {
+		var silentNodes []wire.NodeID
+		isOverdue, maxSilence := true, c.loop.GetTime()-minTime
+		for _, node := range c.View.GetState().Nodes {
+			if contact := c.Catalog.GetContact(node.ID); c.isLive(node.ID) && (!contact.HasReport || contact.Silence > maxSilence) {
+				silentNodes = append(silentNodes, node.ID)
+				isOverdue = isOverdue && contact.Silence >= catalog.HeartbeatInterval*3/2
+			}
+		}
+		if isOverdue {
+			return silentNodes
+		}
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rovana-cloud/kshard/internal/cluster"
 	"github.com/rovana-cloud/kshard/internal/keyspace"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
@@ -24,6 +25,23 @@ func TestActiveFeedMovesToTheLeaderWithoutAGap(t *testing.T) {
 	require.Len(t, m.shards[2].feeds, 1)
 	require.EqualValues(t, 2+leaderNodeOffset, m.shards[2].feeds[0].node.Loop.ID)
 	require.EqualValues(t, 3, m.shards[3].feeds[0].node.Loop.ID, "an idle feed stays")
+}
+
+func TestFeedLeavesASlowNodeWithoutAGap(t *testing.T) {
+	m := newModel(t, 1, Options{})
+	w := m.openClient().create(Request{Span: getNamespaceSpan(2), StartRevision: 1})
+	m.putEachMillisecond(2, 1, time.Second)
+	require.EqualValues(t, 2+leaderNodeOffset, m.hub.feeds[0].node)
+	readCount, state := m.hub.GetStatistics().HistoryReads, *m.view.GetState()
+	state.Version, state.Nodes = state.Version+1, []cluster.Node{{ID: 2 + leaderNodeOffset, SlowResource: cluster.ResourceDisk}}
+	m.gateway.Run(func() { m.view.Publish(&state) })
+	for range 1 + handoverInterval/time.Second {
+		m.putEachMillisecond(2, 1, time.Second)
+		require.EqualValues(t, 2, m.hub.feeds[0].node)
+	}
+	m.RunFor(settleTime)
+	require.Equal(t, len(m.events), w.eventCount)
+	require.Equal(t, readCount, m.hub.GetStatistics().HistoryReads)
 }
 
 func TestUnreachableLeaderDelaysNoEvent(t *testing.T) {
