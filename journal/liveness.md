@@ -1,0 +1,60 @@
+# Recovery from lasting partial faults
+
+## Problem
+
+At 4356233 a node that answered probes kept its work. A shard leader that reached one coordinator, a catalog leader without
+the storage nodes, and a gateway without the cluster each stalled clients until the fault ended. The simulation missed all
+three, because every fault ended after at most 3 s and liveness was checked only afterwards.
+
+## Options
+
+Only the last was built. The others were rejected by counterexample.
+
+| Option | Counterexample |
+|---|---|
+| Step down or withdraw after a timeout | While the sequencer or a shard is down, leaders rotate forever and all gateways withdraw. |
+| The controller decides from heartbeats | The controller may be the node that is cut off, and an isolated gateway cannot hear its verdict. |
+| Route all messages around failed links | It adds a hop to the data path, hides the fault, and does nothing for an isolated gateway. Kept only for catalog calls and queries between gateways. |
+| Answer `Unavailable` but keep the connections | clientv3 balances over every connected endpoint and does not retry a write, so a third of the writes would keep failing. |
+| Each node compares itself with its peers (`internal/progress`) | Chosen. One mechanism serves all three roles, and a strict order keeps one node working. |
+
+A fully isolated gateway cannot distinguish "I alone am cut off" from "every gateway is isolated". It withdraws, since in the
+second case none could serve anyway.
+
+The shard check is a `GroupRequest`, not a read. A read of a fenced span fails on every node alike, which would hide that only
+the catalog leader is cut off, and it would start rounds on idle shards.
+
+## The check, and what it found
+
+The fault "lasting link faults" keeps a core (a majority of every group and one gateway), cuts, refuses or delays the other
+links, and requires each write, read, list, catalog command and watch response within the bound while the fault lasts.
+
+| Tree | Failed seeds |
+|---|---|
+| With forwarded catalog calls, without the monitor | 58 of 100 |
+| The same with the monitor | 7 of 100 |
+| With everything below | 0 of 300 |
+
+The later changes were not measured alone. Each removed the seeds that had shown it.
+
+| Finding | Change |
+|---|---|
+| With a round trip above 300 ms, no election ever finished. | The wait doubles with each failed term. |
+| Random waits still split the votes three times in a row (7 s at a round trip of 345 ms). | The wait also grows with the voter's index. |
+| Serial attempts discarded late replies: stop confirmations, catalog calls, calls to shard leaders. | Earlier copies stay open. |
+| A gateway whose peers were slow withdrew and returned every 2 s. | Two severities, slow and unreachable, and 1.5 s of hysteresis. |
+| A leader chose a successor that it reached only through a relay. | Leaders query directly. |
+| Raft abandons a transfer after 1 s, before a slow link acknowledges it. | The leader sends `MsgTimeoutNow` at once. |
+| Two gateways that reached different replicas took the leadership from each other every 1.5 s. | One that reaches only a minority asks later, and never once withdrawn. |
+| A follower kept fetching a snapshot from the unreachable former leader, while the new one needed it to commit. A longer chunk timeout had made this worse. | A newer term's offer cancels the fetch. |
+| Reads from replicas derived their hedge delay from a node's silence, and stalled for ten times the outage. | The delay is at most 200 ms. |
+
+## Wrong guesses
+
+- A round-trip allowance for every call in the event loop looked like the general fix. It would keep clients on a slow relay or
+  replica where a short timeout is the way to a fast one. Only calls without an alternative adapt.
+- The first election backoff used the distance between the current and the applied term. After a restart the applied term is
+  old, which would have delayed the first election by seconds.
+- The first check ran beside the full workload, and 36 of 200 seeds failed. With a drawn window of 4 requests, an open-loop load
+  saturates a slow link; a compaction every 0.25 s expires every list on it. The check now pauses the operator and the compactor
+  and thins the load. A fixed 10 s was also wrong for a slow core, where one relayed round takes several round trips.
