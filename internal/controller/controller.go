@@ -63,7 +63,7 @@ type Options struct {
 const (
 	DefaultDeadNodeTimeout    = time.Minute
 	DefaultFormationTimeout   = time.Minute
-	DefaultMoveBytesPerSecond = 32 << 20
+	DefaultMoveBytesPerSecond = 64 << 20
 )
 
 // MinDeadNodeTimeout is the silence after which a node counts as down at all.

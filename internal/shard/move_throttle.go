@@ -8,14 +8,15 @@ import (
 
 // A move's scan yields to other traffic. Both leaders measure the latency of a commit, and the
 // destination adjusts the scan's rate: down by a factor if either latency
-// is well above what it is at the minimum rate, and otherwise up by a step. The minimum rate makes
-// every move finish. journal/move-protocol.md has the measurements.
+// is well above what it is at the minimum rate, and otherwise up. The minimum rate makes
+// every move finish. journal/move-throttle.md has the measurements.
 const (
 	minBytesPerSecond     = 4 << 20
 	bytesPerSecondStep    = 1 << 20
+	throttleGrowthFactor  = 1.1
 	throttleBackoffFactor = 0.7
-	// The scan slows only if a commit takes over toleratedLatency, which leaves room within the SLO for reads.
-	toleratedLatency = 12 * time.Millisecond
+	// The scan slows only if a commit takes over toleratedLatency, which is half of the SLO for writes.
+	toleratedLatency = 25 * time.Millisecond
 
 	// Below minProtectedRate requests per second, a node's latency does not slow a move.
 	minProtectedRate     = 100
@@ -64,7 +65,7 @@ func newScanThrottle(bytesPerSecond int64, now time.Duration) *scanThrottle {
 	minRate := min(maxRate, minBytesPerSecond)
 	return &scanThrottle{rate: minRate, limit: flowcontrol.NewAdaptiveLimit(flowcontrol.AdaptiveOptions{
 		Min: minRate, Initial: minRate, Resting: maxRate, Max: maxRate,
-		BackoffFactor: throttleBackoffFactor, GrowthFactor: 1, GrowthStep: bytesPerSecondStep,
+		BackoffFactor: throttleBackoffFactor, GrowthFactor: throttleGrowthFactor, GrowthStep: bytesPerSecondStep,
 		ToleratedLatency: toleratedLatency, MinSampleCount: 1,
 	}, 2, now)}
 }
