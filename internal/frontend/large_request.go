@@ -23,7 +23,8 @@ type largeRequest struct {
 	cost     int64
 	item     *flowcontrol.Item[flowID, *largeRequest]
 	timer    *eventloop.Timer
-	// charge is held from the admission until the call takes it over, or the stream closes.
+	// charge covers the start of the request, and from the admission all of it. It is held until the call
+	// takes it over, or the stream closes.
 	charge charge
 }
 
@@ -39,14 +40,23 @@ func (h *handler) newAdmitFunction(path string, findKey func(prefix []byte) []by
 
 func (r *largeRequest) start() {
 	f := r.frontend
+	waitingFlow := r.flow
+	waitingFlow.pool.kind = kindAwaitingMemory
+	r.charge = f.pending.tryAcquire(&waitingFlow, getRequestCost(grpcserver.MaxSmallMessageSize))
+	if r.charge.budget == nil {
+		r.refuse()
+		return
+	}
 	r.item = f.pending.waiting.Push(r.flow, r.cost, r)
-	r.timer = f.dependencies.Loop.RunAfter(admissionTimeout, func() {
-		r.close()
-		f.rejectedCount.Add(1)
-		r.stream.Finish(nil, rpctypes.ErrGRPCRequestTooManyRequests)
-		f.scheduleFlush()
-	})
+	r.timer = f.dependencies.Loop.RunAfter(admissionTimeout, r.refuse)
 	f.pending.scheduleDispatch()
+}
+
+func (r *largeRequest) refuse() {
+	r.close()
+	r.frontend.rejectedCount.Add(1)
+	r.stream.Finish(nil, rpctypes.ErrGRPCRequestTooManyRequests)
+	r.frontend.scheduleFlush()
 }
 
 func (r *largeRequest) close() {
@@ -64,6 +74,7 @@ func (f *Frontend) admitLargeRequests() {
 		}
 		r := l.waiting.Serve(item)
 		r.timer.Stop()
+		l.release(&r.charge)
 		r.charge = l.acquire(&r.flow, r.cost)
 		r.stream.ResumeInput()
 		f.scheduleFlush()

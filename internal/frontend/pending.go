@@ -31,6 +31,8 @@ const (
 	kindList
 	// kindLarge is any call whose request is above grpcserver.MaxSmallMessageSize.
 	kindLarge
+	// kindAwaitingMemory holds the start of such a request until its admission.
+	kindAwaitingMemory
 )
 
 // poolID names the calls of one kind to one shard. shard is zero for calls that need none.

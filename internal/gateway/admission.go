@@ -214,7 +214,7 @@ func (a *admission) reclaimMemory() {
 			c.list.abort()
 			c.memory.isStalled = true
 		case c.isGrowthStalled(now):
-			c.list.isBulk = true
+			c.list.isSentInParts = true
 			c.list.restart()
 		case c.isShardStalled(now) || c.list.isSpeculative():
 			c.list.restart()

@@ -81,6 +81,8 @@ type List struct {
 	pageStreak   int
 	expiryCount  int
 	hasSentChunk bool
+	// isSentInParts is set once a response could not be buffered, for its size or for lack of memory.
+	isSentInParts bool
 	// isBulk is set once the result has been found too large to hold in memory at once.
 	isBulk   bool
 	isClosed bool

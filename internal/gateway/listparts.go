@@ -53,13 +53,14 @@ func (r *listReader) isTooLargeToBuffer() bool {
 	return float64(r.readBytes)/float64(r.readCount)*float64(r.targetCount) > float64(maxBytes)
 }
 
-// markBulk returns errRestart unless the list is a stream that may keep what it has read.
+// markBulk returns errRestart unless the list may keep what it has read.
 func (r *listReader) markBulk() error {
 	r.isBulk = true
 	r.account.setMemoryKind(memoryBulk)
-	if r.request.IsStream && (r.hasSentChunk || r.account.memory.GetHeadroom() >= 0) {
+	if r.mode != deliverWhole && (r.hasSentChunk || r.account.memory.GetHeadroom() >= 0) {
 		return nil
 	}
+	r.isSentInParts = !r.request.IsStream
 	return errRestart
 }
 

@@ -52,7 +52,7 @@ func (r *listReader) read(task *eventloop.Task) error {
 	r.ingestRevision = r.gateway.getState().IngestRevision
 	if r.request.IsStream {
 		r.mode = deliverChunks
-	} else if r.isBulk {
+	} else if r.isSentInParts {
 		return r.readInParts(task)
 	}
 	return r.readKeys(task)

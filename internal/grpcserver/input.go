@@ -22,8 +22,8 @@ type inputState uint8
 const (
 	// inputUnannounced is also the only state of a request that needs no admission.
 	inputUnannounced inputState = iota
+	// From inputPaused on, the handler accounts for the request's memory.
 	inputPaused
-	// inputAdmitted means that the handler accounts for the request's memory.
 	inputAdmitted
 )
 
@@ -187,7 +187,7 @@ func getMessageSize(data []byte) int {
 
 // setPartialInput replaces the incomplete request and its charge.
 func (s *Stream) setPartialInput(data []byte) {
-	if s.inputState != inputAdmitted && len(s.partialInput)+len(data) > 0 {
+	if s.inputState == inputUnannounced && len(s.partialInput)+len(data) > 0 {
 		s.connection.budgets[s.inputKind].Add(-int64(len(s.partialInput)))
 		s.inputKind = getRequestKind(getMessageSize(data))
 		s.connection.budgets[s.inputKind].Add(int64(len(data)))
@@ -198,10 +198,16 @@ func (s *Stream) setPartialInput(data []byte) {
 // checkPartialInput refuses an incomplete request that exceeds its budget, and announces a large one.
 func (s *Stream) checkPartialInput() {
 	switch data := s.partialInput; {
+	case s.inputState == inputPaused:
+		// A client uses the default window until it has the server's SETTINGS.
+		if len(data) > defaultWindow {
+			s.connection.resetStream(s, http2.ErrCodeFlowControl)
+		}
 	case s.connection.budgets[s.inputKind].GetHeadroom() < 0:
 		s.refuse(errPartialBytes)
-	case s.inputState == inputUnannounced && s.inputKind == kindLargeRequests && s.method.AdmitMessage != nil && len(data) >= admissionPrefixSize:
-		s.inputState = inputPaused
+	case s.inputKind == kindLargeRequests && s.method.AdmitMessage != nil && len(data) >= admissionPrefixSize:
+		s.setPartialInput(nil)
+		s.inputState, s.partialInput = inputPaused, data
 		s.method.AdmitMessage(s, data[messagePrefixSize:], getMessageSize(data))
 	}
 }
@@ -218,7 +224,6 @@ func (s *Stream) admitInput() {
 	}
 	data := s.partialInput
 	missingSize := messagePrefixSize + getMessageSize(data) - len(data)
-	s.setPartialInput(nil)
 	s.inputState, s.progressTime = inputAdmitted, s.connection.worker.now
 	s.setPartialInput(slices.Grow(data, missingSize))
 	s.connection.sendIntegerFrame(http2.FrameWindowUpdate, s.id, uint32(missingSize))

@@ -32,8 +32,8 @@ type Method struct {
 	// valid only until it returns.
 	HandleMessage func(stream *Stream, message []byte)
 	// AdmitMessage, if set, receives the start and the size of a request above MaxSmallMessageSize, under
-	// the rules of HandleMessage. The client keeps the rest until the handler has reserved memory for the
-	// request and calls Stream.ResumeInput. A bidirectional method must not set it.
+	// the rules of HandleMessage. The handler accounts for its memory from then on, and the client
+	// keeps the rest until Stream.ResumeInput. A bidirectional method must not set it.
 	AdmitMessage func(stream *Stream, prefix []byte, size int)
 	// IsBidirectional marks a long-lived call with any number of requests. Shutdown ends such a
 	// call with Unavailable instead of waiting for it. Any other method receives one request.

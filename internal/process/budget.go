@@ -17,6 +17,9 @@ const (
 	minCacheSize = 1 << 20
 	// expectedMemTableCount is the number of memtables that a storage node is assumed to hold.
 	expectedMemTableCount = 12
+	// inFlightBytes is set aside on a storage node for the executable, and for the queues of log entries and
+	// replies, whose sizes follow from the largest value rather than from the limit.
+	inFlightBytes = 96 << 20
 )
 
 // memoryBudget divides a node's memory, in bytes. The shares sum to about 70%
@@ -58,6 +61,7 @@ func divideMemory(limit, cacheSize int64, self *config.Node) (memoryBudget, erro
 	// These sizes suit the catalog.
 	budget.blockCache, budget.valueCache, budget.memTable, budget.logCache = 4<<20, minCacheSize, 1<<20, 4<<20
 	if self.HasRole(cluster.RoleStorage) {
+		share -= min(inFlightBytes, share/8*3)
 		if cacheSize == 0 {
 			cacheSize = share / 5 * 2
 		}

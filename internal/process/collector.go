@@ -9,9 +9,12 @@ import (
 )
 
 const (
-	maxGarbageSize  = 256 << 20
-	retuneInterval  = 250 * time.Millisecond
-	minGarbageShare = 5 // percent of the live heap
+	maxGarbageSize = 256 << 20
+	retuneInterval = 250 * time.Millisecond
+	// The soft limit leaves programBytes for the mapped executable, and 1/overshootDivisor of the memory for
+	// what is allocated during a collection and for the kernel's socket buffers.
+	programBytes, overshootDivisor = 32 << 20, 8
+	minGarbageShare                = 5 // percent of the live heap
 )
 
 // tuneGarbageCollector sets the soft memory limit and, until ctx ends, keeps the garbage between two
@@ -22,7 +25,7 @@ const (
 // mark, would double the resident memory.
 func (b memoryBudget) tuneGarbageCollector(ctx context.Context) {
 	if os.Getenv("GOMEMLIMIT") == "" {
-		heapLimit := b.limit
+		heapLimit := b.limit - programBytes - b.limit/overshootDivisor
 		if isCgoEnabled {
 			heapLimit -= b.offHeap
 		}
