@@ -94,7 +94,8 @@ func TestMetricsDescribeTheCluster(t *testing.T) {
 			healthy.checkValue(`kshard_requests_total{code="OutOfRange",operation="List",resource="events"}`, 1),
 			healthy.checkValue(`kshard_requests_total{code="OK",operation="Put",resource="\\\"\\xff.example.com"}`, 1),
 			healthy.checkValue("kshard_watches", 1), healthy.checkValue("kshard_watch_events_total", 2), healthy.checkValue("kshard_watch_lag_seconds", 0),
-			healthy.checkValue("kshard_moves_completed_total", 1), healthy.checkValue("kshard_cluster_problems", 0),
+			healthy.checkValue("kshard_moves_completed_total", 1),
+			healthy.checkValue("kshard_cluster_problems", 3), // The catalog and both shards have one replica.
 			healthy.checkValue(`kshard_shard_keys{shard="2"}`, 2), healthy.checkValue(`kshard_shard_healthy_replicas{shard="2"}`, 1),
 			healthy.checkValue(`kshard_resource_available{resource="events"}`, 1), healthy.checkValue(`kshard_replica_is_leader{shard="2"}`, 1),
 			healthy.checkRange("kshard_log_sync_duration_seconds_count", 1, large), healthy.checkRange("kshard_disk_available_bytes", 1, large),
