@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/cluster"
@@ -41,7 +42,7 @@ func TestFormatsOfTheDatabase(t *testing.T) {
 	s.applyProposal(2, 0, RemoveNode{Node: 4})
 	s.applyProposal(0, 0, recordProcess{Node: 2, Process: Process{ProcessID: 9}})
 	s.applyProposal(0, 0, recordSample{Sample: sample{Elapsed: 5, Revision: 1}})
-	iterator, err := s.db.NewIter(nil)
+	iterator, err := s.db.NewIter(&pebble.IterOptions{})
 	require.NoError(t, err)
 	var text strings.Builder
 	for iterator.First(); iterator.Valid(); iterator.Next() {

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/engine"
 	"github.com/rovana-cloud/kshard/internal/eventloop"
 	"github.com/rovana-cloud/kshard/internal/replication"
 	"github.com/rovana-cloud/kshard/internal/sequencer"
@@ -43,7 +44,7 @@ type testNode struct {
 	role      cluster.Role
 	fs        *vfs.MemFS
 	disk      *memoryHost
-	databases []*pebble.DB
+	databases []*engine.DB
 	view      *cluster.View
 	client    *Client
 	sequencer *sequencer.Client
@@ -143,7 +144,7 @@ func (c *testCluster) startNode(id wire.NodeID, role cluster.Role) *testNode {
 func (c *testCluster) startHost(node *testNode) *replication.Host {
 	host, err := replication.NewHost(node.Loop, replication.Options{
 		FS: node.fs, Directory: "/data", WAL: wal.Options{SegmentSize: 64 << 10},
-		NewMachine: func(group *replication.Group, db *pebble.DB, _ []byte) (replication.Machine, error) {
+		NewMachine: func(group *replication.Group, db *engine.DB, _ []byte) (replication.Machine, error) {
 			node.databases = append(node.databases, db)
 			return node.client.NewMachine(group, db)
 		},

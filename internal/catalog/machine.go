@@ -3,9 +3,8 @@ package catalog
 import (
 	"fmt"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/engine"
 	"github.com/rovana-cloud/kshard/internal/eventloop"
 	"github.com/rovana-cloud/kshard/internal/replication"
 	"github.com/rovana-cloud/kshard/internal/wire"
@@ -31,7 +30,7 @@ type machine struct {
 
 // NewMachine returns the state machine for the local replica of wire.CatalogShard. The group has
 // no seed: its first command carries the founding record.
-func (c *Client) NewMachine(group Group, db *pebble.DB) (replication.Machine, error) {
+func (c *Client) NewMachine(group Group, db *engine.DB) (replication.Machine, error) {
 	loaded, records, err := loadStore(db)
 	if err != nil {
 		return nil, fmt.Errorf("load the catalog: %w", err)
@@ -47,12 +46,12 @@ func (c *Client) NewMachine(group Group, db *pebble.DB) (replication.Machine, er
 }
 
 // Apply implements replication.Machine.
-func (m *machine) Apply(batch *pebble.Batch, entry replication.Entry) (any, error) {
+func (m *machine) Apply(batch *engine.Batch, entry replication.Entry) (any, error) {
 	applied, err := m.store.applyEntry(batch, entry.Index, entry.Data)
 	if err != nil {
 		return nil, fmt.Errorf("apply catalog entry %d: %w", entry.Index, err)
 	}
-	return applied, batch.Commit(pebble.NoSync)
+	return applied, batch.Commit()
 }
 
 // OnApplied implements replication.Machine.

@@ -4,8 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
+	"github.com/rovana-cloud/kshard/internal/engine"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
@@ -49,12 +48,13 @@ func (c recordProcess) apply(t *transaction) error {
 	return nil
 }
 
-func (c *recordProcess) writeRecord(batch pebble.Writer) error {
+func (c *recordProcess) writeRecord(batch *engine.Batch) {
 	key := binary.BigEndian.AppendUint32([]byte{prefixProcess}, uint32(c.Node))
 	if c.Process.isEqual(Process{}) {
-		return batch.Delete(key, nil)
+		batch.Delete(key)
+	} else {
+		batch.Set(key, encodeVersioned(c))
 	}
-	return batch.Set(key, encodeVersioned(c), nil)
 }
 
 // saveProcess proposes a record if process differs from the stored one. Every heartbeat repeats it.

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/engine"
 	"github.com/rovana-cloud/kshard/internal/replication"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
@@ -101,7 +102,7 @@ type appliedEntry struct {
 }
 
 // loadStore reads db, and also returns all records of the state.
-func loadStore(db pebble.Reader) (*store, []record, error) {
+func loadStore(db engine.Reader) (*store, []record, error) {
 	iterator, err := db.NewIter(&pebble.IterOptions{LowerBound: []byte{1}})
 	if err != nil {
 		return nil, nil, err
@@ -137,8 +138,8 @@ func loadStore(db pebble.Reader) (*store, []record, error) {
 }
 
 // applyEntry applies the log entry at index and writes the changes to batch. An error means that
-// this replica cannot interpret or store the entry; a refused command is an outcome.
-func (s *store) applyEntry(batch pebble.Writer, index uint64, data []byte) (*appliedEntry, error) {
+// this replica cannot interpret the entry; a refused command is an outcome.
+func (s *store) applyEntry(batch *engine.Batch, index uint64, data []byte) (*appliedEntry, error) {
 	var request proposal
 	if err := decodeVersioned(data, &request); err != nil {
 		return nil, err
@@ -154,50 +155,50 @@ func (s *store) applyEntry(batch pebble.Writer, index uint64, data []byte) (*app
 	} else if hasID && s.evicted.Index != 0 && request.Since <= s.evicted.Outcome.Version {
 		entry.outcome = newErrorOutcome(newError(ErrUnavailable, "%s began at catalog version %d, which is too old; retry it", request.Name, request.Since))
 	} else {
-		err = s.applyCommand(batch, command, entry)
+		s.applyCommand(batch, command, entry)
 		if hasID {
-			err = errors.Join(err, s.addReceipt(batch, index, entry))
+			s.addReceipt(batch, index, entry)
 		}
 	}
 	for _, change := range entry.records {
 		key := append([]byte{prefixRecord}, change.Key...)
 		if len(change.Value) == 0 {
-			err = errors.Join(err, batch.Delete(key, nil))
+			batch.Delete(key)
 		} else {
-			err = errors.Join(err, batch.Set(key, encodeVersioned(&change), nil))
+			batch.Set(key, encodeVersioned(&change))
 		}
 	}
 	if entry.process != nil {
-		err = errors.Join(err, entry.process.writeRecord(batch))
+		entry.process.writeRecord(batch)
 	}
 	entry.state, entry.timeline = s.state, s.timeline
-	return entry, err
+	return entry, nil
 }
 
-func (s *store) applyCommand(batch pebble.Writer, command Command, entry *appliedEntry) error {
+func (s *store) applyCommand(batch *engine.Batch, command Command, entry *appliedEntry) {
 	t, records, refusal := runCommand(s.state, s.timeline, command)
 	if refusal != nil {
 		entry.outcome = newErrorOutcome(refusal)
 		entry.outcome.Version = s.state.Version
-		return nil
+		return
 	}
 	if entry.records = records; len(records) > 0 {
 		s.state = &t.State
 	}
 	entry.outcome, entry.process = outcome{Version: s.state.Version, Value: t.value}, t.process
 	if t.timeline.Elapsed == s.timeline.Elapsed && len(t.timeline.Samples) == len(s.timeline.Samples) {
-		return nil
+		return
 	}
 	s.timeline = t.timeline
-	return batch.Set([]byte{prefixTimeline}, encodeVersioned(&s.timeline), nil)
+	batch.Set([]byte{prefixTimeline}, encodeVersioned(&s.timeline))
 }
 
-func (s *store) addReceipt(batch pebble.Writer, index uint64, entry *appliedEntry) error {
+func (s *store) addReceipt(batch *engine.Batch, index uint64, entry *appliedEntry) {
 	added := receipt{Index: index, ID: entry.id, Outcome: entry.outcome}
 	s.receipts, s.outcomes[added.ID] = append(s.receipts, added), added.Outcome
-	err := batch.Set(added.encodeKey(), encodeVersioned(&added), nil)
+	batch.Set(added.encodeKey(), encodeVersioned(&added))
 	if len(s.receipts) <= maxReceiptCount {
-		return err
+		return
 	}
 	s.evicted, s.receipts = s.receipts[0], s.receipts[1:]
 	delete(s.outcomes, s.evicted.ID)
@@ -207,5 +208,6 @@ func (s *store) addReceipt(batch pebble.Writer, index uint64, entry *appliedEntr
 		next.Version++
 		s.state, entry.records = &next, []record{encodeHeader(&next)}
 	}
-	return errors.Join(err, batch.Delete(s.evicted.encodeKey(), nil), batch.Set([]byte{prefixEvicted}, encodeVersioned(&s.evicted), nil))
+	batch.Delete(s.evicted.encodeKey())
+	batch.Set([]byte{prefixEvicted}, encodeVersioned(&s.evicted))
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/engine"
 	"github.com/rovana-cloud/kshard/internal/keyspace"
 	"github.com/rovana-cloud/kshard/internal/replication"
 	"github.com/rovana-cloud/kshard/internal/wire"
@@ -17,12 +18,12 @@ import (
 type testStore struct {
 	*store
 	t         *testing.T
-	db        *pebble.DB
+	db        *engine.DB
 	lastIndex uint64
 }
 
 func newTestStore(t *testing.T) *testStore {
-	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
+	db, err := engine.Open("", &pebble.Options{FS: vfs.NewMem()}, engine.NewPool(1<<20))
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, db.Close()) })
 	s := &testStore{t: t, db: db}
@@ -42,7 +43,9 @@ func (s *testStore) reloadStore() {
 func (s *testStore) applyProposal(number, since uint64, command Command) *outcome {
 	s.lastIndex++
 	data := encodeVersioned(&proposal{ID: wire.RequestID{Number: number}, Since: since, Name: getCommandName(command), Body: encodeJSON(command)})
-	applied, err := s.applyEntry(s.db, s.lastIndex, data)
+	batch := s.db.NewBatch()
+	applied, err := s.applyEntry(batch, s.lastIndex, data)
+	require.NoError(s.t, batch.Commit())
 	require.NoError(s.t, err)
 	return &applied.outcome
 }
@@ -95,10 +98,10 @@ func TestRepeatedProposalGetsFirstOutcome(t *testing.T) {
 func TestNewerFormatIsUnsupported(t *testing.T) {
 	s := newTestStore(t)
 	for _, data := range [][]byte{{formatVersion + 1}, encodeVersioned(&proposal{Name: "FutureCommand"})} {
-		_, err := s.applyEntry(s.db, 99, data)
+		_, err := s.applyEntry(s.db.NewBatch(), 99, data)
 		require.ErrorIs(t, err, replication.ErrUnsupportedData)
 	}
-	require.NoError(t, s.db.Set([]byte{prefixTimeline}, []byte{formatVersion + 1}, nil))
+	require.NoError(t, s.db.Set([]byte{prefixTimeline}, []byte{formatVersion + 1}))
 	_, _, err := loadStore(s.db)
 	require.ErrorIs(t, err, replication.ErrUnsupportedData)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/rovana-cloud/kshard/internal/engine"
 	"github.com/rovana-cloud/kshard/internal/keyspace"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
@@ -36,13 +37,13 @@ type benchmarkStore struct {
 	revision wire.Revision
 }
 
-func openBenchmarkStore(b *testing.B) *benchmarkStore {
+func openEmptyBenchmarkStore(b *testing.B) *benchmarkStore {
 	blockCache := pebble.NewCache(*benchmarkBlockCacheSize << 20)
 	defer blockCache.Unref()
-	options := NewPebbleOptions(blockCache, 64<<20)
+	options := NewPebbleOptions(blockCache)
 	options.FS, options.DisableWAL, options.Logger = NewBufferedFS(vfs.Default), true, silentLogger{pebble.DefaultLogger}
 	options.EventListener = &pebble.EventListener{WriteStallBegin: func(info pebble.WriteStallBeginInfo) { b.Log(info) }}
-	db, err := pebble.Open(b.TempDir(), options)
+	db, err := engine.Open(b.TempDir(), options, engine.NewPool(256<<20))
 	require.NoError(b, err)
 	store, err := Open(db, Options{Layout: keyspace.Layout{Prefix: keyspace.DefaultPrefix}, Cache: NewCache(*benchmarkValueCacheSize << 20)})
 	require.NoError(b, err)
@@ -50,6 +51,12 @@ func openBenchmarkStore(b *testing.B) *benchmarkStore {
 	b.Cleanup(s.closeDatabase)
 	s.value = make([]byte, *benchmarkValueSize)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(s.value)
+	return s
+}
+
+// openBenchmarkStore also draws the keys.
+func openBenchmarkStore(b *testing.B) *benchmarkStore {
+	s := openEmptyBenchmarkStore(b)
 	namespaces := rand.NewZipf(s.random, 1.1, 1, 4999)
 	for range *benchmarkKeyCount {
 		s.keys = append(s.keys, fmt.Sprintf("/registry/pods/namespace-%d/workload-%016x", namespaces.Uint64(), s.random.Uint64()))
@@ -76,7 +83,7 @@ func (s *benchmarkStore) writeKeys(count int, getKey func(index int) string, val
 
 func (s *benchmarkStore) waitUntilIdle() {
 	require.NoError(s.t, s.db.Flush())
-	for s.db.Metrics().Compact.NumInProgress > 0 {
+	for s.db.GetPebble().Metrics().Compact.NumInProgress > 0 {
 		time.Sleep(10 * time.Millisecond)
 	}
 }
@@ -122,7 +129,7 @@ func BenchmarkLifeCycle(b *testing.B) {
 			}
 		})
 		s.measureMove(b)
-		b.Log(s.db.Metrics())
+		b.Log(s.db.GetPebble().Metrics())
 	}
 }
 

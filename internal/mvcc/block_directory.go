@@ -197,7 +197,7 @@ func (w *Writer) deletePages(b *block, through wire.Revision, deltas []countDelt
 		fields := decoder{data: value}
 		fields.readSigned()
 		deltas = fields.readDeltas(deltas)
-		w.deleteRecord(key)
+		w.batch.Delete(key)
 		return true, fields.err
 	})
 	if b.oldestPage == 0 {
@@ -224,7 +224,7 @@ func (w *Writer) writePages(b *block, pageSize int) (err error) {
 		}
 		w.key = appendPageKey(w.key[:0], b.start, b.newestPage)
 		w.value = appendDeltas(binary.AppendVarint(w.value[:0], b.pagedSum), page)
-		w.setRecord(w.key, w.value)
+		w.batch.Set(w.key, w.value)
 		for _, delta := range page {
 			b.pagedSum += delta.amount
 		}
@@ -254,7 +254,7 @@ func (w *Writer) writeBlocks() error {
 			}
 		}
 		w.key, w.value = appendBlockKey(w.key[:0], b.start), b.appendRecord(w.value[:0])
-		w.setRecord(w.key, w.value)
+		w.batch.Set(w.key, w.value)
 		b.isDirty = false
 	}
 	return nil
@@ -303,7 +303,7 @@ func (w *Writer) trimBlocks(limit int) (isComplete bool, err error) {
 			left.byteCount += b.byteCount
 			left.deadlineCount += b.deadlineCount
 			d.markDirty(left)
-			w.deleteRecord(appendBlockKey(nil, b.start))
+			w.batch.Delete(appendBlockKey(nil, b.start))
 			limit--
 			continue
 		}

@@ -15,10 +15,7 @@ const (
 	minSlabCount      = 8
 	maxSlabSize       = 256 << 10
 	// maxCleanedSlabCount bounds the slabs that one insertion copies.
-	maxCleanedSlabCount = 3
-	// bytesPerStripe is the capacity per element of cachePartition.lastAppended.
-	bytesPerStripe        = 512
-	stripeSize            = 8
+	maxCleanedSlabCount   = 3
 	writeCountStripeCount = 256
 	// indexEntryCost is the approximate memory of one entry of cachePartition.index.
 	indexEntryCost = 32
@@ -67,15 +64,11 @@ type cachePartition struct {
 	currentSize int
 	// writeCounts counts the writes per stripe of hashes, so that a fill can detect a race.
 	writeCounts [writeCountStripeCount]uint64
-	// lastAppended holds the highest appended revision per stripe of hashes, for flushFilter.
-	lastAppended []wire.Revision
 }
 
 // cacheMiss describes a key at the time of a failed lookup.
 type cacheMiss struct {
 	writeCount uint64
-	// lastAppended is at or above every revision that the key's owner has appended to it.
-	lastAppended wire.Revision
 }
 
 type cacheLocation struct{ slab, offset, size uint32 }
@@ -89,8 +82,6 @@ func NewCache(bytes int64) *Cache {
 		partition.seed = cache.seed
 		partition.index = map[uint64]cacheLocation{}
 		partition.capacity = int(max(bytes, 0) / partitionCount)
-		partition.lastAppended = make([]wire.Revision, 1+partition.capacity/bytesPerStripe)
-		partition.capacity -= (len(partition.lastAppended) - 1) * stripeSize
 		partition.slabSize = min(partition.capacity/minSlabCount, maxSlabSize)
 	}
 	return cache
@@ -157,15 +148,9 @@ func (k cacheKey) peekValue(modRevision wire.Revision) (value []byte, isFound bo
 	return value, len(value) > 0 && readField(entry, offsetModRevision) == int64(modRevision) && k.owner.isEntryValid(entry, k.key)
 }
 
-// getStripe requires the mutex.
-func (k cacheKey) getStripe() *wire.Revision {
-	stripes := k.partition.lastAppended
-	return &stripes[uint64(uint32(k.hash))*uint64(len(stripes))>>32]
-}
-
 // describeMiss requires the mutex.
 func (k cacheKey) describeMiss() cacheMiss {
-	return cacheMiss{k.partition.writeCounts[k.hash%writeCountStripeCount], *k.getStripe()}
+	return cacheMiss{k.partition.writeCounts[k.hash%writeCountStripeCount]}
 }
 
 // setVersion records a committed write. A nil version removes the entry.
@@ -174,9 +159,6 @@ func (k cacheKey) setVersion(version *wire.KeyValue) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.writeCounts[k.hash%writeCountStripeCount]++
-	if version != nil {
-		*k.getStripe() = max(*k.getStripe(), version.ModRevision)
-	}
 	if version == nil || !k.appendEntry(version) {
 		p.currentSize -= int(p.index[k.hash].size)
 		delete(p.index, k.hash)

@@ -46,9 +46,8 @@ func TestCacheDropsEntryForOversizedWrite(t *testing.T) {
 	key := NewCache(64<<10).newKey(testOwner, "k")
 	key.setVersion(&wire.KeyValue{ModRevision: 1})
 	key.setVersion(&wire.KeyValue{ModRevision: 2, Value: make([]byte, 64<<10)})
-	_, miss, isFound := key.getVersion()
+	_, _, isFound := key.getVersion()
 	require.False(t, isFound)
-	require.EqualValues(t, 2, miss.lastAppended)
 }
 
 func TestOverwritesNeitherDisplaceOtherKeysNorFillTheCache(t *testing.T) {

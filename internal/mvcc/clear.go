@@ -57,9 +57,11 @@ func (w *Writer) clearBlocks(span keyspace.Span) error {
 		}
 	}
 	for _, b := range d.list[low:high] {
-		w.deleteRecord(appendBlockKey(nil, b.start))
+		w.batch.Delete(appendBlockKey(nil, b.start))
 	}
 	w.deleteRange(newSpanRange(tableCountPages, covered))
 	w.replaceBlocks(low, high, replacements)
 	return nil
 }
+
+func (w *Writer) deleteRange(keys keyRange) { w.batch.DeleteRange(keys.lower, keys.upper) }

@@ -3,8 +3,7 @@ package mvcc
 import (
 	"bytes"
 
-	"github.com/cockroachdb/pebble/v2"
-
+	"github.com/rovana-cloud/kshard/internal/engine"
 	"github.com/rovana-cloud/kshard/internal/keyspace"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
@@ -119,7 +118,7 @@ func (v *view) countStoredKeys(span keyspace.Span, revision wire.Revision) (coun
 
 // pageReader reads count pages through one iterator.
 type pageReader struct {
-	iterator *pebble.Iterator
+	iterator *engine.Iterator
 	key      []byte
 }
 

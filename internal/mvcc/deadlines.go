@@ -100,12 +100,12 @@ func (w *Writer) indexDeadline(version, previous *wire.KeyValue) {
 	bucket := getBucket(version.Deadline)
 	if previous.Deadline != 0 && (version.Deadline == 0 || getBucket(previous.Deadline) != bucket) {
 		w.key = appendDeadlineKey(w.key[:0], getBucket(previous.Deadline), version.Key)
-		w.queueDeletion(w.key)
+		w.batch.Delete(w.key)
 	}
 	if version.Deadline != 0 {
 		w.key = appendDeadlineKey(w.key[:0], bucket, version.Key)
 		w.value = appendUnsigned(appendUnsigned(w.value[:0], version.Deadline), version.ModRevision)
-		w.queueRecord(w.key, w.value)
+		w.batch.Set(w.key, w.value)
 		w.lowestBucket = min(w.lowestBucket, bucket)
 	}
 }
@@ -169,7 +169,7 @@ func (w *Writer) clearBuckets(span keyspace.Span) error {
 				w.deleteRange(keyRange{iterator.Key(), upper})
 				break
 			}
-			w.deleteRecord(iterator.Key())
+			w.batch.Delete(iterator.Key())
 			iterator.Next()
 		}
 		isValid = iterator.Error() == nil && iterator.SeekGE(nextBucket)

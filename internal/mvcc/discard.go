@@ -62,12 +62,12 @@ func (w *Writer) discardChanges(limit int, elapsed time.Duration) (count int, er
 		scope := w.store.layout.ParseScope(key)
 		current.discardedThrough[stream.kind] = entry.revision
 		if !stream.record.hasMore() {
-			w.queueDeletion(stream.records.Key())
+			w.batch.Delete(stream.records.Key())
 		}
 		for _, prefix := range [...]string{scope.Type, scope.Namespace} {
 			if prefix != "" && stream.kind == logImported {
 				w.key = appendIndexKey(w.key[:0], logImported, prefix, entry.revision)
-				w.queueDeletion(w.key)
+				w.batch.Delete(w.key)
 			}
 		}
 		if current.isVoid(entry) {
@@ -88,11 +88,11 @@ func (w *Writer) discardChanges(limit int, elapsed time.Duration) (count int, er
 func (w *Writer) discardVersions(key string, entry *logEntry) {
 	if len(entry.previousSuffix) > 0 {
 		w.key = append(appendPrefix(w.key[:0], tableVersions, key), entry.previousSuffix...)
-		w.queueDeletion(w.key)
+		w.batch.Delete(w.key)
 	}
 	if entry.isTombstone {
 		w.key = appendSeekKey(w.key[:0], key, entry.revision)
-		w.queueDeletion(w.key)
+		w.batch.Delete(w.key)
 	}
 }
 
@@ -103,9 +103,9 @@ func (w *Writer) discardSegments(after, through wire.Revision) error {
 		scopes := decoder{data: value}
 		for scopes.hasMore() {
 			w.key = appendIndexKey(w.key[:0], logAppended, string(scopes.readBytes()), decodeTrailingRevision(key))
-			w.queueDeletion(w.key)
+			w.batch.Delete(w.key)
 		}
-		w.queueDeletion(key)
+		w.batch.Delete(key)
 		return true, scopes.err
 	})
 }

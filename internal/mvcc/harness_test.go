@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/rovana-cloud/kshard/internal/engine"
 	"github.com/rovana-cloud/kshard/internal/keyspace"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
@@ -32,9 +33,9 @@ func newTestStore(t require.TestingT, blockKeyCount int, cache *Cache) *testStor
 }
 
 func (s *testStore) openDatabase() {
-	options := NewPebbleOptions(nil, 1<<20)
+	options := NewPebbleOptions(nil)
 	options.FS, options.DisableWAL, options.Logger = NewBufferedFS(s.fs), true, silentLogger{pebble.DefaultLogger}
-	db, err := pebble.Open("db", options)
+	db, err := engine.Open("db", options, engine.NewPool(2<<20))
 	require.NoError(s.t, err)
 	s.Store, err = Open(db, s.options)
 	require.NoError(s.t, err)

@@ -1,8 +1,7 @@
 package mvcc
 
 import (
-	"github.com/cockroachdb/pebble/v2"
-
+	"github.com/rovana-cloud/kshard/internal/engine"
 	"github.com/rovana-cloud/kshard/internal/keyspace"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
@@ -41,9 +40,9 @@ type logStream struct {
 	indexedThrough wire.Revision
 	// position is the revision through which records have been loaded or skipped.
 	position wire.Revision
-	records  *pebble.Iterator
+	records  *engine.Iterator
 	record   decoder
-	index    *pebble.Iterator
+	index    *engine.Iterator
 	// pointers is the rest of the current index record, and pointer its last decoded revision.
 	pointers decoder
 	pointer  wire.Revision

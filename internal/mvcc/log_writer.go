@@ -111,7 +111,7 @@ func (w *Writer) closeRecord() {
 	if w.recordEntryCount > 0 {
 		w.recordEntryCount = 0
 		w.key = appendLogKey(w.key[:0], logAppended, w.store.segment.lastRevision)
-		w.setRecord(w.key, w.record)
+		w.batch.Set(w.key, w.record)
 	}
 }
 
@@ -126,10 +126,10 @@ func (w *Writer) sealSegment() {
 		for _, revision := range *s.scopes[scope] {
 			w.value, base = appendUnsigned(w.value, revision-base), revision
 		}
-		w.setRecord(w.key, w.value)
+		w.batch.Set(w.key, w.value)
 		directory = appendBytes(directory, scope)
 	}
-	w.setRecord(appendRevision([]byte{tableSegments}, s.lastRevision), directory)
+	w.batch.Set(appendRevision([]byte{tableSegments}, s.lastRevision), directory)
 	clear(s.scopes)
 	s.entryCount = 0
 	w.updateState().indexedThrough = s.lastRevision
@@ -142,13 +142,13 @@ func (w *Writer) logImport(version, previous *wire.KeyValue) {
 	current.discardedThrough[logImported] = min(current.discardedThrough[logImported], revision-1)
 	w.key = append(appendLogKey(w.key[:0], logImported, revision), version.Key...)
 	w.value = appendLogEntry(appendUnsigned(w.value[:0], current.generation), 0, version, previous)
-	w.queueRecord(w.key, w.value)
+	w.batch.Set(w.key, w.value)
 	w.value = appendUnsigned(w.value[:0], revision)
 	scope := w.store.layout.ParseScope(version.Key)
 	for _, prefix := range [...]string{scope.Type, scope.Namespace} {
 		if prefix != "" {
 			w.key = appendIndexKey(w.key[:0], logImported, prefix, revision)
-			w.queueRecord(w.key, w.value)
+			w.batch.Set(w.key, w.value)
 		}
 	}
 }

@@ -6,8 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
+	"github.com/rovana-cloud/kshard/internal/engine"
 	"github.com/rovana-cloud/kshard/internal/keyspace"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
@@ -47,7 +46,7 @@ func appendMarkKey(buffer []byte, prefix string) []byte {
 
 // markTable reads marks through one iterator and buffers a Writer's updates.
 type markTable struct {
-	iterator *pebble.Iterator
+	iterator *engine.Iterator
 	updates  map[string]*Mark
 	// known, if set, holds copies of stored marks, which then need no seek.
 	known map[string]Mark
@@ -88,13 +87,13 @@ func (t *markTable) updateMark(prefix string, seed wire.Revision) (*Mark, error)
 func (w *Writer) writeMarks(marks *markTable) {
 	for _, prefix := range slices.Sorted(maps.Keys(marks.updates)) {
 		w.key, w.value = appendMarkKey(w.key[:0], prefix), wire.Append(w.value[:0], marks.updates[prefix])
-		w.setRecord(w.key, w.value)
+		w.batch.Set(w.key, w.value)
 		delete(w.store.raisedMarks, prefix)
 	}
 }
 
 func (w *Writer) deleteMark(prefix string) {
-	w.deleteRecord(appendMarkKey(nil, prefix))
+	w.batch.Delete(appendMarkKey(nil, prefix))
 	delete(w.store.raisedMarks, prefix)
 }
 
@@ -251,8 +250,8 @@ func (w *Writer) foldMarks(limit int, elapsed time.Duration) error {
 			return true, nil
 		}
 		keys := newSpanRange(tableVersions, keyspace.NewPrefixSpan(mark.Prefix))
-		if mark.updateTime == 0 || versions.SeekGEWithLimit(keys.lower, keys.upper) == pebble.IterValid &&
-			string(versions.Key()) < string(keys.upper) {
+		versions.SetBounds(keys.lower, keys.upper)
+		if mark.updateTime == 0 || versions.First() {
 			mark.updateTime = elapsed
 			marks.updates[mark.Prefix] = mark
 			return true, nil

@@ -35,16 +35,17 @@ func splitKey(key []byte) int {
 }
 
 // NewPebbleOptions returns the options of a database that holds a Store or the catalog. The caller
-// sets FS (see NewBufferedFS), DisableWAL and Logger. A database holds two memtables of
-// memTableBytes under load and at most five, and Pebble subtracts them from blockCache's capacity.
+// sets FS (see NewBufferedFS), DisableWAL and Logger. Pebble subtracts the batches that it is
+// flushing from the capacity of blockCache.
 // journal/mvcc-pebble-tuning.md has the measurements behind the values.
-func NewPebbleOptions(blockCache *pebble.Cache, memTableBytes uint64) *pebble.Options {
+func NewPebbleOptions(blockCache *pebble.Cache) *pebble.Options {
 	options := &pebble.Options{
-		Cache:                       blockCache,
-		Comparer:                    comparer,
-		FormatMajorVersion:          pebble.FormatValueSeparation,
-		MemTableSize:                memTableBytes,
-		MemTableStopWritesThreshold: 4,
+		Cache:              blockCache,
+		Comparer:           comparer,
+		FormatMajorVersion: pebble.FormatValueSeparation,
+		// A drained write buffer bypasses a memtable this small, and engine.Pool limits the unflushed bytes.
+		MemTableSize:                256 << 10,
+		MemTableStopWritesThreshold: 1 << 16,
 		L0CompactionThreshold:       8,
 		// A write stall delays the Raft apply loop, so a deep L0 may slow reads but not stop writes.
 		L0StopWritesThreshold:      200,

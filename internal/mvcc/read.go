@@ -50,11 +50,7 @@ func (s *Store) Get(key string, revision wire.Revision) (result wire.KeyValue, e
 	if isCached && latest.ModRevision <= revision && revision >= s.GetKeyCompactRevision(key) {
 		return hideTombstone(latest), nil
 	}
-	options := &pointOptions
-	if !isCached && s.filter.isFlushed(miss) {
-		options = &flushedOptions
-	}
-	iterator, err := s.db.NewIter(options)
+	iterator, err := s.db.NewIter(&pointOptions)
 	if err != nil {
 		return result, err
 	}

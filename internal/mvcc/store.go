@@ -12,8 +12,7 @@ import (
 	"fmt"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2"
-
+	"github.com/rovana-cloud/kshard/internal/engine"
 	"github.com/rovana-cloud/kshard/internal/keyspace"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
@@ -37,20 +36,18 @@ type Options struct {
 
 // Store is the multi-version key-value store of one replica.
 type Store struct {
-	db            *pebble.DB
+	db            *engine.DB
 	layout        keyspace.Layout
 	cache         *Cache
 	blockKeyCount int
 
-	// cacheOwner may change only in Open and in a Writer, together with the barrier of filter: a
-	// new owner forgets the bounds that the filter relies on.
+	// cacheOwner may change only in Open and in a Writer.
 	cacheOwner atomic.Pointer[cacheOwner]
 	// compaction rises before the batch that discards history commits. A reader that loads it
 	// after opening its view therefore never sees a value below that view's.
 	compaction   atomic.Pointer[compaction]
 	hasDeadlines atomic.Bool
 	expiry       expiryCursor
-	filter       flushFilter
 	// summaries changes after compaction has risen, and before Commit returns.
 	summaries blockSummaries
 
@@ -66,7 +63,7 @@ type Store struct {
 }
 
 // Open loads the store in db, which must use NewPebbleOptions. An empty database is an empty store.
-func Open(db *pebble.DB, options Options) (*Store, error) {
+func Open(db *engine.DB, options Options) (*Store, error) {
 	s := &Store{db: db, layout: options.Layout, cache: options.Cache, blockKeyCount: options.BlockKeyCount}
 	if s.cache == nil {
 		s.cache = NewCache(0)
@@ -79,7 +76,6 @@ func Open(db *pebble.DB, options Options) (*Store, error) {
 	if err := s.loadMetadata(); err != nil {
 		return nil, fmt.Errorf("open MVCC store: %w", err)
 	}
-	s.filter.setBarrier(s.segment.lastRevision)
 	s.compaction.Store(s.state.getCompaction())
 	s.hasDeadlines.Store(s.blocks.deadlineCount > 0)
 	s.summaries.publishBlocks(&s.blocks)

@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -189,7 +188,7 @@ func TestWriterRefusesMisuse(t *testing.T) {
 
 func TestOpenRefusesOtherFormatVersion(t *testing.T) {
 	s := openTestStore(t, 0)
-	require.NoError(t, s.db.Set([]byte{tableState}, []byte{formatVersion + 1}, pebble.NoSync))
+	require.NoError(t, s.db.Set([]byte{tableState}, []byte{formatVersion + 1}))
 	_, err := Open(s.db, s.options)
 	require.ErrorContains(t, err, "format version is 2")
 }
@@ -243,11 +242,10 @@ func TestReadersRaceWithWriter(t *testing.T) {
 		}
 	}
 	require.NoError(t, readers.Wait())
-	require.NotZero(t, s.filter.flushedThrough.Load())
 }
 
-// TestFlushFilterSeesUnflushedChanges reads keys whose only current state is in the memtable.
-func TestFlushFilterSeesUnflushedChanges(t *testing.T) {
+// TestGetSeesUnflushedChanges reads keys whose current state is in neither a table nor the cache.
+func TestGetSeesUnflushedChanges(t *testing.T) {
 	large := make([]byte, 32<<10) // exceeds a slab of the cache
 	for name, test := range map[string]struct {
 		change   func(*testStore)
@@ -263,7 +261,6 @@ func TestFlushFilterSeesUnflushedChanges(t *testing.T) {
 		s.writeValue("k", 1, large)
 		require.NoError(t, s.db.Flush())
 		s.writeValue("other", 2, large)
-		require.EqualValues(t, 1, s.filter.flushedThrough.Load())
 		test.change(s)
 		s.writeValue("other", 4, large)
 		version, err := s.Get("k", 4)

@@ -5,8 +5,7 @@ import (
 	"encoding/binary"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
+	"github.com/rovana-cloud/kshard/internal/engine"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
@@ -51,7 +50,7 @@ func decodeSuffix(suffix []byte) (wire.KeyValue, error) {
 // versionIterator reads the versions table: user keys ascending, revisions descending.
 // Its accessors require a valid position.
 type versionIterator struct {
-	*pebble.Iterator
+	*engine.Iterator
 	seekKey []byte
 }
 

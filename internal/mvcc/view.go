@@ -4,25 +4,24 @@ import (
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/rovana-cloud/kshard/internal/engine"
 )
 
 // view opens iterators that all see the database as of the first one.
 type view struct {
-	db        *pebble.DB
-	iterators []*pebble.Iterator
+	db        *engine.DB
+	iterators []*engine.Iterator
 	// points is the iterator of seekLatest, once opened.
 	points *versionIterator
-	// skipsMemTables limits the view to flushed data.
-	skipsMemTables bool
 }
 
-func (v *view) openIterator(keys keyRange) (iterator *pebble.Iterator, err error) {
+func (v *view) openIterator(keys keyRange) (iterator *engine.Iterator, err error) {
 	options := pebble.IterOptions{LowerBound: keys.lower, UpperBound: keys.upper, UseL6Filters: true}
-	options.OnlyReadGuaranteedDurable = v.skipsMemTables
 	if len(v.iterators) == 0 {
 		iterator, err = v.db.NewIter(&options)
 	} else {
-		iterator, err = v.iterators[0].Clone(pebble.CloneOptions{IterOptions: &options})
+		iterator, err = v.iterators[0].Clone(&options)
 	}
 	if err == nil {
 		v.iterators = append(v.iterators, iterator)

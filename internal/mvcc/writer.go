@@ -6,8 +6,7 @@ import (
 	"fmt"
 	"math"
 
-	"github.com/cockroachdb/pebble/v2"
-
+	"github.com/rovana-cloud/kshard/internal/engine"
 	"github.com/rovana-cloud/kshard/internal/keyspace"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
@@ -35,9 +34,7 @@ type writerScratch struct {
 	record  []byte
 	pending []pendingVersion
 	// latest maps a key to the index of its newest pending version.
-	latest    map[string]int
-	queue     []queuedRecord
-	queueData []byte
+	latest map[string]int
 }
 
 // Writer adds one atomic change to a batch. It is not safe for concurrent use, and must end with
@@ -45,10 +42,10 @@ type writerScratch struct {
 type Writer struct {
 	*writerScratch
 	store *Store
-	batch *pebble.Batch
-	// view shows the database without the batch, and flushedView only its tables.
-	view, flushedView view
-	err               error
+	batch *engine.Batch
+	// view shows the database without the batch.
+	view view
+	err  error
 
 	// lookup is the result of the last GetLatest, for lookupKey. Append resets hasLookup.
 	lookup    latestVersion
@@ -70,9 +67,8 @@ type Writer struct {
 
 // NewWriter returns a Writer for batch, which may already hold keys of other layers. The caller
 // still owns the batch and closes it after Commit.
-func (s *Store) NewWriter(batch *pebble.Batch) *Writer {
-	w := &Writer{writerScratch: &s.scratch, store: s, batch: batch, lowestBucket: math.MaxUint64}
-	w.view, w.flushedView = view{db: s.db}, view{db: s.db, skipsMemTables: true}
+func (s *Store) NewWriter(batch *engine.Batch) *Writer {
+	w := &Writer{writerScratch: &s.scratch, store: s, batch: batch, view: view{db: s.db}, lowestBucket: math.MaxUint64}
 	if s.isUncommitted {
 		w.err = errUncommitted
 	}
@@ -83,14 +79,17 @@ func (s *Store) NewWriter(batch *pebble.Batch) *Writer {
 // caller need not call Commit then.
 func (w *Writer) finishCall(err error) error {
 	if w.setError(err) != nil {
-		w.closeViews()
+		w.view.close(&w.err)
 	}
 	return w.err
 }
 
-func (w *Writer) closeViews() {
-	w.view.close(&w.err)
-	w.flushedView.close(&w.err)
+// setError keeps the first error, which Commit returns.
+func (w *Writer) setError(err error) error {
+	if w.err == nil {
+		w.err = err
+	}
+	return w.err
 }
 
 // beginChange must precede every modification of the store's in-memory state.
@@ -112,17 +111,13 @@ func (w *Writer) findLatest(key string, withValue, canUseCache bool) (latest lat
 		version := w.pending[index].KeyValue
 		return latestVersion{version, len(version.Value)}, nil
 	}
-	source := &w.view
 	if canUseCache {
-		version, miss, isFound := w.store.newCacheKey(key).getVersion()
+		version, _, isFound := w.store.newCacheKey(key).getVersion()
 		if isFound {
 			return latestVersion{version, len(version.Value)}, nil
 		}
-		if w.store.filter.isFlushed(miss) {
-			source = &w.flushedView
-		}
 	}
-	versions, err := source.seekLatest(key)
+	versions, err := w.view.seekLatest(key)
 	if versions == nil {
 		return latest, err
 	}
@@ -186,12 +181,8 @@ func (w *Writer) addVersion(version *wire.StoredVersion, previous *latestVersion
 		version.KeyValue = wire.KeyValue{Key: version.Key, ModRevision: version.ModRevision}
 	}
 	w.key = appendSuffix(appendPrefix(w.key[:0], tableVersions, version.Key), &version.KeyValue)
-	operation := w.batch.SetDeferred(len(w.key), requestSize+len(version.Value))
-	copy(operation.Key, w.key)
-	binary.LittleEndian.PutUint64(operation.Value, version.Request.Session)
-	binary.LittleEndian.PutUint64(operation.Value[8:], version.Request.Number)
-	copy(operation.Value[requestSize:], version.Value)
-	_ = w.setError(operation.Finish())
+	w.value = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(w.value[:0], version.Request.Session), version.Request.Number)
+	w.batch.Set(w.key, w.value, version.Value)
 
 	w.countChange(&version.KeyValue, previous)
 	index, isPending := w.latest[version.Key]
@@ -240,28 +231,25 @@ func (w *Writer) FindRequest(key string, id wire.RequestID, since wire.Revision)
 	return event, found, w.finishCall(err)
 }
 
-// Commit commits the batch with pebble.NoSync and then updates the cache.
+// Commit commits the batch and then updates the cache.
 func (w *Writer) Commit() error {
 	s := w.store
 	if w.err == nil && w.hasChanges {
 		w.closeRecord()
-		w.writeQueue()
 		_ = w.setError(w.writeBlocks())
 		if w.isStateDirty {
 			s.state.isStored = true
-			w.setRecord([]byte{tableState}, wire.Append(nil, &s.state))
+			w.batch.Set([]byte{tableState}, wire.Append(nil, &s.state))
 		}
 	}
-	if w.closeViews(); w.err != nil {
+	w.view.close(&w.err)
+	if w.err != nil {
 		return w.err
-	}
-	if w.isImport || w.clearedSpan != nil {
-		s.filter.setBarrier(s.segment.lastRevision)
 	}
 	if w.isStateDirty {
 		s.compaction.Store(s.state.getCompaction())
 	}
-	if err := w.batch.Commit(pebble.NoSync); err != nil {
+	if err := w.batch.Commit(); err != nil {
 		return w.setError(err)
 	}
 	w.updateCache()
@@ -271,11 +259,8 @@ func (w *Writer) Commit() error {
 		s.expiry.noteInsertion(w.lowestBucket)
 	}
 	clear(w.pending)
-	w.pending, w.queue, w.queueData = w.pending[:0], w.queue[:0], w.queueData[:0]
+	w.pending = w.pending[:0]
 	s.isUncommitted = false
-	if w.isStateDirty {
-		return s.filter.refreshFilter(s.db)
-	}
 	return nil
 }
 

@@ -46,9 +46,8 @@ type Options struct {
 	ProcessID int
 	Command   []string
 
-	// BlockCacheBytes and ValueCacheBytes are shared by the node's replicas. MemTableBytes is the
-	// size of one memtable of one shard replica.
-	BlockCacheBytes, ValueCacheBytes, MemTableBytes int64
+	// BlockCacheBytes and ValueCacheBytes are shared by the node's replicas.
+	BlockCacheBytes, ValueCacheBytes int64
 	// AdjustPebbleOptions, if set, may change the options of each database before it opens.
 	AdjustPebbleOptions func(*pebble.Options)
 

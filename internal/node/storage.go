@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/engine"
 	"github.com/rovana-cloud/kshard/internal/mvcc"
 	"github.com/rovana-cloud/kshard/internal/replication"
 	"github.com/rovana-cloud/kshard/internal/shard"
@@ -14,9 +15,7 @@ import (
 )
 
 const (
-	defaultCacheBytes       = 1 << 20
-	defaultMemTableBytes    = 256 << 10
-	maxCatalogMemTableBytes = 4 << 20
+	defaultCacheBytes = 1 << 20
 	// keyPrefixKey records the cluster's key prefix, which replicas need before the catalog answers.
 	keyPrefixKey = "node/key-prefix"
 )
@@ -47,19 +46,15 @@ func (n *Node) saveKeyPrefix() {
 	}
 }
 
-func (n *Node) newMachine(group *replication.Group, db *pebble.DB, seed []byte) (replication.Machine, error) {
+func (n *Node) newMachine(group *replication.Group, db *engine.DB, seed []byte) (replication.Machine, error) {
 	if group.Shard == wire.CatalogShard {
 		return n.Catalog.NewMachine(group, db)
 	}
 	return n.service.NewMachine(group, db, seed)
 }
 
-func (n *Node) newPebbleOptions(id wire.ShardID) *pebble.Options {
-	memTableBytes := cmp.Or(n.options.MemTableBytes, defaultMemTableBytes)
-	if id == wire.CatalogShard {
-		memTableBytes = min(memTableBytes, maxCatalogMemTableBytes)
-	}
-	options := mvcc.NewPebbleOptions(n.blockCache, uint64(memTableBytes))
+func (n *Node) newPebbleOptions(wire.ShardID) *pebble.Options {
+	options := mvcc.NewPebbleOptions(n.blockCache)
 	options.FS = mvcc.NewBufferedFS(n.options.FS)
 	if n.options.AdjustPebbleOptions != nil {
 		n.options.AdjustPebbleOptions(options)

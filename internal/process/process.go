@@ -173,13 +173,13 @@ func (p *process) createNodeOptions(view *cluster.View, budget memoryBudget) nod
 		KeyPrefix: file.Settings.KeyPrefix, Settings: file.GetInitialSettings(), View: view, MaxVersion: p.options.MaxFormatVersion,
 		FS: vfs.Default, Directory: p.options.Directory, ProcessID: os.Getpid(), Command: p.options.Command,
 		// Pebble counts its memtables against the block cache.
-		BlockCacheBytes: max(budget.blockCache, budget.offHeap), ValueCacheBytes: budget.valueCache, MemTableBytes: budget.memTable,
+		BlockCacheBytes: max(budget.blockCache, budget.offHeap), ValueCacheBytes: budget.valueCache,
 		AdjustPebbleOptions: func(options *pebble.Options) { options.FS = newPacedFS(options.FS) },
 	}
 	for _, configured := range file.Nodes {
 		options.Nodes = append(options.Nodes, configured.GetRecord())
 	}
-	options.Replication.WAL.CacheSize = budget.logCache
+	options.Replication.WAL.CacheSize, options.Replication.WriteBufferBytes = budget.logCache, expectedMemTableCount/2*budget.memTable
 	options.Shard.ScanConcurrency = min(max(runtime.GOMAXPROCS(0)/2, 1), 8)
 	options.Controller.DeadNodeTimeout, options.Controller.MoveBytesPerSecond = file.Settings.DeadNodeTimeout, file.Settings.MoveBytesPerSecond
 	options.Gateway.ListMemoryBytes = budget.lists

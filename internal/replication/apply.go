@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/rovana-cloud/kshard/internal/engine"
 	"github.com/rovana-cloud/kshard/internal/wal"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
@@ -70,12 +70,10 @@ func (g *Group) startApply() {
 // GetApplyDuration returns the total time that the replica has spent applying entries, which is serial work.
 func (g *Group) GetApplyDuration() time.Duration { return g.applyDuration }
 
-func applyEntry(db *pebble.DB, machine Machine, state appliedState, entry *raftpb.Entry) (outcome appliedEntry, err error) {
+func applyEntry(db *engine.DB, machine Machine, state appliedState, entry *raftpb.Entry) (outcome appliedEntry, err error) {
 	outcome = appliedEntry{entry: entry, state: state}
 	batch := db.NewBatch()
-	if err = outcome.state.recordTerm(batch, entry); err != nil {
-		return outcome, err
-	}
+	outcome.state.recordTerm(batch, entry)
 	outcome.state.Index, outcome.state.Term = entry.GetIndex(), entry.GetTerm()
 	outcome.change, err = decodeChange(entry)
 	if err != nil {
@@ -84,11 +82,9 @@ func applyEntry(db *pebble.DB, machine Machine, state appliedState, entry *raftp
 	if outcome.change != nil {
 		outcome.state.applyChange(outcome.change.AsV2())
 	}
-	if err = batch.Set(appliedKey, wire.Append(nil, &outcome.state), nil); err != nil {
-		return outcome, err
-	}
+	batch.Set(appliedKey, wire.Append(nil, &outcome.state))
 	if outcome.change != nil || len(entry.Data) == 0 {
-		err = batch.Commit(pebble.NoSync)
+		err = batch.Commit()
 	} else {
 		outcome.result, err = machine.Apply(batch, Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Data: entry.Data})
 	}

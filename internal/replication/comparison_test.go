@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/cluster"
@@ -15,7 +14,7 @@ const alteredKey = "0000000005"
 
 func (n *testNode) alterState(t *testing.T, value string) {
 	db := n.getGroup().database.db
-	require.NoError(t, db.Set([]byte(alteredKey), []byte(value), pebble.NoSync))
+	require.NoError(t, db.Set([]byte(alteredKey), []byte(value)))
 	require.NoError(t, db.Flush())
 }
 

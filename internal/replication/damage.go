@@ -44,7 +44,7 @@ type blobGuard struct {
 // at its first use, without a call to the guard. d must be read-only, so that its version is constant.
 func (h *Host) checkBlobFilesExist(d *database) error {
 	fs, directory := h.options.FS, h.getStorePath(d.record.getDirectoryName())
-	for file := range d.db.DebugCurrentVersion().BlobFiles.All() {
+	for file := range d.db.GetPebble().DebugCurrentVersion().BlobFiles.All() {
 		if _, err := fs.Stat(fs.PathJoin(directory, file.Physical.FileNum.String()+blobSuffix)); err != nil {
 			return err
 		}

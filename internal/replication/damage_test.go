@@ -30,7 +30,7 @@ const (
 // startFilledCluster returns a group whose replicas each have tables, blob files and unflushed entries.
 func startFilledCluster(t *testing.T, nodeCount int, options Options) (c *testCluster, leader *testNode, followers []*testNode) {
 	if options.NewPebbleOptions == nil {
-		options.NewPebbleOptions = func(wire.ShardID) *pebble.Options { return mvcc.NewPebbleOptions(nil, 1<<20) }
+		options.NewPebbleOptions = func(wire.ShardID) *pebble.Options { return mvcc.NewPebbleOptions(nil) }
 	}
 	options.WAL.CacheSize = 1
 	c = startCluster(t, nodeCount, options)
@@ -228,7 +228,7 @@ func TestDamageIsNotSentInASnapshot(t *testing.T) {
 
 func TestDamageInABlobRewriteDoesNotPanic(t *testing.T) {
 	c, victim, followers := startFilledCluster(t, 3, Options{ScrubInterval: noScrub, NewPebbleOptions: func(wire.ShardID) *pebble.Options {
-		options := mvcc.NewPebbleOptions(nil, 1<<20)
+		options := mvcc.NewPebbleOptions(nil)
 		policy := options.Experimental.ValueSeparationPolicy()
 		policy.RewriteMinimumAge = 0
 		options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy { return policy }
@@ -236,8 +236,8 @@ func TestDamageInABlobRewriteDoesNotPanic(t *testing.T) {
 	}})
 	flipByte(t, victim.disk, victim.findDatabaseFile(t, "*.blob"), findValue)
 	damaged := victim.getGroup().database
-	require.NoError(t, damaged.db.DeleteRange([]byte("0000000005"), []byte("1"), pebble.NoSync))
-	require.NoError(t, damaged.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
+	require.NoError(t, damaged.db.GetPebble().DeleteRange([]byte("0000000005"), []byte("1"), pebble.NoSync))
+	require.NoError(t, damaged.db.GetPebble().Compact(t.Context(), []byte{0}, []byte{0xff}, false))
 	require.Eventually(t, func() bool { return damaged.getDamage() != nil }, time.Minute, time.Millisecond)
 	c.requireRepaired(victim, cluster.AlarmDamaged, followers...)
 }

@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -13,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/rovana-cloud/kshard/internal/engine"
 	"github.com/rovana-cloud/kshard/internal/eventloop"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
@@ -61,7 +61,7 @@ func (m *appliedState) buildSnapshot() *raftpb.Snapshot {
 // database is the Pebble database of a replica.
 type database struct {
 	// db is nil until openPebble has succeeded.
-	db      *pebble.DB
+	db      *engine.DB
 	options *pebble.Options
 	record  replicaRecord
 	// flushed is the durable state when the database was opened or filled.
@@ -115,7 +115,7 @@ func (h *Host) openPebble(d *database, mode openMode) (err error) {
 		}
 	}
 	d.options = options
-	d.db, err = pebble.Open(path, options)
+	d.db, err = engine.Open(path, options, h.buffers)
 	if err != nil {
 		return fmt.Errorf("open %q: %w", path, err)
 	}
@@ -164,29 +164,17 @@ func (h *Host) createDatabase(record replicaRecord, applied appliedState, seed [
 	}
 	created.flushed, created.seed = applied, seed
 	db := created.db
-	if err := errors.Join(db.Set(appliedKey, wire.Append(nil, &applied), pebble.NoSync), db.Set(seedKey, seed, pebble.NoSync), db.Flush()); err != nil {
+	if err := errors.Join(db.Set(appliedKey, wire.Append(nil, &applied)), db.Set(seedKey, seed), db.Flush()); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
 	return created, nil
 }
 
-// ReadValue returns a copy of the value of key, or nil if there is none.
-func ReadValue(db pebble.Reader, key []byte) ([]byte, error) {
-	value, closer, err := db.Get(key)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
-	}
-	value = bytes.Clone(value)
-	return value, closer.Close()
-}
-
 func (d *database) loadState() (err error) {
-	if d.seed, err = ReadValue(d.db, seedKey); err != nil {
+	if d.seed, err = engine.ReadValue(d.db, seedKey); err != nil {
 		return err
 	}
-	data, err := ReadValue(d.db, appliedKey)
+	data, err := engine.ReadValue(d.db, appliedKey)
 	if err != nil {
 		return err
 	}
@@ -196,7 +184,7 @@ func (d *database) loadState() (err error) {
 	if err = wire.Decode(data, &d.flushed); err != nil {
 		return err
 	}
-	checksum, err := ReadValue(d.db, encodeTermChecksumKey(d.flushed.Term))
+	checksum, err := engine.ReadValue(d.db, encodeTermChecksumKey(d.flushed.Term))
 	d.flushed.lacksTermChecksum = checksum == nil
 	return err
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/engine"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
@@ -76,9 +77,9 @@ func (c *forkedCluster) requirePreservedEntries() {
 	require.NoError(c.t, err)
 	require.Len(c.t, names, 1)
 	path := testDirectory + "/" + names[0]
-	db, err := pebble.Open(path, &pebble.Options{FS: c.intact.disk, ReadOnly: true})
+	db, err := engine.Open(path, &pebble.Options{FS: c.intact.disk, ReadOnly: true}, engine.NewPool(0))
 	require.NoError(c.t, err)
-	value, err := ReadValue(db, fmt.Appendf(nil, "%010d", c.lostIndex))
+	value, err := engine.ReadValue(db, fmt.Appendf(nil, "%010d", c.lostIndex))
 	require.NoError(c.t, err)
 	require.Equal(c.t, "lost", string(value))
 	require.NoError(c.t, db.Close())
@@ -114,7 +115,7 @@ func TestLeaderNeverOverwritesCommittedEntries(t *testing.T) {
 			c.commitOtherEntries(1, 1)
 			c.requirePreservedEntries()
 			c.waitUntilApplied(c.intact, c.commitOtherEntries(2*lostEntryCount, 1))
-			value, err := ReadValue(c.intact.getGroup().database.db, fmt.Appendf(nil, "%010d", c.lostIndex))
+			value, err := engine.ReadValue(c.intact.getGroup().database.db, fmt.Appendf(nil, "%010d", c.lostIndex))
 			require.NoError(t, err)
 			require.NotEqual(t, "lost", string(value), "the rebuilt replica must equal its group")
 		})

@@ -6,10 +6,10 @@ import (
 	"log"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/rovana-cloud/kshard/internal/engine"
 	"github.com/rovana-cloud/kshard/internal/eventloop"
 	"github.com/rovana-cloud/kshard/internal/wal"
 	"github.com/rovana-cloud/kshard/internal/wire"
@@ -23,9 +23,9 @@ type Entry struct {
 
 // Machine is the replicated state of a group.
 type Machine interface {
-	// Apply runs in the background, for one entry at a time, and must commit batch with
-	// pebble.NoSync. Keys that start with byte 0 are reserved.
-	Apply(batch *pebble.Batch, entry Entry) (result any, err error)
+	// Apply runs in the background, for one entry at a time, and must commit batch.
+	// Keys that start with byte 0 are reserved.
+	Apply(batch *engine.Batch, entry Entry) (result any, err error)
 	// OnApplied receives the result of each Apply on the loop, in log order.
 	OnApplied(entry Entry, result any)
 	// OnLeadership receives true once this replica leads and has applied its term's first entry,

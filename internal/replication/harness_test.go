@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/rovana-cloud/kshard/internal/engine"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
@@ -23,14 +24,12 @@ const (
 // testMachine stores each entry under its index, and fails for the entry "fail".
 type testMachine struct{}
 
-func (testMachine) Apply(batch *pebble.Batch, entry Entry) (any, error) {
+func (testMachine) Apply(batch *engine.Batch, entry Entry) (any, error) {
 	if string(entry.Data) == "fail" {
 		return nil, fmt.Errorf("%w: entry %d", ErrUnsupportedData, entry.Index)
 	}
-	if err := batch.Set(fmt.Appendf(nil, "%010d", entry.Index), entry.Data, nil); err != nil {
-		return nil, err
-	}
-	return nil, batch.Commit(pebble.NoSync)
+	batch.Set(fmt.Appendf(nil, "%010d", entry.Index), entry.Data)
+	return nil, batch.Commit()
 }
 func (testMachine) OnApplied(Entry, any) {}
 func (testMachine) OnLeadership(bool)    {}
@@ -75,7 +74,7 @@ type testCluster struct {
 
 func startCluster(t *testing.T, nodeCount int, options Options) *testCluster {
 	options.Directory, options.WAL.SegmentSize = testDirectory, 64<<10
-	options.NewMachine = func(*Group, *pebble.DB, []byte) (Machine, error) { return testMachine{}, nil }
+	options.NewMachine = func(*Group, *engine.DB, []byte) (Machine, error) { return testMachine{}, nil }
 	if options.NewPebbleOptions == nil {
 		options.NewPebbleOptions = func(wire.ShardID) *pebble.Options { return &pebble.Options{} }
 	}

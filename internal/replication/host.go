@@ -19,6 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/engine"
 	"github.com/rovana-cloud/kshard/internal/eventloop"
 	"github.com/rovana-cloud/kshard/internal/wal"
 	"github.com/rovana-cloud/kshard/internal/wire"
@@ -31,9 +32,11 @@ type Options struct {
 	FS        vfs.FS
 	Directory string
 	// NewMachine opens the state machine in db. The seed is the one that the group was founded with.
-	NewMachine func(group *Group, db *pebble.DB, seed []byte) (Machine, error)
+	NewMachine func(group *Group, db *engine.DB, seed []byte) (Machine, error)
 	// NewPebbleOptions may set the result's FS to a wrapper of FS.
 	NewPebbleOptions func(shard wire.ShardID) *pebble.Options
+	// WriteBufferBytes limits the unflushed changes of all databases. Zero selects 64 MiB.
+	WriteBufferBytes int64
 	// GetWitnesses returns the nodes, besides Raft peers, that remember the progress of disks.
 	GetWitnesses func() Witnesses
 	WAL          wal.Options
@@ -54,6 +57,7 @@ type Host struct {
 	loop      *eventloop.Loop
 	options   Options
 	log       *wal.Log
+	buffers   *engine.Pool
 	writer    logWriter
 	witness   witness
 	alarms    alarmList
@@ -97,7 +101,7 @@ func NewHost(loop *eventloop.Loop, options Options) (*Host, error) {
 	options.SnapshotBytesPerSecond = cmp.Or(options.SnapshotBytesPerSecond, 64<<20)
 	options.SnapshotChunkBytes = cmp.Or(options.SnapshotChunkBytes, 1<<20)
 	options.ScrubInterval = cmp.Or(options.ScrubInterval, defaultScrubInterval)
-	h := &Host{loop: loop, options: options, alarms: alarmList{loop: loop}}
+	h := &Host{loop: loop, options: options, buffers: engine.NewPool(cmp.Or(options.WriteBufferBytes, 64<<20)), alarms: alarmList{loop: loop}}
 	h.writer.host, h.witness.host, h.scrubber.host, h.relocator.host = h, h, h, h
 	h.writer.scheduleWrite = loop.NewTrigger(h.writer.startWrite)
 	if err := h.openDisk(); err != nil {

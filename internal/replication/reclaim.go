@@ -46,12 +46,8 @@ func (g *Group) reclaimSpace() {
 	g.hasGarbage, g.cancelReclaim = false, cancel
 	db, startTime := g.database.db, g.loop.GetTime()
 	g.RunInBackground(func() error {
-		// Compact selects its levels before its own flush.
-		if err := db.Flush(); err != nil {
-			return err
-		}
 		// Every key starts with a table's byte, which is below 0xff.
-		if err := db.Compact(ctx, []byte{0}, []byte{0xff}, true); ctx.Err() == nil {
+		if err := db.Compact(ctx, []byte{0}, []byte{0xff}); ctx.Err() == nil {
 			return err
 		}
 		return nil

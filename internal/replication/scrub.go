@@ -81,7 +81,7 @@ func (s *scrubber) verifyDatabase(task *eventloop.Task, d *database) bool {
 	directory := h.getStorePath(d.record.getDirectoryName())
 	var names []string
 	if !h.awaitDatabase(task, d, func() (err error) {
-		names, err = h.listLiveFiles(d.db, directory)
+		names, err = h.listLiveFiles(d.db.GetPebble(), directory)
 		return err
 	}) {
 		return false

@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"bytes"
 	"errors"
 	"slices"
 	"time"
@@ -215,10 +214,10 @@ func (h *Host) chargeSnapshotBytes(byteCount int) time.Duration {
 
 func (d *database) writeChunk(reply *chunkReply) error {
 	batch := d.db.NewBatch()
-	if err := batch.SetRepr(bytes.Clone(reply.Batch)); err != nil {
+	if err := batch.AddEncodedSets(reply.Batch); err != nil {
 		return err
 	}
-	if err := errors.Join(batch.Commit(pebble.NoSync), batch.Close()); err != nil || len(reply.NextCursor) > 0 {
+	if err := errors.Join(batch.Commit(), batch.Close()); err != nil || len(reply.NextCursor) > 0 {
 		return err
 	}
 	return errors.Join(d.db.Flush(), d.loadState())

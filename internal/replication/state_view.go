@@ -5,11 +5,13 @@ import (
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/rovana-cloud/kshard/internal/engine"
 )
 
 // stateView is a replica's state as of one applied entry. Snapshots and checksums see a state only
 // through it. Replicas that have applied the same entries yield the same records.
-type stateView struct{ snapshot *pebble.Snapshot }
+type stateView struct{ snapshot *engine.Snapshot }
 
 // openView is safe on any goroutine. The caller must keep d open until it closes the view.
 func (d *database) openView() *stateView { return &stateView{d.db.NewSnapshot()} }
@@ -42,7 +44,7 @@ func (v *stateView) visitRecords(cursor []byte, maxBytes int, visit func(key, va
 	if err != nil || len(nextCursor) > 0 {
 		return nextCursor, err
 	}
-	applied, err := ReadValue(v.snapshot, appliedKey)
+	applied, err := engine.ReadValue(v.snapshot, appliedKey)
 	if err != nil {
 		return nil, err
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/rovana-cloud/kshard/internal/engine"
 	"github.com/rovana-cloud/kshard/internal/eventloop"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
@@ -28,16 +29,15 @@ func encodeTermChecksumKey(term uint64) []byte { return append(encodeTermKey(ter
 func computeEntryChecksum(data []byte) uint32 { return crc32.ChecksumIEEE(data) | 1 }
 
 // recordTerm adds to batch what entry, which follows m, contributes to the records of its term.
-func (m *appliedState) recordTerm(batch *pebble.Batch, entry *raftpb.Entry) error {
+func (m *appliedState) recordTerm(batch *engine.Batch, entry *raftpb.Entry) {
 	switch term := entry.GetTerm(); {
 	case term != m.Term:
 		m.lacksTermChecksum = true
-		return batch.Set(encodeTermKey(term), binary.AppendUvarint(nil, entry.GetIndex()), nil)
+		batch.Set(encodeTermKey(term), binary.AppendUvarint(nil, entry.GetIndex()))
 	case m.lacksTermChecksum && len(entry.Data) > 0:
 		m.lacksTermChecksum = false
-		return batch.Set(encodeTermChecksumKey(term), binary.BigEndian.AppendUint32(binary.AppendUvarint(nil, entry.GetIndex()), computeEntryChecksum(entry.Data)), nil)
+		batch.Set(encodeTermChecksumKey(term), binary.BigEndian.AppendUint32(binary.AppendUvarint(nil, entry.GetIndex()), computeEntryChecksum(entry.Data)))
 	}
-	return nil
 }
 
 // historyPoint identifies an applied entry to a replica that may no longer have it in its log.
@@ -58,7 +58,7 @@ func (p *historyPoint) Code(c *wire.Codec) {
 func (g *Group) readHistoryPoint(task *eventloop.Task) (point historyPoint, ok bool) {
 	d, point := g.database, historyPoint{Index: g.applied.Index, Term: g.applied.Term}
 	ok = g.host.awaitDatabase(task, d, func() (err error) {
-		point.TermChecksum, err = ReadValue(d.db, encodeTermChecksumKey(point.Term))
+		point.TermChecksum, err = engine.ReadValue(d.db, encodeTermChecksumKey(point.Term))
 		return err
 	})
 	return point, ok
@@ -66,8 +66,8 @@ func (g *Group) readHistoryPoint(task *eventloop.Task) (point historyPoint, ok b
 
 // isContradictedBy reports whether db has applied another leader's entries of p.Term, or an entry of a
 // later term at or below p.Index.
-func (p *historyPoint) isContradictedBy(db pebble.Reader) (bool, error) {
-	checksum, err := ReadValue(db, encodeTermChecksumKey(p.Term))
+func (p *historyPoint) isContradictedBy(db engine.Reader) (bool, error) {
+	checksum, err := engine.ReadValue(db, encodeTermChecksumKey(p.Term))
 	if err != nil {
 		return false, err
 	}

@@ -7,8 +7,7 @@ import (
 	"math"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2"
-
+	"github.com/rovana-cloud/kshard/internal/engine"
 	"github.com/rovana-cloud/kshard/internal/keyspace"
 	"github.com/rovana-cloud/kshard/internal/mvcc"
 	"github.com/rovana-cloud/kshard/internal/replication"
@@ -49,7 +48,7 @@ type applyResult struct {
 	hasGarbage bool
 }
 
-func (a *applier) loadState(db *pebble.DB, seed []byte) error {
+func (a *applier) loadState(db *engine.DB, seed []byte) error {
 	var initialSpans []keyspace.Span
 	if len(seed) > 0 {
 		if err := json.Unmarshal(seed, &initialSpans); err != nil {
@@ -60,8 +59,8 @@ func (a *applier) loadState(db *pebble.DB, seed []byte) error {
 	for _, span := range initialSpans {
 		a.state.addSpan(ownedSpan{Span: span})
 	}
-	clockData, clockErr := replication.ReadValue(db, clockKey)
-	ownershipData, ownershipErr := replication.ReadValue(db, ownershipKey)
+	clockData, clockErr := engine.ReadValue(db, clockKey)
+	ownershipData, ownershipErr := engine.ReadValue(db, ownershipKey)
 	err := errors.Join(clockErr, ownershipErr)
 	if err == nil && clockData != nil {
 		err = wire.Decode(clockData, &a.state.clock)
@@ -76,7 +75,7 @@ func (a *applier) loadState(db *pebble.DB, seed []byte) error {
 	return err
 }
 
-func (a *applier) applyEntry(batch *pebble.Batch, data []byte) (*applyResult, error) {
+func (a *applier) applyEntry(batch *engine.Batch, data []byte) (*applyResult, error) {
 	var entry logEntry
 	if err := wire.Decode(data, &entry); err != nil {
 		return nil, err
@@ -87,13 +86,10 @@ func (a *applier) applyEntry(batch *pebble.Batch, data []byte) (*applyResult, er
 	if err := entry.command.apply(a, writer, result); err != nil {
 		return nil, err
 	}
-	err := batch.Set(clockKey, wire.Append(nil, &a.state.clock), nil)
-	if err == nil && result.hasNewOwnership {
+	batch.Set(clockKey, wire.Append(nil, &a.state.clock))
+	if result.hasNewOwnership {
 		a.releaseCount.Store(a.state.ReleaseCount)
-		err = batch.Set(ownershipKey, wire.Append(nil, &a.state.ownership), nil)
-	}
-	if err != nil {
-		return nil, err
+		batch.Set(ownershipKey, wire.Append(nil, &a.state.ownership))
 	}
 	result.state = a.state
 	return result, writer.Commit()

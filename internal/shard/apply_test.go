@@ -3,10 +3,10 @@ package shard
 import (
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/rovana-cloud/kshard/internal/engine"
 	"github.com/rovana-cloud/kshard/internal/mvcc"
 	"github.com/rovana-cloud/kshard/internal/replication"
 	"github.com/rovana-cloud/kshard/internal/wire"
@@ -16,13 +16,13 @@ import (
 type testApplier struct {
 	applier
 	t  *testing.T
-	db *pebble.DB
+	db *engine.DB
 }
 
 func newTestApplier(t *testing.T) *testApplier {
-	options := mvcc.NewPebbleOptions(nil, 256<<10)
+	options := mvcc.NewPebbleOptions(nil)
 	options.FS = vfs.NewMem()
-	db, err := pebble.Open("", options)
+	db, err := engine.Open("", options, engine.NewPool(1<<20))
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, db.Close()) })
 	a := &testApplier{t: t, db: db}
@@ -116,6 +116,6 @@ func TestUnknownFormatsAreUnsupported(t *testing.T) {
 		_, err := a.applyEntry(a.db.NewBatch(), entry)
 		require.ErrorIs(t, err, replication.ErrUnsupportedData)
 	}
-	require.NoError(t, a.db.Set(ownershipKey, wire.Append(nil, &ownership{Format: formatVersion + 1}), pebble.NoSync))
+	require.NoError(t, a.db.Set(ownershipKey, wire.Append(nil, &ownership{Format: formatVersion + 1})))
 	require.ErrorIs(t, new(applier).loadState(a.db, nil), replication.ErrUnsupportedData)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/engine"
 	"github.com/rovana-cloud/kshard/internal/eventloop"
 	"github.com/rovana-cloud/kshard/internal/keyspace"
 	"github.com/rovana-cloud/kshard/internal/mvcc"
@@ -99,8 +100,8 @@ func startCluster(t *testing.T) *testCluster {
 func (c *testCluster) startService(node *testNode) *replication.Host {
 	host, err := replication.NewHost(node.Loop, replication.Options{
 		FS: vfs.NewMem(), Directory: "/data", GetWitnesses: func() replication.Witnesses { return replication.Witnesses{} },
-		NewPebbleOptions: func(wire.ShardID) *pebble.Options { return mvcc.NewPebbleOptions(nil, 256<<10) },
-		NewMachine: func(group *replication.Group, db *pebble.DB, seed []byte) (replication.Machine, error) {
+		NewPebbleOptions: func(wire.ShardID) *pebble.Options { return mvcc.NewPebbleOptions(nil) },
+		NewMachine: func(group *replication.Group, db *engine.DB, seed []byte) (replication.Machine, error) {
 			return node.service.NewMachine(group, db, seed)
 		},
 	})

@@ -1,8 +1,7 @@
 package shard
 
 import (
-	"github.com/cockroachdb/pebble/v2"
-
+	"github.com/rovana-cloud/kshard/internal/engine"
 	"github.com/rovana-cloud/kshard/internal/eventloop"
 	"github.com/rovana-cloud/kshard/internal/keyspace"
 	"github.com/rovana-cloud/kshard/internal/measure"
@@ -16,7 +15,7 @@ type replica struct {
 	service *Service
 	loop    *eventloop.Loop
 	group   *replication.Group
-	db      *pebble.DB
+	db      *engine.DB
 	store   *mvcc.Store
 	layout  keyspace.Layout
 	applier applier
@@ -33,7 +32,7 @@ type replica struct {
 	feedState
 }
 
-func openReplica(s *Service, group *replication.Group, db *pebble.DB, seed []byte) (replication.Machine, error) {
+func openReplica(s *Service, group *replication.Group, db *engine.DB, seed []byte) (replication.Machine, error) {
 	r := &replica{service: s, loop: s.loop, group: group, db: db, layout: keyspace.Layout{Prefix: s.options.KeyPrefix}}
 	if err := r.applier.loadState(db, seed); err != nil {
 		return nil, err
@@ -50,7 +49,7 @@ func openReplica(s *Service, group *replication.Group, db *pebble.DB, seed []byt
 	return r, nil
 }
 
-func (r *replica) Apply(batch *pebble.Batch, entry replication.Entry) (any, error) {
+func (r *replica) Apply(batch *engine.Batch, entry replication.Entry) (any, error) {
 	return r.applier.applyEntry(batch, entry.Data)
 }
 

@@ -10,9 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/engine"
 	"github.com/rovana-cloud/kshard/internal/eventloop"
 	"github.com/rovana-cloud/kshard/internal/flowcontrol"
 	"github.com/rovana-cloud/kshard/internal/mvcc"
@@ -124,6 +123,6 @@ func handleOnReplica[M wire.ShardRequest](s *Service, handler func(*replica, eve
 }
 
 // NewMachine opens the state machine of one replica. It suits replication.Options.NewMachine.
-func (s *Service) NewMachine(group *replication.Group, db *pebble.DB, seed []byte) (replication.Machine, error) {
+func (s *Service) NewMachine(group *replication.Group, db *engine.DB, seed []byte) (replication.Machine, error) {
 	return openReplica(s, group, db, seed)
 }

@@ -65,7 +65,7 @@ func (l *leader) handleUsage(caller eventloop.Caller, request *wire.UsageRequest
 	l.readInBackground(func() error {
 		// Pebble 2.1 counts only the local blob files of the current process, and subtracts the
 		// deleted ones of earlier processes. All blob files here are local.
-		metrics := l.db.Metrics()
+		metrics := l.db.GetPebble().Metrics()
 		metrics.BlobFiles.Local.LiveSize = metrics.BlobFiles.LiveSize
 		reply.DiskBytes = int64(metrics.DiskSpaceUsage())
 		for _, owned := range spans {

@@ -23,7 +23,7 @@ import (
 
 const (
 	dataDirectory = "/data"
-	// memTableBytes is far above what a run writes, so Pebble never flushes by itself.
+	// memTableBytes is far above what a run writes, so a database never flushes by itself.
 	memTableBytes   = 64 << 20
 	logSegmentBytes = 8 << 10
 	scrubInterval   = 3 * time.Second
@@ -109,7 +109,7 @@ func (s *simulation) formCluster(task *eventloop.Task) {
 
 func (s *simulation) buildNodeOptions(fs vfs.FS) node.Options {
 	options := node.Options{
-		KeyPrefix: keyspace.DefaultPrefix, FS: fs, Directory: dataDirectory, MemTableBytes: memTableBytes, ValueCacheBytes: s.valueCacheBytes,
+		KeyPrefix: keyspace.DefaultPrefix, FS: fs, Directory: dataDirectory, ValueCacheBytes: s.valueCacheBytes,
 		Settings: cluster.Settings{
 			ReplicaCount: s.replicaCount, InitialShardCount: s.shardCount, InitialStorageNodeCount: len(s.listMachines(cluster.RoleStorage)),
 		},
@@ -124,7 +124,7 @@ func (s *simulation) buildNodeOptions(fs vfs.FS) node.Options {
 	options.Settings.IsBalancerEnabled = s.isBalancerEnabled
 	options.Controller.MoveBytesPerSecond = s.moveBytesPerSecond
 	options.Gateway.Watch.BufferBytes, options.Gateway.Watch.ProgressInterval = s.watchBufferBytes, 300*time.Millisecond
-	options.Replication.ScrubInterval = scrubInterval
+	options.Replication.ScrubInterval, options.Replication.WriteBufferBytes = scrubInterval, memTableBytes
 	options.AdjustPebbleOptions = disableBackgroundWork
 	return options
 }
@@ -132,6 +132,7 @@ func (s *simulation) buildNodeOptions(fs vfs.FS) node.Options {
 // disableBackgroundWork makes a database's files depend only on the seed. The scrub reads them.
 func disableBackgroundWork(options *pebble.Options) {
 	options.DisableAutomaticCompactions, options.DisableTableStats, options.L0StopWritesThreshold = true, true, math.MaxInt32
+	options.MemTableSize = memTableBytes
 	options.CompactionConcurrencyRange = func() (lower, upper int) { return 1, 1 }
 }
 

@@ -200,7 +200,7 @@ func findDatabase(fs vfs.FS, id wire.ReplicaID) (string, error) {
 }
 
 func openDatabase(fs vfs.FS, directory string, isReadOnly bool) (*pebble.DB, error) {
-	options := mvcc.NewPebbleOptions(nil, memTableBytes)
+	options := mvcc.NewPebbleOptions(nil)
 	disableBackgroundWork(options)
 	options.FS, options.ReadOnly, options.DisableWAL, options.Logger = fs, isReadOnly, true, silentLogger{pebble.DefaultLogger}
 	// By default, corruption ends the process. The read also returns it.

@@ -80,7 +80,7 @@ func flipMiddleByte(t *testing.T, path string) {
 
 // deleteLastRecord changes the database at path and leaves its checksums valid.
 func deleteLastRecord(t *testing.T, path string) {
-	options := mvcc.NewPebbleOptions(nil, 1<<20)
+	options := mvcc.NewPebbleOptions(nil)
 	options.DisableWAL = true
 	db, err := pebble.Open(path, options)
 	require.NoError(t, err)

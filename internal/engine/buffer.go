@@ -1,0 +1,137 @@
+package engine
+
+import (
+	"encoding/binary"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+const (
+	// maxUnsortedCount bounds the records that a reader has to sort.
+	maxUnsortedCount = 2048
+	// recordOverhead is the memory of a record besides its key and its value. It exceeds the overhead
+	// in a Pebble batch.
+	recordOverhead = recordHeaderSize + 12
+)
+
+// buffer holds the records of consecutive commits.
+type buffer struct {
+	chunks       arena
+	keys, values allocator
+	// records is in commit order, and only grows.
+	records     []address
+	recordBytes int
+	filter      prefixFilter
+	// index covers a prefix of records. Any reader may replace it with one that covers more.
+	index atomic.Pointer[sortedIndex]
+}
+
+func newBuffer(expectedSize int64) *buffer {
+	b := &buffer{filter: make(prefixFilter, 1+expectedSize/bytesPerFilterWord)}
+	b.index.Store(&sortedIndex{})
+	return b
+}
+
+func (b *buffer) addRecord(key, value []byte, isDeletion bool) {
+	record := b.keys.allocateBytes(&b.chunks, recordHeaderSize+len(key))
+	data := b.chunks.getBytes(record)
+	binary.LittleEndian.PutUint32(data[offsetKeySize:], uint32(len(key)))
+	copy(data[recordHeaderSize:], key)
+	if isDeletion {
+		binary.LittleEndian.PutUint32(data[offsetValueSize:], deletionSize)
+	} else {
+		valueAddress := b.values.allocateBytes(&b.chunks, len(value))
+		copy(b.chunks.getBytes(valueAddress), value)
+		binary.LittleEndian.PutUint32(data[offsetValueSize:], uint32(len(value)))
+		binary.LittleEndian.PutUint32(data[offsetValueAddress:], uint32(valueAddress))
+	}
+	b.records = append(b.records, record)
+	b.recordBytes += recordOverhead + len(key) + len(value)
+	if len(b.records)-b.index.Load().recordCount >= maxUnsortedCount {
+		view := b.getView()
+		view.completeIndex()
+	}
+}
+
+// bufferView is the contents of a buffer at one time.
+type bufferView struct {
+	buffer  *buffer
+	chunks  arena
+	records []address
+	index   *sortedIndex
+}
+
+// getView requires DB.mutex.
+func (b *buffer) getView() bufferView { return bufferView{b, b.chunks, b.records, b.index.Load()} }
+
+// completeIndex extends the view's index to all its records, and shares the result with later views.
+func (v *bufferView) completeIndex() {
+	v.index = v.index.addRecords(v.chunks, v.records[v.index.recordCount:])
+	if shared := v.buffer.index.Load(); shared.recordCount < v.index.recordCount {
+		v.buffer.index.CompareAndSwap(shared, v.index)
+	}
+}
+
+// copyRecords adds the newest record of each key to batch, in key order.
+func (v *bufferView) copyRecords(batch *pebble.Batch) (err error) {
+	v.completeIndex()
+	for _, record := range mergeRuns(v.chunks, v.index.older, v.index.newer) {
+		if key := v.chunks.getKey(record); v.chunks.isDeletion(record) {
+			err = batch.Delete(key, nil)
+		} else {
+			err = batch.Set(key, v.chunks.getValue(record), nil)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// overlay is the contents of all buffers of a DB at one time. It is safe for concurrent use.
+type overlay struct {
+	db *DB
+	// views is newest first, and a slice of viewArray.
+	views     []bufferView
+	viewArray [2]bufferView
+	indexOnce sync.Once
+}
+
+// getOverlay requires mutex.
+func (d *DB) getOverlay() *overlay {
+	o := &overlay{db: d}
+	o.views = o.viewArray[:0]
+	for _, b := range [...]*buffer{d.active, d.draining} {
+		if b != nil {
+			o.views = append(o.views, b.getView())
+		}
+	}
+	return o
+}
+
+func (o *overlay) mayContainPrefix(prefix []byte) bool {
+	o.db.mutex.Lock()
+	defer o.db.mutex.Unlock()
+	for index := range o.views {
+		if o.views[index].buffer.filter.mayContainPrefix(prefix) {
+			return true
+		}
+	}
+	return false
+}
+
+// openCursors returns a cursor for each run, newest first. The result is not nil.
+func (o *overlay) openCursors() []cursor {
+	o.indexOnce.Do(func() {
+		for index := range o.views {
+			o.views[index].completeIndex()
+		}
+	})
+	cursors := make([]cursor, 0, 2*len(o.views))
+	for _, view := range o.views {
+		cursors = append(cursors, cursor{chunks: view.chunks, run: view.index.newer}, cursor{chunks: view.chunks, run: view.index.older})
+	}
+	return cursors
+}

@@ -1,0 +1,181 @@
+// Package engine puts a write buffer in front of a Pebble database that has no write-ahead log.
+//
+// An insertion into Pebble's memtable misses the CPU caches at most levels of its skiplist. Here a
+// commit only appends to a buffer. Its records are sorted in groups, and reach Pebble as one large
+// sorted batch, which Pebble flushes without a memtable. Readers see the buffers merged with the
+// database. A buffer holds whole commits and buffers are drained in order, so a crash leaves the
+// state after some commit. journal/write-buffer.md has the measurements.
+package engine
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// DB is a Pebble database with its write buffers. It allows one commit at a time, and is otherwise
+// safe for concurrent use.
+type DB struct {
+	stored *pebble.DB
+	split  pebble.Split
+	pool   *Pool
+	closed chan struct{}
+
+	// drainMutex is held during each write to stored, which keeps those writes in commit order. It is
+	// acquired before mutex.
+	drainMutex sync.Mutex
+
+	// mutex guards the fields below and the contents of active. A reader opens its view of stored
+	// under it, because that view must not be newer than its view of the buffers.
+	mutex sync.Mutex
+	// active receives commits. draining is older, and stored holds either all or none of it. Each is
+	// nil instead of empty.
+	active, draining *buffer
+	// drainError is permanent: draining then stays, and nothing newer may reach stored.
+	drainError error
+}
+
+// Open opens the Pebble database in directory. options.Comparer must order keys bytewise. No key may be empty.
+func Open(directory string, options *pebble.Options, pool *Pool) (*DB, error) {
+	options.EnsureDefaults()
+	stored, err := pebble.Open(directory, options)
+	if err != nil {
+		return nil, err
+	}
+	return &DB{stored: stored, split: options.Comparer.Split, pool: pool, closed: make(chan struct{})}, nil
+}
+
+// GetPebble returns the underlying database, for its metrics and its files. It lacks the buffered records.
+func (d *DB) GetPebble() *pebble.DB { return d.stored }
+
+// Close drops the commits that have not been flushed.
+func (d *DB) Close() error {
+	d.drainMutex.Lock()
+	defer d.drainMutex.Unlock()
+	d.mutex.Lock()
+	d.active, d.draining = nil, nil
+	d.mutex.Unlock()
+	d.pool.finishFlush(d.pool.beginFlush(d))
+	close(d.closed)
+	return d.stored.Close()
+}
+
+// Flush makes all earlier commits durable.
+func (d *DB) Flush() error {
+	d.drainMutex.Lock()
+	size, err := d.drainBuffer()
+	d.drainMutex.Unlock()
+	defer d.pool.finishFlush(size)
+	if err != nil {
+		return err
+	}
+	return d.stored.Flush()
+}
+
+// Compact flushes the database and compacts the keys in [start, end).
+func (d *DB) Compact(ctx context.Context, start, end []byte) error {
+	if err := d.Flush(); err != nil {
+		return err
+	}
+	return d.stored.Compact(ctx, start, end, true)
+}
+
+// flushUntilClosed is Flush for a goroutine that Close does not wait for. The next commit reports an error.
+func (d *DB) flushUntilClosed() {
+	var flushed <-chan struct{}
+	d.drainMutex.Lock()
+	size, err := d.drainBuffer()
+	if size > 0 && err == nil {
+		// AsyncFlush fails only in a read-only database, which has refused the drain.
+		flushed, _ = d.stored.AsyncFlush()
+	}
+	d.drainMutex.Unlock()
+	if flushed != nil {
+		select {
+		case <-flushed:
+		case <-d.closed:
+		}
+	}
+	d.pool.finishFlush(size)
+}
+
+// drainBuffer moves the active buffer to Pebble. It requires drainMutex. The caller passes size to
+// Pool.finishFlush.
+func (d *DB) drainBuffer() (size int64, err error) {
+	d.mutex.Lock()
+	size, err = d.pool.beginFlush(d), d.drainError
+	if d.active == nil || err != nil {
+		d.mutex.Unlock()
+		return size, err
+	}
+	d.active, d.draining = nil, d.active
+	view := d.draining.getView()
+	d.mutex.Unlock()
+
+	batch := d.stored.NewBatchWithSize(view.buffer.recordBytes)
+	err = view.copyRecords(batch)
+	if err == nil {
+		err = batch.Commit(pebble.NoSync)
+	}
+	err = errors.Join(err, batch.Close())
+
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.drainError = err
+	if err == nil {
+		d.draining = nil
+	}
+	return size, err
+}
+
+// NewIter returns an iterator over the current state. The bounds in options must not change during its use.
+func (d *DB) NewIter(options *pebble.IterOptions) (*Iterator, error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	stored, err := d.stored.NewIter(options)
+	return newIterator(stored, d.getOverlay(), options), err
+}
+
+// Snapshot is the state of a DB at one time. It retains the memory of that time's buffers. It is safe
+// for concurrent use.
+type Snapshot struct {
+	stored  *pebble.Snapshot
+	overlay *overlay
+}
+
+// NewSnapshot returns the current state.
+func (d *DB) NewSnapshot() *Snapshot {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return &Snapshot{d.stored.NewSnapshot(), d.getOverlay()}
+}
+
+// NewIter is like DB.NewIter.
+func (s *Snapshot) NewIter(options *pebble.IterOptions) (*Iterator, error) {
+	stored, err := s.stored.NewIter(options)
+	return newIterator(stored, s.overlay, options), err
+}
+
+// Close releases the snapshot.
+func (s *Snapshot) Close() error { return s.stored.Close() }
+
+// Reader is a DB or a Snapshot.
+type Reader interface {
+	NewIter(options *pebble.IterOptions) (*Iterator, error)
+}
+
+// ReadValue returns a copy of the value of key, or nil if there is none.
+func ReadValue(reader Reader, key []byte) (value []byte, err error) {
+	iterator, err := reader.NewIter(&pebble.IterOptions{})
+	if err != nil {
+		return nil, err
+	}
+	if iterator.SeekPrefixGE(key) && bytes.Equal(iterator.Key(), key) {
+		value, err = iterator.ValueAndErr()
+		value = append([]byte{}, value...)
+	}
+	return value, errors.Join(err, iterator.Close())
+}

@@ -1,0 +1,84 @@
+package engine
+
+import "sync"
+
+// maxBufferSize bounds the work of one flush.
+const maxBufferSize = 64 << 20
+
+// Pool limits the total size of the write buffers of a node's databases, so that a busy database can
+// use the memory that idle ones do not need. It is safe for concurrent use.
+type Pool struct {
+	limit, maxBufferSize int64
+
+	// mutex is acquired after DB.mutex.
+	mutex    sync.Mutex
+	released sync.Cond
+	// filling has the size of each active buffer, until it moves to scheduled with the start of its flush.
+	filling, scheduled map[*DB]int64
+	// fillingSize is the sum of filling. It stays within half of limit, so a flush is running whenever
+	// totalSize, which counts every buffer until the end of its flush, exceeds limit.
+	fillingSize, totalSize int64
+}
+
+// NewPool returns a pool of limit bytes. A buffer briefly takes twice its size while it is drained.
+func NewPool(limit int64) *Pool {
+	p := &Pool{limit: limit, maxBufferSize: min(limit/2, maxBufferSize), filling: map[*DB]int64{}, scheduled: map[*DB]int64{}}
+	p.released.L = &p.mutex
+	return p
+}
+
+// waitForMemory returns once neither the pool nor the active buffer of db is full.
+func (p *Pool) waitForMemory(db *DB) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for p.totalSize > p.limit || p.scheduled[db] > 2*maxBufferSize {
+		p.released.Wait()
+	}
+}
+
+// addBytes records the growth of the active buffer of db, and starts the flushes that it requires.
+func (p *Pool) addBytes(db *DB, size int64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.totalSize += size
+	if p.scheduled[db] > 0 {
+		p.scheduled[db] += size
+		return
+	}
+	p.filling[db] += size
+	p.fillingSize += size
+	for p.filling[db] > p.maxBufferSize || p.fillingSize > p.limit/2 {
+		largest := db
+		for candidate, candidateSize := range p.filling {
+			if candidateSize > p.filling[largest] {
+				largest = candidate
+			}
+		}
+		p.scheduled[largest] = p.removeFilling(largest)
+		go largest.flushUntilClosed()
+	}
+}
+
+func (p *Pool) removeFilling(db *DB) (size int64) {
+	size = p.filling[db]
+	p.fillingSize -= size
+	delete(p.filling, db)
+	return size
+}
+
+// beginFlush records that db has no active buffer, and returns the size of the one that it had.
+func (p *Pool) beginFlush(db *DB) (size int64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	size = p.removeFilling(db) + p.scheduled[db]
+	delete(p.scheduled, db)
+	return size
+}
+
+// finishFlush releases a result of beginFlush.
+func (p *Pool) finishFlush(size int64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.totalSize -= size
+	p.released.Broadcast()
+}
