@@ -79,6 +79,8 @@ type Gateway struct {
 	// lastKnownRevision is the known revision at the last refresh check.
 	lastKnownRevision wire.Revision
 	isRefreshing      bool
+	// overdueFetchCount is the number of sequencer reads that have timed out and are still open.
+	overdueFetchCount int
 }
 
 // New returns the gateway of a node. It may be called before the first routing table exists.

@@ -36,7 +36,7 @@ func (g *Gateway) Read(key string, done func(*wire.ReadReply, error)) {
 			}
 		})
 	case g.getState().GetLayout().IsProbeKey(key):
-		g.dependencies.Revisions.FetchRevision(func(revision wire.Revision) { done(&wire.ReadReply{Revision: revision}, nil) })
+		g.fetchRevision(func(revision wire.Revision, err error) { done(&wire.ReadReply{Revision: revision}, err) })
 	default:
 		g.dependencies.Shards.Read(key, func(reply *wire.ReadReply) { done(reply, convertStatus(reply.Status, key)) })
 	}

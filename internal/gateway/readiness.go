@@ -14,11 +14,14 @@ const (
 	refreshInterval = time.Second
 	// startupTimeout is how long a request waits for the gateway to become ready.
 	startupTimeout = 10 * time.Second
+	// revisionTimeout is how long a request waits for the sequencer. It equals the wait for a shard.
+	revisionTimeout = 20 * time.Second
 )
 
 var (
-	errStarting  = fmt.Errorf("%w: the gateway has not reached the coordinators, or the cluster has no shard yet", ErrUnavailable)
-	errIngesting = fmt.Errorf("%w: a restore or an import is in progress", ErrUnavailable)
+	errStarting    = fmt.Errorf("%w: the gateway has not reached the coordinators, or the cluster has no shard yet", ErrUnavailable)
+	errNoSequencer = fmt.Errorf("%w: the gateway does not reach a majority of the coordinators", ErrUnavailable)
+	errIngesting   = fmt.Errorf("%w: a restore or an import is in progress", ErrUnavailable)
 )
 
 type queuedRequest struct {
@@ -78,7 +81,28 @@ func (g *Gateway) ReadRevision(done func(wire.Revision, error)) {
 			done(0, err)
 			return
 		}
-		g.dependencies.Revisions.FetchRevision(func(revision wire.Revision) { done(revision, nil) })
+		g.fetchRevision(done)
+	})
+}
+
+// fetchRevision reads the sequencer within revisionTimeout. A read cannot be cancelled, so none starts while
+// one is overdue: they would accumulate for as long as the outage lasts.
+func (g *Gateway) fetchRevision(done func(wire.Revision, error)) {
+	if g.overdueFetchCount > 0 {
+		done(0, errNoSequencer)
+		return
+	}
+	timer := g.loop.RunAfter(revisionTimeout, func() {
+		g.overdueFetchCount++
+		done(0, errNoSequencer)
+	})
+	g.dependencies.Revisions.FetchRevision(func(revision wire.Revision) {
+		if !timer.IsPending() {
+			g.overdueFetchCount--
+			return
+		}
+		timer.Stop()
+		done(revision, nil)
 	})
 }
 

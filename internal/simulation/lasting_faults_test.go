@@ -11,6 +11,8 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/cluster"
 	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/gateway"
+	"github.com/rovana-cloud/kshard/internal/simulation/oracle"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
 	"github.com/rovana-cloud/kshard/internal/tuning"
 	"github.com/rovana-cloud/kshard/internal/wire"
@@ -123,4 +125,16 @@ func TestGatewayThatStartsCutOffWithdraws(t *testing.T) {
 		task.Sleep(withdrawalTimeout)
 		assert.True(t, c.gateways[0].process.Withdrawal.IsWithdrawn())
 	})
+}
+
+func TestRequestsEndWhileCoordinatorsAreUnreachable(t *testing.T) {
+	result := runOnTopology(t, func(c topology, task *eventloop.Task) {
+		defer c.partitionMachines(c.coordinators, c.machines)()
+		p := c.gateways[0].process
+		c.sendRead(p, "/registry/health", func(*wire.ReadReply, error) {})
+		c.sendRead(p, keys[0], func(*wire.ReadReply, error) {})
+		c.sendList(p, gateway.ListRequest{}, func(oracle.Page, error) {})
+		c.waitUntil(task, "the requests to fail", func() bool { return p.requestCount == 0 })
+	})
+	require.Equal(t, 3, result.Counts["answer: unavailable"])
 }
