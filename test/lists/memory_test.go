@@ -6,10 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
-	"regexp"
 	"runtime"
-	"strconv"
 	"strings"
 	"testing"
 
@@ -18,31 +15,12 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/rovana-cloud/kshard/test/harness"
 )
 
 // memoryLimitMiB is each node's budget. The lists of the test total 5 GiB.
 const memoryLimitMiB = 256
-
-func getPeakResidentMiB(t *testing.T, pid int) int {
-	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
-	require.NoError(t, err)
-	kibibytes, err := strconv.Atoi(string(regexp.MustCompile(`VmHWM:\s*(\d+) kB`).FindSubmatch(status)[1]))
-	require.NoError(t, err)
-	return kibibytes >> 10
-}
-
-// dialGateway returns a connection with fixed flow-control windows, so that a response that is not
-// received stays in the gateway.
-func dialGateway(t *testing.T, endpoint string) *grpc.ClientConn {
-	connection, err := grpc.NewClient(endpoint, grpc.WithTransportCredentials(insecure.NewCredentials()),
-		grpc.WithStaticStreamWindowSize(64<<10), grpc.WithStaticConnWindowSize(4<<20), grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(1<<30)))
-	require.NoError(t, err)
-	t.Cleanup(func() { _ = connection.Close() })
-	return connection
-}
 
 func newPrefixRequest(prefix string) *pb.RangeRequest {
 	return &pb.RangeRequest{Key: []byte(prefix), RangeEnd: []byte(clientv3.GetPrefixRangeEnd(prefix))}
@@ -100,10 +78,10 @@ func TestConcurrentListsStayUnderTheMemoryLimit(t *testing.T) {
 
 	connections := make([]*grpc.ClientConn, 50)
 	for index := range connections {
-		connections[index] = dialGateway(t, endpoint)
+		connections[index] = harness.DialWithStaticWindows(t, endpoint)
 	}
 	// Two clients never read anything.
-	stalledConnections := []*grpc.ClientConn{dialGateway(t, endpoint), dialGateway(t, endpoint)}
+	stalledConnections := []*grpc.ClientConn{harness.DialWithStaticWindows(t, endpoint), harness.DialWithStaticWindows(t, endpoint)}
 	var group errgroup.Group
 	for index := range watchCount {
 		request, connection := newPrefixRequest(getNamespacePrefix(index%namespaceCount)), connections[index%len(connections)]
@@ -130,7 +108,7 @@ func TestConcurrentListsStayUnderTheMemoryLimit(t *testing.T) {
 	}
 	require.NoError(t, group.Wait())
 
-	client := pb.NewKVClient(dialGateway(t, endpoint))
+	client := pb.NewKVClient(harness.DialWithStaticWindows(t, endpoint))
 	keyCount, err := countByPaging(ctx, client, newPrefixRequest(podsPrefix))
 	require.NoError(t, err)
 	require.Equal(t, namespaceCount*keysPerNamespace, keyCount)
@@ -139,7 +117,7 @@ func TestConcurrentListsStayUnderTheMemoryLimit(t *testing.T) {
 	require.Equal(t, namespaceCount*keysPerNamespace, keyCount)
 
 	for _, node := range cluster.GetStatus(t).GetNodesWithRole(harness.RoleGateway) {
-		residentMiB := getPeakResidentMiB(t, node.PID)
+		residentMiB := harness.GetPeakResidentMiB(t, node.PID)
 		t.Logf("gateway %d peaked at %d MiB", node.ID, residentMiB)
 		require.Less(t, residentMiB, memoryLimitMiB)
 	}

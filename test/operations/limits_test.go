@@ -8,10 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"os"
-	"regexp"
 	"runtime"
-	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -20,7 +17,6 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
 
 	"github.com/rovana-cloud/kshard/test/harness"
@@ -28,8 +24,6 @@ import (
 
 const (
 	memoryLimitMiB = 256
-	// maxResidentMiB allows for the program's code, and for Go's limit being a soft one.
-	maxResidentMiB = memoryLimitMiB * 5 / 4
 	gatewayID      = 3
 )
 
@@ -41,14 +35,8 @@ type limitsFixture struct {
 	storage *harness.Process
 }
 
-// dialGateway returns a connection with fixed flow-control windows, so that a response that is not
-// received stays in the gateway.
 func (f *limitsFixture) dialGateway() *grpc.ClientConn {
-	connection, err := grpc.NewClient(f.getClientAddress(gatewayID), grpc.WithTransportCredentials(insecure.NewCredentials()),
-		grpc.WithStaticStreamWindowSize(64<<10), grpc.WithStaticConnWindowSize(1<<20))
-	require.NoError(f.t, err)
-	f.t.Cleanup(func() { _ = connection.Close() })
-	return connection
+	return harness.DialWithStaticWindows(f.t, f.getClientAddress(gatewayID))
 }
 
 // startCall opens a call and sends request, unless that is nil. It receives nothing.
@@ -69,14 +57,6 @@ func newRandomValue(size int) []byte {
 	value := make([]byte, size)
 	_, _ = rand.Read(value) // It never fails.
 	return value
-}
-
-func getPeakResidentMiB(t *testing.T, process *harness.Process) int {
-	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", process.GetPID()))
-	require.NoError(t, err)
-	kibibytes, err := strconv.Atoi(string(regexp.MustCompile(`VmHWM:\s*(\d+) kB`).FindSubmatch(status)[1]))
-	require.NoError(t, err)
-	return kibibytes >> 10
 }
 
 func TestLimitsHoldUnderTheSmallestMemoryLimit(t *testing.T) {
@@ -108,9 +88,9 @@ func TestLimitsHoldUnderTheSmallestMemoryLimit(t *testing.T) {
 			})
 			waitForPut(t, client, "after")
 			for role, process := range map[string]*harness.Process{harness.RoleGateway: gateway, harness.RoleStorage: storage} {
-				residentMiB := getPeakResidentMiB(t, process)
+				residentMiB := harness.GetPeakResidentMiB(t, process.GetPID())
 				t.Logf("the %s node peaked at %d MiB", role, residentMiB)
-				require.Less(t, residentMiB, maxResidentMiB)
+				require.Less(t, residentMiB, memoryLimitMiB)
 			}
 		})
 	}
@@ -208,7 +188,8 @@ func exceedUnreadLimit(f *limitsFixture, connectionCount, callCount int) {
 	refusedCount := 0
 	for _, stream := range streams {
 		if err := stream.RecvMsg(&pb.RangeResponse{}); err != nil {
-			require.ErrorContains(f.t, err, "too many response bytes")
+			// The second error ends a response that stalled while others needed its memory.
+			require.Regexp(f.t, "too many response bytes|ENHANCE_YOUR_CALM", err)
 			refusedCount++
 		}
 	}

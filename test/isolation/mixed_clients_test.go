@@ -1,0 +1,147 @@
+package isolation
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"path/filepath"
+	"regexp"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+
+	"github.com/rovana-cloud/kshard/internal/config"
+	"github.com/rovana-cloud/kshard/test/harness"
+)
+
+var (
+	seed           = flag.Uint64("seed", 1, "seed of the heavy clients' start times, connections and keys")
+	clientPattern  = flag.String("clients", "", "regular expression that selects heavy clients by name")
+	loadDuration   = flag.Duration("duration", 20*time.Second, "duration of the load; the heavy clients start in its first half")
+	memoryLimitMiB = flag.Int("memory-limit-mib", 1024, "value of --memory-limit for each node")
+)
+
+// All clients use one type, and so one shard.
+const (
+	typePrefix     = "/registry/configmaps/"
+	heavyPrefix    = typePrefix + "heavy/"
+	largePrefix    = typePrefix + "large/"
+	ordinaryPrefix = typePrefix + "ordinary/"
+
+	smallKeyCount, largeKeyCount, ordinaryKeyCount = 10_000, 100, 200
+)
+
+var smallValue, mediumValue, largeValue = newValue(3000), newValue(100_000), newValue(1 << 20)
+
+// newValue returns incompressible bytes.
+func newValue(size int) []byte {
+	value := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(value) // It never fails.
+	return value
+}
+
+func getKey(prefix string, index int) []byte { return fmt.Appendf(nil, "%s%05d", prefix, index) }
+
+func newListRequest(prefix string) *pb.RangeRequest {
+	return &pb.RangeRequest{Key: []byte(prefix), RangeEnd: []byte(clientv3.GetPrefixRangeEnd(prefix))}
+}
+
+// newUpdate returns the transaction with which an API server updates an object.
+func newUpdate(key []byte, modRevision int64, value []byte) *pb.TxnRequest {
+	return &pb.TxnRequest{
+		Compare: []*pb.Compare{{Key: key, Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: modRevision}}},
+		Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key, Value: value}}}},
+		Failure: []*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: key}}}},
+	}
+}
+
+// newWatchRequest watches from key to the end of prefix.
+func newWatchRequest(key []byte, prefix string, startRevision int64) *pb.WatchRequest {
+	return &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{
+		Key: key, RangeEnd: newListRequest(prefix).RangeEnd, StartRevision: startRevision, PrevKv: true,
+	}}}
+}
+
+func putKeys(t *testing.T, client pb.KVClient, prefix string, keyCount int, value []byte) {
+	group, ctx := errgroup.WithContext(harness.NewContext(t))
+	group.SetLimit(200)
+	for index := range keyCount {
+		group.Go(func() error {
+			_, err := client.Put(ctx, &pb.PutRequest{Key: getKey(prefix, index), Value: value})
+			return err
+		})
+	}
+	require.NoError(t, group.Wait())
+}
+
+// listTerms returns the Raft term of every replica.
+func listTerms(t *testing.T, cluster *harness.Cluster) (terms []string) {
+	file, err := config.Load(filepath.Join(cluster.Directory, "cluster.yaml"))
+	require.NoError(t, err)
+	for _, node := range file.Nodes {
+		response, err := http.Get("http://" + node.MetricsAddress + "/metrics")
+		require.NoError(t, err)
+		text, err := io.ReadAll(response.Body)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		terms = append(terms, regexp.MustCompile(`(?m)^kshard_replica_term.*`).FindAllString(string(text), -1)...)
+	}
+	require.NotEmpty(t, terms)
+	return terms
+}
+
+func TestHeavyClientsHarmNoOther(t *testing.T) {
+	cluster := harness.StartCluster(t, harness.ClusterOptions{
+		ShardCount: 3, GatewayCount: 1, Flags: []string{"--balancer=false", fmt.Sprintf("--memory-limit=%dMiB", *memoryLimitMiB)},
+	})
+	shared := harness.DialWithStaticWindows(t, cluster.Endpoints[0])
+	putKeys(t, pb.NewKVClient(shared), heavyPrefix, smallKeyCount, smallValue)
+	putKeys(t, pb.NewKVClient(shared), largePrefix, largeKeyCount, largeValue)
+	putKeys(t, pb.NewKVClient(shared), ordinaryPrefix, ordinaryKeyCount, smallValue)
+	nodes, terms := cluster.GetStatus(t).Nodes, listTerms(t, cluster)
+
+	ctx, cancel := context.WithTimeout(t.Context(), *loadDuration)
+	defer cancel()
+	var group sync.WaitGroup
+	startOrdinaryClient(ctx, t, &group, shared)
+	random := rand.New(rand.NewPCG(*seed, 0))
+	for _, client := range heavyClients {
+		if !regexp.MustCompile(*clientPattern).MatchString(client.name) {
+			continue
+		}
+		connections := []*grpc.ClientConn{shared}
+		if client.needsOwnConnection || random.IntN(2) == 0 {
+			connections = nil
+			for range 1 + random.IntN(8) {
+				connections = append(connections, harness.DialWithStaticWindows(t, cluster.Endpoints[0]))
+			}
+		}
+		startDelay := time.Duration(random.Int64N(int64(*loadDuration / 2)))
+		for index := range client.callerCount {
+			c := &caller{ctx, connections[index%len(connections)], rand.New(rand.NewPCG(*seed, random.Uint64()))}
+			group.Go(func() {
+				for time.Sleep(startDelay); ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+					client.call(c)
+				}
+			})
+		}
+	}
+	group.Wait()
+
+	for _, node := range nodes {
+		residentMiB := harness.GetPeakResidentMiB(t, node.PID)
+		t.Logf("node %d %v peaked at %d MiB", node.ID, node.Roles, residentMiB)
+		assert.Less(t, residentMiB, *memoryLimitMiB)
+	}
+	assert.Equal(t, terms, listTerms(t, cluster), "terms before and after the load")
+}

@@ -1,0 +1,81 @@
+package isolation
+
+import (
+	"context"
+	"flag"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/rovana-cloud/kshard/internal/bench/workload"
+	"github.com/rovana-cloud/kshard/test/harness"
+)
+
+var serverCPUs = flag.String("server-cpus", "0-1", "CPUs of the cluster; the load generator needs several times as many others")
+
+const (
+	overloadFactor = 5
+	// Latency is normal once probes have met the SLO of a write for normalDuration.
+	normalLatency, normalDuration = 50 * time.Millisecond, 500 * time.Millisecond
+)
+
+// runAtRate offers the reference mix at rate operations per second, and returns the rate of those that succeed.
+func runAtRate(b *testing.B, config workload.Config, rate float64, duration time.Duration) (float64, *workload.Report) {
+	config.WriteRate = rate * workload.ReferenceWriteRate / (workload.ReferenceReadRate + workload.ReferenceWriteRate)
+	config.ReadRate, config.Warmup, config.Duration = rate-config.WriteRate, duration/2, duration
+	report, err := workload.Run(harness.NewContext(b), config)
+	require.NoError(b, err)
+	require.NoError(b, report.Verify())
+	reads, writes := report.Operations[workload.Read], report.Operations[workload.Write]
+	b.Logf("offered %.0f/s: %.0f reads/s and %.0f writes/s succeeded, errors %v", rate, reads.Rate, writes.Rate, report.Errors)
+	return reads.Rate + writes.Rate, report
+}
+
+// probeWrites returns the end times of its writes that fail or exceed normalLatency.
+func probeWrites(ctx context.Context, client pb.KVClient) (slowTimes []time.Time) {
+	for ; ; time.Sleep(10 * time.Millisecond) {
+		startTime := time.Now()
+		_, err := client.Put(ctx, &pb.PutRequest{Key: []byte("/registry/probes/default/probe"), Value: smallValue})
+		if ctx.Err() != nil {
+			return slowTimes
+		}
+		if err != nil || time.Since(startTime) > normalLatency {
+			slowTimes = append(slowTimes, time.Now())
+		}
+	}
+}
+
+// BenchmarkOverload raises an open-loop load until goodput stops rising, and then offers overloadFactor
+// times that peak.
+func BenchmarkOverload(b *testing.B) {
+	cluster := harness.StartCluster(b, harness.ClusterOptions{
+		ShardCount: 1, GatewayCount: 1, Flags: []string{"--balancer=false", "--memory-limit=2GiB"}, Launcher: []string{"taskset", "-c", *serverCPUs},
+	})
+	config := workload.NewConfig(0.02)
+	config.Endpoints, config.APIServerCount, config.WatchCount = cluster.Endpoints, 2, 0
+	_, err := workload.Load(harness.NewContext(b), config)
+	require.NoError(b, err)
+	peak := 0.0
+	for rate, isRising := 10_000.0, true; isRising; rate *= 1.3 {
+		goodput, _ := runAtRate(b, config, rate, 3*time.Second)
+		peak, isRising = max(peak, goodput), goodput > 1.1*peak
+	}
+
+	ctx, stopProbe := context.WithCancel(b.Context())
+	client, slowTimes := pb.NewKVClient(harness.DialWithStaticWindows(b, cluster.Endpoints[0])), make(chan []time.Time)
+	go func() { slowTimes <- probeWrites(ctx, client) }()
+	goodput, report := runAtRate(b, config, overloadFactor*peak, 10*time.Second)
+	stopProbe()
+	endTime := report.StartTime.Add(time.Duration((report.WarmupSeconds + report.MeasuredSeconds) * float64(time.Second)))
+	recoveryTime := endTime
+	for _, slowTime := range <-slowTimes {
+		if slowTime.After(recoveryTime) && (recoveryTime.Equal(endTime) || slowTime.Sub(recoveryTime) < normalDuration) {
+			recoveryTime = slowTime
+		}
+	}
+	b.ReportMetric(peak, "peak-ops/s")
+	b.ReportMetric(100*goodput/peak, "goodput-%")
+	b.ReportMetric(recoveryTime.Sub(endTime).Seconds(), "recovery-s")
+}
