@@ -42,6 +42,7 @@ func testKubernetes(t *testing.T, version kube.Version) {
 			t.Run("ConcurrentUpdates", d.testConcurrentUpdates)
 			t.Run("Informer", d.testInformer)
 			t.Run("WatchResumesOnOtherServer", d.testWatchResumesOnOtherServer)
+			t.Run("LongNames", d.testLongNames)
 			t.Run("EventExpiry", d.testEventExpiry)
 			t.Run("GarbageCollection", d.testGarbageCollection)
 			t.Run("NamespaceDeletion", d.testNamespaceDeletion)

@@ -191,13 +191,16 @@ func (c *connection) writeDataLocked(stream *Stream, data []byte) []byte {
 
 // resumeLocked continues the streams that waited for flow control or the stream limit.
 func (c *connection) resumeLocked() {
-	c.blocked = slices.DeleteFunc(c.blocked, func(stream *Stream) bool {
-		if c.streams[stream.id] != stream {
-			return true
-		}
-		stream.unsent = c.writeDataLocked(stream, stream.unsent)
-		return len(stream.unsent) == 0
-	})
+	// Every finished stream gets here, so a full connection window must not cost a pass over the backlog.
+	if c.sendWindow > 0 {
+		c.blocked = slices.DeleteFunc(c.blocked, func(stream *Stream) bool {
+			if c.streams[stream.id] != stream {
+				return true
+			}
+			stream.unsent = c.writeDataLocked(stream, stream.unsent)
+			return len(stream.unsent) == 0
+		})
+	}
 	for len(c.queued) > 0 && c.usable.Load() && uint32(len(c.streams)) < c.maxStreams {
 		stream := c.queued[0]
 		c.queued = c.queued[1:]
