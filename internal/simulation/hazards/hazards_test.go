@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"runtime"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -15,9 +16,9 @@ import (
 	"github.com/rovana-cloud/kshard/internal/simulation"
 )
 
-// workerCount is the number of concurrent seeds of one hazard. Most hazards fail one of their first
-// seeds, so the cores run different hazards instead of further seeds of the same one.
-const workerCount = 2
+// Most hazards fail one of their first seeds, so the cores run different hazards, with initialWorkerCount
+// workers each. A hazard that passes initialSeedCount seeds gets all cores.
+const initialWorkerCount, initialSeedCount = 2, 40
 
 var (
 	maxSeedCount  = flag.Int("seeds", 5000, "the number of seeds within which each hazard must be caught")
@@ -28,7 +29,7 @@ var (
 	summaryPattern   = regexp.MustCompile(`(\d+) of \d+ seeds, (\d+) failed.*\n(Error: .*\n)?$`)
 )
 
-func runSimulator(t *testing.T, program string, planted hazard, seedCount int) (string, error) {
+func runSimulator(t *testing.T, program string, planted hazard, seedCount, workerCount int) (string, error) {
 	command := exec.CommandContext(t.Context(), program, "run", "--seeds", fmt.Sprint(seedCount), "--max-failures", fmt.Sprint(*failureCount))
 	if !*usesAllFaults {
 		command.Args = append(command.Args, "--fault", planted.fault)
@@ -40,12 +41,15 @@ func runSimulator(t *testing.T, program string, planted hazard, seedCount int) (
 
 func TestSimulationCatchesHazards(t *testing.T) {
 	program := buildSimulator(t)
-	output, err := runSimulator(t, program, hazard{}, 20)
+	output, err := runSimulator(t, program, hazard{}, 20, runtime.GOMAXPROCS(0))
 	require.NoError(t, err, "the simulation fails without a hazard:\n%s", output)
 	for _, planted := range hazards {
 		t.Run(planted.name, func(t *testing.T) {
 			t.Parallel()
-			output, _ := runSimulator(t, program, planted, *maxSeedCount)
+			output, _ := runSimulator(t, program, planted, min(initialSeedCount, *maxSeedCount), initialWorkerCount)
+			if *failureCount > 1 || !violationPattern.MatchString(output) {
+				output, _ = runSimulator(t, program, planted, *maxSeedCount, runtime.GOMAXPROCS(0))
+			}
 			violation, summary := violationPattern.FindStringSubmatch(output), summaryPattern.FindStringSubmatch(output)
 			require.NotNil(t, violation, "not caught:\n%s", output)
 			require.NotNil(t, summary, output)
