@@ -12,9 +12,10 @@ import (
 // every move finish. journal/move-throttle.md has the measurements.
 const (
 	minBytesPerSecond     = 4 << 20
+	initialBytesPerSecond = 16 << 20
 	bytesPerSecondStep    = 1 << 20
 	throttleGrowthFactor  = 1.1
-	throttleBackoffFactor = 0.7
+	throttleBackoffFactor = 0.8
 	// The scan slows only if a commit takes over toleratedLatency, which is half of the SLO for writes.
 	toleratedLatency = 25 * time.Millisecond
 
@@ -64,7 +65,7 @@ func newScanThrottle(bytesPerSecond int64, now time.Duration) *scanThrottle {
 	}
 	minRate := min(maxRate, minBytesPerSecond)
 	return &scanThrottle{rate: minRate, limit: flowcontrol.NewAdaptiveLimit(flowcontrol.AdaptiveOptions{
-		Min: minRate, Initial: minRate, Resting: maxRate, Max: maxRate,
+		Min: minRate, Initial: min(maxRate, initialBytesPerSecond), Resting: maxRate, Max: maxRate,
 		BackoffFactor: throttleBackoffFactor, GrowthFactor: throttleGrowthFactor, GrowthStep: bytesPerSecondStep,
 		ToleratedLatency: toleratedLatency, MinSampleCount: 1,
 	}, 2, now)}
