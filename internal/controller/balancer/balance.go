@@ -248,7 +248,7 @@ func (p *planner) scoreMove(move Move, load Load, dimension Dimension) float64 {
 	if p.isAdjacent(move) {
 		gain *= adjacencyFactor
 	}
-	return gain / (1 + load[StoredBytes]/copyCostBytes)
+	return gain / (1 + p.getCopyBytes(move.Source, load)/copyCostBytes)
 }
 
 // isAdjacent reports whether the destination owns the keys just below or above the span.
