@@ -82,18 +82,19 @@ func (h *handler) FindMethod(path string) (*grpcserver.Method, error) {
 func (h *handler) runOnLoop(action func()) { h.actions = append(h.actions, action) }
 
 // FinishBatch implements grpcserver.Handler.
-func (h *handler) FinishBatch() {
+func (h *handler) FinishBatch() func() {
 	f, actions, cost := h.frontend, h.actions, h.actionBytes
 	h.actionBytes = 0
 	if len(actions) == 0 {
-		return
+		return nil
 	}
 	h.actions = make([]func(), 0, len(actions))
 	f.postedBytes.Add(cost)
-	f.dependencies.Post(func() {
+	runActions := func() {
 		f.postedBytes.Add(-cost)
 		for _, action := range actions {
 			action()
 		}
-	})
+	}
+	return func() { f.dependencies.Post(runActions) }
 }

@@ -49,16 +49,30 @@ type workerPacer struct {
 	// hasBacklog suppresses the next wait, because the last turn left input unread.
 	hasBacklog bool
 	lastTurn   time.Duration
+	// isInBarrier is true from the sleep until lastTurn to the end of that turn's reading.
+	isInBarrier bool
 }
 
 // waitForTick sleeps until the next tick if the server is busy, and reports whether it is. now is
 // the time since an origin that all workers share.
-func (p *workerPacer) waitForTick(meter *loadMeter, now time.Duration) (isBusy bool) {
+func (p *workerPacer) waitForTick(meter *loadMeter, barrier *tickBarrier, now time.Duration) (isBusy bool) {
 	interval := meter.addEvents(now, p.eventCount)
 	if next := p.lastTurn.Truncate(interval) + interval; !p.hasBacklog && now < next {
+		barrier.addWorker(next)
 		time.Sleep(next - now)
-		now = next
+		now, p.isInBarrier = next, true
 	}
 	p.lastTurn, p.eventCount, p.hasBacklog = now, 0, false
 	return interval > 0
+}
+
+// finishReading must follow each waitForTick. It runs deliver, which may be nil, along with the other
+// workers of the tick.
+func (p *workerPacer) finishReading(barrier *tickBarrier, deliver func()) {
+	if p.isInBarrier {
+		barrier.finishWorker(p.lastTurn, deliver)
+	} else {
+		barrier.deliverNow(deliver)
+	}
+	p.isInBarrier = false
 }

@@ -49,8 +49,10 @@ type Handler interface {
 	// FindMethod returns the method for a path such as "/package.Service/Method", or the status
 	// error with which the call is refused.
 	FindMethod(path string) (*Method, error)
-	// FinishBatch follows every group of callbacks, before the worker waits for more work.
-	FinishBatch()
+	// FinishBatch follows every group of callbacks, before the worker waits for more work. It returns nil,
+	// or a function that hands the batch to its consumer. Those functions run in order, on any worker, and
+	// must not block.
+	FinishBatch() (deliver func())
 }
 
 // Options configures a Server. A zero limit selects its default.
@@ -102,6 +104,7 @@ type Server struct {
 	workers   []*worker
 	startTime time.Time
 	load      loadMeter
+	barrier   tickBarrier
 	budgets   budgets
 
 	// connectionCount includes the connections that are still in their TLS handshake.

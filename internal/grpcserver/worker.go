@@ -113,19 +113,17 @@ func (w *worker) run() {
 				c.handleReadiness()
 			}
 		}
-		if len(descriptors) > 0 {
-			w.handler.FinishBatch()
-		}
+		w.pacer.finishReading(&w.server.barrier, w.handler.FinishBatch())
 		w.runCommands()
 		w.flushConnections()
 		w.budgets.flushBuffers()
-		w.handler.FinishBatch()
+		w.server.barrier.deliverNow(w.handler.FinishBatch())
 	}
 	w.mutex.Lock()
 	w.isStopped = true
 	w.mutex.Unlock()
 	w.runCommands()
-	w.handler.FinishBatch()
+	w.server.barrier.deliverNow(w.handler.FinishBatch())
 	w.budgets.flushBuffers()
 	w.poller.close()
 }
@@ -137,7 +135,7 @@ func (w *worker) waitForSockets() []int {
 		return nil
 	}
 	w.pacer.hasBacklog = w.pacer.hasBacklog || len(w.dirtyConnections) > 0
-	if w.pacer.waitForTick(&w.server.load, time.Since(w.server.startTime)) {
+	if w.pacer.waitForTick(&w.server.load, &w.server.barrier, time.Since(w.server.startTime)) {
 		w.poller.suspendWakeups()
 		return w.poller.poll()
 	}
