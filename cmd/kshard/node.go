@@ -62,6 +62,7 @@ without a restart. On SIGTERM the node drains its clients and hands over its lea
 	flags.Var((*byteSizeFlag)(&options.MemoryLimit), "memory-limit", "memory budget, which sizes all caches and buffers (default: 3/4 of the machine or control group)")
 	flags.Var((*byteSizeFlag)(&options.CacheSize), "cache-size", "read caches of a storage node (default: from --memory-limit)")
 	flags.Uint8Var((*uint8)(&options.MaxFormatVersion), "max-format-version", uint8(wire.MaxVersion), "keep the cluster from activating a later format version, so that an upgrade can be undone")
+	flags.StringVar(&options.AcceptedCopyID, "accept-copied-disk", "", "the `ID` that the log gives a copied data directory; start from it although absent nodes may have newer writes")
 	flags.BoolVar(&options.IsProfilingEnabled, "enable-pprof", false, "serve /debug/pprof on the metrics address, which must be on loopback")
 	flags.StringVar(&logLevel, "log-level", "info", "debug, info, warn or error")
 	flags.StringVar(&logFormat, "log-format", "text", "text or json")

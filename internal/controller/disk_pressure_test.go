@@ -90,3 +90,14 @@ func TestLastingDiskPressureDiscardsHistoryAfterFiveMinutes(t *testing.T) {
 	c.requireHistory(podKey, revision, wire.StatusCompacted)
 	c.requireHistory(eventKey, revision, wire.StatusOK)
 }
+
+func TestBriefDiskPressureKeepsHistoryThatNoClientHasCompacted(t *testing.T) {
+	c := startCluster(t, 1, 3)
+	revision := c.writeHistory()
+	c.RunFor(6 * time.Minute)
+	c.setFreeSpace(lowSpacePercent, firstStorageID)
+	c.RunFor(20 * time.Second)
+	c.requireHistory(podKey, revision, wire.StatusOK)
+	c.RunFor(15 * time.Second)
+	c.requireHistory(podKey, revision, wire.StatusCompacted)
+}

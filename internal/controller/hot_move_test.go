@@ -46,10 +46,14 @@ func (c *testCluster) startPodWriters(writerCount, valueBytes int, interval time
 
 // requireMovedPods stops writers and checks that the first move gave shard 2 all of their keys.
 func (c *testCluster) requireMovedPods(writers *podWriters) {
+	c.requirePodsOnDestination(writers)
+	require.EqualValues(c.t, 1, c.nodes[gatewayID].View.GetState().LastMoveID)
+}
+
+func (c *testCluster) requirePodsOnDestination(writers *podWriters) {
 	writers.isStopped = true
 	c.waitUntil("the writers stop", func() bool { return writers.openCount == 0 })
 	require.EqualValues(c.t, 2, c.findOwner(podKey))
-	require.EqualValues(c.t, 1, c.nodes[gatewayID].View.GetState().LastMoveID)
 	var reply *wire.ScanReply
 	c.runTask(func(task *eventloop.Task) {
 		client := c.nodes[gatewayID].Shards
@@ -152,6 +156,31 @@ func TestScanHasNoGapIfExportsAreLostRepeatedOrReordered(t *testing.T) {
 	}
 	c.waitForGoal(c.submitCommand(admin.MethodMove, movePods))
 	c.requireMovedPods(writers)
+}
+
+func TestExportThatIsLostAfterTheFenceLosesNoKey(t *testing.T) {
+	for _, lostCount := range []int{1, 1000} {
+		c := startCluster(t, 2, 3)
+		writers := c.startPodWriters(10, 1<<10, 10*time.Millisecond)
+		c.RunFor(200 * time.Millisecond)
+		c.delayExports(20 * time.Millisecond)
+		isFenced, exportCount := false, 0
+		c.Filter = func(_, to wire.NodeID, message wire.Message) bool {
+			request, isStep := message.(*wire.MoveRequest)
+			isFenced = isFenced || (isStep && request.Step == wire.StepFence)
+			if _, isBulk := message.(wire.BulkMessage); !isBulk || !isFenced || to < firstStorageID {
+				return true
+			}
+			exportCount++
+			return exportCount > lostCount
+		}
+		c.submitCommand(admin.MethodMove, movePods)
+		c.waitUntil("the move has finished or is aborted", func() bool { return isFenced && len(c.getStatus().Moves) == 0 })
+		require.Positive(t, exportCount)
+		c.Filter = nil
+		c.waitForGoal(c.submitCommand(admin.MethodMove, movePods))
+		c.requirePodsOnDestination(writers)
+	}
 }
 
 // slowDiskDriver starts each background job of loop after delay.

@@ -29,7 +29,11 @@ func (c *controller) listProblems(state *cluster.State, types []admin.Type) []ad
 		}
 		observation := c.observeShard(shard.ID)
 		if !observation.hasLeader() {
-			addProblem(&outages, "has no leader, so its requests stall; a majority of its nodes %v must run and reach each other", c.describeShard(shard).Replicas)
+			if lost := listNodesWithFormerDisks(state, shard); 2*len(lost) >= len(shard.ListVoters()) {
+				addProblem(&outages, "has no leader, because nodes %v have lost the disks of their replicas; start them on their current disks, or restore a backup", lost)
+			} else {
+				addProblem(&outages, "has no leader, so its requests stall; a majority of its nodes %v must run and reach each other", c.describeShard(shard).Replicas)
+			}
 			continue
 		}
 		if observation.usage.IsNearFull {
@@ -112,4 +116,15 @@ func listAffectedTypes(state *cluster.State, types []admin.Type, shards ...wire.
 		names = append(names, "any other type in its spans")
 	}
 	return names
+}
+
+// listNodesWithFormerDisks returns the nodes that have registered another disk than that of their replica of shard.
+func listNodesWithFormerDisks(state *cluster.State, shard cluster.Shard) (nodes []wire.NodeID) {
+	for _, replica := range shard.Replicas {
+		if node := state.FindNode(replica.ID.GetNode()); node != nil && node.Disk != replica.Disk {
+			nodes = append(nodes, node.ID)
+		}
+	}
+	slices.Sort(nodes)
+	return slices.Compact(nodes)
 }

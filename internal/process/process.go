@@ -25,6 +25,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/monitoring"
 	"github.com/rovana-cloud/kshard/internal/node"
 	"github.com/rovana-cloud/kshard/internal/pki"
+	"github.com/rovana-cloud/kshard/internal/replication"
 	"github.com/rovana-cloud/kshard/internal/transport"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
@@ -56,6 +57,8 @@ type Options struct {
 	IsProfilingEnabled     bool
 	// MaxFormatVersion is the highest format version to whose activation the node agrees.
 	MaxFormatVersion wire.Version
+	// AcceptedCopyID is the value of --accept-copied-disk.
+	AcceptedCopyID string
 	// Command is the argument vector that restarts the node.
 	Command []string
 	Version string
@@ -179,6 +182,7 @@ func (p *process) createNodeOptions(view *cluster.View, budget memoryBudget) nod
 	for _, configured := range file.Nodes {
 		options.Nodes = append(options.Nodes, configured.GetRecord())
 	}
+	options.Replication.GetFileIdentity, options.Replication.AcceptedCopyID = replication.GetFileIdentity, p.options.AcceptedCopyID
 	options.Replication.WAL.CacheSize, options.Replication.WriteBufferBytes = budget.logCache, expectedMemTableCount/2*budget.memTable
 	options.Shard.ScanConcurrency = min(max(runtime.GOMAXPROCS(0)/2, 1), 8)
 	options.Controller.DeadNodeTimeout, options.Controller.MoveBytesPerSecond = file.Settings.DeadNodeTimeout, file.Settings.MoveBytesPerSecond

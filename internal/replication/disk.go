@@ -14,6 +14,7 @@ import (
 // The layout of Options.Directory:
 //
 //	store/wal/                      the log of all replicas, and the records below
+//	store/marker/SEQUENCE           an empty file that tells the store from a copy of it
 //	store/replica-ID-GENERATION/    one Pebble database; each snapshot starts a new generation
 //	store/diverged-shard-N/         a database that differed from its peers, kept for diagnosis
 //	quarantine-N/                   a former store, kept until its replicas have been replaced
@@ -168,7 +169,8 @@ func (h *Host) loadRecords() error {
 		return fmt.Errorf("%q belongs to node %d, not node %d: check the node ID and the data directory", h.options.Directory, record.Node, h.loop.ID)
 	}
 	h.witness.reset(record, marks)
-	return nil
+	h.witness.copyDetector = copyDetector{host: h}
+	return h.witness.copyDetector.inspectMarkers(record.Sequence)
 }
 
 // removeDirectories deletes the entries of directory that start with prefix and are not in keep.

@@ -13,7 +13,7 @@ const (
 	// Raft peers. Their answers can only fail the check, so no guarantee depends on it.
 	witnessGracePeriod = 1500 * time.Millisecond
 	// coldStartGracePeriod replaces it in a cluster without Witnesses.StorageNodes while no peer runs.
-	// The absent coordinator may then be the only witness of a rollback, and may just be slow to start.
+	// The absent coordinator may then be the only witness of a rollback that copyDetector cannot see.
 	coldStartGracePeriod   = 10 * time.Second
 	witnessCallTimeout     = 10 * time.Second
 	witnessRetryInterval   = 50 * time.Millisecond
@@ -31,6 +31,9 @@ const (
 //   - A coordinator must also start when it is needed for that majority. Two majorities that count it
 //     may share nothing else, so they are a quorum only along with half of StorageNodes. That half
 //     shares a node with every majority of StorageNodes.
+//   - A disk that is known to be a copy counts toward no quorum, not even its own. StorageNodes may be
+//     empty, and several disks may have been put back together. An answer from every witness and Raft
+//     peer replaces the quorum, since no further evidence exists.
 //
 // A minority of each list may thus be down, for any time.
 type Witnesses struct {
@@ -52,12 +55,12 @@ func (w Witnesses) listNodes(owner wire.NodeID) []wire.NodeID {
 }
 
 // hasQuorum reports whether the nodes of hasAnswered, which excludes owner, can vouch for its disk.
-func (w Witnesses) hasQuorum(owner wire.NodeID, hasAnswered map[wire.NodeID]bool) bool {
+func (w Witnesses) hasQuorum(owner wire.NodeID, isCopy bool, hasAnswered map[wire.NodeID]bool) bool {
 	countAnswers := func(nodes []wire.NodeID) int {
 		return len(slices.DeleteFunc(slices.Clone(nodes), func(node wire.NodeID) bool { return !hasAnswered[node] }))
 	}
 	missingCount := min(getMajority(len(w.Coordinators)), len(w.Coordinators)) - countAnswers(w.Coordinators)
-	if slices.Contains(w.Coordinators, owner) && 2*countAnswers(w.StorageNodes) >= len(w.StorageNodes) {
+	if !isCopy && slices.Contains(w.Coordinators, owner) && 2*countAnswers(w.StorageNodes) >= len(w.StorageNodes) {
 		missingCount--
 	}
 	return missingCount <= 0 && !w.IsIncomplete
@@ -76,6 +79,10 @@ func (w *witness) checkDisk(task *eventloop.Task) {
 		w.awaitQuorum(task, 0)
 	}
 	if h.isStopping() {
+		return
+	}
+	if err := w.copyDetector.markAsOriginal(task); err != nil {
+		h.reportError(err)
 		return
 	}
 	h.writer.advanceSequence()
@@ -102,19 +109,20 @@ func (w *witness) replayCatalog(task *eventloop.Task) {
 // awaitQuorum compares the disk with what the witnesses and the Raft peers have stored, until a quorum
 // has at least minSequence. If that is zero, the others then have a grace period to answer.
 func (w *witness) awaitQuorum(task *eventloop.Task, minSequence uint64) {
-	h, hasAnswered := w.host, map[wire.NodeID]bool{}
+	// hasVouched is hasAnswered without the nodes that may lack marks.
+	h, hasAnswered, hasVouched := w.host, map[wire.NodeID]bool{}, map[wire.NodeID]bool{}
 	var answers eventloop.Signal
-	listAbsentNodes := func() []wire.NodeID {
-		return slices.DeleteFunc(w.listWitnessesAndPeers(), func(node wire.NodeID) bool { return hasAnswered[node] || node == h.loop.ID })
+	listOtherNodes := func(isExcluded map[wire.NodeID]bool) []wire.NodeID {
+		return slices.DeleteFunc(w.listWitnessesAndPeers(), func(node wire.NodeID) bool { return isExcluded[node] || node == h.loop.ID })
 	}
 	sendQueries := func() {
-		for _, node := range listAbsentNodes() {
+		for _, node := range listOtherNodes(hasVouched) {
 			if minSequence > 0 {
 				h.loop.Notify(node, &witnessReport{Mark: w.own})
 			}
 			h.loop.Call(node, &witnessQuery{Disk: w.own.Disk}, witnessCallTimeout, func(message wire.Message, _ error) {
 				if reply, ok := message.(*witnessReply); ok && reply.Mark.Sequence >= minSequence {
-					hasAnswered[node] = true
+					hasAnswered[node], hasVouched[node] = true, hasVouched[node] || !reply.MayLackMarks || minSequence > 0
 					w.compareOwnMark(node, reply.Mark)
 					answers.Broadcast()
 				}
@@ -123,19 +131,29 @@ func (w *witness) awaitQuorum(task *eventloop.Task, minSequence uint64) {
 	}
 	sendQueries()
 	defer h.loop.RunEvery(witnessRetryInterval, sendQueries).Stop()
-	defer h.loop.RunEvery(witnessWarningInterval, func() {
-		h.loop.Logger.Warn("too few nodes have confirmed that the disk is current; start the absent ones", "absent", listAbsentNodes())
-	}).Stop()
+	defer h.loop.RunEvery(witnessWarningInterval, func() { w.warnOfAbsentNodes(listOtherNodes(hasAnswered)) }).Stop()
 	for quorumTime := h.loop.GetTime(); !h.isStopping(); answers.Wait(task, witnessRetryInterval) {
 		witnesses, gracePeriod := h.options.GetWitnesses(), witnessGracePeriod
 		if len(witnesses.StorageNodes) == 0 && slices.Contains(witnesses.Coordinators, h.loop.ID) && !w.hasVerifiedPeer {
 			gracePeriod = coldStartGracePeriod
 		}
-		if !witnesses.hasQuorum(h.loop.ID, hasAnswered) {
+		switch {
+		case len(listOtherNodes(hasAnswered)) == 0 && !witnesses.IsIncomplete:
+			return
+		case !witnesses.hasQuorum(h.loop.ID, w.copyDetector.isUnconfirmedCopy(), hasVouched):
 			quorumTime = h.loop.GetTime()
-		} else if minSequence > 0 || len(listAbsentNodes()) == 0 || h.loop.GetTime()-quorumTime >= gracePeriod {
+		case minSequence > 0 || h.loop.GetTime()-quorumTime >= gracePeriod:
 			return
 		}
+	}
+}
+
+func (w *witness) warnOfAbsentNodes(absent []wire.NodeID) {
+	logger := w.host.loop.Logger
+	logger.Warn("too few nodes have confirmed that the disk is current; start the absent ones", "absent", absent)
+	if w.copyDetector.isUnconfirmedCopy() {
+		logger.Warn("the data directory is a copy and may lack acknowledged writes; if the absent nodes are lost for good, restart with the flag",
+			"flag", "--accept-copied-disk="+w.copyDetector.copyID)
 	}
 }
 

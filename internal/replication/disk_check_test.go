@@ -32,7 +32,7 @@ func TestWitnessQuorumsMeetEveryMajorityAndNeedNoMore(t *testing.T) {
 				for node := 1; node < nodeCount; node++ {
 					hasAnswered[wire.NodeID(node)] = set&(1<<node) != 0
 				}
-				if witnesses.hasQuorum(0, hasAnswered) {
+				if witnesses.hasQuorum(0, false, hasAnswered) {
 					quorums = append(quorums, set)
 				}
 				if bits.OnesCount(set&coordinatorSet) > counts[0]/2 && bits.OnesCount(set&storageSet) > counts[1]/2 {

@@ -39,7 +39,11 @@ type Options struct {
 	WriteBufferBytes int64
 	// GetWitnesses returns the nodes, besides Raft peers, that remember the progress of disks.
 	GetWitnesses func() Witnesses
-	WAL          wal.Options
+	// GetFileIdentity, if set, returns a value that a rename keeps and no copy of the file has.
+	GetFileIdentity func(path string) (string, error)
+	// AcceptedCopyID names one copied store that counts as an original.
+	AcceptedCopyID string
+	WAL            wal.Options
 	// MaxLogBytes is the size to which the log is truncated while no follower lags. Zero selects
 	// a size from the capacity of the disk.
 	MaxLogBytes int64
@@ -195,6 +199,7 @@ func (h *Host) reportError(err error) {
 func (h *Host) reportDamage(err error) {
 	if h.diskFailure == nil {
 		h.loop.Logger.Error("disk is damaged or rolled back; its replicas will be replaced", "error", err)
+		h.alarms.raiseAlarm(0, cluster.AlarmDamagedLog, err.Error())
 		h.diskFailure = err
 		h.setVerified(false)
 		h.wakeLifecycle()

@@ -74,7 +74,13 @@ func (w *logWriter) startWrite() {
 	batch, log := w.pending, h.log
 	w.pending, w.shouldAdvance, w.isWriting, w.startTime = wal.Batch{}, false, true, h.loop.GetTime()
 	var err error
-	h.loop.RunInBackground(func() { err = log.Write(batch) }, func() {
+	renameMarker := h.witness.copyDetector.prepareRename(record.Sequence)
+	h.loop.RunInBackground(func() {
+		err = log.Write(batch)
+		if err == nil {
+			err = renameMarker()
+		}
+	}, func() {
 		if err != nil {
 			h.loop.Halt(fmt.Errorf("write the log in %q: %w", h.options.Directory, err))
 			return

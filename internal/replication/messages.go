@@ -136,11 +136,16 @@ func (*witnessQuery) GetKind() wire.Kind { return 42 }
 // witnessReply holds the witness's mark for the recipient's disk, or the zero mark.
 type witnessReply struct {
 	Mark diskMark
+	// MayLackMarks reports that the witness may once have stored a higher mark.
+	MayLackMarks bool
 }
 
 // Code implements wire.Coder.
 func (m *witnessReply) Code(c *wire.Codec) {
 	m.Mark.Code(c)
+	if c.HasVersion(wire.Version3) {
+		c.CodeBool(&m.MayLackMarks)
+	}
 }
 
 // GetKind implements wire.Message.

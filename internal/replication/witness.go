@@ -54,6 +54,7 @@ type witness struct {
 	isDirty       bool
 	scheduleStore func()
 	reporter      *markReporter
+	copyDetector  copyDetector
 	// hasVerifiedPeer records a message from another replica, whose node must have passed its check.
 	hasVerifiedPeer bool
 }
@@ -75,7 +76,7 @@ func (w *witness) registerHandlers() {
 	w.scheduleStore, w.reporter = newThrottledTrigger(h.loop, w.storeMarks), newMarkReporter(h)
 	eventloop.Handle(h.loop, func(caller eventloop.Caller, query *witnessQuery) {
 		// The caller relies on the answer after a power loss of this node.
-		if reply := (&witnessReply{Mark: w.marks[query.Disk]}); !h.isStopping() {
+		if reply := (&witnessReply{Mark: w.marks[query.Disk], MayLackMarks: w.mayLackMarks()}); !h.isStopping() {
 			w.storeMarks()
 			h.writer.addCallback(func() { h.loop.Reply(caller, reply) })
 		}
@@ -85,6 +86,14 @@ func (w *witness) registerHandlers() {
 		w.scheduleStore()
 	})
 	eventloop.Handle(h.loop, func(caller eventloop.Caller, reply *witnessReply) { w.compareOwnMark(caller.Node, reply.Mark) })
+}
+
+// mayLackMarks reports whether the node's disk is a copy, or that of a coordinator that has been wiped. Such
+// a coordinator gets its catalog replica from a majority of the others, which also repeat their marks to it.
+func (w *witness) mayLackMarks() bool {
+	h := w.host
+	isWiped := h.loop.GetClusterID() != 0 && h.manifest.CatalogVersion == 0 && len(h.manifest.Replicas) == 0
+	return w.copyDetector.isUnconfirmedCopy() || (isWiped && slices.Contains(h.options.GetWitnesses().Coordinators, h.loop.ID))
 }
 
 // acceptMark records the mark of a message from node. It returns false if the message comes from a

@@ -175,6 +175,8 @@ func appendEntry(log *Log, index uint64, size int) error {
 func createFilledLog(t testing.TB, entryCount uint64) (*vfs.MemFS, *Log) {
 	fs := vfs.NewCrashableMem()
 	log := openLog(t, fs)
+	vote := Update{Replica: 2, HardState: &raftpb.HardState{Term: new(uint64(7)), Vote: new(uint64(3))}}
+	require.NoError(t, log.Write(Batch{Updates: []Update{vote}, Values: map[string][]byte{"key": []byte("value")}}))
 	for index := range entryCount {
 		require.NoError(t, appendEntry(log, index+1, 1000))
 	}
@@ -230,10 +232,13 @@ func TestDamageCostsTheSmallestUnit(t *testing.T) {
 	require.ErrorIs(t, err, ErrCorrupt)
 }
 
-// listLostEntries requires that damaged reports damage, ends where intact does, and returns no wrong entry.
+// listLostEntries requires that damaged reports damage, ends where intact does, keeps its votes and
+// values, and returns no wrong entry.
 func listLostEntries(t *testing.T, intact, damaged *Log) (lost []uint64) {
 	require.ErrorIs(t, damaged.TakeDamage(), ErrCorrupt)
 	require.Equal(t, intact.replicas[1].getLastPosition(), damaged.replicas[1].getLastPosition())
+	require.Equal(t, intact.replicas[2].state, damaged.replicas[2].state)
+	require.Equal(t, intact.values, damaged.values)
 	for index := uint64(1); index <= intact.replicas[1].getLastIndex(); index++ {
 		expected, err := intact.GetEntries(1, index, index+1, 0)
 		require.NoError(t, err)

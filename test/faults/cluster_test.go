@@ -50,6 +50,8 @@ type clusterOptions struct {
 	settings                       map[string]string
 	coordinatorZones, storageZones []string
 	hasGatewaysOnStorage           bool
+	// hasCombinedRoles gives the coordinators all roles, and omits the other nodes.
+	hasCombinedRoles bool
 }
 
 // testCluster is a cluster whose nodes the test starts itself. Only its clients may be used
@@ -129,6 +131,12 @@ func listNodeRecords(options clusterOptions) (records []cluster.Node) {
 		}
 	}
 	addNodes(options.replicaCount, coordinatorRole, options.coordinatorZones)
+	if options.hasCombinedRoles {
+		for index := range records {
+			records[index].Roles = append(records[index].Roles, storageRole, gatewayRole)
+		}
+		return records
+	}
 	addNodes(options.storageNodeCount, storageRole, options.storageZones)
 	addNodes(cmp.Or(options.gatewayCount, defaultGatewayCount), gatewayRole, nil)
 	return records

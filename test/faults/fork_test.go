@@ -10,7 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// A follower is rolled back along with all its witnesses, and the only intact replica starts last.
+// A follower is rolled back along with all its witnesses, whose disks the operator accepts. The only
+// intact replica starts last.
 func TestUnwitnessedRollbackKeepsTheIntactCopy(t *testing.T) {
 	const problem = "had committed writes that its group has lost"
 	a := &accident{testCluster: startCluster(t, clusterOptions{shardCount: accidentShardCount, storageNodeCount: 3}), role: storageRole, markers: map[string]string{}}
@@ -31,6 +32,7 @@ func TestUnwitnessedRollbackKeepsTheIntactCopy(t *testing.T) {
 		n.replaceDisk(oldDisk)
 	}
 	startNodes(excludeNodes(a.nodes, intact)...)
+	acceptCopiedDisks(coordinators...)
 	// The coordinators write past the marks that intact has of them, so that it refuses only victim.
 	for range 4 {
 		a.writeMarkers()
