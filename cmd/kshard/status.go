@@ -112,8 +112,12 @@ func printStatus(output io.Writer, status admin.Status, rowLimit int) {
 		return cmp.Or(cmp.Compare(b.ReadsPerSecond+b.WritesPerSecond, a.ReadsPerSecond+a.WritesPerSecond), cmp.Compare(b.ByteCount, a.ByteCount))
 	})
 	printTable(output, "TYPE\tSHARDS\t"+loadHeader, types, rowLimit, func(resourceType admin.Type) string {
-		return fmt.Sprintf("%s\t%s\t%s", quoteName(resourceType.Name), formatShards(resourceType.Shards), formatLoad(resourceType.Load))
+		return fmt.Sprintf("%s\t%s\t%s%s", quoteName(resourceType.Name), formatShards(resourceType.Shards), formatLoad(resourceType.Load),
+			selectText(resourceType.IsKeyCountStale, " (stale count)", ""))
 	})
+	if count := len(status.UncountedSpans); count > 0 {
+		fmt.Fprintf(output, "\nthe keys of %d of the %d spans were not counted in time, so types may be missing\n", count, len(status.Spans))
+	}
 	printTable(output, "SPAN\tSHARD", status.Spans, rowLimit, func(route keyspace.Route) string { return fmt.Sprintf("%s\t%d", route.Span, route.Shard) })
 	printTable(output, "MOVE\tSPAN\tFROM\tTO\tPHASE\tCOPIED\tREASON", status.Moves, len(status.Moves), func(move admin.Move) string {
 		return fmt.Sprintf("%d\t%s\t%d\t%d\t%s\t%s\t%s", move.ID, move.Span, move.Source, move.Destination, move.Phase, formatBytes(float64(move.CopiedBytes)), move.Reason)

@@ -24,6 +24,8 @@ type Status struct {
 	Moves    []Move           `json:"moves"`
 	Rules    []Rule           `json:"rules"`
 	Problems []Problem        `json:"problems"`
+	// UncountedSpans were not counted in time, so Types may lack some of their types.
+	UncountedSpans []keyspace.Route `json:"uncounted_spans,omitempty"`
 }
 
 // Node is one process of the cluster.
@@ -76,6 +78,8 @@ type Type struct {
 	Prefix string         `json:"prefix"`
 	Shards []wire.ShardID `json:"shards"`
 	Load
+	// IsKeyCountStale reports that KeyCount and ByteCount include an earlier count, or lack a shard's.
+	IsKeyCountStale bool `json:"is_key_count_stale,omitempty"`
 }
 
 // PhaseFencing is the last part of a move before its decision, in which requests to the span wait.

@@ -24,10 +24,12 @@ func (c *controller) getStatus(task *eventloop.Task, request admin.StatusRequest
 	silentNodes := c.waitForReports(task, minReportTime)
 	versions := c.prepareActivation(task).Nodes
 	c.probeGroups(task, c.View.GetState().Shards)
+	var uncounted []keyspace.Route
 	if request.WithKeyCounts && len(c.View.GetState().Routing) > 0 {
-		c.surveyTypes(task)
+		uncounted = c.surveyTypes(task)
 	}
 	status := c.describeCluster()
+	markUncounted(&status, uncounted)
 	for _, node := range silentNodes {
 		status.Problems = append(status.Problems, admin.Problem{Description: fmt.Sprintf("node %d has missed a heartbeat", node)})
 	}

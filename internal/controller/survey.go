@@ -17,10 +17,7 @@ import (
 // boundaries. The functions in this file scan the shards when an operator needs more precision.
 
 const (
-	surveyTimeout = time.Second
-	// surveyLifetime bounds the scans that repeated status calls cause.
-	surveyLifetime = 2 * time.Second
-	surveyInterval = time.Minute
+	surveyTimeout  = time.Second
 	measureTimeout = 6 * time.Second
 	// minBlocksPerPart is how many blocks a part must have for their bounds to be precise enough.
 	minBlocksPerPart = 10
@@ -35,11 +32,16 @@ func (c *controller) scanRoutes(task *eventloop.Task, span keyspace.Span, timeou
 			isComplete = false
 			return
 		}
-		current := eventloop.Await(task, func(resolve func(sequencer.Range)) { c.Sequencer.Allocate(0, resolve) })
-		if !scan(task, wire.ScanRequest{Span: route.Span, Revision: current.Last, MaxBytes: wire.MaxPageBytes, KeysOnly: true}) {
+		if !scan(task, c.newKeyScan(task, route.Span)) {
 			isComplete = false
 		}
 	}) && isComplete
+}
+
+// newKeyScan returns a request, without a limit, for the keys of span at a current revision.
+func (c *controller) newKeyScan(task *eventloop.Task, span keyspace.Span) wire.ScanRequest {
+	current := eventloop.Await(task, func(resolve func(sequencer.Range)) { c.Sequencer.Allocate(0, resolve) })
+	return wire.ScanRequest{Span: span, Revision: current.Last, MaxBytes: wire.MaxPageBytes, KeysOnly: true}
 }
 
 // isKnownEmpty reports whether every shard of span answers that it has no key there.
@@ -124,73 +126,4 @@ func getMeanSize(blocks []wire.Block) float64 {
 		byteCount, keyCount = byteCount+block.ByteCount, keyCount+block.KeyCount
 	}
 	return max(float64(byteCount)/float64(max(keyCount, 1)), 1)
-}
-
-// typeCount is the number of keys of one type in one span.
-type typeCount struct {
-	// span lies inside the type's span, and had one owner when it was counted.
-	span     keyspace.Span
-	keyCount int64
-}
-
-// typeSurvey lists the types that have keys.
-type typeSurvey struct {
-	lock taskLock
-	// counts is sorted. It keeps the earlier results for spans that could not be scanned.
-	counts     []typeCount
-	expiryTime time.Duration
-}
-
-// surveyTypes refreshes c.survey unless that is recent.
-func (c *controller) surveyTypes(task *eventloop.Task) {
-	c.survey.lock.acquire(task)
-	defer c.survey.lock.release()
-	if c.loop.GetTime() < c.survey.expiryTime {
-		return
-	}
-	layout := c.View.GetState().GetLayout()
-	c.scanRoutes(task, keyspace.NewPrefixSpan(layout.Prefix+"/"), surveyTimeout, func(task *eventloop.Task, request wire.ScanRequest) bool {
-		counts, isComplete := c.countTypes(task, layout, request)
-		if isComplete {
-			c.survey.counts = append(slices.DeleteFunc(c.survey.counts, func(count typeCount) bool { return count.span.Overlaps(request.Span) }), counts...)
-		}
-		return isComplete
-	})
-	slices.SortFunc(c.survey.counts, func(a, b typeCount) int { return cmp.Compare(a.span.Start, b.span.Start) })
-	c.survey.expiryTime = c.loop.GetTime() + surveyLifetime
-}
-
-// repeatSurveys learns the types of each shard before it fails, for status and metrics to name them.
-func (c *controller) repeatSurveys(task *eventloop.Task) {
-	for {
-		task.Sleep(surveyInterval)
-		if state := c.View.GetState(); len(state.Routing) > 0 && !state.IsIngesting {
-			c.surveyTypes(task)
-		}
-	}
-}
-
-// countTypes finds each type in the request's span by its first key, counts it and skips past it.
-func (c *controller) countTypes(task *eventloop.Task, layout keyspace.Layout, request wire.ScanRequest) (counts []typeCount, isComplete bool) {
-	for request.Limit = 1; !request.Span.IsEmpty(); {
-		first, scanned := c.Shards.Scan(task, request)
-		if first.Status != wire.StatusOK || scanned != request.Span {
-			return nil, false
-		}
-		if len(first.KeyValues) == 0 {
-			break
-		}
-		typePrefix := layout.ParseScope(first.KeyValues[0].Key).Type
-		if typePrefix == "" {
-			request.Span.Start = first.KeyValues[0].Key + "\x00"
-			continue
-		}
-		span := keyspace.NewPrefixSpan(typePrefix).Intersect(request.Span)
-		counted, scanned := c.Shards.Scan(task, wire.ScanRequest{Span: span, Revision: request.Revision, WithCount: true})
-		if counted.Status != wire.StatusOK || scanned != span {
-			return nil, false
-		}
-		counts, request.Span.Start = append(counts, typeCount{span, counted.Count}), span.End
-	}
-	return counts, true
 }

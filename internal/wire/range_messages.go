@@ -33,7 +33,7 @@ type ScanRequest struct {
 	KeysOnly bool
 	// WithCount requests the exact number of live keys in all of Span.
 	WithCount bool
-	// IsContinuation gives the scan priority over first pages.
+	// IsContinuation gives the scan priority over first pages on a replica of v0.2.0.
 	IsContinuation bool
 	// Closed makes the replica also wait until it has closed this revision.
 	Closed Revision
@@ -69,6 +69,9 @@ type ScanReply struct {
 	// Elapsed is the shard's elapsed time, the base of each Deadline.
 	Elapsed time.Duration
 }
+
+// GetNextKey returns the lowest key after KeyValues, which must not be empty.
+func (m *ScanReply) GetNextKey() string { return m.KeyValues[len(m.KeyValues)-1].Key + "\x00" }
 
 // ConvertDeadlines replaces each Deadline with the remaining TTL, which is positive even if overdue.
 func (m *ScanReply) ConvertDeadlines() {
