@@ -93,6 +93,15 @@ func (q *FairQueue[Key, Value]) Serve(item *Item[Key, Value]) Value {
 	return item.Value
 }
 
+// AddCost delays the next turn of the flow key, for a served item that has cost more than was declared. It
+// does nothing if the flow is idle.
+func (q *FairQueue[Key, Value]) AddCost(key Key, cost int64) {
+	if f := q.flows[key]; f != nil {
+		f.startTime += cost
+		heap.Fix(&q.order, f.heapIndex)
+	}
+}
+
 // Remove withdraws item at no cost to its flow. It does nothing unless item is queued.
 func (q *FairQueue[Key, Value]) Remove(item *Item[Key, Value]) {
 	if !item.IsQueued() {

@@ -3,6 +3,7 @@ package shard
 import (
 	"cmp"
 	"errors"
+	"math"
 
 	"github.com/rovana-cloud/kshard/internal/eventloop"
 	"github.com/rovana-cloud/kshard/internal/mvcc"
@@ -11,13 +12,8 @@ import (
 
 func (r *replica) handleScan(caller eventloop.Caller, request *wire.ScanRequest) {
 	request.MaxBytes = r.clampPageBytes(request.MaxBytes)
-	class := classFirstPage
-	if request.Limit <= wire.MaxSmallLimit || (!request.IsContinuation && r.layout.FindSpanScope(request.Span).Namespace != "") {
-		class = classSmall
-	} else if request.IsContinuation {
-		class = classContinuation
-	}
-	r.admitScan(caller, class, max(request.Revision, request.Closed), func() (scanFunction, wire.Status) {
+	queued := r.newScan(request.GetKind(), request.Span, request.Limit, request.MaxBytes)
+	r.admitScan(caller, queued, max(request.Revision, request.Closed), func() (scanFunction, wire.Status) {
 		if status := r.checkScanVisibility(request); status != wire.StatusOK {
 			return nil, status
 		}
@@ -39,7 +35,8 @@ func (r *replica) handleScan(caller eventloop.Caller, request *wire.ScanRequest)
 
 func (r *replica) handleChanges(caller eventloop.Caller, request *wire.ChangesRequest) {
 	request.MaxBytes = r.clampPageBytes(request.MaxBytes)
-	r.admitScan(caller, classSmall, request.Closed, func() (scanFunction, wire.Status) {
+	queued := r.newScan(request.GetKind(), request.Span, math.MaxInt64, request.MaxBytes)
+	r.admitScan(caller, queued, request.Closed, func() (scanFunction, wire.Status) {
 		if status := r.checkChangesVisibility(request); status != wire.StatusOK {
 			return nil, status
 		}
@@ -75,8 +72,8 @@ type scanFunction func() (wire.ShardReply, error)
 
 // admitScan waits for revision to close and for a free slot. It then runs the result of prepare,
 // or refuses the caller with the status that accompanies nil.
-func (r *replica) admitScan(caller eventloop.Caller, class scanClass, revision wire.Revision, prepare func() (scanFunction, wire.Status)) {
-	run := func(isAdmitted bool, releaseSlot func()) {
+func (r *replica) admitScan(caller eventloop.Caller, queued queuedScan, revision wire.Revision, prepare func() (scanFunction, wire.Status)) {
+	queued.run = func(isAdmitted bool, releaseSlot func()) {
 		var scan scanFunction
 		status := wire.StatusBusy
 		if isAdmitted && !r.isClosed {
@@ -107,7 +104,7 @@ func (r *replica) admitScan(caller eventloop.Caller, class scanClass, revision w
 	}
 	r.waitUntilClosed(revision, func(isClosed bool) {
 		if isClosed {
-			r.service.scans.addScan(class, run)
+			r.service.scans.addScan(queued)
 		} else {
 			r.refuse(caller, wire.StatusBusy)
 		}

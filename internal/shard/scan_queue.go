@@ -1,68 +1,76 @@
 package shard
 
-import "time"
+import (
+	"cmp"
+	"time"
 
-type scanClass int
-
-// The classes of scans, by falling priority.
-const (
-	// classSmall holds counts, lists of one namespace, and reads of history.
-	classSmall scanClass = iota
-	classContinuation
-	classFirstPage
-	classCount
+	"github.com/rovana-cloud/kshard/internal/flowcontrol"
+	"github.com/rovana-cloud/kshard/internal/keyspace"
+	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
-// classDelays is how long a scan yields to later scans of classSmall. No class starves.
-var classDelays = [classCount]time.Duration{0, 20 * time.Millisecond, 200 * time.Millisecond}
+const (
+	// maxScanWait is below the client's first timeout, so that a queue holds few abandoned scans.
+	maxScanWait = 800 * time.Millisecond
 
-// maxScanWait is below the client's first timeout, so that a queue holds few abandoned scans.
-const maxScanWait = 800 * time.Millisecond
+	// A scan is expected to take scanStartTime, and keyTime for each key that it may return. One key is
+	// expected for each typicalKeyBytes of its byte limit.
+	scanStartTime   = 100 * time.Microsecond
+	keyTime         = 2 * time.Microsecond
+	typicalKeyBytes = 1 << 10
+)
 
-// minScanBacklog is the number of waiting large scans that counts as a backlog. It exceeds what one
-// list sends to a replica at once.
-const minScanBacklog = 5
+// scanFlow groups the scans that share one turn.
+type scanFlow struct {
+	shard wire.ShardID
+	kind  wire.Kind
+	// scope is the prefix of a namespace or a type. It stands for the user.
+	scope string
+}
 
-// scanQueue bounds the concurrency of scans across all replicas of a node. With the limit on the
-// size of a page, that bounds their memory.
+// scanQueue bounds the concurrency of the scans, counts and history reads of all replicas of a node. With
+// the limit on the size of a page, that bounds their memory. The store bounds the work of each.
+//
+// Flows get equal time in a slot. A scan is queued at its expected duration and charged for any excess,
+// which covers deleted keys, old versions and disk reads alike.
 type scanQueue struct {
 	service   *Service
 	freeSlots int
-	// pausedCount is the number of free slots that only classSmall may take.
-	pausedCount int
-	queues      [classCount][]queuedScan
+	waiting   flowcontrol.FairQueue[scanFlow, queuedScan]
 }
 
 type queuedScan struct {
-	arrivalTime time.Duration
+	flow                          scanFlow
+	expectedDuration, arrivalTime time.Duration
 	// run must call releaseSlot exactly once, also if isAdmitted is false.
 	run func(isAdmitted bool, releaseSlot func())
 }
 
-func (q *scanQueue) addScan(class scanClass, run func(isAdmitted bool, releaseSlot func())) {
-	q.queues[class] = append(q.queues[class], queuedScan{arrivalTime: q.service.loop.GetTime(), run: run})
+// newScan returns the queue entry, without run, of a request that returns at most maxKeyCount keys and
+// maxBytes of span.
+func (r *replica) newScan(kind wire.Kind, span keyspace.Span, maxKeyCount, maxBytes int64) queuedScan {
+	scope := r.layout.FindSpanScope(span)
+	return queuedScan{
+		flow:             scanFlow{r.group.Shard, kind, cmp.Or(scope.Namespace, scope.Type)},
+		expectedDuration: scanStartTime + keyTime*time.Duration(max(min(maxKeyCount, maxBytes/typicalKeyBytes), 0)),
+	}
+}
+
+func (q *scanQueue) addScan(scan queuedScan) {
+	scan.arrivalTime = q.service.loop.GetTime()
+	q.waiting.Push(scan.flow, int64(scan.expectedDuration), scan)
 	q.startScans()
 }
 
 func (q *scanQueue) startScans() {
 	loop := q.service.loop
-	for q.freeSlots > 0 {
-		class := q.selectClass()
-		if class == classCount {
-			return
-		}
-		next, startTime := q.queues[class][0], loop.GetTime()
-		q.queues[class][0], q.queues[class] = queuedScan{}, q.queues[class][1:]
+	for q.freeSlots > 0 && q.waiting.GetLength() > 0 {
+		next, startTime := q.waiting.Pop(), loop.GetTime()
 		q.freeSlots--
 		next.run(startTime-next.arrivalTime < maxScanWait, func() {
-			// While point requests are arriving, a backlog of large scans gets half of each slot.
-			if class != classSmall && q.service.pacer.isBusy() && len(q.queues[classContinuation])+len(q.queues[classFirstPage]) >= minScanBacklog {
-				q.pausedCount++
-				loop.RunAfter(loop.GetTime()-startTime, func() {
-					q.pausedCount--
-					q.startScans()
-				})
-			}
+			// A pause of the process must not become a long delay of the flows that happened to run.
+			const maxExcess = 20 * time.Millisecond
+			q.waiting.AddCost(next.flow, int64(min(max(loop.GetTime()-startTime-next.expectedDuration, 0), maxExcess)))
 			loop.Defer(q.releaseSlot)
 		})
 	}
@@ -71,18 +79,4 @@ func (q *scanQueue) startScans() {
 func (q *scanQueue) releaseSlot() {
 	q.freeSlots++
 	q.startScans()
-}
-
-// selectClass returns the class whose oldest scan is due first, or classCount if none may start.
-func (q *scanQueue) selectClass() scanClass {
-	selected, earliest := classCount, time.Duration(0)
-	for class := range classCount {
-		if len(q.queues[class]) == 0 || (class != classSmall && q.freeSlots <= q.pausedCount) {
-			continue
-		}
-		if dueTime := q.queues[class][0].arrivalTime + classDelays[class]; selected == classCount || dueTime < earliest {
-			selected, earliest = class, dueTime
-		}
-	}
-	return selected
 }

@@ -19,28 +19,27 @@ func TestChangesEndAtTheRequestedRevision(t *testing.T) {
 	require.Equal(t, second, reply.Events[0].Current.ModRevision)
 }
 
-func TestScanBacklogPausesOnlyLargeScans(t *testing.T) {
-	const scanTime = 10 * time.Millisecond
+func TestScanFlowsGetEqualTime(t *testing.T) {
 	c := startCluster(t)
 	node := c.followers[0]
-	startTimes := map[scanClass][]time.Duration{}
-	origin := c.GetTime()
-	addScan := func(class scanClass) {
+	usedTimes := map[string]time.Duration{}
+	addScans := func(scope string, count int, duration time.Duration) {
 		node.Run(func() {
-			node.service.scans.addScan(class, func(_ bool, releaseSlot func()) {
-				startTimes[class] = append(startTimes[class], c.GetTime()-origin)
-				node.Loop.RunAfter(scanTime, releaseSlot)
-			})
+			for range count {
+				node.service.scans.addScan(queuedScan{flow: scanFlow{scope: scope}, expectedDuration: scanStartTime, run: func(_ bool, releaseSlot func()) {
+					usedTimes[scope] += duration
+					node.Loop.RunAfter(duration, releaseSlot)
+				}})
+			}
 		})
 	}
-	node.service.pacer.rate = 1e6
-	for range 1 + minScanBacklog {
-		addScan(classContinuation)
-	}
-	c.RunFor(scanTime + time.Millisecond)
-	addScan(classSmall)
-	c.RunFor(3 * scanTime)
-	require.Equal(t, []time.Duration{scanTime + time.Millisecond}, startTimes[classSmall])
-	// The backlog is below minScanBacklog after the second scan.
-	require.Equal(t, []time.Duration{0, 2*scanTime + time.Millisecond, 3*scanTime + time.Millisecond}, startTimes[classContinuation][:3])
+	const longDuration = 10 * time.Millisecond
+	addScans("sparse", 100, longDuration)
+	addScans("dense", 1000, time.Millisecond)
+	c.RunFor(40 * longDuration)
+	require.InDelta(t, usedTimes["sparse"], usedTimes["dense"], float64(2*longDuration))
+
+	addScans("single", 1, time.Millisecond)
+	c.RunFor(2 * longDuration)
+	require.Positive(t, usedTimes["single"])
 }

@@ -38,9 +38,7 @@ type ReplicaStatistics struct {
 // GetStatistics returns the current gauges.
 func (s *Service) GetStatistics() (statistics Statistics) {
 	statistics.Rounds = s.roundTimes
-	for _, queue := range s.scans.queues {
-		statistics.QueuedScanCount += len(queue)
-	}
+	statistics.QueuedScanCount = s.scans.waiting.GetLength()
 	for _, group := range s.host.ListGroups() {
 		if r := s.findReplica(group.Shard); r != nil {
 			statistics.Replicas = append(statistics.Replicas, r.getStatistics())
