@@ -1,7 +1,6 @@
 package mvcc
 
 import (
-	"bytes"
 	"encoding/binary"
 	"slices"
 	"sort"
@@ -99,6 +98,10 @@ func (w *Writer) splitBlocks() error {
 		if d.list[index].storedCount <= int64(w.store.blockKeyCount) {
 			continue
 		}
+		if w.CountsRecreations && d.getSpan(index).IsSingleKey() {
+			d.hasOversized = true
+			continue
+		}
 		parts, err := w.buildBlocks(d.getSpan(index))
 		if err != nil {
 			return err
@@ -123,61 +126,6 @@ func (w *Writer) replaceBlocks(low, high int, replacements []*block) {
 		d.markDirty(b)
 	}
 	d.list = slices.Replace(d.list, low, high, replacements...)
-}
-
-// buildBlocks computes one or more blocks, about half full, from the stored versions of span.
-func (w *Writer) buildBlocks(span keyspace.Span) ([]*block, error) {
-	versions, err := w.view.openVersions(newSpanRange(tableVersions, span))
-	if err != nil {
-		return nil, err
-	}
-	current := &block{start: span.Start}
-	blocks := []*block{current}
-	var prefix []byte
-	for versions.First(); versions.Valid(); {
-		prefix = append(prefix[:0], versions.getPrefix()...)
-		if current.storedCount > int64(w.store.blockKeyCount/2) {
-			current = &block{start: decodePrefix(prefix)}
-			blocks = append(blocks, current)
-		}
-		if err := current.addHistory(versions, prefix, w.store.state.compactRevision); err != nil {
-			return nil, err
-		}
-	}
-	return blocks, versions.Error()
-}
-
-// addHistory adds the key with the given prefix, and advances versions from its newest version to
-// the next key.
-func (b *block) addHistory(versions *versionIterator, prefix []byte, compactRevision wire.Revision) error {
-	b.storedCount++
-	latest, err := versions.readMetadata("")
-	if err != nil {
-		return err
-	}
-	revision, isLive := latest.ModRevision, latest.IsLive()
-	if isLive {
-		keySize := len(prefix) - 2
-		if bytes.IndexByte(prefix, escape) >= 0 {
-			keySize = len(decodePrefix(prefix))
-		}
-		b.addKey(1, keySize+versions.getValueSize(), latest.Deadline != 0)
-	}
-	for revision > compactRevision {
-		hasOlder := versions.Next() && bytes.HasPrefix(versions.Key(), prefix)
-		wasLive := hasOlder && versions.isLive()
-		if isLive && !wasLive {
-			b.addDelta(revision, 1)
-		} else if wasLive && !isLive {
-			b.addDelta(revision, -1)
-		}
-		if !hasOlder {
-			return nil
-		}
-		revision, isLive = versions.getRevision(), wasLive
-	}
-	versions.NextPrefix()
-	return nil
 }
 
 // deletePages deletes the stored pages of b that end at or below through, and appends their deltas

@@ -12,6 +12,9 @@ import (
 // bytes of wire.MaxPageBytes. It bounds the work of a call that finds few changes.
 const skippedEntryCost = 8
 
+// maxChangeCount bounds the work of a call whose changes are small, since each needs a seek.
+const maxChangeCount = 2048
+
 // changeQuery selects the changes of span in (after, through].
 type changeQuery struct {
 	span           keyspace.Span
@@ -29,13 +32,13 @@ func (s *Store) visitLog(v *view, stored *state, query changeQuery) (reached wir
 	if err != nil {
 		return 0, err
 	}
-	byteCount, skippedCount := 0, 0
+	byteCount, changeCount, skippedCount := 0, 0, 0
 	for {
 		entry, err := reader.readEntry()
 		if err != nil || entry == nil || entry.revision > query.through {
 			return query.through, err
 		}
-		isFull := byteCount >= query.maxBytes || skippedCount*skippedEntryCost >= wire.MaxPageBytes
+		isFull := byteCount >= query.maxBytes || changeCount >= maxChangeCount || skippedCount*skippedEntryCost >= wire.MaxPageBytes
 		if isFull && entry.revision > reached {
 			return entry.revision - 1, nil
 		}
@@ -48,7 +51,7 @@ func (s *Store) visitLog(v *view, stored *state, query changeQuery) (reached wir
 		if err != nil {
 			return 0, err
 		}
-		byteCount += size
+		byteCount, changeCount = byteCount+size, changeCount+1
 	}
 }
 

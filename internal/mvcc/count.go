@@ -9,8 +9,8 @@ import (
 )
 
 // visitBlocks partitions span, in order, into whole blocks and at most two edges. visitBlock gets
-// the start and the record of a block, which are valid only during the call.
-func (v *view) visitBlocks(span keyspace.Span, visitBlock func(start, record []byte) error,
+// the bounds and the record of a block, which are valid only during the call.
+func (v *view) visitBlocks(span keyspace.Span, visitBlock func(start, end, record []byte) error,
 	visitEdge func(keyspace.Span) error) error {
 	if span.IsEmpty() {
 		return nil
@@ -24,7 +24,7 @@ func (v *view) visitBlocks(span keyspace.Span, visitBlock func(start, record []b
 	hasBlock := false
 	err := v.visitRecords(keys, func(key, value []byte) (_ bool, err error) {
 		if hasBlock {
-			err = visitBlock(start, record)
+			err = visitBlock(start, key[1:], record)
 		} else if string(key[1:]) != span.Start {
 			err = visitEdge(keyspace.Span{Start: span.Start, End: string(key[1:])})
 		}
@@ -37,7 +37,7 @@ func (v *view) visitBlocks(span keyspace.Span, visitBlock func(start, record []b
 	case !hasBlock:
 		return visitEdge(span)
 	case span.End == "":
-		return visitBlock(start, record)
+		return visitBlock(start, nil, record)
 	case string(start) == span.End:
 		return nil
 	default:
@@ -90,18 +90,10 @@ func (v *view) countStoredKeys(span keyspace.Span, revision wire.Revision) (coun
 	if span, err = v.widenSpan(span); err != nil {
 		return 0, err
 	}
-	var pages pageReader
-	var b block
-	err = v.visitBlocks(span, func(start, record []byte) error {
-		if err := b.decodeRecord(record, revision); err != nil {
-			return err
-		}
-		count += b.liveCount - sumDeltasAbove(b.recent, revision)
-		if b.newestPage <= revision {
-			return nil
-		}
-		sum, err := pages.readSum(v, string(start), revision)
-		count -= b.pagedSum - sum
+	counter := blockCounter{view: v, revision: revision}
+	err = v.visitBlocks(span, func(start, _, record []byte) error {
+		blockCount, err := counter.countKeys(start, record)
+		count += blockCount
 		return err
 	}, func(edge keyspace.Span) error {
 		versions, err := v.openVersions(newSpanRange(tableVersions, edge))
@@ -114,6 +106,27 @@ func (v *view) countStoredKeys(span keyspace.Span, revision wire.Revision) (coun
 		return versions.Error()
 	})
 	return count, err
+}
+
+// blockCounter computes the key counts of blocks at a retained revision.
+type blockCounter struct {
+	view     *view
+	revision wire.Revision
+	pages    pageReader
+	decoded  block
+}
+
+func (c *blockCounter) countKeys(start, record []byte) (int64, error) {
+	b := &c.decoded
+	if err := b.decodeRecord(record, c.revision); err != nil {
+		return 0, err
+	}
+	count := b.liveCount - sumDeltasAbove(b.recent, c.revision)
+	if b.newestPage <= c.revision {
+		return count, nil
+	}
+	sum, err := c.pages.readSum(c.view, string(start), c.revision)
+	return count - (b.pagedSum - sum), err
 }
 
 // pageReader reads count pages through one iterator.
@@ -153,7 +166,7 @@ func (r *pageReader) readSum(v *view, start string, revision wire.Revision) (sum
 func (s *Store) ListBlocks(span keyspace.Span) (blocks []wire.Block, err error) {
 	v := view{db: s.db}
 	defer v.close(&err)
-	err = v.visitBlocks(span, func(start, record []byte) error {
+	err = v.visitBlocks(span, func(start, _, record []byte) error {
 		var b block
 		err := b.decodeRecord(record, maxRevision)
 		blocks = append(blocks, wire.Block{Start: string(start), KeyCount: b.liveCount, ByteCount: b.byteCount})

@@ -109,7 +109,11 @@ func exportVersions(v *view, chunk *Chunk, cursor []byte, through wire.Revision,
 			position = versions.getPrefix()
 			byteCount += itemOverhead
 		} else {
-			version, err := loader.addVersion(versions, len(chunk.Versions))
+			var version wire.StoredVersion
+			version.KeyValue, err = versions.readMetadata(versions.getUserKey())
+			if err == nil {
+				version.Value, version.Request, err = loader.addValue(versions, len(chunk.Versions))
+			}
 			if err != nil {
 				return nil, err
 			}

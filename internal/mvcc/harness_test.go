@@ -21,9 +21,10 @@ func (silentLogger) Infof(string, ...any) {}
 // testStore is a Store on an in-memory file system, with methods that fail the test on an error.
 type testStore struct {
 	*Store
-	t       require.TestingT
-	fs      vfs.FS
-	options Options
+	t                 require.TestingT
+	fs                vfs.FS
+	options           Options
+	countsRecreations bool
 }
 
 func newTestStore(t require.TestingT, blockKeyCount int, cache *Cache) *testStore {
@@ -54,6 +55,7 @@ func (s *testStore) reopenDatabase() {
 func (s *testStore) runWriter(change func(w *Writer) error) {
 	batch := s.db.NewBatch()
 	w := s.NewWriter(batch)
+	w.CountsRecreations = s.countsRecreations
 	require.NoError(s.t, change(w))
 	require.NoError(s.t, w.Commit())
 	require.NoError(s.t, batch.Close())

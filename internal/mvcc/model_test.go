@@ -385,6 +385,8 @@ func TestStoreMatchesModel(t *testing.T) {
 		for index := range m.shards {
 			shard := &modelShard{history: map[string][]wire.StoredVersion{}}
 			shard.replicas = [2]*testStore{newTestStore(t, blockKeyCount, cache), newTestStore(t, blockKeyCount, nil)}
+			countsRecreations := rapid.Bool().Draw(t, "countsRecreations")
+			shard.replicas[0].countsRecreations, shard.replicas[1].countsRecreations = countsRecreations, countsRecreations
 			defer shard.replicas[0].closeDatabase()
 			defer shard.replicas[1].closeDatabase()
 			m.shards[index] = shard

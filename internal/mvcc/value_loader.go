@@ -24,19 +24,18 @@ type deferredValue struct {
 	fetcher   pebble.LazyFetcher
 }
 
-// addVersion returns the current version of versions. If its value is separated, Value and Request
-// stay unset until loadValues.
-func (l *valueLoader) addVersion(versions *versionIterator, itemIndex int) (version wire.StoredVersion, err error) {
+// addValue returns the value of the current version of versions, or zero if that is left for loadValues.
+func (l *valueLoader) addValue(versions *versionIterator, itemIndex int) (value []byte, request wire.RequestID, err error) {
 	lazy := versions.LazyValue()
 	if lazy.Fetcher == nil {
-		return versions.copyVersion(versions.getUserKey(), &l.values)
+		value, request, err = decodeValue(lazy.ValueOrHandle)
+		return l.values.copyBytes(value), request, err
 	}
 	l.deferred = append(l.deferred, deferredValue{itemIndex: itemIndex})
 	deferred := &l.deferred[len(l.deferred)-1]
 	lazy, l.handles = lazy.Clone(l.handles, &deferred.fetcher)
 	deferred.handle = lazy.ValueOrHandle
-	version.KeyValue, err = versions.readMetadata(versions.getUserKey())
-	return version, err
+	return nil, request, nil
 }
 
 // loadValues passes the deferred values to setValue. The iterator must still be open.

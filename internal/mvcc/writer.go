@@ -40,6 +40,10 @@ type writerScratch struct {
 // Writer adds one atomic change to a batch. It is not safe for concurrent use, and must end with
 // Commit. After any error the store must be reopened.
 type Writer struct {
+	// CountsRecreations makes each retained creation of a key count toward the size of a rebuilt block, which
+	// bounds the work of the next rebuild. It changes the stored bytes, so all replicas must set it alike.
+	CountsRecreations bool
+
 	*writerScratch
 	store *Store
 	batch *engine.Batch

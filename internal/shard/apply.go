@@ -83,6 +83,7 @@ func (a *applier) applyEntry(batch *engine.Batch, data []byte) (*applyResult, er
 	a.state.Elapsed = max(a.state.Elapsed, entry.elapsed)
 	result := &applyResult{hasEvents: true, previousValues: previousValueMeter{LargeValues: a.largeValues}}
 	writer := a.store.NewWriter(batch)
+	writer.CountsRecreations = entry.countsRecreations
 	if err := entry.command.apply(a, writer, result); err != nil {
 		return nil, err
 	}

@@ -21,6 +21,8 @@ type command interface {
 type logEntry struct {
 	elapsed time.Duration
 	command command
+	// countsRecreations is the field of mvcc.Writer.
+	countsRecreations bool
 }
 
 // Code implements wire.Coder.
@@ -39,6 +41,9 @@ func (e *logEntry) Code(c *wire.Codec) {
 		}
 	}
 	e.command.Code(c)
+	if c.RequireVersion(wire.Version3, e.countsRecreations) {
+		c.CodeBool(&e.countsRecreations)
+	}
 }
 
 const (

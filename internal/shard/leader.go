@@ -84,7 +84,14 @@ func (l *leader) propose(body command, done func(*applyResult)) bool {
 	if l.hasResigned {
 		return false
 	}
-	l.entryBuffer = wire.Append(l.entryBuffer[:0], &logEntry{elapsed: l.getElapsed(), command: body})
+	entry := &logEntry{elapsed: l.getElapsed(), command: body, countsRecreations: l.loop.IsVersionActive(wire.Version3)}
+	var err error
+	// wire.Append would encode the entry twice to find its version.
+	l.entryBuffer, err = wire.AppendInVersion(l.entryBuffer[:0], l.loop.GetActiveVersion(), entry)
+	if err != nil {
+		l.loop.Halt(err)
+		return false
+	}
 	index, ok := l.group.Propose(append([]byte(nil), l.entryBuffer...))
 	if ok {
 		l.proposals = append(l.proposals, proposal{index: index, byteCount: len(l.entryBuffer), done: done})
