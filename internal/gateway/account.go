@@ -41,8 +41,8 @@ func (c *account) close() {
 
 // setMemoryKind moves the account, with all that it holds, to its client's allowance of kind.
 func (c *account) setMemoryKind(kind memoryKind) {
-	if previous := c.memory; kind != previous.key.kind && !c.isClosed {
-		c.memory = c.admission.memory.openAllowance(allowanceKey{previous.key.client, kind})
+	if previous, key := c.memory, (allowanceKey{c.list.request.Client, kind}); key != previous.key && !c.isClosed {
+		c.memory = c.admission.memory.openAllowance(key)
 		previous.Add(-c.heldBytes)
 		c.memory.Add(c.heldBytes)
 		c.admission.memory.closeAllowance(previous)

@@ -32,6 +32,9 @@ type slotKind uint8
 const (
 	slotSmall slotKind = iota
 	slotFullSize
+	// slotLong replaces slotFullSize for the pages of long lists. Those end last in a relist storm, so they must
+	// not wait for thousands of short ones.
+	slotLong
 	slotReadAhead
 	slotKindCount
 )
@@ -48,6 +51,8 @@ var classProperties = [classCount]struct {
 const (
 	// smallScanFactor is the most slots of slotSmall for each of slotFullSize.
 	smallScanFactor = 8
+	// readAheadFactor is the same for slotReadAhead.
+	readAheadFactor = 3
 	// maxKeyValueBytes bounds one key with its value, by which a page can exceed its reservation.
 	maxKeyValueBytes = 2 << 20
 	// slowScanTimeout is when a scan stops counting toward the gateway's concurrency. It keeps its
@@ -140,16 +145,13 @@ func (a *admission) getSlotLimit(slot slotKind) int {
 	if slot == slotSmall {
 		return max(min(limit*smallScanFactor, int(a.options.ListMemoryBytes/maxKeyValueBytes)), limit)
 	}
+	if slot == slotReadAhead {
+		return limit * readAheadFactor
+	}
 	return limit
 }
 
-func (a *admission) hasGatewaySlot(slot slotKind) bool {
-	// Many lists at once keep the shards busy without reading ahead.
-	if slot == slotReadAhead && a.slots[slotFullSize] > a.options.ScanConcurrency/2 {
-		return false
-	}
-	return a.slots[slot] < a.getSlotLimit(slot)
-}
+func (a *admission) hasGatewaySlot(slot slotKind) bool { return a.slots[slot] < a.getSlotLimit(slot) }
 
 func (a *admission) hasShardSlot(slot slotKind, shard *shardLoad) bool {
 	limit := a.getSlotLimit(slot)

@@ -38,8 +38,8 @@ type Options struct {
 	// ListMemoryBytes bounds the decoded size of all list data in the gateway, including responses
 	// that clients have not read. The default is 1 GiB.
 	ListMemoryBytes int64
-	// ScanConcurrency is the number of full-size scans in flight, and separately that of segments
-	// which are read ahead. The default is 8.
+	// ScanConcurrency is the number of full-size scans in flight for long lists, and separately for the others.
+	// The default is 8.
 	ScanConcurrency int
 	// StallTimeout is how long a client may read nothing of a list while other lists wait for
 	// memory. The default is 5 seconds.
@@ -71,7 +71,7 @@ type Gateway struct {
 	options      Options
 	admission    *admission
 	counts       countCache
-	nextPages    map[ListRequest]*nextPage
+	cursors      *cursorTable
 	watches      *watch.Hub
 
 	// startupQueue holds the requests that arrived before the gateway could route them.
@@ -86,10 +86,12 @@ type Gateway struct {
 // New returns the gateway of a node. It may be called before the first routing table exists.
 func New(loop *eventloop.Loop, dependencies Dependencies, options Options) *Gateway {
 	options = options.applyDefaults()
+	cursors := &cursorTable{loop: loop, cursors: map[cursorKey][]*cursor{}}
+	options.Watch.GetListRate = cursors.getListRate
 	g := &Gateway{
 		loop: loop, dependencies: dependencies, options: options, admission: newAdmission(loop, options),
-		nextPages: map[ListRequest]*nextPage{},
-		watches:   watch.NewHub(loop, dependencies.View, dependencies.Shards, dependencies.Revisions, options.Watch),
+		cursors: cursors,
+		watches: watch.NewHub(loop, dependencies.View, dependencies.Shards, dependencies.Revisions, options.Watch),
 	}
 	dependencies.View.AddListener(func(*cluster.State) { g.drainStartupQueue() })
 	loop.Defer(g.refreshRevision)

@@ -3,6 +3,7 @@ package gateway
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/rovana-cloud/kshard/internal/eventloop"
 	"github.com/rovana-cloud/kshard/internal/keyspace"
@@ -77,33 +78,38 @@ type List struct {
 	// headerRevision is zero until the sequencer has answered, which then calls resumeFlush.
 	headerRevision wire.Revision
 	resumeFlush    func()
-	// pageStreak is the number of consecutive earlier pages that this gateway has served.
-	pageStreak   int
-	expiryCount  int
-	hasSentChunk bool
+	// start is zero once request.Span.Start is the start of the list.
+	start pageStart
+	// waitTime is the time from requestTime until the first chunk.
+	requestTime, waitTime time.Duration
+	expiryCount           int
+	hasSentChunk          bool
 	// isSentInParts is set once a response could not be buffered, for its size or for lack of memory.
 	isSentInParts bool
 	// isBulk is set once the result has been found too large to hold in memory at once.
-	isBulk   bool
+	isBulk bool
+	// isLong is set for a page that other pages precede, or that many follow.
+	isLong   bool
 	isClosed bool
 }
 
 // StartList starts a list. sink is never called before StartList returns. The caller must Close the
 // list when the last chunk has left the process or the client has gone.
 func (g *Gateway) StartList(request ListRequest, sink ListSink) *List {
-	streak, l := g.takeNextPage(request)
+	l := g.takePrefetchedPage(request)
 	if l == nil {
-		l = g.newList(request, sink)
+		l = g.newList(request, sink, pageStart{})
 	} else {
-		l.sink = sink
+		l.request, l.sink = request, sink
+		l.account.setMemoryKind(l.account.memory.key.kind)
 		l.fetchHeaderRevision()
 	}
-	l.pageStreak = streak
+	l.requestTime = g.loop.GetTime()
 	return l
 }
 
-func (g *Gateway) newList(request ListRequest, sink ListSink) *List {
-	l := &List{gateway: g, request: request, sink: sink}
+func (g *Gateway) newList(request ListRequest, sink ListSink, start pageStart) *List {
+	l := &List{gateway: g, request: request, sink: sink, start: start, isLong: request.Revision > 0 && request.Limit > 0}
 	l.account = g.admission.openAccount(l)
 	l.task = g.loop.StartTask(l.run)
 	return l
@@ -195,7 +201,9 @@ func (l *List) run(task *eventloop.Task) {
 // sendChunk hands the buffered keys to the sink, and waits while the stream's window is full.
 func (l *List) sendChunk(task *eventloop.Task, chunk *Chunk) {
 	l.unreadSizes = append(l.unreadSizes, l.account.markBufferedUnread())
-	l.hasSentChunk = true
+	if !l.hasSentChunk {
+		l.hasSentChunk, l.waitTime = true, l.gateway.loop.GetTime()-l.requestTime
+	}
 	l.sink(chunk, nil)
 	for !chunk.IsLast && l.isWindowFull() {
 		task.Wait(func(resolve func()) { l.resumeTask = resolve })

@@ -79,7 +79,7 @@ func TestLaterPageTakesOneRoundTrip(t *testing.T) {
 
 func TestLaterPagesReuseCounts(t *testing.T) {
 	s := newSyntheticStore(t, Options{}, newIncompressibleValue())
-	request := ListRequest{Span: podsSpan, Limit: 100}
+	request := ListRequest{Span: podsSpan, Limit: 100, IsSequential: true}
 	s.runList(request)
 	// Skipping pages stands for pages that another gateway served.
 	for _, index := range []int{100, 300, 700, 800} {

@@ -8,6 +8,9 @@ import (
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
+// minLongPageCount is the number of pages above which the first page of a list uses slotLong.
+const minLongPageCount = 16
+
 func (g *Gateway) isAnyUnresponsive(routes []keyspace.Route) bool {
 	return slices.ContainsFunc(routes, func(route keyspace.Route) bool { return g.admission.isUnresponsive(route.Shard) })
 }
@@ -80,6 +83,7 @@ func (r *listReader) countParts(task *eventloop.Task) error {
 		r.count += p.count
 	}
 	r.targetCount = min(r.count, r.getLimit())
+	r.isLong = r.isLong || r.count > minLongPageCount*r.targetCount
 	r.cacheCounts()
 	if r.parts[0].count == 0 {
 		r.cancelSegments()

@@ -50,6 +50,9 @@ func (r *listReader) read(task *eventloop.Task) error {
 		return err
 	}
 	r.ingestRevision = r.gateway.getState().IngestRevision
+	if err := r.resolveStart(task); err != nil {
+		return err
+	}
 	if r.request.IsStream {
 		r.mode = deliverChunks
 	} else if r.isSentInParts {
@@ -307,7 +310,7 @@ func (r *listReader) flush(task *eventloop.Task, isLast bool) {
 	}
 	r.keyValues = nil
 	r.sendChunk(task, chunk)
-	if r.mode == deliverWhole && chunk.HasMore && len(chunk.KeyValues) > 0 {
-		r.expectNextPage(r.snapshot, chunk.KeyValues[len(chunk.KeyValues)-1].Key)
+	if isLast && len(chunk.KeyValues) > 0 {
+		r.gateway.cursors.recordResponse(r, chunk.KeyValues[len(chunk.KeyValues)-1].Key)
 	}
 }

@@ -13,6 +13,7 @@ import (
 type ticket struct {
 	account     *account
 	key         flowKey
+	slot        slotKind
 	shard       *shardLoad
 	requestTime time.Duration
 	// reservation is set when the scan starts. It is zero for a count.
@@ -25,15 +26,27 @@ type ticket struct {
 
 // canStartAtOnce reports whether a first full-size scan would find a slot, spare memory and no queue.
 func (c *account) canStartAtOnce(class scanClass, shard wire.ShardID) bool {
-	a, slot := c.admission, classProperties[class].slot
+	a, slot, pageSlot := c.admission, c.selectSlot(class), c.selectSlot(classRunning)
+	// Many lists at once keep the shards busy without reading ahead.
+	if slot == slotReadAhead && a.slots[pageSlot] > a.options.ScanConcurrency/2 {
+		return false
+	}
 	return a.hasGatewaySlot(slot) && a.hasShardSlot(slot, a.getShardLoad(shard)) && c.hasSpareMemory(a.getReservation(class)) &&
-		a.queues[slotFullSize].FindFirst((*ticket).hasMemory) == nil
+		a.queues[pageSlot].FindFirst((*ticket).hasMemory) == nil
+}
+
+func (c *account) selectSlot(class scanClass) slotKind {
+	slot := classProperties[class].slot
+	if slot == slotFullSize && c.list.isLong {
+		return slotLong
+	}
+	return slot
 }
 
 func (c *account) newTicket(class scanClass, shard wire.ShardID, readsKeys bool) *ticket {
 	a, request := c.admission, &c.list.request
 	t := &ticket{
-		account: c, shard: a.getShardLoad(shard), requestTime: a.loop.GetTime(),
+		account: c, slot: c.selectSlot(class), shard: a.getShardLoad(shard), requestTime: a.loop.GetTime(),
 		key: flowKey{class: class, client: request.Client, shard: shard, isCountOnly: request.IsCountOnly},
 	}
 	t.key.namespace = c.list.gateway.getState().GetLayout().FindSpanScope(request.Span).Namespace
@@ -44,12 +57,10 @@ func (c *account) newTicket(class scanClass, shard wire.ShardID, readsKeys bool)
 	return t
 }
 
-func (t *ticket) getSlotKind() slotKind { return classProperties[t.key.class].slot }
-
 // awaitAdmission queues the scan, and calls resolve once it has started.
 func (t *ticket) awaitAdmission(resolve func()) {
 	a := t.account.admission
-	t.resolve, t.item = resolve, a.queues[t.getSlotKind()].Push(t.key, classProperties[t.key.class].cost, t)
+	t.resolve, t.item = resolve, a.queues[t.slot].Push(t.key, classProperties[t.key.class].cost, t)
 	a.scheduleDispatch()
 }
 
@@ -65,7 +76,7 @@ func (t *ticket) hasMemory() bool {
 
 func (t *ticket) canStart() bool {
 	a := t.account.admission
-	if !a.hasShardSlot(t.getSlotKind(), t.shard) {
+	if !a.hasShardSlot(t.slot, t.shard) {
 		return false
 	}
 	hasMemory := t.hasMemory()
@@ -77,8 +88,8 @@ func (t *ticket) canStart() bool {
 
 func (t *ticket) start() {
 	c, a := t.account, t.account.admission
-	a.slots[t.getSlotKind()]++
-	t.shard.slots[t.getSlotKind()]++
+	a.slots[t.slot]++
+	t.shard.slots[t.slot]++
 	a.statistics.RunningScans++
 	if t.key.memory != nil {
 		t.reservation = c.getPageBytes(t.key.class)
@@ -96,7 +107,7 @@ func (t *ticket) start() {
 
 func (t *ticket) releaseGatewaySlot() {
 	a := t.account.admission
-	a.slots[t.getSlotKind()]--
+	a.slots[t.slot]--
 	a.scheduleDispatch()
 }
 
@@ -108,7 +119,7 @@ func (t *ticket) finish() {
 	c.tickets = slices.DeleteFunc(c.tickets, func(other *ticket) bool { return other == t })
 	switch {
 	case t.slowTimer == nil:
-		a.queues[t.getSlotKind()].Remove(t.item)
+		a.queues[t.slot].Remove(t.item)
 		return
 	case t.slowTimer.IsPending():
 		t.slowTimer.Stop()
@@ -116,7 +127,7 @@ func (t *ticket) finish() {
 	default:
 		t.shard.slowCount--
 	}
-	t.shard.slots[t.getSlotKind()]--
+	t.shard.slots[t.slot]--
 	a.statistics.RunningScans--
 	c.addHeld(-t.reservation)
 	a.scheduleDispatch()

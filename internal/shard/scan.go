@@ -36,6 +36,9 @@ func (r *replica) handleScan(caller eventloop.Caller, request *wire.ScanRequest)
 func (r *replica) handleChanges(caller eventloop.Caller, request *wire.ChangesRequest) {
 	request.MaxBytes = r.clampPageBytes(request.MaxBytes)
 	queued := r.newScan(request.GetKind(), request.Span, math.MaxInt64, request.MaxBytes)
+	if request.IsUrgent {
+		queued.expectedDuration = scanStartTime
+	}
 	r.admitScan(caller, queued, request.Closed, func() (scanFunction, wire.Status) {
 		if status := r.checkChangesVisibility(request); status != wire.StatusOK {
 			return nil, status

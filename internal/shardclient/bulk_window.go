@@ -25,7 +25,7 @@ const (
 	minFillRatio  = 1.0 / 16
 )
 
-// bulkWindow admits the calls with large replies. The pages and the history of each shard get equal bytes.
+// bulkWindow admits the calls with large replies. The lists and replays get equal bytes.
 type bulkWindow struct {
 	loop  *eventloop.Loop
 	limit *flowcontrol.AdaptiveLimit
@@ -40,7 +40,9 @@ type bulkWindow struct {
 
 type bulkFlow struct {
 	shard wire.ShardID
-	kind  wire.Kind
+	// end is that of the span, and revision that of a list or zero.
+	end      string
+	revision wire.Revision
 }
 
 // bulkCall is a call that waits for the window, or holds a part of it.
@@ -59,16 +61,20 @@ func newBulkWindow(loop *eventloop.Loop) *bulkWindow {
 	return &bulkWindow{loop: loop, limit: flowcontrol.NewAdaptiveLimit(bulkLimitOptions, 1, loop.GetTime()), scanFillRatio: 1, changesFillRatio: 1}
 }
 
-// newCall returns a call for request. It is exempt from the window if the reply is small.
+// newCall returns a call for request. It is exempt from the window if the reply is small or urgent.
 func (w *bulkWindow) newCall(request wire.ShardRequest) *bulkCall {
-	call := &bulkCall{window: w, flow: bulkFlow{request.GetTarget().Shard, request.GetKind()}}
+	call := &bulkCall{window: w, flow: bulkFlow{shard: request.GetTarget().Shard}}
 	switch typed := request.(type) {
 	case *wire.ScanRequest:
+		call.flow.end, call.flow.revision = typed.Span.End, typed.Revision
 		if typed.Limit > wire.MaxSmallLimit {
 			call.maxBytes, call.fillRatio = typed.MaxBytes, &w.scanFillRatio
 		}
 	case *wire.ChangesRequest:
-		call.maxBytes, call.fillRatio = typed.MaxBytes, &w.changesFillRatio
+		call.flow.end = typed.Span.End
+		if !typed.IsUrgent {
+			call.maxBytes, call.fillRatio = typed.MaxBytes, &w.changesFillRatio
+		}
 	}
 	if call.maxBytes <= 0 {
 		call.maxBytes = wire.MaxPageBytes

@@ -13,8 +13,7 @@ type Lists struct {
 	// A segment has at least MinSegmentKeyCount keys. Until the size of the objects is known, it has at
 	// most InitialSegmentKeyCount.
 	MinSegmentKeyCount, InitialSegmentKeyCount int64
-	// MinPageStreak is the number of consecutive pages of a list after which the gateway reads the
-	// next one before it is requested. A client that spreads its pages over gateways rarely gets there.
+	// MinPageStreak is the number of pages of a list that the gateway serves before it reads further ones ahead.
 	MinPageStreak int
 	// MaxPageBytes bounds the decoded size of one read from a shard.
 	MaxPageBytes int64

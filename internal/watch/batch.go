@@ -28,6 +28,7 @@ type batch struct {
 	eventLog
 	// maxReplyBytes is the byte limit of each request.
 	maxReplyBytes int64
+	isUrgent      bool
 	// size is what the batch adds to Hub.historyBytes. It is an estimate until the batch is loaded.
 	size int64
 	// sample is zero until the batch is loaded.
@@ -118,6 +119,7 @@ func (t *topic) requestChanges(task *eventloop.Task, b *batch) (replies []*wire.
 	// Closed is no higher than b needs, because a shard whose apply thread lags closes revisions late.
 	common := wire.ChangesRequest{
 		After: b.after, Through: b.through, Closed: min(b.through, t.log.after), CompactRevision: h.state.CompactRevision, MaxBytes: b.maxReplyBytes,
+		IsUrgent: b.isUrgent,
 	}
 	task.RunParallel(len(routes), func(task *eventloop.Task, index int) {
 		request := common

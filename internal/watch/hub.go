@@ -58,6 +58,9 @@ type Options struct {
 	// a burst of CatchUpBurstBytes; see pace. API servers decode a custom resource at about 10 MiB/s
 	// (journal/retention-default.md). The defaults are 8 MiB/s and 32 MiB.
 	CatchUpBytesPerSecond, CatchUpBurstBytes int64
+	// GetListRate returns the bytes per second at which a client has just consumed a list of span at revision,
+	// or zero. By default it returns zero.
+	GetListRate func(span keyspace.Span, revision wire.Revision) float64
 	// ProgressInterval is the period of progress responses to idle watches that requested
 	// progress_notify. The default is 5 seconds.
 	ProgressInterval time.Duration
@@ -75,6 +78,9 @@ type Options struct {
 func (o Options) applyDefaults() Options {
 	o.MaxWatches = cmp.Or(o.MaxWatches, 100_000)
 	o.Memory = cmp.Or(o.Memory, flowcontrol.NewBudget(flowcontrol.Unlimited))
+	if o.GetListRate == nil {
+		o.GetListRate = func(keyspace.Span, wire.Revision) float64 { return 0 }
+	}
 	o.BufferBytes = cmp.Or(o.BufferBytes, 256<<20)
 	o.CatchUpBytesPerSecond = cmp.Or(o.CatchUpBytesPerSecond, 8<<20)
 	o.CatchUpBurstBytes = cmp.Or(o.CatchUpBurstBytes, 32<<20)

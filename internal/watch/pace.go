@@ -8,6 +8,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/eventloop"
 	"github.com/rovana-cloud/kshard/internal/flowcontrol"
 	"github.com/rovana-cloud/kshard/internal/payload"
+	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
 // protobufPaceFactor multiplies Options.CatchUpBytesPerSecond for built-in types, which an API server
@@ -33,12 +34,15 @@ type pace struct {
 	// creation is the topic's count at the watcher's start, and refilledBytes its size at the last refill.
 	creation      writeCount
 	refilledBytes int64
-	timer         *eventloop.Timer
+	// listRate is the speed of the client in the list that preceded the watch, or zero.
+	listRate float64
+	timer    *eventloop.Timer
 }
 
-func (t *topic) newPace() pace {
+func (t *topic) newPace(start wire.Revision) pace {
 	return pace{
 		bucket:   flowcontrol.TokenBucket{Capacity: float64(t.hub.options.CatchUpBurstBytes)},
+		listRate: t.hub.options.GetListRate(t.span, start-1),
 		creation: t.writes.getCount(t.hub.loop.GetTime()),
 	}
 }
@@ -51,6 +55,9 @@ func (t *topic) newPace() pace {
 //     would have been sent the same events at the same speed.
 //   - Older history may be a bulk update that the client cannot decode at that speed. It has the mean
 //     write rate since the watcher's start, to which a short burst adds little.
+//
+// A client that has listed the span has also shown that it decodes those objects at listRate. That applies
+// until the watcher is live.
 func (w *watcher) getCatchUpRate(now writeCount) float64 {
 	h, batch := w.topic.hub, w.replay.sample
 	minRate := h.options.CatchUpBytesPerSecond
@@ -62,7 +69,7 @@ func (w *watcher) getCatchUpRate(now writeCount) float64 {
 	if endTime, _ := h.timeline.estimateTime(batch.through-1, now.time); isKnown && startTime >= w.pace.creation.time && endTime > startTime {
 		pastRate = float64(batch.size) / (endTime - startTime).Seconds()
 	}
-	return max(float64(minRate), w.topic.writes.rate, pastRate)
+	return max(float64(minRate), w.topic.writes.rate, pastRate, w.pace.listRate-w.topic.writes.rate)
 }
 
 // waitForPace starts the pace timer and returns true if the watcher is replaying history too fast.

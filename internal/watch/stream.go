@@ -187,7 +187,7 @@ func (s *Stream) startWatcher(request Request, headerRevision wire.Revision) {
 	w := &watcher{
 		Request: request, stream: s, topic: t, topicIndex: len(t.watchers), streamIndex: len(s.watchers),
 		position: request.StartRevision - 1, lastSentRevision: request.StartRevision - 1,
-		compactRevision: h.state.CompactRevision, pace: t.newPace(),
+		compactRevision: h.state.CompactRevision, pace: t.newPace(request.StartRevision),
 	}
 	t.watchers, s.watchers = append(t.watchers, w), append(s.watchers, w)
 	s.watchersByID[w.ID] = w

@@ -47,8 +47,10 @@ type watcher struct {
 	hasTurn     bool
 	memory      *flowcontrol.KeyedBudget[watchOwner]
 
-	replay replay
-	pace   pace
+	// wasLive is set once the watcher has been live when an event arrived.
+	wasLive bool
+	replay  replay
+	pace    pace
 
 	// progressTarget, if positive, is the position at which a progress response is due.
 	progressTarget wire.Revision
@@ -74,6 +76,7 @@ func (w *watcher) handleNewEvents(previousThrough wire.Revision, firstIndex int)
 		return
 	}
 	log := &w.topic.log
+	w.wasLive, w.pace.listRate = true, 0
 	if w.position <= previousThrough {
 		w.position = previousThrough
 		if w.canSend() {

@@ -112,6 +112,8 @@ type ChangesRequest struct {
 	// has or may have had an event above After and below this or the shard's own value.
 	CompactRevision Revision
 	MaxBytes        int64
+	// IsUrgent marks a read that replaces the events of a feed. It does not wait behind lists.
+	IsUrgent bool
 }
 
 // Code implements Coder.
@@ -123,6 +125,9 @@ func (m *ChangesRequest) Code(c *Codec) {
 	CodeInt(c, &m.Closed)
 	CodeInt(c, &m.CompactRevision)
 	CodeInt(c, &m.MaxBytes)
+	if c.HasVersion(Version3) {
+		c.CodeBool(&m.IsUrgent)
+	}
 }
 
 // GetKind implements Message.

@@ -53,13 +53,14 @@ func TestUnrequestedPageIsReleased(t *testing.T) {
 	s.startSpeculativePage()
 	s.RunFor(nextPageTimeout)
 	s.requireIdle()
-	require.Empty(t, s.gateway.nextPages)
+	s.RunFor(nextPageTimeout)
+	require.Empty(t, s.gateway.cursors.cursors)
 }
 
 func TestSpeculativePageYieldsItsMemory(t *testing.T) {
 	s := newSyntheticStore(t, Options{ListMemoryBytes: 64 << 20}, newIncompressibleValue())
 	request := s.startSpeculativePage()
-	page := s.gateway.nextPages[request]
+	page := s.gateway.cursors.cursors[cursorKey{podsSpan.End, syntheticRevision}][0].prefetcher.pages[0]
 	var calls []*listCall
 	for client := range ClientID(40) {
 		calls = append(calls, s.startList(ListRequest{Client: 1 + client, Span: podsSpan, Limit: testPageSize}, 300*time.Millisecond))
@@ -77,5 +78,41 @@ func TestCompactionInvalidatesASpeculativePage(t *testing.T) {
 	request := s.startSpeculativePage()
 	s.updateState(func(state *cluster.State) { state.CompactRevision = syntheticRevision + 1 })
 	require.ErrorIs(t, s.runList(request).err, ErrCompacted)
+	s.RunFor(nextPageTimeout)
 	s.requireIdle()
+}
+
+// Each page arrives on another connection, and other gateways serve the pages in between.
+func TestPagesArePrefetchedForAnyRotationOverGateways(t *testing.T) {
+	const pageSize, warmupCount = 150, 5
+	for _, strides := range [][]int{{1}, {2}, {5}, {1, 3, 2}} {
+		s := newSyntheticStore(t, Options{}, newIncompressibleValue())
+		for index, first := 0, 1; first < len(s.keyValues); index, first = index+1, first+pageSize*strides[index%len(strides)] {
+			request := ListRequest{Client: ClientID(index), Span: podsSpan, Limit: pageSize, Revision: syntheticRevision}
+			request.Span.Start = s.keyValues[first-1].Key + "\x00"
+			call := s.runList(request)
+			require.NoError(t, call.err)
+			require.Equal(t, min(pageSize, len(s.keyValues)-first), call.keyCount)
+			if index >= warmupCount {
+				require.Equal(t, 2*time.Millisecond, call.endTime-call.startTime, "request %d with strides %v", index, strides)
+			}
+			s.RunFor(10 * time.Millisecond)
+		}
+		s.RunFor(nextPageTimeout)
+		s.requireIdle()
+	}
+}
+
+func TestListRateIsThatOfTheClient(t *testing.T) {
+	const decodingTime, stride = 200 * time.Millisecond, 2
+	s := newSyntheticStore(t, Options{}, newIncompressibleValue())
+	for pageIndex := 0; pageIndex < 10; pageIndex++ {
+		if pageIndex%stride == 0 {
+			s.measureList(s.getPageRequest(pageIndex))
+		}
+		s.RunFor(decodingTime)
+	}
+	expectedRate := float64(testPageSize*getMemorySize(&s.keyValues[0])) / decodingTime.Seconds()
+	require.InEpsilon(t, expectedRate, s.gateway.cursors.getListRate(podsSpan, syntheticRevision), 0.15)
+	require.Zero(t, s.gateway.cursors.getListRate(podsSpan, syntheticRevision+1))
 }

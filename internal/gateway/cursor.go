@@ -1,0 +1,125 @@
+package gateway
+
+import (
+	"slices"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/keyspace"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+const (
+	// nextPageTimeout is how long a cursor is active after a response.
+	nextPageTimeout = 5 * time.Second
+	// An inactive cursor is kept as long as its list has taken, up to maxCursorRetention, for the watch
+	// that follows the list.
+	maxCursorRetention = time.Minute
+	maxCursorCount     = 4096
+	// maxCursorsPerKey bounds the search for the cursor of a page.
+	maxCursorsPerKey = 16
+	// minClientTimeFraction bounds the error of getListRate if other gateways were faster than this one.
+	minClientTimeFraction = 1.0 / 3
+)
+
+// cursorKey is what all pages of a list and its watch have in common. They may use different connections.
+type cursorKey struct {
+	end      string
+	revision wire.Revision
+}
+
+// cursor follows a client's way through a list, of which this gateway may serve only some pages. It affects
+// speed, never a result.
+type cursor struct {
+	// remainingCount is the number of keys after the last response, and initialCount the number before the first.
+	remainingCount, initialCount int64
+	startTime                    time.Duration
+	// These fields sum this gateway's responses. waitTime is how long the client waited for their first chunks.
+	servedCount, servedBytes int64
+	waitTime                 time.Duration
+
+	prefetcher prefetcher
+	isActive   bool
+	timer      *eventloop.Timer
+}
+
+// cursorTable holds the cursors of recent lists.
+type cursorTable struct {
+	loop               *eventloop.Loop
+	cursors            map[cursorKey][]*cursor
+	count, activeCount int
+}
+
+// recordResponse runs when r has sent its last chunk, which ends with lastKey.
+func (t *cursorTable) recordResponse(r *listReader, lastKey string) {
+	key := cursorKey{r.request.Span.End, r.snapshot}
+	c := t.findCursor(key, r)
+	if c == nil {
+		return
+	}
+	skippedCount := c.remainingCount - r.count
+	c.remainingCount = r.count - r.readCount
+	c.servedCount, c.servedBytes, c.waitTime = c.servedCount+r.readCount, c.servedBytes+r.readBytes, c.waitTime+r.waitTime
+	t.setActive(c, c.remainingCount > 0 && c.servedCount >= int64(t.loop.Tuning.Lists.MinPageStreak)*r.readCount)
+	c.timer.Stop()
+	c.timer = t.loop.RunAfter(nextPageTimeout, func() {
+		t.setActive(c, false)
+		c.timer = t.loop.RunAfter(min(t.loop.GetTime()-nextPageTimeout-c.startTime, maxCursorRetention), func() { t.removeCursor(key, c) })
+	})
+	c.prefetcher.recordPage(r, skippedCount)
+	if c.isActive {
+		c.prefetcher.startPages(r, lastKey, t.activeCount == 1)
+	}
+}
+
+// findCursor returns the nearest cursor before the response of r, or a new one. It returns nil for a list
+// that is too small to need one, and if the table is full.
+func (t *cursorTable) findCursor(key cursorKey, r *listReader) (nearest *cursor) {
+	for _, c := range t.cursors[key] {
+		if r.request.Revision > 0 && c.remainingCount >= r.count && (nearest == nil || c.remainingCount < nearest.remainingCount) {
+			nearest = c
+		}
+	}
+	thresholds := t.loop.Tuning.Lists
+	isLarge := r.readBytes > thresholds.MaxPageBytes || (r.readCount < r.count && r.readCount > thresholds.SmallKeyCount)
+	if nearest == nil && isLarge && t.count < maxCursorCount && len(t.cursors[key]) < maxCursorsPerKey && len(key.end) <= maxCachedSpanBytes {
+		nearest = &cursor{remainingCount: r.count, initialCount: r.count, startTime: r.requestTime}
+		t.cursors[key] = append(t.cursors[key], nearest)
+		t.count++
+	}
+	return nearest
+}
+
+func (t *cursorTable) setActive(c *cursor, isActive bool) {
+	if c.isActive {
+		t.activeCount--
+	}
+	c.isActive = isActive
+	if isActive {
+		t.activeCount++
+	} else {
+		c.prefetcher.closePagesBefore(0)
+	}
+}
+
+func (t *cursorTable) removeCursor(key cursorKey, removed *cursor) {
+	t.count--
+	t.cursors[key] = slices.DeleteFunc(t.cursors[key], func(c *cursor) bool { return c == removed })
+	if len(t.cursors[key]) == 0 {
+		delete(t.cursors, key)
+	}
+}
+
+// getListRate implements watch.Options.GetListRate. It divides the bytes that the client has passed, through
+// any gateway, by the time in which it was not waiting for a response.
+func (t *cursorTable) getListRate(span keyspace.Span, revision wire.Revision) (lowestRate float64) {
+	for _, c := range t.cursors[cursorKey{span.End, revision}] {
+		scale := float64(c.initialCount-c.remainingCount) / float64(c.servedCount)
+		seconds := max(t.loop.GetTime()-c.startTime, time.Millisecond).Seconds()
+		rate := scale * float64(c.servedBytes) / max(seconds-scale*c.waitTime.Seconds(), minClientTimeFraction*seconds)
+		if lowestRate == 0 || rate < lowestRate {
+			lowestRate = rate
+		}
+	}
+	return lowestRate
+}

@@ -1,0 +1,147 @@
+package gateway
+
+import (
+	"slices"
+
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+const (
+	strideHistoryLength = 8
+	// maxPrefetchDistance is the most consecutive pages that are read for a client with irregular strides.
+	maxPrefetchDistance = 4
+	maxPrefetchedCount  = maxPrefetchDistance + 2
+)
+
+// prefetcher reads the pages that a client will probably request from this gateway, while it receives and
+// decodes earlier ones. A client with several gateways requests only some pages from each.
+type prefetcher struct {
+	// strides are the recent distances, in pages, between the pages served here.
+	strides []int64
+	pages   []prefetchedPage
+}
+
+type prefetchedPage struct {
+	// list is speculative. It started at historyFloor and ingestRevision.
+	list                         *List
+	historyFloor, ingestRevision wire.Revision
+	// remainingCount is the number of keys from the start of the page.
+	remainingCount int64
+}
+
+// pageStart addresses a page whose first key is unknown: it follows the first skipCount keys of part.
+type pageStart struct {
+	part      part
+	skipCount int64
+}
+
+// recordPage runs after the response of r, before which the client has read skippedCount keys elsewhere.
+func (p *prefetcher) recordPage(r *listReader, skippedCount int64) {
+	p.closePagesBefore(r.count - r.readCount)
+	p.strides = append(p.strides[max(len(p.strides)+1-strideHistoryLength, 0):], 1+skippedCount/r.readCount)
+}
+
+// closePagesBefore closes the pages that start before the last remainingCount keys.
+func (p *prefetcher) closePagesBefore(remainingCount int64) {
+	p.pages = slices.DeleteFunc(p.pages, func(page prefetchedPage) bool {
+		if page.remainingCount > remainingCount {
+			page.list.Close()
+		}
+		return page.list.isClosed
+	})
+}
+
+// predictDistances returns the pages to read, as distances from the last one. Irregular strides leave only
+// the choice of reading every page, also those that go to other gateways, which requires canWaste.
+func (p *prefetcher) predictDistances(canWaste bool) (distances []int64) {
+	last, count := p.strides[len(p.strides)-1], int64(len(p.strides))
+	var sum, matchCount int64
+	for _, stride := range p.strides {
+		sum += stride
+		if stride == last {
+			matchCount++
+		}
+	}
+	if matchCount >= count-1 {
+		return []int64{last, 2 * last}
+	}
+	if canWaste && sum <= maxPrefetchDistance*count {
+		for index := range min(slices.Max(p.strides)+1, maxPrefetchDistance) {
+			distances = append(distances, index+1)
+		}
+	}
+	return distances
+}
+
+// startPages reads ahead of the response of r, which ends with lastKey, as far as the gateway has spare capacity.
+func (p *prefetcher) startPages(r *listReader, lastKey string, canWaste bool) {
+	g, request := r.gateway, r.request
+	state := g.getState()
+	if r.mode != deliverWhole || request.IsSequential || state.IngestRevision != r.ingestRevision {
+		return
+	}
+	request.Span.Start, request.Revision = lastKey+"\x00", r.snapshot
+	for _, distance := range p.predictDistances(canWaste) {
+		skipCount := (distance - 1) * request.Limit
+		remainingCount := r.count - r.readCount - skipCount
+		if remainingCount <= 0 || slices.ContainsFunc(p.pages, func(page prefetchedPage) bool { return page.remainingCount == remainingCount }) {
+			continue
+		}
+		start := findPageStart(r.parts, skipCount)
+		if len(p.pages) >= maxPrefetchedCount || !r.account.canStartAtOnce(classReadAhead, state.Routing.FindRoute(start.part.span.Start).Shard) ||
+			!r.account.hasSpareMemory(int64(len(p.pages))*r.readBytes/2) {
+			return
+		}
+		l := g.newList(request, nil, start)
+		p.pages = append(p.pages, prefetchedPage{l, state.HistoryFloor, state.IngestRevision, remainingCount})
+	}
+}
+
+// findPageStart requires that parts have more than skipCount keys.
+func findPageStart(parts []part, skipCount int64) pageStart {
+	for skipCount > parts[0].count {
+		skipCount, parts = skipCount-parts[0].count, parts[1:]
+	}
+	return pageStart{parts[0], skipCount}
+}
+
+// resolveStart replaces r.start with the start key that the client will request.
+func (r *listReader) resolveStart(task *eventloop.Task) error {
+	rest, skipCount := r.start.part, r.start.skipCount
+	if skipCount == 0 {
+		return nil
+	}
+	result, err := r.scan(task, classSmall, wire.ScanRequest{Span: rest.span, SkipCount: skipCount - 1, Limit: 1})
+	if err != nil || len(result.keyValues) == 0 {
+		return errRestart
+	}
+	r.account.releaseBuffered()
+	rest.span.Start = result.keyValues[0].Key + "\x00"
+	r.gateway.counts.addCount(r.getCountKey(rest.span), rest.count-skipCount)
+	r.request.Span.Start, r.start = rest.span.Start, pageStart{}
+	return nil
+}
+
+// takePrefetchedPage returns the speculative list for request, or nil if there is no valid one.
+func (g *Gateway) takePrefetchedPage(request ListRequest) *List {
+	for _, c := range g.cursors.cursors[cursorKey{request.Span.End, request.Revision}] {
+		p := &c.prefetcher
+		index := slices.IndexFunc(p.pages, func(page prefetchedPage) bool {
+			prefetched := page.list.request
+			prefetched.Client = request.Client
+			return prefetched == request && page.list.start.skipCount == 0
+		})
+		if index < 0 {
+			continue
+		}
+		page, state := p.pages[index], g.getState()
+		p.pages = slices.Delete(p.pages, index, index+1)
+		if !page.list.isClosed && g.IsReady() && request.Revision >= state.CompactRevision &&
+			page.historyFloor == state.HistoryFloor && page.ingestRevision == state.IngestRevision {
+			return page.list
+		}
+		page.list.Close()
+	}
+	return nil
+}
