@@ -12,6 +12,7 @@ import (
 // moves the keys that it has not written yet. That costs almost nothing, and redirects the load.
 
 const (
+	bulkLoadReason = optionalPrefix + "bulk load"
 	// Filling is growth by more than minFillFraction of the stored bytes since the oldest of EarlierProfiles.
 	minFillFraction = 0.03
 	// minFillTarget is the lowest target for a shard's stored bytes during filling. The mean is then
@@ -39,6 +40,10 @@ func (p *planner) redirectAppends() {
 		if !isFound || !p.isFree[segment.Shard] || p.loads[segment.Shard][StoredBytes] < p.target[StoredBytes] {
 			continue
 		}
+		// After a redirection, the segment still ends with new keys, but the load has left it.
+		if slices.ContainsFunc(p.RecentMoves, func(move Move) bool { return move.Reason == bulkLoadReason && move.Start == span.End }) {
+			continue
+		}
 		destinations := slices.DeleteFunc(p.listOptionalDestinations(segment), func(id wire.ShardID) bool {
 			return !p.hasLoadGap(segment.Shard, id, StoredBytes) || !p.keepsSpread(span, id) || p.getMaxCopyBytes(id) < minAppendedBytes
 		})
@@ -50,7 +55,7 @@ func (p *planner) redirectAppends() {
 			return size / p.getSeparationFactor(span, id)
 		}
 		destination := slices.MinFunc(destinations, func(a, b wire.ShardID) int { return cmp.Compare(getRank(a), getRank(b)) })
-		p.addMove(Move{span, segment.Shard, destination, optionalPrefix + "bulk load"})
+		p.addMove(Move{span, segment.Shard, destination, bulkLoadReason})
 	}
 }
 

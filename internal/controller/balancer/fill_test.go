@@ -65,7 +65,12 @@ func TestBulkLoadIsRedirectedAwayFromWriteHeavyTypes(t *testing.T) {
 		points = append(points, newStoredPoint(key, minFillTarget/18), newWritePoint(key, 1))
 	}
 	input.Profile = NewProfile(points)
-	require.Equal(t, []Move{{keyspace.Span{Start: "/registry/secrets/ns19/x"}, 1, 4, "balancer: bulk load"}}, Plan(input))
+	moves := Plan(input)
+	require.Equal(t, []Move{{keyspace.Span{Start: "/registry/secrets/ns19/x"}, 1, 4, "balancer: bulk load"}}, moves)
+
+	redirected := input
+	redirected.Routing, redirected.RecentMoves = input.Routing.Assign(moves[0].Span, 4), moves
+	require.Empty(t, Plan(redirected), "the load no longer reaches shard 1")
 
 	input.EarlierProfiles = []Profile{input.Profile}
 	require.NotEqual(t, "balancer: bulk load", Plan(input)[0].Reason, "the load has ended")
