@@ -3,23 +3,13 @@ package mvcc
 import (
 	"encoding/binary"
 	"hash/maphash"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
-const (
-	maxPartitionCount = 16
-	minSlabCount      = 8
-	maxSlabSize       = 256 << 10
-	// maxCleanedSlabCount bounds the slabs that one insertion copies.
-	maxCleanedSlabCount   = 3
-	writeCountStripeCount = 256
-	// indexEntryCost is the approximate memory of one entry of cachePartition.index.
-	indexEntryCost = 32
-)
+const maxPartitionCount = 16
 
 // The offsets of the fields of a cache entry. The key and the value follow the header.
 const (
@@ -39,10 +29,10 @@ const (
 //
 // Entries are appended to slabs without pointers, which the garbage collector does not scan. A
 // slab is never overwritten, only dropped, so a returned value stays valid without a copy. While
-// at least half of the slabs' bytes are superseded, the oldest slab is cleaned: its current entries
-// are appended again. The cache therefore grows only to twice the size of its current entries, and
-// overwrites of a few keys do not displace the rest. At its capacity, eviction is first-in
-// first-out, and a hit in the oldest quarter appends the entry again.
+// the cache is full, or half of its bytes are superseded, the slab with the fewest current bytes is
+// cleaned: its current entries are appended again. The cache therefore grows only to twice the size
+// of its current entries, and overwrites do not displace other keys. If no slab is worth cleaning,
+// eviction is first-in first-out, and a hit in the oldest quarter appends the entry again.
 type Cache struct {
 	// seed affects only which entries are cached, never a result.
 	seed       maphash.Seed
@@ -50,28 +40,10 @@ type Cache struct {
 	partitions []cachePartition
 }
 
-type cachePartition struct {
-	mutex sync.Mutex
-	seed  maphash.Seed
-	// index maps the hash of an owner and a key to the newest entry with that hash.
-	index map[uint64]cacheLocation
-	// slabs is a queue, oldest first. slabs[0] has the number firstSlab.
-	slabs     [][]byte
-	firstSlab uint32
-	slabSize  int
-	capacity  int
-	// currentSize is the size of the entries that index refers to.
-	currentSize int
-	// writeCounts counts the writes per stripe of hashes, so that a fill can detect a race.
-	writeCounts [writeCountStripeCount]uint64
-}
-
 // cacheMiss describes a key at the time of a failed lookup.
 type cacheMiss struct {
 	writeCount uint64
 }
-
-type cacheLocation struct{ slab, offset, size uint32 }
 
 // NewCache returns a cache that holds at most about the given number of bytes.
 func NewCache(bytes int64) *Cache {
@@ -80,8 +52,8 @@ func NewCache(bytes int64) *Cache {
 	for index := range cache.partitions {
 		partition := &cache.partitions[index]
 		partition.seed = cache.seed
-		partition.index = map[uint64]cacheLocation{}
-		partition.capacity = int(max(bytes, 0) / partitionCount)
+		partition.index.slots = make([]indexSlot, minIndexSlotCount)
+		partition.capacity = int(min(max(bytes, 0)/partitionCount, maxSlabCount*maxSlabSize))
 		partition.slabSize = min(partition.capacity/minSlabCount, maxSlabSize)
 	}
 	return cache
@@ -91,15 +63,18 @@ func NewCache(bytes int64) *Cache {
 type cacheKey struct {
 	partition *cachePartition
 	owner     *cacheOwner
-	hash      uint64
+	hash      uint32
 	key       string
 }
 
 func mixOwner(keyHash, owner uint64) uint64 { return keyHash + owner*0x9e3779b97f4a7c15 }
 
+// getIndexHash returns the bits of hash that do not select the partition. The result is not zero.
+func getIndexHash(hash uint64) uint32 { return max(uint32(hash), 1) }
+
 func (c *Cache) newKey(owner *cacheOwner, key string) cacheKey {
 	hash := mixOwner(maphash.String(c.seed, key), owner.number)
-	return cacheKey{&c.partitions[(hash>>32)*uint64(len(c.partitions))>>32], owner, hash, key}
+	return cacheKey{&c.partitions[(hash>>32)*uint64(len(c.partitions))>>32], owner, getIndexHash(hash), key}
 }
 
 // getVersion returns the latest version, which may be a tombstone, or zero for a key without any.
@@ -107,12 +82,11 @@ func (k cacheKey) getVersion() (version wire.KeyValue, miss cacheMiss, isFound b
 	p := k.partition
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	location, isFound := p.index[k.hash]
+	location, isFound := p.index.getLocation(k.hash)
 	if !isFound {
 		return version, k.describeMiss(), false
 	}
-	age := int(location.slab - p.firstSlab)
-	entry := p.slabs[age][location.offset:]
+	entry := p.getEntry(location)
 	if !k.owner.isEntryValid(entry, k.key) {
 		return version, k.describeMiss(), false
 	}
@@ -127,7 +101,7 @@ func (k cacheKey) getVersion() (version wire.KeyValue, miss cacheMiss, isFound b
 	if _, value := splitEntry(entry); len(value) > 0 {
 		version.Value = value
 	}
-	if age < len(p.slabs)/4 && p.getSize() > p.capacity*3/4 {
+	if p.slabs[location.slab].sequence < p.evictionSequence {
 		k.appendEntry(&version)
 	}
 	return version, miss, true
@@ -139,11 +113,11 @@ func (k cacheKey) peekValue(modRevision wire.Revision) (value []byte, isFound bo
 	p := k.partition
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	location, isFound := p.index[k.hash]
+	location, isFound := p.index.getLocation(k.hash)
 	if !isFound {
 		return nil, false
 	}
-	entry := p.slabs[location.slab-p.firstSlab][location.offset:]
+	entry := p.getEntry(location)
 	_, value = splitEntry(entry)
 	return value, len(value) > 0 && readField(entry, offsetModRevision) == int64(modRevision) && k.owner.isEntryValid(entry, k.key)
 }
@@ -159,9 +133,8 @@ func (k cacheKey) setVersion(version *wire.KeyValue) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.writeCounts[k.hash%writeCountStripeCount]++
-	if version == nil || !k.appendEntry(version) {
-		p.currentSize -= int(p.index[k.hash].size)
-		delete(p.index, k.hash)
+	if version == nil || k.appendEntry(version) == nil {
+		p.removeEntry(k.hash)
 	}
 }
 
@@ -172,21 +145,22 @@ func (k cacheKey) fillVersion(version *wire.KeyValue, miss cacheMiss) bool {
 	p := k.partition
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.writeCounts[k.hash%writeCountStripeCount] != miss.writeCount || !k.appendEntry(version) {
+	if p.writeCounts[k.hash%writeCountStripeCount] != miss.writeCount {
 		return false
 	}
-	if slab := p.slabs[len(p.slabs)-1]; len(version.Value) > 0 {
-		version.Value = slab[len(slab)-len(version.Value) : len(slab) : len(slab)]
+	entry := k.appendEntry(version)
+	if entry != nil && len(version.Value) > 0 {
+		_, version.Value = splitEntry(entry)
 	}
-	return true
+	return entry != nil
 }
 
-// appendEntry requires the mutex. It reports false for an entry that exceeds a slab.
-func (k cacheKey) appendEntry(version *wire.KeyValue) bool {
+// appendEntry requires the mutex. It returns the entry, or nil for one that exceeds a slab.
+func (k cacheKey) appendEntry(version *wire.KeyValue) []byte {
 	p := k.partition
-	size := entryHeaderSize + len(k.key) + len(version.Value)
+	size := getEntrySize(k.key, version.Value)
 	if size > p.slabSize {
-		return false
+		return nil
 	}
 	if !p.hasRoom(size) {
 		p.reclaimSlabs()
@@ -198,56 +172,11 @@ func (k cacheKey) appendEntry(version *wire.KeyValue) bool {
 	} {
 		entry = binary.LittleEndian.AppendUint64(entry, uint64(field))
 	}
-	_ = append(append(entry, k.key...), version.Value...) // fills the entry
-	return true
+	return append(append(entry, k.key...), version.Value...)
 }
 
-func (p *cachePartition) hasRoom(size int) bool {
-	return len(p.slabs) > 0 && len(p.slabs[len(p.slabs)-1])+size <= p.slabSize
-}
-
-// allocateEntry returns size bytes at the end of the newest slab, and indexes them under hash.
-func (p *cachePartition) allocateEntry(hash uint64, size int) []byte {
-	if !p.hasRoom(size) {
-		p.slabs = append(p.slabs, make([]byte, 0, p.slabSize))
-	}
-	last := len(p.slabs) - 1
-	offset := len(p.slabs[last])
-	p.currentSize += size - int(p.index[hash].size)
-	p.index[hash] = cacheLocation{p.firstSlab + uint32(last), uint32(offset), uint32(size)}
-	p.slabs[last] = p.slabs[last][:offset+size]
-	return p.slabs[last][offset:]
-}
-
-func (p *cachePartition) getSize() int { return len(p.slabs)*p.slabSize + len(p.index)*indexEntryCost }
-
-// reclaimSlabs makes room for one more slab.
-func (p *cachePartition) reclaimSlabs() {
-	for count := 0; count < maxCleanedSlabCount && (len(p.slabs)-minSlabCount)*p.slabSize > 2*p.currentSize; count++ {
-		p.removeOldestSlab(true)
-	}
-	for len(p.slabs) > 0 && p.getSize()+p.slabSize > p.capacity {
-		p.removeOldestSlab(false)
-	}
-}
-
-func (p *cachePartition) removeOldestSlab(keepsEntries bool) {
-	slab := p.slabs[0]
-	for offset := 0; offset < len(slab); {
-		key, value := splitEntry(slab[offset:])
-		size := entryHeaderSize + len(key) + len(value)
-		hash := mixOwner(maphash.Bytes(p.seed, key), uint64(readField(slab[offset:], offsetOwner)))
-		if isCurrent := p.index[hash] == (cacheLocation{p.firstSlab, uint32(offset), uint32(size)}); isCurrent && keepsEntries {
-			copy(p.allocateEntry(hash, size), slab[offset:])
-		} else if isCurrent {
-			p.currentSize -= size
-			delete(p.index, hash)
-		}
-		offset += size
-	}
-	p.slabs[0] = nil
-	p.slabs = p.slabs[1:]
-	p.firstSlab++
+func getEntrySize[Key string | []byte](key Key, value []byte) int {
+	return (entryHeaderSize + len(key) + len(value) + entryAlignment - 1) / entryAlignment * entryAlignment
 }
 
 func readField(entry []byte, offset int) int64 {

@@ -3,6 +3,7 @@ package mvcc
 import (
 	"bytes"
 	"fmt"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -63,6 +64,42 @@ func TestOverwritesNeitherDisplaceOtherKeysNorFillTheCache(t *testing.T) {
 		require.EqualValues(t, index+1, version.Version)
 	}
 	require.Less(t, cache.partitions[0].getSize(), capacity/len(cache.partitions)/2)
+}
+
+func TestOverwritesDoNotDisplaceKeysThatFillTwoThirdsOfTheCache(t *testing.T) {
+	const keyCount = 5000
+	cache, value := NewCache(8<<20), make([]byte, 1000)
+	for index := range 50_000 {
+		cache.newKey(testOwner, fmt.Sprint(min(index, keyCount+index%100))).setVersion(&wire.KeyValue{Value: value})
+	}
+	// Two keys with the same 32-bit hash displace each other.
+	require.Greater(t, cache.partitions[0].index.usedCount, keyCount+95)
+}
+
+func TestCacheNeverReturnsASupersededVersion(t *testing.T) {
+	for _, capacity := range []int64{0, 1 << 10, 16 << 10, 256 << 10} {
+		cache, random, latest := NewCache(capacity), rand.New(rand.NewPCG(1, 2)), map[string]*wire.KeyValue{}
+		for revision := range wire.Revision(50_000) {
+			key := cache.newKey(testOwner, fmt.Sprint(random.IntN(1+random.IntN(2000))))
+			if version, _, isFound := key.getVersion(); isFound {
+				require.Equal(t, latest[key.key], &version)
+			}
+			switch random.IntN(4) {
+			case 0:
+				delete(latest, key.key)
+				key.setVersion(nil)
+			case 1, 2:
+				value := bytes.Repeat([]byte{byte(revision)}, 1+random.IntN(1+random.IntN(3000)))
+				latest[key.key] = &wire.KeyValue{Key: key.key, Value: value, ModRevision: revision}
+				key.setVersion(latest[key.key])
+			}
+		}
+		for key := range latest {
+			cache.newKey(testOwner, key).setVersion(nil)
+		}
+		require.Zero(t, cache.partitions[0].currentSize)
+		require.Zero(t, cache.partitions[0].index.usedCount)
+	}
 }
 
 func TestClearVoidsOnlyItsSpan(t *testing.T) {
