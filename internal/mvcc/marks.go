@@ -2,8 +2,7 @@ package mvcc
 
 import (
 	"cmp"
-	"maps"
-	"slices"
+	"strings"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/engine"
@@ -48,9 +47,7 @@ func appendMarkKey(buffer []byte, prefix string) []byte {
 type markTable struct {
 	iterator *engine.Iterator
 	updates  map[string]*Mark
-	// known, if set, holds copies of stored marks, which then need no seek.
-	known map[string]Mark
-	key   []byte
+	key      []byte
 }
 
 func (v *view) openMarks() (*markTable, error) {
@@ -62,9 +59,6 @@ func (v *view) openMarks() (*markTable, error) {
 func (t *markTable) findMark(prefix string) (*Mark, error) {
 	if mark := t.updates[prefix]; mark != nil {
 		return mark, nil
-	}
-	if mark, isKnown := t.known[prefix]; isKnown {
-		return &mark, nil
 	}
 	t.key = appendMarkKey(t.key[:0], prefix)
 	if !t.iterator.SeekGE(t.key) || string(t.iterator.Key()) != string(t.key) {
@@ -78,16 +72,20 @@ func (t *markTable) findMark(prefix string) (*Mark, error) {
 func (t *markTable) updateMark(prefix string, seed wire.Revision) (*Mark, error) {
 	mark, err := t.findMark(prefix)
 	if mark == nil {
-		mark = &Mark{Prefix: prefix, Highest: seed}
+		mark = &Mark{Prefix: strings.Clone(prefix), Highest: seed}
 	}
-	t.updates[prefix] = mark
+	t.updates[mark.Prefix] = mark
 	return mark, err
 }
 
+func (w *Writer) writeMark(mark *Mark) {
+	w.key, w.value = appendMarkKey(w.key[:0], mark.Prefix), wire.Append(w.value[:0], mark)
+	w.batch.Set(w.key, w.value)
+}
+
 func (w *Writer) writeMarks(marks *markTable) {
-	for _, prefix := range slices.Sorted(maps.Keys(marks.updates)) {
-		w.key, w.value = appendMarkKey(w.key[:0], prefix), wire.Append(w.value[:0], marks.updates[prefix])
-		w.batch.Set(w.key, w.value)
+	for prefix, mark := range marks.updates {
+		w.writeMark(mark)
 		delete(w.store.raisedMarks, prefix)
 	}
 }
@@ -118,33 +116,35 @@ func (v *view) findDiscarded(stored *state, scope keyspace.Scope) (wire.Revision
 	return typeMark.Floor, err
 }
 
-// raiseMarks records the highest discarded revision of each type or namespace prefix.
+// raiseMarks records the highest discarded revision of each type or namespace prefix. The result does
+// not depend on their order.
 func (w *Writer) raiseMarks(highest map[string]wire.Revision, elapsed time.Duration) error {
 	marks, err := w.view.openMarks()
 	if err != nil {
 		return err
 	}
 	if len(w.store.raisedMarks) > maxRaisedMarkCount || w.store.raisedMarks == nil {
-		w.store.raisedMarks = map[string]Mark{}
+		w.store.raisedMarks = map[string]*Mark{}
 	}
-	marks.known = w.store.raisedMarks
-	for _, prefix := range slices.Sorted(maps.Keys(highest)) {
+	marks.updates = w.store.raisedMarks
+	typeMarks := map[*Mark]bool{}
+	for prefix, revision := range highest {
 		scope := w.store.layout.ParseScope(prefix)
 		mark, err := marks.updateMark(scope.Type, 0)
 		if err != nil {
 			return err
 		}
-		mark.Highest = max(mark.Highest, highest[prefix])
+		mark.Highest, typeMarks[mark] = max(mark.Highest, revision), true
 		if scope.Namespace != "" {
 			if mark, err = marks.updateMark(prefix, mark.Floor); err != nil {
 				return err
 			}
-			mark.Highest, mark.updateTime = max(mark.Highest, highest[prefix]), elapsed
+			mark.Highest, mark.updateTime = max(mark.Highest, revision), elapsed
+			w.writeMark(mark)
 		}
 	}
-	w.writeMarks(marks)
-	for prefix, mark := range marks.updates {
-		marks.known[prefix] = *mark
+	for mark := range typeMarks {
+		w.writeMark(mark)
 	}
 	return nil
 }

@@ -57,7 +57,7 @@ type Store struct {
 	segment segment
 	scratch writerScratch
 	// raisedMarks holds the marks that raiseMarks has written. Any other change of a mark removes it.
-	raisedMarks map[string]Mark
+	raisedMarks map[string]*Mark
 	// isUncommitted reports that the fields above are ahead of the database.
 	isUncommitted bool
 }
