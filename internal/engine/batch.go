@@ -121,7 +121,9 @@ func (b *Batch) commitToBuffer() error {
 			return err
 		}
 		d.active.addRecord(key, value, kind == pebble.InternalKeyKindDelete)
-		d.active.filter.addPrefix(d.split.Prefix(key))
+		if prefix := d.split.Prefix(key); len(prefix) < len(key) {
+			d.active.filter.addPrefix(prefix)
+		}
 	}
 }
 

@@ -23,7 +23,8 @@ type buffer struct {
 	// records is in commit order, and only grows.
 	records     []address
 	recordBytes int
-	filter      prefixFilter
+	// filter covers the keys that have a suffix. A prefix seek to such a key can find no others.
+	filter prefixFilter
 	// index covers a prefix of records. Any reader may replace it with one that covers more.
 	index atomic.Pointer[sortedIndex]
 }
@@ -77,11 +78,11 @@ func (v *bufferView) completeIndex() {
 // copyRecords adds the newest record of each key to batch, in key order.
 func (v *bufferView) copyRecords(batch *pebble.Batch) (err error) {
 	v.completeIndex()
-	for _, record := range mergeRuns(v.chunks, v.index.older, v.index.newer) {
-		if key := v.chunks.getKey(record); v.chunks.isDeletion(record) {
+	for _, entry := range mergeRuns(v.chunks, v.index.older, v.index.newer) {
+		if key := v.chunks.getKey(entry.record); v.chunks.isDeletion(entry.record) {
 			err = batch.Delete(key, nil)
 		} else {
-			err = batch.Set(key, v.chunks.getValue(record), nil)
+			err = batch.Set(key, v.chunks.getValue(entry.record), nil)
 		}
 		if err != nil {
 			return err

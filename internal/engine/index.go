@@ -11,7 +11,13 @@ import (
 const maxNewerCount = 8192
 
 // run lists records in key order, one for each key. It is immutable.
-type run []address
+type run []runEntry
+
+type runEntry struct {
+	record address
+	// code is relative to the key of the preceding entry, or to the empty key.
+	code keyCode
+}
 
 // sortedIndex orders the first recordCount records of a buffer. It is immutable.
 type sortedIndex struct {
@@ -44,9 +50,10 @@ func sortRecords(chunks arena, records []address) run {
 	}
 	slices.SortFunc(items, func(a, b item) int { return cmp.Or(bytes.Compare(a.key, b.key), b.index-a.index) })
 	sorted := make(run, 0, len(items))
-	for index, current := range items {
-		if index == 0 || !bytes.Equal(current.key, items[index-1].key) {
-			sorted = append(sorted, records[current.index])
+	var previous []byte
+	for _, current := range items {
+		if !bytes.Equal(current.key, previous) {
+			sorted, previous = append(sorted, runEntry{records[current.index], computeKeyCode(previous, current.key)}), current.key
 		}
 	}
 	return sorted
@@ -54,25 +61,52 @@ func sortRecords(chunks arena, records []address) run {
 
 // findKey returns the index of the first record at or above key.
 func (r run) findKey(chunks arena, key []byte) int {
-	return sort.Search(len(r), func(index int) bool { return bytes.Compare(chunks.getKey(r[index]), key) >= 0 })
+	return sort.Search(len(r), func(index int) bool { return bytes.Compare(chunks.getKey(r[index].record), key) >= 0 })
 }
 
+// mergeRuns reads keys, each of which is a cache miss, only where two codes are equal.
 func mergeRuns(chunks arena, older, newer run) run {
-	return appendMerged(make(run, 0, len(older)+len(newer)), chunks, older, newer)
+	result := make(run, 0, len(older)+len(newer))
+	// These are the codes of the first entries relative to the last entry of result.
+	olderCode, newerCode := older.getFirstCode(), newer.getFirstCode()
+	for len(older) > 0 || len(newer) > 0 {
+		order := cmp.Compare(olderCode, newerCode)
+		if order == 0 {
+			olderKey, newerKey := chunks.getKey(older[0].record), chunks.getKey(newer[0].record)
+			order = bytes.Compare(olderKey, newerKey)
+			if order < 0 {
+				newerCode = computeKeyCode(olderKey, newerKey)
+			} else if order > 0 {
+				olderCode = computeKeyCode(newerKey, olderKey)
+			} else {
+				older, olderCode = older[1:], older[1:].getFirstCode()
+			}
+		}
+		if order < 0 {
+			result, older = moveEntries(result, older, olderCode, newerCode)
+			olderCode = older.getFirstCode()
+		} else {
+			result, newer = moveEntries(result, newer, newerCode, olderCode)
+			newerCode = newer.getFirstCode()
+		}
+	}
+	return result
 }
 
-// appendMerged divides older at the median of newer. Each record of newer then costs about
-// log2(len(older)/len(newer)) comparisons, and most keys of older are never read.
-func appendMerged(result run, chunks arena, older, newer run) run {
-	for len(older) > 0 && len(newer) > 0 {
-		median := len(newer) / 2
-		key := chunks.getKey(newer[median])
-		index := older.findKey(chunks, key)
-		result = append(appendMerged(result, chunks, older[:index], newer[:median]), newer[median])
-		if index < len(older) && bytes.Equal(chunks.getKey(older[index]), key) {
-			index++
-		}
-		older, newer = older[index:], newer[median+1:]
+func (r run) getFirstCode() keyCode {
+	if len(r) == 0 {
+		return endCode
 	}
-	return append(append(result, older...), newer...)
+	return r[0].code
+}
+
+// moveEntries moves the first entry of source with firstCode, and then the entries with a code below limit.
+func moveEntries(target, source run, firstCode, limit keyCode) (extendedTarget, remainingSource run) {
+	count := 1
+	for count < len(source) && source[count].code < limit {
+		count++
+	}
+	target = append(target, source[:count]...)
+	target[len(target)-count].code = firstCode
+	return target, source[count:]
 }

@@ -76,7 +76,7 @@ func (i *Iterator) SeekPrefixGE(key []byte) bool {
 	isStored := i.stored.SeekPrefixGE(key)
 	i.direction = forward
 	prefix := i.getPrefix(key)
-	if !i.overlay.mayContainPrefix(prefix) {
+	if len(prefix) < len(key) && !i.overlay.mayContainPrefix(prefix) {
 		i.nearest, i.isBuffered = nil, false
 		return isStored
 	}
@@ -132,7 +132,7 @@ func (i *Iterator) Key() []byte {
 // LazyValue returns the current value without reading a separated one.
 func (i *Iterator) LazyValue() pebble.LazyValue {
 	if c := i.nearest; i.isBuffered {
-		return pebble.LazyValue{ValueOrHandle: c.chunks.getValue(c.run[c.index])}
+		return pebble.LazyValue{ValueOrHandle: c.chunks.getValue(c.run[c.index].record)}
 	}
 	return i.stored.LazyValue()
 }
@@ -213,7 +213,7 @@ func (i *Iterator) moveCursor(c *cursor, index int) {
 	if index < 0 || index >= len(c.run) {
 		return
 	}
-	key := c.chunks.getKey(c.run[index])
+	key := c.chunks.getKey(c.run[index].record)
 	if bytes.Compare(key, i.lower) >= 0 && (i.upper == nil || bytes.Compare(key, i.upper) < 0) && (!i.hasPrefix || i.isInPrefix(key, i.prefix)) {
 		c.key = key
 	}
@@ -225,7 +225,7 @@ func (i *Iterator) skipPrefix(c *cursor, prefix []byte) {
 		return
 	}
 	isBeyond := func(offset int) bool {
-		return c.index+offset >= len(c.run) || !i.isInPrefix(c.chunks.getKey(c.run[c.index+offset]), prefix)
+		return c.index+offset >= len(c.run) || !i.isInPrefix(c.chunks.getKey(c.run[c.index+offset].record), prefix)
 	}
 	limit := 1
 	for !isBeyond(limit) {
@@ -267,7 +267,7 @@ func (i *Iterator) findRecord() bool {
 		if i.stored.Valid() && i.isBefore(i.stored.Key(), c.key) {
 			return true
 		}
-		if !c.chunks.isDeletion(c.run[c.index]) {
+		if !c.chunks.isDeletion(c.run[c.index].record) {
 			i.isBuffered = true
 			return true
 		}
