@@ -162,7 +162,20 @@ func (s *Snapshot) NewIter(options *pebble.IterOptions) (*Iterator, error) {
 // Close releases the snapshot.
 func (s *Snapshot) Close() error { return s.stored.Close() }
 
-// Reader is a DB or a Snapshot.
+// durableReader shows only the flushed commits.
+type durableReader struct{ db *DB }
+
+// GetDurableState returns a Reader of the state that a crash would leave.
+func (d *DB) GetDurableState() Reader { return durableReader{d} }
+
+func (r durableReader) NewIter(options *pebble.IterOptions) (*Iterator, error) {
+	durableOptions := *options
+	durableOptions.OnlyReadGuaranteedDurable = true
+	stored, err := r.db.stored.NewIter(&durableOptions)
+	return newIterator(stored, &overlay{db: r.db}, options), err
+}
+
+// Reader is a state of a DB.
 type Reader interface {
 	NewIter(options *pebble.IterOptions) (*Iterator, error)
 }

@@ -3,7 +3,7 @@ package engine
 import "sync"
 
 // maxBufferSize bounds the work of one flush.
-const maxBufferSize = 64 << 20
+const maxBufferSize = 128 << 20
 
 // Pool limits the total size of the write buffers of a node's databases, so that a busy database can
 // use the memory that idle ones do not need. It is safe for concurrent use.

@@ -23,8 +23,9 @@ var (
 	benchmarkKeyCount       = flag.Int("keys", 500_000, "live keys in the benchmarks")
 	benchmarkValueSize      = flag.Int("value-bytes", 1024, "value size in the benchmarks")
 	benchmarkWithPrevious   = flag.Bool("with-previous", false, "read the previous value of each write, as a replica with feeds does")
-	benchmarkBlockCacheSize = flag.Int64("block-cache-mib", 256, "block cache in the benchmarks, memtables included")
+	benchmarkBlockCacheSize = flag.Int64("block-cache-mib", 256, "block cache in the benchmarks, running flushes included")
 	benchmarkValueCacheSize = flag.Int64("value-cache-mib", 128, "value cache in the benchmarks")
+	benchmarkBufferSize     = flag.Int64("write-buffer-mib", 256, "limit of the write buffers in the benchmarks")
 	benchmarkBatchSize      = flag.Int("batch", 16, "writes per commit in the benchmarks")
 )
 
@@ -43,7 +44,7 @@ func openEmptyBenchmarkStore(b *testing.B) *benchmarkStore {
 	options := NewPebbleOptions(blockCache)
 	options.FS, options.DisableWAL, options.Logger = NewBufferedFS(vfs.Default), true, silentLogger{pebble.DefaultLogger}
 	options.EventListener = &pebble.EventListener{WriteStallBegin: func(info pebble.WriteStallBeginInfo) { b.Log(info) }}
-	db, err := engine.Open(b.TempDir(), options, engine.NewPool(256<<20))
+	db, err := engine.Open(b.TempDir(), options, engine.NewPool(*benchmarkBufferSize<<20))
 	require.NoError(b, err)
 	store, err := Open(db, Options{Layout: keyspace.Layout{Prefix: keyspace.DefaultPrefix}, Cache: NewCache(*benchmarkValueCacheSize << 20)})
 	require.NoError(b, err)

@@ -63,6 +63,8 @@ func NewPebbleOptions(blockCache *pebble.Cache) *pebble.Options {
 		FilterPolicy:   bloom.FilterPolicy(10),
 	}
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	// Discard makes almost every flush dense in tombstones, which would rewrite the base level after each.
+	options.Experimental.TombstoneDenseCompactionThreshold = -1
 	options.Experimental.ReadSamplingMultiplier = -1
 	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
 		return pebble.ValueSeparationPolicy{

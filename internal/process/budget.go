@@ -15,8 +15,8 @@ const MinMemoryLimit = 256 << 20
 
 const (
 	minCacheSize = 1 << 20
-	// expectedMemTableCount is the number of memtables that a storage node is assumed to hold.
-	expectedMemTableCount = 12
+	// maxWriteBufferBytes lets most buffers fill before the truncation of the log forces their flush.
+	maxWriteBufferBytes = 640 << 20
 	// inFlightBytes is set aside on a storage node for the executable, and for the queues of log entries and
 	// replies, whose sizes follow from the largest value rather than from the limit.
 	inFlightBytes = 96 << 20
@@ -27,8 +27,8 @@ const (
 type memoryBudget struct {
 	limit int64
 
-	blockCache, valueCache, memTable, logCache int64
-	lists, watchBuffer                         int64
+	blockCache, valueCache, writeBuffers, logCache int64
+	lists, watchBuffer                             int64
 	// sessions holds open calls and watches, and messages their requests and responses. They have a common
 	// parent, so either may use what the other leaves.
 	sessions, messages *flowcontrol.Budget
@@ -59,15 +59,16 @@ func divideMemory(limit, cacheSize int64, self *config.Node) (memoryBudget, erro
 		budget.connections, budget.calls, budget.watches = int(min(share>>16, 50_000)), int(min(share>>12, 1_000_000)), int(min(share>>14, 100_000))
 	}
 	// These sizes suit the catalog.
-	budget.blockCache, budget.valueCache, budget.memTable, budget.logCache = 4<<20, minCacheSize, 1<<20, 4<<20
+	budget.blockCache, budget.valueCache, budget.writeBuffers, budget.logCache = 4<<20, minCacheSize, 2<<20, 4<<20
 	if self.HasRole(cluster.RoleStorage) {
 		share -= min(inFlightBytes, share/8*3)
 		if cacheSize == 0 {
 			cacheSize = share / 5 * 2
 		}
 		budget.blockCache, budget.valueCache = cacheSize/3, cacheSize-cacheSize/3
-		budget.memTable, budget.logCache = min(share/5/expectedMemTableCount, 64<<20), min(share/32, 64<<20)
-		budget.offHeap = budget.blockCache + expectedMemTableCount*budget.memTable
+		budget.writeBuffers, budget.logCache = min(share/10, maxWriteBufferBytes), min(share/32, 64<<20)
+		// Pebble counts the buffers that it is flushing against the block cache.
+		budget.offHeap = budget.blockCache + budget.writeBuffers/2
 	}
 	return budget, nil
 }

@@ -37,7 +37,7 @@ func TestBudgetLeavesAQuarterOfTheLimit(t *testing.T) {
 		for limit := int64(MinMemoryLimit); limit <= 1<<40; limit *= 4 {
 			b, err := divideMemory(limit, 0, &config.Node{Roles: roles})
 			require.NoError(t, err)
-			total := b.blockCache + b.valueCache + expectedMemTableCount*b.memTable + b.logCache + b.lists + 2*b.watchBuffer
+			total := b.blockCache + b.valueCache + 2*b.writeBuffers + b.logCache + b.lists + 2*b.watchBuffer
 			if b.messages != nil {
 				b.sessions.Add(b.sessions.GetHeadroom())
 				total += b.sessions.GetUsed() + b.messages.GetHeadroom()

@@ -175,7 +175,6 @@ func (p *process) createNodeOptions(view *cluster.View, budget memoryBudget) nod
 	options := node.Options{
 		KeyPrefix: file.Settings.KeyPrefix, Settings: file.GetInitialSettings(), View: view, MaxVersion: p.options.MaxFormatVersion,
 		FS: vfs.Default, Directory: p.options.Directory, ProcessID: os.Getpid(), Command: p.options.Command,
-		// Pebble counts its memtables against the block cache.
 		BlockCacheBytes: max(budget.blockCache, budget.offHeap), ValueCacheBytes: budget.valueCache,
 		AdjustPebbleOptions: func(options *pebble.Options) { options.FS = newPacedFS(options.FS) },
 	}
@@ -183,7 +182,7 @@ func (p *process) createNodeOptions(view *cluster.View, budget memoryBudget) nod
 		options.Nodes = append(options.Nodes, configured.GetRecord())
 	}
 	options.Replication.GetFileIdentity, options.Replication.AcceptedCopyID = replication.GetFileIdentity, p.options.AcceptedCopyID
-	options.Replication.WAL.CacheSize, options.Replication.WriteBufferBytes = budget.logCache, expectedMemTableCount/2*budget.memTable
+	options.Replication.WAL.CacheSize, options.Replication.WriteBufferBytes = budget.logCache, budget.writeBuffers
 	options.Shard.ScanConcurrency = min(max(runtime.GOMAXPROCS(0)/2, 1), 8)
 	options.Controller.DeadNodeTimeout, options.Controller.MoveBytesPerSecond = file.Settings.DeadNodeTimeout, file.Settings.MoveBytesPerSecond
 	options.Gateway.ListMemoryBytes = budget.lists

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/rovana-cloud/kshard/internal/engine"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
@@ -76,13 +77,7 @@ func (g *Group) truncateLog() {
 	log, maxBytes := g.host.log, g.host.getMaxLogBytes()
 	index := log.GetRetentionIndex(g.ID, maxBytes)
 	if index > g.flushedIndex && g.applied.Index > g.flushedIndex && !g.isFlushing {
-		g.isFlushing = true
-		flushed, appliedIndex := g.database, g.applied.Index
-		g.RunInBackground(flushed.db.Flush, func(err error) {
-			if g.isFlushing = false; err == nil && g.database == flushed {
-				g.flushedIndex = appliedIndex
-			}
-		})
+		g.flushThrough(min(index, g.applied.Index))
 	}
 	if g.isRaftLeader && !g.host.IsNearFull() {
 		usualIndex := index
@@ -91,6 +86,29 @@ func (g *Group) truncateLog() {
 		})
 	}
 	log.Truncate(g.ID, min(index, g.flushedIndex))
+}
+
+// flushThrough raises flushedIndex to at least index, which is applied. A busy database has usually
+// flushed that entry by itself, and each additional flush adds compaction work.
+func (g *Group) flushThrough(index uint64) {
+	d := g.database
+	var durable appliedState
+	g.isFlushing = true
+	g.RunInBackground(func() error {
+		data, err := engine.ReadValue(d.db.GetDurableState(), appliedKey)
+		if err != nil {
+			return err
+		}
+		if err := wire.Decode(data, &durable); err != nil || durable.Index >= index {
+			return err
+		}
+		return d.db.Flush()
+	}, func(err error) {
+		g.isFlushing = false
+		if err == nil && g.database == d {
+			g.flushedIndex = max(index, min(durable.Index, g.applied.Index))
+		}
+	})
 }
 
 // findRetentionIndex returns the index above which the leader keeps its log for the follower id.
