@@ -35,6 +35,7 @@ type Sequencer interface {
 type Leaders interface {
 	Read(key string, done func(*wire.ReadReply))
 	GetKnownLeader(shard wire.ShardID) wire.NodeID
+	RecordReadLatency(latency time.Duration)
 }
 
 // Statistics are the counters of a Reader.
@@ -142,6 +143,7 @@ func (r *Reader) handleReply(caller eventloop.Caller, reply *wire.CopyReply) {
 	if reply.Revision == 0 {
 		latency := r.loop.GetTime() - reply.SendTime
 		r.sources.recordLatency(caller.Node, latency)
+		r.leaders.RecordReadLatency(latency)
 		r.statistics.ReplicaTimes.AddDuration(latency)
 	}
 	if answered := r.batches[reply.Batch]; answered != nil {

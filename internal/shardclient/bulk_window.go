@@ -23,14 +23,23 @@ const (
 	// fillRatioGain with each reply and is at least minFillRatio.
 	fillRatioGain = 1.0 / 8
 	minFillRatio  = 1.0 / 16
+	// maxUrgentBytes is the charge of the urgent calls that may be open whatever the limit is.
+	maxUrgentBytes = 2 * wire.MaxPageBytes
+)
+
+// The latency signals of the window.
+const (
+	signalReads = iota
+	signalWrites
+	signalCount
 )
 
 // bulkWindow admits the calls with large replies. The lists and replays get equal bytes.
 type bulkWindow struct {
 	loop  *eventloop.Loop
 	limit *flowcontrol.AdaptiveLimit
-	// usedBytes is the charge of the open calls.
-	usedBytes int64
+	// usedBytes is the charge of the open calls, and urgentBytes that of the urgent ones among them.
+	usedBytes, urgentBytes int64
 	// While waiting is not empty, timer is pending.
 	waiting flowcontrol.FairQueue[bulkFlow, *bulkCall]
 	timer   *eventloop.Timer
@@ -51,6 +60,7 @@ type bulkCall struct {
 	flow      bulkFlow
 	maxBytes  int64
 	fillRatio *float64
+	isUrgent  bool
 	send      func()
 	// item is queued while the call waits, and chargedBytes is set while it is open.
 	item         *flowcontrol.Item[bulkFlow, *bulkCall]
@@ -58,10 +68,10 @@ type bulkCall struct {
 }
 
 func newBulkWindow(loop *eventloop.Loop) *bulkWindow {
-	return &bulkWindow{loop: loop, limit: flowcontrol.NewAdaptiveLimit(bulkLimitOptions, 1, loop.GetTime()), scanFillRatio: 1, changesFillRatio: 1}
+	return &bulkWindow{loop: loop, limit: flowcontrol.NewAdaptiveLimit(bulkLimitOptions, signalCount, loop.GetTime()), scanFillRatio: 1, changesFillRatio: 1}
 }
 
-// newCall returns a call for request. It is exempt from the window if the reply is small or urgent.
+// newCall returns a call for request. It is exempt from the window if the reply is small.
 func (w *bulkWindow) newCall(request wire.ShardRequest) *bulkCall {
 	call := &bulkCall{window: w, flow: bulkFlow{shard: request.GetTarget().Shard}}
 	switch typed := request.(type) {
@@ -71,10 +81,8 @@ func (w *bulkWindow) newCall(request wire.ShardRequest) *bulkCall {
 			call.maxBytes, call.fillRatio = typed.MaxBytes, &w.scanFillRatio
 		}
 	case *wire.ChangesRequest:
-		call.flow.end = typed.Span.End
-		if !typed.IsUrgent {
-			call.maxBytes, call.fillRatio = typed.MaxBytes, &w.changesFillRatio
-		}
+		call.flow.end, call.isUrgent = typed.Span.End, typed.IsUrgent
+		call.maxBytes, call.fillRatio = typed.MaxBytes, &w.changesFillRatio
 	}
 	if call.maxBytes <= 0 {
 		call.maxBytes = wire.MaxPageBytes
@@ -88,8 +96,26 @@ func (c *bulkCall) start(send func()) {
 		send()
 		return
 	}
-	c.send, c.item = send, c.window.waiting.Push(c.flow, c.estimateReplyBytes(), c)
+	c.send = send
+	if c.isUrgent && c.window.urgentBytes+c.estimateReplyBytes() <= maxUrgentBytes {
+		c.open()
+		return
+	}
+	c.item = c.window.waiting.Push(c.flow, c.estimateReplyBytes(), c)
 	c.window.admitCalls()
+}
+
+func (c *bulkCall) open() {
+	c.addCharge(c.estimateReplyBytes())
+	c.send()
+}
+
+func (c *bulkCall) addCharge(byteCount int64) {
+	c.chargedBytes += byteCount
+	c.window.usedBytes += byteCount
+	if c.isUrgent {
+		c.window.urgentBytes += byteCount
+	}
 }
 
 // leaveQueue withdraws a call that has not been sent.
@@ -107,8 +133,7 @@ func (c *bulkCall) finish(reply wire.ShardReply) {
 	if reply != nil && reply.GetHeader().Status == wire.StatusOK {
 		*c.fillRatio += fillRatioGain * (min(float64(getReplyBytes(reply))/float64(c.maxBytes), 1) - *c.fillRatio)
 	}
-	c.window.usedBytes -= c.chargedBytes
-	c.chargedBytes = 0
+	c.addCharge(-c.chargedBytes)
 	c.window.admitCalls()
 }
 
@@ -134,9 +159,7 @@ func (w *bulkWindow) admitCalls() {
 		if w.usedBytes > 0 && w.usedBytes+charge > limit {
 			break
 		}
-		call := w.waiting.Pop()
-		call.chargedBytes, w.usedBytes = charge, w.usedBytes+charge
-		call.send()
+		w.waiting.Pop().open()
 	}
 	isFull := w.waiting.GetLength() > 0
 	w.limit.RecordUsage(float64(w.usedBytes), isFull)
@@ -146,4 +169,14 @@ func (w *bulkWindow) admitCalls() {
 }
 
 // recordLatency takes the duration of an answered point request.
-func (w *bulkWindow) recordLatency(now, latency time.Duration) { w.limit.AddSample(now, 0, latency) }
+func (w *bulkWindow) recordLatency(latency time.Duration, isWrite bool) {
+	signal := signalReads
+	if isWrite {
+		// The SLO of a write is twice that of a read.
+		signal, latency = signalWrites, latency/2
+	}
+	w.limit.AddSample(w.loop.GetTime(), signal, latency)
+}
+
+// RecordReadLatency makes lists and history yield to point reads that bypass the client.
+func (c *Client) RecordReadLatency(latency time.Duration) { c.bulk.recordLatency(latency, false) }

@@ -143,9 +143,8 @@ func (op *operation) send() {
 	timeout := max(getReplyTimeout(op.timeoutCount), min(4*shard.latency, maxReplyTimeout))
 	c.loop.Call(node, request, c.congestion.extendTimeout(timeout), func(message wire.Message, err error) {
 		if err == nil {
-			now := c.loop.GetTime()
-			shard.latency = now - sendTime
-			c.bulk.recordLatency(now, shard.latency)
+			shard.latency = c.loop.GetTime() - sendTime
+			c.bulk.recordLatency(shard.latency, op.write != nil)
 		}
 		if reply := shard.observeResult(node, message, err); callNumber == op.callNumber {
 			op.handleReply(reply)

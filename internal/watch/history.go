@@ -6,7 +6,6 @@ import (
 	"sort"
 	"time"
 
-	"github.com/rovana-cloud/kshard/internal/flowcontrol"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
@@ -18,9 +17,6 @@ const (
 	batchBufferShare  = 16
 	// replayIdleTimeout is how long batches are kept for a watcher that sends nothing.
 	replayIdleTimeout = 2 * time.Second
-	// urgentRateFactor is the multiple of a topic's write rate up to which a watcher that was live reads
-	// history at the priority of feeds. Above 1, it returns to them however little is left for lists.
-	urgentRateFactor = 1.5
 )
 
 // history holds the parts of stored history that a topic's watchers are replaying. All watchers
@@ -33,10 +29,6 @@ type history struct {
 	// latest was loaded at latestTime. It is kept for watchers that resume at about the same revision.
 	latest     *batch
 	latestTime time.Duration
-
-	// urgentBudget has been refilled for the topic's writes up to the size refilledBytes.
-	urgentBudget  flowcontrol.TokenBucket
-	refilledBytes int64
 
 	needsTurn, isQueued bool
 	// prefersNewest alternates, so that neither a long replay nor a series of short ones starves
@@ -153,23 +145,10 @@ func (t *topic) addBatch(after wire.Revision, w *watcher) *batch {
 		limit = history.batches[index].after
 	}
 	b := newBatch(after, limit, r.sample, targetBytes, len(t.sources))
-	b.isUrgent = w.wasLive && t.takeUrgentBytes(b.size)
+	b.isUrgent = w.wasLive
 	history.batches = slices.Insert(history.batches, index, b)
 	h.historyBytes += b.size
 	return b
-}
-
-// takeUrgentBytes reports whether a batch of size is within urgentRateFactor.
-func (t *topic) takeUrgentBytes(size int64) bool {
-	history, budget := &t.history, &t.history.urgentBudget
-	budget.Capacity = t.writes.rate * logRetention.Seconds()
-	budget.Take(urgentRateFactor * float64(history.refilledBytes-t.writes.byteCount))
-	history.refilledBytes = t.writes.byteCount
-	if budget.GetDelay(minBatchBytes) > 0 {
-		return false
-	}
-	budget.Take(float64(max(size, minReplyBytes)))
-	return true
 }
 
 // finishBatch resumes the watchers that wait for history. failure is nil if b has been loaded.

@@ -45,6 +45,9 @@ func (t *topic) findBacklogOffset() int64 {
 			if offset := log.getOffset(log.findIndexAfter(w.position)); offset >= minOffset {
 				lowest = min(lowest, offset)
 			}
+		} else if w.wasLive && w.isReplaying(t.hub.loop.GetTime()) {
+			// Otherwise its gap would grow at the write rate, and close only if history arrived faster than that.
+			lowest = min(lowest, minOffset)
 		}
 	}
 	return lowest

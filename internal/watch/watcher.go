@@ -47,7 +47,8 @@ type watcher struct {
 	hasTurn     bool
 	memory      *flowcontrol.KeyedBudget[watchOwner]
 
-	// wasLive is set once the watcher has been live when an event arrived.
+	// wasLive is set once the watcher has been live when an event arrived. If it falls behind later, its
+	// history reads are urgent and the log keeps a backlog for it.
 	wasLive bool
 	replay  replay
 	pace    pace
