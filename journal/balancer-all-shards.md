@@ -53,3 +53,7 @@ a guess at the names. Redirection costs more routes, 101 against 57, and spreads
 On a machine with a load average of 50 to 200, 1M objects (80% pods) were loaded at 6,000/s and then given a tenth of the reference rates. The fill made
 28 moves and ended at 1.16 times the mean of keys. The load made 32 more within about 60 s, and ended at 1.15 for requests and 1.18 for writes. A busy source
 returns disk space late: one held 302 MiB for 116 MiB of keys.
+
+With the loader's shuffle disabled and one replica, 1.7M objects were loaded in key order in 92 s. Four redirections took 0.3 to 1.0 s each, and no shard ended above
+627 MiB. Five more moves of 16 to 81 MB followed traffic that had already ended. The first such run found a fault that the model, with one plan per round, could not show:
+the controller plans again after each move, and redirected the same load six times.

@@ -33,3 +33,7 @@ Simulated applies cost no time, so they show only that latency is no limit.
 
 I expected the 1.5 s of `make compare-scenarios`, against etcd's 0.7 s, to be all deletion time. It is counted from the grant of the leases plus the TTL.
 kshard counts a TTL from each key's own write, so its figure includes the time that writing the 50,000 keys takes.
+
+On a machine with a load average of 70 to 110, writing took 2.30, 3.30 and 5.12 s, and the delays were 2.35, 3.35 and 5.13 s. The last deletion thus follows its
+own deadline within about 50 ms. In the series before that, kshard's delays were 2.0 to 3.7 s and etcd's 1.0 to 1.4 s, and the slowest other write
+took 29 to 74 ms and 505 to 666 ms. Only faster writes, or counting a TTL from the grant, would close the gap.

@@ -65,3 +65,17 @@ as long, and suggest that it avoids the worst cases. They do not show that the S
 
 - The copy of new writes is not throttled, so a span with 15,000 writes/s still costs their import.
 - Only the leaders' commits are measured, not reads, watch deliveries or other shards on the followers' nodes.
+
+## A higher tolerated latency
+
+At the reference load a move ran at 13 MB/s on separate machines. Commits of over 12 ms are normal there, and that limit dated from when every point read waited for its leader.
+
+The pods of 750,000 objects moved between nodes under 150,000 reads/s and 25,000 writes/s, with `kshard dev --shards 5 --storage-nodes 6 --gateways 3 --balancer=false`
+and the generator on an otherwise idle 32-core VM. p99 covers only the move. Rates include the copy of new writes. The first two rows ran alternately.
+
+| Throttle | MB/s | Read p99, ms | Write p99, ms |
+|---|---|---|---|
+| 12 ms, +1 MiB/s per step, at most 32 MiB/s | 16, 28, 22 | 52, 14, 19 | 74, 24, 30 |
+| 25 ms, +10% too, at most 64 MiB/s | 42, 49, 41 | 19, 18, 18 | 29, 28, 29 |
+
+In the first run the host withheld 124 CPU-seconds. The three settings were not timed separately.
