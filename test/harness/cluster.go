@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -23,6 +24,8 @@ type ClusterOptions struct {
 	ShardCount       int
 	StorageNodeCount int
 	GatewayCount     int
+	// ClusterFile, unless empty, is the content of cluster.yaml. Its nodes may have several roles.
+	ClusterFile string
 	// Flags are appended to the command line.
 	Flags []string
 	// Binary replaces the result of BuildKshard, and Launcher precedes it on the command line.
@@ -61,6 +64,10 @@ func StartCluster(t testing.TB, options ClusterOptions) *Cluster {
 		binary:     options.Binary,
 		devLogPath: filepath.Join(directory, "dev.log"),
 		nodes:      map[uint64]*nodeProcess{},
+	}
+	if options.ClusterFile != "" {
+		require.NoError(t, os.Mkdir(cluster.Directory, 0o700))
+		require.NoError(t, os.WriteFile(filepath.Join(cluster.Directory, "cluster.yaml"), []byte(options.ClusterFile), 0o600))
 	}
 	gatewayCount := max(options.GatewayCount, 1)
 	port := ReservePorts(t, gatewayCount)

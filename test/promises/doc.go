@@ -8,4 +8,9 @@
 //	KSHARD_PROMISE_SEED      seed of the requests and of the order of the faults; default 1
 //	KSHARD_PROMISE_SHARDS    number of shards; default 3; 64 or more use sequencer relays
 //	KSHARD_PROMISE_FAULT     inject only the faults whose name contains this, such as "slow links"
+//
+// For TestPromisesHoldUnderAccidents only, whose node logs the flag -artifacts keeps:
+//
+//	KSHARD_PROMISE_LAYOUT     roles of the nodes: combined (the default), combined-5, production or separate
+//	KSHARD_PROMISE_MAX_STALL  longest stall under a lasting fault; default 45s; use 10s on an idle machine
 package promises

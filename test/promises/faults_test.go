@@ -26,23 +26,33 @@ const minShardCount = 3
 // injector applies one fault at a time, on the test's goroutine. Each method waits for evidence of
 // its fault's effect, and then starts or resumes the nodes.
 type injector struct {
+	runSettings
 	t         *testing.T
 	cluster   *harness.Cluster
 	workload  *workload
 	random    *rand.Rand
 	status    clusterStatus // From just before the current fault.
 	moveCount int
-	// shardCount is constant.
-	shardCount int
 	// portBlocks holds the first port of each block that getAddressBehindRelay has reserved.
 	portBlocks []int
+	// relayed is set if all nodes stay behind relays for the whole run.
+	relayed *relayedCluster
+}
+
+func newInjector(t *testing.T, cluster *harness.Cluster, settings runSettings) *injector {
+	return &injector{runSettings: settings, t: t, cluster: cluster, random: rand.New(rand.NewPCG(settings.seed, 0))}
 }
 
 type clusterStatus struct {
 	harness.Status
 	Catalog  harness.Shard     `json:"catalog"`
 	Moves    []json.RawMessage `json:"moves"`
-	Problems []json.RawMessage `json:"problems"`
+	Problems []problem         `json:"problems"`
+}
+
+type problem struct {
+	Description string `json:"description"`
+	IsAdvisory  bool   `json:"is_advisory"`
 }
 
 type fault struct {
@@ -125,21 +135,29 @@ func (i *injector) moveSpan(ctx context.Context, random *rand.Rand) error {
 // waitUntilHealthy follows docs/failures.md: a node may be stopped once the status has no problem.
 func (i *injector) waitUntilHealthy() {
 	harness.WaitUntil(i.t, "the status has no problem and no move", func() error {
-		output, err := i.cluster.RunSubcommand(harness.NewContext(i.t), "status", "--output", "json")
-		if err != nil {
+		if err := i.checkStatusIsSafe(); err != nil {
 			return err
 		}
-		i.status = clusterStatus{}
-		require.NoError(i.t, json.Unmarshal([]byte(output), &i.status))
-		// The free space of the test machine does not affect the tolerance of a fault.
-		i.status.Problems = slices.DeleteFunc(i.status.Problems, func(problem json.RawMessage) bool {
-			return strings.Contains(string(problem), "is low on space")
-		})
-		if len(i.status.Problems)+len(i.status.Moves) > 0 {
-			return fmt.Errorf("problems %s, moves %s", i.status.Problems, i.status.Moves)
+		if len(i.status.Moves) > 0 {
+			return fmt.Errorf("moves %s", i.status.Moves)
 		}
 		return nil
 	})
+}
+
+// checkStatusIsSafe updates i.status. It ignores advisory problems, such as the test machine's free
+// space and its slow processes, with which docs/placement.md allows the stop of any node.
+func (i *injector) checkStatusIsSafe() error {
+	output, err := i.cluster.RunSubcommand(harness.NewContext(i.t), "status", "--output", "json")
+	if err != nil {
+		return err
+	}
+	i.status = clusterStatus{}
+	require.NoError(i.t, json.Unmarshal([]byte(output), &i.status))
+	if slices.ContainsFunc(i.status.Problems, func(p problem) bool { return !p.IsAdvisory }) {
+		return fmt.Errorf("problems %v", i.status.Problems)
+	}
+	return nil
 }
 
 // selectShard returns a shard that has traffic.

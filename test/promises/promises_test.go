@@ -2,7 +2,6 @@ package promises
 
 import (
 	"cmp"
-	"math/rand/v2"
 	"os"
 	"slices"
 	"strconv"
@@ -16,27 +15,56 @@ import (
 	"github.com/rovana-cloud/kshard/test/harness"
 )
 
-func TestPromisesHoldUnderFaults(t *testing.T) {
+// runSettings holds the environment variables that the package comment describes.
+type runSettings struct {
+	duration, maxStall time.Duration
+	seed               uint64
+	shardCount         int
+	faults             []fault
+}
+
+// parseRunSettings skips the test if KSHARD_PROMISE_FAULT selects only faults of the other test.
+func parseRunSettings(t *testing.T, candidates []fault) (settings runSettings) {
 	harness.SkipOnEtcd(t)
-	duration, err := time.ParseDuration(cmp.Or(os.Getenv("KSHARD_PROMISE_DURATION"), "0s"))
+	var err error
+	settings.duration, err = time.ParseDuration(cmp.Or(os.Getenv("KSHARD_PROMISE_DURATION"), "0s"))
 	require.NoError(t, err, "parse KSHARD_PROMISE_DURATION")
-	seed, err := strconv.ParseUint(cmp.Or(os.Getenv("KSHARD_PROMISE_SEED"), "1"), 10, 64)
+	// The default is below dead_node_timeout, so that the replacement of a node cannot end a stall.
+	settings.maxStall, err = time.ParseDuration(cmp.Or(os.Getenv("KSHARD_PROMISE_MAX_STALL"), "45s"))
+	require.NoError(t, err, "parse KSHARD_PROMISE_MAX_STALL")
+	settings.seed, err = strconv.ParseUint(cmp.Or(os.Getenv("KSHARD_PROMISE_SEED"), "1"), 10, 64)
 	require.NoError(t, err, "parse KSHARD_PROMISE_SEED")
 	// From 64 shards on, nodes allocate revisions through sequencer relays.
-	shardCount, err := strconv.Atoi(cmp.Or(os.Getenv("KSHARD_PROMISE_SHARDS"), strconv.Itoa(minShardCount)))
+	settings.shardCount, err = strconv.Atoi(cmp.Or(os.Getenv("KSHARD_PROMISE_SHARDS"), strconv.Itoa(minShardCount)))
 	require.NoError(t, err, "parse KSHARD_PROMISE_SHARDS")
-	require.GreaterOrEqual(t, shardCount, minShardCount, "KSHARD_PROMISE_SHARDS")
-	selectedFaults := slices.DeleteFunc(slices.Clone(faults), func(f fault) bool { return !strings.Contains(f.name, os.Getenv("KSHARD_PROMISE_FAULT")) })
-	require.NotEmpty(t, selectedFaults, "faults whose name contains KSHARD_PROMISE_FAULT")
+	require.GreaterOrEqual(t, settings.shardCount, minShardCount, "KSHARD_PROMISE_SHARDS")
+	isExcluded := func(f fault) bool { return !strings.Contains(f.name, os.Getenv("KSHARD_PROMISE_FAULT")) }
+	require.NotEmpty(t, slices.DeleteFunc(slices.Concat(faults, accidents), isExcluded), "faults whose name contains KSHARD_PROMISE_FAULT")
+	settings.faults = slices.DeleteFunc(slices.Clone(candidates), isExcluded)
+	if len(settings.faults) == 0 {
+		t.Skip("KSHARD_PROMISE_FAULT selects no fault of this test")
+	}
+	return settings
+}
 
+func TestPromisesHoldUnderFaults(t *testing.T) {
+	t.Parallel()
+	settings := parseRunSettings(t, faults)
 	cluster := harness.StartCluster(t, harness.ClusterOptions{
-		ShardCount: shardCount, StorageNodeCount: max(3*minShardCount, shardCount), GatewayCount: 2, Flags: []string{"--min-retention", "0s"},
+		ShardCount: settings.shardCount, StorageNodeCount: max(3*minShardCount, settings.shardCount), GatewayCount: 2, Flags: []string{"--min-retention", "0s"},
 	})
+	counts := checkPromises(newInjector(t, cluster, settings))
+	assert.Positive(t, counts["unknown writes"], "too little traffic: unknown writes")
+}
+
+// checkPromises runs the workload and the faults, checks the history, and returns the result of countTraffic.
+func checkPromises(faultInjector *injector) map[string]int {
+	t, cluster, seed, duration, selectedFaults := faultInjector.t, faultInjector.cluster, faultInjector.seed, faultInjector.duration, faultInjector.faults
 	cluster.RequireSubcommand(t, "balancer", "off") // killShard needs to know the owner of each span.
 	cluster.SplitPrefix(t, "pods", "c", "r")
 	cluster.SplitPrefix(t, "configmaps", "c", "r")
 	clients := startWorkload(t, cluster.Endpoints, seed)
-	faultInjector := &injector{t: t, cluster: cluster, shardCount: shardCount, workload: clients, random: rand.New(rand.NewPCG(seed, 0))}
+	faultInjector.workload = clients
 	faultCount := 0
 	for faultCount == 0 || clients.getTime() < duration {
 		for _, index := range faultInjector.random.Perm(len(selectedFaults)) {
@@ -57,12 +85,13 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	counts["move and split commands"] = faultInjector.moveCount
 	t.Logf("seed %d, %d faults: %v", seed, faultCount, counts)
 	for name, minimum := range map[string]int{
-		"acknowledged writes": 500, "conflicts": 100, "unknown writes": 1, "TTL expiries": 5,
+		"acknowledged writes": 500, "conflicts": 100, "TTL expiries": 5,
 		string(readPoint): 500, string(readPage): 100, string(readStream): 20, string(readCount): 20,
 		"watch events": 2000, "progress responses": 100, "compactions": 1, "move and split commands": 3, "large pages": 50,
 	} {
 		assert.GreaterOrEqual(t, counts[name], minimum, "too little traffic: %s", name)
 	}
+	return counts
 }
 
 func countTraffic(c *checker) map[string]int {

@@ -29,6 +29,8 @@ type relaySet struct {
 	delayedCount atomic.Int64
 	// slowLink, unless nil, applies to data that is read from now on.
 	slowLink atomic.Pointer[slowLink]
+	// linkFaults, unless nil, also applies to data that it is holding back.
+	linkFaults atomic.Pointer[linkFaults]
 	// connections maps each accepted net.Conn that is open to its peerLink.
 	connections sync.Map
 }
@@ -49,7 +51,7 @@ func (l peerLink) containsNode(nodeID wire.NodeID) bool { return l.from == nodeI
 func (r *relaySet) startRelay(t *testing.T, listenAddress, nodeAddress string) net.Listener {
 	listener, err := net.Listen("tcp", listenAddress)
 	require.NoError(t, err)
-	t.Cleanup(func() { _ = listener.Close(); r.isolatedID.Store(0) })
+	t.Cleanup(func() { _ = listener.Close(); r.isolatedID.Store(0); r.linkFaults.Store(nil) })
 	go func() {
 		for {
 			inbound, err := listener.Accept()
@@ -98,15 +100,16 @@ func (r *relaySet) copyData(destination net.Conn, source io.Reader, link peerLin
 	defer close(chunks)
 	go writeChunks(destination, chunks)
 	buffer := make([]byte, 64<<10)
+	flow := direction{uint64(sender), uint64(link.from + link.to - sender)}
 	for readSize := len(buffer); ; {
 		length, err := source.Read(buffer[:readSize])
 		if r.isPartitioned(link) {
 			r.delayedCount.Add(1)
 		}
-		for r.isPartitioned(link) {
+		for r.isPartitioned(link) || r.getLinkDelay(flow) == cutLink {
 			time.Sleep(5 * time.Millisecond)
 		}
-		next := chunk{data: bytes.Clone(buffer[:length])}
+		next := chunk{data: bytes.Clone(buffer[:length]), deliveryTime: time.Now().Add(r.getLinkDelay(flow))}
 		readSize = len(buffer)
 		if slow := r.slowLink.Load(); slow != nil && slow.containsConnection(link) {
 			// Short reads let the connections share the rate.
@@ -127,6 +130,13 @@ func writeChunks(destination net.Conn, chunks <-chan chunk) {
 		}
 	}
 	_ = destination.Close()
+}
+
+func (r *relaySet) getLinkDelay(flow direction) time.Duration {
+	if delays := r.linkFaults.Load(); delays != nil {
+		return (*delays)[flow]
+	}
+	return 0
 }
 
 func (r *relaySet) isPartitioned(link peerLink) bool {

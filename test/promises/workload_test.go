@@ -110,6 +110,7 @@ func startWorkload(t *testing.T, endpoints []string, seed uint64) *workload {
 		}
 		previousPosition = position
 	})
+	w.startFreshReaders(requestContext)
 	return w
 }
 

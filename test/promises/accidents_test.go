@@ -1,0 +1,210 @@
+package promises
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/test/harness"
+)
+
+const allRoles = "coordinator, storage, gateway"
+
+// layouts holds the roles of nodes 1, 2 and so on, by the value of KSHARD_PROMISE_LAYOUT.
+var layouts = map[string][]string{
+	"combined":   slices.Repeat([]string{allRoles}, 3),
+	"combined-5": slices.Repeat([]string{allRoles}, 5),
+	"production": slices.Concat(slices.Repeat([]string{"coordinator"}, 3), slices.Repeat([]string{"storage, gateway"}, 3)),
+	"separate":   slices.Concat(slices.Repeat([]string{"coordinator"}, 3), slices.Repeat([]string{"storage"}, 4), slices.Repeat([]string{"gateway"}, 3)),
+}
+
+// accidents apply to every layout. Each affects at most a minority of any group at a time.
+var accidents = []fault{
+	{"reads from a lagging follower", (*injector).readFromLaggingFollower, true},
+	{"links of a gateway are cut", (*injector).cutOffGateway, true},
+	{"links of a node are cut or delayed", (*injector).degradeLinks, true},
+	{"links between two nodes are cut, and a third stops", (*injector).cutLinkAndStopThirdNode, false},
+	{"throttled process", (*injector).throttleProcess, true},
+	{"disk wiped repeatedly", (*injector).wipeRepeatedly, true},
+	{"disk restored twice from one copy", (*injector).restoreTwice, true},
+	{"disk with files of a peer", (*injector).copyFilesOfPeer, true},
+	{"disk with files of another cluster", (*injector).copyFilesOfForeignCluster, true},
+	{"disk with swapped databases", (*injector).swapDatabases, true},
+	{"disks rotated among all nodes", (*injector).rotateDisks, true},
+	{"disk with flipped bits", (*injector).flipBits, true},
+}
+
+func TestPromisesHoldUnderAccidents(t *testing.T) {
+	t.Parallel()
+	settings := parseRunSettings(t, accidents)
+	layout := cmp.Or(os.Getenv("KSHARD_PROMISE_LAYOUT"), "combined")
+	require.Contains(t, layouts, layout, "KSHARD_PROMISE_LAYOUT")
+	cluster, relayed := startRelayedCluster(t, layouts[layout], settings.shardCount)
+	faultInjector := newInjector(t, cluster, settings)
+	faultInjector.relayed = relayed
+	checkPromises(faultInjector)
+}
+
+// relayedCluster runs every node behind a relay. Only the test's goroutine may use it.
+type relayedCluster struct {
+	relaySet
+	t         *testing.T
+	nodes     []harness.Node // Node N has index N-1.
+	processes map[uint64]*harness.Process
+	// Node N has the portsPerNode ports from firstPort + (N-1)*portsPerNode.
+	firstPort int
+	// foreignDirectory belongs to a stopped cluster that had the same cluster file.
+	foreignDirectory string
+}
+
+// The offsets of a node's ports.
+const (
+	relayPort = iota
+	peerPort
+	metricsPort
+	clientPort // `kshard dev` replaces it.
+	portsPerNode
+)
+
+func (c *relayedCluster) getAddress(nodeID uint64, portOffset int) string {
+	return harness.FormatLoopbackAddress(c.firstPort + int(nodeID-1)*portsPerNode + portOffset)
+}
+
+func startRelayedCluster(t *testing.T, layout []string, shardCount int) (*harness.Cluster, *relayedCluster) {
+	c := &relayedCluster{t: t, processes: map[uint64]*harness.Process{}, firstPort: harness.ReservePorts(t, len(layout)*portsPerNode)}
+	options := harness.ClusterOptions{ClusterFile: fmt.Sprintf("name: promises\nshards: %d\nsettings: {min_retention: 0s}\nnodes:\n", shardCount)}
+	for index, roles := range layout {
+		nodeID := uint64(index + 1)
+		options.ClusterFile += fmt.Sprintf("- id: %d\n  roles: [%s]\n  peer_address: %s\n  metrics_address: %s\n",
+			nodeID, roles, c.getAddress(nodeID, relayPort), c.getAddress(nodeID, metricsPort))
+		if strings.Contains(roles, harness.RoleGateway) {
+			options.ClusterFile += fmt.Sprintf("  client_address: %s\n", c.getAddress(nodeID, clientPort))
+			options.GatewayCount++
+		}
+	}
+	foreign := harness.StartCluster(t, options)
+	_, err := harness.NewClient(t, foreign.Endpoints).Put(harness.NewContext(t), quietPrefix+"foreign", "foreign")
+	require.NoError(t, err)
+	foreign.Stop(t)
+	cluster := harness.StartCluster(t, options)
+	c.nodes, c.foreignDirectory = cluster.GetStatus(t).Nodes, foreign.Directory
+	cluster.Stop(t)
+	t.Cleanup(func() {
+		for nodeID, process := range c.processes {
+			process.Kill()
+			harness.PrintLogTailOnFailure(t, c.getLogPath(nodeID))
+		}
+	})
+	for _, node := range c.nodes {
+		c.startRelay(t, node.PeerAddress, c.getAddress(node.ID, peerPort))
+		c.startNode(node.ID)
+	}
+	return cluster, c
+}
+
+func (c *relayedCluster) getLogPath(nodeID uint64) string {
+	return filepath.Join(c.t.ArtifactDir(), fmt.Sprintf("node-%d.log", nodeID))
+}
+
+func (c *relayedCluster) startNode(nodeID uint64) {
+	command := slices.Concat(c.nodes[nodeID-1].Command, []string{"--listen-peer", c.getAddress(nodeID, peerPort)})
+	c.processes[nodeID] = harness.LaunchProcess(c.t, c.getLogPath(nodeID), command)
+}
+
+// killNode fails the test if the node has exited by itself.
+func (c *relayedCluster) killNode(nodeID uint64) {
+	require.False(c.t, c.processes[nodeID].HasExited(), "node %d has exited", nodeID)
+	c.processes[nodeID].Kill()
+}
+
+// listNodeIDs returns the nodes that have any of the roles.
+func (c *relayedCluster) listNodeIDs(roles ...string) (nodeIDs []uint64) {
+	for _, node := range c.nodes {
+		if slices.ContainsFunc(roles, func(role string) bool { return slices.Contains(node.Roles, role) }) {
+			nodeIDs = append(nodeIDs, node.ID)
+		}
+	}
+	return nodeIDs
+}
+
+// selectGroup returns the nodes of the catalog or of a shard with traffic, in a random order.
+func (i *injector) selectGroup() []uint64 {
+	nodeIDs := slices.Compact(slices.Sorted(slices.Values(selectElement(i.random, []harness.Shard{i.selectShard(), i.selectShard(), i.status.Catalog}).Replicas)))
+	i.random.Shuffle(len(nodeIDs), func(a, b int) { nodeIDs[a], nodeIDs[b] = nodeIDs[b], nodeIDs[a] })
+	return nodeIDs
+}
+
+func (i *injector) logStep(format string, arguments ...any) {
+	i.t.Helper()
+	i.t.Logf("%.1f s (%s):   %s", i.workload.getTime().Seconds(), time.Now().Format("15:04:05.000"), fmt.Sprintf(format, arguments...))
+}
+
+// stopNodeWhenSafe kills the node at the first moment that `kshard status` allows it.
+func (i *injector) stopNodeWhenSafe(nodeID uint64) {
+	if i.random.IntN(2) == 0 {
+		harness.WaitUntil(i.t, "the status has no problem", i.checkStatusIsSafe)
+	} else {
+		i.cluster.RequireSubcommand(i.t, "status", "--wait-until-safe", "110s")
+	}
+	i.requireServiceWithoutNode(nodeID)
+}
+
+func (i *injector) requireServiceWithoutNode(nodeID uint64) {
+	i.requireService(fmt.Sprintf("the stop of node %d, which the status allowed", nodeID), func() { i.relayed.killNode(nodeID) })
+	i.cluster.GetStatus(i.t) // It needs a leader of the catalog.
+	i.relayed.startNode(nodeID)
+}
+
+// requireService checks P8 for a client of all gateways. Within maxStall of startFault, and while
+// the fault lasts, a whole round of probes succeeds and a watch from before the fault delivers it.
+func (i *injector) requireService(description string, startFault func()) {
+	w := i.workload
+	i.logStep("%s", description)
+	startFault()
+	startTime := time.Now()
+	revision, err := w.sendProbes()
+	for err != nil {
+		require.Less(i.t, time.Since(startTime), i.maxStall, "P8: requests stall after %s: %v", description, err)
+		time.Sleep(harness.PollInterval)
+		revision, err = w.sendProbes()
+	}
+	requestStall := time.Since(startTime)
+	// The watch gets as long as the last round of probes, which may have started at maxStall.
+	ctx, cancel := context.WithDeadline(i.t.Context(), startTime.Add(i.maxStall+2*requestTimeout))
+	defer cancel()
+	for w.logPosition.Load() < revision {
+		require.NoError(i.t, ctx.Err(), "P8: a watch stalls at revision %d, below %d, after %s", w.logPosition.Load(), revision, description)
+		time.Sleep(harness.PollInterval)
+	}
+	i.logStep("requests served after %.1f s, watch after %.1f s", requestStall.Seconds(), time.Since(startTime).Seconds())
+}
+
+// sendProbes concurrently writes, reads and lists in each namespace. It returns the highest revision.
+func (w *workload) sendProbes() (revision int64, err error) {
+	client, calls := w.getSharedClient(), make([]call, 3*len(namespaces))
+	var requests sync.WaitGroup
+	for index, namespace := range namespaces {
+		prefix := podPrefix + namespace + "/"
+		requests.Go(func() {
+			calls[3*index] = w.sendWrite(client, write{key: prefix + "probe", expectedRevision: unconditional}, "").call
+		})
+		requests.Go(func() { calls[3*index+1] = w.sendRead(client, newPointRead(prefix+"probe")).call })
+		requests.Go(func() {
+			calls[3*index+2] = w.sendRead(client, read{kind: readPage, keyRange: newPrefixRange(prefix), limit: 5}).call
+		})
+	}
+	requests.Wait()
+	for _, result := range calls {
+		revision, err = max(revision, result.headerRevision), cmp.Or(err, result.getError())
+	}
+	return revision, err
+}

@@ -1,0 +1,189 @@
+package promises
+
+import (
+	"bytes"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/test/harness"
+)
+
+func (i *injector) getStoreDirectory(nodeID uint64) string {
+	return filepath.Join(i.relayed.nodes[nodeID-1].DataDirectory, "store")
+}
+
+func (i *injector) replaceDirectory(destination, source string) {
+	i.logStep("copy %s to %s", source, destination)
+	require.NoError(i.t, os.RemoveAll(destination))
+	harness.RequireCommand(i.t, "cp", "-a", source, destination)
+}
+
+func (i *injector) selectPath(directory, pattern string) string {
+	paths, err := filepath.Glob(filepath.Join(directory, pattern))
+	require.NoError(i.t, err)
+	require.NotEmpty(i.t, paths, "%s in %s", pattern, directory)
+	return selectElement(i.random, paths)
+}
+
+// alterStore kills the node, calls alter with its store directory, and starts the node.
+func (i *injector) alterStore(nodeID uint64, alter func(storeDirectory string)) {
+	i.relayed.killNode(nodeID)
+	alter(i.getStoreDirectory(nodeID))
+	i.relayed.startNode(nodeID)
+}
+
+func (i *injector) removeDataDirectory(storeDirectory string) {
+	i.logStep("remove %s", filepath.Dir(storeDirectory))
+	require.NoError(i.t, os.RemoveAll(filepath.Dir(storeDirectory)))
+}
+
+func (i *injector) copyStore(nodeID uint64) (copyDirectory string) {
+	copyDirectory = filepath.Join(i.cluster.Directory, "store-copy")
+	i.alterStore(nodeID, func(storeDirectory string) { i.replaceDirectory(copyDirectory, storeDirectory) })
+	return copyDirectory
+}
+
+// wipeRepeatedly wipes one node during its own repair, and a peer as soon as the status allows a stop.
+func (i *injector) wipeRepeatedly() {
+	nodeIDs := i.selectGroup()
+	for range 1 + i.random.IntN(4) {
+		i.sleepRandomly(100 * time.Millisecond << i.random.IntN(5))
+		i.alterStore(nodeIDs[0], i.removeDataDirectory)
+	}
+	i.cluster.RequireSubcommand(i.t, "status", "--wait-until-safe", "110s")
+	i.alterStore(nodeIDs[1], i.removeDataDirectory)
+	i.stopNodeWhenSafe(nodeIDs[2])
+}
+
+// restoreTwice restores a copy again, during or after the replacement of its replicas.
+func (i *injector) restoreTwice() {
+	nodeIDs := i.selectGroup()
+	copyDirectory := i.copyStore(nodeIDs[0])
+	for range 2 {
+		i.sleepRandomly(2500 * time.Millisecond)
+		i.alterStore(nodeIDs[0], func(storeDirectory string) { i.replaceDirectory(storeDirectory, copyDirectory) })
+	}
+	i.stopNodeWhenSafe(nodeIDs[1])
+}
+
+func (i *injector) copyFilesOfPeer() {
+	nodeIDs := i.selectGroup()
+	copyDirectory := i.copyStore(nodeIDs[1])
+	i.cluster.RequireSubcommand(i.t, "status", "--wait-until-safe", "110s")
+	i.copyFiles(nodeIDs[0], copyDirectory)
+	i.stopNodeWhenSafe(selectElement(i.random, nodeIDs[1:]))
+}
+
+func (i *injector) copyFilesOfForeignCluster() {
+	nodeIDs := i.selectGroup()
+	i.copyFiles(nodeIDs[0], filepath.Join(i.relayed.foreignDirectory, "nodes", fmt.Sprint(nodeIDs[0]), "data", "store"))
+	i.stopNodeWhenSafe(nodeIDs[1])
+}
+
+// copyFiles replaces the node's store, its log or one of its databases with that of sourceDirectory.
+// If the node refuses them, it gets an empty disk.
+func (i *injector) copyFiles(nodeID uint64, sourceDirectory string) {
+	pattern := selectElement(i.random, []string{"", "wal", "replica-*"})
+	i.alterStore(nodeID, func(storeDirectory string) {
+		i.replaceDirectory(i.selectPath(storeDirectory, pattern), i.selectPath(sourceDirectory, pattern))
+	})
+	if hasExited := i.waitForRepairOrExit(nodeID); hasExited {
+		i.removeDataDirectory(i.getStoreDirectory(nodeID))
+		i.relayed.startNode(nodeID)
+	}
+}
+
+// waitForRepairOrExit requires that the node recovers, or exits with an error and without a panic.
+func (i *injector) waitForRepairOrExit(nodeID uint64) (hasExited bool) {
+	process := i.relayed.processes[nodeID]
+	harness.WaitUntil(i.t, fmt.Sprintf("node %d has recovered or exited", nodeID), func() error {
+		if process.HasExited() {
+			return nil
+		}
+		_, err := i.cluster.RunSubcommand(harness.NewContext(i.t), "status", "--wait-until-safe", "0s")
+		return err
+	})
+	if !process.HasExited() {
+		return false
+	}
+	log := strings.TrimSpace(process.ReadLog(i.t))
+	i.logStep("node %d exited: %s", nodeID, log[strings.LastIndexByte(log, '\n')+1:])
+	require.Equal(i.t, 1, process.WaitForExit(i.t), "exit code of node %d", nodeID)
+	return true
+}
+
+// rotateDirectories moves each directory to the path that precedes it, and the first to the last.
+func (i *injector) rotateDirectories(paths ...string) {
+	i.logStep("rotate %s", paths)
+	temporaryPath := filepath.Join(i.cluster.Directory, "rotated")
+	freePath := temporaryPath
+	for _, path := range append(paths, temporaryPath) {
+		require.NoError(i.t, os.Rename(path, freePath))
+		freePath = path
+	}
+}
+
+// swapDatabases gives each replica of one node the intact database of another shard.
+func (i *injector) swapDatabases() {
+	nodeIDs := i.selectGroup()
+	i.alterStore(nodeIDs[0], func(storeDirectory string) {
+		paths, err := filepath.Glob(filepath.Join(storeDirectory, "replica-*"))
+		require.NoError(i.t, err)
+		i.rotateDirectories(paths...)
+	})
+	i.stopNodeWhenSafe(nodeIDs[1])
+}
+
+// rotateDisks starts every node on the disk of another, and then on its own, which must be intact.
+func (i *injector) rotateDisks() {
+	nodeIDs := i.relayed.listNodeIDs(harness.RoleCoordinator, harness.RoleStorage)
+	var directories []string
+	for _, nodeID := range nodeIDs {
+		i.relayed.killNode(nodeID)
+		directories = append(directories, i.relayed.nodes[nodeID-1].DataDirectory)
+	}
+	i.rotateDirectories(directories...)
+	for _, nodeID := range nodeIDs {
+		i.relayed.startNode(nodeID)
+	}
+	for _, nodeID := range nodeIDs {
+		require.Equal(i.t, 1, i.relayed.processes[nodeID].WaitForExit(i.t), "exit code of node %d on the disk of another node", nodeID)
+	}
+	slices.Reverse(directories)
+	i.rotateDirectories(directories...)
+	for _, index := range i.random.Perm(len(nodeIDs)) {
+		i.relayed.startNode(nodeIDs[index])
+		i.sleepRandomly(400 * time.Millisecond)
+	}
+}
+
+// flipBits inverts one bit in each of a random subset of a stopped node's files.
+func (i *injector) flipBits() {
+	nodeIDs, probability := i.selectGroup(), selectElement(i.random, []float64{0.1, 0.3, 1})
+	i.alterStore(nodeIDs[0], func(storeDirectory string) {
+		var flips []string
+		require.NoError(i.t, filepath.WalkDir(storeDirectory, func(path string, entry fs.DirEntry, err error) error {
+			if err != nil || entry.IsDir() || i.random.Float64() >= probability {
+				return err
+			}
+			content, err := os.ReadFile(path)
+			usedLength := len(bytes.TrimRight(content, "\x00")) // Log segments are preallocated.
+			if err != nil || usedLength == 0 {
+				return err
+			}
+			offset := i.random.IntN(usedLength)
+			content[offset] ^= 1 << i.random.IntN(8)
+			flips = append(flips, fmt.Sprint(strings.TrimPrefix(path, storeDirectory), "@", offset))
+			return os.WriteFile(path, content, 0o600)
+		}))
+		i.logStep("flipped %d bits on node %d: %.1000s", len(flips), nodeIDs[0], strings.Join(flips, " "))
+	})
+	i.stopNodeWhenSafe(nodeIDs[1])
+}

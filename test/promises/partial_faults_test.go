@@ -1,0 +1,164 @@
+package promises
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/rovana-cloud/kshard/test/harness"
+)
+
+type direction struct{ senderID, receiverID uint64 }
+
+// linkFaults holds a delay, or cutLink, for each faulty direction.
+type linkFaults map[direction]time.Duration
+
+// cutLink holds back all data, but leaves the connection open, as the loss of all packets does.
+const cutLink time.Duration = -1
+
+// readFromLaggingFollower makes the replica that gateways reach fastest the one that lacks recent
+// writes. Restarted coordinators then have no record of those writes either.
+func (i *injector) readFromLaggingFollower() {
+	w, shard := i.workload, i.selectShard()
+	followers := slices.DeleteFunc(slices.Clone(shard.Replicas), func(nodeID uint64) bool { return nodeID == shard.Leader })
+	laggingID, delays := selectElement(i.random, followers), linkFaults{}
+	for _, gatewayID := range i.relayed.listNodeIDs(harness.RoleGateway) {
+		for _, nodeID := range shard.Replicas {
+			if nodeID != laggingID {
+				delays[direction{nodeID, gatewayID}] = 15 * time.Millisecond
+			}
+		}
+	}
+	lag := selectElement(i.random, []time.Duration{60 * time.Millisecond, 250 * time.Millisecond, cutLink, cutLink})
+	delays[direction{shard.Leader, laggingID}] = lag
+	defer i.relayed.linkFaults.Store(nil)
+	i.requireService(fmt.Sprintf("a delay of %v from node %d to node %d", lag, shard.Leader, laggingID), func() { i.relayed.linkFaults.Store(&delays) })
+	time.Sleep(time.Second)
+	i.writeProbes()
+	for _, nodeID := range i.relayed.listNodeIDs(harness.RoleCoordinator) {
+		if nodeID != laggingID {
+			i.relayed.killNode(nodeID)
+			i.relayed.startNode(nodeID)
+		}
+	}
+	var reads sync.WaitGroup
+	for _, client := range w.clients {
+		for _, namespace := range namespaces {
+			reads.Go(func() {
+				for startTime := time.Now(); time.Since(startTime) < 2*time.Second; time.Sleep(20 * time.Millisecond) {
+					w.sendRead(client, newPointRead(podPrefix+namespace+"/probe"))
+				}
+			})
+		}
+	}
+	reads.Wait()
+}
+
+// cutLinks cuts the links between nodeID and peerIDs in one direction or in both.
+func (i *injector) cutLinks(nodeID uint64, peerIDs ...uint64) linkFaults {
+	delays, choice := linkFaults{}, i.random.IntN(3)
+	for _, peerID := range peerIDs {
+		if choice != 0 {
+			delays[direction{nodeID, peerID}] = cutLink
+		}
+		if choice != 1 {
+			delays[direction{peerID, nodeID}] = cutLink
+		}
+	}
+	return delays
+}
+
+// requireLastingService checks P8 at the start of a fault, and again after the reactions to it.
+func (i *injector) requireLastingService(description string, startFault func()) {
+	i.requireService(description, startFault)
+	i.sleepRandomly(4 * time.Second)
+	i.requireService("the continuation of "+description, func() {})
+}
+
+func (i *injector) cutOffGateway() {
+	gatewayID := selectElement(i.random, i.relayed.listNodeIDs(harness.RoleGateway))
+	roles := selectElement(i.random, [][]string{
+		{harness.RoleCoordinator}, {harness.RoleStorage}, {harness.RoleCoordinator, harness.RoleStorage, harness.RoleGateway},
+	})
+	delays := i.cutLinks(gatewayID, i.relayed.listNodeIDs(roles...)...)
+	i.requireLastingService(fmt.Sprint("link faults ", delays), func() { i.relayed.linkFaults.Store(&delays) })
+	i.waitForReadiness(gatewayID, http.StatusServiceUnavailable)
+	i.relayed.linkFaults.Store(nil)
+	i.waitForReadiness(gatewayID, http.StatusOK)
+}
+
+func (i *injector) waitForReadiness(nodeID uint64, expectedCode int) {
+	client := http.Client{Timeout: requestTimeout, Transport: &http.Transport{DisableKeepAlives: true}}
+	harness.WaitUntil(i.t, fmt.Sprintf("/readyz of node %d answers %d", nodeID, expectedCode), func() error {
+		response, err := client.Get("http://" + i.relayed.getAddress(nodeID, metricsPort) + "/readyz")
+		if err != nil {
+			return err
+		}
+		defer func() { _ = response.Body.Close() }()
+		if response.StatusCode != expectedCode {
+			return fmt.Errorf("the status is %s", response.Status)
+		}
+		return nil
+	})
+}
+
+// degradeLinks draws a condition for each direction of each link of one node.
+func (i *injector) degradeLinks() {
+	nodeID := selectElement(i.random, []uint64{i.selectShard().Leader, i.status.Catalog.Leader, selectElement(i.random, i.relayed.nodes).ID})
+	conditions := selectElement(i.random, [][]time.Duration{
+		{0, cutLink}, {0, 0, 0, cutLink}, {0, 0, cutLink, 40 * time.Millisecond, 700 * time.Millisecond, 3 * time.Second},
+	})
+	delays := linkFaults{}
+	for len(delays) == 0 {
+		for _, peer := range i.relayed.nodes {
+			for _, flow := range []direction{{nodeID, peer.ID}, {peer.ID, nodeID}} {
+				delay := selectElement(i.random, conditions)
+				if delay != 0 && peer.ID != nodeID {
+					delays[flow] = delay
+				}
+			}
+		}
+	}
+	i.requireLastingService(fmt.Sprint("link faults ", delays), func() { i.relayed.linkFaults.Store(&delays) })
+	i.relayed.linkFaults.Store(nil)
+	i.stopNodeWhenSafe(i.selectGroup()[0])
+}
+
+// cutLinkAndStopThirdNode requires that the status names a problem, or that the stop is safe.
+func (i *injector) cutLinkAndStopThirdNode() {
+	const detectionTime = 6 * time.Second
+	nodeIDs := i.selectGroup()
+	delays, startTime := i.cutLinks(nodeIDs[0], nodeIDs[1]), time.Now()
+	defer i.relayed.linkFaults.Store(nil)
+	i.requireService(fmt.Sprint("link faults ", delays), func() { i.relayed.linkFaults.Store(&delays) })
+	time.Sleep(detectionTime - time.Since(startTime))
+	if err := i.checkStatusIsSafe(); err != nil {
+		i.logStep("the status allows no stop: %.300v", err)
+		return
+	}
+	i.requireServiceWithoutNode(nodeIDs[2])
+}
+
+// throttleProcess lets a node run for 30 ms at a time, which is long enough to answer heartbeats.
+func (i *injector) throttleProcess() {
+	nodeID := selectElement(i.random, []uint64{i.selectShard().Leader, i.status.Catalog.Leader, selectElement(i.random, i.relayed.nodes).ID})
+	pause := selectElement(i.random, []time.Duration{100 * time.Millisecond, 300 * time.Millisecond, 600 * time.Millisecond})
+	pid := i.relayed.processes[nodeID].GetPID()
+	var throttle sync.WaitGroup
+	defer throttle.Wait()
+	ctx, cancel := context.WithCancel(i.t.Context())
+	defer cancel()
+	i.requireLastingService(fmt.Sprintf("repeated pauses of node %d for %v", nodeID, pause), func() {
+		throttle.Go(func() {
+			for ctx.Err() == nil && syscall.Kill(pid, syscall.SIGSTOP) == nil {
+				time.Sleep(pause)
+				_ = syscall.Kill(pid, syscall.SIGCONT) // Fails only after an exit, which the status reports.
+				time.Sleep(30 * time.Millisecond)
+			}
+		})
+	})
+}
