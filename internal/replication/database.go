@@ -114,6 +114,11 @@ func (h *Host) openPebble(d *database, mode openMode) (err error) {
 			return err
 		}
 	}
+	if mode != modeReadOnly {
+		if err := h.writeOwnerFile(d.record); err != nil {
+			return err
+		}
+	}
 	d.options = options
 	d.db, err = engine.Open(path, options, h.buffers)
 	if err != nil {
@@ -128,7 +133,7 @@ func (h *Host) inspectDatabase(d *database) error {
 	if err := h.openPebble(d, modeReadOnly); err != nil {
 		return err
 	}
-	err := h.checkBlobFilesExist(d)
+	err := errors.Join(h.checkOwnerFile(d.record), h.checkBlobFilesExist(d))
 	if err == nil {
 		err = d.loadState()
 	}
