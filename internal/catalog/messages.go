@@ -170,6 +170,8 @@ type Report struct {
 	// LacksSequencer reports that the node's allocations do not complete, and IsWithdrawn that its
 	// gateway accepts no clients.
 	LacksSequencer, IsWithdrawn bool
+	// UnreachablePeers holds the coordinators and Raft peers that do not answer the node.
+	UnreachablePeers []wire.NodeID
 }
 
 // Code implements wire.Coder.
@@ -183,6 +185,7 @@ func (m *Report) Code(c *wire.Codec) {
 		wire.CodeList(c, &m.Alarms, (*cluster.Alarm).Code)
 		c.CodeBool(&m.LacksSequencer)
 		c.CodeBool(&m.IsWithdrawn)
+		wire.CodeList(c, &m.UnreachablePeers, func(id *wire.NodeID, c *wire.Codec) { wire.CodeInt(c, id) })
 	}
 }
 

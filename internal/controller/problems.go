@@ -64,6 +64,7 @@ func (c *controller) listProblems(state *cluster.State, types []admin.Type) []ad
 		problem.AffectedTypes = listAffectedTypes(state, types, listHostedShards(state, node.ID)...)
 		risks = append(risks, problem)
 	}
+	risks = append(risks, c.listLinkProblems(state)...)
 	risks = append(risks, c.listPlacementProblems(state, types)...)
 	return append(outages, risks...)
 }

@@ -76,6 +76,7 @@ type Node struct {
 	service    *shard.Service
 	controller *controller.Runner
 	monitor    *progress.Monitor
+	links      *progress.LinkChecker
 	meter      *latency.Meter
 	reader     *pointread.Reader
 	blockCache *pebble.Cache
@@ -131,6 +132,7 @@ func Start(loop *eventloop.Loop, options Options) (*Node, error) {
 		}, options.Gateway)
 	}
 	n.startMonitor()
+	n.links = progress.StartLinkChecker(loop, n.View)
 	return n, nil
 }
 
@@ -153,6 +155,7 @@ func (n *Node) checkKeyPrefix(actual string) error {
 func (n *Node) createReport() catalog.Report {
 	report := catalog.Report{Process: catalog.Process{ProcessID: n.options.ProcessID, DataDirectory: n.options.Directory, Command: n.options.Command}}
 	report.LacksSequencer, report.IsWithdrawn = n.monitor.IsSequencerFailing(), n.Withdrawal.IsWithdrawn()
+	report.UnreachablePeers = n.links.ListUnreachablePeers()
 	if n.Host != nil {
 		report.IsLowOnSpace, report.IsNearFull = n.Host.IsLowOnSpace(), n.Host.IsNearFull()
 		report.SpareBytes, report.Latencies = n.Host.GetSpareBytes(), n.meter.GetSample()
