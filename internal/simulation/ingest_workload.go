@@ -90,6 +90,10 @@ func (w *ingestWorkload) startTasks() {
 	case 1:
 		w.repeatUntilStopped(0, w.isolateGateway)
 	default:
+		if w.drawChance(0.5) {
+			// A restarted sequencer member raises all bounds, which hides whether the ingest did.
+			w.faults = []fault{{name: "slow disk", inject: (*simulation).injectSlowDisk}}
+		}
 		w.repeatUntilStopped(0, w.hideIngestsFromReader)
 	}
 	w.repeatUntilStopped(time.Second, w.delayIngestMessages)
@@ -163,12 +167,20 @@ func (w *ingestWorkload) isolateGateway(task *eventloop.Task) {
 // and the sequencer. Only the sequencer's bounds then show that the node's copies are stale.
 func (w *ingestWorkload) hideIngestsFromReader(task *eventloop.Task) {
 	w.isolatedGateway = drawElement(w.random, w.listMachines(cluster.RoleGateway)...).ID
-	replica := drawElement(w.random, w.listReplicaMachines(w.drawDataShard())...).ID
+	state, key, reader := w.getState(), drawElement(w.random, keys...), w.getMachine(w.isolatedGateway)
+	replicas := w.listReplicaMachines(state.FindShard(state.Routing.FindRoute(key).Shard))
+	replica := replicas[0].ID
+	defer w.partitionMachines([]*machine{reader}, replicas[1:])()
 	defer w.addDelayRule(time.Hour, func(_, to wire.NodeID, message wire.Message) bool {
 		kind := message.GetKind()
 		return (to == w.isolatedGateway || to == replica) && (kind == raftMessageKind || (kind >= firstCatalogKind && kind <= lastCatalogKind))
 	})()
-	w.pollUntil(task, faultPhaseTimeout/4, func() bool { return w.isStopping })
+	w.pollUntil(task, faultPhaseTimeout/4, func() bool {
+		if p := reader.process; p != nil && p.requestCount < maxOpenRequestCount && !w.isStopping && w.findFinishedCommand() != nil {
+			w.sendRead(p, drawElement(w.random, keys...), func(*wire.ReadReply, error) {})
+		}
+		return w.isStopping
+	})
 }
 
 // delayIngestMessages lets the other steps of ingests overtake one step, or the scans of lists.
