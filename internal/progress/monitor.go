@@ -16,13 +16,12 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/cluster"
 	"github.com/rovana-cloud/kshard/internal/eventloop"
-	"github.com/rovana-cloud/kshard/internal/sequencer"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
 // Sequencer is the part of *sequencer.Client that a Monitor uses.
 type Sequencer interface {
-	Allocate(count int, done func(sequencer.Range))
+	Advance(floor wire.Revision, done func())
 	GetWaitTime() time.Duration
 }
 
@@ -102,7 +101,8 @@ func (m *Monitor) checkShards() {
 func (m *Monitor) checkSequencer() {
 	isDue := m.sequencerClient.GetWaitTime() >= tickInterval || len(m.listShards((*service).isSuspect)) > 0
 	if m.sequencer.advance(m.now, isDue) {
-		m.sequencerClient.Allocate(0, func(sequencer.Range) { m.sequencer.finishCheck(m.now, true) })
+		// Unlike Allocate, this waits neither for an earlier allocation nor for a relay, so all nodes measure alike.
+		m.sequencerClient.Advance(0, func() { m.sequencer.finishCheck(m.now, true) })
 	}
 }
 

@@ -19,8 +19,8 @@ import (
 const (
 	chunkTimeout    = 2 * time.Second
 	chunkRetryCount = 3
-	// slowChunkTimeout applies from the first failure of a fetch on, since its link may have little bandwidth.
-	slowChunkTimeout = transferTimeout - time.Second
+	// On a link with little bandwidth, the timeout rises to twice the previous call's duration, up to maxChunkTimeout.
+	maxChunkTimeout = transferTimeout - time.Second
 	// offerTimeout and transferTimeout are the silence after which a leader gives up on a
 	// follower that has not started, or has started, to fetch.
 	offerTimeout    = 500 * time.Millisecond
@@ -180,10 +180,12 @@ func (h *Host) fetchChunks(task *eventloop.Task, staged *database, source wire.R
 	startTime, byteCount := h.loop.GetTime(), int64(0)
 	for failureCount, timeout := 0, chunkTimeout; failureCount < chunkRetryCount; {
 		request.peerHeader = peerHeader{Shard: staged.record.Shard, From: staged.record.ID, To: source, Term: term, Mark: h.witness.own}
+		callTime := h.loop.GetTime()
 		message, _ := task.Call(source.GetNode(), request, timeout)
+		timeout = min(max(2*(h.loop.GetTime()-callTime), chunkTimeout), maxChunkTimeout)
 		reply, ok := message.(*chunkReply)
 		if !ok {
-			failureCount, timeout = failureCount+1, slowChunkTimeout
+			failureCount++
 			continue
 		}
 		if reply.IsRefused || !h.awaitDatabase(task, staged, func() error { return staged.writeChunk(reply) }) {

@@ -18,7 +18,7 @@ import (
 
 const (
 	// recoveryTimeout is the bound of P8: how long a request or a watch may stall while the fault lasts.
-	// Slow links within the core add recoveryRoundTripCount of their round trips.
+	// A slow link that stays in use adds recoveryRoundTripCount of its round trips.
 	recoveryTimeout        = 10 * time.Second
 	recoveryRoundTripCount = 20
 	countRecoveries        = "recoveries during a lasting fault"
@@ -46,8 +46,20 @@ func (s *simulation) injectLastingLinkFaults(task *eventloop.Task) bool {
 }
 
 func (s *simulation) isHealthy() bool {
-	return s.isRepaired() && !slices.ContainsFunc(s.getState().Shards, isReconfiguring) &&
+	return s.isRepaired() && !slices.ContainsFunc(s.getState().Shards, isReconfiguring) && !slices.ContainsFunc(s.getState().Shards, s.hasLaggingReplica) &&
 		!slices.ContainsFunc(s.machines, func(m *machine) bool { return m.process == nil || m.process.CheckReadiness() != nil })
+}
+
+// hasLaggingReplica reports whether a replica is absent, or so far behind that it may be copying a snapshot.
+func (s *simulation) hasLaggingReplica(shard cluster.Shard) bool {
+	const maxUnappliedCount = 16
+	return slices.ContainsFunc(s.listReplicaMachines(&shard), func(m *machine) bool {
+		if m.process == nil {
+			return true
+		}
+		group := m.process.Host.FindGroup(shard.ID)
+		return group == nil || group.GetLeader() == 0 || group.GetUnappliedCount() > maxUnappliedCount
+	})
 }
 
 // checkRecovery runs a client from each gateway, at once and again after the cluster has reacted. It
@@ -59,7 +71,7 @@ func (s *simulation) checkRecovery(task *eventloop.Task, pattern *linkPattern) (
 	gateways := s.listMachines(cluster.RoleGateway)
 	task.RunParallel(len(gateways), func(task *eventloop.Task, index int) {
 		client := &failoverClient{simulation: s, gateway: gateways[index].process, isPromised: &isPromised}
-		client.timeout = recoveryTimeout + 2*recoveryRoundTripCount*pattern.coreDelay
+		client.timeout = recoveryTimeout + 2*recoveryRoundTripCount*s.getSlowestUsableDelay()
 		client.checkAllOperations(task)
 		task.Sleep(s.world.DrawDuration(0, recoveryTimeout/2))
 		client.checkAllOperations(task)

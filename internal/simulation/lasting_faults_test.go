@@ -128,13 +128,13 @@ func TestGatewayThatStartsCutOffWithdraws(t *testing.T) {
 }
 
 func TestRequestsEndWhileCoordinatorsAreUnreachable(t *testing.T) {
-	result := runOnTopology(t, func(c topology, task *eventloop.Task) {
+	runOnTopology(t, func(c topology, task *eventloop.Task) {
 		defer c.partitionMachines(c.coordinators, c.machines)()
 		p := c.gateways[0].process
 		c.sendRead(p, "/registry/health", func(*wire.ReadReply, error) {})
 		c.sendRead(p, keys[0], func(*wire.ReadReply, error) {})
 		c.sendList(p, gateway.ListRequest{}, func(oracle.Page, error) {})
 		c.waitUntil(task, "the requests to fail", func() bool { return p.requestCount == 0 })
+		assert.Equal(t, 3, c.result.Counts["answer: unavailable"])
 	})
-	require.Equal(t, 3, result.Counts["answer: unavailable"])
 }

@@ -5,20 +5,21 @@ import (
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/tuning"
 )
 
 const (
 	// maxCoreDelay bounds the one-way delay between two healthy machines, and maxLinkDelay that of any other link.
 	maxCoreDelay = 250 * time.Millisecond
 	maxLinkDelay = 4 * time.Second
+	// maxUsableDelay is the longest one-way delay that nodes do not treat as a failure.
+	maxUsableDelay = 625 * time.Millisecond
 )
 
 // linkPattern is a lasting state of all links.
 type linkPattern struct {
 	// core holds the healthy machines, which all reach each other: a majority of every group, and a gateway.
 	core []*machine
-	// coreDelay is the longest one-way delay within the core.
-	coreDelay time.Duration
 	// undoes end the faults of the other links.
 	undoes []func()
 }
@@ -61,12 +62,11 @@ func (s *simulation) drawLinkPattern() *linkPattern {
 			}
 		}
 	}
-	if s.drawChance(0.25) {
+	if s.canUseSlowLinks() && s.drawChance(0.75) {
 		// Loss and reordering would multiply the delay, and a connection between healthy machines has neither.
 		s.world.LossRate, s.world.DelayRate = 0, 0
 		slow := drawElement(s.random, pattern.core...)
-		pattern.coreDelay = s.world.DrawDuration(0, maxCoreDelay)
-		pattern.undoes = append(pattern.undoes, s.delayLinks(slow, pattern.core, pattern.coreDelay), func() { s.world.Conditions = s.conditions })
+		pattern.undoes = append(pattern.undoes, s.delayLinks(slow, pattern.core, s.world.DrawDuration(0, maxCoreDelay)), func() { s.world.Conditions = s.conditions })
 	}
 	return pattern
 }
@@ -90,7 +90,28 @@ func (s *simulation) degradeLinks(victim *machine, peers []*machine) (undo func(
 	case 3:
 		return s.refuseConnections(victim, peers)
 	}
-	return s.delayLinks(victim, peers, s.world.DrawDuration(0, maxLinkDelay>>s.random.IntN(4)))
+	delay := s.world.DrawDuration(0, maxLinkDelay>>s.random.IntN(4))
+	if !s.canUseSlowLinks() {
+		delay += maxUsableDelay
+	}
+	return s.delayLinks(victim, peers, delay)
+}
+
+// canUseSlowLinks is false with chunks or a write backlog of a few bytes. A slow link would then take
+// minutes for one snapshot, and carry one write at a time.
+func (s *simulation) canUseSlowLinks() bool {
+	return s.chunkBytes == 0 && s.tuning.LargeValues.BacklogBytes == tuning.NewDefault().LargeValues.BacklogBytes
+}
+
+func (s *simulation) getSlowestUsableDelay() (slowest time.Duration) {
+	for _, delays := range s.linkDelays {
+		for _, delay := range delays {
+			if delay <= maxUsableDelay {
+				slowest = max(slowest, delay)
+			}
+		}
+	}
+	return slowest
 }
 
 // refuseConnections is a partition in which both ends see their dials fail.
