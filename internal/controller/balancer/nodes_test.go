@@ -40,14 +40,26 @@ func getNodePeakToMean(input Input) float64 {
 }
 
 func TestShardsOnTheSameNodesAreBalancedOnlyIfTheClusterIsBusy(t *testing.T) {
-	input := placeReplicas(newInput(8, drawZipfPoints(rand.New(rand.NewPCG(1, 1)), false, 8000, 20_000)), 3)
-	input.Utilization = busyUtilization / 2
-	require.Empty(t, Plan(input))
+	for _, dimension := range []Dimension{Requests, Writes} {
+		for shardCount, maxMoveCount := range map[int]int{4: 3, 8: 8} {
+			t.Run(fmt.Sprintf("%s/shards=%d", policies[dimension].name, shardCount), func(t *testing.T) {
+				var points []Point
+				for index := range 100 {
+					point := newTrafficPoint(fmt.Sprintf("/registry/pods/ns%02d/x", index), 600)
+					point.Load[dimension], point.Load[FeedBytes], point.Load[StoredBytes] = point.Load[Requests], 1<<20, 100<<20
+					points = append(points, point)
+				}
+				input := placeReplicas(newInput(shardCount, points), 3)
+				input.Utilization = busyUtilization
+				require.Empty(t, Plan(input))
 
-	input.Utilization = 2 * busyUtilization
-	runToCompletion(t, &input)
-	require.Less(t, getPeakToMean(input, Requests), 1.5)
-	require.Less(t, getPeakToMean(input, Writes), 1.5)
+				input.Utilization = 3 * busyUtilization
+				moves, _ := runToCompletion(t, &input)
+				require.Less(t, getPeakToMean(input, dimension), 1.15)
+				require.LessOrEqual(t, len(moves), maxMoveCount)
+			})
+		}
+	}
 }
 
 func TestBusyShardStaysIfItsNodesAreNotOverloaded(t *testing.T) {
