@@ -46,7 +46,8 @@ func TestStormFinishesUnderTheMemoryLimit(t *testing.T) {
 		s.node.Run(call.Close)
 	}
 	require.Positive(t, s.gateway.GetStatistics().AbortedLists)
-	require.LessOrEqual(t, s.peakRunningCount, 2*s.gateway.options.ScanConcurrency, "pages and segments")
+	require.LessOrEqual(t, s.peakUnreservedCount, s.gateway.options.ScanConcurrency)
+	require.LessOrEqual(t, s.peakRunningCount, 2*s.gateway.options.ScanConcurrency, "with long lists and segments")
 	s.requireIdle()
 }
 

@@ -116,3 +116,17 @@ func TestListRateIsThatOfTheClient(t *testing.T) {
 	require.InEpsilon(t, expectedRate, s.gateway.cursors.getListRate(podsSpan, syntheticRevision), 0.15)
 	require.Zero(t, s.gateway.cursors.getListRate(podsSpan, syntheticRevision+1))
 }
+
+func TestLongListDoesNotWaitForAStormOfShortOnes(t *testing.T) {
+	s := newSyntheticStore(t, Options{}, newIncompressibleValue())
+	var calls []*listCall
+	for client := range ClientID(1000) {
+		calls = append(calls, s.startList(ListRequest{Client: 1 + client, Span: getNamespaceSpan(0), Limit: 500}, time.Millisecond))
+	}
+	s.RunFor(100 * time.Millisecond)
+	for pageIndex := range 10 {
+		require.Less(t, s.measureList(s.getPageRequest(pageIndex)), 10*time.Millisecond)
+	}
+	require.False(t, calls[len(calls)-1].isDone)
+	s.waitForLists(calls...)
+}

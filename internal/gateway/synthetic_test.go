@@ -45,6 +45,8 @@ type syntheticStore struct {
 	deadShard wire.ShardID
 
 	scanCount, runningCount, peakRunningCount int
+	// peakUnreservedCount is peakRunningCount without the scans that hold a slotLong or a slotReadAhead.
+	peakUnreservedCount int
 	// continuationCount is the number of scans with IsContinuation.
 	continuationCount int
 }
@@ -107,6 +109,8 @@ func (s *syntheticStore) Scan(task *eventloop.Task, request wire.ScanRequest) (*
 	if count > wire.MaxSmallLimit {
 		s.runningCount++
 		s.peakRunningCount = max(s.peakRunningCount, s.runningCount)
+		slots := s.gateway.admission.slots
+		s.peakUnreservedCount = max(s.peakUnreservedCount, s.runningCount-slots[slotLong]-slots[slotReadAhead])
 		defer func() { s.runningCount-- }()
 	}
 	task.Sleep(time.Millisecond + time.Duration(count)*5*time.Microsecond)

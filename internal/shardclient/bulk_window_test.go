@@ -105,8 +105,15 @@ func TestBulkWindowIgnoresLatencyThatPagesDoNotCause(t *testing.T) {
 	s.readDelay = 70 * time.Millisecond
 	s.startScanners(firstSpan, 20)
 	s.measureSteadyState()
-	// A measurement of the baseline takes less than a second.
-	require.True(t, s.RunUntil(time.Second, func() bool { return s.client.bulk.usedBytes >= 20*pageBytes }))
+	// The window is smaller only while it measures the baseline, for four intervals of each period.
+	var limitedTime time.Duration
+	for range flowcontrol.BaselinePeriod / time.Millisecond {
+		s.RunFor(time.Millisecond)
+		if s.client.bulk.limit.GetLimit(s.gateway.Loop.GetTime()) < 20*pageBytes {
+			limitedTime += time.Millisecond
+		}
+	}
+	require.LessOrEqual(t, limitedTime, 4*flowcontrol.AdjustmentInterval)
 }
 
 func TestFrozenShardDoesNotHoldTheBulkWindow(t *testing.T) {

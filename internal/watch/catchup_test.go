@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/keyspace"
 	"github.com/rovana-cloud/kshard/internal/payload"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
@@ -92,4 +93,24 @@ func TestReplayOfUnevenHistoryIsExactAndBounded(t *testing.T) {
 	}))
 	m.RunFor(3 * time.Second)
 	require.Zero(t, m.hub.GetStatistics().BufferedBytes)
+}
+
+func TestReplayAfterAListHasTheSpeedOfThatList(t *testing.T) {
+	const listRevision, listMiBPerSecond = 1, 3
+	m := newModel(t, 1, Options{CatchUpBytesPerSecond: 1 << 20, CatchUpBurstBytes: 1 << 20, GetListRate: func(span keyspace.Span, revision wire.Revision) float64 {
+		if span == typeSpan && revision == listRevision {
+			return listMiBPerSecond << 20
+		}
+		return 0
+	}})
+	m.value = make([]byte, 10_000)
+	for range 5000 {
+		m.put(2)
+	}
+	listed := m.openClient().create(Request{Span: typeSpan, StartRevision: listRevision + 1})
+	unlisted := m.openClient().create(Request{Span: typeSpan, StartRevision: listRevision + 2})
+	m.RunFor(10 * time.Second)
+	// One MiB is about 100 events.
+	require.InDelta(t, 100+listMiBPerSecond*1000, listed.eventCount, 200)
+	require.InDelta(t, 1100, unlisted.eventCount, 200)
 }

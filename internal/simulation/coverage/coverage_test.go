@@ -29,6 +29,7 @@ var (
 var requiredFunctions = map[string]string{
 	"sequencer relays":                  "sequencer.handleRelayRequest",
 	"list segments":                     "gateway.consumeSegment",
+	"prefetching of pages":              "gateway.findPageStart",
 	"shortage of list memory":           "gateway.reclaimMemory",
 	"admission queue of point requests": "shardclient.pushOperation",
 	"backlog of point requests":         "flowcontrol.GetNewestOfFlow",
