@@ -16,20 +16,25 @@ type restoreFlags struct {
 	*connectionFlags
 	isVerifyOnly, isToEtcd, allowsLowerRevisions bool
 	minRevision                                  int64
+	merge                                        *mergeFlags
 }
 
 func newRestoreCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "restore (PATH | --abort)",
-		Short: "Load a backup into a running, empty cluster, or into etcd",
+		Short: "Load a backup into an empty cluster or etcd, or a part of it into a cluster in use",
 		Long: `Load a backup into a running, empty cluster of any shape. Objects keep their revisions and their
 remaining TTLs, new revisions start far above the old cluster's, and old watches and continue
 tokens expire. A damaged backup or a cluster that holds keys is refused with nothing changed.
 
 Stop the API servers first: the cluster refuses clients until the restore has finished. An
-interrupted restore can be repeated.`,
+interrupted restore can be repeated.
+
+With --namespace or --prefix, the cluster stays in use. The selected objects are written as new
+writes, which watches see. Nothing is deleted, and nothing is overwritten without --overwrite.`,
 		Example: `  kshard restore kshard.backup --endpoints 10.0.0.7:2379
   kshard restore kshard.backup --verify-only
+  kshard restore kshard.backup --namespace shop --dry-run --endpoints 10.0.0.7:2379
   kshard restore kshard.backup --to-etcd --endpoints 10.0.1.1:2379`,
 		Args: cobra.MaximumNArgs(1),
 	}
@@ -38,8 +43,14 @@ interrupted restore can be repeated.`,
 	command.Flags().Int64Var(&flags.minRevision, "min-revision", 0, "also continue above this revision")
 	command.Flags().BoolVar(&flags.isToEtcd, "to-etcd", false, "--endpoints and the TLS flags name an empty etcd, which assigns new revisions")
 	command.Flags().BoolVar(&flags.allowsLowerRevisions, "allow-lower-revisions", false, "with --to-etcd, accept an etcd whose revision has not been raised")
-	command.MarkFlagsMutuallyExclusive("abort", "verify-only", "to-etcd", "min-revision")
+	flags.merge = addMergeFlags(command)
+	for _, selector := range []string{"namespace", "prefix"} {
+		command.MarkFlagsMutuallyExclusive("abort", "verify-only", "to-etcd", "min-revision", selector)
+	}
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if err := flags.merge.parseSelection(); err != nil {
+			return err
+		}
 		switch {
 		case *isAbort == (len(arguments) == 1):
 			return errors.New("pass either the PATH of a backup or --abort")
@@ -79,6 +90,9 @@ func (f *restoreFlags) runRestore(command *cobra.Command, path string) error {
 		return err
 	}
 	defer cluster.Close()
+	if f.merge.hasSelection() {
+		return f.runMerge(command, cluster, file, reporter)
+	}
 	result, err := cluster.Restore(ctx, file, wire.Revision(f.minRevision), reporter)
 	return reporter.printResult("restored", result, err)
 }

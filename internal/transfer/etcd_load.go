@@ -35,19 +35,9 @@ or pass --allow-lower-revisions if every kubelet and controller will be restarte
 	if err != nil {
 		return result, err
 	}
-	leases := leaseGranter{etcd: e, startTime: time.Now(), idsByExpiry: map[int64]clientv3.LeaseID{}}
+	leases := newLeaseGranter(e)
 	_, err = visitPages(ctx, file.readPages(), 1, reporter, "copying", func(ctx context.Context, page []wire.KeyValue) error {
-		group, ctx := errgroup.WithContext(ctx)
-		group.SetLimit(maxPutCount)
-		for _, object := range page {
-			lease, err := leases.getLease(ctx, object.Deadline)
-			if err != nil {
-				group.Go(func() error { return err })
-				break
-			}
-			group.Go(func() error { return e.putObject(ctx, &object, lease) })
-		}
-		return group.Wait()
+		return leases.writeObjects(ctx, page, e.putObject)
 	})
 	if err != nil {
 		return result, fmt.Errorf("%w\netcd holds part of the backup; recreate it and repeat the command", err)
@@ -73,6 +63,25 @@ type leaseGranter struct {
 }
 
 const leaseInterval = 10 * time.Second
+
+func newLeaseGranter(etcd *Etcd) *leaseGranter {
+	return &leaseGranter{etcd: etcd, startTime: time.Now(), idsByExpiry: map[int64]clientv3.LeaseID{}}
+}
+
+// writeObjects calls write concurrently for each object, with a lease for its TTL.
+func (g *leaseGranter) writeObjects(ctx context.Context, objects []wire.KeyValue, write func(context.Context, *wire.KeyValue, clientv3.LeaseID) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxPutCount)
+	for _, object := range objects {
+		lease, err := g.getLease(ctx, object.Deadline)
+		if err != nil {
+			group.Go(func() error { return err })
+			break
+		}
+		group.Go(func() error { return write(ctx, &object, lease) })
+	}
+	return group.Wait()
+}
 
 // getLease returns a lease that lasts from one to two intervals longer than ttl. The first
 // interval keeps it alive until the put arrives.

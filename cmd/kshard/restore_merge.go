@@ -1,0 +1,63 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/rovana-cloud/kshard/internal/keyspace"
+	"github.com/rovana-cloud/kshard/internal/transfer"
+)
+
+// mergeFlags are the flags of a restore into a cluster that is in use.
+type mergeFlags struct {
+	options  transfer.MergeOptions
+	prefixes []string
+}
+
+func addMergeFlags(command *cobra.Command) *mergeFlags {
+	f, flags := &mergeFlags{}, command.Flags()
+	flags.StringArrayVar(&f.options.Namespaces, "namespace", nil, "restore only this Kubernetes namespace and its objects, as new writes (repeatable)")
+	flags.StringArrayVar(&f.prefixes, "prefix", nil, "restore only the keys with this prefix, as new writes (repeatable)")
+	flags.BoolVar(&f.options.IsDryRun, "dry-run", false, "with --namespace or --prefix, list what would change and write nothing")
+	flags.BoolVar(&f.options.Overwrites, "overwrite", false, "with --namespace or --prefix, also replace the keys that now have another value")
+	return f
+}
+
+func (f *mergeFlags) hasSelection() bool { return len(f.prefixes)+len(f.options.Namespaces) > 0 }
+
+func (f *mergeFlags) parseSelection() error {
+	if !f.hasSelection() && (f.options.IsDryRun || f.options.Overwrites) {
+		return errors.New("--dry-run and --overwrite need --namespace or --prefix")
+	}
+	if slices.Contains(f.prefixes, "") || slices.Contains(f.options.Namespaces, "") {
+		return errors.New("--namespace and --prefix must not be empty")
+	}
+	for _, prefix := range f.prefixes {
+		f.options.Spans = append(f.options.Spans, keyspace.NewPrefixSpan(prefix))
+	}
+	return nil
+}
+
+func (f *restoreFlags) runMerge(command *cobra.Command, cluster *transfer.Cluster, file *transfer.File, reporter transfer.Reporter) error {
+	client, err := f.connectEtcd(command.Context())
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	options, output := f.merge.options, command.OutOrStdout()
+	options.ReportAction = func(key string, action transfer.Action) {
+		if action != transfer.ActionIdentical {
+			fmt.Fprintf(output, "%s %q\n", action, key)
+		}
+	}
+	counts, err := cluster.MergeFile(command.Context(), client, file, options, reporter)
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(output, "%s: %d created, %d overwritten, %d kept with another value, %d identical\n", selectText(options.IsDryRun, "dry run, nothing was written", "restored"),
+		counts[transfer.ActionCreate], counts[transfer.ActionOverwrite], counts[transfer.ActionKeep], counts[transfer.ActionIdentical])
+	return nil
+}
