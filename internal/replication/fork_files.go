@@ -3,6 +3,8 @@ package replication
 import (
 	"errors"
 	"fmt"
+	"os"
+	"strings"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/cluster"
@@ -16,6 +18,9 @@ import (
 const (
 	forkPrefix     = "fork-"
 	forkNameFormat = forkPrefix + "shard-%d-term-%d-index-%d"
+	// forkKey holds the old and the new name of the last forked database, separated by a space. It is written
+	// with the reset of that replica's log, so no crash separates the two. The old name is never used again.
+	forkKey = "replication/fork"
 )
 
 // preserveForkedReplicas moves the database of each forked replica out of the store, and then rebuilds
@@ -33,21 +38,39 @@ func (h *Host) preserveForkedReplicas(task *eventloop.Task) (err error) {
 		h.awaitDatabase(task, group.database, group.applyRemainingEntries)
 		h.stopReplica(group.Shard, retention{})
 		h.waitForRetiredDatabases(task, group.ID)
-		fs, record := h.options.FS, group.database.record
-		target := fs.PathJoin(h.options.Directory, fmt.Sprintf(forkNameFormat, group.Shard, group.applied.Term, group.applied.Index))
-		task.RunInBackground(func() {
-			err = errors.Join(fs.Rename(h.getStorePath(record.getDirectoryName()), target), h.syncDirectory(h.options.Directory), h.syncDirectory(h.getStorePath("")))
-		})
-		if err != nil {
-			return err
-		}
+		record, name := group.database.record, fmt.Sprintf(forkNameFormat, group.Shard, group.applied.Term, group.applied.Index)
 		hardState := h.log.GetHardState(group.ID)
 		hardState.Commit = nil
 		h.writer.addUpdate(wal.Update{Replica: group.ID, Reset: &wal.Position{}, HardState: hardState})
-		h.startRebuild(record, fmt.Errorf("its database has been moved to %q", target))
+		h.writer.addValue(forkKey, []byte(record.getDirectoryName()+" "+name))
+		task.Wait(h.writer.addCallback)
+		task.RunInBackground(func() { err = h.moveLastFork() })
+		if err != nil {
+			return err
+		}
+		h.startRebuild(record, fmt.Errorf("its database has been moved to %q", name))
 		h.loop.StartTask(h.raiseForkAlarms)
 	}
 	return nil
+}
+
+// moveLastFork performs the rename of forkKey, unless that has been done.
+func (h *Host) moveLastFork() error {
+	oldName, newName, isRecorded := strings.Cut(string(h.log.GetValue(forkKey)), " ")
+	if !isRecorded {
+		return nil
+	}
+	return h.moveOutOfStore(oldName, newName)
+}
+
+// moveOutOfStore moves a directory of the store, if it exists, to Options.Directory.
+func (h *Host) moveOutOfStore(oldName, newName string) error {
+	fs := h.options.FS
+	if _, err := fs.Stat(h.getStorePath(oldName)); errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	err := fs.Rename(h.getStorePath(oldName), fs.PathJoin(h.options.Directory, newName))
+	return errors.Join(err, h.syncDirectory(h.options.Directory), h.syncDirectory(h.getStorePath("")))
 }
 
 // applyRemainingEntries puts the whole log of a stopped replica into its database, and flushes that.

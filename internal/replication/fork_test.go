@@ -145,3 +145,28 @@ func TestRemovedReplicaIsDeletedOnlyIfItsGroupHasItsEntries(t *testing.T) {
 	c.requirePreservedEntries()
 	require.Empty(t, c.intact.host.manifest.Replicas)
 }
+
+func TestForkedEntriesDoNotSurviveACrashDuringTheirPreservation(t *testing.T) {
+	for name, isCrashDue := range map[string]func(*Host) bool{
+		"after the rename": func(h *Host) bool {
+			names, _ := h.listNames(testDirectory, forkPrefix)
+			return len(names) > 0
+		},
+		"after the log reset": func(h *Host) bool {
+			_, lastIndex := h.log.GetBounds(wire.NewReplicaID(1, h.loop.ID))
+			return lastIndex == 0
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startForkedCluster(t, true)
+			c.commitOtherEntries(1, 1)
+			require.NoError(t, c.restartNode(c.intact, c.intact.copyDisk()))
+			c.waitUntil("the crash is due", func() bool { return isCrashDue(c.intact.host) })
+			require.NoError(t, c.restartNode(c.intact, c.intact.copyDisk()))
+			_, lastIndex := c.intact.host.log.GetBounds(wire.NewReplicaID(1, c.intact.id))
+			require.Zero(t, lastIndex, "the rebuilt replica would apply the forked entries of its log")
+			c.requirePreservedEntries()
+			c.waitUntilApplied(c.intact, c.commitOtherEntries(1, 1))
+		})
+	}
+}

@@ -47,7 +47,6 @@ func (h *Host) isStopping() bool { return h.diskFailure != nil || h.onClosed != 
 // runLifecycle is the only code that opens, creates and deletes replicas. Each iteration covers
 // the life of one disk.
 func (h *Host) runLifecycle(task *eventloop.Task) {
-	h.loop.StartTask(h.raiseForkAlarms)
 	for {
 		err := h.startDisk(task)
 		for h.hasWork = true; err == nil && !h.isStopping(); {
@@ -83,6 +82,10 @@ func (h *Host) runLifecycle(task *eventloop.Task) {
 }
 
 func (h *Host) startDisk(task *eventloop.Task) (err error) {
+	if err := h.moveLastFork(); err != nil {
+		return err
+	}
+	h.loop.StartTask(h.raiseForkAlarms)
 	var inUse []string
 	for _, record := range slices.Clone(h.manifest.Replicas) {
 		var opened *database
