@@ -57,3 +57,14 @@ returns disk space late: one held 302 MiB for 116 MiB of keys.
 With the loader's shuffle disabled and one replica, 1.7M objects were loaded in key order in 92 s. Four redirections took 0.3 to 1.0 s each, and no shard ended above
 627 MiB. Five more moves of 16 to 81 MB followed traffic that had already ended. The first such run found a fault that the model, with one plan per round, could not show:
 the controller plans again after each move, and redirected the same load six times.
+
+## On separate machines
+
+One run with 12M objects, 12 shards and six 8-core storage machines, with the reference load for 90 s after a fill of 165 s. All shards were used, and the largest
+had 1.25 times the mean of keys. Moves were still under way when the load ended, at about 10 to 45 MB/s each, and the SLO was missed. Two changes followed, after
+the table above was measured:
+
+- Half of the spare space was not margin enough. Both replica sets hovered around the threshold, as history grew and compactions ended, and shed to each other
+  eight times in 50 s. A destination now needs room for 20% growth, and must not have shed recently.
+- A move of 1.3 GB of pods occupied the shard that also held all leases for 69 s. The size at which a move's score halves is now 512 MiB instead of 2 GiB.
+  In the model, at fills of 60,000/s and 100,000/s, that copies 5.1 and 8.4 GB instead of 5.7 and 9.9. With 128 MiB, the faster fill ended at 1.63 times the mean.

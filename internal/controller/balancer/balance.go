@@ -45,7 +45,7 @@ const (
 	// adjacencyFactor favours a destination that already owns the neighbouring keys.
 	adjacencyFactor = 1.25
 	// copyCostBytes is the size at which copying halves a move's score.
-	copyCostBytes = 2 << 30
+	copyCostBytes = 512 << 20
 	// minPieceFraction is the smallest part of the target that is worth a move.
 	minPieceFraction = 0.05
 	// minGapFraction is the smallest difference between source and destination, relative to the

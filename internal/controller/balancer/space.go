@@ -18,6 +18,8 @@ const (
 	// maxSpareFraction is the part of a node's spare space that moves may take at once. The rest keeps
 	// a move from making its destination low on space, which would send the keys back.
 	maxSpareFraction = 0.5
+	// usageVariation is the fraction by which history, logs and compactions change a node's disk usage within minutes.
+	usageVariation = 0.2
 )
 
 // listOptionalDestinations is listDestinations without the shards that are low on disk space. Only
@@ -56,19 +58,38 @@ func (p *planner) reserveSpace(move Move) {
 	}
 }
 
+// findNodesAlmostLowOnSpace returns the nodes that have shed data recently, or whose spare space is within
+// usageVariation. Data that is shed to them would soon come back.
+func (p *planner) findNodesAlmostLowOnSpace() map[wire.NodeID]bool {
+	isAlmostLow, usedBytes := map[wire.NodeID]bool{}, map[wire.NodeID]float64{}
+	for _, shard := range p.Shards {
+		hasShed := p.hasShedRecently(shard.ID)
+		for _, node := range shard.Nodes {
+			usedBytes[node] += shard.DiskBytes
+			spareBytes, isKnown := p.SpareBytes[node]
+			isAlmostLow[node] = isAlmostLow[node] || hasShed || (isKnown && spareBytes < usageVariation*usedBytes[node])
+		}
+	}
+	return isAlmostLow
+}
+
+func (p *planner) hasShedRecently(shard wire.ShardID) bool {
+	return slices.ContainsFunc(p.RecentMoves, func(move Move) bool { return move.Source == shard && move.Reason == lowSpaceReason })
+}
+
 // shedData plans one move for each free shard that is low on disk space, to the shard with the
 // fewest stored bytes that is not. Such a move delays the next one for as long as it is among
 // RecentMoves, in which time the source's databases return its space.
 func (p *planner) shedData() {
+	isAlmostLow := p.findNodesAlmostLowOnSpace()
 	for _, shard := range p.Shards {
-		if !shard.IsLowOnSpace || !p.isFree[shard.ID] ||
-			slices.ContainsFunc(p.RecentMoves, func(move Move) bool { return move.Source == shard.ID && move.Reason == lowSpaceReason }) {
+		if !shard.IsLowOnSpace || !p.isFree[shard.ID] || p.hasShedRecently(shard.ID) {
 			continue
 		}
 		var best candidate
 		for _, segment := range p.segments {
 			if segment.Shard == shard.ID {
-				p.searchShedPiece(segment, min(shedFraction*p.loads[shard.ID][StoredBytes], maxShedBytes), &best)
+				p.searchShedPiece(segment, min(shedFraction*p.loads[shard.ID][StoredBytes], maxShedBytes), isAlmostLow, &best)
 			}
 		}
 		if best.score > 0 {
@@ -78,8 +99,10 @@ func (p *planner) shedData() {
 }
 
 // searchShedPiece replaces best with any first part of segment whose size is closer to amount.
-func (p *planner) searchShedPiece(segment keyspace.Route, amount float64, best *candidate) {
-	destinations := p.listOptionalDestinations(segment)
+func (p *planner) searchShedPiece(segment keyspace.Route, amount float64, isAlmostLow map[wire.NodeID]bool, best *candidate) {
+	destinations := slices.DeleteFunc(p.listOptionalDestinations(segment), func(id wire.ShardID) bool {
+		return slices.ContainsFunc(p.shards[id].Nodes, func(node wire.NodeID) bool { return isAlmostLow[node] })
+	})
 	sortByLoad(destinations, p.loads, StoredBytes)
 	for finest, factor := range granularityFactors {
 		boundaries := p.Profile.listBoundaries(p.Layout, segment.Span, granularity(finest))

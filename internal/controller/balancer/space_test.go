@@ -57,3 +57,16 @@ func TestMoveDoesNotMakeItsDestinationLowOnSpace(t *testing.T) {
 		require.Empty(t, Plan(input))
 	}
 }
+
+func TestNothingIsShedToANodeThatIsAlmostLowOnSpace(t *testing.T) {
+	input := newPodInput(3, 10<<20)
+	input.Shards[0].IsLowOnSpace = true
+	input.Shards[2].Nodes, input.Shards[2].DiskBytes = input.Shards[1].Nodes, 15<<30
+	input.SpareBytes = map[wire.NodeID]float64{2: 1 << 30}
+	require.Empty(t, Plan(input))
+
+	input.SpareBytes[2] = 5 << 30
+	require.Len(t, Plan(input), 1)
+	input.RecentMoves = []Move{{newSpan("secrets"), 3, 1, lowSpaceReason}}
+	require.Empty(t, Plan(input), "node 2 was low on space a moment ago")
+}
