@@ -79,3 +79,6 @@ and the generator on an otherwise idle 32-core VM. p99 covers only the move. Rat
 | 25 ms, +10% too, at most 64 MiB/s | 42, 49, 41 | 19, 18, 18 | 29, 28, 29 |
 
 In the first run the host withheld 124 CPU-seconds. The three settings were not timed separately.
+
+The ramp from 4 MiB/s and the recovery after a stall took about a third of each faster move. The scan therefore now starts at 16 MiB/s and slows by 20% instead of 30%.
+That change has not been timed.
