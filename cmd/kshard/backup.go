@@ -1,6 +1,13 @@
 package main
 
-import "github.com/spf13/cobra"
+import (
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/rovana-cloud/kshard/internal/transfer"
+)
 
 func init() { addCommand(newBackupCommand) }
 
@@ -13,21 +20,63 @@ The file holds Secrets as the API servers stored them, and is private to its own
 endpoints, a gateway may fail meanwhile.
 
 PATH is replaced only when the backup is complete, and only if it holds an earlier backup of the
-same cluster. A backup without objects never replaces one with objects.`,
+same cluster. A backup without objects never replaces one with objects.
+
+--revision and --time save a past state, as far back as the retained history reaches.`,
 		Example: `  kshard backup /var/backups/kshard.backup --endpoints 10.0.0.7:2379,10.0.0.8:2379 \
-    --cacert pki/ca.crt --cert pki/admin.crt --key pki/admin.key`,
+    --cacert pki/ca.crt --cert pki/admin.crt --key pki/admin.key
+  kshard backup before-deletion.backup --time 10m --endpoints 10.0.0.7:2379`,
 		Args: cobra.ExactArgs(1),
 	}
 	connection := addConnectionFlags(command)
+	var options transfer.BackupOptions
+	var pastTime pastTimeFlag
+	command.Flags().Int64Var((*int64)(&options.Revision), "revision", 0, "save the state at this past revision (a resourceVersion)")
+	command.Flags().Var(&pastTime, "time", "save the state just before this time: RFC 3339, or a duration before now such as 10m")
+	command.MarkFlagsMutuallyExclusive("revision", "time")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if command.Flags().Changed("revision") && options.Revision <= 0 {
+			return fmt.Errorf("--revision is %d, but must be positive", options.Revision)
+		}
 		reporter := newTransferReporter(command)
 		cluster, err := connection.connectCluster(command.Context())
 		if err != nil {
 			return err
 		}
 		defer cluster.Close()
-		result, err := cluster.WriteBackup(command.Context(), arguments[0], reporter)
+		if pastTime.value != nil {
+			options.Revision, err = cluster.FindRevision(command.Context(), *pastTime.value)
+			if err != nil {
+				return fmt.Errorf("--time %s: %w", &pastTime, err)
+			}
+		}
+		result, err := cluster.WriteBackup(command.Context(), arguments[0], options, reporter)
 		return reporter.printResult("saved", result, err)
 	}
 	return command
 }
+
+// pastTimeFlag is a flag value such as 2027-01-08T04:50:00Z or 10m. value is nil until it is set.
+type pastTimeFlag struct{ value *time.Time }
+
+func (f *pastTimeFlag) Set(text string) error {
+	now := time.Now()
+	value, err := time.Parse(time.RFC3339, text)
+	if age, durationErr := time.ParseDuration(text); durationErr == nil {
+		value, err = now.Add(-age), nil
+	}
+	if err != nil || value.After(now) || value.Unix() < 0 {
+		return fmt.Errorf("expected a past time such as %s, or a duration before now such as 10m", now.Format(time.RFC3339))
+	}
+	f.value = &value
+	return nil
+}
+
+func (f *pastTimeFlag) String() string {
+	if f.value == nil {
+		return ""
+	}
+	return f.value.Format(time.RFC3339)
+}
+
+func (*pastTimeFlag) Type() string { return "TIME" }

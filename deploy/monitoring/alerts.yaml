@@ -228,6 +228,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} uses more memory than its --memory-limit."
           action: Raise the limit, or give the node fewer replicas.
+      - alert: KshardBackupIsOld
+        expr: time() - max by (job) (kshard_last_backup_timestamp_seconds) > 25 * 3600
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: The cluster has no complete backup from the last 25 hours.
+          action: Run kshard backup, and check the job that schedules it.
       - alert: KshardCertificateExpires
         expr: kshard_certificate_expiry_timestamp_seconds - time() < 21 * 86400
         labels: {severity: warning}

@@ -73,7 +73,7 @@ var commandTypes = []Command{
 	foundCluster{}, registerNode{}, recordProcess{}, SetNodeDraining{}, SetSlowResource{}, RemoveNode{}, UpdateSettings{}, ActivateVersion{},
 	AddShards{}, SetShardDraining{}, RemoveShard{}, ReplaceReplica{}, DropReplica{},
 	MergeRoutes{}, StartMove{}, DecideMove{}, FinishMove{}, ReplaceRules{},
-	requestCompaction{}, recordSample{}, ForceCompaction{}, CompactShards{}, BeginIngest{}, ReserveRevisions{}, FinishIngest{},
+	requestCompaction{}, recordSample{}, ForceCompaction{}, CompactShards{}, BeginIngest{}, ReserveRevisions{}, FinishIngest{}, RecordBackup{},
 	startMember{}, raiseCeiling{}, sealEpoch{}, openEpoch{},
 }
 

@@ -43,6 +43,8 @@ type leader struct {
 	startTime time.Duration
 	// startElapsed is the replicated elapsed time at startTime.
 	startElapsed time.Duration
+	// termTimeline has a sample per minSampleInterval of this term. It is not replicated, and no command uses it.
+	termTimeline timeline
 	tasks        []*eventloop.Task
 	proposals    map[wire.RequestID]pendingCall
 	adminCalls   map[wire.RequestID]*adminCall
@@ -112,15 +114,35 @@ func (l *leader) recordSamples(task *eventloop.Task) {
 	c := l.client
 	for lastTime := l.startTime - maxSampleInterval; ; {
 		task.Sleep(minSampleInterval)
+		current := eventloop.Await(task, func(resolve func(sequencer.Range)) { c.options.Sequencer.Allocate(0, resolve) })
+		next := sample{Elapsed: l.getElapsed(), Revision: current.Last}
+		// The compaction revision itself is still readable.
+		l.termTimeline = l.termTimeline.addSample(next, c.view.GetState().CompactRevision-1)
 		settings := c.view.GetState().Settings
 		interval := cmp.Or(settings.MinRetention/10, settings.MaxHistoryAge/10, maxSampleInterval)
 		if c.loop.GetTime()-lastTime < min(interval, maxSampleInterval) {
 			continue
 		}
-		current := eventloop.Await(task, func(resolve func(sequencer.Range)) { c.options.Sequencer.Allocate(0, resolve) })
 		lastTime = c.loop.GetTime()
-		l.proposeCommand(recordSample{Sample: sample{Elapsed: l.startElapsed + lastTime - l.startTime, Revision: current.Last}})
+		l.proposeCommand(recordSample{Sample: next})
 	}
+}
+
+func (l *leader) getElapsed() time.Duration {
+	return l.startElapsed + l.client.loop.GetTime() - l.startTime
+}
+
+// FindRevision returns the highest revision that is known to be at least age old. It returns zero
+// if there is none, or if this node does not lead the catalog.
+func (c *Client) FindRevision(age time.Duration) (revision wire.Revision) {
+	if !c.IsLeader() {
+		return 0
+	}
+	for _, samples := range []timeline{c.machine.timeline, c.leader.termTimeline} {
+		samples.Elapsed = c.leader.getElapsed()
+		revision = max(revision, samples.findRevision(age))
+	}
+	return revision
 }
 
 // findLeader returns the local leader if it can serve a node at from, and otherwise refuses caller.

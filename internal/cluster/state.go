@@ -125,6 +125,9 @@ type State struct {
 	// RequestedCompactRevision is the highest revision of a client's Compact call. CompactRevision
 	// follows it with the delay Settings.MinRetention.
 	RequestedCompactRevision wire.Revision `json:"requested_compact_revision"`
+	// LastBackupUnixTime is when the last complete backup of the current state started, in seconds by
+	// the clock of its machine, or zero. Only monitoring uses it.
+	LastBackupUnixTime int64 `json:"last_backup_unix_time,omitempty" since:"3"`
 
 	Settings  Settings  `json:"settings"`
 	Sequencer Sequencer `json:"sequencer"`

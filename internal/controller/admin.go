@@ -64,6 +64,8 @@ var adminHandlers = map[string]adminHandler{
 	admin.MethodRemoveNode:  newAdminHandler((*controller).removeNode),
 
 	admin.MethodFinishUpgrade: newAdminHandler((*controller).finishUpgrade),
+	admin.MethodFindRevision:  newAdminHandler((*controller).findRevision),
+	admin.MethodRecordBackup:  newAdminHandler((*controller).recordBackup),
 }
 
 func (c *controller) serveAdmin(task *eventloop.Task, method string, body []byte) ([]byte, error) {

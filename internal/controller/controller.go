@@ -29,6 +29,8 @@ type Catalog interface {
 	Execute(task *eventloop.Task, command catalog.Command) (catalog.Result, error)
 	GetContact(node wire.NodeID) catalog.Contact
 	ProbeVersions(task *eventloop.Task, nodes []wire.NodeID) []catalog.NodeVersion
+	FindRevision(age time.Duration) wire.Revision
+	GetHistoryAge() time.Duration
 }
 
 // ShardClient is the part of *shardclient.Client that the controller uses.

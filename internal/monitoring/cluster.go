@@ -83,4 +83,5 @@ func writeHistory(w writer, state *cluster.State, age time.Duration) {
 	w.writeGauge("history_min_retention_seconds", "The setting min_retention.", state.Settings.MinRetention.Seconds())
 	w.writeGauge("history_max_age_seconds", "The setting max_history_age; 0 means no limit.", state.Settings.MaxHistoryAge.Seconds())
 	w.writeGauge("history_compact_revision", "Compaction revision in effect.", float64(state.CompactRevision))
+	w.writeGauge("last_backup_timestamp_seconds", "Start of the last complete backup; 0 if there was none.", float64(state.LastBackupUnixTime))
 }

@@ -68,16 +68,27 @@ func (c *Cluster) Close() {
 	}
 }
 
-func (c *Cluster) callGateway(ctx context.Context, request ingest.Request) (reply ingest.Reply, err error) {
+func (c *Cluster) useClient(ctx context.Context, call func(context.Context, *admin.Client) error) error {
 	client := <-c.idleClients
 	defer func() { c.idleClients <- client }()
 	callContext, cancel := context.WithTimeout(ctx, c.timeout)
 	defer cancel()
-	err = client.Invoke(callContext, admin.DataMethod, wire.Append(nil, &request), func(data []byte) error { return wire.Decode(data, &reply) })
+	err := call(callContext, client)
 	if err != nil && ctx.Err() != nil {
-		err = context.Cause(ctx)
+		return context.Cause(ctx)
 	}
+	return err
+}
+
+func (c *Cluster) callGateway(ctx context.Context, request ingest.Request) (reply ingest.Reply, err error) {
+	err = c.useClient(ctx, func(ctx context.Context, client *admin.Client) error {
+		return client.Invoke(ctx, admin.DataMethod, wire.Append(nil, &request), func(data []byte) error { return wire.Decode(data, &reply) })
+	})
 	return reply, err
+}
+
+func (c *Cluster) callController(ctx context.Context, method string, body, result any) error {
+	return c.useClient(ctx, func(ctx context.Context, client *admin.Client) error { return client.Call(ctx, method, body, result) })
 }
 
 // readPages returns the pages that request selects, from the start of the key space.

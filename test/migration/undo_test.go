@@ -1,14 +1,19 @@
 package migration
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/rovana-cloud/kshard/test/harness"
+	"github.com/rovana-cloud/kshard/test/harness/kube"
 )
 
 func TestPartialRestoreWritesOnlySelectedAbsentKeys(t *testing.T) {
@@ -64,4 +69,86 @@ func TestPartialRestoreWritesOnlySelectedAbsentKeys(t *testing.T) {
 		}
 	}
 	require.Equal(t, expected, actual)
+}
+
+// waitForDatedState returns a value of `kshard backup --time` that selects at least revision.
+func waitForDatedState(t *testing.T, cluster *harness.Cluster, revision int64) (pastTime string) {
+	path := filepath.Join(t.TempDir(), "probe.backup")
+	harness.WaitUntil(t, "the catalog has dated the revision", func() error {
+		pastTime = time.Now().Format(time.RFC3339Nano)
+		output, err := cluster.RunSubcommand(t.Context(), "backup", path, "--time=2s")
+		if err == nil && parseNumber(t, output, "at revision") < revision {
+			err = fmt.Errorf("expected revision %d: %s", revision, output)
+		}
+		return err
+	})
+	return pastTime
+}
+
+func TestBackupSavesPastState(t *testing.T) {
+	cluster := harness.StartCluster(t, harness.ClusterOptions{})
+	client, path := harness.NewClient(t, cluster.Endpoints), filepath.Join(t.TempDir(), "test.backup")
+	first := putValue(t, client, getPodKey(0), "first")
+	pastTime := waitForDatedState(t, cluster, putValue(t, client, getPodKey(0), "second"))
+	last := putValue(t, client, getPodKey(0), "third")
+	for _, test := range []struct{ flag, expected string }{{fmt.Sprint("--revision=", first), "first"}, {"--time=" + pastTime, "second"}} {
+		cluster.RequireSubcommand(t, "backup", path, test.flag)
+		cluster.RequireSubcommand(t, "restore", path, "--prefix", podPrefix, "--overwrite")
+		response, err := client.Get(harness.NewContext(t), getPodKey(0))
+		require.NoError(t, err)
+		require.Equal(t, test.expected, string(response.Kvs[0].Value))
+	}
+
+	cluster.RequireSubcommand(t, "settings", "--min-retention=0")
+	_, err := client.Compact(harness.NewContext(t), last)
+	require.NoError(t, err)
+	for flag, expected := range map[string]string{
+		fmt.Sprint("--revision=", first): "outside the retained history", fmt.Sprint("--revision=", last<<20): "outside the retained history",
+		"--revision=0": "must be positive", "--time=" + pastTime: "no retained revision", "--time=-1m": "expected a past time", "--time=noon": "expected a past time",
+	} {
+		requireFailure(t, cluster, expected, "backup", path+".refused", flag)
+	}
+	require.NoFileExists(t, path+".refused")
+}
+
+// The controller manager keeps running, so its garbage collector and controllers see every intermediate state.
+func TestRestoreUndoesDeletionOfNamespace(t *testing.T) {
+	cluster, path := harness.StartCluster(t, harness.ClusterOptions{}), filepath.Join(t.TempDir(), "test.backup")
+	server := kube.NewControlPlane(t, cluster.Endpoints).StartAPIServer(t)
+	server.StartControllerManager(t)
+	runKubectl := func(arguments string) string {
+		return server.RunKubectl(t, strings.Fields("--namespace=shop "+arguments)...)
+	}
+	scalePods := func(replicaCount int) {
+		runKubectl("scale deployment/web --replicas=" + strconv.Itoa(replicaCount))
+		harness.WaitUntil(t, "the pods exist", func() error {
+			if names := runKubectl("get pods --output=name"); strings.Count(names, "pod/") != replicaCount {
+				return fmt.Errorf("pods: %s", names)
+			}
+			return nil
+		})
+	}
+	listUIDs := func() []string {
+		const format = " --output=jsonpath={..metadata.uid}"
+		return strings.Fields(runKubectl("get namespaces,deployments,replicasets,pods,secrets,configmaps,serviceaccounts,services" + format))
+	}
+	runKubectl("create namespace shop")
+	runKubectl("wait --for=create configmap/kube-root-ca.crt")
+	runKubectl("create secret generic password --from-literal=value=abc")
+	runKubectl("create deployment web --image=example.invalid/web")
+	runKubectl("expose deployment web --port=80")
+	scalePods(5)
+	expected := listUIDs()
+	pastTime := waitForDatedState(t, cluster, putValue(t, harness.NewClient(t, cluster.Endpoints), "marker", ""))
+	runKubectl("delete namespace shop")
+	require.Empty(t, runKubectl("get pods,secrets,deployments --output=name"))
+
+	cluster.RequireSubcommand(t, "backup", path, "--time", pastTime)
+	require.Contains(t, cluster.RequireSubcommand(t, "restore", path, "--namespace=shop"), " 0 kept")
+	require.ElementsMatch(t, expected, listUIDs())
+	require.Equal(t, "YWJj", runKubectl("get secret password --output=jsonpath={.data.value}"))
+	scalePods(6)
+	actual := listUIDs()
+	require.Subset(t, actual, expected)
+	require.Len(t, actual, len(expected)+1)
 }
