@@ -12,10 +12,9 @@ import (
 
 // Batch is a list of changes that commit atomically. Its methods copy their arguments.
 type Batch struct {
-	db      *DB
-	changes *pebble.Batch
-	// hasRangeDeletion makes the batch bypass the buffer, which holds only changes of single keys.
-	hasRangeDeletion bool
+	db            *DB
+	changes       *pebble.Batch
+	deletedRanges []keyRange
 }
 
 // NewBatch returns an empty batch, which the caller must close.
@@ -76,44 +75,29 @@ func cutString(data []byte) (value, rest []byte, ok bool) {
 // Delete removes key.
 func (b *Batch) Delete(key []byte) { _ = b.changes.Delete(key, nil) }
 
-// DeleteRange removes the keys in [start, end).
+// DeleteRange removes the keys in [start, end). It takes effect before every Set of the batch.
 func (b *Batch) DeleteRange(start, end []byte) {
-	b.hasRangeDeletion = true
-	_ = b.changes.DeleteRange(start, end, nil)
+	if bytes.Compare(start, end) < 0 {
+		b.deletedRanges = append(b.deletedRanges, keyRange{bytes.Clone(start), bytes.Clone(end)})
+	}
 }
 
 // Commit makes the changes visible, but not durable. It waits while the Pool is full.
 func (b *Batch) Commit() error {
-	if b.hasRangeDeletion {
-		return b.commitToPebble()
-	}
-	b.db.pool.waitForMemory(b.db)
-	return b.commitToBuffer()
-}
-
-func (b *Batch) commitToPebble() error {
 	d := b.db
-	d.drainMutex.Lock()
-	defer d.drainMutex.Unlock()
-	size, err := d.drainBuffer()
-	d.pool.finishFlush(size)
-	if err != nil {
-		return err
-	}
-	return b.changes.Commit(pebble.NoSync)
-}
-
-func (b *Batch) commitToBuffer() error {
-	d := b.db
+	d.pool.waitForMemory(d)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.drainError != nil || b.changes.Empty() {
+	if d.drainError != nil || (b.changes.Empty() && len(b.deletedRanges) == 0) {
 		return d.drainError
 	}
 	if d.active == nil {
 		d.active = newBuffer(d.pool.maxBufferSize)
 	}
 	previousSize := d.active.recordBytes
+	if len(b.deletedRanges) > 0 {
+		d.active.deleteRanges(newRangeSet(b.deletedRanges))
+	}
 	for reader := b.changes.Reader(); ; {
 		kind, key, value, ok, err := reader.Next()
 		if !ok {

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"encoding/binary"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -23,6 +24,8 @@ type buffer struct {
 	// records is in commit order, and only grows.
 	records     []address
 	recordBytes int
+	// deletedRanges hides the keys of older buffers and of Pebble. The index omits the records that they delete.
+	deletedRanges rangeSet
 	// filter covers the keys that have a suffix. A prefix seek to such a key can find no others.
 	filter prefixFilter
 	// index covers a prefix of records. Any reader may replace it with one that covers more.
@@ -56,16 +59,30 @@ func (b *buffer) addRecord(key, value []byte, isDeletion bool) {
 	}
 }
 
+func (b *buffer) deleteRanges(ranges rangeSet) {
+	view := b.getView()
+	view.completeIndex()
+	// No earlier view has more records, so none replaces this index.
+	b.index.Store(&sortedIndex{ranges.filterRun(b.chunks, view.index.older), ranges.filterRun(b.chunks, view.index.newer), len(b.records)})
+	b.deletedRanges = newRangeSet(slices.Concat(b.deletedRanges, ranges))
+	for _, deleted := range ranges {
+		b.recordBytes += recordOverhead + len(deleted.start) + len(deleted.end)
+	}
+}
+
 // bufferView is the contents of a buffer at one time.
 type bufferView struct {
-	buffer  *buffer
-	chunks  arena
-	records []address
-	index   *sortedIndex
+	buffer        *buffer
+	chunks        arena
+	records       []address
+	index         *sortedIndex
+	deletedRanges rangeSet
 }
 
 // getView requires DB.mutex.
-func (b *buffer) getView() bufferView { return bufferView{b, b.chunks, b.records, b.index.Load()} }
+func (b *buffer) getView() bufferView {
+	return bufferView{b, b.chunks, b.records, b.index.Load(), b.deletedRanges}
+}
 
 // completeIndex extends the view's index to all its records, and shares the result with later views.
 func (v *bufferView) completeIndex() {
@@ -75,8 +92,13 @@ func (v *bufferView) completeIndex() {
 	}
 }
 
-// copyRecords adds the newest record of each key to batch, in key order.
+// copyRecords adds the range deletions to batch, and then the newest record of each key, in key order.
 func (v *bufferView) copyRecords(batch *pebble.Batch) (err error) {
+	for _, deleted := range v.deletedRanges {
+		if err := batch.DeleteRange(deleted.start, deleted.end, nil); err != nil {
+			return err
+		}
+	}
 	v.completeIndex()
 	for _, entry := range mergeRuns(v.chunks, v.index.older, v.index.newer) {
 		if key := v.chunks.getKey(entry.record); v.chunks.isDeletion(entry.record) {
@@ -89,6 +111,16 @@ func (v *bufferView) copyRecords(batch *pebble.Batch) (err error) {
 		}
 	}
 	return nil
+}
+
+// findDeletedRange returns a range of views that contains key, or nil.
+func findDeletedRange(views []bufferView, key []byte) (deleted *keyRange) {
+	for index := range views {
+		if ranges := views[index].deletedRanges; len(ranges) > 0 && deleted == nil {
+			deleted = ranges.findRange(key)
+		}
+	}
+	return deleted
 }
 
 // overlay is the contents of all buffers of a DB at one time. It is safe for concurrent use.
@@ -131,8 +163,10 @@ func (o *overlay) openCursors() []cursor {
 		}
 	})
 	cursors := make([]cursor, 0, 2*len(o.views))
-	for _, view := range o.views {
-		cursors = append(cursors, cursor{chunks: view.chunks, run: view.index.newer}, cursor{chunks: view.chunks, run: view.index.older})
+	for index, view := range o.views {
+		for _, sorted := range [...]run{view.index.newer, view.index.older} {
+			cursors = append(cursors, cursor{chunks: view.chunks, run: sorted, newerViews: o.views[:index]})
+		}
 	}
 	return cursors
 }

@@ -14,6 +14,7 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/batchrepr"
 )
 
 // DB is a Pebble database with its write buffers. It allows one commit at a time, and is otherwise
@@ -115,8 +116,9 @@ func (d *DB) drainBuffer() (size int64, err error) {
 	view := d.draining.getView()
 	d.mutex.Unlock()
 
-	batch := d.stored.NewBatchWithSize(view.buffer.recordBytes)
-	err = view.copyRecords(batch)
+	// NewBatchWithSize would round the capacity up to a power of two.
+	batch := d.stored.NewBatch()
+	err = errors.Join(batch.SetRepr(make([]byte, batchrepr.HeaderLen, batchrepr.HeaderLen+view.buffer.recordBytes)), view.copyRecords(batch))
 	if err == nil {
 		err = batch.Commit(pebble.NoSync)
 	}

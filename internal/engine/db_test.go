@@ -92,6 +92,14 @@ func TestCrashLeavesWholeCommitsThroughTheLastFlush(t *testing.T) {
 			flushedNumber = number
 		}
 		if number%23 == 0 {
+			// What GetDurableState shows must survive too.
+			iterator, err := db.GetDurableState().NewIter(&pebble.IterOptions{})
+			require.NoError(t, err)
+			if iterator.SeekLT([]byte{0xff}) {
+				durableNumber, _ := strconv.Atoi(string(iterator.Key()))
+				flushedNumber = max(flushedNumber, durableNumber)
+			}
+			require.NoError(t, iterator.Close())
 			require.NoError(t, checkWindow(openTestDB(t, fs.CrashClone(vfs.CrashCloneCfg{}), NewPool(0)), flushedNumber))
 		}
 	}

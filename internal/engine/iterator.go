@@ -17,7 +17,9 @@ const (
 type cursor struct {
 	chunks arena
 	run    run
-	index  int
+	// newerViews may delete ranges of run.
+	newerViews []bufferView
+	index      int
 	// key is nil if the position is outside the run, the iterator's bounds or its prefix.
 	key []byte
 }
@@ -73,14 +75,14 @@ func (i *Iterator) SeekGE(key []byte) bool {
 
 // SeekPrefixGE is SeekGE, but limits the iterator to the prefix of key until the next seek.
 func (i *Iterator) SeekPrefixGE(key []byte) bool {
-	isStored := i.stored.SeekPrefixGE(key)
-	i.direction = forward
+	i.stored.SeekPrefixGE(key)
+	i.direction, i.hasPrefix = forward, true
 	prefix := i.getPrefix(key)
 	if len(prefix) < len(key) && !i.overlay.mayContainPrefix(prefix) {
-		i.nearest, i.isBuffered = nil, false
-		return isStored
+		i.nearest = nil
+		return i.findRecord()
 	}
-	i.hasPrefix, i.prefix = true, append(i.prefix[:0], prefix...)
+	i.prefix = append(i.prefix[:0], prefix...)
 	return i.seekCursors(key)
 }
 
@@ -102,11 +104,8 @@ func (i *Iterator) NextPrefix() bool {
 	if !i.canStep(forward) {
 		return false
 	}
-	if i.nearest == nil {
-		return i.stored.NextPrefix()
-	}
 	prefix := i.getPrefix(i.Key())
-	if i.isInPrefix(i.nearest.key, prefix) {
+	if i.nearest != nil && i.isInPrefix(i.nearest.key, prefix) {
 		for index := range i.cursors {
 			i.skipPrefix(&i.cursors[index], prefix)
 		}
@@ -201,11 +200,14 @@ func (i *Iterator) seekCursors(key []byte) bool {
 		key = i.upper
 	}
 	for index := range i.cursors {
-		c := &i.cursors[index]
-		i.moveCursor(c, c.run.findKey(c.chunks, key)+min(i.direction, 0))
+		i.seekCursor(&i.cursors[index], key)
 	}
 	i.findNearest()
 	return i.findRecord()
+}
+
+func (i *Iterator) seekCursor(c *cursor, key []byte) {
+	i.moveCursor(c, c.run.findKey(c.chunks, key)+min(i.direction, 0))
 }
 
 func (i *Iterator) moveCursor(c *cursor, index int) {
@@ -214,9 +216,32 @@ func (i *Iterator) moveCursor(c *cursor, index int) {
 		return
 	}
 	key := c.chunks.getKey(c.run[index].record)
-	if bytes.Compare(key, i.lower) >= 0 && (i.upper == nil || bytes.Compare(key, i.upper) < 0) && (!i.hasPrefix || i.isInPrefix(key, i.prefix)) {
+	switch deleted := findDeletedRange(c.newerViews, key); {
+	case bytes.Compare(key, i.lower) < 0 || (i.upper != nil && bytes.Compare(key, i.upper) >= 0) || (i.hasPrefix && !i.isInPrefix(key, i.prefix)):
+	case deleted == nil:
 		c.key = key
+	case i.direction == forward:
+		i.seekCursor(c, deleted.end)
+	default:
+		i.seekCursor(c, deleted.start)
 	}
+}
+
+// skipDeletedRanges moves stored past the ranges that the buffers delete, and reports whether it is valid.
+func (i *Iterator) skipDeletedRanges() bool {
+	for i.stored.Valid() {
+		switch deleted := findDeletedRange(i.overlay.views, i.stored.Key()); {
+		case deleted == nil:
+			return true
+		case i.hasPrefix:
+			i.stored.Next()
+		case i.direction == forward:
+			i.stored.SeekGE(deleted.end)
+		default:
+			i.stored.SeekLT(deleted.start)
+		}
+	}
+	return false
 }
 
 // skipPrefix uses an exponential search, since a prefix usually has one record but may have thousands.
@@ -262,15 +287,14 @@ func (i *Iterator) skipNearestKey() {
 // findRecord skips the keys that the buffers delete, and selects the source of the first other one.
 func (i *Iterator) findRecord() bool {
 	i.isBuffered = false
-	for ; i.nearest != nil && i.stored.Error() == nil; i.skipNearestKey() {
-		c := i.nearest
-		if i.stored.Valid() && i.isBefore(i.stored.Key(), c.key) {
-			return true
+	for ; ; i.skipNearestKey() {
+		isStored, c := i.skipDeletedRanges(), i.nearest
+		if c == nil || (isStored && i.isBefore(i.stored.Key(), c.key)) || i.stored.Error() != nil {
+			return isStored
 		}
 		if !c.chunks.isDeletion(c.run[c.index].record) {
 			i.isBuffered = true
 			return true
 		}
 	}
-	return i.stored.Valid()
 }

@@ -51,6 +51,7 @@ type model struct {
 	prefixCount int
 	actual      *DB
 	expected    *pebble.DB
+	isDrainHeld bool
 }
 
 func (m *model) drawPrefix() []byte {
@@ -69,6 +70,13 @@ func (m *model) drawBounds() (lower, upper []byte) {
 
 func (m *model) commitBatch() {
 	actual, expected := m.actual.NewBatch(), m.expected.NewBatch()
+	for range max(m.random.IntN(30)-26, 0) {
+		lower, upper := m.drawKey(), m.drawKey()
+		actual.DeleteRange(lower, upper)
+		if bytes.Compare(lower, upper) < 0 {
+			require.NoError(m.t, expected.DeleteRange(lower, upper, nil))
+		}
+	}
 	for range m.random.IntN(4 + m.prefixCount/2) {
 		if key := m.drawKey(); m.random.IntN(3) == 0 {
 			actual.Delete(key)
@@ -83,13 +91,9 @@ func (m *model) commitBatch() {
 			require.NoError(m.t, expected.Set(key, value, nil))
 		}
 	}
-	if lower, upper := m.drawBounds(); m.random.IntN(50) == 0 && !bytes.Equal(lower, upper) {
-		actual.DeleteRange(lower, upper)
-		require.NoError(m.t, expected.DeleteRange(lower, upper, nil))
-	}
 	require.NoError(m.t, actual.Commit())
 	require.NoError(m.t, expected.Commit(pebble.NoSync))
-	if m.random.IntN(50) == 0 {
+	if !m.isDrainHeld && m.random.IntN(50) == 0 {
 		require.NoError(m.t, m.actual.Flush())
 	}
 }
@@ -151,24 +155,44 @@ func (m *model) compareTraversals(actual *Iterator, expected *pebble.Iterator) {
 	}
 }
 
+func newModel(t *testing.T, seed uint64, prefixCount int, poolLimit int64) *model {
+	expected, err := pebble.Open("", newTestOptions(vfs.NewMem()))
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, expected.Close()) })
+	random := rand.New(rand.NewPCG(seed, uint64(prefixCount)))
+	return &model{t: t, random: random, prefixCount: prefixCount, actual: openTestDB(t, vfs.NewMem(), NewPool(poolLimit)), expected: expected}
+}
+
+func (m *model) runSteps(count int) {
+	for range count {
+		actualSnapshot, expectedSnapshot := m.actual.NewSnapshot(), m.expected.NewSnapshot()
+		m.compareIterators(m.actual, m.expected)
+		m.compareIterators(m.actual, m.expected)
+		m.compareIterators(actualSnapshot, expectedSnapshot)
+		require.NoError(m.t, actualSnapshot.Close())
+		require.NoError(m.t, expectedSnapshot.Close())
+	}
+}
+
 func TestIteratorsAgreeWithPebble(t *testing.T) {
 	// The largest key space fills both runs of an index, and the smallest pool drains all the time.
 	for _, prefixCount := range []int{2, 10, 100, 3000} {
 		for _, poolLimit := range []int64{1 << 10, 64 << 10, 64 << 20} {
 			t.Run(fmt.Sprintf("prefixes=%d,pool=%d", prefixCount, poolLimit), func(t *testing.T) {
-				expected, err := pebble.Open("", newTestOptions(vfs.NewMem()))
-				require.NoError(t, err)
-				m := &model{t, rand.New(rand.NewPCG(uint64(prefixCount), uint64(poolLimit))), prefixCount, openTestDB(t, vfs.NewMem(), NewPool(poolLimit)), expected}
-				for range min(60_000/prefixCount, 100) {
-					actualSnapshot, expectedSnapshot := m.actual.NewSnapshot(), expected.NewSnapshot()
-					m.compareIterators(m.actual, expected)
-					m.compareIterators(m.actual, expected)
-					m.compareIterators(actualSnapshot, expectedSnapshot)
-					require.NoError(t, actualSnapshot.Close())
-					require.NoError(t, expectedSnapshot.Close())
-				}
-				require.NoError(t, expected.Close())
+				newModel(t, uint64(poolLimit), prefixCount, poolLimit).runSteps(min(60_000/prefixCount, 100))
 			})
 		}
+	}
+}
+
+func TestIteratorsAgreeWithPebbleWhileABufferDrains(t *testing.T) {
+	for seed := range uint64(40) {
+		m := newModel(t, seed, 20, 1<<20)
+		m.runSteps(5)
+		require.NoError(t, m.actual.Flush())
+		m.isDrainHeld = true
+		m.runSteps(5)
+		m.actual.active, m.actual.draining = nil, m.actual.active
+		m.runSteps(8)
 	}
 }
