@@ -3,6 +3,7 @@ package mvcc
 import (
 	"encoding/binary"
 	"hash/maphash"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -35,9 +36,11 @@ const (
 // eviction is first-in first-out, and a hit in the oldest quarter appends the entry again.
 type Cache struct {
 	// seed affects only which entries are cached, never a result.
-	seed       maphash.Seed
-	lastOwner  atomic.Uint64
-	partitions []cachePartition
+	seed      maphash.Seed
+	lastOwner atomic.Uint64
+	// clearedOwners maps the number of each owner with void entries to its latest *cacheOwner.
+	clearedOwners sync.Map
+	partitions    []cachePartition
 }
 
 // cacheMiss describes a key at the time of a failed lookup.
@@ -51,7 +54,7 @@ func NewCache(bytes int64) *Cache {
 	cache := &Cache{seed: maphash.MakeSeed(), partitions: make([]cachePartition, partitionCount)}
 	for index := range cache.partitions {
 		partition := &cache.partitions[index]
-		partition.seed = cache.seed
+		partition.cache = cache
 		partition.index.slots = make([]indexSlot, minIndexSlotCount)
 		partition.capacity = int(min(max(bytes, 0)/partitionCount, maxSlabCount*maxSlabSize))
 		partition.slabSize = min(partition.capacity/minSlabCount, maxSlabSize)

@@ -25,7 +25,22 @@ func (c *Cache) voidSpan(owner *cacheOwner, span keyspace.Span) *cacheOwner {
 	if len(owner.clearedSpans) == maxClearedSpanCount {
 		return c.newOwner()
 	}
-	return &cacheOwner{number: owner.number, clearedSpans: append(slices.Clone(owner.clearedSpans), span)}
+	owner = &cacheOwner{number: owner.number, clearedSpans: append(slices.Clone(owner.clearedSpans), span)}
+	c.clearedOwners.Store(owner.number, owner)
+	for index := range c.partitions {
+		p := &c.partitions[index]
+		p.mutex.Lock()
+		p.unsweptCount = len(p.slabs)
+		p.mutex.Unlock()
+	}
+	return owner
+}
+
+// isEntryVoid reports whether a cleared span of the entry's owner has made it useless.
+func (c *Cache) isEntryVoid(entry []byte) bool {
+	owner, isFound := c.clearedOwners.Load(uint64(readField(entry, offsetOwner)))
+	key, _ := splitEntry(entry)
+	return isFound && !owner.(*cacheOwner).isEntryValid(entry, string(key))
 }
 
 // isEntryValid reports whether entry holds key for this owner.

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 )
 
 const (
@@ -30,7 +31,7 @@ type cacheSlab struct {
 // cachePartition allocates and evicts the entries of one range of hashes. Its methods require mutex.
 type cachePartition struct {
 	mutex sync.Mutex
-	seed  maphash.Seed
+	cache *Cache
 	// index maps the hash of an owner and a key to the newest entry with that hash.
 	index cacheIndex
 	slabs []cacheSlab
@@ -42,6 +43,10 @@ type cachePartition struct {
 	currentSize int
 	// A hit in a slab with a sequence below evictionSequence appends its entry again.
 	evictionSequence uint64
+	// isEvicting is true if the newest slab has displaced current entries. Reading it needs no mutex.
+	isEvicting atomic.Bool
+	// unsweptCount slabs, from sweepIndex on and cyclically, may count void entries as current.
+	sweepIndex, unsweptCount int
 	// writeCounts counts the writes per stripe of hashes, so that a fill can detect a race.
 	writeCounts [writeCountStripeCount]uint64
 }
@@ -107,6 +112,7 @@ func (p *cachePartition) isFull() bool { return p.getSize()+p.slabSize > p.capac
 
 // reclaimSlabs makes room for one more slab.
 func (p *cachePartition) reclaimSlabs() {
+	p.sweepSlabs()
 	for count := 0; count < maxCleanedSlabCount && len(p.usedSlabs) > 1; count++ {
 		if !p.isFull() && (len(p.usedSlabs)-minSlabCount)*p.slabSize <= 2*p.currentSize {
 			break
@@ -118,6 +124,7 @@ func (p *cachePartition) reclaimSlabs() {
 		}
 		p.removeSlab(emptiest, true)
 	}
+	p.isEvicting.Store(p.isFull())
 	for len(p.usedSlabs) > 0 && p.isFull() {
 		p.removeSlab(p.usedSlabs[0], false)
 	}
@@ -126,20 +133,39 @@ func (p *cachePartition) reclaimSlabs() {
 	}
 }
 
+// sweepSlabs removes the void entries of the next few slabs, so that these get cleaned.
+func (p *cachePartition) sweepSlabs() {
+	for range min(p.unsweptCount, maxCleanedSlabCount) {
+		p.visitCurrentEntries(uint16(p.sweepIndex), func(hash uint32, entry []byte) {
+			if p.cache.isEntryVoid(entry) {
+				p.removeEntry(hash)
+			}
+		})
+		p.sweepIndex, p.unsweptCount = (p.sweepIndex+1)%len(p.slabs), p.unsweptCount-1
+	}
+}
+
+func (p *cachePartition) visitCurrentEntries(slab uint16, visit func(hash uint32, entry []byte)) {
+	for offset, data := 0, p.slabs[slab].data; offset < len(data) && p.slabs[slab].currentSize > 0; {
+		key, value := splitEntry(data[offset:])
+		entry := data[offset:][:getEntrySize(key, value)]
+		hash := getIndexHash(mixOwner(maphash.Bytes(p.cache.seed, key), uint64(readField(entry, offsetOwner))))
+		if location, isFound := p.index.getLocation(hash); isFound && location == (cacheLocation{slab, uint16(offset / entryAlignment)}) {
+			visit(hash, entry)
+		}
+		offset += len(entry)
+	}
+}
+
 // removeSlab moves or evicts the current entries of a slab. Those of the newest slab cannot move.
 func (p *cachePartition) removeSlab(slab uint16, keepsEntries bool) {
-	for offset := 0; p.slabs[slab].currentSize > 0; {
-		entry := p.slabs[slab].data[offset:]
-		key, value := splitEntry(entry)
-		size, hash := getEntrySize(key, value), getIndexHash(mixOwner(maphash.Bytes(p.seed, key), uint64(readField(entry, offsetOwner))))
-		location, isFound := p.index.getLocation(hash)
-		if isCurrent := isFound && location == (cacheLocation{slab, uint16(offset / entryAlignment)}); isCurrent && keepsEntries {
-			copy(p.allocateEntry(hash, size), entry)
-		} else if isCurrent {
+	p.visitCurrentEntries(slab, func(hash uint32, entry []byte) {
+		if keepsEntries {
+			copy(p.allocateEntry(hash, len(entry)), entry)
+		} else {
 			p.removeEntry(hash)
 		}
-		offset += size
-	}
+	})
 	p.slabs[slab] = cacheSlab{}
 	position := slices.Index(p.usedSlabs, slab)
 	p.usedSlabs, p.unusedSlabs = slices.Delete(p.usedSlabs, position, position+1), append(p.unusedSlabs, slab)

@@ -102,6 +102,19 @@ func TestCacheNeverReturnsASupersededVersion(t *testing.T) {
 	}
 }
 
+func TestVoidEntriesGoBeforeOlderCurrentOnes(t *testing.T) {
+	cache, value := NewCache(8<<20), make([]byte, 1000)
+	owner := cache.newOwner()
+	for _, prefix := range []string{"kept/", "moved/", "new/"} {
+		for index := range 3000 {
+			cache.newKey(owner, fmt.Sprint(prefix, index)).setVersion(&wire.KeyValue{Value: value})
+		}
+		owner = cache.voidSpan(owner, keyspace.NewPrefixSpan("moved/"))
+	}
+	_, _, isFound := cache.newKey(owner, "kept/0").getVersion()
+	require.True(t, isFound)
+}
+
 func TestClearVoidsOnlyItsSpan(t *testing.T) {
 	cache := NewCache(1 << 20)
 	owner := cache.newOwner()

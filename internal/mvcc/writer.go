@@ -279,7 +279,7 @@ func (w *Writer) updateCache() {
 		}
 		delete(w.latest, version.Key)
 		cached := w.store.newCacheKey(version.Key)
-		if w.isImport && version.ModRevision <= w.recentAfter {
+		if w.isImport && version.ModRevision <= w.recentAfter && cached.partition.isEvicting.Load() {
 			// A bulk copy must not evict the keys that are in use.
 			version = nil
 		}

@@ -65,7 +65,7 @@ func divideMemory(limit, cacheSize int64, self *config.Node) (memoryBudget, erro
 		if cacheSize == 0 {
 			cacheSize = share / 5 * 2
 		}
-		budget.blockCache, budget.valueCache = cacheSize/3, cacheSize-cacheSize/3
+		budget.blockCache, budget.valueCache = cacheSize/4, cacheSize-cacheSize/4
 		budget.writeBuffers, budget.logCache = min(share/10, maxWriteBufferBytes), min(share/32, 64<<20)
 		// Pebble counts the buffers that it is flushing against the block cache.
 		budget.offHeap = budget.blockCache + budget.writeBuffers/2
