@@ -3,6 +3,7 @@ package shard
 import (
 	"errors"
 
+	"github.com/rovana-cloud/kshard/internal/cluster"
 	"github.com/rovana-cloud/kshard/internal/mvcc"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
@@ -53,6 +54,11 @@ func (k *keyReader) readKey(key string, revision wire.Revision, done func(versio
 	} else {
 		k.triggerMisses()
 	}
+}
+
+// prefetchKey loads the latest version of key into the cache. It changes no result.
+func (k *keyReader) prefetchKey(key string) {
+	k.readKey(key, cluster.MaxRevision, func(wire.KeyValue, bool) {})
 }
 
 func (k *keyReader) readMisses() {

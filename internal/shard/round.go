@@ -119,6 +119,10 @@ func (l *leader) startRound() {
 	writtenKeys := make([]sequencer.KeyHash, len(started.writes))
 	for index, pending := range started.writes {
 		writtenKeys[index] = sequencer.HashKey(pending.write.Key)
+		if len(l.feeds) > 0 {
+			// The event needs the previous value. Apply would read one at a time, after the commit.
+			l.keys.prefetchKey(pending.write.Key)
+		}
 	}
 	l.demanded, l.allocating = 0, started
 	claim := sequencer.Claim{Shard: l.group.Shard, Term: l.term}
