@@ -154,6 +154,9 @@ func (s *Stream) deliverMessage(message []byte) {
 	}
 }
 
+// messageBuffers holds the buffers of delivered messages. Allocating one costs as much as receiving it.
+var messageBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
 // consumeData splits the payload of a DATA frame into gRPC messages. A message that
 // lies within one frame is delivered without a copy.
 func (s *Stream) consumeData(data []byte) {
@@ -175,9 +178,20 @@ func (s *Stream) consumeData(data []byte) {
 	if buffered && !delivered {
 		return
 	}
+	if len(data) == 0 {
+		if buffered {
+			released := s.partial[:0]
+			s.partial = nil
+			messageBuffers.Put(&released)
+		}
+		return
+	}
+	if !buffered {
+		s.partial = *messageBuffers.Get().(*[]byte)
+	}
 	const maxPreallocation = 64 << 20
 	if size = min(size, maxPreallocation); cap(s.partial) < size {
-		s.partial = make([]byte, 0, size+maxFrameSize)
+		s.partial = make([]byte, 0, size+size/8+maxFrameSize)
 	}
 	s.partial = append(s.partial[:0], data...)
 }
