@@ -70,7 +70,10 @@ type admission struct {
 	loop    *eventloop.Loop
 	options Options
 
-	queues [slotKindCount]flowcontrol.FairQueue[flowKey, *ticket]
+	queues   [slotKindCount]flowcontrol.FairQueue[flowKey, *ticket]
+	nextSlot slotKind
+	// longestCount is the highest List.spanCount in the queue of slotLong since that was last empty.
+	longestCount int64
 	// slots counts the scans that run and are not slow.
 	slots  [slotKindCount]int
 	shards map[wire.ShardID]*shardLoad
@@ -172,21 +175,31 @@ func (a *admission) isUnresponsive(shard wire.ShardID) bool {
 	return a.getShardLoad(shard).isUnresponsive(a.loop.GetTime())
 }
 
+// dispatch lets the queues take turns, since they compete for memory.
 func (a *admission) dispatch() {
-	for slot := range slotKindCount {
-		queue := &a.queues[slot]
-		for a.hasGatewaySlot(slot) {
-			item := queue.FindFirst((*ticket).canStart)
-			if item == nil {
-				break
-			}
-			if memory := item.Value.key.memory; memory != nil && memory.isStalled {
-				// The older lists of a client that has stopped reading are probably abandoned too.
-				item = item.GetNewestOfFlow()
-			}
-			queue.Serve(item).start()
+	for idleCount := slotKind(0); idleCount < slotKindCount; a.nextSlot = (a.nextSlot + 1) % slotKindCount {
+		idleCount++
+		if a.tryStartScan(a.nextSlot) {
+			idleCount = 0
 		}
 	}
+}
+
+func (a *admission) tryStartScan(slot slotKind) bool {
+	if !a.hasGatewaySlot(slot) {
+		return false
+	}
+	queue := &a.queues[slot]
+	item := queue.FindFirst((*ticket).canStart)
+	if item == nil {
+		return false
+	}
+	if memory := item.Value.key.memory; memory != nil && memory.isStalled {
+		// The older lists of a client that has stopped reading are probably abandoned too.
+		item = item.GetNewestOfFlow()
+	}
+	queue.Serve(item).start()
+	return true
 }
 
 // reportShortage records that a scan waits for the memory of owner.

@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// nextPageTimeout is how long a cursor is active after a response.
+	// nextPageTimeout is how long prefetched pages are kept after a response.
 	nextPageTimeout = 5 * time.Second
-	// An inactive cursor is kept as long as its list has taken, up to maxCursorRetention, for the watch
+	// The cursor is then kept as long as its list has taken, up to maxCursorRetention, for the watch
 	// that follows the list.
 	maxCursorRetention = time.Minute
 	maxCursorCount     = 4096
@@ -39,15 +39,17 @@ type cursor struct {
 	waitTime                 time.Duration
 
 	prefetcher prefetcher
-	isActive   bool
 	timer      *eventloop.Timer
 }
 
 // cursorTable holds the cursors of recent lists.
 type cursorTable struct {
-	loop               *eventloop.Loop
-	cursors            map[cursorKey][]*cursor
-	count, activeCount int
+	loop    *eventloop.Loop
+	cursors map[cursorKey][]*cursor
+	count   int
+	// latest has had the last latestCount responses of the lists that prefetch.
+	latest      *cursor
+	latestCount int
 }
 
 // recordResponse runs when r has sent its last chunk, which ends with lastKey.
@@ -60,16 +62,28 @@ func (t *cursorTable) recordResponse(r *listReader, lastKey string) {
 	skippedCount := c.remainingCount - r.count
 	c.remainingCount = r.count - r.readCount
 	c.servedCount, c.servedBytes, c.waitTime = c.servedCount+r.readCount, c.servedBytes+r.readBytes, c.waitTime+r.waitTime
-	t.setActive(c, c.remainingCount > 0 && c.servedCount >= int64(t.loop.Tuning.Lists.MinPageStreak)*r.readCount)
 	c.timer.Stop()
 	c.timer = t.loop.RunAfter(nextPageTimeout, func() {
-		t.setActive(c, false)
+		c.prefetcher.closePagesBefore(0)
 		c.timer = t.loop.RunAfter(min(t.loop.GetTime()-nextPageTimeout-c.startTime, maxCursorRetention), func() { t.removeCursor(key, c) })
 	})
 	c.prefetcher.recordPage(r, skippedCount)
-	if c.isActive {
-		c.prefetcher.startPages(r, lastKey, t.activeCount == 1)
+	if c.servedCount < int64(t.loop.Tuning.Lists.MinPageStreak)*r.readCount {
+		return
 	}
+	if t.latest != c {
+		t.latest, t.latestCount = c, 0
+	}
+	t.latestCount++
+	c.prefetcher.startPages(r, lastKey, t.latestCount >= len(c.prefetcher.strides)/2)
+}
+
+// estimateRemainingCount returns about the number of keys in the span of a pinned request, or zero.
+func (t *cursorTable) estimateRemainingCount(request ListRequest) (count int64) {
+	for _, c := range t.cursors[cursorKey{request.Span.End, request.Revision}] {
+		count = max(count, c.remainingCount)
+	}
+	return count
 }
 
 // findCursor returns the nearest cursor before the response of r, or a new one. It returns nil for a list
@@ -88,18 +102,6 @@ func (t *cursorTable) findCursor(key cursorKey, r *listReader) (nearest *cursor)
 		t.count++
 	}
 	return nearest
-}
-
-func (t *cursorTable) setActive(c *cursor, isActive bool) {
-	if c.isActive {
-		t.activeCount--
-	}
-	c.isActive = isActive
-	if isActive {
-		t.activeCount++
-	} else {
-		c.prefetcher.closePagesBefore(0)
-	}
 }
 
 func (t *cursorTable) removeCursor(key cursorKey, removed *cursor) {

@@ -88,9 +88,9 @@ type List struct {
 	isSentInParts bool
 	// isBulk is set once the result has been found too large to hold in memory at once.
 	isBulk bool
-	// isLong is set for a page that other pages precede, or that many follow.
-	isLong   bool
-	isClosed bool
+	// spanCount is the number of keys in the span. It is an estimate until they are counted.
+	spanCount int64
+	isClosed  bool
 }
 
 // StartList starts a list. sink is never called before StartList returns. The caller must Close the
@@ -109,10 +109,16 @@ func (g *Gateway) StartList(request ListRequest, sink ListSink) *List {
 }
 
 func (g *Gateway) newList(request ListRequest, sink ListSink, start pageStart) *List {
-	l := &List{gateway: g, request: request, sink: sink, start: start, isLong: request.Revision > 0 && request.Limit > 0}
+	l := &List{gateway: g, request: request, sink: sink, start: start, spanCount: g.cursors.estimateRemainingCount(request)}
 	l.account = g.admission.openAccount(l)
 	l.task = g.loop.StartTask(l.run)
 	return l
+}
+
+// isLong reports whether many pages follow this one.
+func (l *List) isLong() bool {
+	const minPageCount = 8
+	return l.request.Limit > 0 && l.spanCount/l.request.Limit >= minPageCount
 }
 
 func (l *List) isSpeculative() bool { return l.sink == nil }

@@ -8,9 +8,6 @@ import (
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
-// minLongPageCount is the number of pages above which the first page of a list uses slotLong.
-const minLongPageCount = 16
-
 func (g *Gateway) isAnyUnresponsive(routes []keyspace.Route) bool {
 	return slices.ContainsFunc(routes, func(route keyspace.Route) bool { return g.admission.isUnresponsive(route.Shard) })
 }
@@ -25,7 +22,7 @@ func (r *listReader) planFirstScan(routes []keyspace.Route) (scanClass, int64) {
 		return classSmall, 0
 	case limit <= smallKeyCount || span.IsSingleKey():
 		return classSmall, min(limit, smallKeyCount)
-	case r.account.canStartAtOnce(class, routes[0].Shard):
+	case r.isLong() || r.account.canStartAtOnce(class, routes[0].Shard):
 		return class, limit
 	case len(routes) == 1 && g.getState().GetLayout().FindSpanScope(span).Namespace != "":
 		return classSmall, smallKeyCount
@@ -83,7 +80,7 @@ func (r *listReader) countParts(task *eventloop.Task) error {
 		r.count += p.count
 	}
 	r.targetCount = min(r.count, r.getLimit())
-	r.isLong = r.isLong || r.count > minLongPageCount*r.targetCount
+	r.spanCount = r.count
 	r.cacheCounts()
 	if r.parts[0].count == 0 {
 		r.cancelSegments()

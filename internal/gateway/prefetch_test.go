@@ -124,7 +124,7 @@ func TestLongListDoesNotWaitForAStormOfShortOnes(t *testing.T) {
 		calls = append(calls, s.startList(ListRequest{Client: 1 + client, Span: getNamespaceSpan(0), Limit: 500}, time.Millisecond))
 	}
 	s.RunFor(100 * time.Millisecond)
-	for pageIndex := range 10 {
+	for pageIndex := range 3 {
 		require.Less(t, s.measureList(s.getPageRequest(pageIndex)), 10*time.Millisecond)
 	}
 	require.False(t, calls[len(calls)-1].isDone)

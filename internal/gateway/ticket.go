@@ -37,7 +37,7 @@ func (c *account) canStartAtOnce(class scanClass, shard wire.ShardID) bool {
 
 func (c *account) selectSlot(class scanClass) slotKind {
 	slot := classProperties[class].slot
-	if slot == slotFullSize && c.list.isLong {
+	if slot == slotFullSize && c.list.isLong() {
 		return slotLong
 	}
 	return slot
@@ -60,8 +60,25 @@ func (c *account) newTicket(class scanClass, shard wire.ShardID, readsKeys bool)
 // awaitAdmission queues the scan, and calls resolve once it has started.
 func (t *ticket) awaitAdmission(resolve func()) {
 	a := t.account.admission
-	t.resolve, t.item = resolve, a.queues[t.slot].Push(t.key, classProperties[t.key.class].cost, t)
+	t.resolve, t.item = resolve, a.queues[t.slot].Push(t.key, t.computeCost(), t)
 	a.scheduleDispatch()
+}
+
+// computeCost gives long lists turns in proportion to their remaining keys, so that they end together instead
+// of leaving the longest one to run alone.
+func (t *ticket) computeCost() int64 {
+	const minCost, maxCost = 4, 256
+	a, count := t.account.admission, t.account.list.spanCount
+	if t.slot != slotLong {
+		return classProperties[t.key.class].cost
+	}
+	if a.queues[slotLong].GetLength() == 0 || count > a.longestCount {
+		a.longestCount = count
+	}
+	if t.key.isGrowing {
+		return minCost
+	}
+	return min(minCost*a.longestCount/count, maxCost)
 }
 
 func (t *ticket) hasMemory() bool {
