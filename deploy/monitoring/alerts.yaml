@@ -123,8 +123,8 @@ groups:
           summary: The 99th percentile of reads and writes of {{ $labels.resource }} is {{ $value | humanizeDuration }}.
           action: Compare the log sync and sequencer latencies, and the load of the shards.
       - alert: KshardPendingRequestsNearLimit
-        # One shard may use a quarter of the limit.
-        expr: kshard_pending_request_bytes / kshard_pending_request_limit_bytes > 0.2
+        # One flood of calls may use a sixth of the limit.
+        expr: kshard_pending_request_bytes / kshard_pending_request_limit_bytes > 0.15
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -11,6 +11,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"log/slog"
@@ -25,8 +26,7 @@ import (
 )
 
 const (
-	// maxMailboxSize is the number of received bytes at which readers wait for the loop.
-	maxMailboxSize     = 64 << 20
+	defaultQueueSize   = 64 << 20
 	maxIdleWorkerCount = 64
 )
 
@@ -42,6 +42,9 @@ type Options struct {
 	ResolveAddress func(wire.NodeID) string
 	// Resolver looks up the host names in those addresses. Nil selects the system's.
 	Resolver *net.Resolver
+	// QueueSize is the number of received bytes at which readers wait for the loop, and the number of unsent
+	// bytes of one link at which large messages are dropped. Zero selects 64 MiB.
+	QueueSize int
 	// ServerTLS and GetClientTLS are both nil for plain TCP.
 	ServerTLS    *tls.Config
 	GetClientTLS func(host string) *tls.Config
@@ -101,6 +104,7 @@ type Driver struct {
 
 // New returns a driver whose loop starts with Run. Until then, the caller may use Loop directly.
 func New(options Options) *Driver {
+	options.QueueSize = cmp.Or(options.QueueSize, defaultQueueSize)
 	now := time.Now()
 	d := &Driver{
 		options: options, origin: now.Add(now.Truncate(time.Second).Sub(now)), isOwned: true,
@@ -194,7 +198,7 @@ func (d *Driver) enqueueEvents(size int, events ...event) bool {
 func (d *Driver) waitForMailbox(isWaiting *atomic.Bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	for d.mailboxSize > maxMailboxSize && !d.isStopped.Load() {
+	for d.mailboxSize > d.options.QueueSize && !d.isStopped.Load() {
 		isWaiting.Store(true)
 		d.mailboxDrained.Wait()
 		isWaiting.Store(false)
@@ -205,7 +209,7 @@ func (d *Driver) waitForMailbox(isWaiting *atomic.Bool) {
 func (d *Driver) runBatch() {
 	d.mutex.Lock()
 	events := d.mailbox
-	if d.mailboxSize > maxMailboxSize {
+	if d.mailboxSize > d.options.QueueSize {
 		d.mailboxDrained.Broadcast()
 	}
 	d.mailbox, d.mailboxSize = d.spareMailbox, 0

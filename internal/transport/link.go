@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	// maxQueueSize is the number of unsent bytes of one link at which messages are dropped.
-	maxQueueSize = 64 << 20
+	// Messages up to maxSmallMessageSize may fill a second Options.QueueSize, so that a backlog of large ones
+	// costs no heartbeat and no small reply.
+	maxSmallMessageSize = 32 << 10
 	// maxRetainedBufferSize bounds the encoding buffer that a link keeps between batches.
 	maxRetainedBufferSize = 512 << 10
 	// earlyFlushSize is the size at which a link does not wait for the end of the batch. The receiver
@@ -67,11 +68,6 @@ func (d *Driver) Send(to wire.NodeID, envelope wire.Envelope) {
 	_, isBulk := envelope.Message.(wire.BulkMessage)
 	l := d.getLink(linkID{to, isBulk})
 	start := len(l.frames)
-	if l.getUnsentBytes() > maxQueueSize {
-		d.Statistics.DroppedMessageCount.Add(1)
-		d.logWarning("dropping messages because the send queue is full", "peer", to, "limit_bytes", maxQueueSize)
-		return
-	}
 	if l.frames == nil && isBulk {
 		l.frames = getLargeBuffer()
 	}
@@ -87,6 +83,15 @@ func (d *Driver) Send(to wire.NodeID, envelope wire.Envelope) {
 	if size > maxFrameSize {
 		d.Statistics.DroppedMessageCount.Add(1)
 		d.logWarning("dropping an oversized message", "peer", to, "kind", envelope.Message.GetKind(), "bytes", size, "limit_bytes", maxFrameSize)
+		return
+	}
+	queueSize := d.options.QueueSize
+	if size <= maxSmallMessageSize {
+		queueSize *= 2
+	}
+	if l.getUnsentBytes() > queueSize {
+		d.Statistics.DroppedMessageCount.Add(1)
+		d.logWarning("dropping messages because the send queue is full", "peer", to, "limit_bytes", queueSize)
 		return
 	}
 	binary.LittleEndian.PutUint32(frames[start:], uint32(size))

@@ -7,8 +7,11 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"os"
 	"path/filepath"
 	"regexp"
+	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -84,8 +87,10 @@ func putKeys(t *testing.T, client pb.KVClient, prefix string, keyCount int, valu
 	require.NoError(t, group.Wait())
 }
 
-// listTerms returns the Raft term of every replica.
-func listTerms(t *testing.T, cluster *harness.Cluster) (terms []string) {
+// countElections returns the sum of all groups' terms, less the controller's planned transfers. Those follow
+// from the speed of the nodes, which other processes on the machine affect.
+func countElections(t *testing.T, cluster *harness.Cluster) (electionCount int) {
+	termsByShard := map[string]int{}
 	file, err := config.Load(filepath.Join(cluster.Directory, "cluster.yaml"))
 	require.NoError(t, err)
 	for _, node := range file.Nodes {
@@ -94,10 +99,21 @@ func listTerms(t *testing.T, cluster *harness.Cluster) (terms []string) {
 		text, err := io.ReadAll(response.Body)
 		require.NoError(t, err)
 		require.NoError(t, response.Body.Close())
-		terms = append(terms, regexp.MustCompile(`(?m)^kshard_replica_term.*`).FindAllString(string(text), -1)...)
+		for _, match := range regexp.MustCompile(`(?m)^kshard_replica_term(\S+) (\d+)$`).FindAllStringSubmatch(string(text), -1) {
+			term, err := strconv.Atoi(match[2])
+			require.NoError(t, err)
+			termsByShard[match[1]] = max(termsByShard[match[1]], term)
+		}
+		log, err := os.ReadFile(filepath.Join(cluster.Directory, "nodes", fmt.Sprint(node.ID), "node.log"))
+		require.NoError(t, err)
+		electionCount -= strings.Count(string(log), "transferring leadership")
 	}
-	require.NotEmpty(t, terms)
-	return terms
+	require.NotEmpty(t, termsByShard)
+	for _, term := range termsByShard {
+		electionCount += term
+	}
+	t.Logf("terms: %v", termsByShard)
+	return electionCount
 }
 
 func TestHeavyClientsHarmNoOther(t *testing.T) {
@@ -108,7 +124,7 @@ func TestHeavyClientsHarmNoOther(t *testing.T) {
 	putKeys(t, pb.NewKVClient(shared), heavyPrefix, smallKeyCount, smallValue)
 	putKeys(t, pb.NewKVClient(shared), largePrefix, largeKeyCount, largeValue)
 	putKeys(t, pb.NewKVClient(shared), ordinaryPrefix, ordinaryKeyCount, smallValue)
-	nodes, terms := cluster.GetStatus(t).Nodes, listTerms(t, cluster)
+	nodes, electionCount := cluster.GetStatus(t).Nodes, countElections(t, cluster)
 
 	ctx, cancel := context.WithTimeout(t.Context(), *loadDuration)
 	defer cancel()
@@ -143,5 +159,5 @@ func TestHeavyClientsHarmNoOther(t *testing.T) {
 		t.Logf("node %d %v peaked at %d MiB", node.ID, node.Roles, residentMiB)
 		assert.Less(t, residentMiB, *memoryLimitMiB)
 	}
-	assert.Equal(t, terms, listTerms(t, cluster), "terms before and after the load")
+	assert.LessOrEqual(t, countElections(t, cluster), electionCount, "elections")
 }

@@ -13,7 +13,10 @@ import (
 	"github.com/rovana-cloud/kshard/test/harness"
 )
 
-var serverCPUs = flag.String("server-cpus", "0-1", "CPUs of the cluster; the load generator needs several times as many others")
+var (
+	serverCPUs = flag.String("server-cpus", "0", "CPUs of the cluster; the load generator needs ten times as many others")
+	firstRate  = flag.Float64("first-rate", 50_000, "operations per second at which the search for the peak starts")
+)
 
 const (
 	overloadFactor = 5
@@ -53,12 +56,12 @@ func BenchmarkOverload(b *testing.B) {
 	cluster := harness.StartCluster(b, harness.ClusterOptions{
 		ShardCount: 1, GatewayCount: 1, Flags: []string{"--balancer=false", "--memory-limit=2GiB"}, Launcher: []string{"taskset", "-c", *serverCPUs},
 	})
-	config := workload.NewConfig(0.02)
+	config := workload.NewConfig(0.01)
 	config.Endpoints, config.APIServerCount, config.WatchCount = cluster.Endpoints, 2, 0
 	_, err := workload.Load(harness.NewContext(b), config)
 	require.NoError(b, err)
 	peak := 0.0
-	for rate, isRising := 10_000.0, true; isRising; rate *= 1.3 {
+	for rate, isRising := *firstRate, true; isRising; rate *= 1.3 {
 		goodput, _ := runAtRate(b, config, rate, 3*time.Second)
 		peak, isRising = max(peak, goodput), goodput > 1.1*peak
 	}
