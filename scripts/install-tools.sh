@@ -31,7 +31,7 @@ install_conda_programs() {
 install_from_conda_forge() {
   install_conda_programs "kubernetes-$kubernetes_version" \
     "kubernetes-server=$kubernetes_version kubernetes-client=$kubernetes_version" \
-    kube-apiserver kube-controller-manager kubectl
+    kube-apiserver kube-controller-manager kubectl kubeadm
   install_conda_programs python-linters "ruff mypy" ruff mypy
   if ! command -v shellcheck >/dev/null; then
     install_conda_programs shellcheck shellcheck shellcheck

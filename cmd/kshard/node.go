@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/rovana-cloud/kshard/internal/config"
+	"github.com/rovana-cloud/kshard/internal/frontend"
 	"github.com/rovana-cloud/kshard/internal/process"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
@@ -16,7 +17,7 @@ import (
 func init() { addCommand(newNodeCommand) }
 
 func newNodeCommand() *cobra.Command {
-	var options process.Options
+	options := process.Options{MaxRequestBytes: frontend.DefaultRequestLimit}
 	var clusterFile, logLevel, logFormat string
 	command := &cobra.Command{
 		Use:   "node --cluster-file FILE --id ID --data-dir DIR",
@@ -31,6 +32,10 @@ without a restart. On SIGTERM the node drains its clients and hands over its lea
     --peer-cert-file pki/node-4.crt --peer-key-file pki/node-4.key --peer-trusted-ca-file pki/ca.crt`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if options.MaxRequestBytes < frontend.MinRequestLimit || options.MaxRequestBytes > frontend.MaxRequestLimit {
+				return fmt.Errorf("--max-request-bytes is %d, expected %d to %d; kube-apiserver sends no larger request",
+					options.MaxRequestBytes, frontend.MinRequestLimit, frontend.MaxRequestLimit)
+			}
 			if options.Logger, err = createLogger(command.ErrOrStderr(), logLevel, logFormat); err != nil {
 				return err
 			}
@@ -61,6 +66,7 @@ without a restart. On SIGTERM the node drains its clients and hands over its lea
 	flags.BoolVar(&options.IsInsecure, "insecure", false, "allow addresses without TLS that are not on loopback")
 	flags.Var((*byteSizeFlag)(&options.MemoryLimit), "memory-limit", "memory budget, which sizes all caches and buffers (default: 3/4 of the machine or control group)")
 	flags.Var((*byteSizeFlag)(&options.CacheSize), "cache-size", "read caches of a storage node (default: from --memory-limit)")
+	flags.Var((*byteSizeFlag)(&options.MaxRequestBytes), "max-request-bytes", "size limit of a client's request to this gateway, from 64KiB to 2MiB")
 	flags.Uint8Var((*uint8)(&options.MaxFormatVersion), "max-format-version", uint8(wire.MaxVersion), "keep the cluster from activating a later format version, so that an upgrade can be undone")
 	flags.StringVar(&options.AcceptedCopyID, "accept-copied-disk", "", "the `ID` that the log gives a copied data directory; start from it although absent nodes may have newer writes")
 	flags.BoolVar(&options.IsProfilingEnabled, "enable-pprof", false, "serve /debug/pprof on the metrics address, which must be on loopback")

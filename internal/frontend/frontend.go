@@ -31,6 +31,17 @@ import (
 // MaxKeyBytes is the size limit of a stored key. A request that stores nothing may name a longer one.
 const MaxKeyBytes = keyspace.MaxKeyBytes
 
+// The values of Options.MaxRequestBytes.
+const (
+	// MinRequestLimit admits every admin request.
+	MinRequestLimit = 64 << 10
+	// DefaultRequestLimit is etcd's.
+	DefaultRequestLimit = 3 << 19
+	// MaxRequestLimit is the most that kube-apiserver's etcd client sends. The gateway's memory accounting
+	// for lists assumes that no object is larger.
+	MaxRequestLimit = 2 << 20
+)
+
 // memoryShare is the part of the remaining Options.Memory that the unanswered calls may hold, and likewise
 // the requests of watch streams.
 const memoryShare = 0.5
@@ -66,7 +77,7 @@ type Options struct {
 
 	// WorkerCount, MaxConnections and MaxStreams are those of grpcserver.Options.
 	WorkerCount, MaxConnections, MaxStreams int
-	// MaxRequestBytes is the size limit of a request. The default is etcd's, 1.5 MiB.
+	// MaxRequestBytes is the size limit of a request.
 	MaxRequestBytes int
 	// Memory is charged for incomplete requests, unanswered calls, and the unread responses other than
 	// lists and events. The default is 1 GiB.
@@ -96,7 +107,7 @@ type Frontend struct {
 // Start serves listener until Shutdown or Close. It must be called on the loop, or before the loop
 // runs.
 func Start(listener net.Listener, dependencies Dependencies, options Options) (*Frontend, error) {
-	options.MaxRequestBytes = cmp.Or(options.MaxRequestBytes, 3<<19)
+	options.MaxRequestBytes = cmp.Or(options.MaxRequestBytes, DefaultRequestLimit)
 	options.Memory = cmp.Or(options.Memory, flowcontrol.NewBudget(1<<30))
 	f := &Frontend{
 		dependencies: dependencies, options: options, leaseSerial: dependencies.Loop.Random.Uint32(),
@@ -109,7 +120,7 @@ func Start(listener net.Listener, dependencies Dependencies, options Options) (*
 	f.server, err = grpcserver.Start(listener, grpcserver.Options{
 		NewHandler: func() grpcserver.Handler { return newHandler(f) }, TLSConfig: options.TLSConfig,
 		Logger: options.Logger, WorkerCount: options.WorkerCount, MaxConnections: options.MaxConnections, MaxStreams: options.MaxStreams,
-		MessageMemory: options.Memory, CallMemory: options.CallMemory,
+		MessageMemory: options.Memory, CallMemory: options.CallMemory, HTTPDocuments: map[string]string{"/version": versionDocument},
 		IsSaturated: func() bool { return f.postedBytes.Load() >= maxPostedBytes },
 	})
 	if err != nil {

@@ -64,7 +64,7 @@ func newHandler(f *Frontend) *handler {
 			},
 		}
 	}
-	h.methods[admin.DataMethod].MaxMessageSize += admin.MaxBatchBytes + keyspace.MaxKeyBytes
+	h.methods[admin.DataMethod].MaxMessageSize = MaxRequestLimit + admin.MaxBatchBytes + keyspace.MaxKeyBytes
 	watchMethod := h.methods[pb.Watch_Watch_FullMethodName]
 	watchMethod.IsBidirectional, watchMethod.MaxMessageSize, watchMethod.AdmitMessage = true, maxWatchRequestBytes, nil
 	return h

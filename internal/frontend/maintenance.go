@@ -18,6 +18,8 @@ import (
 const (
 	// etcdVersion is the release whose API is served. API servers select features by it.
 	etcdVersion = "3.7.0"
+	// versionDocument is etcd's answer to GET /version, which kubeadm's preflight check requires.
+	versionDocument = `{"etcdserver":"` + etcdVersion + `","etcdcluster":"` + etcdVersion + `","storage":"` + etcdVersion + `"}`
 	// statusTimeout bounds each wait of a Status call, which then reports cached figures.
 	statusTimeout = 500 * time.Millisecond
 	// databaseSizeMaxAge limits how often a gateway asks the controller for the size.

@@ -40,6 +40,7 @@ type connection struct {
 	worker     *worker
 	id         uint64
 	descriptor int
+	client     *Client
 	// session is nil without TLS.
 	session   *tlsSession
 	phase     phase

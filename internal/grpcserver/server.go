@@ -7,7 +7,7 @@
 // write each connection once. Nothing blocks, so a client that stops reading delays only itself.
 //
 // The server ignores call metadata and grpc-timeout: a client cancels a call at its own deadline.
-// It supports neither message compression nor HTTP/1.
+// It supports no message compression, and of HTTP/1 only the GET of a constant document.
 package grpcserver
 
 import (
@@ -16,6 +16,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"runtime"
@@ -64,6 +65,8 @@ type Options struct {
 	IsSaturated func() bool
 	// TLSConfig enables TLS. The listener itself must be a plain one.
 	TLSConfig *tls.Config
+	// HTTPDocuments maps a path to the JSON document that answers an HTTP/1 GET.
+	HTTPDocuments map[string]string
 	// Logger defaults to discarding.
 	Logger *slog.Logger
 	// WorkerCount defaults to half of GOMAXPROCS, from 1 to 8.
@@ -107,7 +110,7 @@ type Server struct {
 	barrier   tickBarrier
 	budgets   budgets
 
-	// connectionCount includes the connections that are still in their TLS handshake.
+	// connectionCount includes the connections that are still in their handshake.
 	connectionCount  atomic.Int64
 	lastConnectionID atomic.Uint64
 	isSuspended      atomic.Bool
@@ -158,33 +161,15 @@ func (s *Server) acceptConnections() {
 		}
 		w := s.workers[index%len(s.workers)]
 		s.acceptGroup.Go(func() {
-			if err := s.adoptSocket(socket, w); err != nil {
+			err := s.adoptSocket(socket, w)
+			if err != nil {
 				s.connectionCount.Add(-1)
+			}
+			if err != nil && !errors.Is(err, io.EOF) {
 				s.options.Logger.Info("refused a client connection", "client", socket.RemoteAddr().String(), "error", err)
 			}
 		})
 	}
-}
-
-// adoptSocket completes the handshake and transfers the socket's descriptor to w.
-func (s *Server) adoptSocket(socket net.Conn, w *worker) error {
-	// Closing the original removes it from the runtime's poller; the duplicate stays open.
-	defer func() { _ = socket.Close() }()
-	var session *tlsSession
-	if s.options.TLSConfig != nil {
-		ctx, cancel := context.WithTimeout(s.acceptContext, s.options.StallTimeout)
-		defer cancel()
-		var err error
-		if session, err = startTLSSession(ctx, socket, s.options.TLSConfig); err != nil {
-			return err
-		}
-	}
-	descriptor, err := duplicateDescriptor(socket)
-	if err != nil {
-		return err
-	}
-	w.post(func() { w.addConnection(descriptor, session) })
-	return nil
 }
 
 // Flush wakes the workers that have queued output. A goroutine other than the stream's worker

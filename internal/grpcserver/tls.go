@@ -28,8 +28,8 @@ func adaptTLSConfig(config *tls.Config) *tls.Config {
 	return config
 }
 
-// tlsSession runs crypto/tls without blocking. It is the net.Conn beneath its own tls.Conn: during
-// the handshake it forwards to the socket, and afterwards it reads from and writes to memory.
+// tlsSession runs crypto/tls without blocking. It is the net.Conn beneath its own tls.Conn: until
+// isDetached is set it forwards to the socket, and afterwards it reads from and writes to memory.
 type tlsSession struct {
 	net.Conn
 	connection    *tls.Conn
@@ -43,7 +43,6 @@ func startTLSSession(ctx context.Context, socket net.Conn, config *tls.Config) (
 	if err := session.connection.HandshakeContext(ctx); err != nil {
 		return nil, fmt.Errorf("TLS handshake: %w", err)
 	}
-	session.isDetached = true
 	return session, nil
 }
 

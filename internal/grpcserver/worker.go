@@ -200,8 +200,10 @@ func (w *worker) scheduleSweep() {
 	})
 }
 
-func (w *worker) addConnection(descriptor int, session *tlsSession) {
+// addConnection starts to serve a socket from which the plaintext firstBytes have been read.
+func (w *worker) addConnection(descriptor int, session *tlsSession, client *Client, firstBytes []byte) {
 	c := newConnection(w, descriptor, session)
+	c.client = client
 	w.connections[descriptor] = c
 	if err := w.poller.add(descriptor); err != nil {
 		w.options.Logger.Warn("cannot poll a client connection", "error", err)
@@ -212,6 +214,7 @@ func (w *worker) addConnection(descriptor int, session *tlsSession) {
 		c.close()
 		return
 	}
+	c.consumeInput(firstBytes)
 	// The handshake may have read past its own end.
 	c.consumeSocketData(nil)
 }

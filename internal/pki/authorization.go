@@ -21,9 +21,6 @@ func AuthorizeClient(certificate *x509.Certificate) error {
 	return nil
 }
 
-// AuthorizeMetrics accepts every trusted certificate.
-func AuthorizeMetrics(*x509.Certificate) error { return nil }
-
 // CheckUnit returns an error unless certificate has the organizational unit.
 func CheckUnit(certificate *x509.Certificate, unit string) error {
 	if !slices.Contains(certificate.Subject.OrganizationalUnit, unit) {

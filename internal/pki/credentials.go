@@ -1,8 +1,8 @@
 // Package pki issues a cluster's certificates and builds its mutual TLS configurations.
 //
 // A certificate's organizational unit decides what its holder may do: NodeUnit allows node-to-node
-// connections, AdminUnit allows admin calls, and MetricsUnit allows nothing but metrics and health
-// checks. Any other trusted certificate may use the etcd API.
+// connections, AdminUnit allows admin calls, and MetricsUnit allows nothing but metrics.
+// Any other trusted certificate may use the etcd API.
 package pki
 
 import (
@@ -123,6 +123,16 @@ func (c *Credentials) NewServerConfig(authorize Authorizer) *tls.Config {
 		MinVersion:         tls.VersionTLS12,
 		GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return c.createConfig(authorize), nil },
 	}
+}
+
+// NewMonitoringConfig returns a configuration that accepts any trusted client certificate, or none. The
+// server must check tls.ConnectionState.VerifiedChains for each request that needs one.
+func (c *Credentials) NewMonitoringConfig() *tls.Config {
+	return &tls.Config{MinVersion: tls.VersionTLS12, GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		config := c.createConfig(nil)
+		config.ClientAuth, config.VerifyConnection = tls.VerifyClientCertIfGiven, nil
+		return config, nil
+	}}
 }
 
 // NewPeerDialConfig returns the configuration for one connection to the node at host.

@@ -23,6 +23,8 @@ import (
 const (
 	healthCheckTimeout = 2 * time.Second
 	headerTimeout      = 10 * time.Second
+	idleTimeout        = 2 * time.Minute
+	maxHeaderBytes     = 16 << 10
 )
 
 // serveMonitoring serves health checks, metrics and profiles until listener is closed.
@@ -36,19 +38,36 @@ func (p *process) serveMonitoring(listener net.Listener, loaded credentials) {
 		}
 		return p.node.CheckReadiness()
 	}))
-	mux.Handle("GET /metrics", promhttp.HandlerFor(p.createRegistry(loaded), promhttp.HandlerOpts{}))
+	// A kubelet's probe presents no client certificate, so only the other paths require one.
+	protected := http.NewServeMux()
+	mux.Handle("/", requireCertificate(protected))
+	protected.Handle("GET /metrics", promhttp.HandlerFor(p.createRegistry(loaded), promhttp.HandlerOpts{}))
 	if p.options.IsProfilingEnabled {
-		mux.HandleFunc("/debug/pprof/", pprof.Index)
-		mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
-		mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
-		mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+		protected.HandleFunc("/debug/pprof/", pprof.Index)
+		protected.HandleFunc("/debug/pprof/profile", pprof.Profile)
+		protected.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
+		protected.HandleFunc("/debug/pprof/trace", pprof.Trace)
 	}
 	if loaded.client != nil {
-		listener = tls.NewListener(listener, loaded.client.NewServerConfig(pki.AuthorizeMetrics))
+		listener = tls.NewListener(listener, loaded.client.NewMonitoringConfig())
 	}
-	server := &http.Server{Handler: mux, ReadHeaderTimeout: headerTimeout, ErrorLog: slog.NewLogLogger(p.logger.Handler(), slog.LevelDebug)}
+	server := &http.Server{
+		Handler: mux, ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
+		ErrorLog: slog.NewLogLogger(p.logger.Handler(), slog.LevelDebug),
+	}
 	if err := server.Serve(listener); !errors.Is(err, net.ErrClosed) {
 		p.logger.Error("metrics listener failed", "error", err)
+	}
+}
+
+// requireCertificate refuses a TLS client without a verified certificate.
+func requireCertificate(next http.Handler) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		if request.TLS != nil && len(request.TLS.VerifiedChains) == 0 {
+			http.Error(writer, "this path requires a client certificate, such as metrics.crt", http.StatusForbidden)
+			return
+		}
+		next.ServeHTTP(writer, request)
 	}
 }
 

@@ -55,6 +55,8 @@ type Options struct {
 	// MemoryLimit and CacheSize are in bytes. Zero selects the default.
 	MemoryLimit, CacheSize int64
 	IsProfilingEnabled     bool
+	// MaxRequestBytes is that of frontend.Options.
+	MaxRequestBytes int64
 	// MaxFormatVersion is the highest format version to whose activation the node agrees.
 	MaxFormatVersion wire.Version
 	// AcceptedCopyID is the value of --accept-copied-disk.
@@ -148,7 +150,7 @@ func (p *process) startComponents(sockets *listeners, loaded credentials, budget
 		options := frontend.Options{
 			KeyPrefix: p.options.File.Settings.KeyPrefix,
 			Logger:    p.logger, Memory: budget.messages, CallMemory: budget.sessions,
-			MaxConnections: budget.connections, MaxStreams: budget.calls,
+			MaxConnections: budget.connections, MaxStreams: budget.calls, MaxRequestBytes: int(p.options.MaxRequestBytes),
 			IsAdmin: func(certificate *x509.Certificate) bool { return pki.CheckUnit(certificate, pki.AdminUnit) == nil },
 		}
 		p.calls = monitoring.NewCallRecorder()

@@ -102,7 +102,7 @@ func TestMutualTLS(t *testing.T) {
 			"--peer-cert-file", d.getPath("pki/client.crt"), "--peer-key-file", d.getPath("pki/client.key"))...)
 		require.ErrorContains(t, err, "lacks the organizational unit kshard-node")
 	})
-	t.Run("every listener requires a certificate of the CA", func(t *testing.T) {
+	t.Run("everything but the health checks requires a certificate of the CA", func(t *testing.T) {
 		other := createDeployment(t, 1, allRoles)
 		other.createCertificates(t)
 		anonymous, foreign := d.loadTLSConfig(t, "client"), d.loadTLSConfig(t, "client")
@@ -110,9 +110,19 @@ func TestMutualTLS(t *testing.T) {
 		foreign.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
 			return &other.loadTLSConfig(t, "node-1").Certificates[0], nil
 		}
-		for _, address := range []string{d.getPeerAddress(3), d.getClientAddress(3), d.getMetricsAddress(3)} {
+		for _, address := range []string{d.getPeerAddress(3), d.getClientAddress(3)} {
 			requireRefusal(t, address, anonymous)
 			requireRefusal(t, address, foreign)
+		}
+		requireRefusal(t, d.getMetricsAddress(3), foreign)
+		prober := &http.Client{Transport: &http.Transport{TLSClientConfig: anonymous, DisableKeepAlives: true}}
+		for _, path := range []string{"/metrics", "/livez/../metrics", "/debug/pprof/"} {
+			_, err := fetchURL(prober, "https://"+d.getMetricsAddress(3)+path)
+			require.ErrorContains(t, err, "status 403", path)
+		}
+		for _, path := range []string{"/livez", "/startupz", "/readyz"} {
+			_, err := fetchURL(prober, "https://"+d.getMetricsAddress(3)+path)
+			require.NoError(t, err, path)
 		}
 		require.Contains(t, d.fetchMetricsWithTLS(t, 3, "client"), "kshard_peer_sent_messages_total")
 	})
