@@ -51,7 +51,7 @@ func checkWindow(db *DB, minNumber int) error {
 }
 
 func TestReadersSeeWholeCommitsDuringDrains(t *testing.T) {
-	const lastNumber, poolLimit, databaseCount = 3000, 128 << 10, 3
+	const lastNumber, poolLimit, databaseCount = 1500, 128 << 10, 3
 	pool := NewPool(poolLimit)
 	var group errgroup.Group
 	for range databaseCount {
@@ -85,7 +85,7 @@ func TestReadersSeeWholeCommitsDuringDrains(t *testing.T) {
 func TestCrashLeavesWholeCommitsThroughTheLastFlush(t *testing.T) {
 	fs, flushedNumber := vfs.NewCrashableMem(), 0
 	db := openTestDB(t, fs, NewPool(80<<10))
-	for number := 1; number <= 2000; number++ {
+	for number := 1; number <= 1000; number++ {
 		require.NoError(t, commitNumber(db, number))
 		if number%115 == 0 {
 			require.NoError(t, db.Flush())

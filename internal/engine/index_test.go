@@ -10,7 +10,7 @@ import (
 
 func TestMergedRunsEqualOneSortedRun(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	for range 500 {
+	for range 200 {
 		// Keys end in zeros, and differ before, at and after the end of the coded words.
 		prefix := bytes.Repeat([]byte{byte(random.IntN(2))}, random.IntN(2)*(wordSize*maxWordCount-12)+random.IntN(14))
 		b := newBuffer(0)

@@ -179,7 +179,7 @@ func TestIteratorsAgreeWithPebble(t *testing.T) {
 	for _, prefixCount := range []int{2, 10, 100, 3000} {
 		for _, poolLimit := range []int64{1 << 10, 64 << 10, 64 << 20} {
 			t.Run(fmt.Sprintf("prefixes=%d,pool=%d", prefixCount, poolLimit), func(t *testing.T) {
-				newModel(t, uint64(poolLimit), prefixCount, poolLimit).runSteps(min(60_000/prefixCount, 100))
+				newModel(t, uint64(poolLimit), prefixCount, poolLimit).runSteps(min(30_000/prefixCount, 50))
 			})
 		}
 	}

@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -17,6 +18,17 @@ func (w *Writer) Discard(compactRevision wire.Revision, limit int, elapsed time.
 	w.updateState().raiseCompaction(compactRevision)
 	isComplete, err = w.collectGarbage(max(limit, 1), elapsed)
 	return isComplete, w.finishCall(err)
+}
+
+// HasImportedChanges reports whether the imported log has a change that Discard has not deleted.
+func (w *Writer) HasImportedChanges() bool {
+	return w.store.state.discardedThrough[logImported] < w.store.state.lastImported
+}
+
+// CompactImportedLog frees the disk space of the discarded imported changes. Pebble does not do that
+// after the last of them, since no later write overlaps their files.
+func (s *Store) CompactImportedLog() error {
+	return s.db.Compact(context.Background(), []byte{tableImportedIndex}, []byte{tableImportedLog + 1})
 }
 
 // collectGarbage runs the first phase that has work, since a phase cannot read another's batch.

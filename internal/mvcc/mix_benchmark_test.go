@@ -6,6 +6,7 @@ import (
 	"os"
 	"runtime/debug"
 	"runtime/pprof"
+	"slices"
 	"testing"
 	"time"
 
@@ -19,6 +20,7 @@ import (
 var (
 	mixWriteCount  = flag.Int("writes", 1_500_000, "measured writes in BenchmarkMix")
 	mixHistorySize = flag.Int("history", 400_000, "retained changes in BenchmarkMix")
+	mixIsImported = flag.Bool("imported", false, "start BenchmarkMix with keys that have just been moved to the store")
 	mixProfilePath = flag.String("mix-profile", "", "file for a CPU profile of the measured part of BenchmarkMix")
 )
 
@@ -103,6 +105,17 @@ func BenchmarkMix(b *testing.B) {
 	}
 }
 
+func (r *mixReplica) importKeys(keys []string) {
+	versions := make([]wire.StoredVersion, len(keys))
+	for index, offset := range r.random.Perm(len(keys)) {
+		versions[index] = newPut(keys[index], wire.Revision(1+offset), r.value, wire.KeyValue{})
+	}
+	for part := range slices.Chunk(versions, 1000) {
+		r.importChunk(&Chunk{Versions: part})
+	}
+	r.revision = wire.Revision(len(keys))
+}
+
 func (r *mixReplica) measureMix(b *testing.B) {
 	var keys []string
 	for offset := range r.resource.CountSlots() {
@@ -111,9 +124,13 @@ func (r *mixReplica) measureMix(b *testing.B) {
 		}
 	}
 	b.ReportMetric(float64(len(keys)), "keys")
-	r.writeKeys(len(keys), func(index int) string { return keys[index] }, r.value, false)
-	r.discardAll(r.revision, 4096, r.getElapsed())
-	r.runRounds(*mixHistorySize)
+	if *mixIsImported {
+		r.importKeys(keys)
+	} else {
+		r.writeKeys(len(keys), func(index int) string { return keys[index] }, r.value, false)
+		r.discardAll(r.revision, 4096, r.getElapsed())
+		r.runRounds(*mixHistorySize)
+	}
 	r.waitUntilIdle()
 	if *mixProfilePath != "" {
 		profile, err := os.Create(*mixProfilePath)

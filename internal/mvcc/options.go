@@ -79,11 +79,13 @@ func NewPebbleOptions(blockCache *pebble.Cache) *pebble.Options {
 	return options
 }
 
-// getSpanPolicy keeps the metadata tables in their own files, with their values inline.
+// getSpanPolicy keeps the metadata tables in their own files, with their values inline. The imported
+// tables are apart from the rest, or every compaction would rewrite them although they do not change.
 func getSpanPolicy(start []byte) (policy pebble.SpanPolicy, end []byte, err error) {
-	if len(start) > 0 && start[0] >= tableVersions {
-		return policy, nil, nil
+	for _, table := range [...]byte{tableImportedIndex, tableImportedLog + 1, tableVersions} {
+		if len(start) == 0 || start[0] < table {
+			return pebble.SpanPolicy{ValueStoragePolicy: pebble.ValueStorageLowReadLatency}, []byte{table}, nil
+		}
 	}
-	policy.ValueStoragePolicy = pebble.ValueStorageLowReadLatency
-	return policy, []byte{tableVersions}, nil
+	return policy, nil, nil
 }

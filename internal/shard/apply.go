@@ -46,6 +46,8 @@ type applyResult struct {
 	hasNewOwnership bool
 	// hasGarbage is true if the entry deleted history.
 	hasGarbage bool
+	// hasEmptiedImportedLog is true if that included the last imported change.
+	hasEmptiedImportedLog bool
 }
 
 func (a *applier) loadState(db *engine.DB, seed []byte) error {
@@ -236,7 +238,9 @@ func (m *discardCommand) apply(a *applier, writer *mvcc.Writer, result *applyRes
 	if a.state.Move.ID != 0 {
 		return nil
 	}
+	hadImportedChanges := writer.HasImportedChanges()
 	isComplete, err := writer.Discard(m.CompactRevision, m.Limit, a.state.Elapsed)
+	result.hasEmptiedImportedLog = hadImportedChanges && !writer.HasImportedChanges()
 	if result.hasGarbage = !isComplete; isComplete {
 		a.state.DiscardedRevision = max(a.state.DiscardedRevision, m.CompactRevision)
 	}

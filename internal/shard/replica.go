@@ -61,6 +61,9 @@ func (r *replica) OnApplied(entry replication.Entry, outcome any) {
 	if result.hasGarbage {
 		r.group.ReportGarbage()
 	}
+	if result.hasEmptiedImportedLog {
+		r.group.RunInBackground(r.store.CompactImportedLog, func(error) {})
+	}
 	for index := range result.replies {
 		if result.replies[index].Succeeded {
 			r.service.pacer.appliedWriteCount++
