@@ -105,6 +105,20 @@ func TestCrashLeavesWholeCommitsThroughTheLastFlush(t *testing.T) {
 	}
 }
 
+func TestCommitsContinueAfterTheLimitFallsBelowTheBuffers(t *testing.T) {
+	pool := NewPool(1 << 20)
+	db := openTestDB(t, vfs.NewMem(), pool)
+	for number := 1; number <= 100; number++ {
+		if number == 90 {
+			pool.SetDiskLimit(16 << 10)
+		}
+		require.NoError(t, commitNumber(db, number))
+	}
+	value, err := ReadValue(db.GetDurableState(), formatNumber(89))
+	require.NoError(t, err)
+	require.NotNil(t, value)
+}
+
 func TestCloseReleasesThePool(t *testing.T) {
 	pool := NewPool(16 << 10)
 	for commitCount := range 100 {

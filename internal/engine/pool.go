@@ -8,11 +8,13 @@ const maxBufferSize = 128 << 20
 // Pool limits the total size of the write buffers of a node's databases, so that a busy database can
 // use the memory that idle ones do not need. It is safe for concurrent use.
 type Pool struct {
-	limit, maxBufferSize int64
+	memoryLimit, maxBufferSize int64
 
 	// mutex is acquired after DB.mutex.
 	mutex    sync.Mutex
 	released sync.Cond
+	// limit is at most memoryLimit.
+	limit int64
 	// filling has the size of each active buffer, until it moves to scheduled with the start of its flush.
 	filling, scheduled map[*DB]int64
 	// fillingSize is the sum of filling. It stays within half of limit, so a flush is running whenever
@@ -22,9 +24,17 @@ type Pool struct {
 
 // NewPool returns a pool of limit bytes. A buffer briefly takes twice its size while it is drained.
 func NewPool(limit int64) *Pool {
-	p := &Pool{limit: limit, maxBufferSize: min(limit/2, maxBufferSize), filling: map[*DB]int64{}, scheduled: map[*DB]int64{}}
+	p := &Pool{memoryLimit: limit, limit: limit, maxBufferSize: min(limit/2, maxBufferSize), filling: map[*DB]int64{}, scheduled: map[*DB]int64{}}
 	p.released.L = &p.mutex
 	return p
+}
+
+// SetDiskLimit also limits the buffers to size, the disk space that their flushes may need.
+func (p *Pool) SetDiskLimit(size int64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.limit = min(p.memoryLimit, size)
+	p.flushLargestBuffers()
 }
 
 // waitForMemory returns once neither the pool nor the active buffer of db is full.
@@ -47,16 +57,27 @@ func (p *Pool) addBytes(db *DB, size int64) {
 	}
 	p.filling[db] += size
 	p.fillingSize += size
-	for p.filling[db] > p.maxBufferSize || p.fillingSize > p.limit/2 {
-		largest := db
-		for candidate, candidateSize := range p.filling {
-			if candidateSize > p.filling[largest] {
-				largest = candidate
+	if p.filling[db] > p.maxBufferSize {
+		p.scheduleFlush(db)
+	}
+	p.flushLargestBuffers()
+}
+
+func (p *Pool) flushLargestBuffers() {
+	for p.fillingSize > p.limit/2 {
+		var largest *DB
+		for db, size := range p.filling {
+			if size > p.filling[largest] {
+				largest = db
 			}
 		}
-		p.scheduled[largest] = p.removeFilling(largest)
-		go largest.flushUntilClosed()
+		p.scheduleFlush(largest)
 	}
+}
+
+func (p *Pool) scheduleFlush(db *DB) {
+	p.scheduled[db] = p.removeFilling(db)
+	go db.flushUntilClosed()
 }
 
 func (p *Pool) removeFilling(db *DB) (size int64) {

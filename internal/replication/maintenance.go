@@ -55,6 +55,10 @@ func (h *Host) runMaintenance() {
 	var usage vfs.DiskUsage
 	// A file system that reports no usage counts as having room.
 	h.loop.RunInBackground(func() { usage, _ = h.options.FS.GetDiskUsage(h.options.Directory) }, func() { h.usage = usage })
+	// The usage does not show the write buffers, so they must stay well within the reserve.
+	if reserveBytes, _ := h.GetReserve(); reserveBytes > 0 {
+		h.buffers.SetDiskLimit(reserveBytes / 3)
+	}
 	for _, group := range h.groups {
 		if canDetectStall && group.isApplying && now-group.applyTime > stallTimeout {
 			h.loop.Halt(fmt.Errorf("disk of %q stalled: an apply of shard %d has taken over %v", h.options.Directory, group.Shard, stallTimeout))
