@@ -2,7 +2,6 @@ package promises
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -27,15 +26,16 @@ var layouts = map[string][]string{
 	"separate":   slices.Concat(slices.Repeat([]string{"coordinator"}, 3), slices.Repeat([]string{"storage"}, 4), slices.Repeat([]string{"gateway"}, 3)),
 }
 
-// accidents apply to every layout. Each affects at most a minority of any group at a time.
+// accidents apply to every layout. None destroys the disks of more than a minority of any group.
 var accidents = []fault{
 	{"reads from a lagging follower", (*injector).readFromLaggingFollower, true},
 	{"links of a gateway are cut", (*injector).cutOffGateway, true},
-	{"links of a node are cut or delayed", (*injector).degradeLinks, true},
+	{"links of a minority are cut or delayed", (*injector).degradeLinks, true},
 	{"links between two nodes are cut, and a third stops", (*injector).cutLinkAndStopThirdNode, false},
 	{"throttled process", (*injector).throttleProcess, true},
 	{"disk wiped repeatedly", (*injector).wipeRepeatedly, true},
 	{"disk restored twice from one copy", (*injector).restoreTwice, true},
+	{"disk lost beside a lagging replica", (*injector).loseDiskBesideLaggingReplica, true},
 	{"disk with files of a peer", (*injector).copyFilesOfPeer, true},
 	{"disk with files of another cluster", (*injector).copyFilesOfForeignCluster, true},
 	{"disk with swapped databases", (*injector).swapDatabases, true},
@@ -148,12 +148,16 @@ func (i *injector) logStep(format string, arguments ...any) {
 	i.t.Logf("%.1f s (%s):   %s", i.workload.getTime().Seconds(), time.Now().Format("15:04:05.000"), fmt.Sprintf(format, arguments...))
 }
 
+func (i *injector) waitUntilStopIsSafe() {
+	i.cluster.RequireSubcommand(i.t, "status", "--wait-until-safe", (harness.Timeout - 10*time.Second).String())
+}
+
 // stopNodeWhenSafe kills the node at the first moment that `kshard status` allows it.
 func (i *injector) stopNodeWhenSafe(nodeID uint64) {
 	if i.random.IntN(2) == 0 {
 		harness.WaitUntil(i.t, "the status has no problem", i.checkStatusIsSafe)
 	} else {
-		i.cluster.RequireSubcommand(i.t, "status", "--wait-until-safe", "110s")
+		i.waitUntilStopIsSafe()
 	}
 	i.requireServiceWithoutNode(nodeID)
 }
@@ -170,36 +174,37 @@ func (i *injector) requireService(description string, startFault func()) {
 	w := i.workload
 	i.logStep("%s", description)
 	startFault()
-	startTime := time.Now()
-	revision, err := w.sendProbes()
+	startTime, allowance := time.Now(), i.relayed.getSlowLinkAllowance()
+	maxStall := i.maxStall + allowance
+	revision, err := w.sendProbes(allowance)
 	for err != nil {
-		require.Less(i.t, time.Since(startTime), i.maxStall, "P8: requests stall after %s: %v", description, err)
+		require.Less(i.t, time.Since(startTime), maxStall, "P8: requests stall after %s: %v", description, err)
 		time.Sleep(harness.PollInterval)
-		revision, err = w.sendProbes()
+		revision, err = w.sendProbes(allowance)
 	}
 	requestStall := time.Since(startTime)
-	// The watch gets as long as the last round of probes, which may have started at maxStall.
-	ctx, cancel := context.WithDeadline(i.t.Context(), startTime.Add(i.maxStall+2*requestTimeout))
-	defer cancel()
+	require.Less(i.t, requestStall, maxStall, "P8: requests stalled after %s", description)
 	for w.logPosition.Load() < revision {
-		require.NoError(i.t, ctx.Err(), "P8: a watch stalls at revision %d, below %d, after %s", w.logPosition.Load(), revision, description)
+		require.Less(i.t, time.Since(startTime), maxStall, "P8: a watch stalls at revision %d, below %d, after %s", w.logPosition.Load(), revision, description)
 		time.Sleep(harness.PollInterval)
 	}
 	i.logStep("requests served after %.1f s, watch after %.1f s", requestStall.Seconds(), time.Since(startTime).Seconds())
 }
 
 // sendProbes concurrently writes, reads and lists in each namespace. It returns the highest revision.
-func (w *workload) sendProbes() (revision int64, err error) {
+func (w *workload) sendProbes(extraTimeout time.Duration) (revision int64, err error) {
 	client, calls := w.getSharedClient(), make([]call, 3*len(namespaces))
 	var requests sync.WaitGroup
 	for index, namespace := range namespaces {
 		prefix := podPrefix + namespace + "/"
 		requests.Go(func() {
-			calls[3*index] = w.sendWrite(client, write{key: prefix + "probe", expectedRevision: unconditional}, "").call
+			calls[3*index] = w.sendWrite(client, write{key: prefix + "probe", expectedRevision: unconditional, extraTimeout: extraTimeout}, "").call
 		})
-		requests.Go(func() { calls[3*index+1] = w.sendRead(client, newPointRead(prefix+"probe")).call })
 		requests.Go(func() {
-			calls[3*index+2] = w.sendRead(client, read{kind: readPage, keyRange: newPrefixRange(prefix), limit: 5}).call
+			calls[3*index+1] = w.sendRead(client, read{kind: readPoint, keyRange: newSingleKeyRange(prefix + "probe"), extraTimeout: extraTimeout}).call
+		})
+		requests.Go(func() {
+			calls[3*index+2] = w.sendRead(client, read{kind: readPage, keyRange: newPrefixRange(prefix), limit: 5, extraTimeout: extraTimeout}).call
 		})
 	}
 	requests.Wait()

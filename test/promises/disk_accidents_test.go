@@ -25,11 +25,11 @@ func (i *injector) replaceDirectory(destination, source string) {
 	harness.RequireCommand(i.t, "cp", "-a", source, destination)
 }
 
-func (i *injector) selectPath(directory, pattern string) string {
+func (i *injector) listPaths(directory, pattern string) []string {
 	paths, err := filepath.Glob(filepath.Join(directory, pattern))
 	require.NoError(i.t, err)
 	require.NotEmpty(i.t, paths, "%s in %s", pattern, directory)
-	return selectElement(i.random, paths)
+	return paths
 }
 
 // alterStore kills the node, calls alter with its store directory, and starts the node.
@@ -57,7 +57,7 @@ func (i *injector) wipeRepeatedly() {
 		i.sleepRandomly(100 * time.Millisecond << i.random.IntN(5))
 		i.alterStore(nodeIDs[0], i.removeDataDirectory)
 	}
-	i.cluster.RequireSubcommand(i.t, "status", "--wait-until-safe", "110s")
+	i.waitUntilStopIsSafe()
 	i.alterStore(nodeIDs[1], i.removeDataDirectory)
 	i.stopNodeWhenSafe(nodeIDs[2])
 }
@@ -73,10 +73,41 @@ func (i *injector) restoreTwice() {
 	i.stopNodeWhenSafe(nodeIDs[1])
 }
 
+// loseDiskBesideLaggingReplica leaves acknowledged writes on one node only, and starts that node last.
+// Another one returns without its log or its databases, or with its original store after it ran on a copy.
+func (i *injector) loseDiskBesideLaggingReplica() {
+	nodeIDs, originalDirectory := i.selectGroup(), filepath.Join(i.cluster.Directory, "store-original")
+	victimID, laggingID, currentID := nodeIDs[0], nodeIDs[1], nodeIDs[2]
+	i.alterStore(victimID, func(storeDirectory string) {
+		i.replaceDirectory(originalDirectory, storeDirectory)
+		i.rotateDirectories(originalDirectory, storeDirectory)
+	})
+	i.waitUntilStopIsSafe()
+	delays := linkFaults{{victimID, laggingID}: cutLink, {currentID, laggingID}: cutLink}
+	i.requireService(fmt.Sprint("link faults ", delays), func() { i.relayed.linkFaults.Store(&delays) })
+	i.relayed.killNode(currentID)
+	i.alterStore(victimID, func(storeDirectory string) {
+		i.relayed.killNode(laggingID) // It must not receive the data that the relay is holding back.
+		pattern := selectElement(i.random, []string{"", "", "*", "wal", "replica-*"})
+		if pattern == "" {
+			i.rotateDirectories(originalDirectory, storeDirectory)
+			return
+		}
+		i.logStep("remove %s in %s", pattern, storeDirectory)
+		for _, path := range i.listPaths(storeDirectory, pattern) {
+			require.NoError(i.t, os.RemoveAll(path))
+		}
+	})
+	i.relayed.linkFaults.Store(nil)
+	i.relayed.startNode(laggingID)
+	time.Sleep(selectElement(i.random, []time.Duration{0, 2 * time.Second, 4 * time.Second, 13 * time.Second}))
+	i.relayed.startNode(currentID)
+}
+
 func (i *injector) copyFilesOfPeer() {
 	nodeIDs := i.selectGroup()
 	copyDirectory := i.copyStore(nodeIDs[1])
-	i.cluster.RequireSubcommand(i.t, "status", "--wait-until-safe", "110s")
+	i.waitUntilStopIsSafe()
 	i.copyFiles(nodeIDs[0], copyDirectory)
 	i.stopNodeWhenSafe(selectElement(i.random, nodeIDs[1:]))
 }
@@ -92,7 +123,7 @@ func (i *injector) copyFilesOfForeignCluster() {
 func (i *injector) copyFiles(nodeID uint64, sourceDirectory string) {
 	pattern := selectElement(i.random, []string{"", "wal", "replica-*"})
 	i.alterStore(nodeID, func(storeDirectory string) {
-		i.replaceDirectory(i.selectPath(storeDirectory, pattern), i.selectPath(sourceDirectory, pattern))
+		i.replaceDirectory(selectElement(i.random, i.listPaths(storeDirectory, pattern)), selectElement(i.random, i.listPaths(sourceDirectory, pattern)))
 	})
 	if hasExited := i.waitForRepairOrExit(nodeID); hasExited {
 		i.removeDataDirectory(i.getStoreDirectory(nodeID))
@@ -133,11 +164,7 @@ func (i *injector) rotateDirectories(paths ...string) {
 // swapDatabases gives each replica of one node the intact database of another shard.
 func (i *injector) swapDatabases() {
 	nodeIDs := i.selectGroup()
-	i.alterStore(nodeIDs[0], func(storeDirectory string) {
-		paths, err := filepath.Glob(filepath.Join(storeDirectory, "replica-*"))
-		require.NoError(i.t, err)
-		i.rotateDirectories(paths...)
-	})
+	i.alterStore(nodeIDs[0], func(storeDirectory string) { i.rotateDirectories(i.listPaths(storeDirectory, "replica-*")...) })
 	i.stopNodeWhenSafe(nodeIDs[1])
 }
 

@@ -70,6 +70,7 @@ const unconditional = -1
 
 type write struct {
 	call
+	extraTimeout     time.Duration // Added to requestTimeout.
 	key              string
 	isDelete         bool
 	valueHash        uint64 // Unique among all puts.
@@ -91,6 +92,7 @@ const (
 type read struct {
 	call
 	keyRange
+	extraTimeout   time.Duration // Added to requestTimeout.
 	kind           readKind
 	pinnedRevision int64 // 0 reads the current revision.
 	limit          int64

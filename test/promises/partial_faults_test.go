@@ -3,6 +3,7 @@ package promises
 import (
 	"context"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"sync"
@@ -19,6 +20,20 @@ type linkFaults map[direction]time.Duration
 
 // cutLink holds back all data, but leaves the connection open, as the loss of all packets does.
 const cutLink time.Duration = -1
+
+// getSlowLinkAllowance returns the time that docs/partitions.md adds to a stall for the slowest link that stays in use.
+func (c *relayedCluster) getSlowLinkAllowance() (allowance time.Duration) {
+	const maxRoundTripInUse, roundTripCount = 1250 * time.Millisecond, 20
+	for _, node := range c.nodes {
+		for _, peer := range c.nodes {
+			outbound, inbound := c.getLinkDelay(direction{node.ID, peer.ID}), c.getLinkDelay(direction{peer.ID, node.ID})
+			if outbound != cutLink && inbound != cutLink && outbound+inbound < maxRoundTripInUse {
+				allowance = max(allowance, roundTripCount*(outbound+inbound))
+			}
+		}
+	}
+	return allowance
+}
 
 // readFromLaggingFollower makes the replica that gateways reach fastest the one that lacks recent
 // writes. Restarted coordinators then have no record of those writes either.
@@ -39,7 +54,17 @@ func (i *injector) readFromLaggingFollower() {
 	i.requireService(fmt.Sprintf("a delay of %v from node %d to node %d", lag, shard.Leader, laggingID), func() { i.relayed.linkFaults.Store(&delays) })
 	time.Sleep(time.Second)
 	i.writeProbes()
-	for _, nodeID := range i.relayed.listNodeIDs(harness.RoleCoordinator) {
+	// Gateways have learned to avoid the follower by now, so the other replicas must stop answering.
+	coordinatorIDs, cuts := i.relayed.listNodeIDs(harness.RoleCoordinator), maps.Clone(delays)
+	for _, nodeID := range shard.Replicas {
+		for _, peer := range i.relayed.nodes {
+			if nodeID != laggingID && !slices.Contains(coordinatorIDs, nodeID) && !slices.Contains(coordinatorIDs, peer.ID) {
+				cuts[direction{nodeID, peer.ID}] = cutLink
+			}
+		}
+	}
+	i.relayed.linkFaults.Store(&cuts)
+	for _, nodeID := range coordinatorIDs {
 		if nodeID != laggingID {
 			i.relayed.killNode(nodeID)
 			i.relayed.startNode(nodeID)
@@ -106,19 +131,41 @@ func (i *injector) waitForReadiness(nodeID uint64, expectedCode int) {
 	})
 }
 
-// degradeLinks draws a condition for each direction of each link of one node.
+// selectBusyNode prefers leaders.
+func (i *injector) selectBusyNode() uint64 {
+	return selectElement(i.random, []uint64{i.selectShard().Leader, i.status.Catalog.Leader, selectElement(i.random, i.relayed.nodes).ID})
+}
+
+// selectMinority returns nodes without which one gateway and a majority of every group remain.
+func (i *injector) selectMinority() []uint64 {
+	nodeIDs := []uint64{i.selectBusyNode()}
+	for _, index := range i.random.Perm(len(i.relayed.nodes))[i.random.IntN(len(i.relayed.nodes)):] {
+		extended := append(slices.Clone(nodeIDs), uint64(index+1))
+		countOthers := func(members []uint64) int {
+			return len(slices.DeleteFunc(slices.Clone(members), func(nodeID uint64) bool { return slices.Contains(extended, nodeID) }))
+		}
+		lacksMajority := func(group harness.Shard) bool { return 2*countOthers(group.Replicas) <= len(group.Replicas) }
+		if countOthers(i.relayed.listNodeIDs(harness.RoleGateway)) > 0 && !lacksMajority(i.status.Catalog) && !slices.ContainsFunc(i.status.Shards, lacksMajority) {
+			nodeIDs = extended
+		}
+	}
+	return nodeIDs
+}
+
+// degradeLinks draws a condition for each direction of each link of a minority of the nodes.
 func (i *injector) degradeLinks() {
-	nodeID := selectElement(i.random, []uint64{i.selectShard().Leader, i.status.Catalog.Leader, selectElement(i.random, i.relayed.nodes).ID})
+	nodeIDs := i.selectMinority()
 	conditions := selectElement(i.random, [][]time.Duration{
 		{0, cutLink}, {0, 0, 0, cutLink}, {0, 0, cutLink, 40 * time.Millisecond, 700 * time.Millisecond, 3 * time.Second},
+		{0, 200 * time.Millisecond, 400 * time.Millisecond, time.Second},
 	})
 	delays := linkFaults{}
 	for len(delays) == 0 {
-		for _, peer := range i.relayed.nodes {
-			for _, flow := range []direction{{nodeID, peer.ID}, {peer.ID, nodeID}} {
+		for _, sender := range i.relayed.nodes {
+			for _, receiver := range i.relayed.nodes {
 				delay := selectElement(i.random, conditions)
-				if delay != 0 && peer.ID != nodeID {
-					delays[flow] = delay
+				if delay != 0 && sender.ID != receiver.ID && (slices.Contains(nodeIDs, sender.ID) || slices.Contains(nodeIDs, receiver.ID)) {
+					delays[direction{sender.ID, receiver.ID}] = delay
 				}
 			}
 		}
@@ -145,7 +192,7 @@ func (i *injector) cutLinkAndStopThirdNode() {
 
 // throttleProcess lets a node run for 30 ms at a time, which is long enough to answer heartbeats.
 func (i *injector) throttleProcess() {
-	nodeID := selectElement(i.random, []uint64{i.selectShard().Leader, i.status.Catalog.Leader, selectElement(i.random, i.relayed.nodes).ID})
+	nodeID := i.selectBusyNode()
 	pause := selectElement(i.random, []time.Duration{100 * time.Millisecond, 300 * time.Millisecond, 600 * time.Millisecond})
 	pid := i.relayed.processes[nodeID].GetPID()
 	var throttle sync.WaitGroup

@@ -31,8 +31,8 @@ func (r *recorder) getTime() time.Duration { return time.Since(r.startTime) }
 func (r *recorder) getSharedClient() *clientv3.Client { return r.clients[len(r.clients)-1] }
 
 // runCall times send and classifies its error.
-func (r *recorder) runCall(send func(ctx context.Context) (*etcdserverpb.ResponseHeader, error)) call {
-	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
+func (r *recorder) runCall(extraTimeout time.Duration, send func(ctx context.Context) (*etcdserverpb.ResponseHeader, error)) call {
+	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout+extraTimeout)
 	defer cancel()
 	result := call{startTime: r.getTime()}
 	header, err := send(ctx)
@@ -60,7 +60,7 @@ func (r *recorder) sendWrite(client *clientv3.Client, w write, padding string) w
 		operation = clientv3.OpPut(w.key, value, clientv3.WithLease(clientv3.LeaseID(w.lease)))
 	}
 	isConflict := false
-	w.call = r.runCall(func(ctx context.Context) (*etcdserverpb.ResponseHeader, error) {
+	w.call = r.runCall(w.extraTimeout, func(ctx context.Context) (*etcdserverpb.ResponseHeader, error) {
 		if w.expectedRevision == unconditional {
 			response, err := client.Do(ctx, operation)
 			if err != nil {
@@ -96,7 +96,7 @@ func (r *recorder) sendRead(client *clientv3.Client, request read) read {
 	if request.kind == readCount {
 		options = append(options, clientv3.WithCountOnly())
 	}
-	request.call = r.runCall(func(ctx context.Context) (*etcdserverpb.ResponseHeader, error) {
+	request.call = r.runCall(request.extraTimeout, func(ctx context.Context) (*etcdserverpb.ResponseHeader, error) {
 		response, err := fetchRange(ctx, client, request, options)
 		if err != nil {
 			return nil, err
@@ -120,7 +120,7 @@ func fetchRange(ctx context.Context, client *clientv3.Client, request read, opti
 }
 
 func (r *recorder) sendCompaction(revision int64) {
-	result := r.runCall(func(ctx context.Context) (*etcdserverpb.ResponseHeader, error) {
+	result := r.runCall(0, func(ctx context.Context) (*etcdserverpb.ResponseHeader, error) {
 		_, err := r.getSharedClient().Compact(ctx, revision)
 		return nil, err
 	})
