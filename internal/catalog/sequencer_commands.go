@@ -84,7 +84,7 @@ func (c openEpoch) apply(t *transaction) error {
 	if t.Sequencer.Epoch != c.Previous || !t.Sequencer.IsSealed {
 		return newError(ErrConflict, "sequencer epoch %d is not the current sealed epoch", c.Previous)
 	}
-	base := t.Sequencer.Ceiling
+	base := max(t.Sequencer.Ceiling, t.GetLastRecoveryRevision())
 	t.Sequencer = cluster.Sequencer{Epoch: c.Previous + 1, Members: t.ListSequencerCandidates(), Base: base, HasBounds: t.SupportsBounds()}
 	return t.raiseCeilingAbove(base)
 }

@@ -160,7 +160,16 @@ func (s *store) applyEntry(batch *engine.Batch, index uint64, data []byte) (*app
 			s.addReceipt(batch, index, entry)
 		}
 	}
-	for _, change := range entry.records {
+	writeRecords(batch, entry.records)
+	if entry.process != nil {
+		entry.process.writeRecord(batch)
+	}
+	entry.state, entry.timeline = s.state, s.timeline
+	return entry, nil
+}
+
+func writeRecords(batch *engine.Batch, records []record) {
+	for _, change := range records {
 		key := append([]byte{prefixRecord}, change.Key...)
 		if len(change.Value) == 0 {
 			batch.Delete(key)
@@ -168,11 +177,6 @@ func (s *store) applyEntry(batch *engine.Batch, index uint64, data []byte) (*app
 			batch.Set(key, encodeVersioned(&change))
 		}
 	}
-	if entry.process != nil {
-		entry.process.writeRecord(batch)
-	}
-	entry.state, entry.timeline = s.state, s.timeline
-	return entry, nil
 }
 
 func (s *store) applyCommand(batch *engine.Batch, command Command, entry *appliedEntry) {

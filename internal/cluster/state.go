@@ -135,6 +135,8 @@ type State struct {
 	Rules []PlacementRule `json:"rules"`
 	// Moves is sorted by ID. A move is removed once both of its shards have finished it.
 	Moves []Move `json:"moves"`
+	// Recoveries is sorted by Revision. It never shrinks, because a lost node may return at any time.
+	Recoveries []Recovery `json:"recoveries,omitempty" since:"3"`
 
 	// These counters never decrease, so no identifier is reused.
 	LastShardID       wire.ShardID `json:"last_shard_id"`
@@ -145,10 +147,10 @@ type State struct {
 // GetFormatVersion returns the active format version: every node reads it and all earlier ones.
 func (s *State) GetFormatVersion() wire.Version { return cmp.Or(s.FormatVersion, wire.Version2) }
 
-// IsReplacedRevision reports whether a client that holds revision has it from before the last restore
-// or import. The empty cluster may have issued revisions above those that an import then kept.
-func (s *State) IsReplacedRevision(revision wire.Revision) bool {
-	return revision < s.HistoryFloor || (s.ImportedRevision > 0 && s.ImportedRevision < revision && revision < s.IngestRevision)
+// IsReplacedRevision reports whether a client that holds revision has it from before the last restore,
+// import or recovery of span. The empty cluster may have issued revisions above those that an import then kept.
+func (s *State) IsReplacedRevision(span keyspace.Span, revision wire.Revision) bool {
+	return revision < max(s.HistoryFloor, s.GetRecoveryRevision(span)) || (s.ImportedRevision > 0 && s.ImportedRevision < revision && revision < s.IngestRevision)
 }
 
 // GetLayout returns the key layout of the cluster.

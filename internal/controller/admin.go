@@ -63,6 +63,7 @@ var adminHandlers = map[string]adminHandler{
 	admin.MethodDrainNode:   newAdminHandler((*controller).drainNode),
 	admin.MethodRemoveNode:  newAdminHandler((*controller).removeNode),
 
+	admin.MethodRecoverShard:  newAdminHandler((*controller).recoverShard),
 	admin.MethodFinishUpgrade: newAdminHandler((*controller).finishUpgrade),
 	admin.MethodFindRevision:  newAdminHandler((*controller).findRevision),
 	admin.MethodRecordBackup:  newAdminHandler((*controller).recordBackup),

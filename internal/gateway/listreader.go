@@ -114,7 +114,7 @@ func (r *listReader) selectSnapshot(task *eventloop.Task) (err error) {
 }
 
 func (r *listReader) checkCompaction() error {
-	if state := r.gateway.getState(); r.snapshot < state.CompactRevision || state.IsReplacedRevision(r.snapshot) {
+	if state := r.gateway.getState(); r.snapshot < state.CompactRevision || state.IsReplacedRevision(r.request.Span, r.snapshot) {
 		return ErrCompacted
 	}
 	return nil
@@ -228,7 +228,7 @@ func (r *listReader) callShard(task *eventloop.Task, ticket *ticket, request wir
 		return scanResult{}, err
 	}
 	ticket.recordReply()
-	if r.gateway.getState().IngestRevision > max(r.ingestRevision, r.snapshot) {
+	if state := r.gateway.getState(); state.IngestRevision > max(r.ingestRevision, r.snapshot) || r.snapshot < state.GetRecoveryRevision(scanned) {
 		return scanResult{}, ErrCompacted
 	}
 	reply.ConvertDeadlines()

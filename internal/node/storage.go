@@ -14,20 +14,19 @@ import (
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
-const (
-	defaultCacheBytes = 1 << 20
-	// keyPrefixKey records the cluster's key prefix, which replicas need before the catalog answers.
-	keyPrefixKey = "node/key-prefix"
-)
+const defaultCacheBytes = 1 << 20
 
 func (n *Node) startStorage() (err error) {
 	hostOptions := n.options.Replication
 	hostOptions.FS, hostOptions.Directory = n.options.FS, n.options.Directory
 	hostOptions.NewMachine, hostOptions.NewPebbleOptions, hostOptions.GetWitnesses = n.newMachine, n.newPebbleOptions, n.getWitnesses
+	hostOptions.OpenDetachedMachine = func(_ wire.ShardID, db *engine.DB, seed []byte) (replication.DetachedMachine, error) {
+		return shard.OpenDetachedMachine(db, seed, shard.Options{KeyPrefix: n.options.KeyPrefix, BlockKeyCount: n.options.Shard.BlockKeyCount})
+	}
 	if n.Host, err = replication.NewHost(n.Loop, hostOptions); err != nil {
 		return err
 	}
-	if stored := n.Host.GetValue(keyPrefixKey); stored != nil {
+	if stored := n.Host.GetValue(shard.KeyPrefixKey); stored != nil {
 		if err := n.checkKeyPrefix(string(stored)); err != nil {
 			return err
 		}
@@ -41,8 +40,8 @@ func (n *Node) startStorage() (err error) {
 }
 
 func (n *Node) saveKeyPrefix() {
-	if n.Host.GetDisk() != 0 && n.Host.GetValue(keyPrefixKey) == nil {
-		n.Host.SetValue(keyPrefixKey, []byte(n.options.KeyPrefix), nil)
+	if n.Host.GetDisk() != 0 && n.Host.GetValue(shard.KeyPrefixKey) == nil {
+		n.Host.SetValue(shard.KeyPrefixKey, []byte(n.options.KeyPrefix), nil)
 	}
 }
 

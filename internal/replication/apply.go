@@ -70,7 +70,7 @@ func (g *Group) startApply() {
 // GetApplyDuration returns the total time that the replica has spent applying entries, which is serial work.
 func (g *Group) GetApplyDuration() time.Duration { return g.applyDuration }
 
-func applyEntry(db *engine.DB, machine Machine, state appliedState, entry *raftpb.Entry) (outcome appliedEntry, err error) {
+func applyEntry(db *engine.DB, machine Applier, state appliedState, entry *raftpb.Entry) (outcome appliedEntry, err error) {
 	outcome = appliedEntry{entry: entry, state: state}
 	batch := db.NewBatch()
 	outcome.state.recordTerm(batch, entry)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/engine"
 	"github.com/rovana-cloud/kshard/internal/eventloop"
 	"github.com/rovana-cloud/kshard/internal/wal"
 	"github.com/rovana-cloud/kshard/internal/wire"
@@ -76,19 +77,26 @@ func (h *Host) moveOutOfStore(oldName, newName string) error {
 // applyRemainingEntries puts the whole log of a stopped replica into its database, and flushes that.
 // The stored commit index trails, so the last entries may have been acknowledged too.
 func (g *Group) applyRemainingEntries() error {
-	_, lastIndex := g.host.log.GetBounds(g.ID)
-	for state := g.applied; state.Index < lastIndex; {
-		entries, err := g.host.log.GetEntries(g.ID, state.Index+1, state.Index+2, 0)
+	if _, err := g.host.applyLog(g.ID, g.database.db, g.machine, g.applied); err != nil {
+		return err
+	}
+	return g.database.db.Flush()
+}
+
+// applyLog applies the entries of the replica id that follow state, and returns the last state.
+func (h *Host) applyLog(id wire.ReplicaID, db *engine.DB, machine Applier, state appliedState) (appliedState, error) {
+	for _, lastIndex := h.log.GetBounds(id); state.Index < lastIndex; {
+		entries, err := h.log.GetEntries(id, state.Index+1, state.Index+2, 0)
 		if err != nil {
-			return err
+			return state, err
 		}
-		outcome, err := applyEntry(g.database.db, g.machine, state, entries[0])
+		outcome, err := applyEntry(db, machine, state, entries[0])
 		if err != nil {
-			return err
+			return state, err
 		}
 		state = outcome.state
 	}
-	return g.database.db.Flush()
+	return state, nil
 }
 
 // raiseForkAlarms keeps an alarm active for each preserved database, until none is left.

@@ -21,11 +21,16 @@ type Entry struct {
 	Data        []byte
 }
 
-// Machine is the replicated state of a group.
-type Machine interface {
+// Applier is the background half of a state machine.
+type Applier interface {
 	// Apply runs in the background, for one entry at a time, and must commit batch.
 	// Keys that start with byte 0 are reserved.
 	Apply(batch *engine.Batch, entry Entry) (result any, err error)
+}
+
+// Machine is the replicated state of a group.
+type Machine interface {
+	Applier
 	// OnApplied receives the result of each Apply on the loop, in log order.
 	OnApplied(entry Entry, result any)
 	// OnLeadership receives true once this replica leads and has applied its term's first entry,

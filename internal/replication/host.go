@@ -33,6 +33,8 @@ type Options struct {
 	Directory string
 	// NewMachine opens the state machine in db. The seed is the one that the group was founded with.
 	NewMachine func(group *Group, db *engine.DB, seed []byte) (Machine, error)
+	// OpenDetachedMachine is NewMachine for a recovery. It runs in the background.
+	OpenDetachedMachine func(shard wire.ShardID, db *engine.DB, seed []byte) (DetachedMachine, error)
 	// NewPebbleOptions may set the result's FS to a wrapper of FS.
 	NewPebbleOptions func(shard wire.ShardID) *pebble.Options
 	// WriteBufferBytes limits the unflushed changes of all databases. Zero selects 64 MiB.

@@ -21,6 +21,8 @@ type replicaSpecification struct {
 	id       wire.ReplicaID
 	founders []wire.ReplicaID
 	seed     []byte
+	// source, unless zero, is the replica of another shard with whose data the group is founded.
+	source wire.ReplicaID
 }
 
 // Bootstrap creates a founding replica of a group that the catalog cannot describe yet. It does
@@ -34,6 +36,7 @@ func (h *Host) Bootstrap(shard wire.ShardID, id wire.ReplicaID, founders []wire.
 // seed of a shard is its InitialSpans as JSON.
 func (h *Host) Reconcile(state *cluster.State) {
 	h.desiredState = state
+	h.stopReplacedReplicas()
 	h.wakeLifecycle()
 }
 
@@ -152,6 +155,7 @@ func (h *Host) addGroup(opened *database) error {
 	if h.isVerified {
 		group.start()
 	}
+	h.stopReplacedReplicas()
 	return nil
 }
 
@@ -179,7 +183,13 @@ func (h *Host) reconcileReplicas(task *eventloop.Task) (err error) {
 	if state == nil || state.Version == 0 || state.Version < h.manifest.CatalogVersion {
 		return nil
 	}
+	if state.Sequencer.Base < state.GetLastRecoveryRevision() {
+		return nil // A successor must not serve while the shard that it replaces can get revisions.
+	}
 	assigned, hasFormerReplicas := h.listAssignedReplicas(state)
+	if err := h.followRecoveries(task, state, assigned); err != nil {
+		return err
+	}
 	for _, record := range slices.Clone(h.manifest.Replicas) {
 		if !slices.ContainsFunc(assigned, func(s replicaSpecification) bool { return s.id == record.ID }) && h.canDeleteReplica(task, state.FindShard(record.Shard)) {
 			h.manifest.CatalogVersion = state.Version
@@ -214,6 +224,9 @@ func (h *Host) listAssignedReplicas(state *cluster.State) (assigned []replicaSpe
 			if shard.ID != wire.CatalogShard && slices.Contains(shard.Founders, replica.ID) {
 				specification.founders = shard.Founders
 				specification.seed, _ = json.Marshal(shard.InitialSpans) // strings always encode
+				if origin := state.FindOrigin(shard.ID); origin != nil {
+					specification.source = origin.Source
+				}
 			}
 			assigned = append(assigned, specification)
 		}
@@ -224,7 +237,7 @@ func (h *Host) listAssignedReplicas(state *cluster.State) (assigned []replicaSpe
 func (h *Host) createReplica(task *eventloop.Task, specification replicaSpecification) (err error) {
 	record := replicaRecord{Shard: specification.shard, ID: specification.id}
 	var applied appliedState
-	if len(specification.founders) > 0 {
+	if len(specification.founders) > 0 && specification.source == 0 {
 		// Starting above index zero means that later members always need a snapshot, which
 		// carries the seed.
 		applied = appliedState{Index: 1, Term: 1, Voters: specification.founders}
@@ -233,15 +246,24 @@ func (h *Host) createReplica(task *eventloop.Task, specification replicaSpecific
 	if task.RunInBackground(func() { created, err = h.createDatabase(record, applied, specification.seed) }); err != nil {
 		return err
 	}
-	h.recordReplica(record)
-	h.writer.addUpdate(wal.Update{
-		Replica:   record.ID,
-		Reset:     &wal.Position{Index: applied.Index, Term: applied.Term},
-		HardState: &raftpb.HardState{Term: new(applied.Term), Commit: new(applied.Index)},
-	})
+	return h.startCreatedReplica(task, created)
+}
+
+// startCreatedReplica commits a new replica, whose log starts after the state of its flushed database.
+func (h *Host) startCreatedReplica(task *eventloop.Task, created *database) error {
+	h.recordReplica(created.record)
+	h.writer.addUpdate(created.buildFirstUpdate())
 	task.Wait(h.writer.addCallback)
-	h.loop.Logger.Info("created replica", "shard", record.Shard, "is_founder", applied.Index > 0)
+	h.loop.Logger.Info("created replica", "shard", created.record.Shard, "is_founder", created.flushed.Index > 0)
 	return h.addGroup(created)
+}
+
+func (d *database) buildFirstUpdate() wal.Update {
+	return wal.Update{
+		Replica:   d.record.ID,
+		Reset:     &wal.Position{Index: d.flushed.Index, Term: d.flushed.Term},
+		HardState: &raftpb.HardState{Term: new(d.flushed.Term), Commit: new(d.flushed.Index)},
+	}
 }
 
 func (h *Host) deleteReplica(task *eventloop.Task, record replicaRecord) error {

@@ -49,6 +49,8 @@ type Client struct {
 	members []wire.NodeID
 	// undeclaredEpoch is the newest epoch that is known to accept writes without a declaration.
 	undeclaredEpoch uint64
+	// recoveryRevision is that of the last recovery in the view, or zero.
+	recoveryRevision wire.Revision
 	// suspected holds the members that no allocation waits for. They still get every request.
 	suspected memberSet
 	// relayOffset selects this client's relay among the members, if usesRelays is set.
@@ -92,7 +94,7 @@ func NewClient(loop *eventloop.Loop, view *cluster.View) *Client {
 	})
 	loop.AddDisconnectListener(c.suspectMember)
 	followState := func(state *cluster.State) {
-		c.usesRelays = c.needsRelays(state)
+		c.usesRelays, c.recoveryRevision = c.needsRelays(state), state.GetLastRecoveryRevision()
 		if !state.Sequencer.HasBounds {
 			c.undeclaredEpoch = state.Sequencer.Epoch
 		}

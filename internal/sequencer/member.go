@@ -121,8 +121,7 @@ func (m *Member) maintainMembership(task *eventloop.Task) {
 
 func (m *Member) handleAllocate(caller eventloop.Caller, request *allocateRequest) {
 	if !m.canServe(request) || !m.reserveValues(request.Floor, request.Count) {
-		state := &m.view.GetState().Sequencer
-		m.loop.Notify(caller.Node, &allocateRefusal{Epoch: state.Epoch, Members: listMemberNodes(state.Members)})
+		m.loop.Notify(caller.Node, buildRefusal(m.view.GetState()))
 		return
 	}
 	reply := &allocateReply{Epoch: m.epoch, Allocation: request.Allocation, Count: request.Count, Counter: m.counter, SendTime: request.SendTime}
@@ -142,6 +141,15 @@ func (m *Member) handleAllocate(caller eventloop.Caller, request *allocateReques
 		reply.Attester = m.incarnation
 	}
 	m.loop.Notify(caller.Node, reply)
+}
+
+// buildRefusal names no members after a recovery. A client then learns of an epoch only from a view, which
+// includes every recovery that preceded the epoch; see cluster.Recovery.
+func buildRefusal(state *cluster.State) *allocateRefusal {
+	if len(state.Recoveries) > 0 {
+		return &allocateRefusal{Epoch: state.Sequencer.Epoch}
+	}
+	return &allocateRefusal{Epoch: state.Sequencer.Epoch, Members: listMemberNodes(state.Sequencer.Members)}
 }
 
 func (m *Member) canServe(request *allocateRequest) bool {

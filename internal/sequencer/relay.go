@@ -101,7 +101,8 @@ func (c *Client) handleRelayRequest(caller eventloop.Caller, request *relayReque
 	// The floor is a result of the caller, and the base of the combined allocation must not be lower.
 	c.knownRevision = max(c.knownRevision, request.Floor)
 	c.Allocate(int(request.Count), func(result Range) {
-		if !request.IsDeclared && c.epoch > c.undeclaredEpoch {
+		// A caller gets its first revision after a recovery directly, which shows that it knows of that recovery.
+		if (!request.IsDeclared && c.epoch > c.undeclaredEpoch) || request.Floor < c.recoveryRevision {
 			c.loop.Reply(caller, &wire.Refusal{Header: wire.Header{Status: wire.StatusBusy}})
 			return
 		}

@@ -23,6 +23,9 @@ import (
 
 const tickInterval = 100 * time.Millisecond
 
+// KeyPrefixKey names the node-level record of the cluster's key prefix, which replicas need before the catalog answers.
+const KeyPrefixKey = "node/key-prefix"
+
 // Options configure a Service.
 type Options struct {
 	// KeyPrefix is the cluster's key prefix. It must never change for a data directory.
@@ -74,6 +77,7 @@ func NewService(loop *eventloop.Loop, host *replication.Host, view *cluster.View
 	handleOnReplica(s, (*replica).handleScan)
 	handleOnReplica(s, (*replica).handleChanges)
 	handleOnReplica(s, (*replica).handleClosedNotice)
+	handleOnReplica(s, (*replica).handleSurvivorRequest)
 	handleOnReplica(s, (*replica).handleUnsubscribe)
 	eventloop.Handle(loop, func(caller eventloop.Caller, request *wire.Subscribe) {
 		if r := s.findReplica(request.Shard); r != nil {

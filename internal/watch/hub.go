@@ -197,6 +197,11 @@ func (h *Hub) handleState(state *cluster.State) {
 			t.requestTurn()
 		}
 	}
+	if len(state.Recoveries) > len(previous.Recoveries) {
+		for _, t := range h.topics {
+			t.visitWatchers((*watcher).checkHistoryFloor)
+		}
+	}
 	if state.IngestRevision > previous.IngestRevision {
 		for _, t := range h.topics {
 			t.skipTo(state.IngestRevision)

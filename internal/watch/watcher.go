@@ -168,10 +168,10 @@ func (w *watcher) filterEvents(events []*etcdwire.Event) []*etcdwire.Event {
 	return remaining
 }
 
-// checkHistoryFloor expires a watch that started before a restore or an import. Its position is
+// checkHistoryFloor expires a watch that started before a restore, an import or a recovery. Its position is
 // irrelevant: feeds do not carry ingested data.
 func (w *watcher) checkHistoryFloor() {
-	if w.topic.hub.state.IsReplacedRevision(w.StartRevision - 1) {
+	if w.topic.hub.state.IsReplacedRevision(w.Span, w.StartRevision-1) {
 		w.expireReplacedHistory()
 	}
 }
@@ -187,7 +187,7 @@ func (w *watcher) handleIngest() {
 
 func (w *watcher) expireReplacedHistory() {
 	state := w.topic.hub.state
-	w.expire(max(state.HistoryFloor+1, state.CompactRevision, w.StartRevision+1))
+	w.expire(max(state.HistoryFloor+1, state.GetRecoveryRevision(w.Span)+1, state.CompactRevision, w.StartRevision+1))
 }
 
 func (w *watcher) expire(compactRevision wire.Revision) {

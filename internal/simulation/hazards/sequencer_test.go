@@ -21,7 +21,7 @@ func init() {
 		}},
 		{name: "epoch-opens-without-stop", fault: "stale sequencer members", substitutions: []substitution{plantFalse("sequencer/epoch.go", "!stopMajority(task, view, current)")}},
 		{name: "epoch-opens-below-ceiling", substitutions: []substitution{
-			{"catalog/sequencer_commands.go", "base := t.Sequencer.Ceiling", "OLD\nif PLANTED {\nbase = max(base-cluster.CeilingStep, 1)\n}"},
+			{"catalog/sequencer_commands.go", "base := max(t.Sequencer.Ceiling, t.GetLastRecoveryRevision())", "OLD\nif PLANTED {\nbase = max(base-cluster.CeilingStep, 1)\n}"},
 		}},
 	})
 }

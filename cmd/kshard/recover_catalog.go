@@ -1,0 +1,170 @@
+package main
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/spf13/cobra"
+
+	"github.com/rovana-cloud/kshard/internal/config"
+	"github.com/rovana-cloud/kshard/internal/process"
+	"github.com/rovana-cloud/kshard/internal/recovery"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+func init() {
+	addSubcommand("recover", func() *cobra.Command {
+		command := newCommandGroup("catalog", "Rebuild the catalog after the loss of most coordinators' disks",
+			newCatalogInspectCommand(), newCatalogPlanCommand(), newCatalogApplyCommand())
+		command.Long = `Rebuild the catalog from the disks that are left. Stop all nodes, "inspect" each coordinator and
+storage node, build one "plan" from all reports, "apply" it on each of those nodes, and start all nodes.`
+		return command
+	})
+}
+
+// newDiskCommand returns a command that runs on the locked data directory of a stopped node.
+func newDiskCommand(command *cobra.Command, run func(disk recovery.Disk, arguments []string) error) *cobra.Command {
+	disk, flags := recovery.Disk{FS: vfs.Default, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}, command.Flags()
+	clusterFile := flags.String("cluster-file", "", "the cluster's YAML file")
+	flags.Uint32Var((*uint32)(&disk.Node), "id", 0, "this node's id in the cluster file")
+	flags.StringVar(&disk.Directory, "data-dir", "", "directory of this node's data")
+	markRequired(command, "cluster-file", "id", "data-dir")
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		file, err := config.Load(*clusterFile)
+		if err != nil {
+			return err
+		}
+		if file.FindNode(disk.Node) == nil {
+			return fmt.Errorf("the cluster file has no node with id %d", disk.Node)
+		}
+		disk.KeyPrefix = file.Settings.KeyPrefix
+		disk.Directory, err = resolveDataDirectory(disk.Directory)
+		if err != nil {
+			return err
+		}
+		lock, err := process.LockDirectory(disk.Directory)
+		if err != nil {
+			return err
+		}
+		return errors.Join(run(disk, arguments), lock.Close())
+	}
+	return command
+}
+
+func newCatalogInspectCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "inspect --cluster-file FILE --id ID --data-dir DIR",
+		Short:   "Print a report of a stopped node's data directory, which may be empty",
+		Example: "  kshard recover catalog inspect --cluster-file cluster.yaml --id 4 --data-dir /var/lib/kshard/4 > node-4.report",
+		Args:    cobra.NoArgs,
+	}
+	return newDiskCommand(command, func(disk recovery.Disk, _ []string) error {
+		report, err := recovery.InspectDisk(disk)
+		if err != nil {
+			return err
+		}
+		return json.NewEncoder(command.OutOrStdout()).Encode(report)
+	})
+}
+
+func newCatalogPlanCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "plan --cluster-file FILE --output PLAN REPORT...",
+		Short:   "Print what may be lost and, once that is confirmed, write the new catalog to PLAN",
+		Example: "  kshard recover catalog plan --cluster-file cluster.yaml --output recovery.plan node-*.report",
+		Args:    cobra.MinimumNArgs(1),
+	}
+	clusterFile := command.Flags().String("cluster-file", "", "the cluster's YAML file")
+	outputPath := command.Flags().String("output", "", "the plan's file, which must not exist")
+	confirmation := command.Flags().String("confirm", "", confirmHelp)
+	markRequired(command, "cluster-file", "output")
+	command.RunE = func(command *cobra.Command, paths []string) error {
+		plan, expected, err := buildCatalogPlan(*clusterFile, paths)
+		if err != nil {
+			return err
+		}
+		for _, line := range slices.Concat(plan.Actions, plan.Losses) {
+			fmt.Fprintln(command.OutOrStdout(), line)
+		}
+		if *confirmation != expected {
+			return newUnconfirmedError(expected)
+		}
+		// Each plan has its own cluster ID, so one that some disks may have must stay.
+		output, err := os.OpenFile(*outputPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(json.NewEncoder(output).Encode(plan), output.Sync(), output.Close()); err != nil {
+			return err
+		}
+		fmt.Fprintf(command.OutOrStdout(), "done: apply %q on each of the %d inspected nodes\n", *outputPath, len(paths))
+		return nil
+	}
+	return command
+}
+
+// buildCatalogPlan also returns a confirmation, which changes with the disks and the losses.
+func buildCatalogPlan(clusterFile string, reportPaths []string) (plan *recovery.Plan, confirmation string, err error) {
+	file, err := config.Load(clusterFile)
+	if err != nil {
+		return nil, "", err
+	}
+	reports := make([]recovery.Report, len(reportPaths))
+	for index, path := range reportPaths {
+		if err := readJSONFile(path, &reports[index]); err != nil {
+			return nil, "", err
+		}
+	}
+	slices.SortStableFunc(reports, func(a, b recovery.Report) int { return cmp.Compare(a.Node, b.Node) })
+	options := recovery.Options{KeyPrefix: file.Settings.KeyPrefix, Settings: file.GetInitialSettings(), ClusterID: rand.Uint64()>>11 | 1, Time: time.Now()}
+	for _, configured := range file.Nodes {
+		options.Nodes = append(options.Nodes, configured.GetRecord())
+	}
+	plan, err = recovery.BuildPlan(reports, options)
+	if err != nil {
+		return nil, "", err
+	}
+	return plan, fmt.Sprintf("%08x", crc32.ChecksumIEEE(fmt.Append(nil, plan.Sequences, plan.Losses))), nil
+}
+
+func newCatalogApplyCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "apply PLAN --cluster-file FILE --id ID --data-dir DIR",
+		Short:   "Make a stopped node a member of the recovered cluster",
+		Example: "  kshard recover catalog apply recovery.plan --cluster-file cluster.yaml --id 4 --data-dir /var/lib/kshard/4",
+		Args:    cobra.ExactArgs(1),
+	}
+	return newDiskCommand(command, func(disk recovery.Disk, arguments []string) error {
+		var plan recovery.Plan
+		if err := readJSONFile(arguments[0], &plan); err != nil {
+			return err
+		}
+		if plan.State.ClusterID == 0 || plan.State.FindShard(wire.CatalogShard) == nil {
+			return fmt.Errorf("%q is not the output of `kshard recover catalog plan`", arguments[0])
+		}
+		if err := recovery.ApplyPlan(disk, &plan); err != nil {
+			return err
+		}
+		fmt.Fprintf(command.OutOrStdout(), "done: node %d belongs to the recovered cluster %x\n", disk.Node, plan.State.ClusterID)
+		return nil
+	})
+}
+
+func readJSONFile(path string, value any) error {
+	data, err := os.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal(data, value)
+	}
+	if err != nil {
+		return fmt.Errorf("read %q: %w", path, err)
+	}
+	return nil
+}

@@ -1,0 +1,43 @@
+package admin
+
+import (
+	"github.com/rovana-cloud/kshard/internal/keyspace"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+// MethodRecoverShard takes a RecoverShardRequest and returns a ShardRecovery.
+const MethodRecoverShard = "shard.recover"
+
+// RecoverShardRequest plans or performs the replacement of a shard that has lost its majority.
+type RecoverShardRequest struct {
+	Shard wire.ShardID `json:"shard"`
+	// IsEmpty takes no data from a surviving replica.
+	IsEmpty bool `json:"is_empty,omitempty"`
+	// Confirmation is that of an earlier reply. Without it, nothing changes.
+	Confirmation string `json:"confirmation,omitempty"`
+}
+
+// ShardRecovery describes the replacement of a shard.
+type ShardRecovery struct {
+	Spans []keyspace.Span `json:"spans"`
+	// Successor is zero while the shard is not replaced. Afterward, only Spans and SourceNode are set besides it.
+	Successor wire.ShardID `json:"successor,omitempty"`
+	// SourceNode has the replica whose data is kept, or is zero.
+	SourceNode wire.NodeID `json:"source_node,omitempty"`
+	// Survivors are sorted from the longest log to the shortest. LostNodes have no usable replica or do not answer.
+	Survivors []Survivor    `json:"survivors,omitempty"`
+	LostNodes []wire.NodeID `json:"lost_nodes,omitempty"`
+	// EmptySpans are the parts of Spans that lose all their keys.
+	EmptySpans []keyspace.Span `json:"empty_spans,omitempty"`
+	// Nodes host the successor.
+	Nodes []wire.NodeID `json:"nodes,omitempty"`
+	// Confirmation changes whenever the data that would be kept does.
+	Confirmation string `json:"confirmation,omitempty"`
+}
+
+// Survivor is a replica with data of a shard without a majority.
+type Survivor struct {
+	Node         wire.NodeID   `json:"node"`
+	KeyCount     int64         `json:"key_count"`
+	LastRevision wire.Revision `json:"last_revision"`
+}

@@ -1,0 +1,168 @@
+// Package recovery rebuilds the catalog of a stopped cluster from the disks that are left. It has three steps:
+//
+//  1. InspectDisk describes each disk in a Report.
+//  2. BuildPlan derives a complete catalog from all reports.
+//  3. ApplyPlan commits that plan to each disk, in one atomic write.
+//
+// The plan has a new cluster ID. Nodes of different clusters exchange nothing, so a disk that the plan does not
+// describe, and any process that has kept running, can neither vote nor answer in the recovered cluster.
+package recovery
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/rovana-cloud/kshard/internal/catalog"
+	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/engine"
+	"github.com/rovana-cloud/kshard/internal/mvcc"
+	"github.com/rovana-cloud/kshard/internal/replication"
+	"github.com/rovana-cloud/kshard/internal/shard"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+const appliedPlanKey = "recovery/applied-plan"
+
+// appliedPlan is a node-level record. While the disk is still at Sequence, the node has not run in the
+// recovered cluster, and a new plan may treat the disk as one of PreviousClusterID.
+type appliedPlan struct {
+	PreviousClusterID, Sequence uint64
+}
+
+// Disk is the data directory of a stopped node.
+type Disk struct {
+	Node      wire.NodeID
+	FS        vfs.FS
+	Directory string
+	// KeyPrefix must be the cluster's.
+	KeyPrefix string
+	Random    *rand.Rand
+}
+
+// Report describes one disk. It has the boundaries of spans, and no other key or value.
+type Report struct {
+	Node      wire.NodeID `json:"node"`
+	Disk      wire.DiskID `json:"disk"`
+	Sequence  uint64      `json:"sequence"`
+	KeyPrefix string      `json:"key_prefix"`
+	// ClusterID is zero for a disk that has never joined a cluster.
+	ClusterID      uint64 `json:"cluster_id"`
+	CatalogVersion uint64 `json:"catalog_version"`
+	// Catalog is nil unless the disk has an intact replica of it.
+	Catalog    *cluster.State     `json:"catalog,omitempty"`
+	Recoveries []cluster.Recovery `json:"recoveries,omitempty"`
+	Replicas   []Replica          `json:"replicas"`
+}
+
+// Replica is the state of a replica at the end of its log. Log.LastIndex is zero if it is empty or damaged.
+type Replica struct {
+	Shard      wire.ShardID    `json:"shard"`
+	Log        wire.ReplicaLog `json:"log"`
+	HasLearner bool            `json:"has_learner"`
+	IsDamaged  bool            `json:"is_damaged"`
+	shard.Summary
+}
+
+func (d Disk) useStore(use func(*replication.OfflineStore) error) error {
+	store, err := replication.OpenOfflineStore(d.Node, d.Random, replication.Options{
+		FS: d.FS, Directory: d.Directory,
+		NewPebbleOptions: func(wire.ShardID) *pebble.Options {
+			options := mvcc.NewPebbleOptions(nil)
+			options.DisableAutomaticCompactions, options.L0StopWritesThreshold = true, 1<<30
+			return options
+		},
+		OpenDetachedMachine: func(id wire.ShardID, db *engine.DB, seed []byte) (replication.DetachedMachine, error) {
+			if id == wire.CatalogShard {
+				return catalog.OpenDetachedMachine(db)
+			}
+			return shard.OpenDetachedMachine(db, seed, shard.Options{KeyPrefix: d.KeyPrefix})
+		},
+	})
+	if err != nil {
+		return fmt.Errorf("open the store in %q: %w", d.Directory, err)
+	}
+	if stored := store.GetValue(shard.KeyPrefixKey); stored != nil && string(stored) != d.KeyPrefix {
+		return errors.Join(fmt.Errorf("key_prefix is %q, but %q was written with %q; correct the cluster file", d.KeyPrefix, d.Directory, stored), store.Close())
+	}
+	return errors.Join(use(store), store.Close())
+}
+
+// InspectDisk changes no replica. It gives an empty directory its disk identity.
+func InspectDisk(disk Disk) (Report, error) {
+	report := Report{Node: disk.Node, KeyPrefix: disk.KeyPrefix}
+	err := disk.useStore(func(store *replication.OfflineStore) error {
+		var clusterErr, recoveriesErr error
+		report.Disk, report.Sequence = store.GetDisk()
+		report.CatalogVersion = store.GetCatalogVersion()
+		report.ClusterID, clusterErr = readLastActiveCluster(store)
+		report.Recoveries, recoveriesErr = store.ListRecoveries()
+		return errors.Join(clusterErr, recoveriesErr, store.VisitReplicas(report.addReplica))
+	})
+	return report, err
+}
+
+func (r *Report) addReplica(id wire.ShardID, log wire.ReplicaLog, hasLearner bool, machine replication.DetachedMachine) {
+	replica := Replica{Shard: id, Log: log, HasLearner: hasLearner, IsDamaged: machine == nil}
+	switch typed := machine.(type) {
+	case *shard.DetachedMachine:
+		replica.Summary = typed.SummarizeState()
+	case *catalog.DetachedMachine:
+		if typed.GetState().Version > 0 {
+			r.Catalog = typed.GetState()
+		}
+	}
+	r.Replicas = append(r.Replicas, replica)
+}
+
+// readLastActiveCluster ignores a plan that was applied to the disk after the node last ran.
+func readLastActiveCluster(store *replication.OfflineStore) (uint64, error) {
+	if data := store.GetValue(appliedPlanKey); data != nil {
+		var applied appliedPlan
+		err := json.Unmarshal(data, &applied)
+		if _, sequence := store.GetDisk(); err != nil || sequence == applied.Sequence {
+			return applied.PreviousClusterID, err
+		}
+	}
+	return catalog.ReadClusterID(store)
+}
+
+// ApplyPlan makes disk a member of the recovered cluster. It does nothing if the disk is one already.
+func ApplyPlan(disk Disk, plan *Plan) error {
+	return disk.useStore(func(store *replication.OfflineStore) error {
+		if clusterID, err := catalog.ReadClusterID(store); err != nil || clusterID == plan.State.ClusterID {
+			return err
+		}
+		id, sequence := store.GetDisk()
+		if planned, isPlanned := plan.Sequences[id]; !isPlanned || planned != sequence {
+			return fmt.Errorf("the plan lacks the disk of node %d, or that node has run since its report; inspect all nodes again, and build a new plan", disk.Node)
+		}
+		previousID, err := readLastActiveCluster(store)
+		if err != nil {
+			return err
+		}
+		store.SetCatalogVersion(plan.State.Version)
+		store.RemoveReplica(wire.CatalogShard)
+		founders := plan.State.FindShard(wire.CatalogShard).Founders
+		for _, founder := range founders {
+			if founder.GetNode() != disk.Node {
+				continue
+			}
+			if err := store.FoundReplica(wire.CatalogShard, founder, founders, encodeJSON(&plan.State)); err != nil {
+				return err
+			}
+		}
+		store.SetValue(appliedPlanKey, encodeJSON(appliedPlan{PreviousClusterID: previousID, Sequence: sequence}))
+		catalog.SetClusterID(store, plan.State.ClusterID, plan.State.FormatVersion)
+		return store.Commit()
+	})
+}
+
+func encodeJSON(value any) []byte {
+	data, _ := json.Marshal(value) // strings and numbers always encode
+	return data
+}

@@ -1,0 +1,114 @@
+package simulation
+
+import (
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/keyspace"
+	"github.com/rovana-cloud/kshard/internal/recovery"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+// runWithPowerLoss runs step on the disk of m. It then usually returns to what a power loss before a random one
+// of its file changes would have left, and runs step again.
+func (w *lossyWorkload) runWithPowerLoss(task *eventloop.Task, m *machine, step func(recovery.Disk) error) {
+	var mutex sync.Mutex
+	var images []*vfs.MemFS
+	for attempt := range 2 {
+		fs := m.fs
+		observed := errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if attempt == 0 && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+				mutex.Lock()
+				defer mutex.Unlock()
+				images = append(images, fs.CrashClone(vfs.CrashCloneCfg{}))
+			}
+			return nil
+		}))
+		if err := step(recovery.Disk{Node: m.ID, FS: observed, Directory: dataDirectory, KeyPrefix: keyspace.DefaultPrefix, Random: w.random}); err != nil {
+			w.failTask(task, ruleRecovery, "node %d: %v", m.ID, err)
+		}
+		images = append(images, fs.CrashClone(vfs.CrashCloneCfg{}))
+		m.fs, images = images[int(w.random.Float64()*float64(len(images)))], nil
+	}
+}
+
+func (w *lossyWorkload) buildPlan(task *eventloop.Task, machines []*machine) *recovery.Plan {
+	reports := make([]recovery.Report, len(machines))
+	for index, m := range machines {
+		w.runWithPowerLoss(task, m, func(disk recovery.Disk) (err error) {
+			reports[index], err = recovery.InspectDisk(disk)
+			return err
+		})
+	}
+	options := w.buildNodeOptions(nil)
+	plan, err := recovery.BuildPlan(reports, recovery.Options{Nodes: options.Nodes, KeyPrefix: options.KeyPrefix, Settings: options.Settings, ClusterID: w.random.Uint64()>>11 | 1})
+	if err != nil {
+		w.failTask(task, ruleRecovery, "build the plan: %v", err)
+	}
+	return plan
+}
+
+func (w *lossyWorkload) applyPlan(task *eventloop.Task, machines []*machine, plan *recovery.Plan) {
+	for _, m := range machines {
+		w.runWithPowerLoss(task, m, func(disk recovery.Disk) error { return recovery.ApplyPlan(disk, plan) })
+	}
+}
+
+// loseAndRecoverCatalog cuts the power during moves, wipes all coordinators or all but a lagging one, and wipes
+// some storage nodes. Keys may go back only if those are a majority of a shard, and the plan says so.
+func (w *lossyWorkload) loseAndRecoverCatalog(task *eventloop.Task) {
+	w.recordReplicatedRevisions(task)
+	coordinators, storageNodes := w.listMachines(cluster.RoleCoordinator), w.listMachines(cluster.RoleStorage)
+	undoLag := w.partitionMachines(coordinators[:1], excludeMachines(w.machines, coordinators[0]))
+	w.isMoving = true
+	task.Sleep(time.Second + w.drawSkewedDuration(2*time.Second))
+	if w.drawChance(0.3) {
+		w.replaceReplica(w.drawDataShard().ID, cluster.RoleStorage)
+	}
+	w.isMoving = w.drawChance(0.7)
+	task.Sleep(w.drawSkewedDuration(time.Second))
+	w.isMoving, w.isPaused = false, true
+	w.crashMachines(w.machines...)
+	undoLag()
+	w.random.Shuffle(len(storageNodes), func(i, j int) { storageNodes[i], storageNodes[j] = storageNodes[j], storageNodes[i] })
+	lostStorageCount, disks := drawElement(w.random, 0, 0, w.replicaCount/2, w.replicaCount-1), slices.Concat(coordinators, storageNodes)
+	for _, m := range slices.Concat(coordinators[w.random.IntN(2):], storageNodes[:lostStorageCount]) {
+		w.lostDisks[m.verifiedDisk], m.verifiedDisk, m.fs = true, 0, vfs.NewCrashableMem()
+	}
+	if w.drawChance(0.3) {
+		w.applyPlan(task, disks[:w.random.IntN(len(disks))], w.buildPlan(task, disks)) // The operator abandons this plan.
+	}
+	plan, oldRevision := w.buildPlan(task, disks), w.floor
+	w.applyPlan(task, disks, plan)
+	for _, replaced := range plan.State.Recoveries {
+		for _, span := range replaced.Spans {
+			if 2*lostStorageCount > w.replicaCount && strings.Contains(strings.Join(plan.Losses, "\n"), span.String()) {
+				w.allowLoss([]keyspace.Span{span}, nil)
+			}
+		}
+	}
+	clear(w.uncertainKeys)
+	w.sentSteps = nil // No message of the former cluster is accepted.
+	w.restartMachines(w.machines...)
+	w.waitUntil(task, "a disk check to end", func() bool { return storageNodes[len(storageNodes)-1].process.Host.GetDisk() != 0 })
+	w.crashAtRandomSteps(task, disks)
+	w.requestAllKeys(task, wire.MutationNone)
+	w.checkExpiry(task, []keyspace.Span{{}}, oldRevision)
+	w.waitForWrites(task)
+}
+
+func TestCatalogRecoversFromALostMajority(t *testing.T) {
+	runLossyWorkloads(t, func(w *lossyWorkload, task *eventloop.Task) {
+		for range 1 + w.random.IntN(2) {
+			w.loseAndRecoverCatalog(task)
+		}
+	})
+}

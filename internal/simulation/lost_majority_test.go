@@ -1,0 +1,325 @@
+package simulation
+
+import (
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/rovana-cloud/kshard/internal/admin"
+	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/etcdwire"
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/gateway"
+	"github.com/rovana-cloud/kshard/internal/keyspace"
+	"github.com/rovana-cloud/kshard/internal/watch"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+const ruleRecovery = "recovery"
+
+var recoverySeedCount = flag.Int("recovery-seeds", 16, "number of seeds of each test of a lost majority")
+
+// lossyWorkload has clients that accept the losses that a recovery announces, which package oracle does not.
+// It deletes all keys at its end, so that the usual checks of convergence can follow.
+type lossyWorkload struct {
+	*simulation
+	// floor is the highest revision of any answer.
+	floor wire.Revision
+	// minRevisions holds the lowest mod revision that a read of each key may return.
+	minRevisions map[string]wire.Revision
+	// uncertainKeys may lose writes. A request that starts while its key is uncertain is not checked.
+	uncertainKeys map[string]bool
+	// lossCount is the number of calls of allowLoss. The answer to an earlier request adds no requirement.
+	lossCount int
+	isPaused  bool
+	isMoving  bool
+}
+
+func runLossyWorkloads(t *testing.T, body func(*lossyWorkload, *eventloop.Task)) {
+	for index := range *recoverySeedCount {
+		seed := uint64(2*index + 1) // Even seeds may stay in format version 2.
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			selected := drawScenario(seed)
+			selected.storageNodeCount, selected.coordinatorsHaveStorage, selected.lateCoordinatorCount = 2*selected.replicaCount, false, 0
+			selected.isBalancerEnabled, selected.hasZones, selected.deadNodeTimeout = false, false, time.Hour
+			requireNoViolations(t, runScenario(Options{Seed: seed}, selected, func(s *simulation, task *eventloop.Task) {
+				w := &lossyWorkload{simulation: s, minRevisions: map[string]wire.Revision{}, uncertainKeys: map[string]bool{}}
+				s.world.Conditions = s.conditions
+				w.sendRequests()
+				w.waitForWrites(task)
+				body(w, task)
+				w.waitForWrites(task)
+				w.deleteAllKeys(task)
+			}))
+		})
+	}
+}
+
+func (w *lossyWorkload) sendRequests() {
+	w.world.Schedule(w.world.DrawDuration(0, 30*time.Millisecond), w.sendRequests)
+	if w.isMoving && w.drawChance(0.2) {
+		w.startMove(w.drawMoveSpan(), w.drawDataShard().ID, w.drawChance(0.2))
+	}
+	if p := w.drawProcess(cluster.RoleGateway); p != nil && !w.isPaused {
+		w.sendRequest(p, drawElement(w.random, keys...), drawElement(w.random, wire.MutationNone, wire.MutationPut), func(error) {})
+	}
+}
+
+// sendRequest reads key if mutation is wire.MutationNone.
+func (w *lossyWorkload) sendRequest(p *process, key string, mutation wire.Mutation, done func(error)) {
+	w.callGateway(p, func(finish func(error) bool) {
+		floor, minRevision, lossCount, isChecked := w.floor, w.minRevisions[key], w.lossCount, !w.uncertainKeys[key]
+		checkAnswer := func(revision, modRevision wire.Revision) {
+			isChecked = isChecked && lossCount == w.lossCount
+			if revision < floor || (revision == floor && mutation != wire.MutationNone) || (isChecked && modRevision < minRevision) {
+				w.reportViolation(ruleRecovery, "gateway %d has %q with mod revision %d at %d, expected at least %d at %d", p.Loop.ID, key, modRevision, revision, minRevision, floor)
+			}
+			w.floor = max(w.floor, revision)
+			if isChecked {
+				w.minRevisions[key] = max(w.minRevisions[key], modRevision)
+			}
+		}
+		if mutation == wire.MutationNone {
+			p.Gateway.Read(key, func(reply *wire.ReadReply, err error) {
+				if finish(err) && err == nil {
+					checkAnswer(reply.Revision, reply.KeyValue.ModRevision)
+				}
+				done(err)
+			})
+			return
+		}
+		p.Gateway.Write(wire.Write{Key: key, Mutation: mutation, Value: w.createValue(0)}, func(reply *wire.WriteReply, err error) {
+			if finish(err) && err == nil {
+				checkAnswer(reply.Revision, reply.Revision)
+			}
+			done(err)
+		})
+	})
+}
+
+// requestAllKeys repeats a request for each key until it succeeds.
+func (w *lossyWorkload) requestAllKeys(task *eventloop.Task, mutation wire.Mutation) {
+	task.RunParallel(len(keys), func(task *eventloop.Task, index int) {
+		w.waitUntil(task, "an answer for "+keys[index], func() (hasSucceeded bool) {
+			w.awaitCallback(task, 5*time.Second, func(done func()) {
+				w.sendRequest(w.drawProcess(cluster.RoleGateway), keys[index], mutation, func(err error) {
+					hasSucceeded = err == nil
+					done()
+				})
+			})
+			return hasSucceeded
+		})
+	})
+}
+
+func (w *lossyWorkload) waitForWrites(task *eventloop.Task) { w.requestAllKeys(task, wire.MutationPut) }
+
+func (w *lossyWorkload) deleteAllKeys(task *eventloop.Task) {
+	w.isPaused = true
+	w.waitUntil(task, "all requests to end", w.isSettled)
+	w.requestAllKeys(task, wire.MutationDelete)
+	w.history.AddCompaction(w.floor)
+	w.history.AddRevision(0, w.floor)
+	w.auditedRevision = w.floor
+}
+
+// recordReplicatedRevisions returns the mod revisions that every replica has.
+func (w *lossyWorkload) recordReplicatedRevisions(task *eventloop.Task) map[string]wire.Revision {
+	w.isPaused, w.isMoving = true, false
+	w.waitUntil(task, "all replicas to apply their logs", func() bool { return w.isSettled() && w.haveReplicasCaughtUp() })
+	task.Sleep(50 * time.Millisecond)
+	w.isPaused = false
+	return maps.Clone(w.minRevisions)
+}
+
+// allowLoss lets the keys of spans go back to minRevisions, and makes them uncertain.
+func (w *lossyWorkload) allowLoss(spans []keyspace.Span, minRevisions map[string]wire.Revision) {
+	w.lossCount++
+	for _, key := range keys {
+		if slices.ContainsFunc(spans, keyspace.NewKeySpan(key).Overlaps) {
+			w.uncertainKeys[key], w.minRevisions[key] = true, minRevisions[key]
+		}
+	}
+}
+
+// watchAllKeys returns the set of keys whose watch through p has expired.
+func (w *lossyWorkload) watchAllKeys(p *process, after wire.Revision) (expiredKeys map[string]bool) {
+	expiredKeys = map[string]bool{}
+	w.runOnProcess(p, func() {
+		var stream *watch.Stream
+		stream = p.Gateway.OpenWatchStream(func(responses []etcdwire.WatchResponse, size int64) {
+			for _, response := range responses {
+				if response.IsCanceled && response.CompactRevision > after {
+					expiredKeys[keys[response.WatchID-1]] = true
+				}
+			}
+			w.runOnProcess(p, func() { stream.Acknowledge(size) })
+		})
+		for index, key := range keys {
+			stream.Create(watch.Request{ID: int64(index + 1), Span: keyspace.NewKeySpan(key), StartRevision: after + 1})
+		}
+	})
+	return expiredKeys
+}
+
+// checkExpiry checks that exactly the keys of spans have lost their watches and their state at revision.
+func (w *lossyWorkload) checkExpiry(task *eventloop.Task, spans []keyspace.Span, revision wire.Revision, watches ...map[string]bool) {
+	w.isPaused = true
+	w.waitUntil(task, "the recovery to reach all nodes", w.isSettled)
+	p := w.drawProcess(cluster.RoleGateway)
+	watches = append(watches, w.watchAllKeys(p, revision))
+	task.Sleep(2 * time.Second)
+	for _, key := range keys {
+		var listErr error
+		w.awaitCallback(task, convergenceTimeout, func(done func()) {
+			w.runOnProcess(p, func() {
+				var list *gateway.List
+				list = p.Gateway.StartList(gateway.ListRequest{Span: keyspace.NewKeySpan(key), Revision: revision}, func(_ *gateway.Chunk, err error) {
+					listErr = err
+					p.Loop.Defer(func() { list.Close() })
+					done()
+				})
+			})
+		})
+		expected := slices.ContainsFunc(spans, keyspace.NewKeySpan(key).Overlaps)
+		if errors.Is(listErr, gateway.ErrCompacted) != expected || slices.ContainsFunc(watches, func(expired map[string]bool) bool { return expired[key] != expected }) {
+			w.reportViolation(ruleRecovery, "expiry of %q: expected %t, but the list returned %v and the expired watches are %v", key, expected, listErr, watches)
+		}
+	}
+}
+
+// crashAtRandomSteps crashes one of candidates after a random number of its messages, or a random delay.
+func (w *lossyWorkload) crashAtRandomSteps(task *eventloop.Task, candidates []*machine) {
+	for range w.random.IntN(4) {
+		victim, stepCount := drawElement(w.random, candidates...), w.random.IntN(1<<w.random.IntN(8))
+		if w.drawChance(0.5) {
+			w.awaitMessage(task, time.Second, func(from, _ wire.NodeID, _ wire.Message) bool {
+				if from == victim.ID {
+					stepCount--
+				}
+				return stepCount < 0
+			})
+		} else {
+			task.Sleep(w.drawSkewedDuration(time.Second))
+		}
+		w.crashMachines(victim)
+		task.Sleep(w.drawSkewedDuration(200 * time.Millisecond))
+		w.restartMachines(victim)
+	}
+}
+
+func (w *lossyWorkload) callRecoverShard(task *eventloop.Task, p *process, request admin.RecoverShardRequest) (reply admin.ShardRecovery, err error) {
+	w.awaitCallback(task, convergenceTimeout, func(done func()) {
+		w.runOnProcess(p, func() {
+			p.Loop.StartTask(func(task *eventloop.Task) {
+				defer done()
+				body, _ := json.Marshal(request)
+				body, err = p.Catalog.CallAdmin(task, admin.MethodRecoverShard, body, 8*time.Second)
+				if err == nil {
+					err = json.Unmarshal(body, &reply)
+				}
+			})
+		})
+	})
+	return reply, err
+}
+
+// freezeViews drops the catalog's messages to machines, which still reach the sequencer and each other.
+func (w *lossyWorkload) freezeViews(machines []*machine) (undo func()) {
+	w.world.Filter = func(from, to wire.NodeID, message wire.Message) bool {
+		return w.filterMessage(from, to, message) && (!slices.Contains(listIDs(machines), to) || !strings.HasPrefix(fmt.Sprintf("%T", message), "*catalog."))
+	}
+	return func() { w.world.Filter = w.filterMessage }
+}
+
+// The lost majority is either wiped, or returns intact. It then has a stale view, and so has one gateway.
+func TestShardRecoversFromALostMajority(t *testing.T) {
+	runLossyWorkloads(t, func(w *lossyWorkload, task *eventloop.Task) {
+		w.isMoving = true
+		task.Sleep(time.Second)
+		replicated, gateways := w.recordReplicatedRevisions(task), w.listMachines(cluster.RoleGateway)
+		shard := w.getState().FindShard(w.getState().Routing.FindRoute(drawElement(w.random, keys...)).Shard)
+		request, oldRevision := admin.RecoverShardRequest{Shard: shard.ID, IsEmpty: w.drawChance(0.25)}, w.floor
+		if _, err := w.callRecoverShard(task, gateways[0].process, request); err == nil {
+			w.failTask(task, ruleRecovery, "shard %d has a recovery plan although it has a majority", shard.ID)
+		}
+		liveWatches, members := w.watchAllKeys(gateways[1].process, oldRevision), w.listReplicaMachines(shard)
+		w.random.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+		survivors, lost := members[:len(members)/2], members[len(members)/2:]
+
+		// The survivors miss writes and moves.
+		w.isMoving = w.drawChance(0.7)
+		undoLag := w.partitionMachines(survivors, lost)
+		task.Sleep(w.drawSkewedDuration(4 * time.Second))
+		w.isMoving = false
+		undoLoss, isWiped := w.partitionMachines(lost, excludeMachines(w.machines, lost...)), w.drawChance(0.3) && !w.breaksOtherShard(shard.ID, lost)
+		undoLag()
+		staleMachines := []*machine{gateways[1]}
+		if isWiped {
+			for _, m := range lost {
+				w.crashAndReplaceDisk(m, vfs.NewCrashableMem())
+			}
+			w.restartMachines(lost...)
+		} else {
+			staleMachines = append(staleMachines, lost...)
+		}
+		task.Sleep(6 * time.Second) // The controller must not select the lost nodes.
+		undoFreeze := w.freezeViews(staleMachines)
+		spans := w.recoverShard(task, request, replicated, slices.Concat(survivors, survivors, w.listMachines(cluster.RoleCoordinator)))
+		undoLoss()
+		task.Sleep(3 * time.Second)
+		w.isPaused = true
+		undoFreeze()
+		w.crashAtRandomSteps(task, lost)
+		w.checkExpiry(task, spans, oldRevision, liveWatches)
+		w.requestAllKeys(task, wire.MutationNone)
+		for _, m := range lost {
+			w.waitUntil(task, "a returned node to preserve its replica", func() bool {
+				names, _ := m.fs.List(dataDirectory)
+				return isWiped || slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, fmt.Sprintf("fork-shard-%d-", shard.ID)) })
+			})
+		}
+	})
+}
+
+func (w *lossyWorkload) breaksOtherShard(id wire.ShardID, lost []*machine) bool {
+	return slices.ContainsFunc(w.getState().Shards, func(other cluster.Shard) bool {
+		return other.ID != id && 2*len(excludeMachines(w.listReplicaMachines(&other), lost...)) <= len(other.Replicas)
+	})
+}
+
+// recoverShard returns the shard's spans once its successor leads. Meanwhile, victims crash.
+func (w *lossyWorkload) recoverShard(task *eventloop.Task, request admin.RecoverShardRequest, replicated map[string]wire.Revision, victims []*machine) []keyspace.Span {
+	var reply admin.ShardRecovery
+	task.RunParallel(2, func(task *eventloop.Task, index int) {
+		if index == 1 {
+			w.awaitMessage(task, convergenceTimeout, func(wire.NodeID, wire.NodeID, wire.Message) bool { return len(w.getState().Recoveries) > 0 })
+			w.crashAtRandomSteps(task, victims)
+			return
+		}
+		w.waitUntil(task, "the recovery to be accepted", func() bool {
+			reply, _ = w.callRecoverShard(task, w.listMachines(cluster.RoleGateway)[0].process, request)
+			if reply.Successor == 0 {
+				w.allowLoss(reply.Spans, replicated)
+				w.allowLoss(reply.EmptySpans, nil)
+			}
+			request.Confirmation = reply.Confirmation
+			return reply.Successor != 0
+		})
+	})
+	w.waitUntil(task, "the successor to elect a leader", func() bool {
+		group := w.findLeader(w.getState().FindShard(reply.Successor)).process.Host.FindGroup(reply.Successor)
+		return group != nil && group.IsLeader()
+	})
+	clear(w.uncertainKeys)
+	return reply.Spans
+}

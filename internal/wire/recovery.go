@@ -1,0 +1,70 @@
+package wire
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/rovana-cloud/kshard/internal/keyspace"
+)
+
+// ReplicaLog describes the Raft state of one replica.
+type ReplicaLog struct {
+	ID ReplicaID `json:"id"`
+	// LastIndex is zero for a replica that has not received any data.
+	LastIndex uint64      `json:"last_index"`
+	LastTerm  uint64      `json:"last_term"`
+	Voters    []ReplicaID `json:"voters"`
+}
+
+// CompareLogs orders logs as an election does. The highest of a majority has every committed entry.
+func CompareLogs(a, b ReplicaLog) int {
+	return cmp.Or(cmp.Compare(a.LastTerm, b.LastTerm), cmp.Compare(a.LastIndex, b.LastIndex))
+}
+
+// HasMajority reports whether replicas include a majority of Voters.
+func (m *ReplicaLog) HasMajority(replicas []ReplicaID) bool {
+	absent := slices.DeleteFunc(slices.Clone(m.Voters), func(id ReplicaID) bool { return slices.Contains(replicas, id) })
+	return 2*len(absent) < len(m.Voters)
+}
+
+// SurvivorRequest asks any replica of a shard what a recovery could take from it.
+type SurvivorRequest struct {
+	Target
+}
+
+// Code implements Coder.
+func (m *SurvivorRequest) Code(c *Codec) {
+	c.RequireVersion(Version3, true)
+	CodeInt(c, &m.Shard)
+}
+
+// GetKind implements Message.
+func (*SurvivorRequest) GetKind() Kind { return 170 }
+
+// SurvivorReply answers a SurvivorRequest. The fields after Log describe the applied state.
+type SurvivorReply struct {
+	Log          ReplicaLog
+	LastRevision Revision
+	KeyCount     int64
+	Spans        []keyspace.Span
+}
+
+// Code implements Coder.
+func (m *SurvivorReply) Code(c *Codec) {
+	c.RequireVersion(Version3, true)
+	CodeInt(c, &m.Log.ID)
+	CodeInt(c, &m.Log.LastIndex)
+	CodeInt(c, &m.Log.LastTerm)
+	CodeList(c, &m.Log.Voters, (*ReplicaID).Code)
+	CodeInt(c, &m.LastRevision)
+	CodeInt(c, &m.KeyCount)
+	CodeList(c, &m.Spans, func(span *keyspace.Span, c *Codec) { c.CodeSpan(span) })
+}
+
+// GetKind implements Message.
+func (*SurvivorReply) GetKind() Kind { return 171 }
+
+func init() {
+	Register[SurvivorRequest]()
+	Register[SurvivorReply]()
+}

@@ -1,0 +1,210 @@
+package operations
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/rovana-cloud/kshard/test/harness"
+)
+
+const (
+	lostPrefix      = "/registry/pods/"
+	keptPrefix      = "/registry/secrets/"
+	recoveryGateway = 7
+)
+
+var confirmationPattern = regexp.MustCompile(`--confirm (\w+)`)
+
+// recoveryDeployment has seven nodes with TLS. values and revision are those of its acknowledged writes.
+type recoveryDeployment struct {
+	*deployment
+	t         *testing.T
+	processes map[int]*harness.Process
+	client    *clientv3.Client
+	values    map[string]string
+	revision  int64
+}
+
+func startTLSDeployment(t *testing.T, roles ...string) *recoveryDeployment {
+	d := &recoveryDeployment{deployment: createDeployment(t, 3, roles...), t: t, processes: map[int]*harness.Process{}, values: map[string]string{}}
+	d.createCertificates(t)
+	d.startNodes(1, 2, 3, 4, 5, 6, recoveryGateway)
+	d.client = d.connectWithTLS(t, recoveryGateway, "client")
+	waitForPut(t, d.client, "formed")
+	return d
+}
+
+// startDisjointShards puts lostPrefix on shard 4, on the nodes 4 to 6, and all other keys on the nodes 1 to 3.
+func startDisjointShards(t *testing.T) *recoveryDeployment {
+	both, storage := harness.RoleCoordinator+", "+harness.RoleStorage, harness.RoleStorage
+	d := startTLSDeployment(t, both, both, both, storage, storage, storage, harness.RoleGateway)
+	for _, command := range []string{
+		"balancer off", "shard add --nodes 1,2,3", "shard remove 1", "shard remove 2", "shard add --nodes 4,5,6", "move " + lostPrefix + " --to 4",
+	} {
+		harness.RequireCommand(t, d.binary, d.listAdminArguments(strings.Fields(command)...)...)
+	}
+	d.writeObjects("first")
+	return d
+}
+
+func (d *recoveryDeployment) startNodes(ids ...int) {
+	for _, id := range ids {
+		d.processes[id] = d.startNode(d.t, id, d.listNodeTLSFlags(id)...)
+	}
+}
+
+func (d *recoveryDeployment) killNodes(ids ...int) {
+	for _, id := range ids {
+		d.processes[id].Kill()
+	}
+}
+
+func (d *recoveryDeployment) wipeNodes(ids ...int) {
+	d.killNodes(ids...)
+	for _, id := range ids {
+		require.NoError(d.t, os.RemoveAll(d.getPath("data-%d", id)))
+	}
+}
+
+func (d *recoveryDeployment) listAdminArguments(arguments ...string) []string {
+	return slices.Concat(arguments, d.listClientFlags(recoveryGateway, "admin"))
+}
+
+// writeObjects writes values that are large enough for blob files.
+func (d *recoveryDeployment) writeObjects(namespace string) {
+	for index := range 40 {
+		key, value := fmt.Sprint([]string{lostPrefix, keptPrefix}[index%2], namespace, "/", index), make([]byte, 4<<10)
+		_, _ = rand.Read(value) // never fails
+		response, err := d.client.Put(harness.NewContext(d.t), key, string(value))
+		require.NoError(d.t, err)
+		require.Greater(d.t, response.Header.Revision, d.revision)
+		d.values[key], d.revision = string(value), response.Header.Revision
+	}
+}
+
+func (d *recoveryDeployment) requireObjects() {
+	actual := map[string]string{}
+	for _, prefix := range []string{lostPrefix, keptPrefix} {
+		response, err := d.client.Get(harness.NewContext(d.t), prefix, clientv3.WithPrefix())
+		require.NoError(d.t, err)
+		for _, object := range response.Kvs {
+			actual[string(object.Key)] = string(object.Value)
+		}
+	}
+	require.Equal(d.t, d.values, actual)
+}
+
+// confirmCommand repeats a command until its plan contains expectedText, and then confirms that plan.
+func (d *recoveryDeployment) confirmCommand(expectedText string, arguments ...string) (output string) {
+	var match []string
+	harness.WaitUntil(d.t, "the plan contains "+expectedText, func() error {
+		plan, err := harness.RunCommand(harness.NewContext(d.t), d.binary, arguments...)
+		require.Error(d.t, err, "the command needs a confirmation")
+		match = confirmationPattern.FindStringSubmatch(err.Error())
+		if match == nil || !strings.Contains(plan+err.Error(), expectedText) {
+			return fmt.Errorf("plan %q: %w", plan, err)
+		}
+		return nil
+	})
+	_, err := harness.RunCommand(harness.NewContext(d.t), d.binary, slices.Concat(arguments, []string{"--confirm", "wrong"})...)
+	require.ErrorContains(d.t, err, "confirm")
+	return harness.RequireCommand(d.t, d.binary, slices.Concat(arguments, []string{"--confirm", match[1]})...)
+}
+
+func (d *recoveryDeployment) watchPrefix(prefix string) clientv3.WatchChan {
+	ctx, cancel := context.WithTimeout(d.t.Context(), harness.Timeout+time.Minute)
+	d.t.Cleanup(cancel)
+	return d.client.Watch(ctx, prefix, clientv3.WithPrefix(), clientv3.WithRev(d.revision+1))
+}
+
+func TestRecoverShardFromASurvivor(t *testing.T) {
+	t.Parallel()
+	d := startDisjointShards(t)
+	_, err := harness.RunCommand(harness.NewContext(t), d.binary, d.listAdminArguments("recover", "shard", "4", "--empty")...)
+	require.ErrorContains(t, err, "has a leader or a majority")
+	oldRevision, lostWatch, keptWatch := d.revision, d.watchPrefix(lostPrefix), d.watchPrefix(keptPrefix)
+	// With node 5 down, an acknowledged write shows that node 4 has the whole log.
+	d.killNodes(5)
+	d.writeObjects("second")
+	d.killNodes(6)
+	require.Contains(t, d.confirmCommand("A new shard on nodes 4,1,2 ", d.listAdminArguments("recover", "shard", "4")...), "shard 5 has replaced shard 4")
+	d.requireObjects()
+
+	d.startNodes(5, 6)
+	d.writeObjects("third")
+	_, err = d.client.Get(harness.NewContext(t), lostPrefix, clientv3.WithPrefix(), clientv3.WithRev(oldRevision))
+	require.ErrorIs(t, err, rpctypes.ErrCompacted)
+	var last clientv3.WatchResponse
+	for response := range lostWatch {
+		last = response
+	}
+	require.ErrorIs(t, last.Err(), rpctypes.ErrCompacted)
+	for eventCount := 0; eventCount < 40; {
+		response := <-keptWatch
+		require.NotEmpty(t, response.Events, "the watch of another shard ended with %v", response.Err())
+		eventCount += len(response.Events)
+	}
+	harness.WaitUntil(t, "the returned nodes have preserved their replicas", func() error {
+		if paths, _ := filepath.Glob(d.getPath("data-[56]/fork-shard-4-*")); len(paths) != 2 {
+			return fmt.Errorf("found %q", paths)
+		}
+		return nil
+	})
+	d.requireObjects()
+}
+
+func (d *recoveryDeployment) recoverCatalog(name, expectedText string) {
+	planPath, fileFlags := d.getPath("%s.plan", name), []string{"--cluster-file", d.getPath("cluster.yaml")}
+	runOnDisk := func(id int, step ...string) string {
+		return harness.RequireCommand(d.t, d.binary,
+			slices.Concat([]string{"recover", "catalog"}, step, fileFlags, []string{"--id", fmt.Sprint(id), "--data-dir", d.getPath("data-%d", id)})...)
+	}
+	arguments := append([]string{"recover", "catalog", "plan", "--output", planPath}, fileFlags...)
+	for id := 1; id < recoveryGateway; id++ {
+		arguments = append(arguments, d.getPath("node-%d.report", id))
+		require.NoError(d.t, os.WriteFile(d.getPath("node-%d.report", id), []byte(runOnDisk(id, "inspect")), 0o600))
+	}
+	require.NotContains(d.t, d.confirmCommand(expectedText, arguments...), "MAY BE LOST")
+	for id := 1; id < recoveryGateway; id++ {
+		runOnDisk(id, "apply", planPath)
+	}
+	d.startNodes(1, 2, 3, 4, 5, 6, recoveryGateway)
+	d.client = d.connectWithTLS(d.t, recoveryGateway, "client")
+	waitForPut(d.t, d.client, name)
+	response := <-d.watchPrefix(keptPrefix)
+	require.ErrorIs(d.t, response.Err(), rpctypes.ErrCompacted)
+	d.requireObjects()
+	d.writeObjects(name)
+}
+
+func TestRecoverCatalog(t *testing.T) {
+	t.Parallel()
+	coordinator, storage := harness.RoleCoordinator, harness.RoleStorage
+	d := startTLSDeployment(t, coordinator, coordinator, coordinator, storage, storage, storage, harness.RoleGateway)
+	d.writeObjects("first")
+	d.killNodes(1, 2, 3, 4, 5, 6, recoveryGateway)
+	require.NoError(t, os.Rename(d.getPath("data-2"), d.getPath("lost-disk")))
+	d.wipeNodes(3)
+	d.recoverCatalog("from-a-coordinator", "placement rules are those of node 1")
+
+	d.wipeNodes(2)
+	require.NoError(t, os.Rename(d.getPath("lost-disk"), d.getPath("data-2")))
+	require.ErrorContains(t, d.runFailingNode(t, 2, d.listNodeTLSFlags(2)...), "belongs to another cluster")
+	d.requireObjects()
+
+	d.killNodes(4, 5, 6, recoveryGateway)
+	d.wipeNodes(1, 2, 3)
+	d.recoverCatalog("from-storage-nodes", "no coordinator has the catalog")
+}
