@@ -113,6 +113,7 @@ func Start(listener net.Listener, dependencies Dependencies, options Options) (*
 		dependencies: dependencies, options: options, leaseSerial: dependencies.Loop.Random.Uint32(),
 		watchBacklog: options.Memory.NewShare(memoryShare),
 	}
+	f.pending.shared = options.Memory
 	f.pending.root.Budget = options.Memory.NewChild(int64(memoryShare*float64(options.Memory.GetLimit())), memoryShare)
 	f.pending.scheduleDispatch = dependencies.Loop.NewTrigger(f.admitLargeRequests)
 	f.scheduleFlush = dependencies.Loop.NewTrigger(func() { f.server.Flush() })

@@ -57,6 +57,8 @@ type flowID struct {
 // pendingLimiter bounds the memory of unanswered calls, in a tree with a level for each field of flowID.
 // A call counts until the gateway has answered it, also if its client has cancelled it.
 type pendingLimiter struct {
+	// shared is the parent of root.
+	shared            *flowcontrol.Budget
 	root              flowcontrol.KeyedBudget[flowID]
 	unattributedBytes int64
 	// waiting holds the large requests that are still at their clients.
@@ -91,11 +93,11 @@ func (l *pendingLimiter) getBudgets(flow *flowID) (pool, leaf *flowcontrol.Keyed
 }
 
 // hasHeadroom is true for the first call of a pool, so that a waiting request always awaits a release. A light
-// flow may exceed the shares within its pool: they leave nothing while a flood is above its own.
+// flow may exceed its shares: they leave nothing while a flood is above its own.
 func (l *pendingLimiter) hasHeadroom(flow *flowID, cost int64) bool {
 	pool, leaf := l.getBudgets(flow)
 	defer leaf.Release(0)
-	freeBytes := l.root.GetHeadroom()
+	freeBytes := min(l.shared.GetHeadroom(), l.root.GetLimit()-l.root.GetUsed())
 	isLight := leaf.GetUsed()+cost <= freeBytes/lightFlowDivisor
 	return pool.GetUsed() == 0 || cost <= leaf.GetHeadroom() || (isLight && pool.GetUsed() < freeBytes)
 }

@@ -73,4 +73,8 @@ func divideMemory(limit, cacheSize int64, self *config.Node) (memoryBudget, erro
 	return budget, nil
 }
 
+// getPeerQueueSize returns transport.Options.QueueSize. Its minimum holds the entries that one Raft group has
+// in flight.
+func (b memoryBudget) getPeerQueueSize() int { return int(min(max(b.limit/32, 10<<20), 64<<20)) }
+
 func formatSize(size int64) string { return humanize.IBytes(uint64(size)) }
