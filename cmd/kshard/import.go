@@ -26,10 +26,10 @@ func newImportCommand() *cobra.Command {
 		Short: "Copy a live etcd into an empty cluster, with its revisions and TTLs",
 		Long: `Copy a live etcd into a running, empty cluster, and follow its changes until the cut-over:
 
-  1. Wait for the line "ready for the cut-over".
+  1. Wait for the line "ready for the cut-over", which follows the copy and its verification.
   2. Stop every API server that writes to the etcd.
   3. Create the file that --cutover-file names.
-  4. Wait for this command to verify the copy and exit with status 0.
+  4. Wait for this command to exit with status 0.
   5. Start the API servers with --etcd-servers set to the gateways.
 
 Without --cutover-file, step 3 is omitted. etcd is only read, so before step 5 the API servers
@@ -51,7 +51,7 @@ interrupted import can be repeated.`,
 	flags.StringVar(&f.cutoverFile, "cutover-file", "", "follow etcd until this file exists")
 	// An idle API server renews its identity lease every 10 seconds.
 	flags.DurationVar(&f.options.QuietPeriod, "quiet-period", 15*time.Second, "how long etcd must have had no write before the cut-over")
-	flags.BoolVar(&f.options.VerifiesKeysOnly, "verify-keys-only", false, "compare keys and revisions but no values, for a shorter outage")
+	flags.BoolVar(&f.options.VerifiesKeysOnly, "verify-keys-only", false, "compare keys and revisions but no values, for less load on etcd")
 	command.MarkFlagsOneRequired("source-endpoints", "abort")
 	command.MarkFlagsMutuallyExclusive("source-endpoints", "abort")
 	command.RunE = func(command *cobra.Command, _ []string) error {

@@ -19,11 +19,8 @@ import (
 
 const (
 	// firstKey starts the key space, since etcd refuses an empty key.
-	firstKey = "\x00"
-	// etcd counts the remaining keys for every page, so pages are large.
-	etcdPageBytes   = 32 << 20
-	maxEtcdPageKeys = 50_000
-	etcdRetryDelay  = 200 * time.Millisecond
+	firstKey       = "\x00"
+	etcdRetryDelay = 200 * time.Millisecond
 )
 
 // Etcd is a connection to an etcd cluster. It is not safe for concurrent use.
@@ -80,44 +77,10 @@ func callEtcd[Response any](ctx context.Context, call func(context.Context) (Res
 	}
 }
 
-var errSourceCompacted = errors.New("etcd compacted a revision that the import still needed; raise kube-apiserver's --etcd-compaction-interval and etcd's --auto-compaction-retention for the duration of the import")
+var errSourceCompacted = errors.New("etcd compacted a revision that the import still needed, because its changes were not copied for that long; repeat the import, and if this recurs raise kube-apiserver's --etcd-compaction-interval and etcd's --auto-compaction-retention")
 
 func (e *Etcd) getRange(ctx context.Context, key string, options ...clientv3.OpOption) (*clientv3.GetResponse, error) {
 	return callEtcd(ctx, func(ctx context.Context) (*clientv3.GetResponse, error) { return e.client.Get(ctx, key, options...) })
-}
-
-// readPages returns the objects at revision, without their TTLs.
-func (e *Etcd) readPages(ctx context.Context, revision wire.Revision, isKeysOnly bool) pages {
-	return prefetchPages(ctx, func(ctx context.Context) pages {
-		return func(yield func([]wire.KeyValue, error) bool) {
-			for key, limit := firstKey, int64(100); ; {
-				options := []clientv3.OpOption{clientv3.WithFromKey(), clientv3.WithRev(int64(revision)), clientv3.WithLimit(limit)}
-				if isKeysOnly {
-					options = append(options, clientv3.WithKeysOnly())
-				}
-				response, err := e.getRange(ctx, key, options...)
-				if status.Code(err) == codes.ResourceExhausted && limit > 1 {
-					limit = (limit + 7) / 8
-					continue
-				} else if err != nil {
-					yield(nil, err)
-					return
-				}
-				page := make([]wire.KeyValue, len(response.Kvs))
-				for index, source := range response.Kvs {
-					page[index] = convertKeyValue(source)
-				}
-				var totals Totals
-				totals.addPage(page)
-				if len(page) > 0 {
-					key, limit = page[len(page)-1].Key+"\x00", max(min(4*limit, limit*etcdPageBytes/totals.ByteCount, maxEtcdPageKeys), 1)
-				}
-				if !yield(page, nil) || !response.More {
-					return
-				}
-			}
-		}
-	})
 }
 
 // convertKeyValue also converts the KeyValue of a delete event, which has version zero.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -15,7 +16,11 @@ import (
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
-const cutoverPollInterval = 100 * time.Millisecond
+const (
+	cutoverPollInterval = 100 * time.Millisecond
+	// sectionDuration bounds how long one revision of the source is read, while its changes queue in memory.
+	sectionDuration = 5 * time.Second
+)
 
 // ImportOptions control the cut-over of an import.
 type ImportOptions struct {
@@ -27,7 +32,9 @@ type ImportOptions struct {
 	VerifiesKeysOnly bool
 }
 
-// importer copies the changes that follow the snapshot.
+// importer copies the source in sections of the key space, and follows its changes between them.
+// Between two sections, the target equals the source at revision for all keys that copyScan has
+// passed, and holds no other key. No step needs an older revision, so etcd may compact as usual.
 type importer struct {
 	ImportOptions
 	source   *Etcd
@@ -35,9 +42,11 @@ type importer struct {
 	reporter Reporter
 	id       uint64
 	changes  clientv3.WatchChan
-	// revision is the source's revision through which every change is stored.
+	copyScan *etcdScan
 	revision wire.Revision
 	followed Totals
+	// addedKeyCount is the number of followed creations minus that of followed deletions.
+	addedKeyCount int64
 	// lastWrite is the last stored change that a lease expiry cannot explain. It arrived at writeTime.
 	lastWrite wire.KeyValue
 	writeTime time.Time
@@ -49,51 +58,90 @@ func (c *Cluster) Import(ctx context.Context, source *Etcd, options ImportOption
 	if source.clusterID == c.state.ClusterID {
 		return Result{}, errors.New("--source-endpoints and --endpoints name the same cluster")
 	}
-	id, err := c.prepareIngest(ctx, source.readPages(ctx, source.revision, true), reporter)
+	id, err := c.prepareIngest(ctx, newEtcdScan(source.getRange, true).readLatestPages(ctx), reporter)
 	if err != nil {
 		return Result{}, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	i := &importer{ImportOptions: options, source: source, target: c, reporter: reporter, id: id}
+	i := &importer{ImportOptions: options, source: source, target: c, reporter: reporter, id: id, copyScan: newEtcdScan(source.getRange, false)}
 	result, err := i.run(ctx)
 	return result, explainInterruption(err)
 }
 
 func (i *importer) run(ctx context.Context) (result Result, err error) {
-	snapshot, err := i.copySnapshot(ctx)
+	// The cluster now refuses clients, so none holds a revision of the empty cluster above this one.
+	described, err := i.target.callGateway(ctx, ingest.Request{Operation: ingest.Describe})
 	if err == nil {
-		i.openWatch(ctx)
+		i.revision, err = i.readSourceRevision(ctx)
+	}
+	if err != nil {
+		return result, err
+	}
+	i.writeTime = time.Now()
+	i.openWatch(ctx)
+	copied, err := i.runScan(ctx, i.copyScan, i.copySection)
+	if err != nil {
+		return result, err
+	}
+	snapshot := i.revision
+	result.Totals, err = i.runScan(ctx, newEtcdScan(i.source.getRange, i.VerifiesKeysOnly), i.verifySection)
+	if err == nil {
 		err = i.catchUp(ctx)
 	}
 	if err != nil {
 		return result, err
 	}
-	i.reporter.ReportMessage("ready for the cut-over: copied revision %d and caught up to revision %d", snapshot, i.revision)
-	// A write during the verification shows that an API server still runs.
-	for result.Revision == 0 || i.lastWrite.ModRevision > result.Revision {
-		if err := i.waitForCutover(ctx); err != nil {
-			return result, err
-		}
-		result.Revision = i.revision
-		if result.Totals, err = i.verifyCopy(ctx); err != nil {
-			return result, err
-		}
-		if err := i.catchUp(ctx); err != nil {
-			return result, err
-		}
+	// A watch from a revision that both clusters have issued could belong to a list of the empty one.
+	historyFloor := max(snapshot, described.Revision+1)
+	if historyFloor > snapshot {
+		i.reporter.ReportMessage("the empty cluster has issued revisions up to %d, so watches from those will expire and their clients will relist", described.Revision)
 	}
-	_, err = i.target.callGateway(ctx, ingest.Request{Operation: ingest.Finish, ID: i.id, Revision: i.revision, HistoryFloor: snapshot})
+	i.reporter.ReportMessage("ready for the cut-over: copied revision %d, verified the copy and caught up to revision %d", snapshot, i.revision)
+	if err := i.waitForCutover(ctx); err != nil {
+		return result, err
+	}
+	if historyFloor > i.revision {
+		historyFloor = -1
+	}
+	result.Revision, result.ObjectCount = i.revision, copied.ObjectCount+i.addedKeyCount
+	_, err = i.target.callGateway(ctx, ingest.Request{Operation: ingest.Finish, ID: i.id, Revision: i.revision, HistoryFloor: historyFloor})
 	return result, err
 }
 
-func (i *importer) copySnapshot(ctx context.Context) (revision wire.Revision, err error) {
-	if i.revision, err = i.readSourceRevision(ctx); err != nil {
-		return 0, err
+// runScan alternates between catching up with the source and processing one section of scan at i.revision.
+func (i *importer) runScan(ctx context.Context, scan *etcdScan, processSection func(context.Context, *etcdScan, Reporter) (Totals, error)) (Totals, error) {
+	reporter := sectionReporter{Reporter: i.reporter}
+	for !scan.isFinished() {
+		if err := i.catchUp(ctx); err != nil {
+			return Totals{}, err
+		}
+		section, err := processSection(ctx, scan, reporter)
+		if err != nil {
+			return Totals{}, err
+		}
+		reporter.earlier = reporter.addEarlierSections(section)
 	}
-	i.writeTime = time.Now()
-	_, err = i.target.storeSnapshot(ctx, i.id, func(yield func([]wire.KeyValue, error) bool) {
-		for page, err := range i.source.readPages(ctx, i.revision, false) {
+	return reporter.earlier, nil
+}
+
+// sectionReporter reports the progress within one section as that of the whole scan.
+type sectionReporter struct {
+	Reporter
+	earlier Totals
+}
+
+func (r sectionReporter) addEarlierSections(section Totals) Totals {
+	return Totals{ObjectCount: r.earlier.ObjectCount + section.ObjectCount, ByteCount: r.earlier.ByteCount + section.ByteCount}
+}
+
+func (r sectionReporter) ReportProgress(step string, section Totals) {
+	r.Reporter.ReportProgress(step, r.addEarlierSections(section))
+}
+
+func (i *importer) copySection(ctx context.Context, scan *etcdScan, reporter Reporter) (Totals, error) {
+	return i.target.storeSnapshot(ctx, i.id, func(yield func([]wire.KeyValue, error) bool) {
+		for page, err := range scan.readSection(ctx, i.revision, sectionDuration) {
 			if err == nil {
 				err = i.source.addDeadlines(ctx, page)
 			}
@@ -101,8 +149,7 @@ func (i *importer) copySnapshot(ctx context.Context) (revision wire.Revision, er
 				return
 			}
 		}
-	}, i.reporter)
-	return i.revision, err
+	}, reporter)
 }
 
 func (i *importer) readSourceRevision(ctx context.Context) (wire.Revision, error) {
@@ -137,8 +184,12 @@ func (i *importer) catchUp(ctx context.Context) error {
 
 func (i *importer) waitForCutover(ctx context.Context) error {
 	for noticeTime := (time.Time{}); ; {
+		previous := i.revision
 		if err := i.storeChanges(ctx); err != nil {
 			return err
+		}
+		if i.revision > previous {
+			i.reporter.ReportProgress(fmt.Sprintf("following, at revision %d", i.revision), i.followed)
 		}
 		if !i.IsCutoverRequested() {
 			continue
@@ -164,16 +215,40 @@ func (i *importer) storeChanges(ctx context.Context) error {
 	if err != nil || len(versions) == 0 {
 		return err
 	}
+	revision, err := findLastRevision(i.revision, versions)
+	if err != nil {
+		return err
+	}
+	versions = slices.DeleteFunc(versions, func(version wire.KeyValue) bool { return !i.copyScan.hasPassedKey(version.Key) })
 	if err := i.source.addDeadlines(ctx, versions); err != nil {
 		return err
 	}
 	if err := i.target.storeVersions(ctx, i.id, versions); err != nil {
 		return err
 	}
-	i.revision = versions[len(versions)-1].ModRevision
+	i.revision = revision
 	i.followed.addPage(versions)
-	i.reporter.ReportProgress(fmt.Sprintf("following, at revision %d", i.revision), i.followed)
+	for _, version := range versions {
+		switch version.Version {
+		case 0:
+			i.addedKeyCount--
+		case 1:
+			i.addedKeyCount++
+		}
+	}
 	return nil
+}
+
+// findLastRevision fails unless changes has every revision that follows previous. That verifies the
+// changes after the comparison, because etcd assigns consecutive revisions.
+func findLastRevision(previous wire.Revision, changes []wire.KeyValue) (wire.Revision, error) {
+	for _, change := range changes {
+		if change.ModRevision != previous && change.ModRevision != previous+1 {
+			return 0, fmt.Errorf("etcd's watch sent revision %d after revision %d, so changes may be missing", change.ModRevision, previous)
+		}
+		previous = change.ModRevision
+	}
+	return previous, nil
 }
 
 // receiveChanges returns whole revisions, since etcd never divides one between responses.

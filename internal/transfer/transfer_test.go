@@ -32,8 +32,9 @@ func listPages(pageSize int, objects ...wire.KeyValue) pages {
 func TestComparisonFindsEveryKindOfDifference(t *testing.T) {
 	a := wire.KeyValue{Key: "a", Value: []byte("1"), CreateRevision: 1, ModRevision: 2, Version: 2}
 	b := wire.KeyValue{Key: "b", CreateRevision: 3, ModRevision: 3, Version: 1, Lease: 5, Deadline: time.Second}
+	scan := &etcdScan{}
 	compare := func(stored ...wire.KeyValue) error {
-		_, err := compareSnapshots(listPages(2, a, b), listPages(1, stored...), false, silentReporter{})
+		_, err := compareSnapshots(listPages(2, a, b), listPages(1, stored...), scan, silentReporter{})
 		return err
 	}
 	require.NoError(t, compare(a, b))
@@ -50,6 +51,20 @@ func TestComparisonFindsEveryKindOfDifference(t *testing.T) {
 		change(&changed)
 		require.ErrorContains(t, compare(a, changed), `key "b" has`)
 	}
+	scan.nextKey = "d"
+	require.ErrorContains(t, compare(a, b, wire.KeyValue{Key: "c"}), `"c" is in kshard but not`)
+	require.NoError(t, compare(a, b, wire.KeyValue{Key: "d"}), "the key belongs to the next section")
+}
+
+func TestMissingRevisionOfSourceIsDetected(t *testing.T) {
+	changes := []wire.KeyValue{{ModRevision: 5}, {ModRevision: 6}, {ModRevision: 6}, {ModRevision: 8}}
+	revision, err := findLastRevision(4, changes[:3])
+	require.NoError(t, err)
+	require.EqualValues(t, 6, revision)
+	_, err = findLastRevision(4, changes)
+	require.ErrorContains(t, err, "revision 8 after revision 6")
+	_, err = findLastRevision(3, changes)
+	require.ErrorContains(t, err, "revision 5 after revision 3")
 }
 
 func TestRepeatedRestoresStayAboveEachOther(t *testing.T) {

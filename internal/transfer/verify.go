@@ -7,25 +7,29 @@ import (
 	"iter"
 
 	"github.com/rovana-cloud/kshard/internal/ingest"
+	"github.com/rovana-cloud/kshard/internal/keyspace"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
-// verifyCopy compares what the shards hold with the source at i.revision.
-func (i *importer) verifyCopy(ctx context.Context) (Totals, error) {
+// verifySection compares what the shards hold with the next section of scan.
+func (i *importer) verifySection(ctx context.Context, scan *etcdScan, reporter Reporter) (Totals, error) {
 	reply, err := i.target.callGateway(ctx, ingest.Request{Operation: ingest.Advance, Revision: i.revision})
 	if err != nil {
 		return Totals{}, err
 	}
-	stored := i.target.readObjects(ctx, ingest.Request{Operation: ingest.ReadStored, ID: i.id, Revision: reply.Revision, IsKeysOnly: i.VerifiesKeysOnly})
-	totals, err := compareSnapshots(i.source.readPages(ctx, i.revision, i.VerifiesKeysOnly), stored, i.VerifiesKeysOnly, i.reporter)
+	stored := i.target.readObjects(ctx, ingest.Request{
+		Operation: ingest.ReadStored, ID: i.id, Span: keyspace.Span{Start: scan.nextKey}, Revision: reply.Revision, IsKeysOnly: scan.isKeysOnly,
+	})
+	totals, err := compareSnapshots(scan.readSection(ctx, i.revision, sectionDuration), stored, scan, reporter)
 	if err != nil {
 		err = fmt.Errorf("verify the copy at revision %d: %w", i.revision, err)
 	}
 	return totals, err
 }
 
-// compareSnapshots returns an error that describes the first difference.
-func compareSnapshots(source, stored pages, isKeysOnly bool, reporter Reporter) (totals Totals, err error) {
+// compareSnapshots returns an error that describes the first difference. source comes from scan, and
+// stored may continue beyond it.
+func compareSnapshots(source, stored pages, scan *etcdScan, reporter Reporter) (totals Totals, err error) {
 	nextPage, stop := iter.Pull2(stored)
 	defer stop()
 	var unread []wire.KeyValue
@@ -44,7 +48,7 @@ func compareSnapshots(source, stored pages, isKeysOnly bool, reporter Reporter) 
 		for index := 0; err == nil && index < len(page); index++ {
 			var actual wire.KeyValue
 			if actual, err = readStored(); err == nil {
-				err = compareObjects(&page[index], &actual, isKeysOnly)
+				err = compareObjects(&page[index], &actual, scan.isKeysOnly)
 			}
 		}
 		if err != nil {
@@ -54,8 +58,8 @@ func compareSnapshots(source, stored pages, isKeysOnly bool, reporter Reporter) 
 		reporter.ReportProgress("verifying", totals)
 	}
 	surplus, err := readStored()
-	if err == nil {
-		err = compareObjects(&wire.KeyValue{}, &surplus, isKeysOnly)
+	if err == nil && scan.hasPassedKey(surplus.Key) {
+		err = compareObjects(&wire.KeyValue{}, &surplus, scan.isKeysOnly)
 	}
 	return totals, err
 }

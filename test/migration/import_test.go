@@ -1,6 +1,9 @@
 package migration
 
 import (
+	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/rovana-cloud/kshard/internal/ingest"
 	"github.com/rovana-cloud/kshard/test/harness"
 )
 
@@ -68,8 +72,6 @@ func TestImportKeepsRevisionsHistoryAndTTLs(t *testing.T) {
 	source, target, ctx := harness.NewClient(t, []string{endpoint}), harness.NewClient(t, cluster.Endpoints[1:]), harness.NewContext(t)
 	cluster.SplitPrefix(t, podPrefix, "ns-10", "ns-20")
 	createObjects(t, source, 300)
-	// Restarts put the cluster's own revisions above the source's.
-	cluster.Restart(t)
 	stopWriter := startWriter(t, source)
 
 	// Neither an aborted nor an interrupted attempt leaves a key behind.
@@ -81,6 +83,10 @@ func TestImportKeepsRevisionsHistoryAndTTLs(t *testing.T) {
 	require.Contains(t, interrupted.ReadLog(t), "Repeat the command")
 	_, err := source.Delete(ctx, getPodKey(200))
 	require.NoError(t, err)
+	// Only history above the cluster's own revision is kept, and each attempt has raised that a little above the source's.
+	for range 200 {
+		putValue(t, source, getPodKey(1), "between attempts")
+	}
 
 	running := startImport(t, cluster, endpoint)
 	_, err = target.Put(ctx, getPodKey(0), "early")
@@ -163,4 +169,70 @@ func TestImportOverMutualTLSSurvivesRestartOfEtcd(t *testing.T) {
 	running.requestCutover(t)
 	require.Zero(t, running.WaitForExit(t))
 	require.Equal(t, listObjects(t, source, 0), listObjects(t, target, 0))
+}
+
+func TestWatchAfterListOfEmptyClusterExpires(t *testing.T) {
+	for _, isSourceAhead := range []bool{true, false} {
+		endpoint, cluster := harness.StartEtcd(t), harness.StartCluster(t, harness.ClusterOptions{ShardCount: 1})
+		source, target, ctx := harness.NewClient(t, []string{endpoint}), harness.NewClient(t, cluster.Endpoints), harness.NewContext(t)
+		require.NoError(t, callIngest(ctx, cluster.Endpoints[0], ingest.Request{Operation: ingest.Advance, Revision: 100}))
+		lastRevision := putValue(t, source, getPodKey(0), "absent from the list")
+		list, err := target.Get(ctx, podPrefix, clientv3.WithPrefix())
+		require.NoError(t, err)
+
+		running := startImport(t, cluster, endpoint)
+		issuedRevision := parseNumber(t, running.ReadLog(t), "issued revisions up to")
+		for isSourceAhead && lastRevision < issuedRevision+5 {
+			lastRevision = putValue(t, source, getPodKey(1), "new")
+		}
+		running.requestCutover(t)
+		require.Zero(t, running.WaitForExit(t))
+		require.Equal(t, listObjects(t, source, 0), listObjects(t, target, 0))
+		requireExpiry(t, target.Watch(ctx, podPrefix, clientv3.WithPrefix(), clientv3.WithRev(list.Header.Revision+1)))
+		if isSourceAhead {
+			require.Equal(t, readChanges(t, source, podPrefix, issuedRevision+1, lastRevision), readChanges(t, target, podPrefix, issuedRevision+1, lastRevision))
+		}
+	}
+}
+
+// Each compaction ends a section of the copy or of the verification.
+func TestImportOutlastsHistoryOfEtcd(t *testing.T) {
+	const keyCount, batchSize = 150_000, 1000
+	endpoint, cluster := harness.StartEtcd(t, "--max-txn-ops=1000"), harness.StartCluster(t, harness.ClusterOptions{})
+	source, target, ctx := harness.NewClient(t, []string{endpoint}), harness.NewClient(t, cluster.Endpoints), harness.NewContext(t)
+	var puts []clientv3.Op
+	for index := range keyCount {
+		puts = append(puts, clientv3.OpPut(getPodKey(index), "value"))
+	}
+	for batch := range slices.Chunk(puts, batchSize) {
+		_, err := source.Txn(ctx).Then(batch...).Commit()
+		require.NoError(t, err)
+	}
+	running := runningImport{cutoverFile: filepath.Join(t.TempDir(), "cutover")}
+	running.Process = startSubcommand(t, cluster.Endpoints, "import", "--source-endpoints", endpoint, "--cutover-file", running.cutoverFile, "--quiet-period=0")
+	// A watch that is open before the writes needs no history.
+	running.WaitUntil(t, "the import watches etcd", func() error { return checkEtcdMetric(endpoint, "etcd_debugging_mvcc_watcher_total 1") })
+	stopWriter := startWriter(t, source)
+	for !strings.Contains(running.ReadLog(t), "ready for the cut-over") && !running.HasExited() {
+		_, err := source.Compact(ctx, putValue(t, source, "compact_rev_key", ""))
+		require.NoError(t, err)
+		time.Sleep(200 * time.Millisecond)
+	}
+	stopWriter()
+	running.requestCutover(t)
+	require.Zero(t, running.WaitForExit(t))
+	require.True(t, slices.Equal(listObjects(t, source, 0), listObjects(t, target, 0)))
+}
+
+func checkEtcdMetric(endpoint, expectedLine string) error {
+	response, err := http.Get("http://" + endpoint + "/metrics")
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if err == nil && !strings.Contains(string(body), "\n"+expectedLine+"\n") {
+		return fmt.Errorf("etcd's metrics lack %q", expectedLine)
+	}
+	return err
 }

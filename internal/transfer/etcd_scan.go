@@ -1,0 +1,107 @@
+package transfer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+const (
+	etcdPageBytes   = 32 << 20
+	maxEtcdPageKeys = 20_000
+)
+
+type rangeReader func(ctx context.Context, key string, options ...clientv3.OpOption) (*clientv3.GetResponse, error)
+
+// etcdScan reads all keys of an etcd once, in ascending order and without their TTLs. Its pages may
+// have different revisions, so it can outlast etcd's history.
+type etcdScan struct {
+	getRange   rangeReader
+	isKeysOnly bool
+	// nextKey is the lowest key that no page has covered. It is empty after the last page.
+	nextKey string
+	limit   int64
+	window  keyWindow
+}
+
+func newEtcdScan(getRange rangeReader, isKeysOnly bool) *etcdScan {
+	return &etcdScan{getRange: getRange, isKeysOnly: isKeysOnly, nextKey: firstKey, limit: 100}
+}
+
+func (s *etcdScan) isFinished() bool { return s.nextKey == "" }
+
+func (s *etcdScan) hasPassedKey(key string) bool { return s.isFinished() || key < s.nextKey }
+
+// readLatestPages returns all remaining pages, each at etcd's current revision.
+func (s *etcdScan) readLatestPages(ctx context.Context) pages {
+	return s.readPages(ctx, 0, func() bool { return true })
+}
+
+// readSection returns the next pages at revision, until duration has passed or etcd has compacted revision.
+func (s *etcdScan) readSection(ctx context.Context, revision wire.Revision, duration time.Duration) pages {
+	deadline := time.Now().Add(duration)
+	return s.readPages(ctx, revision, func() bool { return time.Now().Before(deadline) })
+}
+
+// readPages uses the scan from another goroutine until the iteration ends.
+func (s *etcdScan) readPages(ctx context.Context, revision wire.Revision, shouldContinue func() bool) pages {
+	return prefetchPages(ctx, func(ctx context.Context) pages {
+		return func(yield func([]wire.KeyValue, error) bool) {
+			for !s.isFinished() {
+				page, err := s.readPage(ctx, revision)
+				if (revision != 0 && errors.Is(err, errSourceCompacted)) || !yield(page, err) || err != nil || !shouldContinue() {
+					return
+				}
+			}
+		}
+	})
+}
+
+func (s *etcdScan) readPage(ctx context.Context, revision wire.Revision) ([]wire.KeyValue, error) {
+	const unboundedEnd = "\x00"
+	end := s.window.getEnd(s.nextKey)
+	options := []clientv3.OpOption{clientv3.WithRange(cmp.Or(end, unboundedEnd)), clientv3.WithRev(int64(revision)), clientv3.WithLimit(s.limit)}
+	if s.isKeysOnly {
+		options = append(options, clientv3.WithKeysOnly())
+	}
+	response, err := s.getRange(ctx, s.nextKey, options...)
+	if status.Code(err) == codes.ResourceExhausted && s.limit > 1 {
+		s.limit = (s.limit + 7) / 8
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	page := make([]wire.KeyValue, len(response.Kvs))
+	for index, source := range response.Kvs {
+		page[index] = convertKeyValue(source)
+	}
+	s.nextKey = end
+	if response.More {
+		s.nextKey = page[len(page)-1].Key + "\x00"
+	}
+	s.adaptBounds(page, response.Count)
+	return page, nil
+}
+
+// adaptBounds chooses the next window and limit after page, whose window held windowKeyCount keys.
+func (s *etcdScan) adaptBounds(page []wire.KeyValue, windowKeyCount int64) {
+	if windowKeyCount <= s.limit/windowGrowth {
+		s.window.increaseWidth()
+	} else if windowKeyCount > windowGrowth*s.limit && len(page) > 1 {
+		s.window.setWidth(page[0].Key, page[len(page)-1].Key)
+	}
+	var totals Totals
+	totals.addPage(page)
+	if totals.ObjectCount > 0 {
+		// A short page says little about the size of the following values, so it never raises the limit.
+		ceiling := min(max(s.limit, 4*totals.ObjectCount), maxEtcdPageKeys)
+		s.limit = max(min(ceiling, totals.ObjectCount*etcdPageBytes/totals.ByteCount), 1)
+	}
+}
