@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"strings"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/rovana-cloud/kshard/internal/keyspace"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
@@ -23,7 +25,9 @@ type rangeReader func(ctx context.Context, key string, options ...clientv3.OpOpt
 // etcdScan reads all keys of an etcd once, in ascending order and without their TTLs. Its pages may
 // have different revisions, so it can outlast etcd's history.
 type etcdScan struct {
-	getRange   rangeReader
+	getRange rangeReader
+	// root precedes the type in the keys of the API servers, and ends in a slash.
+	root       string
 	isKeysOnly bool
 	// nextKey is the lowest key that no page has covered. It is empty after the last page.
 	nextKey string
@@ -31,8 +35,8 @@ type etcdScan struct {
 	window  keyWindow
 }
 
-func newEtcdScan(getRange rangeReader, isKeysOnly bool) *etcdScan {
-	return &etcdScan{getRange: getRange, isKeysOnly: isKeysOnly, nextKey: firstKey, limit: 100}
+func newEtcdScan(getRange rangeReader, keyPrefix string, isKeysOnly bool) *etcdScan {
+	return &etcdScan{getRange: getRange, root: keyPrefix + "/", isKeysOnly: isKeysOnly, nextKey: firstKey, limit: 100}
 }
 
 func (s *etcdScan) isFinished() bool { return s.nextKey == "" }
@@ -64,9 +68,21 @@ func (s *etcdScan) readPages(ctx context.Context, revision wire.Revision, should
 	})
 }
 
+// getPageEnd also confines a page to the types with one initial. etcd blocks writes while it counts,
+// which for all keys takes longer than its request timeout. The API servers count single types too.
+func (s *etcdScan) getPageEnd() string {
+	var types keyspace.Span
+	if s.nextKey < s.root {
+		types.End = s.root
+	} else if strings.HasPrefix(s.nextKey, s.root) {
+		types.End = (&keyWindow{prefixLength: len(s.root) + 1, step: 1}).getEnd(s.nextKey)
+	}
+	return types.Intersect(keyspace.Span{End: s.window.getEnd(s.nextKey)}).End
+}
+
 func (s *etcdScan) readPage(ctx context.Context, revision wire.Revision) ([]wire.KeyValue, error) {
 	const unboundedEnd = "\x00"
-	end := s.window.getEnd(s.nextKey)
+	end := s.getPageEnd()
 	options := []clientv3.OpOption{clientv3.WithRange(cmp.Or(end, unboundedEnd)), clientv3.WithRev(int64(revision)), clientv3.WithLimit(s.limit)}
 	if s.isKeysOnly {
 		options = append(options, clientv3.WithKeysOnly())

@@ -19,6 +19,7 @@ type countingEtcd struct {
 	value                      []byte
 	compactRevision            int64
 	requestCount, visitedCount int
+	maxRangeKeyCount           int
 }
 
 func (e *countingEtcd) getRange(_ context.Context, key string, options ...clientv3.OpOption) (*clientv3.GetResponse, error) {
@@ -33,6 +34,7 @@ func (e *countingEtcd) getRange(_ context.Context, key string, options ...client
 	}
 	e.requestCount++
 	e.visitedCount += end - start
+	e.maxRangeKeyCount = max(e.maxRangeKeyCount, end-start)
 	response := &clientv3.GetResponse{Count: int64(end - start), More: int64(end-start) > request.Limit()}
 	for _, key := range e.keys[start:min(end, start+int(request.Limit()))] {
 		response.Kvs = append(response.Kvs, &mvccpb.KeyValue{Key: []byte(key), Value: e.value})
@@ -82,7 +84,7 @@ func TestEtcdScanVisitsEachKeyFewTimes(t *testing.T) {
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			source := newCountingEtcd(keyCount, pageKeyCount, test.createKey)
-			require.True(t, slices.Equal(source.keys, requireKeys(t, newEtcdScan(source.getRange, false).readLatestPages(t.Context()))))
+			require.True(t, slices.Equal(source.keys, requireKeys(t, newEtcdScan(source.getRange, "/registry", false).readLatestPages(t.Context()))))
 			t.Logf("%.1f visits per key, %d requests", float64(source.visitedCount)/float64(len(source.keys)), source.requestCount)
 			require.Less(t, source.visitedCount, 20*len(source.keys))
 			require.Less(t, source.requestCount, 20*keyCount/pageKeyCount)
@@ -90,9 +92,16 @@ func TestEtcdScanVisitsEachKeyFewTimes(t *testing.T) {
 	}
 }
 
+func TestEtcdScanCountsTypesSeparately(t *testing.T) {
+	types := []string{"events", "leases", "pods"}
+	source := newCountingEtcd(300, 100, func(index int) string { return fmt.Sprintf("/registry/%s/%d", types[index%len(types)], index) })
+	require.Equal(t, source.keys, requireKeys(t, newEtcdScan(source.getRange, "/registry", false).readLatestPages(t.Context())))
+	require.Equal(t, 100, source.maxRangeKeyCount)
+}
+
 func TestEtcdScanContinuesAfterCompaction(t *testing.T) {
-	source := newCountingEtcd(1000, 100, func(index int) string { return fmt.Sprint(index) })
-	scan := newEtcdScan(source.getRange, false)
+	source := newCountingEtcd(1000, 100, func(index int) string { return fmt.Sprint("/other/", index) })
+	scan := newEtcdScan(source.getRange, "/registry", false)
 	keys := requireKeys(t, scan.readSection(t.Context(), 1, 0))
 	require.True(t, scan.hasPassedKey(keys[len(keys)-1]))
 	require.False(t, scan.hasPassedKey(source.keys[len(keys)]))

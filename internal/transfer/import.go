@@ -58,13 +58,13 @@ func (c *Cluster) Import(ctx context.Context, source *Etcd, options ImportOption
 	if source.clusterID == c.state.ClusterID {
 		return Result{}, errors.New("--source-endpoints and --endpoints name the same cluster")
 	}
-	id, err := c.prepareIngest(ctx, newEtcdScan(source.getRange, true).readLatestPages(ctx), reporter)
+	id, err := c.prepareIngest(ctx, newEtcdScan(source.getRange, c.state.KeyPrefix, true).readLatestPages(ctx), reporter)
 	if err != nil {
 		return Result{}, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	i := &importer{ImportOptions: options, source: source, target: c, reporter: reporter, id: id, copyScan: newEtcdScan(source.getRange, false)}
+	i := &importer{ImportOptions: options, source: source, target: c, reporter: reporter, id: id, copyScan: newEtcdScan(source.getRange, c.state.KeyPrefix, false)}
 	result, err := i.run(ctx)
 	return result, explainInterruption(err)
 }
@@ -85,7 +85,7 @@ func (i *importer) run(ctx context.Context) (result Result, err error) {
 		return result, err
 	}
 	snapshot := i.revision
-	result.Totals, err = i.runScan(ctx, newEtcdScan(i.source.getRange, i.VerifiesKeysOnly), i.verifySection)
+	result.Totals, err = i.runScan(ctx, newEtcdScan(i.source.getRange, i.target.state.KeyPrefix, i.VerifiesKeysOnly), i.verifySection)
 	if err == nil {
 		err = i.catchUp(ctx)
 	}

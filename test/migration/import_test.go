@@ -229,7 +229,7 @@ func checkEtcdMetric(endpoint, expectedLine string) error {
 	if err != nil {
 		return err
 	}
-	defer response.Body.Close()
+	defer func() { _ = response.Body.Close() }()
 	body, err := io.ReadAll(response.Body)
 	if err == nil && !strings.Contains(string(body), "\n"+expectedLine+"\n") {
 		return fmt.Errorf("etcd's metrics lack %q", expectedLine)

@@ -85,6 +85,8 @@ func TestMetricsDescribeTheCluster(t *testing.T) {
 	require.Error(t, err)
 	d.runAdminCommand(t, "move", "pods", "--to", "2")
 	d.runAdminCommand(t, "settings", "--min-retention", "2s")
+	backupTime := float64(time.Now().Unix())
+	d.runAdminCommand(t, "backup", d.getPath("test.backup"))
 
 	var healthy samples
 	harness.WaitUntil(t, "the metrics describe the load", func() error {
@@ -95,6 +97,7 @@ func TestMetricsDescribeTheCluster(t *testing.T) {
 			healthy.checkValue(`kshard_requests_total{code="OK",operation="Put",resource="\\\"\\xff.example.com"}`, 1),
 			healthy.checkValue("kshard_watches", 1), healthy.checkValue("kshard_watch_events_total", 2), healthy.checkValue("kshard_watch_lag_seconds", 0),
 			healthy.checkValue("kshard_moves_completed_total", 1),
+			healthy.checkRange("kshard_last_backup_timestamp_seconds", backupTime, float64(time.Now().Unix())),
 			healthy.checkValue("kshard_cluster_problems", 3), // The catalog and both shards have one replica.
 			healthy.checkValue(`kshard_shard_keys{shard="2"}`, 2), healthy.checkValue(`kshard_shard_healthy_replicas{shard="2"}`, 1),
 			healthy.checkValue(`kshard_resource_available{resource="events"}`, 1), healthy.checkValue(`kshard_replica_is_leader{shard="2"}`, 1),
