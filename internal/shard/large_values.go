@@ -1,6 +1,9 @@
 package shard
 
 import (
+	"slices"
+	"time"
+
 	"github.com/rovana-cloud/kshard/internal/eventloop"
 	"github.com/rovana-cloud/kshard/internal/tuning"
 )
@@ -29,6 +32,42 @@ func (m *previousValueMeter) tryAddValue(size int) bool {
 }
 
 func (m *previousValueMeter) isFull() bool { return m.largeBytes >= m.BacklogBytes }
+
+// turnTimeout is how long a session keeps its position in a largeWriteQueue without a retry.
+const turnTimeout = 3 * time.Second
+
+// largeWriteQueue orders the sessions whose large writes a leader has refused. Free space in its backlog goes
+// to whoever retries first, which would starve a distant client. So the first session may exceed the backlog.
+type largeWriteQueue struct {
+	waiters []largeWriteWaiter
+	// excess is the last attempt that has exceeded the backlog, or nil. At most one of those is unfinished.
+	excess *attempt
+}
+
+type largeWriteWaiter struct {
+	session     uint64
+	attemptTime time.Duration
+}
+
+func (q *largeWriteQueue) admitAttempt(candidate *attempt, isBacklogFull bool, now time.Duration) bool {
+	session := candidate.write.Request.Session
+	q.waiters = slices.DeleteFunc(q.waiters, func(w largeWriteWaiter) bool { return now-w.attemptTime > turnTimeout })
+	index := slices.IndexFunc(q.waiters, func(w largeWriteWaiter) bool { return w.session == session })
+	switch {
+	case index < 0 && isBacklogFull:
+		q.waiters = append(q.waiters, largeWriteWaiter{session, now})
+		return false
+	case index < 0:
+		return true
+	case isBacklogFull && (index > 0 || (q.excess != nil && q.excess.reply == nil)):
+		q.waiters[index].attemptTime = now
+		return false
+	case isBacklogFull:
+		q.excess = candidate
+	}
+	q.waiters = slices.Delete(q.waiters, index, index+1)
+	return true
+}
 
 // canSendValue reports whether a reply with a value of size bytes would leave the connection to caller
 // usable for other messages.

@@ -2,9 +2,11 @@ package shard
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rovana-cloud/kshard/internal/tuning"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
@@ -39,4 +41,42 @@ func TestFailedComparesHoldABoundedSizeOfValues(t *testing.T) {
 	for _, recorded := range c.leader.service.findReplica(testShard).leader.sessions[1].attempts {
 		require.Empty(t, recorded.reply.Previous.Value)
 	}
+}
+
+func TestDistantClientGetsATurnForALargeValue(t *testing.T) {
+	const nearWriterCount, distantSession = 40, 2
+	c := startCluster(t)
+	c.leader.Loop.Tuning.LargeValues = tuning.LargeValues{MinBytes: 100, BacklogBytes: 1000}
+	c.GetExtraDelay = func(_, _ wire.NodeID, message wire.Message) time.Duration {
+		switch typed := message.(type) {
+		case *wire.WriteRequest:
+			if typed.Request.Session == distantSession {
+				return c.DrawDuration(400*time.Millisecond, 500*time.Millisecond)
+			}
+			return 0
+		case *wire.WriteReply:
+			return 0
+		}
+		return 20 * time.Millisecond
+	}
+	successCounts := map[uint64]int{}
+	var repeatPut func(session uint64)
+	repeatPut = func(session uint64) {
+		request := c.newPutRequest()
+		request.Request.Session, request.OldestAttempt, request.Value = session, 0, make([]byte, 500)
+		c.client.Loop.Call(c.leader.Loop.ID, request, testTimeout, func(message wire.Message, _ error) {
+			if message.(*wire.WriteReply).Succeeded {
+				successCounts[session]++
+			}
+			c.client.Loop.RunAfter(10*time.Millisecond, func() { repeatPut(session) })
+		})
+	}
+	c.client.Run(func() {
+		for index := range time.Duration(nearWriterCount) {
+			c.client.Loop.RunAfter(index*time.Millisecond/4, func() { repeatPut(1) })
+		}
+		repeatPut(distantSession)
+	})
+	c.RunFor(5 * time.Second)
+	require.GreaterOrEqual(t, successCounts[distantSession], 4)
 }

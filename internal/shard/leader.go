@@ -22,6 +22,7 @@ type leader struct {
 	entryBuffer    []byte
 
 	sessions        map[uint64]*session
+	largeWrites     largeWriteQueue
 	followerDemands []followerDemand
 	tasks           []*eventloop.Task
 	// stateChanges is broadcast after each entry that changes ownership.

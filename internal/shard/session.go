@@ -70,7 +70,7 @@ func (l *leader) handleWrite(caller eventloop.Caller, request *wire.WriteRequest
 	}
 	accepted := &attempt{write: &request.Write, caller: caller}
 	s.attempts[request.Attempt] = accepted
-	if status := l.admitWrite(&request.Write); status != wire.StatusOK {
+	if status := l.admitWrite(accepted); status != wire.StatusOK {
 		l.finishAttempt(accepted, &wire.WriteReply{Header: wire.Header{Status: status}})
 		return
 	}
@@ -82,11 +82,12 @@ func (l *leader) handleWrite(caller eventloop.Caller, request *wire.WriteRequest
 	}
 }
 
-func (l *leader) admitWrite(write *wire.Write) wire.Status {
-	switch large := l.loop.Tuning.LargeValues; {
+func (l *leader) admitWrite(candidate *attempt) wire.Status {
+	switch write, large := candidate.write, l.loop.Tuning.LargeValues; {
 	case !l.state.canAccessKey(write.Key, write.RoutingVersion):
 		return wire.StatusNotOwner
-	case l.queuedBytes > maxQueuedBytes, len(write.Value) > large.MinBytes && l.queuedBytes > large.BacklogBytes:
+	case l.queuedBytes > maxQueuedBytes,
+		len(write.Value) > large.MinBytes && !l.largeWrites.admitAttempt(candidate, l.queuedBytes > large.BacklogBytes, l.loop.GetTime()):
 		return wire.StatusBusy
 	case l.needsReserve(write) && !l.service.reserve.chargeUpdate(l.group.Shard, write):
 		return wire.StatusNoSpace
