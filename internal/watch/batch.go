@@ -50,13 +50,14 @@ type batchSample struct {
 }
 
 // newBatch returns an unloaded batch inside (after, limit] with a decoded size of about
-// targetBytes. Without a sample, only the byte limit of the requests determines its end.
+// targetBytes. Without a sample that has events, only the byte limit of the requests determines its end.
+// A gap of revisions thus takes one read, however wide it is.
 func newBatch(after, limit wire.Revision, sample batchSample, targetBytes int64, routeCount int) *batch {
 	getReplyLimit := func(totalBytes int64) int64 {
 		return min(max(totalBytes/int64(routeCount), minReplyBytes), wire.MaxPageBytes)
 	}
 	b := &batch{eventLog: eventLog{after: after, through: limit}}
-	if sample.through == 0 {
+	if sample.size == 0 {
 		b.maxReplyBytes = getReplyLimit(targetBytes / 2)
 		return b
 	}

@@ -114,3 +114,21 @@ func TestReplayAfterAListHasTheSpeedOfThatList(t *testing.T) {
 	require.InDelta(t, 100+listMiBPerSecond*1000, listed.eventCount, 200)
 	require.InDelta(t, 1100, unlisted.eventCount, 200)
 }
+
+// Revisions jump by cluster.CeilingStep when the sequencer's epoch changes.
+func TestReplayCrossesAGapOfRevisionsInFewRoundTrips(t *testing.T) {
+	const eventCount = 100
+	measureReplay := func(gap wire.Revision) time.Duration {
+		m := newModel(t, 1, Options{})
+		m.value, m.readDelay = make([]byte, 10_000), time.Second
+		for range eventCount - 1 {
+			m.put(2)
+		}
+		m.revision += gap
+		m.put(2)
+		w := m.openClient().create(Request{Span: typeSpan, StartRevision: 1})
+		require.True(t, m.RunUntil(time.Minute, func() bool { return w.eventCount == eventCount }))
+		return m.GetTime()
+	}
+	require.Less(t, measureReplay(cluster.CeilingStep), measureReplay(0)+3*time.Second)
+}
