@@ -123,3 +123,15 @@ func TestNodeThatIsSlowOnlyAsLeaderIsRetriedEverMoreRarely(t *testing.T) {
 	// The node recovers after 5 and after 20 seconds, and then needs 80.
 	require.Equal(t, 5*ledCount, c.countElections(func() { c.RunFor(110 * time.Second) }))
 }
+
+func TestQueueingOfSomeMessagesIsNoSlowNetwork(t *testing.T) {
+	c := startSlowCluster(t, cluster.ResourceCPU, func(wire.NodeID) bool { return false })
+	// The connections of a node under load have a queue for half of the time.
+	c.GetExtraDelay = func(from, _ wire.NodeID, _ wire.Message) time.Duration {
+		if from != firstStorageID {
+			return 0
+		}
+		return max(180*time.Millisecond-c.GetTime()%(360*time.Millisecond), 0)
+	}
+	require.Zero(t, c.countElections(func() { c.RunFor(2 * time.Minute) }))
+}

@@ -34,9 +34,8 @@ type Meter struct {
 	// logWrites is the histogram at the last measurement.
 	logWrites measure.Histogram
 	pingCount int
-	cpu, disk window
-	// roundTrips[i] belongs to element i of ListPeers.
-	roundTrips [pingedPeerCount]window
+
+	cpu, disk, roundTrips window
 }
 
 // StartMeter measures for as long as loop runs.
@@ -54,16 +53,10 @@ func StartMeter(loop *eventloop.Loop, view *cluster.View, log Log) *Meter {
 	return m
 }
 
-// GetSample returns the current means.
+// GetSample returns the current latencies.
 func (m *Meter) GetSample() Sample {
 	now := m.loop.GetTime()
-	sample := Sample{CPU: m.cpu.getMean(now), Disk: m.disk.getMean(now)}
-	for index := range m.roundTrips {
-		if mean := m.roundTrips[index].getMean(now); mean != 0 && (sample.Network == 0 || mean < sample.Network) {
-			sample.Network = mean
-		}
-	}
-	return sample
+	return Sample{CPU: m.cpu.getMean(now), Disk: m.disk.getMean(now), Network: m.roundTrips.getMinimum(now)}
 }
 
 // measureDisk includes the current write. A disk with a quota finishes many writes quickly and then
@@ -86,7 +79,7 @@ func (m *Meter) pingPeer() {
 	index, startTime := m.pingCount%min(len(peers), pingedPeerCount), m.loop.GetTime()
 	m.loop.Call(peers[index], &wire.LeaderRequest{}, pingTimeout, func(_ wire.Message, err error) {
 		if err == nil {
-			m.roundTrips[index].addLatency(m.loop.GetTime(), m.loop.GetTime()-startTime)
+			m.roundTrips.addLatency(m.loop.GetTime(), m.loop.GetTime()-startTime)
 		}
 	})
 }
@@ -118,6 +111,17 @@ func (w *window) dropExpired(now time.Duration) {
 func (w *window) addLatency(now, latency time.Duration) {
 	w.dropExpired(now)
 	*w = append(*w, measurement{now, latency})
+}
+
+// getMinimum returns zero only for an empty window.
+func (w *window) getMinimum(now time.Duration) (minimum time.Duration) {
+	w.dropExpired(now)
+	for _, m := range *w {
+		if minimum == 0 || m.latency < minimum {
+			minimum = max(m.latency, 1)
+		}
+	}
+	return minimum
 }
 
 // getMean returns zero only for an empty window.

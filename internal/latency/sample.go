@@ -10,13 +10,14 @@ import (
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
-// Sample holds the mean latencies of one node over the last second. Zero means not measured.
+// Sample holds the latencies of one node over the last second. Zero means not measured.
 type Sample struct {
-	// CPU is how late the event loop runs a timer.
+	// CPU is how late the event loop runs a timer, on average.
 	CPU time.Duration
-	// Disk is the duration of a log write with its fsync.
+	// Disk is the mean duration of a log write with its fsync.
 	Disk time.Duration
-	// Network is the round trip to the nearest Raft peer, so one slow peer does not raise it.
+	// Network is the shortest round trip to a Raft peer, so neither one slow peer nor the passing queues of a
+	// busy node raise it.
 	Network time.Duration
 }
 
