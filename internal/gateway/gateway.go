@@ -73,6 +73,7 @@ type Gateway struct {
 	counts       countCache
 	cursors      *cursorTable
 	watches      *watch.Hub
+	load         loadMeter
 
 	// startupQueue holds the requests that arrived before the gateway could route them.
 	startupQueue []queuedRequest
@@ -95,6 +96,7 @@ func New(loop *eventloop.Loop, dependencies Dependencies, options Options) *Gate
 	}
 	dependencies.View.AddListener(func(*cluster.State) { g.drainStartupQueue() })
 	loop.Defer(g.refreshRevision)
+	loop.RunEvery(loadInterval, g.load.startInterval)
 	loop.RunEvery(refreshInterval, func() {
 		g.refreshRevision()
 		g.drainStartupQueue()

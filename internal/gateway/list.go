@@ -206,7 +206,9 @@ func (l *List) run(task *eventloop.Task) {
 
 // sendChunk hands the buffered keys to the sink, and waits while the stream's window is full.
 func (l *List) sendChunk(task *eventloop.Task, chunk *Chunk) {
-	l.unreadSizes = append(l.unreadSizes, l.account.markBufferedUnread())
+	size := l.account.markBufferedUnread()
+	l.unreadSizes = append(l.unreadSizes, size)
+	l.gateway.load.addCost(requestCost + int(size))
 	if !l.hasSentChunk {
 		l.hasSentChunk, l.waitTime = true, l.gateway.loop.GetTime()-l.requestTime
 	}

@@ -38,7 +38,11 @@ func (g *Gateway) Read(key string, done func(*wire.ReadReply, error)) {
 	case g.getState().GetLayout().IsProbeKey(key):
 		g.fetchRevision(func(revision wire.Revision, err error) { done(&wire.ReadReply{Revision: revision}, err) })
 	default:
-		g.dependencies.Shards.Read(key, func(reply *wire.ReadReply) { done(reply, convertStatus(reply.Status, key)) })
+		g.load.addCost(requestCost)
+		g.dependencies.Shards.Read(key, func(reply *wire.ReadReply) {
+			g.load.addCost(len(reply.KeyValue.Value))
+			done(reply, convertStatus(reply.Status, key))
+		})
 	}
 }
 
@@ -52,6 +56,7 @@ func (g *Gateway) Write(write wire.Write, done func(*wire.WriteReply, error)) {
 	case write.Mutation != wire.MutationNone && g.getState().GetLayout().IsProbeKey(key):
 		done(nil, fmt.Errorf("%w: %q; append a slash and a name", ErrReservedKey, key))
 	default:
+		g.load.addCost(requestCost + len(write.Value))
 		g.dependencies.Shards.Write(write, func(reply *wire.WriteReply) { done(reply, convertStatus(reply.Status, key)) })
 	}
 }

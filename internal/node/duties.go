@@ -24,8 +24,9 @@ func (n *Node) startMonitor() {
 	}
 	if n.Gateway != nil {
 		n.Withdrawal.AddListener(n.Shards.SetWithdrawn)
+		n.Withdrawal.AddListener(n.monitor.SetWithdrawn)
 		n.monitor.AddDuty(progress.Duty{
-			NeedsShards: true, IsActive: func() bool { return true }, ListPeers: n.listGateways,
+			NeedsShards: true, IsActive: func() bool { return true }, ListPeers: n.listGateways, IsBusy: n.Gateway.IsBusy,
 			Apply: func(verdict progress.Verdict) { n.Withdrawal.applyVerdict(n.Loop, verdict) },
 		})
 	}

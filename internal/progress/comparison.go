@@ -13,6 +13,8 @@ const (
 	replyTicks tick = 2*queryIntervalTicks + 1
 	// verdictTicks is how long the reason to give up a duty must hold.
 	verdictTicks tick = 3
+	// slowVerdictTicks replaces it for a duty with IsBusy while all services answer. It covers further checks.
+	slowVerdictTicks tick = 10
 )
 
 // Duty is work that the node can leave to a peer.
@@ -25,6 +27,9 @@ type Duty struct {
 	// The list may include this node and duplicates.
 	IsActive  func() bool
 	ListPeers func() []wire.NodeID
+	// IsBusy, unless nil, marks work that takes its load along when it moves, and reports whether that load may
+	// explain slow answers. It would overload the next node too, so a busy node keeps it until a service is silent.
+	IsBusy func() bool
 	// Apply receives the verdict several times a second while the duty is active.
 	Apply func(Verdict)
 }
@@ -51,8 +56,11 @@ type comparison struct {
 	// reachable. Both are empty while no service is suspect.
 	answers   map[wire.NodeID]receivedAnswer
 	relayEnds map[wire.NodeID]tick
-	// verdictAge is the number of consecutive ticks with a reason to give up the duty.
-	verdictAge tick
+	// verdictAge is the number of consecutive ticks with a reason to give up the duty, and betterPeerAge
+	// that of those with a better peer.
+	verdictAge, betterPeerAge tick
+	// isConfirmed is true from the tick at which that reason was sufficient until it ends.
+	isConfirmed bool
 }
 
 type receivedAnswer struct {
@@ -83,14 +91,28 @@ func (c *comparison) runTick() {
 		clear(c.relayEnds)
 	}
 	c.verdictAge++
+	c.betterPeerAge++
+	if len(verdict.BetterPeers) == 0 {
+		c.betterPeerAge = 0
+	}
 	if !verdict.ShouldGiveUp() {
 		c.verdictAge = 0
-	} else if c.verdictAge < verdictTicks {
-		verdict = Verdict{HasFailure: true}
+	}
+	c.isConfirmed = c.verdictAge >= verdictTicks && (c.isConfirmed || c.hasSufficientReason())
+	if !c.isConfirmed {
+		verdict = Verdict{HasFailure: verdict.HasFailure}
 	}
 	if isActive {
 		c.Apply(verdict)
 	}
+}
+
+// hasSufficientReason tells a failure from overload and noise. A node that still gets answers is not isolated.
+func (c *comparison) hasSufficientReason() bool {
+	if c.IsBusy == nil || c.monitor.sequencer.isSilent() || len(c.monitor.listShards((*service).isSilent)) > 0 {
+		return true
+	}
+	return c.betterPeerAge >= slowVerdictTicks && !c.IsBusy()
 }
 
 func (c *comparison) isSilent(peer wire.NodeID) bool { return c.answers[peer].end <= c.monitor.now }

@@ -11,6 +11,7 @@ package progress
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -45,6 +46,7 @@ type Monitor struct {
 	// shardQueryEnd is the tick until which a peer needs the state of all shards.
 	shardQueryEnd tick
 	comparisons   []*comparison
+	isWithdrawn   bool
 }
 
 // NewMonitor starts the node's monitor. Every node has one.
@@ -63,6 +65,10 @@ func (m *Monitor) AddDuty(duty Duty) {
 
 // IsSequencerFailing reports whether the node's allocations currently do not complete in time.
 func (m *Monitor) IsSequencerFailing() bool { return m.sequencer.isFailing() }
+
+// SetWithdrawn says whether the node's gateway refuses clients. No peer then gives it work, so the last gateway
+// withdraws only after another has returned.
+func (m *Monitor) SetWithdrawn(isWithdrawn bool) { m.isWithdrawn = isWithdrawn }
 
 func (m *Monitor) runTick() {
 	m.now++
@@ -141,5 +147,8 @@ func (m *Monitor) handleQuery(caller eventloop.Caller, request *query) {
 		}
 	}
 	_, upperBound := m.getPenalties(request.NeedsShards)
+	if m.isWithdrawn && request.NeedsShards {
+		upperBound = math.MaxInt64
+	}
 	m.loop.Reply(caller, &answer{Penalty: upperBound})
 }

@@ -16,6 +16,8 @@ const (
 	suspectTicks tick = 2
 	// Two checks of slowTicks in a row are a failure too. Unlike one, they are not explained by an election.
 	slowTicks tick = 5
+	// silentTicks without an answer are more than the round trip of any link that can be dialled.
+	silentTicks tick = 12
 	// recoveryTicks after a failure, the node still reports it to its peers. Nodes notice the end of an
 	// outage at different times, and the first one must not attract the work of the others.
 	recoveryTicks tick = 16
@@ -37,7 +39,7 @@ type severity struct {
 // penalty exceeds the sum of the lower ones.
 var severities = [...]severity{
 	{successTicks: 3, failureTicks: 7, shardPenalty: 1, sequencerPenalty: 1 << 20},
-	{successTicks: 12, failureTicks: 20, shardPenalty: 1 << 21, sequencerPenalty: 1 << 42},
+	{successTicks: silentTicks, failureTicks: 20, shardPenalty: 1 << 21, sequencerPenalty: 1 << 42},
 }
 
 // service is what a node knows about its own access to the sequencer or to the leader of one shard.
@@ -48,6 +50,8 @@ type service struct {
 	checkAge   tick
 	// wasSlow reports that the previous check took slowTicks.
 	wasSlow bool
+	// unansweredTicks is the duration of all checks since the last answer.
+	unansweredTicks tick
 	// queryEnd is the end of queryTicks.
 	queryEnd tick
 	failures [len(severities)]failure
@@ -65,6 +69,7 @@ type failure struct {
 func (s *service) advance(now tick, isDue bool) bool {
 	if s.isChecking {
 		s.checkAge++
+		s.unansweredTicks++
 	}
 	for index, degree := range severities {
 		if state := &s.failures[index]; state.isPresent || s.checkAge >= degree.failureTicks || (index == 0 && s.wasSlow && s.checkAge >= slowTicks) {
@@ -84,10 +89,15 @@ func (s *service) finishCheck(now tick, isAnswered bool) {
 			s.failures[index].isPresent, s.failures[index].successEnd = false, now+degree.failureTicks-1
 		}
 	}
+	if isAnswered {
+		s.unansweredTicks = 0
+	}
 	s.isChecking, s.checkAge, s.wasSlow = false, 0, s.checkAge >= slowTicks
 }
 
 func (s *service) isFailing() bool { return s.failures[0].isPresent }
+
+func (s *service) isSilent() bool { return s.unansweredTicks >= silentTicks }
 
 func (s *service) isSuspect() bool { return s.isFailing() || s.wasSlow || s.checkAge >= suspectTicks }
 
