@@ -137,7 +137,7 @@ func (r *listReader) selectClass() scanClass {
 		return classSmall
 	case r.readCount > 0 || r.isBulk:
 		return classRunning
-	case r.targetCount == r.count && r.request.Limit > 0:
+	case r.targetCount == r.count:
 		// This page ends the list, so it adds no list to those under way.
 		return classContinuation
 	}

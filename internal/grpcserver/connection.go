@@ -63,6 +63,8 @@ type connection struct {
 	sendWindow          int64
 	initialStreamWindow int64
 	hasSentHeaders      bool
+	// dataTime is when a DATA frame was last sent or received.
+	dataTime time.Duration
 	// controlFrames precede all stream output in the next write.
 	controlFrames []byte
 	// readyStreams may be able to send. Streams that wait for the connection's window are in

@@ -118,6 +118,7 @@ func (c *connection) findStream(streamID uint32) *Stream {
 }
 
 func (c *connection) handleData(streamID uint32, flags http2.Flags, content []byte, payloadLength int) {
+	c.dataTime = c.worker.now
 	c.acknowledgeInput(0, &c.unacknowledgedInput, payloadLength, connectionReceiveWindow)
 	stream := c.findStream(streamID)
 	if stream == nil {

@@ -96,27 +96,27 @@ func (c *connection) hasTooManyCalls() bool {
 	return c.worker.budgets[kindOpenCalls].GetHeadroom() < reservedBytes && c.budgets[kindOpenCalls].GetHeadroom() < 0
 }
 
-// getStallTimeout returns how long a call may hold memory of kind without progress.
-func (w *worker) getStallTimeout(kind memoryKind) time.Duration {
-	if budget := w.server.budgets[kind]; budget.GetHeadroom() < budget.GetUsed()/2 {
-		return min(contendedStallTimeout, w.options.StallTimeout)
-	}
-	return w.options.StallTimeout
+func (w *worker) isScarce(kind memoryKind) bool {
+	budget := w.server.budgets[kind]
+	return budget.GetHeadroom() < budget.GetUsed()/2
 }
 
 // isStalled reports whether the client has held an incomplete request or an unread response for too long.
 func (s *Stream) isStalled() bool {
-	w := s.connection.worker
-	switch idleDuration := w.now - s.progressTime; {
+	c := s.connection
+	// A call that only waits for its turn on a busy connection is not the client's fault.
+	kind, progressTime := s.inputKind, max(s.progressTime, c.dataTime)
+	switch {
 	case len(s.queue) > 0 && !s.HasOwnLimits:
-		return idleDuration > w.getStallTimeout(getResponseKind(s.queue[0].size))
-	case s.inputState == inputPaused:
+		kind = getResponseKind(s.queue[0].size)
+		if s.sendWindow <= 0 {
+			progressTime = s.progressTime
+		}
+	case s.inputState == inputPaused, !s.isExpectingRequest(), len(s.partialInput) == 0 && s.method.IsBidirectional:
 		return false
-	case len(s.partialInput) > 0:
-		return idleDuration > w.getStallTimeout(s.inputKind)
-	default:
-		return s.isExpectingRequest() && !s.method.IsBidirectional && idleDuration > w.options.StallTimeout
 	}
+	w := c.worker
+	return w.now-s.progressTime > w.options.StallTimeout || (w.now-progressTime > contendedStallTimeout && w.isScarce(kind))
 }
 
 // refuse ends the call because a limit is reached. A bidirectional call gets Unavailable instead of the

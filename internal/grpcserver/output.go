@@ -149,7 +149,7 @@ func (s *Stream) appendDataFrame(buffer []byte, item *outputItem, window int) ([
 	}
 	s.sendWindow -= int64(length)
 	s.connection.sendWindow -= int64(length)
-	s.progressTime = s.connection.worker.now
+	s.progressTime, s.connection.dataTime = s.connection.worker.now, s.connection.worker.now
 	return buffer, nil
 }
 

@@ -57,7 +57,7 @@ func BenchmarkOverload(b *testing.B) {
 		ShardCount: 1, GatewayCount: 1, Flags: []string{"--balancer=false", "--memory-limit=2GiB"}, Launcher: []string{"taskset", "-c", *serverCPUs},
 	})
 	config := workload.NewConfig(0.01)
-	config.Endpoints, config.APIServerCount, config.WatchCount = cluster.Endpoints, 2, 0
+	config.Endpoints, config.APIServerCount, config.WatchCount = cluster.Endpoints, 8, 0
 	_, err := workload.Load(harness.NewContext(b), config)
 	require.NoError(b, err)
 	peak := 0.0
