@@ -45,7 +45,7 @@ var classProperties = [classCount]struct {
 	cost int64
 }{
 	classSmall: {slotSmall, 1}, classReadAhead: {slotReadAhead, 1},
-	classRunning: {slotFullSize, 1}, classContinuation: {slotFullSize, 4}, classNew: {slotFullSize, 128},
+	classRunning: {slotFullSize, 1}, classContinuation: {slotFullSize, 4}, classNew: {slotFullSize, 16},
 }
 
 const (

@@ -1,8 +1,6 @@
 package grpcserver
 
 import (
-	"time"
-
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
