@@ -25,6 +25,9 @@ const (
 	defaultMaxLogBytes = 512 << 20
 	// laggingLogFactor times the usual log size is kept for a follower that lags.
 	laggingLogFactor = 4
+	// The disk's usage does not show the write buffers. They are limited to 1/bufferDiskDivisor of its
+	// capacity, which is small beside the thresholds of free space.
+	bufferDiskDivisor = 40
 )
 
 func (h *Host) getMaxLogBytes() int64 {
@@ -55,9 +58,8 @@ func (h *Host) runMaintenance() {
 	var usage vfs.DiskUsage
 	// A file system that reports no usage counts as having room.
 	h.loop.RunInBackground(func() { usage, _ = h.options.FS.GetDiskUsage(h.options.Directory) }, func() { h.usage = usage })
-	// The usage does not show the write buffers, so they must stay well within the reserve.
-	if reserveBytes, _ := h.GetReserve(); reserveBytes > 0 {
-		h.buffers.SetDiskLimit(reserveBytes / 3)
+	if h.usage.TotalBytes > 0 {
+		h.buffers.SetDiskLimit(int64(h.usage.TotalBytes / bufferDiskDivisor))
 	}
 	for _, group := range h.groups {
 		if canDetectStall && group.isApplying && now-group.applyTime > stallTimeout {
