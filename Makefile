@@ -44,7 +44,7 @@ e2e-faults:
 e2e-others:
 	$(CLUSTER_TEST) $$(go -C test list ./... | grep -vxF "$$(go -C test list ./faults $(GO_ONLY_PACKAGES))")
 
-# Checks both modules and the scripts. Needs `make tools`.
+# Checks both modules, the scripts and the alert rules. Needs `make tools`.
 lint:
 	go vet ./...
 	go -C test vet ./...
@@ -52,6 +52,8 @@ lint:
 	cd test && golangci-lint run ./...
 	git ls-files -z '*.sh' .ci/run | xargs -0 shellcheck
 	cd scripts/cluster && ruff check --no-cache . && ruff format --no-cache --check . && mypy --cache-dir /dev/null .
+	promtool check rules --lint-fatal deploy/monitoring/alerts.yaml
+	promtool test rules deploy/monitoring/alerts_test.yaml
 
 # Installs the linters, etcd and the Kubernetes programs into .tools/bin.
 tools:

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Installs the programs that `make lint`, `make e2e` and the benchmarks use into .tools/bin.
-# Needs Go and micromamba.
+# Needs Go and micromamba, and Debian 12's package lists unless promtool is on PATH.
 set -euo pipefail
 
 kubernetes_version=1.34.3
@@ -66,6 +66,19 @@ install_newest_kube_apiserver() (
     k8s.io/kubernetes/cmd/kube-apiserver
 )
 
+# conda-forge's prometheus package lacks promtool. Installing Debian's would start a server, so it is only unpacked.
+install_promtool() (
+  if PATH=$binary_directory:$PATH command -v promtool >/dev/null; then
+    return
+  fi
+  package_directory=$(mktemp -d)
+  trap 'rm -rf "$package_directory"' EXIT
+  cd "$package_directory"
+  apt-get download -qq prometheus
+  dpkg --extract prometheus_*.deb .
+  install usr/bin/promtool "$binary_directory"
+)
+
 install_golangci_lint() {
   GOBIN=$binary_directory go install \
     "github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$golangci_lint_version"
@@ -76,3 +89,4 @@ install_from_conda_forge
 install_etcd
 install_newest_kube_apiserver
 install_golangci_lint
+install_promtool
