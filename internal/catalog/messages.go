@@ -172,6 +172,8 @@ type Report struct {
 	LacksSequencer, IsWithdrawn bool
 	// UnreachablePeers holds the coordinators and Raft peers that do not answer the node.
 	UnreachablePeers []wire.NodeID
+	// ForeignKeyPrefix, unless empty, is the --etcd-prefix of a recent API server that differs from the cluster's.
+	ForeignKeyPrefix string
 }
 
 // Code implements wire.Coder.
@@ -186,6 +188,7 @@ func (m *Report) Code(c *wire.Codec) {
 		c.CodeBool(&m.LacksSequencer)
 		c.CodeBool(&m.IsWithdrawn)
 		wire.CodeList(c, &m.UnreachablePeers, func(id *wire.NodeID, c *wire.Codec) { wire.CodeInt(c, id) })
+		c.CodeString(&m.ForeignKeyPrefix)
 	}
 }
 

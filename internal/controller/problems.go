@@ -66,6 +66,7 @@ func (c *controller) listProblems(state *cluster.State, types []admin.Type) []ad
 	}
 	risks = append(risks, c.listLinkProblems(state)...)
 	risks = append(risks, c.listPlacementProblems(state, types)...)
+	risks = append(risks, c.listPrefixProblems(state)...)
 	return append(outages, risks...)
 }
 

@@ -8,7 +8,6 @@ import (
 	"github.com/rovana-cloud/kshard/internal/eventloop"
 	"github.com/rovana-cloud/kshard/internal/gateway"
 	"github.com/rovana-cloud/kshard/internal/ingest"
-	"github.com/rovana-cloud/kshard/internal/pointread"
 	"github.com/rovana-cloud/kshard/internal/sequencer"
 	"github.com/rovana-cloud/kshard/internal/shardclient"
 	"github.com/rovana-cloud/kshard/internal/wire"
@@ -24,10 +23,15 @@ func (s revisionSource) FetchRevision(done func(wire.Revision)) {
 // gatewayShards implements gateway.ShardClient. It sends point reads to any replica.
 type gatewayShards struct {
 	*shardclient.Client
-	reader *pointread.Reader
+	node *Node
 }
 
-func (s gatewayShards) Read(key string, done func(*wire.ReadReply)) { s.reader.Read(key, done) }
+func (s gatewayShards) Write(write wire.Write, done func(*wire.WriteReply)) {
+	s.node.prefixes.observeWrite(s.node.Loop, s.node.View, write.Key)
+	s.Client.Write(write, done)
+}
+
+func (s gatewayShards) Read(key string, done func(*wire.ReadReply)) { s.node.reader.Read(key, done) }
 
 func (n *Node) compactHistory(task *eventloop.Task, revision wire.Revision) error {
 	err := n.Catalog.Compact(task, revision)

@@ -79,6 +79,7 @@ type Node struct {
 	links      *progress.LinkChecker
 	meter      *latency.Meter
 	reader     *pointread.Reader
+	prefixes   prefixDetector
 	blockCache *pebble.Cache
 }
 
@@ -128,7 +129,7 @@ func Start(loop *eventloop.Loop, options Options) (*Node, error) {
 	if n.self.HasRole(cluster.RoleGateway) {
 		n.reader = pointread.NewReader(loop, n.View, n.Sequencer, n.Shards)
 		n.Gateway = gateway.New(loop, gateway.Dependencies{
-			View: n.View, Shards: gatewayShards{n.Shards, n.reader}, Revisions: revisionSource{n.Sequencer}, Compact: n.compactHistory,
+			View: n.View, Shards: gatewayShards{n.Shards, n}, Revisions: revisionSource{n.Sequencer}, Compact: n.compactHistory,
 		}, options.Gateway)
 	}
 	n.startMonitor()
@@ -155,6 +156,7 @@ func (n *Node) checkKeyPrefix(actual string) error {
 func (n *Node) createReport() catalog.Report {
 	report := catalog.Report{Process: catalog.Process{ProcessID: n.options.ProcessID, DataDirectory: n.options.Directory, Command: n.options.Command}}
 	report.LacksSequencer, report.IsWithdrawn = n.monitor.IsSequencerFailing(), n.Withdrawal.IsWithdrawn()
+	report.ForeignKeyPrefix = n.prefixes.getForeignPrefix(n.Loop.GetTime())
 	report.UnreachablePeers = n.links.ListUnreachablePeers()
 	if n.Host != nil {
 		report.IsLowOnSpace, report.IsNearFull = n.Host.IsLowOnSpace(), n.Host.IsNearFull()
