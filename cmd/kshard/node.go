@@ -5,6 +5,7 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -35,6 +36,9 @@ without a restart. On SIGTERM the node drains its clients and hands over its lea
 			if options.MaxRequestBytes < frontend.MinRequestLimit || options.MaxRequestBytes > frontend.MaxRequestLimit {
 				return fmt.Errorf("--max-request-bytes is %d, expected %d to %d; kube-apiserver sends no larger request",
 					options.MaxRequestBytes, frontend.MinRequestLimit, frontend.MaxRequestLimit)
+			}
+			if options.SlowRequestThreshold < 0 {
+				return fmt.Errorf("--slow-request-threshold is %v, expected 0 or more", options.SlowRequestThreshold)
 			}
 			if options.Logger, err = createLogger(command.ErrOrStderr(), logLevel, logFormat); err != nil {
 				return err
@@ -70,6 +74,7 @@ without a restart. On SIGTERM the node drains its clients and hands over its lea
 	flags.Uint8Var((*uint8)(&options.MaxFormatVersion), "max-format-version", uint8(wire.MaxVersion), "keep the cluster from activating a later format version, so that an upgrade can be undone")
 	flags.StringVar(&options.AcceptedCopyID, "accept-copied-disk", "", "the `ID` that the log gives a copied data directory; start from it although absent nodes may have newer writes")
 	flags.BoolVar(&options.IsProfilingEnabled, "enable-pprof", false, "serve /debug/pprof on the metrics address, which must be on loopback")
+	flags.DurationVar(&options.SlowRequestThreshold, "slow-request-threshold", 500*time.Millisecond, "duration from which a gateway logs a request; 0 logs none")
 	flags.StringVar(&logLevel, "log-level", "info", "debug, info, warn or error")
 	flags.StringVar(&logFormat, "log-format", "text", "text or json")
 	markRequired(command, "cluster-file", "id", "data-dir")

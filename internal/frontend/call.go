@@ -24,6 +24,7 @@ type call struct {
 	large     *largeRequest
 	charge    charge
 	startTime time.Duration
+	trace     callTrace
 }
 
 // classifyCall returns the flow of a call and the type of its key. An empty key means no shard. It is safe
@@ -47,16 +48,18 @@ func (f *Frontend) classifyCall(stream *grpcserver.Stream, kind callKind, method
 func (h *handler) newCall(stream *grpcserver.Stream, kind callKind, method, key string, message []byte) call {
 	c := call{frontend: h.frontend, stream: stream, method: method, cost: getRequestCost(len(message))}
 	c.flow, c.typeName = h.frontend.classifyCall(stream, kind, method, key)
+	c.trace.key, c.trace.counts.Bytes, c.trace.receiveTime = key, float64(len(message)), h.getBatchTime()
 	c.large, _ = stream.State.(*largeRequest)
+	if c.large != nil {
+		c.trace.receiveTime = c.large.receiveTime
+	}
 	return c
 }
 
 // tryAdmit either refuses the call or obliges the caller to release it.
 func (c *call) tryAdmit() bool {
 	f := c.frontend
-	if f.options.ObserveCall != nil {
-		c.startTime = f.dependencies.Loop.GetTime()
-	}
+	c.startTime, c.trace.queueDelay = f.dependencies.Loop.GetTime(), f.diagnostics.batchRunTime.Sub(c.trace.receiveTime)
 	if c.large != nil {
 		c.charge, c.large.charge = c.large.charge, charge{}
 	} else {
@@ -73,8 +76,10 @@ func (c *call) tryAdmit() bool {
 func (c *call) release(err error) {
 	f := c.frontend
 	f.pending.release(&c.charge)
+	now := f.dependencies.Loop.GetTime()
+	c.finishTrace(now, err)
 	if f.options.ObserveCall != nil {
-		f.options.ObserveCall(c.method, c.typeName, status.Code(err), f.dependencies.Loop.GetTime()-c.startTime)
+		f.options.ObserveCall(c.method, c.typeName, status.Code(err), now-c.startTime)
 	}
 }
 

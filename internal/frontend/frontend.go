@@ -58,7 +58,7 @@ type Dependencies struct {
 	// response. It must time out. An error reaches the client as Unavailable.
 	CallAdmin func(task *eventloop.Task, request []byte) ([]byte, error)
 	// CallData executes a request of a backup, a restore or an import (package ingest).
-	CallData func(task *eventloop.Task, request []byte) ([]byte, error)
+	CallData func(task *eventloop.Task, request []byte, logOperation func(name string)) ([]byte, error)
 }
 
 // Options configure a Frontend. A zero limit selects its default.
@@ -79,6 +79,8 @@ type Options struct {
 	WorkerCount, MaxConnections, MaxStreams int
 	// MaxRequestBytes is the size limit of a request.
 	MaxRequestBytes int
+	// SlowRequestThreshold is the duration from which a call is logged. Zero logs none.
+	SlowRequestThreshold time.Duration
 	// Memory is charged for incomplete requests, unanswered calls, and the unread responses other than
 	// lists and events. The default is 1 GiB.
 	Memory *flowcontrol.Budget
@@ -102,6 +104,7 @@ type Frontend struct {
 	watchBacklog *flowcontrol.Budget
 	leaseSerial  uint32
 	databaseSize databaseSize
+	diagnostics  diagnostics
 }
 
 // Start serves listener until Shutdown or Close. It must be called on the loop, or before the loop
@@ -116,6 +119,7 @@ func Start(listener net.Listener, dependencies Dependencies, options Options) (*
 	f.pending.shared = options.Memory
 	f.pending.root.Budget = options.Memory.NewChild(int64(memoryShare*float64(options.Memory.GetLimit())), memoryShare)
 	f.pending.scheduleDispatch = dependencies.Loop.NewTrigger(f.admitLargeRequests)
+	f.diagnostics = newDiagnostics(dependencies.Loop, options.Logger)
 	f.scheduleFlush = dependencies.Loop.NewTrigger(func() { f.server.Flush() })
 	var err error
 	f.server, err = grpcserver.Start(listener, grpcserver.Options{

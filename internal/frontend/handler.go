@@ -1,6 +1,8 @@
 package frontend
 
 import (
+	"time"
+
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
@@ -25,6 +27,8 @@ type handler struct {
 	// actions is the next post to the loop, and actionBytes the cost of the requests in it.
 	actions     []func()
 	actionBytes int64
+	// batchTime is zero until a request of the next post needs it.
+	batchTime time.Time
 	// txn is reused for decoding.
 	txn etcdwire.TxnRequest
 }
@@ -44,8 +48,8 @@ func newHandler(f *Frontend) *handler {
 		pb.Maintenance_Alarm_FullMethodName:  newTaskMethod(h, "Alarm", f.listAlarms),
 		pb.Cluster_MemberList_FullMethodName: newTaskMethod(h, "MemberList", f.listMembers),
 		healthpb.Health_Check_FullMethodName: newTaskMethod(h, "HealthCheck", f.checkHealth),
-		admin.FullMethod:                     h.newAdminMethod("Admin", f.dependencies.CallAdmin),
-		admin.DataMethod:                     h.newAdminMethod("AdminData", f.dependencies.CallData),
+		admin.FullMethod:                     h.newAdminMethod("Admin", f.serveAdminCall),
+		admin.DataMethod:                     h.newAdminMethod("AdminData", f.serveDataCall),
 	} {
 		findKey := etcdwire.FindKeyInPrefix
 		if path == pb.KV_Txn_FullMethodName {
@@ -78,13 +82,21 @@ func (h *handler) FindMethod(path string) (*grpcserver.Method, error) {
 	return nil, newUnknownMethodError(path)
 }
 
+// getBatchTime reads the clock once for all requests of a batch.
+func (h *handler) getBatchTime() time.Time {
+	if h.batchTime.IsZero() {
+		h.batchTime = time.Now()
+	}
+	return h.batchTime
+}
+
 // runOnLoop adds action to the next post.
 func (h *handler) runOnLoop(action func()) { h.actions = append(h.actions, action) }
 
 // FinishBatch implements grpcserver.Handler.
 func (h *handler) FinishBatch() func() {
 	f, actions, cost := h.frontend, h.actions, h.actionBytes
-	h.actionBytes = 0
+	h.actionBytes, h.batchTime = 0, time.Time{}
 	if len(actions) == 0 {
 		return nil
 	}
@@ -92,6 +104,7 @@ func (h *handler) FinishBatch() func() {
 	f.postedBytes.Add(cost)
 	runActions := func() {
 		f.postedBytes.Add(-cost)
+		f.diagnostics.batchRunTime = time.Now()
 		for _, action := range actions {
 			action()
 		}

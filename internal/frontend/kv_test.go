@@ -116,7 +116,7 @@ func TestRefusedRequestsReachNoShard(t *testing.T) {
 		"LargeValue":     {clientv3.OpPut(podKey, strings.Repeat("v", 3<<19)), rpctypes.ErrRequestTooLarge},
 		"UnknownLease":   {clientv3.OpPut(podKey, "value", clientv3.WithLease(0x694d71ddacfda227)), rpctypes.ErrLeaseNotFound},
 		"IgnoreValue":    {clientv3.OpPut(podKey, "", clientv3.WithIgnoreValue()), errIgnoreFlag},
-		"RangeDelete":    {clientv3.OpDelete(podPrefix, clientv3.WithPrefix()), errKeyRange},
+		"RangeDelete":    {clientv3.OpDelete(podPrefix, clientv3.WithPrefix(), clientv3.WithPrevKV()), errRangePrevious},
 		"Sort":           {clientv3.OpGet(podPrefix, clientv3.WithLastKey()...), errSortOrder},
 		"RevisionFilter": {clientv3.OpGet(podKey, clientv3.WithMinModRev(5)), errRevisionFilter},
 		"TwoKeys":        {newTxn(nil, put, clientv3.OpGet("other")), errSeveralKeys},

@@ -17,12 +17,13 @@ const admissionTimeout = 12 * time.Second
 // largeRequest is a request whose client keeps most of it until the gateway has memory for it. Overload
 // therefore delays it rather than refuses it. Its methods belong to the loop.
 type largeRequest struct {
-	frontend *Frontend
-	stream   *grpcserver.Stream
-	flow     flowID
-	cost     int64
-	item     *flowcontrol.Item[flowID, *largeRequest]
-	timer    *eventloop.Timer
+	frontend    *Frontend
+	stream      *grpcserver.Stream
+	flow        flowID
+	cost        int64
+	item        *flowcontrol.Item[flowID, *largeRequest]
+	timer       *eventloop.Timer
+	receiveTime time.Time
 	// charge covers the start of the request, and from the admission all of it. It is held until the call
 	// takes it over, or the stream closes.
 	charge charge
@@ -32,7 +33,7 @@ type largeRequest struct {
 func (h *handler) newAdmitFunction(path string, findKey func(prefix []byte) []byte) func(*grpcserver.Stream, []byte, int) {
 	return func(stream *grpcserver.Stream, prefix []byte, size int) {
 		flow, _ := h.frontend.classifyCall(stream, kindLarge, path, convertKey(findKey(prefix)))
-		r := &largeRequest{frontend: h.frontend, stream: stream, flow: flow, cost: getRequestCost(size)}
+		r := &largeRequest{frontend: h.frontend, stream: stream, flow: flow, cost: getRequestCost(size), receiveTime: h.getBatchTime()}
 		stream.State, stream.OnClose = r, func() { h.runOnLoop(r.close) }
 		h.runOnLoop(r.start)
 	}

@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -40,6 +41,11 @@ func (h *handler) startList(stream *grpcserver.Stream, request *etcdwire.RangeRe
 			IsKeysOnly: request.IsKeysOnly, IsCountOnly: request.IsCountOnly, IsStream: isStream, ShouldDecompress: !request.IsKeysOnly,
 		},
 	}
+	scope := h.frontend.getState().GetLayout().FindSpanScope(span)
+	c.trace.listSpan, c.trace.counts.Lists = &c.request.Span, 1
+	if !span.IsSingleKey() {
+		c.trace.key = cmp.Or(scope.Namespace, scope.Type, span.Start)
+	}
 	stream.HasOwnLimits = true
 	stream.OnClose = func() { h.runOnLoop(c.close) }
 	h.runOnLoop(c.start)
@@ -64,6 +70,7 @@ func (c *listCall) handleChunk(chunk *gateway.Chunk, err error) {
 		c.fail(err)
 		return
 	}
+	c.recordChunk(chunk.KeyValues)
 	response := &etcdwire.RangeStreamResponse{Chunk: etcdwire.RangeResponse{KeyValues: chunk.KeyValues}}
 	message := &listMessage{ChunkedMessage: response, call: c}
 	// A stream has the summary in its last message. A single message has it in its first part, so that the

@@ -66,6 +66,7 @@ func (h *handler) handleRange(stream *grpcserver.Stream, message []byte) error {
 	}
 	key := convertKey(request.Key)
 	read := &readCall{call: h.newCall(stream, kindRead, "Range", key, message), key: key, shape: getReadShape(&request)}
+	read.trace.counts.Reads = 1
 	h.runOnLoop(read.start)
 	return nil
 }
@@ -123,5 +124,6 @@ func (c *readCall) handleReply(reply *wire.ReadReply, err error) {
 	}
 	c.response = c.shape.newResponse(c.frontend.newHeader(reply.Revision), &reply.KeyValue)
 	c.response.KeyValue.Key = c.key
+	c.trace.counts.Bytes += float64(getObjectBytes(&c.response.KeyValue))
 	c.finish(&c.response, nil)
 }

@@ -1,11 +1,7 @@
 package frontend
 
 import (
-	"bytes"
-
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rovana-cloud/kshard/internal/eventloop"
@@ -13,11 +9,8 @@ import (
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
-var errNotAdmin = status.Error(codes.PermissionDenied, "kshard: the admin API requires an admin client certificate")
-
 // startTask runs an infrequent call as a task on the loop. body returns the encoded response.
-func (h *handler) startTask(stream *grpcserver.Stream, method string, message []byte, body func(*eventloop.Task) ([]byte, error)) {
-	c := h.newCall(stream, kindRead, method, "", message)
+func (h *handler) startTask(c call, body func(*eventloop.Task) ([]byte, error)) {
 	h.runOnLoop(func() {
 		if !c.tryAdmit() {
 			return
@@ -44,26 +37,13 @@ func newTaskMethod[Request any, RequestPointer interface {
 		if err := proto.Unmarshal(message, request); err != nil {
 			return newInvalidError("malformed %s request: %v", method, err)
 		}
-		h.startTask(stream, method, message, func(task *eventloop.Task) ([]byte, error) {
+		h.startTask(h.newCall(stream, kindRead, method, "", message), func(task *eventloop.Task) ([]byte, error) {
 			response, err := serve(task, request)
 			if err != nil {
 				return nil, err
 			}
 			return proto.Marshal(response)
 		})
-		return nil
-	}
-}
-
-// newAdminMethod returns the handler of a call that, with TLS, needs an admin certificate.
-func (h *handler) newAdminMethod(method string, serve func(*eventloop.Task, []byte) ([]byte, error)) func(*grpcserver.Stream, []byte) error {
-	isAdmin := h.frontend.options.IsAdmin
-	return func(stream *grpcserver.Stream, message []byte) error {
-		if state := stream.GetTLSState(); state != nil && (isAdmin == nil || len(state.VerifiedChains) == 0 || !isAdmin(state.VerifiedChains[0][0])) {
-			return errNotAdmin
-		}
-		request := bytes.Clone(message)
-		h.startTask(stream, method, message, func(task *eventloop.Task) ([]byte, error) { return serve(task, request) })
 		return nil
 	}
 }

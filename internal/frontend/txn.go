@@ -11,7 +11,7 @@ import (
 
 var (
 	errSeveralKeys  = newUnsupportedError("a Txn on several keys", "send one Txn per key")
-	errKeyRange     = newUnsupportedError("range_end in a DeleteRange or a Txn", "list the keys and send one request per key")
+	errKeyRange     = newUnsupportedError("range_end in a Txn", "send a Range or a DeleteRange")
 	errNestedTxn    = newUnsupportedError("a nested Txn", "send one Txn per condition")
 	errValueCompare = newUnsupportedError("a compare of the value", "compare mod_revision")
 	errFailureWrite = newUnsupportedError("a write in the failure branch of a Txn", "negate the compare, or send a second Txn")

@@ -107,6 +107,7 @@ func (c *watchCall) close() {
 
 func (c *watchCall) sendResponses(responses []etcdwire.WatchResponse, size int64) {
 	f := c.handler.frontend
+	c.recordEvents(responses)
 	for index := range responses {
 		response := &responses[index]
 		response.Header = f.newHeader(response.Header.Revision)

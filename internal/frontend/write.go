@@ -6,7 +6,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
-// writeCall is a Txn, a Put or a DeleteRange.
+// writeCall is a Txn, a Put or a DeleteRange of one key.
 type writeCall struct {
 	call
 	transaction
@@ -51,6 +51,9 @@ func (h *handler) handleMutation(stream *grpcserver.Stream, method string, kind 
 	if err := operation.Decode(kind, message); err != nil {
 		return newInvalidError("%v", err)
 	}
+	if kind == etcdwire.OperationDelete && len(operation.RangeEnd) > 0 {
+		return h.startRangeDeletion(stream, &operation, message)
+	}
 	c := newWriteCall(false)
 	if err := c.addOperation(&operation, true); err != nil {
 		return err
@@ -61,6 +64,7 @@ func (h *handler) handleMutation(stream *grpcserver.Stream, method string, kind 
 }
 
 func (c *writeCall) start() {
+	c.trace.counts.Writes = 1
 	switch core := c.frontend.dependencies.Gateway; {
 	case !c.tryAdmit():
 	case c.write.Key != "":
@@ -77,6 +81,8 @@ func (c *writeCall) handleReply(reply *wire.WriteReply, err error) {
 		c.finish(nil, err)
 		return
 	}
+	c.trace.writeStages = &reply.Stages
+	c.trace.counts.Bytes += float64(getObjectBytes(&reply.Previous))
 	header := c.frontend.newHeader(reply.Revision)
 	if !c.isTxn {
 		c.finish(&c.appendResponses(c.responseStorage[:0], header, reply)[0], nil)

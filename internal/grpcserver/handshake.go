@@ -14,6 +14,8 @@ type Client struct {
 	Address string
 	// CertificateName is the common name of the client's certificate. It is empty without TLS.
 	CertificateName string
+	// Name is CERTIFICATE_NAME@HOST, or HOST without TLS. All connections of one program share it.
+	Name string
 }
 
 // GetClient is safe on any goroutine.
@@ -30,6 +32,7 @@ func (s *Server) adoptSocket(socket net.Conn, w *worker) error {
 	context.AfterFunc(ctx, closeSocket)
 
 	client, plaintext := &Client{Address: socket.RemoteAddr().String()}, socket
+	client.Name, _, _ = net.SplitHostPort(client.Address) // A Unix socket has no host.
 	var session *tlsSession
 	if s.options.TLSConfig != nil {
 		var err error
@@ -40,6 +43,7 @@ func (s *Server) adoptSocket(socket net.Conn, w *worker) error {
 		plaintext = session.connection
 		if chains := session.connection.ConnectionState().VerifiedChains; len(chains) > 0 {
 			client.CertificateName = chains[0][0].Subject.CommonName
+			client.Name = client.CertificateName + "@" + client.Name
 		}
 	}
 	firstBytes := make([]byte, len(httpGetPrefix))

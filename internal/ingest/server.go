@@ -31,12 +31,13 @@ type Server struct {
 }
 
 // HandleCall executes an encoded Request and returns the encoded Reply. An error is a gRPC status,
-// with the code Unavailable if the same call may succeed later.
-func (s Server) HandleCall(task *eventloop.Task, message []byte) ([]byte, error) {
+// with the code Unavailable if the same call may succeed later. logOperation runs before the operation.
+func (s Server) HandleCall(task *eventloop.Task, message []byte, logOperation func(name string)) ([]byte, error) {
 	var request Request
 	if err := wire.Decode(message, &request); err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
+	logOperation(request.Operation.String())
 	reply, err := s.Execute(task, &request)
 	if errors.Is(err, gateway.ErrUnavailable) || errors.Is(err, catalog.ErrUnavailable) {
 		return nil, status.Error(codes.Unavailable, err.Error())

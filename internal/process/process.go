@@ -55,8 +55,9 @@ type Options struct {
 	// MemoryLimit and CacheSize are in bytes. Zero selects the default.
 	MemoryLimit, CacheSize int64
 	IsProfilingEnabled     bool
-	// MaxRequestBytes is that of frontend.Options.
-	MaxRequestBytes int64
+	// MaxRequestBytes and SlowRequestThreshold are those of frontend.Options.
+	SlowRequestThreshold time.Duration
+	MaxRequestBytes      int64
 	// MaxFormatVersion is the highest format version to whose activation the node agrees.
 	MaxFormatVersion wire.Version
 	// AcceptedCopyID is the value of --accept-copied-disk.
@@ -151,7 +152,8 @@ func (p *process) startComponents(sockets *listeners, loaded credentials, budget
 			KeyPrefix: p.options.File.Settings.KeyPrefix,
 			Logger:    p.logger, Memory: budget.messages, CallMemory: budget.sessions,
 			MaxConnections: budget.connections, MaxStreams: budget.calls, MaxRequestBytes: int(p.options.MaxRequestBytes),
-			IsAdmin: func(certificate *x509.Certificate) bool { return pki.CheckUnit(certificate, pki.AdminUnit) == nil },
+			SlowRequestThreshold: p.options.SlowRequestThreshold,
+			IsAdmin:              func(certificate *x509.Certificate) bool { return pki.CheckUnit(certificate, pki.AdminUnit) == nil },
 		}
 		p.calls = monitoring.NewCallRecorder()
 		options.ObserveCall = p.calls.ObserveCall

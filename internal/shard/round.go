@@ -118,7 +118,7 @@ func (l *leader) startRound() {
 	}
 	writtenKeys := make([]sequencer.KeyHash, len(started.writes))
 	for index, pending := range started.writes {
-		writtenKeys[index] = sequencer.HashKey(pending.write.Key)
+		writtenKeys[index], pending.roundTime = sequencer.HashKey(pending.write.Key), started.stageTime
 		if len(l.feeds) > 0 {
 			// The event needs the previous value. Apply would read one at a time, after the commit.
 			l.keys.prefetchKey(pending.write.Key)
@@ -216,8 +216,8 @@ func (l *leader) proposeWrites(attempts []*attempt, base wire.Revision, revision
 	for index, pending := range attempts {
 		body.Writes[index] = orderedWrite{Revision: revisions.GetRevision(index), Write: *pending.write}
 	}
-	entryIndex := l.group.GetLastIndex() + 1
-	if !l.propose(body, func(result *applyResult) { l.finishWrites(attempts, entryIndex, result) }) {
+	entryIndex, proposalTime := l.group.GetLastIndex()+1, l.loop.GetTime()
+	if !l.propose(body, func(result *applyResult) { l.finishWrites(attempts, entryIndex, proposalTime, result) }) {
 		return false
 	}
 	for _, pending := range attempts {
@@ -226,12 +226,16 @@ func (l *leader) proposeWrites(attempts []*attempt, base wire.Revision, revision
 	return true
 }
 
-func (l *leader) finishWrites(attempts []*attempt, entryIndex uint64, result *applyResult) {
+func (l *leader) finishWrites(attempts []*attempt, entryIndex uint64, proposalTime time.Duration, result *applyResult) {
 	if result == nil {
 		l.abandonRequests(requests{writes: attempts})
 		return
 	}
+	commitDuration := l.loop.GetTime() - proposalTime
 	for index, finished := range attempts {
+		result.replies[index].Stages = wire.WriteStages{
+			Queue: finished.roundTime - finished.arrivalTime, Sequencer: proposalTime - finished.roundTime, Commit: commitDuration,
+		}
 		if key := finished.write.Key; l.unappliedKeys[key] == entryIndex {
 			delete(l.unappliedKeys, key)
 		}

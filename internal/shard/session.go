@@ -27,6 +27,8 @@ type attempt struct {
 	// caller is zero for an expiry.
 	caller eventloop.Caller
 	reply  *wire.WriteReply
+	// arrivalTime and roundTime start the first two of the wire.WriteStages.
+	arrivalTime, roundTime time.Duration
 }
 
 func (s *session) forgetAttempts(oldest uint64) {
@@ -68,7 +70,7 @@ func (l *leader) handleWrite(caller eventloop.Caller, request *wire.WriteRequest
 		}
 		return
 	}
-	accepted := &attempt{write: &request.Write, caller: caller}
+	accepted := &attempt{write: &request.Write, caller: caller, arrivalTime: s.useTime}
 	s.attempts[request.Attempt] = accepted
 	if status := l.admitWrite(accepted); status != wire.StatusOK {
 		l.finishAttempt(accepted, &wire.WriteReply{Header: wire.Header{Status: status}})

@@ -118,6 +118,7 @@ type WriteReply struct {
 	// Previous is the key before the write. Its Value is omitted if Succeeded is true and
 	// WithPrevious was false.
 	Previous KeyValue
+	Stages   WriteStages
 }
 
 // Code implements Coder.
@@ -126,6 +127,9 @@ func (m *WriteReply) Code(c *Codec) {
 	CodeInt(c, &m.Revision)
 	c.CodeBool(&m.Succeeded)
 	m.Previous.Code(c)
+	if c.HasVersion(Version3) {
+		m.Stages.Code(c)
+	}
 }
 
 // GetKind implements Message.

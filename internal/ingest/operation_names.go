@@ -1,0 +1,13 @@
+package ingest
+
+import (
+	"cmp"
+	"strconv"
+)
+
+var operationNames = map[Operation]string{
+	Describe: "describe", ReadPage: "read", CheckEmpty: "check_empty", MoveSpan: "move", Begin: "begin", Store: "store",
+	Advance: "advance", ReadStored: "read_stored", Finish: "finish",
+}
+
+func (o Operation) String() string { return cmp.Or(operationNames[o], strconv.Itoa(int(o))) }

@@ -1,0 +1,80 @@
+package operations
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/rovana-cloud/kshard/test/harness"
+)
+
+func TestRangeDeletion(t *testing.T) {
+	d, ctx := createDeployment(t, 1, allRoles), harness.NewContext(t)
+	nodes, client := d.startWithTLS(t)
+	runEtcdctl := func(t *testing.T, arguments ...string) string {
+		return harness.RequireCommand(t, harness.BuildEtcdctl(t), append(d.listClientFlags(1, "client"), arguments...)...)
+	}
+	countKeys := func(t *testing.T, prefix string) int64 {
+		response, err := client.Get(ctx, prefix, clientv3.WithPrefix(), clientv3.WithCountOnly())
+		require.NoError(t, err)
+		return response.Count
+	}
+	watchDeletes := func(t *testing.T, prefix string) clientv3.WatchChan {
+		events := client.Watch(harness.NewContext(t), prefix, clientv3.WithPrefix(), clientv3.WithFilterPut(), clientv3.WithCreatedNotify())
+		<-events
+		return events
+	}
+
+	t.Run("each key of two shards gets its own revision", func(t *testing.T) {
+		d.runAdminCommand(t, "split", "pods", "--at", "m")
+		for _, prefix := range []string{"/registry/pods/a/", "/registry/pods/z/", "/registry/podtemplates/a/"} {
+			putNumberedKeys(t, client, prefix, 192, "value")
+		}
+		events := watchDeletes(t, "/registry/")
+		require.Equal(t, "384\n", runEtcdctl(t, "del", "--prefix", "/registry/pods/", "--command-timeout", "1m"))
+		var revisions []int64
+		for len(revisions) < 384 {
+			response, isOpen := <-events
+			require.True(t, isOpen)
+			for _, event := range response.Events {
+				revisions = append(revisions, event.Kv.ModRevision)
+			}
+		}
+		require.IsIncreasing(t, revisions)
+		require.Zero(t, countKeys(t, "/registry/pods/"))
+		require.Equal(t, "0\n", runEtcdctl(t, "del", "--prefix", "/registry/pods/"))
+		require.Equal(t, "0\n", runEtcdctl(t, "del", "/registry/a/", "/a"))
+		require.EqualValues(t, 193, countKeys(t, "/registry/"))
+	})
+	const prefix, keyCount = "/registry/jobs/default/", 8000
+	startDeletion := func(ctx context.Context, t *testing.T) chan error {
+		events, result := watchDeletes(t, prefix), make(chan error, 1)
+		go func() {
+			_, err := client.Delete(ctx, prefix, clientv3.WithPrefix())
+			result <- err
+		}()
+		<-events
+		return result
+	}
+	t.Run("cancellation stops it", func(t *testing.T) {
+		putNumberedKeys(t, client, prefix, keyCount, "value")
+		callContext, cancel := context.WithCancel(ctx)
+		startDeletion(callContext, t)
+		cancel()
+		waitForLogLine(t, nodes[0], "the client has canceled the DeleteRange")
+		require.Positive(t, countKeys(t, prefix))
+	})
+	t.Run("a key that is created later survives", func(t *testing.T) {
+		result := startDeletion(ctx, t)
+		_, err := client.Put(ctx, prefix+"later", "value")
+		require.NoError(t, err)
+		require.NoError(t, <-result)
+		require.EqualValues(t, 1, countKeys(t, prefix))
+	})
+	t.Run("an open range ends at the last key", func(t *testing.T) {
+		require.Equal(t, "193\n", runEtcdctl(t, "del", "--from-key", prefix))
+		requireValue(t, client, "value")
+	})
+}
