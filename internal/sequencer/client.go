@@ -53,6 +53,9 @@ type Client struct {
 	recoveryRevision wire.Revision
 	// suspected holds the members that no allocation waits for. They still get every request.
 	suspected memberSet
+	// slowMembers are those that the catalog marks as slow. They count as suspected however fast their last reply
+	// was, and are no relays.
+	slowMembers memberSet
 	// relayOffset selects this client's relay among the members, if usesRelays is set.
 	usesRelays  bool
 	relayOffset int
@@ -100,6 +103,12 @@ func NewClient(loop *eventloop.Loop, view *cluster.View) *Client {
 		}
 		if state.Sequencer.Epoch > c.epoch {
 			c.switchEpoch(state.Sequencer.Epoch, listMemberNodes(state.Sequencer.Members))
+		}
+		c.slowMembers = 0
+		for index, node := range c.members {
+			if state.IsSlowNode(node) {
+				c.slowMembers.addMember(index)
+			}
 		}
 	}
 	view.AddListener(followState)
@@ -193,7 +202,7 @@ func (c *Client) switchEpoch(epoch uint64, members []wire.NodeID) {
 	if len(members) == 0 || len(members) > cluster.MaxSequencerMembers {
 		return
 	}
-	c.epoch, c.members, c.suspected = epoch, members, 0
+	c.epoch, c.members, c.suspected, c.slowMembers = epoch, members, 0, 0
 	for _, a := range c.active {
 		c.restartAllocation(a)
 	}
@@ -270,7 +279,7 @@ func (c *Client) advanceAllocation(a *allocation) {
 	case a.findMembersAtOrAbove(candidate).countMembers() >= getMajority(len(c.members)):
 		c.completeAllocation(a, candidate, a.listAttestations(candidate))
 	case a.chosen != 0:
-	case (a.offered | c.suspected).countMembers() == len(c.members):
+	case (a.offered | c.suspected | c.slowMembers).countMembers() == len(c.members):
 		c.hedgeAllocation(a)
 	case isFirstMajority:
 		c.scheduleHedge(a, len(c.waiters) == 0 && len(c.active) == 1)

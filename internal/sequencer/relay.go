@@ -68,12 +68,20 @@ func (c *Client) hasRelay() bool {
 	return c.usesRelays && len(c.members) > 0 && !slices.Contains(c.members, c.loop.ID)
 }
 
+func (c *Client) getRelayIndex() int { return (int(c.loop.ID) + c.relayOffset) % len(c.members) }
+
+// changeRelay takes a random step, which spreads the clients of a failed relay over all others.
+func (c *Client) changeRelay() { c.relayOffset += 1 + c.loop.Random.IntN(max(len(c.members)-1, 1)) }
+
 // relayAllocation sends a to the relay, and reports whether the client has one.
 func (c *Client) relayAllocation(a *allocation) bool {
 	if !c.hasRelay() {
 		return false
 	}
-	relay := c.members[(int(c.loop.ID)+c.relayOffset)%len(c.members)]
+	if c.slowMembers.hasMember(c.getRelayIndex()) {
+		c.changeRelay()
+	}
+	relay := c.members[c.getRelayIndex()]
 	sendTime, timeout := c.loop.GetTime(), max(relayTimeout, relayTimeoutFactor*c.majorityLatency)
 	request := &relayRequest{Count: a.count, Claims: a.claims, IsDeclared: true, Floor: a.floor, WrittenKeys: a.writtenKeys}
 	c.loop.Call(relay, request, timeout, func(message wire.Message, _ error) {
@@ -84,8 +92,7 @@ func (c *Client) relayAllocation(a *allocation) bool {
 			c.completeAllocation(a, reply.Last, reply.Attestations)
 			return
 		}
-		// A random step spreads the clients of a failed relay over all others.
-		c.relayOffset += 1 + c.loop.Random.IntN(max(len(c.members)-1, 1))
+		c.changeRelay()
 		c.startAllocation(a)
 	})
 	return true
