@@ -44,7 +44,7 @@ func newCluster(t *testing.T, shardCount, storageNodeCount int) *testCluster {
 		World: world.New(1), t: t,
 		processes: map[wire.NodeID]*world.Node{}, nodes: map[wire.NodeID]*node.Node{}, disks: map[wire.NodeID]vfs.FS{},
 		options: node.Options{
-			KeyPrefix: keyspace.DefaultPrefix, Settings: cluster.NewDefaultSettings(), Directory: "data",
+			KeyPrefix: keyspace.DefaultPrefix, Settings: cluster.NewDefaultSettings(), Directory: "data", AdjustPebbleOptions: world.DisableBackgroundWork,
 			Controller: controller.Options{DeadNodeTimeout: deadNodeTimeout, FormationTimeout: 5 * time.Second},
 		},
 	}

@@ -80,11 +80,12 @@ func (c *controller) isLive(node wire.NodeID) bool {
 
 // probeGroups asks each group's leader for the state of its replicas.
 func (c *controller) probeGroups(task *eventloop.Task, shards []cluster.Shard) {
-	runInParallel(task, shards, 4*probeTimeout, func(task *eventloop.Task, shard cluster.Shard) {
+	runInParallel(task, shards, 8*probeTimeout, func(task *eventloop.Task, shard cluster.Shard) {
+		startTime := c.loop.GetTime()
 		reply, ok := c.Shards.CallLeader(task, &wire.GroupRequest{Target: wire.Target{Shard: shard.ID}}, probeTimeout).(*wire.GroupReply)
 		observation := c.observeShard(shard.ID)
 		if ok && reply.Status == wire.StatusOK {
-			c.markLaggingReplicas(task, shard.ID, reply)
+			c.markLaggingReplicas(task, shard.ID, reply, c.loop.GetTime()-startTime)
 			observation.group, observation.isUnreachable = *reply, false
 		} else if !observation.isUnreachable {
 			observation.group, observation.isUnreachable, observation.outageStart = wire.GroupReply{}, true, c.loop.GetTime()

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/sequencer"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
@@ -134,4 +135,46 @@ func TestQueueingOfSomeMessagesIsNoSlowNetwork(t *testing.T) {
 		return max(180*time.Millisecond-c.GetTime()%(360*time.Millisecond), 0)
 	}
 	require.Zero(t, c.countElections(func() { c.RunFor(2 * time.Minute) }))
+}
+
+func TestVeryDistantNodeLosesItsLeaderships(t *testing.T) {
+	for _, roundTrip := range []time.Duration{200 * time.Millisecond, 500 * time.Millisecond, 800 * time.Millisecond, 1200 * time.Millisecond} {
+		t.Run(roundTrip.String(), func(t *testing.T) {
+			c := startSlowCluster(t, cluster.ResourceCPU, func(wire.NodeID) bool { return false })
+			slowNode := c.getStatus().Shards[c.nodes[gatewayID].View.GetState().Routing.FindRoute(podKey).Shard-1].Leader
+			// The delay rises gradually, because the silence of a sudden one would cause an election.
+			startTime := c.GetTime()
+			c.GetExtraDelay = func(from, to wire.NodeID, _ wire.Message) time.Duration {
+				if (from == slowNode) == (to == slowNode) {
+					return 0
+				}
+				return min((c.GetTime()-startTime)/2, roundTrip/2)
+			}
+			require.True(t, c.RunUntil(5*time.Second+10*roundTrip, func() bool { return len(c.listLedShards(slowNode)) == 0 }))
+		})
+	}
+}
+
+func TestAllocationsDoNotWaitForASlowCoordinator(t *testing.T) {
+	for name, minRelayClientCount := range map[string]int{"direct": 1000, "relayed": 1} {
+		for slowNode := wire.NodeID(gatewayID + 1); slowNode < firstStorageID; slowNode++ {
+			t.Run(fmt.Sprint(name, "/node=", slowNode), func(t *testing.T) {
+				c := startSlowCluster(t, cluster.ResourceCPU, func(id wire.NodeID) bool { return id == slowNode })
+				client := c.nodes[gatewayID]
+				client.Loop.Tuning.Sequencer.MinRelayClientCount = minRelayClientCount
+				c.waitUntil("the node is slow", func() bool { return client.View.GetState().IsSlowNode(slowNode) })
+				var maxLatency time.Duration
+				for range 1000 {
+					// Concurrent allocations make the members' offers differ.
+					c.processes[firstStorageID].Run(func() { c.nodes[firstStorageID].Sequencer.Allocate(1, func(sequencer.Range) {}) })
+					startTime := c.GetTime()
+					c.processes[gatewayID].Run(func() {
+						client.Sequencer.Allocate(1, func(sequencer.Range) { maxLatency = max(maxLatency, c.GetTime()-startTime) })
+					})
+					c.RunFor(3 * time.Millisecond)
+				}
+				require.Less(t, maxLatency, 3*time.Millisecond)
+			})
+		}
+	}
 }

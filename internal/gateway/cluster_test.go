@@ -73,6 +73,7 @@ func startCluster(t *testing.T, seed uint64, storageNodeCount int, options gatew
 		process.Run(func() {
 			started, err := node.Start(process.Loop, node.Options{
 				Nodes: records, KeyPrefix: keyspace.DefaultPrefix, Settings: settings, FS: vfs.NewMem(), Directory: "/data", Gateway: options,
+				AdjustPebbleOptions: world.DisableBackgroundWork,
 			})
 			require.NoError(t, err)
 			if record.ID == gatewayID {

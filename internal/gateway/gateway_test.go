@@ -137,7 +137,8 @@ func TestListsAndWatchesAreExactThroughMovesAndFailures(t *testing.T) {
 				case step == 1100:
 					c.nodes[firstStorageID+1].Crash()
 				case step%200 == 50:
-					c.startMove(getNamespaceSpan(namespace), wire.ShardID(1+c.Random.IntN(shardCount)))
+					span := getNamespaceSpan(namespace)
+					c.startMove(span, 1+(c.findOwner(span)+wire.ShardID(c.Random.IntN(shardCount-1)))%shardCount) // any other shard
 				case action < 2:
 					start := 1 + wire.Revision(c.Random.IntN(2))*c.getLastRevision()
 					watches = append(watches, c.startWatch(c.drawSpan(namespace), start, c.DrawDuration(0, time.Second)))

@@ -3,13 +3,11 @@ package simulation
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
@@ -22,9 +20,7 @@ import (
 )
 
 const (
-	dataDirectory = "/data"
-	// memTableBytes is far above what a run writes, so a database never flushes by itself.
-	memTableBytes   = 64 << 20
+	dataDirectory   = "/data"
 	logSegmentBytes = 8 << 10
 	scrubInterval   = 3 * time.Second
 )
@@ -124,16 +120,9 @@ func (s *simulation) buildNodeOptions(fs vfs.FS) node.Options {
 	options.Settings.IsBalancerEnabled = s.isBalancerEnabled
 	options.Controller.MoveBytesPerSecond = s.moveBytesPerSecond
 	options.Gateway.Watch.BufferBytes, options.Gateway.Watch.ProgressInterval = s.watchBufferBytes, 300*time.Millisecond
-	options.Replication.ScrubInterval, options.Replication.WriteBufferBytes = scrubInterval, memTableBytes
-	options.AdjustPebbleOptions = disableBackgroundWork
+	options.Replication.ScrubInterval, options.Replication.WriteBufferBytes = scrubInterval, world.MemTableBytes
+	options.AdjustPebbleOptions = world.DisableBackgroundWork
 	return options
-}
-
-// disableBackgroundWork makes a database's files depend only on the seed. The scrub reads them.
-func disableBackgroundWork(options *pebble.Options) {
-	options.DisableAutomaticCompactions, options.DisableTableStats, options.L0StopWritesThreshold = true, true, math.MaxInt32
-	options.MemTableSize = memTableBytes
-	options.CompactionConcurrencyRange = func() (lower, upper int) { return 1, 1 }
 }
 
 // restartMachines undoes one crashMachines or stopMachine for each of machines.

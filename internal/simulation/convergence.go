@@ -17,6 +17,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/mvcc"
 	"github.com/rovana-cloud/kshard/internal/replication"
 	"github.com/rovana-cloud/kshard/internal/simulation/oracle"
+	"github.com/rovana-cloud/kshard/internal/simulation/world"
 	"github.com/rovana-cloud/kshard/internal/watch"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
@@ -201,7 +202,7 @@ func findDatabase(fs vfs.FS, id wire.ReplicaID) (string, error) {
 
 func openDatabase(fs vfs.FS, directory string, isReadOnly bool) (*pebble.DB, error) {
 	options := mvcc.NewPebbleOptions(nil)
-	disableBackgroundWork(options)
+	world.DisableBackgroundWork(options)
 	options.FS, options.ReadOnly, options.DisableWAL, options.Logger = fs, isReadOnly, true, silentLogger{pebble.DefaultLogger}
 	// By default, corruption ends the process. The read also returns it.
 	options.EventListener = &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/cluster"
-	"github.com/rovana-cloud/kshard/internal/tuning"
 )
 
 const (
@@ -97,11 +96,8 @@ func (s *simulation) degradeLinks(victim *machine, peers []*machine) (undo func(
 	return s.delayLinks(victim, peers, delay)
 }
 
-// canUseSlowLinks is false with chunks or a write backlog of a few bytes. A slow link would then take
-// minutes for one snapshot, and carry one write at a time.
-func (s *simulation) canUseSlowLinks() bool {
-	return s.chunkBytes == 0 && s.tuning.LargeValues.BacklogBytes == tuning.NewDefault().LargeValues.BacklogBytes
-}
+// canUseSlowLinks is false with chunks of a few bytes. A slow link would then take minutes for one snapshot.
+func (s *simulation) canUseSlowLinks() bool { return s.chunkBytes == 0 }
 
 func (s *simulation) getSlowestUsableDelay() (slowest time.Duration) {
 	for _, delays := range s.linkDelays {
