@@ -67,3 +67,23 @@ Not built:
   the previous value.
 - Values in a log of their own, outside Pebble, would avoid two copies and the blob block. Snapshots would then have
   to carry that log, and it would need its own garbage collection.
+
+## Compactions at 12M objects
+
+The [write buffer](write-buffer.md) has since replaced the memtable and `flushFilter`, and [the value log](value-log.md) has been measured.
+On six storage machines with 12M objects, compactions then were 26% of the CPU. The figures below are from `BenchmarkMix`, as in write-buffer.md.
+
+| Change | Compaction, CPU-µs per write | Total |
+|---|---|---|
+| No tombstone-density compactions. They were 47 of 60 compactions for events, and 23 of 38 for pods. | Events 14.4 to 9.0; pods 11.1 to 8.4 | 80.4 to 70.9; 102.3 to 100.4 |
+| Flushes of up to 128 MiB instead of 64 | Events 7.8 to 5.5; pods 9.0 to 4.9 | 62.3 to 65.8; 89.9 to 89.1. The slower merge, later replaced, took the gain. |
+| The imported log and its index in files of their own, for 1M pods that have just moved | 4.9 to 2.5 | 33.5 to 29.2 |
+| Log truncation flushes only a database that is not durable through the truncated index | Not timed alone | |
+| Dropped: L0 threshold 16; base level 256 MB, in the case of the third row | 3.8; 4.2 | 32.1; 32.0 |
+| Dropped: blocks of 4 KB; of 2 KB, for pods | 9.3; 11.0 against 8.4 | 101.6; 102.7 against 100.4 |
+
+The earlier verdict for tombstone-density compactions came from a benchmark that discarded in a few large steps. A real shard discards all the time.
+With the first, second and fourth row, compactions on the six machines fell from 59 to 16 CPU-seconds in 10 s. Moves were running only in the first of these profiles.
+
+Not built: files of their own for each range of revisions of the appended log, so that history goes as whole files. Pebble compacts only the deepest
+stack of L0 files, so files that nothing overlaps would stay in L0. The imported log has that problem once, and a manual compaction after its last change solves it.

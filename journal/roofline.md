@@ -77,3 +77,22 @@ delivery 7.8. A profile at 110,000/s, shortly before that commit, divides 5.4 co
 The memtable is the top single cost. A write makes 4.4 insertions, counting its later discard, and each misses the CPU caches at most levels
 of the skiplist. The engine as a whole is 35% of the CPU, and values in a log of their own would remove neither the insertions nor the
 lookups ([value-cache.md](value-cache.md)), so that alternative is still not built.
+
+## Storage at 12M objects
+
+The engine is bound by memory latency. A value of 1.25 KB is copied about eight times on its way to a blob file, which is about 1 µs at 10 GB/s.
+A lookup that hits a value cache of 2.5 GB makes three dependent accesses and takes 1.4 µs, so a random access costs about 0.45 µs on these shared VMs.
+
+| Work | Per second, over all replicas | Least cost | Cores |
+|---|---|---|---|
+| A change, with its discard: 3 accesses for the lookup, 4 for its block and scopes, 2 to sort each of 3.5 records | 97,500, with 7,500 expiries/s | 6.3 µs | 0.6 |
+| Its flush, and about ten keys compacted, at 0.5 µs a key | 97,500 | 6.5 µs | 0.6 |
+| Its value: copies, checksums, and two writes to the page cache | 75,000 | 4 µs | 0.3 |
+| A read that hits | 150,000 | 1.4 µs | 0.2 |
+| Syncs: six nodes, every 4 ms | 1,500 | 150 µs | 0.2 |
+| **All data cached** | | | **1.9** |
+| With a cache half the size of the data, about a fifth of the lookups miss: 15 accesses and a `pread` | 45,000 | 10 µs | **2.4** in all |
+
+These are estimates, and omit the loop and the network. In the released build, apply, flushes, compactions and read misses took 8.8 of 16 cores. At df5a48b they took
+6.4 of 13.2, with 2.3 of them in read misses; [value-cache.md](value-cache.md) and [mvcc-pebble-tuning.md](mvcc-pebble-tuning.md) have the later changes.
+The largest remaining gap is a miss. It costs about 35 µs, because Pebble opens an iterator in each level and reads 8 KB through its block cache.

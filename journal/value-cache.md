@@ -43,3 +43,20 @@ Values in a log of their own, with Pebble as an index only. At 100,000 operation
 memtable search was 23% of the storage nodes' time, and the whole engine 35% of the cluster's. The search would
 remain, since it depends on the number of keys and not on their values. The estimate was 12% of the cluster's CPU, for
 a new garbage collector and a new snapshot format.
+
+It was built later: [value-log.md](value-log.md).
+
+## At 12M objects
+
+Read misses were 15 to 17% of the CPU of six storage machines whose caches had room for their data. The balancer had moved most keys, and imports bypassed the cache.
+CPU-µs per write of pods with its 4.4 reads, from `BenchmarkMix`, as in [write-buffer.md](write-buffer.md):
+
+| Change | Its own effect |
+|---|---|
+| Imported versions enter the cache unless it is evicting | 59.0 to 32.5 for 1M pods that have just moved |
+| A sweep removes the entries of a span that has moved away, so they go before older current ones | Not timed alone |
+| Clean the emptiest slab instead of the oldest, also whenever the cache is full | With a cache half the size of the data, Pebble's part of the lookups went from 35.3 to 31.5 |
+| One array with linear probing instead of a Go map | Cache lookups from 11.2 to 8.7. A hit still misses the CPU caches about three times. |
+| Discard raises its marks in place, without copying or sorting them | That step from 2.8 to 1.6, and from 3.9 to 1.7 for events |
+
+The value cache now has three quarters of `--cache-size` instead of two thirds, since a value in the block cache is a second copy. That was not timed.

@@ -136,7 +136,7 @@ func BenchmarkLifeCycle(b *testing.B) {
 
 func (s *benchmarkStore) measureReads(b *testing.B) {
 	const readCount = 200_000
-	// Under load, the memtable is half full on average.
+	// Under load, the write buffer is half full on average.
 	s.writeKeys(30_000, s.drawKey, s.value, false)
 	start := readCPUTime(b)
 	for range readCount {

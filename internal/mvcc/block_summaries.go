@@ -21,7 +21,7 @@ func newBlockSummary(b *block) blockSummary {
 	return blockSummary{b.start, b.liveCount, b.newestPage, slices.Clone(b.recent)}
 }
 
-// blockSummaries is the readers' copy of the blockDirectory. It spares a count one memtable search
+// blockSummaries is the readers' copy of the blockDirectory. It spares a count one seek
 // for each block. It may differ in age from a reader's view, which is harmless because the count of
 // an owned span at a retained revision never changes. It is safe for concurrent use.
 type blockSummaries struct {

@@ -2,5 +2,5 @@
 
 package process
 
-// With cgo, Pebble allocates its block cache and memtables outside the Go heap.
+// With cgo, Pebble allocates its block cache outside the Go heap.
 const isCgoEnabled = true
