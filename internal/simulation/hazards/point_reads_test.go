@@ -46,16 +46,12 @@ func init() {
 				OLD`},
 		}},
 		{name: "write-reply-used-as-copy", fault: "lagging replicas", substitutions: []substitution{
-			{"node/gateway.go", "func (n *Node) compactHistory", `func (s gatewayShards) Write(write wire.Write, done func(*wire.WriteReply)) {
-					s.Client.Write(write, func(reply *wire.WriteReply) {
-						if PLANTED && reply.Status == wire.StatusOK && !reply.Succeeded && len(reply.Previous.Value) > 0 {
-							s.reader.PlantCopy(write.Key, reply.Revision, reply.Previous)
-						}
-						done(reply)
-					})
+			{"node/gateway.go", "s.Client.Write(write, done)", `s.Client.Write(write, func(reply *wire.WriteReply) {
+				if PLANTED && reply.Status == wire.StatusOK && !reply.Succeeded && len(reply.Previous.Value) > 0 {
+					s.node.reader.PlantCopy(write.Key, reply.Revision, reply.Previous)
 				}
-
-				OLD`},
+				done(reply)
+			})`},
 		}},
 		{name: "fenced-source-serves-copy", fault: "stale routing", substitutions: []substitution{
 			{"shard/copy.go", "!r.state.canAccessKey(key.Key, anyRoutingVersion)", "(OLD && !(PLANTED && r.state.findSpan(key.Key) != nil))"},
