@@ -439,3 +439,97 @@ only that writes resume by themselves.
 - The next fault of the same injector starts up to 1 s later. A second injector is not delayed.
 - **The wait is not an upper bound.** A duplicate can take twice `MaxDelay`, and the delay rules of other faults add seconds.
   A rare seed can therefore still fail in this way. That follows from the code and was not observed.
+
+## The check of validated reads, disk accidents and partial faults
+
+A model that had written none of the product extended the check. **It found two violations, and fixed both itself.**
+The 18 runs after the fixes passed, with 338 faults, 387,022 acknowledged writes, 917,490 point reads and 1,770,204 watch events.
+
+### The promises
+
+P1 to P7 and the first table still apply to every history.
+
+| Source | Statement | How it is checked | Verdict |
+|---|---|---|---|
+| P4, P6 | A point read from any replica is current | Reads during and directly after a write through another gateway; followers that lag or are cut off, while coordinators restart and spans move | Held |
+| P1, `disks.md` | An empty or old disk loses nothing | Wipes during a repair; one copy restored twice; a lost log, lost databases or the stale original beside a lagging replica, with the only current node last | Held |
+| Invariants | A foreign or swapped disk is not acted on | The store, the log or one database of a peer or of another cluster; databases rotated within a node; disks rotated among all nodes | **Violated** |
+| `damage.md` | Damage reaches no client, and repair is automatic | One flipped bit in 10%, 30% or all of a node's files | Held |
+| P8, `partitions.md` | Service resumes under the fault within 10 s, plus 20 round trips of a slow link in use | Cut, one-way and delayed links of a minority; a process that runs for 30 ms at a time | Held |
+| P8 | A cut-off gateway is unready, and ready again afterwards | `/readyz`, without the limit of 5 s | Held |
+| Invariants, `placement.md` | A status without problems means that any node may stop | A further node is killed or wiped at the first such status | **Violated** |
+
+Not covered: P9, upgrades and clock skew in P7, zones, restores, five replicas, the latency targets, and the rollbacks that `disks.md`
+lists as undetectable. No run of this section used sequencer relays.
+
+`TestPromisesHoldUnderAccidents` has the 13 new faults, and keeps all nodes behind relays. Its default layout is three nodes with all
+roles. It runs beside the first test: 108 s for both on 4 CPUs, where the first alone took 107 s. Both tests now ignore advisory
+problems when they wait for a healthy cluster, as `--wait-until-safe` does, so the next fault starts no later than before. Neither
+checks that the verdict "slow" ends.
+
+### Findings
+
+1. **An intact database in another replica's directory was served** (seed 502). A peer's database of shard 2 replaced a node's
+   database of shard 1. Its applied index lay within the log, so it opened, and the status had no problem. After the stop of another
+   node, the history had 10 violations of P1, 2 of P2, 12 of P3 and 700 of P4. The comparison of replicas came too late and found no
+   majority. Each database directory now has an empty file that names its disk and replica, and a mismatch causes a rebuild.
+   - A record in the database would have changed snapshots and checksums, and v0.2.0 would copy it to other replicas.
+   - A check of the stored members cannot tell clusters apart, because they number their replicas alike.
+   - A directory from v0.2.0 is trusted at its first start. Single tables that are exchanged between databases were not tried.
+2. **The status had no problem while two followers were cut off from each other** (seed 503). The leaderships had moved to the third node,
+   whose stop then stalled all requests. A unit test showed the same status for a coordinator that no storage node or gateway reaches.
+   Each node now pings its Raft peers and the coordinators once a second, and reports the silent ones. Pings on demand would cost nothing
+   in between, but would make each status wait for their timeout. Links between gateways and followers are still not checked.
+
+### Runs
+
+Other jobs kept the load average at 50 to 170 on 32 cores. Seeds 521 to 528, except 526, asserted the documented stall limit.
+
+| Seed | Product | Layout | `KSHARD_PROMISE_FAULT` | Faults | Acknowledged writes | Point reads | Watch events | Longest stall | Result |
+|---|---|---|---|---|---|---|---|---|---|
+| 501 | 3f62858 | first test, unchanged | all | 15 | 21,195 | 34,132 | 110,711 |  | Passed |
+| 502 | before the fixes | combined | disk | 7 | 26,036 | 52,997 | 159,990 | 2.4 s | **Failed** |
+| 503 | before the fixes | combined | third | 3 | | | | Over 20 s | **Failed** |
+| 504 | before the fixes | combined | links of | 14 | 17,398 | 43,833 | 71,094 | 3.5 s | Passed |
+| 505 | with the fixes | combined | disk | 28 | 26,826 | 60,650 | 119,341 | 0.2 s | Passed |
+| 506 | with the fixes | production | all | 24 | 22,952 | 54,297 | 115,220 | 2.8 s | Passed |
+| 507 | with the fixes | separate | all | 24 | 40,430 | 85,012 | 190,711 | 2.9 s | Passed |
+| 508 | with the fixes | combined-5 | all | 24 | 38,620 | 97,318 | 169,393 | 3.0 s | Passed |
+| 509 | 9c6fff6 | separate | minority | 15 | 24,781 | 68,303 | 108,503 | 17.6 s | Passed |
+| 510 | 9c6fff6 | combined | beside | 11 | 16,578 | 37,750 | 67,367 | 3.0 s | Passed |
+| 511 | 9c6fff6 | production | minority | 16 | 13,755 | 36,591 | 71,162 | 7.0 s | Passed |
+| 512 | 9c6fff6 | combined | minority | 13 | 24,611 | 57,771 | 112,330 | 4.0 s | Passed |
+| 513 | 9c6fff6 | production | beside | 6 | 4,956 | 12,874 | 18,780 | 4.2 s | Passed |
+| 1 | 7918443 | both tests, 4 CPUs | all | 28 | 28,679 | 56,692 | 149,433 | 3.5 s | Passed |
+| 521 | 7918443 | combined | all | 26 | 17,080 | 44,096 | 82,530 | 3.2 s | Passed |
+| 522 | 7918443 | separate | all | 26 | 27,989 | 59,353 | 126,116 | 2.7 s | Passed |
+| 523 | 7918443 | production | all | 26 | 22,063 | 51,934 | 108,500 | 3.7 s | Passed |
+| 524 | 7918443 | combined-5 | all | 13 | 15,703 | 45,834 | 66,073 | 16.0 s | Passed |
+| 525 | 189ff7f | combined | disk | 24 | 22,650 | 52,514 | 89,295 | 3.6 s | Passed |
+| 526 | 189ff7f | combined, test with `-race` | all | 13 | 9,361 | 22,323 | 37,054 | 3.6 s | Passed |
+| 527 | 189ff7f | production | links | 12 | 17,001 | 39,814 | 73,371 | 3.7 s | Passed |
+| 528 | 189ff7f | combined | links | 9 | 12,987 | 34,364 | 65,025 | 22.2 s | Passed |
+
+The stalls of 16.0 to 22.2 s had only delayed links, with round trips of 0.2 to 2 s. They are within the documented limit, but
+**slow links can cost more than cut ones**. In seed 509, node 5 led for 17 s with round trips of 0.6 and 1.2 s to two coordinators.
+It was not found slow, because the measure is its nearest peer, and one was near. In seed 528 a watch lagged by 22 s behind
+links of 1.2 s while spans moved; whether that lag would keep growing was not examined. The first version of the check had no allowance for
+slow links. It was added from the documents after seed 513, and no run had failed for lack of it.
+
+### Planted faults
+
+| Change in a scratch build | Result |
+|---|---|
+| A copy that is closed at the bound is accepted | 145 violations in a run of one fault, the first before that fault (seed 552) |
+| A restarted coordinator has empty bounds | **Missed at first** (seed 551, production layout), probably because gateways had stopped asking the lagging follower. With the other replicas cut off from the gateways, 1,149 violations (seed 553, separate layout). |
+
+That cut is impossible where the replicas are coordinators too, so a long run should cover all layouts:
+
+```sh
+go build -o bin/kshard ./cmd/kshard && go -C test test -c -o ../bin/promises.test ./promises
+export KSHARD_TEST_BINARY=$PWD/bin/kshard KSHARD_PROMISE_DURATION=5m KSHARD_PROMISE_MAX_STALL=10s KSHARD_PROMISE_SEED=601
+bin/promises.test -test.v -test.run UnderFaults
+for layout in combined combined-5 production separate; do
+  KSHARD_PROMISE_LAYOUT=$layout bin/promises.test -test.v -test.run UnderAccidents -test.artifacts -test.outputdir bin
+done
+```
