@@ -15,15 +15,14 @@ type copyResponder struct {
 	reply wire.CopyReply
 	// triggerReply sends the answers that have been added since the last reply.
 	triggerReply func()
+	// missCount is the number of keys that are being read from the database. They share one reply.
+	missCount int
 }
 
 func (s *Service) handleCopyRequest(caller eventloop.Caller, request *wire.CopyRequest) {
 	c := &copyResponder{loop: s.loop, node: caller.Node}
 	c.reply = wire.CopyReply{CopyHeader: request.CopyHeader, Copies: make([]wire.Copy, 0, min(len(request.Keys), maxCopiesPerReply))}
 	c.triggerReply = s.loop.NewTrigger(c.sendReply)
-	if len(request.Keys) == 0 {
-		c.triggerReply()
-	}
 	for index := range request.Keys {
 		key := &request.Keys[index]
 		if r := s.findReplica(key.Shard); r == nil {
@@ -32,6 +31,9 @@ func (s *Service) handleCopyRequest(caller eventloop.Caller, request *wire.CopyR
 			r.countRead(key.Key, request.Revision != 0)
 			c.awaitKey(r, key)
 		}
+	}
+	if len(c.reply.Copies) > 0 || len(request.Keys) == 0 {
+		c.triggerReply()
 	}
 }
 
@@ -57,7 +59,9 @@ func (c *copyResponder) readKey(r *replica, key *wire.CopyKey) {
 		c.addRefusal(key)
 		return
 	}
+	c.missCount++
 	r.keys.readKey(key.Key, revision, func(version wire.KeyValue, isValid bool) {
+		c.missCount--
 		switch {
 		case !isValid:
 			c.addRefusal(key)
@@ -82,7 +86,9 @@ func (c *copyResponder) addCopy(answer wire.Copy) {
 		c.sendReply()
 	}
 	c.reply.Copies = append(c.reply.Copies, answer)
-	c.triggerReply()
+	if c.missCount == 0 {
+		c.triggerReply()
+	}
 }
 
 func (c *copyResponder) sendReply() {
