@@ -61,6 +61,10 @@ type feedState struct {
 	// awaitedIndex was known to be committed at awaitedTime.
 	awaitedIndex uint64
 	awaitedTime  time.Duration
+	// precedingRevision directly precedes the first revision of a round, once everything before that round
+	// is applied. It is as final as closed, and lets a watch that merges several shards proceed one round
+	// sooner. It is separate because a copy of a key must not be read inside a round.
+	precedingRevision wire.Revision
 	// isLagging is true on a follower that has not applied awaitedIndex within maxApplyLag.
 	isLagging bool
 }
@@ -70,6 +74,9 @@ type feedState struct {
 func (r *replica) canServeFeed(span keyspace.Span) bool {
 	return r.state.ownsSpan(span) && !r.state.isFenced(span) && !r.isIngesting()
 }
+
+// getFeedRevision returns the revision through which the feeds have been given all events.
+func (r *replica) getFeedRevision() wire.Revision { return max(r.closed, r.precedingRevision) }
 
 func (r *replica) isCurrent() bool {
 	return r.group.GetLeader() != 0 && !r.isLagging
@@ -99,7 +106,7 @@ func (r *replica) handleSubscribe(caller eventloop.Caller, request *wire.Subscri
 		}
 		f = r.addFeed(key, request.Span)
 		f.isOptional = request.IsOptional
-		r.sendUpdate(f, r.closed)
+		r.sendUpdate(f, r.getFeedRevision())
 	}
 	f.renewTime, f.isContinuous = r.loop.GetTime(), request.IsContinuous
 	hasNewDemand := request.Demand > max(f.through, f.demand)
@@ -109,7 +116,7 @@ func (r *replica) handleSubscribe(caller eventloop.Caller, request *wire.Subscri
 	if !hasNewDemand {
 		return
 	}
-	if f.demand = request.Demand; f.demand > r.closed {
+	if f.demand = request.Demand; f.demand > r.getFeedRevision() {
 		r.demandRevision(f.demand)
 	} else {
 		r.flushFeeds()
@@ -117,7 +124,7 @@ func (r *replica) handleSubscribe(caller eventloop.Caller, request *wire.Subscri
 }
 
 func (r *replica) addFeed(key feedKey, span keyspace.Span) *feed {
-	f := &feed{feedKey: key, span: span, through: r.closed, openTime: r.loop.GetTime()}
+	f := &feed{feedKey: key, span: span, through: r.getFeedRevision(), openTime: r.loop.GetTime()}
 	if scope := r.layout.FindSpanScope(span); span == keyspace.NewKeySpan(span.Start) {
 		f.scope = span.Start
 	} else if scope.Namespace != "" {
@@ -157,7 +164,7 @@ func (r *replica) sendFeedEnd(key feedKey, status wire.Status) {
 func (r *replica) endFeeds(status wire.Status, isSelected func(*feed) bool) {
 	for _, f := range r.orderedFeeds {
 		if !f.isEnded && isSelected(f) {
-			r.sendUpdate(f, r.closed)
+			r.sendUpdate(f, r.getFeedRevision())
 			r.sendFeedEnd(f.feedKey, status)
 			r.removeFeed(f)
 		}
@@ -196,8 +203,8 @@ func (r *replica) publishEvents(result *applyResult) {
 		// The entry was applied just before the first feed opened, or its previous values are too large.
 		// An update that skips it makes the gateway read it from the store.
 		for _, f := range r.orderedFeeds {
-			if f.through, f.events = r.closed, nil; !f.isEnded {
-				r.sendUpdate(f, r.closed)
+			if f.through, f.events = r.getFeedRevision(), nil; !f.isEnded {
+				r.sendUpdate(f, r.getFeedRevision())
 			}
 		}
 	}
@@ -222,13 +229,13 @@ func (r *replica) publishEvents(result *applyResult) {
 func (r *replica) flushFeeds() {
 	for _, f := range r.pendingFeeds {
 		if len(f.events) > 0 {
-			r.sendUpdate(f, r.closed)
+			r.sendUpdate(f, r.getFeedRevision())
 		}
 	}
 	r.pendingFeeds = r.pendingFeeds[:0]
 	r.demandingFeeds = slices.DeleteFunc(r.demandingFeeds, func(f *feed) bool {
-		if f.through < r.closed && (f.isContinuous || f.through < f.demand) {
-			r.sendUpdate(f, r.closed)
+		if f.through < r.getFeedRevision() && (f.isContinuous || f.through < f.demand) {
+			r.sendUpdate(f, r.getFeedRevision())
 		}
 		if f.demand <= f.through {
 			f.demand = 0
@@ -251,7 +258,7 @@ func (r *replica) maintainFeeds() {
 		case now-f.renewTime > wire.FeedLifetime:
 			r.removeFeed(f)
 		case isCurrent && now/period != f.sendTime/period:
-			r.sendUpdate(f, r.closed)
+			r.sendUpdate(f, r.getFeedRevision())
 		}
 		return f.isEnded
 	})

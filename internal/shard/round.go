@@ -49,6 +49,10 @@ type round struct {
 	// index is the last index of the log after the round's proposals.
 	index       uint64
 	isConfirmed bool
+	// If the sequencer has confirmed the round, precedingRevision is not zero. The shard then commits
+	// nothing at or below it after the log index precedingIndex.
+	precedingRevision wire.Revision
+	precedingIndex    uint64
 	// stageTime is the start of the round's current stage.
 	stageTime time.Duration
 }
@@ -165,11 +169,17 @@ func (l *leader) proposeRound(current *round, revisions sequencer.Range) {
 	l.rounds, l.allocating, l.allocated, l.hasClaimedTerm = append(l.rounds, current), nil, revisions.Last, true
 
 	l.continueCleanup(current.writes)
+	if len(current.writes) > 0 && l.trust.ConfirmsLeadership(revisions) {
+		current.precedingRevision, current.precedingIndex = revisions.GetRevision(0)-1, lastIndex
+	}
 	current.writes, current.steps = nil, nil
 
 	hasProposed := current.index > lastIndex
 	if hasProposed && len(current.reads) == 0 {
 		current.isConfirmed = true // by the time that current.index is applied
+		if !l.trust.ConfirmsLeadership(revisions) {
+			l.group.Confirm(func() { l.trust.AddMembers(revisions) })
+		}
 	} else {
 		for index := range current.reads {
 			read := &current.reads[index]
@@ -250,6 +260,9 @@ func (l *leader) closeRounds() {
 		l.closed = max(l.closed, finished.revision)
 		l.service.roundTimes.Commit.FinishStage(&finished.stageTime, l.loop.GetTime())
 		l.serveReads(finished.reads, finished.revision)
+	}
+	if len(l.rounds) > 0 && l.rounds[0].precedingIndex <= l.group.GetAppliedIndex() {
+		l.precedingRevision = max(l.precedingRevision, l.rounds[0].precedingRevision)
 	}
 	l.notifyFollowers()
 }

@@ -23,6 +23,9 @@ func init() {
 		}},
 		{name: "read-overtakes-unapplied-write", substitutions: []substitution{plantFalse("shard/read.go", "read.index > l.group.GetAppliedIndex()")}},
 		{name: "close-before-apply", substitutions: []substitution{plantTrue("shard/round.go", "l.rounds[0].index <= l.group.GetAppliedIndex()")}},
+		{name: "feed-passes-unapplied-round", substitutions: []substitution{
+			plantBefore("shard/round.go", "current.writes, current.steps = nil, nil", "if current.precedingRevision > 0 {\ncurrent.precedingRevision++\n}"),
+		}},
 		{name: "follower-closes-before-apply", substitutions: []substitution{plantTrue("shard/closing.go", "notice.Index <= r.group.GetAppliedIndex()")}},
 		{name: "scan-before-close", substitutions: []substitution{plantBefore("shard/scan.go", "if revision > r.closed && !r.isCurrent() {", "revision = 0")}},
 	})
