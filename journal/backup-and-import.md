@@ -53,7 +53,7 @@ objects, 37 moves took roughly 3 s of the 21 s, and 4 shards ended with 258 to 3
 Silence alone is not a safe trigger, and a file alone does not notice a forgotten API server, so both are needed.
 Lease expiries continue after the API servers have stopped, and do not count as writes. The verification reads all
 of etcd inside the outage (29 s for 1M objects). Verifying earlier, and then only the changed keys, would shorten
-that, and was left out for simplicity.
+that, and was left out for simplicity. [It was built later](linear-import.md).
 
 ## Latency during a backup
 

@@ -41,8 +41,7 @@ allocated. Both entries exist in format version 2. After the seal, the state mac
 
 ## Limits
 
-- If the empty cluster's revision lies within the few revisions that an import keeps, a client that listed the empty
-  cluster and watches only after the import looks like a client of the source. An API server writes at once, which
-  expires those revisions.
+- A client that listed the empty cluster within the revisions that an import keeps looked like a client of the source.
+  The import [now expires those revisions](linear-import.md#revisions-that-both-clusters-have-issued) after all.
 - Two backups check the file directly before their rename, without a lock. A lock on the directory would deadlock
   with a `flock` around the command.

@@ -176,6 +176,10 @@ func TestWatchAfterListOfEmptyClusterExpires(t *testing.T) {
 		endpoint, cluster := harness.StartEtcd(t), harness.StartCluster(t, harness.ClusterOptions{ShardCount: 1})
 		source, target, ctx := harness.NewClient(t, []string{endpoint}), harness.NewClient(t, cluster.Endpoints), harness.NewContext(t)
 		require.NoError(t, callIngest(ctx, cluster.Endpoints[0], ingest.Request{Operation: ingest.Advance, Revision: 100}))
+		if !isSourceAhead {
+			// A restart puts the cluster's own revisions far above the source's.
+			cluster.Restart(t)
+		}
 		lastRevision := putValue(t, source, getPodKey(0), "absent from the list")
 		list, err := target.Get(ctx, podPrefix, clientv3.WithPrefix())
 		require.NoError(t, err)
@@ -192,6 +196,7 @@ func TestWatchAfterListOfEmptyClusterExpires(t *testing.T) {
 		if isSourceAhead {
 			require.Equal(t, readChanges(t, source, podPrefix, issuedRevision+1, lastRevision), readChanges(t, target, podPrefix, issuedRevision+1, lastRevision))
 		}
+		require.Greater(t, putValue(t, target, getPodKey(0), "after the import"), max(issuedRevision, lastRevision))
 	}
 }
 
