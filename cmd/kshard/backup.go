@@ -33,6 +33,7 @@ same cluster. A backup without objects never replaces one with objects.
 	var pastTime pastTimeFlag
 	command.Flags().Int64Var((*int64)(&options.Revision), "revision", 0, "save the state at this past revision (a resourceVersion)")
 	command.Flags().Var(&pastTime, "time", "save the state just before this time: RFC 3339, or a duration before now such as 10m")
+	command.Flags().BoolVar(&options.SkipsUnreachableShards, "skip-unreachable", false, "omit the shards that do not answer within 10 s, and name their keys")
 	command.MarkFlagsMutuallyExclusive("revision", "time")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if command.Flags().Changed("revision") && options.Revision <= 0 {

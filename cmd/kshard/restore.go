@@ -14,9 +14,9 @@ func init() { addCommand(newRestoreCommand) }
 
 type restoreFlags struct {
 	*connectionFlags
-	isVerifyOnly, isToEtcd, allowsLowerRevisions bool
-	minRevision                                  int64
-	merge                                        *mergeFlags
+	isVerifyOnly, isToEtcd, allowsLowerRevisions, allowsPartial bool
+	minRevision                                                 int64
+	merge                                                       *mergeFlags
 }
 
 func newRestoreCommand() *cobra.Command {
@@ -43,6 +43,7 @@ writes, which watches see. Nothing is deleted, and nothing is overwritten withou
 	command.Flags().Int64Var(&flags.minRevision, "min-revision", 0, "also continue above this revision")
 	command.Flags().BoolVar(&flags.isToEtcd, "to-etcd", false, "--endpoints and the TLS flags name an empty etcd, which assigns new revisions")
 	command.Flags().BoolVar(&flags.allowsLowerRevisions, "allow-lower-revisions", false, "with --to-etcd, accept an etcd whose revision has not been raised")
+	command.Flags().BoolVar(&flags.allowsPartial, "allow-partial", false, "load a backup that has skipped unreachable shards")
 	flags.merge = addMergeFlags(command)
 	for _, selector := range []string{"namespace", "prefix"} {
 		command.MarkFlagsMutuallyExclusive("abort", "verify-only", "to-etcd", "min-revision", selector)
@@ -71,7 +72,10 @@ func (f *restoreFlags) runRestore(command *cobra.Command, path string) error {
 		return err
 	}
 	defer file.Close()
-	reporter.ReportMessage("backup of cluster %x at revision %d, started %s", file.Manifest.ClusterID, file.Manifest.Revision, file.Manifest.StartTime.Format(time.RFC3339))
+	reportManifest(reporter, file)
+	if len(file.Manifest.MissingSpans) > 0 && !f.allowsPartial && !f.isVerifyOnly && !f.merge.hasSelection() {
+		return errors.New("the backup is partial; pass --allow-partial to load it without the missing keys")
+	}
 	if f.isVerifyOnly {
 		result, err := file.Verify(ctx, reporter)
 		return reporter.printResult("verified", result, err)
@@ -95,4 +99,9 @@ func (f *restoreFlags) runRestore(command *cobra.Command, path string) error {
 	}
 	result, err := cluster.Restore(ctx, file, wire.Revision(f.minRevision), reporter)
 	return reporter.printResult("restored", result, err)
+}
+
+func reportManifest(reporter transfer.Reporter, file *transfer.File) {
+	reporter.ReportMessage("backup of cluster %x at revision %d, started %s", file.Manifest.ClusterID, file.Manifest.Revision, file.Manifest.StartTime.Format(time.RFC3339))
+	transfer.ReportMissingSpans(reporter, file.Manifest)
 }

@@ -14,6 +14,7 @@ import (
 	"hash/crc32"
 	"time"
 
+	"github.com/rovana-cloud/kshard/internal/keyspace"
 	"github.com/rovana-cloud/kshard/internal/payload"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
@@ -49,6 +50,8 @@ type Manifest struct {
 	Revision  wire.Revision `json:"revision"`
 	Ceiling   wire.Revision `json:"ceiling"`
 	StartTime time.Time     `json:"start_time"`
+	// MissingSpans belong to the shards that a partial backup has skipped.
+	MissingSpans []keyspace.Span `json:"missing_spans,omitempty" since:"3"`
 }
 
 // block is the content of a frame. Only the field that kind selects is used.

@@ -35,6 +35,9 @@ func (c RecoverShard) apply(t *transaction) error {
 		Shard: c.Shard, Successor: t.LastShardID + 1, Source: c.Source, Spans: t.ListShardSpans(c.Shard),
 		Revision: t.Sequencer.Ceiling + 1, LastMoveID: t.LastMoveID,
 	}
+	for _, replica := range lost.Replicas {
+		recovery.Nodes = append(recovery.Nodes, replica.ID.GetNode())
+	}
 	if err := t.withdrawFromMove(c.Shard); err != nil {
 		return err
 	}

@@ -14,6 +14,8 @@ import (
 // sequencer issues those only to nodes whose view has this record, and such a node has stopped its replica.
 type Recovery struct {
 	Shard wire.ShardID `json:"shard"`
+	// Nodes hosted its replicas. It is empty after a recovery of the catalog.
+	Nodes []wire.NodeID `json:"nodes,omitempty"`
 	// Successor is zero if the shard was dropped without one.
 	Successor wire.ShardID `json:"successor"`
 	// Source is the replica of Shard whose data the successor starts with, or zero for an empty successor.

@@ -7,9 +7,9 @@ import (
 )
 
 const (
-	// revisionJump exceeds what a cluster can have issued since its last known revision: it lasts
+	// RevisionJump exceeds what a cluster can have issued since its last known revision: it lasts
 	// 45 days at 35,000 writes per second, each of which takes 8 revisions.
-	revisionJump wire.Revision = 1 << 40
+	RevisionJump wire.Revision = 1 << 40
 	// revisionsPerMicrosecond is the consumption at 250,000 writes per second. The supported range
 	// lasts 71 years from revisionEpoch.
 	revisionsPerMicrosecond = 2
@@ -20,5 +20,5 @@ var revisionEpoch = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
 // ComputeRevisionFloor returns the revision above which a cluster continues after a restore or the loss of its
 // catalog. The term that grows with time keeps it above clusters that were restored or recovered earlier.
 func ComputeRevisionFloor(lastKnown wire.Revision, now time.Time) wire.Revision {
-	return max(lastKnown+revisionJump, wire.Revision(now.Sub(revisionEpoch).Microseconds()*revisionsPerMicrosecond))
+	return max(lastKnown+RevisionJump, wire.Revision(now.Sub(revisionEpoch).Microseconds()*revisionsPerMicrosecond))
 }

@@ -94,7 +94,9 @@ func (c *controller) planRecovery(state *cluster.State, shard *cluster.Shard, su
 	if node := state.FindNode(plan.SourceNode); node != nil {
 		sourceHost.Zone = node.Zone
 	}
+	remaining := *state
+	remaining.Shards = slices.DeleteFunc(slices.Clone(state.Shards), func(other cluster.Shard) bool { return other.ID == shard.ID })
 	var err error
-	plan.Nodes, err = placement.SelectSuccessorNodes(c.listHosts(state, cluster.RoleStorage), sourceHost, len(shard.ListVoters()))
+	plan.Nodes, err = placement.SelectSuccessorNodes(c.listHosts(&remaining, cluster.RoleStorage), sourceHost, len(shard.ListVoters()))
 	return plan, source.Log.ID, err
 }

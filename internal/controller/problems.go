@@ -30,7 +30,7 @@ func (c *controller) listProblems(state *cluster.State, types []admin.Type) []ad
 		observation := c.observeShard(shard.ID)
 		if !observation.hasLeader() {
 			if lost := listNodesWithFormerDisks(state, shard); 2*len(lost) >= len(shard.ListVoters()) {
-				addProblem(&outages, "has no leader, because nodes %v have lost the disks of their replicas; start them on their current disks, or restore a backup", lost)
+				addProblem(&outages, "has no leader, because nodes %v have lost the disks of their replicas; start them on their current disks, or run `kshard recover`", lost)
 			} else {
 				addProblem(&outages, "has no leader, so its requests stall; a majority of its nodes %v must run and reach each other", c.describeShard(shard).Replicas)
 			}

@@ -146,6 +146,7 @@ func ApplyPlan(disk Disk, plan *Plan) error {
 			return err
 		}
 		store.SetCatalogVersion(plan.State.Version)
+		store.RetainQuarantines()
 		store.RemoveReplica(wire.CatalogShard)
 		founders := plan.State.FindShard(wire.CatalogShard).Founders
 		for _, founder := range founders {

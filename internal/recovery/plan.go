@@ -179,6 +179,9 @@ func (p *planner) addNodes(reports []Report) {
 	var coordinators []wire.NodeID
 	for _, report := range reports {
 		node := p.addNode(report.Node, report.Disk)
+		if len(report.Replicas) == 0 {
+			p.addAction("Node %d has no replica in the inspected directory.", node.ID)
+		}
 		if node.HasRole(cluster.RoleCoordinator) {
 			coordinators = append(coordinators, node.ID)
 		}

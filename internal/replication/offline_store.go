@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"encoding/json"
 	"errors"
 	"log/slog"
 	"math/rand/v2"
@@ -56,12 +55,10 @@ func (s *OfflineStore) GetValue(key string) []byte { return s.host.GetValue(key)
 func (s *OfflineStore) SetValue(key string, value []byte) { s.host.writer.addValue(key, value) }
 
 // ListRecoveries returns the recoveries that the node has learned of.
-func (s *OfflineStore) ListRecoveries() (recoveries []cluster.Recovery, err error) {
-	if data := s.GetValue(recoveriesKey); data != nil {
-		err = json.Unmarshal(data, &recoveries)
-	}
-	return recoveries, err
-}
+func (s *OfflineStore) ListRecoveries() ([]cluster.Recovery, error) { return s.host.readRecoveries() }
+
+// RetainQuarantines leaves the deletion of the existing quarantines to the operator.
+func (s *OfflineStore) RetainQuarantines() { s.host.retainQuarantines() }
 
 // VisitReplicas passes visit the state of each replica at the end of its log. machine is nil if the replica is
 // damaged. hasLearner reports a learner or a joint configuration.

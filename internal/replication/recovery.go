@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -45,10 +44,7 @@ func (h *Host) stopReplacedReplicas() {
 // followRecoveries disposes of the node's replicas of replaced shards. The source of a recovery becomes the
 // only founder of the successor that has data. Any other replica may have later writes, so it is preserved.
 func (h *Host) followRecoveries(task *eventloop.Task, state *cluster.State, assigned []replicaSpecification) (err error) {
-	encoded, _ := json.Marshal(state.Recoveries) // strings and numbers always encode
-	if len(state.Recoveries) > 0 && !bytes.Equal(encoded, h.GetValue(recoveriesKey)) {
-		h.writer.addValue(recoveriesKey, encoded)
-	}
+	h.storeRecoveries(task, state.Recoveries)
 	for _, listed := range slices.Clone(h.manifest.Replicas) {
 		recovery := state.FindRecovery(listed.Shard)
 		if recovery == nil {
@@ -73,6 +69,32 @@ func (h *Host) followRecoveries(task *eventloop.Task, state *cluster.State, assi
 		}
 	}
 	return nil
+}
+
+// storeRecoveries also leaves the quarantines to the operator if the node hosted a newly replaced shard. The
+// catalog no longer lists their replicas, although the successor may lack their writes.
+func (h *Host) storeRecoveries(task *eventloop.Task, recoveries []cluster.Recovery) {
+	stored, _ := h.readRecoveries() // An unreadable record is replaced.
+	if len(recoveries) <= len(stored) {
+		return
+	}
+	if slices.ContainsFunc(recoveries[len(stored):], func(r cluster.Recovery) bool { return slices.Contains(r.Nodes, h.loop.ID) }) {
+		h.retainQuarantines()
+	}
+	encoded, _ := json.Marshal(recoveries) // strings and numbers always encode
+	task.Wait(func(resolve func()) { h.SetValue(recoveriesKey, encoded, resolve) })
+}
+
+func (h *Host) readRecoveries() (recoveries []cluster.Recovery, err error) {
+	if data := h.GetValue(recoveriesKey); data != nil {
+		err = json.Unmarshal(data, &recoveries)
+	}
+	return recoveries, err
+}
+
+func (h *Host) retainQuarantines() {
+	h.newQuarantines = nil
+	h.writer.addValue(quarantineKey, []byte{})
 }
 
 // createSuccessor creates nothing if source is damaged. The successor then elects no leader.

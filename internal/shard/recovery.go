@@ -69,7 +69,7 @@ func (m *DetachedMachine) AdoptSeed(seed []byte) error {
 		return err
 	}
 	s := &m.applier.state
-	kept := keyspace.SubtractSpans(spans, keyspace.SubtractSpans(spans, s.listStoredSpans()))
+	kept := keyspace.IntersectSpans(spans, s.listStoredSpans())
 	for _, span := range keyspace.SubtractSpans([]keyspace.Span{{}}, kept) {
 		batch := m.db.NewBatch()
 		writer := m.applier.store.NewWriter(batch)

@@ -25,7 +25,7 @@ import (
 
 const ruleRecovery = "recovery"
 
-var recoverySeedCount = flag.Int("recovery-seeds", 16, "number of seeds of each test of a lost majority")
+var recoverySeedCount = flag.Int("recovery-seeds", 24, "number of seeds of each test of a lost majority")
 
 // lossyWorkload has clients that accept the losses that a recovery announces, which package oracle does not.
 // It deletes all keys at its end, so that the usual checks of convergence can follow.

@@ -19,6 +19,8 @@ import (
 type BackupOptions struct {
 	// Revision, unless zero, is a past revision.
 	Revision wire.Revision
+	// SkipsUnreachableShards allows a partial backup.
+	SkipsUnreachableShards bool
 }
 
 // FindRevision returns a revision that the cluster had reached at or shortly before pastTime.
@@ -46,6 +48,15 @@ func (c *Cluster) WriteBackup(ctx context.Context, path string, options BackupOp
 	manifest := backup.Manifest{
 		ClusterID: c.state.ClusterID, KeyPrefix: c.state.KeyPrefix, Revision: result.Revision, Ceiling: c.state.Sequencer.Ceiling, StartTime: time.Now().UTC(),
 	}
+	request := ingest.Request{Operation: ingest.ReadPage, ID: c.state.ClusterID, Revision: result.Revision}
+	if options.SkipsUnreachableShards {
+		missing, err := c.findUnreachableSpans(ctx, request)
+		if err != nil {
+			return result, err
+		}
+		manifest.MissingSpans = missing
+		ReportMissingSpans(reporter, manifest)
+	}
 	isEmpty := false
 	checkTarget := func() error { return checkReplacement(path, manifest, isEmpty) }
 	err := atomicfile.WriteStream(path, checkTarget, func(output io.Writer) error {
@@ -53,7 +64,7 @@ func (c *Cluster) WriteBackup(ctx context.Context, path string, options BackupOp
 		if err != nil {
 			return err
 		}
-		source := c.readObjects(ctx, ingest.Request{Operation: ingest.ReadPage, ID: c.state.ClusterID, Revision: result.Revision})
+		source := c.readObjectsOutside(ctx, request, manifest.MissingSpans)
 		result.Totals, err = visitPages(ctx, source, 1, reporter, "saving", func(_ context.Context, page []wire.KeyValue) error {
 			for _, object := range page {
 				if err := writer.AddObject(object); err != nil {
@@ -68,7 +79,7 @@ func (c *Cluster) WriteBackup(ctx context.Context, path string, options BackupOp
 		isEmpty = result.ObjectCount == 0
 		return writer.Finish()
 	})
-	if err == nil && options.Revision == 0 {
+	if err == nil && options.Revision == 0 && len(manifest.MissingSpans) == 0 {
 		c.recordBackup(ctx, manifest.StartTime, reporter)
 	}
 	return result, err

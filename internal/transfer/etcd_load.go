@@ -8,6 +8,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/rovana-cloud/kshard/internal/cluster"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
@@ -25,7 +26,7 @@ func (e *Etcd) LoadFile(ctx context.Context, file *File, allowsLowerRevisions bo
 	if len(response.Kvs) > 0 {
 		return Result{}, fmt.Errorf("etcd is not empty (found key %q); load the backup into a new etcd cluster", response.Kvs[0].Key)
 	}
-	if floor := file.Manifest.Ceiling + revisionJump; e.revision < floor && !allowsLowerRevisions {
+	if floor := file.Manifest.Ceiling + cluster.RevisionJump; e.revision < floor && !allowsLowerRevisions {
 		return Result{}, fmt.Errorf(`etcd is at revision %d, so resourceVersions would go backwards and running clients would miss changes. Recreate its members from an empty snapshot:
   etcdctl snapshot save empty.db
   etcdutl snapshot restore empty.db --bump-revision %d --mark-compacted --data-dir NEW_DIRECTORY ...

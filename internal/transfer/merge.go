@@ -43,8 +43,8 @@ type MergeOptions struct {
 // through client, a connection to the same gateways. It deletes nothing, and changes nothing before it
 // has checked the whole file. It is not atomic, and may be repeated. It returns the count of each action.
 func (c *Cluster) MergeFile(ctx context.Context, client *Etcd, file *File, options MergeOptions, reporter Reporter) (map[Action]int64, error) {
-	if file.Manifest.KeyPrefix != c.state.KeyPrefix {
-		return nil, fmt.Errorf("the backup has key_prefix %q, but the cluster has %q", file.Manifest.KeyPrefix, c.state.KeyPrefix)
+	if err := c.CheckKeyPrefix(file); err != nil {
+		return nil, err
 	}
 	locations, err := file.locateObjects(ctx, options.Selection, reporter)
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/backup"
+	"github.com/rovana-cloud/kshard/internal/keyspace"
 )
 
 // checkReplacement returns an error unless a backup with manifest supersedes whatever path holds,
@@ -36,6 +37,8 @@ func findRefusalReason(path string, manifest backup.Manifest, isEmpty bool) stri
 			existing.ClusterID, existing.StartTime.Format(time.RFC3339), manifest.ClusterID)
 	case existing.Revision > manifest.Revision:
 		return fmt.Sprintf("it is a newer backup, at revision %d instead of %d", existing.Revision, manifest.Revision)
+	case len(keyspace.SubtractSpans(manifest.MissingSpans, existing.MissingSpans)) > 0:
+		return "it covers keys that this partial backup lacks"
 	case isEmpty && file.mayHaveObjects():
 		return "it holds objects, and the cluster has none"
 	}

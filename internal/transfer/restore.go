@@ -5,38 +5,20 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/rovana-cloud/kshard/internal/backup"
 	"github.com/rovana-cloud/kshard/internal/cluster"
 	"github.com/rovana-cloud/kshard/internal/ingest"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
-const (
-	// revisionJump exceeds what the backup's cluster can have issued since the backup: it lasts
-	// 45 days at 35,000 writes per second, each of which takes 8 revisions.
-	revisionJump wire.Revision = 1 << 40
-	// revisionsPerMicrosecond is the consumption at 250,000 writes per second. The supported range
-	// lasts 71 years from revisionEpoch.
-	revisionsPerMicrosecond = 2
-)
-
-var revisionEpoch = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
-
-// computeRevisionFloor returns the revision above which a restored cluster continues. The term that
-// grows with time keeps it above clusters that were restored earlier from this or any other backup.
-func computeRevisionFloor(manifest backup.Manifest, now time.Time) wire.Revision {
-	return max(manifest.Ceiling+revisionJump, wire.Revision(now.Sub(revisionEpoch).Microseconds()*revisionsPerMicrosecond))
-}
-
 // Restore loads file into the empty cluster, which then continues above minRevision and above
 // every revision of the backup's cluster. It changes nothing before it has checked the whole file.
 func (c *Cluster) Restore(ctx context.Context, file *File, minRevision wire.Revision, reporter Reporter) (Result, error) {
-	result, floor := Result{Revision: file.Manifest.Revision}, max(minRevision, computeRevisionFloor(file.Manifest, time.Now()))
+	result, floor := Result{Revision: file.Manifest.Revision}, max(minRevision, cluster.ComputeRevisionFloor(file.Manifest.Ceiling, time.Now()))
 	if floor > cluster.MaxRevision/2 || file.Manifest.Ceiling > cluster.MaxRevision/2 {
 		return result, fmt.Errorf("the cluster would continue at revision %d, above the limit %d; check --min-revision and this machine's clock", floor, cluster.MaxRevision/2)
 	}
-	if file.Manifest.KeyPrefix != c.state.KeyPrefix {
-		return result, fmt.Errorf("the backup has key_prefix %q, but the cluster has %q; create the cluster with the backup's", file.Manifest.KeyPrefix, c.state.KeyPrefix)
+	if err := c.CheckKeyPrefix(file); err != nil {
+		return result, fmt.Errorf("%w; create the cluster with the backup's", err)
 	}
 	id, err := c.prepareIngest(ctx, file.readPages(), reporter)
 	if err != nil {
@@ -46,6 +28,14 @@ func (c *Cluster) Restore(ctx context.Context, file *File, minRevision wire.Revi
 		_, err = c.callGateway(ctx, ingest.Request{Operation: ingest.Finish, ID: id, Revision: floor, HistoryFloor: -1})
 	}
 	return result, explainInterruption(err)
+}
+
+// CheckKeyPrefix returns an error unless file has the cluster's key layout.
+func (c *Cluster) CheckKeyPrefix(file *File) error {
+	if file.Manifest.KeyPrefix != c.state.KeyPrefix {
+		return fmt.Errorf("the backup has key_prefix %q, but the cluster has %q", file.Manifest.KeyPrefix, c.state.KeyPrefix)
+	}
+	return nil
 }
 
 // prepareIngest checks the cluster and every object of source, spreads the large types over the

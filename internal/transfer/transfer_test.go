@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rovana-cloud/kshard/internal/backup"
 	"github.com/rovana-cloud/kshard/internal/cluster"
 	"github.com/rovana-cloud/kshard/internal/keyspace"
 	"github.com/rovana-cloud/kshard/internal/wire"
@@ -65,14 +64,6 @@ func TestMissingRevisionOfSourceIsDetected(t *testing.T) {
 	require.ErrorContains(t, err, "revision 8 after revision 6")
 	_, err = findLastRevision(3, changes)
 	require.ErrorContains(t, err, "revision 5 after revision 3")
-}
-
-func TestRepeatedRestoresStayAboveEachOther(t *testing.T) {
-	manifest, start := backup.Manifest{Ceiling: 1 << 30}, revisionEpoch.AddDate(1, 0, 0)
-	const writesPerDay, revisionsPerWrite = 200_000 * 86_400, 8
-	require.Greater(t, computeRevisionFloor(manifest, start.AddDate(0, 0, 1)), computeRevisionFloor(manifest, start)+writesPerDay*revisionsPerWrite)
-	require.Equal(t, manifest.Ceiling+revisionJump, computeRevisionFloor(manifest, time.Unix(0, 0)), "with a clock that was reset")
-	require.Less(t, computeRevisionFloor(manifest, revisionEpoch.AddDate(70, 0, 0)), cluster.MaxRevision/2)
 }
 
 func TestPlanSpreadsLargeTypesAndObeysRules(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -163,6 +164,48 @@ func TestRecoverShardFromASurvivor(t *testing.T) {
 		return nil
 	})
 	d.requireObjects()
+}
+
+func TestRecoverShardFromABackupOrEmpty(t *testing.T) {
+	t.Parallel()
+	d := startDisjointShards(t)
+	runCommand := func(arguments ...string) (string, error) {
+		return harness.RunCommand(harness.NewContext(t), d.binary, d.listAdminArguments(arguments...)...)
+	}
+	completePath, partialPath := d.getPath("complete.backup"), d.getPath("partial.backup")
+	harness.RequireCommand(t, d.binary, d.listAdminArguments("backup", completePath)...)
+	d.writeObjects("second")
+	d.wipeNodes(4, 5, 6)
+	d.startNodes(4, 5, 6)
+
+	replacementErrors := make(chan error, 1)
+	go func() {
+		_, err := runCommand("backup", completePath, "--skip-unreachable")
+		replacementErrors <- err
+	}()
+	require.Contains(t, harness.RequireCommand(t, d.binary, d.listAdminArguments("backup", partialPath, "--skip-unreachable")...), "saved 41 objects")
+	require.ErrorContains(t, <-replacementErrors, "covers keys that this partial backup lacks")
+	_, err := runCommand("restore", partialPath)
+	require.ErrorContains(t, err, `lacks all keys in ["`+lostPrefix)
+	require.ErrorContains(t, err, "pass --allow-partial")
+
+	_, err = runCommand("recover", "shard", "4")
+	require.ErrorContains(t, err, "pass --backup or --empty")
+	require.Contains(t, d.confirmCommand("on nodes 4,5,6 ", d.listAdminArguments("recover", "shard", "4", "--backup", completePath)...), "20 created")
+	maps.DeleteFunc(d.values, func(key, _ string) bool { return strings.HasPrefix(key, lostPrefix+"second/") })
+	d.requireObjects()
+
+	// A store whose log is lost may hold the last copy of the shard.
+	d.killNodes(4, 5, 6)
+	for id := 4; id <= 6; id++ {
+		require.NoError(t, os.RemoveAll(d.getPath("data-%d/store/wal", id)))
+	}
+	d.startNodes(4, 5, 6)
+	d.confirmCommand("LOST: all keys", d.listAdminArguments("recover", "shard", "5", "--empty")...)
+	maps.DeleteFunc(d.values, func(key, _ string) bool { return strings.HasPrefix(key, lostPrefix) })
+	d.writeObjects("third")
+	d.requireObjects()
+	require.DirExists(t, d.getPath("data-4/quarantine-1"))
 }
 
 func (d *recoveryDeployment) recoverCatalog(name, expectedText string) {

@@ -11,3 +11,8 @@ func SubtractSpans(spans, removed []Span) []Span {
 	}
 	return spans
 }
+
+// IntersectSpans returns the parts of spans that are in any of others.
+func IntersectSpans(spans, others []Span) []Span {
+	return SubtractSpans(spans, SubtractSpans(spans, others))
+}

@@ -1,0 +1,16 @@
+package cluster
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestRepeatedRestoresStayAboveEachOther(t *testing.T) {
+	const ceiling, writesPerDay, revisionsPerWrite = 1 << 30, 200_000 * 86_400, 8
+	start := revisionEpoch.AddDate(1, 0, 0)
+	require.Greater(t, ComputeRevisionFloor(ceiling, start.AddDate(0, 0, 1)), ComputeRevisionFloor(ceiling, start)+writesPerDay*revisionsPerWrite)
+	require.Equal(t, ceiling+RevisionJump, ComputeRevisionFloor(ceiling, time.Unix(0, 0)), "with a clock that was reset")
+	require.Less(t, ComputeRevisionFloor(ceiling, revisionEpoch.AddDate(70, 0, 0)), MaxRevision/2)
+}
