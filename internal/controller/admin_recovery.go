@@ -96,7 +96,9 @@ func (c *controller) planRecovery(state *cluster.State, shard *cluster.Shard, su
 	}
 	remaining := *state
 	remaining.Shards = slices.DeleteFunc(slices.Clone(state.Shards), func(other cluster.Shard) bool { return other.ID == shard.ID })
+	// A new controller takes every node for live at first.
+	hosts := slices.DeleteFunc(c.listHosts(&remaining, cluster.RoleStorage), func(host placement.Node) bool { return !c.Catalog.GetContact(host.ID).HasReport })
 	var err error
-	plan.Nodes, err = placement.SelectSuccessorNodes(c.listHosts(&remaining, cluster.RoleStorage), sourceHost, len(shard.ListVoters()))
+	plan.Nodes, err = placement.SelectSuccessorNodes(hosts, sourceHost, len(shard.ListVoters()))
 	return plan, source.Log.ID, err
 }

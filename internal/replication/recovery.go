@@ -167,6 +167,7 @@ func (h *Host) copyReplica(source replicaRecord, target *database, edit func(Det
 }
 
 func (h *Host) reopenCopy(copied *database) error {
+	copied.flushed = appliedState{} // Decoding keeps the fields that a record omits.
 	if err := h.openPebble(copied, modeReadWrite); err != nil {
 		return err
 	}

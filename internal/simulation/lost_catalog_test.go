@@ -62,19 +62,26 @@ func (w *lossyWorkload) applyPlan(task *eventloop.Task, machines []*machine, pla
 	}
 }
 
-// loseAndRecoverCatalog cuts the power during moves, wipes all coordinators or all but a lagging one, and wipes
-// some storage nodes. Keys may go back only if those are a majority of a shard, and the plan says so.
+// loseAndRecoverCatalog cuts the power during moves or a joint configuration,
+// and wipes some storage nodes and all coordinators, or all but a lagging one.
+// Keys may go back only if those are a majority of a shard, and the plan says so.
 func (w *lossyWorkload) loseAndRecoverCatalog(task *eventloop.Task) {
 	w.recordReplicatedRevisions(task)
 	coordinators, storageNodes := w.listMachines(cluster.RoleCoordinator), w.listMachines(cluster.RoleStorage)
 	undoLag := w.partitionMachines(coordinators[:1], excludeMachines(w.machines, coordinators[0]))
 	w.isMoving = true
 	task.Sleep(time.Second + w.drawSkewedDuration(2*time.Second))
-	if w.drawChance(0.3) {
-		w.replaceReplica(w.drawDataShard().ID, cluster.RoleStorage)
-	}
 	w.isMoving = w.drawChance(0.7)
-	task.Sleep(w.drawSkewedDuration(time.Second))
+	if w.drawChance(0.4) {
+		shard := w.drawDataShard()
+		w.replaceReplica(shard.ID, cluster.RoleStorage)
+		w.pollUntil(task, w.world.DrawDuration(0, time.Second), func() bool {
+			group := w.findLeader(shard).process.Host.FindGroup(shard.ID)
+			return group != nil && group.GetVoterCount() > w.replicaCount
+		})
+	} else {
+		task.Sleep(w.drawSkewedDuration(time.Second))
+	}
 	w.isMoving, w.isPaused = false, true
 	w.crashMachines(w.machines...)
 	undoLag()
