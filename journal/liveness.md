@@ -65,9 +65,4 @@ The later changes were not measured alone. Each removed the seeds that had shown
   outside the core with a round trip below 1.25 s stays in use, so it now counts toward the bound. Such links are drawn only with
   production chunk and backlog sizes, and a pattern starts only while no replica lags.
 
-## Open
-
-- With a write backlog of 16 bytes, a leader refused a distant gateway with `StatusBusy` for 15 s while it served nearer ones. The
-  same can happen to large values on a saturated shard.
-- A watch that replays history across a change of epoch, a gap of 2^28 revisions, widens its window over many round trips. At a
-  round trip of 500 ms it delivered nothing for 10 s.
+[A review](protocol-review-3.md) found three stalls behind these restrictions, and fixed them.

@@ -33,7 +33,8 @@ node or the catalog's leader slowed by 40 ms on average:
 | Coordinator disk | 1.0, 3.9 | 1.0, 3.9 | 1.0, 3.8 |
 | Coordinator CPU | 1.0, 3.9 | 6.6, 8.7 | 6.6, 8.8 |
 
-The last row does not recover. The sequencer's client does not use the verdict, which is the likely cause.
+The last row did not recover, because the sequencer's client ignored the verdict. [A review](protocol-review-3.md) changed that,
+and replaced the network's mean by its minimum.
 
 `BenchmarkSlowNode` on real processes at 7,000 operations/s. Other jobs kept the 32-core machine at a load average of 45 to 200. The
 write p99 in ms, before and from 10 s on:

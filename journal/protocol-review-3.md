@@ -1,0 +1,72 @@
+# Third review of the protocol
+
+This review read the storage engine, lists, watches, cleanup, the liveness mechanisms, and recovery from a lost majority. Each
+defect below first failed a test in simulated time.
+
+## Gateways that withdrew needlessly
+
+| Case | Before | Now |
+|---|---|---|
+| The round trip of all three gateways rises to 2.4 s | All withdrew. No answer to a query had arrived yet, so each took itself for isolated. | None |
+| Each alternates at random between 0.2 and 2 s for a minute | 9 withdrawals | None |
+| One under load answers in 2 s | It withdrew, which passes an overload on | It stays while the load lasts |
+| The last gateway fails worse than the withdrawn ones | For a moment, none accepted clients | It waits until one has returned |
+
+| Option | Result |
+|---|---|
+| Withdraw only after silence | Not built. An idle gateway at a round trip of 2.9 s would keep its clients. |
+| Back off after a withdrawal that cured the failure | Not built. Each gateway would still drop its clients once. |
+| Take answered requests as the load | Failed the test. After a sudden delay, few reads finish until their timeouts have grown. |
+| Count every tick with any reason toward the longer verdict | 2 withdrawals in the random case |
+| **3 s of silence, or a better peer for 2.5 s and few arriving requests** | A real cut takes 3.1 to 3.5 s to notice instead of 2.4 to 2.7 s |
+
+The price is that a busy gateway behind a link with a round trip of up to 3 s stays in use. It cannot tell that link from its own queue.
+
+## Other defects
+
+| Case | Before | Change |
+|---|---|---|
+| A node's connections have a queue for half of the time | It was marked slow and lost its leaderships | The network's latency is the minimum of a second, not the mean. A link that only jitters is no longer marked. |
+| A coordinator has a starved CPU | Allocations took up to 5.9 ms, and 45 ms with it as the relay | Clients neither wait for a slow member nor relay through it: below 3 ms |
+| A leader is 0.8 to 1.2 s away | It was marked slow and led forever. The controller's probe of it timed out, so no follower counted as current. | The timeout includes the round trip. The handover takes 9 to 14 s. |
+| Near clients keep a leader's backlog full | A client at 450 ms wrote no large value in 5 s | Refused clients queue, and the first may exceed the backlog by one value |
+| A replay crosses a change of epoch, with reads of up to 1 s | 12 s instead of 3 s | A batch after an empty one has no bound in revisions |
+| The gateway's tests with real nodes | One seed gave different runs, since the scrub read files that Pebble compacted in real time | They and the controller's tests disable Pebble's background work |
+
+## The narrowed check of P8
+
+With all restrictions removed, 1 of 380 seeds failed, with a stalled watch. After the changes to gateways, replays and large values,
+2 of 501 failed. In both, a leader at a round trip of 1 s was marked slow and kept its shard.
+
+| Restriction | Judgement |
+|---|---|
+| Any link below 1.25 s adds 20 round trips to the bound | P8 states no time, and a working link is no stall. But it hid the slow replay and the distant leader, which now have their own tests. It stays, because that handover can take over 10 s. |
+| No slow link with a small write backlog | It hid the starvation. Removed. |
+| No slow link with small chunks | Kept. A move or snapshot takes a round trip for every 80 to 1,200 bytes, so no fixed bound holds. |
+| No pattern starts while a replica lags | Kept. A replica that needs a snapshot is not healthy. It also excludes a lagging replica outside the majority, which P8 covers; none of the failures above involved one. |
+
+## Changed tests
+
+| Test | Judgement |
+|---|---|
+| An unwitnessed rollback accepts its copied coordinators | As strict. The flag only recreates the rollback, all assertions remain, and other tests require the wait without it. |
+| Balancer, list storm, bulk window, promise check | At least as strict, except that the promise check ignores advisory problems and allows for slow links as the docs do |
+| The engine's random tests | Half as many steps, with the same assertions |
+| Heavy clients subtract planned transfers from the elections | Weaker. A failed transfer hides an election, and a wrong verdict of slowness passes. |
+| An import keeps history | Weaker. It no longer restarts the cluster first, because an import after a restart now expires all history. |
+| Lists and watches through moves (changed here) | Stricter. Each move has another shard as its destination. One seed had drawn too few real moves for the test's own minimum. |
+
+## Read without a finding
+
+The write buffer's order of drains, range deletions, index sharing and pool; flushes against log truncation; snapshots and checksums;
+the value cache's races; equal stored bytes with v0.2.0 in blocks and marks; scans that skip blocks; prefetched pages; watch turns;
+expiry and discard; compaction of single spans; replica moves; partial restores; the import in sections; the recovery of a shard.
+
+Eight real processes built with the race detector ran 70 s of checked overload, with moves, expiry, compaction and a relist storm,
+at a write p99 of 4.6 s. They showed no race, no violation, no withdrawal and no verdict of slowness.
+
+## Read, not reproduced
+
+- A snapshot or a comparison retains the write buffers of its start, which the pool no longer counts.
+- A rebuilt catalog may give a span to one shard of an unfinished move when the other has lost every replica. The plan does not list
+  the span's later writes as lost.
