@@ -49,6 +49,7 @@ func (h *handler) newCall(stream *grpcserver.Stream, kind callKind, method, key 
 	c := call{frontend: h.frontend, stream: stream, method: method, cost: getRequestCost(len(message))}
 	c.flow, c.typeName = h.frontend.classifyCall(stream, kind, method, key)
 	c.trace.key, c.trace.counts.Bytes, c.trace.receiveTime = key, float64(len(message)), h.getBatchTime()
+	c.trace.clientName = stream.GetClient().Name
 	c.large, _ = stream.State.(*largeRequest)
 	if c.large != nil {
 		c.trace.receiveTime = c.large.receiveTime
@@ -59,7 +60,7 @@ func (h *handler) newCall(stream *grpcserver.Stream, kind callKind, method, key 
 // tryAdmit either refuses the call or obliges the caller to release it.
 func (c *call) tryAdmit() bool {
 	f := c.frontend
-	c.startTime, c.trace.queueDelay = f.dependencies.Loop.GetTime(), f.diagnostics.batchRunTime.Sub(c.trace.receiveTime)
+	c.startTime, c.trace.queueDelay = f.dependencies.Loop.GetTime(), f.diagnostics.batchRunTime-c.trace.receiveTime
 	if c.large != nil {
 		c.charge, c.large.charge = c.large.charge, charge{}
 	} else {

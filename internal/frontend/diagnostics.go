@@ -23,7 +23,7 @@ type diagnostics struct {
 	traffic                 *traffic.Sampler
 	slowCalls, refusedCalls logLimiter
 	// batchRunTime is when the loop started to run the current batch of a worker.
-	batchRunTime time.Time
+	batchRunTime time.Duration
 	// loggedDataActions holds at most maxLoggedDataActions entries.
 	loggedDataActions map[dataAction]bool
 }

@@ -20,6 +20,9 @@ const (
 	maxPostedBytes = 8 << 20
 )
 
+// clockOrigin is the zero of the times that workers and the loop compare. time.Since reads one clock, time.Now two.
+var clockOrigin = time.Now()
+
 // handler is the front end's state on one gRPC worker, and belongs to that worker.
 type handler struct {
 	frontend *Frontend
@@ -28,7 +31,7 @@ type handler struct {
 	actions     []func()
 	actionBytes int64
 	// batchTime is zero until a request of the next post needs it.
-	batchTime time.Time
+	batchTime time.Duration
 	// txn is reused for decoding.
 	txn etcdwire.TxnRequest
 }
@@ -83,9 +86,9 @@ func (h *handler) FindMethod(path string) (*grpcserver.Method, error) {
 }
 
 // getBatchTime reads the clock once for all requests of a batch.
-func (h *handler) getBatchTime() time.Time {
-	if h.batchTime.IsZero() {
-		h.batchTime = time.Now()
+func (h *handler) getBatchTime() time.Duration {
+	if h.batchTime == 0 {
+		h.batchTime = time.Since(clockOrigin)
 	}
 	return h.batchTime
 }
@@ -96,7 +99,7 @@ func (h *handler) runOnLoop(action func()) { h.actions = append(h.actions, actio
 // FinishBatch implements grpcserver.Handler.
 func (h *handler) FinishBatch() func() {
 	f, actions, cost := h.frontend, h.actions, h.actionBytes
-	h.actionBytes, h.batchTime = 0, time.Time{}
+	h.actionBytes, h.batchTime = 0, 0
 	if len(actions) == 0 {
 		return nil
 	}
@@ -104,7 +107,7 @@ func (h *handler) FinishBatch() func() {
 	f.postedBytes.Add(cost)
 	runActions := func() {
 		f.postedBytes.Add(-cost)
-		f.diagnostics.batchRunTime = time.Now()
+		f.diagnostics.batchRunTime = time.Since(clockOrigin)
 		for _, action := range actions {
 			action()
 		}

@@ -23,7 +23,7 @@ type largeRequest struct {
 	cost        int64
 	item        *flowcontrol.Item[flowID, *largeRequest]
 	timer       *eventloop.Timer
-	receiveTime time.Time
+	receiveTime time.Duration
 	// charge covers the start of the request, and from the admission all of it. It is held until the call
 	// takes it over, or the stream closes.
 	charge charge

@@ -18,9 +18,11 @@ type callTrace struct {
 	// key is empty for any other call, which is not traced. For a list, it is the enclosing namespace or type.
 	key    string
 	counts traffic.Counts
+	// clientName is a copy, because the stream's memory is in the cache of the worker's core.
+	clientName string
 	// queueDelay is the wait for the loop from receiveTime on. For a large request, it includes the wait
 	// for memory and the upload.
-	receiveTime time.Time
+	receiveTime time.Duration
 	queueDelay  time.Duration
 	// listSpan is nil unless the call is a list. firstChunkTime is zero until that has a chunk.
 	listSpan       *keyspace.Span

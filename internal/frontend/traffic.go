@@ -21,7 +21,7 @@ func getObjectBytes(kv *wire.KeyValue) int {
 }
 
 func (c *call) recordTraffic(now time.Duration, counts traffic.Counts) {
-	c.frontend.diagnostics.traffic.RecordTraffic(now, c.stream.GetClient().Name, c.trace.key, counts)
+	c.frontend.diagnostics.traffic.RecordTraffic(now, c.trace.clientName, c.trace.key, counts)
 }
 
 func (c *listCall) recordChunk(keyValues []wire.KeyValue) {
@@ -46,7 +46,7 @@ func (c *watchCall) recordEvents(responses []etcdwire.WatchResponse) {
 		}
 		event := response.Events[f.dependencies.Loop.Random.IntN(count)]
 		counts := traffic.Counts{Events: float64(count), Bytes: float64(count * event.GetSize(response.WithPrevious))}
-		f.diagnostics.traffic.RecordTraffic(now, c.stream.GetClient().Name, event.Current.Key, counts)
+		f.diagnostics.traffic.RecordTraffic(now, c.clientName, event.Current.Key, counts)
 	}
 }
 

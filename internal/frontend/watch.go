@@ -23,9 +23,10 @@ var errWatchBacklog = status.Error(codes.Unavailable, "kshard: the watch stream 
 
 // watchCall is one Watch call. Its methods belong to the loop.
 type watchCall struct {
-	handler *handler
-	stream  *grpcserver.Stream
-	watches *watch.Stream
+	handler    *handler
+	stream     *grpcserver.Stream
+	clientName string
+	watches    *watch.Stream
 	// backlog is charged for each create and cancel request until the client has read the next responses.
 	// The stream's window bounds events, but not a client that keeps sending and never reads.
 	backlog *flowcontrol.Budget
@@ -41,7 +42,7 @@ func (h *handler) handleWatchRequest(stream *grpcserver.Stream, message []byte) 
 	}
 	c, isOpen := stream.State.(*watchCall)
 	if !isOpen {
-		c = &watchCall{handler: h, stream: stream, backlog: h.frontend.watchBacklog.NewShare(memoryShare)}
+		c = &watchCall{handler: h, stream: stream, clientName: stream.GetClient().Name, backlog: h.frontend.watchBacklog.NewShare(memoryShare)}
 		stream.State, stream.HasOwnLimits = c, true
 		stream.OnClose = func() { h.runOnLoop(c.close) }
 		h.runOnLoop(func() {

@@ -20,8 +20,8 @@ const (
 	windowDuration = 15 * time.Second
 	// maxKeyBytes bounds the memory of a sample. Longer keys are counted under their start.
 	maxKeyBytes = 384
-	// The fixed work of a call and of a watch event, as the number of bytes that take about as long to serve.
-	callCost, eventCost = 4096, 256
+	// The fixed work of a point request, a list and a watch event, as the number of bytes that take about as long to serve.
+	pointCost, listCost, eventCost = 4 << 10, 64 << 10, 256
 )
 
 // Counts is an amount of traffic, or a rate per second.
@@ -37,7 +37,7 @@ type Counts struct {
 
 // GetCost combines the counts into the figure that orders rows.
 func (c *Counts) GetCost() float64 {
-	return callCost*(c.Reads+c.Writes+c.Lists) + eventCost*c.Events + c.Bytes
+	return pointCost*(c.Reads+c.Writes) + listCost*c.Lists + eventCost*c.Events + c.Bytes
 }
 
 func (c *Counts) addScaled(other Counts, factor float64) {
@@ -48,19 +48,24 @@ func (c *Counts) addScaled(other Counts, factor float64) {
 	c.Bytes += factor * other.Bytes
 }
 
-type sample struct {
+type record struct {
 	client, key string
 	counts      Counts
-	priority    float64
+}
+
+// sample has its priority outside the record, so that heap operations touch few cache lines.
+type sample struct {
+	priority float64
+	*record
 }
 
 // sampleHeap has the lowest priority first.
-type sampleHeap []*sample
+type sampleHeap []sample
 
 func (h sampleHeap) Len() int           { return len(h) }
 func (h sampleHeap) Less(i, j int) bool { return h[i].priority < h[j].priority }
 func (h sampleHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
-func (h *sampleHeap) Push(value any)    { *h = append(*h, value.(*sample)) }
+func (h *sampleHeap) Push(value any)    { *h = append(*h, value.(sample)) }
 
 func (h *sampleHeap) Pop() any {
 	last := (*h)[len(*h)-1]
@@ -70,7 +75,7 @@ func (h *sampleHeap) Pop() any {
 
 type window struct {
 	samples sampleHeap
-	// threshold is the highest priority of a dropped record. No kept sample has a lower one.
+	// threshold is at least the priority of every dropped record. No kept sample has a lower one.
 	threshold float64
 	startTime time.Duration
 }
@@ -95,6 +100,10 @@ func (s *Sampler) rotateWindows(now time.Duration) {
 	if age >= 2*windowDuration {
 		s.previous = window{startTime: s.current.startTime - windowDuration}
 	}
+	// Under steady load, a record below this threshold would only be kept and then replaced.
+	if len(s.previous.samples) == sampleCapacity {
+		s.current.threshold = s.previous.threshold / 4
+	}
 }
 
 // RecordTraffic attributes counts to client and key. It allocates only for a record that it keeps.
@@ -104,9 +113,19 @@ func (s *Sampler) RecordTraffic(now time.Duration, client, key string, counts Co
 	if priority <= w.threshold {
 		return
 	}
-	heap.Push(&w.samples, &sample{client, strings.Clone(key[:min(len(key), maxKeyBytes)]), counts, priority})
-	if len(w.samples) > sampleCapacity {
-		w.threshold = heap.Pop(&w.samples).(*sample).priority
+	isFull := len(w.samples) == sampleCapacity
+	if isFull {
+		w.threshold = min(priority, w.samples[0].priority)
+		if priority == w.threshold {
+			return
+		}
+	}
+	kept := sample{priority, &record{client, strings.Clone(key[:min(len(key), maxKeyBytes)]), counts}}
+	if isFull {
+		w.samples[0] = kept
+		heap.Fix(&w.samples, 0)
+	} else {
+		heap.Push(&w.samples, kept)
 	}
 }
 
