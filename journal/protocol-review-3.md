@@ -1,7 +1,7 @@
 # Third review of the protocol
 
 This review read the storage engine, lists, watches, cleanup, the liveness mechanisms, and recovery from a lost majority. Each
-defect below first failed a test in simulated time.
+defect below first failed a test.
 
 ## Gateways that withdrew needlessly
 
@@ -31,6 +31,7 @@ The price is that a busy gateway behind a link with a round trip of up to 3 s st
 | A leader is 0.8 to 1.2 s away | It was marked slow and led forever. The controller's probe of it timed out, so no follower counted as current. | The timeout includes the round trip. The handover takes 9 to 14 s. |
 | Near clients keep a leader's backlog full | A client at 450 ms wrote no large value in 5 s | Refused clients queue, and the first may exceed the backlog by one value |
 | A replay crosses a change of epoch, with reads of up to 1 s | 12 s instead of 3 s | A batch after an empty one has no bound in revisions |
+| The catalog is rebuilt during a move whose other shard has no replica left | The plan said that the shard keeps all its writes, and listed no lost key | It lists the last changes of the moving keys as possibly lost |
 | The gateway's tests with real nodes | One seed gave different runs, since the scrub read files that Pebble compacted in real time | They and the controller's tests disable Pebble's background work |
 
 ## The narrowed check of P8
@@ -67,6 +68,4 @@ at a write p99 of 4.6 s. They showed no race, no violation, no withdrawal and no
 
 ## Read, not reproduced
 
-- A snapshot or a comparison retains the write buffers of its start, which the pool no longer counts.
-- A rebuilt catalog may give a span to one shard of an unfinished move when the other has lost every replica. The plan does not list
-  the span's later writes as lost.
+A snapshot or a comparison retains the write buffers of its start, which the pool no longer counts.

@@ -68,6 +68,7 @@ func BuildPlan(reports []Report, options Options) (*Plan, error) {
 	p.addNodes(reports)
 	p.State.Routing = buildRouting(groups, &p.previous)
 	for _, g := range groups {
+		p.checkMove(g, groups)
 		if err := p.addGroup(g); err != nil {
 			return nil, err
 		}
@@ -212,6 +213,15 @@ func (p *planner) foundShard(id wire.ShardID, nodes []wire.NodeID, spans []keysp
 	}
 	shard.Founders = shard.ListVoters()
 	p.State.Shards, p.State.Routing = append(p.State.Shards, shard), assignSpans(p.State.Routing, spans, id)
+}
+
+// checkMove reports a move of g that no other group knows. If its other shard is lost, so are the writes that a
+// source took after the copy, or that a destination took after the decision.
+func (p *planner) checkMove(g *group, groups []*group) {
+	spans, move := p.State.ListShardSpans(g.id), g.best.LastMove
+	if g.best.IsMoving && len(spans) > 0 && !slices.ContainsFunc(groups, func(other *group) bool { return other != g && other.best.LastMove == move }) {
+		p.addLoss("MAY BE LOST: the last changes of the keys in %v which move %d was transferring, if all replicas of its other shard are lost", spans, move)
+	}
 }
 
 // addGroup keeps a settled group, and replaces any other as `kshard recover shard` does.

@@ -99,3 +99,14 @@ func FuzzPlanRoutesEveryKey(f *testing.F) {
 		}
 	})
 }
+
+func TestMoveWithoutItsOtherShardIsReportedAsALoss(t *testing.T) {
+	const expected = "which move 3 was transferring"
+	source := shard.Summary{OwnedSpans: allSpans, LastMove: 3, IsMoving: true}
+	destination := shard.Summary{StoredSpans: allSpans, LastMove: 3, IsMoving: true}
+	for _, summaries := range [][]shard.Summary{{source}, {destination}, {source, destination}} {
+		plan, err := BuildPlan(buildInput(summaries...))
+		require.NoError(t, err)
+		require.Equal(t, len(summaries) == 1, strings.Contains(strings.Join(plan.Losses, "\n"), expected), plan.Losses)
+	}
+}

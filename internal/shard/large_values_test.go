@@ -72,8 +72,8 @@ func TestDistantClientGetsATurnForALargeValue(t *testing.T) {
 		})
 	}
 	c.client.Run(func() {
-		for index := range time.Duration(nearWriterCount) {
-			c.client.Loop.RunAfter(index*time.Millisecond/4, func() { repeatPut(1) })
+		for index := range nearWriterCount {
+			c.client.Loop.RunAfter(time.Duration(index)*time.Millisecond/4, func() { repeatPut(1) })
 		}
 		repeatPut(distantSession)
 	})
