@@ -1,0 +1,44 @@
+# Prefetch pages for a client that rotates over gateways
+
+## Problem
+
+A client asks for a page only after it has decoded the last one, so a list is a chain of round trips. Reading ahead needed three
+consecutive pages on one connection, which a client with two endpoints never sends.
+
+## Roofline
+
+CPU time for an object of 3 KB, from profiles on a loaded machine: scan 3 µs, encoding and transfer to the gateway 1.9 µs,
+decompression 1.9 µs, framing and sending 1.8 µs. Only the last step and the client's own work are sequential. With everything else
+prefetched, a page of 5,000 takes 15 ms through `kshard-bench`, whose one reading thread is then 80% busy. A page of 150 takes 1.2 ms, of
+which the sequencer read for its header is about a third.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Read ahead on the replica | Wastes nothing, but hides only the scan, which segments already divide. Not built. |
+| Every gateway reads every page | Multiplies the transfer by the number of gateways. Kept only for irregular rotation, while a gateway serves one long list. |
+| Predict the stride (kept) | A page's count gives its position. One scan that skips by block finds the start key of a later page. |
+| No sequencer read for a pinned page | Its header could be below that of an earlier response, against P6. Not built. |
+
+## Results
+
+120,000 pods on 8 shards, three replicas, two gateways, 5,000 operations/s, servers on 16 cores of a quiet machine. Three alternating
+runs with the same generator, every answer checked. Median list in seconds:
+
+| Pages | Rotation | v0.2.0 | b0f3063 |
+|---|---|---|---|
+| 800 of 150 | Regular | 1.91, 1.87, 1.81 | 1.13, 1.03, 1.02 |
+| | Irregular: the client also sends the point requests | 1.92, 1.71, 1.63 | 1.31, 1.18, 1.22 |
+| | One connection | 1.20, 1.07, 1.16 | 1.21, 1.08, 1.14 |
+| 24 of 5,000 | Regular | 0.64, 0.64, 0.64 | 0.47, 0.42, 0.42 |
+| | Irregular | 0.67, 0.62, 0.64 | 0.55, 0.52, 0.51 |
+| | One connection | 0.41, 0.46, 0.42 | 0.42, 0.40, 0.42 |
+
+*Wrong first rule:* a gateway counted as serving one list if no other had been active for 5 s. One abandoned list then disabled
+prefetching. It now looks at its last few responses.
+
+## The relist storm
+
+The longest lists end last, so they got slots of their own, and turns in proportion to their remaining keys. In the same runs
+(3,000 watches, 360,000 objects) the last watch was current after 3.4, 2.6 and 2.4 s before, and 2.8, 2.6 and 2.5 s afterwards: no gain.
