@@ -10,6 +10,11 @@ const (
 	// memorySmall holds the results of classSmall.
 	memorySmall memoryKind = iota
 	memoryPage
+	// memoryLong holds the pages of slotLong. They would otherwise take all released memory while a short list
+	// waits for its slot.
+	memoryLong
+	// memoryGrowing holds the responses of several scans, whose overdrafts leave no headroom.
+	memoryGrowing
 	// memoryBulk holds the lists with isBulk, which advance only as fast as their clients read.
 	memoryBulk
 	memoryKindCount

@@ -151,6 +151,10 @@ func (r *listReader) selectMemoryKind(class scanClass) memoryKind {
 		return memoryBulk
 	case class == classSmall && len(r.segments) == 0:
 		return memorySmall
+	case r.isLong():
+		return memoryLong
+	case r.targetCount > r.gateway.loop.Tuning.Lists.InitialSegmentKeyCount:
+		return memoryGrowing
 	}
 	return memoryPage
 }
