@@ -35,6 +35,26 @@ The two sides of a row ran at the same time. Differences under 5% are noise.
 Wrong guess: sorting in groups would be almost free. The first merge still missed the caches about seven times per record, and kept a third of
 the skiplist's cost. Hiding the misses did not work. Avoiding them did.
 
+## Together with the changes to compactions and the cache
+
+[mvcc-pebble-tuning.md](mvcc-pebble-tuning.md) and [value-cache.md](value-cache.md) have those. The old and the new build of each pair ran at the same time.
+
+| Measure | Before 045b0a7 | At 917bc58 |
+|---|---|---|
+| `BenchmarkMix`: leases | 35.3, 31.1, 31.3 | 24.2, 21.7, 22.3 |
+| Events | 104.8, 98.5, 102.8 | 68.1, 60.9, 62.8 |
+| Pods | 114.5, 106.4, 114.4 | 88.3, 84.1, 87.6 |
+| Cores of three storage nodes: 500,000 objects, 400 MiB of caches, 8,000 writes/s and 24,000 reads/s. The builds also differ in their scans. | 2.85, 3.47 | 2.14, 2.19 |
+| `BenchmarkLifeCycle`: create | 32.0, 27.6, 26.5 | 18.1, 17.7, 16.6 |
+| **Worse:** uncached point read | 32.5, 29.2, 21.3 | 40.5, 38.5, 29.1 |
+| **Worse:** row of a list | 5.0, 5.0, 3.8 | 8.6, 8.4, 5.0 |
+| **Worse:** stored event | 33.6, 27.1, 25.0 | 45.3, 35.7, 30.8 |
+| **Worse:** count | 470, 441, 296 | 801, 842, 476 |
+
+The goal of half the CPU is missed. The last four rows read a store whose keys have all just been overwritten twice. Their extra time is inside Pebble, probably
+because fewer compactions leave more of that history in L0. Turning tombstone-density compactions on again did not remove it. Averaged over `BenchmarkMix`,
+the reads of 4M pods became cheaper: 37 against 45 µs per write.
+
 ## What went wrong
 
 - **Range deletions first bypassed the buffer**, after a synchronous drain. That put a whole drain into the source's apply at the end of each move.
