@@ -44,3 +44,5 @@ copies it again, but spares the plan a case for each step of a move or a members
 - A second recovery could start at a lower catalog version than the first had reached. Each disk now records the plan's version.
 - The lost shard's replicas counted as load, so its successor avoided the wiped nodes.
 - By reading: once the catalog no longer listed the lost shard, its nodes would have deleted their `quarantine-N` directories.
+- A successor kept the joint configuration of its source, which diverged its replicas and crashed one (2 of 200 seeds).
+- A new controller founded a successor on dead nodes (1 of 200 seeds).
