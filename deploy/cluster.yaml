@@ -1,4 +1,4 @@
-# A cluster on six machines in three zones. docs/deployment.md describes every field.
+# A cluster on six machines in three zones. docs/configuration.md describes every field.
 version: 1
 name: production
 shards: 4

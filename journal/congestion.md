@@ -107,7 +107,7 @@ These changes, the [bulk window](bulk-window.md) and the watch backlog together,
 ## Review
 
 A review in simulated time found two regressions, both fixed. The emulation was not repeated; the run of 1,000 processes in
-[docs/sizing.md](../docs/sizing.md#1000-processes) has the fixes.
+[earlier-figures.md](earlier-figures.md#1000-processes) has the fixes.
 
 - Slow shards on a fast network counted as congestion, and suppressed takeovers for as long as they were slow. Only slow probes count now.
 - The same follower always answered first and got every takeover request, which a learner ignores. Requests now rotate.

@@ -5,7 +5,7 @@
 The promises rest on narrow races: a deposed leader that still reaches the sequencer, a write that
 arrives after its retry, a fence and a late abort. Tests with real processes meet those rarely and
 cannot repeat them. All protocol code runs on an event loop, so a seed can drive `node.Start` itself.
-`docs/simulation.md` says how to run it.
+`docs/testing.md` says how to run it.
 
 ## Decisions
 

@@ -128,7 +128,7 @@ A partition must drop a packet, and a full disk must be reported or halt the nod
 
 ## Failover times
 
-`docs/failures.md` has the current table, from 8885179. The machine was never idle. An earlier series, at a load average
+[earlier-figures.md](earlier-figures.md#failover) has the table, from 8885179. The machine was never idle. An earlier series, at a load average
 of 22 to 29 and with a maximum of 17 ms without faults, had two worse results:
 
 - One of 8 kills of a coordinator that did not lead the catalog took 253 ms. The cause is unknown, and it did not recur.

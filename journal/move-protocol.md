@@ -98,7 +98,7 @@ Chose 2. The replicated progress record is unchanged, and losing the buffer cost
 | Release: delete the whole deadline table and index the few other blocks again | With an hour of deadlines, 105 to 118 ms of blocked writes on the source fell to 0.6 to 0.8 ms (`BenchmarkClearDeadlines -keys 300000`). Runs with a TTL of seconds hid this. |
 | Limit the span's writers after 10 s of an incomplete tail | Tested in simulated time only, with exports delayed by 400 ms. |
 
-docs/operations.md has the resulting figures. At 105,000 reads/s and 17,500 writes/s (load average 27 to 37) the moves
+[earlier-figures.md](earlier-figures.md#moves-under-heavy-load) has the resulting figures. At 105,000 reads/s and 17,500 writes/s (load average 27 to 37) the moves
 finished with pauses of 24 and 6 ms, but p99 was 116, 145 and 153 ms, and latency was high before they began.
 The first three runs at 45,000 reads/s (load average 35 to 51) had read p99 39.8, 15.8 and 34.6 ms, and write p99 56.9, 39.8
 and 47.7 ms.

@@ -1,6 +1,6 @@
 # The independent promise check
 
-The author of `test/promises` wrote none of the product and did not read `internal/bench` or
+The model that wrote `test/promises` wrote none of the product and did not read `internal/bench` or
 `internal/simulation`. The statements below come from the design and from `docs/`.
 
 ## Promises and verdicts
@@ -123,7 +123,7 @@ orders the two: `startDisk` starts the Raft groups only after the check.
 **Correction.** Since 1e1151e, `replaceDisk` polls the log until it has a new quarantine line, with the harness's timeout
 of 2 minutes. The workload, the fault schedule and the checker are unchanged.
 
-**Review, independent of the correction's author: it is as strict about the promises.**
+**Review by a model that did not write the correction: it is as strict about the promises.**
 
 - The condition is the same. The log is append-only and the first count is taken while the node is down, so only the new
   process can raise it. An old store that is never quarantined still fails the test.

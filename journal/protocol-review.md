@@ -2,7 +2,7 @@
 
 ## Problem
 
-The simulation and the fault suite use little data, short faults and one thread. A reviewer who wrote none of
+The simulation and the fault suite use little data, short faults and one thread. A model that wrote none of
 the code read it for what they miss: replication, wal, shard, shardclient, sequencer, catalog, moves and repair,
 watch, gateway, mvcc, ingest and the transport.
 

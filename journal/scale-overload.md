@@ -22,7 +22,7 @@ afterwards; the commit that fixes this says three, which I had not observed.
 | At most 1,024 active operations per gateway and shard, the rest in a queue (kept) | Retries are bounded at about 10,000 a second per gateway and shard. A dead shard delays only its own queue. |
 
 The next run, with the window, had no error. It also had the balancer on and warmer caches, so it does not isolate the
-window. The failure run in [docs/sizing.md](../docs/sizing.md) and `TestBacklogDoesNotMultiplyRetries` cover the backlog.
+window. The failure run in [earlier-figures.md](earlier-figures.md#separate-machines) and `TestBacklogDoesNotMultiplyRetries` cover the backlog.
 
 The window caps one gateway at 1,024 operations per latency for one shard: 50,000 a second at 20 ms.
 

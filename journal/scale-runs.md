@@ -1,6 +1,6 @@
 # Runs on separate machines
 
-[docs/sizing.md](../docs/sizing.md) has the results. This file has the builds, the cost and the runs that it omits.
+[earlier-figures.md](earlier-figures.md#separate-machines) has the results. This file has the builds, the cost and the runs that it omits.
 
 | Run | Build | Core-hours |
 |---|---|---|
@@ -90,7 +90,7 @@ which `kshard split` refuses, so I split into 300 by hand. The first gateway mac
 
 The first machine's generators were slow in their initial lists already, and one failed there. They had 13,000 requests
 in flight each, and their read-back stalled. I guess that this machine passed the tunnel's packet limit and that retries
-and reconnects kept it there. That does not explain the leadership changes. The budget ended before the results could be
+and reconnects kept it there. That does not explain the leadership changes. The machines were shut down before the results could be
 collected or an older build compared on those machines.
 
 I then compared the builds on one 32-core machine, once each: 900 storage nodes, 300 shards, 5 coordinators, one gateway, and 7,000
@@ -172,7 +172,7 @@ at p99 during the run, so this network alone exceeds the read SLO. The rest of t
 had runnable threads waiting a third of the time, and a log write rarely took over 16 ms. The worst watcher was limited by
 the size of catch-up batches, which now grow. In a later 2-minute run, read p99 was 60 ms and the worst watcher's 115 ms.
 
-| Cores in use | kshard processes | Tunnel | Kernel and the VM's agent | Total |
+| Cores in use | kshard processes | Tunnel | Kernel and other processes | Total |
 |---|---|---|---|---|
 | Storage | 16.3 | 5.2 | 7.6 | 29.1 |
 | Gateways, without generators and API servers | 10.8 | 3.7 | 3.2 | 17.7 |

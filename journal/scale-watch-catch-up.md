@@ -106,7 +106,7 @@ Rejected without a run:
 At 100,000 writes/s on 57 machines, type-wide watches fell behind by 0.4 to 0.7 s per second. The same run had writes to pods
 with a p99 of 0.9 to 5.2 s.
 
-The setup here is that of "One watch at 25,000 writes/s" in [lists-and-watches.md](../docs/lists-and-watches.md). A build overlay
+The setup here is that of "One watch at 25,000 writes/s" in [earlier-figures.md](earlier-figures.md#one-watch-at-25000-writess). A build overlay
 added the delay, the rate limit and a 25 ms stall each second. The old build (e274338) recovered from 4 s of downtime in 2.4 to
 2.7 s, also with one shard or with `--memory-limit 3GiB`. It failed only when the overlay made one shard sleep for 1 s before each
 batch of entries. That shard then closes revisions 1 to 2 s late, and the watch lost 0.7 s per second. The machines' run was not

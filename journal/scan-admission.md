@@ -55,7 +55,7 @@ The read p99 during the storm misses the 25 ms objective. The gateway's event lo
 
 ## Segments
 
-The sections above predate this one; docs/lists-and-watches.md has the current figures and their method.
+The sections above predate this one; [earlier-figures.md](earlier-figures.md#lists-and-watches) has the later figures and their method.
 
 A page of 5,000 was seven scans in sequence and then one worker's decompression and socket writes. Split keys from a keys-only scan, the earlier plan, cost a round trip. They are unnecessary: at one revision, "skip n live keys" names the same position on every replica, so all segments can start at once. A segment that the byte limit truncates leaves a gap, which one more segment fills.
 

@@ -1,6 +1,6 @@
 # v0.1.0 beside etcd and the current version
 
-The tag `v0.1.0` is commit `2163838b53fcc93d0c239d69241691cb8e4c7f27`. [docs/performance.md](../docs/performance.md) has the
+The tag `v0.1.0` is commit `2163838b53fcc93d0c239d69241691cb8e4c7f27`. [earlier-figures.md](earlier-figures.md#one-machine) has the
 method: 1M objects, 8 server cores, three alternating runs. To repeat it, build the tag and pass `-systems kshard,v0.1.0=PATH`
 to `make compare`.
 

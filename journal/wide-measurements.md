@@ -4,7 +4,7 @@
 
 Tuning for one load can hide a case in which kshard is slower than etcd. `make compare-wide` takes all measures of this
 page. [The first survey](#the-first-survey) ran on a quiet machine and found the gaps.
-[docs/performance.md](../docs/performance.md) has the repeat on a quiet machine after the fixes.
+[earlier-figures.md](earlier-figures.md#one-machine) has the repeat on a quiet machine after the fixes.
 
 **Everything before that section ran on 14 cores of the same VM that other jobs kept at a load average of 15 to 50.**
 Equal runs differed by up to a factor of two, so only alternating runs and memory sizes are evidence.
@@ -142,7 +142,7 @@ One run of `make compare-kubernetes` beside one of `make compare-kubernetes-tls`
 
 No Event expired early. In an earlier TLS run the order of the first two rows was reversed (18.8 / 11.8 and 11.2 / 5.9).
 
-[docs/operations.md](../docs/operations.md#commands) has the times of the remaining commands. The slowest is `node remove`, at 4.6 s directly
+[earlier-figures.md](earlier-figures.md#commands) has the times of the remaining commands. The slowest is `node remove`, at 4.6 s directly
 after the node has stopped, against 0.02 s for `etcdctl member remove`, which accepts a running member.
 
 ## The first survey

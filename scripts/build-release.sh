@@ -17,7 +17,7 @@ trap 'rm -rf "$staging_directory"' EXIT
 
 mkdir "$staging_directory/$name"
 CGO_ENABLED=0 go build -trimpath -ldflags "-X main.releaseVersion=$version" -o "$staging_directory/$name/kshard" ./cmd/kshard
-for path in README.md LICENSE deploy docs; do
+for path in README.md CHANGELOG.md LICENSE deploy docs; do
   if [[ -e $path ]]; then
     cp -R "$path" "$staging_directory/$name/"
   fi

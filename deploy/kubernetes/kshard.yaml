@@ -1,4 +1,4 @@
-# A static pod for one node of any role. docs/containers.md has the steps.
+# A static pod for one node of any role. docs/deployment.md has the steps.
 apiVersion: v1
 kind: Pod
 metadata:

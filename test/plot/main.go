@@ -1,7 +1,7 @@
 // Command plot draws latency against load from the "point" rows that `make compare` prints. It
 // ignores all other lines, and takes the image format from the extension of OUTPUT.
 //
-//	go -C test run ./plot ../docs/latency.svg < docs/latency.csv
+//	go -C test run ./plot ../latency.svg < journal/images/latency.csv
 package main
 
 import (

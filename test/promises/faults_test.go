@@ -146,7 +146,7 @@ func (i *injector) waitUntilHealthy() {
 }
 
 // checkStatusIsSafe updates i.status. It ignores advisory problems, such as the test machine's free
-// space and its slow processes, with which docs/placement.md allows the stop of any node.
+// space and its slow processes, with which docs/operations.md allows the stop of any node.
 func (i *injector) checkStatusIsSafe() error {
 	output, err := i.cluster.RunSubcommand(harness.NewContext(i.t), "status", "--output", "json")
 	if err != nil {

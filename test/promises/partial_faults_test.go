@@ -21,7 +21,7 @@ type linkFaults map[direction]time.Duration
 // cutLink holds back all data, but leaves the connection open, as the loss of all packets does.
 const cutLink time.Duration = -1
 
-// getSlowLinkAllowance returns the time that docs/partitions.md adds to a stall for the slowest link that stays in use.
+// getSlowLinkAllowance returns the time that docs/failures.md adds to a stall for the slowest link that stays in use.
 func (c *relayedCluster) getSlowLinkAllowance() (allowance time.Duration) {
 	const maxRoundTripInUse, roundTripCount = 1250 * time.Millisecond, 20
 	for _, node := range c.nodes {
