@@ -19,7 +19,9 @@ const (
 	maxWriteBufferBytes = 640 << 20
 	// inFlightBytes is set aside on a storage node for the executable, and for the queues of log entries and
 	// replies, whose sizes follow from the largest value rather than from the limit.
-	inFlightBytes = 96 << 20
+	inFlightBytes = 128 << 20
+	// openBlockBytes is the part of it for the blocks that reads and compactions hold outside the Go heap.
+	openBlockBytes = 32 << 20
 )
 
 // memoryBudget divides a node's memory, in bytes. The shares sum to about 70%
@@ -34,8 +36,8 @@ type memoryBudget struct {
 	sessions, messages *flowcontrol.Budget
 	// These fields are counts.
 	connections, calls, watches int
-	// offHeap is what Pebble may allocate outside the Go heap.
-	offHeap int64
+	// offHeap is what Pebble may cache outside the Go heap, and openBlocks what it needs there besides.
+	offHeap, openBlocks int64
 }
 
 // divideMemory sizes the caches and buffers of self. A cacheSize of zero selects the default.
@@ -61,7 +63,8 @@ func divideMemory(limit, cacheSize int64, self *config.Node) (memoryBudget, erro
 	// These sizes suit the catalog.
 	budget.blockCache, budget.valueCache, budget.writeBuffers, budget.logCache = 4<<20, minCacheSize, 2<<20, 4<<20
 	if self.HasRole(cluster.RoleStorage) {
-		share -= min(inFlightBytes, share/8*3)
+		share -= min(inFlightBytes, share/2)
+		budget.openBlocks = openBlockBytes
 		if cacheSize == 0 {
 			cacheSize = share / 5 * 2
 		}

@@ -27,7 +27,7 @@ func (b memoryBudget) tuneGarbageCollector(ctx context.Context) {
 	if os.Getenv("GOMEMLIMIT") == "" {
 		heapLimit := b.limit - programBytes - b.limit/overshootDivisor
 		if isCgoEnabled {
-			heapLimit -= b.offHeap
+			heapLimit -= b.offHeap + b.openBlocks
 		}
 		debug.SetMemoryLimit(heapLimit)
 	}

@@ -7,11 +7,9 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
-	"os"
 	"path/filepath"
 	"regexp"
 	"strconv"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -87,9 +85,8 @@ func putKeys(t *testing.T, client pb.KVClient, prefix string, keyCount int, valu
 	require.NoError(t, group.Wait())
 }
 
-// countElections returns the sum of all groups' terms, less the controller's planned transfers. Those follow
-// from the speed of the nodes, which other processes on the machine affect.
-func countElections(t *testing.T, cluster *harness.Cluster) (electionCount int) {
+// getTerms returns the highest Raft term of each group.
+func getTerms(t *testing.T, cluster *harness.Cluster) map[string]int {
 	termsByShard := map[string]int{}
 	file, err := config.Load(filepath.Join(cluster.Directory, "cluster.yaml"))
 	require.NoError(t, err)
@@ -104,16 +101,9 @@ func countElections(t *testing.T, cluster *harness.Cluster) (electionCount int) 
 			require.NoError(t, err)
 			termsByShard[match[1]] = max(termsByShard[match[1]], term)
 		}
-		log, err := os.ReadFile(filepath.Join(cluster.Directory, "nodes", fmt.Sprint(node.ID), "node.log"))
-		require.NoError(t, err)
-		electionCount -= strings.Count(string(log), "transferring leadership")
 	}
 	require.NotEmpty(t, termsByShard)
-	for _, term := range termsByShard {
-		electionCount += term
-	}
-	t.Logf("terms: %v", termsByShard)
-	return electionCount
+	return termsByShard
 }
 
 func TestHeavyClientsHarmNoOther(t *testing.T) {
@@ -124,7 +114,7 @@ func TestHeavyClientsHarmNoOther(t *testing.T) {
 	putKeys(t, pb.NewKVClient(shared), heavyPrefix, smallKeyCount, smallValue)
 	putKeys(t, pb.NewKVClient(shared), largePrefix, largeKeyCount, largeValue)
 	putKeys(t, pb.NewKVClient(shared), ordinaryPrefix, ordinaryKeyCount, smallValue)
-	nodes, electionCount := cluster.GetStatus(t).Nodes, countElections(t, cluster)
+	nodes, terms := cluster.GetStatus(t).Nodes, getTerms(t, cluster)
 
 	ctx, cancel := context.WithTimeout(t.Context(), *loadDuration)
 	defer cancel()
@@ -159,5 +149,5 @@ func TestHeavyClientsHarmNoOther(t *testing.T) {
 		t.Logf("node %d %v peaked at %d MiB", node.ID, node.Roles, residentMiB)
 		assert.Less(t, residentMiB, *memoryLimitMiB)
 	}
-	assert.LessOrEqual(t, countElections(t, cluster), electionCount, "elections")
+	assert.Equal(t, terms, getTerms(t, cluster), "terms before and after the load")
 }

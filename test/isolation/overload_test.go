@@ -15,11 +15,13 @@ import (
 
 var (
 	serverCPUs = flag.String("server-cpus", "0", "CPUs of the cluster; the load generator needs ten times as many others")
-	firstRate  = flag.Float64("first-rate", 50_000, "operations per second at which the search for the peak starts")
+	firstRate  = flag.Float64("first-rate", 20_000, "operations per second at which the search for the peak starts")
 )
 
 const (
 	overloadFactor = 5
+	// maxInFlight is what 80 API servers admit by default. They refuse the rest themselves.
+	maxInFlight = 80 * 600
 	// Latency is normal once probes have met the SLO of a write for normalDuration.
 	normalLatency, normalDuration = 50 * time.Millisecond, 500 * time.Millisecond
 )
@@ -27,13 +29,20 @@ const (
 // runAtRate offers the reference mix at rate operations per second, and returns the rate of those that succeed.
 func runAtRate(b *testing.B, config workload.Config, rate float64, duration time.Duration) (float64, *workload.Report) {
 	config.WriteRate = rate * workload.ReferenceWriteRate / (workload.ReferenceReadRate + workload.ReferenceWriteRate)
-	config.ReadRate, config.Warmup, config.Duration = rate-config.WriteRate, duration/2, duration
+	config.ReadRate, config.Warmup, config.Duration = rate-config.WriteRate, 2*time.Second, duration
 	report, err := workload.Run(harness.NewContext(b), config)
 	require.NoError(b, err)
 	require.NoError(b, report.Verify())
-	reads, writes := report.Operations[workload.Read], report.Operations[workload.Write]
-	b.Logf("offered %.0f/s: %.0f reads/s and %.0f writes/s succeeded, errors %v", rate, reads.Rate, writes.Rate, report.Errors)
-	return reads.Rate + writes.Rate, report
+	// The timeline counts by end time. A count by start time would include the backlog that ends after the window.
+	goodput := 0.0
+	for _, entry := range report.Timeline {
+		elapsed := time.Duration(entry.Second)*time.Second - config.Warmup
+		if (entry.Operation == workload.Read || entry.Operation == workload.Write) && elapsed >= 0 && elapsed < duration {
+			goodput += float64(entry.SuccessCount) / duration.Seconds()
+		}
+	}
+	b.Logf("offered %.0f/s: %.0f/s succeeded, errors %v", rate, goodput, report.Errors)
+	return goodput, report
 }
 
 // probeWrites returns the end times of its writes that fail or exceed normalLatency.
@@ -50,7 +59,7 @@ func probeWrites(ctx context.Context, client pb.KVClient) (slowTimes []time.Time
 	}
 }
 
-// BenchmarkOverload raises an open-loop load until goodput stops rising, and then offers overloadFactor
+// BenchmarkOverload raises an open-loop load to twice the highest goodput, and then offers overloadFactor
 // times that peak.
 func BenchmarkOverload(b *testing.B) {
 	cluster := harness.StartCluster(b, harness.ClusterOptions{
@@ -58,12 +67,13 @@ func BenchmarkOverload(b *testing.B) {
 	})
 	config := workload.NewConfig(0.01)
 	config.Endpoints, config.APIServerCount, config.WatchCount = cluster.Endpoints, 8, 0
+	config.MaxInFlight = maxInFlight
 	_, err := workload.Load(harness.NewContext(b), config)
 	require.NoError(b, err)
 	peak := 0.0
-	for rate, isRising := *firstRate, true; isRising; rate *= 1.3 {
+	for rate := *firstRate; rate <= max(2*peak, *firstRate); rate *= 1.3 {
 		goodput, _ := runAtRate(b, config, rate, 3*time.Second)
-		peak, isRising = max(peak, goodput), goodput > 1.1*peak
+		peak = max(peak, goodput)
 	}
 
 	ctx, stopProbe := context.WithCancel(b.Context())

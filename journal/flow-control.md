@@ -1,0 +1,57 @@
+# One flow control
+
+## The problem
+
+Checks of v0.2.0 on real processes found that one client could end or starve others, and that one limit gave a wrong result.
+Each path had its own limiter, fair at best between connections, and an API server puts all its users on one. The limits of a
+gateway added up to more than twice its memory.
+
+Unless stated, figures are single runs with `--memory-limit 1GiB` on a 32-core VM at a load average of 40 to 150.
+
+| Case | v0.2.0 | Now | The change that did it |
+|---|---|---|---|
+| 100 ConfigMaps of 1 MB, `limit=90`, 512 MiB, kube-apiserver 1.34 | `remainingItemCount` -55; refused without a limit | 10; served | Responses in parts |
+| A page of 100 beside 16 slow WatchList clients, 512 MiB, 1.37 | 1.3 to 7.8 s | 1 to 914 ms | Memory by kind of list |
+| Small reads beside 100 writers of 1 MiB | 44 of 117 refused, and 557 writes | 0 of 198, and no write | Pools by kind; uploads wait |
+| 1,000 duplicate creates of 1 MiB on one connection, 6 s | None answered | 257 answered; storage nodes at most 287 MiB | Uploads wait; bounded previous values |
+| A watch after its gateway was paused for 11 s of 70,000 updates | 48.6 s | 9.9 s | Pace by revision time |
+| 200 replays beside live watches that fill the window (model) | No event in 5 s | All advance | One fair queue per stream |
+
+A one-key list beside slow readers was reported to time out on v0.2.0. Three attempts did not reproduce that; the page above
+waits for the same per-connection limit.
+
+## Decisions
+
+**Dynamic thresholds for memory.** A holder may keep a fraction of what the others leave. Fixed quotas waste an idle gateway, and
+eviction cannot recall a write that has been sent. The weakness: holders that arrive one after another and never release leave
+geometrically less. So stalled calls end after seconds while memory is scarce, and a flow that holds almost nothing may
+exceed its share.
+
+**Read a large response twice.** A gRPC message starts with its length. Shortening the page is wrong for Kubernetes, and refusing
+leaves a reflector stuck. Declaring an upper bound and padding needs a bound that nobody has. A scan that returns only sizes would
+halve the traffic, but is a new message; it was not built. If the second pass fails, padding completes the message, because
+grpc-go otherwise reports a truncation and hides that the list expired. The refusal by extrapolation is gone: 100 large objects
+before 8,000 small ones predicted 8 GiB.
+
+**Large requests wait at the client.** The stream window is 32 KiB instead of 4 MiB. The gateway finds the key in the first 8 KiB,
+so a dead shard blocks only its own uploads. It costs one round trip above 32 KiB.
+
+**Storage bounds large replies itself.** A gateway cannot know the size of a value before the first reply. A table of size hints
+was considered and dropped, since it misses distinct cold keys. A request that changed nothing gets `StatusBusy`.
+
+**Pace by revision time.** The write rate came from feeds, which carry nothing during a pause. Four sequencer reads a second now
+map revisions to time, and replace the table of busy intervals.
+
+One adaptive limit replaced the two controllers of the bulk window and the move throttle; the tests of both passed with the
+same bounds. The shard window's own rule, the feed shedding and the rounds' pacer remain separate.
+
+## Wrong guesses
+
+- *Nested shares always leave room for a newcomer.* Not while a flood is above a share that has since fallen. The mixed test
+  refused an ordinary update until light flows were exempt.
+- *Lists under way should have nearly strict priority (128 to 1).* A 200-key list then waited up to 10 s among a dozen busy flows. It is 16 to 1 now.
+- *Large values come from the cache, so loading and dropping them is free.* They do not fit in its slabs of 256 KiB. Beside 1,000 failing
+  compares, other updates took 327 ms. An entry now stops loading them at its limit.
+- *Go's soft limit may equal `--memory-limit`.* Nodes of 256 MiB reached 274 to 324 MiB. The executable, Pebble's open blocks and
+  peer queues of 64 MiB were outside the budget.
+- *Goodput is the rate of successes by start time.* That counts the backlog that ends after a short window, and doubled the apparent peak.
