@@ -11,7 +11,7 @@ Unless stated, figures are single runs with `--memory-limit 1GiB` on a 32-core V
 | Case | v0.2.0 | Now | The change that did it |
 |---|---|---|---|
 | 100 ConfigMaps of 1 MB, `limit=90`, 512 MiB, kube-apiserver 1.34 | `remainingItemCount` -55; refused without a limit | 10; served | Responses in parts |
-| A page of 100 beside 16 slow WatchList clients, 512 MiB, 1.37 | 1.3 to 7.8 s | 1 to 914 ms | Memory by kind of list |
+| A page of 100 beside 16 slow WatchList clients, 512 MiB, 1.37 | 1.3 to 7.8 s | 82 to 132 ms; up to 1.6 s beside the whole end-to-end suite | Memory by kind of list |
 | Small reads beside 100 writers of 1 MiB | 44 of 117 refused, and 557 writes | 0 of 198, and no write | Pools by kind; uploads wait |
 | 1,000 duplicate creates of 1 MiB on one connection, 6 s | None answered | 257 answered; storage nodes at most 287 MiB | Uploads wait; bounded previous values |
 | A watch after its gateway was paused for 11 s of 70,000 updates | 48.6 s | 9.9 s | Pace by revision time |
