@@ -42,3 +42,23 @@ prefetching. It now looks at its last few responses.
 
 The longest lists end last, so they got slots of their own, and turns in proportion to their remaining keys. In the same runs
 (3,000 watches, 360,000 objects) the last watch was current after 3.4, 2.6 and 2.4 s before, and 2.8, 2.6 and 2.5 s afterwards: no gain.
+
+A single etcd member on those cores took 15.9 s (one run), which is six times as long. It served 320 of the 800 small pages in 15 s.
+
+Variants of a8c6e52, three alternating runs, in seconds:
+
+| Build | 99% of the watches | All watches |
+|---|---|---|
+| Kept | 1.89, 1.82, 1.99 | 2.64, 2.52, 2.62 |
+| 24 scan slots instead of 8 | 1.64, 1.65, 1.67 | 2.72, 2.72, 2.69 |
+| No bulk window | 1.64, 1.60, 1.70 | 2.38, 2.39, 2.41 |
+| Both | 1.38, 1.49, 1.45 | 2.58, 2.64, 2.62 |
+
+So neither limit sets the end. In traces on a loaded machine, the three lists of all pods ran alone at the end, without prefetching,
+because they rotate irregularly and are not the only list. Their priority stops at the gateway: the bulk window and the storage nodes
+give them one equal turn. Those two are the next things to try. Letting any list prefetch irregularly while its pages take under 6 ms
+was built and dropped, since the machine was too loaded to show a gain. The slots for long lists stay for their effect in simulated time,
+where a page takes under 10 ms among 1,000 queued lists.
+
+*A regression:* with those slots, a 200-key list timed out in `test/isolation`. Its connection's unlimited lists kept their shared
+memory overdrawn. Long lists and responses of several scans now have their own kinds of memory.
