@@ -35,6 +35,7 @@ type Sequencer interface {
 type Leaders interface {
 	Read(key string, done func(*wire.ReadReply))
 	GetKnownLeader(shard wire.ShardID) wire.NodeID
+	IsLeaderLate(shard wire.ShardID) bool
 	RecordReadLatency(latency time.Duration)
 }
 
@@ -58,6 +59,8 @@ type Reader struct {
 	leaders   Leaders
 	sources   *sourceSelector
 	requests  requestBuffer
+	// prefersLeaders is true in a cluster with more than Tuning.PointReads.MaxGatewayCount gateways.
+	prefersLeaders bool
 
 	// queued are the reads of the next batch, of which the first arrived at queueTime.
 	queued        []read
@@ -84,7 +87,19 @@ func NewReader(loop *eventloop.Loop, view *cluster.View, revisions Sequencer, le
 	r.sources = newSourceSelector(loop, view, leaders.GetKnownLeader)
 	r.triggerStart = loop.NewTrigger(r.startBatch)
 	eventloop.Handle(loop, r.handleReply)
+	view.AddListener(r.countGateways)
+	r.countGateways(view.GetState())
 	return r
+}
+
+func (r *Reader) countGateways(state *cluster.State) {
+	gatewayCount := 0
+	for _, node := range state.Nodes {
+		if node.HasRole(cluster.RoleGateway) {
+			gatewayCount++
+		}
+	}
+	r.prefersLeaders = gatewayCount > r.loop.Tuning.PointReads.MaxGatewayCount
 }
 
 // Read performs a linearizable point read. The reply has StatusOK or StatusUnavailable.
@@ -95,8 +110,13 @@ func (r *Reader) Read(key string, done func(*wire.ReadReply)) {
 		r.readFromLeader(key, done)
 		return
 	}
+	shard := state.Routing.FindRoute(key).Shard
+	if r.prefersLeaders && !r.leaders.IsLeaderLate(shard) {
+		r.readFromLeader(key, done)
+		return
+	}
 	r.openCount++
-	r.queued = append(r.queued, read{key: key, shard: state.Routing.FindRoute(key).Shard, done: done})
+	r.queued = append(r.queued, read{key: key, shard: shard, done: done})
 	if len(r.queued) == 1 {
 		r.queueTime = r.loop.GetTime()
 		r.triggerStart()
@@ -111,16 +131,22 @@ func (r *Reader) readFromLeader(key string, done func(*wire.ReadReply)) {
 	r.leaders.Read(key, done)
 }
 
+// getBatchSpacing returns the least time between the starts of the last batch and the next.
+func (r *Reader) getBatchSpacing() time.Duration {
+	spacing, interval := r.loop.Tuning.PointReads.BatchSpacing, r.sequencer.GetReadInterval()
+	if r.sequencerReadCount == 0 && interval <= spacing {
+		return 0
+	}
+	return max(spacing, interval)
+}
+
 func (r *Reader) startBatch() {
 	if len(r.queued) == 0 {
 		return
 	}
 	r.startTimer.Stop()
-	now, spacing := r.loop.GetTime(), r.sequencer.GetReadInterval()
-	if r.sequencerReadCount > 0 {
-		spacing = max(spacing, r.loop.Tuning.PointReads.BatchSpacing)
-	}
-	if delay := r.lastStartTime + spacing - now; delay > 0 {
+	now := r.loop.GetTime()
+	if delay := r.lastStartTime + r.getBatchSpacing() - now; delay > 0 {
 		r.startTimer = r.loop.RunAfter(delay, r.triggerStart)
 		return
 	}

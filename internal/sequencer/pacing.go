@@ -7,10 +7,10 @@ import (
 )
 
 const (
-	// These intervals limit the requests at a member to 50,000 allocations and 10,000 reads of bounds
+	// These intervals limit the requests at a member to 50,000 allocations and 5,000 reads of bounds
 	// per second, by pacing clients.
 	intervalPerClient = 20 * time.Microsecond
-	intervalPerReader = 100 * time.Microsecond
+	intervalPerReader = 200 * time.Microsecond
 	clientCountWindow = time.Second
 	// minPacingDelay is the shortest wait that is worth a timer.
 	minPacingDelay = 500 * time.Microsecond

@@ -25,6 +25,12 @@ func (c *Client) Suspect(node wire.NodeID) {
 // GetKnownLeader returns the node that last led shard, or zero if the client knows none.
 func (c *Client) GetKnownLeader(shard wire.ShardID) wire.NodeID { return c.getShard(shard).leader }
 
+// IsLeaderLate reports whether a request to the leader of shard would wait for an election or a slow node.
+func (c *Client) IsLeaderLate(shard wire.ShardID) bool {
+	s := c.getShard(shard)
+	return (s.operations.Len() > 0 && (s.leader == 0 || s.isLeaderSilent())) || c.view.GetState().IsSlowNode(s.leader)
+}
+
 // SelectReplica returns the node of one replica of shard, or zero if the shard is unknown. Repeated
 // calls rotate over the replicas that are not suspected.
 func (c *Client) SelectReplica(shard wire.ShardID) wire.NodeID {
