@@ -36,6 +36,12 @@ func (p *linkPattern) hasMajority(s *simulation, shard cluster.Shard) bool {
 	if isReconfiguring(shard) {
 		voterCount--
 	}
+	// The catalog lists an added replica before it votes.
+	if leader := s.findLeader(&shard).process; leader != nil {
+		if group := leader.Host.FindGroup(shard.ID); group != nil && group.IsLeader() {
+			voterCount = min(voterCount, len(group.DescribeLog().Voters))
+		}
+	}
 	return 2*len(outsiders) < voterCount
 }
 
