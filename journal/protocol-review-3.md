@@ -29,6 +29,7 @@ The price is that a busy gateway behind a link with a round trip of up to 3 s st
 | A node's connections have a queue for half of the time | It was marked slow and lost its leaderships | The network's latency is the minimum of a second, not the mean. A link that only jitters is no longer marked. |
 | A coordinator has a starved CPU | Allocations took up to 5.9 ms, and 45 ms with it as the relay | Clients neither wait for a slow member nor relay through it: below 3 ms |
 | A leader is 0.8 to 1.2 s away | It was marked slow and led forever. The controller's probe of it timed out, so no follower counted as current. | The timeout includes the round trip. The handover takes 9 to 14 s. |
+| A leader has near Raft peers, and is 0.6 s from two coordinators | It was never marked slow | The latency also covers the round trip to a majority of the coordinators |
 | Near clients keep a leader's backlog full | A client at 450 ms wrote no large value in 5 s | Refused clients queue, and the first may exceed the backlog by one value |
 | A replay crosses a change of epoch, with reads of up to 1 s | 12 s instead of 3 s | A batch after an empty one has no bound in revisions |
 | The catalog is rebuilt during a move whose other shard has no replica left | The plan said that the shard keeps all its writes, and listed no lost key | It lists the last changes of the moving keys as possibly lost |
@@ -46,6 +47,13 @@ With all restrictions removed, 1 of 380 seeds failed, with a stalled watch. Afte
 | No slow link with small chunks | Kept. A move or snapshot takes a round trip for every 80 to 1,200 bytes, so no fixed bound holds. |
 | No pattern starts while a replica lags | Kept. A replica that needs a snapshot is not healthy. It also excludes a lagging replica outside the majority, which P8 covers; none of the failures above involved one. |
 
+With the restrictions in their present form, 2 of about 1,300 seeds failed.
+
+| Failure | Cause |
+|---|---|
+| A list stalled for 10 s without any link fault | A scan's timeout had grown to 10 s in an earlier partition, and then one message was lost. It now grows only with calls to a replica that answers probes. |
+| Writes stalled while three coordinators grew to five | The check was wrong. It counted a learner, and two of the four voters were cut off. It now counts the leader's voters. |
+
 ## Changed tests
 
 | Test | Judgement |
@@ -53,7 +61,7 @@ With all restrictions removed, 1 of 380 seeds failed, with a stalled watch. Afte
 | An unwitnessed rollback accepts its copied coordinators | As strict. The flag only recreates the rollback, all assertions remain, and other tests require the wait without it. |
 | Balancer, list storm, bulk window, promise check | At least as strict, except that the promise check ignores advisory problems and allows for slow links as the docs do |
 | The engine's random tests | Half as many steps, with the same assertions |
-| Heavy clients subtract planned transfers from the elections | Weaker. A failed transfer hides an election, and a wrong verdict of slowness passes. |
+| Heavy clients subtract planned transfers from the elections | Weaker, since a failed transfer hid an election. The exact comparison of terms is back. |
 | An import keeps history | Weaker. It no longer restarts the cluster first, because an import after a restart now expires all history. |
 | Lists and watches through moves (changed here) | Stricter. Each move has another shard as its destination. One seed had drawn too few real moves for the test's own minimum. |
 
@@ -61,7 +69,8 @@ With all restrictions removed, 1 of 380 seeds failed, with a stalled watch. Afte
 
 The write buffer's order of drains, range deletions, index sharing and pool; flushes against log truncation; snapshots and checksums;
 the value cache's races; equal stored bytes with v0.2.0 in blocks and marks; scans that skip blocks; prefetched pages; watch turns;
-expiry and discard; compaction of single spans; replica moves; partial restores; the import in sections; the recovery of a shard.
+expiry and discard; compaction of single spans; replica moves; partial restores; the import in sections; the recovery of a shard;
+the owner file of a database; the report of cut links; feeds that advance to the start of the next round.
 
 Eight real processes built with the race detector ran 70 s of checked overload, with moves, expiry, compaction and a relist storm,
 at a write p99 of 4.6 s. They showed no race, no violation, no withdrawal and no verdict of slowness.

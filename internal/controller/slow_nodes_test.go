@@ -178,3 +178,18 @@ func TestAllocationsDoNotWaitForASlowCoordinator(t *testing.T) {
 		}
 	}
 }
+
+func TestNodeThatIsFarFromTheCoordinatorsLosesItsLeaderships(t *testing.T) {
+	for _, distantCount := range []wire.NodeID{1, 2} {
+		c := startSlowCluster(t, cluster.ResourceCPU, func(wire.NodeID) bool { return false })
+		c.GetExtraDelay = func(from, to wire.NodeID, _ wire.Message) time.Duration {
+			if from == firstStorageID && to > gatewayID && to <= gatewayID+distantCount {
+				return 600 * time.Millisecond
+			}
+			return 0
+		}
+		expectedCount := int(distantCount-1) * len(c.listLedShards(firstStorageID))
+		require.Equal(t, expectedCount, c.countElections(func() { c.RunFor(10 * time.Second) }))
+		require.Zero(t, c.countElections(func() { c.RunFor(30 * time.Second) }))
+	}
+}

@@ -12,6 +12,8 @@ import (
 
 const (
 	windowDuration = time.Second
+	// coordinatorWindowDuration is longer, so that each coordinator's minimum is that of several pings.
+	coordinatorWindowDuration = 2 * time.Second
 	// The time between two measurements is random around meanInterval. A fixed one could stay in phase
 	// with the period of a CPU or disk quota, and never see its stalls.
 	meanInterval = 100 * time.Millisecond
@@ -36,6 +38,8 @@ type Meter struct {
 	pingCount int
 
 	cpu, disk, roundTrips window
+	// coordinatorRoundTrips[i] belongs to member i of the sequencer.
+	coordinatorRoundTrips [cluster.MaxSequencerMembers]window
 }
 
 // StartMeter measures for as long as loop runs.
@@ -45,9 +49,9 @@ func StartMeter(loop *eventloop.Loop, view *cluster.View, log Log) *Meter {
 		for {
 			dueTime := loop.GetTime() + meanInterval/2 + time.Duration(loop.Random.Int64N(int64(meanInterval)))
 			task.Sleep(dueTime - loop.GetTime())
-			m.cpu.addLatency(loop.GetTime(), loop.GetTime()-dueTime)
+			m.cpu.addLatency(loop.GetTime(), loop.GetTime()-dueTime, windowDuration)
 			m.measureDisk()
-			m.pingPeer()
+			m.pingPeers()
 		}
 	})
 	return m
@@ -56,7 +60,22 @@ func StartMeter(loop *eventloop.Loop, view *cluster.View, log Log) *Meter {
 // GetSample returns the current latencies.
 func (m *Meter) GetSample() Sample {
 	now := m.loop.GetTime()
-	return Sample{CPU: m.cpu.getMean(now), Disk: m.disk.getMean(now), Network: m.roundTrips.getMinimum(now)}
+	return Sample{CPU: m.cpu.getMean(now), Disk: m.disk.getMean(now), Network: max(m.roundTrips.getMinimum(now), m.getSequencerRoundTrip(now))}
+}
+
+// getSequencerRoundTrip returns the round trip to a majority of the coordinators, or zero if fewer answer.
+func (m *Meter) getSequencerRoundTrip(now time.Duration) time.Duration {
+	var minimums []time.Duration
+	for index := range m.coordinatorRoundTrips {
+		if minimum := m.coordinatorRoundTrips[index].getMinimum(now); minimum != 0 {
+			minimums = append(minimums, minimum)
+		}
+	}
+	slices.Sort(minimums)
+	if majorityIndex := len(m.view.GetState().Sequencer.Members) / 2; majorityIndex < len(minimums) {
+		return minimums[majorityIndex]
+	}
+	return 0
 }
 
 // measureDisk includes the current write. A disk with a quota finishes many writes quickly and then
@@ -64,22 +83,30 @@ func (m *Meter) GetSample() Sample {
 func (m *Meter) measureDisk() {
 	finished, currentAge := m.log.GetLogWrites()
 	if latency := max(finished.GetMeanSince(&m.logWrites), currentAge); latency > 0 {
-		m.disk.addLatency(m.loop.GetTime(), latency)
+		m.disk.addLatency(m.loop.GetTime(), latency, windowDuration)
 	}
 	m.logWrites = finished
 }
 
-// pingPeer ignores a failure, since elections deal with nodes that do not answer.
-func (m *Meter) pingPeer() {
-	peers := ListPeers(m.view.GetState(), m.loop.ID)
-	if len(peers) == 0 {
+// pingPeers pings the next Raft peer and the next coordinator.
+func (m *Meter) pingPeers() {
+	state := m.view.GetState()
+	peers, members := ListPeers(state, m.loop.ID), state.Sequencer.Members
+	if len(peers) == 0 || len(members) == 0 {
 		return
 	}
 	m.pingCount++
-	index, startTime := m.pingCount%min(len(peers), pingedPeerCount), m.loop.GetTime()
-	m.loop.Call(peers[index], &wire.LeaderRequest{}, pingTimeout, func(_ wire.Message, err error) {
+	m.pingNode(peers[m.pingCount%min(len(peers), pingedPeerCount)], &m.roundTrips, windowDuration)
+	index := m.pingCount % len(members)
+	m.pingNode(members[index].Node, &m.coordinatorRoundTrips[index], coordinatorWindowDuration)
+}
+
+// pingNode ignores a failure, since elections deal with nodes that do not answer.
+func (m *Meter) pingNode(node wire.NodeID, roundTrips *window, lifetime time.Duration) {
+	startTime := m.loop.GetTime()
+	m.loop.Call(node, &wire.LeaderRequest{}, pingTimeout, func(_ wire.Message, err error) {
 		if err == nil {
-			m.roundTrips.addLatency(m.loop.GetTime(), m.loop.GetTime()-startTime)
+			roundTrips.addLatency(m.loop.GetTime(), m.loop.GetTime()-startTime, lifetime)
 		}
 	})
 }
@@ -99,18 +126,18 @@ func ListPeers(state *cluster.State, node wire.NodeID) (peers []wire.NodeID) {
 	return peers
 }
 
-type measurement struct{ endTime, latency time.Duration }
+type measurement struct{ expiryTime, latency time.Duration }
 
-// window holds the measurements that ended within windowDuration.
+// window holds the measurements that have not expired.
 type window []measurement
 
 func (w *window) dropExpired(now time.Duration) {
-	*w = slices.DeleteFunc(*w, func(m measurement) bool { return now-m.endTime > windowDuration })
+	*w = slices.DeleteFunc(*w, func(m measurement) bool { return now > m.expiryTime })
 }
 
-func (w *window) addLatency(now, latency time.Duration) {
+func (w *window) addLatency(now, latency, lifetime time.Duration) {
 	w.dropExpired(now)
-	*w = append(*w, measurement{now, latency})
+	*w = append(*w, measurement{now + lifetime, latency})
 }
 
 // getMinimum returns zero only for an empty window.

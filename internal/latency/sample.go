@@ -16,8 +16,8 @@ type Sample struct {
 	CPU time.Duration
 	// Disk is the mean duration of a log write with its fsync.
 	Disk time.Duration
-	// Network is the shortest round trip to a Raft peer, so neither one slow peer nor the passing queues of a
-	// busy node raise it.
+	// Network is the shortest round trip to a Raft peer or, if longer, to a majority of the coordinators. Neither one
+	// slow peer nor the passing queues of a busy node raise it.
 	Network time.Duration
 }
 
