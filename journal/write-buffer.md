@@ -55,6 +55,9 @@ The goal of half the CPU is missed. The last four rows read a store whose keys h
 because fewer compactions leave more of that history in L0. Turning tombstone-density compactions on again did not remove it. Averaged over `BenchmarkMix`,
 the reads of 4M pods became cheaper: 37 against 45 µs per write.
 
+Three alternating pairs at 12,500 writes/s and 75,000 reads/s gave no comparison: other jobs saturated the machine, and both builds failed requests.
+After the same writes, expiries, discards and one cleared span, both builds had the same SHA-256 over all records, for each of the three types.
+
 ## What went wrong
 
 - **Range deletions first bypassed the buffer**, after a synchronous drain. That put a whole drain into the source's apply at the end of each move.
