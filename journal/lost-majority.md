@@ -46,3 +46,14 @@ copies it again, but spares the plan a case for each step of a move or a members
 - By reading: once the catalog no longer listed the lost shard, its nodes would have deleted their `quarantine-N` directories.
 - A successor kept the joint configuration of its source, which diverged its replicas and crashed one (2 of 200 seeds).
 - A new controller founded a successor on dead nodes (1 of 200 seeds).
+
+## Review
+
+| Gap | Change |
+|---|---|
+| Clients saw a shard while a backup filled it, and also the empty shard of a catalog's plan | The recovery's record has `IsFilling`. It arrives with the routes, so no gateway can reach the shard without it. Revisions below the end of the fill expire. |
+| A gateway with a stale view passed on the old group's late acknowledgement | The command waits for the catalog version in each live gateway's heartbeat, and names the silent ones. Waiting for those would hang whenever a lost node was a gateway. A sequencer round after each commit would close the gap, at a cost to every write. |
+| Two catalog recoveries, or two restores, started at one revision if the cluster was within 2^40 of the clock's term | Each disk records its plan's first revision, and a restore adds the backup's age. A backup from before several such jumps still needs `--min-revision`. |
+| Replicas without any later entry raised `unknown_entries` | They are deleted once a majority of the successor has their entries. An uncommitted end in an earlier term may have been committed without the source, so it is still kept. |
+
+The hazards in `internal/simulation/hazards/recovery_test.go` each failed seed 1 or 5.

@@ -19,7 +19,7 @@ func init() { addSubcommand("recover", newRecoverShardCommand) }
 type shardRecovery struct {
 	goalFlags
 	request admin.RecoverShardRequest
-	// file and cluster are nil without --backup.
+	// file is nil without --backup.
 	file    *transfer.File
 	cluster *transfer.Cluster
 }
@@ -39,7 +39,7 @@ shard's keys expire. Other shards keep their data and their watches. An interrup
 		Args: cobra.ExactArgs(1),
 	}
 	r := &shardRecovery{goalFlags: goalFlags{connectionFlags: addConnectionFlags(command)}}
-	backupPath := command.Flags().String("backup", "", "start empty, and then write the shard's objects from the backup at `PATH`; stop the API servers first")
+	backupPath := command.Flags().String("backup", "", "take the shard's objects from the backup at `PATH`; its keys are refused until all are written")
 	command.Flags().BoolVar(&r.request.IsEmpty, "empty", false, "start the new shard without any key")
 	command.Flags().StringVar(&r.request.Confirmation, "confirm", "", confirmHelp)
 	command.MarkFlagsMutuallyExclusive("backup", "empty")
@@ -49,6 +49,11 @@ shard's keys expire. Other shards keep their data and their watches. An interrup
 			return err
 		}
 		r.request.Shard = shards[0]
+		r.cluster, err = r.connectCluster(command.Context())
+		if err != nil {
+			return err
+		}
+		defer r.cluster.Close()
 		if command.Flags().Changed("backup") {
 			return r.recoverFromBackup(command, *backupPath)
 		}
@@ -64,63 +69,95 @@ func (r *shardRecovery) recoverFromBackup(command *cobra.Command, path string) (
 		return err
 	}
 	defer r.file.Close()
-	r.cluster, err = r.connectCluster(command.Context())
-	if err != nil {
-		return err
-	}
-	defer r.cluster.Close()
 	reporter := newTransferReporter(command)
 	reportManifest(reporter, r.file)
 	_, err = r.file.Verify(command.Context(), reporter)
 	if err := errors.Join(err, r.cluster.CheckKeyPrefix(r.file)); err != nil {
 		return err
 	}
-	r.request.IsEmpty = true
+	r.request.IsEmpty, r.request.IsFilling = true, true
 	return r.replaceShard(command)
 }
 
 func (r *shardRecovery) replaceShard(command *cobra.Command) error {
-	var plan admin.ShardRecovery
-	if err := r.callAdmin(command.Context(), admin.MethodRecoverShard, r.request, &plan); err != nil {
-		return err
-	}
+	plan, err := r.requestRecovery(command)
 	switch {
+	case err != nil:
+		return err
 	case plan.Successor == 0:
 		r.printPlan(command.OutOrStdout(), plan)
 		return newUnconfirmedError(plan.Confirmation)
-	case r.request.IsEmpty != (plan.SourceNode == 0):
-		return fmt.Errorf("shard %d has already been replaced by shard %d, from another source", r.request.Shard, plan.Successor)
-	case r.file != nil && r.request.Confirmation == "":
-		fmt.Fprintf(command.OutOrStdout(), "Shard %d has replaced shard %d. Each absent key of %v is created from the backup, even if a client has deleted it.\n",
-			plan.Successor, r.request.Shard, plan.Spans)
-		return newUnconfirmedError(fmt.Sprint(plan.Successor))
-	}
-	if err := r.waitForGoal(command, admin.Goal{AddedShard: plan.Successor}); err != nil {
-		return fmt.Errorf("%w\nThe recovery continues as shard %d; repeat the command to finish it", err, plan.Successor)
-	}
-	if r.file != nil {
-		if err := r.writeObjects(command, plan.Spans); err != nil {
+	case plan.IsFilling:
+		if err := r.confirmFill(command.OutOrStdout(), plan); err != nil {
 			return err
 		}
+		err = r.fillShard(command, plan)
+	case r.file != nil:
+		return fmt.Errorf("shard %d has replaced shard %d and already serves clients, so nothing was written; `kshard restore --prefix` adds objects to it", plan.Successor, r.request.Shard)
+	case r.request.IsEmpty != (plan.SourceNode == 0):
+		return fmt.Errorf("shard %d has already been replaced by shard %d, from another source", r.request.Shard, plan.Successor)
+	default:
+		err = r.waitForGoal(command, admin.Goal{AddedShard: plan.Successor})
+	}
+	if err == nil {
+		err = r.waitForGateways(command)
+	}
+	if err != nil {
+		return fmt.Errorf("%w\nThe recovery as shard %d is unfinished; repeat the command to finish it", err, plan.Successor)
 	}
 	fmt.Fprintf(command.OutOrStdout(), "done: shard %d has replaced shard %d\n", plan.Successor, r.request.Shard)
 	return nil
 }
 
-func (r *shardRecovery) writeObjects(command *cobra.Command, spans []keyspace.Span) error {
-	client, err := r.connectEtcd(command.Context())
+func (r *shardRecovery) requestRecovery(command *cobra.Command) (plan admin.ShardRecovery, err error) {
+	err = r.callAdmin(command.Context(), admin.MethodRecoverShard, r.request, &plan)
+	return plan, err
+}
+
+// waitForGateways returns once no live gateway accepts a reply of the replaced shard, or refuses its keys.
+func (r *shardRecovery) waitForGateways(command *cobra.Command) error {
+	plan, err := r.requestRecovery(command)
 	if err != nil {
 		return err
 	}
-	defer client.Close()
-	options := transfer.MergeOptions{Selection: transfer.Selection{Spans: spans}}
-	counts, err := r.cluster.MergeFile(command.Context(), client, r.file, options, newTransferReporter(command))
-	if err != nil && !errors.Is(err, transfer.ErrEmptySelection) {
+	if err := r.waitForGoal(command, admin.Goal{GatewayCatalogVersion: plan.CatalogVersion}); err != nil {
 		return err
 	}
-	fmt.Fprintf(command.OutOrStdout(), "restored: %d created, %d kept with another value, %d identical\n",
-		counts[transfer.ActionCreate], counts[transfer.ActionKeep], counts[transfer.ActionIdentical])
-	return nil
+	plan, err = r.requestRecovery(command) // A gateway may have become silent meanwhile.
+	if len(plan.UninformedGateways) > 0 {
+		fmt.Fprintf(command.OutOrStdout(), "warning: the gateways on nodes %s are unreachable. Make sure that they are stopped, or they may still acknowledge a lost write.\n",
+			joinValues(plan.UninformedGateways))
+	}
+	return err
+}
+
+// confirmFill prints a plan unless the operator has accepted it. The code of a plan with a backup does not cover --empty.
+func (r *shardRecovery) confirmFill(output io.Writer, plan admin.ShardRecovery) error {
+	expected, actual := fmt.Sprint(plan.Successor), r.request.Confirmation
+	switch {
+	case !r.request.IsEmpty:
+		return fmt.Errorf("shard %d waits for its objects; pass --backup or --empty", plan.Successor)
+	case actual == expected || (r.file != nil && actual != "" && actual == plan.Confirmation):
+		return nil
+	case r.file == nil:
+		fmt.Fprintf(output, "LOST: the keys in %v that no backup has restored so far\n", plan.Spans)
+	default:
+		fmt.Fprintf(output, "Shard %d receives the backup's objects in %v.\n", plan.Successor, plan.Spans)
+		r.printBackupLosses(output, plan)
+	}
+	return newUnconfirmedError(expected)
+}
+
+// fillShard writes the backup, if there is one, and then opens the keys to clients.
+func (r *shardRecovery) fillShard(command *cobra.Command, plan admin.ShardRecovery) error {
+	if r.file != nil {
+		objectCount, err := r.cluster.FillShard(command.Context(), r.request.Shard, plan.Spans, r.file, newTransferReporter(command))
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(command.OutOrStdout(), "restored %d objects\n", objectCount)
+	}
+	return r.cluster.FinishFill(command.Context(), r.request.Shard)
 }
 
 func (r *shardRecovery) printPlan(output io.Writer, plan admin.ShardRecovery) {
@@ -136,12 +173,22 @@ func (r *shardRecovery) printPlan(output io.Writer, plan admin.ShardRecovery) {
 	case plan.SourceNode != 0:
 		fmt.Fprintf(output, "with the replica of node %d.\nMAY BE LOST: changes of these keys after revision %d\n", plan.SourceNode, plan.Survivors[0].LastRevision)
 	case r.file != nil:
-		fmt.Fprintf(output, "empty, and receives the backup's objects.\nLOST: changes of these keys after revision %d\n", r.file.Manifest.Revision)
-		plan.EmptySpans = keyspace.IntersectSpans(plan.Spans, r.file.Manifest.MissingSpans)
+		fmt.Fprintln(output, "with the backup's objects.")
+		r.printBackupLosses(output, plan)
+		return
 	default:
 		fmt.Fprintln(output, "empty.")
 	}
-	for _, span := range plan.EmptySpans {
+	printLostSpans(output, plan.EmptySpans)
+}
+
+func (r *shardRecovery) printBackupLosses(output io.Writer, plan admin.ShardRecovery) {
+	fmt.Fprintf(output, "LOST: changes of these keys after revision %d\n", r.file.Manifest.Revision)
+	printLostSpans(output, keyspace.IntersectSpans(plan.Spans, r.file.Manifest.MissingSpans))
+}
+
+func printLostSpans(output io.Writer, spans []keyspace.Span) {
+	for _, span := range spans {
 		fmt.Fprintf(output, "LOST: all keys in %v\n", span)
 	}
 }

@@ -160,6 +160,8 @@ type Goal struct {
 	DrainedNode wire.NodeID `json:"drained_node,omitempty"`
 	// RemovedNode no longer exists.
 	RemovedNode wire.NodeID `json:"removed_node,omitempty"`
+	// GatewayCatalogVersion has reached every live gateway.
+	GatewayCatalogVersion uint64 `json:"gateway_catalog_version,omitempty"`
 	// Warnings describe what the operator may not expect of the command.
 	Warnings []string `json:"warnings,omitempty"`
 }

@@ -13,6 +13,8 @@ type RecoverShardRequest struct {
 	Shard wire.ShardID `json:"shard"`
 	// IsEmpty takes no data from a surviving replica.
 	IsEmpty bool `json:"is_empty,omitempty"`
+	// IsFilling keeps clients off the shard's keys until ingest.FinishFill.
+	IsFilling bool `json:"is_filling,omitempty"`
 	// Confirmation is that of an earlier reply. Without it, nothing changes.
 	Confirmation string `json:"confirmation,omitempty"`
 }
@@ -20,8 +22,13 @@ type RecoverShardRequest struct {
 // ShardRecovery describes the replacement of a shard.
 type ShardRecovery struct {
 	Spans []keyspace.Span `json:"spans"`
-	// Successor is zero while the shard is not replaced. Afterward, only Spans and SourceNode are set besides it.
+	// Successor is zero while the shard is not replaced. Afterward, the fields from Survivors to Nodes are not set.
 	Successor wire.ShardID `json:"successor,omitempty"`
+	// IsFilling reports that gateways refuse clients in Spans, as of CatalogVersion.
+	IsFilling      bool   `json:"is_filling,omitempty"`
+	CatalogVersion uint64 `json:"catalog_version,omitempty"`
+	// UninformedGateways are not live, so they may not know of the replacement.
+	UninformedGateways []wire.NodeID `json:"uninformed_gateways,omitempty"`
 	// SourceNode has the replica whose data is kept, or is zero.
 	SourceNode wire.NodeID `json:"source_node,omitempty"`
 	// Survivors are sorted from the longest log to the shortest. LostNodes have no usable replica or do not answer.

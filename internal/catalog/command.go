@@ -71,7 +71,7 @@ type transaction struct {
 // wire.GetFieldVersion for new commands and fields.
 var commandTypes = []Command{
 	foundCluster{}, registerNode{}, recordProcess{}, SetNodeDraining{}, SetSlowResource{}, RemoveNode{}, UpdateSettings{}, ActivateVersion{},
-	AddShards{}, SetShardDraining{}, RemoveShard{}, ReplaceReplica{}, DropReplica{}, RecoverShard{},
+	AddShards{}, SetShardDraining{}, RemoveShard{}, ReplaceReplica{}, DropReplica{}, RecoverShard{}, FinishFill{},
 	MergeRoutes{}, StartMove{}, DecideMove{}, FinishMove{}, ReplaceRules{},
 	requestCompaction{}, recordSample{}, ForceCompaction{}, CompactShards{}, BeginIngest{}, ReserveRevisions{}, FinishIngest{}, RecordBackup{},
 	startMember{}, raiseCeiling{}, sealEpoch{}, openEpoch{},

@@ -21,13 +21,16 @@ type Contact struct {
 	// Silence is the time since the node's last heartbeat or, without one, since the term began.
 	Silence   time.Duration
 	HasReport bool
+	// CatalogVersion is that of the node's view at its last heartbeat, or zero.
+	CatalogVersion uint64
 	// Without HasReport, Report has only the Process that an earlier leader recorded.
 	Report Report
 }
 
 type heartbeat struct {
-	arrivalTime time.Duration
-	report      Report
+	arrivalTime    time.Duration
+	report         Report
+	catalogVersion uint64
 }
 
 // pendingCall is the newest copy of a request that awaits its reply.
@@ -185,7 +188,7 @@ func (l *leader) answerProposal(applied *appliedEntry) {
 
 func (c *Client) handleHeartbeat(caller eventloop.Caller, request *heartbeatRequest) {
 	if l := c.findLeader(caller, request.position); l != nil {
-		l.heartbeats[caller.Node] = heartbeat{arrivalTime: c.loop.GetTime(), report: request.Report}
+		l.heartbeats[caller.Node] = heartbeat{arrivalTime: c.loop.GetTime(), report: request.Report, catalogVersion: request.Version}
 		l.saveProcess(caller.Node, request.Report.Process)
 		c.loop.Reply(caller, &heartbeatReply{Header: l.machine.group.GetHeader(wire.StatusOK), position: c.getPosition()})
 	}
@@ -209,7 +212,7 @@ func (c *Client) GetContact(node wire.NodeID) Contact {
 	if !ok {
 		last.report.Process = c.leader.machine.processes[node]
 	}
-	return Contact{Silence: c.loop.GetTime() - max(last.arrivalTime, c.leader.startTime), HasReport: ok, Report: last.report}
+	return Contact{Silence: c.loop.GetTime() - max(last.arrivalTime, c.leader.startTime), HasReport: ok, CatalogVersion: last.catalogVersion, Report: last.report}
 }
 
 // GetHistoryAge returns the age of the oldest retained history, to within the sampling interval. It

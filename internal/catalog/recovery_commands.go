@@ -15,6 +15,10 @@ type RecoverShard struct {
 	// Source is cluster.Recovery.Source. Its node must be among Nodes.
 	Source wire.ReplicaID
 	Nodes  []wire.NodeID
+	// The remaining fields are those of cluster.Recovery.
+	IsFilling               bool
+	Confirmation            string
+	SourceTerm, SourceIndex uint64
 }
 
 func (c RecoverShard) apply(t *transaction) error {
@@ -34,6 +38,7 @@ func (c RecoverShard) apply(t *transaction) error {
 	recovery := cluster.Recovery{
 		Shard: c.Shard, Successor: t.LastShardID + 1, Source: c.Source, Spans: t.ListShardSpans(c.Shard),
 		Revision: t.Sequencer.Ceiling + 1, LastMoveID: t.LastMoveID,
+		IsFilling: c.IsFilling, Confirmation: c.Confirmation, SourceTerm: c.SourceTerm, SourceIndex: c.SourceIndex,
 	}
 	for _, replica := range lost.Replicas {
 		recovery.Nodes = append(recovery.Nodes, replica.ID.GetNode())
@@ -54,6 +59,22 @@ func (c RecoverShard) apply(t *transaction) error {
 		}
 	}
 	t.Recoveries, t.Sequencer.IsSealed = append(slices.Clip(t.Recoveries), recovery), true
+	return nil
+}
+
+// FinishFill opens the keys of the replaced Shard to clients, unless they are open.
+type FinishFill struct {
+	_     struct{} `since:"3"`
+	Shard wire.ShardID
+	// Revision is cluster.Recovery.FilledRevision.
+	Revision wire.Revision
+}
+
+func (c FinishFill) apply(t *transaction) error {
+	t.Recoveries = slices.Clone(t.Recoveries)
+	if recovery := t.FindReplacement(c.Shard); recovery != nil && recovery.IsFilling {
+		recovery.IsFilling, recovery.FilledRevision = false, c.Revision
+	}
 	return nil
 }
 

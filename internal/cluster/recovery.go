@@ -20,16 +20,44 @@ type Recovery struct {
 	Successor wire.ShardID `json:"successor"`
 	// Source is the replica of Shard whose data the successor starts with, or zero for an empty successor.
 	Source wire.ReplicaID `json:"source,omitempty"`
+	// SourceTerm and SourceIndex identify the last entry in the log of Source when it was selected.
+	SourceTerm  uint64 `json:"source_term,omitempty"`
+	SourceIndex uint64 `json:"source_index,omitempty"`
 	// Spans have no history below Revision, which is above every revision issued before the recovery.
 	Spans    []keyspace.Span `json:"spans,omitempty"`
 	Revision wire.Revision   `json:"revision"`
 	// LastMoveID is that of the catalog. Spans reflects all moves through it.
 	LastMoveID wire.MoveID `json:"last_move_id"`
+	// IsFilling makes gateways refuse clients in Spans until a backup has been written to them, since
+	// controllers would act on the missing objects. It is set together with the routes, and never again.
+	IsFilling bool `json:"is_filling,omitempty"`
+	// Confirmation is the operator's code, with which the same command continues an interrupted fill.
+	Confirmation string `json:"confirmation,omitempty"`
+	// FilledRevision is above the revisions of those writes, or zero. Spans may be incomplete below it.
+	FilledRevision wire.Revision `json:"filled_revision,omitempty"`
+}
+
+// AreRecoveriesNewer reports whether a is a later value of State.Recoveries than b.
+func AreRecoveriesNewer(a, b []Recovery) bool {
+	if len(a) != len(b) {
+		return len(a) > len(b)
+	}
+	for index := range a {
+		if b[index].IsFilling && !a[index].IsFilling {
+			return true
+		}
+	}
+	return false
 }
 
 // FindRecovery returns the last recovery that has replaced shard, or nil.
 func (s *State) FindRecovery(shard wire.ShardID) *Recovery {
 	return s.findLastRecovery(func(r *Recovery) bool { return r.Shard == shard })
+}
+
+// FindReplacement returns the last recovery that has given shard a successor, or nil.
+func (s *State) FindReplacement(shard wire.ShardID) *Recovery {
+	return s.findLastRecovery(func(r *Recovery) bool { return r.Shard == shard && r.Successor != 0 })
 }
 
 // FindOrigin returns the recovery that has created the data shard successor, or nil.
@@ -38,11 +66,23 @@ func (s *State) FindOrigin(successor wire.ShardID) *Recovery {
 }
 
 // GetRecoveryRevision returns the revision below which lists and watches of span have expired, or zero.
-func (s *State) GetRecoveryRevision(span keyspace.Span) wire.Revision {
-	if last := s.findLastRecovery(func(r *Recovery) bool { return slices.ContainsFunc(r.Spans, span.Overlaps) }); last != nil {
-		return last.Revision
+func (s *State) GetRecoveryRevision(span keyspace.Span) (revision wire.Revision) {
+	for index := range s.Recoveries {
+		if r := &s.Recoveries[index]; slices.ContainsFunc(r.Spans, span.Overlaps) {
+			revision = max(revision, r.Revision, r.FilledRevision)
+		}
 	}
-	return 0
+	return revision
+}
+
+// FindFill returns a recovery with IsFilling that has keys of span, or nil.
+func (s *State) FindFill(span keyspace.Span) *Recovery {
+	return s.findLastRecovery(func(r *Recovery) bool { return r.IsFilling && slices.ContainsFunc(r.Spans, span.Overlaps) })
+}
+
+// IsFillingKey reports whether key belongs to a recovery with IsFilling.
+func (s *State) IsFillingKey(key string) bool {
+	return len(s.Recoveries) > 0 && s.FindFill(keyspace.NewKeySpan(key)) != nil
 }
 
 // GetLastRecoveryRevision returns the highest Recovery.Revision, or zero.

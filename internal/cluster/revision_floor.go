@@ -17,6 +17,13 @@ const (
 
 var revisionEpoch = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
 
+// ComputeRestoreFloor is ComputeRevisionFloor for a backup. It grows with the backup's age, since a cluster that
+// was itself restored or recovered may be ahead of the clock, and two restores must not share their revisions.
+func ComputeRestoreFloor(ceiling wire.Revision, backupTime, now time.Time) wire.Revision {
+	age := max(min(now.Sub(backupTime), now.Sub(revisionEpoch)), 0)
+	return ComputeRevisionFloor(ceiling+wire.Revision(age.Microseconds()*revisionsPerMicrosecond), now)
+}
+
 // ComputeRevisionFloor returns the revision above which a cluster continues after a restore or the loss of its
 // catalog. The term that grows with time keeps it above clusters that were restored or recovered earlier.
 func ComputeRevisionFloor(lastKnown wire.Revision, now time.Time) wire.Revision {

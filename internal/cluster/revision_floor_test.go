@@ -14,3 +14,12 @@ func TestRepeatedRestoresStayAboveEachOther(t *testing.T) {
 	require.Equal(t, ceiling+RevisionJump, ComputeRevisionFloor(ceiling, time.Unix(0, 0)), "with a clock that was reset")
 	require.Less(t, ComputeRevisionFloor(ceiling, revisionEpoch.AddDate(70, 0, 0)), MaxRevision/2)
 }
+
+func TestRestoresOfARecoveredClusterStayAboveEachOther(t *testing.T) {
+	const revisionsPerHour = 200_000 * 3600 * 8
+	backupTime := revisionEpoch.AddDate(1, 0, 0)
+	ceiling := ComputeRevisionFloor(0, backupTime)
+	first := ComputeRestoreFloor(ceiling, backupTime, backupTime.Add(time.Hour))
+	require.Greater(t, ComputeRestoreFloor(ceiling, backupTime, backupTime.Add(2*time.Hour)), first+revisionsPerHour)
+	require.Equal(t, ceiling+RevisionJump, ComputeRestoreFloor(ceiling, backupTime, time.Unix(0, 0)), "with a clock that was reset")
+}

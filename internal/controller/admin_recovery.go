@@ -23,8 +23,8 @@ const (
 
 func (c *controller) recoverShard(task *eventloop.Task, request admin.RecoverShardRequest) (admin.ShardRecovery, error) {
 	state := c.View.GetState()
-	if done := state.FindRecovery(request.Shard); done != nil && done.Successor != 0 {
-		return admin.ShardRecovery{Spans: done.Spans, Successor: done.Successor, SourceNode: done.Source.GetNode()}, nil
+	if state.FindReplacement(request.Shard) != nil {
+		return c.describeReplacement(request.Shard), nil
 	}
 	shard, err := findDataShard(state, request.Shard)
 	if err != nil {
@@ -40,12 +40,54 @@ func (c *controller) recoverShard(task *eventloop.Task, request admin.RecoverSha
 	if request.Confirmation != plan.Confirmation {
 		return plan, fmt.Errorf("the confirmation %q is not that of the current plan; run the command without --confirm", request.Confirmation)
 	}
-	result, err := c.Catalog.Execute(task, catalog.RecoverShard{Shard: shard.ID, Source: source, Nodes: plan.Nodes})
-	if err == nil {
-		plan.Successor = wire.ShardID(result.Value)
-		c.loop.Logger.Warn("replaced a shard without a majority", "shard", shard.ID, "successor", plan.Successor, "source_node", plan.SourceNode)
+	result, err := c.Catalog.Execute(task, catalog.RecoverShard{
+		Shard: shard.ID, Source: source.ID, SourceTerm: source.LastTerm, SourceIndex: source.LastIndex, Nodes: plan.Nodes,
+		IsFilling: request.IsFilling, Confirmation: request.Confirmation,
+	})
+	if err != nil {
+		return plan, err
 	}
-	return plan, err
+	c.loop.Logger.Warn("replaced a shard without a majority", "shard", shard.ID, "successor", result.Value, "source_node", plan.SourceNode)
+	return c.describeReplacement(shard.ID), nil
+}
+
+// describeReplacement takes a shard that has a successor in the view.
+func (c *controller) describeReplacement(shard wire.ShardID) admin.ShardRecovery {
+	state := c.View.GetState()
+	done := state.FindReplacement(shard)
+	reply := admin.ShardRecovery{
+		Spans: done.Spans, Successor: done.Successor, SourceNode: done.Source.GetNode(),
+		IsFilling: done.IsFilling, Confirmation: done.Confirmation, CatalogVersion: state.Version,
+	}
+	for _, node := range state.Nodes {
+		if node.HasRole(cluster.RoleGateway) && !c.isLive(node.ID) {
+			reply.UninformedGateways = append(reply.UninformedGateways, node.ID)
+		}
+	}
+	return reply
+}
+
+// getGatewayProgress is done once every live gateway has the catalog's version. Only a gateway without
+// a recovery in its view can pass on a late acknowledgement of the replaced shard.
+func (c *controller) getGatewayProgress(state *cluster.State, version uint64) admin.Progress {
+	for _, node := range state.Nodes {
+		if node.HasRole(cluster.RoleGateway) && c.isLive(node.ID) && c.Catalog.GetContact(node.ID).CatalogVersion < version {
+			return admin.Progress{Remaining: fmt.Sprintf("gateway %d has not received catalog version %d", node.ID, version)}
+		}
+	}
+	return admin.Progress{IsDone: true}
+}
+
+func listFillProblems(state *cluster.State, types []admin.Type) (problems []admin.Problem) {
+	for _, recovery := range state.Recoveries {
+		if recovery.IsFilling {
+			problems = append(problems, admin.Problem{
+				Description:   fmt.Sprintf("the keys of the lost shard %d are refused until `kshard recover shard %[1]d` has finished, with --backup or --empty", recovery.Shard),
+				AffectedTypes: listAffectedTypes(state, types, recovery.Successor),
+			})
+		}
+	}
+	return problems
 }
 
 // listSurvivors returns the replicas of shard that answer and have data, with the longest log first.
@@ -66,7 +108,7 @@ func (c *controller) listSurvivors(task *eventloop.Task, shard *cluster.Shard) [
 	return survivors
 }
 
-func (c *controller) planRecovery(state *cluster.State, shard *cluster.Shard, survivors []*wire.SurvivorReply, isEmpty bool) (admin.ShardRecovery, wire.ReplicaID, error) {
+func (c *controller) planRecovery(state *cluster.State, shard *cluster.Shard, survivors []*wire.SurvivorReply, isEmpty bool) (admin.ShardRecovery, wire.ReplicaLog, error) {
 	plan := admin.ShardRecovery{Spans: state.ListShardSpans(shard.ID)}
 	var survivorIDs []wire.ReplicaID
 	for _, survivor := range survivors {
@@ -81,10 +123,10 @@ func (c *controller) planRecovery(state *cluster.State, shard *cluster.Shard, su
 	source := &wire.SurvivorReply{}
 	switch {
 	case c.observeShard(shard.ID).hasLeader() || (len(survivors) > 0 && survivors[0].Log.HasMajority(survivorIDs)):
-		return plan, 0, fmt.Errorf("shard %d has a leader or a majority of its replicas, and repairs itself; see `kshard status`", shard.ID)
+		return plan, source.Log, fmt.Errorf("shard %d has a leader or a majority of its replicas, and repairs itself; see `kshard status`", shard.ID)
 	case isEmpty:
 	case len(survivors) == 0:
-		return plan, 0, fmt.Errorf("no replica of shard %d with data answers; start one of the nodes %v, or pass --backup or --empty", shard.ID, plan.LostNodes)
+		return plan, source.Log, fmt.Errorf("no replica of shard %d with data answers; start one of the nodes %v, or pass --backup or --empty", shard.ID, plan.LostNodes)
 	default:
 		source = survivors[0]
 	}
@@ -100,5 +142,5 @@ func (c *controller) planRecovery(state *cluster.State, shard *cluster.Shard, su
 	hosts := slices.DeleteFunc(c.listHosts(&remaining, cluster.RoleStorage), func(host placement.Node) bool { return !c.Catalog.GetContact(host.ID).HasReport })
 	var err error
 	plan.Nodes, err = placement.SelectSuccessorNodes(hosts, sourceHost, len(shard.ListVoters()))
-	return plan, source.Log.ID, err
+	return plan, source.Log, err
 }

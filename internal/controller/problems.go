@@ -21,6 +21,7 @@ func (c *controller) listProblems(state *cluster.State, types []admin.Type) []ad
 	if state.IsIngesting {
 		outages = append(outages, admin.Problem{Description: "a restore or an import has not finished, so gateways refuse clients"})
 	}
+	outages = append(outages, listFillProblems(state, types)...)
 	outages = append(outages, c.listStallProblems(state, types)...)
 	for _, shard := range state.Shards {
 		addProblem := func(problems *[]admin.Problem, format string, arguments ...any) {

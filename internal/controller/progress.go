@@ -24,6 +24,8 @@ func (c *controller) getProgress(task *eventloop.Task, goal admin.Goal) (admin.P
 		}
 		c.probeGroups(task, []cluster.Shard{*shard})
 		return admin.Progress{IsDone: c.observeShard(shard.ID).hasLeader(), Remaining: fmt.Sprintf("shard %d is electing a leader", shard.ID)}, nil
+	case goal.GatewayCatalogVersion != 0:
+		return c.getGatewayProgress(state, goal.GatewayCatalogVersion), nil
 	case goal.RemovedShard != 0:
 		return c.getRemovalProgress(state, goal.RemovedShard)
 	case goal.DrainedNode != 0:

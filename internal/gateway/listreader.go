@@ -114,6 +114,9 @@ func (r *listReader) selectSnapshot(task *eventloop.Task) (err error) {
 }
 
 func (r *listReader) checkCompaction() error {
+	if r.gateway.getState().FindFill(r.request.Span) != nil {
+		return errFilling
+	}
 	if state := r.gateway.getState(); r.snapshot < state.CompactRevision || state.IsReplacedRevision(r.request.Span, r.snapshot) {
 		return ErrCompacted
 	}
@@ -232,6 +235,9 @@ func (r *listReader) callShard(task *eventloop.Task, ticket *ticket, request wir
 		return scanResult{}, err
 	}
 	ticket.recordReply()
+	if r.gateway.getState().FindFill(scanned) != nil {
+		return scanResult{}, errFilling
+	}
 	if state := r.gateway.getState(); state.IngestRevision > max(r.ingestRevision, r.snapshot) || r.snapshot < state.GetRecoveryRevision(scanned) {
 		return scanResult{}, ErrCompacted
 	}

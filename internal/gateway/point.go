@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -8,6 +9,8 @@ import (
 	"github.com/rovana-cloud/kshard/internal/keyspace"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
+
+var errFilling = fmt.Errorf("%w: the keys belong to a lost shard whose recovery has not finished; see `kshard status`", ErrUnavailable)
 
 // convertStatus returns the error for the final status of a request to the shard that owns key.
 func convertStatus(status wire.Status, key string) error {
@@ -37,13 +40,24 @@ func (g *Gateway) Read(key string, done func(*wire.ReadReply, error)) {
 		})
 	case g.getState().GetLayout().IsProbeKey(key):
 		g.fetchRevision(func(revision wire.Revision, err error) { done(&wire.ReadReply{Revision: revision}, err) })
+	case g.getState().IsFillingKey(key):
+		done(nil, errFilling)
 	default:
 		g.load.addCost(requestCost)
 		g.dependencies.Shards.Read(key, func(reply *wire.ReadReply) {
 			g.load.addCost(len(reply.KeyValue.Value))
-			done(reply, convertStatus(reply.Status, key))
+			done(reply, cmp.Or(convertStatus(reply.Status, key), g.checkRecovery(key, reply.Revision)))
 		})
 	}
+}
+
+// checkRecovery refuses the result of a read at revision that began before the recovery of key had finished.
+func (g *Gateway) checkRecovery(key string, revision wire.Revision) error {
+	state := g.getState()
+	if len(state.Recoveries) > 0 && (state.IsFillingKey(key) || revision < state.GetRecoveryRevision(keyspace.NewKeySpan(key))) {
+		return errFilling
+	}
+	return nil
 }
 
 // Write executes a single-key transaction at most once. The reply is valid only if the error is
@@ -55,6 +69,8 @@ func (g *Gateway) Write(write wire.Write, done func(*wire.WriteReply, error)) {
 		g.writeWhenReady(write, done)
 	case write.Mutation != wire.MutationNone && g.getState().GetLayout().IsProbeKey(key):
 		done(nil, fmt.Errorf("%w: %q; append a slash and a name", ErrReservedKey, key))
+	case g.getState().IsFillingKey(key):
+		done(nil, errFilling)
 	default:
 		g.load.addCost(requestCost + len(write.Value))
 		g.dependencies.Shards.Write(write, func(reply *wire.WriteReply) { done(reply, convertStatus(reply.Status, key)) })

@@ -49,6 +49,10 @@ const (
 	// Finish ends the ingest ID. All later writes get revisions above Revision. Watches can replay
 	// the changes above HistoryFloor; a negative value keeps no history. Zero states that nothing was stored.
 	Finish
+	// Fill creates those of KeyValues that are absent, with new revisions, while the recovery of Shard has IsFilling.
+	Fill
+	// FinishFill opens the keys of that recovery to clients.
+	FinishFill
 )
 
 // Request is the payload of a call. Values are in their stored form (package payload), and each

@@ -74,6 +74,10 @@ func (s Server) Execute(task *eventloop.Task, request *Request) (reply Reply, er
 		return s.readStored(task, request)
 	case Finish:
 		err = s.finishIngest(task, request)
+	case Fill:
+		err = s.fillKeys(task, request)
+	case FinishFill:
+		_, err = s.Catalog.Execute(task, catalog.FinishFill{Shard: request.Shard, Revision: s.allocateRevision(task, 1)})
 	default:
 		err = fmt.Errorf("unknown operation %d: use the kshard binary that the cluster runs", request.Operation)
 	}

@@ -20,7 +20,7 @@ import (
 var (
 	mixWriteCount  = flag.Int("writes", 1_500_000, "measured writes in BenchmarkMix")
 	mixHistorySize = flag.Int("history", 400_000, "retained changes in BenchmarkMix")
-	mixIsImported = flag.Bool("imported", false, "start BenchmarkMix with keys that have just been moved to the store")
+	mixIsImported  = flag.Bool("imported", false, "start BenchmarkMix with keys that have just been moved to the store")
 	mixProfilePath = flag.String("mix-profile", "", "file for a CPU profile of the measured part of BenchmarkMix")
 )
 

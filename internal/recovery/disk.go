@@ -32,6 +32,8 @@ const appliedPlanKey = "recovery/applied-plan"
 // recovered cluster, and a new plan may treat the disk as one of PreviousClusterID.
 type appliedPlan struct {
 	PreviousClusterID, Sequence uint64
+	// Revision is the plan's first one. The recovered cluster may issue revisions that no surviving replica stores.
+	Revision wire.Revision
 }
 
 // Disk is the data directory of a stopped node.
@@ -53,6 +55,8 @@ type Report struct {
 	// ClusterID is zero for a disk that has never joined a cluster.
 	ClusterID      uint64 `json:"cluster_id"`
 	CatalogVersion uint64 `json:"catalog_version"`
+	// PlannedRevision is the first revision of the last plan that was applied to the disk, or zero.
+	PlannedRevision wire.Revision `json:"planned_revision,omitempty"`
 	// Catalog is nil unless the disk has an intact replica of it.
 	Catalog    *cluster.State     `json:"catalog,omitempty"`
 	Recoveries []cluster.Recovery `json:"recoveries,omitempty"`
@@ -101,7 +105,11 @@ func InspectDisk(disk Disk) (Report, error) {
 		report.CatalogVersion = store.GetCatalogVersion()
 		report.ClusterID, clusterErr = readLastActiveCluster(store)
 		report.Recoveries, recoveriesErr = store.ListRecoveries()
-		return errors.Join(clusterErr, recoveriesErr, store.VisitReplicas(report.addReplica))
+		applied, planErr := readAppliedPlan(store)
+		if applied != nil {
+			report.PlannedRevision = applied.Revision
+		}
+		return errors.Join(clusterErr, recoveriesErr, planErr, store.VisitReplicas(report.addReplica))
 	})
 	return report, err
 }
@@ -119,14 +127,22 @@ func (r *Report) addReplica(id wire.ShardID, log wire.ReplicaLog, hasLearner boo
 	r.Replicas = append(r.Replicas, replica)
 }
 
+// readAppliedPlan returns nil if no plan was applied to the disk.
+func readAppliedPlan(store *replication.OfflineStore) (applied *appliedPlan, err error) {
+	if data := store.GetValue(appliedPlanKey); data != nil {
+		err = json.Unmarshal(data, &applied)
+	}
+	return applied, err
+}
+
 // readLastActiveCluster ignores a plan that was applied to the disk after the node last ran.
 func readLastActiveCluster(store *replication.OfflineStore) (uint64, error) {
-	if data := store.GetValue(appliedPlanKey); data != nil {
-		var applied appliedPlan
-		err := json.Unmarshal(data, &applied)
-		if _, sequence := store.GetDisk(); err != nil || sequence == applied.Sequence {
-			return applied.PreviousClusterID, err
-		}
+	applied, err := readAppliedPlan(store)
+	if err != nil {
+		return 0, err
+	}
+	if _, sequence := store.GetDisk(); applied != nil && sequence == applied.Sequence {
+		return applied.PreviousClusterID, nil
 	}
 	return catalog.ReadClusterID(store)
 }
@@ -157,7 +173,7 @@ func ApplyPlan(disk Disk, plan *Plan) error {
 				return err
 			}
 		}
-		store.SetValue(appliedPlanKey, encodeJSON(appliedPlan{PreviousClusterID: previousID, Sequence: sequence}))
+		store.SetValue(appliedPlanKey, encodeJSON(appliedPlan{PreviousClusterID: previousID, Sequence: sequence, Revision: plan.State.Sequencer.Base}))
 		catalog.SetClusterID(store, plan.State.ClusterID, plan.State.FormatVersion)
 		return store.Commit()
 	})

@@ -79,8 +79,9 @@ func BuildPlan(reports []Report, options Options) (*Plan, error) {
 		if err := p.addSuccessor(&group{id: p.State.LastShardID}, unowned); err != nil {
 			return nil, err
 		}
-		p.addLoss("LOST: all keys in %v, which no report has. Shard %d takes them over, empty; `kshard recover shard %d --backup PATH` fills it.",
-			unowned, p.State.LastShardID, p.State.LastShardID-1)
+		p.State.FindOrigin(p.State.LastShardID).IsFilling = true
+		p.addLoss("LOST: all keys in %v, which no report has. They are refused until you run `kshard recover shard %d` with --backup or --empty.",
+			unowned, p.State.LastShardID-1)
 	}
 	p.removeInvalidRules()
 	slices.SortFunc(p.State.Shards, func(a, b cluster.Shard) int { return cmp.Compare(a.ID, b.ID) })
@@ -141,7 +142,7 @@ func (p *planner) selectPreviousState(reports []Report) {
 		p.addAction("The settings and placement rules are those of node %d.", source)
 	}
 	for _, report := range reports {
-		if len(report.Recoveries) > len(p.previous.Recoveries) {
+		if cluster.AreRecoveriesNewer(report.Recoveries, p.previous.Recoveries) {
 			p.previous.Recoveries = report.Recoveries
 		}
 	}
@@ -161,6 +162,7 @@ func (p *planner) initializeState(reports []Report) {
 	}
 	for _, report := range reports {
 		s.Version, p.Sequences[report.Disk] = max(s.Version, report.CatalogVersion), report.Sequence
+		revision = max(revision, report.PlannedRevision)
 		for _, replica := range report.Replicas {
 			s.Version, s.IngestID, revision = max(s.Version, replica.CatalogVersion), max(s.IngestID, replica.IngestID), max(revision, replica.LastRevision)
 			s.LastShardID, s.LastMoveID = max(s.LastShardID, replica.Shard), max(s.LastMoveID, replica.LastMove)
@@ -276,6 +278,7 @@ func (p *planner) addSuccessor(g *group, spans []keyspace.Span) error {
 	s.Rules = catalog.RenameShardInRules(s.Rules, g.id, s.LastShardID)
 	s.Recoveries = append(s.Recoveries, cluster.Recovery{
 		Shard: g.id, Successor: s.LastShardID, Source: g.best.Log.ID, Spans: spans, Revision: s.Sequencer.Base, LastMoveID: s.LastMoveID,
+		SourceTerm: g.best.Log.LastTerm, SourceIndex: g.best.Log.LastIndex,
 	})
 	return nil
 }

@@ -2,9 +2,11 @@ package recovery
 
 import (
 	"encoding/json"
+	"math/rand/v2"
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/cluster"
@@ -67,6 +69,8 @@ func TestKeysWithoutAReplicaAreReportedAsLost(t *testing.T) {
 	plan, err := BuildPlan(reports, options)
 	require.NoError(t, err)
 	require.Equal(t, upperSpans, plan.State.FindShard(plan.State.Routing.FindRoute("z").Shard).InitialSpans)
+	require.True(t, plan.State.IsFillingKey("z"))
+	require.False(t, plan.State.IsFillingKey("a"))
 	require.Contains(t, strings.Join(plan.Losses, "\n"), `LOST: all keys in [["m", "")]`)
 	require.Equal(t, []cluster.PlacementRule{{Prefix: "a", Shards: []wire.ShardID{3}}}, plan.State.Rules)
 }
@@ -108,5 +112,36 @@ func TestMoveWithoutItsOtherShardIsReportedAsALoss(t *testing.T) {
 		plan, err := BuildPlan(buildInput(summaries...))
 		require.NoError(t, err)
 		require.Equal(t, len(summaries) == 1, strings.Contains(strings.Join(plan.Losses, "\n"), expected), plan.Losses)
+	}
+}
+
+// The surviving replica stores no revision of the first recovered cluster, and the clock does not advance.
+func TestSecondRecoveryReusesNoRevisionOfTheFirst(t *testing.T) {
+	reports, options := buildInput(shard.Summary{OwnedSpans: allSpans, LastRevision: 1 << 50})
+	disk := Disk{Node: 1, FS: vfs.NewMem(), Directory: "data", Random: rand.New(rand.NewPCG(1, 1))}
+	require.NoError(t, disk.FS.MkdirAll(disk.Directory, 0o700))
+	previousBase := wire.Revision(1 << 50)
+	for range 3 {
+		var err error
+		reports[0], err = InspectDisk(disk)
+		require.NoError(t, err)
+		options.ClusterID++
+		plan, err := BuildPlan(reports, options)
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, plan.State.Sequencer.Base, previousBase+cluster.RevisionJump)
+		require.NoError(t, ApplyPlan(disk, plan))
+		previousBase = plan.State.Sequencer.Base
+	}
+}
+
+func TestFinishedFillStaysFinished(t *testing.T) {
+	for _, staleIndex := range []int{0, 1} {
+		reports, options := buildInput(shard.Summary{OwnedSpans: allSpans})
+		for index := range reports {
+			reports[index].Recoveries = []cluster.Recovery{{Shard: 5, Successor: 1, Spans: allSpans, IsFilling: index == staleIndex}}
+		}
+		plan, err := BuildPlan(reports, options)
+		require.NoError(t, err)
+		require.False(t, plan.State.IsFillingKey("a"))
 	}
 }

@@ -191,6 +191,9 @@ func (h *Host) reconcileReplicas(task *eventloop.Task) (err error) {
 		return err
 	}
 	for _, record := range slices.Clone(h.manifest.Replicas) {
+		if state.FindRecovery(record.Shard) != nil {
+			continue // followRecoveries still needs it.
+		}
 		if !slices.ContainsFunc(assigned, func(s replicaSpecification) bool { return s.id == record.ID }) && h.canDeleteReplica(task, state.FindShard(record.Shard)) {
 			h.manifest.CatalogVersion = state.Version
 			if err := h.deleteReplica(task, record); err != nil {

@@ -42,7 +42,8 @@ func (h *Host) stopReplacedReplicas() {
 }
 
 // followRecoveries disposes of the node's replicas of replaced shards. The source of a recovery becomes the
-// only founder of the successor that has data. Any other replica may have later writes, so it is preserved.
+// only founder of the successor that has data. Any other replica is preserved if it may have later
+// writes. Otherwise it is deleted once a majority of the successor has its entries.
 func (h *Host) followRecoveries(task *eventloop.Task, state *cluster.State, assigned []replicaSpecification) (err error) {
 	h.storeRecoveries(task, state.Recoveries)
 	for _, listed := range slices.Clone(h.manifest.Replicas) {
@@ -57,7 +58,13 @@ func (h *Host) followRecoveries(task *eventloop.Task, state *cluster.State, assi
 		h.manifest.CatalogVersion = state.Version
 		index := slices.IndexFunc(assigned, func(s replicaSpecification) bool { return s.source == record.ID })
 		if index < 0 {
-			err = h.preserveReplacedReplica(task, record)
+			verdict := h.compareWithSuccessor(task, state, recovery, record.ID)
+			if verdict.IsForked {
+				err = h.preserveReplacedReplica(task, record)
+			} else if !verdict.IsRedundant {
+				h.loop.RunAfter(deletionRetryInterval, h.wakeLifecycle)
+				continue
+			}
 		} else if h.manifest.findReplica(recovery.Successor) == nil {
 			err = h.createSuccessor(task, record, assigned[index])
 		}
@@ -71,11 +78,32 @@ func (h *Host) followRecoveries(task *eventloop.Task, state *cluster.State, assi
 	return nil
 }
 
+// compareWithSuccessor sets IsForked unless the log of the replaced replica id is known to be a prefix of the
+// source's: both end in one term, or it was committed before the source's last term.
+func (h *Host) compareWithSuccessor(task *eventloop.Task, state *cluster.State, recovery *cluster.Recovery, id wire.ReplicaID) deletionReply {
+	last, successor := h.describeLog(id, nil), state.FindShard(recovery.Successor)
+	isCommitted := last.LastTerm < recovery.SourceTerm && last.LastIndex <= h.log.GetHardState(id).GetCommit()
+	if recovery.Source == 0 || successor == nil || last.LastIndex > recovery.SourceIndex || (last.LastTerm != recovery.SourceTerm && !isCommitted) {
+		return deletionReply{IsForked: true}
+	}
+	query := &deletionQuery{Shard: successor.ID, Replica: id, Last: historyPoint{Index: last.LastIndex, Term: last.LastTerm}}
+	voters, copyCount := successor.ListVoters(), 0
+	for _, voter := range voters {
+		message, _ := task.Call(voter.GetNode(), query, deletionQueryTimeout)
+		if reply, ok := message.(*deletionReply); ok && reply.IsForked {
+			return *reply
+		} else if ok && reply.IsRedundant {
+			copyCount++
+		}
+	}
+	return deletionReply{IsRedundant: 2*copyCount > len(voters)}
+}
+
 // storeRecoveries also leaves the quarantines to the operator if the node hosted a newly replaced shard. The
 // catalog no longer lists their replicas, although the successor may lack their writes.
 func (h *Host) storeRecoveries(task *eventloop.Task, recoveries []cluster.Recovery) {
 	stored, _ := h.readRecoveries() // An unreadable record is replaced.
-	if len(recoveries) <= len(stored) {
+	if !cluster.AreRecoveriesNewer(recoveries, stored) {
 		return
 	}
 	if slices.ContainsFunc(recoveries[len(stored):], func(r cluster.Recovery) bool { return slices.Contains(r.Nodes, h.loop.ID) }) {

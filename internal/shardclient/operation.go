@@ -21,6 +21,8 @@ type operation struct {
 	write       *wire.WriteRequest
 	finishWrite func(*wire.WriteReply)
 	finishRead  func(*wire.ReadReply)
+	// isFill exempts the operation from cluster.Recovery.IsFilling.
+	isFill bool
 
 	shard   *shardState
 	element *list.Element
@@ -46,15 +48,25 @@ func (c *Client) Read(key string, done func(*wire.ReadReply)) {
 // Write performs write at most once. The reply has StatusOK, StatusNoSpace, which means that
 // nothing changed, or StatusUnavailable, which leaves the outcome unknown.
 func (c *Client) Write(write wire.Write, done func(*wire.WriteReply)) {
+	c.newWrite(write, done).start()
+}
+
+// FillKey is Write for a key of a recovery with IsFilling.
+func (c *Client) FillKey(write wire.Write, done func(*wire.WriteReply)) {
+	op := c.newWrite(write, done)
+	op.isFill = true
+	op.start()
+}
+
+func (c *Client) newWrite(write wire.Write, done func(*wire.WriteReply)) *operation {
 	c.lastRequest.Number++
 	write.Request, write.IsRetry = c.lastRequest, false
 	// The sequencer has reached the compaction revision too, which may be the newer of the two.
 	write.Since = max(c.getKnownRevision(), c.view.GetState().CompactRevision)
-	op := &operation{
+	return &operation{
 		client: c, key: write.Key, deadline: c.loop.GetTime() + RequestTimeout,
 		write: &wire.WriteRequest{Write: write}, finishWrite: done,
 	}
-	op.start()
 }
 
 // findOwner returns nil before the cluster has a shard.
@@ -109,7 +121,8 @@ func (op *operation) dispatch() {
 	op.backoff.Stop()
 	op.callNumber++
 	op.isSent = false
-	if op.isFinished || c.loop.GetTime() >= op.deadline {
+	// An operation that began before a recovery must not reach the incomplete successor either.
+	if op.isFinished || c.loop.GetTime() >= op.deadline || (!op.isFill && c.view.GetState().IsFillingKey(op.key)) {
 		op.finish(&wire.Refusal{Header: wire.Header{Status: wire.StatusUnavailable}})
 		return
 	}

@@ -53,11 +53,12 @@ func startWrite(t *testing.T, statuses ...wire.Status) *scriptedWrite {
 	return w
 }
 
-func (w *scriptedWrite) routeAllKeys(shard wire.ShardID) {
+func (w *scriptedWrite) routeAllKeys(shard wire.ShardID, recoveries ...cluster.Recovery) {
 	state := &cluster.State{Version: w.view.GetState().Version + 1, Routing: keyspace.Table{{Shard: shard}}, Shards: []cluster.Shard{
 		{ID: 1, Replicas: []cluster.Replica{{ID: wire.NewReplicaID(1, 1)}}},
 		{ID: 2, Replicas: []cluster.Replica{{ID: wire.NewReplicaID(2, 2)}}},
 	}}
+	state.Recoveries = recoveries
 	w.gateway.Run(func() { w.view.Publish(state) })
 }
 
@@ -123,4 +124,12 @@ func TestAttemptAfterAMoveSearchesAtTheNewOwner(t *testing.T) {
 	require.Greater(t, retry.RoutingVersion, first.RoutingVersion)
 	require.True(t, retry.IsRetry)
 	require.Equal(t, first.Request, retry.Request)
+}
+
+func TestWriteInFlightIsNeitherAcknowledgedNorResentDuringAFill(t *testing.T) {
+	w := startWrite(t, wire.StatusOK, wire.StatusOK)
+	w.waitForRequest(0) // The acknowledgement of shard 1 is now on its way.
+	w.routeAllKeys(2, cluster.Recovery{Shard: 1, Successor: 2, Spans: []keyspace.Span{{}}, IsFilling: true})
+	w.checkResult(wire.StatusUnavailable)
+	require.Len(t, w.requests, 1)
 }

@@ -107,6 +107,7 @@ func (w *lossyWorkload) loseAndRecoverCatalog(task *eventloop.Task) {
 	w.restartMachines(w.machines...)
 	w.waitUntil(task, "a disk check to end", func() bool { return storageNodes[len(storageNodes)-1].process.Host.GetDisk() != 0 })
 	w.crashAtRandomSteps(task, disks)
+	w.fillShards(task, plan.State.Recoveries)
 	w.requestAllKeys(task, wire.MutationNone)
 	w.checkExpiry(task, []keyspace.Span{{}}, oldRevision)
 	w.waitForWrites(task)

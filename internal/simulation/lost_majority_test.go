@@ -18,6 +18,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/etcdwire"
 	"github.com/rovana-cloud/kshard/internal/eventloop"
 	"github.com/rovana-cloud/kshard/internal/gateway"
+	"github.com/rovana-cloud/kshard/internal/ingest"
 	"github.com/rovana-cloud/kshard/internal/keyspace"
 	"github.com/rovana-cloud/kshard/internal/watch"
 	"github.com/rovana-cloud/kshard/internal/wire"
@@ -41,10 +42,16 @@ type lossyWorkload struct {
 	lossCount int
 	isPaused  bool
 	isMoving  bool
+	// hasAllKeys is set while no read may find a key absent.
+	hasAllKeys bool
 }
 
 func runLossyWorkloads(t *testing.T, body func(*lossyWorkload, *eventloop.Task)) {
-	for index := range *recoverySeedCount {
+	runLossySeeds(t, *recoverySeedCount, body)
+}
+
+func runLossySeeds(t *testing.T, seedCount int, body func(*lossyWorkload, *eventloop.Task)) {
+	for index := range seedCount {
 		seed := uint64(2*index + 1) // Even seeds may stay in format version 2.
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -82,6 +89,9 @@ func (w *lossyWorkload) sendRequest(p *process, key string, mutation wire.Mutati
 			isChecked = isChecked && lossCount == w.lossCount
 			if revision < floor || (revision == floor && mutation != wire.MutationNone) || (isChecked && modRevision < minRevision) {
 				w.reportViolation(ruleRecovery, "gateway %d has %q with mod revision %d at %d, expected at least %d at %d", p.Loop.ID, key, modRevision, revision, minRevision, floor)
+			}
+			if w.hasAllKeys && modRevision == 0 {
+				w.reportViolation(ruleRecovery, "gateway %d lacks %q at revision %d, although the backup has it", p.Loop.ID, key, revision)
 			}
 			w.floor = max(w.floor, revision)
 			if isChecked {
@@ -126,6 +136,7 @@ func (w *lossyWorkload) waitForWrites(task *eventloop.Task) { w.requestAllKeys(t
 func (w *lossyWorkload) deleteAllKeys(task *eventloop.Task) {
 	w.isPaused = true
 	w.waitUntil(task, "all requests to end", w.isSettled)
+	w.hasAllKeys = false
 	w.requestAllKeys(task, wire.MutationDelete)
 	w.history.AddCompaction(w.floor)
 	w.history.AddRevision(0, w.floor)
@@ -218,19 +229,66 @@ func (w *lossyWorkload) crashAtRandomSteps(task *eventloop.Task, candidates []*m
 }
 
 func (w *lossyWorkload) callRecoverShard(task *eventloop.Task, p *process, request admin.RecoverShardRequest) (reply admin.ShardRecovery, err error) {
+	err = w.callController(task, p, admin.MethodRecoverShard, request, &reply)
+	return reply, err
+}
+
+func (w *lossyWorkload) callController(task *eventloop.Task, p *process, method string, request, reply any) error {
+	return w.runProcessTask(task, p, func(task *eventloop.Task) error {
+		body, _ := json.Marshal(request)
+		body, err := p.Catalog.CallAdmin(task, method, body, 8*time.Second)
+		if err != nil {
+			return err
+		}
+		return json.Unmarshal(body, reply)
+	})
+}
+
+func (w *lossyWorkload) runProcessTask(task *eventloop.Task, p *process, body func(*eventloop.Task) error) error {
+	err := errors.New("the task has not ended")
 	w.awaitCallback(task, convergenceTimeout, func(done func()) {
 		w.runOnProcess(p, func() {
 			p.Loop.StartTask(func(task *eventloop.Task) {
 				defer done()
-				body, _ := json.Marshal(request)
-				body, err = p.Catalog.CallAdmin(task, admin.MethodRecoverShard, body, 8*time.Second)
-				if err == nil {
-					err = json.Unmarshal(body, &reply)
-				}
+				err = body(task)
 			})
 		})
 	})
-	return reply, err
+	return err
+}
+
+// fillShards writes all keys of each recovery that waits for a backup, one per call, and then opens it.
+func (w *lossyWorkload) fillShards(task *eventloop.Task, recoveries []cluster.Recovery) {
+	executeRequest := func(request ingest.Request) {
+		w.waitUntil(task, "the operation "+request.Operation.String(), func() bool {
+			p := w.listMachines(cluster.RoleGateway)[0].process
+			return w.runProcessTask(task, p, func(task *eventloop.Task) error {
+				_, err := p.NewIngestServer().Execute(task, &request)
+				return err
+			}) == nil
+		})
+	}
+	for _, recovery := range recoveries {
+		if !recovery.IsFilling {
+			continue
+		}
+		for _, key := range keys {
+			if slices.ContainsFunc(recovery.Spans, keyspace.NewKeySpan(key).Overlaps) {
+				objects := []wire.KeyValue{{Key: key, Value: w.createValue(0), ModRevision: 1, Version: 1}}
+				executeRequest(ingest.Request{Operation: ingest.Fill, Shard: recovery.Shard, KeyValues: objects})
+			}
+		}
+		executeRequest(ingest.Request{Operation: ingest.FinishFill, Shard: recovery.Shard})
+	}
+}
+
+// areGatewaysInformed reports whether `kshard recover shard` would report success without a warning.
+func (w *lossyWorkload) areGatewaysInformed(task *eventloop.Task, p *process, request admin.RecoverShardRequest) bool {
+	var progress admin.Progress
+	reply, err := w.callRecoverShard(task, p, request)
+	err = errors.Join(err, w.callController(task, p, admin.MethodProgress, admin.Goal{GatewayCatalogVersion: reply.CatalogVersion}, &progress))
+	reply, lastErr := w.callRecoverShard(task, p, request)
+	return errors.Join(err, lastErr) == nil && progress.IsDone && len(reply.UninformedGateways) == 0
 }
 
 // freezeViews drops the catalog's messages to machines, which still reach the sequencer and each other.
@@ -252,6 +310,8 @@ func TestShardRecoversFromALostMajority(t *testing.T) {
 		if _, err := w.callRecoverShard(task, gateways[0].process, request); err == nil {
 			w.failTask(task, ruleRecovery, "shard %d has a recovery plan although it has a majority", shard.ID)
 		}
+		request.IsFilling = request.IsEmpty && w.drawChance(0.7)
+		w.hasAllKeys = request.IsFilling
 		liveWatches, members := w.watchAllKeys(gateways[1].process, oldRevision), w.listReplicaMachines(shard)
 		w.random.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
 		survivors, lost := members[:len(members)/2], members[len(members)/2:]
@@ -275,17 +335,26 @@ func TestShardRecoversFromALostMajority(t *testing.T) {
 		task.Sleep(6 * time.Second) // The controller must not select the lost nodes.
 		undoFreeze := w.freezeViews(staleMachines)
 		spans := w.recoverShard(task, request, replicated, slices.Concat(survivors, survivors, w.listMachines(cluster.RoleCoordinator)))
+		if gateways[1].process.View.GetState().FindRecovery(shard.ID) == nil && w.areGatewaysInformed(task, gateways[0].process, request) {
+			w.reportViolation(ruleRecovery, "the recovery has succeeded although gateway %d still accepts replies of shard %d", gateways[1].ID, shard.ID)
+		}
 		undoLoss()
 		task.Sleep(3 * time.Second)
 		w.isPaused = true
+		source, hasLaterEntries := w.getState().FindRecovery(shard.ID), map[wire.NodeID]bool{}
+		for _, m := range lost {
+			if group := m.process.Host.FindGroup(shard.ID); group != nil && !isWiped {
+				hasLaterEntries[m.ID] = group.DescribeLog().LastIndex > source.SourceIndex || group.DescribeLog().LastTerm > source.SourceTerm
+			}
+		}
 		undoFreeze()
+		w.waitUntil(task, "all gateways to report the recovery", func() bool { return w.areGatewaysInformed(task, gateways[0].process, request) })
 		w.crashAtRandomSteps(task, lost)
 		w.checkExpiry(task, spans, oldRevision, liveWatches)
 		w.requestAllKeys(task, wire.MutationNone)
 		for _, m := range lost {
 			w.waitUntil(task, "a returned node to preserve its replica", func() bool {
-				names, _ := m.fs.List(dataDirectory)
-				return isWiped || slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, fmt.Sprintf("fork-shard-%d-", shard.ID)) })
+				return !hasLaterEntries[m.ID] || hasFileWithPrefix(m, dataDirectory, fmt.Sprintf("fork-shard-%d-", shard.ID))
 			})
 		}
 	})
@@ -320,6 +389,39 @@ func (w *lossyWorkload) recoverShard(task *eventloop.Task, request admin.Recover
 		group := w.findLeader(w.getState().FindShard(reply.Successor)).process.Host.FindGroup(reply.Successor)
 		return group != nil && group.IsLeader()
 	})
+	w.fillShards(task, w.getState().Recoveries)
 	clear(w.uncertainKeys)
 	return reply.Spans
+}
+
+func TestReplicaWithoutLaterEntriesIsDeletedAfterARecovery(t *testing.T) {
+	runLossySeeds(t, 4, func(w *lossyWorkload, task *eventloop.Task) {
+		replicated := w.recordReplicatedRevisions(task)
+		shard := w.getState().FindShard(w.getState().Routing.FindRoute(keys[0]).Shard)
+		leader := w.findLeader(shard)
+		lost := excludeMachines(w.listReplicaMachines(shard), leader)
+		w.crashMachines(lost...)
+		task.Sleep(6 * time.Second) // The controller must not select the lost nodes.
+		w.recoverShard(task, admin.RecoverShardRequest{Shard: shard.ID}, replicated, []*machine{leader})
+		for _, m := range lost {
+			hasReplica := func() bool {
+				return slices.ContainsFunc(shard.ListVoters(), func(id wire.ReplicaID) bool {
+					return hasFileWithPrefix(m, dataDirectory+"/store", fmt.Sprintf("replica-%x-", uint64(id)))
+				})
+			}
+			if !hasReplica() {
+				w.failTask(task, ruleRecovery, "node %d has no directory of shard %d", m.ID, shard.ID)
+			}
+			w.restartMachines(m)
+			w.waitUntil(task, "a returned node to delete its replica", func() bool { return !hasReplica() })
+			if hasFileWithPrefix(m, dataDirectory, "fork-") {
+				w.reportViolation(ruleRecovery, "node %d reports unknown entries, although the source had its whole log", m.ID)
+			}
+		}
+	})
+}
+
+func hasFileWithPrefix(m *machine, directory, prefix string) bool {
+	names, _ := m.fs.List(directory)
+	return slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, prefix) })
 }

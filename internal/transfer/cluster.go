@@ -129,8 +129,12 @@ func (c *Cluster) beginIngest(ctx context.Context) (id uint64, err error) {
 	return id, err
 }
 
-// storeVersions stores versions in order, in as many calls as their size needs.
 func (c *Cluster) storeVersions(ctx context.Context, id uint64, versions []wire.KeyValue) error {
+	return c.sendVersions(ctx, ingest.Request{Operation: ingest.Store, ID: id}, versions)
+}
+
+// sendVersions sends versions in order, in as many copies of request as their size needs.
+func (c *Cluster) sendVersions(ctx context.Context, request ingest.Request, versions []wire.KeyValue) error {
 	const maxMetadataBytes = 70
 	versions = slices.Clone(versions)
 	start, byteCount := 0, 0
@@ -142,7 +146,8 @@ func (c *Cluster) storeVersions(ctx context.Context, id uint64, versions []wire.
 		if byteCount += len(version.Key) + len(version.Value) + maxMetadataBytes; byteCount < admin.MaxBatchBytes && index < len(versions)-1 {
 			continue
 		}
-		if _, err := c.callGateway(ctx, ingest.Request{Operation: ingest.Store, ID: id, KeyValues: versions[start : index+1]}); err != nil {
+		request.KeyValues = versions[start : index+1]
+		if _, err := c.callGateway(ctx, request); err != nil {
 			return fmt.Errorf("store the keys from %q to %q: %w", versions[start].Key, version.Key, err)
 		}
 		start, byteCount = index+1, 0

@@ -14,9 +14,11 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/rovana-cloud/kshard/internal/admin"
 	"github.com/rovana-cloud/kshard/test/harness"
 )
 
@@ -143,6 +145,8 @@ func TestRecoverShardFromASurvivor(t *testing.T) {
 	require.Contains(t, d.confirmCommand("A new shard on nodes 4,1,2 ", d.listAdminArguments("recover", "shard", "4")...), "shard 5 has replaced shard 4")
 	d.requireObjects()
 
+	replicaPaths, _ := filepath.Glob(d.getPath("data-[56]/store/replica-*"))
+	require.NotEmpty(t, replicaPaths)
 	d.startNodes(5, 6)
 	d.writeObjects("third")
 	_, err = d.client.Get(harness.NewContext(t), lostPrefix, clientv3.WithPrefix(), clientv3.WithRev(oldRevision))
@@ -157,13 +161,49 @@ func TestRecoverShardFromASurvivor(t *testing.T) {
 		require.NotEmpty(t, response.Events, "the watch of another shard ended with %v", response.Err())
 		eventCount += len(response.Events)
 	}
-	harness.WaitUntil(t, "the returned nodes have preserved their replicas", func() error {
-		if paths, _ := filepath.Glob(d.getPath("data-[56]/fork-shard-4-*")); len(paths) != 2 {
+	isOldPath := func(path string) bool { return slices.Contains(replicaPaths, path) }
+	harness.WaitUntil(t, "the returned nodes have removed their replicas from the store", func() error {
+		if paths, _ := filepath.Glob(d.getPath("data-[56]/store/replica-*")); slices.ContainsFunc(paths, isOldPath) {
 			return fmt.Errorf("found %q", paths)
 		}
 		return nil
 	})
 	d.requireObjects()
+}
+
+// startUnfinishedRecovery leaves the state of a `kshard recover shard 4 --backup` that was killed before its first write.
+func (d *recoveryDeployment) startUnfinishedRecovery() {
+	client, err := admin.NewClient([]string{d.getClientAddress(recoveryGateway)}, d.loadTLSConfig(d.t, "admin"))
+	require.NoError(d.t, err)
+	defer client.Close()
+	var plan admin.ShardRecovery
+	harness.WaitUntil(d.t, "shard 4 is replaced on the nodes 4 to 6", func() error {
+		request := admin.RecoverShardRequest{Shard: 4, IsEmpty: true, IsFilling: true}
+		if err := client.Call(harness.NewContext(d.t), admin.MethodRecoverShard, request, &plan); err != nil {
+			return err
+		}
+		if nodes := fmt.Sprint(plan.Nodes); nodes != "[4 5 6]" {
+			return fmt.Errorf("the plan has the nodes %s", nodes)
+		}
+		request.Confirmation = plan.Confirmation
+		return client.Call(harness.NewContext(d.t), admin.MethodRecoverShard, request, &plan)
+	})
+}
+
+// requireRefusal checks that every kind of request for lostPrefix fails, and that other keys are served.
+func (d *recoveryDeployment) requireRefusal() {
+	client, ctx := pb.NewKVClient(d.client.ActiveConnection()), harness.NewContext(d.t)
+	key, end := []byte(lostPrefix+"first/0"), []byte(clientv3.GetPrefixRangeEnd(lostPrefix))
+	_, listErr := client.Range(ctx, &pb.RangeRequest{Key: []byte("/"), RangeEnd: end})
+	_, countErr := client.Range(ctx, &pb.RangeRequest{Key: key, RangeEnd: end, CountOnly: true})
+	_, getErr := client.Range(ctx, &pb.RangeRequest{Key: key})
+	_, putErr := client.Put(ctx, &pb.PutRequest{Key: key})
+	_, deleteErr := client.DeleteRange(ctx, &pb.DeleteRangeRequest{Key: key, RangeEnd: end})
+	for _, err := range []error{listErr, countErr, getErr, putErr, deleteErr} {
+		require.ErrorContains(d.t, err, "recovery has not finished")
+	}
+	_, err := client.Range(ctx, &pb.RangeRequest{Key: []byte(keptPrefix + "first/1")})
+	require.NoError(d.t, err)
 }
 
 func TestRecoverShardFromABackupOrEmpty(t *testing.T) {
@@ -191,7 +231,15 @@ func TestRecoverShardFromABackupOrEmpty(t *testing.T) {
 
 	_, err = runCommand("recover", "shard", "4")
 	require.ErrorContains(t, err, "pass --backup or --empty")
-	require.Contains(t, d.confirmCommand("on nodes 4,5,6 ", d.listAdminArguments("recover", "shard", "4", "--backup", completePath)...), "20 created")
+	d.startUnfinishedRecovery()
+	d.requireRefusal()
+	d.killNodes(1, 2, 3, recoveryGateway)
+	d.startNodes(1, 2, 3, recoveryGateway)
+	waitForPut(t, d.client, "restarted")
+	d.requireRefusal()
+	require.Contains(t, d.confirmCommand("receives the backup's objects", d.listAdminArguments("recover", "shard", "4", "--backup", completePath)...), "restored 20 objects")
+	_, err = runCommand("recover", "shard", "4", "--backup", completePath, "--confirm", "5")
+	require.ErrorContains(t, err, "already serves clients")
 	maps.DeleteFunc(d.values, func(key, _ string) bool { return strings.HasPrefix(key, lostPrefix+"second/") })
 	d.requireObjects()
 

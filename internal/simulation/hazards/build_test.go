@@ -39,7 +39,9 @@ func applySubstitutions(t *testing.T, internalDirectory string) map[string]strin
 }
 
 // buildSimulator returns the path of a kshard-sim that contains every hazard.
-func buildSimulator(t *testing.T) string {
+func buildSimulator(t *testing.T) string { return buildProgram(t, "../../../cmd/kshard-sim", "build") }
+
+func buildProgram(t *testing.T, packagePath string, goArguments ...string) string {
 	internalDirectory, err := filepath.Abs("../..")
 	require.NoError(t, err)
 	directory, replacements := t.TempDir(), map[string]string{}
@@ -51,7 +53,7 @@ func buildSimulator(t *testing.T) string {
 	require.NoError(t, err)
 	overlayPath, program := filepath.Join(directory, "overlay.json"), filepath.Join(directory, "kshard-sim")
 	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
-	output, err := exec.CommandContext(t.Context(), "go", "build", "-overlay", overlayPath, "-o", program, "../../../cmd/kshard-sim").CombinedOutput()
+	output, err := exec.CommandContext(t.Context(), "go", append(goArguments, "-overlay", overlayPath, "-o", program, packagePath)...).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	return program
 }

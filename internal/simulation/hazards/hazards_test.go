@@ -44,6 +44,9 @@ func TestSimulationCatchesHazards(t *testing.T) {
 	output, err := runSimulator(t, program, hazard{}, 20, runtime.GOMAXPROCS(0))
 	require.NoError(t, err, "the simulation fails without a hazard:\n%s", output)
 	for _, planted := range hazards {
+		if planted.test != "" {
+			continue
+		}
 		t.Run(planted.name, func(t *testing.T) {
 			t.Parallel()
 			output, _ := runSimulator(t, program, planted, min(initialSeedCount, *maxSeedCount), initialWorkerCount)
@@ -56,6 +59,29 @@ func TestSimulationCatchesHazards(t *testing.T) {
 			// A substitution that merely breaks the program proves nothing about the checks.
 			require.NotContains(t, []string{simulation.RulePanic, simulation.RuleTraffic}, violation[1], output)
 			t.Logf("%s of %s seeds failed; %.200s", summary[2], summary[1], violation[0])
+		})
+	}
+}
+
+func TestScenariosCatchHazards(t *testing.T) {
+	program := buildProgram(t, "..", "test", "-c", "-vet=off")
+	for _, planted := range hazards {
+		if planted.test == "" {
+			continue
+		}
+		t.Run(planted.name, func(t *testing.T) {
+			t.Parallel()
+			for seed := 1; seed <= initialSeedCount; seed += 2 {
+				command := exec.CommandContext(t.Context(), program, "-test.run", fmt.Sprintf("^%s$/^%d$", planted.test, seed))
+				command.Env = append(os.Environ(), hazardVariable+"="+planted.name)
+				output, err := command.CombinedOutput()
+				if err != nil {
+					require.Contains(t, string(output), "recovery: ")
+					t.Logf("seed %d failed", seed)
+					return
+				}
+			}
+			t.Fatal("not caught")
 		})
 	}
 }

@@ -10,7 +10,9 @@ type hazard struct {
 	// fault, if set, is the one of simulation.ListFaults that is injected instead of the usual mix.
 	// The test's duration is the sum of the seeds before each first failure, so select or write a
 	// fault with which at least 1 of 50 seeds fails. The flag -failures measures that rate.
-	fault         string
+	fault string
+	// test, if set, is the test of package simulation that runs instead of kshard-sim.
+	test          string
 	substitutions []substitution
 }
 
