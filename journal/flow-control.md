@@ -55,3 +55,30 @@ same bounds. The shard window's own rule, the feed shedding and the rounds' pace
 - *Go's soft limit may equal `--memory-limit`.* Nodes of 256 MiB reached 274 to 324 MiB. The executable, Pebble's open blocks and
   peer queues of 64 MiB were outside the budget.
 - *Goodput is the rate of successes by start time.* That counts the backlog that ends after a short window, and doubled the apparent peak.
+
+## The mixed test and overload
+
+On an otherwise idle 32-core AMD EPYC VM, both at once. The mixed test had 12 cores and a random seed for each run. It compares
+peak resident sizes with the limit; no control group enforced it.
+
+| `--memory-limit` | Passed | Highest node | The ordinary client |
+|---|---|---|---|
+| 1 GiB, three builds up to 0d77902 | 15 of 15 | 873 MiB | No error. Slowest read 1.1 s, update 5.7 s, list 7.0 s. |
+| 256 MiB, 0d77902 | 0 of 6 | 262 to 282 MiB | No error. A term rose in two runs. |
+
+v0.2.0 fails while the test loads its data, with 100 concurrent writes of 1 MiB. At 256 MiB, an earlier profile had 160 MB of live heap
+in the gateway, 65 MB of it received frames. Where the logs of such runs were read, terms rose because the controller took a
+busy leader for a slow node.
+
+`go -C test test ./isolation -run '^$' -bench Overload -benchtime 1x -first-rate 38000` runs the whole cluster on one core.
+Three alternating runs:
+
+| | Peak, operations/s | Goodput at five times that | Until latency is normal |
+|---|---|---|---|
+| v0.2.0 | 55,600, 42,900, 45,300 | 92, 109, 105% | 1.1, 1.4, 2.1 s |
+| 0d77902 | 49,000, 48,300, 49,000 | 105, 101, 100% | 1.9, 2.1, 2.3 s |
+
+The generator keeps at most 48,000 requests open, as 80 API servers do, and drops the other arrivals. The gateway refused none, so
+this does not measure the cost of refusals. The target of 2 s is missed in two runs, and recovery is slower than before. With 200,000
+open requests, goodput was 35,000 to 44,000/s and recovery took 4.3 to 6.9 s (v0.2.0: 30,000 to 38,000/s, up to 4.1 s), and
+about 1,000 writes a run got `Unavailable` because their connection's unread responses exceeded its share.
