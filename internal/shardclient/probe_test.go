@@ -168,3 +168,26 @@ func TestTakeoverIsRequestedFromEveryFollower(t *testing.T) {
 		require.Len(t, transferCounts, followerCount, "seed %d", seed)
 	}
 }
+
+func TestOutageDoesNotDelayTheRetryOfALostScan(t *testing.T) {
+	c := startWideCluster(t)
+	isCut, scanCount := true, 0
+	c.Filter = func(_, _ wire.NodeID, message wire.Message) bool {
+		_, isScan := message.(*wire.ScanRequest)
+		if isScan && !isCut {
+			scanCount++
+		}
+		return !isCut && !isScan
+	}
+	c.gateway.Run(func() {
+		c.gateway.Loop.StartTask(func(task *eventloop.Task) {
+			c.client.Scan(task, wire.ScanRequest{Span: keyspace.NewPrefixSpan(getWideKey(1))})
+		})
+	})
+	c.RunFor(5 * time.Second)
+	isCut = false
+	require.True(t, c.RunUntil(RequestTimeout, func() bool { return scanCount > 0 }))
+	c.RunFor(100 * time.Millisecond)
+	scanCount = 0
+	require.True(t, c.RunUntil(2*time.Second, func() bool { return scanCount > 0 }))
+}

@@ -50,7 +50,7 @@ func (s *shardState) selectReplica(prefersFollower bool) (selected wire.NodeID) 
 			penalty = 3
 			if c.loop.GetTime()-probeTime >= suspectProbeInterval {
 				c.suspects[node] = c.loop.GetTime()
-				s.probeNode(node, replyTimeout, func() {})
+				s.probeNode(node, replyTimeout, func(bool) {})
 			}
 		} else if c.view.GetState().IsSlowNode(node) && (prefersFollower || s.client.loop.Random.IntN(slowNodeOdds) != 0) {
 			penalty = 2
@@ -85,17 +85,25 @@ func (c *Client) ReadChanges(task *eventloop.Task, request wire.ChangesRequest) 
 	return &wire.ChangesReply{Header: *reply.GetHeader()}, request.Span
 }
 
+// replicaBackoff holds the counts from which the timeouts of one request grow.
+type replicaBackoff struct {
+	// timeoutCount is the number of calls without a reply, and lateCount that of the calls during which the
+	// replica answered a probe. Only the latter show that the request needs long.
+	timeoutCount, lateCount int
+}
+
 // callOwner clips span, a field of request, to its first owner and tries that shard's replicas.
 func (c *Client) callOwner(task *eventloop.Task, request wire.ShardRequest, span *keyspace.Span) wire.ShardReply {
 	requested, startTime := *span, c.loop.GetTime()
-	for retryCount, timeoutCount := 0, 0; c.loop.GetTime()-startTime < RequestTimeout; retryCount++ {
+	var backoff replicaBackoff
+	for retryCount := 0; c.loop.GetTime()-startTime < RequestTimeout; retryCount++ {
 		if parts := c.view.GetState().Routing.Partition(requested); len(parts) > 0 {
 			shard := c.getShard(parts[0].Shard)
 			*span, request.GetTarget().Shard = parts[0].Span, shard.id
 			// Followers also refuse requests when their leader is lost, so retries avoid a silent leader at first.
 			node := shard.selectReplica(retryCount == 0 || (shard.isLeaderSilent() && c.loop.GetTime()-startTime < failoverDuration))
-			if reply := shard.callReplica(task, node, request, timeoutCount); reply == nil {
-				timeoutCount++
+			if reply := shard.callReplica(task, node, request, &backoff); reply == nil {
+				backoff.timeoutCount++
 			} else if status := reply.GetHeader().Status; status == wire.StatusOK || status == wire.StatusCompacted {
 				return reply
 			}
@@ -106,13 +114,13 @@ func (c *Client) callOwner(task *eventloop.Task, request wire.ShardRequest, span
 }
 
 // callReplica waits for the bulk window and calls node. It returns nil without a reply.
-func (s *shardState) callReplica(task *eventloop.Task, node wire.NodeID, request wire.ShardRequest, timeoutCount int) wire.ShardReply {
+func (s *shardState) callReplica(task *eventloop.Task, node wire.NodeID, request wire.ShardRequest, backoff *replicaBackoff) wire.ShardReply {
 	call := s.client.bulk.newCall(request)
 	defer call.leaveQueue()
 	return eventloop.Await(task, func(resolve func(wire.ShardReply)) {
 		// The reply of a cancelled task still uses the network, so it keeps its part of the window.
 		send := func() {
-			s.sendToReplica(node, request, timeoutCount, func(reply wire.ShardReply) {
+			s.sendToReplica(node, request, backoff, func(reply wire.ShardReply) {
 				call.finish(reply)
 				resolve(reply)
 			})
@@ -128,23 +136,32 @@ func (s *shardState) callReplica(task *eventloop.Task, node wire.NodeID, request
 
 // sendToReplica calls done at least once, with nil if there is no reply. A scan may queue for long, so
 // the client tells a frozen node from a busy one by a probe, which no queue delays.
-func (s *shardState) sendToReplica(node wire.NodeID, request wire.ShardRequest, timeoutCount int, done func(wire.ShardReply)) {
+func (s *shardState) sendToReplica(node wire.NodeID, request wire.ShardRequest, backoff *replicaBackoff, done func(wire.ShardReply)) {
 	loop, congestion := s.client.loop, &s.client.congestion
-	probeTimer := loop.RunAfter(congestion.getSilenceTimeout(), func() {
-		s.probeNode(node, getReplyTimeout(timeoutCount)/2, func() { done(nil) })
+	sendTime, isFinished := loop.GetTime(), false
+	var timer *eventloop.Timer
+	timer = loop.RunAfter(congestion.getSilenceTimeout(), func() {
+		s.probeNode(node, getReplyTimeout(backoff.timeoutCount)/2, func(isAlive bool) {
+			if !isAlive {
+				done(nil)
+			} else if !isFinished {
+				backoff.lateCount++
+				timeout := getReplyTimeout(backoff.lateCount) + 2*max(s.roundTrip, loop.GetTime()-sendTime)
+				timer = loop.RunAfter(timeout, func() { done(nil) })
+			}
+		})
 	})
-	loop.Call(node, request, congestion.extendTimeout(getReplyTimeout(timeoutCount+1)+2*s.roundTrip), func(message wire.Message, err error) {
-		probeTimer.Stop()
+	loop.Call(node, request, congestion.extendTimeout(getReplyTimeout(backoff.timeoutCount+1)+2*s.roundTrip), func(message wire.Message, err error) {
+		isFinished = true
+		timer.Stop()
 		done(s.observeResult(node, message, err))
 	})
 }
 
-// probeNode calls onFailure unless node shows within timeout that it is alive.
-func (s *shardState) probeNode(node wire.NodeID, timeout time.Duration, onFailure func()) {
+// probeNode reports whether node shows within timeout that it is alive.
+func (s *shardState) probeNode(node wire.NodeID, timeout time.Duration, done func(isAlive bool)) {
 	request := &wire.LeaderRequest{Target: wire.Target{Shard: s.id}}
 	s.client.loop.Call(node, request, s.client.congestion.extendTimeout(timeout+2*s.roundTrip), func(message wire.Message, err error) {
-		if s.observeResult(node, message, err) == nil {
-			onFailure()
-		}
+		done(s.observeResult(node, message, err) != nil)
 	})
 }
