@@ -125,6 +125,7 @@ func TestSecondRecoveryReusesNoRevisionOfTheFirst(t *testing.T) {
 		var err error
 		reports[0], err = InspectDisk(disk)
 		require.NoError(t, err)
+		reports[0].Catalog = nil // No replica of the catalog survives.
 		options.ClusterID++
 		plan, err := BuildPlan(reports, options)
 		require.NoError(t, err)
