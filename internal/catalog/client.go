@@ -80,6 +80,8 @@ type Client struct {
 	lastRequestID wire.RequestID
 	// leaderHint is the node that answered last as the leader, or zero.
 	leaderHint wire.NodeID
+	// leaderTerm is the highest term with a leader in any answer. A follower with a lower one names a former leader.
+	leaderTerm uint64
 	// interruptPolls holds, for each polling task, a function that abandons its current poll.
 	interruptPolls []func()
 

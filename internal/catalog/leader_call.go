@@ -40,7 +40,7 @@ func callLeader[Reply wire.Message](c *Client, task *eventloop.Task, request wir
 			target = rotation
 		}
 		refusal, isRefused := call.sendAttempt(target, request).(*wire.Refusal)
-		if isRefused && refusal.Leader != 0 && refusal.Leader != target {
+		if isRefused && refusal.Leader != 0 && refusal.Leader != target && refusal.Term >= c.leaderTerm {
 			isLeaderSilent := call.sendAttempt(refusal.Leader, request) == nil
 			if isLeaderSilent && target != c.loop.ID && c.loop.IsVersionActive(wire.Version3) {
 				// The follower hears the leader, so only this node's link to the leader may have failed.
@@ -72,6 +72,9 @@ func (c *leaderCall[Reply]) sendAttempt(target wire.NodeID, request wire.Message
 	return eventloop.Await(c.task, func(resolve func(wire.Message)) {
 		c.endWait = resolve
 		loop.Call(target, request, remaining, func(message wire.Message, _ error) {
+			if answer, ok := message.(wire.ShardReply); ok && answer.GetHeader().Leader != 0 {
+				c.client.leaderTerm = max(c.client.leaderTerm, answer.GetHeader().Term)
+			}
 			resolve(message)
 			if reply, ok := message.(Reply); ok && !c.hasReply {
 				c.reply, c.hasReply, c.client.leaderHint = reply, true, target
