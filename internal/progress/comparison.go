@@ -57,7 +57,7 @@ type comparison struct {
 	answers   map[wire.NodeID]receivedAnswer
 	relayEnds map[wire.NodeID]tick
 	// verdictAge is the number of consecutive ticks with a reason to give up the duty, and betterPeerAge
-	// that of those with a better peer.
+	// that of those with a better peer and a service that is still slow.
 	verdictAge, betterPeerAge tick
 	// isConfirmed is true from the tick at which that reason was sufficient until it ends.
 	isConfirmed bool
@@ -92,7 +92,7 @@ func (c *comparison) runTick() {
 	}
 	c.verdictAge++
 	c.betterPeerAge++
-	if len(verdict.BetterPeers) == 0 {
+	if len(verdict.BetterPeers) == 0 || !c.hasService((*service).isStillSlow) {
 		c.betterPeerAge = 0
 	}
 	if !verdict.ShouldGiveUp() {
@@ -107,9 +107,13 @@ func (c *comparison) runTick() {
 	}
 }
 
+func (c *comparison) hasService(isSelected func(*service) bool) bool {
+	return isSelected(&c.monitor.sequencer) || len(c.monitor.listShards(isSelected)) > 0
+}
+
 // hasSufficientReason tells a failure from overload and noise. A node that still gets answers is not isolated.
 func (c *comparison) hasSufficientReason() bool {
-	if c.IsBusy == nil || c.monitor.sequencer.isSilent() || len(c.monitor.listShards((*service).isSilent)) > 0 {
+	if c.IsBusy == nil || c.hasService((*service).isSilent) {
 		return true
 	}
 	return c.betterPeerAge >= slowVerdictTicks && !c.IsBusy()

@@ -97,6 +97,9 @@ func (s *service) finishCheck(now tick, isAnswered bool) {
 
 func (s *service) isFailing() bool { return s.failures[0].isPresent }
 
+// isStillSlow reports a failure that the latest check confirms.
+func (s *service) isStillSlow() bool { return s.isFailing() && (s.wasSlow || s.checkAge >= slowTicks) }
+
 func (s *service) isSilent() bool { return s.unansweredTicks >= silentTicks }
 
 func (s *service) isSuspect() bool { return s.isFailing() || s.wasSlow || s.checkAge >= suspectTicks }

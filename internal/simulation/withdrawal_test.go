@@ -23,17 +23,19 @@ func (c topology) startReads(task *eventloop.Task, gateway *machine) *eventloop.
 }
 
 func TestEquallySlowGatewaysKeepTheirClients(t *testing.T) {
-	for name, drawRoundTrip := range map[string]func(topology) time.Duration{
-		"constant": func(topology) time.Duration { return 2400 * time.Millisecond },
-		"varying":  func(c topology) time.Duration { return drawElement(c.random, 200*time.Millisecond, 2*time.Second) },
+	// A gateway without load that is slower than another for longer than these 3 s does withdraw.
+	for name, periods := range map[string]struct{ roundTrip, slowDuration, fastDuration time.Duration }{
+		"constant": {2400 * time.Millisecond, 5 * time.Second, 0},
+		"varying":  {2 * time.Second, 3 * time.Second, 3 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			result := runOnTopology(t, func(c topology, task *eventloop.Task) {
 				task.RunParallel(len(c.gateways), func(task *eventloop.Task, index int) {
-					for range 120 {
-						undo := c.delayLinks(c.gateways[index], excludeMachines(c.machines, c.gateways[index:]...), drawRoundTrip(c)/2)
-						task.Sleep(500 * time.Millisecond)
+					for range 12 {
+						undo := c.delayLinks(c.gateways[index], excludeMachines(c.machines, c.gateways[index:]...), periods.roundTrip/2)
+						task.Sleep(periods.slowDuration)
 						undo()
+						task.Sleep(c.world.DrawDuration(periods.fastDuration, 3*periods.fastDuration))
 					}
 				})
 			})
