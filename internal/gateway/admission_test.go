@@ -233,3 +233,12 @@ func TestDeadShardDelaysNoOtherList(t *testing.T) {
 	}
 	s.requireIdle()
 }
+
+func TestCountBelowTheFirstPageFailsTheList(t *testing.T) {
+	for _, countError := range []int64{-1, -smallNamespaceKeys} {
+		s := newSyntheticStore(t, Options{}, []byte("value"))
+		s.countError = countError
+		require.ErrorIs(t, s.runList(ListRequest{Span: getNamespaceSpan(smallNamespace)}).err, ErrUnavailable)
+		s.requireIdle()
+	}
+}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/rovana-cloud/kshard/internal/eventloop"
@@ -75,6 +76,10 @@ func (r *listReader) countParts(task *eventloop.Task) error {
 	})
 	if firstError != nil {
 		return firstError
+	}
+	if first, keyCount := r.parts[0], int64(len(firstPage.keyValues)); keyCount > first.count {
+		r.gateway.loop.Logger.Error("scan and count disagree", "span", first.span, "revision", r.snapshot, "excess_keys", keyCount-first.count)
+		return fmt.Errorf("%w: span %v has more keys at revision %d than the %d that were counted", ErrUnavailable, first.span, r.snapshot, first.count)
 	}
 	for _, p := range r.parts {
 		r.count += p.count

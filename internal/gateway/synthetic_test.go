@@ -43,6 +43,8 @@ type syntheticStore struct {
 	gateway   *Gateway
 	keyValues []wire.KeyValue
 	deadShard wire.ShardID
+	// countError is added to the count of every scan.
+	countError int64
 
 	scanCount, runningCount, peakRunningCount int
 	// peakUnreservedCount is peakRunningCount without the scans that hold a slotLong or a slotReadAhead.
@@ -114,7 +116,7 @@ func (s *syntheticStore) Scan(task *eventloop.Task, request wire.ScanRequest) (*
 		defer func() { s.runningCount-- }()
 	}
 	task.Sleep(time.Millisecond + time.Duration(count)*5*time.Microsecond)
-	return &wire.ScanReply{KeyValues: all[:count:count], Count: int64(len(all)), HasMore: count < int64(len(all))}, route.Span
+	return &wire.ScanReply{KeyValues: all[:count:count], Count: int64(len(all)) + s.countError, HasMore: count < int64(len(all))}, route.Span
 }
 
 // listCall is a client's view of one list.
