@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -46,19 +47,27 @@ func TestRunAcceptsAnExpiryOnlyFromTheMaxHistoryAge(t *testing.T) {
 
 // A run that is older than the limit must not excuse the expiry of a young revision.
 func TestExpiryAgeIsNotTheAgeOfTheRun(t *testing.T) {
-	_, config := setUpStore(t, faultFalseExpiry)
-	config.Types, config.WatchCount, config.FanOut = config.Types[:1], 100, true
-	config.RestartAt, config.RestartDowntime, config.Duration = time.Second, 0, 1500*time.Millisecond
-	report, err := Run(t.Context(), config)
+	_, config := setUpStore(t, faultNone)
+	session, err := newSession(t.Context(), config, config.EventTTL)
 	require.NoError(t, err)
+	defer session.pool.Close()
+	r, err := newRunner(session)
+	require.NoError(t, err)
+	r.recorder, err = history.NewRecorder(config.HistoryDirectory)
+	require.NoError(t, err)
+	require.NoError(t, r.executePhases(t.Context()))
+
+	cluster, loadEnd := r.clusters[0], time.Duration(r.statistics.windowEnd.Load())
+	r.recordExpiry(r.getStore(cluster.resource, 0), keyRange{}, cluster.floor.Load())
+	maxAge := r.getTime() - loadEnd + revisionSampleInterval
+	require.NoError(t, r.recorder.Close(r.getMetadata()))
 	claims, err := history.ReadClaims(config.HistoryDirectory)
 	require.NoError(t, err)
-	lowestAge := time.Hour
-	for _, claim := range claims {
-		if claim.Kind == history.ExpiredClaim {
-			lowestAge = min(lowestAge, claim.GetMaxAge())
-		}
-	}
-	assert.Positive(t, lowestAge)
-	assert.Less(t, lowestAge, config.RestartAt, report.String())
+	claims = slices.DeleteFunc(claims, func(claim history.Claim) bool { return claim.Kind != history.ExpiredClaim })
+	require.Len(t, claims, 1)
+	assert.Positive(t, claims[0].GetMaxAge())
+	assert.LessOrEqual(t, claims[0].GetMaxAge(), maxAge)
+	assert.True(t, slices.ContainsFunc(cluster.ages.samples, func(sample revisionSample) bool {
+		return sample.revision > cluster.baselineRevision && sample.sendTime < loadEnd
+	}), "no response during the load was sampled")
 }
