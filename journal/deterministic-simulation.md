@@ -83,6 +83,7 @@ the test passes `--fault`.
 | A gap in a feed is ignored | | 7 of 10 | missing event |
 | A watch skips discarded events | | 4 of 15 | missing event |
 | The cache is dropped under a running apply (the first bug) | graceful restart | 3 of 144 | replicas differ |
+| The cache keeps a cleared span. This replaces the previous hazard, which is harmless since 045b0a7: a cache miss no longer skips unflushed versions. | | 2 of 60 | false conflict |
 | No witness check | old disk | 10 of 10 | old disk accepted |
 | Acknowledgement before fsync | | 9 of 10 | intact disk replaced |
 

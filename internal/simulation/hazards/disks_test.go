@@ -2,10 +2,7 @@ package hazards
 
 func init() {
 	registerHazards([]hazard{
-		{name: "cache-dropped-under-running-apply", fault: "graceful restart", substitutions: []substitution{
-			{"mvcc/store.go", "// GetCompactRevision returns", "func (s *Store) DropCache() { s.cacheOwner.Store(s.cache.newOwner()) }\n\nOLD"},
-			plantBefore("shard/replica.go", "r.isClosed = true", "r.store.DropCache()"),
-		}},
+		{name: "cache-keeps-cleared-span", substitutions: []substitution{plantFalse("mvcc/writer.go", "w.clearedSpan != nil")}},
 		{name: "no-witness-check", fault: "old disk", substitutions: []substitution{
 			plantFalse("replication/witness.go", "m.Disk == other.Disk"),
 		}},
