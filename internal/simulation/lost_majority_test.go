@@ -343,6 +343,7 @@ func TestShardRecoversFromALostMajority(t *testing.T) {
 		w.isPaused = true
 		source, hasLaterEntries := w.getState().FindRecovery(shard.ID), map[wire.NodeID]bool{}
 		for _, m := range lost {
+			hasLaterEntries[m.ID] = !isWiped // Only a log that is known to be a prefix may be deleted.
 			if group := m.process.Host.FindGroup(shard.ID); group != nil && !isWiped {
 				hasLaterEntries[m.ID] = group.DescribeLog().LastIndex > source.SourceIndex || group.DescribeLog().LastTerm > source.SourceTerm
 			}
@@ -353,9 +354,10 @@ func TestShardRecoversFromALostMajority(t *testing.T) {
 		w.checkExpiry(task, spans, oldRevision, liveWatches)
 		w.requestAllKeys(task, wire.MutationNone)
 		for _, m := range lost {
-			w.waitUntil(task, "a returned node to preserve its replica", func() bool {
-				return !hasLaterEntries[m.ID] || hasFileWithPrefix(m, dataDirectory, fmt.Sprintf("fork-shard-%d-", shard.ID))
-			})
+			w.waitUntil(task, "a returned node to remove its replica from the store", func() bool { return isWiped || !hasReplicaDirectory(m, shard) })
+			if hasLaterEntries[m.ID] && !hasFileWithPrefix(m, dataDirectory, fmt.Sprintf("fork-shard-%d-", shard.ID)) {
+				w.reportViolation(ruleRecovery, "node %d has deleted entries of shard %d that the source lacked", m.ID, shard.ID)
+			}
 		}
 	})
 }
@@ -404,20 +406,21 @@ func TestReplicaWithoutLaterEntriesIsDeletedAfterARecovery(t *testing.T) {
 		task.Sleep(6 * time.Second) // The controller must not select the lost nodes.
 		w.recoverShard(task, admin.RecoverShardRequest{Shard: shard.ID}, replicated, []*machine{leader})
 		for _, m := range lost {
-			hasReplica := func() bool {
-				return slices.ContainsFunc(shard.ListVoters(), func(id wire.ReplicaID) bool {
-					return hasFileWithPrefix(m, dataDirectory+"/store", fmt.Sprintf("replica-%x-", uint64(id)))
-				})
-			}
-			if !hasReplica() {
+			if !hasReplicaDirectory(m, shard) {
 				w.failTask(task, ruleRecovery, "node %d has no directory of shard %d", m.ID, shard.ID)
 			}
 			w.restartMachines(m)
-			w.waitUntil(task, "a returned node to delete its replica", func() bool { return !hasReplica() })
+			w.waitUntil(task, "a returned node to delete its replica", func() bool { return !hasReplicaDirectory(m, shard) })
 			if hasFileWithPrefix(m, dataDirectory, "fork-") {
 				w.reportViolation(ruleRecovery, "node %d reports unknown entries, although the source had its whole log", m.ID)
 			}
 		}
+	})
+}
+
+func hasReplicaDirectory(m *machine, shard *cluster.Shard) bool {
+	return slices.ContainsFunc(shard.ListVoters(), func(id wire.ReplicaID) bool {
+		return hasFileWithPrefix(m, dataDirectory+"/store", fmt.Sprintf("replica-%x-", uint64(id)))
 	})
 }
 

@@ -11,6 +11,9 @@ func init() {
 		{name: "recovery-ignores-stale-gateways", test: test, substitutions: []substitution{
 			plantFalse("controller/admin_recovery.go", "c.Catalog.GetContact(node.ID).CatalogVersion < version"),
 		}},
+		{name: "recovery-from-a-survivor-deletes-later-entries", test: test, substitutions: []substitution{
+			plantBefore("replication/recovery.go", "isCommitted := last.LastTerm", "if recovery.Source != 0 {\nreturn deletionReply{IsRedundant: true}\n}"),
+		}},
 		{name: "clients-reach-a-filling-shard", test: test, substitutions: []substitution{
 			plantFalse("cluster/recovery.go", "r.IsFilling && slices.ContainsFunc(r.Spans, span.Overlaps)"),
 		}},
