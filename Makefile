@@ -3,11 +3,15 @@ export PATH := $(CURDIR)/.tools/bin:$(PATH)
 # The packages under test/ that `make test` runs. They need no program besides Go.
 GO_ONLY_PACKAGES := ./harness/... ./conformance/... ./e2e/etcdapi/... ./operations/...
 
+# The tests of these packages run each cluster on one simulated thread, where the race detector only makes
+# them about ten times slower. It covers their code through TestSeeds, which runs many clusters concurrently.
+SIMULATED_PACKAGES := ./cmd/kshard-sim $(addprefix ./internal/,catalog controller/... gateway sequencer shardclient watch)
+
 # Packages under test/ run one at a time, because each starts whole clusters.
 # Their results are never cached: go test cannot see that they depend on bin/kshard.
 CLUSTER_TEST := go -C test test -count=1 -p 1 -timeout 30m $(TEST_FLAGS)
 
-.PHONY: build demo test simulate simulation-coverage e2e e2e-accidents e2e-faults e2e-others lint tools compare compare-wide bin/compare.test
+.PHONY: build demo test test-units test-processes simulate simulation-coverage e2e e2e-accidents e2e-faults e2e-isolation e2e-others lint tools compare compare-wide bin/compare.test
 
 # Builds bin/kshard and bin/kshard-bench.
 build:
@@ -18,9 +22,16 @@ demo: build
 	bash scripts/demo.sh
 
 # Runs the unit, conformance and operations tests, which need only Go.
-test:
-	go test -race -timeout 30m $(TEST_FLAGS) ./...
+test: test-units test-processes
+
+test-units:
+	go test -race -timeout 30m $(TEST_FLAGS) $$(go list ./... | grep -vxF "$$(go list $(SIMULATED_PACKAGES) ./internal/simulation)")
 	go test -race -tags portablepoll $(TEST_FLAGS) ./internal/grpcserver
+	go test -race -timeout 30m -run '^TestSeeds$$' $(TEST_FLAGS) ./internal/simulation
+	go test -timeout 30m $(TEST_FLAGS) $(SIMULATED_PACKAGES)
+	go test -short -timeout 30m $(TEST_FLAGS) ./internal/simulation
+
+test-processes:
 	$(CLUSTER_TEST) $(GO_ONLY_PACKAGES)
 
 # Runs the simulation's tests at full size: `make test` runs a tenth of the seeds and no hazards.
@@ -33,7 +44,7 @@ simulation-coverage:
 
 # Runs the packages under test/ that `make test` does not. Needs `make tools`.
 # The parts are separate targets, so that CI can run them on separate CPUs.
-e2e: e2e-accidents e2e-faults e2e-others
+e2e: e2e-accidents e2e-faults e2e-isolation e2e-others
 
 e2e-accidents:
 	$(CLUSTER_TEST) -run '^TestAccidents$$' ./faults
@@ -41,8 +52,11 @@ e2e-accidents:
 e2e-faults:
 	$(CLUSTER_TEST) -skip '^TestAccidents$$' ./faults
 
+e2e-isolation:
+	$(CLUSTER_TEST) ./isolation
+
 e2e-others:
-	$(CLUSTER_TEST) $$(go -C test list ./... | grep -vxF "$$(go -C test list ./faults $(GO_ONLY_PACKAGES))")
+	$(CLUSTER_TEST) $$(go -C test list ./... | grep -vxF "$$(go -C test list ./faults ./isolation $(GO_ONLY_PACKAGES))")
 
 # Checks both modules, the scripts and the alert rules. Needs `make tools`.
 lint:
