@@ -120,3 +120,15 @@ sequencer epochs and 938 quarantined disks. Another 9,900 seeds at `7f102bf` had
 
 Seeds 1 to 100,000 at commit `c7cb140` had no violation: 209 simulated hours, 611,302 faults, 21 million changes, 40 million
 events, 6.9 million pages and 838,042 moves. The run took 38 minutes on 18 cores.
+
+At `bed701e`, 3 of 25,599 seeds violated liveness. All three were bugs of the simulation's faults and clients; no check
+or timeout changed. With the fixes applied to that commit, the three seeds pass.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 42392 | Two injectors started one node on foreign disks 9 ms apart. The second start crashed the first process, which then could not close its files. | A machine has one foreign process at a time. |
+| 60399 | A client sent a delete to the partitioned gateway five times in a row, for 25 s each. Its key existed for 135 of 180 s, so restores were refused, correctly. | A retry uses another gateway. |
+| 72223 | A gateway crashed with an open put. The client repeated the put elsewhere and deleted the key, and then the first request arrived. Each request applied once, and nobody deleted the key again. | The client keeps deleting a key with an unanswered put. |
+
+Such a late write could also apply after the ingest's history has been replaced, and would count as a phantom. No seed
+showed that; the workload now waits for it.

@@ -37,6 +37,9 @@ type machine struct {
 	verifiedDisk wire.DiskID
 	// hasDamage is true from the damage of a file until its repair.
 	hasDamage bool
+	// hasForeignProcess is true while a process on a foreign disk uses the machine's ID. A second one
+	// would crash it in World.StartNode, before it has closed its files.
+	hasForeignProcess bool
 	// maxVersion is node.Options.MaxVersion.
 	maxVersion wire.Version
 }

@@ -34,12 +34,13 @@ func (s *simulation) injectForeignDisks(task *eventloop.Task) bool {
 	}
 	victims = victims[:victimCount]
 	foreignMachines := s.runForeignCluster()
-	if slices.ContainsFunc(victims, func(m *machine) bool { return int(m.ID) > len(foreignMachines) }) {
+	if slices.ContainsFunc(victims, func(m *machine) bool { return int(m.ID) > len(foreignMachines) || m.hasForeignProcess }) {
 		return false
 	}
 	s.crashMachines(victims...)
 	var processes []*process
 	for _, victim := range victims {
+		victim.hasForeignProcess = true
 		processes = append(processes, s.startOnForeignDisk(victim.ID, foreignMachines[victim.ID-1].fs))
 	}
 	if victimCount == 1 {
@@ -50,8 +51,9 @@ func (s *simulation) injectForeignDisks(task *eventloop.Task) bool {
 	s.pollUntil(task, s.world.DrawDuration(0, 2*time.Second), func() bool {
 		return !slices.ContainsFunc(processes, func(p *process) bool { return p.runner.HaltError == nil })
 	})
-	for _, p := range processes {
+	for index, p := range processes {
 		s.closeNode(p.runner, p.Node, func() {})
+		victims[index].hasForeignProcess = false
 	}
 	s.restartMachines(victims...)
 	return true

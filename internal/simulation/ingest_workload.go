@@ -17,6 +17,9 @@ import (
 // ingestWorkloadName is the value of Options.Fault that selects ingestWorkload for every seed.
 const ingestWorkloadName = "concurrent restores"
 
+// maxWriteDelay exceeds the time for which ingestFaults and duplicateWriteLater can delay a write request.
+const maxWriteDelay = 10 * time.Second
+
 // ingestFaults send no request of their own, since that would write a key of an ingest.
 var ingestFaults = []fault{
 	nodeCrash,
@@ -38,6 +41,8 @@ type ingestWorkload struct {
 	isolatedGateway wire.NodeID
 	// taskCount is the number of tasks of repeatUntilStopped that have not ended.
 	taskCount int
+	// lateWriteDeadline is the time until which the network may deliver an unanswered write.
+	lateWriteDeadline time.Duration
 }
 
 func runIngestWorkload(s *simulation, task *eventloop.Task) {
@@ -240,19 +245,34 @@ func (w *ingestWorkload) useWatchStream(stream *watchStream, reconnectRate float
 func (w *ingestWorkload) createAndDeleteKey(task *eventloop.Task) {
 	put := wire.Write{Mutation: wire.MutationPut, Value: w.createValue(0)}
 	put.Key = fmt.Sprint(drawElement(w.random, keys...), "-", w.valueCount)
-	w.writeUntilAnswered(task, put)
+	putCount := w.writeUntilAnswered(task, put)
 	task.Sleep(w.drawSkewedDuration(time.Second))
-	w.writeUntilAnswered(task, wire.Write{Key: put.Key, Mutation: wire.MutationDelete})
+	deleteKey := func(task *eventloop.Task) {
+		w.writeUntilAnswered(task, wire.Write{Key: put.Key, Mutation: wire.MutationDelete})
+	}
+	deleteKey(task)
+	if putCount > 1 && w.findFinishedCommand() == nil {
+		// An unanswered put may apply after the delete, and every command refuses a cluster that has a key.
+		w.repeatUntilStopped(maxWriteDelay, deleteKey)
+	}
 }
 
-func (w *ingestWorkload) writeUntilAnswered(task *eventloop.Task, write wire.Write) {
+// writeUntilAnswered returns the number of requests that it sent. Only the first may go to isolatedGateway:
+// each failure there takes shardclient.RequestTimeout, during which an undeleted key blocks every command.
+func (w *ingestWorkload) writeUntilAnswered(task *eventloop.Task, write wire.Write) (requestCount int) {
 	for isAnswered := false; !isAnswered; task.Sleep(pollInterval) {
-		if p := w.drawProcess(cluster.RoleGateway); p != nil && p.Gateway.IsReady() {
+		p := w.drawProcess(cluster.RoleGateway)
+		if p != nil && p.Gateway.IsReady() && (requestCount == 0 || p.Loop.ID != w.isolatedGateway) {
+			requestCount++
 			hasEnded := false
 			w.sendWrite(p, write, func(_ *wire.WriteReply, err error) { hasEnded, isAnswered = true, err == nil })
 			w.waitUntil(task, "a write to end", func() bool { return hasEnded || p.isStopped })
+			if !isAnswered {
+				w.lateWriteDeadline = w.world.GetTime() + maxWriteDelay
+			}
 		}
 	}
+	return requestCount
 }
 
 // checkOutcome checks the history, and leaves an empty cluster and an empty history for checkConvergence.
@@ -262,6 +282,8 @@ func (w *ingestWorkload) checkOutcome(task *eventloop.Task, finished *ingestComm
 			w.failTask(task, checker.RuleLostWrite, "%s %x finished, but ingest %x has replaced it", command.kind, command.id, w.getState().IngestID)
 		}
 	}
+	// The new history would report a write of this one as a phantom.
+	w.waitUntil(task, "unanswered writes to arrive", func() bool { return w.world.GetTime() >= w.lateWriteDeadline })
 	w.waitUntil(task, "requests, moves and repairs to finish", w.isSettled)
 	remaining := w.listAllKeys(task)
 	for _, stream := range w.streams {
@@ -274,6 +296,10 @@ func (w *ingestWorkload) checkOutcome(task *eventloop.Task, finished *ingestComm
 	for _, version := range remaining.KeyValues {
 		w.writeUntilAnswered(task, wire.Write{Key: version.Key, Mutation: wire.MutationDelete})
 	}
+	w.resetHistory()
+}
+
+func (w *ingestWorkload) resetHistory() {
 	w.auditedRevision, w.history, w.streams = w.history.GetFloor(), oracle.NewHistory(w.world.GetTime), nil
 }
 

@@ -1,0 +1,21 @@
+package simulation
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+)
+
+func TestConcurrentForeignDisksCloseTheirFiles(t *testing.T) {
+	selected := drawScenario(1)
+	selected.injectorCount = 2
+	result := runScenario(Options{Seed: 1}, selected, func(s *simulation, task *eventloop.Task) {
+		// Gateways are no victims, so at least two injections draw the same machine.
+		task.RunParallel(len(s.machines), func(task *eventloop.Task, _ int) { s.injectForeignDisks(task) })
+		s.runWorkload(task)
+	})
+	requireNoViolations(t, result)
+	require.Positive(t, result.Counts["foreign nodes halted"])
+}
