@@ -56,11 +56,12 @@ With the restrictions in their present form, 2 of about 1,300 seeds failed.
 | A list stalled for 10 s without any link fault | A scan's timeout had grown to 10 s in an earlier partition, and then one message was lost. It now grows only with calls to a replica that answers probes. |
 | Writes stalled while three coordinators grew to five | The check was wrong. It counted a learner, and two of the four voters were cut off. It now counts the leader's voters. |
 
-After those changes, 2 of the first 436 seeds failed.
+After those changes, 2 of 529 seeds failed, and after the first change below, 1 of 300.
 
 | Failure | Cause |
 |---|---|
 | A catalog command stalled for 10 s | Lagging followers redirected it twice to the unreachable former leader, and then a message was lost. A client now ignores a redirect from an earlier term. |
+| Another did so while only its link to the leader was cut | It waited for the leader again before each forwarded attempt. It now does so once. |
 | Writes stalled for 10 s | **Open.** A gateway with a round trip of 1.7 s was the best one until a handover at 6 s, and no peer counts as better for 4 s after its own failure. |
 
 The promise check passed again with seeds 509 and 528. Their longest stalls were 13.4 s, down from 17.6 s, and 23.7 s as before.

@@ -22,6 +22,8 @@ type leaderCall[Reply wire.Message] struct {
 	deadline, attemptTimeout time.Duration
 	reply                    Reply
 	hasReply                 bool
+	// silentLeader has left a direct attempt unanswered. Later redirects to it are forwarded at once.
+	silentLeader wire.NodeID
 	// endWait ends the wait for the latest attempt.
 	endWait func(wire.Message)
 }
@@ -41,9 +43,11 @@ func callLeader[Reply wire.Message](c *Client, task *eventloop.Task, request wir
 		}
 		refusal, isRefused := call.sendAttempt(target, request).(*wire.Refusal)
 		if isRefused && refusal.Leader != 0 && refusal.Leader != target && refusal.Term >= c.leaderTerm {
-			isLeaderSilent := call.sendAttempt(refusal.Leader, request) == nil
-			if isLeaderSilent && target != c.loop.ID && c.loop.IsVersionActive(wire.Version3) {
+			canForward := target != c.loop.ID && c.loop.IsVersionActive(wire.Version3)
+			isLeaderSilent := (canForward && refusal.Leader == call.silentLeader) || call.sendAttempt(refusal.Leader, request) == nil
+			if isLeaderSilent && canForward {
 				// The follower hears the leader, so only this node's link to the leader may have failed.
+				call.silentLeader = refusal.Leader
 				call.sendAttempt(target, c.loop.NewForwardRequest(refusal.Leader, request))
 			}
 		}
