@@ -62,6 +62,7 @@ After those changes, 2 of 529 seeds failed, and after the first change below, 1 
 |---|---|
 | A catalog command stalled for 10 s | Lagging followers redirected it twice to the unreachable former leader, and then a message was lost. A client now ignores a redirect from an earlier term. |
 | Another did so while only its link to the leader was cut | It waited for the leader again before each forwarded attempt. It now does so once. |
+| Writes stalled under a slow leader (1 of 280 further seeds) | Raft abandoned each transfer to a successor 1.4 s away, and the controller repeated it at once. A repeated request now forces the handover. |
 | Writes stalled for 10 s | **Open.** A gateway with a round trip of 1.7 s was the best one until a handover at 6 s, and no peer counts as better for 4 s after its own failure. |
 
 The promise check passed again with seeds 509 and 528. Their longest stalls were 13.4 s, down from 17.6 s, and 23.7 s as before.

@@ -18,3 +18,13 @@ func (g *Group) ForceHandover(node wire.NodeID) {
 		}
 	}
 }
+
+// continueHandover starts a handover to node, or forces it if an earlier request has not finished it. On a slow
+// link Raft would abandon each one, and the group takes no writes while the requests are repeated.
+func (g *Group) continueHandover(node wire.NodeID) {
+	if transferee := wire.ReplicaID(g.raft.BasicStatus().LeadTransferee); transferee != 0 && transferee.GetNode() == node {
+		g.ForceHandover(node)
+	} else {
+		g.transferLeadership(node)
+	}
+}

@@ -62,7 +62,7 @@ func (h *Host) registerAdminHandlers() {
 		if group := h.FindLeadingGroup(caller, request.Shard); group != nil {
 			reply := group.buildGroupReply()
 			if reply.IsComplete = request.Node == h.loop.ID; !reply.IsComplete {
-				group.transferLeadership(request.Node)
+				group.continueHandover(request.Node)
 			}
 			h.loop.Reply(caller, reply)
 		}
