@@ -11,7 +11,7 @@ SIMULATED_PACKAGES := ./cmd/kshard-sim $(addprefix ./internal/,catalog controlle
 # Their results are never cached: go test cannot see that they depend on bin/kshard.
 CLUSTER_TEST := go -C test test -count=1 -p 1 -timeout 30m $(TEST_FLAGS)
 
-.PHONY: build demo test test-units test-processes simulate simulation-coverage e2e e2e-accidents e2e-faults e2e-isolation e2e-others lint tools compare compare-wide bin/compare.test
+.PHONY: build demo test simulate simulation-coverage e2e e2e-accidents e2e-faults e2e-isolation e2e-others lint tools compare compare-wide bin/compare.test
 
 # Builds bin/kshard and bin/kshard-bench.
 build:
@@ -22,16 +22,12 @@ demo: build
 	bash scripts/demo.sh
 
 # Runs the unit, conformance and operations tests, which need only Go.
-test: test-units test-processes
-
-test-units:
+test:
 	go test -race -timeout 30m $(TEST_FLAGS) $$(go list ./... | grep -vxF "$$(go list $(SIMULATED_PACKAGES) ./internal/simulation)")
 	go test -race -tags portablepoll $(TEST_FLAGS) ./internal/grpcserver
 	go test -race -timeout 30m -run '^TestSeeds$$' $(TEST_FLAGS) ./internal/simulation
 	go test -timeout 30m $(TEST_FLAGS) $(SIMULATED_PACKAGES)
 	go test -short -timeout 30m $(TEST_FLAGS) ./internal/simulation
-
-test-processes:
 	$(CLUSTER_TEST) $(GO_ONLY_PACKAGES)
 
 # Runs the simulation's tests at full size: `make test` runs a tenth of the seeds and no hazards.
