@@ -47,6 +47,10 @@ same machines; compare only those.
 | C | The same with batches 2.5 ms apart (not kept) | 1M, split | 20 | 10 / 37 | 18 / 47 | 23 / 59 | 18.2; 28.5 |
 | C | 4356233 | 1M, split | 20 | 16 / 41 | 22 / 55 | 28 / 73 | 19.1; 30.4 |
 
+Three later alternating pairs with 1M objects, which are in [Performance](../docs/performance.md), did not repeat the gain in writes and
+watch events: their p99 was 1.05 to 1.13 and 0.96 to 1.04 times the release's. Read p50 was 0.63 to 0.69 of the release's, and p99 0.77 to 0.82.
+The single pair above flattered the new build.
+
 In the second row 0.45% of the reads needed a second read, and 1% were hedged. A batch waited 0.9 ms to start, 4.9 ms for the
 sequencer and 6.2 ms for a replica. The median is thus 0.6 of the release's and not half: one loaded round trip and the two gateway ticks remain.
 
@@ -59,7 +63,7 @@ replication and apply.
 
 | Change | Idea | Own gain |
 |---|---|---|
-| Feeds advance to the start of the next round | An event of a merged watch waited until every other shard had committed a later round. A confirmed allocation already shows that nothing precedes it. | The median from a write's answer to its watcher was 13 ms before (2M objects) and 4 after (1M), against the release's 12 and 6 in the same pairs. Different machines, so it is not isolated. |
+| Feeds advance to the start of the next round | An event of a merged watch waited until every other shard had committed a later round. A confirmed allocation already shows that nothing precedes it. | The median from a write's answer to its watcher was 13 ms before (2M objects) and 4 after (1M), against the release's 12 and 6 in the same pairs. The later pairs had 6 to 7 ms for both builds, so the gain is unproven. |
 | The leader loads previous values while a round is replicated | The read before an update now fills a follower's cache, not the leader's. | Not measured alone |
 | One reply for all cache misses of a request | There were seven replies to a batch. | Storage sent 31,000 packets/s instead of 35,700, along with other changes |
 
