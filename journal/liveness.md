@@ -66,3 +66,18 @@ The later changes were not measured alone. Each removed the seeds that had shown
   production chunk and backlog sizes, and a pattern starts only while no replica lags.
 
 [A review](protocol-review-3.md) found three stalls behind these restrictions, and fixed them.
+
+## Takeovers that always went to one follower
+
+At a532c21, 2 of 100,000 seeds stalled a write for 10 s, and c78d4fb changed neither. A client that does not hear a leader asks the
+followers in turn to take over. It indexed them with a counter, in a list that began with the follower that had just answered.
+When that follower alternated too, every request went to the same node.
+
+| Seed | The follower that was asked repeatedly |
+|---|---|
+| 52504 | It lacked the sequencer, and each time handed the shard back to the leader that the gateway did not hear. |
+| 63701 | Its round trip to the leader was 4.5 s, so no transfer finished. |
+
+The client now continues after the last node that it asked, in the order of the shard's replicas. Both seeds pass.
+A random choice was not built, because it bounds no stall. A guess that a pending transfer to the slow follower would keep blocking
+the near one was not confirmed: 28 runs with one-way delays from 0.65 to 3.9 s all recovered, so the leader is unchanged.

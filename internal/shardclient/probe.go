@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rovana-cloud/kshard/internal/cluster"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
@@ -50,8 +51,8 @@ type probeState struct {
 	silentProbeTime  time.Duration
 	// replyTimes holds when each replica last answered a probe.
 	replyTimes map[wire.NodeID]time.Duration
-	// takeoverCount is the number of takeovers that this client has requested.
-	takeoverCount int
+	// takeoverNode is the follower that this client last asked to take over, or zero.
+	takeoverNode wire.NodeID
 	// roundTrip is the duration of the last probe of the leader, or of a faster call since. Timeouts
 	// include it, so that a slow link makes calls slow rather than impossible.
 	roundTrip time.Duration
@@ -147,20 +148,21 @@ func (s *shardState) countSilentProbe(follower wire.NodeID) {
 	}
 }
 
-// requestTakeover asks follower and the other reachable followers in turn. The same follower tends to
-// answer first each time, and a learner, a draining node or one with a slow disk ignores the request.
+// requestTakeover first asks follower, and later the reachable followers in the order of the shard's replicas,
+// whichever answered first. A learner, a draining node or one with a slow disk ignores the request, and one
+// with a slow link cannot take or keep the leadership.
 func (s *shardState) requestTakeover(follower wire.NodeID) {
-	if shard := s.client.view.GetState().FindShard(s.id); shard != nil {
-		candidates := []wire.NodeID{follower}
-		for _, replica := range shard.Replicas {
+	if shard := s.client.view.GetState().FindShard(s.id); shard != nil && s.takeoverNode != 0 {
+		nextIndex := 1 + slices.IndexFunc(shard.Replicas, func(replica cluster.Replica) bool { return replica.ID.GetNode() == s.takeoverNode })
+		for _, replica := range slices.Concat(shard.Replicas[nextIndex:], shard.Replicas[:nextIndex]) {
 			node := replica.ID.GetNode()
-			if _, isSuspect := s.client.suspects[node]; !isSuspect && node != follower && node != s.leader {
-				candidates = append(candidates, node)
+			if _, isSuspect := s.client.suspects[node]; !isSuspect && node != s.leader {
+				follower = node
+				break
 			}
 		}
-		follower = candidates[s.takeoverCount%len(candidates)]
 	}
-	s.takeoverCount++
+	s.takeoverNode = follower
 	request := &wire.TransferRequest{Target: wire.Target{Shard: s.id}, Node: follower}
 	s.client.loop.Call(follower, request, replyTimeout, func(wire.Message, error) {})
 }

@@ -191,3 +191,23 @@ func TestOutageDoesNotDelayTheRetryOfALostScan(t *testing.T) {
 	scanCount = 0
 	require.True(t, c.RunUntil(2*time.Second, func() bool { return scanCount > 0 }))
 }
+
+func TestTakeoversAlternateWhicheverFollowerAnswersFirst(t *testing.T) {
+	for _, firstFollowers := range [][]wire.NodeID{{2, 2, 2, 2}, {2, 3, 2, 3}, {2, 3, 3, 2}} {
+		w := world.New(1)
+		t.Cleanup(w.Close)
+		var requestedNodes []wire.NodeID
+		for _, node := range []wire.NodeID{2, 3} {
+			eventloop.Handle(w.StartNode(node).Loop, func(eventloop.Caller, *wire.TransferRequest) { requestedNodes = append(requestedNodes, node) })
+		}
+		gateway := w.StartNode(9)
+		var shard *shardState
+		gateway.Run(func() { shard = New(gateway.Loop, newView([]wire.NodeID{1, 2, 3}), nil).getShard(1) })
+		shard.leader = 1
+		for _, follower := range firstFollowers {
+			gateway.Run(func() { shard.requestTakeover(follower) })
+			w.RunFor(time.Second)
+		}
+		require.Equal(t, []wire.NodeID{2, 3, 2, 3}, requestedNodes, "first followers %v", firstFollowers)
+	}
+}
