@@ -76,11 +76,13 @@ func (d *DB) Flush() error {
 	return d.stored.Flush()
 }
 
-// Compact flushes the database and compacts the keys in [start, end).
+// Compact flushes the database, compacts the keys in [start, end), and waits for the deletion of unused files.
 func (d *DB) Compact(ctx context.Context, start, end []byte) error {
 	if err := d.Flush(); err != nil {
 		return err
 	}
+	// Otherwise the scrub may or may not find the replaced files, and a simulation's seed does not determine its run.
+	defer d.stored.TestOnlyWaitForCleaning()
 	return d.stored.Compact(ctx, start, end, true)
 }
 
