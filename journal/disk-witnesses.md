@@ -56,6 +56,24 @@ Each further part closes one gap:
 
 The cost: a coordinator cannot restart while another one and most storage nodes are down.
 
+## Two accepted rollbacks in 100,000 seeds
+
+At a532c21, two seeds started a node on a block-level rollback. Both were bugs in the product.
+
+Seed 44953: with one follower just crashed, the other one acknowledged an entry 0.3 ms before the leader's own write finished. Only a peer's new
+mark scheduled the forwarding, which thus ran before the commit and found no lagging voter. The group was idle afterwards, and no witness had stored
+the leader's mark at a power loss 112 ms later. Now each commit of a leader schedules it too. A periodic timer would also do, but would wake idle nodes 40 times a second.
+
+Seed 42366: the coordinators changed from 1, 2, 3 to 2, 3, 7 while node 2 was down, and nodes 3 and 7 stored a storage node's start. After the rollback,
+that node had the former list, and took the stale node 2 and the removed node 1 for a majority. Now a node counts only if its own
+catalog state makes it a witness of the caller. That alone is too weak, because a removed coordinator has no stored state and can get the former list at a restart.
+So a coordinator must also have a catalog replica. Sending the catalog version in the reply would need a new wire format.
+
+The first fix only set `MayLackMarks`, and the seed passed, but just because the other fix had changed its schedule. Replayed with this fix alone it
+still failed: format version 2 was active, which lacks that field. A removed coordinator then sends its mark as a notification, and no reply.
+
+What remains is a former majority in which no node knows of the replacement. `docs/disks.md` lists it.
+
 ## A rollback that nobody saw
 
 Raft answers an append below its commit index with that index and compares nothing, so the intact replica diverged silently.

@@ -14,6 +14,7 @@ const (
 	witnessGracePeriod = 1500 * time.Millisecond
 	// coldStartGracePeriod replaces it in a cluster without Witnesses.StorageNodes while no peer runs.
 	// The absent coordinator may then be the only witness of a rollback that copyDetector cannot see.
+	// No guarantee depends on it either: a known copy has no quorum, and waits without a timeout.
 	coldStartGracePeriod   = 10 * time.Second
 	witnessCallTimeout     = 10 * time.Second
 	witnessRetryInterval   = 50 * time.Millisecond
@@ -43,6 +44,8 @@ type Witnesses struct {
 	StorageNodes []wire.NodeID
 	// IsIncomplete is true while the node has yet to learn the witnesses. There is no quorum then.
 	IsIncomplete bool
+	// HasCoordinatorRole is true if this node can be in Coordinators, now or in another node's stale list.
+	HasCoordinatorRole bool
 }
 
 // listNodes returns the witnesses of the disk of owner.

@@ -103,6 +103,63 @@ func TestOldDiskWaitsForAQuorumOfWitnesses(t *testing.T) {
 	}
 }
 
+func TestMarksAreForwardedWhenTheLeadersWriteCompletesACommit(t *testing.T) {
+	c, witnesses := startWitnessedCluster(t)
+	leader, followers := c.waitForLeader(c.nodes)
+	c.commitEntry(leader, []byte("on all replicas"))
+	c.RunFor(2*maintenanceInterval + maintenanceInterval/4)
+	followers[0].Crash()
+	leader.MaxDiskDelay = markInterval
+	c.commitEntry(leader, []byte("on two replicas"))
+	expected := leader.host.witness.own
+	c.RunFor(3 * markInterval)
+	require.Equal(t, expected, witnesses[0].host.witness.marks[expected.Disk])
+}
+
+// The old disk lists the coordinators 4, 5 and 6. Node 4 missed its later writes, and node 5 was removed before them.
+func TestRemovedCoordinatorCountsTowardNoQuorum(t *testing.T) {
+	for name, test := range map[string]struct {
+		version         wire.Version
+		coordinators    []wire.NodeID
+		deletionVersion uint64
+	}{
+		"current catalog state":             {wire.Version3, []wire.NodeID{4, 6, 7}, 0},
+		"current catalog state, format 2":   {wire.Version2, []wire.NodeID{4, 6, 7}, 0},
+		"deleted catalog replica":           {wire.Version3, []wire.NodeID{4, 5, 6}, 1},
+		"deleted catalog replica, format 2": {wire.Version2, []wire.NodeID{4, 5, 6}, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, witnesses := startWitnessedCluster(t)
+			leader, followers := c.waitForLeader(c.nodes)
+			rolledBack := followers[0]
+			c.RunFor(time.Second)
+			witnesses[0].Crash()
+			witnesses[1].Crash()
+			oldDisk := rolledBack.copyDisk()
+			c.commitEntry(leader, []byte("acknowledged"))
+			c.RunFor(2 * maintenanceInterval)
+			for _, node := range slices.Concat(c.nodes, witnesses) {
+				node.Crash()
+			}
+
+			c.InitialVersion = test.version
+			for _, node := range witnesses[:2] {
+				require.NoError(t, c.restartNode(node, node.copyDisk()))
+			}
+			c.RunFor(time.Second)
+			removed := witnesses[1].host
+			require.Equal(t, test.version, removed.loop.GetActiveVersion())
+			removed.manifest.CatalogVersion = test.deletionVersion
+			removed.options.GetWitnesses = func() Witnesses { return Witnesses{Coordinators: test.coordinators, HasCoordinatorRole: true} }
+			require.NoError(t, c.restartNode(rolledBack, oldDisk))
+			c.RunFor(time.Minute)
+			require.Zero(t, rolledBack.host.GetDisk())
+			require.NoError(t, c.restartNode(witnesses[2], witnesses[2].copyDisk()))
+			c.waitUntil("the disk is replaced", rolledBack.hasQuarantine)
+		})
+	}
+}
+
 func TestIntactMajorityStartsWithoutTheOthers(t *testing.T) {
 	c, witnesses := startWitnessedCluster(t)
 	leader, followers := c.waitForLeader(c.nodes)

@@ -236,6 +236,9 @@ func (g *Group) processReady() {
 		if ready.SoftState != nil {
 			g.leader, g.isRaftLeader = wire.ReplicaID(ready.Lead), ready.RaftState == raft.StateLeader
 		}
+		if g.isRaftLeader && g.hardState.GetCommit() != previous.GetCommit() {
+			g.host.witness.reporter.scheduleForwarding()
+		}
 		hasVoted := g.hardState.GetTerm() != previous.GetTerm() || g.hardState.GetVote() != previous.GetVote()
 		for _, message := range ready.Messages {
 			switch message.GetType() {

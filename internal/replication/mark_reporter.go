@@ -23,7 +23,9 @@ const (
 // A rollback endangers only the entries that some other voter lacks. So each node reports its own
 // mark just once a second, and a leader forwards its voters' marks at once while one of them lags.
 type markReporter struct {
-	host               *Host
+	host *Host
+	// scheduleForwarding must follow each new mark of a peer and each commit of a leader. A commit
+	// that the leader's own write completes comes with no new mark of a peer.
 	scheduleForwarding func()
 	// reported holds the sequence numbers that have been sent since repeatTime.
 	reported   map[wire.DiskID]uint64

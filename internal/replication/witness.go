@@ -74,13 +74,7 @@ func (w *witness) reset(record diskRecord, stored markList) {
 func (w *witness) registerHandlers() {
 	h := w.host
 	w.scheduleStore, w.reporter = newThrottledTrigger(h.loop, w.storeMarks), newMarkReporter(h)
-	eventloop.Handle(h.loop, func(caller eventloop.Caller, query *witnessQuery) {
-		// The caller relies on the answer after a power loss of this node.
-		if reply := (&witnessReply{Mark: w.marks[query.Disk], MayLackMarks: w.mayLackMarks()}); !h.isStopping() {
-			w.storeMarks()
-			h.writer.addCallback(func() { h.loop.Reply(caller, reply) })
-		}
-	})
+	eventloop.Handle(h.loop, w.handleQuery)
 	eventloop.Handle(h.loop, func(caller eventloop.Caller, report *witnessReport) {
 		w.acceptMark(caller.Node, report.Mark)
 		w.scheduleStore()
@@ -88,12 +82,39 @@ func (w *witness) registerHandlers() {
 	eventloop.Handle(h.loop, func(caller eventloop.Caller, reply *witnessReply) { w.compareOwnMark(caller.Node, reply.Mark) })
 }
 
-// mayLackMarks reports whether the node's disk is a copy, or that of a coordinator that has been wiped. Such
-// a coordinator gets its catalog replica from a majority of the others, which also repeat their marks to it.
-func (w *witness) mayLackMarks() bool {
-	h := w.host
-	isWiped := h.loop.GetClusterID() != 0 && h.manifest.CatalogVersion == 0 && len(h.manifest.Replicas) == 0
-	return w.copyDetector.isUnconfirmedCopy() || (isWiped && slices.Contains(h.options.GetWitnesses().Coordinators, h.loop.ID))
+func (w *witness) handleQuery(caller eventloop.Caller, query *witnessQuery) {
+	h, reply := w.host, &witnessReply{Mark: w.marks[query.Disk], MayLackMarks: w.mayLackMarks(caller.Node)}
+	switch {
+	case h.isStopping():
+	case reply.MayLackMarks && h.loop.GetActiveVersion() < wire.Version3 && w.isRemovedCoordinator():
+		// Version 2 cannot encode MayLackMarks. A notification can fail the check, but counts toward no quorum.
+		h.loop.Notify(caller.Node, reply)
+	default:
+		// The caller relies on the answer after a power loss of this node.
+		w.storeMarks()
+		h.writer.addCallback(func() { h.loop.Reply(caller, reply) })
+	}
+}
+
+// isRemovedCoordinator reports whether the node has the coordinator role, but the catalog has given it no replica of its own group.
+func (w *witness) isRemovedCoordinator() bool {
+	h, witnesses := w.host, w.host.options.GetWitnesses()
+	lacksReplica := h.manifest.CatalogVersion != 0 && h.manifest.findReplica(wire.CatalogShard) == nil
+	return witnesses.HasCoordinatorRole && (lacksReplica || !slices.Contains(witnesses.Coordinators, h.loop.ID))
+}
+
+// mayLackMarks reports whether this node must not count toward a quorum for the disk of owner, whose
+// list of witnesses may be as old as that disk.
+//
+// A coordinator without a catalog replica has been wiped, or has been removed and has a stale catalog state
+// after a restart. It gets a replica from a majority of the others, which also repeat their marks to it.
+func (w *witness) mayLackMarks(owner wire.NodeID) bool {
+	h, witnesses := w.host, w.host.options.GetWitnesses()
+	if w.copyDetector.isUnconfirmedCopy() || !slices.Contains(witnesses.listNodes(owner), h.loop.ID) {
+		return true
+	}
+	isFounded := h.loop.GetClusterID() != 0 || h.manifest.CatalogVersion != 0
+	return isFounded && slices.Contains(witnesses.Coordinators, h.loop.ID) && h.manifest.findReplica(wire.CatalogShard) == nil
 }
 
 // acceptMark records the mark of a message from node. It returns false if the message comes from a
