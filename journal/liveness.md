@@ -81,3 +81,12 @@ When that follower alternated too, every request went to the same node.
 The client now continues after the last node that it asked, in the order of the shard's replicas. Both seeds pass.
 A random choice was not built, because it bounds no stall. A guess that a pending transfer to the slow follower would keep blocking
 the near one was not confirmed: 28 runs with one-way delays from 0.65 to 3.9 s all recovered, so the leader is unchanged.
+
+## Transfers that the controller repeated forever
+
+Seed 718 of "lasting link faults" stalled a write for its whole bound of 30 s. The gateways took a shard from a leader that they
+could not reach, and the controller returned it, often within 100 ms, because the other followers were marked slow. Balancing the
+leaders did the same. The controller now repeats a reverted transfer only after 15 s, and the seed passes.
+
+**Open:** while the link stays cut, each repetition stalls the shard until the next takeover, which took 1.4 to 2.7 s in that seed.
+Excluding the nodes that a gateway reports as unreachable would avoid that, and was not built.

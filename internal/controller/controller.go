@@ -98,6 +98,7 @@ type controller struct {
 	// isFencing holds the undecided moves whose source this controller has asked to fence.
 	isFencing   map[wire.MoveID]bool
 	recentMoves []recentMove
+	transfers   transferHistory
 
 	completedMoveCount, failedMoveCount uint64
 }
@@ -141,7 +142,7 @@ func startTerm(loop *eventloop.Loop, options Options) *controller {
 	c := &controller{
 		Options: options, loop: loop,
 		shards: map[wire.ShardID]*shardObservation{}, moveProgress: map[wire.MoveID]int64{}, isFencing: map[wire.MoveID]bool{},
-		moveProgressTimes: map[wire.MoveID]time.Duration{},
+		moveProgressTimes: map[wire.MoveID]time.Duration{}, transfers: transferHistory{},
 	}
 	for _, service := range []func(*eventloop.Task){
 		c.formCluster, c.monitorShards, c.placeSpans, c.repairReplicas, c.spreadLeaders, c.relieveDiskPressure, c.repeatSurveys,

@@ -31,6 +31,9 @@ func (c *controller) spreadLeaders(task *eventloop.Task) {
 
 func (c *controller) transferLeaderships(task *eventloop.Task, transfers []placement.Transfer) {
 	runInParallel(task, transfers, probeTimeout, func(task *eventloop.Task, transfer placement.Transfer) {
+		if observation := c.observeShard(transfer.Shard); observation.hasLeader() {
+			c.transfers.recordRequest(transfer, observation.group.Term, c.loop.GetTime())
+		}
 		c.loop.Logger.Info("transferring leadership", "shard", transfer.Shard, "new_leader", transfer.Node)
 		c.Shards.CallLeader(task, &wire.TransferRequest{Target: wire.Target{Shard: transfer.Shard}, Node: transfer.Node}, probeTimeout)
 	})
@@ -57,6 +60,9 @@ func (c *controller) listLeaderGroups(state *cluster.State, shards []cluster.Sha
 				group.Successors = append(group.Successors, node.ID)
 			}
 		}
+		group.Successors = slices.DeleteFunc(group.Successors, func(node wire.NodeID) bool {
+			return node != group.Leader && c.transfers.isReverted(placement.Transfer{Shard: shard.ID, Node: node}, observation.group.Term, c.loop.GetTime())
+		})
 		groups = append(groups, group)
 	}
 	return groups
