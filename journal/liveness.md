@@ -90,3 +90,7 @@ leaders did the same. The controller now repeats a reverted transfer only after 
 
 **Open:** while the link stays cut, each repetition stalls the shard until the next takeover, which took 1.4 to 2.7 s in that seed.
 Excluding the nodes that a gateway reports as unreachable would avoid that, and was not built.
+
+With both changes, 1 of the 500 seeds from 1001 failed. **Seed 1385 is open.** No gateway reaches a shard's leader, which hears only
+one follower, at a round trip of 2.3 s, and still leads after 10 s. Probably Raft abandons each transfer to that follower: a
+follower's request is never forced. Without the two changes the seed draws another pattern, and passes.
