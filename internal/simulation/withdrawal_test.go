@@ -44,6 +44,24 @@ func TestEquallySlowGatewaysKeepTheirClients(t *testing.T) {
 	}
 }
 
+// Random delays sometimes make one gateway slower than its peers for long enough to withdraw.
+func TestGatewaysWithRandomDelaysNeverAllWithdraw(t *testing.T) {
+	runOnTopology(t, func(c topology, task *eventloop.Task) {
+		check := task.Loop.RunEvery(50*time.Millisecond, func() {
+			assert.NotEmpty(t, slices.DeleteFunc(slices.Clone(c.gateways), isWithdrawn), "at %v", c.world.GetTime())
+		})
+		defer check.Stop()
+		task.RunParallel(len(c.gateways), func(task *eventloop.Task, index int) {
+			for range 600 {
+				roundTrip := drawElement(c.random, 200*time.Millisecond, 2*time.Second)
+				undo := c.delayLinks(c.gateways[index], excludeMachines(c.machines, c.gateways[index:]...), roundTrip/2)
+				task.Sleep(500 * time.Millisecond)
+				undo()
+			}
+		})
+	})
+}
+
 func TestSlowGatewayWithdrawsOnlyWithoutLoad(t *testing.T) {
 	runOnTopology(t, func(c topology, task *eventloop.Task) {
 		slow := c.gateways[0]
