@@ -1,10 +1,16 @@
 package replication
 
 import (
+	"slices"
+	"time"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
+
+// handoverRetryWindow is the longest interval at which a request for a handover counts as a repetition.
+const handoverRetryWindow = 10 * time.Second
 
 // ForceHandover makes the voter on node campaign at once. An ordinary handover first waits for its
 // acknowledgement of the last entry, and Raft abandons that wait before a slow link delivers one. If the
@@ -22,9 +28,18 @@ func (g *Group) ForceHandover(node wire.NodeID) {
 // continueHandover starts a handover to node, or forces it if an earlier request has not finished it. On a slow
 // link Raft would abandon each one, and the group takes no writes while the requests are repeated.
 func (g *Group) continueHandover(node wire.NodeID) {
-	if transferee := wire.ReplicaID(g.raft.BasicStatus().LeadTransferee); transferee != 0 && transferee.GetNode() == node {
-		g.ForceHandover(node)
-	} else {
-		g.transferLeadership(node)
+	index := slices.IndexFunc(g.applied.Voters, func(id wire.ReplicaID) bool { return id.GetNode() == node })
+	if index < 0 {
+		return
 	}
+	id, now := g.applied.Voters[index], g.loop.GetTime()
+	isPending := g.raft.BasicStatus().LeadTransferee == uint64(id)
+	if !isPending && !g.transferLeadership(node) {
+		return
+	}
+	successor := g.getPeer(id)
+	if isPending || (successor.handoverTerm == g.GetTerm() && now-successor.handoverTime < handoverRetryWindow) {
+		g.ForceHandover(node)
+	}
+	successor.handoverTerm, successor.handoverTime = g.GetTerm(), now
 }

@@ -108,7 +108,7 @@ func (g *Group) receiveRaftMessage(message *raftMessage) {
 	case raftpb.MsgTransferLeader:
 		// Raft itself would stop proposing for a follower that is far behind.
 		if g.isRaftLeader && message.Term == g.GetTerm() {
-			g.transferLeadership(message.From.GetNode())
+			g.continueHandover(message.From.GetNode())
 		}
 		return
 	case raftpb.MsgTimeoutNow:
