@@ -132,3 +132,6 @@ or timeout changed. With the fixes applied to that commit, the three seeds pass.
 
 Such a late write could also apply after the ingest's history has been replaced, and would count as a phantom. No seed
 showed that; the workload now waits for it.
+
+At `a532c21`, 4 of 100,000 seeds failed, from three bugs in the product: see [disk-witnesses.md](disk-witnesses.md) and
+[liveness.md](liveness.md). Seeds 1 to 100,000 pass at `1af5e38`, and again with the forced takeover that followed it.

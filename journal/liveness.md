@@ -91,6 +91,27 @@ leaders did the same. The controller now repeats a reverted transfer only after 
 **Open:** while the link stays cut, each repetition stalls the shard until the next takeover, which took 1.4 to 2.7 s in that seed.
 Excluding the nodes that a gateway reports as unreachable would avoid that, and was not built.
 
-With both changes, 1 of the 500 seeds from 1001 failed. **Seed 1385 is open.** No gateway reaches a shard's leader, which hears only
-one follower, at a round trip of 2.3 s, and still leads after 10 s. Probably Raft abandons each transfer to that follower: a
-follower's request is never forced. Without the two changes the seed draws another pattern, and passes.
+## Takeovers that Raft abandoned
+
+With both changes, 1 of the 500 seeds from 1001 failed. In seed 1385 no gateway reached a shard's leader, which heard only one
+follower, at a round trip of 2.3 s. Raft abandoned each transfer to that follower after 1 s, and a follower's request was never forced.
+
+Treating it like the controller's request passed the seed, with a stall of 3.7 s. That forces only a pending transfer, so it
+depends on two requests within 1 s. The leader now remembers an accepted request for 10 s, and forces its repetition.
+
+## Open: 7 stalls in 10,000 seeds
+
+The default mix draws "lasting link faults" rarely, and its 100,000 seeds pass. With that fault alone
+(`kshard-sim run --seeds 10000 --fault "lasting link faults"`), 7 seeds exceed the bound of 10 s. All but 6721 also fail without the change
+above. None gave a wrong answer. A run ends at the bound, so whether these stalls end by themselves is unknown.
+
+| Seed | Stalled | Finding |
+|---|---|---|
+| 937 | A write | An earlier partition had raised the reply timeout of two writes to 8 s and more. They filled the drawn backlog of 16 bytes, and later writes queued behind them, although the leader answered reads. |
+| 7437 | A write | The gateway reaches only some replicas and does not withdraw. The shard's leadership changes three times. |
+| 9365 | A catalog command | The slow catalog leader began its handover after 5.8 s, and it took another 1.8 s. |
+| 489, 5312, 6721 | A write | Not examined. |
+| 8257 | A watch | Not examined. |
+
+Seeds 349 and 5849 fail as `too-little-traffic`, apparently because no move finished. One seed from 1501 to 1625 was stopped after about
+100 s of real time, while it read history; 1552 and 1596 each take over 25 s.
