@@ -533,3 +533,25 @@ for layout in combined combined-5 production separate; do
   KSHARD_PROMISE_LAYOUT=$layout bin/promises.test -test.v -test.run UnderAccidents -test.artifacts -test.outputdir bin
 done
 ```
+
+### The repeat after the last fixes
+
+Seeds 600 to 605 passed at `1af5e38`, with 216 faults. They ran again for 4 minutes each with the
+[forced takeover](liveness.md#takeovers-that-raft-abandoned) that followed it.
+
+| Seed | Test | Faults | Acknowledged writes | Result |
+|---|---|---|---|---|
+| 600 | Accidents, combined | 52 | 145,261 | Passed |
+| 601 | Accidents, combined-5 | 52 | 104,908 | Passed |
+| 602 | Accidents, production | 52 | 126,397 | Passed at the second attempt |
+| 603 | Accidents, separate | 52 | 134,900 | Passed |
+| 604 | Faults | 45 | 120,423 | Passed |
+| 605 | Faults, 64 shards | | | **No verdict** in two attempts |
+
+In the first attempts of 602 and 605, a restarting node could not bind its port. Those machines have the ephemeral ports 16384 to 32767,
+which overlap the harness's. The second attempts used a network namespace with the default range.
+
+In the second attempt of 605, clientv3 3.7.4 panicked in `broadcastResponse` under slow links. That is
+[etcd issue 21969](https://github.com/etcd-io/etcd/issues/21969): a progress notification follows the cancellation of a watch that the client
+still holds. The probable trigger is a cancel request with the watch ID of an earlier connection, since each stream numbers its watches anew.
+**Open:** watch IDs that differ between streams might protect clients from it.
