@@ -107,7 +107,7 @@ above. None gave a wrong answer. A run ends at the bound, so whether these stall
 
 | Seed | Stalled | Finding |
 |---|---|---|
-| 937 | A write | An earlier partition had raised the reply timeout of two writes to 8 s and more. They filled the drawn backlog of 16 bytes, and later writes queued behind them, although the leader answered reads. |
+| 937 | A write | An earlier partition had raised the reply timeout of two writes to 8 s and more. They filled the drawn backlog of 16 bytes, and later writes queued behind them, although the leader answered reads. v0.2.0 capped that timeout at 4 s; it is now 10 s. `leaderCall` resends while earlier copies stay open, and point operations should do the same. |
 | 7437 | A write | The gateway reaches only some replicas and does not withdraw. The shard's leadership changes three times. |
 | 9365 | A catalog command | The slow catalog leader began its handover after 5.8 s, and it took another 1.8 s. |
 | 489, 5312, 6721 | A write | Not examined. |

@@ -57,3 +57,5 @@ copies it again, but spares the plan a case for each step of a move or a members
 | Replicas without any later entry raised `unknown_entries` | They are deleted once a majority of the successor has their entries. An uncommitted end in an earlier term may have been committed without the source, so it is still kept. |
 
 The hazards in `internal/simulation/hazards/recovery_test.go` each failed seed 1 or 5.
+
+**Open:** a silent gateway can still acknowledge a lost write, as above. By reading, a delayed copy of a fill's write can also apply; no test reproduces that.
