@@ -11,11 +11,11 @@ import (
 
 const activationDelay = 2 * time.Second
 
-// limitVersion makes a quarter of the seeds found their cluster in wire.MinVersion, because one gateway
+// limitVersion makes a quarter of the seeds found their cluster in wire.ReleasedVersion, because one gateway
 // accepts no other.
 func (s *simulation) limitVersion() {
 	if s.options.Seed%4 == 2 {
-		s.listMachines(cluster.RoleGateway)[0].maxVersion = wire.MinVersion
+		s.listMachines(cluster.RoleGateway)[0].maxVersion = wire.ReleasedVersion
 	}
 }
 

@@ -14,13 +14,15 @@ type Version uint8
 const (
 	// Version2 is the only version of release v0.2.0.
 	Version2 Version = 2
-	// Version3 is the first version whose encodings state their version.
+	// Version3, of release v0.3.0, is the first version whose encodings state their version.
 	Version3 Version = 3
+	// Version4 is not released yet.
+	Version4 Version = 4
 
 	MinVersion = Version2
-	MaxVersion = Version3
+	MaxVersion = Version4
 	// ReleasedVersion and all earlier versions never change.
-	ReleasedVersion = Version2
+	ReleasedVersion = Version3
 )
 
 // An encoding above Version2 starts with its version as a varint that is padded to two bytes. Every
