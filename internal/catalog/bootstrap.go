@@ -85,7 +85,7 @@ func (c *Client) findFounding(task *eventloop.Task) *foundCluster {
 	if isFounder && c.reportedClusterID == 0 {
 		replies = append(replies, c.probeNodes(task, c.options.OtherNodes)...)
 	}
-	founding.FormatVersion = omitVersion2(findCommonVersion(replies))
+	founding.FormatVersion = findCommonVersion(replies)
 	switch {
 	case isFounder && c.reportedClusterID == 0 && c.loop.GetClusterID() == 0:
 		c.loop.Logger.Info("founding a cluster", "cluster", fmt.Sprintf("%x", founding.ClusterID), "coordinators", coordinators)

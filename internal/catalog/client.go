@@ -48,8 +48,8 @@ func (o *Options) validate() error {
 	switch {
 	case len(o.Coordinators) == 0 || len(o.Coordinators) > cluster.MaxSequencerMembers:
 		return fmt.Errorf("%d coordinators are configured; configure 1 to %d", len(o.Coordinators), cluster.MaxSequencerMembers)
-	case o.MaxVersion < wire.MinVersion || o.MaxVersion > wire.MaxVersion:
-		return fmt.Errorf("the maximum format version is %d; use %d to %d", o.MaxVersion, wire.MinVersion, wire.MaxVersion)
+	case o.MaxVersion < wire.MinActiveVersion || o.MaxVersion > wire.MaxVersion:
+		return fmt.Errorf("the maximum format version is %d; use %d to %d", o.MaxVersion, wire.MinActiveVersion, wire.MaxVersion)
 	case len(o.Node.Roles) == 0:
 		return errors.New("the node has no role")
 	case !o.Node.HasRole(cluster.RoleCoordinator):

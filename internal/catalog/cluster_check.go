@@ -59,10 +59,7 @@ func startClusterCheck(loop *eventloop.Loop, view *cluster.View, options Options
 func (k *clusterCheck) probeNodes(task *eventloop.Task, nodes []wire.NodeID) {
 	pendingCount := len(nodes)
 	for _, node := range nodes {
-		k.loop.Call(node, &probeRequest{}, probeTimeout, func(message wire.Message, _ error) {
-			if reply, ok := message.(*probeReply); ok && reply.MaxVersion == 0 {
-				k.clusterIDs[node] = reply.ClusterID // Release v0.2.0 may have opened the connection without it.
-			}
+		k.loop.Call(node, &probeRequest{}, probeTimeout, func(wire.Message, error) {
 			pendingCount--
 			k.changed.Broadcast()
 		})

@@ -43,7 +43,7 @@ func callLeader[Reply wire.Message](c *Client, task *eventloop.Task, request wir
 		}
 		refusal, isRefused := call.sendAttempt(target, request).(*wire.Refusal)
 		if isRefused && refusal.Leader != 0 && refusal.Leader != target && refusal.Term >= c.leaderTerm {
-			canForward := target != c.loop.ID && c.loop.IsVersionActive(wire.Version3)
+			canForward := target != c.loop.ID
 			isLeaderSilent := (canForward && refusal.Leader == call.silentLeader) || call.sendAttempt(refusal.Leader, request) == nil
 			if isLeaderSilent && canForward {
 				// The follower hears the leader, so only this node's link to the leader may have failed.

@@ -30,14 +30,6 @@ func (m *membershipRecord) Code(c *wire.Codec) {
 	}
 }
 
-// omitVersion2 returns the stored form of version: wire.Version2 has no field for it.
-func omitVersion2(version wire.Version) wire.Version {
-	if version == wire.Version2 {
-		return 0
-	}
-	return version
-}
-
 func (c *Client) loadMembership() error {
 	var joined membershipRecord
 	if data := c.options.Host.GetValue(membershipKey); data != nil {
@@ -60,11 +52,11 @@ func (c *Client) loadMembership() error {
 }
 
 func (c *Client) saveMembership() {
-	host := c.options.Host
-	if host == nil || (c.clusterID == 0 && !c.loop.IsVersionActive(wire.Version3)) {
+	host, version := c.options.Host, c.loop.GetConfirmedVersion()
+	if host == nil || (c.clusterID == 0 && version == 0) {
 		return
 	}
-	data := encodeVersioned(&membershipRecord{ClusterID: c.clusterID, FormatVersion: omitVersion2(c.loop.GetActiveVersion())})
+	data := encodeVersioned(&membershipRecord{ClusterID: c.clusterID, FormatVersion: version})
 	if !bytes.Equal(data, host.GetValue(membershipKey)) {
 		host.SetValue(membershipKey, data, func() {})
 	}

@@ -280,7 +280,7 @@ type probeReply struct {
 	ClusterID uint64
 	// Founding is the node's founding record, or nil.
 	Founding *foundCluster
-	// MaxVersion is Options.MaxVersion. Release v0.2.0 omits the field, and ignores it.
+	// MaxVersion is Options.MaxVersion.
 	MaxVersion wire.Version `json:",omitempty"`
 }
 

@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/rovana-cloud/kshard/internal/cluster"
@@ -20,23 +19,22 @@ type NodeVersion struct {
 func (c *Client) ProbeVersions(task *eventloop.Task, nodes []wire.NodeID) (versions []NodeVersion) {
 	for index, reply := range c.probeNodes(task, nodes) {
 		if reply != nil {
-			versions = append(versions, NodeVersion{Node: nodes[index], MaxVersion: reply.getMaxVersion()})
+			versions = append(versions, NodeVersion{Node: nodes[index], MaxVersion: reply.MaxVersion})
 		}
 	}
 	return versions
 }
 
-func (m *probeReply) getMaxVersion() wire.Version { return cmp.Or(m.MaxVersion, wire.Version2) }
-
-// findCommonVersion returns the highest version that the senders of all replies accept.
+// findCommonVersion returns the highest version that the senders of all replies accept, but at least
+// wire.MinActiveVersion.
 func findCommonVersion(replies []*probeReply) wire.Version {
 	version := wire.MaxVersion
 	for _, reply := range replies {
 		if reply != nil {
-			version = min(version, reply.getMaxVersion())
+			version = min(version, reply.MaxVersion)
 		}
 	}
-	return version
+	return max(version, wire.MinActiveVersion)
 }
 
 // ActivateVersion raises the active format version to Version, if Nodes shows that every registered
@@ -76,7 +74,7 @@ func checkCommandVersion(state *cluster.State, command Command) error {
 		_, _, err := ApplyCommand(state, command)
 		return err
 	}
-	if required := wire.FindJSONVersion(command); required > state.GetFormatVersion() {
+	if required := wire.FindJSONVersion(command); required > max(state.GetFormatVersion(), wire.MinActiveVersion) {
 		return newError(ErrConflict, "%s needs format version %d, but version %d is active; finish the upgrade of all nodes",
 			getCommandName(command), required, state.GetFormatVersion())
 	}

@@ -42,7 +42,7 @@ func (c *controller) addShard(task *eventloop.Task, request admin.AddShardReques
 			return admin.Goal{}, fmt.Errorf("node %d is not a live storage node, or is draining or nearly full; see `kshard status`", id)
 		}
 	}
-	hasPinnedNodes := len(request.Nodes) > 0 && c.loop.IsVersionActive(wire.Version3)
+	hasPinnedNodes := len(request.Nodes) > 0
 	if len(request.Nodes) == 0 {
 		if request.Nodes = placement.SelectNodes(hosts, nil, replicaCount); len(request.Nodes) < replicaCount {
 			return admin.Goal{}, fmt.Errorf("%d replicas need as many storage nodes, but only %d are live and neither draining nor nearly full; start more nodes", replicaCount, len(hosts))

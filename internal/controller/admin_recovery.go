@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"errors"
 	"fmt"
 	"hash/crc32"
 	"slices"
@@ -29,9 +28,6 @@ func (c *controller) recoverShard(task *eventloop.Task, request admin.RecoverSha
 	shard, err := findDataShard(state, request.Shard)
 	if err != nil {
 		return admin.ShardRecovery{}, err
-	}
-	if state.GetFormatVersion() < wire.Version3 {
-		return admin.ShardRecovery{}, errors.New("format version 3 is not active; run `kshard finish-upgrade`, or `kshard recover catalog`, which also rebuilds shards")
 	}
 	plan, source, err := c.planRecovery(state, shard, c.listSurvivors(task, shard), request.IsEmpty)
 	if err != nil || request.Confirmation == "" {

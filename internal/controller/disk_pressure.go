@@ -52,12 +52,7 @@ func (c *controller) compactShards(task *eventloop.Task, shards []wire.ShardID, 
 	}
 	c.loop.Logger.Warn("shards are low on disk space; discarding history before min_retention",
 		"shards", shards, "older_than", compaction.Age, "is_requested_only", compaction.IsRequestedOnly)
-	if c.loop.IsVersionActive(wire.Version3) {
-		c.tryCommand(task, catalog.CompactShards{ForceCompaction: compaction, Shards: shards})
-	} else {
-		// Format version 2 has one compaction revision for all shards.
-		c.tryCommand(task, compaction)
-	}
+	c.tryCommand(task, catalog.CompactShards{ForceCompaction: compaction, Shards: shards})
 }
 
 func (c *controller) isUnderDiskPressure(node cluster.Node) bool {

@@ -18,9 +18,6 @@ const (
 // markLaggingReplicas sets IsCaughtUp of each active follower from what that has applied. The leader
 // knows only the follower's log, of which gigabytes may be unapplied. roundTrip is that to the leader.
 func (c *controller) markLaggingReplicas(task *eventloop.Task, shard wire.ShardID, group *wire.GroupReply, roundTrip time.Duration) {
-	if !c.loop.IsVersionActive(wire.Version3) {
-		return
-	}
 	fetchProgress := func(task *eventloop.Task, node wire.NodeID) *wire.AppliedReply {
 		message, _ := task.Call(node, &wire.AppliedRequest{Target: wire.Target{Shard: shard}}, probeTimeout+roundTrip)
 		reply, _ := message.(*wire.AppliedReply)

@@ -84,7 +84,8 @@ func (c *controller) measureSpan(task *eventloop.Task, span keyspace.Span, partC
 // visitKeys passes every key of the request's span to visit, and reports whether it got them all.
 func (c *controller) visitKeys(task *eventloop.Task, request wire.ScanRequest, visit func(key string)) bool {
 	const pageKeyCount = 2000
-	for request.Limit = pageKeyCount; ; request.IsContinuation = true {
+	request.Limit = pageKeyCount
+	for {
 		reply, scanned := c.Shards.Scan(task, request)
 		if reply.Status != wire.StatusOK {
 			return false

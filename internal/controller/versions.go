@@ -20,6 +20,7 @@ const (
 // activateVersionAfterDelay activates the newest format version once every node has accepted it throughout
 // Options.ActivationDelay. The delay is only the operator's time to go back; catalog.ActivateVersion is the check.
 func (c *controller) activateVersionAfterDelay(task *eventloop.Task) {
+	c.activateMinVersion(task)
 	for successCount := 0; c.View.GetState().GetFormatVersion() < wire.MaxVersion; task.Sleep(c.ActivationDelay / activationProbeCount) {
 		command := c.prepareActivation(task)
 		_, _, err := catalog.ApplyCommand(c.View.GetState(), command)
@@ -31,6 +32,18 @@ func (c *controller) activateVersionAfterDelay(task *eventloop.Task) {
 		case c.tryCommand(task, command):
 			c.loop.Logger.Info("activated a format version", "format_version", command.Version)
 		}
+	}
+}
+
+// activateMinVersion brings the catalog of an earlier release to wire.MinActiveVersion. No node is asked,
+// because one that does not accept that version cannot connect to this one.
+func (c *controller) activateMinVersion(task *eventloop.Task) {
+	for ; c.View.GetState().GetFormatVersion() < wire.MinActiveVersion; task.Sleep(probeTimeout) {
+		command := catalog.ActivateVersion{Version: wire.MinActiveVersion}
+		for _, node := range c.View.GetState().Nodes {
+			command.Nodes = append(command.Nodes, catalog.NodeVersion{Node: node.ID, MaxVersion: command.Version})
+		}
+		c.tryCommand(task, command)
 	}
 }
 

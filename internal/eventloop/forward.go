@@ -28,7 +28,7 @@ func (m *forwardRequest) Code(c *wire.Codec) {
 func (*forwardRequest) GetKind() wire.Kind { return 122 }
 
 // NewForwardRequest returns a message that avoids a failed link to destination: a call with it to any
-// node returns the reply of destination to request. It needs wire.Version3 to be active.
+// node returns the reply of destination to request.
 func (l *Loop) NewForwardRequest(destination wire.NodeID, request wire.Message) wire.Message {
 	// A request that needs a later version loses fields, so its destination cannot decode it and drops it.
 	envelope, _ := wire.AppendInVersion(nil, l.GetActiveVersion(), &wire.Envelope{Message: request})

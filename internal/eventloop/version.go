@@ -17,8 +17,12 @@ type ActiveVersion struct {
 
 // GetActiveVersion returns the version in which the node sends messages. It is safe on any goroutine.
 func (a *ActiveVersion) GetActiveVersion() wire.Version {
-	return max(wire.Version(a.version.Load()), wire.MinVersion)
+	return max(a.GetConfirmedVersion(), wire.MinActiveVersion)
 }
+
+// GetConfirmedVersion is GetActiveVersion, or zero while the node has no evidence that its cluster has
+// reached wire.MinActiveVersion. It is safe on any goroutine.
+func (a *ActiveVersion) GetConfirmedVersion() wire.Version { return wire.Version(a.version.Load()) }
 
 // IsVersionActive reports whether the node may send, propose and store the formats of version. It is
 // safe on any goroutine, but a state machine must not ask: its replicas learn the answer at different times.
@@ -28,7 +32,7 @@ func (a *ActiveVersion) IsVersionActive(version wire.Version) bool {
 
 // RaiseActiveVersion records evidence that version is active.
 func (a *ActiveVersion) RaiseActiveVersion(version wire.Version) {
-	if a.IsVersionActive(version) {
+	if version < wire.MinActiveVersion || version <= a.GetConfirmedVersion() {
 		return
 	}
 	a.version.Store(uint32(version))

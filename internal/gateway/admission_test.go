@@ -132,17 +132,6 @@ func TestListsOfOnePageDoNotWaitForListsUnderWay(t *testing.T) {
 	require.False(t, pages[2000].isDone)
 }
 
-// A shard gives the first page of one namespace its highest priority, unless IsContinuation is set.
-func TestOnlyPageOfAListIsNotAContinuation(t *testing.T) {
-	s := newSyntheticStore(t, Options{}, []byte("value"))
-	var calls []*listCall
-	for range 100 { // more than can start at once
-		calls = append(calls, s.startList(ListRequest{Span: getNamespaceSpan(0), Limit: largeNamespaceKeys}, time.Millisecond))
-	}
-	s.waitForLists(calls...)
-	require.Zero(t, s.continuationCount)
-}
-
 func TestClientThatNeverReadsDelaysNoOther(t *testing.T) {
 	s := newSyntheticStore(t, Options{ListMemoryBytes: 256 << 20}, newIncompressibleValue())
 	for index := range 500 {

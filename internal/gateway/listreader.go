@@ -226,10 +226,6 @@ func (r *listReader) callShard(task *eventloop.Task, ticket *ticket, request wir
 		request.MaxBytes = r.estimateStoredBytes(ticket.reservation)
 	}
 	request.Revision, request.KeysOnly = r.snapshot, r.request.IsKeysOnly
-	// The only page of a list has classContinuation here, but is a first page to the shard, which
-	// prefers those of one namespace.
-	class := ticket.key.class
-	request.IsContinuation = class == classRunning || class == classReadAhead || (class == classContinuation && r.request.Revision > 0)
 	reply, scanned := r.gateway.dependencies.Shards.Scan(task, request)
 	if err := convertStatus(reply.Status, request.Span.Start); err != nil {
 		return scanResult{}, err

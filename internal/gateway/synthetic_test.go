@@ -49,8 +49,6 @@ type syntheticStore struct {
 	scanCount, runningCount, peakRunningCount int
 	// peakUnreservedCount is peakRunningCount without the scans that hold a slotLong or a slotReadAhead.
 	peakUnreservedCount int
-	// continuationCount is the number of scans with IsContinuation.
-	continuationCount int
 }
 
 func newSyntheticStore(t *testing.T, options Options, value []byte) *syntheticStore {
@@ -105,9 +103,7 @@ func (s *syntheticStore) Scan(task *eventloop.Task, request wire.ScanRequest) (*
 	all := s.selectKeyValues(route.Span)
 	all = all[min(request.SkipCount, int64(len(all))):]
 	count := min(int64(len(all)), request.Limit, 1+request.MaxBytes/int64(len(s.keyValues[0].Key)+len(s.keyValues[0].Value)))
-	if s.scanCount++; request.IsContinuation {
-		s.continuationCount++
-	}
+	s.scanCount++
 	if count > wire.MaxSmallLimit {
 		s.runningCount++
 		s.peakRunningCount = max(s.peakRunningCount, s.runningCount)

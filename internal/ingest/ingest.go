@@ -232,10 +232,7 @@ func (s Server) finishIngest(task *eventloop.Task, request *Request) error {
 	state, command := s.View.GetState(), catalog.FinishIngest{ID: request.ID, Revision: revision}
 	switch {
 	case request.HistoryFloor > state.CompactRevision:
-		command.HistoryFloor = request.HistoryFloor
-		if state.GetFormatVersion() >= wire.Version3 {
-			command.ImportedRevision = request.Revision
-		}
+		command.HistoryFloor, command.ImportedRevision = request.HistoryFloor, request.Revision
 	case request.HistoryFloor != 0:
 		// Shards recognize a stale gateway by its compaction revision, so new data must raise that.
 		command.HistoryFloor = revision

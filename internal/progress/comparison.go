@@ -155,9 +155,6 @@ func (c *comparison) sendQueries(peers []wire.NodeID, request *query) {
 			})
 		}
 	}
-	if !m.loop.IsVersionActive(wire.Version3) {
-		return
-	}
 	for _, peer := range peers {
 		recordAnswer := func(message wire.Message, _ error) {
 			if reply, ok := message.(*answer); ok {

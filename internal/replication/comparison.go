@@ -86,7 +86,7 @@ func init() {
 
 // requestComparison starts a comparison if the replica leads and has finished the previous one.
 func (g *Group) requestComparison() {
-	if !g.isLeader || g.database.comparison.isRunning || len(g.applied.Voters) == 1 || !g.loop.IsVersionActive(wire.Version3) {
+	if !g.isLeader || g.database.comparison.isRunning || len(g.applied.Voters) == 1 {
 		return
 	}
 	id := g.loop.Random.Uint64() | 1

@@ -75,7 +75,7 @@ func (h *Host) handleDeletionQuery(caller eventloop.Caller, query *deletionQuery
 // reports whether a voter has applied that replica's removal and all its entries. The catalog cannot
 // know either. Without an answer, it schedules another reconciliation.
 func (h *Host) canDeleteReplica(task *eventloop.Task, shard *cluster.Shard) bool {
-	if shard == nil || h.FindGroup(shard.ID) == nil || !h.loop.IsVersionActive(wire.Version3) {
+	if shard == nil || h.FindGroup(shard.ID) == nil {
 		return true
 	}
 	group := h.FindGroup(shard.ID)

@@ -119,14 +119,11 @@ func TestMarksAreForwardedWhenTheLeadersWriteCompletesACommit(t *testing.T) {
 // The old disk lists the coordinators 4, 5 and 6. Node 4 missed its later writes, and node 5 was removed before them.
 func TestRemovedCoordinatorCountsTowardNoQuorum(t *testing.T) {
 	for name, test := range map[string]struct {
-		version         wire.Version
 		coordinators    []wire.NodeID
 		deletionVersion uint64
 	}{
-		"current catalog state":             {wire.Version3, []wire.NodeID{4, 6, 7}, 0},
-		"current catalog state, format 2":   {wire.Version2, []wire.NodeID{4, 6, 7}, 0},
-		"deleted catalog replica":           {wire.Version3, []wire.NodeID{4, 5, 6}, 1},
-		"deleted catalog replica, format 2": {wire.Version2, []wire.NodeID{4, 5, 6}, 1},
+		"current catalog state":   {[]wire.NodeID{4, 6, 7}, 0},
+		"deleted catalog replica": {[]wire.NodeID{4, 5, 6}, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, witnesses := startWitnessedCluster(t)
@@ -142,13 +139,11 @@ func TestRemovedCoordinatorCountsTowardNoQuorum(t *testing.T) {
 				node.Crash()
 			}
 
-			c.InitialVersion = test.version
 			for _, node := range witnesses[:2] {
 				require.NoError(t, c.restartNode(node, node.copyDisk()))
 			}
 			c.RunFor(time.Second)
 			removed := witnesses[1].host
-			require.Equal(t, test.version, removed.loop.GetActiveVersion())
 			removed.manifest.CatalogVersion = test.deletionVersion
 			removed.options.GetWitnesses = func() Witnesses { return Witnesses{Coordinators: test.coordinators, HasCoordinatorRole: true} }
 			require.NoError(t, c.restartNode(rolledBack, oldDisk))

@@ -97,9 +97,6 @@ func (g *Group) reconfigure(request *wire.ReconfigureRequest, members membership
 		return false
 	}
 	change, context := members.planChange(request.Voters, g.ID), binary.AppendUvarint(nil, request.Version)
-	if !g.loop.IsVersionActive(wire.Version3) {
-		change.predecessor = 0 // The next request removes it.
-	}
 	proposal := change.encodeChange(context)
 	if g.applied.Predecessor != 0 {
 		change.id, proposal = g.applied.Predecessor, &raftpb.ConfChangeV2{Context: context}

@@ -84,23 +84,12 @@ func (w *witness) registerHandlers() {
 
 func (w *witness) handleQuery(caller eventloop.Caller, query *witnessQuery) {
 	h, reply := w.host, &witnessReply{Mark: w.marks[query.Disk], MayLackMarks: w.mayLackMarks(caller.Node)}
-	switch {
-	case h.isStopping():
-	case reply.MayLackMarks && h.loop.GetActiveVersion() < wire.Version3 && w.isRemovedCoordinator():
-		// Version 2 cannot encode MayLackMarks. A notification can fail the check, but counts toward no quorum.
-		h.loop.Notify(caller.Node, reply)
-	default:
-		// The caller relies on the answer after a power loss of this node.
-		w.storeMarks()
-		h.writer.addCallback(func() { h.loop.Reply(caller, reply) })
+	if h.isStopping() {
+		return
 	}
-}
-
-// isRemovedCoordinator reports whether the node has the coordinator role, but the catalog has given it no replica of its own group.
-func (w *witness) isRemovedCoordinator() bool {
-	h, witnesses := w.host, w.host.options.GetWitnesses()
-	lacksReplica := h.manifest.CatalogVersion != 0 && h.manifest.findReplica(wire.CatalogShard) == nil
-	return witnesses.HasCoordinatorRole && (lacksReplica || !slices.Contains(witnesses.Coordinators, h.loop.ID))
+	// The caller relies on the answer after a power loss of this node.
+	w.storeMarks()
+	h.writer.addCallback(func() { h.loop.Reply(caller, reply) })
 }
 
 // mayLackMarks reports whether this node must not count toward a quorum for the disk of owner, whose

@@ -11,7 +11,7 @@ import (
 func (l *leader) handleIngest(caller eventloop.Caller, request *wire.IngestRequest) {
 	state := l.service.view.GetState()
 	done := func(result *applyResult) { l.refuse(caller, getResultStatus(result)) }
-	body := &ingestCommand{ID: request.ID, Versions: request.Versions, IsChecked: l.loop.IsVersionActive(wire.Version3), HistoryFloor: state.HistoryFloor}
+	body := &ingestCommand{ID: request.ID, Versions: request.Versions, IsChecked: true, HistoryFloor: state.HistoryFloor}
 	switch {
 	case request.ID < state.IngestID:
 		l.refuse(caller, wire.StatusNotOwner)

@@ -85,7 +85,7 @@ func (l *leader) propose(body command, done func(*applyResult)) bool {
 	if l.hasResigned {
 		return false
 	}
-	entry := &logEntry{elapsed: l.getElapsed(), command: body, countsRecreations: l.loop.IsVersionActive(wire.Version3)}
+	entry := &logEntry{elapsed: l.getElapsed(), command: body, countsRecreations: true}
 	var err error
 	// wire.Append would encode the entry twice to find its version.
 	l.entryBuffer, err = wire.AppendInVersion(l.entryBuffer[:0], l.loop.GetActiveVersion(), entry)

@@ -115,7 +115,7 @@ func (l *leader) exportChunk(request *exportRequest, done func(*exportReply, wir
 		l.outgoing.recordExport(l.loop.GetTime(), export.reached == source.LastRevision, export.maxBytes)
 		export.Header = l.group.GetHeader(wire.StatusOK)
 		export.finishReply()
-		export.Chunk.IsCompactionScoped = l.loop.IsVersionActive(wire.Version3)
+		export.Chunk.IsCompactionScoped = true
 		shiftDeadlines(export.Chunk.Versions, -source.Elapsed)
 		done(&export.exportReply, wire.StatusOK)
 	}

@@ -86,7 +86,7 @@ func (s *simulation) addMachines(count int, roles ...cluster.Role) {
 }
 
 func (s *simulation) formCluster(task *eventloop.Task) {
-	s.world.InitialVersion = wire.MinVersion
+	s.world.InitialVersion = 0
 	if s.coordinatorsHaveStorage {
 		s.addMachines(s.coordinatorCount, cluster.RoleCoordinator, cluster.RoleStorage)
 	} else {

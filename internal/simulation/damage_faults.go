@@ -141,7 +141,7 @@ func listDatabaseFiles(fs vfs.FS, directory string) ([]string, error) {
 // injectDivergence adds a key to one replica, with valid checksums, and waits until the replicas agree.
 func (s *simulation) injectDivergence(task *eventloop.Task) bool {
 	victim, shardID, id := s.drawIntactReplica()
-	if victim == nil || s.getState().GetFormatVersion() < wire.Version3 {
+	if victim == nil {
 		return false
 	}
 	s.crashMachines(victim)

@@ -46,10 +46,6 @@ type ingestWorkload struct {
 }
 
 func runIngestWorkload(s *simulation, task *eventloop.Task) {
-	if s.getState().GetFormatVersion() < wire.Version3 {
-		s.runWorkload(task) // No command can take over an unfinished ingest in earlier versions.
-		return
-	}
 	s.result.Counts["fault: "+ingestWorkloadName]++
 	w := &ingestWorkload{simulation: s}
 	s.world.Conditions, s.faults = s.conditions, ingestFaults

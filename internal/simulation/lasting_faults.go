@@ -33,7 +33,7 @@ func init() {
 func (s *simulation) injectLastingLinkFaults(task *eventloop.Task) bool {
 	s.isCheckingRecovery = true
 	defer func() { s.isCheckingRecovery = false }()
-	if s.getState().GetFormatVersion() < wire.Version3 || !s.pollUntil(task, 5*time.Second, s.isHealthy) {
+	if !s.pollUntil(task, 5*time.Second, s.isHealthy) {
 		return false
 	}
 	s.waitUntilDisksHaveSpace(task)

@@ -52,7 +52,7 @@ func runLossyWorkloads(t *testing.T, body func(*lossyWorkload, *eventloop.Task))
 
 func runLossySeeds(t *testing.T, seedCount int, body func(*lossyWorkload, *eventloop.Task)) {
 	for index := range seedCount {
-		seed := uint64(2*index + 1) // Even seeds may stay in format version 2.
+		seed := uint64(2*index + 1) // Even seeds may stay in the released format version.
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			selected := drawScenario(seed)

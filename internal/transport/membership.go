@@ -36,7 +36,7 @@ func (d *Driver) deliverMessage(received *event) {
 	}
 	isAccepted := d.Loop.DeliverFromCluster(c.id.peer, c.peerClusterID, received.envelope)
 	if !isAccepted && c.peerClusterID == 0 && !c.isClosing {
-		// Release v0.2.0 states no ID until it has a catalog state, and then keeps its connections.
+		// Closing the connection fails the calls of the peer before their timeouts.
 		c.isClosing = true
 		d.Loop.RunAfter(unprovenCloseDelay, func() { c.cancel(errUnproven) })
 	}

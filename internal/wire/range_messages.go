@@ -33,7 +33,7 @@ type ScanRequest struct {
 	KeysOnly bool
 	// WithCount requests the exact number of live keys in all of Span.
 	WithCount bool
-	// IsContinuation gives the scan priority over first pages on a replica of v0.2.0.
+	// IsContinuation is unused, but part of the released encoding.
 	IsContinuation bool
 	// Closed makes the replica also wait until it has closed this revision.
 	Closed Revision

@@ -19,8 +19,12 @@ const (
 	// Version4 is not released yet.
 	Version4 Version = 4
 
+	// MinVersion is the lowest version that this program decodes. Stored data may have it, and so do the
+	// first messages of a v0.3.0 node that starts without data.
 	MinVersion = Version2
-	MaxVersion = Version4
+	// MinActiveVersion is the lowest version that this program runs in. Its formats need no check.
+	MinActiveVersion = Version3
+	MaxVersion       = Version4
 	// ReleasedVersion and all earlier versions never change.
 	ReleasedVersion = Version3
 )

@@ -33,7 +33,7 @@ type Conditions struct {
 type World struct {
 	Conditions
 	// InitialVersion is the format version that nodes know to be active when they start. A real node starts
-	// with wire.MinVersion. The default, wire.MaxVersion, suits tests that run no catalog.
+	// with zero. The default, wire.MaxVersion, suits tests that run no catalog.
 	InitialVersion wire.Version
 	Random         *rand.Rand
 	// Logger receives the logs of nodes started later. The default discards them.
