@@ -31,7 +31,10 @@ Stop the API servers first: the cluster refuses clients until the restore has fi
 interrupted restore can be repeated.
 
 With --namespace or --prefix, the cluster stays in use. The selected objects are written as new
-writes, which watches see. Nothing is deleted, and nothing is overwritten without --overwrite.`,
+writes, which watches see. Nothing is deleted, and nothing is overwritten without --overwrite.
+
+In both cases, stop every kube-controller-manager first. Its garbage collector remembers deleted
+owners, and would delete their restored dependents.`,
 		Example: `  kshard restore kshard.backup --endpoints 10.0.0.7:2379
   kshard restore kshard.backup --verify-only
   kshard restore kshard.backup --namespace shop --dry-run --endpoints 10.0.0.7:2379

@@ -23,6 +23,7 @@ func addMergeFlags(command *cobra.Command) *mergeFlags {
 	flags.StringArrayVar(&f.prefixes, "prefix", nil, "restore only the keys with this prefix, as new writes (repeatable)")
 	flags.BoolVar(&f.options.IsDryRun, "dry-run", false, "with --namespace or --prefix, list what would change and write nothing")
 	flags.BoolVar(&f.options.Overwrites, "overwrite", false, "with --namespace or --prefix, also replace the keys that now have another value")
+	flags.BoolVar(&f.options.AllowsOtherCluster, "allow-other-cluster", false, "with --namespace or --prefix, accept a backup with another cluster ID")
 	return f
 }
 
@@ -42,18 +43,14 @@ func (f *mergeFlags) parseSelection() error {
 }
 
 func (f *restoreFlags) runMerge(command *cobra.Command, cluster *transfer.Cluster, file *transfer.File, reporter transfer.Reporter) error {
-	client, err := f.connectEtcd(command.Context())
-	if err != nil {
-		return err
-	}
-	defer client.Close()
 	options, output := f.merge.options, command.OutOrStdout()
+	options.AllowsPartial = f.allowsPartial
 	options.ReportAction = func(key string, action transfer.Action) {
 		if action != transfer.ActionIdentical {
 			fmt.Fprintf(output, "%s %q\n", action, key)
 		}
 	}
-	counts, err := cluster.MergeFile(command.Context(), client, file, options, reporter)
+	counts, err := cluster.MergeFile(command.Context(), file, options, reporter)
 	if err != nil {
 		return err
 	}

@@ -36,11 +36,17 @@ type Cluster struct {
 	// idleClients limits the concurrency, since a client makes one call at a time.
 	idleClients chan *admin.Client
 	timeout     time.Duration
+	// client uses the etcd API of the same gateways.
+	client *Etcd
 }
 
 // Connect reads the cluster's metadata, retrying for timeout. A nil tlsConfig means plaintext.
 func Connect(ctx context.Context, endpoints []string, tlsConfig *tls.Config, timeout time.Duration) (*Cluster, error) {
-	c := &Cluster{idleClients: make(chan *admin.Client, maxCallCount), timeout: timeout}
+	etcdClient, err := newEtcd(endpoints, tlsConfig)
+	if err != nil {
+		return nil, err
+	}
+	c := &Cluster{idleClients: make(chan *admin.Client, maxCallCount), timeout: timeout, client: etcdClient}
 	for range maxCallCount {
 		client, err := admin.NewClient(endpoints, tlsConfig)
 		if err != nil {
@@ -63,6 +69,7 @@ func Connect(ctx context.Context, endpoints []string, tlsConfig *tls.Config, tim
 
 // Close releases the connections. No call may be running.
 func (c *Cluster) Close() {
+	c.client.Close()
 	for len(c.idleClients) > 0 {
 		(<-c.idleClients).Close()
 	}

@@ -19,11 +19,13 @@ import (
 
 const (
 	// firstKey starts the key space, since etcd refuses an empty key.
-	firstKey       = "\x00"
+	firstKey = "\x00"
+	// unboundedEnd is the range end that selects all following keys.
+	unboundedEnd   = "\x00"
 	etcdRetryDelay = 200 * time.Millisecond
 )
 
-// Etcd is a connection to an etcd cluster. It is not safe for concurrent use.
+// Etcd is a connection to an etcd cluster. Only addDeadlines is not safe for concurrent use.
 type Etcd struct {
 	client *clientv3.Client
 	// clusterID and revision are as of ConnectEtcd.
@@ -33,8 +35,8 @@ type Etcd struct {
 	leaseExpiries map[int64]time.Time
 }
 
-// ConnectEtcd reads etcd's revision, retrying for timeout. A nil tlsConfig means plaintext.
-func ConnectEtcd(ctx context.Context, endpoints []string, tlsConfig *tls.Config, timeout time.Duration) (*Etcd, error) {
+// newEtcd sends no request.
+func newEtcd(endpoints []string, tlsConfig *tls.Config) (*Etcd, error) {
 	const maxRequestBytes = 128 << 20
 	client, err := clientv3.New(clientv3.Config{
 		Endpoints: endpoints, TLS: tlsConfig, Logger: zap.NewNop(), MaxCallSendMsgSize: maxRequestBytes,
@@ -43,14 +45,24 @@ func ConnectEtcd(ctx context.Context, endpoints []string, tlsConfig *tls.Config,
 	if err != nil {
 		return nil, fmt.Errorf("connect to etcd at %q: %w", endpoints, err)
 	}
+	return &Etcd{client: client, leaseExpiries: map[int64]time.Time{}}, nil
+}
+
+// ConnectEtcd reads etcd's revision, retrying for timeout. A nil tlsConfig means plaintext.
+func ConnectEtcd(ctx context.Context, endpoints []string, tlsConfig *tls.Config, timeout time.Duration) (*Etcd, error) {
+	e, err := newEtcd(endpoints, tlsConfig)
+	if err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	response, err := client.Get(ctx, firstKey)
+	response, err := e.client.Get(ctx, firstKey)
 	if err != nil {
-		_ = client.Close()
+		e.Close()
 		return nil, fmt.Errorf("read from etcd at %q (check its endpoints and TLS flags): %w", endpoints, err)
 	}
-	return &Etcd{client: client, clusterID: response.Header.ClusterId, revision: wire.Revision(response.Header.Revision), leaseExpiries: map[int64]time.Time{}}, nil
+	e.clusterID, e.revision = response.Header.ClusterId, wire.Revision(response.Header.Revision)
+	return e, nil
 }
 
 // Close releases the connection.
@@ -81,6 +93,15 @@ var errSourceCompacted = errors.New("etcd compacted a revision that the import s
 
 func (e *Etcd) getRange(ctx context.Context, key string, options ...clientv3.OpOption) (*clientv3.GetResponse, error) {
 	return callEtcd(ctx, func(ctx context.Context) (*clientv3.GetResponse, error) { return e.client.Get(ctx, key, options...) })
+}
+
+// getObject returns the current version of key, or the zero value if key is absent.
+func (e *Etcd) getObject(ctx context.Context, key string) (wire.KeyValue, error) {
+	response, err := e.getRange(ctx, key)
+	if err != nil || len(response.Kvs) == 0 {
+		return wire.KeyValue{}, err
+	}
+	return convertKeyValue(response.Kvs[0]), nil
 }
 
 // convertKeyValue also converts the KeyValue of a delete event, which has version zero.

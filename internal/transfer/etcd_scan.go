@@ -81,7 +81,6 @@ func (s *etcdScan) getPageEnd() string {
 }
 
 func (s *etcdScan) readPage(ctx context.Context, revision wire.Revision) ([]wire.KeyValue, error) {
-	const unboundedEnd = "\x00"
 	end := s.getPageEnd()
 	options := []clientv3.OpOption{clientv3.WithRange(cmp.Or(end, unboundedEnd)), clientv3.WithRev(int64(revision)), clientv3.WithLimit(s.limit)}
 	if s.isKeysOnly {

@@ -10,8 +10,12 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/backup"
 	"github.com/rovana-cloud/kshard/internal/keyspace"
+	"github.com/rovana-cloud/kshard/internal/kubeobject"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
+
+// These follow key_prefix in the keys of Namespaces and Services.
+const namespaceType, serviceType = "/namespaces/", "/services/specs/"
 
 // Selection is the union of some spans and some Kubernetes namespaces.
 type Selection struct {
@@ -20,18 +24,23 @@ type Selection struct {
 	Namespaces []string
 }
 
-func (s Selection) containsKey(layout keyspace.Layout, key string) bool {
-	namespace, hasNamespace := parseNamespaceKey(layout, key)
+// findNamespace returns the namespace that key belongs to or defines.
+func findNamespace(layout keyspace.Layout, key string) (name string, hasNamespace bool) {
 	if scope := layout.ParseScope(key); scope.Namespace != "" {
-		namespace, hasNamespace = scope.Namespace[len(scope.Type):len(scope.Namespace)-1], true
+		return scope.Namespace[len(scope.Type) : len(scope.Namespace)-1], true
 	}
+	return parseNamespaceKey(layout, key)
+}
+
+func (s Selection) containsKey(layout keyspace.Layout, key string) bool {
+	namespace, hasNamespace := findNamespace(layout, key)
 	return (hasNamespace && slices.Contains(s.Namespaces, namespace)) ||
 		slices.ContainsFunc(s.Spans, func(span keyspace.Span) bool { return span.ContainsKey(key) })
 }
 
 // parseNamespaceKey returns the name of the Namespace object at key, if it is one.
 func parseNamespaceKey(layout keyspace.Layout, key string) (name string, isNamespace bool) {
-	return strings.CutPrefix(key, layout.Prefix+"/namespaces/")
+	return strings.CutPrefix(key, layout.Prefix+namespaceType)
 }
 
 // objectLocation identifies an object of a File.
@@ -44,29 +53,44 @@ type objectLocation struct {
 	rank wire.Revision
 }
 
-// locateObjects checks the whole file, and returns the selected objects in ascending rank.
-func (f *File) locateObjects(ctx context.Context, selection Selection, reporter Reporter) (locations []objectLocation, err error) {
+// selectedObjects describes the objects of a File that a Selection contains.
+type selectedObjects struct {
+	// locations are in ascending rank.
+	locations []objectLocation
+	// namespaces has the objects' namespaces. A value is true if that Namespace is selected and terminating.
+	namespaces  map[string]bool
+	hasServices bool
+}
+
+// locateObjects checks the whole file.
+func (f *File) locateObjects(ctx context.Context, selection Selection, reporter Reporter) (selectedObjects, error) {
+	selected := selectedObjects{namespaces: map[string]bool{}}
 	var totals Totals
 	layout := keyspace.Layout{Prefix: f.Manifest.KeyPrefix}
 	for page, err := range f.readPages() {
 		if err := cmp.Or(err, context.Cause(ctx)); err != nil {
-			return nil, err
+			return selected, err
 		}
 		for index, object := range page {
 			if !selection.containsKey(layout, object.Key) {
 				continue
 			}
 			location := objectLocation{page: f.positions[len(f.positions)-1], index: index, byteCount: len(object.Key) + len(object.Value), rank: object.CreateRevision}
-			if _, isNamespace := parseNamespaceKey(layout, object.Key); isNamespace {
+			_, isNamespace := parseNamespaceKey(layout, object.Key)
+			if isNamespace {
 				location.rank = math.MaxInt64
 			}
-			locations = append(locations, location)
+			if name, hasNamespace := findNamespace(layout, object.Key); hasNamespace && !selected.namespaces[name] {
+				selected.namespaces[strings.Clone(name)] = isNamespace && kubeobject.ParseMetadata(object.Value).HasDeletionTimestamp
+			}
+			selected.hasServices = selected.hasServices || strings.HasPrefix(object.Key, layout.Prefix+serviceType)
+			selected.locations = append(selected.locations, location)
 		}
 		totals.addPage(page)
 		reporter.ReportProgress("checking", totals)
 	}
-	slices.SortFunc(locations, func(a, b objectLocation) int { return cmp.Compare(a.rank, b.rank) })
-	return locations, nil
+	slices.SortFunc(selected.locations, func(a, b objectLocation) int { return cmp.Compare(a.rank, b.rank) })
+	return selected, nil
 }
 
 // readLocations yields the objects at locations, in that order and in pages of about pageBytes.

@@ -1,0 +1,65 @@
+package kubeobject
+
+import (
+	"bytes"
+	"iter"
+
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
+// The field numbers that the built-in types share.
+const metadataField, specField = 1, 2
+
+const protobufPrefix = "k8s\x00"
+
+// message is an encoded protobuf message.
+type message []byte
+
+// unwrapObject returns the object in value's runtime.Unknown envelope, or nil.
+func unwrapObject(value []byte) message {
+	const rawField = 2
+	if envelope, isProtobuf := bytes.CutPrefix(value, []byte(protobufPrefix)); isProtobuf {
+		return message(envelope).getBytes(rawField)
+	}
+	return nil
+}
+
+// listFields yields each occurrence of a field, without its tag and its length prefix.
+func (m message) listFields(expectedNumber protowire.Number, expectedType protowire.Type) iter.Seq[message] {
+	return func(yield func(message) bool) {
+		for rest := m; ; {
+			number, fieldType, length := protowire.ConsumeField(rest)
+			if length < 0 {
+				return
+			}
+			_, _, tagLength := protowire.ConsumeTag(rest)
+			content := rest[tagLength:length]
+			if fieldType == protowire.BytesType {
+				content, _ = protowire.ConsumeBytes(content)
+			}
+			if number == expectedNumber && fieldType == expectedType && !yield(content) {
+				return
+			}
+			rest = rest[length:]
+		}
+	}
+}
+
+func (m message) listBytes(number protowire.Number) iter.Seq[message] {
+	return m.listFields(number, protowire.BytesType)
+}
+
+func (m message) getBytes(number protowire.Number) message {
+	for content := range m.listBytes(number) {
+		return content
+	}
+	return nil
+}
+
+func (m message) getInt32(number protowire.Number) int32 {
+	for content := range m.listFields(number, protowire.VarintType) {
+		value, _ := protowire.ConsumeVarint(content)
+		return int32(value)
+	}
+	return 0
+}
