@@ -23,6 +23,9 @@ const (
 	campaignStagger = 30 * time.Millisecond
 	// Further campaigns are between one and two campaignIntervals apart.
 	campaignInterval = 150 * time.Millisecond
+	// maxCampaignExtension bounds the time that a candidate allows for its voters' disks, since its own
+	// may have stalled only once.
+	maxCampaignExtension = 5 * time.Second
 	// After a slow election, the leader ticks raft once in slowTickCount ticks until its first commit, which
 	// extends its quorum check. Its heartbeats stay within leaderTimeout.
 	slowTickCount = 3
@@ -101,9 +104,20 @@ func (g *Group) scheduleFirstElection() {
 	}
 }
 
-func (g *Group) postponeElection() {
-	wait := g.voteWait.getRemaining(g.loop.GetTime(), g.GetTerm(), max(slices.Index(g.applied.Voters, g.ID), 0))
-	g.scheduleElection(max(wait, campaignInterval) + time.Duration(g.loop.Random.Int64N(int64(campaignInterval))))
+func (g *Group) postponeElection() { g.scheduleElection(g.drawElectionDelay(g.loop.GetTime())) }
+
+// drawElectionDelay returns how long after startTime the election of the current term may run.
+func (g *Group) drawElectionDelay(startTime time.Duration) time.Duration {
+	wait := g.voteWait.getRemaining(startTime, g.GetTerm(), max(slices.Index(g.applied.Voters, g.ID), 0))
+	return max(wait, campaignInterval) + time.Duration(g.loop.Random.Int64N(int64(campaignInterval)))
+}
+
+// extendCampaign restarts the timeout of a candidate whose vote requests have waited for its disk since
+// startTime. The voters write next, each perhaps after a write in progress, and their disks may be as slow.
+func (g *Group) extendCampaign(startTime time.Duration) {
+	if g.durableTerm == g.GetTerm() && g.hardState.GetVote() == uint64(g.ID) {
+		g.scheduleElection(g.drawElectionDelay(startTime) + min(2*(g.loop.GetTime()-startTime), maxCampaignExtension))
+	}
 }
 
 func (g *Group) scheduleElection(delay time.Duration) {

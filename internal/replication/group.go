@@ -79,6 +79,7 @@ type Group struct {
 	onProgress               func()
 
 	peers map[wire.ReplicaID]*peer
+	durableTermState
 	commitDelayState
 	electionState
 	confirmationState
@@ -112,6 +113,7 @@ func newGroup(h *Host, opened *database) (*Group, error) {
 	// A commit index is written only along with other changes, so it may trail the database.
 	stored := h.log.GetHardState(g.ID)
 	g.hardState = &raftpb.HardState{Term: new(stored.GetTerm()), Vote: new(stored.GetVote()), Commit: new(max(stored.GetCommit(), g.applied.Index))}
+	g.durableTerm = stored.GetTerm()
 	var err error
 	g.raft, err = raft.NewRawNode(&raft.Config{
 		ID: uint64(g.ID), Storage: raftStorage{g}, Applied: g.applied.Index,
@@ -280,9 +282,14 @@ func (g *Group) appendToLog(message *raftpb.Message, hasVoted bool) {
 		return
 	}
 	g.unwrittenCount++
+	term, startTime := g.GetTerm(), g.loop.GetTime()
 	g.host.writer.addCallback(func() {
 		if g.unwrittenCount--; installed != nil {
 			g.installSnapshot(installed)
+		}
+		if term > g.durableTerm && !g.isStopped {
+			g.raiseDurableTerm(term)
+			g.extendCampaign(startTime)
 		}
 		g.releaseResponses(message)
 	})

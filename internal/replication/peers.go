@@ -65,7 +65,11 @@ func (g *Group) newPeerHeader(to wire.ReplicaID, term uint64) peerHeader {
 	return peerHeader{Shard: g.Shard, From: g.ID, To: to, Term: term, Mark: g.host.witness.own}
 }
 
+// sendRaftMessage is the only way out for a Raft message, whether raft has created it or not.
 func (g *Group) sendRaftMessage(message *raftpb.Message) {
+	if g.deferUntilTermIsDurable(message) {
+		return
+	}
 	to := wire.ReplicaID(message.GetTo())
 	if message.GetType() == raftpb.MsgSnap {
 		g.offerSnapshot(to)

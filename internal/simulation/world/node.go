@@ -17,6 +17,9 @@ type Node struct {
 	OnHalt func(error)
 	// MaxDiskDelay bounds a further delay before each piece of background work.
 	MaxDiskDelay time.Duration
+	// WorkStallRate is the probability that a piece of background work waits for ResumeWork before it
+	// starts, and ResultStallRate that it does so between its effect on the disk and its callback.
+	WorkStallRate, ResultStallRate float64
 
 	world       *World
 	origin      time.Duration
@@ -25,6 +28,8 @@ type Node struct {
 	isBatching  bool // the end of the current batch is scheduled
 	pausedUntil time.Duration
 	wakeTime    time.Duration // earliest scheduled FinishBatch for timers, or zero
+	// stalledSteps holds the work and the callbacks that wait for ResumeWork.
+	stalledSteps []func()
 }
 
 // StartNode starts a process with the given ID, after crashing any earlier one that is not
@@ -85,10 +90,19 @@ func (n *Node) Crash() {
 	n.Loop.Close()
 }
 
-// Detach makes the node look crashed to all others, and ends any pause. Its timers and background
+// Detach makes the node look crashed to all others, and ends any pause or stall. Its timers and background
 // work continue until Crash, so that it can release its resources.
 func (n *Node) Detach() {
 	n.isDetached, n.pausedUntil, n.MaxDiskDelay = true, 0, 0
+	n.ResumeWork()
+}
+
+// ResumeWork continues all stalled background work, and resets the stall rates.
+func (n *Node) ResumeWork() {
+	for _, step := range n.stalledSteps {
+		n.scheduleStep(step, 0, n.world.MaxBackgroundTime)
+	}
+	n.stalledSteps, n.WorkStallRate, n.ResultStallRate = nil, 0, 0
 }
 
 // ResumeDetached continues a halted node as if it had been detached instead.
@@ -115,13 +129,18 @@ func (n *Node) Send(to wire.NodeID, envelope wire.Envelope) {
 
 // RunInBackground implements eventloop.Driver.
 func (n *Node) RunInBackground(work, done func()) {
-	w := n.world
-	w.Schedule(w.DrawDuration(0, w.MaxBackgroundTime+n.MaxDiskDelay), func() {
-		n.Run(func() {
-			work()
-			w.Schedule(w.DrawDuration(0, w.MaxBackgroundTime), func() { n.Run(done) })
-		})
-	})
+	n.scheduleStep(func() {
+		work()
+		n.scheduleStep(done, n.ResultStallRate, n.world.MaxBackgroundTime)
+	}, n.WorkStallRate, n.world.MaxBackgroundTime+n.MaxDiskDelay)
+}
+
+func (n *Node) scheduleStep(step func(), stallRate float64, maxDelay time.Duration) {
+	if w := n.world; stallRate > 0 && !n.isDetached && w.Random.Float64() < stallRate {
+		n.stalledSteps = append(n.stalledSteps, step)
+	} else {
+		w.Schedule(w.DrawDuration(0, maxDelay), func() { n.Run(step) })
+	}
 }
 
 // Halt implements eventloop.Driver.
