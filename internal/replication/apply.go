@@ -29,7 +29,11 @@ func (g *Group) startApply() {
 	var outcomes []appliedEntry
 	var view *stateView
 	d, machine, state, comparedIndex := g.database, g.machine, g.applied, g.database.comparison.index
+	recordCommit := g.prepareCommitRecord(messages)
 	g.RunInBackground(func() error {
+		if err := recordCommit(); err != nil {
+			return err
+		}
 		for _, message := range messages {
 			for _, entry := range message.Entries {
 				outcome, err := applyEntry(d.db, machine, state, entry)

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"errors"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -109,7 +110,23 @@ func (g *Group) checkStagedHistory(task *eventloop.Task) bool {
 	return isRead && !isForked
 }
 
-// storeCommitIndex lets a replica that has become idle know after a crash that its last entries are committed.
+// prepareCommitRecord returns the background work that must precede the application of messages. The stored
+// commit index trails by one log write, and the fork check needs every entry that a leader has acknowledged.
+func (g *Group) prepareCommitRecord(messages []*raftpb.Message) func() error {
+	if !g.isLeader {
+		return func() error { return nil }
+	}
+	log, id, entries := g.host.log, g.ID, messages[len(messages)-1].Entries
+	last := entries[len(entries)-1]
+	return func() error {
+		if err := log.RecordCommit(id, wal.Position{Index: last.GetIndex(), Term: last.GetTerm()}); err != nil {
+			return errors.New("record the commit index in the log: " + err.Error()) // Unwrapped, since it is no damage of the database.
+		}
+		return nil
+	}
+}
+
+// storeCommitIndex lets a replica that has become idle know after a power loss that its last entries are committed.
 func (g *Group) storeCommitIndex() {
 	if !g.isStopped && g.unwrittenCount == 0 && g.hardState.GetCommit() > g.host.log.GetHardState(g.ID).GetCommit() {
 		g.host.writer.addUpdate(wal.Update{Replica: g.ID, HardState: g.hardState})

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/cluster"
@@ -120,6 +121,22 @@ func TestLeaderNeverOverwritesCommittedEntries(t *testing.T) {
 			require.NotEqual(t, "lost", string(value), "the rebuilt replica must equal its group")
 		})
 	}
+}
+
+func TestForkIsFoundBeyondTheStoredCommitIndex(t *testing.T) {
+	c := &forkedCluster{testCluster: startCluster(t, 3, Options{})}
+	c.intact, c.majority = c.waitForLeader(c.nodes)
+	c.RunFor(time.Second)
+	firstDisk, secondDisk := c.majority[0].copyDisk(), c.majority[1].copyDisk()
+	c.lostIndex = c.commitEntry(c.intact, []byte("lost"))
+	require.Less(t, c.intact.host.log.GetHardState(c.intact.getGroup().ID).GetCommit(), c.lostIndex)
+	diskWithPageCache := c.intact.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: c.Random})
+	c.intact.Crash()
+	require.NoError(t, c.restartNode(c.majority[0], firstDisk))
+	require.NoError(t, c.restartNode(c.majority[1], secondDisk))
+	c.commitOtherEntries(2*lostEntryCount, 1)
+	require.NoError(t, c.restartNode(c.intact, diskWithPageCache))
+	c.requirePreservedEntries()
 }
 
 func TestRemovedReplicaIsDeletedOnlyIfItsGroupHasItsEntries(t *testing.T) {

@@ -5,6 +5,8 @@
 // before the next begins, so only the last record can be torn: an invalid record that precedes a
 // valid one is corruption. Each segment starts with a checkpoint of everything except the entries,
 // which allows the oldest segment to be recycled as soon as no replica needs its entries.
+//
+// The package owns its directory and starts no goroutine. Log states which methods may run concurrently.
 package wal
 
 import (
@@ -75,6 +77,7 @@ type Log struct {
 	fs        vfs.FS
 	directory string
 	options   Options
+	hintFile  vfs.File // nil only during Open
 
 	// The fields of this group belong to the caller of Write.
 	directoryFile vfs.File
@@ -97,6 +100,8 @@ type Log struct {
 	damage          error
 	// archivedSequence is the newest segment with entries that Archive has released.
 	archivedSequence uint32
+	// hintOwners[i] is the replica that uses slot i+1 of the hint file.
+	hintOwners []wire.ReplicaID
 }
 
 // Write applies batch atomically and returns once it is durable. An invalid batch changes nothing.
@@ -144,7 +149,7 @@ func (l *Log) appendBatch(metadata *record, batch Batch) error {
 		l.cacheEntries(batch.Updates)
 	}
 	l.mutex.Unlock()
-	if err != nil {
+	if err := errors.Join(err, l.writeEndHint()); err != nil {
 		return err
 	}
 	return l.retireSegments(metadata.firstSequence)
@@ -290,5 +295,9 @@ func (l *Log) Close() error {
 		return nil
 	}
 	l.writeError = errClosed
-	return errors.Join(l.closeSegments(l.segments), l.directoryFile.Close())
+	err := errors.Join(l.closeSegments(l.segments), l.directoryFile.Close())
+	if l.hintFile != nil {
+		err = errors.Join(err, l.hintFile.Close())
+	}
+	return err
 }

@@ -15,8 +15,9 @@ import (
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
-// Open replays the log in directory, or creates it. It discards a torn last write, and returns an
-// error that wraps ErrCorrupt for damage that may hide more than entries. See TakeDamage for the rest.
+// Open replays the log in directory, or creates it. All that it returns is durable. It discards a torn last
+// write, and sets LostTailKey if the last records are damaged or missing. For other damage that may hide
+// more than entries it returns an error that wraps ErrCorrupt. See TakeDamage for the rest.
 func Open(fs vfs.FS, directory string, options Options) (*Log, error) {
 	options.SegmentSize = cmp.Or(options.SegmentSize, defaultSegmentSize)
 	options.CacheSize = cmp.Or(options.CacheSize, min(defaultCacheSize, 2*options.SegmentSize))
@@ -33,7 +34,10 @@ func Open(fs vfs.FS, directory string, options Options) (*Log, error) {
 		l.directoryFile, err = fs.OpenDir(directory)
 	}
 	if err == nil {
-		if err = l.replaySegments(); err != nil {
+		if err = l.replaySegments(); err == nil {
+			err = l.createHintFile()
+		}
+		if err != nil {
 			err = errors.Join(err, l.Close())
 		}
 	}
@@ -125,15 +129,7 @@ func (l *Log) replaySegments() error {
 	if firstSequence < l.segments[0].sequence && l.damage == nil {
 		l.recordDamage(l.segments[0].sequence-1, fmt.Errorf("%w: the file is missing", ErrCorrupt))
 	}
-	active := l.getActiveSegment()
-	for offset := int(active.length) + recordAlignment; offset < len(contents); offset += recordAlignment {
-		if findRecord(contents, active.sequence, offset) != nil {
-			return fmt.Errorf("%w: segment %d has an invalid record at offset %d before a valid one at offset %d",
-				ErrCorrupt, active.sequence, active.length, offset)
-		}
-	}
-	// After a process crash, what was just read may exist only in the page cache.
-	if err := errors.Join(active.file.SyncData(), l.directoryFile.Sync()); err != nil {
+	if err := l.recoverTail(contents, firstSequence); err != nil {
 		return err
 	}
 	for _, sequence := range sequences[:len(sequences)-len(l.segments)] {

@@ -45,6 +45,15 @@ func (r *record) Code(c *wire.Codec) {
 	wire.CodeList(c, &r.values, (*valueRecord).code)
 }
 
+func (r *record) getDataLength() (length int64) {
+	for _, update := range r.updates {
+		for _, entry := range update.entries {
+			length += int64(entry.length)
+		}
+	}
+	return length
+}
+
 type hardState struct {
 	isSet              bool
 	term, vote, commit uint64
@@ -139,8 +148,7 @@ func appendRecord(buffer []byte, sequence uint32, offset int64, metadata *record
 			buffer = append(buffer, entry.Data...)
 		}
 	}
-	// At least one byte of padding keeps the address of an empty last entry inside the record.
-	buffer = append(buffer, make([]byte, recordAlignment-(len(buffer)-start)%recordAlignment)...)
+	buffer = append(buffer, zeros[:start+getPaddedLength(len(buffer)-start)-len(buffer)]...)
 	encoded := buffer[start:]
 	binary.LittleEndian.PutUint32(encoded, sequence)
 	binary.LittleEndian.PutUint32(encoded[4:], uint32(offset))
@@ -150,10 +158,17 @@ func appendRecord(buffer []byte, sequence uint32, offset int64, metadata *record
 	return buffer, dataOffset
 }
 
+// getPaddedLength adds at least one byte, which keeps the address of an empty last entry inside the record.
+func getPaddedLength(length int) int { return length + recordAlignment - length%recordAlignment }
+
+func hasRecordAddress(header []byte, sequence uint32, offset int) bool {
+	return binary.LittleEndian.Uint64(header) == uint64(offset)<<32|uint64(sequence)
+}
+
 // delimitRecord returns the record at offset without verifying it, or nil if its header is invalid.
 func delimitRecord(contents []byte, sequence uint32, offset int) []byte {
 	rest := contents[offset:]
-	if len(rest) < recordHeaderSize || binary.LittleEndian.Uint64(rest) != uint64(offset)<<32|uint64(sequence) {
+	if len(rest) < recordHeaderSize || !hasRecordAddress(rest, sequence, offset) {
 		return nil
 	}
 	length := int64(binary.LittleEndian.Uint32(rest[12:]))
@@ -182,13 +197,7 @@ func decodeRecord(encoded []byte) (metadata *record, dataOffset int64, err error
 	if err := wire.Decode(encoded[recordHeaderSize:dataOffset], metadata); err != nil {
 		return nil, 0, err
 	}
-	end := dataOffset
-	for _, update := range metadata.updates {
-		for _, entry := range update.entries {
-			end += int64(entry.length)
-		}
-	}
-	if end >= int64(len(encoded)) {
+	if end := dataOffset + metadata.getDataLength(); end >= int64(len(encoded)) {
 		return nil, 0, fmt.Errorf("entries end at %d in a record of %d bytes", end, len(encoded))
 	}
 	return metadata, dataOffset, nil

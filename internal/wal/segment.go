@@ -81,8 +81,7 @@ func (l *Log) openSegment(name string, sequence uint32) (*segment, error) {
 	return opened, nil
 }
 
-// startSegment writes a checkpoint to a spare or new file and only then gives it a segment's
-// name, so that a segment without a valid checkpoint is always corruption.
+// startSegment adds a segment that holds a checkpoint.
 func (l *Log) startSegment() error {
 	checkpoint, sequence := l.createCheckpoint(), uint32(1)
 	if len(l.segments) > 0 {
@@ -91,6 +90,13 @@ func (l *Log) startSegment() error {
 	} else {
 		checkpoint.firstSequence = sequence
 	}
+	data, _ := appendRecord(encodeFileHeader(formatVersion), sequence, fileHeaderSize, checkpoint, nil)
+	return l.installSegment(sequence, data)
+}
+
+// installSegment writes data to a spare or new file and only then gives it a segment's name, so that a
+// segment without a valid checkpoint is always corruption. That segment becomes the active one.
+func (l *Log) installSegment(sequence uint32, data []byte) error {
 	name := formatFileName(sequence, spareSuffix)
 	if len(l.spareNames) > 0 {
 		name, l.spareNames = l.spareNames[0], l.spareNames[1:]
@@ -99,7 +105,6 @@ func (l *Log) startSegment() error {
 	if err != nil {
 		return err
 	}
-	data, _ := appendRecord(encodeFileHeader(formatVersion), sequence, fileHeaderSize, checkpoint, nil)
 	if err = next.writeDurably(data, l.options.SegmentSize); err == nil {
 		err = l.fs.Rename(l.getPath(name), l.getPath(formatFileName(sequence, segmentSuffix)))
 	}

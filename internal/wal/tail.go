@@ -1,0 +1,143 @@
+package wal
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"math/bits"
+)
+
+// LostTailKey has a value once Open has found that the log lacks records at its end which were durable,
+// and so may have been acknowledged: entries, votes or values of any replica. It stays until a Write deletes it.
+const LostTailKey = "wal/lost-tail"
+
+const (
+	// sectorSize is the unit that a power loss leaves either written or as it was.
+	sectorSize = 512
+	// minEvidenceBytes is the part of a record that a sector must hold, for a near match to prove that it was written.
+	minEvidenceBytes = 32
+)
+
+// recoverTail makes the valid records of the active segment durable, along with what the hints and the
+// rest of contents prove. firstSequence is that of the last valid record.
+//
+// After a failed sync, the page cache holds data that is not on the disk and counts as clean, so another
+// sync does nothing. The file's block allocation may have failed too. The segment is therefore written to a new file.
+func (l *Log) recoverTail(contents []byte, firstSequence uint32) error {
+	active := l.getActiveSegment()
+	for offset := int(active.length) + recordAlignment; offset < len(contents); offset += recordAlignment {
+		if findRecord(contents, active.sequence, offset) != nil {
+			return fmt.Errorf("%w: segment %d has an invalid record at offset %d before a valid one at offset %d",
+				ErrCorrupt, active.sequence, active.length, offset)
+		}
+	}
+	hints, err := l.readHints()
+	if err != nil {
+		return err
+	}
+	metadata := &record{firstSequence: firstSequence, updates: l.buildCommitUpdates(hints[1:])}
+	rest := tail{
+		data: contents[active.length:], offset: int(active.length), sequence: active.sequence, firstSequence: firstSequence,
+		mayBeRecycled: active.fileSize >= l.options.SegmentSize,
+	}
+	if l.isBeforeEndHint(hints[0]) || rest.isDamaged() {
+		description := fmt.Appendf(nil, "segment %s lacks durable records from offset %d", formatFileName(active.sequence, segmentSuffix), active.length)
+		metadata.values = []valueRecord{{key: LostTailKey, value: description}}
+	}
+	if contents = contents[:active.length]; len(metadata.updates)+len(metadata.values) > 0 {
+		contents, _ = appendRecord(contents, active.sequence, active.length, metadata, nil)
+	}
+	return errors.Join(l.applyRecord(metadata, 0), l.replaceActiveSegment(contents))
+}
+
+func (l *Log) replaceActiveSegment(contents []byte) error {
+	old := l.getActiveSegment()
+	l.segments = l.segments[:len(l.segments)-1]
+	if err := errors.Join(old.file.Close(), l.installSegment(old.sequence, contents)); err != nil {
+		return err
+	}
+	l.getActiveSegment().startAddress = old.startAddress
+	return nil
+}
+
+// tail is what follows the last valid record of the log.
+type tail struct {
+	data                    []byte
+	offset                  int // of data in the segment
+	sequence, firstSequence uint32
+	// mayBeRecycled is false if the sectors that were never written hold zeros.
+	mayBeRecycled bool
+}
+
+// isDamaged reports whether the tail starts with a record that no torn write explains. It decides after
+// a power loss, which may have undone the last hints. A zeroed sector then passes for an unwritten
+// one, and so does, in a recycled file, damage of more than one bit after the record's header.
+func (t tail) isDamaged() bool {
+	if len(t.data) < recordHeaderSize {
+		return false
+	}
+	length := int(binary.LittleEndian.Uint32(t.data[12:]))
+	hasAddress := hasRecordAddress(t.data, t.sequence, t.offset)
+	if !hasAddress || length < recordHeaderSize {
+		length = recordHeaderSize
+	}
+	return !t.mayHaveUnwrittenSector(length) || t.hasIntactBody() || hasAddress && t.hasFlippedBit(length)
+}
+
+// getSectorPart returns the bytes of data[:length] in the sector of data[index].
+func (t tail) getSectorPart(index, length int) []byte {
+	start := index - (t.offset+index)%sectorSize
+	return t.data[max(start, 0):min(start+sectorSize, length)]
+}
+
+func isZero(data []byte) bool { return bytes.Count(data, []byte{0}) == len(data) }
+
+func (t tail) mayHaveUnwrittenSector(length int) bool {
+	if t.mayBeRecycled || length > len(t.data) || !isZero(t.data[length:]) {
+		return true
+	}
+	for index := 0; index < length; index += len(t.getSectorPart(index, length)) {
+		if isZero(t.getSectorPart(index, length)) {
+			return true
+		}
+	}
+	return false
+}
+
+// isInWrittenSector takes the index of the only error in a record of length bytes.
+func (t tail) isInWrittenSector(index, length int) bool {
+	part := t.getSectorPart(index, length)
+	return len(part) >= minEvidenceBytes && !isZero(part)
+}
+
+// hasIntactBody reports whether only the record's address or length is wrong. The former records of a
+// recycled file have a lower firstSequence.
+func (t tail) hasIntactBody() bool {
+	metadata, dataOffset, err := decodeRecord(t.data)
+	if err != nil || metadata.firstSequence < t.firstSequence {
+		return false
+	}
+	length := min(getPaddedLength(int(dataOffset+metadata.getDataLength())), len(t.data))
+	checksum := crc32.Checksum(binary.LittleEndian.AppendUint32(nil, uint32(length)), checksumTable)
+	return crc32.Update(checksum, checksumTable, t.data[16:length]) == binary.LittleEndian.Uint32(t.data[8:]) && t.isInWrittenSector(0, length)
+}
+
+// hasFlippedBit reports whether one bit explains the checksum mismatch. A CRC is linear, so the mismatch
+// depends only on that bit's distance from the end. A torn record of n bits passes with probability n/2^32.
+func (t tail) hasFlippedBit(length int) bool {
+	if length > len(t.data) {
+		return false
+	}
+	syndrome := binary.LittleEndian.Uint32(t.data[8:]) ^ crc32.Checksum(t.data[12:length], checksumTable)
+	if bits.OnesCount32(syndrome) == 1 {
+		return t.isInWrittenSector(8, length)
+	}
+	for bit, remainder := 8*length-1, uint32(1); bit >= 8*12; bit-- {
+		if remainder = remainder>>1 ^ crc32.Castagnoli*(remainder&1); remainder == syndrome {
+			return t.isInWrittenSector(bit/8, length)
+		}
+	}
+	return false
+}
