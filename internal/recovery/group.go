@@ -56,35 +56,57 @@ func (g *group) isSettled(spans []keyspace.Span) bool {
 	})
 }
 
-// getClaimRank orders the groups that own one key. The key's last owner acquired it in a move that no earlier
-// owner has finished, so it has the later last move, or the same one and has finished it. A shard that was
-// replaced ranks below all others.
-func (g *group) getClaimRank(previous *cluster.State) uint64 {
-	if previous.FindRecovery(g.id) != nil {
-		return 0
-	}
-	rank := 2*uint64(g.best.LastMove) + 2
-	if g.best.IsMoving {
-		rank--
-	}
-	if origin := previous.FindOrigin(g.id); origin != nil {
-		rank = max(rank, 2*uint64(origin.LastMoveID)+2)
-	}
-	return rank
+// claimKind orders the claims to a key that date from the same move.
+type claimKind int
+
+const (
+	// claimLeftover is the data of a replaced shard, which may be arbitrarily old.
+	claimLeftover claimKind = iota
+	// claimCopy belongs to a destination. It may lack writes for as long as its source claims the key.
+	claimCopy
+	claimMovingOwner
+	claimOwner
+	// claimSuccessor follows from the recovery that has created the shard.
+	claimSuccessor
+)
+
+// claim states that shard had all writes of spans at some time during or after move. A shard takes part in one
+// move at a time, so a source that has not released a key has no later move, and the last claim to a key is current.
+type claim struct {
+	shard wire.ShardID
+	spans []keyspace.Span
+	move  wire.MoveID
+	kind  claimKind
 }
 
-// buildRouting assigns each key to its last known owner or, without one, to the destination of a move that has
-// copied it. The remaining keys go to shard zero.
-func buildRouting(groups []*group, previous *cluster.State) keyspace.Table {
-	ranked := slices.SortedStableFunc(slices.Values(groups), func(a, b *group) int { return cmp.Compare(a.getClaimRank(previous), b.getClaimRank(previous)) })
-	routing := keyspace.Table{{}}
-	for _, g := range ranked {
-		routing = assignSpans(routing, g.best.StoredSpans, g.id)
-	}
-	for _, g := range ranked {
-		if previous.FindRecovery(g.id) == nil {
-			routing = assignSpans(routing, g.best.OwnedSpans, g.id)
+func (g *group) listClaims(previous *cluster.State) []claim {
+	if replaced := previous.FindRecovery(g.id); replaced != nil {
+		// Until the successor exists, these replicas are the only ones with the data.
+		return []claim{
+			{g.id, g.best.StoredSpans, 0, claimLeftover},
+			{g.id, keyspace.IntersectSpans(replaced.Spans, g.best.StoredSpans), replaced.LastMoveID, claimOwner},
 		}
+	}
+	owned := claim{g.id, g.best.OwnedSpans, g.best.LastMove, claimOwner}
+	if origin := previous.FindOrigin(g.id); origin != nil && origin.LastMoveID >= owned.move {
+		owned.move, owned.kind = origin.LastMoveID, claimSuccessor
+	} else if g.best.IsMoving {
+		owned.kind = claimMovingOwner
+	}
+	copied := claim{g.id, g.best.StoredSpans, g.best.LastMove, claimCopy}
+	return []claim{owned, copied}
+}
+
+// buildRouting assigns each key to the shard with the last claim. The remaining keys go to shard zero.
+func buildRouting(groups []*group, previous *cluster.State) keyspace.Table {
+	var claims []claim
+	for _, g := range groups {
+		claims = append(claims, g.listClaims(previous)...)
+	}
+	slices.SortStableFunc(claims, func(a, b claim) int { return cmp.Or(cmp.Compare(a.move, b.move), cmp.Compare(a.kind, b.kind)) })
+	routing := keyspace.Table{{}}
+	for _, c := range claims {
+		routing = assignSpans(routing, c.spans, c.shard)
 	}
 	return routing
 }

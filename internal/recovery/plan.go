@@ -217,12 +217,13 @@ func (p *planner) foundShard(id wire.ShardID, nodes []wire.NodeID, spans []keysp
 	p.State.Shards, p.State.Routing = append(p.State.Shards, shard), assignSpans(p.State.Routing, spans, id)
 }
 
-// checkMove reports a move of g that no other group knows. If its other shard is lost, so are the writes that a
+// checkMove reports a move of g that no other majority knows. If its other shard is lost, so are the writes that a
 // source took after the copy, or that a destination took after the decision.
 func (p *planner) checkMove(g *group, groups []*group) {
 	spans, move := p.State.ListShardSpans(g.id), g.best.LastMove
-	if g.best.IsMoving && len(spans) > 0 && !slices.ContainsFunc(groups, func(other *group) bool { return other != g && other.best.LastMove == move }) {
-		p.addLoss("MAY BE LOST: the last changes of the keys in %v which move %d was transferring, if all replicas of its other shard are lost", spans, move)
+	knowsMove := func(other *group) bool { return other != g && other.best.LastMove == move && other.hasMajority() }
+	if g.best.IsMoving && len(spans) > 0 && !slices.ContainsFunc(groups, knowsMove) {
+		p.addLoss("MAY BE LOST: the last changes of the keys in %v which move %d was transferring, if its other shard has lost its majority", spans, move)
 	}
 }
 

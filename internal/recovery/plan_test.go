@@ -45,11 +45,7 @@ func TestMovingKeysStayWithTheirLastOwner(t *testing.T) {
 	} {
 		plan, err := BuildPlan(buildInput(test.destination, test.source))
 		require.NoError(t, err, name)
-		owner := plan.State.Routing.FindRoute("z").Shard
-		if origin := plan.State.FindOrigin(owner); origin != nil {
-			owner = origin.Shard
-		}
-		require.Equal(t, test.expected, owner, name)
+		require.Equal(t, test.expected, findDataSource(plan, upperSpans[0]), name)
 	}
 }
 
