@@ -101,7 +101,8 @@ func printStatus(output io.Writer, status admin.Status, rowLimit int) {
 
 	printTable(output, "NODE\tROLES\tZONE\tPEER ADDRESS\tSTATE", status.Nodes, len(status.Nodes), func(node admin.Node) string {
 		return fmt.Sprintf("%d\t%s\t%s\t%s\t%s%s", node.ID, joinValues(node.Roles), cmp.Or(node.Zone, "-"), node.PeerAddress,
-			selectText(node.IsLive, "live", "DOWN"), selectText(node.IsDraining, ", draining", "")+selectText(node.SlowResource != "", ", slow "+node.SlowResource, ""))
+			selectText(node.IsLive, "live", "DOWN"), selectText(node.IsDraining, ", draining", "")+selectText(node.SlowResource != "", ", slow "+node.SlowResource, "")+
+				selectText(node.IsLive && node.IsPenalized, fmt.Sprint(", penalized after failure ", node.FailureCount), ""))
 	})
 	printTable(output, "SHARD\tLEADER\tREPLICAS\t"+loadHeader+"\tDISK", status.Shards, len(status.Shards), func(shard admin.Shard) string {
 		return fmt.Sprintf("%d%s\t%s\t%s\t%s\t%s", shard.ID, selectText(shard.IsDraining, " (removing)", ""),

@@ -43,6 +43,10 @@ type Node struct {
 	IsDraining    bool     `json:"is_draining"`
 	// SlowResource is "CPU", "disk" or "network" while the node is far slower than its peers.
 	SlowResource string `json:"slow_resource,omitempty"`
+	// FailureCount is the number of the node's recent outages and restarts.
+	FailureCount int `json:"failure_count,omitempty"`
+	// IsPenalized reports that the node has not yet run long enough since then to receive optional replicas.
+	IsPenalized bool `json:"is_penalized,omitempty"`
 	// Alarms are the defects that the node has found in its data, including those repaired in the last day.
 	Alarms []cluster.Alarm `json:"alarms,omitempty"`
 	// MaxFormatVersion is the highest version that the node is known to accept.

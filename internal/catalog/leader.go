@@ -135,6 +135,15 @@ func (l *leader) getElapsed() time.Duration {
 	return l.startElapsed + l.client.loop.GetTime() - l.startTime
 }
 
+// GetElapsedTime returns the total duration of all terms of catalog leadership, or zero unless IsLeader.
+// A new leader continues from the last replicated sample, so it may step back by some seconds.
+func (c *Client) GetElapsedTime() time.Duration {
+	if !c.IsLeader() {
+		return 0
+	}
+	return c.leader.getElapsed()
+}
+
 // FindRevision returns the highest revision that is known to be at least age old. It returns zero
 // if there is none, or if this node does not lead the catalog.
 func (c *Client) FindRevision(age time.Duration) (revision wire.Revision) {

@@ -174,6 +174,8 @@ type Report struct {
 	UnreachablePeers []wire.NodeID
 	// ForeignKeyPrefix, unless empty, is the --etcd-prefix of a recent API server that differs from the cluster's.
 	ForeignKeyPrefix string
+	// StartID is a random number that changes with each start of the node. The client sets it.
+	StartID uint64
 }
 
 // Code implements wire.Coder.
@@ -189,6 +191,9 @@ func (m *Report) Code(c *wire.Codec) {
 		c.CodeBool(&m.IsWithdrawn)
 		wire.CodeList(c, &m.UnreachablePeers, func(id *wire.NodeID, c *wire.Codec) { wire.CodeInt(c, id) })
 		c.CodeString(&m.ForeignKeyPrefix)
+	}
+	if c.HasVersion(wire.Version4) {
+		wire.CodeInt(c, &m.StartID)
 	}
 }
 

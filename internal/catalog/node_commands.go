@@ -72,7 +72,7 @@ func (c registerNode) apply(t *transaction) error {
 	if current.RegistrationVersion != c.Node.RegistrationVersion {
 		return newError(ErrConflict, "node %d registered again at version %d", node.ID, current.RegistrationVersion)
 	}
-	node.IsDraining, node.SlowResource = current.IsDraining, current.SlowResource
+	node.IsDraining, node.SlowResource, node.Failures = current.IsDraining, current.SlowResource, current.Failures
 	t.Nodes = slices.Clone(t.Nodes)
 	t.Nodes[index] = node
 	return nil

@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"slices"
+
 	"github.com/rovana-cloud/kshard/internal/cluster"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
@@ -35,4 +37,26 @@ type SetSlowResource struct {
 
 func (c SetSlowResource) apply(t *transaction) error {
 	return t.editNode(c.Node, func(node *cluster.Node) { node.SlowResource = c.Resource })
+}
+
+// SetNodeFailures sets Node.Failures. It ignores the nodes that are not registered.
+type SetNodeFailures struct {
+	_       struct{} `since:"4"`
+	Updates []FailureUpdate
+}
+
+// FailureUpdate is one element of SetNodeFailures.
+type FailureUpdate struct {
+	Node     wire.NodeID
+	Failures cluster.NodeFailures
+}
+
+func (c SetNodeFailures) apply(t *transaction) error {
+	t.Nodes = slices.Clone(t.Nodes)
+	for _, update := range c.Updates {
+		if node := t.FindNode(update.Node); node != nil {
+			node.Failures = update.Failures
+		}
+	}
+	return nil
 }

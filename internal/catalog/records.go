@@ -42,7 +42,7 @@ var recordLists = []recordList{
 		getID: func(n *cluster.Node) wire.NodeID { return n.ID },
 		// A shortcut past reflection for the longest list. Only these commands change a node.
 		isEqual: func(a, b *cluster.Node) bool {
-			return a.RegistrationVersion == b.RegistrationVersion && a.IsDraining == b.IsDraining && a.SlowResource == b.SlowResource
+			return a.RegistrationVersion == b.RegistrationVersion && a.IsDraining == b.IsDraining && a.SlowResource == b.SlowResource && a.Failures == b.Failures
 		},
 	},
 	sortedList[cluster.Shard, wire.ShardID]{

@@ -69,6 +69,7 @@ func (c *Client) sendHeartbeats(task *eventloop.Task) {
 		if c.options.GetReport != nil {
 			request.Report = c.options.GetReport()
 		}
+		request.Report.StartID = c.lastRequestID.Session
 		reply, err := callLeader[*heartbeatReply](c, task, request, 2*HeartbeatInterval)
 		if err != nil {
 			c.discoverCoordinators()

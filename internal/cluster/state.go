@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/rovana-cloud/kshard/internal/health"
 	"github.com/rovana-cloud/kshard/internal/keyspace"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
@@ -47,8 +48,18 @@ type Node struct {
 	// SlowResource, unless empty, is the resource in which the node is far slower than its peers. The
 	// node then gets no leadership, feed or list page that another replica can take.
 	SlowResource Resource `json:"slow_resource,omitempty" since:"3"`
+	// Failures is what the controller has observed of the node's outages and restarts.
+	Failures NodeFailures `json:"failures,omitzero" since:"4"`
 	// RegistrationVersion is the catalog version of the node's latest registration.
 	RegistrationVersion uint64 `json:"registration_version,omitempty"`
+}
+
+// NodeFailures is the recent failure history of a node.
+type NodeFailures struct {
+	// The times of Penalty are in the catalog's elapsed time.
+	Penalty health.Penalty `json:"penalty"`
+	// StartID identifies the last process of the node that Penalty accounts for, or is zero.
+	StartID uint64 `json:"start_id"`
 }
 
 // HasRole reports whether the node performs role.

@@ -100,7 +100,7 @@ func (c *controller) drainNode(task *eventloop.Task, request admin.NodeRequest) 
 	state := c.View.GetState()
 	_, err := findNode(state, request.Node)
 	visitHostedReplicas(state, request.Node, func(shard cluster.Shard, replica cluster.Replica) {
-		if !replica.IsLeaving && !isReconfiguring(shard) && !canShrink(shard) && c.selectSpareNode(state, shard, replica.ID) == 0 {
+		if !replica.IsLeaving && !isReconfiguring(shard) && !canShrink(shard) && len(c.listSpareNodes(state, shard)) == 0 {
 			err = fmt.Errorf("no other live %s node can take the replica of %s; start one first", getHostRole(shard.ID), nameGroup(shard.ID))
 		}
 	})

@@ -152,10 +152,19 @@ func (c *controller) cancelWork(task *eventloop.Task, request admin.CancelReques
 		isAffected = func(move cluster.Move) bool { return move.Source == shard.ID }
 	default:
 		node, err := findNode(state, request.Node)
-		if err != nil || !node.IsDraining {
+		if err != nil {
 			return reply, err
 		}
-		addCommand(catalog.SetNodeDraining{Node: node.ID}, "the drain of node %d", node.ID)
+		if node.IsDraining {
+			addCommand(catalog.SetNodeDraining{Node: node.ID}, "the drain of node %d", node.ID)
+		}
+		if c.getFailures(*node).Penalty.FailureCount > 0 && !c.isDown(node.ID) {
+			c.forgetFailures(node.ID)
+			reply.Cancelled = append(reply.Cancelled, fmt.Sprintf("the penalty of node %d", node.ID))
+			if c.loop.IsVersionActive(wire.Version4) {
+				commands = append(commands, catalog.SetNodeFailures{Updates: []catalog.FailureUpdate{{Node: node.ID}}})
+			}
+		}
 	}
 	for _, command := range commands {
 		if _, err := c.Catalog.Execute(task, command); err != nil {

@@ -31,6 +31,7 @@ type Catalog interface {
 	ProbeVersions(task *eventloop.Task, nodes []wire.NodeID) []catalog.NodeVersion
 	FindRevision(age time.Duration) wire.Revision
 	GetHistoryAge() time.Duration
+	GetElapsedTime() time.Duration
 }
 
 // ShardClient is the part of *shardclient.Client that the controller uses.
@@ -90,6 +91,7 @@ type controller struct {
 	planLock taskLock
 
 	shards       map[wire.ShardID]*shardObservation
+	failures     map[wire.NodeID]cluster.NodeFailures
 	usage        usageHistory
 	survey       typeSurvey
 	moveProgress map[wire.MoveID]int64
@@ -142,11 +144,11 @@ func startTerm(loop *eventloop.Loop, options Options) *controller {
 	c := &controller{
 		Options: options, loop: loop,
 		shards: map[wire.ShardID]*shardObservation{}, moveProgress: map[wire.MoveID]int64{}, isFencing: map[wire.MoveID]bool{},
-		moveProgressTimes: map[wire.MoveID]time.Duration{}, transfers: transferHistory{},
+		moveProgressTimes: map[wire.MoveID]time.Duration{}, transfers: transferHistory{}, failures: map[wire.NodeID]cluster.NodeFailures{},
 	}
 	for _, service := range []func(*eventloop.Task){
 		c.formCluster, c.monitorShards, c.placeSpans, c.repairReplicas, c.spreadLeaders, c.relieveDiskPressure, c.repeatSurveys,
-		c.activateVersionAfterDelay, c.moveReplicas, c.markSlowNodes, c.evacuateLeaders,
+		c.activateVersionAfterDelay, c.moveReplicas, c.markSlowNodes, c.evacuateLeaders, c.recordFailures,
 	} {
 		c.services = append(c.services, loop.StartTask(service))
 	}

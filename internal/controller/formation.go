@@ -60,9 +60,18 @@ func (c *controller) listHosts(state *cluster.State, role cluster.Role) []placem
 	replicaCounts := countReplicas(state)
 	var hosts []placement.Node
 	for _, node := range state.Nodes {
-		if node.HasRole(role) && node.Disk != 0 && !node.IsDraining && c.isLive(node.ID) && !c.Catalog.GetContact(node.ID).Report.IsNearFull {
-			hosts = append(hosts, placement.Node{ID: node.ID, Zone: node.Zone, ReplicaCount: replicaCounts[node.ID]})
+		if c.canHost(node, role) {
+			hosts = append(hosts, c.describeHost(node, replicaCounts))
 		}
 	}
 	return hosts
+}
+
+func (c *controller) canHost(node cluster.Node, role cluster.Role) bool {
+	return node.HasRole(role) && node.Disk != 0 && !node.IsDraining && !c.isDown(node.ID) && !c.Catalog.GetContact(node.ID).Report.IsNearFull
+}
+
+// describeHost accepts a nil replicaCounts.
+func (c *controller) describeHost(node cluster.Node, replicaCounts map[wire.NodeID]int) placement.Node {
+	return placement.Node{ID: node.ID, Zone: node.Zone, ReplicaCount: replicaCounts[node.ID], Penalty: c.getFailures(node).Penalty}
 }

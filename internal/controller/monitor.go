@@ -54,6 +54,14 @@ func (c *controller) observeShard(id wire.ShardID) *shardObservation {
 
 func (o *shardObservation) hasLeader() bool { return o.group.Leader != 0 }
 
+// findReplica returns the zero status if the leader does not list the replica.
+func (o *shardObservation) findReplica(id wire.ReplicaID) wire.ReplicaStatus {
+	if index := slices.IndexFunc(o.group.Replicas, func(status wire.ReplicaStatus) bool { return status.ID == id }); index >= 0 {
+		return o.group.Replicas[index]
+	}
+	return wire.ReplicaStatus{}
+}
+
 func (o *shardObservation) getOutage(now time.Duration) time.Duration {
 	if !o.isUnreachable {
 		return 0

@@ -16,7 +16,7 @@ const minRedundantCount = 3
 func (c *controller) listPlacementProblems(state *cluster.State, types []admin.Type) (problems []admin.Problem) {
 	for _, shard := range state.Shards {
 		voterCount, problem := len(shard.ListVoters()), admin.Problem{}
-		switch zone, count := findZoneViolation(state, shard); {
+		switch zone, count := c.findZoneViolation(state, shard); {
 		case voterCount < minRedundantCount:
 			problem.Description = fmt.Sprintf("%s has %d of the %d replicas that it needs to survive the loss of a node", nameGroup(shard.ID), voterCount, minRedundantCount)
 		case zone != "":
@@ -44,8 +44,8 @@ func (c *controller) listPlacementProblems(state *cluster.State, types []admin.T
 
 // findZoneViolation returns the zone that the group depends on and its number of replicas there. It
 // returns "" if there is none, or if the cluster has too few zones to survive the loss of one.
-func findZoneViolation(state *cluster.State, shard cluster.Shard) (zone string, replicaCount int) {
-	zone, replicaCount = placement.FindCriticalZone(listMembers(state, shard, nil))
+func (c *controller) findZoneViolation(state *cluster.State, shard cluster.Shard) (zone string, replicaCount int) {
+	zone, replicaCount = placement.FindCriticalZone(c.listMembers(state, shard, nil))
 	zones := map[string]bool{}
 	for _, node := range state.Nodes {
 		if node.Zone != "" && node.Disk != 0 {

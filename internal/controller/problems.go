@@ -82,22 +82,21 @@ func listHostedShards(state *cluster.State, node wire.NodeID) (hosted []wire.Sha
 
 // describeReplicaProblem returns "" for a replica that has left its group or is in good order.
 func (c *controller) describeReplicaProblem(state *cluster.State, shard cluster.Shard, replica cluster.Replica) string {
-	node, statuses := replica.ID.GetNode(), c.observeShard(shard.ID).group.Replicas
-	index := slices.IndexFunc(statuses, func(status wire.ReplicaStatus) bool { return status.ID == replica.ID })
+	node, status := replica.ID.GetNode(), c.observeShard(shard.ID).findReplica(replica.ID)
 	switch {
-	case replica.IsLeaving && index >= 0 && statuses[index].IsVoter:
+	case replica.IsLeaving && status.IsVoter:
 		return fmt.Sprintf("still counts the vote of the replica that it is replacing on node %d; stop none of its other nodes yet", node)
 	case replica.IsLeaving:
 		return ""
-	case c.isDead(node) && c.selectSpareNode(state, shard, replica.ID) == 0:
+	case c.isDead(node) && len(c.listSpareNodes(state, shard)) == 0:
 		return fmt.Sprintf("has lost its replica on node %d, and no spare node can replace it; restart that node or start a new %s node", node, getHostRole(shard.ID))
 	case !c.isLive(node):
 		return fmt.Sprintf("lacks its replica on node %d, which is replaced once it has been down for %v", node, c.DeadNodeTimeout)
-	case index < 0 || !statuses[index].IsVoter:
+	case !status.IsVoter:
 		return fmt.Sprintf("is building a new replica on node %d", node)
-	case !statuses[index].IsActive:
+	case !status.IsActive:
 		return fmt.Sprintf("does not hear from its replica on node %d", node)
-	case !statuses[index].IsCaughtUp:
+	case !status.IsCaughtUp:
 		return fmt.Sprintf("has a lagging replica on node %d; stop none of its other nodes until that has caught up", node)
 	}
 	return ""

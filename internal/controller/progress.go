@@ -92,8 +92,8 @@ func (c *controller) getDrainProgress(state *cluster.State, id wire.NodeID) (adm
 		replicaCount++
 		if c.observeShard(shard.ID).isUnreachable {
 			progress.Obstacles = append(progress.Obstacles, nameGroup(shard.ID)+" has no leader")
-		} else if !replica.IsLeaving && !canShrink(shard) && c.selectSpareNode(state, shard, replica.ID) == 0 {
-			progress.Obstacles = append(progress.Obstacles, nameGroup(shard.ID)+" has no spare node")
+		} else if obstacle := c.describeDrainObstacle(state, shard, replica.ID); !replica.IsLeaving && obstacle != "" {
+			progress.Obstacles = append(progress.Obstacles, nameGroup(shard.ID)+" "+obstacle)
 		}
 	})
 	isSequencerMember := slices.ContainsFunc(state.Sequencer.Members, func(member cluster.SequencerMember) bool { return member.Node == id })

@@ -1,6 +1,8 @@
 package controller
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -17,6 +19,8 @@ const (
 	// copy a replica to another node at the same time.
 	minConcurrentRepairs = 3
 	nodesPerRepair       = 50
+	// crashLoopLevel is the penalty level from which a node loses its replicas even if it is never dead.
+	crashLoopLevel = 3
 )
 
 // repairReplicas records in the catalog which replicas to replace. reconfigureGroup does the rest.
@@ -24,6 +28,11 @@ func (c *controller) repairReplicas(task *eventloop.Task) {
 	c.reconcileForever(task, minRepairInterval, func(task *eventloop.Task) {
 		for {
 			command, isNeeded := c.planReplacement(c.View.GetState())
+			if isNeeded && command.Node == 0 {
+				// A removal needs a current observation of the other replicas.
+				c.probeGroups(task, []cluster.Shard{*c.View.GetState().FindShard(command.Shard)})
+				command, isNeeded = c.planReplacement(c.View.GetState())
+			}
 			if !isNeeded || !c.tryCommand(task, command) {
 				return
 			}
@@ -37,48 +46,91 @@ func (c *controller) isDead(node wire.NodeID) bool {
 	return c.Catalog.GetContact(node).Silence >= c.DeadNodeTimeout
 }
 
+func (c *controller) isDown(node wire.NodeID) bool { return !c.isLive(node) || c.isDead(node) }
+
 func isReconfiguring(shard cluster.Shard) bool {
 	return slices.ContainsFunc(shard.Replicas, func(replica cluster.Replica) bool { return replica.IsLeaving })
 }
 
+// departure is a replica that must leave its node.
+type departure struct {
+	shard   cluster.Shard
+	replica wire.ReplicaID
+	cause   placement.Cause
+}
+
 // planReplacement returns the most urgent replacement that can start now.
 func (c *controller) planReplacement(state *cluster.State) (catalog.ReplaceReplica, bool) {
-	var dead, draining []catalog.ReplaceReplica
+	var departures []departure
 	repairCount := 0
 	for _, shard := range state.Shards {
 		// Without a quorum a group cannot change, and its replicas may yet return.
 		hasLeader := c.observeShard(shard.ID).hasLeader()
 		if hasLeader && isReconfiguring(shard) {
 			repairCount++
+			if command, isNeeded := c.planReversal(state, shard); isNeeded {
+				return command, true
+			}
 		}
 		for _, replica := range shard.Replicas {
-			node := state.FindNode(replica.ID.GetNode())
-			command := catalog.ReplaceReplica{Shard: shard.ID, Old: replica.ID}
-			switch {
+			switch node := state.FindNode(replica.ID.GetNode()); {
 			case replica.IsLeaving:
+			case !c.isDead(node.ID) && node.Disk != 0 && node.Disk != replica.Disk && node.HasRole(getHostRole(shard.ID)):
+				return catalog.ReplaceReplica{Shard: shard.ID, Old: replica.ID, Node: node.ID}, true
+			case !hasLeader:
 			case c.isDead(node.ID):
-				if hasLeader {
-					dead = append(dead, command)
-				}
-			case node.Disk != 0 && node.Disk != replica.Disk && node.HasRole(getHostRole(shard.ID)):
-				command.Node = node.ID
-				return command, true
-			case (node.IsDraining || !node.HasRole(getHostRole(shard.ID))) && hasLeader && !isReconfiguring(shard):
-				draining = append(draining, command)
+				departures = append(departures, departure{shard, replica.ID, placement.CauseDeadNode})
+			case isReconfiguring(shard):
+			case node.IsDraining || !node.HasRole(getHostRole(shard.ID)):
+				departures = append(departures, departure{shard, replica.ID, placement.CauseDrain})
+			case state.Settings.IsBalancerEnabled && c.getFailures(*node).Penalty.GetLevel() >= crashLoopLevel:
+				departures = append(departures, departure{shard, replica.ID, placement.CauseCrashLoop})
 			}
 		}
 	}
-	for _, command := range append(dead, draining...) {
-		shard := *state.FindShard(command.Shard)
+	slices.SortStableFunc(departures, func(a, b departure) int { return cmp.Compare(a.cause, b.cause) })
+	for _, d := range departures {
 		// A group whose new replica has died already counts as a repair.
-		if repairCount < getRepairLimit(state) || isReconfiguring(shard) {
-			command.Node = c.selectSpareNode(state, shard, command.Old)
-			if command.Node != 0 || (canShrink(shard) && !isReconfiguring(shard) && state.FindNode(command.Old.GetNode()).IsDraining) {
-				return command, true
+		if repairCount < getRepairLimit(state) || isReconfiguring(d.shard) {
+			if node := c.selectSpareNode(state, d); node != 0 || c.isRemovalSafe(state, d) {
+				return catalog.ReplaceReplica{Shard: d.shard.ID, Old: d.replica, Node: node}, true
 			}
 		}
 	}
 	return catalog.ReplaceReplica{}, false
+}
+
+// planReversal keeps a healthy leaving replica that still votes, if its successor is down and has no vote yet.
+func (c *controller) planReversal(state *cluster.State, shard cluster.Shard) (catalog.ReplaceReplica, bool) {
+	command := catalog.ReplaceReplica{Shard: shard.ID}
+	for _, replica := range shard.Replicas {
+		node, isVoter := state.FindNode(replica.ID.GetNode()), c.observeShard(shard.ID).findReplica(replica.ID).IsVoter
+		if !replica.IsLeaving && !isVoter && c.isDown(node.ID) {
+			command.Old = replica.ID
+		}
+		if replica.IsLeaving && isVoter && node.Disk == replica.Disk && c.canHost(*node, getHostRole(shard.ID)) && !c.getFailures(*node).Penalty.IsActive {
+			command.Node = node.ID
+		}
+	}
+	isHosted := slices.ContainsFunc(shard.ListVoters(), func(voter wire.ReplicaID) bool { return voter.GetNode() == command.Node })
+	return command, command.Old != 0 && command.Node != 0 && !isHosted
+}
+
+// isRemovalSafe reports whether the replica may leave without a successor. A dead one does so only from
+// an even number of voters, which tolerates no more failures than the odd number below it.
+func (c *controller) isRemovalSafe(state *cluster.State, d departure) bool {
+	node, voters := state.FindNode(d.replica.GetNode()), d.shard.ListVoters()
+	if !canShrink(d.shard) || isReconfiguring(d.shard) {
+		return false
+	}
+	if !node.IsDraining {
+		return d.cause == placement.CauseDeadNode && len(voters)%2 == 0
+	}
+	return c.isDown(node.ID) || !slices.ContainsFunc(voters, func(voter wire.ReplicaID) bool {
+		status := c.observeShard(d.shard.ID).findReplica(voter)
+		return voter != d.replica && (!status.IsVoter || !status.IsCaughtUp ||
+			c.getFailures(*state.FindNode(voter.GetNode())).Penalty.GetLevel() > max(c.getFailures(*node).Penalty.GetLevel(), 1))
+	})
 }
 
 func getRepairLimit(state *cluster.State) int {
@@ -97,21 +149,30 @@ func getHostRole(shard wire.ShardID) cluster.Role {
 	return cluster.RoleStorage
 }
 
-// selectSpareNode returns the node for the successor of the replica old, or zero if there is none.
-func (c *controller) selectSpareNode(state *cluster.State, shard cluster.Shard, old wire.ReplicaID) wire.NodeID {
-	hosts := c.listHosts(state, getHostRole(shard.ID))
-	var members []placement.Node
-	for _, replica := range shard.Replicas {
-		node := state.FindNode(replica.ID.GetNode())
-		hosts = slices.DeleteFunc(hosts, func(host placement.Node) bool { return host.ID == node.ID })
-		if replica.ID != old && !replica.IsLeaving {
-			members = append(members, placement.Node{ID: node.ID, Zone: node.Zone})
-		}
+// listSpareNodes returns the hosts without a replica of shard.
+func (c *controller) listSpareNodes(state *cluster.State, shard cluster.Shard) []placement.Node {
+	return slices.DeleteFunc(c.listHosts(state, getHostRole(shard.ID)), func(host placement.Node) bool { return shard.HasReplicaOn(host.ID) })
+}
+
+// selectSpareNode returns the node for the replica's successor, or zero if there is none.
+func (c *controller) selectSpareNode(state *cluster.State, d departure) wire.NodeID {
+	source := c.describeHost(*state.FindNode(d.replica.GetNode()), nil)
+	members := slices.DeleteFunc(c.listMembers(state, d.shard, nil), func(member placement.Node) bool { return member.ID == source.ID })
+	return placement.SelectReplacement(c.listSpareNodes(state, d.shard), members, source, d.cause).ID
+}
+
+// describeDrainObstacle returns "" if a drain can remove the replica from its node.
+func (c *controller) describeDrainObstacle(state *cluster.State, shard cluster.Shard, replica wire.ReplicaID) string {
+	d := departure{shard, replica, placement.CauseDrain}
+	switch spares := c.listSpareNodes(state, shard); {
+	case c.selectSpareNode(state, d) != 0 || c.isRemovalSafe(state, d):
+		return ""
+	case len(spares) > 0:
+		return fmt.Sprintf("has only spare nodes that have failed recently; if node %d is repaired, run `kshard cancel --node %[1]d`", spares[0].ID)
+	case canShrink(shard):
+		return "has no spare node, and shrinks only while its other replicas are healthy"
 	}
-	if selected := placement.SelectNodes(hosts, members, 1); len(selected) > 0 {
-		return selected[0]
-	}
-	return 0
+	return "has no spare node"
 }
 
 // reconfigurationKey identifies the task that brings a group to one set of voters.

@@ -13,7 +13,7 @@ import (
 )
 
 // minUsablePlanCount is the number of successive plans in which a node must be usable before it
-// receives a replica. Nodes that start together thus share the replicas, and one in a crash loop gets none.
+// receives a replica. Nodes that start together thus share the replicas.
 const minUsablePlanCount = 5
 
 // moveReplicas improves the placement of healthy groups: it separates their replicas by zone, evens out
@@ -59,7 +59,7 @@ func (c *controller) planReplicaMoves(state *cluster.State, role cluster.Role, d
 			destinations = slices.DeleteFunc(destinations, func(host placement.Node) bool { return host.ID == receiver })
 		case c.canMoveReplica(state, shard):
 			sets = append(sets, placement.ReplicaSet{
-				Shard: shard.ID, Members: listMembers(state, shard, replicaCounts), RequiredBytes: observation.usage.DiskBytes * 3 / 2,
+				Shard: shard.ID, Members: c.listMembers(state, shard, replicaCounts), RequiredBytes: observation.usage.DiskBytes * 3 / 2,
 				IsBalanceable: state.Settings.IsBalancerEnabled && shard.ID != wire.CatalogShard && !shard.HasPinnedNodes,
 			})
 		}
@@ -107,10 +107,9 @@ func countReplicas(state *cluster.State) map[wire.NodeID]int {
 }
 
 // listMembers returns the nodes of the replicas that are not leaving. replicaCounts may be nil.
-func listMembers(state *cluster.State, shard cluster.Shard, replicaCounts map[wire.NodeID]int) (members []placement.Node) {
+func (c *controller) listMembers(state *cluster.State, shard cluster.Shard, replicaCounts map[wire.NodeID]int) (members []placement.Node) {
 	for _, voter := range shard.ListVoters() {
-		node := state.FindNode(voter.GetNode())
-		members = append(members, placement.Node{ID: node.ID, Zone: node.Zone, ReplicaCount: replicaCounts[node.ID]})
+		members = append(members, c.describeHost(*state.FindNode(voter.GetNode()), replicaCounts))
 	}
 	return members
 }

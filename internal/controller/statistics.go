@@ -36,7 +36,7 @@ func (r *Runner) GetStatistics() *Statistics {
 		group := GroupStatistics{
 			Shard: shard.ID, HasLeader: observation.hasLeader(), IsNearFull: observation.usage.IsNearFull, VoterCount: len(shard.ListVoters()),
 		}
-		zone, _ := findZoneViolation(state, shard)
+		zone, _ := c.findZoneViolation(state, shard)
 		group.HasZoneViolation = zone != ""
 		for _, replica := range observation.group.Replicas {
 			if replica.IsVoter && replica.IsCaughtUp {

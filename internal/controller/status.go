@@ -82,11 +82,11 @@ func (c *controller) waitForReports(task *eventloop.Task, minTime time.Duration)
 }
 
 func (c *controller) describeNode(node cluster.Node) admin.Node {
-	report := c.Catalog.GetContact(node.ID).Report
+	report, penalty := c.Catalog.GetContact(node.ID).Report, c.getFailures(node).Penalty
 	described := admin.Node{
 		ID: node.ID, PID: report.ProcessID, DataDirectory: report.DataDirectory, Command: report.Command, Zone: node.Zone,
 		PeerAddress: node.PeerAddress, ClientAddress: node.ClientAddress, IsLive: c.isLive(node.ID), IsDraining: node.IsDraining,
-		SlowResource: string(node.SlowResource), Alarms: report.Alarms,
+		SlowResource: string(node.SlowResource), Alarms: report.Alarms, FailureCount: penalty.FailureCount, IsPenalized: penalty.IsActive,
 	}
 	for _, role := range node.Roles {
 		described.Roles = append(described.Roles, string(role))

@@ -18,6 +18,9 @@ type Placement struct {
 	SlowDelay time.Duration
 	// MinRecoveryDelay is how long a node must be fast again before it regains them.
 	MinRecoveryDelay time.Duration
+	// MaxPenaltyDelay and PenaltyResetAge are the health.PenaltyLimits of a node's replicas.
+	// journal/node-penalty.md has the reasons for their values.
+	MaxPenaltyDelay, PenaltyResetAge time.Duration
 }
 
 func drawPlacement(random *rand.Rand) Placement {
@@ -26,5 +29,7 @@ func drawPlacement(random *rand.Rand) Placement {
 		MinExcessLatency:    drawValue(random, 10*time.Millisecond, 2*time.Millisecond),
 		SlowDelay:           drawValue(random, 2250*time.Millisecond, 0),
 		MinRecoveryDelay:    drawValue(random, 5*time.Second, 500*time.Millisecond),
+		MaxPenaltyDelay:     drawValue(random, time.Hour, 500*time.Millisecond, 5*time.Second),
+		PenaltyResetAge:     drawValue(random, 24*time.Hour, 2*time.Second),
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/rovana-cloud/kshard/internal/health"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
@@ -16,10 +17,12 @@ type Node struct {
 	ReplicaCount int
 	// SpareBytes is the disk space that replica moves may fill.
 	SpareBytes int64
+	Penalty    health.Penalty
 }
 
 // SelectNodes returns up to count candidates to join the members of a replica set, and increments
-// their ReplicaCount. It prefers, in order: a zone with the fewest members, a node with the fewest
+// their ReplicaCount. It prefers, in order: a node that is not penalized for a repeated failure, a
+// zone with the fewest members, a node that is not penalized at all, a node with the fewest
 // replicas, and a zone with the most such nodes, which keeps later sets disjoint.
 func SelectNodes(candidates, members []Node, count int) []wire.NodeID {
 	members = slices.Clone(members)
@@ -58,7 +61,9 @@ func findBestCandidate(candidates, members []Node) *Node {
 			continue
 		}
 		if best == nil || cmp.Or(
+			cmp.Compare(max(node.Penalty.GetLevel(), 1), max(best.Penalty.GetLevel(), 1)),
 			cmp.Compare(memberCounts[node.Zone], memberCounts[best.Zone]),
+			cmp.Compare(node.Penalty.GetLevel(), best.Penalty.GetLevel()),
 			cmp.Compare(node.ReplicaCount, best.ReplicaCount),
 			cmp.Compare(tierSizes[tier{best.Zone, best.ReplicaCount}], tierSizes[tier{node.Zone, node.ReplicaCount}]),
 		) < 0 {

@@ -83,7 +83,7 @@ func findMove(set ReplicaSet, index int, destinations []Node) candidateMove {
 		}
 		zoneGain := sharedCount - countZoneMembers(others, node.Zone)
 		isEligible := node.SpareBytes >= set.RequiredBytes && !slices.ContainsFunc(set.Members, func(member Node) bool { return member.ID == node.ID })
-		if isEligible && (zoneGain > 0 || (zoneGain == 0 && evensCounts)) {
+		if isEligible && (zoneGain > 0 || (zoneGain == 0 && evensCounts)) && canReceiveMove(others, node, zoneGain > 0) {
 			return candidateMove{ReplicaMove{set.Shard, source.ID, node.ID, zoneGain > 0}, difference}
 		}
 	}
@@ -110,14 +110,18 @@ func FindCriticalZone(members []Node) (zone string, memberCount int) {
 	return "", 0
 }
 
-// PlanGrowth returns the spares that bring members to 5, or else to 3. It returns none if there are too
-// few, or if a group that survives the loss of any zone would no longer do so.
+// PlanGrowth returns the spares that bring members to 5, or else to 3. It returns none if too few
+// can receive a move, or if a group that survives the loss of any zone would no longer do so.
 func PlanGrowth(members, spares []Node) []wire.NodeID {
 	criticalZone, _ := FindCriticalZone(members)
+	spares = slices.DeleteFunc(slices.Clone(spares), func(node Node) bool { return node.Penalty.IsActive })
 	for _, size := range []int{5, 3} {
 		selected := SelectNodes(slices.Clone(spares), members, size-len(members))
 		grown := slices.Concat(members, slices.DeleteFunc(slices.Clone(spares), func(node Node) bool { return !slices.Contains(selected, node.ID) }))
-		if zone, _ := FindCriticalZone(grown); len(grown) == size && (zone == "" || criticalZone != "") {
+		isAtRisk := slices.ContainsFunc(grown[len(members):], func(added Node) bool {
+			return !canReceiveMove(slices.DeleteFunc(slices.Clone(grown), func(node Node) bool { return node.ID == added.ID }), added, true)
+		})
+		if zone, _ := FindCriticalZone(grown); len(grown) == size && !isAtRisk && (zone == "" || criticalZone != "") {
 			return selected
 		}
 	}
