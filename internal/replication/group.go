@@ -248,8 +248,10 @@ func (g *Group) processReady() {
 		for _, message := range ready.Messages {
 			switch message.GetType() {
 			case raftpb.MsgStorageAppend:
+				g.reportToObserver(message)
 				g.appendToLog(message, hasVoted)
 			case raftpb.MsgStorageApply:
+				g.reportToObserver(message)
 				g.applyQueue = append(g.applyQueue, message)
 			default:
 				g.sendRaftMessage(message)
@@ -263,6 +265,12 @@ func (g *Group) processReady() {
 			g.answerLeaderWaiters()
 		}
 		g.startApply()
+	}
+}
+
+func (g *Group) reportToObserver(message *raftpb.Message) {
+	if observe := g.host.options.ObserveMessage; observe != nil {
+		observe(g, message)
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rovana-cloud/kshard/internal/cluster"
 	"github.com/rovana-cloud/kshard/internal/engine"
@@ -56,6 +57,9 @@ type Options struct {
 	SnapshotChunkBytes int
 	// ScrubInterval is the shortest time between two passes of the scrub. Zero selects 30 s.
 	ScrubInterval time.Duration
+	// ObserveMessage, if set, receives each Raft message just before it goes to a peer, to the log or to the
+	// state machine. It must change neither the group nor the message.
+	ObserveMessage func(*Group, *raftpb.Message)
 }
 
 // Host owns the disk and the Raft groups of a node.

@@ -88,6 +88,7 @@ func (g *Group) transmitRaftMessage(to wire.ReplicaID, message *raftpb.Message) 
 	if message.GetType() == raftpb.MsgApp && g.getPeer(to).matchedTerm != message.GetTerm() {
 		encoded.LogChecksum = g.readEntryChecksum(encoded.Index, encoded.LogTerm)
 	}
+	g.reportToObserver(message)
 	g.loop.Notify(to.GetNode(), encoded)
 }
 

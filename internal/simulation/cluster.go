@@ -142,6 +142,7 @@ func (s *simulation) restartMachines(machines ...*machine) {
 			var err error
 			options := s.buildNodeOptions(errorfs.Wrap(m.fs, errorfs.InjectorFunc(p.observeFileOperation)))
 			options.MaxVersion, options.Controller.ActivationDelay = m.maxVersion, activationDelay
+			options.Replication.ObserveMessage = s.newRaftObserver(p)
 			if p.Node, err = node.Start(p.runner.Loop, options); err != nil {
 				panic(fmt.Sprintf("start node %d: %v", m.ID, err))
 			}

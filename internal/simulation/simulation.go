@@ -41,6 +41,7 @@ const (
 	RuleOwnership       = "ownership"
 	RuleDivergence      = "replica-divergence"
 	RuleDiskVerdict     = "wrong-disk-verdict"
+	RuleRaftInvariant   = "raft-invariant"
 	RuleUnexpectedError = "unexpected-error"
 )
 
@@ -116,6 +117,7 @@ type simulation struct {
 	isStopping bool
 
 	network
+	raftObservations
 	clients
 }
 

@@ -1,0 +1,102 @@
+package simulation
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+func init() {
+	registerFaults([]fault{
+		{name: "stalled disk writes", inject: (*simulation).injectStalledWrites},
+		{name: "stalled vote", inject: (*simulation).injectStalledVote},
+	})
+}
+
+// stallDisk stalls some or all of the disk work that m starts from now on, before or after it takes
+// effect. Its result usually crashes and restarts m, and otherwise lets the work finish.
+func (s *simulation) stallDisk(m *machine) (endStall func()) {
+	p := m.process
+	if p == nil {
+		return func() {}
+	}
+	p.runner.WorkStallRate, p.runner.ResultStallRate = drawElement(s.random, 0.1, 1, 1), drawElement(s.random, 0, 0.3)
+	s.logger.Debug("stalling a disk", "node", m.ID, "work_rate", p.runner.WorkStallRate, "result_rate", p.runner.ResultStallRate)
+	return func() {
+		if s.drawChance(0.7) {
+			s.crashMachines(m)
+			s.restartMachines(m)
+		}
+		p.runner.ResumeWork()
+	}
+}
+
+// provokeElection asks the leader of shard to transfer to successor, or cuts it off until undo is called.
+func (s *simulation) provokeElection(shard *cluster.Shard, successor *machine) (undo func()) {
+	leader := s.findLeader(shard)
+	if s.drawChance(0.5) {
+		for range 1 + s.random.IntN(2) {
+			s.transferLeadership(shard.ID, leader, successor.ID)
+		}
+		return func() {}
+	}
+	followers := excludeMachines(s.listReplicaMachines(shard), leader)
+	for _, follower := range followers {
+		s.deliverDisconnect(follower, leader)
+	}
+	return s.partitionMachines([]*machine{leader}, followers)
+}
+
+// injectStalledWrites stalls the disk of any member of a group across requests and elections.
+func (s *simulation) injectStalledWrites(task *eventloop.Task) bool {
+	shard := s.drawGroup()
+	members := s.listReplicaMachines(shard)
+	victim := drawElement(s.random, members...)
+	endStall := s.stallDisk(victim)
+	for range 1 + s.random.IntN(3) {
+		s.scheduleRequestsInSpan(s.drawMoveSpan())
+		task.Sleep(s.drawSkewedDuration(300 * time.Millisecond))
+		undo := s.provokeElection(shard, drawElement(s.random, victim, drawElement(s.random, members...)))
+		task.Sleep(s.drawSkewedDuration(time.Second))
+		undo()
+	}
+	endStall()
+	return true
+}
+
+// injectStalledVote stalls the disk of a candidate or a voter just before it writes a new term, and drops
+// the appends that it sends meanwhile. After a crash it then finds the others still in that election.
+func (s *simulation) injectStalledVote(task *eventloop.Task) bool {
+	shard, stallsVoter := s.drawGroup(), s.drawChance(0.3)
+	members := s.listReplicaMachines(shard)
+	var victim *machine
+	var cleanups []func()
+	removeListener := s.addRaftListener(shard.ID, func(sender *machine, message *raftpb.Message) {
+		kind := message.GetType()
+		switch {
+		case sender == victim && kind == raftpb.MsgApp:
+			cleanups = append(cleanups, s.blockLinks([]*machine{victim}, members))
+			return
+		case victim == nil && (kind == raftpb.MsgTimeoutNow || (kind == raftpb.MsgVote && stallsVoter)):
+			victim = s.getMachine(wire.ReplicaID(message.GetTo()).GetNode())
+		case victim == nil && kind == raftpb.MsgPreVote && !stallsVoter:
+			victim = sender
+		default:
+			return
+		}
+		cleanups = append(cleanups, s.stallDisk(victim))
+	})
+	defer s.provokeElection(shard, drawElement(s.random, members...))()
+	s.pollUntil(task, time.Second, func() bool { return victim != nil })
+	task.Sleep(s.drawSkewedDuration(time.Second / 2))
+	removeListener()
+	for _, cleanup := range cleanups {
+		cleanup()
+	}
+	task.Sleep(s.world.DrawDuration(0, time.Second/2))
+	return victim != nil
+}
