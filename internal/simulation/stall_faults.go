@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -14,6 +15,7 @@ func init() {
 	registerFaults([]fault{
 		{name: "stalled disk writes", inject: (*simulation).injectStalledWrites},
 		{name: "stalled vote", inject: (*simulation).injectStalledVote},
+		{name: "competing candidates", inject: (*simulation).injectCompetingCandidates},
 	})
 }
 
@@ -99,4 +101,43 @@ func (s *simulation) injectStalledVote(task *eventloop.Task) bool {
 	}
 	task.Sleep(s.world.DrawDuration(0, time.Second/2))
 	return victim != nil
+}
+
+// injectCompetingCandidates stalls the disks of two candidates, so that both enter one term. They then request
+// votes in turn, and the voters' disks stall during the first request.
+func (s *simulation) injectCompetingCandidates(task *eventloop.Task) bool {
+	shard := s.drawGroup()
+	members, leader := s.listReplicaMachines(shard), s.findLeader(shard)
+	var candidates []*machine
+	var resumeCallbacks []func()
+	removeListener := s.addRaftListener(shard.ID, func(sender *machine, message *raftpb.Message) {
+		if message.GetType() == raftpb.MsgPreVote && len(candidates) < 2 && !slices.Contains(candidates, sender) {
+			sender.process.runner.WorkStallRate = 1
+			candidates, resumeCallbacks = append(candidates, sender), append(resumeCallbacks, sender.process.runner.ResumeWork)
+		}
+	})
+	s.crashMachines(leader)
+	s.restartMachines(leader)
+	for _, member := range members {
+		s.deliverDisconnect(member, leader)
+	}
+	hasTwoCandidates := s.pollUntil(task, time.Second, func() bool { return len(candidates) == 2 })
+	removeListener()
+	defer s.blockLinks(candidates, candidates)()
+	task.Sleep(pollInterval)
+	for index, resumeCandidate := range resumeCallbacks {
+		var endCallbacks []func()
+		if index == 0 {
+			for _, voter := range excludeMachines(members, candidates...) {
+				endCallbacks = append(endCallbacks, s.stallDisk(voter))
+			}
+		}
+		resumeCandidate()
+		task.Sleep(s.world.DrawDuration(0, 50*time.Millisecond))
+		for _, endStall := range endCallbacks {
+			endStall()
+		}
+		task.Sleep(s.world.DrawDuration(0, 100*time.Millisecond))
+	}
+	return hasTwoCandidates
 }

@@ -9,7 +9,7 @@ func init() {
 			{"replication/group.go", "g.unwrittenCount++", "OLD\nfor _, response := range message.Responses {\n" +
 				"if PLANTED && len(message.Entries) == 0 && response.GetTo() != uint64(g.ID) {\ng.sendRaftMessage(response)\n}\n}"},
 		}},
-		{name: "vote-before-fsync", fault: "stalled vote", substitutions: []substitution{
+		{name: "vote-before-fsync", fault: "competing candidates", substitutions: []substitution{
 			plantBefore("replication/group.go", "g.host.writer.addUpdate(update)", "for _, response := range message.Responses {\n"+
 				"if response.GetType() == raftpb.MsgVoteResp && response.GetTo() != uint64(g.ID) {\ng.transmitRaftMessage(wire.ReplicaID(response.GetTo()), response)\n}\n}"),
 		}},
