@@ -141,7 +141,7 @@ groups:
           affected: *affected
           action: Start the other nodes of the shard that kshard status names. Delete no data directory.
       - record: kshard:affected
-        expr: kshard_data_alarms{kind=~"diverged|no_majority|unknown_entries"} > 0 or kshard_data_alarms_resolved{kind="diverged"} > 0
+        expr: kshard_data_alarms{kind=~"altered_value|diverged|no_majority|unknown_entries"} > 0 or kshard_data_alarms_resolved{kind=~"altered_value|diverged"} > 0
         labels: {condition: replicas_differ}
       - alert: KshardReplicasDiffer
         expr: count by (job, condition) (kshard:affected{condition="replicas_differ"})

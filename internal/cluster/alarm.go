@@ -9,6 +9,8 @@ type AlarmKind string
 const (
 	// AlarmDamaged reports a replica with unreadable data. It is rebuilt from another replica.
 	AlarmDamaged AlarmKind = "damaged"
+	// AlarmAlteredValue reports a value that fails its own checksum. It is fetched from another replica.
+	AlarmAlteredValue AlarmKind = "altered_value"
 	// AlarmDiverged reports a replica whose state differs from that of a majority. It is rebuilt.
 	AlarmDiverged AlarmKind = "diverged"
 	// AlarmNoMajority reports that the states of a group's replicas differ, and that no majority is
@@ -21,7 +23,7 @@ const (
 )
 
 // ReplicaAlarmKinds are the kinds that concern one replica.
-var ReplicaAlarmKinds = []AlarmKind{AlarmDamaged, AlarmDiverged, AlarmNoMajority, AlarmUnknownEntries}
+var ReplicaAlarmKinds = []AlarmKind{AlarmDamaged, AlarmAlteredValue, AlarmDiverged, AlarmNoMajority, AlarmUnknownEntries}
 
 // Alarm is a defect that a node has found in its stored data.
 type Alarm struct {

@@ -69,7 +69,7 @@ func appendKeyValue(buffer []byte, fieldNumber byte, kv *wire.KeyValue) ([]byte,
 	if valueLength > 0 {
 		buffer = appendFieldStart(buffer, 5, valueLength)
 	}
-	buffer, err := payload.AppendDecoded(buffer, kv.Value)
+	buffer, err := payload.AppendVerified(buffer, kv.Key, kv.Value)
 	if err != nil {
 		return buffer, fmt.Errorf("key %q at revision %d: %w", kv.Key, kv.ModRevision, err)
 	}

@@ -2,6 +2,7 @@ package etcdwire
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
@@ -19,6 +20,8 @@ type Event struct {
 	// that did not request it.
 	encoded []byte
 	err     error
+	// hasFailed publishes to the event loop that err is set.
+	hasFailed atomic.Bool
 }
 
 // NewEvent returns a shared event. The values of event stay aliased.
@@ -51,7 +54,13 @@ func (e *Event) encode() {
 	if e.err == nil && e.Previous.IsLive() {
 		e.encoded, e.err = appendKeyValue(e.encoded, 3, &e.Previous)
 	}
+	if e.err != nil {
+		e.hasFailed.Store(true)
+	}
 }
+
+// HasFailed reports whether an attempt to send the event has found an altered value. It is safe on any goroutine.
+func (e *Event) HasFailed() bool { return e.hasFailed.Load() }
 
 // getBody returns the encoded mvccpb.Event, which the caller must not change.
 func (e *Event) getBody(withPrevious bool) ([]byte, error) {

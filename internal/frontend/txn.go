@@ -44,6 +44,8 @@ type step struct {
 type transaction struct {
 	write            wire.Write
 	success, failure []step
+	// formatVersion selects the stored form of the value.
+	formatVersion wire.Version
 }
 
 func (t *transaction) addRequest(request *etcdwire.TxnRequest) error {
@@ -144,7 +146,7 @@ func (t *transaction) setMutation(operation *etcdwire.Operation) error {
 		}
 		t.write.Lease, t.write.TTL = operation.Lease, ttl
 	}
-	t.write.Mutation, t.write.Value = wire.MutationPut, payload.Encode(operation.Value)
+	t.write.Mutation, t.write.Value = wire.MutationPut, payload.EncodeInVersion(t.formatVersion, t.write.Key, operation.Value)
 	return nil
 }
 

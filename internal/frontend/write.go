@@ -19,8 +19,9 @@ type writeCall struct {
 	responseStorage                [1]etcdwire.OperationResponse
 }
 
-func newWriteCall(isTxn bool) *writeCall {
+func (h *handler) newWriteCall(isTxn bool) *writeCall {
 	c := &writeCall{isTxn: isTxn}
+	c.formatVersion = h.frontend.dependencies.Loop.GetActiveVersion()
 	c.write.Compares, c.success, c.failure = c.compareStorage[:0], c.successStorage[:0], c.failureStorage[:0]
 	return c
 }
@@ -29,7 +30,7 @@ func (h *handler) handleTxn(stream *grpcserver.Stream, message []byte) error {
 	if err := h.txn.Decode(message); err != nil {
 		return newInvalidError("%v", err)
 	}
-	c := newWriteCall(true)
+	c := h.newWriteCall(true)
 	if err := c.addRequest(&h.txn); err != nil {
 		return err
 	}
@@ -54,7 +55,7 @@ func (h *handler) handleMutation(stream *grpcserver.Stream, method string, kind 
 	if kind == etcdwire.OperationDelete && len(operation.RangeEnd) > 0 {
 		return h.startRangeDeletion(stream, &operation, message)
 	}
-	c := newWriteCall(false)
+	c := h.newWriteCall(false)
 	if err := c.addOperation(&operation, true); err != nil {
 		return err
 	}

@@ -162,7 +162,7 @@ func decompressValues(page []wire.KeyValue) {
 	}
 	buffer := make([]byte, 0, size)
 	for index := range page {
-		if extended, err := payload.AppendUncompressed(buffer, page[index].Value); err == nil {
+		if extended, err := payload.AppendUncompressed(buffer, page[index].Key, page[index].Value); err == nil {
 			page[index].Value, buffer = extended[len(buffer):], extended
 		}
 	}

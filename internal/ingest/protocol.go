@@ -65,6 +65,8 @@ type Request struct {
 	Revision, HistoryFloor wire.Revision
 	IsKeysOnly             bool
 	KeyValues              []wire.KeyValue
+	// AcceptsChecksums is false for a command of release 0.3, which cannot decode a value with a checksum.
+	AcceptsChecksums bool
 }
 
 // Code implements wire.Coder.
@@ -82,6 +84,9 @@ func (m *Request) Code(c *wire.Codec) {
 	wire.CodeInt(c, &m.HistoryFloor)
 	c.CodeBool(&m.IsKeysOnly)
 	wire.CodeList(c, &m.KeyValues, (*wire.KeyValue).Code)
+	if c.RequireVersion(wire.Version4, m.AcceptsChecksums) {
+		c.CodeBool(&m.AcceptsChecksums)
+	}
 }
 
 // Reply is the result of a call. KeyValues are as in Request.

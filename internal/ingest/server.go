@@ -13,6 +13,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/eventloop"
 	"github.com/rovana-cloud/kshard/internal/gateway"
 	"github.com/rovana-cloud/kshard/internal/keyspace"
+	"github.com/rovana-cloud/kshard/internal/payload"
 	"github.com/rovana-cloud/kshard/internal/sequencer"
 	"github.com/rovana-cloud/kshard/internal/shardclient"
 	"github.com/rovana-cloud/kshard/internal/wire"
@@ -45,7 +46,13 @@ func (s Server) HandleCall(task *eventloop.Task, message []byte, logOperation fu
 		return nil, status.Error(codes.FailedPrecondition, err.Error())
 	}
 	var encoded []byte
-	task.RunInBackground(func() { encoded = wire.Append(nil, &reply) })
+	task.RunInBackground(func() {
+		for index := 0; index < len(reply.KeyValues) && !request.AcceptsChecksums; index++ {
+			version := &reply.KeyValues[index]
+			version.Value = payload.RemoveChecksum(version.Key, version.Value)
+		}
+		encoded = wire.Append(nil, &reply)
+	})
 	return encoded, nil
 }
 

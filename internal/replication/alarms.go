@@ -35,6 +35,10 @@ func (l *alarmList) raiseAlarm(shard wire.ShardID, kind cluster.AlarmKind, descr
 	l.entries = append(l.entries, alarmEntry{Alarm: cluster.Alarm{Shard: shard, Kind: kind, Description: fmt.Sprintf("%.*s", maxDescriptionLength, firstLine)}})
 }
 
+func (l *alarmList) isActive(shard wire.ShardID, kind cluster.AlarmKind) bool {
+	return slices.ContainsFunc(l.entries, func(entry alarmEntry) bool { return entry.Shard == shard && entry.Kind == kind && !entry.IsResolved })
+}
+
 // resolveAlarms marks the alarms of shard that have one of kinds as resolved.
 func (l *alarmList) resolveAlarms(shard wire.ShardID, kinds ...cluster.AlarmKind) {
 	for index := range l.entries {

@@ -21,7 +21,7 @@ type appliedEntry struct {
 }
 
 func (g *Group) startApply() {
-	if g.isApplying || g.isStopped || len(g.applyQueue) == 0 {
+	if g.isApplying || g.database.isApplyPaused || g.isStopped || len(g.applyQueue) == 0 {
 		return
 	}
 	messages := g.applyQueue

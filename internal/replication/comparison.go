@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -18,7 +17,7 @@ import (
 // A comparison finds wrong data in files whose checksums are valid. During each scrub of its node,
 // the leader names its last index. Every member opens a view when it has applied that index, computes
 // the view's checksum and asks the others for theirs. A replica judges only itself, and has itself
-// rebuilt only if a majority of the voters agree on another checksum.
+// rebuilt only if a majority of the voters, none a copy of another, agree on another checksum.
 const (
 	checksumPollInterval = time.Second
 	// maxChecksumFailureCount is the number of consecutive unanswered polls after which a member is left out.
@@ -42,6 +41,8 @@ type comparison struct {
 	isRunning bool
 	// checksum is empty until it is complete.
 	checksum string
+	// lineage is that of the database when its view was opened.
+	lineage lineage
 }
 
 // checksumRequest asks for the recipient's checksum in a comparison, or starts that comparison.
@@ -63,10 +64,11 @@ func (m *checksumRequest) Code(c *wire.Codec) {
 // GetKind implements wire.Message.
 func (*checksumRequest) GetKind() wire.Kind { return 58 }
 
-// checksumReply has neither field set if the replica takes no part in the comparison.
+// checksumReply is zero if the replica takes no part in the comparison.
 type checksumReply struct {
 	Checksum  string
 	IsPending bool
+	Lineage   lineage
 }
 
 // Code implements wire.Coder.
@@ -74,6 +76,9 @@ func (m *checksumReply) Code(c *wire.Codec) {
 	c.RequireVersion(wire.Version3, true)
 	c.CodeString(&m.Checksum)
 	c.CodeBool(&m.IsPending)
+	if c.HasVersion(wire.Version4) {
+		m.Lineage.Code(c)
+	}
 }
 
 // GetKind implements wire.Message.
@@ -103,7 +108,7 @@ func (h *Host) handleChecksumRequest(caller eventloop.Caller, request *checksumR
 	if g := h.acceptPeerMessage(&request.peerHeader); g != nil {
 		c := &g.database.comparison
 		if c.id == request.Comparison {
-			reply.Checksum, reply.IsPending = c.checksum, c.isRunning || g.applied.Index < c.index
+			reply.Checksum, reply.Lineage, reply.IsPending = c.checksum, c.lineage, c.isRunning || g.applied.Index < c.index
 		} else if request.StartIndex != 0 && !c.isRunning {
 			c.joinComparison(g, request.Comparison, request.StartIndex)
 		}
@@ -127,19 +132,20 @@ func (c *comparison) compareView(g *Group, view *stateView, index uint64) {
 		return
 	}
 	d.useCount++
-	c.isRunning = true
+	c.isRunning, c.lineage = true, g.getLineage(d)
 	g.loop.StartTask(func(task *eventloop.Task) {
 		c.checksum = g.host.computeChecksum(task, d, view)
 		view.close()
 		d.release()
 		if c.checksum != "" {
-			c.judgeReplica(g, d, c.collectChecksums(task, g, d))
+			c.applyResult(task, g.host, d, voteCounter{votes: c.collectVotes(task, g, d), voters: g.applied.Voters, hasQuorum: g.hasQuorum})
 		}
 		c.isRunning = false
 	})
 }
 
-// computeChecksum returns "" if d fails or retires, or if the disk cannot spare the files that view retains.
+// computeChecksum returns "" if d fails or retires, if the disk cannot spare the files that view retains, or
+// if view has an altered record, which several replicas may have received through the log.
 func (h *Host) computeChecksum(task *eventloop.Task, d *database, view *stateView) string {
 	hash := sha256.New()
 	var cursor, lengths []byte
@@ -162,15 +168,18 @@ func (h *Host) computeChecksum(task *eventloop.Task, d *database, view *stateVie
 			return ""
 		}
 		h.scrubber.chargeBytes(task, checksumCostFactor*byteCount)
-		if len(cursor) == 0 {
+		if len(cursor) == 0 && view.hasAlteredRecord.Load() {
+			return ""
+		} else if len(cursor) == 0 {
 			return string(hash.Sum(nil))
 		}
 	}
 }
 
-// collectChecksums returns the checksum of each member, or "" for one that has none.
-func (c *comparison) collectChecksums(task *eventloop.Task, g *Group, d *database) map[wire.ReplicaID]string {
-	members, checksums := g.applied.listMembers(), map[wire.ReplicaID]string{}
+// collectVotes omits the members that have no checksum.
+func (c *comparison) collectVotes(task *eventloop.Task, g *Group, d *database) []checksumVote {
+	members := g.applied.listMembers()
+	votes := make([]checksumVote, len(members))
 	task.RunParallel(len(members), func(task *eventloop.Task, index int) {
 		for failureCount := 0; failureCount < maxChecksumFailureCount && !d.isRetired(); task.Sleep(checksumPollInterval) {
 			request := &checksumRequest{peerHeader: g.newPeerHeader(members[index], 0), Comparison: c.id}
@@ -182,32 +191,34 @@ func (c *comparison) collectChecksums(task *eventloop.Task, g *Group, d *databas
 			case reply.Checksum == "" && reply.IsPending:
 				failureCount = 0
 			default:
-				checksums[members[index]] = reply.Checksum
+				votes[index] = checksumVote{member: members[index], checksum: reply.Checksum, lineage: reply.Lineage}
 				return
 			}
 		}
 	})
-	return checksums
+	return slices.DeleteFunc(votes, func(vote checksumVote) bool { return vote.checksum == "" })
 }
 
-func (c *comparison) judgeReplica(g *Group, d *database, checksumsByMember map[wire.ReplicaID]string) {
-	h, checksums, majority := g.host, slices.Sorted(maps.Values(checksumsByMember)), ""
-	for _, checksum := range checksums {
-		if g.hasQuorum(func(id wire.ReplicaID) bool { return checksumsByMember[id] == checksum }) {
-			majority = checksum
-		}
+func (c *comparison) applyResult(task *eventloop.Task, h *Host, d *database, counter voteCounter) {
+	if d.isRetired() {
+		return
 	}
-	switch {
-	case d.isRetired():
-	case majority == c.checksum:
+	shard, description := d.record.Shard, fmt.Sprintf("at index %d, %s", c.index, counter.describeVotes())
+	switch counter.evaluateChecksum(c.checksum) {
+	case resultInconclusive:
+	case resultConfirmed:
 		h.scrubber.statistics.ComparisonCount++
-		h.alarms.resolveAlarms(g.Shard, cluster.AlarmNoMajority)
-	case majority != "":
-		d.recordDamage(fmt.Errorf("%w: its checksum at index %d is %.8x, expected %.8x", errDiverged, c.index, c.checksum, majority))
+		h.alarms.resolveAlarms(shard, cluster.AlarmNoMajority)
+		if own := (lineage{d.record.ID}); len(c.lineage) > 1 && h.awaitDatabase(task, d, func() error { return h.writeLineage(d.record, own) }) {
+			d.lineage = own
+		}
+	case resultDiverged:
+		d.recordDamage(fmt.Errorf("%w: %s", errDiverged, description))
 		h.stopDamagedGroups()
-	case slices.ContainsFunc(checksums, func(other string) bool { return other != "" && other != c.checksum }):
-		description := fmt.Sprintf("its checksum at index %d is %.8x, and those of all members are %.8x", c.index, c.checksum, checksums)
-		h.loop.Logger.Error("replicas differ and no majority agrees; nothing is rebuilt", "shard", g.Shard, "error", description)
-		h.alarms.raiseAlarm(g.Shard, cluster.AlarmNoMajority, description)
+	case resultDisputed:
+		description = fmt.Sprintf("%s/%s: %s", storeName, d.record.getDirectoryName(), description)
+		h.loop.Logger.Error("replicas differ and no independent majority agrees; nothing is rebuilt", "shard", shard, "error", description)
+		h.alarms.raiseAlarm(shard, cluster.AlarmNoMajority, description)
+		h.awaitDatabase(task, d, func() error { return h.checkpointDisputedDatabase(d) })
 	}
 }

@@ -71,6 +71,11 @@ type database struct {
 	// No work on the database succeeds afterward, even if it has ignored the error of a read.
 	damage     atomic.Pointer[error]
 	comparison comparison
+	// lineage is the stored one; see Group.getLineage.
+	lineage lineage
+	// repairer is nil unless the machine's records have checksums. It sets isApplyPaused while it uses the database.
+	repairer      *RecordRepairer
+	isApplyPaused bool
 	// useCount counts background work and open views. onUnused is nil until the database is retired,
 	// and runs when the count reaches zero.
 	useCount int
@@ -136,6 +141,9 @@ func (h *Host) inspectDatabase(d *database) error {
 	err := errors.Join(h.checkOwnerFile(d.record), h.checkBlobFilesExist(d))
 	if err == nil {
 		err = d.loadState()
+	}
+	if err == nil {
+		d.lineage, err = h.readLineage(d.record)
 	}
 	if err := errors.Join(err, d.db.Close()); err != nil {
 		return err

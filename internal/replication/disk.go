@@ -16,7 +16,8 @@ import (
 //	store/wal/                      the log of all replicas, and the records below
 //	store/marker/SEQUENCE           an empty file that tells the store from a copy of it
 //	store/replica-ID-GENERATION/    one Pebble database; each snapshot starts a new generation
-//	store/diverged-shard-N/         a database that differed from its peers, kept for diagnosis
+//	store/diverged-shard-N/         a database that differed from an independent majority
+//	store/disputed-replica-*/       a checkpoint of a database that differed without such a majority
 //	quarantine-N/                   a former store, kept until its replicas have been replaced
 const (
 	storeName        = "store"

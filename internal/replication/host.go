@@ -121,6 +121,7 @@ func NewHost(loop *eventloop.Loop, options Options) (*Host, error) {
 	h.registerPeerHandlers()
 	h.registerAdminHandlers()
 	eventloop.Handle(loop, h.handleChecksumRequest)
+	eventloop.Handle(loop, h.handleRecordRequest)
 	loop.AddDisconnectListener(func(node wire.NodeID) {
 		for _, group := range h.listActiveGroups() {
 			group.handleDisconnect(node)

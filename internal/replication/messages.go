@@ -186,6 +186,9 @@ type chunkReply struct {
 	IsRefused  bool
 	Batch      []byte
 	NextCursor []byte
+	// Checksum is that of Batch, and Lineage that of the source. Both are zero before format version 4.
+	Checksum uint32
+	Lineage  lineage
 }
 
 // Code implements wire.Coder.
@@ -193,6 +196,10 @@ func (m *chunkReply) Code(c *wire.Codec) {
 	c.CodeBool(&m.IsRefused)
 	c.CodeBytes(&m.Batch)
 	c.CodeBytes(&m.NextCursor)
+	if c.HasVersion(wire.Version4) {
+		wire.CodeInt(c, &m.Checksum)
+		m.Lineage.Code(c)
+	}
 }
 
 // GetKind implements wire.Message.

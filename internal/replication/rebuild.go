@@ -2,7 +2,6 @@ package replication
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -43,7 +42,8 @@ type rebuild struct {
 func (h *Host) stopDamagedGroups() {
 	for _, group := range h.groups {
 		if cause := group.database.getDamage(); cause != nil && !group.isStopped {
-			h.stopReplica(group.Shard, retention{})
+			// A diverged database is kept, and must then be complete without the log.
+			h.stopReplica(group.Shard, retention{shouldFlush: errors.Is(cause, errDiverged)})
 			h.startRebuild(group.database.record, cause)
 		}
 	}
@@ -111,20 +111,6 @@ func (r *rebuild) fetchCopy(task *eventloop.Task) {
 		h.loop.Logger.Warn("the source of a rebuild lacks entries that the damaged replica had", "shard", r.shard, "source_node", source.GetNode())
 		h.retireDatabase(fetched, retention{shouldDelete: true})
 		task.Sleep(time.Second + staleCopyDelayFactor*duration)
-	}
-}
-
-// moveDivergedDatabase keeps the shard's latest diverged database for diagnosis. A restart would
-// open it without an error under its old name.
-func (h *Host) moveDivergedDatabase(task *eventloop.Task, record replicaRecord) {
-	h.waitForRetiredDatabases(task, record.ID)
-	fs, path := h.options.FS, h.getStorePath(fmt.Sprint(divergedPrefix, record.Shard))
-	var err error
-	task.RunInBackground(func() {
-		err = errors.Join(fs.RemoveAll(path), fs.Rename(h.getStorePath(record.getDirectoryName()), path), h.syncDirectory(h.getStorePath("")))
-	})
-	if err != nil {
-		h.reportError(err)
 	}
 }
 

@@ -39,7 +39,7 @@ type scrubber struct {
 // ScrubStatistics count from the start of the process.
 type ScrubStatistics struct {
 	PassCount, ByteCount uint64
-	// ComparisonCount is the number of checksums of local replicas that matched those of a majority.
+	// ComparisonCount is the number of checksums of local replicas that a comparison has confirmed.
 	ComparisonCount uint64
 }
 
@@ -55,7 +55,7 @@ func (s *scrubber) runPasses(task *eventloop.Task) {
 		}
 		shouldCompare := startTime >= nextComparisonTime
 		for _, group := range h.groups {
-			if s.verifyDatabase(task, group.database) && shouldCompare {
+			if s.verifyDatabase(task, group.database) && (shouldCompare || h.alarms.isActive(group.Shard, cluster.AlarmNoMajority)) {
 				group.requestComparison()
 			}
 		}

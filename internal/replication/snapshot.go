@@ -119,7 +119,7 @@ func (g *Group) serveChunk(caller eventloop.Caller, request *chunkRequest) {
 	}
 	t.deadline = g.loop.GetTime() + transferTimeout
 	t.useCount++
-	reply := &chunkReply{}
+	reply := &chunkReply{Lineage: g.getLineage(t.database)}
 	g.host.useDatabase(t.database, func() error { return readChunk(t.view, request.Cursor, g.host.options.SnapshotChunkBytes, reply) }, func(err error) {
 		if t.release(); err == nil {
 			g.loop.Reply(caller, reply)
@@ -133,7 +133,10 @@ func (g *Group) serveChunk(caller eventloop.Caller, request *chunkRequest) {
 func readChunk(view *stateView, cursor []byte, chunkBytes int, reply *chunkReply) (err error) {
 	var batch pebble.Batch
 	reply.NextCursor, err = view.visitRecords(cursor, chunkBytes, func(key, value []byte) error { return batch.Set(key, value, nil) })
-	reply.Batch = batch.Repr()
+	reply.Batch, reply.Checksum = batch.Repr(), computeEntryChecksum(batch.Repr())
+	if view.hasRepairableRecord.Load() {
+		*reply = chunkReply{IsRefused: true} // The next transfer sees the repaired record.
+	}
 	return err
 }
 
@@ -188,13 +191,15 @@ func (h *Host) fetchChunks(task *eventloop.Task, staged *database, source wire.R
 			failureCount++
 			continue
 		}
-		if reply.IsRefused || !h.awaitDatabase(task, staged, func() error { return staged.writeChunk(reply) }) {
+		staged.lineage = newLineage(slices.Concat(staged.lineage, reply.Lineage, lineage{source, staged.record.ID})...)
+		isAltered := reply.Checksum != 0 && reply.Checksum != computeEntryChecksum(reply.Batch)
+		if reply.IsRefused || isAltered || !h.awaitDatabase(task, staged, func() error { return staged.writeChunk(reply) }) {
 			return false
 		}
 		byteCount += int64(len(reply.Batch))
 		if len(reply.NextCursor) == 0 {
 			h.loop.Logger.Info("fetched snapshot", "shard", request.Shard, "bytes", byteCount, "duration", h.loop.GetTime()-startTime)
-			return true
+			return h.awaitDatabase(task, staged, func() error { return h.writeLineage(staged.record, staged.lineage) })
 		}
 		request.Cursor, failureCount = reply.NextCursor, 0
 		task.Sleep(max(startTime+h.getTransferDuration(byteCount), h.chargeSnapshotBytes(len(reply.Batch))) - h.loop.GetTime())

@@ -3,6 +3,7 @@ package replication
 import (
 	"bytes"
 	"errors"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -11,10 +12,28 @@ import (
 
 // stateView is a replica's state as of one applied entry. Snapshots and checksums see a state only
 // through it. Replicas that have applied the same entries yield the same records.
-type stateView struct{ snapshot *engine.Snapshot }
+type stateView struct {
+	snapshot *engine.Snapshot
+	repairer *RecordRepairer
+	// hasAlteredRecord is true once a visited record has failed its own checksum. hasRepairableRecord
+	// additionally requires that some member may still have the intact record.
+	hasAlteredRecord, hasRepairableRecord atomic.Bool
+}
 
 // openView is safe on any goroutine. The caller must keep d open until it closes the view.
-func (d *database) openView() *stateView { return &stateView{d.db.NewSnapshot()} }
+func (d *database) openView() *stateView {
+	return &stateView{snapshot: d.db.NewSnapshot(), repairer: d.repairer}
+}
+
+func (v *stateView) verifyRecord(key, value []byte) {
+	if v.repairer == nil || v.repairer.verifyRecord(key, value) == nil {
+		return
+	}
+	v.hasAlteredRecord.Store(true)
+	if v.repairer.addKey(key) != repairImpossible {
+		v.hasRepairableRecord.Store(true)
+	}
+}
 
 func (v *stateView) close() { _ = v.snapshot.Close() } // never fails
 
@@ -37,6 +56,7 @@ func (v *stateView) visitRecords(cursor []byte, maxBytes int, visit func(key, va
 		value, err = iterator.ValueAndErr()
 		if err == nil && !bytes.Equal(iterator.Key(), appliedKey) {
 			maxBytes -= len(iterator.Key()) + len(value)
+			v.verifyRecord(iterator.Key(), value)
 			err = visit(iterator.Key(), value)
 		}
 	}

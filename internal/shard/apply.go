@@ -18,11 +18,12 @@ import (
 // anyRoutingVersion exempts a request from the check of when the shard acquired its key.
 const anyRoutingVersion = math.MaxUint64
 
-// applier is the background half of a replica. Only its atomic fields are shared with the loop.
+// applier is the background half of a replica. Only its atomic fields and verifier are shared with the loop.
 type applier struct {
 	store       *mvcc.Store
 	state       state
 	largeValues tuning.LargeValues
+	verifier    valueVerifier
 	// hasFeeds makes the applier collect events, which costs a read of each previous value.
 	hasFeeds atomic.Bool
 	// releaseCount is state.ReleaseCount, published before the deletion is committed. A background
@@ -124,7 +125,12 @@ func (m *writesCommand) apply(a *applier, writer *mvcc.Writer, result *applyResu
 		}
 		if reply.Succeeded && !write.WithPrevious {
 			reply.Previous.Key, reply.Previous.Value = "", nil
+		} else if !a.verifier.verifyVersion(&reply.Previous) {
+			*reply = wire.WriteReply{Header: wire.Header{Status: wire.StatusAlteredValue}}
 		}
+	}
+	if !verifyAll(result.events, a.verifier.verifyEvent) {
+		result.hasEvents, result.events = false, nil
 	}
 	return nil
 }

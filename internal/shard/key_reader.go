@@ -44,7 +44,7 @@ func newKeyReader(r *replica) *keyReader {
 // that it shares with other keys.
 func (k *keyReader) readKey(key string, revision wire.Revision, done func(version wire.KeyValue, isValid bool)) {
 	r := k.replica
-	if version, isCached := r.store.GetCached(key, revision); isCached && r.applier.releaseCount.Load() == r.state.ReleaseCount {
+	if version, isCached := r.store.GetCached(key, revision); isCached && r.applier.releaseCount.Load() == r.state.ReleaseCount && r.applier.verifier.verifyVersion(&version) {
 		done(version, true)
 		return
 	}
@@ -79,7 +79,7 @@ func (k *keyReader) readMisses() {
 			miss := &misses[index]
 			version, err := r.store.Get(miss.key, miss.revision)
 			if err == nil {
-				miss.version, miss.isRead = version, true
+				miss.version, miss.isRead = version, r.applier.verifier.verifyVersion(&version)
 				heldBytes.Add(int64(len(version.Value)))
 			} else if !errors.Is(err, mvcc.ErrCompacted) {
 				return err

@@ -82,7 +82,7 @@ func (l *leader) getElapsed() time.Duration { return l.loop.GetTime() + l.elapse
 // propose appends a command to the log. If it returns false, the command is in no log and done is
 // never called.
 func (l *leader) propose(body command, done func(*applyResult)) bool {
-	if l.hasResigned {
+	if l.hasResigned || l.hasAlteredVersion(body) {
 		return false
 	}
 	entry := &logEntry{elapsed: l.getElapsed(), command: body, countsRecreations: true}

@@ -112,6 +112,11 @@ func (l *leader) exportChunk(request *exportRequest, done func(*exportReply, wir
 	}
 	isBuffered := export.readBufferedTail(&l.outgoing)
 	reply := func() {
+		if !l.applier.verifier.verifyReply(&export.exportReply) {
+			l.outgoing = outgoingMove{} // The value may have been altered in its buffer.
+			done(nil, wire.StatusBusy)
+			return
+		}
 		l.outgoing.recordExport(l.loop.GetTime(), export.reached == source.LastRevision, export.maxBytes)
 		export.Header = l.group.GetHeader(wire.StatusOK)
 		export.finishReply()

@@ -25,6 +25,7 @@ type replica struct {
 	// leader is nil unless the group leads.
 	leader          *leader
 	keys            *keyReader
+	repairer        *replication.RecordRepairer
 	unreportedReads followerReads
 	discardLag      measure.LagTracker
 
@@ -42,6 +43,8 @@ func openReplica(s *Service, group *replication.Group, db *engine.DB, seed []byt
 		return nil, err
 	}
 	r.store, r.applier.store, r.state, r.closed = store, store, r.applier.state, r.applier.state.LastRevision
+	r.repairer = group.NewRecordRepairer(mvcc.VerifyRecord)
+	r.applier.verifier = valueVerifier{store: store, reportRecord: r.repairer.ReportRecord}
 	r.applier.largeValues = r.loop.Tuning.LargeValues
 	r.scheduleDemand, r.keys = s.loop.NewTrigger(r.forwardDemand), newKeyReader(r)
 	r.feeds, r.feedsByScope = map[feedKey]*feed{}, map[string][]*feed{}
@@ -110,6 +113,7 @@ func (r *replica) tick() {
 	r.discardLag.UpdateLag(r.loop.GetTime(), r.state.DiscardedRevision, r.getCompactRevision())
 	r.maintainFeeds()
 	r.reportReads()
+	r.repairer.StartRepairs()
 	if r.leader != nil {
 		r.leader.tick()
 	}

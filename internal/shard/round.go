@@ -154,6 +154,7 @@ func (l *leader) dequeueRequests() requests {
 func (l *leader) proposeRound(current *round, revisions sequencer.Range) {
 	l.service.roundTimes.Allocation.FinishStage(&current.stageTime, l.loop.GetTime())
 	lastIndex := l.group.GetLastIndex()
+	current.writes = l.refuseAlteredWrites(current.writes)
 	// Revisions of dropped proposals are never used: their requests join a later round.
 	if !l.proposeWrites(current.writes, current.base, revisions) {
 		for _, dropped := range current.writes {

@@ -88,11 +88,13 @@ func (r *replica) admitScan(caller eventloop.Caller, queued queuedScan, revision
 			return
 		}
 		var reply wire.ShardReply
+		var isIntact bool
 		r.readInBackground(func() (err error) {
 			reply, err = scan()
+			isIntact = err == nil && r.applier.verifier.verifyReply(reply)
 			return err
 		}, func(isValid bool) {
-			if isValid {
+			if isValid && isIntact {
 				*reply.GetHeader() = r.group.GetHeader(reply.GetHeader().Status)
 				r.loop.Reply(caller, reply)
 			} else {

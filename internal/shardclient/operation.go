@@ -177,6 +177,9 @@ func (op *operation) handleReply(reply wire.ShardReply) {
 	case wire.StatusNotOwner, wire.StatusBusy:
 		op.endAttempt(true)
 		op.retryLater()
+	case wire.StatusAlteredValue:
+		op.endAttempt(false)
+		op.retryLater()
 	default:
 		op.shard.adjustWindow()
 		op.finish(reply)

@@ -153,7 +153,7 @@ func (s *simulation) drawWrite(key string) wire.Write {
 // createValue returns a stored value that no other write has.
 func (s *simulation) createValue(paddingBytes int) []byte {
 	s.valueCount++
-	value := fmt.Append(nil, "value ", s.valueCount, " ")
+	value := fmt.Append(nil, valueText, s.valueCount, " ")
 	for range paddingBytes {
 		value = append(value, byte(s.random.Uint32()))
 	}
@@ -191,6 +191,7 @@ func (s *simulation) callGateway(p *process, start func(finish func(err error) b
 
 // sendWrite sends write and records the outcome. done is never called if p stops first.
 func (s *simulation) sendWrite(p *process, write wire.Write, done func(*wire.WriteReply, error)) {
+	write.Value = encodeValue(p.Loop.GetActiveVersion(), write.Key, write.Value)
 	s.callGateway(p, func(finish func(error) bool) {
 		record, startTime := s.history.AddWrite(write), s.world.GetTime()
 		p.Gateway.Write(write, func(reply *wire.WriteReply, err error) {

@@ -4,8 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -20,12 +18,8 @@ func init() {
 	registerFaults([]fault{
 		{name: "latent damage", inject: func(s *simulation, task *eventloop.Task) bool { return s.injectLatentDamage(task, false) }},
 		{name: "latent damage and a lost disk", inject: func(s *simulation, task *eventloop.Task) bool { return s.injectLatentDamage(task, true) }, isExclusive: true},
-		{name: "diverged replica", inject: (*simulation).injectDivergence, isExclusive: true},
 	})
 }
-
-// divergentKey is in the replication layer's table, so that no client can see it.
-const divergentKey = "\x00divergent"
 
 // drawIntactReplica returns a running replica whose group can survive its loss, or a nil machine.
 func (s *simulation) drawIntactReplica() (*machine, wire.ShardID, wire.ReplicaID) {
@@ -136,48 +130,4 @@ func listDatabaseFiles(fs vfs.FS, directory string) ([]string, error) {
 		}
 	}
 	return names, errors.Join(err, db.Close())
-}
-
-// injectDivergence adds a key to one replica, with valid checksums, and waits until the replicas agree.
-func (s *simulation) injectDivergence(task *eventloop.Task) bool {
-	victim, shardID, id := s.drawIntactReplica()
-	if victim == nil {
-		return false
-	}
-	s.crashMachines(victim)
-	directory, err := findDatabase(victim.fs, id)
-	if err == nil {
-		addDivergentKey(victim.fs, directory)
-	}
-	s.restartMachines(victim)
-	// A snapshot may spread the key to a majority.
-	s.waitUntil(task, "a diverged replica to be rebuilt", func() bool {
-		task.Sleep(time.Second / 2)
-		shard, keyCount := s.getState().FindShard(shardID), 0
-		if shard == nil {
-			return true
-		}
-		for _, replica := range shard.Replicas {
-			m := s.getMachine(replica.ID.GetNode())
-			rows, err := dumpReplica(m.fs.CrashClone(vfs.CrashCloneCfg{}), replica.ID)
-			if err != nil || len(rows) == 0 || hasActiveAlarm(m) {
-				return false
-			}
-			if slices.ContainsFunc(rows, func(row string) bool { return strings.HasPrefix(row, divergentKey) }) {
-				keyCount++
-			}
-		}
-		return keyCount == 0 || keyCount == len(shard.Replicas)
-	})
-	return err == nil
-}
-
-func addDivergentKey(fs vfs.FS, directory string) {
-	db, err := openDatabase(fs, directory, false)
-	if err == nil {
-		err = errors.Join(db.Set([]byte(divergentKey), nil, pebble.NoSync), db.Flush(), db.Close())
-	}
-	if err != nil {
-		panic(err)
-	}
 }

@@ -47,7 +47,7 @@ func (w *ingestWorkload) newIngestCommand(kind ingestKind, base wire.Revision) *
 	}
 	for index, key := range keys {
 		revision := base + wire.Revision(index+1)
-		command.Versions = append(command.Versions, wire.KeyValue{Key: key, Value: w.createValue(0), CreateRevision: revision, ModRevision: revision, Version: 1})
+		command.Versions = append(command.Versions, wire.KeyValue{Key: key, Value: encodeValue(w.getState().GetFormatVersion(), key, w.createValue(0)), CreateRevision: revision, ModRevision: revision, Version: 1})
 	}
 	if kind == kindRestore {
 		return command

@@ -100,6 +100,7 @@ func (c *Cluster) callController(ctx context.Context, method string, body, resul
 
 // readPages returns the pages that request selects, from the start of the key space.
 func (c *Cluster) readPages(ctx context.Context, request ingest.Request) pages {
+	request.AcceptsChecksums = c.state.GetFormatVersion() >= wire.Version4
 	return func(yield func([]wire.KeyValue, error) bool) {
 		for {
 			reply, err := c.callGateway(ctx, request)
@@ -117,7 +118,7 @@ func (c *Cluster) readObjects(ctx context.Context, request ingest.Request) pages
 		return func(yield func([]wire.KeyValue, error) bool) {
 			for page, err := range prefetchPages(ctx, func(ctx context.Context) pages { return c.readPages(ctx, request) }) {
 				for index := 0; err == nil && index < len(page); index++ {
-					if page[index].Value, err = payload.AppendDecoded(nil, page[index].Value); err != nil {
+					if page[index].Value, err = payload.AppendVerified(nil, page[index].Key, page[index].Value); err != nil {
 						err = fmt.Errorf("key %q: %w", page[index].Key, err)
 					}
 				}
@@ -148,7 +149,7 @@ func (c *Cluster) sendVersions(ctx context.Context, request ingest.Request, vers
 	for index := range versions {
 		version := &versions[index]
 		if version.IsLive() {
-			version.Value = payload.Encode(version.Value)
+			version.Value = payload.EncodeInVersion(c.state.GetFormatVersion(), version.Key, version.Value)
 		}
 		if byteCount += len(version.Key) + len(version.Value) + maxMetadataBytes; byteCount < admin.MaxBatchBytes && index < len(versions)-1 {
 			continue

@@ -5,6 +5,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/eventloop"
 	"github.com/rovana-cloud/kshard/internal/flowcontrol"
 	"github.com/rovana-cloud/kshard/internal/wire"
+	"slices"
 )
 
 // watcherState names what a watcher waits for.
@@ -146,6 +147,11 @@ func (w *watcher) sendEvents(log *eventLog, start int) {
 	}
 	events := w.filterEvents(log.events[start:end:end])
 	if len(events) == 0 {
+		return
+	}
+	// An event that was altered in this gateway has ended a stream, and would end each resumed one.
+	if w.state != stateLive && slices.ContainsFunc(events, (*etcdwire.Event).HasFailed) {
+		w.expire(w.position + 1)
 		return
 	}
 	w.lastSentRevision, w.hasRecentEvents = events[len(events)-1].Current.ModRevision, true

@@ -132,10 +132,13 @@ const (
 	StatusUnavailable
 	// StatusNotEmpty means that a restore or an import would delete keys that clients wrote.
 	StatusNotEmpty
+	// StatusAlteredValue means that the previous value of a write awaits its repair. The write may have
+	// applied, so a later attempt must search for it.
+	StatusAlteredValue
 )
 
 func (s Status) String() string {
-	names := [...]string{"ok", "not leader", "not owner", "compacted", "busy", "no space", "unavailable", "not empty"}
+	names := [...]string{"ok", "not leader", "not owner", "compacted", "busy", "no space", "unavailable", "not empty", "altered value"}
 	if int(s) < len(names) {
 		return names[s]
 	}

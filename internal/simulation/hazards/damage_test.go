@@ -11,7 +11,25 @@ func init() {
 			plantFalse("replication/scrub.go", "s.verifyDatabase(task, group.database)"),
 		}},
 		{name: "divergence-is-ignored", fault: "diverged replica", substitutions: []substitution{
-			plantTrue("replication/comparison.go", "majority == c.checksum"),
+			plantTrue("replication/comparison_result.go", "c.hasIndependentQuorum(nil, agreeing)"),
+		}},
+		{name: "copy-counts-as-a-vote", fault: "diverged replica", substitutions: []substitution{
+			plantTrue("replication/comparison_result.go", "!isRelated"),
+		}},
+		{name: "altered-value-is-served", fault: "altered values", substitutions: []substitution{
+			plantTrue("shard/value_verifier.go", "payload.IsIntact(version.Key, version.Value)"),
+		}},
+		{name: "altered-value-enters-a-snapshot", fault: "altered values", substitutions: []substitution{
+			plantFalse("replication/snapshot.go", "view.hasRepairableRecord.Load()"),
+		}},
+		{name: "altered-value-is-not-repaired", fault: "altered values", substitutions: []substitution{
+			plantFalse("replication/record_repairer.go", "fetched.intactValue != nil"),
+		}},
+		{name: "altered-write-is-committed", fault: "altered messages", substitutions: []substitution{
+			plantTrue("shard/value_verifier.go", "l.verifyReceivedValue(pending.write.Key, pending.write.Value)"),
+		}},
+		{name: "altered-move-chunk-is-committed", fault: "altered messages", substitutions: []substitution{
+			plantFalse("shard/leader.go", "l.hasAlteredVersion(body)"),
 		}},
 	})
 }

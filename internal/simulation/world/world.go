@@ -40,6 +40,8 @@ type World struct {
 	Logger *slog.Logger
 	// Filter, if set, drops each message for which it returns false.
 	Filter func(from, to wire.NodeID, message wire.Message) bool
+	// AlterMessage, if set, may modify the encoding of each message that is sent.
+	AlterMessage func(message wire.Message, data []byte)
 	// GetExtraDelay, if set, returns a further delay for each message that passed Filter. Later
 	// messages overtake one whose result is positive.
 	GetExtraDelay func(from, to wire.NodeID, message wire.Message) time.Duration
@@ -111,6 +113,9 @@ func (w *World) transmit(from *Node, to wire.NodeID, envelope wire.Envelope) {
 	if err != nil {
 		from.Halt(fmt.Errorf("send %T: %w", envelope.Message, err))
 		return
+	}
+	if w.AlterMessage != nil {
+		w.AlterMessage(envelope.Message, data)
 	}
 	clusterID := from.Loop.GetClusterID()
 	deliver := func() {

@@ -1,0 +1,125 @@
+package simulation
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/payload"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+func init() {
+	registerFaults([]fault{
+		{name: "altered values", inject: (*simulation).injectAlteredValues, isExclusive: true},
+		{name: "altered messages", inject: (*simulation).injectAlteredMessages},
+	})
+}
+
+// An alteration replaces valueText, which starts each result of createValue, with alteredText.
+const valueText, alteredText = "value ", "VALUE "
+
+// encodeValue converts a result of createValue to the stored form that a gateway uses for key in version.
+func encodeValue(version wire.Version, key string, stored []byte) []byte {
+	value, err := payload.AppendDecoded(nil, stored)
+	if err != nil || len(stored) == 0 {
+		return stored
+	}
+	return payload.EncodeInVersion(version, key, value)
+}
+
+// alterValue alters the first value in data if that value has a checksum, and reports whether it did.
+func alterValue(data []byte) bool {
+	header := payload.EncodeInVersion(wire.Version4, "", nil)
+	offset := bytes.Index(data, []byte(valueText))
+	return offset >= len(header) && data[offset-len(header)] == header[0] && copy(data[offset:], alteredText) > 0
+}
+
+// injectAlteredMessages alters values on their way to a storage node: in writes, moves, snapshots and repairs.
+func (s *simulation) injectAlteredMessages(task *eventloop.Task) (hasAltered bool) {
+	s.world.AlterMessage = func(message wire.Message, data []byte) {
+		switch message.(type) {
+		case *wire.ReadReply, *wire.CopyReply, *wire.WriteReply, *wire.ScanReply, *wire.ChangesReply, *wire.FeedUpdate:
+			// The front end verifies these, and is not simulated.
+		default:
+			hasAltered = (message.GetKind() != raftMessageKind && s.drawChance(0.3) && alterValue(data)) || hasAltered
+		}
+	}
+	s.waitDuringFault(task)
+	s.world.AlterMessage = nil
+	return hasAltered
+}
+
+// injectAlteredValues alters values of one replica under valid block checksums. Another node may start with
+// an empty disk at the same time, and then needs a snapshot.
+func (s *simulation) injectAlteredValues(task *eventloop.Task) bool {
+	victim, shardID, id := s.drawIntactReplica()
+	if victim == nil || shardID == wire.CatalogShard || s.getState().GetFormatVersion() < wire.Version4 {
+		return false
+	}
+	victims, appliedIndex, alteredCount := []*machine{victim}, victim.process.Host.FindGroup(shardID).GetAppliedIndex(), 0
+	s.crashMachines(victim)
+	if directory, err := findDatabase(victim.fs, id); err == nil {
+		alteredCount = s.alterStoredValues(victim.fs, directory)
+	}
+	s.waitUntil(task, "the other replicas to catch up", func() bool { return s.haveOthersApplied(victim, shardID, appliedIndex) })
+	if shard := s.getState().FindShard(shardID); shard != nil {
+		if other := drawElement(s.random, s.listReplicaMachines(shard)...); s.canLoseDisk(other) {
+			s.crashAndReplaceDisk(other, vfs.NewCrashableMem())
+			victims = append(victims, other)
+		}
+	}
+	victim.hasDamage = true
+	defer func() { victim.hasDamage = false }()
+	s.restartMachines(victims...)
+	s.world.AlterMessage = func(message wire.Message, data []byte) {
+		const recordReplyKind = 57 // Its recipient verifies it.
+		if message.GetKind() != recordReplyKind && bytes.Contains(data, []byte(alteredText)) {
+			s.reportViolation(RuleDivergence, "an altered value left node %d in a %T", victim.ID, message)
+		}
+	}
+	defer func() { s.world.AlterMessage = nil }()
+	s.waitUntil(task, "the repair of altered values", func() bool {
+		task.Sleep(time.Second / 4)
+		rows, err := dumpReplica(victim.fs.CrashClone(vfs.CrashCloneCfg{}), id)
+		if group := victim.process.Host.FindGroup(shardID); victim.process.Host.GetDisk() == 0 || (err != nil && group != nil && group.ID == id) {
+			return false
+		}
+		return !hasActiveAlarm(victim) && !slices.ContainsFunc(rows, func(row string) bool { return bytes.Contains([]byte(row), []byte(alteredText)) })
+	})
+	return alteredCount > 0
+}
+
+func (s *simulation) alterStoredValues(fs vfs.FS, directory string) (alteredCount int) {
+	rate := drawElement(s.random, 0.1, 1)
+	editDatabase(fs, directory, func(db *pebble.DB) error {
+		iterator, err := db.NewIter(nil)
+		if err != nil {
+			return err
+		}
+		for isValid := iterator.First(); isValid && err == nil; isValid = iterator.Next() {
+			if value := bytes.Clone(iterator.Value()); alterValue(value) && s.drawChance(rate) {
+				alteredCount++
+				err = db.Set(iterator.Key(), value, pebble.NoSync)
+			}
+		}
+		return errors.Join(err, iterator.Close())
+	})
+	return alteredCount
+}
+
+// editDatabase changes the database of a stopped node, and leaves the checksums of its blocks valid.
+func editDatabase(fs vfs.FS, directory string, edit func(*pebble.DB) error) {
+	db, err := openDatabase(fs, directory, false)
+	if err == nil {
+		err = errors.Join(edit(db), db.Flush(), db.Close())
+	}
+	if err != nil {
+		panic(err)
+	}
+}

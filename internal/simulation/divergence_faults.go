@@ -1,0 +1,120 @@
+package simulation
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+func init() {
+	registerFaults([]fault{{name: "diverged replica", inject: (*simulation).injectDivergence, isExclusive: true}})
+}
+
+// divergentKey is in the replication layer's table, so that no client can see it.
+const divergentKey = "\x00divergent"
+
+// injectDivergence adds a key to one replica, with valid checksums, and may have a second replica copy it.
+// It then waits until the replicas agree.
+func (s *simulation) injectDivergence(task *eventloop.Task) bool {
+	victim, shardID, id := s.drawIntactReplica()
+	if victim == nil || s.getState().GetFormatVersion() < wire.Version4 {
+		return false
+	}
+	shard := s.getState().FindShard(shardID)
+	s.crashMachines(victim)
+	directory, err := findDatabase(victim.fs, id)
+	if err == nil {
+		editDatabase(victim.fs, directory, func(db *pebble.DB) error { return db.Set([]byte(divergentKey), nil, pebble.NoSync) })
+	}
+	s.restartMachines(victim)
+	if other := drawElement(s.random, shard.Replicas...).ID; other != id {
+		pair := []*machine{victim, s.getMachine(other.GetNode())}
+		undo := s.partitionMachines(pair, excludeMachines(s.listReplicaMachines(shard), pair...))
+		s.restartWithoutDatabases(other)
+		task.Sleep(2 * time.Second)
+		undo()
+	}
+	s.waitUntil(task, "a diverged replica to be rebuilt", func() bool {
+		task.Sleep(time.Second / 2)
+		shard := s.getState().FindShard(shardID)
+		return shard == nil || s.settleDivergence(shard)
+	})
+	for _, m := range s.listReplicaMachines(shard) {
+		s.checkDivergedDatabases(m)
+	}
+	return err == nil
+}
+
+// settleDivergence reports whether all replicas of shard agree, which snapshots may achieve by spreading
+// divergentKey. It follows the operator's procedure of docs/damage.md for a dispute.
+func (s *simulation) settleDivergence(shard *cluster.Shard) bool {
+	var diverged []wire.ReplicaID
+	var divergedIndex, intactIndex uint64
+	hasAlarm, isDisputed := false, false
+	for _, replica := range shard.Replicas {
+		m := s.getMachine(replica.ID.GetNode())
+		rows, err := dumpReplica(m.fs.CrashClone(vfs.CrashCloneCfg{}), replica.ID)
+		group := m.process.Host.FindGroup(shard.ID)
+		if err != nil || len(rows) == 0 || group == nil {
+			return false
+		}
+		hasAlarm = hasAlarm || hasActiveAlarm(m)
+		if !slices.ContainsFunc(rows, func(row string) bool { return strings.HasPrefix(row, divergentKey) }) {
+			intactIndex = max(intactIndex, group.GetAppliedIndex())
+			continue
+		}
+		diverged, divergedIndex = append(diverged, replica.ID), max(divergedIndex, group.GetAppliedIndex())
+		isDisputed = isDisputed || slices.ContainsFunc(m.process.Host.ListAlarms(), func(alarm cluster.Alarm) bool {
+			return alarm.Shard == shard.ID && alarm.Kind == cluster.AlarmNoMajority && !alarm.IsResolved
+		})
+	}
+	if isDisputed && intactIndex >= divergedIndex {
+		s.result.Counts["operator: settled a dispute"]++
+		s.restartWithoutDatabases(diverged...)
+	}
+	return !hasAlarm && (len(diverged) == 0 || len(diverged) == len(shard.Replicas))
+}
+
+func (s *simulation) restartWithoutDatabases(ids ...wire.ReplicaID) {
+	for _, id := range ids {
+		m := s.getMachine(id.GetNode())
+		s.crashMachines(m)
+		if directory, err := findDatabase(m.fs, id); err == nil {
+			if err := m.fs.RemoveAll(directory); err != nil {
+				panic(err)
+			}
+		}
+		s.restartMachines(m)
+	}
+}
+
+// checkDivergedDatabases requires that m has rejected only databases with divergentKey.
+func (s *simulation) checkDivergedDatabases(m *machine) {
+	fs := m.fs.CrashClone(vfs.CrashCloneCfg{})
+	store := fs.PathJoin(dataDirectory, "store")
+	names, _ := fs.List(store) // An empty disk has none.
+	for _, name := range slices.Sorted(slices.Values(names)) {
+		if !strings.HasPrefix(name, "diverged-") {
+			continue
+		}
+		db, err := openDatabase(fs, fs.PathJoin(store, name), true)
+		if err == nil {
+			_, closer, getErr := db.Get([]byte(divergentKey))
+			if getErr == nil {
+				getErr = closer.Close()
+			}
+			err = errors.Join(getErr, db.Close())
+		}
+		if err != nil {
+			s.reportViolation(RuleDivergence, "node %d has rejected the intact database %s: read %q: %v", m.ID, name, divergentKey, err)
+		}
+	}
+}
