@@ -58,4 +58,4 @@ copies it again, but spares the plan a case for each step of a move or a members
 
 The hazards in `internal/simulation/hazards/recovery_test.go` each failed seed 1 or 5.
 
-**Open:** a silent gateway can still acknowledge a lost write, as above. By reading, a delayed copy of a fill's write can also apply; no test reproduces that.
+**Open:** a silent gateway can still acknowledge a lost write, as above. Later faults are in [recovery-preconditions.md](recovery-preconditions.md).

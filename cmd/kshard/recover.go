@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/spf13/cobra"
 )
@@ -14,6 +15,15 @@ func init() {
 
 const confirmHelp = "the `CODE` that the command has printed with its plan"
 
-func newUnconfirmedError(confirmation string) error {
-	return errors.New("nothing has changed; to accept this plan, repeat the command with --confirm " + confirmation)
+// checkConfirmation takes the value of --confirm, and the code of the plan that has just been printed.
+func checkConfirmation(actual, expected string) error {
+	const remedy = "nothing has changed; to accept this plan, repeat the command with --confirm "
+	switch actual {
+	case expected:
+		return nil
+	case "":
+		return errors.New(remedy + expected)
+	default:
+		return fmt.Errorf("the code %q belongs to another plan or to other files, so %s%s", actual, remedy, expected)
+	}
 }

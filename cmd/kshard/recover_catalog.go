@@ -5,7 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"hash/crc32"
+	"io"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -14,10 +14,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
+	"github.com/rovana-cloud/kshard/internal/atomicfile"
 	"github.com/rovana-cloud/kshard/internal/config"
 	"github.com/rovana-cloud/kshard/internal/process"
 	"github.com/rovana-cloud/kshard/internal/recovery"
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/transfer"
 )
 
 func init() {
@@ -50,6 +51,9 @@ func newDiskCommand(command *cobra.Command, run func(disk recovery.Disk, argumen
 		if err != nil {
 			return err
 		}
+		if err := recovery.CheckDirectory(disk); err != nil {
+			return err
+		}
 		lock, err := process.LockDirectory(disk.Directory)
 		if err != nil {
 			return err
@@ -71,6 +75,9 @@ func newCatalogInspectCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if len(report.Replicas) == 0 {
+			fmt.Fprintf(command.ErrOrStderr(), "warning: %q has no replica, so node %d counts as lost; check --data-dir\n", disk.Directory, disk.Node)
+		}
 		return json.NewEncoder(command.OutOrStdout()).Encode(report)
 	})
 }
@@ -83,26 +90,24 @@ func newCatalogPlanCommand() *cobra.Command {
 		Args:    cobra.MinimumNArgs(1),
 	}
 	clusterFile := command.Flags().String("cluster-file", "", "the cluster's YAML file")
-	outputPath := command.Flags().String("output", "", "the plan's file, which must not exist")
+	outputPath := command.Flags().String("output", "", "the plan's file, which must not hold anything else")
 	confirmation := command.Flags().String("confirm", "", confirmHelp)
 	markRequired(command, "cluster-file", "output")
 	command.RunE = func(command *cobra.Command, paths []string) error {
-		plan, expected, err := buildCatalogPlan(*clusterFile, paths)
+		plan, err := buildCatalogPlan(*clusterFile, paths)
 		if err != nil {
 			return err
 		}
 		for _, line := range slices.Concat(plan.Actions, plan.Losses) {
 			fmt.Fprintln(command.OutOrStdout(), line)
 		}
-		if *confirmation != expected {
-			return newUnconfirmedError(expected)
+		if plan.MayLoseKeys {
+			fmt.Fprint(command.OutOrStdout(), transfer.GarbageCollectionNotice)
 		}
-		// Each plan has its own cluster ID, so one that some disks may have must stay.
-		output, err := os.OpenFile(*outputPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-		if err != nil {
+		if err := checkConfirmation(*confirmation, plan.Confirmation); err != nil {
 			return err
 		}
-		if err := errors.Join(json.NewEncoder(output).Encode(plan), output.Sync(), output.Close()); err != nil {
+		if err := writeCatalogPlan(*outputPath, plan); err != nil {
 			return err
 		}
 		fmt.Fprintf(command.OutOrStdout(), "done: apply %q on each of the %d inspected nodes\n", *outputPath, len(paths))
@@ -111,16 +116,30 @@ func newCatalogPlanCommand() *cobra.Command {
 	return command
 }
 
-// buildCatalogPlan also returns a confirmation, which changes with the disks and the losses.
-func buildCatalogPlan(clusterFile string, reportPaths []string) (plan *recovery.Plan, confirmation string, err error) {
+// writeCatalogPlan replaces no file: each plan has its own cluster ID, and some disks may already have that of an earlier one.
+func writeCatalogPlan(path string, plan *recovery.Plan) error {
+	var existing recovery.Plan
+	if readJSONFile(path, &existing) == nil && existing.Verify() == nil && existing.Confirmation == plan.Confirmation {
+		return nil
+	}
+	checkAbsence := func() error {
+		if _, err := os.Lstat(path); err == nil {
+			return fmt.Errorf("%q exists and is not the plan for these reports; pass another --output, and apply the new plan on all nodes", path)
+		}
+		return nil
+	}
+	return atomicfile.WriteStream(path, checkAbsence, func(output io.Writer) error { return json.NewEncoder(output).Encode(plan) })
+}
+
+func buildCatalogPlan(clusterFile string, reportPaths []string) (*recovery.Plan, error) {
 	file, err := config.Load(clusterFile)
 	if err != nil {
-		return nil, "", err
+		return nil, err
 	}
 	reports := make([]recovery.Report, len(reportPaths))
 	for index, path := range reportPaths {
 		if err := readJSONFile(path, &reports[index]); err != nil {
-			return nil, "", err
+			return nil, err
 		}
 	}
 	slices.SortStableFunc(reports, func(a, b recovery.Report) int { return cmp.Compare(a.Node, b.Node) })
@@ -128,11 +147,7 @@ func buildCatalogPlan(clusterFile string, reportPaths []string) (plan *recovery.
 	for _, configured := range file.Nodes {
 		options.Nodes = append(options.Nodes, configured.GetRecord())
 	}
-	plan, err = recovery.BuildPlan(reports, options)
-	if err != nil {
-		return nil, "", err
-	}
-	return plan, fmt.Sprintf("%08x", crc32.ChecksumIEEE(fmt.Append(nil, plan.Sequences, plan.Losses))), nil
+	return recovery.BuildPlan(reports, options)
 }
 
 func newCatalogApplyCommand() *cobra.Command {
@@ -147,8 +162,8 @@ func newCatalogApplyCommand() *cobra.Command {
 		if err := readJSONFile(arguments[0], &plan); err != nil {
 			return err
 		}
-		if plan.State.ClusterID == 0 || plan.State.FindShard(wire.CatalogShard) == nil {
-			return fmt.Errorf("%q is not the output of `kshard recover catalog plan`", arguments[0])
+		if err := plan.Verify(); err != nil {
+			return fmt.Errorf("%q is not the output of `kshard recover catalog plan`: %w", arguments[0], err)
 		}
 		if err := recovery.ApplyPlan(disk, &plan); err != nil {
 			return err

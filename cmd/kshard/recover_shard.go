@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"io"
 
@@ -19,9 +18,13 @@ func init() { addSubcommand("recover", newRecoverShardCommand) }
 type shardRecovery struct {
 	goalFlags
 	request admin.RecoverShardRequest
-	// file is nil without --backup.
-	file    *transfer.File
-	cluster *transfer.Cluster
+	// confirmation is the operator's code. Unlike the controller's, it also covers the backup.
+	confirmation string
+	// file and source are nil without --backup.
+	file               *transfer.File
+	source             *transfer.FillSource
+	cluster            *transfer.Cluster
+	allowsOtherCluster bool
 }
 
 func newRecoverShardCommand() *cobra.Command {
@@ -41,7 +44,8 @@ shard's keys expire. Other shards keep their data and their watches. An interrup
 	r := &shardRecovery{goalFlags: goalFlags{connectionFlags: addConnectionFlags(command)}}
 	backupPath := command.Flags().String("backup", "", "take the shard's objects from the backup at `PATH`; its keys are refused until all are written")
 	command.Flags().BoolVar(&r.request.IsEmpty, "empty", false, "start the new shard without any key")
-	command.Flags().StringVar(&r.request.Confirmation, "confirm", "", confirmHelp)
+	command.Flags().StringVar(&r.confirmation, "confirm", "", confirmHelp)
+	command.Flags().BoolVar(&r.allowsOtherCluster, "allow-other-cluster", false, "accept a --backup with another cluster ID")
 	command.MarkFlagsMutuallyExclusive("backup", "empty")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		shards, err := parseIDs[wire.ShardID]("SHARD", arguments[0])
@@ -62,18 +66,19 @@ shard's keys expire. Other shards keep their data and their watches. An interrup
 	return command
 }
 
-// recoverFromBackup changes nothing before it has checked the whole file.
 func (r *shardRecovery) recoverFromBackup(command *cobra.Command, path string) (err error) {
 	r.file, err = transfer.OpenFile(path)
 	if err != nil {
 		return err
 	}
 	defer r.file.Close()
-	reporter := newTransferReporter(command)
-	reportManifest(reporter, r.file)
-	_, err = r.file.Verify(command.Context(), reporter)
-	if err := errors.Join(err, r.cluster.CheckKeyPrefix(r.file)); err != nil {
+	reportManifest(newTransferReporter(command), r.file)
+	if err := r.cluster.CheckKeyPrefix(r.file); err != nil {
 		return err
+	}
+	if !r.cluster.IsSourceOf(r.file) && !r.allowsOtherCluster {
+		return fmt.Errorf("%q is a backup of another cluster, %x instead of %x; pass --allow-other-cluster if this cluster was restored from that one",
+			path, r.file.Manifest.ClusterID, r.cluster.GetID())
 	}
 	r.request.IsEmpty, r.request.IsFilling = true, true
 	return r.replaceShard(command)
@@ -81,17 +86,37 @@ func (r *shardRecovery) recoverFromBackup(command *cobra.Command, path string) (
 
 func (r *shardRecovery) replaceShard(command *cobra.Command) error {
 	plan, err := r.requestRecovery(command)
+	if err == nil && (plan.Successor == 0 || plan.IsFilling) {
+		err = r.confirmPlan(command, plan)
+	}
+	if err != nil {
+		return err
+	}
+	guard, err := r.cluster.CheckControllerManager(command.Context(), plan.Spans, newTransferReporter(command))
+	if err != nil {
+		return err
+	}
+	if err := r.executePlan(command, &plan); err != nil {
+		return err
+	}
+	if err := guard.VerifyRecovery(command.Context(), plan.Spans, command.OutOrStdout()); err != nil {
+		return err
+	}
+	fmt.Fprintf(command.OutOrStdout(), "done: shard %d has replaced shard %d\n", plan.Successor, r.request.Shard)
+	return nil
+}
+
+// executePlan returns nil once the successor serves clients. It updates plan.
+func (r *shardRecovery) executePlan(command *cobra.Command, plan *admin.ShardRecovery) (err error) {
+	r.request.Confirmation = plan.Confirmation
+	*plan, err = r.requestRecovery(command)
 	switch {
 	case err != nil:
 		return err
-	case plan.Successor == 0:
-		r.printPlan(command.OutOrStdout(), plan)
-		return newUnconfirmedError(plan.Confirmation)
+	case plan.Confirmation != r.request.Confirmation:
+		return fmt.Errorf("another command has replaced shard %d meanwhile, with a different plan; see `kshard status`", r.request.Shard)
 	case plan.IsFilling:
-		if err := r.confirmFill(command.OutOrStdout(), plan); err != nil {
-			return err
-		}
-		err = r.fillShard(command, plan)
+		err = r.fillShard(command)
 	case r.file != nil:
 		return fmt.Errorf("shard %d has replaced shard %d and already serves clients, so nothing was written; `kshard restore --prefix` adds objects to it", plan.Successor, r.request.Shard)
 	case r.request.IsEmpty != (plan.SourceNode == 0):
@@ -100,12 +125,15 @@ func (r *shardRecovery) replaceShard(command *cobra.Command) error {
 		err = r.waitForGoal(command, admin.Goal{AddedShard: plan.Successor})
 	}
 	if err == nil {
-		err = r.waitForGateways(command)
+		err = r.waitForGateways(command, plan)
 	}
 	if err != nil {
 		return fmt.Errorf("%w\nThe recovery as shard %d is unfinished; repeat the command to finish it", err, plan.Successor)
 	}
-	fmt.Fprintf(command.OutOrStdout(), "done: shard %d has replaced shard %d\n", plan.Successor, r.request.Shard)
+	if plan.UnfilledShard != 0 {
+		return fmt.Errorf("shard %d has replaced shard %d, but its keys stay refused until `kshard recover shard %d` has finished, with --backup or --empty",
+			plan.Successor, r.request.Shard, plan.UnfilledShard)
+	}
 	return nil
 }
 
@@ -115,15 +143,20 @@ func (r *shardRecovery) requestRecovery(command *cobra.Command) (plan admin.Shar
 }
 
 // waitForGateways returns once no live gateway accepts a reply of the replaced shard, or refuses its keys.
-func (r *shardRecovery) waitForGateways(command *cobra.Command) error {
-	plan, err := r.requestRecovery(command)
+// It then updates plan.
+func (r *shardRecovery) waitForGateways(command *cobra.Command, plan *admin.ShardRecovery) error {
+	current, err := r.requestRecovery(command)
 	if err != nil {
 		return err
 	}
-	if err := r.waitForGoal(command, admin.Goal{GatewayCatalogVersion: plan.CatalogVersion}); err != nil {
+	if err := r.waitForGoal(command, admin.Goal{GatewayCatalogVersion: current.CatalogVersion}); err != nil {
 		return err
 	}
-	plan, err = r.requestRecovery(command) // A gateway may have become silent meanwhile.
+	current, err = r.requestRecovery(command) // A gateway may have become silent meanwhile.
+	if err != nil {
+		return err
+	}
+	*plan = current
 	if len(plan.UninformedGateways) > 0 {
 		fmt.Fprintf(command.OutOrStdout(), "warning: the gateways on nodes %s are unreachable. Make sure that they are stopped, or they may still acknowledge a lost write.\n",
 			joinValues(plan.UninformedGateways))
@@ -131,36 +164,44 @@ func (r *shardRecovery) waitForGateways(command *cobra.Command) error {
 	return err
 }
 
-// confirmFill prints a plan unless the operator has accepted it. The code of a plan with a backup does not cover --empty.
-func (r *shardRecovery) confirmFill(output io.Writer, plan admin.ShardRecovery) error {
-	expected, actual := fmt.Sprint(plan.Successor), r.request.Confirmation
-	switch {
-	case !r.request.IsEmpty:
+// confirmPlan prints plan and fails, unless the operator has confirmed it with the same flags and file.
+func (r *shardRecovery) confirmPlan(command *cobra.Command, plan admin.ShardRecovery) (err error) {
+	if plan.IsFilling && !r.request.IsEmpty {
 		return fmt.Errorf("shard %d waits for its objects; pass --backup or --empty", plan.Successor)
-	case actual == expected || (r.file != nil && actual != "" && actual == plan.Confirmation):
-		return nil
-	case r.file == nil:
-		fmt.Fprintf(output, "LOST: the keys in %v that no backup has restored so far\n", plan.Spans)
-	default:
-		fmt.Fprintf(output, "Shard %d receives the backup's objects in %v.\n", plan.Successor, plan.Spans)
-		r.printBackupLosses(output, plan)
 	}
-	return newUnconfirmedError(expected)
+	inputs := []any{r.cluster.GetID(), r.request, plan.Confirmation, plan.Spans}
+	if r.file != nil {
+		if len(plan.Spans) > 0 && len(keyspace.SubtractSpans(plan.Spans, r.file.Manifest.MissingSpans)) == 0 {
+			return fmt.Errorf("the partial backup lacks all keys of shard %d; pass an earlier backup, or --empty", r.request.Shard)
+		}
+		if r.source, err = r.cluster.OpenFillSource(command.Context(), r.file, plan.Spans, newTransferReporter(command)); err != nil {
+			return err
+		}
+		inputs = append(inputs, r.file.Manifest, r.source.Digest)
+	}
+	if err = checkConfirmation(r.confirmation, admin.ComputeConfirmation(inputs...)); err != nil {
+		r.printPlan(command.OutOrStdout(), plan)
+		fmt.Fprint(command.OutOrStdout(), r.cluster.DescribeGarbageCollection(plan.Spans))
+	}
+	return err
 }
 
 // fillShard writes the backup, if there is one, and then opens the keys to clients.
-func (r *shardRecovery) fillShard(command *cobra.Command, plan admin.ShardRecovery) error {
+func (r *shardRecovery) fillShard(command *cobra.Command) error {
 	if r.file != nil {
-		objectCount, err := r.cluster.FillShard(command.Context(), r.request.Shard, plan.Spans, r.file, newTransferReporter(command))
-		if err != nil {
+		if err := r.cluster.FillShard(command.Context(), r.request.Shard, r.source, newTransferReporter(command)); err != nil {
 			return err
 		}
-		fmt.Fprintf(command.OutOrStdout(), "restored %d objects\n", objectCount)
+		fmt.Fprintf(command.OutOrStdout(), "restored %d objects, and verified them\n", r.source.ObjectCount)
 	}
 	return r.cluster.FinishFill(command.Context(), r.request.Shard)
 }
 
 func (r *shardRecovery) printPlan(output io.Writer, plan admin.ShardRecovery) {
+	if plan.IsFilling {
+		r.printFillPlan(output, plan)
+		return
+	}
 	fmt.Fprintf(output, "Shard %d has lost its replicas on nodes %s. It owns:\n", r.request.Shard, joinValues(plan.LostNodes))
 	for _, span := range plan.Spans {
 		fmt.Fprintf(output, "  %v\n", span)
@@ -182,7 +223,17 @@ func (r *shardRecovery) printPlan(output io.Writer, plan admin.ShardRecovery) {
 	printLostSpans(output, plan.EmptySpans)
 }
 
+func (r *shardRecovery) printFillPlan(output io.Writer, plan admin.ShardRecovery) {
+	if r.file == nil {
+		fmt.Fprintf(output, "LOST: the keys in %v that no backup has restored so far\n", plan.Spans)
+		return
+	}
+	fmt.Fprintf(output, "Shard %d receives the backup's objects in %v, in place of any that an earlier command has written.\n", plan.Successor, plan.Spans)
+	r.printBackupLosses(output, plan)
+}
+
 func (r *shardRecovery) printBackupLosses(output io.Writer, plan admin.ShardRecovery) {
+	fmt.Fprintf(output, "The backup has %d objects of this shard.\n", r.source.ObjectCount)
 	fmt.Fprintf(output, "LOST: changes of these keys after revision %d\n", r.file.Manifest.Revision)
 	printLostSpans(output, keyspace.IntersectSpans(plan.Spans, r.file.Manifest.MissingSpans))
 }

@@ -1,12 +1,25 @@
 package admin
 
 import (
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+
 	"github.com/rovana-cloud/kshard/internal/keyspace"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
 // MethodRecoverShard takes a RecoverShardRequest and returns a ShardRecovery.
 const MethodRecoverShard = "shard.recover"
+
+// ComputeConfirmation returns the code with which an operator accepts the plan that follows from inputs.
+func ComputeConfirmation(inputs ...any) string {
+	encoded, err := json.Marshal(inputs)
+	if err != nil {
+		panic(fmt.Sprintf("encode the inputs of a confirmation: %v", err))
+	}
+	return fmt.Sprintf("%.4x", sha256.Sum256(encoded))
+}
 
 // RecoverShardRequest plans or performs the replacement of a shard that has lost its majority.
 type RecoverShardRequest struct {
@@ -27,6 +40,8 @@ type ShardRecovery struct {
 	// IsFilling reports that gateways refuse clients in Spans, as of CatalogVersion.
 	IsFilling      bool   `json:"is_filling,omitempty"`
 	CatalogVersion uint64 `json:"catalog_version,omitempty"`
+	// UnfilledShard, unless zero, is a replaced shard whose unfinished fill covers keys of Successor.
+	UnfilledShard wire.ShardID `json:"unfilled_shard,omitempty"`
 	// UninformedGateways are not live, so they may not know of the replacement.
 	UninformedGateways []wire.NodeID `json:"uninformed_gateways,omitempty"`
 	// SourceNode has the replica whose data is kept, or is zero.

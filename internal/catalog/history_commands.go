@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/keyspace"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
@@ -78,7 +79,7 @@ func (c ForceCompaction) apply(t *transaction) error {
 }
 
 // BeginIngest sets State.IsIngesting for the restore or import ID, a number above Replaces that
-// its caller chooses. It fails while a move is unfinished.
+// its caller chooses. It fails while a move or a fill is unfinished.
 type BeginIngest struct {
 	ID uint64
 	// Replaces must be the current State.IngestID. If that ingest is unfinished, this one takes over.
@@ -100,6 +101,8 @@ func (c BeginIngest) apply(t *transaction) error {
 		return newError(ErrConflict, "restore or import %x has already finished, and its data is kept", t.IngestID)
 	case len(t.Moves) > 0:
 		return newError(ErrConflict, "move %d is unfinished; wait for it or cancel it", t.Moves[0].ID)
+	case t.FindFill(keyspace.Span{}) != nil && t.GetFormatVersion() >= wire.Version4:
+		return newError(ErrConflict, "the recovery of a shard is unfinished; see `kshard status`")
 	}
 	t.IsIngesting, t.IngestID = true, c.ID
 	t.HistoryFloor, t.CompactRevision = max(t.HistoryFloor, c.HistoryFloor), max(t.CompactRevision, c.HistoryFloor)

@@ -71,6 +71,10 @@ func (c StartMove) apply(t *transaction) error {
 		if move := t.FindActiveMove(shard); move != nil {
 			return newError(ErrConflict, "shard %d has not finished move %d", shard, move.ID)
 		}
+		// A span that a move has changed refuses wire.FillRoutingVersion.
+		if fill := t.FindShardFill(shard); fill != nil && t.GetFormatVersion() >= wire.Version4 {
+			return newError(ErrConflict, "shard %d waits for `kshard recover shard %d` to finish", shard, fill.Shard)
+		}
 	}
 	t.LastMoveID++
 	t.value = uint64(t.LastMoveID)

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/keyspace"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
@@ -15,6 +16,9 @@ type RecoverShard struct {
 	// Source is cluster.Recovery.Source. Its node must be among Nodes.
 	Source wire.ReplicaID
 	Nodes  []wire.NodeID
+	// With HasSpans, Shard must still own exactly the Spans of the confirmed plan.
+	HasSpans bool            `json:",omitempty" since:"4"`
+	Spans    []keyspace.Span `json:",omitempty" since:"4"`
 	// The remaining fields are those of cluster.Recovery.
 	IsFilling               bool
 	Confirmation            string
@@ -32,6 +36,8 @@ func (c RecoverShard) apply(t *transaction) error {
 	switch {
 	case t.IsIngesting:
 		return newError(ErrConflict, "a restore or an import is unfinished; repeat it on a new cluster")
+	case c.HasSpans && !slices.Equal(c.Spans, t.ListShardSpans(c.Shard)):
+		return newError(ErrConflict, "a move has changed the keys of shard %d since the plan; repeat the command without --confirm", c.Shard)
 	case c.Source != 0 && !slices.ContainsFunc(lost.Replicas, isSource):
 		return newError(ErrConflict, "node %d no longer has replica %x of shard %d", c.Source.GetNode(), c.Source, c.Shard)
 	}

@@ -31,7 +31,7 @@ type Recovery struct {
 	// IsFilling makes gateways refuse clients in Spans until a backup has been written to them, since
 	// controllers would act on the missing objects. It is set together with the routes, and never again.
 	IsFilling bool `json:"is_filling,omitempty"`
-	// Confirmation is the operator's code, with which the same command continues an interrupted fill.
+	// Confirmation is that of the accepted plan, with which the same command continues an interrupted fill.
 	Confirmation string `json:"confirmation,omitempty"`
 	// FilledRevision is above the revisions of those writes, or zero. Spans may be incomplete below it.
 	FilledRevision wire.Revision `json:"filled_revision,omitempty"`
@@ -78,6 +78,13 @@ func (s *State) GetRecoveryRevision(span keyspace.Span) (revision wire.Revision)
 // FindFill returns a recovery with IsFilling that has keys of span, or nil.
 func (s *State) FindFill(span keyspace.Span) *Recovery {
 	return s.findLastRecovery(func(r *Recovery) bool { return r.IsFilling && slices.ContainsFunc(r.Spans, span.Overlaps) })
+}
+
+// FindShardFill returns a recovery with IsFilling that has keys of shard, or nil.
+func (s *State) FindShardFill(shard wire.ShardID) *Recovery {
+	return s.findLastRecovery(func(r *Recovery) bool {
+		return r.IsFilling && len(keyspace.IntersectSpans(r.Spans, s.ListShardSpans(shard))) > 0
+	})
 }
 
 // IsFillingKey reports whether key belongs to a recovery with IsFilling.

@@ -106,6 +106,8 @@ func (s *Shard) ListVoters() []wire.ReplicaID {
 // State is one version of the catalog. A published State is immutable, including its slices.
 type State struct {
 	ClusterID uint64 `json:"cluster_id"`
+	// FormerClusterIDs are those that the cluster had before recoveries of its catalog, as far as they are known.
+	FormerClusterIDs []uint64 `json:"former_cluster_ids,omitempty" since:"4"`
 	// Version increases with every change.
 	Version uint64 `json:"version"`
 	// FormatVersion is the active format version, or zero for wire.Version2. It never decreases.

@@ -2,7 +2,6 @@ package controller
 
 import (
 	"fmt"
-	"hash/crc32"
 	"slices"
 	"time"
 
@@ -29,17 +28,21 @@ func (c *controller) recoverShard(task *eventloop.Task, request admin.RecoverSha
 	if err != nil {
 		return admin.ShardRecovery{}, err
 	}
-	plan, source, err := c.planRecovery(state, shard, c.listSurvivors(task, shard), request.IsEmpty)
+	plan, source, err := c.planRecovery(state, shard, c.listSurvivors(task, shard), request)
 	if err != nil || request.Confirmation == "" {
 		return plan, err
 	}
 	if request.Confirmation != plan.Confirmation {
 		return plan, fmt.Errorf("the confirmation %q is not that of the current plan; run the command without --confirm", request.Confirmation)
 	}
-	result, err := c.Catalog.Execute(task, catalog.RecoverShard{
+	command := catalog.RecoverShard{
 		Shard: shard.ID, Source: source.ID, SourceTerm: source.LastTerm, SourceIndex: source.LastIndex, Nodes: plan.Nodes,
 		IsFilling: request.IsFilling, Confirmation: request.Confirmation,
-	})
+	}
+	if state.GetFormatVersion() >= wire.Version4 {
+		command.HasSpans, command.Spans = true, plan.Spans
+	}
+	result, err := c.Catalog.Execute(task, command)
 	if err != nil {
 		return plan, err
 	}
@@ -54,6 +57,9 @@ func (c *controller) describeReplacement(shard wire.ShardID) admin.ShardRecovery
 	reply := admin.ShardRecovery{
 		Spans: done.Spans, Successor: done.Successor, SourceNode: done.Source.GetNode(),
 		IsFilling: done.IsFilling, Confirmation: done.Confirmation, CatalogVersion: state.Version,
+	}
+	if fill := state.FindShardFill(done.Successor); fill != nil {
+		reply.UnfilledShard = fill.Shard
 	}
 	for _, node := range state.Nodes {
 		if node.HasRole(cluster.RoleGateway) && !c.isLive(node.ID) {
@@ -104,7 +110,7 @@ func (c *controller) listSurvivors(task *eventloop.Task, shard *cluster.Shard) [
 	return survivors
 }
 
-func (c *controller) planRecovery(state *cluster.State, shard *cluster.Shard, survivors []*wire.SurvivorReply, isEmpty bool) (admin.ShardRecovery, wire.ReplicaLog, error) {
+func (c *controller) planRecovery(state *cluster.State, shard *cluster.Shard, survivors []*wire.SurvivorReply, request admin.RecoverShardRequest) (admin.ShardRecovery, wire.ReplicaLog, error) {
 	plan := admin.ShardRecovery{Spans: state.ListShardSpans(shard.ID)}
 	var survivorIDs []wire.ReplicaID
 	for _, survivor := range survivors {
@@ -120,14 +126,14 @@ func (c *controller) planRecovery(state *cluster.State, shard *cluster.Shard, su
 	switch {
 	case c.observeShard(shard.ID).hasLeader() || (len(survivors) > 0 && survivors[0].Log.HasMajority(survivorIDs)):
 		return plan, source.Log, fmt.Errorf("shard %d has a leader or a majority of its replicas, and repairs itself; see `kshard status`", shard.ID)
-	case isEmpty:
+	case request.IsEmpty:
 	case len(survivors) == 0:
 		return plan, source.Log, fmt.Errorf("no replica of shard %d with data answers; start one of the nodes %v, or pass --backup or --empty", shard.ID, plan.LostNodes)
 	default:
 		source = survivors[0]
 	}
 	plan.SourceNode, plan.EmptySpans = source.Log.ID.GetNode(), keyspace.SubtractSpans(plan.Spans, source.Spans)
-	plan.Confirmation = fmt.Sprintf("%08x", crc32.ChecksumIEEE(fmt.Append(nil, state.ClusterID, shard.ID, plan.Spans, survivorIDs, source.Log)))
+	plan.Confirmation = admin.ComputeConfirmation(state.ClusterID, shard.ID, request.IsFilling, plan.Spans, survivorIDs, source.Log)
 	sourceHost := placement.Node{ID: plan.SourceNode}
 	if node := state.FindNode(plan.SourceNode); node != nil {
 		sourceHost.Zone = node.Zone

@@ -8,6 +8,7 @@ import (
 var operationNames = map[Operation]string{
 	Describe: "describe", ReadPage: "read", CheckEmpty: "check_empty", MoveSpan: "move", Begin: "begin", Store: "store",
 	Advance: "advance", ReadStored: "read_stored", Finish: "finish", Fill: "fill", FinishFill: "finish_fill",
+	SealFill: "seal_fill", ReadFilled: "read_filled",
 }
 
 func (o Operation) String() string { return cmp.Or(operationNames[o], strconv.Itoa(int(o))) }

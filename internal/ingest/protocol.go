@@ -10,6 +10,7 @@ package ingest
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/rovana-cloud/kshard/internal/cluster"
 	"github.com/rovana-cloud/kshard/internal/keyspace"
@@ -29,8 +30,7 @@ type Operation uint8
 const (
 	// Describe returns State, and a Revision that the sequencer has reached.
 	Describe Operation = iota + 1
-	// ReadPage returns the first KeyValues of Span at Revision, and NextKey. Unless ID is zero, it
-	// must be the cluster's, so that no backup combines the pages of two clusters.
+	// ReadPage returns the first KeyValues of Span at Revision, and NextKey.
 	ReadPage
 	// CheckEmpty fails if the cluster holds a key.
 	CheckEmpty
@@ -49,11 +49,20 @@ const (
 	// Finish ends the ingest ID. All later writes get revisions above Revision. Watches can replay
 	// the changes above HistoryFloor; a negative value keeps no history. Zero states that nothing was stored.
 	Finish
-	// Fill creates those of KeyValues that are absent, with new revisions, while the recovery of Shard has IsFilling.
+	// Fill writes KeyValues with new revisions, or deletes those that are not live, while the recovery of Shard has IsFilling.
 	Fill
-	// FinishFill opens the keys of that recovery to clients.
+	// FinishFill performs SealFill, and then opens the keys of that recovery to clients.
 	FinishFill
+	// SealFill makes the shards refuse the writes of all Fill calls of that recovery, however late they arrive.
+	SealFill
+	// ReadFilled is ReadPage at the current revision, also for keys that clients cannot read yet.
+	ReadFilled
 )
+
+// hasClusterID reports whether Request.ID, unless zero, must be the cluster's, so that no command mixes two clusters.
+func (o Operation) hasClusterID() bool {
+	return slices.Contains([]Operation{ReadPage, Fill, FinishFill, SealFill, ReadFilled}, o)
+}
 
 // Request is the payload of a call. Values are in their stored form (package payload), and each
 // Deadline is a remaining TTL.

@@ -61,6 +61,9 @@ func (s Server) Execute(task *eventloop.Task, request *Request) (reply Reply, er
 	if len(s.View.GetState().Routing) == 0 {
 		return reply, newUnavailableError("the cluster has no shard yet")
 	}
+	if clusterID := s.View.GetState().ClusterID; request.Operation.hasClusterID() && request.ID != 0 && request.ID != clusterID {
+		return reply, fmt.Errorf("the command started on cluster %x, but this gateway belongs to cluster %x; --endpoints must name one cluster", request.ID, clusterID)
+	}
 	switch request.Operation {
 	case Describe:
 		reply.Revision = s.allocateRevision(task, 0)
@@ -84,7 +87,11 @@ func (s Server) Execute(task *eventloop.Task, request *Request) (reply Reply, er
 	case Fill:
 		err = s.fillKeys(task, request)
 	case FinishFill:
-		_, err = s.Catalog.Execute(task, catalog.FinishFill{Shard: request.Shard, Revision: s.allocateRevision(task, 1)})
+		err = s.finishFill(task, request.Shard)
+	case SealFill:
+		err = s.sealFill(task, request.Shard)
+	case ReadFilled:
+		return s.scanShard(task, wire.ScanRequest{Span: request.Span, Revision: s.allocateRevision(task, 0)})
 	default:
 		err = fmt.Errorf("unknown operation %d: use the kshard binary that the cluster runs", request.Operation)
 	}
@@ -109,9 +116,6 @@ func (s Server) allocateRevision(task *eventloop.Task, count int) wire.Revision 
 // readPage reads from one shard through the gateway's scan admission.
 func (s Server) readPage(task *eventloop.Task, request *Request) (Reply, error) {
 	state := s.View.GetState()
-	if request.ID != 0 && request.ID != state.ClusterID {
-		return Reply{}, fmt.Errorf("the backup started on cluster %x, but this gateway belongs to cluster %x; --endpoints must name one cluster", request.ID, state.ClusterID)
-	}
 	parts := state.Routing.Partition(request.Span)
 	if len(parts) == 0 || request.Revision <= 0 {
 		return Reply{}, fmt.Errorf("span %v is empty or revision %d is not positive", request.Span, request.Revision)
@@ -142,16 +146,23 @@ func (s Server) readPage(task *eventloop.Task, request *Request) (Reply, error) 
 	return newPage(page, hasMore, span, request.Span), err
 }
 
-// readStored bypasses the gateway, which refuses lists during an ingest.
 func (s Server) readStored(task *eventloop.Task, request *Request) (Reply, error) {
-	reply, span := s.Shards.Scan(task, wire.ScanRequest{
-		Span: request.Span, Revision: request.Revision, Closed: request.Revision, Limit: math.MaxInt32, KeysOnly: request.IsKeysOnly,
-	})
+	reply, err := s.scanShard(task, wire.ScanRequest{Span: request.Span, Revision: request.Revision, Closed: request.Revision, KeysOnly: request.IsKeysOnly})
+	if err != nil {
+		return reply, err
+	}
+	return reply, s.checkCurrentIngest(task, request.ID)
+}
+
+// scanShard bypasses the gateway, which refuses lists during an ingest or a fill.
+func (s Server) scanShard(task *eventloop.Task, request wire.ScanRequest) (Reply, error) {
+	request.Limit = math.MaxInt32
+	reply, span := s.Shards.Scan(task, request)
 	if reply.Status != wire.StatusOK {
 		return Reply{}, newUnavailableError("the owner of key %q answered %q", span.Start, reply.Status)
 	}
 	reply.ConvertDeadlines()
-	return newPage(reply.KeyValues, reply.HasMore, span, request.Span), s.checkCurrentIngest(task, request.ID)
+	return newPage(reply.KeyValues, reply.HasMore, span, request.Span), nil
 }
 
 // newPage returns the reply for keys that were read from scanned, the first part of requested.

@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -55,6 +56,8 @@ type Report struct {
 	// ClusterID is zero for a disk that has never joined a cluster.
 	ClusterID      uint64 `json:"cluster_id"`
 	CatalogVersion uint64 `json:"catalog_version"`
+	// PlannedClusterID differs from ClusterID if the node has not run since a plan was applied to the disk.
+	PlannedClusterID uint64 `json:"planned_cluster_id,omitempty"`
 	// PlannedRevision is the first revision of the last plan that was applied to the disk, or zero.
 	PlannedRevision wire.Revision `json:"planned_revision,omitempty"`
 	// Catalog is nil unless the disk has an intact replica of it.
@@ -96,20 +99,35 @@ func (d Disk) useStore(use func(*replication.OfflineStore) error) error {
 	return errors.Join(use(store), store.Close())
 }
 
+// CheckDirectory returns an error unless the directory of disk is empty or has been a node's. Any other path
+// is mistyped, and its report would declare an intact disk lost.
+func CheckDirectory(disk Disk) error {
+	names, err := disk.FS.List(disk.Directory)
+	if err != nil {
+		return fmt.Errorf("%w; check --data-dir, or create an empty directory if the disk of node %d is lost", err, disk.Node)
+	}
+	names = slices.DeleteFunc(names, func(name string) bool { return name == "lost+found" })
+	if len(names) > 0 && !slices.Contains(names, "store") && !slices.Contains(names, "LOCK") {
+		return fmt.Errorf("%q holds %q, but no data of a node; check --data-dir", disk.Directory, slices.Min(names))
+	}
+	return nil
+}
+
 // InspectDisk changes no replica. It gives an empty directory its disk identity.
 func InspectDisk(disk Disk) (Report, error) {
 	report := Report{Node: disk.Node, KeyPrefix: disk.KeyPrefix}
 	err := disk.useStore(func(store *replication.OfflineStore) error {
-		var clusterErr, recoveriesErr error
+		var clusterErr, plannedErr, recoveriesErr error
 		report.Disk, report.Sequence = store.GetDisk()
 		report.CatalogVersion = store.GetCatalogVersion()
 		report.ClusterID, clusterErr = readLastActiveCluster(store)
+		report.PlannedClusterID, plannedErr = catalog.ReadClusterID(store)
 		report.Recoveries, recoveriesErr = store.ListRecoveries()
 		applied, planErr := readAppliedPlan(store)
 		if applied != nil {
 			report.PlannedRevision = applied.Revision
 		}
-		return errors.Join(clusterErr, recoveriesErr, planErr, store.VisitReplicas(report.addReplica))
+		return errors.Join(clusterErr, plannedErr, recoveriesErr, planErr, store.VisitReplicas(report.addReplica))
 	})
 	return report, err
 }
@@ -155,7 +173,9 @@ func ApplyPlan(disk Disk, plan *Plan) error {
 		}
 		id, sequence := store.GetDisk()
 		if planned, isPlanned := plan.Sequences[id]; !isPlanned || planned != sequence {
-			return fmt.Errorf("the plan lacks the disk of node %d, or that node has run since its report; inspect all nodes again, and build a new plan", disk.Node)
+			return fmt.Errorf("the plan lacks the disk in %q, or node %d has run since its report; check --data-dir. "+
+				"If no node has started with this plan, inspect all nodes again, and build a new plan with another --output. "+
+				"Otherwise move this data directory aside, and start the node with an empty one", disk.Directory, disk.Node)
 		}
 		previousID, err := readLastActiveCluster(store)
 		if err != nil {

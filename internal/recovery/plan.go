@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"slices"
 	"time"
 
+	"github.com/rovana-cloud/kshard/internal/admin"
 	"github.com/rovana-cloud/kshard/internal/catalog"
 	"github.com/rovana-cloud/kshard/internal/cluster"
 	"github.com/rovana-cloud/kshard/internal/controller/placement"
@@ -40,6 +42,26 @@ type Plan struct {
 	// Actions and Losses are sentences for the operator.
 	Actions []string `json:"actions"`
 	Losses  []string `json:"losses"`
+	// MayLoseKeys is false if Losses names only settings and rules.
+	MayLoseKeys bool `json:"may_lose_keys"`
+	// Confirmation covers the reports and the cluster file.
+	Confirmation string `json:"confirmation"`
+	// Checksum covers all other fields.
+	Checksum uint32 `json:"checksum"`
+}
+
+func (p *Plan) computeChecksum() uint32 {
+	covered := *p
+	covered.Checksum = 0
+	return crc32.ChecksumIEEE(encodeJSON(&covered))
+}
+
+// Verify returns an error unless p is an unchanged result of BuildPlan.
+func (p *Plan) Verify() error {
+	if expected := p.computeChecksum(); p.Checksum != expected {
+		return fmt.Errorf("its checksum is %08x, expected %08x", p.Checksum, expected)
+	}
+	return nil
 }
 
 // planner holds a plan under construction.
@@ -80,16 +102,17 @@ func BuildPlan(reports []Report, options Options) (*Plan, error) {
 			return nil, err
 		}
 		p.State.FindOrigin(p.State.LastShardID).IsFilling = true
-		p.addLoss("LOST: all keys in %v, which no report has. They are refused until you run `kshard recover shard %d` with --backup or --empty.",
+		p.addKeyLoss("LOST: all keys in %v, which no report has. They are refused until you run `kshard recover shard %d` with --backup or --empty.",
 			unowned, p.State.LastShardID-1)
 	}
 	p.removeInvalidRules()
 	slices.SortFunc(p.State.Shards, func(a, b cluster.Shard) int { return cmp.Compare(a.ID, b.ID) })
+	p.Confirmation = admin.ComputeConfirmation(reports, options.Nodes, options.Settings)
+	p.Checksum = p.computeChecksum()
 	return &p.Plan, nil
 }
 
 func checkReports(reports []Report, options Options) error {
-	var member Report
 	for index, report := range reports {
 		switch {
 		case report.Disk == 0 || !slices.ContainsFunc(options.Nodes, func(node cluster.Node) bool { return node.ID == report.Node }):
@@ -98,11 +121,6 @@ func checkReports(reports []Report, options Options) error {
 			return fmt.Errorf("node %d has several reports; pass only the last", report.Node)
 		case report.KeyPrefix != options.KeyPrefix:
 			return fmt.Errorf("the report of node %d has key_prefix %q, but the cluster file has %q", report.Node, report.KeyPrefix, options.KeyPrefix)
-		case report.ClusterID == 0:
-		case member.ClusterID != 0 && report.ClusterID != member.ClusterID:
-			return fmt.Errorf("node %d belongs to cluster %x, but node %d to cluster %x", report.Node, report.ClusterID, member.Node, member.ClusterID)
-		default:
-			member = report
 		}
 	}
 	for _, node := range options.Nodes {
@@ -110,7 +128,25 @@ func checkReports(reports []Report, options Options) error {
 			return fmt.Errorf("node %d has no report; if its disk is lost, inspect an empty data directory or remove the node from the cluster file", node.ID)
 		}
 	}
-	return nil
+	return checkClusterIDs(reports)
+}
+
+// checkClusterIDs requires one cluster in which each disk has last run, or whose plan it has received since.
+func checkClusterIDs(reports []Report) (err error) {
+	for _, member := range reports {
+		if member.ClusterID == 0 {
+			continue
+		}
+		index := slices.IndexFunc(reports, func(r Report) bool {
+			return r.ClusterID != 0 && r.ClusterID != member.ClusterID && r.PlannedClusterID != member.ClusterID
+		})
+		if index < 0 {
+			return nil
+		}
+		err = fmt.Errorf("node %d belongs to cluster %x, but node %d to cluster %x; if one of them has missed an earlier plan, apply that plan to it, "+
+			"and else move the data directory of the wrong cluster aside and inspect an empty one", member.Node, member.ClusterID, reports[index].Node, reports[index].ClusterID)
+	}
+	return err
 }
 
 func hasReport(reports []Report, node wire.NodeID) bool {
@@ -125,12 +161,17 @@ func (p *planner) addLoss(format string, arguments ...any) {
 	p.Losses = append(p.Losses, fmt.Sprintf(format, arguments...))
 }
 
+func (p *planner) addKeyLoss(format string, arguments ...any) {
+	p.addLoss(format, arguments...)
+	p.MayLoseKeys = true
+}
+
 func (p *planner) selectPreviousState(reports []Report) {
 	var source wire.NodeID
 	for _, report := range reports {
 		if report.Catalog != nil && report.Catalog.Version > p.previous.Version {
 			p.previous, source = *report.Catalog, report.Node
-			if report.Catalog.ClusterID != report.ClusterID {
+			if !slices.ContainsFunc(reports, func(r Report) bool { return r.ClusterID == report.Catalog.ClusterID }) {
 				p.previous.Recoveries = nil // They belong to a plan that has never run.
 			}
 		}
@@ -155,6 +196,7 @@ func (p *planner) initializeState(reports []Report) {
 		ClusterID: p.options.ClusterID, Version: previous.Version, FormatVersion: wire.MaxVersion, KeyPrefix: p.options.KeyPrefix,
 		Settings: previous.Settings, Rules: previous.Rules, Recoveries: slices.Clone(previous.Recoveries), IngestID: previous.IngestID,
 		LastShardID: previous.LastShardID, LastReplicaSerial: previous.LastReplicaSerial, LastMoveID: previous.LastMoveID,
+		FormerClusterIDs: slices.Clone(previous.FormerClusterIDs),
 	}
 	revision := max(previous.Sequencer.Ceiling, previous.GetLastRecoveryRevision())
 	for _, recovery := range s.Recoveries {
@@ -163,6 +205,9 @@ func (p *planner) initializeState(reports []Report) {
 	for _, report := range reports {
 		s.Version, p.Sequences[report.Disk] = max(s.Version, report.CatalogVersion), report.Sequence
 		revision = max(revision, report.PlannedRevision)
+		if report.ClusterID != 0 && !slices.Contains(s.FormerClusterIDs, report.ClusterID) {
+			s.FormerClusterIDs = append(s.FormerClusterIDs, report.ClusterID)
+		}
 		for _, replica := range report.Replicas {
 			s.Version, s.IngestID, revision = max(s.Version, replica.CatalogVersion), max(s.IngestID, replica.IngestID), max(revision, replica.LastRevision)
 			s.LastShardID, s.LastMoveID = max(s.LastShardID, replica.Shard), max(s.LastMoveID, replica.LastMove)
@@ -223,7 +268,7 @@ func (p *planner) checkMove(g *group, groups []*group) {
 	spans, move := p.State.ListShardSpans(g.id), g.best.LastMove
 	knowsMove := func(other *group) bool { return other != g && other.best.LastMove == move && other.hasMajority() }
 	if g.best.IsMoving && len(spans) > 0 && !slices.ContainsFunc(groups, knowsMove) {
-		p.addLoss("MAY BE LOST: the last changes of the keys in %v which move %d was transferring, if its other shard has lost its majority", spans, move)
+		p.addKeyLoss("MAY BE LOST: the last changes of the keys in %v which move %d was transferring, if its other shard has lost its majority", spans, move)
 	}
 }
 
@@ -231,7 +276,7 @@ func (p *planner) checkMove(g *group, groups []*group) {
 func (p *planner) addGroup(g *group) error {
 	spans, isCurrent := p.State.ListShardSpans(g.id), p.previous.FindRecovery(g.id) == nil
 	if g.best.IsIngesting && len(spans) > 0 {
-		p.addLoss("MAY BE LOST: keys in %v, because shard %d has not seen the end of a restore or an import", spans, g.id)
+		p.addKeyLoss("MAY BE LOST: keys in %v, because shard %d has not seen the end of a restore or an import", spans, g.id)
 	}
 	switch {
 	case isCurrent && g.isSettled(spans):
@@ -241,7 +286,7 @@ func (p *planner) addGroup(g *group) error {
 		p.addAction("Shard %d was in a move or a repair. It continues as shard %d, with all its writes.", g.id, p.State.LastShardID+1)
 	case len(spans) > 0:
 		p.addAction("Shard %d has no majority. It continues as shard %d, from the replica of node %d.", g.id, p.State.LastShardID+1, g.best.Log.ID.GetNode())
-		p.addLoss("MAY BE LOST: changes of %v after revision %d", spans, g.best.LastRevision)
+		p.addKeyLoss("MAY BE LOST: changes of %v after revision %d", spans, g.best.LastRevision)
 	default:
 		p.addAction("Shard %d has no majority and owns no known key. It is removed, and its files are kept.", g.id)
 		p.State.Recoveries = append(p.State.Recoveries, cluster.Recovery{Shard: g.id, Revision: p.State.Sequencer.Base})

@@ -52,6 +52,7 @@ const (
 	kindImport
 	kindIngest
 	kindDiscard
+	kindSealFill
 )
 
 func newCommand(kind uint8) command {
@@ -66,6 +67,8 @@ func newCommand(kind uint8) command {
 		return &ingestCommand{}
 	case kindDiscard:
 		return &discardCommand{}
+	case kindSealFill:
+		return &sealFillCommand{}
 	}
 	return nil
 }

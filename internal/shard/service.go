@@ -71,6 +71,7 @@ func NewService(loop *eventloop.Loop, host *replication.Host, view *cluster.View
 	handleOnLeader(s, (*leader).handleMove)
 	handleOnLeader(s, (*leader).handleExport)
 	handleOnLeader(s, (*leader).handleIngest)
+	handleOnLeader(s, (*leader).handleSealFill)
 	handleOnLeader(s, (*leader).handleUsage)
 	handleOnLeader(s, (*leader).handleFollowerReads)
 	eventloop.Handle(loop, s.handleCopyRequest)

@@ -21,7 +21,7 @@ type operation struct {
 	write       *wire.WriteRequest
 	finishWrite func(*wire.WriteReply)
 	finishRead  func(*wire.ReadReply)
-	// isFill exempts the operation from cluster.Recovery.IsFilling.
+	// isFill marks an operation that runs only while its key has cluster.Recovery.IsFilling.
 	isFill bool
 
 	shard   *shardState
@@ -51,7 +51,7 @@ func (c *Client) Write(write wire.Write, done func(*wire.WriteReply)) {
 	c.newWrite(write, done).start()
 }
 
-// FillKey is Write for a key of a recovery with IsFilling.
+// FillKey is Write for a key of a recovery with IsFilling. StatusNotOwner means that the shard has sealed the fill.
 func (c *Client) FillKey(write wire.Write, done func(*wire.WriteReply)) {
 	op := c.newWrite(write, done)
 	op.isFill = true
@@ -122,7 +122,7 @@ func (op *operation) dispatch() {
 	op.callNumber++
 	op.isSent = false
 	// An operation that began before a recovery must not reach the incomplete successor either.
-	if op.isFinished || c.loop.GetTime() >= op.deadline || (!op.isFill && c.view.GetState().IsFillingKey(op.key)) {
+	if op.isFinished || c.loop.GetTime() >= op.deadline || op.isFill != c.view.GetState().IsFillingKey(op.key) {
 		op.finish(&wire.Refusal{Header: wire.Header{Status: wire.StatusUnavailable}})
 		return
 	}
@@ -147,6 +147,9 @@ func (op *operation) send() {
 		if write.Attempt == 0 {
 			write.Target, write.Term, write.Attempt = target, shard.term, shard.openAttempt()
 			write.RoutingVersion = c.view.GetState().Version
+			if op.isFill && c.view.GetState().GetFormatVersion() >= wire.Version4 {
+				write.RoutingVersion = wire.FillRoutingVersion
+			}
 		}
 		write.OldestAttempt, request = shard.oldestAttempt, write
 	}
@@ -171,13 +174,15 @@ func (op *operation) handleReply(reply wire.ShardReply) {
 		op.retryLater()
 		return
 	}
-	switch reply.GetHeader().Status {
-	case wire.StatusNotLeader:
+	switch status := reply.GetHeader().Status; {
+	case status == wire.StatusNotLeader:
 		op.retryLater()
-	case wire.StatusNotOwner, wire.StatusBusy:
+	case status == wire.StatusNotOwner && op.isFill && op.write.RoutingVersion == wire.FillRoutingVersion:
+		op.finish(reply)
+	case status == wire.StatusNotOwner, status == wire.StatusBusy:
 		op.endAttempt(true)
 		op.retryLater()
-	case wire.StatusAlteredValue:
+	case status == wire.StatusAlteredValue:
 		op.endAttempt(false)
 		op.retryLater()
 	default:

@@ -62,13 +62,8 @@ func (w *lossyWorkload) applyPlan(task *eventloop.Task, machines []*machine, pla
 	}
 }
 
-// loseAndRecoverCatalog cuts the power during moves or a joint configuration,
-// and wipes some storage nodes and all coordinators, or all but a lagging one.
-// Keys may go back only if those are a majority of a shard, and the plan says so.
-func (w *lossyWorkload) loseAndRecoverCatalog(task *eventloop.Task) {
-	w.recordReplicatedRevisions(task)
-	coordinators, storageNodes := w.listMachines(cluster.RoleCoordinator), w.listMachines(cluster.RoleStorage)
-	undoLag := w.partitionMachines(coordinators[:1], excludeMachines(w.machines, coordinators[0]))
+// startRandomChanges returns during moves or a joint configuration.
+func (w *lossyWorkload) startRandomChanges(task *eventloop.Task) {
 	w.isMoving = true
 	task.Sleep(time.Second + w.drawSkewedDuration(2*time.Second))
 	w.isMoving = w.drawChance(0.7)
@@ -82,6 +77,45 @@ func (w *lossyWorkload) loseAndRecoverCatalog(task *eventloop.Task) {
 	} else {
 		task.Sleep(w.drawSkewedDuration(time.Second))
 	}
+}
+
+// startInterruptedMoves passes one span from shard to shard, under writes. One step of each move never arrives.
+func (w *lossyWorkload) startInterruptedMoves(task *eventloop.Task) {
+	droppedSteps, span := map[wire.MoveID]wire.MoveStep{}, keyspace.NewKeySpan(drawElement(w.random, keys...))
+	w.world.Filter = func(from, to wire.NodeID, message wire.Message) bool {
+		request, isStep := message.(*wire.MoveRequest)
+		return (!isStep || request.Step != droppedSteps[request.Move]) && w.filterMessage(from, to, message)
+	}
+	defer func() { w.world.Filter = w.filterMessage }()
+	for range 3 {
+		state := w.getState()
+		idle := slices.DeleteFunc(slices.Clone(state.Shards[1:]), func(shard cluster.Shard) bool {
+			return state.FindActiveMove(shard.ID) != nil || shard.ID == state.Routing.FindRoute(span.Start).Shard
+		})
+		if len(idle) == 0 {
+			return
+		}
+		step := drawElement(w.random, wire.StepRelease, wire.StepRelease, wire.StepRelease, wire.StepActivate, wire.StepActivate, wire.StepFence, wire.StepAbort)
+		droppedSteps[state.LastMoveID+1] = step
+		w.startMove(span, drawElement(w.random, idle...).ID, step == wire.StepAbort)
+		task.Sleep(2 * time.Second)
+		if step == wire.StepActivate {
+			task.Sleep(drawElement(w.random, 0, 11*time.Second, 11*time.Second)) // The source releases the span after 10 s.
+		}
+		if step != wire.StepRelease {
+			return
+		}
+	}
+}
+
+// loseAndRecoverCatalog cuts the power after startChanges,
+// and wipes some storage nodes and all coordinators, or all but a lagging one.
+// Keys may go back only if those are a majority of a shard, and the plan says so.
+func (w *lossyWorkload) loseAndRecoverCatalog(task *eventloop.Task, startChanges func(*eventloop.Task)) {
+	w.recordReplicatedRevisions(task)
+	coordinators, storageNodes := w.listMachines(cluster.RoleCoordinator), w.listMachines(cluster.RoleStorage)
+	undoLag := w.partitionMachines(coordinators[:1], excludeMachines(w.machines, coordinators[0]))
+	startChanges(task)
 	w.isMoving, w.isPaused = false, true
 	w.crashMachines(w.machines...)
 	undoLag()
@@ -116,7 +150,16 @@ func (w *lossyWorkload) loseAndRecoverCatalog(task *eventloop.Task) {
 func TestCatalogRecoversFromALostMajority(t *testing.T) {
 	runLossyWorkloads(t, func(w *lossyWorkload, task *eventloop.Task) {
 		for range 1 + w.random.IntN(2) {
-			w.loseAndRecoverCatalog(task)
+			w.loseAndRecoverCatalog(task, w.startRandomChanges)
 		}
+	})
+}
+
+func TestInterruptedMovesSurviveALostMajority(t *testing.T) {
+	runLossyWorkloads(t, func(w *lossyWorkload, task *eventloop.Task) {
+		if len(w.getState().Shards[1:]) < 3 {
+			w.addOrRemoveShard()
+		}
+		w.loseAndRecoverCatalog(task, w.startInterruptedMoves)
 	})
 }

@@ -18,7 +18,6 @@ import (
 	"github.com/rovana-cloud/kshard/internal/etcdwire"
 	"github.com/rovana-cloud/kshard/internal/eventloop"
 	"github.com/rovana-cloud/kshard/internal/gateway"
-	"github.com/rovana-cloud/kshard/internal/ingest"
 	"github.com/rovana-cloud/kshard/internal/keyspace"
 	"github.com/rovana-cloud/kshard/internal/watch"
 	"github.com/rovana-cloud/kshard/internal/wire"
@@ -118,10 +117,14 @@ func (w *lossyWorkload) sendRequest(p *process, key string, mutation wire.Mutati
 
 // requestAllKeys repeats a request for each key until it succeeds.
 func (w *lossyWorkload) requestAllKeys(task *eventloop.Task, mutation wire.Mutation) {
+	w.requestKeysThrough(task, mutation, func() *process { return w.drawProcess(cluster.RoleGateway) })
+}
+
+func (w *lossyWorkload) requestKeysThrough(task *eventloop.Task, mutation wire.Mutation, selectGateway func() *process) {
 	task.RunParallel(len(keys), func(task *eventloop.Task, index int) {
 		w.waitUntil(task, "an answer for "+keys[index], func() (hasSucceeded bool) {
 			w.awaitCallback(task, 5*time.Second, func(done func()) {
-				w.sendRequest(w.drawProcess(cluster.RoleGateway), keys[index], mutation, func(err error) {
+				w.sendRequest(selectGateway(), keys[index], mutation, func(err error) {
 					hasSucceeded = err == nil
 					done()
 				})
@@ -257,31 +260,6 @@ func (w *lossyWorkload) runProcessTask(task *eventloop.Task, p *process, body fu
 	return err
 }
 
-// fillShards writes all keys of each recovery that waits for a backup, one per call, and then opens it.
-func (w *lossyWorkload) fillShards(task *eventloop.Task, recoveries []cluster.Recovery) {
-	executeRequest := func(request ingest.Request) {
-		w.waitUntil(task, "the operation "+request.Operation.String(), func() bool {
-			p := w.listMachines(cluster.RoleGateway)[0].process
-			return w.runProcessTask(task, p, func(task *eventloop.Task) error {
-				_, err := p.NewIngestServer().Execute(task, &request)
-				return err
-			}) == nil
-		})
-	}
-	for _, recovery := range recoveries {
-		if !recovery.IsFilling {
-			continue
-		}
-		for _, key := range keys {
-			if slices.ContainsFunc(recovery.Spans, keyspace.NewKeySpan(key).Overlaps) {
-				objects := []wire.KeyValue{{Key: key, Value: w.createValue(0), ModRevision: 1, Version: 1}}
-				executeRequest(ingest.Request{Operation: ingest.Fill, Shard: recovery.Shard, KeyValues: objects})
-			}
-		}
-		executeRequest(ingest.Request{Operation: ingest.FinishFill, Shard: recovery.Shard})
-	}
-}
-
 // areGatewaysInformed reports whether `kshard recover shard` would report success without a warning.
 func (w *lossyWorkload) areGatewaysInformed(task *eventloop.Task, p *process, request admin.RecoverShardRequest) bool {
 	var progress admin.Progress
@@ -334,7 +312,8 @@ func TestShardRecoversFromALostMajority(t *testing.T) {
 		}
 		task.Sleep(6 * time.Second) // The controller must not select the lost nodes.
 		undoFreeze := w.freezeViews(staleMachines)
-		spans := w.recoverShard(task, request, replicated, slices.Concat(survivors, survivors, w.listMachines(cluster.RoleCoordinator)))
+		spans := w.replaceShard(task, request, replicated, slices.Concat(survivors, survivors, w.listMachines(cluster.RoleCoordinator)))
+		w.fillShards(task, w.getState().Recoveries)
 		if gateways[1].process.View.GetState().FindRecovery(shard.ID) == nil && w.areGatewaysInformed(task, gateways[0].process, request) {
 			w.reportViolation(ruleRecovery, "the recovery has succeeded although gateway %d still accepts replies of shard %d", gateways[1].ID, shard.ID)
 		}
@@ -368,8 +347,8 @@ func (w *lossyWorkload) breaksOtherShard(id wire.ShardID, lost []*machine) bool 
 	})
 }
 
-// recoverShard returns the shard's spans once its successor leads. Meanwhile, victims crash.
-func (w *lossyWorkload) recoverShard(task *eventloop.Task, request admin.RecoverShardRequest, replicated map[string]wire.Revision, victims []*machine) []keyspace.Span {
+// replaceShard returns the shard's spans once its successor leads. Meanwhile, victims crash.
+func (w *lossyWorkload) replaceShard(task *eventloop.Task, request admin.RecoverShardRequest, replicated map[string]wire.Revision, victims []*machine) []keyspace.Span {
 	var reply admin.ShardRecovery
 	task.RunParallel(2, func(task *eventloop.Task, index int) {
 		if index == 1 {
@@ -391,7 +370,6 @@ func (w *lossyWorkload) recoverShard(task *eventloop.Task, request admin.Recover
 		group := w.findLeader(w.getState().FindShard(reply.Successor)).process.Host.FindGroup(reply.Successor)
 		return group != nil && group.IsLeader()
 	})
-	w.fillShards(task, w.getState().Recoveries)
 	clear(w.uncertainKeys)
 	return reply.Spans
 }
@@ -404,7 +382,7 @@ func TestReplicaWithoutLaterEntriesIsDeletedAfterARecovery(t *testing.T) {
 		lost := excludeMachines(w.listReplicaMachines(shard), leader)
 		w.crashMachines(lost...)
 		task.Sleep(6 * time.Second) // The controller must not select the lost nodes.
-		w.recoverShard(task, admin.RecoverShardRequest{Shard: shard.ID}, replicated, []*machine{leader})
+		w.replaceShard(task, admin.RecoverShardRequest{Shard: shard.ID}, replicated, []*machine{leader})
 		for _, m := range lost {
 			if !hasReplicaDirectory(m, shard) {
 				w.failTask(task, ruleRecovery, "node %d has no directory of shard %d", m.ID, shard.ID)

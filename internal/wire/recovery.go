@@ -64,7 +64,26 @@ func (m *SurvivorReply) Code(c *Codec) {
 // GetKind implements Message.
 func (*SurvivorReply) GetKind() Kind { return 171 }
 
+// FillRoutingVersion is the Write.RoutingVersion of the writes that fill a recovered shard from a backup. It is below
+// that of every client, and a shard accepts it only for its initial spans, until a SealFillRequest.
+const FillRoutingVersion = 0
+
+// SealFillRequest asks the leader to commit the end of a fill. The reply is a Refusal, with StatusOK on success.
+type SealFillRequest struct {
+	Target
+}
+
+// Code implements Coder.
+func (m *SealFillRequest) Code(c *Codec) {
+	c.RequireVersion(Version4, true)
+	CodeInt(c, &m.Shard)
+}
+
+// GetKind implements Message.
+func (*SealFillRequest) GetKind() Kind { return 172 }
+
 func init() {
+	Register[SealFillRequest]()
 	Register[SurvivorRequest]()
 	Register[SurvivorReply]()
 }

@@ -78,6 +78,7 @@ func (d *recoveryDeployment) wipeNodes(ids ...int) {
 	d.killNodes(ids...)
 	for _, id := range ids {
 		require.NoError(d.t, os.RemoveAll(d.getPath("data-%d", id)))
+		require.NoError(d.t, os.Mkdir(d.getPath("data-%d", id), 0o700))
 	}
 }
 
@@ -109,8 +110,8 @@ func (d *recoveryDeployment) requireObjects() {
 	require.Equal(d.t, d.values, actual)
 }
 
-// confirmCommand repeats a command until its plan contains expectedText, and then confirms that plan.
-func (d *recoveryDeployment) confirmCommand(expectedText string, arguments ...string) (output string) {
+// waitForPlan repeats a command until its plan contains expectedText.
+func (d *recoveryDeployment) waitForPlan(expectedText string, arguments ...string) (confirmation string) {
 	var match []string
 	harness.WaitUntil(d.t, "the plan contains "+expectedText, func() error {
 		plan, err := harness.RunCommand(harness.NewContext(d.t), d.binary, arguments...)
@@ -121,9 +122,14 @@ func (d *recoveryDeployment) confirmCommand(expectedText string, arguments ...st
 		}
 		return nil
 	})
+	return match[1]
+}
+
+func (d *recoveryDeployment) confirmCommand(expectedText string, arguments ...string) (output string) {
+	confirmation := d.waitForPlan(expectedText, arguments...)
 	_, err := harness.RunCommand(harness.NewContext(d.t), d.binary, slices.Concat(arguments, []string{"--confirm", "wrong"})...)
 	require.ErrorContains(d.t, err, "confirm")
-	return harness.RequireCommand(d.t, d.binary, slices.Concat(arguments, []string{"--confirm", match[1]})...)
+	return harness.RequireCommand(d.t, d.binary, slices.Concat(arguments, []string{"--confirm", confirmation})...)
 }
 
 func (d *recoveryDeployment) watchPrefix(prefix string) clientv3.WatchChan {
@@ -256,21 +262,36 @@ func TestRecoverShardFromABackupOrEmpty(t *testing.T) {
 	require.DirExists(t, d.getPath("data-4/quarantine-1"))
 }
 
+func (d *recoveryDeployment) listDiskArguments(id int, directoryName string, step ...string) []string {
+	flags := []string{"--cluster-file", d.getPath("cluster.yaml"), "--id", fmt.Sprint(id), "--data-dir", d.getPath("%s", directoryName)}
+	return slices.Concat([]string{"recover", "catalog"}, step, flags)
+}
+
+func (d *recoveryDeployment) writeReport(id int, directoryName string) (path string) {
+	path = d.getPath("node-%d.report", id)
+	require.NoError(d.t, os.WriteFile(path, []byte(harness.RequireCommand(d.t, d.binary, d.listDiskArguments(id, directoryName, "inspect")...)), 0o600))
+	return path
+}
+
+// inspectDisks returns the arguments that build a plan from the reports.
+func (d *recoveryDeployment) inspectDisks(planPath string) []string {
+	arguments := []string{"recover", "catalog", "plan", "--output", planPath, "--cluster-file", d.getPath("cluster.yaml")}
+	for id := 1; id < recoveryGateway; id++ {
+		arguments = append(arguments, d.writeReport(id, fmt.Sprint("data-", id)))
+	}
+	return arguments
+}
+
+func (d *recoveryDeployment) applyPlan(planPath string, ids ...int) {
+	for _, id := range ids {
+		harness.RequireCommand(d.t, d.binary, d.listDiskArguments(id, fmt.Sprint("data-", id), "apply", planPath)...)
+	}
+}
+
 func (d *recoveryDeployment) recoverCatalog(name, expectedText string) {
-	planPath, fileFlags := d.getPath("%s.plan", name), []string{"--cluster-file", d.getPath("cluster.yaml")}
-	runOnDisk := func(id int, step ...string) string {
-		return harness.RequireCommand(d.t, d.binary,
-			slices.Concat([]string{"recover", "catalog"}, step, fileFlags, []string{"--id", fmt.Sprint(id), "--data-dir", d.getPath("data-%d", id)})...)
-	}
-	arguments := append([]string{"recover", "catalog", "plan", "--output", planPath}, fileFlags...)
-	for id := 1; id < recoveryGateway; id++ {
-		arguments = append(arguments, d.getPath("node-%d.report", id))
-		require.NoError(d.t, os.WriteFile(d.getPath("node-%d.report", id), []byte(runOnDisk(id, "inspect")), 0o600))
-	}
-	require.NotContains(d.t, d.confirmCommand(expectedText, arguments...), "MAY BE LOST")
-	for id := 1; id < recoveryGateway; id++ {
-		runOnDisk(id, "apply", planPath)
-	}
+	planPath := d.getPath("%s.plan", name)
+	require.NotContains(d.t, d.confirmCommand(expectedText, d.inspectDisks(planPath)...), "MAY BE LOST")
+	d.applyPlan(planPath, 1, 2, 3, 4, 5, 6)
 	d.startNodes(1, 2, 3, 4, 5, 6, recoveryGateway)
 	d.client = d.connectWithTLS(d.t, recoveryGateway, "client")
 	waitForPut(d.t, d.client, name)
@@ -287,7 +308,7 @@ func TestRecoverCatalog(t *testing.T) {
 	d.writeObjects("first")
 	d.killNodes(1, 2, 3, 4, 5, 6, recoveryGateway)
 	require.NoError(t, os.Rename(d.getPath("data-2"), d.getPath("lost-disk")))
-	d.wipeNodes(3)
+	d.wipeNodes(2, 3)
 	d.recoverCatalog("from-a-coordinator", "placement rules are those of node 1")
 
 	d.wipeNodes(2)

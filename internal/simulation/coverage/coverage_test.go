@@ -8,6 +8,8 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -24,6 +26,11 @@ var (
 	packagePattern  = regexp.MustCompile(internalPath + `(\S+)\s+coverage: (\S+)`)
 	functionPattern = regexp.MustCompile(`(\w+)/\w+\.go:\d+:\s+(?:\S+\.)?(\w+)\s+(\S+)%`)
 )
+
+// checkedPackages must reach minPercentage. Only operator commands run them, so the usual workload does not.
+var checkedPackages = []string{"ingest", "recovery"}
+
+const minPercentage = 84.0
 
 // requiredFunctions holds, for each mechanism, a function that runs only if the mechanism has acted.
 var requiredFunctions = map[string]string{
@@ -53,10 +60,17 @@ func TestSeedsReachMechanismsOfLargeClusters(t *testing.T) {
 	runCommand(t, "go", "build", "-cover", "-o", program, "../../../cmd/kshard-sim")
 	t.Setenv("GOCOVERDIR", counterDirectory)
 	runCommand(t, program, "run", "--seeds", fmt.Sprint(*seedCount))
+	// A recovery may lose writes, which the checks of kshard-sim forbid, so those scenarios are tests.
+	runCommand(t, "go", "test", "-count=1", "-coverpkg", internalPath+"...", "-run", "LostMajority|RestoredObjects", "..", "-args", "-test.gocoverdir", counterDirectory)
 
 	for _, match := range packagePattern.FindAllStringSubmatch(runCommand(t, "go", "tool", "covdata", "percent", "-i", counterDirectory), -1) {
 		if !strings.HasPrefix(match[1], "bench") && !strings.HasPrefix(match[1], "simulation") {
 			t.Logf("%-22s %6s of statements", match[1], match[2])
+		}
+		if slices.Contains(checkedPackages, match[1]) {
+			percentage, err := strconv.ParseFloat(strings.TrimSuffix(match[2], "%"), 64)
+			require.NoError(t, err)
+			assert.GreaterOrEqual(t, percentage, minPercentage, "statement coverage of package %s", match[1])
 		}
 	}
 	isReached := map[string]bool{}

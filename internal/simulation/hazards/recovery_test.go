@@ -14,6 +14,12 @@ func init() {
 		{name: "recovery-from-a-survivor-deletes-later-entries", test: test, substitutions: []substitution{
 			plantBefore("replication/recovery.go", "isCommitted := last.LastTerm", "if recovery.Source != 0 {\nreturn deletionReply{IsRedundant: true}\n}"),
 		}},
+		{name: "only-gateway-checks-fill", test: "TestLateFillAfterALostMajorityIsRefused", substitutions: []substitution{
+			plantBefore("shard/fill.go", "spans := slices.Clone(a.state.Spans)", "return nil"),
+		}},
+		{name: "unreleased-source-outranks-later-copy", test: "TestInterruptedMovesSurviveALostMajority", substitutions: []substitution{
+			plantBefore("recovery/group.go", "return []claim{owned, copied}", "copied.move = 0"),
+		}},
 		{name: "clients-reach-a-filling-shard", test: test, substitutions: []substitution{
 			plantFalse("cluster/recovery.go", "r.IsFilling && slices.ContainsFunc(r.Spans, span.Overlaps)"),
 		}},

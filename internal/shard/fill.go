@@ -1,0 +1,33 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/mvcc"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+// sealFillCommand makes the shard refuse all later writes with wire.FillRoutingVersion.
+type sealFillCommand struct{}
+
+// Code implements wire.Coder.
+func (*sealFillCommand) Code(c *wire.Codec) { c.RequireVersion(wire.Version4, true) }
+
+func (*sealFillCommand) getKind() uint8 { return kindSealFill }
+
+func (*sealFillCommand) apply(a *applier, _ *mvcc.Writer, result *applyResult) error {
+	spans := slices.Clone(a.state.Spans)
+	for index := range spans {
+		spans[index].RoutingVersion = max(spans[index].RoutingVersion, wire.FillRoutingVersion+1)
+	}
+	a.state.Spans, result.hasNewOwnership = spans, true
+	return nil
+}
+
+func (l *leader) handleSealFill(caller eventloop.Caller, _ *wire.SealFillRequest) {
+	done := func(result *applyResult) { l.refuse(caller, getResultStatus(result)) }
+	if !l.loop.IsVersionActive(wire.Version4) || !l.propose(&sealFillCommand{}, done) {
+		l.refuse(caller, wire.StatusBusy)
+	}
+}

@@ -1,0 +1,79 @@
+package simulation
+
+import (
+	"strings"
+	"testing"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/ingest"
+	"github.com/rovana-cloud/kshard/internal/keyspace"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+func (w *lossyWorkload) sendDataCall(task *eventloop.Task, p *process, request ingest.Request) (reply ingest.Reply, err error) {
+	err = w.runProcessTask(task, p, func(task *eventloop.Task) error {
+		encoded, err := p.NewIngestServer().HandleCall(task, wire.Append(nil, &request), func(string) {})
+		if err != nil {
+			return err
+		}
+		return wire.Decode(encoded, &reply)
+	})
+	return reply, err
+}
+
+// repeatDataCall returns the first definite answer to request.
+func (w *lossyWorkload) repeatDataCall(task *eventloop.Task, request ingest.Request) (reply ingest.Reply, err error) {
+	w.waitUntil(task, "the operation "+request.Operation.String(), func() bool {
+		reply, err = w.sendDataCall(task, w.listMachines(cluster.RoleGateway)[0].process, request)
+		return status.Code(err) != codes.Unavailable
+	})
+	return reply, err
+}
+
+func (w *lossyWorkload) requireDataCall(task *eventloop.Task, request ingest.Request) ingest.Reply {
+	reply, err := w.repeatDataCall(task, request)
+	if err != nil {
+		w.failTask(task, ruleRecovery, "operation %v: %v", request.Operation, err)
+	}
+	return reply
+}
+
+func (w *lossyWorkload) requireRefusal(task *eventloop.Task, request ingest.Request, expected string) {
+	if _, err := w.repeatDataCall(task, request); err == nil || !strings.Contains(err.Error(), expected) {
+		w.failTask(task, ruleRecovery, "operation %v returned the error %v, expected %q", request.Operation, err, expected)
+	}
+}
+
+// A restore is refused until clients have deleted their keys. A backup then returns what it has stored.
+// Nodes crash between the calls.
+func TestBackupReturnsRestoredObjects(t *testing.T) {
+	runLossySeeds(t, 6, func(w *lossyWorkload, task *eventloop.Task) {
+		allSpans, id := []keyspace.Span{{}}, ingest.NewID(0, w.random.Uint32())
+		w.requireRefusal(task, ingest.Request{Operation: ingest.CheckEmpty}, "not empty")
+		w.requireRefusal(task, ingest.Request{Operation: ingest.Begin, ID: id}, "not empty")
+		w.deleteAllKeys(task)
+		objects := w.createObjects(allSpans)
+		store := ingest.Request{Operation: ingest.Store, ID: id, KeyValues: objects}
+		for _, request := range []ingest.Request{
+			{Operation: ingest.CheckEmpty}, {Operation: ingest.MoveSpan, Span: w.drawMoveSpan(), Shard: w.drawDataShard().ID}, {Operation: ingest.Begin, ID: id}, store,
+		} {
+			w.requireDataCall(task, request)
+			w.crashAtRandomSteps(task, w.machines)
+		}
+		advanced := w.requireDataCall(task, ingest.Request{Operation: ingest.Advance, Revision: restoreFloor})
+		w.checkObjects(task, ingest.Request{Operation: ingest.ReadStored, ID: id, Revision: advanced.Revision}, allSpans, objects)
+		w.requireDataCall(task, ingest.Request{Operation: ingest.Finish, ID: id, Revision: restoreFloor, HistoryFloor: -1})
+		w.requireRefusal(task, store, "has replaced this one")
+		w.crashAtRandomSteps(task, w.machines)
+
+		described := w.requireDataCall(task, ingest.Request{Operation: ingest.Describe})
+		read := ingest.Request{Operation: ingest.ReadPage, ID: described.State.ClusterID, Revision: described.Revision}
+		w.checkObjects(task, read, allSpans, objects)
+		read.ID++
+		w.requireRefusal(task, read, "must name one cluster")
+	})
+}

@@ -1,0 +1,118 @@
+package simulation
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/admin"
+	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/ingest"
+	"github.com/rovana-cloud/kshard/internal/keyspace"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+func (s *simulation) createObjects(spans []keyspace.Span) (objects []wire.KeyValue) {
+	for _, key := range keys {
+		if slices.ContainsFunc(spans, keyspace.NewKeySpan(key).Overlaps) {
+			revision := wire.Revision(len(objects) + 1)
+			objects = append(objects, wire.KeyValue{Key: key, Value: s.createValue(0), CreateRevision: revision, ModRevision: revision, Version: 1})
+		}
+	}
+	return objects
+}
+
+// checkObjects reads spans with copies of request, and compares their keys and values with expected.
+func (w *lossyWorkload) checkObjects(task *eventloop.Task, request ingest.Request, spans []keyspace.Span, expected []wire.KeyValue) {
+	var actual []wire.KeyValue
+	for _, request.Span = range spans {
+		for hasMore := true; hasMore; {
+			reply := w.requireDataCall(task, request)
+			actual, request.Span.Start, hasMore = append(actual, reply.KeyValues...), reply.NextKey, reply.NextKey != ""
+		}
+	}
+	if !slices.EqualFunc(actual, expected, func(a, b wire.KeyValue) bool { return a.Key == b.Key && bytes.Equal(a.Value, b.Value) }) {
+		w.failTask(task, ruleRecovery, "operation %v returned %v, expected %v", request.Operation, actual, expected)
+	}
+}
+
+// fillShards makes the calls of `kshard recover shard --backup` for each recovery that waits for it. Meanwhile,
+// the operator tries to move the keys, and coordinators and storage nodes crash.
+func (w *lossyWorkload) fillShards(task *eventloop.Task, recoveries []cluster.Recovery) {
+	for _, recovery := range recoveries {
+		if !recovery.IsFilling {
+			continue
+		}
+		victims := slices.Concat(w.listMachines(cluster.RoleCoordinator), w.listMachines(cluster.RoleStorage))
+		sendRequest := func(operation ingest.Operation, objects []wire.KeyValue) {
+			task.RunParallel(2, func(task *eventloop.Task, index int) {
+				if index == 0 {
+					w.requireDataCall(task, ingest.Request{Operation: operation, Shard: recovery.Shard, KeyValues: objects})
+				} else if w.drawChance(0.3) {
+					w.crashAtRandomSteps(task, victims)
+				}
+			})
+		}
+		objects := w.createObjects(recovery.Spans)
+		sendRequest(ingest.Fill, w.createObjects(recovery.Spans)) // An interrupted command had another backup.
+		for _, span := range recovery.Spans {
+			w.checkMoveRefusal(task, span)
+		}
+		for chunk := range slices.Chunk(objects, 1) {
+			sendRequest(ingest.Fill, chunk)
+		}
+		sendRequest(ingest.SealFill, nil)
+		w.checkObjects(task, ingest.Request{Operation: ingest.ReadFilled}, recovery.Spans, objects)
+		sendRequest(ingest.FinishFill, nil)
+	}
+}
+
+func (w *lossyWorkload) checkMoveRefusal(task *eventloop.Task, span keyspace.Span) {
+	w.startMove(span, w.drawDataShard().ID, false)
+	if w.pollUntil(task, 100*time.Millisecond, func() bool {
+		return w.getState().FindActiveMove(w.getState().Routing.FindRoute(span.Start).Shard) != nil
+	}) {
+		w.failTask(task, ruleRecovery, "%v moves during its fill", span)
+	}
+}
+
+// A gateway is cut off in the middle of a Fill call. Another one finishes the recovery, with the objects or
+// without them, and clients delete the keys. The first gateway then reaches the shard before the catalog.
+func TestLateFillAfterALostMajorityIsRefused(t *testing.T) {
+	runLossyWorkloads(t, func(w *lossyWorkload, task *eventloop.Task) {
+		w.recordReplicatedRevisions(task)
+		shard, staleGateway := w.getState().FindShard(w.getState().Routing.FindRoute(drawElement(w.random, keys...)).Shard), w.listMachines(cluster.RoleGateway)[1]
+		members := w.listReplicaMachines(shard)
+		w.crashMachines(members[len(members)/2:]...)
+		task.Sleep(6 * time.Second) // The controller must not select the lost nodes.
+		spans := w.replaceShard(task, admin.RecoverShardRequest{Shard: shard.ID, IsEmpty: true, IsFilling: true}, nil, members[:1])
+		w.restartMachines(members[len(members)/2:]...)
+		w.isPaused = true
+		w.waitUntil(task, "all requests to end", w.isSettled)
+
+		fill, undoPartition := ingest.Request{Operation: ingest.Fill, Shard: shard.ID, KeyValues: w.createObjects(spans)}, func() {}
+		w.triggers = append(w.triggers, new(trigger(func(from, _ wire.NodeID, message wire.Message) bool {
+			_, isWrite := message.(*wire.WriteRequest)
+			if isWrite && from == staleGateway.ID {
+				undoPartition = w.partitionMachines([]*machine{staleGateway}, excludeMachines(w.machines, staleGateway))
+			}
+			return isWrite && from == staleGateway.ID
+		})))
+		task.Loop.StartTask(func(task *eventloop.Task) { _, _ = w.sendDataCall(task, staleGateway.process, fill) })
+		task.Sleep(time.Second)
+		if w.drawChance(0.5) {
+			w.requireDataCall(task, fill)
+		}
+		w.requireDataCall(task, ingest.Request{Operation: ingest.FinishFill, Shard: shard.ID})
+		undoFreeze := w.freezeViews([]*machine{staleGateway})
+		w.requestKeysThrough(task, wire.MutationDelete, func() *process { return w.listMachines(cluster.RoleGateway)[0].process })
+		w.crashAtRandomSteps(task, w.listMachines(cluster.RoleStorage))
+		undoPartition()
+		task.Sleep(5 * time.Second)
+		undoFreeze()
+		w.checkObjects(task, ingest.Request{Operation: ingest.ReadFilled}, spans, nil)
+		w.requireRefusal(task, fill, "has no unfinished recovery")
+	})
+}
