@@ -3,10 +3,9 @@ package replication
 import (
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"os"
 	"strconv"
-	"time"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -15,10 +14,9 @@ import (
 
 const (
 	markerDirectoryName = "marker"
-	// markerKey holds the marker's file identity. Release 0.2 ignores both.
-	markerKey = "replication/marker"
-	// markerRenameInterval is the shortest time between two renames of the marker.
-	markerRenameInterval = 100 * time.Millisecond
+	// markerKey holds the marker's file identity. A second line is the ID of a copy that is still suspect.
+	markerKey  = "replication/marker"
+	anchorName = "anchor"
 )
 
 // copyDetector tells whether the store was put back from a copy, which may be old.
@@ -29,50 +27,48 @@ const (
 // rename follows the write that it names and needs no sync: a crash leaves the same file with a lower name.
 type copyDetector struct {
 	host *Host
-	// copyID is empty for an original. Otherwise it names this instance of the copy, until the disk check passes.
-	copyID string
-	// markerName is empty unless the log has the identity of that marker.
-	markerName     string
-	nextRenameTime time.Duration
+	// markerName and identity are empty unless the log has the identity of that marker.
+	markerName, identity string
 }
 
 func (d *copyDetector) getMarkerPath(name string) string {
 	return d.host.options.FS.PathJoin(d.host.getStorePath(markerDirectoryName), name)
 }
 
-// isUnconfirmedCopy reports whether the store is a copy that neither other nodes nor the operator have vouched for.
-func (d *copyDetector) isUnconfirmedCopy() bool {
-	return d.copyID != "" && d.copyID != d.host.options.AcceptedCopyID
+func (d *copyDetector) getIdentity(name string) (string, error) {
+	return d.host.options.GetFileIdentity(d.getMarkerPath(name), d.host.getStorePath(anchorName))
 }
 
 // inspectMarkers compares the markers with the log that has just been opened, which ends at sequence.
-func (d *copyDetector) inspectMarkers(sequence uint64) error {
+// The ID is empty for an original, and otherwise specific to this instance of the copy.
+func (d *copyDetector) inspectMarkers(sequence uint64) (copyID string, err error) {
 	h := d.host
-	recorded := h.log.GetValue(markerKey)
-	if recorded == nil || h.options.GetFileIdentity == nil {
-		return nil
+	recorded, keptID, _ := strings.Cut(string(h.log.GetValue(markerKey)), "\n")
+	if recorded == "" || h.options.GetFileIdentity == nil {
+		return "", nil
 	}
 	names, err := h.listNames(d.getMarkerPath(""), "")
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return err
+		return "", err
 	}
-	identities := make([]string, len(names))
+	identities, isOriginal := make([]string, len(names)), len(names) > 0
 	for index, name := range names {
-		if identities[index], err = h.options.GetFileIdentity(d.getMarkerPath(name)); err != nil {
-			return err
+		if identities[index], err = d.getIdentity(name); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return "", err
 		}
+		named, err := strconv.ParseUint(name, 10, 64)
+		isOriginal = isOriginal && err == nil && named <= sequence && identities[index] == recorded
 	}
-	if len(names) == 1 && identities[0] == string(recorded) {
-		if named, err := strconv.ParseUint(names[0], 10, 64); err == nil && named <= sequence {
-			d.markerName = names[0]
-			return nil
-		}
+	if !isOriginal {
+		return computeSuspicionID([]byte(recorded), sequence, names, identities), nil
 	}
-	d.copyID = fmt.Sprintf("%08x", crc32.ChecksumIEEE(fmt.Append(nil, recorded, sequence, names, identities)))
-	return nil
+	if len(names) == 1 { // A crash may keep both names of a rename. markAsOriginal then replaces them.
+		d.markerName, d.identity = names[0], recorded
+	}
+	return keptID, nil
 }
 
-// markAsOriginal gives a store that has passed the disk check a valid marker.
+// markAsOriginal gives a store that has passed the disk check a valid marker, which storeIdentity then commits.
 func (d *copyDetector) markAsOriginal(task *eventloop.Task) (err error) {
 	h := d.host
 	if d.markerName != "" || h.options.GetFileIdentity == nil {
@@ -83,9 +79,15 @@ func (d *copyDetector) markAsOriginal(task *eventloop.Task) (err error) {
 	if err != nil {
 		return err
 	}
-	d.copyID, d.markerName = "", name
-	h.writer.addValue(markerKey, []byte(identity))
+	d.markerName, d.identity = name, identity
 	return nil
+}
+
+// storeIdentity makes the next inspectMarkers return copyID, unless the store is copied again.
+func (d *copyDetector) storeIdentity(copyID string) {
+	if d.identity != "" {
+		d.host.writer.addValue(markerKey, []byte(strings.TrimSpace(d.identity+"\n"+copyID)))
+	}
 }
 
 func (d *copyDetector) createMarker(name string) (identity string, err error) {
@@ -93,15 +95,20 @@ func (d *copyDetector) createMarker(name string) (identity string, err error) {
 	if err := errors.Join(fs.RemoveAll(directory), fs.MkdirAll(directory, 0o700)); err != nil {
 		return "", err
 	}
-	file, err := fs.Create(d.getMarkerPath(name), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return "", err
+	for _, path := range []string{d.getMarkerPath(name), d.host.getStorePath(anchorName)} {
+		file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return "", err
+		}
+		if err := file.Close(); err != nil {
+			return "", err
+		}
 	}
 	// Programs that copy a store do not sync it, and the next acknowledged write depends on all of it.
-	if err := errors.Join(file.Close(), syncTree(fs, d.host.getStorePath(""))); err != nil {
+	if err := syncTree(fs, d.host.getStorePath("")); err != nil {
 		return "", err
 	}
-	return d.host.options.GetFileIdentity(d.getMarkerPath(name))
+	return d.getIdentity(name)
 }
 
 // syncTree makes path and everything below it durable. It skips the files that are deleted meanwhile.
@@ -125,11 +132,11 @@ func syncTree(fs vfs.FS, path string) error {
 
 // prepareRename returns the background work that must follow the log write of sequence.
 func (d *copyDetector) prepareRename(sequence uint64) func() error {
-	name, now := strconv.FormatUint(sequence, 10), d.host.loop.GetTime()
-	if d.markerName == "" || d.markerName == name || now < d.nextRenameTime {
+	name := strconv.FormatUint(sequence, 10)
+	if d.markerName == "" || d.markerName == name {
 		return func() error { return nil }
 	}
 	fs, oldPath, newPath := d.host.options.FS, d.getMarkerPath(d.markerName), d.getMarkerPath(name)
-	d.markerName, d.nextRenameTime = name, now+markerRenameInterval
+	d.markerName = name
 	return func() error { return fs.Rename(oldPath, newPath) }
 }

@@ -15,6 +15,7 @@ import (
 //
 //	store/wal/                      the log of all replicas, and the records below
 //	store/marker/SEQUENCE           an empty file that tells the store from a copy of it
+//	store/anchor                    an empty file whose change time stands in for the marker's birth time
 //	store/replica-ID-GENERATION/    one Pebble database; each snapshot starts a new generation
 //	store/diverged-shard-N/         a database that differed from an independent majority
 //	store/disputed-replica-*/       a checkpoint of a database that differed without such a majority
@@ -129,12 +130,6 @@ func (h *Host) openDisk() error {
 
 func (h *Host) loadStore() error {
 	fs := h.options.FS
-	if err := fs.MkdirAll(h.getStorePath(""), 0o700); err != nil {
-		return err
-	}
-	if err := errors.Join(h.syncDirectory(fs.PathDir(h.options.Directory)), h.syncDirectory(h.options.Directory)); err != nil {
-		return err
-	}
 	log, err := wal.Open(fs, h.getStorePath(logName), h.options.WAL)
 	if err != nil {
 		return err
@@ -149,6 +144,7 @@ func (h *Host) loadStore() error {
 func (h *Host) loadRecords() error {
 	record := diskRecord{Format: diskFormatVersion, Node: h.loop.ID, Disk: wire.DiskID(h.loop.Random.Uint64()>>12 + 1)}
 	var marks markList
+	h.suspicion = suspicion{storeRecord: h.storeSuspicion}
 	if h.log.GetValue(diskKey) == nil {
 		if names, err := h.listNames(h.getStorePath(""), replicaPrefix); err != nil {
 			return err
@@ -156,7 +152,7 @@ func (h *Host) loadRecords() error {
 			return fmt.Errorf("%w: the log is empty but %s exists", wal.ErrCorrupt, names[0])
 		}
 	}
-	for key, value := range map[string]wire.Coder{diskKey: &record, manifestKey: &h.manifest, marksKey: &marks} {
+	for key, value := range map[string]wire.Coder{diskKey: &record, manifestKey: &h.manifest, marksKey: &marks, suspicionKey: &h.suspicion.suspicionRecord} {
 		if data := h.log.GetValue(key); data != nil {
 			if err := wire.Decode(data, value); err != nil {
 				return fmt.Errorf("%w in %q: %w", ErrUnsupportedData, h.options.Directory, err)
@@ -171,7 +167,7 @@ func (h *Host) loadRecords() error {
 	}
 	h.witness.reset(record, marks)
 	h.witness.copyDetector = copyDetector{host: h}
-	return h.witness.copyDetector.inspectMarkers(record.Sequence)
+	return h.openSuspicion(record)
 }
 
 // removeDirectories deletes the entries of directory that start with prefix and are not in keep.
@@ -188,6 +184,9 @@ func (h *Host) removeDirectories(directory, prefix string, keep []string) error 
 // recordReplica replaces or, with a zero ID, removes the manifest's record of record.Shard in the
 // next log write.
 func (h *Host) recordReplica(record replicaRecord) {
+	if previous := h.manifest.findReplica(record.Shard); previous != nil && previous.ID != record.ID {
+		h.suspicion.clearReplica(previous.ID)
+	}
 	h.manifest.Replicas = slices.DeleteFunc(h.manifest.Replicas, func(r replicaRecord) bool { return r.Shard == record.Shard })
 	if record.ID != 0 {
 		h.manifest.Replicas = append(h.manifest.Replicas, record)

@@ -5,17 +5,14 @@ import (
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/wal"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
 const (
 	// witnessGracePeriod is how long a check that has a quorum waits for the other witnesses and the
 	// Raft peers. Their answers can only fail the check, so no guarantee depends on it.
-	witnessGracePeriod = 1500 * time.Millisecond
-	// coldStartGracePeriod replaces it in a cluster without Witnesses.StorageNodes while no peer runs.
-	// The absent coordinator may then be the only witness of a rollback that copyDetector cannot see.
-	// No guarantee depends on it either: a known copy has no quorum, and waits without a timeout.
-	coldStartGracePeriod   = 10 * time.Second
+	witnessGracePeriod     = 1500 * time.Millisecond
 	witnessCallTimeout     = 10 * time.Second
 	witnessRetryInterval   = 50 * time.Millisecond
 	witnessWarningInterval = 10 * time.Second
@@ -58,12 +55,12 @@ func (w Witnesses) listNodes(owner wire.NodeID) []wire.NodeID {
 }
 
 // hasQuorum reports whether the nodes of hasAnswered, which excludes owner, can vouch for its disk.
-func (w Witnesses) hasQuorum(owner wire.NodeID, isCopy bool, hasAnswered map[wire.NodeID]bool) bool {
+func (w Witnesses) hasQuorum(owner wire.NodeID, isOwnerExcluded bool, hasAnswered map[wire.NodeID]bool) bool {
 	countAnswers := func(nodes []wire.NodeID) int {
 		return len(slices.DeleteFunc(slices.Clone(nodes), func(node wire.NodeID) bool { return !hasAnswered[node] }))
 	}
 	missingCount := min(getMajority(len(w.Coordinators)), len(w.Coordinators)) - countAnswers(w.Coordinators)
-	if !isCopy && slices.Contains(w.Coordinators, owner) && 2*countAnswers(w.StorageNodes) >= len(w.StorageNodes) {
+	if !isOwnerExcluded && slices.Contains(w.Coordinators, owner) && 2*countAnswers(w.StorageNodes) >= len(w.StorageNodes) {
 		missingCount--
 	}
 	return missingCount <= 0 && !w.IsIncomplete
@@ -88,6 +85,9 @@ func (w *witness) checkDisk(task *eventloop.Task) {
 		h.reportError(err)
 		return
 	}
+	// One write replaces the evidence against the disk with the record of its consequences.
+	h.suspicion.storeRecord()
+	h.writer.addValue(wal.LostTailKey, nil)
 	h.writer.advanceSequence()
 	task.Wait(h.writer.addCallback)
 	if !isNew {
@@ -136,16 +136,13 @@ func (w *witness) awaitQuorum(task *eventloop.Task, minSequence uint64) {
 	defer h.loop.RunEvery(witnessRetryInterval, sendQueries).Stop()
 	defer h.loop.RunEvery(witnessWarningInterval, func() { w.warnOfAbsentNodes(listOtherNodes(hasAnswered)) }).Stop()
 	for quorumTime := h.loop.GetTime(); !h.isStopping(); answers.Wait(task, witnessRetryInterval) {
-		witnesses, gracePeriod := h.options.GetWitnesses(), witnessGracePeriod
-		if len(witnesses.StorageNodes) == 0 && slices.Contains(witnesses.Coordinators, h.loop.ID) && !w.hasVerifiedPeer {
-			gracePeriod = coldStartGracePeriod
-		}
+		witnesses := h.options.GetWitnesses()
 		switch {
 		case len(listOtherNodes(hasAnswered)) == 0 && !witnesses.IsIncomplete:
 			return
-		case !witnesses.hasQuorum(h.loop.ID, w.copyDetector.isUnconfirmedCopy(), hasVouched):
+		case !witnesses.hasQuorum(h.loop.ID, h.suspicion.isDiskSuspect && h.suspicion.LacksMarks, hasVouched):
 			quorumTime = h.loop.GetTime()
-		case minSequence > 0 || h.loop.GetTime()-quorumTime >= gracePeriod:
+		case minSequence > 0 || h.loop.GetTime()-quorumTime >= witnessGracePeriod:
 			return
 		}
 	}
@@ -154,9 +151,9 @@ func (w *witness) awaitQuorum(task *eventloop.Task, minSequence uint64) {
 func (w *witness) warnOfAbsentNodes(absent []wire.NodeID) {
 	logger := w.host.loop.Logger
 	logger.Warn("too few nodes have confirmed that the disk is current; start the absent ones", "absent", absent)
-	if w.copyDetector.isUnconfirmedCopy() {
-		logger.Warn("the data directory is a copy and may lack acknowledged writes; if the absent nodes are lost for good, restart with the flag",
-			"flag", "--accept-copied-disk="+w.copyDetector.copyID)
+	if suspicion := &w.host.suspicion; suspicion.isDiskSuspect {
+		logger.Warn("the data directory is a copy, or its last log record was damaged, so it may lack acknowledged writes; "+
+			"if the absent nodes are lost for good, restart with the flag", "flag", "--accept-copied-disk="+suspicion.ID)
 	}
 }
 

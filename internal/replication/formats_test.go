@@ -8,9 +8,10 @@ import (
 
 func TestFormats(t *testing.T) {
 	wiretest.CheckFormats(t, wiretest.Samples{
-		"appliedState": wiretest.NewZero[appliedState],
-		"diskRecord":   wiretest.NewZero[diskRecord],
-		"manifest":     wiretest.NewZero[manifest],
-		"markList":     wiretest.NewZero[markList],
+		"appliedState":    wiretest.NewZero[appliedState],
+		"diskRecord":      wiretest.NewZero[diskRecord],
+		"manifest":        wiretest.NewZero[manifest],
+		"suspicionRecord": wiretest.NewZero[suspicionRecord],
+		"markList":        wiretest.NewZero[markList],
 	}, "appliedState.lacksTermChecksum")
 }

@@ -25,7 +25,8 @@ func FuzzDiskRecords(f *testing.F) {
 	for _, seed := range []wire.Coder{
 		&diskRecord{Format: diskFormatVersion, Node: 1, Disk: 2, Sequence: 3},
 		&manifest{CatalogVersion: 1, Replicas: []replicaRecord{{Shard: 2, ID: 3, Generation: 4}}},
-		&markList{Marks: []diskMark{{Disk: 1, Incarnation: 2, Start: 3, Sequence: 4}}},
+		&markList{Marks: []DurableLSN{{Disk: 1, Incarnation: 2, Start: 3, Sequence: 4}}},
+		&suspicionRecord{ID: "1f0c93aa", Replicas: []wire.ReplicaID{1}, LacksMarks: true},
 		&appliedState{Index: 1, Term: 2, Voters: []wire.ReplicaID{3}, Learners: []wire.ReplicaID{4}},
 	} {
 		f.Add(wire.Append(nil, seed))
@@ -34,16 +35,18 @@ func FuzzDiskRecords(f *testing.F) {
 		checkRoundTrip[diskRecord](t, data)
 		checkRoundTrip[manifest](t, data)
 		checkRoundTrip[markList](t, data)
+		checkRoundTrip[suspicionRecord](t, data)
 		checkRoundTrip[appliedState](t, data)
 	})
 }
 
 func FuzzMessages(f *testing.F) {
-	header := peerHeader{Shard: 1, From: 2, To: 3, Term: 4, Mark: diskMark{Disk: 5, Sequence: 6}}
+	header := peerHeader{Shard: 1, From: 2, To: 3, Term: 4, Mark: DurableLSN{Disk: 5, Sequence: 6}}
 	for _, seed := range []wire.Coder{
 		&raftMessage{peerHeader: header, Type: int32(raftpb.MsgApp), Commit: 7, Entries: []raftEntry{{Term: 4, Index: 8, Data: []byte("entry")}}},
 		&confirmMessage{peerHeader: header, Number: 7, IsReply: true},
 		&witnessQuery{Disk: 5},
+		&positionReply{Term: 4, AppliedIndex: 7, Voters: []wire.ReplicaID{2, 3}},
 		&witnessReply{Mark: header.Mark},
 		&chunkRequest{peerHeader: header, Transfer: 7, Cursor: []byte("cursor")},
 		&chunkReply{Batch: []byte("batch"), NextCursor: []byte("cursor")},
@@ -56,6 +59,7 @@ func FuzzMessages(f *testing.F) {
 		checkRoundTrip[witnessQuery](t, data)
 		checkRoundTrip[witnessReply](t, data)
 		checkRoundTrip[witnessReport](t, data)
+		checkRoundTrip[positionReply](t, data)
 		checkRoundTrip[chunkRequest](t, data)
 		checkRoundTrip[chunkReply](t, data)
 	})

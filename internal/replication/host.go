@@ -42,9 +42,10 @@ type Options struct {
 	WriteBufferBytes int64
 	// GetWitnesses returns the nodes, besides Raft peers, that remember the progress of disks.
 	GetWitnesses func() Witnesses
-	// GetFileIdentity, if set, returns a value that a rename keeps and no copy of the file has.
-	GetFileIdentity func(path string) (string, error)
-	// AcceptedCopyID names one copied store that counts as an original.
+	// GetFileIdentity, if set, returns a value that a rename of path keeps and that no copy of both files
+	// has. The file at anchorPath is never renamed or written.
+	GetFileIdentity func(path, anchorPath string) (string, error)
+	// AcceptedCopyID names one suspect store that counts as current.
 	AcceptedCopyID string
 	WAL            wal.Options
 	// MaxLogBytes is the size to which the log is truncated while no follower lags. Zero selects
@@ -70,6 +71,7 @@ type Host struct {
 	buffers   *engine.Pool
 	writer    logWriter
 	witness   witness
+	suspicion suspicion
 	alarms    alarmList
 	scrubber  scrubber
 	relocator relocator
@@ -120,6 +122,7 @@ func NewHost(loop *eventloop.Loop, options Options) (*Host, error) {
 	h.witness.registerHandlers()
 	h.registerPeerHandlers()
 	h.registerAdminHandlers()
+	eventloop.Handle(loop, h.handlePositionQuery)
 	eventloop.Handle(loop, h.handleChecksumRequest)
 	eventloop.Handle(loop, h.handleRecordRequest)
 	loop.AddDisconnectListener(func(node wire.NodeID) {
@@ -134,8 +137,10 @@ func NewHost(loop *eventloop.Loop, options Options) (*Host, error) {
 		h.stopDamagedGroups()
 		for _, group := range h.listActiveGroups() {
 			group.tick()
+			group.advanceVoteGuard()
 		}
 	})
+	loop.RunEvery(witnessWarningInterval, h.warnOfSuspectReplicas)
 	loop.RunEvery(maintenanceInterval, h.runMaintenance)
 	loop.StartTask(h.runLifecycle)
 	return h, nil
@@ -148,6 +153,9 @@ func (h *Host) GetDisk() wire.DiskID {
 	}
 	return h.witness.own.Disk
 }
+
+// IsSuspect reports whether a replica has yet to catch up before it votes freely, or the node before it counts as a witness.
+func (h *Host) IsSuspect() bool { return len(h.suspicion.Replicas) > 0 || h.suspicion.LacksMarks }
 
 // AddDiskListener calls listener whenever the result of GetDisk changes.
 func (h *Host) AddDiskListener(listener func()) { h.diskListeners = append(h.diskListeners, listener) }

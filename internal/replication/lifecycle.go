@@ -249,6 +249,7 @@ func (h *Host) createReplica(task *eventloop.Task, specification replicaSpecific
 	if task.RunInBackground(func() { created, err = h.createDatabase(record, applied, specification.seed) }); err != nil {
 		return err
 	}
+	h.suspicion.noteCreatedReplica(record, len(specification.founders) > 0)
 	return h.startCreatedReplica(task, created)
 }
 

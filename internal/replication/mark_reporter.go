@@ -103,14 +103,14 @@ func (r *markReporter) forwardMarks() {
 }
 
 // reportMark sends mark to the witnesses of owner, unless they have been sent it lately.
-func (r *markReporter) reportMark(owner wire.NodeID, mark diskMark) {
+func (r *markReporter) reportMark(owner wire.NodeID, mark DurableLSN) {
 	if mark.Sequence > r.reported[mark.Disk] {
 		r.reported[mark.Disk] = mark.Sequence
 		r.sendMark(mark, r.host.options.GetWitnesses().listNodes(owner))
 	}
 }
 
-func (r *markReporter) sendMark(mark diskMark, nodes []wire.NodeID) {
+func (r *markReporter) sendMark(mark DurableLSN, nodes []wire.NodeID) {
 	for _, node := range nodes {
 		if node != r.host.loop.ID {
 			r.host.loop.Notify(node, &witnessReport{Mark: mark})

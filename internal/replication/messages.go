@@ -12,7 +12,7 @@ type peerHeader struct {
 	From  wire.ReplicaID
 	To    wire.ReplicaID
 	Term  uint64
-	Mark  diskMark
+	Mark  DurableLSN
 }
 
 // Code implements wire.Coder.
@@ -121,48 +121,6 @@ func (m *confirmMessage) Code(c *wire.Codec) {
 // GetKind implements wire.Message.
 func (*confirmMessage) GetKind() wire.Kind { return 41 }
 
-type witnessQuery struct {
-	Disk wire.DiskID
-}
-
-// Code implements wire.Coder.
-func (m *witnessQuery) Code(c *wire.Codec) {
-	wire.CodeInt(c, &m.Disk)
-}
-
-// GetKind implements wire.Message.
-func (*witnessQuery) GetKind() wire.Kind { return 42 }
-
-// witnessReply holds the witness's mark for the recipient's disk, or the zero mark.
-type witnessReply struct {
-	Mark diskMark
-	// MayLackMarks reports that the witness may once have stored a higher mark.
-	MayLackMarks bool
-}
-
-// Code implements wire.Coder.
-func (m *witnessReply) Code(c *wire.Codec) {
-	m.Mark.Code(c)
-	if c.HasVersion(wire.Version3) {
-		c.CodeBool(&m.MayLackMarks)
-	}
-}
-
-// GetKind implements wire.Message.
-func (*witnessReply) GetKind() wire.Kind { return 43 }
-
-type witnessReport struct {
-	Mark diskMark
-}
-
-// Code implements wire.Coder.
-func (m *witnessReport) Code(c *wire.Codec) {
-	m.Mark.Code(c)
-}
-
-// GetKind implements wire.Message.
-func (*witnessReport) GetKind() wire.Kind { return 44 }
-
 // chunkRequest asks for the keys from Cursor on. The leader of Term opens a snapshot for a new
 // Transfer with an empty Cursor.
 type chunkRequest struct {
@@ -211,9 +169,6 @@ func (*chunkReply) MarkBulk() {}
 func init() {
 	wire.Register[raftMessage]()
 	wire.Register[confirmMessage]()
-	wire.Register[witnessQuery]()
-	wire.Register[witnessReply]()
-	wire.Register[witnessReport]()
 	wire.Register[chunkRequest]()
 	wire.Register[chunkReply]()
 }

@@ -12,14 +12,14 @@ import (
 func (h *Host) registerPeerHandlers() {
 	eventloop.Handle(h.loop, h.handleDeletionQuery)
 	eventloop.Handle(h.loop, func(_ eventloop.Caller, message *raftMessage) {
-		if group := h.acceptPeerMessage(&message.peerHeader); group != nil {
-			group.receiveRaftMessage(message)
-		} else {
+		if group := h.acceptPeerMessage(&message.peerHeader); group == nil {
 			h.offerRebuildSource(message)
+		} else if group.checkVoteGuard(message) {
+			group.receiveRaftMessage(message)
 		}
 	})
 	eventloop.Handle(h.loop, func(_ eventloop.Caller, message *confirmMessage) {
-		if group := h.acceptPeerMessage(&message.peerHeader); group != nil {
+		if group := h.acceptPeerMessage(&message.peerHeader); group != nil && group.getVoteGuard().allowsTerm(message.Term) {
 			group.receiveConfirmation(message)
 		}
 	})
@@ -37,7 +37,6 @@ func (h *Host) acceptPeerMessage(header *peerHeader) *Group {
 	if !h.witness.acceptMark(header.From.GetNode(), header.Mark) {
 		return nil
 	}
-	h.witness.hasVerifiedPeer = true
 	group := h.FindGroup(header.Shard)
 	if group == nil || group.ID != header.To || group.isStopped || group.isForked {
 		return nil

@@ -9,9 +9,9 @@ import (
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
-// diskMark states how far a disk has been written. All Raft state of a node is in one log, so one
-// sequence number covers every vote, term and entry that the node has acknowledged.
-type diskMark struct {
+// DurableLSN, or mark, is the log sequence number up to which a disk is durable. All Raft state of a node is in
+// one log, so it covers every vote, term and entry that the node has acknowledged.
+type DurableLSN struct {
 	Disk wire.DiskID
 	// Incarnation is random for each opening of the disk.
 	Incarnation uint64
@@ -22,7 +22,7 @@ type diskMark struct {
 }
 
 // Code implements wire.Coder.
-func (m *diskMark) Code(c *wire.Codec) {
+func (m *DurableLSN) Code(c *wire.Codec) {
 	wire.CodeInt(c, &m.Disk)
 	wire.CodeInt(c, &m.Incarnation)
 	wire.CodeInt(c, &m.Start)
@@ -30,17 +30,17 @@ func (m *diskMark) Code(c *wire.Codec) {
 }
 
 // isBehind reports whether the incarnation of m started without a write that other attests.
-func (m *diskMark) isBehind(other diskMark) bool {
+func (m *DurableLSN) isBehind(other DurableLSN) bool {
 	return m.Disk == other.Disk && m.Incarnation != other.Incarnation && m.Start < other.Sequence
 }
 
 type markList struct {
-	Marks []diskMark
+	Marks []DurableLSN
 }
 
 // Code implements wire.Coder.
 func (m *markList) Code(c *wire.Codec) {
-	wire.CodeList(c, &m.Marks, (*diskMark).Code)
+	wire.CodeList(c, &m.Marks, (*DurableLSN).Code)
 }
 
 // witness remembers the marks of other nodes' disks, and checks this node's disk against theirs.
@@ -48,23 +48,24 @@ func (m *markList) Code(c *wire.Codec) {
 // rolled-back disk when it first hears from it.
 type witness struct {
 	host  *Host
-	own   diskMark
-	marks map[wire.DiskID]diskMark
+	own   DurableLSN
+	marks map[wire.DiskID]DurableLSN
 	// isDirty is true while marks has changes that the log writer lacks.
 	isDirty       bool
 	scheduleStore func()
 	reporter      *markReporter
 	copyDetector  copyDetector
-	// hasVerifiedPeer records a message from another replica, whose node must have passed its check.
-	hasVerifiedPeer bool
+	// markSources holds the coordinators that have answered fetchMarks, and whether each had all its marks.
+	markSources map[wire.NodeID]bool
 }
 
 func (w *witness) reset(record diskRecord, stored markList) {
-	w.own = diskMark{Disk: record.Disk, Incarnation: w.host.loop.Random.Uint64(), Start: record.Sequence, Sequence: record.Sequence}
+	w.own = DurableLSN{Disk: record.Disk, Incarnation: w.host.loop.Random.Uint64(), Start: record.Sequence, Sequence: record.Sequence}
+	w.markSources = map[wire.NodeID]bool{}
 	// The marks of others outlive a replaced store.
 	w.isDirty = w.marks != nil
 	if w.marks == nil {
-		w.marks = map[wire.DiskID]diskMark{}
+		w.marks = map[wire.DiskID]DurableLSN{}
 		for _, mark := range stored.Marks {
 			w.marks[mark.Disk] = mark
 		}
@@ -74,6 +75,13 @@ func (w *witness) reset(record diskRecord, stored markList) {
 func (w *witness) registerHandlers() {
 	h := w.host
 	w.scheduleStore, w.reporter = newThrottledTrigger(h.loop, w.storeMarks), newMarkReporter(h)
+	h.loop.RunEvery(tickInterval, w.fetchMarks)
+	h.AddDiskListener(w.fetchMarks)
+	h.loop.AddVersionListener(func() {
+		if h.isVerified {
+			h.storeSuspicion()
+		}
+	})
 	eventloop.Handle(h.loop, w.handleQuery)
 	eventloop.Handle(h.loop, func(caller eventloop.Caller, report *witnessReport) {
 		w.acceptMark(caller.Node, report.Mark)
@@ -84,6 +92,13 @@ func (w *witness) registerHandlers() {
 
 func (w *witness) handleQuery(caller eventloop.Caller, query *witnessQuery) {
 	h, reply := w.host, &witnessReply{Mark: w.marks[query.Disk], MayLackMarks: w.mayLackMarks(caller.Node)}
+	if query.Disk == 0 {
+		if reply.AllMarks = w.listMarks(); h.isVerified {
+			reply.AllMarks = append(reply.AllMarks, w.own)
+		} else {
+			reply.MayLackMarks = true // The caller may have been the only witness of this node's rollback.
+		}
+	}
 	if h.isStopping() {
 		return
 	}
@@ -96,32 +111,78 @@ func (w *witness) handleQuery(caller eventloop.Caller, query *witnessQuery) {
 // list of witnesses may be as old as that disk.
 //
 // A coordinator without a catalog replica has been wiped, or has been removed and has a stale catalog state
-// after a restart. It gets a replica from a majority of the others, which also repeat their marks to it.
+// after a restart.
 func (w *witness) mayLackMarks(owner wire.NodeID) bool {
 	h, witnesses := w.host, w.host.options.GetWitnesses()
-	if w.copyDetector.isUnconfirmedCopy() || !slices.Contains(witnesses.listNodes(owner), h.loop.ID) {
+	if h.suspicion.LacksMarks || !slices.Contains(witnesses.listNodes(owner), h.loop.ID) {
 		return true
 	}
 	isFounded := h.loop.GetClusterID() != 0 || h.manifest.CatalogVersion != 0
 	return isFounded && slices.Contains(witnesses.Coordinators, h.loop.ID) && h.manifest.findReplica(wire.CatalogShard) == nil
 }
 
+// fetchMarks restores the marks of a wiped, suspect or new witness. It needs those of a majority of the
+// coordinators that does not count this node, or else of all coordinators, since no further evidence exists.
+// In format 3 the replies have no marks, and the node gets them only from sendPeriodicReports.
+func (w *witness) fetchMarks() {
+	h, sources := w.host, w.markSources
+	if w.finishFetch(); !h.suspicion.LacksMarks || !h.isVerified {
+		return
+	}
+	for _, node := range h.options.GetWitnesses().Coordinators {
+		if node == h.loop.ID || sources[node] {
+			continue
+		}
+		h.loop.Call(node, &witnessQuery{}, witnessCallTimeout, func(message wire.Message, _ error) {
+			if reply, ok := message.(*witnessReply); ok {
+				for _, mark := range reply.AllMarks {
+					w.raiseMark(mark)
+				}
+				sources[node] = sources[node] || !reply.MayLackMarks
+				w.finishFetch()
+			}
+		})
+	}
+}
+
+// finishFetch lets the node count as a witness if fetchMarks has enough answers.
+func (w *witness) finishFetch() {
+	h := w.host
+	if !h.suspicion.LacksMarks || !h.isVerified {
+		return
+	}
+	witnesses := h.options.GetWitnesses()
+	isAnyAbsent := witnesses.IsIncomplete || slices.ContainsFunc(witnesses.Coordinators, func(node wire.NodeID) bool {
+		_, hasAnswered := w.markSources[node]
+		return !hasAnswered && node != h.loop.ID
+	})
+	if !isAnyAbsent || witnesses.hasQuorum(h.loop.ID, true, w.markSources) {
+		w.markSources = map[wire.NodeID]bool{}
+		w.storeMarks()
+		h.suspicion.setLacksMarks(false)
+	}
+}
+
 // acceptMark records the mark of a message from node. It returns false if the message comes from a
 // rolled-back disk or is a delayed one of an earlier incarnation; only the sender can tell which.
-func (w *witness) acceptMark(node wire.NodeID, mark diskMark) bool {
+func (w *witness) acceptMark(node wire.NodeID, mark DurableLSN) bool {
 	known := w.marks[mark.Disk]
 	if mark.isBehind(known) {
 		w.host.loop.Notify(node, &witnessReply{Mark: known})
 		return false
 	}
-	if mark.Sequence > known.Sequence {
-		w.marks[mark.Disk], w.isDirty = mark, true
-		w.reporter.scheduleForwarding()
-	}
+	w.raiseMark(mark)
 	return true
 }
 
-func (w *witness) compareOwnMark(node wire.NodeID, remembered diskMark) {
+func (w *witness) raiseMark(mark DurableLSN) {
+	if mark.Sequence > w.marks[mark.Disk].Sequence {
+		w.marks[mark.Disk], w.isDirty = mark, true
+		w.reporter.scheduleForwarding()
+	}
+}
+
+func (w *witness) compareOwnMark(node wire.NodeID, remembered DurableLSN) {
 	if w.own.isBehind(remembered) {
 		w.host.reportDamage(fmt.Errorf("disk started at sequence %d, but node %d witnessed %d", w.own.Start, node, remembered.Sequence))
 	}
@@ -136,7 +197,7 @@ func (w *witness) storeMarks() {
 	}
 }
 
-func (w *witness) listMarks() (marks []diskMark) {
+func (w *witness) listMarks() (marks []DurableLSN) {
 	for _, disk := range slices.Sorted(maps.Keys(w.marks)) {
 		marks = append(marks, w.marks[disk])
 	}

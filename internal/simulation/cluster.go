@@ -35,6 +35,10 @@ type machine struct {
 	downCount int
 	// verifiedDisk is the identity of fs, or zero if no process has verified it yet.
 	verifiedDisk wire.DiskID
+	// copyCount is the identity of all files of fs. It rises when they are put back from a copy.
+	copyCount int
+	// mayReplaceDisk is true while fs lacks writes that a witness may or may not know of.
+	mayReplaceDisk bool
 	// hasDamage is true from the damage of a file until its repair.
 	hasDamage bool
 	// hasForeignProcess is true while a process on a foreign disk uses the machine's ID. A second one
@@ -42,6 +46,10 @@ type machine struct {
 	hasForeignProcess bool
 	// maxVersion is node.Options.MaxVersion.
 	maxVersion wire.Version
+}
+
+func (m *machine) isSuspect() bool {
+	return m.process != nil && m.process.Host != nil && m.process.Host.IsSuspect()
 }
 
 // process is one start of a machine.
@@ -143,6 +151,7 @@ func (s *simulation) restartMachines(machines ...*machine) {
 			options := s.buildNodeOptions(errorfs.Wrap(m.fs, errorfs.InjectorFunc(p.observeFileOperation)))
 			options.MaxVersion, options.Controller.ActivationDelay = m.maxVersion, activationDelay
 			options.Replication.ObserveMessage = s.newRaftObserver(p)
+			options.Replication.GetFileIdentity = func(string, string) (string, error) { return fmt.Sprint(m.copyCount), nil }
 			if p.Node, err = node.Start(p.runner.Loop, options); err != nil {
 				panic(fmt.Sprintf("start node %d: %v", m.ID, err))
 			}
@@ -161,7 +170,7 @@ func (s *simulation) checkDiskVerdict(m *machine, p *process) {
 	case disk == 0 || p.isStopped:
 	case s.lostDisks[disk]:
 		s.reportViolation(RuleDiskVerdict, "node %d accepted the rolled-back disk %x", m.ID, disk)
-	case m.verifiedDisk != 0 && disk != m.verifiedDisk:
+	case m.verifiedDisk != 0 && disk != m.verifiedDisk && !m.mayReplaceDisk:
 		s.reportViolation(RuleDiskVerdict, "node %d replaced the intact disk %x", m.ID, m.verifiedDisk)
 	default:
 		m.verifiedDisk = disk

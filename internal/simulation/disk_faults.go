@@ -34,7 +34,7 @@ func (s *simulation) isRepaired() bool { return s.isRepairedExcept(0) }
 func (s *simulation) isRepairedExcept(excluded wire.NodeID) bool {
 	state := s.getState()
 	isLost := func(node wire.NodeID, disk wire.DiskID) bool { return node != excluded && s.lostDisks[disk] }
-	return !slices.ContainsFunc(s.machines, func(m *machine) bool { return m.hasDamage }) &&
+	return !slices.ContainsFunc(s.machines, func(m *machine) bool { return m.hasDamage || m.isSuspect() && m.ID != excluded }) &&
 		!slices.ContainsFunc(state.Nodes, func(node cluster.Node) bool { return isLost(node.ID, node.Disk) }) &&
 		!slices.ContainsFunc(state.Sequencer.Members, func(member cluster.SequencerMember) bool { return isLost(member.Node, member.Disk) }) &&
 		!slices.ContainsFunc(state.Shards, func(shard cluster.Shard) bool {

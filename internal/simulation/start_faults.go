@@ -41,15 +41,22 @@ func (s *simulation) injectStartInAnyOrder(task *eventloop.Task) bool {
 	return true
 }
 
+// splitGroup divides the members of shard at random. The victim and either other part are a majority.
+func (s *simulation) splitGroup(shard *cluster.Shard) (victim *machine, minority, rest []*machine) {
+	members := s.listReplicaMachines(shard)
+	s.random.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+	majority := len(members)/2 + 1
+	return members[0], members[1:majority], members[majority:]
+}
+
 // injectOldDiskWithAbsentWitnesses stops a minority of a group, copies the disk of another member,
 // and later crashes all nodes and puts the copy back. That member and the stale minority are a
 // majority without the latest entries, and all other nodes start late or are cut off from the member.
 func (s *simulation) injectOldDiskWithAbsentWitnesses(task *eventloop.Task) bool {
 	shard := s.drawGroup()
-	members := s.listReplicaMachines(shard)
-	s.random.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
-	majority := members[:len(members)/2+1]
-	victim, stale, others := majority[0], majority[1:], excludeMachines(s.machines, majority...)
+	victim, stale, _ := s.splitGroup(shard)
+	members, majority := s.listReplicaMachines(shard), append([]*machine{victim}, stale...)
+	others := excludeMachines(s.machines, majority...)
 	// Some node with a disk must run and be outside the group, or only members could be witnesses.
 	hasOutsideWitness := slices.ContainsFunc(excludeMachines(s.machines, members...), func(m *machine) bool {
 		return !m.HasRole(cluster.RoleGateway) && m.HasRole(cluster.RoleCoordinator) != victim.HasRole(cluster.RoleCoordinator)
@@ -100,6 +107,13 @@ func (s *simulation) copyRunningDisk(task *eventloop.Task, m *machine, shard *cl
 	const forwardingDelay = 100 * time.Millisecond
 	s.world.LossRate, s.world.DelayRate = 0, 0
 	defer func() { s.world.Conditions = s.conditions }()
+	copied := s.copyDiskBeforeCommit(task, m, shard)
+	task.Sleep(forwardingDelay)
+	return copied
+}
+
+// copyDiskBeforeCommit copies the disk of m and returns when shard has applied a later entry, or returns nil.
+func (s *simulation) copyDiskBeforeCommit(task *eventloop.Task, m *machine, shard *cluster.Shard) *vfs.MemFS {
 	var leader *replication.Group
 	if !s.pollUntil(task, 2*time.Second, func() bool {
 		if p := s.findLeader(shard).process; p != nil {
@@ -113,6 +127,5 @@ func (s *simulation) copyRunningDisk(task *eventloop.Task, m *machine, shard *cl
 	if !s.pollUntil(task, time.Second, func() bool { return leader.GetAppliedIndex() > lastIndex }) {
 		return nil
 	}
-	task.Sleep(forwardingDelay)
 	return copied
 }

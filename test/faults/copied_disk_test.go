@@ -42,7 +42,7 @@ func TestCopiedDisksWithCombinedRoles(t *testing.T) {
 	// Each script puts the copy $1 back into the data directory $2.
 	for name, script := range map[string]string{
 		"old copy in a new directory": `rm -r "$2" && mkdir "$2" && tar -C "$1" -c . | tar -C "$2" -x`,
-		"old copy over the directory": `cp --archive "$1/." "$2"`,
+		"old copy over the directory": copyOverDirectory,
 		"old copy over the log":       `cp "$1"/store/wal/* "$2/store/wal"`,
 	} {
 		runWithCombinedRoles(t, name, func(a *accident) {

@@ -32,7 +32,7 @@ func TestUnwitnessedRollbackKeepsTheIntactCopy(t *testing.T) {
 		n.replaceDisk(oldDisk)
 	}
 	startNodes(excludeNodes(a.nodes, intact)...)
-	acceptCopiedDisks(coordinators...)
+	acceptCopiedDisks(append([]*node{victim}, coordinators...)...)
 	// The coordinators write past the marks that intact has of them, so that it refuses only victim.
 	for range 4 {
 		a.writeMarkers()

@@ -1,0 +1,106 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+func init() {
+	registerFaults([]fault{
+		{name: "copied directory", inject: (*simulation).injectCopiedDirectory, isExclusive: true},
+		{name: "copies of all directories", inject: (*simulation).injectCopiesOfAllDirectories, isExclusive: true},
+		{name: "old disk with a wiped witness", inject: (*simulation).injectOldDiskWithWipedWitness, isExclusive: true},
+	})
+}
+
+// injectCopiedDirectory stops a minority of a group, and crashes all nodes right after the next commit, so
+// that no mark may cover it. Another member gets a copy of its directory from before that commit. It and the
+// minority are a majority without the entry, whose holders start late and campaign slowly.
+func (s *simulation) injectCopiedDirectory(task *eventloop.Task) bool {
+	shard := s.drawGroup()
+	victim, stale, holders := s.splitGroup(shard)
+	if !s.canLoseDisk(victim) || isReconfiguring(*shard) || s.getState().GetFormatVersion() < wire.Version4 {
+		return false
+	}
+	s.crashMachines(stale...)
+	copied := s.copyDiskBeforeCommit(task, victim, shard)
+	if copied == nil {
+		s.restartMachines(stale...)
+		return false
+	}
+	s.crashMachines(excludeMachines(s.machines, stale...)...)
+	disk := victim.verifiedDisk
+	victim.fs, victim.mayReplaceDisk = copied, true
+	victim.copyCount++
+	s.restartMachines(excludeMachines(s.machines, holders...)...)
+	task.Sleep(s.drawStartGap())
+	if s.drawChance(0.5) {
+		s.crashMachines(victim)
+		victim.copyCount += s.random.IntN(2)
+		s.restartMachines(victim)
+		task.Sleep(s.drawStartGap())
+	}
+	undo := s.addDelayRule(2*time.Second, func(from, _ wire.NodeID, message wire.Message) bool {
+		return message.GetKind() == raftMessageKind && slices.Contains(listIDs(holders), from)
+	})
+	s.restartMachines(holders...)
+	s.waitDuringFault(task)
+	undo()
+	s.checkAllKeysWritable(task)
+
+	// A delayed mark could still make the node replace its disk, during the next fault.
+	s.crashAndReplaceDisk(victim, vfs.NewCrashableMem())
+	s.lostDisks[disk], victim.mayReplaceDisk = true, false
+	s.restartMachines(victim)
+	return true
+}
+
+// injectCopiesOfAllDirectories moves a stopped cluster to new volumes. It must need no operator and replace no disk.
+func (s *simulation) injectCopiesOfAllDirectories(task *eventloop.Task) bool {
+	if s.awaitRandomMessage(task); !s.isRepaired() {
+		return false
+	}
+	s.crashMachines(s.machines...)
+	for _, m := range s.machines {
+		m.copyCount++
+	}
+	s.restartInAnyOrder(task, s.machines)
+	s.checkAllKeysWritable(task)
+	s.waitUntil(task, "all copies to catch up", s.isRepaired)
+	return true
+}
+
+// injectOldDiskWithWipedWitness rolls back a storage node at the block level. A minority of the coordinators
+// has missed its last start, and another one is wiped and repaired. The node then reaches only those.
+func (s *simulation) injectOldDiskWithWipedWitness(task *eventloop.Task) bool {
+	catalog := s.getState().FindShard(wire.CatalogShard)
+	wiped, stale, _ := s.splitGroup(catalog)
+	victim := drawElement(s.random, s.listMachines(cluster.RoleStorage)...)
+	if s.coordinatorsHaveStorage || !s.canLoseDisk(victim) || !s.canLoseDisk(wiped) || isReconfiguring(*catalog) || s.getState().GetFormatVersion() < wire.Version4 {
+		return false
+	}
+	s.crashMachines(stale...)
+	old := s.copyStoppedDisk(task, victim, nil)
+	if old == nil {
+		s.restartMachines(stale...)
+		return false
+	}
+	s.crashAndReplaceDisk(victim, old)
+	task.Sleep(witnessDelay)
+	s.crashAndReplaceDisk(wiped, vfs.NewCrashableMem())
+	reached := append([]*machine{wiped}, stale...)
+	s.restartMachines(reached...)
+	s.pollUntil(task, 5*time.Second, func() bool { return wiped.process != nil && wiped.process.Host.FindGroup(wire.CatalogShard) != nil })
+	undo := s.partitionMachines([]*machine{victim}, excludeMachines(s.machines, append(reached, victim)...))
+	s.restartMachines(victim)
+	task.Sleep(s.drawStartGap())
+	undo()
+	s.waitUntil(task, "a rolled-back node to replace its disk", func() bool { return victim.verifiedDisk != 0 })
+	return true
+}
