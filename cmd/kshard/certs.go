@@ -1,9 +1,11 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -16,7 +18,7 @@ func init() { addCommand(newCertsCommand) }
 
 func newCertsCommand() *cobra.Command {
 	var clusterFile, outputDirectory string
-	var extraClientHosts []string
+	var addedHosts, removedHosts []string
 	var validity time.Duration
 	var isRenewing bool
 	command := &cobra.Command{
@@ -31,7 +33,8 @@ func newCertsCommand() *cobra.Command {
   metrics.crt, metrics.key  metrics and health checks only, for Prometheus
 
 Existing certificates are kept unless they have expired or no longer match the cluster
-file, so run the command again after adding a node.`,
+file, so run the command again after adding a node. The names that an earlier
+--gateway-host added stay, and new gateways get them too.`,
 		Example: `  kshard certs --cluster-file cluster.yaml --output-dir pki
   kshard certs --cluster-file cluster.yaml --output-dir pki --gateway-host kshard.example.com --renew`,
 		Args: cobra.NoArgs,
@@ -39,10 +42,13 @@ file, so run the command again after adding a node.`,
 			if validity <= 0 {
 				return fmt.Errorf("--validity is %v; use a positive duration", validity)
 			}
-			for _, host := range extraClientHosts {
+			for _, host := range addedHosts {
 				if _, _, err := config.SplitAddress(net.JoinHostPort(host, "1")); err != nil || host == "" {
 					return fmt.Errorf("--gateway-host is %q; use a DNS name or an IP address without a port", host)
 				}
+			}
+			if len(removedHosts) > 0 && !isRenewing {
+				return errors.New("--remove-gateway-host needs --renew")
 			}
 			file, err := config.Load(clusterFile)
 			if err != nil {
@@ -52,29 +58,57 @@ file, so run the command again after adding a node.`,
 			if err != nil {
 				return err
 			}
-			return issueCertificates(command.OutOrStdout(), authority, listSubjects(file, extraClientHosts), validity, isRenewing)
+			gatewayHosts, err := listIssuedGatewayHosts(authority, file)
+			if err != nil {
+				return err
+			}
+			gatewayHosts = slices.DeleteFunc(append(gatewayHosts, addedHosts...), func(host string) bool { return slices.Contains(removedHosts, host) })
+			return issueCertificates(command.OutOrStdout(), authority, listSubjects(file, gatewayHosts), validity, isRenewing)
 		},
 	}
 	flags := command.Flags()
 	flags.StringVar(&clusterFile, "cluster-file", "", "the cluster's YAML file")
 	flags.StringVar(&outputDirectory, "output-dir", "", "directory of the CA and the certificates")
-	flags.StringSliceVar(&extraClientHosts, "gateway-host", nil, "further name of every gateway, such as a load balancer's (repeatable)")
+	flags.StringSliceVar(&addedHosts, "gateway-host", nil, "further name of every gateway, such as a load balancer's (repeatable)")
+	flags.StringSliceVar(&removedHosts, "remove-gateway-host", nil, "with --renew: an earlier --gateway-host to drop (repeatable)")
 	flags.DurationVar(&validity, "validity", 365*24*time.Hour, "lifetime of new certificates")
 	flags.BoolVar(&isRenewing, "renew", false, "reissue every certificate except the CA's, keeping the keys")
 	markRequired(command, "cluster-file", "output-dir")
 	return command
 }
 
-func listSubjects(file *config.File, extraClientHosts []string) []pki.Subject {
+func buildNodeSubject(node config.Node) pki.Subject {
+	subject := pki.Subject{Name: fmt.Sprint("node-", node.ID), Unit: pki.NodeUnit, Hosts: []string{"localhost", "127.0.0.1", "::1"}}
+	for _, address := range node.ListAddresses() {
+		host, _, _ := net.SplitHostPort(address) // The file has been validated.
+		subject.Hosts = append(subject.Hosts, host)
+	}
+	return subject
+}
+
+// listIssuedGatewayHosts returns the hosts in the gateways' certificates that do not come from file.
+func listIssuedGatewayHosts(authority *pki.Authority, file *config.File) ([]string, error) {
+	var gatewayHosts []string
+	for _, node := range file.Nodes {
+		if node.ClientAddress == "" {
+			continue
+		}
+		subject := buildNodeSubject(node)
+		hosts, err := authority.ListHosts(subject.Name)
+		if err != nil {
+			return nil, err
+		}
+		gatewayHosts = append(gatewayHosts, slices.DeleteFunc(hosts, func(host string) bool { return slices.Contains(subject.Hosts, host) })...)
+	}
+	return gatewayHosts, nil
+}
+
+func listSubjects(file *config.File, gatewayHosts []string) []pki.Subject {
 	subjects := []pki.Subject{{Name: "client", Unit: pki.ClientUnit}, {Name: "admin", Unit: pki.AdminUnit}, {Name: "metrics", Unit: pki.MetricsUnit}}
 	for _, node := range file.Nodes {
-		subject := pki.Subject{Name: fmt.Sprint("node-", node.ID), Unit: pki.NodeUnit, Hosts: []string{"localhost", "127.0.0.1", "::1"}}
-		for _, address := range node.ListAddresses() {
-			host, _, _ := net.SplitHostPort(address) // The file has been validated.
-			subject.Hosts = append(subject.Hosts, host)
-		}
+		subject := buildNodeSubject(node)
 		if node.ClientAddress != "" {
-			subject.Hosts = append(subject.Hosts, extraClientHosts...)
+			subject.Hosts = append(subject.Hosts, gatewayHosts...)
 		}
 		subjects = append(subjects, subject)
 	}

@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"cmp"
 	"crypto"
 	"crypto/ecdsa"
 	"crypto/elliptic"
@@ -82,6 +83,28 @@ func (a *Authority) HasCertificate(subject Subject) bool {
 	pair, err := tls.LoadX509KeyPair(files.Certificate, files.Key)
 	return err == nil && pair.Leaf.CheckSignatureFrom(a.pair.Leaf) == nil && time.Now().Before(pair.Leaf.NotAfter) &&
 		!slices.ContainsFunc(subject.Hosts, func(host string) bool { return pair.Leaf.VerifyHostname(host) != nil })
+}
+
+// ListHosts returns the DNS names and IP addresses in the certificate of the subject name, if it has one.
+func (a *Authority) ListHosts(name string) ([]string, error) {
+	path := GetFiles(a.directory, name).Certificate
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	block, _ := pem.Decode(data)
+	certificate, err := x509.ParseCertificate(cmp.Or(block, &pem.Block{}).Bytes)
+	if err != nil {
+		return nil, fmt.Errorf("read the host names of %s; remove it to get a new one: %w", path, err)
+	}
+	hosts := certificate.DNSNames
+	for _, address := range certificate.IPAddresses {
+		hosts = append(hosts, address.String())
+	}
+	return hosts, nil
 }
 
 // IssueCertificate writes a certificate for subject. It keeps an existing key, so that a renewal
