@@ -66,18 +66,32 @@ install_newest_kube_apiserver() (
     k8s.io/kubernetes/cmd/kube-apiserver
 )
 
-# conda-forge's prometheus package lacks promtool. Installing Debian's would start a server, so it is only unpacked.
-install_promtool() (
-  if PATH=$binary_directory:$PATH command -v promtool >/dev/null; then
+# install_debian_program PATH PACKAGE...
+# conda-forge lacks promtool and HAProxy. Installing Debian's packages would start servers, so they are only unpacked.
+install_debian_program() (
+  program_path=$1 program=${1##*/}
+  shift
+  if PATH=$binary_directory:$PATH command -v "$program" >/dev/null; then
     return
   fi
   package_directory=$(mktemp -d)
   trap 'rm -rf "$package_directory"' EXIT
   cd "$package_directory"
-  apt-get download -qq prometheus
-  dpkg --extract prometheus_*.deb .
-  install usr/bin/promtool "$binary_directory"
+  apt-get download -qq "$@"
+  root_directory=$(realpath "$binary_directory/..")/debian
+  for package in *.deb; do
+    dpkg --extract "$package" "$root_directory"
+  done
+  printf '#!/usr/bin/env bash\nLD_LIBRARY_PATH=%q exec %q "$@"\n' \
+    "$root_directory/usr/lib/$(uname -m)-linux-gnu" "$root_directory/$program_path" >launcher
+  install launcher "$binary_directory/$program"
 )
+
+install_from_debian() {
+  install_debian_program usr/bin/promtool prometheus
+  install_debian_program usr/sbin/nginx nginx
+  install_debian_program usr/sbin/haproxy haproxy liblua5.3-0 libopentracing-c-wrapper0 libopentracing1
+}
 
 install_golangci_lint() {
   GOBIN=$binary_directory go install \
@@ -89,4 +103,4 @@ install_from_conda_forge
 install_etcd
 install_newest_kube_apiserver
 install_golangci_lint
-install_promtool
+install_from_debian

@@ -59,6 +59,8 @@ type connection struct {
 	partialHeaders *headerBlock
 	// unacknowledgedInput counts the DATA bytes received since the last WINDOW_UPDATE.
 	unacknowledgedInput int
+	// isProxy is set once sendWindow has exceeded minProxyWindow.
+	isProxy bool
 
 	sendWindow          int64
 	initialStreamWindow int64

@@ -45,6 +45,9 @@ func (h *testHandler) FinishBatch() func() { return nil }
 func (h *testHandler) FindMethod(path string) (*Method, error) {
 	method := &Method{MaxMessageSize: testMessageSize}
 	switch path {
+	case "/test/AdmitAndEcho":
+		method.AdmitMessage = func(stream *Stream, _ []byte, _ int) { h.heldStreams <- stream }
+		fallthrough
 	case "/test/Echo":
 		method.HandleMessage = func(stream *Stream, message []byte) { stream.Finish(RawMessage(bytes.Clone(message)), nil) }
 	case "/test/EchoStream":

@@ -21,6 +21,10 @@ const (
 	// used, so that no call blocks another. Only a request that awaits admission gets no renewal.
 	streamReceiveWindow     = 32 << 10
 	connectionReceiveWindow = 16 << 20
+	// A proxy opens its connection window fully, and stops reading a connection while one of its streams is
+	// blocked. It would deadlock if a request waited for a WINDOW_UPDATE behind a blocked response, so a peer
+	// with a window above minProxyWindow gets stream windows that hold any request.
+	minProxyWindow = 3 << 29
 	// MaxSmallMessageSize is the size of the largest request that needs no Method.AdmitMessage.
 	MaxSmallMessageSize = streamReceiveWindow - messagePrefixSize
 	// admissionPrefixSize is how much of a larger request Method.AdmitMessage sees, at least.
@@ -55,16 +59,19 @@ func (c *connection) sendIntegerFrame(frameType http2.FrameType, streamID, value
 	c.sendControlFrame(frameType, 0, streamID, payload[:])
 }
 
-func (c *connection) sendSettings() {
+func (c *connection) sendSettings(settings ...http2.Setting) {
 	var payload []byte
-	for _, setting := range []http2.Setting{
-		{ID: http2.SettingMaxConcurrentStreams, Val: uint32(c.worker.options.MaxStreamsPerConnection)},
-		{ID: http2.SettingInitialWindowSize, Val: streamReceiveWindow},
-		{ID: http2.SettingMaxHeaderListSize, Val: maxHeaderSize},
-	} {
+	for _, setting := range settings {
 		payload = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(payload, uint16(setting.ID)), setting.Val)
 	}
 	c.sendControlFrame(http2.FrameSettings, 0, 0, payload)
+}
+
+func (c *connection) sendPreface() {
+	c.sendSettings(
+		http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: uint32(c.worker.options.MaxStreamsPerConnection)},
+		http2.Setting{ID: http2.SettingInitialWindowSize, Val: streamReceiveWindow},
+		http2.Setting{ID: http2.SettingMaxHeaderListSize, Val: maxHeaderSize})
 	c.sendIntegerFrame(http2.FrameWindowUpdate, 0, connectionReceiveWindow-defaultWindow)
 }
 

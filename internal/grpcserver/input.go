@@ -22,7 +22,8 @@ type inputState uint8
 const (
 	// inputUnannounced is also the only state of a request that needs no admission.
 	inputUnannounced inputState = iota
-	// From inputPaused on, the handler accounts for the request's memory.
+	// From inputPaused on, the handler accounts for the request's memory, except for what a proxy sends
+	// beyond defaultWindow before the admission.
 	inputPaused
 	inputAdmitted
 )
@@ -57,7 +58,7 @@ func (c *connection) consumeInput(data []byte) {
 			// A gRPC client sends no call before it has the server's SETTINGS, so a shutdown can
 			// close a connection in phasePreface without failing one.
 			c.setPhase(phaseOpen)
-			c.sendSettings()
+			c.sendPreface()
 		default:
 			c.fail(http2.ErrCodeProtocol, "invalid connection preface: this port serves only gRPC over HTTP/2")
 		}
@@ -129,9 +130,12 @@ func (c *connection) handleData(streamID uint32, flags http2.Flags, content []by
 		return
 	}
 	stream.consumeData(content)
-	if flags.Has(http2.FlagDataEndStream) {
+	switch {
+	case flags.Has(http2.FlagDataEndStream):
 		stream.closeInput()
-	} else if stream.inputState != inputPaused && stream.isExpectingRequest() {
+	case stream.inputState == inputPaused:
+		stream.unacknowledgedInput += payloadLength
+	case stream.isExpectingRequest():
 		c.acknowledgeInput(streamID, &stream.unacknowledgedInput, payloadLength, streamReceiveWindow)
 	}
 }
@@ -151,7 +155,12 @@ func (s *Stream) consumeData(data []byte) {
 	if isCopied {
 		data = append(s.partialInput, data...)
 	}
-	for len(data) >= messagePrefixSize && s.isExpectingRequest() {
+	s.consumeMessages(data, isCopied)
+}
+
+// consumeMessages handles data, which starts with a message. A paused message waits even if it is complete.
+func (s *Stream) consumeMessages(data []byte, isCopied bool) {
+	for len(data) >= messagePrefixSize && s.isExpectingRequest() && s.inputState != inputPaused {
 		size := getMessageSize(data)
 		if err := s.checkMessagePrefix(data[0], size); err != nil {
 			s.fail(err)
@@ -188,25 +197,30 @@ func getMessageSize(data []byte) int {
 
 // setPartialInput replaces the incomplete request and its charge.
 func (s *Stream) setPartialInput(data []byte) {
-	if s.inputState == inputUnannounced && len(s.partialInput)+len(data) > 0 {
-		s.connection.budgets[s.inputKind].Add(-int64(len(s.partialInput)))
-		s.inputKind = getRequestKind(getMessageSize(data))
-		s.connection.budgets[s.inputKind].Add(int64(len(data)))
+	charge := 0
+	switch s.inputState {
+	case inputUnannounced:
+		charge = len(data)
+	case inputPaused:
+		charge = max(len(data)-defaultWindow, 0)
 	}
-	s.partialInput = data
+	if s.inputCharge+charge > 0 {
+		s.connection.budgets[s.inputKind].Add(-int64(s.inputCharge))
+		s.inputKind = getRequestKind(getMessageSize(data))
+		s.connection.budgets[s.inputKind].Add(int64(charge))
+	}
+	s.partialInput, s.inputCharge = data, charge
 }
 
 // checkPartialInput refuses an incomplete request that exceeds its budget, and announces a large one.
 func (s *Stream) checkPartialInput() {
 	switch data := s.partialInput; {
-	case s.inputState == inputPaused:
+	case s.inputState == inputPaused && len(data) > defaultWindow && !s.connection.isProxy:
 		// A client uses the default window until it has the server's SETTINGS.
-		if len(data) > defaultWindow {
-			s.connection.resetStream(s, http2.ErrCodeFlowControl)
-		}
-	case s.connection.budgets[s.inputKind].GetHeadroom() < 0:
+		s.connection.resetStream(s, http2.ErrCodeFlowControl)
+	case s.inputCharge > 0 && s.connection.budgets[s.inputKind].GetHeadroom() < 0:
 		s.refuse(errPartialBytes)
-	case s.inputKind == kindLargeRequests && s.method.AdmitMessage != nil && len(data) >= admissionPrefixSize:
+	case s.inputState == inputUnannounced && s.inputKind == kindLargeRequests && s.method.AdmitMessage != nil && len(data) >= admissionPrefixSize:
 		s.setPartialInput(nil)
 		s.inputState, s.partialInput = inputPaused, data
 		s.method.AdmitMessage(s, data[messagePrefixSize:], getMessageSize(data))
@@ -226,10 +240,18 @@ func (s *Stream) admitInput() {
 	data := s.partialInput
 	missingSize := messagePrefixSize + getMessageSize(data) - len(data)
 	s.inputState, s.progressTime = inputAdmitted, s.connection.worker.now
+	if missingSize <= 0 || s.isInputClosed {
+		if s.consumeMessages(data, true); s.isInputClosed {
+			s.closeInput()
+		}
+		return
+	}
 	s.setPartialInput(slices.Grow(data, missingSize))
-	s.connection.sendIntegerFrame(http2.FrameWindowUpdate, s.id, uint32(missingSize))
+	// A client that sent before it had the server's SETTINGS has a negative window, so the increment
+	// also returns the received bytes.
+	s.connection.sendIntegerFrame(http2.FrameWindowUpdate, s.id, uint32(min(s.unacknowledgedInput+missingSize, maxWindow)))
 	// The new window covers the message, so only padding could make a renewal necessary.
-	s.unacknowledgedInput -= missingSize
+	s.unacknowledgedInput = -missingSize
 }
 
 func (s *Stream) checkMessagePrefix(compressionFlag byte, size int) error {
@@ -247,7 +269,7 @@ func (s *Stream) checkMessagePrefix(compressionFlag byte, size int) error {
 
 func (s *Stream) closeInput() {
 	s.isInputClosed = true
-	if s.isExpectingRequest() && (len(s.partialInput) > 0 || !s.method.IsBidirectional) {
+	if s.isExpectingRequest() && s.inputState != inputPaused && (len(s.partialInput) > 0 || !s.method.IsBidirectional) {
 		s.fail(errMissingRequest)
 	}
 }
@@ -311,8 +333,14 @@ func (c *connection) handleWindowUpdate(frame *http2.WindowUpdateFrame) {
 	}
 	if c.sendWindow += int64(frame.Increment); c.sendWindow > maxWindow {
 		c.fail(http2.ErrCodeFlowControl, "connection window exceeds 2^31-1")
-	} else if len(c.waitingStreams) > 0 {
+		return
+	}
+	if len(c.waitingStreams) > 0 {
 		c.resumeWaitingStreams()
+	}
+	if c.sendWindow > minProxyWindow && !c.isProxy {
+		c.isProxy = true
+		c.sendSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: connectionReceiveWindow})
 	}
 }
 

@@ -83,9 +83,10 @@ type Stream struct {
 
 	// partialInput is the start of a request that spans frames.
 	partialInput []byte
-	// inputKind is the budget that holds partialInput, unless inputState is inputAdmitted.
-	inputKind  memoryKind
-	inputState inputState
+	// inputKind is the budget that holds inputCharge bytes of partialInput.
+	inputCharge int
+	inputKind   memoryKind
+	inputState  inputState
 	// isInsideMessage is true from the first queued part of a message until its last.
 	isInsideMessage bool
 	// unacknowledgedInput counts the bytes received since the last WINDOW_UPDATE.
