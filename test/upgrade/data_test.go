@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/rovana-cloud/kshard/internal/wire"
 	"github.com/rovana-cloud/kshard/test/harness"
 )
 
@@ -27,17 +28,26 @@ func TestDataDirectoriesAndBackupsOfEachReleaseOpenWhole(t *testing.T) {
 
 			f.installProgram(current)
 			f.Start(t)
+			requireObjects := func() {
+				actual, _ := f.listObjects()
+				require.Equal(t, expected, actual)
+				actual, _ = f.listObjects(clientv3.WithRev(earlierRevision))
+				require.Equal(t, expectedHistory, actual)
+			}
+			requireObjects()
+			f.waitForFormatVersion(wire.MinActiveVersion)
 			f.RequireSubcommand(t, "finish-upgrade")
-			actual, _ := f.listObjects()
-			require.Equal(t, expected, actual)
-			actual, _ = f.listObjects(clientv3.WithRev(earlierRevision))
-			require.Equal(t, expectedHistory, actual)
+			requireObjects()
+			for _, shard := range []uint64{1, 2} {
+				f.MovePrefix(t, "/registry/secrets/", shard)
+			}
+			requireObjects()
 			f.writeObjects("new")
 			f.Stop(t)
 
 			restored := startCluster(t, current)
 			restored.RequireSubcommand(t, "restore", backupPath)
-			actual, _ = restored.listObjects()
+			actual, _ := restored.listObjects()
 			require.Equal(t, expected, actual)
 		})
 	}

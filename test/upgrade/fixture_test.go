@@ -13,12 +13,13 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/rovana-cloud/kshard/internal/admin"
+	"github.com/rovana-cloud/kshard/internal/wire"
 	"github.com/rovana-cloud/kshard/test/harness"
 )
 
-const previousRelease = "v0.2.0"
+const previousRelease = "v0.3.0"
 
-var releaseCommits = map[string]string{"v0.1.0": "2163838", "v0.2.0": "4356233"}
+var releaseCommits = map[string]string{"v0.1.0": "2163838", "v0.2.0": "4356233", "v0.3.0": "c3a0061"}
 
 // buildRelease returns the path of the kshard program of release, which stays in bin/ for later runs.
 func buildRelease(t *testing.T, release string) string {
@@ -59,6 +60,15 @@ func (f *fixture) installProgram(program string) {
 func (f *fixture) getStatus() (status admin.Status) {
 	require.NoError(f.t, json.Unmarshal([]byte(f.RequireSubcommand(f.t, "status", "--output", "json")), &status))
 	return status
+}
+
+func (f *fixture) waitForFormatVersion(expected wire.Version) {
+	harness.WaitUntil(f.t, "the format version is active", func() error {
+		if actual := f.getStatus().FormatVersion; actual != expected {
+			return fmt.Errorf("format_version is %d, expected %d", actual, expected)
+		}
+		return nil
+	})
 }
 
 // restartNode follows the documented procedure: SIGTERM, a start, and a wait until status has no problems.

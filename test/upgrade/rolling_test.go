@@ -1,8 +1,11 @@
 package upgrade
 
 import (
+	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -38,10 +41,10 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 			f.restartNode(index, previous)
 			f.installProgram(current)
 			status := f.getStatus()
-			require.Equal(t, wire.MinVersion, status.FormatVersion)
-			require.Equal(t, wire.MinVersion, status.Nodes[index].MaxFormatVersion)
+			require.Equal(t, wire.ReleasedVersion, status.FormatVersion)
+			require.Equal(t, wire.ReleasedVersion, status.Nodes[index].MaxFormatVersion)
 			_, err := f.RunSubcommand(t.Context(), "finish-upgrade")
-			require.ErrorContains(t, err, "accepts format version 2 at most")
+			require.ErrorContains(t, err, "accepts format version 3 at most")
 			f.restartNode(index, current)
 		}
 		require.Contains(t, f.RequireSubcommand(t, "status"), "all nodes accept the next one")
@@ -86,10 +89,45 @@ func TestMaxFormatVersionPreventsTheActivation(t *testing.T) {
 	f.Restart(t)
 	node := f.GetStatus(t).Nodes[0]
 	f.StopNode(t, node.ID)
-	require.ErrorContains(t, f.runNodeUntilExit(node, "--max-format-version", "9"), "use 2 to 3")
-	harness.StartProcess(t, filepath.Join(t.TempDir(), "node.log"), slices.Concat(node.Command, []string{"--max-format-version", "2"})...)
+	require.ErrorContains(t, f.runNodeUntilExit(node, "--max-format-version", "9"), "use 3 to 4")
+	harness.StartProcess(t, filepath.Join(t.TempDir(), "node.log"), slices.Concat(node.Command, []string{"--max-format-version", "3"})...)
 	f.waitForRestart(0, node.PID)
 	_, err := f.RunSubcommand(t.Context(), "finish-upgrade")
-	require.ErrorContains(t, err, "accepts format version 2 at most")
+	require.ErrorContains(t, err, "accepts format version 3 at most")
 	require.Contains(t, f.RequireSubcommand(t, "status"), "the next one waits for nodes 1\n")
+}
+
+// The operator has skipped v0.3.0, or has installed it but not activated its format version.
+func TestNodeRefusesAClusterInFormatVersion2AndCanGoBack(t *testing.T) {
+	current := harness.BuildKshard(t)
+	f := startCluster(t, buildRelease(t, "v0.2.0"))
+	f.writeObjects("value")
+	expected, _ := f.listObjects()
+	for _, release := range []string{"v0.2.0", "v0.3.0"} {
+		program := buildRelease(t, release)
+		f.installProgram(program)
+		f.Restart(t)
+		nodes := f.GetStatus(t).Nodes
+		for _, role := range []string{harness.RoleCoordinator, harness.RoleStorage, harness.RoleGateway} {
+			index := slices.IndexFunc(nodes, func(node harness.Node) bool { return slices.Contains(node.Roles, role) })
+			node := nodes[index]
+			f.StopNode(t, node.ID)
+			process := harness.LaunchProcess(t, filepath.Join(t.TempDir(), "node.log"), slices.Concat([]string{current}, node.Command[1:]))
+			process.WaitUntil(t, "the node names the remedy", func() error {
+				if log := process.ReadLog(t); !strings.Contains(log, "run `kshard finish-upgrade` first") {
+					return fmt.Errorf("the log is %q", log)
+				}
+				return nil
+			})
+			process.SendSignal(t, syscall.SIGTERM)
+			require.Zero(t, process.WaitForExit(t))
+			f.StartNode(t, node.ID)
+			f.waitForRestart(index, node.PID)
+		}
+	}
+	// No disk has learned of a later version.
+	f.installProgram(buildRelease(t, "v0.2.0"))
+	f.Restart(t)
+	actual, _ := f.listObjects()
+	require.Equal(t, expected, actual)
 }
