@@ -180,7 +180,7 @@ func (p *process) createNodeOptions(view *cluster.View, budget memoryBudget) nod
 		KeyPrefix: file.Settings.KeyPrefix, Settings: file.GetInitialSettings(), View: view, MaxVersion: p.options.MaxFormatVersion,
 		FS: vfs.Default, Directory: p.options.Directory, ProcessID: os.Getpid(), Command: p.options.Command,
 		BlockCacheBytes: max(budget.blockCache, budget.offHeap), ValueCacheBytes: budget.valueCache,
-		AdjustPebbleOptions: func(options *pebble.Options) { options.FS = newPacedFS(options.FS) },
+		AdjustPebbleOptions: func(options *pebble.Options) { options.FS = newPacedFS(NewFailStopFS(options.FS, p.logger)) },
 	}
 	for _, configured := range file.Nodes {
 		options.Nodes = append(options.Nodes, configured.GetRecord())

@@ -98,7 +98,7 @@ const (
 
 func (h *Host) openPebble(d *database, mode openMode) (err error) {
 	options := h.options.NewPebbleOptions(d.record.Shard)
-	guard := &blobGuard{FS: cmp.Or(options.FS, h.options.FS), database: d}
+	guard := &databaseFS{FS: cmp.Or(options.FS, h.options.FS), database: d}
 	options.FS, options.DisableWAL, options.ErrorIfNotExists, options.ReadOnly = guard, true, mode != modeCreate, mode == modeReadOnly
 	options.Logger = pebbleLogger{h.loop.Logger.With("shard", d.record.Shard)}
 	options.AddEventListener(pebble.EventListener{
@@ -145,7 +145,7 @@ func (h *Host) inspectDatabase(d *database) error {
 	if err == nil {
 		d.lineage, err = h.readLineage(d.record)
 	}
-	if err := errors.Join(err, d.db.Close()); err != nil {
+	if d.db, err = nil, errors.Join(err, d.db.Close()); err != nil {
 		return err
 	}
 	base, lastIndex := h.log.GetBounds(d.record.ID)
@@ -159,15 +159,20 @@ func (h *Host) inspectDatabase(d *database) error {
 
 func (h *Host) openDatabase(record replicaRecord) (*database, error) {
 	opened := &database{record: record}
-	err := h.inspectDatabase(opened)
+	return opened, h.loadDatabase(opened)
+}
+
+// loadDatabase opens the existing files of d.
+func (h *Host) loadDatabase(d *database) error {
+	err := h.inspectDatabase(d)
 	if err == nil {
-		err = h.openPebble(opened, modeReadWrite)
+		err = h.openPebble(d, modeReadWrite)
+	}
+	if err == nil || errors.Is(err, errLogRolledBack) {
+		return err
 	}
 	// The manifest has vouched for the format, and Pebble does not mark every damaged file as corrupt.
-	if err != nil && !isSystemError(err) && !errors.Is(err, errLogRolledBack) {
-		err = fmt.Errorf("%w: %w", errDamaged, err)
-	}
-	return opened, err
+	return classifyReadError(h.getStorePath(d.record.getDirectoryName()), cmp.Or(d.getDamage(), err))
 }
 
 func (h *Host) createDatabase(record replicaRecord, applied appliedState, seed []byte) (*database, error) {

@@ -174,8 +174,14 @@ func (h *Host) loadRecords() error {
 func (h *Host) removeDirectories(directory, prefix string, keep []string) error {
 	names, err := h.listNames(directory, prefix)
 	for _, name := range names {
-		if !slices.Contains(keep, name) {
-			err = errors.Join(err, h.options.FS.RemoveAll(h.options.FS.PathJoin(directory, name)))
+		if slices.Contains(keep, name) {
+			continue
+		}
+		// A file with a damaged inode cannot be deleted either, which must not halt the node at every start.
+		if removeErr := h.options.FS.RemoveAll(h.options.FS.PathJoin(directory, name)); isMediaError(removeErr) {
+			h.loop.Logger.Error("cannot delete an unused file; check the file system", "error", removeErr)
+		} else {
+			err = errors.Join(err, removeErr)
 		}
 	}
 	return err

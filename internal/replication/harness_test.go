@@ -47,6 +47,8 @@ type testNode struct {
 	id   wire.NodeID
 	disk *vfs.MemFS
 	host *Host
+	// readFaults outlasts a restart.
+	readFaults world.ReadFaults
 	// copyCount is the identity of all files of the disk.
 	copyCount int
 }
@@ -99,7 +101,7 @@ func startCluster(t *testing.T, nodeCount int, options Options) *testCluster {
 func (c *testCluster) restartNode(node *testNode, disk *vfs.MemFS) (err error) {
 	options := c.options
 	options.GetFileIdentity = func(string, string) (string, error) { return fmt.Sprint(node.copyCount), nil }
-	options.FS, node.disk, node.Node = emptyDisk{disk}, disk, c.StartNode(node.id)
+	options.FS, node.disk, node.Node = emptyDisk{node.readFaults.WrapFS(disk)}, disk, c.StartNode(node.id)
 	node.Run(func() { node.host, err = NewHost(node.Loop, options) })
 	return err
 }

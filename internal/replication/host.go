@@ -79,6 +79,8 @@ type Host struct {
 	groups []*Group
 	// rebuilds holds the replicas of the manifest that have no group because they are damaged.
 	rebuilds []*rebuild
+	// reopened holds the last database of each shard that was reopened after a read error.
+	reopened map[wire.ShardID]replicaRecord
 
 	// isVerified is true from the end of the witness check until the disk fails. Groups neither
 	// send nor receive messages without it.
@@ -115,7 +117,7 @@ func NewHost(loop *eventloop.Loop, options Options) (*Host, error) {
 	options.ScrubInterval = cmp.Or(options.ScrubInterval, defaultScrubInterval)
 	h := &Host{loop: loop, options: options, buffers: engine.NewPool(cmp.Or(options.WriteBufferBytes, 64<<20)), alarms: alarmList{loop: loop}}
 	h.writer.host, h.witness.host, h.scrubber.host, h.relocator.host = h, h, h, h
-	h.writer.scheduleWrite = loop.NewTrigger(h.writer.startWrite)
+	h.writer.scheduleWrite, h.reopened = loop.NewTrigger(h.writer.startWrite), map[wire.ShardID]replicaRecord{}
 	if err := h.openDisk(); err != nil {
 		return nil, err
 	}

@@ -18,20 +18,20 @@ func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error
 
 func (s raftStorage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
 	entries, err := s.group.host.log.GetEntries(s.group.ID, low, high, maxBytes)
-	if errors.Is(err, wal.ErrCorrupt) {
-		if low <= s.group.applied.Index {
-			return nil, raft.ErrCompacted // The follower that needs the entries gets a snapshot.
-		}
-		// Raft panics after any other error. It gets an empty entry instead, which has no effect
-		// because processReady discards the Ready of a damaged replica.
-		s.group.database.recordDamage(err)
-		term, err := s.Term(low)
-		return []*raftpb.Entry{{Index: new(low), Term: new(term)}}, err
-	}
-	if err != nil && !errors.Is(err, raft.ErrCompacted) {
+	switch {
+	case err == nil || errors.Is(err, raft.ErrCompacted):
+		return entries, err
+	case !errors.Is(err, wal.ErrCorrupt):
 		s.group.loop.Halt(err)
 	}
-	return entries, err
+	if low <= s.group.applied.Index {
+		return nil, raft.ErrCompacted // The follower that needs the entries gets a snapshot.
+	}
+	// Raft panics after any other error. It gets an empty entry instead, which has no effect
+	// because processReady discards the Ready of a damaged replica.
+	s.group.database.recordDamage(err)
+	term, err := s.Term(low)
+	return []*raftpb.Entry{{Index: new(low), Term: new(term)}}, err
 }
 
 func (s raftStorage) Term(index uint64) (uint64, error) {

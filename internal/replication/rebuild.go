@@ -31,10 +31,13 @@ type rebuild struct {
 	id    wire.ReplicaID
 	cause error
 	task  *eventloop.Task
+	// damaged names the old database. nextReopenTime paces reopenDatabase while source is zero.
+	damaged        replicaRecord
+	nextReopenTime time.Duration
 	// source is the last peer that was heard from, or zero. sourceTerm is anyReplicaTerm unless it leads.
 	source     wire.ReplicaID
 	sourceTerm uint64
-	// fetched is the complete copy, until the lifecycle installs it.
+	// fetched is the complete copy or the reopened old database, until the lifecycle installs it.
 	fetched *database
 }
 
@@ -56,7 +59,7 @@ func (h *Host) startRebuild(record replicaRecord, cause error) {
 		kind = cluster.AlarmDiverged
 	}
 	h.alarms.raiseAlarm(record.Shard, kind, cause.Error())
-	r := &rebuild{host: h, shard: record.Shard, id: record.ID, cause: cause}
+	r := &rebuild{host: h, shard: record.Shard, id: record.ID, cause: cause, damaged: record, nextReopenTime: h.loop.GetTime() + reopenInterval}
 	r.task, h.rebuilds = h.loop.StartTask(r.fetchCopy), append(h.rebuilds, r)
 }
 
@@ -93,6 +96,10 @@ func (r *rebuild) fetchCopy(task *eventloop.Task) {
 	for ; ; task.Sleep(rebuildRetryInterval) {
 		// An incomplete snapshot or an earlier attempt may still use the directory.
 		h.waitForRetiredDatabases(task, r.id)
+		if r.fetched = r.reopenDatabase(task); r.fetched != nil {
+			h.wakeLifecycle()
+			return
+		}
 		source, startTime := r.source, h.loop.GetTime()
 		if source == 0 {
 			continue
@@ -131,7 +138,7 @@ func (r *rebuild) stopRebuild() {
 	h.rebuilds = slices.DeleteFunc(slices.Clone(h.rebuilds), func(other *rebuild) bool { return other == r })
 	r.task.Cancel()
 	if r.fetched != nil {
-		h.retireDatabase(r.fetched, retention{shouldDelete: true})
+		h.retireDatabase(r.fetched, retention{shouldDelete: r.fetched.record != r.damaged})
 	}
 }
 

@@ -2,10 +2,8 @@ package replication
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -116,15 +114,6 @@ func (h *Host) listLiveFiles(db *pebble.DB, directory string) (names []string, e
 	}
 	names, err = h.listNames(path, "")
 	return names, errors.Join(err, h.options.FS.RemoveAll(path))
-}
-
-// classifyReadError takes an unreadable sector for damage. If the whole disk has failed, the writes
-// of the rebuild halt the node.
-func classifyReadError(path string, err error) error {
-	if isSystemError(err) && !errors.Is(err, syscall.EIO) {
-		return err
-	}
-	return fmt.Errorf("%w in %q: %w", errDamaged, path, err)
 }
 
 // scrubbedFile is the progress in one table or blob file.
