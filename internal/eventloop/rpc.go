@@ -88,7 +88,9 @@ func (l *Loop) AddDisconnectListener(listener func(wire.NodeID)) {
 
 // Deliver dispatches a received message. Only a driver calls it.
 func (l *Loop) Deliver(from wire.NodeID, envelope wire.Envelope) {
-	l.RaiseActiveVersion(envelope.Version)
+	if from != l.ID {
+		l.RaiseActiveVersion(envelope.Version)
+	}
 	if envelope.IsReply {
 		l.finishCall(envelope.CallID, from, envelope.Message, nil)
 	} else if forwarded, ok := envelope.Message.(*forwardRequest); ok {

@@ -8,14 +8,24 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/mvcc"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
+	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
 func (n *testNode) getGeneration() uint64 { return n.host.manifest.findReplica(testShard).Generation }
+
+// newOptionsWithoutCompactions keeps Pebble from replacing the file that a test has selected.
+func newOptionsWithoutCompactions(wire.ShardID) *pebble.Options {
+	options := mvcc.NewPebbleOptions(nil)
+	world.DisableBackgroundWork(options)
+	return options
+}
 
 func TestUnreadableFileCostsOnlyItsDatabase(t *testing.T) {
 	// Each action is the first to read the file, except where the scrub has to follow it.
@@ -30,7 +40,7 @@ func TestUnreadableFileCostsOnlyItsDatabase(t *testing.T) {
 			for _, isInodeDamaged := range []bool{false, true} {
 				t.Run(fmt.Sprintf("%s/%s/inode=%t", pattern, name, isInodeDamaged), func(t *testing.T) {
 					t.Parallel()
-					c, victim, others := startFilledCluster(t, 3, Options{ScrubInterval: 8 * time.Second, MaxLogBytes: 1})
+					c, victim, others := startFilledCluster(t, 3, Options{ScrubInterval: 8 * time.Second, MaxLogBytes: 1, NewPebbleOptions: newOptionsWithoutCompactions})
 					if name == "snapshot" {
 						c.isolateNode(others[0])
 					}
@@ -63,7 +73,7 @@ func TestReadErrorsOnAllNodesEndWithoutARebuild(t *testing.T) {
 				continue // A running replica reads no applied entry.
 			}
 			t.Run(fmt.Sprintf("%s/starting=%t", name, isStarting), func(t *testing.T) {
-				c, leader, followers := startFilledCluster(t, 3, Options{ScrubInterval: time.Second})
+				c, leader, followers := startFilledCluster(t, 3, Options{ScrubInterval: time.Second, NewPebbleOptions: newOptionsWithoutCompactions})
 				c.commitValues(leader, 5)
 				expected := leader.readState(t)
 				for _, node := range c.nodes {
@@ -89,7 +99,7 @@ func TestReadErrorsOnAllNodesEndWithoutARebuild(t *testing.T) {
 }
 
 func TestDatabaseWithIntermittentReadErrorsIsReplaced(t *testing.T) {
-	c, leader, followers := startFilledCluster(t, 3, Options{ScrubInterval: time.Second})
+	c, leader, followers := startFilledCluster(t, 3, Options{ScrubInterval: time.Second, NewPebbleOptions: newOptionsWithoutCompactions})
 	victim := followers[0]
 	path := victim.findDatabaseFile(t, "*.sst")
 	for expectedGeneration := range uint64(2) {
@@ -105,7 +115,7 @@ func TestDatabaseWithIntermittentReadErrorsIsReplaced(t *testing.T) {
 func TestNoSingleReadErrorHaltsTheNodeOrCostsItsOnlyReplica(t *testing.T) {
 	for failedIndex, hasFailed := int64(1), true; hasFailed; failedIndex++ {
 		isPassed := t.Run(fmt.Sprint(failedIndex), func(t *testing.T) {
-			c, node, _ := startFilledCluster(t, 1, Options{ScrubInterval: 20 * time.Second})
+			c, node, _ := startFilledCluster(t, 1, Options{ScrubInterval: 20 * time.Second, NewPebbleOptions: newOptionsWithoutCompactions})
 			require.NoError(t, c.restartNode(node, node.copyDisk()))
 			var readCount atomic.Int64
 			node.readFaults.FailReads(func(operation errorfs.Op) bool {

@@ -1,0 +1,33 @@
+package engine
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// guardedScheduler works around a defect of Pebble 2.1. A manual compaction that fails or is cancelled
+// withdraws its remaining parts, but one of them may be cached as the next compaction to run. Unless another
+// compaction succeeds first, Schedule removes that part from the cache, releases its locks and panics.
+type guardedScheduler struct{ pebble.CompactionScheduler }
+
+// Register implements pebble.CompactionScheduler.
+func (s guardedScheduler) Register(goroutineCount int, db pebble.DBForCompaction) {
+	s.CompactionScheduler.Register(goroutineCount, scheduledDB{db})
+}
+
+type scheduledDB struct{ pebble.DBForCompaction }
+
+// Schedule implements pebble.DBForCompaction.
+func (d scheduledDB) Schedule(grant pebble.CompactionGrantHandle) (isScheduled bool) {
+	defer func() {
+		if value := recover(); value != nil {
+			if !strings.Contains(fmt.Sprint(value), "did not find manual compaction") {
+				panic(value)
+			}
+			isScheduled = d.Schedule(grant)
+		}
+	}()
+	return d.DBForCompaction.Schedule(grant)
+}
