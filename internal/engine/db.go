@@ -42,7 +42,7 @@ type DB struct {
 // Open opens the Pebble database in directory. options.Comparer must order keys bytewise. No key may be empty.
 func Open(directory string, options *pebble.Options, pool *Pool) (*DB, error) {
 	options.EnsureDefaults()
-	options.Experimental.CompactionScheduler = guardedScheduler{options.Experimental.CompactionScheduler}
+	options.Experimental.CompactionScheduler = newGuardedScheduler()
 	stored, err := pebble.Open(directory, options)
 	if err != nil {
 		return nil, err

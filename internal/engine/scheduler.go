@@ -12,6 +12,20 @@ import (
 // compaction succeeds first, Schedule removes that part from the cache, releases its locks and panics.
 type guardedScheduler struct{ pebble.CompactionScheduler }
 
+// newGuardedScheduler wraps Pebble's default scheduler, whose only exported constructor omits the goroutine
+// that reacts to a rise of the concurrency limit. UpdateGetAllowedWithoutPermission replaces that.
+func newGuardedScheduler() guardedScheduler {
+	return guardedScheduler{pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()}
+}
+
+// UpdateGetAllowedWithoutPermission implements pebble.CompactionScheduler. Returning a grant starts the waiting
+// compactions, which needs the mutex that the caller holds.
+func (s guardedScheduler) UpdateGetAllowedWithoutPermission() {
+	if isGranted, grant := s.TrySchedule(); isGranted {
+		go grant.Done()
+	}
+}
+
 // Register implements pebble.CompactionScheduler.
 func (s guardedScheduler) Register(goroutineCount int, db pebble.DBForCompaction) {
 	s.CompactionScheduler.Register(goroutineCount, scheduledDB{db})

@@ -46,6 +46,7 @@ type machine struct {
 	hasForeignProcess bool
 	// maxVersion is node.Options.MaxVersion.
 	maxVersion wire.Version
+	readFaults world.ReadFaults
 }
 
 func (m *machine) isSuspect() bool {
@@ -152,6 +153,7 @@ func (s *simulation) restartMachines(machines ...*machine) {
 			options.MaxVersion, options.Controller.ActivationDelay = m.maxVersion, activationDelay
 			options.Replication.ObserveMessage = s.newRaftObserver(p)
 			options.Replication.GetFileIdentity = func(string, string) (string, error) { return fmt.Sprint(m.copyCount), nil }
+			options.FS = m.readFaults.WrapFS(options.FS)
 			if p.Node, err = node.Start(p.runner.Loop, options); err != nil {
 				panic(fmt.Sprintf("start node %d: %v", m.ID, err))
 			}

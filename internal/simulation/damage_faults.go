@@ -51,13 +51,18 @@ func (s *simulation) injectLatentDamage(task *eventloop.Task, shouldLoseDisk boo
 			victims = append(victims, other)
 		}
 	}
+	s.restartMachines(victims...)
+	s.waitForDamageRepair(task, victim)
+	return isDamaged
+}
+
+// waitForDamageRepair takes a machine that has just started with a damaged file.
+func (s *simulation) waitForDamageRepair(task *eventloop.Task, victim *machine) {
 	victim.hasDamage = true
 	defer func() { victim.hasDamage = false }()
-	s.restartMachines(victims...)
 	s.waitUntil(task, "a scrub and the repair of the damage", func() bool {
 		return victim.process != nil && victim.process.Host.GetStatistics().Scrub.PassCount > 0 && !hasActiveAlarm(victim)
 	})
-	return isDamaged
 }
 
 func hasActiveAlarm(m *machine) bool {
@@ -81,17 +86,27 @@ func (s *simulation) haveOthersApplied(excluded *machine, id wire.ShardID, index
 	})
 }
 
-// damageDatabase flips a byte in, truncates or deletes one file. It does nothing during a snapshot.
-func (s *simulation) damageDatabase(fs vfs.FS, id wire.ReplicaID) bool {
+// drawDatabaseFile returns the path of a file of a stopped replica, or "" during a snapshot.
+func (s *simulation) drawDatabaseFile(fs vfs.FS, id wire.ReplicaID) string {
 	directory, err := findDatabase(fs, id)
 	if err != nil {
-		return false
+		return ""
 	}
 	names, err := listDatabaseFiles(fs, directory)
 	if err != nil {
 		panic(err)
 	}
-	path, kind, fraction := fs.PathJoin(directory, drawElement(s.random, names...)), s.random.IntN(4), s.random.Float64()
+	return fs.PathJoin(directory, drawElement(s.random, names...))
+}
+
+// damageDatabase flips a byte in, truncates or deletes one file, and reports whether there was one.
+func (s *simulation) damageDatabase(fs vfs.FS, id wire.ReplicaID) bool {
+	path := s.drawDatabaseFile(fs, id)
+	if path == "" {
+		return false
+	}
+	var err error
+	kind, fraction := s.random.IntN(4), s.random.Float64()
 	s.logger.Debug("damaging a file", "node", id.GetNode(), "path", path, "kind", kind, "fraction", fraction)
 	if kind == 0 {
 		err = world.RemoveFile(fs, path)

@@ -134,9 +134,6 @@ func (c *connection) exchangeHellos(tcp net.Conn, host string) (err error) {
 		return readErr
 	}
 	c.ownClusterID, c.peerClusterID = local.clusterID, received.clusterID
-	if err == nil {
-		err = local.checkPeer(received)
-	}
 	if err != nil {
 		return err
 	}
@@ -144,6 +141,9 @@ func (c *connection) exchangeHellos(tcp net.Conn, host string) (err error) {
 	// that knows better may send one, since that would activate its version on the peer.
 	if received.clusterID != 0 && received.minVersion < wire.MinActiveVersion && c.driver.Loop.GetConfirmedVersion() == 0 {
 		return errRetiredVersion
+	}
+	if err := local.checkPeer(received); err != nil {
+		return err
 	}
 	c.socket.isBuffering = true
 	return tcp.SetDeadline(time.Time{})

@@ -3,16 +3,13 @@
 package faults
 
 import (
-	"context"
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
-	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/rovana-cloud/kshard/internal/admin"
 	"github.com/rovana-cloud/kshard/internal/cluster"
@@ -21,13 +18,8 @@ import (
 
 // No client reads between a defect and its repair, so only the scrub can find it.
 func TestScrubRepairsDefectsThatNoRequestTouches(t *testing.T) {
-	const keyCount = 200
 	c := startCluster(t, clusterOptions{shardCount: 1, storageNodeCount: 3})
-	value := newValue(4 << 10)
-	require.NoError(t, runConcurrently(keyCount, 4, func(ctx context.Context, index int) error {
-		_, err := c.client.Put(ctx, fmt.Sprint(podsPrefix, "default/", index), value)
-		return err
-	}))
+	value := c.putStoredValues()
 	storageNodes, coordinator := c.listNodes(storageRole), c.listNodes(coordinatorRole)[0]
 	for _, defect := range []struct {
 		victim  *node
@@ -43,10 +35,7 @@ func TestScrubRepairsDefectsThatNoRequestTouches(t *testing.T) {
 		members := c.listNodes(defect.victim.Roles[0])
 		defect.victim.stopProcess()
 		killNodes(excludeNodes(members, defect.victim)...)
-		paths, err := filepath.Glob(filepath.Join(defect.victim.getDataDirectory(), "store", defect.pattern))
-		require.NoError(t, err)
-		require.NotEmpty(t, paths)
-		defect.inject(t, paths[0])
+		defect.inject(t, defect.victim.listStoreFiles(defect.pattern)[0])
 		startNodes(members...)
 		c.waitForStatus(fmt.Sprintf("%s has resolved the alarm %q", defect.victim, defect.kind), func(status admin.Status) error {
 			for _, member := range members {
@@ -62,13 +51,7 @@ func TestScrubRepairsDefectsThatNoRequestTouches(t *testing.T) {
 		require.NotContains(t, defect.victim.process.ReadLog(t), quarantineMessage)
 	}
 	killNodes(storageNodes[2]) // Only rebuilt replicas remain.
-	for range 10 {             // Lists rotate over the replicas.
-		keyValues := c.getRange(podsPrefix, clientv3.WithPrefix()).Kvs
-		require.Equal(t, keyCount, len(keyValues))
-		for _, keyValue := range keyValues {
-			require.Equal(t, value, string(keyValue.Value))
-		}
-	}
+	c.requireStoredValues(value)
 }
 
 func flipMiddleByte(t *testing.T, path string) {
