@@ -139,7 +139,7 @@ func FuzzBlock(f *testing.F) {
 		var output bytes.Buffer
 		writer, err := NewWriter(&output, testManifest)
 		require.NoError(t, err)
-		require.NoError(t, writer.writeFrame(plain))
+		require.NoError(t, writer.writeFrame(writer.compressFrame(plain)))
 		writer.objectCount = int64(objectCount)
 		require.NoError(t, writer.Finish())
 		checkAcceptedFile(t, output.Bytes())

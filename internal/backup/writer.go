@@ -10,6 +10,9 @@ import (
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
+// maxCompressionCount bounds the blocks that are compressed in parallel.
+const maxCompressionCount = 4
+
 // Writer streams a backup. It is not safe for concurrent use.
 type Writer struct {
 	output   io.Writer
@@ -19,12 +22,13 @@ type Writer struct {
 	pending      []wire.KeyValue
 	pendingBytes int
 	objectCount  int64
-	plain, frame []byte
+	// frames holds the blocks that other goroutines are compressing, in file order.
+	frames []chan []byte
 }
 
 // NewWriter writes the start of a backup to output.
 func NewWriter(output io.Writer, manifest Manifest) (*Writer, error) {
-	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false))
+	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(maxCompressionCount), zstd.WithEncoderCRC(false))
 	if err != nil {
 		return nil, err
 	}
@@ -33,7 +37,8 @@ func NewWriter(output io.Writer, manifest Manifest) (*Writer, error) {
 		return nil, err
 	}
 	w := &Writer{output: output, encoder: encoder, checksum: crc32.Checksum(header, checksumTable)}
-	return w, w.writeBlock(&block{kind: kindManifest, manifest: manifest})
+	w.startBlock(&block{kind: kindManifest, manifest: manifest})
+	return w, w.writeFrames(0)
 }
 
 // AddObject appends a live object, whose key must be above all earlier ones. Its Value is as clients
@@ -45,36 +50,47 @@ func (w *Writer) AddObject(object wire.KeyValue) error {
 	if w.pendingBytes += len(object.Key) + len(object.Value) + maxMetadataBytes; w.pendingBytes < targetBlockBytes {
 		return nil
 	}
-	return w.flushObjects()
+	w.flushObjects()
+	return w.writeFrames(maxCompressionCount)
 }
 
 // Finish writes the end of the backup. Without it, a Reader refuses the file.
 func (w *Writer) Finish() error {
-	if err := w.flushObjects(); err != nil {
-		return err
-	}
-	return w.writeBlock(&block{kind: kindTrailer, objectCount: w.objectCount})
+	w.flushObjects()
+	w.startBlock(&block{kind: kindTrailer, objectCount: w.objectCount})
+	return w.writeFrames(0)
 }
 
-func (w *Writer) flushObjects() error {
-	if len(w.pending) == 0 {
-		return nil
+func (w *Writer) flushObjects() {
+	if len(w.pending) > 0 {
+		w.startBlock(&block{kind: kindObjects, objects: w.pending})
+		w.pending, w.pendingBytes = make([]wire.KeyValue, 0, len(w.pending)), 0
 	}
-	err := w.writeBlock(&block{kind: kindObjects, objects: w.pending})
-	clear(w.pending)
-	w.pending, w.pendingBytes = w.pending[:0], 0
+}
+
+func (w *Writer) startBlock(content *block) {
+	frame, capacity := make(chan []byte, 1), w.pendingBytes
+	w.frames = append(w.frames, frame)
+	go func() { frame <- w.compressFrame(wire.Append(make([]byte, 0, capacity), content)) }()
+}
+
+// compressFrame returns the length and the frame of a block. It is safe for concurrent use.
+func (w *Writer) compressFrame(plain []byte) []byte {
+	frame := w.encoder.EncodeAll(plain, make([]byte, 4, 4+len(plain)/2))
+	binary.BigEndian.PutUint32(frame, uint32(len(frame)-4))
+	return frame
+}
+
+// writeFrames writes the oldest frames until remainingCount are left.
+func (w *Writer) writeFrames(remainingCount int) (err error) {
+	for err == nil && len(w.frames) > remainingCount {
+		err, w.frames = w.writeFrame(<-w.frames[0]), w.frames[1:]
+	}
 	return err
 }
 
-func (w *Writer) writeBlock(content *block) error {
-	w.plain = wire.Append(w.plain[:0], content)
-	return w.writeFrame(w.plain)
-}
-
-func (w *Writer) writeFrame(plain []byte) error {
-	w.frame = w.encoder.EncodeAll(plain, append(w.frame[:0], 0, 0, 0, 0))
-	binary.BigEndian.PutUint32(w.frame, uint32(len(w.frame)-4))
-	w.checksum = crc32.Update(w.checksum, checksumTable, w.frame)
-	_, err := w.output.Write(binary.BigEndian.AppendUint32(w.frame, w.checksum))
+func (w *Writer) writeFrame(frame []byte) error {
+	w.checksum = crc32.Update(w.checksum, checksumTable, frame)
+	_, err := w.output.Write(binary.BigEndian.AppendUint32(frame, w.checksum))
 	return err
 }

@@ -59,25 +59,10 @@ func (c *Cluster) WriteBackup(ctx context.Context, path string, options BackupOp
 	}
 	isEmpty := false
 	checkTarget := func() error { return checkReplacement(path, manifest, isEmpty) }
-	err := atomicfile.WriteStream(path, checkTarget, func(output io.Writer) error {
-		writer, err := backup.NewWriter(output, manifest)
-		if err != nil {
-			return err
-		}
-		source := c.readObjectsOutside(ctx, request, manifest.MissingSpans)
-		result.Totals, err = visitPages(ctx, source, 1, reporter, "saving", func(_ context.Context, page []wire.KeyValue) error {
-			for _, object := range page {
-				if err := writer.AddObject(object); err != nil {
-					return err
-				}
-			}
-			return nil
-		})
-		if err != nil {
-			return err
-		}
+	err := atomicfile.WriteStream(path, checkTarget, func(output io.Writer) (err error) {
+		result.Totals, err = writeVerifiedBackup(ctx, output, manifest, c.readObjectsOutside(ctx, request, manifest.MissingSpans), reporter)
 		isEmpty = result.ObjectCount == 0
-		return writer.Finish()
+		return err
 	})
 	if err == nil && options.Revision == 0 && len(manifest.MissingSpans) == 0 {
 		c.recordBackup(ctx, manifest.StartTime, reporter)

@@ -36,14 +36,27 @@ or pass --allow-lower-revisions if every kubelet and controller will be restarte
 	if err != nil {
 		return result, err
 	}
+	var expected setDigest
 	leases := newLeaseGranter(e)
-	_, err = visitPages(ctx, file.readPages(), 1, reporter, "copying", func(ctx context.Context, page []wire.KeyValue) error {
+	_, err = visitPages(ctx, observePages(file.readPages(), expected.addPermanentValues), 1, reporter, "copying", func(ctx context.Context, page []wire.KeyValue) error {
 		return leases.writeObjects(ctx, page, e.putObject)
 	})
+	if err == nil {
+		err = e.verifyValues(ctx, file.Manifest.KeyPrefix, &expected, reporter)
+	}
 	if err != nil {
-		return result, fmt.Errorf("%w\netcd holds part of the backup; recreate it and repeat the command", err)
+		return result, fmt.Errorf("%w\netcd holds part of the backup; stop its other clients, recreate it and repeat the command", err)
 	}
 	return result, nil
+}
+
+func (e *Etcd) verifyValues(ctx context.Context, keyPrefix string, expected *setDigest, reporter Reporter) error {
+	var actual setDigest
+	stored := newEtcdScan(e.getRange, keyPrefix, false).readLatestPages(ctx)
+	if _, err := countPages(ctx, observePages(stored, actual.addPermanentValues), reporter, "verifying"); err != nil {
+		return err
+	}
+	return compareDigests(expected, &actual)
 }
 
 func (e *Etcd) putObject(ctx context.Context, object *wire.KeyValue, lease clientv3.LeaseID) error {

@@ -82,6 +82,6 @@ func (f *File) interleavePages() pages {
 
 // Verify reads the whole file.
 func (f *File) Verify(ctx context.Context, reporter Reporter) (Result, error) {
-	totals, err := visitPages(ctx, f.readPages(), 1, reporter, "checking", func(context.Context, []wire.KeyValue) error { return nil })
+	totals, err := countPages(ctx, f.readPages(), reporter, "checking")
 	return Result{Totals: totals, Revision: f.Manifest.Revision}, err
 }

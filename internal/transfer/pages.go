@@ -73,6 +73,22 @@ func prefetchPages(ctx context.Context, open func(context.Context) pages) pages 
 	}
 }
 
+// observePages passes each page to observe before the consumer receives it.
+func observePages(source pages, observe func([]wire.KeyValue)) pages {
+	return func(yield func([]wire.KeyValue, error) bool) {
+		for page, err := range source {
+			if observe(page); !yield(page, err) {
+				return
+			}
+		}
+	}
+}
+
+// countPages reads all of source, and reports progress.
+func countPages(ctx context.Context, source pages, reporter Reporter, step string) (Totals, error) {
+	return visitPages(ctx, source, 1, reporter, step, func(context.Context, []wire.KeyValue) error { return nil })
+}
+
 // visitPages calls visit for each page, with up to concurrency calls at once, and reports progress.
 func visitPages(ctx context.Context, source pages, concurrency int, reporter Reporter, step string,
 	visit func(context.Context, []wire.KeyValue) error,

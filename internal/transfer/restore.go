@@ -5,8 +5,11 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/rovana-cloud/kshard/internal/cluster"
 	"github.com/rovana-cloud/kshard/internal/ingest"
+	"github.com/rovana-cloud/kshard/internal/keyspace"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
@@ -20,14 +23,48 @@ func (c *Cluster) Restore(ctx context.Context, file *File, minRevision wire.Revi
 	if err := c.CheckKeyPrefix(file); err != nil {
 		return result, fmt.Errorf("%w; create the cluster with the backup's", err)
 	}
-	id, err := c.prepareIngest(ctx, file.readPages(), reporter)
+	var expected setDigest
+	id, err := c.prepareIngest(ctx, observePages(file.readPages(), expected.addVersions), reporter)
 	if err != nil {
 		return result, err
 	}
 	if result.Totals, err = c.storeSnapshot(ctx, id, file.interleavePages(), reporter); err == nil {
+		reporter.ReportMessage("verifying the stored keys")
+		err = c.verifyStoredVersions(ctx, id, floor, &expected)
+	}
+	if err == nil {
 		_, err = c.callGateway(ctx, ingest.Request{Operation: ingest.Finish, ID: id, Revision: floor, HistoryFloor: -1})
 	}
 	return result, explainInterruption(err)
+}
+
+// verifyStoredVersions compares the keys and revisions of the ingest id, which are all below floor, with expected.
+func (c *Cluster) verifyStoredVersions(ctx context.Context, id uint64, floor wire.Revision, expected *setDigest) error {
+	advanced, err := c.callGateway(ctx, ingest.Request{Operation: ingest.Advance, Revision: floor})
+	if err != nil {
+		return err
+	}
+	described, err := c.callGateway(ctx, ingest.Request{Operation: ingest.Describe})
+	if err != nil {
+		return err
+	}
+	var actual setDigest
+	group, ctx := errgroup.WithContext(ctx)
+	for _, route := range described.State.Routing.Partition(keyspace.Span{}) {
+		group.Go(func() error {
+			for page, err := range c.readPages(ctx, ingest.Request{Operation: ingest.ReadStored, ID: id, Span: route.Span, Revision: advanced.Revision, IsKeysOnly: true}) {
+				if err != nil {
+					return err
+				}
+				actual.addVersions(page)
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return compareDigests(expected, &actual)
 }
 
 // CheckKeyPrefix returns an error unless file has the cluster's key layout.

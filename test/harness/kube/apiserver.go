@@ -112,6 +112,9 @@ func (s *APIServer) Stop(t testing.TB) {
 	s.process.Stop(t)
 }
 
+// Kill ends the server with SIGKILL.
+func (s *APIServer) Kill() { s.process.Kill() }
+
 // Restart calls Stop and then Start.
 func (s *APIServer) Restart(t testing.TB, extraFlags ...string) {
 	t.Helper()
@@ -121,7 +124,7 @@ func (s *APIServer) Restart(t testing.TB, extraFlags ...string) {
 
 // StartControllerManager starts kube-controller-manager as a client of this server and waits
 // until its controllers run.
-func (s *APIServer) StartControllerManager(t testing.TB, flags ...string) {
+func (s *APIServer) StartControllerManager(t testing.TB, flags ...string) *harness.Process {
 	t.Helper()
 	process := harness.StartProcess(t, filepath.Join(s.directory, "kube-controller-manager.log"), slices.Concat([]string{
 		harness.FindProgram(t, "kube-controller-manager"),
@@ -139,6 +142,7 @@ func (s *APIServer) StartControllerManager(t testing.TB, flags ...string) {
 		_, err := s.Client.CoreV1().ServiceAccounts(metav1.NamespaceDefault).Get(ctx, "default", metav1.GetOptions{})
 		return err
 	})
+	return process
 }
 
 // RunKubectl runs kubectl against this server and returns its standard output.

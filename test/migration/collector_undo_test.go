@@ -1,0 +1,95 @@
+package migration
+
+import (
+	"fmt"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/test/harness"
+)
+
+func TestUndoKeepsOwnerChains(t *testing.T) {
+	t.Parallel()
+	p, path := startControlPlane(t, harness.StartCluster(t, harness.ClusterOptions{})), filepath.Join(t.TempDir(), "test.backup")
+	p.startManager()
+	p.runKubectl("create namespace shop")
+	p.runKubectl("--namespace=shop wait --for=create configmap/kube-root-ca.crt")
+	p.runKubectl("--namespace=shop wait --for=create serviceaccount/default")
+	for index := range 10 {
+		p.createOwnerChain("shop", fmt.Sprint("chain-", index))
+	}
+	expected := p.listUIDs("shop")
+	p.RequireSubcommand(t, "backup", path)
+	p.deleteOwnerChain("shop", "chain-0")
+	p.runKubectl("delete namespace shop")
+
+	require.Contains(t, p.RequireSubcommand(t, "restore", path, "--namespace=shop", "--dry-run"), "33 created")
+	requireFailure(t, p.Cluster, runningManagerError, "restore", path, "--namespace=shop")
+	require.Empty(t, p.listUIDs("shop"))
+	p.manager.Kill()
+	require.NotContains(t, p.RequireSubcommand(t, "restore", path, "--namespace=shop"), "orphan")
+	p.startManager("--leader-elect=false")
+	require.Equal(t, expected, p.listUIDs("shop"))
+}
+
+// All values are encrypted and outside key_prefix, so only revisions and deletions reveal the garbage collector.
+func TestUndoDetectsEveryControllerManager(t *testing.T) {
+	t.Parallel()
+	p := startControlPlane(t, harness.StartCluster(t, harness.ClusterOptions{}), "--etcd-prefix=/other/prefix", createEncryptionFlag(t, `"*.*"`))
+	path := filepath.Join(t.TempDir(), "test.backup")
+	p.startManager("--leader-elect=false")
+	p.createOwnerChain("default", "chain")
+	p.RequireSubcommand(t, "backup", path)
+	p.deleteOwnerChain("default", "chain")
+	requireFailure(t, p.Cluster, `deleted meanwhile: "/other/prefix/secrets/default/chain"`, "restore", path, "--prefix=/other/prefix/secrets/")
+	p.manager.Kill()
+
+	arguments := []string{"restore", path, "--prefix=/other/prefix/serviceaccounts/default/chain"}
+	command := startSubcommand(t, p.Endpoints, arguments...)
+	waitForOutput(t, command, "has no lease")
+	command.SendSignal(t, syscall.SIGSTOP)
+	p.startManager()
+	command.SendSignal(t, syscall.SIGCONT)
+	require.Equal(t, 1, command.WaitForExit(t))
+	require.Contains(t, command.ReadLog(t), "acquired its lease")
+	requireFailure(t, p.Cluster, runningManagerError, arguments...)
+}
+
+func TestUndoReportsWhatKubernetesWouldReject(t *testing.T) {
+	t.Parallel()
+	p, path := startControlPlane(t, harness.StartCluster(t, harness.ClusterOptions{})), filepath.Join(t.TempDir(), "test.backup")
+	p.runKubectl("create namespace shop")
+	p.createOwnerChain("shop", "chain")
+	createServices := func(namespace string) {
+		p.runKubectl("--namespace=" + namespace + " create service nodeport port --tcp=80 --node-port=30080")
+		p.runKubectl("--namespace=" + namespace + " create service clusterip address --tcp=80 --clusterip=10.0.0.9")
+		p.runKubectl("--namespace=" + namespace + " create service clusterip headless --clusterip=None")
+	}
+	createServices("shop")
+	expected := p.listUIDs("shop")
+	p.RequireSubcommand(t, "backup", path)
+	p.runKubectl("--namespace=shop delete services,configmaps,secrets --all")
+	createServices("default")
+
+	require.NotContains(t, p.RequireSubcommand(t, "restore", path, "--prefix=/registry/configmaps/shop/", "--dry-run"), "orphan")
+	require.Contains(t, p.RequireSubcommand(t, "restore", path, "--prefix=/registry/secrets/shop/", "--dry-run"), `orphan "/registry/secrets/shop/chain"`)
+	requireFailure(t, p.Cluster, "will delete 1 restored objects", "restore", path, "--prefix=/registry/secrets/shop/")
+
+	_, err := p.RunSubcommand(harness.NewContext(t), "restore", path, "--namespace=shop")
+	require.ErrorContains(t, err, `"node port 30080", which now belongs to "/registry/services/specs/default/port"`)
+	require.ErrorContains(t, err, `"cluster IP 10.0.0.9", which now belongs to "/registry/services/specs/default/address"`)
+	require.Equal(t, "service/headless\n", p.runKubectl("--namespace=shop get services --output=name"))
+	p.runKubectl("delete services port address")
+	require.Contains(t, p.RequireSubcommand(t, "restore", path, "--namespace=shop"), "2 created")
+	require.Equal(t, expected, p.listUIDs("shop"))
+
+	p.runKubectl("delete namespace shop --wait=false")
+	requireFailure(t, p.Cluster, `namespace "shop" is Terminating`, "restore", path, "--prefix=/registry/secrets/shop/")
+	p.RequireSubcommand(t, "backup", path)
+	_, err = harness.NewClient(t, p.Endpoints).Delete(harness.NewContext(t), "/registry/namespaces/shop")
+	require.NoError(t, err)
+	requireFailure(t, p.Cluster, "already Terminating in the backup", "restore", path, "--namespace=shop")
+}
