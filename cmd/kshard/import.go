@@ -27,7 +27,7 @@ func newImportCommand() *cobra.Command {
 		Long: `Copy a live etcd into a running, empty cluster, and follow its changes until the cut-over:
 
   1. Wait for the line "ready for the cut-over", which follows the copy and its verification.
-  2. Stop every API server that writes to the etcd.
+  2. Kill every API server that writes to the etcd. SIGTERM can take 60 s.
   3. Create the file that --cutover-file names.
   4. Wait for this command to exit with status 0.
   5. Start the API servers with --etcd-servers set to the gateways.

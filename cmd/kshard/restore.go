@@ -101,6 +101,9 @@ func (f *restoreFlags) runRestore(command *cobra.Command, path string) error {
 		return f.runMerge(command, cluster, file, reporter)
 	}
 	result, err := cluster.Restore(ctx, file, wire.Revision(f.minRevision), reporter)
+	if err == nil {
+		reporter.ReportMessage("Stop every kube-controller-manager before you start the API servers: one that remembers deletions from after the backup would delete restored objects.")
+	}
 	return reporter.printResult("restored", result, err)
 }
 

@@ -115,19 +115,24 @@ func (c *Cluster) readPages(ctx context.Context, request ingest.Request) pages {
 // readObjects is readPages with decoded values. Fetching, decoding and the caller run in parallel.
 func (c *Cluster) readObjects(ctx context.Context, request ingest.Request) pages {
 	return prefetchPages(ctx, func(ctx context.Context) pages {
-		return func(yield func([]wire.KeyValue, error) bool) {
-			for page, err := range prefetchPages(ctx, func(ctx context.Context) pages { return c.readPages(ctx, request) }) {
-				for index := 0; err == nil && index < len(page); index++ {
-					if page[index].Value, err = payload.AppendVerified(nil, page[index].Key, page[index].Value); err != nil {
-						err = fmt.Errorf("key %q: %w", page[index].Key, err)
-					}
-				}
-				if !yield(page, err) || err != nil {
-					return
+		return decodeValues(prefetchPages(ctx, func(ctx context.Context) pages { return c.readPages(ctx, request) }))
+	})
+}
+
+// decodeValues converts the values of source from their stored form.
+func decodeValues(source pages) pages {
+	return func(yield func([]wire.KeyValue, error) bool) {
+		for page, err := range source {
+			for index := 0; err == nil && index < len(page); index++ {
+				if page[index].Value, err = payload.AppendVerified(nil, page[index].Key, page[index].Value); err != nil {
+					err = fmt.Errorf("key %q: %w", page[index].Key, err)
 				}
 			}
+			if !yield(page, err) || err != nil {
+				return
+			}
 		}
-	})
+	}
 }
 
 // beginIngest makes the gateways refuse clients, and deletes the data of an unfinished ingest.

@@ -48,8 +48,11 @@ type leaseState struct {
 }
 
 // CheckControllerManager fails if kube-controller-manager renews or acquires its Lease within the Lease's
-// duration. It does not read lostSpans.
+// duration. It does not read lostSpans, and checks nothing if their loss leaves no object without its owner.
 func (c *Cluster) CheckControllerManager(ctx context.Context, lostSpans []keyspace.Span, reporter Reporter) (*ControllerGuard, error) {
+	if c.hasOnlyEventsAndLeases(lostSpans) {
+		return &ControllerGuard{cluster: c, reporter: reporter}, nil
+	}
 	lease, err := c.findControllerLease(ctx, lostSpans)
 	switch {
 	case err != nil:

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"time"
 
@@ -18,6 +19,8 @@ import (
 const (
 	etcdPageBytes   = 32 << 20
 	maxEtcdPageKeys = 20_000
+	// sampleInterval is the number of keys from one sample of a scan to the next.
+	sampleInterval = 256
 )
 
 type rangeReader func(ctx context.Context, key string, options ...clientv3.OpOption) (*clientv3.GetResponse, error)
@@ -33,10 +36,22 @@ type etcdScan struct {
 	nextKey string
 	limit   int64
 	window  keyWindow
+	// samples holds one in sampleInterval of the keyCount keys read so far.
+	samples  []string
+	keyCount int
+	// earlierSamples, unless nil, are those of an earlier scan. They replace window, and let etcd visit each key once.
+	earlierSamples []string
 }
 
 func newEtcdScan(getRange rangeReader, keyPrefix string, isKeysOnly bool) *etcdScan {
 	return &etcdScan{getRange: getRange, root: keyPrefix + "/", isKeysOnly: isKeysOnly, nextKey: firstKey, limit: 100}
+}
+
+// newFollowingScan returns another scan of all keys. s must have finished.
+func (s *etcdScan) newFollowingScan(isKeysOnly bool) *etcdScan {
+	following := newEtcdScan(s.getRange, strings.TrimSuffix(s.root, "/"), isKeysOnly)
+	following.earlierSamples = s.samples
+	return following
 }
 
 func (s *etcdScan) isFinished() bool { return s.nextKey == "" }
@@ -71,6 +86,13 @@ func (s *etcdScan) readPages(ctx context.Context, revision wire.Revision, should
 // getPageEnd also confines a page to the types with one initial. etcd blocks writes while it counts,
 // which for all keys takes longer than its request timeout. The API servers count single types too.
 func (s *etcdScan) getPageEnd() string {
+	if s.earlierSamples != nil {
+		index, _ := slices.BinarySearch(s.earlierSamples, s.nextKey+"\x00")
+		if index += max(int(s.limit)/sampleInterval-1, 0); index < len(s.earlierSamples) {
+			return s.earlierSamples[index]
+		}
+		return ""
+	}
 	var types keyspace.Span
 	if s.nextKey < s.root {
 		types.End = s.root
@@ -96,6 +118,9 @@ func (s *etcdScan) readPage(ctx context.Context, revision wire.Revision) ([]wire
 	page := make([]wire.KeyValue, len(response.Kvs))
 	for index, source := range response.Kvs {
 		page[index] = convertKeyValue(source)
+		if s.keyCount++; s.keyCount%sampleInterval == 0 {
+			s.samples = append(s.samples, page[index].Key)
+		}
 	}
 	s.nextKey = end
 	if response.More {
@@ -107,6 +132,9 @@ func (s *etcdScan) readPage(ctx context.Context, revision wire.Revision) ([]wire
 
 // adaptBounds chooses the next window and limit after page, whose window held windowKeyCount keys.
 func (s *etcdScan) adaptBounds(page []wire.KeyValue, windowKeyCount int64) {
+	if windowKeyCount > windowGrowth*max(s.limit, sampleInterval) {
+		s.earlierSamples = nil // Many keys have been created between two samples.
+	}
 	if windowKeyCount <= s.limit/windowGrowth {
 		s.window.increaseWidth()
 	} else if windowKeyCount > windowGrowth*s.limit && len(page) > 1 {

@@ -84,12 +84,26 @@ func TestEtcdScanVisitsEachKeyFewTimes(t *testing.T) {
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			source := newCountingEtcd(keyCount, pageKeyCount, test.createKey)
-			require.True(t, slices.Equal(source.keys, requireKeys(t, newEtcdScan(source.getRange, "/registry", false).readLatestPages(t.Context()))))
+			first := newEtcdScan(source.getRange, "/registry", false)
+			require.True(t, slices.Equal(source.keys, requireKeys(t, first.readLatestPages(t.Context()))))
 			t.Logf("%.1f visits per key, %d requests", float64(source.visitedCount)/float64(len(source.keys)), source.requestCount)
 			require.Less(t, source.visitedCount, 20*len(source.keys))
 			require.Less(t, source.requestCount, 20*keyCount/pageKeyCount)
+			source.visitedCount, source.requestCount = 0, 0
+			require.True(t, slices.Equal(source.keys, requireKeys(t, first.newFollowingScan(false).readLatestPages(t.Context()))))
+			require.InDelta(t, len(source.keys), source.visitedCount, sampleInterval)
+			require.Less(t, source.requestCount, 3*keyCount/pageKeyCount)
 		})
 	}
+}
+
+func TestFollowingScanAdaptsToOtherKeys(t *testing.T) {
+	source := newCountingEtcd(5000, 500, func(index int) string { return fmt.Sprint("/registry/pods/old/", index) })
+	first := newEtcdScan(source.getRange, "/registry", false)
+	requireKeys(t, first.readLatestPages(t.Context()))
+	*source = *newCountingEtcd(150_000, 500, func(index int) string { return fmt.Sprint("/registry/pods/old/3-", index) })
+	require.True(t, slices.Equal(source.keys, requireKeys(t, first.newFollowingScan(false).readLatestPages(t.Context()))))
+	require.Less(t, source.visitedCount, 20*len(source.keys))
 }
 
 func TestEtcdScanCountsTypesSeparately(t *testing.T) {

@@ -1,10 +1,12 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -58,15 +60,46 @@ func (c *Cluster) Import(ctx context.Context, source *Etcd, options ImportOption
 	if source.clusterID == c.state.ClusterID {
 		return Result{}, errors.New("--source-endpoints and --endpoints name the same cluster")
 	}
-	id, err := c.prepareIngest(ctx, newEtcdScan(source.getRange, c.state.KeyPrefix, true).readLatestPages(ctx), reporter)
+	hasNamespaces, namespacePrefix := false, c.state.KeyPrefix+namespaceType
+	checkScan := newEtcdScan(source.getRange, c.state.KeyPrefix, true)
+	keys := observePages(checkScan.readLatestPages(ctx), func(page []wire.KeyValue) {
+		hasNamespaces = hasNamespaces || slices.ContainsFunc(page, func(object wire.KeyValue) bool { return strings.HasPrefix(object.Key, namespacePrefix) })
+	})
+	id, err := c.prepareIngest(ctx, keys, reporter)
 	if err != nil {
 		return Result{}, err
 	}
+	if !hasNamespaces {
+		reporter.ReportMessage("warning: etcd has no key under %q, as every Kubernetes cluster does; check --source-endpoints and the cluster's key_prefix before the cut-over", namespacePrefix)
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	i := &importer{ImportOptions: options, source: source, target: c, reporter: reporter, id: id, copyScan: newEtcdScan(source.getRange, c.state.KeyPrefix, false)}
+	i := &importer{ImportOptions: options, source: source, target: c, reporter: reporter, id: id, copyScan: checkScan.newFollowingScan(false)}
 	result, err := i.run(ctx)
-	return result, explainInterruption(err)
+	if err != nil {
+		return result, explainInterruption(err)
+	}
+	if err := i.checkSourceUnchanged(ctx); err != nil {
+		return result, fmt.Errorf("the cluster serves etcd's state at revision %d, but: %w", i.revision, err)
+	}
+	return result, nil
+}
+
+// checkSourceUnchanged fails if a client wrote to the source while the import was opening the cluster.
+func (i *importer) checkSourceUnchanged(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, outageTimeout)
+	defer cancel()
+	current, err := i.readSourceRevision(ctx)
+	for received := i.revision; err == nil && received < current; err = cmp.Or(err, ctx.Err()) {
+		var versions []wire.KeyValue
+		if versions, err = i.receiveChanges(ctx); len(versions) > 0 {
+			received = versions[len(versions)-1].ModRevision
+		}
+	}
+	if i.lastWrite.ModRevision > i.revision {
+		return fmt.Errorf("key %q was then written to etcd at revision %d; stop every API server, and import into a new cluster", i.lastWrite.Key, i.lastWrite.ModRevision)
+	}
+	return err
 }
 
 func (i *importer) run(ctx context.Context) (result Result, err error) {
@@ -85,7 +118,7 @@ func (i *importer) run(ctx context.Context) (result Result, err error) {
 		return result, err
 	}
 	snapshot := i.revision
-	result.Totals, err = i.runScan(ctx, newEtcdScan(i.source.getRange, i.target.state.KeyPrefix, i.VerifiesKeysOnly), i.verifySection)
+	result.Totals, err = i.runScan(ctx, i.copyScan.newFollowingScan(i.VerifiesKeysOnly), i.verifySection)
 	if err == nil {
 		err = i.catchUp(ctx)
 	}

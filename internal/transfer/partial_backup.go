@@ -44,6 +44,10 @@ func (c *Cluster) findUnreachableSpans(ctx context.Context, request ingest.Reque
 
 // ReportMissingSpans names what a partial backup lacks.
 func ReportMissingSpans(reporter Reporter, manifest backup.Manifest) {
+	if manifest.ClusterID == 0 {
+		reporter.ReportMessage("warning: the file is the export of one replica, and lacks all other keys")
+		return
+	}
 	for _, span := range manifest.MissingSpans {
 		reporter.ReportMessage("warning: the backup lacks all keys in %v, whose shard was unreachable", span)
 	}

@@ -18,8 +18,17 @@ const GarbageCollectionNotice = `MAY BE DELETED: objects on any shard whose owne
 Stop every kube-controller-manager before you confirm.
 `
 
+// hasOnlyEventsAndLeases reports whether spans is not empty, and holds no type whose objects own others.
+func (c *Cluster) hasOnlyEventsAndLeases(spans []keyspace.Span) bool {
+	types := []keyspace.Span{keyspace.NewPrefixSpan(c.state.KeyPrefix + "/events/"), keyspace.NewPrefixSpan(c.state.KeyPrefix + "/leases/")}
+	return len(spans) > 0 && len(keyspace.SubtractSpans(spans, types)) == 0
+}
+
 // DescribeGarbageCollection returns the lines that the plan to recover lostSpans must have.
 func (c *Cluster) DescribeGarbageCollection(lostSpans []keyspace.Span) string {
+	if c.hasOnlyEventsAndLeases(lostSpans) {
+		return ""
+	}
 	if slices.ContainsFunc(lostSpans, keyspace.NewKeySpan(c.state.KeyPrefix+controllerLeaseSuffix).Overlaps) {
 		return GarbageCollectionNotice + "Its lease is on this shard, so the command cannot check that beforehand. One that waits for the lease starts as soon as the shard serves.\n"
 	}
@@ -29,6 +38,9 @@ func (c *Cluster) DescribeGarbageCollection(lostSpans []keyspace.Span) string {
 // VerifyRecovery runs once recoveredSpans serve clients. It prints the objects that have lost their owners
 // to output. It fails if one of them has been deleted, or if kube-controller-manager has started.
 func (g *ControllerGuard) VerifyRecovery(ctx context.Context, recoveredSpans []keyspace.Span, output io.Writer) error {
+	if g.cluster.hasOnlyEventsAndLeases(recoveredSpans) {
+		return nil
+	}
 	described, err := g.cluster.callGateway(ctx, ingest.Request{Operation: ingest.Describe})
 	if err != nil {
 		return fmt.Errorf("the shard is recovered, but its objects' owners were not checked; repeat the command: %w", err)
@@ -40,21 +52,18 @@ func (g *ControllerGuard) VerifyRecovery(ctx context.Context, recoveredSpans []k
 	for _, span := range recoveredSpans {
 		revision = max(revision, recovered.state.GetRecoveryRevision(span))
 	}
-	if err := g.verifyDependents(ctx, recoveredSpans, revision, output); err != nil {
+	if err := g.verifyDependents(ctx, revision, output); err != nil {
 		return fmt.Errorf("the shard is recovered and serves clients, but: %w\nStop every kube-controller-manager. `kshard backup --revision %d` saves the state before any deletion, and `kshard restore --prefix` restores objects from that file", err, revision)
 	}
 	return nil
 }
 
-func (g *ControllerGuard) verifyDependents(ctx context.Context, recoveredSpans []keyspace.Span, revision wire.Revision, output io.Writer) (err error) {
-	var objects []expectedObject
-	prefix, delay := g.cluster.state.KeyPrefix, reactionDelay
-	// Events and Leases own no objects, which spares their shards the scan of the whole cluster.
-	if len(keyspace.SubtractSpans(recoveredSpans, []keyspace.Span{keyspace.NewPrefixSpan(prefix + "/events/"), keyspace.NewPrefixSpan(prefix + "/leases/")})) > 0 {
-		if objects, err = g.reportOrphans(ctx, revision, output); err != nil {
-			return err
-		}
+func (g *ControllerGuard) verifyDependents(ctx context.Context, revision wire.Revision, output io.Writer) error {
+	objects, err := g.reportOrphans(ctx, revision, output)
+	if err != nil {
+		return err
 	}
+	delay := reactionDelay
 	if g.lease.key == "" {
 		if len(objects) == 0 {
 			return nil

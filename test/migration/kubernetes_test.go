@@ -99,7 +99,7 @@ func TestControlPlaneMovesToKshardAndBack(t *testing.T) {
 	resumeRevision := strconv.FormatInt(putValue(t, etcdClient, "marker", ""), 10)
 	scaleDeployment(t, server, informer, 4)
 	podVersions := listPodVersions(t, server)
-	server.Stop(t)
+	server.Kill()
 	running.requestCutover(t)
 	require.Zero(t, running.WaitForExit(t))
 	require.Equal(t, listObjects(t, etcdClient, 0), listObjects(t, kshardClient, 0))
