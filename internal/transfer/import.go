@@ -134,6 +134,7 @@ func (i *importer) run(ctx context.Context) (result Result, err error) {
 	if err := i.waitForCutover(ctx); err != nil {
 		return result, err
 	}
+	i.reporter.ReportMessage("etcd is quiet at revision %d; opening the cluster", i.revision)
 	if historyFloor > i.revision {
 		historyFloor = -1
 	}

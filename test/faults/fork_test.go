@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/test/harness"
 )
 
 // A follower is rolled back along with all its witnesses, whose disks the operator accepts. The only
@@ -47,6 +49,7 @@ func TestUnwitnessedRollbackKeepsTheIntactCopy(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, paths, accidentShardCount)
 	for _, path := range paths {
+		require.Contains(t, harness.RequireCommand(t, harness.BuildKshard(t), "fork", "list", path), " put ")
 		require.NoError(t, os.RemoveAll(path))
 	}
 	a.requireMarkers()

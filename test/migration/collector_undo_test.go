@@ -44,7 +44,8 @@ func TestUndoDetectsEveryControllerManager(t *testing.T) {
 	p.createOwnerChain("default", "chain")
 	p.RequireSubcommand(t, "backup", path)
 	p.deleteOwnerChain("default", "chain")
-	requireFailure(t, p.Cluster, `deleted meanwhile: "/other/prefix/secrets/default/chain"`, "restore", path, "--prefix=/other/prefix/secrets/")
+	requireFailure(t, p.Cluster, `deleted meanwhile: "/other/prefix/secrets/default/chain"`,
+		"restore", path, "--prefix=/other/prefix/serviceaccounts/", "--prefix=/other/prefix/configmaps/", "--prefix=/other/prefix/secrets/")
 	p.manager.Kill()
 
 	arguments := []string{"restore", path, "--prefix=/other/prefix/serviceaccounts/default/chain"}

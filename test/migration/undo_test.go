@@ -17,6 +17,7 @@ import (
 )
 
 func TestPartialRestoreWritesOnlySelectedAbsentKeys(t *testing.T) {
+	t.Parallel()
 	const (
 		namespaceKey, ownerKey, dependentKey = "/registry/namespaces/shop", "/registry/replicasets/shop/web", "/registry/pods/shop/web-1"
 		customKey, leasedKey                 = "/registry/example.com/widgets/shop/a", "/registry/events/shop/a"
@@ -86,6 +87,7 @@ func waitForDatedState(t *testing.T, cluster *harness.Cluster, revision int64) (
 }
 
 func TestBackupSavesPastState(t *testing.T) {
+	t.Parallel()
 	cluster := harness.StartCluster(t, harness.ClusterOptions{})
 	client, path := harness.NewClient(t, cluster.Endpoints), filepath.Join(t.TempDir(), "test.backup")
 	first := putValue(t, client, getPodKey(0), "first")
@@ -111,11 +113,12 @@ func TestBackupSavesPastState(t *testing.T) {
 	require.NoFileExists(t, path+".refused")
 }
 
-// The controller manager keeps running, so its garbage collector and controllers see every intermediate state.
+// The controllers adopt the restored objects, and create no duplicate.
 func TestRestoreUndoesDeletionOfNamespace(t *testing.T) {
+	t.Parallel()
 	cluster, path := harness.StartCluster(t, harness.ClusterOptions{}), filepath.Join(t.TempDir(), "test.backup")
 	server := kube.NewControlPlane(t, cluster.Endpoints).StartAPIServer(t)
-	server.StartControllerManager(t)
+	manager := server.StartControllerManager(t)
 	runKubectl := func(arguments string) string {
 		return server.RunKubectl(t, strings.Fields("--namespace=shop "+arguments)...)
 	}
@@ -144,7 +147,9 @@ func TestRestoreUndoesDeletionOfNamespace(t *testing.T) {
 	require.Empty(t, runKubectl("get pods,secrets,deployments --output=name"))
 
 	cluster.RequireSubcommand(t, "backup", path, "--time", pastTime)
+	manager.Kill()
 	require.Contains(t, cluster.RequireSubcommand(t, "restore", path, "--namespace=shop"), " 0 kept")
+	server.StartControllerManager(t)
 	require.ElementsMatch(t, expected, listUIDs())
 	require.Equal(t, "YWJj", runKubectl("get secret password --output=jsonpath={.data.value}"))
 	scalePods(6)
