@@ -24,7 +24,7 @@ func TestForkCommandsRecoverTheObjectsOfAReplica(t *testing.T) {
 	deletion, err := client.Delete(harness.NewContext(t), getPodKey(0))
 	require.NoError(t, err)
 	expected, leader := listObjects(t, client, 0), source.WaitForLeader(t, 1)
-	directories, err := filepath.Glob(filepath.Join(source.Directory, "nodes", fmt.Sprint(leader), "store", "replica-*"))
+	directories, err := filepath.Glob(filepath.Join(source.Directory, "nodes", fmt.Sprint(leader), "data", "store", "replica-*"))
 	require.NoError(t, err)
 	require.Len(t, directories, 1)
 	requireError("that no node uses", "list", directories[0])
