@@ -14,8 +14,8 @@ import (
 // checkManifest refuses a file that is probably not the one that the operator meant.
 func (m *merger) checkManifest() error {
 	manifest := m.file.Manifest
-	if manifest.ClusterID != m.cluster.state.ClusterID && !m.AllowsOtherCluster {
-		return fmt.Errorf("the file is a backup of another cluster (%x), and --endpoints names cluster %x; nothing was changed. A restore and a catalog recovery also change the ID. Pass --allow-other-cluster if this is the right file",
+	if !m.cluster.IsSourceOf(m.file) && !m.AllowsOtherCluster {
+		return fmt.Errorf("the file is a backup of another cluster (%x), and --endpoints names cluster %x; nothing was changed. A full restore also changes the ID. Pass --allow-other-cluster if this is the right file",
 			manifest.ClusterID, m.cluster.state.ClusterID)
 	}
 	missing := manifest.MissingSpans
