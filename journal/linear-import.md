@@ -43,3 +43,22 @@ own revision. [An earlier decision](ingest-preconditions.md) rejected this rule,
 and so causes relists. That cost remains. The exact revisions issued before a restart are not recorded, and a needless relist
 is preferable to a missed object. A catalog flag that gateways set before their first response would spare a cluster that no
 client has reached; it was not built.
+
+## The window was not linear
+
+Each level of the key tree costs the window a few more visits per key: 5.3 at 50 pages, 7.5 at 200 and 8.6 at 600, with 1,000 namespaces.
+Each pass now samples every 256th key, and the next pass ends its pages at those samples, which is one visit per key. It returns to the
+window if a page's range has grown fourfold. The first pass, without values, still needs the window.
+
+CPU seconds of the verification, in etcd, kshard and the command, from single runs on a busy machine:
+
+| | 1M keys | 4M keys | Ratio |
+|---|---|---|---|
+| Window | 7.1 + 5.3 + 2.7 | 40.8 + 30.2 + 11.9 | 5.5 |
+| Samples | 4.5 + 5.4 + 2.5 | 22.3 + 20.4 + 9.3 | 4.2 |
+
+## Stopping the API servers
+
+After SIGTERM, kube-apiserver waits up to 60 s for open watches, which made the outage 63 s. The flags that shorten this need an earlier restart.
+The procedure now uses SIGKILL, since every acknowledged write is in etcd. With default flags, TLS and a controller manager, the outage was 18.1 s:
+15.1 s of quiet period, and 3 s for the API server to become ready.

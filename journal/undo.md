@@ -10,7 +10,7 @@ A deleted namespace could be recovered only by restoring everything into a new c
 |---|---|
 | The ingest protocol, with the original revisions | Closes the cluster, and watches would miss versions below their positions. Not built. |
 | Client writes in key order | `pods` precedes `replicasets`, so the garbage collector may delete restored pods. `deployments` precedes both, so its controller may create a ReplicaSet with the old name and a new UID. Not built. |
-| **Conditional client writes by create revision, Namespaces last** | All UIDs survive with kube-controller-manager running, and no duplicate appears. |
+| **Conditional client writes by create revision, Namespaces last** | All UIDs survive, and no duplicate appears. kube-controller-manager [must be stopped](garbage-collector.md) all the same. |
 
 Owner references would give the exact order, but values may be encrypted. Consecutive objects of one type are written
 concurrently, so a prefix of one type is not limited by the write latency. The command sorts locations, not objects, and
