@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Start, stop or kill the nodes that the cluster file places on this machine.
 
-The nodes run without TLS, so use a trusted network. Starting skips nodes that already run.
+Without --pki-directory the nodes have no TLS, so use a trusted network. Starting skips nodes that already run.
 """
 
 import argparse
@@ -67,6 +67,21 @@ def add_node_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--data-directory", type=Path, required=True)
     parser.add_argument("--output-directory", type=Path, required=True)
     parser.add_argument("--memory-limit", help="memory budget of each process, such as 2GiB")
+    parser.add_argument("--pki-directory", type=Path, help="output of `kshard certs`, which enables mutual TLS")
+
+
+def list_client_tls_flags(pki_directory: Path | None, name: str) -> list[str]:
+    """Return the flags with which a command uses the certificate name."""
+    files = {"cacert": "ca.crt", "cert": f"{name}.crt", "key": f"{name}.key"}
+    return [f"--{flag}={pki_directory / file}" for flag, file in files.items()] if pki_directory else []
+
+
+def list_node_tls_flags(pki_directory: Path | None, node_id: int) -> list[str]:
+    """Return the security flags of `kshard node`."""
+    if not pki_directory:
+        return ["--insecure"]
+    files = {"trusted-ca": "ca.crt", "cert": f"node-{node_id}.crt", "key": f"node-{node_id}.key"}
+    return [f"--{prefix}{flag}-file={pki_directory / file}" for prefix in ("", "peer-") for flag, file in files.items()]
 
 
 def list_local_nodes(arguments: argparse.Namespace) -> list[LocalNode]:
@@ -74,7 +89,8 @@ def list_local_nodes(arguments: argparse.Namespace) -> list[LocalNode]:
 
     def describe_node(node: Node) -> LocalNode:
         data_directory = arguments.data_directory / str(node["id"])
-        command = [str(arguments.kshard), "node", "--insecure", "--enable-pprof", f"--id={node['id']}"]
+        command = [str(arguments.kshard), "node", "--enable-pprof", f"--id={node['id']}"]
+        command += list_node_tls_flags(arguments.pki_directory, node["id"])
         command += [f"--cluster-file={arguments.cluster_file}", f"--data-dir={data_directory}"]
         for flag, address in (("peer", node["peer_address"]), ("client", node.get("client_address"))):
             if address:

@@ -17,7 +17,7 @@ from pathlib import Path
 from typing import Any
 
 from cluster_file import get_host, read_nodes
-from launch import add_node_arguments, list_local_nodes
+from launch import add_node_arguments, list_client_tls_flags, list_local_nodes
 from monitor import DEFAULT_PORT, download_file
 
 SCRIPT_DIRECTORY = Path(__file__).parent
@@ -41,10 +41,17 @@ SCENARIO_FLAGS = {
     "lose-storage": "--duration=3m",
     "lose-coordinator": "--duration=45s",
     "lose-shard": "--duration=75s",
+    "pause-gateway": "--duration=70s",
+    "rolling-restart": "--duration=2m",
+    "cold-start": "--duration=45s --warmup=0s",
 }
 # Seconds from the kill of a scenario's victims to their restart.
 DOWNTIMES = {"lose-storage": 150, "lose-coordinator": 20, "lose-shard": 12}
 RESTART_INTERVAL_SECONDS = 2
+PAUSE_SECONDS = 10
+ROLLING_RESTART_INTERVAL_SECONDS = 10
+# The nodes of a cold start stop and start this long before the load.
+COLD_STOP_SECONDS, COLD_START_SECONDS = 10, 2
 SECONDS_PER_UNIT = {"h": 3600, "m": 60, "s": 1, "ms": 1e-3, "µs": 1e-6, "ns": 1e-9}
 
 
@@ -67,6 +74,7 @@ class Machine:
     def run_admin_command(self, *words: str) -> str:
         """Run a kshard subcommand against the first gateway, and return its output."""
         command = [self.arguments.kshard, *words, f"--endpoints={self.gateways[0]['client_address']}"]
+        command += list_client_tls_flags(self.arguments.pki_directory, "admin")
         return subprocess.run(command, stdout=subprocess.PIPE, text=True, check=True).stdout
 
     def get_status(self) -> dict[str, Any]:
@@ -95,7 +103,8 @@ class Machine:
             return None
         flags = [f"--host={arguments.host}", f"--kshard-bench={arguments.kshard_bench}", *flags]
         size = [f"--scale={arguments.scale}", f"--objects={arguments.objects}"]
-        bench_arguments = [bench_arguments[0], *size, *bench_arguments[1:]]
+        tls_flags = list_client_tls_flags(arguments.pki_directory, "client")
+        bench_arguments = [bench_arguments[0], *size, *tls_flags, *bench_arguments[1:]]
         return subprocess.Popen(self.build_command("run_load.py", *flags, "--", *bench_arguments))
 
     def download_first_file(self, path: str) -> bytes:
@@ -168,26 +177,58 @@ class Machine:
             self.run_admin_command("move", name, f"--to={shard}")
             print(f"moved {name} to shard {shard} in {time.monotonic() - start:.0f} s", flush=True)
 
-    def cause_event(self) -> None:
-        """Carry out this machine's part of the scenario's move or fault."""
+    def kill_victims(self, event_time: float) -> None:
+        """Kill this machine's victims at event_time, and start them after the scenario's downtime."""
         arguments = self.arguments
-        event_time = float(self.download_first_file(f"{arguments.name}/start")) + EVENT_SECONDS
         victims_path = f"{arguments.name}/victims.json"
-        if self.is_first and arguments.step in DOWNTIMES:
+        if self.is_first:
             sleep_until(event_time - 3)
             partial = arguments.output_directory / f"{victims_path}.partial"
             partial.write_text(json.dumps(self.select_victims()))
             partial.rename(partial.with_suffix(""))
-        if arguments.step in DOWNTIMES:
-            victim_ids = json.loads(self.download_first_file(victims_path))
-            victims = [node for node in self.nodes if node.id in victim_ids]
-            sleep_until(event_time)
-            for node in victims:
-                node.stop_process(signal.SIGKILL)
-            for node in victims:
-                sleep_until(event_time + DOWNTIMES[arguments.step])
+        victim_ids = json.loads(self.download_first_file(victims_path))
+        victims = [node for node in self.nodes if node.id in victim_ids]
+        sleep_until(event_time)
+        for node in victims:
+            node.stop_process(signal.SIGKILL)
+        for node in victims:
+            sleep_until(event_time + (arguments.downtime or DOWNTIMES[arguments.step]))
+            node.start_process()
+
+    def restart_in_turn(self, event_time: float) -> None:
+        """Restart the coordinators and storage nodes one at a time. A generator has no second gateway."""
+        node_ids = [node["id"] for node in read_nodes(self.arguments.cluster_file) if "gateway" not in node["roles"]]
+        for node in self.nodes:
+            if node.id in node_ids:
+                sleep_until(event_time + ROLLING_RESTART_INTERVAL_SECONDS * node_ids.index(node.id))
+                self.run_admin_command("status", "--wait-until-safe")
+                node.stop_process(signal.SIGTERM)
                 node.start_process()
-        elif self.is_first:
+
+    def restart_before_load(self, start_time: float) -> None:
+        """Restart all nodes with an empty page cache, which needs root."""
+        sleep_until(start_time - COLD_STOP_SECONDS)
+        for node in self.nodes:
+            node.stop_process(signal.SIGTERM)
+        Path("/proc/sys/vm/drop_caches").write_text("1")
+        sleep_until(start_time - COLD_START_SECONDS)
+        for node in self.nodes:
+            node.start_process()
+
+    def cause_event(self, start_time: float) -> None:
+        """Carry out this machine's part of the scenario's move or fault."""
+        step, event_time = self.arguments.step, start_time + EVENT_SECONDS
+        if step in DOWNTIMES:
+            self.kill_victims(event_time)
+        elif step == "rolling-restart":
+            self.restart_in_turn(event_time)
+        elif step == "cold-start":
+            self.restart_before_load(start_time)
+        elif step == "pause-gateway" and self.is_first:
+            for delay, number in ((0, signal.SIGSTOP), (PAUSE_SECONDS, signal.SIGCONT)):
+                sleep_until(event_time + delay)
+                self.nodes[0].send_signal(number)
+        elif step == "move" and self.is_first:
             sleep_until(event_time)
             self.move_types()
 
@@ -204,8 +245,8 @@ class Machine:
             bench_arguments.append("--list-type=")
         flags = [f"--name={arguments.name}", f"--start-delay={arguments.start_delay}"]
         generators = self.start_generators(flags, bench_arguments + arguments.bench_arguments)
-        if self.nodes and arguments.step in ("move", *DOWNTIMES):
-            self.cause_event()
+        if self.nodes:
+            self.cause_event(float(self.download_first_file(f"{arguments.name}/start")))
         status = generators.wait() if generators else 0
         if not self.is_first:
             return status
@@ -239,6 +280,7 @@ def main() -> int:
     parser.add_argument("--split-keys", action="store_true", help="divide the keys in `create`, not by the balancer")
     parser.add_argument("--scale", type=float, default=1, help="multiplies the reference rates")
     parser.add_argument("--start-delay", type=float, default=30, help="seconds for the initial list of all objects")
+    parser.add_argument("--downtime", type=float, help="seconds until killed nodes start; default: the step's")
     parser.add_argument("--timeline-step", type=int, default=5, help="seconds in each element of the timelines")
     parser.add_argument("bench_arguments", nargs="*")
     arguments = parser.parse_intermixed_args()
