@@ -51,8 +51,8 @@ Three further facts close the remaining gaps:
 - A checkpoint holds the valid length of the previous segment, which exposes damage at the end of that segment.
 - Every record names the oldest segment that must exist, which separates a lost file from an interrupted deletion.
 
-Damage to the very last record, or the loss of the newest file, looks like a log that ended earlier. No local check can
-tell; the witnesses of `disk-witnesses.md` cover it.
+Damage to the very last record, or the loss of the newest file, looks like a log that ended earlier. Leaving that to the
+witnesses of `disk-witnesses.md` was a mistake; see `log-tail.md`.
 
 ## Deleting segments
 

@@ -7,11 +7,11 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/cluster"
 	"github.com/rovana-cloud/kshard/internal/engine"
+	"github.com/rovana-cloud/kshard/internal/simulation/world"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
@@ -130,7 +130,7 @@ func TestForkIsFoundBeyondTheStoredCommitIndex(t *testing.T) {
 	firstDisk, secondDisk := c.majority[0].copyDisk(), c.majority[1].copyDisk()
 	c.lostIndex = c.commitEntry(c.intact, []byte("lost"))
 	require.Less(t, c.intact.host.log.GetHardState(c.intact.getGroup().ID).GetCommit(), c.lostIndex)
-	diskWithPageCache := c.intact.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: c.Random})
+	diskWithPageCache := world.CopyWithPageCache(c.intact.disk)
 	c.intact.Crash()
 	require.NoError(t, c.restartNode(c.majority[0], firstDisk))
 	require.NoError(t, c.restartNode(c.majority[1], secondDisk))

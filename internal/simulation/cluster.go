@@ -61,13 +61,13 @@ type process struct {
 	// requestCount is the number of client requests that await an answer.
 	requestCount int
 	// beforeFileOperation, if set, runs before each file operation of the log.
-	beforeFileOperation func()
+	beforeFileOperation func(errorfs.OpKind)
 }
 
 // observeFileOperation ignores the databases, since Pebble's goroutines use them at any time.
 func (p *process) observeFileOperation(operation errorfs.Op) error {
 	if strings.Contains(operation.Path, "/wal") && p.beforeFileOperation != nil {
-		p.beforeFileOperation()
+		p.beforeFileOperation(operation.Kind)
 	}
 	return nil
 }

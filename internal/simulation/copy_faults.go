@@ -53,12 +53,15 @@ func (s *simulation) injectCopiedDirectory(task *eventloop.Task) bool {
 	s.waitDuringFault(task)
 	undo()
 	s.checkAllKeysWritable(task)
-
-	// A delayed mark could still make the node replace its disk, during the next fault.
-	s.crashAndReplaceDisk(victim, vfs.NewCrashableMem())
-	s.lostDisks[disk], victim.mayReplaceDisk = true, false
-	s.restartMachines(victim)
+	s.discardSuspectDisk(victim, disk)
 	return true
+}
+
+// discardSuspectDisk ends a fault that took writes from disk. A delayed mark could otherwise make m replace it during the next fault.
+func (s *simulation) discardSuspectDisk(m *machine, disk wire.DiskID) {
+	s.crashAndReplaceDisk(m, vfs.NewCrashableMem())
+	s.lostDisks[disk], m.mayReplaceDisk = true, false
+	s.restartMachines(m)
 }
 
 // injectCopiesOfAllDirectories moves a stopped cluster to new volumes. It must need no operator and replace no disk.

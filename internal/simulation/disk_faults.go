@@ -3,13 +3,14 @@ package simulation
 import (
 	"errors"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/rovana-cloud/kshard/internal/cluster"
 	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/wal/waltest"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
@@ -74,13 +75,11 @@ func (s *simulation) injectLostDisk(task *eventloop.Task) bool {
 
 // damageLog overwrites a part of the first record of the newest segment of the log.
 func damageLog(fs vfs.FS) error {
-	directory := fs.PathJoin(dataDirectory, "store", "wal")
-	names, err := fs.List(directory)
+	path, err := waltest.FindNewestSegment(fs, logDirectory)
 	if err != nil {
 		return err
 	}
-	newest := slices.Max(slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".wal") }))
-	file, err := fs.OpenReadWrite(fs.PathJoin(directory, newest), vfs.WriteCategoryUnspecified)
+	file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
@@ -114,7 +113,7 @@ func (s *simulation) injectCrashInLogWrite(task *eventloop.Task) bool {
 		return false
 	}
 	s.awaitCallback(task, time.Second, func(done func()) {
-		p.beforeFileOperation = func() {
+		p.beforeFileOperation = func(errorfs.OpKind) {
 			if remainingCount--; remainingCount == 0 && !p.isStopped {
 				s.crashMachines(victim)
 				hasCrashed = true
@@ -129,14 +128,17 @@ func (s *simulation) injectCrashInLogWrite(task *eventloop.Task) bool {
 	return hasCrashed
 }
 
-// injectPowerLossWithDeadNode crashes all nodes. The cluster must serve every key again while one
-// of them stays down.
 func (s *simulation) injectPowerLossWithDeadNode(task *eventloop.Task) bool {
+	return s.checkRecoveryWithDeadNode(task, func() { s.crashMachines(s.machines...) })
+}
+
+// checkRecoveryWithDeadNode calls crashAllNodes. The cluster must serve every key again while one node stays down.
+func (s *simulation) checkRecoveryWithDeadNode(task *eventloop.Task, crashAllNodes func()) bool {
 	dead := s.awaitRandomMessage(task)
 	if !s.isRepaired() || dead.HasRole(cluster.RoleGateway) {
 		return false
 	}
-	s.crashMachines(s.machines...)
+	crashAllNodes()
 	s.restartMachines(excludeMachines(s.machines, dead)...)
 	defer s.restartMachines(dead)
 	s.checkAllKeysWritable(task)

@@ -52,10 +52,6 @@ func (f *tailFixture) getLastIndex() uint64 { return f.getReplica(1).getLastInde
 
 func (f *tailFixture) cutPower() { f.openDisk(f.disk.CrashClone(vfs.CrashCloneCfg{})) }
 
-func (f *tailFixture) copyWithPageCache() *vfs.MemFS {
-	return f.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})
-}
-
 func (f *tailFixture) appendRandomEntry(size int) error {
 	data := make([]byte, size)
 	for index := range data {
@@ -112,9 +108,9 @@ func TestDamagedTailIsReported(t *testing.T) {
 			if offset%100 != 0 {
 				continue
 			}
-			f.requireLostTail(f.copyWithPageCache(), description, flipBits(0xff))
-			f.requireLostTail(f.copyWithPageCache(), description, func(contents []byte) []byte { return contents[:offset] })
-			f.requireLostTail(f.copyWithPageCache(), description, func(contents []byte) []byte {
+			f.requireLostTail(world.CopyWithPageCache(f.disk), description, flipBits(0xff))
+			f.requireLostTail(world.CopyWithPageCache(f.disk), description, func(contents []byte) []byte { return contents[:offset] })
+			f.requireLostTail(world.CopyWithPageCache(f.disk), description, func(contents []byte) []byte {
 				clear(contents[offset-offset%sectorSize:][:sectorSize])
 				return contents
 			})
@@ -168,7 +164,7 @@ func TestRecordedCommitIndexNeedsItsEntry(t *testing.T) {
 			require.NoError(t, f.appendRandomEntry(1))
 		}
 		require.NoError(t, f.RecordCommit(1, position))
-		f.openDisk(f.copyWithPageCache())
+		f.openDisk(world.CopyWithPageCache(f.disk))
 		require.Equal(t, expectedIndex, f.GetHardState(1).GetCommit())
 		f.cutPower()
 		require.Equal(t, expectedIndex, f.GetHardState(1).GetCommit())

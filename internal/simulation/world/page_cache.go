@@ -15,7 +15,8 @@ const SectorBytes = 512
 // UnsyncedWrite is a disk at the instant before one of its files is synced.
 type UnsyncedWrite struct {
 	// FS holds what a restarted process reads, which includes the page cache.
-	FS *vfs.MemFS
+	FS   *vfs.MemFS
+	path string
 	// file is the file in FS, under any later name. Its replacement is another file.
 	file vfs.File
 	// sectors holds the durable contents of each sector that differs from the page cache.
@@ -27,9 +28,14 @@ type sector struct {
 	contents []byte
 }
 
+// CopyWithPageCache returns what the crash of a process leaves of fs.
+func CopyWithPageCache(fs *vfs.MemFS) *vfs.MemFS {
+	return fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})
+}
+
 // CaptureUnsyncedWrite copies fs, whose file at path is about to be synced.
 func CaptureUnsyncedWrite(fs *vfs.MemFS, path string) (*UnsyncedWrite, error) {
-	w := &UnsyncedWrite{FS: fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})}
+	w := &UnsyncedWrite{FS: CopyWithPageCache(fs), path: path}
 	durableFile, err := fs.CrashClone(vfs.CrashCloneCfg{}).OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
@@ -60,4 +66,9 @@ func (w *UnsyncedWrite) DropSectors(random *rand.Rand, lossRate float64) error {
 		}
 	}
 	return errors.Join(w.file.Sync(), w.file.Close())
+}
+
+// CopyFileTo gives the written file of fs the contents that it has in FS.
+func (w *UnsyncedWrite) CopyFileTo(fs vfs.FS) error {
+	return errors.Join(vfs.CopyAcrossFS(w.FS, w.path, fs, w.path), syncParent(fs, w.path))
 }

@@ -1,0 +1,117 @@
+//go:build linux
+
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/rovana-cloud/kshard/internal/wal/waltest"
+	"github.com/rovana-cloud/kshard/test/harness"
+)
+
+func (n *node) getLogDirectory() string { return filepath.Join(n.getDataDirectory(), "store", "wal") }
+
+// failWriteback makes the device fail each write to a block of zeros, until undo is called. Those blocks
+// become holes of the image, on a full tmpfs. The journal is not written meanwhile, so ext4 stays writable.
+func (d *disk) failWriteback() (undo func()) {
+	harness.RequireCommand(d.t, "mount", "-o", "remount,commit=600", d.mountPoint)
+	d.blockWrites()
+	harness.RequireCommand(d.t, "fallocate", "--dig-holes", d.imagePath)
+	d.unblockWrites()
+	var usage unix.Statfs_t
+	require.NoError(d.t, unix.Statfs(d.imagePath, &usage))
+	setBlockCount := func(count uint64) {
+		require.NoError(d.t, unix.Mount("", filepath.Dir(d.imagePath), "", unix.MS_REMOUNT, fmt.Sprint("nr_blocks=", count)))
+	}
+	setBlockCount(usage.Blocks - usage.Bfree)
+	return func() { setBlockCount(usage.Blocks) }
+}
+
+func startAccident(t *testing.T, options clusterOptions) *accident {
+	t.Parallel()
+	accidentSlots <- struct{}{}
+	t.Cleanup(func() { <-accidentSlots })
+	options.shardCount = accidentShardCount
+	a := &accident{testCluster: startCluster(t, options), role: storageRole, markers: map[string]string{}}
+	a.placeMarkers()
+	a.writeMarkers()
+	return a
+}
+
+func TestWritesAfterFailedSyncsSurviveARemount(t *testing.T) {
+	a := startAccident(t, clusterOptions{storageNodeCount: 3, diskBytes: 512 << 20})
+	nodes := a.listNodes(storageRole)
+	var undoes []func()
+	pauseNodes(nodes...)
+	for _, n := range nodes {
+		undoes = append(undoes, n.disk.failWriteback())
+	}
+	resumeNodes(nodes...)
+	isRunning := func(n *node) bool { return !n.process.HasExited() }
+	harness.WaitUntil(t, "a majority has exited", func() error {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, _ = a.client.Put(ctx, podsPrefix+"default/unacknowledged", newValue(24<<10)) // Later writes dirty only its last block.
+		if len(slices.DeleteFunc(slices.Clone(nodes), isRunning)) < 2 {
+			return errors.New("a majority is running")
+		}
+		return nil
+	})
+	for index, n := range nodes {
+		if undoes[index](); !isRunning(n) {
+			n.requireHalt("write the log")
+			n.startProcess()
+		}
+	}
+	a.writeMarkers()
+	cutPower(nodes...)
+	startNodes(nodes...)
+	a.requireMarkers()
+}
+
+func TestTornWritesOnAllNodesNeedNoOperator(t *testing.T) {
+	a := startAccident(t, clusterOptions{hasCombinedRoles: true, diskBytes: 512 << 20})
+	cutPower(a.nodes...)
+	for _, n := range a.nodes {
+		require.NoError(t, waltest.AppendTornRecord(vfs.Default, n.getLogDirectory()))
+	}
+	startNodes(a.nodes[:2]...)
+	a.writeMarkers()
+	startNodes(a.nodes[2])
+	a.requireMarkers()
+}
+
+// Only the leader and the victim have the last write, and no other node runs that could witness it.
+func TestDamagedLogTailLosesNoWrite(t *testing.T) {
+	for _, damage := range waltest.TailDamages {
+		t.Run(damage.Name, func(t *testing.T) {
+			a := startAccident(t, clusterOptions{hasCombinedRoles: true})
+			leader, victim, lagging := a.listMembers()
+			killNodes(lagging)
+			a.writeMarkers()
+			killNodes(leader, victim)
+			require.NoError(t, damage.DamageLog(vfs.Default, victim.getLogDirectory()))
+			startNodes(victim, lagging)
+			// The timeout exceeds the grace period of the disk check, plus an election.
+			ctx, cancel := context.WithTimeout(t.Context(), 3*longGap)
+			defer cancel()
+			for ctx.Err() == nil {
+				_, err := a.client.Delete(ctx, getMarkerPrefix(accidentShardCount-1)+"absent")
+				require.Error(t, err, "the victim has voted")
+				time.Sleep(100 * time.Millisecond)
+			}
+			leader.startProcess()
+			a.requireMarkers()
+		})
+	}
+}
