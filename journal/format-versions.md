@@ -41,3 +41,21 @@ decode to. Samples written per type were rejected, because a forgotten field sta
 - The reply to `kshard backup` contains the catalog's state, so the activation made it a version 3 value that the v0.2.0 command could not read.
   That JSON is now marked as extensible.
 - The simulation first restarted the upgraded gateway during the faults, which lost the requests of an exclusive fault.
+
+## Retiring version 2
+
+With version 4, the program runs in version 3 at least, and the branches for running beside v0.2.0 are gone. It still decodes version 2: stored
+entries have it, and a v0.3.0 node without data sends its first hellos and messages in it.
+
+A v0.3.0 cluster may not have activated version 3 yet. Any message in version 3 would raise its nodes to that version and mark their disks.
+
+| Option for a new node in such a cluster | Result |
+|---|---|
+| Refuse a disk in version 2 | The data of v0.1.0 and v0.2.0 would not open. |
+| Join | A remaining v0.2.0 node is cut off, and no node can go back. |
+| Refuse every hello in version 2 | A restarted v0.3.0 gateway sends one in a cluster of version 3 too, and would never join. |
+| Refuse it only while the node itself has no evidence of version 3 | Chosen. The node logs the remedy, and no disk changes its version. |
+
+Two new nodes are evidence to each other, which is what lets a cluster that was stopped whole start. An operator who ignores the first refusal
+and upgrades a second node therefore gets the second option. The first attempt also counted a node's messages to itself, so that one coordinator
+sufficed; `test/upgrade` found that.

@@ -42,6 +42,11 @@ func (fs *failStopFS) Create(name string, category vfs.DiskWriteCategory) (vfs.F
 	return &failStopFile{File: file, fs: fs}, nil
 }
 
+// Rename implements vfs.FS.
+func (fs *failStopFS) Rename(oldName, newName string) error {
+	return fs.checkWrite(fs.FS.Rename(oldName, newName), syscall.ENOENT)
+}
+
 // OpenDir implements vfs.FS. An ancestor of the data directory may be on a file system that refuses a sync.
 func (fs *failStopFS) OpenDir(name string) (vfs.File, error) {
 	file, err := fs.FS.OpenDir(name)
