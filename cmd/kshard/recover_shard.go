@@ -118,7 +118,8 @@ func (r *shardRecovery) executePlan(command *cobra.Command, plan *admin.ShardRec
 	case plan.IsFilling:
 		err = r.fillShard(command)
 	case r.file != nil:
-		return fmt.Errorf("shard %d has replaced shard %d and already serves clients, so nothing was written; `kshard restore --prefix` adds objects to it", plan.Successor, r.request.Shard)
+		return fmt.Errorf("shard %d has replaced shard %d and already serves clients, so nothing was written; "+
+			"`kshard restore --prefix` adds objects to it, and --empty in place of --backup only repeats the final checks", plan.Successor, r.request.Shard)
 	case r.request.IsEmpty != (plan.SourceNode == 0):
 		return fmt.Errorf("shard %d has already been replaced by shard %d, from another source", r.request.Shard, plan.Successor)
 	default:

@@ -82,7 +82,7 @@ func (k *clusterCheck) followReferences() {
 		k.loop.JoinCluster(clusterID)
 		if ownID := k.loop.GetClusterID(); ownID != clusterID {
 			k.loop.Halt(fmt.Errorf("%w: its cluster ID is %x, but that of nodes %v is %x; its files are kept; "+
-				"start it with its own data directory or an empty one", ErrForeignCluster, ownID, k.listMembers(k.references, clusterID), clusterID))
+				"start it with its own data directory or an empty one, unless it has only missed `kshard recover catalog apply`", ErrForeignCluster, ownID, k.listMembers(k.references, clusterID), clusterID))
 		}
 		return
 	}

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"sync"
@@ -58,7 +59,9 @@ func (w *lossyWorkload) buildPlan(task *eventloop.Task, machines []*machine) *re
 
 func (w *lossyWorkload) applyPlan(task *eventloop.Task, machines []*machine, plan *recovery.Plan) {
 	for _, m := range machines {
-		w.runWithPowerLoss(task, m, func(disk recovery.Disk) error { return recovery.ApplyPlan(disk, plan) })
+		w.runWithPowerLoss(task, m, func(disk recovery.Disk) error {
+			return errors.Join(recovery.CheckDirectory(disk), plan.Verify(), recovery.ApplyPlan(disk, plan))
+		})
 	}
 }
 
@@ -95,12 +98,22 @@ func (w *lossyWorkload) startInterruptedMoves(task *eventloop.Task) {
 		if len(idle) == 0 {
 			return
 		}
-		step := drawElement(w.random, wire.StepRelease, wire.StepRelease, wire.StepRelease, wire.StepActivate, wire.StepActivate, wire.StepFence, wire.StepAbort)
+		step := drawElement(w.random, wire.StepFence, wire.StepAbort, wire.StepActivate, wire.StepRelease)
+		// Usually the span leaves all other shards without a release, and the last one does not activate it.
+		if w.drawChance(0.7) {
+			if step = wire.StepRelease; len(idle) == 1 {
+				step = wire.StepActivate
+			}
+		}
 		droppedSteps[state.LastMoveID+1] = step
-		w.startMove(span, drawElement(w.random, idle...).ID, step == wire.StepAbort)
+		destination := drawElement(w.random, idle...).ID
+		w.waitUntil(task, "a move to start", func() bool {
+			w.startMove(span, destination, step == wire.StepAbort) // It may select the coordinator that is cut off.
+			return w.pollUntil(task, time.Second, func() bool { return w.getState().LastMoveID > state.LastMoveID })
+		})
 		task.Sleep(2 * time.Second)
 		if step == wire.StepActivate {
-			task.Sleep(drawElement(w.random, 0, 11*time.Second, 11*time.Second)) // The source releases the span after 10 s.
+			task.Sleep(w.world.DrawDuration(7*time.Second, 14*time.Second)) // The source releases the span after 10 s.
 		}
 		if step != wire.StepRelease {
 			return
@@ -127,17 +140,30 @@ func (w *lossyWorkload) loseAndRecoverCatalog(task *eventloop.Task, startChanges
 	if w.drawChance(0.3) {
 		w.applyPlan(task, disks[:w.random.IntN(len(disks))], w.buildPlan(task, disks)) // The operator abandons this plan.
 	}
-	plan, oldRevision := w.buildPlan(task, disks), w.floor
-	w.applyPlan(task, disks, plan)
-	for _, replaced := range plan.State.Recoveries {
-		for _, span := range replaced.Spans {
-			if 2*lostStorageCount > w.replicaCount && strings.Contains(strings.Join(plan.Losses, "\n"), span.String()) {
-				w.allowLoss([]keyspace.Span{span}, nil)
+	oldRevision := w.floor
+	recoverDisks := func() *recovery.Plan {
+		plan := w.buildPlan(task, disks)
+		w.applyPlan(task, disks, plan)
+		for _, replaced := range plan.State.Recoveries {
+			for _, span := range replaced.Spans {
+				if 2*lostStorageCount > w.replicaCount && strings.Contains(strings.Join(plan.Losses, "\n"), span.String()) {
+					w.allowLoss([]keyspace.Span{span}, nil)
+				}
 			}
 		}
+		w.sentSteps = nil // No message of the former cluster is accepted.
+		return plan
+	}
+	plan := recoverDisks()
+	if w.drawChance(0.3) {
+		// Some nodes run for a moment, and the operator begins again.
+		started := slices.DeleteFunc(slices.Clone(disks), func(*machine) bool { return w.drawChance(0.3) })
+		w.restartMachines(started...)
+		task.Sleep(w.drawSkewedDuration(8 * time.Second))
+		w.crashMachines(started...)
+		plan = recoverDisks()
 	}
 	clear(w.uncertainKeys)
-	w.sentSteps = nil // No message of the former cluster is accepted.
 	w.restartMachines(w.machines...)
 	w.waitUntil(task, "a disk check to end", func() bool { return storageNodes[len(storageNodes)-1].process.Host.GetDisk() != 0 })
 	w.crashAtRandomSteps(task, disks)

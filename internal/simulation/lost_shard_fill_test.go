@@ -85,12 +85,14 @@ func TestLateFillAfterALostMajorityIsRefused(t *testing.T) {
 		w.recordReplicatedRevisions(task)
 		shard, staleGateway := w.getState().FindShard(w.getState().Routing.FindRoute(drawElement(w.random, keys...)).Shard), w.listMachines(cluster.RoleGateway)[1]
 		members := w.listReplicaMachines(shard)
+		w.hasAllKeys = true
 		w.crashMachines(members[len(members)/2:]...)
 		task.Sleep(6 * time.Second) // The controller must not select the lost nodes.
 		spans := w.replaceShard(task, admin.RecoverShardRequest{Shard: shard.ID, IsEmpty: true, IsFilling: true}, nil, members[:1])
 		w.restartMachines(members[len(members)/2:]...)
 		w.isPaused = true
 		w.waitUntil(task, "all requests to end", w.isSettled)
+		w.hasAllKeys = false
 
 		fill, undoPartition := ingest.Request{Operation: ingest.Fill, Shard: shard.ID, KeyValues: w.createObjects(spans)}, func() {}
 		w.triggers = append(w.triggers, new(trigger(func(from, _ wire.NodeID, message wire.Message) bool {

@@ -1,7 +1,7 @@
 package hazards
 
 func init() {
-	const test = "TestShardRecoversFromALostMajority"
+	const test, fillTest = "TestShardRecoversFromALostMajority", "TestLateFillAfterALostMajorityIsRefused"
 	registerHazards([]hazard{
 		{name: "refusal-names-members-after-recovery", test: test, substitutions: []substitution{plantFalse("sequencer/member.go", "len(state.Recoveries) > 0")}},
 		{name: "watch-survives-recovery", test: test, substitutions: []substitution{plantFalse("watch/hub.go", "len(state.Recoveries) > len(previous.Recoveries)")}},
@@ -14,13 +14,13 @@ func init() {
 		{name: "recovery-from-a-survivor-deletes-later-entries", test: test, substitutions: []substitution{
 			plantBefore("replication/recovery.go", "isCommitted := last.LastTerm", "if recovery.Source != 0 {\nreturn deletionReply{IsRedundant: true}\n}"),
 		}},
-		{name: "only-gateway-checks-fill", test: "TestLateFillAfterALostMajorityIsRefused", substitutions: []substitution{
+		{name: "only-gateway-checks-fill", test: fillTest, substitutions: []substitution{
 			plantBefore("shard/fill.go", "spans := slices.Clone(a.state.Spans)", "return nil"),
 		}},
 		{name: "unreleased-source-outranks-later-copy", test: "TestInterruptedMovesSurviveALostMajority", substitutions: []substitution{
 			plantBefore("recovery/group.go", "return []claim{owned, copied}", "copied.move = 0"),
 		}},
-		{name: "clients-reach-a-filling-shard", test: test, substitutions: []substitution{
+		{name: "clients-reach-a-filling-shard", test: fillTest, substitutions: []substitution{
 			plantFalse("cluster/recovery.go", "r.IsFilling && slices.ContainsFunc(r.Spans, span.Overlaps)"),
 		}},
 	})
