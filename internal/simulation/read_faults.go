@@ -1,65 +1,55 @@
 package simulation
 
 import (
-	"slices"
-	"strings"
+	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
-
+	"github.com/rovana-cloud/kshard/internal/cluster"
 	"github.com/rovana-cloud/kshard/internal/eventloop"
-	"github.com/rovana-cloud/kshard/internal/simulation/world"
+	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
 func init() {
-	registerFaults([]fault{
-		{name: "unreadable file", inject: (*simulation).injectUnreadableFile},
-		{name: "read errors on a whole group", inject: (*simulation).injectTransientReadErrors, isExclusive: true},
-	})
+	registerFaults([]fault{{name: "lagging replicas", inject: (*simulation).injectLaggingReplicas}})
 }
 
-// injectUnreadableFile fails every read of one file of a database from a start of its node until the file is unused.
-func (s *simulation) injectUnreadableFile(task *eventloop.Task) bool {
-	s.awaitRandomMessage(task)
-	victim, _, id := s.drawIntactReplica()
-	if victim == nil {
-		return false
+// injectLaggingReplicas sends dense requests for a few keys while a third of the links are slow, leaders
+// change and a sequencer member restarts. The copies of one key, and the members' bounds of it, then differ.
+func (s *simulation) injectLaggingReplicas(task *eventloop.Task) bool {
+	var isSlow [maxNodeID + 1][maxNodeID + 1]bool
+	defer s.addDelayRule(drawElement(s.random, 5*time.Millisecond, 30*time.Millisecond), func(from, to wire.NodeID, _ wire.Message) bool {
+		return isSlow[from][to]
+	})()
+	contended := []string{drawElement(s.random, keys...), drawElement(s.random, keys...)}
+	for range 2 + s.random.IntN(3) {
+		for _, from := range s.machines {
+			for _, to := range s.machines {
+				isSlow[from.ID][to.ID] = s.drawChance(1.0 / 3)
+			}
+		}
+		state := s.getState()
+		shard := state.FindShard(state.Routing.FindRoute(contended[0]).Shard)
+		replicas := s.listReplicaMachines(shard)
+		undo := s.blockLinks(replicas, excludeMachines([]*machine{drawElement(s.random, replicas...)}, s.findLeader(shard)))
+		s.sendDenseRequests(task, contended)
+		if s.drawChance(0.3) {
+			s.sealEpoch()
+		} else if p := s.drawProcess(cluster.RoleGateway); p != nil {
+			request := &wire.TransferRequest{Target: wire.Target{Shard: shard.ID}, Node: drawElement(s.random, replicas...).ID}
+			s.runOnProcess(p, func() { p.Loop.Notify(s.findLeader(shard).ID, request) })
+		}
+		s.sendDenseRequests(task, contended)
+		undo()
 	}
-	s.crashMachines(victim)
-	path := s.drawDatabaseFile(victim.fs, id)
-	isInodeDamaged := s.drawChance(0.5)
-	s.logger.Debug("failing the reads of a file", "node", victim.ID, "path", path, "is_inode_damaged", isInodeDamaged)
-	victim.readFaults.FailReads(func(operation errorfs.Op) bool {
-		return operation.Path == path && (isInodeDamaged || world.IsDataRead(operation))
-	})
-	defer victim.readFaults.RestoreReads()
-	s.restartMachines(victim)
-	s.waitForDamageRepair(task, victim)
-	return path != ""
-}
-
-// injectTransientReadErrors briefly fails the reads of all databases on the nodes of one group. Their
-// replicas may all stop, and must return without a source for a rebuild.
-func (s *simulation) injectTransientReadErrors(task *eventloop.Task) bool {
-	s.awaitRandomMessage(task)
-	victims := s.listReplicaMachines(s.drawGroup())
-	isRestarting := s.drawChance(0.5) // A start reads every database.
-	if isRestarting {
-		s.crashMachines(victims...)
-	}
-	for _, m := range victims {
-		m.readFaults.FailReads(func(operation errorfs.Op) bool {
-			return world.IsDataRead(operation) && strings.Contains(operation.Path, "/replica-")
-		})
-	}
-	if isRestarting {
-		s.restartMachines(victims...)
-	}
-	s.waitDuringFault(task)
-	for _, m := range victims {
-		m.readFaults.RestoreReads()
-	}
-	s.waitUntil(task, "the replicas to return after read errors", func() bool {
-		return !slices.ContainsFunc(victims, func(m *machine) bool { return m.process == nil || hasActiveAlarm(m) })
-	})
 	return true
+}
+
+func (s *simulation) sendDenseRequests(task *eventloop.Task, contended []string) {
+	for range 25 {
+		key := drawElement(s.random, contended...)
+		s.scheduleRequest(key)
+		if p := s.drawProcess(cluster.RoleGateway); p != nil && p.requestCount < maxOpenRequestCount && !s.isStopping {
+			s.sendRead(p, key, func(*wire.ReadReply, error) {})
+		}
+		task.Sleep(s.drawSkewedDuration(10 * time.Millisecond))
+	}
 }
