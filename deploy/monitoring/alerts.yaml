@@ -38,9 +38,10 @@ groups:
           summary: "{{ $value }} of the nodes cannot perform their roles."
           affected: *affected
           action: The /readyz path of each names the reason.
+      # An outage alerts at its second evaluation. One scrape may fall into an ordinary election.
       - alert: KshardCatalogHasNoLeader
-        expr: count by (job) (kshard_ready) unless count by (job) (kshard_cluster_problems)
-        for: 1m
+        expr: count by (job) (up{job=~"kshard.*"}) unless count by (job) (kshard_cluster_problems)
+        for: 15s
         labels: {severity: critical}
         annotations:
           summary: No scraped coordinator leads the catalog, so the alerts on shards are silent.
@@ -50,7 +51,7 @@ groups:
         labels: {condition: no_leader}
       - alert: KshardShardHasNoLeader
         expr: count by (job, condition) (kshard:affected{condition="no_leader"})
-        for: 30s
+        for: 15s
         labels: {severity: critical}
         annotations:
           summary: Requests to {{ $value }} of the shards stall for lack of a leader.

@@ -1,6 +1,6 @@
 # Each test lists every alert that fires within 40 minutes of one fault. `make lint` runs them with promtool.
 rule_files: [alerts.yaml]
-evaluation_interval: 30s
+evaluation_interval: 15s
 tests:
   - name: no fault
     interval: 1m
@@ -66,6 +66,31 @@ tests:
       - expr: *fired
         eval_time: 40m
         exp_samples: [{labels: '{alertname="KshardCatalogHasNoLeader"}', value: 1}]
+
+  - name: all nodes stop after 45 seconds
+    interval: 15s
+    input_series:
+      - {series: 'up{job="kshard",instance="c1"}', values: 1x3 0x160}
+      - {series: 'kshard_ready{job="kshard",instance="c1"}', values: 1x3 stale}
+      - {series: 'kshard_cluster_problems{job="kshard"}', values: 0x3 stale}
+    promql_expr_test:
+      - expr: *fired
+        eval_time: 75s
+        exp_samples: &total_outage [{labels: '{alertname="KshardCatalogHasNoLeader"}', value: 1}]
+      - expr: *fired
+        eval_time: 40m
+        exp_samples: *total_outage
+
+  - name: single scrapes during elections
+    interval: 15s
+    input_series:
+      - {series: 'up{job="kshard",instance="c1"}', values: 1x160}
+      - {series: 'kshard_cluster_problems{job="kshard"}', values: 0x3 stale 0x160}
+      - {series: 'kshard_shard_has_leader{job="kshard",shard="1"}', values: 1x9 0 1x160}
+    promql_expr_test:
+      - expr: *fired
+        eval_time: 40m
+        exp_samples: []
 
   - name: a lost zone
     interval: 1m
