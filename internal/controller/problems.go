@@ -32,6 +32,9 @@ func (c *controller) listProblems(state *cluster.State, types []admin.Type) []ad
 		if !observation.hasLeader() {
 			if lost := listNodesWithFormerDisks(state, shard); 2*len(lost) >= len(shard.ListVoters()) {
 				addProblem(&outages, "has no leader, because nodes %v have lost the disks of their replicas; start them on their current disks, or run `kshard recover`", lost)
+			} else if down := c.listUnavailableNodes(state, shard); 2*len(down) >= len(shard.ListVoters()) {
+				addProblem(&outages, "has no leader, so its requests stall; a majority of its nodes %v must run and reach each other; restart nodes %v, or run `kshard recover shard %d` if their disks are lost",
+					c.describeShard(shard).Replicas, down, shard.ID)
 			} else {
 				addProblem(&outages, "has no leader, so its requests stall; a majority of its nodes %v must run and reach each other", c.describeShard(shard).Replicas)
 			}
@@ -80,14 +83,15 @@ func listHostedShards(state *cluster.State, node wire.NodeID) (hosted []wire.Sha
 	return hosted
 }
 
-// describeReplicaProblem returns "" for a replica that has left its group or is in good order.
+// describeReplicaProblem returns "" for a replica that is in good order.
 func (c *controller) describeReplicaProblem(state *cluster.State, shard cluster.Shard, replica cluster.Replica) string {
 	node, status := replica.ID.GetNode(), c.observeShard(shard.ID).findReplica(replica.ID)
 	switch {
 	case replica.IsLeaving && status.IsVoter:
 		return fmt.Sprintf("still counts the vote of the replica that it is replacing on node %d; stop none of its other nodes yet", node)
 	case replica.IsLeaving:
-		return ""
+		// Followers that have not stored the removal still need the vote.
+		return fmt.Sprintf("has not finished removing its replica on node %d; stop none of its other nodes yet", node)
 	case c.isDead(node) && len(c.listSpareNodes(state, shard)) == 0:
 		return fmt.Sprintf("has lost its replica on node %d, and no spare node can replace it; restart that node or start a new %s node", node, getHostRole(shard.ID))
 	case !c.isLive(node):
@@ -129,4 +133,10 @@ func listNodesWithFormerDisks(state *cluster.State, shard cluster.Shard) (nodes 
 	}
 	slices.Sort(nodes)
 	return slices.Compact(nodes)
+}
+
+// listUnavailableNodes returns the nodes of shard that are down or have lost the disk of their replica.
+func (c *controller) listUnavailableNodes(state *cluster.State, shard cluster.Shard) []wire.NodeID {
+	lost := listNodesWithFormerDisks(state, shard)
+	return slices.DeleteFunc(c.describeShard(shard).Replicas, func(id wire.NodeID) bool { return c.isLive(id) && !slices.Contains(lost, id) })
 }

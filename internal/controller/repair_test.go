@@ -163,5 +163,6 @@ func TestShardWithoutQuorumIsReportedAndLeftUnchanged(t *testing.T) {
 	require.False(t, status.IsReady)
 	require.Zero(t, status.Shards[0].Leader)
 	require.Equal(t, replicas, status.Shards[0].Replicas)
+	require.Contains(t, status.Problems[0].Description, fmt.Sprintf("restart nodes %v, or run `kshard recover shard 1`", replicas[:2]))
 	require.Equal(t, []string{"pods", "any other type in its spans"}, status.Problems[0].AffectedTypes)
 }

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/admin"
@@ -18,6 +19,8 @@ func (c *controller) listStallProblems(state *cluster.State, types []admin.Type)
 	}
 	if state.Sequencer.IsSealed {
 		addProblem(nil, "the sequencer is sealed, so requests stall until a majority of the coordinators of epoch %d answers the catalog's leader", state.Sequencer.Epoch)
+	} else if !slices.EqualFunc(state.Sequencer.Members, state.ListSequencerCandidates(), cluster.SequencerMember.HasSameIdentity) {
+		addProblem(nil, "the sequencer still has the coordinators of epoch %d; stop none until it has those of the catalog", state.Sequencer.Epoch)
 	}
 	for _, move := range state.Moves {
 		progressTime, hasStarted := c.moveProgressTimes[move.ID]
