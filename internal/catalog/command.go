@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
 // The errors of Execute, for errors.Is. After all but ErrUnavailable, the command has had no
@@ -71,7 +72,7 @@ type transaction struct {
 // wire.GetFieldVersion for new commands and fields.
 var commandTypes = []Command{
 	foundCluster{}, registerNode{}, recordProcess{}, SetNodeDraining{}, SetSlowResource{}, SetNodeFailures{}, RemoveNode{}, UpdateSettings{}, ActivateVersion{},
-	AddShards{}, SetShardDraining{}, RemoveShard{}, ReplaceReplica{}, DropReplica{}, RecoverShard{}, FinishFill{},
+	AddShards{}, SetShardDraining{}, DrainShard{}, RemoveShard{}, ReplaceReplica{}, PlannedReplacement{}, DropReplica{}, RecoverShard{}, FinishFill{},
 	MergeRoutes{}, StartMove{}, DecideMove{}, FinishMove{}, ReplaceRules{},
 	requestCompaction{}, recordSample{}, ForceCompaction{}, CompactShards{}, BeginIngest{}, ReserveRevisions{}, FinishIngest{}, RecordBackup{},
 	startMember{}, raiseCeiling{}, sealEpoch{}, openEpoch{},
@@ -109,6 +110,9 @@ func decodeCommand(name string, body []byte) (Command, error) {
 // result is state itself if nothing changes.
 func ApplyCommand(state *cluster.State, command Command) (*cluster.State, Result, error) {
 	t, records, err := runCommand(state, timeline{}, command)
+	if err == nil && state.GetFormatVersion() < wire.Version4 {
+		err = checkTransition(command, state, &t.State)
+	}
 	if err != nil {
 		return state, Result{}, err
 	}
@@ -125,7 +129,11 @@ func runCommand(state *cluster.State, samples timeline, command Command) (*trans
 	}
 	t := &transaction{State: *state, timeline: samples}
 	t.Version++
-	if err := command.apply(t); err != nil {
+	err := command.apply(t)
+	if err == nil && state.GetFormatVersion() >= wire.Version4 {
+		err = checkTransition(command, state, &t.State)
+	}
+	if err != nil {
 		return nil, nil, err
 	}
 	return t, diffStates(state, &t.State), nil

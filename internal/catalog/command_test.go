@@ -142,7 +142,7 @@ func TestMoveSidesFinishSeparately(t *testing.T) {
 func TestSplitAndMergeKeepOwners(t *testing.T) {
 	state := newTestState(t, newPinCommand(keyspace.Span{Start: "d", End: "e"}, 1), newPinCommand(keyspace.Span{Start: "a", End: "b"}, 1),
 		StartMove{Span: keyspace.Span{Start: "c", End: "d"}, Source: 1, Destination: 2}, DecideMove{1, cluster.MoveCommitted},
-		MergeRoutes{Span: keyspace.Span{Start: "a"}})
+		ReplaceRules{}, MergeRoutes{Span: keyspace.Span{Start: "a"}})
 	require.Equal(t, keyspace.Table{
 		{Span: keyspace.Span{End: "a"}, Shard: 1}, {Span: keyspace.Span{Start: "a", End: "c"}, Shard: 1},
 		{Span: keyspace.Span{Start: "c", End: "d"}, Shard: 2}, {Span: keyspace.Span{Start: "d"}, Shard: 1},

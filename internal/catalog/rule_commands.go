@@ -44,7 +44,7 @@ func (c ReplaceRules) apply(t *transaction) error {
 		}
 	}
 	t.Rules = rules
-	if !slices.ContainsFunc(t.Shards[1:], t.isGeneralShard) {
+	if len(t.ListGeneralShards(rules)) == 0 {
 		return newError(ErrConflict, "reserving these shards would leave no shard for other keys; add a shard first")
 	}
 	return nil
@@ -64,11 +64,4 @@ func (t *transaction) checkRule(rule cluster.PlacementRule, bounds keyspace.Span
 		}
 	}
 	return t.checkSpan(span)
-}
-
-// isGeneralShard reports whether shard may receive keys that no rule pins.
-func (t *transaction) isGeneralShard(shard cluster.Shard) bool {
-	return !shard.IsDraining && !slices.ContainsFunc(t.Rules, func(rule cluster.PlacementRule) bool {
-		return rule.IsExclusive && slices.Contains(rule.Shards, shard.ID)
-	})
 }

@@ -154,6 +154,36 @@ func (c SetShardDraining) apply(t *transaction) error {
 	return nil
 }
 
+// DrainShard takes Shard out of every rule and marks it as draining.
+type DrainShard struct {
+	_     struct{} `since:"4"`
+	Shard wire.ShardID
+}
+
+// ListSteps returns commands of wire.Version3 that together have the same effect on state.
+func (c DrainShard) ListSteps(state *cluster.State) (steps []Command) {
+	for _, rule := range state.Rules {
+		if !slices.Contains(rule.Shards, c.Shard) {
+			continue
+		}
+		step := ReplaceRules{Span: rule.GetSpan()}
+		if rule.Shards = slices.DeleteFunc(slices.Clone(rule.Shards), func(id wire.ShardID) bool { return id == c.Shard }); len(rule.Shards) > 0 {
+			step.Rules = append(step.Rules, rule)
+		}
+		steps = append(steps, step)
+	}
+	return append(steps, SetShardDraining{Shard: c.Shard, IsDraining: true})
+}
+
+func (c DrainShard) apply(t *transaction) error {
+	for _, step := range c.ListSteps(&t.State) {
+		if err := step.apply(t); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // RemoveShard deletes a draining shard that owns no span and takes part in no move.
 type RemoveShard struct {
 	Shard wire.ShardID

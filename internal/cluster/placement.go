@@ -80,3 +80,17 @@ func (s *State) FindActiveMove(shard wire.ShardID) *Move {
 func (s *Shard) HasReplicaOn(node wire.NodeID) bool {
 	return slices.ContainsFunc(s.Replicas, func(replica Replica) bool { return replica.ID.GetNode() == node })
 }
+
+// MinRedundantCount is the lowest number of voters, or of zones, of which a majority survives any one.
+const MinRedundantCount = 3
+
+// ListGeneralShards returns the data shards that are not draining and that none of rules reserves.
+func (s *State) ListGeneralShards(rules []PlacementRule) (shards []wire.ShardID) {
+	for _, shard := range s.Shards {
+		isReserved := slices.ContainsFunc(rules, func(rule PlacementRule) bool { return rule.IsExclusive && slices.Contains(rule.Shards, shard.ID) })
+		if shard.ID != wire.CatalogShard && !shard.IsDraining && !isReserved {
+			shards = append(shards, shard.ID)
+		}
+	}
+	return shards
+}

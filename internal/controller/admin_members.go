@@ -60,29 +60,16 @@ func (c *controller) removeShard(task *eventloop.Task, request admin.ShardReques
 	if _, err := findDataShard(state, request.Shard); err != nil {
 		return goal, err
 	}
-	var commands []catalog.Command
 	for _, rule := range state.Rules {
-		if !slices.Contains(rule.Shards, request.Shard) {
-			continue
+		if slices.Equal(rule.Shards, []wire.ShardID{request.Shard}) {
+			goal.Warnings = append(goal.Warnings, fmt.Sprintf("cleared the rule for %v, which named only shard %d", rule.GetSpan(), request.Shard))
 		}
-		command := catalog.ReplaceRules{Span: rule.GetSpan()}
-		if rule.Shards = slices.DeleteFunc(slices.Clone(rule.Shards), func(id wire.ShardID) bool { return id == request.Shard }); len(rule.Shards) > 0 {
-			command.Rules = append(command.Rules, rule)
-		} else {
-			goal.Warnings = append(goal.Warnings, fmt.Sprintf("cleared the rule for %v, which named only shard %d", command.Span, request.Shard))
-		}
-		commands = append(commands, command)
 	}
-	drain := catalog.SetShardDraining{Shard: request.Shard, IsDraining: true}
-	remaining := slices.DeleteFunc(listGeneralShards(state, state.Rules), func(id wire.ShardID) bool { return id == request.Shard })
-	requiredCount := 1
-	for _, rule := range state.Rules {
-		requiredCount = max(requiredCount, rule.SpreadCount)
+	command := catalog.DrainShard{Shard: request.Shard}
+	if !c.loop.IsVersionActive(wire.Version4) {
+		return goal, c.executeCommands(task, command.ListSteps(state)...)
 	}
-	if len(remaining) < requiredCount {
-		return goal, fmt.Errorf("removing shard %d would leave %d unreserved shards, but the keys and spread rules need %d; add a shard or clear a rule first", request.Shard, len(remaining), requiredCount)
-	}
-	return goal, c.executeCommands(task, append(commands, drain)...)
+	return goal, c.executeCommands(task, command)
 }
 
 // visitHostedReplicas calls visit for every replica on node, leaving ones included.

@@ -31,7 +31,7 @@ func (c *controller) setRule(task *eventloop.Task, request admin.SetRuleRequest)
 		rule.Shards, rule.IsExclusive = request.Shards, request.Kind == admin.RuleReserve
 	case admin.RuleSpread:
 		state := c.View.GetState()
-		if limit := len(listGeneralShards(state, listOtherRules(state, span))); request.ShardCount < 1 || request.ShardCount > limit {
+		if limit := len(state.ListGeneralShards(listOtherRules(state, span))); request.ShardCount < 1 || request.ShardCount > limit {
 			return admin.Goal{}, fmt.Errorf("--over is %d, but must be from 1 to %d, the number of shards that are neither reserved nor being removed", request.ShardCount, limit)
 		}
 		rule.SpreadCount = request.ShardCount
@@ -44,18 +44,6 @@ func (c *controller) setRule(task *eventloop.Task, request admin.SetRuleRequest)
 // listOtherRules returns the rules that stay when those inside span are replaced.
 func listOtherRules(state *cluster.State, span keyspace.Span) []cluster.PlacementRule {
 	return slices.DeleteFunc(slices.Clone(state.Rules), func(rule cluster.PlacementRule) bool { return span.ContainsSpan(rule.GetSpan()) })
-}
-
-// listGeneralShards returns the shards that are not draining and that none of rules reserves.
-func listGeneralShards(state *cluster.State, rules []cluster.PlacementRule) []wire.ShardID {
-	reserved := convertRules(rules).GetReservedShards()
-	var shards []wire.ShardID
-	for _, shard := range listDataShards(state) {
-		if !shard.IsDraining && !reserved[shard.ID] {
-			shards = append(shards, shard.ID)
-		}
-	}
-	return shards
 }
 
 // replaceRules makes rules the only ones inside span, which target names.

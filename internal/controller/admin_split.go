@@ -29,7 +29,7 @@ func (c *controller) splitTarget(task *eventloop.Task, request admin.SplitReques
 		return admin.Goal{}, err
 	}
 	state := c.View.GetState()
-	shards, isExclusive := listGeneralShards(state, listOtherRules(state, span)), false
+	shards, isExclusive := state.ListGeneralShards(listOtherRules(state, span)), false
 	for _, rule := range state.Rules {
 		// The parts stay within a set of shards that the operator has chosen for the whole.
 		if rule.GetSpan().ContainsSpan(span) && len(rule.Shards) > 1 {

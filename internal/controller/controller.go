@@ -193,6 +193,12 @@ func (c *controller) tryCommand(task *eventloop.Task, command catalog.Command) b
 	return err == nil
 }
 
+// isApplicable reports whether state meets the preconditions of command.
+func isApplicable(state *cluster.State, command catalog.Command) bool {
+	_, _, err := catalog.ApplyCommand(state, command)
+	return err == nil
+}
+
 // listDataShards returns all shards but the catalog.
 func listDataShards(state *cluster.State) []cluster.Shard {
 	return state.Shards[min(1, len(state.Shards)):]

@@ -9,16 +9,13 @@ import (
 	"github.com/rovana-cloud/kshard/internal/controller/placement"
 )
 
-// minRedundantCount is the lowest number of voters, or of zones, of which a majority survives any one.
-const minRedundantCount = 3
-
 // listPlacementProblems describes the groups that depend on one node or one zone, and the slow nodes.
 func (c *controller) listPlacementProblems(state *cluster.State, types []admin.Type) (problems []admin.Problem) {
 	for _, shard := range state.Shards {
 		voterCount, problem := len(shard.ListVoters()), admin.Problem{}
 		switch zone, count := c.findZoneViolation(state, shard); {
-		case voterCount < minRedundantCount:
-			problem.Description = fmt.Sprintf("%s has %d of the %d replicas that it needs to survive the loss of a node", nameGroup(shard.ID), voterCount, minRedundantCount)
+		case voterCount < cluster.MinRedundantCount:
+			problem.Description = fmt.Sprintf("%s has %d of the %d replicas that it needs to survive the loss of a node", nameGroup(shard.ID), voterCount, cluster.MinRedundantCount)
 		case zone != "":
 			problem.IsAdvisory = true
 			problem.Description = fmt.Sprintf("%s has %d of its %d replicas in zone %q and would stop without that zone; one moves once another zone has a spare %s node",
@@ -51,7 +48,7 @@ func (c *controller) findZoneViolation(state *cluster.State, shard cluster.Shard
 		if node.Zone != "" && node.Disk != 0 {
 			zones[node.Zone] = true
 		}
-		if zone == "" || len(zones) >= minRedundantCount {
+		if zone == "" || len(zones) >= cluster.MinRedundantCount {
 			return zone, replicaCount
 		}
 	}

@@ -33,12 +33,21 @@ func (c *controller) repairReplicas(task *eventloop.Task) {
 				c.probeGroups(task, []cluster.Shard{*c.View.GetState().FindShard(command.Shard)})
 				command, isNeeded = c.planReplacement(c.View.GetState())
 			}
-			if !isNeeded || !c.tryCommand(task, command) {
+			if !isNeeded || !c.tryReplacement(task, catalog.PlannedReplacement{ReplaceReplica: command}) {
 				return
 			}
 			c.loop.Logger.Info("replacing a replica", "shard", command.Shard, "old_node", command.Old.GetNode(), "new_node", command.Node)
 		}
 	})
+}
+
+// tryReplacement executes a command that was planned from the current view.
+func (c *controller) tryReplacement(task *eventloop.Task, command catalog.PlannedReplacement) bool {
+	if !c.loop.IsVersionActive(wire.Version4) {
+		return c.tryCommand(task, command.ReplaceReplica)
+	}
+	command.ExpectedReplicas = c.View.GetState().FindShard(command.Shard).Replicas
+	return c.tryCommand(task, command)
 }
 
 // isDead reports whether the node has been silent for so long that its replicas are replaced.
@@ -139,7 +148,7 @@ func getRepairLimit(state *cluster.State) int {
 
 // canShrink reports whether a drain may remove a replica of the group if no spare node can take it.
 func canShrink(shard cluster.Shard) bool {
-	return shard.ID == wire.CatalogShard && len(shard.ListVoters()) > minRedundantCount
+	return shard.ID == wire.CatalogShard && len(shard.ListVoters()) > cluster.MinRedundantCount
 }
 
 func getHostRole(shard wire.ShardID) cluster.Role {

@@ -90,7 +90,8 @@ func (c *controller) startReplicaMove(task *eventloop.Task, planned cluster.Shar
 	c.probeGroups(task, []cluster.Shard{planned})
 	state := c.View.GetState()
 	shard := state.FindShard(planned.ID)
-	if shard != nil && slices.Equal(shard.Replicas, planned.Replicas) && c.canMoveReplica(state, *shard) && c.tryCommand(task, command) {
+	if shard != nil && slices.Equal(shard.Replicas, planned.Replicas) && c.canMoveReplica(state, *shard) &&
+		c.tryReplacement(task, catalog.PlannedReplacement{ReplaceReplica: command, IsOptional: true}) {
 		c.loop.Logger.Info("moving a replica", "shard", command.Shard, "old_node", command.Old.GetNode(), "new_node", command.Node)
 	}
 }

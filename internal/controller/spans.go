@@ -127,11 +127,9 @@ func listCopyingMoves(state *cluster.State) []cluster.Move {
 func (c *controller) removeDrainedShards(task *eventloop.Task) {
 	state := c.View.GetState()
 	for _, shard := range listDataShards(state) {
-		move := state.FindActiveMove(shard.ID)
-		// A source keeps its copy until the destination has activated.
-		isNeeded := move != nil && (move.Phase == cluster.MoveCopying || (move.Phase == cluster.MoveCommitted && !move.IsDestinationFinished))
-		if shard.IsDraining && !isNeeded && countRoutes(state, shard.ID) == 0 {
-			c.tryCommand(task, catalog.RemoveShard{Shard: shard.ID})
+		command := catalog.RemoveShard{Shard: shard.ID}
+		if shard.IsDraining && isApplicable(state, command) {
+			c.tryCommand(task, command)
 		}
 	}
 }
