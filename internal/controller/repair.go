@@ -33,10 +33,13 @@ func (c *controller) repairReplicas(task *eventloop.Task) {
 				c.probeGroups(task, []cluster.Shard{*c.View.GetState().FindShard(command.Shard)})
 				command, isNeeded = c.planReplacement(c.View.GetState())
 			}
-			if !isNeeded || !c.tryReplacement(task, catalog.PlannedReplacement{ReplaceReplica: command}) {
+			if !isNeeded {
 				return
 			}
 			c.loop.Logger.Info("replacing a replica", "shard", command.Shard, "old_node", command.Old.GetNode(), "new_node", command.Node)
+			if !c.tryReplacement(task, catalog.PlannedReplacement{ReplaceReplica: command}) {
+				return
+			}
 		}
 	})
 }

@@ -67,6 +67,8 @@ type clients struct {
 	// isCheckingRecovery pauses the operator, so that majorities stay where they are. It also pauses the
 	// compactor and limits clients to idle gateways, since both would outpace any slow link.
 	isCheckingRecovery bool
+	// hasAdminCommand is true during a command of runAdminCommands, which may consist of several calls.
+	hasAdminCommand bool
 }
 
 func (s *simulation) startClients() {

@@ -183,8 +183,8 @@ func TestCatalogRecoversFromALostMajority(t *testing.T) {
 
 func TestInterruptedMovesSurviveALostMajority(t *testing.T) {
 	runLossyWorkloads(t, func(w *lossyWorkload, task *eventloop.Task) {
-		if len(w.getState().Shards[1:]) < 3 {
-			w.addOrRemoveShard()
+		for len(w.getState().Shards[1:]) < 3 {
+			w.addOrRemoveShard(task)
 		}
 		w.loseAndRecoverCatalog(task, w.startInterruptedMoves)
 	})

@@ -24,8 +24,9 @@ var segments = func() (spans []keyspace.Span) {
 	return spans
 }()
 
-// runOperator keeps changing the cluster's shape through the catalog.
+// runOperator keeps changing the cluster's shape through the catalog, which allows more changes than the admin API.
 func (s *simulation) runOperator(task *eventloop.Task) {
+	task.Loop.StartTask(s.runAdminCommands)
 	var span keyspace.Span
 	for ; !s.isStopping; task.Sleep(s.world.DrawDuration(0, 400*time.Millisecond)) {
 		switch choice := s.random.IntN(40); {
@@ -36,8 +37,6 @@ func (s *simulation) runOperator(task *eventloop.Task) {
 			s.replaceReplica(s.drawDataShard().ID, cluster.RoleStorage)
 		case choice == 3:
 			s.sealEpoch()
-		case choice < 6 && s.changesShards:
-			s.addOrRemoveShard()
 		default:
 			// Moving a span again soon exposes late messages of its previous move.
 			if span == (keyspace.Span{}) || s.drawChance(0.6) {
@@ -60,38 +59,25 @@ func (s *simulation) drawMoveSpan() keyspace.Span {
 
 func (s *simulation) runOnCoordinator(body func(*eventloop.Task, *process)) {
 	if p := s.drawProcess(cluster.RoleCoordinator); p != nil {
-		p.requestCount++
-		s.runOnProcess(p, func() {
-			p.Loop.StartTask(func(task *eventloop.Task) {
-				body(task, p)
-				p.requestCount--
-			})
-		})
+		s.runRequestTask(p, body)
 	}
+}
+
+// runRequestTask runs body on p, and counts it as an open request meanwhile.
+func (s *simulation) runRequestTask(p *process, body func(*eventloop.Task, *process)) {
+	p.requestCount++
+	s.runOnProcess(p, func() {
+		p.Loop.StartTask(func(task *eventloop.Task) {
+			body(task, p)
+			p.requestCount--
+		})
+	})
 }
 
 func (s *simulation) executeCommand(task *eventloop.Task, p *process, command catalog.Command) (catalog.Result, bool) {
 	result, err := p.Catalog.Execute(task, command)
 	s.logger.Debug("operator", "command", fmt.Sprintf("%T%+v", command, command), "result", result, "error", err)
 	return result, err == nil
-}
-
-// addOrRemoveShard keeps two or three shards. The controller moves the keys off a draining one.
-func (s *simulation) addOrRemoveShard() {
-	state := s.getState()
-	var command catalog.Command = catalog.SetShardDraining{Shard: s.drawDataShard().ID, IsDraining: true}
-	if slices.ContainsFunc(state.Shards, func(shard cluster.Shard) bool { return shard.IsDraining }) {
-		return
-	} else if len(state.Shards[1:]) < 3 {
-		nodes := listIDs(s.listMachines(cluster.RoleStorage))
-		s.random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
-		command = catalog.AddShards{FirstID: state.LastShardID + 1, Nodes: [][]wire.NodeID{nodes[:s.replicaCount]}}
-	}
-	s.runOnCoordinator(func(task *eventloop.Task, p *process) {
-		if _, isDone := s.executeCommand(task, p, command); isDone {
-			s.result.Counts["shards added or drained"]++
-		}
-	})
 }
 
 // sealEpoch makes the catalog leader open a new sequencer epoch with the same members.

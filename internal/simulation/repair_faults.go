@@ -1,16 +1,24 @@
 package simulation
 
 import (
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/rovana-cloud/kshard/internal/cluster"
 	"github.com/rovana-cloud/kshard/internal/eventloop"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
+// RuleHarmfulMove names an optional replica move that has lowered a group's chance to survive.
+const RuleHarmfulMove = "harmful-replica-move"
+
 func init() {
-	registerFaults([]fault{{name: "disk loss at a repair step", inject: (*simulation).injectDiskLossAtRepairStep}})
+	registerFaults([]fault{
+		{name: "disk loss at a repair step", inject: (*simulation).injectDiskLossAtRepairStep},
+		{name: "crash loop", inject: (*simulation).injectCrashLoop},
+	})
 }
 
 // injectDiskLossAtRepairStep empties the disk of one node several times, each time at a random step
@@ -45,4 +53,58 @@ func (s *simulation) awaitRepairStep(task *eventloop.Task, shard wire.ShardID) {
 		}
 	}
 	task.Sleep(s.drawSkewedDuration(100 * time.Millisecond))
+}
+
+// injectCrashLoop stops one or two nodes in turn, which may lead to their repair. They then start and crash
+// together with a constant period.
+func (s *simulation) injectCrashLoop(task *eventloop.Task) bool {
+	candidates := s.listMachines(drawElement(s.random, cluster.RoleStorage, cluster.RoleStorage, cluster.RoleCoordinator))
+	s.random.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
+	victims := candidates[:drawElement(s.random, 1, 2, 2)]
+	uptime, downtime := s.world.DrawDuration(0, 3*time.Second), drawElement(s.random, 10*time.Millisecond, time.Second/2)
+	if s.deadNodeTimeout < 5*time.Second && s.drawChance(0.5) {
+		downtime = s.deadNodeTimeout + time.Second
+	}
+	// Without the operator and other faults, every new replica is the controller's choice.
+	isChecked := s.injectorCount == 1 && !s.changesShards && s.tuning.Placement.PenaltyResetAge > time.Minute
+	if isChecked {
+		s.isCheckingRecovery = true
+		defer func() { s.isCheckingRecovery = false }()
+	}
+	for _, victim := range victims {
+		s.crashMachines(victim)
+		task.Sleep(downtime)
+	}
+	for count := 2 + s.random.IntN(2); ; count-- {
+		before, repairCount := s.getState(), s.result.Counts["log: replacing a replica"]
+		s.restartMachines(victims...)
+		task.Sleep(uptime)
+		if isChecked && repairCount == s.result.Counts["log: replacing a replica"] {
+			s.checkMovesToVictims(before, victims)
+		}
+		if count == 1 || s.isStopping {
+			return true
+		}
+		s.crashMachines(victims...)
+		task.Sleep(downtime)
+	}
+}
+
+// checkMovesToVictims checks that no group has come to depend on victims since a state in which all were known to be down.
+func (s *simulation) checkMovesToVictims(before *cluster.State, victims []*machine) {
+	if slices.ContainsFunc(victims, func(m *machine) bool {
+		return before.FindNode(m.ID) == nil || !before.FindNode(m.ID).Failures.Penalty.IsFailing
+	}) {
+		return
+	}
+	s.result.Counts["crash cycles checked"]++
+	dependsOnVictims := func(shard *cluster.Shard) bool {
+		others := slices.DeleteFunc(shard.ListVoters(), func(id wire.ReplicaID) bool { return slices.Contains(victims, s.getMachine(id.GetNode())) })
+		return 2*len(others) <= len(shard.ListVoters())
+	}
+	for _, shard := range s.getState().Shards {
+		if dependsOnVictims(&shard) && !dependsOnVictims(before.FindShard(shard.ID)) {
+			s.reportViolation(RuleHarmfulMove, "shard %d has the replicas %x, although nodes %v are in a crash loop", shard.ID, shard.ListVoters(), listIDs(victims))
+		}
+	}
 }

@@ -21,7 +21,7 @@ type scenario struct {
 	coordinatorsHaveStorage  bool
 	shardCount, replicaCount int
 
-	// changesShards lets the operator add and remove shards.
+	// changesShards lets the operator add and remove shards, set rules and drain nodes.
 	changesShards     bool
 	isBalancerEnabled bool
 

@@ -33,6 +33,7 @@ func TestSeeds(t *testing.T) {
 	expected := []string{
 		"answer: conflict", "answer: progress", "answer: compacted", "answer: expired watch", "moves cancelled",
 		"log: moved a span", "log: fetched snapshot", "log: deleted replica", "log: sequencer epoch opened",
+		"admin: status", "admin: split", "admin: shard.add", "admin: shard.remove", "admin goals reached",
 	}
 	for _, name := range expected {
 		assert.Positive(t, counts[name], "count of %q", name)

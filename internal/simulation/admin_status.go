@@ -1,0 +1,81 @@
+package simulation
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/admin"
+	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/wire"
+)
+
+func init() {
+	registerFaults([]fault{{name: "stop that status allows", inject: (*simulation).injectAllowedStop, isExclusive: true}})
+}
+
+// fetchStatus checks the reply against the catalog and the machines. It returns nil if the call fails.
+func (s *simulation) fetchStatus(task *eventloop.Task) *admin.Status {
+	// Each crash replaces a machine's file system, so an equal one shows that it has not run meanwhile.
+	stoppedDisks := map[wire.NodeID]any{}
+	for _, m := range s.machines {
+		if m.process == nil {
+			stoppedDisks[m.ID] = m.fs
+		}
+	}
+	var status admin.Status
+	outcome := s.callAdmin(task, admin.MethodStatus, admin.StatusRequest{WithKeyCounts: s.drawChance(0.5), AwaitsHeartbeats: s.drawChance(0.2)}, &status)
+	if outcome.err != nil {
+		return nil
+	}
+	wasDown := func(id wire.NodeID) bool {
+		return s.getMachine(id).process == nil && stoppedDisks[id] == s.getMachine(id).fs
+	}
+	isSafe := !slices.ContainsFunc(status.Problems, func(problem admin.Problem) bool { return !problem.IsAdvisory })
+	for _, shard := range append(status.Shards, status.Catalog) {
+		s.checkReply(shard.Leader == 0 || !wasDown(shard.Leader), "status names the stopped node %d as the leader of shard %d", shard.Leader, shard.ID)
+		s.checkReply(!isSafe || !slices.ContainsFunc(shard.Replicas, wasDown), "status allows a stop, but one of the nodes %v of shard %d is down", shard.Replicas, shard.ID)
+		if outcome.state != nil {
+			expected := listIDs(s.listReplicaMachines(outcome.state.FindShard(shard.ID)))
+			s.checkReply(slices.Equal(shard.Replicas, expected), "status lists nodes %v for shard %d, expected %v", shard.Replicas, shard.ID, expected)
+		}
+	}
+	if state := outcome.state; state != nil {
+		s.checkReply(slices.Equal(status.Spans, state.Routing) && len(status.Moves) == len(state.Moves) && len(status.Rules) == len(state.Rules),
+			"status %+v differs from state %+v", status, state)
+	}
+	for _, resourceType := range status.Types {
+		maxCount := len(slices.DeleteFunc(slices.Clone(keys), func(key string) bool { return !strings.HasPrefix(key, resourceType.Prefix) }))
+		s.checkReply(resourceType.KeyCount <= int64(maxCount), "status counts %d keys of %s, expected %d at most", resourceType.KeyCount, resourceType.Name, maxCount)
+	}
+	return &status
+}
+
+// injectAllowedStop stops one node or one zone once status has no problem. Every key must stay writable.
+func (s *simulation) injectAllowedStop(task *eventloop.Task) bool {
+	s.isCheckingRecovery = true
+	defer func() { s.isCheckingRecovery = false }()
+	s.waitUntilDisksHaveSpace(task)
+	if !s.pollUntil(task, 5*time.Second, func() bool {
+		if s.isStopping {
+			return true
+		}
+		shards := s.getState().Shards
+		status := s.fetchStatus(task)
+		return status != nil && len(status.Problems) == 0 &&
+			slices.EqualFunc(shards, s.getState().Shards, func(a, b cluster.Shard) bool { return slices.Equal(a.Replicas, b.Replicas) }) &&
+			!slices.ContainsFunc(s.listMachines(cluster.RoleCoordinator), func(m *machine) bool { return m.process.requestCount > 0 }) && !s.hasAdminCommand
+	}) || s.isStopping {
+		return false
+	}
+	victims := []*machine{s.drawVictim()}
+	if zone := victims[0].Zone; s.hasZones {
+		victims = slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool { return m.Zone != zone })
+	}
+	s.crashMachines(victims...)
+	gateway := excludeMachines(s.listMachines(cluster.RoleGateway), victims...)[0].process
+	task.RunParallel(len(keys), func(task *eventloop.Task, index int) { s.checkWritable(task, gateway, keys[index]) })
+	s.restartMachines(victims...)
+	return true
+}
