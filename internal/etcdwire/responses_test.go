@@ -181,13 +181,16 @@ func TestConcurrentWatchersShareEvent(t *testing.T) {
 }
 
 func TestCorruptValueIsAnError(t *testing.T) {
-	kv := wire.KeyValue{Key: "key", Value: []byte{0xff}, ModRevision: 7, Version: 1}
-	for _, response := range []encoder{
-		&RangeResponse{KeyValues: []wire.KeyValue{kv}},
-		&TxnResponse{Responses: []OperationResponse{{Kind: OperationRange, KeyValue: kv}}},
-		&WatchResponse{Events: []*Event{NewEvent(wire.Event{Current: kv})}},
-	} {
-		_, err := response.AppendTo(nil)
-		assert.ErrorContains(t, err, `key "key" at revision 7`)
+	for _, value := range [][]byte{{0xff}, {1}, payload.EncodeInVersion(wire.Version4, "other key", []byte("value"))} {
+		kv := wire.KeyValue{Key: "key", Value: value, ModRevision: 7, Version: 1}
+		for _, response := range []encoder{
+			&RangeResponse{KeyValues: []wire.KeyValue{kv}},
+			&TxnResponse{Responses: []OperationResponse{{Kind: OperationRange, KeyValue: kv}}},
+			&WatchResponse{Events: []*Event{NewEvent(wire.Event{Current: kv})}},
+			&WatchResponse{Events: []*Event{NewEvent(wire.Event{Previous: kv})}, WithPrevious: true},
+		} {
+			_, err := response.AppendTo(nil)
+			assert.ErrorContains(t, err, `key "key" at revision 7`)
+		}
 	}
 }

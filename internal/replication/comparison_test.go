@@ -1,12 +1,15 @@
 package replication
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/mvcc"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
@@ -86,4 +89,26 @@ func TestDivergenceWithoutAMajorityOnlyRaisesAnAlarm(t *testing.T) {
 	c.Filter = nil
 	c.requireRepaired(victim, cluster.AlarmDiverged, c.nodes...)
 	require.True(t, leader.hasAlarm(cluster.AlarmNoMajority, true))
+}
+
+func TestEachDivergedDatabaseIsKeptWithItsUnflushedRecords(t *testing.T) {
+	c, leader, followers := startFilledCluster(t, 3, Options{ScrubInterval: noScrub})
+	victim, names := followers[0], []string{divergedPrefix + "1", divergedPrefix + "1-2"}
+	for _, name := range names {
+		diverged := victim.getGroup().database
+		require.NoError(t, diverged.db.Set([]byte(alteredKey), []byte(name)))
+		leader.Run(leader.getGroup().requestComparison)
+		c.waitUntil("the replica is rebuilt", func() bool { return victim.getGroup() != nil && victim.getGroup().database != diverged })
+		c.RunFor(2 * checksumPollInterval)
+	}
+	for _, name := range names {
+		options := mvcc.NewPebbleOptions(nil)
+		options.FS, options.ReadOnly, options.DisableWAL = victim.copyDisk(), true, true
+		db, err := pebble.Open(victim.host.getStorePath(name), options)
+		require.NoError(t, err)
+		value, closer, err := db.Get([]byte(alteredKey))
+		require.NoError(t, err)
+		require.Equal(t, name, string(value))
+		require.NoError(t, errors.Join(closer.Close(), db.Close()))
+	}
 }

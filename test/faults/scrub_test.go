@@ -61,16 +61,22 @@ func flipMiddleByte(t *testing.T, path string) {
 	require.NoError(t, os.WriteFile(path, contents, 0o600))
 }
 
-// deleteLastRecord changes the database at path and leaves its checksums valid.
 func deleteLastRecord(t *testing.T, path string) {
+	editDatabase(t, path, func(db *pebble.DB, iterator *pebble.Iterator) {
+		require.True(t, iterator.Last())
+		require.NoError(t, db.Delete(iterator.Key(), pebble.NoSync))
+	})
+}
+
+// editDatabase changes the database at path and leaves the checksums of its blocks valid.
+func editDatabase(t *testing.T, path string, edit func(*pebble.DB, *pebble.Iterator)) {
 	options := mvcc.NewPebbleOptions(nil)
 	options.DisableWAL = true
 	db, err := pebble.Open(path, options)
 	require.NoError(t, err)
 	iterator, err := db.NewIter(nil)
 	require.NoError(t, err)
-	require.True(t, iterator.Last())
-	require.NoError(t, db.Delete(iterator.Key(), pebble.NoSync))
+	edit(db, iterator)
 	require.NoError(t, iterator.Close())
 	require.NoError(t, db.Flush())
 	require.NoError(t, db.Close())
