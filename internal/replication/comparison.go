@@ -14,12 +14,15 @@ import (
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
-// A comparison finds wrong data in files whose checksums are valid. During each scrub of its node,
-// the leader names its last index. Every member opens a view when it has applied that index, computes
+// A comparison finds wrong data in files whose checksums are valid. During each scrub of its node, and after
+// a member has copied a database, the leader names its last index.
+// Every member opens a view when it has applied that index, computes
 // the view's checksum and asks the others for theirs. A replica judges only itself, and has itself
 // rebuilt only if a majority of the voters, none a copy of another, agree on another checksum.
 const (
 	checksumPollInterval = time.Second
+	// minChecksumPollInterval doubles after each poll, up to checksumPollInterval.
+	minChecksumPollInterval = 20 * time.Millisecond
 	// maxChecksumFailureCount is the number of consecutive unanswered polls after which a member is left out.
 	maxChecksumFailureCount = 3
 	checksumStepBytes       = 256 << 10
@@ -41,13 +44,14 @@ type comparison struct {
 	isRunning bool
 	// checksum is empty until it is complete.
 	checksum string
-	// lineage is that of the database when its view was opened.
+	// lineage is that of the database when its view was opened, and nil before that.
 	lineage lineage
 }
 
 // checksumRequest asks for the recipient's checksum in a comparison, or starts that comparison.
 type checksumRequest struct {
 	peerHeader
+	// Comparison is zero if the sender asks its leader for a new comparison.
 	Comparison uint64
 	// StartIndex is zero unless the request starts the comparison.
 	StartIndex uint64
@@ -103,11 +107,27 @@ func (g *Group) requestComparison() {
 	g.database.comparison.joinComparison(g, id, g.lastIndex)
 }
 
+// requestCopyComparison asks the leader for a comparison while the database is a copy that has been in
+// none. Until then, the group has one independent vote less.
+func (g *Group) requestCopyComparison() {
+	if d := g.database; len(d.lineage) > 1 && d.comparison.lineage == nil && g.applied.Index > d.comparison.index && g.leader != 0 {
+		g.loop.Notify(g.leader.GetNode(), &checksumRequest{peerHeader: g.newPeerHeader(g.leader, 0)})
+	}
+}
+
+func (g *Group) compareIfAllVotersAreActive() {
+	if !slices.ContainsFunc(g.applied.Voters, func(id wire.ReplicaID) bool { return id != g.ID && !g.isPeerActive(id) }) {
+		g.requestComparison()
+	}
+}
+
 func (h *Host) handleChecksumRequest(caller eventloop.Caller, request *checksumRequest) {
 	reply := &checksumReply{}
 	if g := h.acceptPeerMessage(&request.peerHeader); g != nil {
 		c := &g.database.comparison
-		if c.id == request.Comparison {
+		if request.Comparison == 0 {
+			g.compareIfAllVotersAreActive()
+		} else if c.id == request.Comparison {
 			reply.Checksum, reply.Lineage, reply.IsPending = c.checksum, c.lineage, c.isRunning || g.applied.Index < c.index
 		} else if request.StartIndex != 0 && !c.isRunning {
 			c.joinComparison(g, request.Comparison, request.StartIndex)
@@ -181,13 +201,15 @@ func (c *comparison) collectVotes(task *eventloop.Task, g *Group, d *database) [
 	members := g.applied.listMembers()
 	votes := make([]checksumVote, len(members))
 	task.RunParallel(len(members), func(task *eventloop.Task, index int) {
-		for failureCount := 0; failureCount < maxChecksumFailureCount && !d.isRetired(); task.Sleep(checksumPollInterval) {
+		interval := minChecksumPollInterval / 2
+		for failureCount := 0; failureCount < maxChecksumFailureCount && !d.isRetired(); task.Sleep(interval) {
+			interval = min(2*interval, checksumPollInterval)
 			request := &checksumRequest{peerHeader: g.newPeerHeader(members[index], 0), Comparison: c.id}
 			message, _ := task.Call(members[index].GetNode(), request, checksumPollInterval)
 			reply, ok := message.(*checksumReply)
 			switch {
 			case !ok:
-				failureCount++
+				failureCount, interval = failureCount+1, checksumPollInterval
 			case reply.Checksum == "" && reply.IsPending:
 				failureCount = 0
 			default:

@@ -112,3 +112,12 @@ func TestEachDivergedDatabaseIsKeptWithItsUnflushedRecords(t *testing.T) {
 		require.NoError(t, errors.Join(closer.Close(), db.Close()))
 	}
 }
+
+func TestCopyVotesOnceItHasBeenCompared(t *testing.T) {
+	c, leader, followers := startFilledCluster(t, 3, Options{ScrubInterval: noScrub})
+	for _, victim := range followers {
+		victim.alterState(t, "wrong")
+		leader.Run(leader.getGroup().requestComparison)
+		c.requireRepaired(victim, cluster.AlarmDiverged, c.nodes...)
+	}
+}

@@ -139,6 +139,7 @@ func NewHost(loop *eventloop.Loop, options Options) (*Host, error) {
 		h.stopDamagedGroups()
 		for _, group := range h.listActiveGroups() {
 			group.tick()
+			group.requestCopyComparison()
 			group.advanceVoteGuard()
 		}
 	})

@@ -17,6 +17,8 @@ const (
 	rebuildRetryInterval = 100 * time.Millisecond
 	// A copy that was too old is repeated after staleCopyDelayFactor times its own duration.
 	staleCopyDelayFactor = 4
+	// copyComparisonTimeout bounds the time for which an alarm waits for the comparison of an installed copy.
+	copyComparisonTimeout = 2 * time.Second
 )
 
 // rebuild replaces the database of a replica with a copy of another replica's state.
@@ -161,7 +163,7 @@ func (r *rebuild) installCopy(task *eventloop.Task) error {
 	h.writer.addUpdate(update)
 	task.Wait(h.writer.addCallback)
 	h.loop.Logger.Info("rebuilt replica", "shard", r.shard, "index", position.Index)
-	h.alarms.resolveAlarms(r.shard, cluster.AlarmDamaged, cluster.AlarmDiverged)
+	h.loop.StartTask(func(task *eventloop.Task) { r.resolveAlarms(task, fetched) })
 	if err := errors.Join(h.removeDatabases(task, r.id, fetched.record.getDirectoryName()), h.addGroup(fetched)); err != nil {
 		return err
 	}
@@ -170,4 +172,16 @@ func (r *rebuild) installCopy(task *eventloop.Task) error {
 		group.sendRaftMessage(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), To: new(uint64(r.source)), Term: new(position.Term), Index: new(position.Index)})
 	}
 	return nil
+}
+
+// resolveAlarms first lets the comparison of a small copy finish. An operator may stop the next node as soon
+// as the alarm ends, and the copy would then have no vote of its own until that node returns.
+func (r *rebuild) resolveAlarms(task *eventloop.Task, installed *database) {
+	h := r.host
+	for deadline := h.loop.GetTime() + copyComparisonTimeout; len(installed.lineage) > 1 && h.loop.GetTime() < deadline; {
+		task.Sleep(minChecksumPollInterval)
+	}
+	if h.findRebuild(r.shard) == nil {
+		h.alarms.resolveAlarms(r.shard, cluster.AlarmDamaged, cluster.AlarmDiverged)
+	}
 }

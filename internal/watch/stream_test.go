@@ -7,7 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/etcdwire"
 	"github.com/rovana-cloud/kshard/internal/keyspace"
+	"github.com/rovana-cloud/kshard/internal/payload"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
@@ -241,4 +243,23 @@ func TestBlockedWatchersOfAStreamAdvanceTogether(t *testing.T) {
 	}
 	m.RunFor(settleTime)
 	c.requireComplete()
+}
+
+func TestWatchThatResumesAtAnAlteredEventExpires(t *testing.T) {
+	m := newModel(t, 1, Options{})
+	m.value = payload.EncodeInVersion(wire.Version4, "other key", []byte("value"))
+	var encodingErr error
+	m.gateway.Run(func() {
+		m.hub.OpenStream(func(responses []etcdwire.WatchResponse, _ int64) {
+			_, encodingErr = responses[len(responses)-1].AppendTo(nil)
+		}).Create(Request{Span: typeSpan, StartRevision: 1})
+	})
+	m.RunFor(settleTime)
+	revision := m.put(1)
+	m.RunFor(settleTime)
+	require.ErrorIs(t, encodingErr, payload.ErrAltered)
+	resumed := m.openClient().create(Request{Span: typeSpan, StartRevision: revision})
+	m.RunFor(settleTime)
+	require.Zero(t, resumed.eventCount)
+	require.Greater(t, resumed.compactRevision, revision)
 }
