@@ -15,10 +15,9 @@ import (
 )
 
 // A comparison finds wrong data in files whose checksums are valid. During each scrub of its node, and after
-// a member has copied a database, the leader names its last index.
-// Every member opens a view when it has applied that index, computes
-// the view's checksum and asks the others for theirs. A replica judges only itself, and has itself
-// rebuilt only if a majority of the voters, none a copy of another, agree on another checksum.
+// a member has copied a database, the leader names its last index. Every member opens a view when it has
+// applied that index, computes the view's checksum and asks the others for theirs. A replica judges only itself,
+// and has itself rebuilt only if a majority of the voters, none a copy of another, agree on another checksum.
 const (
 	checksumPollInterval = time.Second
 	// minChecksumPollInterval doubles after each poll, up to checksumPollInterval.
@@ -115,10 +114,8 @@ func (g *Group) requestCopyComparison() {
 	}
 }
 
-func (g *Group) compareIfAllVotersAreActive() {
-	if !slices.ContainsFunc(g.applied.Voters, func(id wire.ReplicaID) bool { return id != g.ID && !g.isPeerActive(id) }) {
-		g.requestComparison()
-	}
+func (g *Group) areAllVotersActive() bool {
+	return !slices.ContainsFunc(g.applied.Voters, func(id wire.ReplicaID) bool { return !g.isPeerActive(id) })
 }
 
 func (h *Host) handleChecksumRequest(caller eventloop.Caller, request *checksumRequest) {
@@ -126,7 +123,9 @@ func (h *Host) handleChecksumRequest(caller eventloop.Caller, request *checksumR
 	if g := h.acceptPeerMessage(&request.peerHeader); g != nil {
 		c := &g.database.comparison
 		if request.Comparison == 0 {
-			g.compareIfAllVotersAreActive()
+			if g.areAllVotersActive() {
+				g.requestComparison()
+			}
 		} else if c.id == request.Comparison {
 			reply.Checksum, reply.Lineage, reply.IsPending = c.checksum, c.lineage, c.isRunning || g.applied.Index < c.index
 		} else if request.StartIndex != 0 && !c.isRunning {

@@ -121,3 +121,21 @@ func TestCopyVotesOnceItHasBeenCompared(t *testing.T) {
 		c.requireRepaired(victim, cluster.AlarmDiverged, c.nodes...)
 	}
 }
+
+func TestDisputedGroupReplacesAVoterOnlyForARepair(t *testing.T) {
+	c, leader, followers := startFilledCluster(t, 3, Options{ScrubInterval: time.Second})
+	leader.alterState(t, "wrong")
+	followers[0].alterState(t, "other")
+	c.waitUntil("the leader is disputed", leader.getGroup().IsDisputed)
+	requestReplacement := func() (learnerCount int) {
+		g := leader.getGroup()
+		request := &wire.ReconfigureRequest{Voters: []wire.ReplicaID{g.ID, followers[0].getGroup().ID, wire.NewReplicaID(2, 4)}, Version: 1}
+		leader.Run(func() { g.reconfigure(request, g.buildGroupReply().Replicas) })
+		c.RunFor(time.Second)
+		return len(g.applied.Learners)
+	}
+	require.Zero(t, requestReplacement())
+	c.isolateNode(followers[1])
+	c.RunFor(2 * leaderTimeout)
+	require.Equal(t, 1, requestReplacement())
+}

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/rovana-cloud/kshard/internal/cluster"
 	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
 // A comparison can be wrong, so a database that differs from its peers may be the last good copy. Only
@@ -47,4 +49,14 @@ func (h *Host) checkpointDisputedDatabase(d *database) error {
 		return err
 	}
 	return errors.Join(fs.Rename(partialPath, path), h.syncDirectory(h.getStorePath("")))
+}
+
+// IsDisputed reports whether the replica differs from another one, and no comparison has shown which is right.
+func (g *Group) IsDisputed() bool { return g.host.alarms.isActive(g.Shard, cluster.AlarmNoMajority) }
+
+// wouldRemoveDisputedVoter reports whether a change to voters would replace a party to a dispute with a copy of
+// the leader, although the group needs no repair.
+func (g *Group) wouldRemoveDisputedVoter(voters []wire.ReplicaID) bool {
+	return g.IsDisputed() && g.applied.Predecessor == 0 && g.areAllVotersActive() && len(g.applied.Voters) >= len(voters) &&
+		slices.ContainsFunc(g.applied.Voters, func(id wire.ReplicaID) bool { return !slices.Contains(voters, id) })
 }

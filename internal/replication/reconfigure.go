@@ -102,6 +102,7 @@ func (g *Group) reconfigure(request *wire.ReconfigureRequest, members membership
 		change.id, proposal = g.applied.Predecessor, &raftpb.ConfChangeV2{Context: context}
 	}
 	switch {
+	case g.wouldRemoveDisputedVoter(request.Voters):
 	case change.id == g.ID:
 		g.transferLeadership(0)
 	case change.id != 0:

@@ -53,7 +53,7 @@ func (s *scrubber) runPasses(task *eventloop.Task) {
 		}
 		shouldCompare := startTime >= nextComparisonTime
 		for _, group := range h.groups {
-			if s.verifyDatabase(task, group.database) && (shouldCompare || h.alarms.isActive(group.Shard, cluster.AlarmNoMajority)) {
+			if s.verifyDatabase(task, group.database) && (shouldCompare || group.IsDisputed()) {
 				group.requestComparison()
 			}
 		}

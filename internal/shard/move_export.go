@@ -101,6 +101,9 @@ func (l *leader) exportChunk(request *exportRequest, done func(*exportReply, wir
 	if source.Move.ID != request.Move || !source.Move.IsSource || source.LastRevision < request.Progress.getRevision() {
 		done(nil, wire.StatusNotOwner)
 		return
+	} else if l.group.IsDisputed() {
+		done(nil, wire.StatusBusy) // The release would delete the span on the replicas that differ from this one.
+		return
 	}
 	export := newChunkExport(&source, request.Progress)
 	export.maxBytes = cmp.Or(l.service.options.MoveChunkBytes, maxTailBytes)

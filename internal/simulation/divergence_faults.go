@@ -2,6 +2,8 @@ package simulation
 
 import (
 	"errors"
+	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -11,6 +13,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/cluster"
 	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/simulation/world"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
@@ -20,6 +23,8 @@ func init() {
 
 // divergentKey is in the replication layer's table, so that no client can see it.
 const divergentKey = "\x00divergent"
+
+const rebuildTimeout = 2500 * time.Millisecond
 
 // injectDivergence adds a key to one replica, with valid checksums, and may have a second replica copy it.
 // It then waits until the replicas agree.
@@ -38,14 +43,13 @@ func (s *simulation) injectDivergence(task *eventloop.Task) bool {
 	if other := drawElement(s.random, shard.Replicas...).ID; other != id {
 		pair := []*machine{victim, s.getMachine(other.GetNode())}
 		undo := s.partitionMachines(pair, excludeMachines(s.listReplicaMachines(shard), pair...))
-		s.restartWithoutDatabases(other)
-		task.Sleep(2 * time.Second)
+		s.rebuildReplicas(task, shardID, other)
 		undo()
 	}
 	s.waitUntil(task, "a diverged replica to be rebuilt", func() bool {
 		task.Sleep(time.Second / 2)
 		shard := s.getState().FindShard(shardID)
-		return shard == nil || s.settleDivergence(shard)
+		return shard == nil || s.settleDivergence(task, shard)
 	})
 	for _, m := range s.listReplicaMachines(shard) {
 		s.checkDivergedDatabases(m)
@@ -55,7 +59,7 @@ func (s *simulation) injectDivergence(task *eventloop.Task) bool {
 
 // settleDivergence reports whether all replicas of shard agree, which snapshots may achieve by spreading
 // divergentKey. It follows the operator's procedure of docs/damage.md for a dispute.
-func (s *simulation) settleDivergence(shard *cluster.Shard) bool {
+func (s *simulation) settleDivergence(task *eventloop.Task, shard *cluster.Shard) bool {
 	var diverged []wire.ReplicaID
 	var divergedIndex, intactIndex uint64
 	hasAlarm, isDisputed := false, false
@@ -78,22 +82,35 @@ func (s *simulation) settleDivergence(shard *cluster.Shard) bool {
 	}
 	if isDisputed && intactIndex >= divergedIndex {
 		s.result.Counts["operator: settled a dispute"]++
-		s.restartWithoutDatabases(diverged...)
+		s.rebuildReplicas(task, shard.ID, diverged...)
 	}
 	return !hasAlarm && (len(diverged) == 0 || len(diverged) == len(shard.Replicas))
 }
 
-func (s *simulation) restartWithoutDatabases(ids ...wire.ReplicaID) {
-	for _, id := range ids {
-		m := s.getMachine(id.GetNode())
+// rebuildReplicas restarts the nodes of ids without their databases. After rebuildTimeout, it returns its database
+// to each replica that has found no recent source.
+func (s *simulation) rebuildReplicas(task *eventloop.Task, shard wire.ShardID, ids ...wire.ReplicaID) {
+	renameAndRestart := func(m *machine, oldPath, newPath string) {
 		s.crashMachines(m)
-		if directory, err := findDatabase(m.fs, id); err == nil {
-			if err := m.fs.RemoveAll(directory); err != nil {
-				panic(err)
-			}
+		// The crash may have dropped a directory that was not durable.
+		if err := world.RenameFile(m.fs, oldPath, newPath); err != nil && !errors.Is(err, os.ErrNotExist) {
+			panic(err)
 		}
 		s.restartMachines(m)
 	}
+	for _, id := range ids {
+		m := s.getMachine(id.GetNode())
+		if directory, err := findDatabase(m.fs, id); err == nil {
+			keptDirectory := m.fs.PathJoin(m.fs.PathDir(directory), fmt.Sprint("kept-", s.world.GetTime()))
+			renameAndRestart(m, directory, keptDirectory)
+			defer func() {
+				if m.process.Host.FindGroup(shard) == nil {
+					renameAndRestart(m, keptDirectory, directory)
+				}
+			}()
+		}
+	}
+	task.Sleep(rebuildTimeout)
 }
 
 // checkDivergedDatabases requires that m has rejected only databases with divergentKey.

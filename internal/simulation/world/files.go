@@ -37,6 +37,11 @@ func RemoveFile(fs vfs.FS, path string) error {
 	return errors.Join(fs.Remove(path), syncParent(fs, path))
 }
 
+// RenameFile durably renames a file or a directory within its parent directory.
+func RenameFile(fs vfs.FS, oldPath, newPath string) error {
+	return errors.Join(fs.Rename(oldPath, newPath), syncParent(fs, newPath))
+}
+
 func syncParent(fs vfs.FS, path string) error {
 	directory, err := fs.OpenDir(fs.PathDir(path))
 	if err != nil {
