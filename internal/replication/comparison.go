@@ -47,51 +47,6 @@ type comparison struct {
 	lineage lineage
 }
 
-// checksumRequest asks for the recipient's checksum in a comparison, or starts that comparison.
-type checksumRequest struct {
-	peerHeader
-	// Comparison is zero if the sender asks its leader for a new comparison.
-	Comparison uint64
-	// StartIndex is zero unless the request starts the comparison.
-	StartIndex uint64
-}
-
-// Code implements wire.Coder.
-func (m *checksumRequest) Code(c *wire.Codec) {
-	c.RequireVersion(wire.Version3, true)
-	m.peerHeader.Code(c)
-	wire.CodeInt(c, &m.Comparison)
-	wire.CodeInt(c, &m.StartIndex)
-}
-
-// GetKind implements wire.Message.
-func (*checksumRequest) GetKind() wire.Kind { return 58 }
-
-// checksumReply is zero if the replica takes no part in the comparison.
-type checksumReply struct {
-	Checksum  string
-	IsPending bool
-	Lineage   lineage
-}
-
-// Code implements wire.Coder.
-func (m *checksumReply) Code(c *wire.Codec) {
-	c.RequireVersion(wire.Version3, true)
-	c.CodeString(&m.Checksum)
-	c.CodeBool(&m.IsPending)
-	if c.HasVersion(wire.Version4) {
-		m.Lineage.Code(c)
-	}
-}
-
-// GetKind implements wire.Message.
-func (*checksumReply) GetKind() wire.Kind { return 59 }
-
-func init() {
-	wire.Register[checksumRequest]()
-	wire.Register[checksumReply]()
-}
-
 // requestComparison starts a comparison if the replica leads and has finished the previous one.
 func (g *Group) requestComparison() {
 	if !g.isLeader || g.database.comparison.isRunning || len(g.applied.Voters) == 1 {
@@ -153,7 +108,7 @@ func (c *comparison) compareView(g *Group, view *stateView, index uint64) {
 	d.useCount++
 	c.isRunning, c.lineage = true, g.getLineage(d)
 	g.loop.StartTask(func(task *eventloop.Task) {
-		c.checksum = g.host.computeChecksum(task, d, view)
+		c.checksum = g.host.scrubber.computeChecksum(task, d, view)
 		view.close()
 		d.release()
 		if c.checksum != "" {
@@ -165,8 +120,8 @@ func (c *comparison) compareView(g *Group, view *stateView, index uint64) {
 
 // computeChecksum returns "" if d fails or retires, if the disk cannot spare the files that view retains, or
 // if view has an altered record, which several replicas may have received through the log.
-func (h *Host) computeChecksum(task *eventloop.Task, d *database, view *stateView) string {
-	hash := sha256.New()
+func (s *scrubber) computeChecksum(task *eventloop.Task, d *database, view *stateView) string {
+	h, hash := s.host, sha256.New()
 	var cursor, lengths []byte
 	for {
 		byteCount := 0
@@ -186,7 +141,7 @@ func (h *Host) computeChecksum(task *eventloop.Task, d *database, view *stateVie
 		}) {
 			return ""
 		}
-		h.scrubber.chargeBytes(task, checksumCostFactor*byteCount)
+		s.chargeBytes(task, checksumCostFactor*byteCount)
 		if len(cursor) == 0 && view.hasAlteredRecord.Load() {
 			return ""
 		} else if len(cursor) == 0 {

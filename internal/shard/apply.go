@@ -187,6 +187,8 @@ func (a *applier) applyWrite(writer *mvcc.Writer, write *orderedWrite, reply *wi
 	}
 	if result.hasEvents {
 		result.events = append(result.events, wire.Event{Current: current, Previous: previous})
+	} else {
+		a.verifier.verifyVersion(&current) // The entry may have been altered on its way to this replica.
 	}
 	version := wire.StoredVersion{KeyValue: current, Request: write.Request}
 	if move := &a.state.Move; move.IsSource && move.Span.ContainsKey(write.Key) {

@@ -110,7 +110,9 @@ func (s *simulation) rebuildReplicas(task *eventloop.Task, shard wire.ShardID, i
 			}()
 		}
 	}
-	task.Sleep(rebuildTimeout)
+	s.pollUntil(task, rebuildTimeout, func() bool {
+		return !slices.ContainsFunc(ids, func(id wire.ReplicaID) bool { return s.getMachine(id.GetNode()).process.Host.FindGroup(shard) == nil })
+	})
 }
 
 // checkDivergedDatabases requires that m has rejected only databases with divergentKey.

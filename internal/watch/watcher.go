@@ -6,6 +6,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/flowcontrol"
 	"github.com/rovana-cloud/kshard/internal/wire"
 	"slices"
+
 )
 
 // watcherState names what a watcher waits for.
