@@ -9,6 +9,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/admin"
 	"github.com/rovana-cloud/kshard/internal/catalog"
 	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/controller/balancer"
 	"github.com/rovana-cloud/kshard/internal/eventloop"
 	"github.com/rovana-cloud/kshard/internal/keyspace"
 	"github.com/rovana-cloud/kshard/internal/wire"
@@ -32,11 +33,32 @@ func ForwardAdminCall(task *eventloop.Task, client *catalog.Client, payload []by
 	return payload
 }
 
-// adminHandler serves one method, given its JSON body.
-type adminHandler func(c *controller, task *eventloop.Task, body []byte) (any, error)
+// adminController serves the admin API. Its commands only record an end state in the catalog.
+type adminController struct {
+	observer
+	// planLock is that of spanController.
+	planLock *taskLock
+	status   interface {
+		getStatus(task *eventloop.Task, request admin.StatusRequest) (admin.Status, error)
+	}
+	replicas interface {
+		describeDrainObstacle(state *cluster.State, shard cluster.Shard, replica wire.ReplicaID) string
+	}
+	moves interface {
+		describeMove(move cluster.Move) admin.Move
+	}
+	keys interface {
+		isKnownEmpty(task *eventloop.Task, span keyspace.Span) bool
+		measureSpan(task *eventloop.Task, span keyspace.Span, partCount int) (balancer.Profile, error)
+	}
+	versions versionProber
+}
 
-func newAdminHandler[Request, Reply any](serve func(*controller, *eventloop.Task, Request) (Reply, error)) adminHandler {
-	return func(c *controller, task *eventloop.Task, body []byte) (any, error) {
+// adminHandler serves one method, given its JSON body.
+type adminHandler func(c *adminController, task *eventloop.Task, body []byte) (any, error)
+
+func newAdminHandler[Request, Reply any](serve func(*adminController, *eventloop.Task, Request) (Reply, error)) adminHandler {
+	return func(c *adminController, task *eventloop.Task, body []byte) (any, error) {
 		var request Request
 		if len(body) > 0 {
 			if err := json.Unmarshal(body, &request); err != nil {
@@ -48,28 +70,28 @@ func newAdminHandler[Request, Reply any](serve func(*controller, *eventloop.Task
 }
 
 var adminHandlers = map[string]adminHandler{
-	admin.MethodStatus:      newAdminHandler((*controller).getStatus),
-	admin.MethodProgress:    newAdminHandler((*controller).getProgress),
-	admin.MethodSplit:       newAdminHandler((*controller).splitTarget),
-	admin.MethodMove:        newAdminHandler((*controller).moveTarget),
-	admin.MethodCancel:      newAdminHandler((*controller).cancelWork),
-	admin.MethodSetRule:     newAdminHandler((*controller).setRule),
-	admin.MethodClearRules:  newAdminHandler((*controller).clearRules),
-	admin.MethodListRules:   newAdminHandler((*controller).listRules),
-	admin.MethodSetBalancer: newAdminHandler((*controller).setBalancer),
-	admin.MethodSettings:    newAdminHandler((*controller).updateSettings),
-	admin.MethodAddShard:    newAdminHandler((*controller).addShard),
-	admin.MethodRemoveShard: newAdminHandler((*controller).removeShard),
-	admin.MethodDrainNode:   newAdminHandler((*controller).drainNode),
-	admin.MethodRemoveNode:  newAdminHandler((*controller).removeNode),
+	admin.MethodStatus:      newAdminHandler((*adminController).getStatus),
+	admin.MethodProgress:    newAdminHandler((*adminController).getProgress),
+	admin.MethodSplit:       newAdminHandler((*adminController).splitTarget),
+	admin.MethodMove:        newAdminHandler((*adminController).moveTarget),
+	admin.MethodCancel:      newAdminHandler((*adminController).cancelWork),
+	admin.MethodSetRule:     newAdminHandler((*adminController).setRule),
+	admin.MethodClearRules:  newAdminHandler((*adminController).clearRules),
+	admin.MethodListRules:   newAdminHandler((*adminController).listRules),
+	admin.MethodSetBalancer: newAdminHandler((*adminController).setBalancer),
+	admin.MethodSettings:    newAdminHandler((*adminController).updateSettings),
+	admin.MethodAddShard:    newAdminHandler((*adminController).addShard),
+	admin.MethodRemoveShard: newAdminHandler((*adminController).removeShard),
+	admin.MethodDrainNode:   newAdminHandler((*adminController).drainNode),
+	admin.MethodRemoveNode:  newAdminHandler((*adminController).removeNode),
 
-	admin.MethodRecoverShard:  newAdminHandler((*controller).recoverShard),
-	admin.MethodFinishUpgrade: newAdminHandler((*controller).finishUpgrade),
-	admin.MethodFindRevision:  newAdminHandler((*controller).findRevision),
-	admin.MethodRecordBackup:  newAdminHandler((*controller).recordBackup),
+	admin.MethodRecoverShard:  newAdminHandler((*adminController).recoverShard),
+	admin.MethodFinishUpgrade: newAdminHandler((*adminController).finishUpgrade),
+	admin.MethodFindRevision:  newAdminHandler((*adminController).findRevision),
+	admin.MethodRecordBackup:  newAdminHandler((*adminController).recordBackup),
 }
 
-func (c *controller) serveAdmin(task *eventloop.Task, method string, body []byte) ([]byte, error) {
+func (c *adminController) serveAdmin(task *eventloop.Task, method string, body []byte) ([]byte, error) {
 	handler := adminHandlers[method]
 	if handler == nil {
 		return nil, fmt.Errorf("unknown admin method %q: use the kshard binary that the cluster runs", method)
@@ -86,8 +108,12 @@ func (c *controller) serveAdmin(task *eventloop.Task, method string, body []byte
 	return body, err
 }
 
+func (c *adminController) getStatus(task *eventloop.Task, request admin.StatusRequest) (admin.Status, error) {
+	return c.status.getStatus(task, request)
+}
+
 // executeCommands runs the commands in order, but none if the current state would refuse any.
-func (c *controller) executeCommands(task *eventloop.Task, commands ...catalog.Command) (err error) {
+func (c *adminController) executeCommands(task *eventloop.Task, commands ...catalog.Command) (err error) {
 	c.planLock.acquire(task)
 	defer c.planLock.release()
 	state := c.View.GetState()
@@ -104,7 +130,7 @@ func (c *controller) executeCommands(task *eventloop.Task, commands ...catalog.C
 	return nil
 }
 
-func (c *controller) resolveTarget(target admin.Target) (keyspace.Span, error) {
+func (c *adminController) resolveTarget(target admin.Target) (keyspace.Span, error) {
 	prefix, err := target.ResolvePrefix(c.View.GetState().GetLayout())
 	return keyspace.NewPrefixSpan(prefix), err
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
-func (c *controller) findRevision(_ *eventloop.Task, request admin.FindRevisionRequest) (wire.Revision, error) {
+func (c *adminController) findRevision(_ *eventloop.Task, request admin.FindRevisionRequest) (wire.Revision, error) {
 	revision := c.Catalog.FindRevision(request.Age)
 	if revision == 0 || revision < c.View.GetState().CompactRevision {
 		return 0, fmt.Errorf("no retained revision is %v old; the history covers about %v",
@@ -19,7 +19,7 @@ func (c *controller) findRevision(_ *eventloop.Task, request admin.FindRevisionR
 	return revision, nil
 }
 
-func (c *controller) recordBackup(task *eventloop.Task, request admin.RecordBackupRequest) (struct{}, error) {
+func (c *adminController) recordBackup(task *eventloop.Task, request admin.RecordBackupRequest) (struct{}, error) {
 	_, err := c.Catalog.Execute(task, catalog.RecordBackup{UnixTime: request.StartTime.Unix()})
 	return struct{}{}, err
 }

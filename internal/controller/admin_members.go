@@ -24,7 +24,7 @@ func findNode(state *cluster.State, id wire.NodeID) (*cluster.Node, error) {
 	return nil, fmt.Errorf("node %d does not exist; `kshard status` lists the nodes", id)
 }
 
-func (c *controller) addShard(task *eventloop.Task, request admin.AddShardRequest) (admin.Goal, error) {
+func (c *adminController) addShard(task *eventloop.Task, request admin.AddShardRequest) (admin.Goal, error) {
 	c.planLock.acquire(task)
 	defer c.planLock.release()
 	state := c.View.GetState()
@@ -33,7 +33,7 @@ func (c *controller) addShard(task *eventloop.Task, request admin.AddShardReques
 			return admin.Goal{AddedShard: shard.ID}, nil
 		}
 	}
-	hosts, replicaCount := c.listHosts(state, cluster.RoleStorage), cmp.Or(len(request.Nodes), request.ReplicaCount, state.Settings.ReplicaCount)
+	hosts, replicaCount := c.nodes.listHosts(state, cluster.RoleStorage), cmp.Or(len(request.Nodes), request.ReplicaCount, state.Settings.ReplicaCount)
 	if replicaCount != 3 && replicaCount != 5 && replicaCount != state.Settings.ReplicaCount {
 		return admin.Goal{}, fmt.Errorf("a shard has 3 or 5 replicas, not %d", replicaCount)
 	}
@@ -50,12 +50,12 @@ func (c *controller) addShard(task *eventloop.Task, request admin.AddShardReques
 	}
 	command := catalog.AddShards{FirstID: state.LastShardID + 1, Nodes: [][]wire.NodeID{request.Nodes}, CreationToken: request.Token, HasPinnedNodes: hasPinnedNodes}
 	_, err := c.Catalog.Execute(task, command)
-	c.observeShard(command.FirstID).exemptionEnd = c.loop.GetTime() + newShardExemption
+	c.groups.observeShard(command.FirstID).exemptionEnd = c.loop.GetTime() + newShardExemption
 	return admin.Goal{AddedShard: command.FirstID}, err
 }
 
 // removeShard takes the shard out of every rule and marks it as draining.
-func (c *controller) removeShard(task *eventloop.Task, request admin.ShardRequest) (admin.Goal, error) {
+func (c *adminController) removeShard(task *eventloop.Task, request admin.ShardRequest) (admin.Goal, error) {
 	state, goal := c.View.GetState(), admin.Goal{RemovedShard: request.Shard}
 	if _, err := findDataShard(state, request.Shard); err != nil {
 		return goal, err
@@ -83,11 +83,11 @@ func visitHostedReplicas(state *cluster.State, node wire.NodeID, visit func(clus
 	}
 }
 
-func (c *controller) drainNode(task *eventloop.Task, request admin.NodeRequest) (admin.Goal, error) {
+func (c *adminController) drainNode(task *eventloop.Task, request admin.NodeRequest) (admin.Goal, error) {
 	state := c.View.GetState()
 	_, err := findNode(state, request.Node)
 	visitHostedReplicas(state, request.Node, func(shard cluster.Shard, replica cluster.Replica) {
-		if !replica.IsLeaving && !isReconfiguring(shard) && !canShrink(shard) && len(c.listSpareNodes(state, shard)) == 0 {
+		if !replica.IsLeaving && !isReconfiguring(shard) && !canShrink(shard) && len(c.nodes.listSpareNodes(state, shard)) == 0 {
 			err = fmt.Errorf("no other live %s node can take the replica of %s; start one first", getHostRole(shard.ID), nameGroup(shard.ID))
 		}
 	})
@@ -97,13 +97,13 @@ func (c *controller) drainNode(task *eventloop.Task, request admin.NodeRequest) 
 	return admin.Goal{DrainedNode: request.Node}, c.executeCommands(task, catalog.SetNodeDraining{Node: request.Node, IsDraining: true})
 }
 
-func (c *controller) removeNode(task *eventloop.Task, request admin.NodeRequest) (admin.Goal, error) {
+func (c *adminController) removeNode(task *eventloop.Task, request admin.NodeRequest) (admin.Goal, error) {
 	command := catalog.RemoveNode{Node: request.Node}
 	if _, _, err := catalog.ApplyCommand(c.View.GetState(), command); err != nil {
 		return admin.Goal{}, err
 	}
 	// A running node would register again. One that has just stopped still counts as live.
-	for deadline := c.loop.GetTime() + liveNodeTimeout; c.isLive(request.Node); task.Sleep(retryInterval) {
+	for deadline := c.loop.GetTime() + liveNodeTimeout; c.nodes.isLive(request.Node); task.Sleep(retryInterval) {
 		if c.loop.GetTime() > deadline {
 			return admin.Goal{}, fmt.Errorf("node %d is running; stop its process first", request.Node)
 		}

@@ -19,7 +19,7 @@ const (
 	survivorAttemptCount = 3
 )
 
-func (c *controller) recoverShard(task *eventloop.Task, request admin.RecoverShardRequest) (admin.ShardRecovery, error) {
+func (c *adminController) recoverShard(task *eventloop.Task, request admin.RecoverShardRequest) (admin.ShardRecovery, error) {
 	state := c.View.GetState()
 	if state.FindReplacement(request.Shard) != nil {
 		return c.describeReplacement(request.Shard), nil
@@ -51,7 +51,7 @@ func (c *controller) recoverShard(task *eventloop.Task, request admin.RecoverSha
 }
 
 // describeReplacement takes a shard that has a successor in the view.
-func (c *controller) describeReplacement(shard wire.ShardID) admin.ShardRecovery {
+func (c *adminController) describeReplacement(shard wire.ShardID) admin.ShardRecovery {
 	state := c.View.GetState()
 	done := state.FindReplacement(shard)
 	reply := admin.ShardRecovery{
@@ -62,7 +62,7 @@ func (c *controller) describeReplacement(shard wire.ShardID) admin.ShardRecovery
 		reply.UnfilledShard = fill.Shard
 	}
 	for _, node := range state.Nodes {
-		if node.HasRole(cluster.RoleGateway) && !c.isLive(node.ID) {
+		if node.HasRole(cluster.RoleGateway) && !c.nodes.isLive(node.ID) {
 			reply.UninformedGateways = append(reply.UninformedGateways, node.ID)
 		}
 	}
@@ -71,9 +71,9 @@ func (c *controller) describeReplacement(shard wire.ShardID) admin.ShardRecovery
 
 // getGatewayProgress is done once every live gateway has the catalog's version. Only a gateway without
 // a recovery in its view can pass on a late acknowledgement of the replaced shard.
-func (c *controller) getGatewayProgress(state *cluster.State, version uint64) admin.Progress {
+func (c *adminController) getGatewayProgress(state *cluster.State, version uint64) admin.Progress {
 	for _, node := range state.Nodes {
-		if node.HasRole(cluster.RoleGateway) && c.isLive(node.ID) && c.Catalog.GetContact(node.ID).CatalogVersion < version {
+		if node.HasRole(cluster.RoleGateway) && c.nodes.isLive(node.ID) && c.Catalog.GetContact(node.ID).CatalogVersion < version {
 			return admin.Progress{Remaining: fmt.Sprintf("gateway %d has not received catalog version %d", node.ID, version)}
 		}
 	}
@@ -93,7 +93,7 @@ func listFillProblems(state *cluster.State, types []admin.Type) (problems []admi
 }
 
 // listSurvivors returns the replicas of shard that answer and have data, with the longest log first.
-func (c *controller) listSurvivors(task *eventloop.Task, shard *cluster.Shard) []*wire.SurvivorReply {
+func (c *adminController) listSurvivors(task *eventloop.Task, shard *cluster.Shard) []*wire.SurvivorReply {
 	survivors := make([]*wire.SurvivorReply, len(shard.Replicas))
 	task.RunParallel(len(shard.Replicas), func(task *eventloop.Task, index int) {
 		id := shard.Replicas[index].ID
@@ -110,7 +110,7 @@ func (c *controller) listSurvivors(task *eventloop.Task, shard *cluster.Shard) [
 	return survivors
 }
 
-func (c *controller) planRecovery(state *cluster.State, shard *cluster.Shard, survivors []*wire.SurvivorReply, request admin.RecoverShardRequest) (admin.ShardRecovery, wire.ReplicaLog, error) {
+func (c *adminController) planRecovery(state *cluster.State, shard *cluster.Shard, survivors []*wire.SurvivorReply, request admin.RecoverShardRequest) (admin.ShardRecovery, wire.ReplicaLog, error) {
 	plan := admin.ShardRecovery{Spans: state.ListShardSpans(shard.ID)}
 	var survivorIDs []wire.ReplicaID
 	for _, survivor := range survivors {
@@ -124,7 +124,7 @@ func (c *controller) planRecovery(state *cluster.State, shard *cluster.Shard, su
 	}
 	source := &wire.SurvivorReply{}
 	switch {
-	case c.observeShard(shard.ID).hasLeader() || (len(survivors) > 0 && survivors[0].Log.HasMajority(survivorIDs)):
+	case c.groups.observeShard(shard.ID).hasLeader() || (len(survivors) > 0 && survivors[0].Log.HasMajority(survivorIDs)):
 		return plan, source.Log, fmt.Errorf("shard %d has a leader or a majority of its replicas, and repairs itself; see `kshard status`", shard.ID)
 	case request.IsEmpty:
 	case len(survivors) == 0:
@@ -141,7 +141,7 @@ func (c *controller) planRecovery(state *cluster.State, shard *cluster.Shard, su
 	remaining := *state
 	remaining.Shards = slices.DeleteFunc(slices.Clone(state.Shards), func(other cluster.Shard) bool { return other.ID == shard.ID })
 	// A new controller takes every node for live at first.
-	hosts := slices.DeleteFunc(c.listHosts(&remaining, cluster.RoleStorage), func(host placement.Node) bool { return !c.Catalog.GetContact(host.ID).HasReport })
+	hosts := slices.DeleteFunc(c.nodes.listHosts(&remaining, cluster.RoleStorage), func(host placement.Node) bool { return !c.Catalog.GetContact(host.ID).HasReport })
 	var err error
 	plan.Nodes, err = placement.SelectSuccessorNodes(hosts, sourceHost, len(shard.ListVoters()))
 	return plan, source.Log, err

@@ -13,11 +13,11 @@ import (
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
-func (c *controller) moveTarget(task *eventloop.Task, request admin.MoveRequest) (admin.Goal, error) {
+func (c *adminController) moveTarget(task *eventloop.Task, request admin.MoveRequest) (admin.Goal, error) {
 	return c.setRule(task, admin.SetRuleRequest{Target: request.Target, Kind: admin.RulePin, Shards: []wire.ShardID{request.To}})
 }
 
-func (c *controller) setRule(task *eventloop.Task, request admin.SetRuleRequest) (admin.Goal, error) {
+func (c *adminController) setRule(task *eventloop.Task, request admin.SetRuleRequest) (admin.Goal, error) {
 	span, err := c.resolveTarget(request.Target)
 	if err != nil {
 		return admin.Goal{}, err
@@ -47,10 +47,10 @@ func listOtherRules(state *cluster.State, span keyspace.Span) []cluster.Placemen
 }
 
 // replaceRules makes rules the only ones inside span, which target names.
-func (c *controller) replaceRules(task *eventloop.Task, target admin.Target, span keyspace.Span, rules []cluster.PlacementRule) (admin.Goal, error) {
+func (c *adminController) replaceRules(task *eventloop.Task, target admin.Target, span keyspace.Span, rules []cluster.PlacementRule) (admin.Goal, error) {
 	var goal admin.Goal
 	// A misspelled resource is a valid prefix, so emptiness is the only sign of the mistake.
-	if target.IsResource() && c.isKnownEmpty(task, span) {
+	if target.IsResource() && c.keys.isKnownEmpty(task, span) {
 		goal.Warnings = []string{fmt.Sprintf("%q has no keys yet; if it should, check that %q is a plural, or PLURAL.GROUP for a custom resource", span.Start, target.Name)}
 	}
 	if err := c.executeCommands(task, catalog.ReplaceRules{Span: span, Rules: rules}); err != nil {
@@ -60,7 +60,7 @@ func (c *controller) replaceRules(task *eventloop.Task, target admin.Target, spa
 	return goal, nil
 }
 
-func (c *controller) listRules(*eventloop.Task, struct{}) ([]admin.Rule, error) {
+func (c *adminController) listRules(*eventloop.Task, struct{}) ([]admin.Rule, error) {
 	return describeRules(c.View.GetState()), nil
 }
 
@@ -87,7 +87,7 @@ func describeRules(state *cluster.State) []admin.Rule {
 	return described
 }
 
-func (c *controller) clearRules(task *eventloop.Task, request admin.ClearRulesRequest) (cleared []admin.Rule, err error) {
+func (c *adminController) clearRules(task *eventloop.Task, request admin.ClearRulesRequest) (cleared []admin.Rule, err error) {
 	var span keyspace.Span
 	if request.Target != nil {
 		if span, err = c.resolveTarget(*request.Target); err != nil {
@@ -103,7 +103,7 @@ func (c *controller) clearRules(task *eventloop.Task, request admin.ClearRulesRe
 	return cleared, c.executeCommands(task, catalog.ReplaceRules{Span: span})
 }
 
-func (c *controller) cancelWork(task *eventloop.Task, request admin.CancelRequest) (admin.CancelReply, error) {
+func (c *adminController) cancelWork(task *eventloop.Task, request admin.CancelRequest) (admin.CancelReply, error) {
 	c.planLock.acquire(task)
 	defer c.planLock.release()
 	state := c.View.GetState()
@@ -146,8 +146,8 @@ func (c *controller) cancelWork(task *eventloop.Task, request admin.CancelReques
 		if node.IsDraining {
 			addCommand(catalog.SetNodeDraining{Node: node.ID}, "the drain of node %d", node.ID)
 		}
-		if c.getFailures(*node).Penalty.FailureCount > 0 && !c.isDown(node.ID) {
-			c.forgetFailures(node.ID)
+		if c.nodes.getFailures(*node).Penalty.FailureCount > 0 && !c.nodes.isDown(node.ID) {
+			c.nodes.forgetFailures(node.ID)
 			reply.Cancelled = append(reply.Cancelled, fmt.Sprintf("the penalty of node %d", node.ID))
 			if c.loop.IsVersionActive(wire.Version4) {
 				commands = append(commands, catalog.SetNodeFailures{Updates: []catalog.FailureUpdate{{Node: node.ID}}})

@@ -6,13 +6,14 @@ import (
 	"github.com/rovana-cloud/kshard/internal/admin"
 	"github.com/rovana-cloud/kshard/internal/catalog"
 	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
-func (c *controller) setBalancer(task *eventloop.Task, request admin.BalancerRequest) (struct{}, error) {
+func (c *adminController) setBalancer(task *eventloop.Task, request admin.BalancerRequest) (struct{}, error) {
 	return struct{}{}, c.executeCommands(task, catalog.UpdateSettings{IsBalancerEnabled: &request.IsEnabled})
 }
 
-func (c *controller) updateSettings(task *eventloop.Task, request admin.SettingsRequest) (admin.Settings, error) {
+func (c *adminController) updateSettings(task *eventloop.Task, request admin.SettingsRequest) (admin.Settings, error) {
 	if request != (admin.SettingsRequest{}) {
 		command := catalog.UpdateSettings{ReplicaCount: request.ReplicaCount, MinRetention: request.MinRetention, MaxHistoryAge: request.MaxHistoryAge}
 		if err := c.executeCommands(task, command); err != nil {
@@ -39,4 +40,8 @@ func (c *controller) updateSettings(task *eventloop.Task, request admin.Settings
 		described.Warnings = append(described.Warnings, "max_history_age is below min_retention, so history is kept for min_retention")
 	}
 	return described, nil
+}
+
+func (c *adminController) finishUpgrade(task *eventloop.Task, _ struct{}) (wire.Version, error) {
+	return wire.MaxVersion, c.executeCommands(task, c.versions.prepareActivation(task))
 }

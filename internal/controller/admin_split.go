@@ -18,12 +18,12 @@ import (
 // shards. Each part is a rule and a move, and moves become slower as the number of rules grows.
 const maxExplicitPartCount = 1024
 
-func (c *controller) splitTarget(task *eventloop.Task, request admin.SplitRequest) (admin.Goal, error) {
+func (c *adminController) splitTarget(task *eventloop.Task, request admin.SplitRequest) (admin.Goal, error) {
 	span, err := c.resolveTarget(request.Target)
 	if err != nil {
 		return admin.Goal{}, err
 	}
-	c.probeGroups(task, listDataShards(c.View.GetState()))
+	c.groups.probeGroups(task, listDataShards(c.View.GetState()))
 	boundaries, err := c.selectBoundaries(task, span, request)
 	if err != nil {
 		return admin.Goal{}, err
@@ -36,7 +36,7 @@ func (c *controller) splitTarget(task *eventloop.Task, request admin.SplitReques
 			shards, isExclusive = slices.Clone(rule.Shards), rule.IsExclusive
 		}
 	}
-	if shards = slices.DeleteFunc(shards, func(id wire.ShardID) bool { return !c.observeShard(id).hasLeader() }); len(shards) == 0 {
+	if shards = slices.DeleteFunc(shards, func(id wire.ShardID) bool { return !c.groups.observeShard(id).hasLeader() }); len(shards) == 0 {
 		return admin.Goal{}, errors.New("no shard that could receive a part has a leader; see `kshard status`")
 	}
 	c.sortByLoad(state, shards)
@@ -52,13 +52,13 @@ func (c *controller) splitTarget(task *eventloop.Task, request admin.SplitReques
 }
 
 // selectBoundaries returns the ascending keys inside span that each start a part.
-func (c *controller) selectBoundaries(task *eventloop.Task, span keyspace.Span, request admin.SplitRequest) ([]string, error) {
+func (c *adminController) selectBoundaries(task *eventloop.Task, span keyspace.Span, request admin.SplitRequest) ([]string, error) {
 	boundaryCount := len(request.At) + len(request.AtKeys)
 	if boundaryCount == 0 {
 		if request.Parts < 2 || request.Parts > balancer.MaxPartCount {
 			return nil, fmt.Errorf("--parts is %d, but must be from 2 to %d", request.Parts, balancer.MaxPartCount)
 		}
-		profile, err := c.measureSpan(task, span, request.Parts)
+		profile, err := c.keys.measureSpan(task, span, request.Parts)
 		if err != nil {
 			return nil, err
 		}
@@ -88,13 +88,13 @@ func (c *controller) selectBoundaries(task *eventloop.Task, span keyspace.Span, 
 }
 
 // sortByLoad puts the best destinations first: by traffic, then size, then number of routes.
-func (c *controller) sortByLoad(state *cluster.State, shards []wire.ShardID) {
+func (c *adminController) sortByLoad(state *cluster.State, shards []wire.ShardID) {
 	routeCounts := map[wire.ShardID]int{}
 	for _, route := range state.Routing {
 		routeCounts[route.Shard]++
 	}
 	slices.SortStableFunc(shards, func(a, b wire.ShardID) int {
-		loadA, loadB := c.observeShard(a).getLoad(), c.observeShard(b).getLoad()
+		loadA, loadB := c.groups.observeShard(a).getLoad(), c.groups.observeShard(b).getLoad()
 		return cmp.Or(cmp.Compare(loadA.ReadsPerSecond+loadA.WritesPerSecond, loadB.ReadsPerSecond+loadB.WritesPerSecond),
 			cmp.Compare(loadA.ByteCount, loadB.ByteCount), cmp.Compare(routeCounts[a], routeCounts[b]))
 	})

@@ -18,9 +18,9 @@ var alarmSummaries = map[cluster.AlarmKind]string{
 }
 
 // listAlarmProblems describes the active alarms of the nodes' last heartbeats.
-func (c *controller) listAlarmProblems(state *cluster.State, types []admin.Type) (problems []admin.Problem) {
+func (r *statusReporter) listAlarmProblems(state *cluster.State, types []admin.Type) (problems []admin.Problem) {
 	for _, node := range state.Nodes {
-		for _, alarm := range c.Catalog.GetContact(node.ID).Report.Alarms {
+		for _, alarm := range r.Catalog.GetContact(node.ID).Report.Alarms {
 			if !alarm.IsResolved {
 				problems = append(problems, admin.Problem{Description: describeAlarm(node.ID, alarm), AffectedTypes: listAffectedTypes(state, types, alarm.Shard)})
 			}

@@ -7,11 +7,24 @@
 //
 // Operator commands are declarative. A move, a split and a drain each record the requested end
 // state, as a placement rule or a flag, and the controller works until the cluster matches it.
+//
+// Each part owns its state, which only the event loop may touch:
+//
+//	nodeMonitor, groupMonitor  liveness and penalties of nodes; leaders, replicas and load of groups
+//	replicaController          repairs, drains and replica moves
+//	spanController             which spans move
+//	moveController             the steps of each move
+//	leaderController           leadership transfers
+//	keySurveyor                key counts and sizes
+//	statusReporter             status, problems and metrics
+//	adminController            the admin API
+//
+// All parts read the two monitors, through observer. They see each other only through the interfaces
+// in their fields.
 package controller
 
 import (
 	"cmp"
-	"maps"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/catalog"
@@ -72,37 +85,14 @@ const (
 // MinDeadNodeTimeout is the silence after which a node counts as down at all.
 const MinDeadNodeTimeout = liveNodeTimeout
 
-// reconcileInterval is the longest time between two comparisons of the actual and requested state.
-const reconcileInterval = time.Second
-
-// controller is the state of one term of catalog leadership.
+// controller connects the parts of one term of catalog leadership, and runs their tasks.
 type controller struct {
-	Options
-	loop *eventloop.Loop
-	// changed is broadcast when the catalog or a measurement changes.
-	changed  eventloop.Signal
+	*term
 	services []*eventloop.Task
-
-	moveSteps        taskSet[moveStepKey]
-	reconfigurations taskSet[reconfigurationKey]
-
-	// planLock is held from reading the rules until the resulting commands have executed, so that
-	// no move starts from rules that an operator has just replaced.
-	planLock taskLock
-
-	shards       map[wire.ShardID]*shardObservation
-	failures     map[wire.NodeID]cluster.NodeFailures
-	usage        usageHistory
-	survey       typeSurvey
-	moveProgress map[wire.MoveID]int64
-	// moveProgressTimes holds when each move last changed its phase or copied data.
-	moveProgressTimes map[wire.MoveID]time.Duration
-	// isFencing holds the undecided moves whose source this controller has asked to fence.
-	isFencing   map[wire.MoveID]bool
-	recentMoves []recentMove
-	transfers   transferHistory
-
-	completedMoveCount, failedMoveCount uint64
+	replicas *replicaController
+	moves    *moveController
+	status   *statusReporter
+	admin    *adminController
 }
 
 // Runner holds the controller of the current term, if the node leads the catalog.
@@ -135,20 +125,27 @@ func Start(loop *eventloop.Loop, options Options) *Runner {
 		if r.current == nil {
 			return nil, catalog.ErrUnavailable
 		}
-		return r.current.serveAdmin(task, method, body)
+		return r.current.admin.serveAdmin(task, method, body)
 	})
 	return r
 }
 
 func startTerm(loop *eventloop.Loop, options Options) *controller {
-	c := &controller{
-		Options: options, loop: loop,
-		shards: map[wire.ShardID]*shardObservation{}, moveProgress: map[wire.MoveID]int64{}, isFencing: map[wire.MoveID]bool{},
-		moveProgressTimes: map[wire.MoveID]time.Duration{}, transfers: transferHistory{}, failures: map[wire.NodeID]cluster.NodeFailures{},
+	t := &term{Options: options, loop: loop}
+	o := observer{
+		term:   t,
+		nodes:  &nodeMonitor{term: t, failures: map[wire.NodeID]cluster.NodeFailures{}},
+		groups: &groupMonitor{term: t, shards: map[wire.ShardID]*shardObservation{}},
 	}
+	c := &controller{term: t, replicas: &replicaController{observer: o}, moves: newMoveController(o)}
+	formation, disks, versions, keys := &formationController{o}, &diskController{o}, &versionController{t}, &keySurveyor{observer: o}
+	spans := &spanController{observer: o, moves: c.moves, planLock: &taskLock{}}
+	leaders := &leaderController{observer: o, transfers: transferHistory{}}
+	c.status = &statusReporter{observer: o, replicas: c.replicas, moves: c.moves, keys: keys, versions: versions}
+	c.admin = &adminController{observer: o, planLock: spans.planLock, status: c.status, replicas: c.replicas, moves: c.moves, keys: keys, versions: versions}
 	for _, service := range []func(*eventloop.Task){
-		c.formCluster, c.monitorShards, c.placeSpans, c.repairReplicas, c.spreadLeaders, c.relieveDiskPressure, c.repeatSurveys,
-		c.activateVersionAfterDelay, c.moveReplicas, c.markSlowNodes, c.evacuateLeaders, c.recordFailures,
+		formation.formCluster, o.groups.monitorShards, spans.placeSpans, c.replicas.repairReplicas, leaders.spreadLeaders, disks.relieveDiskPressure,
+		keys.repeatSurveys, versions.activateVersionAfterDelay, c.replicas.moveReplicas, leaders.markSlowNodes, leaders.evacuateLeaders, o.nodes.recordFailures,
 	} {
 		c.services = append(c.services, loop.StartTask(service))
 	}
@@ -160,46 +157,13 @@ func (c *controller) stop() {
 	for _, task := range c.services {
 		task.Cancel()
 	}
-	c.moveSteps.synchronize(c.loop, nil, nil)
-	c.reconfigurations.synchronize(c.loop, nil, nil)
+	c.moves.synchronizeTasks(&cluster.State{})
+	c.replicas.synchronizeTasks(&cluster.State{})
 }
 
 func (c *controller) handleCatalogChange() {
 	state := c.View.GetState()
-	maps.DeleteFunc(c.moveProgressTimes, func(id wire.MoveID, _ time.Duration) bool { return state.FindMove(id) == nil })
-	c.moveSteps.synchronize(c.loop, listMoveSteps(state), c.runMoveStep)
-	c.reconfigurations.synchronize(c.loop, listReconfigurations(state), c.reconfigureGroup)
+	c.moves.synchronizeTasks(state)
+	c.replicas.synchronizeTasks(state)
 	c.changed.Broadcast()
-}
-
-// reconcileForever calls reconcile after every change, and at least every reconcileInterval. The
-// calls are minDelay apart, which bounds their cost during a burst of changes.
-func (c *controller) reconcileForever(task *eventloop.Task, minDelay time.Duration, reconcile func(*eventloop.Task)) {
-	for {
-		version := c.View.GetState().Version
-		reconcile(task)
-		if task.Sleep(minDelay); c.View.GetState().Version == version {
-			c.changed.Wait(task, reconcileInterval)
-		}
-	}
-}
-
-// tryCommand executes a command that a later reconciliation repeats if it is still needed.
-func (c *controller) tryCommand(task *eventloop.Task, command catalog.Command) bool {
-	_, err := c.Catalog.Execute(task, command)
-	if err != nil {
-		c.loop.Logger.Warn("catalog command failed", "command", command, "error", err)
-	}
-	return err == nil
-}
-
-// isApplicable reports whether state meets the preconditions of command.
-func isApplicable(state *cluster.State, command catalog.Command) bool {
-	_, _, err := catalog.ApplyCommand(state, command)
-	return err == nil
-}
-
-// listDataShards returns all shards but the catalog.
-func listDataShards(state *cluster.State) []cluster.Shard {
-	return state.Shards[min(1, len(state.Shards)):]
 }

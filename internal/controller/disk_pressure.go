@@ -1,11 +1,9 @@
 package controller
 
 import (
-	"slices"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/catalog"
-	"github.com/rovana-cloud/kshard/internal/cluster"
 	"github.com/rovana-cloud/kshard/internal/eventloop"
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
@@ -19,10 +17,13 @@ const (
 	pressureRetention = 5 * time.Minute
 )
 
+// diskController compacts the shards that are low on space.
+type diskController struct{ observer }
+
 // relieveDiskPressure shortens the history of the shards that are low on space, before they refuse
 // growth: first by applying Compact calls without the minimum retention, and then without waiting
 // for such calls. The catalog itself paces the compaction of all other shards.
-func (c *controller) relieveDiskPressure(task *eventloop.Task) {
+func (c *diskController) relieveDiskPressure(task *eventloop.Task) {
 	// durations holds, for each shard that is low on space, how long that has lasted.
 	var durations map[wire.ShardID]time.Duration
 	for ; ; task.Sleep(diskPressureInterval) {
@@ -30,7 +31,7 @@ func (c *controller) relieveDiskPressure(task *eventloop.Task) {
 		durations = map[wire.ShardID]time.Duration{}
 		var requested, escalated []wire.ShardID
 		for _, shard := range listDataShards(state) {
-			if state.IsIngesting || !c.isLowOnSpace(state, shard) {
+			if state.IsIngesting || !c.nodes.isLowOnSpace(state, shard) {
 				continue
 			}
 			durations[shard.ID] = previous[shard.ID] + diskPressureInterval
@@ -46,21 +47,11 @@ func (c *controller) relieveDiskPressure(task *eventloop.Task) {
 	}
 }
 
-func (c *controller) compactShards(task *eventloop.Task, shards []wire.ShardID, compaction catalog.ForceCompaction) {
+func (c *diskController) compactShards(task *eventloop.Task, shards []wire.ShardID, compaction catalog.ForceCompaction) {
 	if len(shards) == 0 {
 		return
 	}
 	c.loop.Logger.Warn("shards are low on disk space; discarding history before min_retention",
 		"shards", shards, "older_than", compaction.Age, "is_requested_only", compaction.IsRequestedOnly)
 	c.tryCommand(task, catalog.CompactShards{ForceCompaction: compaction, Shards: shards})
-}
-
-func (c *controller) isUnderDiskPressure(node cluster.Node) bool {
-	return node.HasRole(cluster.RoleStorage) && c.isLive(node.ID) && c.Catalog.GetContact(node.ID).Report.IsLowOnSpace
-}
-
-// isLowOnSpace reports whether any replica of shard is on a node under disk pressure. One suffices,
-// since a node whose disk fills up stops.
-func (c *controller) isLowOnSpace(state *cluster.State, shard cluster.Shard) bool {
-	return slices.ContainsFunc(shard.ListVoters(), func(voter wire.ReplicaID) bool { return c.isUnderDiskPressure(*state.FindNode(voter.GetNode())) })
 }

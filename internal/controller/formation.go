@@ -13,13 +13,16 @@ import (
 
 const formationPollInterval = 20 * time.Millisecond
 
+// formationController creates the first shards of a cluster.
+type formationController struct{ observer }
+
 // formCluster creates the first shards once the configured storage nodes have registered, or once
 // enough have and no other has followed for FormationTimeout.
-func (c *controller) formCluster(task *eventloop.Task) {
+func (c *formationController) formCluster(task *eventloop.Task) {
 	lastCount, lastChangeTime := 0, c.loop.GetTime()
 	for ; len(c.View.GetState().Routing) == 0; task.Sleep(formationPollInterval) {
 		state := c.View.GetState()
-		settings, hosts := state.Settings, c.listHosts(state, cluster.RoleStorage)
+		settings, hosts := state.Settings, c.nodes.listHosts(state, cluster.RoleStorage)
 		if len(hosts) != lastCount {
 			lastCount, lastChangeTime = len(hosts), c.loop.GetTime()
 		}
@@ -53,25 +56,4 @@ func buildInitialRouting(layout keyspace.Layout, first wire.ShardID, shardCount 
 		assignType("pods", 3)
 	}
 	return table
-}
-
-// listHosts returns the live nodes with role that may receive a new replica.
-func (c *controller) listHosts(state *cluster.State, role cluster.Role) []placement.Node {
-	replicaCounts := countReplicas(state)
-	var hosts []placement.Node
-	for _, node := range state.Nodes {
-		if c.canHost(node, role) {
-			hosts = append(hosts, c.describeHost(node, replicaCounts))
-		}
-	}
-	return hosts
-}
-
-func (c *controller) canHost(node cluster.Node, role cluster.Role) bool {
-	return node.HasRole(role) && node.Disk != 0 && !node.IsDraining && !c.isDown(node.ID) && !c.Catalog.GetContact(node.ID).Report.IsNearFull
-}
-
-// describeHost accepts a nil replicaCounts.
-func (c *controller) describeHost(node cluster.Node, replicaCounts map[wire.NodeID]int) placement.Node {
-	return placement.Node{ID: node.ID, Zone: node.Zone, ReplicaCount: replicaCounts[node.ID], Penalty: c.getFailures(node).Penalty}
 }

@@ -13,9 +13,15 @@ import (
 // idleLeaderRequests is the cost of leading an idle shard, in requests per second.
 const idleLeaderRequests = 500
 
+// leaderController decides which replica leads each group.
+type leaderController struct {
+	observer
+	transfers transferHistory
+}
+
 // spreadLeaders evens out the leaders' load over the nodes. It makes a transfer only if two
 // successive plans contain it, so a node that is restarting or stopping receives no leadership.
-func (c *controller) spreadLeaders(task *eventloop.Task) {
+func (c *leaderController) spreadLeaders(task *eventloop.Task) {
 	var previous []placement.Transfer
 	for {
 		task.Sleep(2 * c.loop.Tuning.Balancer.MonitorInterval)
@@ -29,9 +35,9 @@ func (c *controller) spreadLeaders(task *eventloop.Task) {
 	}
 }
 
-func (c *controller) transferLeaderships(task *eventloop.Task, transfers []placement.Transfer) {
+func (c *leaderController) transferLeaderships(task *eventloop.Task, transfers []placement.Transfer) {
 	runInParallel(task, transfers, probeTimeout, func(task *eventloop.Task, transfer placement.Transfer) {
-		if observation := c.observeShard(transfer.Shard); observation.hasLeader() {
+		if observation := c.groups.observeShard(transfer.Shard); observation.hasLeader() {
 			c.transfers.recordRequest(transfer, observation.group.Term, c.loop.GetTime())
 		}
 		c.loop.Logger.Info("transferring leadership", "shard", transfer.Shard, "new_leader", transfer.Node)
@@ -40,14 +46,14 @@ func (c *controller) transferLeaderships(task *eventloop.Task, transfers []place
 }
 
 // listLeaderGroups describes the elements of shards that have a leader.
-func (c *controller) listLeaderGroups(state *cluster.State, shards []cluster.Shard) []placement.Group {
+func (c *leaderController) listLeaderGroups(state *cluster.State, shards []cluster.Shard) []placement.Group {
 	requestRates := map[wire.ShardID]float64{}
 	for _, route := range state.Routing {
-		requestRates[route.Shard] += c.usage.profile.GetLoad(route.Span)[balancer.Requests]
+		requestRates[route.Shard] += c.groups.usage.profile.GetLoad(route.Span)[balancer.Requests]
 	}
 	var groups []placement.Group
 	for _, shard := range shards {
-		observation := c.observeShard(shard.ID)
+		observation := c.groups.observeShard(shard.ID)
 		if !observation.hasLeader() {
 			continue
 		}
@@ -56,7 +62,7 @@ func (c *controller) listLeaderGroups(state *cluster.State, shards []cluster.Sha
 		for _, replica := range observation.group.Replicas {
 			node := state.FindNode(replica.ID.GetNode())
 			isCurrent := replica.IsVoter && replica.IsActive && replica.IsCaughtUp && slices.Contains(shard.ListVoters(), replica.ID)
-			if isCurrent && node != nil && !node.IsDraining && node.SlowResource == "" && c.isLive(node.ID) && !c.Catalog.GetContact(node.ID).Report.LacksSequencer {
+			if isCurrent && node != nil && !node.IsDraining && node.SlowResource == "" && c.nodes.isLive(node.ID) && !c.Catalog.GetContact(node.ID).Report.LacksSequencer {
 				group.Successors = append(group.Successors, node.ID)
 			}
 		}

@@ -9,18 +9,18 @@ import (
 )
 
 // listLinkProblems describes the cut links between live nodes.
-func (c *controller) listLinkProblems(state *cluster.State) (problems []admin.Problem) {
+func (r *statusReporter) listLinkProblems(state *cluster.State) (problems []admin.Problem) {
 	reportersByPeer := map[wire.NodeID][]wire.NodeID{}
 	for _, node := range state.Nodes {
-		if !c.isLive(node.ID) {
+		if !r.nodes.isLive(node.ID) {
 			continue
 		}
-		for _, peer := range c.Catalog.GetContact(node.ID).Report.UnreachablePeers {
+		for _, peer := range r.Catalog.GetContact(node.ID).Report.UnreachablePeers {
 			reportersByPeer[peer] = append(reportersByPeer[peer], node.ID)
 		}
 	}
 	for _, node := range state.Nodes {
-		if reporters := reportersByPeer[node.ID]; len(reporters) > 0 && c.isLive(node.ID) {
+		if reporters := reportersByPeer[node.ID]; len(reporters) > 0 && r.nodes.isLive(node.ID) {
 			description := fmt.Sprintf("node %d does not answer nodes %v; if it is running, repair the network between them before you stop another node", node.ID, reporters)
 			problems = append(problems, admin.Problem{Description: description})
 		}

@@ -16,8 +16,6 @@ const (
 	// probeTimeout is short, because `kshard status` waits this long if a shard is down.
 	probeTimeout = 750 * time.Millisecond
 	usageTimeout = 2 * time.Second
-	// liveNodeTimeout is the silence after which a node counts as down.
-	liveNodeTimeout = 5 * time.Second
 	// historyRoundCount is the number of monitoring rounds that the load profile averages.
 	historyRoundCount = 6
 	// maxRoundSampleCount bounds the request samples that one round keeps for all shards together.
@@ -26,6 +24,13 @@ const (
 	minFailureBackoff = time.Second
 	maxFailureBackoff = 30 * time.Second
 )
+
+// groupMonitor probes the Raft groups. It owns the last observation of each, and their load profile.
+type groupMonitor struct {
+	*term
+	shards map[wire.ShardID]*shardObservation
+	usage  usageHistory
+}
 
 // shardObservation is what the controller last learned about a Raft group.
 type shardObservation struct {
@@ -45,11 +50,11 @@ type shardObservation struct {
 	moveBackoff     time.Duration
 }
 
-func (c *controller) observeShard(id wire.ShardID) *shardObservation {
-	if c.shards[id] == nil {
-		c.shards[id] = &shardObservation{}
+func (m *groupMonitor) observeShard(id wire.ShardID) *shardObservation {
+	if m.shards[id] == nil {
+		m.shards[id] = &shardObservation{}
 	}
-	return c.shards[id]
+	return m.shards[id]
 }
 
 func (o *shardObservation) hasLeader() bool { return o.group.Leader != 0 }
@@ -81,36 +86,31 @@ func (o *shardObservation) isBackingOff(now time.Duration) bool {
 	return o.moveFailure != nil && now-o.moveFailureTime < o.moveBackoff
 }
 
-// isLive reports whether the node has sent a heartbeat lately. At the start of a term, all have.
-func (c *controller) isLive(node wire.NodeID) bool {
-	return c.Catalog.GetContact(node).Silence < liveNodeTimeout
-}
-
 // probeGroups asks each group's leader for the state of its replicas.
-func (c *controller) probeGroups(task *eventloop.Task, shards []cluster.Shard) {
+func (m *groupMonitor) probeGroups(task *eventloop.Task, shards []cluster.Shard) {
 	runInParallel(task, shards, 8*probeTimeout, func(task *eventloop.Task, shard cluster.Shard) {
-		startTime := c.loop.GetTime()
-		reply, ok := c.Shards.CallLeader(task, &wire.GroupRequest{Target: wire.Target{Shard: shard.ID}}, probeTimeout).(*wire.GroupReply)
-		observation := c.observeShard(shard.ID)
+		startTime := m.loop.GetTime()
+		reply, ok := m.Shards.CallLeader(task, &wire.GroupRequest{Target: wire.Target{Shard: shard.ID}}, probeTimeout).(*wire.GroupReply)
+		observation := m.observeShard(shard.ID)
 		if ok && reply.Status == wire.StatusOK {
-			c.markLaggingReplicas(task, shard.ID, reply, c.loop.GetTime()-startTime)
+			m.markLaggingReplicas(task, shard.ID, reply, m.loop.GetTime()-startTime)
 			observation.group, observation.isUnreachable = *reply, false
 		} else if !observation.isUnreachable {
-			observation.group, observation.isUnreachable, observation.outageStart = wire.GroupReply{}, true, c.loop.GetTime()
+			observation.group, observation.isUnreachable, observation.outageStart = wire.GroupReply{}, true, m.loop.GetTime()
 		}
 	})
-	c.changed.Broadcast()
+	m.changed.Broadcast()
 }
 
-func (c *controller) monitorShards(task *eventloop.Task) {
+func (m *groupMonitor) monitorShards(task *eventloop.Task) {
 	for {
-		nextTime := c.loop.GetTime() + c.loop.Tuning.Balancer.MonitorInterval
-		state := c.View.GetState()
-		maps.DeleteFunc(c.shards, func(id wire.ShardID, _ *shardObservation) bool { return state.FindShard(id) == nil })
-		c.probeGroups(task, state.Shards)
-		c.collectUsage(task, listDataShards(state))
-		c.changed.Broadcast()
-		task.Sleep(nextTime - c.loop.GetTime())
+		nextTime := m.loop.GetTime() + m.loop.Tuning.Balancer.MonitorInterval
+		state := m.View.GetState()
+		maps.DeleteFunc(m.shards, func(id wire.ShardID, _ *shardObservation) bool { return state.FindShard(id) == nil })
+		m.probeGroups(task, state.Shards)
+		m.collectUsage(task, listDataShards(state))
+		m.changed.Broadcast()
+		task.Sleep(nextTime - m.loop.GetTime())
 	}
 }
 
@@ -128,14 +128,14 @@ type usageHistory struct {
 // isComplete reports whether the profile covers enough time to balance by.
 func (h *usageHistory) isComplete() bool { return len(h.rounds) == historyRoundCount }
 
-func (c *controller) refreshUsage(task *eventloop.Task, shard wire.ShardID) {
-	observation := c.observeShard(shard)
+func (m *groupMonitor) refreshUsage(task *eventloop.Task, shard wire.ShardID) {
+	observation := m.observeShard(shard)
 	if !observation.hasLeader() {
 		observation.usage.ReadCount, observation.usage.WriteCount, observation.usage.Samples = 0, 0, nil
 		return
 	}
 	request := &wire.UsageRequest{Target: wire.Target{Shard: shard}, WithBlocks: true}
-	if reply, ok := c.Shards.CallLeader(task, request, usageTimeout).(*wire.UsageReply); ok && reply.Status == wire.StatusOK {
+	if reply, ok := m.Shards.CallLeader(task, request, usageTimeout).(*wire.UsageReply); ok && reply.Status == wire.StatusOK {
 		if previous := observation.usage; reply.Window == 0 { // The leader is new.
 			reply.Window, reply.ReadCount, reply.WriteCount, reply.Samples = previous.Window, previous.ReadCount, previous.WriteCount, previous.Samples
 		}
@@ -143,19 +143,19 @@ func (c *controller) refreshUsage(task *eventloop.Task, shard wire.ShardID) {
 	}
 }
 
-func (c *controller) collectUsage(task *eventloop.Task, shards []cluster.Shard) {
-	runInParallel(task, shards, usageTimeout, func(task *eventloop.Task, shard cluster.Shard) { c.refreshUsage(task, shard.ID) })
+func (m *groupMonitor) collectUsage(task *eventloop.Task, shards []cluster.Shard) {
+	runInParallel(task, shards, usageTimeout, func(task *eventloop.Task, shard cluster.Shard) { m.refreshUsage(task, shard.ID) })
 	var usages []wire.UsageReply
 	for _, shard := range shards {
-		usage := c.observeShard(shard.ID).usage
-		usage.ReadCount *= c.loop.Tuning.Balancer.TrafficFactor
-		usage.WriteCount *= c.loop.Tuning.Balancer.TrafficFactor
-		usage.ApplyDuration *= time.Duration(c.loop.Tuning.Balancer.TrafficFactor)
+		usage := m.observeShard(shard.ID).usage
+		usage.ReadCount *= m.loop.Tuning.Balancer.TrafficFactor
+		usage.WriteCount *= m.loop.Tuning.Balancer.TrafficFactor
+		usage.ApplyDuration *= time.Duration(m.loop.Tuning.Balancer.TrafficFactor)
 		usages = append(usages, usage)
 	}
-	history := c.usage
+	history := m.usage
 	task.RunInBackground(func() { history = history.addRound(usages) })
-	c.usage = history
+	m.usage = history
 }
 
 // addRound returns the history with the usage of every shard as its newest round.

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"fmt"
+	"maps"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/catalog"
@@ -51,6 +52,32 @@ const (
 	retryInterval       = 100 * time.Millisecond
 )
 
+// moveController drives the moves that the catalog has recorded, and owns their progress.
+type moveController struct {
+	observer
+	moveSteps    taskSet[moveStepKey]
+	moveProgress map[wire.MoveID]int64
+	// moveProgressTimes holds when each move last changed its phase or copied data.
+	moveProgressTimes map[wire.MoveID]time.Duration
+	// isFencing holds the undecided moves whose source this controller has asked to fence.
+	isFencing   map[wire.MoveID]bool
+	recentMoves []recentMove
+
+	completedMoveCount, failedMoveCount uint64
+}
+
+func newMoveController(o observer) *moveController {
+	return &moveController{
+		observer: o, moveProgress: map[wire.MoveID]int64{}, moveProgressTimes: map[wire.MoveID]time.Duration{}, isFencing: map[wire.MoveID]bool{},
+	}
+}
+
+// synchronizeTasks runs one task for each step that the moves of state need.
+func (c *moveController) synchronizeTasks(state *cluster.State) {
+	maps.DeleteFunc(c.moveProgressTimes, func(id wire.MoveID, _ time.Duration) bool { return state.FindMove(id) == nil })
+	c.moveSteps.synchronize(c.loop, listMoveSteps(state), c.runMoveStep)
+}
+
 // moveStepKey identifies a task of a move. shard is zero while the move is copying.
 type moveStepKey struct {
 	move  wire.MoveID
@@ -73,7 +100,7 @@ func listMoveSteps(state *cluster.State) []moveStepKey {
 	return keys
 }
 
-func (c *controller) runMoveStep(task *eventloop.Task, key moveStepKey) {
+func (c *moveController) runMoveStep(task *eventloop.Task, key moveStepKey) {
 	move := *c.View.GetState().FindMove(key.move)
 	c.moveProgressTimes[move.ID] = c.loop.GetTime()
 	if key.shard != 0 {
@@ -84,7 +111,7 @@ func (c *controller) runMoveStep(task *eventloop.Task, key moveStepKey) {
 	decision := catalog.DecideMove{Move: move.ID, Phase: cluster.MoveCommitted}
 	if failure := c.copySpan(task, move); failure != nil {
 		c.loop.Logger.Warn("aborting a move", "move", move.ID, "span", move.Span.String(), "error", failure)
-		c.observeShard(failure.shard).recordMoveFailure(c.loop.GetTime(), failure)
+		c.groups.observeShard(failure.shard).recordMoveFailure(c.loop.GetTime(), failure)
 		decision.Phase = cluster.MoveAborted
 		c.failedMoveCount++
 	}
@@ -110,7 +137,7 @@ var stepNames = map[wire.MoveStep]string{
 }
 
 // callMoveStep sends one step to the leader of shard. fence is zero except for wire.StepConfirm.
-func (c *controller) callMoveStep(task *eventloop.Task, move cluster.Move, shard wire.ShardID, step wire.MoveStep, fence wire.Revision,
+func (c *moveController) callMoveStep(task *eventloop.Task, move cluster.Move, shard wire.ShardID, step wire.MoveStep, fence wire.Revision,
 	timeout time.Duration) (*wire.MoveReply, *moveFailure) {
 	reply := c.Shards.CallLeader(task, &wire.MoveRequest{
 		Target: wire.Target{Shard: shard}, Step: step, Move: move.ID, Span: move.Span, Source: move.Source,
@@ -127,7 +154,7 @@ func (c *controller) callMoveStep(task *eventloop.Task, move cluster.Move, shard
 }
 
 // copySpan returns nil once the source is fenced and the destination durably holds all its data.
-func (c *controller) copySpan(task *eventloop.Task, move cluster.Move) *moveFailure {
+func (c *moveController) copySpan(task *eventloop.Task, move cluster.Move) *moveFailure {
 	defer delete(c.moveProgress, move.ID)
 	startTime := c.loop.GetTime()
 	source, failure := c.callMoveStep(task, move, move.Source, wire.StepPrepare, 0, unreachableTimeout)
@@ -156,7 +183,7 @@ func (c *controller) copySpan(task *eventloop.Task, move cluster.Move) *moveFail
 }
 
 // waitUntilCaughtUp returns the destination's lag plus the duration of one call to it.
-func (c *controller) waitUntilCaughtUp(task *eventloop.Task, move cluster.Move) (time.Duration, *moveFailure) {
+func (c *moveController) waitUntilCaughtUp(task *eventloop.Task, move cluster.Move) (time.Duration, *moveFailure) {
 	timeout, allowedLag := stallTimeout+c.getChunkDelay(), minAllowedLag
 	for interval := minCopyPollInterval; ; interval = min(interval*3/2, maxCopyPollInterval) {
 		callTime := c.loop.GetTime()
@@ -175,10 +202,10 @@ func (c *controller) waitUntilCaughtUp(task *eventloop.Task, move cluster.Move) 
 		if c.loop.GetTime()-c.moveProgressTimes[move.ID] > timeout {
 			return 0, &moveFailure{move.Destination, move.ID, fmt.Sprintf("copied nothing for %v", timeout.Round(time.Second))}
 		}
-		if c.observeShard(move.Source).getOutage(c.loop.GetTime()) > unreachableTimeout {
+		if c.groups.observeShard(move.Source).getOutage(c.loop.GetTime()) > unreachableTimeout {
 			return 0, &moveFailure{move.Source, move.ID, "had no leader"}
 		}
-		if c.observeShard(move.Destination).usage.IsNearFull {
+		if c.groups.observeShard(move.Destination).usage.IsNearFull {
 			return 0, &moveFailure{move.Destination, move.ID, "was nearly full"}
 		}
 		task.Sleep(interval)
@@ -186,7 +213,7 @@ func (c *controller) waitUntilCaughtUp(task *eventloop.Task, move cluster.Move) 
 }
 
 // recordProgress reports whether the destination has copied more since its previous reply.
-func (c *controller) recordProgress(move cluster.Move, destination *wire.MoveReply) bool {
+func (c *moveController) recordProgress(move cluster.Move, destination *wire.MoveReply) bool {
 	previous := c.moveProgress[move.ID]
 	c.moveProgress[move.ID] = destination.CopiedBytes
 	if destination.CopiedBytes > previous {
@@ -196,12 +223,12 @@ func (c *controller) recordProgress(move cluster.Move, destination *wire.MoveRep
 }
 
 // getChunkDelay returns the longest time for which the throttle suspends a copy.
-func (c *controller) getChunkDelay() time.Duration {
+func (c *moveController) getChunkDelay() time.Duration {
 	return maxChunkBytes * time.Second / time.Duration(c.MoveBytesPerSecond)
 }
 
 // confirmCopy waits until the destination holds everything through fence, while it makes progress.
-func (c *controller) confirmCopy(task *eventloop.Task, move cluster.Move, fence wire.Revision, allowance time.Duration) *moveFailure {
+func (c *moveController) confirmCopy(task *eventloop.Task, move cluster.Move, fence wire.Revision, allowance time.Duration) *moveFailure {
 	for deadline := c.loop.GetTime() + maxConfirmDuration + allowance; ; {
 		_, failure := c.callMoveStep(task, move, move.Destination, wire.StepConfirm, fence, max(confirmTimeout, allowance))
 		if failure == nil || c.loop.GetTime() >= deadline {
@@ -214,7 +241,7 @@ func (c *controller) confirmCopy(task *eventloop.Task, move cluster.Move, fence 
 }
 
 // finishMove repeats the last step of a decided move on one shard until it is recorded as done.
-func (c *controller) finishMove(task *eventloop.Task, move cluster.Move, shard wire.ShardID) {
+func (c *moveController) finishMove(task *eventloop.Task, move cluster.Move, shard wire.ShardID) {
 	step := wire.StepAbort
 	if move.Phase == cluster.MoveCommitted && shard == move.Destination {
 		step = wire.StepActivate

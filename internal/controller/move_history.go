@@ -4,8 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rovana-cloud/kshard/internal/admin"
 	"github.com/rovana-cloud/kshard/internal/cluster"
 	"github.com/rovana-cloud/kshard/internal/controller/balancer"
+	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
 const (
@@ -13,6 +15,8 @@ const (
 	recentMoveLifetime = 5 * time.Minute
 	// rebalancingDuration is how long after a move the balancer keeps its tighter limits.
 	rebalancingDuration = 10 * time.Second
+	// stuckMoveAge is the time without progress, besides the throttle's delay, after which a move is a problem.
+	stuckMoveAge = 5 * time.Second
 )
 
 // recentMove is a move that this controller has copied and confirmed.
@@ -24,7 +28,7 @@ type recentMove struct {
 }
 
 // listRecentMoves forgets old moves and returns the others.
-func (c *controller) listRecentMoves() (moves []balancer.Move, isRebalancing bool) {
+func (c *moveController) listRecentMoves() (moves []balancer.Move, isRebalancing bool) {
 	now := c.loop.GetTime()
 	c.recentMoves = slices.DeleteFunc(c.recentMoves, func(move recentMove) bool { return now-move.fenceTime > recentMoveLifetime })
 	for _, move := range c.recentMoves {
@@ -40,7 +44,7 @@ func convertMove(move cluster.Move) balancer.Move {
 
 // logActivation reports a move. Its pause, from the fence request to the activation's reply, is an
 // upper bound on how long the shards refused writes to the span.
-func (c *controller) logActivation(move cluster.Move, activateTime time.Duration) {
+func (c *moveController) logActivation(move cluster.Move, activateTime time.Duration) {
 	logger := c.loop.Logger.With("move", move.ID, "span", move.Span.String(), "source", move.Source, "destination", move.Destination, "reason", move.Reason)
 	for _, recent := range c.recentMoves {
 		if recent.ID == move.ID {
@@ -51,4 +55,26 @@ func (c *controller) logActivation(move cluster.Move, activateTime time.Duration
 	}
 	c.completedMoveCount++
 	logger.Info("moved a span")
+}
+
+func (c *moveController) describeMove(move cluster.Move) admin.Move {
+	phase := string(move.Phase)
+	if move.Phase == cluster.MoveCopying && c.isFencing[move.ID] {
+		phase = admin.PhaseFencing
+	}
+	return admin.Move{
+		ID: move.ID, Span: move.Span, Source: move.Source, Destination: move.Destination,
+		Phase: phase, CopiedBytes: c.moveProgress[move.ID], Reason: move.Reason,
+	}
+}
+
+// getStallDuration returns the time since the move's last progress, and whether that is a problem.
+func (c *moveController) getStallDuration(id wire.MoveID) (duration time.Duration, isStuck bool) {
+	progressTime, hasStarted := c.moveProgressTimes[id]
+	duration = c.loop.GetTime() - progressTime
+	return duration, hasStarted && duration > stuckMoveAge+c.getChunkDelay()
+}
+
+func (c *moveController) getMoveCounts() (completedCount, failedCount uint64) {
+	return c.completedMoveCount, c.failedMoveCount
 }

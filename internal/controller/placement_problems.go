@@ -10,10 +10,10 @@ import (
 )
 
 // listPlacementProblems describes the groups that depend on one node or one zone, and the slow nodes.
-func (c *controller) listPlacementProblems(state *cluster.State, types []admin.Type) (problems []admin.Problem) {
+func (r *statusReporter) listPlacementProblems(state *cluster.State, types []admin.Type) (problems []admin.Problem) {
 	for _, shard := range state.Shards {
 		voterCount, problem := len(shard.ListVoters()), admin.Problem{}
-		switch zone, count := c.findZoneViolation(state, shard); {
+		switch zone, count := r.findZoneViolation(state, shard); {
 		case voterCount < cluster.MinRedundantCount:
 			problem.Description = fmt.Sprintf("%s has %d of the %d replicas that it needs to survive the loss of a node", nameGroup(shard.ID), voterCount, cluster.MinRedundantCount)
 		case zone != "":
@@ -27,8 +27,8 @@ func (c *controller) listPlacementProblems(state *cluster.State, types []admin.T
 		problems = append(problems, problem)
 	}
 	for _, node := range state.Nodes {
-		if node.SlowResource != "" && c.isLive(node.ID) {
-			sample := c.Catalog.GetContact(node.ID).Report.Latencies
+		if node.SlowResource != "" && r.nodes.isLive(node.ID) {
+			sample := r.Catalog.GetContact(node.ID).Report.Latencies
 			description := fmt.Sprintf("node %d has a slow %s (latency now %v), so its replicas get no leadership or feed until it has recovered",
 				node.ID, node.SlowResource, sample.GetLatency(node.SlowResource).Round(100*time.Microsecond))
 			problems = append(problems, admin.Problem{
@@ -41,8 +41,8 @@ func (c *controller) listPlacementProblems(state *cluster.State, types []admin.T
 
 // findZoneViolation returns the zone that the group depends on and its number of replicas there. It
 // returns "" if there is none, or if the cluster has too few zones to survive the loss of one.
-func (c *controller) findZoneViolation(state *cluster.State, shard cluster.Shard) (zone string, replicaCount int) {
-	zone, replicaCount = placement.FindCriticalZone(c.listMembers(state, shard, nil))
+func (r *statusReporter) findZoneViolation(state *cluster.State, shard cluster.Shard) (zone string, replicaCount int) {
+	zone, replicaCount = placement.FindCriticalZone(r.nodes.listMembers(state, shard, nil))
 	zones := map[string]bool{}
 	for _, node := range state.Nodes {
 		if node.Zone != "" && node.Disk != 0 {

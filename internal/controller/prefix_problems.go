@@ -9,11 +9,11 @@ import (
 )
 
 // listPrefixProblems has one problem for each --etcd-prefix in use that is not the cluster's key prefix.
-func (c *controller) listPrefixProblems(state *cluster.State) (problems []admin.Problem) {
+func (r *statusReporter) listPrefixProblems(state *cluster.State) (problems []admin.Problem) {
 	var prefixes []string
 	for _, node := range state.Nodes {
-		prefix := c.Catalog.GetContact(node.ID).Report.ForeignKeyPrefix
-		if prefix == "" || !c.isLive(node.ID) || slices.Contains(prefixes, prefix) {
+		prefix := r.Catalog.GetContact(node.ID).Report.ForeignKeyPrefix
+		if prefix == "" || !r.nodes.isLive(node.ID) || slices.Contains(prefixes, prefix) {
 			continue
 		}
 		prefixes = append(prefixes, prefix)

@@ -12,54 +12,54 @@ import (
 )
 
 // listProblems describes what is wrong: outages first, then reduced redundancy.
-func (c *controller) listProblems(state *cluster.State, types []admin.Type) []admin.Problem {
-	outages, risks := []admin.Problem{}, c.listAlarmProblems(state, types)
+func (r *statusReporter) listProblems(state *cluster.State, types []admin.Type) []admin.Problem {
+	outages, risks := []admin.Problem{}, r.listAlarmProblems(state, types)
 	if len(state.Routing) == 0 {
 		outages = append(outages, admin.Problem{Description: fmt.Sprintf("the cluster is forming: %d of %d storage nodes have registered",
-			len(c.listHosts(state, cluster.RoleStorage)), max(state.Settings.InitialStorageNodeCount, state.Settings.ReplicaCount))})
+			len(r.nodes.listHosts(state, cluster.RoleStorage)), max(state.Settings.InitialStorageNodeCount, state.Settings.ReplicaCount))})
 	}
 	if state.IsIngesting {
 		outages = append(outages, admin.Problem{Description: "a restore or an import has not finished, so gateways refuse clients"})
 	}
 	outages = append(outages, listFillProblems(state, types)...)
-	outages = append(outages, c.listStallProblems(state, types)...)
+	outages = append(outages, r.listStallProblems(state, types)...)
 	for _, shard := range state.Shards {
 		addProblem := func(problems *[]admin.Problem, format string, arguments ...any) {
 			description := nameGroup(shard.ID) + " " + fmt.Sprintf(format, arguments...)
 			*problems = append(*problems, admin.Problem{Description: description, AffectedTypes: listAffectedTypes(state, types, shard.ID)})
 		}
-		observation := c.observeShard(shard.ID)
+		observation := r.groups.observeShard(shard.ID)
 		if !observation.hasLeader() {
 			if lost := listNodesWithFormerDisks(state, shard); 2*len(lost) >= len(shard.ListVoters()) {
 				addProblem(&outages, "has no leader, because nodes %v have lost the disks of their replicas; start them on their current disks, or run `kshard recover`", lost)
-			} else if down := c.listUnavailableNodes(state, shard); 2*len(down) >= len(shard.ListVoters()) {
+			} else if down := r.listUnavailableNodes(state, shard); 2*len(down) >= len(shard.ListVoters()) {
 				addProblem(&outages, "has no leader, so its requests stall; a majority of its nodes %v must run and reach each other; restart nodes %v, or run `kshard recover shard %d` if their disks are lost",
-					c.describeShard(shard).Replicas, down, shard.ID)
+					r.describeShard(shard).Replicas, down, shard.ID)
 			} else {
-				addProblem(&outages, "has no leader, so its requests stall; a majority of its nodes %v must run and reach each other", c.describeShard(shard).Replicas)
+				addProblem(&outages, "has no leader, so its requests stall; a majority of its nodes %v must run and reach each other", r.describeShard(shard).Replicas)
 			}
 			continue
 		}
 		if observation.usage.IsNearFull {
 			addProblem(&outages, "is nearly full and refuses growth; free disk space, or move keys to another shard")
 		}
-		if observation.isBackingOff(c.loop.GetTime()) {
+		if observation.isBackingOff(r.loop.GetTime()) {
 			addProblem(&risks, "failed a move: %v", observation.moveFailure)
 		}
 		for _, replica := range shard.Replicas {
-			if problem := c.describeReplicaProblem(state, shard, replica); problem != "" {
+			if problem := r.replicas.describeReplicaProblem(state, shard, replica); problem != "" {
 				addProblem(&risks, "%s", problem)
 			}
 		}
 	}
 	for _, node := range state.Nodes {
 		var problem admin.Problem
-		switch contact := c.Catalog.GetContact(node.ID); {
-		case !c.isLive(node.ID):
+		switch contact := r.Catalog.GetContact(node.ID); {
+		case !r.nodes.isLive(node.ID):
 			problem.Description = fmt.Sprintf("node %d %v has sent no heartbeat for %v", node.ID, node.Roles, contact.Silence.Round(time.Second))
 		case contact.Report.IsNearFull:
 			problem.Description = fmt.Sprintf("the disk of node %d is nearly full; free space on it, or drain the node", node.ID)
-		case c.isUnderDiskPressure(node):
+		case r.nodes.isUnderDiskPressure(node):
 			problem.IsAdvisory = true
 			problem.Description = fmt.Sprintf("the disk of node %d is low on space, so any shard on it keeps less history; free space on it, or drain the node", node.ID)
 		default:
@@ -68,9 +68,9 @@ func (c *controller) listProblems(state *cluster.State, types []admin.Type) []ad
 		problem.AffectedTypes = listAffectedTypes(state, types, listHostedShards(state, node.ID)...)
 		risks = append(risks, problem)
 	}
-	risks = append(risks, c.listLinkProblems(state)...)
-	risks = append(risks, c.listPlacementProblems(state, types)...)
-	risks = append(risks, c.listPrefixProblems(state)...)
+	risks = append(risks, r.listLinkProblems(state)...)
+	risks = append(risks, r.listPlacementProblems(state, types)...)
+	risks = append(risks, r.listPrefixProblems(state)...)
 	return append(outages, risks...)
 }
 
@@ -81,29 +81,6 @@ func listHostedShards(state *cluster.State, node wire.NodeID) (hosted []wire.Sha
 		}
 	}
 	return hosted
-}
-
-// describeReplicaProblem returns "" for a replica that is in good order.
-func (c *controller) describeReplicaProblem(state *cluster.State, shard cluster.Shard, replica cluster.Replica) string {
-	node, status := replica.ID.GetNode(), c.observeShard(shard.ID).findReplica(replica.ID)
-	switch {
-	case replica.IsLeaving && status.IsVoter:
-		return fmt.Sprintf("still counts the vote of the replica that it is replacing on node %d; stop none of its other nodes yet", node)
-	case replica.IsLeaving:
-		// Followers that have not stored the removal still need the vote.
-		return fmt.Sprintf("has not finished removing its replica on node %d; stop none of its other nodes yet", node)
-	case c.isDead(node) && len(c.listSpareNodes(state, shard)) == 0:
-		return fmt.Sprintf("has lost its replica on node %d, and no spare node can replace it; restart that node or start a new %s node", node, getHostRole(shard.ID))
-	case !c.isLive(node):
-		return fmt.Sprintf("lacks its replica on node %d, which is replaced once it has been down for %v", node, c.DeadNodeTimeout)
-	case !status.IsVoter:
-		return fmt.Sprintf("is building a new replica on node %d", node)
-	case !status.IsActive:
-		return fmt.Sprintf("does not hear from its replica on node %d", node)
-	case !status.IsCaughtUp:
-		return fmt.Sprintf("has a lagging replica on node %d; stop none of its other nodes until that has caught up", node)
-	}
-	return ""
 }
 
 // listAffectedTypes names the known types with keys on shards. The catalog holds no type.
@@ -136,7 +113,7 @@ func listNodesWithFormerDisks(state *cluster.State, shard cluster.Shard) (nodes 
 }
 
 // listUnavailableNodes returns the nodes of shard that are down or have lost the disk of their replica.
-func (c *controller) listUnavailableNodes(state *cluster.State, shard cluster.Shard) []wire.NodeID {
+func (r *statusReporter) listUnavailableNodes(state *cluster.State, shard cluster.Shard) []wire.NodeID {
 	lost := listNodesWithFormerDisks(state, shard)
-	return slices.DeleteFunc(c.describeShard(shard).Replicas, func(id wire.NodeID) bool { return c.isLive(id) && !slices.Contains(lost, id) })
+	return slices.DeleteFunc(r.describeShard(shard).Replicas, func(id wire.NodeID) bool { return r.nodes.isLive(id) && !slices.Contains(lost, id) })
 }

@@ -14,7 +14,7 @@ import (
 
 var errGoalAbandoned = errors.New("the command was cancelled, or replaced by a later one")
 
-func (c *controller) getProgress(task *eventloop.Task, goal admin.Goal) (admin.Progress, error) {
+func (c *adminController) getProgress(task *eventloop.Task, goal admin.Goal) (admin.Progress, error) {
 	state := c.View.GetState()
 	switch {
 	case goal.AddedShard != 0:
@@ -22,8 +22,8 @@ func (c *controller) getProgress(task *eventloop.Task, goal admin.Goal) (admin.P
 		if err != nil {
 			return admin.Progress{}, errGoalAbandoned
 		}
-		c.probeGroups(task, []cluster.Shard{*shard})
-		return admin.Progress{IsDone: c.observeShard(shard.ID).hasLeader(), Remaining: fmt.Sprintf("shard %d is electing a leader", shard.ID)}, nil
+		c.groups.probeGroups(task, []cluster.Shard{*shard})
+		return admin.Progress{IsDone: c.groups.observeShard(shard.ID).hasLeader(), Remaining: fmt.Sprintf("shard %d is electing a leader", shard.ID)}, nil
 	case goal.GatewayCatalogVersion != 0:
 		return c.getGatewayProgress(state, goal.GatewayCatalogVersion), nil
 	case goal.RemovedShard != 0:
@@ -37,7 +37,7 @@ func (c *controller) getProgress(task *eventloop.Task, goal admin.Goal) (admin.P
 	}
 }
 
-func (c *controller) getRuleProgress(state *cluster.State, expectedRules []admin.Rule) (admin.Progress, error) {
+func (c *adminController) getRuleProgress(state *cluster.State, expectedRules []admin.Rule) (admin.Progress, error) {
 	rules := describeRules(state)
 	var involved []wire.ShardID
 	unmetCount := 0
@@ -56,18 +56,18 @@ func (c *controller) getRuleProgress(state *cluster.State, expectedRules []admin
 	progress := admin.Progress{Remaining: fmt.Sprintf("%d of %d parts placed", len(expectedRules)-unmetCount, len(expectedRules))}
 	for _, move := range state.Moves {
 		// Cleanup on a shard that is down does not delay the command.
-		isPending := move.Phase != cluster.MoveAborted && (!move.IsDestinationFinished || c.observeShard(move.Source).hasLeader())
+		isPending := move.Phase != cluster.MoveAborted && (!move.IsDestinationFinished || c.groups.observeShard(move.Source).hasLeader())
 		if isPending && slices.ContainsFunc(expectedRules, func(rule admin.Rule) bool {
 			return rule.Overlaps(move.Span) || (rule.Kind == admin.RuleReserve && slices.Contains(rule.Shards, move.Source))
 		}) {
-			progress.Moves, involved = append(progress.Moves, c.describeMove(move)), append(involved, move.Source, move.Destination)
+			progress.Moves, involved = append(progress.Moves, c.moves.describeMove(move)), append(involved, move.Source, move.Destination)
 		}
 	}
 	progress.IsDone, progress.Obstacles = unmetCount == 0 && len(progress.Moves) == 0, c.listMoveObstacles(state, involved)
 	return progress, nil
 }
 
-func (c *controller) getRemovalProgress(state *cluster.State, id wire.ShardID) (admin.Progress, error) {
+func (c *adminController) getRemovalProgress(state *cluster.State, id wire.ShardID) (admin.Progress, error) {
 	shard := state.FindShard(id)
 	if shard == nil {
 		return admin.Progress{IsDone: true}, nil
@@ -77,12 +77,12 @@ func (c *controller) getRemovalProgress(state *cluster.State, id wire.ShardID) (
 	}
 	progress := admin.Progress{Remaining: fmt.Sprintf("%d spans left", countRoutes(state, id)), Obstacles: c.listMoveObstacles(state, []wire.ShardID{id})}
 	if move := state.FindActiveMove(id); move != nil {
-		progress.Moves = append(progress.Moves, c.describeMove(*move))
+		progress.Moves = append(progress.Moves, c.moves.describeMove(*move))
 	}
 	return progress, nil
 }
 
-func (c *controller) getDrainProgress(state *cluster.State, id wire.NodeID) (admin.Progress, error) {
+func (c *adminController) getDrainProgress(state *cluster.State, id wire.NodeID) (admin.Progress, error) {
 	if node := state.FindNode(id); node != nil && !node.IsDraining {
 		return admin.Progress{}, errGoalAbandoned
 	}
@@ -90,9 +90,9 @@ func (c *controller) getDrainProgress(state *cluster.State, id wire.NodeID) (adm
 	replicaCount := 0
 	visitHostedReplicas(state, id, func(shard cluster.Shard, replica cluster.Replica) {
 		replicaCount++
-		if c.observeShard(shard.ID).isUnreachable {
+		if c.groups.observeShard(shard.ID).isUnreachable {
 			progress.Obstacles = append(progress.Obstacles, nameGroup(shard.ID)+" has no leader")
-		} else if obstacle := c.describeDrainObstacle(state, shard, replica.ID); !replica.IsLeaving && obstacle != "" {
+		} else if obstacle := c.replicas.describeDrainObstacle(state, shard, replica.ID); !replica.IsLeaving && obstacle != "" {
 			progress.Obstacles = append(progress.Obstacles, nameGroup(shard.ID)+" "+obstacle)
 		}
 	})
@@ -102,13 +102,13 @@ func (c *controller) getDrainProgress(state *cluster.State, id wire.NodeID) (adm
 }
 
 // listMoveObstacles explains why shards cannot take part in a move now.
-func (c *controller) listMoveObstacles(state *cluster.State, shards []wire.ShardID) (obstacles []string) {
+func (c *adminController) listMoveObstacles(state *cluster.State, shards []wire.ShardID) (obstacles []string) {
 	if state.IsIngesting {
 		obstacles = append(obstacles, "a restore or an import is running")
 	}
 	slices.Sort(shards)
 	for _, id := range slices.Compact(shards) {
-		switch observation := c.observeShard(id); {
+		switch observation := c.groups.observeShard(id); {
 		case observation.isUnreachable:
 			obstacles = append(obstacles, fmt.Sprintf("shard %d has no leader", id))
 		case observation.usage.IsNearFull:
@@ -118,15 +118,4 @@ func (c *controller) listMoveObstacles(state *cluster.State, shards []wire.Shard
 		}
 	}
 	return obstacles
-}
-
-func (c *controller) describeMove(move cluster.Move) admin.Move {
-	phase := string(move.Phase)
-	if move.Phase == cluster.MoveCopying && c.isFencing[move.ID] {
-		phase = admin.PhaseFencing
-	}
-	return admin.Move{
-		ID: move.ID, Span: move.Span, Source: move.Source, Destination: move.Destination,
-		Phase: phase, CopiedBytes: c.moveProgress[move.ID], Reason: move.Reason,
-	}
 }

@@ -2,7 +2,6 @@ package controller
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"time"
 
@@ -23,14 +22,20 @@ const (
 	crashLoopLevel = 3
 )
 
+// replicaController decides which nodes host each group, and reconfigures the groups accordingly.
+type replicaController struct {
+	observer
+	reconfigurations taskSet[reconfigurationKey]
+}
+
 // repairReplicas records in the catalog which replicas to replace. reconfigureGroup does the rest.
-func (c *controller) repairReplicas(task *eventloop.Task) {
+func (c *replicaController) repairReplicas(task *eventloop.Task) {
 	c.reconcileForever(task, minRepairInterval, func(task *eventloop.Task) {
 		for {
 			command, isNeeded := c.planReplacement(c.View.GetState())
 			if isNeeded && command.Node == 0 {
 				// A removal needs a current observation of the other replicas.
-				c.probeGroups(task, []cluster.Shard{*c.View.GetState().FindShard(command.Shard)})
+				c.groups.probeGroups(task, []cluster.Shard{*c.View.GetState().FindShard(command.Shard)})
 				command, isNeeded = c.planReplacement(c.View.GetState())
 			}
 			if !isNeeded {
@@ -45,20 +50,13 @@ func (c *controller) repairReplicas(task *eventloop.Task) {
 }
 
 // tryReplacement executes a command that was planned from the current view.
-func (c *controller) tryReplacement(task *eventloop.Task, command catalog.PlannedReplacement) bool {
+func (c *replicaController) tryReplacement(task *eventloop.Task, command catalog.PlannedReplacement) bool {
 	if !c.loop.IsVersionActive(wire.Version4) {
 		return c.tryCommand(task, command.ReplaceReplica)
 	}
 	command.ExpectedReplicas = c.View.GetState().FindShard(command.Shard).Replicas
 	return c.tryCommand(task, command)
 }
-
-// isDead reports whether the node has been silent for so long that its replicas are replaced.
-func (c *controller) isDead(node wire.NodeID) bool {
-	return c.Catalog.GetContact(node).Silence >= c.DeadNodeTimeout
-}
-
-func (c *controller) isDown(node wire.NodeID) bool { return !c.isLive(node) || c.isDead(node) }
 
 func isReconfiguring(shard cluster.Shard) bool {
 	return slices.ContainsFunc(shard.Replicas, func(replica cluster.Replica) bool { return replica.IsLeaving })
@@ -72,12 +70,12 @@ type departure struct {
 }
 
 // planReplacement returns the most urgent replacement that can start now.
-func (c *controller) planReplacement(state *cluster.State) (catalog.ReplaceReplica, bool) {
+func (c *replicaController) planReplacement(state *cluster.State) (catalog.ReplaceReplica, bool) {
 	var departures []departure
 	repairCount := 0
 	for _, shard := range state.Shards {
 		// Without a quorum a group cannot change, and its replicas may yet return.
-		hasLeader := c.observeShard(shard.ID).hasLeader()
+		hasLeader := c.groups.observeShard(shard.ID).hasLeader()
 		if hasLeader && isReconfiguring(shard) {
 			repairCount++
 			if command, isNeeded := c.planReversal(state, shard); isNeeded {
@@ -87,15 +85,15 @@ func (c *controller) planReplacement(state *cluster.State) (catalog.ReplaceRepli
 		for _, replica := range shard.Replicas {
 			switch node := state.FindNode(replica.ID.GetNode()); {
 			case replica.IsLeaving:
-			case !c.isDead(node.ID) && node.Disk != 0 && node.Disk != replica.Disk && node.HasRole(getHostRole(shard.ID)):
+			case !c.nodes.isDead(node.ID) && node.Disk != 0 && node.Disk != replica.Disk && node.HasRole(getHostRole(shard.ID)):
 				return catalog.ReplaceReplica{Shard: shard.ID, Old: replica.ID, Node: node.ID}, true
 			case !hasLeader:
-			case c.isDead(node.ID):
+			case c.nodes.isDead(node.ID):
 				departures = append(departures, departure{shard, replica.ID, placement.CauseDeadNode})
 			case isReconfiguring(shard):
 			case node.IsDraining || !node.HasRole(getHostRole(shard.ID)):
 				departures = append(departures, departure{shard, replica.ID, placement.CauseDrain})
-			case state.Settings.IsBalancerEnabled && c.getFailures(*node).Penalty.GetLevel() >= crashLoopLevel:
+			case state.Settings.IsBalancerEnabled && c.nodes.getFailures(*node).Penalty.GetLevel() >= crashLoopLevel:
 				departures = append(departures, departure{shard, replica.ID, placement.CauseCrashLoop})
 			}
 		}
@@ -113,14 +111,14 @@ func (c *controller) planReplacement(state *cluster.State) (catalog.ReplaceRepli
 }
 
 // planReversal keeps a healthy leaving replica that still votes, if its successor is down and has no vote yet.
-func (c *controller) planReversal(state *cluster.State, shard cluster.Shard) (catalog.ReplaceReplica, bool) {
+func (c *replicaController) planReversal(state *cluster.State, shard cluster.Shard) (catalog.ReplaceReplica, bool) {
 	command := catalog.ReplaceReplica{Shard: shard.ID}
 	for _, replica := range shard.Replicas {
-		node, isVoter := state.FindNode(replica.ID.GetNode()), c.observeShard(shard.ID).findReplica(replica.ID).IsVoter
-		if !replica.IsLeaving && !isVoter && c.isDown(node.ID) {
+		node, isVoter := state.FindNode(replica.ID.GetNode()), c.groups.observeShard(shard.ID).findReplica(replica.ID).IsVoter
+		if !replica.IsLeaving && !isVoter && c.nodes.isDown(node.ID) {
 			command.Old = replica.ID
 		}
-		if replica.IsLeaving && isVoter && node.Disk == replica.Disk && c.canHost(*node, getHostRole(shard.ID)) && !c.getFailures(*node).Penalty.IsActive {
+		if replica.IsLeaving && isVoter && node.Disk == replica.Disk && c.nodes.canHost(*node, getHostRole(shard.ID)) && !c.nodes.getFailures(*node).Penalty.IsActive {
 			command.Node = node.ID
 		}
 	}
@@ -130,7 +128,7 @@ func (c *controller) planReversal(state *cluster.State, shard cluster.Shard) (ca
 
 // isRemovalSafe reports whether the replica may leave without a successor. A dead one does so only from
 // an even number of voters, which tolerates no more failures than the odd number below it.
-func (c *controller) isRemovalSafe(state *cluster.State, d departure) bool {
+func (c *replicaController) isRemovalSafe(state *cluster.State, d departure) bool {
 	node, voters := state.FindNode(d.replica.GetNode()), d.shard.ListVoters()
 	if !canShrink(d.shard) || isReconfiguring(d.shard) {
 		return false
@@ -138,10 +136,10 @@ func (c *controller) isRemovalSafe(state *cluster.State, d departure) bool {
 	if !node.IsDraining {
 		return d.cause == placement.CauseDeadNode && len(voters)%2 == 0
 	}
-	return c.isDown(node.ID) || !slices.ContainsFunc(voters, func(voter wire.ReplicaID) bool {
-		status := c.observeShard(d.shard.ID).findReplica(voter)
+	return c.nodes.isDown(node.ID) || !slices.ContainsFunc(voters, func(voter wire.ReplicaID) bool {
+		status := c.groups.observeShard(d.shard.ID).findReplica(voter)
 		return voter != d.replica && (!status.IsVoter || !status.IsCaughtUp ||
-			c.getFailures(*state.FindNode(voter.GetNode())).Penalty.GetLevel() > max(c.getFailures(*node).Penalty.GetLevel(), 1))
+			c.nodes.getFailures(*state.FindNode(voter.GetNode())).Penalty.GetLevel() > max(c.nodes.getFailures(*node).Penalty.GetLevel(), 1))
 	})
 }
 
@@ -161,71 +159,9 @@ func getHostRole(shard wire.ShardID) cluster.Role {
 	return cluster.RoleStorage
 }
 
-// listSpareNodes returns the hosts without a replica of shard.
-func (c *controller) listSpareNodes(state *cluster.State, shard cluster.Shard) []placement.Node {
-	return slices.DeleteFunc(c.listHosts(state, getHostRole(shard.ID)), func(host placement.Node) bool { return shard.HasReplicaOn(host.ID) })
-}
-
 // selectSpareNode returns the node for the replica's successor, or zero if there is none.
-func (c *controller) selectSpareNode(state *cluster.State, d departure) wire.NodeID {
-	source := c.describeHost(*state.FindNode(d.replica.GetNode()), nil)
-	members := slices.DeleteFunc(c.listMembers(state, d.shard, nil), func(member placement.Node) bool { return member.ID == source.ID })
-	return placement.SelectReplacement(c.listSpareNodes(state, d.shard), members, source, d.cause).ID
-}
-
-// describeDrainObstacle returns "" if a drain can remove the replica from its node.
-func (c *controller) describeDrainObstacle(state *cluster.State, shard cluster.Shard, replica wire.ReplicaID) string {
-	d := departure{shard, replica, placement.CauseDrain}
-	switch spares := c.listSpareNodes(state, shard); {
-	case c.selectSpareNode(state, d) != 0 || c.isRemovalSafe(state, d):
-		return ""
-	case len(spares) > 0:
-		return fmt.Sprintf("has only spare nodes that have failed recently; if node %d is repaired, run `kshard cancel --node %[1]d`", spares[0].ID)
-	case canShrink(shard):
-		return "has no spare node, and shrinks only while its other replicas are healthy"
-	}
-	return "has no spare node"
-}
-
-// reconfigurationKey identifies the task that brings a group to one set of voters.
-type reconfigurationKey struct {
-	shard wire.ShardID
-	// newestVoter changes with every replacement, since replica serial numbers only grow.
-	newestVoter wire.ReplicaID
-	// The counts change with a removal, and when a leaving replica is kept after all.
-	voterCount, replicaCount int
-}
-
-func listReconfigurations(state *cluster.State) []reconfigurationKey {
-	var keys []reconfigurationKey
-	for _, shard := range state.Shards {
-		// The catalog can grow, which no leaving replica shows.
-		if isReconfiguring(shard) || shard.ID == wire.CatalogShard {
-			voters := shard.ListVoters()
-			keys = append(keys, reconfigurationKey{shard.ID, slices.Max(voters), len(voters), len(shard.Replicas)})
-		}
-	}
-	return keys
-}
-
-// reconfigureGroup repeats the request until the group has exactly the catalog's voters, and then
-// drops the leaving replicas.
-func (c *controller) reconfigureGroup(task *eventloop.Task, key reconfigurationKey) {
-	for ; ; task.Sleep(retryInterval) {
-		state := c.View.GetState()
-		shard := state.FindShard(key.shard)
-		request := &wire.ReconfigureRequest{Target: wire.Target{Shard: shard.ID}, Version: state.Version, Voters: shard.ListVoters()}
-		reply, ok := c.Shards.CallLeader(task, request, unreachableTimeout).(*wire.GroupReply)
-		if !ok || reply.Status != wire.StatusOK || !reply.IsComplete {
-			continue
-		}
-		if !isReconfiguring(*shard) {
-			return
-		}
-		for _, replica := range shard.Replicas {
-			if replica.IsLeaving {
-				c.tryCommand(task, catalog.DropReplica{Shard: shard.ID, Replica: replica.ID})
-			}
-		}
-	}
+func (c *replicaController) selectSpareNode(state *cluster.State, d departure) wire.NodeID {
+	source := c.nodes.describeHost(*state.FindNode(d.replica.GetNode()), nil)
+	members := slices.DeleteFunc(c.nodes.listMembers(state, d.shard, nil), func(member placement.Node) bool { return member.ID == source.ID })
+	return placement.SelectReplacement(c.nodes.listSpareNodes(state, d.shard), members, source, d.cause).ID
 }

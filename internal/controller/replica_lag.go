@@ -17,7 +17,7 @@ const (
 
 // markLaggingReplicas sets IsCaughtUp of each active follower from what that has applied. The leader
 // knows only the follower's log, of which gigabytes may be unapplied. roundTrip is that to the leader.
-func (c *controller) markLaggingReplicas(task *eventloop.Task, shard wire.ShardID, group *wire.GroupReply, roundTrip time.Duration) {
+func (m *groupMonitor) markLaggingReplicas(task *eventloop.Task, shard wire.ShardID, group *wire.GroupReply, roundTrip time.Duration) {
 	fetchProgress := func(task *eventloop.Task, node wire.NodeID) *wire.AppliedReply {
 		message, _ := task.Call(node, &wire.AppliedRequest{Target: wire.Target{Shard: shard}}, probeTimeout+roundTrip)
 		reply, _ := message.(*wire.AppliedReply)
@@ -26,7 +26,7 @@ func (c *controller) markLaggingReplicas(task *eventloop.Task, shard wire.ShardI
 	leader := fetchProgress(task, group.Leader)
 	var current []wire.ReplicaID
 	runInParallel(task, group.Replicas, probeTimeout, func(task *eventloop.Task, replica wire.ReplicaStatus) {
-		for deadline := c.loop.GetTime() + maxReplicaLag; leader != nil && replica.IsActive && c.loop.GetTime() <= deadline; task.Sleep(appliedPollInterval) {
+		for deadline := m.loop.GetTime() + maxReplicaLag; leader != nil && replica.IsActive && m.loop.GetTime() <= deadline; task.Sleep(appliedPollInterval) {
 			progress := leader
 			if replica.ID != leader.Replica {
 				progress = fetchProgress(task, replica.ID.GetNode())

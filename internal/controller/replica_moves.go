@@ -19,12 +19,12 @@ const minUsablePlanCount = 5
 // moveReplicas improves the placement of healthy groups: it separates their replicas by zone, evens out
 // the nodes' numbers of replicas, and adds spare coordinators to the catalog. A move is a repair whose old
 // replica votes until the new one has caught up, so it never lowers a group's redundancy.
-func (c *controller) moveReplicas(task *eventloop.Task) {
+func (c *replicaController) moveReplicas(task *eventloop.Task) {
 	usablePlanCounts := map[wire.NodeID]int{}
 	for ; ; task.Sleep(c.loop.Tuning.Placement.ReplicaMoveInterval) {
 		for _, node := range c.View.GetState().Nodes {
 			usablePlanCounts[node.ID]++
-			if report, isFound := c.findRecentReport(node.ID); !isFound || report.IsLowOnSpace || node.SlowResource != "" {
+			if report, isFound := c.nodes.findRecentReport(node.ID); !isFound || report.IsLowOnSpace || node.SlowResource != "" {
 				delete(usablePlanCounts, node.ID)
 			}
 		}
@@ -33,7 +33,7 @@ func (c *controller) moveReplicas(task *eventloop.Task) {
 			if len(state.Routing) == 0 || state.IsIngesting {
 				break
 			}
-			destinations := slices.DeleteFunc(c.listHosts(state, role), func(host placement.Node) bool { return usablePlanCounts[host.ID] < minUsablePlanCount })
+			destinations := slices.DeleteFunc(c.nodes.listHosts(state, role), func(host placement.Node) bool { return usablePlanCounts[host.ID] < minUsablePlanCount })
 			for _, command := range c.planReplicaMoves(state, role, destinations) {
 				c.startReplicaMove(task, *state.FindShard(command.Shard), command)
 			}
@@ -43,14 +43,14 @@ func (c *controller) moveReplicas(task *eventloop.Task) {
 
 // planReplicaMoves covers the groups that nodes with role host. It leaves one of the concurrent repairs
 // unused, and gives a node one replica at a time.
-func (c *controller) planReplicaMoves(state *cluster.State, role cluster.Role, destinations []placement.Node) (commands []catalog.ReplaceReplica) {
+func (c *replicaController) planReplicaMoves(state *cluster.State, role cluster.Role, destinations []placement.Node) (commands []catalog.ReplaceReplica) {
 	for index, host := range destinations {
 		destinations[index].SpareBytes = cmp.Or(c.Catalog.GetContact(host.ID).Report.SpareBytes, math.MaxInt64)
 	}
 	var sets []placement.ReplicaSet
 	limit, replicaCounts := getRepairLimit(state)-1, countReplicas(state)
 	for _, shard := range state.Shards {
-		observation := c.observeShard(shard.ID)
+		observation := c.groups.observeShard(shard.ID)
 		switch {
 		case getHostRole(shard.ID) != role || !observation.hasLeader():
 		case isReconfiguring(shard):
@@ -59,7 +59,7 @@ func (c *controller) planReplicaMoves(state *cluster.State, role cluster.Role, d
 			destinations = slices.DeleteFunc(destinations, func(host placement.Node) bool { return host.ID == receiver })
 		case c.canMoveReplica(state, shard):
 			sets = append(sets, placement.ReplicaSet{
-				Shard: shard.ID, Members: c.listMembers(state, shard, replicaCounts), RequiredBytes: observation.usage.DiskBytes * 3 / 2,
+				Shard: shard.ID, Members: c.nodes.listMembers(state, shard, replicaCounts), RequiredBytes: observation.usage.DiskBytes * 3 / 2,
 				IsBalanceable: state.Settings.IsBalancerEnabled && shard.ID != wire.CatalogShard && !shard.HasPinnedNodes,
 			})
 		}
@@ -78,39 +78,20 @@ func (c *controller) planReplicaMoves(state *cluster.State, role cluster.Role, d
 }
 
 // canMoveReplica reports whether all replicas of the group are caught up, and nothing else is changing it.
-func (c *controller) canMoveReplica(state *cluster.State, shard cluster.Shard) bool {
-	isMeasured := shard.ID == wire.CatalogShard || c.observeShard(shard.ID).hasUsage
+func (c *replicaController) canMoveReplica(state *cluster.State, shard cluster.Shard) bool {
+	isMeasured := shard.ID == wire.CatalogShard || c.groups.observeShard(shard.ID).hasUsage
 	return isMeasured && !shard.IsDraining && state.FindActiveMove(shard.ID) == nil && !slices.ContainsFunc(shard.Replicas, func(replica cluster.Replica) bool {
 		return replica.IsLeaving || state.FindNode(replica.ID.GetNode()).IsDraining || c.describeReplicaProblem(state, shard, replica) != ""
 	})
 }
 
 // startReplicaMove probes the group again, since the plan used an observation that may be seconds old.
-func (c *controller) startReplicaMove(task *eventloop.Task, planned cluster.Shard, command catalog.ReplaceReplica) {
-	c.probeGroups(task, []cluster.Shard{planned})
+func (c *replicaController) startReplicaMove(task *eventloop.Task, planned cluster.Shard, command catalog.ReplaceReplica) {
+	c.groups.probeGroups(task, []cluster.Shard{planned})
 	state := c.View.GetState()
 	shard := state.FindShard(planned.ID)
 	if shard != nil && slices.Equal(shard.Replicas, planned.Replicas) && c.canMoveReplica(state, *shard) &&
 		c.tryReplacement(task, catalog.PlannedReplacement{ReplaceReplica: command, IsOptional: true}) {
 		c.loop.Logger.Info("moving a replica", "shard", command.Shard, "old_node", command.Old.GetNode(), "new_node", command.Node)
 	}
-}
-
-// countReplicas returns each node's number of shard replicas that are not leaving.
-func countReplicas(state *cluster.State) map[wire.NodeID]int {
-	counts := map[wire.NodeID]int{}
-	for _, shard := range listDataShards(state) {
-		for _, voter := range shard.ListVoters() {
-			counts[voter.GetNode()]++
-		}
-	}
-	return counts
-}
-
-// listMembers returns the nodes of the replicas that are not leaving. replicaCounts may be nil.
-func (c *controller) listMembers(state *cluster.State, shard cluster.Shard, replicaCounts map[wire.NodeID]int) (members []placement.Node) {
-	for _, voter := range shard.ListVoters() {
-		members = append(members, c.describeHost(*state.FindNode(voter.GetNode()), replicaCounts))
-	}
-	return members
 }

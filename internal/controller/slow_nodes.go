@@ -13,19 +13,10 @@ import (
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
-const (
-	slowNodeInterval = 250 * time.Millisecond
-	// maxReportAge is the age up to which a heartbeat describes its node.
-	maxReportAge = 2 * catalog.HeartbeatInterval
-)
-
-func (c *controller) findRecentReport(node wire.NodeID) (report catalog.Report, isFound bool) {
-	contact := c.Catalog.GetContact(node)
-	return contact.Report, contact.HasReport && contact.Silence <= maxReportAge
-}
+const slowNodeInterval = 250 * time.Millisecond
 
 // markSlowNodes maintains Node.SlowResource, by which gateways and evacuateLeaders avoid a node.
-func (c *controller) markSlowNodes(task *eventloop.Task) {
+func (c *leaderController) markSlowNodes(task *eventloop.Task) {
 	detectors := map[wire.NodeID]latency.Detector{}
 	for ; ; task.Sleep(slowNodeInterval) {
 		state := c.View.GetState()
@@ -42,8 +33,8 @@ func (c *controller) markSlowNodes(task *eventloop.Task) {
 	}
 }
 
-func (c *controller) detectSlowResource(state *cluster.State, node cluster.Node, detector *latency.Detector) cluster.Resource {
-	report, isFound := c.findRecentReport(node.ID)
+func (c *leaderController) detectSlowResource(state *cluster.State, node cluster.Node, detector *latency.Detector) cluster.Resource {
+	report, isFound := c.nodes.findRecentReport(node.ID)
 	own, limits := report.Latencies, c.loop.Tuning.Placement
 	// The second condition saves the search for the peers of nearly every node.
 	if !isFound || (node.SlowResource == "" && max(own.CPU, own.Disk, own.Network) <= limits.MinExcessLatency) {
@@ -52,7 +43,7 @@ func (c *controller) detectSlowResource(state *cluster.State, node cluster.Node,
 	}
 	var peers []latency.Sample
 	for _, peer := range latency.ListPeers(state, node.ID) {
-		if report, isFound := c.findRecentReport(peer); isFound {
+		if report, isFound := c.nodes.findRecentReport(peer); isFound {
 			peers = append(peers, report.Latencies)
 		}
 	}
@@ -61,7 +52,7 @@ func (c *controller) detectSlowResource(state *cluster.State, node cluster.Node,
 
 // evacuateLeaders keeps leaderships off slow nodes, and returns each one when its node has recovered.
 // It does both with the balancer off too.
-func (c *controller) evacuateLeaders(task *eventloop.Task) {
+func (c *leaderController) evacuateLeaders(task *eventloop.Task) {
 	// formerLeaders holds the slow node that each shard's leadership was taken from.
 	formerLeaders := map[wire.ShardID]wire.NodeID{}
 	for ; ; task.Sleep(slowNodeInterval) {
@@ -72,7 +63,7 @@ func (c *controller) evacuateLeaders(task *eventloop.Task) {
 		if len(affected) == 0 {
 			continue
 		}
-		c.probeGroups(task, affected)
+		c.groups.probeGroups(task, affected)
 		groups := c.listLeaderGroups(state, state.Shards)
 		transfers := placement.PlanEvacuation(groups, state.IsSlowNode)
 		for _, group := range groups {

@@ -14,8 +14,19 @@ import (
 
 const minPlanInterval = 10 * time.Millisecond
 
+// spanController decides which spans move, and records that in the catalog.
+type spanController struct {
+	observer
+	moves interface {
+		listRecentMoves() (moves []balancer.Move, isRebalancing bool)
+	}
+	// planLock is held from reading the rules until the resulting commands have executed, so that
+	// no move starts from rules that an operator has just replaced.
+	planLock *taskLock
+}
+
 // placeSpans starts the moves that the rules, shard removals and the balancer call for.
-func (c *controller) placeSpans(task *eventloop.Task) {
+func (c *spanController) placeSpans(task *eventloop.Task) {
 	c.reconcileForever(task, minPlanInterval, func(task *eventloop.Task) {
 		c.planLock.acquire(task)
 		defer c.planLock.release()
@@ -40,24 +51,24 @@ func convertRules(rules []cluster.PlacementRule) (converted balancer.Rules) {
 	return converted
 }
 
-func (c *controller) startPlannedMoves(task *eventloop.Task) {
+func (c *spanController) startPlannedMoves(task *eventloop.Task) {
 	state, now := c.View.GetState(), c.loop.GetTime()
 	input := balancer.Input{
-		Layout: state.GetLayout(), Routing: state.Routing, Rules: convertRules(state.Rules), Profile: c.usage.profile,
-		EarlierProfiles: c.usage.earlierProfiles, Utilization: c.usage.utilization, SpareBytes: c.listSpareBytes(state),
-		IsBalancing: state.Settings.IsBalancerEnabled && c.usage.isComplete(),
+		Layout: state.GetLayout(), Routing: state.Routing, Rules: convertRules(state.Rules), Profile: c.groups.usage.profile,
+		EarlierProfiles: c.groups.usage.earlierProfiles, Utilization: c.groups.usage.utilization, SpareBytes: c.listSpareBytes(state),
+		IsBalancing: state.Settings.IsBalancerEnabled && c.groups.usage.isComplete(),
 	}
-	input.RecentMoves, input.IsRebalancing = c.listRecentMoves()
+	input.RecentMoves, input.IsRebalancing = c.moves.listRecentMoves()
 	isAwaited := c.findAwaitedShards(state)
 	for _, shard := range listDataShards(state) {
-		observation := c.observeShard(shard.ID)
+		observation := c.groups.observeShard(shard.ID)
 		var nodes []wire.NodeID
 		for _, voter := range shard.ListVoters() {
 			nodes = append(nodes, voter.GetNode())
 		}
 		input.Shards = append(input.Shards, balancer.Shard{
 			ID: shard.ID, Nodes: nodes, IsAvailable: observation.hasLeader(), IsDraining: shard.IsDraining, IsNearFull: observation.usage.IsNearFull,
-			IsLowOnSpace: c.isLowOnSpace(state, shard), DiskBytes: float64(observation.usage.DiskBytes),
+			IsLowOnSpace: c.nodes.isLowOnSpace(state, shard), DiskBytes: float64(observation.usage.DiskBytes),
 			IsBusy:   state.FindActiveMove(shard.ID) != nil || observation.isBackingOff(now),
 			IsExempt: isAwaited[shard.ID] || now < observation.exemptionEnd,
 		})
@@ -75,7 +86,7 @@ func (c *controller) startPlannedMoves(task *eventloop.Task) {
 }
 
 // listSpareBytes returns balancer.Input.SpareBytes.
-func (c *controller) listSpareBytes(state *cluster.State) map[wire.NodeID]float64 {
+func (c *spanController) listSpareBytes(state *cluster.State) map[wire.NodeID]float64 {
 	spareBytes := map[wire.NodeID]float64{}
 	for _, node := range state.Nodes {
 		if report := c.Catalog.GetContact(node.ID).Report; report.SpareBytes > 0 || report.IsLowOnSpace {
@@ -86,15 +97,15 @@ func (c *controller) listSpareBytes(state *cluster.State) map[wire.NodeID]float6
 }
 
 // findAwaitedShards returns the shards that an unmet pin needs and could use if they were free.
-func (c *controller) findAwaitedShards(state *cluster.State) map[wire.ShardID]bool {
+func (c *spanController) findAwaitedShards(state *cluster.State) map[wire.ShardID]bool {
 	rules, isAwaited := convertRules(state.Rules), map[wire.ShardID]bool{}
 	for _, route := range rules.ListViolations(state.Routing) {
 		pin := rules.FindPin(route.Start)
-		if pin == nil || !c.observeShard(route.Shard).hasLeader() {
+		if pin == nil || !c.groups.observeShard(route.Shard).hasLeader() {
 			continue
 		}
 		for _, destination := range pin.Shards {
-			if observation := c.observeShard(destination); observation.hasLeader() && !observation.usage.IsNearFull {
+			if observation := c.groups.observeShard(destination); observation.hasLeader() && !observation.usage.IsNearFull {
 				isAwaited[route.Shard], isAwaited[destination] = true, true
 			}
 		}
@@ -104,7 +115,7 @@ func (c *controller) findAwaitedShards(state *cluster.State) map[wire.ShardID]bo
 
 // abortObsoleteMoves aborts the moves whose destination a later command has excluded, and the
 // balancer's moves that delay such a command.
-func (c *controller) abortObsoleteMoves(task *eventloop.Task) {
+func (c *spanController) abortObsoleteMoves(task *eventloop.Task) {
 	state := c.View.GetState()
 	moves, routing := listCopyingMoves(state), state.Routing
 	for _, move := range moves {
@@ -124,7 +135,7 @@ func listCopyingMoves(state *cluster.State) []cluster.Move {
 	return slices.DeleteFunc(slices.Clone(state.Moves), func(move cluster.Move) bool { return move.Phase != cluster.MoveCopying })
 }
 
-func (c *controller) removeDrainedShards(task *eventloop.Task) {
+func (c *spanController) removeDrainedShards(task *eventloop.Task) {
 	state := c.View.GetState()
 	for _, shard := range listDataShards(state) {
 		command := catalog.RemoveShard{Shard: shard.ID}
@@ -144,7 +155,7 @@ func countRoutes(state *cluster.State, shard wire.ShardID) (count int) {
 }
 
 // mergeRoutes removes the boundaries between routes of one shard that no rule needs.
-func (c *controller) mergeRoutes(task *eventloop.Task) {
+func (c *spanController) mergeRoutes(task *eventloop.Task) {
 	state := c.View.GetState()
 	isRuleBound := map[string]bool{}
 	for _, rule := range state.Rules {

@@ -9,11 +9,8 @@ import (
 	"github.com/rovana-cloud/kshard/internal/cluster"
 )
 
-// stuckMoveAge is the time without progress, besides the throttle's delay, after which a move is a problem.
-const stuckMoveAge = 5 * time.Second
-
 // listStallProblems describes work that does not advance although the nodes that do it may be alive.
-func (c *controller) listStallProblems(state *cluster.State, types []admin.Type) (problems []admin.Problem) {
+func (r *statusReporter) listStallProblems(state *cluster.State, types []admin.Type) (problems []admin.Problem) {
 	addProblem := func(affectedTypes []string, format string, arguments ...any) {
 		problems = append(problems, admin.Problem{Description: fmt.Sprintf(format, arguments...), AffectedTypes: affectedTypes})
 	}
@@ -23,16 +20,15 @@ func (c *controller) listStallProblems(state *cluster.State, types []admin.Type)
 		addProblem(nil, "the sequencer still has the coordinators of epoch %d; stop none until it has those of the catalog", state.Sequencer.Epoch)
 	}
 	for _, move := range state.Moves {
-		progressTime, hasStarted := c.moveProgressTimes[move.ID]
-		if age := c.loop.GetTime() - progressTime; hasStarted && age > stuckMoveAge+c.getChunkDelay() {
+		if age, isStuck := r.moves.getStallDuration(move.ID); isStuck {
 			addProblem(listAffectedTypes(state, types, move.Source, move.Destination),
 				"move %d of %v is stuck: it is %s and has made no progress for %v; the leaders of shards %d and %d must reach each other and the coordinators",
 				move.ID, move.Span, move.Phase, age.Round(time.Second), move.Source, move.Destination)
 		}
 	}
 	for _, node := range state.Nodes {
-		switch report := c.Catalog.GetContact(node.ID).Report; {
-		case !c.isLive(node.ID):
+		switch report := r.Catalog.GetContact(node.ID).Report; {
+		case !r.nodes.isLive(node.ID):
 		case report.IsWithdrawn:
 			addProblem(nil, "the gateway on node %d is cut off from the coordinators or from a shard, and has sent its clients to other gateways; repair its network", node.ID)
 		case report.LacksSequencer:

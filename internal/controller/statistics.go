@@ -25,18 +25,22 @@ type GroupStatistics struct {
 
 // GetStatistics returns nil unless the node leads the catalog. It sends no message.
 func (r *Runner) GetStatistics() *Statistics {
-	c := r.current
-	if c == nil {
+	if r.current == nil {
 		return nil
 	}
-	state := c.View.GetState()
-	statistics := &Statistics{Status: c.describeCluster(), CompletedMoveCount: c.completedMoveCount, FailedMoveCount: c.failedMoveCount}
+	return r.current.status.getStatistics()
+}
+
+func (r *statusReporter) getStatistics() *Statistics {
+	state := r.View.GetState()
+	statistics := &Statistics{Status: r.describeCluster()}
+	statistics.CompletedMoveCount, statistics.FailedMoveCount = r.moves.getMoveCounts()
 	for _, shard := range state.Shards {
-		observation := c.observeShard(shard.ID)
+		observation := r.groups.observeShard(shard.ID)
 		group := GroupStatistics{
 			Shard: shard.ID, HasLeader: observation.hasLeader(), IsNearFull: observation.usage.IsNearFull, VoterCount: len(shard.ListVoters()),
 		}
-		zone, _ := c.findZoneViolation(state, shard)
+		zone, _ := r.findZoneViolation(state, shard)
 		group.HasZoneViolation = zone != ""
 		for _, replica := range observation.group.Replicas {
 			if replica.IsVoter && replica.IsCaughtUp {

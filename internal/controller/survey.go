@@ -23,44 +23,50 @@ const (
 	minBlocksPerPart = 10
 )
 
+// keySurveyor scans the keys of the shards, and owns the last count of each type.
+type keySurveyor struct {
+	observer
+	survey typeSurvey
+}
+
 // scanRoutes calls scan in parallel for the part of span on each shard, with a current revision.
 // It reports whether all calls returned true within timeout.
-func (c *controller) scanRoutes(task *eventloop.Task, span keyspace.Span, timeout time.Duration, scan func(*eventloop.Task, wire.ScanRequest) bool) bool {
+func (k *keySurveyor) scanRoutes(task *eventloop.Task, span keyspace.Span, timeout time.Duration, scan func(*eventloop.Task, wire.ScanRequest) bool) bool {
 	isComplete := true
-	return runInParallel(task, c.View.GetState().Routing.Partition(span), timeout, func(task *eventloop.Task, route keyspace.Route) {
-		if c.observeShard(route.Shard).isUnreachable {
+	return runInParallel(task, k.View.GetState().Routing.Partition(span), timeout, func(task *eventloop.Task, route keyspace.Route) {
+		if k.groups.observeShard(route.Shard).isUnreachable {
 			isComplete = false
 			return
 		}
-		if !scan(task, c.newKeyScan(task, route.Span)) {
+		if !scan(task, k.newKeyScan(task, route.Span)) {
 			isComplete = false
 		}
 	}) && isComplete
 }
 
 // newKeyScan returns a request, without a limit, for the keys of span at a current revision.
-func (c *controller) newKeyScan(task *eventloop.Task, span keyspace.Span) wire.ScanRequest {
-	current := eventloop.Await(task, func(resolve func(sequencer.Range)) { c.Sequencer.Allocate(0, resolve) })
+func (k *keySurveyor) newKeyScan(task *eventloop.Task, span keyspace.Span) wire.ScanRequest {
+	current := eventloop.Await(task, func(resolve func(sequencer.Range)) { k.Sequencer.Allocate(0, resolve) })
 	return wire.ScanRequest{Span: span, Revision: current.Last, MaxBytes: wire.MaxPageBytes, KeysOnly: true}
 }
 
 // isKnownEmpty reports whether every shard of span answers that it has no key there.
-func (c *controller) isKnownEmpty(task *eventloop.Task, span keyspace.Span) bool {
-	return c.scanRoutes(task, span, surveyTimeout, func(task *eventloop.Task, request wire.ScanRequest) bool {
+func (k *keySurveyor) isKnownEmpty(task *eventloop.Task, span keyspace.Span) bool {
+	return k.scanRoutes(task, span, surveyTimeout, func(task *eventloop.Task, request wire.ScanRequest) bool {
 		request.Limit = 1
-		reply, _ := c.Shards.Scan(task, request)
+		reply, _ := k.Shards.Scan(task, request)
 		return reply.Status == wire.StatusOK && len(reply.KeyValues) == 0
 	})
 }
 
 // measureSpan returns the current distribution of stored bytes in span, fine enough to divide it
 // into partCount parts. It lists the keys of a small span, and gives each its block's mean size.
-func (c *controller) measureSpan(task *eventloop.Task, span keyspace.Span, partCount int) (balancer.Profile, error) {
-	state := c.View.GetState()
+func (k *keySurveyor) measureSpan(task *eventloop.Task, span keyspace.Span, partCount int) (balancer.Profile, error) {
+	state := k.View.GetState()
 	var blocks []wire.Block
-	runInParallel(task, balancer.ListOwners(state.Routing, span), usageTimeout, c.refreshUsage)
+	runInParallel(task, balancer.ListOwners(state.Routing, span), usageTimeout, k.groups.refreshUsage)
 	for _, route := range state.Routing.Partition(span) {
-		observation := c.observeShard(route.Shard)
+		observation := k.groups.observeShard(route.Shard)
 		if !observation.hasLeader() || !observation.hasUsage {
 			return balancer.Profile{}, fmt.Errorf("shard %d, which owns %v, does not report its size; see `kshard status`", route.Shard, route.Span)
 		}
@@ -69,8 +75,8 @@ func (c *controller) measureSpan(task *eventloop.Task, span keyspace.Span, partC
 	var points []balancer.Point
 	if len(blocks) >= minBlocksPerPart*partCount {
 		points = convertBlocks(blocks)
-	} else if !c.scanRoutes(task, span, measureTimeout, func(task *eventloop.Task, request wire.ScanRequest) bool {
-		return c.visitKeys(task, request, func(key string) {
+	} else if !k.scanRoutes(task, span, measureTimeout, func(task *eventloop.Task, request wire.ScanRequest) bool {
+		return k.visitKeys(task, request, func(key string) {
 			points = append(points, balancer.Point{Key: key, Load: balancer.Load{balancer.StoredBytes: getMeanSize(clipBlocks(blocks, keyspace.NewKeySpan(key)))}})
 		})
 	}) {
@@ -82,11 +88,11 @@ func (c *controller) measureSpan(task *eventloop.Task, span keyspace.Span, partC
 }
 
 // visitKeys passes every key of the request's span to visit, and reports whether it got them all.
-func (c *controller) visitKeys(task *eventloop.Task, request wire.ScanRequest, visit func(key string)) bool {
+func (k *keySurveyor) visitKeys(task *eventloop.Task, request wire.ScanRequest, visit func(key string)) bool {
 	const pageKeyCount = 2000
 	request.Limit = pageKeyCount
 	for {
-		reply, scanned := c.Shards.Scan(task, request)
+		reply, scanned := k.Shards.Scan(task, request)
 		if reply.Status != wire.StatusOK {
 			return false
 		}

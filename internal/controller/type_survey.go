@@ -45,9 +45,11 @@ type routeSurvey struct {
 
 func (s *routeSurvey) isRunning() bool { return s != nil && s.expiryTime == 0 }
 
-// surveyTypes refreshes c.survey unless that is recent. It returns the routes without current counts.
-func (c *controller) surveyTypes(task *eventloop.Task) []keyspace.Route {
-	s, state, startTime := &c.survey, c.View.GetState(), c.loop.GetTime()
+func (k *keySurveyor) getTypeCounts() []typeCount { return k.survey.counts }
+
+// surveyTypes refreshes k.survey unless that is recent. It returns the routes without current counts.
+func (k *keySurveyor) surveyTypes(task *eventloop.Task) []keyspace.Route {
+	s, state, startTime := &k.survey, k.View.GetState(), k.loop.GetTime()
 	if s.routes == nil {
 		s.routes = map[keyspace.Route]*routeSurvey{}
 	}
@@ -56,9 +58,9 @@ func (c *controller) surveyTypes(task *eventloop.Task) []keyspace.Route {
 	})
 	routes := state.Routing.Partition(keyspace.NewPrefixSpan(state.GetLayout().Prefix + "/"))
 	for _, route := range routes {
-		if s.routes[route] == nil && !c.observeShard(route.Shard).isUnreachable {
+		if s.routes[route] == nil && !k.groups.observeShard(route.Shard).isUnreachable {
 			s.routes[route] = &routeSurvey{}
-			c.loop.StartTask(func(task *eventloop.Task) { c.surveyRoute(task, route) })
+			k.loop.StartTask(func(task *eventloop.Task) { k.surveyRoute(task, route) })
 		}
 	}
 	// Another call may replace an entry during the wait.
@@ -66,43 +68,43 @@ func (c *controller) surveyTypes(task *eventloop.Task) []keyspace.Route {
 	for slices.ContainsFunc(routes, func(route keyspace.Route) bool {
 		return awaited[route].isRunning() && s.routes[route] == awaited[route]
 	}) {
-		if c.loop.GetTime()-startTime >= maxSurveyWait || !s.progress.Wait(task, surveyTimeout) {
+		if k.loop.GetTime()-startTime >= maxSurveyWait || !s.progress.Wait(task, surveyTimeout) {
 			break
 		}
 	}
 	return slices.DeleteFunc(routes, func(route keyspace.Route) bool { return awaited[route] != nil && !awaited[route].isRunning() })
 }
 
-func (c *controller) surveyRoute(task *eventloop.Task, route keyspace.Route) {
-	s := &c.survey
+func (k *keySurveyor) surveyRoute(task *eventloop.Task, route keyspace.Route) {
+	s := &k.survey
 	defer s.progress.Broadcast()
-	counts, isComplete := c.countTypes(task, c.newKeyScan(task, route.Span))
+	counts, isComplete := k.countTypes(task, k.newKeyScan(task, route.Span))
 	if !isComplete {
 		delete(s.routes, route)
 		return
 	}
 	s.counts = append(slices.DeleteFunc(s.counts, func(count typeCount) bool { return count.span.Overlaps(route.Span) }), counts...)
 	slices.SortFunc(s.counts, func(a, b typeCount) int { return cmp.Compare(a.span.Start, b.span.Start) })
-	s.routes[route].expiryTime = c.loop.GetTime() + surveyLifetime
+	s.routes[route].expiryTime = k.loop.GetTime() + surveyLifetime
 }
 
 // repeatSurveys learns the types of each shard before it fails, for status and metrics to name them.
-func (c *controller) repeatSurveys(task *eventloop.Task) {
+func (k *keySurveyor) repeatSurveys(task *eventloop.Task) {
 	for {
 		task.Sleep(surveyInterval)
-		if state := c.View.GetState(); len(state.Routing) > 0 && !state.IsIngesting {
-			c.surveyTypes(task)
+		if state := k.View.GetState(); len(state.Routing) > 0 && !state.IsIngesting {
+			k.surveyTypes(task)
 		}
 	}
 }
 
 // countTypes reads the keys of the request's span in pages. It counts the rest of the type in which a page
 // ends without reading it.
-func (c *controller) countTypes(task *eventloop.Task, request wire.ScanRequest) (counts []typeCount, isComplete bool) {
+func (k *keySurveyor) countTypes(task *eventloop.Task, request wire.ScanRequest) (counts []typeCount, isComplete bool) {
 	const pageKeyCount = 500
-	layout, whole := c.View.GetState().GetLayout(), request.Span
-	for request.Limit = pageKeyCount; !request.Span.IsEmpty(); c.survey.progress.Broadcast() {
-		page, scanned := c.Shards.Scan(task, request)
+	layout, whole := k.View.GetState().GetLayout(), request.Span
+	for request.Limit = pageKeyCount; !request.Span.IsEmpty(); k.survey.progress.Broadcast() {
+		page, scanned := k.Shards.Scan(task, request)
 		if page.Status != wire.StatusOK || scanned != request.Span {
 			return nil, false
 		}
@@ -115,7 +117,7 @@ func (c *controller) countTypes(task *eventloop.Task, request wire.ScanRequest) 
 		request.Span.Start = page.GetNextKey()
 		if last := len(counts) - 1; last >= 0 && counts[last].span.ContainsKey(request.Span.Start) {
 			rest := counts[last].span.Intersect(request.Span)
-			counted, scanned := c.Shards.Scan(task, wire.ScanRequest{Span: rest, Revision: request.Revision, WithCount: true})
+			counted, scanned := k.Shards.Scan(task, wire.ScanRequest{Span: rest, Revision: request.Revision, WithCount: true})
 			if counted.Status != wire.StatusOK || scanned != rest {
 				return nil, false
 			}

@@ -17,9 +17,17 @@ const (
 	activationProbeCount = 20
 )
 
+// versionController activates new format versions.
+type versionController struct{ *term }
+
+// versionProber is the part of versionController that status and the admin API use.
+type versionProber interface {
+	prepareActivation(task *eventloop.Task) catalog.ActivateVersion
+}
+
 // activateVersionAfterDelay activates the newest format version once every node has accepted it throughout
 // Options.ActivationDelay. The delay is only the operator's time to go back; catalog.ActivateVersion is the check.
-func (c *controller) activateVersionAfterDelay(task *eventloop.Task) {
+func (c *versionController) activateVersionAfterDelay(task *eventloop.Task) {
 	c.activateMinVersion(task)
 	for successCount := 0; c.View.GetState().GetFormatVersion() < wire.MaxVersion; task.Sleep(c.ActivationDelay / activationProbeCount) {
 		command := c.prepareActivation(task)
@@ -37,7 +45,7 @@ func (c *controller) activateVersionAfterDelay(task *eventloop.Task) {
 
 // activateMinVersion brings the catalog of an earlier release to wire.MinActiveVersion. No node is asked,
 // because one that does not accept that version cannot connect to this one.
-func (c *controller) activateMinVersion(task *eventloop.Task) {
+func (c *versionController) activateMinVersion(task *eventloop.Task) {
 	for ; c.View.GetState().GetFormatVersion() < wire.MinActiveVersion; task.Sleep(probeTimeout) {
 		command := catalog.ActivateVersion{Version: wire.MinActiveVersion}
 		for _, node := range c.View.GetState().Nodes {
@@ -48,7 +56,7 @@ func (c *controller) activateMinVersion(task *eventloop.Task) {
 }
 
 // prepareActivation asks the live nodes for their versions, unless the newest one is active.
-func (c *controller) prepareActivation(task *eventloop.Task) catalog.ActivateVersion {
+func (c *versionController) prepareActivation(task *eventloop.Task) catalog.ActivateVersion {
 	state := c.View.GetState()
 	var nodes []wire.NodeID
 	for _, node := range state.Nodes {
@@ -57,10 +65,6 @@ func (c *controller) prepareActivation(task *eventloop.Task) catalog.ActivateVer
 		}
 	}
 	return catalog.ActivateVersion{Version: wire.MaxVersion, Nodes: c.Catalog.ProbeVersions(task, nodes)}
-}
-
-func (c *controller) finishUpgrade(task *eventloop.Task, _ struct{}) (wire.Version, error) {
-	return wire.MaxVersion, c.executeCommands(task, c.prepareActivation(task))
 }
 
 // addVersions sets the format versions of status and of its nodes.

@@ -6,7 +6,7 @@ func init() {
 		{name: "refusal-names-members-after-recovery", test: test, substitutions: []substitution{plantFalse("sequencer/member.go", "len(state.Recoveries) > 0")}},
 		{name: "watch-survives-recovery", test: test, substitutions: []substitution{plantFalse("watch/hub.go", "len(state.Recoveries) > len(previous.Recoveries)")}},
 		{name: "recovery-of-a-healthy-shard", test: test, substitutions: []substitution{
-			{"controller/admin_recovery.go", "case c.observeShard(shard.ID).hasLeader() ||", "case PLANTED:\nOLD"},
+			{"controller/admin_recovery.go", "case c.groups.observeShard(shard.ID).hasLeader() ||", "case PLANTED:\nOLD"},
 		}},
 		{name: "recovery-ignores-stale-gateways", test: test, substitutions: []substitution{
 			plantFalse("controller/admin_recovery.go", "c.Catalog.GetContact(node.ID).CatalogVersion < version"),
