@@ -18,7 +18,8 @@ after a brief error of all volumes.
 What the tests found beyond the first fix:
 
 - Failing each read of a start, a scrub and a compaction in turn: `Stat` of an open table halted the node.
-- A damaged ext4 inode cannot be unlinked, so the deletion of the old database has to tolerate that error.
+- A damaged ext4 inode cannot be unlinked, so the deletion of the old database has to tolerate that error. So does the sync
+  of a copied store, which halted the node in 11 of about 30 seeds.
 - Pebble 2.1.7 panics with `did not find manual compaction` if one part of a parallel compaction fails while the next is cached.
   A compaction in one part would avoid most of that, but needs space for a whole level and delays a stop. Refusing all compactions after damage
   would block `Compact` forever. `engine/scheduler.go` recovers from that one panic.

@@ -111,10 +111,11 @@ func (d *copyDetector) createMarker(name string) (identity string, err error) {
 	return d.getIdentity(name)
 }
 
-// syncTree makes path and everything below it durable. It skips the files that are deleted meanwhile.
+// syncTree makes path and everything below it durable. It skips the files that are deleted meanwhile, and
+// those with a damaged inode, which cost only their replica.
 func syncTree(fs vfs.FS, path string) error {
 	file, err := fs.Open(path)
-	if errors.Is(err, os.ErrNotExist) {
+	if errors.Is(err, os.ErrNotExist) || isMediaError(err) {
 		return nil
 	} else if err != nil {
 		return err
