@@ -4,7 +4,8 @@
 
 [The undo](undo.md) wrote owners before dependents, on the guess that this order was enough with kube-controller-manager running.
 Its test used a Deployment, and passed. The garbage collector, however, caches the UIDs of deleted owners, and deletes a restored dependent without
-asking whether the owner is back. With a ServiceAccount that owns a ConfigMap that owns a Secret, the Secret vanished after an undo that had exited with status 0.
+asking whether the owner is back. With a ServiceAccount that owns a ConfigMap that owns a Secret, objects vanished after an undo that had exited with status 0.
+It takes a dependent that reaches the collector before its owner: three runs lost none of 122 objects, and with the collector paused during the writes, 80, 70 and 8.
 A shard recovery has a second form of the problem: objects on healthy shards lose their owners, and even a new collector deletes them.
 
 ## Detecting the collector

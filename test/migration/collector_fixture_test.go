@@ -38,9 +38,13 @@ func (p *controlPlane) runKubectl(arguments string) string {
 	return p.server.RunKubectl(p.t, strings.Fields(arguments)...)
 }
 
-// startManager returns once the garbage collector has deleted an orphan.
 func (p *controlPlane) startManager(flags ...string) {
 	p.manager = p.server.StartControllerManager(p.t, append([]string{"--leader-elect=true"}, flags...)...)
+	p.waitForCollector()
+}
+
+// waitForCollector returns once the garbage collector has deleted a new orphan.
+func (p *controlPlane) waitForCollector() {
 	client := p.server.Client.CoreV1().ConfigMaps(metav1.NamespaceDefault)
 	_, err := client.Create(p.t.Context(), &corev1.ConfigMap{ObjectMeta: newDependent("probe", "Secret", metav1.ObjectMeta{Name: "absent", UID: "absent"})}, metav1.CreateOptions{})
 	require.NoError(p.t, err)

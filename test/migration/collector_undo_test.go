@@ -3,6 +3,7 @@ package migration
 import (
 	"fmt"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -35,6 +36,38 @@ func TestUndoKeepsOwnerChains(t *testing.T) {
 	require.Equal(t, expected, p.listUIDs("shop"))
 }
 
+// The garbage collector deletes a dependent only if it sees it before its owner, so either outcome is possible.
+func TestUndoBesideUndetectedCollectorFailsExactlyIfObjectsVanish(t *testing.T) {
+	t.Parallel()
+	p, path := startControlPlane(t, harness.StartCluster(t, harness.ClusterOptions{})), filepath.Join(t.TempDir(), "test.backup")
+	p.startManager("--leader-elect=false", "--controllers=garbagecollector,serviceaccount")
+	var names []string
+	for index := range 40 {
+		names = append(names, fmt.Sprint("chain-", index))
+		p.createOwnerChain("default", names[index])
+	}
+	expected := p.listUIDs("default")
+	p.RequireSubcommand(t, "backup", path)
+	p.runKubectl("delete serviceaccounts " + strings.Join(names, " "))
+	harness.WaitUntil(t, "the garbage collector deletes the chains", func() error {
+		if remaining := p.runKubectl("get secrets --output=name"); remaining != "" {
+			return fmt.Errorf("remaining: %s", remaining)
+		}
+		return nil
+	})
+	// After the pause, the watches of the three types catch up in no particular order.
+	p.manager.SendSignal(t, syscall.SIGSTOP)
+	command := startSubcommand(t, p.Endpoints, "restore", path, "--namespace=default")
+	waitForOutput(t, command, "has been deleted")
+	p.manager.SendSignal(t, syscall.SIGCONT)
+	exitStatus := command.WaitForExit(t)
+	p.waitForCollector()
+	missingCount := len(expected) - len(p.listUIDs("default"))
+	t.Logf("%d of %d objects are missing", missingCount, len(expected))
+	require.Equal(t, min(missingCount, 1), exitStatus)
+	require.Equal(t, missingCount > 0, strings.Contains(command.ReadLog(t), "deleted during the command"))
+}
+
 // All values are encrypted and outside key_prefix, so only revisions and deletions reveal the garbage collector.
 func TestUndoDetectsEveryControllerManager(t *testing.T) {
 	t.Parallel()
@@ -44,8 +77,7 @@ func TestUndoDetectsEveryControllerManager(t *testing.T) {
 	p.createOwnerChain("default", "chain")
 	p.RequireSubcommand(t, "backup", path)
 	p.deleteOwnerChain("default", "chain")
-	requireFailure(t, p.Cluster, `deleted meanwhile: "/other/prefix/secrets/default/chain"`,
-		"restore", path, "--prefix=/other/prefix/serviceaccounts/", "--prefix=/other/prefix/configmaps/", "--prefix=/other/prefix/secrets/")
+	requireFailure(t, p.Cluster, `deleted meanwhile: "/other/prefix/secrets/default/chain"`, "restore", path, "--prefix=/other/prefix/secrets/")
 	p.manager.Kill()
 
 	arguments := []string{"restore", path, "--prefix=/other/prefix/serviceaccounts/default/chain"}
