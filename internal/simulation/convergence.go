@@ -210,6 +210,12 @@ func openDatabase(fs vfs.FS, directory string, isReadOnly bool) (*pebble.DB, err
 }
 
 func dumpReplica(fs vfs.FS, id wire.ReplicaID) (rows []string, err error) {
+	defer func() {
+		// Pebble panics if it opens a damaged blob file.
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("read the database: %v", cause)
+		}
+	}()
 	directory, err := findDatabase(fs, id)
 	if err != nil {
 		return nil, err

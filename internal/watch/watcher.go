@@ -1,12 +1,12 @@
 package watch
 
 import (
+	"slices"
+
 	"github.com/rovana-cloud/kshard/internal/etcdwire"
 	"github.com/rovana-cloud/kshard/internal/eventloop"
 	"github.com/rovana-cloud/kshard/internal/flowcontrol"
 	"github.com/rovana-cloud/kshard/internal/wire"
-	"slices"
-
 )
 
 // watcherState names what a watcher waits for.

@@ -9,6 +9,7 @@ func init() {
 		}},
 		{name: "no-scrub", fault: "latent damage", substitutions: []substitution{
 			plantFalse("replication/scrub.go", "s.verifyDatabase(task, group.database)"),
+			plantFalse("replication/comparison.go", "len(d.lineage) > 1"),
 		}},
 		{name: "divergence-is-ignored", fault: "diverged replica", substitutions: []substitution{
 			plantTrue("replication/comparison_result.go", "c.hasIndependentQuorum(nil, agreeing)"),
