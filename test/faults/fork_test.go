@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -53,4 +54,45 @@ func TestUnwitnessedRollbackKeepsTheIntactCopy(t *testing.T) {
 		require.NoError(t, os.RemoveAll(path))
 	}
 	a.requireMarkers()
+}
+
+// The leader and a follower die right after a write, and the follower's volume returns to a snapshot.
+func TestBlockLevelRollbackRaisesAnAlarmWhenTheHolderReturns(t *testing.T) {
+	options := clusterOptions{shardCount: accidentShardCount, storageNodeCount: 3, diskBytes: 512 << 20}
+	a := &accident{testCluster: startCluster(t, options), role: storageRole, markers: map[string]string{}}
+	a.placeMarkers()
+	holder, victim, lagging := a.listMembers()
+	killNodes(lagging)
+	time.Sleep(3 * time.Second) // The elections end, and idle replicas store their commit indexes.
+	snapshot := filepath.Join(victim.directory, "snapshot")
+	victim.disk.blockWrites()
+	harness.RequireCommand(t, "cp", "--sparse=always", victim.disk.imagePath, snapshot)
+	victim.disk.unblockWrites()
+
+	// The write has its revision before the cut, and commits after it.
+	key := getMarkerPrefix(0) + "unwitnessed"
+	victim.pauseProcess()
+	result := make(chan error)
+	go func() {
+		_, err := a.client.Put(t.Context(), key, "only on the holder")
+		result <- err
+	}()
+	time.Sleep(100 * time.Millisecond)
+	cut := a.network.cutLinks([]*node{holder, victim}, a.listNodes(coordinatorRole))
+	victim.resumeProcess()
+	require.NoError(t, <-result)
+	killNodes(a.listNodes(coordinatorRole)...)
+	killNodes(holder, victim)
+	cut.restoreLinks()
+
+	victim.disk.unmountImage()
+	harness.RequireCommand(t, "cp", "--sparse=always", snapshot, victim.disk.imagePath)
+	victim.disk.mountImage()
+	startNodes(excludeNodes(a.listDiskNodes(), holder)...)
+	require.Empty(t, a.getRange(key).Kvs, "a witness has detected the rollback")
+	holder.startProcess()
+	a.waitForProblem("had committed writes that its group has lost")
+	paths, err := filepath.Glob(filepath.Join(holder.getDataDirectory(), "fork-shard-1-*"))
+	require.NoError(t, err)
+	require.Len(t, paths, 1)
 }
