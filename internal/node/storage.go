@@ -69,8 +69,7 @@ func (n *Node) getWitnesses() (witnesses replication.Witnesses) {
 	if len(state.Routing) == 0 {
 		nodes = n.options.Nodes
 	}
-	witnesses.HasCoordinatorRole = n.self.HasRole(cluster.RoleCoordinator)
-	witnesses.IsIncomplete = state.Version == 0 && !witnesses.HasCoordinatorRole
+	witnesses.IsIncomplete = state.Version == 0 && !n.self.HasRole(cluster.RoleCoordinator)
 	for _, member := range state.ListSequencerCandidates() {
 		witnesses.Coordinators = append(witnesses.Coordinators, member.Node)
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -26,31 +27,34 @@ const (
 // overwritten one has two markers, and a log that was put back alone ends below the marker's name. A
 // rename follows the write that it names and needs no sync: a crash leaves the same file with a lower name.
 type copyDetector struct {
-	host *Host
+	fs        vfs.FS
+	storePath string
+	// getFileIdentity is Options.GetFileIdentity.
+	getFileIdentity func(path, anchorPath string) (string, error)
 	// markerName and identity are empty unless the log has the identity of that marker.
 	markerName, identity string
 }
 
 func (d *copyDetector) getMarkerPath(name string) string {
-	return d.host.options.FS.PathJoin(d.host.getStorePath(markerDirectoryName), name)
+	return d.fs.PathJoin(d.storePath, markerDirectoryName, name)
 }
 
 func (d *copyDetector) getIdentity(name string) (string, error) {
-	return d.host.options.GetFileIdentity(d.getMarkerPath(name), d.host.getStorePath(anchorName))
+	return d.getFileIdentity(d.getMarkerPath(name), d.fs.PathJoin(d.storePath, anchorName))
 }
 
 // inspectMarkers compares the markers with the log that has just been opened, which ends at sequence.
 // The ID is empty for an original, and otherwise specific to this instance of the copy.
-func (d *copyDetector) inspectMarkers(sequence uint64) (copyID string, err error) {
-	h := d.host
-	recorded, keptID, _ := strings.Cut(string(h.log.GetValue(markerKey)), "\n")
-	if recorded == "" || h.options.GetFileIdentity == nil {
+func (d *copyDetector) inspectMarkers(record []byte, sequence uint64) (copyID string, err error) {
+	recorded, keptID, _ := strings.Cut(string(record), "\n")
+	if recorded == "" || d.getFileIdentity == nil {
 		return "", nil
 	}
-	names, err := h.listNames(d.getMarkerPath(""), "")
+	names, err := d.fs.List(d.getMarkerPath(""))
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return "", err
 	}
+	slices.Sort(names)
 	identities, isOriginal := make([]string, len(names)), len(names) > 0
 	for index, name := range names {
 		if identities[index], err = d.getIdentity(name); err != nil && !errors.Is(err, os.ErrNotExist) {
@@ -68,13 +72,12 @@ func (d *copyDetector) inspectMarkers(sequence uint64) (copyID string, err error
 	return keptID, nil
 }
 
-// markAsOriginal gives a store that has passed the disk check a valid marker, which storeIdentity then commits.
-func (d *copyDetector) markAsOriginal(task *eventloop.Task) (err error) {
-	h := d.host
-	if d.markerName != "" || h.options.GetFileIdentity == nil {
+// markAsOriginal gives a store that has passed the disk check a valid marker, which a write of encodeRecord then commits.
+func (d *copyDetector) markAsOriginal(task *eventloop.Task, sequence uint64) (err error) {
+	if d.markerName != "" || d.getFileIdentity == nil {
 		return nil
 	}
-	name, identity := fmt.Sprint(h.witness.own.Sequence), ""
+	name, identity := fmt.Sprint(sequence), ""
 	task.RunInBackground(func() { identity, err = d.createMarker(name) })
 	if err != nil {
 		return err
@@ -83,19 +86,20 @@ func (d *copyDetector) markAsOriginal(task *eventloop.Task) (err error) {
 	return nil
 }
 
-// storeIdentity makes the next inspectMarkers return copyID, unless the store is copied again.
-func (d *copyDetector) storeIdentity(copyID string) {
-	if d.identity != "" {
-		d.host.writer.addValue(markerKey, []byte(strings.TrimSpace(d.identity+"\n"+copyID)))
+// encodeRecord returns the value of markerKey for which inspectMarkers returns copyID, or nil without a valid marker.
+func (d *copyDetector) encodeRecord(copyID string) []byte {
+	if d.identity == "" {
+		return nil
 	}
+	return []byte(strings.TrimSpace(d.identity + "\n" + copyID))
 }
 
 func (d *copyDetector) createMarker(name string) (identity string, err error) {
-	fs, directory := d.host.options.FS, d.getMarkerPath("")
+	fs, directory := d.fs, d.getMarkerPath("")
 	if err := errors.Join(fs.RemoveAll(directory), fs.MkdirAll(directory, 0o700)); err != nil {
 		return "", err
 	}
-	for _, path := range []string{d.getMarkerPath(name), d.host.getStorePath(anchorName)} {
+	for _, path := range []string{d.getMarkerPath(name), d.fs.PathJoin(d.storePath, anchorName)} {
 		file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
 		if err != nil {
 			return "", err
@@ -105,7 +109,7 @@ func (d *copyDetector) createMarker(name string) (identity string, err error) {
 		}
 	}
 	// Programs that copy a store do not sync it, and the next acknowledged write depends on all of it.
-	if err := syncTree(fs, d.host.getStorePath("")); err != nil {
+	if err := syncTree(fs, d.storePath); err != nil {
 		return "", err
 	}
 	return d.getIdentity(name)
@@ -137,7 +141,7 @@ func (d *copyDetector) prepareRename(sequence uint64) func() error {
 	if d.markerName == "" || d.markerName == name {
 		return func() error { return nil }
 	}
-	fs, oldPath, newPath := d.host.options.FS, d.getMarkerPath(d.markerName), d.getMarkerPath(name)
+	fs, oldPath, newPath := d.fs, d.getMarkerPath(d.markerName), d.getMarkerPath(name)
 	d.markerName = name
 	return func() error { return fs.Rename(oldPath, newPath) }
 }

@@ -165,8 +165,8 @@ func (h *Host) loadRecords() error {
 	if record.Node != h.loop.ID {
 		return fmt.Errorf("%q belongs to node %d, not node %d: check the node ID and the data directory", h.options.Directory, record.Node, h.loop.ID)
 	}
-	h.witness.reset(record, marks)
-	h.witness.copyDetector = copyDetector{host: h}
+	h.witness.reset(record, h.loop.Random.Uint64(), marks)
+	h.copyDetector = copyDetector{fs: h.options.FS, storePath: h.getStorePath(""), getFileIdentity: h.options.GetFileIdentity}
 	return h.openSuspicion(record)
 }
 

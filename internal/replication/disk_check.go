@@ -29,7 +29,7 @@ const (
 //   - A coordinator must also start when it is needed for that majority. Two majorities that count it
 //     may share nothing else, so they are a quorum only along with half of StorageNodes. That half
 //     shares a node with every majority of StorageNodes.
-//   - A disk that is known to be a copy counts toward no quorum, not even its own. StorageNodes may be
+//   - A suspect disk counts toward no quorum, not even its own. StorageNodes may be
 //     empty, and several disks may have been put back together. An answer from every witness and Raft
 //     peer replaces the quorum, since no further evidence exists.
 //
@@ -41,8 +41,6 @@ type Witnesses struct {
 	StorageNodes []wire.NodeID
 	// IsIncomplete is true while the node has yet to learn the witnesses. There is no quorum then.
 	IsIncomplete bool
-	// HasCoordinatorRole is true if this node can be in Coordinators, now or in another node's stale list.
-	HasCoordinatorRole bool
 }
 
 // listNodes returns the witnesses of the disk of owner.
@@ -66,22 +64,46 @@ func (w Witnesses) hasQuorum(owner wire.NodeID, isOwnerExcluded bool, hasAnswere
 	return missingCount <= 0 && !w.IsIncomplete
 }
 
+// startWitness connects the witness, the reporter and the vote guards to the open disk and to other nodes.
+func (h *Host) startWitness() {
+	h.markReporter = newMarkReporter(h)
+	h.witness.registerHandlers(witnessEnvironment{
+		loop: h.loop, getWitnesses: h.options.GetWitnesses, storeValue: h.writer.addValue, awaitWrite: h.writer.addCallback,
+		isVerified: func() bool { return h.isVerified }, isStopping: h.isStopping,
+		lacksCatalogReplica: func() bool {
+			return (h.loop.GetClusterID() != 0 || h.manifest.CatalogVersion != 0) && h.manifest.findReplica(wire.CatalogShard) == nil
+		},
+		suspicion: &h.suspicion, onNewMark: h.markReporter.scheduleForwarding, onRollback: h.reportDamage,
+	})
+	h.AddDiskListener(h.witness.fetchMarks)
+	h.loop.AddVersionListener(func() {
+		if h.isVerified {
+			h.storeSuspicion()
+		}
+	})
+	eventloop.Handle(h.loop, h.handlePositionQuery)
+	h.loop.RunEvery(witnessWarningInterval, diskCheck{h}.warnOfSuspectReplicas)
+}
+
+// diskCheck compares the disk of a starting host with the marks that other nodes have of it.
+type diskCheck struct{ host *Host }
+
 // checkDisk returns once a quorum of the witnesses knows no write that the disk lacks and has stored
 // this start, or once the host is stopping. It has no timeout.
 //
 // The node acknowledges nothing before that, so a copy of the disk from before any start in which it
 // did is below the mark of a quorum. The sequence number rises only after the first step, or a node
 // that kept crashing would count its way up to that mark.
-func (w *witness) checkDisk(task *eventloop.Task) {
-	h, isNew := w.host, w.own.Start == 0
+func (c diskCheck) checkDisk(task *eventloop.Task) {
+	h, isNew := c.host, c.host.witness.own.Start == 0
 	if !isNew {
-		w.replayCatalog(task)
-		w.awaitQuorum(task, 0)
+		c.replayCatalog(task)
+		c.awaitQuorum(task, 0)
 	}
 	if h.isStopping() {
 		return
 	}
-	if err := w.copyDetector.markAsOriginal(task); err != nil {
+	if err := h.copyDetector.markAsOriginal(task, h.witness.own.Sequence); err != nil {
 		h.reportError(err)
 		return
 	}
@@ -91,42 +113,42 @@ func (w *witness) checkDisk(task *eventloop.Task) {
 	h.writer.advanceSequence()
 	task.Wait(h.writer.addCallback)
 	if !isNew {
-		w.awaitQuorum(task, w.own.Sequence)
+		c.awaitQuorum(task, h.witness.own.Sequence)
 	}
 }
 
 // replayCatalog applies the committed entries of the node's catalog replica. After a power loss, the
 // databases alone may name witnesses that were removed long ago. On an old disk they are committed too.
-func (w *witness) replayCatalog(task *eventloop.Task) {
-	index, found := w.host.findGroupIndex(wire.CatalogShard)
+func (c diskCheck) replayCatalog(task *eventloop.Task) {
+	index, found := c.host.findGroupIndex(wire.CatalogShard)
 	if !found {
 		return
 	}
-	group := w.host.groups[index]
+	group := c.host.groups[index]
 	group.scheduleReady()
-	for group.GetUnappliedCount() > 0 && !group.isStopped && !w.host.isStopping() {
+	for group.GetUnappliedCount() > 0 && !group.isStopped && !c.host.isStopping() {
 		task.Sleep(time.Millisecond)
 	}
 }
 
 // awaitQuorum compares the disk with what the witnesses and the Raft peers have stored, until a quorum
 // has at least minSequence. If that is zero, the others then have a grace period to answer.
-func (w *witness) awaitQuorum(task *eventloop.Task, minSequence uint64) {
+func (c diskCheck) awaitQuorum(task *eventloop.Task, minSequence uint64) {
 	// hasVouched is hasAnswered without the nodes that may lack marks.
-	h, hasAnswered, hasVouched := w.host, map[wire.NodeID]bool{}, map[wire.NodeID]bool{}
+	h, hasAnswered, hasVouched := c.host, map[wire.NodeID]bool{}, map[wire.NodeID]bool{}
 	var answers eventloop.Signal
 	listOtherNodes := func(isExcluded map[wire.NodeID]bool) []wire.NodeID {
-		return slices.DeleteFunc(w.listWitnessesAndPeers(), func(node wire.NodeID) bool { return isExcluded[node] || node == h.loop.ID })
+		return slices.DeleteFunc(c.listWitnessesAndPeers(), func(node wire.NodeID) bool { return isExcluded[node] || node == h.loop.ID })
 	}
 	sendQueries := func() {
 		for _, node := range listOtherNodes(hasVouched) {
 			if minSequence > 0 {
-				h.loop.Notify(node, &witnessReport{Mark: w.own})
+				h.loop.Notify(node, &witnessReport{Mark: h.witness.own})
 			}
-			h.loop.Call(node, &witnessQuery{Disk: w.own.Disk}, witnessCallTimeout, func(message wire.Message, _ error) {
+			h.loop.Call(node, &witnessQuery{Disk: h.witness.own.Disk}, witnessCallTimeout, func(message wire.Message, _ error) {
 				if reply, ok := message.(*witnessReply); ok && reply.Mark.Sequence >= minSequence {
 					hasAnswered[node], hasVouched[node] = true, hasVouched[node] || !reply.MayLackMarks || minSequence > 0
-					w.compareOwnMark(node, reply.Mark)
+					h.witness.compareOwnMark(node, reply.Mark)
 					answers.Broadcast()
 				}
 			})
@@ -134,7 +156,7 @@ func (w *witness) awaitQuorum(task *eventloop.Task, minSequence uint64) {
 	}
 	sendQueries()
 	defer h.loop.RunEvery(witnessRetryInterval, sendQueries).Stop()
-	defer h.loop.RunEvery(witnessWarningInterval, func() { w.warnOfAbsentNodes(listOtherNodes(hasAnswered)) }).Stop()
+	defer h.loop.RunEvery(witnessWarningInterval, func() { c.warnOfAbsentNodes(listOtherNodes(hasAnswered)) }).Stop()
 	for quorumTime := h.loop.GetTime(); !h.isStopping(); answers.Wait(task, witnessRetryInterval) {
 		witnesses := h.options.GetWitnesses()
 		switch {
@@ -148,18 +170,18 @@ func (w *witness) awaitQuorum(task *eventloop.Task, minSequence uint64) {
 	}
 }
 
-func (w *witness) warnOfAbsentNodes(absent []wire.NodeID) {
-	logger := w.host.loop.Logger
+func (c diskCheck) warnOfAbsentNodes(absent []wire.NodeID) {
+	logger := c.host.loop.Logger
 	logger.Warn("too few nodes have confirmed that the disk is current; start the absent ones", "absent", absent)
-	if suspicion := &w.host.suspicion; suspicion.isDiskSuspect {
+	if suspicion := &c.host.suspicion; suspicion.isDiskSuspect {
 		logger.Warn("the data directory is a copy, or its last log record was damaged, so it may lack acknowledged writes; "+
 			"if the absent nodes are lost for good, restart with the flag", "flag", "--accept-copied-disk="+suspicion.ID)
 	}
 }
 
-func (w *witness) listWitnessesAndPeers() []wire.NodeID {
-	nodes := w.host.options.GetWitnesses().listNodes(w.host.loop.ID)
-	for _, group := range w.host.groups {
+func (c diskCheck) listWitnessesAndPeers() []wire.NodeID {
+	nodes := c.host.options.GetWitnesses().listNodes(c.host.loop.ID)
+	for _, group := range c.host.groups {
 		for _, member := range group.applied.listMembers() {
 			nodes = append(nodes, member.GetNode())
 		}

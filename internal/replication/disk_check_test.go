@@ -145,7 +145,7 @@ func TestRemovedCoordinatorCountsTowardNoQuorum(t *testing.T) {
 			c.RunFor(time.Second)
 			removed := witnesses[1].host
 			removed.manifest.CatalogVersion = test.deletionVersion
-			removed.options.GetWitnesses = func() Witnesses { return Witnesses{Coordinators: test.coordinators, HasCoordinatorRole: true} }
+			removed.witness.getWitnesses = func() Witnesses { return Witnesses{Coordinators: test.coordinators} }
 			require.NoError(t, c.restartNode(rolledBack, oldDisk))
 			c.RunFor(time.Minute)
 			require.Zero(t, rolledBack.host.GetDisk())

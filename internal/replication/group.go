@@ -242,7 +242,7 @@ func (g *Group) processReady() {
 			g.leader, g.isRaftLeader = wire.ReplicaID(ready.Lead), ready.RaftState == raft.StateLeader
 		}
 		if g.isRaftLeader && g.hardState.GetCommit() != previous.GetCommit() {
-			g.host.witness.reporter.scheduleForwarding()
+			g.host.markReporter.scheduleForwarding()
 		}
 		hasVoted := g.hardState.GetTerm() != previous.GetTerm() || g.hardState.GetVote() != previous.GetVote()
 		for _, message := range ready.Messages {

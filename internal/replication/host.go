@@ -70,8 +70,6 @@ type Host struct {
 	log       *wal.Log
 	buffers   *engine.Pool
 	writer    logWriter
-	witness   witness
-	suspicion suspicion
 	alarms    alarmList
 	scrubber  scrubber
 	relocator relocator
@@ -81,6 +79,11 @@ type Host struct {
 	rebuilds []*rebuild
 	// reopened holds the last database of each shard that was reopened after a read error.
 	reopened map[wire.ShardID]replicaRecord
+
+	witness      witness
+	markReporter *markReporter
+	copyDetector copyDetector
+	suspicion    suspicion
 
 	// isVerified is true from the end of the witness check until the disk fails. Groups neither
 	// send nor receive messages without it.
@@ -116,15 +119,14 @@ func NewHost(loop *eventloop.Loop, options Options) (*Host, error) {
 	options.SnapshotChunkBytes = cmp.Or(options.SnapshotChunkBytes, 1<<20)
 	options.ScrubInterval = cmp.Or(options.ScrubInterval, defaultScrubInterval)
 	h := &Host{loop: loop, options: options, buffers: engine.NewPool(cmp.Or(options.WriteBufferBytes, 64<<20)), alarms: alarmList{loop: loop}}
-	h.writer.host, h.witness.host, h.scrubber.host, h.relocator.host = h, h, h, h
+	h.writer.host, h.scrubber.host, h.relocator.host = h, h, h
 	h.writer.scheduleWrite, h.reopened = loop.NewTrigger(h.writer.startWrite), map[wire.ShardID]replicaRecord{}
 	if err := h.openDisk(); err != nil {
 		return nil, err
 	}
-	h.witness.registerHandlers()
+	h.startWitness()
 	h.registerPeerHandlers()
 	h.registerAdminHandlers()
-	eventloop.Handle(loop, h.handlePositionQuery)
 	eventloop.Handle(loop, h.handleChecksumRequest)
 	eventloop.Handle(loop, h.handleRecordRequest)
 	loop.AddDisconnectListener(func(node wire.NodeID) {
@@ -143,7 +145,6 @@ func NewHost(loop *eventloop.Loop, options Options) (*Host, error) {
 			group.advanceVoteGuard()
 		}
 	})
-	loop.RunEvery(witnessWarningInterval, h.warnOfSuspectReplicas)
 	loop.RunEvery(maintenanceInterval, h.runMaintenance)
 	loop.StartTask(h.runLifecycle)
 	return h, nil

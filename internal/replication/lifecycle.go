@@ -102,7 +102,7 @@ func (h *Host) startDisk(task *eventloop.Task) (err error) {
 		}
 		inUse = append(inUse, record.getDirectoryName())
 	}
-	h.witness.checkDisk(task)
+	diskCheck{h}.checkDisk(task)
 	if h.isStopping() {
 		return nil
 	}

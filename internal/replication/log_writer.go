@@ -74,7 +74,7 @@ func (w *logWriter) startWrite() {
 	batch, log := w.pending, h.log
 	w.pending, w.shouldAdvance, w.isWriting, w.startTime = wal.Batch{}, false, true, h.loop.GetTime()
 	var err error
-	renameMarker := h.witness.copyDetector.prepareRename(record.Sequence)
+	renameMarker := h.copyDetector.prepareRename(record.Sequence)
 	h.loop.RunInBackground(func() {
 		err = log.Write(batch)
 		if err == nil {

@@ -53,7 +53,8 @@ func (h *Host) runMaintenance() {
 	if !h.isVerified {
 		return
 	}
-	h.witness.publishMarks()
+	h.witness.storeMarks()
+	h.markReporter.sendPeriodicReports()
 	h.repairLog()
 	var usage vfs.DiskUsage
 	// A file system that reports no usage counts as having room.

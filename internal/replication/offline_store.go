@@ -25,7 +25,7 @@ type OfflineStore struct {
 func OpenOfflineStore(node wire.NodeID, random *rand.Rand, options Options) (*OfflineStore, error) {
 	h := &Host{loop: eventloop.New(node, nil, random, slog.Default()), options: options, buffers: engine.NewPool(offlineWriteBufferBytes)}
 	h.loop.RaiseActiveVersion(wire.MaxVersion)
-	h.writer.host, h.witness.host, h.writer.scheduleWrite = h, h, func() {}
+	h.writer.host, h.writer.scheduleWrite = h, func() {}
 	if err := h.loadStore(); err != nil {
 		return nil, err
 	}

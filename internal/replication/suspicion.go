@@ -95,7 +95,7 @@ func (s *suspicion) clearReplica(id wire.ReplicaID) {
 
 // openSuspicion completes the stored record with the evidence against the disk that has just been opened.
 func (h *Host) openSuspicion(record diskRecord) error {
-	id, err := h.witness.copyDetector.inspectMarkers(record.Sequence)
+	id, err := h.copyDetector.inspectMarkers(h.log.GetValue(markerKey), record.Sequence)
 	if h.log.GetValue(wal.LostTailKey) != nil {
 		id = computeSuspicionID(id, record)
 	}
@@ -117,5 +117,7 @@ func (h *Host) storeSuspicion() {
 	} else if len(h.suspicion.Replicas) > 0 {
 		copyID = h.suspicion.ID
 	}
-	h.witness.copyDetector.storeIdentity(copyID)
+	if value := h.copyDetector.encodeRecord(copyID); value != nil {
+		h.writer.addValue(markerKey, value)
+	}
 }

@@ -158,9 +158,9 @@ func (h *Host) handlePositionQuery(caller eventloop.Caller, query *positionQuery
 }
 
 // warnOfSuspectReplicas names the nodes whose answers a suspect replica still needs.
-func (h *Host) warnOfSuspectReplicas() {
+func (c diskCheck) warnOfSuspectReplicas() {
 	var absent []wire.NodeID
-	for _, group := range h.listActiveGroups() {
+	for _, group := range c.host.listActiveGroups() {
 		if guard := group.getVoteGuard(); guard != nil && !guard.hasBounds {
 			for _, id := range guard.listAbsentVoters() {
 				absent = append(absent, id.GetNode())
@@ -168,6 +168,6 @@ func (h *Host) warnOfSuspectReplicas() {
 		}
 	}
 	if slices.Sort(absent); len(absent) > 0 {
-		h.witness.warnOfAbsentNodes(slices.Compact(absent))
+		c.warnOfAbsentNodes(slices.Compact(absent))
 	}
 }

@@ -43,24 +43,38 @@ func (m *markList) Code(c *wire.Codec) {
 	wire.CodeList(c, &m.Marks, (*DurableLSN).Code)
 }
 
+// witnessEnvironment is all that a witness knows of its host.
+type witnessEnvironment struct {
+	loop         *eventloop.Loop
+	getWitnesses func() Witnesses
+	// storeValue adds a record to the next log write. awaitWrite calls done once all added records are durable.
+	storeValue func(key string, value []byte)
+	awaitWrite func(done func())
+	// isVerified is true once the disk has passed its check, and isStopping while it is closed or replaced.
+	isVerified, isStopping func() bool
+	// lacksCatalogReplica is false until the cluster has been founded.
+	lacksCatalogReplica func() bool
+	suspicion           *suspicion
+	onNewMark           func()
+	onRollback          func(error)
+}
+
 // witness remembers the marks of other nodes' disks, and checks this node's disk against theirs.
 // Every Raft message carries a mark, so a witness that was absent during the check still refuses a
 // rolled-back disk when it first hears from it.
 type witness struct {
-	host  *Host
+	witnessEnvironment
 	own   DurableLSN
 	marks map[wire.DiskID]DurableLSN
 	// isDirty is true while marks has changes that the log writer lacks.
 	isDirty       bool
 	scheduleStore func()
-	reporter      *markReporter
-	copyDetector  copyDetector
 	// markSources holds the coordinators that have answered fetchMarks, and whether each had all its marks.
 	markSources map[wire.NodeID]bool
 }
 
-func (w *witness) reset(record diskRecord, stored markList) {
-	w.own = DurableLSN{Disk: record.Disk, Incarnation: w.host.loop.Random.Uint64(), Start: record.Sequence, Sequence: record.Sequence}
+func (w *witness) reset(record diskRecord, incarnation uint64, stored markList) {
+	w.own = DurableLSN{Disk: record.Disk, Incarnation: incarnation, Start: record.Sequence, Sequence: record.Sequence}
 	w.markSources = map[wire.NodeID]bool{}
 	// The marks of others outlive a replaced store.
 	w.isDirty = w.marks != nil
@@ -72,39 +86,33 @@ func (w *witness) reset(record diskRecord, stored markList) {
 	}
 }
 
-func (w *witness) registerHandlers() {
-	h := w.host
-	w.scheduleStore, w.reporter = newThrottledTrigger(h.loop, w.storeMarks), newMarkReporter(h)
-	h.loop.RunEvery(tickInterval, w.fetchMarks)
-	h.AddDiskListener(w.fetchMarks)
-	h.loop.AddVersionListener(func() {
-		if h.isVerified {
-			h.storeSuspicion()
-		}
-	})
-	eventloop.Handle(h.loop, w.handleQuery)
-	eventloop.Handle(h.loop, func(caller eventloop.Caller, report *witnessReport) {
+func (w *witness) registerHandlers(environment witnessEnvironment) {
+	w.witnessEnvironment = environment
+	w.scheduleStore = newThrottledTrigger(w.loop, w.storeMarks)
+	w.loop.RunEvery(tickInterval, w.fetchMarks)
+	eventloop.Handle(w.loop, w.handleQuery)
+	eventloop.Handle(w.loop, func(caller eventloop.Caller, report *witnessReport) {
 		w.acceptMark(caller.Node, report.Mark)
 		w.scheduleStore()
 	})
-	eventloop.Handle(h.loop, func(caller eventloop.Caller, reply *witnessReply) { w.compareOwnMark(caller.Node, reply.Mark) })
+	eventloop.Handle(w.loop, func(caller eventloop.Caller, reply *witnessReply) { w.compareOwnMark(caller.Node, reply.Mark) })
 }
 
 func (w *witness) handleQuery(caller eventloop.Caller, query *witnessQuery) {
-	h, reply := w.host, &witnessReply{Mark: w.marks[query.Disk], MayLackMarks: w.mayLackMarks(caller.Node)}
+	reply := &witnessReply{Mark: w.marks[query.Disk], MayLackMarks: w.mayLackMarks(caller.Node)}
 	if query.Disk == 0 {
-		if reply.AllMarks = w.listMarks(); h.isVerified {
+		if reply.AllMarks = w.listMarks(); w.isVerified() {
 			reply.AllMarks = append(reply.AllMarks, w.own)
 		} else {
 			reply.MayLackMarks = true // The caller may have been the only witness of this node's rollback.
 		}
 	}
-	if h.isStopping() {
+	if w.isStopping() {
 		return
 	}
 	// The caller relies on the answer after a power loss of this node.
 	w.storeMarks()
-	h.writer.addCallback(func() { h.loop.Reply(caller, reply) })
+	w.awaitWrite(func() { w.loop.Reply(caller, reply) })
 }
 
 // mayLackMarks reports whether this node must not count toward a quorum for the disk of owner, whose
@@ -113,27 +121,26 @@ func (w *witness) handleQuery(caller eventloop.Caller, query *witnessQuery) {
 // A coordinator without a catalog replica has been wiped, or has been removed and has a stale catalog state
 // after a restart.
 func (w *witness) mayLackMarks(owner wire.NodeID) bool {
-	h, witnesses := w.host, w.host.options.GetWitnesses()
-	if h.suspicion.LacksMarks || !slices.Contains(witnesses.listNodes(owner), h.loop.ID) {
+	witnesses := w.getWitnesses()
+	if w.suspicion.LacksMarks || !slices.Contains(witnesses.listNodes(owner), w.loop.ID) {
 		return true
 	}
-	isFounded := h.loop.GetClusterID() != 0 || h.manifest.CatalogVersion != 0
-	return isFounded && slices.Contains(witnesses.Coordinators, h.loop.ID) && h.manifest.findReplica(wire.CatalogShard) == nil
+	return slices.Contains(witnesses.Coordinators, w.loop.ID) && w.lacksCatalogReplica()
 }
 
 // fetchMarks restores the marks of a wiped, suspect or new witness. It needs those of a majority of the
 // coordinators that does not count this node, or else of all coordinators, since no further evidence exists.
 // In format 3 the replies have no marks, and the node gets them only from sendPeriodicReports.
 func (w *witness) fetchMarks() {
-	h, sources := w.host, w.markSources
-	if w.finishFetch(); !h.suspicion.LacksMarks || !h.isVerified {
+	sources := w.markSources
+	if w.finishFetch(); !w.suspicion.LacksMarks || !w.isVerified() {
 		return
 	}
-	for _, node := range h.options.GetWitnesses().Coordinators {
-		if node == h.loop.ID || sources[node] {
+	for _, node := range w.getWitnesses().Coordinators {
+		if node == w.loop.ID || sources[node] {
 			continue
 		}
-		h.loop.Call(node, &witnessQuery{}, witnessCallTimeout, func(message wire.Message, _ error) {
+		w.loop.Call(node, &witnessQuery{}, witnessCallTimeout, func(message wire.Message, _ error) {
 			if reply, ok := message.(*witnessReply); ok {
 				for _, mark := range reply.AllMarks {
 					w.raiseMark(mark)
@@ -147,19 +154,18 @@ func (w *witness) fetchMarks() {
 
 // finishFetch lets the node count as a witness if fetchMarks has enough answers.
 func (w *witness) finishFetch() {
-	h := w.host
-	if !h.suspicion.LacksMarks || !h.isVerified {
+	if !w.suspicion.LacksMarks || !w.isVerified() {
 		return
 	}
-	witnesses := h.options.GetWitnesses()
+	witnesses := w.getWitnesses()
 	isAnyAbsent := witnesses.IsIncomplete || slices.ContainsFunc(witnesses.Coordinators, func(node wire.NodeID) bool {
 		_, hasAnswered := w.markSources[node]
-		return !hasAnswered && node != h.loop.ID
+		return !hasAnswered && node != w.loop.ID
 	})
-	if !isAnyAbsent || witnesses.hasQuorum(h.loop.ID, true, w.markSources) {
+	if !isAnyAbsent || witnesses.hasQuorum(w.loop.ID, true, w.markSources) {
 		w.markSources = map[wire.NodeID]bool{}
 		w.storeMarks()
-		h.suspicion.setLacksMarks(false)
+		w.suspicion.setLacksMarks(false)
 	}
 }
 
@@ -168,7 +174,7 @@ func (w *witness) finishFetch() {
 func (w *witness) acceptMark(node wire.NodeID, mark DurableLSN) bool {
 	known := w.marks[mark.Disk]
 	if mark.isBehind(known) {
-		w.host.loop.Notify(node, &witnessReply{Mark: known})
+		w.loop.Notify(node, &witnessReply{Mark: known})
 		return false
 	}
 	w.raiseMark(mark)
@@ -178,22 +184,22 @@ func (w *witness) acceptMark(node wire.NodeID, mark DurableLSN) bool {
 func (w *witness) raiseMark(mark DurableLSN) {
 	if mark.Sequence > w.marks[mark.Disk].Sequence {
 		w.marks[mark.Disk], w.isDirty = mark, true
-		w.reporter.scheduleForwarding()
+		w.onNewMark()
 	}
 }
 
 func (w *witness) compareOwnMark(node wire.NodeID, remembered DurableLSN) {
 	if w.own.isBehind(remembered) {
-		w.host.reportDamage(fmt.Errorf("disk started at sequence %d, but node %d witnessed %d", w.own.Start, node, remembered.Sequence))
+		w.onRollback(fmt.Errorf("disk started at sequence %d, but node %d witnessed %d", w.own.Start, node, remembered.Sequence))
 	}
 }
 
 // storeMarks passes the marks of others to the log writer. That does not raise the disk's sequence
 // number, so a node serves as a witness during its own check.
 func (w *witness) storeMarks() {
-	if w.isDirty && !w.host.isStopping() {
+	if w.isDirty && !w.isStopping() {
 		w.isDirty = false
-		w.host.writer.addValue(marksKey, wire.Append(nil, &markList{Marks: w.listMarks()}))
+		w.storeValue(marksKey, wire.Append(nil, &markList{Marks: w.listMarks()}))
 	}
 }
 
@@ -202,10 +208,4 @@ func (w *witness) listMarks() (marks []DurableLSN) {
 		marks = append(marks, w.marks[disk])
 	}
 	return marks
-}
-
-// publishMarks stores the marks of others and reports this node's own.
-func (w *witness) publishMarks() {
-	w.storeMarks()
-	w.reporter.sendPeriodicReports()
 }
