@@ -69,22 +69,7 @@ func TestBlockLevelRollbackRaisesAnAlarmWhenTheHolderReturns(t *testing.T) {
 	harness.RequireCommand(t, "cp", "--sparse=always", victim.disk.imagePath, snapshot)
 	victim.disk.unblockWrites()
 
-	// The write has its revision before the cut, and commits after it.
-	key := getMarkerPrefix(0) + "unwitnessed"
-	victim.pauseProcess()
-	result := make(chan error)
-	go func() {
-		_, err := a.client.Put(t.Context(), key, "only on the holder")
-		result <- err
-	}()
-	time.Sleep(100 * time.Millisecond)
-	cut := a.network.cutLinks([]*node{holder, victim}, a.listNodes(coordinatorRole))
-	victim.resumeProcess()
-	require.NoError(t, <-result)
-	killNodes(a.listNodes(coordinatorRole)...)
-	killNodes(holder, victim)
-	cut.restoreLinks()
-
+	key := a.writeAndKillHolders(holder, victim, a.listNodes(coordinatorRole))
 	victim.disk.unmountImage()
 	harness.RequireCommand(t, "cp", "--sparse=always", snapshot, victim.disk.imagePath)
 	victim.disk.mountImage()

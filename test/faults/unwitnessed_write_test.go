@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/rovana-cloud/kshard/test/harness"
 )
@@ -25,6 +24,7 @@ const (
 
 // A write is on the leader and the victim, and both die before a witness has stored a mark that covers it.
 func TestCopyWithoutAnUnwitnessedWriteDoesNotVote(t *testing.T) {
+	skipUnlessIsolated(t)
 	for name, test := range map[string]struct {
 		script                       string
 		lacksBirthTime, wipesWitness bool
@@ -51,16 +51,18 @@ func TestCopyWithoutAnUnwitnessedWriteDoesNotVote(t *testing.T) {
 			leader, victim, lagging := a.listMembers()
 			killNodes(lagging)
 			time.Sleep(3 * time.Second) // The elections end, and idle replicas store their commit indexes.
-			oldDisk, key := victim.copyRunningDisk(), getMarkerPrefix(0)+"unwitnessed"
-			putValue := func(value string) error {
+			oldDisk, coordinators := victim.copyRunningDisk(), a.listNodes(coordinatorRole)
+			uninformed := coordinators
+			if test.wipesWitness {
+				uninformed = coordinators[1:]
+			}
+			key := a.writeAndKillHolders(leader, victim, uninformed)
+			readKey := func() error {
 				ctx, cancel := context.WithTimeout(t.Context(), attemptTimeout)
 				defer cancel()
-				_, err := a.client.Txn(ctx).If(clientv3.Compare(clientv3.ModRevision(key), "=", 0)).Then(clientv3.OpPut(key, value)).Commit()
+				_, err := a.client.Get(ctx, key)
 				return err
 			}
-			require.NoError(t, putValue("first"))
-			killNodes(leader, victim)
-			a.markers[key] = "first"
 
 			markerInode := victim.getMarkerInode()
 			harness.RequireCommand(t, "sh", "-c", test.script, "sh", oldDisk, victim.getDataDirectory())
@@ -68,17 +70,37 @@ func TestCopyWithoutAnUnwitnessedWriteDoesNotVote(t *testing.T) {
 				victim.reuseMarkerInode(markerInode)
 			}
 			if test.wipesWitness {
-				a.listNodes(coordinatorRole)[0].restartWithEmptyDisk()
+				coordinators[0].restartWithEmptyDisk()
 			}
-			startNodes(victim, lagging)
-			require.Error(t, putValue("second"), "the shard serves without the only holder of its last write")
+			startNodes(append(uninformed, victim, lagging)...)
+			require.Error(t, readKey(), "the shard serves without the only holder of its last write")
 			killNodes(victim)
 			startNodes(victim)
-			require.Error(t, putValue("second"), "the copy votes after a restart")
+			require.Error(t, readKey(), "the copy votes after a restart")
 			leader.startProcess()
 			a.requireMarkers()
 		})
 	}
+}
+
+// writeAndKillHolders writes a marker to shard 1, whose third replica is down. The write gets its revision before
+// coordinators are cut off, and commits afterwards. It kills them too, so that they store no mark that covers it.
+func (a *accident) writeAndKillHolders(leader, follower *node, coordinators []*node) (key string) {
+	const value = "on no witness"
+	key, result := getMarkerPrefix(0)+"unwitnessed", make(chan error)
+	follower.pauseProcess()
+	go func() {
+		_, err := a.client.Put(a.t.Context(), key, value)
+		result <- err
+	}()
+	time.Sleep(200 * time.Millisecond) // The leader steps down after a second without the follower.
+	cut := a.network.cutLinks([]*node{leader, follower}, coordinators)
+	follower.resumeProcess()
+	require.NoError(a.t, <-result)
+	killNodes(append([]*node{leader, follower}, coordinators...)...)
+	cut.restoreLinks()
+	a.markers[key] = value
+	return key
 }
 
 // moveToSmallInodes moves the data of nodes to file systems with 128-byte inodes, which have no birth time.
