@@ -16,7 +16,8 @@ func newCancelCommand() *cobra.Command {
 		Use:   "cancel (PREFIX | --shard SHARD | --node NODE)",
 		Short: "Cancel an unfinished move, split, shard removal or node drain",
 		Long: `Abort the moves under way that overlap PREFIX and remove its unmet rules, or end the removal of a
-shard or the drain of a node. Whatever has already moved stays where it is.
+shard or the drain of a node. Whatever has already moved stays where it is. --node also forgets the
+node's recent failures, which delay its replicas.
 
 ` + targetHelp,
 		Example: `  kshard cancel events
@@ -27,7 +28,7 @@ shard or the drain of a node. Whatever has already moved stays where it is.
 	var request admin.CancelRequest
 	connection, buildTarget := addConnectionFlags(command), addTargetFlags(command)
 	command.Flags().Uint32Var((*uint32)(&request.Shard), "shard", 0, "keep this shard, which is being removed")
-	command.Flags().Uint32Var((*uint32)(&request.Node), "node", 0, "let this draining or drained node host replicas again")
+	command.Flags().Uint32Var((*uint32)(&request.Node), "node", 0, "let this draining, drained or penalized node host replicas again")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if len(arguments)+int(min(request.Shard, 1))+int(min(request.Node, 1)) != 1 {
 			return errors.New("pass exactly one of PREFIX, --shard and --node")

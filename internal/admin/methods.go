@@ -60,7 +60,7 @@ type CancelRequest struct {
 	Target *Target `json:"target,omitempty"`
 	// Shard selects the removal of a shard.
 	Shard wire.ShardID `json:"shard,omitempty"`
-	// Node selects the drain of a node.
+	// Node selects the drain and the penalty of a node.
 	Node wire.NodeID `json:"node,omitempty"`
 }
 

@@ -62,11 +62,11 @@ func (s *simulation) injectCrashLoop(task *eventloop.Task) bool {
 	s.random.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
 	victims := candidates[:drawElement(s.random, 1, 2, 2)]
 	uptime, downtime := s.world.DrawDuration(0, 3*time.Second), drawElement(s.random, 10*time.Millisecond, time.Second/2)
-	if s.deadNodeTimeout < 5*time.Second && s.drawChance(0.5) {
-		downtime = s.deadNodeTimeout + time.Second
-	}
 	// Without the operator and other faults, every new replica is the controller's choice.
 	isChecked := s.injectorCount == 1 && !s.changesShards && s.tuning.Placement.PenaltyResetAge > time.Minute
+	if s.deadNodeTimeout < 5*time.Second && (isChecked || s.drawChance(0.3)) {
+		downtime = s.deadNodeTimeout + time.Second
+	}
 	if isChecked {
 		s.isCheckingRecovery = true
 		defer func() { s.isCheckingRecovery = false }()
@@ -80,7 +80,7 @@ func (s *simulation) injectCrashLoop(task *eventloop.Task) bool {
 		s.restartMachines(victims...)
 		task.Sleep(uptime)
 		if isChecked && repairCount == s.result.Counts["log: replacing a replica"] {
-			s.checkMovesToVictims(before, victims)
+			s.checkMovesToVictims(before, victims, uptime)
 		}
 		if count == 1 || s.isStopping {
 			return true
@@ -90,8 +90,9 @@ func (s *simulation) injectCrashLoop(task *eventloop.Task) bool {
 	}
 }
 
-// checkMovesToVictims checks that no group has come to depend on victims since a state in which all were known to be down.
-func (s *simulation) checkMovesToVictims(before *cluster.State, victims []*machine) {
+// checkMovesToVictims checks the changes since a state in which all victims were known to be down: no group has
+// come to depend on them, and none whose penalty exceeds uptime has received a replica.
+func (s *simulation) checkMovesToVictims(before *cluster.State, victims []*machine, uptime time.Duration) {
 	if slices.ContainsFunc(victims, func(m *machine) bool {
 		return before.FindNode(m.ID) == nil || !before.FindNode(m.ID).Failures.Penalty.IsFailing
 	}) {
@@ -103,7 +104,10 @@ func (s *simulation) checkMovesToVictims(before *cluster.State, victims []*machi
 		return 2*len(others) <= len(shard.ListVoters())
 	}
 	for _, shard := range s.getState().Shards {
-		if dependsOnVictims(&shard) && !dependsOnVictims(before.FindShard(shard.ID)) {
+		previous := before.FindShard(shard.ID)
+		if (dependsOnVictims(&shard) && !dependsOnVictims(previous)) || slices.ContainsFunc(victims, func(m *machine) bool {
+			return before.FindNode(m.ID).Failures.Penalty.Delay > uptime && shard.HasReplicaOn(m.ID) && !previous.HasReplicaOn(m.ID)
+		}) {
 			s.reportViolation(RuleHarmfulMove, "shard %d has the replicas %x, although nodes %v are in a crash loop", shard.ID, shard.ListVoters(), listIDs(victims))
 		}
 	}
