@@ -45,5 +45,6 @@ loses its replicas at its third failure, if the balancer is on.
 
 ## Open
 
-- A catalog that grows from one member has two for a moment, and stops while either is down.
+- The catalog grows one member at a time. With two it depends on both, and with four in three zones on one zone, until the next step.
+  Avoiding that needs a joint change that adds two voters.
 - The replicas of a dead node go to a penalized node if there is no other.

@@ -36,6 +36,8 @@ type groupMonitor struct {
 type shardObservation struct {
 	// group is zero if no leader answered the last probe.
 	group wire.GroupReply
+	// probeTime is the start of the probe that group comes from.
+	probeTime time.Duration
 	// isUnreachable reports that all probes since outageStart have failed.
 	isUnreachable bool
 	outageStart   time.Duration
@@ -92,8 +94,15 @@ func (m *groupMonitor) probeGroups(task *eventloop.Task, shards []cluster.Shard)
 		startTime := m.loop.GetTime()
 		reply, ok := m.Shards.CallLeader(task, &wire.GroupRequest{Target: wire.Target{Shard: shard.ID}}, probeTimeout).(*wire.GroupReply)
 		observation := m.observeShard(shard.ID)
-		if ok && reply.Status == wire.StatusOK {
+		hasLeader := ok && reply.Status == wire.StatusOK
+		if hasLeader {
 			m.markLaggingReplicas(task, shard.ID, reply, m.loop.GetTime()-startTime)
+		}
+		// Status relies on a probe that began during its call, so a slower, earlier one must not replace that.
+		if startTime < observation.probeTime {
+			return
+		}
+		if observation.probeTime = startTime; hasLeader {
 			observation.group, observation.isUnreachable = *reply, false
 		} else if !observation.isUnreachable {
 			observation.group, observation.isUnreachable, observation.outageStart = wire.GroupReply{}, true, m.loop.GetTime()

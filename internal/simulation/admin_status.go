@@ -70,7 +70,9 @@ func (s *simulation) injectAllowedStop(task *eventloop.Task) bool {
 		return false
 	}
 	victims := []*machine{s.drawVictim()}
-	if zone := victims[0].Zone; s.hasZones {
+	// A catalog that grows from three to five depends on one zone while it has four members.
+	canGrow := len(s.getState().Shards[0].Replicas) < 5 && len(s.listMachines(cluster.RoleCoordinator)) >= 5
+	if zone := victims[0].Zone; s.hasZones && !canGrow {
 		victims = slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool { return m.Zone != zone })
 	}
 	s.crashMachines(victims...)
