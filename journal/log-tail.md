@@ -21,14 +21,14 @@ record may have been acknowledged, so its node must not. A zeroed sector looks t
 | A stamp in every sector | Not built: it needs a new format, splits every entry's data, and misses a deleted or truncated segment. |
 | Zero the recycled segments | Not built: every byte would be written twice. |
 | Repair one bit from the checksum | Not built: the entries' checksums have the same polynomial, so they cannot confirm the repair. |
-| Write the durable end to a second file after each sync, without syncing it | Chosen. It is exact after a process crash, for any damage, and a lower bound after a power loss. |
+| Write the durable end to a second file after each sync, and sync that once per segment | Chosen. It is exact after a process crash, for any damage, and a lower bound after a power loss. |
 | Inspect the record | Chosen for the records that a power loss takes from that file. |
 
-The inspection calls a record damaged if every one of its sectors is nonzero in a file that was not recycled, if only its address or length
+The inspection calls a record damaged if the header of a later one exists, if every one of its sectors is nonzero in a file that was not recycled, if only its address or length
 is wrong, or if one flipped bit explains its checksum. The last two need 32 bytes of the record in that sector, since 8 old bytes can differ
 from the new ones in a single bit.
 
-What remains: a power loss within the kernel's writeback delay, and also a zeroed sector, a lost file or, in a recycled file, wider damage
+What remains: a power loss within the kernel's writeback delay, and also a zeroed sector, a truncation or, in a recycled file, wider damage
 in the last records. Only the witnesses cover that.
 
 `BenchmarkWrite` with 1.5 KB entries in recycled files, in µs, alternating on a busy shared machine. The extra `pwrite` is within the noise:

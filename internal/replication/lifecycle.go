@@ -89,6 +89,10 @@ func (h *Host) startDisk(task *eventloop.Task) (err error) {
 		return err
 	}
 	h.loop.StartTask(h.raiseForkAlarms)
+	if description := h.log.GetValue(wal.LostTailKey); description != nil {
+		h.loop.Logger.Error("the end of the log is damaged; its replicas vote only after they have caught up", "error", string(description))
+		h.alarms.raiseAlarm(0, cluster.AlarmDamagedLog, string(description))
+	}
 	var inUse []string
 	for _, record := range slices.Clone(h.manifest.Replicas) {
 		var opened *database

@@ -13,8 +13,8 @@ import (
 )
 
 // The hint file holds facts that become true only after a sync, so that no record can state them
-// without a second one. It is written before anything is acknowledged, and never synced: a process crash
-// keeps it, and a power loss may leave older hints, which are still true. Release 0.3 ignores it.
+// without a second one. It is written before anything is acknowledged, and synced once per segment: a
+// process crash keeps it, and a power loss may leave older hints, which are still true. Release 0.3 ignores it.
 //
 //	slot 0:      sequence (8) | length (8) | zero (8) | checksum (4)    the durable end of the log
 //	other slots: replica (8)  | index (8)  | term (8) | checksum (4)    a committed entry

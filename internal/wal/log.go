@@ -132,6 +132,10 @@ func (l *Log) appendBatch(metadata *record, batch Batch) error {
 		if err := l.startSegment(); err != nil {
 			return err
 		}
+		// The loss of the whole segment must be evident after a power loss too.
+		if err := errors.Join(l.writeEndHint(), l.hintFile.SyncData()); err != nil {
+			return err
+		}
 	}
 	active := l.getActiveSegment()
 	buffer, dataOffset := appendRecord(l.buffer[:0], active.sequence, active.length, metadata, batch.Updates)

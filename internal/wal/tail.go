@@ -26,8 +26,10 @@ const (
 // After a failed sync, the page cache holds data that is not on the disk and counts as clean, so another
 // sync does nothing. The file's block allocation may have failed too. The segment is therefore written to a new file.
 func (l *Log) recoverTail(contents []byte, firstSequence uint32) error {
-	active := l.getActiveSegment()
-	for offset := int(active.length) + recordAlignment; offset < len(contents); offset += recordAlignment {
+	// A later record, even an invalid one, was begun only after a sync of the first invalid one.
+	active, hasLaterRecord := l.getActiveSegment(), false
+	for offset := int(active.length) + recordAlignment; offset+recordHeaderSize <= len(contents); offset += recordAlignment {
+		hasLaterRecord = hasLaterRecord || hasRecordAddress(contents[offset:], active.sequence, offset)
 		if findRecord(contents, active.sequence, offset) != nil {
 			return fmt.Errorf("%w: segment %d has an invalid record at offset %d before a valid one at offset %d",
 				ErrCorrupt, active.sequence, active.length, offset)
@@ -42,7 +44,7 @@ func (l *Log) recoverTail(contents []byte, firstSequence uint32) error {
 		data: contents[active.length:], offset: int(active.length), sequence: active.sequence, firstSequence: firstSequence,
 		mayBeRecycled: active.fileSize >= l.options.SegmentSize,
 	}
-	if l.isBeforeEndHint(hints[0]) || rest.isDamaged() {
+	if l.isBeforeEndHint(hints[0]) || hasLaterRecord || rest.isDamaged() {
 		description := fmt.Appendf(nil, "segment %s lacks durable records from offset %d", formatFileName(active.sequence, segmentSuffix), active.length)
 		metadata.values = []valueRecord{{key: LostTailKey, value: description}}
 	}

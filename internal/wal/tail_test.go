@@ -120,8 +120,22 @@ func TestDamagedTailIsReported(t *testing.T) {
 
 func TestMissingLastSegmentIsReported(t *testing.T) {
 	fs, log := createFilledLog(t, 40)
+	fs = fs.CrashClone(vfs.CrashCloneCfg{})
 	require.NoError(t, fs.Remove(log.getPath(formatFileName(log.getActiveSegment().sequence, segmentSuffix))))
 	require.NotNil(t, openLog(t, fs).GetValue(LostTailKey))
+}
+
+func TestZeroedSectorBeforeATornRecordIsReported(t *testing.T) {
+	f := createTailFixture(t, 1, false)
+	start := f.getActiveSegment().length
+	require.NoError(t, f.appendRandomEntry(2*sectorSize))
+	require.NoError(t, f.appendRandomEntry(2*sectorSize))
+	end := f.getActiveSegment().length
+	f.requireLostTail(f.disk.CrashClone(vfs.CrashCloneCfg{}), "after a power loss", func(contents []byte) []byte {
+		clear(contents[(start/sectorSize+1)*sectorSize:][:sectorSize])
+		clear(contents[(end/sectorSize-1)*sectorSize:])
+		return contents
+	})
 }
 
 func TestTornWriteIsNotReported(t *testing.T) {

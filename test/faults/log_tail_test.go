@@ -102,6 +102,7 @@ func TestDamagedLogTailLosesNoWrite(t *testing.T) {
 			killNodes(leader, victim)
 			require.NoError(t, damage.DamageLog(vfs.Default, victim.getLogDirectory()))
 			startNodes(victim, lagging)
+			victim.waitForLog("is damaged", 1)
 			// The timeout exceeds the grace period of the disk check, plus an election.
 			ctx, cancel := context.WithTimeout(t.Context(), 3*longGap)
 			defer cancel()

@@ -34,7 +34,7 @@ var TailDamages = []TailDamage{
 		return contents
 	}},
 	{"truncated segment", false, func(contents []byte, start, _ int) []byte { return contents[:start] }},
-	{"deleted segment", false, nil},
+	{"deleted segment", true, nil},
 }
 
 func flipBit(contents []byte, index int) []byte {
