@@ -9,7 +9,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
-// DurableLSN, or mark, is the log sequence number up to which a disk is durable. All Raft state of a node is in
+// DurableLSN (a mark) is the log sequence number up to which a disk is durable. All Raft state of a node is in
 // one log, so it covers every vote, term and entry that the node has acknowledged.
 type DurableLSN struct {
 	Disk wire.DiskID

@@ -80,4 +80,5 @@ func TestBlockLevelRollbackRaisesAnAlarmWhenTheHolderReturns(t *testing.T) {
 	paths, err := filepath.Glob(filepath.Join(holder.getDataDirectory(), "fork-shard-1-*"))
 	require.NoError(t, err)
 	require.Len(t, paths, 1)
+	require.Contains(t, harness.RequireCommand(t, harness.BuildKshard(t), "fork", "list", paths[0]), key)
 }
