@@ -33,6 +33,9 @@ func (s *simulation) injectDivergence(task *eventloop.Task) bool {
 	if victim == nil || s.getState().GetFormatVersion() < wire.Version4 {
 		return false
 	}
+	// The operator's replacements would soon end the divergence without any comparison.
+	s.isCheckingRecovery = s.drawChance(0.5)
+	defer func() { s.isCheckingRecovery = false }()
 	shard := s.getState().FindShard(shardID)
 	s.crashMachines(victim)
 	directory, err := findDatabase(victim.fs, id)
