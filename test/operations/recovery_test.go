@@ -311,7 +311,8 @@ func TestRecoverCatalog(t *testing.T) {
 	d.wipeNodes(2, 3)
 	d.recoverCatalog("from-a-coordinator", "placement rules are those of node 1")
 
-	d.wipeNodes(2)
+	d.killNodes(2)
+	require.NoError(t, os.RemoveAll(d.getPath("data-2")))
 	require.NoError(t, os.Rename(d.getPath("lost-disk"), d.getPath("data-2")))
 	require.ErrorContains(t, d.runFailingNode(t, 2, d.listNodeTLSFlags(2)...), "belongs to another cluster")
 	d.requireObjects()
