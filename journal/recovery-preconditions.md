@@ -40,4 +40,6 @@ survivor: 304,540 states and 29,110 different sets of disks. It also fails witho
 `inspect` created any path, and reported it as a lost disk. It now takes only an empty directory or a node's. A disk that has received a
 plan but has not run counts as a member of both clusters, so that a new plan can follow a partial start.
 
+With such partial starts, 3 of 150 seeds had a node that took over 10 s to stop. It asked each absent voter of each successor in turn, for 2 s each. It now asks a successor's voters at once.
+
 Rejected: merging a disk that a plan left out into the recovered cluster after that has run. The two may have given one shard, replica or move ID different meanings.

@@ -48,7 +48,7 @@ func (h *Host) followRecoveries(task *eventloop.Task, state *cluster.State, assi
 	h.storeRecoveries(task, state.Recoveries)
 	for _, listed := range slices.Clone(h.manifest.Replicas) {
 		recovery := state.FindRecovery(listed.Shard)
-		if recovery == nil {
+		if recovery == nil || h.isStopping() {
 			continue
 		}
 		h.stopReplica(listed.Shard, retention{})
@@ -87,16 +87,17 @@ func (h *Host) compareWithSuccessor(task *eventloop.Task, state *cluster.State, 
 		return deletionReply{IsForked: true}
 	}
 	query := &deletionQuery{Shard: successor.ID, Replica: id, Last: historyPoint{Index: last.LastIndex, Term: last.LastTerm}}
-	voters, copyCount := successor.ListVoters(), 0
-	for _, voter := range voters {
-		message, _ := task.Call(voter.GetNode(), query, deletionQueryTimeout)
+	voters, copyCount, isForked := successor.ListVoters(), 0, false
+	// The node neither creates a replica nor stops during these calls.
+	task.RunParallel(len(voters), func(task *eventloop.Task, index int) {
+		message, _ := task.Call(voters[index].GetNode(), query, deletionQueryTimeout)
 		if reply, ok := message.(*deletionReply); ok && reply.IsForked {
-			return *reply
+			isForked = true
 		} else if ok && reply.IsRedundant {
 			copyCount++
 		}
-	}
-	return deletionReply{IsRedundant: 2*copyCount > len(voters)}
+	})
+	return deletionReply{IsForked: isForked, IsRedundant: !isForked && 2*copyCount > len(voters)}
 }
 
 // storeRecoveries also leaves the quarantines to the operator if the node hosted a newly replaced shard. The

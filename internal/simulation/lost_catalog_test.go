@@ -161,6 +161,7 @@ func (w *lossyWorkload) loseAndRecoverCatalog(task *eventloop.Task, startChanges
 		w.restartMachines(started...)
 		task.Sleep(w.drawSkewedDuration(8 * time.Second))
 		w.crashMachines(started...)
+		task.Sleep(2 * time.Second) // Unlike TCP, the network would deliver their last messages to the next processes.
 		plan = recoverDisks()
 	}
 	clear(w.uncertainKeys)
