@@ -46,7 +46,7 @@ func (s *simulation) fetchStatus(task *eventloop.Task) *admin.Status {
 			"status %+v differs from state %+v", status, state)
 	}
 	for _, resourceType := range status.Types {
-		maxCount := len(slices.DeleteFunc(slices.Clone(keys), func(key string) bool { return !strings.HasPrefix(key, resourceType.Prefix) }))
+		maxCount := len(slices.DeleteFunc(slices.Concat(keys, s.extraKeys), func(key string) bool { return !strings.HasPrefix(key, resourceType.Prefix) }))
 		s.checkReply(resourceType.KeyCount <= int64(maxCount), "status counts %d keys of %s, expected %d at most", resourceType.KeyCount, resourceType.Name, maxCount)
 	}
 	return &status

@@ -55,6 +55,8 @@ var querySpans = []keyspace.Span{
 type clients struct {
 	hasClients bool
 	hotKeys    []string
+	// extraKeys holds the keys outside of keys that a client may have written.
+	extraKeys []string
 	// versions holds the last version of each key that a client received, which may be stale.
 	versions   map[string]wire.KeyValue
 	valueCount int

@@ -241,6 +241,7 @@ func (w *ingestWorkload) useWatchStream(stream *watchStream, reconnectRate float
 func (w *ingestWorkload) createAndDeleteKey(task *eventloop.Task) {
 	put := wire.Write{Mutation: wire.MutationPut, Value: w.createValue(0)}
 	put.Key = fmt.Sprint(drawElement(w.random, keys...), "-", w.valueCount)
+	w.extraKeys = append(w.extraKeys, put.Key)
 	putCount := w.writeUntilAnswered(task, put)
 	task.Sleep(w.drawSkewedDuration(time.Second))
 	deleteKey := func(task *eventloop.Task) {
