@@ -5,7 +5,7 @@ GO_ONLY_PACKAGES := ./harness/... ./conformance/... ./e2e/etcdapi/... ./operatio
 
 # The tests of these packages run each cluster on one simulated thread, where the race detector only makes
 # them about ten times slower. It covers their code through TestSeeds, which runs many clusters concurrently.
-SIMULATED_PACKAGES := ./cmd/kshard-sim $(addprefix ./internal/,catalog controller/... gateway sequencer shardclient watch)
+SIMULATED_PACKAGES := ./cmd/kshard-sim $(addprefix ./internal/,coordinator/catalog coordinator/controller/... gateway gateway/watch net/shardclient sequencer)
 
 # Packages under test/ run one at a time, because each starts whole clusters.
 # Their results are never cached: go test cannot see that they depend on bin/kshard.
@@ -24,7 +24,7 @@ demo: build
 # Runs the unit, conformance and operations tests, which need only Go.
 test:
 	go test -race -timeout 30m $(TEST_FLAGS) $$(go list ./... | grep -vxF "$$(go list $(SIMULATED_PACKAGES) ./internal/simulation)")
-	go test -race -tags portablepoll $(TEST_FLAGS) ./internal/grpcserver
+	go test -race -tags portablepoll $(TEST_FLAGS) ./internal/gateway/grpcserver
 	go test -race -timeout 30m -run '^TestSeeds$$' $(TEST_FLAGS) ./internal/simulation
 	go test -timeout 30m $(TEST_FLAGS) $(SIMULATED_PACKAGES)
 	go test -short -timeout 30m $(TEST_FLAGS) ./internal/simulation

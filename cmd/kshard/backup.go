@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/rovana-cloud/kshard/internal/transfer"
+	"github.com/rovana-cloud/kshard/internal/tools/transfer"
 )
 
 func init() { addCommand(newBackupCommand) }

@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/rovana-cloud/kshard/internal/config"
-	"github.com/rovana-cloud/kshard/internal/pki"
+	"github.com/rovana-cloud/kshard/internal/server/config"
+	"github.com/rovana-cloud/kshard/internal/server/pki"
 )
 
 func init() { addCommand(newCertsCommand) }

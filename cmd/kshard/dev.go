@@ -7,10 +7,10 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/rovana-cloud/kshard/internal/cluster"
-	"github.com/rovana-cloud/kshard/internal/config"
-	"github.com/rovana-cloud/kshard/internal/devcluster"
-	"github.com/rovana-cloud/kshard/internal/process"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/server/config"
+	"github.com/rovana-cloud/kshard/internal/server/process"
+	"github.com/rovana-cloud/kshard/internal/tools/devcluster"
 )
 
 const maxDevNodeCount = 2000

@@ -5,9 +5,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/rovana-cloud/kshard/internal/admin"
-	"github.com/rovana-cloud/kshard/internal/controller"
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/admin"
+	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/coordinator/controller"
 )
 
 func init() { addCommand(newFinishUpgradeCommand) }
@@ -24,7 +24,7 @@ nodes have run the new release for %v, unless one was started with --max-format-
 	}
 	connection := addConnectionFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		var version wire.Version
+		var version codec.Version
 		if err := connection.callAdmin(command.Context(), admin.MethodFinishUpgrade, nil, &version); err != nil {
 			return err
 		}

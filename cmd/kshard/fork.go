@@ -7,10 +7,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/rovana-cloud/kshard/internal/keyspace"
-	"github.com/rovana-cloud/kshard/internal/shard"
-	"github.com/rovana-cloud/kshard/internal/transfer"
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/replica"
+	"github.com/rovana-cloud/kshard/internal/tools/transfer"
 )
 
 func init() {
@@ -30,13 +30,13 @@ func newForkListCommand() *cobra.Command {
 	}
 	afterRevision := command.Flags().Int64("after-revision", 0, "omit the changes at or below this revision")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		reader, err := shard.OpenOfflineReader(arguments[0], keyspace.DefaultPrefix)
+		reader, err := replica.OpenOfflineReader(arguments[0], keyspace.DefaultPrefix)
 		if err != nil {
 			return err
 		}
 		output := bufio.NewWriter(command.OutOrStdout())
-		err = reader.VisitVersions(func(version wire.KeyValue) {
-			if version.ModRevision > wire.Revision(*afterRevision) {
+		err = reader.VisitVersions(func(version domain.KeyValue) {
+			if version.ModRevision > domain.Revision(*afterRevision) {
 				fmt.Fprintf(output, "%d %s %q\n", version.ModRevision, selectText(version.IsLive(), "put", "delete"), version.Key)
 			}
 		})
@@ -55,7 +55,7 @@ func newForkExportCommand() *cobra.Command {
 	}
 	keyPrefix := command.Flags().String("key-prefix", keyspace.DefaultPrefix, "the cluster's key_prefix")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		reader, err := shard.OpenOfflineReader(arguments[0], *keyPrefix)
+		reader, err := replica.OpenOfflineReader(arguments[0], *keyPrefix)
 		if err != nil {
 			return err
 		}

@@ -3,8 +3,8 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/rovana-cloud/kshard/internal/admin"
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/admin"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
 )
 
 func init() { addCommand(newMoveCommand) }
@@ -25,7 +25,7 @@ this command is interrupted. It leaves a pin rule, so the balancer does not undo
 	flags, buildTarget := addGoalFlags(command), addTargetFlags(command)
 	destination := command.Flags().String("to", "", "ID of the destination shard (required)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		shards, err := parseIDs[wire.ShardID]("--to", *destination)
+		shards, err := parseIDs[domain.ShardID]("--to", *destination)
 		if err != nil {
 			return err
 		}

@@ -9,10 +9,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/rovana-cloud/kshard/internal/config"
-	"github.com/rovana-cloud/kshard/internal/frontend"
-	"github.com/rovana-cloud/kshard/internal/process"
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/gateway/frontend"
+	"github.com/rovana-cloud/kshard/internal/server/config"
+	"github.com/rovana-cloud/kshard/internal/server/process"
 )
 
 func init() { addCommand(newNodeCommand) }
@@ -71,7 +71,7 @@ without a restart. On SIGTERM the node drains its clients and hands over its lea
 	flags.Var((*byteSizeFlag)(&options.MemoryLimit), "memory-limit", "memory budget, which sizes all caches and buffers (default: 3/4 of the machine or control group)")
 	flags.Var((*byteSizeFlag)(&options.CacheSize), "cache-size", "read caches of a storage node (default: from --memory-limit)")
 	flags.Var((*byteSizeFlag)(&options.MaxRequestBytes), "max-request-bytes", "size limit of a client's request to this gateway, from 64KiB to 2MiB")
-	flags.Uint8Var((*uint8)(&options.MaxFormatVersion), "max-format-version", uint8(wire.MaxVersion), "keep the cluster from activating a later format version, so that an upgrade can be undone")
+	flags.Uint8Var((*uint8)(&options.MaxFormatVersion), "max-format-version", uint8(codec.MaxVersion), "keep the cluster from activating a later format version, so that an upgrade can be undone")
 	flags.StringVar(&options.AcceptedCopyID, "accept-copied-disk", "", "the `ID` that the log gives a copied data directory; start from it although absent nodes may have newer writes")
 	flags.BoolVar(&options.IsProfilingEnabled, "enable-pprof", false, "serve /debug/pprof on the metrics address, which must be on loopback")
 	flags.DurationVar(&options.SlowRequestThreshold, "slow-request-threshold", 500*time.Millisecond, "duration from which a gateway logs a request; 0 logs none")

@@ -3,8 +3,8 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/rovana-cloud/kshard/internal/admin"
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/admin"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
 )
 
 func init() {
@@ -36,7 +36,7 @@ func completeNodeCommand(method string, command *cobra.Command) *cobra.Command {
 	flags := addGoalFlags(command)
 	command.Args = cobra.ExactArgs(1)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		nodes, err := parseIDs[wire.NodeID]("NODE", arguments[0])
+		nodes, err := parseIDs[domain.NodeID]("NODE", arguments[0])
 		if err != nil {
 			return err
 		}

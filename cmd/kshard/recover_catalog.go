@@ -15,11 +15,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
-	"github.com/rovana-cloud/kshard/internal/atomicfile"
-	"github.com/rovana-cloud/kshard/internal/config"
-	"github.com/rovana-cloud/kshard/internal/process"
-	"github.com/rovana-cloud/kshard/internal/recovery"
-	"github.com/rovana-cloud/kshard/internal/transfer"
+	"github.com/rovana-cloud/kshard/internal/base/atomicfile"
+	"github.com/rovana-cloud/kshard/internal/server/config"
+	"github.com/rovana-cloud/kshard/internal/server/process"
+	"github.com/rovana-cloud/kshard/internal/tools/recovery"
+	"github.com/rovana-cloud/kshard/internal/tools/transfer"
 )
 
 func init() {

@@ -6,10 +6,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/rovana-cloud/kshard/internal/admin"
-	"github.com/rovana-cloud/kshard/internal/keyspace"
-	"github.com/rovana-cloud/kshard/internal/transfer"
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/admin"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/tools/transfer"
 )
 
 func init() { addSubcommand("recover", newRecoverShardCommand) }
@@ -48,7 +48,7 @@ shard's keys expire. Other shards keep their data and their watches. An interrup
 	command.Flags().BoolVar(&r.allowsOtherCluster, "allow-other-cluster", false, "accept a --backup with another cluster ID")
 	command.MarkFlagsMutuallyExclusive("backup", "empty")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		shards, err := parseIDs[wire.ShardID]("SHARD", arguments[0])
+		shards, err := parseIDs[domain.ShardID]("SHARD", arguments[0])
 		if err != nil {
 			return err
 		}

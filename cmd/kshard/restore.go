@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/rovana-cloud/kshard/internal/transfer"
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/tools/transfer"
 )
 
 func init() { addCommand(newRestoreCommand) }
@@ -100,7 +100,7 @@ func (f *restoreFlags) runRestore(command *cobra.Command, path string) error {
 	if f.merge.hasSelection() {
 		return f.runMerge(command, cluster, file, reporter)
 	}
-	result, err := cluster.Restore(ctx, file, wire.Revision(f.minRevision), reporter)
+	result, err := cluster.Restore(ctx, file, domain.Revision(f.minRevision), reporter)
 	if err == nil {
 		reporter.ReportMessage("Stop every kube-controller-manager before you start the API servers: one that remembers deletions from after the backup would delete restored objects.")
 	}

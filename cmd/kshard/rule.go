@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/rovana-cloud/kshard/internal/admin"
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/admin"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
 )
 
 func init() { addCommand(newRuleCommand) }
@@ -59,7 +59,7 @@ func newRulePinCommand(kind, description string) *cobra.Command {
 	flags, buildTarget := addGoalFlags(command), addTargetFlags(command)
 	shardTexts := command.Flags().StringSlice("shards", nil, "IDs of the shards (required)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		shards, err := parseIDs[wire.ShardID]("--shards", *shardTexts...)
+		shards, err := parseIDs[domain.ShardID]("--shards", *shardTexts...)
 		if err != nil {
 			return err
 		}

@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/rovana-cloud/kshard/internal/admin"
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/admin"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
 )
 
 func init() { addCommand(newShardCommand) }
@@ -40,7 +40,7 @@ reach it through "kshard move", a placement rule or the balancer.`,
 	command.Flags().IntVar(&request.ReplicaCount, "replicas", 0, "number of replicas, 3 or 5 (default: the cluster's setting)")
 	command.MarkFlagsMutuallyExclusive("nodes", "replicas")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
-		if request.Nodes, err = parseIDs[wire.NodeID]("--nodes", *nodes...); err != nil {
+		if request.Nodes, err = parseIDs[domain.NodeID]("--nodes", *nodes...); err != nil {
 			return err
 		}
 		return flags.runToGoal(command, admin.MethodAddShard, request)
@@ -59,7 +59,7 @@ placement rule. "kshard cancel --shard SHARD" stops the removal.`,
 	}
 	flags := addGoalFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		shards, err := parseIDs[wire.ShardID]("SHARD", arguments[0])
+		shards, err := parseIDs[domain.ShardID]("SHARD", arguments[0])
 		if err != nil {
 			return err
 		}

@@ -12,10 +12,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/rovana-cloud/kshard/internal/admin"
-	"github.com/rovana-cloud/kshard/internal/cluster"
-	"github.com/rovana-cloud/kshard/internal/keyspace"
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/admin"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 )
 
 // maxListedRows limits the long tables of the text output.
@@ -151,13 +152,13 @@ func printResolvedAlarms(output io.Writer, nodes []admin.Node) {
 }
 
 func printVersions(output io.Writer, status admin.Status) {
-	var remaining []wire.NodeID
+	var remaining []domain.NodeID
 	for _, node := range status.Nodes {
 		if node.MaxFormatVersion <= status.FormatVersion {
 			remaining = append(remaining, node.ID)
 		}
 	}
-	fmt.Fprintf(output, "format version: %d", cmp.Or(status.FormatVersion, wire.Version2))
+	fmt.Fprintf(output, "format version: %d", cmp.Or(status.FormatVersion, codec.Version2))
 	switch len(remaining) {
 	case len(status.Nodes):
 		fmt.Fprintln(output)

@@ -11,9 +11,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/rovana-cloud/kshard/internal/admin"
-	"github.com/rovana-cloud/kshard/internal/traffic"
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/admin"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/traffic"
 )
 
 func init() { addCommand(newTopCommand) }
@@ -24,8 +24,8 @@ const otherGatewayTimeout = 5 * time.Second
 // topResult is the output of `kshard top --output json`.
 type topResult struct {
 	// Gateways have answered. MissingGateways has the error of each other one.
-	Gateways        []wire.NodeID          `json:"gateways"`
-	MissingGateways map[wire.NodeID]string `json:"missing_gateways"`
+	Gateways        []domain.NodeID          `json:"gateways"`
+	MissingGateways map[domain.NodeID]string `json:"missing_gateways"`
 	traffic.Report
 }
 
@@ -60,7 +60,7 @@ func collectTraffic(ctx context.Context, connection *connectionFlags, rowLimit i
 	if err != nil {
 		return topResult{}, err
 	}
-	result, reports := topResult{Gateways: []wire.NodeID{first.Node}, MissingGateways: map[wire.NodeID]string{}}, []traffic.Report{first.Report}
+	result, reports := topResult{Gateways: []domain.NodeID{first.Node}, MissingGateways: map[domain.NodeID]string{}}, []traffic.Report{first.Report}
 	var group sync.WaitGroup
 	var mutex sync.Mutex
 	for node, address := range first.OtherGateways {
@@ -81,7 +81,7 @@ func collectTraffic(ctx context.Context, connection *connectionFlags, rowLimit i
 	return result, nil
 }
 
-func fetchGatewayTraffic(ctx context.Context, connection connectionFlags, node wire.NodeID, address string) (traffic.Report, error) {
+func fetchGatewayTraffic(ctx context.Context, connection connectionFlags, node domain.NodeID, address string) (traffic.Report, error) {
 	var reply admin.GatewayTraffic
 	connection.endpoints, connection.timeout = []string{address}, min(connection.timeout, otherGatewayTimeout)
 	err := connection.callAdmin(ctx, admin.MethodTop, nil, &reply)

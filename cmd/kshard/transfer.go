@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/rovana-cloud/kshard/internal/transfer"
+	"github.com/rovana-cloud/kshard/internal/tools/transfer"
 )
 
 // connectCluster opens the connection of a backup, a restore or an import.

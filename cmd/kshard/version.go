@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/codec"
 )
 
 // releaseVersion is set by the linker for a release archive.
@@ -22,7 +22,7 @@ func newVersionCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		Run: func(command *cobra.Command, _ []string) {
 			fmt.Fprintf(command.OutOrStdout(), "kshard %s (wire format %d, %s, %s/%s)\n",
-				getVersion(), wire.MaxVersion, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+				getVersion(), codec.MaxVersion, runtime.Version(), runtime.GOOS, runtime.GOARCH)
 		},
 	}
 }

@@ -9,8 +9,8 @@ import (
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 
-	"github.com/rovana-cloud/kshard/internal/etcdwire"
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/gateway/etcdwire"
 )
 
 // serveWithGoroutines is the rejected design: http2.Framer with a reader and a writer goroutine

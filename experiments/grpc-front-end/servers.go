@@ -18,15 +18,16 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/mem"
 
-	"github.com/rovana-cloud/kshard/internal/cluster"
-	"github.com/rovana-cloud/kshard/internal/etcdwire"
-	"github.com/rovana-cloud/kshard/internal/frontend"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/payload"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/gateway"
-	"github.com/rovana-cloud/kshard/internal/keyspace"
-	"github.com/rovana-cloud/kshard/internal/payload"
-	"github.com/rovana-cloud/kshard/internal/pki"
-	"github.com/rovana-cloud/kshard/internal/transport"
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/gateway/etcdwire"
+	"github.com/rovana-cloud/kshard/internal/gateway/frontend"
+	"github.com/rovana-cloud/kshard/internal/net/transport"
+	"github.com/rovana-cloud/kshard/internal/server/pki"
 )
 
 const revision = 1 << 40
@@ -49,11 +50,11 @@ type constantStore struct {
 	gateway.ShardClient
 }
 
-func (constantStore) FetchRevision(done func(wire.Revision)) { done(revision) }
-func (constantStore) GetKnownRevision() wire.Revision        { return revision }
+func (constantStore) FetchRevision(done func(domain.Revision)) { done(revision) }
+func (constantStore) GetKnownRevision() domain.Revision        { return revision }
 
 func (constantStore) Read(key string, done func(*wire.ReadReply)) {
-	done(&wire.ReadReply{Revision: revision, KeyValue: wire.KeyValue{Key: key, Value: storedValue, CreateRevision: revision, ModRevision: revision, Version: 1}})
+	done(&wire.ReadReply{Revision: revision, KeyValue: domain.KeyValue{Key: key, Value: storedValue, CreateRevision: revision, ModRevision: revision, Version: 1}})
 }
 
 // backend is the event loop and the gateway behind every server.

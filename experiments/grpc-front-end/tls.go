@@ -4,7 +4,7 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/rovana-cloud/kshard/internal/pki"
+	"github.com/rovana-cloud/kshard/internal/server/pki"
 )
 
 const (

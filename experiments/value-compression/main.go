@@ -17,7 +17,7 @@ import (
 	"github.com/minio/minlz"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/rovana-cloud/kshard/internal/payload"
+	"github.com/rovana-cloud/kshard/internal/base/payload"
 )
 
 type codec struct {

@@ -4,9 +4,9 @@ import (
 	"container/list"
 	"time"
 
-	"github.com/rovana-cloud/kshard/internal/eventloop"
-	"github.com/rovana-cloud/kshard/internal/flowcontrol"
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
 )
 
 // scanClass selects the concurrency slots of a scan, and its weight in their queue.
@@ -76,7 +76,7 @@ type admission struct {
 	longestCount int64
 	// slots counts the scans that run and are not slow.
 	slots  [slotKindCount]int
-	shards map[wire.ShardID]*shardLoad
+	shards map[domain.ShardID]*shardLoad
 	memory *listMemory
 	// holders has the *account values that hold memory.
 	holders list.List
@@ -92,7 +92,7 @@ type flowKey struct {
 	client ClientID
 	// namespace stands for the user, since an API server shares one connection among all.
 	namespace string
-	shard     wire.ShardID
+	shard     domain.ShardID
 	// memory is nil for counts, which therefore never wait behind a page that lacks memory.
 	memory *allowance
 	// isCountOnly keeps a client's count polls from queuing behind its own relists.
@@ -115,7 +115,7 @@ func (s *shardLoad) isUnresponsive(now time.Duration) bool {
 }
 
 func newAdmission(loop *eventloop.Loop, options Options) *admission {
-	a := &admission{loop: loop, options: options, shards: map[wire.ShardID]*shardLoad{}, memory: newListMemory(options.ListMemoryBytes)}
+	a := &admission{loop: loop, options: options, shards: map[domain.ShardID]*shardLoad{}, memory: newListMemory(options.ListMemoryBytes)}
 	a.scheduleDispatch = loop.NewTrigger(a.dispatch)
 	return a
 }
@@ -164,14 +164,14 @@ func (a *admission) hasShardSlot(slot slotKind, shard *shardLoad) bool {
 	return shard.slots[slot] < limit
 }
 
-func (a *admission) getShardLoad(shard wire.ShardID) *shardLoad {
+func (a *admission) getShardLoad(shard domain.ShardID) *shardLoad {
 	if a.shards[shard] == nil {
 		a.shards[shard] = &shardLoad{}
 	}
 	return a.shards[shard]
 }
 
-func (a *admission) isUnresponsive(shard wire.ShardID) bool {
+func (a *admission) isUnresponsive(shard domain.ShardID) bool {
 	return a.getShardLoad(shard).isUnresponsive(a.loop.GetTime())
 }
 

@@ -12,26 +12,27 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/rovana-cloud/kshard/internal/catalog"
-	"github.com/rovana-cloud/kshard/internal/cluster"
-	"github.com/rovana-cloud/kshard/internal/etcdwire"
-	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/payload"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
 	"github.com/rovana-cloud/kshard/internal/gateway"
-	"github.com/rovana-cloud/kshard/internal/keyspace"
-	"github.com/rovana-cloud/kshard/internal/node"
-	"github.com/rovana-cloud/kshard/internal/payload"
+	"github.com/rovana-cloud/kshard/internal/gateway/etcdwire"
+	"github.com/rovana-cloud/kshard/internal/gateway/watch"
+	"github.com/rovana-cloud/kshard/internal/server/node"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
-	"github.com/rovana-cloud/kshard/internal/watch"
-	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
 const (
-	coordinatorID  wire.NodeID = 1
-	gatewayID      wire.NodeID = 2
-	firstStorageID wire.NodeID = 3
-	shardCount                 = 3
-	namespaceCount             = 4
-	timeout                    = time.Minute
+	coordinatorID  domain.NodeID = 1
+	gatewayID      domain.NodeID = 2
+	firstStorageID domain.NodeID = 3
+	shardCount                   = 3
+	namespaceCount               = 4
+	timeout                      = time.Minute
 )
 
 var typeSpan = keyspace.NewPrefixSpan("/registry/secrets/")
@@ -48,20 +49,20 @@ type simulatedCluster struct {
 	gatewayNode *world.Node
 	components  *node.Node
 	gateway     *gateway.Gateway
-	nodes       map[wire.NodeID]*world.Node
+	nodes       map[domain.NodeID]*world.Node
 
-	changes           []wire.KeyValue
+	changes           []domain.KeyValue
 	pendingWriteCount int
 }
 
 func startCluster(t *testing.T, seed uint64, storageNodeCount int, options gateway.Options) *simulatedCluster {
-	c := &simulatedCluster{World: world.New(seed), t: t, nodes: map[wire.NodeID]*world.Node{}}
+	c := &simulatedCluster{World: world.New(seed), t: t, nodes: map[domain.NodeID]*world.Node{}}
 	c.Logger = slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn}))
 	records := []cluster.Node{
 		{ID: coordinatorID, Roles: []cluster.Role{cluster.RoleCoordinator}}, {ID: gatewayID, Roles: []cluster.Role{cluster.RoleGateway}},
 	}
 	for index := range storageNodeCount {
-		records = append(records, cluster.Node{ID: firstStorageID + wire.NodeID(index), Roles: []cluster.Role{cluster.RoleStorage}})
+		records = append(records, cluster.Node{ID: firstStorageID + domain.NodeID(index), Roles: []cluster.Role{cluster.RoleStorage}})
 	}
 	for index := range records {
 		records[index].PeerAddress = fmt.Sprintf("node%d:1", records[index].ID)
@@ -88,7 +89,7 @@ func startCluster(t *testing.T, seed uint64, storageNodeCount int, options gatew
 		c.Close()
 	})
 	c.waitUntil("the gateway is ready", c.gateway.IsReady)
-	for shard := wire.ShardID(2); shard <= shardCount; shard++ {
+	for shard := domain.ShardID(2); shard <= shardCount; shard++ {
 		span := getNamespaceSpan(int(shard))
 		c.startMove(span, shard)
 		c.waitUntil("the move has committed", func() bool { return c.findOwner(span) == shard })
@@ -109,11 +110,11 @@ func callGateway[T any](c *simulatedCluster, start func(done func(T, error))) (r
 	return result, err
 }
 
-func (c *simulatedCluster) findOwner(span keyspace.Span) wire.ShardID {
+func (c *simulatedCluster) findOwner(span keyspace.Span) domain.ShardID {
 	return c.components.View.GetState().Routing.FindRoute(span.Start).Shard
 }
 
-func (c *simulatedCluster) startMove(span keyspace.Span, shard wire.ShardID) {
+func (c *simulatedCluster) startMove(span keyspace.Span, shard domain.ShardID) {
 	c.gatewayNode.Run(func() {
 		c.gatewayNode.Loop.StartTask(func(task *eventloop.Task) {
 			// The catalog refuses a move while either shard has another.
@@ -138,8 +139,8 @@ func (c *simulatedCluster) startWrite(key string, mutation wire.Mutation) {
 			c.pendingWriteCount--
 			require.NoError(c.t, err)
 			if mutation == wire.MutationPut || reply.Previous.IsLive() {
-				change := wire.KeyValue{Key: key, Value: write.Value, ModRevision: reply.Revision}
-				index, _ := slices.BinarySearchFunc(c.changes, change, func(a, b wire.KeyValue) int { return cmp.Compare(a.ModRevision, b.ModRevision) })
+				change := domain.KeyValue{Key: key, Value: write.Value, ModRevision: reply.Revision}
+				index, _ := slices.BinarySearchFunc(c.changes, change, func(a, b domain.KeyValue) int { return cmp.Compare(a.ModRevision, b.ModRevision) })
 				c.changes = slices.Insert(c.changes, index, change)
 			}
 		})
@@ -150,28 +151,28 @@ func (c *simulatedCluster) waitForWrites() {
 	c.waitUntil("all writes are acknowledged", func() bool { return c.pendingWriteCount == 0 })
 }
 
-func (c *simulatedCluster) write(key string, mutation wire.Mutation) wire.Revision {
+func (c *simulatedCluster) write(key string, mutation wire.Mutation) domain.Revision {
 	c.startWrite(key, mutation)
 	c.waitForWrites()
 	return c.getLastRevision()
 }
 
-func (c *simulatedCluster) getLastRevision() wire.Revision {
+func (c *simulatedCluster) getLastRevision() domain.Revision {
 	if len(c.changes) == 0 {
 		return 0
 	}
 	return c.changes[len(c.changes)-1].ModRevision
 }
 
-func (c *simulatedCluster) compact(revision wire.Revision) error {
-	_, err := callGateway(c, func(done func(wire.Revision, error)) { c.gateway.Compact(revision, done) })
+func (c *simulatedCluster) compact(revision domain.Revision) error {
+	_, err := callGateway(c, func(done func(domain.Revision, error)) { c.gateway.Compact(revision, done) })
 	return err
 }
 
 // startList passes done the list as one chunk. The client takes readTime for each chunk.
 func (c *simulatedCluster) startList(request gateway.ListRequest, readTime time.Duration, done func(*gateway.Chunk, error)) {
 	var list *gateway.List
-	var keyValues []wire.KeyValue
+	var keyValues []domain.KeyValue
 	list = c.gateway.StartList(request, func(chunk *gateway.Chunk, err error) {
 		if err != nil {
 			done(nil, err)
@@ -188,14 +189,14 @@ func (c *simulatedCluster) list(request gateway.ListRequest) (*gateway.Chunk, er
 	return callGateway(c, func(done func(*gateway.Chunk, error)) { c.startList(request, time.Millisecond, done) })
 }
 
-func describeVersion(kv wire.KeyValue) string {
+func describeVersion(kv domain.KeyValue) string {
 	return fmt.Sprintf("%q@%d=%x", kv.Key, kv.ModRevision, kv.Value)
 }
 
 // checkList compares a result with the recorded writes, which must all have been acknowledged.
 func (c *simulatedCluster) checkList(request gateway.ListRequest, result *gateway.Chunk) {
 	require.GreaterOrEqual(c.t, result.HeaderRevision, request.Revision)
-	versions := map[string]wire.KeyValue{}
+	versions := map[string]domain.KeyValue{}
 	for _, change := range c.changes {
 		if change.ModRevision <= cmp.Or(request.Revision, result.HeaderRevision) && request.Span.ContainsKey(change.Key) {
 			if versions[change.Key] = change; change.Value == nil {
@@ -227,10 +228,10 @@ type recordedWatch struct {
 	stream  *watch.Stream
 	events  []*etcdwire.Event
 	// position is the revision that a client would resume after.
-	position, compactRevision wire.Revision
+	position, compactRevision domain.Revision
 }
 
-func (c *simulatedCluster) startWatch(span keyspace.Span, startRevision wire.Revision, readTime time.Duration) *recordedWatch {
+func (c *simulatedCluster) startWatch(span keyspace.Span, startRevision domain.Revision, readTime time.Duration) *recordedWatch {
 	w := &recordedWatch{request: watch.Request{Span: span, StartRevision: startRevision, WithPrevious: true}, position: startRevision - 1}
 	c.gatewayNode.Run(func() {
 		w.stream = c.gateway.OpenWatchStream(func(responses []etcdwire.WatchResponse, size int64) {
@@ -265,7 +266,7 @@ func (c *simulatedCluster) checkWatch(w *recordedWatch) {
 	c.gatewayNode.Run(w.stream.RequestProgress)
 	c.waitUntil("the watch has caught up", func() bool { return w.position >= c.getLastRevision() || w.compactRevision != 0 })
 	var expected, actual []string
-	previous := map[string]wire.KeyValue{}
+	previous := map[string]domain.KeyValue{}
 	for _, change := range c.changes {
 		if change.ModRevision >= w.request.StartRevision && change.ModRevision <= w.position && w.request.Span.ContainsKey(change.Key) {
 			expected = append(expected, describeVersion(change)+" after "+describeVersion(previous[change.Key]))
@@ -277,7 +278,7 @@ func (c *simulatedCluster) checkWatch(w *recordedWatch) {
 	for _, event := range w.events {
 		replaced := event.Previous
 		if !replaced.IsLive() {
-			replaced = wire.KeyValue{}
+			replaced = domain.KeyValue{}
 		}
 		actual = append(actual, describeVersion(event.Current)+" after "+describeVersion(replaced))
 	}

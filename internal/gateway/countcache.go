@@ -1,8 +1,8 @@
 package gateway
 
 import (
-	"github.com/rovana-cloud/kshard/internal/keyspace"
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 )
 
 const (
@@ -13,9 +13,9 @@ const (
 
 type countKey struct {
 	span     keyspace.Span
-	revision wire.Revision
+	revision domain.Revision
 	// historyFloor separates the history that a restore or an import has replaced.
-	historyFloor wire.Revision
+	historyFloor domain.Revision
 }
 
 // countCache remembers the number of keys in a span at a revision, which never changes. It spares

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/rovana-cloud/kshard/internal/eventloop"
-	"github.com/rovana-cloud/kshard/internal/keyspace"
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 )
 
 const (
@@ -25,7 +25,7 @@ const (
 // cursorKey is what all pages of a list and its watch have in common. They may use different connections.
 type cursorKey struct {
 	end      string
-	revision wire.Revision
+	revision domain.Revision
 }
 
 // cursor follows a client's way through a list, of which this gateway may serve only some pages. It affects
@@ -114,7 +114,7 @@ func (t *cursorTable) removeCursor(key cursorKey, removed *cursor) {
 
 // getListRate implements watch.Options.GetListRate. It divides the bytes that the client has passed, through
 // any gateway, by the time in which it was not waiting for a response.
-func (t *cursorTable) getListRate(span keyspace.Span, revision wire.Revision) (lowestRate float64) {
+func (t *cursorTable) getListRate(span keyspace.Span, revision domain.Revision) (lowestRate float64) {
 	for _, c := range t.cursors[cursorKey{span.End, revision}] {
 		scale := float64(c.initialCount-c.remainingCount) / float64(c.servedCount)
 		seconds := max(t.loop.GetTime()-c.startTime, time.Millisecond).Seconds()

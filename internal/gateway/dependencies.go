@@ -1,11 +1,12 @@
 package gateway
 
 import (
-	"github.com/rovana-cloud/kshard/internal/cluster"
-	"github.com/rovana-cloud/kshard/internal/eventloop"
-	"github.com/rovana-cloud/kshard/internal/keyspace"
-	"github.com/rovana-cloud/kshard/internal/watch"
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/gateway/watch"
 )
 
 // ShardClient is the part of shardclient.Client that a gateway uses.
@@ -23,5 +24,5 @@ type Dependencies struct {
 	Revisions watch.RevisionSource
 	// Compact commits a compaction request in the catalog, and returns once View shows its
 	// immediate effect. It may return ErrCompacted. Other errors become ErrUnavailable.
-	Compact func(task *eventloop.Task, revision wire.Revision) error
+	Compact func(task *eventloop.Task, revision domain.Revision) error
 }

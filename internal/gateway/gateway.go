@@ -11,10 +11,10 @@ import (
 	"errors"
 	"time"
 
-	"github.com/rovana-cloud/kshard/internal/cluster"
-	"github.com/rovana-cloud/kshard/internal/eventloop"
-	"github.com/rovana-cloud/kshard/internal/watch"
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/gateway/watch"
 )
 
 // The errors of a Gateway. They may be wrapped, so test for them with errors.Is.
@@ -78,7 +78,7 @@ type Gateway struct {
 	// startupQueue holds the requests that arrived before the gateway could route them.
 	startupQueue []queuedRequest
 	// lastKnownRevision is the known revision at the last refresh check.
-	lastKnownRevision wire.Revision
+	lastKnownRevision domain.Revision
 	isRefreshing      bool
 	// overdueFetchCount is the number of sequencer reads that have timed out and are still open.
 	overdueFetchCount int
@@ -109,7 +109,7 @@ func New(loop *eventloop.Loop, dependencies Dependencies, options Options) *Gate
 func (g *Gateway) OpenWatchStream(sink watch.Sink) *watch.Stream { return g.watches.OpenStream(sink) }
 
 // GetKnownRevision returns a recent revision without waiting, for headers that promise nothing.
-func (g *Gateway) GetKnownRevision() wire.Revision {
+func (g *Gateway) GetKnownRevision() domain.Revision {
 	return g.dependencies.Revisions.GetKnownRevision()
 }
 

@@ -7,17 +7,18 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/gateway"
-	"github.com/rovana-cloud/kshard/internal/keyspace"
-	"github.com/rovana-cloud/kshard/internal/watch"
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/gateway/watch"
 )
 
 func (c *simulatedCluster) read(key string) (*wire.ReadReply, error) {
 	return callGateway(c, func(done func(*wire.ReadReply, error)) { c.gateway.Read(key, done) })
 }
 
-func (c *simulatedCluster) crashShard(shard wire.ShardID) {
+func (c *simulatedCluster) crashShard(shard domain.ShardID) {
 	for _, replica := range c.components.View.GetState().FindShard(shard).Replicas {
 		c.nodes[replica.ID.GetNode()].Crash()
 	}
@@ -29,7 +30,7 @@ func TestPinsAndCompaction(t *testing.T) {
 	creation := c.write(key, wire.MutationPut)
 	update := c.write(key, wire.MutationPut)
 	deletion := c.write(key, wire.MutationDelete)
-	for _, revision := range []wire.Revision{creation - 1, creation, update, deletion - 1, deletion} {
+	for _, revision := range []domain.Revision{creation - 1, creation, update, deletion - 1, deletion} {
 		request := gateway.ListRequest{Span: keyspace.NewKeySpan(key), Revision: revision}
 		result, err := c.list(request)
 		require.NoError(t, err)
@@ -49,7 +50,7 @@ func TestPinsAndCompaction(t *testing.T) {
 
 	for _, test := range []struct {
 		span                           keyspace.Span
-		startRevision, compactRevision wire.Revision
+		startRevision, compactRevision domain.Revision
 		eventCount                     int
 	}{
 		{typeSpan, update, deletion, 0}, {typeSpan, deletion, 0, 1}, {typeSpan, deletion + 1, 0, 0}, {getNamespaceSpan(3), 1, 0, 0},
@@ -138,9 +139,9 @@ func TestListsAndWatchesAreExactThroughMovesAndFailures(t *testing.T) {
 					c.nodes[firstStorageID+1].Crash()
 				case step%200 == 50:
 					span := getNamespaceSpan(namespace)
-					c.startMove(span, 1+(c.findOwner(span)+wire.ShardID(c.Random.IntN(shardCount-1)))%shardCount) // any other shard
+					c.startMove(span, 1+(c.findOwner(span)+domain.ShardID(c.Random.IntN(shardCount-1)))%shardCount) // any other shard
 				case action < 2:
-					start := 1 + wire.Revision(c.Random.IntN(2))*c.getLastRevision()
+					start := 1 + domain.Revision(c.Random.IntN(2))*c.getLastRevision()
 					watches = append(watches, c.startWatch(c.drawSpan(namespace), start, c.DrawDuration(0, time.Second)))
 				case action < 6:
 					listChecks = append(listChecks, c.startRandomList(c.drawSpan(namespace)))
@@ -164,7 +165,7 @@ func TestListsAndWatchesAreExactThroughMovesAndFailures(t *testing.T) {
 			statistics := c.gateway.GetStatistics()
 			require.Zero(t, statistics.ListBytes)
 			require.Positive(t, statistics.Watch.FeedGaps)
-			require.Greater(t, c.components.View.GetState().LastMoveID, wire.MoveID(shardCount))
+			require.Greater(t, c.components.View.GetState().LastMoveID, domain.MoveID(shardCount))
 		})
 	}
 }

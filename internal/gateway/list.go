@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/rovana-cloud/kshard/internal/eventloop"
-	"github.com/rovana-cloud/kshard/internal/keyspace"
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 )
 
 // streamWindow is the number of unacknowledged chunks at which a stream stops prefetching.
@@ -27,7 +27,7 @@ type ListRequest struct {
 	Client ClientID
 	Span   keyspace.Span
 	// Revision pins the snapshot. Zero selects a fresh sequencer read.
-	Revision wire.Revision
+	Revision domain.Revision
 	// Limit is the maximum number of keys. Zero means all.
 	Limit       int64
 	IsKeysOnly  bool
@@ -46,9 +46,9 @@ type ListRequest struct {
 type Chunk struct {
 	// HeaderRevision is a sequencer read from after the list started. It is the snapshot of an
 	// unpinned list, and at or above the pin otherwise.
-	HeaderRevision wire.Revision
+	HeaderRevision domain.Revision
 	// KeyValues have the remaining TTL as their Deadline.
-	KeyValues []wire.KeyValue
+	KeyValues []domain.KeyValue
 	// Count is the exact number of keys in the span, whatever the limit.
 	Count int64
 	// HasMore reports whether the span has keys after those of the last chunk.
@@ -76,7 +76,7 @@ type List struct {
 	// resumeTask, if set, wakes a stream that waits for an acknowledgement.
 	resumeTask func()
 	// headerRevision is zero until the sequencer has answered, which then calls resumeFlush.
-	headerRevision wire.Revision
+	headerRevision domain.Revision
 	resumeFlush    func()
 	// start is zero once request.Span.Start is the start of the list.
 	start pageStart
@@ -124,7 +124,7 @@ func (l *List) isLong() bool {
 func (l *List) isSpeculative() bool { return l.sink == nil }
 
 func (l *List) fetchHeaderRevision() {
-	l.gateway.dependencies.Revisions.FetchRevision(func(revision wire.Revision) {
+	l.gateway.dependencies.Revisions.FetchRevision(func(revision domain.Revision) {
 		if l.headerRevision = max(l.headerRevision, revision); l.resumeFlush != nil {
 			l.resumeFlush()
 		}

@@ -1,6 +1,6 @@
 package gateway
 
-import "github.com/rovana-cloud/kshard/internal/flowcontrol"
+import "github.com/rovana-cloud/kshard/internal/base/flowcontrol"
 
 // memoryKind separates lists by how long they hold memory, so that the slow ones cannot displace the
 // quick ones, even those of the same client.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rovana-cloud/kshard/internal/payload"
+	"github.com/rovana-cloud/kshard/internal/base/payload"
 )
 
 func TestPageIsServedAmongSlowStuckAndFloodingLists(t *testing.T) {

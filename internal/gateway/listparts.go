@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"math"
 
-	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 )
 
 // maxResponseBytes bounds the keys of one response. gRPC clients accept less than 2 GiB, of which the

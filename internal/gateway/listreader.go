@@ -4,13 +4,14 @@ import (
 	"fmt"
 	"math"
 
-	"github.com/rovana-cloud/kshard/internal/etcdwire"
-	"github.com/rovana-cloud/kshard/internal/eventloop"
-	"github.com/rovana-cloud/kshard/internal/keyspace"
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/gateway/etcdwire"
 )
 
-// keyValueOverhead is the memory of a wire.KeyValue besides its key and value.
+// keyValueOverhead is the memory of a domain.KeyValue besides its key and value.
 const keyValueOverhead = 80
 
 // part is a span that one shard owned when the list started.
@@ -25,12 +26,12 @@ type part struct {
 // and every chunk knows whether it is the last.
 type listReader struct {
 	*List
-	snapshot wire.Revision
+	snapshot domain.Revision
 	mode     deliveryMode
 	// responseBytes is the encoded size of all keys to return, if an earlier reader has measured it.
 	responseBytes int64
 	// ingestRevision is the view's before the first scan. A later ingest may add keys at snapshot.
-	ingestRevision wire.Revision
+	ingestRevision domain.Revision
 	// parts are the unread, non-empty parts of the span, in key order.
 	parts []part
 	// count is the number of keys in the span, and targetCount the number to return.
@@ -40,7 +41,7 @@ type listReader struct {
 	segments []*segment
 
 	// keyValues are read but not yet sent.
-	keyValues []wire.KeyValue
+	keyValues []domain.KeyValue
 	// readCount, readBytes and storedBytes cover all keys read, sent or not.
 	readCount, readBytes, storedBytes int64
 }
@@ -194,7 +195,7 @@ type scanResult struct {
 	// span is the part of the requested span that the shard owns, and count the keys in it.
 	span      keyspace.Span
 	count     int64
-	keyValues []wire.KeyValue
+	keyValues []domain.KeyValue
 	// size is the decoded size of keyValues, and storedSize their size as the shard sent them.
 	size, storedSize int64
 }
@@ -269,7 +270,7 @@ func (r *listReader) needsUnresponsiveShard() bool {
 	return false
 }
 
-func getMemorySize(kv *wire.KeyValue) int64 {
+func getMemorySize(kv *domain.KeyValue) int64 {
 	return int64(etcdwire.GetKeyValueSize(kv)) + keyValueOverhead
 }
 

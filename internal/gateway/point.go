@@ -5,9 +5,10 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/rovana-cloud/kshard/internal/eventloop"
-	"github.com/rovana-cloud/kshard/internal/keyspace"
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
 var errFilling = fmt.Errorf("%w: the keys belong to a lost shard whose recovery has not finished; see `kshard status`", ErrUnavailable)
@@ -39,7 +40,7 @@ func (g *Gateway) Read(key string, done func(*wire.ReadReply, error)) {
 			}
 		})
 	case g.getState().GetLayout().IsProbeKey(key):
-		g.fetchRevision(func(revision wire.Revision, err error) { done(&wire.ReadReply{Revision: revision}, err) })
+		g.fetchRevision(func(revision domain.Revision, err error) { done(&wire.ReadReply{Revision: revision}, err) })
 	case g.getState().IsFillingKey(key):
 		done(nil, errFilling)
 	default:
@@ -52,7 +53,7 @@ func (g *Gateway) Read(key string, done func(*wire.ReadReply, error)) {
 }
 
 // checkRecovery refuses the result of a read at revision that began before the recovery of key had finished.
-func (g *Gateway) checkRecovery(key string, revision wire.Revision) error {
+func (g *Gateway) checkRecovery(key string, revision domain.Revision) error {
 	state := g.getState()
 	if len(state.Recoveries) > 0 && (state.IsFillingKey(key) || revision < state.GetRecoveryRevision(keyspace.NewKeySpan(key))) {
 		return errFilling
@@ -95,7 +96,7 @@ func (g *Gateway) isProbeSpan(span keyspace.Span) bool {
 
 // Compact requests that history below revision be discarded once the minimum retention allows it.
 // It depends on no shard. done receives the current revision.
-func (g *Gateway) Compact(revision wire.Revision, done func(wire.Revision, error)) {
+func (g *Gateway) Compact(revision domain.Revision, done func(domain.Revision, error)) {
 	g.loop.StartTask(func(task *eventloop.Task) {
 		current, err := g.awaitRevision(task)
 		switch {

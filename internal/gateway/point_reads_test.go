@@ -7,12 +7,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/gateway"
-	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
 // timeReads reads key every 5 ms for duration while another shard takes writes, and returns the latencies.
-func (c *simulatedCluster) timeReads(key string, expected wire.Revision, duration time.Duration) (latencies []time.Duration) {
+func (c *simulatedCluster) timeReads(key string, expected domain.Revision, duration time.Duration) (latencies []time.Duration) {
 	for end := c.GetTime() + duration; c.GetTime() < end; c.RunFor(5 * time.Millisecond) {
 		c.startWrite(fmt.Sprint(getNamespaceSpan(2).Start, len(latencies)), wire.MutationPut)
 		floor, startTime := c.getLastRevision(), c.GetTime()
@@ -26,11 +27,11 @@ func (c *simulatedCluster) timeReads(key string, expected wire.Revision, duratio
 }
 
 func TestReadsDoNotWaitForAFailedLeader(t *testing.T) {
-	for name, injectFault := range map[string]func(*simulatedCluster, wire.NodeID){
-		"paused": func(c *simulatedCluster, leader wire.NodeID) { c.nodes[leader].Pause(time.Hour) },
-		"killed": func(c *simulatedCluster, leader wire.NodeID) { c.nodes[leader].Crash() },
-		"delayed": func(c *simulatedCluster, leader wire.NodeID) {
-			c.GetExtraDelay = func(from, _ wire.NodeID, _ wire.Message) time.Duration {
+	for name, injectFault := range map[string]func(*simulatedCluster, domain.NodeID){
+		"paused": func(c *simulatedCluster, leader domain.NodeID) { c.nodes[leader].Pause(time.Hour) },
+		"killed": func(c *simulatedCluster, leader domain.NodeID) { c.nodes[leader].Crash() },
+		"delayed": func(c *simulatedCluster, leader domain.NodeID) {
+			c.GetExtraDelay = func(from, _ domain.NodeID, _ wire.Message) time.Duration {
 				if from == leader {
 					return 40 * time.Millisecond
 				}

@@ -3,8 +3,9 @@ package gateway
 import (
 	"slices"
 
-	"github.com/rovana-cloud/kshard/internal/eventloop"
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
 const (
@@ -25,7 +26,7 @@ type prefetcher struct {
 type prefetchedPage struct {
 	// list is speculative. It started at historyFloor and ingestRevision.
 	list                         *List
-	historyFloor, ingestRevision wire.Revision
+	historyFloor, ingestRevision domain.Revision
 	// remainingCount is the number of keys from the start of the page.
 	remainingCount int64
 }

@@ -1,9 +1,10 @@
 package gateway
 
 import (
-	"github.com/rovana-cloud/kshard/internal/eventloop"
-	"github.com/rovana-cloud/kshard/internal/payload"
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/payload"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
 const (
@@ -154,7 +155,7 @@ func (r *listReader) cancelSegments() {
 
 // decompressValues replaces each value with its uncompressed stored form. It leaves a corrupt value
 // for the encoder of the response to report.
-func decompressValues(page []wire.KeyValue) {
+func decompressValues(page []domain.KeyValue) {
 	size := 0
 	for index := range page {
 		length, _ := payload.GetDecodedLength(page[index].Value)

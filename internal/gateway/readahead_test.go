@@ -9,10 +9,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rovana-cloud/kshard/internal/cluster"
-	"github.com/rovana-cloud/kshard/internal/keyspace"
-	"github.com/rovana-cloud/kshard/internal/payload"
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/payload"
 )
 
 func TestPinnedPageReadsItsSegmentsConcurrently(t *testing.T) {
@@ -56,9 +56,9 @@ func TestDecompressValuesKeepsEachValue(t *testing.T) {
 	values := [][]byte{bytes.Repeat([]byte("pod"), 1000), {}, newIncompressibleValue(), bytes.Repeat([]byte("node"), 100)}
 	corrupt := payload.Encode(values[0])
 	corrupt = corrupt[:len(corrupt)-1]
-	page := []wire.KeyValue{{Value: slices.Clone(corrupt)}}
+	page := []domain.KeyValue{{Value: slices.Clone(corrupt)}}
 	for _, value := range values {
-		page = append(page, wire.KeyValue{Value: payload.Encode(value)})
+		page = append(page, domain.KeyValue{Value: payload.Encode(value)})
 	}
 	decompressValues(page)
 	require.Equal(t, corrupt, page[0].Value)

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/rovana-cloud/kshard/internal/eventloop"
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 )
 
 const (
@@ -67,7 +67,7 @@ func (g *Gateway) refreshRevision() {
 		return
 	}
 	g.isRefreshing = true
-	g.dependencies.Revisions.FetchRevision(func(revision wire.Revision) {
+	g.dependencies.Revisions.FetchRevision(func(revision domain.Revision) {
 		g.isRefreshing, g.lastKnownRevision = false, revision
 		g.drainStartupQueue()
 	})
@@ -75,7 +75,7 @@ func (g *Gateway) refreshRevision() {
 
 // ReadRevision reports a revision at or above that of every operation that has finished. It
 // depends on no shard.
-func (g *Gateway) ReadRevision(done func(wire.Revision, error)) {
+func (g *Gateway) ReadRevision(done func(domain.Revision, error)) {
 	g.runWhenReady(func(err error) {
 		if err != nil {
 			done(0, err)
@@ -87,7 +87,7 @@ func (g *Gateway) ReadRevision(done func(wire.Revision, error)) {
 
 // fetchRevision reads the sequencer within revisionTimeout. A read cannot be cancelled, so none starts while
 // one is overdue: they would accumulate for as long as the outage lasts.
-func (g *Gateway) fetchRevision(done func(wire.Revision, error)) {
+func (g *Gateway) fetchRevision(done func(domain.Revision, error)) {
 	if g.overdueFetchCount > 0 {
 		done(0, errNoSequencer)
 		return
@@ -96,7 +96,7 @@ func (g *Gateway) fetchRevision(done func(wire.Revision, error)) {
 		g.overdueFetchCount++
 		done(0, errNoSequencer)
 	})
-	g.dependencies.Revisions.FetchRevision(func(revision wire.Revision) {
+	g.dependencies.Revisions.FetchRevision(func(revision domain.Revision) {
 		if !timer.IsPending() {
 			g.overdueFetchCount--
 			return
@@ -107,9 +107,9 @@ func (g *Gateway) fetchRevision(done func(wire.Revision, error)) {
 }
 
 // awaitRevision is ReadRevision for a task.
-func (g *Gateway) awaitRevision(task *eventloop.Task) (revision wire.Revision, err error) {
+func (g *Gateway) awaitRevision(task *eventloop.Task) (revision domain.Revision, err error) {
 	task.Wait(func(resolve func()) {
-		g.ReadRevision(func(result wire.Revision, readErr error) {
+		g.ReadRevision(func(result domain.Revision, readErr error) {
 			revision, err = result, readErr
 			resolve()
 		})

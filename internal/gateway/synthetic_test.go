@@ -8,13 +8,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rovana-cloud/kshard/internal/cluster"
-	"github.com/rovana-cloud/kshard/internal/etcdwire"
-	"github.com/rovana-cloud/kshard/internal/eventloop"
-	"github.com/rovana-cloud/kshard/internal/keyspace"
-	"github.com/rovana-cloud/kshard/internal/payload"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/payload"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/gateway/etcdwire"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
-	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
 const (
@@ -41,8 +42,8 @@ type syntheticStore struct {
 	node      *world.Node
 	view      *cluster.View
 	gateway   *Gateway
-	keyValues []wire.KeyValue
-	deadShard wire.ShardID
+	keyValues []domain.KeyValue
+	deadShard domain.ShardID
 	// countError is added to the count of every scan.
 	countError int64
 
@@ -59,10 +60,10 @@ func newSyntheticStore(t *testing.T, options Options, value []byte) *syntheticSt
 	for namespace := range smallNamespace + 1 {
 		span, keyCount := getNamespaceSpan(namespace), smallNamespaceKeys
 		if namespace != smallNamespace {
-			routing, keyCount = routing.Assign(span, wire.ShardID(namespace+1)), largeNamespaceKeys
+			routing, keyCount = routing.Assign(span, domain.ShardID(namespace+1)), largeNamespaceKeys
 		}
 		for index := range keyCount {
-			s.keyValues = append(s.keyValues, wire.KeyValue{Key: fmt.Sprintf("%s%05d", span.Start, index), Value: stored, Version: 1})
+			s.keyValues = append(s.keyValues, domain.KeyValue{Key: fmt.Sprintf("%s%05d", span.Start, index), Value: stored, Version: 1})
 		}
 	}
 	s.node = s.StartNode(1)
@@ -80,13 +81,13 @@ func (s *syntheticStore) updateState(update func(*cluster.State)) {
 	s.node.Run(func() { s.view.Publish(&state) })
 }
 
-func (s *syntheticStore) GetKnownRevision() wire.Revision { return syntheticRevision }
+func (s *syntheticStore) GetKnownRevision() domain.Revision { return syntheticRevision }
 
-func (s *syntheticStore) FetchRevision(done func(wire.Revision)) {
+func (s *syntheticStore) FetchRevision(done func(domain.Revision)) {
 	s.node.Loop.RunAfter(time.Millisecond, func() { done(syntheticRevision) })
 }
 
-func (s *syntheticStore) selectKeyValues(span keyspace.Span) []wire.KeyValue {
+func (s *syntheticStore) selectKeyValues(span keyspace.Span) []domain.KeyValue {
 	findIndex := func(key string) int {
 		return sort.Search(len(s.keyValues), func(index int) bool { return s.keyValues[index].Key >= key })
 	}

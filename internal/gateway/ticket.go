@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/rovana-cloud/kshard/internal/eventloop"
-	"github.com/rovana-cloud/kshard/internal/flowcontrol"
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
 )
 
 // ticket is the right of one scan to run. Its owner calls either start or awaitAdmission, and then finish.
@@ -25,7 +25,7 @@ type ticket struct {
 }
 
 // canStartAtOnce reports whether a first full-size scan would find a slot, spare memory and no queue.
-func (c *account) canStartAtOnce(class scanClass, shard wire.ShardID) bool {
+func (c *account) canStartAtOnce(class scanClass, shard domain.ShardID) bool {
 	a, slot, pageSlot := c.admission, c.selectSlot(class), c.selectSlot(classRunning)
 	// Many lists at once keep the shards busy without reading ahead.
 	if slot == slotReadAhead && a.slots[pageSlot] > a.options.ScanConcurrency/2 {
@@ -43,7 +43,7 @@ func (c *account) selectSlot(class scanClass) slotKind {
 	return slot
 }
 
-func (c *account) newTicket(class scanClass, shard wire.ShardID, readsKeys bool) *ticket {
+func (c *account) newTicket(class scanClass, shard domain.ShardID, readsKeys bool) *ticket {
 	a, request := c.admission, &c.list.request
 	t := &ticket{
 		account: c, slot: c.selectSlot(class), shard: a.getShardLoad(shard), requestTime: a.loop.GetTime(),

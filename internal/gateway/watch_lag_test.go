@@ -7,8 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/gateway"
-	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
 // The link carries the feed, but not the same events a second time as history.
@@ -17,11 +19,11 @@ func TestWatchReturnsToItsFeedOnANearlyFullLink(t *testing.T) {
 	const linkBytesPerSecond = 1.8 * 2 * valueBytes * float64(time.Second/writeInterval)
 	c := startCluster(t, 1, 3, gateway.Options{})
 	var idleTime time.Duration
-	c.GetExtraDelay = func(_, to wire.NodeID, message wire.Message) time.Duration {
+	c.GetExtraDelay = func(_, to domain.NodeID, message wire.Message) time.Duration {
 		if to != gatewayID {
 			return 0
 		}
-		idleTime = max(idleTime, c.GetTime()) + time.Duration(float64(len(wire.Append(nil, message)))/linkBytesPerSecond*float64(time.Second))
+		idleTime = max(idleTime, c.GetTime()) + time.Duration(float64(len(codec.Append(nil, message)))/linkBytesPerSecond*float64(time.Second))
 		return idleTime - c.GetTime()
 	}
 	c.MinLatency, c.MaxLatency = time.Millisecond, time.Millisecond
@@ -37,7 +39,7 @@ func TestWatchReturnsToItsFeedOnANearlyFullLink(t *testing.T) {
 		}
 	}
 	runLoad(2 * time.Second)
-	c.Filter = func(_, _ wire.NodeID, message wire.Message) bool {
+	c.Filter = func(_, _ domain.NodeID, message wire.Message) bool {
 		_, isUpdate := message.(*wire.FeedUpdate)
 		return !isUpdate
 	}

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/rovana-cloud/kshard/internal/cluster"
-	"github.com/rovana-cloud/kshard/internal/eventloop"
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 )
 
 // memberSet is a set of member indexes.
@@ -22,14 +22,14 @@ func (s *memberSet) removeMember(index int)  { *s &^= 1 << index }
 type allocation struct {
 	tally
 	id      uint64
-	floor   wire.Revision
+	floor   domain.Revision
 	count   int64
 	waiters []waiter
 	// claims are those of the waiters. Every request of the allocation carries them.
 	claims []Claim
 	// The next three fields are those of allocateRequest.
 	writtenKeys, readKeys []KeyHash
-	minBound              wire.Revision
+	minBound              domain.Revision
 
 	startTime   time.Duration
 	resendDelay time.Duration
@@ -43,15 +43,15 @@ type tally struct {
 	offered     memberSet
 	// offers holds the last value of each member's offer. A duplicated request reserves a second
 	// range; either is valid, so the first to arrive counts.
-	offers [cluster.MaxSequencerMembers]wire.Revision
+	offers [cluster.MaxSequencerMembers]domain.Revision
 	// counters holds a lower bound of each member's counter.
-	counters [cluster.MaxSequencerMembers]wire.Revision
+	counters [cluster.MaxSequencerMembers]domain.Revision
 	// attested holds each member's attestation with the highest counter.
 	attested [cluster.MaxSequencerMembers]attestation
 	// bounds holds each member's report with the highest counter.
 	bounds [cluster.MaxSequencerMembers]reportedBounds
 	// chosen is the candidate at the time of the hedge, or zero.
-	chosen      wire.Revision
+	chosen      domain.Revision
 	hasMajority bool
 	// hasIdleHedgeDelay reports that the hedge was scheduled with idleHedgeDelay.
 	hasIdleHedgeDelay bool
@@ -59,11 +59,11 @@ type tally struct {
 
 // reportedBounds are a member's bounds of the read keys when it had counter.
 type reportedBounds struct {
-	counter wire.Revision
-	values  []wire.Revision
+	counter domain.Revision
+	values  []domain.Revision
 }
 
-func (t *tally) recordReply(index int, counter wire.Revision, isOffer bool) {
+func (t *tally) recordReply(index int, counter domain.Revision, isOffer bool) {
 	t.counters[index] = max(t.counters[index], counter)
 	if isOffer && !t.offered.hasMember(index) {
 		t.offers[index] = counter
@@ -76,7 +76,7 @@ func (a *allocation) isBusy() bool { return a.count+int64(len(a.readKeys)) >= mi
 // findCandidate returns the M-th lowest offer, or zero with fewer than M offers. Unless the store is
 // busy, a chosen offer is final even if a later one would allow a lower choice: the raised counters
 // would make an idle store report more than its last write.
-func (a *allocation) findCandidate() wire.Revision {
+func (a *allocation) findCandidate() domain.Revision {
 	offerCount, majority := a.offered.countMembers(), getMajority(a.memberCount)
 	if (a.chosen != 0 && !a.isBusy()) || offerCount < majority {
 		return a.chosen
@@ -86,7 +86,7 @@ func (a *allocation) findCandidate() wire.Revision {
 	return sorted[a.memberCount-offerCount+majority-1]
 }
 
-func (t *tally) findMembersAtOrAbove(revision wire.Revision) (members memberSet) {
+func (t *tally) findMembersAtOrAbove(revision domain.Revision) (members memberSet) {
 	for index, counter := range t.counters[:t.memberCount] {
 		if counter >= revision {
 			members.addMember(index)

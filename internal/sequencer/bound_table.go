@@ -1,6 +1,8 @@
 package sequencer
 
-import "github.com/rovana-cloud/kshard/internal/wire"
+import (
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+)
 
 // wayCount makes a boundSet fit one cache line.
 const wayCount = 4
@@ -9,22 +11,22 @@ const wayCount = 4
 type boundTable struct {
 	sets []boundSet
 	// minBound applies to all keys.
-	minBound wire.Revision
+	minBound domain.Revision
 }
 
 // boundSet holds the keys with the highest bounds among those that map to it. The other keys share
 // evictedBound, so a write raises the bound of another key only after wayCount further keys were written.
 type boundSet struct {
 	keys         [wayCount]KeyHash
-	bounds       [wayCount]wire.Revision
-	evictedBound wire.Revision
+	bounds       [wayCount]domain.Revision
+	evictedBound domain.Revision
 }
 
 func (t *boundTable) getSet(key KeyHash) *boundSet {
 	return &t.sets[uint64(key)*uint64(len(t.sets))>>32]
 }
 
-func (t *boundTable) raiseBound(key KeyHash, bound wire.Revision) {
+func (t *boundTable) raiseBound(key KeyHash, bound domain.Revision) {
 	set, lowest := t.getSet(key), 0
 	for way := range wayCount {
 		if set.keys[way] == key {
@@ -39,8 +41,8 @@ func (t *boundTable) raiseBound(key KeyHash, bound wire.Revision) {
 	set.keys[lowest], set.bounds[lowest] = key, bound
 }
 
-func (t *boundTable) listBounds(keys []KeyHash) []wire.Revision {
-	bounds := make([]wire.Revision, len(keys))
+func (t *boundTable) listBounds(keys []KeyHash) []domain.Revision {
+	bounds := make([]domain.Revision, len(keys))
 	for index, key := range keys {
 		set := t.getSet(key)
 		bounds[index] = max(t.minBound, set.evictedBound)

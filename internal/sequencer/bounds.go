@@ -6,8 +6,9 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/rovana-cloud/kshard/internal/cluster"
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
 )
 
 // A read of the sequencer can tell whether a replica's copy of a key is current.
@@ -29,14 +30,14 @@ type KeyHash uint32
 // HashKey is part of the wire format.
 func HashKey(key string) KeyHash { return KeyHash(xxhash.Sum64String(key)) }
 
-// Code implements wire.Coder.
-func (h *KeyHash) Code(c *wire.Codec) { wire.CodeInt(c, h) }
+// Code implements codec.Coder.
+func (h *KeyHash) Code(c *codec.Codec) { codec.CodeInt(c, h) }
 
 // ReadBounds reads the current revision as Allocate(0) does, and a bound for each of keys. A replica that
 // has closed a revision above the bound has every change of the key through the current revision.
 //
 // The call uses no relay and waits for no other call. Callers leave GetReadInterval between calls.
-func (c *Client) ReadBounds(keys []KeyHash, done func(current wire.Revision, bounds []wire.Revision)) {
+func (c *Client) ReadBounds(keys []KeyHash, done func(current domain.Revision, bounds []domain.Revision)) {
 	for _, earlier := range c.active {
 		c.shortenHedgeDelay(earlier)
 	}
@@ -54,13 +55,13 @@ func (c *Client) GetReadInterval() time.Duration { return dropShortInterval(c.re
 
 // RaiseAllBounds calls done once every later read gets bounds of at least bound. It is for changes that
 // allocate no revision. Like Advance, it waits for the catalog's ceiling to reach bound.
-func (c *Client) RaiseAllBounds(bound wire.Revision, done func()) {
+func (c *Client) RaiseAllBounds(bound domain.Revision, done func()) {
 	c.startAllocation(&allocation{minBound: bound, waiters: []waiter{{done: func(Range) { done() }}}})
 }
 
 // advanceToBound moves the store past the first counter of a restarted member. That is the member's bound
 // of all keys, and until then no replica can close a revision above it.
-func (c *Client) advanceToBound(current, bound wire.Revision) {
+func (c *Client) advanceToBound(current, bound domain.Revision) {
 	if bound > current && !c.isAdvancing {
 		c.isAdvancing = true
 		c.Advance(bound, func() { c.isAdvancing = false })
@@ -75,9 +76,9 @@ func (a *allocation) recordBounds(index int, reply *allocateReply) {
 
 // selectBounds returns the bound of each read key. Without a majority of reports that is current itself,
 // which is always true.
-func (a *allocation) selectBounds(current wire.Revision) []wire.Revision {
-	majority, bounds := getMajority(a.memberCount), make([]wire.Revision, len(a.readKeys))
-	candidates := make([]wire.Revision, 0, cluster.MaxSequencerMembers)
+func (a *allocation) selectBounds(current domain.Revision) []domain.Revision {
+	majority, bounds := getMajority(a.memberCount), make([]domain.Revision, len(a.readKeys))
+	candidates := make([]domain.Revision, 0, cluster.MaxSequencerMembers)
 	for keyIndex := range bounds {
 		candidates = candidates[:0]
 		for _, reported := range a.bounds[:a.memberCount] {

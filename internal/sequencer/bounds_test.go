@@ -7,9 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rovana-cloud/kshard/internal/cluster"
-	"github.com/rovana-cloud/kshard/internal/eventloop"
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
 func TestKeyHashIsStable(t *testing.T) {
@@ -23,9 +24,9 @@ func TestBoundTableNeverForgetsABound(t *testing.T) {
 	for index := range keys {
 		keys[index] = KeyHash(random.Uint32())
 	}
-	expected := make([]wire.Revision, len(keys))
+	expected := make([]domain.Revision, len(keys))
 	for step := range 2000 {
-		index, bound := random.IntN(len(keys)), wire.Revision(step+random.IntN(100))
+		index, bound := random.IntN(len(keys)), domain.Revision(step+random.IntN(100))
 		table.raiseBound(keys[index], bound)
 		expected[index] = max(expected[index], bound)
 		actual := table.listBounds(keys)
@@ -39,9 +40,9 @@ func TestBoundTableNeverForgetsABound(t *testing.T) {
 func TestBoundTableSeparatesTheKeysOfOneSet(t *testing.T) {
 	table := boundTable{sets: make([]boundSet, 1)}
 	for key := range KeyHash(wayCount) {
-		table.raiseBound(key+1, wire.Revision(key+1))
+		table.raiseBound(key+1, domain.Revision(key+1))
 	}
-	require.Equal(t, []wire.Revision{1, wayCount, 0}, table.listBounds([]KeyHash{1, wayCount, wayCount + 1}))
+	require.Equal(t, []domain.Revision{1, wayCount, 0}, table.listBounds([]KeyHash{1, wayCount, wayCount + 1}))
 }
 
 func startClusterWithBounds(t *testing.T) (*testCluster, *testNode) {
@@ -51,9 +52,9 @@ func startClusterWithBounds(t *testing.T) (*testCluster, *testNode) {
 	return c, c.startNode(10, 0)
 }
 
-func (c *testCluster) readBound(node *testNode, key KeyHash) (current, bound wire.Revision) {
+func (c *testCluster) readBound(node *testNode, key KeyHash) (current, bound domain.Revision) {
 	node.Run(func() {
-		node.client.ReadBounds([]KeyHash{key}, func(revision wire.Revision, bounds []wire.Revision) { current, bound = revision, bounds[0] })
+		node.client.ReadBounds([]KeyHash{key}, func(revision domain.Revision, bounds []domain.Revision) { current, bound = revision, bounds[0] })
 	})
 	c.waitUntil(func() bool { return current != 0 })
 	return current, bound

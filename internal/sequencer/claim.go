@@ -1,8 +1,9 @@
 package sequencer
 
 import (
-	"github.com/rovana-cloud/kshard/internal/cluster"
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
 )
 
 // An allocation can confirm the caller's leadership, which saves the round trip to its followers.
@@ -18,14 +19,14 @@ import (
 
 // Claim states that the caller leads Shard in Term.
 type Claim struct {
-	Shard wire.ShardID
+	Shard domain.ShardID
 	Term  uint64
 }
 
-// Code implements wire.Coder.
-func (m *Claim) Code(c *wire.Codec) {
-	wire.CodeInt(c, &m.Shard)
-	wire.CodeInt(c, &m.Term)
+// Code implements codec.Coder.
+func (m *Claim) Code(c *codec.Codec) {
+	codec.CodeInt(c, &m.Shard)
+	codec.CodeInt(c, &m.Term)
 }
 
 // incarnation identifies one start of one member in one epoch. It is never zero.
@@ -34,15 +35,15 @@ type incarnation int64
 // attestations has an element for each member of one epoch: the incarnation that attested, or zero.
 type attestations []incarnation
 
-// Code implements wire.Coder.
-func (m *attestations) Code(c *wire.Codec) {
-	wire.CodeList(c, (*[]incarnation)(m), func(member *incarnation, c *wire.Codec) { wire.CodeInt(c, member) })
+// Code implements codec.Coder.
+func (m *attestations) Code(c *codec.Codec) {
+	codec.CodeList(c, (*[]incarnation)(m), func(member *incarnation, c *codec.Codec) { codec.CodeInt(c, member) })
 }
 
 // attestation is one member's statement that it had seen no later term when it reached counter.
 type attestation struct {
 	member  incarnation
-	counter wire.Revision
+	counter domain.Revision
 }
 
 // Trust holds the member incarnations whose attestations one leader accepts. It must not outlive the
@@ -92,7 +93,7 @@ func (t *tally) recordAttestation(index int, reply *allocateReply) {
 }
 
 // listAttestations returns the members that attested revision.
-func (t *tally) listAttestations(revision wire.Revision) attestations {
+func (t *tally) listAttestations(revision domain.Revision) attestations {
 	result := make(attestations, t.memberCount)
 	for index := range result {
 		if t.attested[index].counter >= revision {

@@ -8,8 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rovana-cloud/kshard/internal/cluster"
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
 // claimChecker models the leaders of one shard. A deposed leader keeps allocating for four more
@@ -20,7 +21,7 @@ type claimChecker struct {
 	// claimedTerm is the highest term with a completed allocation.
 	claimedTerm uint64
 	// confirmed and lowest hold each term's highest confirmed revision and the revision below its first.
-	confirmed, lowest map[uint64]wire.Revision
+	confirmed, lowest map[uint64]domain.Revision
 	// deposedCount is the number of confirmations that the sequencer gave to deposed leaders.
 	deposedCount int
 	violation    error
@@ -74,12 +75,12 @@ func runClaimScenario(t *testing.T, seed uint64) (deposedCount int) {
 	}
 	c.LossRate, c.DuplicationRate, c.DelayRate, c.MaxDelay = 0.1, 0.1, 0.1, 30*time.Millisecond
 	c.catalogDelay, c.replyLossRate = 5*time.Millisecond, 0.2
-	for id := range wire.NodeID(9) {
+	for id := range domain.NodeID(9) {
 		c.startNode(id+1, 1)
 		c.startNode(id+10, 0)
 	}
 	c.startEpochChanges(20)
-	k := &claimChecker{cluster: c, confirmed: map[uint64]wire.Revision{}, lowest: map[uint64]wire.Revision{}}
+	k := &claimChecker{cluster: c, confirmed: map[uint64]domain.Revision{}, lowest: map[uint64]domain.Revision{}}
 	for range 80 {
 		c.RunFor(c.DrawDuration(0, 60*time.Millisecond))
 		replicas, index := c.state.Shards[0].Replicas, c.Random.IntN(memberCount)
@@ -92,11 +93,11 @@ func runClaimScenario(t *testing.T, seed uint64) (deposedCount int) {
 			k.startLeader(c.nodes[10+c.Random.IntN(5)])
 		case 5:
 			linkMask := c.Random.Uint64() | c.Random.Uint64()
-			c.Filter = func(from, to wire.NodeID, _ wire.Message) bool { return linkMask>>((from*9+to)%64)&1 != 0 }
+			c.Filter = func(from, to domain.NodeID, _ wire.Message) bool { return linkMask>>((from*9+to)%64)&1 != 0 }
 		case 6:
 			c.Filter = nil
 		case 7:
-			next := wire.NodeID(1 + c.Random.IntN(9))
+			next := domain.NodeID(1 + c.Random.IntN(9))
 			if c.Random.IntN(3) == 0 && !slices.ContainsFunc(replicas, func(r cluster.Replica) bool { return r.ID.GetNode() == next }) {
 				c.setReplica(index, next, 1)
 			}

@@ -7,7 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
 func (c *testCluster) allocateAsLeader(node *testNode, claim Claim) (result Range) {
@@ -51,7 +52,7 @@ func TestMemberThatMissedTheLaterTermCannotConfirm(t *testing.T) {
 	for range 10 {
 		trust.AddMembers(c.allocateAsLeader(old, claim))
 	}
-	c.Filter = func(from, to wire.NodeID, _ wire.Message) bool { return from != 11 || to != 1 }
+	c.Filter = func(from, to domain.NodeID, _ wire.Message) bool { return from != 11 || to != 1 }
 	c.allocateAsLeader(successor, Claim{Shard: 1, Term: 6})
 	c.startMembers(2)
 	c.nodes[3].Pause(time.Hour)

@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/rovana-cloud/kshard/internal/cluster"
-	"github.com/rovana-cloud/kshard/internal/eventloop"
-	"github.com/rovana-cloud/kshard/internal/measure"
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/measure"
 )
 
 const (
@@ -26,14 +26,14 @@ const (
 // Range is the result of one Allocate call.
 type Range struct {
 	// Last is the caller's last revision, or the current revision if it requested none.
-	Last         wire.Revision
+	Last         domain.Revision
 	count        int
 	attestations attestations
 }
 
 // GetRevision returns the caller's revision number index, counted from zero in ascending order.
-func (r Range) GetRevision(index int) wire.Revision {
-	return r.Last - wire.Revision(r.count-1-index)*stride
+func (r Range) GetRevision(index int) domain.Revision {
+	return r.Last - domain.Revision(r.count-1-index)*stride
 }
 
 type waiter struct {
@@ -46,11 +46,11 @@ type Client struct {
 	loop *eventloop.Loop
 	// epoch and members are the newest known membership. The epoch is zero before the first.
 	epoch   uint64
-	members []wire.NodeID
+	members []domain.NodeID
 	// undeclaredEpoch is the newest epoch that is known to accept writes without a declaration.
 	undeclaredEpoch uint64
 	// recoveryRevision is that of the last recovery in the view, or zero.
-	recoveryRevision wire.Revision
+	recoveryRevision domain.Revision
 	// suspected holds the members that no allocation waits for. They still get every request.
 	suspected memberSet
 	// slowMembers are those that the catalog marks as slow. They count as suspected however fast their last reply
@@ -77,7 +77,7 @@ type Client struct {
 	isAdvancing      bool
 	// majorityLatency is a moving average of the time until a majority has replied.
 	majorityLatency time.Duration
-	knownRevision   wire.Revision
+	knownRevision   domain.Revision
 	durations       measure.Histogram
 }
 
@@ -140,7 +140,7 @@ func (c *Client) AllocateAsLeader(claim Claim, writtenKeys []KeyHash, count int,
 
 // Advance calls done once all later revisions will exceed floor. It waits for the catalog's ceiling
 // to reach floor, without delaying Allocate.
-func (c *Client) Advance(floor wire.Revision, done func()) {
+func (c *Client) Advance(floor domain.Revision, done func()) {
 	c.startAllocation(&allocation{floor: floor, waiters: []waiter{{done: func(Range) { done() }}}})
 }
 
@@ -148,7 +148,7 @@ func (c *Client) Advance(floor wire.Revision, done func()) {
 func (c *Client) GetInterval() time.Duration { return dropShortInterval(c.interval) }
 
 // GetKnownRevision returns the highest result so far, or zero.
-func (c *Client) GetKnownRevision() wire.Revision { return c.knownRevision }
+func (c *Client) GetKnownRevision() domain.Revision { return c.knownRevision }
 
 func (c *Client) startSharedAllocation() {
 	if c.collecting != nil || len(c.waiters) == 0 || c.pacingTimer.IsPending() {
@@ -198,7 +198,7 @@ func (c *Client) recordMajorityLatency(latency time.Duration) {
 	c.majorityLatency += (min(latency, maxResendDelay) - c.majorityLatency) / 8
 }
 
-func (c *Client) switchEpoch(epoch uint64, members []wire.NodeID) {
+func (c *Client) switchEpoch(epoch uint64, members []domain.NodeID) {
 	if len(members) == 0 || len(members) > cluster.MaxSequencerMembers {
 		return
 	}
@@ -231,7 +231,7 @@ func (c *Client) sendRequests(a *allocation) {
 	})
 }
 
-func (c *Client) suspectMember(node wire.NodeID) {
+func (c *Client) suspectMember(node domain.NodeID) {
 	if index := slices.Index(c.members, node); index >= 0 && !c.suspected.hasMember(index) {
 		c.suspected.addMember(index)
 		if c.collecting != nil {
@@ -326,19 +326,19 @@ func (c *Client) allowNextAllocation(a *allocation) {
 	}
 }
 
-func (c *Client) completeAllocation(a *allocation, last wire.Revision, attested attestations) {
+func (c *Client) completeAllocation(a *allocation, last domain.Revision, attested attestations) {
 	a.timer.Stop()
 	c.active = slices.DeleteFunc(c.active, func(other *allocation) bool { return other == a })
 	c.knownRevision = max(c.knownRevision, last)
 	c.durations.AddDuration(c.loop.GetTime() - a.startTime)
 	c.allowNextAllocation(a)
-	end := last - wire.Revision(a.count)*stride
+	end := last - domain.Revision(a.count)*stride
 	for _, caller := range a.waiters {
 		if caller.count == 0 {
 			caller.done(Range{Last: last, attestations: attested})
 			continue
 		}
-		end += wire.Revision(caller.count) * stride
+		end += domain.Revision(caller.count) * stride
 		caller.done(Range{Last: end, count: caller.count, attestations: attested})
 	}
 }

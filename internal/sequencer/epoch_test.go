@@ -6,7 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
 // Member 3 has lost its disk, so stopping a majority needs the reply of the slow member 2.
@@ -14,7 +15,7 @@ func TestEpochChangesOverSlowLink(t *testing.T) {
 	for _, roundTrip := range []time.Duration{240 * time.Millisecond, 5 * time.Second} {
 		c := newTestCluster(t, 1, 3)
 		c.startMembers(1, 2, 3)
-		c.GetExtraDelay = func(from, to wire.NodeID, _ wire.Message) time.Duration {
+		c.GetExtraDelay = func(from, to domain.NodeID, _ wire.Message) time.Duration {
 			if from == 2 || to == 2 {
 				return roundTrip / 2
 			}

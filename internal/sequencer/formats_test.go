@@ -3,7 +3,7 @@ package sequencer
 import (
 	"testing"
 
-	"github.com/rovana-cloud/kshard/internal/wire/wiretest"
+	"github.com/rovana-cloud/kshard/internal/base/wire/wiretest"
 )
 
 func TestFormats(t *testing.T) {

@@ -8,11 +8,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rovana-cloud/kshard/internal/cluster"
-	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/tuning"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
-	"github.com/rovana-cloud/kshard/internal/tuning"
-	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
 var errRefused = errors.New("the model catalog refused the command or lost the reply")
@@ -33,13 +33,13 @@ type testCluster struct {
 type testNode struct {
 	*world.Node
 	cluster *testCluster
-	disk    wire.DiskID
+	disk    domain.DiskID
 	view    *cluster.View
 	member  *Member
 	client  *Client
 }
 
-func (n *testNode) GetDisk() wire.DiskID   { return n.disk }
+func (n *testNode) GetDisk() domain.DiskID { return n.disk }
 func (n *testNode) AddDiskListener(func()) {}
 
 // newTestCluster opens an epoch with the members 1 to memberCount, but starts no node.
@@ -48,8 +48,8 @@ func newTestCluster(t testing.TB, seed uint64, memberCount int) *testCluster {
 	t.Cleanup(c.Close)
 	c.changeState(func(state *cluster.State) {
 		state.Shards = []cluster.Shard{{}}
-		for id := range wire.NodeID(memberCount) {
-			state.Shards[0].Replicas = append(state.Shards[0].Replicas, cluster.Replica{ID: wire.NewReplicaID(1, id+1), Disk: 1})
+		for id := range domain.NodeID(memberCount) {
+			state.Shards[0].Replicas = append(state.Shards[0].Replicas, cluster.Replica{ID: domain.NewReplicaID(1, id+1), Disk: 1})
 		}
 		state.Sequencer = cluster.Sequencer{Epoch: 1, Members: state.ListSequencerCandidates(), Base: 1, Ceiling: cluster.CeilingStep}
 	})
@@ -78,7 +78,7 @@ func (c *testCluster) enableRelays() {
 	})
 }
 
-func (c *testCluster) startNode(id wire.NodeID, disk wire.DiskID) *testNode {
+func (c *testCluster) startNode(id domain.NodeID, disk domain.DiskID) *testNode {
 	node := &testNode{Node: c.StartNode(id), cluster: c, disk: disk, view: cluster.NewView()}
 	c.nodes[id] = node
 	node.Run(func() {
@@ -91,7 +91,7 @@ func (c *testCluster) startNode(id wire.NodeID, disk wire.DiskID) *testNode {
 	return node
 }
 
-func (c *testCluster) startMembers(ids ...wire.NodeID) {
+func (c *testCluster) startMembers(ids ...domain.NodeID) {
 	for _, id := range ids {
 		c.waitUntil(c.startNode(id, 1).member.IsServing)
 	}
@@ -103,7 +103,7 @@ func (c *testCluster) waitUntil(condition func() bool) {
 }
 
 // allocateRevisions returns the result and the latency of one call.
-func (c *testCluster) allocateRevisions(node *testNode, count int) (last wire.Revision, latency time.Duration) {
+func (c *testCluster) allocateRevisions(node *testNode, count int) (last domain.Revision, latency time.Duration) {
 	c.t.Helper()
 	startTime := c.GetTime()
 	node.Run(func() { node.client.Allocate(count, func(result Range) { last = result.Last }) })
@@ -134,7 +134,7 @@ func (n *testNode) executeCommand(task *eventloop.Task, epoch uint64, isSealed b
 	})
 }
 
-func (n *testNode) StartMember(task *eventloop.Task, epoch uint64, member cluster.SequencerMember) (counter wire.Revision, err error) {
+func (n *testNode) StartMember(task *eventloop.Task, epoch uint64, member cluster.SequencerMember) (counter domain.Revision, err error) {
 	err = n.executeCommand(task, epoch, false, func(state *cluster.State) {
 		s := &state.Sequencer
 		index := slices.IndexFunc(s.Members, member.HasSameIdentity)
@@ -146,7 +146,7 @@ func (n *testNode) StartMember(task *eventloop.Task, epoch uint64, member cluste
 	return counter, err
 }
 
-func (n *testNode) RaiseCeiling(task *eventloop.Task, epoch uint64, counter wire.Revision) error {
+func (n *testNode) RaiseCeiling(task *eventloop.Task, epoch uint64, counter domain.Revision) error {
 	return n.executeCommand(task, epoch, false, func(state *cluster.State) {
 		state.Sequencer.Ceiling = max(state.Sequencer.Ceiling, counter+cluster.CeilingStep)
 	})
@@ -164,15 +164,15 @@ func (n *testNode) OpenEpoch(task *eventloop.Task, previous uint64) error {
 }
 
 // setReplica makes the catalog list the given node and disk as its replica number index.
-func (c *testCluster) setReplica(index int, id wire.NodeID, disk wire.DiskID) {
+func (c *testCluster) setReplica(index int, id domain.NodeID, disk domain.DiskID) {
 	c.changeState(func(state *cluster.State) {
 		state.Shards = slices.Clone(state.Shards)
 		state.Shards[0].Replicas = slices.Clone(state.Shards[0].Replicas)
-		state.Shards[0].Replicas[index] = cluster.Replica{ID: wire.NewReplicaID(1, id), Disk: disk}
+		state.Shards[0].Replicas[index] = cluster.Replica{ID: domain.NewReplicaID(1, id), Disk: disk}
 	})
 }
 
-func (c *testCluster) startEpochChanges(id wire.NodeID) {
+func (c *testCluster) startEpochChanges(id domain.NodeID) {
 	node := c.startNode(id, 0)
 	node.Run(func() { node.Loop.StartTask(func(task *eventloop.Task) { ChangeEpochs(task, node.view, node) }) })
 }

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/rovana-cloud/kshard/internal/cluster"
-	"github.com/rovana-cloud/kshard/internal/eventloop"
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 )
 
 const catalogRetryDelay = 20 * time.Millisecond
@@ -15,9 +15,9 @@ const catalogRetryDelay = 20 * time.Millisecond
 // includes the change. After an error the change may or may not be committed.
 type Catalog interface {
 	// StartMember returns the member's initial counter. It fails unless epoch is open.
-	StartMember(task *eventloop.Task, epoch uint64, member cluster.SequencerMember) (wire.Revision, error)
+	StartMember(task *eventloop.Task, epoch uint64, member cluster.SequencerMember) (domain.Revision, error)
 	// RaiseCeiling moves the ceiling far above counter. It fails unless epoch is open.
-	RaiseCeiling(task *eventloop.Task, epoch uint64, counter wire.Revision) error
+	RaiseCeiling(task *eventloop.Task, epoch uint64, counter domain.Revision) error
 	// SealEpoch makes all later starts and raises of epoch fail.
 	SealEpoch(task *eventloop.Task, epoch uint64) error
 	// OpenEpoch starts the successor of the sealed epoch previous, above its ceiling.
@@ -27,7 +27,7 @@ type Catalog interface {
 // Disk is the identity of the node's data directory, whose lock the process holds.
 type Disk interface {
 	// GetDisk returns zero while the identity is unverified.
-	GetDisk() wire.DiskID
+	GetDisk() domain.DiskID
 	AddDiskListener(listener func())
 }
 
@@ -41,26 +41,26 @@ type Member struct {
 
 	// epoch is the newest epoch in which this process has started. The next six fields belong to it.
 	epoch       uint64
-	boundDisk   wire.DiskID
-	index       wire.Revision
+	boundDisk   domain.DiskID
+	index       domain.Revision
 	incarnation incarnation
 	// counter never decreases and never exceeds ceiling, which is committed in the catalog.
-	counter wire.Revision
-	ceiling wire.Revision
+	counter domain.Revision
+	ceiling domain.Revision
 	// bounds is nil unless the epoch has bounds.
 	bounds *boundTable
 	// stoppedEpoch is the newest epoch in which this process must not answer, or start.
 	stoppedEpoch uint64
 
 	// terms holds the highest term that each shard's leaders have claimed.
-	terms map[wire.ShardID]uint64
+	terms map[domain.ShardID]uint64
 
 	clients, readers clientCounter
 }
 
 // StartMember makes the node take part in every epoch that names it.
 func StartMember(loop *eventloop.Loop, view *cluster.View, catalog Catalog, disk Disk) *Member {
-	m := &Member{loop: loop, view: view, catalog: catalog, disk: disk, terms: map[wire.ShardID]uint64{}}
+	m := &Member{loop: loop, view: view, catalog: catalog, disk: disk, terms: map[domain.ShardID]uint64{}}
 	eventloop.Handle(loop, m.handleAllocate)
 	eventloop.Handle(loop, m.handleStop)
 	view.AddListener(func(*cluster.State) {
@@ -95,9 +95,9 @@ func (m *Member) maintainMembership(task *eventloop.Task) {
 		var err error
 		switch {
 		case isOpen && state.Epoch > m.epoch && index >= 0:
-			var counter wire.Revision
+			var counter domain.Revision
 			if counter, err = m.catalog.StartMember(task, state.Epoch, identity); err == nil {
-				m.epoch, m.boundDisk, m.index = state.Epoch, identity.Disk, wire.Revision(index)
+				m.epoch, m.boundDisk, m.index = state.Epoch, identity.Disk, domain.Revision(index)
 				// The catalog gives no two starts of one member index the same counter.
 				m.counter, m.ceiling, m.incarnation = counter, counter, incarnation(counter+1)
 				m.updateCeiling()
@@ -158,7 +158,7 @@ func (m *Member) canServe(request *allocateRequest) bool {
 }
 
 // reserveValues advances the counter, and returns false if that would exceed the ceiling.
-func (m *Member) reserveValues(floor wire.Revision, count int64) bool {
+func (m *Member) reserveValues(floor domain.Revision, count int64) bool {
 	if floor > m.ceiling || count < 0 || count > int64(cluster.CeilingStep) {
 		return false
 	}
@@ -168,7 +168,7 @@ func (m *Member) reserveValues(floor wire.Revision, count int64) bool {
 		// No revision directly follows a completed one, so a watch resumed from one always starts
 		// below the next. Whether it expires then does not depend on which member was chosen.
 		first := last + 2 + (m.index-last-2)&(stride-1)
-		last = first + wire.Revision(count-1)*stride
+		last = first + domain.Revision(count-1)*stride
 	}
 	if last <= m.ceiling {
 		m.counter = last

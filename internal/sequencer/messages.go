@@ -3,8 +3,10 @@ package sequencer
 import (
 	"time"
 
-	"github.com/rovana-cloud/kshard/internal/cluster"
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
 // stride separates the values of one member. Member i offers those congruent to i.
@@ -18,7 +20,7 @@ type allocateRequest struct {
 	Epoch uint64
 	// Allocation is unique for the sending node, across restarts too.
 	Allocation uint64
-	Floor      wire.Revision
+	Floor      domain.Revision
 	Count      int64
 	Claims     []Claim
 	// SendTime is the client's clock, which the reply repeats.
@@ -27,22 +29,22 @@ type allocateRequest struct {
 	IsDeclared bool
 	// The member raises the bounds of WrittenKeys to Floor and all bounds to MinBound. It reports those of ReadKeys.
 	WrittenKeys, ReadKeys []KeyHash
-	MinBound              wire.Revision
+	MinBound              domain.Revision
 }
 
-// Code implements wire.Coder.
-func (m *allocateRequest) Code(c *wire.Codec) {
-	wire.CodeInt(c, &m.Epoch)
-	wire.CodeInt(c, &m.Allocation)
-	wire.CodeInt(c, &m.Floor)
-	wire.CodeInt(c, &m.Count)
-	wire.CodeList(c, &m.Claims, (*Claim).Code)
-	wire.CodeInt(c, &m.SendTime)
-	if c.HasVersion(wire.Version3) {
+// Code implements codec.Coder.
+func (m *allocateRequest) Code(c *codec.Codec) {
+	codec.CodeInt(c, &m.Epoch)
+	codec.CodeInt(c, &m.Allocation)
+	codec.CodeInt(c, &m.Floor)
+	codec.CodeInt(c, &m.Count)
+	codec.CodeList(c, &m.Claims, (*Claim).Code)
+	codec.CodeInt(c, &m.SendTime)
+	if c.HasVersion(codec.Version3) {
 		c.CodeBool(&m.IsDeclared)
-		wire.CodeList(c, &m.WrittenKeys, (*KeyHash).Code)
-		wire.CodeList(c, &m.ReadKeys, (*KeyHash).Code)
-		wire.CodeInt(c, &m.MinBound)
+		codec.CodeList(c, &m.WrittenKeys, (*KeyHash).Code)
+		codec.CodeList(c, &m.ReadKeys, (*KeyHash).Code)
+		codec.CodeInt(c, &m.MinBound)
 	}
 }
 
@@ -55,27 +57,27 @@ type allocateReply struct {
 	Allocation uint64
 	// Count repeats the request's, to tell an offer from the acknowledgement of a floor.
 	Count    int64
-	Counter  wire.Revision
+	Counter  domain.Revision
 	SendTime time.Duration
 	// Interval is the time that each client should leave between requests like this one.
 	Interval time.Duration
 	// Attester is the member's incarnation, or zero if it knows a later term than one of the claims.
 	Attester incarnation
 	// Bounds has an element for each read key, or none if the epoch has no bounds.
-	Bounds []wire.Revision
+	Bounds []domain.Revision
 }
 
-// Code implements wire.Coder.
-func (m *allocateReply) Code(c *wire.Codec) {
-	wire.CodeInt(c, &m.Epoch)
-	wire.CodeInt(c, &m.Allocation)
-	wire.CodeInt(c, &m.Count)
-	wire.CodeInt(c, &m.Counter)
-	wire.CodeInt(c, &m.SendTime)
-	wire.CodeInt(c, &m.Interval)
-	wire.CodeInt(c, &m.Attester)
-	if c.HasVersion(wire.Version3) {
-		wire.CodeList(c, &m.Bounds, func(bound *wire.Revision, c *wire.Codec) { wire.CodeInt(c, bound) })
+// Code implements codec.Coder.
+func (m *allocateReply) Code(c *codec.Codec) {
+	codec.CodeInt(c, &m.Epoch)
+	codec.CodeInt(c, &m.Allocation)
+	codec.CodeInt(c, &m.Count)
+	codec.CodeInt(c, &m.Counter)
+	codec.CodeInt(c, &m.SendTime)
+	codec.CodeInt(c, &m.Interval)
+	codec.CodeInt(c, &m.Attester)
+	if c.HasVersion(codec.Version3) {
+		codec.CodeList(c, &m.Bounds, func(bound *domain.Revision, c *codec.Codec) { codec.CodeInt(c, bound) })
 	}
 }
 
@@ -86,13 +88,13 @@ func (*allocateReply) GetKind() wire.Kind { return 61 }
 // node knows. Clients thus learn of a new epoch without waiting for the catalog.
 type allocateRefusal struct {
 	Epoch   uint64
-	Members []wire.NodeID
+	Members []domain.NodeID
 }
 
-// Code implements wire.Coder.
-func (m *allocateRefusal) Code(c *wire.Codec) {
-	wire.CodeInt(c, &m.Epoch)
-	wire.CodeList(c, &m.Members, func(id *wire.NodeID, c *wire.Codec) { wire.CodeInt(c, id) })
+// Code implements codec.Coder.
+func (m *allocateRefusal) Code(c *codec.Codec) {
+	codec.CodeInt(c, &m.Epoch)
+	codec.CodeList(c, &m.Members, func(id *domain.NodeID, c *codec.Codec) { codec.CodeInt(c, id) })
 }
 
 // GetKind implements wire.Message.
@@ -101,13 +103,13 @@ func (*allocateRefusal) GetKind() wire.Kind { return 62 }
 // stopRequest asks the member that is bound to Disk never to answer in the sealed Epoch again.
 type stopRequest struct {
 	Epoch uint64
-	Disk  wire.DiskID
+	Disk  domain.DiskID
 }
 
-// Code implements wire.Coder.
-func (m *stopRequest) Code(c *wire.Codec) {
-	wire.CodeInt(c, &m.Epoch)
-	wire.CodeInt(c, &m.Disk)
+// Code implements codec.Coder.
+func (m *stopRequest) Code(c *codec.Codec) {
+	codec.CodeInt(c, &m.Epoch)
+	codec.CodeInt(c, &m.Disk)
 }
 
 // GetKind implements wire.Message.
@@ -118,16 +120,16 @@ type stopReply struct {
 	IsStopped bool
 }
 
-// Code implements wire.Coder.
-func (m *stopReply) Code(c *wire.Codec) {
+// Code implements codec.Coder.
+func (m *stopReply) Code(c *codec.Codec) {
 	c.CodeBool(&m.IsStopped)
 }
 
 // GetKind implements wire.Message.
 func (*stopReply) GetKind() wire.Kind { return 64 }
 
-func listMemberNodes(members []cluster.SequencerMember) []wire.NodeID {
-	nodes := make([]wire.NodeID, len(members))
+func listMemberNodes(members []cluster.SequencerMember) []domain.NodeID {
+	nodes := make([]domain.NodeID, len(members))
 	for index, member := range members {
 		nodes[index] = member.Node
 	}

@@ -3,7 +3,7 @@ package sequencer
 import (
 	"time"
 
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
 )
 
 const (
@@ -18,18 +18,18 @@ const (
 
 // clientCounter counts the distinct clients of a member. The zero value is ready for use.
 type clientCounter struct {
-	clients     map[wire.NodeID]struct{} // the clients since windowStart
+	clients     map[domain.NodeID]struct{} // the clients since windowStart
 	windowStart time.Duration
 	lastCount   int
 }
 
 // addClient returns the number of clients in the last complete window.
-func (c *clientCounter) addClient(now time.Duration, node wire.NodeID) int {
+func (c *clientCounter) addClient(now time.Duration, node domain.NodeID) int {
 	if now-c.windowStart >= clientCountWindow {
 		c.windowStart, c.lastCount, c.clients = now, len(c.clients), nil
 	}
 	if c.clients == nil {
-		c.clients = map[wire.NodeID]struct{}{}
+		c.clients = map[domain.NodeID]struct{}{}
 	}
 	c.clients[node] = struct{}{}
 	return c.lastCount

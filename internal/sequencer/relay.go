@@ -4,9 +4,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/rovana-cloud/kshard/internal/cluster"
-	"github.com/rovana-cloud/kshard/internal/eventloop"
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
 // Every member sees every direct allocation, which saturates the members of a large cluster. There,
@@ -27,18 +29,18 @@ type relayRequest struct {
 	Claims []Claim
 	// The remaining fields are those of allocateRequest.
 	IsDeclared  bool
-	Floor       wire.Revision
+	Floor       domain.Revision
 	WrittenKeys []KeyHash
 }
 
-// Code implements wire.Coder.
-func (m *relayRequest) Code(c *wire.Codec) {
-	wire.CodeInt(c, &m.Count)
-	wire.CodeList(c, &m.Claims, (*Claim).Code)
-	if c.HasVersion(wire.Version3) {
+// Code implements codec.Coder.
+func (m *relayRequest) Code(c *codec.Codec) {
+	codec.CodeInt(c, &m.Count)
+	codec.CodeList(c, &m.Claims, (*Claim).Code)
+	if c.HasVersion(codec.Version3) {
 		c.CodeBool(&m.IsDeclared)
-		wire.CodeInt(c, &m.Floor)
-		wire.CodeList(c, &m.WrittenKeys, (*KeyHash).Code)
+		codec.CodeInt(c, &m.Floor)
+		codec.CodeList(c, &m.WrittenKeys, (*KeyHash).Code)
 	}
 }
 
@@ -47,13 +49,13 @@ func (*relayRequest) GetKind() wire.Kind { return 65 }
 
 // relayReply holds the Range of a relayRequest.
 type relayReply struct {
-	Last         wire.Revision
+	Last         domain.Revision
 	Attestations attestations
 }
 
-// Code implements wire.Coder.
-func (m *relayReply) Code(c *wire.Codec) {
-	wire.CodeInt(c, &m.Last)
+// Code implements codec.Coder.
+func (m *relayReply) Code(c *codec.Codec) {
+	codec.CodeInt(c, &m.Last)
 	m.Attestations.Code(c)
 }
 

@@ -6,7 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
 func TestRelaysDivideMemberLoad(t *testing.T) {
@@ -14,17 +15,17 @@ func TestRelaysDivideMemberLoad(t *testing.T) {
 	c := newTestCluster(t, 1, memberCount)
 	c.enableRelays()
 	c.startMembers(1, 2, 3, 4, 5)
-	requestCounts, completedCount := map[wire.NodeID]int{}, 0
-	c.Filter = func(_, to wire.NodeID, _ wire.Message) bool {
+	requestCounts, completedCount := map[domain.NodeID]int{}, 0
+	c.Filter = func(_, to domain.NodeID, _ wire.Message) bool {
 		requestCounts[to]++
 		return true
 	}
-	for id := range wire.NodeID(clientCount) {
+	for id := range domain.NodeID(clientCount) {
 		node := c.startNode(10+id, 0)
 		node.Run(func() { node.client.Allocate(1, func(Range) { completedCount++ }) })
 	}
 	c.waitUntil(func() bool { return completedCount == clientCount })
-	for id := range wire.NodeID(memberCount) {
+	for id := range domain.NodeID(memberCount) {
 		require.Less(t, requestCounts[id+1], clientCount/2, "member %d", id+1)
 	}
 }
@@ -54,13 +55,13 @@ func TestClientKeepsItsRelayWhileAllMembersAreSlow(t *testing.T) {
 	c.enableRelays()
 	c.startMembers(1, 2, 3)
 	node, sentCount := c.startNode(12, 0), 0
-	c.Filter = func(from, _ wire.NodeID, _ wire.Message) bool {
+	c.Filter = func(from, _ domain.NodeID, _ wire.Message) bool {
 		if from == 12 {
 			sentCount++
 		}
 		return true
 	}
-	c.GetExtraDelay = func(_, _ wire.NodeID, _ wire.Message) time.Duration { return relayTimeout / 2 }
+	c.GetExtraDelay = func(_, _ domain.NodeID, _ wire.Message) time.Duration { return relayTimeout / 2 }
 	for range allocationCount {
 		c.allocateRevisions(node, 1)
 	}

@@ -8,8 +8,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rovana-cloud/kshard/internal/cluster"
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
 func TestIdleReadReportsLastWrite(t *testing.T) {
@@ -33,7 +35,7 @@ func TestIdleReadReportsLastWrite(t *testing.T) {
 			require.Greater(t, written, expected)
 			expected = written
 		}
-		require.Less(t, expected, wire.Revision(1000), "a first start must not jump to the ceiling")
+		require.Less(t, expected, domain.Revision(1000), "a first start must not jump to the ceiling")
 	}
 }
 
@@ -69,7 +71,7 @@ func TestBusyAllocationCompletesOnLateOfferWithoutWriteBack(t *testing.T) {
 	c := newTestCluster(t, 1, 3)
 	c.startMembers(1, 2, 3)
 	node, writeBackCount := c.startNode(10, 0), 0
-	c.Filter = func(_, _ wire.NodeID, message wire.Message) bool {
+	c.Filter = func(_, _ domain.NodeID, message wire.Message) bool {
 		if request, ok := message.(*allocateRequest); ok && request.Count == 0 {
 			writeBackCount++
 			return false
@@ -79,14 +81,14 @@ func TestBusyAllocationCompletesOnLateOfferWithoutWriteBack(t *testing.T) {
 	c.nodes[1].Pause(hedgeDelay - time.Millisecond)
 	last, _ := c.allocateRevisions(node, minBusyCount)
 	require.Positive(t, writeBackCount, "the hedge must precede the late offer")
-	require.Equal(t, wire.Revision(33), last, "the median of the offers 32, 33 and 34")
+	require.Equal(t, domain.Revision(33), last, "the median of the offers 32, 33 and 34")
 }
 
 func TestConcurrentCallersShareOneAllocation(t *testing.T) {
 	c := newTestCluster(t, 1, 3)
 	c.startMembers(1, 2, 3)
 	node, messageCount := c.startNode(10, 0), 0
-	c.Filter = func(_, _ wire.NodeID, _ wire.Message) bool {
+	c.Filter = func(_, _ domain.NodeID, _ wire.Message) bool {
 		messageCount++
 		return true
 	}
@@ -99,9 +101,9 @@ func TestConcurrentCallersShareOneAllocation(t *testing.T) {
 	c.RunFor(time.Second)
 	require.Equal(t, 6, messageCount)
 	// Above the base 1, the members offer ranges from 8, 9 and 10. The median is chosen.
-	require.Equal(t, []wire.Revision{9, 17, 25}, []wire.Revision{results[0].GetRevision(0), results[0].GetRevision(1), results[2].GetRevision(0)})
-	require.Equal(t, wire.Revision(25), results[1].Last)
-	require.Equal(t, wire.Revision(25), node.client.GetKnownRevision())
+	require.Equal(t, []domain.Revision{9, 17, 25}, []domain.Revision{results[0].GetRevision(0), results[0].GetRevision(1), results[2].GetRevision(0)})
+	require.Equal(t, domain.Revision(25), results[1].Last)
+	require.Equal(t, domain.Revision(25), node.client.GetKnownRevision())
 }
 
 func TestFailedMemberDelaysOnlyOneAllocation(t *testing.T) {
@@ -109,7 +111,7 @@ func TestFailedMemberDelaysOnlyOneAllocation(t *testing.T) {
 		"crash": func(c *testCluster) { c.nodes[2].Crash() },
 		"pause": func(c *testCluster) { c.nodes[2].Pause(time.Hour) },
 		"slow": func(c *testCluster) {
-			c.Filter = func(from, to wire.NodeID, message wire.Message) bool {
+			c.Filter = func(from, to domain.NodeID, message wire.Message) bool {
 				if from == 2 {
 					recipient := c.nodes[to]
 					c.Schedule(20*time.Millisecond, func() { recipient.Run(func() { recipient.Loop.Deliver(from, wire.Envelope{Message: message}) }) })
@@ -161,7 +163,7 @@ func TestAdvanceWaitsForCeiling(t *testing.T) {
 	c.changeState(func(state *cluster.State) { state.Sequencer.Ceiling = floor })
 	c.waitUntil(func() bool { return isDone })
 	current, _ = c.allocateRevisions(c.startNode(11, 0), 1)
-	require.Greater(t, current, wire.Revision(floor))
+	require.Greater(t, current, domain.Revision(floor))
 }
 
 func TestEpochChangeNeedsMajorityOfOriginalDisks(t *testing.T) {
@@ -186,13 +188,13 @@ func TestOldEpochCannotCompleteAfterNewOne(t *testing.T) {
 	// These nodes receive no further state from the catalog.
 	c.nodes[1], c.nodes[2], c.nodes[3], c.nodes[10] = nil, nil, nil, nil
 	for index := range 3 {
-		c.setReplica(index, c.startNode(wire.NodeID(4+index), 1).Loop.ID, 1)
+		c.setReplica(index, c.startNode(domain.NodeID(4+index), 1).Loop.ID, 1)
 	}
 	c.startEpochChanges(20)
 	c.waitUntil(c.nodes[4].member.IsServing)
 	written, _ := c.allocateRevisions(c.startNode(11, 0), 1)
 
-	var current wire.Revision
+	var current domain.Revision
 	stale.Run(func() { stale.client.Allocate(0, func(result Range) { current = result.Last }) })
 	c.RunFor(time.Second)
 	require.Zero(t, current)
@@ -204,25 +206,25 @@ func TestOldEpochCannotCompleteAfterNewOne(t *testing.T) {
 func TestRepliesOfDifferentEpochsDoNotCombine(t *testing.T) {
 	c := newTestCluster(t, 1, 3)
 	node := c.startNode(10, 0)
-	var current wire.Revision
+	var current domain.Revision
 	node.Run(func() { node.client.Allocate(0, func(result Range) { current = result.Last }) })
-	deliver := func(from wire.NodeID, message wire.Message) {
+	deliver := func(from domain.NodeID, message wire.Message) {
 		node.Run(func() { node.Loop.Deliver(from, wire.Envelope{Message: message}) })
 	}
 	id := node.client.lastAllocationID
 	deliver(1, &allocateReply{Epoch: 1, Allocation: id, Counter: 50})
-	deliver(2, &allocateRefusal{Epoch: 2, Members: []wire.NodeID{1, 2, 4}})
+	deliver(2, &allocateRefusal{Epoch: 2, Members: []domain.NodeID{1, 2, 4}})
 	deliver(1, &allocateReply{Epoch: 1, Allocation: id, Counter: 50})
 	deliver(2, &allocateReply{Epoch: 2, Allocation: id, Counter: 50})
 	require.Zero(t, current)
 	deliver(4, &allocateReply{Epoch: 2, Allocation: id, Counter: 50})
-	require.Equal(t, wire.Revision(50), current)
+	require.Equal(t, domain.Revision(50), current)
 }
 
 func TestPacingBoundsMemberLoad(t *testing.T) {
 	c := newTestCluster(t, 1, 3)
 	c.startMembers(1, 2, 3)
-	for id := range wire.NodeID(100) {
+	for id := range domain.NodeID(100) {
 		node := c.startNode(10+id, 0)
 		var allocateNext func(Range)
 		allocateNext = func(Range) { node.client.Allocate(1, allocateNext) }
@@ -230,7 +232,7 @@ func TestPacingBoundsMemberLoad(t *testing.T) {
 	}
 	c.RunFor(1100 * time.Millisecond)
 	requestCount := 0
-	c.Filter = func(_, to wire.NodeID, _ wire.Message) bool {
+	c.Filter = func(_, to domain.NodeID, _ wire.Message) bool {
 		if to == 1 {
 			requestCount++
 		}
@@ -242,8 +244,8 @@ func TestPacingBoundsMemberLoad(t *testing.T) {
 
 // orderChecker verifies uniqueness and real-time order while results arrive.
 type orderChecker struct {
-	highest        wire.Revision
-	issued         map[wire.Revision]bool
+	highest        domain.Revision
+	issued         map[domain.Revision]bool
 	completedCount int
 	violation      error
 }
@@ -283,20 +285,20 @@ func runFaultScenario(t *testing.T, seed uint64, usesRelays bool) {
 	}
 	c.LossRate, c.DuplicationRate, c.DelayRate, c.MaxDelay = 0.1, 0.1, 0.1, 30*time.Millisecond
 	c.catalogDelay, c.replyLossRate = 20*time.Millisecond, 0.2
-	for id := range wire.NodeID(9) {
+	for id := range domain.NodeID(9) {
 		c.startNode(id+1, 1)
 	}
 	c.startEpochChanges(20)
 	c.startEpochChanges(21)
-	checker := &orderChecker{issued: map[wire.Revision]bool{}}
-	startClient := func(id wire.NodeID) {
+	checker := &orderChecker{issued: map[domain.Revision]bool{}}
+	startClient := func(id domain.NodeID) {
 		node := c.startNode(id, 0)
 		node.Run(func() {
 			checker.startCaller(c, node)
 			checker.startCaller(c, node)
 		})
 	}
-	for id := range wire.NodeID(4) {
+	for id := range domain.NodeID(4) {
 		startClient(10 + id)
 	}
 	for range 30 {
@@ -309,15 +311,15 @@ func runFaultScenario(t *testing.T, seed uint64, usesRelays bool) {
 		case 1:
 			c.nodes[id].Pause(c.DrawDuration(0, 300*time.Millisecond))
 		case 2:
-			startClient(10 + wire.NodeID(c.Random.IntN(4)))
+			startClient(10 + domain.NodeID(c.Random.IntN(4)))
 		case 3:
 			// One member cannot reach the nodes that change epochs, or half of the clients.
-			parity := wire.NodeID(c.Random.IntN(2))
-			c.Filter = func(from, to wire.NodeID, _ wire.Message) bool { return to != id || (from < 20 && from%2 == parity) }
+			parity := domain.NodeID(c.Random.IntN(2))
+			c.Filter = func(from, to domain.NodeID, _ wire.Message) bool { return to != id || (from < 20 && from%2 == parity) }
 		case 4:
 			c.Filter = nil
 		case 5:
-			next := wire.NodeID(1 + c.Random.IntN(9))
+			next := domain.NodeID(1 + c.Random.IntN(9))
 			if !slices.ContainsFunc(replicas, func(r cluster.Replica) bool { return r.ID.GetNode() == next }) {
 				c.setReplica(index, next, 1)
 			}
@@ -340,12 +342,12 @@ func BenchmarkAllocation(b *testing.B) {
 }
 
 func FuzzMessages(f *testing.F) {
-	f.Add(wire.Append(nil, &wire.Envelope{Message: &allocateRequest{Epoch: 1, Floor: 5, Count: 2}}))
-	f.Add(wire.Append(nil, &wire.Envelope{Message: &allocateRefusal{Epoch: 2, Members: []wire.NodeID{1, 2}}}))
-	f.Add(wire.Append(nil, &wire.Envelope{Message: &relayRequest{Count: 2}}))
+	f.Add(codec.Append(nil, &wire.Envelope{Message: &allocateRequest{Epoch: 1, Floor: 5, Count: 2}}))
+	f.Add(codec.Append(nil, &wire.Envelope{Message: &allocateRefusal{Epoch: 2, Members: []domain.NodeID{1, 2}}}))
+	f.Add(codec.Append(nil, &wire.Envelope{Message: &relayRequest{Count: 2}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var envelope wire.Envelope
-		if wire.Decode(data, &envelope) != nil {
+		if codec.Decode(data, &envelope) != nil {
 			return
 		}
 		c := newTestCluster(t, 1, 3)

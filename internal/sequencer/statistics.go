@@ -3,14 +3,14 @@ package sequencer
 import (
 	"time"
 
-	"github.com/rovana-cloud/kshard/internal/measure"
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/measure"
 )
 
 // Statistics are the gauges and counters of a Client.
 type Statistics struct {
 	Epoch         uint64
-	KnownRevision wire.Revision
+	KnownRevision domain.Revision
 	// SuspectedCount is the number of members that allocations do not wait for.
 	SuspectedCount int
 	// WaitingCount is the number of unanswered calls.

@@ -4,11 +4,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/rovana-cloud/kshard/internal/admin"
-	"github.com/rovana-cloud/kshard/internal/cluster"
-	"github.com/rovana-cloud/kshard/internal/eventloop"
-	"github.com/rovana-cloud/kshard/internal/keyspace"
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/admin"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
 // ruleRefusals can result from a concurrent change or a fault.
@@ -66,7 +67,7 @@ func (s *simulation) placeKeys(task *eventloop.Task) {
 		request any
 	}{
 		{admin.MethodMove, admin.MoveRequest{Target: target, To: shard}},
-		{admin.MethodSetRule, admin.SetRuleRequest{Target: target, Kind: admin.RuleReserve, Shards: []wire.ShardID{shard}}},
+		{admin.MethodSetRule, admin.SetRuleRequest{Target: target, Kind: admin.RuleReserve, Shards: []domain.ShardID{shard}}},
 		{admin.MethodSetRule, admin.SetRuleRequest{Target: target, Kind: admin.RuleSpread, ShardCount: 2}},
 		{admin.MethodSplit, admin.SplitRequest{Target: target, Parts: 2}},
 		{admin.MethodSplit, admin.SplitRequest{Target: target, At: []string{"b"}, AtKeys: []string{"/registry/" + target.Name + "/a/1"}}},
@@ -88,7 +89,7 @@ func (s *simulation) placeKeys(task *eventloop.Task) {
 
 // isRuleSatisfied covers the keys of the rule's own span.
 func isRuleSatisfied(rule admin.Rule, routing keyspace.Table) bool {
-	owners := map[wire.ShardID]bool{}
+	owners := map[domain.ShardID]bool{}
 	for _, route := range routing.Partition(rule.Span) {
 		if owners[route.Shard] = true; rule.Kind != admin.RuleSpread && !slices.Contains(rule.Shards, route.Shard) {
 			return false
@@ -127,8 +128,8 @@ func (s *simulation) sendInvalidRequest(task *eventloop.Task) {
 		{admin.MethodSplit, admin.SplitRequest{Target: pods, Parts: 2, At: []string{"b"}}, "pass either"},
 		{admin.MethodSplit, admin.SplitRequest{Target: pods, AtKeys: []string{"/other"}}, "must be a key under"},
 		{admin.MethodAddShard, admin.AddShardRequest{ReplicaCount: 2}, "3 or 5 replicas"},
-		{admin.MethodAddShard, admin.AddShardRequest{Nodes: []wire.NodeID{absentID, 1, 2}}, "not a live storage node"},
-		{admin.MethodRemoveShard, admin.ShardRequest{Shard: wire.CatalogShard}, "does not exist"},
+		{admin.MethodAddShard, admin.AddShardRequest{Nodes: []domain.NodeID{absentID, 1, 2}}, "not a live storage node"},
+		{admin.MethodRemoveShard, admin.ShardRequest{Shard: domain.CatalogShard}, "does not exist"},
 		{admin.MethodDrainNode, admin.NodeRequest{Node: absentID}, "does not exist"},
 		{admin.MethodRemoveNode, admin.NodeRequest{Node: absentID}, "not registered"},
 		{admin.MethodCancel, admin.CancelRequest{Node: absentID}, "does not exist"},
@@ -154,7 +155,7 @@ func (s *simulation) checkBackupCalls(task *eventloop.Task) {
 	if p == nil || !s.hasClients {
 		return
 	}
-	var written, found wire.Revision
+	var written, found domain.Revision
 	s.sendWrite(p, wire.Write{Key: keys[len(keys)-2], Mutation: wire.MutationPut, Value: s.createValue(0)}, func(reply *wire.WriteReply, err error) {
 		if err == nil {
 			written = reply.Revision

@@ -5,10 +5,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/rovana-cloud/kshard/internal/admin"
-	"github.com/rovana-cloud/kshard/internal/cluster"
-	"github.com/rovana-cloud/kshard/internal/eventloop"
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/admin"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 )
 
 func init() {
@@ -18,7 +18,7 @@ func init() {
 // fetchStatus checks the reply against the catalog and the machines. It returns nil if the call fails.
 func (s *simulation) fetchStatus(task *eventloop.Task) *admin.Status {
 	// Each crash replaces a machine's file system, so an equal one shows that it has not run meanwhile.
-	stoppedDisks := map[wire.NodeID]any{}
+	stoppedDisks := map[domain.NodeID]any{}
 	for _, m := range s.machines {
 		if m.process == nil {
 			stoppedDisks[m.ID] = m.fs
@@ -29,7 +29,7 @@ func (s *simulation) fetchStatus(task *eventloop.Task) *admin.Status {
 	if outcome.err != nil {
 		return nil
 	}
-	wasDown := func(id wire.NodeID) bool {
+	wasDown := func(id domain.NodeID) bool {
 		return s.getMachine(id).process == nil && stoppedDisks[id] == s.getMachine(id).fs
 	}
 	isSafe := !slices.ContainsFunc(status.Problems, func(problem admin.Problem) bool { return !problem.IsAdvisory })

@@ -9,9 +9,11 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/rovana-cloud/kshard/internal/eventloop"
-	"github.com/rovana-cloud/kshard/internal/payload"
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/payload"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
 func init() {
@@ -25,7 +27,7 @@ func init() {
 const valueText, alteredText = "value ", "VALUE "
 
 // encodeValue converts a result of createValue to the stored form that a gateway uses for key in version.
-func encodeValue(version wire.Version, key string, stored []byte) []byte {
+func encodeValue(version codec.Version, key string, stored []byte) []byte {
 	value, err := payload.AppendDecoded(nil, stored)
 	if err != nil || len(stored) == 0 {
 		return stored
@@ -35,7 +37,7 @@ func encodeValue(version wire.Version, key string, stored []byte) []byte {
 
 // alterValue alters the first value in data if that value has a checksum, and reports whether it did.
 func alterValue(data []byte) bool {
-	header := payload.EncodeInVersion(wire.Version4, "", nil)
+	header := payload.EncodeInVersion(codec.Version4, "", nil)
 	offset := bytes.Index(data, []byte(valueText))
 	return offset >= len(header) && data[offset-len(header)] == header[0] && copy(data[offset:], alteredText) > 0
 }
@@ -59,7 +61,7 @@ func (s *simulation) injectAlteredMessages(task *eventloop.Task) (hasAltered boo
 // an empty disk at the same time, and then needs a snapshot.
 func (s *simulation) injectAlteredValues(task *eventloop.Task) bool {
 	victim, shardID, id := s.drawIntactReplica()
-	if victim == nil || shardID == wire.CatalogShard || s.getState().GetFormatVersion() < wire.Version4 {
+	if victim == nil || shardID == domain.CatalogShard || s.getState().GetFormatVersion() < codec.Version4 {
 		return false
 	}
 	victims, appliedIndex, alteredCount := []*machine{victim}, victim.process.Host.FindGroup(shardID).GetAppliedIndex(), 0

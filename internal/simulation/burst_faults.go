@@ -3,9 +3,10 @@ package simulation
 import (
 	"time"
 
-	"github.com/rovana-cloud/kshard/internal/cluster"
-	"github.com/rovana-cloud/kshard/internal/eventloop"
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
 func init() {
@@ -19,7 +20,7 @@ func (s *simulation) injectListBurst(task *eventloop.Task) bool {
 	if p == nil {
 		return false
 	}
-	defer s.addDelayRule(s.drawSkewedDuration(2*time.Second), func(_, _ wire.NodeID, message wire.Message) bool {
+	defer s.addDelayRule(s.drawSkewedDuration(2*time.Second), func(_, _ domain.NodeID, message wire.Message) bool {
 		request, isScan := message.(*wire.ScanRequest)
 		return isScan && request.Shard == slowShard && request.Limit > 0
 	})()

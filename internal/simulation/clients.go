@@ -9,12 +9,13 @@ import (
 	"strings"
 	"time"
 
-	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/payload"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/gateway"
-	"github.com/rovana-cloud/kshard/internal/keyspace"
-	"github.com/rovana-cloud/kshard/internal/payload"
 	"github.com/rovana-cloud/kshard/internal/simulation/oracle"
-	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
 // The names in Result.Counts that a run must reach minimums of.
@@ -58,13 +59,13 @@ type clients struct {
 	// extraKeys holds the keys outside of keys that a client may have written.
 	extraKeys []string
 	// versions holds the last version of each key that a client received, which may be stale.
-	versions   map[string]wire.KeyValue
+	versions   map[string]domain.KeyValue
 	valueCount int
 	// revisions holds the revisions of all answered writes, in the order of the answers.
-	revisions []wire.Revision
+	revisions []domain.Revision
 	streams   []*watchStream
 	// auditedRevision is the revision through which the history has every change or a gap.
-	auditedRevision wire.Revision
+	auditedRevision domain.Revision
 	isCompacting    bool
 	// isCheckingRecovery pauses the operator, so that majorities stay where they are. It also pauses the
 	// compactor and limits clients to idle gateways, since both would outpace any slow link.
@@ -164,9 +165,9 @@ func (s *simulation) createValue(paddingBytes int) []byte {
 	return payload.Encode(value)
 }
 
-func (s *simulation) rememberVersion(key string, version wire.KeyValue) {
+func (s *simulation) rememberVersion(key string, version domain.KeyValue) {
 	if !version.IsLive() {
-		version = wire.KeyValue{}
+		version = domain.KeyValue{}
 	}
 	s.versions[key] = version
 }
@@ -228,10 +229,10 @@ func (s *simulation) recordWriteReply(record *oracle.Write, write wire.Write, re
 		s.rememberVersion(write.Key, reply.Previous)
 	case write.Mutation == wire.MutationPut:
 		s.result.Counts[countChanges]++
-		s.rememberVersion(write.Key, wire.KeyValue{ModRevision: reply.Revision, Version: reply.Previous.Version + 1})
+		s.rememberVersion(write.Key, domain.KeyValue{ModRevision: reply.Revision, Version: reply.Previous.Version + 1})
 	case reply.Previous.IsLive():
 		s.result.Counts[countChanges]++
-		s.rememberVersion(write.Key, wire.KeyValue{})
+		s.rememberVersion(write.Key, domain.KeyValue{})
 	}
 }
 
@@ -256,12 +257,12 @@ func (s *simulation) sendRead(p *process, key string, done func(*wire.ReadReply,
 }
 
 // drawPastRevision returns a recent revision, which may never have been issued, or zero.
-func (s *simulation) drawPastRevision() wire.Revision {
+func (s *simulation) drawPastRevision() domain.Revision {
 	if len(s.revisions) == 0 {
 		return 0
 	}
 	age := s.random.IntN(min(len(s.revisions), 1<<s.random.IntN(8)))
-	return max(s.revisions[len(s.revisions)-1-age]-wire.Revision(s.random.IntN(3)), 1)
+	return max(s.revisions[len(s.revisions)-1-age]-domain.Revision(s.random.IntN(3)), 1)
 }
 
 func (s *simulation) drawList() gateway.ListRequest {

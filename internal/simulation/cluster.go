@@ -11,12 +11,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/rovana-cloud/kshard/internal/cluster"
-	"github.com/rovana-cloud/kshard/internal/eventloop"
-	"github.com/rovana-cloud/kshard/internal/keyspace"
-	"github.com/rovana-cloud/kshard/internal/node"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/server/node"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
-	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
 const (
@@ -34,7 +35,7 @@ type machine struct {
 	// downCount is the number of faults that keep the machine down.
 	downCount int
 	// verifiedDisk is the identity of fs, or zero if no process has verified it yet.
-	verifiedDisk wire.DiskID
+	verifiedDisk domain.DiskID
 	// copyCount is the identity of all files of fs. It rises when they are put back from a copy.
 	copyCount int
 	// mayReplaceDisk is true while fs lacks writes that a witness may or may not know of.
@@ -45,7 +46,7 @@ type machine struct {
 	// would crash it in World.StartNode, before it has closed its files.
 	hasForeignProcess bool
 	// maxVersion is node.Options.MaxVersion.
-	maxVersion wire.Version
+	maxVersion codec.Version
 	readFaults world.ReadFaults
 }
 
@@ -85,7 +86,7 @@ func (s *simulation) runOnProcess(p *process, callback func()) {
 
 func (s *simulation) addMachines(count int, roles ...cluster.Role) {
 	for range count {
-		id := wire.NodeID(len(s.machines) + 1)
+		id := domain.NodeID(len(s.machines) + 1)
 		added := &machine{Node: cluster.Node{ID: id, Roles: roles, PeerAddress: fmt.Sprint("node", id, ":1")}, fs: vfs.NewCrashableMem(), downCount: 1}
 		if s.hasZones {
 			added.Zone = fmt.Sprint("zone-", id%3)
@@ -232,7 +233,7 @@ func (s *simulation) closeCluster() {
 	s.world.Close()
 }
 
-func (s *simulation) getMachine(id wire.NodeID) *machine { return s.machines[id-1] }
+func (s *simulation) getMachine(id domain.NodeID) *machine { return s.machines[id-1] }
 
 func (s *simulation) listMachines(role cluster.Role) []*machine {
 	return slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool { return !m.HasRole(role) })

@@ -10,16 +10,17 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/rovana-cloud/kshard/internal/cluster"
-	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/gateway"
-	"github.com/rovana-cloud/kshard/internal/keyspace"
-	"github.com/rovana-cloud/kshard/internal/mvcc"
-	"github.com/rovana-cloud/kshard/internal/replication"
+	"github.com/rovana-cloud/kshard/internal/gateway/watch"
+	"github.com/rovana-cloud/kshard/internal/raftgroup"
 	"github.com/rovana-cloud/kshard/internal/simulation/oracle"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
-	"github.com/rovana-cloud/kshard/internal/watch"
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/storage/mvcc"
 )
 
 // checkConvergence checks that a cluster without faults finishes all its work and serves every key.
@@ -60,7 +61,7 @@ func (s *simulation) isSettled() bool {
 func (s *simulation) hasExpiredAllKeys(task *eventloop.Task) (hasExpired bool) {
 	s.awaitCallback(task, convergenceTimeout, func(done func()) {
 		s.sendList(s.drawProcess(cluster.RoleGateway), gateway.ListRequest{}, func(page oracle.Page, err error) {
-			hasExpired = err == nil && !slices.ContainsFunc(page.KeyValues, func(version wire.KeyValue) bool { return version.Lease != 0 })
+			hasExpired = err == nil && !slices.ContainsFunc(page.KeyValues, func(version domain.KeyValue) bool { return version.Lease != 0 })
 			done()
 		})
 	})
@@ -75,7 +76,7 @@ func (s *simulation) waitUntilDisksHaveSpace(task *eventloop.Task) {
 	s.waitUntil(task, "the shards to accept growth", func() bool {
 		return !slices.ContainsFunc(s.machines, func(m *machine) bool {
 			return m.process != nil && m.process.Host != nil && (m.process.Host.IsNearFull() ||
-				slices.ContainsFunc(m.process.Host.ListGroups(), func(group *replication.Group) bool { return group.IsLeader() && group.IsNearFull() }))
+				slices.ContainsFunc(m.process.Host.ListGroups(), func(group *raftgroup.Group) bool { return group.IsLeader() && group.IsNearFull() }))
 		})
 	})
 }
@@ -190,7 +191,7 @@ func subtractRows(rows, excluded []string) []string {
 }
 
 // findDatabase returns the directory of a replica that has exactly one.
-func findDatabase(fs vfs.FS, id wire.ReplicaID) (string, error) {
+func findDatabase(fs vfs.FS, id domain.ReplicaID) (string, error) {
 	store := fs.PathJoin(dataDirectory, "store")
 	names, err := fs.List(store)
 	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, fmt.Sprintf("replica-%x-", uint64(id))) })
@@ -209,7 +210,7 @@ func openDatabase(fs vfs.FS, directory string, isReadOnly bool) (*pebble.DB, err
 	return pebble.Open(directory, options)
 }
 
-func dumpReplica(fs vfs.FS, id wire.ReplicaID) (rows []string, err error) {
+func dumpReplica(fs vfs.FS, id domain.ReplicaID) (rows []string, err error) {
 	defer func() {
 		// Pebble panics if it opens a damaged blob file.
 		if cause := recover(); cause != nil {

@@ -6,9 +6,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/rovana-cloud/kshard/internal/cluster"
-	"github.com/rovana-cloud/kshard/internal/eventloop"
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
 func init() {
@@ -25,7 +27,7 @@ func init() {
 func (s *simulation) injectCopiedDirectory(task *eventloop.Task) bool {
 	shard := s.drawGroup()
 	victim, stale, holders := s.splitGroup(shard)
-	if !s.canLoseDisk(victim) || isReconfiguring(*shard) || s.getState().GetFormatVersion() < wire.Version4 {
+	if !s.canLoseDisk(victim) || isReconfiguring(*shard) || s.getState().GetFormatVersion() < codec.Version4 {
 		return false
 	}
 	s.crashMachines(stale...)
@@ -46,7 +48,7 @@ func (s *simulation) injectCopiedDirectory(task *eventloop.Task) bool {
 		s.restartMachines(victim)
 		task.Sleep(s.drawStartGap())
 	}
-	undo := s.addDelayRule(2*time.Second, func(from, _ wire.NodeID, message wire.Message) bool {
+	undo := s.addDelayRule(2*time.Second, func(from, _ domain.NodeID, message wire.Message) bool {
 		return message.GetKind() == raftMessageKind && slices.Contains(listIDs(holders), from)
 	})
 	s.restartMachines(holders...)
@@ -58,7 +60,7 @@ func (s *simulation) injectCopiedDirectory(task *eventloop.Task) bool {
 }
 
 // discardSuspectDisk ends a fault that took writes from disk. A delayed mark could otherwise make m replace it during the next fault.
-func (s *simulation) discardSuspectDisk(m *machine, disk wire.DiskID) {
+func (s *simulation) discardSuspectDisk(m *machine, disk domain.DiskID) {
 	s.crashAndReplaceDisk(m, vfs.NewCrashableMem())
 	s.lostDisks[disk], m.mayReplaceDisk = true, false
 	s.restartMachines(m)
@@ -82,10 +84,10 @@ func (s *simulation) injectCopiesOfAllDirectories(task *eventloop.Task) bool {
 // injectOldDiskWithWipedWitness rolls back a storage node at the block level. A minority of the coordinators
 // has missed its last start, and another one is wiped and repaired. The node then reaches only those.
 func (s *simulation) injectOldDiskWithWipedWitness(task *eventloop.Task) bool {
-	catalog := s.getState().FindShard(wire.CatalogShard)
+	catalog := s.getState().FindShard(domain.CatalogShard)
 	wiped, stale, _ := s.splitGroup(catalog)
 	victim := drawElement(s.random, s.listMachines(cluster.RoleStorage)...)
-	if s.coordinatorsHaveStorage || !s.canLoseDisk(victim) || !s.canLoseDisk(wiped) || isReconfiguring(*catalog) || s.getState().GetFormatVersion() < wire.Version4 {
+	if s.coordinatorsHaveStorage || !s.canLoseDisk(victim) || !s.canLoseDisk(wiped) || isReconfiguring(*catalog) || s.getState().GetFormatVersion() < codec.Version4 {
 		return false
 	}
 	s.crashMachines(stale...)
@@ -99,7 +101,7 @@ func (s *simulation) injectOldDiskWithWipedWitness(task *eventloop.Task) bool {
 	s.crashAndReplaceDisk(wiped, vfs.NewCrashableMem())
 	reached := append([]*machine{wiped}, stale...)
 	s.restartMachines(reached...)
-	s.pollUntil(task, 5*time.Second, func() bool { return wiped.process != nil && wiped.process.Host.FindGroup(wire.CatalogShard) != nil })
+	s.pollUntil(task, 5*time.Second, func() bool { return wiped.process != nil && wiped.process.Host.FindGroup(domain.CatalogShard) != nil })
 	undo := s.partitionMachines([]*machine{victim}, excludeMachines(s.machines, append(reached, victim)...))
 	s.restartMachines(victim)
 	task.Sleep(s.drawStartGap())

@@ -8,10 +8,10 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/rovana-cloud/kshard/internal/cluster"
-	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
-	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
 func init() {
@@ -22,7 +22,7 @@ func init() {
 }
 
 // drawIntactReplica returns a running replica whose group can survive its loss, or a nil machine.
-func (s *simulation) drawIntactReplica() (*machine, wire.ShardID, wire.ReplicaID) {
+func (s *simulation) drawIntactReplica() (*machine, domain.ShardID, domain.ReplicaID) {
 	shard := s.drawGroup()
 	id := drawElement(s.random, shard.Replicas...).ID
 	m := s.getMachine(id.GetNode())
@@ -78,7 +78,7 @@ func (s *simulation) drawGroupOf(m *machine) *cluster.Shard {
 	return shard
 }
 
-func (s *simulation) haveOthersApplied(excluded *machine, id wire.ShardID, index uint64) bool {
+func (s *simulation) haveOthersApplied(excluded *machine, id domain.ShardID, index uint64) bool {
 	shard := s.getState().FindShard(id)
 	return shard == nil || !slices.ContainsFunc(excludeMachines(s.listReplicaMachines(shard), excluded), func(m *machine) bool {
 		group := m.process.Host.FindGroup(id)
@@ -87,7 +87,7 @@ func (s *simulation) haveOthersApplied(excluded *machine, id wire.ShardID, index
 }
 
 // drawDatabaseFile returns the path of a file of a stopped replica, or "" during a snapshot.
-func (s *simulation) drawDatabaseFile(fs vfs.FS, id wire.ReplicaID) string {
+func (s *simulation) drawDatabaseFile(fs vfs.FS, id domain.ReplicaID) string {
 	directory, err := findDatabase(fs, id)
 	if err != nil {
 		return ""
@@ -100,7 +100,7 @@ func (s *simulation) drawDatabaseFile(fs vfs.FS, id wire.ReplicaID) string {
 }
 
 // damageDatabase flips a byte in, truncates or deletes one file, and reports whether there was one.
-func (s *simulation) damageDatabase(fs vfs.FS, id wire.ReplicaID) bool {
+func (s *simulation) damageDatabase(fs vfs.FS, id domain.ReplicaID) bool {
 	path := s.drawDatabaseFile(fs, id)
 	if path == "" {
 		return false

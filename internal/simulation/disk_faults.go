@@ -8,10 +8,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/rovana-cloud/kshard/internal/cluster"
-	"github.com/rovana-cloud/kshard/internal/eventloop"
-	"github.com/rovana-cloud/kshard/internal/wal/waltest"
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/storage/wal/waltest"
 )
 
 func init() {
@@ -32,9 +32,9 @@ const witnessDelay = 1200 * time.Millisecond
 func (s *simulation) isRepaired() bool { return s.isRepairedExcept(0) }
 
 // isRepairedExcept is isRepaired without regard to the disks of the node excluded.
-func (s *simulation) isRepairedExcept(excluded wire.NodeID) bool {
+func (s *simulation) isRepairedExcept(excluded domain.NodeID) bool {
 	state := s.getState()
-	isLost := func(node wire.NodeID, disk wire.DiskID) bool { return node != excluded && s.lostDisks[disk] }
+	isLost := func(node domain.NodeID, disk domain.DiskID) bool { return node != excluded && s.lostDisks[disk] }
 	return !slices.ContainsFunc(s.machines, func(m *machine) bool { return m.hasDamage || m.isSuspect() && m.ID != excluded }) &&
 		!slices.ContainsFunc(state.Nodes, func(node cluster.Node) bool { return isLost(node.ID, node.Disk) }) &&
 		!slices.ContainsFunc(state.Sequencer.Members, func(member cluster.SequencerMember) bool { return isLost(member.Node, member.Disk) }) &&

@@ -11,10 +11,11 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/rovana-cloud/kshard/internal/cluster"
-	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
-	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
 func init() {
@@ -30,7 +31,7 @@ const rebuildTimeout = 2500 * time.Millisecond
 // It then waits until the replicas agree.
 func (s *simulation) injectDivergence(task *eventloop.Task) bool {
 	victim, shardID, id := s.drawIntactReplica()
-	if victim == nil || s.getState().GetFormatVersion() < wire.Version4 {
+	if victim == nil || s.getState().GetFormatVersion() < codec.Version4 {
 		return false
 	}
 	// The operator's replacements would soon end the divergence without any comparison.
@@ -63,7 +64,7 @@ func (s *simulation) injectDivergence(task *eventloop.Task) bool {
 // settleDivergence reports whether all replicas of shard agree, which snapshots may achieve by spreading
 // divergentKey. It follows the operator's procedure of docs/damage.md for a dispute.
 func (s *simulation) settleDivergence(task *eventloop.Task, shard *cluster.Shard) bool {
-	var diverged []wire.ReplicaID
+	var diverged []domain.ReplicaID
 	var divergedIndex, intactIndex uint64
 	hasAlarm, isDisputed := false, false
 	for _, replica := range shard.Replicas {
@@ -92,7 +93,7 @@ func (s *simulation) settleDivergence(task *eventloop.Task, shard *cluster.Shard
 
 // rebuildReplicas restarts the nodes of ids without their databases. After rebuildTimeout, it returns its database
 // to each replica that has found no recent source.
-func (s *simulation) rebuildReplicas(task *eventloop.Task, shard wire.ShardID, ids ...wire.ReplicaID) {
+func (s *simulation) rebuildReplicas(task *eventloop.Task, shard domain.ShardID, ids ...domain.ReplicaID) {
 	renameAndRestart := func(m *machine, oldPath, newPath string) {
 		s.crashMachines(m)
 		// The crash may have dropped a directory that was not durable.
@@ -114,7 +115,7 @@ func (s *simulation) rebuildReplicas(task *eventloop.Task, shard wire.ShardID, i
 		}
 	}
 	s.pollUntil(task, rebuildTimeout, func() bool {
-		return !slices.ContainsFunc(ids, func(id wire.ReplicaID) bool { return s.getMachine(id.GetNode()).process.Host.FindGroup(shard) == nil })
+		return !slices.ContainsFunc(ids, func(id domain.ReplicaID) bool { return s.getMachine(id.GetNode()).process.Host.FindGroup(shard) == nil })
 	})
 }
 

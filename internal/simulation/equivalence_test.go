@@ -9,13 +9,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rovana-cloud/kshard/internal/cluster"
-	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/payload"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/gateway"
-	"github.com/rovana-cloud/kshard/internal/payload"
+	"github.com/rovana-cloud/kshard/internal/gateway/watch"
 	"github.com/rovana-cloud/kshard/internal/simulation/oracle"
-	"github.com/rovana-cloud/kshard/internal/watch"
-	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
 const scriptLength = 400
@@ -29,12 +30,12 @@ type script struct {
 	transcript []string
 }
 
-func (c *script) getOrdinal(revision wire.Revision) int {
+func (c *script) getOrdinal(revision domain.Revision) int {
 	index, _ := slices.BinarySearch(c.revisions, revision+1)
 	return index
 }
 
-func (c *script) formatVersion(version wire.KeyValue) string {
+func (c *script) formatVersion(version domain.KeyValue) string {
 	return fmt.Sprintf("{%q %q create %d mod %d version %d}",
 		version.Key, version.Value, c.getOrdinal(version.CreateRevision), c.getOrdinal(version.ModRevision), version.Version)
 }
@@ -51,7 +52,7 @@ func (c *script) call(send func(p *process, done func(answer string))) {
 	c.transcript = append(c.transcript, answer)
 }
 
-func (c *script) drawEarlierRevision() wire.Revision { return drawElement(c.choices, c.revisions...) }
+func (c *script) drawEarlierRevision() domain.Revision { return drawElement(c.choices, c.revisions...) }
 
 func (c *script) writeKey(key string) {
 	write := wire.Write{Key: key, Mutation: wire.MutationDelete, WithPrevious: true}

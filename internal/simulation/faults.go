@@ -6,11 +6,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/rovana-cloud/kshard/internal/cluster"
-	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/gateway"
-	"github.com/rovana-cloud/kshard/internal/keyspace"
-	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
 // fault is one kind of failure.
@@ -116,7 +117,7 @@ func (s *simulation) injectDeposedLeader(task *eventloop.Task) bool {
 	if s.drawChance(0.5) {
 		defer s.partitionMachines([]*machine{leader}, followers)()
 	} else {
-		defer s.addDelayRule(time.Hour, func(from, to wire.NodeID, message wire.Message) bool {
+		defer s.addDelayRule(time.Hour, func(from, to domain.NodeID, message wire.Message) bool {
 			return message.GetKind() == raftMessageKind && (from == leader.ID || to == leader.ID)
 		})()
 	}
@@ -160,7 +161,7 @@ func (s *simulation) injectLossyNetwork(task *eventloop.Task) bool {
 
 func (s *simulation) injectSlowLinks(task *eventloop.Task) bool {
 	victim, direction := s.drawVictim().ID, s.random.IntN(3)
-	defer s.addDelayRule(s.drawSkewedDuration(4*time.Second), func(from, to wire.NodeID, _ wire.Message) bool {
+	defer s.addDelayRule(s.drawSkewedDuration(4*time.Second), func(from, to domain.NodeID, _ wire.Message) bool {
 		return (from == victim && direction != 0) || (to == victim && direction != 1)
 	})()
 	s.waitDuringFault(task)
@@ -170,7 +171,7 @@ func (s *simulation) injectSlowLinks(task *eventloop.Task) bool {
 func (s *simulation) injectSlowKind(task *eventloop.Task) bool {
 	slowKinds := []wire.Kind{drawElement(s.random, s.seenKinds...), drawElement(s.random, s.seenKinds...), (*wire.WriteRequest)(nil).GetKind()}
 	slowKinds, rate := slowKinds[:1+s.random.IntN(3)], drawElement(s.random, 0.2, 0.5, 1)
-	defer s.addDelayRule(s.world.DrawDuration(0, 2*time.Second), func(_, _ wire.NodeID, message wire.Message) bool {
+	defer s.addDelayRule(s.world.DrawDuration(0, 2*time.Second), func(_, _ domain.NodeID, message wire.Message) bool {
 		return slices.Contains(slowKinds, message.GetKind()) && s.drawChance(rate)
 	})()
 	s.waitDuringFault(task)
@@ -221,7 +222,7 @@ func (s *simulation) injectSlowDisk(task *eventloop.Task) bool {
 	return true
 }
 
-func (s *simulation) transferLeadership(shard wire.ShardID, leader *machine, successor wire.NodeID) {
+func (s *simulation) transferLeadership(shard domain.ShardID, leader *machine, successor domain.NodeID) {
 	if p := leader.process; p != nil {
 		s.runOnProcess(p, func() {
 			p.Loop.Notify(p.Loop.ID, &wire.TransferRequest{Target: wire.Target{Shard: shard}, Node: successor})
@@ -271,7 +272,7 @@ func (s *simulation) crashTemporarily(task *eventloop.Task, victims ...*machine)
 // awaitRandomMessage aims the next fault at the middle of some exchange, which may be a rare one.
 func (s *simulation) awaitRandomMessage(task *eventloop.Task) (participant *machine) {
 	kind, participant := drawElement(s.random, s.seenKinds...), s.drawVictim()
-	s.awaitMessage(task, time.Second/2, func(from, to wire.NodeID, message wire.Message) bool {
+	s.awaitMessage(task, time.Second/2, func(from, to domain.NodeID, message wire.Message) bool {
 		if message.GetKind() == kind {
 			participant = s.getMachine(drawElement(s.random, from, to))
 		}

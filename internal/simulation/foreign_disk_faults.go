@@ -8,11 +8,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/rovana-cloud/kshard/internal/catalog"
-	"github.com/rovana-cloud/kshard/internal/cluster"
-	"github.com/rovana-cloud/kshard/internal/eventloop"
-	"github.com/rovana-cloud/kshard/internal/node"
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
+	"github.com/rovana-cloud/kshard/internal/server/node"
 )
 
 func init() {
@@ -79,7 +80,7 @@ func (s *simulation) runForeignCluster() (machines []*machine) {
 
 // startOnForeignDisk starts node id on fs. The process belongs to no machine, so that no other fault and no
 // check mistakes its state for the cluster's.
-func (s *simulation) startOnForeignDisk(id wire.NodeID, fs vfs.FS) *process {
+func (s *simulation) startOnForeignDisk(id domain.NodeID, fs vfs.FS) *process {
 	s.logger.Debug("starting on a foreign disk", "node", id)
 	listStores := func() string {
 		names, err := fs.List(fs.PathJoin(dataDirectory, "store"))

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 )
 
 func TestConcurrentForeignDisksCloseTheirFiles(t *testing.T) {

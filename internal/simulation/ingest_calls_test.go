@@ -7,20 +7,20 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/rovana-cloud/kshard/internal/cluster"
-	"github.com/rovana-cloud/kshard/internal/eventloop"
-	"github.com/rovana-cloud/kshard/internal/ingest"
-	"github.com/rovana-cloud/kshard/internal/keyspace"
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/gateway/ingest"
 )
 
 func (w *lossyWorkload) sendDataCall(task *eventloop.Task, p *process, request ingest.Request) (reply ingest.Reply, err error) {
 	err = w.runProcessTask(task, p, func(task *eventloop.Task) error {
-		encoded, err := p.NewIngestServer().HandleCall(task, wire.Append(nil, &request), func(string) {})
+		encoded, err := p.NewIngestServer().HandleCall(task, codec.Append(nil, &request), func(string) {})
 		if err != nil {
 			return err
 		}
-		return wire.Decode(encoded, &reply)
+		return codec.Decode(encoded, &reply)
 	})
 	return reply, err
 }

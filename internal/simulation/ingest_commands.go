@@ -5,13 +5,13 @@ import (
 	"slices"
 	"time"
 
-	"github.com/rovana-cloud/kshard/internal/catalog"
-	"github.com/rovana-cloud/kshard/internal/cluster"
-	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
 	"github.com/rovana-cloud/kshard/internal/gateway"
-	"github.com/rovana-cloud/kshard/internal/ingest"
+	"github.com/rovana-cloud/kshard/internal/gateway/ingest"
 	"github.com/rovana-cloud/kshard/internal/simulation/oracle"
-	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
 // ingestKind names a command of the operator.
@@ -24,7 +24,7 @@ const (
 )
 
 // restoreFloor is the revision above which a restored cluster continues.
-const restoreFloor wire.Revision = 1 << 40
+const restoreFloor domain.Revision = 1 << 40
 
 var errNothingToAbort = errors.New("no ingest is unfinished")
 
@@ -40,21 +40,21 @@ type ingestCommand struct {
 }
 
 // newIngestCommand returns a command with values of its own, and with revisions above base.
-func (w *ingestWorkload) newIngestCommand(kind ingestKind, base wire.Revision) *ingestCommand {
+func (w *ingestWorkload) newIngestCommand(kind ingestKind, base domain.Revision) *ingestCommand {
 	command := &ingestCommand{kind: kind}
 	if kind == kindAbort {
 		return command
 	}
 	for index, key := range keys {
-		revision := base + wire.Revision(index+1)
-		command.Versions = append(command.Versions, wire.KeyValue{Key: key, Value: encodeValue(w.getState().GetFormatVersion(), key, w.createValue(0)), CreateRevision: revision, ModRevision: revision, Version: 1})
+		revision := base + domain.Revision(index+1)
+		command.Versions = append(command.Versions, domain.KeyValue{Key: key, Value: encodeValue(w.getState().GetFormatVersion(), key, w.createValue(0)), CreateRevision: revision, ModRevision: revision, Version: 1})
 	}
 	if kind == kindRestore {
 		return command
 	}
 	command.Snapshot = command.GetLastRevision()
 	for _, index := range w.random.Perm(len(keys))[:len(keys)/2] {
-		changed := wire.KeyValue{Key: keys[index], ModRevision: command.GetLastRevision() + 1}
+		changed := domain.KeyValue{Key: keys[index], ModRevision: command.GetLastRevision() + 1}
 		if w.drawChance(0.6) {
 			changed.Value, changed.CreateRevision, changed.Version = w.createValue(0), command.Versions[index].CreateRevision, 2
 		}

@@ -5,13 +5,15 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/bench/checker"
-	"github.com/rovana-cloud/kshard/internal/cluster"
-	"github.com/rovana-cloud/kshard/internal/eventloop"
 	"github.com/rovana-cloud/kshard/internal/gateway"
+	"github.com/rovana-cloud/kshard/internal/gateway/watch"
 	"github.com/rovana-cloud/kshard/internal/simulation/oracle"
-	"github.com/rovana-cloud/kshard/internal/watch"
-	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
 // ingestWorkloadName is the value of Options.Fault that selects ingestWorkload for every seed.
@@ -38,7 +40,7 @@ type ingestWorkload struct {
 	*simulation
 	commands []*ingestCommand
 	// isolatedGateway, unless zero, serves clients but no command.
-	isolatedGateway wire.NodeID
+	isolatedGateway domain.NodeID
 	// taskCount is the number of tasks of repeatUntilStopped that have not ended.
 	taskCount int
 	// lateWriteDeadline is the time until which the network may deliver an unanswered write.
@@ -116,7 +118,7 @@ func (w *ingestWorkload) repeatUntilStopped(maxInterval time.Duration, action fu
 
 // addCommand gives each command revisions that neither the cluster nor another command has.
 func (w *ingestWorkload) addCommand(kind ingestKind) *ingestCommand {
-	command := w.newIngestCommand(kind, wire.Revision((1+w.random.IntN(4))<<25+len(w.commands)<<17))
+	command := w.newIngestCommand(kind, domain.Revision((1+w.random.IntN(4))<<25+len(w.commands)<<17))
 	w.commands = append(w.commands, command)
 	return command
 }
@@ -150,7 +152,7 @@ func (w *ingestWorkload) freezeView(task *eventloop.Task) {
 	if victim.HasRole(cluster.RoleGateway) && w.drawChance(0.5) {
 		defer w.partitionMachines([]*machine{victim}, w.listMachines(cluster.RoleCoordinator))()
 	} else {
-		defer w.addDelayRule(time.Hour, func(_, to wire.NodeID, message wire.Message) bool {
+		defer w.addDelayRule(time.Hour, func(_, to domain.NodeID, message wire.Message) bool {
 			return to == victim.ID && message.GetKind() >= firstCatalogKind && message.GetKind() <= lastCatalogKind
 		})()
 	}
@@ -172,7 +174,7 @@ func (w *ingestWorkload) hideIngestsFromReader(task *eventloop.Task) {
 	replicas := w.listReplicaMachines(state.FindShard(state.Routing.FindRoute(key).Shard))
 	replica := replicas[0].ID
 	defer w.partitionMachines([]*machine{reader}, replicas[1:])()
-	defer w.addDelayRule(time.Hour, func(_, to wire.NodeID, message wire.Message) bool {
+	defer w.addDelayRule(time.Hour, func(_, to domain.NodeID, message wire.Message) bool {
 		kind := message.GetKind()
 		return (to == w.isolatedGateway || to == replica) && (kind == raftMessageKind || (kind >= firstCatalogKind && kind <= lastCatalogKind))
 	})()
@@ -187,9 +189,9 @@ func (w *ingestWorkload) hideIngestsFromReader(task *eventloop.Task) {
 // delayIngestMessages lets the other steps of ingests overtake one step, or the scans of lists.
 func (w *ingestWorkload) delayIngestMessages(task *eventloop.Task) {
 	name := drawElement(w.random, "BeginIngest", "BeginIngest", "FinishIngest", "*wire.IngestRequest", "*wire.ScanRequest")
-	defer w.addDelayRule(2*time.Second, func(_, to wire.NodeID, message wire.Message) bool {
+	defer w.addDelayRule(2*time.Second, func(_, to domain.NodeID, message wire.Message) bool {
 		if kind := message.GetKind(); kind >= firstCatalogKind && kind <= lastCatalogKind {
-			return w.getMachine(to).HasRole(cluster.RoleCoordinator) && bytes.Contains(wire.Append(nil, message), []byte(name))
+			return w.getMachine(to).HasRole(cluster.RoleCoordinator) && bytes.Contains(codec.Append(nil, message), []byte(name))
 		}
 		return fmt.Sprintf("%T", message) == name && w.drawChance(0.5)
 	})()
@@ -197,14 +199,14 @@ func (w *ingestWorkload) delayIngestMessages(task *eventloop.Task) {
 }
 
 // drawHeldRevision returns a revision that a client has from the source of a command, or from the cluster.
-func (w *ingestWorkload) drawHeldRevision() wire.Revision {
+func (w *ingestWorkload) drawHeldRevision() domain.Revision {
 	switch source := drawElement(w.random, w.commands...); {
 	case source.kind == kindAbort || w.drawChance(0.4):
 		return w.history.GetFloor()
 	case source.kind == kindRestore && w.drawChance(0.5):
 		return restoreFloor / 2
 	default:
-		return source.GetLastRevision() - wire.Revision(w.random.IntN(10))
+		return source.GetLastRevision() - domain.Revision(w.random.IntN(10))
 	}
 }
 

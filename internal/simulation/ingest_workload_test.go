@@ -5,9 +5,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rovana-cloud/kshard/internal/cluster"
-	"github.com/rovana-cloud/kshard/internal/eventloop"
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
 // runWithIsolatedGateway runs body while one gateway reaches no other node.
@@ -37,7 +38,7 @@ func TestIngestWriterRetriesOnAnotherGateway(t *testing.T) {
 func TestIngestWriterDeletesLatePut(t *testing.T) {
 	runWithIsolatedGateway(t, func(w *ingestWorkload, task *eventloop.Task) {
 		var lastPut *wire.Write
-		w.triggers = append(w.triggers, new(trigger(func(_, _ wire.NodeID, message wire.Message) bool {
+		w.triggers = append(w.triggers, new(trigger(func(_, _ domain.NodeID, message wire.Message) bool {
 			if request, ok := message.(*wire.WriteRequest); ok && request.Mutation == wire.MutationPut {
 				lastPut = new(request.Write)
 			}

@@ -6,14 +6,15 @@ import (
 	"slices"
 	"time"
 
-	"github.com/rovana-cloud/kshard/internal/catalog"
-	"github.com/rovana-cloud/kshard/internal/cluster"
-	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
 	"github.com/rovana-cloud/kshard/internal/gateway"
-	"github.com/rovana-cloud/kshard/internal/keyspace"
+	"github.com/rovana-cloud/kshard/internal/gateway/watch"
 	"github.com/rovana-cloud/kshard/internal/simulation/oracle"
-	"github.com/rovana-cloud/kshard/internal/watch"
-	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
 const (
@@ -141,7 +142,7 @@ func (c *failoverClient) checkKey(task *eventloop.Task, key string) {
 }
 
 // checkWatch requires each response within the timeout, until the only watch of stream has reached target.
-func (c *failoverClient) checkWatch(task *eventloop.Task, stream *watchStream, target wire.Revision) {
+func (c *failoverClient) checkWatch(task *eventloop.Task, stream *watchStream, target domain.Revision) {
 	defer c.disconnectStream(stream)
 	for *c.isPromised && !stream.hasReached(target) {
 		next := stream.watches[0].Position + 1

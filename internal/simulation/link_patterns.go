@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/rovana-cloud/kshard/internal/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
 )
 
 const (

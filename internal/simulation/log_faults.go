@@ -7,10 +7,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
-	"github.com/rovana-cloud/kshard/internal/wal/waltest"
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/storage/wal/waltest"
 )
 
 func init() {
@@ -104,7 +105,7 @@ func (s *simulation) injectDamagedLogTail(task *eventloop.Task) bool {
 	victim, damage := drawElement(s.random, followers...), drawElement(s.random, waltest.TailDamages...)
 	undo := s.blockLinks([]*machine{leader}, excludeMachines(followers, victim))
 	task.Sleep(s.world.DrawDuration(0, 100*time.Millisecond))
-	s.awaitMessage(task, 300*time.Millisecond, func(from, _ wire.NodeID, message wire.Message) bool {
+	s.awaitMessage(task, 300*time.Millisecond, func(from, _ domain.NodeID, message wire.Message) bool {
 		return from == leader.ID && message.GetKind() == (*wire.WriteReply)(nil).GetKind()
 	})
 	if undo(); !s.canLoseDisk(victim) {

@@ -11,11 +11,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/rovana-cloud/kshard/internal/cluster"
-	"github.com/rovana-cloud/kshard/internal/eventloop"
-	"github.com/rovana-cloud/kshard/internal/keyspace"
-	"github.com/rovana-cloud/kshard/internal/recovery"
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/tools/recovery"
 )
 
 // runWithPowerLoss runs step on the disk of m. It then usually returns to what a power loss before a random one
@@ -84,8 +85,8 @@ func (w *lossyWorkload) startRandomChanges(task *eventloop.Task) {
 
 // startInterruptedMoves passes one span from shard to shard, under writes. One step of each move never arrives.
 func (w *lossyWorkload) startInterruptedMoves(task *eventloop.Task) {
-	droppedSteps, span := map[wire.MoveID]wire.MoveStep{}, keyspace.NewKeySpan(drawElement(w.random, keys...))
-	w.world.Filter = func(from, to wire.NodeID, message wire.Message) bool {
+	droppedSteps, span := map[domain.MoveID]wire.MoveStep{}, keyspace.NewKeySpan(drawElement(w.random, keys...))
+	w.world.Filter = func(from, to domain.NodeID, message wire.Message) bool {
 		request, isStep := message.(*wire.MoveRequest)
 		return (!isStep || request.Step != droppedSteps[request.Move]) && w.filterMessage(from, to, message)
 	}

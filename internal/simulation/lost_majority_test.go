@@ -13,14 +13,15 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/rovana-cloud/kshard/internal/admin"
-	"github.com/rovana-cloud/kshard/internal/cluster"
-	"github.com/rovana-cloud/kshard/internal/etcdwire"
-	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/admin"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/gateway"
-	"github.com/rovana-cloud/kshard/internal/keyspace"
-	"github.com/rovana-cloud/kshard/internal/watch"
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/gateway/etcdwire"
+	"github.com/rovana-cloud/kshard/internal/gateway/watch"
 )
 
 const ruleRecovery = "recovery"
@@ -32,9 +33,9 @@ var recoverySeedCount = flag.Int("recovery-seeds", 24, "number of seeds of each 
 type lossyWorkload struct {
 	*simulation
 	// floor is the highest revision of any answer.
-	floor wire.Revision
+	floor domain.Revision
 	// minRevisions holds the lowest mod revision that a read of each key may return.
-	minRevisions map[string]wire.Revision
+	minRevisions map[string]domain.Revision
 	// uncertainKeys may lose writes. A request that starts while its key is uncertain is not checked.
 	uncertainKeys map[string]bool
 	// lossCount is the number of calls of allowLoss. The answer to an earlier request adds no requirement.
@@ -58,7 +59,7 @@ func runLossySeeds(t *testing.T, seedCount int, body func(*lossyWorkload, *event
 			selected.storageNodeCount, selected.coordinatorsHaveStorage, selected.lateCoordinatorCount = 2*selected.replicaCount, false, 0
 			selected.isBalancerEnabled, selected.hasZones, selected.deadNodeTimeout = false, false, time.Hour
 			requireNoViolations(t, runScenario(Options{Seed: seed}, selected, func(s *simulation, task *eventloop.Task) {
-				w := &lossyWorkload{simulation: s, minRevisions: map[string]wire.Revision{}, uncertainKeys: map[string]bool{}}
+				w := &lossyWorkload{simulation: s, minRevisions: map[string]domain.Revision{}, uncertainKeys: map[string]bool{}}
 				s.world.Conditions = s.conditions
 				w.sendRequests()
 				w.waitForWrites(task)
@@ -84,7 +85,7 @@ func (w *lossyWorkload) sendRequests() {
 func (w *lossyWorkload) sendRequest(p *process, key string, mutation wire.Mutation, done func(error)) {
 	w.callGateway(p, func(finish func(error) bool) {
 		floor, minRevision, lossCount, isChecked := w.floor, w.minRevisions[key], w.lossCount, !w.uncertainKeys[key]
-		checkAnswer := func(revision, modRevision wire.Revision) {
+		checkAnswer := func(revision, modRevision domain.Revision) {
 			isChecked = isChecked && lossCount == w.lossCount
 			if revision < floor || (revision == floor && mutation != wire.MutationNone) || (isChecked && modRevision < minRevision) {
 				w.reportViolation(ruleRecovery, "gateway %d has %q with mod revision %d at %d, expected at least %d at %d", p.Loop.ID, key, modRevision, revision, minRevision, floor)
@@ -147,7 +148,7 @@ func (w *lossyWorkload) deleteAllKeys(task *eventloop.Task) {
 }
 
 // recordReplicatedRevisions returns the mod revisions that every replica has.
-func (w *lossyWorkload) recordReplicatedRevisions(task *eventloop.Task) map[string]wire.Revision {
+func (w *lossyWorkload) recordReplicatedRevisions(task *eventloop.Task) map[string]domain.Revision {
 	w.isPaused, w.isMoving = true, false
 	w.waitUntil(task, "all replicas to apply their logs", func() bool { return w.isSettled() && w.haveReplicasCaughtUp() })
 	task.Sleep(50 * time.Millisecond)
@@ -156,7 +157,7 @@ func (w *lossyWorkload) recordReplicatedRevisions(task *eventloop.Task) map[stri
 }
 
 // allowLoss lets the keys of spans go back to minRevisions, and makes them uncertain.
-func (w *lossyWorkload) allowLoss(spans []keyspace.Span, minRevisions map[string]wire.Revision) {
+func (w *lossyWorkload) allowLoss(spans []keyspace.Span, minRevisions map[string]domain.Revision) {
 	w.lossCount++
 	for _, key := range keys {
 		if slices.ContainsFunc(spans, keyspace.NewKeySpan(key).Overlaps) {
@@ -166,7 +167,7 @@ func (w *lossyWorkload) allowLoss(spans []keyspace.Span, minRevisions map[string
 }
 
 // watchAllKeys returns the set of keys whose watch through p has expired.
-func (w *lossyWorkload) watchAllKeys(p *process, after wire.Revision) (expiredKeys map[string]bool) {
+func (w *lossyWorkload) watchAllKeys(p *process, after domain.Revision) (expiredKeys map[string]bool) {
 	expiredKeys = map[string]bool{}
 	w.runOnProcess(p, func() {
 		var stream *watch.Stream
@@ -186,7 +187,7 @@ func (w *lossyWorkload) watchAllKeys(p *process, after wire.Revision) (expiredKe
 }
 
 // checkExpiry checks that exactly the keys of spans have lost their watches and their state at revision.
-func (w *lossyWorkload) checkExpiry(task *eventloop.Task, spans []keyspace.Span, revision wire.Revision, watches ...map[string]bool) {
+func (w *lossyWorkload) checkExpiry(task *eventloop.Task, spans []keyspace.Span, revision domain.Revision, watches ...map[string]bool) {
 	w.isPaused = true
 	w.waitUntil(task, "the recovery to reach all nodes", w.isSettled)
 	p := w.drawProcess(cluster.RoleGateway)
@@ -216,7 +217,7 @@ func (w *lossyWorkload) crashAtRandomSteps(task *eventloop.Task, candidates []*m
 	for range w.random.IntN(4) {
 		victim, stepCount := drawElement(w.random, candidates...), w.random.IntN(1<<w.random.IntN(8))
 		if w.drawChance(0.5) {
-			w.awaitMessage(task, time.Second, func(from, _ wire.NodeID, _ wire.Message) bool {
+			w.awaitMessage(task, time.Second, func(from, _ domain.NodeID, _ wire.Message) bool {
 				if from == victim.ID {
 					stepCount--
 				}
@@ -271,7 +272,7 @@ func (w *lossyWorkload) areGatewaysInformed(task *eventloop.Task, p *process, re
 
 // freezeViews drops the catalog's messages to machines, which still reach the sequencer and each other.
 func (w *lossyWorkload) freezeViews(machines []*machine) (undo func()) {
-	w.world.Filter = func(from, to wire.NodeID, message wire.Message) bool {
+	w.world.Filter = func(from, to domain.NodeID, message wire.Message) bool {
 		return w.filterMessage(from, to, message) && (!slices.Contains(listIDs(machines), to) || !strings.HasPrefix(fmt.Sprintf("%T", message), "*catalog."))
 	}
 	return func() { w.world.Filter = w.filterMessage }
@@ -320,7 +321,7 @@ func TestShardRecoversFromALostMajority(t *testing.T) {
 		undoLoss()
 		task.Sleep(3 * time.Second)
 		w.isPaused = true
-		source, hasLaterEntries := w.getState().FindRecovery(shard.ID), map[wire.NodeID]bool{}
+		source, hasLaterEntries := w.getState().FindRecovery(shard.ID), map[domain.NodeID]bool{}
 		for _, m := range lost {
 			hasLaterEntries[m.ID] = !isWiped // Only a log that is known to be a prefix may be deleted.
 			if group := m.process.Host.FindGroup(shard.ID); group != nil && !isWiped {
@@ -341,18 +342,18 @@ func TestShardRecoversFromALostMajority(t *testing.T) {
 	})
 }
 
-func (w *lossyWorkload) breaksOtherShard(id wire.ShardID, lost []*machine) bool {
+func (w *lossyWorkload) breaksOtherShard(id domain.ShardID, lost []*machine) bool {
 	return slices.ContainsFunc(w.getState().Shards, func(other cluster.Shard) bool {
 		return other.ID != id && 2*len(excludeMachines(w.listReplicaMachines(&other), lost...)) <= len(other.Replicas)
 	})
 }
 
 // replaceShard returns the shard's spans once its successor leads. Meanwhile, victims crash.
-func (w *lossyWorkload) replaceShard(task *eventloop.Task, request admin.RecoverShardRequest, replicated map[string]wire.Revision, victims []*machine) []keyspace.Span {
+func (w *lossyWorkload) replaceShard(task *eventloop.Task, request admin.RecoverShardRequest, replicated map[string]domain.Revision, victims []*machine) []keyspace.Span {
 	var reply admin.ShardRecovery
 	task.RunParallel(2, func(task *eventloop.Task, index int) {
 		if index == 1 {
-			w.awaitMessage(task, convergenceTimeout, func(wire.NodeID, wire.NodeID, wire.Message) bool { return len(w.getState().Recoveries) > 0 })
+			w.awaitMessage(task, convergenceTimeout, func(domain.NodeID, domain.NodeID, wire.Message) bool { return len(w.getState().Recoveries) > 0 })
 			w.crashAtRandomSteps(task, victims)
 			return
 		}
@@ -397,7 +398,7 @@ func TestReplicaWithoutLaterEntriesIsDeletedAfterARecovery(t *testing.T) {
 }
 
 func hasReplicaDirectory(m *machine, shard *cluster.Shard) bool {
-	return slices.ContainsFunc(shard.ListVoters(), func(id wire.ReplicaID) bool {
+	return slices.ContainsFunc(shard.ListVoters(), func(id domain.ReplicaID) bool {
 		return hasFileWithPrefix(m, dataDirectory+"/store", fmt.Sprintf("replica-%x-", uint64(id)))
 	})
 }

@@ -6,34 +6,35 @@ import (
 	"testing"
 	"time"
 
-	"github.com/rovana-cloud/kshard/internal/admin"
-	"github.com/rovana-cloud/kshard/internal/cluster"
-	"github.com/rovana-cloud/kshard/internal/eventloop"
-	"github.com/rovana-cloud/kshard/internal/ingest"
-	"github.com/rovana-cloud/kshard/internal/keyspace"
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/admin"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/gateway/ingest"
 )
 
-func (s *simulation) createObjects(spans []keyspace.Span) (objects []wire.KeyValue) {
+func (s *simulation) createObjects(spans []keyspace.Span) (objects []domain.KeyValue) {
 	for _, key := range keys {
 		if slices.ContainsFunc(spans, keyspace.NewKeySpan(key).Overlaps) {
-			revision := wire.Revision(len(objects) + 1)
-			objects = append(objects, wire.KeyValue{Key: key, Value: s.createValue(0), CreateRevision: revision, ModRevision: revision, Version: 1})
+			revision := domain.Revision(len(objects) + 1)
+			objects = append(objects, domain.KeyValue{Key: key, Value: s.createValue(0), CreateRevision: revision, ModRevision: revision, Version: 1})
 		}
 	}
 	return objects
 }
 
 // checkObjects reads spans with copies of request, and compares their keys and values with expected.
-func (w *lossyWorkload) checkObjects(task *eventloop.Task, request ingest.Request, spans []keyspace.Span, expected []wire.KeyValue) {
-	var actual []wire.KeyValue
+func (w *lossyWorkload) checkObjects(task *eventloop.Task, request ingest.Request, spans []keyspace.Span, expected []domain.KeyValue) {
+	var actual []domain.KeyValue
 	for _, request.Span = range spans {
 		for hasMore := true; hasMore; {
 			reply := w.requireDataCall(task, request)
 			actual, request.Span.Start, hasMore = append(actual, reply.KeyValues...), reply.NextKey, reply.NextKey != ""
 		}
 	}
-	if !slices.EqualFunc(actual, expected, func(a, b wire.KeyValue) bool { return a.Key == b.Key && bytes.Equal(a.Value, b.Value) }) {
+	if !slices.EqualFunc(actual, expected, func(a, b domain.KeyValue) bool { return a.Key == b.Key && bytes.Equal(a.Value, b.Value) }) {
 		w.failTask(task, ruleRecovery, "operation %v returned %v, expected %v", request.Operation, actual, expected)
 	}
 }
@@ -46,7 +47,7 @@ func (w *lossyWorkload) fillShards(task *eventloop.Task, recoveries []cluster.Re
 			continue
 		}
 		victims := slices.Concat(w.listMachines(cluster.RoleCoordinator), w.listMachines(cluster.RoleStorage))
-		sendRequest := func(operation ingest.Operation, objects []wire.KeyValue) {
+		sendRequest := func(operation ingest.Operation, objects []domain.KeyValue) {
 			task.RunParallel(2, func(task *eventloop.Task, index int) {
 				if index == 0 {
 					w.requireDataCall(task, ingest.Request{Operation: operation, Shard: recovery.Shard, KeyValues: objects})
@@ -95,7 +96,7 @@ func TestLateFillAfterALostMajorityIsRefused(t *testing.T) {
 		w.hasAllKeys = false
 
 		fill, undoPartition := ingest.Request{Operation: ingest.Fill, Shard: shard.ID, KeyValues: w.createObjects(spans)}, func() {}
-		w.triggers = append(w.triggers, new(trigger(func(from, _ wire.NodeID, message wire.Message) bool {
+		w.triggers = append(w.triggers, new(trigger(func(from, _ domain.NodeID, message wire.Message) bool {
 			_, isWrite := message.(*wire.WriteRequest)
 			if isWrite && from == staleGateway.ID {
 				undoPartition = w.partitionMachines([]*machine{staleGateway}, excludeMachines(w.machines, staleGateway))

@@ -5,11 +5,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/rovana-cloud/kshard/internal/catalog"
-	"github.com/rovana-cloud/kshard/internal/cluster"
-	"github.com/rovana-cloud/kshard/internal/eventloop"
-	"github.com/rovana-cloud/kshard/internal/keyspace"
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
 )
 
 func init() {
@@ -57,7 +58,7 @@ func listMoveFaults() (faults []moveFault) {
 // awaitMoveStep starts a move, and returns once the controller has sent step of that or another one.
 func (s *simulation) awaitMoveStep(task *eventloop.Task, step wire.MoveStep) (move cluster.Move, controller *machine, ok bool) {
 	s.startMove(s.drawMoveSpan(), s.drawDataShard().ID, step == wire.StepAbort)
-	ok = s.awaitMessage(task, time.Second, func(from, _ wire.NodeID, message wire.Message) bool {
+	ok = s.awaitMessage(task, time.Second, func(from, _ domain.NodeID, message wire.Message) bool {
 		request, isStep := message.(*wire.MoveRequest)
 		if !isStep || request.Step != step || s.getState().FindMove(request.Move) == nil {
 			return false
@@ -111,7 +112,7 @@ func (s *simulation) injectLostDestination(task *eventloop.Task) bool {
 		return false
 	}
 	victims := s.listReplicaMachines(state.FindShard(move.Destination))
-	for _, id := range []wire.ShardID{wire.CatalogShard, move.Source} {
+	for _, id := range []domain.ShardID{domain.CatalogShard, move.Source} {
 		shard := state.FindShard(id)
 		if len(excludeMachines(s.listReplicaMachines(shard), victims...)) <= len(shard.Replicas)/2 || isReconfiguring(*shard) || !s.isRepaired() {
 			return false
@@ -139,7 +140,7 @@ func (s *simulation) injectStaleRouting(task *eventloop.Task) bool {
 	key, staleGateway := drawElement(s.random, keys...), drawElement(s.random, s.listMachines(cluster.RoleGateway)...)
 	segment := segments[slices.IndexFunc(segments, func(span keyspace.Span) bool { return span.ContainsKey(key) })]
 	source, delaysWrites := s.getState().Routing.FindRoute(key).Shard, s.drawChance(0.5)
-	defer s.addDelayRule(1500*time.Millisecond, func(_, to wire.NodeID, message wire.Message) bool {
+	defer s.addDelayRule(1500*time.Millisecond, func(_, to domain.NodeID, message wire.Message) bool {
 		switch typed := message.(type) {
 		case *wire.MoveRequest:
 			return !delaysWrites && typed.Step == wire.StepRelease
@@ -148,7 +149,7 @@ func (s *simulation) injectStaleRouting(task *eventloop.Task) bool {
 		}
 		return to == staleGateway.ID && message.GetKind() >= firstCatalogKind && message.GetKind() <= lastCatalogKind
 	})()
-	for _, destination := range []wire.ShardID{s.drawDataShard().ID, source} {
+	for _, destination := range []domain.ShardID{s.drawDataShard().ID, source} {
 		s.startMove(segment, destination, false)
 		for range 3 {
 			s.writeAndReadThrough(staleGateway, key)
@@ -165,8 +166,8 @@ const exportRequestKind wire.Kind = 32
 // source has discarded them. Only a new leader reads them from its store.
 func (s *simulation) injectLateExport(task *eventloop.Task) bool {
 	const maxDelay = 4 * time.Second
-	isExport := func(_, _ wire.NodeID, message wire.Message) bool { return message.GetKind() == exportRequestKind }
-	defer s.addDelayRule(time.Hour, func(_, _ wire.NodeID, message wire.Message) bool {
+	isExport := func(_, _ domain.NodeID, message wire.Message) bool { return message.GetKind() == exportRequestKind }
+	defer s.addDelayRule(time.Hour, func(_, _ domain.NodeID, message wire.Message) bool {
 		request, isStep := message.(*wire.MoveRequest)
 		return isStep && request.Step == wire.StepFence
 	})()
@@ -184,7 +185,7 @@ func (s *simulation) injectLateExport(task *eventloop.Task) bool {
 	successor := excludeMachines(s.listReplicaMachines(shard), leader)[0]
 	s.transferLeadership(shard.ID, leader, successor.ID)
 	resumeExports()
-	ok = s.awaitMessage(task, 2*time.Second, func(from, to wire.NodeID, message wire.Message) bool {
+	ok = s.awaitMessage(task, 2*time.Second, func(from, to domain.NodeID, message wire.Message) bool {
 		return to == successor.ID && isExport(from, to, message)
 	})
 	source := successor.process

@@ -5,8 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/rovana-cloud/kshard/internal/eventloop"
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
 // maxNodeID bounds the node IDs of a scenario.
@@ -28,15 +29,15 @@ type network struct {
 
 // delayRule delays the selected messages by up to maxDelay.
 type delayRule struct {
-	isSelected func(from, to wire.NodeID, message wire.Message) bool
+	isSelected func(from, to domain.NodeID, message wire.Message) bool
 	maxDelay   time.Duration
 }
 
 // trigger receives each message until it returns true.
-type trigger func(from, to wire.NodeID, message wire.Message) (isDone bool)
+type trigger func(from, to domain.NodeID, message wire.Message) (isDone bool)
 
 type sentStep struct {
-	from    wire.NodeID
+	from    domain.NodeID
 	request wire.MoveRequest
 }
 
@@ -47,7 +48,7 @@ func (s *simulation) addToTrace(values ...uint64) {
 	}
 }
 
-func (s *simulation) filterMessage(from, to wire.NodeID, message wire.Message) bool {
+func (s *simulation) filterMessage(from, to domain.NodeID, message wire.Message) bool {
 	kind, isBlocked := message.GetKind(), s.blockCounts[from][to] > 0
 	s.addToTrace(uint64(s.world.GetTime()), uint64(from), uint64(to), uint64(kind))
 	if s.options.LogsMessages {
@@ -68,7 +69,7 @@ func (s *simulation) filterMessage(from, to wire.NodeID, message wire.Message) b
 
 // observeStep aims writes at the short time around a fence, and delivers late duplicates of earlier
 // steps while the source is fenced.
-func (s *simulation) observeStep(from wire.NodeID, request wire.MoveRequest) {
+func (s *simulation) observeStep(from domain.NodeID, request wire.MoveRequest) {
 	const keptStepCount = 64
 	if s.isStopping {
 		return
@@ -94,7 +95,7 @@ func (s *simulation) observeStep(from wire.NodeID, request wire.MoveRequest) {
 }
 
 // duplicateWriteLater delivers a copy of request seconds later, when its term may have ended.
-func (s *simulation) duplicateWriteLater(from, to wire.NodeID, request wire.WriteRequest) {
+func (s *simulation) duplicateWriteLater(from, to domain.NodeID, request wire.WriteRequest) {
 	s.world.Schedule(s.world.DrawDuration(0, 3*time.Second), func() {
 		if p := s.getMachine(to).process; p != nil && !s.isStopping {
 			s.runOnProcess(p, func() { p.Loop.Deliver(from, wire.Envelope{Message: &request}) })
@@ -102,7 +103,7 @@ func (s *simulation) duplicateWriteLater(from, to wire.NodeID, request wire.Writ
 	})
 }
 
-func (s *simulation) getExtraDelay(from, to wire.NodeID, message wire.Message) (delay time.Duration) {
+func (s *simulation) getExtraDelay(from, to domain.NodeID, message wire.Message) (delay time.Duration) {
 	for _, rule := range s.delayRules {
 		if rule.isSelected(from, to, message) {
 			delay += s.world.DrawDuration(0, rule.maxDelay)
@@ -112,7 +113,7 @@ func (s *simulation) getExtraDelay(from, to wire.NodeID, message wire.Message) (
 }
 
 // addDelayRule delays the selected messages until undo is called.
-func (s *simulation) addDelayRule(maxDelay time.Duration, isSelected func(from, to wire.NodeID, message wire.Message) bool) (undo func()) {
+func (s *simulation) addDelayRule(maxDelay time.Duration, isSelected func(from, to domain.NodeID, message wire.Message) bool) (undo func()) {
 	rule := &delayRule{isSelected: isSelected, maxDelay: maxDelay}
 	s.delayRules = append(s.delayRules, rule)
 	return func() {
@@ -151,7 +152,7 @@ func (s *simulation) awaitMessage(task *eventloop.Task, timeout time.Duration, i
 	isExpired := false
 	defer func() { isExpired = true }()
 	return s.awaitCallback(task, timeout, func(done func()) {
-		s.triggers = append(s.triggers, new(trigger(func(from, to wire.NodeID, message wire.Message) bool {
+		s.triggers = append(s.triggers, new(trigger(func(from, to domain.NodeID, message wire.Message) bool {
 			if !isExpired && !isSelected(from, to, message) {
 				return false
 			}
@@ -161,7 +162,7 @@ func (s *simulation) awaitMessage(task *eventloop.Task, timeout time.Duration, i
 	})
 }
 
-func listIDs(machines []*machine) (ids []wire.NodeID) {
+func listIDs(machines []*machine) (ids []domain.NodeID) {
 	for _, m := range machines {
 		ids = append(ids, m.ID)
 	}

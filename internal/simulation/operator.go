@@ -5,11 +5,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/rovana-cloud/kshard/internal/catalog"
-	"github.com/rovana-cloud/kshard/internal/cluster"
-	"github.com/rovana-cloud/kshard/internal/eventloop"
-	"github.com/rovana-cloud/kshard/internal/keyspace"
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
 )
 
 // segments are the smallest spans that the operator moves. They cover all keys, in order.
@@ -32,7 +32,7 @@ func (s *simulation) runOperator(task *eventloop.Task) {
 		switch choice := s.random.IntN(40); {
 		case s.isCheckingRecovery:
 		case choice == 0:
-			s.replaceReplica(wire.CatalogShard, cluster.RoleCoordinator)
+			s.replaceReplica(domain.CatalogShard, cluster.RoleCoordinator)
 		case choice < 3:
 			s.replaceReplica(s.drawDataShard().ID, cluster.RoleStorage)
 		case choice == 3:
@@ -90,7 +90,7 @@ func (s *simulation) sealEpoch() {
 
 // startMove moves the first owner's part of span to destination, or to another shard if that is the
 // owner. The catalog refuses the move if either shard is busy.
-func (s *simulation) startMove(span keyspace.Span, destination wire.ShardID, shouldCancel bool) {
+func (s *simulation) startMove(span keyspace.Span, destination domain.ShardID, shouldCancel bool) {
 	state := s.getState()
 	route := state.Routing.Partition(span)[0]
 	for _, shard := range state.Shards[1:] {
@@ -105,7 +105,7 @@ func (s *simulation) startMove(span keyspace.Span, destination wire.ShardID, sho
 		}
 		if isStarted && shouldCancel {
 			task.Sleep(s.world.DrawDuration(0, 20*(s.world.MaxLatency+s.world.MaxBackgroundTime)))
-			if _, isAborted := s.executeCommand(task, p, catalog.DecideMove{Move: wire.MoveID(result.Value), Phase: cluster.MoveAborted}); isAborted {
+			if _, isAborted := s.executeCommand(task, p, catalog.DecideMove{Move: domain.MoveID(result.Value), Phase: cluster.MoveAborted}); isAborted {
 				s.result.Counts["moves cancelled"]++
 			}
 		}
@@ -113,7 +113,7 @@ func (s *simulation) startMove(span keyspace.Span, destination wire.ShardID, sho
 }
 
 // replaceReplica moves one replica of a group that is not being reconfigured to another node with role.
-func (s *simulation) replaceReplica(id wire.ShardID, role cluster.Role) {
+func (s *simulation) replaceReplica(id domain.ShardID, role cluster.Role) {
 	shard := s.getState().FindShard(id)
 	spares := excludeMachines(s.listMachines(role), s.listReplicaMachines(shard)...)
 	if len(spares) == 0 || isReconfiguring(*shard) {

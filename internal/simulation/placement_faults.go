@@ -3,9 +3,9 @@ package simulation
 import (
 	"time"
 
-	"github.com/rovana-cloud/kshard/internal/catalog"
-	"github.com/rovana-cloud/kshard/internal/eventloop"
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
 )
 
 func init() {
@@ -19,7 +19,7 @@ func (s *simulation) injectShardCompaction(task *eventloop.Task) bool {
 		s.runOnCoordinator(func(task *eventloop.Task, p *process) { s.executeCommand(task, p, command) })
 	}
 	execute(catalog.UpdateSettings{MinRetention: new(time.Hour)})
-	command := catalog.CompactShards{ForceCompaction: catalog.ForceCompaction{IsRequestedOnly: true}, Shards: []wire.ShardID{s.drawDataShard().ID}}
+	command := catalog.CompactShards{ForceCompaction: catalog.ForceCompaction{IsRequestedOnly: true}, Shards: []domain.ShardID{s.drawDataShard().ID}}
 	for range 5 {
 		task.Sleep(s.world.DrawDuration(0, 600*time.Millisecond))
 		execute(command)

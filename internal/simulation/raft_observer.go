@@ -5,9 +5,9 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/rovana-cloud/kshard/internal/replication"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/raftgroup"
 	"github.com/rovana-cloud/kshard/internal/simulation/oracle"
-	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
 // raftObservations holds the consumers of all replicas' Raft messages.
@@ -19,20 +19,20 @@ type raftObservations struct {
 // raftGroupID includes the cluster, because a recovered catalog starts a new log under a new cluster ID.
 type raftGroupID struct {
 	clusterID uint64
-	shard     wire.ShardID
+	shard     domain.ShardID
 }
 
 type raftListener struct {
-	shard         wire.ShardID
+	shard         domain.ShardID
 	handleMessage func(sender *machine, message *raftpb.Message)
 }
 
-// newRaftObserver returns the replication.Options.ObserveMessage of p.
-func (s *simulation) newRaftObserver(p *process) func(*replication.Group, *raftpb.Message) {
+// newRaftObserver returns the raftgroup.Options.ObserveMessage of p.
+func (s *simulation) newRaftObserver(p *process) func(*raftgroup.Group, *raftpb.Message) {
 	if s.raftHistories == nil {
 		s.raftHistories = map[raftGroupID]*oracle.RaftHistory{}
 	}
-	return func(group *replication.Group, message *raftpb.Message) {
+	return func(group *raftgroup.Group, message *raftpb.Message) {
 		if p.isStopped {
 			return // It runs on only to close its files.
 		}
@@ -52,7 +52,7 @@ func (s *simulation) newRaftObserver(p *process) func(*replication.Group, *raftp
 }
 
 // addRaftListener passes each Raft message of shard to handleMessage, before it takes effect, until undo is called.
-func (s *simulation) addRaftListener(shard wire.ShardID, handleMessage func(sender *machine, message *raftpb.Message)) (undo func()) {
+func (s *simulation) addRaftListener(shard domain.ShardID, handleMessage func(sender *machine, message *raftpb.Message)) (undo func()) {
 	listener := &raftListener{shard, handleMessage}
 	s.raftListeners = append(s.raftListeners, listener)
 	return func() {

@@ -3,9 +3,10 @@ package simulation
 import (
 	"time"
 
-	"github.com/rovana-cloud/kshard/internal/cluster"
-	"github.com/rovana-cloud/kshard/internal/eventloop"
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
 func init() {
@@ -16,7 +17,7 @@ func init() {
 // change and a sequencer member restarts. The copies of one key, and the members' bounds of it, then differ.
 func (s *simulation) injectLaggingReplicas(task *eventloop.Task) bool {
 	var isSlow [maxNodeID + 1][maxNodeID + 1]bool
-	defer s.addDelayRule(drawElement(s.random, 5*time.Millisecond, 30*time.Millisecond), func(from, to wire.NodeID, _ wire.Message) bool {
+	defer s.addDelayRule(drawElement(s.random, 5*time.Millisecond, 30*time.Millisecond), func(from, to domain.NodeID, _ wire.Message) bool {
 		return isSlow[from][to]
 	})()
 	contended := []string{drawElement(s.random, keys...), drawElement(s.random, keys...)}

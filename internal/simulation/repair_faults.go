@@ -6,9 +6,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/rovana-cloud/kshard/internal/cluster"
-	"github.com/rovana-cloud/kshard/internal/eventloop"
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
 // RuleHarmfulMove names an optional replica move that has lowered a group's chance to survive.
@@ -41,9 +42,9 @@ func (s *simulation) injectDiskLossAtRepairStep(task *eventloop.Task) bool {
 
 // awaitRepairStep returns shortly after a random one of the requests that reconfigure shard. Each
 // request starts at most one membership change.
-func (s *simulation) awaitRepairStep(task *eventloop.Task, shard wire.ShardID) {
+func (s *simulation) awaitRepairStep(task *eventloop.Task, shard domain.ShardID) {
 	const maxStepCount = 7
-	isStep := func(_, _ wire.NodeID, message wire.Message) bool {
+	isStep := func(_, _ domain.NodeID, message wire.Message) bool {
 		request, ok := message.(*wire.ReconfigureRequest)
 		return ok && request.Shard == shard
 	}
@@ -100,7 +101,7 @@ func (s *simulation) checkMovesToVictims(before *cluster.State, victims []*machi
 	}
 	s.result.Counts["crash cycles checked"]++
 	dependsOnVictims := func(shard *cluster.Shard) bool {
-		others := slices.DeleteFunc(shard.ListVoters(), func(id wire.ReplicaID) bool { return slices.Contains(victims, s.getMachine(id.GetNode())) })
+		others := slices.DeleteFunc(shard.ListVoters(), func(id domain.ReplicaID) bool { return slices.Contains(victims, s.getMachine(id.GetNode())) })
 		return 2*len(others) <= len(shard.ListVoters())
 	}
 	for _, shard := range s.getState().Shards {

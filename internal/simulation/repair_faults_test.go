@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rovana-cloud/kshard/internal/tuning"
+	"github.com/rovana-cloud/kshard/internal/base/tuning"
 )
 
 // Few random scenarios have enough shards and spare nodes for a replica to move to a node in a crash loop.

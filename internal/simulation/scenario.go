@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rovana-cloud/kshard/internal/base/tuning"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
-	"github.com/rovana-cloud/kshard/internal/tuning"
 )
 
 // scenario is the configuration of a run. Each seed enables only some of the faults, so that those

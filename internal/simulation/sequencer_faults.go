@@ -4,11 +4,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/rovana-cloud/kshard/internal/catalog"
-	"github.com/rovana-cloud/kshard/internal/cluster"
-	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
 	"github.com/rovana-cloud/kshard/internal/sequencer"
-	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
 func init() {
@@ -55,7 +56,7 @@ func (s *simulation) injectSequencerChurn(task *eventloop.Task) bool {
 // injectStaleMembers replaces a coordinator while one gateway reaches only that one and a slow
 // member, which both learn of the new epoch late.
 func (s *simulation) injectStaleMembers(task *eventloop.Task) bool {
-	shard := s.getState().FindShard(wire.CatalogShard)
+	shard := s.getState().FindShard(domain.CatalogShard)
 	members, gateways := s.listReplicaMachines(shard), s.listMachines(cluster.RoleGateway)
 	spares, followers := excludeMachines(s.listMachines(cluster.RoleCoordinator), members...), excludeMachines(members, s.findLeader(shard))
 	if len(spares) == 0 || isReconfiguring(*shard) || followers[1].process == nil {
@@ -67,7 +68,7 @@ func (s *simulation) injectStaleMembers(task *eventloop.Task) bool {
 	slow.runner.MaxDiskDelay = 100 * time.Millisecond
 	defer func() { slow.runner.MaxDiskDelay = 0 }()
 	voters := shard.ListVoters()
-	command := catalog.ReplaceReplica{Node: spares[0].ID, Old: voters[slices.IndexFunc(voters, func(id wire.ReplicaID) bool { return id.GetNode() == old.ID })]}
+	command := catalog.ReplaceReplica{Node: spares[0].ID, Old: voters[slices.IndexFunc(voters, func(id domain.ReplicaID) bool { return id.GetNode() == old.ID })]}
 	s.runOnCoordinator(func(task *eventloop.Task, p *process) { s.executeCommand(task, p, command) })
 	for range 100 {
 		s.allocateRevisions(drawElement(s.random, gateways...).process, s.drawRevisionCount(), 0)
@@ -79,7 +80,7 @@ func (s *simulation) injectStaleMembers(task *eventloop.Task) bool {
 // injectRestartAfterOffer restarts the only member with a high counter, after it has offered that
 // to a caller and before the caller has written it back to another member.
 func (s *simulation) injectRestartAfterOffer(task *eventloop.Task) bool {
-	shard, gateways := s.getState().FindShard(wire.CatalogShard), s.listMachines(cluster.RoleGateway)
+	shard, gateways := s.getState().FindShard(domain.CatalogShard), s.listMachines(cluster.RoleGateway)
 	members := s.listReplicaMachines(shard)
 	followers := excludeMachines(members, s.findLeader(shard))
 	victim, writeBackMembers := followers[0], followers[1:len(members)/2+1]
@@ -116,7 +117,7 @@ func (s *simulation) injectForgottenTerm(task *eventloop.Task) bool {
 	if leader.process == nil || writer == nil {
 		return false
 	}
-	followers, members := excludeMachines(s.listReplicaMachines(shard), leader), s.listReplicaMachines(state.FindShard(wire.CatalogShard))
+	followers, members := excludeMachines(s.listReplicaMachines(shard), leader), s.listReplicaMachines(state.FindShard(domain.CatalogShard))
 	defer s.partitionMachines([]*machine{leader, reader}, followers)()
 	leader.process.runner.Pause(writeDuration + restartDuration)
 	s.sendWrite(writer, wire.Write{Key: key, Mutation: wire.MutationPut, Value: s.createValue(0)}, func(*wire.WriteReply, error) {})

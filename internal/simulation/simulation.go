@@ -25,11 +25,11 @@ import (
 	"strings"
 	"time"
 
-	"github.com/rovana-cloud/kshard/internal/cluster"
-	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/simulation/oracle"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
-	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
 // The rules that a violation can name, besides those of package checker.
@@ -111,7 +111,7 @@ type simulation struct {
 	machines []*machine
 	// closingCount is the number of stopped processes that have not closed their files.
 	closingCount int
-	lostDisks    map[wire.DiskID]bool
+	lostDisks    map[domain.DiskID]bool
 	newestState  *cluster.State
 	// isStopping ends the clients, the operator and the fault injectors.
 	isStopping bool
@@ -138,11 +138,11 @@ func runScenario(options Options, selected scenario, body func(*simulation, *eve
 	w := world.New(options.Seed)
 	s := &simulation{
 		scenario: selected, options: options, world: w, random: w.Random, history: oracle.NewHistory(w.GetTime),
-		result: Result{Seed: options.Seed, Counts: map[string]int{}}, lostDisks: map[wire.DiskID]bool{},
+		result: Result{Seed: options.Seed, Counts: map[string]int{}}, lostDisks: map[domain.DiskID]bool{},
 	}
 	w.Logger = slog.New(newLogHandler(s))
 	w.Filter, w.GetExtraDelay = s.filterMessage, s.getExtraDelay
-	s.logger, s.driver, s.versions = w.Logger, w.StartNode(0), map[string]wire.KeyValue{}
+	s.logger, s.driver, s.versions = w.Logger, w.StartNode(0), map[string]domain.KeyValue{}
 	s.logger.Debug("scenario", "value", fmt.Sprintf("%+v", selected))
 	defer func() {
 		if value := recover(); value != nil {

@@ -6,9 +6,9 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/rovana-cloud/kshard/internal/cluster"
-	"github.com/rovana-cloud/kshard/internal/eventloop"
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 )
 
 func init() {
@@ -84,7 +84,7 @@ func (s *simulation) injectStalledVote(task *eventloop.Task) bool {
 			cleanups = append(cleanups, s.blockLinks([]*machine{victim}, members))
 			return
 		case victim == nil && (kind == raftpb.MsgTimeoutNow || (kind == raftpb.MsgVote && stallsVoter)):
-			victim = s.getMachine(wire.ReplicaID(message.GetTo()).GetNode())
+			victim = s.getMachine(domain.ReplicaID(message.GetTo()).GetNode())
 		case victim == nil && kind == raftpb.MsgPreVote && !stallsVoter:
 			victim = sender
 		default:

@@ -6,9 +6,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/rovana-cloud/kshard/internal/cluster"
-	"github.com/rovana-cloud/kshard/internal/eventloop"
-	"github.com/rovana-cloud/kshard/internal/replication"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/raftgroup"
 )
 
 func init() {
@@ -114,7 +114,7 @@ func (s *simulation) copyRunningDisk(task *eventloop.Task, m *machine, shard *cl
 
 // copyDiskBeforeCommit copies the disk of m and returns when shard has applied a later entry, or returns nil.
 func (s *simulation) copyDiskBeforeCommit(task *eventloop.Task, m *machine, shard *cluster.Shard) *vfs.MemFS {
-	var leader *replication.Group
+	var leader *raftgroup.Group
 	if !s.pollUntil(task, 2*time.Second, func() bool {
 		if p := s.findLeader(shard).process; p != nil {
 			leader = p.Host.FindGroup(shard.ID)

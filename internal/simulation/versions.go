@@ -3,19 +3,19 @@ package simulation
 import (
 	"time"
 
-	"github.com/rovana-cloud/kshard/internal/admin"
-	"github.com/rovana-cloud/kshard/internal/cluster"
-	"github.com/rovana-cloud/kshard/internal/eventloop"
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/admin"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 )
 
 const activationDelay = 2 * time.Second
 
-// limitVersion makes a quarter of the seeds found their cluster in wire.ReleasedVersion, because one gateway
+// limitVersion makes a quarter of the seeds found their cluster in codec.ReleasedVersion, because one gateway
 // accepts no other.
 func (s *simulation) limitVersion() {
 	if s.options.Seed%4 == 2 {
-		s.listMachines(cluster.RoleGateway)[0].maxVersion = wire.ReleasedVersion
+		s.listMachines(cluster.RoleGateway)[0].maxVersion = codec.ReleasedVersion
 	}
 }
 
@@ -26,7 +26,7 @@ func (s *simulation) startUpgrade(task *eventloop.Task) {
 		return
 	}
 	upgraded := s.listMachines(cluster.RoleGateway)[0]
-	upgraded.maxVersion = wire.MaxVersion
+	upgraded.maxVersion = codec.MaxVersion
 	s.crashMachines(upgraded)
 	s.restartMachines(upgraded)
 	s.waitUntil(task, "the upgraded gateway to be ready", func() bool { return upgraded.process.CheckReadiness() == nil })
@@ -45,7 +45,7 @@ func (s *simulation) startUpgrade(task *eventloop.Task) {
 // checkVersions checks a catalog state. The world checks messages, and a node its log entries and records.
 func (s *simulation) checkVersions(state *cluster.State) {
 	active := state.GetFormatVersion()
-	if active < wire.MaxVersion && wire.FindJSONVersion(state) > active {
+	if active < codec.MaxVersion && codec.FindJSONVersion(state) > active {
 		s.reportViolation(RuleUnexpectedError, "catalog version %d has a field that format version %d lacks", state.Version, active)
 	}
 	for _, m := range s.machines {

@@ -5,14 +5,14 @@ import (
 	"slices"
 	"time"
 
-	"github.com/rovana-cloud/kshard/internal/cluster"
-	"github.com/rovana-cloud/kshard/internal/etcdwire"
-	"github.com/rovana-cloud/kshard/internal/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/gateway"
-	"github.com/rovana-cloud/kshard/internal/keyspace"
+	"github.com/rovana-cloud/kshard/internal/gateway/etcdwire"
+	"github.com/rovana-cloud/kshard/internal/gateway/watch"
 	"github.com/rovana-cloud/kshard/internal/simulation/oracle"
-	"github.com/rovana-cloud/kshard/internal/watch"
-	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
 // watchStream is a client's set of watches. Like etcd's client, it resumes each of them on another
@@ -158,7 +158,7 @@ func (s *simulation) startWatchClient() {
 }
 
 // hasReached reports whether every watch of w has expired or has all events through revision.
-func (w *watchStream) hasReached(revision wire.Revision) bool {
+func (w *watchStream) hasReached(revision domain.Revision) bool {
 	return !slices.ContainsFunc(w.watches, func(record *oracle.Watch) bool { return record != nil && record.Position < revision })
 }
 
@@ -211,7 +211,7 @@ func (s *simulation) runCompactor(task *eventloop.Task) {
 			s.logger.Debug("compacting", "revision", revision)
 			s.history.AddCompaction(revision)
 			s.callGateway(p, func(finish func(error) bool) {
-				p.Gateway.Compact(revision, func(_ wire.Revision, err error) {
+				p.Gateway.Compact(revision, func(_ domain.Revision, err error) {
 					if finish(err) && err == nil {
 						s.result.Counts["answer: compaction"]++
 					}

@@ -14,9 +14,9 @@ import (
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/bench/workload"
-	"github.com/rovana-cloud/kshard/internal/cluster"
-	"github.com/rovana-cloud/kshard/internal/wire"
 	"github.com/rovana-cloud/kshard/test/harness"
 )
 
@@ -43,7 +43,7 @@ type accident struct {
 	random *rand.Rand
 	// markers and movedOwner hold the acknowledged values and the acknowledged owner of movedPrefix.
 	markers    map[string]string
-	movedOwner wire.ShardID
+	movedOwner domain.ShardID
 }
 
 // runAccident runs body for storage nodes and for coordinators, in parallel subtests.
@@ -66,7 +66,7 @@ func getMarkerPrefix(shardIndex int) string { return fmt.Sprint("/markers/", sha
 
 func (a *accident) placeMarkers() {
 	for index := range accidentShardCount {
-		a.movePrefix(getMarkerPrefix(index), wire.ShardID(index+1))
+		a.movePrefix(getMarkerPrefix(index), domain.ShardID(index+1))
 	}
 }
 
@@ -109,7 +109,7 @@ func (a *accident) runAndRecover(action func()) *workload.Report {
 
 // listMembers returns the nodes of one group of the role.
 func (a *accident) listMembers() (leader, follower, otherFollower *node) {
-	shard := wire.CatalogShard
+	shard := domain.CatalogShard
 	if a.role == storageRole {
 		shard = 1
 	}

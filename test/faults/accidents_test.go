@@ -12,7 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/test/harness"
 )
 
@@ -159,7 +159,7 @@ func (a *accident) startOldDiskInPartition() {
 // each victim's disk of the old cluster, whose terms and indexes are higher.
 func (a *accident) restoreIntoNewCluster(victims ...*node) (foreignDisks []string) {
 	for range 3 {
-		a.restartLeader(wire.CatalogShard)
+		a.restartLeader(domain.CatalogShard)
 		a.restartLeader(1)
 		a.writeMarkers()
 	}

@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/bench/workload"
-	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
 // The nemesis ends each fault after a fixed time. Here a fault lasts until the cluster has worked
@@ -59,9 +59,9 @@ func runLeaderPartitions(t *testing.T, minRetention string, checkError func(mess
 	}
 	return c.runUnderLoad(config, func() {
 		watch := c.openWatch(prefix, c.getRevision()+1)
-		for _, shard := range []wire.ShardID{wire.CatalogShard, 1} {
+		for _, shard := range []domain.ShardID{domain.CatalogShard, 1} {
 			for _, kind := range partitions {
-				if shard == wire.CatalogShard && kind.name == "from the gateways" {
+				if shard == domain.CatalogShard && kind.name == "from the gateways" {
 					continue // Compact and operator commands wait for the end of this partition.
 				}
 				cut, startTime := kind.cutLinks([]*node{c.waitForLeader(shard)}), time.Now()

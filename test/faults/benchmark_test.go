@@ -12,9 +12,9 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/rovana-cloud/kshard/internal/admin"
+	"github.com/rovana-cloud/kshard/internal/base/admin"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/bench/metrics"
-	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
 // measureLongestRequest calls action while clients write, read and list one shard without a gap
@@ -45,14 +45,14 @@ func (c *testCluster) measureLongestRequest(action func()) (longest time.Duratio
 // BenchmarkFailover reports the slowest request in the two seconds after each fault, under the
 // checked load. Any client error fails it. Run it with -benchtime 20x on an idle machine.
 func BenchmarkFailover(b *testing.B) {
-	selectShardLeader := func(status admin.Status) wire.NodeID { return findShard(status, 1).Leader }
-	selectShardFollower := func(status admin.Status) wire.NodeID { return selectFollower(findShard(status, 1)) }
-	selectCatalogLeader := func(status admin.Status) wire.NodeID { return status.Catalog.Leader }
-	selectCatalogFollower := func(status admin.Status) wire.NodeID { return selectFollower(status.Catalog) }
+	selectShardLeader := func(status admin.Status) domain.NodeID { return findShard(status, 1).Leader }
+	selectShardFollower := func(status admin.Status) domain.NodeID { return selectFollower(findShard(status, 1)) }
+	selectCatalogLeader := func(status admin.Status) domain.NodeID { return status.Catalog.Leader }
+	selectCatalogFollower := func(status admin.Status) domain.NodeID { return selectFollower(status.Catalog) }
 	keepNodes := func(...*node) {}
 	for _, scenario := range []struct {
 		name           string
-		selectVictim   func(admin.Status) wire.NodeID
+		selectVictim   func(admin.Status) domain.NodeID
 		inject, repair func(...*node)
 	}{
 		{"NoFault", selectShardLeader, keepNodes, keepNodes},
@@ -88,6 +88,6 @@ func BenchmarkFailover(b *testing.B) {
 	}
 }
 
-func selectFollower(shard admin.Shard) wire.NodeID {
+func selectFollower(shard admin.Shard) domain.NodeID {
 	return shard.Replicas[(slices.Index(shard.Replicas, shard.Leader)+1)%len(shard.Replicas)]
 }

@@ -18,10 +18,10 @@ import (
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/rovana-cloud/kshard/internal/admin"
-	"github.com/rovana-cloud/kshard/internal/cluster"
-	"github.com/rovana-cloud/kshard/internal/keyspace"
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/admin"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/test/harness"
 )
 
@@ -120,7 +120,7 @@ func (c *testCluster) addNode(record cluster.Node) *node {
 func listNodeRecords(options clusterOptions) (records []cluster.Node) {
 	addNodes := func(count int, role cluster.Role, zones []string) {
 		for index := range count {
-			record := cluster.Node{ID: wire.NodeID(len(records) + 1), Roles: []cluster.Role{role}}
+			record := cluster.Node{ID: domain.NodeID(len(records) + 1), Roles: []cluster.Role{role}}
 			if index < len(zones) {
 				record.Zone = zones[index]
 			}
@@ -182,7 +182,7 @@ func (c *testCluster) newAdminClient(endpoints ...string) *admin.Client {
 	return client
 }
 
-func (c *testCluster) getNode(id wire.NodeID) *node { return c.nodes[id-1] }
+func (c *testCluster) getNode(id domain.NodeID) *node { return c.nodes[id-1] }
 
 func (c *testCluster) listNodes(role cluster.Role) []*node {
 	return slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return !n.HasRole(role) })
@@ -192,19 +192,19 @@ func excludeNodes(nodes []*node, excluded ...*node) []*node {
 	return slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return slices.Contains(excluded, n) })
 }
 
-// findShard also accepts wire.CatalogShard.
-func findShard(status admin.Status, id wire.ShardID) admin.Shard {
+// findShard also accepts domain.CatalogShard.
+func findShard(status admin.Status, id domain.ShardID) admin.Shard {
 	if index := slices.IndexFunc(status.Shards, func(shard admin.Shard) bool { return shard.ID == id }); index >= 0 {
 		return status.Shards[index]
 	}
 	return status.Catalog
 }
 
-func findOwner(status admin.Status, key string) wire.ShardID {
+func findOwner(status admin.Status, key string) domain.ShardID {
 	return keyspace.Table(status.Spans).Partition(keyspace.NewPrefixSpan(key))[0].Shard
 }
 
-func (c *testCluster) listReplicas(status admin.Status, shard wire.ShardID) (nodes []*node) {
+func (c *testCluster) listReplicas(status admin.Status, shard domain.ShardID) (nodes []*node) {
 	for _, id := range findShard(status, shard).Replicas {
 		nodes = append(nodes, c.getNode(id))
 	}
@@ -265,7 +265,7 @@ func (c *testCluster) waitUntilHealthy(toleratedProblems ...string) admin.Status
 }
 
 // waitForLeader returns the shard's leader, once that is not among excluded.
-func (c *testCluster) waitForLeader(shard wire.ShardID, excluded ...*node) *node {
+func (c *testCluster) waitForLeader(shard domain.ShardID, excluded ...*node) *node {
 	c.t.Helper()
 	status := c.waitForStatus(fmt.Sprintf("shard %d has a leader other than %v", shard, excluded), func(status admin.Status) error {
 		if leader := findShard(status, shard).Leader; leader == 0 || slices.Contains(excluded, c.getNode(leader)) {
@@ -277,7 +277,7 @@ func (c *testCluster) waitForLeader(shard wire.ShardID, excluded ...*node) *node
 }
 
 // restartLeader kills the shard's leader, and starts it again once it has a successor.
-func (c *testCluster) restartLeader(shard wire.ShardID) {
+func (c *testCluster) restartLeader(shard domain.ShardID) {
 	leader := c.waitForLeader(shard)
 	killNodes(leader)
 	c.waitForLeader(shard, leader)
@@ -290,7 +290,7 @@ func (c *testCluster) runSubcommand(arguments ...string) {
 	harness.RequireCommand(c.t, harness.BuildKshard(c.t), append(arguments, "--endpoints", strings.Join(c.endpoints, ","))...)
 }
 
-func (c *testCluster) movePrefix(prefix string, destination wire.ShardID) {
+func (c *testCluster) movePrefix(prefix string, destination domain.ShardID) {
 	c.t.Helper()
 	c.runSubcommand("move", prefix, "--to", fmt.Sprint(destination))
 }

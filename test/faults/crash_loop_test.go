@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rovana-cloud/kshard/internal/admin"
+	"github.com/rovana-cloud/kshard/internal/base/admin"
 )
 
 func TestTwoNodesInACrashLoopCauseNoOutage(t *testing.T) {

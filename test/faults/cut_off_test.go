@@ -19,7 +19,7 @@ import (
 	"k8s.io/apimachinery/pkg/watch"
 	"k8s.io/client-go/dynamic"
 
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/test/harness"
 	"github.com/rovana-cloud/kshard/test/harness/kube"
 )
@@ -165,7 +165,7 @@ func TestLeadersHandOverWorkThatTheyCannotFinish(t *testing.T) {
 	skipUnlessIsolated(t)
 	c := startCluster(t, clusterOptions{shardCount: 2, storageNodeCount: 3})
 	shard := findOwner(c.waitUntilHealthy(), "/registry/pods/")
-	shardLeader, catalogLeader := c.waitForLeader(shard), c.waitForLeader(wire.CatalogShard)
+	shardLeader, catalogLeader := c.waitForLeader(shard), c.waitForLeader(domain.CatalogShard)
 
 	cut := c.network.cutLinks([]*node{shardLeader}, excludeNodes(c.listNodes(coordinatorRole), catalogLeader))
 	ctx, cancel := context.WithTimeout(t.Context(), recoveryTimeout)
@@ -177,6 +177,6 @@ func TestLeadersHandOverWorkThatTheyCannotFinish(t *testing.T) {
 
 	cut = c.network.cutLinks([]*node{catalogLeader}, c.listNodes(storageRole))
 	c.movePrefix("/registry/pods/", 3-shard)
-	require.NotEqual(t, catalogLeader.ID, c.waitForLeader(wire.CatalogShard).ID)
+	require.NotEqual(t, catalogLeader.ID, c.waitForLeader(domain.CatalogShard).ID)
 	require.True(t, cut.restoreLinks())
 }

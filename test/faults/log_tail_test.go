@@ -15,7 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/rovana-cloud/kshard/internal/wal/waltest"
+	"github.com/rovana-cloud/kshard/internal/storage/wal/waltest"
 	"github.com/rovana-cloud/kshard/test/harness"
 )
 

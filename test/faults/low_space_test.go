@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/rovana-cloud/kshard/internal/admin"
+	"github.com/rovana-cloud/kshard/internal/base/admin"
 )
 
 func TestLowSpaceIsRelievedBeforeWritesAreRefused(t *testing.T) {

@@ -13,9 +13,9 @@ import (
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/rovana-cloud/kshard/internal/admin"
-	"github.com/rovana-cloud/kshard/internal/cluster"
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/admin"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/test/harness"
 )
 
@@ -59,7 +59,7 @@ func (m moveTrial) injectFault(action, victimName, phase string) error {
 	status := m.waitUntilHealthy()
 	source := findOwner(status, eventsPrefix)
 	destination := 3 - source
-	victim := m.getNode(map[string]wire.NodeID{
+	victim := m.getNode(map[string]domain.NodeID{
 		"source leader": findShard(status, source).Leader, "destination leader": findShard(status, destination).Leader,
 		"controller": status.Catalog.Leader, "gateway": m.listNodes(gatewayRole)[1].ID,
 	}[victimName])

@@ -14,9 +14,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rovana-cloud/kshard/internal/admin"
-	"github.com/rovana-cloud/kshard/internal/cluster"
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/admin"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
 )
 
 const (
@@ -190,7 +190,7 @@ func (n *nemesis) logCounts() {
 // moves in *moveCount, which may be read after stopMoves.
 func (c *testCluster) startRandomMoves(moveCount *int) (stopMoves func()) {
 	random, client, status := newRandom(c.t, 'm'), c.newAdminClient(), c.waitUntilHealthy()
-	owners := map[string]wire.ShardID{}
+	owners := map[string]domain.ShardID{}
 	return startLoop(c.t, func(ctx context.Context) {
 		prefix := selectElement(random, []string{eventsPrefix, "/registry/leases/", "/registry/configmaps/", "/registry/secrets/"})
 		if owners[prefix] == 0 {
@@ -214,7 +214,7 @@ func (c *testCluster) startRandomMoves(moveCount *int) (stopMoves func()) {
 	})
 }
 
-func requestMove(ctx context.Context, client *admin.Client, prefix string, destination wire.ShardID) (goal admin.Goal, err error) {
+func requestMove(ctx context.Context, client *admin.Client, prefix string, destination domain.ShardID) (goal admin.Goal, err error) {
 	err = client.Call(ctx, admin.MethodMove, admin.MoveRequest{Target: admin.Target{Name: prefix}, To: destination}, &goal)
 	return goal, err
 }

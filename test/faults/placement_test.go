@@ -14,9 +14,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rovana-cloud/kshard/internal/admin"
-	"github.com/rovana-cloud/kshard/internal/cluster"
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/admin"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/test/harness"
 )
 
@@ -54,7 +54,7 @@ func TestNewNodesReceiveReplicasAndLeaders(t *testing.T) {
 	c := startCluster(t, clusterOptions{shardCount: 6, storageNodeCount: 3, settings: map[string]string{"balancer": "true", "min_retention": "30m"}})
 	requireNoClientError(t, c.runUnderLoad(c.newLoadConfig(), func() {
 		for _, role := range []cluster.Role{coordinatorRole, coordinatorRole, storageRole} {
-			startNodes(c.addNode(cluster.Node{ID: wire.NodeID(len(c.nodes) + 1), Roles: []cluster.Role{role}}))
+			startNodes(c.addNode(cluster.Node{ID: domain.NodeID(len(c.nodes) + 1), Roles: []cluster.Role{role}}))
 		}
 		c.waitForStatus("the catalog has five replicas and the new storage node leads", func(status admin.Status) error {
 			if len(status.Catalog.Replicas) != 5 || !slices.ContainsFunc(status.Shards, func(shard admin.Shard) bool { return int(shard.Leader) == len(c.nodes) }) {

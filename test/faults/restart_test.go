@@ -11,14 +11,14 @@ import (
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/rovana-cloud/kshard/internal/admin"
+	"github.com/rovana-cloud/kshard/internal/base/admin"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/bench/workload"
-	"github.com/rovana-cloud/kshard/internal/keyspace"
-	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
 // listOwners returns the distinct shards that own keys under prefix.
-func listOwners(status admin.Status, prefix string) (owners []wire.ShardID) {
+func listOwners(status admin.Status, prefix string) (owners []domain.ShardID) {
 	for _, route := range keyspace.Table(status.Spans).Partition(keyspace.NewPrefixSpan(prefix)) {
 		owners = append(owners, route.Shard)
 	}

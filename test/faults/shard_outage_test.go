@@ -13,7 +13,7 @@ import (
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/watch"
 
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/test/harness"
 	"github.com/rovana-cloud/kshard/test/harness/kube"
 )
@@ -42,8 +42,8 @@ func (w *configMapWatch) requireExpectedEvents(t *testing.T) {
 // events. Each also owns one namespace of config maps. They fail in turn.
 func TestOtherShardsServeDuringAShardOutage(t *testing.T) {
 	c := startCluster(t, clusterOptions{shardCount: 3, storageNodeCount: 9})
-	const survivor, survivingNamespace = wire.ShardID(3), "on-shard-3"
-	getNamespace := func(shard wire.ShardID) string { return fmt.Sprint("on-shard-", shard) }
+	const survivor, survivingNamespace = domain.ShardID(3), "on-shard-3"
+	getNamespace := func(shard domain.ShardID) string { return fmt.Sprint("on-shard-", shard) }
 	c.movePrefix("/registry/leases/", 2)
 	c.movePrefix("/registry/namespaces/", survivor) // Admission reads the namespace of each new object.
 	config := c.newLoadConfig()
@@ -53,7 +53,7 @@ func TestOtherShardsServeDuringAShardOutage(t *testing.T) {
 	server := kube.NewControlPlane(t, c.endpoints).StartAPIServer(t)
 	ctx, core := t.Context(), server.Client.CoreV1()
 	watches := map[string]*configMapWatch{}
-	for shard := wire.ShardID(1); shard <= survivor; shard++ {
+	for shard := domain.ShardID(1); shard <= survivor; shard++ {
 		c.movePrefix("/registry/configmaps/"+getNamespace(shard), shard)
 		_, err := core.Namespaces().Create(ctx, &corev1.Namespace{ObjectMeta: metav1.ObjectMeta{Name: getNamespace(shard)}}, metav1.CreateOptions{})
 		require.NoError(t, err)
@@ -80,7 +80,7 @@ func TestOtherShardsServeDuringAShardOutage(t *testing.T) {
 	}
 
 	requireNoClientError(t, c.runUnderLoad(config, func() {
-		for _, failed := range []wire.ShardID{1, 2} {
+		for _, failed := range []domain.ShardID{1, 2} {
 			victims := c.listReplicas(c.waitUntilHealthy(), failed)
 			killNodes(victims...)
 			c.waitForProblem(fmt.Sprintf("shard %d has no leader", failed))

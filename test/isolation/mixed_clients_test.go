@@ -21,7 +21,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
-	"github.com/rovana-cloud/kshard/internal/config"
+	"github.com/rovana-cloud/kshard/internal/server/config"
 	"github.com/rovana-cloud/kshard/test/harness"
 )
 

@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/rovana-cloud/kshard/internal/ingest"
+	"github.com/rovana-cloud/kshard/internal/gateway/ingest"
 	"github.com/rovana-cloud/kshard/test/harness"
 )
 

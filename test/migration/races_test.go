@@ -13,10 +13,11 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/rovana-cloud/kshard/internal/admin"
-	"github.com/rovana-cloud/kshard/internal/ingest"
-	"github.com/rovana-cloud/kshard/internal/payload"
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/admin"
+	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/payload"
+	"github.com/rovana-cloud/kshard/internal/gateway/ingest"
 	"github.com/rovana-cloud/kshard/test/harness"
 )
 
@@ -45,7 +46,7 @@ func callIngest(ctx context.Context, endpoint string, request ingest.Request) er
 		return err
 	}
 	defer client.Close()
-	return client.Invoke(ctx, admin.DataMethod, wire.Append(nil, &request), func([]byte) error { return nil })
+	return client.Invoke(ctx, admin.DataMethod, codec.Append(nil, &request), func([]byte) error { return nil })
 }
 
 // The second gateway reads the catalog before the finish, and acts on that state after it.
@@ -53,9 +54,9 @@ func TestDelayedTakeoverKeepsRestoredKeys(t *testing.T) {
 	const deliveryDelay = 50 * time.Millisecond
 	cluster, gatewayID := startClusterWithSpareGateway(t)
 	ctx, status := harness.NewContext(t), cluster.GetStatus(t)
-	restored := wire.KeyValue{Key: eventKey, Value: payload.Encode(nil), CreateRevision: 5, ModRevision: 5, Version: 1}
+	restored := domain.KeyValue{Key: eventKey, Value: payload.Encode(nil), CreateRevision: 5, ModRevision: 5, Version: 1}
 	require.NoError(t, callIngest(ctx, cluster.Endpoints[0], ingest.Request{Operation: ingest.Begin, ID: 1}))
-	require.NoError(t, callIngest(ctx, cluster.Endpoints[1], ingest.Request{Operation: ingest.Store, ID: 1, KeyValues: []wire.KeyValue{restored}}))
+	require.NoError(t, callIngest(ctx, cluster.Endpoints[1], ingest.Request{Operation: ingest.Store, ID: 1, KeyValues: []domain.KeyValue{restored}}))
 
 	resumeCoordinators, takeoverErrors := pauseCoordinators(t, cluster, status), make(chan error, 1)
 	go func() {

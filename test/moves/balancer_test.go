@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rovana-cloud/kshard/internal/admin"
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/admin"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
 )
 
 const (
@@ -59,7 +59,7 @@ func TestBalancerSpreadsZipfLoadAndStops(t *testing.T) {
 					require.Less(t, time.Since(startTime), convergenceTimeout+quietDuration, "request rates %v", getRequestRates(status))
 				}
 				t.Logf("last move after %v; peak to mean since then %.2f", changeTime.Sub(startTime).Round(time.Second), getPeakToMean(rateSums))
-				require.Equal(t, []wire.ShardID{5}, f.listOwners("secrets"), "the operator's move")
+				require.Equal(t, []domain.ShardID{5}, f.listOwners("secrets"), "the operator's move")
 			})
 			f.logMoves()
 		})
@@ -76,7 +76,7 @@ func TestBalancerSpreadsOnlyLeadersIfAllShardsShareTheirNodes(t *testing.T) {
 		require.Empty(t, status.Moves)
 		require.Equal(t, initialSpans, status.Spans)
 		f.waitForStatus("no node leads more than 3 of the 8 shards", func(status admin.Status) bool {
-			leaderCounts := map[wire.NodeID]int{}
+			leaderCounts := map[domain.NodeID]int{}
 			for _, shard := range status.Shards {
 				leaderCounts[shard.Leader]++
 			}

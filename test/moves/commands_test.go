@@ -8,29 +8,29 @@ import (
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/rovana-cloud/kshard/internal/admin"
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/admin"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/test/harness"
 )
 
 func TestPlacementRules(t *testing.T) {
 	f := startCluster(t, 4, 3)
-	require.Equal(t, []wire.ShardID{1, 2, 3}, slices.Concat(f.listOwners("secrets"), f.listOwners("events"), f.listOwners("leases")))
+	require.Equal(t, []domain.ShardID{1, 2, 3}, slices.Concat(f.listOwners("secrets"), f.listOwners("events"), f.listOwners("leases")))
 
 	f.runCommand("rule", "reserve", "sandboxes.example.com", "--shards", 2)
-	require.Equal(t, []wire.ShardID{2}, f.listOwners("example.com/sandboxes"))
-	require.NotContains(t, f.listOwners("events"), wire.ShardID(2))
+	require.Equal(t, []domain.ShardID{2}, f.listOwners("example.com/sandboxes"))
+	require.NotContains(t, f.listOwners("events"), domain.ShardID(2))
 	f.requireFailure("must be from 1 to 3", "rule", "spread", "pods", "--over", 4)
 	f.requireFailure("no shard for other keys", "rule", "reserve", "nodes", "--shards", "1,3,4")
 
 	f.runCommand("rule", "spread", "pods", "--over", 3)
-	require.ElementsMatch(t, []wire.ShardID{1, 3, 4}, f.listOwners("pods"))
+	require.ElementsMatch(t, []domain.ShardID{1, 3, 4}, f.listOwners("pods"))
 	f.requireFailure("clear that rule first", "move", "pods", "--namespace", "default", "--to", 1)
 	f.requireFailure("add a shard or clear a rule first", "shard", "remove", 4)
 
 	f.runCommand("move", "leases", "--to", 4)
 	f.runCommand("move", "leases", "--namespace", "kube-node-lease", "--to", 3)
-	require.Equal(t, []wire.ShardID{4, 3, 4}, f.listOwners("leases"))
+	require.Equal(t, []domain.ShardID{4, 3, 4}, f.listOwners("leases"))
 
 	f.Restart(t)
 	require.Contains(t, f.runCommand("rule", "list"), `pin ["/registry/leases/kube-node-lease/", "/registry/leases/kube-node-lease0") to shard 3`)
@@ -117,7 +117,7 @@ func TestMoveToAStoppedShardCanBeCancelledOrAwaited(t *testing.T) {
 		f.ResumeNode(t, uint64(node))
 	}
 	f.waitForStatus("the move is complete", func(status admin.Status) bool { return status.Rules[0].IsSatisfied && len(status.Moves) == 0 })
-	require.Equal(t, []wire.ShardID{1, 2}, append(f.listOwners("pods"), f.listOwners("secrets")...))
+	require.Equal(t, []domain.ShardID{1, 2}, append(f.listOwners("pods"), f.listOwners("secrets")...))
 	for _, key := range keys {
 		response, err := client.Get(ctx, key, clientv3.WithCountOnly())
 		require.NoError(t, err)

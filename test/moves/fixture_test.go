@@ -11,10 +11,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rovana-cloud/kshard/internal/admin"
+	"github.com/rovana-cloud/kshard/internal/base/admin"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/bench/workload"
-	"github.com/rovana-cloud/kshard/internal/keyspace"
-	"github.com/rovana-cloud/kshard/internal/wire"
 	"github.com/rovana-cloud/kshard/test/harness"
 	"github.com/rovana-cloud/kshard/test/underload"
 )
@@ -69,7 +69,7 @@ func (f fixture) waitForStatus(description string, isExpected func(admin.Status)
 }
 
 // listOwners returns the shards of a type, in key order and with repetitions.
-func (f fixture) listOwners(typeName string) (owners []wire.ShardID) {
+func (f fixture) listOwners(typeName string) (owners []domain.ShardID) {
 	f.t.Helper()
 	for _, route := range keyspace.Table(f.getStatus().Spans).Partition(keyspace.NewPrefixSpan("/registry/" + typeName + "/")) {
 		owners = append(owners, route.Shard)
@@ -77,7 +77,7 @@ func (f fixture) listOwners(typeName string) (owners []wire.ShardID) {
 	return owners
 }
 
-func countDistinct(shards []wire.ShardID) int {
+func countDistinct(shards []domain.ShardID) int {
 	return len(slices.Compact(slices.Sorted(slices.Values(shards))))
 }
 

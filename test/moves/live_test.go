@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/bench/workload"
-	"github.com/rovana-cloud/kshard/internal/wire"
 	"github.com/rovana-cloud/kshard/test/harness"
 )
 
@@ -24,10 +24,10 @@ func TestEventsAndLeasesMoveToANewShardUnnoticed(t *testing.T) {
 	report := f.runUnderLoad(config, func() {
 		time.Sleep(config.EventTTL + time.Second) // Events expire from now on.
 		require.Contains(t, f.runCommand("shard", "add"), "add shard 2")
-		for _, destination := range []wire.ShardID{2, 1, 2} {
+		for _, destination := range []domain.ShardID{2, 1, 2} {
 			f.runCommand("move", "events", "--to", destination)
 			f.runCommand("move", "leases.coordination.k8s.io", "--to", destination)
-			require.Equal(t, []wire.ShardID{destination, destination}, append(f.listOwners("events"), f.listOwners("leases")...))
+			require.Equal(t, []domain.ShardID{destination, destination}, append(f.listOwners("events"), f.listOwners("leases")...))
 			time.Sleep(time.Second)
 		}
 	})

@@ -8,10 +8,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rovana-cloud/kshard/internal/admin"
-	"github.com/rovana-cloud/kshard/internal/ingest"
-	"github.com/rovana-cloud/kshard/internal/payload"
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/admin"
+	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/payload"
+	"github.com/rovana-cloud/kshard/internal/gateway/ingest"
 	"github.com/rovana-cloud/kshard/test/harness"
 )
 
@@ -27,7 +28,7 @@ func (d *recoveryDeployment) sendDataCall(request ingest.Request) error {
 	client, err := admin.NewClient([]string{d.getClientAddress(recoveryGateway)}, d.loadTLSConfig(d.t, "admin"))
 	require.NoError(d.t, err)
 	defer client.Close()
-	return client.Invoke(harness.NewContext(d.t), admin.DataMethod, wire.Append(nil, &request), func([]byte) error { return nil })
+	return client.Invoke(harness.NewContext(d.t), admin.DataMethod, codec.Append(nil, &request), func([]byte) error { return nil })
 }
 
 func TestRecoverShardWithWrongBackups(t *testing.T) {
@@ -63,7 +64,7 @@ func TestRecoverShardWithWrongBackups(t *testing.T) {
 	// An interrupted command with another backup has left a different value and a surplus key.
 	leftover := ingest.Request{Operation: ingest.Fill, Shard: 4}
 	for _, name := range []string{"a/surplus", "first/0", "z/surplus"} {
-		leftover.KeyValues = append(leftover.KeyValues, wire.KeyValue{Key: lostPrefix + name, Value: payload.Encode([]byte("other")), ModRevision: 1, Version: 1})
+		leftover.KeyValues = append(leftover.KeyValues, domain.KeyValue{Key: lostPrefix + name, Value: payload.Encode([]byte("other")), ModRevision: 1, Version: 1})
 	}
 	require.NoError(t, d.sendDataCall(leftover))
 	require.Contains(t, harness.RequireCommand(t, d.binary, listArguments(newPath, "--confirm", confirmation)...), "restored 40 objects")

@@ -12,8 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rovana-cloud/kshard/internal/transport"
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/net/transport"
 )
 
 // relaySet forwards the peer connections of some nodes, and partitions or slows them without privileges.
@@ -42,9 +42,9 @@ type chunk struct {
 }
 
 // peerLink names the node that dialled a connection and the one that accepted it.
-type peerLink struct{ from, to wire.NodeID }
+type peerLink struct{ from, to domain.NodeID }
 
-func (l peerLink) containsNode(nodeID wire.NodeID) bool { return l.from == nodeID || l.to == nodeID }
+func (l peerLink) containsNode(nodeID domain.NodeID) bool { return l.from == nodeID || l.to == nodeID }
 
 // startRelay forwards connections from listenAddress to nodeAddress until the listener is closed.
 // Each connection ends with the process at either end.
@@ -86,7 +86,7 @@ func (r *relaySet) relayConnection(inbound net.Conn, nodeAddress string) {
 }
 
 // closeConnections makes nodeID and all its peers redial at the same time.
-func (r *relaySet) closeConnections(nodeID wire.NodeID) {
+func (r *relaySet) closeConnections(nodeID domain.NodeID) {
 	for connection, link := range r.connections.Range {
 		if link.(peerLink).containsNode(nodeID) {
 			_ = connection.(net.Conn).Close()
@@ -95,7 +95,7 @@ func (r *relaySet) closeConnections(nodeID wire.NodeID) {
 }
 
 // copyData forwards what sender writes to source, until a read fails.
-func (r *relaySet) copyData(destination net.Conn, source io.Reader, link peerLink, sender wire.NodeID) {
+func (r *relaySet) copyData(destination net.Conn, source io.Reader, link peerLink, sender domain.NodeID) {
 	chunks := make(chan chunk, 4096)
 	defer close(chunks)
 	go writeChunks(destination, chunks)

@@ -10,15 +10,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/test/harness"
 )
 
 // slowLink is the network link of one node, which all its peer connections share.
 type slowLink struct {
-	nodeID wire.NodeID
+	nodeID domain.NodeID
 	// peerID, unless 0, restricts the conditions to the connections with that node.
-	peerID            wire.NodeID
+	peerID            domain.NodeID
 	inbound, outbound linkConditions
 	// slowedByteCount counts the bytes that had a delay or a rate limit.
 	slowedByteCount atomic.Int64
@@ -51,7 +51,7 @@ func (l *slowLink) containsConnection(link peerLink) bool {
 }
 
 // transmitBytes blocks until the link has sent byteCount bytes, and returns the time of their arrival.
-func (l *slowLink) transmitBytes(sender wire.NodeID, byteCount int) time.Time {
+func (l *slowLink) transmitBytes(sender domain.NodeID, byteCount int) time.Time {
 	isOutbound, conditions := sender == l.nodeID, l.inbound
 	if isOutbound {
 		conditions = l.outbound
@@ -111,7 +111,7 @@ func (i *injector) selectNode(kind string) uint64 {
 func (i *injector) slowNode(relays *relaySet, kind string) {
 	w, gateways := i.workload, i.status.GetNodesWithRole(harness.RoleGateway)
 	conditions := selectElement(i.random, slowConditions)
-	link := &slowLink{nodeID: wire.NodeID(i.selectNode(kind)), inbound: conditions, outbound: conditions, idleTimes: map[bool]time.Time{}}
+	link := &slowLink{nodeID: domain.NodeID(i.selectNode(kind)), inbound: conditions, outbound: conditions, idleTimes: map[bool]time.Time{}}
 	switch i.random.IntN(4) {
 	case 0:
 		link.inbound = linkConditions{}
@@ -119,7 +119,7 @@ func (i *injector) slowNode(relays *relaySet, kind string) {
 		link.outbound = linkConditions{}
 	}
 	if kind == kindLeaderForGateway {
-		link.peerID = wire.NodeID(selectElement(i.random, gateways).ID)
+		link.peerID = domain.NodeID(selectElement(i.random, gateways).ID)
 	}
 	closesConnections := i.random.IntN(3) == 0
 	i.t.Logf("%.1f s: slow %s %d: inbound %v, outbound %v, closes connections: %t",

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/test/harness"
 )
 
@@ -35,7 +35,7 @@ func TestDataDirectoriesAndBackupsOfEachReleaseOpenWhole(t *testing.T) {
 				require.Equal(t, expectedHistory, actual)
 			}
 			requireObjects()
-			f.waitForFormatVersion(wire.MinActiveVersion)
+			f.waitForFormatVersion(codec.MinActiveVersion)
 			f.RequireSubcommand(t, "finish-upgrade")
 			requireObjects()
 			for _, shard := range []uint64{1, 2} {

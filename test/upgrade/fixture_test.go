@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/rovana-cloud/kshard/internal/admin"
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/admin"
+	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/test/harness"
 )
 
@@ -62,7 +62,7 @@ func (f *fixture) getStatus() (status admin.Status) {
 	return status
 }
 
-func (f *fixture) waitForFormatVersion(expected wire.Version) {
+func (f *fixture) waitForFormatVersion(expected codec.Version) {
 	harness.WaitUntil(f.t, "the format version is active", func() error {
 		if actual := f.getStatus().FormatVersion; actual != expected {
 			return fmt.Errorf("format_version is %d, expected %d", actual, expected)

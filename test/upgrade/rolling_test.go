@@ -11,8 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/bench/workload"
-	"github.com/rovana-cloud/kshard/internal/wire"
 	"github.com/rovana-cloud/kshard/test/harness"
 	"github.com/rovana-cloud/kshard/test/underload"
 )
@@ -41,15 +41,15 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 			f.restartNode(index, previous)
 			f.installProgram(current)
 			status := f.getStatus()
-			require.Equal(t, wire.ReleasedVersion, status.FormatVersion)
-			require.Equal(t, wire.ReleasedVersion, status.Nodes[index].MaxFormatVersion)
+			require.Equal(t, codec.ReleasedVersion, status.FormatVersion)
+			require.Equal(t, codec.ReleasedVersion, status.Nodes[index].MaxFormatVersion)
 			_, err := f.RunSubcommand(t.Context(), "finish-upgrade")
 			require.ErrorContains(t, err, "accepts format version 3 at most")
 			f.restartNode(index, current)
 		}
 		require.Contains(t, f.RequireSubcommand(t, "status"), "all nodes accept the next one")
 		f.RequireSubcommand(t, "finish-upgrade")
-		require.Equal(t, wire.MaxVersion, f.getStatus().FormatVersion)
+		require.Equal(t, codec.MaxVersion, f.getStatus().FormatVersion)
 		f.MovePrefix(t, "/registry/leases/", 1)
 	})
 	// The watches of a gateway that stops resume on the other one.

@@ -28,7 +28,7 @@ var (
 )
 
 // checkedPackages must reach minPercentage. Only operator commands run them, so the usual workload does not.
-var checkedPackages = []string{"ingest", "recovery"}
+var checkedPackages = []string{"gateway/ingest", "tools/recovery"}
 
 const minPercentage = 84.0
 
@@ -40,11 +40,11 @@ var requiredFunctions = map[string]string{
 	"shortage of list memory":           "gateway.reclaimMemory",
 	"admission queue of point requests": "shardclient.pushOperation",
 	"backlog of point requests":         "flowcontrol.GetNewestOfFlow",
-	"feed shedding":                     "shard.selectFeedToShed",
+	"feed shedding":                     "replica.selectFeedToShed",
 	"balancing of spans":                "balancer.scoreMove",
 	"replica moves":                     "controller.startReplicaMove",
 	"evacuation of slow nodes":          "placement.PlanEvacuation",
-	"updates in the disk reserve":       "shard.enqueueUnlessGrowing",
+	"updates in the disk reserve":       "replica.enqueueUnlessGrowing",
 	"balancing of leaders":              "placement.PlanTransfers",
 }
 

@@ -5,32 +5,32 @@ package hazards
 func init() {
 	registerHazards([]hazard{
 		{name: "damage-costs-the-disk", fault: "latent damage and a lost disk", substitutions: []substitution{
-			plantBefore("replication/rebuild.go", "kind := cluster.AlarmDamaged", "h.reportDamage(cause)\nreturn"),
+			plantBefore("raftgroup/rebuild.go", "kind := cluster.AlarmDamaged", "h.reportDamage(cause)\nreturn"),
 		}},
 		{name: "no-scrub", fault: "latent damage", substitutions: []substitution{
-			plantFalse("replication/scrub.go", "s.verifyDatabase(task, group.database)"),
-			plantFalse("replication/comparison.go", "len(d.lineage) > 1"),
+			plantFalse("raftgroup/scrub.go", "s.verifyDatabase(task, group.database)"),
+			plantFalse("raftgroup/comparison.go", "len(d.lineage) > 1"),
 		}},
 		{name: "divergence-is-ignored", fault: "diverged replica", substitutions: []substitution{
-			plantTrue("replication/comparison_result.go", "c.hasIndependentQuorum(nil, agreeing)"),
+			plantTrue("raftgroup/comparison_result.go", "c.hasIndependentQuorum(nil, agreeing)"),
 		}},
 		{name: "copy-counts-as-a-vote", fault: "diverged replica", substitutions: []substitution{
-			plantTrue("replication/comparison_result.go", "!isRelated"),
+			plantTrue("raftgroup/comparison_result.go", "!isRelated"),
 		}},
 		{name: "altered-value-is-served", fault: "altered values", substitutions: []substitution{
-			plantTrue("shard/value_verifier.go", "payload.IsIntact(version.Key, version.Value)"),
+			plantTrue("replica/value_verifier.go", "payload.IsIntact(version.Key, version.Value)"),
 		}},
 		{name: "altered-value-enters-a-snapshot", fault: "altered values", substitutions: []substitution{
-			plantFalse("replication/snapshot.go", "view.hasRepairableRecord.Load()"),
+			plantFalse("raftgroup/snapshot.go", "view.hasRepairableRecord.Load()"),
 		}},
 		{name: "altered-value-is-not-repaired", fault: "altered values", substitutions: []substitution{
-			plantFalse("replication/record_repairer.go", "fetched.intactValue != nil"),
+			plantFalse("raftgroup/record_repairer.go", "fetched.intactValue != nil"),
 		}},
 		{name: "altered-write-is-committed", fault: "altered messages", substitutions: []substitution{
-			plantTrue("shard/value_verifier.go", "l.verifyReceivedValue(pending.write.Key, pending.write.Value)"),
+			plantTrue("replica/value_verifier.go", "l.verifyReceivedValue(pending.write.Key, pending.write.Value)"),
 		}},
 		{name: "altered-move-chunk-is-committed", fault: "altered messages", substitutions: []substitution{
-			plantFalse("shard/leader.go", "l.hasAlteredVersion(body)"),
+			plantFalse("replica/leader.go", "l.hasAlteredVersion(body)"),
 		}},
 	})
 }

@@ -1,13 +1,13 @@
 package hazards
 
 func init() {
-	const fault, visibilityPath = "concurrent restores", "shard/ingest_visibility.go"
+	const fault, visibilityPath = "concurrent restores", "replica/ingest_visibility.go"
 	registerHazards([]hazard{
-		{name: "takeover-of-finished-restore", fault: fault, substitutions: []substitution{plantFalse("catalog/history_commands.go", "c.IsTakeover")}},
+		{name: "takeover-of-finished-restore", fault: fault, substitutions: []substitution{plantFalse("coordinator/catalog/history_commands.go", "c.IsTakeover")}},
 		{name: "only-gateway-checks-history-floor", fault: fault, substitutions: []substitution{
 			plantFalse(visibilityPath, "request.CompactRevision < catalog.HistoryFloor"),
 		}},
-		{name: "feed-spans-ingest", fault: fault, substitutions: []substitution{plantTrue("shard/feed.go", "!r.isIngesting()")}},
+		{name: "feed-spans-ingest", fault: fault, substitutions: []substitution{plantTrue("replica/feed.go", "!r.isIngesting()")}},
 		{name: "scan-ignores-ingest", fault: fault, substitutions: []substitution{
 			plantTrue(visibilityPath, "catalog.IngestID >= r.state.IngestID && request.Closed > catalog.IngestRevision"),
 		}},

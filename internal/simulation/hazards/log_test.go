@@ -3,14 +3,14 @@ package hazards
 func init() {
 	registerHazards([]hazard{
 		{name: "damaged-tail-counts-as-torn", fault: "damaged log tail", substitutions: []substitution{
-			plantFalse("wal/tail.go", "l.isBeforeEndHint(hints[0])"),
-			plantBefore("wal/tail.go", "if len(t.data) < recordHeaderSize {", "return false"),
+			plantFalse("storage/wal/tail.go", "l.isBeforeEndHint(hints[0])"),
+			plantBefore("storage/wal/tail.go", "if len(t.data) < recordHeaderSize {", "return false"),
 		}},
 		{name: "torn-tail-counts-as-damaged", fault: "torn log writes with a dead node", substitutions: []substitution{
-			plantBefore("wal/tail.go", "if !hasAddress || length < recordHeaderSize {", "return hasAddress"),
+			plantBefore("storage/wal/tail.go", "if !hasAddress || length < recordHeaderSize {", "return hasAddress"),
 		}},
 		{name: "log-is-synced-but-not-rewritten", fault: "failed log sync", substitutions: []substitution{
-			plantBefore("wal/tail.go", "l.segments = l.segments[:len(l.segments)-1]",
+			plantBefore("storage/wal/tail.go", "l.segments = l.segments[:len(l.segments)-1]",
 				"err := old.writeDurably(contents[old.length:], 0)\nold.length = int64(len(contents))\nreturn err"),
 		}},
 	})

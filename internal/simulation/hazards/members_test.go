@@ -5,16 +5,16 @@ package hazards
 func init() {
 	registerHazards([]hazard{
 		{name: "promotion-before-removal", fault: "disk loss at a repair step", substitutions: []substitution{
-			{"replication/membership.go", "case !learner.IsCaughtUp:", "OLD\ncase PLANTED:\nreturn membershipChange{kind: raftpb.ConfChangeAddNode, id: learner.ID}"},
+			{"raftgroup/membership.go", "case !learner.IsCaughtUp:", "OLD\ncase PLANTED:\nreturn membershipChange{kind: raftpb.ConfChangeAddNode, id: learner.ID}"},
 		}},
 		{name: "witness-check-times-out", fault: "old disk with absent witnesses", substitutions: []substitution{
-			{"replication/disk_check.go", "missingCount <= 0 && !w.IsIncomplete", "OLD || (PLANTED && len(hasAnswered) > 0)"},
+			{"raftgroup/disk_check.go", "missingCount <= 0 && !w.IsIncomplete", "OLD || (PLANTED && len(hasAnswered) > 0)"},
 		}},
 		{name: "marks-not-forwarded", fault: "old disk with absent witnesses", substitutions: []substitution{
-			{"replication/mark_reporter.go", "if hasLaggingVoter {", "if hasLaggingVoter && !PLANTED {"},
+			{"raftgroup/mark_reporter.go", "if hasLaggingVoter {", "if hasLaggingVoter && !PLANTED {"},
 		}},
 		{name: "coordinator-witnesses-itself", fault: "old disk with absent witnesses", substitutions: []substitution{
-			plantTrue("replication/disk_check.go", "2*countAnswers(w.StorageNodes) >= len(w.StorageNodes)"),
+			plantTrue("raftgroup/disk_check.go", "2*countAnswers(w.StorageNodes) >= len(w.StorageNodes)"),
 		}},
 	})
 }

@@ -21,32 +21,32 @@ func init() {
 
 		// The validation of a copy.
 		{name: "copy-closed-at-bound", substitutions: []substitution{
-			plantBefore("pointread/batch.go", "return version <= current &&", "bound--"),
+			plantBefore("gateway/pointread/batch.go", "return version <= current &&", "bound--"),
 		}},
 		{name: "absent-key-has-no-version", fault: "lagging replicas", substitutions: []substitution{
-			plantFalse("pointread/batch.go", "!r.reply.KeyValue.IsLive()"),
+			plantFalse("gateway/pointread/batch.go", "!r.reply.KeyValue.IsLive()"),
 		}},
 		{name: "current-replaces-closed", fault: "lagging replicas", substitutions: []substitution{
 			// The replica labels its copy with a revision that it has only read from the sequencer.
-			{"shard/copy.go", "revision := cmp.Or(c.reply.Revision, closed)", "OLD\nif PLANTED {\nclosed = max(closed, r.service.sequencer.GetKnownRevision())\n}"},
+			{"replica/copy.go", "revision := cmp.Or(c.reply.Revision, closed)", "OLD\nif PLANTED {\nclosed = max(closed, r.service.sequencer.GetKnownRevision())\n}"},
 		}},
 		{name: "reread-used-as-copy", fault: "lagging replicas", substitutions: []substitution{
-			{"pointread/reader.go", "type Reader struct {", "OLD\nplanted read"},
-			plantBefore("pointread/batch.go", "b.reader.statistics.RereadCount++", "b.reader.PlantCopy(open.key, b.current, answer.KeyValue)"),
-			{"pointread/batch.go", "b.current, b.bounds = current, bounds", `OLD
+			{"gateway/pointread/reader.go", "type Reader struct {", "OLD\nplanted read"},
+			plantBefore("gateway/pointread/batch.go", "b.reader.statistics.RereadCount++", "b.reader.PlantCopy(open.key, b.current, answer.KeyValue)"),
+			{"gateway/pointread/batch.go", "b.current, b.bounds = current, bounds", `OLD
 				b.visitOpenReads(func(_ int, open *read) {
 					if planted := b.reader.planted; planted.key == open.key {
 						open.hasCopy, open.closed, open.reply = true, planted.closed, planted.reply
 					}
 				})`},
-			{"pointread/reader.go", "// GetStatistics returns", `func (r *Reader) PlantCopy(key string, closed wire.Revision, version wire.KeyValue) {
+			{"gateway/pointread/reader.go", "// GetStatistics returns", `func (r *Reader) PlantCopy(key string, closed domain.Revision, version domain.KeyValue) {
 					r.planted = read{key: key, closed: closed, reply: wire.ReadReply{KeyValue: version}}
 				}
 
 				OLD`},
 		}},
 		{name: "write-reply-used-as-copy", fault: "lagging replicas", substitutions: []substitution{
-			{"node/gateway.go", "s.Client.Write(write, done)", `s.Client.Write(write, func(reply *wire.WriteReply) {
+			{"server/node/gateway.go", "s.Client.Write(write, done)", `s.Client.Write(write, func(reply *wire.WriteReply) {
 				if PLANTED && reply.Status == wire.StatusOK && !reply.Succeeded && len(reply.Previous.Value) > 0 {
 					s.node.reader.PlantCopy(write.Key, reply.Revision, reply.Previous)
 				}
@@ -54,23 +54,23 @@ func init() {
 			})`},
 		}},
 		{name: "fenced-source-serves-copy", fault: "stale routing", substitutions: []substitution{
-			{"shard/copy.go", "!r.state.canAccessKey(key.Key, anyRoutingVersion)", "(OLD && !(PLANTED && r.state.findSpan(key.Key) != nil))"},
+			{"replica/copy.go", "!r.state.canAccessKey(key.Key, anyRoutingVersion)", "(OLD && !(PLANTED && r.state.findSpan(key.Key) != nil))"},
 		}},
 
 		// The declarations.
 		{name: "two-allocations-in-flight", fault: "lagging replicas", substitutions: []substitution{
-			plantFalse("shard/round.go", "l.allocating != nil"),
+			plantFalse("replica/round.go", "l.allocating != nil"),
 		}},
 		{name: "first-round-writes", fault: "lagging replicas", substitutions: []substitution{
-			{"shard/round.go", "if l.hasClaimedTerm {", "if PLANTED || l.hasClaimedTerm {"},
+			{"replica/round.go", "if l.hasClaimedTerm {", "if PLANTED || l.hasClaimedTerm {"},
 			// The first round usually starts before any write has arrived.
-			{"shard/round.go", "return !l.hasClaimedTerm ||", "return (!PLANTED && !l.hasClaimedTerm) ||"},
+			{"replica/round.go", "return !l.hasClaimedTerm ||", "return (!PLANTED && !l.hasClaimedTerm) ||"},
 		}},
 		{name: "leader-declares-nothing", substitutions: []substitution{
-			plantBefore("shard/round.go", "l.demanded, l.allocating = 0, started", "if l.loop.ID%2 == 0 {\nwrittenKeys = nil\n}"),
+			plantBefore("replica/round.go", "l.demanded, l.allocating = 0, started", "if l.loop.ID%2 == 0 {\nwrittenKeys = nil\n}"),
 		}},
 		{name: "ingest-declares-nothing", fault: "concurrent restores", substitutions: []substitution{
-			plantBefore("ingest/ingest.go", "task.Wait(func(resolve func()) { s.Sequencer.RaiseAllBounds(", "bound = 0"),
+			plantBefore("gateway/ingest/ingest.go", "task.Wait(func(resolve func()) { s.Sequencer.RaiseAllBounds(", "bound = 0"),
 		}},
 	})
 }

@@ -4,24 +4,24 @@ func init() {
 	const test, fillTest = "TestShardRecoversFromALostMajority", "TestLateFillAfterALostMajorityIsRefused"
 	registerHazards([]hazard{
 		{name: "refusal-names-members-after-recovery", test: test, substitutions: []substitution{plantFalse("sequencer/member.go", "len(state.Recoveries) > 0")}},
-		{name: "watch-survives-recovery", test: test, substitutions: []substitution{plantFalse("watch/hub.go", "len(state.Recoveries) > len(previous.Recoveries)")}},
+		{name: "watch-survives-recovery", test: test, substitutions: []substitution{plantFalse("gateway/watch/hub.go", "len(state.Recoveries) > len(previous.Recoveries)")}},
 		{name: "recovery-of-a-healthy-shard", test: test, substitutions: []substitution{
-			{"controller/admin_recovery.go", "case c.groups.observeShard(shard.ID).hasLeader() ||", "case PLANTED:\nOLD"},
+			{"coordinator/controller/admin_recovery.go", "case c.groups.observeShard(shard.ID).hasLeader() ||", "case PLANTED:\nOLD"},
 		}},
 		{name: "recovery-ignores-stale-gateways", test: test, substitutions: []substitution{
-			plantFalse("controller/admin_recovery.go", "c.Catalog.GetContact(node.ID).CatalogVersion < version"),
+			plantFalse("coordinator/controller/admin_recovery.go", "c.Catalog.GetContact(node.ID).CatalogVersion < version"),
 		}},
 		{name: "recovery-from-a-survivor-deletes-later-entries", test: test, substitutions: []substitution{
-			plantBefore("replication/recovery.go", "isCommitted := last.LastTerm", "if recovery.Source != 0 {\nreturn deletionReply{IsRedundant: true}\n}"),
+			plantBefore("raftgroup/recovery.go", "isCommitted := last.LastTerm", "if recovery.Source != 0 {\nreturn deletionReply{IsRedundant: true}\n}"),
 		}},
 		{name: "only-gateway-checks-fill", test: fillTest, substitutions: []substitution{
-			plantBefore("shard/fill.go", "spans := slices.Clone(a.state.Spans)", "return nil"),
+			plantBefore("replica/fill.go", "spans := slices.Clone(a.state.Spans)", "return nil"),
 		}},
 		{name: "unreleased-source-outranks-later-copy", test: "TestInterruptedMovesSurviveALostMajority", substitutions: []substitution{
-			plantBefore("recovery/group.go", "return []claim{owned, copied}", "copied.move = 0"),
+			plantBefore("tools/recovery/group.go", "return []claim{owned, copied}", "copied.move = 0"),
 		}},
 		{name: "clients-reach-a-filling-shard", test: fillTest, substitutions: []substitution{
-			plantFalse("cluster/recovery.go", "r.IsFilling && slices.ContainsFunc(r.Spans, span.Overlaps)"),
+			plantFalse("base/cluster/recovery.go", "r.IsFilling && slices.ContainsFunc(r.Spans, span.Overlaps)"),
 		}},
 	})
 }

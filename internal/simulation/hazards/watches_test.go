@@ -3,14 +3,14 @@ package hazards
 func init() {
 	registerHazards([]hazard{
 		{name: "progress-overtakes-events", substitutions: []substitution{
-			plantBefore("watch/progress.go", "for _, w := range s.watchers {\n\t\tw.isInProgressRound = false",
+			plantBefore("gateway/watch/progress.go", "for _, w := range s.watchers {\n\t\tw.isInProgressRound = false",
 				"if len(s.watchers) > 0 {\ns.sendProgress(NoWatchID, max(round.target, slices.MaxFunc(s.watchers, func(a, b *watcher) int {\n"+
 					"return int(a.lastSentRevision - b.lastSentRevision)\n}).lastSentRevision))\n}"),
 		}},
 		{name: "merge-ignores-lagging-shard", substitutions: []substitution{
-			{"watch/topic.go", "closed = min(closed, s.feed.through)", "if !PLANTED {\nOLD\n}"},
+			{"gateway/watch/topic.go", "closed = min(closed, s.feed.through)", "if !PLANTED {\nOLD\n}"},
 		}},
-		{name: "feed-gap-ignored", substitutions: []substitution{{"watch/feed.go", "if update.After > f.through {", "if update.After > f.through && !(PLANTED && f.through > 0) {"}}},
-		{name: "watch-skips-discarded-events", substitutions: []substitution{plantFalse("mvcc/changes.go", "after < stored.rootMark.Highest")}},
+		{name: "feed-gap-ignored", substitutions: []substitution{{"gateway/watch/feed.go", "if update.After > f.through {", "if update.After > f.through && !(PLANTED && f.through > 0) {"}}},
+		{name: "watch-skips-discarded-events", substitutions: []substitution{plantFalse("storage/mvcc/changes.go", "after < stored.rootMark.Highest")}},
 	})
 }

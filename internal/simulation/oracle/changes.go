@@ -8,13 +8,14 @@ import (
 	"sort"
 	"time"
 
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/bench/checker"
-	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
 // change is a put or a delete that a reply or an event proves.
 type change struct {
-	version wire.KeyValue
+	version domain.KeyValue
 	// write is the acknowledged write that made the change, or nil.
 	write *Write
 	// event is the change's earliest delivery to a watch, or nil.
@@ -35,12 +36,12 @@ type changeLog struct {
 	*History
 	keys      []string
 	timelines map[string]*timeline
-	changes   map[wire.Revision]*change
+	changes   map[domain.Revision]*change
 }
 
 func (h *History) buildChangeLog() *changeLog {
-	l := &changeLog{History: h, timelines: map[string]*timeline{}, changes: map[wire.Revision]*change{}}
-	writesByRevision := map[wire.Revision]*Write{}
+	l := &changeLog{History: h, timelines: map[string]*timeline{}, changes: map[domain.Revision]*change{}}
+	writesByRevision := map[domain.Revision]*Write{}
 	for _, write := range h.writes {
 		line := l.getTimeline(write.request.Key)
 		if line.writes = append(line.writes, write); write.reply == nil {
@@ -83,7 +84,7 @@ func (l *changeLog) getTimeline(key string) *timeline {
 	return l.timelines[key]
 }
 
-func (l *changeLog) addChange(version wire.KeyValue) *change {
+func (l *changeLog) addChange(version domain.KeyValue) *change {
 	known := l.changes[version.ModRevision]
 	if known == nil {
 		known = &change{version: version}
@@ -97,7 +98,7 @@ func (l *changeLog) addChange(version wire.KeyValue) *change {
 }
 
 // getState returns the version of key at revision. isKnown is false inside one of the key's gaps.
-func (l *changeLog) getState(key string, revision wire.Revision) (state wire.KeyValue, isKnown bool) {
+func (l *changeLog) getState(key string, revision domain.Revision) (state domain.KeyValue, isKnown bool) {
 	line := l.getTimeline(key)
 	if index := sort.Search(len(line.changes), func(index int) bool { return line.changes[index].version.ModRevision > revision }); index > 0 {
 		state = line.changes[index-1].version
@@ -111,17 +112,17 @@ func (l *changeLog) getState(key string, revision wire.Revision) (state wire.Key
 			return state, true
 		default:
 			listed := unwatched.end.KeyValues
-			if index := slices.IndexFunc(listed, func(version wire.KeyValue) bool { return version.Key == key }); index >= 0 {
+			if index := slices.IndexFunc(listed, func(version domain.KeyValue) bool { return version.Key == key }); index >= 0 {
 				return listed[index], true
 			}
-			return wire.KeyValue{}, true
+			return domain.KeyValue{}, true
 		}
 	}
 	return state, true
 }
 
 // isSameState compares two versions of one key. All absent states are equal.
-func isSameState(a, b wire.KeyValue, withValue bool) bool {
+func isSameState(a, b domain.KeyValue, withValue bool) bool {
 	if !a.IsLive() || !b.IsLive() {
 		return a.IsLive() == b.IsLive()
 	}
@@ -130,8 +131,8 @@ func isSameState(a, b wire.KeyValue, withValue bool) bool {
 }
 
 // getResult returns the version that the write produces at revision if its compares hold.
-func (w *Write) getResult(previous wire.KeyValue, revision wire.Revision) (version wire.KeyValue, isChange bool) {
-	version = wire.KeyValue{Key: w.request.Key, ModRevision: revision}
+func (w *Write) getResult(previous domain.KeyValue, revision domain.Revision) (version domain.KeyValue, isChange bool) {
+	version = domain.KeyValue{Key: w.request.Key, ModRevision: revision}
 	if w.request.Mutation != wire.MutationPut {
 		return version, w.request.Mutation == wire.MutationDelete && previous.IsLive()
 	}
@@ -144,9 +145,9 @@ func (w *Write) getResult(previous wire.KeyValue, revision wire.Revision) (versi
 
 // acceptsState reports whether the write's compares hold. They must all be equalities of the
 // modification revision or the version.
-func (w *Write) acceptsState(state wire.KeyValue) bool {
+func (w *Write) acceptsState(state domain.KeyValue) bool {
 	if !state.IsLive() {
-		state = wire.KeyValue{}
+		state = domain.KeyValue{}
 	}
 	return !slices.ContainsFunc(w.request.Compares, func(compare wire.Compare) bool {
 		if compare.Field == wire.CompareVersion {
@@ -179,7 +180,7 @@ func (t *timeline) findDelete(event *timedEvent) (found *Write) {
 }
 
 // getDeadline returns the earliest time at which version may expire, or zero if it has no TTL.
-func (t *timeline) getDeadline(version wire.KeyValue) time.Duration {
+func (t *timeline) getDeadline(version domain.KeyValue) time.Duration {
 	if put := t.findPut(version.Value); put != nil && put.request.TTL > 0 {
 		return put.startTime + put.request.TTL
 	}

@@ -3,8 +3,8 @@ package oracle
 import (
 	"slices"
 
+	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/bench/checker"
-	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
 // Check returns all violations. Call it once, when nothing more will be recorded and a watch of
@@ -94,7 +94,7 @@ func (l *changeLog) checkCause(line *timeline, current *change) {
 
 // checkWatch checks that watch has every change up to its position, each with its previous version.
 func (l *changeLog) checkWatch(watch *Watch) {
-	isDelivered := make(map[wire.Revision]bool, len(watch.events))
+	isDelivered := make(map[domain.Revision]bool, len(watch.events))
 	for _, event := range watch.events {
 		isDelivered[event.Current.ModRevision] = true
 		if state, isKnown := l.getState(event.Current.Key, event.Current.ModRevision-1); isKnown && !isSameState(state, event.Previous, true) {
@@ -134,7 +134,7 @@ func (l *changeLog) checkPage(page Page) {
 			break
 		}
 		isCovered := len(remaining) > 0 || !(page.HasMore || page.IsCountOnly) //nolint:staticcheck // clearer than the expansion
-		var listed wire.KeyValue
+		var listed domain.KeyValue
 		if len(remaining) > 0 && remaining[0].Key == key {
 			listed, remaining = remaining[0], remaining[1:]
 		}

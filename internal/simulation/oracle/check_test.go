@@ -6,9 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/bench/checker"
-	"github.com/rovana-cloud/kshard/internal/keyspace"
-	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
 // fixture is a correct history: key "a" was created at revision 10, with a TTL of one minute.
@@ -16,16 +17,16 @@ type fixture struct {
 	*History
 	now     time.Duration
 	watch   *Watch
-	created wire.KeyValue
+	created domain.KeyValue
 }
 
 func newFixture() *fixture {
-	f := &fixture{created: wire.KeyValue{Key: "a", Value: []byte("first"), CreateRevision: 10, ModRevision: 10, Version: 1}}
+	f := &fixture{created: domain.KeyValue{Key: "a", Value: []byte("first"), CreateRevision: 10, ModRevision: 10, Version: 1}}
 	f.History = NewHistory(func() time.Duration { return f.now })
 	f.watch = f.AddWatch(keyspace.Span{}, 0)
 	write := f.AddWrite(wire.Write{Key: "a", Mutation: wire.MutationPut, Value: f.created.Value, TTL: time.Minute})
 	f.AddWriteReply(write, wire.WriteReply{Revision: 10, Succeeded: true})
-	f.AddEvent(f.watch, wire.Event{Current: f.created})
+	f.AddEvent(f.watch, domain.Event{Current: f.created})
 	return f
 }
 
@@ -33,14 +34,14 @@ func (f *fixture) sendUpdate(compared int64) *Write {
 	return f.AddWrite(wire.Write{Key: "a", Mutation: wire.MutationPut, Value: []byte("second"), Compares: []wire.Compare{{Operand: compared}}})
 }
 
-func (f *fixture) deliverUpdate(previous wire.KeyValue, revision wire.Revision) wire.KeyValue {
-	updated := wire.KeyValue{Key: "a", Value: []byte("second"), CreateRevision: 10, ModRevision: revision, Version: previous.Version + 1}
-	f.AddEvent(f.watch, wire.Event{Current: updated, Previous: previous})
+func (f *fixture) deliverUpdate(previous domain.KeyValue, revision domain.Revision) domain.KeyValue {
+	updated := domain.KeyValue{Key: "a", Value: []byte("second"), CreateRevision: 10, ModRevision: revision, Version: previous.Version + 1}
+	f.AddEvent(f.watch, domain.Event{Current: updated, Previous: previous})
 	return updated
 }
 
 func (f *fixture) deliverDelete() {
-	f.AddEvent(f.watch, wire.Event{Current: wire.KeyValue{Key: "a", ModRevision: 20}, Previous: f.created})
+	f.AddEvent(f.watch, domain.Event{Current: domain.KeyValue{Key: "a", ModRevision: 20}, Previous: f.created})
 }
 
 func TestCheck(t *testing.T) {
@@ -82,16 +83,16 @@ func TestCheck(t *testing.T) {
 			f.AddWriteReply(f.sendUpdate(5), wire.WriteReply{Revision: 20, Previous: f.created})
 		}},
 		{"revision of two keys", checker.RuleSharedRevision, func(f *fixture) {
-			f.AddEvent(f.AddWatch(keyspace.Span{}, 9), wire.Event{Current: wire.KeyValue{Key: "b", ModRevision: 10}})
+			f.AddEvent(f.AddWatch(keyspace.Span{}, 9), domain.Event{Current: domain.KeyValue{Key: "b", ModRevision: 10}})
 		}},
 		{"lost write", checker.RuleWrongRead, func(f *fixture) { f.AddRead("a", 10, &wire.ReadReply{Revision: 20}) }},
 		{"list without a key", checker.RuleWrongList, func(f *fixture) { f.AddPage(Page{Revision: 10}) }},
-		{"list from the future", checker.RuleWrongList, func(f *fixture) { f.AddPage(Page{Revision: 9, KeyValues: []wire.KeyValue{f.created}, Count: 1}) }},
+		{"list from the future", checker.RuleWrongList, func(f *fixture) { f.AddPage(Page{Revision: 9, KeyValues: []domain.KeyValue{f.created}, Count: 1}) }},
 		{"wrong count", checker.RuleWrongCount, func(f *fixture) { f.AddPage(Page{Revision: 10, Count: 2, IsCountOnly: true}) }},
-		{"repeated event", checker.RuleWatchOrder, func(f *fixture) { f.AddEvent(f.watch, wire.Event{Current: f.created}) }},
+		{"repeated event", checker.RuleWatchOrder, func(f *fixture) { f.AddEvent(f.watch, domain.Event{Current: f.created}) }},
 		{"skipped event", checker.RuleWatchEvents, func(f *fixture) { f.AddProgress(f.AddWatch(keyspace.Span{}, 0), 10) }},
 		{"progress below an event", checker.RuleWatchProgress, func(f *fixture) { f.AddProgress(f.watch, 9) }},
-		{"event without its previous version", checker.RulePreviousValue, func(f *fixture) { f.sendUpdate(10); f.deliverUpdate(wire.KeyValue{}, 20) }},
+		{"event without its previous version", checker.RulePreviousValue, func(f *fixture) { f.sendUpdate(10); f.deliverUpdate(domain.KeyValue{}, 20) }},
 		{"expiry at the compaction revision", checker.RuleFalseExpiry, func(f *fixture) { f.AddCompaction(10); f.AddExpiry(keyspace.Span{}, 10) }},
 	} {
 		t.Run(test.name, func(t *testing.T) {

@@ -14,9 +14,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/bench/checker"
-	"github.com/rovana-cloud/kshard/internal/keyspace"
-	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
 // Violation is one broken promise. Rule is one of the rules of package checker.
@@ -29,9 +30,9 @@ type Violation struct {
 type History struct {
 	getTime func() time.Duration
 	// floor is the highest revision that any client has received.
-	floor wire.Revision
+	floor domain.Revision
 	// compactRevision is the highest revision that a client has asked to compact.
-	compactRevision wire.Revision
+	compactRevision domain.Revision
 
 	writes     []*Write
 	pages      []Page
@@ -48,10 +49,10 @@ func (h *History) report(rule, format string, arguments ...any) {
 }
 
 // GetFloor returns the highest revision received so far. Call it when a request is sent.
-func (h *History) GetFloor() wire.Revision { return h.floor }
+func (h *History) GetFloor() domain.Revision { return h.floor }
 
 // AddRevision records the header revision of a reply to a request that was sent at floor.
-func (h *History) AddRevision(floor, revision wire.Revision) {
+func (h *History) AddRevision(floor, revision domain.Revision) {
 	if revision < max(floor, 1) {
 		h.report(checker.RuleRealTimeOrder, "a request sent after revision %d was answered with revision %d at %v", floor, revision, h.getTime())
 	}
@@ -59,12 +60,12 @@ func (h *History) AddRevision(floor, revision wire.Revision) {
 }
 
 // AddCompaction records that a client is about to request a compaction.
-func (h *History) AddCompaction(revision wire.Revision) {
+func (h *History) AddCompaction(revision domain.Revision) {
 	h.compactRevision = max(h.compactRevision, revision)
 }
 
 // AddExpiry records that a list at revision, or a watch starting at revision, was refused as compacted.
-func (h *History) AddExpiry(span keyspace.Span, revision wire.Revision) {
+func (h *History) AddExpiry(span keyspace.Span, revision domain.Revision) {
 	if revision >= h.compactRevision {
 		h.report(checker.RuleFalseExpiry, "%v expired at revision %d, but the highest compaction is %d", span, revision, h.compactRevision)
 	}
@@ -73,11 +74,11 @@ func (h *History) AddExpiry(span keyspace.Span, revision wire.Revision) {
 // Write is a write that has been sent. Without a reply, its outcome is unknown.
 type Write struct {
 	request   wire.Write
-	floor     wire.Revision
+	floor     domain.Revision
 	startTime time.Duration
 	reply     *wire.WriteReply
 	// revision is where the check found the write applied, or zero.
-	revision wire.Revision
+	revision domain.Revision
 }
 
 // AddWrite records that request is being sent.
@@ -101,8 +102,8 @@ func (h *History) RemoveWrite(write *Write) {
 // Page claims that KeyValues are the first live keys of Span at Revision.
 type Page struct {
 	Span      keyspace.Span
-	Revision  wire.Revision
-	KeyValues []wire.KeyValue
+	Revision  domain.Revision
+	KeyValues []domain.KeyValue
 	// Count is the number of live keys in all of Span.
 	Count   int64
 	HasMore bool
@@ -116,18 +117,18 @@ type Page struct {
 func (h *History) AddPage(page Page) { h.pages = append(h.pages, page) }
 
 // AddRead records the reply to a point read that was sent at floor.
-func (h *History) AddRead(key string, floor wire.Revision, reply *wire.ReadReply) {
+func (h *History) AddRead(key string, floor domain.Revision, reply *wire.ReadReply) {
 	h.AddRevision(floor, reply.Revision)
 	page := Page{Span: keyspace.NewKeySpan(key), Revision: reply.Revision}
 	if reply.KeyValue.IsLive() {
-		page.KeyValues, page.Count = []wire.KeyValue{reply.KeyValue}, 1
+		page.KeyValues, page.Count = []domain.KeyValue{reply.KeyValue}, 1
 	}
 	h.AddPage(page)
 }
 
 // gap is a range of revisions that no watch of all keys covered.
 type gap struct {
-	after wire.Revision
+	after domain.Revision
 	// end holds all keys at the gap's last revision.
 	end Page
 }
@@ -135,7 +136,7 @@ type gap struct {
 // AddGap records that changes above after were compacted before a watch of all keys read them.
 // end is a list of all keys, from whose revision that watch continues. Inside a gap, the state of a
 // key is unchecked if a write without a reply or a TTL can have changed it.
-func (h *History) AddGap(after wire.Revision, end Page) {
+func (h *History) AddGap(after domain.Revision, end Page) {
 	h.gaps = append(h.gaps, gap{after: after, end: end})
 }
 
@@ -143,26 +144,26 @@ func (h *History) AddGap(after wire.Revision, end Page) {
 type Watch struct {
 	Span keyspace.Span
 	// Position is the revision of the last event or progress response. A client resumes above it.
-	Position wire.Revision
+	Position domain.Revision
 
-	after  wire.Revision
+	after  domain.Revision
 	events []timedEvent
 }
 
 type timedEvent struct {
-	wire.Event
+	domain.Event
 	time time.Duration
 }
 
 // AddWatch records the start of a watch of the changes above after.
-func (h *History) AddWatch(span keyspace.Span, after wire.Revision) *Watch {
+func (h *History) AddWatch(span keyspace.Span, after domain.Revision) *Watch {
 	watch := &Watch{Span: span, Position: after, after: after}
 	h.watches = append(h.watches, watch)
 	return watch
 }
 
 // AddEvent records the next event of watch.
-func (h *History) AddEvent(watch *Watch, event wire.Event) {
+func (h *History) AddEvent(watch *Watch, event domain.Event) {
 	revision := event.Current.ModRevision
 	if revision <= watch.Position || !watch.Span.ContainsKey(event.Current.Key) {
 		h.report(checker.RuleWatchOrder, "a watch of %v at revision %d received %s at %v", watch.Span, watch.Position, formatVersion(event.Current), h.getTime())
@@ -172,20 +173,20 @@ func (h *History) AddEvent(watch *Watch, event wire.Event) {
 }
 
 // AddProgress records a progress response of watch.
-func (h *History) AddProgress(watch *Watch, revision wire.Revision) {
+func (h *History) AddProgress(watch *Watch, revision domain.Revision) {
 	if revision < watch.Position {
 		h.report(checker.RuleWatchProgress, "a watch of %v at revision %d received progress %d at %v", watch.Span, watch.Position, revision, h.getTime())
 	}
 	watch.Position, h.floor = max(watch.Position, revision), max(h.floor, revision)
 }
 
-func formatVersion(version wire.KeyValue) string {
+func formatVersion(version domain.KeyValue) string {
 	return fmt.Sprintf("%q (mod %d, create %d, version %d, value %.16q)", version.Key, version.ModRevision, version.CreateRevision, version.Version, version.Value)
 }
 
 // ListEvents returns the events that the watch has received.
-func (w *Watch) ListEvents() []wire.Event {
-	events := make([]wire.Event, len(w.events))
+func (w *Watch) ListEvents() []domain.Event {
+	events := make([]domain.Event, len(w.events))
 	for index, event := range w.events {
 		events[index] = event.Event
 	}

@@ -6,24 +6,24 @@ import (
 	"math"
 	"slices"
 
+	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/bench/checker"
-	"github.com/rovana-cloud/kshard/internal/wire"
 )
 
 // Ingest is a restore or an import.
 type Ingest struct {
 	// Versions ascend by revision.
-	Versions []wire.KeyValue
+	Versions []domain.KeyValue
 	// Snapshot is the revision from which an import keeps the history. It is zero for a restore.
-	Snapshot wire.Revision
+	Snapshot domain.Revision
 	// FinishRevision is the first revision at which clients must see all of Versions.
-	FinishRevision wire.Revision
+	FinishRevision domain.Revision
 }
 
 // GetLastRevision returns the source's last revision.
-func (i *Ingest) GetLastRevision() wire.Revision { return i.Versions[len(i.Versions)-1].ModRevision }
+func (i *Ingest) GetLastRevision() domain.Revision { return i.Versions[len(i.Versions)-1].ModRevision }
 
-func (i *Ingest) keepsRevision(revision wire.Revision) bool {
+func (i *Ingest) keepsRevision(revision domain.Revision) bool {
 	return i.Snapshot > 0 && i.Snapshot <= revision && revision <= i.GetLastRevision()
 }
 
@@ -64,8 +64,8 @@ func (h *History) CheckIngest(finished *Ingest) []Violation {
 }
 
 // buildIngestLog returns the log of versions and the acknowledged writes.
-func (h *History) buildIngestLog(versions []wire.KeyValue) *changeLog {
-	l := &changeLog{History: h, timelines: map[string]*timeline{}, changes: map[wire.Revision]*change{}}
+func (h *History) buildIngestLog(versions []domain.KeyValue) *changeLog {
+	l := &changeLog{History: h, timelines: map[string]*timeline{}, changes: map[domain.Revision]*change{}}
 	versions = slices.Clone(versions)
 	for _, write := range h.writes {
 		line := l.getTimeline(write.request.Key)
@@ -75,7 +75,7 @@ func (h *History) buildIngestLog(versions []wire.KeyValue) *changeLog {
 			versions = append(versions, version)
 		}
 	}
-	slices.SortFunc(versions, func(a, b wire.KeyValue) int { return cmp.Compare(a.ModRevision, b.ModRevision) })
+	slices.SortFunc(versions, func(a, b domain.KeyValue) int { return cmp.Compare(a.ModRevision, b.ModRevision) })
 	for _, version := range versions {
 		l.addChange(version)
 	}

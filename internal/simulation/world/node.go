@@ -4,8 +4,9 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/rovana-cloud/kshard/internal/eventloop"
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
 // Node is one simulated process. It implements eventloop.Driver.
@@ -34,7 +35,7 @@ type Node struct {
 
 // StartNode starts a process with the given ID, after crashing any earlier one that is not
 // detached. Set up its components inside Run.
-func (w *World) StartNode(id wire.NodeID) *Node {
+func (w *World) StartNode(id domain.NodeID) *Node {
 	if previous := w.nodes[id]; previous != nil && !previous.isDetached {
 		previous.Crash()
 	}
@@ -121,7 +122,7 @@ func (n *Node) Pause(duration time.Duration) { n.pausedUntil = n.world.now + dur
 func (n *Node) GetTime() time.Duration { return n.world.now - n.origin }
 
 // Send implements eventloop.Driver.
-func (n *Node) Send(to wire.NodeID, envelope wire.Envelope) {
+func (n *Node) Send(to domain.NodeID, envelope wire.Envelope) {
 	if !n.isDown && !n.isDetached {
 		n.world.transmit(n, to, envelope)
 	}
@@ -154,4 +155,4 @@ func (n *Node) Halt(err error) {
 }
 
 // GetUnsentBytes implements eventloop.Driver. A simulated message leaves its node at once.
-func (n *Node) GetUnsentBytes(wire.NodeID) int { return 0 }
+func (n *Node) GetUnsentBytes(domain.NodeID) int { return 0 }

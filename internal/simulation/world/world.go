@@ -9,7 +9,9 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/rovana-cloud/kshard/internal/wire"
+	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
 // Conditions describe the network and the background threads. They may change at any time.
@@ -33,24 +35,24 @@ type Conditions struct {
 type World struct {
 	Conditions
 	// InitialVersion is the format version that nodes know to be active when they start. A real node starts
-	// with zero. The default, wire.MaxVersion, suits tests that run no catalog.
-	InitialVersion wire.Version
+	// with zero. The default, codec.MaxVersion, suits tests that run no catalog.
+	InitialVersion codec.Version
 	Random         *rand.Rand
 	// Logger receives the logs of nodes started later. The default discards them.
 	Logger *slog.Logger
 	// Filter, if set, drops each message for which it returns false.
-	Filter func(from, to wire.NodeID, message wire.Message) bool
+	Filter func(from, to domain.NodeID, message wire.Message) bool
 	// AlterMessage, if set, may modify the encoding of each message that is sent.
 	AlterMessage func(message wire.Message, data []byte)
 	// GetExtraDelay, if set, returns a further delay for each message that passed Filter. Later
 	// messages overtake one whose result is positive.
-	GetExtraDelay func(from, to wire.NodeID, message wire.Message) time.Duration
+	GetExtraDelay func(from, to domain.NodeID, message wire.Message) time.Duration
 
 	now          time.Duration
 	events       eventHeap
 	eventSerial  uint64
-	nodes        map[wire.NodeID]*Node
-	lastArrivals map[[2]wire.NodeID]time.Duration
+	nodes        map[domain.NodeID]*Node
+	lastArrivals map[[2]domain.NodeID]time.Duration
 }
 
 // New returns a world with a reliable network of about 0.3 ms latency.
@@ -60,8 +62,8 @@ func New(seed uint64) *World {
 			MinLatency: 100 * time.Microsecond, MaxLatency: 500 * time.Microsecond,
 			MaxBackgroundTime: 500 * time.Microsecond,
 		},
-		InitialVersion: wire.MaxVersion, Random: rand.New(rand.NewPCG(seed, 0)), Logger: slog.New(slog.DiscardHandler),
-		nodes: map[wire.NodeID]*Node{}, lastArrivals: map[[2]wire.NodeID]time.Duration{},
+		InitialVersion: codec.MaxVersion, Random: rand.New(rand.NewPCG(seed, 0)), Logger: slog.New(slog.DiscardHandler),
+		nodes: map[domain.NodeID]*Node{}, lastArrivals: map[[2]domain.NodeID]time.Duration{},
 	}
 }
 
@@ -104,12 +106,12 @@ func (w *World) Close() {
 	}
 }
 
-func (w *World) transmit(from *Node, to wire.NodeID, envelope wire.Envelope) {
+func (w *World) transmit(from *Node, to domain.NodeID, envelope wire.Envelope) {
 	id := from.Loop.ID
 	if id != to && (w.Random.Float64() < w.LossRate || (w.Filter != nil && !w.Filter(id, to, envelope.Message))) {
 		return
 	}
-	data, err := wire.AppendInVersion(nil, from.Loop.GetActiveVersion(), &envelope)
+	data, err := codec.AppendInVersion(nil, from.Loop.GetActiveVersion(), &envelope)
 	if err != nil {
 		from.Halt(fmt.Errorf("send %T: %w", envelope.Message, err))
 		return
@@ -125,7 +127,7 @@ func (w *World) transmit(from *Node, to wire.NodeID, envelope wire.Envelope) {
 			return
 		}
 		var received wire.Envelope
-		if err := wire.Decode(data, &received); err != nil {
+		if err := codec.Decode(data, &received); err != nil {
 			panic(err)
 		}
 		recipient.Run(func() {
@@ -145,7 +147,7 @@ func (w *World) transmit(from *Node, to wire.NodeID, envelope wire.Envelope) {
 }
 
 // reportRefusal tells sender what a refused connection to peer would tell it.
-func (w *World) reportRefusal(sender *Node, peer wire.NodeID, peerClusterID uint64) {
+func (w *World) reportRefusal(sender *Node, peer domain.NodeID, peerClusterID uint64) {
 	w.Schedule(w.MaxLatency, func() {
 		sender.Run(func() {
 			sender.Loop.ReportPeerCluster(peer, peerClusterID)
@@ -154,12 +156,12 @@ func (w *World) reportRefusal(sender *Node, peer wire.NodeID, peerClusterID uint
 	})
 }
 
-func (w *World) drawLatency(from, to wire.NodeID) time.Duration {
+func (w *World) drawLatency(from, to domain.NodeID) time.Duration {
 	latency := w.DrawDuration(w.MinLatency, w.MaxLatency)
 	if w.Random.Float64() < w.DelayRate {
 		return latency + w.DrawDuration(0, w.MaxDelay)
 	}
-	link := [2]wire.NodeID{from, to}
+	link := [2]domain.NodeID{from, to}
 	w.lastArrivals[link] = max(w.lastArrivals[link], w.now+latency)
 	return w.lastArrivals[link] - w.now
 }

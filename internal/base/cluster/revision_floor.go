@@ -1,0 +1,31 @@
+package cluster
+
+import (
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+)
+
+const (
+	// RevisionJump exceeds what a cluster can have issued since its last known revision: it lasts
+	// 45 days at 35,000 writes per second, each of which takes 8 revisions.
+	RevisionJump domain.Revision = 1 << 40
+	// revisionsPerMicrosecond is the consumption at 250,000 writes per second. The supported range
+	// lasts 71 years from revisionEpoch.
+	revisionsPerMicrosecond = 2
+)
+
+var revisionEpoch = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+// ComputeRestoreFloor is ComputeRevisionFloor for a backup. It grows with the backup's age, since a cluster that
+// was itself restored or recovered may be ahead of the clock, and two restores must not share their revisions.
+func ComputeRestoreFloor(ceiling domain.Revision, backupTime, now time.Time) domain.Revision {
+	age := max(min(now.Sub(backupTime), now.Sub(revisionEpoch)), 0)
+	return ComputeRevisionFloor(ceiling+domain.Revision(age.Microseconds()*revisionsPerMicrosecond), now)
+}
+
+// ComputeRevisionFloor returns the revision above which a cluster continues after a restore or the loss of its
+// catalog. The term that grows with time keeps it above clusters that were restored or recovered earlier.
+func ComputeRevisionFloor(lastKnown domain.Revision, now time.Time) domain.Revision {
+	return max(lastKnown+RevisionJump, domain.Revision(now.Sub(revisionEpoch).Microseconds()*revisionsPerMicrosecond))
+}

@@ -1,0 +1,67 @@
+package cluster
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+)
+
+const (
+	// MaxSequencerMembers bounds the members of an epoch, and so the voters of the catalog.
+	MaxSequencerMembers = 8
+	// CeilingStep is how far one member start or one raise moves the ceiling. It lasts over five
+	// minutes at 100,000 writes per second, and MaxRevision allows 33 million steps.
+	CeilingStep domain.Revision = 1 << 28
+	// MaxRevision bounds the ceiling, so that every revision is exact as a float64.
+	MaxRevision domain.Revision = 1<<53 - 1
+)
+
+// SequencerMember is one member of an epoch. Only a process on Node that has Disk may run it.
+type SequencerMember struct {
+	Node domain.NodeID `json:"node"`
+	Disk domain.DiskID `json:"disk"`
+	// HasStarted reports that some process may have run the member in this epoch.
+	HasStarted bool `json:"has_started,omitempty"`
+}
+
+// Sequencer is the durable state of the revision sequencer.
+type Sequencer struct {
+	// Epoch numbers the membership. It is zero only in an empty State.
+	Epoch uint64 `json:"epoch"`
+	// Members is sorted by Node. A member's index and identity are constant within an epoch.
+	Members []SequencerMember `json:"members"`
+	// IsSealed makes the catalog refuse the starts and raises of Epoch.
+	IsSealed bool `json:"is_sealed,omitempty"`
+	// Base is positive, and at or above every counter of every earlier epoch.
+	Base domain.Revision `json:"base"`
+	// Ceiling is at or above every counter. It never decreases.
+	Ceiling domain.Revision `json:"ceiling"`
+	// HasBounds makes the members refuse allocations that do not declare their keys, and report the
+	// bounds of keys. It is constant within an epoch, and never cleared.
+	HasBounds bool `json:"has_bounds,omitempty" since:"3"`
+}
+
+// SupportsBounds reports whether a new epoch has Sequencer.HasBounds.
+func (s *State) SupportsBounds() bool { return s.GetFormatVersion() >= codec.Version3 }
+
+// ListSequencerCandidates returns the members that the sequencer should have: one for each catalog
+// replica that is not leaving, sorted by Node.
+func (s *State) ListSequencerCandidates() []SequencerMember {
+	var members []SequencerMember
+	if shard := s.FindShard(domain.CatalogShard); shard != nil {
+		for _, replica := range shard.Replicas {
+			if !replica.IsLeaving {
+				members = append(members, SequencerMember{Node: replica.ID.GetNode(), Disk: replica.Disk})
+			}
+		}
+	}
+	slices.SortFunc(members, func(a, b SequencerMember) int { return cmp.Compare(a.Node, b.Node) })
+	return members
+}
+
+// HasSameIdentity reports whether both members are bound to the same node and disk.
+func (m SequencerMember) HasSameIdentity(other SequencerMember) bool {
+	return m.Node == other.Node && m.Disk == other.Disk
+}

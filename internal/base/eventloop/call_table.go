@@ -1,0 +1,75 @@
+package eventloop
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+)
+
+// A call's ID is a serial number, which may wrap, above slotBits bits for its slot. Memory limits
+// keep a process far below 2^slotBits pending calls.
+const slotBits = 22
+
+// call is a request that waits for its reply.
+type call struct {
+	id       uint64
+	to       domain.NodeID
+	deadline time.Duration
+	// done is nil in a free slot.
+	done func(wire.Message, error)
+}
+
+// callTable holds the pending calls without hashing and without an allocation for each.
+type callTable struct {
+	slots      []call
+	freeSlots  []int
+	lastSerial uint64
+}
+
+// addCall returns the ID of added, which is not zero.
+func (t *callTable) addCall(added call) uint64 {
+	if len(t.freeSlots) == 0 {
+		t.freeSlots, t.slots = append(t.freeSlots, len(t.slots)), append(t.slots, call{})
+	}
+	last := len(t.freeSlots) - 1
+	slot := t.freeSlots[last]
+	t.freeSlots = t.freeSlots[:last]
+	t.lastSerial++
+	added.id = t.lastSerial<<slotBits | uint64(slot+1)
+	t.slots[slot] = added
+	return added.id
+}
+
+// removeCall returns the callback of the pending call id to node, or nil if there is none.
+func (t *callTable) removeCall(id uint64, node domain.NodeID) (done func(wire.Message, error)) {
+	slot := id&(1<<slotBits-1) - 1
+	if slot >= uint64(len(t.slots)) || t.slots[slot].id != id || t.slots[slot].to != node {
+		return nil
+	}
+	done, t.slots[slot] = t.slots[slot].done, call{}
+	t.freeSlots = append(t.freeSlots, int(slot))
+	return done
+}
+
+// listCalls returns copies of the selected calls, oldest first.
+func (t *callTable) listCalls(isSelected func(*call) bool) (selected []call) {
+	for index := range t.slots {
+		if pending := &t.slots[index]; pending.done != nil && isSelected(pending) {
+			selected = append(selected, *pending)
+		}
+	}
+	slices.SortFunc(selected, func(a, b call) int { return cmp.Compare(a.id, b.id) })
+	return selected
+}
+
+func (t *callTable) findEarliestDeadline() (deadline time.Duration, hasCall bool) {
+	for index := range t.slots {
+		if pending := &t.slots[index]; pending.done != nil && (!hasCall || pending.deadline < deadline) {
+			deadline, hasCall = pending.deadline, true
+		}
+	}
+	return deadline, hasCall
+}

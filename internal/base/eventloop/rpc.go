@@ -1,0 +1,112 @@
+package eventloop
+
+import (
+	"cmp"
+	"errors"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+)
+
+// The errors of a call. With either, the request may or may not have been executed.
+var (
+	ErrTimeout      = errors.New("no reply before the timeout")
+	ErrDisconnected = errors.New("connection to the node was lost or refused")
+)
+
+// minExpiryInterval bounds how often a loop scans its calls while many of them time out.
+const minExpiryInterval = time.Millisecond
+
+// Caller identifies the sender of a message, for Reply.
+type Caller struct {
+	Node domain.NodeID
+	// relay is the node that forwarded the request and passes the reply back, or zero.
+	relay  domain.NodeID
+	CallID uint64
+}
+
+// Handle makes handler receive every message of type M. Messages without a handler are dropped.
+func Handle[M wire.Message](l *Loop, handler func(Caller, M)) {
+	var zero M
+	l.handlers[zero.GetKind()] = func(caller Caller, message wire.Message) { handler(caller, message.(M)) }
+}
+
+// Notify sends a one-way message.
+func (l *Loop) Notify(to domain.NodeID, message wire.Message) {
+	l.Send(to, wire.Envelope{Message: message})
+}
+
+// Reply answers a call. It does nothing for a one-way message.
+func (l *Loop) Reply(caller Caller, message wire.Message) {
+	if caller.CallID != 0 {
+		l.Send(cmp.Or(caller.relay, caller.Node), wire.Envelope{CallID: caller.CallID, IsReply: true, Message: message})
+	}
+}
+
+// Call sends request and later runs done exactly once, with the first reply or an error.
+func (l *Loop) Call(to domain.NodeID, request wire.Message, timeout time.Duration, done func(wire.Message, error)) {
+	deadline := l.GetTime() + timeout
+	id := l.calls.addCall(call{to: to, deadline: deadline, done: done})
+	l.scheduleCallExpiry(deadline)
+	l.Send(to, wire.Envelope{CallID: id, Message: request})
+}
+
+// scheduleCallExpiry makes expireCalls run at deadline or earlier. Nearly all calls end long before
+// their timeout, so they share one timer.
+func (l *Loop) scheduleCallExpiry(deadline time.Duration) {
+	if !l.callTimer.IsPending() || deadline < l.callTimer.deadline {
+		l.callTimer.Stop()
+		l.callTimer = l.RunAfter(deadline-l.GetTime(), l.expireCalls)
+	}
+}
+
+func (l *Loop) expireCalls() {
+	now := l.GetTime()
+	l.failCalls(ErrTimeout, l.calls.listCalls(func(pending *call) bool { return pending.deadline <= now }))
+	if deadline, hasCall := l.calls.findEarliestDeadline(); hasCall {
+		l.scheduleCallExpiry(max(deadline, now+minExpiryInterval))
+	}
+}
+
+func (l *Loop) failCalls(err error, failed []call) {
+	for _, pending := range failed {
+		l.finishCall(pending.id, pending.to, nil, err)
+	}
+}
+
+func (l *Loop) finishCall(id uint64, from domain.NodeID, reply wire.Message, err error) {
+	if done := l.calls.removeCall(id, from); done != nil {
+		done(reply, err)
+	}
+}
+
+// AddDisconnectListener calls listener when a connection to a node is lost or refused. This is a
+// hint for fast failover: the node may be alive, and a failed node may cause no notification.
+func (l *Loop) AddDisconnectListener(listener func(domain.NodeID)) {
+	l.disconnectListeners = append(l.disconnectListeners, listener)
+}
+
+// Deliver dispatches a received message. Only a driver calls it.
+func (l *Loop) Deliver(from domain.NodeID, envelope wire.Envelope) {
+	if from != l.ID {
+		l.RaiseActiveVersion(envelope.Version)
+	}
+	if envelope.IsReply {
+		l.finishCall(envelope.CallID, from, envelope.Message, nil)
+	} else if forwarded, ok := envelope.Message.(*forwardRequest); ok {
+		l.handleForwardRequest(Caller{Node: from, CallID: envelope.CallID}, forwarded)
+	} else if handler := l.handlers[envelope.Message.GetKind()]; handler != nil {
+		handler(Caller{Node: from, CallID: envelope.CallID}, envelope.Message)
+	}
+}
+
+// DeliverDisconnect notifies the listeners and fails the pending calls to node. Only a driver
+// calls it.
+func (l *Loop) DeliverDisconnect(node domain.NodeID) {
+	failed := l.calls.listCalls(func(pending *call) bool { return pending.to == node })
+	for _, listener := range l.disconnectListeners {
+		listener(node)
+	}
+	l.failCalls(ErrDisconnected, failed)
+}

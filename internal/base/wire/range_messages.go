@@ -1,0 +1,242 @@
+package wire
+
+import (
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+)
+
+// MaxPageBytes caps MaxBytes in ScanRequest and ChangesRequest. A reply holds at least one item,
+// and may exceed MaxBytes by its last item.
+const MaxPageBytes = 1 << 20
+
+// MaxSmallLimit is the highest limit of a scan that takes priority over larger ones, whatever its span.
+const MaxSmallLimit = 64
+
+// Timing of feeds.
+const (
+	// FeedHeartbeatInterval is the longest gap between updates while the replica hears a leader.
+	FeedHeartbeatInterval = 500 * time.Millisecond
+	// FeedLifetime is how long a replica keeps a feed after its last Subscribe.
+	FeedLifetime = 15 * time.Second
+)
+
+// ScanRequest asks any replica for the live keys of Span at Revision, in key order. The replica
+// first has Revision closed, so the sequencer must already have reached it.
+type ScanRequest struct {
+	Target
+	Span     keyspace.Span
+	Revision domain.Revision
+	// Limit is the maximum number of keys. Zero returns none.
+	Limit    int64
+	MaxBytes int64
+	KeysOnly bool
+	// WithCount requests the exact number of live keys in all of Span.
+	WithCount bool
+	// IsContinuation is unused, but part of the released encoding.
+	IsContinuation bool
+	// Closed makes the replica also wait until it has closed this revision.
+	Closed domain.Revision
+	// SkipCount is the number of live keys at the start of Span that the reply omits. It must be
+	// zero if WithCount is set.
+	SkipCount int64
+}
+
+// Code implements codec.Coder.
+func (m *ScanRequest) Code(c *codec.Codec) {
+	codec.CodeInt(c, &m.Shard)
+	c.CodeSpan(&m.Span)
+	codec.CodeInt(c, &m.Revision)
+	codec.CodeInt(c, &m.Limit)
+	codec.CodeInt(c, &m.MaxBytes)
+	c.CodeBool(&m.KeysOnly)
+	c.CodeBool(&m.WithCount)
+	c.CodeBool(&m.IsContinuation)
+	codec.CodeInt(c, &m.Closed)
+	codec.CodeInt(c, &m.SkipCount)
+}
+
+// GetKind implements Message.
+func (*ScanRequest) GetKind() Kind { return 10 }
+
+// ScanReply answers a ScanRequest.
+type ScanReply struct {
+	Header
+	KeyValues []domain.KeyValue
+	// HasMore reports whether Span has a live key after KeyValues. It is unset if Limit is zero.
+	HasMore bool
+	Count   int64
+	// Elapsed is the shard's elapsed time, the base of each Deadline.
+	Elapsed time.Duration
+}
+
+// GetNextKey returns the lowest key after KeyValues, which must not be empty.
+func (m *ScanReply) GetNextKey() string { return m.KeyValues[len(m.KeyValues)-1].Key + "\x00" }
+
+// ConvertDeadlines replaces each Deadline with the remaining TTL, which is positive even if overdue.
+func (m *ScanReply) ConvertDeadlines() {
+	for index := range m.KeyValues {
+		if kv := &m.KeyValues[index]; kv.Deadline != 0 {
+			kv.Deadline = max(kv.Deadline-m.Elapsed, 1)
+		}
+	}
+	m.Elapsed = 0
+}
+
+// Code implements codec.Coder.
+func (m *ScanReply) Code(c *codec.Codec) {
+	m.Header.Code(c)
+	codec.CodeList(c, &m.KeyValues, (*domain.KeyValue).Code)
+	c.CodeBool(&m.HasMore)
+	codec.CodeInt(c, &m.Count)
+	codec.CodeInt(c, &m.Elapsed)
+}
+
+// GetKind implements Message.
+func (*ScanReply) GetKind() Kind { return 11 }
+
+// MarkBulk implements BulkMessage.
+func (*ScanReply) MarkBulk() {}
+
+// ChangesRequest asks any replica for the stored events of Span with revisions above After.
+type ChangesRequest struct {
+	Target
+	Span  keyspace.Span
+	After domain.Revision
+	// Through, if positive, is the highest revision to return.
+	Through domain.Revision
+	// Closed makes the replica wait until it has closed this revision, which the sequencer must
+	// already have reached. With zero, a lagging replica may reply with Through equal to After.
+	Closed domain.Revision
+	// CompactRevision is the caller's view of the catalog. The reply has StatusCompacted if Span
+	// has or may have had an event above After and below this or the shard's own value.
+	CompactRevision domain.Revision
+	MaxBytes        int64
+	// IsUrgent marks a read that replaces the events of a feed. It does not wait behind lists.
+	IsUrgent bool
+}
+
+// Code implements codec.Coder.
+func (m *ChangesRequest) Code(c *codec.Codec) {
+	codec.CodeInt(c, &m.Shard)
+	c.CodeSpan(&m.Span)
+	codec.CodeInt(c, &m.After)
+	codec.CodeInt(c, &m.Through)
+	codec.CodeInt(c, &m.Closed)
+	codec.CodeInt(c, &m.CompactRevision)
+	codec.CodeInt(c, &m.MaxBytes)
+	if c.HasVersion(codec.Version3) {
+		c.CodeBool(&m.IsUrgent)
+	}
+}
+
+// GetKind implements Message.
+func (*ChangesRequest) GetKind() Kind { return 12 }
+
+// ChangesReply holds all events of the span in (After, Through], in revision order.
+type ChangesReply struct {
+	Header
+	Events  []domain.Event
+	Through domain.Revision
+	// HasMore reports whether a limit, rather than the requested or closed revision, determined Through.
+	HasMore bool
+	// CompactRevision accompanies StatusCompacted and is above After+1.
+	CompactRevision domain.Revision
+}
+
+// Code implements codec.Coder.
+func (m *ChangesReply) Code(c *codec.Codec) {
+	m.Header.Code(c)
+	codec.CodeList(c, &m.Events, (*domain.Event).Code)
+	codec.CodeInt(c, &m.Through)
+	c.CodeBool(&m.HasMore)
+	codec.CodeInt(c, &m.CompactRevision)
+}
+
+// GetKind implements Message.
+func (*ChangesReply) GetKind() Kind { return 13 }
+
+// MarkBulk implements BulkMessage.
+func (*ChangesReply) MarkBulk() {}
+
+// Subscribe opens or renews a live feed on any replica. It is one-way and idempotent. A new feed
+// starts at the replica's closed revision, with an immediate update; older events come from
+// ChangesRequest.
+type Subscribe struct {
+	Target
+	// Feed is unique for the sending node, across restarts too.
+	Feed uint64
+	Span keyspace.Span
+	// Demand requests an update with Through at or above this revision, which the sequencer must
+	// already have reached. The replica remembers the highest demand.
+	Demand domain.Revision
+	// IsContinuous requests an update whenever the replica's closed revision rises.
+	IsContinuous bool
+	// IsOptional, in the message that opens the feed, states that another replica can serve it. A
+	// replica that sends too many events refuses or ends such a feed with StatusBusy.
+	IsOptional bool
+}
+
+// Code implements codec.Coder.
+func (m *Subscribe) Code(c *codec.Codec) {
+	codec.CodeInt(c, &m.Shard)
+	codec.CodeInt(c, &m.Feed)
+	c.CodeSpan(&m.Span)
+	codec.CodeInt(c, &m.Demand)
+	c.CodeBool(&m.IsContinuous)
+	c.CodeBool(&m.IsOptional)
+}
+
+// GetKind implements Message.
+func (*Subscribe) GetKind() Kind { return 14 }
+
+// Unsubscribe closes a feed. It is one-way.
+type Unsubscribe struct {
+	Target
+	Feed uint64
+}
+
+// Code implements codec.Coder.
+func (m *Unsubscribe) Code(c *codec.Codec) {
+	codec.CodeInt(c, &m.Shard)
+	codec.CodeInt(c, &m.Feed)
+}
+
+// GetKind implements Message.
+func (*Unsubscribe) GetKind() Kind { return 15 }
+
+// FeedUpdate holds all events of the feed's span in (After, Through], in revision order. It is
+// one-way and may be lost, which shows as an After above the previous Through. A replica sends one
+// when there are events, when a demand is met and as a heartbeat. A status other than StatusOK ends
+// the feed, and the other fields are then zero.
+type FeedUpdate struct {
+	Header
+	Feed    uint64
+	After   domain.Revision
+	Through domain.Revision
+	Events  []domain.Event
+}
+
+// Code implements codec.Coder.
+func (m *FeedUpdate) Code(c *codec.Codec) {
+	m.Header.Code(c)
+	codec.CodeInt(c, &m.Feed)
+	codec.CodeInt(c, &m.After)
+	codec.CodeInt(c, &m.Through)
+	codec.CodeList(c, &m.Events, (*domain.Event).Code)
+}
+
+// GetKind implements Message.
+func (*FeedUpdate) GetKind() Kind { return 16 }
+
+func init() {
+	Register[ScanRequest]()
+	Register[ScanReply]()
+	Register[ChangesRequest]()
+	Register[ChangesReply]()
+	Register[Subscribe]()
+	Register[Unsubscribe]()
+	Register[FeedUpdate]()
+}

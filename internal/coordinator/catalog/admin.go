@@ -1,0 +1,72 @@
+package catalog
+
+import (
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+)
+
+// adminReplyLifetime is how long the leader keeps a reply to answer copies of its request.
+const adminReplyLifetime = 10 * time.Second
+
+// AdminHandler serves one admin request on the catalog leader, in a task that is cancelled when
+// leadership ends. The next leader then gets the request again. The caller receives the text of
+// the error, and errors.Is still matches the errors of this package.
+type AdminHandler func(task *eventloop.Task, method string, body []byte) ([]byte, error)
+
+type adminCall struct {
+	pendingCall
+	task *eventloop.Task
+	// reply is nil while task runs.
+	reply *adminReply
+}
+
+// SetAdminHandler installs the handler that this node runs while it leads the catalog.
+func (c *Client) SetAdminHandler(handler AdminHandler) { c.adminHandler = handler }
+
+// CallAdmin runs the AdminHandler of the catalog leader and returns its result, or ErrUnavailable
+// after timeout. On a reply, the local View includes the changes that the handler made.
+func (c *Client) CallAdmin(task *eventloop.Task, method string, body []byte, timeout time.Duration) ([]byte, error) {
+	request := &adminRequest{position: c.getPosition(), ID: c.newRequestID(), Method: method, Body: body}
+	reply, err := callLeader[*adminReply](c, task, request, timeout)
+	if err != nil {
+		return nil, err
+	}
+	c.applyDelta(&reply.Delta)
+	return reply.Body, reply.Outcome.getError()
+}
+
+func (c *Client) handleAdmin(caller eventloop.Caller, request *adminRequest) {
+	l := c.findLeader(caller, request.position)
+	if l == nil {
+		return
+	}
+	call := l.adminCalls[request.ID]
+	if call == nil {
+		call = &adminCall{}
+		call.task = c.loop.StartTask(func(task *eventloop.Task) { l.runAdminHandler(task, request, call) })
+		l.adminCalls[request.ID] = call
+	}
+	call.pendingCall = pendingCall{caller: caller, from: request.position}
+	if call.reply != nil {
+		c.loop.Reply(caller, call.reply)
+	}
+}
+
+func (l *leader) runAdminHandler(task *eventloop.Task, request *adminRequest, call *adminCall) {
+	// A deposed leader must not answer from its stale state.
+	task.Wait(l.machine.group.Confirm)
+	c := l.client
+	var body []byte
+	err := newError(ErrInvalid, "node %d leads the catalog but has no handler for admin method %q", c.loop.ID, request.Method)
+	if c.adminHandler != nil {
+		body, err = c.adminHandler(task, request.Method, request.Body)
+	}
+	call.reply = &adminReply{
+		Header: l.machine.group.GetHeader(wire.StatusOK), Outcome: newErrorOutcome(err),
+		Body: body, Delta: l.machine.publisher.buildDelta(call.from),
+	}
+	c.loop.Reply(call.caller, call.reply)
+	c.loop.RunAfter(adminReplyLifetime, func() { delete(l.adminCalls, request.ID) })
+}

@@ -1,0 +1,182 @@
+package catalog
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/sequencer"
+)
+
+// Host is the part of *raftgroup.Host that the catalog uses.
+type Host interface {
+	sequencer.Disk
+	GetValue(key string) []byte
+	SetValue(key string, value []byte, done func())
+	Bootstrap(shard domain.ShardID, id domain.ReplicaID, founders []domain.ReplicaID, seed []byte)
+}
+
+// Options configure a Client.
+type Options struct {
+	// Node holds the node's roles, addresses and zone. The client sets ID and Disk.
+	Node cluster.Node
+	// Coordinators are the configured coordinators, in any order. All founders of a cluster must
+	// have the same list. Afterward, one reachable entry suffices.
+	Coordinators []domain.NodeID
+	// OtherNodes are further configured nodes. A cluster is not founded if one of them knows one.
+	// DisklessNodes are those of them that are only gateways.
+	OtherNodes, DisklessNodes []domain.NodeID
+	// KeyPrefix and Settings take effect only if this node founds the cluster.
+	KeyPrefix string
+	Settings  cluster.Settings
+	// MaxVersion is the highest format version to whose activation the node agrees. Zero selects codec.MaxVersion.
+	MaxVersion codec.Version
+	// Host is the node's *raftgroup.Host, or a nil interface for a node without a disk.
+	Host Host
+	// Sequencer is the node's sequencer client. A coordinator needs it.
+	Sequencer *sequencer.Client
+	// GetReport, if set, returns the contents of the next heartbeat.
+	GetReport func() Report
+}
+
+func (o *Options) validate() error {
+	switch {
+	case len(o.Coordinators) == 0 || len(o.Coordinators) > cluster.MaxSequencerMembers:
+		return fmt.Errorf("%d coordinators are configured; configure 1 to %d", len(o.Coordinators), cluster.MaxSequencerMembers)
+	case o.MaxVersion < codec.MinActiveVersion || o.MaxVersion > codec.MaxVersion:
+		return fmt.Errorf("the maximum format version is %d; use %d to %d", o.MaxVersion, codec.MinActiveVersion, codec.MaxVersion)
+	case len(o.Node.Roles) == 0:
+		return errors.New("the node has no role")
+	case !o.Node.HasRole(cluster.RoleCoordinator):
+		return nil
+	case o.Host == nil || o.Sequencer == nil:
+		return errors.New("a coordinator needs Options.Host and Options.Sequencer")
+	}
+	return o.Settings.Validate()
+}
+
+// Client is a node's access to the catalog.
+type Client struct {
+	loop      *eventloop.Loop
+	view      *cluster.View
+	options   Options
+	startTime time.Duration
+	// changed is broadcast when the view or the disk changes.
+	changed eventloop.Signal
+
+	// clusterID is zero until the node has seen a state, and then equals that of the loop.
+	clusterID uint64
+	// founding is the record that this node created or adopted, or nil.
+	founding *foundCluster
+	// reportedClusterID is the cluster of the last request that named one. It forbids founding.
+	reportedClusterID uint64
+	nextWarningTime   time.Duration
+
+	lastRequestID domain.RequestID
+	// leaderHint is the node that answered last as the leader, or zero.
+	leaderHint domain.NodeID
+	// leaderTerm is the highest term with a leader in any answer. A follower with a lower one names a former leader.
+	leaderTerm uint64
+	// interruptPolls holds, for each polling task, a function that abandons its current poll.
+	interruptPolls []func()
+
+	// machine and leader are nil unless the node has a catalog replica, and unless that leads.
+	machine *machine
+	leader  *leader
+	// triggerPublish defers publishLocalState, since listeners call back into the replication host.
+	triggerPublish      func()
+	announcedLeader     *leader
+	leadershipListeners []func(bool)
+	adminHandler        AdminHandler
+}
+
+// NewClient starts the node's client, which publishes every state that it learns to view. On a
+// coordinator it also starts the sequencer member. A node has exactly one client.
+func NewClient(loop *eventloop.Loop, view *cluster.View, options Options) (*Client, error) {
+	options.Node.ID, options.MaxVersion = loop.ID, cmp.Or(options.MaxVersion, codec.MaxVersion)
+	options.Coordinators = slices.Compact(slices.Sorted(slices.Values(options.Coordinators)))
+	if err := options.validate(); err != nil {
+		return nil, err
+	}
+	c := &Client{loop: loop, view: view, options: options, startTime: loop.GetTime(), lastRequestID: domain.RequestID{Session: loop.Random.Uint64()}}
+	c.triggerPublish = loop.NewTrigger(c.publishLocalState)
+	if options.Host != nil {
+		if err := c.loadMembership(); err != nil {
+			return nil, err
+		}
+		loop.AddVersionListener(c.saveMembership)
+		options.Host.AddDiskListener(func() {
+			c.saveMembership()
+			c.changed.Broadcast()
+		})
+	}
+	eventloop.Handle(loop, c.handleProbe)
+	eventloop.Handle(loop, c.handlePoll)
+	eventloop.Handle(loop, c.handleExecute)
+	eventloop.Handle(loop, c.handleHeartbeat)
+	eventloop.Handle(loop, c.handleAdmin)
+	if options.Node.HasRole(cluster.RoleCoordinator) {
+		sequencer.StartMember(loop, view, c, options.Host)
+		loop.StartTask(c.bootstrapCluster)
+	}
+	startClusterCheck(loop, view, options)
+	loop.RunOnceJoined(func() {
+		c.startPolling()
+		loop.StartTask(c.maintainRegistration)
+		loop.StartTask(c.sendHeartbeats)
+	})
+	return c, nil
+}
+
+func (c *Client) getPosition() position {
+	return position{ClusterID: c.clusterID, Version: c.view.GetState().Version}
+}
+
+// describeNode returns the record that the catalog should have for this node.
+func (c *Client) describeNode() cluster.Node {
+	node := c.options.Node
+	if c.options.Host != nil {
+		node.Disk = c.options.Host.GetDisk()
+	}
+	return node
+}
+
+func isSameRegistration(a, b *cluster.Node) bool {
+	return a.Disk == b.Disk && a.PeerAddress == b.PeerAddress && a.ClientAddress == b.ClientAddress &&
+		a.Zone == b.Zone && slices.Equal(a.Roles, b.Roles)
+}
+
+// IsRegistered reports whether the local View lists this node with its current disk and addresses.
+func (c *Client) IsRegistered() bool {
+	node, current := c.describeNode(), c.view.GetState().FindNode(c.loop.ID)
+	return current != nil && isSameRegistration(current, &node)
+}
+
+func (c *Client) maintainRegistration(task *eventloop.Task) {
+	wasRegistered := false
+	for {
+		state, node := c.view.GetState(), c.describeNode()
+		current, isRegistered := state.FindNode(node.ID), c.IsRegistered()
+		wasRegistered = wasRegistered || isRegistered
+		isRemoved := wasRegistered && current == nil
+		if state.Version == 0 || (c.options.Host != nil && node.Disk == 0) || isRegistered || isRemoved {
+			c.changed.Wait(task, time.Minute)
+			continue
+		}
+		if current != nil {
+			node.RegistrationVersion = current.RegistrationVersion
+		}
+		if _, err := c.Execute(task, registerNode{Node: node}); err != nil {
+			c.loop.Logger.Warn("node registration will be retried", "error", err)
+		} else {
+			wasRegistered = true
+		}
+		task.Sleep(maxRetryDelay)
+	}
+}

@@ -1,0 +1,56 @@
+package catalog
+
+import (
+	"encoding/json"
+	"errors"
+
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/raftgroup"
+	"github.com/rovana-cloud/kshard/internal/storage/engine"
+)
+
+// DetachedMachine implements raftgroup.DetachedMachine for the catalog.
+type DetachedMachine struct {
+	db    *engine.DB
+	store *store
+}
+
+// OpenDetachedMachine opens the catalog in db.
+func OpenDetachedMachine(db *engine.DB) (*DetachedMachine, error) {
+	loaded, _, err := loadStore(db)
+	return &DetachedMachine{db: db, store: loaded}, err
+}
+
+// GetState returns the applied state.
+func (m *DetachedMachine) GetState() *cluster.State { return m.store.state }
+
+// Apply implements raftgroup.Applier.
+func (m *DetachedMachine) Apply(batch *engine.Batch, entry raftgroup.Entry) (any, error) {
+	return (&machine{store: m.store}).Apply(batch, entry)
+}
+
+// AdoptSeed stores seed, a cluster.State as JSON, in an empty database.
+func (m *DetachedMachine) AdoptSeed(seed []byte) error {
+	state := &cluster.State{}
+	if err := json.Unmarshal(seed, state); err != nil {
+		return err
+	}
+	batch := m.db.NewBatch()
+	writeRecords(batch, diffStates(m.store.state, state))
+	return errors.Join(batch.Commit(), batch.Close())
+}
+
+// ReadClusterID returns the cluster that disk belongs to, or zero.
+func ReadClusterID(disk *raftgroup.OfflineStore) (id uint64, err error) {
+	var joined membershipRecord
+	if data := disk.GetValue(membershipKey); data != nil {
+		err = decodeVersioned(data, &joined)
+	}
+	return joined.ClusterID, err
+}
+
+// SetClusterID makes disk belong to the cluster id, in which version is active.
+func SetClusterID(disk *raftgroup.OfflineStore, id uint64, version codec.Version) {
+	disk.SetValue(membershipKey, encodeVersioned(&membershipRecord{ClusterID: id, FormatVersion: version}))
+}

@@ -1,0 +1,106 @@
+package catalog
+
+import (
+	"slices"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+)
+
+const (
+	executeTimeout = 10 * time.Second
+	minRetryDelay  = 5 * time.Millisecond
+	maxRetryDelay  = 200 * time.Millisecond
+)
+
+// Execute applies command at most once, through the catalog leader. Unless it returns
+// ErrUnavailable, which takes up to 10 seconds, the local View then includes the state that the
+// command produced or that refused it.
+func (c *Client) Execute(task *eventloop.Task, command Command) (Result, error) {
+	name, body, err := encodeCommand(command)
+	if err != nil {
+		return Result{}, err
+	}
+	deadline := c.loop.GetTime() + executeTimeout
+	for c.view.GetState().Version == 0 {
+		if !c.changed.Wait(task, deadline-c.loop.GetTime()) {
+			return Result{}, ErrUnavailable
+		}
+	}
+	from := c.getPosition()
+	request := &executeRequest{position: from, Proposal: proposal{ID: c.newRequestID(), Since: from.Version, Name: name, Body: body}}
+	reply, err := callLeader[*executeReply](c, task, request, deadline-c.loop.GetTime())
+	if err != nil {
+		return Result{}, err
+	}
+	if c.applyDelta(&reply.Delta); c.view.GetState().Version < reply.Outcome.Version {
+		return Result{}, ErrUnavailable
+	}
+	return Result{Version: reply.Outcome.Version, Value: reply.Outcome.Value}, reply.Outcome.getError()
+}
+
+// Compact requests the compaction of the history below revision, which the caller has checked
+// against a fresh sequencer read. It takes effect once revision is Settings.MinRetention old. The
+// error is ErrAlreadyCompacted if revision is not above every earlier request and compaction.
+func (c *Client) Compact(task *eventloop.Task, revision domain.Revision) error {
+	_, err := c.Execute(task, requestCompaction{Revision: revision})
+	return err
+}
+
+// StartMember implements sequencer.Catalog.
+func (c *Client) StartMember(task *eventloop.Task, epoch uint64, member cluster.SequencerMember) (domain.Revision, error) {
+	result, err := c.Execute(task, startMember{Epoch: epoch, Member: member})
+	return domain.Revision(result.Value), err
+}
+
+// RaiseCeiling implements sequencer.Catalog.
+func (c *Client) RaiseCeiling(task *eventloop.Task, epoch uint64, counter domain.Revision) error {
+	_, err := c.Execute(task, raiseCeiling{Epoch: epoch, Counter: counter})
+	return err
+}
+
+// SealEpoch implements sequencer.Catalog.
+func (c *Client) SealEpoch(task *eventloop.Task, epoch uint64) error {
+	_, err := c.Execute(task, sealEpoch{Epoch: epoch})
+	return err
+}
+
+// OpenEpoch implements sequencer.Catalog.
+func (c *Client) OpenEpoch(task *eventloop.Task, previous uint64) error {
+	_, err := c.Execute(task, openEpoch{Previous: previous})
+	return err
+}
+
+func (c *Client) newRequestID() domain.RequestID {
+	c.lastRequestID.Number++
+	return c.lastRequestID
+}
+
+// listCoordinators returns the configured coordinators and the known catalog replicas, sorted.
+func (c *Client) listCoordinators() []domain.NodeID {
+	nodes := slices.Clone(c.options.Coordinators)
+	if group := c.view.GetState().FindShard(domain.CatalogShard); group != nil {
+		for _, replica := range group.Replicas {
+			nodes = append(nodes, replica.ID.GetNode())
+		}
+	}
+	slices.Sort(nodes)
+	return slices.Compact(nodes)
+}
+
+// selectCoordinator returns the coordinator after previous, or a random one if previous is none.
+func (c *Client) selectCoordinator(previous domain.NodeID) domain.NodeID {
+	nodes := c.listCoordinators()
+	if index := slices.Index(nodes, previous); index >= 0 {
+		return nodes[(index+1)%len(nodes)]
+	}
+	return nodes[c.loop.Random.IntN(len(nodes))]
+}
+
+// sleepBeforeRetry sleeps for about delay and returns the next, longer delay.
+func (c *Client) sleepBeforeRetry(task *eventloop.Task, delay time.Duration) time.Duration {
+	task.Sleep(delay/2 + time.Duration(c.loop.Random.Int64N(int64(delay))))
+	return min(2*delay, maxRetryDelay)
+}

@@ -1,0 +1,235 @@
+package catalog
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/sequencer"
+)
+
+const (
+	minSampleInterval = 250 * time.Millisecond
+	maxSampleInterval = 10 * time.Second
+)
+
+// Contact is what the catalog leader has heard from a node during its current term.
+type Contact struct {
+	// Silence is the time since the node's last heartbeat or, without one, since the term began.
+	Silence   time.Duration
+	HasReport bool
+	// CatalogVersion is that of the node's view at its last heartbeat, or zero.
+	CatalogVersion uint64
+	// Without HasReport, Report has only the Process that an earlier leader recorded.
+	Report Report
+}
+
+type heartbeat struct {
+	arrivalTime    time.Duration
+	report         Report
+	catalogVersion uint64
+}
+
+// pendingCall is the newest copy of a request that awaits its reply.
+type pendingCall struct {
+	caller eventloop.Caller
+	from   position
+}
+
+// leader is the in-memory state of one term of catalog leadership.
+type leader struct {
+	client    *Client
+	machine   *machine
+	startTime time.Duration
+	// startElapsed is the replicated elapsed time at startTime.
+	startElapsed time.Duration
+	// termTimeline has a sample per minSampleInterval of this term. It is not replicated, and no command uses it.
+	termTimeline timeline
+	tasks        []*eventloop.Task
+	proposals    map[domain.RequestID]pendingCall
+	adminCalls   map[domain.RequestID]*adminCall
+	heartbeats   map[domain.NodeID]heartbeat
+}
+
+func newLeader(m *machine) *leader {
+	l := &leader{
+		client: m.client, machine: m, startTime: m.client.loop.GetTime(), startElapsed: m.timeline.Elapsed,
+		proposals: map[domain.RequestID]pendingCall{}, adminCalls: map[domain.RequestID]*adminCall{}, heartbeats: map[domain.NodeID]heartbeat{},
+	}
+	if m.publisher.state.Version == 0 {
+		l.tasks = append(l.tasks, m.client.loop.StartTask(l.proposeFounding))
+	}
+	return l
+}
+
+// startTasks starts the work that needs a founded cluster.
+func (l *leader) startTasks() {
+	c := l.client
+	l.tasks = append(l.tasks, c.loop.StartTask(l.recordSamples),
+		c.loop.StartTask(func(task *eventloop.Task) { sequencer.ChangeEpochs(task, c.view, c) }))
+}
+
+// close cancels the term's tasks and sends the waiting callers to the next leader.
+func (l *leader) close() {
+	for _, task := range l.tasks {
+		task.Cancel()
+	}
+	for _, id := range sortRequestIDs(l.proposals) {
+		l.client.refuseRequest(l.proposals[id].caller)
+	}
+	for _, id := range sortRequestIDs(l.adminCalls) {
+		if call := l.adminCalls[id]; call.reply == nil {
+			call.task.Cancel()
+			l.client.refuseRequest(call.caller)
+		}
+	}
+}
+
+func sortRequestIDs[T any](calls map[domain.RequestID]T) []domain.RequestID {
+	return slices.SortedFunc(maps.Keys(calls), func(a, b domain.RequestID) int {
+		return cmp.Or(cmp.Compare(a.Session, b.Session), cmp.Compare(a.Number, b.Number))
+	})
+}
+
+// proposeCommand proposes an idempotent command without awaiting it. It may be dropped.
+func (l *leader) proposeCommand(command Command) {
+	if err := checkCommandVersion(l.machine.publisher.state, command); err != nil {
+		l.client.loop.Halt(err)
+		return
+	}
+	l.machine.group.Propose(encodeVersioned(&proposal{Name: getCommandName(command), Body: encodeJSON(command)}))
+}
+
+func (l *leader) proposeFounding(task *eventloop.Task) {
+	for l.machine.publisher.state.Version == 0 {
+		if founding := l.client.founding; founding != nil {
+			l.proposeCommand(*founding)
+		}
+		task.Sleep(time.Second)
+	}
+}
+
+// recordSamples dates revisions with about a tenth of the retention as the resolution.
+func (l *leader) recordSamples(task *eventloop.Task) {
+	c := l.client
+	for lastTime := l.startTime - maxSampleInterval; ; {
+		task.Sleep(minSampleInterval)
+		current := eventloop.Await(task, func(resolve func(sequencer.Range)) { c.options.Sequencer.Allocate(0, resolve) })
+		next := sample{Elapsed: l.getElapsed(), Revision: current.Last}
+		// The compaction revision itself is still readable.
+		l.termTimeline = l.termTimeline.addSample(next, c.view.GetState().CompactRevision-1)
+		settings := c.view.GetState().Settings
+		interval := cmp.Or(settings.MinRetention/10, settings.MaxHistoryAge/10, maxSampleInterval)
+		if c.loop.GetTime()-lastTime < min(interval, maxSampleInterval) {
+			continue
+		}
+		lastTime = c.loop.GetTime()
+		l.proposeCommand(recordSample{Sample: next})
+	}
+}
+
+func (l *leader) getElapsed() time.Duration {
+	return l.startElapsed + l.client.loop.GetTime() - l.startTime
+}
+
+// GetElapsedTime returns the total duration of all terms of catalog leadership, or zero unless IsLeader.
+// A new leader continues from the last replicated sample, so it may step back by some seconds.
+func (c *Client) GetElapsedTime() time.Duration {
+	if !c.IsLeader() {
+		return 0
+	}
+	return c.leader.getElapsed()
+}
+
+// FindRevision returns the highest revision that is known to be at least age old. It returns zero
+// if there is none, or if this node does not lead the catalog.
+func (c *Client) FindRevision(age time.Duration) (revision domain.Revision) {
+	if !c.IsLeader() {
+		return 0
+	}
+	for _, samples := range []timeline{c.machine.timeline, c.leader.termTimeline} {
+		samples.Elapsed = c.leader.getElapsed()
+		revision = max(revision, samples.findRevision(age))
+	}
+	return revision
+}
+
+// findLeader returns the local leader if it can serve a node at from, and otherwise refuses caller.
+func (c *Client) findLeader(caller eventloop.Caller, from position) *leader {
+	c.noteCluster(from.ClusterID)
+	if !c.IsLeader() || isForeign(from, c.view.GetState()) {
+		c.refuseRequest(caller)
+		return nil
+	}
+	return c.leader
+}
+
+func (c *Client) handleExecute(caller eventloop.Caller, request *executeRequest) {
+	l := c.findLeader(caller, request.position)
+	if l == nil {
+		return
+	}
+	// An entry that cannot be decoded would halt every replica.
+	command, err := decodeCommand(request.Proposal.Name, request.Proposal.Body)
+	if err == nil {
+		err = checkCommandVersion(l.machine.publisher.state, command)
+	}
+	if err != nil {
+		c.loop.Reply(caller, &executeReply{Header: l.machine.group.GetHeader(wire.StatusOK), Outcome: newErrorOutcome(err)})
+	} else if _, ok := l.machine.group.Propose(encodeVersioned(&request.Proposal)); ok {
+		l.proposals[request.Proposal.ID] = pendingCall{caller: caller, from: request.position}
+	} else {
+		c.refuseRequest(caller)
+	}
+}
+
+func (l *leader) answerProposal(applied *appliedEntry) {
+	if call, ok := l.proposals[applied.id]; ok {
+		delete(l.proposals, applied.id)
+		l.client.loop.Reply(call.caller, &executeReply{
+			Header: l.machine.group.GetHeader(wire.StatusOK), Outcome: applied.outcome, Delta: l.machine.publisher.buildDelta(call.from),
+		})
+	}
+}
+
+func (c *Client) handleHeartbeat(caller eventloop.Caller, request *heartbeatRequest) {
+	if l := c.findLeader(caller, request.position); l != nil {
+		l.heartbeats[caller.Node] = heartbeat{arrivalTime: c.loop.GetTime(), report: request.Report, catalogVersion: request.Version}
+		l.saveProcess(caller.Node, request.Report.Process)
+		c.loop.Reply(caller, &heartbeatReply{Header: l.machine.group.GetHeader(wire.StatusOK), position: c.getPosition()})
+	}
+}
+
+// IsLeader reports whether this node leads the catalog. Its View is then the leader's own state.
+func (c *Client) IsLeader() bool { return c.leader != nil && c.leader == c.announcedLeader }
+
+// AddLeadershipListener calls listener with true when this node starts to lead the catalog, after
+// its View includes every committed change, and with false when that term's leadership has ended.
+func (c *Client) AddLeadershipListener(listener func(isLeader bool)) {
+	c.leadershipListeners = append(c.leadershipListeners, listener)
+}
+
+// GetContact returns the last heartbeat of node. It returns the zero Contact unless IsLeader.
+func (c *Client) GetContact(node domain.NodeID) Contact {
+	if !c.IsLeader() {
+		return Contact{}
+	}
+	last, ok := c.leader.heartbeats[node]
+	if !ok {
+		last.report.Process = c.leader.machine.processes[node]
+	}
+	return Contact{Silence: c.loop.GetTime() - max(last.arrivalTime, c.leader.startTime), HasReport: ok, CatalogVersion: last.catalogVersion, Report: last.report}
+}
+
+// GetHistoryAge returns the age of the oldest retained history, to within the sampling interval. It
+// is zero on a node without a catalog replica.
+func (c *Client) GetHistoryAge() time.Duration {
+	if c.machine == nil || len(c.machine.timeline.Samples) == 0 {
+		return 0
+	}
+	return c.machine.timeline.Elapsed - c.machine.timeline.Samples[0].Elapsed
+}

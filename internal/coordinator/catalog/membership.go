@@ -1,0 +1,63 @@
+package catalog
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/rovana-cloud/kshard/internal/base/codec"
+)
+
+// The keys of the node-level records.
+const (
+	membershipKey = "catalog/cluster-id"
+	foundingKey   = "catalog/founding"
+)
+
+// membershipRecord ties a disk to its cluster.
+type membershipRecord struct {
+	ClusterID uint64
+	// FormatVersion is zero or a version above codec.Version2 that is active. It is durable no later than
+	// any data in that version, so a program that cannot read such data refuses the disk when it starts.
+	FormatVersion codec.Version
+}
+
+// Code implements codec.Coder.
+func (m *membershipRecord) Code(c *codec.Codec) {
+	codec.CodeInt(c, &m.ClusterID)
+	codec.CodeInt(c, new(uint64)) // reserved
+	if c.RequireVersion(max(m.FormatVersion, codec.Version3), m.FormatVersion != 0) {
+		codec.CodeInt(c, &m.FormatVersion)
+	}
+}
+
+func (c *Client) loadMembership() error {
+	var joined membershipRecord
+	if data := c.options.Host.GetValue(membershipKey); data != nil {
+		if err := decodeVersioned(data, &joined); err != nil {
+			return fmt.Errorf("read the cluster ID: %w", err)
+		}
+	}
+	c.clusterID = joined.ClusterID
+	c.loop.JoinCluster(joined.ClusterID)
+	c.loop.RaiseActiveVersion(joined.FormatVersion)
+	if data := c.options.Host.GetValue(foundingKey); data != nil {
+		c.founding = &foundCluster{}
+		if err := decodeVersioned(data, c.founding); err != nil {
+			return fmt.Errorf("read the founding record: %w", err)
+		}
+		c.loop.JoinCluster(c.founding.ClusterID)
+		c.loop.RaiseActiveVersion(c.founding.FormatVersion)
+	}
+	return nil
+}
+
+func (c *Client) saveMembership() {
+	host, version := c.options.Host, c.loop.GetConfirmedVersion()
+	if host == nil || (c.clusterID == 0 && version == 0) {
+		return
+	}
+	data := encodeVersioned(&membershipRecord{ClusterID: c.clusterID, FormatVersion: version})
+	if !bytes.Equal(data, host.GetValue(membershipKey)) {
+		host.SetValue(membershipKey, data, func() {})
+	}
+}

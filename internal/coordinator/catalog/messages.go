@@ -1,0 +1,311 @@
+package catalog
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/net/latency"
+)
+
+// position names the state that the sender of a request has.
+type position struct {
+	// ClusterID is zero until the sender has joined a cluster.
+	ClusterID uint64
+	Version   uint64
+}
+
+// Code implements codec.Coder.
+func (m *position) Code(c *codec.Codec) {
+	codec.CodeInt(c, &m.ClusterID)
+	codec.CodeInt(c, &m.Version)
+}
+
+// delta turns any state from version Base up to Version into the state at Version. With a zero
+// Base it holds the whole state. It has no records if the requester is not behind.
+type delta struct {
+	position
+	Base    uint64
+	Records []record
+}
+
+// Code implements codec.Coder.
+func (m *delta) Code(c *codec.Codec) {
+	m.position.Code(c)
+	codec.CodeInt(c, &m.Base)
+	codec.CodeList(c, &m.Records, (*record).Code)
+}
+
+// outcome is the result of a command or of an admin request.
+type outcome struct {
+	Version uint64
+	Value   uint64
+	// ErrorKind is an index in errorKinds.
+	ErrorKind uint8
+	// ErrorMessage is empty on success.
+	ErrorMessage string
+}
+
+// Code implements codec.Coder.
+func (m *outcome) Code(c *codec.Codec) {
+	codec.CodeInt(c, &m.Version)
+	codec.CodeInt(c, &m.Value)
+	codec.CodeInt(c, &m.ErrorKind)
+	c.CodeString(&m.ErrorMessage)
+}
+
+func newErrorOutcome(err error) outcome {
+	if err == nil {
+		return outcome{}
+	}
+	kind := slices.IndexFunc(errorKinds, func(kind error) bool { return errors.Is(err, kind) })
+	return outcome{ErrorKind: uint8(max(kind, 0)), ErrorMessage: err.Error()}
+}
+
+func (m *outcome) getError() error {
+	if m.ErrorMessage == "" {
+		return nil
+	}
+	err := &commandError{message: m.ErrorMessage}
+	if int(m.ErrorKind) < len(errorKinds) {
+		err.kind = errorKinds[m.ErrorKind]
+	}
+	return err
+}
+
+// pollRequest asks any catalog replica for a state newer than the sender's.
+type pollRequest struct {
+	position
+	// IsUrgent requests changes of routing and history without pacing.
+	IsUrgent bool
+	// IsImmediate requests a reply without waiting for a change.
+	IsImmediate bool
+}
+
+// Code implements codec.Coder.
+func (m *pollRequest) Code(c *codec.Codec) {
+	m.position.Code(c)
+	c.CodeBool(&m.IsUrgent)
+	c.CodeBool(&m.IsImmediate)
+}
+
+// GetKind implements wire.Message.
+func (*pollRequest) GetKind() wire.Kind { return 70 }
+
+// pollReply answers a pollRequest.
+type pollReply struct {
+	wire.Header
+	Delta delta
+}
+
+// Code implements codec.Coder.
+func (m *pollReply) Code(c *codec.Codec) {
+	m.Header.Code(c)
+	m.Delta.Code(c)
+}
+
+// GetKind implements wire.Message.
+func (*pollReply) GetKind() wire.Kind { return 71 }
+
+// proposal is a command with what makes it apply at most once.
+type proposal struct {
+	// ID is zero for a command that the leader proposes once and that nobody awaits.
+	ID domain.RequestID
+	// Since is a catalog version from before the first attempt.
+	Since uint64
+	Name  string
+	Body  []byte
+}
+
+// Code implements codec.Coder.
+func (m *proposal) Code(c *codec.Codec) {
+	m.ID.Code(c)
+	codec.CodeInt(c, &m.Since)
+	c.CodeString(&m.Name)
+	c.CodeBytes(&m.Body)
+}
+
+// executeRequest asks the catalog leader to commit a command.
+type executeRequest struct {
+	position
+	Proposal proposal
+}
+
+// Code implements codec.Coder.
+func (m *executeRequest) Code(c *codec.Codec) {
+	m.position.Code(c)
+	m.Proposal.Code(c)
+}
+
+// GetKind implements wire.Message.
+func (*executeRequest) GetKind() wire.Kind { return 72 }
+
+// executeReply answers an executeRequest. Delta includes the command's effect.
+type executeReply struct {
+	wire.Header
+	Outcome outcome
+	Delta   delta
+}
+
+// Code implements codec.Coder.
+func (m *executeReply) Code(c *codec.Codec) {
+	m.Header.Code(c)
+	m.Outcome.Code(c)
+	m.Delta.Code(c)
+}
+
+// GetKind implements wire.Message.
+func (*executeReply) GetKind() wire.Kind { return 73 }
+
+// Report is what a node tells the catalog leader in each heartbeat.
+type Report struct {
+	Process
+	// IsLowOnSpace precedes IsNearFull, at which shards refuse growth.
+	IsLowOnSpace, IsNearFull bool
+	// SpareBytes is what the disk can take before it is low on space. Without IsLowOnSpace, zero means unknown.
+	SpareBytes int64
+	Latencies  latency.Sample
+	Alarms     []cluster.Alarm
+	// LacksSequencer reports that the node's allocations do not complete, and IsWithdrawn that its
+	// gateway accepts no clients.
+	LacksSequencer, IsWithdrawn bool
+	// UnreachablePeers holds the coordinators and Raft peers that do not answer the node.
+	UnreachablePeers []domain.NodeID
+	// ForeignKeyPrefix, unless empty, is the --etcd-prefix of a recent API server that differs from the cluster's.
+	ForeignKeyPrefix string
+	// StartID is a random number that changes with each start of the node. The client sets it.
+	StartID uint64
+}
+
+// Code implements codec.Coder.
+func (m *Report) Code(c *codec.Codec) {
+	m.Process.Code(c)
+	c.CodeBool(&m.IsLowOnSpace)
+	c.CodeBool(&m.IsNearFull)
+	if c.HasVersion(codec.Version3) {
+		codec.CodeInt(c, &m.SpareBytes)
+		m.Latencies.Code(c)
+		codec.CodeList(c, &m.Alarms, (*cluster.Alarm).Code)
+		c.CodeBool(&m.LacksSequencer)
+		c.CodeBool(&m.IsWithdrawn)
+		codec.CodeList(c, &m.UnreachablePeers, func(id *domain.NodeID, c *codec.Codec) { codec.CodeInt(c, id) })
+		c.CodeString(&m.ForeignKeyPrefix)
+	}
+	if c.HasVersion(codec.Version4) {
+		codec.CodeInt(c, &m.StartID)
+	}
+}
+
+// heartbeatRequest tells the catalog leader that the sender is alive.
+type heartbeatRequest struct {
+	position
+	Report Report
+}
+
+// Code implements codec.Coder.
+func (m *heartbeatRequest) Code(c *codec.Codec) {
+	m.position.Code(c)
+	m.Report.Code(c)
+}
+
+// GetKind implements wire.Message.
+func (*heartbeatRequest) GetKind() wire.Kind { return 74 }
+
+// heartbeatReply holds the leader's position, against which the sender checks its own.
+type heartbeatReply struct {
+	wire.Header
+	position
+}
+
+// Code implements codec.Coder.
+func (m *heartbeatReply) Code(c *codec.Codec) {
+	m.Header.Code(c)
+	m.position.Code(c)
+}
+
+// GetKind implements wire.Message.
+func (*heartbeatReply) GetKind() wire.Kind { return 75 }
+
+// adminRequest asks the catalog leader to run its AdminHandler.
+type adminRequest struct {
+	position
+	ID     domain.RequestID
+	Method string
+	Body   []byte
+}
+
+// Code implements codec.Coder.
+func (m *adminRequest) Code(c *codec.Codec) {
+	m.position.Code(c)
+	m.ID.Code(c)
+	c.CodeString(&m.Method)
+	c.CodeBytes(&m.Body)
+}
+
+// GetKind implements wire.Message.
+func (*adminRequest) GetKind() wire.Kind { return 76 }
+
+// adminReply answers an adminRequest.
+type adminReply struct {
+	wire.Header
+	Outcome outcome
+	Body    []byte
+	Delta   delta
+}
+
+// Code implements codec.Coder.
+func (m *adminReply) Code(c *codec.Codec) {
+	m.Header.Code(c)
+	m.Outcome.Code(c)
+	c.CodeBytes(&m.Body)
+	m.Delta.Code(c)
+}
+
+// GetKind implements wire.Message.
+func (*adminReply) GetKind() wire.Kind { return 77 }
+
+// MarkBulk implements wire.BulkMessage.
+func (*adminReply) MarkBulk() {}
+
+// probeRequest asks any node whether it knows a cluster.
+type probeRequest struct{}
+
+// Code implements codec.Coder.
+func (*probeRequest) Code(*codec.Codec) {}
+
+// GetKind implements wire.Message.
+func (*probeRequest) GetKind() wire.Kind { return 78 }
+
+// probeReply answers a probeRequest.
+type probeReply struct {
+	// Node has a zero Disk until the node has checked its disk.
+	Node cluster.Node
+	// ClusterID is not zero if the node knows of a cluster.
+	ClusterID uint64
+	// Founding is the node's founding record, or nil.
+	Founding *foundCluster
+	// MaxVersion is Options.MaxVersion.
+	MaxVersion codec.Version `json:",omitempty"`
+}
+
+// Code implements codec.Coder.
+func (m *probeReply) Code(c *codec.Codec) { c.CodeJSON(m) }
+
+// GetKind implements wire.Message.
+func (*probeReply) GetKind() wire.Kind { return 79 }
+
+func init() {
+	wire.Register[pollRequest]()
+	wire.Register[pollReply]()
+	wire.Register[executeRequest]()
+	wire.Register[executeReply]()
+	wire.Register[heartbeatRequest]()
+	wire.Register[heartbeatReply]()
+	wire.Register[adminRequest]()
+	wire.Register[adminReply]()
+	wire.Register[probeRequest]()
+	wire.Register[probeReply]()
+}

@@ -1,0 +1,67 @@
+package catalog
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+)
+
+// ReplaceRules removes the keys of Span from all rules, and then adds Rules, which must be disjoint
+// and inside Span. The bounds of each new rule become route boundaries. A spread rule cannot lose
+// only a part of its keys.
+type ReplaceRules struct {
+	Span  keyspace.Span
+	Rules []cluster.PlacementRule
+}
+
+func (c ReplaceRules) apply(t *transaction) error {
+	if err := t.checkSpan(c.Span); err != nil {
+		return err
+	}
+	var rules []cluster.PlacementRule
+	for _, rule := range t.Rules {
+		if rule.SpreadCount > 0 && c.Span.Overlaps(rule.GetSpan()) && !c.Span.ContainsSpan(rule.GetSpan()) {
+			return newError(ErrConflict, "%v is a part of the spread rule for %v; clear that rule first", c.Span, rule.GetSpan())
+		}
+		for _, remainder := range rule.GetSpan().Subtract(c.Span) {
+			rule.Prefix, rule.End = remainder.Start, remainder.End
+			rules = append(rules, rule)
+		}
+	}
+	for _, rule := range c.Rules {
+		rule.Shards = slices.Compact(slices.Sorted(slices.Values(rule.Shards)))
+		if err := t.checkRule(rule, c.Span); err != nil {
+			return err
+		}
+		rules, t.Routing = append(rules, rule), t.Routing.SplitAt(rule.GetSpan().Start).SplitAt(rule.GetSpan().End)
+	}
+	slices.SortFunc(rules, func(a, b cluster.PlacementRule) int { return cmp.Compare(a.Prefix, b.Prefix) })
+	for index := 1; index < len(rules); index++ {
+		if rules[index-1].GetSpan().Overlaps(rules[index].GetSpan()) {
+			return newError(ErrInvalid, "the rules for %v and %v overlap", rules[index-1].GetSpan(), rules[index].GetSpan())
+		}
+	}
+	t.Rules = rules
+	if len(t.ListGeneralShards(rules)) == 0 {
+		return newError(ErrConflict, "reserving these shards would leave no shard for other keys; add a shard first")
+	}
+	return nil
+}
+
+func (t *transaction) checkRule(rule cluster.PlacementRule, bounds keyspace.Span) error {
+	span := rule.GetSpan()
+	switch {
+	case !bounds.ContainsSpan(span):
+		return newError(ErrInvalid, "the rule for %v is not inside %v", span, bounds)
+	case rule.SpreadCount < 0 || (len(rule.Shards) == 0) == (rule.SpreadCount == 0) || (rule.IsExclusive && rule.SpreadCount > 0):
+		return newError(ErrInvalid, "the rule for %v needs either shards or a positive number of shards to spread over", span)
+	}
+	for _, shard := range rule.Shards {
+		if err := t.checkTarget(keyspace.Route{Span: span, Shard: shard}); err != nil {
+			return err
+		}
+	}
+	return t.checkSpan(span)
+}

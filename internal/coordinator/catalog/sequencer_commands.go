@@ -1,0 +1,90 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+)
+
+// raiseCeilingAbove leaves at least one CeilingStep between revision and the ceiling.
+func (t *transaction) raiseCeilingAbove(revision domain.Revision) error {
+	if revision > cluster.MaxRevision-cluster.CeilingStep {
+		return newError(ErrConflict, "revision %d is too close to the maximum %d", revision, cluster.MaxRevision)
+	}
+	t.Sequencer.Ceiling = max(t.Sequencer.Ceiling, revision+cluster.CeilingStep)
+	return nil
+}
+
+func (t *transaction) checkOpenEpoch(epoch uint64) error {
+	if t.Sequencer.Epoch != epoch || t.Sequencer.IsSealed {
+		return newError(ErrConflict, "sequencer epoch %d is not open", epoch)
+	}
+	return nil
+}
+
+// startMember returns the initial counter of a member in Result.Value: the old value of a
+// fetch-and-add on the ceiling. The first start in an epoch gets the epoch's base instead, because
+// no earlier process has answered for the member.
+type startMember struct {
+	Epoch  uint64
+	Member cluster.SequencerMember
+}
+
+func (c startMember) apply(t *transaction) error {
+	if err := t.checkOpenEpoch(c.Epoch); err != nil {
+		return err
+	}
+	sequencer := &t.Sequencer
+	index := slices.IndexFunc(sequencer.Members, c.Member.HasSameIdentity)
+	switch {
+	case index < 0:
+		return newError(ErrConflict, "node %d with disk %x is not a member of sequencer epoch %d", c.Member.Node, c.Member.Disk, c.Epoch)
+	case sequencer.Members[index].HasStarted:
+		t.value = uint64(sequencer.Ceiling)
+		return t.raiseCeilingAbove(sequencer.Ceiling)
+	}
+	sequencer.Members = slices.Clone(sequencer.Members)
+	sequencer.Members[index].HasStarted, t.value = true, uint64(sequencer.Base)
+	return nil
+}
+
+// raiseCeiling moves the ceiling one step above a member's Counter.
+type raiseCeiling struct {
+	Epoch   uint64
+	Counter domain.Revision
+}
+
+func (c raiseCeiling) apply(t *transaction) error {
+	if err := t.checkOpenEpoch(c.Epoch); err != nil {
+		return err
+	}
+	return t.raiseCeilingAbove(min(c.Counter, t.Sequencer.Ceiling))
+}
+
+// sealEpoch makes the catalog refuse the starts and raises of Epoch.
+type sealEpoch struct {
+	Epoch uint64
+}
+
+func (c sealEpoch) apply(t *transaction) error {
+	if t.Sequencer.Epoch != c.Epoch {
+		return newError(ErrConflict, "the sequencer epoch is %d, not %d", t.Sequencer.Epoch, c.Epoch)
+	}
+	t.Sequencer.IsSealed = true
+	return nil
+}
+
+// openEpoch starts the successor of the sealed epoch Previous, a majority of which has stopped.
+type openEpoch struct {
+	Previous uint64
+}
+
+func (c openEpoch) apply(t *transaction) error {
+	if t.Sequencer.Epoch != c.Previous || !t.Sequencer.IsSealed {
+		return newError(ErrConflict, "sequencer epoch %d is not the current sealed epoch", c.Previous)
+	}
+	base := max(t.Sequencer.Ceiling, t.GetLastRecoveryRevision())
+	t.Sequencer = cluster.Sequencer{Epoch: c.Previous + 1, Members: t.ListSequencerCandidates(), Base: base, HasBounds: t.SupportsBounds()}
+	return t.raiseCeilingAbove(base)
+}

@@ -1,0 +1,122 @@
+package catalog
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/raftgroup"
+	"github.com/rovana-cloud/kshard/internal/storage/engine"
+)
+
+type testStore struct {
+	*store
+	t         *testing.T
+	db        *engine.DB
+	lastIndex uint64
+}
+
+func newTestStore(t *testing.T) *testStore {
+	db, err := engine.Open("", &pebble.Options{FS: vfs.NewMem()}, engine.NewPool(1<<20))
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, db.Close()) })
+	s := &testStore{t: t, db: db}
+	s.reloadStore()
+	for _, command := range listSetupCommands() {
+		s.applyProposal(0, 0, command)
+	}
+	return s
+}
+
+func (s *testStore) reloadStore() {
+	var err error
+	s.store, _, err = loadStore(s.db)
+	require.NoError(s.t, err)
+}
+
+func (s *testStore) applyProposal(number, since uint64, command Command) *outcome {
+	s.lastIndex++
+	data := encodeVersioned(&proposal{ID: domain.RequestID{Number: number}, Since: since, Name: getCommandName(command), Body: encodeJSON(command)})
+	batch := s.db.NewBatch()
+	applied, err := s.applyEntry(batch, s.lastIndex, data)
+	require.NoError(s.t, batch.Commit())
+	require.NoError(s.t, err)
+	return &applied.outcome
+}
+
+func TestStoreSurvivesReload(t *testing.T) {
+	s := newTestStore(t)
+	s.applyProposal(1, 1, RemoveNode{Node: 4})
+	s.applyProposal(2, 1, newPinCommand(keyspace.Span{Start: "\"a\"", End: "b\x00"}, 1))
+	s.applyProposal(0, 0, recordSample{sample{Elapsed: time.Second, Revision: 9}})
+	expected := *s.store
+	s.reloadStore()
+	require.Equal(t, expected, *s.store)
+}
+
+func TestProcessRecordLastsUntilItsNodeIsRemoved(t *testing.T) {
+	s := newTestStore(t)
+	version, process := s.state.Version, Process{ProcessID: 9, DataDirectory: "/data", Command: []string{"kshard", "node"}}
+	s.applyProposal(0, 0, recordProcess{Node: 4, Process: process})
+	s.reloadStore()
+	require.Equal(t, map[domain.NodeID]Process{4: process}, s.loadedProcesses)
+	require.Equal(t, version, s.state.Version)
+
+	s.applyProposal(0, 0, RemoveNode{Node: 4})
+	s.reloadStore()
+	require.Empty(t, s.loadedProcesses)
+}
+
+func TestRepeatedProposalGetsFirstOutcome(t *testing.T) {
+	s := newTestStore(t)
+	since, move := s.state.Version, StartMove{Span: podSpan, Source: 1, Destination: 2}
+	started, refused := s.applyProposal(1, since, move), s.applyProposal(2, since, move)
+	require.ErrorIs(t, refused.getError(), ErrConflict)
+	for _, command := range []Command{DecideMove{1, cluster.MoveAborted}, FinishMove{1, 1}, FinishMove{1, 2}} {
+		s.applyProposal(0, 0, command)
+	}
+	s.reloadStore()
+	require.Equal(t, started, s.applyProposal(1, since, move))
+	require.Equal(t, refused, s.applyProposal(2, since, move))
+
+	// Commands that change nothing evict both receipts, and must not lock out new proposals.
+	for number := range uint64(2*maxReceiptCount + 2) {
+		require.NoError(t, s.applyProposal(3+number, s.state.Version, UpdateSettings{}).getError())
+	}
+	s.reloadStore()
+	require.Len(t, s.receipts, maxReceiptCount)
+	require.ErrorIs(t, s.applyProposal(1, since, move).getError(), ErrUnavailable)
+	require.Empty(t, s.state.Moves)
+}
+
+func TestNewerFormatIsUnsupported(t *testing.T) {
+	s := newTestStore(t)
+	for _, data := range [][]byte{{formatVersion + 1}, encodeVersioned(&proposal{Name: "FutureCommand"})} {
+		_, err := s.applyEntry(s.db.NewBatch(), 99, data)
+		require.ErrorIs(t, err, raftgroup.ErrUnsupportedData)
+	}
+	require.NoError(t, s.db.Set([]byte{prefixTimeline}, []byte{formatVersion + 1}))
+	_, _, err := loadStore(s.db)
+	require.ErrorIs(t, err, raftgroup.ErrUnsupportedData)
+}
+
+func FuzzDelta(f *testing.F) {
+	base := newTestState(f)
+	f.Add(codec.Append(nil, &delta{Records: diffStates(&cluster.State{}, base)}))
+	f.Add(codec.Append(nil, &delta{Records: diffStates(base, applyAll(f, base, RemoveNode{4}, newPinCommand(podSpan, 1)))}))
+	expected := encodeJSON(base)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var change delta
+		if codec.Decode(data, &change) == nil {
+			_, _ = applyRecords(base, change.Records)
+			require.Equal(t, expected, encodeJSON(base))
+		}
+	})
+}

@@ -1,0 +1,25 @@
+package controller
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/admin"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
+)
+
+func (c *adminController) findRevision(_ *eventloop.Task, request admin.FindRevisionRequest) (domain.Revision, error) {
+	revision := c.Catalog.FindRevision(request.Age)
+	if revision == 0 || revision < c.View.GetState().CompactRevision {
+		return 0, fmt.Errorf("no retained revision is %v old; the history covers about %v",
+			request.Age.Round(time.Second), c.Catalog.GetHistoryAge().Round(time.Second))
+	}
+	return revision, nil
+}
+
+func (c *adminController) recordBackup(task *eventloop.Task, request admin.RecordBackupRequest) (struct{}, error) {
+	_, err := c.Catalog.Execute(task, catalog.RecordBackup{UnixTime: request.StartTime.Unix()})
+	return struct{}{}, err
+}

@@ -1,0 +1,170 @@
+package controller
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/rovana-cloud/kshard/internal/base/admin"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
+	"github.com/rovana-cloud/kshard/internal/coordinator/controller/balancer"
+)
+
+func (c *adminController) moveTarget(task *eventloop.Task, request admin.MoveRequest) (admin.Goal, error) {
+	return c.setRule(task, admin.SetRuleRequest{Target: request.Target, Kind: admin.RulePin, Shards: []domain.ShardID{request.To}})
+}
+
+func (c *adminController) setRule(task *eventloop.Task, request admin.SetRuleRequest) (admin.Goal, error) {
+	span, err := c.resolveTarget(request.Target)
+	if err != nil {
+		return admin.Goal{}, err
+	}
+	rule := cluster.PlacementRule{Prefix: span.Start, End: span.End}
+	switch request.Kind {
+	case admin.RulePin, admin.RuleReserve:
+		if len(request.Shards) == 0 {
+			return admin.Goal{}, fmt.Errorf("a %s rule needs at least one shard in --shards", request.Kind)
+		}
+		rule.Shards, rule.IsExclusive = request.Shards, request.Kind == admin.RuleReserve
+	case admin.RuleSpread:
+		state := c.View.GetState()
+		if limit := len(state.ListGeneralShards(listOtherRules(state, span))); request.ShardCount < 1 || request.ShardCount > limit {
+			return admin.Goal{}, fmt.Errorf("--over is %d, but must be from 1 to %d, the number of shards that are neither reserved nor being removed", request.ShardCount, limit)
+		}
+		rule.SpreadCount = request.ShardCount
+	default:
+		return admin.Goal{}, fmt.Errorf("unknown rule kind %q", request.Kind)
+	}
+	return c.replaceRules(task, request.Target, span, []cluster.PlacementRule{rule})
+}
+
+// listOtherRules returns the rules that stay when those inside span are replaced.
+func listOtherRules(state *cluster.State, span keyspace.Span) []cluster.PlacementRule {
+	return slices.DeleteFunc(slices.Clone(state.Rules), func(rule cluster.PlacementRule) bool { return span.ContainsSpan(rule.GetSpan()) })
+}
+
+// replaceRules makes rules the only ones inside span, which target names.
+func (c *adminController) replaceRules(task *eventloop.Task, target admin.Target, span keyspace.Span, rules []cluster.PlacementRule) (admin.Goal, error) {
+	var goal admin.Goal
+	// A misspelled resource is a valid prefix, so emptiness is the only sign of the mistake.
+	if target.IsResource() && c.keys.isKnownEmpty(task, span) {
+		goal.Warnings = []string{fmt.Sprintf("%q has no keys yet; if it should, check that %q is a plural, or PLURAL.GROUP for a custom resource", span.Start, target.Name)}
+	}
+	if err := c.executeCommands(task, catalog.ReplaceRules{Span: span, Rules: rules}); err != nil {
+		return admin.Goal{}, err
+	}
+	goal.Rules = slices.DeleteFunc(describeRules(c.View.GetState()), func(rule admin.Rule) bool { return !rule.Overlaps(span) })
+	return goal, nil
+}
+
+func (c *adminController) listRules(*eventloop.Task, struct{}) ([]admin.Rule, error) {
+	return describeRules(c.View.GetState()), nil
+}
+
+// describeRules returns an element for each element of state.Rules.
+func describeRules(state *cluster.State) []admin.Rule {
+	described := make([]admin.Rule, len(state.Rules))
+	if len(state.Rules) == 0 {
+		return described
+	}
+	violations := convertRules(state.Rules).ListViolations(state.Routing)
+	for index, rule := range state.Rules {
+		result := admin.Rule{Span: rule.GetSpan(), Kind: admin.RulePin, Shards: rule.Shards, ShardCount: rule.SpreadCount}
+		result.IsSatisfied = !slices.ContainsFunc(violations, func(route keyspace.Route) bool {
+			return route.Overlaps(result.Span) || (rule.IsExclusive && slices.Contains(rule.Shards, route.Shard))
+		})
+		if rule.IsExclusive {
+			result.Kind = admin.RuleReserve
+		} else if rule.SpreadCount > 0 {
+			result.Kind = admin.RuleSpread
+			result.IsSatisfied = result.IsSatisfied && len(balancer.ListOwners(state.Routing, result.Span)) == rule.SpreadCount
+		}
+		described[index] = result
+	}
+	return described
+}
+
+func (c *adminController) clearRules(task *eventloop.Task, request admin.ClearRulesRequest) (cleared []admin.Rule, err error) {
+	var span keyspace.Span
+	if request.Target != nil {
+		if span, err = c.resolveTarget(*request.Target); err != nil {
+			return nil, err
+		}
+	}
+	for _, rule := range describeRules(c.View.GetState()) {
+		if rule.Overlaps(span) {
+			rule.Span = rule.Intersect(span)
+			cleared = append(cleared, rule)
+		}
+	}
+	return cleared, c.executeCommands(task, catalog.ReplaceRules{Span: span})
+}
+
+func (c *adminController) cancelWork(task *eventloop.Task, request admin.CancelRequest) (admin.CancelReply, error) {
+	c.planLock.acquire(task)
+	defer c.planLock.release()
+	state := c.View.GetState()
+	var reply admin.CancelReply
+	var commands []catalog.Command
+	addCommand := func(command catalog.Command, format string, arguments ...any) {
+		commands, reply.Cancelled = append(commands, command), append(reply.Cancelled, fmt.Sprintf(format, arguments...))
+	}
+	isAffected := func(cluster.Move) bool { return false }
+	switch {
+	case request.Target != nil:
+		span, err := c.resolveTarget(*request.Target)
+		if err != nil {
+			return reply, err
+		}
+		var reservedShards []domain.ShardID
+		for _, rule := range describeRules(state) {
+			if rule.Overlaps(span) && !rule.IsSatisfied {
+				addCommand(catalog.ReplaceRules{Span: rule.Span}, "the %s rule for %v", rule.Kind, rule.Span)
+				if rule.Kind == admin.RuleReserve {
+					reservedShards = append(reservedShards, rule.Shards...)
+				}
+			}
+		}
+		isAffected = func(move cluster.Move) bool {
+			return move.Span.Overlaps(span) || slices.Contains(reservedShards, move.Source)
+		}
+	case request.Shard != 0:
+		shard, err := findDataShard(state, request.Shard)
+		if err != nil || !shard.IsDraining {
+			return reply, err
+		}
+		addCommand(catalog.SetShardDraining{Shard: shard.ID}, "the removal of shard %d", shard.ID)
+		isAffected = func(move cluster.Move) bool { return move.Source == shard.ID }
+	default:
+		node, err := findNode(state, request.Node)
+		if err != nil {
+			return reply, err
+		}
+		if node.IsDraining {
+			addCommand(catalog.SetNodeDraining{Node: node.ID}, "the drain of node %d", node.ID)
+		}
+		if c.nodes.getFailures(*node).Penalty.FailureCount > 0 && !c.nodes.isDown(node.ID) {
+			c.nodes.forgetFailures(node.ID)
+			reply.Cancelled = append(reply.Cancelled, fmt.Sprintf("the penalty of node %d", node.ID))
+			if c.loop.IsVersionActive(codec.Version4) {
+				commands = append(commands, catalog.SetNodeFailures{Updates: []catalog.FailureUpdate{{Node: node.ID}}})
+			}
+		}
+	}
+	for _, command := range commands {
+		if _, err := c.Catalog.Execute(task, command); err != nil {
+			return reply, err
+		}
+	}
+	for _, move := range c.View.GetState().Moves {
+		// The abort loses to a commit that reaches the catalog first.
+		if move.Phase == cluster.MoveCopying && isAffected(move) && c.tryCommand(task, catalog.DecideMove{Move: move.ID, Phase: cluster.MoveAborted}) {
+			reply.Cancelled = append(reply.Cancelled, fmt.Sprintf("move %d of %v to shard %d", move.ID, move.Span, move.Destination))
+		}
+	}
+	return reply, nil
+}

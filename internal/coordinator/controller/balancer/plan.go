@@ -1,0 +1,202 @@
+// Package balancer decides which spans move between shards. It is pure: the same Input always
+// yields the same moves.
+//
+// A plan has five stages, in order of priority. Enforcement moves spans that violate a placement
+// rule or sit on a draining shard. Redirection passes a bulk load on to the next shard. Shedding
+// relieves shards that are low on disk space, and balancing those with more than their share of the
+// load. Merging returns emptied parts of a type to their neighbours. A shard takes part in at most
+// one move at a time.
+package balancer
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+)
+
+// Shard is a data shard as the planner sees it.
+type Shard struct {
+	ID domain.ShardID
+	// Nodes hold its voters.
+	Nodes []domain.NodeID
+	// IsAvailable reports that a leader answers. Other shards take part in no new move.
+	IsAvailable bool
+	// IsBusy keeps an available shard out of this plan.
+	IsBusy bool
+	// IsExempt limits the shard to the moves of enforcement.
+	IsExempt   bool
+	IsDraining bool
+	// IsNearFull marks a shard that refuses keys. IsLowOnSpace marks one that should get fewer.
+	IsNearFull, IsLowOnSpace bool
+	// DiskBytes is the size of one replica, history included.
+	DiskBytes float64
+}
+
+// Move transfers Span, which Source owns, to Destination.
+type Move struct {
+	keyspace.Span
+	Source      domain.ShardID
+	Destination domain.ShardID
+	// Reason explains the move in logs.
+	Reason string
+}
+
+// optionalPrefix starts the Reason of the moves of balancing and merging.
+const optionalPrefix = "balancer: "
+
+// IsOptional reports whether the move came from balancing or merging rather than enforcement.
+func (m Move) IsOptional() bool { return strings.HasPrefix(m.Reason, optionalPrefix) }
+
+// Input is everything that a plan depends on.
+type Input struct {
+	Layout  keyspace.Layout
+	Routing keyspace.Table
+	// Shards is sorted by ID.
+	Shards  []Shard
+	Rules   Rules
+	Profile Profile
+	// EarlierProfiles are those of the preceding measurements, oldest first.
+	EarlierProfiles []Profile
+	// Utilization is the fraction of the time in which a shard applies its log, summed over the shards.
+	// Moves change it little, and at 1 a single shard could not carry the cluster's load.
+	Utilization float64
+	// SpareBytes is what each node's disk can take before it is low on space. Unknown values are absent.
+	SpareBytes map[domain.NodeID]float64
+	// ActiveMoves are under way.
+	ActiveMoves []Move
+	// RecentMoves finished within the last few minutes. Balancing does not reverse them, and
+	// merging leaves their spans alone.
+	RecentMoves []Move
+	// IsBalancing enables all stages after enforcement.
+	IsBalancing bool
+	// IsRebalancing reports that a move finished within the last seconds. It tightens the limits.
+	IsRebalancing bool
+}
+
+// planner holds the state of one call to Plan.
+type planner struct {
+	Input
+	// segments are the routes, joined and then cut at every rule's bounds, so that the same rules
+	// apply to all keys of a segment.
+	segments []keyspace.Route
+	reserved map[domain.ShardID]bool
+	loads    map[domain.ShardID]Load
+	// isFree marks the available shards that are in no active or planned move.
+	isFree          map[domain.ShardID]bool
+	shards          map[domain.ShardID]Shard
+	writeHeavySpans map[domain.ShardID]keyspace.Span
+	// incomingBytes is what the active and the planned moves copy to each node.
+	incomingBytes map[domain.NodeID]float64
+	// isBusy reports that the shards' serial work matters, and not only the load of their nodes.
+	isBusy bool
+	// hasAppends reports that redirectAppends has found a bulk load.
+	hasAppends bool
+	// nodeLoads counts the active and the planned moves as finished.
+	nodeLoads map[domain.NodeID]Load
+	// target and nodeTarget are the loads that a shard and a node should carry in each balanced dimension.
+	target, nodeTarget Load
+	// threshold is the multiple of a limit above which balancing moves keys.
+	threshold float64
+	moves     []Move
+}
+
+// Plan returns the moves to start now. They involve disjoint shards that are in no active move.
+func Plan(input Input) []Move {
+	p := newPlanner(input)
+	p.enforceAssignments()
+	p.enforceSpreads()
+	if input.IsBalancing {
+		for _, shard := range input.Shards {
+			p.isFree[shard.ID] = p.isFree[shard.ID] && !shard.IsExempt
+		}
+		p.redirectAppends()
+		p.shedData()
+		p.balanceLoad()
+		p.mergeEmptySpans()
+	}
+	return p.moves
+}
+
+func newPlanner(input Input) *planner {
+	p := &planner{Input: input, reserved: input.Rules.GetReservedShards(), loads: map[domain.ShardID]Load{}, isFree: map[domain.ShardID]bool{}}
+	p.shards, p.nodeLoads, p.incomingBytes = map[domain.ShardID]Shard{}, map[domain.NodeID]Load{}, map[domain.NodeID]float64{}
+	for _, shard := range input.Shards {
+		p.isFree[shard.ID], p.shards[shard.ID] = shard.IsAvailable && !shard.IsBusy, shard
+	}
+	for _, move := range input.ActiveMoves {
+		p.reserveShards(move)
+	}
+	p.segments = p.Rules.cutRoutes(p.Routing)
+	for _, segment := range p.segments {
+		p.loads[segment.Shard] = p.loads[segment.Shard].add(p.Profile.GetLoad(segment.Span))
+	}
+	p.target, p.threshold = p.computeShardTarget(), 1+hysteresis
+	if input.IsRebalancing {
+		p.threshold = 1 - hysteresis
+	}
+	p.isBusy = input.Utilization > busyUtilization*p.threshold && p.Profile.GetLoad(keyspace.Span{})[Requests] > minBusyRequests
+	p.writeHeavySpans = p.findWriteHeavyShards()
+	p.measureNodes()
+	for _, move := range input.ActiveMoves {
+		p.reserveSpace(move)
+	}
+	return p
+}
+
+// reserveShards takes the shards of move out of the plan, and treats the move as finished.
+func (p *planner) reserveShards(move Move) {
+	p.isFree[move.Source], p.isFree[move.Destination] = false, false
+	p.Routing = p.Routing.Assign(move.Span, move.Destination)
+}
+
+func (p *planner) addMove(move Move) {
+	p.reserveShards(move)
+	p.reserveSpace(move)
+	p.visitNodeChanges(move, p.Profile.GetLoad(move.Span), func(node domain.NodeID, newLoad Load) { p.nodeLoads[node] = newLoad })
+	p.moves = append(p.moves, move)
+}
+
+// listDestinations returns the free shards that the rules allow to receive keys of segment.
+func (p *planner) listDestinations(segment keyspace.Route) []domain.ShardID {
+	var destinations []domain.ShardID
+	for _, shard := range p.Shards {
+		if shard.ID != segment.Shard && p.isFree[shard.ID] && !shard.IsDraining && !shard.IsNearFull &&
+			p.Rules.isAllowed(segment.Start, shard.ID, p.reserved) {
+			destinations = append(destinations, shard.ID)
+		}
+	}
+	return destinations
+}
+
+// ListOwners returns the sorted, distinct shards that own keys of span.
+func ListOwners(routing keyspace.Table, span keyspace.Span) []domain.ShardID {
+	var owners []domain.ShardID
+	for _, route := range routing.Partition(span) {
+		owners = append(owners, route.Shard)
+	}
+	slices.Sort(owners)
+	return slices.Compact(owners)
+}
+
+// mergeEmptySpans moves each part of a type that has neither keys nor traffic to the shard of an
+// adjacent part of the same type.
+func (p *planner) mergeEmptySpans() {
+	for index, segment := range p.segments {
+		typePrefix := p.Layout.FindSpanScope(segment.Span).Type
+		load := p.Profile.GetLoad(segment.Span)
+		if typePrefix == "" || !p.isFree[segment.Shard] || load[Keys] > 0 || load[Requests] > 0 ||
+			slices.ContainsFunc(p.RecentMoves, func(move Move) bool { return move.Overlaps(segment.Span) }) {
+			continue
+		}
+		destinations := p.listOptionalDestinations(segment)
+		for _, neighbour := range p.segments[max(index-1, 0):min(index+2, len(p.segments))] {
+			if neighbour.Overlaps(keyspace.NewPrefixSpan(typePrefix)) && slices.Contains(destinations, neighbour.Shard) &&
+				p.keepsSpread(segment.Span, neighbour.Shard) {
+				p.addMove(Move{segment.Span, segment.Shard, neighbour.Shard, optionalPrefix + "empty span"})
+				break
+			}
+		}
+	}
+}

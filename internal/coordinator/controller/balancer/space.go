@@ -1,0 +1,121 @@
+package balancer
+
+import (
+	"math"
+	"slices"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+)
+
+const (
+	lowSpaceReason = optionalPrefix + "low disk space"
+	// One move takes shedFraction of the source's stored bytes, and at most maxShedBytes. A piece
+	// below minShedBytes frees too little to be worth a move.
+	shedFraction = 1.0 / 3
+	minShedBytes = 4 << 20
+	maxShedBytes = 2 << 30
+	// maxSpareFraction is the part of a node's spare space that moves may take at once. The rest keeps
+	// a move from making its destination low on space, which would send the keys back.
+	maxSpareFraction = 0.5
+	// usageVariation is the fraction by which history, logs and compactions change a node's disk usage within minutes.
+	usageVariation = 0.2
+)
+
+// listOptionalDestinations is listDestinations without the shards that are low on disk space. Only
+// enforcement may use those.
+func (p *planner) listOptionalDestinations(segment keyspace.Route) []domain.ShardID {
+	return slices.DeleteFunc(p.listDestinations(segment), func(id domain.ShardID) bool { return p.shards[id].IsLowOnSpace })
+}
+
+// getCopyBytes estimates the disk space that keys with load take on source. A move copies their
+// history too, which is in proportion to the writes.
+func (p *planner) getCopyBytes(source domain.ShardID, load Load) float64 {
+	historyBytes := max(p.shards[source].DiskBytes-p.loads[source][StoredBytes], 0)
+	return load[StoredBytes] + historyBytes*load[Writes]/max(p.loads[source][Writes], load[Writes], 1)
+}
+
+// getMaxCopyBytes returns the most that an optional move may copy to destination. A node that also
+// holds the source needs the space too, because it has both copies for a while.
+func (p *planner) getMaxCopyBytes(destination domain.ShardID) float64 {
+	byteCount := math.Inf(1)
+	for _, node := range p.shards[destination].Nodes {
+		if spareBytes, isKnown := p.SpareBytes[node]; isKnown {
+			byteCount = min(byteCount, maxSpareFraction*spareBytes-p.incomingBytes[node])
+		}
+	}
+	return byteCount
+}
+
+// hasSpaceFor reports whether the destination of move can take its span, which has load.
+func (p *planner) hasSpaceFor(move Move, load Load) bool {
+	return p.getCopyBytes(move.Source, load) <= p.getMaxCopyBytes(move.Destination)
+}
+
+func (p *planner) reserveSpace(move Move) {
+	for _, node := range p.shards[move.Destination].Nodes {
+		p.incomingBytes[node] += p.getCopyBytes(move.Source, p.Profile.GetLoad(move.Span))
+	}
+}
+
+// findNodesAlmostLowOnSpace returns the nodes that have shed data recently, or whose spare space is within
+// usageVariation. Data that is shed to them would soon come back.
+func (p *planner) findNodesAlmostLowOnSpace() map[domain.NodeID]bool {
+	isAlmostLow, usedBytes := map[domain.NodeID]bool{}, map[domain.NodeID]float64{}
+	for _, shard := range p.Shards {
+		hasShed := p.hasShedRecently(shard.ID)
+		for _, node := range shard.Nodes {
+			usedBytes[node] += shard.DiskBytes
+			spareBytes, isKnown := p.SpareBytes[node]
+			isAlmostLow[node] = isAlmostLow[node] || hasShed || (isKnown && spareBytes < usageVariation*usedBytes[node])
+		}
+	}
+	return isAlmostLow
+}
+
+func (p *planner) hasShedRecently(shard domain.ShardID) bool {
+	return slices.ContainsFunc(p.RecentMoves, func(move Move) bool { return move.Source == shard && move.Reason == lowSpaceReason })
+}
+
+// shedData plans one move for each free shard that is low on disk space, to the shard with the
+// fewest stored bytes that is not. Such a move delays the next one for as long as it is among
+// RecentMoves, in which time the source's databases return its space.
+func (p *planner) shedData() {
+	isAlmostLow := p.findNodesAlmostLowOnSpace()
+	for _, shard := range p.Shards {
+		if !shard.IsLowOnSpace || !p.isFree[shard.ID] || p.hasShedRecently(shard.ID) {
+			continue
+		}
+		var best candidate
+		for _, segment := range p.segments {
+			if segment.Shard == shard.ID {
+				p.searchShedPiece(segment, min(shedFraction*p.loads[shard.ID][StoredBytes], maxShedBytes), isAlmostLow, &best)
+			}
+		}
+		if best.score > 0 {
+			p.addMove(best.Move)
+		}
+	}
+}
+
+// searchShedPiece replaces best with any first part of segment whose size is closer to amount.
+func (p *planner) searchShedPiece(segment keyspace.Route, amount float64, isAlmostLow map[domain.NodeID]bool, best *candidate) {
+	destinations := slices.DeleteFunc(p.listOptionalDestinations(segment), func(id domain.ShardID) bool {
+		return slices.ContainsFunc(p.shards[id].Nodes, func(node domain.NodeID) bool { return isAlmostLow[node] })
+	})
+	sortByLoad(destinations, p.loads, StoredBytes)
+	for finest, factor := range granularityFactors {
+		boundaries := p.Profile.listBoundaries(p.Layout, segment.Span, granularity(finest))
+		base := boundaries[0].below
+		for _, destination := range destinations {
+			for _, index := range findNearest(boundaries, StoredBytes, base[StoredBytes]+min(amount, p.getMaxCopyBytes(destination))) {
+				move := Move{keyspace.Span{Start: segment.Start, End: boundaries[index].key}, segment.Shard, destination, lowSpaceReason}
+				load := boundaries[index].below.subtract(base)
+				score := factor * min(load[StoredBytes]/amount, amount/load[StoredBytes]) * p.getSeparationFactor(move.Span, destination)
+				if load[StoredBytes] >= minShedBytes && score > best.score && p.hasSpaceFor(move, load) && p.keepsSpread(move.Span, destination) {
+					*best = candidate{move, score}
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,72 @@
+package balancer
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+)
+
+func newPodInput(shardCount int, namespaceBytes float64) Input {
+	var points []Point
+	for index := range 12 {
+		points = append(points, newStoredPoint(fmt.Sprintf("/registry/pods/ns%02d/name", index), namespaceBytes))
+	}
+	return newInput(shardCount, points)
+}
+
+func TestShardThatIsLowOnSpaceShedsData(t *testing.T) {
+	input := newPodInput(3, 10<<20)
+	require.Empty(t, Plan(input))
+
+	input.Shards[0].IsLowOnSpace, input.Shards[1].IsLowOnSpace = true, true
+	moves := Plan(input)
+	require.Len(t, moves, 1)
+	require.Equal(t, domain.ShardID(3), moves[0].Destination)
+	require.Equal(t, float64(40<<20), input.Profile.GetLoad(moves[0].Span)[StoredBytes])
+
+	input.Routing, input.RecentMoves = input.Routing.Assign(moves[0].Span, 3), moves
+	require.Empty(t, Plan(input), "the source has had no time to return the space")
+	input.RecentMoves = nil
+	require.Len(t, Plan(input), 1)
+	input.Rules.Pins = []Pin{{Span: newSpan("pods"), Shards: []domain.ShardID{1}}}
+	input.Routing = input.Routing.Assign(moves[0].Span, 1)
+	require.Empty(t, Plan(input), "the keys are pinned")
+}
+
+func TestOnlyRulesMoveKeysToAShardThatIsLowOnSpace(t *testing.T) {
+	input := newPodInput(2, 1<<30)
+	require.Len(t, Plan(input), 1)
+	input.Shards[1].IsLowOnSpace = true
+	require.Empty(t, Plan(input))
+	input.Rules.Pins = []Pin{{Span: newSpan("pods"), Shards: []domain.ShardID{2}}}
+	require.Len(t, Plan(input), 1)
+}
+
+func TestMoveDoesNotMakeItsDestinationLowOnSpace(t *testing.T) {
+	for _, isSourceLowOnSpace := range []bool{false, true} {
+		input := newPodInput(2, 100<<20)
+		input.Shards[0].IsLowOnSpace, input.SpareBytes = isSourceLowOnSpace, map[domain.NodeID]float64{2: 500 << 20}
+		moves := Plan(input)
+		require.Len(t, moves, 1)
+		require.Equal(t, float64(200<<20), input.Profile.GetLoad(moves[0].Span)[StoredBytes])
+
+		input.SpareBytes[2] = 100 << 20
+		require.Empty(t, Plan(input))
+	}
+}
+
+func TestNothingIsShedToANodeThatIsAlmostLowOnSpace(t *testing.T) {
+	input := newPodInput(3, 10<<20)
+	input.Shards[0].IsLowOnSpace = true
+	input.Shards[2].Nodes, input.Shards[2].DiskBytes = input.Shards[1].Nodes, 15<<30
+	input.SpareBytes = map[domain.NodeID]float64{2: 1 << 30}
+	require.Empty(t, Plan(input))
+
+	input.SpareBytes[2] = 5 << 30
+	require.Len(t, Plan(input), 1)
+	input.RecentMoves = []Move{{newSpan("secrets"), 3, 1, lowSpaceReason}}
+	require.Empty(t, Plan(input), "node 2 was low on space a moment ago")
+}

@@ -1,0 +1,226 @@
+package controller
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/coordinator/controller/balancer"
+)
+
+const (
+	// probeTimeout is short, because `kshard status` waits this long if a shard is down.
+	probeTimeout = 750 * time.Millisecond
+	usageTimeout = 2 * time.Second
+	// historyRoundCount is the number of monitoring rounds that the load profile averages.
+	historyRoundCount = 6
+	// maxRoundSampleCount bounds the request samples that one round keeps for all shards together.
+	maxRoundSampleCount = 32768
+	// A shard that failed a move takes part in no other for a delay that doubles between these.
+	minFailureBackoff = time.Second
+	maxFailureBackoff = 30 * time.Second
+)
+
+// groupMonitor probes the Raft groups. It owns the last observation of each, and their load profile.
+type groupMonitor struct {
+	*term
+	shards map[domain.ShardID]*shardObservation
+	usage  usageHistory
+}
+
+// shardObservation is what the controller last learned about a Raft group.
+type shardObservation struct {
+	// group is zero if no leader answered the last probe.
+	group wire.GroupReply
+	// probeTime is the start of the probe that group comes from.
+	probeTime time.Duration
+	// isUnreachable reports that all probes since outageStart have failed.
+	isUnreachable bool
+	outageStart   time.Duration
+	// usage is the last reply, whose traffic is that of the last complete window.
+	usage    wire.UsageReply
+	hasUsage bool
+	// exemptionEnd is the time until which the balancer leaves a new shard to the operator.
+	exemptionEnd time.Duration
+
+	moveFailure     *moveFailure
+	moveFailureTime time.Duration
+	moveBackoff     time.Duration
+}
+
+func (m *groupMonitor) observeShard(id domain.ShardID) *shardObservation {
+	if m.shards[id] == nil {
+		m.shards[id] = &shardObservation{}
+	}
+	return m.shards[id]
+}
+
+func (o *shardObservation) hasLeader() bool { return o.group.Leader != 0 }
+
+// findReplica returns the zero status if the leader does not list the replica.
+func (o *shardObservation) findReplica(id domain.ReplicaID) wire.ReplicaStatus {
+	if index := slices.IndexFunc(o.group.Replicas, func(status wire.ReplicaStatus) bool { return status.ID == id }); index >= 0 {
+		return o.group.Replicas[index]
+	}
+	return wire.ReplicaStatus{}
+}
+
+func (o *shardObservation) getOutage(now time.Duration) time.Duration {
+	if !o.isUnreachable {
+		return 0
+	}
+	return now - o.outageStart
+}
+
+func (o *shardObservation) recordMoveFailure(now time.Duration, failure *moveFailure) {
+	if now-o.moveFailureTime > 2*maxFailureBackoff {
+		o.moveBackoff = 0
+	}
+	o.moveFailure, o.moveFailureTime = failure, now
+	o.moveBackoff = min(max(2*o.moveBackoff, minFailureBackoff), maxFailureBackoff)
+}
+
+func (o *shardObservation) isBackingOff(now time.Duration) bool {
+	return o.moveFailure != nil && now-o.moveFailureTime < o.moveBackoff
+}
+
+// probeGroups asks each group's leader for the state of its replicas.
+func (m *groupMonitor) probeGroups(task *eventloop.Task, shards []cluster.Shard) {
+	runInParallel(task, shards, 8*probeTimeout, func(task *eventloop.Task, shard cluster.Shard) {
+		startTime := m.loop.GetTime()
+		reply, ok := m.Shards.CallLeader(task, &wire.GroupRequest{Target: wire.Target{Shard: shard.ID}}, probeTimeout).(*wire.GroupReply)
+		observation := m.observeShard(shard.ID)
+		hasLeader := ok && reply.Status == wire.StatusOK
+		if hasLeader {
+			m.markLaggingReplicas(task, shard.ID, reply, m.loop.GetTime()-startTime)
+		}
+		// Status relies on a probe that began during its call, so a slower, earlier one must not replace that.
+		if startTime < observation.probeTime {
+			return
+		}
+		if observation.probeTime = startTime; hasLeader {
+			observation.group, observation.isUnreachable = *reply, false
+		} else if !observation.isUnreachable {
+			observation.group, observation.isUnreachable, observation.outageStart = wire.GroupReply{}, true, m.loop.GetTime()
+		}
+	})
+	m.changed.Broadcast()
+}
+
+func (m *groupMonitor) monitorShards(task *eventloop.Task) {
+	for {
+		nextTime := m.loop.GetTime() + m.loop.Tuning.Balancer.MonitorInterval
+		state := m.View.GetState()
+		maps.DeleteFunc(m.shards, func(id domain.ShardID, _ *shardObservation) bool { return state.FindShard(id) == nil })
+		m.probeGroups(task, state.Shards)
+		m.collectUsage(task, listDataShards(state))
+		m.changed.Broadcast()
+		task.Sleep(nextTime - m.loop.GetTime())
+	}
+}
+
+// usageHistory holds the measurements that the balancer plans from.
+type usageHistory struct {
+	// rounds holds the traffic of the last historyRoundCount rounds, oldest first.
+	rounds  [][]balancer.Point
+	profile balancer.Profile
+	// earlierProfiles preceded profile, one for each older element of rounds.
+	earlierProfiles []balancer.Profile
+	// utilization is the moving average of balancer.Input.Utilization.
+	utilization float64
+}
+
+// isComplete reports whether the profile covers enough time to balance by.
+func (h *usageHistory) isComplete() bool { return len(h.rounds) == historyRoundCount }
+
+func (m *groupMonitor) refreshUsage(task *eventloop.Task, shard domain.ShardID) {
+	observation := m.observeShard(shard)
+	if !observation.hasLeader() {
+		observation.usage.ReadCount, observation.usage.WriteCount, observation.usage.Samples = 0, 0, nil
+		return
+	}
+	request := &wire.UsageRequest{Target: wire.Target{Shard: shard}, WithBlocks: true}
+	if reply, ok := m.Shards.CallLeader(task, request, usageTimeout).(*wire.UsageReply); ok && reply.Status == wire.StatusOK {
+		if previous := observation.usage; reply.Window == 0 { // The leader is new.
+			reply.Window, reply.ReadCount, reply.WriteCount, reply.Samples = previous.Window, previous.ReadCount, previous.WriteCount, previous.Samples
+		}
+		observation.usage, observation.hasUsage = *reply, true
+	}
+}
+
+func (m *groupMonitor) collectUsage(task *eventloop.Task, shards []cluster.Shard) {
+	runInParallel(task, shards, usageTimeout, func(task *eventloop.Task, shard cluster.Shard) { m.refreshUsage(task, shard.ID) })
+	var usages []wire.UsageReply
+	for _, shard := range shards {
+		usage := m.observeShard(shard.ID).usage
+		usage.ReadCount *= m.loop.Tuning.Balancer.TrafficFactor
+		usage.WriteCount *= m.loop.Tuning.Balancer.TrafficFactor
+		usage.ApplyDuration *= time.Duration(m.loop.Tuning.Balancer.TrafficFactor)
+		usages = append(usages, usage)
+	}
+	history := m.usage
+	task.RunInBackground(func() { history = history.addRound(usages) })
+	m.usage = history
+}
+
+// addRound returns the history with the usage of every shard as its newest round.
+func (h usageHistory) addRound(usages []wire.UsageReply) usageHistory {
+	var traffic, points []balancer.Point
+	utilization := 0.0
+	for _, usage := range usages {
+		utilization += float64(usage.ApplyDuration) / float64(max(usage.Window, 1))
+		traffic = append(traffic, convertSamples(usage, maxRoundSampleCount/len(usages))...)
+		points = append(points, convertBlocks(usage.Blocks)...)
+	}
+	rounds := append(slices.Clone(h.rounds[max(len(h.rounds)+1-historyRoundCount, 0):]), traffic)
+	for index, round := range rounds {
+		for _, point := range round {
+			for dimension := range point.Load {
+				point.Load[dimension] /= float64(len(rounds))
+			}
+			if index >= len(rounds)/2 {
+				point.Load[balancer.RecentRequests] = point.Load[balancer.Requests]
+			}
+			points = append(points, point)
+		}
+	}
+	profiles := append(slices.Clone(h.earlierProfiles), h.profile)
+	return usageHistory{
+		rounds: rounds, profile: balancer.NewProfile(points), earlierProfiles: profiles[len(profiles)+1-len(rounds):],
+		utilization: h.utilization + (utilization-h.utilization)/float64(len(rounds)),
+	}
+}
+
+// convertSamples returns about maxCount points at most, which sum to the shard's traffic per second.
+func convertSamples(usage wire.UsageReply, maxCount int) []balancer.Point {
+	if usage.Window <= 0 || len(usage.Samples) == 0 {
+		return nil
+	}
+	stride := cmp.Or(len(usage.Samples)/max(maxCount, 1), 1)
+	pointCount := (len(usage.Samples) + stride - 1) / stride
+	rate := float64(usage.ReadCount+usage.WriteCount) / usage.Window.Seconds() / float64(pointCount)
+	points := make([]balancer.Point, pointCount)
+	for index := range points {
+		sample := usage.Samples[index*stride]
+		points[index] = balancer.Point{Key: sample.Key, Load: balancer.Load{balancer.Requests: rate, balancer.FeedBytes: rate * float64(sample.FeedBytes)}}
+		if sample.IsWrite {
+			points[index].Load[balancer.Writes] = rate
+		}
+	}
+	return points
+}
+
+func convertBlocks(blocks []wire.Block) (points []balancer.Point) {
+	for _, block := range blocks {
+		if block.KeyCount > 0 {
+			load := balancer.Load{balancer.StoredBytes: float64(block.ByteCount), balancer.Keys: float64(block.KeyCount)}
+			points = append(points, balancer.Point{Key: block.Start, Load: load})
+		}
+	}
+	return points
+}

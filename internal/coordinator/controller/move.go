@@ -1,0 +1,272 @@
+package controller
+
+import (
+	"fmt"
+	"maps"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
+)
+
+// A move runs as up to three tasks, each derived from the move's record in the catalog:
+//
+//	copying:   prepare the source, let the destination catch up, fence, confirm, then decide
+//	committed: activate the destination | release the source
+//	aborted:   clear the destination    | unfence the source
+//
+// The decision is a compare-and-swap in the catalog. Its publication cancels the copying task and
+// starts the other two, so no activate or unfence can precede it, whichever controller decided.
+
+const (
+	// unreachableTimeout is how long a move that has not fenced waits for a shard's leader.
+	unreachableTimeout = 10 * time.Second
+	// fenceTimeout bounds the fence step. It allows for an election on the source.
+	fenceTimeout = 3 * time.Second
+	// confirmTimeout bounds how long a fenced source waits for a destination that makes no progress.
+	confirmTimeout = 500 * time.Millisecond
+	// maxConfirmDuration is when the wait ends regardless. An abort discards the whole copy.
+	maxConfirmDuration = 2 * time.Second
+	// stallTimeout is how long a copy may stand still, besides the throttle's delay for
+	// maxChunkBytes.
+	stallTimeout  = 30 * time.Second
+	maxChunkBytes = 4 << 20
+	// releaseDelay is how long the source keeps its copy while the destination has not activated.
+	releaseDelay = 10 * time.Second
+
+	// The source is fenced once the destination's lag, which adds to the pause, is at most
+	// minAllowedLag. The limit rises by allowedLagStep with each poll, so that slow shards finish too.
+	minAllowedLag   = 15 * time.Millisecond
+	allowedLagStep  = 500 * time.Microsecond
+	maxAllowedLag   = time.Second
+	lagPollInterval = 10 * time.Millisecond
+	// On slow links the limits follow the measured latency. A poll also raises the allowed lag by its
+	// duration over slowPollDivisor, and the confirmation may take latencyFactor times an earlier step.
+	slowPollDivisor = 4
+	latencyFactor   = 4
+
+	minCopyPollInterval = 2 * time.Millisecond
+	maxCopyPollInterval = 200 * time.Millisecond
+	retryInterval       = 100 * time.Millisecond
+)
+
+// moveController drives the moves that the catalog has recorded, and owns their progress.
+type moveController struct {
+	observer
+	moveSteps    taskSet[moveStepKey]
+	moveProgress map[domain.MoveID]int64
+	// moveProgressTimes holds when each move last changed its phase or copied data.
+	moveProgressTimes map[domain.MoveID]time.Duration
+	// isFencing holds the undecided moves whose source this controller has asked to fence.
+	isFencing   map[domain.MoveID]bool
+	recentMoves []recentMove
+
+	completedMoveCount, failedMoveCount uint64
+}
+
+func newMoveController(o observer) *moveController {
+	return &moveController{
+		observer: o, moveProgress: map[domain.MoveID]int64{}, moveProgressTimes: map[domain.MoveID]time.Duration{}, isFencing: map[domain.MoveID]bool{},
+	}
+}
+
+// synchronizeTasks runs one task for each step that the moves of state need.
+func (c *moveController) synchronizeTasks(state *cluster.State) {
+	maps.DeleteFunc(c.moveProgressTimes, func(id domain.MoveID, _ time.Duration) bool { return state.FindMove(id) == nil })
+	c.moveSteps.synchronize(c.loop, listMoveSteps(state), c.runMoveStep)
+}
+
+// moveStepKey identifies a task of a move. shard is zero while the move is copying.
+type moveStepKey struct {
+	move  domain.MoveID
+	shard domain.ShardID
+}
+
+func listMoveSteps(state *cluster.State) []moveStepKey {
+	var keys []moveStepKey
+	for _, move := range state.Moves {
+		if move.Phase == cluster.MoveCopying {
+			keys = append(keys, moveStepKey{move: move.ID})
+			continue
+		}
+		for _, shard := range []domain.ShardID{move.Destination, move.Source} {
+			if move.IsActiveOn(shard) {
+				keys = append(keys, moveStepKey{move.ID, shard})
+			}
+		}
+	}
+	return keys
+}
+
+func (c *moveController) runMoveStep(task *eventloop.Task, key moveStepKey) {
+	move := *c.View.GetState().FindMove(key.move)
+	c.moveProgressTimes[move.ID] = c.loop.GetTime()
+	if key.shard != 0 {
+		c.finishMove(task, move, key.shard)
+		return
+	}
+	defer delete(c.isFencing, move.ID)
+	decision := catalog.DecideMove{Move: move.ID, Phase: cluster.MoveCommitted}
+	if failure := c.copySpan(task, move); failure != nil {
+		c.loop.Logger.Warn("aborting a move", "move", move.ID, "span", move.Span.String(), "error", failure)
+		c.groups.observeShard(failure.shard).recordMoveFailure(c.loop.GetTime(), failure)
+		decision.Phase = cluster.MoveAborted
+		c.failedMoveCount++
+	}
+	for !c.tryCommand(task, decision) {
+		task.Sleep(retryInterval)
+	}
+}
+
+// moveFailure is the reason to abort a move, attributed to one of its shards.
+type moveFailure struct {
+	shard  domain.ShardID
+	move   domain.MoveID
+	reason string
+}
+
+func (f *moveFailure) Error() string {
+	return fmt.Sprintf("move %d was aborted because shard %d %s", f.move, f.shard, f.reason)
+}
+
+var stepNames = map[wire.MoveStep]string{
+	wire.StepPrepare: "prepare", wire.StepReceive: "receive", wire.StepFence: "fence", wire.StepConfirm: "confirm",
+	wire.StepActivate: "activate", wire.StepRelease: "release", wire.StepAbort: "abort",
+}
+
+// callMoveStep sends one step to the leader of shard. fence is zero except for wire.StepConfirm.
+func (c *moveController) callMoveStep(task *eventloop.Task, move cluster.Move, shard domain.ShardID, step wire.MoveStep, fence domain.Revision,
+	timeout time.Duration) (*wire.MoveReply, *moveFailure) {
+	reply := c.Shards.CallLeader(task, &wire.MoveRequest{
+		Target: wire.Target{Shard: shard}, Step: step, Move: move.ID, Span: move.Span, Source: move.Source,
+		BytesPerSecond: c.MoveBytesPerSecond, Fence: fence, RoutingVersion: move.RoutingVersion,
+	}, timeout)
+	moveReply, ok := reply.(*wire.MoveReply)
+	switch {
+	case !ok || moveReply.Status != wire.StatusOK:
+		return nil, &moveFailure{shard, move.ID, fmt.Sprintf("answered step %q with %q", stepNames[step], reply.GetHeader().Status)}
+	case moveReply.IsFinished && move.Phase == cluster.MoveCopying:
+		return nil, &moveFailure{shard, move.ID, "had already finished it"}
+	}
+	return moveReply, nil
+}
+
+// copySpan returns nil once the source is fenced and the destination durably holds all its data.
+func (c *moveController) copySpan(task *eventloop.Task, move cluster.Move) *moveFailure {
+	defer delete(c.moveProgress, move.ID)
+	startTime := c.loop.GetTime()
+	source, failure := c.callMoveStep(task, move, move.Source, wire.StepPrepare, 0, unreachableTimeout)
+	if failure != nil {
+		return failure
+	}
+	// A predecessor may have fenced the source. It did so only after the destination caught up.
+	var latency time.Duration
+	if source.Fence == 0 {
+		latency, failure = c.waitUntilCaughtUp(task, move)
+		if failure != nil {
+			return failure
+		}
+	}
+	fenceTime := c.loop.GetTime()
+	c.isFencing[move.ID] = true
+	if source, failure = c.callMoveStep(task, move, move.Source, wire.StepFence, 0, fenceTimeout); failure != nil {
+		return failure
+	}
+	confirmTime := c.loop.GetTime()
+	if failure = c.confirmCopy(task, move, source.Fence, latencyFactor*max(latency, confirmTime-fenceTime)); failure != nil {
+		return failure
+	}
+	c.recentMoves = append(c.recentMoves, recentMove{move, c.moveProgress[move.ID], startTime, fenceTime, confirmTime, c.loop.GetTime()})
+	return nil
+}
+
+// waitUntilCaughtUp returns the destination's lag plus the duration of one call to it.
+func (c *moveController) waitUntilCaughtUp(task *eventloop.Task, move cluster.Move) (time.Duration, *moveFailure) {
+	timeout, allowedLag := stallTimeout+c.getChunkDelay(), minAllowedLag
+	for interval := minCopyPollInterval; ; interval = min(interval*3/2, maxCopyPollInterval) {
+		callTime := c.loop.GetTime()
+		destination, failure := c.callMoveStep(task, move, move.Destination, wire.StepReceive, 0, unreachableTimeout)
+		if failure != nil {
+			return 0, failure
+		}
+		callDuration := c.loop.GetTime() - callTime
+		c.recordProgress(move, destination)
+		if destination.Lag > 0 {
+			if destination.Lag <= allowedLag {
+				return destination.Lag + callDuration, nil
+			}
+			interval, allowedLag = lagPollInterval, min(allowedLag+allowedLagStep+callDuration/slowPollDivisor, maxAllowedLag+latencyFactor*callDuration)
+		}
+		if c.loop.GetTime()-c.moveProgressTimes[move.ID] > timeout {
+			return 0, &moveFailure{move.Destination, move.ID, fmt.Sprintf("copied nothing for %v", timeout.Round(time.Second))}
+		}
+		if c.groups.observeShard(move.Source).getOutage(c.loop.GetTime()) > unreachableTimeout {
+			return 0, &moveFailure{move.Source, move.ID, "had no leader"}
+		}
+		if c.groups.observeShard(move.Destination).usage.IsNearFull {
+			return 0, &moveFailure{move.Destination, move.ID, "was nearly full"}
+		}
+		task.Sleep(interval)
+	}
+}
+
+// recordProgress reports whether the destination has copied more since its previous reply.
+func (c *moveController) recordProgress(move cluster.Move, destination *wire.MoveReply) bool {
+	previous := c.moveProgress[move.ID]
+	c.moveProgress[move.ID] = destination.CopiedBytes
+	if destination.CopiedBytes > previous {
+		c.moveProgressTimes[move.ID] = c.loop.GetTime()
+	}
+	return destination.CopiedBytes > previous
+}
+
+// getChunkDelay returns the longest time for which the throttle suspends a copy.
+func (c *moveController) getChunkDelay() time.Duration {
+	return maxChunkBytes * time.Second / time.Duration(c.MoveBytesPerSecond)
+}
+
+// confirmCopy waits until the destination holds everything through fence, while it makes progress.
+func (c *moveController) confirmCopy(task *eventloop.Task, move cluster.Move, fence domain.Revision, allowance time.Duration) *moveFailure {
+	for deadline := c.loop.GetTime() + maxConfirmDuration + allowance; ; {
+		_, failure := c.callMoveStep(task, move, move.Destination, wire.StepConfirm, fence, max(confirmTimeout, allowance))
+		if failure == nil || c.loop.GetTime() >= deadline {
+			return failure
+		}
+		if destination, _ := c.callMoveStep(task, move, move.Destination, wire.StepReceive, 0, max(retryInterval, allowance)); destination == nil || !c.recordProgress(move, destination) {
+			return failure
+		}
+	}
+}
+
+// finishMove repeats the last step of a decided move on one shard until it is recorded as done.
+func (c *moveController) finishMove(task *eventloop.Task, move cluster.Move, shard domain.ShardID) {
+	step := wire.StepAbort
+	if move.Phase == cluster.MoveCommitted && shard == move.Destination {
+		step = wire.StepActivate
+	} else if move.Phase == cluster.MoveCommitted {
+		// Deleting the copy would compete with the activation that writers are waiting for.
+		step = wire.StepRelease
+		for deadline := c.loop.GetTime() + releaseDelay; !c.View.GetState().FindMove(move.ID).IsDestinationFinished; {
+			if !c.changed.Wait(task, deadline-c.loop.GetTime()) {
+				break
+			}
+		}
+	}
+	startTime := c.loop.GetTime()
+	for {
+		_, failure := c.callMoveStep(task, move, shard, step, 0, unreachableTimeout)
+		if failure == nil {
+			break
+		}
+		task.Sleep(retryInterval)
+	}
+	if step == wire.StepActivate {
+		c.logActivation(move, startTime)
+	}
+	for !c.tryCommand(task, catalog.FinishMove{Move: move.ID, Shard: shard}) {
+		task.Sleep(retryInterval)
+	}
+}

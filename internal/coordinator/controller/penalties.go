@@ -1,0 +1,56 @@
+package controller
+
+import (
+	"maps"
+
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
+	"github.com/rovana-cloud/kshard/internal/net/health"
+)
+
+const failurePollInterval = catalog.HeartbeatInterval / 2
+
+// getFailures returns the node's failures as of now. The catalog's copy is the initial value in each term.
+func (m *nodeMonitor) getFailures(node cluster.Node) cluster.NodeFailures {
+	failures, isKnown := m.failures[node.ID]
+	if !isKnown {
+		failures = node.Failures
+	}
+	now, thresholds := m.Catalog.GetElapsedTime(), m.loop.Tuning.Placement
+	limits := health.PenaltyLimits{MinDelay: min(m.DeadNodeTimeout, thresholds.MaxPenaltyDelay), MaxDelay: thresholds.MaxPenaltyDelay, ResetAge: thresholds.PenaltyResetAge}
+	// A restart is a failure, however few heartbeats it has missed.
+	if startID := m.Catalog.GetContact(node.ID).Report.StartID; startID != 0 {
+		if failures.StartID != 0 && failures.StartID != startID {
+			failures.Penalty = failures.Penalty.Update(now, true, limits)
+		}
+		failures.StartID = startID
+	}
+	// A node that was down in the previous term stays so until its first heartbeat.
+	isDown := m.isDown(node.ID) || (failures.Penalty.IsFailing && !m.Catalog.GetContact(node.ID).HasReport)
+	failures.Penalty = failures.Penalty.Update(now, isDown, limits)
+	m.failures[node.ID] = failures
+	return failures
+}
+
+// recordFailures observes all nodes, and stores their penalties for later terms.
+func (m *nodeMonitor) recordFailures(task *eventloop.Task) {
+	for ; ; task.Sleep(failurePollInterval) {
+		state := m.View.GetState()
+		maps.DeleteFunc(m.failures, func(id domain.NodeID, _ cluster.NodeFailures) bool { return state.FindNode(id) == nil })
+		var command catalog.SetNodeFailures
+		for _, node := range state.Nodes {
+			if failures := m.getFailures(node); failures.Penalty != node.Failures.Penalty {
+				command.Updates = append(command.Updates, catalog.FailureUpdate{Node: node.ID, Failures: failures})
+			}
+		}
+		if len(command.Updates) > 0 && m.loop.IsVersionActive(codec.Version4) {
+			m.tryCommand(task, command)
+		}
+	}
+}
+
+// forgetFailures ends the node's penalty in this term.
+func (m *nodeMonitor) forgetFailures(node domain.NodeID) { m.failures[node] = cluster.NodeFailures{} }

@@ -1,0 +1,56 @@
+package controller
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/admin"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/coordinator/controller/placement"
+)
+
+// listPlacementProblems describes the groups that depend on one node or one zone, and the slow nodes.
+func (r *statusReporter) listPlacementProblems(state *cluster.State, types []admin.Type) (problems []admin.Problem) {
+	for _, shard := range state.Shards {
+		voterCount, problem := len(shard.ListVoters()), admin.Problem{}
+		switch zone, count := r.findZoneViolation(state, shard); {
+		case voterCount < cluster.MinRedundantCount:
+			problem.Description = fmt.Sprintf("%s has %d of the %d replicas that it needs to survive the loss of a node", nameGroup(shard.ID), voterCount, cluster.MinRedundantCount)
+		case zone != "":
+			problem.IsAdvisory = true
+			problem.Description = fmt.Sprintf("%s has %d of its %d replicas in zone %q and would stop without that zone; one moves once another zone has a spare %s node",
+				nameGroup(shard.ID), count, voterCount, zone, getHostRole(shard.ID))
+		default:
+			continue
+		}
+		problem.AffectedTypes = listAffectedTypes(state, types, shard.ID)
+		problems = append(problems, problem)
+	}
+	for _, node := range state.Nodes {
+		if node.SlowResource != "" && r.nodes.isLive(node.ID) {
+			sample := r.Catalog.GetContact(node.ID).Report.Latencies
+			description := fmt.Sprintf("node %d has a slow %s (latency now %v), so its replicas get no leadership or feed until it has recovered",
+				node.ID, node.SlowResource, sample.GetLatency(node.SlowResource).Round(100*time.Microsecond))
+			problems = append(problems, admin.Problem{
+				Description: description, AffectedTypes: listAffectedTypes(state, types, listHostedShards(state, node.ID)...), IsAdvisory: true,
+			})
+		}
+	}
+	return problems
+}
+
+// findZoneViolation returns the zone that the group depends on and its number of replicas there. It
+// returns "" if there is none, or if the cluster has too few zones to survive the loss of one.
+func (r *statusReporter) findZoneViolation(state *cluster.State, shard cluster.Shard) (zone string, replicaCount int) {
+	zone, replicaCount = placement.FindCriticalZone(r.nodes.listMembers(state, shard, nil))
+	zones := map[string]bool{}
+	for _, node := range state.Nodes {
+		if node.Zone != "" && node.Disk != 0 {
+			zones[node.Zone] = true
+		}
+		if zone == "" || len(zones) >= cluster.MinRedundantCount {
+			return zone, replicaCount
+		}
+	}
+	return "", 0
+}

@@ -1,0 +1,25 @@
+package controller
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/rovana-cloud/kshard/internal/base/admin"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+)
+
+// listPrefixProblems has one problem for each --etcd-prefix in use that is not the cluster's key prefix.
+func (r *statusReporter) listPrefixProblems(state *cluster.State) (problems []admin.Problem) {
+	var prefixes []string
+	for _, node := range state.Nodes {
+		prefix := r.Catalog.GetContact(node.ID).Report.ForeignKeyPrefix
+		if prefix == "" || !r.nodes.isLive(node.ID) || slices.Contains(prefixes, prefix) {
+			continue
+		}
+		prefixes = append(prefixes, prefix)
+		problems = append(problems, admin.Problem{IsAdvisory: true, Description: fmt.Sprintf(
+			"an API server on gateway %d uses --etcd-prefix %q, but key_prefix is %q, so its types and health checks are not recognized; see docs/troubleshooting.md",
+			node.ID, prefix, state.KeyPrefix)})
+	}
+	return problems
+}

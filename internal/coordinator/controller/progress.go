@@ -1,0 +1,121 @@
+package controller
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/rovana-cloud/kshard/internal/base/admin"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/coordinator/controller/balancer"
+)
+
+var errGoalAbandoned = errors.New("the command was cancelled, or replaced by a later one")
+
+func (c *adminController) getProgress(task *eventloop.Task, goal admin.Goal) (admin.Progress, error) {
+	state := c.View.GetState()
+	switch {
+	case goal.AddedShard != 0:
+		shard, err := findDataShard(state, goal.AddedShard)
+		if err != nil {
+			return admin.Progress{}, errGoalAbandoned
+		}
+		c.groups.probeGroups(task, []cluster.Shard{*shard})
+		return admin.Progress{IsDone: c.groups.observeShard(shard.ID).hasLeader(), Remaining: fmt.Sprintf("shard %d is electing a leader", shard.ID)}, nil
+	case goal.GatewayCatalogVersion != 0:
+		return c.getGatewayProgress(state, goal.GatewayCatalogVersion), nil
+	case goal.RemovedShard != 0:
+		return c.getRemovalProgress(state, goal.RemovedShard)
+	case goal.DrainedNode != 0:
+		return c.getDrainProgress(state, goal.DrainedNode)
+	case goal.RemovedNode != 0:
+		return admin.Progress{IsDone: true}, nil
+	default:
+		return c.getRuleProgress(state, goal.Rules)
+	}
+}
+
+func (c *adminController) getRuleProgress(state *cluster.State, expectedRules []admin.Rule) (admin.Progress, error) {
+	rules := describeRules(state)
+	var involved []domain.ShardID
+	unmetCount := 0
+	for _, expected := range expectedRules {
+		index := slices.IndexFunc(rules, func(rule admin.Rule) bool {
+			return rule.Span == expected.Span && rule.Kind == expected.Kind && rule.ShardCount == expected.ShardCount && slices.Equal(rule.Shards, expected.Shards)
+		})
+		if index < 0 {
+			return admin.Progress{}, errGoalAbandoned
+		}
+		if !rules[index].IsSatisfied {
+			unmetCount++
+			involved = slices.Concat(involved, expected.Shards, balancer.ListOwners(state.Routing, expected.Span))
+		}
+	}
+	progress := admin.Progress{Remaining: fmt.Sprintf("%d of %d parts placed", len(expectedRules)-unmetCount, len(expectedRules))}
+	for _, move := range state.Moves {
+		// Cleanup on a shard that is down does not delay the command.
+		isPending := move.Phase != cluster.MoveAborted && (!move.IsDestinationFinished || c.groups.observeShard(move.Source).hasLeader())
+		if isPending && slices.ContainsFunc(expectedRules, func(rule admin.Rule) bool {
+			return rule.Overlaps(move.Span) || (rule.Kind == admin.RuleReserve && slices.Contains(rule.Shards, move.Source))
+		}) {
+			progress.Moves, involved = append(progress.Moves, c.moves.describeMove(move)), append(involved, move.Source, move.Destination)
+		}
+	}
+	progress.IsDone, progress.Obstacles = unmetCount == 0 && len(progress.Moves) == 0, c.listMoveObstacles(state, involved)
+	return progress, nil
+}
+
+func (c *adminController) getRemovalProgress(state *cluster.State, id domain.ShardID) (admin.Progress, error) {
+	shard := state.FindShard(id)
+	if shard == nil {
+		return admin.Progress{IsDone: true}, nil
+	}
+	if !shard.IsDraining {
+		return admin.Progress{}, errGoalAbandoned
+	}
+	progress := admin.Progress{Remaining: fmt.Sprintf("%d spans left", countRoutes(state, id)), Obstacles: c.listMoveObstacles(state, []domain.ShardID{id})}
+	if move := state.FindActiveMove(id); move != nil {
+		progress.Moves = append(progress.Moves, c.moves.describeMove(*move))
+	}
+	return progress, nil
+}
+
+func (c *adminController) getDrainProgress(state *cluster.State, id domain.NodeID) (admin.Progress, error) {
+	if node := state.FindNode(id); node != nil && !node.IsDraining {
+		return admin.Progress{}, errGoalAbandoned
+	}
+	var progress admin.Progress
+	replicaCount := 0
+	visitHostedReplicas(state, id, func(shard cluster.Shard, replica cluster.Replica) {
+		replicaCount++
+		if c.groups.observeShard(shard.ID).isUnreachable {
+			progress.Obstacles = append(progress.Obstacles, nameGroup(shard.ID)+" has no leader")
+		} else if obstacle := c.replicas.describeDrainObstacle(state, shard, replica.ID); !replica.IsLeaving && obstacle != "" {
+			progress.Obstacles = append(progress.Obstacles, nameGroup(shard.ID)+" "+obstacle)
+		}
+	})
+	isSequencerMember := slices.ContainsFunc(state.Sequencer.Members, func(member cluster.SequencerMember) bool { return member.Node == id })
+	progress.IsDone, progress.Remaining = replicaCount == 0 && !isSequencerMember, fmt.Sprintf("%d replicas left", replicaCount)
+	return progress, nil
+}
+
+// listMoveObstacles explains why shards cannot take part in a move now.
+func (c *adminController) listMoveObstacles(state *cluster.State, shards []domain.ShardID) (obstacles []string) {
+	if state.IsIngesting {
+		obstacles = append(obstacles, "a restore or an import is running")
+	}
+	slices.Sort(shards)
+	for _, id := range slices.Compact(shards) {
+		switch observation := c.groups.observeShard(id); {
+		case observation.isUnreachable:
+			obstacles = append(obstacles, fmt.Sprintf("shard %d has no leader", id))
+		case observation.usage.IsNearFull:
+			obstacles = append(obstacles, fmt.Sprintf("shard %d is nearly full and receives no keys", id))
+		case observation.isBackingOff(c.loop.GetTime()):
+			obstacles = append(obstacles, observation.moveFailure.Error()+"; retrying")
+		}
+	}
+	return obstacles
+}

@@ -1,0 +1,168 @@
+package controller
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
+	"github.com/rovana-cloud/kshard/internal/coordinator/controller/placement"
+)
+
+const (
+	minRepairInterval = 100 * time.Millisecond
+	// At most minConcurrentRepairs groups, or one for every nodesPerRepair nodes if that is more,
+	// copy a replica to another node at the same time.
+	minConcurrentRepairs = 3
+	nodesPerRepair       = 50
+	// crashLoopLevel is the penalty level from which a node loses its replicas even if it is never dead.
+	crashLoopLevel = 3
+)
+
+// replicaController decides which nodes host each group, and reconfigures the groups accordingly.
+type replicaController struct {
+	observer
+	reconfigurations taskSet[reconfigurationKey]
+}
+
+// repairReplicas records in the catalog which replicas to replace. reconfigureGroup does the rest.
+func (c *replicaController) repairReplicas(task *eventloop.Task) {
+	c.reconcileForever(task, minRepairInterval, func(task *eventloop.Task) {
+		for {
+			command, isNeeded := c.planReplacement(c.View.GetState())
+			if isNeeded && command.Node == 0 {
+				// A removal needs a current observation of the other replicas.
+				c.groups.probeGroups(task, []cluster.Shard{*c.View.GetState().FindShard(command.Shard)})
+				command, isNeeded = c.planReplacement(c.View.GetState())
+			}
+			if !isNeeded {
+				return
+			}
+			c.loop.Logger.Info("replacing a replica", "shard", command.Shard, "old_node", command.Old.GetNode(), "new_node", command.Node)
+			if !c.tryReplacement(task, catalog.PlannedReplacement{ReplaceReplica: command}) {
+				return
+			}
+		}
+	})
+}
+
+// tryReplacement executes a command that was planned from the current view.
+func (c *replicaController) tryReplacement(task *eventloop.Task, command catalog.PlannedReplacement) bool {
+	if !c.loop.IsVersionActive(codec.Version4) {
+		return c.tryCommand(task, command.ReplaceReplica)
+	}
+	command.ExpectedReplicas = c.View.GetState().FindShard(command.Shard).Replicas
+	return c.tryCommand(task, command)
+}
+
+func isReconfiguring(shard cluster.Shard) bool {
+	return slices.ContainsFunc(shard.Replicas, func(replica cluster.Replica) bool { return replica.IsLeaving })
+}
+
+// departure is a replica that must leave its node.
+type departure struct {
+	shard   cluster.Shard
+	replica domain.ReplicaID
+	cause   placement.Cause
+}
+
+// planReplacement returns the most urgent replacement that can start now.
+func (c *replicaController) planReplacement(state *cluster.State) (catalog.ReplaceReplica, bool) {
+	var departures []departure
+	repairCount := 0
+	for _, shard := range state.Shards {
+		// Without a quorum a group cannot change, and its replicas may yet return.
+		hasLeader := c.groups.observeShard(shard.ID).hasLeader()
+		if hasLeader && isReconfiguring(shard) {
+			repairCount++
+			if command, isNeeded := c.planReversal(state, shard); isNeeded {
+				return command, true
+			}
+		}
+		for _, replica := range shard.Replicas {
+			switch node := state.FindNode(replica.ID.GetNode()); {
+			case replica.IsLeaving:
+			case !c.nodes.isDead(node.ID) && node.Disk != 0 && node.Disk != replica.Disk && node.HasRole(getHostRole(shard.ID)):
+				return catalog.ReplaceReplica{Shard: shard.ID, Old: replica.ID, Node: node.ID}, true
+			case !hasLeader:
+			case c.nodes.isDead(node.ID):
+				departures = append(departures, departure{shard, replica.ID, placement.CauseDeadNode})
+			case isReconfiguring(shard):
+			case node.IsDraining || !node.HasRole(getHostRole(shard.ID)):
+				departures = append(departures, departure{shard, replica.ID, placement.CauseDrain})
+			case state.Settings.IsBalancerEnabled && c.nodes.getFailures(*node).Penalty.GetLevel() >= crashLoopLevel:
+				departures = append(departures, departure{shard, replica.ID, placement.CauseCrashLoop})
+			}
+		}
+	}
+	slices.SortStableFunc(departures, func(a, b departure) int { return cmp.Compare(a.cause, b.cause) })
+	for _, d := range departures {
+		// A group whose new replica has died already counts as a repair.
+		if repairCount < getRepairLimit(state) || isReconfiguring(d.shard) {
+			if node := c.selectSpareNode(state, d); node != 0 || c.isRemovalSafe(state, d) {
+				return catalog.ReplaceReplica{Shard: d.shard.ID, Old: d.replica, Node: node}, true
+			}
+		}
+	}
+	return catalog.ReplaceReplica{}, false
+}
+
+// planReversal keeps a healthy leaving replica that still votes, if its successor is down and has no vote yet.
+func (c *replicaController) planReversal(state *cluster.State, shard cluster.Shard) (catalog.ReplaceReplica, bool) {
+	command := catalog.ReplaceReplica{Shard: shard.ID}
+	for _, replica := range shard.Replicas {
+		node, isVoter := state.FindNode(replica.ID.GetNode()), c.groups.observeShard(shard.ID).findReplica(replica.ID).IsVoter
+		if !replica.IsLeaving && !isVoter && c.nodes.isDown(node.ID) {
+			command.Old = replica.ID
+		}
+		if replica.IsLeaving && isVoter && node.Disk == replica.Disk && c.nodes.canHost(*node, getHostRole(shard.ID)) && !c.nodes.getFailures(*node).Penalty.IsActive {
+			command.Node = node.ID
+		}
+	}
+	isHosted := slices.ContainsFunc(shard.ListVoters(), func(voter domain.ReplicaID) bool { return voter.GetNode() == command.Node })
+	return command, command.Old != 0 && command.Node != 0 && !isHosted
+}
+
+// isRemovalSafe reports whether the replica may leave without a successor. A dead one does so only from
+// an even number of voters, which tolerates no more failures than the odd number below it.
+func (c *replicaController) isRemovalSafe(state *cluster.State, d departure) bool {
+	node, voters := state.FindNode(d.replica.GetNode()), d.shard.ListVoters()
+	if !canShrink(d.shard) || isReconfiguring(d.shard) {
+		return false
+	}
+	if !node.IsDraining {
+		return d.cause == placement.CauseDeadNode && len(voters)%2 == 0
+	}
+	return c.nodes.isDown(node.ID) || !slices.ContainsFunc(voters, func(voter domain.ReplicaID) bool {
+		status := c.groups.observeShard(d.shard.ID).findReplica(voter)
+		return voter != d.replica && (!status.IsVoter || !status.IsCaughtUp ||
+			c.nodes.getFailures(*state.FindNode(voter.GetNode())).Penalty.GetLevel() > max(c.nodes.getFailures(*node).Penalty.GetLevel(), 1))
+	})
+}
+
+func getRepairLimit(state *cluster.State) int {
+	return max(minConcurrentRepairs, len(state.Nodes)/nodesPerRepair)
+}
+
+// canShrink reports whether a drain may remove a replica of the group if no spare node can take it.
+func canShrink(shard cluster.Shard) bool {
+	return shard.ID == domain.CatalogShard && len(shard.ListVoters()) > cluster.MinRedundantCount
+}
+
+func getHostRole(shard domain.ShardID) cluster.Role {
+	if shard == domain.CatalogShard {
+		return cluster.RoleCoordinator
+	}
+	return cluster.RoleStorage
+}
+
+// selectSpareNode returns the node for the replica's successor, or zero if there is none.
+func (c *replicaController) selectSpareNode(state *cluster.State, d departure) domain.NodeID {
+	source := c.nodes.describeHost(*state.FindNode(d.replica.GetNode()), nil)
+	members := slices.DeleteFunc(c.nodes.listMembers(state, d.shard, nil), func(member placement.Node) bool { return member.ID == source.ID })
+	return placement.SelectReplacement(c.nodes.listSpareNodes(state, d.shard), members, source, d.cause).ID
+}

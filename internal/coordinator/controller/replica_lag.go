@@ -1,0 +1,44 @@
+package controller
+
+import (
+	"slices"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+)
+
+const (
+	// maxReplicaLag is the time within which a follower must apply what its leader has applied. It
+	// bounds the stall if that follower must complete the quorum or take over.
+	maxReplicaLag       = 300 * time.Millisecond
+	appliedPollInterval = 50 * time.Millisecond
+)
+
+// markLaggingReplicas sets IsCaughtUp of each active follower from what that has applied. The leader
+// knows only the follower's log, of which gigabytes may be unapplied. roundTrip is that to the leader.
+func (m *groupMonitor) markLaggingReplicas(task *eventloop.Task, shard domain.ShardID, group *wire.GroupReply, roundTrip time.Duration) {
+	fetchProgress := func(task *eventloop.Task, node domain.NodeID) *wire.AppliedReply {
+		message, _ := task.Call(node, &wire.AppliedRequest{Target: wire.Target{Shard: shard}}, probeTimeout+roundTrip)
+		reply, _ := message.(*wire.AppliedReply)
+		return reply
+	}
+	leader := fetchProgress(task, group.Leader)
+	var current []domain.ReplicaID
+	runInParallel(task, group.Replicas, probeTimeout, func(task *eventloop.Task, replica wire.ReplicaStatus) {
+		for deadline := m.loop.GetTime() + maxReplicaLag; leader != nil && replica.IsActive && m.loop.GetTime() <= deadline; task.Sleep(appliedPollInterval) {
+			progress := leader
+			if replica.ID != leader.Replica {
+				progress = fetchProgress(task, replica.ID.GetNode())
+			}
+			if progress != nil && progress.Replica == replica.ID && progress.Index >= leader.Index {
+				current = append(current, replica.ID)
+				return
+			}
+		}
+	})
+	for index, replica := range group.Replicas {
+		group.Replicas[index].IsCaughtUp = slices.Contains(current, replica.ID)
+	}
+}

@@ -1,0 +1,169 @@
+package controller
+
+import (
+	"slices"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
+	"github.com/rovana-cloud/kshard/internal/coordinator/controller/balancer"
+)
+
+const minPlanInterval = 10 * time.Millisecond
+
+// spanController decides which spans move, and records that in the catalog.
+type spanController struct {
+	observer
+	moves interface {
+		listRecentMoves() (moves []balancer.Move, isRebalancing bool)
+	}
+	// planLock is held from reading the rules until the resulting commands have executed, so that
+	// no move starts from rules that an operator has just replaced.
+	planLock *taskLock
+}
+
+// placeSpans starts the moves that the rules, shard removals and the balancer call for.
+func (c *spanController) placeSpans(task *eventloop.Task) {
+	c.reconcileForever(task, minPlanInterval, func(task *eventloop.Task) {
+		c.planLock.acquire(task)
+		defer c.planLock.release()
+		if state := c.View.GetState(); len(state.Routing) == 0 || state.IsIngesting {
+			return
+		}
+		c.abortObsoleteMoves(task)
+		c.removeDrainedShards(task)
+		c.startPlannedMoves(task)
+		c.mergeRoutes(task)
+	})
+}
+
+func convertRules(rules []cluster.PlacementRule) (converted balancer.Rules) {
+	for _, rule := range rules {
+		if rule.SpreadCount > 0 {
+			converted.Spreads = append(converted.Spreads, balancer.Spread{Span: rule.GetSpan(), ShardCount: rule.SpreadCount})
+		} else {
+			converted.Pins = append(converted.Pins, balancer.Pin{Span: rule.GetSpan(), Shards: rule.Shards, IsReserved: rule.IsExclusive})
+		}
+	}
+	return converted
+}
+
+func (c *spanController) startPlannedMoves(task *eventloop.Task) {
+	state, now := c.View.GetState(), c.loop.GetTime()
+	input := balancer.Input{
+		Layout: state.GetLayout(), Routing: state.Routing, Rules: convertRules(state.Rules), Profile: c.groups.usage.profile,
+		EarlierProfiles: c.groups.usage.earlierProfiles, Utilization: c.groups.usage.utilization, SpareBytes: c.listSpareBytes(state),
+		IsBalancing: state.Settings.IsBalancerEnabled && c.groups.usage.isComplete(),
+	}
+	input.RecentMoves, input.IsRebalancing = c.moves.listRecentMoves()
+	isAwaited := c.findAwaitedShards(state)
+	for _, shard := range listDataShards(state) {
+		observation := c.groups.observeShard(shard.ID)
+		var nodes []domain.NodeID
+		for _, voter := range shard.ListVoters() {
+			nodes = append(nodes, voter.GetNode())
+		}
+		input.Shards = append(input.Shards, balancer.Shard{
+			ID: shard.ID, Nodes: nodes, IsAvailable: observation.hasLeader(), IsDraining: shard.IsDraining, IsNearFull: observation.usage.IsNearFull,
+			IsLowOnSpace: c.nodes.isLowOnSpace(state, shard), DiskBytes: float64(observation.usage.DiskBytes),
+			IsBusy:   state.FindActiveMove(shard.ID) != nil || observation.isBackingOff(now),
+			IsExempt: isAwaited[shard.ID] || now < observation.exemptionEnd,
+		})
+		// The keys of a shard that was never measured would look empty.
+		input.IsBalancing = input.IsBalancing && (observation.hasUsage || !observation.hasLeader())
+	}
+	for _, move := range listCopyingMoves(state) {
+		input.ActiveMoves = append(input.ActiveMoves, convertMove(move))
+	}
+	var moves []balancer.Move
+	task.RunInBackground(func() { moves = balancer.Plan(input) })
+	for _, move := range moves {
+		c.tryCommand(task, catalog.StartMove{Span: move.Span, Source: move.Source, Destination: move.Destination, Reason: move.Reason})
+	}
+}
+
+// listSpareBytes returns balancer.Input.SpareBytes.
+func (c *spanController) listSpareBytes(state *cluster.State) map[domain.NodeID]float64 {
+	spareBytes := map[domain.NodeID]float64{}
+	for _, node := range state.Nodes {
+		if report := c.Catalog.GetContact(node.ID).Report; report.SpareBytes > 0 || report.IsLowOnSpace {
+			spareBytes[node.ID] = float64(report.SpareBytes)
+		}
+	}
+	return spareBytes
+}
+
+// findAwaitedShards returns the shards that an unmet pin needs and could use if they were free.
+func (c *spanController) findAwaitedShards(state *cluster.State) map[domain.ShardID]bool {
+	rules, isAwaited := convertRules(state.Rules), map[domain.ShardID]bool{}
+	for _, route := range rules.ListViolations(state.Routing) {
+		pin := rules.FindPin(route.Start)
+		if pin == nil || !c.groups.observeShard(route.Shard).hasLeader() {
+			continue
+		}
+		for _, destination := range pin.Shards {
+			if observation := c.groups.observeShard(destination); observation.hasLeader() && !observation.usage.IsNearFull {
+				isAwaited[route.Shard], isAwaited[destination] = true, true
+			}
+		}
+	}
+	return isAwaited
+}
+
+// abortObsoleteMoves aborts the moves whose destination a later command has excluded, and the
+// balancer's moves that delay such a command.
+func (c *spanController) abortObsoleteMoves(task *eventloop.Task) {
+	state := c.View.GetState()
+	moves, routing := listCopyingMoves(state), state.Routing
+	for _, move := range moves {
+		routing = routing.Assign(move.Span, move.Destination)
+	}
+	violations, isAwaited := convertRules(state.Rules).ListViolations(routing), c.findAwaitedShards(state)
+	for _, move := range moves {
+		isForbidden := state.FindShard(move.Destination).IsDraining ||
+			slices.ContainsFunc(violations, func(route keyspace.Route) bool { return route.Overlaps(move.Span) })
+		if isForbidden || (convertMove(move).IsOptional() && (isAwaited[move.Source] || isAwaited[move.Destination])) {
+			c.tryCommand(task, catalog.DecideMove{Move: move.ID, Phase: cluster.MoveAborted})
+		}
+	}
+}
+
+func listCopyingMoves(state *cluster.State) []cluster.Move {
+	return slices.DeleteFunc(slices.Clone(state.Moves), func(move cluster.Move) bool { return move.Phase != cluster.MoveCopying })
+}
+
+func (c *spanController) removeDrainedShards(task *eventloop.Task) {
+	state := c.View.GetState()
+	for _, shard := range listDataShards(state) {
+		command := catalog.RemoveShard{Shard: shard.ID}
+		if shard.IsDraining && isApplicable(state, command) {
+			c.tryCommand(task, command)
+		}
+	}
+}
+
+func countRoutes(state *cluster.State, shard domain.ShardID) (count int) {
+	for _, route := range state.Routing {
+		if route.Shard == shard {
+			count++
+		}
+	}
+	return count
+}
+
+// mergeRoutes removes the boundaries between routes of one shard that no rule needs.
+func (c *spanController) mergeRoutes(task *eventloop.Task) {
+	state := c.View.GetState()
+	isRuleBound := map[string]bool{}
+	for _, rule := range state.Rules {
+		isRuleBound[rule.GetSpan().Start], isRuleBound[rule.GetSpan().End] = true, true
+	}
+	for index, route := range state.Routing[1:] {
+		if previous := state.Routing[index]; previous.Shard == route.Shard && !isRuleBound[route.Start] {
+			c.tryCommand(task, catalog.MergeRoutes{Span: keyspace.Span{Start: previous.Start, End: route.End}})
+		}
+	}
+}

@@ -1,0 +1,39 @@
+package controller
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/admin"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+)
+
+// listStallProblems describes work that does not advance although the nodes that do it may be alive.
+func (r *statusReporter) listStallProblems(state *cluster.State, types []admin.Type) (problems []admin.Problem) {
+	addProblem := func(affectedTypes []string, format string, arguments ...any) {
+		problems = append(problems, admin.Problem{Description: fmt.Sprintf(format, arguments...), AffectedTypes: affectedTypes})
+	}
+	if state.Sequencer.IsSealed {
+		addProblem(nil, "the sequencer is sealed, so requests stall until a majority of the coordinators of epoch %d answers the catalog's leader", state.Sequencer.Epoch)
+	} else if !slices.EqualFunc(state.Sequencer.Members, state.ListSequencerCandidates(), cluster.SequencerMember.HasSameIdentity) {
+		addProblem(nil, "the sequencer still has the coordinators of epoch %d; stop none until it has those of the catalog", state.Sequencer.Epoch)
+	}
+	for _, move := range state.Moves {
+		if age, isStuck := r.moves.getStallDuration(move.ID); isStuck {
+			addProblem(listAffectedTypes(state, types, move.Source, move.Destination),
+				"move %d of %v is stuck: it is %s and has made no progress for %v; the leaders of shards %d and %d must reach each other and the coordinators",
+				move.ID, move.Span, move.Phase, age.Round(time.Second), move.Source, move.Destination)
+		}
+	}
+	for _, node := range state.Nodes {
+		switch report := r.Catalog.GetContact(node.ID).Report; {
+		case !r.nodes.isLive(node.ID):
+		case report.IsWithdrawn:
+			addProblem(nil, "the gateway on node %d is cut off from the coordinators or from a shard, and has sent its clients to other gateways; repair its network", node.ID)
+		case report.LacksSequencer:
+			addProblem(nil, "node %d gets no revisions; it must reach a majority of the coordinators", node.ID)
+		}
+	}
+	return problems
+}

@@ -1,0 +1,85 @@
+package frontend
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/rovana-cloud/kshard/internal/base/admin"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/gateway/grpcserver"
+)
+
+const (
+	maxLoggedBodyBytes   = 2048
+	maxLoggedDataActions = 1024
+)
+
+var errNotAdmin = status.Error(codes.PermissionDenied, "kshard: the admin API requires an admin client certificate")
+
+// unloggedMethods change nothing and return no objects. Every other method is logged, also a future one.
+var unloggedMethods = []string{admin.MethodStatus, admin.MethodProgress, admin.MethodListRules}
+
+// dataAction is one kind of call of a backup, a restore or an import on one connection.
+type dataAction struct {
+	connection uint64
+	operation  string
+}
+
+type adminFunction func(task *eventloop.Task, stream *grpcserver.Stream, message []byte) ([]byte, error)
+
+// newAdminMethod returns the handler of a call that, with TLS, needs an admin certificate.
+func (h *handler) newAdminMethod(method string, serve adminFunction) func(*grpcserver.Stream, []byte) error {
+	isAdmin := h.frontend.options.IsAdmin
+	return func(stream *grpcserver.Stream, message []byte) error {
+		if state := stream.GetTLSState(); state != nil && (isAdmin == nil || len(state.VerifiedChains) == 0 || !isAdmin(state.VerifiedChains[0][0])) {
+			h.runOnLoop(func() { h.frontend.logRefusal(stream) })
+			return errNotAdmin
+		}
+		request := bytes.Clone(message)
+		h.startTask(h.newCall(stream, kindRead, method, "", message), func(task *eventloop.Task) ([]byte, error) { return serve(task, stream, request) })
+		return nil
+	}
+}
+
+func (f *Frontend) logRefusal(stream *grpcserver.Stream) {
+	omittedCount, isAdmitted := f.diagnostics.refusedCalls.admitLine(f.dependencies.Loop.GetTime())
+	if isAdmitted {
+		f.diagnostics.newClientLogger(stream).Warn("admin action refused", "omitted_lines", omittedCount)
+	}
+}
+
+// serveAdminCall logs an action before it runs, so that a crash cannot hide one that took effect.
+func (f *Frontend) serveAdminCall(task *eventloop.Task, stream *grpcserver.Stream, message []byte) ([]byte, error) {
+	request, _ := admin.DecodeRequest(message) // The controller reports a malformed request.
+	switch {
+	case request.Method == admin.MethodTop:
+		return f.reportTraffic(task), nil
+	case slices.Contains(unloggedMethods, request.Method):
+		return f.dependencies.CallAdmin(task, message)
+	}
+	logger := f.diagnostics.newClientLogger(stream).With("action", request.Method)
+	logger.Info("admin action", "request", string(request.Body[:min(len(request.Body), maxLoggedBodyBytes)]))
+	response, err := f.dependencies.CallAdmin(task, message)
+	if failure := cmp.Or(err, admin.DecodeResponse(response, nil)); failure != nil {
+		logger.Info("admin action failed", "error", failure)
+	}
+	return response, err
+}
+
+// serveDataCall logs each operation once per connection, since a backup makes thousands of calls.
+func (f *Frontend) serveDataCall(task *eventloop.Task, stream *grpcserver.Stream, message []byte) ([]byte, error) {
+	return f.dependencies.CallData(task, message, func(operation string) {
+		action, logged := dataAction{stream.GetConnectionID(), operation}, f.diagnostics.loggedDataActions
+		if !logged[action] {
+			if len(logged) == maxLoggedDataActions {
+				clear(logged)
+			}
+			logged[action] = true
+			f.diagnostics.newClientLogger(stream).Info("admin action", "action", "data."+operation)
+		}
+	})
+}

@@ -1,0 +1,116 @@
+package frontend
+
+import (
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+
+	"github.com/rovana-cloud/kshard/internal/base/admin"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/gateway/etcdwire"
+	"github.com/rovana-cloud/kshard/internal/gateway/grpcserver"
+)
+
+const (
+	// maxWatchRequestBytes is what clientv3 can send. A larger request ends the stream with all its watches.
+	maxWatchRequestBytes = 2 << 20
+	// maxPostedBytes is the cost of the requests that wait for the loop at which the workers stop reading.
+	maxPostedBytes = 8 << 20
+)
+
+// clockOrigin is the zero of the times that workers and the loop compare. time.Since reads one clock, time.Now two.
+var clockOrigin = time.Now()
+
+// handler is the front end's state on one gRPC worker, and belongs to that worker.
+type handler struct {
+	frontend *Frontend
+	methods  map[string]*grpcserver.Method
+	// actions is the next post to the loop, and actionBytes the cost of the requests in it.
+	actions     []func()
+	actionBytes int64
+	// batchTime is zero until a request of the next post needs it.
+	batchTime time.Duration
+	// txn is reused for decoding.
+	txn etcdwire.TxnRequest
+}
+
+func newHandler(f *Frontend) *handler {
+	h := &handler{frontend: f, methods: map[string]*grpcserver.Method{}}
+	for path, handle := range map[string]func(*grpcserver.Stream, []byte) error{
+		pb.KV_Range_FullMethodName:           h.handleRange,
+		pb.KV_RangeStream_FullMethodName:     h.handleRangeStream,
+		pb.KV_Put_FullMethodName:             h.handlePut,
+		pb.KV_DeleteRange_FullMethodName:     h.handleDelete,
+		pb.KV_Txn_FullMethodName:             h.handleTxn,
+		pb.KV_Compact_FullMethodName:         newTaskMethod(h, "Compact", f.compactHistory),
+		pb.Watch_Watch_FullMethodName:        h.handleWatchRequest,
+		pb.Lease_LeaseGrant_FullMethodName:   newTaskMethod(h, "LeaseGrant", f.grantLease),
+		pb.Maintenance_Status_FullMethodName: newTaskMethod(h, "Status", f.getStatus),
+		pb.Maintenance_Alarm_FullMethodName:  newTaskMethod(h, "Alarm", f.listAlarms),
+		pb.Cluster_MemberList_FullMethodName: newTaskMethod(h, "MemberList", f.listMembers),
+		healthpb.Health_Check_FullMethodName: newTaskMethod(h, "HealthCheck", f.checkHealth),
+		admin.FullMethod:                     h.newAdminMethod("Admin", f.serveAdminCall),
+		admin.DataMethod:                     h.newAdminMethod("AdminData", f.serveDataCall),
+	} {
+		findKey := etcdwire.FindKeyInPrefix
+		if path == pb.KV_Txn_FullMethodName {
+			findKey = etcdwire.FindTxnKeyInPrefix
+		}
+		h.methods[path] = &grpcserver.Method{
+			MaxMessageSize: f.options.MaxRequestBytes, TooLargeError: rpctypes.ErrGRPCRequestTooLarge,
+			AdmitMessage: h.newAdmitFunction(path, findKey),
+			HandleMessage: func(stream *grpcserver.Stream, message []byte) {
+				h.actionBytes += getRequestCost(len(message))
+				err := handle(stream, message)
+				if err != nil {
+					f.rejectedCount.Add(1)
+					stream.Finish(nil, err)
+				}
+			},
+		}
+	}
+	h.methods[admin.DataMethod].MaxMessageSize = MaxRequestLimit + admin.MaxBatchBytes + keyspace.MaxKeyBytes
+	watchMethod := h.methods[pb.Watch_Watch_FullMethodName]
+	watchMethod.IsBidirectional, watchMethod.MaxMessageSize, watchMethod.AdmitMessage = true, maxWatchRequestBytes, nil
+	return h
+}
+
+// FindMethod implements grpcserver.Handler.
+func (h *handler) FindMethod(path string) (*grpcserver.Method, error) {
+	if method := h.methods[path]; method != nil {
+		return method, nil
+	}
+	return nil, newUnknownMethodError(path)
+}
+
+// getBatchTime reads the clock once for all requests of a batch.
+func (h *handler) getBatchTime() time.Duration {
+	if h.batchTime == 0 {
+		h.batchTime = time.Since(clockOrigin)
+	}
+	return h.batchTime
+}
+
+// runOnLoop adds action to the next post.
+func (h *handler) runOnLoop(action func()) { h.actions = append(h.actions, action) }
+
+// FinishBatch implements grpcserver.Handler.
+func (h *handler) FinishBatch() func() {
+	f, actions, cost := h.frontend, h.actions, h.actionBytes
+	h.actionBytes, h.batchTime = 0, 0
+	if len(actions) == 0 {
+		return nil
+	}
+	h.actions = make([]func(), 0, len(actions))
+	f.postedBytes.Add(cost)
+	runActions := func() {
+		f.postedBytes.Add(-cost)
+		f.diagnostics.batchRunTime = time.Since(clockOrigin)
+		for _, action := range actions {
+			action()
+		}
+	}
+	return func() { f.dependencies.Post(runActions) }
+}

@@ -1,0 +1,96 @@
+package frontend
+
+import (
+	"context"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+)
+
+func TestLongKeyIsAbsentAndEndsNoOtherWatch(t *testing.T) {
+	f := startFixture(t, Options{})
+	longestKey := podKey + strings.Repeat("k", MaxKeyBytes-len(podKey))
+	revision := f.putKey(t, longestKey, "value")
+	other := f.client.Watch(f.ctx, podPrefix, clientv3.WithPrefix(), clientv3.WithRev(revision))
+	require.Len(t, (<-other).Events, 1)
+	for _, excess := range []int{1, 2, 10_000, 1 << 20} {
+		key := longestKey + strings.Repeat("k", excess/2+excess%2)
+		for _, options := range [][]clientv3.OpOption{nil, {clientv3.WithPrefix()}, {clientv3.WithRev(revision)}} {
+			response, err := f.client.Get(f.ctx, key, options...)
+			require.NoError(t, err)
+			require.Zero(t, response.Count)
+			created := <-f.client.Watch(f.ctx, key, append(options, clientv3.WithCreatedNotify())...)
+			require.NoError(t, created.Err())
+			require.True(t, created.Created)
+		}
+		below, err := f.client.Get(f.ctx, podPrefix, clientv3.WithRange(key))
+		require.NoError(t, err)
+		require.EqualValues(t, 1, below.Count)
+		deleted, err := f.client.Delete(f.ctx, key)
+		require.NoError(t, err)
+		require.Zero(t, deleted.Deleted)
+	}
+	select {
+	case response := <-other:
+		t.Fatalf("the other watch got %+v", response)
+	default:
+	}
+}
+
+func (f *fixture) answerHeldReads() {
+	for _, done := range f.store.heldReads {
+		done(&wire.ReadReply{Revision: 1})
+	}
+	f.store.heldReads = nil
+}
+
+func TestFloodInOneNamespaceLeavesMemoryForOthersOnItsConnection(t *testing.T) {
+	const callCount = 1000
+	f := startFixture(t, Options{Memory: flowcontrol.NewBudget(5 * callCount * callOverheadBytes)})
+	results := make(chan error, callCount)
+	var group sync.WaitGroup
+	for range callCount {
+		group.Go(func() { results <- getError(f.client.Get(f.ctx, deadPrefix+"flood/token")) })
+	}
+	f.waitUntil(t, func() bool { return len(f.store.heldReads)+len(results) == callCount })
+	assert.Equal(t, rpctypes.ErrTooManyRequests, <-results)
+	f.putKey(t, deadPrefix+"flood/token", "value")
+	group.Go(func() { assert.NoError(t, getError(f.client.Get(f.ctx, deadPrefix+"other/token"))) })
+	f.waitUntil(t, func() bool { return len(f.store.heldReads)+len(results) == callCount })
+	f.runOnLoop(f.answerHeldReads)
+	group.Wait()
+}
+
+func TestLargeRequestsWaitAtTheirClient(t *testing.T) {
+	const callCount = 50
+	f := startFixture(t, Options{Memory: flowcontrol.NewBudget(64 << 20)})
+	largeText, results := strings.Repeat("k", 1<<20), make(chan error, callCount)
+	cancelledContext, cancel := context.WithCancel(f.ctx)
+	var group, cancelledGroup sync.WaitGroup
+	for range callCount {
+		group.Go(func() { results <- getError(f.client.Get(f.ctx, deadPrefix+largeText)) })
+		cancelledGroup.Go(func() { assert.Error(t, getError(f.client.Get(cancelledContext, deadPrefix+largeText))) })
+	}
+	f.waitUntil(t, func() bool { return len(f.store.heldReads)+f.pending.waiting.GetLength() == 2*callCount })
+	assert.Less(t, f.options.Memory.GetUsed(), int64(12<<20))
+	f.putKey(t, podKey, largeText)
+	f.putKey(t, deadPrefix+"small", "value")
+	cancel()
+	cancelledGroup.Wait()
+	f.waitUntil(t, func() bool {
+		f.answerHeldReads()
+		return len(results) == callCount
+	})
+	for range callCount {
+		assert.NoError(t, <-results)
+	}
+	group.Wait()
+}

@@ -1,0 +1,83 @@
+package frontend
+
+import (
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
+	"github.com/rovana-cloud/kshard/internal/gateway/grpcserver"
+)
+
+// admissionTimeout bounds the wait of a large request. With shardclient.RequestTimeout, it stays below
+// kube-apiserver's deadline of 34 s.
+const admissionTimeout = 12 * time.Second
+
+// largeRequest is a request whose client keeps most of it until the gateway has memory for it. Overload
+// therefore delays it rather than refuses it. Its methods belong to the loop.
+type largeRequest struct {
+	frontend    *Frontend
+	stream      *grpcserver.Stream
+	flow        flowID
+	cost        int64
+	item        *flowcontrol.Item[flowID, *largeRequest]
+	timer       *eventloop.Timer
+	receiveTime time.Duration
+	// charge covers the start of the request, and from the admission all of it. It is held until the call
+	// takes it over, or the stream closes.
+	charge charge
+}
+
+// newAdmitFunction returns a grpcserver.Method.AdmitMessage.
+func (h *handler) newAdmitFunction(path string, findKey func(prefix []byte) []byte) func(*grpcserver.Stream, []byte, int) {
+	return func(stream *grpcserver.Stream, prefix []byte, size int) {
+		flow, _ := h.frontend.classifyCall(stream, kindLarge, path, convertKey(findKey(prefix)))
+		r := &largeRequest{frontend: h.frontend, stream: stream, flow: flow, cost: getRequestCost(size), receiveTime: h.getBatchTime()}
+		stream.State, stream.OnClose = r, func() { h.runOnLoop(r.close) }
+		h.runOnLoop(r.start)
+	}
+}
+
+func (r *largeRequest) start() {
+	f := r.frontend
+	waitingFlow := r.flow
+	waitingFlow.pool.kind = kindAwaitingMemory
+	r.charge = f.pending.tryAcquire(&waitingFlow, getRequestCost(grpcserver.MaxSmallMessageSize))
+	if r.charge.budget == nil {
+		r.refuse()
+		return
+	}
+	r.item = f.pending.waiting.Push(r.flow, r.cost, r)
+	r.timer = f.dependencies.Loop.RunAfter(admissionTimeout, r.refuse)
+	f.pending.scheduleDispatch()
+}
+
+func (r *largeRequest) refuse() {
+	r.close()
+	r.frontend.rejectedCount.Add(1)
+	r.stream.Finish(nil, rpctypes.ErrGRPCRequestTooManyRequests)
+	r.frontend.scheduleFlush()
+}
+
+func (r *largeRequest) close() {
+	r.timer.Stop()
+	r.frontend.pending.waiting.Remove(r.item)
+	r.frontend.pending.release(&r.charge)
+}
+
+func (f *Frontend) admitLargeRequests() {
+	l := &f.pending
+	for {
+		item := l.waiting.FindFirst(func(r *largeRequest) bool { return l.hasHeadroom(&r.flow, r.cost) })
+		if item == nil {
+			return
+		}
+		r := l.waiting.Serve(item)
+		r.timer.Stop()
+		l.release(&r.charge)
+		r.charge = l.acquire(&r.flow, r.cost)
+		r.stream.ResumeInput()
+		f.scheduleFlush()
+	}
+}

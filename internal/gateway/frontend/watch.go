@@ -1,0 +1,128 @@
+package frontend
+
+import (
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
+	"github.com/rovana-cloud/kshard/internal/gateway/etcdwire"
+	"github.com/rovana-cloud/kshard/internal/gateway/grpcserver"
+	"github.com/rovana-cloud/kshard/internal/gateway/watch"
+)
+
+// watchRequestOverheadBytes approximates the memory of a request and its response, without keys.
+const watchRequestOverheadBytes = 1 << 10
+
+// errWatchBacklog is Unavailable, so that clients resume their watches instead of relisting.
+var errWatchBacklog = status.Error(codes.Unavailable, "kshard: the watch stream has too many unanswered requests or unread responses")
+
+// watchCall is one Watch call. Its methods belong to the loop.
+type watchCall struct {
+	handler    *handler
+	stream     *grpcserver.Stream
+	clientName string
+	watches    *watch.Stream
+	// backlog is charged for each create and cancel request until the client has read the next responses.
+	// The stream's window bounds events, but not a client that keeps sending and never reads.
+	backlog *flowcontrol.Budget
+	// unansweredBytes is the part of backlog that no responses follow yet.
+	unansweredBytes int64
+	isClosed        bool
+}
+
+func (h *handler) handleWatchRequest(stream *grpcserver.Stream, message []byte) error {
+	var request pb.WatchRequest
+	if err := proto.Unmarshal(message, &request); err != nil {
+		return newInvalidError("malformed WatchRequest: %v", err)
+	}
+	c, isOpen := stream.State.(*watchCall)
+	if !isOpen {
+		c = &watchCall{handler: h, stream: stream, clientName: stream.GetClient().Name, backlog: h.frontend.watchBacklog.NewShare(memoryShare)}
+		stream.State, stream.HasOwnLimits = c, true
+		stream.OnClose = func() { h.runOnLoop(c.close) }
+		h.runOnLoop(func() {
+			c.watches = h.frontend.dependencies.Gateway.OpenWatchStream(c.sendResponses)
+			c.watches.OnStall = c.abort
+		})
+	}
+	switch request := request.RequestUnion.(type) {
+	case *pb.WatchRequest_CreateRequest:
+		converted := convertCreateRequest(request.CreateRequest)
+		h.runOnLoop(func() {
+			c.chargeRequest(len(converted.Span.Start) + len(converted.Span.End))
+			c.watches.Create(converted)
+		})
+	case *pb.WatchRequest_CancelRequest:
+		h.runOnLoop(func() {
+			c.chargeRequest(0)
+			c.watches.Cancel(request.CancelRequest.WatchId)
+		})
+	case *pb.WatchRequest_ProgressRequest:
+		h.runOnLoop(func() { c.watches.RequestProgress() })
+	}
+	return nil
+}
+
+// convertCreateRequest ignores fragment: a response is split between revisions in any case.
+func convertCreateRequest(request *pb.WatchCreateRequest) watch.Request {
+	key := request.Key
+	if len(key) == 0 {
+		// As in etcd, the empty key stands for the smallest key.
+		key = []byte{0}
+	}
+	return watch.Request{
+		ID: request.WatchId, Span: convertSpan(key, request.RangeEnd), StartRevision: domain.Revision(request.StartRevision),
+		WithPrevious: request.PrevKv, WithProgress: request.ProgressNotify,
+		SkipsPuts:    slices.Contains(request.Filters, pb.WatchCreateRequest_NOPUT),
+		SkipsDeletes: slices.Contains(request.Filters, pb.WatchCreateRequest_NODELETE),
+	}
+}
+
+// chargeRequest ends the call if its backlog is full.
+func (c *watchCall) chargeRequest(keyBytes int) {
+	switch cost := int64(watchRequestOverheadBytes + keyBytes); {
+	case c.isClosed:
+	case c.backlog.TryAdd(cost):
+		c.unansweredBytes += cost
+	default:
+		c.abort()
+	}
+}
+
+func (c *watchCall) abort() {
+	c.close()
+	c.stream.Abort(errWatchBacklog)
+	c.handler.frontend.scheduleFlush()
+}
+
+func (c *watchCall) close() {
+	c.isClosed = true
+	c.watches.Close()
+	c.backlog.Add(-c.backlog.GetUsed())
+}
+
+func (c *watchCall) sendResponses(responses []etcdwire.WatchResponse, size int64) {
+	f := c.handler.frontend
+	c.recordEvents(responses)
+	for index := range responses {
+		response := &responses[index]
+		response.Header = f.newHeader(response.Header.Revision)
+		c.stream.Send(response)
+	}
+	answeredBytes := c.unansweredBytes
+	c.unansweredBytes = 0
+	c.stream.AfterSent(func() {
+		c.handler.runOnLoop(func() {
+			if !c.isClosed {
+				c.backlog.Add(-answeredBytes)
+			}
+			c.watches.Acknowledge(size)
+		})
+	})
+	f.scheduleFlush()
+}

@@ -1,0 +1,97 @@
+package frontend
+
+import (
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/gateway/etcdwire"
+	"github.com/rovana-cloud/kshard/internal/gateway/grpcserver"
+)
+
+// writeCall is a Txn, a Put or a DeleteRange of one key.
+type writeCall struct {
+	call
+	transaction
+	isTxn    bool
+	response etcdwire.TxnResponse
+
+	// These arrays back the slices above for the transactions that API servers send.
+	compareStorage                 [1]wire.Compare
+	successStorage, failureStorage [1]step
+	responseStorage                [1]etcdwire.OperationResponse
+}
+
+func (h *handler) newWriteCall(isTxn bool) *writeCall {
+	c := &writeCall{isTxn: isTxn}
+	c.formatVersion = h.frontend.dependencies.Loop.GetActiveVersion()
+	c.write.Compares, c.success, c.failure = c.compareStorage[:0], c.successStorage[:0], c.failureStorage[:0]
+	return c
+}
+
+func (h *handler) handleTxn(stream *grpcserver.Stream, message []byte) error {
+	if err := h.txn.Decode(message); err != nil {
+		return newInvalidError("%v", err)
+	}
+	c := h.newWriteCall(true)
+	if err := c.addRequest(&h.txn); err != nil {
+		return err
+	}
+	c.call = h.newCall(stream, kindWrite, "Txn", c.write.Key, message)
+	h.runOnLoop(c.start)
+	return nil
+}
+
+func (h *handler) handlePut(stream *grpcserver.Stream, message []byte) error {
+	return h.handleMutation(stream, "Put", etcdwire.OperationPut, message)
+}
+
+func (h *handler) handleDelete(stream *grpcserver.Stream, message []byte) error {
+	return h.handleMutation(stream, "DeleteRange", etcdwire.OperationDelete, message)
+}
+
+func (h *handler) handleMutation(stream *grpcserver.Stream, method string, kind etcdwire.OperationKind, message []byte) error {
+	var operation etcdwire.Operation
+	if err := operation.Decode(kind, message); err != nil {
+		return newInvalidError("%v", err)
+	}
+	if kind == etcdwire.OperationDelete && len(operation.RangeEnd) > 0 {
+		return h.startRangeDeletion(stream, &operation, message)
+	}
+	c := h.newWriteCall(false)
+	if err := c.addOperation(&operation, true); err != nil {
+		return err
+	}
+	c.call = h.newCall(stream, kindWrite, method, c.write.Key, message)
+	h.runOnLoop(c.start)
+	return nil
+}
+
+func (c *writeCall) start() {
+	c.trace.counts.Writes = 1
+	switch core := c.frontend.dependencies.Gateway; {
+	case !c.tryAdmit():
+	case c.write.Key != "":
+		core.Write(c.write, c.handleReply)
+	default:
+		core.ReadRevision(func(revision domain.Revision, err error) {
+			c.handleReply(&wire.WriteReply{Revision: revision, Succeeded: true}, err)
+		})
+	}
+}
+
+func (c *writeCall) handleReply(reply *wire.WriteReply, err error) {
+	if err != nil {
+		c.finish(nil, err)
+		return
+	}
+	c.trace.writeStages = &reply.Stages
+	c.trace.counts.Bytes += float64(getObjectBytes(&reply.Previous))
+	header := c.frontend.newHeader(reply.Revision)
+	if !c.isTxn {
+		c.finish(&c.appendResponses(c.responseStorage[:0], header, reply)[0], nil)
+		return
+	}
+	// As in etcd, the headers of the operations carry only the revision.
+	responses := c.appendResponses(c.responseStorage[:0], etcdwire.Header{Revision: reply.Revision}, reply)
+	c.response = etcdwire.TxnResponse{Header: header, Succeeded: reply.Succeeded, Responses: responses}
+	c.finish(&c.response, nil)
+}

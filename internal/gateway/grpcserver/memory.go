@@ -1,0 +1,127 @@
+package grpcserver
+
+import (
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
+)
+
+// memoryKind names a budget. Small and large messages have separate ones, so that large messages
+// cannot displace small ones, even on their own connection.
+type memoryKind uint8
+
+const (
+	kindOpenCalls memoryKind = iota
+	kindSmallRequests
+	kindLargeRequests
+	kindSmallResponses
+	kindLargeResponses
+	memoryKindCount
+)
+
+const (
+	// openCallBytes approximates the memory of an idle call, with the handler's state.
+	openCallBytes = 1 << 10
+	// Beyond Options.MaxStreams, another 1/reservedCallDivisor of it is open to the connections that have
+	// few calls.
+	reservedCallDivisor = 8
+	// memoryShare is the part of the remaining memory that one kind, and one connection within it, may hold.
+	memoryShare = 0.5
+	// workerFlushBytes bounds how far the server's budgets trail one worker during a turn.
+	workerFlushBytes = 32 << 10
+	// contendedStallTimeout replaces Options.StallTimeout for a call whose kind of memory is scarce.
+	contendedStallTimeout = 3 * maxSweepInterval / 2
+)
+
+var (
+	errTooManyStreams = status.Error(codes.ResourceExhausted, "the server has too many open calls: retry later")
+	errPartialBytes   = status.Error(codes.ResourceExhausted, "too many bytes of incomplete requests are buffered: retry later")
+	// errResponseDropped is Unavailable, because the call may have taken effect.
+	errResponseDropped = status.Error(codes.Unavailable, "too many response bytes are queued: the response was dropped")
+)
+
+// budgets holds a budget of each kind. Those of a connection are children of its worker's, which are
+// buffers of the server's. No limit therefore depends on the number of workers.
+type budgets [memoryKindCount]*flowcontrol.Budget
+
+func newServerBudgets(options *Options) budgets {
+	callCount := options.MaxStreams + options.MaxStreams/reservedCallDivisor
+	all := budgets{kindOpenCalls: options.CallMemory.NewChild(int64(callCount)*openCallBytes, 1)}
+	for kind := kindSmallRequests; kind < memoryKindCount; kind++ {
+		all[kind] = options.MessageMemory.NewShare(memoryShare)
+	}
+	return all
+}
+
+func (b *budgets) newBuffers() (buffers budgets) {
+	for kind, budget := range b {
+		buffers[kind] = budget.NewBuffer(workerFlushBytes)
+	}
+	return buffers
+}
+
+func (b *budgets) newShares() (shares budgets) {
+	for kind, budget := range b {
+		shares[kind] = budget.NewShare(memoryShare)
+	}
+	return shares
+}
+
+func (b *budgets) flushBuffers() {
+	for _, buffer := range b {
+		buffer.Flush()
+	}
+}
+
+func getRequestKind(size int) memoryKind {
+	if size > MaxSmallMessageSize {
+		return kindLargeRequests
+	}
+	return kindSmallRequests
+}
+
+func getResponseKind(size int) memoryKind {
+	if size > MaxSmallMessageSize {
+		return kindLargeResponses
+	}
+	return kindSmallResponses
+}
+
+// hasTooManyCalls reports whether the newest call of c, which is already charged, exceeds a limit.
+func (c *connection) hasTooManyCalls() bool {
+	reservedBytes := int64(c.worker.options.MaxStreams/reservedCallDivisor) * openCallBytes
+	return c.worker.budgets[kindOpenCalls].GetHeadroom() < reservedBytes && c.budgets[kindOpenCalls].GetHeadroom() < 0
+}
+
+func (w *worker) isScarce(kind memoryKind) bool {
+	budget := w.server.budgets[kind]
+	return budget.GetHeadroom() < budget.GetUsed()/2
+}
+
+// isStalled reports whether the client has held an incomplete request or an unread response for too long.
+func (s *Stream) isStalled() bool {
+	c := s.connection
+	// A call that only waits for its turn on a busy connection is not the client's fault.
+	kind, progressTime := s.inputKind, max(s.progressTime, c.dataTime)
+	switch {
+	case len(s.queue) > 0 && !s.HasOwnLimits:
+		kind = getResponseKind(s.queue[0].size)
+		if s.sendWindow <= 0 {
+			progressTime = s.progressTime
+		}
+	case s.inputState == inputPaused, !s.isExpectingRequest(), len(s.partialInput) == 0 && s.method.IsBidirectional:
+		return false
+	}
+	w := c.worker
+	return w.now-s.progressTime > w.options.StallTimeout || (w.now-progressTime > contendedStallTimeout && w.isScarce(kind))
+}
+
+// refuse ends the call because a limit is reached. A bidirectional call gets Unavailable instead of the
+// code of err, after which its client resumes on another endpoint.
+func (s *Stream) refuse(err error) {
+	if s.method.IsBidirectional {
+		err = status.Error(codes.Unavailable, status.Convert(err).Message())
+	}
+	s.fail(err)
+}

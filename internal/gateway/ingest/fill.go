@@ -1,0 +1,91 @@
+package ingest
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
+)
+
+// fillConcurrency is the number of open writes of one Fill call.
+const fillConcurrency = 64
+
+func (s Server) fillKeys(task *eventloop.Task, request *Request) error {
+	state, err := s.fetchState(task)
+	if err != nil {
+		return err
+	}
+	recovery := state.FindReplacement(request.Shard)
+	if recovery == nil || !recovery.IsFilling {
+		return fmt.Errorf("shard %d has no unfinished recovery from a backup; another command may have finished it", request.Shard)
+	}
+	for _, object := range request.KeyValues {
+		if err := CheckVersion(state.GetLayout(), &object); err != nil {
+			return err
+		}
+		if !slices.ContainsFunc(recovery.Spans, keyspace.NewKeySpan(object.Key).Overlaps) {
+			return fmt.Errorf("key %q did not belong to shard %d", object.Key, request.Shard)
+		}
+	}
+	task.RunParallel(fillConcurrency, func(task *eventloop.Task, index int) {
+		for ; index < len(request.KeyValues) && err == nil; index += fillConcurrency {
+			writeErr := s.fillKey(task, &request.KeyValues[index])
+			err = cmp.Or(err, writeErr)
+		}
+	})
+	return err
+}
+
+func (s Server) fillKey(task *eventloop.Task, object *domain.KeyValue) error {
+	write := wire.Write{Key: object.Key, Mutation: wire.MutationDelete}
+	if object.IsLive() {
+		write = wire.Write{Key: object.Key, Mutation: wire.MutationPut, Value: object.Value, Lease: object.Lease, TTL: object.Deadline}
+	}
+	switch status := eventloop.Await(task, func(resolve func(*wire.WriteReply)) { s.Shards.FillKey(write, resolve) }).Status; status {
+	case wire.StatusOK:
+		return nil
+	case wire.StatusNotOwner:
+		return fmt.Errorf("an earlier command has ended the fill of key %q; pass --empty to serve what it has written", object.Key)
+	case wire.StatusNoSpace:
+		return fmt.Errorf("the owner of key %q is nearly full; add disk space, and repeat the command", object.Key)
+	default:
+		return newUnavailableError("the owner of key %q answered %q", object.Key, status)
+	}
+}
+
+// sealFill returns nil once no write of a Fill call for the replaced shard can apply.
+func (s Server) sealFill(task *eventloop.Task, shard domain.ShardID) error {
+	state, err := s.fetchState(task)
+	if err != nil || state.GetFormatVersion() < codec.Version4 {
+		return err
+	}
+	recovery := state.FindReplacement(shard)
+	if recovery == nil {
+		return fmt.Errorf("shard %d has not been replaced", shard)
+	}
+	for _, owner := range state.Shards {
+		// A late call must not seal the fill of a later recovery of the same keys.
+		if !recovery.IsFilling || len(keyspace.IntersectSpans(state.ListShardSpans(owner.ID), recovery.Spans)) == 0 {
+			continue
+		}
+		request := &wire.SealFillRequest{Target: wire.Target{Shard: owner.ID}}
+		if status := s.Shards.CallLeader(task, request, shardTimeout).GetHeader().Status; status != wire.StatusOK {
+			return newUnavailableError("shard %d answered %q", owner.ID, status)
+		}
+	}
+	return nil
+}
+
+func (s Server) finishFill(task *eventloop.Task, shard domain.ShardID) error {
+	if err := s.sealFill(task, shard); err != nil {
+		return err
+	}
+	_, err := s.Catalog.Execute(task, catalog.FinishFill{Shard: shard, Revision: s.allocateRevision(task, 1)})
+	return err
+}

@@ -1,0 +1,14 @@
+package ingest
+
+import (
+	"testing"
+
+	"github.com/rovana-cloud/kshard/internal/base/wire/wiretest"
+)
+
+func TestFormats(t *testing.T) {
+	wiretest.CheckFormats(t, wiretest.Samples{
+		"Request": wiretest.NewZero[Request],
+		"Reply":   wiretest.NewZero[Reply],
+	})
+}

@@ -1,0 +1,117 @@
+// Package ingest is the gateway's side of backup, restore and import: it reads pages of a snapshot,
+// and stores versions with their original revisions.
+//
+// A call is one unary gRPC request to admin.DataMethod. The gateway keeps nothing between calls and
+// every operation is idempotent, so a client may repeat any call on any gateway.
+//
+// An ingest is Begin, any number of Store calls, and Finish. Its ID fences it: once a later ingest
+// has begun, the catalog and the shards refuse the calls of earlier ones.
+package ingest
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+)
+
+const protocolVersion = 1
+
+// NewID returns the ID of an ingest that follows previousID. The upper half orders the ingests, and
+// the lower half, nonce, distinguishes concurrent commands.
+func NewID(previousID uint64, nonce uint32) uint64 { return (previousID>>32+1)<<32 | uint64(nonce) }
+
+// Operation selects what a Request does.
+type Operation uint8
+
+// The operations, with the fields that they use.
+const (
+	// Describe returns State, and a Revision that the sequencer has reached.
+	Describe Operation = iota + 1
+	// ReadPage returns the first KeyValues of Span at Revision, and NextKey.
+	ReadPage
+	// CheckEmpty fails if the cluster holds a key.
+	CheckEmpty
+	// MoveSpan moves Span to Shard. It is unavailable until the move has finished.
+	MoveSpan
+	// Begin starts the ingest ID on an empty cluster, or replaces an unfinished ingest and deletes
+	// its data. PreviousID is the State.IngestID that the client has seen.
+	Begin
+	// Store adds KeyValues to the ingest ID. The versions of each key must ascend across calls.
+	Store
+	// Advance moves the sequencer above Revision, and returns a Revision at which ReadStored sees
+	// the effect of every finished Store call.
+	Advance
+	// ReadStored is ReadPage during the ingest ID.
+	ReadStored
+	// Finish ends the ingest ID. All later writes get revisions above Revision. Watches can replay
+	// the changes above HistoryFloor; a negative value keeps no history. Zero states that nothing was stored.
+	Finish
+	// Fill writes KeyValues with new revisions, or deletes those that are not live, while the recovery of Shard has IsFilling.
+	Fill
+	// FinishFill performs SealFill, and then opens the keys of that recovery to clients.
+	FinishFill
+	// SealFill makes the shards refuse the writes of all Fill calls of that recovery, however late they arrive.
+	SealFill
+	// ReadFilled is ReadPage at the current revision, also for keys that clients cannot read yet.
+	ReadFilled
+)
+
+// hasClusterID reports whether Request.ID, unless zero, must be the cluster's, so that no command mixes two clusters.
+func (o Operation) hasClusterID() bool {
+	return slices.Contains([]Operation{ReadPage, Fill, FinishFill, SealFill, ReadFilled}, o)
+}
+
+// Request is the payload of a call. Values are in their stored form (package payload), and each
+// Deadline is a remaining TTL.
+type Request struct {
+	Operation              Operation
+	ID, PreviousID         uint64
+	Span                   keyspace.Span
+	Shard                  domain.ShardID
+	Revision, HistoryFloor domain.Revision
+	IsKeysOnly             bool
+	KeyValues              []domain.KeyValue
+	// AcceptsChecksums is false for a command of release 0.3, which cannot decode a value with a checksum.
+	AcceptsChecksums bool
+}
+
+// Code implements codec.Coder.
+func (m *Request) Code(c *codec.Codec) {
+	version := protocolVersion
+	if codec.CodeInt(c, &version); version != protocolVersion {
+		c.SetError(fmt.Errorf("the request has version %d, but the cluster supports version %d: use the kshard binary that the cluster runs", version, protocolVersion))
+	}
+	codec.CodeInt(c, &m.Operation)
+	codec.CodeInt(c, &m.ID)
+	codec.CodeInt(c, &m.PreviousID)
+	c.CodeSpan(&m.Span)
+	codec.CodeInt(c, &m.Shard)
+	codec.CodeInt(c, &m.Revision)
+	codec.CodeInt(c, &m.HistoryFloor)
+	c.CodeBool(&m.IsKeysOnly)
+	codec.CodeList(c, &m.KeyValues, (*domain.KeyValue).Code)
+	if c.RequireVersion(codec.Version4, m.AcceptsChecksums) {
+		c.CodeBool(&m.AcceptsChecksums)
+	}
+}
+
+// Reply is the result of a call. KeyValues are as in Request.
+type Reply struct {
+	State     *cluster.State
+	Revision  domain.Revision
+	KeyValues []domain.KeyValue
+	// NextKey starts the next page. It is empty after the last page.
+	NextKey string
+}
+
+// Code implements codec.Coder.
+func (m *Reply) Code(c *codec.Codec) {
+	c.CodeExtensibleJSON(&m.State) // A scheduled backup may still run the previous release.
+	codec.CodeInt(c, &m.Revision)
+	codec.CodeList(c, &m.KeyValues, (*domain.KeyValue).Code)
+	c.CodeString(&m.NextKey)
+}

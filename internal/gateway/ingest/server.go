@@ -1,0 +1,179 @@
+package ingest
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/payload"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
+	"github.com/rovana-cloud/kshard/internal/gateway"
+	"github.com/rovana-cloud/kshard/internal/net/shardclient"
+	"github.com/rovana-cloud/kshard/internal/sequencer"
+)
+
+// pageBytes is the stored size at which a page of a snapshot ends.
+const pageBytes = 2 << 20
+
+// Server executes calls with the components of a gateway node. It belongs to the event loop.
+type Server struct {
+	View      *cluster.View
+	Catalog   *catalog.Client
+	Sequencer *sequencer.Client
+	Shards    *shardclient.Client
+	Gateway   *gateway.Gateway
+}
+
+// HandleCall executes an encoded Request and returns the encoded Reply. An error is a gRPC status,
+// with the code Unavailable if the same call may succeed later. logOperation runs before the operation.
+func (s Server) HandleCall(task *eventloop.Task, message []byte, logOperation func(name string)) ([]byte, error) {
+	var request Request
+	if err := codec.Decode(message, &request); err != nil {
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
+	logOperation(request.Operation.String())
+	reply, err := s.Execute(task, &request)
+	if errors.Is(err, gateway.ErrUnavailable) || errors.Is(err, catalog.ErrUnavailable) {
+		return nil, status.Error(codes.Unavailable, err.Error())
+	} else if err != nil {
+		return nil, status.Error(codes.FailedPrecondition, err.Error())
+	}
+	var encoded []byte
+	task.RunInBackground(func() {
+		for index := 0; index < len(reply.KeyValues) && !request.AcceptsChecksums; index++ {
+			version := &reply.KeyValues[index]
+			version.Value = payload.RemoveChecksum(version.Key, version.Value)
+		}
+		encoded = codec.Append(nil, &reply)
+	})
+	return encoded, nil
+}
+
+// Execute runs one operation.
+func (s Server) Execute(task *eventloop.Task, request *Request) (reply Reply, err error) {
+	if len(s.View.GetState().Routing) == 0 {
+		return reply, newUnavailableError("the cluster has no shard yet")
+	}
+	if clusterID := s.View.GetState().ClusterID; request.Operation.hasClusterID() && request.ID != 0 && request.ID != clusterID {
+		return reply, fmt.Errorf("the command started on cluster %x, but this gateway belongs to cluster %x; --endpoints must name one cluster", request.ID, clusterID)
+	}
+	switch request.Operation {
+	case Describe:
+		reply.Revision = s.allocateRevision(task, 0)
+		reply.State, err = s.fetchState(task)
+	case ReadPage:
+		return s.readPage(task, request)
+	case CheckEmpty:
+		err = s.checkUnused(task)
+	case MoveSpan:
+		err = s.moveSpan(task, request.Span, request.Shard)
+	case Begin:
+		err = s.beginIngest(task, request)
+	case Store:
+		err = s.storeVersions(task, request)
+	case Advance:
+		reply.Revision, err = s.advanceSequencer(task, request.Revision)
+	case ReadStored:
+		return s.readStored(task, request)
+	case Finish:
+		err = s.finishIngest(task, request)
+	case Fill:
+		err = s.fillKeys(task, request)
+	case FinishFill:
+		err = s.finishFill(task, request.Shard)
+	case SealFill:
+		err = s.sealFill(task, request.Shard)
+	case ReadFilled:
+		return s.scanShard(task, wire.ScanRequest{Span: request.Span, Revision: s.allocateRevision(task, 0)})
+	default:
+		err = fmt.Errorf("unknown operation %d: use the kshard binary that the cluster runs", request.Operation)
+	}
+	return reply, err
+}
+
+func newUnavailableError(format string, arguments ...any) error {
+	return fmt.Errorf("%w: %s", gateway.ErrUnavailable, fmt.Sprintf(format, arguments...))
+}
+
+// fetchState returns the catalog as of now, by executing a command that changes nothing.
+func (s Server) fetchState(task *eventloop.Task) (*cluster.State, error) {
+	_, err := s.Catalog.Execute(task, catalog.ReserveRevisions{})
+	return s.View.GetState(), err
+}
+
+// allocateRevision consumes count revisions and returns the last one, or the current one.
+func (s Server) allocateRevision(task *eventloop.Task, count int) domain.Revision {
+	return eventloop.Await(task, func(resolve func(sequencer.Range)) { s.Sequencer.Allocate(count, resolve) }).Last
+}
+
+// readPage reads from one shard through the gateway's scan admission.
+func (s Server) readPage(task *eventloop.Task, request *Request) (Reply, error) {
+	state := s.View.GetState()
+	parts := state.Routing.Partition(request.Span)
+	if len(parts) == 0 || request.Revision <= 0 {
+		return Reply{}, fmt.Errorf("span %v is empty or revision %d is not positive", request.Span, request.Revision)
+	}
+	var page []domain.KeyValue
+	var list *gateway.List
+	span, byteCount, hasMore := parts[0].Span, 0, false
+	defer func() { list.Close() }()
+	err := eventloop.Await(task, func(resolve func(error)) {
+		list = s.Gateway.StartList(gateway.ListRequest{Span: span, Revision: request.Revision, IsStream: true, IsSequential: true}, func(chunk *gateway.Chunk, err error) {
+			if err != nil {
+				resolve(err)
+				return
+			}
+			page, hasMore = append(page, chunk.KeyValues...), !chunk.IsLast
+			for index := range chunk.KeyValues {
+				byteCount += len(chunk.KeyValues[index].Key) + len(chunk.KeyValues[index].Value)
+			}
+			if list.Acknowledge(); chunk.IsLast || byteCount >= pageBytes {
+				list.Close()
+				resolve(nil)
+			}
+		})
+	})
+	if errors.Is(err, gateway.ErrCompacted) {
+		err = fmt.Errorf("revision %d was compacted before the backup had read it; repeat the backup, and raise min_retention if this recurs", request.Revision)
+	}
+	return newPage(page, hasMore, span, request.Span), err
+}
+
+func (s Server) readStored(task *eventloop.Task, request *Request) (Reply, error) {
+	reply, err := s.scanShard(task, wire.ScanRequest{Span: request.Span, Revision: request.Revision, Closed: request.Revision, KeysOnly: request.IsKeysOnly})
+	if err != nil {
+		return reply, err
+	}
+	return reply, s.checkCurrentIngest(task, request.ID)
+}
+
+// scanShard bypasses the gateway, which refuses lists during an ingest or a fill.
+func (s Server) scanShard(task *eventloop.Task, request wire.ScanRequest) (Reply, error) {
+	request.Limit = math.MaxInt32
+	reply, span := s.Shards.Scan(task, request)
+	if reply.Status != wire.StatusOK {
+		return Reply{}, newUnavailableError("the owner of key %q answered %q", span.Start, reply.Status)
+	}
+	reply.ConvertDeadlines()
+	return newPage(reply.KeyValues, reply.HasMore, span, request.Span), nil
+}
+
+// newPage returns the reply for keys that were read from scanned, the first part of requested.
+func newPage(keyValues []domain.KeyValue, hasMore bool, scanned, requested keyspace.Span) Reply {
+	reply := Reply{KeyValues: keyValues}
+	if hasMore && len(keyValues) > 0 {
+		reply.NextKey = keyValues[len(keyValues)-1].Key + "\x00"
+	} else if scanned.End != requested.End {
+		reply.NextKey = scanned.End
+	}
+	return reply
+}

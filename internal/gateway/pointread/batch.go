@@ -1,0 +1,191 @@
+package pointread
+
+import (
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/sequencer"
+)
+
+// After its hedge, a batch waits for fallbackFactor hedge delays, and at least for minFallbackDelay,
+// before it hands its remaining reads to the leaders.
+const (
+	fallbackFactor   = 4
+	minFallbackDelay = 100 * time.Millisecond
+)
+
+type read struct {
+	key   string
+	shard domain.ShardID
+	// source is the node that supplied the copy, or until then the one that was asked first.
+	source domain.NodeID
+	// done is nil once the read is answered or belongs to the leader.
+	done func(*wire.ReadReply)
+	// If hasCopy is set, reply.KeyValue is the key's state at the revision closed, which its replica had
+	// closed then. Only such a state can be validated.
+	hasCopy bool
+	closed  domain.Revision
+	reply   wire.ReadReply
+}
+
+// isCopyCurrent reports whether the copy is also the key's state at current.
+func (r *read) isCopyCurrent(current, bound domain.Revision) bool {
+	version := r.reply.KeyValue.ModRevision
+	if !r.reply.KeyValue.IsLive() {
+		// The key may have been deleted at any revision through closed.
+		version = r.closed
+	}
+	return version <= current && r.closed >= getMinClosed(current, bound)
+}
+
+// getMinClosed returns the lowest closed revision at which a replica has every change of a key through current.
+func getMinClosed(current, bound domain.Revision) domain.Revision { return min(bound+1, current) }
+
+// batch is the reads that share one read of the sequencer.
+type batch struct {
+	reader    *Reader
+	id        uint64
+	reads     []read
+	openCount int
+	startTime time.Duration
+	// current is zero, and bounds nil, until the sequencer has answered.
+	current domain.Revision
+	bounds  []domain.Revision
+	// timer runs the hedge, and then the fallback.
+	timer *eventloop.Timer
+}
+
+func (b *batch) listKeyHashes() []sequencer.KeyHash {
+	hashes := make([]sequencer.KeyHash, len(b.reads))
+	for index := range b.reads {
+		hashes[index] = sequencer.HashKey(b.reads[index].key)
+	}
+	return hashes
+}
+
+func (b *batch) visitOpenReads(visit func(index int, open *read)) {
+	for index := range b.reads {
+		if b.reads[index].done != nil {
+			visit(index, &b.reads[index])
+		}
+	}
+}
+
+// addRequest asks node for a read: at the current revision if that is known, and otherwise for a copy.
+func (b *batch) addRequest(node domain.NodeID, index int) {
+	key := wire.CopyKey{Index: index, Shard: b.reads[index].shard, Key: b.reads[index].key}
+	if b.current != 0 {
+		key.MinClosed = getMinClosed(b.current, b.bounds[index])
+	}
+	b.reader.requests.addKey(node, key)
+}
+
+func (b *batch) sendRequests() {
+	b.reader.requests.flushRequests(func(node domain.NodeID, keys []wire.CopyKey) {
+		b.reader.sources.sendRequest(node, &wire.CopyRequest{CopyHeader: wire.CopyHeader{Batch: b.id, Revision: b.current}, Keys: keys})
+	})
+}
+
+func (b *batch) requestCopies() {
+	var hedgeDelay time.Duration
+	b.visitOpenReads(func(index int, open *read) {
+		sources := b.reader.sources.selectSources(open.shard, b.startTime)
+		open.source, hedgeDelay = sources.first, max(hedgeDelay, sources.hedgeDelay)
+		b.addRequest(open.source, index)
+	})
+	b.sendRequests()
+	b.timer = b.reader.loop.RunAfter(hedgeDelay, func() {
+		b.hedgeReads()
+		b.timer = b.reader.loop.RunAfter(max(fallbackFactor*hedgeDelay, minFallbackDelay), func() {
+			b.visitOpenReads(func(_ int, open *read) { b.passToLeader(open) })
+		})
+	})
+}
+
+func (b *batch) hedgeReads() {
+	now := b.reader.loop.GetTime()
+	b.visitOpenReads(func(index int, open *read) {
+		if !open.hasCopy {
+			b.reader.statistics.HedgeCount++
+			b.addRequest(b.reader.sources.selectSources(open.shard, now).getOtherNode(open.source), index)
+		}
+	})
+	b.sendRequests()
+}
+
+func (b *batch) handleBounds(current domain.Revision, bounds []domain.Revision) {
+	b.current, b.bounds = current, bounds
+	b.visitOpenReads(func(index int, open *read) {
+		if open.hasCopy {
+			b.validateCopy(index)
+		}
+	})
+	b.sendRequests()
+}
+
+func (b *batch) handleReply(node domain.NodeID, reply *wire.CopyReply) {
+	for position := range reply.Copies {
+		answer := &reply.Copies[position]
+		if answer.Index < 0 || answer.Index >= len(b.reads) || b.reads[answer.Index].done == nil {
+			continue
+		}
+		switch open := &b.reads[answer.Index]; {
+		case answer.Outcome != wire.CopyOK:
+			if answer.Outcome == wire.CopyRefused {
+				b.reader.sources.recordRefusal(open.shard, node)
+			}
+			b.passToLeader(open)
+		case reply.Revision != 0:
+			b.reader.statistics.RereadCount++
+			open.reply.KeyValue = answer.KeyValue
+			b.answerRead(open)
+		case !open.hasCopy:
+			open.hasCopy, open.source, open.closed, open.reply.KeyValue = true, node, answer.Closed, answer.KeyValue
+			if b.current != 0 {
+				b.validateCopy(answer.Index)
+			}
+		}
+	}
+	b.sendRequests()
+}
+
+func (b *batch) validateCopy(index int) {
+	open := &b.reads[index]
+	if open.isCopyCurrent(b.current, b.bounds[index]) {
+		b.reader.statistics.CopyCount++
+		b.answerRead(open)
+		return
+	}
+	// The leader is the first to have a write. The source must close a later revision too, or on an idle
+	// shard its copies would stay invalid.
+	b.addRequest(open.source, index)
+	if leader := b.reader.leaders.GetKnownLeader(open.shard); leader != open.source {
+		b.addRequest(leader, index)
+	}
+}
+
+func (b *batch) answerRead(open *read) {
+	open.reply.Revision = b.current
+	if open.reply.KeyValue.IsLive() {
+		open.reply.KeyValue.Key = open.key
+	}
+	b.closeRead(open)(&open.reply)
+}
+
+func (b *batch) passToLeader(open *read) { b.reader.readFromLeader(open.key, b.closeRead(open)) }
+
+// closeRead returns the callback of open, which the caller must complete.
+func (b *batch) closeRead(open *read) func(*wire.ReadReply) {
+	done := open.done
+	open.done = nil
+	b.reader.openCount--
+	b.openCount--
+	if b.openCount == 0 {
+		b.timer.Stop()
+		delete(b.reader.batches, b.id)
+		b.reader.statistics.BatchTimes.AddDuration(b.reader.loop.GetTime() - b.startTime)
+	}
+	return done
+}

@@ -1,0 +1,179 @@
+// Package pointread serves linearizable reads of one key from any replica.
+//
+// A batch of reads goes to the sequencer and to replicas at the same time. The sequencer returns the
+// current revision and a bound for each key, which shows whether a replica's copy is current; package
+// sequencer has the argument. A read therefore takes one round trip, and waits for no particular node:
+//
+//  1. A copy that is late is requested from a second replica.
+//  2. A copy that is not current is replaced by a read at the current revision, for which the replica
+//     first closes a revision above the bound.
+//  3. Any other obstacle hands the read to the shard's leader, whose client retries and queues.
+//
+// Everything in this package belongs to the node's event loop.
+package pointread
+
+import (
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/measure"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/sequencer"
+)
+
+// maxSequencerReadCount bounds the requests that a node repeats while it cannot reach the sequencer.
+const maxSequencerReadCount = 64
+
+// Sequencer is the part of sequencer.Client that a Reader uses.
+type Sequencer interface {
+	ReadBounds(keys []sequencer.KeyHash, done func(current domain.Revision, bounds []domain.Revision))
+	GetReadInterval() time.Duration
+}
+
+// Leaders is the part of shardclient.Client that a Reader uses.
+type Leaders interface {
+	Read(key string, done func(*wire.ReadReply))
+	GetKnownLeader(shard domain.ShardID) domain.NodeID
+	IsLeaderLate(shard domain.ShardID) bool
+	RecordReadLatency(latency time.Duration)
+}
+
+// Statistics are the counters of a Reader.
+type Statistics struct {
+	// Each read is answered by a copy, by a read at the current revision, or by the leader.
+	CopyCount, RereadCount, LeaderCount uint64
+	// HedgeCount is the number of late reads that were requested from a second replica.
+	HedgeCount uint64
+	// For each batch: the wait for its start, and the time from there to the bounds and to its last answer.
+	QueueTimes, SequencerTimes, BatchTimes measure.Histogram
+	// ReplicaTimes has the latency of each reply with copies.
+	ReplicaTimes measure.Histogram
+}
+
+// Reader collects the reads of one node into batches.
+type Reader struct {
+	loop      *eventloop.Loop
+	view      *cluster.View
+	sequencer Sequencer
+	leaders   Leaders
+	sources   *sourceSelector
+	requests  requestBuffer
+	// prefersLeaders is true in a cluster with more than Tuning.PointReads.MaxGatewayCount gateways.
+	prefersLeaders bool
+
+	// queued are the reads of the next batch, of which the first arrived at queueTime.
+	queued        []read
+	queueTime     time.Duration
+	triggerStart  func()
+	startTimer    *eventloop.Timer
+	lastStartTime time.Duration
+	lastBatchID   uint64
+	// batches holds the started batches that have an unanswered read.
+	batches map[uint64]*batch
+	// openCount is the number of unanswered reads in queued and batches.
+	openCount          int
+	sequencerReadCount int
+	statistics         Statistics
+}
+
+// NewReader returns the node's reader. A node has at most one.
+func NewReader(loop *eventloop.Loop, view *cluster.View, revisions Sequencer, leaders Leaders) *Reader {
+	r := &Reader{
+		loop: loop, view: view, sequencer: revisions, leaders: leaders, batches: map[uint64]*batch{},
+		// A random origin keeps replies to an earlier process from matching new batches.
+		lastBatchID: loop.Random.Uint64() >> 9,
+	}
+	r.sources = newSourceSelector(loop, view, leaders.GetKnownLeader)
+	r.triggerStart = loop.NewTrigger(r.startBatch)
+	eventloop.Handle(loop, r.handleReply)
+	view.AddListener(r.countGateways)
+	r.countGateways(view.GetState())
+	return r
+}
+
+func (r *Reader) countGateways(state *cluster.State) {
+	gatewayCount := 0
+	for _, node := range state.Nodes {
+		if node.HasRole(cluster.RoleGateway) {
+			gatewayCount++
+		}
+	}
+	r.prefersLeaders = gatewayCount > r.loop.Tuning.PointReads.MaxGatewayCount
+}
+
+// Read performs a linearizable point read. The reply has StatusOK or StatusUnavailable.
+func (r *Reader) Read(key string, done func(*wire.ReadReply)) {
+	state := r.view.GetState()
+	if !state.Sequencer.HasBounds || len(state.Routing) == 0 || r.openCount >= r.loop.Tuning.PointReads.MaxOpenCount ||
+		r.sequencerReadCount >= maxSequencerReadCount {
+		r.readFromLeader(key, done)
+		return
+	}
+	shard := state.Routing.FindRoute(key).Shard
+	if r.prefersLeaders && !r.leaders.IsLeaderLate(shard) {
+		r.readFromLeader(key, done)
+		return
+	}
+	r.openCount++
+	r.queued = append(r.queued, read{key: key, shard: shard, done: done})
+	if len(r.queued) == 1 {
+		r.queueTime = r.loop.GetTime()
+		r.triggerStart()
+	}
+}
+
+// GetStatistics returns the current counters.
+func (r *Reader) GetStatistics() Statistics { return r.statistics }
+
+func (r *Reader) readFromLeader(key string, done func(*wire.ReadReply)) {
+	r.statistics.LeaderCount++
+	r.leaders.Read(key, done)
+}
+
+// getBatchSpacing returns the least time between the starts of the last batch and the next.
+func (r *Reader) getBatchSpacing() time.Duration {
+	spacing, interval := r.loop.Tuning.PointReads.BatchSpacing, r.sequencer.GetReadInterval()
+	if r.sequencerReadCount == 0 && interval <= spacing {
+		return 0
+	}
+	return max(spacing, interval)
+}
+
+func (r *Reader) startBatch() {
+	if len(r.queued) == 0 {
+		return
+	}
+	r.startTimer.Stop()
+	now := r.loop.GetTime()
+	if delay := r.lastStartTime + r.getBatchSpacing() - now; delay > 0 {
+		r.startTimer = r.loop.RunAfter(delay, r.triggerStart)
+		return
+	}
+	r.lastBatchID++
+	started := &batch{reader: r, id: r.lastBatchID, reads: r.queued, openCount: len(r.queued), startTime: now}
+	r.batches[started.id], r.queued, r.lastStartTime = started, make([]read, 0, len(r.queued)), now
+	r.statistics.QueueTimes.AddDuration(now - r.queueTime)
+	started.requestCopies()
+	r.sequencerReadCount++
+	r.sequencer.ReadBounds(started.listKeyHashes(), func(current domain.Revision, bounds []domain.Revision) {
+		r.sequencerReadCount--
+		r.statistics.SequencerTimes.AddDuration(r.loop.GetTime() - now)
+		started.handleBounds(current, bounds)
+		r.triggerStart()
+	})
+}
+
+func (r *Reader) handleReply(caller eventloop.Caller, reply *wire.CopyReply) {
+	// A read at a revision may have waited for a write, which says nothing about the node.
+	if reply.Revision == 0 {
+		latency := r.loop.GetTime() - reply.SendTime
+		r.sources.recordLatency(caller.Node, latency)
+		r.leaders.RecordReadLatency(latency)
+		r.statistics.ReplicaTimes.AddDuration(latency)
+	}
+	if answered := r.batches[reply.Batch]; answered != nil {
+		answered.handleReply(caller.Node, reply)
+	}
+}

@@ -1,0 +1,40 @@
+package watch
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+)
+
+func TestBusyTopicOnManyNodesReceivesABoundedRateOfUpdates(t *testing.T) {
+	const firstShard, shardCount = 200, 60
+	m := newModel(t, 1, Options{})
+	for index := range domain.ShardID(shardCount) {
+		id := firstShard + index + index/leaderNodeOffset*leaderNodeOffset // leaves the leaders' node IDs free
+		m.routing = m.routing.Assign(keyspace.NewPrefixSpan(fmt.Sprintf("%sm%d/", typeSpan.Start, id)), id)
+		m.startShard(id)
+	}
+	m.updateState(func(state *cluster.State) { state.Routing = m.routing })
+	w := m.openClient().create(Request{Span: typeSpan, StartRevision: 1})
+	m.putEachMillisecond(2, 1, time.Second)
+	updateCount := 0
+	m.Filter = func(_, to domain.NodeID, _ wire.Message) bool {
+		if to == gatewayNodeID {
+			updateCount++
+		}
+		return true
+	}
+	m.putEachMillisecond(2, 1, time.Second)
+	require.Less(t, updateCount, 3*int(time.Second/demandSpacing))
+	require.Greater(t, w.eventCount, len(m.events)-100)
+	m.RunFor(time.Second)
+	require.Equal(t, len(m.events), w.eventCount)
+	require.Equal(t, minDemandInterval, m.hub.demandInterval)
+}

@@ -1,0 +1,313 @@
+package watch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/measure"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/gateway/etcdwire"
+)
+
+const (
+	// silenceTimeout is how long a replica may send nothing, or leave a demand unmet.
+	silenceTimeout  = 3 * wire.FeedHeartbeatInterval
+	renewalInterval = wire.FeedLifetime / 4
+	minRetryDelay   = 2 * time.Millisecond
+	maxRetryDelay   = 500 * time.Millisecond
+	// continuousDemandCount is the number of demands in a maintenance interval at which a feed asks
+	// for an update after every round instead. That takes about as many messages, and no round trip.
+	continuousDemandCount = 16
+	// replacementDelay is how long a feed may be wider than needed, or duplicate a wider feed.
+	replacementDelay = 10 * time.Second
+)
+
+// feed keeps a subscription to some replica of route.Shard and hands each event to the topics
+// that contain its key.
+type feed struct {
+	hub         *Hub
+	route       keyspace.Route
+	indexEntry  *spanEntry[*feed]
+	sourceIndex spanIndex[*source]
+	// sources are the entries of sourceIndex, in no particular order.
+	sources []*source
+	// fullSourceCount is the number of sources that need all of route.
+	fullSourceCount int
+	// waiters are the sources whose topics merge again at the next update.
+	waiters []*source
+	// through never decreases. Each topic has received all its events from this feed that are
+	// above the topic's log.through and at or below through.
+	through domain.Revision
+
+	// id and node are zero between subscriptions.
+	id   uint64
+	node domain.NodeID
+	// isHealthy reports whether the current subscription has produced an update.
+	isHealthy  bool
+	isClosed   bool
+	retryDelay time.Duration
+	retryTimer *eventloop.Timer
+	// timeoutCount is the number of subscriptions that have timed out since a demand was last met in time.
+	timeoutCount int
+
+	// leader is the shard's leader according to the last update.
+	leader           domain.NodeID
+	handover         *handover
+	nextHandoverTime time.Duration
+	// hasRecentEvents and recentDemandCount cover the time since the last checkActivity.
+	hasRecentEvents   bool
+	recentDemandCount int
+	// isContinuous is the value of Subscribe.IsContinuous. Such a feed sends no demand until
+	// Hub.demandInterval after lastAdvanceTime, when through last rose without one.
+	isContinuous    bool
+	lastAdvanceTime time.Duration
+
+	// demand is the highest revision that a topic awaits, and sentDemand the highest one sent.
+	// At most one demand is outstanding.
+	demand, sentDemand domain.Revision
+	demandTimer        *eventloop.Timer
+
+	lastUpdateTime, lastSubscribeTime, lastDemandTime time.Duration
+	// outageTime is when the shard counts as unreachable, unless some replica sends an update before.
+	outageTime time.Duration
+	// lastUsefulTime is when the feed last was neither too wide nor a duplicate.
+	lastUsefulTime time.Duration
+	lag            measure.LagTracker
+}
+
+// source connects a topic to the feed for one part of its span.
+type source struct {
+	topic      *topic
+	feed       *feed
+	indexEntry *spanEntry[*source]
+	// index is the position in feed.sources.
+	index     int
+	isWaiting bool
+	// unmerged holds the events above the topic's log.through, in revision order.
+	unmerged []sizedEvent
+}
+
+// findWidestFeed returns the widest open feed that covers route, or nil.
+func (h *Hub) findWidestFeed(route keyspace.Route) *feed {
+	var widest *feed
+	var buffer [4]*feed
+	for _, f := range h.feedIndex.appendMatches(buffer[:0], route.Start) {
+		isCovering := f.route.Shard == route.Shard && f.route.ContainsSpan(route.Span)
+		if isCovering && (widest == nil || f.route.ContainsSpan(widest.route.Span)) {
+			widest = f
+		}
+	}
+	return widest
+}
+
+// addSource connects t to a feed that covers route, which it opens if there is none.
+func (h *Hub) addSource(t *topic, route keyspace.Route) *source {
+	f := h.findWidestFeed(route)
+	if f == nil {
+		f = &feed{hub: h, route: route, lastUsefulTime: h.loop.GetTime()}
+		f.indexEntry = h.feedIndex.insert(route.Span, f)
+		h.feeds = append(h.feeds, f)
+		f.subscribe()
+	}
+	s := &source{topic: t, feed: f, index: len(f.sources)}
+	s.indexEntry = f.sourceIndex.insert(route.Span, s)
+	f.sources = append(f.sources, s)
+	if route == f.route {
+		f.fullSourceCount++
+	}
+	return s
+}
+
+func (s *source) remove() {
+	f := s.feed
+	f.sourceIndex.remove(s.indexEntry)
+	f.sources[len(f.sources)-1].index = s.index
+	f.sources = removeUnordered(f.sources, s.index)
+	if s.indexEntry.span == f.route.Span {
+		f.fullSourceCount--
+	}
+	if s.isWaiting {
+		f.waiters = slices.DeleteFunc(f.waiters, func(waiter *source) bool { return waiter == s })
+	}
+}
+
+// awaitUpdate makes the topic merge again after the feed's next update.
+func (s *source) awaitUpdate() {
+	if !s.isWaiting {
+		s.isWaiting = true
+		s.feed.waiters = append(s.feed.waiters, s)
+	}
+}
+
+// isWasteful reports whether the feed's topics should have used other feeds for replacementDelay.
+func (f *feed) isWasteful(now time.Duration) bool {
+	if now-f.lastUsefulTime < replacementDelay {
+		return false
+	}
+	if f.isHealthy && (f.fullSourceCount == 0 || f.hub.findWidestFeed(f.route) != f) {
+		return true
+	}
+	f.lastUsefulTime = now
+	return false
+}
+
+func (f *feed) close() {
+	if !f.isClosed {
+		f.isClosed = true
+		f.unsubscribe()
+		f.hub.feedIndex.remove(f.indexEntry)
+	}
+}
+
+func (f *feed) subscribe() {
+	h := f.hub
+	if f.node = h.shards.SelectReplica(f.route.Shard); f.node == 0 {
+		f.resubscribeLater()
+		return
+	}
+	f.id = h.registerFeed(f)
+	f.lastUpdateTime = h.loop.GetTime()
+	f.sentDemand, f.lastDemandTime = f.demand, f.lastUpdateTime
+	f.sendSubscribe()
+}
+
+// registerFeed returns the ID of a new subscription for f.
+func (h *Hub) registerFeed(f *feed) uint64 {
+	h.lastFeedID++
+	h.feedsByID[h.lastFeedID] = f
+	return h.lastFeedID
+}
+
+func (f *feed) endSubscription(node domain.NodeID, id uint64) {
+	f.hub.loop.Notify(node, &wire.Unsubscribe{Target: wire.Target{Shard: f.route.Shard}, Feed: id})
+	delete(f.hub.feedsByID, id)
+}
+
+func (f *feed) sendSubscribe() {
+	f.lastSubscribeTime = f.hub.loop.GetTime()
+	f.hub.loop.Notify(f.node, &wire.Subscribe{
+		Target: wire.Target{Shard: f.route.Shard}, Feed: f.id, Span: f.route.Span, Demand: f.sentDemand, IsContinuous: f.isContinuous,
+	})
+}
+
+func (f *feed) unsubscribe() {
+	if f.node != 0 {
+		f.endSubscription(f.node, f.id)
+	}
+	f.cancelHandover()
+	f.id, f.node, f.isHealthy = 0, 0, false
+	f.retryTimer.Stop()
+	f.demandTimer.Stop()
+}
+
+// resubscribeLater ends the subscription and starts another, with exponential backoff.
+func (f *feed) resubscribeLater() {
+	f.unsubscribe()
+	f.retryDelay = min(max(2*f.retryDelay, minRetryDelay), maxRetryDelay)
+	f.retryTimer = f.hub.loop.RunAfter(f.retryDelay, f.subscribe)
+}
+
+// checkSubscription renews the subscription, repeats lost messages and leaves a silent replica.
+func (f *feed) checkSubscription(now time.Duration) {
+	if f.node == 0 {
+		return
+	}
+	hasOpenDemand := f.sentDemand > f.through
+	// Once several replicas have timed out, the links may merely be slow.
+	timeout := silenceTimeout << min(f.timeoutCount/3, 2)
+	switch sinceSubscribe := now - f.lastSubscribeTime; {
+	case now-f.lastUpdateTime >= timeout, hasOpenDemand && now-f.lastDemandTime >= timeout:
+		f.timeoutCount++
+		f.hub.shards.Suspect(f.node)
+		f.unsubscribe()
+		f.subscribe()
+	case sinceSubscribe >= renewalInterval, (hasOpenDemand || !f.isHealthy) && sinceSubscribe >= maintenanceInterval/2:
+		f.sendSubscribe()
+	}
+}
+
+// checkActivity adapts the subscription to the events and demands since the last call.
+func (f *feed) checkActivity(now time.Duration) {
+	if isContinuous := f.recentDemandCount >= continuousDemandCount && f.hub.demandInterval == minDemandInterval; isContinuous != f.isContinuous {
+		if f.isContinuous = isContinuous; f.node != 0 {
+			f.sendSubscribe()
+		}
+	}
+	f.checkHandover(now, f.hasRecentEvents || f.recentDemandCount > 1)
+	f.hasRecentEvents, f.recentDemandCount = false, 0
+}
+
+// raiseDemand asks the shard to close revision, which the sequencer must already have reached.
+func (f *feed) raiseDemand(revision domain.Revision) {
+	if revision > f.demand {
+		f.demand = revision
+		f.recentDemandCount++
+		f.sendDemand()
+	}
+}
+
+func (f *feed) sendDemand() {
+	if f.node == 0 || f.demand <= f.through || f.sentDemand > f.through || f.demandTimer.IsPending() {
+		return
+	}
+	now := f.hub.loop.GetTime()
+	if delay := max(f.lastDemandTime, f.lastAdvanceTime) + f.hub.demandInterval - now; delay > 0 {
+		f.demandTimer = f.hub.loop.RunAfter(delay, f.sendDemand)
+		return
+	}
+	f.sentDemand, f.lastDemandTime = f.demand, now
+	f.hub.statistics.Demands++
+	f.sendSubscribe()
+}
+
+func (f *feed) handleUpdate(update *wire.FeedUpdate) {
+	if update.Status != wire.StatusOK {
+		f.resubscribeLater()
+		return
+	}
+	h := f.hub
+	f.isHealthy, f.retryDelay, f.lastUpdateTime = true, 0, h.loop.GetTime()
+	f.outageTime = f.lastUpdateTime + 2*silenceTimeout
+	if update.Through >= f.sentDemand && f.lastUpdateTime-f.lastDemandTime < silenceTimeout {
+		f.timeoutCount = 0
+	}
+	f.leader, f.hasRecentEvents = update.Leader, f.hasRecentEvents || len(update.Events) > 0
+	if f.isContinuous && f.sentDemand <= f.through && update.Through > f.through {
+		f.lastAdvanceTime = f.lastUpdateTime
+	}
+	if update.After > f.through {
+		if f.through > 0 {
+			h.statistics.FeedGaps++
+		}
+		for _, s := range f.sources {
+			s.topic.merge()
+			s.topic.skipTo(update.After)
+		}
+	}
+	var buffer [8]*source
+	matches := buffer[:0]
+	for index := range update.Events {
+		event := &update.Events[index]
+		if event.Current.ModRevision <= f.through {
+			continue
+		}
+		if matches = f.sourceIndex.appendMatches(matches[:0], event.Current.Key); len(matches) > 0 {
+			shared := newSizedEvent(etcdwire.NewEvent(*event))
+			for _, s := range matches {
+				s.addUnmerged(shared)
+			}
+		}
+	}
+	f.through = max(f.through, update.Through)
+	for _, s := range f.waiters {
+		s.isWaiting = false
+		h.markChanged(s.topic)
+	}
+	clear(f.waiters)
+	f.waiters = f.waiters[:0]
+	f.tryFinishHandover()
+	f.sendDemand()
+}

@@ -1,0 +1,298 @@
+// Package watch turns the live feeds and the stored history of shards into etcd watches.
+//
+// Events pass through four stages:
+//
+//   - A feed is one subscription to a replica, for a span of one shard. It may lose updates, and
+//     detects that.
+//   - A topic stands for all watchers of one span. It merges the feeds that cover the span, once,
+//     into a short gapless log.
+//   - A watcher is a revision in a topic. Below the start of the log it reads stored history, which
+//     is the single remedy for old start revisions, slow clients, lost updates, failover and moves.
+//   - A Stream carries the responses of many watchers to one client, under flow control.
+//
+// Everything belongs to the event loop, except that the responses given to a Sink are immutable
+// and may be encoded on any goroutine.
+package watch
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+)
+
+// maintenanceInterval is the period of feed timeouts and buffer trimming.
+const maintenanceInterval = 250 * time.Millisecond
+
+// ShardClient is the part of shardclient.Client that watches use.
+type ShardClient interface {
+	ReadChanges(task *eventloop.Task, request wire.ChangesRequest) (*wire.ChangesReply, keyspace.Span)
+	SelectReplica(shard domain.ShardID) domain.NodeID
+	Suspect(node domain.NodeID)
+}
+
+// RevisionSource reads the sequencer.
+type RevisionSource interface {
+	// FetchRevision runs done with the result of a sequencer read that starts after the call.
+	FetchRevision(done func(domain.Revision))
+	// GetKnownRevision returns the highest result so far.
+	GetKnownRevision() domain.Revision
+}
+
+// Options configure a Hub. A zero field selects its default.
+type Options struct {
+	// MaxWatches limits the watches of all streams together. One with long keys counts several
+	// times. The default is 100,000.
+	MaxWatches int
+	// Memory is charged for the state of watches. It may have other users. By default, only MaxWatches applies.
+	Memory *flowcontrol.Budget
+	// BufferBytes bounds the decoded size of responses that clients have not read. Half of it
+	// bounds each of recent events, unmerged events and history batches. The default is 256 MiB.
+	BufferBytes int64
+	// CatchUpBytesPerSecond is the least by which a replay may exceed its range's write rate, after
+	// a burst of CatchUpBurstBytes; see pace. API servers decode a custom resource at about 10 MiB/s
+	// (journal/retention-default.md). The defaults are 8 MiB/s and 32 MiB.
+	CatchUpBytesPerSecond, CatchUpBurstBytes int64
+	// GetListRate returns the bytes per second at which a client has just consumed a list of span at revision,
+	// or zero. By default it returns zero.
+	GetListRate func(span keyspace.Span, revision domain.Revision) float64
+	// ProgressInterval is the period of progress responses to idle watches that requested
+	// progress_notify. The default is 5 seconds.
+	ProgressInterval time.Duration
+	// BookmarkPrefixes lists key prefixes whose watches get progress responses without requesting
+	// them. API servers turn those into BOOKMARK events, which keep selector-filtered watches on
+	// busy types from expiring. It is empty by default, because the events also reach clients that
+	// did not allow bookmarks (kubectl get -w prints blank rows). Set it for the types whose
+	// filtered informers relist after API server restarts. See journal/watch-merge.md.
+	BookmarkPrefixes []string
+	// BookmarkInterval is the period of those responses, and the age of a watch at the first one.
+	// The default is 1 minute.
+	BookmarkInterval time.Duration
+}
+
+func (o Options) applyDefaults() Options {
+	o.MaxWatches = cmp.Or(o.MaxWatches, 100_000)
+	o.Memory = cmp.Or(o.Memory, flowcontrol.NewBudget(flowcontrol.Unlimited))
+	if o.GetListRate == nil {
+		o.GetListRate = func(keyspace.Span, domain.Revision) float64 { return 0 }
+	}
+	o.BufferBytes = cmp.Or(o.BufferBytes, 256<<20)
+	o.CatchUpBytesPerSecond = cmp.Or(o.CatchUpBytesPerSecond, 8<<20)
+	o.CatchUpBurstBytes = cmp.Or(o.CatchUpBurstBytes, 32<<20)
+	o.ProgressInterval = cmp.Or(o.ProgressInterval, 5*time.Second)
+	o.BookmarkInterval = cmp.Or(o.BookmarkInterval, time.Minute)
+	return o
+}
+
+// Statistics are the gauges and counters of a Hub.
+type Statistics struct {
+	Streams, Watches, MaxWatches int
+	// Feeds is the number of feeds that have a subscription. A handover does not add to it.
+	Feeds int
+	// BufferedBytes is the size of recent events and of history batches.
+	BufferedBytes int64
+	// UnmergedBytes is the size of events that wait for another shard to close their revision.
+	UnmergedBytes int64
+	// UnreadBytes is the size of responses that clients have not read.
+	UnreadBytes int64
+
+	DeliveredEvents, ExpiredWatches, HistoryReads, FeedGaps, Demands uint64
+}
+
+// Hub serves all watches of one gateway.
+type Hub struct {
+	loop      *eventloop.Loop
+	shards    ShardClient
+	revisions RevisionSource
+	options   Options
+	// state is the catalog version that the feeds follow.
+	state *cluster.State
+
+	// topics and feeds are in creation order, which keeps iteration deterministic.
+	topics       []*topic
+	topicsBySpan map[keyspace.Span]*topic
+	feeds        []*feed
+	// feedsByID holds each feed under the ID of its subscription, and under that of its handover.
+	feedsByID  map[uint64]*feed
+	feedIndex  spanIndex[*feed]
+	lastFeedID uint64
+	// demandInterval is the shortest time between two demands of a feed.
+	demandInterval time.Duration
+
+	changedTopics []*topic
+	scheduleMerge func()
+	// mergeBuffer is empty between merges.
+	mergeBuffer []sizedEvent
+	catchUp     catchUpScheduler
+	// statistics.BufferedBytes covers only the logs of topics, and historyBytes their batches.
+	statistics   Statistics
+	historyBytes int64
+	// unread is the parent of each stream's window.
+	unread      *flowcontrol.Budget
+	watchMemory *flowcontrol.KeyedBudget[watchOwner]
+	timeline    revisionTimeline
+}
+
+// NewHub returns a hub that handles the feed updates of loop.
+func NewHub(loop *eventloop.Loop, view *cluster.View, shards ShardClient, revisions RevisionSource, options Options) *Hub {
+	h := &Hub{
+		loop: loop, shards: shards, revisions: revisions, options: options.applyDefaults(), state: view.GetState(),
+		topicsBySpan: map[keyspace.Span]*topic{}, feedsByID: map[uint64]*feed{}, demandInterval: minDemandInterval,
+		// A random origin keeps updates for an earlier process from matching new feeds.
+		lastFeedID: loop.Random.Uint64() >> 16,
+	}
+	h.unread, h.watchMemory = flowcontrol.NewBudget(h.options.BufferBytes), h.options.newWatchMemory()
+	h.catchUp.initialize(h)
+	h.scheduleMerge = loop.NewTrigger(h.mergeChangedTopics)
+	eventloop.Handle(loop, func(caller eventloop.Caller, update *wire.FeedUpdate) {
+		switch f := h.feedsByID[update.Feed]; {
+		case f == nil:
+		case f.id == update.Feed && f.node == caller.Node:
+			f.handleUpdate(update)
+		case f.id != update.Feed && f.handover.node == caller.Node:
+			f.handleHandoverUpdate(update)
+		}
+	})
+	loop.AddDisconnectListener(h.handleDisconnect)
+	view.AddListener(h.handleState)
+	loop.RunEvery(maintenanceInterval, h.runMaintenance)
+	return h
+}
+
+// GetStatistics returns the current gauges and counters.
+func (h *Hub) GetStatistics() Statistics {
+	statistics := h.statistics
+	statistics.BufferedBytes += h.historyBytes
+	statistics.MaxWatches, statistics.UnreadBytes = h.options.MaxWatches, h.unread.GetUsed()
+	for _, f := range h.feeds {
+		if f.id != 0 {
+			statistics.Feeds++
+		}
+	}
+	return statistics
+}
+
+// getRoutes returns the parts of span by owner. There are none before the first routing table,
+// nor during a restore or an import, whose data does not pass through feeds.
+func (h *Hub) getRoutes(span keyspace.Span) []keyspace.Route {
+	if h.state.IsIngesting {
+		return nil
+	}
+	return h.state.Routing.Partition(span)
+}
+
+func (h *Hub) handleState(state *cluster.State) {
+	previous := h.state
+	h.state = state
+	if state.HistoryFloor > previous.HistoryFloor {
+		for _, t := range h.topics {
+			// An import has added events at revisions that batches and watchers may already cover.
+			t.dropBatches(func(*batch) bool { return true })
+			t.visitWatchers((*watcher).handleIngest)
+			t.requestTurn()
+		}
+	}
+	if len(state.Recoveries) > len(previous.Recoveries) {
+		for _, t := range h.topics {
+			t.visitWatchers((*watcher).checkHistoryFloor)
+		}
+	}
+	if state.IngestRevision > previous.IngestRevision {
+		for _, t := range h.topics {
+			t.skipTo(state.IngestRevision)
+			h.markChanged(t)
+		}
+	}
+	if state.IsIngesting == previous.IsIngesting && slices.Equal(state.Routing, previous.Routing) {
+		return
+	}
+	for _, f := range h.feeds {
+		if routes := h.getRoutes(f.route.Span); len(routes) != 1 || routes[0] != f.route {
+			f.close()
+		}
+	}
+	h.reattachTopics()
+}
+
+func (h *Hub) handleDisconnect(node domain.NodeID) {
+	for _, f := range h.feeds {
+		if f.node == node {
+			h.shards.Suspect(node)
+			f.resubscribeLater()
+		}
+	}
+}
+
+// reattachTopics finds new feeds for the topics that have lost one or have none.
+func (h *Hub) reattachTopics() {
+	var detached []*topic
+	for _, t := range h.topics {
+		if len(t.sources) == 0 || slices.ContainsFunc(t.sources, func(s *source) bool { return s.feed.isClosed }) {
+			detached = append(detached, t)
+		}
+	}
+	// A prefix sorts before the prefixes and keys inside it, which can then share its feeds.
+	slices.SortStableFunc(detached, func(a, b *topic) int { return cmp.Compare(a.span.Start, b.span.Start) })
+	for _, t := range detached {
+		t.attach()
+	}
+}
+
+func (h *Hub) markChanged(t *topic) {
+	if !t.isChanged {
+		t.isChanged = true
+		h.changedTopics = append(h.changedTopics, t)
+		h.scheduleMerge()
+	}
+}
+
+func (h *Hub) mergeChangedTopics() {
+	for index := 0; index < len(h.changedTopics); index++ {
+		t := h.changedTopics[index]
+		t.isChanged = false
+		t.merge()
+		t.awaitFeeds()
+	}
+	clear(h.changedTopics)
+	h.changedTopics = h.changedTopics[:0]
+}
+
+func (h *Hub) runMaintenance() {
+	// Each replaced feed costs its topics a history read.
+	const maxReplacementsPerRun = 64
+	now := h.loop.GetTime()
+	h.topics = slices.DeleteFunc(h.topics, func(t *topic) bool {
+		if len(t.watchers) == 0 {
+			t.close()
+			return true
+		}
+		t.trimBuffers(now)
+		return false
+	})
+	h.updateDemandInterval()
+	replacementCount := 0
+	for _, f := range h.feeds {
+		switch {
+		case f.isClosed:
+		case f.sourceIndex.isEmpty():
+			f.close()
+		case replacementCount < maxReplacementsPerRun && f.isWasteful(now):
+			f.close()
+			replacementCount++
+		default:
+			f.checkSubscription(now)
+			f.checkActivity(now)
+		}
+	}
+	if replacementCount > 0 {
+		h.reattachTopics()
+	}
+	h.feeds = slices.DeleteFunc(h.feeds, func(f *feed) bool { return f.isClosed })
+	h.sampleLag(now)
+}

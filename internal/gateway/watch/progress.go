@@ -1,0 +1,170 @@
+package watch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/gateway/etcdwire"
+)
+
+// progressRoundTimeout is how long a stalled watch delays the progress of others on its stream.
+const progressRoundTimeout = 50 * time.Millisecond
+
+// progressRound answers the progress requests of a stream, one group of requests at a time.
+type progressRound struct {
+	// isRequested is true if a request has arrived since the last round started.
+	isRequested bool
+	isRunning   bool
+	// target is the round's sequencer read.
+	target domain.Revision
+	// waitingCount is the number of watchers with isInProgressRound.
+	waitingCount int
+	// timer is pending from the sequencer read until the round finishes.
+	timer *eventloop.Timer
+}
+
+// RequestProgress tells each watch, once it is true, that it has been sent all events through a
+// revision at or above a fresh sequencer read. If one revision holds for all watches, that is one
+// response with NoWatchID. Otherwise each watch gets its own. A watch that starts in the future gets
+// none. Concurrent requests may share their responses.
+func (s *Stream) RequestProgress() {
+	s.runInOrder(func() {
+		s.progress.isRequested = true
+		s.startProgressRound()
+		s.finishCommand()
+	})
+}
+
+func (s *Stream) startProgressRound() {
+	round := &s.progress
+	if !round.isRequested || round.isRunning || s.isClosed || s.window.isOverfull() {
+		return
+	}
+	round.isRequested, round.isRunning = false, true
+	s.hub.revisions.FetchRevision(func(revision domain.Revision) {
+		round.target = revision
+		round.timer = s.hub.loop.RunAfter(progressRoundTimeout, s.finishProgressRound)
+		for _, w := range s.watchers {
+			if w.getPosition() < revision {
+				w.isInProgressRound = true
+				round.waitingCount++
+				w.awaitProgress(revision)
+			}
+		}
+		if round.waitingCount == 0 {
+			s.finishProgressRound()
+		}
+	})
+}
+
+// finishProgressRound reports the watchers that have reached the target. The others report
+// individually when they do.
+func (s *Stream) finishProgressRound() {
+	round := &s.progress
+	round.timer.Stop()
+	round.isRunning, round.waitingCount = false, 0
+	// A client resumes every watch after the stream's progress revision, so that must be at or
+	// below each position and at or above all that each watch has been told.
+	lowest, highestSent := domain.Revision(1<<63-1), round.target
+	for _, w := range s.watchers {
+		w.isInProgressRound = false
+		lowest, highestSent = min(lowest, w.getReportablePosition()), max(highestSent, w.lastSentRevision)
+	}
+	isShared := len(s.watchers) > 0 && lowest >= highestSent
+	if isShared {
+		s.sendProgress(NoWatchID, lowest)
+	}
+	for _, w := range s.watchers {
+		if isShared {
+			w.lastSentRevision = lowest
+		} else if w.getPosition() >= round.target {
+			w.sendProgress()
+		}
+	}
+	s.startProgressRound()
+}
+
+func (s *Stream) sendProgress(watchID int64, revision domain.Revision) {
+	s.send(etcdwire.WatchResponse{Header: etcdwire.Header{Revision: revision}, WatchID: watchID}, controlResponseBytes)
+}
+
+func (w *watcher) leaveProgressRound() {
+	if !w.isInProgressRound {
+		return
+	}
+	w.isInProgressRound = false
+	round := &w.stream.progress
+	if round.waitingCount--; round.waitingCount == 0 {
+		timer := round.timer
+		w.topic.hub.loop.Defer(func() {
+			if timer.IsPending() {
+				w.stream.finishProgressRound()
+			}
+		})
+	}
+}
+
+// getReportablePosition returns the position, or zero if that is a start revision that the
+// sequencer may not have reached.
+func (w *watcher) getReportablePosition() domain.Revision {
+	position := w.getPosition()
+	if position == w.StartRevision-1 && position > max(w.topic.log.through, w.topic.hub.revisions.GetKnownRevision()) {
+		return 0
+	}
+	return position
+}
+
+func (w *watcher) sendProgress() {
+	if position := w.getReportablePosition(); position > 0 {
+		w.lastSentRevision = position
+		w.stream.sendProgress(w.ID, position)
+	}
+}
+
+// awaitProgress makes a progress response due at revision, which the sequencer must have reached.
+func (w *watcher) awaitProgress(revision domain.Revision) {
+	t := w.topic
+	w.progressTarget = max(w.progressTarget, revision)
+	t.hasProgressWaiters, t.target = true, max(t.target, revision)
+	t.hub.markChanged(t)
+}
+
+// checkProgress reports the position if it has reached progressTarget.
+func (w *watcher) checkProgress() {
+	switch {
+	case w.progressTarget == 0:
+	case w.getPosition() < w.progressTarget:
+		w.topic.hasProgressWaiters = true
+	case w.isInProgressRound:
+		w.progressTarget = 0
+		w.leaveProgressRound()
+	default:
+		w.progressTarget = 0
+		w.sendProgress()
+	}
+}
+
+// startPeriodicProgress starts the timer for progress_notify or, failing that, for bookmarks.
+func (w *watcher) startPeriodicProgress() {
+	h := w.topic.hub
+	interval := h.options.ProgressInterval
+	if !w.WithProgress {
+		interval = h.options.BookmarkInterval
+		containsWatch := func(prefix string) bool { return keyspace.NewPrefixSpan(prefix).ContainsSpan(w.Span) }
+		if !slices.ContainsFunc(h.options.BookmarkPrefixes, containsWatch) {
+			return
+		}
+	}
+	w.progressTimer = h.loop.RunEvery(interval, func() {
+		// A busy watch needs bookmarks too: the API server's selector may discard all its events.
+		isDue := !w.WithProgress || !w.hasRecentEvents
+		w.hasRecentEvents = false
+		if isDue && w.progressTarget == 0 && !w.stream.window.isOverfull() {
+			w.awaitProgress(h.revisions.GetKnownRevision())
+			w.checkProgress()
+		}
+	})
+}

@@ -1,0 +1,39 @@
+package watch
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+)
+
+func TestSpanIndexMatchesLinearSearch(t *testing.T) {
+	keys := rapid.StringMatching("[a-d]{0,2}")
+	rapid.Check(t, func(t *rapid.T) {
+		var index spanIndex[int]
+		var entries []*spanEntry[int]
+		for value := range rapid.IntRange(1, 100).Draw(t, "operationCount") {
+			span := keyspace.NewKeySpan(keys.Draw(t, "start"))
+			if rapid.Bool().Draw(t, "isRange") {
+				span.End = keys.Draw(t, "end")
+			}
+			entries = append(entries, index.insert(span, value))
+			if victim := rapid.IntRange(0, 3*len(entries)).Draw(t, "victim"); victim < len(entries) {
+				index.remove(entries[victim])
+				entries = slices.Delete(entries, victim, victim+1)
+			}
+			key := keys.Draw(t, "key")
+			var expected []int
+			for _, entry := range entries {
+				if entry.span.ContainsKey(key) {
+					expected = append(expected, entry.value)
+				}
+			}
+			require.ElementsMatch(t, expected, index.appendMatches(nil, key))
+			require.Equal(t, len(entries) == 0, index.isEmpty())
+		}
+	})
+}

@@ -1,0 +1,228 @@
+package watch
+
+import (
+	"fmt"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/gateway/etcdwire"
+)
+
+// NoWatchID is the watch ID of a refused create, and of progress for a whole stream.
+const NoWatchID = -1
+
+// controlResponseBytes is the accounted size of a response without events.
+const controlResponseBytes = 128
+
+// Request describes a watch.
+type Request struct {
+	// ID is the client's choice of watch ID. With zero, the stream assigns the lowest unused one
+	// above those that it assigned before.
+	ID   int64
+	Span keyspace.Span
+	// StartRevision is inclusive. Zero means after a fresh sequencer read.
+	StartRevision domain.Revision
+	WithPrevious  bool
+	// WithProgress requests periodic progress responses while there are no events.
+	WithProgress bool
+	SkipsPuts    bool
+	SkipsDeletes bool
+}
+
+// Sink receives a stream's responses on the loop, in order, at most once per batch of loop events.
+// It must not block, and it owns the slice. Of each Header only Revision is set. Once the
+// responses have left the process, size must be passed to Stream.Acknowledge; sizes may be summed.
+type Sink func(responses []etcdwire.WatchResponse, size int64)
+
+// Stream is the server side of one etcd Watch call. After Close, its methods do nothing.
+type Stream struct {
+	// OnStall, if set, runs when the client has stopped reading while other streams need its memory. It
+	// should end the call and Close the stream.
+	OnStall func()
+
+	hub  *Hub
+	sink Sink
+
+	watchers     []*watcher
+	watchersByID map[int64]*watcher
+	nextWatchID  int64
+	// commands holds the client's requests from the oldest unfinished one. Clients match create
+	// responses by order, so a create that awaits the sequencer delays the requests after it.
+	commands []func()
+
+	output        []etcdwire.WatchResponse
+	outputBytes   int64
+	scheduleFlush func()
+	window        window
+
+	progress progressRound
+	isClosed bool
+}
+
+// OpenStream returns a stream without watches. The caller must Close it.
+func (h *Hub) OpenStream(sink Sink) *Stream {
+	// After a reconnection, clientv3 may cancel a watch by its ID on the previous stream, and panics if
+	// that ends another watch (etcd issue 21969). A random first ID keeps the streams' IDs apart.
+	const firstWatchIDLimit = 1 << 27
+	s := &Stream{hub: h, sink: sink, watchersByID: map[int64]*watcher{}, nextWatchID: h.loop.Random.Int64N(firstWatchIDLimit)}
+	s.window.unread = h.unread.NewChild(h.loop.Tuning.Watches.StreamWindowBytes, streamShare)
+	s.scheduleFlush = h.loop.NewTrigger(s.flush)
+	h.statistics.Streams++
+	return s
+}
+
+// Create starts a watch. Its first response has IsCreated, and also IsCanceled and a CancelReason
+// if the request is refused. That response depends on no shard. Expiry is a later response.
+func (s *Stream) Create(request Request) {
+	s.runInOrder(func() {
+		if request.StartRevision != 0 {
+			s.startWatcher(request, s.hub.revisions.GetKnownRevision())
+			s.finishCommand()
+			return
+		}
+		s.hub.revisions.FetchRevision(func(revision domain.Revision) {
+			if !s.isClosed {
+				request.StartRevision = revision + 1
+				s.startWatcher(request, revision)
+				s.finishCommand()
+			}
+		})
+	})
+}
+
+// Cancel ends a watch with a response that has IsCanceled. Like etcd, it ignores an unknown ID.
+func (s *Stream) Cancel(watchID int64) {
+	s.runInOrder(func() {
+		if w := s.watchersByID[watchID]; w != nil {
+			w.end()
+			s.sendControl(etcdwire.WatchResponse{WatchID: watchID, IsCanceled: true})
+		}
+		s.finishCommand()
+	})
+}
+
+func isEnded(w *watcher) bool { return w.state == stateEnded }
+
+// Acknowledge reports that responses of the given total size have left the process.
+func (s *Stream) Acknowledge(size int64) {
+	if s.isClosed {
+		return
+	}
+	s.window.unread.Add(-size)
+	s.window.stallTimer.Stop()
+	s.grantTurns()
+	s.startProgressRound()
+}
+
+// Close ends all watches without responses and forgets the unacknowledged ones.
+func (s *Stream) Close() {
+	if s.isClosed {
+		return
+	}
+	s.isClosed = true
+	for len(s.watchers) > 0 {
+		s.watchers[0].end()
+	}
+	s.window.close()
+	s.output, s.commands = nil, nil
+	s.hub.statistics.Streams--
+}
+
+// runInOrder runs command once all earlier commands have called finishCommand.
+func (s *Stream) runInOrder(command func()) {
+	if s.isClosed {
+		return
+	}
+	if s.commands = append(s.commands, command); len(s.commands) == 1 {
+		command()
+	}
+}
+
+func (s *Stream) finishCommand() {
+	if len(s.commands) == 1 {
+		s.commands = nil
+		return
+	}
+	// The finished command stays queued until then, which keeps new commands behind the rest.
+	s.hub.loop.Defer(func() {
+		if !s.isClosed {
+			s.commands = s.commands[1:]
+			s.commands[0]()
+		}
+	})
+}
+
+// findRefusalReason returns why the watch cannot be created, or an empty string.
+func (s *Stream) findRefusalReason(request Request) string {
+	switch {
+	case request.Span.IsEmpty():
+		return "mvcc: watcher range is empty"
+	case request.ID != 0 && s.watchersByID[request.ID] != nil:
+		return "mvcc: duplicate watch ID provided on the WatchStream"
+	case request.ID < 0 || request.StartRevision < 0:
+		return fmt.Sprintf("kshard: watch_id %d and start_revision %d must not be negative", request.ID, request.StartRevision)
+	case !s.hasWatchMemory(request):
+		return fmt.Sprintf("kshard: the gateway has reached its limit of %d watches; raise its --memory-limit or add gateways", s.hub.options.MaxWatches)
+	}
+	return ""
+}
+
+func (s *Stream) startWatcher(request Request, headerRevision domain.Revision) {
+	response := etcdwire.WatchResponse{Header: etcdwire.Header{Revision: headerRevision}, IsCreated: true}
+	if reason := s.findRefusalReason(request); reason != "" {
+		response.WatchID, response.IsCanceled, response.CancelReason = NoWatchID, true, reason
+		s.send(response, controlResponseBytes)
+		return
+	}
+	if request.ID == 0 {
+		for s.watchersByID[s.nextWatchID] != nil {
+			s.nextWatchID++
+		}
+		request.ID = s.nextWatchID
+		s.nextWatchID++
+	}
+	response.WatchID = request.ID
+	s.send(response, controlResponseBytes)
+
+	h := s.hub
+	t := h.openTopic(request.Span)
+	t.merge()
+	w := &watcher{
+		Request: request, stream: s, topic: t, topicIndex: len(t.watchers), streamIndex: len(s.watchers),
+		position: request.StartRevision - 1, lastSentRevision: request.StartRevision - 1,
+		compactRevision: h.state.CompactRevision, pace: t.newPace(request.StartRevision),
+	}
+	t.watchers, s.watchers = append(t.watchers, w), append(s.watchers, w)
+	s.watchersByID[w.ID] = w
+	h.statistics.Watches++
+	if h.statistics.Watches == 1 {
+		h.sampleRevision()
+	}
+	w.memory = s.getWatchMemory(request)
+	w.memory.Add(request.getCost())
+	w.startPeriodicProgress()
+	if w.checkHistoryFloor(); !isEnded(w) {
+		w.resume()
+	}
+}
+
+// sendControl sends a response whose header revision has no meaning to the client.
+func (s *Stream) sendControl(response etcdwire.WatchResponse) {
+	response.Header.Revision = s.hub.revisions.GetKnownRevision()
+	s.send(response, controlResponseBytes)
+}
+
+func (s *Stream) send(response etcdwire.WatchResponse, size int64) {
+	s.output = append(s.output, response)
+	s.outputBytes += size
+	s.window.unread.Add(size)
+	s.scheduleFlush()
+}
+
+func (s *Stream) flush() {
+	if output, size := s.output, s.outputBytes; len(output) > 0 {
+		s.output, s.outputBytes = nil, 0
+		s.sink(output, size)
+		s.monitorClient()
+	}
+}

@@ -1,0 +1,229 @@
+package watch
+
+import (
+	"slices"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
+	"github.com/rovana-cloud/kshard/internal/gateway/etcdwire"
+)
+
+// watcherState names what a watcher waits for.
+type watcherState uint8
+
+const (
+	// stateLive waits for new events: the watcher has been sent all of its topic's log.
+	stateLive watcherState = iota
+	// stateBlocked waits in a queue of the stream for the client to read.
+	stateBlocked
+	// statePaced waits for the pace timer.
+	statePaced
+	// stateBehind waits for a batch of stored history.
+	stateBehind
+	// stateEnded is final.
+	stateEnded
+)
+
+// watcher is one watch.
+type watcher struct {
+	Request
+	stream *Stream
+	topic  *topic
+	// topicIndex and streamIndex are the positions in topic.watchers and stream.watchers.
+	topicIndex, streamIndex int
+	state                   watcherState
+
+	// position never decreases. Every event from StartRevision through position has been sent or
+	// filtered, and none above it. See getPosition for a live watcher.
+	position domain.Revision
+	// lastSentRevision is the revision that the client would resume after.
+	lastSentRevision domain.Revision
+	// compactRevision is the compaction at the watch's creation. An event below it expires the
+	// watch even if it is still buffered, so that the outcome does not depend on the gateway.
+	compactRevision domain.Revision
+
+	// blockedItem is queued in stateBlocked. hasTurn is true from the end of that wait until the next
+	// response, which may first have to wait for history.
+	blockedItem *flowcontrol.Item[*watcher, *watcher]
+	hasTurn     bool
+	memory      *flowcontrol.KeyedBudget[watchOwner]
+
+	// wasLive is set once the watcher has been live when an event arrived. If it falls behind later, its
+	// history reads are urgent and the log keeps a backlog for it.
+	wasLive bool
+	replay  replay
+	pace    pace
+
+	// progressTarget, if positive, is the position at which a progress response is due.
+	progressTarget domain.Revision
+	// isInProgressRound is true if the stream's progress round waits for this watcher.
+	isInProgressRound bool
+	// hasRecentEvents is true if events were sent since the last periodic progress check.
+	hasRecentEvents bool
+	progressTimer   *eventloop.Timer
+}
+
+// getPosition returns the revision through which the watcher is complete. A live watcher advances
+// with its topic, without being visited.
+func (w *watcher) getPosition() domain.Revision {
+	if w.state == stateLive {
+		return max(w.position, w.topic.log.through)
+	}
+	return w.position
+}
+
+// handleNewEvents sends the events that a merge appended at firstIndex, above previousThrough.
+func (w *watcher) handleNewEvents(previousThrough domain.Revision, firstIndex int) {
+	if w.state != stateLive {
+		return
+	}
+	log := &w.topic.log
+	w.wasLive, w.pace.listRate = true, 0
+	if w.position <= previousThrough {
+		w.position = previousThrough
+		if w.canSend() {
+			w.sendEvents(log, firstIndex)
+		}
+	}
+	if w.state == stateLive && w.position < log.through {
+		w.resume()
+	}
+}
+
+// resume sends what is buffered above position, and then waits for whatever is missing.
+func (w *watcher) resume() {
+	t := w.topic
+	// The state is provisional. It keeps getPosition exact while responses are sent.
+	w.state = stateBehind
+	for w.position < t.log.through {
+		if !w.canSend() {
+			w.awaitTurn()
+			break
+		}
+		log := &t.log
+		if w.position < log.after {
+			if w.waitForPace() {
+				break
+			}
+			log = w.findHistory()
+			if log == nil {
+				break
+			}
+		}
+		w.sendEvents(log, log.findIndexAfter(w.position))
+		if w.state == stateEnded {
+			return
+		}
+	}
+	if w.position >= t.log.through {
+		w.state, w.replay, w.hasTurn = stateLive, replay{}, false
+	}
+	w.checkProgress()
+}
+
+// sendEvents sends at most one response, with the events of log from index start, and advances
+// position. canSend must hold.
+func (w *watcher) sendEvents(log *eventLog, start int) {
+	if start == len(log.events) {
+		w.position = log.through
+		return
+	}
+	// The Kubernetes storage suite expects a watch that starts below the compaction revision to
+	// fail if it needs the value that an update at exactly that revision replaced.
+	if first, revision := log.events[start], log.getRevision(start); revision < w.compactRevision ||
+		(revision == w.compactRevision && w.position+1 < revision && w.WithPrevious && first.Current.IsLive() && first.Previous.IsLive()) {
+		w.expire(w.compactRevision)
+		return
+	}
+	startOffset := log.offsets[start]
+	end := log.findIndexAtOffset(startOffset + w.getResponseLimit())
+	w.hasTurn = false
+	if w.position = log.through; end < len(log.events) {
+		w.position = log.getRevision(end - 1)
+	}
+	size := log.getOffset(end) - startOffset
+	if log != &w.topic.log {
+		w.pace.bucket.Take(float64(size))
+	}
+	events := w.filterEvents(log.events[start:end:end])
+	if len(events) == 0 {
+		return
+	}
+	// An event that was altered in this gateway has ended a stream, and would end each resumed one.
+	if w.state != stateLive && slices.ContainsFunc(events, (*etcdwire.Event).HasFailed) {
+		w.expire(w.position + 1)
+		return
+	}
+	w.lastSentRevision, w.hasRecentEvents = events[len(events)-1].Current.ModRevision, true
+	w.topic.hub.statistics.DeliveredEvents += uint64(len(events))
+	w.stream.send(etcdwire.WatchResponse{
+		Header: etcdwire.Header{Revision: w.position}, WatchID: w.ID, Events: events, WithPrevious: w.WithPrevious,
+	}, size)
+}
+
+func (w *watcher) filterEvents(events []*etcdwire.Event) []*etcdwire.Event {
+	if !w.SkipsPuts && !w.SkipsDeletes {
+		return events
+	}
+	var remaining []*etcdwire.Event
+	for _, event := range events {
+		if isPut := event.Current.IsLive(); (isPut && !w.SkipsPuts) || (!isPut && !w.SkipsDeletes) {
+			remaining = append(remaining, event)
+		}
+	}
+	return remaining
+}
+
+// checkHistoryFloor expires a watch that started before a restore, an import or a recovery. Its position is
+// irrelevant: feeds do not carry ingested data.
+func (w *watcher) checkHistoryFloor() {
+	if w.topic.hub.state.IsReplacedRevision(w.Span, w.StartRevision-1) {
+		w.expireReplacedHistory()
+	}
+}
+
+// handleIngest keeps only a watch that starts in an import's history and has not advanced without it.
+func (w *watcher) handleIngest() {
+	if w.getPosition() >= w.StartRevision {
+		w.expireReplacedHistory()
+	} else {
+		w.checkHistoryFloor()
+	}
+}
+
+func (w *watcher) expireReplacedHistory() {
+	state := w.topic.hub.state
+	w.expire(max(state.HistoryFloor+1, state.GetRecoveryRevision(w.Span)+1, state.CompactRevision, w.StartRevision+1))
+}
+
+func (w *watcher) expire(compactRevision domain.Revision) {
+	w.topic.hub.statistics.ExpiredWatches++
+	w.stream.sendControl(etcdwire.WatchResponse{WatchID: w.ID, IsCanceled: true, CompactRevision: compactRevision})
+	w.end()
+}
+
+// end removes the watcher from its topic and its stream.
+func (w *watcher) end() {
+	w.state = stateEnded
+	w.pace.timer.Stop()
+	w.progressTimer.Stop()
+	w.leaveProgressRound()
+	t, s := w.topic, w.stream
+	t.watchers[len(t.watchers)-1].topicIndex = w.topicIndex
+	t.watchers = removeUnordered(t.watchers, w.topicIndex)
+	s.watchers[len(s.watchers)-1].streamIndex = w.streamIndex
+	s.watchers = removeUnordered(s.watchers, w.streamIndex)
+	delete(s.watchersByID, w.ID)
+	t.hub.statistics.Watches--
+	s.window.blocked.Remove(w.blockedItem)
+	w.memory.Release(w.getCost())
+}
+
+// removeUnordered replaces the element at index with the last one.
+func removeUnordered[T any](list []*T, index int) []*T {
+	last := len(list) - 1
+	list[index] = list[last]
+	list[last] = nil
+	return list[:last]
+}

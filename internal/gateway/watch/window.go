@@ -1,0 +1,112 @@
+package watch
+
+import (
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
+)
+
+const (
+	// A stream may leave unread streamShare of the Options.BufferBytes that the other streams leave, and
+	// always minWindowBytes.
+	streamShare    = 0.25
+	minWindowBytes = 32 << 10
+	// maxResponseBytes bounds a response, except for the events of its last revision.
+	maxResponseBytes = 1 << 20
+	// historyCostFactor gives a live watcher that many turns for each of a replay, because it would
+	// otherwise become one.
+	historyCostFactor = 4
+	// turnRetryInterval is how long a turn that waits for history delays the next ones.
+	turnRetryInterval = 20 * time.Millisecond
+	// stallTimeout is how long a client may read nothing while Options.BufferBytes is over half full.
+	stallTimeout = 10 * time.Second
+)
+
+// window bounds the unread responses of a stream. While it is full, the watchers take turns of one small
+// response, so those of one topic advance together and find their events in the processor's cache.
+type window struct {
+	// unread covers Stream.output and the responses that the sink has not acknowledged.
+	unread *flowcontrol.Budget
+	// blocked holds the watchers in stateBlocked. Unless it is empty, an Acknowledge or retryTimer follows.
+	blocked                flowcontrol.FairQueue[*watcher, *watcher]
+	retryTimer, stallTimer *eventloop.Timer
+}
+
+func (w *window) close() {
+	w.unread.Add(-w.unread.GetUsed())
+	w.retryTimer.Stop()
+	w.stallTimer.Stop()
+}
+
+func (w *window) getSize() int64 {
+	return max(w.unread.GetUsed()+w.unread.GetHeadroom(), min(minWindowBytes, w.unread.GetLimit()))
+}
+
+func (w *window) getCapacity() int64 { return w.getSize() - w.unread.GetUsed() }
+
+// isOverfull reports whether a second window is full too. That one is for progress responses and for turns
+// that have waited for history, because busy watchers keep the first one full.
+func (w *window) isOverfull() bool { return w.unread.GetUsed() >= 2*w.getSize() }
+
+// canSend reports whether the watcher may send a response now.
+func (w *watcher) canSend() bool {
+	window := &w.stream.window
+	if w.hasTurn {
+		return !window.isOverfull()
+	}
+	return window.blocked.GetLength() == 0 && window.getCapacity() > 0
+}
+
+// getResponseLimit returns the size after which the watcher's next response ends.
+func (w *watcher) getResponseLimit() int64 {
+	if w.hasTurn {
+		return w.topic.hub.loop.Tuning.Watches.TurnBytes
+	}
+	return min(w.stream.window.getCapacity(), maxResponseBytes)
+}
+
+// awaitTurn queues the watcher at the cost of its next response, so a quiet watch overtakes busy ones.
+func (w *watcher) awaitTurn() {
+	log, cost := &w.topic.log, w.topic.hub.loop.Tuning.Watches.TurnBytes
+	switch {
+	case w.hasTurn:
+		cost = 1
+	case w.position < log.after:
+		cost *= historyCostFactor
+	default:
+		cost = min(cost, 1+log.endOffset-log.getOffset(log.findIndexAfter(w.position)))
+	}
+	w.state, w.blockedItem = stateBlocked, w.stream.window.blocked.Push(w, cost, w)
+}
+
+func (s *Stream) grantTurns() {
+	window := &s.window
+	var awaitedBytes int64
+	for window.blocked.GetLength() > 0 && window.getCapacity() > awaitedBytes {
+		w := window.blocked.Pop()
+		w.hasTurn = true
+		w.resume()
+		if w.state == stateBehind {
+			awaitedBytes += s.hub.loop.Tuning.Watches.TurnBytes
+		}
+	}
+	if window.blocked.GetLength() > 0 && awaitedBytes > 0 && !window.retryTimer.IsPending() {
+		window.retryTimer = s.hub.loop.RunAfter(turnRetryInterval, s.grantTurns)
+	}
+	s.monitorClient()
+}
+
+// monitorClient keeps stallTimer pending while the stream holds more than its guaranteed window.
+func (s *Stream) monitorClient() {
+	if s.OnStall == nil || s.window.unread.GetUsed() <= minWindowBytes || s.window.stallTimer.IsPending() {
+		return
+	}
+	s.window.stallTimer = s.hub.loop.RunAfter(stallTimeout, func() {
+		if all := s.hub.unread; all.GetUsed() > all.GetHeadroom() {
+			s.OnStall()
+		} else {
+			s.monitorClient()
+		}
+	})
+}

@@ -1,0 +1,55 @@
+package internal
+
+import (
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+const internalPrefix = "github.com/rovana-cloud/kshard/internal/"
+
+// allowedImports lists, for each directory, the directories and packages that it may import besides itself.
+var allowedImports = map[string][]string{
+	"base":        {"net/health"},
+	"net":         {"base"},
+	"storage":     {"base"},
+	"sequencer":   {"base", "net"},
+	"raftgroup":   {"base", "net", "storage"},
+	"gateway":     {"base", "net", "sequencer", "coordinator/catalog"},
+	"replica":     {"base", "net", "sequencer", "storage", "raftgroup"},
+	"coordinator": {"base", "net", "sequencer", "storage", "raftgroup"},
+	"server":      {"base", "net", "sequencer", "storage", "raftgroup", "gateway", "replica", "coordinator"},
+	"tools":       {"base", "storage", "raftgroup", "gateway/ingest", "replica", "coordinator", "server"},
+	"simulation":  {"base", "net", "sequencer", "storage", "raftgroup", "gateway", "replica", "coordinator", "server", "tools", "bench/checker"},
+	// The history checker shares no code with the system that it checks.
+	"bench": {},
+}
+
+func getDirectory(packagePath string) string {
+	directory, _, _ := strings.Cut(packagePath, "/")
+	return directory
+}
+
+func TestDirectoriesImportOnlyWhatTheirRoleAllows(t *testing.T) {
+	output, err := exec.CommandContext(t.Context(), "go", "list", "-f", `{{.ImportPath}} {{join .Imports " "}}`, "./...").Output()
+	require.NoError(t, err)
+	checkedCount := 0
+	for line := range strings.Lines(string(output)) {
+		paths := strings.Fields(line)
+		importer := strings.TrimPrefix(paths[0], internalPrefix)
+		for _, path := range paths[1:] {
+			imported, isInternal := strings.CutPrefix(path, internalPrefix)
+			if !isInternal || strings.HasSuffix(importer, "test") || getDirectory(imported) == getDirectory(importer) {
+				continue
+			}
+			allowed := allowedImports[getDirectory(importer)]
+			assert.True(t, slices.Contains(allowed, imported) || slices.Contains(allowed, getDirectory(imported)), "%s imports %s", importer, imported)
+			checkedCount++
+		}
+	}
+	require.NotZero(t, checkedCount)
+}

@@ -1,0 +1,42 @@
+// Package latency finds the nodes that are far slower than their peers. Each node with a disk measures
+// itself with a Meter and sends the result in its heartbeats. The controller compares those with a
+// Detector. The verdict affects only which replica does the work, never a result.
+package latency
+
+import (
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/codec"
+)
+
+// Sample holds the latencies of one node over the last second. Zero means not measured.
+type Sample struct {
+	// CPU is how late the event loop runs a timer, on average.
+	CPU time.Duration
+	// Disk is the mean duration of a log write with its fsync.
+	Disk time.Duration
+	// Network is the shortest round trip to a Raft peer or, if longer, to a majority of the coordinators. Neither one
+	// slow peer nor the passing queues of a busy node raise it.
+	Network time.Duration
+}
+
+// Code implements codec.Coder.
+func (m *Sample) Code(c *codec.Codec) {
+	c.RequireVersion(codec.Version3, true)
+	codec.CodeInt(c, &m.CPU)
+	codec.CodeInt(c, &m.Disk)
+	codec.CodeInt(c, &m.Network)
+}
+
+// GetLatency returns the field for resource.
+func (m *Sample) GetLatency(resource cluster.Resource) time.Duration {
+	switch resource {
+	case cluster.ResourceCPU:
+		return m.CPU
+	case cluster.ResourceDisk:
+		return m.Disk
+	default:
+		return m.Network
+	}
+}

@@ -1,0 +1,183 @@
+package shardclient
+
+import (
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+)
+
+// Pages and history share the node's network link with point requests and feeds. TCP divides a
+// saturated link by connection, so bulk replies from many nodes would starve the one connection that
+// carries a busy shard. The bulk window therefore bounds the bytes of all requested replies, and
+// adapts to the latency of point requests. journal/bulk-window.md has the measurements.
+var bulkLimitOptions = flowcontrol.AdaptiveOptions{
+	Min: wire.MaxPageBytes, Resting: 4 * wire.MaxPageBytes, Initial: 1 << 30, Max: 1 << 30, BackoffFactor: 0.6, GrowthFactor: 1.3,
+	ToleratedLatency: 25 * time.Millisecond, // the SLO of a point read
+	MinSampleCount:   10,
+}
+
+const (
+	// A call is charged its byte limit times the recent ratio of reply size to limit, which moves by
+	// fillRatioGain with each reply and is at least minFillRatio.
+	fillRatioGain = 1.0 / 8
+	minFillRatio  = 1.0 / 16
+	// maxUrgentBytes is the charge of the urgent calls that may be open whatever the limit is.
+	maxUrgentBytes = 2 * wire.MaxPageBytes
+)
+
+// The latency signals of the window.
+const (
+	signalReads = iota
+	signalWrites
+	signalCount
+)
+
+// bulkWindow admits the calls with large replies. The lists and replays get equal bytes.
+type bulkWindow struct {
+	loop  *eventloop.Loop
+	limit *flowcontrol.AdaptiveLimit
+	// usedBytes is the charge of the open calls, and urgentBytes that of the urgent ones among them.
+	usedBytes, urgentBytes int64
+	// While waiting is not empty, timer is pending.
+	waiting flowcontrol.FairQueue[bulkFlow, *bulkCall]
+	timer   *eventloop.Timer
+	// The replies of scans and of history reads each have a fill ratio.
+	scanFillRatio, changesFillRatio float64
+}
+
+type bulkFlow struct {
+	shard domain.ShardID
+	// end is that of the span, and revision that of a list or zero.
+	end      string
+	revision domain.Revision
+}
+
+// bulkCall is a call that waits for the window, or holds a part of it.
+type bulkCall struct {
+	window    *bulkWindow
+	flow      bulkFlow
+	maxBytes  int64
+	fillRatio *float64
+	isUrgent  bool
+	send      func()
+	// item is queued while the call waits, and chargedBytes is set while it is open.
+	item         *flowcontrol.Item[bulkFlow, *bulkCall]
+	chargedBytes int64
+}
+
+func newBulkWindow(loop *eventloop.Loop) *bulkWindow {
+	return &bulkWindow{loop: loop, limit: flowcontrol.NewAdaptiveLimit(bulkLimitOptions, signalCount, loop.GetTime()), scanFillRatio: 1, changesFillRatio: 1}
+}
+
+// newCall returns a call for request. It is exempt from the window if the reply is small.
+func (w *bulkWindow) newCall(request wire.ShardRequest) *bulkCall {
+	call := &bulkCall{window: w, flow: bulkFlow{shard: request.GetTarget().Shard}}
+	switch typed := request.(type) {
+	case *wire.ScanRequest:
+		call.flow.end, call.flow.revision = typed.Span.End, typed.Revision
+		if typed.Limit > wire.MaxSmallLimit {
+			call.maxBytes, call.fillRatio = typed.MaxBytes, &w.scanFillRatio
+		}
+	case *wire.ChangesRequest:
+		call.flow.end, call.isUrgent = typed.Span.End, typed.IsUrgent
+		call.maxBytes, call.fillRatio = typed.MaxBytes, &w.changesFillRatio
+	}
+	if call.maxBytes <= 0 {
+		call.maxBytes = wire.MaxPageBytes
+	}
+	return call
+}
+
+// start runs send once the window has room. send must lead to a call of finish.
+func (c *bulkCall) start(send func()) {
+	if c.fillRatio == nil {
+		send()
+		return
+	}
+	c.send = send
+	if c.isUrgent && c.window.urgentBytes+c.estimateReplyBytes() <= maxUrgentBytes {
+		c.open()
+		return
+	}
+	c.item = c.window.waiting.Push(c.flow, c.estimateReplyBytes(), c)
+	c.window.admitCalls()
+}
+
+func (c *bulkCall) open() {
+	c.addCharge(c.estimateReplyBytes())
+	c.send()
+}
+
+func (c *bulkCall) addCharge(byteCount int64) {
+	c.chargedBytes += byteCount
+	c.window.usedBytes += byteCount
+	if c.isUrgent {
+		c.window.urgentBytes += byteCount
+	}
+}
+
+// leaveQueue withdraws a call that has not been sent.
+func (c *bulkCall) leaveQueue() { c.window.waiting.Remove(c.item) }
+
+func (c *bulkCall) estimateReplyBytes() int64 {
+	return 1 + int64(float64(c.maxBytes)*max(*c.fillRatio, minFillRatio))
+}
+
+// finish releases the call's part of the window. Only its first invocation has an effect.
+func (c *bulkCall) finish(reply wire.ShardReply) {
+	if c.chargedBytes == 0 {
+		return
+	}
+	if reply != nil && reply.GetHeader().Status == wire.StatusOK {
+		*c.fillRatio += fillRatioGain * (min(float64(getReplyBytes(reply))/float64(c.maxBytes), 1) - *c.fillRatio)
+	}
+	c.addCharge(-c.chargedBytes)
+	c.window.admitCalls()
+}
+
+func getReplyBytes(reply wire.ShardReply) (byteCount int) {
+	switch typed := reply.(type) {
+	case *wire.ScanReply:
+		for index := range typed.KeyValues {
+			byteCount += len(typed.KeyValues[index].Key) + len(typed.KeyValues[index].Value)
+		}
+	case *wire.ChangesReply:
+		for index := range typed.Events {
+			event := &typed.Events[index]
+			byteCount += len(event.Current.Key) + len(event.Current.Value) + len(event.Previous.Value)
+		}
+	}
+	return byteCount
+}
+
+func (w *bulkWindow) admitCalls() {
+	limit := int64(w.limit.GetLimit(w.loop.GetTime()))
+	for w.waiting.GetLength() > 0 {
+		charge := w.waiting.Peek().Value.estimateReplyBytes()
+		if w.usedBytes > 0 && w.usedBytes+charge > limit {
+			break
+		}
+		w.waiting.Pop().open()
+	}
+	isFull := w.waiting.GetLength() > 0
+	w.limit.RecordUsage(float64(w.usedBytes), isFull)
+	if isFull && !w.timer.IsPending() {
+		w.timer = w.loop.RunAfter(flowcontrol.AdjustmentInterval/2, w.admitCalls)
+	}
+}
+
+// recordLatency takes the duration of an answered point request.
+func (w *bulkWindow) recordLatency(latency time.Duration, isWrite bool) {
+	signal := signalReads
+	if isWrite {
+		// The SLO of a write is twice that of a read.
+		signal, latency = signalWrites, latency/2
+	}
+	w.limit.AddSample(w.loop.GetTime(), signal, latency)
+}
+
+// RecordReadLatency makes lists and history yield to point reads that bypass the client.
+func (c *Client) RecordReadLatency(latency time.Duration) { c.bulk.recordLatency(latency, false) }

@@ -1,0 +1,73 @@
+// Package shardclient sends requests to the shards that own their keys. It tracks leaders, follows
+// moves, and retries so that a write applies at most once and a definite answer is always true.
+//
+// A Client belongs to the node's event loop.
+package shardclient
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+)
+
+const (
+	// RequestTimeout bounds the retries of one request. It is below kube-apiserver's 34 s deadline.
+	RequestTimeout = 20 * time.Second
+	// replyTimeout is the first wait for a reply. It doubles with each timeout of a request.
+	replyTimeout = 500 * time.Millisecond
+	// maxReplyTimeout bounds the waits that follow from the latency of other requests.
+	maxReplyTimeout = 4 * time.Second
+	minBackoff      = time.Millisecond
+	maxBackoff      = 100 * time.Millisecond
+)
+
+// Client routes the requests of one node.
+type Client struct {
+	loop             *eventloop.Loop
+	view             *cluster.View
+	getKnownRevision func() domain.Revision
+	// readRequest is reused, since sending encodes it at once.
+	readRequest wire.ReadRequest
+	lastRequest domain.RequestID
+	shards      map[domain.ShardID]*shardState
+	// suspects maps each node that failed to answer to the time of its last probe.
+	suspects map[domain.NodeID]time.Duration
+	// wakes is broadcast when the routing or a leader changes.
+	wakes       eventloop.Signal
+	bulk        *bulkWindow
+	congestion  congestion
+	isWithdrawn bool
+}
+
+// New returns a client. getKnownRevision returns a recent revision that the sequencer has issued;
+// a retried write can be resolved only while the history above that revision is retained.
+func New(loop *eventloop.Loop, view *cluster.View, getKnownRevision func() domain.Revision) *Client {
+	c := &Client{
+		loop: loop, view: view, getKnownRevision: getKnownRevision, bulk: newBulkWindow(loop), congestion: congestion{loop: loop},
+		lastRequest: domain.RequestID{Session: loop.Random.Uint64() | 1},
+		shards:      map[domain.ShardID]*shardState{}, suspects: map[domain.NodeID]time.Duration{},
+	}
+	view.AddListener(func(*cluster.State) {
+		for _, id := range slices.Sorted(maps.Keys(c.shards)) {
+			c.shards[id].rerouteOperations()
+		}
+		c.wakes.Broadcast()
+	})
+	return c
+}
+
+// SetWithdrawn tells the client whether its gateway has sent all its clients to other gateways.
+func (c *Client) SetWithdrawn(isWithdrawn bool) { c.isWithdrawn = isWithdrawn }
+
+func getBackoff(retryCount int) time.Duration {
+	return min(minBackoff<<min(retryCount/2, 16), maxBackoff)
+}
+
+func getReplyTimeout(timeoutCount int) time.Duration {
+	return min(replyTimeout<<min(timeoutCount, 16), RequestTimeout/2)
+}

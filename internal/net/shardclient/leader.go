@@ -1,0 +1,155 @@
+package shardclient
+
+import (
+	"container/list"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+)
+
+// shardState is what the client knows about one shard.
+type shardState struct {
+	client *Client
+	id     domain.ShardID
+	// leader is zero, or the node that some replica reported as the leader of term.
+	leader domain.NodeID
+	term   uint64
+	// contactTime is the time of the last reply from the leader, of the news of its election, or of
+	// the end of an idle period.
+	contactTime time.Duration
+	// latency is the duration of the last answered point request.
+	latency time.Duration
+	// operations holds the unfinished *operation values that are routed to this shard.
+	operations list.List
+	monitor    *eventloop.Timer
+	rotation   int
+	// waiting holds the new operations that exceed window, or the limit of largeBytes. Unless it is
+	// empty, one of those is full or triggerAdmission has been called.
+	waiting          operationQueue
+	triggerAdmission func()
+	window           int
+	// retryingCount is the number of elements of operations with isRetrying set.
+	retryingCount int
+	// largeBytes is the sum of getLargeBytes over operations.
+	largeBytes int
+	probeState
+
+	// openAttempts[i] is true while the reply to attempt oldestAttempt+i is awaited. The first
+	// element is always true.
+	openAttempts  []bool
+	oldestAttempt uint64
+}
+
+func (c *Client) getShard(id domain.ShardID) *shardState {
+	shard := c.shards[id]
+	if shard == nil {
+		shard = &shardState{client: c, id: id, window: c.loop.Tuning.ShardClient.MinWindow, oldestAttempt: 1, rotation: c.loop.Random.IntN(1 << 16)}
+		shard.triggerAdmission = c.loop.NewTrigger(shard.admitOperations)
+		c.shards[id] = shard
+	}
+	return shard
+}
+
+func (s *shardState) openAttempt() uint64 {
+	s.openAttempts = append(s.openAttempts, true)
+	return s.oldestAttempt + uint64(len(s.openAttempts)) - 1
+}
+
+func (s *shardState) closeAttempt(attempt uint64) {
+	s.openAttempts[attempt-s.oldestAttempt] = false
+	for len(s.openAttempts) > 0 && !s.openAttempts[0] {
+		s.openAttempts = s.openAttempts[1:]
+		s.oldestAttempt++
+	}
+}
+
+// observeResult learns from the result of a call to node, and returns its reply or nil.
+func (s *shardState) observeResult(node domain.NodeID, message wire.Message, err error) wire.ShardReply {
+	reply, isReply := message.(wire.ShardReply)
+	if !isReply {
+		if s.client.Suspect(node); node == s.leader && err == eventloop.ErrDisconnected { //nolint:errorlint // never wrapped
+			s.forgetLeader()
+		}
+		return nil
+	}
+	if len(s.client.suspects) > 0 {
+		delete(s.client.suspects, node)
+	}
+	header := reply.GetHeader()
+	switch {
+	case header.Leader != 0 && (header.Term > s.term || header.Term == s.term && s.leader == 0 && header.Leader == node):
+		// Within a known term only the leader's own word counts, since followers learn of its
+		// failure no sooner than this client.
+		if s.leader != 0 && s.leader != header.Leader && s.leader != node && s.isLeaderSilent() {
+			s.client.Suspect(s.leader)
+		}
+		if header.Term > s.term {
+			s.recordContact()
+		}
+		s.leader, s.term = header.Leader, header.Term
+		s.client.loop.Defer(s.resendOperations)
+		s.client.wakes.Broadcast()
+	case node == s.leader && header.Leader != node && header.Status == wire.StatusNotLeader:
+		s.forgetLeader()
+	}
+	if node == s.leader {
+		if s.isLeaderProbed {
+			s.client.congestion.recordNeedlessProbe()
+		}
+		s.recordContact()
+	}
+	return reply
+}
+
+func (s *shardState) recordContact() {
+	s.contactTime, s.isLeaderProbed, s.silentProbeCount = s.client.loop.GetTime(), false, 0
+	s.probeTime = min(s.probeTime, s.contactTime)
+}
+
+func (s *shardState) forgetLeader() {
+	s.leader = 0
+	s.monitor.Stop()
+	s.monitorLeader()
+}
+
+func (s *shardState) getSilence() time.Duration { return s.client.loop.GetTime() - s.contactTime }
+
+func (s *shardState) isLeaderSilent() bool { return s.getSilence() >= silenceTimeout }
+
+// monitorLeader runs while the shard has operations. It looks for a new leader when the known one
+// is silent, and expires the operations that wait for one or for admission.
+func (s *shardState) monitorLeader() {
+	if s.operations.Len() == 0 {
+		return
+	}
+	s.monitor = s.client.loop.RunAfter(s.probeSilentLeader(), s.monitorLeader)
+	if !s.waiting.isEmpty() {
+		s.triggerAdmission()
+	}
+	if s.leader == 0 {
+		s.dispatchOperations(func(op *operation) bool { return op.deadline <= s.client.loop.GetTime() })
+	}
+}
+
+// resendOperations sends the operations that have no call to the current leader.
+func (s *shardState) resendOperations() {
+	s.dispatchOperations(func(op *operation) bool { return !op.isSent || op.term != s.term })
+}
+
+func (s *shardState) rerouteOperations() {
+	s.dispatchOperations(func(op *operation) bool { return op.backoff.IsPending() || s.client.findOwner(op.key) != s })
+}
+
+func (s *shardState) dispatchOperations(isSelected func(*operation) bool) {
+	var selected []*operation
+	for element := s.operations.Front(); element != nil; element = element.Next() {
+		if op := element.Value.(*operation); isSelected(op) {
+			selected = append(selected, op)
+		}
+	}
+	for _, op := range selected {
+		op.dispatch()
+	}
+}

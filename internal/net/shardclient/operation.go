@@ -1,0 +1,223 @@
+package shardclient
+
+import (
+	"container/list"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+)
+
+// operation is an unfinished point read or write.
+//
+// A write has at most one open attempt, which is bound to a shard, a term and a routing version.
+// Copies of that attempt may be sent at any time. A new attempt starts only when the old one can no
+// longer apply after it: the leader refused it, the shard has a later term, or the key has moved.
+type operation struct {
+	client   *Client
+	key      string
+	deadline time.Duration
+	// Either write and finishWrite are set, or finishRead.
+	write       *wire.WriteRequest
+	finishWrite func(*wire.WriteReply)
+	finishRead  func(*wire.ReadReply)
+	// isFill marks an operation that runs only while its key has cluster.Recovery.IsFilling.
+	isFill bool
+
+	shard   *shardState
+	element *list.Element
+	// term is the term of the leader that the last call went to.
+	term uint64
+	// callNumber identifies the only call whose result counts. isSent is true until that result.
+	callNumber int
+	isSent     bool
+	isFinished bool
+	// isRetrying is true from the first failed call to shard on.
+	isRetrying   bool
+	backoff      *eventloop.Timer
+	retryCount   int
+	timeoutCount int
+}
+
+// Read performs a linearizable point read. The reply has StatusOK or StatusUnavailable.
+func (c *Client) Read(key string, done func(*wire.ReadReply)) {
+	op := &operation{client: c, key: key, deadline: c.loop.GetTime() + RequestTimeout, finishRead: done}
+	op.start()
+}
+
+// Write performs write at most once. The reply has StatusOK, StatusNoSpace, which means that
+// nothing changed, or StatusUnavailable, which leaves the outcome unknown.
+func (c *Client) Write(write wire.Write, done func(*wire.WriteReply)) {
+	c.newWrite(write, done).start()
+}
+
+// FillKey is Write for a key of a recovery with IsFilling. StatusNotOwner means that the shard has sealed the fill.
+func (c *Client) FillKey(write wire.Write, done func(*wire.WriteReply)) {
+	op := c.newWrite(write, done)
+	op.isFill = true
+	op.start()
+}
+
+func (c *Client) newWrite(write wire.Write, done func(*wire.WriteReply)) *operation {
+	c.lastRequest.Number++
+	write.Request, write.IsRetry = c.lastRequest, false
+	// The sequencer has reached the compaction revision too, which may be the newer of the two.
+	write.Since = max(c.getKnownRevision(), c.view.GetState().CompactRevision)
+	return &operation{
+		client: c, key: write.Key, deadline: c.loop.GetTime() + RequestTimeout,
+		write: &wire.WriteRequest{Write: write}, finishWrite: done,
+	}
+}
+
+// findOwner returns nil before the cluster has a shard.
+func (c *Client) findOwner(key string) *shardState {
+	routing := c.view.GetState().Routing
+	if len(routing) == 0 {
+		return nil
+	}
+	return c.getShard(routing.FindRoute(key).Shard)
+}
+
+// endAttempt closes the open attempt, if any. Unless the leader refused it, it may have applied, and
+// every later attempt must search for it.
+func (op *operation) endAttempt(wasRefused bool) {
+	if op.write != nil && op.write.Attempt != 0 {
+		op.shard.closeAttempt(op.write.Attempt)
+		op.write.Attempt, op.write.IsRetry = 0, op.write.IsRetry || !wasRefused
+	}
+}
+
+func (op *operation) setShard(shard *shardState) {
+	if op.shard == shard {
+		return
+	}
+	if op.shard != nil {
+		op.endAttempt(false)
+		op.shard.operations.Remove(op.element)
+		op.shard.largeBytes -= op.getLargeBytes()
+		if op.isRetrying {
+			op.isRetrying = false
+			op.shard.retryingCount--
+		}
+		if !op.shard.waiting.isEmpty() {
+			op.shard.triggerAdmission()
+		}
+	}
+	if op.shard = shard; shard == nil {
+		return
+	}
+	op.element = shard.operations.PushBack(op)
+	shard.largeBytes += op.getLargeBytes()
+	if !shard.monitor.IsPending() {
+		shard.contactTime = op.client.loop.GetTime()
+		shard.monitorLeader()
+	} else if shard.leader == 0 {
+		shard.probeReplicas()
+	}
+}
+
+func (op *operation) dispatch() {
+	c := op.client
+	op.backoff.Stop()
+	op.callNumber++
+	op.isSent = false
+	// An operation that began before a recovery must not reach the incomplete successor either.
+	if op.isFinished || c.loop.GetTime() >= op.deadline || op.isFill != c.view.GetState().IsFillingKey(op.key) {
+		op.finish(&wire.Refusal{Header: wire.Header{Status: wire.StatusUnavailable}})
+		return
+	}
+	if op.setShard(c.findOwner(op.key)); op.shard == nil {
+		op.retryLater()
+	} else if op.shard.leader != 0 {
+		op.send()
+	}
+}
+
+func (op *operation) send() {
+	c, shard := op.client, op.shard
+	target := wire.Target{Shard: shard.id}
+	var request wire.Message
+	if write := op.write; write == nil {
+		c.readRequest = wire.ReadRequest{Target: target, Key: op.key}
+		request = &c.readRequest
+	} else {
+		if write.Term != shard.term {
+			op.endAttempt(false)
+		}
+		if write.Attempt == 0 {
+			write.Target, write.Term, write.Attempt = target, shard.term, shard.openAttempt()
+			write.RoutingVersion = c.view.GetState().Version
+			if op.isFill && c.view.GetState().GetFormatVersion() >= codec.Version4 {
+				write.RoutingVersion = wire.FillRoutingVersion
+			}
+		}
+		write.OldestAttempt, request = shard.oldestAttempt, write
+	}
+	op.isSent, op.term = true, shard.term
+	node, callNumber, sendTime := shard.leader, op.callNumber, c.loop.GetTime()
+	// Copies would add to the load of a leader that is slow because it is overloaded.
+	timeout := max(getReplyTimeout(op.timeoutCount), min(4*shard.latency, maxReplyTimeout))
+	c.loop.Call(node, request, c.congestion.extendTimeout(timeout), func(message wire.Message, err error) {
+		if err == nil {
+			shard.latency = c.loop.GetTime() - sendTime
+			c.bulk.recordLatency(shard.latency, op.write != nil)
+		}
+		if reply := shard.observeResult(node, message, err); callNumber == op.callNumber {
+			op.handleReply(reply)
+		}
+	})
+}
+
+func (op *operation) handleReply(reply wire.ShardReply) {
+	if op.isSent = false; reply == nil {
+		op.timeoutCount++
+		op.retryLater()
+		return
+	}
+	switch status := reply.GetHeader().Status; {
+	case status == wire.StatusNotLeader:
+		op.retryLater()
+	case status == wire.StatusNotOwner && op.isFill && op.write.RoutingVersion == wire.FillRoutingVersion:
+		op.finish(reply)
+	case status == wire.StatusNotOwner, status == wire.StatusBusy:
+		op.endAttempt(true)
+		op.retryLater()
+	case status == wire.StatusAlteredValue:
+		op.endAttempt(false)
+		op.retryLater()
+	default:
+		op.shard.adjustWindow()
+		op.finish(reply)
+	}
+}
+
+func (op *operation) retryLater() {
+	if op.shard != nil && !op.isRetrying {
+		op.isRetrying = true
+		op.shard.retryingCount++
+	}
+	op.backoff = op.client.loop.RunAfter(getBackoff(op.retryCount), op.dispatch)
+	op.retryCount++
+}
+
+func (op *operation) finish(reply wire.ShardReply) {
+	if op.isFinished {
+		return
+	}
+	op.isFinished = true
+	op.callNumber++
+	op.setShard(nil)
+	switch typed := reply.(type) {
+	case *wire.ReadReply:
+		op.finishRead(typed)
+	case *wire.WriteReply:
+		op.finishWrite(typed)
+	default:
+		if op.write != nil {
+			op.finishWrite(&wire.WriteReply{Header: *reply.GetHeader()})
+		} else {
+			op.finishRead(&wire.ReadReply{Header: *reply.GetHeader()})
+		}
+	}
+}

@@ -1,0 +1,214 @@
+package shardclient
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/simulation/world"
+)
+
+const (
+	wideShardCount = 200
+	wideGatewayID  = 1000
+)
+
+// wideCluster is a client of many scripted shards. Node N leads shard N, and node wideShardCount+N follows it.
+type wideCluster struct {
+	*world.World
+	gateway                              *world.Node
+	client                               *Client
+	readCount, probeCount, transferCount int
+}
+
+func getWideKey(shard int) string { return fmt.Sprintf("%03d/", shard) }
+
+func startWideCluster(t *testing.T) *wideCluster {
+	c := &wideCluster{World: world.New(1)}
+	t.Cleanup(c.Close)
+	state := &cluster.State{Version: 1, Routing: keyspace.Table{{Shard: 1}}}
+	for number := 1; number <= wideShardCount; number++ {
+		shard, leader := cluster.Shard{ID: domain.ShardID(number)}, domain.NodeID(number)
+		for _, node := range []domain.NodeID{leader, leader + wideShardCount} {
+			shard.Replicas = append(shard.Replicas, cluster.Replica{ID: domain.NewReplicaID(1, node)})
+			c.startReplica(c.StartNode(node).Loop, wire.Header{Leader: leader, Term: 1})
+		}
+		state.Shards = append(state.Shards, shard)
+		state.Routing = state.Routing.Assign(keyspace.NewPrefixSpan(getWideKey(number)), shard.ID)
+	}
+	view := cluster.NewView()
+	view.Publish(state)
+	c.gateway = c.StartNode(wideGatewayID)
+	c.gateway.Run(func() { c.client = New(c.gateway.Loop, view, nil) })
+	c.readAllShards(1)
+	c.readCount, c.probeCount = 0, 0
+	return c
+}
+
+func (c *wideCluster) startReplica(loop *eventloop.Loop, header wire.Header) {
+	eventloop.Handle(loop, func(caller eventloop.Caller, _ *wire.ReadRequest) {
+		loop.Reply(caller, &wire.ReadReply{Header: header})
+	})
+	eventloop.Handle(loop, func(eventloop.Caller, *wire.TransferRequest) { c.transferCount++ })
+	eventloop.Handle(loop, func(caller eventloop.Caller, request *wire.LeaderRequest) {
+		var delay time.Duration
+		if c.probeCount++; loop.ID != header.Leader && request.MinTerm > header.Term {
+			delay = wire.LeaderWaitTimeout
+		}
+		loop.RunAfter(delay, func() { loop.Reply(caller, &wire.Refusal{Header: header}) })
+	})
+}
+
+// readAllShards reads from each shard roundCount times, a second apart.
+func (c *wideCluster) readAllShards(roundCount int) {
+	for index := range roundCount * wideShardCount {
+		c.gateway.Run(func() {
+			c.client.Read(getWideKey(1+index%wideShardCount), func(reply *wire.ReadReply) {
+				if reply.Status == wire.StatusOK {
+					c.readCount++
+				}
+			})
+		})
+		c.RunFor(time.Second / wideShardCount)
+	}
+}
+
+// delayReplies delays the messages from each node to the client.
+func (c *wideCluster) delayReplies(getDelay func(domain.NodeID) time.Duration) {
+	c.GetExtraDelay = func(from, to domain.NodeID, _ wire.Message) time.Duration {
+		if to != wideGatewayID {
+			return 0
+		}
+		return getDelay(from)
+	}
+}
+
+func TestClientWithASlowLinkSendsFewProbes(t *testing.T) {
+	const roundCount = 10
+	c := startWideCluster(t)
+	c.delayReplies(func(domain.NodeID) time.Duration { return 400 * time.Millisecond })
+	c.readAllShards(roundCount)
+	c.GetExtraDelay = nil
+	c.RunFor(2 * time.Second)
+	require.Equal(t, roundCount*wideShardCount, c.readCount)
+	require.Less(t, c.probeCount, c.readCount/3)
+	require.Equal(t, silenceTimeout, c.client.congestion.getSilenceTimeout())
+}
+
+func TestTakeoverIsRequestedOnlyWhileOtherLeadersAnswerInTime(t *testing.T) {
+	c := startWideCluster(t)
+	c.Filter = func(from, _ domain.NodeID, _ wire.Message) bool { return from != 1 }
+	c.delayReplies(func(node domain.NodeID) time.Duration {
+		if node <= 2*minLateNodeCount {
+			return 2 * lateSilence
+		}
+		return 0
+	})
+	c.readAllShards(5)
+	require.Zero(t, c.transferCount)
+	c.GetExtraDelay = nil
+	require.True(t, c.RunUntil(lateReplyLifetime+2*congestedProbeDelay, func() bool { return c.transferCount > 0 }))
+}
+
+func TestSilentLeaderCostsFewProbesBeforeATakeover(t *testing.T) {
+	c := startWideCluster(t)
+	c.Filter = func(from, _ domain.NodeID, _ wire.Message) bool { return from != 1 }
+	c.readAllShards(1)
+	require.Zero(t, c.transferCount)
+	require.True(t, c.RunUntil(time.Second, func() bool { return c.transferCount > 0 }))
+	require.LessOrEqual(t, c.probeCount, 2*takeoverProbeCount)
+}
+
+// The slow leaders answer probes at once, so the network is not congested.
+func TestSlowShardsDoNotSuppressATakeover(t *testing.T) {
+	const slowShardCount = 40
+	c := startWideCluster(t)
+	c.GetExtraDelay = func(from, _ domain.NodeID, message wire.Message) time.Duration {
+		if _, isRead := message.(*wire.ReadReply); isRead && from > 1 && from <= 1+slowShardCount {
+			return 450 * time.Millisecond
+		}
+		return 0
+	}
+	c.readAllShards(5)
+	c.Filter = func(from, _ domain.NodeID, _ wire.Message) bool { return from != 1 }
+	c.readAllShards(30)
+	require.Positive(t, c.transferCount)
+}
+
+// A learner, a draining node or one with a slow disk ignores a TransferRequest.
+func TestTakeoverIsRequestedFromEveryFollower(t *testing.T) {
+	const tickInterval, followerCount = 100 * time.Millisecond, 2
+	for seed := range uint64(10) {
+		w, header := world.New(seed), wire.Header{Leader: 1, Term: 1}
+		t.Cleanup(w.Close)
+		transferCounts := map[domain.NodeID]int{}
+		w.Filter = func(from, _ domain.NodeID, _ wire.Message) bool { return from != header.Leader }
+		var nodes []domain.NodeID
+		for node := domain.NodeID(1); node <= 1+followerCount; node++ {
+			nodes = append(nodes, node)
+			loop, tickOffset := w.StartNode(node).Loop, w.DrawDuration(0, tickInterval)
+			eventloop.Handle(loop, func(eventloop.Caller, *wire.TransferRequest) { transferCounts[node]++ })
+			eventloop.Handle(loop, func(caller eventloop.Caller, request *wire.LeaderRequest) {
+				var delay time.Duration
+				if request.MinTerm > header.Term { // A replica answers at its first tick after the timeout.
+					delay = wire.LeaderWaitTimeout + tickInterval - (w.GetTime()+tickOffset)%tickInterval
+				}
+				loop.RunAfter(delay, func() { loop.Reply(caller, &wire.Refusal{Header: header}) })
+			})
+		}
+		view, gateway := newView(nodes), w.StartNode(9)
+		gateway.Run(func() { New(gateway.Loop, view, nil).Read("key", func(*wire.ReadReply) {}) })
+		w.RunFor(RequestTimeout)
+		require.Len(t, transferCounts, followerCount, "seed %d", seed)
+	}
+}
+
+func TestOutageDoesNotDelayTheRetryOfALostScan(t *testing.T) {
+	c := startWideCluster(t)
+	isCut, scanCount := true, 0
+	c.Filter = func(_, _ domain.NodeID, message wire.Message) bool {
+		_, isScan := message.(*wire.ScanRequest)
+		if isScan && !isCut {
+			scanCount++
+		}
+		return !isCut && !isScan
+	}
+	c.gateway.Run(func() {
+		c.gateway.Loop.StartTask(func(task *eventloop.Task) {
+			c.client.Scan(task, wire.ScanRequest{Span: keyspace.NewPrefixSpan(getWideKey(1))})
+		})
+	})
+	c.RunFor(5 * time.Second)
+	isCut = false
+	require.True(t, c.RunUntil(RequestTimeout, func() bool { return scanCount > 0 }))
+	c.RunFor(100 * time.Millisecond)
+	scanCount = 0
+	require.True(t, c.RunUntil(2*time.Second, func() bool { return scanCount > 0 }))
+}
+
+func TestTakeoversAlternateWhicheverFollowerAnswersFirst(t *testing.T) {
+	for _, firstFollowers := range [][]domain.NodeID{{2, 2, 2, 2}, {2, 3, 2, 3}, {2, 3, 3, 2}} {
+		w := world.New(1)
+		t.Cleanup(w.Close)
+		var requestedNodes []domain.NodeID
+		for _, node := range []domain.NodeID{2, 3} {
+			eventloop.Handle(w.StartNode(node).Loop, func(eventloop.Caller, *wire.TransferRequest) { requestedNodes = append(requestedNodes, node) })
+		}
+		gateway := w.StartNode(9)
+		var shard *shardState
+		gateway.Run(func() { shard = New(gateway.Loop, newView([]domain.NodeID{1, 2, 3}), nil).getShard(1) })
+		shard.leader = 1
+		for _, follower := range firstFollowers {
+			gateway.Run(func() { shard.requestTakeover(follower) })
+			w.RunFor(time.Second)
+		}
+		require.Equal(t, []domain.NodeID{2, 3, 2, 3}, requestedNodes, "first followers %v", firstFollowers)
+	}
+}

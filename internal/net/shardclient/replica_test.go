@@ -1,0 +1,45 @@
+package shardclient
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/simulation/world"
+)
+
+func TestScanLeavesAFrozenReplicaButWaitsForABusyOne(t *testing.T) {
+	const queueTime = 600 * time.Millisecond
+	w, view, scanCount := world.New(1), cluster.NewView(), 0
+	defer w.Close()
+	w.StartNode(1).Pause(time.Hour)
+	busy := w.StartNode(2).Loop
+	eventloop.Handle(busy, func(caller eventloop.Caller, _ *wire.LeaderRequest) { busy.Reply(caller, &wire.Refusal{}) })
+	eventloop.Handle(busy, func(caller eventloop.Caller, _ *wire.ScanRequest) {
+		scanCount++
+		busy.RunAfter(queueTime, func() { busy.Reply(caller, &wire.ScanReply{Count: 7}) })
+	})
+	view.Publish(&cluster.State{Version: 1, Routing: keyspace.Table{{Shard: 1}}, Shards: []cluster.Shard{
+		{ID: 1, Replicas: []cluster.Replica{{ID: domain.NewReplicaID(1, 1)}, {ID: domain.NewReplicaID(2, 2)}}},
+	}})
+	gateway := w.StartNode(3)
+	var counts []int64
+	gateway.Run(func() {
+		client := New(gateway.Loop, view, nil)
+		for range 2 { // one starts on each replica
+			gateway.Loop.StartTask(func(task *eventloop.Task) {
+				reply, _ := client.Scan(task, wire.ScanRequest{})
+				counts = append(counts, reply.Count)
+			})
+		}
+	})
+	w.RunFor(queueTime + replyTimeout)
+	require.Equal(t, []int64{7, 7}, counts)
+	require.Equal(t, 2, scanCount)
+}

@@ -1,0 +1,284 @@
+// Package transport runs an event loop on a real machine: with the monotonic clock, background
+// goroutines, and TCP or mutual TLS between nodes.
+//
+// Events are processed in batches. All messages that a batch sends to one peer leave in one
+// non-blocking write at its end, unless they are large, so batching grows with load and adds no
+// delay when idle.
+//
+// At most one goroutine runs the loop at a time. A goroutine that has just read messages or
+// finished background work runs one batch itself if the loop is idle, which saves a wake-up; the
+// goroutine of Run handles everything else.
+package transport
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+)
+
+const (
+	defaultQueueSize   = 64 << 20
+	maxIdleWorkerCount = 64
+)
+
+// Options configure a Driver. Its functions must be safe for concurrent use.
+type Options struct {
+	ID domain.NodeID
+	// ClusterName must be equal on both ends of a connection.
+	ClusterName string
+	// Listener accepts peers. The driver closes it.
+	Listener net.Listener
+	// ResolveAddress returns a node's HOST:PORT, or "" if it is unknown. A node without an
+	// address is reachable only while it keeps a connection open.
+	ResolveAddress func(domain.NodeID) string
+	// Resolver looks up the host names in those addresses. Nil selects the system's.
+	Resolver *net.Resolver
+	// QueueSize is the number of received bytes at which readers wait for the loop, and the number of unsent
+	// bytes of one link at which large messages are dropped. Zero selects 64 MiB.
+	QueueSize int
+	// ServerTLS and GetClientTLS are both nil for plain TCP.
+	ServerTLS    *tls.Config
+	GetClientTLS func(host string) *tls.Config
+	Logger       *slog.Logger
+}
+
+// Statistics are cumulative counters, safe for concurrent use.
+type Statistics struct {
+	BatchCount, SentMessageCount, SentByteCount, WriteCount, DroppedMessageCount, DisconnectCount atomic.Uint64
+}
+
+// event is a callback or, if that is nil, a received message.
+type event struct {
+	callback func()
+	// source is nil for a message from this node.
+	source   *connection
+	envelope wire.Envelope
+}
+
+// Driver implements eventloop.Driver. Post, Stop, Halt and GetTime are safe on any goroutine; Send
+// and RunInBackground belong to the loop.
+type Driver struct {
+	Loop       *eventloop.Loop
+	Statistics Statistics
+
+	options    Options
+	origin     time.Time
+	ctx        context.Context // ends when the driver stops
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+	isStopped  atomic.Bool
+	// wake passes ownership of the loop to the goroutine of Run.
+	wake            chan struct{}
+	timer           *time.Timer
+	jobs            chan job
+	idleWorkerCount atomic.Int32
+	lastWarningTime atomic.Int64
+	// redialCount is the number of failed links that wait for their backoff or are dialling.
+	redialCount atomic.Int32
+	hosts       hostResolver
+
+	// mutex guards the fields of this group.
+	mutex          sync.Mutex
+	mailbox        []event
+	mailboxSize    int
+	mailboxDrained sync.Cond
+	isOwned        bool // a goroutine runs the loop, or wake holds a token
+	haltError      error
+	connections    map[*connection]struct{}
+
+	// The fields below belong to the owner of the loop.
+	spareMailbox  []event
+	timerDeadline time.Duration // zero if timer is not armed
+	links         map[linkID]*link
+	dirtyLinks    []*link
+}
+
+// New returns a driver whose loop starts with Run. Until then, the caller may use Loop directly.
+func New(options Options) *Driver {
+	options.QueueSize = cmp.Or(options.QueueSize, defaultQueueSize)
+	now := time.Now()
+	d := &Driver{
+		options: options, origin: now.Add(now.Truncate(time.Second).Sub(now)), isOwned: true,
+		wake: make(chan struct{}, 1), timer: time.NewTimer(time.Hour), jobs: make(chan job),
+		connections: map[*connection]struct{}{}, links: map[linkID]*link{},
+	}
+	d.ctx, d.cancel = context.WithCancel(context.Background())
+	d.mailboxDrained.L = &d.mutex
+	d.wake <- struct{}{}
+	d.Loop = eventloop.New(options.ID, d, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), options.Logger)
+	d.Loop.RunOnceJoined(d.closeLinks)
+	return d
+}
+
+// Run runs the loop until Stop or Halt, and returns the argument of Halt. It closes the listener
+// and all connections, but does not wait for background work, which a stalled disk could block.
+func (d *Driver) Run() error {
+	d.goroutines.Go(d.acceptConnections)
+	d.goroutines.Go(d.monitorConnections)
+	handleTimeout := func() { d.timerDeadline = 0 }
+	for {
+		select {
+		case <-d.wake:
+		case <-d.timer.C:
+			if !d.enqueueEvents(0, event{callback: handleTimeout}) {
+				continue
+			}
+		}
+		if d.isStopped.Load() {
+			break
+		}
+		d.runBatch()
+	}
+	d.timer.Stop()
+	_ = d.options.Listener.Close() // Nothing depends on the result.
+	d.goroutines.Wait()
+	d.Loop.Close()
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.haltError
+}
+
+// Stop makes Run return nil, after the events that are already queued and their messages.
+func (d *Driver) Stop() {
+	d.Post(func() { d.Post(func() { d.Halt(nil) }) })
+}
+
+// Halt implements eventloop.Driver.
+func (d *Driver) Halt(err error) {
+	d.mutex.Lock()
+	if !d.isStopped.Swap(true) {
+		d.haltError = err
+		d.mailboxDrained.Broadcast()
+		if !d.isOwned {
+			d.isOwned = true
+			d.wake <- struct{}{}
+		}
+	}
+	d.mutex.Unlock()
+	d.cancel()
+}
+
+// GetTime implements eventloop.Driver. Its origin is a whole second of the wall clock, so that
+// periodic work on different nodes coincides and shares packets. No result depends on that.
+func (d *Driver) GetTime() time.Duration { return time.Since(d.origin) }
+
+// Post runs callback on the loop, in order of posting, unless the driver stops first. It never
+// blocks and never runs callback on the calling goroutine.
+func (d *Driver) Post(callback func()) {
+	if d.enqueueEvents(0, event{callback: callback}) {
+		d.wake <- struct{}{}
+	}
+}
+
+// enqueueEvents appends events that hold size received bytes. It returns true if the loop was
+// idle, which makes the caller its owner.
+func (d *Driver) enqueueEvents(size int, events ...event) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.isStopped.Load() {
+		return false
+	}
+	d.mailbox = append(d.mailbox, events...)
+	d.mailboxSize += size
+	wasIdle := !d.isOwned
+	d.isOwned = true
+	return wasIdle
+}
+
+// waitForMailbox blocks while the loop is too far behind its readers.
+func (d *Driver) waitForMailbox(isWaiting *atomic.Bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for d.mailboxSize > d.options.QueueSize && !d.isStopped.Load() {
+		isWaiting.Store(true)
+		d.mailboxDrained.Wait()
+		isWaiting.Store(false)
+	}
+}
+
+// runBatch processes the mailbox once. The caller owns the loop, and no longer does afterwards.
+func (d *Driver) runBatch() {
+	d.mutex.Lock()
+	events := d.mailbox
+	if d.mailboxSize > d.options.QueueSize {
+		d.mailboxDrained.Broadcast()
+	}
+	d.mailbox, d.mailboxSize = d.spareMailbox, 0
+	d.mutex.Unlock()
+
+	for index := 0; index < len(events) && !d.isStopped.Load(); index++ {
+		if next := &events[index]; next.callback != nil {
+			next.callback()
+		} else {
+			d.deliverMessage(next)
+		}
+	}
+	clear(events)
+	d.spareMailbox = events[:0]
+	if !d.isStopped.Load() {
+		// A timer that fires too early costs one empty batch, so it is only ever moved forward.
+		if deadline, hasDeadline := d.Loop.FinishBatch(); hasDeadline && (d.timerDeadline == 0 || deadline < d.timerDeadline) {
+			d.timerDeadline = deadline
+			d.timer.Reset(deadline - d.GetTime())
+		}
+		d.flushLinks()
+	}
+	d.Statistics.BatchCount.Add(1)
+
+	d.mutex.Lock()
+	hasWork := len(d.mailbox) > 0 || d.isStopped.Load()
+	d.isOwned = hasWork
+	d.mutex.Unlock()
+	if hasWork {
+		d.wake <- struct{}{}
+	}
+}
+
+type job struct{ work, done func() }
+
+// RunInBackground implements eventloop.Driver. Concurrency is unbounded, so that work which
+// blocks never delays other work; callers bound their own.
+func (d *Driver) RunInBackground(work, done func()) {
+	select {
+	case d.jobs <- job{work, done}:
+	default:
+		go d.runWorker(job{work, done})
+	}
+}
+
+// runWorker outlives its first job so that later ones reuse its grown stack.
+func (d *Driver) runWorker(next job) {
+	for {
+		next.work()
+		if next.done != nil && d.enqueueEvents(0, event{callback: next.done}) {
+			d.runBatch()
+		}
+		if next = (job{}); d.idleWorkerCount.Add(1) <= maxIdleWorkerCount {
+			select {
+			case next = <-d.jobs:
+			case <-d.ctx.Done():
+			}
+		}
+		if d.idleWorkerCount.Add(-1); next.work == nil {
+			return
+		}
+	}
+}
+
+// logWarning logs at most once a second, since peers retry much more often.
+func (d *Driver) logWarning(message string, attributes ...any) {
+	now, last := int64(d.GetTime()), d.lastWarningTime.Load()
+	if (last == 0 || now-last > int64(time.Second)) && !d.isStopped.Load() && d.lastWarningTime.CompareAndSwap(last, now) {
+		d.options.Logger.Warn(message, attributes...)
+	}
+}

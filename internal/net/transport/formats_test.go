@@ -1,0 +1,13 @@
+package transport
+
+import (
+	"testing"
+
+	"github.com/rovana-cloud/kshard/internal/base/wire/wiretest"
+)
+
+func TestFormats(t *testing.T) {
+	wiretest.CheckFormats(t, wiretest.Samples{
+		"hello": wiretest.NewZero[hello],
+	}, "hello.minVersion")
+}

@@ -1,0 +1,193 @@
+package transport
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+)
+
+const (
+	// Messages up to maxSmallMessageSize may fill a second Options.QueueSize, so that a backlog of large ones
+	// costs no heartbeat and no small reply.
+	maxSmallMessageSize = 32 << 10
+	// maxRetainedBufferSize bounds the encoding buffer that a link keeps between batches.
+	maxRetainedBufferSize = 512 << 10
+	// earlyFlushSize is the size at which a link does not wait for the end of the batch. The receiver
+	// then works in parallel with the sender, and the buffer stays in the CPU's cache.
+	earlyFlushSize = 128 << 10
+)
+
+// linkID names one of the two streams to a peer. Bulk messages have their own.
+type linkID struct {
+	peer   domain.NodeID
+	isBulk bool
+}
+
+// link is the sending state of one stream. It belongs to the loop.
+type link struct {
+	id linkID
+	// connections[0] carries the messages. There are two if both nodes dialled at the same time.
+	connections []*connection
+	// frames holds the unsent messages of the current batch. If it is not empty, isDirty is set.
+	frames       []byte
+	messageCount uint64
+	isDirty      bool // the link is in dirtyLinks
+	// envelope is the message being encoded. A local variable would escape to the heap.
+	envelope wire.Envelope
+	// dialBackoff is zero unless the last connection or dial has failed, at closeTime.
+	dialBackoff, closeTime time.Duration
+	isFailing              bool // the last failure has been logged
+}
+
+func (d *Driver) getLink(id linkID) *link {
+	found := d.links[id]
+	if found == nil {
+		found = &link{id: id}
+		d.links[id] = found
+	}
+	return found
+}
+
+func (l *link) getUnsentBytes() int {
+	if len(l.connections) == 0 {
+		return len(l.frames)
+	}
+	return len(l.frames) + int(l.connections[0].queueSize.Load())
+}
+
+// GetUnsentBytes implements eventloop.Driver.
+func (d *Driver) GetUnsentBytes(to domain.NodeID) int {
+	return d.getLink(linkID{peer: to}).getUnsentBytes()
+}
+
+// Send implements eventloop.Driver.
+func (d *Driver) Send(to domain.NodeID, envelope wire.Envelope) {
+	_, isBulk := envelope.Message.(wire.BulkMessage)
+	l := d.getLink(linkID{to, isBulk})
+	start := len(l.frames)
+	if l.frames == nil && isBulk {
+		l.frames = getLargeBuffer()
+	}
+	l.envelope = envelope
+	frames, err := codec.AppendInVersion(append(l.frames, make([]byte, frameHeaderSize)...), d.Loop.GetActiveVersion(), &l.envelope)
+	l.envelope = wire.Envelope{}
+	if err != nil {
+		d.Statistics.DroppedMessageCount.Add(1)
+		d.logWarning("dropping a message that the peer may be unable to read", "peer", to, "kind", envelope.Message.GetKind(), "error", err)
+		return
+	}
+	size := len(frames) - start - frameHeaderSize
+	if size > maxFrameSize {
+		d.Statistics.DroppedMessageCount.Add(1)
+		d.logWarning("dropping an oversized message", "peer", to, "kind", envelope.Message.GetKind(), "bytes", size, "limit_bytes", maxFrameSize)
+		return
+	}
+	queueSize := d.options.QueueSize
+	if size <= maxSmallMessageSize {
+		queueSize *= 2
+	}
+	if l.getUnsentBytes() > queueSize {
+		d.Statistics.DroppedMessageCount.Add(1)
+		d.logWarning("dropping messages because the send queue is full", "peer", to, "limit_bytes", queueSize)
+		return
+	}
+	binary.LittleEndian.PutUint32(frames[start:], uint32(size))
+	l.frames = frames
+	l.messageCount++
+	if !isBulk && len(frames) >= earlyFlushSize {
+		d.flushLink(l)
+	} else if !l.isDirty {
+		l.isDirty, d.dirtyLinks = true, append(d.dirtyLinks, l)
+	}
+}
+
+// flushLinks hands the remaining messages of the finished batch to their connections.
+func (d *Driver) flushLinks() {
+	for _, l := range d.dirtyLinks {
+		l.isDirty = false
+		d.flushLink(l)
+	}
+	d.dirtyLinks = d.dirtyLinks[:0]
+}
+
+func (d *Driver) flushLink(l *link) {
+	if len(l.frames) == 0 || d.isStopped.Load() {
+		return
+	}
+	d.Statistics.SentMessageCount.Add(l.messageCount)
+	d.Statistics.SentByteCount.Add(uint64(len(l.frames)))
+	isRetained := cap(l.frames) <= maxRetainedBufferSize
+	if l.id.peer == d.options.ID {
+		events, err := decodeFrames(nil, nil, slices.Clone(l.frames))
+		if err != nil {
+			d.Halt(err)
+		}
+		d.enqueueEvents(0, events...)
+	} else {
+		if len(l.connections) == 0 {
+			l.connections = append(l.connections, d.startDial(l))
+		}
+		d.Statistics.WriteCount.Add(1)
+		l.connections[0].sendFrames(l.frames, !isRetained)
+	}
+	if l.frames, l.messageCount = l.frames[:0], 0; !isRetained {
+		l.frames = nil
+	}
+}
+
+// handleEstablished runs on the loop after a handshake, before the connection's first message.
+func (d *Driver) handleEstablished(c *connection) {
+	if c.ownClusterID != d.Loop.GetClusterID() {
+		c.cancel(errJoined)
+		return
+	}
+	l := d.getLink(c.id)
+	if l.isFailing {
+		d.options.Logger.Info("connected to peer", "peer", c.id.peer, "bulk", c.id.isBulk)
+	}
+	c.establishTime, l.dialBackoff, l.isFailing = d.GetTime(), 0, false
+	if c.isInbound {
+		l.addInboundConnection(c)
+	}
+	// Both nodes select the connection that the lower ID dialled. With one for each direction, no
+	// reply could carry the TCP acknowledgement of its request.
+	if last := len(l.connections) - 1; last > 0 && l.connections[last].establishTime != 0 && l.connections[last].isInbound == (c.id.peer < d.options.ID) {
+		slices.Reverse(l.connections)
+	}
+}
+
+// addInboundConnection closes the earlier connections. A peer dials only when it has none, so it has
+// abandoned them all, except possibly one that this node dialled at about the same time.
+func (l *link) addInboundConnection(c *connection) {
+	l.connections = slices.DeleteFunc(l.connections, func(old *connection) bool {
+		old.isPeerReachable.Store(true)
+		isAbandoned := old.isInbound || (old.establishTime != 0 && c.establishTime-old.establishTime > handshakeTimeout)
+		if isAbandoned {
+			old.cancel(errReplaced)
+		}
+		return isAbandoned
+	})
+	l.connections = append(l.connections, c)
+}
+
+// handleClosed runs on the loop after the last message of a connection, or after a failed dial.
+func (d *Driver) handleClosed(c *connection, cause error) {
+	l := d.getLink(c.id)
+	l.connections = slices.DeleteFunc(l.connections, func(other *connection) bool { return other == c })
+	if errors.Is(cause, errOtherCluster) {
+		d.Loop.ReportPeerCluster(c.id.peer, c.peerClusterID)
+	}
+	l.dialBackoff = min(max(2*l.dialBackoff, minDialBackoff), maxDialBackoff)
+	l.closeTime = d.GetTime()
+	if !l.isFailing && !errors.Is(cause, errJoined) {
+		l.isFailing = true
+		d.options.Logger.Info("no connection to peer", "peer", c.id.peer, "bulk", c.id.isBulk, "cause", cause)
+	}
+	d.Statistics.DisconnectCount.Add(1)
+	d.Loop.DeliverDisconnect(c.id.peer)
+}

@@ -1,0 +1,142 @@
+package raftgroup
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/storage/mvcc"
+)
+
+const alteredKey = "0000000005"
+
+func (n *testNode) alterState(t *testing.T, value string) {
+	db := n.getGroup().database.db
+	require.NoError(t, db.Set([]byte(alteredKey), []byte(value)))
+	require.NoError(t, db.Flush())
+}
+
+func TestEqualReplicasMatchDuringWrites(t *testing.T) {
+	c, leader, _ := startFilledCluster(t, 3, Options{ScrubInterval: time.Second})
+	for range 1000 {
+		c.proposeEntry(leader, []byte("first"))
+		c.proposeEntry(leader, []byte("second"))
+		leader.Run(leader.getGroup().requestComparison)
+		c.proposeEntry(leader, []byte("third"))
+		c.RunFor(5 * time.Millisecond)
+	}
+	for _, node := range c.nodes {
+		require.Greater(t, node.host.scrubber.statistics.ComparisonCount, uint64(3))
+		require.Empty(t, node.host.ListAlarms())
+	}
+}
+
+func TestComparisonIncludesAReplicaThatIsApplyingItsIndex(t *testing.T) {
+	c, leader, _ := startFilledCluster(t, 3, Options{ScrubInterval: noScrub})
+	c.proposeEntry(leader, []byte("entry"))
+	c.waitUntil("the apply starts", func() bool { return leader.getGroup().isApplying })
+	leader.Run(leader.getGroup().requestComparison)
+	c.waitUntil("the checksum matches", func() bool { return leader.host.scrubber.statistics.ComparisonCount == 1 })
+}
+
+func TestDivergedMinorityIsRebuilt(t *testing.T) {
+	for index, name := range []string{"leader", "follower"} {
+		t.Run(name, func(t *testing.T) {
+			c, leader, followers := startFilledCluster(t, 3, Options{ScrubInterval: time.Second})
+			victim := []*testNode{leader, followers[0]}[index]
+			victim.alterState(t, "wrong")
+			c.requireRepaired(victim, cluster.AlarmDiverged, c.nodes...)
+			require.NotContains(t, victim.readState(t), alteredKey+"=wrong")
+			victim.findFile(t, divergedPrefix+"1", "*.sst")
+		})
+	}
+}
+
+func TestDivergedReplicaStaysStoppedAfterARestart(t *testing.T) {
+	c, _, followers := startFilledCluster(t, 3, Options{ScrubInterval: time.Second})
+	victim := followers[0]
+	victim.alterState(t, "wrong")
+	c.Filter = func(_, _ domain.NodeID, message wire.Message) bool {
+		_, isChunk := message.(*chunkReply)
+		return !isChunk
+	}
+	c.waitUntil("the divergence is found", func() bool { return victim.hasAlarm(cluster.AlarmDiverged, false) })
+	c.RunFor(100 * time.Millisecond)
+	c.options.ScrubInterval = noScrub
+	require.NoError(t, c.restartNode(victim, victim.copyDisk()))
+	c.RunFor(3 * time.Second)
+	require.NotZero(t, victim.host.GetDisk())
+	require.Nil(t, victim.getGroup())
+	c.Filter = nil
+	c.requireRepaired(victim, cluster.AlarmDamaged, c.nodes...)
+}
+
+func TestDivergenceWithoutAMajorityOnlyRaisesAnAlarm(t *testing.T) {
+	c, leader, followers := startFilledCluster(t, 3, Options{ScrubInterval: time.Second})
+	victim := followers[0]
+	c.isolateNode(followers[1])
+	victim.alterState(t, "wrong")
+	c.RunFor(2 * testTimeout)
+	for _, node := range []*testNode{leader, victim} {
+		require.True(t, node.hasAlarm(cluster.AlarmNoMajority, false))
+		require.Zero(t, node.getGroup().database.record.Generation)
+	}
+	c.Filter = nil
+	c.requireRepaired(victim, cluster.AlarmDiverged, c.nodes...)
+	require.True(t, leader.hasAlarm(cluster.AlarmNoMajority, true))
+}
+
+func TestEachDivergedDatabaseIsKeptWithItsUnflushedRecords(t *testing.T) {
+	c, leader, followers := startFilledCluster(t, 3, Options{ScrubInterval: noScrub})
+	victim, names := followers[0], []string{divergedPrefix + "1", divergedPrefix + "1-2"}
+	for _, name := range names {
+		diverged := victim.getGroup().database
+		require.NoError(t, diverged.db.Set([]byte(alteredKey), []byte(name)))
+		leader.Run(leader.getGroup().requestComparison)
+		c.waitUntil("the replica is rebuilt", func() bool { return victim.getGroup() != nil && victim.getGroup().database != diverged })
+		c.RunFor(2 * checksumPollInterval)
+	}
+	for _, name := range names {
+		options := mvcc.NewPebbleOptions(nil)
+		options.FS, options.ReadOnly, options.DisableWAL = victim.copyDisk(), true, true
+		db, err := pebble.Open(victim.host.getStorePath(name), options)
+		require.NoError(t, err)
+		value, closer, err := db.Get([]byte(alteredKey))
+		require.NoError(t, err)
+		require.Equal(t, name, string(value))
+		require.NoError(t, errors.Join(closer.Close(), db.Close()))
+	}
+}
+
+func TestCopyVotesOnceItHasBeenCompared(t *testing.T) {
+	c, leader, followers := startFilledCluster(t, 3, Options{ScrubInterval: noScrub})
+	for _, victim := range followers {
+		victim.alterState(t, "wrong")
+		leader.Run(leader.getGroup().requestComparison)
+		c.requireRepaired(victim, cluster.AlarmDiverged, c.nodes...)
+	}
+}
+
+func TestDisputedGroupReplacesAVoterOnlyForARepair(t *testing.T) {
+	c, leader, followers := startFilledCluster(t, 3, Options{ScrubInterval: time.Second})
+	leader.alterState(t, "wrong")
+	followers[0].alterState(t, "other")
+	c.waitUntil("the leader is disputed", leader.getGroup().IsDisputed)
+	requestReplacement := func() (learnerCount int) {
+		g := leader.getGroup()
+		request := &wire.ReconfigureRequest{Voters: []domain.ReplicaID{g.ID, followers[0].getGroup().ID, domain.NewReplicaID(2, 4)}, Version: 1}
+		leader.Run(func() { g.reconfigure(request, g.buildGroupReply().Replicas) })
+		c.RunFor(time.Second)
+		return len(g.applied.Learners)
+	}
+	require.Zero(t, requestReplacement())
+	c.isolateNode(followers[1])
+	c.RunFor(2 * leaderTimeout)
+	require.Equal(t, 1, requestReplacement())
+}

@@ -1,0 +1,331 @@
+package raftgroup
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"path"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/simulation/world"
+	"github.com/rovana-cloud/kshard/internal/storage/mvcc"
+	"github.com/rovana-cloud/kshard/internal/storage/wal"
+)
+
+const (
+	// testValueBytes is large enough for a blob file.
+	testValueBytes = 1000
+	// noScrub is an interval whose first pass is after the end of every test.
+	noScrub = 1000 * time.Hour
+)
+
+// startFilledCluster returns a group whose replicas each have tables, blob files and unflushed entries.
+func startFilledCluster(t *testing.T, nodeCount int, options Options) (c *testCluster, leader *testNode, followers []*testNode) {
+	if options.NewPebbleOptions == nil {
+		options.NewPebbleOptions = func(domain.ShardID) *pebble.Options { return mvcc.NewPebbleOptions(nil) }
+	}
+	options.WAL.CacheSize = 1
+	c = startCluster(t, nodeCount, options)
+	leader, followers = c.waitForLeader(c.nodes)
+	c.commitValues(leader, 20)
+	for _, node := range c.nodes {
+		c.waitUntilApplied(node, leader.getGroup().GetLastIndex())
+		require.NoError(t, node.getGroup().database.db.Flush())
+	}
+	c.commitValues(leader, 5)
+	c.RunFor(time.Second)
+	return c, leader, followers
+}
+
+func (c *testCluster) commitValues(leader *testNode, count int) {
+	for range count {
+		c.commitEntry(leader, fmt.Appendf(nil, "value %0*d", testValueBytes, leader.getGroup().GetLastIndex()+1))
+	}
+}
+
+// findFile returns the last path that matches pattern in a directory of the store.
+func (n *testNode) findFile(t *testing.T, directoryName, pattern string) string {
+	names, err := n.host.listNames(n.host.getStorePath(directoryName), "")
+	require.NoError(t, err)
+	names = slices.DeleteFunc(names, func(name string) bool { isMatch, _ := path.Match(pattern, name); return !isMatch })
+	require.NotEmpty(t, names, "files that match %q", pattern)
+	return path.Join(n.host.getStorePath(directoryName), names[len(names)-1])
+}
+
+func (n *testNode) findDatabaseFile(t *testing.T, pattern string) string {
+	return n.findFile(t, n.host.manifest.findReplica(testShard).getDirectoryName(), pattern)
+}
+
+func (n *testNode) hasAlarm(kind cluster.AlarmKind, isResolved bool) bool {
+	return slices.ContainsFunc(n.host.ListAlarms(), func(alarm cluster.Alarm) bool { return alarm.Kind == kind && alarm.IsResolved == isResolved })
+}
+
+func (n *testNode) readState(t *testing.T) (records []string) {
+	view := n.getGroup().database.openView()
+	defer view.close()
+	_, err := view.visitRecords(nil, 1<<30, func(key, value []byte) error {
+		records = append(records, string(key)+"="+string(value))
+		return nil
+	})
+	require.NoError(t, err)
+	return records
+}
+
+// requireRepaired waits for the end of the alarm. victim must then have its disk and the group's
+// state, also after a power loss.
+func (c *testCluster) requireRepaired(victim *testNode, kind cluster.AlarmKind, others ...*testNode) {
+	c.t.Helper()
+	c.waitUntil("the alarm is resolved", func() bool { return victim.IsDown() || victim.hasAlarm(kind, true) })
+	require.NoError(c.t, victim.HaltError)
+	require.NoError(c.t, c.restartNode(victim, victim.copyDisk()))
+	c.RunFor(2 * time.Second)
+	nodes := append([]*testNode{victim}, others...)
+	leader, _ := c.waitForLeader(nodes)
+	index := c.commitEntry(leader, []byte("last"))
+	for _, node := range nodes {
+		c.waitUntilApplied(node, index)
+		require.Equal(c.t, leader.readState(c.t), node.readState(c.t))
+	}
+	require.Greater(c.t, len(victim.readState(c.t)), 25)
+	require.False(c.t, victim.hasQuarantine())
+	require.Empty(c.t, victim.host.ListAlarms())
+}
+
+func flipByte(t *testing.T, fs vfs.FS, filePath string, getOffset func(contents []byte) int) {
+	require.NoError(t, world.EditFile(fs, filePath, func(contents []byte) []byte {
+		contents[getOffset(contents)] ^= 0x10
+		return contents
+	}))
+}
+
+func findValue(contents []byte) int { return bytes.Index(contents, []byte("value ")) }
+
+var fileDamages = map[string]func(t *testing.T, fs vfs.FS, filePath string){
+	"flipped byte": func(t *testing.T, fs vfs.FS, filePath string) {
+		flipByte(t, fs, filePath, func([]byte) int { return 20 })
+	},
+	"flipped last byte": func(t *testing.T, fs vfs.FS, filePath string) {
+		flipByte(t, fs, filePath, func(contents []byte) int { return len(contents) - 1 })
+	},
+	"truncation": func(t *testing.T, fs vfs.FS, filePath string) {
+		require.NoError(t, world.EditFile(fs, filePath, func(contents []byte) []byte { return contents[:20] }))
+	},
+	"removal": func(t *testing.T, fs vfs.FS, filePath string) { require.NoError(t, world.RemoveFile(fs, filePath)) },
+}
+
+func TestDamagedFileCostsOnlyItsDatabase(t *testing.T) {
+	for _, pattern := range []string{"*.sst", "*.blob", "MANIFEST-*", "marker.manifest.*", "marker.format-version.*"} {
+		for name, damageFile := range fileDamages {
+			for _, shouldRestart := range []bool{false, true} {
+				if pattern[0] == 'm' && name != "removal" {
+					continue // Markers are empty.
+				}
+				t.Run(fmt.Sprintf("%s/%s/restart=%t", pattern, name, shouldRestart), func(t *testing.T) {
+					t.Parallel()
+					c, victim, others := startFilledCluster(t, 3, Options{ScrubInterval: time.Second, MaxLogBytes: 1})
+					c.commitValues(victim, 70) // The log no longer starts at the first entry.
+					c.RunFor(3 * time.Second)
+					c.commitValues(victim, 1)
+					damageFile(t, victim.disk, victim.findDatabaseFile(t, pattern))
+					if shouldRestart {
+						require.NoError(t, c.restartNode(victim, victim.copyDisk()))
+					}
+					c.requireRepaired(victim, cluster.AlarmDamaged, others...)
+				})
+			}
+		}
+	}
+}
+
+func TestScrubFindsEveryFlippedByte(t *testing.T) {
+	_, node, _ := startFilledCluster(t, 1, Options{ScrubInterval: noScrub})
+	random := rand.New(rand.NewPCG(1, 1))
+	for _, pattern := range []string{"*.sst", "*.blob"} {
+		filePath := node.findDatabaseFile(t, pattern)
+		info, err := node.disk.Stat(filePath)
+		require.NoError(t, err)
+		// Every byte of the metadata at the end, and a sample of the data.
+		for size, offset := int(info.Size()), int(info.Size())-1; offset >= 0; offset -= 1 + random.IntN(1+(size-offset)/50) {
+			for _, isFlipped := range []bool{true, false} {
+				flipByte(t, node.disk, filePath, func([]byte) int { return offset })
+				err := (&scrubbedFile{host: node.host, database: node.getGroup().database, path: filePath}).verifyNextBlocks()
+				require.Equal(t, isFlipped, isDamage(err), "offset %d of %d in %s: %v", offset, size, filePath, err)
+			}
+		}
+	}
+}
+
+// The damaged replica has the longest log, so the other one cannot win an election before the rebuild.
+func TestRebuildKeepsAcknowledgedEntriesWithoutALeader(t *testing.T) {
+	c, victim, followers := startFilledCluster(t, 3, Options{ScrubInterval: time.Second})
+	lagging, lost := followers[0], followers[1]
+	c.isolateNode(lagging)
+	index := c.commitEntry(victim, []byte("acknowledged"))
+	lost.Crash()
+	flipByte(t, victim.disk, victim.findDatabaseFile(t, "*.blob"), findValue)
+	c.waitUntil("the damage is found", func() bool { return victim.hasAlarm(cluster.AlarmDamaged, false) })
+	c.Filter = nil
+	for _, node := range []*testNode{victim, lagging} {
+		c.waitUntilApplied(node, index)
+		require.Contains(t, node.readState(t), fmt.Sprintf("%010d=acknowledged", index))
+	}
+}
+
+func TestLastCopyOfAnEntryIsKept(t *testing.T) {
+	c, victim, followers := startFilledCluster(t, 3, Options{ScrubInterval: time.Second, MaxLogBytes: 1})
+	lagging, absent := followers[0], followers[1]
+	c.isolateNode(lagging)
+	c.commitValues(victim, 5)
+	c.RunFor(3 * time.Second)
+	c.Filter = func(domain.NodeID, domain.NodeID, wire.Message) bool { return false }
+	blobPath := victim.findDatabaseFile(t, "*.blob")
+	flipByte(t, victim.disk, blobPath, findValue)
+	c.waitUntil("the damage is found", func() bool { return victim.hasAlarm(cluster.AlarmDamaged, false) })
+	c.isolateNode(absent)
+	c.RunFor(testTimeout)
+	require.Nil(t, victim.getGroup())
+	require.Equal(t, blobPath, victim.findDatabaseFile(t, "*.blob"))
+	c.Filter = nil
+	c.requireRepaired(victim, cluster.AlarmDamaged, followers...)
+}
+
+func TestDamagedManifestDeletesNoTable(t *testing.T) {
+	c, node, _ := startFilledCluster(t, 1, Options{MaxLogBytes: 1})
+	c.commitValues(node, 70)
+	c.RunFor(3 * time.Second)
+	c.commitValues(node, 1)
+	blobPath := node.findDatabaseFile(t, "*.blob")
+	flipByte(t, node.disk, node.findDatabaseFile(t, "MANIFEST-*"), func(contents []byte) int { return len(contents) / 2 })
+	require.NoError(t, c.restartNode(node, node.copyDisk()))
+	c.bootstrapNode(node)
+	c.RunFor(testTimeout)
+	require.True(t, node.hasAlarm(cluster.AlarmDamaged, false))
+	require.Nil(t, node.getGroup())
+	require.Equal(t, blobPath, node.findDatabaseFile(t, "*.blob"))
+}
+
+func TestDamageIsNotSentInASnapshot(t *testing.T) {
+	for name, damageFile := range fileDamages {
+		t.Run(name, func(t *testing.T) {
+			c, victim, followers := startFilledCluster(t, 3, Options{ScrubInterval: noScrub, MaxLogBytes: 1})
+			c.isolateNode(followers[0])
+			c.commitValues(victim, 5)
+			c.RunFor(3 * time.Second)
+			damageFile(t, victim.disk, victim.findDatabaseFile(t, "*.blob"))
+			c.Filter = nil
+			c.requireRepaired(victim, cluster.AlarmDamaged, followers...)
+		})
+	}
+}
+
+func TestDamageInABlobRewriteDoesNotPanic(t *testing.T) {
+	c, victim, followers := startFilledCluster(t, 3, Options{ScrubInterval: noScrub, NewPebbleOptions: func(domain.ShardID) *pebble.Options {
+		options := mvcc.NewPebbleOptions(nil)
+		policy := options.Experimental.ValueSeparationPolicy()
+		policy.RewriteMinimumAge = 0
+		options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy { return policy }
+		return options
+	}})
+	flipByte(t, victim.disk, victim.findDatabaseFile(t, "*.blob"), findValue)
+	damaged := victim.getGroup().database
+	require.NoError(t, damaged.db.GetPebble().DeleteRange([]byte("0000000005"), []byte("1"), pebble.NoSync))
+	require.NoError(t, damaged.db.GetPebble().Compact(t.Context(), []byte{0}, []byte{0xff}, false))
+	require.Eventually(t, func() bool { return damaged.getDamage() != nil }, time.Minute, time.Millisecond)
+	c.requireRepaired(victim, cluster.AlarmDamaged, followers...)
+}
+
+func TestDamagedSegmentOfAnOpenLogCostsNoReplica(t *testing.T) {
+	for _, name := range []string{"flipped byte", "truncation", "removal"} {
+		for _, pattern := range []string{"*1.wal", "*.wal"} {
+			t.Run(name+"/"+pattern, func(t *testing.T) {
+				c, victim, followers := startFilledCluster(t, 3, Options{ScrubInterval: time.Second})
+				c.commitValues(victim, 70)
+				fileDamages[name](t, victim.disk, victim.findFile(t, logName, pattern))
+				c.requireRepaired(victim, cluster.AlarmDamagedLog, followers...)
+				require.Zero(t, victim.getGroup().database.record.Generation)
+			})
+		}
+	}
+}
+
+func TestDamagedSegmentAtAStartKeepsTheDisk(t *testing.T) {
+	for name, damageLog := range map[string]func(*testing.T, *testNode){
+		"entry in the last segment": func(t *testing.T, n *testNode) { flipByte(t, n.disk, n.findFile(t, logName, "*.wal"), findValue) },
+		"earlier checkpoint": func(t *testing.T, n *testNode) {
+			fileDamages["flipped byte"](t, n.disk, n.findFile(t, logName, "*1.wal"))
+		},
+		"missing earlier segment": func(t *testing.T, n *testNode) { fileDamages["removal"](t, n.disk, n.findFile(t, logName, "*1.wal")) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, victim, followers := startFilledCluster(t, 3, Options{ScrubInterval: noScrub})
+			c.commitValues(victim, 70)
+			damageLog(t, victim)
+			require.NoError(t, c.restartNode(victim, victim.copyDisk()))
+			c.waitUntil("the replica that needs the entries is rebuilt", func() bool { return victim.hasAlarm(cluster.AlarmDamaged, true) })
+			c.requireRepaired(victim, cluster.AlarmDamagedLog, followers...)
+		})
+	}
+}
+
+func TestQuarantineIsDeletedOnlyByTheClusterThatReplacedIt(t *testing.T) {
+	for _, isSameCluster := range []bool{false, true} {
+		c, node, _ := startFilledCluster(t, 1, Options{})
+		formerDisk := node.host.GetDisk()
+		fileDamages["flipped byte"](t, node.disk, node.findFile(t, logName, "*.wal"))
+		require.NoError(t, c.restartNode(node, node.copyDisk()))
+		registerDisk := func(disk domain.DiskID) {
+			node.Run(func() {
+				node.host.Reconcile(&cluster.State{Version: 1, Nodes: []cluster.Node{{ID: node.id, Disk: disk}}})
+			})
+			c.RunFor(time.Second)
+		}
+		c.RunFor(time.Second)
+		if isSameCluster {
+			registerDisk(formerDisk)
+			require.NoError(t, c.restartNode(node, node.copyDisk()))
+			c.RunFor(time.Second)
+		}
+		require.True(t, node.hasQuarantine())
+		registerDisk(node.host.GetDisk())
+		require.Equal(t, !isSameCluster, node.hasQuarantine())
+	}
+}
+
+func TestStalledReplicaDoesNotRetainTheLog(t *testing.T) {
+	const maxLogBytes = 1 << 20
+	for _, isDamaged := range []bool{false, true} {
+		t.Run(fmt.Sprint("damaged=", isDamaged), func(t *testing.T) {
+			c, victim, followers := startFilledCluster(t, 3, Options{ScrubInterval: time.Second, MaxLogBytes: maxLogBytes})
+			c.isolateNode(followers[1]) // The leader keeps its log for this follower.
+			for range 20 {
+				c.commitEntry(victim, make([]byte, maxLogBytes/10))
+			}
+			c.RunFor(time.Second)
+			c.Filter = func(domain.NodeID, domain.NodeID, wire.Message) bool { return false }
+			index := c.proposeEntry(victim, []byte("uncommitted"))
+			if isDamaged {
+				victim.getGroup().database.recordDamage(errDamaged)
+			}
+			for range 20 { // The records stand for the writes of other shards.
+				victim.Run(func() { victim.host.SetValue("filler", make([]byte, maxLogBytes/4), nil) })
+				c.RunFor(time.Second)
+				require.Less(t, victim.host.log.GetSize(), int64((laggingLogFactor+3)*maxLogBytes))
+			}
+			if isDamaged {
+				victim.findFile(t, logName, wal.ArchivePrefix+"*")
+			}
+			c.isolateNode(followers[1])
+			c.waitUntilApplied(followers[0], index)
+			require.Contains(t, followers[0].readState(t), fmt.Sprintf("%010d=uncommitted", index))
+		})
+	}
+}

@@ -1,0 +1,292 @@
+package raftgroup
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/storage/engine"
+)
+
+// The keys that this package keeps in a replica's database.
+var (
+	appliedKey = []byte("\x00applied")
+	seedKey    = []byte("\x00seed")
+)
+
+// appliedState is stored atomically with the effects of each entry. Pebble's own log is disabled,
+// so after a crash the database is at some earlier entry and the Raft log supplies the rest.
+type appliedState struct {
+	Index    uint64
+	Term     uint64
+	Voters   []domain.ReplicaID
+	Learners []domain.ReplicaID
+	// ConfigurationVersion is the catalog version that requested the last membership change.
+	ConfigurationVersion uint64
+	// Predecessor and Successor are zero except in a joint configuration. Both are then in Voters,
+	// and a quorum needs a majority without the one and a majority without the other.
+	Predecessor, Successor domain.ReplicaID
+	// lacksTermChecksum is true while the database has no checksum record of Term. It is not encoded.
+	lacksTermChecksum bool
+}
+
+// Code implements codec.Coder.
+func (m *appliedState) Code(c *codec.Codec) {
+	codec.CodeInt(c, &m.Index)
+	codec.CodeInt(c, &m.Term)
+	codec.CodeList(c, &m.Voters, (*domain.ReplicaID).Code)
+	codec.CodeList(c, &m.Learners, (*domain.ReplicaID).Code)
+	codec.CodeInt(c, &m.ConfigurationVersion)
+	if c.RequireVersion(codec.Version3, m.Predecessor != 0) {
+		codec.CodeInt(c, &m.Predecessor)
+		codec.CodeInt(c, &m.Successor)
+	}
+}
+
+func (m *appliedState) listMembers() []domain.ReplicaID { return slices.Concat(m.Voters, m.Learners) }
+
+func (m *appliedState) buildSnapshot() *raftpb.Snapshot {
+	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: new(m.Index), Term: new(m.Term), ConfState: m.buildConfiguration()}}
+}
+
+// database is the Pebble database of a replica.
+type database struct {
+	// db is nil until openPebble has succeeded.
+	db      *engine.DB
+	options *pebble.Options
+	record  replicaRecord
+	// flushed is the durable state when the database was opened or filled.
+	flushed appliedState
+	seed    []byte
+	// damage is the first evidence that the replica's data is wrong or lost. Any goroutine may set it.
+	// No work on the database succeeds afterward, even if it has ignored the error of a read.
+	damage     atomic.Pointer[error]
+	comparison comparison
+	// lineage is the stored one; see Group.getLineage.
+	lineage lineage
+	// repairer is nil unless the machine's records have checksums. It sets isApplyPaused while it uses the database.
+	repairer      *RecordRepairer
+	isApplyPaused bool
+	// useCount counts background work and open views. onUnused is nil until the database is retired,
+	// and runs when the count reaches zero.
+	useCount int
+	onUnused func()
+}
+
+// retention says what happens to the files of a retired database.
+type retention struct {
+	shouldFlush  bool
+	shouldDelete bool
+}
+
+type openMode int
+
+const (
+	modeCreate openMode = iota
+	modeReadOnly
+	modeReadWrite
+)
+
+func (h *Host) openPebble(d *database, mode openMode) (err error) {
+	options := h.options.NewPebbleOptions(d.record.Shard)
+	guard := &databaseFS{FS: cmp.Or(options.FS, h.options.FS), database: d}
+	options.FS, options.DisableWAL, options.ErrorIfNotExists, options.ReadOnly = guard, true, mode != modeCreate, mode == modeReadOnly
+	options.Logger = pebbleLogger{h.loop.Logger.With("shard", d.record.Shard)}
+	options.AddEventListener(pebble.EventListener{
+		BackgroundError: func(err error) {
+			if isDamage(err) {
+				d.recordDamage(err)
+			} else if isSystemError(err) {
+				h.backgroundError.CompareAndSwap(nil, &err)
+			}
+		},
+		DataCorruption:       func(info pebble.DataCorruptionInfo) { d.recordDamage(info.Details) },
+		BlobFileRewriteBegin: guard.beginRewrite,
+	})
+	options.EnsureDefaults()
+	path := h.getStorePath(d.record.getDirectoryName())
+	if mode == modeCreate {
+		if err := errors.Join(h.options.FS.RemoveAll(path), h.options.FS.MkdirAll(path, 0o700), h.syncDirectory(h.getStorePath(""))); err != nil {
+			return err
+		}
+	}
+	if mode != modeReadOnly {
+		if err := h.writeOwnerFile(d.record); err != nil {
+			return err
+		}
+	}
+	d.options = options
+	d.db, err = engine.Open(path, options, h.buffers)
+	if err != nil {
+		return fmt.Errorf("open %q: %w", path, err)
+	}
+	return nil
+}
+
+// inspectDatabase loads the state of d and changes no file. Pebble takes a damaged record of its
+// manifest for the end, and a writable open would delete the tables that the later records added.
+func (h *Host) inspectDatabase(d *database) error {
+	if err := h.openPebble(d, modeReadOnly); err != nil {
+		return err
+	}
+	err := errors.Join(h.checkOwnerFile(d.record), h.checkBlobFilesExist(d))
+	if err == nil {
+		err = d.loadState()
+	}
+	if err == nil {
+		d.lineage, err = h.readLineage(d.record)
+	}
+	if d.db, err = nil, errors.Join(err, d.db.Close()); err != nil {
+		return err
+	}
+	base, lastIndex := h.log.GetBounds(d.record.ID)
+	if d.flushed.Index > lastIndex {
+		return fmt.Errorf("%w: shard %d is at index %d, but its log ends at %d", errLogRolledBack, d.record.Shard, d.flushed.Index, lastIndex)
+	} else if d.flushed.Index < base.Index {
+		return fmt.Errorf("database is at index %d, but the log starts after %d", d.flushed.Index, base.Index)
+	}
+	return nil
+}
+
+func (h *Host) openDatabase(record replicaRecord) (*database, error) {
+	opened := &database{record: record}
+	return opened, h.loadDatabase(opened)
+}
+
+// loadDatabase opens the existing files of d.
+func (h *Host) loadDatabase(d *database) error {
+	err := h.inspectDatabase(d)
+	if err == nil {
+		err = h.openPebble(d, modeReadWrite)
+	}
+	if err == nil || errors.Is(err, errLogRolledBack) {
+		return err
+	}
+	// The manifest has vouched for the format, and Pebble does not mark every damaged file as corrupt.
+	return classifyReadError(h.getStorePath(d.record.getDirectoryName()), cmp.Or(d.getDamage(), err))
+}
+
+func (h *Host) createDatabase(record replicaRecord, applied appliedState, seed []byte) (*database, error) {
+	created := &database{record: record}
+	if err := h.openPebble(created, modeCreate); err != nil {
+		return nil, err
+	}
+	created.flushed, created.seed = applied, seed
+	db := created.db
+	if err := errors.Join(db.Set(appliedKey, codec.Append(nil, &applied)), db.Set(seedKey, seed), db.Flush()); err != nil {
+		return nil, errors.Join(err, db.Close())
+	}
+	return created, nil
+}
+
+func (d *database) loadState() (err error) {
+	if d.seed, err = engine.ReadValue(d.db, seedKey); err != nil {
+		return err
+	}
+	data, err := engine.ReadValue(d.db, appliedKey)
+	if err != nil {
+		return err
+	}
+	if data == nil {
+		return fmt.Errorf("database %s has no applied index", d.record.getDirectoryName())
+	}
+	if err = codec.Decode(data, &d.flushed); err != nil {
+		return err
+	}
+	checksum, err := engine.ReadValue(d.db, encodeTermChecksumKey(d.flushed.Term))
+	d.flushed.lacksTermChecksum = checksum == nil
+	return err
+}
+
+func (d *database) isRetired() bool { return d.onUnused != nil }
+
+func (d *database) release() {
+	if d.useCount--; d.useCount == 0 && d.onUnused != nil {
+		d.onUnused()
+	}
+}
+
+// useDatabase runs work in the background and keeps d open meanwhile. done receives the result of
+// checkDatabase.
+func (h *Host) useDatabase(d *database, work func() error, done func(error)) {
+	var err error
+	d.useCount++
+	h.loop.RunInBackground(func() { err = work() }, func() {
+		done(h.checkDatabase(d, err))
+		d.release()
+	})
+}
+
+// checkDatabase takes the result of work on d, and returns nil if that work is valid. Otherwise
+// damage has stopped the replica that uses d, or any other error has halted the node.
+func (h *Host) checkDatabase(d *database, err error) error {
+	if err != nil && isDamage(err) {
+		d.recordDamage(err)
+	}
+	if damage := d.getDamage(); damage != nil {
+		h.stopDamagedGroups()
+		return damage
+	}
+	if err != nil {
+		h.reportError(fmt.Errorf("shard %d: %w", d.record.Shard, err))
+	}
+	return err
+}
+
+// awaitDatabase is useDatabase for a task. It reports whether work ran and succeeded.
+func (h *Host) awaitDatabase(task *eventloop.Task, d *database, work func() error) bool {
+	return !d.isRetired() && eventloop.Await(task, func(resolve func(error)) { h.useDatabase(d, work, resolve) }) == nil
+}
+
+// retireDatabase closes d once nothing uses it. No new use may start.
+func (h *Host) retireDatabase(d *database, policy retention) {
+	h.retiring = append(h.retiring, d)
+	d.onUnused = func() {
+		var err error
+		h.loop.RunInBackground(func() {
+			if policy.shouldFlush {
+				err = d.db.Flush()
+			}
+			if d.db != nil {
+				err = errors.Join(err, d.db.Close())
+			}
+			if policy.shouldDelete {
+				err = errors.Join(err, h.options.FS.RemoveAll(h.getStorePath(d.record.getDirectoryName())))
+			}
+		}, func() {
+			h.retiring = slices.DeleteFunc(h.retiring, func(other *database) bool { return other == d })
+			if err != nil {
+				h.loop.Logger.Warn("closing a database failed", "shard", d.record.Shard, "error", err)
+			}
+		})
+	}
+	d.useCount++
+	d.release()
+}
+
+// waitForRetiredDatabases returns once no retired database of the replica id is open or being deleted.
+func (h *Host) waitForRetiredDatabases(task *eventloop.Task, id domain.ReplicaID) {
+	for slices.ContainsFunc(h.retiring, func(d *database) bool { return d.record.ID == id }) {
+		task.Sleep(time.Millisecond)
+	}
+}
+
+type pebbleLogger struct{ logger *slog.Logger }
+
+func (pebbleLogger) Infof(string, ...any) {}
+
+func (l pebbleLogger) Errorf(format string, arguments ...any) {
+	l.logger.Error("storage engine error", "error", fmt.Sprintf(format, arguments...))
+}
+
+func (pebbleLogger) Fatalf(format string, arguments ...any) { panic(fmt.Sprintf(format, arguments...)) }

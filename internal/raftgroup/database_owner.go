@@ -1,0 +1,39 @@
+package raftgroup
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// ownerPrefix starts the name of an empty file in a database's directory. The rest names the disk and the
+// replica. Without it, an intact database of another shard or cluster would pass every check if its applied
+// index lay within the log. It is not a record, because all replicas of a group hold the same records.
+// Release 0.2 neither writes nor deletes it.
+const ownerPrefix = "owner-"
+
+// getOwnerFileName may run in the background: the disk's ID changes only while no database is in use.
+func (h *Host) getOwnerFileName(record replicaRecord) string {
+	return fmt.Sprintf("%s%x-%x", ownerPrefix, uint64(h.witness.own.Disk), uint64(record.ID))
+}
+
+// checkOwnerFile accepts a database that has none.
+func (h *Host) checkOwnerFile(record replicaRecord) error {
+	names, err := h.listNames(h.getStorePath(record.getDirectoryName()), ownerPrefix)
+	for _, name := range names {
+		if expected := h.getOwnerFileName(record); name != expected {
+			return fmt.Errorf("%s holds the database of another replica: it has the file %q, expected %q", record.getDirectoryName(), name, expected)
+		}
+	}
+	return err
+}
+
+func (h *Host) writeOwnerFile(record replicaRecord) error {
+	fs, directory := h.options.FS, h.getStorePath(record.getDirectoryName())
+	file, err := fs.Create(fs.PathJoin(directory, h.getOwnerFileName(record)), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Close(), h.syncDirectory(directory))
+}

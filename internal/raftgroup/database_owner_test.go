@@ -1,0 +1,49 @@
+package raftgroup
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/simulation/world"
+)
+
+func TestMisplacedDatabaseIsRebuilt(t *testing.T) {
+	for name, changeOwner := range map[string]func(*Host, *replicaRecord){
+		"of another shard":   func(h *Host, record *replicaRecord) { record.ID = domain.NewReplicaID(2, h.loop.ID) },
+		"of another cluster": func(h *Host, _ *replicaRecord) { h.witness.own.Disk++ },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, leader, followers := startFilledCluster(t, 3, Options{ScrubInterval: noScrub})
+			victim := followers[0]
+			record := *victim.host.manifest.findReplica(testShard)
+			other := replicaRecord{Shard: testShard, ID: record.ID, Generation: 9}
+			changeOwner(victim.host, &other)
+			// Its applied index fits the victim's log, but it has none of the values.
+			misplaced, err := victim.host.createDatabase(other, victim.getGroup().applied, nil)
+			require.NoError(t, err)
+			require.NoError(t, misplaced.db.Close())
+
+			disk, path := victim.copyDisk(), victim.host.getStorePath(record.getDirectoryName())
+			require.NoError(t, disk.RemoveAll(path))
+			_, err = vfs.Clone(disk, disk, victim.host.getStorePath(other.getDirectoryName()), path)
+			require.NoError(t, err)
+			require.NoError(t, c.restartNode(victim, disk))
+			c.requireRepaired(victim, cluster.AlarmDamaged, leader, followers[1])
+		})
+	}
+}
+
+func TestDatabaseWithoutOwnerFileGetsOne(t *testing.T) {
+	c, leader, followers := startFilledCluster(t, 3, Options{ScrubInterval: noScrub})
+	node := followers[0]
+	disk, path := node.copyDisk(), node.findDatabaseFile(t, "owner-*")
+	require.NoError(t, world.RemoveFile(disk, path))
+	require.NoError(t, c.restartNode(node, disk))
+	c.waitUntilApplied(node, c.commitEntry(leader, []byte("last")))
+	require.Empty(t, node.host.ListAlarms())
+	require.Equal(t, path, node.findDatabaseFile(t, "owner-*"))
+}

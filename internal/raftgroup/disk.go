@@ -1,0 +1,202 @@
+package raftgroup
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/storage/wal"
+)
+
+// The layout of Options.Directory:
+//
+//	store/wal/                      the log of all replicas, and the records below
+//	store/marker/SEQUENCE           an empty file that tells the store from a copy of it
+//	store/anchor                    an empty file whose change time stands in for the marker's birth time
+//	store/replica-ID-GENERATION/    one Pebble database; each snapshot starts a new generation
+//	store/diverged-shard-N/         a database that differed from an independent majority
+//	store/disputed-replica-*/       a checkpoint of a database that differed without such a majority
+//	quarantine-N/                   a former store, kept until its replicas have been replaced
+const (
+	storeName        = "store"
+	logName          = "wal"
+	replicaPrefix    = "replica-"
+	divergedPrefix   = "diverged-shard-"
+	quarantinePrefix = "quarantine-"
+
+	diskKey     = "replication/disk"
+	manifestKey = "replication/manifest"
+	marksKey    = "replication/marks"
+
+	diskFormatVersion = 1
+)
+
+// ErrUnsupportedData marks intact data that this version cannot read. It halts the node.
+var ErrUnsupportedData = errors.New("unsupported data")
+
+// errLogRolledBack marks evidence that the log has lost writes, which may be those of any replica.
+var errLogRolledBack = errors.New("the log has lost its end")
+
+// diskRecord is rewritten with every log write that changes Raft state.
+type diskRecord struct {
+	Format   uint64
+	Node     domain.NodeID
+	Disk     domain.DiskID
+	Sequence uint64
+}
+
+// Code implements codec.Coder.
+func (m *diskRecord) Code(c *codec.Codec) {
+	codec.CodeInt(c, &m.Format)
+	codec.CodeInt(c, &m.Node)
+	codec.CodeInt(c, &m.Disk)
+	codec.CodeInt(c, &m.Sequence)
+}
+
+// replicaRecord names the database of one replica.
+type replicaRecord struct {
+	Shard      domain.ShardID
+	ID         domain.ReplicaID
+	Generation uint64
+}
+
+// Code implements codec.Coder.
+func (r *replicaRecord) Code(c *codec.Codec) {
+	codec.CodeInt(c, &r.Shard)
+	codec.CodeInt(c, &r.ID)
+	codec.CodeInt(c, &r.Generation)
+}
+
+// manifest lists the node's replicas. Writing it commits a creation, a snapshot or a deletion.
+type manifest struct {
+	// CatalogVersion is the newest catalog state that changed Replicas. An older state could
+	// recreate a deleted voter with an empty log.
+	CatalogVersion uint64
+	Replicas       []replicaRecord
+}
+
+// Code implements codec.Coder.
+func (m *manifest) Code(c *codec.Codec) {
+	codec.CodeInt(c, &m.CatalogVersion)
+	codec.CodeList(c, &m.Replicas, (*replicaRecord).Code)
+}
+
+func (m *manifest) findReplica(shard domain.ShardID) *replicaRecord {
+	if index := slices.IndexFunc(m.Replicas, func(r replicaRecord) bool { return r.Shard == shard }); index >= 0 {
+		return &m.Replicas[index]
+	}
+	return nil
+}
+
+func getDirectoryPrefix(id domain.ReplicaID) string {
+	return fmt.Sprintf("%s%x-", replicaPrefix, uint64(id))
+}
+
+func (r *replicaRecord) getDirectoryName() string {
+	return fmt.Sprint(getDirectoryPrefix(r.ID), r.Generation)
+}
+
+func (h *Host) getStorePath(name string) string {
+	return h.options.FS.PathJoin(h.options.Directory, storeName, name)
+}
+
+func (h *Host) listNames(directory, prefix string) ([]string, error) {
+	names, err := h.options.FS.List(directory)
+	slices.Sort(names)
+	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, prefix) }), err
+}
+
+func (h *Host) syncDirectory(path string) error {
+	directory, err := h.options.FS.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// openDisk opens the log and loads its records. A damaged store is quarantined first.
+func (h *Host) openDisk() error {
+	err := h.loadStore()
+	if errors.Is(err, wal.ErrCorrupt) {
+		h.loop.Logger.Error("log is damaged; its replicas will be replaced", "error", err)
+		h.alarms.raiseAlarm(0, cluster.AlarmDamagedLog, err.Error())
+		return h.replaceDisk()
+	}
+	return err
+}
+
+func (h *Host) loadStore() error {
+	fs := h.options.FS
+	log, err := wal.Open(fs, h.getStorePath(logName), h.options.WAL)
+	if err != nil {
+		return err
+	}
+	h.log, h.manifest = log, manifest{}
+	if err := h.loadRecords(); err != nil {
+		return errors.Join(err, log.Close())
+	}
+	return nil
+}
+
+func (h *Host) loadRecords() error {
+	record := diskRecord{Format: diskFormatVersion, Node: h.loop.ID, Disk: domain.DiskID(h.loop.Random.Uint64()>>12 + 1)}
+	var marks markList
+	h.suspicion = suspicion{storeRecord: h.storeSuspicion}
+	if h.log.GetValue(diskKey) == nil {
+		if names, err := h.listNames(h.getStorePath(""), replicaPrefix); err != nil {
+			return err
+		} else if len(names) > 0 {
+			return fmt.Errorf("%w: the log is empty but %s exists", wal.ErrCorrupt, names[0])
+		}
+	}
+	for key, value := range map[string]codec.Coder{diskKey: &record, manifestKey: &h.manifest, marksKey: &marks, suspicionKey: &h.suspicion.suspicionRecord} {
+		if data := h.log.GetValue(key); data != nil {
+			if err := codec.Decode(data, value); err != nil {
+				return fmt.Errorf("%w in %q: %w", ErrUnsupportedData, h.options.Directory, err)
+			}
+		}
+	}
+	if record.Format != diskFormatVersion {
+		return fmt.Errorf("%w: %q has format %d, expected %d", ErrUnsupportedData, h.options.Directory, record.Format, diskFormatVersion)
+	}
+	if record.Node != h.loop.ID {
+		return fmt.Errorf("%q belongs to node %d, not node %d: check the node ID and the data directory", h.options.Directory, record.Node, h.loop.ID)
+	}
+	h.witness.reset(record, h.loop.Random.Uint64(), marks)
+	h.copyDetector = copyDetector{fs: h.options.FS, storePath: h.getStorePath(""), getFileIdentity: h.options.GetFileIdentity}
+	return h.openSuspicion(record)
+}
+
+// removeDirectories deletes the entries of directory that start with prefix and are not in keep.
+func (h *Host) removeDirectories(directory, prefix string, keep []string) error {
+	names, err := h.listNames(directory, prefix)
+	for _, name := range names {
+		if slices.Contains(keep, name) {
+			continue
+		}
+		// A file with a damaged inode cannot be deleted either, which must not halt the node at every start.
+		if removeErr := h.options.FS.RemoveAll(h.options.FS.PathJoin(directory, name)); isMediaError(removeErr) {
+			h.loop.Logger.Error("cannot delete an unused file; check the file system", "error", removeErr)
+		} else {
+			err = errors.Join(err, removeErr)
+		}
+	}
+	return err
+}
+
+// recordReplica replaces or, with a zero ID, removes the manifest's record of record.Shard in the
+// next log write.
+func (h *Host) recordReplica(record replicaRecord) {
+	if previous := h.manifest.findReplica(record.Shard); previous != nil && previous.ID != record.ID {
+		h.suspicion.clearReplica(previous.ID)
+	}
+	h.manifest.Replicas = slices.DeleteFunc(h.manifest.Replicas, func(r replicaRecord) bool { return r.Shard == record.Shard })
+	if record.ID != 0 {
+		h.manifest.Replicas = append(h.manifest.Replicas, record)
+	}
+	h.writer.addValue(manifestKey, codec.Append(nil, &h.manifest))
+}

@@ -1,0 +1,192 @@
+package raftgroup
+
+import (
+	"slices"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/storage/wal"
+)
+
+const (
+	// witnessGracePeriod is how long a check that has a quorum waits for the other witnesses and the
+	// Raft peers. Their answers can only fail the check, so no guarantee depends on it.
+	witnessGracePeriod     = 1500 * time.Millisecond
+	witnessCallTimeout     = 10 * time.Second
+	witnessRetryInterval   = 50 * time.Millisecond
+	witnessWarningInterval = 10 * time.Second
+)
+
+// Witnesses are the nodes that store the marks of disks with which they may share no group.
+//
+// The Raft peers alone cannot vouch for a disk. Of three replicas, the one that saw its last write
+// may be down for good, and the other may have been down earlier. So the evidence has to be where any
+// two quorums share a node other than the disk's owner:
+//
+//   - A majority of Coordinators that does not count the owner is a quorum. It shares another node
+//     with every majority of Coordinators.
+//   - A coordinator must also start when it is needed for that majority. Two majorities that count it
+//     may share nothing else, so they are a quorum only along with half of StorageNodes. That half
+//     shares a node with every majority of StorageNodes.
+//   - A suspect disk counts toward no quorum, not even its own. StorageNodes may be
+//     empty, and several disks may have been put back together. An answer from every witness and Raft
+//     peer replaces the quorum, since no further evidence exists.
+//
+// A minority of each list may thus be down, for any time.
+type Witnesses struct {
+	// Coordinators host the replicas of the catalog.
+	Coordinators []domain.NodeID
+	// StorageNodes are the storage nodes that are not in Coordinators.
+	StorageNodes []domain.NodeID
+	// IsIncomplete is true while the node has yet to learn the witnesses. There is no quorum then.
+	IsIncomplete bool
+}
+
+// listNodes returns the witnesses of the disk of owner.
+func (w Witnesses) listNodes(owner domain.NodeID) []domain.NodeID {
+	index := slices.Index(w.Coordinators, owner)
+	if index < 0 {
+		return slices.Clone(w.Coordinators)
+	}
+	return slices.Concat(w.Coordinators[:index], w.Coordinators[index+1:], w.StorageNodes)
+}
+
+// hasQuorum reports whether the nodes of hasAnswered, which excludes owner, can vouch for its disk.
+func (w Witnesses) hasQuorum(owner domain.NodeID, isOwnerExcluded bool, hasAnswered map[domain.NodeID]bool) bool {
+	countAnswers := func(nodes []domain.NodeID) int {
+		return len(slices.DeleteFunc(slices.Clone(nodes), func(node domain.NodeID) bool { return !hasAnswered[node] }))
+	}
+	missingCount := min(getMajority(len(w.Coordinators)), len(w.Coordinators)) - countAnswers(w.Coordinators)
+	if !isOwnerExcluded && slices.Contains(w.Coordinators, owner) && 2*countAnswers(w.StorageNodes) >= len(w.StorageNodes) {
+		missingCount--
+	}
+	return missingCount <= 0 && !w.IsIncomplete
+}
+
+// startWitness connects the witness, the reporter and the vote guards to the open disk and to other nodes.
+func (h *Host) startWitness() {
+	h.markReporter = newMarkReporter(h)
+	h.witness.registerHandlers(witnessEnvironment{
+		loop: h.loop, getWitnesses: h.options.GetWitnesses, storeValue: h.writer.addValue, awaitWrite: h.writer.addCallback,
+		isVerified: func() bool { return h.isVerified }, isStopping: h.isStopping,
+		lacksCatalogReplica: func() bool {
+			return (h.loop.GetClusterID() != 0 || h.manifest.CatalogVersion != 0) && h.manifest.findReplica(domain.CatalogShard) == nil
+		},
+		suspicion: &h.suspicion, onNewMark: h.markReporter.scheduleForwarding, onRollback: h.reportDamage,
+	})
+	h.AddDiskListener(h.witness.fetchMarks)
+	h.loop.AddVersionListener(func() {
+		if h.isVerified {
+			h.storeSuspicion()
+		}
+	})
+	eventloop.Handle(h.loop, h.handlePositionQuery)
+	h.loop.RunEvery(witnessWarningInterval, diskCheck{h}.warnOfSuspectReplicas)
+}
+
+// diskCheck compares the disk of a starting host with the marks that other nodes have of it.
+type diskCheck struct{ host *Host }
+
+// checkDisk returns once a quorum of the witnesses knows no write that the disk lacks and has stored
+// this start, or once the host is stopping. It has no timeout.
+//
+// The node acknowledges nothing before that, so a copy of the disk from before any start in which it
+// did is below the mark of a quorum. The sequence number rises only after the first step, or a node
+// that kept crashing would count its way up to that mark.
+func (c diskCheck) checkDisk(task *eventloop.Task) {
+	h, isNew := c.host, c.host.witness.own.Start == 0
+	if !isNew {
+		c.replayCatalog(task)
+		c.awaitQuorum(task, 0)
+	}
+	if h.isStopping() {
+		return
+	}
+	if err := h.copyDetector.markAsOriginal(task, h.witness.own.Sequence); err != nil {
+		h.reportError(err)
+		return
+	}
+	// One write replaces the evidence against the disk with the record of its consequences.
+	h.suspicion.storeRecord()
+	h.writer.addValue(wal.LostTailKey, nil)
+	h.writer.advanceSequence()
+	task.Wait(h.writer.addCallback)
+	if !isNew {
+		c.awaitQuorum(task, h.witness.own.Sequence)
+	}
+}
+
+// replayCatalog applies the committed entries of the node's catalog replica. After a power loss, the
+// databases alone may name witnesses that were removed long ago. On an old disk they are committed too.
+func (c diskCheck) replayCatalog(task *eventloop.Task) {
+	index, found := c.host.findGroupIndex(domain.CatalogShard)
+	if !found {
+		return
+	}
+	group := c.host.groups[index]
+	group.scheduleReady()
+	for group.GetUnappliedCount() > 0 && !group.isStopped && !c.host.isStopping() {
+		task.Sleep(time.Millisecond)
+	}
+}
+
+// awaitQuorum compares the disk with what the witnesses and the Raft peers have stored, until a quorum
+// has at least minSequence. If that is zero, the others then have a grace period to answer.
+func (c diskCheck) awaitQuorum(task *eventloop.Task, minSequence uint64) {
+	// hasVouched is hasAnswered without the nodes that may lack marks.
+	h, hasAnswered, hasVouched := c.host, map[domain.NodeID]bool{}, map[domain.NodeID]bool{}
+	var answers eventloop.Signal
+	listOtherNodes := func(isExcluded map[domain.NodeID]bool) []domain.NodeID {
+		return slices.DeleteFunc(c.listWitnessesAndPeers(), func(node domain.NodeID) bool { return isExcluded[node] || node == h.loop.ID })
+	}
+	sendQueries := func() {
+		for _, node := range listOtherNodes(hasVouched) {
+			if minSequence > 0 {
+				h.loop.Notify(node, &witnessReport{Mark: h.witness.own})
+			}
+			h.loop.Call(node, &witnessQuery{Disk: h.witness.own.Disk}, witnessCallTimeout, func(message wire.Message, _ error) {
+				if reply, ok := message.(*witnessReply); ok && reply.Mark.Sequence >= minSequence {
+					hasAnswered[node], hasVouched[node] = true, hasVouched[node] || !reply.MayLackMarks || minSequence > 0
+					h.witness.compareOwnMark(node, reply.Mark)
+					answers.Broadcast()
+				}
+			})
+		}
+	}
+	sendQueries()
+	defer h.loop.RunEvery(witnessRetryInterval, sendQueries).Stop()
+	defer h.loop.RunEvery(witnessWarningInterval, func() { c.warnOfAbsentNodes(listOtherNodes(hasAnswered)) }).Stop()
+	for quorumTime := h.loop.GetTime(); !h.isStopping(); answers.Wait(task, witnessRetryInterval) {
+		witnesses := h.options.GetWitnesses()
+		switch {
+		case len(listOtherNodes(hasAnswered)) == 0 && !witnesses.IsIncomplete:
+			return
+		case !witnesses.hasQuorum(h.loop.ID, h.suspicion.isDiskSuspect && h.suspicion.LacksMarks, hasVouched):
+			quorumTime = h.loop.GetTime()
+		case minSequence > 0 || h.loop.GetTime()-quorumTime >= witnessGracePeriod:
+			return
+		}
+	}
+}
+
+func (c diskCheck) warnOfAbsentNodes(absent []domain.NodeID) {
+	logger := c.host.loop.Logger
+	logger.Warn("too few nodes have confirmed that the disk is current; start the absent ones", "absent", absent)
+	if suspicion := &c.host.suspicion; suspicion.isDiskSuspect {
+		logger.Warn("the data directory is a copy, or its last log record was damaged, so it may lack acknowledged writes; "+
+			"if the absent nodes are lost for good, restart with the flag", "flag", "--accept-copied-disk="+suspicion.ID)
+	}
+}
+
+func (c diskCheck) listWitnessesAndPeers() []domain.NodeID {
+	nodes := c.host.options.GetWitnesses().listNodes(c.host.loop.ID)
+	for _, group := range c.host.groups {
+		for _, member := range group.applied.listMembers() {
+			nodes = append(nodes, member.GetNode())
+		}
+	}
+	slices.Sort(nodes)
+	return slices.Compact(nodes)
+}

@@ -1,0 +1,166 @@
+package raftgroup
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+)
+
+// Only leaders tick raft. Followers time elections here instead, because raft draws its timeouts
+// from a source that a seed cannot replay, and because a closed connection allows a faster failover.
+// None of these durations affects safety.
+const (
+	tickInterval     = 100 * time.Millisecond
+	quorumCheckTicks = 10
+	// leaderTimeout is the silence after which a follower forgets its leader.
+	leaderTimeout = 450 * time.Millisecond
+	// campaignStagger separates the first campaigns of the voters.
+	campaignStagger = 30 * time.Millisecond
+	// Further campaigns are between one and two campaignIntervals apart.
+	campaignInterval = 150 * time.Millisecond
+	// maxCampaignExtension bounds the time that a candidate allows for its voters' disks, since its own
+	// may have stalled only once.
+	maxCampaignExtension = 5 * time.Second
+	// After a slow election, the leader ticks raft once in slowTickCount ticks until its first commit, which
+	// extends its quorum check. Its heartbeats stay within leaderTimeout.
+	slowTickCount = 3
+)
+
+type electionState struct {
+	leaderContactTime time.Duration
+	electionTimer     *eventloop.Timer
+	silenceTimer      *eventloop.Timer
+	voteWait          voteWait
+	// wasDrained records that a draining host has asked this group to transfer leadership.
+	wasDrained    bool
+	leaderWaiters []leaderWaiter
+}
+
+func (g *Group) tick() {
+	if g.applied.Term == g.GetTerm() {
+		g.voteWait.termCount = 0
+	}
+	if g.isRaftLeader {
+		if g.isLeader || g.voteWait.backoff == 0 || g.loop.GetTime()/tickInterval%slowTickCount == 0 {
+			g.raft.Tick()
+		}
+		g.repeatConfirmation()
+		g.scheduleReady()
+	} else if g.leader != 0 {
+		g.checkLeaderSilence()
+	} else if !g.electionTimer.IsPending() {
+		g.postponeElection()
+	}
+	g.expireTransfers()
+	g.answerLeaderWaiters()
+}
+
+// checkLeaderSilence forgets the leader at the timeout itself rather than at the next tick, so that
+// all followers do so together. One that still knows the leader would refuse the first campaign.
+func (g *Group) checkLeaderSilence() {
+	if g.isStopped || g.isRaftLeader || g.leader == 0 {
+		return
+	}
+	if remaining := g.leaderContactTime + leaderTimeout - g.loop.GetTime(); remaining <= 0 {
+		g.forgetLeader()
+	} else if remaining < tickInterval && !g.silenceTimer.IsPending() {
+		g.silenceTimer = g.loop.RunAfter(remaining, g.checkLeaderSilence)
+	}
+}
+
+func (g *Group) handleDisconnect(node domain.NodeID) {
+	for _, member := range g.applied.listMembers() {
+		if member.GetNode() != node || member == g.ID {
+			continue
+		}
+		g.getPeer(member).contactTime = 0
+		if g.isRaftLeader {
+			g.raft.ReportUnreachable(uint64(member))
+		} else if member == g.leader {
+			g.forgetLeader()
+		}
+	}
+}
+
+// forgetLeader lets this replica grant votes, and schedules its own campaign. If the leader is
+// alive, the other voters refuse the pre-vote and the term does not change.
+func (g *Group) forgetLeader() {
+	_ = g.raft.ForgetLeader() // fails for no state
+	g.scheduleFirstElection()
+	g.scheduleReady()
+}
+
+// scheduleFirstElection orders the voters differently for each shard, which spreads the leaders.
+func (g *Group) scheduleFirstElection() {
+	candidates := slices.DeleteFunc(slices.Clone(g.applied.Voters), func(id domain.ReplicaID) bool { return id == g.leader })
+	if index := slices.Index(candidates, g.ID); index >= 0 {
+		rank := (index + int(g.Shard)) % len(candidates)
+		g.scheduleElection(5*time.Millisecond + time.Duration(rank)*campaignStagger)
+	}
+}
+
+func (g *Group) postponeElection() { g.scheduleElection(g.drawElectionDelay(g.loop.GetTime())) }
+
+// drawElectionDelay returns how long after startTime the election of the current term may run.
+func (g *Group) drawElectionDelay(startTime time.Duration) time.Duration {
+	wait := g.voteWait.getRemaining(startTime, g.GetTerm(), max(slices.Index(g.applied.Voters, g.ID), 0))
+	return max(wait, campaignInterval) + time.Duration(g.loop.Random.Int64N(int64(campaignInterval)))
+}
+
+// extendCampaign restarts the timeout of a candidate whose vote requests have waited for its disk since
+// startTime. The voters write next, each perhaps after a write in progress, and their disks may be as slow.
+func (g *Group) extendCampaign(startTime time.Duration) {
+	if g.durableTerm == g.GetTerm() && g.hardState.GetVote() == uint64(g.ID) {
+		g.scheduleElection(g.drawElectionDelay(startTime) + min(2*(g.loop.GetTime()-startTime), maxCampaignExtension))
+	}
+}
+
+func (g *Group) scheduleElection(delay time.Duration) {
+	g.electionTimer.Stop()
+	g.electionTimer = g.loop.RunAfter(delay, func() {
+		// A campaign that starts before the previous vote is durable would never be counted.
+		if g.leader == 0 && g.unwrittenCount == 0 && !g.host.isDraining && slices.Contains(g.applied.Voters, g.ID) {
+			_ = g.raft.Campaign() // fails for no state
+			g.scheduleReady()
+		}
+		if g.leader == 0 {
+			g.postponeElection()
+		}
+	})
+}
+
+// transferLeadership starts a handover to the voter on node, or with zero to the one with the
+// longest log. It reports whether such a voter is active and caught up.
+func (g *Group) transferLeadership(node domain.NodeID) bool {
+	var best, bestMatch uint64
+	g.raft.WithProgress(func(id uint64, kind raft.ProgressType, progress tracker.Progress) {
+		replica := domain.ReplicaID(id)
+		if replica != g.ID && kind == raft.ProgressTypePeer && (node == 0 || replica.GetNode() == node) &&
+			g.isCaughtUp(replica, &progress) && progress.Match > bestMatch {
+			best, bestMatch = id, progress.Match
+		}
+	})
+	if best != 0 && g.raft.BasicStatus().LeadTransferee == 0 {
+		g.raft.TransferLeader(best)
+		g.scheduleReady()
+	}
+	return best != 0
+}
+
+// requestLeadership makes a follower ask its leader for a handover.
+func (g *Group) requestLeadership() {
+	if g.leader != 0 && !g.isRaftLeader && !g.host.isDraining && g.host.writer.getWriteAge() < slowWriteAge {
+		g.raft.TransferLeader(uint64(g.ID))
+		g.scheduleReady()
+	}
+}
+
+func (g *Group) isCaughtUp(id domain.ReplicaID, progress *tracker.Progress) bool {
+	const maxLagEntries = 64
+	return g.isPeerActive(id) && progress.State == tracker.StateReplicate && progress.Match+maxLagEntries >= g.applied.Index
+}

@@ -1,0 +1,150 @@
+package raftgroup
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/simulation/world"
+	"github.com/rovana-cloud/kshard/internal/storage/engine"
+)
+
+const (
+	testShard     = 1
+	testDirectory = "/data"
+	testTimeout   = 10 * time.Second
+)
+
+// testMachine stores each entry under its index, and fails for the entry "fail".
+type testMachine struct{}
+
+func (testMachine) Apply(batch *engine.Batch, entry Entry) (any, error) {
+	if string(entry.Data) == "fail" {
+		return nil, fmt.Errorf("%w: entry %d", ErrUnsupportedData, entry.Index)
+	}
+	batch.Set(fmt.Appendf(nil, "%010d", entry.Index), entry.Data)
+	return nil, batch.Commit()
+}
+func (testMachine) OnApplied(Entry, any) {}
+func (testMachine) OnLeadership(bool)    {}
+func (testMachine) Close()               {}
+
+// emptyDisk reports 100 GiB of free space.
+type emptyDisk struct{ vfs.FS }
+
+func (emptyDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: 100 << 30, TotalBytes: 100 << 30}, nil
+}
+
+type testNode struct {
+	*world.Node
+	id   domain.NodeID
+	disk *vfs.MemFS
+	host *Host
+	// readFaults outlasts a restart.
+	readFaults world.ReadFaults
+	// copyCount is the identity of all files of the disk.
+	copyCount int
+}
+
+func (n *testNode) getGroup() *Group { return n.host.FindGroup(testShard) }
+
+func (n *testNode) isLeader() bool {
+	return !n.IsDown() && n.getGroup() != nil && n.getGroup().IsLeader()
+}
+
+// copyDisk returns what a power loss would leave on the disk.
+func (n *testNode) copyDisk() *vfs.MemFS { return n.disk.CrashClone(vfs.CrashCloneCfg{}) }
+
+func (n *testNode) hasQuarantine() bool {
+	_, err := n.disk.Stat(testDirectory + "/" + quarantinePrefix + "1")
+	return err == nil
+}
+
+// testCluster is one Raft group in a simulated world.
+type testCluster struct {
+	*world.World
+	t        *testing.T
+	options  Options
+	nodes    []*testNode
+	founders []domain.ReplicaID
+}
+
+func startCluster(t *testing.T, nodeCount int, options Options) *testCluster {
+	options.Directory, options.WAL.SegmentSize = testDirectory, 64<<10
+	options.NewMachine = func(*Group, *engine.DB, []byte) (Machine, error) { return testMachine{}, nil }
+	if options.NewPebbleOptions == nil {
+		options.NewPebbleOptions = func(domain.ShardID) *pebble.Options { return &pebble.Options{} }
+	}
+	if options.GetWitnesses == nil {
+		options.GetWitnesses = func() Witnesses { return Witnesses{} }
+	}
+	c := &testCluster{World: world.New(1), t: t, options: options}
+	t.Cleanup(c.Close)
+	for index := range nodeCount {
+		id := domain.NodeID(index + 1)
+		c.nodes, c.founders = append(c.nodes, &testNode{id: id}), append(c.founders, domain.NewReplicaID(1, id))
+	}
+	for _, node := range c.nodes {
+		require.NoError(t, c.restartNode(node, vfs.NewCrashableMem()))
+		c.bootstrapNode(node)
+	}
+	return c
+}
+
+func (c *testCluster) restartNode(node *testNode, disk *vfs.MemFS) (err error) {
+	options := c.options
+	options.GetFileIdentity = func(string, string) (string, error) { return fmt.Sprint(node.copyCount), nil }
+	options.FS, node.disk, node.Node = emptyDisk{node.readFaults.WrapFS(disk)}, disk, c.StartNode(node.id)
+	node.Run(func() { node.host, err = NewHost(node.Loop, options) })
+	return err
+}
+
+func (c *testCluster) bootstrapNode(node *testNode) {
+	node.Run(func() { node.host.Bootstrap(testShard, domain.NewReplicaID(1, node.id), c.founders, nil) })
+}
+
+func (c *testCluster) waitUntil(description string, condition func() bool) {
+	c.t.Helper()
+	require.True(c.t, c.RunUntil(testTimeout, condition), "timeout waiting until %s", description)
+}
+
+// waitForLeader returns a leader among candidates, and the other candidates.
+func (c *testCluster) waitForLeader(candidates []*testNode) (leader *testNode, followers []*testNode) {
+	c.t.Helper()
+	c.waitUntil("a node leads", func() bool { return slices.ContainsFunc(candidates, (*testNode).isLeader) })
+	index := slices.IndexFunc(candidates, (*testNode).isLeader)
+	return candidates[index], slices.Delete(slices.Clone(candidates), index, index+1)
+}
+
+func (c *testCluster) proposeEntry(leader *testNode, data []byte) (index uint64) {
+	c.t.Helper()
+	var isProposed bool
+	leader.Run(func() { index, isProposed = leader.getGroup().Propose(data) })
+	require.True(c.t, isProposed)
+	return index
+}
+
+func (c *testCluster) commitEntry(leader *testNode, data []byte) (index uint64) {
+	c.t.Helper()
+	index = c.proposeEntry(leader, data)
+	c.waitUntilApplied(leader, index)
+	return index
+}
+
+func (c *testCluster) waitUntilApplied(node *testNode, index uint64) {
+	c.t.Helper()
+	c.waitUntil("the entry is applied", func() bool { return node.getGroup() != nil && node.getGroup().GetAppliedIndex() >= index })
+}
+
+// isolateNode drops all messages to and from node.
+func (c *testCluster) isolateNode(node *testNode) {
+	c.Filter = func(from, to domain.NodeID, _ wire.Message) bool { return from != node.id && to != node.id }
+}

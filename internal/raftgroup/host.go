@@ -1,0 +1,256 @@
+// Package raftgroup runs the Raft groups of one node: their shared log, their databases,
+// elections, snapshots and membership changes, and the check that the node's disk has not lost
+// anything that it acknowledged.
+//
+// Everything runs on the node's event loop, except Machine.Apply and the work passed to
+// Group.RunInBackground.
+package raftgroup
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/storage/engine"
+	"github.com/rovana-cloud/kshard/internal/storage/wal"
+)
+
+const drainTimeout = 3 * time.Second
+
+// Options configure a Host.
+type Options struct {
+	FS        vfs.FS
+	Directory string
+	// NewMachine opens the state machine in db. The seed is the one that the group was founded with.
+	NewMachine func(group *Group, db *engine.DB, seed []byte) (Machine, error)
+	// OpenDetachedMachine is NewMachine for a recovery. It runs in the background.
+	OpenDetachedMachine func(shard domain.ShardID, db *engine.DB, seed []byte) (DetachedMachine, error)
+	// NewPebbleOptions may set the result's FS to a wrapper of FS.
+	NewPebbleOptions func(shard domain.ShardID) *pebble.Options
+	// WriteBufferBytes limits the unflushed changes of all databases. Zero selects 64 MiB.
+	WriteBufferBytes int64
+	// GetWitnesses returns the nodes, besides Raft peers, that remember the progress of disks.
+	GetWitnesses func() Witnesses
+	// GetFileIdentity, if set, returns a value that a rename of path keeps and that no copy of both files
+	// has. The file at anchorPath is never renamed or written.
+	GetFileIdentity func(path, anchorPath string) (string, error)
+	// AcceptedCopyID names one suspect store that counts as current.
+	AcceptedCopyID string
+	WAL            wal.Options
+	// MaxLogBytes is the size to which the log is truncated while no follower lags. Zero selects
+	// a size from the capacity of the disk.
+	MaxLogBytes int64
+	// SnapshotBytesPerSecond throttles each incoming snapshot, and twice that all of them together.
+	// Zero selects 64 MiB/s.
+	SnapshotBytesPerSecond int64
+	// SnapshotChunkBytes is the size of each part of an outgoing snapshot. Zero selects 1 MiB.
+	SnapshotChunkBytes int
+	// ScrubInterval is the shortest time between two passes of the scrub. Zero selects 30 s.
+	ScrubInterval time.Duration
+	// ObserveMessage, if set, receives each Raft message just before it goes to a peer, to the log or to the
+	// state machine. It must change neither the group nor the message.
+	ObserveMessage func(*Group, *raftpb.Message)
+}
+
+// Host owns the disk and the Raft groups of a node.
+type Host struct {
+	loop      *eventloop.Loop
+	options   Options
+	log       *wal.Log
+	buffers   *engine.Pool
+	writer    logWriter
+	alarms    alarmList
+	scrubber  scrubber
+	relocator relocator
+	// groups is sorted by shard.
+	groups []*Group
+	// rebuilds holds the replicas of the manifest that have no group because they are damaged.
+	rebuilds []*rebuild
+	// reopened holds the last database of each shard that was reopened after a read error.
+	reopened map[domain.ShardID]replicaRecord
+
+	witness      witness
+	markReporter *markReporter
+	copyDetector copyDetector
+	suspicion    suspicion
+
+	// isVerified is true from the end of the witness check until the disk fails. Groups neither
+	// send nor receive messages without it.
+	isVerified    bool
+	diskFailure   error
+	diskListeners []func()
+	// backgroundError is set by Pebble's goroutines and handled on the next tick.
+	backgroundError atomic.Pointer[error]
+	usage           vfs.DiskUsage
+	// maintenanceTime is the time of the last maintenance run, and resumeTime of the first one
+	// after the last pause.
+	maintenanceTime, resumeTime time.Duration
+
+	manifest       manifest
+	desiredState   *cluster.State
+	bootstrap      *replicaSpecification
+	hasWork        bool
+	lifecycleWakes eventloop.Signal
+	// newQuarantines names the stores that this process has moved aside, until the log records them.
+	newQuarantines []string
+	// retiring holds the databases that are retired but not yet closed.
+	retiring    []*database
+	commitDelay time.Duration
+	// nextChunkTime is when the throttle of all snapshots allows the next request.
+	nextChunkTime time.Duration
+	isDraining    bool
+	onClosed      func()
+}
+
+// NewHost opens the node's log. Its replicas open after the current batch of events.
+func NewHost(loop *eventloop.Loop, options Options) (*Host, error) {
+	options.SnapshotBytesPerSecond = cmp.Or(options.SnapshotBytesPerSecond, 64<<20)
+	options.SnapshotChunkBytes = cmp.Or(options.SnapshotChunkBytes, 1<<20)
+	options.ScrubInterval = cmp.Or(options.ScrubInterval, defaultScrubInterval)
+	h := &Host{loop: loop, options: options, buffers: engine.NewPool(cmp.Or(options.WriteBufferBytes, 64<<20)), alarms: alarmList{loop: loop}}
+	h.writer.host, h.scrubber.host, h.relocator.host = h, h, h
+	h.writer.scheduleWrite, h.reopened = loop.NewTrigger(h.writer.startWrite), map[domain.ShardID]replicaRecord{}
+	if err := h.openDisk(); err != nil {
+		return nil, err
+	}
+	h.startWitness()
+	h.registerPeerHandlers()
+	h.registerAdminHandlers()
+	eventloop.Handle(loop, h.handleChecksumRequest)
+	eventloop.Handle(loop, h.handleRecordRequest)
+	loop.AddDisconnectListener(func(node domain.NodeID) {
+		for _, group := range h.listActiveGroups() {
+			group.handleDisconnect(node)
+		}
+	})
+	loop.RunEvery(tickInterval, func() {
+		if err := h.backgroundError.Swap(nil); err != nil {
+			h.reportError(*err)
+		}
+		h.stopDamagedGroups()
+		for _, group := range h.listActiveGroups() {
+			group.tick()
+			group.requestCopyComparison()
+			group.advanceVoteGuard()
+		}
+	})
+	loop.RunEvery(maintenanceInterval, h.runMaintenance)
+	loop.StartTask(h.runLifecycle)
+	return h, nil
+}
+
+// GetDisk returns the identity of the disk, or zero while it is unverified or being replaced.
+func (h *Host) GetDisk() domain.DiskID {
+	if !h.isVerified {
+		return 0
+	}
+	return h.witness.own.Disk
+}
+
+// IsSuspect reports whether a replica has yet to catch up before it votes freely, or the node before it counts as a witness.
+func (h *Host) IsSuspect() bool { return len(h.suspicion.Replicas) > 0 || h.suspicion.LacksMarks }
+
+// AddDiskListener calls listener whenever the result of GetDisk changes.
+func (h *Host) AddDiskListener(listener func()) { h.diskListeners = append(h.diskListeners, listener) }
+
+func (h *Host) setVerified(isVerified bool) {
+	if h.isVerified != isVerified {
+		h.isVerified = isVerified
+		for _, listener := range h.diskListeners {
+			listener()
+		}
+	}
+}
+
+// GetValue returns a node-level record, or nil. Records are lost with the disk.
+func (h *Host) GetValue(key string) []byte { return h.log.GetValue(key) }
+
+// SetValue stores a small node-level record and calls done, if not nil, once it is durable.
+func (h *Host) SetValue(key string, value []byte, done func()) {
+	h.writer.addValue(key, value)
+	h.writer.addCallback(done)
+}
+
+func (h *Host) findGroupIndex(shard domain.ShardID) (int, bool) {
+	return slices.BinarySearchFunc(h.groups, shard, func(g *Group, shard domain.ShardID) int { return cmp.Compare(g.Shard, shard) })
+}
+
+// FindGroup returns the node's replica of shard, or nil if it has none or the disk is unverified.
+func (h *Host) FindGroup(shard domain.ShardID) *Group {
+	if index, found := h.findGroupIndex(shard); found && h.isVerified {
+		return h.groups[index]
+	}
+	return nil
+}
+
+// ListGroups returns the node's replicas in shard order. The caller must not modify the slice.
+func (h *Host) ListGroups() []*Group { return h.groups }
+
+func (h *Host) listActiveGroups() []*Group {
+	if !h.isVerified {
+		return nil
+	}
+	return h.groups
+}
+
+// reportError handles a storage error. Only a loss in the shared log makes the host replace the disk. Any
+// other error halts the node and leaves its files in place: a full disk may recover, and a defect
+// or an unknown format would fail on every replica alike.
+func (h *Host) reportError(err error) {
+	if errors.Is(err, errLogRolledBack) {
+		h.reportDamage(err)
+	} else {
+		h.loop.Halt(fmt.Errorf("storage in %q: %w", h.options.Directory, err))
+	}
+}
+
+func (h *Host) reportDamage(err error) {
+	if h.diskFailure == nil {
+		h.loop.Logger.Error("disk is damaged or rolled back; its replicas will be replaced", "error", err)
+		h.alarms.raiseAlarm(0, cluster.AlarmDamagedLog, err.Error())
+		h.diskFailure = err
+		h.setVerified(false)
+		h.wakeLifecycle()
+	}
+}
+
+func isSystemError(err error) bool {
+	var errno syscall.Errno
+	return errors.As(err, &errno) && errno != syscall.ENOENT
+}
+
+// Drain hands over every leadership, stops campaigning, and then calls done.
+func (h *Host) Drain(done func()) {
+	h.isDraining = true
+	h.loop.StartTask(func(task *eventloop.Task) {
+		defer done()
+		for deadline := h.loop.GetTime() + drainTimeout; h.loop.GetTime() < deadline; task.Sleep(5 * time.Millisecond) {
+			isLeading := false
+			for _, group := range h.listActiveGroups() {
+				if group.isRaftLeader && group.transferLeadership(0) || group.leader == 0 && group.wasDrained {
+					isLeading, group.wasDrained = true, true
+				}
+			}
+			if !isLeading {
+				return
+			}
+		}
+	})
+}
+
+// Close flushes and closes every database and the log, and then calls done.
+func (h *Host) Close(done func()) {
+	h.onClosed = done
+	h.wakeLifecycle()
+}

@@ -1,0 +1,73 @@
+package raftgroup
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+)
+
+// lineagePrefix starts the name of an empty file in a database's directory, one for each replica of its
+// lineage. They are not records, because all replicas of a group hold the same records.
+const lineagePrefix = "lineage-"
+
+// lineage lists the replicas whose errors a database may hold: its own, and each one through which its
+// state was copied since a comparison last confirmed it. It is sorted, and empty if it is unknown.
+type lineage []domain.ReplicaID
+
+func newLineage(ids ...domain.ReplicaID) lineage {
+	return slices.Compact(slices.Sorted(slices.Values(ids)))
+}
+
+// Code implements codec.Coder.
+func (l *lineage) Code(c *codec.Codec) {
+	codec.CodeList(c, (*[]domain.ReplicaID)(l), (*domain.ReplicaID).Code)
+}
+
+func (l lineage) isIndependentOf(other lineage) bool {
+	return len(l) > 0 && len(other) > 0 && !slices.ContainsFunc(l, func(id domain.ReplicaID) bool { return slices.Contains(other, id) })
+}
+
+// getLineage returns the lineage of d, a database of g. An unknown one may include any member.
+func (g *Group) getLineage(d *database) lineage {
+	switch {
+	case len(d.lineage) > 0:
+		return d.lineage
+	case d.record.Generation == 0:
+		return lineage{g.ID}
+	default: // Release 0.3 or an earlier one made the copy.
+		return newLineage(g.applied.listMembers()...)
+	}
+}
+
+func (h *Host) readLineage(record replicaRecord) (lineage, error) {
+	names, err := h.listNames(h.getStorePath(record.getDirectoryName()), lineagePrefix)
+	var ids []domain.ReplicaID
+	for _, name := range names {
+		id, parseErr := strconv.ParseUint(strings.TrimPrefix(name, lineagePrefix), 16, 64)
+		ids, err = append(ids, domain.ReplicaID(id)), errors.Join(err, parseErr)
+	}
+	return newLineage(ids...), err
+}
+
+func (h *Host) writeLineage(record replicaRecord, ids lineage) error {
+	fs, directory := h.options.FS, h.getStorePath(record.getDirectoryName())
+	var names []string
+	for _, id := range ids {
+		name := fmt.Sprintf("%s%x", lineagePrefix, uint64(id))
+		file, err := fs.Create(fs.PathJoin(directory, name), vfs.WriteCategoryUnspecified)
+		if err == nil {
+			err = file.Close()
+		}
+		if names = append(names, name); err != nil {
+			return err
+		}
+	}
+	return errors.Join(h.removeDirectories(directory, lineagePrefix, names), h.syncDirectory(directory))
+}

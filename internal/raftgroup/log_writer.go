@@ -1,0 +1,118 @@
+package raftgroup
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/measure"
+	"github.com/rovana-cloud/kshard/internal/storage/wal"
+)
+
+// logWriter combines the updates of all groups into one log write at a time. Everything added
+// within one callback of the loop is written atomically, and callbacks run in order.
+type logWriter struct {
+	host          *Host
+	scheduleWrite func()
+	pending       wal.Batch
+	callbacks     []func()
+	// shouldAdvance makes the next write raise the disk's sequence number.
+	shouldAdvance bool
+	isWriting     bool
+	isSuspended   bool
+	startTime     time.Duration
+	durations     measure.Histogram
+}
+
+func (w *logWriter) addUpdate(update wal.Update) {
+	w.pending.Updates = append(w.pending.Updates, update)
+	w.advanceSequence()
+}
+
+func (w *logWriter) advanceSequence() {
+	w.shouldAdvance = true
+	w.scheduleWrite()
+}
+
+func (w *logWriter) addValue(key string, value []byte) {
+	if err := w.host.loop.CheckFormat(value); err != nil {
+		w.host.loop.Halt(fmt.Errorf("store the record %q: %w", key, err))
+		return
+	}
+	if w.pending.Values == nil {
+		w.pending.Values = map[string][]byte{}
+	}
+	w.pending.Values[key] = value
+	w.scheduleWrite()
+}
+
+// addCallback runs callback, if not nil, once everything added so far is durable.
+func (w *logWriter) addCallback(callback func()) {
+	if callback != nil {
+		w.callbacks = append(w.callbacks, callback)
+		w.scheduleWrite()
+	}
+}
+
+func (w *logWriter) hasPendingData() bool { return w.shouldAdvance || w.pending.Values != nil }
+
+func (w *logWriter) startWrite() {
+	if w.isWriting || w.isSuspended {
+		return
+	}
+	h, callbacks := w.host, w.callbacks
+	w.callbacks = nil
+	if !w.hasPendingData() {
+		runCallbacks(callbacks)
+		return
+	}
+	record := diskRecord{Format: diskFormatVersion, Node: h.loop.ID, Disk: h.witness.own.Disk, Sequence: h.witness.own.Sequence}
+	if w.shouldAdvance {
+		record.Sequence++
+		w.addValue(diskKey, codec.Append(nil, &record))
+	}
+	batch, log := w.pending, h.log
+	w.pending, w.shouldAdvance, w.isWriting, w.startTime = wal.Batch{}, false, true, h.loop.GetTime()
+	var err error
+	renameMarker := h.copyDetector.prepareRename(record.Sequence)
+	h.loop.RunInBackground(func() {
+		err = log.Write(batch)
+		if err == nil {
+			err = renameMarker()
+		}
+	}, func() {
+		if err != nil {
+			h.loop.Halt(fmt.Errorf("write the log in %q: %w", h.options.Directory, err))
+			return
+		}
+		w.durations.AddDuration(w.getWriteAge())
+		w.isWriting, h.witness.own.Sequence = false, record.Sequence
+		runCallbacks(callbacks)
+		w.scheduleWrite()
+	})
+}
+
+func runCallbacks(callbacks []func()) {
+	for _, callback := range callbacks {
+		callback()
+	}
+}
+
+// getWriteAge returns how long the current write has taken, or zero.
+func (w *logWriter) getWriteAge() time.Duration {
+	if !w.isWriting {
+		return 0
+	}
+	return w.host.loop.GetTime() - w.startTime
+}
+
+// suspendIfIdle stops the writer if it has nothing left to do, and reports whether it did.
+func (w *logWriter) suspendIfIdle() bool {
+	w.isSuspended = !w.isWriting && !w.hasPendingData() && len(w.callbacks) == 0
+	return w.isSuspended
+}
+
+func (w *logWriter) resume() {
+	w.isSuspended = false
+	w.scheduleWrite()
+}

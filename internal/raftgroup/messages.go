@@ -1,0 +1,176 @@
+package raftgroup
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+)
+
+// peerHeader addresses a message from one replica to another.
+type peerHeader struct {
+	Shard domain.ShardID
+	From  domain.ReplicaID
+	To    domain.ReplicaID
+	Term  uint64
+	Mark  DurableLSN
+}
+
+// Code implements codec.Coder.
+func (m *peerHeader) Code(c *codec.Codec) {
+	codec.CodeInt(c, &m.Shard)
+	codec.CodeInt(c, &m.From)
+	codec.CodeInt(c, &m.To)
+	codec.CodeInt(c, &m.Term)
+	m.Mark.Code(c)
+}
+
+// raftMessage is a raftpb.Message whose entries decode without copying. A MsgSnap carries no
+// snapshot: it tells the recipient to fetch one.
+type raftMessage struct {
+	peerHeader
+	Type       int32
+	LogTerm    uint64
+	Index      uint64
+	Commit     uint64
+	Reject     bool
+	RejectHint uint64
+	Context    []byte
+	Entries    []raftEntry
+	IsNearFull bool
+	// SenderCommit is the sender's commit index. Raft limits Commit to the recipient's log.
+	SenderCommit uint64
+	// LogChecksum is that of the entry at Index, or zero. A leader sends it until a follower has accepted an append.
+	LogChecksum uint32
+}
+
+// Code implements codec.Coder.
+func (m *raftMessage) Code(c *codec.Codec) {
+	m.peerHeader.Code(c)
+	codec.CodeInt(c, &m.Type)
+	codec.CodeInt(c, &m.LogTerm)
+	codec.CodeInt(c, &m.Index)
+	codec.CodeInt(c, &m.Commit)
+	c.CodeBool(&m.Reject)
+	codec.CodeInt(c, &m.RejectHint)
+	c.CodeBytes(&m.Context)
+	codec.CodeList(c, &m.Entries, (*raftEntry).Code)
+	c.CodeBool(&m.IsNearFull)
+	codec.CodeInt(c, &m.SenderCommit)
+	if c.HasVersion(codec.Version3) {
+		codec.CodeInt(c, &m.LogChecksum)
+	}
+}
+
+// GetKind implements wire.Message.
+func (*raftMessage) GetKind() wire.Kind { return 40 }
+
+type raftEntry struct {
+	Term  uint64
+	Index uint64
+	Type  int32
+	Data  []byte
+}
+
+// Code implements codec.Coder.
+func (m *raftEntry) Code(c *codec.Codec) {
+	codec.CodeInt(c, &m.Term)
+	codec.CodeInt(c, &m.Index)
+	codec.CodeInt(c, &m.Type)
+	c.CodeBytes(&m.Data)
+}
+
+func newRaftMessage(header peerHeader, message *raftpb.Message) *raftMessage {
+	result := &raftMessage{
+		peerHeader: header, Type: int32(message.GetType()), LogTerm: message.GetLogTerm(), Index: message.GetIndex(),
+		Commit: message.GetCommit(), Reject: message.GetReject(), RejectHint: message.GetRejectHint(), Context: message.Context,
+	}
+	for _, entry := range message.Entries {
+		result.Entries = append(result.Entries, raftEntry{entry.GetTerm(), entry.GetIndex(), int32(entry.GetType()), entry.Data})
+	}
+	return result
+}
+
+func (m *raftMessage) convertToProtobuf() *raftpb.Message {
+	message := &raftpb.Message{
+		Type: (*raftpb.MessageType)(&m.Type), From: (*uint64)(&m.From), To: (*uint64)(&m.To), Term: &m.Term,
+		LogTerm: &m.LogTerm, Index: &m.Index, Commit: &m.Commit, Reject: &m.Reject, RejectHint: &m.RejectHint, Context: m.Context,
+	}
+	for index := range m.Entries {
+		entry := &m.Entries[index]
+		message.Entries = append(message.Entries, &raftpb.Entry{
+			Term: &entry.Term, Index: &entry.Index, Type: (*raftpb.EntryType)(&entry.Type), Data: entry.Data,
+		})
+	}
+	return message
+}
+
+// confirmMessage asks a voter whether it has seen a term above Term, or answers that it has not.
+type confirmMessage struct {
+	peerHeader
+	Number  uint64
+	IsReply bool
+}
+
+// Code implements codec.Coder.
+func (m *confirmMessage) Code(c *codec.Codec) {
+	m.peerHeader.Code(c)
+	codec.CodeInt(c, &m.Number)
+	c.CodeBool(&m.IsReply)
+}
+
+// GetKind implements wire.Message.
+func (*confirmMessage) GetKind() wire.Kind { return 41 }
+
+// chunkRequest asks for the keys from Cursor on. The leader of Term opens a snapshot for a new
+// Transfer with an empty Cursor.
+type chunkRequest struct {
+	peerHeader
+	Transfer uint64
+	Cursor   []byte
+}
+
+// Code implements codec.Coder.
+func (m *chunkRequest) Code(c *codec.Codec) {
+	m.peerHeader.Code(c)
+	codec.CodeInt(c, &m.Transfer)
+	c.CodeBytes(&m.Cursor)
+}
+
+// GetKind implements wire.Message.
+func (*chunkRequest) GetKind() wire.Kind { return 45 }
+
+// chunkReply holds a Pebble batch. NextCursor is empty after the last chunk.
+type chunkReply struct {
+	IsRefused  bool
+	Batch      []byte
+	NextCursor []byte
+	// Checksum is that of Batch, and Lineage that of the source. Both are zero before format version 4.
+	Checksum uint32
+	Lineage  lineage
+}
+
+// Code implements codec.Coder.
+func (m *chunkReply) Code(c *codec.Codec) {
+	c.CodeBool(&m.IsRefused)
+	c.CodeBytes(&m.Batch)
+	c.CodeBytes(&m.NextCursor)
+	if c.HasVersion(codec.Version4) {
+		codec.CodeInt(c, &m.Checksum)
+		m.Lineage.Code(c)
+	}
+}
+
+// GetKind implements wire.Message.
+func (*chunkReply) GetKind() wire.Kind { return 46 }
+
+// MarkBulk implements wire.BulkMessage.
+func (*chunkReply) MarkBulk() {}
+
+func init() {
+	wire.Register[raftMessage]()
+	wire.Register[confirmMessage]()
+	wire.Register[chunkRequest]()
+	wire.Register[chunkReply]()
+}

@@ -1,0 +1,128 @@
+package raftgroup
+
+import (
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/storage/engine"
+	"github.com/rovana-cloud/kshard/internal/storage/wal"
+)
+
+const offlineWriteBufferBytes = 64 << 20
+
+// OfflineStore is the disk of a stopped node. Its changes take effect together, in Commit. They do not raise
+// the disk's sequence number, so that number tells whether the node has run.
+type OfflineStore struct {
+	// host has no running loop. Its writer only collects the changes.
+	host *Host
+}
+
+// OpenOfflineStore opens the store of node, and gives an empty directory its disk identity.
+func OpenOfflineStore(node domain.NodeID, random *rand.Rand, options Options) (*OfflineStore, error) {
+	h := &Host{loop: eventloop.New(node, nil, random, slog.Default()), options: options, buffers: engine.NewPool(offlineWriteBufferBytes)}
+	h.loop.RaiseActiveVersion(codec.MaxVersion)
+	h.writer.host, h.writer.scheduleWrite = h, func() {}
+	if err := h.loadStore(); err != nil {
+		return nil, err
+	}
+	s := &OfflineStore{host: h}
+	if s.GetValue(diskKey) != nil {
+		return s, nil
+	}
+	s.SetValue(diskKey, codec.Append(nil, &diskRecord{Format: diskFormatVersion, Node: node, Disk: h.witness.own.Disk}))
+	if err := s.Commit(); err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	return s, nil
+}
+
+// Close discards the changes since the last Commit.
+func (s *OfflineStore) Close() error { return s.host.log.Close() }
+
+// GetDisk returns the disk's identity and sequence number.
+func (s *OfflineStore) GetDisk() (domain.DiskID, uint64) {
+	return s.host.witness.own.Disk, s.host.witness.own.Sequence
+}
+
+// GetValue returns a committed node-level record, or nil.
+func (s *OfflineStore) GetValue(key string) []byte { return s.host.GetValue(key) }
+
+// SetValue changes a node-level record.
+func (s *OfflineStore) SetValue(key string, value []byte) { s.host.writer.addValue(key, value) }
+
+// ListRecoveries returns the recoveries that the node has learned of.
+func (s *OfflineStore) ListRecoveries() ([]cluster.Recovery, error) { return s.host.readRecoveries() }
+
+// RetainQuarantines leaves the deletion of the existing quarantines to the operator.
+func (s *OfflineStore) RetainQuarantines() { s.host.retainQuarantines() }
+
+// VisitReplicas passes visit the state of each replica at the end of its log. machine is nil if the replica is
+// damaged. hasLearner reports a learner or a joint configuration.
+func (s *OfflineStore) VisitReplicas(visit func(shard domain.ShardID, log wire.ReplicaLog, hasLearner bool, machine DetachedMachine)) error {
+	h := s.host
+	for _, record := range h.manifest.Replicas {
+		copied := &database{record: record}
+		copied.record.Generation++
+		var machine DetachedMachine
+		err := h.copyReplica(record, copied, func(applied DetachedMachine) error {
+			machine = applied
+			return nil
+		})
+		if err == nil {
+			visit(record.Shard, h.describeLog(record.ID, copied.flushed.Voters), len(copied.flushed.Learners) > 0 || copied.flushed.Successor != 0, machine)
+		} else if isDamage(err) {
+			visit(record.Shard, wire.ReplicaLog{ID: record.ID}, false, nil)
+			err = nil
+		}
+		if err := errors.Join(err, h.options.FS.RemoveAll(h.getStorePath(copied.record.getDirectoryName()))); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// GetCatalogVersion returns the newest catalog version that has changed the disk's replicas.
+func (s *OfflineStore) GetCatalogVersion() uint64 { return s.host.manifest.CatalogVersion }
+
+// SetCatalogVersion makes the node ignore the replicas that older catalog versions assign to it.
+func (s *OfflineStore) SetCatalogVersion(version uint64) {
+	s.host.manifest.CatalogVersion = version
+	s.SetValue(manifestKey, codec.Append(nil, &s.host.manifest))
+}
+
+// RemoveReplica removes the replica of shard, if there is one. The next start deletes its files.
+func (s *OfflineStore) RemoveReplica(shard domain.ShardID) {
+	if record := s.host.manifest.findReplica(shard); record != nil {
+		s.host.writer.addUpdate(wal.Update{Replica: record.ID, Remove: true})
+		s.host.recordReplica(replicaRecord{Shard: shard})
+	}
+}
+
+// FoundReplica creates a founding replica whose machine has adopted seed. No replica of the disk may have the ID id.
+func (s *OfflineStore) FoundReplica(shard domain.ShardID, id domain.ReplicaID, founders []domain.ReplicaID, seed []byte) error {
+	h := s.host
+	created, err := h.createDatabase(replicaRecord{Shard: shard, ID: id}, appliedState{Index: 1, Term: 1, Voters: founders}, nil)
+	if err != nil {
+		return err
+	}
+	machine, err := h.options.OpenDetachedMachine(shard, created.db, nil)
+	if err == nil {
+		err = machine.AdoptSeed(seed)
+	}
+	h.recordReplica(created.record)
+	h.writer.addUpdate(created.buildFirstUpdate())
+	return errors.Join(err, created.db.Flush(), created.db.Close())
+}
+
+// Commit writes all changes atomically.
+func (s *OfflineStore) Commit() error {
+	batch := s.host.writer.pending
+	s.host.writer.pending = wal.Batch{}
+	return s.host.log.Write(batch)
+}

@@ -1,0 +1,140 @@
+package raftgroup
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+)
+
+func (h *Host) registerPeerHandlers() {
+	eventloop.Handle(h.loop, h.handleDeletionQuery)
+	eventloop.Handle(h.loop, func(_ eventloop.Caller, message *raftMessage) {
+		if group := h.acceptPeerMessage(&message.peerHeader); group == nil {
+			h.offerRebuildSource(message)
+		} else if group.checkVoteGuard(message) {
+			group.receiveRaftMessage(message)
+		}
+	})
+	eventloop.Handle(h.loop, func(_ eventloop.Caller, message *confirmMessage) {
+		if group := h.acceptPeerMessage(&message.peerHeader); group != nil && group.getVoteGuard().allowsTerm(message.Term) {
+			group.receiveConfirmation(message)
+		}
+	})
+	eventloop.Handle(h.loop, func(caller eventloop.Caller, request *chunkRequest) {
+		if group := h.acceptPeerMessage(&request.peerHeader); group != nil {
+			group.serveChunk(caller, request)
+		} else {
+			h.loop.Reply(caller, &chunkReply{IsRefused: true})
+		}
+	})
+}
+
+// acceptPeerMessage returns the addressed replica, or nil if the message must be dropped.
+func (h *Host) acceptPeerMessage(header *peerHeader) *Group {
+	if !h.witness.acceptMark(header.From.GetNode(), header.Mark) {
+		return nil
+	}
+	group := h.FindGroup(header.Shard)
+	if group == nil || group.ID != header.To || group.isStopped || group.isForked {
+		return nil
+	}
+	sender := group.getPeer(header.From)
+	sender.contactTime, sender.disk = h.loop.GetTime(), header.Mark.Disk
+	return group
+}
+
+func (g *Group) getPeer(id domain.ReplicaID) *peer {
+	known := g.peers[id]
+	if known == nil {
+		known = &peer{}
+		g.peers[id] = known
+	}
+	return known
+}
+
+func (g *Group) isPeerActive(id domain.ReplicaID) bool {
+	contactTime := g.getPeer(id).contactTime
+	return id == g.ID || (contactTime != 0 && g.loop.GetTime()-contactTime < leaderTimeout)
+}
+
+func (g *Group) newPeerHeader(to domain.ReplicaID, term uint64) peerHeader {
+	return peerHeader{Shard: g.Shard, From: g.ID, To: to, Term: term, Mark: g.host.witness.own}
+}
+
+// sendRaftMessage is the only way out for a Raft message, whether raft has created it or not.
+func (g *Group) sendRaftMessage(message *raftpb.Message) {
+	if g.deferUntilTermIsDurable(message) {
+		return
+	}
+	to := domain.ReplicaID(message.GetTo())
+	if message.GetType() == raftpb.MsgSnap {
+		g.offerSnapshot(to)
+	}
+	if message.GetType() != raftpb.MsgApp || !g.holdAppend(message) {
+		g.transmitRaftMessage(to, message)
+	}
+}
+
+func (g *Group) transmitRaftMessage(to domain.ReplicaID, message *raftpb.Message) {
+	if !g.host.isVerified {
+		return
+	}
+	encoded := newRaftMessage(g.newPeerHeader(to, message.GetTerm()), message)
+	encoded.IsNearFull, encoded.SenderCommit = g.host.IsNearFull(), g.hardState.GetCommit()
+	if message.GetType() == raftpb.MsgApp && g.getPeer(to).matchedTerm != message.GetTerm() {
+		encoded.LogChecksum = g.readEntryChecksum(encoded.Index, encoded.LogTerm)
+	}
+	g.reportToObserver(message)
+	g.loop.Notify(to.GetNode(), encoded)
+}
+
+func (g *Group) receiveRaftMessage(message *raftMessage) {
+	g.getPeer(message.From).isNearFull = message.IsNearFull
+	g.peerCommitIndex = max(g.peerCommitIndex, message.SenderCommit)
+	switch raftpb.MessageType(message.Type) {
+	case raftpb.MsgHeartbeat:
+		// A leader sends a commit index only up to what this replica has acknowledged.
+		if _, lastIndex := g.host.log.GetBounds(g.ID); message.Commit > lastIndex {
+			g.host.reportDamage(fmt.Errorf("log of shard %d ends at %d, but its leader has an acknowledgement of %d", g.Shard, lastIndex, message.Commit))
+			return
+		}
+		fallthrough
+	case raftpb.MsgApp:
+		if message.Term >= g.GetTerm() {
+			g.leaderContactTime = g.loop.GetTime()
+		}
+	case raftpb.MsgSnap:
+		g.startFetch(message.From, message.Term)
+		return
+	case raftpb.MsgTransferLeader:
+		// Raft itself would stop proposing for a follower that is far behind.
+		if g.isRaftLeader && message.Term == g.GetTerm() {
+			g.continueHandover(message.From.GetNode())
+		}
+		return
+	case raftpb.MsgTimeoutNow:
+		if g.host.isDraining {
+			return
+		}
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp, raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgPreVote, raftpb.MsgPreVoteResp:
+	default:
+		// Raft would forward proposals and read indexes to a leader other than the one that asked.
+		return
+	}
+	if g.checkHistory(message) {
+		g.step(message.convertToProtobuf())
+	}
+}
+
+// IsNearFull reports whether fewer than a majority of the voters have free disk space.
+func (g *Group) IsNearFull() bool {
+	g.getPeer(g.ID).isNearFull = g.host.IsNearFull()
+	return !g.hasQuorum(func(id domain.ReplicaID) bool { return !g.getPeer(id).isNearFull })
+}
+
+func (g *Group) hasQuorum(isCounted func(domain.ReplicaID) bool) bool {
+	return g.applied.hasMajorityWithout(g.applied.Predecessor, isCounted) && (g.applied.Successor == 0 || g.applied.hasMajorityWithout(g.applied.Successor, isCounted))
+}

@@ -1,0 +1,62 @@
+package raftgroup
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+)
+
+// A comparison can be wrong, so a database that differs from its peers may be the last good copy. Only
+// an operator deletes the directories that this file creates.
+
+// disputedPrefix, followed by the name of a database's directory, names a checkpoint of that database.
+const disputedPrefix = "disputed-"
+
+// moveDivergedDatabase gives a diverged database an unused name. A restart would open it without an
+// error under its old name.
+func (h *Host) moveDivergedDatabase(task *eventloop.Task, record replicaRecord) {
+	h.waitForRetiredDatabases(task, record.ID)
+	var err error
+	task.RunInBackground(func() {
+		var usedNames []string
+		if usedNames, err = h.listNames(h.getStorePath(""), divergedPrefix); err != nil {
+			return
+		}
+		name := fmt.Sprint(divergedPrefix, record.Shard)
+		for number := 2; slices.Contains(usedNames, name); number++ {
+			name = fmt.Sprint(divergedPrefix, record.Shard, "-", number)
+		}
+		err = errors.Join(h.options.FS.Rename(h.getStorePath(record.getDirectoryName()), h.getStorePath(name)), h.syncDirectory(h.getStorePath("")))
+	})
+	if err != nil {
+		h.reportError(err)
+	}
+}
+
+// checkpointDisputedDatabase links the files of d into another directory, unless that exists. A snapshot or
+// a membership change may delete d before an operator has settled the dispute. It runs in the background.
+func (h *Host) checkpointDisputedDatabase(d *database) error {
+	fs, path := h.options.FS, h.getStorePath(disputedPrefix+d.record.getDirectoryName())
+	if _, err := fs.Stat(path); err == nil {
+		return nil
+	}
+	partialPath := path + ".partial"
+	if err := errors.Join(d.db.Flush(), fs.RemoveAll(partialPath), d.db.GetPebble().Checkpoint(partialPath)); err != nil {
+		return err
+	}
+	return errors.Join(fs.Rename(partialPath, path), h.syncDirectory(h.getStorePath("")))
+}
+
+// IsDisputed reports whether the replica differs from another one, and no comparison has shown which is right.
+func (g *Group) IsDisputed() bool { return g.host.alarms.isActive(g.Shard, cluster.AlarmNoMajority) }
+
+// wouldRemoveDisputedVoter reports whether a change to voters would replace a party to a dispute with a copy of
+// the leader, although the group needs no repair.
+func (g *Group) wouldRemoveDisputedVoter(voters []domain.ReplicaID) bool {
+	return g.IsDisputed() && g.applied.Predecessor == 0 && g.areAllVotersActive() && len(g.applied.Voters) >= len(voters) &&
+		slices.ContainsFunc(g.applied.Voters, func(id domain.ReplicaID) bool { return !slices.Contains(voters, id) })
+}

@@ -1,0 +1,270 @@
+package raftgroup
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/storage/engine"
+)
+
+const (
+	recordRequestTimeout = 2 * time.Second
+	repairRetryInterval  = time.Second
+	// maxAlteredRecordCount bounds the records that wait for a repair. A later read or scrub reports the others again.
+	maxAlteredRecordCount = 1 << 14
+)
+
+// RecordRepairer replaces single records of a replica that fail their own checksum with those of a peer.
+// That checksum identifies the right record, so one peer suffices. The replica keeps running meanwhile:
+// if all replicas hold the same altered record, only that record is lost, and not the group.
+//
+// ReportRecord is safe on any goroutine. Everything else belongs to the event loop.
+type RecordRepairer struct {
+	group        *Group
+	database     *database
+	verifyRecord func(key, value []byte) error
+	isRunning    bool
+	// isFlushDue is true from a repair until the flush that makes it durable.
+	isFlushDue bool
+
+	mutex sync.Mutex
+	// statesByKey has each reported record until it is intact or deleted.
+	statesByKey map[string]repairState
+}
+
+type repairState int
+
+const (
+	repairPending repairState = iota
+	// repairImpossible means that every member answered the last attempt, and none had the intact record.
+	repairImpossible
+	repairFinished
+)
+
+// NewRecordRepairer may only be called by Options.NewMachine. Snapshots and comparisons then pass each
+// record to verifyRecord, which runs on any goroutine. A record that it can reject must never be rewritten
+// with another value.
+func (g *Group) NewRecordRepairer(verifyRecord func(key, value []byte) error) *RecordRepairer {
+	g.database.repairer = &RecordRepairer{group: g, database: g.database, verifyRecord: verifyRecord, statesByKey: map[string]repairState{}}
+	return g.database.repairer
+}
+
+// ReportRecord schedules the verification and repair of the record with key.
+func (r *RecordRepairer) ReportRecord(key []byte) { r.addKey(key) }
+
+func (r *RecordRepairer) addKey(key []byte) repairState {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	state, isKnown := r.statesByKey[string(key)]
+	if !isKnown && len(r.statesByKey) < maxAlteredRecordCount {
+		r.statesByKey[string(key)] = repairPending
+	}
+	return state
+}
+
+func (r *RecordRepairer) listKeys() []string {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.Sorted(maps.Keys(r.statesByKey))
+}
+
+func (r *RecordRepairer) setState(key string, state repairState) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.statesByKey[key] = state; state == repairFinished {
+		delete(r.statesByKey, key)
+	}
+}
+
+// StartRepairs begins to repair the reported records. The machine calls it periodically.
+func (r *RecordRepairer) StartRepairs() {
+	if r.isRunning || len(r.listKeys()) == 0 {
+		return
+	}
+	r.isRunning = true
+	r.group.loop.StartTask(func(task *eventloop.Task) {
+		h, d := r.group.host, r.database
+		for keys := r.listKeys(); len(keys) > 0 && !d.isRetired(); keys = r.listKeys() {
+			hasFailed := false
+			for _, key := range keys {
+				state := r.repairRecord(task, []byte(key))
+				r.setState(key, state)
+				hasFailed = hasFailed || state != repairFinished
+			}
+			if r.isFlushDue {
+				r.isFlushDue = !h.awaitDatabase(task, d, d.db.Flush)
+			}
+			if hasFailed {
+				task.Sleep(repairRetryInterval)
+			}
+		}
+		h.alarms.resolveAlarms(r.group.Shard, cluster.AlarmAlteredValue)
+		r.isRunning = false
+	})
+}
+
+func (r *RecordRepairer) repairRecord(task *eventloop.Task, key []byte) repairState {
+	d := r.database
+	var alteration error
+	inspectRecord := func() error {
+		value, err := engine.ReadValue(d.db, key)
+		if alteration = nil; value != nil {
+			alteration = r.verifyRecord(key, value)
+		}
+		return err
+	}
+	if !r.runBetweenEntries(task, inspectRecord) {
+		return repairPending
+	}
+	if alteration == nil {
+		return repairFinished // Only a copy in memory was altered, or the report is outdated.
+	}
+	r.raiseAlarm(alteration.Error())
+	fetched := r.fetchRecord(task, key)
+	replaceRecord := func() error {
+		// An entry may have deleted the record meanwhile.
+		if err := inspectRecord(); err != nil || alteration == nil {
+			return err
+		}
+		r.isFlushDue = true
+		return d.db.Set(key, fetched.intactValue)
+	}
+	switch {
+	case fetched.intactValue != nil:
+		if r.runBetweenEntries(task, replaceRecord) {
+			return repairFinished
+		}
+	case fetched.isAbsent:
+		// The key is what was altered, so the right record is missing too, and only a rebuild restores it.
+		d.recordDamage(fmt.Errorf("%w, which lacks a record: %w", errDiverged, alteration))
+	case fetched.hasAllReplies:
+		return repairImpossible
+	}
+	return repairPending
+}
+
+// raiseAlarm logs only the start of the alarm, since a repair that fails is repeated.
+func (r *RecordRepairer) raiseAlarm(description string) {
+	g := r.group
+	if !g.host.alarms.isActive(g.Shard, cluster.AlarmAlteredValue) {
+		g.loop.Logger.Error("a value is altered; it will be fetched from another replica", "shard", g.Shard, "error", description)
+	}
+	g.host.alarms.raiseAlarm(g.Shard, cluster.AlarmAlteredValue, description)
+}
+
+// runBetweenEntries runs work in the background while no entry is being applied, and reports whether it succeeded.
+func (r *RecordRepairer) runBetweenEntries(task *eventloop.Task, work func() error) bool {
+	g := r.group
+	if r.database.isRetired() {
+		return false
+	}
+	r.database.isApplyPaused = true
+	defer func() {
+		r.database.isApplyPaused = false
+		g.startApply()
+	}()
+	for g.isApplying && !r.database.isRetired() {
+		task.Sleep(time.Millisecond)
+	}
+	return g.host.awaitDatabase(task, r.database, work)
+}
+
+type recordFetchResult struct {
+	intactValue []byte
+	// isAbsent means that a majority has applied as many entries as this replica, and has no such record.
+	isAbsent      bool
+	hasAllReplies bool
+}
+
+// fetchRecord asks all members for the record with key, and returns at the first intact value.
+func (r *RecordRepairer) fetchRecord(task *eventloop.Task, key []byte) recordFetchResult {
+	g := r.group
+	if !g.loop.IsVersionActive(codec.Version4) {
+		return recordFetchResult{}
+	}
+	members, appliedIndex, lacksRecord := g.applied.listMembers(), g.applied.Index, map[domain.ReplicaID]bool{}
+	result := recordFetchResult{hasAllReplies: true}
+	var replies eventloop.Signal
+	for _, member := range members {
+		g.loop.Call(member.GetNode(), &recordRequest{peerHeader: g.newPeerHeader(member, 0), Key: key}, recordRequestTimeout, func(message wire.Message, _ error) {
+			reply, ok := message.(*recordReply)
+			lacksRecord[member], result.hasAllReplies = ok && reply.Value == nil && reply.AppliedIndex >= appliedIndex, ok && result.hasAllReplies
+			if ok && reply.Value != nil && r.verifyRecord(key, reply.Value) == nil {
+				result.intactValue = reply.Value
+			}
+			replies.Broadcast()
+		})
+	}
+	for result.intactValue == nil && len(lacksRecord) < len(members) {
+		replies.Wait(task, recordRequestTimeout)
+	}
+	result.isAbsent = g.hasQuorum(func(id domain.ReplicaID) bool { return lacksRecord[id] })
+	return result
+}
+
+func (h *Host) handleRecordRequest(caller eventloop.Caller, request *recordRequest) {
+	g := h.acceptPeerMessage(&request.peerHeader)
+	if !h.isVerified {
+		return // The disk may hold the record.
+	} else if g == nil || len(request.Key) == 0 {
+		h.loop.Reply(caller, &recordReply{})
+		return
+	}
+	reply, db := &recordReply{AppliedIndex: g.applied.Index}, g.database.db
+	g.RunInBackground(func() (err error) {
+		reply.Value, err = engine.ReadValue(db, request.Key)
+		return err
+	}, func(err error) {
+		if err == nil {
+			h.loop.Reply(caller, reply)
+		}
+	})
+}
+
+// recordRequest asks for one record of the recipient's database.
+type recordRequest struct {
+	peerHeader
+	Key []byte
+}
+
+// Code implements codec.Coder.
+func (m *recordRequest) Code(c *codec.Codec) {
+	c.RequireVersion(codec.Version4, true)
+	m.peerHeader.Code(c)
+	c.CodeBytes(&m.Key)
+}
+
+// GetKind implements wire.Message.
+func (*recordRequest) GetKind() wire.Kind { return 56 }
+
+// recordReply has the record as of AppliedIndex or a later entry. Value is nil if the record is absent.
+type recordReply struct {
+	Value        []byte
+	AppliedIndex uint64
+}
+
+// Code implements codec.Coder.
+func (m *recordReply) Code(c *codec.Codec) {
+	c.RequireVersion(codec.Version4, true)
+	c.CodeBytes(&m.Value)
+	codec.CodeInt(c, &m.AppliedIndex)
+}
+
+// GetKind implements wire.Message.
+func (*recordReply) GetKind() wire.Kind { return 57 }
+
+// MarkBulk implements wire.BulkMessage.
+func (*recordReply) MarkBulk() {}
+
+func init() {
+	wire.Register[recordRequest]()
+	wire.Register[recordReply]()
+}

@@ -1,0 +1,72 @@
+package raftgroup
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/storage/engine"
+)
+
+const successorShard = testShard + 1
+
+func (testMachine) AdoptSeed([]byte) error { return nil }
+
+// recoverWithPowerLoss replaces a group of one replica, and cuts the power after eventCount events. It checks
+// that the group's last entry is in the successor or else preserved, and reports whether the recovery had ended before.
+func recoverWithPowerLoss(t *testing.T, isSource bool, eventCount int) (hadEnded bool) {
+	c := startCluster(t, 1, Options{OpenDetachedMachine: func(domain.ShardID, *engine.DB, []byte) (DetachedMachine, error) { return testMachine{}, nil }})
+	node, _ := c.waitForLeader(c.nodes)
+	key, founder := fmt.Appendf(nil, "%010d", c.commitEntry(node, []byte("last"))), domain.NewReplicaID(2, node.id)
+	state := &cluster.State{
+		Version: 1, Recoveries: []cluster.Recovery{{Shard: testShard, Successor: successorShard}},
+		Shards: []cluster.Shard{{ID: successorShard, Replicas: []cluster.Replica{{ID: founder, Disk: node.host.GetDisk()}}, Founders: []domain.ReplicaID{founder}}},
+	}
+	if isSource {
+		state.Recoveries[0].Source = c.founders[0]
+	}
+	hasEnded := func() bool {
+		group := node.host.FindGroup(successorShard)
+		names, _ := node.host.listNames(node.host.getStorePath(""), replicaPrefix)
+		return group != nil && group.IsLeader() && len(node.host.manifest.Replicas) == 1 && len(names) == 1
+	}
+	node.Run(func() { node.host.Reconcile(state) })
+	require.Nil(t, node.getGroup(), "a replaced replica must stop at once")
+	c.waitUntil("the power loss is due", func() bool {
+		eventCount--
+		return eventCount < 0
+	})
+	hadEnded = hasEnded()
+	require.NoError(t, c.restartNode(node, node.copyDisk()))
+	node.Run(func() { node.host.Reconcile(state) })
+	c.waitUntil("the recovery has ended", hasEnded)
+
+	db := node.host.FindGroup(successorShard).database.db
+	forks, err := node.host.listNames(testDirectory, forkPrefix)
+	require.NoError(t, err)
+	require.Equal(t, isSource, len(forks) == 0)
+	if !isSource {
+		db, err = engine.Open(testDirectory+"/"+forks[0], &pebble.Options{FS: node.disk, ReadOnly: true, Logger: pebbleLogger{node.Loop.Logger}}, engine.NewPool(0))
+		require.NoError(t, err)
+		defer func() { require.NoError(t, db.Close()) }()
+	}
+	value, err := engine.ReadValue(db, key)
+	require.NoError(t, err)
+	require.Equal(t, "last", string(value))
+	return hadEnded
+}
+
+func TestRecoverySurvivesAPowerLossAtEveryStep(t *testing.T) {
+	for _, isSource := range []bool{true, false} {
+		eventCount := 0
+		for !recoverWithPowerLoss(t, isSource, eventCount) {
+			eventCount++
+		}
+		require.Positive(t, eventCount)
+		t.Logf("is_source %t: %d steps", isSource, eventCount)
+	}
+}

@@ -1,0 +1,177 @@
+package raftgroup
+
+import (
+	"errors"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
+
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
+	"github.com/rovana-cloud/kshard/internal/storage/wal"
+)
+
+const (
+	defaultScrubInterval = 30 * time.Second
+	scrubBytesPerSecond  = 32 << 20
+	// scrubDelayFactor limits the passes to a tenth of the time, and the comparisons to another.
+	scrubDelayFactor = 10
+	checkpointName   = "scrub-checkpoint"
+)
+
+// scrubber reads all files of the node, one pass after another, so that damage is repaired while
+// the other replicas are intact. journal/damage.md has its cost.
+type scrubber struct {
+	host *Host
+	// task runs from the verification of the disk until its replicas stop.
+	task *eventloop.Task
+	// readBudget paces the passes together with the checksums of all replicas.
+	readBudget flowcontrol.TokenBucket
+	statistics ScrubStatistics
+}
+
+// ScrubStatistics count from the start of the process.
+type ScrubStatistics struct {
+	PassCount, ByteCount uint64
+	// ComparisonCount is the number of checksums of local replicas that a comparison has confirmed.
+	ComparisonCount uint64
+}
+
+func (s *scrubber) runPasses(task *eventloop.Task) {
+	h := s.host
+	task.Sleep(h.options.ScrubInterval / scrubDelayFactor)
+	var nextComparisonTime time.Duration
+	for {
+		startTime, startByteCount := h.loop.GetTime(), s.statistics.ByteCount
+		getNextTime := func(costFactor float64) time.Duration {
+			seconds := scrubDelayFactor * costFactor * float64(s.statistics.ByteCount-startByteCount) / scrubBytesPerSecond
+			return startTime + max(h.options.ScrubInterval, time.Duration(seconds*float64(time.Second)))
+		}
+		shouldCompare := startTime >= nextComparisonTime
+		for _, group := range h.groups {
+			if s.verifyDatabase(task, group.database) && (shouldCompare || group.IsDisputed()) {
+				group.requestComparison()
+			}
+		}
+		if shouldCompare {
+			nextComparisonTime = getNextTime(checksumCostFactor)
+		}
+		s.verifyLog(task)
+		s.statistics.PassCount++
+		task.Sleep(getNextTime(1) - h.loop.GetTime())
+	}
+}
+
+// chargeBytes suspends task for the time that a read of byteCount bytes may take.
+func (s *scrubber) chargeBytes(task *eventloop.Task, byteCount int) {
+	s.readBudget.Refill(s.host.loop.GetTime(), scrubBytesPerSecond)
+	s.readBudget.Take(float64(byteCount))
+	task.Sleep(s.readBudget.GetDelay(scrubBytesPerSecond))
+}
+
+// verifyDatabase reports whether d is intact and still in use.
+func (s *scrubber) verifyDatabase(task *eventloop.Task, d *database) bool {
+	h, fs := s.host, s.host.options.FS
+	directory := h.getStorePath(d.record.getDirectoryName())
+	var names []string
+	if !h.awaitDatabase(task, d, func() (err error) {
+		names, err = h.listLiveFiles(d.db.GetPebble(), directory)
+		return err
+	}) {
+		return false
+	}
+	for _, name := range names {
+		path := fs.PathJoin(directory, name)
+		file := scrubbedFile{host: h, database: d, path: path}
+		for isComplete := !strings.HasSuffix(name, tableSuffix) && !strings.HasSuffix(name, blobSuffix); !isComplete; isComplete = len(file.blocks) == 0 {
+			if !h.awaitDatabase(task, d, file.verifyNextBlocks) {
+				return false
+			}
+			s.statistics.ByteCount += uint64(file.byteCount)
+			s.chargeBytes(task, file.byteCount)
+		}
+	}
+	return true
+}
+
+// listLiveFiles returns the files that db depends on, as opposed to the incomplete outputs of its
+// compactions. Only a checkpoint names them all. It also finds missing files and a damaged manifest.
+func (h *Host) listLiveFiles(db *pebble.DB, directory string) (names []string, err error) {
+	path := h.getStorePath(checkpointName)
+	description, err := pebble.Peek(directory, h.options.FS)
+	if err == nil && (!description.Exists || description.FormatMajorVersion != db.FormatMajorVersion()) {
+		err = errors.New("a marker file is missing")
+	}
+	if err == nil {
+		err = errors.Join(h.options.FS.RemoveAll(path), db.Checkpoint(path))
+	}
+	if err != nil {
+		return nil, classifyReadError(directory, err)
+	}
+	names, err = h.listNames(path, "")
+	return names, errors.Join(err, h.options.FS.RemoveAll(path))
+}
+
+// scrubbedFile is the progress in one table or blob file.
+type scrubbedFile struct {
+	host     *Host
+	database *database
+	path     string
+	// blocks remain to be verified, and byteCount is the size of the last read.
+	blocks    []block.Handle
+	byteCount int
+}
+
+func (f *scrubbedFile) verifyNextBlocks() (err error) {
+	fs := f.host.options.FS
+	if f.blocks == nil && strings.HasSuffix(f.path, blobSuffix) {
+		f.blocks, err = listBlobBlocks(fs, f.path)
+	} else if f.blocks == nil {
+		f.blocks, err = listTableBlocks(fs, f.path, f.database.options.MakeReaderOptions())
+	}
+	if err == nil && len(f.blocks) > 0 {
+		f.blocks, f.byteCount, err = verifyBlocks(fs, f.path, f.blocks)
+	}
+	if errors.Is(err, os.ErrNotExist) {
+		f.blocks = nil // A compaction has deleted the file, or else the next checkpoint misses it.
+	} else if err != nil {
+		return classifyReadError(f.path, err)
+	}
+	return nil
+}
+
+func (s *scrubber) verifyLog(task *eventloop.Task) {
+	h, log := s.host, s.host.log
+	var byteCount int
+	var err error
+	for sequence, last := log.GetSegmentRange(); sequence <= last && err == nil; sequence++ {
+		task.RunInBackground(func() { byteCount, err = log.VerifySegment(sequence) })
+		s.statistics.ByteCount += uint64(byteCount)
+		s.chargeBytes(task, byteCount)
+	}
+	// Archived segments may hold the last copy of entries that a damaged replica needs.
+	if err == nil && len(h.rebuilds) == 0 {
+		task.RunInBackground(func() { err = h.removeDirectories(h.getStorePath(logName), wal.ArchivePrefix, nil) })
+	}
+	if err != nil {
+		h.reportError(err)
+	}
+}
+
+// repairLog keeps the log writing until it has retired its damaged segments. truncateLog meanwhile
+// flushes the databases that depend on them.
+func (h *Host) repairLog() {
+	if damage := h.log.TakeDamage(); damage != nil {
+		h.loop.Logger.Error("a segment of the log is damaged; it will be retired", "error", damage)
+		h.alarms.raiseAlarm(0, cluster.AlarmDamagedLog, damage.Error())
+	}
+	if h.log.HasDamagedSegment() {
+		h.writer.advanceSequence()
+	} else {
+		h.alarms.resolveAlarms(0, cluster.AlarmDamagedLog)
+	}
+}

@@ -1,0 +1,72 @@
+package raftgroup
+
+import (
+	"bytes"
+	"errors"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/rovana-cloud/kshard/internal/storage/engine"
+)
+
+// stateView is a replica's state as of one applied entry. Snapshots and checksums see a state only
+// through it. Replicas that have applied the same entries yield the same records.
+type stateView struct {
+	snapshot *engine.Snapshot
+	repairer *RecordRepairer
+	// hasAlteredRecord is true once a visited record has failed its own checksum. hasRepairableRecord
+	// additionally requires that some member may still have the intact record.
+	hasAlteredRecord, hasRepairableRecord atomic.Bool
+}
+
+// openView is safe on any goroutine. The caller must keep d open until it closes the view.
+func (d *database) openView() *stateView {
+	return &stateView{snapshot: d.db.NewSnapshot(), repairer: d.repairer}
+}
+
+func (v *stateView) verifyRecord(key, value []byte) {
+	if v.repairer == nil || v.repairer.verifyRecord(key, value) == nil {
+		return
+	}
+	v.hasAlteredRecord.Store(true)
+	if v.repairer.addKey(key) != repairImpossible {
+		v.hasRepairableRecord.Store(true)
+	}
+}
+
+func (v *stateView) close() { _ = v.snapshot.Close() } // never fails
+
+// visitRecords passes about maxBytes of the records from cursor on to visit. nextCursor is empty
+// after the last record.
+//
+// That record is appliedKey. A copy passes through several flushes, and Pebble reopens at an earlier
+// one if the end of its manifest is damaged. That state must not claim the view's index.
+func (v *stateView) visitRecords(cursor []byte, maxBytes int, visit func(key, value []byte) error) (nextCursor []byte, err error) {
+	iterator, err := v.snapshot.NewIter(&pebble.IterOptions{LowerBound: cursor})
+	if err != nil {
+		return nil, err
+	}
+	for isValid := iterator.First(); isValid && err == nil; isValid = iterator.Next() {
+		if maxBytes <= 0 {
+			nextCursor = bytes.Clone(iterator.Key())
+			break
+		}
+		var value []byte
+		value, err = iterator.ValueAndErr()
+		if err == nil && !bytes.Equal(iterator.Key(), appliedKey) {
+			maxBytes -= len(iterator.Key()) + len(value)
+			v.verifyRecord(iterator.Key(), value)
+			err = visit(iterator.Key(), value)
+		}
+	}
+	err = errors.Join(err, iterator.Close())
+	if err != nil || len(nextCursor) > 0 {
+		return nextCursor, err
+	}
+	applied, err := engine.ReadValue(v.snapshot, appliedKey)
+	if err != nil {
+		return nil, err
+	}
+	return nil, visit(appliedKey, applied)
+}

@@ -1,0 +1,53 @@
+package raftgroup
+
+import (
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/measure"
+)
+
+// Statistics are the gauges and counters of a Host.
+type Statistics struct {
+	IsVerified, IsLowOnSpace, IsNearFull bool
+	DiskBytes, AvailableBytes            uint64
+	LogBytes                             int64
+	// LogWrites includes fdatasync. LogWriteAge is the duration so far of the current write.
+	LogWrites   measure.Histogram
+	LogWriteAge time.Duration
+	Groups      []GroupStatistics
+	Scrub       ScrubStatistics
+	Alarms      []cluster.Alarm
+}
+
+// GroupStatistics describe one replica.
+type GroupStatistics struct {
+	Shard                              domain.ShardID
+	IsLeader, HasLeader                bool
+	Term, AppliedIndex, UnappliedCount uint64
+}
+
+// GetStatistics returns the current gauges and counters.
+func (h *Host) GetStatistics() Statistics {
+	statistics := Statistics{
+		IsVerified: h.isVerified, IsLowOnSpace: h.IsLowOnSpace(), IsNearFull: h.IsNearFull(),
+		DiskBytes: h.usage.TotalBytes, AvailableBytes: h.usage.AvailBytes,
+		LogWrites: h.writer.durations, LogWriteAge: h.writer.getWriteAge(), Scrub: h.scrubber.statistics, Alarms: h.ListAlarms(),
+	}
+	if h.isVerified { // Otherwise the log may be closing.
+		statistics.LogBytes = h.log.GetSize()
+	}
+	for _, g := range h.listActiveGroups() {
+		statistics.Groups = append(statistics.Groups, GroupStatistics{
+			Shard: g.Shard, IsLeader: g.isLeader, HasLeader: g.leader != 0,
+			Term: g.GetTerm(), AppliedIndex: g.applied.Index, UnappliedCount: g.GetUnappliedCount(),
+		})
+	}
+	return statistics
+}
+
+// GetLogWrites returns Statistics.LogWrites and Statistics.LogWriteAge.
+func (h *Host) GetLogWrites() (finished measure.Histogram, currentAge time.Duration) {
+	return h.writer.durations, h.writer.getWriteAge()
+}

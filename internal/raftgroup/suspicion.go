@@ -1,0 +1,124 @@
+package raftgroup
+
+import (
+	"fmt"
+	"hash/crc32"
+	"slices"
+
+	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/storage/wal"
+)
+
+// suspicionKey holds a suspicionRecord.
+const suspicionKey = "replication/suspicion"
+
+// suspicionRecord lists what a disk may have lost and has not yet recovered from other nodes.
+type suspicionRecord struct {
+	// ID names the last start at which the disk was suspect, for Options.AcceptedCopyID.
+	ID string
+	// Replicas may lack votes or acknowledged entries. Each has a voteGuard.
+	Replicas []domain.ReplicaID
+	// LacksMarks is true while the node may lack marks that it has stored as a witness.
+	LacksMarks bool
+}
+
+// Code implements codec.Coder.
+func (m *suspicionRecord) Code(c *codec.Codec) {
+	c.RequireVersion(codec.Version4, true)
+	c.CodeString(&m.ID)
+	codec.CodeList(c, &m.Replicas, (*domain.ReplicaID).Code)
+	c.CodeBool(&m.LacksMarks)
+}
+
+// suspicion keeps the suspicionRecord of the open disk. A disk is suspect if it may lack writes that no
+// witness knows of: it is a copy, or its last log record was damaged.
+type suspicion struct {
+	suspicionRecord
+	// storeRecord adds the record to the next log write.
+	storeRecord func()
+	// isDiskSuspect is true if this start found a suspect disk, or replicas that an earlier start left suspect.
+	isDiskSuspect bool
+	guards        map[domain.ReplicaID]*voteGuard
+}
+
+// computeSuspicionID takes evidence that is the same at each start, until the disk check passes.
+func computeSuspicionID(evidence ...any) string {
+	return fmt.Sprintf("%08x", crc32.ChecksumIEEE(fmt.Append(nil, evidence...)))
+}
+
+// suspectDisk makes all replicas suspect.
+func (s *suspicion) suspectDisk(id string, replicas []replicaRecord) {
+	s.suspicionRecord = suspicionRecord{ID: id, LacksMarks: true}
+	for _, replica := range replicas {
+		s.Replicas = append(s.Replicas, replica.ID)
+	}
+	s.isDiskSuspect = true
+}
+
+// createGuards ends the opening of the disk. The operator's acceptedID lifts the suspicion that it names.
+func (s *suspicion) createGuards(acceptedID string) {
+	if s.ID != "" && s.ID == acceptedID {
+		s.suspicionRecord, s.isDiskSuspect = suspicionRecord{}, false
+	}
+	s.guards = map[domain.ReplicaID]*voteGuard{}
+	for _, id := range s.Replicas {
+		s.guards[id], s.isDiskSuspect = &voteGuard{}, true
+	}
+}
+
+func (s *suspicion) setLacksMarks(lacksMarks bool) {
+	s.LacksMarks = lacksMarks
+	s.storeRecord()
+}
+
+// noteCreatedReplica must precede the log write that creates the replica.
+func (s *suspicion) noteCreatedReplica(record replicaRecord, isFounder bool) {
+	if record.Shard == domain.CatalogShard {
+		// The node becomes a witness of every disk.
+		s.setLacksMarks(!isFounder)
+	}
+	if s.isDiskSuspect && !isFounder && s.guards[record.ID] == nil {
+		// The lost writes may include an earlier creation of this replica.
+		s.Replicas, s.guards[record.ID] = append(s.Replicas, record.ID), &voteGuard{}
+		s.storeRecord()
+	}
+}
+
+// clearReplica takes a replica that has caught up or has been deleted.
+func (s *suspicion) clearReplica(id domain.ReplicaID) {
+	if s.guards[id] != nil {
+		delete(s.guards, id)
+		s.Replicas = slices.DeleteFunc(s.Replicas, func(other domain.ReplicaID) bool { return other == id })
+		s.storeRecord()
+	}
+}
+
+// openSuspicion completes the stored record with the evidence against the disk that has just been opened.
+func (h *Host) openSuspicion(record diskRecord) error {
+	id, err := h.copyDetector.inspectMarkers(h.log.GetValue(markerKey), record.Sequence)
+	if h.log.GetValue(wal.LostTailKey) != nil {
+		id = computeSuspicionID(id, record)
+	}
+	if id != "" {
+		h.suspicion.suspectDisk(id, h.manifest.Replicas)
+	} else if h.log.GetValue(suspicionKey) == nil && h.log.GetValue(marksKey) == nil && len(h.manifest.Replicas) == 0 {
+		h.suspicion.LacksMarks = true // The disk may have been wiped.
+	}
+	h.suspicion.createGuards(h.options.AcceptedCopyID)
+	return err
+}
+
+// storeSuspicion implements suspicion.storeRecord. Format 3 lacks the record, so the whole store remains a
+// copy while any replica is suspect.
+func (h *Host) storeSuspicion() {
+	copyID := ""
+	if h.loop.IsVersionActive(codec.Version4) {
+		h.writer.addValue(suspicionKey, codec.Append(nil, &h.suspicion.suspicionRecord))
+	} else if len(h.suspicion.Replicas) > 0 {
+		copyID = h.suspicion.ID
+	}
+	if value := h.copyDetector.encodeRecord(copyID); value != nil {
+		h.writer.addValue(markerKey, value)
+	}
+}

@@ -1,0 +1,175 @@
+package raftgroup
+
+import (
+	"maps"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/storage/wal"
+)
+
+// voteGuard keeps a suspect replica from contradicting the votes and acknowledgements that it may have lost.
+//
+//  1. The replica accepts no message until it has the term and the log position of all other voters, or of
+//     a leader that a majority without it has confirmed. Their maximum bounds everything that it has lost.
+//  2. It then acts as if it had voted in that term and had a log up to that position.
+//  3. It has caught up once its own log implies both, and needs no guard any more.
+type voteGuard struct {
+	answered []domain.ReplicaID
+	// voters is the newest configuration among the answers, that of appliedIndex.
+	voters       []domain.ReplicaID
+	appliedIndex uint64
+	// term and last are the maximum of the answers. They are final once hasBounds is true.
+	term      uint64
+	last      wal.Position
+	hasBounds bool
+}
+
+// isAsRecent is Raft's order of logs.
+func isAsRecent(position, other wal.Position) bool {
+	return position.Term > other.Term || position.Term == other.Term && position.Index >= other.Index
+}
+
+func (v *voteGuard) addAnswer(from domain.ReplicaID, reply *positionReply) {
+	if v.hasBounds {
+		return
+	}
+	if reply.IsConfirmedLeader {
+		v.term, v.last, v.hasBounds = reply.Term, reply.Last, true
+		return
+	}
+	if !slices.Contains(v.answered, from) {
+		v.answered = append(v.answered, from)
+	}
+	if reply.AppliedIndex > v.appliedIndex {
+		v.appliedIndex, v.voters = reply.AppliedIndex, reply.Voters
+	}
+	if v.term = max(v.term, reply.Term); isAsRecent(reply.Last, v.last) {
+		v.last = reply.Last
+	}
+	v.hasBounds = len(v.voters) > 0 && len(v.listAbsentVoters()) == 0
+}
+
+func (v *voteGuard) listAbsentVoters() []domain.ReplicaID {
+	return slices.DeleteFunc(slices.Clone(v.voters), func(id domain.ReplicaID) bool { return slices.Contains(v.answered, id) })
+}
+
+// allowsTerm reports whether the replica may follow or confirm a leader of term. A nil guard allows all.
+func (v *voteGuard) allowsTerm(term uint64) bool { return v == nil || v.hasBounds && term >= v.term }
+
+// allowsMessage reports whether a replica whose log ends at own may receive message.
+func (v *voteGuard) allowsMessage(message *raftMessage, own wal.Position) bool {
+	candidate := own
+	switch raftpb.MessageType(message.Type) {
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		candidate = wal.Position{Index: message.Index, Term: message.LogTerm}
+	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
+		if message.Reject {
+			return v.allowsTerm(message.Term)
+		}
+	case raftpb.MsgTimeoutNow:
+		return false
+	default:
+		return v.allowsTerm(message.Term)
+	}
+	return v.hasBounds && message.Term > v.term && isAsRecent(candidate, v.last)
+}
+
+// isCaughtUp reports whether Raft itself enforces the bounds for a log that ends at own. With an entry of
+// v.term, it refuses every candidate of that term.
+func (v *voteGuard) isCaughtUp(own wal.Position) bool {
+	return v.hasBounds && own.Term >= v.term && isAsRecent(own, v.last)
+}
+
+// getVoteGuard returns nil unless the replica is suspect.
+func (g *Group) getVoteGuard() *voteGuard { return g.host.suspicion.guards[g.ID] }
+
+// checkVoteGuard reports whether the replica may receive message.
+func (g *Group) checkVoteGuard(message *raftMessage) bool {
+	guard := g.getVoteGuard()
+	if guard == nil {
+		return true
+	}
+	if !g.loop.IsVersionActive(codec.Version4) {
+		// Format 3 has no positionQuery. These messages have the same values, but may be delayed or from a deposed leader.
+		if kind := raftpb.MessageType(message.Type); kind == raftpb.MsgPreVote {
+			guard.addAnswer(message.From, &positionReply{Term: message.Term - 1, Last: wal.Position{Index: message.Index, Term: message.LogTerm}})
+		} else if kind == raftpb.MsgHeartbeat {
+			last := wal.Position{Index: message.SenderCommit, Term: message.Term}
+			guard.addAnswer(message.From, &positionReply{Term: message.Term, Last: last, IsConfirmedLeader: true})
+		}
+	}
+	// Raft refuses an earlier term itself, and its answer ends that term.
+	return message.Term < g.GetTerm() || guard.allowsMessage(message, g.getStoredPosition())
+}
+
+// advanceVoteGuard runs at each tick. It asks for the missing answers, or removes the guard of a replica that has caught up.
+func (g *Group) advanceVoteGuard() {
+	guard := g.getVoteGuard()
+	if guard == nil || g.isStopped {
+		return
+	}
+	if guard.addAnswer(g.ID, g.buildPositionReply()); guard.isCaughtUp(g.getStoredPosition()) {
+		g.host.suspicion.clearReplica(g.ID)
+	}
+	if guard.hasBounds {
+		return
+	}
+	// A leader that the replica's own configuration lacks is among g.peers.
+	members := slices.AppendSeq(slices.Clone(guard.voters), maps.Keys(g.peers))
+	slices.Sort(members)
+	for _, id := range slices.Compact(members) {
+		if id == g.ID || !g.loop.IsVersionActive(codec.Version4) {
+			continue
+		}
+		g.loop.Call(id.GetNode(), &positionQuery{g.newPeerHeader(id, 0)}, witnessCallTimeout, func(message wire.Message, _ error) {
+			if reply, ok := message.(*positionReply); ok {
+				guard.addAnswer(id, reply)
+			}
+		})
+	}
+}
+
+func (g *Group) getStoredPosition() wal.Position {
+	_, index := g.host.log.GetBounds(g.ID)
+	term, _ := g.host.log.GetTerm(g.ID, index) // zero if a concurrent write has removed that entry
+	return wal.Position{Index: index, Term: term}
+}
+
+func (g *Group) buildPositionReply() *positionReply {
+	return &positionReply{Term: g.GetTerm(), Last: g.getStoredPosition(), AppliedIndex: g.applied.Index, Voters: g.applied.Voters}
+}
+
+// handlePositionQuery answers only for the addressed replica: the successor of a wiped one knows nothing of its log.
+func (h *Host) handlePositionQuery(caller eventloop.Caller, query *positionQuery) {
+	g := h.acceptPeerMessage(&query.peerHeader)
+	if g == nil {
+		return
+	}
+	if reply := g.buildPositionReply(); g.isLeader {
+		reply.Last, reply.IsConfirmedLeader = wal.Position{Index: g.lastIndex, Term: reply.Term}, true
+		g.Confirm(func() { h.loop.Reply(caller, reply) })
+	} else if g.unwrittenCount == 0 {
+		h.loop.Reply(caller, reply)
+	}
+}
+
+// warnOfSuspectReplicas names the nodes whose answers a suspect replica still needs.
+func (c diskCheck) warnOfSuspectReplicas() {
+	var absent []domain.NodeID
+	for _, group := range c.host.listActiveGroups() {
+		if guard := group.getVoteGuard(); guard != nil && !guard.hasBounds {
+			for _, id := range guard.listAbsentVoters() {
+				absent = append(absent, id.GetNode())
+			}
+		}
+	}
+	if slices.Sort(absent); len(absent) > 0 {
+		c.warnOfAbsentNodes(slices.Compact(absent))
+	}
+}

@@ -1,0 +1,227 @@
+package raftgroup
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/storage/engine"
+	"github.com/rovana-cloud/kshard/internal/storage/wal"
+)
+
+const unwitnessedEntry = "on no witness"
+
+// copiedCluster has an acknowledged entry that only holder, which is down, still has. No mark covers it.
+type copiedCluster struct {
+	*testCluster
+	holder, copied, stale *testNode
+	witnesses             []*testNode
+	oldDisk               *vfs.MemFS
+	index                 uint64
+}
+
+func startCopiedCluster(t *testing.T) *copiedCluster {
+	base, witnesses := startWitnessedCluster(t)
+	leader, followers := base.waitForLeader(base.nodes)
+	c := &copiedCluster{testCluster: base, witnesses: witnesses, holder: leader, copied: followers[0], stale: followers[1]}
+	c.stale.Crash()
+	c.RunFor(3 * maintenanceInterval)
+	c.oldDisk = c.copied.copyDisk()
+	c.Filter = func(_, _ domain.NodeID, message wire.Message) bool {
+		_, isReport := message.(*witnessReport)
+		return !isReport
+	}
+	c.index = c.commitEntry(leader, []byte(unwitnessedEntry))
+	c.copied.Crash()
+	leader.Crash()
+	c.RunFor(time.Second)
+	c.Filter = nil
+	require.NoError(t, leader.host.log.Write(wal.Batch{Values: map[string][]byte{marksKey: codec.Append(nil, &markList{})}}))
+	return c
+}
+
+func (c *testCluster) restartOnCopy(node *testNode, disk *vfs.MemFS) {
+	node.copyCount++
+	require.NoError(c.t, c.restartNode(node, disk.CrashClone(vfs.CrashCloneCfg{})))
+}
+
+func (c *testCluster) restartNodes(nodes ...*testNode) {
+	for _, node := range nodes {
+		require.NoError(c.t, c.restartNode(node, node.copyDisk()))
+	}
+}
+
+func (c *copiedCluster) requireNoLeader() {
+	c.t.Helper()
+	require.False(c.t, c.RunUntil(30*time.Second, func() bool { return c.copied.isLeader() || c.stale.isLeader() }), "a replica without the entry leads")
+}
+
+func (c *copiedCluster) requireEntryOnAllReplicas() {
+	for _, node := range c.nodes {
+		c.waitUntilApplied(node, c.index)
+		value, err := engine.ReadValue(node.getGroup().database.db, fmt.Appendf(nil, "%010d", c.index))
+		require.NoError(c.t, err)
+		require.Equal(c.t, unwitnessedEntry, string(value))
+	}
+	c.waitUntil("the copy has caught up", func() bool { return !c.copied.host.IsSuspect() })
+}
+
+func TestSuspectDiskVotesOnlyAfterItsPeersHaveAnswered(t *testing.T) {
+	for name, startSuspect := range map[string]func(*copiedCluster){
+		"copy": func(c *copiedCluster) { c.restartOnCopy(c.copied, c.oldDisk) },
+		"restart while suspect": func(c *copiedCluster) {
+			c.restartOnCopy(c.copied, c.oldDisk)
+			c.waitUntil("the copy has passed the disk check", func() bool { return c.copied.host.GetDisk() != 0 })
+			c.restartNodes(c.copied)
+		},
+		"second copy while suspect": func(c *copiedCluster) {
+			c.restartOnCopy(c.copied, c.oldDisk)
+			c.RunFor(5 * time.Second)
+			c.restartOnCopy(c.copied, c.copied.copyDisk())
+		},
+		"damaged last record": func(c *copiedCluster) {
+			log, err := wal.Open(c.oldDisk, c.copied.host.getStorePath(logName), c.options.WAL)
+			require.NoError(c.t, err)
+			require.NoError(c.t, log.Write(wal.Batch{Values: map[string][]byte{wal.LostTailKey: []byte("damaged")}}))
+			require.NoError(c.t, log.Close())
+			require.NoError(c.t, c.restartNode(c.copied, c.oldDisk))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCopiedCluster(t)
+			startSuspect(c)
+			c.restartNodes(c.stale)
+			c.requireNoLeader()
+
+			// The holder answers, but cannot campaign.
+			c.Filter = func(from, _ domain.NodeID, message wire.Message) bool {
+				_, isRaft := message.(*raftMessage)
+				return !isRaft || from != c.holder.id
+			}
+			c.restartNodes(c.holder)
+			c.requireNoLeader()
+			require.True(t, c.copied.getGroup().getVoteGuard().hasBounds)
+			c.Filter = nil
+			c.requireEntryOnAllReplicas()
+
+			c.RunFor(tickInterval)
+			c.holder.Crash()
+			c.restartNodes(c.copied, c.stale)
+			c.waitForLeader([]*testNode{c.copied, c.stale})
+		})
+	}
+}
+
+func TestCopyWaitsForItsPeersInTheReleasedFormat(t *testing.T) {
+	c := startCopiedCluster(t)
+	for _, node := range c.witnesses {
+		node.Crash()
+	}
+	c.RunFor(time.Second)
+	c.InitialVersion = codec.ReleasedVersion
+	c.restartNodes(append(c.witnesses, c.stale)...)
+	c.restartOnCopy(c.copied, c.oldDisk)
+	c.requireNoLeader()
+	expectedID := c.copied.host.suspicion.ID
+	c.restartNodes(c.copied)
+	c.requireNoLeader()
+	require.Equal(t, expectedID, c.copied.host.suspicion.ID)
+	c.restartNodes(c.holder)
+	c.requireEntryOnAllReplicas()
+	require.Equal(t, codec.ReleasedVersion, c.copied.Loop.GetActiveVersion())
+}
+
+func TestWipedPeerDoesNotAnswerForItsFormerReplica(t *testing.T) {
+	c := startCopiedCluster(t)
+	c.restartOnCopy(c.copied, c.oldDisk)
+	c.restartNodes(c.stale)
+	require.NoError(t, c.restartNode(c.holder, vfs.NewCrashableMem()))
+	c.requireNoLeader()
+
+	c.options.AcceptedCopyID = c.copied.host.suspicion.ID
+	c.restartNodes(c.copied)
+	c.waitForLeader([]*testNode{c.copied, c.stale})
+}
+
+func TestCopyCatchesUpFromAConfirmedLeaderWhileAPeerIsDown(t *testing.T) {
+	c := startCluster(t, 5, Options{})
+	leader, followers := c.waitForLeader(c.nodes)
+	followers[0].Crash()
+	c.restartOnCopy(followers[1], followers[1].copyDisk())
+	c.waitUntil("the copy has caught up", func() bool { return !followers[1].host.IsSuspect() })
+	leader.Crash()
+	c.waitForLeader(followers[1:])
+}
+
+func TestCopiesOfAllNodesElectALeader(t *testing.T) {
+	for _, version := range []codec.Version{codec.ReleasedVersion, codec.MaxVersion} {
+		c, witnesses := startWitnessedCluster(t)
+		leader, _ := c.waitForLeader(c.nodes)
+		index, nodes := c.commitEntry(leader, []byte("acknowledged")), slices.Concat(c.nodes, witnesses)
+		for _, node := range nodes {
+			node.Crash()
+		}
+		c.RunFor(time.Second)
+		c.InitialVersion = version
+		for _, node := range nodes {
+			c.restartOnCopy(node, node.copyDisk())
+		}
+		c.waitUntil("no node is suspect", func() bool {
+			return !slices.ContainsFunc(nodes, func(node *testNode) bool { return node.host.IsSuspect() })
+		})
+		require.Equal(t, version, leader.Loop.GetActiveVersion())
+		for _, node := range c.nodes {
+			c.waitUntilApplied(node, index)
+		}
+	}
+}
+
+// The rollback is at the block level, so only the marks can show it.
+func TestWitnessCountsOnlyOnceItHasTheMarks(t *testing.T) {
+	for _, isWiped := range []bool{true, false} {
+		t.Run(fmt.Sprint("wiped=", isWiped), func(t *testing.T) {
+			c, witnesses := startWitnessedCluster(t)
+			leader, followers := c.waitForLeader(c.nodes)
+			rolledBack := followers[0]
+			c.RunFor(time.Second)
+			witnesses[0].Crash()
+			oldDisk, witnessDisk := rolledBack.copyDisk(), witnesses[1].copyDisk()
+			if isWiped {
+				witnessDisk = vfs.NewCrashableMem()
+			}
+			c.commitEntry(leader, []byte("acknowledged"))
+			c.RunFor(2 * maintenanceInterval)
+			for _, node := range slices.Concat(c.nodes, witnesses) {
+				node.Crash()
+			}
+
+			c.restartOnCopy(witnesses[1], witnessDisk)
+			c.restartNodes(witnesses[0])
+			require.NoError(t, c.restartNode(rolledBack, oldDisk))
+			for range 2 {
+				c.RunFor(30 * time.Second)
+				require.Zero(t, rolledBack.host.GetDisk())
+				c.restartNodes(witnesses[1])
+			}
+
+			// The other holder of the marks returns, but sends no periodic report.
+			rolledBack.Crash()
+			c.Filter = func(_, _ domain.NodeID, message wire.Message) bool {
+				report, isReport := message.(*witnessReport)
+				return !isReport || report.Mark.Disk != rolledBack.host.witness.own.Disk
+			}
+			c.restartNodes(witnesses[2])
+			c.waitUntil("the witness has the marks", func() bool { return !witnesses[1].host.IsSuspect() })
+			witnesses[2].Crash()
+			c.restartNodes(rolledBack)
+			c.waitUntil("the disk is replaced", rolledBack.hasQuarantine)
+		})
+	}
+}

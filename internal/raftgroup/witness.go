@@ -1,0 +1,213 @@
+package raftgroup
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+)
+
+// DurableLSN (a mark) is the log sequence number up to which a disk is durable. All Raft state of a node is in
+// one log, so it covers every vote, term and entry that the node has acknowledged.
+type DurableLSN struct {
+	Disk domain.DiskID
+	// Incarnation is random for each opening of the disk.
+	Incarnation uint64
+	// Start is the sequence number that this incarnation found on the disk.
+	Start uint64
+	// Sequence is durable. It is raised at each start and by each write of Raft state.
+	Sequence uint64
+}
+
+// Code implements codec.Coder.
+func (m *DurableLSN) Code(c *codec.Codec) {
+	codec.CodeInt(c, &m.Disk)
+	codec.CodeInt(c, &m.Incarnation)
+	codec.CodeInt(c, &m.Start)
+	codec.CodeInt(c, &m.Sequence)
+}
+
+// isBehind reports whether the incarnation of m started without a write that other attests.
+func (m *DurableLSN) isBehind(other DurableLSN) bool {
+	return m.Disk == other.Disk && m.Incarnation != other.Incarnation && m.Start < other.Sequence
+}
+
+type markList struct {
+	Marks []DurableLSN
+}
+
+// Code implements codec.Coder.
+func (m *markList) Code(c *codec.Codec) {
+	codec.CodeList(c, &m.Marks, (*DurableLSN).Code)
+}
+
+// witnessEnvironment is all that a witness knows of its host.
+type witnessEnvironment struct {
+	loop         *eventloop.Loop
+	getWitnesses func() Witnesses
+	// storeValue adds a record to the next log write. awaitWrite calls done once all added records are durable.
+	storeValue func(key string, value []byte)
+	awaitWrite func(done func())
+	// isVerified is true once the disk has passed its check, and isStopping while it is closed or replaced.
+	isVerified, isStopping func() bool
+	// lacksCatalogReplica is false until the cluster has been founded.
+	lacksCatalogReplica func() bool
+	suspicion           *suspicion
+	onNewMark           func()
+	onRollback          func(error)
+}
+
+// witness remembers the marks of other nodes' disks, and checks this node's disk against theirs.
+// Every Raft message carries a mark, so a witness that was absent during the check still refuses a
+// rolled-back disk when it first hears from it.
+type witness struct {
+	witnessEnvironment
+	own   DurableLSN
+	marks map[domain.DiskID]DurableLSN
+	// isDirty is true while marks has changes that the log writer lacks.
+	isDirty       bool
+	scheduleStore func()
+	// markSources holds the coordinators that have answered fetchMarks, and whether each had all its marks.
+	markSources map[domain.NodeID]bool
+}
+
+func (w *witness) reset(record diskRecord, incarnation uint64, stored markList) {
+	w.own = DurableLSN{Disk: record.Disk, Incarnation: incarnation, Start: record.Sequence, Sequence: record.Sequence}
+	w.markSources = map[domain.NodeID]bool{}
+	// The marks of others outlive a replaced store.
+	w.isDirty = w.marks != nil
+	if w.marks == nil {
+		w.marks = map[domain.DiskID]DurableLSN{}
+		for _, mark := range stored.Marks {
+			w.marks[mark.Disk] = mark
+		}
+	}
+}
+
+func (w *witness) registerHandlers(environment witnessEnvironment) {
+	w.witnessEnvironment = environment
+	w.scheduleStore = newThrottledTrigger(w.loop, w.storeMarks)
+	w.loop.RunEvery(tickInterval, w.fetchMarks)
+	eventloop.Handle(w.loop, w.handleQuery)
+	eventloop.Handle(w.loop, func(caller eventloop.Caller, report *witnessReport) {
+		w.acceptMark(caller.Node, report.Mark)
+		w.scheduleStore()
+	})
+	eventloop.Handle(w.loop, func(caller eventloop.Caller, reply *witnessReply) { w.compareOwnMark(caller.Node, reply.Mark) })
+}
+
+func (w *witness) handleQuery(caller eventloop.Caller, query *witnessQuery) {
+	reply := &witnessReply{Mark: w.marks[query.Disk], MayLackMarks: w.mayLackMarks(caller.Node)}
+	if query.Disk == 0 {
+		if reply.AllMarks = w.listMarks(); w.isVerified() {
+			reply.AllMarks = append(reply.AllMarks, w.own)
+		} else {
+			reply.MayLackMarks = true // The caller may have been the only witness of this node's rollback.
+		}
+	}
+	if w.isStopping() {
+		return
+	}
+	// The caller relies on the answer after a power loss of this node.
+	w.storeMarks()
+	w.awaitWrite(func() { w.loop.Reply(caller, reply) })
+}
+
+// mayLackMarks reports whether this node must not count toward a quorum for the disk of owner, whose
+// list of witnesses may be as old as that disk.
+//
+// A coordinator without a catalog replica has been wiped, or has been removed and has a stale catalog state
+// after a restart.
+func (w *witness) mayLackMarks(owner domain.NodeID) bool {
+	witnesses := w.getWitnesses()
+	if w.suspicion.LacksMarks || !slices.Contains(witnesses.listNodes(owner), w.loop.ID) {
+		return true
+	}
+	return slices.Contains(witnesses.Coordinators, w.loop.ID) && w.lacksCatalogReplica()
+}
+
+// fetchMarks restores the marks of a wiped, suspect or new witness. It needs those of a majority of the
+// coordinators that does not count this node, or else of all coordinators, since no further evidence exists.
+// In format 3 the replies have no marks, and the node gets them only from sendPeriodicReports.
+func (w *witness) fetchMarks() {
+	sources := w.markSources
+	if w.finishFetch(); !w.suspicion.LacksMarks || !w.isVerified() {
+		return
+	}
+	for _, node := range w.getWitnesses().Coordinators {
+		if node == w.loop.ID || sources[node] {
+			continue
+		}
+		w.loop.Call(node, &witnessQuery{}, witnessCallTimeout, func(message wire.Message, _ error) {
+			if reply, ok := message.(*witnessReply); ok {
+				for _, mark := range reply.AllMarks {
+					w.raiseMark(mark)
+				}
+				sources[node] = sources[node] || !reply.MayLackMarks
+				w.finishFetch()
+			}
+		})
+	}
+}
+
+// finishFetch lets the node count as a witness if fetchMarks has enough answers.
+func (w *witness) finishFetch() {
+	if !w.suspicion.LacksMarks || !w.isVerified() {
+		return
+	}
+	witnesses := w.getWitnesses()
+	isAnyAbsent := witnesses.IsIncomplete || slices.ContainsFunc(witnesses.Coordinators, func(node domain.NodeID) bool {
+		_, hasAnswered := w.markSources[node]
+		return !hasAnswered && node != w.loop.ID
+	})
+	if !isAnyAbsent || witnesses.hasQuorum(w.loop.ID, true, w.markSources) {
+		w.markSources = map[domain.NodeID]bool{}
+		w.storeMarks()
+		w.suspicion.setLacksMarks(false)
+	}
+}
+
+// acceptMark records the mark of a message from node. It returns false if the message comes from a
+// rolled-back disk or is a delayed one of an earlier incarnation; only the sender can tell which.
+func (w *witness) acceptMark(node domain.NodeID, mark DurableLSN) bool {
+	known := w.marks[mark.Disk]
+	if mark.isBehind(known) {
+		w.loop.Notify(node, &witnessReply{Mark: known})
+		return false
+	}
+	w.raiseMark(mark)
+	return true
+}
+
+func (w *witness) raiseMark(mark DurableLSN) {
+	if mark.Sequence > w.marks[mark.Disk].Sequence {
+		w.marks[mark.Disk], w.isDirty = mark, true
+		w.onNewMark()
+	}
+}
+
+func (w *witness) compareOwnMark(node domain.NodeID, remembered DurableLSN) {
+	if w.own.isBehind(remembered) {
+		w.onRollback(fmt.Errorf("disk started at sequence %d, but node %d witnessed %d", w.own.Start, node, remembered.Sequence))
+	}
+}
+
+// storeMarks passes the marks of others to the log writer. That does not raise the disk's sequence
+// number, so a node serves as a witness during its own check.
+func (w *witness) storeMarks() {
+	if w.isDirty && !w.isStopping() {
+		w.isDirty = false
+		w.storeValue(marksKey, codec.Append(nil, &markList{Marks: w.listMarks()}))
+	}
+}
+
+func (w *witness) listMarks() (marks []DurableLSN) {
+	for _, disk := range slices.Sorted(maps.Keys(w.marks)) {
+		marks = append(marks, w.marks[disk])
+	}
+	return marks
+}

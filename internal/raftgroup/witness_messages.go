@@ -1,0 +1,103 @@
+package raftgroup
+
+import (
+	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/storage/wal"
+)
+
+// witnessQuery asks for the mark of Disk, or with zero for all marks.
+type witnessQuery struct {
+	Disk domain.DiskID
+}
+
+// Code implements codec.Coder.
+func (m *witnessQuery) Code(c *codec.Codec) {
+	codec.CodeInt(c, &m.Disk)
+}
+
+// GetKind implements wire.Message.
+func (*witnessQuery) GetKind() wire.Kind { return 42 }
+
+// witnessReply holds the witness's mark for the recipient's disk, or the zero mark.
+type witnessReply struct {
+	Mark DurableLSN
+	// MayLackMarks reports that the witness may once have stored a higher mark.
+	MayLackMarks bool
+	// AllMarks answers a query without a disk.
+	AllMarks []DurableLSN
+}
+
+// Code implements codec.Coder.
+func (m *witnessReply) Code(c *codec.Codec) {
+	m.Mark.Code(c)
+	if c.HasVersion(codec.Version3) {
+		c.CodeBool(&m.MayLackMarks)
+	}
+	if c.HasVersion(codec.Version4) {
+		codec.CodeList(c, &m.AllMarks, (*DurableLSN).Code)
+	}
+}
+
+// GetKind implements wire.Message.
+func (*witnessReply) GetKind() wire.Kind { return 43 }
+
+type witnessReport struct {
+	Mark DurableLSN
+}
+
+// Code implements codec.Coder.
+func (m *witnessReport) Code(c *codec.Codec) {
+	m.Mark.Code(c)
+}
+
+// GetKind implements wire.Message.
+func (*witnessReport) GetKind() wire.Kind { return 44 }
+
+// positionQuery comes from a suspect replica. See voteGuard.
+type positionQuery struct {
+	peerHeader
+}
+
+// Code implements codec.Coder.
+func (m *positionQuery) Code(c *codec.Codec) {
+	c.RequireVersion(codec.Version4, true)
+	m.peerHeader.Code(c)
+}
+
+// GetKind implements wire.Message.
+func (*positionQuery) GetKind() wire.Kind { return 150 }
+
+type positionReply struct {
+	Term uint64
+	// Last is the end of the sender's log.
+	Last wal.Position
+	// Voters is the configuration at AppliedIndex.
+	AppliedIndex uint64
+	Voters       []domain.ReplicaID
+	// IsConfirmedLeader reports that the sender leads, and that a majority knew no later term after the query arrived.
+	IsConfirmedLeader bool
+}
+
+// Code implements codec.Coder.
+func (m *positionReply) Code(c *codec.Codec) {
+	c.RequireVersion(codec.Version4, true)
+	codec.CodeInt(c, &m.Term)
+	codec.CodeInt(c, &m.Last.Index)
+	codec.CodeInt(c, &m.Last.Term)
+	codec.CodeInt(c, &m.AppliedIndex)
+	codec.CodeList(c, &m.Voters, (*domain.ReplicaID).Code)
+	c.CodeBool(&m.IsConfirmedLeader)
+}
+
+// GetKind implements wire.Message.
+func (*positionReply) GetKind() wire.Kind { return 151 }
+
+func init() {
+	wire.Register[witnessQuery]()
+	wire.Register[witnessReply]()
+	wire.Register[witnessReport]()
+	wire.Register[positionQuery]()
+	wire.Register[positionReply]()
+}

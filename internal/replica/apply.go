@@ -1,0 +1,258 @@
+package replica
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"sync/atomic"
+
+	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/tuning"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/raftgroup"
+	"github.com/rovana-cloud/kshard/internal/storage/engine"
+	"github.com/rovana-cloud/kshard/internal/storage/mvcc"
+)
+
+// anyRoutingVersion exempts a request from the check of when the shard acquired its key.
+const anyRoutingVersion = math.MaxUint64
+
+// applier is the background half of a replica. Only its atomic fields and verifier are shared with the loop.
+type applier struct {
+	store       *mvcc.Store
+	state       state
+	largeValues tuning.LargeValues
+	verifier    valueVerifier
+	// hasFeeds makes the applier collect events, which costs a read of each previous value.
+	hasFeeds atomic.Bool
+	// releaseCount is state.ReleaseCount, published before the deletion is committed. A background
+	// read is valid if it still equals the count under which ownership was checked.
+	releaseCount atomic.Uint64
+}
+
+// applyResult carries the outcome of one entry to the loop.
+type applyResult struct {
+	state state
+	// status is the outcome of any command but writes, which have replies.
+	status  wire.Status
+	replies []wire.WriteReply
+	// events is complete only if hasEvents is true.
+	events         []domain.Event
+	hasEvents      bool
+	previousValues previousValueMeter
+	// movingVersions are the versions that the entry added to the span of an outgoing move.
+	movingVersions []domain.StoredVersion
+	// hasNewOwnership makes the entry store the ownership record.
+	hasNewOwnership bool
+	// hasGarbage is true if the entry deleted history.
+	hasGarbage bool
+	// hasEmptiedImportedLog is true if that included the last imported change.
+	hasEmptiedImportedLog bool
+}
+
+func (a *applier) loadState(db *engine.DB, seed []byte) error {
+	var initialSpans []keyspace.Span
+	if len(seed) > 0 {
+		if err := json.Unmarshal(seed, &initialSpans); err != nil {
+			return err
+		}
+	}
+	a.state.Format = formatVersion
+	for _, span := range initialSpans {
+		a.state.addSpan(ownedSpan{Span: span})
+	}
+	clockData, clockErr := engine.ReadValue(db, clockKey)
+	ownershipData, ownershipErr := engine.ReadValue(db, ownershipKey)
+	err := errors.Join(clockErr, ownershipErr)
+	if err == nil && clockData != nil {
+		err = codec.Decode(clockData, &a.state.clock)
+	}
+	if err == nil && ownershipData != nil {
+		err = codec.Decode(ownershipData, &a.state.ownership)
+	}
+	if a.state.Format != formatVersion {
+		return fmt.Errorf("%w: shard state has format %d, expected %d", raftgroup.ErrUnsupportedData, a.state.Format, formatVersion)
+	}
+	a.releaseCount.Store(a.state.ReleaseCount)
+	return err
+}
+
+func (a *applier) applyEntry(batch *engine.Batch, data []byte) (*applyResult, error) {
+	var entry logEntry
+	if err := codec.Decode(data, &entry); err != nil {
+		return nil, err
+	}
+	a.state.Elapsed = max(a.state.Elapsed, entry.elapsed)
+	result := &applyResult{hasEvents: true, previousValues: previousValueMeter{LargeValues: a.largeValues}}
+	writer := a.store.NewWriter(batch)
+	writer.CountsRecreations = entry.countsRecreations
+	if err := entry.command.apply(a, writer, result); err != nil {
+		return nil, err
+	}
+	batch.Set(clockKey, codec.Append(nil, &a.state.clock))
+	if result.hasNewOwnership {
+		a.releaseCount.Store(a.state.ReleaseCount)
+		batch.Set(ownershipKey, codec.Append(nil, &a.state.ownership))
+	}
+	result.state = a.state
+	return result, writer.Commit()
+}
+
+// takeRevision reports whether revision keeps log order equal to revision order, and records it.
+func (a *applier) takeRevision(revision domain.Revision) bool {
+	if revision <= a.state.LastRevision {
+		return false
+	}
+	a.state.LastRevision = revision
+	return true
+}
+
+func (m *writesCommand) apply(a *applier, writer *mvcc.Writer, result *applyResult) error {
+	result.replies, result.hasEvents = make([]wire.WriteReply, len(m.Writes)), a.hasFeeds.Load()
+	if result.hasEvents {
+		result.events = make([]domain.Event, 0, len(m.Writes))
+		m.prefetchValues(a.store)
+	}
+	for index := range m.Writes {
+		write, reply := &m.Writes[index], &result.replies[index]
+		if !a.takeRevision(write.Revision) || write.Revision <= a.state.IngestedRevision {
+			reply.Status = wire.StatusBusy
+		} else if !a.state.canAccessKey(write.Key, write.RoutingVersion) {
+			reply.Status = wire.StatusNotOwner
+		} else if err := a.applyWrite(writer, write, reply, result); err != nil {
+			return err
+		}
+		if reply.Succeeded && !write.WithPrevious {
+			reply.Previous.Key, reply.Previous.Value = "", nil
+		} else if !a.verifier.verifyVersion(&reply.Previous) {
+			*reply = wire.WriteReply{Header: wire.Header{Status: wire.StatusAlteredValue}}
+		}
+	}
+	if !verifyAll(result.events, a.verifier.verifyEvent) {
+		result.hasEvents, result.events = false, nil
+	}
+	return nil
+}
+
+// prefetchValues loads the previous values of a large entry, which shows that writes are queueing.
+func (m *writesCommand) prefetchValues(store *mvcc.Store) {
+	const minWriteCount = 128
+	if len(m.Writes) < minWriteCount {
+		return
+	}
+	keys := make([]string, len(m.Writes))
+	for index := range m.Writes {
+		keys[index] = m.Writes[index].Key
+	}
+	store.Prefetch(keys)
+}
+
+func (a *applier) applyWrite(writer *mvcc.Writer, write *orderedWrite, reply *wire.WriteReply, result *applyResult) (err error) {
+	if write.IsRetry {
+		if isResolved, err := a.resolveRetry(writer, write, reply); isResolved || err != nil {
+			return err
+		}
+	}
+	withValue := (result.hasEvents || write.WithPrevious) && !result.previousValues.isFull()
+	if reply.Previous, err = writer.GetLatest(write.Key, withValue); err != nil {
+		return err
+	}
+	previous := reply.Previous
+	reply.Revision, reply.Succeeded = write.Revision, evaluateCompares(write.Compares, &previous)
+	needsValue := func() bool { return result.hasEvents || write.WithPrevious || !reply.Succeeded }
+	if needsValue() && !result.previousValues.tryAddValue(writer.GetLatestValueSize()) {
+		if !reply.Succeeded || write.Mutation == wire.MutationNone {
+			*reply = wire.WriteReply{Header: wire.Header{Status: wire.StatusBusy}}
+			return nil
+		}
+		result.hasEvents, result.events = false, nil
+	}
+	if needsValue() && !withValue {
+		reply.Previous, err = writer.GetLatest(write.Key, true)
+		previous = reply.Previous
+	}
+	if err != nil || !reply.Succeeded || write.Mutation == wire.MutationNone || (write.Mutation == wire.MutationDelete && !previous.IsLive()) {
+		return err
+	}
+	current := domain.KeyValue{Key: write.Key, ModRevision: write.Revision}
+	if write.Mutation == wire.MutationPut {
+		current.Value, current.Lease = write.Value, write.Lease
+		if current.CreateRevision, current.Version = previous.CreateRevision, previous.Version+1; !previous.IsLive() {
+			current.CreateRevision = write.Revision
+		}
+		if write.TTL > 0 {
+			current.Deadline = a.state.Elapsed + write.TTL
+		}
+	}
+	if result.hasEvents {
+		result.events = append(result.events, domain.Event{Current: current, Previous: previous})
+	} else {
+		a.verifier.verifyVersion(&current) // The entry may have been altered on its way to this replica.
+	}
+	version := domain.StoredVersion{KeyValue: current, Request: write.Request}
+	if move := &a.state.Move; move.IsSource && move.Span.ContainsKey(write.Key) {
+		result.movingVersions = append(result.movingVersions, version)
+	}
+	return writer.Append(version, previous)
+}
+
+// resolveRetry answers a write whose earlier attempt has applied, or may have without leaving a trace.
+func (a *applier) resolveRetry(writer *mvcc.Writer, write *orderedWrite, reply *wire.WriteReply) (isResolved bool, err error) {
+	event, found, err := writer.FindRequest(write.Key, write.Request, write.Since)
+	if found && event.Current.ModRevision >= a.store.GetKeyCompactRevision(write.Key) {
+		reply.Revision, reply.Succeeded, reply.Previous = event.Current.ModRevision, true, event.Previous
+		return true, err
+	}
+	if write.Since+1 < a.store.GetKeyCompactRevision(write.Key) {
+		reply.Status = wire.StatusUnavailable
+		return true, err
+	}
+	return false, err
+}
+
+func evaluateCompares(compares []wire.Compare, current *domain.KeyValue) bool {
+	for _, compare := range compares {
+		var field int64
+		switch compare.Field {
+		case wire.CompareModRevision:
+			field = int64(current.ModRevision)
+		case wire.CompareCreateRevision:
+			field = int64(current.CreateRevision)
+		case wire.CompareVersion:
+			field = current.Version
+		case wire.CompareLease:
+			field = current.Lease
+		}
+		var isTrue bool
+		switch compare.Operator {
+		case wire.OperatorEqual:
+			isTrue = field == compare.Operand
+		case wire.OperatorNotEqual:
+			isTrue = field != compare.Operand
+		case wire.OperatorLess:
+			isTrue = field < compare.Operand
+		case wire.OperatorGreater:
+			isTrue = field > compare.Operand
+		}
+		if !isTrue {
+			return false
+		}
+	}
+	return true
+}
+
+func (m *discardCommand) apply(a *applier, writer *mvcc.Writer, result *applyResult) error {
+	if a.state.Move.ID != 0 {
+		return nil
+	}
+	hadImportedChanges := writer.HasImportedChanges()
+	isComplete, err := writer.Discard(m.CompactRevision, m.Limit, a.state.Elapsed)
+	result.hasEmptiedImportedLog = hadImportedChanges && !writer.HasImportedChanges()
+	if result.hasGarbage = !isComplete; isComplete {
+		a.state.DiscardedRevision = max(a.state.DiscardedRevision, m.CompactRevision)
+	}
+	return err
+}

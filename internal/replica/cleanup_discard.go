@@ -1,0 +1,89 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+)
+
+const (
+	// A periodic step covers minDiscardLimit versions plus one per credit. On an idle node it
+	// covers maxDiscardLimit. Every maxDiscardLimit credits that accumulate sooner start an additional step.
+	minDiscardLimit = 128
+	maxDiscardLimit = 1024
+	// Small steps are spaced further apart, because each rewrites the marks of the scopes that it covers.
+	idleDiscardInterval = 2 * time.Millisecond
+	busyDiscardInterval = 15 * time.Millisecond
+)
+
+// discarder proposes the steps that delete a shard's compacted history. They follow the entries of a
+// round, and share its packets and its fsync.
+type discarder struct {
+	leader *leader
+	// hasPeriodicStep is true from the request of a periodic step until the interval after it has passed.
+	// isStepDue is true while that step waits for a round.
+	hasPeriodicStep, isStepDue bool
+	// creditCount is the number of credits that no step has used.
+	creditCount int
+}
+
+// findRevision returns the compaction revision if a step may discard below it now, or zero.
+func (d *discarder) findRevision() domain.Revision {
+	l := d.leader
+	revision := l.getCompactRevision()
+	switch {
+	case l.state.Move.ID != 0 || l.isIngesting() || revision <= l.state.DiscardedRevision:
+		return 0
+	case revision > l.closed:
+		// No write below the compaction revision may follow the discard in the log.
+		l.demandRound(revision)
+		return 0
+	default:
+		return revision
+	}
+}
+
+func (r *replica) getCompactRevision() domain.Revision {
+	return r.service.view.GetState().GetShardCompactRevision(r.group.Shard)
+}
+
+func (d *discarder) requestPeriodicStep() {
+	if !d.hasPeriodicStep && !d.leader.hasResigned && d.findRevision() != 0 {
+		d.hasPeriodicStep, d.isStepDue = true, true
+		d.leader.requestRound()
+	}
+}
+
+// proposeSteps proposes the steps of a round whose writes grant creditCount credits.
+func (d *discarder) proposeSteps(creditCount int) {
+	if !d.hasPeriodicStep {
+		return
+	}
+	revision := d.findRevision()
+	if revision == 0 {
+		d.hasPeriodicStep, d.isStepDue, d.creditCount = !d.isStepDue, false, 0
+		return
+	}
+	d.creditCount += creditCount
+	isIdle := d.creditCount == 0 && !d.leader.service.pacer.isBusy()
+	for ; d.creditCount >= maxDiscardLimit; d.creditCount -= maxDiscardLimit {
+		d.leader.propose(&discardCommand{CompactRevision: revision, Limit: maxDiscardLimit}, func(*applyResult) {})
+	}
+	switch {
+	case !d.isStepDue:
+	case isIdle:
+		d.proposePeriodicStep(&discardCommand{CompactRevision: revision, Limit: maxDiscardLimit}, idleDiscardInterval)
+	default:
+		d.proposePeriodicStep(&discardCommand{CompactRevision: revision, Limit: minDiscardLimit + d.creditCount}, busyDiscardInterval)
+	}
+}
+
+func (d *discarder) proposePeriodicStep(step *discardCommand, interval time.Duration) {
+	d.isStepDue, d.creditCount = false, 0
+	d.hasPeriodicStep = d.leader.propose(step, func(*applyResult) {
+		d.leader.loop.RunAfter(interval, func() {
+			d.hasPeriodicStep = false
+			d.requestPeriodicStep()
+		})
+	})
+}

@@ -1,0 +1,131 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+)
+
+const (
+	// clockInterval bounds the elapsed time that an election can lose while keys have a TTL.
+	clockInterval = 500 * time.Millisecond
+	// The window doubles on each tick at which keys are overdue by more than toleratedExpiryLag and the
+	// leader has spent less than maxExpiryUtilization of the time applying entries. Otherwise it halves.
+	minExpiryWindow      = 256
+	maxExpiryWindow      = 8192
+	toleratedExpiryLag   = 3 * tickInterval / 2
+	maxExpiryUtilization = 0.7
+	// expiryRoundCount is the number of rounds over which a window is spread, so that writes pass in between.
+	expiryRoundCount = 2
+	// A listing holds listingWindowCount windows plus one key per credit, up to maxListingLength keys.
+	listingWindowCount = 4
+	maxListingLength   = 1 << 16
+)
+
+// expirer turns a leader's overdue keys into deletes that are conditional on their revision. It lists
+// the next keys only after all deletes of the last listing have finished, so it lists no key twice.
+type expirer struct {
+	leader    *leader
+	isListing bool
+	// listed are the keys of the last listing that have no delete yet.
+	listed []domain.KeyValue
+	// listingTime is when the last listing began. isTruncated reports that it omitted overdue keys.
+	listingTime time.Duration
+	isTruncated bool
+	// creditCount is the number of credits granted since the last listing.
+	creditCount int
+	// pendingCount is the number of unfinished deletes. Only credits take it above window.
+	pendingCount, window int
+	// Every key that was overdue at caughtUpTime has been deleted.
+	caughtUpTime time.Duration
+	// applyDuration is the group's at the last tick.
+	applyDuration time.Duration
+}
+
+func newExpirer(l *leader) *expirer {
+	return &expirer{leader: l, window: minExpiryWindow, caughtUpTime: l.loop.GetTime()}
+}
+
+func (a *attempt) isExpiry() bool { return a.caller.Node == 0 }
+
+// getLag returns an upper bound on how long a key has been overdue in this term.
+func (e *expirer) getLag() time.Duration { return e.leader.loop.GetTime() - e.caughtUpTime }
+
+func (e *expirer) isIdle() bool { return !e.isListing && len(e.listed) == 0 && e.pendingCount == 0 }
+
+func (e *expirer) tick() {
+	l := e.leader
+	e.adjustWindow()
+	if l.isIngesting() || !l.store.HasDeadlines() {
+		e.caughtUpTime, e.creditCount = l.loop.GetTime(), 0
+		return
+	}
+	if l.loop.GetTime()-l.proposalTime >= clockInterval {
+		l.propose(&writesCommand{}, func(*applyResult) {})
+	}
+	if e.isIdle() {
+		e.listOverdueKeys()
+	}
+}
+
+func (e *expirer) adjustWindow() {
+	applyDuration := e.leader.group.GetApplyDuration()
+	utilization := float64(applyDuration-e.applyDuration) / float64(tickInterval)
+	e.applyDuration = applyDuration
+	if e.getLag() > toleratedExpiryLag && utilization < maxExpiryUtilization {
+		e.window = min(2*e.window, maxExpiryWindow)
+	} else {
+		e.window = max(e.window/2, minExpiryWindow)
+	}
+}
+
+func (e *expirer) listOverdueKeys() {
+	l := e.leader
+	owned, elapsed, limit := l.state.ownership, l.getElapsed(), min(listingWindowCount*e.window+e.creditCount, maxListingLength)
+	e.isListing, e.listingTime, e.creditCount = true, l.loop.GetTime(), 0
+	var overdue []domain.KeyValue
+	l.readInBackground(func() (err error) {
+		overdue, err = l.store.ListExpired(elapsed, limit, func(key string) bool { return owned.canAccessKey(key, anyRoutingVersion) })
+		return err
+	}, func(isValid bool) {
+		e.isListing = false
+		if isValid && !l.hasResigned {
+			e.listed, e.isTruncated = overdue, len(overdue) == limit
+			e.advance()
+		}
+	})
+}
+
+// enqueueDeletes passes the next round creditCount deletes, and those that the window allows.
+func (e *expirer) enqueueDeletes(creditCount int) {
+	e.creditCount += creditCount
+	allowedCount := min(max(e.window-e.pendingCount, 0), e.window/expiryRoundCount)
+	count := min(creditCount+allowedCount, len(e.listed))
+	for _, version := range e.listed[:count] {
+		e.leader.enqueueWrite(&attempt{write: &wire.Write{
+			Key: version.Key, Mutation: wire.MutationDelete, RoutingVersion: anyRoutingVersion,
+			Compares: []wire.Compare{{Field: wire.CompareModRevision, Operand: int64(version.ModRevision)}},
+		}})
+	}
+	e.listed, e.pendingCount = e.listed[count:], e.pendingCount+count
+}
+
+func (e *expirer) finishDelete() {
+	e.pendingCount--
+	e.advance()
+}
+
+func (e *expirer) advance() {
+	switch {
+	case len(e.listed) > 0:
+		if e.window-e.pendingCount >= e.window/expiryRoundCount {
+			e.enqueueDeletes(0)
+		}
+	case e.pendingCount > 0:
+	case e.isTruncated && !e.leader.isIngesting():
+		e.listOverdueKeys()
+	default:
+		e.listed, e.caughtUpTime = nil, e.listingTime
+	}
+}

@@ -1,0 +1,165 @@
+package replica
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/raftgroup"
+	"github.com/rovana-cloud/kshard/internal/storage/mvcc"
+)
+
+// command is the body of a log entry.
+type command interface {
+	codec.Coder
+	getKind() uint8
+	// apply runs in the background. It must be deterministic.
+	apply(a *applier, writer *mvcc.Writer, result *applyResult) error
+}
+
+// logEntry is the encoding of every entry of a shard's log.
+type logEntry struct {
+	elapsed time.Duration
+	command command
+	// countsRecreations is the field of mvcc.Writer.
+	countsRecreations bool
+}
+
+// Code implements codec.Coder.
+func (e *logEntry) Code(c *codec.Codec) {
+	format, kind := uint8(formatVersion), uint8(0)
+	if !c.IsDecoding() {
+		kind = e.command.getKind()
+	}
+	codec.CodeInt(c, &format)
+	codec.CodeInt(c, &kind)
+	codec.CodeInt(c, &e.elapsed)
+	if c.IsDecoding() {
+		if e.command = newCommand(kind); e.command == nil || format != formatVersion {
+			c.SetError(fmt.Errorf("%w: log entry of format %d and kind %d", raftgroup.ErrUnsupportedData, format, kind))
+			return
+		}
+	}
+	e.command.Code(c)
+	if c.RequireVersion(codec.Version3, e.countsRecreations) {
+		c.CodeBool(&e.countsRecreations)
+	}
+}
+
+const (
+	kindWrites = iota + 1
+	kindMove
+	kindImport
+	kindIngest
+	kindDiscard
+	kindSealFill
+)
+
+func newCommand(kind uint8) command {
+	switch kind {
+	case kindWrites:
+		return &writesCommand{}
+	case kindMove:
+		return &moveCommand{}
+	case kindImport:
+		return &importCommand{}
+	case kindIngest:
+		return &ingestCommand{}
+	case kindDiscard:
+		return &discardCommand{}
+	case kindSealFill:
+		return &sealFillCommand{}
+	}
+	return nil
+}
+
+type orderedWrite struct {
+	Revision domain.Revision
+	wire.Write
+}
+
+// Code implements codec.Coder.
+func (m *orderedWrite) Code(c *codec.Codec) {
+	codec.CodeInt(c, &m.Revision)
+	(*loggedWrite)(&m.Write).code(c)
+}
+
+// writesCommand holds the writes of one round. Without any, it only advances the elapsed time.
+type writesCommand struct {
+	Writes []orderedWrite
+}
+
+// Code implements codec.Coder.
+func (m *writesCommand) Code(c *codec.Codec) {
+	codec.CodeList(c, &m.Writes, (*orderedWrite).Code)
+}
+
+func (*writesCommand) getKind() uint8 { return kindWrites }
+
+type moveCommand struct {
+	Revision domain.Revision
+	Request  wire.MoveRequest
+}
+
+// Code implements codec.Coder.
+func (m *moveCommand) Code(c *codec.Codec) {
+	codec.CodeInt(c, &m.Revision)
+	(*loggedMoveStep)(&m.Request).code(c)
+}
+
+func (*moveCommand) getKind() uint8 { return kindMove }
+
+// importCommand stores one chunk of an incoming move. Its deadlines are remaining TTLs.
+type importCommand struct {
+	Move     domain.MoveID
+	Progress copyProgress
+	Chunk    mvcc.Chunk
+}
+
+// Code implements codec.Coder.
+func (m *importCommand) Code(c *codec.Codec) {
+	codec.CodeInt(c, &m.Move)
+	m.Progress.Code(c)
+	m.Chunk.Code(c)
+}
+
+func (*importCommand) getKind() uint8 { return kindImport }
+
+// ingestCommand stores versions of a restore or an import. Its deadlines are remaining TTLs.
+type ingestCommand struct {
+	ID       uint64
+	Versions []domain.StoredVersion
+	// IsChecked is false only in the entries of format version 2, which apply with fewer preconditions.
+	IsChecked bool
+	// HistoryFloor is the catalog's. A reset may delete no client's change above it.
+	HistoryFloor domain.Revision
+}
+
+// Code implements codec.Coder.
+func (m *ingestCommand) Code(c *codec.Codec) {
+	codec.CodeInt(c, &m.ID)
+	codec.CodeList(c, &m.Versions, (*domain.StoredVersion).Code)
+	if c.RequireVersion(codec.Version3, m.IsChecked) {
+		c.CodeBool(&m.IsChecked)
+		codec.CodeInt(c, &m.HistoryFloor)
+	}
+}
+
+func (*ingestCommand) getKind() uint8 { return kindIngest }
+
+// discardCommand is one bounded step of compaction. Logging the steps keeps the replicas' retained
+// history identical, so any of them can continue a move or resolve a retry.
+type discardCommand struct {
+	CompactRevision domain.Revision
+	Limit           int
+}
+
+// Code implements codec.Coder.
+func (m *discardCommand) Code(c *codec.Codec) {
+	codec.CodeInt(c, &m.CompactRevision)
+	codec.CodeInt(c, &m.Limit)
+}
+
+func (*discardCommand) getKind() uint8 { return kindDiscard }

@@ -1,0 +1,115 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/tuning"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+)
+
+func TestFeedEndsAtAFence(t *testing.T) {
+	c := startCluster(t)
+	require.Equal(t, wire.StatusOK, c.openFeed(c.followers[0], 1))
+	c.runMoveStep(wire.StepPrepare)
+	revision := c.putKey()
+	fence := c.runMoveStep(wire.StepFence).Fence
+	c.waitUntil("the feed ends", func() bool { return c.getLastUpdate().Status == wire.StatusNotOwner })
+
+	var revisions []domain.Revision
+	through := c.updates[0].After
+	for _, update := range c.updates[:len(c.updates)-1] {
+		require.Equal(t, through, update.After)
+		through = update.Through
+		for _, event := range update.Events {
+			revisions = append(revisions, event.Current.ModRevision)
+		}
+	}
+	require.Equal(t, []domain.Revision{revision}, revisions)
+	require.Equal(t, fence, through)
+	require.Equal(t, wire.StatusNotOwner, c.openFeed(c.followers[0], 2))
+}
+
+// Heartbeats of a follower that hears its leader but applies nothing would keep the gateway's
+// watches on it, without events.
+func TestFollowerThatAppliesNothingEndsItsFeeds(t *testing.T) {
+	c := startCluster(t)
+	stalled := c.followers[0]
+	require.Equal(t, wire.StatusOK, c.openFeed(stalled, 1))
+	stalled.MaxDiskDelay = time.Hour
+	c.putKey()
+	c.RunFor(3 * time.Second)
+	require.Equal(t, wire.StatusBusy, c.getLastUpdate().Status)
+	require.Equal(t, wire.StatusBusy, c.openFeed(stalled, 2))
+}
+
+func TestFollowerThatReceivesNoEntriesEndsItsFeedsUntilItCatchesUp(t *testing.T) {
+	c := startCluster(t)
+	lagging := c.followers[0]
+	require.Equal(t, wire.StatusOK, c.openFeed(lagging, 1))
+	// As during a snapshot, only the leader's heartbeats arrive.
+	request := c.newPutRequest()
+	request.Value = make([]byte, 1<<10)
+	c.Filter = func(_, to domain.NodeID, message wire.Message) bool {
+		return to != lagging.Loop.ID || len(codec.Append(nil, message)) < len(request.Value)
+	}
+	c.callNode(c.leader, request)
+	c.RunFor(3 * time.Second)
+	require.Equal(t, wire.StatusBusy, c.getLastUpdate().Status)
+
+	c.Filter = nil
+	c.RunFor(time.Second)
+	require.Equal(t, wire.StatusOK, c.openFeed(lagging, 2))
+}
+
+func TestContinuousFeedFollowsRoundsWithoutEvents(t *testing.T) {
+	c := startCluster(t)
+	require.Equal(t, wire.StatusOK, c.sendSubscribe(c.leader, wire.Subscribe{Feed: 1, IsContinuous: true}))
+	for range 20 {
+		request := c.newPutRequest()
+		request.Key = "/registry/nodes/test"
+		revision := c.callNode(c.leader, request).(*wire.WriteReply).Revision
+		c.RunFor(10 * time.Millisecond)
+		require.GreaterOrEqual(t, c.getLastUpdate().Through, revision)
+	}
+}
+
+func TestBusyReplicaShedsOnlyOptionalFeedsAtFirst(t *testing.T) {
+	c := startCluster(t)
+	r := c.leader.service.findReplica(testShard)
+	require.Equal(t, wire.StatusOK, c.sendSubscribe(c.leader, wire.Subscribe{Feed: 1, IsOptional: true}))
+	require.Equal(t, wire.StatusOK, c.openFeed(c.leader, 2))
+	r.sentBytes = 100 * int(r.loop.Tuning.Feeds.ShedRate)
+	c.RunFor(3 * tickInterval)
+	require.NotContains(t, r.feeds, feedKey{clientNode, 1})
+	require.Contains(t, r.feeds, feedKey{clientNode, 2})
+	require.Equal(t, wire.StatusBusy, c.sendSubscribe(c.leader, wire.Subscribe{Feed: 3, IsOptional: true}))
+	require.Equal(t, wire.StatusOK, c.openFeed(c.leader, 4))
+	c.RunFor(2 * time.Second)
+	require.Equal(t, wire.StatusOK, c.sendSubscribe(c.leader, wire.Subscribe{Feed: 5, IsOptional: true}))
+}
+
+func TestBusyLeaderShedsItsBusiestOldFeed(t *testing.T) {
+	c := startCluster(t)
+	follower := c.followers[0]
+	require.Equal(t, wire.StatusOK, c.openFeed(c.leader, 1))
+	require.Equal(t, wire.StatusOK, c.openFeed(c.leader, 2))
+	require.Equal(t, wire.StatusOK, c.openFeed(follower, 3))
+	c.RunFor(tuning.NewDefault().Feeds.MinShedAge)
+	require.Equal(t, wire.StatusOK, c.openFeed(c.leader, 4))
+	leaderReplica, followerReplica := c.leader.service.findReplica(testShard), follower.service.findReplica(testShard)
+	for _, r := range []*replica{leaderReplica, followerReplica} {
+		for key, f := range r.feeds {
+			f.sentBytes = int(key.id)
+		}
+		r.sentBytes = 100 * int(r.loop.Tuning.Feeds.ShedRate)
+	}
+	c.RunFor(3 * tickInterval)
+	require.Len(t, leaderReplica.feeds, 2)
+	require.NotContains(t, leaderReplica.feeds, feedKey{clientNode, 2})
+	require.Len(t, followerReplica.feeds, 1)
+}

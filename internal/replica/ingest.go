@@ -1,0 +1,118 @@
+package replica
+
+import (
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/storage/mvcc"
+)
+
+func (l *leader) handleIngest(caller eventloop.Caller, request *wire.IngestRequest) {
+	state := l.service.view.GetState()
+	done := func(result *applyResult) { l.refuse(caller, getResultStatus(result)) }
+	body := &ingestCommand{ID: request.ID, Versions: request.Versions, IsChecked: true, HistoryFloor: state.HistoryFloor}
+	switch {
+	case request.ID < state.IngestID:
+		l.refuse(caller, wire.StatusNotOwner)
+	case len(request.Versions) > 0 && l.group.IsNearFull():
+		l.refuse(caller, wire.StatusNoSpace)
+	case !l.hasClaimedTerm:
+		// An ingest allocates nothing, so an earlier leader could answer reads without its versions.
+		l.refuse(caller, wire.StatusBusy)
+	case !state.IsIngesting || request.ID != state.IngestID || state.LastMoveID < l.state.LastMove:
+		// No move starts during an ingest, so one that the view lacks shows that the ingest has finished.
+		l.refuse(caller, wire.StatusBusy)
+	case l.unappliedBytes > maxUnappliedBytes || !l.propose(body, done):
+		l.refuse(caller, wire.StatusBusy)
+	}
+}
+
+// sealIngest records the catalog's finish in the log, as a write without a mutation at the revision
+// that the finish allocated. Until then the leader proposes no write, move step or discard.
+func (l *leader) sealIngest() {
+	catalog := l.service.view.GetState()
+	switch {
+	case l.state.LastRevision >= catalog.IngestRevision || l.state.mayBeInIngest(catalog) || len(l.proposals) > 0:
+	case l.store.GetCompactRevision() < catalog.HistoryFloor && l.state.Move.ID == 0:
+		// The reset has deleted request IDs, so a retried write must find its history compacted.
+		l.propose(&discardCommand{CompactRevision: catalog.HistoryFloor}, func(*applyResult) { l.sealIngest() })
+	default:
+		l.propose(&writesCommand{Writes: []orderedWrite{{Revision: catalog.IngestRevision}}}, func(*applyResult) {})
+	}
+}
+
+// hasOnlyIngestedData reports whether the shard has taken no revision since its last reset.
+func (s *state) hasOnlyIngestedData() bool {
+	return s.IngestID != 0 && s.LastRevision == s.ResetRevision
+}
+
+func (m *ingestCommand) apply(a *applier, writer *mvcc.Writer, result *applyResult) error {
+	switch {
+	case a.state.Move.ID != 0:
+		// A move tails its source by revision, and would miss these versions.
+		result.status = wire.StatusBusy
+		return nil
+	case m.ID > a.state.IngestID && len(m.Versions) == 0:
+		return m.resetShard(a, writer, result)
+	case m.ID != a.state.IngestID:
+		result.status = wire.StatusNotOwner
+		return nil
+	case m.IsChecked && !a.state.hasOnlyIngestedData():
+		// The reset was refused, or the ingest is sealed. A duplicate could recreate a key whose
+		// deletion has been discarded.
+		result.status = wire.StatusNotEmpty
+		return nil
+	}
+	for index := range m.Versions {
+		if !a.state.canAccessKey(m.Versions[index].Key, anyRoutingVersion) {
+			result.status = wire.StatusNotOwner
+			return nil
+		}
+		a.state.IngestedRevision = max(a.state.IngestedRevision, m.Versions[index].ModRevision)
+	}
+	shiftDeadlines(m.Versions, a.state.Elapsed)
+	return writer.Import(&mvcc.Chunk{Versions: m.Versions})
+}
+
+// resetShard deletes all versions, unless clients may need any of them. A refusal also records the ID,
+// so that every copy of the request gets the same answer.
+func (m *ingestCommand) resetShard(a *applier, writer *mvcc.Writer, result *applyResult) error {
+	s := &a.state
+	hasClientData, err := m.findClientData(a)
+	if err != nil || hasClientData {
+		result.status = wire.StatusNotEmpty
+		if m.IsChecked {
+			s.IngestID, result.hasNewOwnership = m.ID, true
+		}
+		return err
+	}
+	s.IngestID, s.ResetRevision, s.IngestedRevision, s.DiscardedRevision = m.ID, s.LastRevision, 0, 0
+	s.ReleaseCount++
+	result.hasNewOwnership = true
+	return writer.Clear(keyspace.Span{})
+}
+
+// findClientData reports whether clients can have seen a live key, or a change above HistoryFloor.
+func (m *ingestCommand) findClientData(a *applier) (isFound bool, err error) {
+	if a.state.hasOnlyIngestedData() {
+		return false, nil
+	}
+	live, err := a.store.Scan(&wire.ScanRequest{Revision: cluster.MaxRevision, WithCount: true})
+	if err != nil || live.Count > 0 {
+		return true, err
+	}
+	if !m.IsChecked {
+		return false, nil
+	}
+	for after := m.HistoryFloor; ; {
+		changes, err := a.store.ReadChanges(&wire.ChangesRequest{After: after, MaxBytes: 1}, a.state.LastRevision)
+		if err != nil || len(changes.Events) > 0 {
+			return true, err
+		}
+		if !changes.HasMore {
+			return false, nil
+		}
+		after = changes.Through
+	}
+}

@@ -1,0 +1,77 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/tuning"
+)
+
+// A request of a few bytes can need a value of 1.5 MiB: a read, a failed compare, or a delete that a feed
+// reports. Limits on the size of requests do not bound these values. Beyond tuning.LargeValues, a request
+// that has changed nothing gets StatusBusy, which its client retries, and feeds read the events from history.
+
+// previousValueMeter counts the previous values that the result of one entry holds. It affects only that
+// result, so replicas may differ in it.
+type previousValueMeter struct {
+	tuning.LargeValues
+	largeBytes int
+}
+
+// tryAddValue reports whether the result may hold another value of size bytes.
+func (m *previousValueMeter) tryAddValue(size int) bool {
+	if size <= m.MinBytes {
+		return true
+	}
+	if m.isFull() {
+		return false
+	}
+	m.largeBytes += size
+	return true
+}
+
+func (m *previousValueMeter) isFull() bool { return m.largeBytes >= m.BacklogBytes }
+
+// turnTimeout is how long a session keeps its position in a largeWriteQueue without a retry.
+const turnTimeout = 3 * time.Second
+
+// largeWriteQueue orders the sessions whose large writes a leader has refused. Free space in its backlog goes
+// to whoever retries first, which would starve a distant client. So the first session may exceed the backlog.
+type largeWriteQueue struct {
+	waiters []largeWriteWaiter
+	// excess is the last attempt that has exceeded the backlog, or nil. At most one of those is unfinished.
+	excess *attempt
+}
+
+type largeWriteWaiter struct {
+	session     uint64
+	attemptTime time.Duration
+}
+
+func (q *largeWriteQueue) admitAttempt(candidate *attempt, isBacklogFull bool, now time.Duration) bool {
+	session := candidate.write.Request.Session
+	q.waiters = slices.DeleteFunc(q.waiters, func(w largeWriteWaiter) bool { return now-w.attemptTime > turnTimeout })
+	index := slices.IndexFunc(q.waiters, func(w largeWriteWaiter) bool { return w.session == session })
+	switch {
+	case index < 0 && isBacklogFull:
+		q.waiters = append(q.waiters, largeWriteWaiter{session, now})
+		return false
+	case index < 0:
+		return true
+	case isBacklogFull && (index > 0 || (q.excess != nil && q.excess.reply == nil)):
+		q.waiters[index].attemptTime = now
+		return false
+	case isBacklogFull:
+		q.excess = candidate
+	}
+	q.waiters = slices.Delete(q.waiters, index, index+1)
+	return true
+}
+
+// canSendValue reports whether a reply with a value of size bytes would leave the connection to caller
+// usable for other messages.
+func (r *replica) canSendValue(caller eventloop.Caller, size int) bool {
+	limits := r.loop.Tuning.LargeValues
+	return size <= limits.MinBytes || r.loop.GetUnsentBytes(caller.Node) < limits.BacklogBytes
+}

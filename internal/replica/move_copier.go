@@ -1,0 +1,129 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+)
+
+const (
+	// These bound the unapplied imports, behind which the destination's own writes wait. The chunks
+	// of the tail are small, and a low count makes each cover more writes.
+	maxPendingBytes     = 3 << 20
+	maxPendingScanCount = 16
+	maxPendingTailCount = 3
+	// A copy that has caught up waits tailInterval after a chunk, and idleInterval after an empty one.
+	tailInterval = 2 * time.Millisecond
+	idleInterval = 10 * time.Millisecond
+)
+
+// copierState is a leader's state of the copy between two shards.
+type copierState struct {
+	// exports is the queue of the latest pipeline, or nil.
+	exports *exportQueue
+	probe   latencyProbe
+
+	// The shard has applied all that the source of caughtUpMove had applied at caughtUpTime.
+	caughtUpMove domain.MoveID
+	caughtUpTime time.Duration
+	// fencedMove is the last move whose fence the controller has reported. wakes is broadcast then.
+	fencedMove domain.MoveID
+	wakes      eventloop.Signal
+}
+
+// importWindow tracks the chunks that have been proposed and not yet applied.
+type importWindow struct {
+	pendingCount int
+	pendingBytes int64
+	hasFailed    bool
+	completions  eventloop.Signal
+}
+
+// waitForCount waits until at most count chunks and less than maxPendingBytes are pending, and
+// reports whether none has failed.
+func (w *importWindow) waitForCount(task *eventloop.Task, count int) bool {
+	for w.pendingCount > count || w.pendingBytes >= maxPendingBytes {
+		w.completions.Wait(task, time.Hour)
+	}
+	return !w.hasFailed
+}
+
+// runCopier pulls each incoming move from its source, resuming from the replicated progress.
+func (l *leader) runCopier(task *eventloop.Task) {
+	var throttle *scanThrottle
+	var timeout time.Duration
+	for throttledMove := domain.MoveID(0); ; {
+		move := l.state.Move
+		if move.ID == 0 || move.IsSource {
+			l.stateChanges.Wait(task, time.Hour)
+			continue
+		}
+		if throttledMove != move.ID {
+			throttledMove, throttle, timeout = move.ID, newScanThrottle(move.BytesPerSecond, l.loop.GetTime()), exportTimeout
+		}
+		window, deadline := &importWindow{}, l.loop.GetTime()+timeout
+		exports := &exportPipeline{leader: l, move: move, throttle: throttle, timeout: timeout, progress: move.Progress}
+		l.copySpan(task, exports, window)
+		if exports.sourceNode == 0 && l.loop.GetTime() >= deadline {
+			timeout = min(2*timeout, maxExportTimeout)
+		}
+		if window.waitForCount(task, 0); l.state.Move.ID == move.ID {
+			task.Sleep(idleInterval)
+		}
+	}
+}
+
+// copySpan returns when the move ends or a chunk fails. Exports overlap each other and the imports.
+func (l *leader) copySpan(task *eventloop.Task, exports *exportPipeline, window *importWindow) {
+	move, proposedThrough, maxPendingCount := exports.move.ID, exports.progress.Through, maxPendingScanCount
+	for window.waitForCount(task, maxPendingCount-1) && l.state.Move.ID == move && !l.group.IsNearFull() {
+		result := exports.receiveChunk(task)
+		reply := result.reply
+		if reply == nil {
+			return
+		}
+		if reply.Progress.Through == 0 {
+			exports.throttle.recordLatencies(l.loop.GetTime(), reply.CommitLatency, l.probeCommitLatency())
+		} else {
+			maxPendingCount = maxPendingTailCount
+		}
+		isLast, startTime := reply.IsLast, result.startTime
+		recordProgress := func() {
+			if isLast {
+				l.copier.caughtUpMove, l.copier.caughtUpTime = move, startTime
+			}
+		}
+		interval := idleInterval
+		// An empty tail needs an entry only to confirm the fence.
+		if proposedThrough == 0 || len(reply.Chunk.Versions) > 0 || proposedThrough < reply.Fence {
+			exports.progress.ChunkCount++
+			l.proposeImport(window, &importCommand{Move: move, Progress: exports.progress, Chunk: reply.Chunk}, recordProgress)
+			proposedThrough, interval = exports.progress.Through, tailInterval
+		} else if window.pendingCount == 0 && !window.hasFailed {
+			recordProgress()
+		}
+		if isLast && exports.openCount == 0 && (l.copier.fencedMove != move || reply.Fence != 0) {
+			l.copier.wakes.Wait(task, interval)
+		}
+	}
+}
+
+// proposeImport calls onApplied if the chunk is stored.
+func (l *leader) proposeImport(window *importWindow, chunk *importCommand, onApplied func()) {
+	byteCount := sumVersionBytes(chunk.Chunk.Versions)
+	window.pendingCount, window.pendingBytes = window.pendingCount+1, window.pendingBytes+byteCount
+	done := func(result *applyResult) {
+		window.pendingCount, window.pendingBytes = window.pendingCount-1, window.pendingBytes-byteCount
+		if getResultStatus(result) == wire.StatusOK {
+			onApplied()
+		} else {
+			window.hasFailed = true
+		}
+		window.completions.Broadcast()
+	}
+	if !l.propose(chunk, done) {
+		done(nil)
+	}
+}

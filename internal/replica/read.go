@@ -1,0 +1,47 @@
+package replica
+
+import (
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+)
+
+type pendingRead struct {
+	caller eventloop.Caller
+	key    string
+	// index is the last entry that the read must wait for.
+	index uint64
+}
+
+func (l *leader) handleRead(caller eventloop.Caller, request *wire.ReadRequest) {
+	if len(l.queued.reads) >= maxQueuedReads {
+		l.refuse(caller, wire.StatusBusy)
+		return
+	}
+	l.sampleRequest(request.Key, nil)
+	l.queued.reads = append(l.queued.reads, pendingRead{caller: caller, key: request.Key})
+	l.requestRound()
+}
+
+// serveReads answers the reads of a confirmed round whose entries are applied, and returns the rest.
+func (l *leader) serveReads(reads []pendingRead, revision domain.Revision) (waiting []pendingRead) {
+	isVisible := l.canServeRead(revision)
+	for _, read := range reads {
+		if read.index > l.group.GetAppliedIndex() {
+			waiting = append(waiting, read)
+		} else if !isVisible {
+			l.refuse(read.caller, wire.StatusBusy)
+		} else if !l.state.canAccessKey(read.key, anyRoutingVersion) {
+			l.refuse(read.caller, wire.StatusNotOwner)
+		} else {
+			l.keys.readKey(read.key, revision, func(version domain.KeyValue, isValid bool) {
+				if isValid && l.canSendValue(read.caller, len(version.Value)) {
+					l.loop.Reply(read.caller, &wire.ReadReply{Header: l.group.GetHeader(wire.StatusOK), Revision: revision, KeyValue: version})
+				} else {
+					l.refuse(read.caller, wire.StatusBusy)
+				}
+			})
+		}
+	}
+	return waiting
+}

@@ -1,0 +1,87 @@
+package replica
+
+import (
+	"encoding/json"
+	"errors"
+
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/raftgroup"
+	"github.com/rovana-cloud/kshard/internal/storage/engine"
+	"github.com/rovana-cloud/kshard/internal/storage/mvcc"
+)
+
+const detachedCacheBytes = 1 << 20
+
+// listStoredSpans returns the spans of which the replica has all keys: the owned ones, and a complete incoming copy.
+func (o *ownership) listStoredSpans() (spans []keyspace.Span) {
+	for _, owned := range o.Spans {
+		spans = append(spans, owned.Span)
+	}
+	if o.Move.Progress.Through != 0 {
+		spans = append(spans, o.Move.Span)
+	}
+	return spans
+}
+
+func (r *replica) handleSurvivorRequest(caller eventloop.Caller, _ *wire.SurvivorRequest) {
+	reply := &wire.SurvivorReply{Log: r.group.DescribeLog(), LastRevision: r.state.LastRevision, Spans: r.state.listStoredSpans()}
+	r.readInBackground(func() error {
+		live, err := r.store.Scan(&wire.ScanRequest{Revision: cluster.MaxRevision, WithCount: true})
+		if err == nil {
+			reply.KeyCount = live.Count
+		}
+		return err
+	}, func(isValid bool) {
+		if isValid {
+			r.loop.Reply(caller, reply)
+		}
+	})
+}
+
+// DetachedMachine implements raftgroup.DetachedMachine for a data shard.
+type DetachedMachine struct {
+	db      *engine.DB
+	applier applier
+}
+
+// OpenDetachedMachine opens the state in db, whose group was founded with seed.
+func OpenDetachedMachine(db *engine.DB, seed []byte, options Options) (machine *DetachedMachine, err error) {
+	machine = &DetachedMachine{db: db}
+	machine.applier.store, err = mvcc.Open(db, mvcc.Options{
+		Layout: keyspace.Layout{Prefix: options.KeyPrefix}, Cache: mvcc.NewCache(detachedCacheBytes), BlockKeyCount: options.BlockKeyCount,
+	})
+	return machine, errors.Join(err, machine.applier.loadState(db, seed))
+}
+
+// Apply implements raftgroup.Applier.
+func (m *DetachedMachine) Apply(batch *engine.Batch, entry raftgroup.Entry) (any, error) {
+	return m.applier.applyEntry(batch, entry.Data)
+}
+
+// AdoptSeed makes the shard own exactly the spans of seed, without a move. The replica may have missed moves, so
+// it deletes all other keys, and those of a span that it has copied only in part.
+func (m *DetachedMachine) AdoptSeed(seed []byte) error {
+	var spans []keyspace.Span
+	if err := json.Unmarshal(seed, &spans); err != nil {
+		return err
+	}
+	s := &m.applier.state
+	kept := keyspace.IntersectSpans(spans, s.listStoredSpans())
+	for _, span := range keyspace.SubtractSpans([]keyspace.Span{{}}, kept) {
+		batch := m.db.NewBatch()
+		writer := m.applier.store.NewWriter(batch)
+		if err := errors.Join(writer.Clear(span), writer.Commit(), batch.Close()); err != nil {
+			return err
+		}
+	}
+	s.LastRevision = max(s.LastRevision, s.Move.Progress.getRevision())
+	s.Spans, s.Move, s.DiscardedRevision = nil, activeMove{}, 0
+	for _, span := range spans {
+		s.addSpan(ownedSpan{Span: span})
+	}
+	return errors.Join(m.db.Set(ownershipKey, codec.Append(nil, &s.ownership)), m.db.Set(clockKey, codec.Append(nil, &s.clock)))
+}

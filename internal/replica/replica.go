@@ -1,0 +1,133 @@
+package replica
+
+import (
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/measure"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/raftgroup"
+	"github.com/rovana-cloud/kshard/internal/storage/engine"
+	"github.com/rovana-cloud/kshard/internal/storage/mvcc"
+)
+
+// replica is the loop's half of one replica. It implements raftgroup.Machine.
+type replica struct {
+	service *Service
+	loop    *eventloop.Loop
+	group   *raftgroup.Group
+	db      *engine.DB
+	store   *mvcc.Store
+	layout  keyspace.Layout
+	applier applier
+	// state is the applier's state as of the last OnApplied.
+	state    state
+	isClosed bool
+	// leader is nil unless the group leads.
+	leader          *leader
+	keys            *keyReader
+	repairer        *raftgroup.RecordRepairer
+	unreportedReads followerReads
+	discardLag      measure.LagTracker
+
+	closingState
+	feedState
+}
+
+func openReplica(s *Service, group *raftgroup.Group, db *engine.DB, seed []byte) (raftgroup.Machine, error) {
+	r := &replica{service: s, loop: s.loop, group: group, db: db, layout: keyspace.Layout{Prefix: s.options.KeyPrefix}}
+	if err := r.applier.loadState(db, seed); err != nil {
+		return nil, err
+	}
+	store, err := mvcc.Open(db, mvcc.Options{Layout: r.layout, Cache: s.options.Cache, BlockKeyCount: s.options.BlockKeyCount})
+	if err != nil {
+		return nil, err
+	}
+	r.store, r.applier.store, r.state, r.closed = store, store, r.applier.state, r.applier.state.LastRevision
+	r.repairer = group.NewRecordRepairer(mvcc.VerifyRecord)
+	r.applier.verifier = valueVerifier{store: store, reportRecord: r.repairer.ReportRecord}
+	r.applier.largeValues = r.loop.Tuning.LargeValues
+	r.scheduleDemand, r.keys = s.loop.NewTrigger(r.forwardDemand), newKeyReader(r)
+	r.feeds, r.feedsByScope = map[feedKey]*feed{}, map[string][]*feed{}
+	group.SetProgressListener(r.handleProgress)
+	return r, nil
+}
+
+func (r *replica) Apply(batch *engine.Batch, entry raftgroup.Entry) (any, error) {
+	return r.applier.applyEntry(batch, entry.Data)
+}
+
+func (r *replica) OnApplied(entry raftgroup.Entry, outcome any) {
+	result := outcome.(*applyResult)
+	r.state = result.state
+	// Log order is revision order, so an applied revision is closed.
+	r.closed = max(r.closed, r.state.LastRevision)
+	if result.hasGarbage {
+		r.group.ReportGarbage()
+	}
+	if result.hasEmptiedImportedLog {
+		r.group.RunInBackground(r.store.CompactImportedLog, func(error) {})
+	}
+	for index := range result.replies {
+		if result.replies[index].Succeeded {
+			r.service.pacer.appliedWriteCount++
+		}
+	}
+	r.publishEvents(result)
+	if r.leader != nil {
+		r.leader.outgoing.recordEntry(result, len(entry.Data))
+		r.leader.finishProposal(entry, result)
+	}
+}
+
+func (r *replica) OnLeadership(isLeader bool) {
+	if r.leader != nil {
+		r.leader.resign()
+		r.leader = nil
+	}
+	if isLeader {
+		r.leader = newLeader(r)
+	}
+	r.repeatDemand()
+}
+
+func (r *replica) Close() {
+	r.isClosed = true
+	r.endFeeds(wire.StatusBusy, func(*feed) bool { return true })
+	r.releaseWaiters()
+}
+
+// handleProgress runs after the applied index or a confirmation has advanced.
+func (r *replica) handleProgress() {
+	if r.leader != nil {
+		r.leader.closeRounds()
+	}
+	r.adoptNotices()
+	r.flushFeeds()
+	r.releaseWaiters()
+}
+
+func (r *replica) tick() {
+	r.releaseWaiters()
+	r.repeatDemand()
+	r.closedLag.UpdateLag(r.loop.GetTime(), r.closed, r.demand)
+	r.discardLag.UpdateLag(r.loop.GetTime(), r.state.DiscardedRevision, r.getCompactRevision())
+	r.maintainFeeds()
+	r.reportReads()
+	r.repairer.StartRepairs()
+	if r.leader != nil {
+		r.leader.tick()
+	}
+}
+
+func (r *replica) refuse(caller eventloop.Caller, status wire.Status) {
+	r.loop.Reply(caller, &wire.Refusal{Header: r.group.GetHeader(status)})
+}
+
+// readInBackground runs read, for which the caller has just checked ownership. isValid is false if
+// read failed or a span was deleted meanwhile.
+func (r *replica) readInBackground(read func() error, done func(isValid bool)) {
+	releaseCount := r.state.ReleaseCount
+	r.group.RunInBackground(read, func(err error) {
+		done(err == nil && !r.isClosed && r.applier.releaseCount.Load() == releaseCount)
+	})
+}

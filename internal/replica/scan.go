@@ -1,0 +1,118 @@
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"math"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/storage/mvcc"
+)
+
+func (r *replica) handleScan(caller eventloop.Caller, request *wire.ScanRequest) {
+	request.MaxBytes = r.clampPageBytes(request.MaxBytes)
+	queued := r.newScan(request.GetKind(), request.Span, request.Limit, request.MaxBytes)
+	r.admitScan(caller, queued, max(request.Revision, request.Closed), func() (scanFunction, wire.Status) {
+		if status := r.checkScanVisibility(request); status != wire.StatusOK {
+			return nil, status
+		}
+		if !r.state.canReadSpan(request.Span, request.Revision) {
+			return nil, wire.StatusNotOwner
+		}
+		elapsed := r.state.Elapsed
+		return func() (wire.ShardReply, error) {
+			reply, err := r.store.Scan(request)
+			if errors.Is(err, mvcc.ErrCompacted) {
+				return &wire.Refusal{Header: wire.Header{Status: wire.StatusCompacted}}, nil
+			} else if err == nil {
+				reply.Elapsed = elapsed
+			}
+			return reply, err
+		}, wire.StatusOK
+	})
+}
+
+func (r *replica) handleChanges(caller eventloop.Caller, request *wire.ChangesRequest) {
+	request.MaxBytes = r.clampPageBytes(request.MaxBytes)
+	queued := r.newScan(request.GetKind(), request.Span, math.MaxInt64, request.MaxBytes)
+	if request.IsUrgent {
+		queued.expectedDuration = scanStartTime
+	}
+	r.admitScan(caller, queued, request.Closed, func() (scanFunction, wire.Status) {
+		if status := r.checkChangesVisibility(request); status != wire.StatusOK {
+			return nil, status
+		}
+		through := r.closed
+		if r.state.isFenced(request.Span) {
+			through = r.state.Move.Fence
+		}
+		if request.Through > 0 {
+			through = min(through, request.Through)
+		}
+		if !r.state.canReadSpan(request.Span, max(request.After+1, request.Closed)) {
+			return nil, wire.StatusNotOwner
+		}
+		return func() (wire.ShardReply, error) {
+			if through <= request.After {
+				return &wire.ChangesReply{Through: request.After}, nil
+			}
+			return r.store.ReadChanges(request, through)
+		}, wire.StatusOK
+	})
+}
+
+func (r *replica) clampPageBytes(maxBytes int64) int64 {
+	limit := cmp.Or(r.service.options.PageBytes, wire.MaxPageBytes)
+	if maxBytes <= 0 {
+		return limit
+	}
+	return min(maxBytes, limit)
+}
+
+// scanFunction reads the store in the background.
+type scanFunction func() (wire.ShardReply, error)
+
+// admitScan waits for revision to close and for a free slot. It then runs the result of prepare,
+// or refuses the caller with the status that accompanies nil.
+func (r *replica) admitScan(caller eventloop.Caller, queued queuedScan, revision domain.Revision, prepare func() (scanFunction, wire.Status)) {
+	queued.run = func(isAdmitted bool, releaseSlot func()) {
+		var scan scanFunction
+		status := wire.StatusBusy
+		if isAdmitted && !r.isClosed {
+			scan, status = prepare()
+		}
+		if scan == nil {
+			r.refuse(caller, status)
+			releaseSlot()
+			return
+		}
+		var reply wire.ShardReply
+		var isIntact bool
+		r.readInBackground(func() (err error) {
+			reply, err = scan()
+			isIntact = err == nil && r.applier.verifier.verifyReply(reply)
+			return err
+		}, func(isValid bool) {
+			if isValid && isIntact {
+				*reply.GetHeader() = r.group.GetHeader(reply.GetHeader().Status)
+				r.loop.Reply(caller, reply)
+			} else {
+				r.refuse(caller, wire.StatusBusy)
+			}
+			releaseSlot()
+		})
+	}
+	if revision > r.closed && !r.isCurrent() {
+		r.refuse(caller, wire.StatusBusy)
+		return
+	}
+	r.waitUntilClosed(revision, func(isClosed bool) {
+		if isClosed {
+			r.service.scans.addScan(queued)
+		} else {
+			r.refuse(caller, wire.StatusBusy)
+		}
+	})
+}

@@ -1,0 +1,134 @@
+// Package replica implements a shard on top of a Raft group: the leader's rounds, the replicated
+// state machine, scans and feeds on any replica, TTL expiry, compaction and both sides of a move.
+//
+// Each replica has two halves. The applier runs in the background and owns the store's writer.
+// Everything else runs on the node's event loop and sees the state as of the last applied entry.
+package replica
+
+import (
+	"cmp"
+	"sync/atomic"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/net/shardclient"
+	"github.com/rovana-cloud/kshard/internal/raftgroup"
+	"github.com/rovana-cloud/kshard/internal/sequencer"
+	"github.com/rovana-cloud/kshard/internal/storage/engine"
+	"github.com/rovana-cloud/kshard/internal/storage/mvcc"
+)
+
+const tickInterval = 100 * time.Millisecond
+
+// KeyPrefixKey names the node-level record of the cluster's key prefix, which replicas need before the catalog answers.
+const KeyPrefixKey = "node/key-prefix"
+
+// Options configure a Service.
+type Options struct {
+	// KeyPrefix is the cluster's key prefix. It must never change for a data directory.
+	KeyPrefix string
+	Cache     *mvcc.Cache
+	// ScanConcurrency bounds the node's concurrent scans and history reads. Zero means one.
+	ScanConcurrency int
+	// BlockKeyCount is passed to the store. Zero selects its default.
+	BlockKeyCount int
+	// MoveChunkBytes bounds the scan step and the tail of each chunk of a move, and PageBytes each
+	// page of a scan or of history. Zero selects the defaults. Small values let a simulation split
+	// little data into many parts.
+	MoveChunkBytes int
+	PageBytes      int64
+}
+
+// Service serves the shard protocol for all replicas of a node.
+type Service struct {
+	loop       *eventloop.Loop
+	host       *raftgroup.Host
+	view       *cluster.View
+	sequencer  *sequencer.Client
+	client     *shardclient.Client
+	options    Options
+	pacer      pacer
+	scans      scanQueue
+	reserve    reserveBudget
+	roundTimes RoundTimes
+	// missBytes is what maxMissBytes bounds.
+	missBytes atomic.Int64
+}
+
+// NewService registers the shard protocol's handlers on loop.
+func NewService(loop *eventloop.Loop, host *raftgroup.Host, view *cluster.View, sequencerClient *sequencer.Client, client *shardclient.Client, options Options) *Service {
+	s := &Service{loop: loop, host: host, view: view, sequencer: sequencerClient, client: client, options: options}
+	s.pacer.initialize(s)
+	s.reserve = reserveBudget{service: s, buckets: map[updateClass]flowcontrol.TokenBucket{}}
+	s.scans = scanQueue{service: s, freeSlots: cmp.Or(options.ScanConcurrency, 1)}
+
+	handleOnLeader(s, (*leader).handleWrite)
+	handleOnLeader(s, (*leader).handleRead)
+	handleOnLeader(s, (*leader).handleDemand)
+	handleOnLeader(s, (*leader).handleMove)
+	handleOnLeader(s, (*leader).handleExport)
+	handleOnLeader(s, (*leader).handleIngest)
+	handleOnLeader(s, (*leader).handleSealFill)
+	handleOnLeader(s, (*leader).handleUsage)
+	handleOnLeader(s, (*leader).handleFollowerReads)
+	eventloop.Handle(loop, s.handleCopyRequest)
+	handleOnReplica(s, (*replica).handleScan)
+	handleOnReplica(s, (*replica).handleChanges)
+	handleOnReplica(s, (*replica).handleClosedNotice)
+	handleOnReplica(s, (*replica).handleSurvivorRequest)
+	handleOnReplica(s, (*replica).handleUnsubscribe)
+	eventloop.Handle(loop, func(caller eventloop.Caller, request *wire.Subscribe) {
+		if r := s.findReplica(request.Shard); r != nil {
+			r.handleSubscribe(caller, request)
+		} else {
+			loop.Notify(caller.Node, &wire.FeedUpdate{Header: wire.Header{Status: wire.StatusBusy}, Feed: request.Feed})
+		}
+	})
+	loop.RunEvery(tickInterval, func() {
+		s.pacer.updateInterval()
+		for _, group := range host.ListGroups() {
+			if r := s.findReplica(group.Shard); r != nil {
+				r.tick()
+			}
+		}
+	})
+	return s
+}
+
+func (s *Service) findReplica(shard domain.ShardID) *replica {
+	if group := s.host.FindGroup(shard); group != nil {
+		if r, ok := group.GetMachine().(*replica); ok && !r.isClosed {
+			return r
+		}
+	}
+	return nil
+}
+
+func handleOnLeader[M wire.ShardRequest](s *Service, handler func(*leader, eventloop.Caller, M)) {
+	eventloop.Handle(s.loop, func(caller eventloop.Caller, request M) {
+		if group := s.host.FindLeadingGroup(caller, request.GetTarget().Shard); group != nil {
+			if r, ok := group.GetMachine().(*replica); ok {
+				handler(r.leader, caller, request)
+			}
+		}
+	})
+}
+
+func handleOnReplica[M wire.ShardRequest](s *Service, handler func(*replica, eventloop.Caller, M)) {
+	eventloop.Handle(s.loop, func(caller eventloop.Caller, request M) {
+		if r := s.findReplica(request.GetTarget().Shard); r != nil {
+			handler(r, caller, request)
+		} else {
+			s.loop.Reply(caller, &wire.Refusal{Header: wire.Header{Status: wire.StatusNotLeader}})
+		}
+	})
+}
+
+// NewMachine opens the state machine of one replica. It suits raftgroup.Options.NewMachine.
+func (s *Service) NewMachine(group *raftgroup.Group, db *engine.DB, seed []byte) (raftgroup.Machine, error) {
+	return openReplica(s, group, db, seed)
+}

@@ -1,0 +1,59 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/measure"
+)
+
+// Statistics are the gauges of a Service.
+type Statistics struct {
+	Rounds          RoundTimes
+	QueuedScanCount int
+	Replicas        []ReplicaStatistics
+}
+
+// RoundTimes are the durations of the stages of a node's rounds: the wait for the pacer, the sequencer, and
+// the replication and application of the round's entries.
+type RoundTimes struct {
+	Queue, Allocation, Commit measure.Histogram
+}
+
+// ReplicaStatistics describe one replica.
+type ReplicaStatistics struct {
+	Shard     domain.ShardID
+	FeedCount int
+	// ClosedLag is how long a scan or a feed has waited for a revision to close. Revisions close on
+	// demand, so the closed revision of an idle replica is old without any lag.
+	ClosedLag time.Duration
+	// DiscardedRevision is the compaction that the replica has finished.
+	DiscardedRevision domain.Revision
+	// DiscardLag is how long a compaction has been unfinished.
+	DiscardLag time.Duration
+	// ExpiryLag bounds how long a key has outlived its TTL. It is zero on a follower.
+	ExpiryLag time.Duration
+}
+
+// GetStatistics returns the current gauges.
+func (s *Service) GetStatistics() (statistics Statistics) {
+	statistics.Rounds = s.roundTimes
+	statistics.QueuedScanCount = s.scans.waiting.GetLength()
+	for _, group := range s.host.ListGroups() {
+		if r := s.findReplica(group.Shard); r != nil {
+			statistics.Replicas = append(statistics.Replicas, r.getStatistics())
+		}
+	}
+	return statistics
+}
+
+func (r *replica) getStatistics() ReplicaStatistics {
+	statistics := ReplicaStatistics{
+		Shard: r.group.Shard, FeedCount: len(r.feeds), ClosedLag: r.closedLag.GetLag(),
+		DiscardedRevision: r.state.DiscardedRevision, DiscardLag: r.discardLag.GetLag(),
+	}
+	if r.leader != nil {
+		statistics.ExpiryLag = r.leader.expirer.getLag()
+	}
+	return statistics
+}

@@ -1,0 +1,35 @@
+package replica
+
+import (
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+)
+
+// Summary is what a replica knows about the catalog.
+type Summary struct {
+	// OwnedSpans are part of StoredSpans, which also has the complete copy of an incoming move.
+	OwnedSpans  []keyspace.Span `json:"owned_spans"`
+	StoredSpans []keyspace.Span `json:"stored_spans"`
+	// LastMove is the last move that the shard took part in. IsMoving is true until it has finished that part.
+	LastMove domain.MoveID `json:"last_move"`
+	IsMoving bool          `json:"is_moving"`
+	// IngestID is the last restore or import. IsIngesting is true until the shard has learned of its finish.
+	IngestID    uint64 `json:"ingest_id"`
+	IsIngesting bool   `json:"is_ingesting"`
+	// CatalogVersion and LastRevision are the highest in the state.
+	CatalogVersion uint64          `json:"catalog_version"`
+	LastRevision   domain.Revision `json:"last_revision"`
+}
+
+// SummarizeState describes the applied state. It does not read the database.
+func (m *DetachedMachine) SummarizeState() Summary {
+	s := &m.applier.state
+	summary := Summary{
+		StoredSpans: s.listStoredSpans(), LastMove: s.LastMove, IsMoving: s.Move.ID != 0, IngestID: s.IngestID, IsIngesting: s.hasOnlyIngestedData(),
+		LastRevision: max(s.LastRevision, s.IngestedRevision, s.Move.Progress.getRevision()),
+	}
+	for _, owned := range s.Spans {
+		summary.OwnedSpans, summary.CatalogVersion = append(summary.OwnedSpans, owned.Span), max(summary.CatalogVersion, owned.RoutingVersion)
+	}
+	return summary
+}

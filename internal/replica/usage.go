@@ -1,0 +1,92 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+)
+
+const (
+	usageWindow = 2 * time.Second
+	sampleCount = 512
+)
+
+// usageSampler keeps a uniform sample of the leader's point requests, for the balancer.
+type usageSampler struct {
+	// The current window began at startTime, when the group's apply duration was startApplyDuration.
+	startTime, startApplyDuration time.Duration
+	current, finished             wire.UsageReply
+}
+
+func (u *usageSampler) startWindow(now, applyDuration time.Duration) {
+	u.current, u.startTime, u.startApplyDuration = wire.UsageReply{}, now, applyDuration
+}
+
+func (u *usageSampler) finishWindow(now, applyDuration time.Duration) {
+	if now-u.startTime >= usageWindow {
+		u.finished = u.current
+		u.finished.Window, u.finished.ApplyDuration = now-u.startTime, applyDuration-u.startApplyDuration
+		u.startWindow(now, applyDuration)
+	}
+}
+
+// sampleRequest counts a request. write is nil for a read.
+func (l *leader) sampleRequest(key string, write *wire.Write) {
+	l.service.pacer.requestCount++
+	l.sampleUsage(key, write)
+}
+
+// sampleUsage is sampleRequest without adding to this node's load.
+func (l *leader) sampleUsage(key string, write *wire.Write) {
+	window := &l.usage.current
+	if write != nil {
+		window.WriteCount++
+	} else {
+		window.ReadCount++
+	}
+	index := len(window.Samples)
+	if index < sampleCount {
+		window.Samples = append(window.Samples, wire.RequestSample{})
+	} else if index = int(l.loop.Random.Int64N(window.ReadCount + window.WriteCount)); index >= sampleCount {
+		return
+	}
+	sample := wire.RequestSample{Key: key, IsWrite: write != nil}
+	if write != nil {
+		// An event holds two values.
+		l.visitFeeds(key, func(f *feed) { sample.FeedBytes += int64(2 * len(write.Value) * l.getFeedWeight(f)) })
+	}
+	window.Samples[index] = sample
+}
+
+func (l *leader) handleUsage(caller eventloop.Caller, request *wire.UsageRequest) {
+	reply, spans := l.usage.finished, l.state.Spans
+	reply.IsNearFull, reply.DiscardedRevision = l.group.IsNearFull(), l.state.DiscardedRevision
+	l.readInBackground(func() error {
+		// Pebble 2.1 counts only the local blob files of the current process, and subtracts the
+		// deleted ones of earlier processes. All blob files here are local.
+		metrics := l.db.GetPebble().Metrics()
+		metrics.BlobFiles.Local.LiveSize = metrics.BlobFiles.LiveSize
+		reply.DiskBytes = int64(metrics.DiskSpaceUsage())
+		for _, owned := range spans {
+			blocks, err := l.store.ListBlocks(owned.Span)
+			if err != nil {
+				return err
+			}
+			for _, block := range blocks {
+				reply.KeyCount += block.KeyCount
+			}
+			if request.WithBlocks {
+				reply.Blocks = append(reply.Blocks, blocks...)
+			}
+		}
+		return nil
+	}, func(isValid bool) {
+		if !isValid {
+			l.refuse(caller, wire.StatusBusy)
+			return
+		}
+		reply.Header = l.group.GetHeader(wire.StatusOK)
+		l.loop.Reply(caller, &reply)
+	})
+}

@@ -1,0 +1,90 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/payload"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/storage/mvcc"
+)
+
+// valueVerifier checks each value before it leaves a replica, whether it came from the database, the cache
+// or a log entry. If a method returns false, the caller refuses the request, which its client then sends to
+// another replica or repeats after the repair. The methods are safe on any goroutine.
+//
+// No stored byte depends on a result, because an alteration is local to one replica. The zero value, which a
+// DetachedMachine has, starts no repair.
+type valueVerifier struct {
+	store        *mvcc.Store
+	reportRecord func(recordKey []byte)
+}
+
+func (v valueVerifier) verifyVersion(version *domain.KeyValue) bool {
+	if payload.IsIntact(version.Key, version.Value) {
+		return true
+	}
+	if v.reportRecord != nil {
+		v.store.EvictKey(version.Key)
+		v.reportRecord(mvcc.EncodeRecordKey(version))
+	}
+	return false
+}
+
+func (v valueVerifier) verifyEvent(event *domain.Event) bool {
+	isCurrentIntact := v.verifyVersion(&event.Current)
+	return v.verifyVersion(&event.Previous) && isCurrentIntact
+}
+
+func (v valueVerifier) verifyReply(reply wire.ShardReply) bool {
+	switch reply := reply.(type) {
+	case *wire.ScanReply:
+		return verifyAll(reply.KeyValues, v.verifyVersion)
+	case *wire.ChangesReply:
+		return verifyAll(reply.Events, v.verifyEvent)
+	case *exportReply:
+		return verifyAll(reply.Chunk.Versions, func(version *domain.StoredVersion) bool { return v.verifyVersion(&version.KeyValue) })
+	}
+	return true
+}
+
+// verifyAll continues after a failure, so that one refusal starts the repair of all altered items.
+func verifyAll[T any](items []T, verifyItem func(*T) bool) bool {
+	isIntact := true
+	for index := range items {
+		isIntact = verifyItem(&items[index]) && isIntact
+	}
+	return isIntact
+}
+
+// refuseAlteredWrites returns attempts without those whose value has changed since a gateway encoded it.
+// That gateway then sends its own copy again.
+func (l *leader) refuseAlteredWrites(attempts []*attempt) []*attempt {
+	return slices.DeleteFunc(attempts, func(pending *attempt) bool {
+		if l.verifyReceivedValue(pending.write.Key, pending.write.Value) {
+			return false
+		}
+		l.finishAttempt(pending, &wire.WriteReply{Header: wire.Header{Status: wire.StatusBusy}})
+		return true
+	})
+}
+
+// hasAlteredVersion reports whether body would store an altered value of a move, a restore or an import.
+func (l *leader) hasAlteredVersion(body command) bool {
+	var versions []domain.StoredVersion
+	switch body := body.(type) {
+	case *importCommand:
+		versions = body.Chunk.Versions
+	case *ingestCommand:
+		versions = body.Versions
+	}
+	return slices.ContainsFunc(versions, func(version domain.StoredVersion) bool { return !l.verifyReceivedValue(version.Key, version.Value) })
+}
+
+func (l *leader) verifyReceivedValue(key string, value []byte) bool {
+	isIntact := payload.IsIntact(key, value)
+	if !isIntact {
+		l.loop.Logger.Error("refused a value that was altered before it reached the log", "shard", l.group.Shard, "key", key)
+	}
+	return isIntact
+}

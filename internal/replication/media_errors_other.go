@@ -1,7 +1,0 @@
-//go:build !linux
-
-package replication
-
-import "syscall"
-
-var mediaErrors = []syscall.Errno{syscall.EIO}

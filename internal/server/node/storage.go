@@ -1,0 +1,84 @@
+package node
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/raftgroup"
+	"github.com/rovana-cloud/kshard/internal/replica"
+	"github.com/rovana-cloud/kshard/internal/storage/engine"
+	"github.com/rovana-cloud/kshard/internal/storage/mvcc"
+)
+
+const defaultCacheBytes = 1 << 20
+
+func (n *Node) startStorage() (err error) {
+	hostOptions := n.options.Replication
+	hostOptions.FS, hostOptions.Directory = n.options.FS, n.options.Directory
+	hostOptions.NewMachine, hostOptions.NewPebbleOptions, hostOptions.GetWitnesses = n.newMachine, n.newPebbleOptions, n.getWitnesses
+	hostOptions.OpenDetachedMachine = func(_ domain.ShardID, db *engine.DB, seed []byte) (raftgroup.DetachedMachine, error) {
+		return replica.OpenDetachedMachine(db, seed, replica.Options{KeyPrefix: n.options.KeyPrefix, BlockKeyCount: n.options.Shard.BlockKeyCount})
+	}
+	if n.Host, err = raftgroup.NewHost(n.Loop, hostOptions); err != nil {
+		return err
+	}
+	if stored := n.Host.GetValue(replica.KeyPrefixKey); stored != nil {
+		if err := n.checkKeyPrefix(string(stored)); err != nil {
+			return err
+		}
+	}
+	n.blockCache = pebble.NewCache(cmp.Or(n.options.BlockCacheBytes, defaultCacheBytes))
+	// The service also runs on a node that has lost the storage role, until its replicas have moved.
+	shardOptions := n.options.Shard
+	shardOptions.KeyPrefix, shardOptions.Cache = n.options.KeyPrefix, mvcc.NewCache(cmp.Or(n.options.ValueCacheBytes, defaultCacheBytes))
+	n.service = replica.NewService(n.Loop, n.Host, n.View, n.Sequencer, n.Shards, shardOptions)
+	return nil
+}
+
+func (n *Node) saveKeyPrefix() {
+	if n.Host.GetDisk() != 0 && n.Host.GetValue(replica.KeyPrefixKey) == nil {
+		n.Host.SetValue(replica.KeyPrefixKey, []byte(n.options.KeyPrefix), nil)
+	}
+}
+
+func (n *Node) newMachine(group *raftgroup.Group, db *engine.DB, seed []byte) (raftgroup.Machine, error) {
+	if group.Shard == domain.CatalogShard {
+		return n.Catalog.NewMachine(group, db)
+	}
+	return n.service.NewMachine(group, db, seed)
+}
+
+func (n *Node) newPebbleOptions(domain.ShardID) *pebble.Options {
+	options := mvcc.NewPebbleOptions(n.blockCache)
+	options.FS = mvcc.NewBufferedFS(n.options.FS)
+	if n.options.AdjustPebbleOptions != nil {
+		n.options.AdjustPebbleOptions(options)
+	}
+	return options
+}
+
+// getWitnesses takes the witnesses from the catalog, since a cluster file may be partial or out of
+// date. Only a coordinator falls back on that file: it may have to found the cluster.
+func (n *Node) getWitnesses() (witnesses raftgroup.Witnesses) {
+	state := n.View.GetState()
+	nodes := state.Nodes
+	if len(state.Routing) == 0 {
+		nodes = n.options.Nodes
+	}
+	witnesses.IsIncomplete = state.Version == 0 && !n.self.HasRole(cluster.RoleCoordinator)
+	for _, member := range state.ListSequencerCandidates() {
+		witnesses.Coordinators = append(witnesses.Coordinators, member.Node)
+	}
+	for _, node := range nodes {
+		if state.Version == 0 && node.HasRole(cluster.RoleCoordinator) {
+			witnesses.Coordinators = append(witnesses.Coordinators, node.ID)
+		} else if node.HasRole(cluster.RoleStorage) && !slices.Contains(witnesses.Coordinators, node.ID) {
+			witnesses.StorageNodes = append(witnesses.StorageNodes, node.ID)
+		}
+	}
+	return witnesses
+}

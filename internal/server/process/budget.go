@@ -1,0 +1,83 @@
+package process
+
+import (
+	"fmt"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
+	"github.com/rovana-cloud/kshard/internal/server/config"
+)
+
+// MinMemoryLimit is the smallest memory budget of a node.
+const MinMemoryLimit = 256 << 20
+
+const (
+	minCacheSize = 1 << 20
+	// maxWriteBufferBytes lets most buffers fill before the truncation of the log forces their flush.
+	maxWriteBufferBytes = 640 << 20
+	// inFlightBytes is set aside on a storage node for the executable, and for the queues of log entries and
+	// replies, whose sizes follow from the largest value rather than from the limit.
+	inFlightBytes = 128 << 20
+	// openBlockBytes is the part of it for the blocks that reads and compactions hold outside the Go heap.
+	openBlockBytes = 32 << 20
+)
+
+// memoryBudget divides a node's memory, in bytes. The shares sum to about 70%
+// of limit; the rest is for connections, messages in flight and garbage.
+type memoryBudget struct {
+	limit int64
+
+	blockCache, valueCache, writeBuffers, logCache int64
+	lists, watchBuffer                             int64
+	// sessions holds open calls and watches, and messages their requests and responses. They have a common
+	// parent, so either may use what the other leaves.
+	sessions, messages *flowcontrol.Budget
+	// These fields are counts.
+	connections, calls, watches int
+	// offHeap is what Pebble may cache outside the Go heap, and openBlocks what it needs there besides.
+	offHeap, openBlocks int64
+}
+
+// divideMemory sizes the caches and buffers of self. A cacheSize of zero selects the default.
+func divideMemory(limit, cacheSize int64, self *config.Node) (memoryBudget, error) {
+	if limit < MinMemoryLimit {
+		return memoryBudget{}, fmt.Errorf("--memory-limit is %s; use at least %s", formatSize(limit), formatSize(MinMemoryLimit))
+	}
+	if cacheSize != 0 && (cacheSize < minCacheSize || cacheSize > limit/2) {
+		return memoryBudget{}, fmt.Errorf("--cache-size is %s; use %s to half of --memory-limit, which is %s",
+			formatSize(cacheSize), formatSize(minCacheSize), formatSize(limit))
+	}
+	share, budget := limit, memoryBudget{limit: limit}
+	if self.HasRole(cluster.RoleStorage) && self.HasRole(cluster.RoleGateway) {
+		share /= 2
+	}
+	if self.HasRole(cluster.RoleGateway) {
+		budget.lists, budget.watchBuffer = share/16*3, min(share/16, 1<<30)
+		clients := flowcontrol.NewBudget(share / 20 * 7)
+		budget.sessions, budget.messages = clients.NewChild(share/32*9, 1), clients.NewChild(min(clients.GetLimit(), 2<<30), 1)
+		// Calls, or watches, fill sessions at these counts plus their reserves.
+		budget.connections, budget.calls, budget.watches = int(min(share>>16, 50_000)), int(min(share>>12, 1_000_000)), int(min(share>>14, 100_000))
+	}
+	// These sizes suit the catalog.
+	budget.blockCache, budget.valueCache, budget.writeBuffers, budget.logCache = 4<<20, minCacheSize, 2<<20, 4<<20
+	if self.HasRole(cluster.RoleStorage) {
+		share -= min(inFlightBytes, share/2)
+		budget.openBlocks = openBlockBytes
+		if cacheSize == 0 {
+			cacheSize = share / 5 * 2
+		}
+		budget.blockCache, budget.valueCache = cacheSize/4, cacheSize-cacheSize/4
+		budget.writeBuffers, budget.logCache = min(share/10, maxWriteBufferBytes), min(share/32, 64<<20)
+		// Pebble counts the buffers that it is flushing against the block cache.
+		budget.offHeap = budget.blockCache + budget.writeBuffers/2
+	}
+	return budget, nil
+}
+
+// getPeerQueueSize returns transport.Options.QueueSize. Its minimum holds the entries that one Raft group has
+// in flight.
+func (b memoryBudget) getPeerQueueSize() int { return int(min(max(b.limit/32, 10<<20), 64<<20)) }
+
+func formatSize(size int64) string { return humanize.IBytes(uint64(size)) }

@@ -1,0 +1,81 @@
+package mvcc
+
+import (
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+)
+
+// blockSummary holds the fields of a block that a count at a recent revision needs.
+type blockSummary struct {
+	start      string
+	liveCount  int64
+	newestPage domain.Revision
+	recent     []countDelta
+}
+
+func newBlockSummary(b *block) blockSummary {
+	return blockSummary{b.start, b.liveCount, b.newestPage, slices.Clone(b.recent)}
+}
+
+// blockSummaries is the readers' copy of the blockDirectory. It spares a count one seek
+// for each block. It may differ in age from a reader's view, which is harmless because the count of
+// an owned span at a retained revision never changes. It is safe for concurrent use.
+type blockSummaries struct {
+	mutex sync.RWMutex
+	list  []blockSummary
+}
+
+func (s *blockSummaries) findStart(start string) (index int, found bool) {
+	return slices.BinarySearchFunc(s.list, start, func(summary blockSummary, start string) int { return strings.Compare(summary.start, start) })
+}
+
+// publishBlocks copies the dirty blocks of d, or all blocks if their boundaries have changed.
+func (s *blockSummaries) publishBlocks(d *blockDirectory) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	// A new block is dirty, so any change of the boundaries changes the length or misses a start.
+	hasSameBoundaries := len(s.list) == len(d.list)
+	for _, b := range d.dirty {
+		index, found := s.findStart(b.start)
+		if hasSameBoundaries = hasSameBoundaries && found; hasSameBoundaries {
+			s.list[index] = newBlockSummary(b)
+		}
+	}
+	if !hasSameBoundaries {
+		s.list = s.list[:0]
+		for _, b := range d.list {
+			s.list = append(s.list, newBlockSummary(b))
+		}
+	}
+}
+
+// sumBlocks counts the keys at revision of the blocks that span contains, which make up covered.
+// It reports false if there is no such block, or if the count needs a count page.
+func (s *blockSummaries) sumBlocks(span keyspace.Span, revision domain.Revision) (count int64, covered keyspace.Span, found bool) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	low, _ := s.findStart(span.Start)
+	high := len(s.list)
+	if span.End != "" {
+		// The first block starts at the empty key, so some block starts at or below span.End.
+		high, _ = s.findStart(span.End + "\x00")
+		high--
+		covered.End = s.list[high].start
+	}
+	if low >= high {
+		return 0, covered, false
+	}
+	covered.Start = s.list[low].start
+	for index := low; index < high; index++ {
+		summary := &s.list[index]
+		if summary.newestPage > revision {
+			return 0, covered, false
+		}
+		count += summary.liveCount - sumDeltasAbove(summary.recent, revision)
+	}
+	return count, covered, true
+}

@@ -1,0 +1,147 @@
+package mvcc
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+)
+
+// skippedEntryCost is the share of a page's byte limit that a log entry outside the span takes, in
+// bytes of wire.MaxPageBytes. It bounds the work of a call that finds few changes.
+const skippedEntryCost = 8
+
+// maxChangeCount bounds the work of a call whose changes are small, since each needs a seek.
+const maxChangeCount = 2048
+
+// changeQuery selects the changes of span in (after, through].
+type changeQuery struct {
+	span           keyspace.Span
+	after, through domain.Revision
+	maxBytes       int
+	// visit is called per change, in revision order, and returns the bytes that it added.
+	visit func(key string, revision domain.Revision) (int, error)
+}
+
+// visitLog runs query on the change log. It returns the revision through which it visited every
+// change, and never stops within a revision.
+func (s *Store) visitLog(v *view, stored *state, query changeQuery) (reached domain.Revision, err error) {
+	scope := s.layout.FindSpanScope(query.span)
+	reader, err := v.openLog(stored, getNarrowestPrefix(scope), query.after)
+	if err != nil {
+		return 0, err
+	}
+	byteCount, changeCount, skippedCount := 0, 0, 0
+	for {
+		entry, err := reader.readEntry()
+		if err != nil || entry == nil || entry.revision > query.through {
+			return query.through, err
+		}
+		isFull := byteCount >= query.maxBytes || changeCount >= maxChangeCount || skippedCount*skippedEntryCost >= wire.MaxPageBytes
+		if isFull && entry.revision > reached {
+			return entry.revision - 1, nil
+		}
+		reached = entry.revision
+		if !entry.isInSpan(query.span) || stored.isVoid(entry) {
+			skippedCount++
+			continue
+		}
+		size, err := query.visit(string(entry.key), entry.revision)
+		if err != nil {
+			return 0, err
+		}
+		byteCount, changeCount = byteCount+size, changeCount+1
+	}
+}
+
+// visitKey is visitLog for a span of one key, whose versions are its changes.
+func visitKey(v *view, query changeQuery) (reached domain.Revision, err error) {
+	key := query.span.Start
+	versions, err := v.openVersions(newNameRange(tableVersions, key))
+	if err != nil {
+		return 0, err
+	}
+	byteCount := 0
+	for versions.SeekLT(appendSeekKey(nil, key, query.after)); versions.Valid(); versions.Prev() {
+		revision := versions.getRevision()
+		if revision > query.through {
+			break
+		}
+		if byteCount >= query.maxBytes {
+			return revision - 1, nil
+		}
+		size, err := query.visit(key, revision)
+		if err != nil {
+			return 0, err
+		}
+		byteCount += size
+	}
+	return query.through, versions.Error()
+}
+
+// copyChange returns the version that a change created.
+func (i *versionIterator) copyChange(key string, revision domain.Revision, values *arena) (domain.StoredVersion, error) {
+	if !i.seekVersion(key, revision) || i.getRevision() != revision {
+		return domain.StoredVersion{}, fmt.Errorf("version %d of key %q is missing: %w", revision, key, errCorrupt)
+	}
+	return i.copyVersion(key, values)
+}
+
+// ReadChanges returns the events of the request's span above After and at or below through. It
+// sets Events, Through and HasMore, or else Status and CompactRevision. A reply with HasMore may
+// have no events, but its Through is above After.
+func (s *Store) ReadChanges(request *wire.ChangesRequest, through domain.Revision) (reply *wire.ChangesReply, err error) {
+	v := view{db: s.db}
+	defer v.close(&err)
+	stored, err := v.readState()
+	if err != nil {
+		return nil, err
+	}
+	versions, err := v.openVersions(newTableRange(tableVersions))
+	if err != nil {
+		return nil, err
+	}
+	span, after := request.Span, max(request.After, 0)
+	isKey := span == keyspace.NewKeySpan(span.Start)
+	compactRevision := max(stored.getCompaction().findRevision(span.Overlaps), request.CompactRevision)
+	compacted := &wire.ChangesReply{Header: wire.Header{Status: wire.StatusCompacted}, CompactRevision: max(compactRevision, after+2)}
+	if after < stored.rootMark.Floor {
+		return compacted, nil
+	}
+	// Changes are discarded in order, so a key with a version at or below after has all later ones.
+	if after < stored.rootMark.Highest && (!isKey || !versions.seekVersion(span.Start, after)) {
+		if discarded, err := v.findDiscarded(&stored, s.layout.FindSpanScope(span)); err != nil || after < discarded {
+			return compacted, err
+		}
+	}
+	reply = &wire.ChangesReply{Through: max(after, through)}
+	if through <= after || span.IsEmpty() {
+		return reply, nil
+	}
+	var values arena
+	query := changeQuery{span: span, after: after, through: through, maxBytes: getByteLimit(request.MaxBytes)}
+	query.visit = func(key string, revision domain.Revision) (int, error) {
+		if revision < compactRevision {
+			return 0, ErrCompacted
+		}
+		current, err := versions.copyChange(key, revision, &values)
+		if err != nil {
+			return 0, err
+		}
+		previous, err := versions.copyPrevious(key, &values)
+		reply.Events = append(reply.Events, domain.Event{Current: current.KeyValue, Previous: previous})
+		return GetItemSize(&current.KeyValue) + GetItemSize(&previous), err
+	}
+	if isKey {
+		reply.Through, err = visitKey(&v, query)
+	} else {
+		reply.Through, err = s.visitLog(&v, &stored, query)
+	}
+	if errors.Is(err, ErrCompacted) {
+		return compacted, nil
+	}
+	reply.HasMore = reply.Through < through
+	return reply, err
+}

@@ -1,0 +1,123 @@
+package mvcc
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+)
+
+// Discard raises the compaction revision to at least compactRevision, and does one step of garbage
+// collection that covers about limit changes. Repeat it until isComplete. elapsed is the shard's
+// replicated clock. It must be the only change of its Writer.
+func (w *Writer) Discard(compactRevision domain.Revision, limit int, elapsed time.Duration) (isComplete bool, err error) {
+	if err := w.beginExclusive("Discard"); err != nil {
+		return false, err
+	}
+	w.updateState().raiseCompaction(compactRevision)
+	isComplete, err = w.collectGarbage(max(limit, 1), elapsed)
+	return isComplete, w.finishCall(err)
+}
+
+// HasImportedChanges reports whether the imported log has a change that Discard has not deleted.
+func (w *Writer) HasImportedChanges() bool {
+	return w.store.state.discardedThrough[logImported] < w.store.state.lastImported
+}
+
+// CompactImportedLog frees the disk space of the discarded imported changes. Pebble does not do that
+// after the last of them, since no later write overlaps their files.
+func (s *Store) CompactImportedLog() error {
+	return s.db.Compact(context.Background(), []byte{tableImportedIndex}, []byte{tableImportedLog + 1})
+}
+
+// collectGarbage runs the first phase that has work, since a phase cannot read another's batch.
+func (w *Writer) collectGarbage(limit int, elapsed time.Duration) (isComplete bool, err error) {
+	current, open := &w.store.state, &w.store.segment
+	if open.entryCount > 0 && open.firstRevision < current.compactRevision {
+		// Open rebuilds the segment from its log records, so they must outlive it.
+		w.sealSegment()
+		return false, nil
+	}
+	if count, err := w.discardChanges(limit, elapsed); count > 0 || err != nil {
+		return false, err
+	}
+	current.clears = slices.DeleteFunc(current.clears, func(cleared clearedSpan) bool {
+		return cleared.lastRevision < current.compactRevision
+	})
+	if isComplete, err := w.trimBlocks(limit); !isComplete || err != nil {
+		return false, err
+	}
+	return true, w.foldMarks(limit, elapsed)
+}
+
+// discardChanges deletes the oldest changes below the compaction revision, in revision order and
+// in whole revisions, together with the versions that they replaced. It reads no version.
+func (w *Writer) discardChanges(limit int, elapsed time.Duration) (count int, err error) {
+	current := &w.store.state
+	reader, err := w.view.openLog(current, "", 0)
+	if err != nil {
+		return 0, err
+	}
+	appendedBefore := current.discardedThrough[logAppended]
+	highest := map[string]domain.Revision{}
+	for lastRevision := domain.Revision(0); ; count++ {
+		entry, err := reader.readEntry()
+		if err != nil {
+			return 0, err
+		}
+		if entry == nil || entry.revision >= current.compactRevision || (count >= limit && entry.revision > lastRevision) {
+			break
+		}
+		lastRevision = entry.revision
+		key, stream := string(entry.key), reader.current
+		scope := w.store.layout.ParseScope(key)
+		current.discardedThrough[stream.kind] = entry.revision
+		if !stream.record.hasMore() {
+			w.batch.Delete(stream.records.Key())
+		}
+		for _, prefix := range [...]string{scope.Type, scope.Namespace} {
+			if prefix != "" && stream.kind == logImported {
+				w.key = appendIndexKey(w.key[:0], logImported, prefix, entry.revision)
+				w.batch.Delete(w.key)
+			}
+		}
+		if current.isVoid(entry) {
+			continue
+		}
+		w.discardVersions(key, entry)
+		current.rootMark.Highest = max(current.rootMark.Highest, entry.revision)
+		if scope.Type != "" {
+			highest[getNarrowestPrefix(scope)] = entry.revision
+		}
+	}
+	if err := w.discardSegments(appendedBefore, current.discardedThrough[logAppended]); err != nil {
+		return 0, err
+	}
+	return count, w.raiseMarks(highest, elapsed)
+}
+
+func (w *Writer) discardVersions(key string, entry *logEntry) {
+	if len(entry.previousSuffix) > 0 {
+		w.key = append(appendPrefix(w.key[:0], tableVersions, key), entry.previousSuffix...)
+		w.batch.Delete(w.key)
+	}
+	if entry.isTombstone {
+		w.key = appendSeekKey(w.key[:0], key, entry.revision)
+		w.batch.Delete(w.key)
+	}
+}
+
+// discardSegments deletes the index records of the segments that end in (after, through].
+func (w *Writer) discardSegments(after, through domain.Revision) error {
+	keys := keyRange{appendRevision([]byte{tableSegments}, after+1), appendRevision([]byte{tableSegments}, through+1)}
+	return w.view.visitRecords(keys, func(key, value []byte) (bool, error) {
+		scopes := decoder{data: value}
+		for scopes.hasMore() {
+			w.key = appendIndexKey(w.key[:0], logAppended, string(scopes.readBytes()), decodeTrailingRevision(key))
+			w.batch.Delete(w.key)
+		}
+		w.batch.Delete(key)
+		return true, scopes.err
+	})
+}

@@ -1,0 +1,167 @@
+package mvcc
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+)
+
+// Chunk is a part of the contents of a span. A restore needs to set only Versions.
+type Chunk struct {
+	// Versions are in any order across keys, and ascending per key.
+	Versions []domain.StoredVersion
+	// Span is the exported span, which Marks describe.
+	Span            keyspace.Span
+	Marks           []Mark
+	CompactRevision domain.Revision
+	// IsCompactionScoped limits the effect of CompactRevision to Span, so that the other keys of the
+	// importing store keep their history.
+	IsCompactionScoped bool
+}
+
+// Code implements codec.Coder.
+func (m *Chunk) Code(c *codec.Codec) {
+	codeFormatVersion(c)
+	codec.CodeList(c, &m.Versions, (*domain.StoredVersion).Code)
+	c.CodeSpan(&m.Span)
+	codec.CodeList(c, &m.Marks, (*Mark).Code)
+	codec.CodeInt(c, &m.CompactRevision)
+	if c.RequireVersion(codec.Version3, m.IsCompactionScoped) {
+		c.CodeBool(&m.IsCompactionScoped)
+	}
+}
+
+// Export returns the next chunk of the retained versions of span at or below through, and of its
+// marks. A nil cursor starts, and a nil next ends. The cursor is valid on any replica while
+// discarding is suspended. A chunk may be empty, and may exceed maxBytes by one item.
+//
+// through may rise between calls if the caller exports the changes of GetExportedSpan up to the new
+// value first.
+func (s *Store) Export(span keyspace.Span, cursor []byte, through domain.Revision, maxBytes int) (chunk *Chunk, next []byte, err error) {
+	v := view{db: s.db}
+	defer v.close(&err)
+	stored, err := v.readState()
+	if err != nil {
+		return nil, nil, err
+	}
+	chunk = &Chunk{Span: span, CompactRevision: stored.getCompaction().findRevision(span.Overlaps)}
+	switch {
+	case span.IsEmpty():
+	case len(cursor) == 0:
+		chunk.Marks = []Mark{stored.rootMark}
+		next, err = exportMarks(&v, chunk, cmp.Or(s.layout.ParseScope(span.Start).Type, span.Start), maxBytes)
+	case cursor[0] == tableMarks:
+		next, err = exportMarks(&v, chunk, string(cursor[1:]), maxBytes)
+	case cursor[0] >= tableVersions:
+		next, err = exportVersions(&v, chunk, cursor, through, maxBytes)
+	default:
+		err = fmt.Errorf("export cursor %q did not come from Export", cursor)
+	}
+	return chunk, next, err
+}
+
+// GetExportedSpan returns the part of span that Export does not visit from cursor on. isFound is
+// false if that part is empty.
+func GetExportedSpan(span keyspace.Span, cursor []byte) (exported keyspace.Span, isFound bool) {
+	if len(cursor) == 0 || cursor[0] != tableVersions {
+		return exported, false
+	}
+	prefix := cursor[:splitKey(cursor)]
+	exported = keyspace.Span{Start: decodePrefix(prefix), End: span.End}
+	if len(prefix) < len(cursor) {
+		// The newer versions of the cursor's key are still to be visited.
+		exported.Start = keyspace.NewKeySpan(exported.Start).End
+	}
+	return exported, !exported.IsEmpty()
+}
+
+func exportMarks(v *view, chunk *Chunk, start string, maxBytes int) (next []byte, err error) {
+	next = []byte{tableVersions + 1}
+	byteCount := 0
+	err = v.visitMarks(keyspace.Span{Start: start, End: chunk.Span.End}, func(mark *Mark) (bool, error) {
+		if byteCount >= max(maxBytes, 1) {
+			next = append([]byte{tableMarks}, mark.Prefix...)
+			return false, nil
+		}
+		byteCount += itemOverhead + len(mark.Prefix)
+		if keyspace.NewPrefixSpan(mark.Prefix).Overlaps(chunk.Span) {
+			chunk.Marks = append(chunk.Marks, Mark{Prefix: mark.Prefix, Highest: mark.Highest, Floor: mark.Floor})
+		}
+		return true, nil
+	})
+	return next, err
+}
+
+// exportVersions iterates backward from cursor, which yields each key's versions in ascending order.
+func exportVersions(v *view, chunk *Chunk, cursor []byte, through domain.Revision, maxBytes int) (next []byte, err error) {
+	versions, err := v.openVersions(newSpanRange(tableVersions, chunk.Span))
+	if err != nil {
+		return nil, err
+	}
+	var loader valueLoader
+	byteCount := 0
+	for versions.SeekLT(cursor); versions.Valid(); versions.Prev() {
+		position := versions.Key()
+		if versions.getRevision() > through {
+			// The rest of the key is above through too, so the cursor passes the whole key.
+			position = versions.getPrefix()
+			byteCount += itemOverhead
+		} else {
+			var version domain.StoredVersion
+			version.KeyValue, err = versions.readMetadata(versions.getUserKey())
+			if err == nil {
+				version.Value, version.Request, err = loader.addValue(versions, len(chunk.Versions))
+			}
+			if err != nil {
+				return nil, err
+			}
+			chunk.Versions = append(chunk.Versions, version)
+			byteCount += itemOverhead + len(version.Key) + versions.getValueSize()
+		}
+		if byteCount >= maxBytes {
+			next = append(next, position...)
+			break
+		}
+	}
+	if err := versions.Error(); err != nil {
+		return nil, err
+	}
+	return next, loader.loadValues(func(index int, value []byte, request domain.RequestID) {
+		chunk.Versions[index].Value, chunk.Versions[index].Request = value, request
+	})
+}
+
+// ExportChanges returns the versions of span in (after, reached], in revision order. reached is
+// below through only if a limit ended the chunk. It returns ErrCompacted if any change above after
+// has been discarded.
+func (s *Store) ExportChanges(span keyspace.Span, after, through domain.Revision, maxBytes int) (chunk *Chunk, reached domain.Revision, err error) {
+	v := view{db: s.db}
+	defer v.close(&err)
+	stored, err := v.readState()
+	if err != nil {
+		return nil, 0, err
+	}
+	if after < max(stored.discardedThrough[logAppended], stored.discardedThrough[logImported]) {
+		return nil, 0, ErrCompacted
+	}
+	chunk = &Chunk{Span: span, CompactRevision: stored.getCompaction().findRevision(span.Overlaps)}
+	if through <= after {
+		return chunk, after, nil
+	}
+	versions, err := v.openVersions(keyRange{})
+	if err != nil {
+		return nil, 0, err
+	}
+	var values arena
+	query := changeQuery{span: span, after: after, through: through, maxBytes: max(maxBytes, 1)}
+	query.visit = func(key string, revision domain.Revision) (int, error) {
+		version, err := versions.copyChange(key, revision, &values)
+		chunk.Versions = append(chunk.Versions, version)
+		return GetItemSize(&version.KeyValue), err
+	}
+	reached, err = s.visitLog(&v, &stored, query)
+	return chunk, reached, err
+}

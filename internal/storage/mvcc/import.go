@@ -1,0 +1,81 @@
+package mvcc
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+)
+
+// Import stores chunk with its original revisions, and raises the compaction revision to the
+// chunk's. It skips a version that is not newer than the key's stored one. It must be the only
+// change of its Writer.
+func (w *Writer) Import(chunk *Chunk) error { return w.ImportWithRecent(chunk, maxRevision) }
+
+// ImportWithRecent is Import for a chunk whose versions above recentAfter have just been written
+// to their source. Each of those must be newer than every stored version of its key. They enter
+// the cache, which the others do only while it has room.
+func (w *Writer) ImportWithRecent(chunk *Chunk, recentAfter domain.Revision) error {
+	if err := w.beginExclusive("Import"); err != nil {
+		return err
+	}
+	w.isImport, w.recentAfter = true, recentAfter
+	return w.finishCall(w.importChunk(chunk))
+}
+
+func (w *Writer) importChunk(chunk *Chunk) error {
+	current := w.updateState()
+	if chunk.IsCompactionScoped {
+		current.raiseSpanCompaction(chunk.Span, chunk.CompactRevision)
+	} else {
+		current.raiseCompaction(max(chunk.CompactRevision, findRevisionAboveMarks(chunk.Marks)))
+	}
+	if err := w.importMarks(chunk.Span, chunk.Marks); err != nil {
+		return err
+	}
+	if err := w.splitBlocks(); err != nil {
+		return err
+	}
+	// In key order, each lookup and each insertion continues from the preceding one.
+	sorted := make([]*domain.StoredVersion, len(chunk.Versions))
+	for index := range sorted {
+		sorted[index] = &chunk.Versions[index]
+	}
+	slices.SortStableFunc(sorted, func(a, b *domain.StoredVersion) int { return strings.Compare(a.Key, b.Key) })
+	for len(sorted) > 0 {
+		count := 1
+		for count < len(sorted) && sorted[count].Key == sorted[0].Key {
+			count++
+		}
+		if err := w.importKey(sorted[:count]); err != nil {
+			return err
+		}
+		sorted = sorted[count:]
+	}
+	return nil
+}
+
+// importKey adds the versions of one key, which are in ascending order.
+func (w *Writer) importKey(versions []*domain.StoredVersion) (err error) {
+	var stored latestVersion
+	isRecent := versions[0].ModRevision > w.recentAfter
+	w.hasHistory = w.hasHistory || !isRecent
+	// A recent creation replaces no live version, and a tombstone's revision is of no use to it.
+	if !isRecent || versions[0].CreateRevision != versions[0].ModRevision {
+		if stored, err = w.findLatest(versions[0].Key, false, isRecent); err != nil {
+			return err
+		}
+	}
+	previous := stored
+	for _, source := range versions {
+		if version := *source; version.ModRevision > previous.ModRevision {
+			w.addVersion(&version, &previous)
+			w.logImport(&version.KeyValue, &previous.KeyValue)
+			previous = latestVersion{version.KeyValue, len(version.Value)}
+		}
+	}
+	if previous.ModRevision != stored.ModRevision {
+		w.indexDeadline(&previous.KeyValue, &stored.KeyValue)
+	}
+	return nil
+}

@@ -1,0 +1,85 @@
+package mvcc
+
+import (
+	"bytes"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+)
+
+// itemOverhead is the approximate encoded size of a version besides its key and value.
+const itemOverhead = 32
+
+// pointOptions are the options of an iterator that only calls seekVersion, which needs no bounds.
+var pointOptions = pebble.IterOptions{UseL6Filters: true}
+
+// GetItemSize returns the size that a version counts toward the byte limit of a page or a chunk.
+func GetItemSize(version *domain.KeyValue) int {
+	return itemOverhead + len(version.Key) + len(version.Value)
+}
+
+// getByteLimit interprets the MaxBytes of a request.
+func getByteLimit(maxBytes int64) int {
+	if maxBytes <= 0 {
+		return wire.MaxPageBytes
+	}
+	return int(min(maxBytes, wire.MaxPageBytes))
+}
+
+func hideTombstone(version domain.KeyValue) domain.KeyValue {
+	if !version.IsLive() {
+		return domain.KeyValue{}
+	}
+	return version
+}
+
+// GetCached is Get without I/O. It reports false if the cache cannot answer. The Value is immutable.
+func (s *Store) GetCached(key string, revision domain.Revision) (domain.KeyValue, bool) {
+	version, _, isFound := s.newCacheKey(key).getVersion()
+	if !isFound || version.ModRevision > revision || revision < s.GetKeyCompactRevision(key) {
+		return domain.KeyValue{}, false
+	}
+	return hideTombstone(version), true
+}
+
+// Get returns key as of revision, or zero if it is absent or deleted. The Value is immutable.
+func (s *Store) Get(key string, revision domain.Revision) (result domain.KeyValue, err error) {
+	cached := s.newCacheKey(key)
+	latest, miss, isCached := cached.getVersion()
+	if isCached && latest.ModRevision <= revision && revision >= s.GetKeyCompactRevision(key) {
+		return hideTombstone(latest), nil
+	}
+	iterator, err := s.db.NewIter(&pointOptions)
+	if err != nil {
+		return result, err
+	}
+	defer func() {
+		if closeErr := iterator.Close(); err == nil {
+			err = closeErr
+		}
+	}()
+	if revision < s.GetKeyCompactRevision(key) {
+		return result, ErrCompacted
+	}
+	versions := versionIterator{Iterator: iterator, seekKey: make([]byte, 0, len(key)+2+revisionSize)}
+	isLatest := !isCached
+	isFound := isLatest && versions.seekVersion(key, maxRevision)
+	if isCached || (isFound && versions.getRevision() > revision) {
+		isLatest, isFound = false, versions.seekVersion(key, revision)
+	}
+	if err := versions.Error(); err != nil {
+		return result, err
+	}
+	var version domain.StoredVersion
+	if isFound {
+		if version, err = versions.readVersion(key); err != nil {
+			return result, err
+		}
+	}
+	if !isLatest || !cached.fillVersion(&version.KeyValue, miss) {
+		version.Value = bytes.Clone(version.Value)
+	}
+	return hideTombstone(version.KeyValue), nil
+}

@@ -1,0 +1,121 @@
+package mvcc
+
+import (
+	"errors"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+)
+
+// maxScannedBlockCount bounds the work of a page whose live keys are far apart. The first block may have
+// no key for the page, but every later one that is scanned has.
+const maxScannedBlockCount = 4
+
+// errPageComplete ends the visit of the blocks.
+var errPageComplete = errors.New("the page is complete")
+
+// Scan returns the KeyValues, HasMore and Count of a reply, or ErrCompacted. A MaxBytes of zero
+// means wire.MaxPageBytes. A reply with HasMore has at least one key, but may end below both limits.
+func (s *Store) Scan(request *wire.ScanRequest) (reply *wire.ScanReply, err error) {
+	v := view{db: s.db}
+	defer v.close(&err)
+	versions, err := v.openVersions(newTableRange(tableVersions))
+	if err != nil {
+		return nil, err
+	}
+	if request.Revision < s.compaction.Load().findRevision(request.Span.Overlaps) {
+		return nil, ErrCompacted
+	}
+	reply = &wire.ScanReply{}
+	remaining := request.Span
+	if request.Limit > 0 {
+		scanner := pageScanner{store: s, versions: versions, request: request, reply: reply}
+		if err := scanner.readPage(&v); err != nil {
+			return nil, err
+		}
+		if reply.HasMore {
+			remaining.Start = reply.GetNextKey()
+		}
+	}
+	if request.WithCount {
+		if request.Limit <= 0 || reply.HasMore {
+			reply.Count, err = s.countKeys(&v, remaining, request.Revision)
+		}
+		reply.Count += int64(len(reply.KeyValues))
+	}
+	return reply, err
+}
+
+// pageScanner fills the KeyValues and HasMore of a reply. It reads the versions of a block only if the
+// block's count shows that it has a key for the page.
+type pageScanner struct {
+	store    *Store
+	versions *versionIterator
+	request  *wire.ScanRequest
+	reply    *wire.ScanReply
+
+	loader            valueLoader
+	remainingBytes    int
+	skipCount         int64
+	scannedBlockCount int
+}
+
+func (p *pageScanner) readPage(v *view) error {
+	p.remainingBytes, p.skipCount = getByteLimit(p.request.MaxBytes), p.request.SkipCount
+	counter := blockCounter{view: v, revision: p.request.Revision}
+	err := v.visitBlocks(p.request.Span, func(start, end, record []byte) error {
+		count, err := counter.countKeys(start, record)
+		switch {
+		case err != nil:
+			return err
+		case count <= p.skipCount:
+			p.skipCount -= count
+			return nil
+		case p.isFull() || p.scannedBlockCount >= maxScannedBlockCount:
+			return errPageComplete
+		}
+		return p.scanBlock(keyspace.Span{Start: string(start), End: string(end)})
+	}, p.scanBlock)
+	p.reply.HasMore = errors.Is(err, errPageComplete)
+	if err != nil && !p.reply.HasMore {
+		return err
+	}
+	return p.loader.loadValues(func(index int, value []byte, _ domain.RequestID) { p.reply.KeyValues[index].Value = value })
+}
+
+func (p *pageScanner) isFull() bool {
+	return int64(len(p.reply.KeyValues)) >= p.request.Limit || p.remainingBytes <= 0
+}
+
+// scanBlock adds the live keys of span, which is within one block.
+func (p *pageScanner) scanBlock(span keyspace.Span) error {
+	p.scannedBlockCount++
+	versions, keys := p.versions, newSpanRange(tableVersions, span)
+	versions.SetBounds(keys.lower, keys.upper)
+	for versions.First(); versions.skipToLive(p.request.Revision); versions.NextPrefix() {
+		if p.skipCount > 0 {
+			p.skipCount--
+		} else if p.isFull() {
+			return errPageComplete
+		} else if err := p.addKey(); err != nil {
+			return err
+		}
+	}
+	return versions.Error()
+}
+
+func (p *pageScanner) addKey() error {
+	version, err := p.versions.readMetadata(p.versions.getUserKey())
+	if err == nil && !p.request.KeysOnly {
+		var isCached bool
+		version.Value, isCached = p.store.newCacheKey(version.Key).peekValue(version.ModRevision)
+		if !isCached {
+			version.Value, _, err = p.loader.addValue(p.versions, len(p.reply.KeyValues))
+		}
+		p.remainingBytes -= p.versions.getValueSize()
+	}
+	p.remainingBytes -= itemOverhead + len(version.Key)
+	p.reply.KeyValues = append(p.reply.KeyValues, version)
+	return err
+}

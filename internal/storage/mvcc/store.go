@@ -1,0 +1,100 @@
+// Package mvcc stores the versions, change log, live-key counts and TTL index of one replica in a
+// Pebble database. docs/storage-format.md describes the layout.
+//
+// A Store has one Writer at a time and any number of concurrent readers. A reader may pass only a
+// revision for which Commit has returned for all writes to the keys that it reads. The stored bytes
+// depend only on the sequence of Writer calls and on Options.BlockKeyCount, never on caches or
+// restarts. The package reads no clock, and only Prefetch starts goroutines.
+package mvcc
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/storage/engine"
+)
+
+const defaultBlockKeyCount = 4096
+
+// ErrCompacted reports a read of history below the compaction revision.
+var ErrCompacted = errors.New("revision has been compacted")
+
+// Options configures a Store.
+type Options struct {
+	// Layout defines the scopes of the change log's index and of the discard marks. It must not
+	// change during the life of a database.
+	Layout keyspace.Layout
+	// Cache may be nil, which disables caching.
+	Cache *Cache
+	// BlockKeyCount is the number of stored keys above which a block splits, and the number of
+	// changes in a segment of the change log. Zero selects the default.
+	BlockKeyCount int
+}
+
+// Store is the multi-version key-value store of one replica.
+type Store struct {
+	db            *engine.DB
+	layout        keyspace.Layout
+	cache         *Cache
+	blockKeyCount int
+
+	// cacheOwner may change only in Open and in a Writer.
+	cacheOwner atomic.Pointer[cacheOwner]
+	// compaction rises before the batch that discards history commits. A reader that loads it
+	// after opening its view therefore never sees a value below that view's.
+	compaction   atomic.Pointer[compaction]
+	hasDeadlines atomic.Bool
+	expiry       expiryCursor
+	// summaries changes after compaction has risen, and before Commit returns.
+	summaries blockSummaries
+
+	// The remaining fields belong to the current Writer.
+	state   state
+	blocks  blockDirectory
+	segment segment
+	scratch writerScratch
+	// raisedMarks holds the marks that raiseMarks has written. Any other change of a mark removes it.
+	raisedMarks map[string]*Mark
+	// isUncommitted reports that the fields above are ahead of the database.
+	isUncommitted bool
+}
+
+// Open loads the store in db, which must use NewPebbleOptions. An empty database is an empty store.
+func Open(db *engine.DB, options Options) (*Store, error) {
+	s := &Store{db: db, layout: options.Layout, cache: options.Cache, blockKeyCount: options.BlockKeyCount}
+	if s.cache == nil {
+		s.cache = NewCache(0)
+	}
+	if s.blockKeyCount <= 0 {
+		s.blockKeyCount = defaultBlockKeyCount
+	}
+	s.scratch.latest = map[string]int{}
+	s.cacheOwner.Store(s.cache.newOwner())
+	if err := s.loadMetadata(); err != nil {
+		return nil, fmt.Errorf("open MVCC store: %w", err)
+	}
+	s.compaction.Store(s.state.getCompaction())
+	s.hasDeadlines.Store(s.blocks.deadlineCount > 0)
+	s.summaries.publishBlocks(&s.blocks)
+	return s, nil
+}
+
+func (s *Store) loadMetadata() (err error) {
+	v := view{db: s.db}
+	defer v.close(&err)
+	if s.state, err = v.readState(); err != nil {
+		return err
+	}
+	if err := s.loadBlocks(&v); err != nil {
+		return err
+	}
+	return s.loadSegment(&v)
+}
+
+func (s *Store) newCacheKey(key string) cacheKey { return s.cache.newKey(s.cacheOwner.Load(), key) }
+
+// GetCompactRevision returns the revision below which no key is readable. It does no I/O.
+func (s *Store) GetCompactRevision() domain.Revision { return s.compaction.Load().revision }

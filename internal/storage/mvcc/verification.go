@@ -1,0 +1,30 @@
+package mvcc
+
+import (
+	"fmt"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/payload"
+)
+
+// VerifyRecord returns an error if a record of the database is a version whose value fails its checksum.
+func VerifyRecord(recordKey, recordValue []byte) error {
+	if len(recordKey) == 0 || recordKey[0] != tableVersions {
+		return nil
+	}
+	prefixSize := splitKey(recordKey)
+	key := decodePrefix(recordKey[:prefixSize])
+	if value, _, err := decodeValue(recordValue); err == nil && payload.IsIntact(key, value) {
+		return nil
+	}
+	version, _ := decodeSuffix(recordKey[prefixSize:]) // An unreadable revision is reported as zero.
+	return fmt.Errorf("%w: revision %d of key %q", payload.ErrAltered, version.ModRevision, key)
+}
+
+// EncodeRecordKey returns the key of the database record that holds version.
+func EncodeRecordKey(version *domain.KeyValue) []byte {
+	return appendSuffix(appendPrefix(nil, tableVersions, version.Key), version)
+}
+
+// EvictKey removes key from the cache. It is safe on any goroutine.
+func (s *Store) EvictKey(key string) { s.newCacheKey(key).setVersion(nil) }

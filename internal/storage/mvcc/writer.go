@@ -1,0 +1,300 @@
+package mvcc
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/storage/engine"
+)
+
+var errUncommitted = errors.New("an earlier MVCC writer changed the store without committing; reopen the store")
+
+// latestVersion is the newest version of a key, possibly a tombstone, or zero.
+type latestVersion struct {
+	domain.KeyValue
+	// valueSize is set also if Value was not read.
+	valueSize int
+}
+
+// pendingVersion is a version in the batch.
+type pendingVersion struct {
+	domain.StoredVersion
+	// previous is the index of the key's preceding pending version, or -1.
+	previous int
+}
+
+// writerScratch holds the buffers that successive Writers reuse.
+type writerScratch struct {
+	key, value []byte
+	// record is the open record of the appended log.
+	record  []byte
+	pending []pendingVersion
+	// latest maps a key to the index of its newest pending version.
+	latest map[string]int
+}
+
+// Writer adds one atomic change to a batch. It is not safe for concurrent use, and must end with
+// Commit. After any error the store must be reopened.
+type Writer struct {
+	// CountsRecreations makes each retained creation of a key count toward the size of a rebuilt block, which
+	// bounds the work of the next rebuild. It changes the stored bytes, so all replicas must set it alike.
+	CountsRecreations bool
+
+	*writerScratch
+	store *Store
+	batch *engine.Batch
+	// view shows the database without the batch.
+	view view
+	err  error
+
+	// lookup is the result of the last GetLatest, for lookupKey. Append resets hasLookup.
+	lookup    latestVersion
+	lookupKey string
+	hasLookup bool
+
+	recordEntryCount int
+	lowestBucket     uint64
+	hasChanges       bool
+	isStateDirty     bool
+	isImport         bool
+	// recentAfter is the argument of ImportWithRecent. hasHistory reports an imported version at or
+	// below it.
+	recentAfter domain.Revision
+	hasHistory  bool
+	// clearedSpan is set if Clear has removed anything.
+	clearedSpan *keyspace.Span
+}
+
+// NewWriter returns a Writer for batch, which may already hold keys of other layers. The caller
+// still owns the batch and closes it after Commit.
+func (s *Store) NewWriter(batch *engine.Batch) *Writer {
+	w := &Writer{writerScratch: &s.scratch, store: s, batch: batch, view: view{db: s.db}, lowestBucket: math.MaxUint64}
+	if s.isUncommitted {
+		w.err = errUncommitted
+	}
+	return w
+}
+
+// finishCall records the result of an exported method. An error releases the iterators, since the
+// caller need not call Commit then.
+func (w *Writer) finishCall(err error) error {
+	if w.setError(err) != nil {
+		w.view.close(&w.err)
+	}
+	return w.err
+}
+
+// setError keeps the first error, which Commit returns.
+func (w *Writer) setError(err error) error {
+	if w.err == nil {
+		w.err = err
+	}
+	return w.err
+}
+
+// beginChange must precede every modification of the store's in-memory state.
+func (w *Writer) beginChange() {
+	w.hasChanges, w.store.isUncommitted = true, true
+	w.isStateDirty = w.isStateDirty || !w.store.state.isStored
+}
+
+// updateState returns the state record for modification.
+func (w *Writer) updateState() *state {
+	w.isStateDirty = true
+	return &w.store.state
+}
+
+// findLatest returns the newest version of key. The cache may keep a discarded tombstone, so a
+// caller that uses the revision of a tombstone must not set canUseCache.
+func (w *Writer) findLatest(key string, withValue, canUseCache bool) (latest latestVersion, err error) {
+	if index, isPending := w.latest[key]; isPending {
+		version := w.pending[index].KeyValue
+		return latestVersion{version, len(version.Value)}, nil
+	}
+	if canUseCache {
+		version, _, isFound := w.store.newCacheKey(key).getVersion()
+		if isFound {
+			return latestVersion{version, len(version.Value)}, nil
+		}
+	}
+	versions, err := w.view.seekLatest(key)
+	if versions == nil {
+		return latest, err
+	}
+	latest.valueSize = versions.getValueSize()
+	if withValue {
+		version, err := versions.copyVersion(key, &arena{})
+		latest.KeyValue = version.KeyValue
+		return latest, err
+	}
+	latest.KeyValue, err = versions.readMetadata(key)
+	return latest, err
+}
+
+// GetLatest returns the newest version of key, this Writer's included, or zero if the key is absent
+// or deleted. Value is set only with withValue, and is immutable.
+func (w *Writer) GetLatest(key string, withValue bool) (domain.KeyValue, error) {
+	if w.err != nil {
+		return domain.KeyValue{}, w.err
+	}
+	latest, err := w.findLatest(key, withValue, true)
+	w.lookup, w.lookupKey, w.hasLookup = latest, key, true
+	if !withValue {
+		latest.Value = nil
+	}
+	return hideTombstone(latest.KeyValue), w.finishCall(err)
+}
+
+// Append adds a put or a tombstone above every revision appended so far. previous is the result of
+// GetLatest for the key. version.Value must not change while the Writer or its results are in use.
+func (w *Writer) Append(version domain.StoredVersion, previous domain.KeyValue) error {
+	if !w.hasLookup || w.lookupKey != version.Key {
+		_, _ = w.GetLatest(version.Key, false)
+	}
+	if w.err != nil {
+		return w.err
+	}
+	w.hasLookup = false
+	latest := hideTombstone(w.lookup.KeyValue).ModRevision
+	if previous.ModRevision != latest {
+		return w.finishCall(fmt.Errorf("append key %q: previous has revision %d, but the latest version has %d",
+			version.Key, previous.ModRevision, latest))
+	}
+	if floor := max(w.store.segment.lastRevision, latest); version.ModRevision <= floor {
+		return w.finishCall(fmt.Errorf("append key %q: revision %d is not above %d", version.Key, version.ModRevision, floor))
+	}
+	if !w.hasChanges {
+		w.beginChange()
+		if err := w.splitBlocks(); err != nil {
+			return w.finishCall(err)
+		}
+	}
+	w.addVersion(&version, &w.lookup)
+	w.indexDeadline(&version.KeyValue, &w.lookup.KeyValue)
+	w.logAppend(&version.KeyValue, &w.lookup.KeyValue)
+	return w.finishCall(nil)
+}
+
+// addVersion updates everything but the change log and the deadline index.
+func (w *Writer) addVersion(version *domain.StoredVersion, previous *latestVersion) {
+	if !version.IsLive() {
+		version.KeyValue = domain.KeyValue{Key: version.Key, ModRevision: version.ModRevision}
+	}
+	w.key = appendSuffix(appendPrefix(w.key[:0], tableVersions, version.Key), &version.KeyValue)
+	w.value = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(w.value[:0], version.Request.Session), version.Request.Number)
+	w.batch.Set(w.key, w.value, version.Value)
+
+	w.countChange(&version.KeyValue, previous)
+	index, isPending := w.latest[version.Key]
+	if !isPending {
+		index = -1
+	}
+	w.latest[version.Key] = len(w.pending)
+	w.pending = append(w.pending, pendingVersion{*version, index})
+}
+
+// FindRequest returns the change that request id made to key above since, this Writer's included.
+// A miss is conclusive only if since is at or above the compaction revision minus one.
+func (w *Writer) FindRequest(key string, id domain.RequestID, since domain.Revision) (event domain.Event, found bool, err error) {
+	if w.err != nil || id == (domain.RequestID{}) {
+		return event, false, w.err
+	}
+	// visit takes the versions newest first, and reports whether it needs the next one.
+	visit := func(version domain.StoredVersion) bool {
+		if !found && (version.ModRevision <= since || version.Request != id) {
+			return version.ModRevision > since
+		}
+		version.Value = new(arena).copyBytes(version.Value)
+		if found {
+			event.Previous = hideTombstone(version.KeyValue)
+			return false
+		}
+		event.Current, found = version.KeyValue, true
+		return true
+	}
+	if index, isPending := w.latest[key]; isPending {
+		for ; index >= 0; index = w.pending[index].previous {
+			if !visit(w.pending[index].StoredVersion) {
+				return event, found, nil
+			}
+		}
+	}
+	versions, err := w.view.seekLatest(key)
+	for ; versions != nil && versions.Valid(); versions.Next() {
+		if version, err := versions.readVersion(key); err != nil || !visit(version) {
+			return event, found, w.finishCall(err)
+		}
+	}
+	if versions != nil {
+		err = versions.Error()
+	}
+	return event, found, w.finishCall(err)
+}
+
+// Commit commits the batch and then updates the cache.
+func (w *Writer) Commit() error {
+	s := w.store
+	if w.err == nil && w.hasChanges {
+		w.closeRecord()
+		_ = w.setError(w.writeBlocks())
+		if w.isStateDirty {
+			s.state.isStored = true
+			w.batch.Set([]byte{tableState}, codec.Append(nil, &s.state))
+		}
+	}
+	w.view.close(&w.err)
+	if w.err != nil {
+		return w.err
+	}
+	if w.isStateDirty {
+		s.compaction.Store(s.state.getCompaction())
+	}
+	if err := w.batch.Commit(); err != nil {
+		return w.setError(err)
+	}
+	w.updateCache()
+	s.publishBlocks()
+	s.hasDeadlines.Store(s.blocks.deadlineCount > 0)
+	if w.lowestBucket != math.MaxUint64 {
+		s.expiry.noteInsertion(w.lowestBucket)
+	}
+	clear(w.pending)
+	w.pending = w.pending[:0]
+	s.isUncommitted = false
+	return nil
+}
+
+func (w *Writer) updateCache() {
+	if s := w.store; w.clearedSpan != nil {
+		s.cacheOwner.Store(s.cache.voidSpan(s.cacheOwner.Load(), *w.clearedSpan))
+	}
+	for index := range w.pending {
+		version := &w.pending[index].KeyValue
+		if w.latest[version.Key] != index {
+			continue
+		}
+		delete(w.latest, version.Key)
+		cached := w.store.newCacheKey(version.Key)
+		if w.isImport && version.ModRevision <= w.recentAfter && cached.partition.isEvicting.Load() {
+			// A bulk copy must not evict the keys that are in use.
+			version = nil
+		}
+		cached.setVersion(version)
+	}
+}
+
+// beginExclusive starts an operation that must be the only change of its Writer.
+func (w *Writer) beginExclusive(operation string) error {
+	if w.hasChanges {
+		return w.finishCall(fmt.Errorf("%s must be the only change of its MVCC writer", operation))
+	}
+	if w.err == nil {
+		w.beginChange()
+	}
+	return w.err
+}

@@ -1,0 +1,343 @@
+package recovery
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"slices"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/admin"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
+	"github.com/rovana-cloud/kshard/internal/coordinator/controller/placement"
+)
+
+const (
+	// versionJump exceeds the catalog versions that can have followed the newest one in the reports.
+	versionJump = 1 << 32
+	// absentDisk is above every real identity, so the controller replaces the replicas that it names.
+	absentDisk domain.DiskID = 1<<53 - 1
+)
+
+// Options are the inputs of a plan besides the reports.
+type Options struct {
+	// Nodes, KeyPrefix and Settings are those of the cluster file. A surviving catalog's settings take precedence.
+	Nodes     []cluster.Node
+	KeyPrefix string
+	Settings  cluster.Settings
+	// ClusterID is a new random number.
+	ClusterID uint64
+	Time      time.Time
+}
+
+// Plan is the first catalog of a recovered cluster.
+type Plan struct {
+	State cluster.State `json:"state"`
+	// Sequences holds the sequence number of each inspected disk.
+	Sequences map[domain.DiskID]uint64 `json:"sequences"`
+	// Actions and Losses are sentences for the operator.
+	Actions []string `json:"actions"`
+	Losses  []string `json:"losses"`
+	// MayLoseKeys is false if Losses names only settings and rules.
+	MayLoseKeys bool `json:"may_lose_keys"`
+	// Confirmation covers the reports and the cluster file.
+	Confirmation string `json:"confirmation"`
+	// Checksum covers all other fields.
+	Checksum uint32 `json:"checksum"`
+}
+
+func (p *Plan) computeChecksum() uint32 {
+	covered := *p
+	covered.Checksum = 0
+	return crc32.ChecksumIEEE(encodeJSON(&covered))
+}
+
+// Verify returns an error unless p is an unchanged result of BuildPlan.
+func (p *Plan) Verify() error {
+	if expected := p.computeChecksum(); p.Checksum != expected {
+		return fmt.Errorf("its checksum is %08x, expected %08x", p.Checksum, expected)
+	}
+	return nil
+}
+
+// planner holds a plan under construction.
+type planner struct {
+	Plan
+	options Options
+	// previous is the newest surviving catalog, or has only the cluster file's settings. It has all known recoveries.
+	previous cluster.State
+	// hosts are the inspected storage nodes.
+	hosts []placement.Node
+}
+
+// BuildPlan takes the shards and the routing table from the storage nodes, because a surviving coordinator may
+// have missed changes. Such a coordinator supplies only the settings, the placement rules and lower bounds.
+func BuildPlan(reports []Report, options Options) (*Plan, error) {
+	if err := checkReports(reports, options); err != nil {
+		return nil, err
+	}
+	groups := listGroups(reports)
+	if !slices.ContainsFunc(groups, func(g *group) bool { return len(g.survivors) > 0 }) {
+		return nil, errors.New("no report has a replica with data; pass the reports of the storage nodes, or restore a backup into a new cluster")
+	}
+	p := &planner{Plan: Plan{Sequences: map[domain.DiskID]uint64{}}, options: options}
+	p.selectPreviousState(reports)
+	p.initializeState(reports)
+	p.addNodes(reports)
+	p.State.Routing = buildRouting(groups, &p.previous)
+	for _, g := range groups {
+		p.checkMove(g, groups)
+		if err := p.addGroup(g); err != nil {
+			return nil, err
+		}
+	}
+	if unowned := p.State.ListShardSpans(0); len(unowned) > 0 {
+		// The shard that owned them is unknown. A new ID stands for it.
+		p.State.LastShardID++
+		if err := p.addSuccessor(&group{id: p.State.LastShardID}, unowned); err != nil {
+			return nil, err
+		}
+		p.State.FindOrigin(p.State.LastShardID).IsFilling = true
+		p.addKeyLoss("LOST: all keys in %v, which no report has. They are refused until you run `kshard recover shard %d` with --backup or --empty.",
+			unowned, p.State.LastShardID-1)
+	}
+	p.removeInvalidRules()
+	slices.SortFunc(p.State.Shards, func(a, b cluster.Shard) int { return cmp.Compare(a.ID, b.ID) })
+	p.Confirmation = admin.ComputeConfirmation(reports, options.Nodes, options.Settings)
+	p.Checksum = p.computeChecksum()
+	return &p.Plan, nil
+}
+
+func checkReports(reports []Report, options Options) error {
+	for index, report := range reports {
+		switch {
+		case report.Disk == 0 || !slices.ContainsFunc(options.Nodes, func(node cluster.Node) bool { return node.ID == report.Node }):
+			return fmt.Errorf("report %d names no disk, or its node %d is not in the cluster file", index+1, report.Node)
+		case hasReport(reports[:index], report.Node):
+			return fmt.Errorf("node %d has several reports; pass only the last", report.Node)
+		case report.KeyPrefix != options.KeyPrefix:
+			return fmt.Errorf("the report of node %d has key_prefix %q, but the cluster file has %q", report.Node, report.KeyPrefix, options.KeyPrefix)
+		}
+	}
+	for _, node := range options.Nodes {
+		if (node.HasRole(cluster.RoleCoordinator) || node.HasRole(cluster.RoleStorage)) && !hasReport(reports, node.ID) {
+			return fmt.Errorf("node %d has no report; if its disk is lost, inspect an empty data directory or remove the node from the cluster file", node.ID)
+		}
+	}
+	return checkClusterIDs(reports)
+}
+
+// checkClusterIDs requires one cluster in which each disk has last run, or whose plan it has received since.
+func checkClusterIDs(reports []Report) (err error) {
+	for _, member := range reports {
+		if member.ClusterID == 0 {
+			continue
+		}
+		index := slices.IndexFunc(reports, func(r Report) bool {
+			return r.ClusterID != 0 && r.ClusterID != member.ClusterID && r.PlannedClusterID != member.ClusterID
+		})
+		if index < 0 {
+			return nil
+		}
+		err = fmt.Errorf("node %d belongs to cluster %x, but node %d to cluster %x; if one of them has missed an earlier plan, apply that plan to it, "+
+			"and else move the data directory of the wrong cluster aside and inspect an empty one", member.Node, member.ClusterID, reports[index].Node, reports[index].ClusterID)
+	}
+	return err
+}
+
+func hasReport(reports []Report, node domain.NodeID) bool {
+	return slices.ContainsFunc(reports, func(report Report) bool { return report.Node == node })
+}
+
+func (p *planner) addAction(format string, arguments ...any) {
+	p.Actions = append(p.Actions, fmt.Sprintf(format, arguments...))
+}
+
+func (p *planner) addLoss(format string, arguments ...any) {
+	p.Losses = append(p.Losses, fmt.Sprintf(format, arguments...))
+}
+
+func (p *planner) addKeyLoss(format string, arguments ...any) {
+	p.addLoss(format, arguments...)
+	p.MayLoseKeys = true
+}
+
+func (p *planner) selectPreviousState(reports []Report) {
+	var source domain.NodeID
+	for _, report := range reports {
+		if report.Catalog != nil && report.Catalog.Version > p.previous.Version {
+			p.previous, source = *report.Catalog, report.Node
+			if !slices.ContainsFunc(reports, func(r Report) bool { return r.ClusterID == report.Catalog.ClusterID }) {
+				p.previous.Recoveries = nil // They belong to a plan that has never run.
+			}
+		}
+	}
+	if source == 0 {
+		p.previous.Settings = p.options.Settings
+		p.addLoss("LOST: the placement rules, and the settings that differ from the cluster file, because no coordinator has the catalog")
+	} else {
+		p.addAction("The settings and placement rules are those of node %d.", source)
+	}
+	for _, report := range reports {
+		if cluster.AreRecoveriesNewer(report.Recoveries, p.previous.Recoveries) {
+			p.previous.Recoveries = report.Recoveries
+		}
+	}
+}
+
+// initializeState sets each counter above its values on all disks.
+func (p *planner) initializeState(reports []Report) {
+	previous, s := &p.previous, &p.State
+	*s = cluster.State{
+		ClusterID: p.options.ClusterID, Version: previous.Version, FormatVersion: codec.MaxVersion, KeyPrefix: p.options.KeyPrefix,
+		Settings: previous.Settings, Rules: previous.Rules, Recoveries: slices.Clone(previous.Recoveries), IngestID: previous.IngestID,
+		LastShardID: previous.LastShardID, LastReplicaSerial: previous.LastReplicaSerial, LastMoveID: previous.LastMoveID,
+		FormerClusterIDs: slices.Clone(previous.FormerClusterIDs),
+	}
+	revision := max(previous.Sequencer.Ceiling, previous.GetLastRecoveryRevision())
+	for _, recovery := range s.Recoveries {
+		s.LastShardID, s.LastMoveID = max(s.LastShardID, recovery.Shard, recovery.Successor), max(s.LastMoveID, recovery.LastMoveID)
+	}
+	for _, report := range reports {
+		s.Version, p.Sequences[report.Disk] = max(s.Version, report.CatalogVersion), report.Sequence
+		revision = max(revision, report.PlannedRevision)
+		if report.ClusterID != 0 && !slices.Contains(s.FormerClusterIDs, report.ClusterID) {
+			s.FormerClusterIDs = append(s.FormerClusterIDs, report.ClusterID)
+		}
+		for _, replica := range report.Replicas {
+			s.Version, s.IngestID, revision = max(s.Version, replica.CatalogVersion), max(s.IngestID, replica.IngestID), max(revision, replica.LastRevision)
+			s.LastShardID, s.LastMoveID = max(s.LastShardID, replica.Shard), max(s.LastMoveID, replica.LastMove)
+			for _, id := range append([]domain.ReplicaID{replica.Log.ID}, replica.Log.Voters...) {
+				s.LastReplicaSerial = max(s.LastReplicaSerial, uint32(id>>32))
+			}
+		}
+	}
+	base := cluster.ComputeRevisionFloor(revision, p.options.Time)
+	s.Version, s.HistoryFloor, s.CompactRevision = s.Version+versionJump, base, base
+	s.Sequencer = cluster.Sequencer{Epoch: 1, Base: base, Ceiling: base + cluster.CeilingStep, HasBounds: true}
+	p.addAction("Revisions continue above %d. All watches and continue tokens expire.", base)
+}
+
+// addNodes registers the inspected nodes, and founds the catalog's group and the sequencer on the coordinators.
+func (p *planner) addNodes(reports []Report) {
+	var coordinators []domain.NodeID
+	for _, report := range reports {
+		node := p.addNode(report.Node, report.Disk)
+		if len(report.Replicas) == 0 {
+			p.addAction("Node %d has no replica in the inspected directory.", node.ID)
+		}
+		if node.HasRole(cluster.RoleCoordinator) {
+			coordinators = append(coordinators, node.ID)
+		}
+		if node.HasRole(cluster.RoleStorage) {
+			p.hosts = append(p.hosts, placement.Node{ID: node.ID, Zone: node.Zone, ReplicaCount: len(report.Replicas)})
+		}
+	}
+	p.foundShard(domain.CatalogShard, coordinators, nil)
+	p.State.Sequencer.Members = p.State.ListSequencerCandidates()
+}
+
+func (p *planner) addNode(id domain.NodeID, disk domain.DiskID) cluster.Node {
+	node := cluster.Node{ID: id, Roles: []cluster.Role{cluster.RoleStorage}}
+	if index := slices.IndexFunc(p.options.Nodes, func(n cluster.Node) bool { return n.ID == id }); index >= 0 {
+		node = p.options.Nodes[index]
+	}
+	node.Disk, node.RegistrationVersion = disk, p.State.Version
+	p.State.Nodes = append(p.State.Nodes, node)
+	slices.SortFunc(p.State.Nodes, func(a, b cluster.Node) int { return cmp.Compare(a.ID, b.ID) })
+	return node
+}
+
+func (p *planner) foundShard(id domain.ShardID, nodes []domain.NodeID, spans []keyspace.Span) {
+	shard := cluster.Shard{ID: id, InitialSpans: spans}
+	for _, node := range nodes {
+		p.State.LastReplicaSerial++
+		shard.Replicas = append(shard.Replicas, cluster.Replica{ID: domain.NewReplicaID(p.State.LastReplicaSerial, node), Disk: p.State.FindNode(node).Disk})
+	}
+	shard.Founders = shard.ListVoters()
+	p.State.Shards, p.State.Routing = append(p.State.Shards, shard), assignSpans(p.State.Routing, spans, id)
+}
+
+// checkMove reports a move of g that no other majority knows. If its other shard is lost, so are the writes that a
+// source took after the copy, or that a destination took after the decision.
+func (p *planner) checkMove(g *group, groups []*group) {
+	spans, move := p.State.ListShardSpans(g.id), g.best.LastMove
+	knowsMove := func(other *group) bool { return other != g && other.best.LastMove == move && other.hasMajority() }
+	if g.best.IsMoving && len(spans) > 0 && !slices.ContainsFunc(groups, knowsMove) {
+		p.addKeyLoss("MAY BE LOST: the last changes of the keys in %v which move %d was transferring, if its other shard has lost its majority", spans, move)
+	}
+}
+
+// addGroup keeps a settled group, and replaces any other as `kshard recover shard` does.
+func (p *planner) addGroup(g *group) error {
+	spans, isCurrent := p.State.ListShardSpans(g.id), p.previous.FindRecovery(g.id) == nil
+	if g.best.IsIngesting && len(spans) > 0 {
+		p.addKeyLoss("MAY BE LOST: keys in %v, because shard %d has not seen the end of a restore or an import", spans, g.id)
+	}
+	switch {
+	case isCurrent && g.isSettled(spans):
+		p.keepGroup(g)
+		return nil
+	case isCurrent && g.hasMajority():
+		p.addAction("Shard %d was in a move or a repair. It continues as shard %d, with all its writes.", g.id, p.State.LastShardID+1)
+	case len(spans) > 0:
+		p.addAction("Shard %d has no majority. It continues as shard %d, from the replica of node %d.", g.id, p.State.LastShardID+1, g.best.Log.ID.GetNode())
+		p.addKeyLoss("MAY BE LOST: changes of %v after revision %d", spans, g.best.LastRevision)
+	default:
+		p.addAction("Shard %d has no majority and owns no known key. It is removed, and its files are kept.", g.id)
+		p.State.Recoveries = append(p.State.Recoveries, cluster.Recovery{Shard: g.id, Revision: p.State.Sequencer.Base})
+		return nil
+	}
+	return p.addSuccessor(g, spans)
+}
+
+func (p *planner) keepGroup(g *group) {
+	shard := cluster.Shard{ID: g.id}
+	for _, voter := range g.best.Log.Voters {
+		replica := cluster.Replica{ID: voter, Disk: absentDisk}
+		if node := p.State.FindNode(voter.GetNode()); node == nil {
+			p.addNode(voter.GetNode(), absentDisk)
+		} else if slices.ContainsFunc(g.replicas, func(r Replica) bool { return r.Log.ID == voter }) {
+			replica.Disk = node.Disk
+		}
+		shard.Replicas = append(shard.Replicas, replica)
+	}
+	p.State.Shards = append(p.State.Shards, shard)
+	p.addAction("Shard %d continues with all its writes.", g.id)
+}
+
+func (p *planner) addSuccessor(g *group, spans []keyspace.Span) error {
+	s, source := &p.State, placement.Node{ID: g.best.Log.ID.GetNode()}
+	if node := s.FindNode(source.ID); node != nil {
+		source.Zone = node.Zone
+	}
+	nodes, err := placement.SelectSuccessorNodes(p.hosts, source, max(s.Settings.ReplicaCount, (len(g.best.Log.Voters)-1)|1))
+	if err != nil {
+		return err
+	}
+	s.LastShardID++
+	p.foundShard(s.LastShardID, nodes, spans)
+	s.Rules = catalog.RenameShardInRules(s.Rules, g.id, s.LastShardID)
+	s.Recoveries = append(s.Recoveries, cluster.Recovery{
+		Shard: g.id, Successor: s.LastShardID, Source: g.best.Log.ID, Spans: spans, Revision: s.Sequencer.Base, LastMoveID: s.LastMoveID,
+		SourceTerm: g.best.Log.LastTerm, SourceIndex: g.best.Log.LastIndex,
+	})
+	return nil
+}
+
+func (p *planner) removeInvalidRules() {
+	p.State.Rules = slices.DeleteFunc(slices.Clone(p.State.Rules), func(rule cluster.PlacementRule) bool {
+		isInvalid := slices.ContainsFunc(rule.Shards, func(id domain.ShardID) bool {
+			return !slices.ContainsFunc(p.State.Shards, func(shard cluster.Shard) bool { return shard.ID == id })
+		})
+		if isInvalid {
+			p.addLoss("LOST: the placement rule for %v, which names a shard that no longer exists", rule.GetSpan())
+		}
+		return isInvalid
+	})
+}

@@ -1,0 +1,145 @@
+package recovery
+
+import (
+	"encoding/json"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/replica"
+)
+
+var lowerSpans, upperSpans, allSpans = []keyspace.Span{{End: "m"}}, []keyspace.Span{{Start: "m"}}, []keyspace.Span{{}}
+
+// buildInput returns an empty coordinator 1, and a storage node 2 with the only replica of each shard.
+func buildInput(summaries ...replica.Summary) ([]Report, Options) {
+	reports := []Report{{Node: 1, Disk: 1}, {Node: 2, Disk: 2, ClusterID: 7}}
+	for index, summary := range summaries {
+		id := domain.NewReplicaID(uint32(index+1), 2)
+		summary.StoredSpans = append(summary.StoredSpans, summary.OwnedSpans...)
+		log := wire.ReplicaLog{ID: id, LastIndex: 5, LastTerm: 2, Voters: []domain.ReplicaID{id}}
+		reports[1].Replicas = append(reports[1].Replicas, Replica{Shard: domain.ShardID(index + 1), Log: log, Summary: summary})
+	}
+	nodes := []cluster.Node{{ID: 1, Roles: []cluster.Role{cluster.RoleCoordinator}}, {ID: 2, Roles: []cluster.Role{cluster.RoleStorage}}}
+	return reports, Options{Nodes: nodes, Settings: cluster.Settings{ReplicaCount: 1}, ClusterID: 9}
+}
+
+func TestMovingKeysStayWithTheirLastOwner(t *testing.T) {
+	moving, released := replica.Summary{OwnedSpans: allSpans, LastMove: 3, IsMoving: true}, replica.Summary{OwnedSpans: lowerSpans, LastMove: 3}
+	copied := replica.Summary{StoredSpans: upperSpans, LastMove: 3, IsMoving: true}
+	for name, test := range map[string]struct {
+		destination, source replica.Summary
+		expected            domain.ShardID
+	}{
+		"before the decision":          {copied, moving, 2},
+		"released, but not activated":  {copied, released, 1},
+		"activated, but not released":  {replica.Summary{OwnedSpans: upperSpans, LastMove: 3}, moving, 1},
+		"in the destination's next":    {replica.Summary{OwnedSpans: upperSpans, LastMove: 4, IsMoving: true}, moving, 1},
+		"with a source that missed it": {replica.Summary{OwnedSpans: upperSpans, LastMove: 3}, replica.Summary{OwnedSpans: allSpans, LastMove: 2}, 1},
+	} {
+		plan, err := BuildPlan(buildInput(test.destination, test.source))
+		require.NoError(t, err, name)
+		require.Equal(t, test.expected, findDataSource(plan, upperSpans[0]), name)
+	}
+}
+
+func TestReplacedShardYieldsToItsSuccessor(t *testing.T) {
+	reports, options := buildInput(replica.Summary{OwnedSpans: allSpans, LastMove: 9}, replica.Summary{OwnedSpans: allSpans})
+	reports[1].Recoveries = []cluster.Recovery{{Shard: 1, Successor: 2, Revision: 1 << 50}}
+	plan, err := BuildPlan(reports, options)
+	require.NoError(t, err)
+	require.Equal(t, allSpans, plan.State.ListShardSpans(2))
+	require.Greater(t, plan.State.Sequencer.Base, domain.Revision(1<<50))
+}
+
+func TestKeysWithoutAReplicaAreReportedAsLost(t *testing.T) {
+	reports, options := buildInput(replica.Summary{OwnedSpans: lowerSpans, IsMoving: true})
+	rules := []cluster.PlacementRule{{Prefix: "a", Shards: []domain.ShardID{1}}, {Prefix: "z", Shards: []domain.ShardID{2}}}
+	reports[0].Catalog = &cluster.State{Version: 1, LastShardID: 2, Settings: options.Settings, Rules: rules}
+	plan, err := BuildPlan(reports, options)
+	require.NoError(t, err)
+	require.Equal(t, upperSpans, plan.State.FindShard(plan.State.Routing.FindRoute("z").Shard).InitialSpans)
+	require.True(t, plan.State.IsFillingKey("z"))
+	require.False(t, plan.State.IsFillingKey("a"))
+	require.Contains(t, strings.Join(plan.Losses, "\n"), `LOST: all keys in [["m", "")]`)
+	require.Equal(t, []cluster.PlacementRule{{Prefix: "a", Shards: []domain.ShardID{3}}}, plan.State.Rules)
+}
+
+func TestInconsistentReportsAreRefused(t *testing.T) {
+	for expected, edit := range map[string]func([]Report) []Report{
+		"node 1 has no report":       func(r []Report) []Report { return r[1:] },
+		"node 2 has several reports": func(r []Report) []Report { return append(r, r[1]) },
+		"not in the cluster file":    func(r []Report) []Report { return append(r, Report{Node: 3, Disk: 3}) },
+		"node 1 to cluster 8":        func(r []Report) []Report { r[0].ClusterID = 8; return r },
+		`key_prefix "/other"`:        func(r []Report) []Report { r[0].KeyPrefix = "/other"; return r },
+		"no report has a replica":    func(r []Report) []Report { r[1].Replicas = nil; return r },
+	} {
+		reports, options := buildInput(replica.Summary{OwnedSpans: allSpans})
+		_, err := BuildPlan(edit(reports), options)
+		require.ErrorContains(t, err, expected)
+	}
+}
+
+func FuzzPlanRoutesEveryKey(f *testing.F) {
+	seed, options := buildInput(replica.Summary{OwnedSpans: lowerSpans}, replica.Summary{StoredSpans: upperSpans, IsMoving: true})
+	f.Add(encodeJSON(seed))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var reports []Report
+		_ = json.Unmarshal(data, &reports) // A partial result is an input too.
+		plan, err := BuildPlan(reports, options)
+		for index := 0; err == nil && index < len(plan.State.Routing); index++ {
+			require.NotZero(t, plan.State.Routing[index].Shard)
+			require.NotNil(t, plan.State.FindShard(plan.State.Routing[index].Shard))
+		}
+	})
+}
+
+func TestMoveWithoutItsOtherShardIsReportedAsALoss(t *testing.T) {
+	const expected = "which move 3 was transferring"
+	source := replica.Summary{OwnedSpans: allSpans, LastMove: 3, IsMoving: true}
+	destination := replica.Summary{StoredSpans: allSpans, LastMove: 3, IsMoving: true}
+	for _, summaries := range [][]replica.Summary{{source}, {destination}, {source, destination}} {
+		plan, err := BuildPlan(buildInput(summaries...))
+		require.NoError(t, err)
+		require.Equal(t, len(summaries) == 1, strings.Contains(strings.Join(plan.Losses, "\n"), expected), plan.Losses)
+	}
+}
+
+// The surviving replica stores no revision of the first recovered cluster, and the clock does not advance.
+func TestSecondRecoveryReusesNoRevisionOfTheFirst(t *testing.T) {
+	reports, options := buildInput(replica.Summary{OwnedSpans: allSpans, LastRevision: 1 << 50})
+	disk := Disk{Node: 1, FS: vfs.NewMem(), Directory: "data", Random: rand.New(rand.NewPCG(1, 1))}
+	require.NoError(t, disk.FS.MkdirAll(disk.Directory, 0o700))
+	previousBase := domain.Revision(1 << 50)
+	for range 3 {
+		var err error
+		reports[0], err = InspectDisk(disk)
+		require.NoError(t, err)
+		reports[0].Catalog = nil // No replica of the catalog survives.
+		options.ClusterID++
+		plan, err := BuildPlan(reports, options)
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, plan.State.Sequencer.Base, previousBase+cluster.RevisionJump)
+		require.NoError(t, ApplyPlan(disk, plan))
+		previousBase = plan.State.Sequencer.Base
+	}
+}
+
+func TestFinishedFillStaysFinished(t *testing.T) {
+	for _, staleIndex := range []int{0, 1} {
+		reports, options := buildInput(replica.Summary{OwnedSpans: allSpans})
+		for index := range reports {
+			reports[index].Recoveries = []cluster.Recovery{{Shard: 5, Successor: 1, Spans: allSpans, IsFilling: index == staleIndex}}
+		}
+		plan, err := BuildPlan(reports, options)
+		require.NoError(t, err)
+		require.False(t, plan.State.IsFillingKey("a"))
+	}
+}

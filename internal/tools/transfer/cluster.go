@@ -1,0 +1,202 @@
+// Package transfer is the client's side of backup, restore and import. It moves objects between a
+// kshard cluster, a backup file and etcd.
+//
+// Within this package a domain.KeyValue has its value as clients see it and its remaining TTL as
+// Deadline. Only Cluster converts to and from the stored form.
+package transfer
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/admin"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/payload"
+	"github.com/rovana-cloud/kshard/internal/gateway/ingest"
+)
+
+const (
+	// maxCallCount is the number of concurrent calls to a cluster.
+	maxCallCount = 8
+	// outageTimeout is the least time for which a call is retried once the work has started.
+	outageTimeout = 2 * time.Minute
+)
+
+// Cluster is a connection to the gateways of a kshard cluster. It is safe for concurrent use.
+type Cluster struct {
+	// state and revision are as of Connect.
+	state    *cluster.State
+	revision domain.Revision
+	// idleClients limits the concurrency, since a client makes one call at a time.
+	idleClients chan *admin.Client
+	timeout     time.Duration
+	// client uses the etcd API of the same gateways.
+	client *Etcd
+}
+
+// Connect reads the cluster's metadata, retrying for timeout. A nil tlsConfig means plaintext.
+func Connect(ctx context.Context, endpoints []string, tlsConfig *tls.Config, timeout time.Duration) (*Cluster, error) {
+	etcdClient, err := newEtcd(endpoints, tlsConfig)
+	if err != nil {
+		return nil, err
+	}
+	c := &Cluster{idleClients: make(chan *admin.Client, maxCallCount), timeout: timeout, client: etcdClient}
+	for range maxCallCount {
+		client, err := admin.NewClient(endpoints, tlsConfig)
+		if err != nil {
+			c.Close()
+			return nil, err
+		}
+		c.idleClients <- client
+	}
+	reply, err := c.callGateway(ctx, ingest.Request{Operation: ingest.Describe})
+	if err == nil && (reply.State == nil || len(reply.State.Routing) == 0) {
+		err = errors.New("the gateway sent no routing table")
+	}
+	if err != nil {
+		c.Close()
+		return nil, err
+	}
+	c.state, c.revision, c.timeout = reply.State, reply.Revision, max(timeout, outageTimeout)
+	return c, nil
+}
+
+// Close releases the connections. No call may be running.
+func (c *Cluster) Close() {
+	c.client.Close()
+	for len(c.idleClients) > 0 {
+		(<-c.idleClients).Close()
+	}
+}
+
+func (c *Cluster) useClient(ctx context.Context, call func(context.Context, *admin.Client) error) error {
+	client := <-c.idleClients
+	defer func() { c.idleClients <- client }()
+	callContext, cancel := context.WithTimeout(ctx, c.timeout)
+	defer cancel()
+	err := call(callContext, client)
+	if err != nil && ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
+}
+
+func (c *Cluster) callGateway(ctx context.Context, request ingest.Request) (reply ingest.Reply, err error) {
+	err = c.useClient(ctx, func(ctx context.Context, client *admin.Client) error {
+		return client.Invoke(ctx, admin.DataMethod, codec.Append(nil, &request), func(data []byte) error { return codec.Decode(data, &reply) })
+	})
+	return reply, err
+}
+
+func (c *Cluster) callController(ctx context.Context, method string, body, result any) error {
+	return c.useClient(ctx, func(ctx context.Context, client *admin.Client) error { return client.Call(ctx, method, body, result) })
+}
+
+// readPages returns the pages that request selects, from the start of the key space.
+func (c *Cluster) readPages(ctx context.Context, request ingest.Request) pages {
+	request.AcceptsChecksums = c.state.GetFormatVersion() >= codec.Version4
+	return func(yield func([]domain.KeyValue, error) bool) {
+		for {
+			reply, err := c.callGateway(ctx, request)
+			if !yield(reply.KeyValues, err) || err != nil || reply.NextKey == "" {
+				return
+			}
+			request.Span.Start = reply.NextKey
+		}
+	}
+}
+
+// readObjects is readPages with decoded values. Fetching, decoding and the caller run in parallel.
+func (c *Cluster) readObjects(ctx context.Context, request ingest.Request) pages {
+	return prefetchPages(ctx, func(ctx context.Context) pages {
+		return decodeValues(prefetchPages(ctx, func(ctx context.Context) pages { return c.readPages(ctx, request) }))
+	})
+}
+
+// decodeValues converts the values of source from their stored form.
+func decodeValues(source pages) pages {
+	return func(yield func([]domain.KeyValue, error) bool) {
+		for page, err := range source {
+			for index := 0; err == nil && index < len(page); index++ {
+				if page[index].Value, err = payload.AppendVerified(nil, page[index].Key, page[index].Value); err != nil {
+					err = fmt.Errorf("key %q: %w", page[index].Key, err)
+				}
+			}
+			if !yield(page, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+// beginIngest makes the gateways refuse clients, and deletes the data of an unfinished ingest.
+func (c *Cluster) beginIngest(ctx context.Context) (id uint64, err error) {
+	id = ingest.NewID(c.state.IngestID, rand.Uint32())
+	_, err = c.callGateway(ctx, ingest.Request{Operation: ingest.Begin, ID: id, PreviousID: c.state.IngestID})
+	return id, err
+}
+
+func (c *Cluster) storeVersions(ctx context.Context, id uint64, versions []domain.KeyValue) error {
+	return c.sendVersions(ctx, ingest.Request{Operation: ingest.Store, ID: id}, versions)
+}
+
+// sendVersions sends versions in order, in as many copies of request as their size needs.
+func (c *Cluster) sendVersions(ctx context.Context, request ingest.Request, versions []domain.KeyValue) error {
+	const maxMetadataBytes = 70
+	versions = slices.Clone(versions)
+	start, byteCount := 0, 0
+	for index := range versions {
+		version := &versions[index]
+		if version.IsLive() {
+			version.Value = payload.EncodeInVersion(c.state.GetFormatVersion(), version.Key, version.Value)
+		}
+		if byteCount += len(version.Key) + len(version.Value) + maxMetadataBytes; byteCount < admin.MaxBatchBytes && index < len(versions)-1 {
+			continue
+		}
+		request.KeyValues = versions[start : index+1]
+		if _, err := c.callGateway(ctx, request); err != nil {
+			return fmt.Errorf("store the keys from %q to %q: %w", versions[start].Key, version.Key, err)
+		}
+		start, byteCount = index+1, 0
+	}
+	return nil
+}
+
+// checkEmpty accepts the data of an unfinished ingest, which the next one deletes.
+func (c *Cluster) checkEmpty(ctx context.Context) error {
+	if c.state.IsIngesting {
+		return nil
+	}
+	_, err := c.callGateway(ctx, ingest.Request{Operation: ingest.CheckEmpty})
+	return err
+}
+
+// Abort deletes the data of an unfinished restore or import and opens the empty cluster to clients.
+func (c *Cluster) Abort(ctx context.Context) error {
+	if !c.state.IsIngesting {
+		return errors.New("the cluster has no unfinished restore or import; nothing was changed")
+	}
+	id, err := c.beginIngest(ctx)
+	if err == nil {
+		_, err = c.callGateway(ctx, ingest.Request{Operation: ingest.Finish, ID: id})
+	}
+	if err != nil {
+		return fmt.Errorf("abort restore or import %x: %w\n`kshard status` shows whether one is still unfinished", c.state.IngestID, err)
+	}
+	return nil
+}
+
+// explainInterruption adds the remedy to an error that followed beginIngest.
+func explainInterruption(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w\nUnless a restore or an import has finished meanwhile, the cluster refuses clients. Repeat the command, or pass --abort to delete the partial data", err)
+}

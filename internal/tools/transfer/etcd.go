@@ -1,0 +1,145 @@
+package transfer
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+)
+
+const (
+	// firstKey starts the key space, since etcd refuses an empty key.
+	firstKey = "\x00"
+	// unboundedEnd is the range end that selects all following keys.
+	unboundedEnd   = "\x00"
+	etcdRetryDelay = 200 * time.Millisecond
+)
+
+// Etcd is a connection to an etcd cluster. Only addDeadlines is not safe for concurrent use.
+type Etcd struct {
+	client *clientv3.Client
+	// clusterID and revision are as of ConnectEtcd.
+	clusterID uint64
+	revision  domain.Revision
+	// leaseExpiries caches when each lease ends, by the local monotonic clock.
+	leaseExpiries map[int64]time.Time
+}
+
+// newEtcd sends no request.
+func newEtcd(endpoints []string, tlsConfig *tls.Config) (*Etcd, error) {
+	const maxRequestBytes = 128 << 20
+	client, err := clientv3.New(clientv3.Config{
+		Endpoints: endpoints, TLS: tlsConfig, Logger: zap.NewNop(), MaxCallSendMsgSize: maxRequestBytes,
+		DialKeepAliveTime: 30 * time.Second, DialKeepAliveTimeout: 10 * time.Second,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("connect to etcd at %q: %w", endpoints, err)
+	}
+	return &Etcd{client: client, leaseExpiries: map[int64]time.Time{}}, nil
+}
+
+// ConnectEtcd reads etcd's revision, retrying for timeout. A nil tlsConfig means plaintext.
+func ConnectEtcd(ctx context.Context, endpoints []string, tlsConfig *tls.Config, timeout time.Duration) (*Etcd, error) {
+	e, err := newEtcd(endpoints, tlsConfig)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	response, err := e.client.Get(ctx, firstKey)
+	if err != nil {
+		e.Close()
+		return nil, fmt.Errorf("read from etcd at %q (check its endpoints and TLS flags): %w", endpoints, err)
+	}
+	e.clusterID, e.revision = response.Header.ClusterId, domain.Revision(response.Header.Revision)
+	return e, nil
+}
+
+// Close releases the connection.
+func (e *Etcd) Close() { _ = e.client.Close() }
+
+// callEtcd repeats an idempotent call while etcd is unavailable, for up to outageTimeout.
+func callEtcd[Response any](ctx context.Context, call func(context.Context) (Response, error)) (Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, outageTimeout)
+	defer cancel()
+	for {
+		response, err := call(ctx)
+		code := status.Code(err)
+		if etcdError, ok := errors.AsType[rpctypes.EtcdError](err); ok {
+			code = etcdError.Code()
+		}
+		if errors.Is(err, rpctypes.ErrCompacted) {
+			return response, errSourceCompacted
+		} else if err == nil {
+			return response, nil
+		} else if (code != codes.Unavailable && !errors.Is(err, rpctypes.ErrTooManyRequests)) || ctx.Err() != nil {
+			return response, fmt.Errorf("etcd: %w", err)
+		}
+		time.Sleep(etcdRetryDelay)
+	}
+}
+
+var errSourceCompacted = errors.New("etcd compacted a revision that the import still needed, because its changes were not copied for that long; repeat the import, and if this recurs raise kube-apiserver's --etcd-compaction-interval and etcd's --auto-compaction-retention")
+
+func (e *Etcd) getRange(ctx context.Context, key string, options ...clientv3.OpOption) (*clientv3.GetResponse, error) {
+	return callEtcd(ctx, func(ctx context.Context) (*clientv3.GetResponse, error) { return e.client.Get(ctx, key, options...) })
+}
+
+// getObject returns the current version of key, or the zero value if key is absent.
+func (e *Etcd) getObject(ctx context.Context, key string) (domain.KeyValue, error) {
+	response, err := e.getRange(ctx, key)
+	if err != nil || len(response.Kvs) == 0 {
+		return domain.KeyValue{}, err
+	}
+	return convertKeyValue(response.Kvs[0]), nil
+}
+
+// convertKeyValue also converts the KeyValue of a delete event, which has version zero.
+func convertKeyValue(source *mvccpb.KeyValue) domain.KeyValue {
+	return domain.KeyValue{
+		Key: string(source.Key), Value: source.Value, CreateRevision: domain.Revision(source.CreateRevision),
+		ModRevision: domain.Revision(source.ModRevision), Version: source.Version, Lease: source.Lease,
+	}
+}
+
+// addDeadlines gives each version the remaining TTL of its lease, which is positive even if the
+// lease has ended.
+func (e *Etcd) addDeadlines(ctx context.Context, versions []domain.KeyValue) error {
+	const maxCachedLeaseCount = 100_000
+	for index := range versions {
+		version := &versions[index]
+		if version.Lease == 0 {
+			continue
+		}
+		expiry, isCached := e.leaseExpiries[version.Lease]
+		// A lease that seems to have ended may have been renewed.
+		if !isCached || (!expiry.IsZero() && time.Until(expiry) <= 0) {
+			response, err := callEtcd(ctx, func(ctx context.Context) (*clientv3.LeaseTimeToLiveResponse, error) {
+				return e.client.TimeToLive(ctx, clientv3.LeaseID(version.Lease))
+			})
+			if err != nil {
+				return fmt.Errorf("read the TTL of key %q: %w", version.Key, err)
+			}
+			// etcd rounds down to seconds, and reports -1 for a lease that has ended.
+			if expiry = (time.Time{}); response.TTL >= 0 {
+				expiry = time.Now().Add(time.Duration(response.TTL+1) * time.Second)
+			}
+			if len(e.leaseExpiries) >= maxCachedLeaseCount {
+				clear(e.leaseExpiries)
+			}
+			e.leaseExpiries[version.Lease] = expiry
+		}
+		version.Deadline = max(time.Until(expiry), 1)
+	}
+	return nil
+}

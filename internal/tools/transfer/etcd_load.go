@@ -1,0 +1,119 @@
+package transfer
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+)
+
+// maxPutCount is the number of concurrent puts. Each object gets its own put and so its own revision.
+const maxPutCount = 128
+
+// LoadFile puts the objects of file into an empty etcd, with new revisions. Unless
+// allowsLowerRevisions is set, etcd's revision must already be above every revision that clients of
+// the backup's cluster can have seen. It changes nothing before it has checked the whole file.
+func (e *Etcd) LoadFile(ctx context.Context, file *File, allowsLowerRevisions bool, reporter Reporter) (Result, error) {
+	response, err := e.getRange(ctx, firstKey, clientv3.WithFromKey(), clientv3.WithLimit(1), clientv3.WithKeysOnly())
+	if err != nil {
+		return Result{}, err
+	}
+	if len(response.Kvs) > 0 {
+		return Result{}, fmt.Errorf("etcd is not empty (found key %q); load the backup into a new etcd cluster", response.Kvs[0].Key)
+	}
+	if floor := file.Manifest.Ceiling + cluster.RevisionJump; e.revision < floor && !allowsLowerRevisions {
+		return Result{}, fmt.Errorf(`etcd is at revision %d, so resourceVersions would go backwards and running clients would miss changes. Recreate its members from an empty snapshot:
+  etcdctl snapshot save empty.db
+  etcdutl snapshot restore empty.db --bump-revision %d --mark-compacted --data-dir NEW_DIRECTORY ...
+or pass --allow-lower-revisions if every kubelet and controller will be restarted`, e.revision, floor)
+	}
+	result, err := file.Verify(ctx, reporter)
+	if err != nil {
+		return result, err
+	}
+	var expected setDigest
+	leases := newLeaseGranter(e)
+	_, err = visitPages(ctx, observePages(file.readPages(), expected.addPermanentValues), 1, reporter, "copying", func(ctx context.Context, page []domain.KeyValue) error {
+		return leases.writeObjects(ctx, page, e.putObject)
+	})
+	if err == nil {
+		err = e.verifyValues(ctx, file.Manifest.KeyPrefix, &expected, reporter)
+	}
+	if err != nil {
+		return result, fmt.Errorf("%w\netcd holds part of the backup; stop its other clients, recreate it and repeat the command", err)
+	}
+	return result, nil
+}
+
+func (e *Etcd) verifyValues(ctx context.Context, keyPrefix string, expected *setDigest, reporter Reporter) error {
+	var actual setDigest
+	stored := newEtcdScan(e.getRange, keyPrefix, false).readLatestPages(ctx)
+	if _, err := countPages(ctx, observePages(stored, actual.addPermanentValues), reporter, "verifying"); err != nil {
+		return err
+	}
+	return compareDigests(expected, &actual)
+}
+
+func (e *Etcd) putObject(ctx context.Context, object *domain.KeyValue, lease clientv3.LeaseID) error {
+	_, err := callEtcd(ctx, func(ctx context.Context) (*clientv3.PutResponse, error) {
+		return e.client.Put(ctx, object.Key, string(object.Value), clientv3.WithLease(lease))
+	})
+	if err != nil {
+		return fmt.Errorf("put key %q: %w", object.Key, err)
+	}
+	return nil
+}
+
+// leaseGranter shares one lease among the keys that expire within leaseInterval of each other.
+type leaseGranter struct {
+	etcd        *Etcd
+	startTime   time.Time
+	idsByExpiry map[int64]clientv3.LeaseID
+}
+
+const leaseInterval = 10 * time.Second
+
+func newLeaseGranter(etcd *Etcd) *leaseGranter {
+	return &leaseGranter{etcd: etcd, startTime: time.Now(), idsByExpiry: map[int64]clientv3.LeaseID{}}
+}
+
+// writeObjects calls write concurrently for each object, with a lease for its TTL.
+func (g *leaseGranter) writeObjects(ctx context.Context, objects []domain.KeyValue, write func(context.Context, *domain.KeyValue, clientv3.LeaseID) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxPutCount)
+	for _, object := range objects {
+		lease, err := g.getLease(ctx, object.Deadline)
+		if err != nil {
+			group.Go(func() error { return err })
+			break
+		}
+		group.Go(func() error { return write(ctx, &object, lease) })
+	}
+	return group.Wait()
+}
+
+// getLease returns a lease that lasts from one to two intervals longer than ttl. The first
+// interval keeps it alive until the put arrives.
+func (g *leaseGranter) getLease(ctx context.Context, ttl time.Duration) (clientv3.LeaseID, error) {
+	if ttl == 0 {
+		return clientv3.NoLease, nil
+	}
+	elapsed := time.Since(g.startTime)
+	expiry := int64((elapsed+ttl)/leaseInterval) + 2
+	if id, exists := g.idsByExpiry[expiry]; exists {
+		return id, nil
+	}
+	response, err := callEtcd(ctx, func(ctx context.Context) (*clientv3.LeaseGrantResponse, error) {
+		return g.etcd.client.Grant(ctx, int64((time.Duration(expiry)*leaseInterval-elapsed)/time.Second))
+	})
+	if err != nil {
+		return clientv3.NoLease, fmt.Errorf("grant a lease: %w", err)
+	}
+	g.idsByExpiry[expiry] = response.ID
+	return response.ID, nil
+}

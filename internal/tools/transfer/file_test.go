@@ -1,0 +1,56 @@
+package transfer
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/tools/backup"
+)
+
+func collectKeys(source pages) (keys string, err error) {
+	for page, err := range source {
+		if err != nil {
+			return keys, err
+		}
+		for _, object := range page {
+			keys += object.Key
+		}
+	}
+	return keys, nil
+}
+
+func TestInterleavedPagesHoldEveryObjectOnce(t *testing.T) {
+	var content bytes.Buffer
+	writer, err := backup.NewWriter(&content, backup.Manifest{Revision: 1, Ceiling: 1})
+	require.NoError(t, err)
+	blockValue := make([]byte, 4<<20)
+	for key := 'a'; key <= 'k'; key++ {
+		require.NoError(t, writer.AddObject(domain.KeyValue{Key: fmt.Sprintf("%c", key), Value: blockValue, CreateRevision: 1, ModRevision: 1, Version: 1}))
+	}
+	require.NoError(t, writer.Finish())
+	path := filepath.Join(t.TempDir(), "backup")
+	require.NoError(t, os.WriteFile(path, content.Bytes(), 0o600))
+	file, err := OpenFile(path)
+	require.NoError(t, err)
+	defer file.Close()
+
+	for range 2 {
+		keys, err := collectKeys(file.readPages())
+		require.NoError(t, err)
+		require.Equal(t, "abcdefghijk", keys)
+	}
+	keys, err := collectKeys(file.interleavePages())
+	require.NoError(t, err)
+	require.Equal(t, "acegikbdfhj", keys)
+
+	content.Bytes()[content.Len()/2] ^= 1
+	require.NoError(t, os.WriteFile(path, content.Bytes(), 0o600))
+	_, err = collectKeys(file.interleavePages())
+	require.ErrorIs(t, err, backup.ErrDamaged, "a change after the first pass")
+}

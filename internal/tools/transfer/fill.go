@@ -1,0 +1,153 @@
+package transfer
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"iter"
+	"slices"
+
+	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/gateway/ingest"
+)
+
+// fillCallKeyCount keeps a call with small objects far below the timeout of an attempt.
+const fillCallKeyCount = 1024
+
+// FillSource is the part of a backup that belongs to a lost shard.
+type FillSource struct {
+	ObjectCount int64
+	// Digest identifies the objects.
+	Digest []byte
+	file   *File
+	spans  []keyspace.Span
+}
+
+// OpenFillSource checks the whole file, and that the cluster can store its objects in the sorted spans.
+func (c *Cluster) OpenFillSource(ctx context.Context, file *File, spans []keyspace.Span, reporter Reporter) (*FillSource, error) {
+	source, digest := &FillSource{file: file, spans: spans}, sha256.New()
+	totals, err := visitPages(ctx, source.readPages, 1, reporter, "checking", func(_ context.Context, page []domain.KeyValue) error {
+		for _, object := range page {
+			if err := ingest.CheckVersion(c.state.GetLayout(), &object); err != nil {
+				return err
+			}
+			digest.Write(codec.Append(nil, &object))
+		}
+		return nil
+	})
+	source.ObjectCount, source.Digest = totals.ObjectCount, digest.Sum(nil)
+	return source, err
+}
+
+// GetID returns the cluster ID.
+func (c *Cluster) GetID() uint64 { return c.state.ClusterID }
+
+// IsSourceOf reports whether file is a backup of this cluster, also from before a recovery of its catalog.
+func (c *Cluster) IsSourceOf(file *File) bool {
+	return file.Manifest.ClusterID == c.state.ClusterID || slices.Contains(c.state.FormerClusterIDs, file.Manifest.ClusterID)
+}
+
+func (s *FillSource) readPages(yield func([]domain.KeyValue, error) bool) {
+	for page, err := range s.file.readPages() {
+		page = slices.DeleteFunc(page, func(object domain.KeyValue) bool {
+			return !slices.ContainsFunc(s.spans, keyspace.NewKeySpan(object.Key).Overlaps)
+		})
+		if !yield(page, err) {
+			return
+		}
+	}
+}
+
+// FillShard returns nil once the successor of the lost shard holds exactly the objects of source, and accepts
+// no others. Until then it may be repeated, also with another source.
+func (c *Cluster) FillShard(ctx context.Context, shard domain.ShardID, source *FillSource, reporter Reporter) error {
+	differences := listDifferences(source.readPages, func(yield func(domain.KeyValue, error) bool) {
+		for _, span := range source.spans {
+			for page, err := range c.readObjects(ctx, ingest.Request{Operation: ingest.ReadFilled, ID: c.state.ClusterID, Span: span}) {
+				if err != nil {
+					yield(domain.KeyValue{}, err)
+					return
+				}
+				for _, object := range page {
+					if !yield(object, nil) {
+						return
+					}
+				}
+			}
+		}
+	})
+	_, err := visitPages(ctx, differences, maxCallCount, reporter, "restoring", func(ctx context.Context, page []domain.KeyValue) error {
+		return c.sendVersions(ctx, ingest.Request{Operation: ingest.Fill, ID: c.state.ClusterID, Shard: shard}, page)
+	})
+	if err != nil {
+		return err
+	}
+	if _, err := c.callGateway(ctx, ingest.Request{Operation: ingest.SealFill, ID: c.state.ClusterID, Shard: shard}); err != nil {
+		return err
+	}
+	_, err = visitPages(ctx, differences, 1, reporter, "verifying", func(_ context.Context, page []domain.KeyValue) error {
+		// An object with a TTL may have expired since its write.
+		if index := slices.IndexFunc(page, func(object domain.KeyValue) bool { return object.Deadline == 0 }); index >= 0 {
+			return fmt.Errorf("key %q differs from the backup, because another command has written it; "+
+				"pass --empty to serve the keys as they are, and correct them with `kshard restore --prefix`", page[index].Key)
+		}
+		return nil
+	})
+	return err
+}
+
+// listDifferences yields the writes that turn stored into expected, in pages of at most fillCallKeyCount.
+// A version that is not live is a deletion. Both inputs are in ascending key order.
+func listDifferences(expected pages, stored iter.Seq2[domain.KeyValue, error]) pages {
+	return func(yield func([]domain.KeyValue, error) bool) {
+		readStored, stop := iter.Pull2(stored)
+		defer stop()
+		var writes []domain.KeyValue
+		actual, storedErr, hasActual := readStored()
+		// deleteBefore takes an empty key for the end of the key space.
+		deleteBefore := func(key string) {
+			for ; hasActual && storedErr == nil && (key == "" || actual.Key < key); actual, storedErr, hasActual = readStored() {
+				writes = append(writes, domain.KeyValue{Key: actual.Key, ModRevision: 1})
+			}
+		}
+		flushWrites := func(err error) bool {
+			if err != nil {
+				yield(nil, err)
+				return false
+			}
+			for chunk := range slices.Chunk(writes, fillCallKeyCount) {
+				if !yield(chunk, nil) {
+					return false
+				}
+			}
+			writes = nil
+			return true
+		}
+		for page, err := range expected {
+			for _, object := range page {
+				deleteBefore(object.Key)
+				if actual.Key != object.Key || actual.Lease != object.Lease || !bytes.Equal(actual.Value, object.Value) {
+					writes = append(writes, object)
+				}
+				if actual.Key == object.Key {
+					actual, storedErr, hasActual = readStored()
+				}
+			}
+			if !flushWrites(cmp.Or(err, storedErr)) {
+				return
+			}
+		}
+		deleteBefore("")
+		flushWrites(storedErr)
+	}
+}
+
+// FinishFill opens the keys of the lost shard to clients.
+func (c *Cluster) FinishFill(ctx context.Context, shard domain.ShardID) error {
+	_, err := c.callGateway(ctx, ingest.Request{Operation: ingest.FinishFill, ID: c.state.ClusterID, Shard: shard})
+	return err
+}

@@ -1,0 +1,214 @@
+package transfer
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/kubeobject"
+)
+
+// mergePageBytes bounds the objects that a merge reads from the file in one pass.
+const mergePageBytes = 256 << 20
+
+// ErrEmptySelection means that a backup has no object that a merge selects.
+var ErrEmptySelection = errors.New("the backup has no object in the selected namespaces and prefixes; nothing was changed")
+
+// Action is what a merge does with one object.
+type Action string
+
+// The actions, by the current state of the object's key.
+const (
+	ActionCreate    Action = "create"    // absent
+	ActionIdentical Action = "identical" // has the backup's value
+	ActionKeep      Action = "keep"      // has another value
+	ActionOverwrite Action = "overwrite" // has another value, and MergeOptions.Overwrites is set
+	// ActionConflict replaces a write of a Service whose node port or cluster IP another Service holds.
+	ActionConflict Action = "conflict"
+	// ActionOrphan is reported in addition, for an object whose owners are all absent.
+	ActionOrphan Action = "orphan"
+)
+
+// MergeOptions control MergeFile.
+type MergeOptions struct {
+	Selection
+	IsDryRun, Overwrites, AllowsPartial, AllowsOtherCluster bool
+	// ReportAction, unless nil, is called for each object, one call at a time.
+	ReportAction func(key string, action Action)
+}
+
+// MergeFile writes the selected objects of file to the running cluster as ordinary client writes, and
+// verifies that they remain. It deletes nothing, and changes nothing before it has checked the whole file and
+// that kube-controller-manager is stopped. It is not atomic, and may be repeated. It returns the count of each action.
+func (c *Cluster) MergeFile(ctx context.Context, file *File, options MergeOptions, reporter Reporter) (map[Action]int64, error) {
+	m := &merger{MergeOptions: options, cluster: c, file: file, reporter: reporter, counts: map[Action]int64{}, graph: newOwnershipGraph()}
+	locations, err := m.checkPreconditions(ctx)
+	if err != nil {
+		return nil, err
+	}
+	source, leases := splitPagesByType(c.state.GetLayout(), file.readLocations(locations, mergePageBytes)), newLeaseGranter(c.client)
+	_, err = visitPages(ctx, source, 1, reporter, "restoring", func(ctx context.Context, page []domain.KeyValue) error {
+		return leases.writeObjects(ctx, page, m.mergeObject)
+	})
+	for _, message := range m.messages {
+		reporter.ReportMessage("%s", message)
+	}
+	if err == nil && !m.IsDryRun {
+		err = m.guard.verifyObjects(ctx, m.expected, reactionDelay)
+	}
+	if err == nil {
+		return m.counts, m.checkCompleteness(ctx)
+	} else if !m.IsDryRun {
+		err = fmt.Errorf("%w\nThe restore may be incomplete. Repeat the command while every kube-controller-manager is stopped", err)
+	}
+	return nil, err
+}
+
+// checkPreconditions returns the locations of the objects to merge.
+func (m *merger) checkPreconditions(ctx context.Context) ([]objectLocation, error) {
+	if err := m.checkManifest(); err != nil {
+		return nil, err
+	}
+	selected, err := m.file.locateObjects(ctx, m.Selection, m.reporter)
+	if err != nil {
+		return nil, err
+	} else if len(selected.locations) == 0 {
+		return nil, ErrEmptySelection
+	}
+	if !m.IsDryRun {
+		if m.guard, err = m.cluster.CheckControllerManager(ctx, nil, m.reporter); err != nil {
+			return nil, err
+		}
+	}
+	if selected.hasServices {
+		if m.serviceHolders, err = m.cluster.readServiceAllocations(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return selected.locations, m.checkNamespaces(ctx, selected)
+}
+
+// checkCompleteness fails if an object was not written, or will be deleted when kube-controller-manager starts.
+func (m *merger) checkCompleteness(ctx context.Context) error {
+	lostOwnerCount, err := m.reportOrphans(ctx)
+	if err != nil || m.IsDryRun {
+		return err
+	}
+	if lostOwnerCount > 0 {
+		err = fmt.Errorf("the garbage collector will delete %d restored objects, listed as orphan, because their owners are absent or have another UID. Restore the owners too, or remove the ownerReferences, before you start kube-controller-manager", lostOwnerCount)
+	}
+	if count := m.counts[ActionConflict]; count > 0 {
+		err = errors.Join(err, fmt.Errorf("all objects were restored except %d Services, listed as conflict. Release their node ports and cluster IPs and repeat the command, or create them again with kubectl", count))
+	}
+	return err
+}
+
+// splitPagesByType ends a page wherever the resource type changes. The objects of a page are written
+// concurrently, so this keeps the order between owners and dependents of different types.
+func splitPagesByType(layout keyspace.Layout, source pages) pages {
+	return func(yield func([]domain.KeyValue, error) bool) {
+		for page, err := range source {
+			start := 0
+			for index := range page {
+				if layout.ParseScope(page[index].Key).Type == layout.ParseScope(page[start].Key).Type {
+					continue
+				}
+				if !yield(page[start:index], nil) {
+					return
+				}
+				start = index
+			}
+			if !yield(page[start:], err) {
+				return
+			}
+		}
+	}
+}
+
+// merger is one run of MergeFile. Only mergeObject is called concurrently.
+type merger struct {
+	MergeOptions
+	cluster  *Cluster
+	file     *File
+	reporter Reporter
+	// guard is nil in a dry run.
+	guard *ControllerGuard
+	// serviceHolders is the result of readServiceAllocations before the first write.
+	serviceHolders map[string]string
+	// mutex guards the fields below and the calls of ReportAction.
+	mutex    sync.Mutex
+	counts   map[Action]int64
+	graph    *ownershipGraph
+	expected []expectedObject
+	messages []string
+}
+
+func (m *merger) mergeObject(ctx context.Context, object *domain.KeyValue, lease clientv3.LeaseID) error {
+	action, result, err := m.writeObject(ctx, object, lease)
+	if err != nil {
+		return fmt.Errorf("restore key %q: %w", object.Key, err)
+	}
+	metadata := kubeobject.ParseMetadata(result.Value)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.recordAction(object.Key, action)
+	m.graph.addOwner(metadata.UID)
+	if action != ActionKeep && action != ActionConflict && object.Deadline == 0 && !metadata.HasDeletionTimestamp {
+		m.graph.addDependent(object.Key, metadata)
+		m.expected = append(m.expected, expectedObject{object.Key, result.ModRevision})
+	}
+	return nil
+}
+
+func (m *merger) recordAction(key string, action Action) {
+	m.counts[action]++
+	if m.ReportAction != nil {
+		m.ReportAction(key, action)
+	}
+}
+
+// writeObject makes each write conditional on the version that decided its action, so neither it nor
+// a delayed retry replaces a concurrent write. A write whose reply was lost counts as ActionIdentical.
+// result has the Value and the ModRevision of the key after the action.
+func (m *merger) writeObject(ctx context.Context, object *domain.KeyValue, lease clientv3.LeaseID) (action Action, result domain.KeyValue, err error) {
+	for {
+		current, err := m.cluster.client.getObject(ctx, object.Key)
+		if err != nil {
+			return "", result, err
+		}
+		if action = m.selectAction(object, &current); action != ActionCreate && action != ActionOverwrite {
+			return action, current, nil
+		} else if m.IsDryRun {
+			return action, *object, nil
+		}
+		response, err := callEtcd(ctx, func(ctx context.Context) (*clientv3.TxnResponse, error) {
+			return m.cluster.client.client.Txn(ctx).If(clientv3.Compare(clientv3.ModRevision(object.Key), "=", int64(current.ModRevision))).
+				Then(clientv3.OpPut(object.Key, string(object.Value), clientv3.WithLease(lease))).Commit()
+		})
+		if err != nil {
+			return "", result, err
+		} else if response.Succeeded {
+			return action, domain.KeyValue{Value: object.Value, ModRevision: domain.Revision(response.Header.Revision)}, nil
+		}
+	}
+}
+
+func (m *merger) selectAction(object, current *domain.KeyValue) Action {
+	switch {
+	case current.IsLive() && bytes.Equal(current.Value, object.Value):
+		return ActionIdentical
+	case current.IsLive() && !m.Overwrites:
+		return ActionKeep
+	case m.hasAllocationConflict(object):
+		return ActionConflict
+	case current.IsLive():
+		return ActionOverwrite
+	}
+	return ActionCreate
+}

@@ -1,0 +1,111 @@
+package transfer
+
+import (
+	"context"
+	"iter"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+)
+
+// pages is a snapshot, in ascending key order unless its source says otherwise. A page may be empty,
+// and an error is the last element.
+type pages = iter.Seq2[[]domain.KeyValue, error]
+
+// Totals counts objects and the size of their keys and values.
+type Totals struct {
+	ObjectCount, ByteCount int64
+}
+
+func (t *Totals) addPage(page []domain.KeyValue) {
+	t.ObjectCount += int64(len(page))
+	for index := range page {
+		t.ByteCount += int64(len(page[index].Key) + len(page[index].Value))
+	}
+}
+
+// Reporter receives the progress of a command, one call at a time.
+type Reporter interface {
+	// ReportProgress is called frequently with the work done so far in a step.
+	ReportProgress(step string, totals Totals)
+	// ReportMessage is called for an event that the operator must see.
+	ReportMessage(format string, arguments ...any)
+}
+
+// Result describes a finished command.
+type Result struct {
+	Totals
+	// Revision is that of the source at which the objects were read.
+	Revision domain.Revision
+}
+
+// prefetchPages runs a sequence in its own goroutine, slightly ahead of the consumer.
+func prefetchPages(ctx context.Context, open func(context.Context) pages) pages {
+	type element struct {
+		page []domain.KeyValue
+		err  error
+	}
+	return func(yield func([]domain.KeyValue, error) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		elements, stopped := make(chan element, 1), make(chan struct{})
+		go func() {
+			defer close(elements)
+			for page, err := range open(ctx) {
+				select {
+				case elements <- element{page, err}:
+				case <-stopped:
+					return
+				}
+			}
+		}()
+		defer func() {
+			cancel()
+			close(stopped)
+			for range elements { // until the goroutine has ended
+			}
+		}()
+		for next := range elements {
+			if !yield(next.page, next.err) {
+				return
+			}
+		}
+	}
+}
+
+// observePages passes each page to observe before the consumer receives it.
+func observePages(source pages, observe func([]domain.KeyValue)) pages {
+	return func(yield func([]domain.KeyValue, error) bool) {
+		for page, err := range source {
+			if observe(page); !yield(page, err) {
+				return
+			}
+		}
+	}
+}
+
+// countPages reads all of source, and reports progress.
+func countPages(ctx context.Context, source pages, reporter Reporter, step string) (Totals, error) {
+	return visitPages(ctx, source, 1, reporter, step, func(context.Context, []domain.KeyValue) error { return nil })
+}
+
+// visitPages calls visit for each page, with up to concurrency calls at once, and reports progress.
+func visitPages(ctx context.Context, source pages, concurrency int, reporter Reporter, step string,
+	visit func(context.Context, []domain.KeyValue) error,
+) (totals Totals, err error) {
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(concurrency)
+	for page, err := range source {
+		if err != nil || groupContext.Err() != nil {
+			group.Go(func() error { return err })
+			break
+		}
+		totals.addPage(page)
+		group.Go(func() error { return visit(groupContext, page) })
+		reporter.ReportProgress(step, totals)
+	}
+	if err := group.Wait(); err != nil {
+		return totals, err
+	}
+	return totals, context.Cause(ctx)
+}

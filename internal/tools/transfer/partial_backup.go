@@ -1,0 +1,67 @@
+package transfer
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/gateway/ingest"
+	"github.com/rovana-cloud/kshard/internal/tools/backup"
+)
+
+// unreachableTimeout is how long a shard may take for its first page before a partial backup skips it.
+const unreachableTimeout = 10 * time.Second
+
+// findUnreachableSpans returns the spans of the shards that do not answer request.
+func (c *Cluster) findUnreachableSpans(ctx context.Context, request ingest.Request) ([]keyspace.Span, error) {
+	var group errgroup.Group
+	group.SetLimit(maxCallCount)
+	unreachable := make([][]keyspace.Span, len(c.state.Shards))
+	for index, shard := range c.state.Shards {
+		spans, probe := c.state.ListShardSpans(shard.ID), request
+		if len(spans) == 0 {
+			continue
+		}
+		probe.Span = spans[0]
+		group.Go(func() error {
+			probeContext, cancel := context.WithTimeout(ctx, unreachableTimeout)
+			defer cancel()
+			_, err := c.callGateway(probeContext, probe)
+			if errors.Is(err, context.DeadlineExceeded) {
+				unreachable[index], err = spans, ctx.Err()
+			}
+			return err
+		})
+	}
+	err := group.Wait()
+	return slices.Concat(unreachable...), err
+}
+
+// ReportMissingSpans names what a partial backup lacks.
+func ReportMissingSpans(reporter Reporter, manifest backup.Manifest) {
+	if manifest.ClusterID == 0 {
+		reporter.ReportMessage("warning: the file is the export of one replica, and lacks all other keys")
+		return
+	}
+	for _, span := range manifest.MissingSpans {
+		reporter.ReportMessage("warning: the backup lacks all keys in %v, whose shard was unreachable", span)
+	}
+}
+
+// readObjectsOutside is readObjects for all keys that are in none of skipped.
+func (c *Cluster) readObjectsOutside(ctx context.Context, request ingest.Request, skipped []keyspace.Span) pages {
+	return func(yield func([]domain.KeyValue, error) bool) {
+		for _, request.Span = range keyspace.SubtractSpans([]keyspace.Span{{}}, skipped) {
+			for page, err := range c.readObjects(ctx, request) {
+				if !yield(page, err) || err != nil {
+					return
+				}
+			}
+		}
+	}
+}

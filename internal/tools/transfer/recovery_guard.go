@@ -1,0 +1,118 @@
+package transfer
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/kubeobject"
+	"github.com/rovana-cloud/kshard/internal/gateway/ingest"
+)
+
+// GarbageCollectionNotice belongs in the plan of every recovery that may lose objects.
+const GarbageCollectionNotice = `MAY BE DELETED: objects on any shard whose owners are lost. The garbage collector of kube-controller-manager deletes them.
+Stop every kube-controller-manager before you confirm.
+`
+
+// hasOnlyEventsAndLeases reports whether spans is not empty, and holds no type whose objects own others.
+func (c *Cluster) hasOnlyEventsAndLeases(spans []keyspace.Span) bool {
+	types := []keyspace.Span{keyspace.NewPrefixSpan(c.state.KeyPrefix + "/events/"), keyspace.NewPrefixSpan(c.state.KeyPrefix + "/leases/")}
+	return len(spans) > 0 && len(keyspace.SubtractSpans(spans, types)) == 0
+}
+
+// DescribeGarbageCollection returns the lines that the plan to recover lostSpans must have.
+func (c *Cluster) DescribeGarbageCollection(lostSpans []keyspace.Span) string {
+	if c.hasOnlyEventsAndLeases(lostSpans) {
+		return ""
+	}
+	if slices.ContainsFunc(lostSpans, keyspace.NewKeySpan(c.state.KeyPrefix+controllerLeaseSuffix).Overlaps) {
+		return GarbageCollectionNotice + "Its lease is on this shard, so the command cannot check that beforehand. One that waits for the lease starts as soon as the shard serves.\n"
+	}
+	return GarbageCollectionNotice
+}
+
+// VerifyRecovery runs once recoveredSpans serve clients. It prints the objects that have lost their owners
+// to output. It fails if one of them has been deleted, or if kube-controller-manager has started.
+func (g *ControllerGuard) VerifyRecovery(ctx context.Context, recoveredSpans []keyspace.Span, output io.Writer) error {
+	if g.cluster.hasOnlyEventsAndLeases(recoveredSpans) {
+		return nil
+	}
+	described, err := g.cluster.callGateway(ctx, ingest.Request{Operation: ingest.Describe})
+	if err != nil {
+		return fmt.Errorf("the shard is recovered, but its objects' owners were not checked; repeat the command: %w", err)
+	}
+	recovered := *g.cluster
+	recovered.state, g.cluster = described.State, &recovered
+	// No client has seen the recovered keys at this revision, so no deletion through it results from the recovery.
+	revision := max(recovered.state.CompactRevision, 1)
+	for _, span := range recoveredSpans {
+		revision = max(revision, recovered.state.GetRecoveryRevision(span))
+	}
+	if err := g.verifyDependents(ctx, revision, output); err != nil {
+		return fmt.Errorf("the shard is recovered and serves clients, but: %w\nStop every kube-controller-manager. `kshard backup --revision %d` saves the state before any deletion, and `kshard restore --prefix` restores objects from that file", err, revision)
+	}
+	return nil
+}
+
+func (g *ControllerGuard) verifyDependents(ctx context.Context, revision domain.Revision, output io.Writer) error {
+	objects, err := g.reportOrphans(ctx, revision, output)
+	if err != nil {
+		return err
+	}
+	delay := reactionDelay
+	if g.lease.key == "" {
+		if len(objects) == 0 {
+			return nil
+		}
+		// The Lease may have returned with the shard. A waiting kube-controller-manager lets it expire first.
+		lease, err := g.cluster.findControllerLease(ctx, nil)
+		if err != nil {
+			return err
+		}
+		g.lease.modRevision, delay = revision, lease.duration+2*reactionDelay
+	}
+	return g.verifyObjects(ctx, objects, delay)
+}
+
+// reportOrphans prints the objects without an owner at revision. It returns them and those whose owners are unknown.
+func (g *ControllerGuard) reportOrphans(ctx context.Context, revision domain.Revision, output io.Writer) (objects []expectedObject, err error) {
+	request := ingest.Request{Operation: ingest.ReadPage, ID: g.cluster.state.ClusterID, Revision: revision}
+	unreachable, err := g.cluster.findUnreachableSpans(ctx, request)
+	if err != nil {
+		return nil, err
+	} else if len(unreachable) > 0 {
+		fmt.Fprintf(output, "warning: owners were not checked, because %v is unreachable. Keep kube-controller-manager stopped, and repeat this command once all shards serve.\n", unreachable)
+		return nil, nil
+	}
+	graph := newOwnershipGraph()
+	_, err = visitPages(ctx, g.cluster.readObjects(ctx, request), 1, g.reporter, "the shard serves clients; checking owners", func(_ context.Context, page []domain.KeyValue) error {
+		for _, object := range page {
+			metadata := kubeobject.ParseMetadata(object.Value)
+			graph.addOwner(metadata.UID)
+			graph.addDependent(object.Key, metadata)
+			if kubeobject.IsOpaque(object.Value) && object.Deadline == 0 {
+				objects = append(objects, expectedObject{strings.Clone(object.Key), revision})
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	if len(objects) > 0 {
+		fmt.Fprintf(output, "warning: %d objects are encrypted. Their owners were not checked, and their dependents count as orphans.\n", len(objects))
+	}
+	orphans := graph.listOrphans()
+	for _, orphan := range orphans {
+		fmt.Fprintf(output, "%s %q\n", ActionOrphan, orphan.key)
+		objects = append(objects, expectedObject{orphan.key, revision})
+	}
+	if len(orphans) > 0 {
+		fmt.Fprintf(output, "WILL BE DELETED by the garbage collector: these %d objects, whose owners are absent, and their dependents. To keep one, remove its ownerReferences before you start kube-controller-manager.\n", len(orphans))
+	}
+	return objects, nil
+}

@@ -1,0 +1,119 @@
+package transfer
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/gateway/ingest"
+)
+
+// Restore loads file into the empty cluster, which then continues above minRevision and above
+// every revision of the backup's cluster. It changes nothing before it has checked the whole file.
+func (c *Cluster) Restore(ctx context.Context, file *File, minRevision domain.Revision, reporter Reporter) (Result, error) {
+	result, floor := Result{Revision: file.Manifest.Revision}, max(minRevision, cluster.ComputeRestoreFloor(file.Manifest.Ceiling, file.Manifest.StartTime, time.Now()))
+	if floor > cluster.MaxRevision/2 || file.Manifest.Ceiling > cluster.MaxRevision/2 {
+		return result, fmt.Errorf("the cluster would continue at revision %d, above the limit %d; check --min-revision and this machine's clock", floor, cluster.MaxRevision/2)
+	}
+	if err := c.CheckKeyPrefix(file); err != nil {
+		return result, fmt.Errorf("%w; create the cluster with the backup's", err)
+	}
+	var expected setDigest
+	id, err := c.prepareIngest(ctx, observePages(file.readPages(), expected.addVersions), reporter)
+	if err != nil {
+		return result, err
+	}
+	if result.Totals, err = c.storeSnapshot(ctx, id, file.interleavePages(), reporter); err == nil {
+		reporter.ReportMessage("verifying the stored keys")
+		err = c.verifyStoredVersions(ctx, id, floor, &expected)
+	}
+	if err == nil {
+		_, err = c.callGateway(ctx, ingest.Request{Operation: ingest.Finish, ID: id, Revision: floor, HistoryFloor: -1})
+	}
+	return result, explainInterruption(err)
+}
+
+// verifyStoredVersions compares the keys and revisions of the ingest id, which are all below floor, with expected.
+func (c *Cluster) verifyStoredVersions(ctx context.Context, id uint64, floor domain.Revision, expected *setDigest) error {
+	advanced, err := c.callGateway(ctx, ingest.Request{Operation: ingest.Advance, Revision: floor})
+	if err != nil {
+		return err
+	}
+	described, err := c.callGateway(ctx, ingest.Request{Operation: ingest.Describe})
+	if err != nil {
+		return err
+	}
+	var actual setDigest
+	group, ctx := errgroup.WithContext(ctx)
+	for _, route := range described.State.Routing.Partition(keyspace.Span{}) {
+		group.Go(func() error {
+			for page, err := range c.readPages(ctx, ingest.Request{Operation: ingest.ReadStored, ID: id, Span: route.Span, Revision: advanced.Revision, IsKeysOnly: true}) {
+				if err != nil {
+					return err
+				}
+				actual.addVersions(page)
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return compareDigests(expected, &actual)
+}
+
+// CheckKeyPrefix returns an error unless file has the cluster's key layout.
+func (c *Cluster) CheckKeyPrefix(file *File) error {
+	if file.Manifest.KeyPrefix != c.state.KeyPrefix {
+		return fmt.Errorf("the backup has key_prefix %q, but the cluster has %q", file.Manifest.KeyPrefix, c.state.KeyPrefix)
+	}
+	return nil
+}
+
+// prepareIngest checks the cluster and every object of source, spreads the large types over the
+// shards, and begins an ingest.
+func (c *Cluster) prepareIngest(ctx context.Context, source pages, reporter Reporter) (id uint64, err error) {
+	if err := c.checkEmpty(ctx); err != nil {
+		return 0, err
+	}
+	sizes := sizeProfile{layout: c.state.GetLayout()}
+	_, err = visitPages(ctx, source, 1, reporter, "checking", func(_ context.Context, page []domain.KeyValue) error {
+		for index := range page {
+			if err := ingest.CheckVersion(sizes.layout, &page[index]); err != nil {
+				return err
+			}
+			sizes.addObject(page[index].Key, len(page[index].Value))
+		}
+		return nil
+	})
+	if err != nil {
+		return 0, err
+	}
+	if c.state.IsIngesting {
+		// The earlier attempt has spread the types, and no span can move until an ingest finishes.
+		reporter.ReportMessage("replacing an unfinished restore or import")
+		return c.beginIngest(ctx)
+	}
+	routes := sizes.planRoutes(c.state)
+	if len(routes) > 0 {
+		reporter.ReportMessage("assigning %d spans of large types to shards", len(routes))
+	}
+	for _, route := range routes {
+		if _, err := c.callGateway(ctx, ingest.Request{Operation: ingest.MoveSpan, Span: route.Span, Shard: route.Shard}); err != nil {
+			return 0, err
+		}
+	}
+	return c.beginIngest(ctx)
+}
+
+// storeSnapshot stores pages concurrently, which is safe because each key occurs once.
+func (c *Cluster) storeSnapshot(ctx context.Context, id uint64, source pages, reporter Reporter) (Totals, error) {
+	return visitPages(ctx, source, maxCallCount, reporter, "copying", func(ctx context.Context, page []domain.KeyValue) error {
+		return c.storeVersions(ctx, id, page)
+	})
+}

@@ -1,0 +1,133 @@
+package transfer
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/kubeobject"
+	"github.com/rovana-cloud/kshard/internal/tools/backup"
+)
+
+// These follow key_prefix in the keys of Namespaces and Services.
+const namespaceType, serviceType = "/namespaces/", "/services/specs/"
+
+// Selection is the union of some spans and some Kubernetes namespaces.
+type Selection struct {
+	Spans []keyspace.Span
+	// Namespaces selects the objects of all types in each namespace, and the Namespace object.
+	Namespaces []string
+}
+
+// findNamespace returns the namespace that key belongs to or defines.
+func findNamespace(layout keyspace.Layout, key string) (name string, hasNamespace bool) {
+	if scope := layout.ParseScope(key); scope.Namespace != "" {
+		return scope.Namespace[len(scope.Type) : len(scope.Namespace)-1], true
+	}
+	return parseNamespaceKey(layout, key)
+}
+
+func (s Selection) containsKey(layout keyspace.Layout, key string) bool {
+	namespace, hasNamespace := findNamespace(layout, key)
+	return (hasNamespace && slices.Contains(s.Namespaces, namespace)) ||
+		slices.ContainsFunc(s.Spans, func(span keyspace.Span) bool { return span.ContainsKey(key) })
+}
+
+// parseNamespaceKey returns the name of the Namespace object at key, if it is one.
+func parseNamespaceKey(layout keyspace.Layout, key string) (name string, isNamespace bool) {
+	return strings.CutPrefix(key, layout.Prefix+namespaceType)
+}
+
+// objectLocation identifies an object of a File.
+type objectLocation struct {
+	page             backup.Position
+	index, byteCount int
+	// rank orders the writes. It is the create revision, so that an owner precedes its dependents, which
+	// the garbage collector would otherwise delete. A Namespace object comes last: until it exists,
+	// the API servers refuse the replacements that controllers try to create for missing dependents.
+	rank domain.Revision
+}
+
+// selectedObjects describes the objects of a File that a Selection contains.
+type selectedObjects struct {
+	// locations are in ascending rank.
+	locations []objectLocation
+	// namespaces has the objects' namespaces. A value is true if that Namespace is selected and terminating.
+	namespaces  map[string]bool
+	hasServices bool
+}
+
+// locateObjects checks the whole file.
+func (f *File) locateObjects(ctx context.Context, selection Selection, reporter Reporter) (selectedObjects, error) {
+	selected := selectedObjects{namespaces: map[string]bool{}}
+	var totals Totals
+	layout := keyspace.Layout{Prefix: f.Manifest.KeyPrefix}
+	for page, err := range f.readPages() {
+		if err := cmp.Or(err, context.Cause(ctx)); err != nil {
+			return selected, err
+		}
+		for index, object := range page {
+			if !selection.containsKey(layout, object.Key) {
+				continue
+			}
+			location := objectLocation{page: f.positions[len(f.positions)-1], index: index, byteCount: len(object.Key) + len(object.Value), rank: object.CreateRevision}
+			_, isNamespace := parseNamespaceKey(layout, object.Key)
+			if isNamespace {
+				location.rank = math.MaxInt64
+			}
+			if name, hasNamespace := findNamespace(layout, object.Key); hasNamespace && !selected.namespaces[name] {
+				selected.namespaces[strings.Clone(name)] = isNamespace && kubeobject.ParseMetadata(object.Value).HasDeletionTimestamp
+			}
+			selected.hasServices = selected.hasServices || strings.HasPrefix(object.Key, layout.Prefix+serviceType)
+			selected.locations = append(selected.locations, location)
+		}
+		totals.addPage(page)
+		reporter.ReportProgress("checking", totals)
+	}
+	slices.SortFunc(selected.locations, func(a, b objectLocation) int { return cmp.Compare(a.rank, b.rank) })
+	return selected, nil
+}
+
+// readLocations yields the objects at locations, in that order and in pages of about pageBytes.
+func (f *File) readLocations(locations []objectLocation, pageBytes int) pages {
+	return func(yield func([]domain.KeyValue, error) bool) {
+		start, byteCount := 0, 0
+		for index, location := range locations {
+			byteCount += location.byteCount + objectOverheadBytes
+			if byteCount < pageBytes && index < len(locations)-1 {
+				continue
+			}
+			page, err := f.collectObjects(locations[start : index+1])
+			if !yield(page, err) || err != nil {
+				return
+			}
+			start, byteCount = index+1, 0
+		}
+	}
+}
+
+// collectObjects decodes each page of the file at most once, and retains none.
+func (f *File) collectObjects(locations []objectLocation) ([]domain.KeyValue, error) {
+	indexesByPage := map[backup.Position][]int{}
+	for index, location := range locations {
+		indexesByPage[location.page] = append(indexesByPage[location.page], index)
+	}
+	objects := make([]domain.KeyValue, len(locations))
+	for position, indexes := range indexesByPage {
+		page, err := backup.RereadObjects(f.file, position)
+		if err != nil {
+			return nil, fmt.Errorf("%q: %w", f.file.Name(), err)
+		}
+		for _, index := range indexes {
+			object := page[locations[index].index]
+			object.Key, object.Value = strings.Clone(object.Key), slices.Clone(object.Value)
+			objects[index] = object
+		}
+	}
+	return objects, nil
+}
