@@ -14,6 +14,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
 	"github.com/rovana-cloud/kshard/internal/coordinator/controller/placement"
+	"github.com/rovana-cloud/kshard/internal/net/health"
 )
 
 const (
@@ -144,6 +145,12 @@ func (c *adminController) planRecovery(state *cluster.State, shard *cluster.Shar
 	remaining.Shards = slices.DeleteFunc(slices.Clone(state.Shards), func(other cluster.Shard) bool { return other.ID == shard.ID })
 	// A new controller takes every node for live at first.
 	hosts := slices.DeleteFunc(c.nodes.listHosts(&remaining, cluster.RoleStorage), func(host placement.Node) bool { return !c.Catalog.GetContact(host.ID).HasReport })
+	for index, host := range hosts {
+		// The operator has just replaced this disk. Only a repeated failure shows that the node is unreliable.
+		if slices.Contains(plan.LostNodes, host.ID) && host.Penalty.GetLevel() <= 1 {
+			hosts[index].Penalty = health.Penalty{}
+		}
+	}
 	var err error
 	plan.Nodes, err = placement.SelectSuccessorNodes(hosts, sourceHost, len(shard.ListVoters()))
 	return plan, source.Log, err
