@@ -32,12 +32,16 @@ func (g *Group) Confirm(done func()) {
 }
 
 func (g *Group) repeatConfirmation() {
-	if len(g.confirmations) == 0 {
-		return
+	if len(g.confirmations) > 0 {
+		g.requestConfirmation(g.GetTerm(), g.lastConfirmation)
 	}
+}
+
+// requestConfirmation asks the other voters to reply if they know no term after term.
+func (g *Group) requestConfirmation(term, number uint64) {
 	for _, id := range g.applied.Voters {
 		if id != g.ID {
-			g.loop.Notify(id.GetNode(), &confirmMessage{peerHeader: g.newPeerHeader(id, g.GetTerm()), Number: g.lastConfirmation})
+			g.loop.Notify(id.GetNode(), &confirmMessage{peerHeader: g.newPeerHeader(id, term), Number: number})
 		}
 	}
 }

@@ -89,7 +89,7 @@ func (h *Host) canDeleteReplica(task *eventloop.Task, shard *cluster.Shard) bool
 		query := &deletionQuery{Shard: shard.ID, Replica: group.ID, Last: last}
 		message, _ := task.Call(voter.GetNode(), query, deletionQueryTimeout)
 		if reply, ok := message.(*deletionReply); ok && reply.IsForked {
-			group.reportFork(query.Last.Index)
+			group.reportFork(query.Last.Index, 0)
 			return false
 		} else if ok && reply.IsRedundant {
 			return true

@@ -27,7 +27,7 @@ func (g *Group) checkHistory(message *raftMessage) bool {
 		g.getPeer(message.From).matchedTerm = message.Term
 	case raftpb.MsgApp:
 		if index := g.findForkIndex(message); index != 0 {
-			g.reportFork(index)
+			g.reportFork(index, message.Term)
 		}
 	}
 	return !g.isForked
@@ -105,7 +105,7 @@ func (g *Group) checkStagedHistory(task *eventloop.Task) bool {
 		return err
 	})
 	if isRead && isForked {
-		g.reportFork(point.Index)
+		g.reportFork(point.Index, staged.flushed.Term)
 	}
 	return isRead && !isForked
 }
@@ -134,8 +134,8 @@ func (g *Group) storeCommitIndex() {
 }
 
 // reportFork makes the replica ignore its peers until the lifecycle has moved it aside.
-func (g *Group) reportFork(index uint64) {
+func (g *Group) reportFork(index, forkTerm uint64) {
 	g.loop.Logger.Error("replica has committed entries that its group lacks", "shard", g.Shard, "index", index, "commit_index", g.hardState.GetCommit())
-	g.isForked = true
+	g.isForked, g.forkTerm = true, forkTerm
 	g.host.wakeLifecycle()
 }

@@ -42,7 +42,8 @@ func (h *Host) preserveForkedReplicas(task *eventloop.Task) (err error) {
 		record, name := group.database.record, fmt.Sprintf(forkNameFormat, group.Shard, group.applied.Term, group.applied.Index)
 		hardState := h.log.GetHardState(group.ID)
 		hardState.Commit = nil
-		h.writer.addUpdate(wal.Update{Replica: group.ID, Reset: &wal.Position{}, HardState: hardState})
+		// The replica has also acknowledged entries before the fork. Any copy of forkTerm has them; see isRecentEnough.
+		h.writer.addUpdate(wal.Update{Replica: group.ID, Reset: &wal.Position{Term: max(group.forkTerm, 1) - 1}, HardState: hardState})
 		h.writer.addValue(forkKey, []byte(record.getDirectoryName()+" "+name))
 		task.Wait(h.writer.addCallback)
 		task.RunInBackground(func() { err = h.moveLastFork() })

@@ -42,16 +42,20 @@ func startForkedCluster(t *testing.T, isTermRepeated bool) *forkedCluster {
 	for range lostEntryCount {
 		c.lostIndex = c.commitEntry(c.intact, []byte("lost"))
 	}
+	c.crashWithoutMarks()
+	require.NoError(t, c.restartNode(c.majority[0], firstDisk))
+	require.NoError(t, c.restartNode(c.majority[1], secondDisk))
+	return c
+}
+
+// crashWithoutMarks keeps the intact node from refusing the old disks as a late witness.
+func (c *forkedCluster) crashWithoutMarks() {
 	c.RunFor(2 * maintenanceInterval)
-	// Without its marks, the intact node cannot refuse the old disks as a late witness.
 	c.isolateNode(c.intact)
 	c.intact.Run(func() { c.intact.host.SetValue(marksKey, codec.Append(nil, &markList{}), nil) })
 	c.RunFor(tickInterval)
 	c.intact.Crash()
 	c.Filter = nil
-	require.NoError(t, c.restartNode(c.majority[0], firstDisk))
-	require.NoError(t, c.restartNode(c.majority[1], secondDisk))
-	return c
 }
 
 func (c *forkedCluster) commitOtherEntries(count, size int) (lastIndex uint64) {

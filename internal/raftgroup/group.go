@@ -55,6 +55,8 @@ type Group struct {
 	isStopped     bool
 	// isForked marks a replica with committed entries that its group lacks. It accepts no message.
 	isForked bool
+	// forkTerm is a term of the group's history after the fork, or zero if none is known.
+	forkTerm uint64
 
 	// hardState, leader and isRaftLeader reflect the last Ready. A newer term inside raft has not
 	// yet produced a vote, because votes leave only through a Ready.

@@ -19,7 +19,7 @@ func (h *Host) registerPeerHandlers() {
 		}
 	})
 	eventloop.Handle(h.loop, func(_ eventloop.Caller, message *confirmMessage) {
-		if group := h.acceptPeerMessage(&message.peerHeader); group != nil && group.getVoteGuard().allowsTerm(message.Term) {
+		if group := h.acceptPeerMessage(&message.peerHeader); group != nil && group.getVoteGuard().checkConfirmation(message) {
 			group.receiveConfirmation(message)
 		}
 	})

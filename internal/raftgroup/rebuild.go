@@ -119,6 +119,7 @@ func (r *rebuild) fetchCopy(task *eventloop.Task) {
 		duration := h.loop.GetTime() - startTime
 		h.loop.Logger.Warn("the source of a rebuild lacks entries that the damaged replica had", "shard", r.shard, "source_node", source.GetNode())
 		h.retireDatabase(fetched, retention{shouldDelete: true})
+		delete(h.reopened, r.shard) // This peer cannot replace the old database.
 		task.Sleep(time.Second + staleCopyDelayFactor*duration)
 	}
 }
@@ -126,12 +127,13 @@ func (r *rebuild) fetchCopy(task *eventloop.Task) {
 // isRecentEnough reports whether copied and the readable part of the log together hold every entry
 // that the replica has acknowledged and that can be committed. A copy that ends before the last lost
 // entry qualifies only with a higher term, which shows that a leader has overwritten that entry.
+// The log of an empty or a forked replica starts at index zero, and only the term counts.
 func (r *rebuild) isRecentEnough(copied *appliedState) bool {
 	lastLost, _ := r.host.log.GetBounds(r.id)
 	if damaged, ok := errors.AsType[*wal.EntryError](r.cause); ok && damaged.Index > lastLost.Index {
 		lastLost = damaged.Position
 	}
-	return copied.Index >= max(lastLost.Index, 1) || copied.Term > lastLost.Term
+	return lastLost.Index > 0 && copied.Index >= lastLost.Index || copied.Term > lastLost.Term
 }
 
 // stopRebuild leaves the replica's old files.

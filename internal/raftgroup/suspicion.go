@@ -63,7 +63,7 @@ func (s *suspicion) createGuards(acceptedID string) {
 	}
 	s.guards = map[domain.ReplicaID]*voteGuard{}
 	for _, id := range s.Replicas {
-		s.guards[id], s.isDiskSuspect = &voteGuard{}, true
+		s.guards[id], s.isDiskSuspect = newVoteGuard(), true
 	}
 }
 
@@ -80,7 +80,7 @@ func (s *suspicion) noteCreatedReplica(record replicaRecord, isFounder bool) {
 	}
 	if s.isDiskSuspect && !isFounder && s.guards[record.ID] == nil {
 		// The lost writes may include an earlier creation of this replica.
-		s.Replicas, s.guards[record.ID] = append(s.Replicas, record.ID), &voteGuard{}
+		s.Replicas, s.guards[record.ID] = append(s.Replicas, record.ID), newVoteGuard()
 		s.storeRecord()
 	}
 }

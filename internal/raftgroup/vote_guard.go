@@ -28,7 +28,11 @@ type voteGuard struct {
 	term      uint64
 	last      wal.Position
 	hasBounds bool
+	// confirmedTerms holds, in format 3, the last term of which each peer has said that it knows no later one.
+	confirmedTerms map[domain.ReplicaID]uint64
 }
+
+func newVoteGuard() *voteGuard { return &voteGuard{confirmedTerms: map[domain.ReplicaID]uint64{}} }
 
 // isAsRecent is Raft's order of logs.
 func isAsRecent(position, other wal.Position) bool {
@@ -59,13 +63,13 @@ func (v *voteGuard) listAbsentVoters() []domain.ReplicaID {
 	return slices.DeleteFunc(slices.Clone(v.voters), func(id domain.ReplicaID) bool { return slices.Contains(v.answered, id) })
 }
 
-// allowsTerm reports whether the replica may follow or confirm a leader of term. A nil guard allows all.
-func (v *voteGuard) allowsTerm(term uint64) bool { return v == nil || v.hasBounds && term >= v.term }
+// allowsTerm reports whether the replica may follow or confirm a leader of term.
+func (v *voteGuard) allowsTerm(term uint64) bool { return v.hasBounds && term >= v.term }
 
 // allowsMessage reports whether a replica whose log ends at own may receive message.
 func (v *voteGuard) allowsMessage(message *raftMessage, own wal.Position) bool {
-	candidate := own
-	switch raftpb.MessageType(message.Type) {
+	candidate, kind := own, raftpb.MessageType(message.Type)
+	switch kind {
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		candidate = wal.Position{Index: message.Index, Term: message.LogTerm}
 	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
@@ -77,7 +81,8 @@ func (v *voteGuard) allowsMessage(message *raftMessage, own wal.Position) bool {
 	default:
 		return v.allowsTerm(message.Term)
 	}
-	return v.hasBounds && message.Term > v.term && isAsRecent(candidate, v.last)
+	// A pre-vote binds no one, and the other voters may need it to get past v.term.
+	return v.hasBounds && (kind == raftpb.MsgPreVote || message.Term > v.term) && isAsRecent(candidate, v.last)
 }
 
 // isCaughtUp reports whether Raft itself enforces the bounds for a log that ends at own. With an entry of
@@ -96,16 +101,36 @@ func (g *Group) checkVoteGuard(message *raftMessage) bool {
 		return true
 	}
 	if !g.loop.IsVersionActive(codec.Version4) {
-		// Format 3 has no positionQuery. These messages have the same values, but may be delayed or from a deposed leader.
-		if kind := raftpb.MessageType(message.Type); kind == raftpb.MsgPreVote {
-			guard.addAnswer(message.From, &positionReply{Term: message.Term - 1, Last: wal.Position{Index: message.Index, Term: message.LogTerm}})
-		} else if kind == raftpb.MsgHeartbeat {
-			last := wal.Position{Index: message.SenderCommit, Term: message.Term}
-			guard.addAnswer(message.From, &positionReply{Term: message.Term, Last: last, IsConfirmedLeader: true})
-		}
+		g.inferAnswer(guard, message)
 	}
 	// Raft refuses an earlier term itself, and its answer ends that term.
 	return message.Term < g.GetTerm() || guard.allowsMessage(message, g.getStoredPosition())
+}
+
+// inferAnswer replaces positionQuery, which format 3 lacks. A heartbeat may come from a deposed leader, so
+// the replica has its term confirmed by a majority without itself. An empty replica knows no voter to ask.
+func (g *Group) inferAnswer(guard *voteGuard, message *raftMessage) {
+	kind := raftpb.MessageType(message.Type)
+	if kind == raftpb.MsgPreVote {
+		guard.addAnswer(message.From, &positionReply{Term: message.Term - 1, Last: wal.Position{Index: message.Index, Term: message.LogTerm}})
+	}
+	if kind != raftpb.MsgHeartbeat || guard.hasBounds {
+		return
+	}
+	if len(g.applied.Voters) == 0 || g.hasQuorum(func(id domain.ReplicaID) bool { return guard.confirmedTerms[id] == message.Term }) {
+		last := wal.Position{Index: message.SenderCommit, Term: message.Term}
+		guard.addAnswer(message.From, &positionReply{Term: message.Term, Last: last, IsConfirmedLeader: true})
+	} else {
+		g.requestConfirmation(message.Term, 0)
+	}
+}
+
+// checkConfirmation reports whether the replica may receive message. A nil guard allows all.
+func (v *voteGuard) checkConfirmation(message *confirmMessage) bool {
+	if v != nil && message.IsReply {
+		v.confirmedTerms[message.From] = message.Term
+	}
+	return v == nil || v.allowsTerm(message.Term)
 }
 
 // advanceVoteGuard runs at each tick. It asks for the missing answers, or removes the guard of a replica that has caught up.
@@ -118,6 +143,10 @@ func (g *Group) advanceVoteGuard() {
 		g.host.suspicion.clearReplica(g.ID)
 	}
 	if guard.hasBounds {
+		if g.GetTerm() < guard.term {
+			// The replica enters that term as after a rejection, so that it can campaign for the next one.
+			g.step(&raftpb.Message{Type: raftpb.MsgPreVoteResp.Enum(), From: new(uint64(g.ID)), Term: new(guard.term), Reject: new(true)})
+		}
 		return
 	}
 	// A leader that the replica's own configuration lacks is among g.peers.

@@ -130,8 +130,9 @@ func (w *witness) mayLackMarks(owner domain.NodeID) bool {
 	return slices.Contains(witnesses.Coordinators, w.loop.ID) && w.lacksCatalogReplica()
 }
 
-// fetchMarks restores the marks of a wiped, suspect or new witness. It needs those of a majority of the
-// coordinators that does not count this node, or else of all coordinators, since no further evidence exists.
+// fetchMarks restores the marks of a wiped, suspect or new witness. It needs those of half of the coordinators,
+// without this node: they share another node with every majority. Answers from all of them also suffice, since
+// no further evidence exists.
 // In format 3 the replies have no marks, and the node gets them only from sendPeriodicReports.
 func (w *witness) fetchMarks() {
 	sources := w.markSources
@@ -164,7 +165,8 @@ func (w *witness) finishFetch() {
 		_, hasAnswered := w.markSources[node]
 		return !hasAnswered && node != w.loop.ID
 	})
-	if !isAnyAbsent || witnesses.hasQuorum(w.loop.ID, true, w.markSources) {
+	sources := slices.DeleteFunc(slices.Clone(witnesses.Coordinators), func(node domain.NodeID) bool { return !w.markSources[node] })
+	if !isAnyAbsent || !witnesses.IsIncomplete && 2*len(sources) >= len(witnesses.Coordinators) {
 		w.markSources = map[domain.NodeID]bool{}
 		w.storeMarks()
 		w.suspicion.setLacksMarks(false)

@@ -1,0 +1,148 @@
+package raftgroup
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+)
+
+// The deposed leader was paused during the election of its successor, and knows of no later term.
+func TestDeposedLeaderDoesNotVouchForACopy(t *testing.T) {
+	for name, test := range map[string]struct {
+		version       codec.Version
+		lacksElection bool
+	}{
+		"released format":                    {codec.ReleasedVersion, false},
+		"released format, lacks an election": {codec.ReleasedVersion, true},
+		"newest format, lacks an election":   {codec.MaxVersion, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 3, Options{})
+			c.waitForLeader(c.nodes)
+			for _, node := range c.nodes {
+				node.Crash()
+			}
+			c.RunFor(time.Second)
+			c.InitialVersion = test.version
+			c.restartNodes(c.nodes...)
+			deposed, others := c.waitForLeader(c.nodes)
+			holder, copied := others[0], others[1]
+			c.RunFor(3 * maintenanceInterval)
+			oldDisk := copied.copyDisk()
+			c.isolateNode(deposed)
+			forceCampaign(holder, deposed)
+			c.waitUntil("the holder leads", holder.isLeader)
+			if !test.lacksElection {
+				oldDisk = copied.copyDisk()
+			}
+			index := c.commitEntry(holder, []byte("acknowledged"))
+			holder.Crash()
+			deposed.Pause(3 * time.Second)
+			c.restartOnCopy(copied, oldDisk)
+			c.waitUntil("the copy has passed the disk check", func() bool { return copied.getGroup() != nil })
+			c.Filter = nil
+			c.RunFor(10 * time.Second)
+			require.Equal(t, test.version, copied.Loop.GetActiveVersion())
+			require.False(t, deposed.isLeader() || copied.isLeader(), "a replica without entry %d leads", index)
+		})
+	}
+}
+
+// Only the absent replica has entered the term that bounds the copy's votes.
+func TestCopyAndOnePeerPassTheTermOfAnAbsentCandidate(t *testing.T) {
+	for laggingIndex, name := range []string{"the copy lags", "the peer lags"} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 3, Options{})
+			absent, followers := c.waitForLeader(c.nodes)
+			copied := followers[0]
+			c.RunFor(time.Second)
+			c.isolateNode(followers[laggingIndex])
+			index := c.commitEntry(absent, []byte("acknowledged"))
+			c.Filter = func(_, _ domain.NodeID, message wire.Message) bool {
+				_, isRaft := message.(*raftMessage)
+				return !isRaft
+			}
+			c.RunFor(3 * time.Second)
+			forceCampaign(absent, copied)
+			c.restartOnCopy(copied, copied.copyDisk())
+			c.waitUntil("the copy has its bounds", func() bool { return copied.getGroup() != nil && copied.getGroup().getVoteGuard().hasBounds })
+			absent.Crash()
+			c.Filter = nil
+			c.requireEntryOnNodes(followers, index, "acknowledged")
+		})
+	}
+}
+
+// The forked replica has acknowledged entries before the fork, which the stale one lacks.
+func TestForkedReplicaIsNotRebuiltFromAStaleFollower(t *testing.T) {
+	c := &forkedCluster{testCluster: startCluster(t, 3, Options{})}
+	c.intact, c.majority = c.waitForLeader(c.nodes)
+	rolledBack, stale := c.majority[0], c.majority[1]
+	c.RunFor(time.Second)
+	stale.Crash()
+	index := c.commitEntry(c.intact, []byte("before the fork"))
+	oldDisk := rolledBack.copyDisk()
+	c.commitEntry(c.intact, []byte("lost"))
+	c.crashWithoutMarks()
+
+	c.Filter = func(_, to domain.NodeID, message wire.Message) bool {
+		return to != stale.id || !hasRaftType(message, raftpb.MsgApp)
+	}
+	require.NoError(t, c.restartNode(rolledBack, oldDisk))
+	c.restartNodes(stale)
+	c.waitUntil("the rolled-back replica is elected", func() bool { return rolledBack.getGroup() != nil && rolledBack.getGroup().isRaftLeader })
+	c.restartNodes(c.intact)
+	c.waitUntil("the fork is found", func() bool { return c.intact.getGroup() != nil && c.intact.getGroup().isForked })
+	rolledBack.Crash()
+	c.Filter = nil
+	require.False(t, c.RunUntil(30*time.Second, func() bool { return slices.ContainsFunc(c.nodes, (*testNode).isLeader) }),
+		"a replica without entry %d leads", index)
+	c.restartNodes(rolledBack)
+	c.requireEntryOnNodes(c.majority, index, "before the fork")
+	c.waitUntilApplied(c.intact, index)
+}
+
+func TestDatabaseIsReopenedAgainIfItsOnlySourceIsStale(t *testing.T) {
+	c, leader, followers := startFilledCluster(t, 3, Options{ScrubInterval: time.Second, MaxLogBytes: 1, NewPebbleOptions: newOptionsWithoutCompactions})
+	victim, stale := followers[0], followers[1]
+	c.isolateNode(stale)
+	c.commitValues(leader, 70)
+	c.RunFor(3 * time.Second)
+	path := victim.findDatabaseFile(t, "*.sst")
+	stopVictim := func() {
+		victim.readFaults.FailReads(func(operation errorfs.Op) bool { return operation.Path == path })
+		c.waitUntil("the replica stops", func() bool { return victim.getGroup() == nil })
+	}
+	stopVictim()
+	victim.readFaults.RestoreReads()
+	c.waitUntilApplied(victim, c.commitEntry(leader, []byte("next")))
+
+	leader.Crash()
+	stopVictim()
+	c.Filter = nil
+	c.RunFor(5 * time.Second)
+	victim.readFaults.RestoreReads()
+	c.waitForLeader(followers)
+}
+
+// A catalog has four replicas on its way from three to five.
+func TestFourthCoordinatorBecomesAWitnessWhileOneIsDown(t *testing.T) {
+	c, witnesses := startWitnessedCluster(t)
+	c.RunFor(3 * time.Second)
+	witnesses[0].Crash()
+	witnesses[0] = &testNode{id: 7}
+	c.options.GetWitnesses = func() Witnesses { return Witnesses{Coordinators: []domain.NodeID{4, 5, 6, 7}} }
+	require.NoError(t, c.restartNode(witnesses[0], vfs.NewCrashableMem()))
+	c.RunFor(time.Second)
+	c.restartNodes(slices.Concat(witnesses, c.nodes)...)
+	c.waitForLeader(c.nodes)
+}
