@@ -113,7 +113,9 @@ func (c *testCluster) addNode(record cluster.Node) *node {
 		n.ClientAddress = harness.FormatLoopbackAddress(port + 2)
 		c.endpoints = append(c.endpoints, n.ClientAddress)
 	}
-	require.NoError(t, os.WriteFile(filePath, []byte(formatClusterFile(options, c.nodes)), 0o600))
+	// A node that is starting may read the file meanwhile.
+	require.NoError(t, os.WriteFile(filePath+".new", []byte(formatClusterFile(options, c.nodes)), 0o600))
+	require.NoError(t, os.Rename(filePath+".new", filePath))
 	return n
 }
 
