@@ -38,6 +38,8 @@ const (
 type Witnesses struct {
 	// Coordinators host the replicas of the catalog.
 	Coordinators []domain.NodeID
+	// LeavingCoordinators are being replaced by other nodes. They only pass their marks on to those.
+	LeavingCoordinators []domain.NodeID
 	// StorageNodes are the storage nodes that are not in Coordinators.
 	StorageNodes []domain.NodeID
 	// IsIncomplete is true while the node has yet to learn the witnesses. There is no quorum then.

@@ -146,3 +146,38 @@ func TestFourthCoordinatorBecomesAWitnessWhileOneIsDown(t *testing.T) {
 	c.restartNodes(slices.Concat(witnesses, c.nodes)...)
 	c.waitForLeader(c.nodes)
 }
+
+// The power fails just after the catalog has listed node 7, and node 5 stays down. Node 4 has missed the marks of
+// a rolled-back disk, so node 7 must get them from node 6.
+func TestNewCoordinatorGetsTheMarksAfterAPowerLoss(t *testing.T) {
+	for name, changed := range map[string]Witnesses{
+		"added": {Coordinators: []domain.NodeID{4, 5, 6, 7}},
+		"moved": {Coordinators: []domain.NodeID{4, 5, 7}, LeavingCoordinators: []domain.NodeID{6}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, witnesses := startWitnessedCluster(t)
+			added := &testNode{id: 7}
+			require.NoError(t, c.restartNode(added, vfs.NewCrashableMem()))
+			leader, followers := c.waitForLeader(c.nodes)
+			c.RunFor(time.Second)
+			witnesses[0].Crash()
+			oldDisk := followers[0].copyDisk()
+			c.commitEntry(leader, []byte("acknowledged"))
+			c.RunFor(2 * maintenanceInterval)
+			for _, node := range slices.Concat(c.nodes, witnesses) {
+				node.Crash()
+			}
+
+			c.options.GetWitnesses = func() Witnesses { return changed }
+			added.host.witness.getWitnesses = c.options.GetWitnesses
+			added.Run(func() { added.host.suspicion.noteCreatedReplica(replicaRecord{Shard: domain.CatalogShard}, false) })
+			c.RunFor(time.Second)
+			c.restartNodes(added, witnesses[0], witnesses[2], followers[1])
+			c.waitUntil("the intact disk has passed its check", func() bool { return followers[1].host.GetDisk() != 0 })
+			witnesses[2].Crash()
+			followers[1].Crash()
+			require.NoError(t, c.restartNode(followers[0], oldDisk))
+			c.waitUntil("the rolled-back disk is replaced", followers[0].hasQuarantine)
+		})
+	}
+}

@@ -21,6 +21,8 @@ type suspicionRecord struct {
 	Replicas []domain.ReplicaID
 	// LacksMarks is true while the node may lack marks that it has stored as a witness.
 	LacksMarks bool
+	// IsNewWitness narrows LacksMarks to the marks from before the node became a coordinator. It has lost none.
+	IsNewWitness bool
 }
 
 // Code implements codec.Coder.
@@ -29,6 +31,7 @@ func (m *suspicionRecord) Code(c *codec.Codec) {
 	c.CodeString(&m.ID)
 	codec.CodeList(c, &m.Replicas, (*domain.ReplicaID).Code)
 	c.CodeBool(&m.LacksMarks)
+	c.CodeBool(&m.IsNewWitness)
 }
 
 // suspicion keeps the suspicionRecord of the open disk. A disk is suspect if it may lack writes that no
@@ -67,8 +70,9 @@ func (s *suspicion) createGuards(acceptedID string) {
 	}
 }
 
+// setLacksMarks takes true when the node becomes a witness, and false once it has the marks.
 func (s *suspicion) setLacksMarks(lacksMarks bool) {
-	s.LacksMarks = lacksMarks
+	s.LacksMarks, s.IsNewWitness = lacksMarks, lacksMarks && (s.IsNewWitness || !s.LacksMarks)
 	s.storeRecord()
 }
 

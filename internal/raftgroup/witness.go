@@ -109,6 +109,10 @@ func (w *witness) handleQuery(caller eventloop.Caller, query *witnessQuery) {
 			reply.MayLackMarks = true // The caller may have been the only witness of this node's rollback.
 		}
 	}
+	if query.IsNewWitness {
+		// The caller has forgotten no rollback, and this node's own check may be waiting for it.
+		reply.MayLackMarks = w.suspicion.LacksMarks || w.lacksCatalogReplica()
+	}
 	if w.isStopping() {
 		return
 	}
@@ -139,11 +143,11 @@ func (w *witness) fetchMarks() {
 	if w.finishFetch(); !w.suspicion.LacksMarks || !w.isVerified() {
 		return
 	}
-	for _, node := range w.getWitnesses().Coordinators {
+	for _, node := range w.listMarkSources() {
 		if node == w.loop.ID || sources[node] {
 			continue
 		}
-		w.loop.Call(node, &witnessQuery{}, witnessCallTimeout, func(message wire.Message, _ error) {
+		w.loop.Call(node, &witnessQuery{IsNewWitness: w.suspicion.IsNewWitness}, witnessCallTimeout, func(message wire.Message, _ error) {
 			if reply, ok := message.(*witnessReply); ok {
 				for _, mark := range reply.AllMarks {
 					w.raiseMark(mark)
@@ -153,6 +157,14 @@ func (w *witness) fetchMarks() {
 			}
 		})
 	}
+}
+
+func (w *witness) listMarkSources() []domain.NodeID {
+	witnesses := w.getWitnesses()
+	if w.suspicion.IsNewWitness {
+		return slices.Concat(witnesses.Coordinators, witnesses.LeavingCoordinators)
+	}
+	return slices.Clone(witnesses.Coordinators)
 }
 
 // finishFetch lets the node count as a witness if fetchMarks has enough answers.
@@ -165,8 +177,9 @@ func (w *witness) finishFetch() {
 		_, hasAnswered := w.markSources[node]
 		return !hasAnswered && node != w.loop.ID
 	})
-	sources := slices.DeleteFunc(slices.Clone(witnesses.Coordinators), func(node domain.NodeID) bool { return !w.markSources[node] })
-	if !isAnyAbsent || !witnesses.IsIncomplete && 2*len(sources) >= len(witnesses.Coordinators) {
+	sources := slices.DeleteFunc(w.listMarkSources(), func(node domain.NodeID) bool { return !w.markSources[node] })
+	hasNothingToFetch := w.suspicion.IsNewWitness && !w.loop.IsVersionActive(codec.Version4)
+	if !isAnyAbsent || hasNothingToFetch || !witnesses.IsIncomplete && 2*len(sources) >= len(witnesses.Coordinators) {
 		w.markSources = map[domain.NodeID]bool{}
 		w.storeMarks()
 		w.suspicion.setLacksMarks(false)

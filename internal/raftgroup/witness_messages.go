@@ -10,11 +10,16 @@ import (
 // witnessQuery asks for the mark of Disk, or with zero for all marks.
 type witnessQuery struct {
 	Disk domain.DiskID
+	// IsNewWitness is that of the caller's suspicionRecord.
+	IsNewWitness bool
 }
 
 // Code implements codec.Coder.
 func (m *witnessQuery) Code(c *codec.Codec) {
 	codec.CodeInt(c, &m.Disk)
+	if c.HasVersion(codec.Version4) {
+		c.CodeBool(&m.IsNewWitness)
+	}
 }
 
 // GetKind implements wire.Message.

@@ -73,6 +73,13 @@ func (n *Node) getWitnesses() (witnesses raftgroup.Witnesses) {
 	for _, member := range state.ListSequencerCandidates() {
 		witnesses.Coordinators = append(witnesses.Coordinators, member.Node)
 	}
+	if catalog := state.FindShard(domain.CatalogShard); catalog != nil {
+		for _, member := range catalog.Replicas {
+			if id := member.ID.GetNode(); !slices.Contains(witnesses.Coordinators, id) && !slices.Contains(witnesses.LeavingCoordinators, id) {
+				witnesses.LeavingCoordinators = append(witnesses.LeavingCoordinators, id)
+			}
+		}
+	}
 	for _, node := range nodes {
 		if state.Version == 0 && node.HasRole(cluster.RoleCoordinator) {
 			witnesses.Coordinators = append(witnesses.Coordinators, node.ID)
