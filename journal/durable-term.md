@@ -35,7 +35,7 @@ Mean failover, and terms used, in 20 simulated leader crashes of a group of thre
 | 1 s | 2.9 s, 32 | 5.1 s, 55 | 3.2 s, 26 |
 | 5 s | 19 s, 53 | 57 s, 132 | 21 s, 46 |
 
-The test's first bound, 40 terms, was a guess that the old code missed too. It is 60, which the deferral alone fails.
+The test's first bound, 40 terms, was a guess that the old code missed too. [The review](protocol-review-4.md) replaced it with measured ones.
 
 ## Everything else that bypasses raft
 

@@ -97,10 +97,11 @@ func TestDelayedVoteDoesNotElectCandidateThatLostEntries(t *testing.T) {
 }
 
 // The candidate and the voter write one after the other, and the campaign must last for both writes.
+// journal/protocol-review-4.md derives the bounds.
 func TestElectionsSucceedWhenAllDisksAreSlow(t *testing.T) {
-	for _, maxDelay := range []time.Duration{20 * time.Millisecond, 200 * time.Millisecond, time.Second, 5 * time.Second} {
+	for maxDelay, maxTermCount := range map[time.Duration]uint64{20 * time.Millisecond: 61, 200 * time.Millisecond: 63, time.Second: 85, 5 * time.Second: 153} {
 		t.Run(maxDelay.String(), func(t *testing.T) {
-			const electionCount = 20
+			const electionCount = 60
 			c := startCluster(t, 3, Options{})
 			var termCount uint64
 			var duration time.Duration
@@ -117,7 +118,7 @@ func TestElectionsSucceedWhenAllDisksAreSlow(t *testing.T) {
 				c.restartAfterPowerLoss(leader)
 			}
 			t.Logf("%d terms, mean failover %v", termCount, duration/electionCount)
-			require.LessOrEqual(t, termCount, uint64(3*electionCount))
+			require.LessOrEqual(t, termCount, maxTermCount)
 		})
 	}
 }
