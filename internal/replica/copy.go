@@ -22,7 +22,7 @@ type copyResponder struct {
 
 func (s *Service) handleCopyRequest(caller eventloop.Caller, request *wire.CopyRequest) {
 	c := &copyResponder{loop: s.loop, node: caller.Node}
-	c.reply = wire.CopyReply{CopyHeader: request.CopyHeader, Copies: make([]wire.Copy, 0, min(len(request.Keys), maxCopiesPerReply))}
+	c.reply = wire.CopyReply{CopyHeader: request.CopyHeader, IsCold: !s.IsWarm(), Copies: make([]wire.Copy, 0, min(len(request.Keys), maxCopiesPerReply))}
 	c.triggerReply = s.loop.NewTrigger(c.sendReply)
 	for index := range request.Keys {
 		key := &request.Keys[index]

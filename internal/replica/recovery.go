@@ -52,7 +52,7 @@ type DetachedMachine struct {
 func OpenDetachedMachine(db *engine.DB, seed []byte, options Options) (machine *DetachedMachine, err error) {
 	machine = &DetachedMachine{db: db}
 	machine.applier.store, err = mvcc.Open(db, mvcc.Options{
-		Layout: keyspace.Layout{Prefix: options.KeyPrefix}, Cache: mvcc.NewCache(detachedCacheBytes), BlockKeyCount: options.BlockKeyCount,
+		Layout: keyspace.Layout{Prefix: options.KeyPrefix}, Cache: mvcc.NewCache(detachedCacheBytes, 0), BlockKeyCount: options.BlockKeyCount,
 	})
 	return machine, errors.Join(err, machine.applier.loadState(db, seed))
 }

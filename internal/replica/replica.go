@@ -92,6 +92,7 @@ func (r *replica) OnLeadership(isLeader bool) {
 
 func (r *replica) Close() {
 	r.isClosed = true
+	r.store.ReleaseCache()
 	r.endFeeds(wire.StatusBusy, func(*feed) bool { return true })
 	r.releaseWaiters()
 }

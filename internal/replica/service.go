@@ -34,6 +34,8 @@ type Options struct {
 	Cache     *mvcc.Cache
 	// ScanConcurrency bounds the node's concurrent scans and history reads. Zero means one.
 	ScanConcurrency int
+	// LoadConcurrency bounds the concurrent steps that load Cache after a start. Zero means one.
+	LoadConcurrency int
 	// BlockKeyCount is passed to the store. Zero selects its default.
 	BlockKeyCount int
 	// MoveChunkBytes bounds the scan step and the tail of each chunk of a move, and PageBytes each
@@ -53,6 +55,7 @@ type Service struct {
 	options    Options
 	pacer      pacer
 	scans      scanQueue
+	loader     cacheLoader
 	reserve    reserveBudget
 	roundTimes RoundTimes
 	// missBytes is what maxMissBytes bounds.
@@ -64,6 +67,7 @@ func NewService(loop *eventloop.Loop, host *raftgroup.Host, view *cluster.View, 
 	s := &Service{loop: loop, host: host, view: view, sequencer: sequencerClient, client: client, options: options}
 	s.pacer.initialize(s)
 	s.reserve = reserveBudget{service: s, buckets: map[updateClass]flowcontrol.TokenBucket{}}
+	s.loader = cacheLoader{service: s}
 	s.scans = scanQueue{service: s, freeSlots: cmp.Or(options.ScanConcurrency, 1)}
 
 	handleOnLeader(s, (*leader).handleWrite)
@@ -89,6 +93,7 @@ func NewService(loop *eventloop.Loop, host *raftgroup.Host, view *cluster.View, 
 		}
 	})
 	loop.RunEvery(tickInterval, func() {
+		s.loader.startSteps()
 		s.pacer.updateInterval()
 		for _, group := range host.ListGroups() {
 			if r := s.findReplica(group.Shard); r != nil {

@@ -5,12 +5,14 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/measure"
+	"github.com/rovana-cloud/kshard/internal/storage/mvcc"
 )
 
 // Statistics are the gauges of a Service.
 type Statistics struct {
 	Rounds          RoundTimes
 	QueuedScanCount int
+	Cache           mvcc.CacheStatistics
 	Replicas        []ReplicaStatistics
 }
 
@@ -24,6 +26,9 @@ type RoundTimes struct {
 type ReplicaStatistics struct {
 	Shard     domain.ShardID
 	FeedCount int
+	IsWarm    bool
+	// MissCount is the number of point reads and writes that the cache has not answered.
+	MissCount uint64
 	// ClosedLag is how long a scan or a feed has waited for a revision to close. Revisions close on
 	// demand, so the closed revision of an idle replica is old without any lag.
 	ClosedLag time.Duration
@@ -37,7 +42,7 @@ type ReplicaStatistics struct {
 
 // GetStatistics returns the current gauges.
 func (s *Service) GetStatistics() (statistics Statistics) {
-	statistics.Rounds = s.roundTimes
+	statistics.Rounds, statistics.Cache = s.roundTimes, s.options.Cache.GetStatistics()
 	statistics.QueuedScanCount = s.scans.waiting.GetLength()
 	for _, group := range s.host.ListGroups() {
 		if r := s.findReplica(group.Shard); r != nil {
@@ -51,6 +56,7 @@ func (r *replica) getStatistics() ReplicaStatistics {
 	statistics := ReplicaStatistics{
 		Shard: r.group.Shard, FeedCount: len(r.feeds), ClosedLag: r.closedLag.GetLag(),
 		DiscardedRevision: r.state.DiscardedRevision, DiscardLag: r.discardLag.GetLag(),
+		IsWarm: r.store.IsWarm(), MissCount: r.store.GetMissCount(),
 	}
 	if r.leader != nil {
 		statistics.ExpiryLag = r.leader.expirer.getLag()

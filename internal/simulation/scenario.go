@@ -62,7 +62,7 @@ func drawScenario(seed uint64) scenario {
 		watchBufferBytes:   drawElement[int64](random, 2<<10, 1<<20),
 		listMemoryBytes:    drawElement[int64](random, 0, 2<<10, 16<<10),
 		scanConcurrency:    drawElement(random, 0, 0, 1),
-		valueCacheBytes:    drawElement[int64](random, 1<<10, 1<<20),
+		valueCacheBytes:    drawElement[int64](random, 1<<10, 8<<10, 1<<20, 1<<20),
 		chunkBytes:         drawElement(random, 0, 80, 300),
 		moveBytesPerSecond: drawElement[int64](random, 0, 0, 10<<10),
 		blockKeyCount:      drawElement(random, 4, 4, 0),

@@ -58,7 +58,7 @@ func TestNodeRefusesUnsafeOrInvalidFlags(t *testing.T) {
 		{"--cert-file node.crt", "must be passed together"},
 		{"--id 9", "no node with id 9"},
 		{"--memory-limit 1MiB", "use at least 256 MiB"},
-		{"--cache-size 1TiB", "half of --memory-limit"},
+		{"--cache-size 1TiB", "with a --memory-limit of"},
 	} {
 		require.ErrorContains(t, d.runFailingNode(t, 1, strings.Fields(test.flags)...), test.expectedError)
 	}

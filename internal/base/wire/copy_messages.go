@@ -94,6 +94,8 @@ func (m *Copy) Code(c *codec.Codec) {
 type CopyReply struct {
 	CopyHeader
 	Copies []Copy
+	// IsCold is true while the node loads its cache after a start. Its reads are slow until then.
+	IsCold bool
 }
 
 // Code implements codec.Coder.
@@ -101,6 +103,9 @@ func (m *CopyReply) Code(c *codec.Codec) {
 	c.RequireVersion(codec.Version3, true)
 	m.CopyHeader.Code(c)
 	codec.CodeList(c, &m.Copies, (*Copy).Code)
+	if c.HasVersion(codec.Version4) {
+		c.CodeBool(&m.IsCold)
+	}
 }
 
 // GetKind implements Message.

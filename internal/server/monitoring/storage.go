@@ -56,6 +56,8 @@ func writeScrub(w writer, host *raftgroup.Statistics) {
 
 func writeShards(w writer, service *replica.Statistics) {
 	w.writeGauge("storage_scans_queued", "Scans and history reads that wait on the storage node.", float64(service.QueuedScanCount))
+	w.writeGauge("value_cache_capacity_bytes", "Memory for the latest versions of the node's keys.", float64(service.Cache.Capacity))
+	w.writeGauge("value_cache_size_bytes", "Size of the cached latest versions. The cache evicts from 85% of its capacity.", float64(service.Cache.CurrentSize))
 	w.writeStages("round_stage_duration_seconds", "Time that a round of writes spends in each stage.", map[string]*measure.Histogram{
 		"queue": &service.Rounds.Queue, "sequencer": &service.Rounds.Allocation, "commit": &service.Rounds.Commit,
 	})
@@ -65,6 +67,8 @@ func writeShards(w writer, service *replica.Statistics) {
 		w.writeGauge("replica_discarded_revision", "Compaction revision through which the replica has discarded history.", float64(replica.DiscardedRevision))
 		w.writeGauge("replica_discard_lag_seconds", "Time for which a compaction has been unfinished on the replica.", replica.DiscardLag.Seconds())
 		w.writeGauge("replica_expiry_lag_seconds", "Upper bound on the time by which a key has outlived its TTL. Zero on followers.", replica.ExpiryLag.Seconds())
+		w.writeGauge("replica_is_warm", "Whether the replica has loaded the value cache since it was opened.", convertBool(replica.IsWarm))
+		w.writeCounter("replica_cache_misses_total", "Point reads and writes that had to search the replica's database.", replica.MissCount)
 		w.writeGauge("replica_feeds", "Subscriptions of gateways to the replica.", float64(replica.FeedCount))
 	}
 }

@@ -48,6 +48,8 @@ type Options struct {
 
 	// BlockCacheBytes and ValueCacheBytes are shared by the node's replicas.
 	BlockCacheBytes, ValueCacheBytes int64
+	// CacheSeed keys the hash function of the value cache, so that a client cannot choose colliding keys.
+	CacheSeed uint64
 	// AdjustPebbleOptions, if set, may change the options of each database before it opens.
 	AdjustPebbleOptions func(*pebble.Options)
 

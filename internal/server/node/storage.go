@@ -34,7 +34,7 @@ func (n *Node) startStorage() (err error) {
 	n.blockCache = pebble.NewCache(cmp.Or(n.options.BlockCacheBytes, defaultCacheBytes))
 	// The service also runs on a node that has lost the storage role, until its replicas have moved.
 	shardOptions := n.options.Shard
-	shardOptions.KeyPrefix, shardOptions.Cache = n.options.KeyPrefix, mvcc.NewCache(cmp.Or(n.options.ValueCacheBytes, defaultCacheBytes))
+	shardOptions.KeyPrefix, shardOptions.Cache = n.options.KeyPrefix, mvcc.NewCache(cmp.Or(n.options.ValueCacheBytes, defaultCacheBytes), n.options.CacheSeed)
 	n.service = replica.NewService(n.Loop, n.Host, n.View, n.Sequencer, n.Shards, shardOptions)
 	return nil
 }

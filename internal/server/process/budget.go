@@ -1,6 +1,7 @@
 package process
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/dustin/go-humanize"
@@ -45,9 +46,9 @@ func divideMemory(limit, cacheSize int64, self *config.Node) (memoryBudget, erro
 	if limit < MinMemoryLimit {
 		return memoryBudget{}, fmt.Errorf("--memory-limit is %s; use at least %s", formatSize(limit), formatSize(MinMemoryLimit))
 	}
-	if cacheSize != 0 && (cacheSize < minCacheSize || cacheSize > limit/2) {
-		return memoryBudget{}, fmt.Errorf("--cache-size is %s; use %s to half of --memory-limit, which is %s",
-			formatSize(cacheSize), formatSize(minCacheSize), formatSize(limit))
+	if maxCacheSize := max(limit/2, getDefaultCacheSize(limit)); cacheSize != 0 && (cacheSize < minCacheSize || cacheSize > maxCacheSize) {
+		return memoryBudget{}, fmt.Errorf("--cache-size is %s; use %s to %s with a --memory-limit of %s",
+			formatSize(cacheSize), formatSize(minCacheSize), formatSize(maxCacheSize), formatSize(limit))
 	}
 	share, budget := limit, memoryBudget{limit: limit}
 	if self.HasRole(cluster.RoleStorage) && self.HasRole(cluster.RoleGateway) {
@@ -65,16 +66,21 @@ func divideMemory(limit, cacheSize int64, self *config.Node) (memoryBudget, erro
 	if self.HasRole(cluster.RoleStorage) {
 		share -= min(inFlightBytes, share/2)
 		budget.openBlocks = openBlockBytes
-		if cacheSize == 0 {
-			cacheSize = share / 5 * 2
-		}
-		budget.blockCache, budget.valueCache = cacheSize/4, cacheSize-cacheSize/4
-		budget.writeBuffers, budget.logCache = min(share/10, maxWriteBufferBytes), min(share/32, 64<<20)
+		cacheSize = cmp.Or(cacheSize, getDefaultCacheSize(share))
+		// The block cache needs to hold only keys, which are about a tenth of the data.
+		budget.blockCache = max(min(cacheSize/4, 512<<20), cacheSize/8)
+		budget.valueCache = cacheSize - budget.blockCache
+		budget.writeBuffers, budget.logCache = getWriteBufferSize(share), min(share/32, 64<<20)
 		// Pebble counts the buffers that it is flushing against the block cache.
 		budget.offHeap = budget.blockCache + budget.writeBuffers/2
 	}
 	return budget, nil
 }
+
+func getWriteBufferSize(share int64) int64 { return min(share/10, maxWriteBufferBytes) }
+
+// getDefaultCacheSize leaves room for the write buffers, their copies while they drain, and those that snapshots retain.
+func getDefaultCacheSize(share int64) int64 { return share/10*7 - 3*getWriteBufferSize(share) }
 
 // getPeerQueueSize returns transport.Options.QueueSize. Its minimum holds the entries that one Raft group has
 // in flight.

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"os/signal"
 	"runtime"
@@ -180,7 +181,7 @@ func (p *process) createNodeOptions(view *cluster.View, budget memoryBudget) nod
 	options := node.Options{
 		KeyPrefix: file.Settings.KeyPrefix, Settings: file.GetInitialSettings(), View: view, MaxVersion: p.options.MaxFormatVersion,
 		FS: vfs.Default, Directory: p.options.Directory, ProcessID: os.Getpid(), Command: p.options.Command,
-		BlockCacheBytes: max(budget.blockCache, budget.offHeap), ValueCacheBytes: budget.valueCache,
+		BlockCacheBytes: max(budget.blockCache, budget.offHeap), ValueCacheBytes: budget.valueCache, CacheSeed: rand.Uint64(),
 		AdjustPebbleOptions: func(options *pebble.Options) { options.FS = newPacedFS(NewFailStopFS(options.FS, p.logger)) },
 	}
 	for _, configured := range file.Nodes {
@@ -188,6 +189,7 @@ func (p *process) createNodeOptions(view *cluster.View, budget memoryBudget) nod
 	}
 	options.Replication.GetFileIdentity, options.Replication.AcceptedCopyID = raftgroup.GetFileIdentity, p.options.AcceptedCopyID
 	options.Replication.WAL.CacheSize, options.Replication.WriteBufferBytes = budget.logCache, budget.writeBuffers
+	options.Shard.LoadConcurrency = max(runtime.GOMAXPROCS(0)*5/8, 1)
 	options.Shard.ScanConcurrency = min(max(runtime.GOMAXPROCS(0)/2, 1), 8)
 	options.Controller.DeadNodeTimeout, options.Controller.MoveBytesPerSecond = file.Settings.DeadNodeTimeout, file.Settings.MoveBytesPerSecond
 	options.Gateway.ListMemoryBytes = budget.lists

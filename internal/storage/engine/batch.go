@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/batchrepr"
 )
@@ -106,7 +107,7 @@ func (b *Batch) Commit() error {
 		}
 		d.active.addRecord(key, value, kind == pebble.InternalKeyKindDelete)
 		if prefix := d.split.Prefix(key); len(prefix) < len(key) {
-			d.active.filter.addPrefix(prefix)
+			d.active.filter.AddHash(xxhash.Sum64(prefix))
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 )
 
@@ -15,6 +16,8 @@ const (
 	// recordOverhead is the memory of a record besides its key and its value. It exceeds the overhead
 	// in a Pebble batch.
 	recordOverhead = recordHeaderSize + 12
+	// bytesPerFilterWord is the buffer size for each 64 bits of its filter. That is about three records.
+	bytesPerFilterWord = 1024
 )
 
 // buffer holds the records of consecutive commits.
@@ -27,13 +30,13 @@ type buffer struct {
 	// deletedRanges hides the keys of older buffers and of Pebble. The index omits the records that they delete.
 	deletedRanges rangeSet
 	// filter covers the keys that have a suffix. A prefix seek to such a key can find no others.
-	filter prefixFilter
+	filter Filter
 	// index covers a prefix of records. Any reader may replace it with one that covers more.
 	index atomic.Pointer[sortedIndex]
 }
 
 func newBuffer(expectedSize int64) *buffer {
-	b := &buffer{filter: make(prefixFilter, 1+expectedSize/bytesPerFilterWord)}
+	b := &buffer{filter: make(Filter, 1+expectedSize/bytesPerFilterWord)}
 	b.index.Store(&sortedIndex{})
 	return b
 }
@@ -148,7 +151,7 @@ func (o *overlay) mayContainPrefix(prefix []byte) bool {
 	o.db.mutex.Lock()
 	defer o.db.mutex.Unlock()
 	for index := range o.views {
-		if o.views[index].buffer.filter.mayContainPrefix(prefix) {
+		if o.views[index].buffer.filter.MayContainHash(xxhash.Sum64(prefix)) {
 			return true
 		}
 	}

@@ -1,27 +1,22 @@
 package engine
 
-import "hash/maphash"
+// Filter is a Bloom filter of hashes. All bits of a hash are in one word. It must not be empty.
+type Filter []uint64
 
-// bytesPerFilterWord is the buffer size for each 64 bits of its filter. That is about three records.
-const bytesPerFilterWord = 1024
-
-// filterSeed affects only which absent prefixes pass a filter.
-var filterSeed = maphash.MakeSeed()
-
-// prefixFilter is a Bloom filter of key prefixes. All bits of a prefix are in one word.
-type prefixFilter []uint64
-
-func (f prefixFilter) findBits(prefix []byte) (word *uint64, mask uint64) {
-	hash := maphash.Bytes(filterSeed, prefix)
+func (f Filter) findBits(hash uint64) (word *uint64, mask uint64) {
 	return &f[(hash>>32)*uint64(len(f))>>32], 1<<(hash&63) | 1<<(hash>>6&63) | 1<<(hash>>12&63)
 }
 
-func (f prefixFilter) addPrefix(prefix []byte) {
-	word, mask := f.findBits(prefix)
+// AddHash adds hash, and reports whether that changed the filter.
+func (f Filter) AddHash(hash uint64) (isNew bool) {
+	word, mask := f.findBits(hash)
+	isNew = *word&mask != mask
 	*word |= mask
+	return isNew
 }
 
-func (f prefixFilter) mayContainPrefix(prefix []byte) bool {
-	word, mask := f.findBits(prefix)
+// MayContainHash returns false only if hash has not been added.
+func (f Filter) MayContainHash(hash uint64) bool {
+	word, mask := f.findBits(hash)
 	return *word&mask == mask
 }

@@ -47,7 +47,7 @@ func openEmptyBenchmarkStore(b *testing.B) *benchmarkStore {
 	options.EventListener = &pebble.EventListener{WriteStallBegin: func(info pebble.WriteStallBeginInfo) { b.Log(info) }}
 	db, err := engine.Open(b.TempDir(), options, engine.NewPool(*benchmarkBufferSize<<20))
 	require.NoError(b, err)
-	store, err := Open(db, Options{Layout: keyspace.Layout{Prefix: keyspace.DefaultPrefix}, Cache: NewCache(*benchmarkValueCacheSize << 20)})
+	store, err := Open(db, Options{Layout: keyspace.Layout{Prefix: keyspace.DefaultPrefix}, Cache: NewCache(*benchmarkValueCacheSize<<20, 0)})
 	require.NoError(b, err)
 	s := &benchmarkStore{testStore: &testStore{Store: store, t: b}, random: rand.New(rand.NewPCG(1, 2))}
 	b.Cleanup(s.closeDatabase)
@@ -122,6 +122,7 @@ func BenchmarkLifeCycle(b *testing.B) {
 				s.discardAll(s.revision-domain.Revision(count/2), 4096, time.Second)
 			}
 		})
+		s.measureLoad(b)
 		s.measureReads(b)
 		s.measurePhase(b, "overwrite-zipf", count, func() {
 			ranks := rand.NewZipf(s.random, 1.01, 10, uint64(count-1))
@@ -142,7 +143,7 @@ func (s *benchmarkStore) measureReads(b *testing.B) {
 	start := readCPUTime(b)
 	for range readCount {
 		key := s.drawKey(0)
-		s.newCacheKey(key).setVersion(nil)
+		s.EvictKey(key)
 		if version, err := s.Get(key, s.revision); err != nil || len(version.Value) != len(s.value) {
 			b.Fatal(err)
 		}
@@ -302,4 +303,13 @@ func BenchmarkClearDeadlines(b *testing.B) {
 			}
 		})
 	}
+}
+
+// measureLoad reopens the store with an empty value cache, and loads that.
+func (s *benchmarkStore) measureLoad(b *testing.B) {
+	s.ReleaseCache()
+	store, err := Open(s.db, Options{Layout: s.layout, Cache: s.cache.cache})
+	require.NoError(b, err)
+	s.Store = store
+	s.measurePhase(b, "loaded-row", len(s.keys), s.maintainCache)
 }

@@ -79,3 +79,16 @@ func (s *blockSummaries) sumBlocks(span keyspace.Span, revision domain.Revision)
 	}
 	return count, covered, true
 }
+
+// visitBlocks calls visit on the blocks, which cover the key space, in key order.
+func (s *blockSummaries) visitBlocks(visit func(span keyspace.Span, liveCount int64)) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	for index := range s.list {
+		span := keyspace.Span{Start: s.list[index].start}
+		if index+1 < len(s.list) {
+			span.End = s.list[index+1].start
+		}
+		visit(span, s.list[index].liveCount)
+	}
+}

@@ -1,194 +1,133 @@
 package mvcc
 
 import (
-	"encoding/binary"
-	"hash/maphash"
+	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
-	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/cespare/xxhash/v2"
 )
 
-const maxPartitionCount = 16
-
-// The offsets of the fields of a cache entry. The key and the value follow the header.
 const (
-	offsetOwner = 8 * iota
-	offsetClearCount
-	offsetSizes
-	offsetModRevision
-	offsetCreateRevision
-	offsetVersion
-	offsetLease
-	offsetDeadline
-	entryHeaderSize
+	// Loads and imports add values while the current entries take less than loadShare of the capacity. Above
+	// evictionShare, cleaning would copy too much for the space that it frees, so a full cache evicts instead.
+	loadShare, evictionShare = 0.8, 0.85
+	// maxCopiedSlabCount bounds the slabs whose entries one call of reclaimMemory keeps.
+	maxCopiedSlabCount = 16
 )
 
-// Cache holds the latest version of recently used keys for all stores of a node. It is safe for
-// concurrent use.
-//
-// Entries are appended to slabs without pointers, which the garbage collector does not scan. A
-// slab is never overwritten, only dropped, so a returned value stays valid without a copy. While
-// the cache is full, or half of its bytes are superseded, the slab with the fewest current bytes is
-// cleaned: its current entries are appended again. The cache therefore grows only to twice the size
-// of its current entries, and overwrites do not displace other keys. If no slab is worth cleaning,
-// eviction is first-in first-out, and a hit in the oldest quarter appends the entry again.
+// Cache holds the latest versions of the keys of all stores of a node, in one cacheTable for each store. It
+// divides its capacity among them. It is safe for concurrent use.
 type Cache struct {
-	// seed affects only which entries are cached, never a result.
-	seed      maphash.Seed
-	lastOwner atomic.Uint64
-	// clearedOwners maps the number of each owner with void entries to its latest *cacheOwner.
-	clearedOwners sync.Map
-	partitions    []cachePartition
+	capacity int64
+	slabSize int
+	// seed affects only which lookups miss, never a result.
+	seed uint64
+	// size is the memory of all tables, and currentSize the part of it that no cleaning can free.
+	size, currentSize atomic.Int64
+	// lastSequence numbers the slabs of all tables by age.
+	lastSequence atomic.Uint64
+
+	// mutex guards tables, and is acquired before cacheTable.mutex.
+	mutex      sync.Mutex
+	tables     []*cacheTable
+	tableCount atomic.Int64
 }
 
-// cacheMiss describes a key at the time of a failed lookup.
-type cacheMiss struct {
-	writeCount uint64
+// CacheStatistics are the gauges of a Cache, in bytes.
+type CacheStatistics struct {
+	// CurrentSize omits the superseded versions.
+	Capacity, CurrentSize int64
 }
 
-// NewCache returns a cache that holds at most about the given number of bytes.
-func NewCache(bytes int64) *Cache {
-	partitionCount := min(max(bytes/(4*minSlabCount*maxSlabSize), 1), maxPartitionCount)
-	cache := &Cache{seed: maphash.MakeSeed(), partitions: make([]cachePartition, partitionCount)}
-	for index := range cache.partitions {
-		partition := &cache.partitions[index]
-		partition.cache = cache
-		partition.index.slots = make([]indexSlot, minIndexSlotCount)
-		partition.capacity = int(min(max(bytes, 0)/partitionCount, maxSlabCount*maxSlabSize))
-		partition.slabSize = min(partition.capacity/minSlabCount, maxSlabSize)
+// NewCache returns a cache that holds at most about capacity bytes. seed keys its hash function.
+func NewCache(capacity int64, seed uint64) *Cache {
+	const minSlabCount = 256
+	return &Cache{capacity: capacity, seed: seed, slabSize: int(min(capacity/minSlabCount, maxSlabSize))}
+}
+
+// GetStatistics returns the current gauges.
+func (c *Cache) GetStatistics() CacheStatistics {
+	return CacheStatistics{c.capacity, c.currentSize.Load()}
+}
+
+func (c *Cache) hashKey(key string) uint64 {
+	var digest xxhash.Digest
+	digest.ResetWithSeed(c.seed)
+	_, _ = digest.WriteString(key)
+	return digest.Sum64()
+}
+
+func (c *Cache) addTable() *cacheTable {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	table := &cacheTable{cache: c}
+	c.tables = append(c.tables, table)
+	c.tableCount.Store(int64(len(c.tables)))
+	return table
+}
+
+// removeTable frees the memory of table, whose later lookups all miss.
+func (c *Cache) removeTable(table *cacheTable) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.tables = slices.DeleteFunc(c.tables, func(other *cacheTable) bool { return other == table })
+	c.tableCount.Store(int64(len(c.tables)))
+	table.mutex.Lock()
+	defer table.publishAndUnlock()
+	table.cacheContents, table.isClosed = cacheContents{}, true
+}
+
+// canHoldEntry reports whether an entry of size bytes is worth the others that it displaces.
+func (c *Cache) canHoldEntry(size int) bool { return int64(size) <= c.capacity/16 }
+
+// hasRoom reports whether values that nobody has asked for may be added.
+func (c *Cache) hasRoom() bool { return float64(c.currentSize.Load()) < loadShare*float64(c.capacity) }
+
+// reclaimMemory removes slabs until the cache is within its capacity. The caller must hold no table's mutex.
+func (c *Cache) reclaimMemory() {
+	if c.size.Load() <= c.capacity {
+		return
 	}
-	return cache
-}
-
-// cacheKey identifies a key of one owner.
-type cacheKey struct {
-	partition *cachePartition
-	owner     *cacheOwner
-	hash      uint32
-	key       string
-}
-
-func mixOwner(keyHash, owner uint64) uint64 { return keyHash + owner*0x9e3779b97f4a7c15 }
-
-// getIndexHash returns the bits of hash that do not select the partition. The result is not zero.
-func getIndexHash(hash uint64) uint32 { return max(uint32(hash), 1) }
-
-func (c *Cache) newKey(owner *cacheOwner, key string) cacheKey {
-	hash := mixOwner(maphash.String(c.seed, key), owner.number)
-	return cacheKey{&c.partitions[(hash>>32)*uint64(len(c.partitions))>>32], owner, getIndexHash(hash), key}
-}
-
-// getVersion returns the latest version, which may be a tombstone, or zero for a key without any.
-func (k cacheKey) getVersion() (version domain.KeyValue, miss cacheMiss, isFound bool) {
-	p := k.partition
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	location, isFound := p.index.getLocation(k.hash)
-	if !isFound {
-		return version, k.describeMiss(), false
-	}
-	entry := p.getEntry(location)
-	if !k.owner.isEntryValid(entry, k.key) {
-		return version, k.describeMiss(), false
-	}
-	version = domain.KeyValue{
-		Key:            k.key,
-		ModRevision:    domain.Revision(readField(entry, offsetModRevision)),
-		CreateRevision: domain.Revision(readField(entry, offsetCreateRevision)),
-		Version:        readField(entry, offsetVersion),
-		Lease:          readField(entry, offsetLease),
-		Deadline:       time.Duration(readField(entry, offsetDeadline)),
-	}
-	if _, value := splitEntry(entry); len(value) > 0 {
-		version.Value = value
-	}
-	if p.slabs[location.slab].sequence < p.evictionSequence {
-		k.appendEntry(&version)
-	}
-	return version, miss, true
-}
-
-// peekValue returns the value of the version at modRevision, if that is cached. It does not count as
-// a use, so a scan keeps nothing in the cache.
-func (k cacheKey) peekValue(modRevision domain.Revision) (value []byte, isFound bool) {
-	p := k.partition
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	location, isFound := p.index.getLocation(k.hash)
-	if !isFound {
-		return nil, false
-	}
-	entry := p.getEntry(location)
-	_, value = splitEntry(entry)
-	return value, len(value) > 0 && readField(entry, offsetModRevision) == int64(modRevision) && k.owner.isEntryValid(entry, k.key)
-}
-
-// describeMiss requires the mutex.
-func (k cacheKey) describeMiss() cacheMiss {
-	return cacheMiss{k.partition.writeCounts[k.hash%writeCountStripeCount]}
-}
-
-// setVersion records a committed write. A nil version removes the entry.
-func (k cacheKey) setVersion(version *domain.KeyValue) {
-	p := k.partition
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.writeCounts[k.hash%writeCountStripeCount]++
-	if version == nil || k.appendEntry(version) == nil {
-		p.removeEntry(k.hash)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for count := 0; c.size.Load() > c.capacity; count++ {
+		canCopy := count < maxCopiedSlabCount
+		shouldClean := canCopy && float64(c.currentSize.Load()) <= evictionShare*float64(c.capacity)
+		if (!shouldClean || !c.cleanSlab()) && !c.evictSlab(canCopy) {
+			return
+		}
 	}
 }
 
-// fillVersion caches the latest version of a view that was opened after getVersion returned
-// miss, unless a write may have superseded it. It reports whether it did, and then points
-// version.Value at the cached copy.
-func (k cacheKey) fillVersion(version *domain.KeyValue, miss cacheMiss) bool {
-	p := k.partition
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.writeCounts[k.hash%writeCountStripeCount] != miss.writeCount {
+// cleanSlab cleans a slab of the table that has the largest share of superseded bytes.
+func (c *Cache) cleanSlab() bool {
+	return c.removeSlab(func(t *cacheTable) (float64, bool) { return t.slabs.getUtilization() }, (*cacheTable).cleanSlab)
+}
+
+// evictSlab evicts the oldest slab of any table.
+func (c *Cache) evictSlab(keepsUsedEntries bool) bool {
+	return c.removeSlab(func(t *cacheTable) (float64, bool) {
+		sequence, hasSlab := t.slabs.getOldestSequence()
+		return float64(sequence), hasSlab
+	}, func(t *cacheTable) bool { return t.evictSlab(keepsUsedEntries) })
+}
+
+// removeSlab calls remove on the eligible table of the lowest rank. Both functions run under the table's mutex.
+func (c *Cache) removeSlab(getRank func(*cacheTable) (rank float64, isEligible bool), remove func(*cacheTable) bool) bool {
+	var selected *cacheTable
+	var lowestRank float64
+	for _, table := range c.tables {
+		table.mutex.Lock()
+		if rank, isEligible := getRank(table); isEligible && (selected == nil || rank < lowestRank) {
+			selected, lowestRank = table, rank
+		}
+		table.mutex.Unlock()
+	}
+	if selected == nil {
 		return false
 	}
-	entry := k.appendEntry(version)
-	if entry != nil && len(version.Value) > 0 {
-		_, version.Value = splitEntry(entry)
-	}
-	return entry != nil
-}
-
-// appendEntry requires the mutex. It returns the entry, or nil for one that exceeds a slab.
-func (k cacheKey) appendEntry(version *domain.KeyValue) []byte {
-	p := k.partition
-	size := getEntrySize(k.key, version.Value)
-	if size > p.slabSize {
-		return nil
-	}
-	if !p.hasRoom(size) {
-		p.reclaimSlabs()
-	}
-	entry := p.allocateEntry(k.hash, size)[:0]
-	for _, field := range [...]int64{
-		int64(k.owner.number), int64(len(k.owner.clearedSpans)), int64(len(k.key))<<32 | int64(len(version.Value)),
-		int64(version.ModRevision), int64(version.CreateRevision), version.Version, version.Lease, int64(version.Deadline),
-	} {
-		entry = binary.LittleEndian.AppendUint64(entry, uint64(field))
-	}
-	return append(append(entry, k.key...), version.Value...)
-}
-
-func getEntrySize[Key string | []byte](key Key, value []byte) int {
-	return (entryHeaderSize + len(key) + len(value) + entryAlignment - 1) / entryAlignment * entryAlignment
-}
-
-func readField(entry []byte, offset int) int64 {
-	return int64(binary.LittleEndian.Uint64(entry[offset:]))
-}
-
-func splitEntry(entry []byte) (key, value []byte) {
-	sizes := readField(entry, offsetSizes)
-	keyEnd := entryHeaderSize + sizes>>32
-	valueEnd := keyEnd + int64(uint32(sizes))
-	return entry[entryHeaderSize:keyEnd], entry[keyEnd:valueEnd:valueEnd]
+	selected.mutex.Lock()
+	defer selected.publishAndUnlock()
+	return remove(selected)
 }

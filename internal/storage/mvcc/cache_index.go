@@ -1,72 +1,94 @@
 package mvcc
 
-// minIndexSlotCount is a power of two, as is every size of a cacheIndex.
-const minIndexSlotCount = 8
+import "github.com/rovana-cloud/kshard/internal/base/domain"
 
-// cacheLocation is the position of an entry. slab is an index of cachePartition.slabs.
-type cacheLocation struct {
-	slab uint16
-	// offset is in units of entryAlignment.
-	offset uint16
-}
+const (
+	// stripeCount divides the index of a table, so that the growth of one part is brief.
+	stripeCount   = 128
+	minSlotCount  = 2
+	indexSlotSize = 8
+)
 
-// indexSlot is empty if its hash is zero.
+// indexSlot is empty if its tag is zero.
 type indexSlot struct {
-	hash     uint32
+	tag      uint32
 	location cacheLocation
 }
 
-const indexSlotSize = 8
+// getTag returns bits of hash that do not select the stripe. The result is not zero.
+func getTag(hash uint64) uint32 { return max(uint32(hash>>32), 1) }
 
-// cacheIndex maps nonzero hashes to locations by linear probing. A lookup misses the CPU caches once,
-// where a Go map of this size misses them three times.
-type cacheIndex struct {
-	slots []indexSlot
-	// usedCount is at most three quarters of the slots, so every probe sequence ends.
+// indexStripe maps the tags of one stripe of hashes to locations by linear probing. Several slots may have the same
+// tag. A lookup misses the CPU caches once, where a Go map of this size misses them three times.
+type indexStripe struct {
+	// slots is empty, or its length is a power of two above usedCount, so every probe sequence ends.
+	slots     []indexSlot
 	usedCount int
+	// lastRemoval is the table's removalCount as of the last key of the stripe that has lost its entry.
+	lastRemoval uint64
+	// lastDeletion is at or above the revision of each tombstone that is the latest version of a key without an entry.
+	lastDeletion domain.Revision
 }
 
-// getHome preserves the order of the hashes, so that growth reads and writes sequentially.
-func (x *cacheIndex) getHome(hash uint32) int { return int(uint64(hash) * uint64(len(x.slots)) >> 32) }
+// getHome preserves the order of the tags, so that resizeSlots reads and writes sequentially.
+func (x *indexStripe) getHome(tag uint32) int { return int(uint64(tag) * uint64(len(x.slots)) >> 32) }
 
-// findSlot returns the index of the slot with hash, or else of the empty slot that ends the search.
-func (x *cacheIndex) findSlot(hash uint32) int {
-	index := x.getHome(hash)
-	for x.slots[index].hash != hash && x.slots[index].hash != 0 {
-		index = (index + 1) & (len(x.slots) - 1)
+func (x *indexStripe) getNext(index int) int { return (index + 1) & (len(x.slots) - 1) }
+
+// findSlot returns the index of the first slot with tag whose location matches, or -1.
+func (x *indexStripe) findSlot(tag uint32, isMatch func(cacheLocation) bool) int {
+	if x.usedCount == 0 {
+		return -1
 	}
-	return index
-}
-
-func (x *cacheIndex) getLocation(hash uint32) (location cacheLocation, isFound bool) {
-	slot := x.slots[x.findSlot(hash)]
-	return slot.location, slot.hash != 0
-}
-
-func (x *cacheIndex) setLocation(hash uint32, location cacheLocation) {
-	slot := &x.slots[x.findSlot(hash)]
-	if slot.hash == 0 {
-		x.usedCount++
-	}
-	*slot = indexSlot{hash, location}
-	if previous := x.slots; x.usedCount > len(previous)/4*3 {
-		x.slots = make([]indexSlot, 2*len(previous))
-		for _, moved := range previous {
-			if moved.hash != 0 {
-				x.slots[x.findSlot(moved.hash)] = moved
-			}
+	for index := x.getHome(tag); x.slots[index].tag != 0; index = x.getNext(index) {
+		if x.slots[index].tag == tag && isMatch(x.slots[index].location) {
+			return index
 		}
 	}
+	return -1
 }
 
-// deleteLocation requires that hash is present. It moves back each later slot whose search passes the gap.
-func (x *cacheIndex) deleteLocation(hash uint32) {
-	gap, mask := x.findSlot(hash), len(x.slots)-1
-	for index := (gap + 1) & mask; x.slots[index].hash != 0; index = (index + 1) & mask {
-		if (index-x.getHome(x.slots[index].hash))&mask >= (index-gap)&mask {
+// addSlot returns the growth of the stripe in bytes.
+func (x *indexStripe) addSlot(added indexSlot) (growth int) {
+	if x.usedCount++; x.usedCount*4 > len(x.slots)*3 {
+		growth = x.resizeSlots(max(2*len(x.slots), minSlotCount))
+	}
+	x.storeSlot(added)
+	return growth
+}
+
+func (x *indexStripe) storeSlot(stored indexSlot) {
+	index := x.getHome(stored.tag)
+	for x.slots[index].tag != 0 {
+		index = x.getNext(index)
+	}
+	x.slots[index] = stored
+}
+
+// deleteSlot moves back each later slot whose search passes the gap. It returns the growth of the stripe in bytes.
+func (x *indexStripe) deleteSlot(gap int) (growth int) {
+	mask := len(x.slots) - 1
+	for index := x.getNext(gap); x.slots[index].tag != 0; index = x.getNext(index) {
+		if (index-x.getHome(x.slots[index].tag))&mask >= (index-gap)&mask {
 			x.slots[gap], gap = x.slots[index], index
 		}
 	}
 	x.slots[gap] = indexSlot{}
-	x.usedCount--
+	if x.usedCount--; x.usedCount == 0 {
+		return x.resizeSlots(0)
+	} else if x.usedCount*8 < len(x.slots) {
+		return x.resizeSlots(len(x.slots) / 2)
+	}
+	return 0
+}
+
+func (x *indexStripe) resizeSlots(slotCount int) (growth int) {
+	previous := x.slots
+	x.slots = make([]indexSlot, slotCount)
+	for _, moved := range previous {
+		if moved.tag != 0 {
+			x.storeSlot(moved)
+		}
+	}
+	return (slotCount - len(previous)) * indexSlotSize
 }

@@ -12,118 +12,153 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 )
 
-var testOwner = &cacheOwner{number: 1}
+// newCompleteTable returns the table of an empty store.
+func newCompleteTable(cache *Cache) *cacheTable {
+	table := cache.addTable()
+	table.isComplete = true
+	return table
+}
+
+func (t *cacheTable) putValue(key string, size int) {
+	t.setVersion(&domain.KeyValue{Key: key, Value: bytes.Repeat([]byte{1}, size), ModRevision: 1, CreateRevision: 1, Version: 1}, true)
+}
+
+func (t *cacheTable) putValues(prefix string, count int) {
+	for index := range count {
+		t.putValue(fmt.Sprint(prefix, index), 1000)
+	}
+}
+
+func (t *cacheTable) countCachedValues(prefix string, count int) (cachedCount int) {
+	for index := range count {
+		if version, _, isFound := t.getVersion(fmt.Sprint(prefix, index), false); isFound && version.IsLive() {
+			cachedCount++
+		}
+	}
+	return cachedCount
+}
 
 func TestCacheIsBoundedAndKeepsHotKeys(t *testing.T) {
 	const capacity = 256 << 10
-	cache := NewCache(capacity)
+	cache := NewCache(capacity, 0)
+	tables := [...]*cacheTable{cache.addTable(), cache.addTable()}
 	hot := domain.KeyValue{Key: "hot", Value: []byte("value"), ModRevision: 1, CreateRevision: 1, Version: 1, Lease: -2, Deadline: 3}
-	cache.newKey(testOwner, hot.Key).setVersion(&hot)
-	first, _, _ := cache.newKey(testOwner, hot.Key).getVersion()
+	tables[0].setVersion(&hot, true)
+	first, _, _ := tables[0].getVersion(hot.Key, true)
 	for index := range 20_000 {
-		cache.newKey(testOwner, fmt.Sprint(index)).setVersion(&domain.KeyValue{Value: bytes.Repeat([]byte{1}, index%300), Version: 1})
-		actual, _, _ := cache.newKey(testOwner, hot.Key).getVersion()
+		tables[index%2].putValue(fmt.Sprint(index), index%300)
+		actual, _, _ := tables[0].getVersion(hot.Key, true)
 		require.Equal(t, hot, actual)
-		require.LessOrEqual(t, cache.partitions[0].getSize(), capacity*11/10)
+		require.LessOrEqual(t, cache.size.Load(), int64(capacity))
 	}
 	require.Equal(t, hot, first, "an evicted value must not change")
-	_, _, isFound := cache.newKey(testOwner, "0").getVersion()
+	_, _, isFound := tables[0].getVersion("0", true)
 	require.False(t, isFound)
-	_, _, isFound = cache.newKey(&cacheOwner{number: 2}, hot.Key).getVersion()
+	_, _, isFound = tables[1].getVersion(hot.Key, true)
 	require.False(t, isFound)
+	for _, table := range tables {
+		cache.removeTable(table)
+		table.putValue("late", 1)
+	}
+	require.Zero(t, cache.size.Load())
+	require.Zero(t, cache.currentSize.Load())
 }
 
 func TestCacheRefusesFillAfterWrite(t *testing.T) {
-	key := NewCache(64<<10).newKey(testOwner, "k")
-	_, miss, _ := key.getVersion()
-	key.setVersion(nil)
-	require.False(t, key.fillVersion(&domain.KeyValue{ModRevision: 1}, miss))
-	_, miss, isFound := key.getVersion()
-	require.False(t, isFound)
-	require.True(t, key.fillVersion(&domain.KeyValue{ModRevision: 2}, miss))
+	for _, keepsValue := range []bool{false, true} {
+		table := NewCache(64<<10, 0).addTable()
+		_, epoch, _ := table.getVersion("k", true)
+		table.setVersion(&domain.KeyValue{Key: "k", ModRevision: 2}, keepsValue)
+		require.False(t, table.fillVersion("k", &domain.KeyValue{ModRevision: 1}, epoch))
+		table.evictKey("k")
+		require.False(t, table.fillVersion("k", &domain.KeyValue{ModRevision: 1}, epoch))
+		_, epoch, isFound := table.getVersion("k", true)
+		require.False(t, isFound)
+		require.True(t, table.fillVersion("k", &domain.KeyValue{ModRevision: 2}, epoch))
+	}
 }
 
 func TestCacheDropsEntryForOversizedWrite(t *testing.T) {
-	key := NewCache(64<<10).newKey(testOwner, "k")
-	key.setVersion(&domain.KeyValue{ModRevision: 1})
-	key.setVersion(&domain.KeyValue{ModRevision: 2, Value: make([]byte, 64<<10)})
-	_, _, isFound := key.getVersion()
+	table := newCompleteTable(NewCache(64<<10, 0))
+	table.putValue("k", 1)
+	table.putValue("k", 64<<10)
+	_, _, isFound := table.getVersion("k", true)
 	require.False(t, isFound)
+	_, _, isFound = table.getVersion("absent", true)
+	require.True(t, isFound)
 }
 
 func TestOverwritesNeitherDisplaceOtherKeysNorFillTheCache(t *testing.T) {
-	const capacity = 64 << 20
-	cache, value := NewCache(capacity), make([]byte, 1000)
-	for index := range 200_000 {
-		key := fmt.Sprint(min(index, 1000+index%10))
-		cache.newKey(testOwner, key).setVersion(&domain.KeyValue{Value: value, Version: int64(index + 1)})
+	table := newCompleteTable(NewCache(64<<20, 0))
+	table.putValues("cold", 1000)
+	for range 20_000 {
+		table.putValues("hot", 10)
 	}
-	for index := range 1000 {
-		version, _, isFound := cache.newKey(testOwner, fmt.Sprint(index)).getVersion()
-		require.True(t, isFound)
-		require.EqualValues(t, index+1, version.Version)
-	}
-	require.Less(t, cache.partitions[0].getSize(), capacity/len(cache.partitions)/2)
+	require.Equal(t, 1000, table.countCachedValues("cold", 1000))
+	require.Less(t, table.cache.size.Load(), int64(3<<20))
 }
 
-func TestOverwritesDoNotDisplaceKeysThatFillTwoThirdsOfTheCache(t *testing.T) {
-	const keyCount = 5000
-	cache, value := NewCache(8<<20), make([]byte, 1000)
-	for index := range 50_000 {
-		cache.newKey(testOwner, fmt.Sprint(min(index, keyCount+index%100))).setVersion(&domain.KeyValue{Value: value})
+func TestOverwritesDoNotDisplaceKeysThatFillFourFifthsOfTheCache(t *testing.T) {
+	const keyCount = 3000
+	cache, random := NewCache(8<<20, 0), rand.New(rand.NewPCG(1, 2))
+	tables := [...]*cacheTable{newCompleteTable(cache), newCompleteTable(cache)}
+	for _, table := range tables {
+		table.putValues("k", keyCount)
 	}
-	// Two keys with the same 32-bit hash displace each other.
-	require.Greater(t, cache.partitions[0].index.usedCount, keyCount+95)
+	for index := range 50_000 {
+		tables[index%2].putValue(fmt.Sprint("k", random.IntN(keyCount)), 1000)
+	}
+	for _, table := range tables {
+		require.Equal(t, keyCount, table.countCachedValues("k", keyCount))
+	}
 }
 
 func TestCacheNeverReturnsASupersededVersion(t *testing.T) {
-	for _, capacity := range []int64{0, 1 << 10, 16 << 10, 256 << 10} {
-		cache, random, latest := NewCache(capacity), rand.New(rand.NewPCG(1, 2)), map[string]*domain.KeyValue{}
-		for revision := range domain.Revision(50_000) {
-			key := cache.newKey(testOwner, fmt.Sprint(random.IntN(1+random.IntN(2000))))
-			if version, _, isFound := key.getVersion(); isFound {
-				require.Equal(t, latest[key.key], &version)
+	for _, capacity := range []int64{0, 1 << 10, 16 << 10, 256 << 10, 16 << 20} {
+		table, random, latest := newCompleteTable(NewCache(capacity, 0)), rand.New(rand.NewPCG(1, 2)), map[string]domain.KeyValue{}
+		for revision := domain.Revision(1); revision < 50_000; revision++ {
+			key := fmt.Sprint(random.IntN(1 + random.IntN(2000)))
+			expected := latest[key]
+			if version, _, isFound := table.getVersion(key, true); isFound {
+				require.Equal(t, hideTombstone(expected), hideTombstone(version))
+				require.GreaterOrEqual(t, version.ModRevision, expected.ModRevision)
 			}
-			switch random.IntN(4) {
-			case 0:
-				delete(latest, key.key)
-				key.setVersion(nil)
-			case 1, 2:
-				value := bytes.Repeat([]byte{byte(revision)}, 1+random.IntN(1+random.IntN(3000)))
-				latest[key.key] = &domain.KeyValue{Key: key.key, Value: value, ModRevision: revision}
-				key.setVersion(latest[key.key])
+			version := domain.KeyValue{Key: key, ModRevision: revision}
+			if random.IntN(3) > 0 {
+				version = newPut(key, revision, bytes.Repeat([]byte{byte(revision)}, 1+random.IntN(1+random.IntN(3000))), expected).KeyValue
+			}
+			if random.IntN(4) > 0 {
+				latest[key] = version
+				table.setVersion(&version, random.IntN(100) > 0)
 			}
 		}
-		for key := range latest {
-			cache.newKey(testOwner, key).setVersion(nil)
+		table.voidSpan(keyspace.Span{})
+		for table.sweepSlab() {
+			require.NotEmpty(t, table.clearedSpans)
 		}
-		require.Zero(t, cache.partitions[0].currentSize)
-		require.Zero(t, cache.partitions[0].index.usedCount)
+		require.Zero(t, table.slabs.currentSize)
+		require.Zero(t, table.indexSize)
+		require.Zero(t, table.entryCount)
 	}
 }
 
 func TestVoidEntriesGoBeforeOlderCurrentOnes(t *testing.T) {
-	cache, value := NewCache(8<<20), make([]byte, 1000)
-	owner := cache.newOwner()
+	s := newTestStore(t, 0, NewCache(8<<20, 0))
+	defer s.closeDatabase()
 	for _, prefix := range []string{"kept/", "moved/", "new/"} {
-		for index := range 3000 {
-			cache.newKey(owner, fmt.Sprint(prefix, index)).setVersion(&domain.KeyValue{Value: value})
-		}
-		owner = cache.voidSpan(owner, keyspace.NewPrefixSpan("moved/"))
+		s.cache.putValues(prefix, 3000)
+		s.cache.voidSpan(keyspace.NewPrefixSpan("moved/"))
+		s.maintainCache()
 	}
-	_, _, isFound := cache.newKey(owner, "kept/0").getVersion()
-	require.True(t, isFound)
+	require.Equal(t, 3000, s.cache.countCachedValues("kept/", 3000))
 }
 
 func TestClearVoidsOnlyItsSpan(t *testing.T) {
-	cache := NewCache(1 << 20)
-	owner := cache.newOwner()
-	for _, key := range []string{"a", "b"} {
-		cache.newKey(owner, key).setVersion(&domain.KeyValue{Version: 1})
-	}
-	owner = cache.voidSpan(owner, keyspace.NewKeySpan("a"))
-	for key, expected := range map[string]bool{"a": false, "b": true} {
-		_, _, isFound := cache.newKey(owner, key).getVersion()
-		require.Equal(t, expected, isFound, key)
-	}
+	table := NewCache(1<<20, 0).addTable()
+	table.putValues("a", 2)
+	table.putValues("b", 2)
+	table.voidSpan(keyspace.NewPrefixSpan("a"))
+	table.putValues("a", 1)
+	require.Equal(t, 1, table.countCachedValues("a", 2))
+	require.Equal(t, 2, table.countCachedValues("b", 2))
 }

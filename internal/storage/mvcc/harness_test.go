@@ -44,7 +44,15 @@ func (s *testStore) openDatabase() {
 }
 
 func (s *testStore) closeDatabase() {
+	s.ReleaseCache()
 	require.NoError(s.t, s.db.Close())
+}
+
+// maintainCache runs the steps of the cache's maintenance until none is left.
+func (s *testStore) maintainCache() {
+	for step := s.TakeCacheStep(); step != nil; step = s.TakeCacheStep() {
+		require.NoError(s.t, step())
+	}
 }
 
 func (s *testStore) reopenDatabase() {

@@ -381,7 +381,7 @@ func TestStoreMatchesModel(t *testing.T) {
 		require.NoError(t, seed.Value.Set("1"))
 	}
 	rapid.Check(t, func(t *rapid.T) {
-		m, cache := &model{}, NewCache(16<<10)
+		m, cache := &model{}, NewCache(rapid.SampledFrom([]int64{4 << 10, 16 << 10, 1 << 20}).Draw(t, "cacheSize"), 0)
 		blockKeyCount := rapid.SampledFrom([]int{1, 2, 5, 16, 100}).Draw(t, "blockKeyCount")
 		for index := range m.shards {
 			shard := &modelShard{history: map[string][]domain.StoredVersion{}}
@@ -401,7 +401,15 @@ func TestStoreMatchesModel(t *testing.T) {
 			"discard": m.discardHistory,
 			"clear":   func(t *rapid.T) { m.drawShard(t).clearSpan(spanGenerator.Draw(t, "span")) },
 			"flush":   func(t *rapid.T) { require.NoError(t, m.drawShard(t).replicas[0].db.Flush()) },
-			"reopen":  func(t *rapid.T) { m.drawShard(t).replicas[1].reopenDatabase() },
+			"reopen":  func(t *rapid.T) { m.drawShard(t).replicas[rapid.IntRange(0, 1).Draw(t, "replica")].reopenDatabase() },
+			"load": func(t *rapid.T) {
+				store := m.drawShard(t).replicas[0]
+				for range rapid.IntRange(1, 50).Draw(t, "stepCount") {
+					if step := store.TakeCacheStep(); step != nil {
+						require.NoError(t, step())
+					}
+				}
+			},
 		})
 		for _, shard := range m.shards {
 			m.checkGarbage(t, shard)

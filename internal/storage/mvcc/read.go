@@ -37,7 +37,7 @@ func hideTombstone(version domain.KeyValue) domain.KeyValue {
 
 // GetCached is Get without I/O. It reports false if the cache cannot answer. The Value is immutable.
 func (s *Store) GetCached(key string, revision domain.Revision) (domain.KeyValue, bool) {
-	version, _, isFound := s.newCacheKey(key).getVersion()
+	version, _, isFound := s.cache.getVersion(key, true)
 	if !isFound || version.ModRevision > revision || revision < s.GetKeyCompactRevision(key) {
 		return domain.KeyValue{}, false
 	}
@@ -46,11 +46,11 @@ func (s *Store) GetCached(key string, revision domain.Revision) (domain.KeyValue
 
 // Get returns key as of revision, or zero if it is absent or deleted. The Value is immutable.
 func (s *Store) Get(key string, revision domain.Revision) (result domain.KeyValue, err error) {
-	cached := s.newCacheKey(key)
-	latest, miss, isCached := cached.getVersion()
+	latest, epoch, isCached := s.cache.getVersion(key, true)
 	if isCached && latest.ModRevision <= revision && revision >= s.GetKeyCompactRevision(key) {
 		return hideTombstone(latest), nil
 	}
+	s.missCount.Add(1)
 	iterator, err := s.db.NewIter(&pointOptions)
 	if err != nil {
 		return result, err
@@ -78,8 +78,15 @@ func (s *Store) Get(key string, revision domain.Revision) (result domain.KeyValu
 			return result, err
 		}
 	}
-	if !isLatest || !cached.fillVersion(&version.KeyValue, miss) {
+	if !isLatest || !s.cache.fillVersion(key, &version.KeyValue, epoch) {
 		version.Value = bytes.Clone(version.Value)
 	}
 	return hideTombstone(version.KeyValue), nil
+}
+
+// peekValue returns the value of the live version of key at modRevision, if that is cached. It does not count as a
+// use, so a scan keeps nothing in the cache.
+func (s *Store) peekValue(key string, modRevision domain.Revision) (value []byte, isFound bool) {
+	version, _, isFound := s.cache.getVersion(key, false)
+	return version.Value, isFound && version.IsLive() && version.ModRevision == modRevision
 }

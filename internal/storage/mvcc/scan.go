@@ -109,7 +109,7 @@ func (p *pageScanner) addKey() error {
 	version, err := p.versions.readMetadata(p.versions.getUserKey())
 	if err == nil && !p.request.KeysOnly {
 		var isCached bool
-		version.Value, isCached = p.store.newCacheKey(version.Key).peekValue(version.ModRevision)
+		version.Value, isCached = p.store.peekValue(version.Key, version.ModRevision)
 		if !isCached {
 			version.Value, _, err = p.loader.addValue(p.versions, len(p.reply.KeyValues))
 		}

@@ -125,7 +125,7 @@ func BenchmarkSplitOfManyVersions(b *testing.B) {
 		b.Run(fmt.Sprint("recreated=", isRecreated), func(b *testing.B) {
 			for range b.N {
 				b.StopTimer()
-				h := &historyWriter{testStore: newTestStore(b, 0, NewCache(1<<20))}
+				h := &historyWriter{testStore: newTestStore(b, 0, NewCache(1<<20, 0))}
 				h.countsRecreations = true
 				b.Cleanup(h.closeDatabase)
 				h.writeChanges(versionCount, func(position int) (int, bool) { return position % keyCount, !isRecreated || position/keyCount%2 == 0 })

@@ -8,6 +8,7 @@
 package mvcc
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"sync/atomic"
@@ -27,7 +28,7 @@ type Options struct {
 	// Layout defines the scopes of the change log's index and of the discard marks. It must not
 	// change during the life of a database.
 	Layout keyspace.Layout
-	// Cache may be nil, which disables caching.
+	// Cache may be nil, which disables caching. See Store.TakeCacheStep and Store.ReleaseCache.
 	Cache *Cache
 	// BlockKeyCount is the number of stored keys above which a block splits, and the number of
 	// changes in a segment of the change log. Zero selects the default.
@@ -38,15 +39,15 @@ type Options struct {
 type Store struct {
 	db            *engine.DB
 	layout        keyspace.Layout
-	cache         *Cache
+	cache         *cacheTable
+	load          cacheLoad
 	blockKeyCount int
 
-	// cacheOwner may change only in Open and in a Writer.
-	cacheOwner atomic.Pointer[cacheOwner]
 	// compaction rises before the batch that discards history commits. A reader that loads it
 	// after opening its view therefore never sees a value below that view's.
 	compaction   atomic.Pointer[compaction]
 	hasDeadlines atomic.Bool
+	missCount    atomic.Uint64
 	expiry       expiryCursor
 	// summaries changes after compaction has risen, and before Commit returns.
 	summaries blockSummaries
@@ -64,23 +65,26 @@ type Store struct {
 
 // Open loads the store in db, which must use NewPebbleOptions. An empty database is an empty store.
 func Open(db *engine.DB, options Options) (*Store, error) {
-	s := &Store{db: db, layout: options.Layout, cache: options.Cache, blockKeyCount: options.BlockKeyCount}
-	if s.cache == nil {
-		s.cache = NewCache(0)
-	}
+	s := &Store{db: db, layout: options.Layout, blockKeyCount: options.BlockKeyCount}
 	if s.blockKeyCount <= 0 {
 		s.blockKeyCount = defaultBlockKeyCount
 	}
 	s.scratch.latest = map[string]int{}
-	s.cacheOwner.Store(s.cache.newOwner())
 	if err := s.loadMetadata(); err != nil {
 		return nil, fmt.Errorf("open MVCC store: %w", err)
 	}
 	s.compaction.Store(s.state.getCompaction())
 	s.hasDeadlines.Store(s.blocks.deadlineCount > 0)
 	s.summaries.publishBlocks(&s.blocks)
+	s.cache = cmp.Or(options.Cache, &Cache{}).addTable()
+	if !s.state.isStored {
+		s.finishLoad()
+	}
 	return s, nil
 }
+
+// ReleaseCache returns the store's memory to its Cache. The store remains usable without it.
+func (s *Store) ReleaseCache() { s.cache.cache.removeTable(s.cache) }
 
 func (s *Store) loadMetadata() (err error) {
 	v := view{db: s.db}
@@ -94,7 +98,8 @@ func (s *Store) loadMetadata() (err error) {
 	return s.loadSegment(&v)
 }
 
-func (s *Store) newCacheKey(key string) cacheKey { return s.cache.newKey(s.cacheOwner.Load(), key) }
-
 // GetCompactRevision returns the revision below which no key is readable. It does no I/O.
 func (s *Store) GetCompactRevision() domain.Revision { return s.compaction.Load().revision }
+
+// GetMissCount returns the number of point reads and writes since Open that have searched the database.
+func (s *Store) GetMissCount() uint64 { return s.missCount.Load() }

@@ -19,7 +19,7 @@ import (
 )
 
 func openTestStore(t *testing.T, blockKeyCount int) *testStore {
-	s := newTestStore(t, blockKeyCount, NewCache(64<<10))
+	s := newTestStore(t, blockKeyCount, NewCache(64<<10, 0))
 	t.Cleanup(s.closeDatabase)
 	return s
 }

@@ -38,16 +38,23 @@ func (l *valueLoader) addValue(versions *versionIterator, itemIndex int) (value 
 	return nil, request, nil
 }
 
-// loadValues passes the deferred values to setValue. The iterator must still be open.
+// loadValues passes copies of the deferred values to setValue. The iterator must still be open.
 func (l *valueLoader) loadValues(setValue func(itemIndex int, value []byte, request domain.RequestID)) error {
 	byteCount := 0
 	for index := range l.deferred {
 		byteCount += int(l.deferred[index].fetcher.Attribute.ValueLen)
 	}
+	values := arena{free: make([]byte, byteCount)}
+	return l.visitValues(func(itemIndex int, value []byte, request domain.RequestID) {
+		setValue(itemIndex, values.copyBytes(value), request)
+	})
+}
+
+// visitValues is loadValues with values that are valid only during the call of visit.
+func (l *valueLoader) visitValues(visit func(itemIndex int, value []byte, request domain.RequestID)) error {
 	slices.SortFunc(l.deferred, func(a, b deferredValue) int {
 		return cmp.Or(cmp.Compare(a.fetcher.BlobFileID, b.fetcher.BlobFileID), a.itemIndex-b.itemIndex)
 	})
-	values := arena{free: make([]byte, byteCount)}
 	for index := range l.deferred {
 		deferred := &l.deferred[index]
 		lazy := pebble.LazyValue{ValueOrHandle: deferred.handle, Fetcher: &deferred.fetcher}
@@ -59,7 +66,7 @@ func (l *valueLoader) loadValues(setValue func(itemIndex int, value []byte, requ
 		if err != nil {
 			return err
 		}
-		setValue(deferred.itemIndex, values.copyBytes(value), request)
+		visit(deferred.itemIndex, value, request)
 	}
 	return nil
 }

@@ -109,7 +109,7 @@ func (w *Writer) updateState() *state {
 	return &w.store.state
 }
 
-// findLatest returns the newest version of key. The cache may keep a discarded tombstone, so a
+// findLatest returns the newest version of key. The cache does not know tombstones, so a
 // caller that uses the revision of a tombstone must not set canUseCache.
 func (w *Writer) findLatest(key string, withValue, canUseCache bool) (latest latestVersion, err error) {
 	if index, isPending := w.latest[key]; isPending {
@@ -117,10 +117,10 @@ func (w *Writer) findLatest(key string, withValue, canUseCache bool) (latest lat
 		return latestVersion{version, len(version.Value)}, nil
 	}
 	if canUseCache {
-		version, _, isFound := w.store.newCacheKey(key).getVersion()
-		if isFound {
-			return latestVersion{version, len(version.Value)}, nil
+		if version, _, isFound := w.store.cache.getVersion(key, false); isFound {
+			return latestVersion{hideTombstone(version), len(version.Value)}, nil
 		}
+		w.store.missCount.Add(1)
 	}
 	versions, err := w.view.seekLatest(key)
 	if versions == nil {
@@ -271,7 +271,7 @@ func (w *Writer) Commit() error {
 
 func (w *Writer) updateCache() {
 	if s := w.store; w.clearedSpan != nil {
-		s.cacheOwner.Store(s.cache.voidSpan(s.cacheOwner.Load(), *w.clearedSpan))
+		s.cache.voidSpan(*w.clearedSpan)
 	}
 	for index := range w.pending {
 		version := &w.pending[index].KeyValue
@@ -279,12 +279,9 @@ func (w *Writer) updateCache() {
 			continue
 		}
 		delete(w.latest, version.Key)
-		cached := w.store.newCacheKey(version.Key)
-		if w.isImport && version.ModRevision <= w.recentAfter && cached.partition.isEvicting.Load() {
-			// A bulk copy must not evict the keys that are in use.
-			version = nil
-		}
-		cached.setVersion(version)
+		// A bulk copy must not evict the keys that are in use.
+		table, isBulk := w.store.cache, w.isImport && version.ModRevision <= w.recentAfter
+		table.setVersion(version, !isBulk || table.cache.hasRoom())
 	}
 }
 

@@ -1,0 +1,93 @@
+package mvcc
+
+import (
+	"encoding/binary"
+	"time"
+	"unsafe"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+)
+
+// The offsets of the fields of a cache entry. The key and the value follow the header.
+const (
+	// offsetSizes holds the entryState in its lowest byte, the key's size in the next three, and the value's size.
+	offsetSizes = 8 * iota
+	offsetModRevision
+	offsetCreateRevision
+	offsetVersion
+	offsetLease
+	offsetDeadline
+	entryHeaderSize
+)
+
+// entryAlignment is a line of the CPU caches, so that a lookup reads two for the header and a usual key.
+const entryAlignment = 64
+
+// entryState is the only byte of an entry that ever changes.
+type entryState byte
+
+const (
+	entryUnused entryState = iota
+	// entryUsed has been read since it was last written or spared from eviction.
+	entryUsed
+	// entrySuperseded is not in the index.
+	entrySuperseded
+)
+
+// cacheEntry starts with an encoded version, which may be a tombstone, or zero for a key without any.
+type cacheEntry []byte
+
+func computeEntrySize(keySize, valueSize int) int {
+	return (entryHeaderSize + keySize + valueSize + entryAlignment - 1) / entryAlignment * entryAlignment
+}
+
+func (e cacheEntry) encodeVersion(key string, version *domain.KeyValue) {
+	for index, field := range [...]int64{
+		int64(len(version.Value))<<32 | int64(len(key))<<8,
+		int64(version.ModRevision), int64(version.CreateRevision), version.Version, version.Lease, int64(version.Deadline),
+	} {
+		binary.LittleEndian.PutUint64(e[8*index:], uint64(field))
+	}
+	copy(e[entryHeaderSize:], key)
+	copy(e[entryHeaderSize+len(key):], version.Value)
+}
+
+// decodeVersion returns the version of key, whose Value aliases the entry.
+func (e cacheEntry) decodeVersion(key string) domain.KeyValue {
+	return domain.KeyValue{
+		Key:            key,
+		Value:          e.getValue(),
+		ModRevision:    domain.Revision(e.readField(offsetModRevision)),
+		CreateRevision: domain.Revision(e.readField(offsetCreateRevision)),
+		Version:        e.readField(offsetVersion),
+		Lease:          e.readField(offsetLease),
+		Deadline:       time.Duration(e.readField(offsetDeadline)),
+	}
+}
+
+func (e cacheEntry) readField(offset int) int64 { return int64(binary.LittleEndian.Uint64(e[offset:])) }
+
+func (e cacheEntry) getState() entryState { return entryState(e[offsetSizes]) }
+
+func (e cacheEntry) setState(state entryState) { e[offsetSizes] = byte(state) }
+
+func (e cacheEntry) getSizes() (keySize, valueSize int) {
+	sizes := e.readField(offsetSizes)
+	return int(uint32(sizes) >> 8), int(sizes >> 32)
+}
+
+func (e cacheEntry) getSize() int { return computeEntrySize(e.getSizes()) }
+
+// getKey aliases the entry, whose key never changes.
+func (e cacheEntry) getKey() string {
+	keySize, _ := e.getSizes()
+	return unsafe.String(&e[entryHeaderSize], keySize)
+}
+
+func (e cacheEntry) getValue() []byte {
+	keySize, valueSize := e.getSizes()
+	if valueSize == 0 {
+		return nil
+	}
+	return e[entryHeaderSize+keySize:][:valueSize:valueSize]
+}

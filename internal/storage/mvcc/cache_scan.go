@@ -1,0 +1,131 @@
+package mvcc
+
+import (
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+)
+
+// A step of a load ends after loadedSlabCount slabs' worth of entries, or the keys of loadedBlockCount full blocks.
+const loadedSlabCount, loadedBlockCount = 24, 2
+
+// scannedVersion is the latest version of a key, without its value.
+type scannedVersion struct {
+	domain.KeyValue
+	// entrySize is zero for a version that gets no entry.
+	entrySize int
+	entry     cacheEntry
+}
+
+// loadSpan passes the latest versions of the first keys of span to the cache, and returns the rest of span, if any.
+// It fills new slabs before it takes the table's mutex, and reads values only while the cache has room.
+func (s *Store) loadSpan(span keyspace.Span) (remaining []keyspace.Span, err error) {
+	cache, epoch := s.cache.cache, s.cache.getEpoch()
+	v := view{db: s.db}
+	defer v.close(&err)
+	versions, err := v.openVersions(newSpanRange(tableVersions, span))
+	if err != nil {
+		return nil, err
+	}
+	var scanned []scannedVersion
+	var loader valueLoader
+	byteCount, hasRoom := 0, cache.hasRoom()
+	for versions.First(); versions.Valid(); versions.NextPrefix() {
+		var version scannedVersion
+		if version.KeyValue, err = versions.readMetadata(versions.getUserKey()); err != nil {
+			return nil, err
+		}
+		if byteCount > loadedSlabCount*cache.slabSize || len(scanned) >= loadedBlockCount*s.blockKeyCount {
+			remaining = []keyspace.Span{{Start: version.Key, End: span.End}}
+			break
+		}
+		if size := computeEntrySize(len(version.Key), versions.getValueSize()); hasRoom && version.IsLive() && cache.canHoldEntry(size) {
+			if version.Value, _, err = loader.addValue(versions, len(scanned)); err != nil {
+				return nil, err
+			}
+			version.entrySize, byteCount = size, byteCount+size
+		}
+		scanned = append(scanned, version)
+	}
+	if err := versions.Error(); err != nil {
+		return nil, err
+	}
+	slabs := allocateSlabs(scanned, cache.slabSize)
+	if err := loader.visitValues(func(index int, value []byte, _ domain.RequestID) {
+		version := scanned[index].KeyValue
+		version.Value = value
+		scanned[index].entry.encodeVersion(version.Key, &version)
+	}); err != nil {
+		return nil, err
+	}
+	for _, data := range slabs {
+		s.cache.adoptSlab(data, epoch)
+	}
+	s.cache.omitVersions(scanned)
+	return remaining, nil
+}
+
+// allocateSlabs sets the entry of each version that gets one, and encodes the version with the Value that it has.
+func allocateSlabs(scanned []scannedVersion, slabSize int) (slabs [][]byte) {
+	for len(scanned) > 0 {
+		count, size := 0, 0
+		for ; count < len(scanned) && (size == 0 || size+scanned[count].entrySize <= slabSize); count++ {
+			size += scanned[count].entrySize
+		}
+		data := make([]byte, size)
+		if size > 0 {
+			slabs = append(slabs, data)
+		}
+		for index := range count {
+			if version := &scanned[index]; version.entrySize > 0 {
+				version.entry, data = data[:version.entrySize], data[version.entrySize:]
+				version.entry.encodeVersion(version.Key, &version.KeyValue)
+			}
+		}
+		scanned = scanned[count:]
+	}
+	return slabs
+}
+
+func (t *cacheTable) getEpoch() cacheEpoch {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return cacheEpoch(t.removalCount)
+}
+
+// adoptSlab is fillVersion for the entries in data.
+func (t *cacheTable) adoptSlab(data []byte, epoch cacheEpoch) {
+	t.mutex.Lock()
+	defer t.finishInsertion()
+	if t.isClosed {
+		return
+	}
+	canKeep := t.canAddSlab()
+	slab := t.addSlab(data)
+	t.slabs.visitEntries(slab, func(entry cacheEntry, location cacheLocation) {
+		k := t.newKey(entry.getKey())
+		if _, present := t.findEntry(k); present != nil {
+			t.slabs.supersedeEntry(location)
+		} else if canKeep && !t.hasRemovalSince(k, epoch) {
+			t.addSlot(k, location)
+		} else {
+			version := entry.decodeVersion(k.key)
+			t.omitVersion(k, &version)
+			t.slabs.supersedeEntry(location)
+		}
+	})
+	if t.slabs.list[slab].currentSize == 0 {
+		t.slabs.removeSlab(slab, nil)
+	}
+}
+
+// omitVersions records the versions that have no entry.
+func (t *cacheTable) omitVersions(scanned []scannedVersion) {
+	for index := range scanned {
+		if version := &scanned[index]; version.entrySize == 0 {
+			k := t.newKey(version.Key)
+			t.mutex.Lock()
+			t.omitVersion(k, &version.KeyValue)
+			t.finishInsertion()
+		}
+	}
+}

@@ -1,0 +1,230 @@
+package mvcc
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+)
+
+// cacheTable holds the latest versions of one store. Once it is complete, each live key has an entry or is in
+// omitted, so a lookup also answers for the absent keys. While the store fits in memory, no lookup misses.
+//
+// It is safe for concurrent use, through the methods that lock mutex.
+type cacheTable struct {
+	cache *Cache
+	mutex sync.Mutex
+	cacheContents
+	isClosed bool
+	// publishedSize and publishedCurrentSize are the table's parts of Cache.size and Cache.currentSize.
+	publishedSize, publishedCurrentSize int
+}
+
+type cacheContents struct {
+	slabs      cacheSlabs
+	indexSize  int
+	entryCount int
+	isComplete bool
+	omitted    omittedKeys
+	// removalCount counts the events after which a key has no entry although its latest version may be new.
+	removalCount uint64
+	// clearedSpans has the last of the clearCount spans that Clear has removed. An entry is void if one that its slab
+	// has not seen contains its key. A move thus takes no time here, and leaves the other keys cached.
+	clearedSpans []keyspace.Span
+	clearCount   int
+	stripes      [stripeCount]indexStripe
+}
+
+// cacheEpoch is the removalCount of a table before a view of the database was opened. A version from that view is
+// still the latest if its key has neither an entry nor lost one since.
+type cacheEpoch uint64
+
+// cacheKey is a key with its hash.
+type cacheKey struct {
+	key  string
+	hash uint64
+}
+
+func (t *cacheTable) newKey(key string) cacheKey { return cacheKey{key, t.cache.hashKey(key)} }
+
+func (t *cacheTable) getStripe(k cacheKey) *indexStripe { return &t.stripes[k.hash>>24%stripeCount] }
+
+// publishAndUnlock ends a critical section that may have changed the size.
+func (t *cacheTable) publishAndUnlock() {
+	fixedSize := t.indexSize + t.omitted.getSize()
+	if size := t.slabs.size + fixedSize; size != t.publishedSize {
+		t.cache.size.Add(int64(size - t.publishedSize))
+		t.publishedSize = size
+	}
+	t.cache.currentSize.Add(int64(t.slabs.currentSize + fixedSize - t.publishedCurrentSize))
+	t.publishedCurrentSize = t.slabs.currentSize + fixedSize
+	t.mutex.Unlock()
+}
+
+// finishInsertion ends a critical section that may have added a slab.
+func (t *cacheTable) finishInsertion() {
+	hasGrown := t.slabs.size+t.indexSize+t.omitted.getSize() > t.publishedSize
+	if hasGrown {
+		t.limitGarbage()
+	}
+	t.publishAndUnlock()
+	if hasGrown {
+		t.cache.reclaimMemory()
+	}
+}
+
+// findEntry returns the slot and the entry of k, or nil. It removes a void entry.
+func (t *cacheTable) findEntry(k cacheKey) (slot int, entry cacheEntry) {
+	stripe := t.getStripe(k)
+	slot = stripe.findSlot(getTag(k.hash), func(location cacheLocation) bool {
+		entry = t.slabs.getEntry(location)
+		return entry.getKey() == k.key
+	})
+	if slot < 0 {
+		return slot, nil
+	}
+	if len(t.clearedSpans) > 0 && t.isVoid(k.key, stripe.slots[slot].location.getSlab()) {
+		t.deleteSlot(stripe, slot)
+		return -1, nil
+	}
+	return slot, entry
+}
+
+func (t *cacheTable) isVoid(key string, slab uint32) bool {
+	unseenCount := t.clearCount - t.slabs.list[slab].clearCount
+	return slices.ContainsFunc(t.clearedSpans[len(t.clearedSpans)-unseenCount:], func(span keyspace.Span) bool { return span.ContainsKey(key) })
+}
+
+func (t *cacheTable) deleteSlot(stripe *indexStripe, slot int) {
+	t.slabs.supersedeEntry(stripe.slots[slot].location)
+	t.indexSize += stripe.deleteSlot(slot)
+	t.entryCount--
+}
+
+func (t *cacheTable) addSlot(k cacheKey, location cacheLocation) {
+	t.indexSize += t.getStripe(k).addSlot(indexSlot{getTag(k.hash), location})
+	t.entryCount++
+}
+
+// provesAbsence reports whether k is not live if it has no entry.
+func (t *cacheTable) provesAbsence(k cacheKey) bool {
+	return t.isComplete && !t.omitted.mayContainHash(k.hash)
+}
+
+// getVersion returns the latest version of key. For a key that is not live, ModRevision is at or above the revision of
+// its tombstone. isUse protects the entry from the next eviction. After a miss, the caller passes epoch to fillVersion.
+func (t *cacheTable) getVersion(key string, isUse bool) (version domain.KeyValue, epoch cacheEpoch, isFound bool) {
+	k := t.newKey(key)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	_, entry := t.findEntry(k)
+	if entry == nil {
+		return domain.KeyValue{ModRevision: t.getStripe(k).lastDeletion}, cacheEpoch(t.removalCount), t.provesAbsence(k)
+	}
+	if isUse && entry.getState() != entryUsed {
+		entry.setState(entryUsed)
+	}
+	return entry.decodeVersion(key), 0, true
+}
+
+// setVersion records a committed write. Unless keepsValue is true, the key has no entry afterward.
+func (t *cacheTable) setVersion(version *domain.KeyValue, keepsValue bool) {
+	k := t.newKey(version.Key)
+	t.mutex.Lock()
+	defer t.finishInsertion()
+	stripe := t.getStripe(k)
+	slot, previous := t.findEntry(k)
+	if !keepsValue || !t.shouldStore(k, version) {
+		if previous != nil {
+			t.deleteSlot(stripe, slot)
+		}
+		t.recordRemoval(k, version)
+	} else if location := t.appendEntry(k, version); previous == nil {
+		t.addSlot(k, location)
+	} else {
+		t.slabs.supersedeEntry(stripe.slots[slot].location)
+		stripe.slots[slot].location = location
+	}
+}
+
+// fillVersion caches the latest version of key in a view that was opened after epoch, unless a write may have
+// superseded it. It reports whether it did, and then points version.Value at the cached copy.
+func (t *cacheTable) fillVersion(key string, version *domain.KeyValue, epoch cacheEpoch) bool {
+	k := t.newKey(key)
+	t.mutex.Lock()
+	defer t.finishInsertion()
+	if _, entry := t.findEntry(k); entry != nil || t.hasRemovalSince(k, epoch) || !t.shouldStore(k, version) {
+		return false
+	}
+	location := t.appendEntry(k, version)
+	t.addSlot(k, location)
+	version.Value = t.slabs.getEntry(location).getValue()
+	return true
+}
+
+// evictKey makes the next lookup of key miss, if key has an entry.
+func (t *cacheTable) evictKey(key string) {
+	k := t.newKey(key)
+	t.mutex.Lock()
+	defer t.finishInsertion()
+	if slot, entry := t.findEntry(k); entry != nil {
+		t.evictEntry(k, slot, entry)
+	}
+}
+
+func (t *cacheTable) evictEntry(k cacheKey, slot int, entry cacheEntry) {
+	version := entry.decodeVersion(k.key)
+	t.deleteSlot(t.getStripe(k), slot)
+	t.recordRemoval(k, &version)
+}
+
+func (t *cacheTable) hasRemovalSince(k cacheKey, epoch cacheEpoch) bool {
+	return t.getStripe(k).lastRemoval > uint64(epoch)
+}
+
+// recordRemoval must follow each event that leaves k, whose latest version is given, without an entry.
+func (t *cacheTable) recordRemoval(k cacheKey, version *domain.KeyValue) {
+	t.removalCount++
+	t.getStripe(k).lastRemoval = t.removalCount
+	t.omitVersion(k, version)
+}
+
+// omitVersion keeps the answers for k right although version has no entry.
+func (t *cacheTable) omitVersion(k cacheKey, version *domain.KeyValue) {
+	if stripe := t.getStripe(k); !version.IsLive() {
+		stripe.lastDeletion = max(stripe.lastDeletion, version.ModRevision)
+	} else if !t.isClosed {
+		t.omitted.addHash(k.hash, t.entryCount, t.cache.capacity/8/max(t.cache.tableCount.Load(), 1))
+	}
+}
+
+func (t *cacheTable) canAddSlab() bool { return !t.isClosed && !t.slabs.isFull() }
+
+func (t *cacheTable) shouldStore(k cacheKey, version *domain.KeyValue) bool {
+	return (version.IsLive() || !t.provesAbsence(k)) && t.canAddSlab() && t.cache.canHoldEntry(computeEntrySize(len(k.key), len(version.Value)))
+}
+
+func (t *cacheTable) appendEntry(k cacheKey, version *domain.KeyValue) cacheLocation {
+	location := t.allocateEntry(streamWritten, computeEntrySize(len(k.key), len(version.Value)))
+	t.slabs.getEntry(location).encodeVersion(k.key, version)
+	return location
+}
+
+func (t *cacheTable) allocateEntry(stream slabStream, size int) cacheLocation {
+	location, isAllocated := t.slabs.extendSlab(stream, size)
+	switch {
+	case isAllocated:
+		return location
+	case size > t.cache.slabSize/sharedSizeDivisor:
+		return newCacheLocation(t.addSlab(make([]byte, size)), 0)
+	default:
+		slab := t.addSlab(make([]byte, size, t.cache.slabSize))
+		t.slabs.open[stream] = slab + 1
+		return newCacheLocation(slab, 0)
+	}
+}
+
+func (t *cacheTable) addSlab(data []byte) uint32 {
+	return t.slabs.addSlab(cacheSlab{data: data, sequence: t.cache.lastSequence.Add(1), clearCount: t.clearCount})
+}
