@@ -184,7 +184,9 @@ func (c *comparison) applyResult(task *eventloop.Task, h *Host, d *database, cou
 	case resultInconclusive:
 	case resultConfirmed:
 		h.scrubber.statistics.ComparisonCount++
-		h.alarms.resolveAlarms(shard, cluster.AlarmNoMajority)
+		if h.alarms.isActive(shard, cluster.AlarmNoMajority) && h.awaitDatabase(task, d, func() error { return h.setDisputeFile(d.record, false) }) {
+			h.alarms.resolveAlarms(shard, cluster.AlarmNoMajority)
+		}
 		if own := (lineage{d.record.ID}); len(c.lineage) > 1 && h.awaitDatabase(task, d, func() error { return h.writeLineage(d.record, own) }) {
 			d.lineage = own
 		}
@@ -192,9 +194,7 @@ func (c *comparison) applyResult(task *eventloop.Task, h *Host, d *database, cou
 		d.recordDamage(fmt.Errorf("%w: %s", errDiverged, description))
 		h.stopDamagedGroups()
 	case resultDisputed:
-		description = fmt.Sprintf("%s/%s: %s", storeName, d.record.getDirectoryName(), description)
-		h.loop.Logger.Error("replicas differ and no independent majority agrees; nothing is rebuilt", "shard", shard, "error", description)
-		h.alarms.raiseAlarm(shard, cluster.AlarmNoMajority, description)
-		h.awaitDatabase(task, d, func() error { return h.checkpointDisputedDatabase(d) })
+		h.raiseDisputeAlarm(d.record, description)
+		h.awaitDatabase(task, d, func() error { return errors.Join(h.setDisputeFile(d.record, true), h.checkpointDisputedDatabase(d)) })
 	}
 }

@@ -2,6 +2,7 @@ package raftgroup
 
 import (
 	"errors"
+	"strconv"
 	"testing"
 	"time"
 
@@ -139,4 +140,20 @@ func TestDisputedGroupReplacesAVoterOnlyForARepair(t *testing.T) {
 	c.isolateNode(followers[1])
 	c.RunFor(2 * leaderTimeout)
 	require.Equal(t, 1, requestReplacement())
+}
+
+func TestDisputeLastsAcrossRestartsUntilAComparisonEndsIt(t *testing.T) {
+	c, leader, followers := startFilledCluster(t, 3, Options{ScrubInterval: noScrub})
+	victim := followers[1]
+	for _, isDisputed := range []bool{true, false} {
+		for index, node := range c.nodes {
+			node.alterState(t, map[bool]string{true: strconv.Itoa(index), false: "equal"}[isDisputed])
+		}
+		leader.Run(leader.getGroup().requestComparison)
+		c.RunFor(2 * checksumPollInterval)
+		require.Equal(t, isDisputed, victim.getGroup().IsDisputed())
+		require.NoError(t, c.restartNode(victim, victim.copyDisk()))
+		c.RunFor(3 * time.Second)
+		require.Equal(t, isDisputed, victim.getGroup().IsDisputed())
+	}
 }

@@ -74,6 +74,8 @@ type database struct {
 	comparison comparison
 	// lineage is the stored one; see Group.getLineage.
 	lineage lineage
+	// wasDisputed is true if the directory had disputeFileName when the database was opened.
+	wasDisputed bool
 	// repairer is nil unless the machine's records have checksums. It sets isApplyPaused while it uses the database.
 	repairer      *RecordRepairer
 	isApplyPaused bool
@@ -145,6 +147,9 @@ func (h *Host) inspectDatabase(d *database) error {
 	}
 	if err == nil {
 		d.lineage, err = h.readLineage(d.record)
+	}
+	if err == nil {
+		d.wasDisputed, err = h.hasDisputeFile(d.record)
 	}
 	if d.db, err = nil, errors.Join(err, d.db.Close()); err != nil {
 		return err

@@ -153,6 +153,9 @@ func (h *Host) addGroup(opened *database) error {
 		h.startRebuild(opened.record, err)
 		return nil
 	}
+	if opened.wasDisputed {
+		h.raiseDisputeAlarm(opened.record, "found before the last restart; the next comparison lists the checksums")
+	}
 	index, _ := h.findGroupIndex(group.Shard)
 	// Callers may be iterating over the old slice.
 	h.groups = slices.Insert(slices.Clone(h.groups), index, group)

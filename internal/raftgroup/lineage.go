@@ -57,17 +57,24 @@ func (h *Host) readLineage(record replicaRecord) (lineage, error) {
 }
 
 func (h *Host) writeLineage(record replicaRecord, ids lineage) error {
-	fs, directory := h.options.FS, h.getStorePath(record.getDirectoryName())
 	var names []string
 	for _, id := range ids {
-		name := fmt.Sprintf("%s%x", lineagePrefix, uint64(id))
+		names = append(names, fmt.Sprintf("%s%x", lineagePrefix, uint64(id)))
+	}
+	return h.replaceEmptyFiles(record, lineagePrefix, names)
+}
+
+// replaceEmptyFiles durably makes names the only files with prefix in the directory of a database.
+func (h *Host) replaceEmptyFiles(record replicaRecord, prefix string, names []string) error {
+	fs, directory := h.options.FS, h.getStorePath(record.getDirectoryName())
+	for _, name := range names {
 		file, err := fs.Create(fs.PathJoin(directory, name), vfs.WriteCategoryUnspecified)
 		if err == nil {
 			err = file.Close()
 		}
-		if names = append(names, name); err != nil {
+		if err != nil {
 			return err
 		}
 	}
-	return errors.Join(h.removeDirectories(directory, lineagePrefix, names), h.syncDirectory(directory))
+	return errors.Join(h.removeDirectories(directory, prefix, names), h.syncDirectory(directory))
 }

@@ -16,6 +16,29 @@ import (
 // disputedPrefix, followed by the name of a database's directory, names a checkpoint of that database.
 const disputedPrefix = "disputed-"
 
+// disputeFileName is an empty file in a database's directory from a dispute until a comparison confirms that
+// database. After a restart, the next comparison can take hours.
+const disputeFileName = "disputed"
+
+// setDisputeFile runs in the background.
+func (h *Host) setDisputeFile(record replicaRecord, isDisputed bool) error {
+	if isDisputed {
+		return h.replaceEmptyFiles(record, disputeFileName, []string{disputeFileName})
+	}
+	return h.replaceEmptyFiles(record, disputeFileName, nil)
+}
+
+func (h *Host) hasDisputeFile(record replicaRecord) (bool, error) {
+	names, err := h.listNames(h.getStorePath(record.getDirectoryName()), disputeFileName)
+	return len(names) > 0, err
+}
+
+func (h *Host) raiseDisputeAlarm(record replicaRecord, evidence string) {
+	description := fmt.Sprintf("%s/%s: %s", storeName, record.getDirectoryName(), evidence)
+	h.loop.Logger.Error("replicas differ and no independent majority agrees; nothing is rebuilt", "shard", record.Shard, "error", description)
+	h.alarms.raiseAlarm(record.Shard, cluster.AlarmNoMajority, description)
+}
+
 // moveDivergedDatabase gives a diverged database an unused name. A restart would open it without an
 // error under its old name.
 func (h *Host) moveDivergedDatabase(task *eventloop.Task, record replicaRecord) {

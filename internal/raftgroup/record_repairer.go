@@ -26,7 +26,7 @@ const (
 // That checksum identifies the right record, so one peer suffices. The replica keeps running meanwhile:
 // if all replicas hold the same altered record, only that record is lost, and not the group.
 //
-// ReportRecord is safe on any goroutine. Everything else belongs to the event loop.
+// ReportRecord and HasRecords are safe on any goroutine. Everything else belongs to the event loop.
 type RecordRepairer struct {
 	group        *Group
 	database     *database
@@ -60,6 +60,13 @@ func (g *Group) NewRecordRepairer(verifyRecord func(key, value []byte) error) *R
 // ReportRecord schedules the verification and repair of the record with key.
 func (r *RecordRepairer) ReportRecord(key []byte) { r.addKey(key) }
 
+// HasRecords reports whether a reported record may still be altered.
+func (r *RecordRepairer) HasRecords() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return len(r.statesByKey) > 0
+}
+
 func (r *RecordRepairer) addKey(key []byte) repairState {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -86,7 +93,7 @@ func (r *RecordRepairer) setState(key string, state repairState) {
 
 // StartRepairs begins to repair the reported records. The machine calls it periodically.
 func (r *RecordRepairer) StartRepairs() {
-	if r.isRunning || len(r.listKeys()) == 0 {
+	if r.isRunning || !r.HasRecords() {
 		return
 	}
 	r.isRunning = true
