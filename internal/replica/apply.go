@@ -10,6 +10,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/payload"
 	"github.com/rovana-cloud/kshard/internal/base/tuning"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/raftgroup"
@@ -130,8 +131,11 @@ func (m *writesCommand) apply(a *applier, writer *mvcc.Writer, result *applyResu
 		} else if !a.verifier.verifyVersion(&reply.Previous) {
 			*reply = wire.WriteReply{Header: wire.Header{Status: wire.StatusAlteredValue}}
 		}
+		if err := a.verifier.verifyAppliedWrite(writer, &write.Write, reply, result); err != nil {
+			return err
+		}
 	}
-	if !verifyAll(result.events, a.verifier.verifyEvent) {
+	if !verifyAll(result.events, func(event *domain.Event) bool { return a.verifier.verifyVersion(&event.Previous) }) {
 		result.hasEvents, result.events = false, nil
 	}
 	return nil
@@ -189,8 +193,6 @@ func (a *applier) applyWrite(writer *mvcc.Writer, write *orderedWrite, reply *wi
 	}
 	if result.hasEvents {
 		result.events = append(result.events, domain.Event{Current: current, Previous: previous})
-	} else {
-		a.verifier.verifyVersion(&current) // The entry may have been altered on its way to this replica.
 	}
 	version := domain.StoredVersion{KeyValue: current, Request: write.Request}
 	if move := &a.state.Move; move.IsSource && move.Span.ContainsKey(write.Key) {
@@ -202,6 +204,10 @@ func (a *applier) applyWrite(writer *mvcc.Writer, write *orderedWrite, reply *wi
 // resolveRetry answers a write whose earlier attempt has applied, or may have without leaving a trace.
 func (a *applier) resolveRetry(writer *mvcc.Writer, write *orderedWrite, reply *wire.WriteReply) (isResolved bool, err error) {
 	event, found, err := writer.FindRequest(write.Key, write.Request, write.Since)
+	if found && !a.verifier.verifyVersion(&event.Current) && payload.IsIntact(write.Key, write.Value) {
+		event.Current.Value = write.Value
+		writer.RepairVersion(&domain.StoredVersion{KeyValue: event.Current, Request: write.Request})
+	}
 	if found && event.Current.ModRevision >= a.store.GetKeyCompactRevision(write.Key) {
 		reply.Revision, reply.Succeeded, reply.Previous = event.Current.ModRevision, true, event.Previous
 		return true, err

@@ -103,6 +103,7 @@ func (m *importCommand) apply(a *applier, writer *mvcc.Writer, result *applyResu
 	move.Progress, result.hasNewOwnership = m.Progress, true
 	move.Progress.Cursor = bytes.Clone(m.Progress.Cursor)
 	shiftDeadlines(m.Chunk.Versions, a.state.Elapsed)
+	a.verifier.verifyStoredVersions(m.Chunk.Versions)
 	return writer.ImportWithRecent(&m.Chunk, recentAfter)
 }
 

@@ -72,6 +72,9 @@ func (m *ingestCommand) apply(a *applier, writer *mvcc.Writer, result *applyResu
 		a.state.IngestedRevision = max(a.state.IngestedRevision, m.Versions[index].ModRevision)
 	}
 	shiftDeadlines(m.Versions, a.state.Elapsed)
+	if !a.verifier.verifyStoredVersions(m.Versions) || a.verifier.hasAlteredRecords() {
+		result.status = wire.StatusBusy
+	}
 	return writer.Import(&mvcc.Chunk{Versions: m.Versions})
 }
 

@@ -50,6 +50,9 @@ func (l *leader) proposeStep(step moveStep, revision domain.Revision) {
 }
 
 func (l *leader) replyToStep(step moveStep, status wire.Status) {
+	if step.request.Step == wire.StepConfirm && l.state.Move.ID == step.request.Move && l.applier.verifier.hasAlteredRecords() {
+		status = wire.StatusBusy
+	}
 	reply := &wire.MoveReply{Header: l.group.GetHeader(status), IsFinished: l.state.isMoveFinished(step.request.Move)}
 	if move := &l.state.Move; move.ID == step.request.Move {
 		reply.Fence, reply.CopiedBytes = move.Fence, move.Progress.ByteCount

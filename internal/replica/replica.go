@@ -44,7 +44,7 @@ func openReplica(s *Service, group *raftgroup.Group, db *engine.DB, seed []byte)
 	}
 	r.store, r.applier.store, r.state, r.closed = store, store, r.applier.state, r.applier.state.LastRevision
 	r.repairer = group.NewRecordRepairer(mvcc.VerifyRecord)
-	r.applier.verifier = valueVerifier{store: store, reportRecord: r.repairer.ReportRecord}
+	r.applier.verifier = valueVerifier{store: store, repairer: r.repairer}
 	r.applier.largeValues = r.loop.Tuning.LargeValues
 	r.scheduleDemand, r.keys = s.loop.NewTrigger(r.forwardDemand), newKeyReader(r)
 	r.feeds, r.feedsByScope = map[feedKey]*feed{}, map[string][]*feed{}

@@ -6,6 +6,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/payload"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/raftgroup"
 	"github.com/rovana-cloud/kshard/internal/storage/mvcc"
 )
 
@@ -13,20 +14,20 @@ import (
 // or a log entry. If a method returns false, the caller refuses the request, which its client then sends to
 // another replica or repeats after the repair. The methods are safe on any goroutine.
 //
-// No stored byte depends on a result, because an alteration is local to one replica. The zero value, which a
-// DetachedMachine has, starts no repair.
+// Only repairs make a stored byte depend on a result, because an alteration may be local to one replica. The
+// zero value, which a DetachedMachine has, starts no repair.
 type valueVerifier struct {
-	store        *mvcc.Store
-	reportRecord func(recordKey []byte)
+	store    *mvcc.Store
+	repairer *raftgroup.RecordRepairer
 }
 
 func (v valueVerifier) verifyVersion(version *domain.KeyValue) bool {
 	if payload.IsIntact(version.Key, version.Value) {
 		return true
 	}
-	if v.reportRecord != nil {
+	if v.repairer != nil {
 		v.store.EvictKey(version.Key)
-		v.reportRecord(mvcc.EncodeRecordKey(version))
+		v.repairer.ReportRecord(mvcc.EncodeRecordKey(version))
 	}
 	return false
 }
@@ -36,6 +37,27 @@ func (v valueVerifier) verifyEvent(event *domain.Event) bool {
 	return v.verifyVersion(&event.Previous) && isCurrentIntact
 }
 
+func (v valueVerifier) verifyStoredVersions(versions []domain.StoredVersion) bool {
+	return verifyAll(versions, func(version *domain.StoredVersion) bool { return v.verifyVersion(&version.KeyValue) })
+}
+
+// verifyAppliedWrite withholds the reply and the event of a write whose entry was altered. If that happened in
+// the leader, only the gateway has the intact value, and its retry repairs all replicas.
+func (v valueVerifier) verifyAppliedWrite(writer *mvcc.Writer, write *wire.Write, reply *wire.WriteReply, result *applyResult) error {
+	if payload.IsIntact(write.Key, write.Value) {
+		return nil
+	}
+	*reply = wire.WriteReply{Header: wire.Header{Status: wire.StatusAlteredValue}}
+	result.hasEvents, result.events = false, nil
+	latest, err := writer.GetLatest(write.Key, true)
+	v.verifyVersion(&latest)
+	return err
+}
+
+// hasAlteredRecords reports whether a repair is unfinished. A sender of a move, a restore or an import may
+// then have the only intact value, so it gets no confirmation.
+func (v valueVerifier) hasAlteredRecords() bool { return v.repairer != nil && v.repairer.HasRecords() }
+
 func (v valueVerifier) verifyReply(reply wire.ShardReply) bool {
 	switch reply := reply.(type) {
 	case *wire.ScanReply:
@@ -43,7 +65,7 @@ func (v valueVerifier) verifyReply(reply wire.ShardReply) bool {
 	case *wire.ChangesReply:
 		return verifyAll(reply.Events, v.verifyEvent)
 	case *exportReply:
-		return verifyAll(reply.Chunk.Versions, func(version *domain.StoredVersion) bool { return v.verifyVersion(&version.KeyValue) })
+		return v.verifyStoredVersions(reply.Chunk.Versions)
 	}
 	return true
 }

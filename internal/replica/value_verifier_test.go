@@ -13,6 +13,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/payload"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/sequencer"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 	"github.com/rovana-cloud/kshard/internal/storage/mvcc"
 )
@@ -143,4 +144,88 @@ func TestValueThatIsAlteredInAnAppendIsRepairedWithoutARead(t *testing.T) {
 	c.putCheckedValue()
 	c.RunFor(3 * tickInterval)
 	require.True(t, slices.ContainsFunc(c.followers, func(n *testNode) bool { return n.hasAlarm(cluster.AlarmAlteredValue, true) }))
+}
+
+func newAlteredValue() []byte {
+	value := bytes.Clone(checkedValue)
+	value[len(value)-1] ^= 1
+	return value
+}
+
+// unverifiedCommand hides the type of a command from the leader's verification.
+type unverifiedCommand struct{ command }
+
+// commitAlteredEntry stands for an entry that is altered in the leader after its verification.
+func (c *testCluster) commitAlteredEntry(newCommand func(domain.Revision) command) (result *applyResult) {
+	l := c.leader.service.findReplica(testShard).leader
+	c.leader.Run(func() {
+		l.service.sequencer.Allocate(1, func(revisions sequencer.Range) {
+			require.True(c.t, l.propose(unverifiedCommand{newCommand(revisions.Last)}, func(applied *applyResult) { result = applied }))
+		})
+	})
+	c.waitUntil("the entry is applied", func() bool { return result != nil })
+	return result
+}
+
+func TestWriteThatIsAlteredInTheLeadersEntryIsRepairedByItsRetry(t *testing.T) {
+	c := startCluster(t)
+	write := c.newPutRequest().Write
+	write.Value = newAlteredValue()
+	var revision domain.Revision
+	result := c.commitAlteredEntry(func(allocated domain.Revision) command {
+		revision = allocated
+		return &writesCommand{Writes: []orderedWrite{{Revision: revision, Write: write}}}
+	})
+	require.Equal(t, wire.StatusAlteredValue, result.replies[0].Status)
+
+	retry := c.newPutRequest()
+	retry.Request, retry.Value, retry.IsRetry = write.Request, checkedValue, true
+	require.Equal(t, revision, c.callNode(c.leader, retry).(*wire.WriteReply).Revision)
+	c.RunFor(3 * time.Second)
+	for _, node := range append(c.followers, c.leader) {
+		version, err := node.service.findReplica(testShard).store.Get(testKey, revision)
+		require.NoError(t, err)
+		require.Equal(t, checkedValue, version.Value)
+		require.False(t, node.hasAlarm(cluster.AlarmAlteredValue, false))
+	}
+}
+
+func TestDestinationConfirmsNoCopyWithAnAlteredValue(t *testing.T) {
+	for expected, value := range map[wire.Status][]byte{wire.StatusOK: checkedValue, wire.StatusBusy: newAlteredValue()} {
+		c := startCluster(t)
+		for _, step := range []wire.MoveStep{wire.StepPrepare, wire.StepFence, wire.StepRelease} {
+			c.runMoveStep(step)
+		}
+		request := &wire.MoveRequest{Target: testTarget, Step: wire.StepReceive, Move: 2, Span: testSpan, Source: testShard + 1}
+		require.Equal(t, wire.StatusOK, c.callNode(c.leader, request).GetHeader().Status)
+		c.commitAlteredEntry(func(revision domain.Revision) command {
+			request.Step, request.Fence = wire.StepConfirm, revision
+			version := domain.KeyValue{Key: testKey, Value: value, CreateRevision: revision, ModRevision: revision, Version: 1}
+			return &importCommand{Move: 2, Progress: copyProgress{ChunkCount: 1, Through: revision}, Chunk: mvcc.Chunk{Versions: []domain.StoredVersion{{KeyValue: version}}}}
+		})
+		for range 2 {
+			require.Equal(t, expected, c.callNode(c.leader, request).GetHeader().Status)
+			c.RunFor(3 * time.Second)
+		}
+	}
+}
+
+func TestDisputedLeaderExportsNoKeys(t *testing.T) {
+	c := startCluster(t)
+	revision := c.putKey()
+	c.runMoveStep(wire.StepPrepare)
+	nodes, group := append(c.followers, c.leader), c.leader.service.findReplica(testShard).group
+	for _, expected := range []wire.Status{wire.StatusBusy, wire.StatusOK} {
+		isDisputed := expected == wire.StatusBusy
+		for index, node := range nodes {
+			value := []byte{0}
+			if isDisputed {
+				value[0] = byte(index)
+			}
+			require.NoError(t, node.service.findReplica(testShard).db.Set([]byte("\x00divergent"), value))
+		}
+		require.True(t, c.RunUntil(time.Minute, func() bool { return group.IsDisputed() == isDisputed }))
+		request := &exportRequest{Target: testTarget, Move: 1, Progress: copyProgress{Through: revision - 1}}
+		require.Equal(t, expected, c.callNode(c.leader, request).GetHeader().Status)
+	}
 }

@@ -185,10 +185,7 @@ func (w *Writer) addVersion(version *domain.StoredVersion, previous *latestVersi
 	if !version.IsLive() {
 		version.KeyValue = domain.KeyValue{Key: version.Key, ModRevision: version.ModRevision}
 	}
-	w.key = appendSuffix(appendPrefix(w.key[:0], tableVersions, version.Key), &version.KeyValue)
-	w.value = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(w.value[:0], version.Request.Session), version.Request.Number)
-	w.batch.Set(w.key, w.value, version.Value)
-
+	w.setVersionRecord(version)
 	w.countChange(&version.KeyValue, previous)
 	index, isPending := w.latest[version.Key]
 	if !isPending {
@@ -197,6 +194,15 @@ func (w *Writer) addVersion(version *domain.StoredVersion, previous *latestVersi
 	w.latest[version.Key] = len(w.pending)
 	w.pending = append(w.pending, pendingVersion{*version, index})
 }
+
+func (w *Writer) setVersionRecord(version *domain.StoredVersion) {
+	w.key = appendSuffix(appendPrefix(w.key[:0], tableVersions, version.Key), &version.KeyValue)
+	w.value = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(w.value[:0], version.Request.Session), version.Request.Number)
+	w.batch.Set(w.key, w.value, version.Value)
+}
+
+// RepairVersion replaces the altered value of a stored version with its original. It leaves the cache unchanged.
+func (w *Writer) RepairVersion(version *domain.StoredVersion) { w.setVersionRecord(version) }
 
 // FindRequest returns the change that request id made to key above since, this Writer's included.
 // A miss is conclusive only if since is at or above the compaction revision minus one.
