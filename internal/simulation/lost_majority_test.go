@@ -51,8 +51,12 @@ func runLossyWorkloads(t *testing.T, body func(*lossyWorkload, *eventloop.Task))
 }
 
 func runLossySeeds(t *testing.T, seedCount int, body func(*lossyWorkload, *eventloop.Task)) {
+	runLossySeedSequence(t, 1, 2, seedCount, body) // Even seeds may stay in the released format version.
+}
+
+func runLossySeedSequence(t *testing.T, firstSeed, seedStep, seedCount int, body func(*lossyWorkload, *eventloop.Task)) {
 	for index := range seedCount {
-		seed := uint64(2*index + 1) // Even seeds may stay in the released format version.
+		seed := uint64(firstSeed + index*seedStep)
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			selected := drawScenario(seed)

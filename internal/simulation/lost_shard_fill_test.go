@@ -25,15 +25,20 @@ func (s *simulation) createObjects(spans []keyspace.Span) (objects []domain.KeyV
 	return objects
 }
 
-// checkObjects reads spans with copies of request, and compares their keys and values with expected.
-func (w *lossyWorkload) checkObjects(task *eventloop.Task, request ingest.Request, spans []keyspace.Span, expected []domain.KeyValue) {
-	var actual []domain.KeyValue
+// readObjects reads spans with copies of request.
+func (w *lossyWorkload) readObjects(task *eventloop.Task, request ingest.Request, spans []keyspace.Span) (actual []domain.KeyValue) {
 	for _, request.Span = range spans {
 		for hasMore := true; hasMore; {
 			reply := w.requireDataCall(task, request)
 			actual, request.Span.Start, hasMore = append(actual, reply.KeyValues...), reply.NextKey, reply.NextKey != ""
 		}
 	}
+	return actual
+}
+
+// checkObjects compares the keys and values of readObjects with expected.
+func (w *lossyWorkload) checkObjects(task *eventloop.Task, request ingest.Request, spans []keyspace.Span, expected []domain.KeyValue) {
+	actual := w.readObjects(task, request, spans)
 	if !slices.EqualFunc(actual, expected, func(a, b domain.KeyValue) bool { return a.Key == b.Key && bytes.Equal(a.Value, b.Value) }) {
 		w.failTask(task, ruleRecovery, "operation %v returned %v, expected %v", request.Operation, actual, expected)
 	}
@@ -79,43 +84,54 @@ func (w *lossyWorkload) checkMoveRefusal(task *eventloop.Task, span keyspace.Spa
 	}
 }
 
-// A gateway is cut off in the middle of a Fill call. Another one finishes the recovery, with the objects or
-// without them, and clients delete the keys. The first gateway then reaches the shard before the catalog.
-func TestLateFillAfterALostMajorityIsRefused(t *testing.T) {
-	runLossyWorkloads(t, func(w *lossyWorkload, task *eventloop.Task) {
-		w.recordReplicatedRevisions(task)
-		shard, staleGateway := w.getState().FindShard(w.getState().Routing.FindRoute(drawElement(w.random, keys...)).Shard), w.listMachines(cluster.RoleGateway)[1]
-		members := w.listReplicaMachines(shard)
-		w.hasAllKeys = true
-		w.crashMachines(members[len(members)/2:]...)
-		task.Sleep(6 * time.Second) // The controller must not select the lost nodes.
-		spans := w.replaceShard(task, admin.RecoverShardRequest{Shard: shard.ID, IsEmpty: true, IsFilling: true}, nil, members[:1])
-		w.restartMachines(members[len(members)/2:]...)
-		w.isPaused = true
-		w.waitUntil(task, "all requests to end", w.isSettled)
-		w.hasAllKeys = false
+// checkLateFill cuts off a gateway in the middle of a Fill call. Another one finishes the recovery, with the objects or
+// without them, and clients apply mutation to the keys. The first gateway then reaches the shard before the catalog.
+func (w *lossyWorkload) checkLateFill(task *eventloop.Task, mutation wire.Mutation) {
+	w.recordReplicatedRevisions(task)
+	shard, staleGateway := w.getState().FindShard(w.getState().Routing.FindRoute(drawElement(w.random, keys...)).Shard), w.listMachines(cluster.RoleGateway)[1]
+	members := w.listReplicaMachines(shard)
+	w.hasAllKeys = true
+	w.crashMachines(members[len(members)/2:]...)
+	task.Sleep(6 * time.Second) // The controller must not select the lost nodes.
+	spans := w.replaceShard(task, admin.RecoverShardRequest{Shard: shard.ID, IsEmpty: true, IsFilling: true}, nil, members[:1])
+	w.restartMachines(members[len(members)/2:]...)
+	w.isPaused = true
+	w.waitUntil(task, "all requests to end", w.isSettled)
+	w.hasAllKeys = false
 
-		fill, undoPartition := ingest.Request{Operation: ingest.Fill, Shard: shard.ID, KeyValues: w.createObjects(spans)}, func() {}
-		w.triggers = append(w.triggers, new(trigger(func(from, _ domain.NodeID, message wire.Message) bool {
-			_, isWrite := message.(*wire.WriteRequest)
-			if isWrite && from == staleGateway.ID {
-				undoPartition = w.partitionMachines([]*machine{staleGateway}, excludeMachines(w.machines, staleGateway))
-			}
-			return isWrite && from == staleGateway.ID
-		})))
-		task.Loop.StartTask(func(task *eventloop.Task) { _, _ = w.sendDataCall(task, staleGateway.process, fill) })
-		task.Sleep(time.Second)
-		if w.drawChance(0.5) {
-			w.requireDataCall(task, fill)
+	fill, undoPartition := ingest.Request{Operation: ingest.Fill, Shard: shard.ID, KeyValues: w.createObjects(spans)}, func() {}
+	w.triggers = append(w.triggers, new(trigger(func(from, _ domain.NodeID, message wire.Message) bool {
+		_, isWrite := message.(*wire.WriteRequest)
+		if isWrite && from == staleGateway.ID {
+			undoPartition = w.partitionMachines([]*machine{staleGateway}, excludeMachines(w.machines, staleGateway))
 		}
-		w.requireDataCall(task, ingest.Request{Operation: ingest.FinishFill, Shard: shard.ID})
-		undoFreeze := w.freezeViews([]*machine{staleGateway})
-		w.requestKeysThrough(task, wire.MutationDelete, func() *process { return w.listMachines(cluster.RoleGateway)[0].process })
-		w.crashAtRandomSteps(task, w.listMachines(cluster.RoleStorage))
-		undoPartition()
-		task.Sleep(5 * time.Second)
-		undoFreeze()
-		w.checkObjects(task, ingest.Request{Operation: ingest.ReadFilled}, spans, nil)
-		w.requireRefusal(task, fill, "has no unfinished recovery")
-	})
+		return isWrite && from == staleGateway.ID
+	})))
+	task.Loop.StartTask(func(task *eventloop.Task) { _, _ = w.sendDataCall(task, staleGateway.process, fill) })
+	task.Sleep(time.Second)
+	if w.drawChance(0.5) {
+		w.requireDataCall(task, fill)
+	}
+	w.requireDataCall(task, ingest.Request{Operation: ingest.FinishFill, Shard: shard.ID})
+	undoFreeze := w.freezeViews([]*machine{staleGateway})
+	w.requestKeysThrough(task, mutation, func() *process { return w.listMachines(cluster.RoleGateway)[0].process })
+	var expected []domain.KeyValue
+	if mutation == wire.MutationPut {
+		expected = w.readObjects(task, ingest.Request{Operation: ingest.ReadFilled}, spans)
+	}
+	w.crashAtRandomSteps(task, w.listMachines(cluster.RoleStorage))
+	undoPartition()
+	task.Sleep(5 * time.Second)
+	undoFreeze()
+	w.checkObjects(task, ingest.Request{Operation: ingest.ReadFilled}, spans, expected)
+	w.requireRefusal(task, fill, "has no unfinished recovery")
+}
+
+func TestLateFillAfterALostMajorityIsRefused(t *testing.T) {
+	runLossyWorkloads(t, func(w *lossyWorkload, task *eventloop.Task) { w.checkLateFill(task, wire.MutationDelete) })
+}
+
+// limitVersion keeps these seeds in the released format version, whose shards cannot seal a fill.
+func TestLateFillAfterALostMajorityReplacesNoValueInTheReleasedFormat(t *testing.T) {
+	runLossySeedSequence(t, 2, 8, *recoverySeedCount, func(w *lossyWorkload, task *eventloop.Task) { w.checkLateFill(task, wire.MutationPut) })
 }
