@@ -72,6 +72,24 @@ func TestPartialRestoreWritesOnlySelectedAbsentKeys(t *testing.T) {
 	require.Equal(t, expected, actual)
 }
 
+// After `kubectl delete --cascade=foreground`, the owner stays until the garbage collector has deleted its dependents.
+func TestUndoFailsWhileADeletionIsUnfinished(t *testing.T) {
+	t.Parallel()
+	const ownerKey, dependentKey = "/registry/replicasets/shop/web", "/registry/pods/shop/web-1"
+	cluster, path := harness.StartCluster(t, harness.ClusterOptions{}), filepath.Join(t.TempDir(), "test.backup")
+	client := harness.NewClient(t, cluster.Endpoints)
+	putValue(t, client, ownerKey, `{"metadata":{"uid":"1"}}`)
+	putValue(t, client, dependentKey, `{"metadata":{"uid":"2","ownerReferences":[{"uid":"1"}]}}`)
+	cluster.RequireSubcommand(t, "backup", path)
+	putValue(t, client, ownerKey, `{"metadata":{"uid":"1","deletionTimestamp":"2027-01-01T00:00:00Z","finalizers":["foregroundDeletion"]}}`)
+	_, err := client.Delete(harness.NewContext(t), dependentKey)
+	require.NoError(t, err)
+
+	requireFailure(t, cluster, "1 objects, listed as terminating", "restore", path, "--namespace=shop")
+	requireFailure(t, cluster, "will delete 1 restored objects", "restore", path, "--prefix="+dependentKey)
+	require.Contains(t, cluster.RequireSubcommand(t, "restore", path, "--namespace=shop", "--overwrite"), "1 overwritten")
+}
+
 // waitForDatedState returns a value of `kshard backup --time` that selects at least revision.
 func waitForDatedState(t *testing.T, cluster *harness.Cluster, revision int64) (pastTime string) {
 	path := filepath.Join(t.TempDir(), "probe.backup")

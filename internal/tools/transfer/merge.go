@@ -31,6 +31,8 @@ const (
 	ActionOverwrite Action = "overwrite" // has another value, and MergeOptions.Overwrites is set
 	// ActionConflict replaces a write of a Service whose node port or cluster IP another Service holds.
 	ActionConflict Action = "conflict"
+	// ActionTerminating replaces ActionKeep for an object whose deletion began after the backup, and is unfinished.
+	ActionTerminating Action = "terminating"
 	// ActionOrphan is reported in addition, for an object whose owners are all absent.
 	ActionOrphan Action = "orphan"
 )
@@ -101,7 +103,10 @@ func (m *merger) checkCompleteness(ctx context.Context) error {
 		return err
 	}
 	if lostOwnerCount > 0 {
-		err = fmt.Errorf("the garbage collector will delete %d restored objects, listed as orphan, because their owners are absent or have another UID. Restore the owners too, or remove the ownerReferences, before you start kube-controller-manager", lostOwnerCount)
+		err = fmt.Errorf("the garbage collector will delete %d restored objects, listed as orphan, because their owners are absent, are being deleted or have another UID. Restore the owners too, or remove the ownerReferences, before you start kube-controller-manager", lostOwnerCount)
+	}
+	if count := m.counts[ActionTerminating]; count > 0 {
+		err = errors.Join(err, fmt.Errorf("%d objects, listed as terminating, were not restored, because Kubernetes is still deleting them. Restore their keys with --prefix and --overwrite, or repeat the command once they are gone", count))
 	}
 	if count := m.counts[ActionConflict]; count > 0 {
 		err = errors.Join(err, fmt.Errorf("all objects were restored except %d Services, listed as conflict. Release their node ports and cluster IPs and repeat the command, or create them again with kubectl", count))
@@ -158,12 +163,19 @@ func (m *merger) mergeObject(ctx context.Context, object *domain.KeyValue, lease
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.recordAction(object.Key, action)
-	m.graph.addOwner(metadata.UID)
+	m.addOwner(metadata)
 	if action != ActionKeep && action != ActionConflict && object.Deadline == 0 && !metadata.HasDeletionTimestamp {
 		m.graph.addDependent(object.Key, metadata)
 		m.expected = append(m.expected, expectedObject{object.Key, result.ModRevision})
 	}
 	return nil
+}
+
+// addOwner ignores an object that is being deleted, because its dependents will follow.
+func (m *merger) addOwner(metadata kubeobject.Metadata) {
+	if !metadata.HasDeletionTimestamp {
+		m.graph.addOwner(metadata.UID)
+	}
 }
 
 func (m *merger) recordAction(key string, action Action) {
@@ -204,6 +216,9 @@ func (m *merger) selectAction(object, current *domain.KeyValue) Action {
 	case current.IsLive() && bytes.Equal(current.Value, object.Value):
 		return ActionIdentical
 	case current.IsLive() && !m.Overwrites:
+		if kubeobject.ParseMetadata(current.Value).HasDeletionTimestamp && !kubeobject.ParseMetadata(object.Value).HasDeletionTimestamp {
+			return ActionTerminating
+		}
 		return ActionKeep
 	case m.hasAllocationConflict(object):
 		return ActionConflict

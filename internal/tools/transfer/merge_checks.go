@@ -86,7 +86,7 @@ func (m *merger) hasAllocationConflict(object *domain.KeyValue) (hasConflict boo
 }
 
 // reportOrphans reports the merged objects whose owners are all absent. lostOwnerCount omits those whose
-// owners the backup lacks too, which the garbage collector was about to delete.
+// owners are absent or terminating in the backup too, which the garbage collector was about to delete.
 func (m *merger) reportOrphans(ctx context.Context) (lostOwnerCount int, err error) {
 	unresolved, saved := map[uidHash]bool{}, map[uidHash]bool{}
 	for _, orphan := range m.graph.listOrphans() {
@@ -100,13 +100,14 @@ func (m *merger) reportOrphans(ctx context.Context) (lostOwnerCount int, err err
 	// An owner reference has no key, so the file supplies the keys of the owners outside the selection.
 	_, err = visitPages(ctx, m.file.readPages(), 1, m.reporter, "checking owners", func(ctx context.Context, page []domain.KeyValue) error {
 		for _, object := range page {
-			if uid := hashUID(kubeobject.ParseMetadata(object.Value).UID); unresolved[uid] {
+			metadata := kubeobject.ParseMetadata(object.Value)
+			if uid := hashUID(metadata.UID); unresolved[uid] {
 				current, err := m.cluster.client.getObject(ctx, object.Key)
 				if err != nil {
 					return err
 				}
-				saved[uid] = true
-				m.graph.addOwner(kubeobject.ParseMetadata(current.Value).UID)
+				saved[uid] = !metadata.HasDeletionTimestamp
+				m.addOwner(kubeobject.ParseMetadata(current.Value))
 			}
 		}
 		return nil
