@@ -32,11 +32,6 @@ func (v valueVerifier) verifyVersion(version *domain.KeyValue) bool {
 	return false
 }
 
-func (v valueVerifier) verifyEvent(event *domain.Event) bool {
-	isCurrentIntact := v.verifyVersion(&event.Current)
-	return v.verifyVersion(&event.Previous) && isCurrentIntact
-}
-
 func (v valueVerifier) verifyStoredVersions(versions []domain.StoredVersion) bool {
 	return verifyAll(versions, func(version *domain.StoredVersion) bool { return v.verifyVersion(&version.KeyValue) })
 }
@@ -59,15 +54,10 @@ func (v valueVerifier) verifyAppliedWrite(writer *mvcc.Writer, write *wire.Write
 func (v valueVerifier) hasAlteredRecords() bool { return v.repairer != nil && v.repairer.HasRecords() }
 
 func (v valueVerifier) verifyReply(reply wire.ShardReply) bool {
-	switch reply := reply.(type) {
-	case *wire.ScanReply:
-		return verifyAll(reply.KeyValues, v.verifyVersion)
-	case *wire.ChangesReply:
-		return verifyAll(reply.Events, v.verifyEvent)
-	case *exportReply:
-		return v.verifyStoredVersions(reply.Chunk.Versions)
+	if export, isExport := reply.(*exportReply); isExport {
+		return v.verifyStoredVersions(export.Chunk.Versions)
 	}
-	return true
+	return wire.VerifyVersions(reply, v.verifyVersion)
 }
 
 // verifyAll continues after a failure, so that one refusal starts the repair of all altered items.

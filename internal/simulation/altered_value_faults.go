@@ -42,15 +42,10 @@ func alterValue(data []byte) bool {
 	return offset >= len(header) && data[offset-len(header)] == header[0] && copy(data[offset:], alteredText) > 0
 }
 
-// injectAlteredMessages alters values on their way to a storage node: in writes, moves, snapshots and repairs.
+// injectAlteredMessages alters values in writes, replies, feeds, moves, snapshots and repairs.
 func (s *simulation) injectAlteredMessages(task *eventloop.Task) (hasAltered bool) {
 	s.world.AlterMessage = func(message wire.Message, data []byte) {
-		switch message.(type) {
-		case *wire.ReadReply, *wire.CopyReply, *wire.WriteReply, *wire.ScanReply, *wire.ChangesReply, *wire.FeedUpdate:
-			// The front end verifies these, and is not simulated.
-		default:
-			hasAltered = (message.GetKind() != raftMessageKind && s.drawChance(0.3) && alterValue(data)) || hasAltered
-		}
+		hasAltered = (message.GetKind() != raftMessageKind && s.drawChance(0.3) && alterValue(data)) || hasAltered
 	}
 	s.waitDuringFault(task)
 	s.world.AlterMessage = nil

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"hash/crc32"
 	"unsafe"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
 )
 
 // ErrAltered reports a stored value that differs from what a gateway encoded for its key.
@@ -26,6 +28,9 @@ func IsIntact(key string, stored []byte) bool {
 	return len(stored) == 0 || stored[0] == codecRaw || stored[0] == codecSnappy ||
 		(len(stored) >= checkedHeaderSize && binary.LittleEndian.Uint32(stored[1:]) == computeChecksum(key, stored))
 }
+
+// IsVersionIntact is IsIntact for the key and the value of version.
+func IsVersionIntact(version *domain.KeyValue) bool { return IsIntact(version.Key, version.Value) }
 
 // AppendVerified is AppendDecoded for a value that leaves the store. It returns ErrAltered unless IsIntact.
 func AppendVerified(buffer []byte, key string, stored []byte) ([]byte, error) {

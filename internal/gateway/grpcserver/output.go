@@ -2,6 +2,7 @@ package grpcserver
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -10,6 +11,8 @@ import (
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/rovana-cloud/kshard/internal/base/payload"
 )
 
 const (
@@ -227,5 +230,9 @@ func (s *Stream) appendStatus(buffer []byte, err error) []byte {
 // appendFailure ends a call whose response cannot be encoded.
 func (s *Stream) appendFailure(buffer []byte, err error) []byte {
 	s.connection.worker.options.Logger.Error("cannot encode a response", "error", err)
-	return s.appendStatus(buffer, status.Errorf(codes.Internal, "cannot encode the response: %v", err))
+	code := codes.Internal
+	if errors.Is(err, payload.ErrAltered) {
+		code = codes.Unavailable // Only this copy is altered, so the client should repeat the call.
+	}
+	return s.appendStatus(buffer, status.Errorf(code, "cannot encode the response: %v", err))
 }

@@ -9,6 +9,8 @@ import (
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/rovana-cloud/kshard/internal/base/payload"
 )
 
 // splittablePattern is a patternMessage as a SplittableMessage.
@@ -47,4 +49,16 @@ func TestSplittableMessageObeysAWindowBelowItsPrefix(t *testing.T) {
 	assert.Equal(t, 3, client.countDataUntilPing())
 	require.NoError(t, client.WriteWindowUpdate(1, 1000))
 	assert.Equal(t, messagePrefixSize+100-3, client.countDataUntilPing())
+}
+
+type alteredMessage struct{ RawMessage }
+
+func (alteredMessage) AppendTo(buffer []byte) ([]byte, error) { return buffer, payload.ErrAltered }
+
+func TestResponseWithAnAlteredValueIsUnavailable(t *testing.T) {
+	f := startFixture(t, Options{})
+	clientStream, stream := f.holdCall(f.ctx, t, f.newClient(t))
+	stream.Finish(alteredMessage{RawMessage("value")}, nil)
+	f.server.Flush()
+	assert.Equal(t, codes.Unavailable, status.Code(clientStream.RecvMsg(new([]byte))))
 }

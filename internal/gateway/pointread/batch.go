@@ -5,6 +5,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/payload"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/sequencer"
 )
@@ -132,7 +133,7 @@ func (b *batch) handleReply(node domain.NodeID, reply *wire.CopyReply) {
 			continue
 		}
 		switch open := &b.reads[answer.Index]; {
-		case answer.Outcome != wire.CopyOK:
+		case answer.Outcome != wire.CopyOK, !payload.IsIntact(open.key, answer.KeyValue.Value):
 			if answer.Outcome == wire.CopyRefused {
 				b.reader.sources.recordRefusal(open.shard, node)
 			}

@@ -25,6 +25,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/net/shardclient"
 )
 
 // maintenanceInterval is the period of feed timeouts and buffer trimming.
@@ -151,6 +152,7 @@ func NewHub(loop *eventloop.Loop, view *cluster.View, shards ShardClient, revisi
 	h.catchUp.initialize(h)
 	h.scheduleMerge = loop.NewTrigger(h.mergeChangedTopics)
 	eventloop.Handle(loop, func(caller eventloop.Caller, update *wire.FeedUpdate) {
+		shardclient.RefuseAlteredReply(loop, caller.Node, update)
 		switch f := h.feedsByID[update.Feed]; {
 		case f == nil:
 		case f.id == update.Feed && f.node == caller.Node:

@@ -77,6 +77,7 @@ func (s *shardState) observeResult(node domain.NodeID, message wire.Message, err
 	if len(s.client.suspects) > 0 {
 		delete(s.client.suspects, node)
 	}
+	RefuseAlteredReply(s.client.loop, node, reply)
 	header := reply.GetHeader()
 	switch {
 	case header.Leader != 0 && (header.Term > s.term || header.Term == s.term && s.leader == 0 && header.Leader == node):

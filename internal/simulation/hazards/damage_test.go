@@ -29,6 +29,9 @@ func init() {
 		{name: "altered-write-is-committed", fault: "altered messages", substitutions: []substitution{
 			plantTrue("replica/value_verifier.go", "l.verifyReceivedValue(pending.write.Key, pending.write.Value)"),
 		}},
+		{name: "altered-reply-is-accepted", fault: "altered messages", substitutions: []substitution{
+			plantTrue("net/shardclient/verification.go", "wire.VerifyVersions(reply, payload.IsVersionIntact)"),
+		}},
 		{name: "altered-move-chunk-is-committed", fault: "altered messages", substitutions: []substitution{
 			plantFalse("replica/leader.go", "l.hasAlteredVersion(body)"),
 		}},

@@ -1,0 +1,28 @@
+package wire
+
+import "github.com/rovana-cloud/kshard/internal/base/domain"
+
+// VerifyVersions reports whether verify accepts each version in reply. It continues after a failure.
+func VerifyVersions(reply Message, verify func(*domain.KeyValue) bool) bool {
+	var events []domain.Event
+	isIntact := true
+	switch reply := reply.(type) {
+	case *ReadReply:
+		return verify(&reply.KeyValue)
+	case *WriteReply:
+		return verify(&reply.Previous)
+	case *ScanReply:
+		for index := range reply.KeyValues {
+			isIntact = verify(&reply.KeyValues[index]) && isIntact
+		}
+	case *ChangesReply:
+		events = reply.Events
+	case *FeedUpdate:
+		events = reply.Events
+	}
+	for index := range events {
+		isIntact = verify(&events[index].Current) && isIntact
+		isIntact = verify(&events[index].Previous) && isIntact
+	}
+	return isIntact
+}
