@@ -9,8 +9,7 @@ import (
 type Balancer struct {
 	// MonitorInterval is the period in which the controller probes all shards and collects their usage.
 	MonitorInterval time.Duration
-	// TrafficFactor multiplies measured request rates before the balancer compares them with the
-	// capacity of a shard.
+	// TrafficFactor multiplies measured request rates and the utilization of each log.
 	TrafficFactor int64
 }
 

@@ -178,6 +178,8 @@ type Report struct {
 	ForeignKeyPrefix string
 	// StartID is a random number that changes with each start of the node. The client sets it.
 	StartID uint64
+	// CPUPercent is the recent CPU time of the process, relative to that of the cores that it may use.
+	CPUPercent int64
 }
 
 // Code implements codec.Coder.
@@ -196,6 +198,7 @@ func (m *Report) Code(c *codec.Codec) {
 	}
 	if c.HasVersion(codec.Version4) {
 		codec.CodeInt(c, &m.StartID)
+		codec.CodeInt(c, &m.CPUPercent)
 	}
 }
 

@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -17,10 +16,6 @@ const (
 	// probeTimeout is short, because `kshard status` waits this long if a shard is down.
 	probeTimeout = 750 * time.Millisecond
 	usageTimeout = 2 * time.Second
-	// historyRoundCount is the number of monitoring rounds that the load profile averages.
-	historyRoundCount = 6
-	// maxRoundSampleCount bounds the request samples that one round keeps for all shards together.
-	maxRoundSampleCount = 32768
 	// A shard that failed a move takes part in no other for a delay that doubles between these.
 	minFailureBackoff = time.Second
 	maxFailureBackoff = 30 * time.Second
@@ -45,6 +40,7 @@ type shardObservation struct {
 	// usage is the last reply, whose traffic is that of the last complete window.
 	usage    wire.UsageReply
 	hasUsage bool
+	logUsage balancer.Usage
 	// exemptionEnd is the time until which the balancer leaves a new shard to the operator.
 	exemptionEnd time.Duration
 
@@ -124,20 +120,6 @@ func (m *groupMonitor) monitorShards(task *eventloop.Task) {
 	}
 }
 
-// usageHistory holds the measurements that the balancer plans from.
-type usageHistory struct {
-	// rounds holds the traffic of the last historyRoundCount rounds, oldest first.
-	rounds  [][]balancer.Point
-	profile balancer.Profile
-	// earlierProfiles preceded profile, one for each older element of rounds.
-	earlierProfiles []balancer.Profile
-	// utilization is the moving average of balancer.Input.Utilization.
-	utilization float64
-}
-
-// isComplete reports whether the profile covers enough time to balance by.
-func (h *usageHistory) isComplete() bool { return len(h.rounds) == historyRoundCount }
-
 func (m *groupMonitor) refreshUsage(task *eventloop.Task, shard domain.ShardID) {
 	observation := m.observeShard(shard)
 	if !observation.hasLeader() {
@@ -148,79 +130,8 @@ func (m *groupMonitor) refreshUsage(task *eventloop.Task, shard domain.ShardID) 
 	if reply, ok := m.Shards.CallLeader(task, request, usageTimeout).(*wire.UsageReply); ok && reply.Status == wire.StatusOK {
 		if previous := observation.usage; reply.Window == 0 { // The leader is new.
 			reply.Window, reply.ReadCount, reply.WriteCount, reply.Samples = previous.Window, previous.ReadCount, previous.WriteCount, previous.Samples
+			reply.ApplyDuration = previous.ApplyDuration
 		}
 		observation.usage, observation.hasUsage = *reply, true
 	}
-}
-
-func (m *groupMonitor) collectUsage(task *eventloop.Task, shards []cluster.Shard) {
-	runInParallel(task, shards, usageTimeout, func(task *eventloop.Task, shard cluster.Shard) { m.refreshUsage(task, shard.ID) })
-	var usages []wire.UsageReply
-	for _, shard := range shards {
-		usage := m.observeShard(shard.ID).usage
-		usage.ReadCount *= m.loop.Tuning.Balancer.TrafficFactor
-		usage.WriteCount *= m.loop.Tuning.Balancer.TrafficFactor
-		usage.ApplyDuration *= time.Duration(m.loop.Tuning.Balancer.TrafficFactor)
-		usages = append(usages, usage)
-	}
-	history := m.usage
-	task.RunInBackground(func() { history = history.addRound(usages) })
-	m.usage = history
-}
-
-// addRound returns the history with the usage of every shard as its newest round.
-func (h usageHistory) addRound(usages []wire.UsageReply) usageHistory {
-	var traffic, points []balancer.Point
-	utilization := 0.0
-	for _, usage := range usages {
-		utilization += float64(usage.ApplyDuration) / float64(max(usage.Window, 1))
-		traffic = append(traffic, convertSamples(usage, maxRoundSampleCount/len(usages))...)
-		points = append(points, convertBlocks(usage.Blocks)...)
-	}
-	rounds := append(slices.Clone(h.rounds[max(len(h.rounds)+1-historyRoundCount, 0):]), traffic)
-	for index, round := range rounds {
-		for _, point := range round {
-			for dimension := range point.Load {
-				point.Load[dimension] /= float64(len(rounds))
-			}
-			if index >= len(rounds)/2 {
-				point.Load[balancer.RecentRequests] = point.Load[balancer.Requests]
-			}
-			points = append(points, point)
-		}
-	}
-	profiles := append(slices.Clone(h.earlierProfiles), h.profile)
-	return usageHistory{
-		rounds: rounds, profile: balancer.NewProfile(points), earlierProfiles: profiles[len(profiles)+1-len(rounds):],
-		utilization: h.utilization + (utilization-h.utilization)/float64(len(rounds)),
-	}
-}
-
-// convertSamples returns about maxCount points at most, which sum to the shard's traffic per second.
-func convertSamples(usage wire.UsageReply, maxCount int) []balancer.Point {
-	if usage.Window <= 0 || len(usage.Samples) == 0 {
-		return nil
-	}
-	stride := cmp.Or(len(usage.Samples)/max(maxCount, 1), 1)
-	pointCount := (len(usage.Samples) + stride - 1) / stride
-	rate := float64(usage.ReadCount+usage.WriteCount) / usage.Window.Seconds() / float64(pointCount)
-	points := make([]balancer.Point, pointCount)
-	for index := range points {
-		sample := usage.Samples[index*stride]
-		points[index] = balancer.Point{Key: sample.Key, Load: balancer.Load{balancer.Requests: rate, balancer.FeedBytes: rate * float64(sample.FeedBytes)}}
-		if sample.IsWrite {
-			points[index].Load[balancer.Writes] = rate
-		}
-	}
-	return points
-}
-
-func convertBlocks(blocks []wire.Block) (points []balancer.Point) {
-	for _, block := range blocks {
-		if block.KeyCount > 0 {
-			load := balancer.Load{balancer.StoredBytes: float64(block.ByteCount), balancer.Keys: float64(block.KeyCount)}
-			points = append(points, balancer.Point{Key: block.Start, Load: load})
-		}
-	}
-	return points
 }

@@ -13,8 +13,8 @@ import (
 const (
 	// recentMoveLifetime is how long the balancer refrains from reversing a move.
 	recentMoveLifetime = 5 * time.Minute
-	// rebalancingDuration is how long after a move the balancer keeps its tighter limits.
-	rebalancingDuration = 10 * time.Second
+	// settlingRoundCount is the number of monitoring rounds after a move until the measurements show its effect.
+	settlingRoundCount = 3
 	// stuckMoveAge is the time without progress, besides the throttle's delay, after which a move is a problem.
 	stuckMoveAge = 5 * time.Second
 )
@@ -28,14 +28,16 @@ type recentMove struct {
 }
 
 // listRecentMoves forgets old moves and returns the others.
-func (c *moveController) listRecentMoves() (moves []balancer.Move, isRebalancing bool) {
+func (c *moveController) listRecentMoves() (moves, settlingMoves []balancer.Move) {
 	now := c.loop.GetTime()
 	c.recentMoves = slices.DeleteFunc(c.recentMoves, func(move recentMove) bool { return now-move.fenceTime > recentMoveLifetime })
 	for _, move := range c.recentMoves {
 		moves = append(moves, convertMove(move.Move))
-		isRebalancing = now-move.fenceTime < rebalancingDuration
+		if now-move.fenceTime < settlingRoundCount*c.loop.Tuning.Balancer.MonitorInterval {
+			settlingMoves = append(settlingMoves, convertMove(move.Move))
+		}
 	}
-	return moves, isRebalancing
+	return moves, settlingMoves
 }
 
 func convertMove(move cluster.Move) balancer.Move {

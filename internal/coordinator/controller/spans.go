@@ -18,7 +18,7 @@ const minPlanInterval = 10 * time.Millisecond
 type spanController struct {
 	observer
 	moves interface {
-		listRecentMoves() (moves []balancer.Move, isRebalancing bool)
+		listRecentMoves() (moves, settlingMoves []balancer.Move)
 	}
 	// planLock is held from reading the rules until the resulting commands have executed, so that
 	// no move starts from rules that an operator has just replaced.
@@ -55,10 +55,11 @@ func (c *spanController) startPlannedMoves(task *eventloop.Task) {
 	state, now := c.View.GetState(), c.loop.GetTime()
 	input := balancer.Input{
 		Layout: state.GetLayout(), Routing: state.Routing, Rules: convertRules(state.Rules), Profile: c.groups.usage.profile,
-		EarlierProfiles: c.groups.usage.earlierProfiles, Utilization: c.groups.usage.utilization, SpareBytes: c.listSpareBytes(state),
-		IsBalancing: state.Settings.IsBalancerEnabled && c.groups.usage.isComplete(),
+		PreviousProfile: c.groups.usage.earlierProfiles[0], EarlierProfile: c.groups.usage.earlierProfiles[balancer.SustainedRoundCount-1],
+		NodeUsages: c.groups.usage.nodeUsages, SpareBytes: c.listSpareBytes(state),
+		IsBalancing: state.Settings.IsBalancerEnabled && len(c.groups.usage.rounds) > 1,
 	}
-	input.RecentMoves, input.IsRebalancing = c.moves.listRecentMoves()
+	input.RecentMoves, input.SettlingMoves = c.moves.listRecentMoves()
 	isAwaited := c.findAwaitedShards(state)
 	for _, shard := range listDataShards(state) {
 		observation := c.groups.observeShard(shard.ID)
@@ -68,7 +69,7 @@ func (c *spanController) startPlannedMoves(task *eventloop.Task) {
 		}
 		input.Shards = append(input.Shards, balancer.Shard{
 			ID: shard.ID, Nodes: nodes, IsAvailable: observation.hasLeader(), IsDraining: shard.IsDraining, IsNearFull: observation.usage.IsNearFull,
-			IsLowOnSpace: c.nodes.isLowOnSpace(state, shard), DiskBytes: float64(observation.usage.DiskBytes),
+			IsLowOnSpace: c.nodes.isLowOnSpace(state, shard), DiskBytes: float64(observation.usage.DiskBytes), Log: observation.logUsage,
 			IsBusy:   state.FindActiveMove(shard.ID) != nil || observation.isBackingOff(now),
 			IsExempt: isAwaited[shard.ID] || now < observation.exemptionEnd,
 		})

@@ -45,6 +45,8 @@ type Options struct {
 	// ProcessID and Command are reported by `kshard status`.
 	ProcessID int
 	Command   []string
+	// GetCPUPercent, if set, returns catalog.Report.CPUPercent.
+	GetCPUPercent func() int64
 
 	// BlockCacheBytes and ValueCacheBytes are shared by the node's replicas.
 	BlockCacheBytes, ValueCacheBytes int64
@@ -164,6 +166,9 @@ func (n *Node) createReport() catalog.Report {
 		report.IsLowOnSpace, report.IsNearFull = n.Host.IsLowOnSpace(), n.Host.IsNearFull()
 		report.SpareBytes, report.Latencies = n.Host.GetSpareBytes(), n.meter.GetSample()
 		report.Alarms = n.Host.ListAlarms()
+	}
+	if n.options.GetCPUPercent != nil {
+		report.CPUPercent = n.options.GetCPUPercent()
 	}
 	return report
 }

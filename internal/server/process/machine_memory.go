@@ -16,37 +16,37 @@ const assumedMachineMemory = 4 << 30
 func GetDefaultMemoryLimit() int64 { return detectMemory(os.DirFS("/")) / 4 * 3 }
 
 func detectMemory(root fs.FS) int64 {
-	scanFile := func(name, format string, target any) bool {
-		data, _ := fs.ReadFile(root, name) // A missing file fails the scan.
-		_, err := fmt.Sscanf(string(data), format, target)
-		return err == nil
-	}
 	size := int64(assumedMachineMemory)
-	if scanFile("proc/meminfo", "MemTotal: %d kB", &size) {
+	if scanFile(root, "proc/meminfo", "MemTotal: %d kB", &size) {
 		size <<= 10
 	}
-	limitFiles := []string{"sys/fs/cgroup/memory/memory.limit_in_bytes", "sys/fs/cgroup/memory.max"}
-	groups, _ := fs.ReadFile(root, "proc/self/cgroup")
-	for line := range strings.Lines(string(groups)) {
-		_, membership, _ := strings.Cut(strings.TrimSpace(line), ":")
-		group, isUnified := strings.CutPrefix(membership, ":/")
-		mountPoint, limitName := "sys/fs/cgroup", "memory.max"
-		if !isUnified {
-			var isMemory bool
-			if group, isMemory = strings.CutPrefix(membership, "memory:/"); !isMemory {
-				continue
-			}
-			mountPoint, limitName = "sys/fs/cgroup/memory", "memory.limit_in_bytes"
-		}
-		for ; group != "" && group != "." && group != "/"; group = path.Dir(group) {
-			limitFiles = append(limitFiles, path.Join(mountPoint, group, limitName))
-		}
-	}
-	for _, name := range limitFiles {
+	for _, name := range append(listControlGroupFiles(root, "", "memory.max"), listControlGroupFiles(root, "memory", "memory.limit_in_bytes")...) {
 		var limit int64
-		if scanFile(name, "%d", &limit) {
+		if scanFile(root, name, "%d", &limit) {
 			size = min(size, limit)
 		}
 	}
 	return size
+}
+
+func scanFile(root fs.FS, name, format string, targets ...any) bool {
+	data, _ := fs.ReadFile(root, name) // A missing file fails the scan.
+	_, err := fmt.Sscanf(string(data), format, targets...)
+	return err == nil
+}
+
+// listControlGroupFiles returns the path of fileName in the process's control group and in each of its
+// ancestors. An empty controller selects the unified hierarchy.
+func listControlGroupFiles(root fs.FS, controller, fileName string) []string {
+	mountPoint := path.Join("sys/fs/cgroup", controller)
+	names := []string{path.Join(mountPoint, fileName)}
+	groups, _ := fs.ReadFile(root, "proc/self/cgroup")
+	for line := range strings.Lines(string(groups)) {
+		_, membership, _ := strings.Cut(strings.TrimSpace(line), ":")
+		group, isMember := strings.CutPrefix(membership, controller+":/")
+		for ; isMember && group != "" && group != "." && group != "/"; group = path.Dir(group) {
+			names = append(names, path.Join(mountPoint, group, fileName))
+		}
+	}
+	return names
 }

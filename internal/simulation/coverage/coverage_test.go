@@ -41,7 +41,7 @@ var requiredFunctions = map[string]string{
 	"admission queue of point requests": "shardclient.pushOperation",
 	"backlog of point requests":         "flowcontrol.GetNewestOfFlow",
 	"feed shedding":                     "replica.selectFeedToShed",
-	"balancing of spans":                "balancer.scoreMove",
+	"balancing of spans":                "balancer.visitPieces",
 	"replica moves":                     "controller.startReplicaMove",
 	"evacuation of slow nodes":          "placement.PlanEvacuation",
 	"updates in the disk reserve":       "replica.enqueueUnlessGrowing",

@@ -1,11 +1,13 @@
 // Package balancer decides which spans move between shards. It is pure: the same Input always
 // yields the same moves.
 //
-// A plan has five stages, in order of priority. Enforcement moves spans that violate a placement
-// rule or sit on a draining shard. Redirection passes a bulk load on to the next shard. Shedding
-// relieves shards that are low on disk space, and balancing those with more than their share of the
-// load. Merging returns emptied parts of a type to their neighbours. A shard takes part in at most
-// one move at a time.
+// Even shards are not a goal: keys move only for a rule or for a measured limit. A plan has five stages,
+// in order of priority. Enforcement moves spans that violate a placement rule or sit on a draining shard.
+// Redirection passes a bulk load on to emptier nodes. Shedding relieves shards that are low on disk
+// space. Relief takes load from a node or a log that is near its limit. Merging returns emptied parts of
+// a type to their neighbours. A shard takes part in at most one move at a time.
+//
+// The package owns no state, so any goroutine may call it.
 package balancer
 
 import (
@@ -32,6 +34,8 @@ type Shard struct {
 	IsNearFull, IsLowOnSpace bool
 	// DiskBytes is the size of one replica, history included.
 	DiskBytes float64
+	// Log is the fraction of the time in which the leader applies its log, which is serial work.
+	Log Usage
 }
 
 // Move transfers Span, which Source owns, to Destination.
@@ -43,10 +47,10 @@ type Move struct {
 	Reason string
 }
 
-// optionalPrefix starts the Reason of the moves of balancing and merging.
+// optionalPrefix starts the Reason of the moves of all stages after enforcement.
 const optionalPrefix = "balancer: "
 
-// IsOptional reports whether the move came from balancing or merging rather than enforcement.
+// IsOptional reports whether the move came from a stage after enforcement.
 func (m Move) IsOptional() bool { return strings.HasPrefix(m.Reason, optionalPrefix) }
 
 // Input is everything that a plan depends on.
@@ -57,11 +61,9 @@ type Input struct {
 	Shards  []Shard
 	Rules   Rules
 	Profile Profile
-	// EarlierProfiles are those of the preceding measurements, oldest first.
-	EarlierProfiles []Profile
-	// Utilization is the fraction of the time in which a shard applies its log, summed over the shards.
-	// Moves change it little, and at 1 a single shard could not carry the cluster's load.
-	Utilization float64
+	// PreviousProfile is one monitoring round older than Profile, and EarlierProfile SustainedRoundCount rounds.
+	PreviousProfile, EarlierProfile Profile
+	NodeUsages                      map[domain.NodeID]NodeUsage
 	// SpareBytes is what each node's disk can take before it is low on space. Unknown values are absent.
 	SpareBytes map[domain.NodeID]float64
 	// ActiveMoves are under way.
@@ -69,10 +71,10 @@ type Input struct {
 	// RecentMoves finished within the last few minutes. Balancing does not reverse them, and
 	// merging leaves their spans alone.
 	RecentMoves []Move
+	// SettlingMoves are the RecentMoves whose effect the usages do not show yet.
+	SettlingMoves []Move
 	// IsBalancing enables all stages after enforcement.
 	IsBalancing bool
-	// IsRebalancing reports that a move finished within the last seconds. It tightens the limits.
-	IsRebalancing bool
 }
 
 // planner holds the state of one call to Plan.
@@ -81,25 +83,22 @@ type planner struct {
 	// segments are the routes, joined and then cut at every rule's bounds, so that the same rules
 	// apply to all keys of a segment.
 	segments []keyspace.Route
-	reserved map[domain.ShardID]bool
-	loads    map[domain.ShardID]Load
+	// separatedSegments are also cut at the bounds of separateSpans.
+	separatedSegments []keyspace.Route
+	separateSpans     []keyspace.Span
+	ownedTypes        map[domain.ShardID]typeSet
+	reserved          map[domain.ShardID]bool
+	loads             map[domain.ShardID]Load
 	// isFree marks the available shards that are in no active or planned move.
-	isFree          map[domain.ShardID]bool
-	shards          map[domain.ShardID]Shard
-	writeHeavySpans map[domain.ShardID]keyspace.Span
+	isFree map[domain.ShardID]bool
+	shards map[domain.ShardID]Shard
 	// incomingBytes is what the active and the planned moves copy to each node.
 	incomingBytes map[domain.NodeID]float64
-	// isBusy reports that the shards' serial work matters, and not only the load of their nodes.
-	isBusy bool
-	// hasAppends reports that redirectAppends has found a bulk load.
-	hasAppends bool
-	// nodeLoads counts the active and the planned moves as finished.
+	// nodeLoads counts each replica with the whole load of its shard, since leadership moves at no cost.
 	nodeLoads map[domain.NodeID]Load
-	// target and nodeTarget are the loads that a shard and a node should carry in each balanced dimension.
-	target, nodeTarget Load
-	// threshold is the multiple of a limit above which balancing moves keys.
-	threshold float64
-	moves     []Move
+	// isUnsettled marks the nodes of the active, the planned and the settling moves.
+	isUnsettled map[domain.NodeID]bool
+	moves       []Move
 }
 
 // Plan returns the moves to start now. They involve disjoint shards that are in no active move.
@@ -113,7 +112,7 @@ func Plan(input Input) []Move {
 		}
 		p.redirectAppends()
 		p.shedData()
-		p.balanceLoad()
+		p.relieveBottlenecks()
 		p.mergeEmptySpans()
 	}
 	return p.moves
@@ -122,23 +121,26 @@ func Plan(input Input) []Move {
 func newPlanner(input Input) *planner {
 	p := &planner{Input: input, reserved: input.Rules.GetReservedShards(), loads: map[domain.ShardID]Load{}, isFree: map[domain.ShardID]bool{}}
 	p.shards, p.nodeLoads, p.incomingBytes = map[domain.ShardID]Shard{}, map[domain.NodeID]Load{}, map[domain.NodeID]float64{}
+	p.separateSpans, p.ownedTypes, p.isUnsettled = listSeparateSpans(input.Layout), map[domain.ShardID]typeSet{}, map[domain.NodeID]bool{}
 	for _, shard := range input.Shards {
 		p.isFree[shard.ID], p.shards[shard.ID] = shard.IsAvailable && !shard.IsBusy, shard
 	}
 	for _, move := range input.ActiveMoves {
 		p.reserveShards(move)
 	}
-	p.segments = p.Rules.cutRoutes(p.Routing)
-	for _, segment := range p.segments {
+	for _, move := range input.SettlingMoves {
+		p.markUnsettled(move)
+	}
+	p.segments, p.separatedSegments = p.Rules.cutRoutes(p.Routing), p.Rules.cutRoutes(p.Routing, p.separateSpans...)
+	for _, segment := range p.separatedSegments {
 		p.loads[segment.Shard] = p.loads[segment.Shard].add(p.Profile.GetLoad(segment.Span))
+		p.ownedTypes[segment.Shard] |= p.classifySpan(segment.Span)
 	}
-	p.target, p.threshold = p.computeShardTarget(), 1+hysteresis
-	if input.IsRebalancing {
-		p.threshold = 1 - hysteresis
+	for _, shard := range input.Shards {
+		for _, node := range shard.Nodes {
+			p.nodeLoads[node] = p.nodeLoads[node].add(p.loads[shard.ID])
+		}
 	}
-	p.isBusy = input.Utilization > busyUtilization*p.threshold && p.Profile.GetLoad(keyspace.Span{})[Requests] > minBusyRequests
-	p.writeHeavySpans = p.findWriteHeavyShards()
-	p.measureNodes()
 	for _, move := range input.ActiveMoves {
 		p.reserveSpace(move)
 	}
@@ -149,12 +151,18 @@ func newPlanner(input Input) *planner {
 func (p *planner) reserveShards(move Move) {
 	p.isFree[move.Source], p.isFree[move.Destination] = false, false
 	p.Routing = p.Routing.Assign(move.Span, move.Destination)
+	p.markUnsettled(move)
+}
+
+func (p *planner) markUnsettled(move Move) {
+	for _, node := range slices.Concat(p.shards[move.Source].Nodes, p.shards[move.Destination].Nodes) {
+		p.isUnsettled[node] = true
+	}
 }
 
 func (p *planner) addMove(move Move) {
 	p.reserveShards(move)
 	p.reserveSpace(move)
-	p.visitNodeChanges(move, p.Profile.GetLoad(move.Span), func(node domain.NodeID, newLoad Load) { p.nodeLoads[node] = newLoad })
 	p.moves = append(p.moves, move)
 }
 

@@ -1,7 +1,6 @@
 package balancer
 
 import (
-	"math"
 	"slices"
 	"sort"
 	"strings"
@@ -19,14 +18,22 @@ const (
 	Writes
 	FeedBytes
 	StoredBytes
-	// Keys counts live keys. It is not balanced.
+	// Keys counts live keys.
 	Keys
-	// RecentRequests is the part of Requests that the newer half of the measurements contributed.
-	// It is half of Requests under steady traffic. It is not balanced.
-	RecentRequests
+	// Growth is the change of StoredBytes per second.
+	Growth
+	// Work estimates CPU time in point reads, and SentBytes network traffic. NewProfile derives both.
+	Work
+	SentBytes
 
 	dimensionCount
-	balancedDimensionCount = StoredBytes + 1
+)
+
+const (
+	// writeCost is the CPU time of a write on all replicas, in point reads.
+	writeCost = 8
+	// typicalValueBytes is the size of a compressed Kubernetes object.
+	typicalValueBytes = 1 << 10
 )
 
 // Load is the size and traffic of a set of keys.
@@ -67,6 +74,8 @@ func NewProfile(points []Point) Profile {
 	var profile Profile
 	var sum Load
 	for _, point := range points {
+		point.Load[Work] = point.Load[Requests] + (writeCost-1)*point.Load[Writes]
+		point.Load[SentBytes] = point.Load[FeedBytes] + typicalValueBytes*(point.Load[Requests]+point.Load[Writes])
 		sum = sum.add(point.Load)
 		if last := len(profile.keys) - 1; last >= 0 && profile.keys[last] == point.Key {
 			profile.sums[last] = sum
@@ -98,19 +107,40 @@ func (p Profile) GetLoad(span keyspace.Span) Load {
 	return p.sumBefore(high).subtract(p.sumBefore(low))
 }
 
-// minRecentFraction is the least part of steady traffic that each half of the measurements contributes.
-const minRecentFraction = 0.3
+// steadyPartCount is the number of parts of equal load in which isLoadSteady compares two profiles.
+const steadyPartCount = 8
 
-// hasSteadyTraffic reports false if the traffic of span has just begun or ended. It tests the lower
-// and the upper half separately, to detect a bulk load that advances from one to the other.
-func (p Profile) hasSteadyTraffic(span keyspace.Span) bool {
-	low, high := p.findRange(span)
-	start, end := p.sumBefore(low), p.sumBefore(high)
-	median := p.sumBefore(low + sort.Search(high-low, func(offset int) bool { return 2*p.sums[low+offset][Requests] > start[Requests]+end[Requests] }))
-	isSteady := func(load Load) bool {
-		return math.Abs(load[RecentRequests]-load[Requests]/2) <= (0.5-minRecentFraction)*max(load[Requests], (end[Requests]-start[Requests])/2)
+// isLoadSteady reports whether more than half of span's load was on the same keys in earlier. Load that
+// advances through span, or jumps within it, is not steady.
+func (p Profile) isLoadSteady(earlier Profile, span keyspace.Span, dimension Dimension) bool {
+	first, end := p.findRange(span)
+	total, common := p.GetLoad(span)[dimension], 0.0
+	for last := first; last < end; last++ {
+		amount := p.sums[last][dimension] - p.sumBefore(first)[dimension]
+		if amount == 0 {
+			first = last + 1
+		} else if amount >= total/steadyPartCount || last == end-1 {
+			common += min(amount, earlier.GetLoad(keyspace.Span{Start: p.keys[first], End: p.keys[last] + "\x00"})[dimension])
+			first = last + 1
+		}
 	}
-	return isSteady(median.subtract(start)) && isSteady(end.subtract(median))
+	return 2*common > total
+}
+
+// ListGrowth returns points whose Growth is the change from previous to current over seconds. It omits events
+// and leases, whose size is bounded by their TTL and by the number of nodes.
+func ListGrowth(layout keyspace.Layout, previous, current []Point, seconds float64) (points []Point) {
+	bounded := listSeparateSpans(layout)
+	addPoints := func(blocks []Point, factor float64) {
+		for _, block := range blocks {
+			if !slices.ContainsFunc(bounded, func(span keyspace.Span) bool { return span.ContainsKey(block.Key) }) {
+				points = append(points, Point{block.Key, Load{Growth: factor * block.Load[StoredBytes]}})
+			}
+		}
+	}
+	addPoints(previous, -1/seconds)
+	addPoints(current, 1/seconds)
+	return points
 }
 
 // ListTypes returns the prefixes of the resource types that have load, in key order.

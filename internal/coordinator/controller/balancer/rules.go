@@ -56,8 +56,8 @@ func (r Rules) isAllowed(key string, shard domain.ShardID, reserved map[domain.S
 	return !reserved[shard]
 }
 
-// cutRoutes joins the adjacent routes of each shard, and cuts the result at the rules' bounds.
-func (r Rules) cutRoutes(routing keyspace.Table) keyspace.Table {
+// cutRoutes joins the adjacent routes of each shard, and cuts the result at the bounds of the rules and of extraSpans.
+func (r Rules) cutRoutes(routing keyspace.Table, extraSpans ...keyspace.Span) keyspace.Table {
 	var starts []string
 	for _, route := range routing.Partition(keyspace.Span{}) {
 		starts = append(starts, route.Start)
@@ -67,6 +67,9 @@ func (r Rules) cutRoutes(routing keyspace.Table) keyspace.Table {
 	}
 	for _, spread := range r.Spreads {
 		starts = append(starts, spread.Start, spread.End)
+	}
+	for _, span := range extraSpans {
+		starts = append(starts, span.Start, span.End)
 	}
 	slices.Sort(starts)
 	starts = slices.Compact(starts)
@@ -96,15 +99,20 @@ func (p *planner) enforceAssignments() {
 			continue
 		}
 		if destinations := p.listDestinations(segment); len(destinations) > 0 {
-			p.addMove(Move{segment.Span, segment.Shard, p.selectLeastLoaded(destinations), reason})
+			p.addMove(Move{segment.Span, segment.Shard, p.selectLeastLoaded(segment.Span, destinations), reason})
 		}
 	}
 }
 
-func (p *planner) selectLeastLoaded(shards []domain.ShardID) domain.ShardID {
-	return slices.MinFunc(shards, func(a, b domain.ShardID) int {
-		return cmp.Compare(p.getShardCost(p.loads[a]), p.getShardCost(p.loads[b]))
-	})
+// selectLeastLoaded returns the destination for keys of span. It mixes types only if all shards do.
+func (p *planner) selectLeastLoaded(span keyspace.Span, shards []domain.ShardID) domain.ShardID {
+	return slices.MinFunc(preferElements(shards, func(shard domain.ShardID) bool { return !p.mixesTypes(span, shard) }), p.compareLoads)
+}
+
+// compareLoads orders shards by the sum of their fractions of the cluster's Work and StoredBytes.
+func (p *planner) compareLoads(a, b domain.ShardID) int {
+	total, difference := p.Profile.GetLoad(keyspace.Span{}), p.loads[a].subtract(p.loads[b])
+	return cmp.Compare(difference[Work]/max(total[Work], minLoad[Work])+difference[StoredBytes]/max(total[StoredBytes], 1), 0)
 }
 
 // enforceSpreads adds or removes one owner of each spread that has the wrong number. It waits for
@@ -136,7 +144,7 @@ func (p *planner) addOwner(spread Spread, segments []keyspace.Route, owners []do
 			continue
 		}
 		if middle := p.Profile.findMiddle(p.Layout, spread.Start, segment.Span); middle != "" {
-			p.addMove(Move{keyspace.Span{Start: middle, End: segment.End}, segment.Shard, p.selectLeastLoaded(destinations), "spread rule"})
+			p.addMove(Move{keyspace.Span{Start: middle, End: segment.End}, segment.Shard, p.selectLeastLoaded(segment.Span, destinations), "spread rule"})
 			return
 		}
 	}
@@ -158,7 +166,7 @@ func (p *planner) removeOwner(segments []keyspace.Route, owners []domain.ShardID
 			return !slices.Contains(owners, shard) || segmentCounts[shard] < segmentCounts[segment.Shard]
 		})
 		if p.isFree[segment.Shard] && len(destinations) > 0 {
-			p.addMove(Move{segment.Span, segment.Shard, p.selectLeastLoaded(destinations), "spread rule"})
+			p.addMove(Move{segment.Span, segment.Shard, p.selectLeastLoaded(segment.Span, destinations), "spread rule"})
 			return
 		}
 	}

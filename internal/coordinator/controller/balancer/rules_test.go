@@ -16,7 +16,7 @@ func TestRulesHoldAfterBalancing(t *testing.T) {
 	for seed := range uint64(20) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		input := newInput(8, drawZipfPoints(random, false, 2000, 10000))
-		runToCompletion(t, &input)
+		runToCompletion(t, &input, 4000)
 
 		spreadCount := 1 + random.IntN(5)
 		input.Shards[7].IsDraining = true
@@ -24,7 +24,7 @@ func TestRulesHoldAfterBalancing(t *testing.T) {
 			Pins:    []Pin{{Span: reserved, Shards: []domain.ShardID{3, 4}, IsReserved: true}, {Span: pinned, Shards: []domain.ShardID{2}}},
 			Spreads: []Spread{{Span: spread, ShardCount: spreadCount}},
 		}
-		runToCompletion(t, &input)
+		runToCompletion(t, &input, 4000)
 
 		require.Empty(t, input.Rules.ListViolations(input.Routing))
 		require.Equal(t, []domain.ShardID{2}, ListOwners(input.Routing, pinned))
@@ -42,7 +42,7 @@ func TestSpreadOfEmptyTypeGrowsAndShrinksWithBalancingOff(t *testing.T) {
 	for _, shardCount := range []int{8, 3, 1} {
 		t.Run(fmt.Sprint(shardCount), func(t *testing.T) {
 			input.Rules.Spreads = []Spread{{Span: newSpan("pods"), ShardCount: shardCount}}
-			runToCompletion(t, &input)
+			runToCompletion(t, &input, 4000)
 			require.Len(t, ListOwners(input.Routing, newSpan("pods")), shardCount)
 			require.Equal(t, []domain.ShardID{1}, ListOwners(input.Routing, keyspace.Span{End: "/registry/pods/"}))
 		})

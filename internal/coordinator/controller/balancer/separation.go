@@ -1,33 +1,26 @@
 package balancer
 
 import (
+	"slices"
+
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 )
 
-// writeHeavyTypes take most of the writes of every large Kubernetes cluster. They are small, so their
-// shards look like the best destinations until the API servers start.
-var writeHeavyTypes = []string{"events", "leases"}
-
-// mixingFactor discounts a move that puts a write-heavy type on one shard with other keys.
-const mixingFactor = 0.5
-
-// findWriteHeavyShards returns the span of a write-heavy type for each shard that owns a part of one.
-func (p *planner) findWriteHeavyShards() map[domain.ShardID]keyspace.Span {
-	spans := map[domain.ShardID]keyspace.Span{}
-	for _, name := range writeHeavyTypes {
-		span := keyspace.NewPrefixSpan(p.Layout.Prefix + "/" + name + "/")
-		for _, owner := range ListOwners(p.Routing, span) {
-			spans[owner] = span
-		}
-	}
-	return spans
+// listSeparateSpans returns the spans of events and leases. They take most of the writes of every large
+// Kubernetes cluster, so each keeps shards of its own where there are enough.
+func listSeparateSpans(layout keyspace.Layout) []keyspace.Span {
+	return []keyspace.Span{keyspace.NewPrefixSpan(layout.Prefix + "/events/"), keyspace.NewPrefixSpan(layout.Prefix + "/leases/")}
 }
 
-// getSeparationFactor returns mixingFactor if destination holds a write-heavy type that span is no part of, and otherwise 1.
-func (p *planner) getSeparationFactor(span keyspace.Span, destination domain.ShardID) float64 {
-	if heavy, isFound := p.writeHeavySpans[destination]; isFound && !heavy.Overlaps(span) {
-		return mixingFactor
-	}
-	return 1
+// typeSet has one bit for each of listSeparateSpans, and one for all other keys.
+type typeSet uint8
+
+func (p *planner) classifySpan(span keyspace.Span) typeSet {
+	return 1 << (1 + slices.IndexFunc(p.separateSpans, func(separate keyspace.Span) bool { return separate.ContainsSpan(span) }))
+}
+
+// mixesTypes reports whether moving span to destination puts events or leases on one shard with other keys.
+func (p *planner) mixesTypes(span keyspace.Span, destination domain.ShardID) bool {
+	return p.ownedTypes[destination]&^p.classifySpan(span) != 0
 }

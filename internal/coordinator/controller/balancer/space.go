@@ -47,11 +47,6 @@ func (p *planner) getMaxCopyBytes(destination domain.ShardID) float64 {
 	return byteCount
 }
 
-// hasSpaceFor reports whether the destination of move can take its span, which has load.
-func (p *planner) hasSpaceFor(move Move, load Load) bool {
-	return p.getCopyBytes(move.Source, load) <= p.getMaxCopyBytes(move.Destination)
-}
-
 func (p *planner) reserveSpace(move Move) {
 	for _, node := range p.shards[move.Destination].Nodes {
 		p.incomingBytes[node] += p.getCopyBytes(move.Source, p.Profile.GetLoad(move.Span))
@@ -77,45 +72,26 @@ func (p *planner) hasShedRecently(shard domain.ShardID) bool {
 	return slices.ContainsFunc(p.RecentMoves, func(move Move) bool { return move.Source == shard && move.Reason == lowSpaceReason })
 }
 
-// shedData plans one move for each free shard that is low on disk space, to the shard with the
-// fewest stored bytes that is not. Such a move delays the next one for as long as it is among
+// shedData plans one move for each free shard that is low on disk space. A full disk refuses writes, so
+// such a move needs no spare capacity besides space. It delays the next one for as long as it is among
 // RecentMoves, in which time the source's databases return its space.
 func (p *planner) shedData() {
 	isAlmostLow := p.findNodesAlmostLowOnSpace()
 	for _, shard := range p.Shards {
-		if !shard.IsLowOnSpace || !p.isFree[shard.ID] || p.hasShedRecently(shard.ID) {
+		if !shard.IsLowOnSpace || p.hasShedRecently(shard.ID) {
 			continue
 		}
-		var best candidate
-		for _, segment := range p.segments {
-			if segment.Shard == shard.ID {
-				p.searchShedPiece(segment, min(shedFraction*p.loads[shard.ID][StoredBytes], maxShedBytes), isAlmostLow, &best)
-			}
-		}
-		if best.score > 0 {
-			p.addMove(best.Move)
-		}
-	}
-}
-
-// searchShedPiece replaces best with any first part of segment whose size is closer to amount.
-func (p *planner) searchShedPiece(segment keyspace.Route, amount float64, isAlmostLow map[domain.NodeID]bool, best *candidate) {
-	destinations := slices.DeleteFunc(p.listOptionalDestinations(segment), func(id domain.ShardID) bool {
-		return slices.ContainsFunc(p.shards[id].Nodes, func(node domain.NodeID) bool { return isAlmostLow[node] })
-	})
-	sortByLoad(destinations, p.loads, StoredBytes)
-	for finest, factor := range granularityFactors {
-		boundaries := p.Profile.listBoundaries(p.Layout, segment.Span, granularity(finest))
-		base := boundaries[0].below
-		for _, destination := range destinations {
-			for _, index := range findNearest(boundaries, StoredBytes, base[StoredBytes]+min(amount, p.getMaxCopyBytes(destination))) {
-				move := Move{keyspace.Span{Start: segment.Start, End: boundaries[index].key}, segment.Shard, destination, lowSpaceReason}
-				load := boundaries[index].below.subtract(base)
-				score := factor * min(load[StoredBytes]/amount, amount/load[StoredBytes]) * p.getSeparationFactor(move.Span, destination)
-				if load[StoredBytes] >= minShedBytes && score > best.score && p.hasSpaceFor(move, load) && p.keepsSpread(move.Span, destination) {
-					*best = candidate{move, score}
+		p.addBestMove(moveQuery{
+			reason: lowSpaceReason, dimension: StoredBytes, minAmount: minShedBytes,
+			isSource: func(source Shard) bool { return source.ID == shard.ID },
+			getAmount: func(_, destination Shard) float64 {
+				if slices.ContainsFunc(destination.Nodes, func(node domain.NodeID) bool { return isAlmostLow[node] }) {
+					return 0
 				}
-			}
-		}
+				return min(shedFraction*p.loads[shard.ID][StoredBytes], maxShedBytes)
+			},
+			isTooLarge: func(Shard, Shard, Load) bool { return false },
+			isUseful:   func(Move, Load) bool { return true },
+		})
 	}
 }

@@ -37,7 +37,8 @@ func TestShardThatIsLowOnSpaceShedsData(t *testing.T) {
 }
 
 func TestOnlyRulesMoveKeysToAShardThatIsLowOnSpace(t *testing.T) {
-	input := newPodInput(2, 1<<30)
+	input := newWriteInput(2)
+	input.Shards[0].Log = saturatedUsage
 	require.Len(t, Plan(input), 1)
 	input.Shards[1].IsLowOnSpace = true
 	require.Empty(t, Plan(input))
@@ -47,13 +48,14 @@ func TestOnlyRulesMoveKeysToAShardThatIsLowOnSpace(t *testing.T) {
 
 func TestMoveDoesNotMakeItsDestinationLowOnSpace(t *testing.T) {
 	for _, isSourceLowOnSpace := range []bool{false, true} {
-		input := newPodInput(2, 100<<20)
+		input := newWriteInput(2)
+		input.Shards[0].Log = saturatedUsage
 		input.Shards[0].IsLowOnSpace, input.SpareBytes = isSourceLowOnSpace, map[domain.NodeID]float64{2: 500 << 20}
 		moves := Plan(input)
 		require.Len(t, moves, 1)
-		require.Equal(t, float64(200<<20), input.Profile.GetLoad(moves[0].Span)[StoredBytes])
+		require.Equal(t, float64(248<<20), input.Profile.GetLoad(moves[0].Span)[StoredBytes])
 
-		input.SpareBytes[2] = 100 << 20
+		input.SpareBytes[2] = 10 << 20
 		require.Empty(t, Plan(input))
 	}
 }

@@ -18,7 +18,8 @@ func newSpan(name string) keyspace.Span { return keyspace.NewPrefixSpan("/regist
 
 // newInput returns shards that share no node, of which the first owns all keys.
 func newInput(shardCount int, points []Point) Input {
-	input := Input{Layout: layout, Routing: keyspace.Table{{Shard: 1}}, Profile: NewProfile(points), IsBalancing: true}
+	input := Input{Layout: layout, Routing: keyspace.Table{{Shard: 1}}, Profile: NewProfile(points), IsBalancing: true, NodeUsages: map[domain.NodeID]NodeUsage{}}
+	input.EarlierProfile = input.Profile
 	for index := range shardCount {
 		input.Shards = append(input.Shards, Shard{ID: domain.ShardID(index + 1), Nodes: []domain.NodeID{domain.NodeID(index + 1)}, IsAvailable: true})
 	}
@@ -26,22 +27,29 @@ func newInput(shardCount int, points []Point) Input {
 }
 
 func newTrafficPoint(key string, requestRate float64) Point {
-	return Point{key, Load{Requests: requestRate, RecentRequests: requestRate / 2}}
+	return Point{key, Load{Requests: requestRate}}
+}
+
+func newWritePoint(key string, rate float64) Point {
+	return Point{key, Load{Requests: rate, Writes: rate, FeedBytes: 6 * objectBytes * rate}}
 }
 
 func newStoredPoint(key string, byteCount float64) Point {
 	return Point{key, Load{StoredBytes: byteCount, Keys: 1}}
 }
 
-// runToCompletion applies plans until one is empty, and returns the moves and the number of plans.
-func runToCompletion(t testing.TB, input *Input) (moves []Move, roundCount int) {
+// runToCompletion applies plans until one is empty, and returns their moves. The CPU of each node has
+// the capacity for cpuCapacity Work, and has had its utilization for a long time.
+func runToCompletion(t testing.TB, input *Input, cpuCapacity float64) (moves []Move) {
 	t.Helper()
-	for ; ; roundCount++ {
+	for roundCount := 0; ; roundCount++ {
 		require.Less(t, roundCount, 200, "the plans do not end")
-		input.IsRebalancing = roundCount > 0
+		for node, load := range sumNodeLoads(*input) {
+			input.NodeUsages[node] = NodeUsage{CPU: {min(load[Work]/cpuCapacity, 1), SustainedRoundCount}}
+		}
 		plan := Plan(*input)
 		if len(plan) == 0 {
-			return moves, roundCount
+			return moves
 		}
 		isBusy := map[domain.ShardID]bool{}
 		for _, move := range plan {
@@ -54,12 +62,24 @@ func runToCompletion(t testing.TB, input *Input) (moves []Move, roundCount int) 
 	}
 }
 
-func getPeakToMean(input Input, dimension Dimension) float64 {
-	loads := make([]float64, len(input.Shards)+1)
+var saturatedUsage = Usage{Utilization: 1, HighRoundCount: SustainedRoundCount}
+
+func sumShardLoads(input Input) map[domain.ShardID]Load {
+	loads := map[domain.ShardID]Load{}
 	for _, route := range input.Routing {
-		loads[route.Shard] += input.Profile.GetLoad(route.Span)[dimension]
+		loads[route.Shard] = loads[route.Shard].add(input.Profile.GetLoad(route.Span))
 	}
-	return slices.Max(loads) * float64(len(input.Shards)) / input.Profile.GetLoad(keyspace.Span{})[dimension]
+	return loads
+}
+
+func sumNodeLoads(input Input) map[domain.NodeID]Load {
+	loads, shardLoads := map[domain.NodeID]Load{}, sumShardLoads(input)
+	for _, shard := range input.Shards {
+		for _, node := range shard.Nodes {
+			loads[node] = loads[node].add(shardLoads[shard.ID])
+		}
+	}
+	return loads
 }
 
 // drawZipfPoints samples requests whose type, namespace and name are Zipf-distributed.
@@ -79,36 +99,62 @@ func drawZipfPoints(random *rand.Rand, isSequential bool, sampleCount int, total
 	return points
 }
 
-func TestZipfLoadConvergesAndStaysBalanced(t *testing.T) {
+func TestZipfLoadIsSpreadUntilNoNodeIsNearItsLimit(t *testing.T) {
 	for _, shardCount := range []int{2, 4, 8, 32} {
 		for _, isSequential := range []bool{false, true} {
 			t.Run(fmt.Sprintf("shards=%d/sequential=%t", shardCount, isSequential), func(t *testing.T) {
-				random := rand.New(rand.NewPCG(uint64(shardCount), 1))
-				drawPoints := func() []Point { return drawZipfPoints(random, isSequential, 1000*shardCount, 1000*float64(shardCount)) }
-				input := newInput(shardCount, drawPoints())
-				moves, roundCount := runToCompletion(t, &input)
-				// New samples of the same load correct the first samples' error, and then nothing moves.
-				var laterMoveCounts []int
-				for range 6 {
-					input.Profile = NewProfile(drawPoints())
-					require.Less(t, getPeakToMean(input, Requests), 1.5)
-					laterMoves, _ := runToCompletion(t, &input)
-					laterMoveCounts = append(laterMoveCounts, len(laterMoves))
+				input := newInput(shardCount, drawZipfPoints(rand.New(rand.NewPCG(uint64(shardCount), 1)), isSequential, 1000*shardCount, 10_000*float64(shardCount)))
+				// The limit is at 1.5 times the mean load.
+				capacity := 1.5 * input.Profile.GetLoad(keyspace.Span{})[Work] / float64(shardCount) / highUtilization
+				require.LessOrEqual(t, len(runToCompletion(t, &input, capacity)), 3*shardCount)
+				for node, usage := range input.NodeUsages {
+					require.False(t, usage[CPU].isNearLimit(), "node %d has usage %v", node, usage[CPU])
 				}
-				t.Logf("%d moves in %d rounds, then %v; peak to mean %.2f; %d routes", len(moves), roundCount, laterMoveCounts,
-					getPeakToMean(input, Requests), len(input.Routing.Partition(keyspace.Span{})))
-				require.Equal(t, []int{0, 0, 0}, laterMoveCounts[3:])
-				require.LessOrEqual(t, len(moves), 3*shardCount)
 			})
 		}
 	}
 }
 
-func TestNearlyIdleClusterIsLeftAlone(t *testing.T) {
-	points := append(drawZipfPoints(rand.New(rand.NewPCG(1, 1)), false, 1000, 100), newStoredPoint("/registry/a/x", 100<<20), newStoredPoint("/registry/b/x", 100<<20))
-	input := newInput(4, points)
-	input.Routing = input.Routing.Assign(newSpan("events"), 2)
+func newWriteInput(shardCount int) Input {
+	var points []Point
+	for namespace := range 100 {
+		points = append(points, newWritePoint(formatKey("pods", namespace), 100), newStoredPoint(formatKey("pods", namespace), 8<<20))
+	}
+	return newInput(shardCount, points)
+}
+
+func TestOnlySustainedUsageOfEachResourceIsRelieved(t *testing.T) {
+	for index, resource := range resources {
+		t.Run(resource.name, func(t *testing.T) {
+			input, usage := newWriteInput(2), NodeUsage{}
+			for _, utilization := range slices.Concat(slices.Repeat([]float64{0.75}, 100), []float64{1, 1, 0.5}, slices.Repeat([]float64{0.9}, SustainedRoundCount)) {
+				require.Empty(t, Plan(input))
+				usage[index].AddSample(utilization)
+				input.NodeUsages[1] = usage
+			}
+			moves := Plan(input)
+			require.Len(t, moves, 1)
+			require.Equal(t, "balancer: "+resource.name+" of node 1", moves[0].Reason)
+			require.Equal(t, 5000.0, input.Profile.GetLoad(moves[0].Span)[Writes])
+		})
+	}
+}
+
+func TestFaultyDiskKeepsItsShareOfTheLoad(t *testing.T) {
+	input := newWriteInput(2)
+	input.Routing, input.NodeUsages[1] = input.Routing.Assign(keyspace.Span{Start: formatKey("pods", 53)}, 2), NodeUsage{Disk: saturatedUsage}
 	require.Empty(t, Plan(input))
+}
+
+func TestCopyTakesNoLongerThanTheBottleneckHasLasted(t *testing.T) {
+	input := newInput(2, []Point{
+		newWritePoint(formatKey("pods", 1), 1000), newStoredPoint(formatKey("pods", 1), 40*copyBytesPerRound),
+		newWritePoint(formatKey("pods", 2), 1000), newStoredPoint(formatKey("pods", 2), 20*copyBytesPerRound),
+	})
+	input.Shards[0].Log = Usage{1, 19}
+	require.Empty(t, Plan(input))
+	input.Shards[0].Log.AddSample(1)
+	require.Equal(t, []Move{{keyspace.Span{Start: "/registry/pods/ns002/"}, 1, 2, "balancer: log of shard 1"}}, Plan(input))
 }
 
 func TestBoundaryPreference(t *testing.T) {
@@ -126,26 +172,9 @@ func TestBoundaryPreference(t *testing.T) {
 				points = append(points, newTrafficPoint(testCase.formatKey(index), 20))
 			}
 			input := newInput(2, points)
-			runToCompletion(t, &input)
-			require.Len(t, input.Routing, 2)
-			require.Equal(t, testCase.expectedBoundary, input.Routing[1].Start)
-		})
-	}
-}
-
-func TestEveryDimensionIsBalanced(t *testing.T) {
-	for dimension, policy := range policies {
-		t.Run(policy.name, func(t *testing.T) {
-			var points []Point
-			for index := range 100 {
-				point := newTrafficPoint(fmt.Sprintf("/registry/pods/ns%02d/x", index), 1)
-				point.Load[dimension] = policy.minTarget
-				point.Load[RecentRequests] = point.Load[Requests] / 2
-				points = append(points, point)
-			}
-			input := newInput(5, points)
-			runToCompletion(t, &input)
-			require.LessOrEqual(t, getPeakToMean(input, Dimension(dimension)), policy.tolerance)
+			moves := runToCompletion(t, &input, 2000)
+			require.Len(t, moves, 1)
+			require.Contains(t, []string{moves[0].Start, moves[0].End}, testCase.expectedBoundary)
 		})
 	}
 }
@@ -153,31 +182,29 @@ func TestEveryDimensionIsBalanced(t *testing.T) {
 func TestHotKeyIsIsolatedAndNotPassedAround(t *testing.T) {
 	points := append(drawZipfPoints(rand.New(rand.NewPCG(1, 1)), false, 2000, 4000), newTrafficPoint("/registry/type30/hot/key", 8000))
 	input := newInput(4, points)
-	moves, _ := runToCompletion(t, &input)
-	require.Less(t, getPeakToMean(input, Requests), 1.05*8000/3000)
+	moves := runToCompletion(t, &input, 8000)
+	require.Less(t, sumShardLoads(input)[input.Routing.FindRoute("/registry/type30/hot/key").Shard][Requests], 1.1*8000)
 	require.LessOrEqual(t, len(moves), 6)
 }
 
 func TestTransientTrafficIsIgnored(t *testing.T) {
-	points := drawZipfPoints(rand.New(rand.NewPCG(1, 1)), false, 1000, 10000)
-	for index := range points {
-		points[index].Load[RecentRequests] = points[index].Load[Requests]
-	}
-	require.Empty(t, Plan(newInput(4, points)))
+	input := newWriteInput(4)
+	input.NodeUsages[1], input.EarlierProfile = NodeUsage{CPU: saturatedUsage}, Profile{}
+	require.Empty(t, Plan(input))
 }
 
-func TestTrafficThatAdvancesThroughTheKeysIsIgnored(t *testing.T) {
-	points := []Point{newTrafficPoint("/registry/a/default/x", 1000), newTrafficPoint("/registry/b/default/x", 1000)}
-	require.True(t, NewProfile(points).hasSteadyTraffic(keyspace.Span{}))
-	points[0].Load[RecentRequests], points[1].Load[RecentRequests] = 0, 1000
-	require.False(t, NewProfile(points).hasSteadyTraffic(keyspace.Span{}))
+func TestTrafficThatAdvancesThroughTheKeysIsNotSteady(t *testing.T) {
+	profile := NewProfile([]Point{newTrafficPoint("/registry/a/default/x", 1000), newTrafficPoint("/registry/b/default/x", 1000)})
+	require.True(t, profile.isLoadSteady(profile, keyspace.Span{}, Requests))
+	require.False(t, profile.isLoadSteady(NewProfile([]Point{newTrafficPoint("/registry/a/default/x", 2000)}), keyspace.Span{}, Requests))
 }
 
 func TestIneligibleShardsReceiveNothing(t *testing.T) {
-	input := newInput(7, drawZipfPoints(rand.New(rand.NewPCG(1, 1)), false, 1000, 10000))
+	input := newInput(8, drawZipfPoints(rand.New(rand.NewPCG(1, 1)), false, 1000, 10000))
 	input.Routing = input.Routing.Assign(newSpan("events"), 5)
 	input.Shards[1].IsAvailable, input.Shards[2].IsDraining, input.Shards[3].IsNearFull = false, true, true
 	input.Shards[6].IsExempt = true
+	input.NodeUsages[1], input.NodeUsages[8] = NodeUsage{CPU: saturatedUsage}, NodeUsage{Link: saturatedUsage}
 	input.ActiveMoves = []Move{{Span: newSpan("events"), Source: 5, Destination: 6}}
 	require.Empty(t, Plan(input))
 
@@ -192,7 +219,8 @@ func TestBoundariesAreValidUTF8(t *testing.T) {
 	for index := range 100 {
 		points = append(points, newTrafficPoint(fmt.Sprintf("\xff%02d", index), 100))
 	}
-	require.Empty(t, Plan(newInput(2, points)))
+	input := newInput(2, points)
+	require.Empty(t, runToCompletion(t, &input, 10_000))
 }
 
 func TestEmptiedSpanIsMerged(t *testing.T) {
@@ -203,7 +231,7 @@ func TestEmptiedSpanIsMerged(t *testing.T) {
 	require.Empty(t, Plan(input))
 
 	input.RecentMoves = nil
-	moves, _ := runToCompletion(t, &input)
+	moves := runToCompletion(t, &input, 1)
 	require.Equal(t, []Move{{newSpan("pods/b"), 2, 1, "balancer: empty span"}}, moves)
 }
 
@@ -229,9 +257,6 @@ func BenchmarkSpreadOver300Shards(b *testing.B) {
 	input := newInput(300, drawZipfPoints(rand.New(rand.NewPCG(1, 1)), false, 200_000, 175_000))
 	for b.Loop() {
 		current := input
-		moves, roundCount := runToCompletion(b, &current)
-		b.ReportMetric(float64(len(moves)), "moves")
-		b.ReportMetric(float64(roundCount), "rounds")
-		b.ReportMetric(getPeakToMean(current, Requests), "peak/mean")
+		b.ReportMetric(float64(len(runToCompletion(b, &current, 2000))), "moves")
 	}
 }

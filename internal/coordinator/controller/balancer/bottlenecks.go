@@ -1,0 +1,195 @@
+package balancer
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+)
+
+const (
+	// SustainedRoundCount is the number of monitoring rounds for which a resource must be near its limit,
+	// and keys must have had their traffic, before stored data is copied.
+	SustainedRoundCount = 10
+	// copyBytesPerRound is what a throttled move copies in one monitoring round. A move may take as long as
+	// its bottleneck has lasted, which is the best estimate of how long that would continue.
+	copyBytesPerRound = 48 << 20
+	// minReliefFraction is the smallest part of a bottleneck's load that justifies a move.
+	minReliefFraction = 0.08
+	// Traffic has ended if its average falls below minRemainingFraction of itself in one round.
+	minRemainingFraction = 0.8
+
+	// A span is new, and moves without that delay, while it has at most maxNewBytes, and at most
+	// maxNewSeconds of its growth. Any later move would copy more.
+	maxNewBytes   = 256 << 20
+	maxNewSeconds = 45
+	// growthHorizonSeconds is the period over which a node's growth is compared with its spare disk space.
+	growthHorizonSeconds = 3600
+)
+
+// minLoad is the load below which keys are not the cause of a high utilization.
+var minLoad = Load{Work: 1000, Writes: 200, SentBytes: 1 << 20, Growth: 4 << 20}
+
+var resources = [resourceCount]struct {
+	name      string
+	dimension Dimension
+}{CPU: {"CPU", Work}, EventLoop: {"event loop", Work}, Disk: {"disk", Writes}, Link: {"link", SentBytes}}
+
+// bottleneck is a resource near its limit. It belongs either to node or to shard; the other is zero.
+type bottleneck struct {
+	Usage
+	name  string
+	node  domain.NodeID
+	shard domain.ShardID
+	// dimension consumes the resource, and load is the node's or the shard's total in it.
+	dimension Dimension
+	load      float64
+	// getUtilization returns the same resource's utilization on another node. It is nil for a shard, and
+	// if utilization is not proportional to load.
+	getUtilization func(domain.NodeID) float64
+}
+
+// listBottlenecks returns the bottlenecks that justify a move, the cheapest to relieve first.
+func (p *planner) listBottlenecks() []bottleneck {
+	var growing, sustained []bottleneck
+	for _, shard := range p.Shards {
+		log := bottleneck{Usage: shard.Log, name: "log", shard: shard.ID, dimension: Growth, load: p.loads[shard.ID][Growth]}
+		growing = append(growing, log)
+		log.dimension, log.load = Writes, p.loads[shard.ID][Writes]
+		sustained = append(sustained, log)
+	}
+	for _, node := range slices.Sorted(maps.Keys(p.nodeLoads)) {
+		load := p.nodeLoads[node]
+		growing = append(growing, bottleneck{
+			Usage: Usage{Utilization: p.getSpaceDemand(node)}, name: "disk space", node: node, dimension: Growth, load: load[Growth], getUtilization: p.getSpaceDemand,
+		})
+		for index, resource := range resources {
+			b := bottleneck{Usage: p.NodeUsages[node][index], name: resource.name, node: node, dimension: resource.dimension, load: load[resource.dimension]}
+			if Resource(index) == CPU {
+				b.getUtilization = p.getCPUUtilization
+			}
+			sustained = append(sustained, b)
+		}
+	}
+	return slices.DeleteFunc(append(growing, sustained...), func(b bottleneck) bool {
+		return !b.isNearLimit() || b.load < minLoad[b.dimension] || (b.dimension != Growth && b.HighRoundCount < SustainedRoundCount)
+	})
+}
+
+func (p *planner) getCPUUtilization(node domain.NodeID) float64 {
+	return p.NodeUsages[node][CPU].Utilization
+}
+
+// getSpaceDemand returns the growth of node in growthHorizonSeconds over its spare space, or zero if that is unknown.
+func (p *planner) getSpaceDemand(node domain.NodeID) float64 {
+	if spareBytes, isKnown := p.SpareBytes[node]; isKnown {
+		return p.nodeLoads[node][Growth] * growthHorizonSeconds / max(spareBytes, 1)
+	}
+	return 0
+}
+
+// relieveBottlenecks plans at most one move for each bottleneck.
+func (p *planner) relieveBottlenecks() {
+	for _, b := range p.listBottlenecks() {
+		query := moveQuery{
+			reason: fmt.Sprintf("%s%s of node %d", optionalPrefix, b.name, b.node), dimension: b.dimension,
+			isSource: func(shard Shard) bool {
+				return (shard.ID == b.shard || slices.Contains(shard.Nodes, b.node)) && p.isSettled(shard)
+			},
+			getAmount: func(source, destination Shard) float64 { return p.getRelief(b, source, destination) },
+			minAmount: minReliefFraction * b.load,
+			isTooLarge: func(source, destination Shard, load Load) bool {
+				maxBytes := float64(b.HighRoundCount) * copyBytesPerRound
+				if b.dimension == Growth {
+					maxBytes = maxNewBytes
+				}
+				return p.getCopyBytes(source.ID, load) > maxBytes || p.overloadsDestination(source, destination, load) ||
+					load[b.dimension] > 2*p.getRelief(b, source, destination)-minReliefFraction*b.load
+			},
+			isUseful: func(move Move, load Load) bool {
+				if b.dimension != Growth {
+					return load[b.dimension] > minRemainingFraction*p.PreviousProfile.GetLoad(move.Span)[b.dimension] &&
+						p.Profile.isLoadSteady(p.EarlierProfile, move.Span, b.dimension)
+				}
+				return load[StoredBytes] <= maxNewSeconds*load[Growth] && !p.mixesTypes(move.Span, move.Destination) &&
+					p.Profile.isLoadSteady(p.PreviousProfile, move.Span, Growth)
+			},
+		}
+		if b.node == 0 {
+			query.reason = fmt.Sprintf("%s%s of shard %d", optionalPrefix, b.name, b.shard)
+		}
+		p.addBestMove(query)
+	}
+}
+
+// getRelief returns the load whose move equalizes b with the same resource of destination. It is not
+// positive if no move from source to destination can relieve b.
+func (p *planner) getRelief(b bottleneck, source, destination Shard) float64 {
+	receivers := listExclusiveNodes(destination, source)
+	switch {
+	case slices.Contains(destination.Nodes, b.node) || !p.hasSpareCapacity(source, destination):
+		return 0
+	case b.node == 0:
+		return b.load * (1 - destination.Log.Utilization/b.Utilization) / 2
+	case b.getUtilization != nil:
+		return b.load * (1 - getPeak(receivers, b.getUtilization)/b.Utilization) / 2
+	default:
+		// A faulty device has a long delay at any load, so its node keeps as much load as the receivers get.
+		return (b.load - p.getPeakLoad(receivers, b.dimension)) / 2
+	}
+}
+
+// isSettled reports whether the usage of shard's nodes was measured without a move, and after the last one.
+func (p *planner) isSettled(shard Shard) bool {
+	return !slices.ContainsFunc(shard.Nodes, func(node domain.NodeID) bool { return p.isUnsettled[node] })
+}
+
+// hasSpareCapacity reports whether destination and its nodes can do the work of a copy from source. A minority
+// of nodes that also hold source may lag meanwhile, since it gets no more load afterwards.
+func (p *planner) hasSpareCapacity(source, destination Shard) bool {
+	nodes := listExclusiveNodes(destination, source)
+	if 2*len(nodes) <= len(destination.Nodes) {
+		nodes = destination.Nodes
+	}
+	for _, node := range nodes {
+		for _, usage := range p.NodeUsages[node] {
+			if usage.isNearLimit() {
+				return false
+			}
+		}
+	}
+	return p.isSettled(destination) && !destination.Log.isNearLimit()
+}
+
+// overloadsDestination reports whether load would take the log or a CPU of destination above
+// targetUtilization, if it costs there what it costs on the most efficient node of source.
+func (p *planner) overloadsDestination(source, destination Shard, load Load) bool {
+	costPerWork := math.Inf(1)
+	for _, node := range source.Nodes {
+		costPerWork = min(costPerWork, p.getCPUUtilization(node)/max(p.nodeLoads[node][Work], minLoad[Work]))
+	}
+	costPerWrite := source.Log.Utilization / max(p.loads[source.ID][Writes], minLoad[Writes])
+	return destination.Log.Utilization+costPerWrite*load[Writes] > targetUtilization ||
+		slices.ContainsFunc(destination.Nodes, func(node domain.NodeID) bool {
+			return !slices.Contains(source.Nodes, node) && p.getCPUUtilization(node)+costPerWork*load[Work] > targetUtilization
+		})
+}
+
+// listExclusiveNodes returns the nodes that hold a replica of shard and none of other.
+func listExclusiveNodes(shard, other Shard) []domain.NodeID {
+	return slices.DeleteFunc(slices.Clone(shard.Nodes), func(node domain.NodeID) bool { return slices.Contains(other.Nodes, node) })
+}
+
+// getPeak returns the highest value among nodes, or zero if there is none.
+func getPeak(nodes []domain.NodeID, getValue func(domain.NodeID) float64) (peak float64) {
+	for _, node := range nodes {
+		peak = max(peak, getValue(node))
+	}
+	return peak
+}
+
+func (p *planner) getPeakLoad(nodes []domain.NodeID, dimension Dimension) float64 {
+	return getPeak(nodes, func(node domain.NodeID) float64 { return p.nodeLoads[node][dimension] })
+}

@@ -1,0 +1,143 @@
+package balancer
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/bench/dataset"
+)
+
+const referenceBytes = 12e6 * objectBytes
+
+func newReferenceDataset(t *testing.T) *dataset.Dataset {
+	t.Helper()
+	data, err := dataset.New(dataset.Config{Prefix: layout.Prefix, ObjectCount: 12e6, PodFraction: dataset.DefaultPodFraction, ValueSize: objectBytes})
+	require.NoError(t, err)
+	return data
+}
+
+func requireSeparateShards(t *testing.T, m *clusterModel) {
+	t.Helper()
+	for _, span := range listSeparateSpans(layout) {
+		for _, route := range m.Routing {
+			if !span.ContainsSpan(route.Span) {
+				require.NotContains(t, ListOwners(m.Routing, span), route.Shard, "route %v shares a shard with %v", route, span)
+			}
+		}
+	}
+}
+
+func TestFillMovesLittleAndTheReferenceLoadNothing(t *testing.T) {
+	for _, isOrdered := range []bool{true, false} {
+		for _, nodeCount := range []int{6, 12} {
+			t.Run(fmt.Sprintf("ordered=%t/nodes=%d", isOrdered, nodeCount), func(t *testing.T) {
+				t.Parallel()
+				m, data := newClusterModel(nodeCount), newReferenceDataset(t)
+				m.fillCluster(data, 70_000, isOrdered)
+				moveCount := m.countMoves()
+				m.runReferenceLoad(data, 5*time.Minute)
+				t.Log(m)
+				require.Equal(t, moveCount, m.countMoves(), "the number of moves")
+				require.Less(t, m.copiedBytes, 0.15*referenceBytes)
+				requireSeparateShards(t, m)
+				require.LessOrEqual(t, len(ListOwners(m.Routing, newSpan("pods"))), nodeCount/3)
+				require.Less(t, m.getNodePeakToMean(StoredBytes), map[int]float64{6: 1.2, 12: 1.5}[nodeCount])
+				require.Less(t, m.getPeakUtilization(), highUtilization)
+			})
+		}
+	}
+}
+
+func TestNothingMovesOnceAllDisksAreLowOnSpace(t *testing.T) {
+	m, data := newClusterModel(6), newReferenceDataset(t)
+	m.diskCapacity = 0.4 * referenceBytes
+	m.fillCluster(data, 60_000, true)
+	require.True(t, m.Shards[0].IsLowOnSpace && m.Shards[1].IsLowOnSpace, "the fill has used all disks")
+	moveCount := m.countMoves()
+	m.runReferenceLoad(data, time.Minute)
+	require.Equal(t, moveCount, m.countMoves(), "the number of moves")
+}
+
+const namespaceCount = 200
+
+func formatKey(typeName string, namespace int) string {
+	return fmt.Sprintf("/registry/%s/ns%03d/name", typeName, namespace%namespaceCount)
+}
+
+// newSmallModel returns a cluster with byteCount bytes of one type.
+func newSmallModel(nodeCount int, typeName string, byteCount float64) *clusterModel {
+	m := newClusterModel(nodeCount)
+	for namespace := range namespaceCount {
+		m.blocks = append(m.blocks, newStoredPoint(formatKey(typeName, namespace), byteCount/namespaceCount))
+	}
+	m.previousBlocks = m.blocks
+	return m
+}
+
+func (m *clusterModel) runUniformWrites(duration time.Duration, typeName string, rate float64) {
+	m.runLoad(duration, func() Point { return newWritePoint(formatKey(typeName, m.random.IntN(namespaceCount)), rate) })
+}
+
+func TestNothingMovesIfSaturatedNodesHoldEveryShard(t *testing.T) {
+	m := newSmallModel(3, "pods", 100<<20)
+	m.cpuCapacity, m.logCapacity = 150_000, 15_000
+	m.runUniformWrites(3*time.Minute, "pods", 20_000)
+	m.fillCluster(newReferenceDataset(t), 100_000, false)
+	require.Equal(t, 1.0, m.getPeakUtilization())
+	require.Zero(t, m.countMoves())
+}
+
+func TestNothingMovesIfTheHotNamespacesKeepChanging(t *testing.T) {
+	for name, rate := range map[string]float64{"light load": 2600, "saturated log": 40_000} {
+		t.Run(name, func(t *testing.T) {
+			m := newSmallModel(36, "pods", 16<<20)
+			m.runLoad(3*time.Minute, func() Point {
+				return newWritePoint(formatKey("pods", int(m.now/(20*time.Second))*37+m.random.IntN(4)), rate)
+			})
+			require.Zero(t, m.countMoves(), "%v", m.finishedMoves)
+		})
+	}
+}
+
+func TestBottleneckIsRelievedWithinTwoMinutes(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		nodeCount, expectedShardCount int
+		cpuCapacity, logCapacity      float64
+	}{
+		"log":                       {3, 2, 800_000, 20_000},
+		"log at twice its limit":    {6, 4, 800_000, 10_000},
+		"CPU":                       {6, 2, 160_000, 100_000},
+		"CPU at twice its limit":    {12, 4, 80_000, 100_000},
+		"CPU of overlapping shards": {5, 3, 170_000, 100_000},
+	} {
+		for _, typeName := range []string{"pods", "leases"} {
+			t.Run(name+"/"+typeName, func(t *testing.T) {
+				t.Parallel()
+				m := newSmallModel(testCase.nodeCount, typeName, 600<<20)
+				m.cpuCapacity, m.logCapacity = testCase.cpuCapacity, testCase.logCapacity
+				m.runUniformWrites(2*time.Minute, typeName, 20_000)
+				t.Log(m)
+				require.Less(t, m.getPeakUtilization(), highUtilization)
+				require.LessOrEqual(t, len(ListOwners(m.Routing, newSpan(typeName))), testCase.expectedShardCount)
+				requireSeparateShards(t, m)
+				moveCount := len(m.finishedMoves)
+				m.runUniformWrites(6*time.Minute, typeName, 20_000)
+				require.Equal(t, moveCount, m.countMoves(), "the number of moves")
+			})
+		}
+	}
+}
+
+func TestAddedShardIsUsedOnlyWhenNeeded(t *testing.T) {
+	m := newSmallModel(3, "pods", 600<<20)
+	m.cpuCapacity = 160_000
+	m.Shards = append(m.Shards, Shard{ID: 13, Nodes: []domain.NodeID{4, 5, 6}, IsAvailable: true})
+	m.runUniformWrites(2*time.Minute, "pods", 12_000)
+	require.Zero(t, m.countMoves())
+	m.runUniformWrites(2*time.Minute, "pods", 20_000)
+	require.Equal(t, []domain.ShardID{4, 13}, ListOwners(m.Routing, newSpan("pods")))
+}
