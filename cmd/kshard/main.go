@@ -12,6 +12,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/rovana-cloud/kshard/internal/server/process"
 )
 
 // commandRegistration is a subcommand and the space-separated path of its parent.
@@ -21,6 +23,9 @@ type commandRegistration struct {
 }
 
 var registrations []commandRegistration
+
+// logOutput is standard error for a process that must not block on it.
+var logOutput = process.NewLogWriter(os.Stderr)
 
 // addCommand registers `kshard NAME`. The command's context ends at the first SIGINT or SIGTERM.
 func addCommand(create func() *cobra.Command) { addSubcommand("", create) }
@@ -61,7 +66,9 @@ func main() {
 	// A second signal gets the default action, which ends the process.
 	context.AfterFunc(ctx, stop)
 	if err := newRootCommand().ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "kshard:", err)
+		fmt.Fprintln(logOutput, "kshard:", err)
+		logOutput.Flush()
 		os.Exit(1)
 	}
+	logOutput.Flush()
 }

@@ -5,6 +5,8 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"os/signal"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -18,7 +20,7 @@ import (
 func init() { addCommand(newNodeCommand) }
 
 func newNodeCommand() *cobra.Command {
-	options := process.Options{MaxRequestBytes: frontend.DefaultRequestLimit}
+	options := process.Options{MaxRequestBytes: frontend.DefaultRequestLimit, LogOutput: logOutput}
 	var clusterFile, logLevel, logFormat string
 	command := &cobra.Command{
 		Use:   "node --cluster-file FILE --id ID --data-dir DIR",
@@ -40,7 +42,8 @@ without a restart. On SIGTERM the node drains its clients and hands over its lea
 			if options.SlowRequestThreshold < 0 {
 				return fmt.Errorf("--slow-request-threshold is %v, expected 0 or more", options.SlowRequestThreshold)
 			}
-			if options.Logger, err = createLogger(command.ErrOrStderr(), logLevel, logFormat); err != nil {
+			signal.Ignore(syscall.SIGPIPE) // A log reader that exits must not end the node.
+			if options.Logger, err = createLogger(logOutput, logLevel, logFormat); err != nil {
 				return err
 			}
 			if options.File, err = config.Load(clusterFile); err != nil {

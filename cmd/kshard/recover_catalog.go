@@ -34,7 +34,7 @@ storage node, build one "plan" from all reports, "apply" it on each of those nod
 
 // newDiskCommand returns a command that runs on the locked data directory of a stopped node.
 func newDiskCommand(command *cobra.Command, run func(disk recovery.Disk, arguments []string) error) *cobra.Command {
-	disk, flags := recovery.Disk{FS: process.NewFailStopFS(vfs.Default, slog.Default()), Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}, command.Flags()
+	disk, flags := recovery.Disk{FS: process.NewFailStopFS(vfs.Default, slog.Default(), func() {}), Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}, command.Flags()
 	clusterFile := flags.String("cluster-file", "", "the cluster's YAML file")
 	flags.Uint32Var((*uint32)(&disk.Node), "id", 0, "this node's id in the cluster file")
 	flags.StringVar(&disk.Directory, "data-dir", "", "directory of this node's data")

@@ -144,6 +144,7 @@ func Start(listener net.Listener, options Options) (*Server, error) {
 
 func (s *Server) acceptConnections() {
 	const retryDelay = 100 * time.Millisecond
+	var warningTime time.Time
 	for index := 0; ; index++ {
 		socket, err := s.listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -154,7 +155,12 @@ func (s *Server) acceptConnections() {
 			time.Sleep(retryDelay)
 			continue
 		}
-		if s.connectionCount.Add(1) > int64(s.options.MaxConnections) || s.isSuspended.Load() {
+		isFull := s.connectionCount.Add(1) > int64(s.options.MaxConnections)
+		if isFull && time.Since(warningTime) > time.Minute {
+			warningTime = time.Now()
+			s.options.Logger.Warn("refusing client connections; raise --memory-limit or the limit on open files", "limit", s.options.MaxConnections)
+		}
+		if isFull || s.isSuspended.Load() {
 			s.connectionCount.Add(-1)
 			_ = socket.Close()
 			continue

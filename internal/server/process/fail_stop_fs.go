@@ -14,17 +14,21 @@ import (
 // its own goroutines, or retries without a pause while it holds locks that the event loop needs.
 type failStopFS struct {
 	vfs.FS
-	logger *slog.Logger
+	logger   *slog.Logger
+	flushLog func()
 }
 
 // NewFailStopFS returns a wrapper of fs that logs a failed write and exits with status 1. The files are
 // then as valid as after a crash.
-func NewFailStopFS(fs vfs.FS, logger *slog.Logger) vfs.FS { return &failStopFS{fs, logger} }
+func NewFailStopFS(fs vfs.FS, logger *slog.Logger, flushLog func()) vfs.FS {
+	return &failStopFS{fs, logger, flushLog}
+}
 
 // checkWrite exits if err is a system error that is not in tolerated, and otherwise returns it.
 func (fs *failStopFS) checkWrite(err error, tolerated ...syscall.Errno) error {
 	if errno, ok := errors.AsType[syscall.Errno](err); ok && !slices.Contains(tolerated, errno) {
 		fs.logger.Error("node halted", "error", err, "action", "free space on the disk or repair it, and start again")
+		fs.flushLog()
 		os.Exit(1)
 	}
 	return err

@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/net/netutil"
 
 	"github.com/rovana-cloud/kshard/internal/server/monitoring"
 	"github.com/rovana-cloud/kshard/internal/server/pki"
@@ -48,6 +49,7 @@ func (p *process) serveMonitoring(listener net.Listener, loaded credentials) {
 		protected.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
 		protected.HandleFunc("/debug/pprof/trace", pprof.Trace)
 	}
+	listener = netutil.LimitListener(listener, p.descriptors.metricsConnections)
 	if loaded.client != nil {
 		listener = tls.NewListener(listener, loaded.client.NewMonitoringConfig())
 	}
@@ -111,6 +113,7 @@ func (p *process) createRegistry(loaded credentials) *prometheus.Registry {
 		registry.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help},
 			func() float64 { return float64(counter.Load()) }))
 	}
+	addCounter("kshard_dropped_log_lines_total", "Log lines that standard error did not accept.", &p.options.LogOutput.droppedLineCount)
 	statistics := &p.driver.Statistics
 	addCounter("kshard_loop_batches_total", "Batches of events that the event loop has run.", &statistics.BatchCount)
 	addCounter("kshard_peer_sent_messages_total", "Messages sent to nodes, this one included.", &statistics.SentMessageCount)

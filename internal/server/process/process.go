@@ -67,7 +67,9 @@ type Options struct {
 	// Command is the argument vector that restarts the node.
 	Command []string
 	Version string
-	Logger  *slog.Logger
+	// Logger writes to LogOutput.
+	Logger    *slog.Logger
+	LogOutput *LogWriter
 }
 
 // process holds the running parts of a node.
@@ -77,6 +79,7 @@ type process struct {
 	driver      *transport.Driver
 	node        *node.Node
 	memoryLimit int64
+	descriptors descriptorBudget
 	// frontend and calls are nil without the gateway role.
 	frontend *frontend.Frontend
 	calls    *monitoring.CallRecorder
@@ -103,6 +106,9 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	p.memoryLimit = budget.limit
+	if p.descriptors, err = divideDescriptors(self); err != nil {
+		return err
+	}
 	loaded, err := loadCredentials(options, p.logger)
 	if err != nil {
 		return err
@@ -153,7 +159,7 @@ func (p *process) startComponents(sockets *listeners, loaded credentials, budget
 		options := frontend.Options{
 			KeyPrefix: p.options.File.Settings.KeyPrefix,
 			Logger:    p.logger, Memory: budget.messages, CallMemory: budget.sessions,
-			MaxConnections: budget.connections, MaxStreams: budget.calls, MaxRequestBytes: int(p.options.MaxRequestBytes),
+			MaxConnections: min(budget.connections, p.descriptors.clientConnections), MaxStreams: budget.calls, MaxRequestBytes: int(p.options.MaxRequestBytes),
 			SlowRequestThreshold: p.options.SlowRequestThreshold,
 			IsAdmin:              func(certificate *x509.Certificate) bool { return pki.CheckUnit(certificate, pki.AdminUnit) == nil },
 		}
@@ -177,12 +183,14 @@ func (p *process) startComponents(sockets *listeners, loaded credentials, budget
 }
 
 func (p *process) createNodeOptions(view *cluster.View, budget memoryBudget) node.Options {
-	file := p.options.File
+	file, fileCache := p.options.File, pebble.NewFileCache(min(runtime.GOMAXPROCS(0), 8), p.descriptors.tableFiles)
 	options := node.Options{
 		KeyPrefix: file.Settings.KeyPrefix, Settings: file.GetInitialSettings(), View: view, MaxVersion: p.options.MaxFormatVersion,
 		FS: vfs.Default, Directory: p.options.Directory, ProcessID: os.Getpid(), Command: p.options.Command,
 		BlockCacheBytes: max(budget.blockCache, budget.offHeap), ValueCacheBytes: budget.valueCache, CacheSeed: rand.Uint64(),
-		AdjustPebbleOptions: func(options *pebble.Options) { options.FS = newPacedFS(NewFailStopFS(options.FS, p.logger)) },
+		AdjustPebbleOptions: func(options *pebble.Options) {
+			options.FS, options.FileCache = newPacedFS(NewFailStopFS(options.FS, p.logger, p.options.LogOutput.Flush)), fileCache
+		},
 	}
 	for _, configured := range file.Nodes {
 		options.Nodes = append(options.Nodes, configured.GetRecord())

@@ -1,0 +1,27 @@
+package process
+
+import (
+	"fmt"
+	"syscall"
+
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/server/config"
+)
+
+// descriptorBudget divides the limit on open files. At least 3/16 of it remain for peer connections, the
+// log and the files that databases write.
+type descriptorBudget struct{ clientConnections, metricsConnections, tableFiles int }
+
+func divideDescriptors(self *config.Node) (descriptorBudget, error) {
+	var limits syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limits); err != nil {
+		return descriptorBudget{}, fmt.Errorf("read the limit on open files: %w", err)
+	}
+	const maxTableFiles = 1 << 15
+	limit := int(min(limits.Cur, 1<<20))
+	budget := descriptorBudget{clientConnections: limit / 4 * 3, metricsConnections: limit / 16, tableFiles: min(limit/4, maxTableFiles)}
+	if self.HasRole(cluster.RoleStorage) {
+		budget.clientConnections -= budget.tableFiles
+	}
+	return budget, nil
+}
