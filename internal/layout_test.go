@@ -14,7 +14,7 @@ const internalPrefix = "github.com/rovana-cloud/kshard/internal/"
 
 // allowedImports lists, for each directory, the directories and packages that it may import besides itself.
 var allowedImports = map[string][]string{
-	"base":        {"net/health"},
+	"base":        {},
 	"net":         {"base"},
 	"storage":     {"base"},
 	"sequencer":   {"base", "net"},

@@ -29,7 +29,7 @@ Tests in simulated time then showed more faults of the kind, all in the released
 The delay is limited to an hour, because a planned restart also counts, and two of them ten hours apart should not idle a node for twenty.
 Failures are remembered for 24 hours, so the minority rule covers uptimes between the two limits. Both values are judgments, not measurements.
 
-`health.Penalty` stores whether it is active, so a reader needs no clock. Its times are the catalog's elapsed time. A random number
+`backoff.Penalty` stores whether it is active, so a reader needs no clock. Its times are the catalog's elapsed time. A random number
 in each heartbeat reveals a restart that misses no heartbeat. In format version 3 neither is available: only silences count, and a new
 catalog leader forgets them.
 

@@ -6,10 +6,10 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/rovana-cloud/kshard/internal/base/backoff"
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
-	"github.com/rovana-cloud/kshard/internal/net/health"
 )
 
 // Role is a function that a node performs.
@@ -58,7 +58,7 @@ type Node struct {
 // NodeFailures is the recent failure history of a node.
 type NodeFailures struct {
 	// The times of Penalty are in the catalog's elapsed time.
-	Penalty health.Penalty `json:"penalty"`
+	Penalty backoff.Penalty `json:"penalty"`
 	// StartID identifies the last process of the node that Penalty accounts for, or is zero.
 	StartID uint64 `json:"start_id"`
 }

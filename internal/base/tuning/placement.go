@@ -18,7 +18,7 @@ type Placement struct {
 	SlowDelay time.Duration
 	// MinRecoveryDelay is how long a node must be fast again before it regains them.
 	MinRecoveryDelay time.Duration
-	// MaxPenaltyDelay and PenaltyResetAge are the health.PenaltyLimits of a node's replicas.
+	// MaxPenaltyDelay and PenaltyResetAge are the backoff.PenaltyLimits of a node's replicas.
 	// journal/node-penalty.md has the reasons for their values.
 	MaxPenaltyDelay, PenaltyResetAge time.Duration
 }

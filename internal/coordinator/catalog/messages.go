@@ -8,7 +8,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
-	"github.com/rovana-cloud/kshard/internal/net/latency"
+	"github.com/rovana-cloud/kshard/internal/net/health"
 )
 
 // position names the state that the sender of a request has.
@@ -167,7 +167,7 @@ type Report struct {
 	IsLowOnSpace, IsNearFull bool
 	// SpareBytes is what the disk can take before it is low on space. Without IsLowOnSpace, zero means unknown.
 	SpareBytes int64
-	Latencies  latency.Sample
+	Latencies  health.Sample
 	Alarms     []cluster.Alarm
 	// LacksSequencer reports that the node's allocations do not complete, and IsWithdrawn that its
 	// gateway accepts no clients.

@@ -5,11 +5,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rovana-cloud/kshard/internal/base/backoff"
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
-	"github.com/rovana-cloud/kshard/internal/net/health"
 )
 
 func newReserveCommand(span keyspace.Span, shards ...domain.ShardID) ReplaceRules {
@@ -22,7 +22,7 @@ func TestStateMachineChecksPreconditionsFromVersion4On(t *testing.T) {
 	replicas := newTestState(t).FindShard(1).Replicas
 	replace := ReplaceReplica{Shard: 1, Old: replicas[0].ID, Node: 4}
 	moveReplica := PlannedReplacement{ReplaceReplica: replace, ExpectedReplicas: replicas, IsOptional: true}
-	penalize := SetNodeFailures{Updates: []FailureUpdate{{Node: 4, Failures: cluster.NodeFailures{Penalty: health.Penalty{IsActive: true}}}}}
+	penalize := SetNodeFailures{Updates: []FailureUpdate{{Node: 4, Failures: cluster.NodeFailures{Penalty: backoff.Penalty{IsActive: true}}}}}
 	newTestState(t, moveReplica)
 	newTestState(t, newReserveCommand(podSpan, 2), movePods)
 	for name, commands := range map[string][]Command{

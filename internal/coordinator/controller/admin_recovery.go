@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/admin"
+	"github.com/rovana-cloud/kshard/internal/base/backoff"
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
@@ -14,7 +15,6 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
 	"github.com/rovana-cloud/kshard/internal/coordinator/controller/placement"
-	"github.com/rovana-cloud/kshard/internal/net/health"
 )
 
 const (
@@ -148,7 +148,7 @@ func (c *adminController) planRecovery(state *cluster.State, shard *cluster.Shar
 	for index, host := range hosts {
 		// The operator has just replaced this disk. Only a repeated failure shows that the node is unreliable.
 		if slices.Contains(plan.LostNodes, host.ID) && host.Penalty.GetLevel() <= 1 {
-			hosts[index].Penalty = health.Penalty{}
+			hosts[index].Penalty = backoff.Penalty{}
 		}
 	}
 	var err error

@@ -3,12 +3,12 @@ package controller
 import (
 	"maps"
 
+	"github.com/rovana-cloud/kshard/internal/base/backoff"
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
-	"github.com/rovana-cloud/kshard/internal/net/health"
 )
 
 const failurePollInterval = catalog.HeartbeatInterval / 2
@@ -20,7 +20,7 @@ func (m *nodeMonitor) getFailures(node cluster.Node) cluster.NodeFailures {
 		failures = node.Failures
 	}
 	now, thresholds := m.Catalog.GetElapsedTime(), m.loop.Tuning.Placement
-	limits := health.PenaltyLimits{MinDelay: min(m.DeadNodeTimeout, thresholds.MaxPenaltyDelay), MaxDelay: thresholds.MaxPenaltyDelay, ResetAge: thresholds.PenaltyResetAge}
+	limits := backoff.PenaltyLimits{MinDelay: min(m.DeadNodeTimeout, thresholds.MaxPenaltyDelay), MaxDelay: thresholds.MaxPenaltyDelay, ResetAge: thresholds.PenaltyResetAge}
 	// A restart is a failure, however few heartbeats it has missed.
 	if startID := m.Catalog.GetContact(node.ID).Report.StartID; startID != 0 {
 		if failures.StartID != 0 && failures.StartID != startID {

@@ -10,14 +10,14 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
 	"github.com/rovana-cloud/kshard/internal/coordinator/controller/placement"
-	"github.com/rovana-cloud/kshard/internal/net/latency"
+	"github.com/rovana-cloud/kshard/internal/net/health"
 )
 
 const slowNodeInterval = 250 * time.Millisecond
 
 // markSlowNodes maintains Node.SlowResource, by which gateways and evacuateLeaders avoid a node.
 func (c *leaderController) markSlowNodes(task *eventloop.Task) {
-	detectors := map[domain.NodeID]latency.Detector{}
+	detectors := map[domain.NodeID]health.Detector{}
 	for ; ; task.Sleep(slowNodeInterval) {
 		state := c.View.GetState()
 		for _, node := range state.Nodes {
@@ -33,7 +33,7 @@ func (c *leaderController) markSlowNodes(task *eventloop.Task) {
 	}
 }
 
-func (c *leaderController) detectSlowResource(state *cluster.State, node cluster.Node, detector *latency.Detector) cluster.Resource {
+func (c *leaderController) detectSlowResource(state *cluster.State, node cluster.Node, detector *health.Detector) cluster.Resource {
 	report, isFound := c.nodes.findRecentReport(node.ID)
 	own, limits := report.Latencies, c.loop.Tuning.Placement
 	// The second condition saves the search for the peers of nearly every node.
@@ -41,8 +41,8 @@ func (c *leaderController) detectSlowResource(state *cluster.State, node cluster
 		detector.DiscardEvidence()
 		return node.SlowResource
 	}
-	var peers []latency.Sample
-	for _, peer := range latency.ListPeers(state, node.ID) {
+	var peers []health.Sample
+	for _, peer := range health.ListPeers(state, node.ID) {
 		if report, isFound := c.nodes.findRecentReport(peer); isFound {
 			peers = append(peers, report.Latencies)
 		}

@@ -19,7 +19,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/coordinator/controller"
 	"github.com/rovana-cloud/kshard/internal/gateway"
 	"github.com/rovana-cloud/kshard/internal/gateway/pointread"
-	"github.com/rovana-cloud/kshard/internal/net/latency"
+	"github.com/rovana-cloud/kshard/internal/net/health"
 	"github.com/rovana-cloud/kshard/internal/net/progress"
 	"github.com/rovana-cloud/kshard/internal/net/shardclient"
 	"github.com/rovana-cloud/kshard/internal/raftgroup"
@@ -81,7 +81,7 @@ type Node struct {
 	controller *controller.Runner
 	monitor    *progress.Monitor
 	links      *progress.LinkChecker
-	meter      *latency.Meter
+	meter      *health.Meter
 	reader     *pointread.Reader
 	prefixes   prefixDetector
 	blockCache *pebble.Cache
@@ -119,7 +119,7 @@ func Start(loop *eventloop.Loop, options Options) (*Node, error) {
 		if err := n.startStorage(); err != nil {
 			return nil, err
 		}
-		catalogOptions.Host, n.meter = n.Host, latency.StartMeter(loop, n.View, n.Host)
+		catalogOptions.Host, n.meter = n.Host, health.StartMeter(loop, n.View, n.Host)
 	}
 	var err error
 	if n.Catalog, err = catalog.NewClient(loop, n.View, catalogOptions); err != nil {

@@ -5,8 +5,8 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/rovana-cloud/kshard/internal/base/backoff"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
-	"github.com/rovana-cloud/kshard/internal/net/health"
 )
 
 // Node is a candidate host for a replica.
@@ -17,7 +17,7 @@ type Node struct {
 	ReplicaCount int
 	// SpareBytes is the disk space that replica moves may fill.
 	SpareBytes int64
-	Penalty    health.Penalty
+	Penalty    backoff.Penalty
 }
 
 // SelectNodes returns up to count candidates to join the members of a replica set, and increments

@@ -1,7 +1,8 @@
-// Package health decides how long a node that has failed stays without new work.
+// Package backoff decides how long to wait after a failure: before a retry, and before a node or a link
+// that has failed gets new work.
 //
 // Its types are values without a clock or a goroutine of their own.
-package health
+package backoff
 
 import "time"
 

@@ -1,4 +1,4 @@
-package health
+package backoff
 
 import (
 	"math/rand/v2"

@@ -1,0 +1,124 @@
+package eventloop
+
+import (
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+)
+
+const (
+	// baseTimeout is the first wait for a reply over a link without latency. It doubles at most maxTimeoutDoublings times.
+	baseTimeout         = 500 * time.Millisecond
+	maxTimeoutDoublings = 4
+	// silenceMargin is how much longer than two round trips a path may leave all requests unanswered.
+	silenceMargin = 300 * time.Millisecond
+	// A reply confirms a round trip unless it exceeds that by half plus roundTripMargin.
+	roundTripMargin = 10 * time.Millisecond
+	// A round trip rises only after all pings of riseDuration have exceeded it, so a transient queue does not raise it.
+	riseDuration = 400 * time.Millisecond
+)
+
+// Path is the measured state of one route to a peer. Only replies count, because only they show that both
+// directions work.
+//
+// Its durations advance by AdvanceTime, not by the clock, so a node that is itself paused or overloaded
+// does not suspect its peers.
+type Path struct {
+	RoundTrip time.Duration
+	// Silence is how long all requests have been unanswered.
+	Silence time.Duration
+	// Age is the time since a reply last confirmed RoundTrip.
+	Age time.Duration
+	// NeedsLargePing makes the path ignore all replies but that to a padded ping.
+	NeedsLargePing bool
+
+	isAwaited, isDisconnected bool
+	// raisedRoundTrip is zero, or the lowest result of the pings that have exceeded RoundTrip since riseTime.
+	raisedRoundTrip, riseTime time.Duration
+}
+
+// AdvanceTime accounts for one interval in which the node has run.
+func (p *Path) AdvanceTime(interval time.Duration) {
+	if p.Age += interval; p.isAwaited {
+		p.Silence += interval
+	}
+}
+
+// ExpectReply starts Silence. Every call does so.
+func (p *Path) ExpectReply() { p.isAwaited = true }
+
+// RecordReply accounts for a request that took duration. That includes the peer's work, so it never raises RoundTrip.
+func (p *Path) RecordReply(duration time.Duration) {
+	if p.NeedsLargePing {
+		return
+	}
+	if p.Silence, p.isAwaited, p.isDisconnected = 0, false, false; p.isConfirmedBy(duration) {
+		p.RoundTrip, p.Age, p.raisedRoundTrip = min(p.RoundTrip, duration), 0, 0
+	}
+}
+
+// RecordPing accounts for a ping that was sent at sendTime and answered at now.
+func (p *Path) RecordPing(sendTime, now time.Duration) {
+	duration := now - sendTime
+	if !p.IsRising() {
+		p.raisedRoundTrip, p.riseTime = duration, sendTime
+	}
+	if p.raisedRoundTrip = min(p.raisedRoundTrip, duration); p.isConfirmedBy(duration) || now-p.riseTime >= riseDuration {
+		p.RoundTrip = p.raisedRoundTrip
+	}
+	p.RecordReply(p.raisedRoundTrip)
+}
+
+func (p *Path) isConfirmedBy(duration time.Duration) bool {
+	return duration <= p.RoundTrip*3/2+roundTripMargin
+}
+
+// IsRising reports whether further pings must decide if RoundTrip rises.
+func (p *Path) IsRising() bool { return p.raisedRoundTrip != 0 }
+
+// GetLatency returns a lower bound of the duration of a request.
+func (p *Path) GetLatency() time.Duration { return max(p.RoundTrip, p.Silence) }
+
+// IsSilent reports whether the connection has failed, or RoundTrip does not explain Silence.
+func (p *Path) IsSilent() bool { return p.isDisconnected || p.Silence > silenceMargin+2*p.RoundTrip }
+
+// GetTimeout returns how long to wait for the reply to a request that has timed out timeoutCount times.
+func (p *Path) GetTimeout(timeoutCount int) time.Duration {
+	return baseTimeout<<min(timeoutCount, maxTimeoutDoublings) + 4*p.RoundTrip
+}
+
+// Peer is one row of the node's table of peers. Calls feed it, and package health probes it and selects relays.
+type Peer struct {
+	Direct Path
+	// Relayed is the path through Relay, unless that is zero.
+	Relayed Path
+	Relay   domain.NodeID
+	// IsRelayed reports that calls take Relayed. SetRelayed changes it.
+	IsRelayed bool
+}
+
+// GetPeer returns the row of node, which stays valid for the life of the loop.
+func (l *Loop) GetPeer(node domain.NodeID) *Peer {
+	peer := l.peers[node]
+	if peer == nil {
+		peer = &Peer{Direct: Path{Age: time.Hour}}
+		l.peers[node] = peer
+	}
+	return peer
+}
+
+// GetPath returns the path that calls to node currently take.
+func (l *Loop) GetPath(node domain.NodeID) *Path {
+	peer := l.GetPeer(node)
+	if peer.IsRelayed {
+		return &peer.Relayed
+	}
+	return &peer.Direct
+}
+
+// SetRelayed selects the path to node. Calls on an abandoned direct path end at once, so that their retries take the relay.
+func (l *Loop) SetRelayed(node domain.NodeID, isRelayed bool) {
+	if l.GetPeer(node).IsRelayed = isRelayed; isRelayed {
+		l.failCalls(ErrTimeout, l.calls.listCalls(func(pending *call) bool { return pending.to == node }))
+	}
+}
