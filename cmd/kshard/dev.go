@@ -54,7 +54,7 @@ that dies is not restarted; "kshard status --output json" has the command that r
 	flags.IntVar(&dev.coordinatorCount, "coordinators", 3, "number of coordinators")
 	flags.StringVar(&settings.KeyPrefix, "key-prefix", settings.KeyPrefix, "the API servers' --etcd-prefix")
 	flags.DurationVar(&settings.MinRetention, "min-retention", settings.MinRetention, "age that history must reach before Compact discards it")
-	flags.BoolVar(&settings.IsBalancerEnabled, "balancer", settings.IsBalancerEnabled, "split and move spans by load and size")
+	flags.BoolVar(&settings.IsBalancerEnabled, "balancer", settings.IsBalancerEnabled, "move keys off shards and nodes that near a limit")
 	flags.DurationVar(&settings.ProgressNotifyInterval, "progress-notify-interval", settings.ProgressNotifyInterval, "period of progress responses to idle watches that request them")
 	flags.StringArrayVar(&settings.BookmarkPrefixes, "bookmark-prefix", nil, "key prefix whose watches get unrequested progress responses (repeatable)")
 	flags.DurationVar(&settings.BookmarkInterval, "bookmark-interval", settings.BookmarkInterval, "period of those responses")

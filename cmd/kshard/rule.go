@@ -52,7 +52,7 @@ func newRulePinCommand(kind, description string) *cobra.Command {
 	command := &cobra.Command{
 		Use:     kind + " PREFIX --shards SHARD,...",
 		Short:   description,
-		Long:    description + ". The balancer distributes the keys among those shards.\n\n" + targetHelp,
+		Long:    description + ". The balancer uses as many of those shards as the load needs.\n\n" + targetHelp,
 		Example: "  kshard rule " + kind + " events --shards 5,6",
 		Args:    cobra.ExactArgs(1),
 	}

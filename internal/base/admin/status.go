@@ -44,6 +44,8 @@ type Node struct {
 	IsDraining    bool     `json:"is_draining"`
 	// SlowResource is "CPU", "disk" or "network" while the node is far slower than its peers.
 	SlowResource string `json:"slow_resource,omitempty"`
+	// Utilization holds a fraction of the limit for each resource that the balancer relieves.
+	Utilization map[string]float64 `json:"utilization,omitempty"`
 	// FailureCount is the number of the node's recent outages and restarts.
 	FailureCount int `json:"failure_count,omitempty"`
 	// IsPenalized reports that the node has not yet run long enough since then to receive optional replicas.
@@ -72,6 +74,8 @@ type Shard struct {
 	Load
 	DiskBytes  int64 `json:"disk_bytes"`
 	IsDraining bool  `json:"is_draining"`
+	// LogUtilization is the fraction of the time in which the leader applies its log.
+	LogUtilization float64 `json:"log_utilization"`
 	// CompactRevision exceeds that of the Status after disk pressure has shortened this shard's history.
 	CompactRevision domain.Revision `json:"compact_revision"`
 }

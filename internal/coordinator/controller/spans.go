@@ -78,6 +78,9 @@ func (c *spanController) startPlannedMoves(task *eventloop.Task) {
 	}
 	for _, move := range listCopyingMoves(state) {
 		input.ActiveMoves = append(input.ActiveMoves, convertMove(move))
+		if input.HasLoadEnded(convertMove(move)) {
+			c.tryCommand(task, catalog.DecideMove{Move: move.ID, Phase: cluster.MoveAborted})
+		}
 	}
 	var moves []balancer.Move
 	task.RunInBackground(func() { moves = balancer.Plan(input) })

@@ -87,6 +87,7 @@ func (r *statusReporter) describeNode(node cluster.Node) admin.Node {
 		PeerAddress: node.PeerAddress, ClientAddress: node.ClientAddress, IsLive: r.nodes.isLive(node.ID), IsDraining: node.IsDraining,
 		SlowResource: string(node.SlowResource), Alarms: report.Alarms, FailureCount: penalty.FailureCount, IsPenalized: penalty.IsActive,
 	}
+	described.Utilization = r.groups.usage.nodeUsages[node.ID].ListUtilizations()
 	for _, role := range node.Roles {
 		described.Roles = append(described.Roles, string(role))
 	}
@@ -97,7 +98,7 @@ func (r *statusReporter) describeShard(shard cluster.Shard) admin.Shard {
 	observation := r.groups.observeShard(shard.ID)
 	described := admin.Shard{
 		ID: shard.ID, Leader: observation.group.Leader, Load: observation.getLoad(), DiskBytes: observation.usage.DiskBytes, IsDraining: shard.IsDraining,
-		CompactRevision: r.View.GetState().GetShardCompactRevision(shard.ID),
+		CompactRevision: r.View.GetState().GetShardCompactRevision(shard.ID), LogUtilization: observation.logUsage.Utilization,
 	}
 	for _, replica := range shard.Replicas {
 		if node := replica.ID.GetNode(); !slices.Contains(described.Replicas, node) {

@@ -5,11 +5,14 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 )
 
 const (
+	reliefPrefix = optionalPrefix + "relieve "
+
 	// SustainedRoundCount is the number of monitoring rounds for which a resource must be near its limit,
 	// and keys must have had their traffic, before stored data is copied.
 	SustainedRoundCount = 10
@@ -35,7 +38,7 @@ var minLoad = Load{Work: 1000, Writes: 200, SentBytes: 1 << 20, Growth: 4 << 20}
 var resources = [resourceCount]struct {
 	name      string
 	dimension Dimension
-}{CPU: {"CPU", Work}, EventLoop: {"event loop", Work}, Disk: {"disk", Writes}, Link: {"link", SentBytes}}
+}{CPU: {"cpu", Work}, EventLoop: {"loop", Work}, Disk: {"disk", Writes}, Link: {"link", SentBytes}}
 
 // bottleneck is a resource near its limit. It belongs either to node or to shard; the other is zero.
 type bottleneck struct {
@@ -94,7 +97,7 @@ func (p *planner) getSpaceDemand(node domain.NodeID) float64 {
 func (p *planner) relieveBottlenecks() {
 	for _, b := range p.listBottlenecks() {
 		query := moveQuery{
-			reason: fmt.Sprintf("%s%s of node %d", optionalPrefix, b.name, b.node), dimension: b.dimension,
+			reason: fmt.Sprintf("%s%s of node %d", reliefPrefix, b.name, b.node), dimension: b.dimension,
 			isSource: func(shard Shard) bool {
 				return (shard.ID == b.shard || slices.Contains(shard.Nodes, b.node)) && p.isSettled(shard)
 			},
@@ -118,10 +121,25 @@ func (p *planner) relieveBottlenecks() {
 			},
 		}
 		if b.node == 0 {
-			query.reason = fmt.Sprintf("%s%s of shard %d", optionalPrefix, b.name, b.shard)
+			query.reason = fmt.Sprintf("%s%s of shard %d", reliefPrefix, b.name, b.shard)
 		}
 		p.addBestMove(query)
 	}
+}
+
+// HasLoadEnded reports whether move was to relieve a bottleneck that has ended with its traffic.
+func (input *Input) HasLoadEnded(move Move) bool {
+	load, earlier := input.Profile.GetLoad(move.Span), input.EarlierProfile.GetLoad(move.Span)
+	return strings.HasPrefix(move.Reason, reliefPrefix) && (2*load[Writes] < earlier[Writes] || 2*load[Requests] < earlier[Requests]) &&
+		!slices.ContainsFunc(input.Shards, func(shard Shard) bool { return shard.ID == move.Source && input.isNearLimit(shard, shard.Nodes) })
+}
+
+// isNearLimit tests the log of shard and all resources of nodes.
+func (input *Input) isNearLimit(shard Shard, nodes []domain.NodeID) bool {
+	return shard.Log.isNearLimit() || slices.ContainsFunc(nodes, func(node domain.NodeID) bool {
+		usages := input.NodeUsages[node]
+		return slices.ContainsFunc(usages[:], func(usage Usage) bool { return usage.isNearLimit() })
+	})
 }
 
 // getRelief returns the load whose move equalizes b with the same resource of destination. It is not
@@ -153,14 +171,7 @@ func (p *planner) hasSpareCapacity(source, destination Shard) bool {
 	if 2*len(nodes) <= len(destination.Nodes) {
 		nodes = destination.Nodes
 	}
-	for _, node := range nodes {
-		for _, usage := range p.NodeUsages[node] {
-			if usage.isNearLimit() {
-				return false
-			}
-		}
-	}
-	return p.isSettled(destination) && !destination.Log.isNearLimit()
+	return p.isSettled(destination) && !p.isNearLimit(destination, nodes)
 }
 
 // overloadsDestination reports whether load would take the log or a CPU of destination above

@@ -134,10 +134,25 @@ func TestOnlySustainedUsageOfEachResourceIsRelieved(t *testing.T) {
 			}
 			moves := Plan(input)
 			require.Len(t, moves, 1)
-			require.Equal(t, "balancer: "+resource.name+" of node 1", moves[0].Reason)
+			require.Equal(t, "balancer: relieve "+resource.name+" of node 1", moves[0].Reason)
 			require.Equal(t, 5000.0, input.Profile.GetLoad(moves[0].Span)[Writes])
 		})
 	}
+}
+
+func TestMoveEndsWithItsLoad(t *testing.T) {
+	input := newWriteInput(2)
+	input.Shards[0].Log = saturatedUsage
+	move := Plan(input)[0]
+	input.Profile = Profile{}
+	require.False(t, input.HasLoadEnded(move), "the log is still near its limit")
+	input.Shards[0].Log.AddSample(0.1)
+	require.True(t, input.HasLoadEnded(move))
+	for _, reason := range []string{"placement rule", lowSpaceReason} {
+		require.False(t, input.HasLoadEnded(Move{move.Span, 1, 2, reason}), reason)
+	}
+	input.Profile = input.EarlierProfile
+	require.False(t, input.HasLoadEnded(move), "the traffic continues")
 }
 
 func TestFaultyDiskKeepsItsShareOfTheLoad(t *testing.T) {
@@ -154,7 +169,7 @@ func TestCopyTakesNoLongerThanTheBottleneckHasLasted(t *testing.T) {
 	input.Shards[0].Log = Usage{1, 19}
 	require.Empty(t, Plan(input))
 	input.Shards[0].Log.AddSample(1)
-	require.Equal(t, []Move{{keyspace.Span{Start: "/registry/pods/ns002/"}, 1, 2, "balancer: log of shard 1"}}, Plan(input))
+	require.Equal(t, []Move{{keyspace.Span{Start: "/registry/pods/ns002/"}, 1, 2, "balancer: relieve log of shard 1"}}, Plan(input))
 }
 
 func TestBoundaryPreference(t *testing.T) {

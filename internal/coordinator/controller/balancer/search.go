@@ -14,9 +14,11 @@ var granularityFactors = [...]float64{byType: 1, byNamespace: 0.5, byKey: 0.3}
 const (
 	// copyCostBytes is the size at which copying halves a move's score.
 	copyCostBytes = 512 << 20
-	// ownerFactor favours a destination that already owns a part of the type.
-	ownerFactor = 2
-	// maxDestinationCount is the number of destinations that are examined for each segment.
+	// ownerFactor favours a destination that already owns a part of the type, and usedShardFactor any other
+	// that has keys. Each shard in use costs packets.
+	ownerFactor     = 2
+	usedShardFactor = 1.5
+	// maxDestinationCount is the number of used, and of empty, shards that are examined for each segment.
 	maxDestinationCount = 4
 )
 
@@ -55,7 +57,8 @@ func (p *planner) addBestMove(query moveQuery) {
 					move := Move{span, segment.Shard, destination.ID, query.reason}
 					relief := min(load[query.dimension], destination.amount*destination.amount/load[query.dimension])
 					score := relief * factor * destination.scoreFactor / (1 + p.getCopyBytes(segment.Shard, load)/copyCostBytes)
-					if load[query.dimension] >= query.minAmount && score > bestScore && query.isUseful(move, load) && p.keepsSpread(span, destination.ID) && !p.reversesRecentMove(move) {
+					if load[query.dimension] >= query.minAmount && score > bestScore && query.isUseful(move, load) &&
+						p.keepsSpread(span, destination.ID) && !p.reversesRecentMove(move) && !p.HasLoadEnded(move) {
 						bestMove, bestScore = move, score
 					}
 				})
@@ -79,6 +82,8 @@ func (p *planner) selectDestinations(query moveQuery, segment keyspace.Route) []
 		}
 		if typePrefix != "" && slices.Contains(owners, id) {
 			option.scoreFactor = ownerFactor
+		} else if p.ownedTypes[id] != 0 {
+			option.scoreFactor = usedShardFactor
 		}
 		option.nodeLoad = max(p.getPeakLoad(option.Nodes, query.dimension), p.getPeakLoad(listExclusiveNodes(option.Shard, source), query.dimension)+option.amount)
 		options = append(options, option)
@@ -87,8 +92,9 @@ func (p *planner) selectDestinations(query moveQuery, segment keyspace.Route) []
 	slices.SortStableFunc(options, func(a, b destinationOption) int {
 		return cmp.Or(cmp.Compare(b.scoreFactor, a.scoreFactor), cmp.Compare(a.nodeLoad, b.nodeLoad), p.compareLoads(a.ID, b.ID))
 	})
-	// Owners of the type may all be full, so they do not count.
-	return options[:min(len(options), maxDestinationCount+sort.Search(len(options), func(index int) bool { return options[index].scoreFactor == 1 }))]
+	// The shards in use may all be full, so some empty ones remain.
+	usedCount := sort.Search(len(options), func(index int) bool { return options[index].scoreFactor == 1 })
+	return slices.Concat(options[:min(usedCount, maxDestinationCount)], options[usedCount:min(usedCount+maxDestinationCount, len(options))])
 }
 
 // preferElements returns the elements that satisfy isPreferred, or all if none does.

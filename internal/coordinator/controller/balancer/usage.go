@@ -46,3 +46,12 @@ func (u *Usage) isNearLimit() bool { return u.Utilization >= highUtilization }
 
 // NodeUsage holds the Usage of each Resource.
 type NodeUsage [resourceCount]Usage
+
+// ListUtilizations returns the utilization of each resource by its name.
+func (u NodeUsage) ListUtilizations() map[string]float64 {
+	utilizations := map[string]float64{}
+	for index, resource := range resources {
+		utilizations[resource.name] = u[index].Utilization
+	}
+	return utilizations
+}
