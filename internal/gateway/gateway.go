@@ -14,6 +14,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
 	"github.com/rovana-cloud/kshard/internal/gateway/watch"
 )
 
@@ -74,6 +75,7 @@ type Gateway struct {
 	cursors      *cursorTable
 	watches      *watch.Hub
 	load         loadMeter
+	freeCalls    flowcontrol.FreeList[pointCall]
 
 	// startupQueue holds the requests that arrived before the gateway could route them.
 	startupQueue []queuedRequest

@@ -27,8 +27,44 @@ func convertStatus(status wire.Status, key string) error {
 	}
 }
 
-// Read is a linearizable read of key. The reply is valid only if the error is nil. To read a key
-// at an earlier revision, list its keyspace.NewKeySpan.
+// pointCall is a read or a write that awaits its one reply. It is reused, with the method values that it holds.
+type pointCall struct {
+	gateway      *Gateway
+	onReadReply  func(*wire.ReadReply)
+	onWriteReply func(*wire.WriteReply)
+
+	key         string
+	finishRead  func(*wire.ReadReply, error)
+	finishWrite func(*wire.WriteReply, error)
+}
+
+func (g *Gateway) newPointCall(key string) *pointCall {
+	c := g.freeCalls.Get()
+	if c.gateway == nil {
+		c.gateway, c.onReadReply, c.onWriteReply = g, c.handleReadReply, c.handleWriteReply
+	}
+	c.key = key
+	return c
+}
+
+func (c *pointCall) release() {
+	c.key, c.finishRead, c.finishWrite = "", nil, nil
+	c.gateway.freeCalls.Put(c)
+}
+
+func (c *pointCall) handleReadReply(reply *wire.ReadReply) {
+	c.gateway.load.addCost(len(reply.KeyValue.Value))
+	c.finishRead(reply, cmp.Or(convertStatus(reply.Status, c.key), c.gateway.checkRecovery(c.key, reply.Revision)))
+	c.release()
+}
+
+func (c *pointCall) handleWriteReply(reply *wire.WriteReply) {
+	c.finishWrite(reply, convertStatus(reply.Status, c.key))
+	c.release()
+}
+
+// Read is a linearizable read of key. The reply is valid only if the error is nil, and until done returns. To
+// read a key at an earlier revision, list its keyspace.NewKeySpan.
 func (g *Gateway) Read(key string, done func(*wire.ReadReply, error)) {
 	switch {
 	case !g.IsReady():
@@ -45,10 +81,9 @@ func (g *Gateway) Read(key string, done func(*wire.ReadReply, error)) {
 		done(nil, errFilling)
 	default:
 		g.load.addCost(requestCost)
-		g.dependencies.Shards.Read(key, func(reply *wire.ReadReply) {
-			g.load.addCost(len(reply.KeyValue.Value))
-			done(reply, cmp.Or(convertStatus(reply.Status, key), g.checkRecovery(key, reply.Revision)))
-		})
+		c := g.newPointCall(key)
+		c.finishRead = done
+		g.dependencies.Shards.Read(key, c.onReadReply)
 	}
 }
 
@@ -74,7 +109,9 @@ func (g *Gateway) Write(write wire.Write, done func(*wire.WriteReply, error)) {
 		done(nil, errFilling)
 	default:
 		g.load.addCost(requestCost + len(write.Value))
-		g.dependencies.Shards.Write(write, func(reply *wire.WriteReply) { done(reply, convertStatus(reply.Status, key)) })
+		c := g.newPointCall(key)
+		c.finishWrite = done
+		g.dependencies.Shards.Write(write, c.onWriteReply)
 	}
 }
 

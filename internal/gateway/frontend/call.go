@@ -14,12 +14,12 @@ import (
 // call is the state that all calls but watches share. A worker creates it; its methods belong to
 // the loop.
 type call struct {
-	frontend *Frontend
-	stream   *grpcserver.Stream
-	method   string
-	typeName string
-	flow     flowID
-	cost     int64
+	frontend  *Frontend
+	stream    *grpcserver.Stream
+	responder grpcserver.Responder
+	origin    callOrigin
+	typeName  string
+	cost      int64
 	// large is set if the request has been admitted before it was received.
 	large     *largeRequest
 	charge    charge
@@ -27,27 +27,39 @@ type call struct {
 	trace     callTrace
 }
 
-// classifyCall returns the flow of a call and the type of its key. An empty key means no shard. It is safe
-// on any goroutine.
-func (f *Frontend) classifyCall(stream *grpcserver.Stream, kind callKind, method, key string) (flow flowID, typeName string) {
-	flow = flowID{pool: poolID{kind: kind}, group: cmp.Or(key, method), connection: stream.GetConnectionID()}
-	state := f.getState()
-	layout := keyspace.Layout{Prefix: cmp.Or(state.KeyPrefix, f.options.KeyPrefix)}
+// callOrigin determines the flow of a call. An empty key means no shard.
+type callOrigin struct {
+	kind        callKind
+	method, key string
+	connection  uint64
+}
+
+// getLayout is safe on any goroutine.
+func (f *Frontend) getLayout() keyspace.Layout {
+	return keyspace.Layout{Prefix: cmp.Or(f.getState().KeyPrefix, f.options.KeyPrefix)}
+}
+
+// findFlow is safe on any goroutine.
+func (f *Frontend) findFlow(origin *callOrigin) flowID {
+	flow := flowID{pool: poolID{kind: origin.kind}, group: cmp.Or(origin.key, origin.method), connection: origin.connection}
+	routing, layout := f.getState().Routing, f.getLayout()
 	switch {
-	case key == "" || layout.IsProbeKey(key):
-		return flow, ""
-	case len(state.Routing) == 0:
+	case origin.key == "" || layout.IsProbeKey(origin.key):
+		return flow
+	case len(routing) == 0:
 		flow.pool.isUnrouted = true
 	default:
-		flow.pool.shard = state.Routing.FindRoute(key).Shard
+		flow.pool.shard = routing.FindRoute(origin.key).Shard
 	}
-	flow.group, flow.namespace = layout.GetTypeName(key), layout.ParseScope(key).Namespace
-	return flow, flow.group
+	flow.group, flow.namespace = layout.GetTypeName(origin.key), layout.ParseScope(origin.key).Namespace
+	return flow
 }
 
 func (h *handler) newCall(stream *grpcserver.Stream, kind callKind, method, key string, message []byte) call {
-	c := call{frontend: h.frontend, stream: stream, method: method, cost: getRequestCost(len(message))}
-	c.flow, c.typeName = h.frontend.classifyCall(stream, kind, method, key)
+	c := call{
+		frontend: h.frontend, stream: stream, responder: stream.GetResponder(), cost: getRequestCost(len(message)),
+		origin: callOrigin{kind, method, key, stream.GetConnectionID()}, typeName: h.frontend.getLayout().GetTypeName(key),
+	}
 	c.trace.key, c.trace.counts.Bytes, c.trace.receiveTime = key, float64(len(message)), h.getBatchTime()
 	c.trace.clientName = stream.GetClient().Name
 	c.large, _ = stream.State.(*largeRequest)
@@ -61,10 +73,14 @@ func (h *handler) newCall(stream *grpcserver.Stream, kind callKind, method, key 
 func (c *call) tryAdmit() bool {
 	f := c.frontend
 	c.startTime, c.trace.queueDelay = f.dependencies.Loop.GetTime(), f.diagnostics.batchRunTime-c.trace.receiveTime
-	if c.large != nil {
+	switch {
+	case c.large != nil:
 		c.charge, c.large.charge = c.large.charge, charge{}
-	} else {
-		c.charge = f.pending.tryAcquire(&c.flow, c.cost)
+	case f.pending.hasBacklog():
+		flow := f.findFlow(&c.origin)
+		c.charge = f.pending.tryAcquire(&flow, c.cost)
+	default:
+		c.charge = f.pending.acquireUnattributed(c.cost)
 	}
 	if c.charge.budget != nil {
 		return true
@@ -80,14 +96,16 @@ func (c *call) release(err error) {
 	now := f.dependencies.Loop.GetTime()
 	c.finishTrace(now, err)
 	if f.options.ObserveCall != nil {
-		f.options.ObserveCall(c.method, c.typeName, status.Code(err), now-c.startTime)
+		f.options.ObserveCall(c.origin.method, c.typeName, status.Code(err), now-c.startTime)
 	}
 }
 
-// finish answers the call with either response or err, and releases it.
+// finish answers the call with either response or err, and releases it. A worker may reuse a readCall or a
+// writeCall at once, so the caller must not use it afterwards.
 func (c *call) finish(response grpcserver.Message, err error) {
 	err = convertError(err)
-	c.stream.Finish(response, err)
-	c.frontend.scheduleFlush()
 	c.release(err)
+	f := c.frontend
+	c.responder.Finish(response, err)
+	f.scheduleFlush()
 }

@@ -73,6 +73,7 @@ func (s *memoryStore) Read(key string, done func(*wire.ReadReply)) {
 func (s *memoryStore) Write(write wire.Write, done func(*wire.WriteReply)) {
 	previous := s.getSnapshot(keyspace.NewKeySpan(write.Key), s.revision)[write.Key]
 	s.lastWrite = write
+	s.lastWrite.Compares = slices.Clone(write.Compares)
 	s.revision += 10
 	reply := &wire.WriteReply{Header: wire.Header{Status: s.writeStatus}, Revision: s.revision, Succeeded: true, Previous: previous}
 	for _, compare := range write.Compares {

@@ -8,6 +8,7 @@ import (
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 
 	"github.com/rovana-cloud/kshard/internal/base/admin"
+	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/gateway/etcdwire"
 	"github.com/rovana-cloud/kshard/internal/gateway/grpcserver"
@@ -33,7 +34,10 @@ type handler struct {
 	// batchTime is zero until a request of the next post needs it.
 	batchTime time.Duration
 	// txn is reused for decoding.
-	txn etcdwire.TxnRequest
+	txn        etcdwire.TxnRequest
+	keys       keyAllocator
+	freeReads  flowcontrol.FreeList[readCall]
+	freeWrites flowcontrol.FreeList[writeCall]
 }
 
 func newHandler(f *Frontend) *handler {

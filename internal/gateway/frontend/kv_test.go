@@ -147,7 +147,7 @@ func FuzzTranslateTxn(f *testing.F) {
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var request etcdwire.TxnRequest
-		var translated transaction
+		translated := transaction{keys: &keyAllocator{}}
 		if request.Decode(data) != nil || translated.addRequest(&request) != nil {
 			return
 		}

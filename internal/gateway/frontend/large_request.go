@@ -32,7 +32,7 @@ type largeRequest struct {
 // newAdmitFunction returns a grpcserver.Method.AdmitMessage.
 func (h *handler) newAdmitFunction(path string, findKey func(prefix []byte) []byte) func(*grpcserver.Stream, []byte, int) {
 	return func(stream *grpcserver.Stream, prefix []byte, size int) {
-		flow, _ := h.frontend.classifyCall(stream, kindLarge, path, convertKey(findKey(prefix)))
+		flow := h.frontend.findFlow(&callOrigin{kindLarge, path, convertKey(findKey(prefix)), stream.GetConnectionID()})
 		r := &largeRequest{frontend: h.frontend, stream: stream, flow: flow, cost: getRequestCost(size), receiveTime: h.getBatchTime()}
 		stream.State, stream.OnClose = r, func() { h.runOnLoop(r.close) }
 		h.runOnLoop(r.start)

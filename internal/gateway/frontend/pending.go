@@ -72,12 +72,21 @@ type charge struct {
 	cost   int64
 }
 
+// hasBacklog reports whether the next call must be attributed to its flow.
+func (l *pendingLimiter) hasBacklog() bool {
+	return l.unattributedBytes >= l.root.GetLimit()/unattributedDivisor
+}
+
+func (l *pendingLimiter) acquireUnattributed(cost int64) charge {
+	l.unattributedBytes += cost
+	l.root.Add(cost)
+	return charge{&l.root, cost}
+}
+
 // tryAcquire returns the zero value if cost exceeds the share of flow.
 func (l *pendingLimiter) tryAcquire(flow *flowID, cost int64) charge {
-	if l.unattributedBytes < l.root.GetLimit()/unattributedDivisor {
-		l.unattributedBytes += cost
-		l.root.Add(cost)
-		return charge{&l.root, cost}
+	if !l.hasBacklog() {
+		return l.acquireUnattributed(cost)
 	}
 	if !l.hasHeadroom(flow, cost) {
 		return charge{}

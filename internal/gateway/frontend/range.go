@@ -32,10 +32,6 @@ func checkRange(request *etcdwire.RangeRequest) error {
 	return nil
 }
 
-// convertKey truncates a key or a bound to one byte more than any stored key. The result has the same
-// order relative to every stored key, and likewise names none.
-func convertKey(key []byte) string { return string(key[:min(len(key), MaxKeyBytes+1)]) }
-
 // convertSpan returns a span with the stored keys of etcd's key and range_end. It is empty only if
 // that range is.
 func convertSpan(key, rangeEnd []byte) keyspace.Span {
@@ -65,10 +61,13 @@ func (h *handler) handleRange(stream *grpcserver.Stream, message []byte) error {
 		h.startList(stream, &request, false, message)
 		return nil
 	}
-	key := convertKey(request.Key)
-	read := &readCall{call: h.newCall(stream, kindRead, "Range", key, message), key: key, shape: getReadShape(&request)}
-	read.trace.counts.Reads = 1
-	h.runOnLoop(read.start)
+	c := h.freeReads.Get()
+	if c.handler == nil {
+		c.readBindings = readBindings{h, c.start, c.handleReply}
+	}
+	c.call, c.shape = h.newCall(stream, kindRead, "Range", h.keys.copyKey(request.Key), message), getReadShape(&request)
+	c.trace.counts.Reads, stream.Recycler = 1, c
+	h.runOnLoop(c.onStart)
 	return nil
 }
 
@@ -107,14 +106,27 @@ func (s readShape) newResponse(header etcdwire.Header, kv *domain.KeyValue) etcd
 // readCall is a read of one key at the latest revision.
 type readCall struct {
 	call
-	key      string
-	shape    readShape
+	shape readShape
+	readBindings
 	response etcdwire.OperationResponse
+}
+
+// readBindings is the part of a readCall that its next use keeps, because each method value is an allocation.
+type readBindings struct {
+	handler *handler
+	onStart func()
+	onReply func(*wire.ReadReply, error)
+}
+
+// Recycle implements grpcserver.Recycler.
+func (c *readCall) Recycle() {
+	*c = readCall{readBindings: c.readBindings}
+	c.handler.freeReads.Put(c)
 }
 
 func (c *readCall) start() {
 	if c.tryAdmit() {
-		c.frontend.dependencies.Gateway.Read(c.key, c.handleReply)
+		c.frontend.dependencies.Gateway.Read(c.origin.key, c.onReply)
 	}
 }
 
@@ -124,7 +136,7 @@ func (c *readCall) handleReply(reply *wire.ReadReply, err error) {
 		return
 	}
 	c.response = c.shape.newResponse(c.frontend.newHeader(reply.Revision), &reply.KeyValue)
-	c.response.KeyValue.Key = c.key
+	c.response.KeyValue.Key = c.origin.key
 	c.trace.counts.Bytes += float64(getObjectBytes(&c.response.KeyValue))
 	c.finish(&c.response, nil)
 }

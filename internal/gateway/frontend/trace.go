@@ -45,7 +45,7 @@ func (c *call) finishTrace(now time.Duration, err error) {
 	}
 	omittedCount, isAdmitted := f.diagnostics.slowCalls.admitLine(now)
 	if isAdmitted {
-		f.diagnostics.newClientLogger(c.stream).Warn("slow request", "operation", c.method, "key", c.trace.key, "shards", c.listShards(),
+		f.diagnostics.newClientLogger(c.stream).Warn("slow request", "operation", c.origin.method, "key", c.trace.key, "shards", c.listShards(),
 			"code", status.Code(err).String(), "duration", duration, slog.Group("stage", c.listStages(now)...), "omitted_lines", omittedCount)
 	}
 }

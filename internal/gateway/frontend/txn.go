@@ -48,6 +48,7 @@ type transaction struct {
 	success, failure []step
 	// formatVersion selects the stored form of the value.
 	formatVersion codec.Version
+	keys          *keyAllocator
 }
 
 func (t *transaction) addRequest(request *etcdwire.TxnRequest) error {
@@ -82,8 +83,8 @@ func (t *transaction) addKey(target *etcdwire.RangeRequest) error {
 	case target.Revision > 0:
 		return errTxnRevision
 	case t.write.Key == "":
-		t.write.Key = convertKey(target.Key)
-	case t.write.Key != convertKey(target.Key):
+		t.write.Key = t.keys.copyKey(target.Key)
+	case t.write.Key != string(truncateKey(target.Key)):
 		return errSeveralKeys
 	}
 	return nil

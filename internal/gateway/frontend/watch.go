@@ -32,7 +32,15 @@ type watchCall struct {
 	backlog *flowcontrol.Budget
 	// unansweredBytes is the part of backlog that no responses follow yet.
 	unansweredBytes int64
-	isClosed        bool
+	// unreadSends describes the calls of sendResponses whose responses the client has not read, oldest first.
+	unreadSends []watchSend
+	// onSent runs on the worker for each of them.
+	onSent   func()
+	isClosed bool
+}
+
+type watchSend struct {
+	responseBytes, answeredBytes int64
 }
 
 func (h *handler) handleWatchRequest(stream *grpcserver.Stream, message []byte) error {
@@ -45,6 +53,8 @@ func (h *handler) handleWatchRequest(stream *grpcserver.Stream, message []byte) 
 		c = &watchCall{handler: h, stream: stream, clientName: stream.GetClient().Name, backlog: h.frontend.watchBacklog.NewShare(memoryShare)}
 		stream.State, stream.HasOwnLimits = c, true
 		stream.OnClose = func() { h.runOnLoop(c.close) }
+		acknowledge := c.acknowledgeSend
+		c.onSent = func() { h.runOnLoop(acknowledge) }
 		h.runOnLoop(func() {
 			c.watches = h.frontend.dependencies.Gateway.OpenWatchStream(c.sendResponses)
 			c.watches.OnStall = c.abort
@@ -114,15 +124,20 @@ func (c *watchCall) sendResponses(responses []etcdwire.WatchResponse, size int64
 		response.Header = f.newHeader(response.Header.Revision)
 		c.stream.Send(response)
 	}
-	answeredBytes := c.unansweredBytes
-	c.unansweredBytes = 0
-	c.stream.AfterSent(func() {
-		c.handler.runOnLoop(func() {
-			if !c.isClosed {
-				c.backlog.Add(-answeredBytes)
-			}
-			c.watches.Acknowledge(size)
-		})
-	})
+	c.unreadSends, c.unansweredBytes = append(c.unreadSends, watchSend{size, c.unansweredBytes}), 0
+	c.stream.AfterSent(c.onSent)
 	f.scheduleFlush()
+}
+
+func (c *watchCall) acknowledgeSend() {
+	oldest := c.unreadSends[0]
+	if len(c.unreadSends) == 1 {
+		c.unreadSends = c.unreadSends[:0]
+	} else {
+		c.unreadSends = c.unreadSends[1:]
+	}
+	if !c.isClosed && oldest.answeredBytes > 0 {
+		c.backlog.Add(-oldest.answeredBytes)
+	}
+	c.watches.Acknowledge(oldest.responseBytes)
 }

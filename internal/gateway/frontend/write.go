@@ -11,6 +11,7 @@ import (
 type writeCall struct {
 	call
 	transaction
+	writeBindings
 	isTxn    bool
 	response etcdwire.TxnResponse
 
@@ -20,9 +21,25 @@ type writeCall struct {
 	responseStorage                [1]etcdwire.OperationResponse
 }
 
+// writeBindings is like readBindings.
+type writeBindings struct {
+	handler *handler
+	onStart func()
+	onReply func(*wire.WriteReply, error)
+}
+
+// Recycle implements grpcserver.Recycler.
+func (c *writeCall) Recycle() {
+	*c = writeCall{writeBindings: c.writeBindings}
+	c.handler.freeWrites.Put(c)
+}
+
 func (h *handler) newWriteCall(isTxn bool) *writeCall {
-	c := &writeCall{isTxn: isTxn}
-	c.formatVersion = h.frontend.dependencies.Loop.GetActiveVersion()
+	c := h.freeWrites.Get()
+	if c.handler == nil {
+		c.writeBindings = writeBindings{h, c.start, c.handleReply}
+	}
+	c.isTxn, c.keys, c.formatVersion = isTxn, &h.keys, h.frontend.dependencies.Loop.GetActiveVersion()
 	c.write.Compares, c.success, c.failure = c.compareStorage[:0], c.successStorage[:0], c.failureStorage[:0]
 	return c
 }
@@ -35,8 +52,7 @@ func (h *handler) handleTxn(stream *grpcserver.Stream, message []byte) error {
 	if err := c.addRequest(&h.txn); err != nil {
 		return err
 	}
-	c.call = h.newCall(stream, kindWrite, "Txn", c.write.Key, message)
-	h.runOnLoop(c.start)
+	h.postWrite(c, stream, "Txn", message)
 	return nil
 }
 
@@ -60,9 +76,13 @@ func (h *handler) handleMutation(stream *grpcserver.Stream, method string, kind 
 	if err := c.addOperation(&operation, true); err != nil {
 		return err
 	}
-	c.call = h.newCall(stream, kindWrite, method, c.write.Key, message)
-	h.runOnLoop(c.start)
+	h.postWrite(c, stream, method, message)
 	return nil
+}
+
+func (h *handler) postWrite(c *writeCall, stream *grpcserver.Stream, method string, message []byte) {
+	c.call, stream.Recycler = h.newCall(stream, kindWrite, method, c.write.Key, message), c
+	h.runOnLoop(c.onStart)
 }
 
 func (c *writeCall) start() {
@@ -70,7 +90,7 @@ func (c *writeCall) start() {
 	switch core := c.frontend.dependencies.Gateway; {
 	case !c.tryAdmit():
 	case c.write.Key != "":
-		core.Write(c.write, c.handleReply)
+		core.Write(c.write, c.onReply)
 	default:
 		core.ReadRevision(func(revision domain.Revision, err error) {
 			c.handleReply(&wire.WriteReply{Revision: revision, Succeeded: true}, err)

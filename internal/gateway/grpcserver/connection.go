@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"golang.org/x/net/http2"
-	"golang.org/x/net/http2/hpack"
 	"golang.org/x/sys/unix"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -48,13 +47,13 @@ type connection struct {
 	// hasFailed is set by a protocol error. Later input is discarded.
 	hasFailed bool
 
-	streams      map[uint32]*Stream
+	streams      streamTable
 	lastStreamID uint32
 	budgets      budgets
 
 	// partialFrame is the start of a frame, or of the preface, that spans reads.
 	partialFrame []byte
-	decoder      *hpack.Decoder
+	headerTable  headerTable
 	// partialHeaders is set between a HEADERS frame and its last CONTINUATION.
 	partialHeaders *headerBlock
 	// unacknowledgedInput counts the DATA bytes received since the last WINDOW_UPDATE.
@@ -83,13 +82,11 @@ type connection struct {
 }
 
 func newConnection(w *worker, descriptor int, session *tlsSession) *connection {
-	c := &connection{
+	return &connection{
 		worker: w, id: w.server.lastConnectionID.Add(1), descriptor: descriptor, session: session,
-		phaseTime: w.now, streams: map[uint32]*Stream{}, budgets: w.budgets.newShares(),
-		decoder: hpack.NewDecoder(headerTableSize, w.headers.addField), sendWindow: defaultWindow, initialStreamWindow: defaultWindow,
+		phaseTime: w.now, budgets: w.budgets.newShares(),
+		headerTable: headerTable{maxSize: headerTableSize}, sendWindow: defaultWindow, initialStreamWindow: defaultWindow,
 	}
-	c.decoder.SetMaxStringLength(maxHeaderSize)
-	return c
 }
 
 func (c *connection) setPhase(next phase) { c.phase, c.phaseTime = next, c.worker.now }
@@ -180,7 +177,7 @@ func (c *connection) flush() {
 	case len(data) > 0:
 		c.backlog, c.backlogTime = bytes.Clone(data), w.now
 		c.setInterest(true)
-	case c.phase == phaseDraining && len(c.streams) == 0 && len(c.controlFrames) == 0:
+	case c.phase == phaseDraining && c.streams.streamCount == 0 && len(c.controlFrames) == 0:
 		c.setPhase(phaseLingering)
 		if unix.Shutdown(c.descriptor, unix.SHUT_WR) != nil {
 			c.close()
@@ -198,7 +195,7 @@ func (c *connection) startDraining() {
 	c.setPhase(phaseAnnounced)
 	c.sendGoAway(maxStreamID, http2.ErrCodeNo, "")
 	c.sendControlFrame(http2.FramePing, 0, 0, drainPingData[:])
-	for _, stream := range c.streams {
+	for stream := range c.streams.visitStreams {
 		if stream.method != nil && stream.method.IsBidirectional {
 			stream.fail(errShuttingDown)
 		}
@@ -220,7 +217,7 @@ func (c *connection) fail(code http2.ErrCode, reason string) {
 }
 
 func (c *connection) releaseStreams() {
-	for _, stream := range c.streams {
+	for stream := range c.streams.visitStreams {
 		stream.release()
 	}
 	c.readyStreams, c.waitingStreams = nil, nil
@@ -251,7 +248,7 @@ func (c *connection) checkTimeouts() {
 	case c.isProbeOverdue():
 		c.markDirty()
 	}
-	for _, stream := range c.streams {
+	for stream := range c.streams.visitStreams {
 		if stream.isStalled() {
 			// Clients map CANCEL to Canceled and would resend a write; this code maps to
 			// ResourceExhausted.

@@ -58,25 +58,6 @@ func encodeTrailers(err error) []byte {
 		hpack.HeaderField{Name: "grpc-message", Value: message.String()})
 }
 
-// requestHeaders collects the fields of the header block that is being decoded.
-type requestHeaders struct {
-	path           string
-	isPost, isGRPC bool
-	size           int
-}
-
-func (h *requestHeaders) addField(field hpack.HeaderField) {
-	h.size += int(field.Size())
-	switch field.Name {
-	case ":path":
-		h.path = field.Value
-	case ":method":
-		h.isPost = field.Value == "POST"
-	case "content-type":
-		h.isGRPC = strings.HasPrefix(field.Value, contentType)
-	}
-}
-
 // headerBlock is a header block that spans frames.
 type headerBlock struct {
 	streamID uint32
@@ -100,14 +81,14 @@ func (c *connection) handleHeaders(streamID uint32, flags http2.Flags, block []b
 		return
 	}
 	// Every block is decoded, also that of a refused call, to keep the HPACK table in step.
-	c.worker.headers = requestHeaders{}
-	if _, err := c.decoder.Write(block); err != nil || c.decoder.Close() != nil {
+	headers, isValid := c.worker.headerDecoder.decodeBlock(&c.headerTable, block)
+	if !isValid {
 		c.fail(http2.ErrCodeCompression, "malformed HPACK header block")
 		return
 	}
 	if streamID <= c.lastStreamID {
 		// gRPC requests have no trailers.
-		if stream := c.streams[streamID]; stream != nil {
+		if stream := c.streams.getStream(streamID); stream != nil {
 			c.resetStream(stream, http2.ErrCodeProtocol)
 		}
 		return
@@ -116,15 +97,16 @@ func (c *connection) handleHeaders(streamID uint32, flags http2.Flags, block []b
 		return
 	}
 	c.lastStreamID = streamID
-	if len(c.streams) >= c.worker.options.MaxStreamsPerConnection {
+	if c.streams.streamCount >= c.worker.options.MaxStreamsPerConnection {
 		c.sendIntegerFrame(http2.FrameRSTStream, streamID, uint32(http2.ErrCodeRefusedStream))
 		return
 	}
-	stream := &Stream{connection: c, id: streamID, sendWindow: c.initialStreamWindow, progressTime: c.worker.now}
-	c.streams[streamID] = stream
+	stream := c.worker.freeStreams.Get()
+	stream.connection, stream.id, stream.sendWindow, stream.progressTime = c, streamID, c.initialStreamWindow, c.worker.now
+	c.streams.addStream(stream)
 	c.budgets[kindOpenCalls].Add(openCallBytes)
 	var err error
-	stream.method, err = c.findMethod(&c.worker.headers)
+	stream.method, err = c.findMethod(&headers)
 	if err != nil {
 		stream.fail(err)
 	} else if c.hasTooManyCalls() {
@@ -139,10 +121,10 @@ func (c *connection) findMethod(headers *requestHeaders) (*Method, error) {
 	switch {
 	case headers.size > maxHeaderSize:
 		return nil, errHeadersTooLong
-	case !headers.isPost || !headers.isGRPC:
+	case !headers.isPost || !headers.isGRPC || headers.route == nil:
 		return nil, errNotGRPC
 	}
-	method, err := c.worker.handler.FindMethod(headers.path)
+	method, err := headers.route.method, headers.route.err
 	if err == nil && method.IsBidirectional && c.phase != phaseOpen {
 		return nil, errShuttingDown
 	}

@@ -115,7 +115,7 @@ func (c *connection) findStream(streamID uint32) *Stream {
 	if streamID > c.lastStreamID && c.phase < phaseDraining {
 		c.fail(http2.ErrCodeProtocol, "frame for an idle stream")
 	}
-	return c.streams[streamID]
+	return c.streams.getStream(streamID)
 }
 
 func (c *connection) handleData(streamID uint32, flags http2.Flags, content []byte, payloadLength int) {
@@ -318,7 +318,7 @@ func (c *connection) handleSettings(frame *http2.SettingsFrame) {
 	c.sendControlFrame(http2.FrameSettings, http2.FlagSettingsAck, 0, nil)
 	if delta := window - c.initialStreamWindow; delta != 0 {
 		c.initialStreamWindow = window
-		for _, stream := range c.streams {
+		for stream := range c.streams.visitStreams {
 			stream.addSendWindow(delta)
 		}
 	}

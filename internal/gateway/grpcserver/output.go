@@ -22,6 +22,8 @@ const (
 	maxPooledTransferSize = 2 << 20
 	// maxIdleControlCapacity is the largest control-frame buffer that a connection keeps.
 	maxIdleControlCapacity = 128
+	// maxShiftedItemCount is the longest output queue that keeps its capacity, by moving its items forward.
+	maxShiftedItemCount = 8
 )
 
 // transfer is a message that does not fit in one frame or in the send window.
@@ -56,6 +58,7 @@ func (c *connection) appendOutput(buffer []byte) []byte {
 		switch {
 		case len(stream.queue) == 0 || stream.sendWindow <= 0:
 			stream.isReady = false
+			stream.tryRecycle()
 		case c.sendWindow <= 0:
 			c.waitingStreams = append(c.waitingStreams, stream)
 		default:
@@ -65,7 +68,7 @@ func (c *connection) appendOutput(buffer []byte) []byte {
 	if c.readyStreams = slices.Delete(c.readyStreams, 0, index); len(c.readyStreams) > 0 {
 		c.markDirty()
 	}
-	if len(c.waitingStreams) > 2*len(c.streams) {
+	if len(c.waitingStreams) > 2*c.streams.streamCount {
 		c.waitingStreams = slices.DeleteFunc(c.waitingStreams, func(s *Stream) bool { return s.isClosed })
 	}
 	return c.appendProbeAcknowledgement(buffer)
@@ -92,10 +95,10 @@ func (s *Stream) appendOutput(buffer []byte) []byte {
 			s.releaseResponse(item.size)
 		}
 		sent := *item
-		if *item = (outputItem{}); len(s.queue) == 1 {
-			s.queue = s.queue[:0]
+		if len(s.queue) <= maxShiftedItemCount {
+			s.queue = slices.Delete(s.queue, 0, 1)
 		} else {
-			s.queue = s.queue[1:]
+			*item, s.queue = outputItem{}, s.queue[1:]
 		}
 		if sent.callback != nil {
 			sent.callback()

@@ -48,7 +48,7 @@ type Method struct {
 // Handler serves the calls of one worker. Its methods run on that worker and must not block.
 type Handler interface {
 	// FindMethod returns the method for a path such as "/package.Service/Method", or the status
-	// error with which the call is refused.
+	// error with which the call is refused. The server caches the result.
 	FindMethod(path string) (*Method, error)
 	// FinishBatch follows every group of callbacks, before the worker waits for more work. It returns nil,
 	// or a function that hands the batch to its consumer. Those functions run in order, on any worker, and

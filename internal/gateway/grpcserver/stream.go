@@ -52,8 +52,9 @@ type outputItem struct {
 	callback       func()
 	isLast         bool
 	// isAbort makes the item replace the unsent messages.
-	isAbort bool
-	err     error
+	isAbort         bool
+	isFromResponder bool
+	err             error
 }
 
 // Stream is one call. Send, AfterSent, Finish and Abort are safe on any goroutine, never block and
@@ -67,6 +68,8 @@ type Stream struct {
 	// HasOwnLimits declares that the handler bounds the call's unsent output, which exempts that
 	// output from MessageMemory and StallTimeout. It must not change once output is queued.
 	HasOwnLimits bool
+	// Recycler, if the handler sets it, lets the server reuse the stream after Responder.Finish.
+	Recycler Recycler
 
 	connection *connection
 	method     *Method
@@ -80,6 +83,8 @@ type Stream struct {
 	// isReady is true while the stream is in connection.readyStreams.
 	isReady  bool
 	isClosed bool
+	// hasResponded is set once the item of Responder.Finish is queued.
+	hasResponded bool
 
 	// partialInput is the start of a request that spans frames.
 	partialInput []byte
@@ -153,6 +158,7 @@ func (s *Stream) addOutput(item outputItem) {
 	} else if s.isFinishing && item.callback == nil {
 		return
 	}
+	s.hasResponded = item.isFromResponder
 	if item.message != nil {
 		item.size, item.isContinuation, s.isInsideMessage = item.message.GetSize(), s.isInsideMessage, item.followingSize > 0
 		if !s.HasOwnLimits && !s.connection.budgets[getResponseKind(item.size)].TryAdd(int64(item.size)) {
@@ -213,7 +219,7 @@ func (s *Stream) release() {
 	}
 	s.isClosed, s.isFinishing = true, true
 	c := s.connection
-	delete(c.streams, s.id)
+	c.streams.removeStream(s.id)
 	c.budgets[kindOpenCalls].Add(-openCallBytes)
 	s.setPartialInput(nil)
 	s.dropOutput()

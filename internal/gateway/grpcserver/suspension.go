@@ -37,7 +37,7 @@ func (w *worker) failDrainingCalls() {
 			c.stopAcceptingStreams()
 		}
 		if c.phase == phaseDraining {
-			for _, stream := range c.streams {
+			for stream := range c.streams.visitStreams {
 				stream.fail(errSuspended)
 			}
 		}

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/net/http2"
+
+	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
 )
 
 const (
@@ -58,7 +60,9 @@ type worker struct {
 	writeBuffer, ciphertextBuffer []byte
 	frameReader                   bytes.Reader
 	framer                        *http2.Framer
-	headers                       requestHeaders
+	headerDecoder                 *headerDecoder
+
+	freeStreams flowcontrol.FreeList[Stream]
 }
 
 func newWorker(server *Server, poller *poller) *worker {
@@ -69,7 +73,7 @@ func newWorker(server *Server, poller *poller) *worker {
 	if w.options.TLSConfig != nil {
 		w.plaintextBuffer = make([]byte, maxFrameSize)
 	}
-	w.framer = http2.NewFramer(nil, &w.frameReader)
+	w.framer, w.headerDecoder = http2.NewFramer(nil, &w.frameReader), newHeaderDecoder(w.handler)
 	return w
 }
 
