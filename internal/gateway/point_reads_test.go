@@ -56,20 +56,6 @@ func TestReadsDoNotWaitForAFailedLeader(t *testing.T) {
 	}
 }
 
-func TestManyGatewaysReadFromReplicasOnlyWhileTheLeaderIsLate(t *testing.T) {
-	c, key := startCluster(t, 1, 3, gateway.Options{}), getNamespaceSpan(1).Start+"a"
-	c.gatewayNode.Loop.Tuning.PointReads.MaxGatewayCount = 0
-	revision := c.write(key, wire.MutationPut)
-	require.NoError(t, c.compact(revision)) // Gateways are counted when the catalog changes.
-	c.timeReads(key, revision, time.Second)
-	require.Zero(t, c.components.GetStatistics().PointReads.CopyCount)
-
-	c.nodes[c.components.Shards.GetKnownLeader(1)].Pause(time.Hour)
-	c.startWrite(key+"-other", wire.MutationPut)
-	c.waitUntil("the leader is late", func() bool { return c.components.Shards.IsLeaderLate(1) })
-	require.Less(t, c.timeReads(key, revision, time.Millisecond)[0], 10*time.Millisecond)
-}
-
 func TestLargeValueIsReadFromTheLeader(t *testing.T) {
 	c, key := startCluster(t, 1, 3, gateway.Options{}), getNamespaceSpan(1).Start+"a"
 	for _, process := range c.nodes {

@@ -13,5 +13,5 @@ func TestFormats(t *testing.T) {
 		"manifest":        wiretest.NewZero[manifest],
 		"suspicionRecord": wiretest.NewZero[suspicionRecord],
 		"markList":        wiretest.NewZero[markList],
-	}, "appliedState.lacksTermChecksum")
+	}, "appliedState.lacksTermChecksum", "raftMessage.deferral")
 }

@@ -83,7 +83,6 @@ type Group struct {
 
 	peers map[domain.ReplicaID]*peer
 	durableTermState
-	commitDelayState
 	electionState
 	confirmationState
 	snapshotState
@@ -98,6 +97,8 @@ type peer struct {
 	isNearFull  bool
 	// matchedTerm is the last term in which the peer accepted an append of this replica.
 	matchedTerm uint64
+	// acknowledgedIndex is the index in the last acknowledgement of an append that was sent to the peer.
+	acknowledgedIndex uint64
 	// confirmedNumber is the last confirmation that the peer answered in the current term.
 	confirmedNumber uint64
 	// snapshotIndex is zero except from the start of the peer's snapshot until it has caught up.

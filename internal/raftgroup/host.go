@@ -105,8 +105,7 @@ type Host struct {
 	// newQuarantines names the stores that this process has moved aside, until the log records them.
 	newQuarantines []string
 	// retiring holds the databases that are retired but not yet closed.
-	retiring    []*database
-	commitDelay time.Duration
+	retiring []*database
 	// nextChunkTime is when the throttle of all snapshots allows the next request.
 	nextChunkTime time.Duration
 	isDraining    bool

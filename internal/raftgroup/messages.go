@@ -43,7 +43,12 @@ type raftMessage struct {
 	SenderCommit uint64
 	// LogChecksum is that of the entry at Index, or zero. A leader sends it until a follower has accepted an append.
 	LogChecksum uint32
+	// deferral is not encoded.
+	deferral wire.Deferral
 }
+
+// GetDeferral implements wire.DeferrableMessage.
+func (m *raftMessage) GetDeferral() wire.Deferral { return m.deferral }
 
 // Code implements codec.Coder.
 func (m *raftMessage) Code(c *codec.Codec) {

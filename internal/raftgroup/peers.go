@@ -7,6 +7,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
 func (h *Host) registerPeerHandlers() {
@@ -73,9 +74,7 @@ func (g *Group) sendRaftMessage(message *raftpb.Message) {
 	if message.GetType() == raftpb.MsgSnap {
 		g.offerSnapshot(to)
 	}
-	if message.GetType() != raftpb.MsgApp || !g.holdAppend(message) {
-		g.transmitRaftMessage(to, message)
-	}
+	g.transmitRaftMessage(to, message)
 }
 
 func (g *Group) transmitRaftMessage(to domain.ReplicaID, message *raftpb.Message) {
@@ -87,8 +86,30 @@ func (g *Group) transmitRaftMessage(to domain.ReplicaID, message *raftpb.Message
 	if message.GetType() == raftpb.MsgApp && g.getPeer(to).matchedTerm != message.GetTerm() {
 		encoded.LogChecksum = g.readEntryChecksum(encoded.Index, encoded.LogTerm)
 	}
+	encoded.deferral = g.getPeer(to).selectDeferral(message)
 	g.reportToObserver(message)
 	g.loop.Notify(to.GetNode(), encoded)
+}
+
+// selectDeferral defers the messages that no commit waits for: under load, the next entry or its
+// acknowledgement follows within a tick.
+func (p *peer) selectDeferral(message *raftpb.Message) wire.Deferral {
+	isDeferrable := false
+	switch message.GetType() {
+	case raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp:
+		isDeferrable = true
+	case raftpb.MsgApp:
+		isDeferrable = len(message.Entries) == 0
+	case raftpb.MsgAppResp:
+		if !message.GetReject() {
+			isDeferrable, p.acknowledgedIndex = message.GetIndex() == p.acknowledgedIndex, message.GetIndex()
+		}
+	default:
+	}
+	if isDeferrable {
+		return wire.DeferTwoTicks
+	}
+	return wire.DeferNever
 }
 
 func (g *Group) receiveRaftMessage(message *raftMessage) {

@@ -65,7 +65,7 @@ func (d *discarder) proposeSteps(creditCount int) {
 		return
 	}
 	d.creditCount += creditCount
-	isIdle := d.creditCount == 0 && !d.leader.service.pacer.isBusy()
+	isIdle := d.creditCount == 0 && !d.leader.service.requests.isBusy()
 	for ; d.creditCount >= maxDiscardLimit; d.creditCount -= maxDiscardLimit {
 		d.leader.propose(&discardCommand{CompactRevision: revision, Limit: maxDiscardLimit}, func(*applyResult) {})
 	}

@@ -158,7 +158,6 @@ func (l *leader) notifyFollowers() {
 	for index := range l.followerDemands {
 		if demand := &l.followerDemands[index]; demand.lowest <= l.closed {
 			demand.lowest = l.closed + 1
-			l.group.SendCommitIndex()
 			l.loop.Notify(demand.node, &closedNotice{Target: wire.Target{Shard: l.group.Shard}, Revision: l.closed, Index: l.group.GetAppliedIndex()})
 		}
 	}

@@ -34,7 +34,7 @@ func (*followerReads) GetKind() wire.Kind { return 34 }
 
 // countRead adds a read of key to the node's load and, unless it repeats one, to the shard's usage.
 func (r *replica) countRead(key string, isRepeated bool) {
-	r.service.pacer.requestCount++
+	r.service.requests.count++
 	switch {
 	case isRepeated:
 	case r.leader != nil:

@@ -49,7 +49,7 @@ func newLeader(r *replica) *leader {
 		replica: r, term: r.group.GetTerm(), elapsedOffset: r.state.Elapsed - r.loop.GetTime(),
 		sessions: map[uint64]*session{},
 	}
-	l.unappliedKeys = map[string]uint64{}
+	l.unappliedKeys, l.triggerRound = map[string]uint64{}, r.loop.NewTickTrigger(l.startRound)
 	l.usage.startWindow(r.loop.GetTime(), r.group.GetApplyDuration())
 	l.expirer, l.discarder = newExpirer(l), &discarder{leader: l}
 	l.tasks = append(l.tasks, r.loop.StartTask(l.runCopier))

@@ -34,7 +34,7 @@ type latencyProbe struct {
 // probeCommitLatency returns the recent latency of a write, or zero if the node has no traffic.
 func (l *leader) probeCommitLatency() time.Duration {
 	probe, now := &l.copier.probe, l.loop.GetTime()
-	if l.service.pacer.rate < minProtectedRate {
+	if l.service.requests.rate < minProtectedRate {
 		return 0
 	}
 	if !probe.isPending && now-probe.startTime >= latencyProbeInterval {

@@ -67,11 +67,6 @@ func (r *replica) OnApplied(entry raftgroup.Entry, outcome any) {
 	if result.hasEmptiedImportedLog {
 		r.group.RunInBackground(r.store.CompactImportedLog, func(error) {})
 	}
-	for index := range result.replies {
-		if result.replies[index].Succeeded {
-			r.service.pacer.appliedWriteCount++
-		}
-	}
 	r.publishEvents(result)
 	if r.leader != nil {
 		r.leader.outgoing.recordEntry(result, len(entry.Data))

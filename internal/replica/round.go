@@ -75,9 +75,12 @@ type roundState struct {
 	unappliedKeys map[string]uint64
 	// stepIndex is the index of the last move step, which may be a fence.
 	stepIndex uint64
-	// isRequested is true from requestTime until the pacer starts a round.
-	isRequested bool
-	requestTime time.Duration
+	// isRequested is true from requestTime until triggerRound starts a round, in a tick.
+	isRequested  bool
+	requestTime  time.Duration
+	triggerRound func()
+	// hasMissedTick makes the requested round start as soon as the current allocation ends.
+	hasMissedTick bool
 	// retryTimer delays the next round after Raft has dropped a proposal.
 	retryTimer *eventloop.Timer
 }
@@ -96,7 +99,7 @@ func (l *leader) demandRound(revision domain.Revision) {
 }
 
 func (l *leader) canStartRound() bool {
-	if l.hasResigned || l.allocating != nil || l.retryTimer.IsPending() {
+	if l.hasResigned || l.retryTimer.IsPending() {
 		return false
 	}
 	return !l.hasClaimedTerm || len(l.queued.reads) > 0 || len(l.queued.steps) > 0 || l.discarder.isStepDue ||
@@ -107,11 +110,14 @@ func (l *leader) canStartRound() bool {
 func (l *leader) requestRound() {
 	if !l.isRequested && l.canStartRound() {
 		l.isRequested, l.requestTime = true, l.loop.GetTime()
-		l.service.pacer.addLeader(l)
+		l.triggerRound()
 	}
 }
 
 func (l *leader) startRound() {
+	if l.hasMissedTick = l.allocating != nil; l.hasMissedTick {
+		return
+	}
 	l.isRequested = false
 	if !l.canStartRound() {
 		return
@@ -188,6 +194,9 @@ func (l *leader) proposeRound(current *round, revisions sequencer.Range) {
 			read.index = max(l.unappliedKeys[read.key], l.stepIndex)
 		}
 		l.confirmRound(current, revisions)
+	}
+	if l.hasMissedTick {
+		l.startRound()
 	}
 	l.requestRound()
 }

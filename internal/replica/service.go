@@ -53,7 +53,7 @@ type Service struct {
 	sequencer  *sequencer.Client
 	client     *shardclient.Client
 	options    Options
-	pacer      pacer
+	requests   requestMeter
 	scans      scanQueue
 	loader     cacheLoader
 	reserve    reserveBudget
@@ -65,7 +65,6 @@ type Service struct {
 // NewService registers the shard protocol's handlers on loop.
 func NewService(loop *eventloop.Loop, host *raftgroup.Host, view *cluster.View, sequencerClient *sequencer.Client, client *shardclient.Client, options Options) *Service {
 	s := &Service{loop: loop, host: host, view: view, sequencer: sequencerClient, client: client, options: options}
-	s.pacer.initialize(s)
 	s.reserve = reserveBudget{service: s, buckets: map[updateClass]flowcontrol.TokenBucket{}}
 	s.loader = cacheLoader{service: s}
 	s.scans = scanQueue{service: s, freeSlots: cmp.Or(options.ScanConcurrency, 1)}
@@ -94,7 +93,7 @@ func NewService(loop *eventloop.Loop, host *raftgroup.Host, view *cluster.View, 
 	})
 	loop.RunEvery(tickInterval, func() {
 		s.loader.startSteps()
-		s.pacer.updateInterval()
+		s.requests.updateRate()
 		for _, group := range host.ListGroups() {
 			if r := s.findReplica(group.Shard); r != nil {
 				r.tick()

@@ -16,7 +16,7 @@ type Statistics struct {
 	Replicas        []ReplicaStatistics
 }
 
-// RoundTimes are the durations of the stages of a node's rounds: the wait for the pacer, the sequencer, and
+// RoundTimes are the durations of the stages of a node's rounds: the wait for the tick, the sequencer, and
 // the replication and application of the round's entries.
 type RoundTimes struct {
 	Queue, Allocation, Commit measure.Histogram

@@ -33,7 +33,7 @@ func (u *usageSampler) finishWindow(now, applyDuration time.Duration) {
 
 // sampleRequest counts a request. write is nil for a read.
 func (l *leader) sampleRequest(key string, write *wire.Write) {
-	l.service.pacer.requestCount++
+	l.service.requests.count++
 	l.sampleUsage(key, write)
 }
 

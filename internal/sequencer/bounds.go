@@ -2,7 +2,6 @@ package sequencer
 
 import (
 	"slices"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -36,7 +35,7 @@ func (h *KeyHash) Code(c *codec.Codec) { codec.CodeInt(c, h) }
 // ReadBounds reads the current revision as Allocate(0) does, and a bound for each of keys. A replica that
 // has closed a revision above the bound has every change of the key through the current revision.
 //
-// The call uses no relay and waits for no other call. Callers leave GetReadInterval between calls.
+// The call uses no relay and waits for no other call. Callers combine the keys of a tick.
 func (c *Client) ReadBounds(keys []KeyHash, done func(current domain.Revision, bounds []domain.Revision)) {
 	for _, earlier := range c.active {
 		c.shortenHedgeDelay(earlier)
@@ -49,9 +48,6 @@ func (c *Client) ReadBounds(keys []KeyHash, done func(current domain.Revision, b
 	}}}
 	c.startAllocation(a)
 }
-
-// GetReadInterval returns the least time between two calls of ReadBounds that the members currently ask for.
-func (c *Client) GetReadInterval() time.Duration { return dropShortInterval(c.readInterval) }
 
 // RaiseAllBounds calls done once every later read gets bounds of at least bound. It is for changes that
 // allocate no revision. Like Advance, it waits for the catalog's ceiling to reach bound.

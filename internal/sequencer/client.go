@@ -61,19 +61,18 @@ type Client struct {
 	relayOffset int
 
 	// waiters, claims and writtenKeys are those of the calls for the next allocation.
-	waiters      []waiter
-	claims       []Claim
-	writtenKeys  []KeyHash
-	triggerStart func()
-	pacingTimer  *eventloop.Timer
+	waiters     []waiter
+	claims      []Claim
+	writtenKeys []KeyHash
+	// triggerStart starts that allocation without waiting for a tick. isDue is set while it waits for collecting.
+	triggerStart, triggerStartInTick func()
+	isDue                            bool
+	tick                             tickController
 	// collecting is the shared allocation that has not chosen its offer yet, or nil.
 	collecting *allocation
 	// active holds the incomplete allocations, oldest first.
 	active           []*allocation
 	lastAllocationID uint64
-	lastStartTime    time.Duration
-	interval         time.Duration
-	readInterval     time.Duration
 	isAdvancing      bool
 	// majorityLatency is a moving average of the time until a majority has replied.
 	majorityLatency time.Duration
@@ -84,8 +83,10 @@ type Client struct {
 // NewClient returns the node's client. A node has at most one.
 func NewClient(loop *eventloop.Loop, view *cluster.View) *Client {
 	// A random origin keeps replies to an earlier process from matching new allocations.
-	c := &Client{loop: loop, lastAllocationID: loop.Random.Uint64() >> 9}
+	c := &Client{loop: loop, tick: tickController{loop: loop}, lastAllocationID: loop.Random.Uint64() >> 9}
 	c.triggerStart = loop.NewTrigger(c.startSharedAllocation)
+	// The second deferral lets all rounds of the tick join.
+	c.triggerStartInTick = loop.NewTickTrigger(c.triggerStart)
 	eventloop.Handle(loop, c.handleReply)
 	eventloop.Handle(loop, c.handleRelayRequest)
 	eventloop.Handle(loop, func(caller eventloop.Caller, refusal *allocateRefusal) {
@@ -119,13 +120,13 @@ func NewClient(loop *eventloop.Loop, view *cluster.View) *Client {
 // Allocate reserves count revisions and passes them to done, never before Allocate returns. They
 // are above the result of every call, on any node, that completed before this one began. With a
 // count of zero it reads the current revision, which is at or above those results. It retries until
-// a majority of the members answers. Calls may complete out of order.
+// a majority of the members answers. The calls of one tick share an allocation, and may complete out of order.
 func (c *Client) Allocate(count int, done func(Range)) {
 	c.waiters = append(c.waiters, waiter{count: count, done: done})
 	if c.collecting != nil {
 		c.shortenHedgeDelay(c.collecting)
 	}
-	c.triggerStart()
+	c.triggerStartInTick()
 }
 
 // AllocateAsLeader is Allocate for the leader of a shard, which must use no other way to allocate
@@ -136,6 +137,7 @@ func (c *Client) Allocate(count int, done func(Range)) {
 func (c *Client) AllocateAsLeader(claim Claim, writtenKeys []KeyHash, count int, done func(Range)) {
 	c.claims, c.writtenKeys = append(c.claims, claim), append(c.writtenKeys, writtenKeys...)
 	c.Allocate(count, done)
+	c.triggerStart() // The round has waited for its tick.
 }
 
 // Advance calls done once all later revisions will exceed floor. It waits for the catalog's ceiling
@@ -144,27 +146,20 @@ func (c *Client) Advance(floor domain.Revision, done func()) {
 	c.startAllocation(&allocation{floor: floor, waiters: []waiter{{done: func(Range) { done() }}}})
 }
 
-// GetInterval returns the least time between two allocations that the members currently ask for.
-func (c *Client) GetInterval() time.Duration { return dropShortInterval(c.interval) }
-
 // GetKnownRevision returns the highest result so far, or zero.
 func (c *Client) GetKnownRevision() domain.Revision { return c.knownRevision }
 
 func (c *Client) startSharedAllocation() {
-	if c.collecting != nil || len(c.waiters) == 0 || c.pacingTimer.IsPending() {
-		return
-	}
-	now := c.loop.GetTime()
-	if delay := c.lastStartTime + c.interval - now; delay >= minPacingDelay {
-		c.pacingTimer = c.loop.RunAfter(delay, c.triggerStart)
+	c.isDue = c.collecting != nil && len(c.waiters) > 0
+	if c.isDue || len(c.waiters) == 0 {
 		return
 	}
 	// The known revision as a floor keeps the counters close together, and is the base of the written keys.
-	a := &allocation{floor: c.knownRevision, waiters: c.waiters, claims: c.claims, writtenKeys: c.writtenKeys}
+	a := &allocation{floor: c.knownRevision, waiters: c.waiters, claims: c.claims, writtenKeys: c.writtenKeys, startTime: c.loop.GetTime()}
 	for _, caller := range c.waiters {
 		a.count += int64(caller.count)
 	}
-	c.collecting, c.lastStartTime = a, now
+	c.collecting = a
 	c.waiters, c.claims, c.writtenKeys = make([]waiter, 0, len(c.waiters)), nil, nil
 	if !c.relayAllocation(a) {
 		c.startAllocation(a)
@@ -245,11 +240,7 @@ func (c *Client) handleReply(caller eventloop.Caller, reply *allocateReply) {
 	if reply.Epoch != c.epoch || index < 0 {
 		return
 	}
-	if len(reply.Bounds) > 0 {
-		c.readInterval = reply.Interval
-	} else {
-		c.interval = reply.Interval
-	}
+	c.tick.reportedLoad = reply.getLoad()
 	// A late reply does not end a suspicion, or a slow member would cost hedgeDelay every time.
 	if c.suspected.hasMember(index) && c.loop.GetTime()-reply.SendTime <= c.majorityLatency+hedgeDelay/2 {
 		c.suspected.removeMember(index)
@@ -321,8 +312,9 @@ func (c *Client) hedgeAllocation(a *allocation) {
 
 func (c *Client) allowNextAllocation(a *allocation) {
 	if c.collecting == a {
-		c.collecting = nil
-		c.triggerStart()
+		if c.collecting = nil; c.isDue {
+			c.triggerStart()
+		}
 	}
 }
 
@@ -330,7 +322,9 @@ func (c *Client) completeAllocation(a *allocation, last domain.Revision, atteste
 	a.timer.Stop()
 	c.active = slices.DeleteFunc(c.active, func(other *allocation) bool { return other == a })
 	c.knownRevision = max(c.knownRevision, last)
-	c.durations.AddDuration(c.loop.GetTime() - a.startTime)
+	duration := c.loop.GetTime() - a.startTime
+	c.durations.AddDuration(duration)
+	c.tick.recordAllocation(a.count+int64(len(a.readKeys)), duration)
 	c.allowNextAllocation(a)
 	end := last - domain.Revision(a.count)*stride
 	for _, caller := range a.waiters {

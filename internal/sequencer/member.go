@@ -55,7 +55,7 @@ type Member struct {
 	// terms holds the highest term that each shard's leaders have claimed.
 	terms map[domain.ShardID]uint64
 
-	clients, readers clientCounter
+	load loadMeter
 }
 
 // StartMember makes the node take part in every epoch that names it.
@@ -132,11 +132,8 @@ func (m *Member) handleAllocate(caller eventloop.Caller, request *allocateReques
 		m.bounds.minBound = max(m.bounds.minBound, request.MinBound)
 		reply.Bounds = m.bounds.listBounds(request.ReadKeys)
 	}
-	if len(reply.Bounds) > 0 {
-		reply.Interval = time.Duration(m.readers.addClient(m.loop.GetTime(), caller.Node)) * intervalPerReader
-	} else {
-		reply.Interval = time.Duration(m.clients.addClient(m.loop.GetTime(), caller.Node)) * intervalPerClient
-	}
+	m.load.addOperations(m.loop.GetTime(), caller.Node, request.Count+int64(len(request.ReadKeys)))
+	reply.setLoad(m.load.last)
 	if m.recordClaims(request.Claims) {
 		reply.Attester = m.incarnation
 	}

@@ -59,12 +59,14 @@ type allocateReply struct {
 	Count    int64
 	Counter  domain.Revision
 	SendTime time.Duration
-	// Interval is the time that each client should leave between requests like this one.
+	// Interval is legacyIntervalPerClient for each client. A client of v0.3.0 would leave that time between its requests.
 	Interval time.Duration
 	// Attester is the member's incarnation, or zero if it knows a later term than one of the claims.
 	Attester incarnation
 	// Bounds has an element for each read key, or none if the epoch has no bounds.
 	Bounds []domain.Revision
+	// OperationRate is load.OperationRate.
+	OperationRate int64
 }
 
 // Code implements codec.Coder.
@@ -78,6 +80,9 @@ func (m *allocateReply) Code(c *codec.Codec) {
 	codec.CodeInt(c, &m.Attester)
 	if c.HasVersion(codec.Version3) {
 		codec.CodeList(c, &m.Bounds, func(bound *domain.Revision, c *codec.Codec) { codec.CodeInt(c, bound) })
+	}
+	if c.HasVersion(codec.Version4) {
+		codec.CodeInt(c, &m.OperationRate)
 	}
 }
 

@@ -88,7 +88,7 @@ func (c *Client) relayAllocation(a *allocation) bool {
 	request := &relayRequest{Count: a.count, Claims: a.claims, IsDeclared: true, Floor: a.floor, WrittenKeys: a.writtenKeys}
 	c.loop.Call(relay, request, timeout, func(message wire.Message, _ error) {
 		if reply, ok := message.(*relayReply); ok && len(reply.Attestations) <= cluster.MaxSequencerMembers {
-			c.interval = 0 // Only direct allocations are paced.
+			c.tick.reportedLoad = load{}
 			// The reply may show that the members are fast again, but one slow relay says nothing about the others.
 			c.recordMajorityLatency(min((c.loop.GetTime()-sendTime)/2, c.majorityLatency))
 			c.completeAllocation(a, reply.Last, reply.Attestations)
@@ -109,6 +109,8 @@ func (c *Client) handleRelayRequest(caller eventloop.Caller, request *relayReque
 	c.claims, c.writtenKeys = append(c.claims, request.Claims...), append(c.writtenKeys, request.WrittenKeys...)
 	// The floor is a result of the caller, and the base of the combined allocation must not be lower.
 	c.knownRevision = max(c.knownRevision, request.Floor)
+	// The caller has waited for its tick.
+	c.triggerStart()
 	c.Allocate(int(request.Count), func(result Range) {
 		// A caller gets its first revision after a recovery directly, which shows that it knows of that recovery.
 		if (!request.IsDeclared && c.epoch > c.undeclaredEpoch) || request.Floor < c.recoveryRevision {

@@ -221,7 +221,7 @@ func TestRepliesOfDifferentEpochsDoNotCombine(t *testing.T) {
 	require.Equal(t, domain.Revision(50), current)
 }
 
-func TestPacingBoundsMemberLoad(t *testing.T) {
+func TestTickBoundsMemberLoad(t *testing.T) {
 	c := newTestCluster(t, 1, 3)
 	c.startMembers(1, 2, 3)
 	for id := range domain.NodeID(100) {
@@ -239,7 +239,31 @@ func TestPacingBoundsMemberLoad(t *testing.T) {
 		return true
 	}
 	c.RunFor(100 * time.Millisecond)
-	require.InDelta(t, 5000, requestCount, 500)
+	for range 10 {
+		require.InDelta(t, 3000, requestCount, 2000)
+		requestCount = 0
+		c.RunFor(100 * time.Millisecond)
+	}
+}
+
+func TestTickIntervalFollowsTheConcurrency(t *testing.T) {
+	c := newTestCluster(t, 1, 3)
+	c.startMembers(1, 2, 3)
+	node := c.startNode(10, 0)
+	allocateFor := func(duration time.Duration, count int) (maxInterval time.Duration) {
+		for endTime := c.GetTime() + duration; c.GetTime() < endTime; {
+			c.allocateRevisions(node, count)
+			maxInterval = max(maxInterval, node.Loop.GetTickInterval())
+		}
+		return maxInterval
+	}
+	require.Zero(t, allocateFor(time.Second, 1))
+	node.Pause(300 * time.Millisecond)
+	require.Zero(t, allocateFor(time.Second, 1))
+	require.Equal(t, node.Loop.Tuning.Tick.BusyInterval, allocateFor(time.Second, 1000))
+	c.RunFor(tickLifetime)
+	require.Zero(t, node.Loop.GetTickInterval())
+	require.Zero(t, allocateFor(time.Second, 1))
 }
 
 // orderChecker verifies uniqueness and real-time order while results arrive.

@@ -49,6 +49,7 @@ type Loop struct {
 	timers              timerHeap
 	timerSerial         uint64
 	deferred            []func()
+	tick                tickState
 	handlers            [256]func(Caller, wire.Message)
 	calls               callTable
 	peers               map[domain.NodeID]*Peer
@@ -72,7 +73,9 @@ func New(id domain.NodeID, driver Driver, random *rand.Rand, logger *slog.Logger
 func (l *Loop) Defer(callback func()) { l.deferred = append(l.deferred, callback) }
 
 // NewTrigger returns a function that defers callback unless that is already pending.
-func (l *Loop) NewTrigger(callback func()) func() {
+func (l *Loop) NewTrigger(callback func()) func() { return newTrigger(callback, l.Defer) }
+
+func newTrigger(callback func(), schedule func(run func())) func() {
 	isPending := false
 	run := func() {
 		isPending = false
@@ -81,7 +84,7 @@ func (l *Loop) NewTrigger(callback func()) func() {
 	return func() {
 		if !isPending {
 			isPending = true
-			l.Defer(run)
+			schedule(run)
 		}
 	}
 }
@@ -95,6 +98,7 @@ func (l *Loop) FinishBatch() (deadline time.Duration, hasDeadline bool) {
 	}
 	clear(l.deferred)
 	l.deferred = l.deferred[:0]
+	l.tick.finishBatch()
 	if len(l.timers) == 0 {
 		return 0, false
 	}

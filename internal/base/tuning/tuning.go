@@ -20,6 +20,7 @@ type Values struct {
 	PointReads  PointReads
 	Sequencer   Sequencer
 	ShardClient ShardClient
+	Tick        Tick
 	Watches     Watches
 }
 
@@ -38,6 +39,7 @@ func DrawValues(random *rand.Rand) Values {
 		PointReads:  drawPointReads(random),
 		Sequencer:   drawSequencer(random),
 		ShardClient: drawShardClient(random),
+		Tick:        drawTick(random),
 		Watches:     drawWatches(random),
 	}
 }

@@ -131,6 +131,7 @@ func Start(listener net.Listener, dependencies Dependencies, options Options) (*
 	if err != nil {
 		return nil, err
 	}
+	dependencies.Loop.SetTickSource(tickSource{f})
 	return f, nil
 }
 

@@ -101,11 +101,11 @@ func (h *handler) getBatchTime() time.Duration {
 func (h *handler) runOnLoop(action func()) { h.actions = append(h.actions, action) }
 
 // FinishBatch implements grpcserver.Handler.
-func (h *handler) FinishBatch() func() {
+func (h *handler) FinishBatch() {
 	f, actions, cost := h.frontend, h.actions, h.actionBytes
 	h.actionBytes, h.batchTime = 0, 0
 	if len(actions) == 0 {
-		return nil
+		return
 	}
 	h.actions = make([]func(), 0, len(actions))
 	f.postedBytes.Add(cost)
@@ -116,5 +116,5 @@ func (h *handler) FinishBatch() func() {
 			action()
 		}
 	}
-	return func() { f.dependencies.Post(runActions) }
+	f.dependencies.Post(runActions)
 }

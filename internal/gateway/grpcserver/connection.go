@@ -108,7 +108,7 @@ func (c *connection) handleReadiness() {
 	length, err := readSocket(c.descriptor, c.worker.readBuffer)
 	switch {
 	case length > 0:
-		c.worker.pacer.hasBacklog = c.worker.pacer.hasBacklog || length == readBufferSize
+		c.worker.tick.hasTransfer = c.worker.tick.hasTransfer || length >= readBufferSize/2
 		c.consumeSocketData(c.worker.readBuffer[:length])
 	case !isRetryable(err):
 		c.close()
@@ -125,6 +125,7 @@ func (c *connection) consumeSocketData(data []byte) {
 
 // writeBacklog reports whether the socket accepted all of the backlog.
 func (c *connection) writeBacklog() bool {
+	c.worker.tick.hasTransfer = true
 	if c.backlog = c.writeSome(c.backlog); len(c.backlog) > 0 || c.phase == phaseClosed {
 		return false
 	}
@@ -175,7 +176,7 @@ func (c *connection) flush() {
 	}
 	switch {
 	case len(data) > 0:
-		c.backlog, c.backlogTime = bytes.Clone(data), w.now
+		c.backlog, c.backlogTime, w.tick.hasTransfer = bytes.Clone(data), w.now, true
 		c.setInterest(true)
 	case c.phase == phaseDraining && c.streams.streamCount == 0 && len(c.controlFrames) == 0:
 		c.setPhase(phaseLingering)

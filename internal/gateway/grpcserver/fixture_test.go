@@ -40,7 +40,7 @@ func newTestHandler() *testHandler {
 	return &testHandler{heldStreams: make(chan *Stream, 1<<16), closedStreams: make(chan *Stream, 1<<16)}
 }
 
-func (h *testHandler) FinishBatch() func() { return nil }
+func (h *testHandler) FinishBatch() {}
 
 func (h *testHandler) FindMethod(path string) (*Method, error) {
 	method := &Method{MaxMessageSize: testMessageSize}

@@ -83,6 +83,7 @@ func (s *Stream) appendOutput(buffer []byte) []byte {
 		if item.message != nil {
 			window := int(min(s.sendWindow, c.sendWindow, maxFrameSize))
 			if window <= 0 || len(buffer) >= limit {
+				c.worker.tick.hasTransfer = c.worker.tick.hasTransfer || window <= 0
 				return buffer
 			}
 			var err error

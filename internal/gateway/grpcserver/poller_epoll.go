@@ -86,11 +86,12 @@ func (p *poller) setGate(isArmed bool) {
 	_ = unix.EpollCtl(p.gate, unix.EPOLL_CTL_MOD, p.descriptor, &event) // Both descriptors are open.
 }
 
-// suspendWakeups stops traffic from waking any thread, until the next wait.
-func (p *poller) suspendWakeups() {
+// waitForInterrupt blocks until an interrupt is pending. Traffic wakes no thread until the next wait.
+func (p *poller) waitForInterrupt() {
 	if p.isArmed {
 		p.setGate(false)
 	}
+	_ = p.rawFile.Read(func(uintptr) bool { return false }) // The interrupt is an error.
 }
 
 // wait is like poll, but blocks until a socket is ready or an interrupt is pending.

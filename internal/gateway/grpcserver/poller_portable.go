@@ -75,4 +75,4 @@ func (p *poller) close() {
 func readSocket(descriptor int, buffer []byte) (int, error) { return unix.Read(descriptor, buffer) }
 func writeSocket(descriptor int, data []byte) (int, error)  { return unix.Write(descriptor, data) }
 
-func (p *poller) suspendWakeups() {}
+func (p *poller) waitForInterrupt() { _, _ = unix.Poll(p.entries[:1], -1) }

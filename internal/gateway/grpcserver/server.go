@@ -50,10 +50,8 @@ type Handler interface {
 	// FindMethod returns the method for a path such as "/package.Service/Method", or the status
 	// error with which the call is refused. The server caches the result.
 	FindMethod(path string) (*Method, error)
-	// FinishBatch follows every group of callbacks, before the worker waits for more work. It returns nil,
-	// or a function that hands the batch to its consumer. Those functions run in order, on any worker, and
-	// must not block.
-	FinishBatch() (deliver func())
+	// FinishBatch follows every group of callbacks, before the worker waits for more work.
+	FinishBatch()
 }
 
 // Options configures a Server. A zero limit selects its default.
@@ -106,8 +104,6 @@ type Server struct {
 	listener  net.Listener
 	workers   []*worker
 	startTime time.Time
-	load      loadMeter
-	barrier   tickBarrier
 	budgets   budgets
 
 	// connectionCount includes the connections that are still in their handshake.

@@ -14,7 +14,9 @@ import (
 const (
 	readBufferSize = 128 << 10
 	// maxPollEvents bounds the sockets that a worker reads before it writes.
-	maxPollEvents = 128
+	maxPollEvents = 512
+	// saturationDelay is how long a worker waits while Options.IsSaturated is true.
+	saturationDelay = time.Millisecond
 	// maxWriteSize is how much one connection writes before the others have their turn.
 	maxWriteSize = 256 << 10
 	// maxSweepInterval is the resolution of all timeouts.
@@ -52,7 +54,7 @@ type worker struct {
 	isStopping       bool
 	// now is the time since startTime, as of the last sweep.
 	now     time.Duration
-	pacer   workerPacer
+	tick    workerTick
 	budgets budgets
 
 	// These buffers and decoders serve one connection at a time and hold nothing between turns.
@@ -110,24 +112,24 @@ func (w *worker) run() {
 	w.scheduleSweep()
 	for !w.isStopping || len(w.connections) > 0 {
 		descriptors := w.waitForSockets()
-		w.pacer.eventCount += len(descriptors)
-		w.pacer.hasBacklog = len(descriptors) >= maxPollEvents
+		w.tick.hasTransfer = w.tick.hasTransfer || len(descriptors) >= maxPollEvents
 		for _, descriptor := range descriptors {
 			if c := w.connections[descriptor]; c != nil {
 				c.handleReadiness()
 			}
 		}
-		w.pacer.finishReading(&w.server.barrier, w.handler.FinishBatch())
+		w.handler.FinishBatch()
+		w.tick.finishReading()
 		w.runCommands()
 		w.flushConnections()
 		w.budgets.flushBuffers()
-		w.server.barrier.deliverNow(w.handler.FinishBatch())
+		w.handler.FinishBatch()
 	}
 	w.mutex.Lock()
 	w.isStopped = true
 	w.mutex.Unlock()
 	w.runCommands()
-	w.server.barrier.deliverNow(w.handler.FinishBatch())
+	w.handler.FinishBatch()
 	w.budgets.flushBuffers()
 	w.poller.close()
 }
@@ -135,22 +137,24 @@ func (w *worker) run() {
 // waitForSockets returns the ready sockets. It blocks only if the worker has nothing else to do.
 func (w *worker) waitForSockets() []int {
 	if w.options.IsSaturated != nil && w.options.IsSaturated() {
-		time.Sleep(shortTickInterval)
+		time.Sleep(saturationDelay)
 		return nil
 	}
-	w.pacer.hasBacklog = w.pacer.hasBacklog || len(w.dirtyConnections) > 0
-	if w.pacer.waitForTick(&w.server.load, &w.server.barrier, time.Since(w.server.startTime)) {
-		w.poller.suspendWakeups()
-		return w.poller.poll()
-	}
 	w.mutex.Lock()
-	isIdle := len(w.mailbox) == 0 && len(w.dirtyConnections) == 0
+	isIdle := len(w.mailbox) == 0 && len(w.dirtyConnections) == 0 && len(w.tick.waiters) == 0
 	w.isWaiting = isIdle
 	w.mutex.Unlock()
-	if !isIdle {
+	var descriptors []int
+	switch shouldRead := w.tick.shouldRead(); {
+	case isIdle && shouldRead:
+		descriptors = w.poller.wait()
+	case isIdle:
+		w.poller.waitForInterrupt()
+	case shouldRead:
 		return w.poller.poll()
+	default:
+		return nil
 	}
-	descriptors := w.poller.wait()
 	w.mutex.Lock()
 	if !w.isWaiting {
 		w.poller.clearInterrupt()
@@ -169,7 +173,6 @@ func (w *worker) runCommands() {
 	w.mailbox = w.spareMailbox
 	w.hasMail.Store(false)
 	w.mutex.Unlock()
-	w.pacer.eventCount += len(commands)
 	for index := range commands {
 		if next := &commands[index]; next.stream != nil {
 			next.stream.addOutput(next.item)

@@ -29,14 +29,12 @@ const maxSequencerReadCount = 64
 // Sequencer is the part of sequencer.Client that a Reader uses.
 type Sequencer interface {
 	ReadBounds(keys []sequencer.KeyHash, done func(current domain.Revision, bounds []domain.Revision))
-	GetReadInterval() time.Duration
 }
 
 // Leaders is the part of shardclient.Client that a Reader uses.
 type Leaders interface {
 	Read(key string, done func(*wire.ReadReply))
 	GetKnownLeader(shard domain.ShardID) domain.NodeID
-	IsLeaderLate(shard domain.ShardID) bool
 	RecordReadLatency(latency time.Duration)
 }
 
@@ -60,16 +58,12 @@ type Reader struct {
 	leaders   Leaders
 	sources   *sourceSelector
 	requests  requestBuffer
-	// prefersLeaders is true in a cluster with more than Tuning.PointReads.MaxGatewayCount gateways.
-	prefersLeaders bool
 
 	// queued are the reads of the next batch, of which the first arrived at queueTime.
-	queued        []read
-	queueTime     time.Duration
-	triggerStart  func()
-	startTimer    *eventloop.Timer
-	lastStartTime time.Duration
-	lastBatchID   uint64
+	queued       []read
+	queueTime    time.Duration
+	triggerStart func()
+	lastBatchID  uint64
 	// batches holds the started batches that have an unanswered read.
 	batches map[uint64]*batch
 	// openCount is the number of unanswered reads in queued and batches.
@@ -86,21 +80,9 @@ func NewReader(loop *eventloop.Loop, view *cluster.View, revisions Sequencer, le
 		lastBatchID: loop.Random.Uint64() >> 9,
 	}
 	r.sources = newSourceSelector(loop, view, leaders.GetKnownLeader)
-	r.triggerStart = loop.NewTrigger(r.startBatch)
+	r.triggerStart = loop.NewTickTrigger(r.startBatch)
 	eventloop.Handle(loop, r.handleReply)
-	view.AddListener(r.countGateways)
-	r.countGateways(view.GetState())
 	return r
-}
-
-func (r *Reader) countGateways(state *cluster.State) {
-	gatewayCount := 0
-	for _, node := range state.Nodes {
-		if node.HasRole(cluster.RoleGateway) {
-			gatewayCount++
-		}
-	}
-	r.prefersLeaders = gatewayCount > r.loop.Tuning.PointReads.MaxGatewayCount
 }
 
 // Read performs a linearizable point read. The reply has StatusOK or StatusUnavailable.
@@ -112,10 +94,6 @@ func (r *Reader) Read(key string, done func(*wire.ReadReply)) {
 		return
 	}
 	shard := state.Routing.FindRoute(key).Shard
-	if r.prefersLeaders && !r.leaders.IsLeaderLate(shard) {
-		r.readFromLeader(key, done)
-		return
-	}
 	r.openCount++
 	r.queued = append(r.queued, read{key: key, shard: shard, done: done})
 	if len(r.queued) == 1 {
@@ -132,28 +110,11 @@ func (r *Reader) readFromLeader(key string, done func(*wire.ReadReply)) {
 	r.leaders.Read(key, done)
 }
 
-// getBatchSpacing returns the least time between the starts of the last batch and the next.
-func (r *Reader) getBatchSpacing() time.Duration {
-	spacing, interval := r.loop.Tuning.PointReads.BatchSpacing, r.sequencer.GetReadInterval()
-	if r.sequencerReadCount == 0 && interval <= spacing {
-		return 0
-	}
-	return max(spacing, interval)
-}
-
 func (r *Reader) startBatch() {
-	if len(r.queued) == 0 {
-		return
-	}
-	r.startTimer.Stop()
 	now := r.loop.GetTime()
-	if delay := r.lastStartTime + r.getBatchSpacing() - now; delay > 0 {
-		r.startTimer = r.loop.RunAfter(delay, r.triggerStart)
-		return
-	}
 	r.lastBatchID++
 	started := &batch{reader: r, id: r.lastBatchID, reads: r.queued, openCount: len(r.queued), startTime: now}
-	r.batches[started.id], r.queued, r.lastStartTime = started, make([]read, 0, len(r.queued)), now
+	r.batches[started.id], r.queued = started, make([]read, 0, len(r.queued))
 	r.statistics.QueueTimes.AddDuration(now - r.queueTime)
 	started.requestCopies()
 	r.sequencerReadCount++
@@ -161,7 +122,6 @@ func (r *Reader) startBatch() {
 		r.sequencerReadCount--
 		r.statistics.SequencerTimes.AddDuration(r.loop.GetTime() - now)
 		started.handleBounds(current, bounds)
-		r.triggerStart()
 	})
 }
 

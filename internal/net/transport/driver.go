@@ -150,7 +150,10 @@ func (d *Driver) Run() error {
 
 // Stop makes Run return nil, after the events that are already queued and their messages.
 func (d *Driver) Stop() {
-	d.Post(func() { d.Post(func() { d.Halt(nil) }) })
+	d.Post(func() {
+		d.Loop.SetTickInterval(0)
+		d.Post(func() { d.Halt(nil) })
+	})
 }
 
 // Halt implements eventloop.Driver.

@@ -33,10 +33,12 @@ type link struct {
 	id linkID
 	// connections[0] carries the messages. There are two if both nodes dialled at the same time.
 	connections []*connection
-	// frames holds the unsent messages of the current batch. If it is not empty, isDirty is set.
+	// frames holds the messages that wait for the end of a batch. If it is not empty, isDirty is set.
 	frames       []byte
 	messageCount uint64
 	isDirty      bool // the link is in dirtyLinks
+	// dueTick is the loop's tick count from which frames must not wait any longer.
+	dueTick uint64
 	// envelope is the message being encoded. A local variable would escape to the heap.
 	envelope wire.Envelope
 	// dialBackoff is zero unless the last connection or dial has failed, at closeTime.
@@ -97,6 +99,13 @@ func (d *Driver) Send(to domain.NodeID, envelope wire.Envelope) {
 		return
 	}
 	binary.LittleEndian.PutUint32(frames[start:], uint32(size))
+	dueTick := d.Loop.GetTickCount()
+	if deferrable, ok := envelope.Message.(wire.DeferrableMessage); ok && !isBulk && to != d.options.ID {
+		dueTick += uint64(deferrable.GetDeferral())
+	}
+	if start == 0 || dueTick < l.dueTick {
+		l.dueTick = dueTick
+	}
 	l.frames = frames
 	l.messageCount++
 	if !isBulk && len(frames) >= earlyFlushSize {
@@ -106,13 +115,15 @@ func (d *Driver) Send(to domain.NodeID, envelope wire.Envelope) {
 	}
 }
 
-// flushLinks hands the remaining messages of the finished batch to their connections.
+// flushLinks ends a batch. It writes each link that has a due message, along with its deferred ones.
 func (d *Driver) flushLinks() {
-	for _, l := range d.dirtyLinks {
-		l.isDirty = false
-		d.flushLink(l)
-	}
-	d.dirtyLinks = d.dirtyLinks[:0]
+	isPaced, tickCount := d.Loop.GetTickInterval() > 0, d.Loop.GetTickCount()
+	d.dirtyLinks = slices.DeleteFunc(d.dirtyLinks, func(l *link) bool {
+		if l.isDirty = isPaced && l.dueTick > tickCount; !l.isDirty {
+			d.flushLink(l)
+		}
+		return !l.isDirty
+	})
 }
 
 func (d *Driver) flushLink(l *link) {

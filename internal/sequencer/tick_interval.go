@@ -1,0 +1,107 @@
+package sequencer
+
+import (
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/tuning"
+)
+
+// Every point read and write passes each member, so the members know the cluster's load. Each client derives
+// its node's tick interval from that load and from its own round trip.
+const (
+	loadWindow = 50 * time.Millisecond
+	// smoothingTime keeps the interval from oscillating under clients whose rate falls as it rises.
+	smoothingTime = 3 * loadWindow
+	// tickLifetime is how long an interval lasts without a completed allocation.
+	tickLifetime = time.Second
+	// tickResolution makes nodes with similar measurements choose the same interval.
+	tickResolution = time.Millisecond
+	// legacyIntervalPerClient is part of the wire format.
+	legacyIntervalPerClient = 20 * time.Microsecond
+)
+
+// load is the traffic of one loadWindow.
+type load struct {
+	// OperationRate counts read keys and allocated revisions, per second.
+	OperationRate int64
+	// ClientCount is the number of nodes that had an operation.
+	ClientCount int64
+}
+
+func (m *allocateReply) setLoad(measured load) {
+	m.OperationRate, m.Interval = measured.OperationRate, time.Duration(measured.ClientCount)*legacyIntervalPerClient
+}
+
+func (m *allocateReply) getLoad() load {
+	return load{OperationRate: m.OperationRate, ClientCount: int64(m.Interval / legacyIntervalPerClient)}
+}
+
+// loadMeter measures load. The zero value is ready for use.
+type loadMeter struct {
+	last        load
+	windowStart time.Duration
+	// operationCount and clients cover the time since windowStart.
+	operationCount int64
+	clients        map[domain.NodeID]struct{}
+}
+
+// addOperations reports whether it has started a new window, and updated last.
+func (m *loadMeter) addOperations(now time.Duration, client domain.NodeID, count int64) (isUpdated bool) {
+	if m.clients == nil {
+		m.clients = map[domain.NodeID]struct{}{}
+	}
+	if count > 0 {
+		m.operationCount += count
+		m.clients[client] = struct{}{}
+	}
+	elapsed := now - m.windowStart
+	if elapsed < loadWindow {
+		return false
+	}
+	m.last = load{OperationRate: int64(float64(m.operationCount) / elapsed.Seconds()), ClientCount: int64(len(m.clients))}
+	m.windowStart, m.operationCount = now, 0
+	clear(m.clients)
+	return true
+}
+
+// computeTickInterval returns zero for a few clients that wait for each answer, however fast they are:
+// each adds at most one operation per round trip.
+func computeTickInterval(thresholds *tuning.Tick, measured load, roundTrip time.Duration) time.Duration {
+	concurrency := float64(measured.OperationRate) * max(roundTrip, thresholds.MinRoundTrip).Seconds()
+	share := min(max((concurrency-thresholds.MinConcurrency)/thresholds.ConcurrencyRange, 0), 1)
+	limit := min(max(time.Duration(measured.ClientCount)*thresholds.IntervalPerClient, thresholds.BusyInterval), 2*thresholds.BusyInterval)
+	return time.Duration(share * float64(limit))
+}
+
+// tickController sets the tick interval of a client's node.
+type tickController struct {
+	loop *eventloop.Loop
+	// ownLoad gives an estimate where reportedLoad has no rate: behind a relay and before format version 4.
+	ownLoad      loadMeter
+	reportedLoad load
+	// minRoundTrip covers the current window of ownLoad and lastRoundTrip the one before. A minimum is
+	// unaffected by a stall.
+	minRoundTrip, lastRoundTrip time.Duration
+	expiryTimer                 *eventloop.Timer
+	// interval is the moving average, as of updateTime.
+	interval, updateTime time.Duration
+}
+
+func (t *tickController) recordAllocation(operationCount int64, roundTrip time.Duration) {
+	now := t.loop.GetTime()
+	t.minRoundTrip = min(t.minRoundTrip, roundTrip)
+	if t.ownLoad.addOperations(now, t.loop.ID, operationCount) || t.expiryTimer == nil {
+		t.lastRoundTrip, t.minRoundTrip = t.minRoundTrip, roundTrip
+		t.expiryTimer.Stop()
+		t.expiryTimer = t.loop.RunAfter(tickLifetime, func() { t.loop.SetTickInterval(0) })
+	}
+	measured := t.reportedLoad
+	if measured.OperationRate == 0 {
+		measured.OperationRate = t.ownLoad.last.OperationRate * max(measured.ClientCount, 1)
+	}
+	target, weight := computeTickInterval(&t.loop.Tuning.Tick, measured, t.lastRoundTrip), min(float64(now-t.updateTime)/float64(smoothingTime), 1)
+	t.interval, t.updateTime = t.interval+time.Duration(weight*float64(target-t.interval)), now
+	t.loop.SetTickInterval(t.interval.Round(tickResolution))
+}
