@@ -52,6 +52,6 @@ leader. A disputed leader therefore refuses to export keys, and to replace a vot
 
 ## Open
 
-- An entry that is altered in the leader's memory after its verification, and before the first send, is committed. Its value is never served, but is lost.
+- An entry that is altered in the leader's memory after its verification, and before the first send, was acknowledged and lost, until [the review](protocol-review-5.md).
 - A move copies from one replica. For a value of formats 1 to 3, or for metadata, all destination replicas then agree on that replica's error.
 - No command lists the records in which two databases differ.

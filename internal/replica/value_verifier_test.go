@@ -229,3 +229,20 @@ func TestDisputedLeaderExportsNoKeys(t *testing.T) {
 		require.Equal(t, expected, c.callNode(c.leader, request).GetHeader().Status)
 	}
 }
+
+func TestIngestConfirmsNoBatchWithAnAlteredValue(t *testing.T) {
+	c := startCluster(t)
+	commitBatch := func(id uint64, values ...[]byte) wire.Status {
+		batch := &ingestCommand{ID: id, IsChecked: true}
+		for _, value := range values {
+			batch.Versions = append(batch.Versions, domain.StoredVersion{KeyValue: domain.KeyValue{Key: testKey, Value: value, CreateRevision: 1, ModRevision: 1, Version: 1}})
+		}
+		defer c.RunFor(3 * time.Second)
+		return c.commitAlteredEntry(func(domain.Revision) command { return batch }).status
+	}
+	require.Equal(t, wire.StatusOK, commitBatch(1))
+	require.Equal(t, wire.StatusBusy, commitBatch(1, newAlteredValue()))
+	require.Equal(t, wire.StatusBusy, commitBatch(1, checkedValue), "a repeated batch skips the versions that are stored")
+	require.Equal(t, wire.StatusOK, commitBatch(2))
+	require.Equal(t, wire.StatusOK, commitBatch(2, checkedValue))
+}

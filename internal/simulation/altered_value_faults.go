@@ -39,7 +39,8 @@ func encodeValue(version codec.Version, key string, stored []byte) []byte {
 func alterValue(data []byte) bool {
 	header := payload.EncodeInVersion(codec.Version4, "", nil)
 	offset := bytes.Index(data, []byte(valueText))
-	return offset >= len(header) && data[offset-len(header)] == header[0] && copy(data[offset:], alteredText) > 0
+	// A zero is also the codec of a value without a checksum, after other fields that may resemble the header.
+	return offset >= len(header) && data[offset-len(header)] == header[0] && data[offset-1] != 0 && copy(data[offset:], alteredText) > 0
 }
 
 // injectAlteredMessages alters values in writes, replies, feeds, moves, snapshots and repairs.

@@ -12,7 +12,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
-	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
@@ -25,13 +24,17 @@ func init() {
 // divergentKey is in the replication layer's table, so that no client can see it.
 const divergentKey = "\x00divergent"
 
-const rebuildTimeout = 2500 * time.Millisecond
+const (
+	// partitionedRebuildTimeout ends the attempt to copy a diverged replica, which may not be reachable as a source.
+	partitionedRebuildTimeout = 2500 * time.Millisecond
+	staleSourceCounter        = "log: the source of a rebuild lacks entries that the damaged replica had"
+)
 
 // injectDivergence adds a key to one replica, with valid checksums, and may have a second replica copy it.
 // It then waits until the replicas agree.
 func (s *simulation) injectDivergence(task *eventloop.Task) bool {
 	victim, shardID, id := s.drawIntactReplica()
-	if victim == nil || s.getState().GetFormatVersion() < codec.Version4 {
+	if victim == nil {
 		return false
 	}
 	// The operator's replacements would soon end the divergence without any comparison.
@@ -47,7 +50,7 @@ func (s *simulation) injectDivergence(task *eventloop.Task) bool {
 	if other := drawElement(s.random, shard.Replicas...).ID; other != id {
 		pair := []*machine{victim, s.getMachine(other.GetNode())}
 		undo := s.partitionMachines(pair, excludeMachines(s.listReplicaMachines(shard), pair...))
-		s.rebuildReplicas(task, shardID, other)
+		s.rebuildReplicas(task, partitionedRebuildTimeout, shardID, other)
 		undo()
 	}
 	s.waitUntil(task, "a diverged replica to be rebuilt", func() bool {
@@ -86,14 +89,14 @@ func (s *simulation) settleDivergence(task *eventloop.Task, shard *cluster.Shard
 	}
 	if isDisputed && intactIndex >= divergedIndex {
 		s.result.Counts["operator: settled a dispute"]++
-		s.rebuildReplicas(task, shard.ID, diverged...)
+		s.rebuildReplicas(task, 20*time.Second, shard.ID, diverged...)
 	}
 	return !hasAlarm && (len(diverged) == 0 || len(diverged) == len(shard.Replicas))
 }
 
-// rebuildReplicas restarts the nodes of ids without their databases. After rebuildTimeout, it returns its database
-// to each replica that has found no recent source.
-func (s *simulation) rebuildReplicas(task *eventloop.Task, shard domain.ShardID, ids ...domain.ReplicaID) {
+// rebuildReplicas restarts the nodes of ids without their databases. After timeout, or once a source has
+// proved stale, it returns its database to each replica that is not rebuilt.
+func (s *simulation) rebuildReplicas(task *eventloop.Task, timeout time.Duration, shard domain.ShardID, ids ...domain.ReplicaID) {
 	renameAndRestart := func(m *machine, oldPath, newPath string) {
 		s.crashMachines(m)
 		// The crash may have dropped a directory that was not durable.
@@ -114,8 +117,10 @@ func (s *simulation) rebuildReplicas(task *eventloop.Task, shard domain.ShardID,
 			}()
 		}
 	}
-	s.pollUntil(task, rebuildTimeout, func() bool {
-		return !slices.ContainsFunc(ids, func(id domain.ReplicaID) bool { return s.getMachine(id.GetNode()).process.Host.FindGroup(shard) == nil })
+	staleSourceCount := s.result.Counts[staleSourceCounter]
+	s.pollUntil(task, timeout, func() bool {
+		return s.result.Counts[staleSourceCounter] > staleSourceCount ||
+			!slices.ContainsFunc(ids, func(id domain.ReplicaID) bool { return s.getMachine(id.GetNode()).process.Host.FindGroup(shard) == nil })
 	})
 }
 
