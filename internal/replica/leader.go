@@ -28,8 +28,8 @@ type leader struct {
 	tasks           []*eventloop.Task
 	// stateChanges is broadcast after each entry that changes ownership.
 	stateChanges eventloop.Signal
-	copier       copierState
-	outgoing     outgoingMove
+	source       moveSource
+	destination  moveDestination
 
 	roundState
 	expirer   *expirer
@@ -52,7 +52,7 @@ func newLeader(r *replica) *leader {
 	l.unappliedKeys, l.triggerRound = map[string]uint64{}, r.loop.NewTickTrigger(l.startRound)
 	l.usage.startWindow(r.loop.GetTime(), r.group.GetApplyDuration())
 	l.expirer, l.discarder = newExpirer(l), &discarder{leader: l}
-	l.tasks = append(l.tasks, r.loop.StartTask(l.runCopier))
+	l.startMoves()
 	l.requestRound()
 	return l
 }

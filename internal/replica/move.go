@@ -1,14 +1,53 @@
 package replica
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/raftgroup"
 )
 
 const confirmTimeout = 400 * time.Millisecond
+
+// moveEnvironment is all that moveSource and moveDestination see of their leader.
+type moveEnvironment struct {
+	loop   *eventloop.Loop
+	group  *raftgroup.Group
+	leader interface {
+		isResigned() bool
+		propose(body command, done func(*applyResult)) bool
+		refuse(caller eventloop.Caller, status wire.Status)
+		readInBackground(read func() error, done func(isValid bool))
+	}
+	// state is the replica's applied state, which they only read. stateChanges follows each change of ownership.
+	state        *state
+	stateChanges *eventloop.Signal
+	// getRequestRate returns the node's point requests per second.
+	getRequestRate func() float64
+	probe          latencyProbe
+}
+
+// startMoves creates both sides of a move for the term of l.
+func (l *leader) startMoves() {
+	environment := &moveEnvironment{
+		loop: l.loop, group: l.group, leader: l, state: &l.state, stateChanges: &l.stateChanges,
+		getRequestRate: func() float64 { return l.service.requests.rate },
+	}
+	l.source = moveSource{
+		moveEnvironment: environment, store: l.store, verifier: l.applier.verifier, chunkBytes: cmp.Or(l.service.options.MoveChunkBytes, maxTailBytes),
+	}
+	l.destination = moveDestination{moveEnvironment: environment, client: l.service.client}
+	l.tasks = append(l.tasks, l.loop.StartTask(l.destination.runCopier))
+}
+
+func (l *leader) isResigned() bool { return l.hasResigned }
+
+func (l *leader) handleExport(caller eventloop.Caller, request *exportRequest) {
+	l.source.handleExport(caller, request)
+}
 
 type moveStep struct {
 	caller  eventloop.Caller
@@ -25,8 +64,7 @@ func (l *leader) handleMove(caller eventloop.Caller, request *wire.MoveRequest) 
 	case l.state.Move.ID != request.Move:
 		l.refuse(caller, wire.StatusNotOwner)
 	default:
-		l.copier.fencedMove = request.Move
-		l.copier.wakes.Broadcast()
+		l.destination.reportFence(request.Move)
 		l.loop.StartTask(func(task *eventloop.Task) {
 			deadline := l.loop.GetTime() + confirmTimeout
 			for !l.state.hasAppliedStep(request) {
@@ -55,10 +93,7 @@ func (l *leader) replyToStep(step moveStep, status wire.Status) {
 	}
 	reply := &wire.MoveReply{Header: l.group.GetHeader(status), IsFinished: l.state.isMoveFinished(step.request.Move)}
 	if move := &l.state.Move; move.ID == step.request.Move {
-		reply.Fence, reply.CopiedBytes = move.Fence, move.Progress.ByteCount
-		if l.copier.caughtUpMove == move.ID {
-			reply.Lag = max(l.loop.GetTime()-l.copier.caughtUpTime, 1)
-		}
+		reply.Fence, reply.CopiedBytes, reply.Lag = move.Fence, move.Progress.ByteCount, l.destination.getLag(move.ID)
 	}
 	l.loop.Reply(step.caller, reply)
 }

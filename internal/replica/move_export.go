@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"cmp"
-	"errors"
 	"slices"
 	"time"
 
@@ -94,65 +92,6 @@ type chunkExport struct {
 	reached domain.Revision
 	// growthBytes is the size of the covered writes outside tailSpan.
 	growthBytes int
-}
-
-// exportChunk passes done a reply with StatusOK, or a refusal's status. It needs no check after its
-// read: once the move ends, nothing uses the reply.
-func (l *leader) exportChunk(request *exportRequest, done func(*exportReply, wire.Status)) {
-	source := l.state
-	if source.Move.ID != request.Move || !source.Move.IsSource || source.LastRevision < request.Progress.getRevision() {
-		done(nil, wire.StatusNotOwner)
-		return
-	} else if l.group.IsDisputed() {
-		done(nil, wire.StatusBusy) // The release would delete the span on the replicas that differ from this one.
-		return
-	}
-	export := newChunkExport(&source, request.Progress)
-	export.maxBytes = cmp.Or(l.service.options.MoveChunkBytes, maxTailBytes)
-	if l.outgoing.move != request.Move {
-		l.outgoing = outgoingMove{move: request.Move, after: source.LastRevision, caughtUpTime: l.loop.GetTime()}
-	}
-	if request.Progress.Through == 0 {
-		export.CommitLatency = l.probeCommitLatency()
-	}
-	isBuffered := export.readBufferedTail(&l.outgoing)
-	reply := func() {
-		if !l.applier.verifier.verifyReply(&export.exportReply) {
-			l.outgoing = outgoingMove{} // The value may have been altered in its buffer.
-			done(nil, wire.StatusBusy)
-			return
-		}
-		l.outgoing.recordExport(l.loop.GetTime(), export.reached == source.LastRevision, export.maxBytes)
-		export.Header = l.group.GetHeader(wire.StatusOK)
-		export.finishReply()
-		export.Chunk.IsCompactionScoped = true
-		shiftDeadlines(export.Chunk.Versions, -source.Elapsed)
-		done(&export.exportReply, wire.StatusOK)
-	}
-	if isBuffered && request.Progress.Through != 0 {
-		reply()
-		return
-	}
-	var isCompacted bool
-	l.readInBackground(func() (err error) {
-		if !isBuffered {
-			err = export.readStoredTail(l.store)
-		}
-		if err == nil && export.Progress.Through == 0 {
-			err = export.continueScan(l.store, request.ScanBytes)
-		}
-		// Discarding resumes if the move ends while this read waits. That is no storage error.
-		if isCompacted = errors.Is(err, mvcc.ErrCompacted); isCompacted {
-			return nil
-		}
-		return err
-	}, func(isValid bool) {
-		if isValid && !isCompacted {
-			reply()
-		} else {
-			done(nil, wire.StatusBusy)
-		}
-	})
 }
 
 func newChunkExport(source *state, progress copyProgress) *chunkExport {

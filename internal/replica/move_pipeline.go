@@ -7,6 +7,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/net/shardclient"
 )
 
 // Each chunk starts where the preceding one ends, which only the source knows until its reply
@@ -36,7 +37,8 @@ type exportResult struct {
 
 // exportPipeline is the destination's sequence of exports from one leader of the source.
 type exportPipeline struct {
-	leader   *leader
+	loop     *eventloop.Loop
+	client   *shardclient.Client
 	move     activeMove
 	throttle *scanThrottle
 	timeout  time.Duration
@@ -64,7 +66,7 @@ func (p *exportPipeline) receiveChunk(task *eventloop.Task) exportResult {
 }
 
 func (p *exportPipeline) waitForResult(task *eventloop.Task) (result exportResult) {
-	loop, isScanning := p.leader.loop, p.progress.Through == 0
+	loop, isScanning := p.loop, p.progress.Through == 0
 	for {
 		delay, replyDelay := p.throttle.getDelay(loop.GetTime()), p.replyDeadline-loop.GetTime()
 		canRequest := isScanning && p.openCount < maxOpenExportCount
@@ -92,26 +94,26 @@ func (p *exportPipeline) waitForResult(task *eventloop.Task) (result exportResul
 func (p *exportPipeline) newRequest() *exportRequest {
 	request := &exportRequest{Target: wire.Target{Shard: p.move.Source}, Move: p.move.ID}
 	if p.progress.Through == 0 {
-		request.ScanBytes = p.throttle.reserveScanBytes(p.leader.loop.GetTime())
+		request.ScanBytes = p.throttle.reserveScanBytes(p.loop.GetTime())
 	}
 	return request
 }
 
 func (p *exportPipeline) requestChunk(task *eventloop.Task) exportResult {
-	request, startTime := p.newRequest(), p.leader.loop.GetTime()
+	request, startTime := p.newRequest(), p.loop.GetTime()
 	request.Progress = p.progress
-	return p.convertReply(request, p.leader.service.client.CallLeader(task, request, p.timeout), startTime)
+	return p.convertReply(request, p.client.CallLeader(task, request, p.timeout), startTime)
 }
 
 func (p *exportPipeline) requestContinuation() {
-	request, startTime := p.newRequest(), p.leader.loop.GetTime()
+	request, startTime := p.newRequest(), p.loop.GetTime()
 	request.IsContinuation = true
 	if p.openCount == len(p.results) {
 		p.replyDeadline = startTime + p.timeout
 	}
 	p.openCount++
-	p.leader.loop.Call(p.sourceNode, request, maxOpenExportCount*p.timeout, func(message wire.Message, _ error) {
-		p.replyDeadline = p.leader.loop.GetTime() + p.timeout
+	p.loop.Call(p.sourceNode, request, maxOpenExportCount*p.timeout, func(message wire.Message, _ error) {
+		p.replyDeadline = p.loop.GetTime() + p.timeout
 		p.results = append(p.results, p.convertReply(request, message, startTime))
 		p.arrivals.Broadcast()
 	})
@@ -128,58 +130,4 @@ func (p *exportPipeline) convertReply(request *exportRequest, message wire.Messa
 
 func (m *copyProgress) isSamePosition(other *copyProgress) bool {
 	return m.Base == other.Base && m.Through == other.Through && bytes.Equal(m.Cursor, other.Cursor)
-}
-
-// exportQueue is the source's side of one pipeline. It builds one chunk at a time.
-type exportQueue struct {
-	// calls[0] is being served.
-	calls []exportCall
-	// progress is the end of the last chunk, which belongs to move.
-	move     domain.MoveID
-	progress copyProgress
-}
-
-type exportCall struct {
-	caller  eventloop.Caller
-	request *exportRequest
-}
-
-func (l *leader) handleExport(caller eventloop.Caller, request *exportRequest) {
-	// A request with its own progress starts a new pipeline. If it waited for the calls that its
-	// sender has abandoned, a slow source would answer every request after its timeout.
-	if !request.IsContinuation || l.copier.exports == nil {
-		l.copier.exports = &exportQueue{}
-	}
-	queue := l.copier.exports
-	if len(queue.calls) >= 2*maxOpenExportCount {
-		l.refuse(caller, wire.StatusBusy)
-	} else if queue.calls = append(queue.calls, exportCall{caller, request}); len(queue.calls) == 1 {
-		l.serveNextExport(queue)
-	}
-}
-
-func (l *leader) serveNextExport(queue *exportQueue) {
-	call := queue.calls[0]
-	finish := func(reply *exportReply, status wire.Status) {
-		if status == wire.StatusOK {
-			queue.move, queue.progress = call.request.Move, reply.Progress
-			l.loop.Reply(call.caller, reply)
-		} else {
-			l.refuse(call.caller, status)
-		}
-		if queue.calls = queue.calls[1:]; len(queue.calls) > 0 {
-			l.serveNextExport(queue)
-		}
-	}
-	switch {
-	case l.hasResigned:
-		finish(nil, wire.StatusNotLeader)
-	case !call.request.IsContinuation:
-		l.exportChunk(call.request, finish)
-	case queue == l.copier.exports && queue.move == call.request.Move:
-		call.request.Progress = queue.progress
-		l.exportChunk(call.request, finish)
-	default:
-		finish(nil, wire.StatusNotOwner)
-	}
 }

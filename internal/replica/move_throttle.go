@@ -32,15 +32,15 @@ type latencyProbe struct {
 }
 
 // probeCommitLatency returns the recent latency of a write, or zero if the node has no traffic.
-func (l *leader) probeCommitLatency() time.Duration {
-	probe, now := &l.copier.probe, l.loop.GetTime()
-	if l.service.requests.rate < minProtectedRate {
+func (e *moveEnvironment) probeCommitLatency() time.Duration {
+	probe, now := &e.probe, e.loop.GetTime()
+	if e.getRequestRate() < minProtectedRate {
 		return 0
 	}
 	if !probe.isPending && now-probe.startTime >= latencyProbeInterval {
 		probe.startTime = now
-		probe.isPending = l.propose(&writesCommand{}, func(*applyResult) {
-			probe.isPending, probe.lastLatency = false, l.loop.GetTime()-now
+		probe.isPending = e.leader.propose(&writesCommand{}, func(*applyResult) {
+			probe.isPending, probe.lastLatency = false, e.loop.GetTime()-now
 		})
 	}
 	if probe.isPending {

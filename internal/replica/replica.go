@@ -69,7 +69,7 @@ func (r *replica) OnApplied(entry raftgroup.Entry, outcome any) {
 	}
 	r.publishEvents(result)
 	if r.leader != nil {
-		r.leader.outgoing.recordEntry(result, len(entry.Data))
+		r.leader.source.recordEntry(result, len(entry.Data))
 		r.leader.finishProposal(entry, result)
 	}
 }

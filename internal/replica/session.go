@@ -93,7 +93,7 @@ func (l *leader) admitWrite(candidate *attempt) wire.Status {
 		return wire.StatusBusy
 	case l.needsReserve(write) && !l.service.reserve.chargeUpdate(l.group.Shard, write):
 		return wire.StatusNoSpace
-	case l.outgoing.move != 0 && l.state.Move.Span.ContainsKey(write.Key) && !l.outgoing.admitWrite(l.loop.GetTime(), getWriteSize(write)):
+	case !l.source.admitWrite(write):
 		return wire.StatusBusy
 	default:
 		return wire.StatusOK

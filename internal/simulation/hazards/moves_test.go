@@ -13,7 +13,7 @@ func init() {
 		{name: "write-after-fence", substitutions: []substitution{plantTrue("replica/state.go", "o.Move.Fence == 0")}},
 		{name: "scan-above-fence", fault: "stale routing", substitutions: []substitution{plantTrue("replica/state.go", "revision <= o.Move.Fence")}},
 		{name: "late-export-replaces-disk", fault: "late export of a cancelled move", substitutions: []substitution{
-			plantFalse("replica/move_export.go", "errors.Is(err, mvcc.ErrCompacted)"),
+			plantFalse("replica/move_source.go", "errors.Is(err, mvcc.ErrCompacted)"),
 		}},
 		{name: "expiry-ignores-revision", substitutions: []substitution{
 			{"replica/apply.go", "evaluateCompares(write.Compares, &previous)", "(PLANTED && write.RoutingVersion == anyRoutingVersion) || OLD"},

@@ -6,6 +6,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/net/shardclient"
 )
 
 const (
@@ -19,11 +20,10 @@ const (
 	idleInterval = 10 * time.Millisecond
 )
 
-// copierState is a leader's state of the copy between two shards.
-type copierState struct {
-	// exports is the queue of the latest pipeline, or nil.
-	exports *exportQueue
-	probe   latencyProbe
+// moveDestination is a leader's side of the moves to its shard.
+type moveDestination struct {
+	*moveEnvironment
+	client *shardclient.Client
 
 	// The shard has applied all that the source of caughtUpMove had applied at caughtUpTime.
 	caughtUpMove domain.MoveID
@@ -31,6 +31,20 @@ type copierState struct {
 	// fencedMove is the last move whose fence the controller has reported. wakes is broadcast then.
 	fencedMove domain.MoveID
 	wakes      eventloop.Signal
+}
+
+// reportFence makes the copier fetch the last changes of move without a delay.
+func (d *moveDestination) reportFence(move domain.MoveID) {
+	d.fencedMove = move
+	d.wakes.Broadcast()
+}
+
+// getLag returns the time since the copy of move was last complete, or zero if it never was.
+func (d *moveDestination) getLag(move domain.MoveID) time.Duration {
+	if d.caughtUpMove != move {
+		return 0
+	}
+	return max(d.loop.GetTime()-d.caughtUpTime, 1)
 }
 
 // importWindow tracks the chunks that have been proposed and not yet applied.
@@ -51,67 +65,67 @@ func (w *importWindow) waitForCount(task *eventloop.Task, count int) bool {
 }
 
 // runCopier pulls each incoming move from its source, resuming from the replicated progress.
-func (l *leader) runCopier(task *eventloop.Task) {
+func (d *moveDestination) runCopier(task *eventloop.Task) {
 	var throttle *scanThrottle
 	var timeout time.Duration
 	for throttledMove := domain.MoveID(0); ; {
-		move := l.state.Move
+		move := d.state.Move
 		if move.ID == 0 || move.IsSource {
-			l.stateChanges.Wait(task, time.Hour)
+			d.stateChanges.Wait(task, time.Hour)
 			continue
 		}
 		if throttledMove != move.ID {
-			throttledMove, throttle, timeout = move.ID, newScanThrottle(move.BytesPerSecond, l.loop.GetTime()), exportTimeout
+			throttledMove, throttle, timeout = move.ID, newScanThrottle(move.BytesPerSecond, d.loop.GetTime()), exportTimeout
 		}
-		window, deadline := &importWindow{}, l.loop.GetTime()+timeout
-		exports := &exportPipeline{leader: l, move: move, throttle: throttle, timeout: timeout, progress: move.Progress}
-		l.copySpan(task, exports, window)
-		if exports.sourceNode == 0 && l.loop.GetTime() >= deadline {
+		window, deadline := &importWindow{}, d.loop.GetTime()+timeout
+		exports := &exportPipeline{loop: d.loop, client: d.client, move: move, throttle: throttle, timeout: timeout, progress: move.Progress}
+		d.copySpan(task, exports, window)
+		if exports.sourceNode == 0 && d.loop.GetTime() >= deadline {
 			timeout = min(2*timeout, maxExportTimeout)
 		}
-		if window.waitForCount(task, 0); l.state.Move.ID == move.ID {
+		if window.waitForCount(task, 0); d.state.Move.ID == move.ID {
 			task.Sleep(idleInterval)
 		}
 	}
 }
 
 // copySpan returns when the move ends or a chunk fails. Exports overlap each other and the imports.
-func (l *leader) copySpan(task *eventloop.Task, exports *exportPipeline, window *importWindow) {
+func (d *moveDestination) copySpan(task *eventloop.Task, exports *exportPipeline, window *importWindow) {
 	move, proposedThrough, maxPendingCount := exports.move.ID, exports.progress.Through, maxPendingScanCount
-	for window.waitForCount(task, maxPendingCount-1) && l.state.Move.ID == move && !l.group.IsNearFull() {
+	for window.waitForCount(task, maxPendingCount-1) && d.state.Move.ID == move && !d.group.IsNearFull() {
 		result := exports.receiveChunk(task)
 		reply := result.reply
 		if reply == nil {
 			return
 		}
 		if reply.Progress.Through == 0 {
-			exports.throttle.recordLatencies(l.loop.GetTime(), reply.CommitLatency, l.probeCommitLatency())
+			exports.throttle.recordLatencies(d.loop.GetTime(), reply.CommitLatency, d.probeCommitLatency())
 		} else {
 			maxPendingCount = maxPendingTailCount
 		}
 		isLast, startTime := reply.IsLast, result.startTime
 		recordProgress := func() {
 			if isLast {
-				l.copier.caughtUpMove, l.copier.caughtUpTime = move, startTime
+				d.caughtUpMove, d.caughtUpTime = move, startTime
 			}
 		}
 		interval := idleInterval
 		// An empty tail needs an entry only to confirm the fence.
 		if proposedThrough == 0 || len(reply.Chunk.Versions) > 0 || proposedThrough < reply.Fence {
 			exports.progress.ChunkCount++
-			l.proposeImport(window, &importCommand{Move: move, Progress: exports.progress, Chunk: reply.Chunk}, recordProgress)
+			d.proposeImport(window, &importCommand{Move: move, Progress: exports.progress, Chunk: reply.Chunk}, recordProgress)
 			proposedThrough, interval = exports.progress.Through, tailInterval
 		} else if window.pendingCount == 0 && !window.hasFailed {
 			recordProgress()
 		}
-		if isLast && exports.openCount == 0 && (l.copier.fencedMove != move || reply.Fence != 0) {
-			l.copier.wakes.Wait(task, interval)
+		if isLast && exports.openCount == 0 && (d.fencedMove != move || reply.Fence != 0) {
+			d.wakes.Wait(task, interval)
 		}
 	}
 }
 
 // proposeImport calls onApplied if the chunk is stored.
-func (l *leader) proposeImport(window *importWindow, chunk *importCommand, onApplied func()) {
+func (d *moveDestination) proposeImport(window *importWindow, chunk *importCommand, onApplied func()) {
 	byteCount := sumVersionBytes(chunk.Chunk.Versions)
 	window.pendingCount, window.pendingBytes = window.pendingCount+1, window.pendingBytes+byteCount
 	done := func(result *applyResult) {
@@ -123,7 +137,7 @@ func (l *leader) proposeImport(window *importWindow, chunk *importCommand, onApp
 		}
 		window.completions.Broadcast()
 	}
-	if !l.propose(chunk, done) {
+	if !d.leader.propose(chunk, done) {
 		done(nil)
 	}
 }
