@@ -18,7 +18,8 @@ failed before its fix. Reading found the first five, and a random seed the sixth
 Options that were rejected:
 
 - For 1, ignoring heartbeats below the replica's own term misses a copy that lacks the election too.
-- For 2, a vote guard for the forked replica would block a leader that needs its vote.
+- For 2, a vote guard for the forked replica would block a leader that needs its vote. So did the first fix, which required the
+  leader's current term and failed `TestUnwitnessedRollbackKeepsTheIntactCopy`. It now uses the term of the conflicting entry.
 - For 3, the first fix also passed granted pre-votes. The replica then voted for itself in a term in which it had
   already voted. It could not win, but the simulation's Raft invariants caught it in 1 of 120 seeds.
 - For 6, counting one witness without marks among an even number covers growth, but not a move. The window had been
@@ -56,4 +57,5 @@ These come from reading, and have no test.
   that no witness saw, and the removed replica had not applied it.
 - In format 3, a suspect replica whose stored voters have since been replaced cannot confirm a leader, and waits for the activation.
   An empty one trusts any heartbeat.
+- A forked replica waits for the third one if that elected the rolled-back leader and stopped before any commit.
 - After a change from five coordinators to four, two sources may lack a mark until the next periodic report.

@@ -27,7 +27,7 @@ func (g *Group) checkHistory(message *raftMessage) bool {
 		g.getPeer(message.From).matchedTerm = message.Term
 	case raftpb.MsgApp:
 		if index := g.findForkIndex(message); index != 0 {
-			g.reportFork(index, message.Term)
+			g.reportFork(index, g.findForkTerm(message, index))
 		}
 	}
 	return !g.isForked
@@ -66,6 +66,21 @@ func (g *Group) findForkIndex(message *raftMessage) uint64 {
 		}
 	}
 	return 0
+}
+
+// findForkTerm takes the result of findForkIndex, and returns a term above all entries that both histories
+// share. The term of message may be too high: its leader may need this replica to commit anything.
+func (g *Group) findForkTerm(message *raftMessage, index uint64) uint64 {
+	term := message.LogTerm
+	for _, entry := range message.Entries {
+		if entry.Index == index {
+			term = entry.Term
+		}
+	}
+	if ownTerm, _ := g.host.log.GetTerm(g.ID, index); ownTerm > term {
+		return term + 1
+	}
+	return term
 }
 
 // isBeyondLog reports whether this leader lacks an index that a follower has acknowledged, which Raft

@@ -181,3 +181,19 @@ func TestNewCoordinatorGetsTheMarksAfterAPowerLoss(t *testing.T) {
 		})
 	}
 }
+
+// The new leader can apply nothing of its own term until the forked replica has been rebuilt.
+func TestForkedReplicaIsRebuiltFromALeaderThatNeedsIt(t *testing.T) {
+	for _, isTermRepeated := range []bool{false, true} {
+		c := startForkedCluster(t, isTermRepeated)
+		c.commitOtherEntries(2*lostEntryCount, 1)
+		c.restartNodes(c.majority...)
+		index := c.commitOtherEntries(1, 1)
+		leader, followers := c.waitForLeader(c.majority)
+		leader.Crash()
+		c.restartNodes(c.intact)
+		c.waitUntil("the alarm is raised", c.hasForkAlarm)
+		c.waitForLeader(append(followers, c.intact))
+		c.waitUntilApplied(c.intact, index)
+	}
+}
