@@ -61,7 +61,7 @@ func (h *Host) runMaintenance() {
 	// A file system that reports no usage counts as having room.
 	h.loop.RunInBackground(func() { usage, _ = h.options.FS.GetDiskUsage(h.options.Directory) }, func() { h.usage = usage })
 	if h.usage.TotalBytes > 0 {
-		h.buffers.SetDiskLimit(int64(h.usage.TotalBytes / bufferDiskDivisor))
+		h.buffers.SetDiskSpace(int64(h.usage.TotalBytes/bufferDiskDivisor), h.IsLowOnSpace())
 	}
 	for _, group := range h.groups {
 		if canDetectStall && group.isApplying && now-group.applyTime > stallTimeout {

@@ -10,11 +10,12 @@ import (
 const (
 	// reclaimIdleTime is how long a replica with free space must have applied nothing.
 	reclaimIdleTime = 3 * time.Second
-	// nearFullReclaimInterval repeats the compaction without new garbage, since Pebble rewrites a
-	// file of values only once it is a few minutes old.
+	// nearFullReclaimInterval repeats the compaction without new garbage, since a view or a
+	// restart may have kept the earlier garbage from it.
 	nearFullReclaimInterval = time.Minute
 	// The time between two compactions is a multiple of the first one's duration.
 	idleReclaimDelayFactor     = 50
+	lowSpaceReclaimDelayFactor = 20
 	nearFullReclaimDelayFactor = 4
 )
 
@@ -33,6 +34,9 @@ func (g *Group) shouldReclaimSpace() bool {
 	delay := now - g.reclaimEndTime
 	if g.host.IsNearFull() {
 		return (g.hasGarbage || delay >= nearFullReclaimInterval) && delay >= nearFullReclaimDelayFactor*g.reclaimDuration
+	}
+	if g.host.IsLowOnSpace() {
+		return g.hasGarbage && delay >= lowSpaceReclaimDelayFactor*g.reclaimDuration
 	}
 	return g.hasGarbage && now-g.applyTime >= reclaimIdleTime && delay >= idleReclaimDelayFactor*g.reclaimDuration
 }

@@ -43,6 +43,15 @@ type DB struct {
 func Open(directory string, options *pebble.Options, pool *Pool) (*DB, error) {
 	options.EnsureDefaults()
 	options.Experimental.CompactionScheduler = newGuardedScheduler()
+	if getPolicy := options.Experimental.ValueSeparationPolicy; getPolicy != nil {
+		options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+			policy := getPolicy()
+			if pool.isLowOnSpace.Load() {
+				policy.TargetGarbageRatio = lowSpaceGarbageRatio
+			}
+			return policy
+		}
+	}
 	stored, err := pebble.Open(directory, options)
 	if err != nil {
 		return nil, err

@@ -110,7 +110,7 @@ func TestCommitsContinueAfterTheLimitFallsBelowTheBuffers(t *testing.T) {
 	db := openTestDB(t, vfs.NewMem(), pool)
 	for number := 1; number <= 100; number++ {
 		if number == 90 {
-			pool.SetDiskLimit(16 << 10)
+			pool.SetDiskSpace(16<<10, false)
 		}
 		require.NoError(t, commitNumber(db, number))
 	}

@@ -1,6 +1,11 @@
 package engine
 
-import "sync"
+import (
+	"sync"
+	"sync/atomic"
+)
+
+const lowSpaceGarbageRatio = 0.05
 
 // maxBufferSize bounds the work of one flush.
 const maxBufferSize = 128 << 20
@@ -9,6 +14,7 @@ const maxBufferSize = 128 << 20
 // use the memory that idle ones do not need. It is safe for concurrent use.
 type Pool struct {
 	memoryLimit, maxBufferSize int64
+	isLowOnSpace               atomic.Bool
 
 	// mutex is acquired after DB.mutex.
 	mutex    sync.Mutex
@@ -29,8 +35,10 @@ func NewPool(limit int64) *Pool {
 	return p
 }
 
-// SetDiskLimit also limits the buffers to size, the disk space that their flushes may need.
-func (p *Pool) SetDiskLimit(size int64) {
+// SetDiskSpace also limits the buffers to size, the disk space that their flushes may need. While isLowOnSpace is
+// true, the databases keep at most lowSpaceGarbageRatio of deleted values in their blob files.
+func (p *Pool) SetDiskSpace(size int64, isLowOnSpace bool) {
+	p.isLowOnSpace.Store(isLowOnSpace)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.limit = min(p.memoryLimit, size)

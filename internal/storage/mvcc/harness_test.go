@@ -25,6 +25,7 @@ type testStore struct {
 	t                 require.TestingT
 	fs                vfs.FS
 	options           Options
+	pool              *engine.Pool
 	countsRecreations bool
 }
 
@@ -37,7 +38,8 @@ func newTestStore(t require.TestingT, blockKeyCount int, cache *Cache) *testStor
 func (s *testStore) openDatabase() {
 	options := NewPebbleOptions(nil)
 	options.FS, options.DisableWAL, options.Logger = NewBufferedFS(s.fs), true, silentLogger{pebble.DefaultLogger}
-	db, err := engine.Open("db", options, engine.NewPool(2<<20))
+	s.pool = engine.NewPool(2 << 20)
+	db, err := engine.Open("db", options, s.pool)
 	require.NoError(s.t, err)
 	s.Store, err = Open(db, s.options)
 	require.NoError(s.t, err)

@@ -2,7 +2,6 @@ package mvcc
 
 import (
 	"bytes"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -71,8 +70,9 @@ func NewPebbleOptions(blockCache *pebble.Cache) *pebble.Options {
 			Enabled:               true,
 			MinimumSize:           128,
 			MaxBlobReferenceDepth: 100,
-			RewriteMinimumAge:     5 * time.Minute,
-			TargetGarbageRatio:    0.3,
+			// Pebble rewrites the emptiest file first. A minimum age would keep its space from a full disk.
+			RewriteMinimumAge:  0,
+			TargetGarbageRatio: 0.3,
 		}
 	}
 	options.Experimental.SpanPolicyFunc = getSpanPolicy
