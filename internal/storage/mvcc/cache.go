@@ -78,6 +78,9 @@ func (c *Cache) removeTable(table *cacheTable) {
 	table.cacheContents, table.isClosed = cacheContents{}, true
 }
 
+// getTableShare returns the capacity divided by the number of tables.
+func (c *Cache) getTableShare() int64 { return c.capacity / max(c.tableCount.Load(), 1) }
+
 // canHoldEntry reports whether an entry of size bytes is worth the others that it displaces.
 func (c *Cache) canHoldEntry(size int) bool { return int64(size) <= c.capacity/16 }
 

@@ -7,13 +7,13 @@ import (
 )
 
 // A table is cleaned while less than minUtilization of its slabs is current, even if the cache has room: the kernel
-// uses the remaining memory for files.
-const minUtilization = 0.75
+// uses the remaining memory for files. It may always keep its part of 1/historyDivisor of the cache as history.
+const minUtilization, historyDivisor = 0.8, 8
 
 // limitGarbage requires the mutex, as do the other methods that do not lock it.
 func (t *cacheTable) limitGarbage() {
 	const maxCleanedSlabCount = 4
-	for range maxCleanedSlabCount {
+	for count := 0; count < maxCleanedSlabCount && int64(t.slabs.size-t.slabs.currentSize) > t.cache.getTableShare()/historyDivisor; count++ {
 		if share, hasSlab := t.slabs.getUtilization(); !hasSlab || share >= minUtilization || !t.cleanSlab() {
 			return
 		}

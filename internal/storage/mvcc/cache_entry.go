@@ -17,13 +17,15 @@ const (
 	offsetVersion
 	offsetLease
 	offsetDeadline
+	// offsetPrevious holds the entryLink to the version that this one replaced.
+	offsetPrevious
 	entryHeaderSize
 )
 
 // entryAlignment is a line of the CPU caches, so that a lookup reads two for the header and a usual key.
 const entryAlignment = 64
 
-// entryState is the only byte of an entry that ever changes.
+// entryState is the only byte of an indexed entry that ever changes.
 type entryState byte
 
 const (
@@ -66,6 +68,12 @@ func (e cacheEntry) decodeVersion(key string) domain.KeyValue {
 }
 
 func (e cacheEntry) readField(offset int) int64 { return int64(binary.LittleEndian.Uint64(e[offset:])) }
+
+func (e cacheEntry) getPrevious() entryLink { return entryLink(e.readField(offsetPrevious)) }
+
+func (e cacheEntry) setPrevious(link entryLink) {
+	binary.LittleEndian.PutUint64(e[offsetPrevious:], uint64(link))
+}
 
 func (e cacheEntry) getState() entryState { return entryState(e[offsetSizes]) }
 

@@ -131,3 +131,17 @@ func TestLoadBesideWritesAndReadsCachesNoSupersededVersion(t *testing.T) {
 		}
 	}
 }
+
+func TestRecentHistoryIsCached(t *testing.T) {
+	s, key := newTestStore(t, 0, NewCache(1<<20, 0)), formatLoadedKey(0)
+	defer s.closeDatabase()
+	values := [][]byte{{1}, {2}, nil, {4}}
+	for index, value := range values {
+		s.writeValue(key, domain.Revision(index+1), value)
+	}
+	for index, expected := range values {
+		version, isCached := s.GetCached(key, domain.Revision(index+1))
+		require.True(t, isCached)
+		require.Equal(t, expected, version.Value)
+	}
+}

@@ -6,7 +6,9 @@ const (
 	// At hashesPerWord, about one absent key in a hundred passes a filter.
 	hashesPerWord      = 4
 	minFilterWordCount = 16
-	filterWordSize     = 8
+	// The filters of all tables take at most about 1/filterSizeDivisor of a cache.
+	filterSizeDivisor = 8
+	filterWordSize    = 8
 )
 
 // omittedKeys is a superset of the live keys that a table has evicted or not loaded. It only grows, until the next

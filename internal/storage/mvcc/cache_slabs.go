@@ -19,6 +19,9 @@ func newCacheLocation(slab uint32, offset int) cacheLocation {
 
 func (l cacheLocation) getSlab() uint32 { return uint32(l >> offsetBits) }
 
+// entryLink is the lower half of a slab's sequence, followed by a location in that slab. Zero refers to nothing.
+type entryLink uint64
+
 // slabStream selects the slab to which an entry is appended. Most new versions are superseded within seconds, so
 // their slabs become cheap to clean if the entries that have outlived a slab are kept apart.
 type slabStream int
@@ -52,6 +55,18 @@ type cacheSlabs struct {
 
 func (s *cacheSlabs) getEntry(location cacheLocation) cacheEntry {
 	return s.list[location.getSlab()].data[location%(1<<offsetBits)*entryAlignment:]
+}
+
+func (s *cacheSlabs) newLink(location cacheLocation) entryLink {
+	return entryLink(s.list[location.getSlab()].sequence<<32) | entryLink(location)
+}
+
+// followLink returns nil if the entry's slab has been dropped.
+func (s *cacheSlabs) followLink(link entryLink) cacheEntry {
+	if sequence := uint32(link >> 32); sequence == 0 || sequence != uint32(s.list[cacheLocation(link).getSlab()].sequence) {
+		return nil
+	}
+	return s.getEntry(cacheLocation(link))
 }
 
 // isFull leaves room for the slabs that a cleaning may open.

@@ -8,8 +8,12 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 )
 
+// maxHistoryDepth bounds the links that a lookup follows, each of which misses the CPU caches.
+const maxHistoryDepth = 32
+
 // cacheTable holds the latest versions of one store. Once it is complete, each live key has an entry or is in
-// omitted, so a lookup also answers for the absent keys. While the store fits in memory, no lookup misses.
+// omitted, so a lookup also answers for the absent keys. While the store fits in memory, no lookup misses. A replaced
+// version stays reachable from its successor until its slab is cleaned, which serves the recent history.
 //
 // It is safe for concurrent use, through the methods that lock mutex.
 type cacheTable struct {
@@ -112,40 +116,73 @@ func (t *cacheTable) provesAbsence(k cacheKey) bool {
 	return t.isComplete && !t.omitted.mayContainHash(k.hash)
 }
 
-// getVersion returns the latest version of key. For a key that is not live, ModRevision is at or above the revision of
-// its tombstone. isUse protects the entry from the next eviction. After a miss, the caller passes epoch to fillVersion.
-func (t *cacheTable) getVersion(key string, isUse bool) (version domain.KeyValue, epoch cacheEpoch, isFound bool) {
+// getVersion returns key as of revision, or zero if it is absent or deleted. isUse protects the key from the next eviction.
+func (t *cacheTable) getVersion(key string, revision domain.Revision, isUse bool) (version domain.KeyValue, isFound bool) {
 	k := t.newKey(key)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	_, entry := t.findEntry(k)
 	if entry == nil {
-		return domain.KeyValue{ModRevision: t.getStripe(k).lastDeletion}, cacheEpoch(t.removalCount), t.provesAbsence(k)
+		return version, t.getStripe(k).lastDeletion <= revision && t.provesAbsence(k)
 	}
 	if isUse && entry.getState() != entryUsed {
 		entry.setState(entryUsed)
 	}
-	return entry.decodeVersion(key), 0, true
+	for depth := 0; entry != nil && depth < maxHistoryDepth; depth++ {
+		if entry.readField(offsetModRevision) <= int64(revision) {
+			return hideTombstone(entry.decodeVersion(key)), true
+		}
+		entry = t.slabs.followLink(entry.getPrevious())
+	}
+	return version, false
 }
 
-// setVersion records a committed write. Unless keepsValue is true, the key has no entry afterward.
-func (t *cacheTable) setVersion(version *domain.KeyValue, keepsValue bool) {
+// beginFill returns the argument of fillVersion, and whether key has no entry.
+func (t *cacheTable) beginFill(key string) (epoch cacheEpoch, isNeeded bool) {
+	k := t.newKey(key)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	_, entry := t.findEntry(k)
+	return cacheEpoch(t.removalCount), entry == nil
+}
+
+// writeMode says how a table records a version.
+type writeMode int
+
+const (
+	// writeNext is for the immediate successor of the last version that the table has been given.
+	writeNext writeMode = iota
+	// writeLatest is for a version whose predecessors have been skipped.
+	writeLatest
+	// writeOmitted leaves the key without an entry.
+	writeOmitted
+)
+
+// setVersion records a committed write.
+func (t *cacheTable) setVersion(version *domain.KeyValue, mode writeMode) {
 	k := t.newKey(version.Key)
 	t.mutex.Lock()
 	defer t.finishInsertion()
 	stripe := t.getStripe(k)
 	slot, previous := t.findEntry(k)
-	if !keepsValue || !t.shouldStore(k, version) {
+	if mode == writeOmitted || !t.canStore(k, version) {
 		if previous != nil {
 			t.deleteSlot(stripe, slot)
 		}
 		t.recordRemoval(k, version)
-	} else if location := t.appendEntry(k, version); previous == nil {
-		t.addSlot(k, location)
-	} else {
-		t.slabs.supersedeEntry(stripe.slots[slot].location)
-		stripe.slots[slot].location = location
+		return
 	}
+	location := t.appendEntry(k, version)
+	if previous == nil {
+		t.addSlot(k, location)
+		return
+	}
+	// A reader may have filled in this version, or a later one of the same commit.
+	if mode == writeNext && previous.readField(offsetModRevision) < int64(version.ModRevision) {
+		t.slabs.getEntry(location).setPrevious(t.slabs.newLink(stripe.slots[slot].location))
+	}
+	t.slabs.supersedeEntry(stripe.slots[slot].location)
+	stripe.slots[slot].location = location
 }
 
 // fillVersion caches the latest version of key in a view that was opened after epoch, unless a write may have
@@ -195,14 +232,19 @@ func (t *cacheTable) omitVersion(k cacheKey, version *domain.KeyValue) {
 	if stripe := t.getStripe(k); !version.IsLive() {
 		stripe.lastDeletion = max(stripe.lastDeletion, version.ModRevision)
 	} else if !t.isClosed {
-		t.omitted.addHash(k.hash, t.entryCount, t.cache.capacity/8/max(t.cache.tableCount.Load(), 1))
+		t.omitted.addHash(k.hash, t.entryCount, t.cache.getTableShare()/filterSizeDivisor)
 	}
 }
 
 func (t *cacheTable) canAddSlab() bool { return !t.isClosed && !t.slabs.isFull() }
 
+func (t *cacheTable) canStore(k cacheKey, version *domain.KeyValue) bool {
+	return t.canAddSlab() && t.cache.canHoldEntry(computeEntrySize(len(k.key), len(version.Value)))
+}
+
+// shouldStore excludes a tombstone that no lookup of the latest version needs.
 func (t *cacheTable) shouldStore(k cacheKey, version *domain.KeyValue) bool {
-	return (version.IsLive() || !t.provesAbsence(k)) && t.canAddSlab() && t.cache.canHoldEntry(computeEntrySize(len(k.key), len(version.Value)))
+	return (version.IsLive() || !t.provesAbsence(k)) && t.canStore(k, version)
 }
 
 func (t *cacheTable) appendEntry(k cacheKey, version *domain.KeyValue) cacheLocation {

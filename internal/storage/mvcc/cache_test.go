@@ -20,7 +20,7 @@ func newCompleteTable(cache *Cache) *cacheTable {
 }
 
 func (t *cacheTable) putValue(key string, size int) {
-	t.setVersion(&domain.KeyValue{Key: key, Value: bytes.Repeat([]byte{1}, size), ModRevision: 1, CreateRevision: 1, Version: 1}, true)
+	t.setVersion(&domain.KeyValue{Key: key, Value: bytes.Repeat([]byte{1}, size), ModRevision: 1, CreateRevision: 1, Version: 1}, writeNext)
 }
 
 func (t *cacheTable) putValues(prefix string, count int) {
@@ -31,7 +31,7 @@ func (t *cacheTable) putValues(prefix string, count int) {
 
 func (t *cacheTable) countCachedValues(prefix string, count int) (cachedCount int) {
 	for index := range count {
-		if version, _, isFound := t.getVersion(fmt.Sprint(prefix, index), false); isFound && version.IsLive() {
+		if version, isFound := t.getVersion(fmt.Sprint(prefix, index), maxRevision, false); isFound && version.IsLive() {
 			cachedCount++
 		}
 	}
@@ -43,18 +43,18 @@ func TestCacheIsBoundedAndKeepsHotKeys(t *testing.T) {
 	cache := NewCache(capacity, 0)
 	tables := [...]*cacheTable{cache.addTable(), cache.addTable()}
 	hot := domain.KeyValue{Key: "hot", Value: []byte("value"), ModRevision: 1, CreateRevision: 1, Version: 1, Lease: -2, Deadline: 3}
-	tables[0].setVersion(&hot, true)
-	first, _, _ := tables[0].getVersion(hot.Key, true)
+	tables[0].setVersion(&hot, writeNext)
+	first, _ := tables[0].getVersion(hot.Key, maxRevision, true)
 	for index := range 20_000 {
 		tables[index%2].putValue(fmt.Sprint(index), index%300)
-		actual, _, _ := tables[0].getVersion(hot.Key, true)
+		actual, _ := tables[0].getVersion(hot.Key, maxRevision, true)
 		require.Equal(t, hot, actual)
 		require.LessOrEqual(t, cache.size.Load(), int64(capacity))
 	}
 	require.Equal(t, hot, first, "an evicted value must not change")
-	_, _, isFound := tables[0].getVersion("0", true)
+	_, isFound := tables[0].getVersion("0", maxRevision, true)
 	require.False(t, isFound)
-	_, _, isFound = tables[1].getVersion(hot.Key, true)
+	_, isFound = tables[1].getVersion(hot.Key, maxRevision, true)
 	require.False(t, isFound)
 	for _, table := range tables {
 		cache.removeTable(table)
@@ -65,15 +65,15 @@ func TestCacheIsBoundedAndKeepsHotKeys(t *testing.T) {
 }
 
 func TestCacheRefusesFillAfterWrite(t *testing.T) {
-	for _, keepsValue := range []bool{false, true} {
+	for _, mode := range []writeMode{writeOmitted, writeNext} {
 		table := NewCache(64<<10, 0).addTable()
-		_, epoch, _ := table.getVersion("k", true)
-		table.setVersion(&domain.KeyValue{Key: "k", ModRevision: 2}, keepsValue)
+		epoch, _ := table.beginFill("k")
+		table.setVersion(&domain.KeyValue{Key: "k", ModRevision: 2}, mode)
 		require.False(t, table.fillVersion("k", &domain.KeyValue{ModRevision: 1}, epoch))
 		table.evictKey("k")
 		require.False(t, table.fillVersion("k", &domain.KeyValue{ModRevision: 1}, epoch))
-		_, epoch, isFound := table.getVersion("k", true)
-		require.False(t, isFound)
+		epoch, isNeeded := table.beginFill("k")
+		require.True(t, isNeeded)
 		require.True(t, table.fillVersion("k", &domain.KeyValue{ModRevision: 2}, epoch))
 	}
 }
@@ -82,9 +82,9 @@ func TestCacheDropsEntryForOversizedWrite(t *testing.T) {
 	table := newCompleteTable(NewCache(64<<10, 0))
 	table.putValue("k", 1)
 	table.putValue("k", 64<<10)
-	_, _, isFound := table.getVersion("k", true)
+	_, isFound := table.getVersion("k", maxRevision, true)
 	require.False(t, isFound)
-	_, _, isFound = table.getVersion("absent", true)
+	_, isFound = table.getVersion("absent", maxRevision, true)
 	require.True(t, isFound)
 }
 
@@ -95,7 +95,7 @@ func TestOverwritesNeitherDisplaceOtherKeysNorFillTheCache(t *testing.T) {
 		table.putValues("hot", 10)
 	}
 	require.Equal(t, 1000, table.countCachedValues("cold", 1000))
-	require.Less(t, table.cache.size.Load(), int64(3<<20))
+	require.Less(t, table.cache.size.Load(), table.cache.capacity/6)
 }
 
 func TestOverwritesDoNotDisplaceKeysThatFillFourFifthsOfTheCache(t *testing.T) {
@@ -115,21 +115,29 @@ func TestOverwritesDoNotDisplaceKeysThatFillFourFifthsOfTheCache(t *testing.T) {
 
 func TestCacheNeverReturnsASupersededVersion(t *testing.T) {
 	for _, capacity := range []int64{0, 1 << 10, 16 << 10, 256 << 10, 16 << 20} {
-		table, random, latest := newCompleteTable(NewCache(capacity, 0)), rand.New(rand.NewPCG(1, 2)), map[string]domain.KeyValue{}
+		table, random, histories := newCompleteTable(NewCache(capacity, 0)), rand.New(rand.NewPCG(1, 2)), map[string][]domain.KeyValue{}
 		for revision := domain.Revision(1); revision < 50_000; revision++ {
 			key := fmt.Sprint(random.IntN(1 + random.IntN(2000)))
-			expected := latest[key]
-			if version, _, isFound := table.getVersion(key, true); isFound {
-				require.Equal(t, hideTombstone(expected), hideTombstone(version))
-				require.GreaterOrEqual(t, version.ModRevision, expected.ModRevision)
+			for _, readRevision := range []domain.Revision{revision, revision - domain.Revision(random.IntN(3000))} {
+				var expected domain.KeyValue
+				for _, version := range histories[key] {
+					if version.ModRevision <= readRevision {
+						expected = hideTombstone(version)
+					}
+				}
+				if version, isFound := table.getVersion(key, readRevision, true); isFound {
+					require.Equal(t, expected, version)
+				}
 			}
 			version := domain.KeyValue{Key: key, ModRevision: revision}
 			if random.IntN(3) > 0 {
-				version = newPut(key, revision, bytes.Repeat([]byte{byte(revision)}, 1+random.IntN(1+random.IntN(3000))), expected).KeyValue
+				version = newPut(key, revision, bytes.Repeat([]byte{byte(revision)}, 1+random.IntN(1+random.IntN(3000))), version).KeyValue
 			}
-			if random.IntN(4) > 0 {
-				latest[key] = version
-				table.setVersion(&version, random.IntN(100) > 0)
+			histories[key] = append(histories[key], version)
+			if random.IntN(100) > 0 {
+				table.setVersion(&version, writeNext)
+			} else {
+				table.setVersion(&version, writeOmitted)
 			}
 		}
 		table.voidSpan(keyspace.Span{})

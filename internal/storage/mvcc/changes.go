@@ -22,7 +22,16 @@ type changeQuery struct {
 	after, through domain.Revision
 	maxBytes       int
 	// visit is called per change, in revision order, and returns the bytes that it added.
-	visit func(key string, revision domain.Revision) (int, error)
+	visit func(change) (int, error)
+}
+
+// change identifies a stored version.
+type change struct {
+	key         string
+	revision    domain.Revision
+	isTombstone bool
+	// isCreation is true only if the change replaced no live version.
+	isCreation bool
 }
 
 // visitLog runs query on the change log. It returns the revision through which it visited every
@@ -48,7 +57,7 @@ func (s *Store) visitLog(v *view, stored *state, query changeQuery) (reached dom
 			skippedCount++
 			continue
 		}
-		size, err := query.visit(string(entry.key), entry.revision)
+		size, err := query.visit(change{string(entry.key), entry.revision, entry.isTombstone, len(entry.previousSuffix) == 0})
 		if err != nil {
 			return 0, err
 		}
@@ -72,7 +81,7 @@ func visitKey(v *view, query changeQuery) (reached domain.Revision, err error) {
 		if byteCount >= query.maxBytes {
 			return revision - 1, nil
 		}
-		size, err := query.visit(key, revision)
+		size, err := query.visit(change{key: key, revision: revision, isTombstone: !versions.isLive()})
 		if err != nil {
 			return 0, err
 		}
@@ -81,12 +90,48 @@ func visitKey(v *view, query changeQuery) (reached domain.Revision, err error) {
 	return query.through, versions.Error()
 }
 
-// copyChange returns the version that a change created.
-func (i *versionIterator) copyChange(key string, revision domain.Revision, values *arena) (domain.StoredVersion, error) {
-	if !i.seekVersion(key, revision) || i.getRevision() != revision {
-		return domain.StoredVersion{}, fmt.Errorf("version %d of key %q is missing: %w", revision, key, errCorrupt)
+// seekChange moves to the version that c created.
+func (i *versionIterator) seekChange(c change) error {
+	if !i.seekVersion(c.key, c.revision) || i.getRevision() != c.revision {
+		return fmt.Errorf("version %d of key %q is missing: %w", c.revision, c.key, errCorrupt)
 	}
-	return i.copyVersion(key, values)
+	return nil
+}
+
+func (i *versionIterator) copyChange(c change, values *arena) (domain.StoredVersion, error) {
+	if err := i.seekChange(c); err != nil {
+		return domain.StoredVersion{}, err
+	}
+	return i.copyVersion(c.key, values)
+}
+
+// readEvent takes from versions only what the cache lacks.
+func (s *Store) readEvent(c change, versions *versionIterator, values *arena) (event domain.Event, err error) {
+	event.Current = domain.KeyValue{Key: c.key, ModRevision: c.revision}
+	hasCurrent, hasPrevious := c.isTombstone, c.isCreation
+	// The cache may report a key as absent whose versions have been discarded since versions was opened.
+	if !hasCurrent {
+		event.Current, _ = s.cache.getVersion(c.key, c.revision, false)
+		hasCurrent = event.Current.IsLive()
+	}
+	if !hasPrevious {
+		event.Previous, _ = s.cache.getVersion(c.key, c.revision-1, false)
+		hasPrevious = event.Previous.IsLive()
+	}
+	if hasCurrent && hasPrevious {
+		return event, nil
+	}
+	if hasCurrent {
+		err = versions.seekChange(c)
+	} else {
+		var current domain.StoredVersion
+		current, err = versions.copyChange(c, values)
+		event.Current = current.KeyValue
+	}
+	if err == nil && !hasPrevious {
+		event.Previous, err = versions.copyPrevious(c.key, values)
+	}
+	return event, err
 }
 
 // ReadChanges returns the events of the request's span above After and at or below through. It
@@ -122,17 +167,13 @@ func (s *Store) ReadChanges(request *wire.ChangesRequest, through domain.Revisio
 	}
 	var values arena
 	query := changeQuery{span: span, after: after, through: through, maxBytes: getByteLimit(request.MaxBytes)}
-	query.visit = func(key string, revision domain.Revision) (int, error) {
-		if revision < compactRevision {
+	query.visit = func(c change) (int, error) {
+		if c.revision < compactRevision {
 			return 0, ErrCompacted
 		}
-		current, err := versions.copyChange(key, revision, &values)
-		if err != nil {
-			return 0, err
-		}
-		previous, err := versions.copyPrevious(key, &values)
-		reply.Events = append(reply.Events, domain.Event{Current: current.KeyValue, Previous: previous})
-		return GetItemSize(&current.KeyValue) + GetItemSize(&previous), err
+		event, err := s.readEvent(c, versions, &values)
+		reply.Events = append(reply.Events, event)
+		return GetItemSize(&event.Current) + GetItemSize(&event.Previous), err
 	}
 	if isKey {
 		reply.Through, err = visitKey(&v, query)

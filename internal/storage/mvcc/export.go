@@ -157,8 +157,8 @@ func (s *Store) ExportChanges(span keyspace.Span, after, through domain.Revision
 	}
 	var values arena
 	query := changeQuery{span: span, after: after, through: through, maxBytes: max(maxBytes, 1)}
-	query.visit = func(key string, revision domain.Revision) (int, error) {
-		version, err := versions.copyChange(key, revision, &values)
+	query.visit = func(c change) (int, error) {
+		version, err := versions.copyChange(c, &values)
 		chunk.Versions = append(chunk.Versions, version)
 		return GetItemSize(&version.KeyValue), err
 	}

@@ -16,7 +16,7 @@ const (
 // rate. Prefetch changes no result, and leaves errors for the Writer to find.
 func (s *Store) Prefetch(keys []string) {
 	misses := slices.DeleteFunc(keys, func(key string) bool {
-		_, _, isCached := s.cache.getVersion(key, false)
+		_, isCached := s.cache.getVersion(key, maxRevision, false)
 		return isCached
 	})
 	concurrency := min(len(misses)/minPrefetchCount, maxPrefetchConcurrency)

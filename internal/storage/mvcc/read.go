@@ -37,19 +37,16 @@ func hideTombstone(version domain.KeyValue) domain.KeyValue {
 
 // GetCached is Get without I/O. It reports false if the cache cannot answer. The Value is immutable.
 func (s *Store) GetCached(key string, revision domain.Revision) (domain.KeyValue, bool) {
-	version, _, isFound := s.cache.getVersion(key, true)
-	if !isFound || version.ModRevision > revision || revision < s.GetKeyCompactRevision(key) {
-		return domain.KeyValue{}, false
-	}
-	return hideTombstone(version), true
+	version, isFound := s.cache.getVersion(key, revision, true)
+	return version, isFound && revision >= s.GetKeyCompactRevision(key)
 }
 
 // Get returns key as of revision, or zero if it is absent or deleted. The Value is immutable.
 func (s *Store) Get(key string, revision domain.Revision) (result domain.KeyValue, err error) {
-	latest, epoch, isCached := s.cache.getVersion(key, true)
-	if isCached && latest.ModRevision <= revision && revision >= s.GetKeyCompactRevision(key) {
-		return hideTombstone(latest), nil
+	if version, isCached := s.GetCached(key, revision); isCached {
+		return version, nil
 	}
+	epoch, isLatest := s.cache.beginFill(key)
 	s.missCount.Add(1)
 	iterator, err := s.db.NewIter(&pointOptions)
 	if err != nil {
@@ -64,9 +61,8 @@ func (s *Store) Get(key string, revision domain.Revision) (result domain.KeyValu
 		return result, ErrCompacted
 	}
 	versions := versionIterator{Iterator: iterator, seekKey: make([]byte, 0, len(key)+2+revisionSize)}
-	isLatest := !isCached
 	isFound := isLatest && versions.seekVersion(key, maxRevision)
-	if isCached || (isFound && versions.getRevision() > revision) {
+	if !isLatest || (isFound && versions.getRevision() > revision) {
 		isLatest, isFound = false, versions.seekVersion(key, revision)
 	}
 	if err := versions.Error(); err != nil {
@@ -87,6 +83,6 @@ func (s *Store) Get(key string, revision domain.Revision) (result domain.KeyValu
 // peekValue returns the value of the live version of key at modRevision, if that is cached. It does not count as a
 // use, so a scan keeps nothing in the cache.
 func (s *Store) peekValue(key string, modRevision domain.Revision) (value []byte, isFound bool) {
-	version, _, isFound := s.cache.getVersion(key, false)
-	return version.Value, isFound && version.IsLive() && version.ModRevision == modRevision
+	version, _ := s.cache.getVersion(key, modRevision, false)
+	return version.Value, version.ModRevision == modRevision
 }

@@ -117,8 +117,8 @@ func (w *Writer) findLatest(key string, withValue, canUseCache bool) (latest lat
 		return latestVersion{version, len(version.Value)}, nil
 	}
 	if canUseCache {
-		if version, _, isFound := w.store.cache.getVersion(key, false); isFound {
-			return latestVersion{hideTombstone(version), len(version.Value)}, nil
+		if version, isFound := w.store.cache.getVersion(key, maxRevision, false); isFound {
+			return latestVersion{version, len(version.Value)}, nil
 		}
 		w.store.missCount.Add(1)
 	}
@@ -281,13 +281,19 @@ func (w *Writer) updateCache() {
 	}
 	for index := range w.pending {
 		version := &w.pending[index].KeyValue
-		if w.latest[version.Key] != index {
-			continue
+		isLatest := w.latest[version.Key] == index
+		if isLatest {
+			delete(w.latest, version.Key)
 		}
-		delete(w.latest, version.Key)
-		// A bulk copy must not evict the keys that are in use.
-		table, isBulk := w.store.cache, w.isImport && version.ModRevision <= w.recentAfter
-		table.setVersion(version, !isBulk || table.cache.hasRoom())
+		switch table := w.store.cache; {
+		case !w.isImport:
+			table.setVersion(version, writeNext)
+		case !isLatest:
+		case version.ModRevision > w.recentAfter || table.cache.hasRoom():
+			table.setVersion(version, writeLatest)
+		default: // A bulk copy must not evict the keys that are in use.
+			table.setVersion(version, writeOmitted)
+		}
 	}
 }
 
