@@ -11,13 +11,26 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/gateway"
+	"github.com/rovana-cloud/kshard/internal/gateway/watch"
 )
 
-// The link carries the feed, but not the same events a second time as history.
-func TestWatchReturnsToItsFeedOnANearlyFullLink(t *testing.T) {
-	const writeInterval, valueBytes, keyCount = 5 * time.Millisecond, 20_000, 20
-	const linkBytesPerSecond = 1.8 * 2 * valueBytes * float64(time.Second/writeInterval)
-	c := startCluster(t, 1, 3, gateway.Options{})
+const (
+	loadInterval, loadValueBytes = 5 * time.Millisecond, 20_000
+	// feedBytesPerSecond includes the previous values.
+	feedBytesPerSecond = 2 * loadValueBytes * float64(time.Second/loadInterval)
+)
+
+// busyWatch is a watch of all writes to the namespaces 1 to shardCount, on a gateway with a limited link.
+type busyWatch struct {
+	*simulatedCluster
+	watch      *recordedWatch
+	writeCount int
+	// lag is the time in which the undelivered events were written.
+	lag time.Duration
+}
+
+func startBusyWatch(t *testing.T, options gateway.Options, linkBytesPerSecond float64) *busyWatch {
+	c := startCluster(t, 1, 3, options)
 	var idleTime time.Duration
 	c.GetExtraDelay = func(_, to domain.NodeID, message wire.Message) time.Duration {
 		if to != gatewayID {
@@ -27,24 +40,48 @@ func TestWatchReturnsToItsFeedOnANearlyFullLink(t *testing.T) {
 		return idleTime - c.GetTime()
 	}
 	c.MinLatency, c.MaxLatency = time.Millisecond, time.Millisecond
-	span, value := getNamespaceSpan(1), make([]byte, valueBytes)
-	w := c.startWatch(span, c.write(span.Start, wire.MutationPut), time.Millisecond)
-	missingCount := 1
-	runLoad := func(duration time.Duration) {
-		for index := range int(duration / writeInterval) {
-			write := wire.Write{Key: fmt.Sprint(span.Start, index%keyCount), Mutation: wire.MutationPut, Value: value}
-			c.gatewayNode.Run(func() { c.gateway.Write(write, func(_ *wire.WriteReply, err error) { require.NoError(t, err) }) })
-			c.RunFor(writeInterval)
-			missingCount, w.events = missingCount+1-len(w.events), nil
-		}
+	return &busyWatch{simulatedCluster: c, watch: c.startWatch(typeSpan, c.write(typeSpan.Start+"a", wire.MutationPut)+1, time.Millisecond)}
+}
+
+func (b *busyWatch) runLoad(namespaceCount int, duration time.Duration) {
+	const keyCount = 20
+	value := make([]byte, loadValueBytes)
+	for range duration / loadInterval {
+		b.writeCount++
+		key := fmt.Sprint(getNamespaceSpan(1+b.writeCount%namespaceCount).Start, b.writeCount%keyCount)
+		b.gatewayNode.Run(func() {
+			b.gateway.Write(wire.Write{Key: key, Mutation: wire.MutationPut, Value: value}, func(_ *wire.WriteReply, err error) { require.NoError(b.t, err) })
+		})
+		b.RunFor(loadInterval)
+		b.lag, b.watch.events = b.lag+time.Duration(1-len(b.watch.events))*loadInterval, nil
 	}
-	runLoad(2 * time.Second)
-	c.Filter = func(_, _ domain.NodeID, message wire.Message) bool {
+}
+
+func (b *busyWatch) dropFeedUpdates() {
+	b.Filter = func(_, _ domain.NodeID, message wire.Message) bool {
 		_, isUpdate := message.(*wire.FeedUpdate)
 		return !isUpdate
 	}
-	runLoad(2 * time.Second)
-	c.Filter = nil
-	runLoad(5 * time.Second)
-	require.Less(t, time.Duration(missingCount)*writeInterval, 200*time.Millisecond)
+}
+
+// The link carries the feed, but not the same events a second time as history.
+func TestWatchReturnsToItsFeedOnANearlyFullLink(t *testing.T) {
+	b := startBusyWatch(t, gateway.Options{}, 1.8*feedBytesPerSecond)
+	b.runLoad(1, 2*time.Second)
+	b.dropFeedUpdates()
+	b.runLoad(1, 2*time.Second)
+	b.Filter = nil
+	b.runLoad(1, 5*time.Second)
+	require.Less(t, b.lag, 200*time.Millisecond)
+}
+
+// The buffers hold half of the gap. If each event crosses the link once, the spare quarter closes it in 9 s.
+func TestWatchCatchesUpWithAQuarterOfTheLinkToSpare(t *testing.T) {
+	b := startBusyWatch(t, gateway.Options{Watch: watch.Options{BufferBytes: 16 << 20}}, feedBytesPerSecond*4/3)
+	b.runLoad(shardCount, time.Second)
+	b.dropFeedUpdates()
+	b.runLoad(shardCount, 3*time.Second)
+	b.Filter = nil
+	b.runLoad(shardCount, 14*time.Second)
+	require.Less(t, b.lag, 200*time.Millisecond)
 }

@@ -31,7 +31,7 @@ func TestReplayKeepsUpWithAShardThatAppliesLate(t *testing.T) {
 	require.Less(t, len(c.events)-w.eventCount, 3*eventsInOneSecond)
 }
 
-// One share of the buffers holds 0.8 s of writes, and a backlog 2.4 s.
+// A topic may hold 3.2 s of writes.
 func TestBusyTopicBuffersABacklog(t *testing.T) {
 	for name, stall := range map[string]func(c *client, isStalled bool){
 		"client": (*client).setPaused,
@@ -42,15 +42,14 @@ func TestBusyTopicBuffersABacklog(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			const bufferBytes = 64 << 20
+			const bufferBytes = 42 << 20
 			c, w := newBusyModel(t, Options{BufferBytes: bufferBytes})
 			countReads := func(stallDuration time.Duration) uint64 {
 				previousCount := c.hub.GetStatistics().HistoryReads
 				stall(c, true)
 				for range stallDuration / settleTime {
 					c.putEachMillisecond(3, 1, settleTime)
-					require.Less(t, c.hub.statistics.BufferedBytes, int64(bufferBytes/2))
-					require.Less(t, c.hub.statistics.UnmergedBytes, int64(bufferBytes/2))
+					require.Less(t, c.hub.statistics.BufferedBytes+c.hub.statistics.UnmergedBytes, int64(32<<20))
 				}
 				stall(c, false)
 				c.runRound(c.shards[2])
@@ -67,23 +66,27 @@ func TestBusyTopicBuffersABacklog(t *testing.T) {
 // slowPace is a tenth of the write rate of newBusyModel.
 var slowPace = Options{BufferBytes: 16 << 20, CatchUpBytesPerSecond: 1 << 20, CatchUpBurstBytes: 1 << 20}
 
-func TestReplayKeepsTheRateOfChangesDuringTheWatch(t *testing.T) {
+func TestReplayDoublesTheRateOfChangesDuringTheWatch(t *testing.T) {
 	c, w := newBusyModel(t, slowPace)
 	c.setPaused(true)
 	c.putEachMillisecond(3, 1, 10*time.Second)
 	c.RunFor(time.Minute)
-	startCount := w.eventCount
 	c.setPaused(false)
-	c.RunFor(5 * time.Second)
+	c.RunFor(2500 * time.Millisecond)
+	startCount := w.eventCount
+	c.RunFor(2500 * time.Millisecond)
 	require.InDelta(t, 5*eventsInOneSecond, w.eventCount-startCount, eventsInOneSecond/2)
-	c.RunFor(5 * time.Second)
+	c.RunFor(time.Second)
 	c.requireComplete()
 }
 
 func TestReplayOfOlderChangesFollowsTheMeanWriteRate(t *testing.T) {
 	// countEvents returns what a new watch replays in the 2 s after writeDuration of further writes.
 	countEvents := func(writeDuration time.Duration) int {
-		c, _ := newBusyModel(t, slowPace)
+		// A suspended topic would not notice that the writes stop.
+		options := slowPace
+		options.BufferBytes = 256 << 20
+		c, _ := newBusyModel(t, options)
 		c.putEachMillisecond(3, 1, 4*time.Second)
 		c.RunFor(3 * time.Second)
 		w := c.openClient().create(Request{Span: typeSpan, StartRevision: 1})

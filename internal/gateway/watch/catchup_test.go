@@ -88,7 +88,7 @@ func TestReplayOfUnevenHistoryIsExactAndBounded(t *testing.T) {
 	}
 	w := m.openClient().create(Request{Span: typeSpan, StartRevision: 1})
 	require.True(t, m.RunUntil(10*time.Second, func() bool {
-		require.LessOrEqual(t, m.hub.historyBytes, int64(bufferBytes/2))
+		require.LessOrEqual(t, m.hub.statistics.BufferedBytes+m.hub.statistics.UnmergedBytes, int64(bufferBytes))
 		return w.eventCount == len(m.events)
 	}))
 	m.RunFor(3 * time.Second)
@@ -131,4 +131,17 @@ func TestReplayCrossesAGapOfRevisionsInFewRoundTrips(t *testing.T) {
 		return m.GetTime()
 	}
 	require.Less(t, measureReplay(cluster.CeilingStep), measureReplay(0)+3*time.Second)
+}
+
+// Each reply holds one event, so the ranges of all shards end at different revisions.
+func TestReplayReadsEachEventOnce(t *testing.T) {
+	const eventCount = 400
+	m := newModel(t, 1, Options{})
+	m.maxReplyEventCount = 1
+	for range eventCount {
+		m.put(m.Random.IntN(5))
+	}
+	w := m.openClient().create(Request{Span: typeSpan, StartRevision: 1})
+	require.True(t, m.RunUntil(time.Minute, func() bool { return w.eventCount == eventCount }))
+	require.Equal(t, eventCount, m.readEventCount)
 }

@@ -19,8 +19,9 @@ type sizedEvent struct {
 	size     int64
 }
 
-func newSizedEvent(event *etcdwire.Event) sizedEvent {
-	return sizedEvent{event, event.Current.ModRevision, int64(event.GetSize(true)) + eventOverhead}
+func newSizedEvent(stored domain.Event) sizedEvent {
+	event := etcdwire.NewEvent(stored)
+	return sizedEvent{event, stored.Current.ModRevision, int64(event.GetSize(true)) + eventOverhead}
 }
 
 // sortEvents orders events by revision. Only imported transactions share one.
@@ -54,6 +55,10 @@ func (l *eventLog) getOffset(index int) int64 {
 }
 
 func (l *eventLog) getSize() int64 { return l.endOffset - l.getOffset(0) }
+
+func (l *eventLog) getSizeAfter(revision domain.Revision) int64 {
+	return l.endOffset - l.getOffset(l.findIndexAfter(revision))
+}
 
 func (l *eventLog) getRevision(index int) domain.Revision { return l.events[index].Current.ModRevision }
 

@@ -1,7 +1,6 @@
 package watch
 
 import (
-	"slices"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
@@ -9,7 +8,6 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/measure"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
-	"github.com/rovana-cloud/kshard/internal/gateway/etcdwire"
 )
 
 const (
@@ -38,9 +36,10 @@ type feed struct {
 	fullSourceCount int
 	// waiters are the sources whose topics merge again at the next update.
 	waiters []*source
-	// through never decreases. Each topic has received all its events from this feed that are
-	// above the topic's log.through and at or below through.
-	through domain.Revision
+	// through never decreases. Each source has received all its events that are above its minEnd and at or
+	// below through.
+	through    domain.Revision
+	hasStarted bool
 
 	// id and node are zero between subscriptions.
 	id   uint64
@@ -71,23 +70,9 @@ type feed struct {
 	demandTimer        *eventloop.Timer
 
 	lastUpdateTime, lastSubscribeTime, lastDemandTime time.Duration
-	// outageTime is when the shard counts as unreachable, unless some replica sends an update before.
-	outageTime time.Duration
 	// lastUsefulTime is when the feed last was neither too wide nor a duplicate.
 	lastUsefulTime time.Duration
 	lag            measure.LagTracker
-}
-
-// source connects a topic to the feed for one part of its span.
-type source struct {
-	topic      *topic
-	feed       *feed
-	indexEntry *spanEntry[*source]
-	// index is the position in feed.sources.
-	index     int
-	isWaiting bool
-	// unmerged holds the events above the topic's log.through, in revision order.
-	unmerged []sizedEvent
 }
 
 // findWidestFeed returns the widest open feed that covers route, or nil.
@@ -103,8 +88,8 @@ func (h *Hub) findWidestFeed(route keyspace.Route) *feed {
 	return widest
 }
 
-// addSource connects t to a feed that covers route, which it opens if there is none.
-func (h *Hub) addSource(t *topic, route keyspace.Route) *source {
+// openFeed returns a feed that covers route, which it opens if there is none.
+func (h *Hub) openFeed(route keyspace.Route) *feed {
 	f := h.findWidestFeed(route)
 	if f == nil {
 		f = &feed{hub: h, route: route, lastUsefulTime: h.loop.GetTime()}
@@ -112,34 +97,7 @@ func (h *Hub) addSource(t *topic, route keyspace.Route) *source {
 		h.feeds = append(h.feeds, f)
 		f.subscribe()
 	}
-	s := &source{topic: t, feed: f, index: len(f.sources)}
-	s.indexEntry = f.sourceIndex.insert(route.Span, s)
-	f.sources = append(f.sources, s)
-	if route == f.route {
-		f.fullSourceCount++
-	}
-	return s
-}
-
-func (s *source) remove() {
-	f := s.feed
-	f.sourceIndex.remove(s.indexEntry)
-	f.sources[len(f.sources)-1].index = s.index
-	f.sources = removeUnordered(f.sources, s.index)
-	if s.indexEntry.span == f.route.Span {
-		f.fullSourceCount--
-	}
-	if s.isWaiting {
-		f.waiters = slices.DeleteFunc(f.waiters, func(waiter *source) bool { return waiter == s })
-	}
-}
-
-// awaitUpdate makes the topic merge again after the feed's next update.
-func (s *source) awaitUpdate() {
-	if !s.isWaiting {
-		s.isWaiting = true
-		s.feed.waiters = append(s.feed.waiters, s)
-	}
+	return f
 }
 
 // isWasteful reports whether the feed's topics should have used other feeds for replacementDelay.
@@ -269,8 +227,7 @@ func (f *feed) handleUpdate(update *wire.FeedUpdate) {
 		return
 	}
 	h := f.hub
-	f.isHealthy, f.retryDelay, f.lastUpdateTime = true, 0, h.loop.GetTime()
-	f.outageTime = f.lastUpdateTime + 2*silenceTimeout
+	f.hasStarted, f.isHealthy, f.retryDelay, f.lastUpdateTime = true, true, 0, h.loop.GetTime()
 	if update.Through >= f.sentDemand && f.lastUpdateTime-f.lastDemandTime < silenceTimeout {
 		f.timeoutCount = 0
 	}
@@ -283,8 +240,7 @@ func (f *feed) handleUpdate(update *wire.FeedUpdate) {
 			h.statistics.FeedGaps++
 		}
 		for _, s := range f.sources {
-			s.topic.merge()
-			s.topic.skipTo(update.After)
+			s.addGap(update.After)
 		}
 	}
 	var buffer [8]*source
@@ -295,9 +251,9 @@ func (f *feed) handleUpdate(update *wire.FeedUpdate) {
 			continue
 		}
 		if matches = f.sourceIndex.appendMatches(matches[:0], event.Current.Key); len(matches) > 0 {
-			shared := newSizedEvent(etcdwire.NewEvent(*event))
+			shared := newSizedEvent(*event)
 			for _, s := range matches {
-				s.addUnmerged(shared)
+				s.addFeedEvent(shared)
 			}
 		}
 	}

@@ -1,222 +1,184 @@
 package watch
 
 import (
-	"math"
 	"slices"
-	"sort"
 	"time"
 
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
+// A source divides a long gap by revision and reads the parts at once. The rest of a truncated reply remains a
+// gap, so no event is read twice.
 const (
-	// minBatchBytes is the decoded size of a batch at read-ahead level 0. Each level doubles it, up
-	// to 1/batchBufferShare of Options.BufferBytes, and reads one more batch ahead.
-	minBatchBytes     = 1 << 20
-	maxReadAheadLevel = 4
-	batchBufferShare  = 16
-	// replayIdleTimeout is how long batches are kept for a watcher that sends nothing.
-	replayIdleTimeout = 2 * time.Second
+	// The byte limits of the first requests to all sources of a topic add up to about firstReadBytes, because
+	// most gaps have few events. Those of later requests add up to 1/readBufferShare of Options.BufferBytes.
+	firstReadBytes               = 64 << 10
+	readBufferShare              = 32
+	minReplyBytes, maxReplyBytes = 16 << 10, 512 << 10
+	// replyFillRatio is the part of its byte limit that a reply is expected to fill.
+	replyFillRatio = 0.7
+	maxWidthGrowth = 4
+	// storedEventOverhead approximates what a replica counts for an event besides keys and values.
+	storedEventOverhead = 64
+	// A source stops reading when it has maxReadAheadCount replies open or unmerged. A decoded reply is expected
+	// to have decodedSizeFactor times the size of its limit.
+	maxReadAheadCount = 8
+	decodedSizeFactor = 2
+	// A topic stops reading when none of its watchers is within 1/unsentBufferShare of Options.BufferBytes,
+	// or maxUnsentBytes, of the end of the log.
+	unsentBufferShare = 16
+	maxUnsentBytes    = 16 << 20
+	maxResubscribeLag = 500 * time.Millisecond
+	historyRetryDelay = 20 * time.Millisecond
 )
 
-// history holds the parts of stored history that a topic's watchers are replaying. All watchers
-// inside a batch share it. Batches are addressed by revision, so several are read at once.
-type history struct {
-	// batches are disjoint and ascending. There may be gaps between them.
-	batches []*batch
-	// readCount is the number of batches that are not loaded.
-	readCount int
-	// latest was loaded at latestTime. It is kept for watchers that resume at about the same revision.
-	latest     *batch
-	latestTime time.Duration
-
-	needsTurn, isQueued bool
-	// prefersNewest alternates, so that neither a long replay nor a series of short ones starves
-	// the other watchers of the topic.
-	prefersNewest bool
-}
-
-// replay is a watcher's state while it reads history. It is zero while the watcher is live.
-type replay struct {
-	// sample describes the batch that the watcher last sent from, at lastSendTime.
-	sample       batchSample
-	lastSendTime time.Duration
-	// level rises after a batch that the watcher had to wait for, and otherwise falls after one that
-	// the pace delayed.
-	level               int
-	hasWaited, wasPaced bool
-}
-
-func (h *Hub) hasSpareHistoryMemory() bool { return h.historyBytes < h.options.BufferBytes/4 }
-
-// findBatch returns the index of the first batch that ends above position, and that batch if it
-// also starts at or below position.
-func (h *history) findBatch(position domain.Revision) (int, *batch) {
-	index := sort.Search(len(h.batches), func(index int) bool { return h.batches[index].through > position })
-	if index < len(h.batches) && h.batches[index].after <= position {
-		return index, h.batches[index]
-	}
-	return index, nil
-}
-
-// findHistory returns the loaded batch that follows position, or requests it and returns nil.
-func (w *watcher) findHistory() *eventLog {
-	t, r := w.topic, &w.replay
-	_, b := t.history.findBatch(w.position)
-	if b == nil || !b.isLoaded() {
-		r.hasWaited = true
-		t.requestTurn()
-		return nil
-	}
-	if r.sample != b.sample {
-		if r.hasWaited {
-			r.level = min(r.level+1, maxReadAheadLevel)
-		} else if r.wasPaced {
-			r.level = max(r.level-1, 1)
-		}
-		r.sample, r.hasWaited, r.wasPaced = b.sample, false, false
-		t.requestTurn()
-	}
-	r.lastSendTime = t.hub.loop.GetTime()
-	return &b.eventLog
-}
-
-// isReplaying reports whether the watcher is below the log and likely to need its next batch soon.
-func (w *watcher) isReplaying(now time.Duration) bool {
-	return w.state != stateLive && w.position < w.topic.log.after &&
-		(w.state == stateBehind || (w.replay.level > 0 && now-w.replay.lastSendTime < replayIdleTimeout))
-}
-
-// planAwaitedBatch adds a batch for a watcher that waits without one. It returns nil if none does.
-func (t *topic) planAwaitedBatch() *batch {
-	history := &t.history
-	var selected *watcher
-	for _, w := range t.watchers {
-		if w.state != stateBehind || w.position >= t.log.after || (selected != nil && (w.position > selected.position) != history.prefersNewest) {
-			continue
-		}
-		if _, b := history.findBatch(w.position); b == nil {
-			selected = w
-		}
-	}
-	if selected == nil {
-		return nil
-	}
-	history.prefersNewest = !history.prefersNewest
-	return t.addBatch(selected.position, selected)
-}
-
-// planReadAhead adds the missing batch that is closest to its watcher. It returns nil if every
-// watcher has as many batches ahead as its level.
-func (t *topic) planReadAhead() *batch {
-	now := t.hub.loop.GetTime()
-	var selected *watcher
-	selectedAfter, selectedDistance := domain.Revision(0), maxReadAheadLevel+1
-	for _, w := range t.watchers {
-		if w.replay.level == 0 || !w.isReplaying(now) {
-			continue
-		}
-		after := w.position
-		for distance := 0; distance <= w.replay.level && distance < selectedDistance && after < t.log.after; distance++ {
-			_, b := t.history.findBatch(after)
-			if b == nil {
-				selected, selectedAfter, selectedDistance = w, after, distance
-				break
-			}
-			after = b.through
-		}
-	}
-	if selected == nil {
-		return nil
-	}
-	return t.addBatch(selectedAfter, selected)
-}
-
-// addBatch inserts an unloaded batch that starts at after, which no batch may contain.
-func (t *topic) addBatch(after domain.Revision, w *watcher) *batch {
-	h, history, r := t.hub, &t.history, &w.replay
-	targetBytes := int64(minBatchBytes)
-	if h.hasSpareHistoryMemory() {
-		targetBytes = max(min(minBatchBytes<<r.level, h.options.BufferBytes/batchBufferShare), minBatchBytes)
-	}
-	index, _ := history.findBatch(after)
-	limit := domain.Revision(math.MaxInt64)
-	if index < len(history.batches) {
-		limit = history.batches[index].after
-	}
-	b := newBatch(after, limit, r.sample, targetBytes, len(t.sources))
-	b.isUrgent = w.wasLive
-	history.batches = slices.Insert(history.batches, index, b)
-	h.historyBytes += b.size
-	return b
-}
-
-// finishBatch resumes the watchers that wait for history. failure is nil if b has been loaded.
-func (t *topic) finishBatch(b *batch, failure *wire.ChangesReply) {
-	h := t.hub
-	if failure == nil {
-		t.history.latest, t.history.latestTime = b, h.loop.GetTime()
-	} else {
-		t.dropBatches(func(other *batch) bool { return other == b })
-	}
-	t.visitWatchers(func(w *watcher) {
-		if failure != nil {
-			w.replay = replay{}
-		}
-		switch {
-		case w.state != stateBehind:
-		case failure != nil && failure.Status == wire.StatusCompacted && w.position == b.after:
-			w.expire(max(failure.CompactRevision, w.position+2))
-		default:
-			w.resume()
-		}
-	})
-	if h.historyBytes > h.options.BufferBytes/2 {
-		t.dropBatches((*batch).isLoaded)
-	}
-	t.requestTurn()
-}
-
-// trimHistory drops the batches that all replaying watchers have passed. Unless memory is
-// plentiful, it also drops those that are beyond the read-ahead of every watcher.
-func (t *topic) trimHistory() {
-	h, history := t.hub, &t.history
-	if len(history.batches) == 0 {
+// requestTurn queues a topic that is behind. Its reads are urgent if they replace the events of a feed, as opposed
+// to history that is older than its watches.
+func (t *topic) requestTurn() {
+	if t.isQueued || !t.isBehind() {
 		return
 	}
-	now, reach := h.loop.GetTime(), maxReadAheadLevel+1
-	if h.historyBytes < h.options.BufferBytes/8 {
-		reach = len(history.batches)
+	if t.wasCurrent || slices.ContainsFunc(t.watchers, func(w *watcher) bool { return w.creationRevision <= t.log.through }) {
+		t.hub.urgentReads.addTopic(t)
+	} else {
+		t.hub.bulkReads.addTopic(t)
 	}
-	for _, b := range history.batches {
-		b.isNeeded = !b.isLoaded() || (b == history.latest && now-history.latestTime < logRetention)
-	}
-	for _, w := range t.watchers {
-		if w.isReplaying(now) {
-			index, _ := history.findBatch(w.position)
-			for _, b := range history.batches[index:min(index+reach, len(history.batches))] {
-				b.isNeeded = true
-			}
-		}
-	}
-	t.dropBatches(func(b *batch) bool { return !b.isNeeded })
 }
 
-// dropBatches removes the selected batches and cancels their reads.
-func (t *topic) dropBatches(isSelected func(*batch) bool) {
-	t.history.batches = slices.DeleteFunc(t.history.batches, func(b *batch) bool {
-		if !isSelected(b) {
+// startReads starts all reads without which the log cannot grow, or else one read ahead. It reports whether there was any.
+func (t *topic) startReads(scheduler *readScheduler) bool {
+	h, previousCount := t.hub, t.readCount
+	_, highest, hasWatcher := t.findWatcherOffsets()
+	if !hasWatcher || t.log.endOffset-highest > min(h.options.BufferBytes/unsentBufferShare, maxUnsentBytes) {
+		return false
+	}
+	if t.isSuspended && !t.hasGaps() {
+		t.extendOrEndSuspension()
+	}
+	if !t.checkFeedHealth() {
+		return false
+	}
+	var selected *source
+	selectedIndex := 0
+	for _, s := range t.sources {
+		switch index := s.findUnreadGap(); {
+		case index < 0:
+		case index == 0 && len(s.unmerged.events) == 0:
+			s.startRead(scheduler, index)
+		case selected == nil || s.gaps[index].after < selected.gaps[selectedIndex].after:
+			selected, selectedIndex = s, index
+		}
+	}
+	if t.readCount == previousCount && selected != nil && scheduler.activeBytes < maxReadAheadBytes && !t.wasEvicted && h.hasSpareMemory() {
+		selected.startRead(scheduler, selectedIndex)
+	}
+	return t.readCount > previousCount
+}
+
+// extendOrEndSuspension keeps a topic that is far behind without feeds, whose events would take the link from the
+// older ones.
+func (t *topic) extendOrEndSuspension() {
+	if h := t.hub; h.measureAge(t.log.through) > maxResubscribeLag {
+		t.target = max(t.target, h.revisions.GetKnownRevision())
+		h.markChanged(t)
+	} else if !t.hasExcessEvents() {
+		t.setSuspended(false)
+	}
+}
+
+// checkFeedHealth reports whether all feeds of the topic answer. If not, the next update of a silent one
+// queues the topic again.
+func (t *topic) checkFeedHealth() bool {
+	for _, s := range t.sources {
+		if s.feed != nil && !s.feed.isHealthy {
+			s.awaitUpdate()
 			return false
 		}
-		if b.task != nil {
-			b.task.Cancel()
-			b.releaseSlot()
+	}
+	return true
+}
+
+func (s *source) getReplyLimit(isDense bool) int64 {
+	totalBytes := int64(firstReadBytes)
+	if isDense {
+		totalBytes = s.topic.hub.options.BufferBytes / readBufferShare
+	}
+	return min(max(totalBytes/int64(len(s.topic.sources)), minReplyBytes), maxReplyBytes)
+}
+
+// findUnreadGap returns the index of the first gap without a read, or -1 if there is none within the read-ahead.
+func (s *source) findUnreadGap() int {
+	replyBytes := decodedSizeFactor * s.getReplyLimit(s.readWidth > 0)
+	precedingBytes := s.unmerged.size
+	for index, g := range s.gaps {
+		if precedingBytes >= maxReadAheadCount*replyBytes {
+			break
+		} else if g.read == nil {
+			return index
 		}
-		if t.history.latest == b {
-			t.history.latest = nil
+		precedingBytes += replyBytes + g.following.size
+	}
+	return -1
+}
+
+func (s *source) startRead(scheduler *readScheduler, index int) {
+	t, h := s.topic, s.topic.hub
+	// A small remainder is not worth a read of its own.
+	if g := s.gaps[index]; s.readWidth > 0 && s.readWidth+s.readWidth/4 < g.through-g.after {
+		s.splitGap(index, g.after+s.readWidth)
+	}
+	g := s.gaps[index]
+	request := wire.ChangesRequest{
+		Span: s.route.Span, After: g.after, Through: g.through, Closed: g.through, CompactRevision: h.state.CompactRevision,
+		MaxBytes: s.getReplyLimit(s.readWidth > 0), IsUrgent: scheduler.isUrgent,
+	}
+	h.statistics.HistoryReads++
+	g.read = scheduler.startRead(t, request.MaxBytes, func(task *eventloop.Task) {
+		reply, readSpan := h.shards.ReadChanges(task, request)
+		// readSpan is narrower if the route has been split, and the source is about to be replaced.
+		isValid := reply.Status == wire.StatusOK && reply.Through > request.After && readSpan == request.Span
+		if !isValid && reply.Status != wire.StatusCompacted {
+			task.Sleep(historyRetryDelay)
 		}
-		t.hub.historyBytes -= b.size
-		return true
+		g.read.release()
+		g.read = nil
+		if isValid {
+			h.statistics.HistoryEvents += uint64(len(reply.Events))
+			s.updateReadWidth(&request, reply)
+			s.fillGap(g, reply.Events, reply.Through)
+			// An eviction must not come between the last necessary reply and its delivery.
+			t.merge()
+		} else if reply.Status == wire.StatusCompacted {
+			t.visitWatchers(func(w *watcher) { w.handleCompaction(request.After, reply.CompactRevision) })
+		}
+		h.markChanged(t)
 	})
+}
+
+// updateReadWidth extrapolates from the revisions that reply covers.
+func (s *source) updateReadWidth(request *wire.ChangesRequest, reply *wire.ChangesReply) {
+	width := float64(reply.Through - request.After)
+	switch {
+	case reply.Through < request.Through:
+		if len(reply.Events) > 0 {
+			// Revisions jump when the sequencer's epoch changes.
+			width = float64(reply.Through + 1 - reply.Events[0].Current.ModRevision)
+		}
+		width *= replyFillRatio * float64(s.getReplyLimit(true)) / float64(request.MaxBytes)
+	case s.readWidth == 0 || width < float64(s.readWidth):
+		return
+	case len(reply.Events) == 0:
+		width = float64(cluster.MaxRevision)
+	default:
+		storedBytes := 0
+		for index := range reply.Events {
+			current, previous := &reply.Events[index].Current, &reply.Events[index].Previous
+			storedBytes += storedEventOverhead + len(current.Key) + len(current.Value) + len(previous.Key) + len(previous.Value)
+		}
+		width *= min(replyFillRatio*float64(request.MaxBytes)/float64(storedBytes), maxWidthGrowth)
+	}
+	s.readWidth = max(domain.Revision(width), 1)
 }

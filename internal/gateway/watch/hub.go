@@ -1,13 +1,14 @@
 // Package watch turns the live feeds and the stored history of shards into etcd watches.
 //
-// Events pass through four stages:
+// Events pass through these stages:
 //
 //   - A feed is one subscription to a replica, for a span of one shard. It may lose updates, and
 //     detects that.
-//   - A topic stands for all watchers of one span. It merges the feeds that cover the span, once,
-//     into a short gapless log.
-//   - A watcher is a revision in a topic. Below the start of the log it reads stored history, which
-//     is the single remedy for old start revisions, slow clients, lost updates, failover and moves.
+//   - A source collects the events of one shard for a topic. What no feed has delivered is a gap, which it reads
+//     from stored history. That is the single remedy for old start revisions, slow clients, lost updates, failover
+//     and moves.
+//   - A topic merges the sources that cover a span, once, into a gapless log. A watcher is a revision in that
+//     log. One that is below the log gets a topic of its own, until the two meet.
 //   - A Stream carries the responses of many watchers to one client, under flow control.
 //
 // Everything belongs to the event loop, except that the responses given to a Sink are immutable
@@ -53,8 +54,8 @@ type Options struct {
 	MaxWatches int
 	// Memory is charged for the state of watches. It may have other users. By default, only MaxWatches applies.
 	Memory *flowcontrol.Budget
-	// BufferBytes bounds the decoded size of responses that clients have not read. Half of it
-	// bounds each of recent events, unmerged events and history batches. The default is 256 MiB.
+	// BufferBytes bounds the decoded size of responses that clients have not read. The events in topics
+	// may take 1.5 times as much. The default is 256 MiB.
 	BufferBytes int64
 	// CatchUpBytesPerSecond is the least by which a replay may exceed its range's write rate, after
 	// a burst of CatchUpBurstBytes; see pace. API servers decode a custom resource at about 10 MiB/s
@@ -96,14 +97,14 @@ type Statistics struct {
 	Streams, Watches, MaxWatches int
 	// Feeds is the number of feeds that have a subscription. A handover does not add to it.
 	Feeds int
-	// BufferedBytes is the size of recent events and of history batches.
+	// BufferedBytes is the size of the events in the logs of topics.
 	BufferedBytes int64
-	// UnmergedBytes is the size of events that wait for another shard to close their revision.
+	// UnmergedBytes is the size of events that wait for a gap, or for another shard to close their revision.
 	UnmergedBytes int64
 	// UnreadBytes is the size of responses that clients have not read.
 	UnreadBytes int64
 
-	DeliveredEvents, ExpiredWatches, HistoryReads, FeedGaps, Demands uint64
+	DeliveredEvents, ExpiredWatches, HistoryReads, HistoryEvents, FeedGaps, Suspensions, Demands uint64
 }
 
 // Hub serves all watches of one gateway.
@@ -117,7 +118,7 @@ type Hub struct {
 
 	// topics and feeds are in creation order, which keeps iteration deterministic.
 	topics       []*topic
-	topicsBySpan map[keyspace.Span]*topic
+	topicsBySpan map[keyspace.Span][]*topic
 	feeds        []*feed
 	// feedsByID holds each feed under the ID of its subscription, and under that of its handover.
 	feedsByID  map[uint64]*feed
@@ -129,11 +130,9 @@ type Hub struct {
 	changedTopics []*topic
 	scheduleMerge func()
 	// mergeBuffer is empty between merges.
-	mergeBuffer []sizedEvent
-	catchUp     catchUpScheduler
-	// statistics.BufferedBytes covers only the logs of topics, and historyBytes their batches.
-	statistics   Statistics
-	historyBytes int64
+	mergeBuffer            []sizedEvent
+	urgentReads, bulkReads *readScheduler
+	statistics             Statistics
 	// unread is the parent of each stream's window.
 	unread      *flowcontrol.Budget
 	watchMemory *flowcontrol.KeyedBudget[watchOwner]
@@ -144,12 +143,12 @@ type Hub struct {
 func NewHub(loop *eventloop.Loop, view *cluster.View, shards ShardClient, revisions RevisionSource, options Options) *Hub {
 	h := &Hub{
 		loop: loop, shards: shards, revisions: revisions, options: options.applyDefaults(), state: view.GetState(),
-		topicsBySpan: map[keyspace.Span]*topic{}, feedsByID: map[uint64]*feed{}, demandInterval: minDemandInterval,
+		topicsBySpan: map[keyspace.Span][]*topic{}, feedsByID: map[uint64]*feed{}, demandInterval: minDemandInterval,
 		// A random origin keeps updates for an earlier process from matching new feeds.
 		lastFeedID: loop.Random.Uint64() >> 16,
 	}
 	h.unread, h.watchMemory = flowcontrol.NewBudget(h.options.BufferBytes), h.options.newWatchMemory()
-	h.catchUp.initialize(h)
+	h.urgentReads, h.bulkReads = newReadScheduler(loop, true), newReadScheduler(loop, false)
 	h.scheduleMerge = loop.NewTrigger(h.mergeChangedTopics)
 	eventloop.Handle(loop, func(caller eventloop.Caller, update *wire.FeedUpdate) {
 		shardclient.RefuseAlteredReply(loop, caller.Node, update)
@@ -170,7 +169,6 @@ func NewHub(loop *eventloop.Loop, view *cluster.View, shards ShardClient, revisi
 // GetStatistics returns the current gauges and counters.
 func (h *Hub) GetStatistics() Statistics {
 	statistics := h.statistics
-	statistics.BufferedBytes += h.historyBytes
 	statistics.MaxWatches, statistics.UnreadBytes = h.options.MaxWatches, h.unread.GetUsed()
 	for _, f := range h.feeds {
 		if f.id != 0 {
@@ -194,10 +192,7 @@ func (h *Hub) handleState(state *cluster.State) {
 	h.state = state
 	if state.HistoryFloor > previous.HistoryFloor {
 		for _, t := range h.topics {
-			// An import has added events at revisions that batches and watchers may already cover.
-			t.dropBatches(func(*batch) bool { return true })
 			t.visitWatchers((*watcher).handleIngest)
-			t.requestTurn()
 		}
 	}
 	if len(state.Recoveries) > len(previous.Recoveries) {
@@ -205,11 +200,9 @@ func (h *Hub) handleState(state *cluster.State) {
 			t.visitWatchers((*watcher).checkHistoryFloor)
 		}
 	}
-	if state.IngestRevision > previous.IngestRevision {
-		for _, t := range h.topics {
-			t.skipTo(state.IngestRevision)
-			h.markChanged(t)
-		}
+	if state.HistoryFloor > previous.HistoryFloor || state.IngestRevision > previous.IngestRevision {
+		// An import has added events at revisions that logs and sources may already cover.
+		h.replaceTopics()
 	}
 	if state.IsIngesting == previous.IsIngesting && slices.Equal(state.Routing, previous.Routing) {
 		return
@@ -231,21 +224,6 @@ func (h *Hub) handleDisconnect(node domain.NodeID) {
 	}
 }
 
-// reattachTopics finds new feeds for the topics that have lost one or have none.
-func (h *Hub) reattachTopics() {
-	var detached []*topic
-	for _, t := range h.topics {
-		if len(t.sources) == 0 || slices.ContainsFunc(t.sources, func(s *source) bool { return s.feed.isClosed }) {
-			detached = append(detached, t)
-		}
-	}
-	// A prefix sorts before the prefixes and keys inside it, which can then share its feeds.
-	slices.SortStableFunc(detached, func(a, b *topic) int { return cmp.Compare(a.span.Start, b.span.Start) })
-	for _, t := range detached {
-		t.attach()
-	}
-}
-
 func (h *Hub) markChanged(t *topic) {
 	if !t.isChanged {
 		t.isChanged = true
@@ -259,24 +237,23 @@ func (h *Hub) mergeChangedTopics() {
 		t := h.changedTopics[index]
 		t.isChanged = false
 		t.merge()
-		t.awaitFeeds()
+		t.limitSize()
+		t.awaitSources()
 	}
 	clear(h.changedTopics)
 	h.changedTopics = h.changedTopics[:0]
+	h.evictLargestTopics()
 }
 
 func (h *Hub) runMaintenance() {
 	// Each replaced feed costs its topics a history read.
 	const maxReplacementsPerRun = 64
 	now := h.loop.GetTime()
-	h.topics = slices.DeleteFunc(h.topics, func(t *topic) bool {
-		if len(t.watchers) == 0 {
-			t.close()
-			return true
-		}
+	h.closeUnusedTopics()
+	for _, t := range h.topics {
+		t.wasCurrent = t.wasCurrent || t.isCurrent()
 		t.trimBuffers(now)
-		return false
-	})
+	}
 	h.updateDemandInterval()
 	replacementCount := 0
 	for _, f := range h.feeds {

@@ -1,6 +1,10 @@
 package watch
 
-import "time"
+import (
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+)
 
 // Lag describes the watches that trail the most.
 type Lag struct {
@@ -30,14 +34,21 @@ func (h *Hub) MeasureLag() (lag Lag) {
 	}
 	oldest := h.revisions.GetKnownRevision()
 	for _, t := range h.topics {
+		isBehind := t.isBehind()
 		for _, w := range t.watchers {
-			if w.state != stateLive {
-				lag.BehindCount, oldest = lag.BehindCount+1, min(oldest, w.position)
+			if isBehind || w.state != stateLive {
+				lag.BehindCount, oldest = lag.BehindCount+1, min(oldest, w.getPosition())
 			}
 		}
 	}
-	if index := h.timeline.findIndexAbove(oldest); index < len(h.timeline.samples) {
-		lag.History = h.loop.GetTime() - h.timeline.samples[index].time
-	}
+	lag.History = h.measureAge(oldest)
 	return lag
+}
+
+// measureAge returns how long the sequencer has been known to be above revision.
+func (h *Hub) measureAge(revision domain.Revision) time.Duration {
+	if index := h.timeline.findIndexAbove(revision); index < len(h.timeline.samples) {
+		return h.loop.GetTime() - h.timeline.samples[index].time
+	}
+	return 0
 }

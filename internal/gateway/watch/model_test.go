@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sort"
@@ -42,6 +43,8 @@ type model struct {
 	value                   []byte
 	// readDelay is added to each history read.
 	readDelay time.Duration
+	// maxReplyEventCount, if positive, replaces the byte limit of history reads. readEventCount counts their events.
+	maxReplyEventCount, readEventCount int
 }
 
 type modelShard struct {
@@ -222,10 +225,11 @@ func (m *model) ReadChanges(task *eventloop.Task, request wire.ChangesRequest) (
 	if len(reply.Events) > 0 && reply.Events[0].Current.ModRevision < request.CompactRevision {
 		return &wire.ChangesReply{Header: wire.Header{Status: wire.StatusCompacted}, CompactRevision: request.CompactRevision}, route.Span
 	}
-	if maxCount := int(request.MaxBytes) / len(m.value); len(reply.Events) > maxCount {
-		reply.Through, reply.HasMore = reply.Events[maxCount].Current.ModRevision, true
+	if maxCount := cmp.Or(m.maxReplyEventCount, int(request.MaxBytes)/len(m.value)); len(reply.Events) > maxCount {
+		reply.Through, reply.HasMore = reply.Events[max(maxCount-1, 0)].Current.ModRevision, true
 		reply.Events = m.selectEvents(route.Span, request.After, reply.Through)
 	}
+	m.readEventCount += len(reply.Events)
 	return reply, route.Span
 }
 

@@ -25,7 +25,7 @@ func hasProtobufValue(event *etcdwire.Event) bool {
 	return err == nil && bytes.HasPrefix(value, []byte("k8s\x00"))
 }
 
-// pace limits how fast a watcher replays history. An API server reads its stream at once and
+// pace limits how fast a watcher catches up. An API server reads its stream at once and
 // queues the events that it has not decoded without bound, so flow control does not protect it.
 //
 // A replay may send what its topic receives, plus getCatchUpRate.
@@ -34,6 +34,11 @@ type pace struct {
 	// creation is the topic's count at the watcher's start, and refilledBytes its size at the last refill.
 	creation      writeCount
 	refilledBytes int64
+	// uncheckedBytes have been sent and not yet taken from bucket.
+	uncheckedBytes int64
+	isOverdrawn    bool
+	// isProtobuf is the result of hasProtobufValue for a recent event.
+	isProtobuf bool
 	// listRate is the speed of the client in the list that preceded the watch, or zero.
 	listRate float64
 	timer    *eventloop.Timer
@@ -47,44 +52,68 @@ func (t *topic) newPace(start domain.Revision) pace {
 	}
 }
 
+// shiftCounts adapts the pace to a write meter whose count is higher by byteCount.
+func (p *pace) shiftCounts(byteCount int64) {
+	p.creation.byteCount += byteCount
+	p.refilledBytes += byteCount
+}
+
+// needsCheck reports whether the next response must follow a call of waitForPace.
+func (p *pace) needsCheck() bool {
+	const maxUncheckedBytes = 256 << 10
+	return p.isOverdrawn || p.uncheckedBytes >= maxUncheckedBytes
+}
+
 // getCatchUpRate returns the bytes per second by which the replay may exceed the topic's writes. That is
 // the highest of Options.CatchUpBytesPerSecond, the current write rate, and a rate that outlasts the
 // writes:
 //
-//   - History that is younger than the watcher has the rate at which it was written. A live watcher
-//     would have been sent the same events at the same speed.
+//   - Changes that are younger than the watcher are sent twice as fast as they were written, as they
+//     would be if those writes continued.
 //   - Older history may be a bulk update that the client cannot decode at that speed. It has the mean
 //     write rate since the watcher's start, to which a short burst adds little.
 //
 // A client that has listed the span has also shown that it decodes those objects at listRate. That applies
 // until the watcher is live.
 func (w *watcher) getCatchUpRate(now writeCount) float64 {
-	h, batch := w.topic.hub, w.replay.sample
+	h, log := w.topic.hub, &w.topic.log
 	minRate := h.options.CatchUpBytesPerSecond
-	if batch.isProtobuf {
+	if w.pace.isProtobuf {
 		minRate *= protobufPaceFactor
 	}
 	pastRate := now.getRateSince(w.pace.creation)
-	startTime, isKnown := h.timeline.estimateTime(batch.after, now.time)
-	if endTime, _ := h.timeline.estimateTime(batch.through-1, now.time); isKnown && startTime >= w.pace.creation.time && endTime > startTime {
-		pastRate = float64(batch.size) / (endTime - startTime).Seconds()
+	if last := len(log.events) - 1; last > 0 {
+		startTime, isKnown := h.timeline.estimateTime(log.getRevision(0), now.time)
+		if endTime, _ := h.timeline.estimateTime(log.getRevision(last)-1, now.time); isKnown && startTime >= w.pace.creation.time && endTime > startTime {
+			pastRate = 2*float64(log.offsets[last]-log.offsets[0])/(endTime-startTime).Seconds() - w.topic.writes.rate
+		}
 	}
 	return max(float64(minRate), w.topic.writes.rate, pastRate, w.pace.listRate-w.topic.writes.rate)
 }
 
-// waitForPace starts the pace timer and returns true if the watcher is replaying history too fast.
+// isNearlyLive reports whether the watcher lacks no more than the writes of the last logRetention.
+func (w *watcher) isNearlyLive() bool {
+	t := w.topic
+	return w.position >= t.log.after && float64(t.log.getSizeAfter(w.position)) <= t.writes.rate*logRetention.Seconds() && !t.isBehind()
+}
+
+// waitForPace starts the pace timer and returns true if the watcher is catching up too fast.
 func (w *watcher) waitForPace() bool {
 	loop, p := w.topic.hub.loop, &w.pace
 	now := w.topic.writes.getCount(loop.GetTime())
+	if events := w.topic.log.events; len(events) > 0 && p.isOverdrawn {
+		p.isProtobuf = hasProtobufValue(events[len(events)-1])
+	}
 	rate := w.getCatchUpRate(now)
+	p.bucket.Take(float64(p.uncheckedBytes))
 	p.bucket.Refill(now.time, rate)
 	p.bucket.Take(float64(p.refilledBytes - now.byteCount))
-	p.refilledBytes = now.byteCount
+	p.refilledBytes, p.uncheckedBytes = now.byteCount, 0
 	delay := p.bucket.GetDelay(rate)
-	if delay == 0 {
+	if p.isOverdrawn = delay > 0 && !w.isNearlyLive(); !p.isOverdrawn {
 		return false
 	}
-	w.state, w.replay.wasPaced = statePaced, true
+	w.state = statePaced
 	// The delay ignores the tokens of new events, whose surplus would be lost during a long one.
 	const maxDelay = 20 * time.Millisecond
 	p.timer = loop.RunAfter(min(max(delay, time.Millisecond), maxDelay), w.resume)

@@ -111,7 +111,7 @@ func (w *watcher) leaveProgressRound() {
 // sequencer may not have reached.
 func (w *watcher) getReportablePosition() domain.Revision {
 	position := w.getPosition()
-	if position == w.StartRevision-1 && position > max(w.topic.log.through, w.topic.hub.revisions.GetKnownRevision()) {
+	if position == w.StartRevision-1 && position > max(w.topic.log.through-1, w.topic.hub.revisions.GetKnownRevision()) {
 		return 0
 	}
 	return position

@@ -1,82 +1,114 @@
 package watch
 
 import (
+	"cmp"
 	"slices"
 	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
 )
 
+// The logs and the unmerged events of all topics share one limit. A topic keeps each event until its watchers have
+// been sent it, as long as it holds no more than remains free. Beyond that it gives up, in this order:
+//
+//  1. its oldest events, whose watchers continue in a topic of their own;
+//  2. its feeds, until its first watcher has consumed what it holds;
+//  3. all its events, if it is among the largest topics and the limit is nearly reached.
+//
+// Only the last step makes a watcher's events cross the network twice.
 const (
-	// topicBufferShare is the fraction of Options.BufferBytes that one topic's log may always use,
-	// and likewise its unmerged events.
-	topicBufferShare = 8
-	// logRetention is the shortest time for which a log keeps an event if memory allows.
+	// logRetention is how long a log keeps an event for new watchers, if memory allows.
 	logRetention = time.Second
-	// maxBacklogDuration bounds a backlog, in time at the topic's write rate. No pace applies to
-	// buffered events, so it also bounds the burst that a client gets.
-	maxBacklogDuration = 4 * time.Second
+	// Topics are evicted when less than minFreeShare of the limit is free, until targetFreeShare is. They read
+	// ahead only while readAheadFreeShare is.
+	minFreeShare       = 1.0 / 8
+	readAheadFreeShare = 1.0 / 6
+	targetFreeShare    = 1.0 / 4
 )
 
-// getBacklogLimit returns the size up to which a busy topic may keep events that a watcher has yet to
-// be sent, because reading them from history would transfer them a second time. otherBytes is the size
-// of the other topics' buffers of the same kind. A backlog leaves one share of their limit unused.
-func (t *topic) getBacklogLimit(otherBytes int64) int64 {
-	budget := t.hub.options.BufferBytes
-	return min(int64(t.writes.rate*maxBacklogDuration.Seconds()), budget/2-budget/topicBufferShare-otherBytes)
+func (h *Hub) getEventLimit() int64 { return h.options.BufferBytes * 3 / 2 }
+
+func (h *Hub) getFreeBytes() int64 {
+	return h.getEventLimit() - h.statistics.BufferedBytes - h.statistics.UnmergedBytes
 }
 
-func (t *topic) hasTooManyUnmerged() bool {
-	budget, totalBytes := t.hub.options.BufferBytes, t.hub.statistics.UnmergedBytes
-	if t.unmergedBytes <= budget/topicBufferShare {
-		return t.unmergedBytes > 0 && totalBytes > budget/2
-	}
-	// A shard that does not answer will resume with a gap, so a backlog would not avoid history reads.
-	now := t.hub.loop.GetTime()
-	return t.unmergedBytes > t.getBacklogLimit(totalBytes-t.unmergedBytes) ||
-		slices.ContainsFunc(t.sources, func(s *source) bool { return now >= s.feed.outageTime })
+func (h *Hub) getFreeShare() float64 { return float64(h.getFreeBytes()) / float64(h.getEventLimit()) }
+
+func (h *Hub) hasSpareMemory() bool { return h.getFreeShare() > readAheadFreeShare }
+
+func (t *topic) getSize() int64 { return t.log.getSize() + t.unmergedBytes }
+
+// hasExcessEvents reports whether the topic holds more than remains free, also after an eviction.
+func (t *topic) hasExcessEvents() bool {
+	return t.getSize() > max(t.hub.getFreeBytes(), int64(minFreeShare*float64(t.hub.getEventLimit())))
 }
 
-// findBacklogOffset returns the lowest offset in the log that a watcher within the backlog limit
-// has yet to send, or the log's end.
-func (t *topic) findBacklogOffset() int64 {
+// isLikelyToRetain reports whether the events after position are safe from the next calls of limitSize.
+func (t *topic) isLikelyToRetain(position domain.Revision) bool {
+	return t.log.getSizeAfter(position)+t.unmergedBytes <= max(t.hub.getFreeBytes(), 0)/2
+}
+
+// findWatcherOffsets returns the range of the log's offsets at which watchers continue. Without a watcher in or
+// above the log, both are its end.
+func (t *topic) findWatcherOffsets() (lowest, highest int64, hasWatcher bool) {
 	log := &t.log
-	lowest, minOffset := log.endOffset, log.endOffset-t.getBacklogLimit(t.hub.statistics.BufferedBytes-log.getSize())
+	minPosition, maxPosition := log.through, log.after
 	for _, w := range t.watchers {
-		if w.state == stateBlocked && w.position >= log.after {
-			if offset := log.getOffset(log.findIndexAfter(w.position)); offset >= minOffset {
-				lowest = min(lowest, offset)
-			}
-		} else if w.wasLive && w.isReplaying(t.hub.loop.GetTime()) {
-			// Otherwise its gap would grow at the write rate, and close only if history arrived faster than that.
-			lowest = min(lowest, minOffset)
+		if position := w.getPosition(); position >= log.after {
+			minPosition, maxPosition, hasWatcher = min(minPosition, position), max(maxPosition, position), true
 		}
 	}
-	return lowest
+	return log.getOffset(log.findIndexAfter(minPosition)), log.getOffset(log.findIndexAfter(max(minPosition, maxPosition))), hasWatcher
 }
 
 func (t *topic) trimLog(offset int64) { t.hub.statistics.BufferedBytes -= t.log.trimToOffset(offset) }
 
-func (t *topic) limitLogSize() {
-	budget, size := t.hub.options.BufferBytes, t.log.getSize()
-	share := budget / topicBufferShare
-	offset := t.log.endOffset - min(size, share)/2
-	if t.hub.statistics.BufferedBytes > budget/2 {
-		t.trimLog(offset)
-	} else if size > share {
-		// Trimming copies the remaining events, so it waits until it frees a quarter of share.
-		if offset = min(offset, t.findBacklogOffset()); offset-t.log.getOffset(0) >= share/4 {
-			t.trimLog(offset)
+func (t *topic) limitSize() {
+	if !t.hasExcessEvents() {
+		return
+	}
+	_, highest, _ := t.findWatcherOffsets()
+	// Trimming copies the remaining events, so it must free a fixed part of them.
+	for t.hasExcessEvents() && highest > t.log.getOffset(0)+t.log.getSize()/8 {
+		t.trimLog(min(t.log.getOffset(0)+t.getSize()/4, highest))
+	}
+	if t.hasExcessEvents() && !t.isSuspended {
+		t.hub.statistics.Suspensions++
+		t.setSuspended(true)
+	}
+}
+
+func (h *Hub) evictLargestTopics() {
+	if h.getFreeShare() >= minFreeShare {
+		return
+	}
+	// An evicted topic keeps the replies that it needs for its next merge, or it would never make progress.
+	topics := slices.DeleteFunc(slices.Clone(h.topics), func(t *topic) bool { return t.getSize() == 0 || (t.wasEvicted && t.readCount > 0) })
+	slices.SortStableFunc(topics, func(a, b *topic) int { return cmp.Compare(b.getSize(), a.getSize()) })
+	for _, t := range topics {
+		if h.getFreeShare() >= targetFreeShare {
+			return
+		}
+		_, highest, _ := t.findWatcherOffsets()
+		size := t.getSize()
+		if t.trimLog(highest); t.getSize() > size/2 {
+			t.discardEvents()
+			t.wasEvicted = true
+			t.setSuspended(true)
 		}
 	}
 }
 
-// trimBuffers updates the write rate, and drops the events that have been buffered for logRetention
-// unless they are part of a backlog.
+// trimBuffers updates the write rate, and drops the sent events that have been buffered for logRetention.
 func (t *topic) trimBuffers(now time.Duration) {
+	if t.isSuspended {
+		t.writes.extrapolate(now)
+	}
 	if now-t.writes.intervalStart.time < logRetention {
 		return
 	}
 	t.writes.finishInterval(now)
-	t.trimLog(min(t.trimOffset, t.findBacklogOffset()))
+	lowest, _, _ := t.findWatcherOffsets()
+	t.trimLog(min(t.trimOffset, lowest))
 	t.trimOffset = t.log.endOffset
-	t.trimHistory()
 }

@@ -185,14 +185,15 @@ func (s *Stream) startWatcher(request Request, headerRevision domain.Revision) {
 	s.send(response, controlResponseBytes)
 
 	h := s.hub
-	t := h.openTopic(request.Span)
+	t := h.openTopic(request.Span, request.StartRevision-1)
 	t.merge()
 	w := &watcher{
-		Request: request, stream: s, topic: t, topicIndex: len(t.watchers), streamIndex: len(s.watchers),
+		Request: request, stream: s, streamIndex: len(s.watchers),
 		position: request.StartRevision - 1, lastSentRevision: request.StartRevision - 1,
-		compactRevision: h.state.CompactRevision, pace: t.newPace(request.StartRevision),
+		compactRevision: h.state.CompactRevision, creationRevision: headerRevision, pace: t.newPace(request.StartRevision),
 	}
-	t.watchers, s.watchers = append(t.watchers, w), append(s.watchers, w)
+	w.joinTopic(t)
+	s.watchers = append(s.watchers, w)
 	s.watchersByID[w.ID] = w
 	h.statistics.Watches++
 	if h.statistics.Watches == 1 {

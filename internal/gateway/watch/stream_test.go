@@ -56,7 +56,7 @@ func TestDeadShardStallsOnlyItsWatches(t *testing.T) {
 	for range 1000 {
 		m.put(3)
 		m.RunFor(2 * time.Millisecond)
-		require.LessOrEqual(t, m.hub.GetStatistics().UnmergedBytes, int64(1<<20)/topicBufferShare)
+		require.LessOrEqual(t, m.hub.GetStatistics().UnmergedBytes, int64(1<<20))
 	}
 	c.requestProgress()
 	m.RunFor(settleTime)
@@ -158,7 +158,7 @@ func TestRestoreExpiresEarlierWatches(t *testing.T) {
 }
 
 func TestSlowClientGetsAllEventsOrAPrefixAndExpiry(t *testing.T) {
-	const bufferBytes = 1 << 20
+	const bufferBytes = 256 << 10
 	m := newModel(t, 1, Options{BufferBytes: bufferBytes})
 	c := m.openClient()
 	for index := range 200 {

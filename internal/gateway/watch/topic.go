@@ -1,93 +1,114 @@
 package watch
 
 import (
-	"math"
-	"sort"
+	"slices"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 )
 
-// topic merges the feeds of one span for all watchers of that span.
+// topic merges the sources of one span, from some revision on, for the watchers that have reached that revision.
 type topic struct {
 	hub  *Hub
 	span keyspace.Span
 	// sources cover span. It is empty while the hub has no routes.
 	sources  []*source
 	watchers []*watcher
+	// isSuspended is true while the sources have no feeds, because the topic lacked memory for their events.
+	isSuspended bool
 
-	// log.through never decreases, and the sequencer has reached it.
+	// log.through never decreases. Once it has risen, the sequencer has reached it.
 	log    eventLog
 	writes writeMeter
 	// trimOffset was log.endOffset at the end of the last interval of writes.
 	trimOffset int64
-
-	// unmergedBytes is the size of the events in sources, which wait for another source to close
-	// their revision.
+	// unmergedBytes is the size of the events in sources.
 	unmergedBytes int64
+	// wasEvicted is true from an eviction until the log next grows.
+	wasEvicted bool
+
 	// target is the highest revision that an unmerged event or a progress response awaits.
 	target domain.Revision
 	// hasProgressWaiters is true if a watcher may have a progressTarget.
 	hasProgressWaiters bool
-	// isChanged is true while the topic is in hub.changedTopics.
-	isChanged bool
-
-	history history
+	// isChanged is true while the topic is in hub.changedTopics, and isQueued while it is in a readScheduler.
+	isChanged, isQueued bool
+	// wasCurrent is set by the first maintenance run at which isCurrent holds.
+	wasCurrent bool
+	// readCount is the number of open history reads.
+	readCount int
 }
 
-func (h *Hub) openTopic(span keyspace.Span) *topic {
-	t := h.topicsBySpan[span]
-	if t == nil {
-		t = &topic{hub: h, span: span, writes: writeMeter{intervalStart: writeCount{time: h.loop.GetTime()}}}
-		h.topicsBySpan[span] = t
-		h.topics = append(h.topics, t)
-		t.attach()
+func (t *topic) discardEvents() {
+	for _, s := range t.sources {
+		s.discardEvents()
 	}
-	return t
+	t.trimLog(t.log.endOffset)
 }
 
 func (t *topic) close() {
-	t.detach()
-	t.trimLog(t.log.endOffset)
-	t.dropBatches(func(*batch) bool { return true })
-	delete(t.hub.topicsBySpan, t.span)
-}
-
-func (t *topic) detach() {
-	t.discardUnmerged(math.MaxInt64)
-	for _, s := range t.sources {
-		s.remove()
-	}
+	t.discardEvents()
 	t.sources = nil
 }
 
-// attach replaces the sources with those of the current routing table.
+// attach adapts the sources to the current routing table, and replaces their closed feeds.
 func (t *topic) attach() {
 	t.merge()
-	t.detach()
+	obsolete := make(map[keyspace.Route]*source, len(t.sources))
+	for _, s := range t.sources {
+		obsolete[s.route] = s
+	}
+	var sources []*source
 	for _, route := range t.hub.getRoutes(t.span) {
-		s := t.hub.addSource(t, route)
-		t.sources = append(t.sources, s)
-		t.skipTo(max(s.feed.through, t.hub.state.IngestRevision))
+		s := obsolete[route]
+		if delete(obsolete, route); s == nil {
+			s = &source{topic: t, route: route, minEnd: t.log.through}
+		}
+		sources = append(sources, s)
+	}
+	for _, s := range t.sources {
+		if obsolete[s.route] != nil {
+			s.discardEvents()
+		} else if s.feed != nil && s.feed.isClosed {
+			s.disconnect()
+		}
+	}
+	t.sources = sources
+	t.setSuspended(t.isSuspended)
+}
+
+// setSuspended connects or disconnects all sources.
+func (t *topic) setSuspended(isSuspended bool) {
+	t.isSuspended = isSuspended
+	for _, s := range t.sources {
+		switch f := s.feed; {
+		case f == nil && !isSuspended:
+			s.connect()
+		case f != nil && isSuspended:
+			if s.disconnect(); len(f.sources) == 0 {
+				f.close()
+			}
+		}
 	}
 	t.hub.markChanged(t)
 }
 
-// visitWatchers calls visit for each watcher. visit may end the watcher that it was given.
+func (t *topic) hasGaps() bool {
+	return slices.ContainsFunc(t.sources, func(s *source) bool { return len(s.gaps) > 0 })
+}
+
+// isBehind reports whether the log waits for stored history.
+func (t *topic) isBehind() bool { return t.isSuspended || t.hasGaps() }
+
+// isCurrent reports whether the log is known to need no stored history. The first update of a feed may reveal a gap.
+func (t *topic) isCurrent() bool {
+	return !t.isBehind() && len(t.sources) > 0 && !slices.ContainsFunc(t.sources, func(s *source) bool { return !s.feed.hasStarted })
+}
+
+// visitWatchers calls visit for each watcher. visit may end or move the watcher that it was given.
 func (t *topic) visitWatchers(visit func(*watcher)) {
 	for index := len(t.watchers) - 1; index >= 0; index-- {
 		visit(t.watchers[index])
-	}
-}
-
-func (s *source) addUnmerged(event sizedEvent) {
-	t := s.topic
-	t.writes.byteCount += event.size
-	if event.revision > t.log.through {
-		s.unmerged = append(s.unmerged, event)
-		t.addUnmergedBytes(event.size)
-		t.target = max(t.target, event.revision)
-		t.hub.markChanged(t)
 	}
 }
 
@@ -96,40 +117,14 @@ func (t *topic) addUnmergedBytes(size int64) {
 	t.hub.statistics.UnmergedBytes += size
 }
 
-// takeUnmerged removes the unmerged events at or below revision, and appends them to events in the
-// order of the sources. Its cost does not depend on the events that remain.
-func (t *topic) takeUnmerged(events []sizedEvent, revision domain.Revision) []sizedEvent {
-	// maxIdleCapacity keeps a source from retaining the array of a past backlog.
-	const maxIdleCapacity = 1024
-	for _, s := range t.sources {
-		count := sort.Search(len(s.unmerged), func(index int) bool { return s.unmerged[index].revision > revision })
-		taken := s.unmerged[:count]
-		for _, event := range taken {
-			t.addUnmergedBytes(-event.size)
-		}
-		events = append(events, taken...)
-		switch clear(taken); {
-		case count < len(s.unmerged):
-			s.unmerged = s.unmerged[count:]
-		case cap(taken) <= maxIdleCapacity:
-			s.unmerged = taken[:0]
-		default:
-			s.unmerged = nil
-		}
-	}
-	return events
-}
-
-func (t *topic) discardUnmerged(revision domain.Revision) { t.takeUnmerged(nil, revision) }
-
 // getClosedRevision returns the highest revision that every source has closed.
 func (t *topic) getClosedRevision() domain.Revision {
 	if len(t.sources) == 0 {
 		return 0
 	}
-	closed := t.sources[0].feed.through
+	closed := t.sources[0].getClosedRevision()
 	for _, s := range t.sources[1:] {
-		closed = min(closed, s.feed.through)
+		closed = min(closed, s.getClosedRevision())
 	}
 	return closed
 }
@@ -140,8 +135,10 @@ func (t *topic) merge() {
 	if closed <= t.log.through {
 		return
 	}
-	previousThrough, firstIndex := t.log.through, len(t.log.events)
-	events := t.takeUnmerged(t.hub.mergeBuffer, closed)
+	previousThrough, firstIndex, events := t.log.through, len(t.log.events), t.hub.mergeBuffer
+	for _, s := range t.sources {
+		events = s.takeEvents(events, closed)
+	}
 	if len(t.sources) > 1 {
 		sortEvents(events)
 	}
@@ -150,10 +147,9 @@ func (t *topic) merge() {
 		t.hub.statistics.BufferedBytes += event.size
 	}
 	clear(events)
-	t.log.through, t.hub.mergeBuffer = closed, events[:0]
+	t.log.through, t.wasEvicted, t.hub.mergeBuffer = closed, false, events[:0]
 	if len(t.log.events) > firstIndex {
 		t.visitWatchers(func(w *watcher) { w.handleNewEvents(previousThrough, firstIndex) })
-		t.limitLogSize()
 	}
 	if t.hasProgressWaiters {
 		t.hasProgressWaiters = false
@@ -161,34 +157,17 @@ func (t *topic) merge() {
 	}
 }
 
-// awaitFeeds demands the target from the sources that lag, and arranges the next merge.
-func (t *topic) awaitFeeds() {
-	if t.hasTooManyUnmerged() {
-		t.skipTo(t.target)
-	}
+// awaitSources asks the sources that lag for the target, and arranges the next merge.
+func (t *topic) awaitSources() {
 	for _, s := range t.sources {
-		if s.feed.through < t.target {
+		switch {
+		case s.getEnd() >= t.target:
+		case s.feed == nil:
+			s.addGap(t.target)
+		default:
 			s.feed.raiseDemand(t.target)
 			s.awaitUpdate()
 		}
 	}
-	t.scheduleCatchUp()
-}
-
-// skipTo restarts the log at revision, because events up to there may be missing. The watchers
-// below it continue from stored history.
-func (t *topic) skipTo(revision domain.Revision) {
-	previousThrough := t.log.through
-	if revision <= previousThrough {
-		return
-	}
-	t.discardUnmerged(revision)
-	t.trimLog(t.log.endOffset)
-	t.log.after, t.log.through = revision, revision
-	t.visitWatchers(func(w *watcher) {
-		if w.state == stateLive {
-			w.position = max(w.position, previousThrough)
-			w.resume()
-		}
-	})
+	t.requestTurn()
 }

@@ -19,8 +19,8 @@ const (
 	stateBlocked
 	// statePaced waits for the pace timer.
 	statePaced
-	// stateBehind waits for a batch of stored history.
-	stateBehind
+	// stateSending lasts for one call of resume. It keeps getPosition exact while responses are sent.
+	stateSending
 	// stateEnded is final.
 	stateEnded
 )
@@ -49,11 +49,9 @@ type watcher struct {
 	hasTurn     bool
 	memory      *flowcontrol.KeyedBudget[watchOwner]
 
-	// wasLive is set once the watcher has been live when an event arrived. If it falls behind later, its
-	// history reads are urgent and the log keeps a backlog for it.
-	wasLive bool
-	replay  replay
-	pace    pace
+	// creationRevision was the known revision at the watch's creation.
+	creationRevision domain.Revision
+	pace             pace
 
 	// progressTarget, if positive, is the position at which a progress response is due.
 	progressTarget domain.Revision
@@ -73,58 +71,77 @@ func (w *watcher) getPosition() domain.Revision {
 	return w.position
 }
 
+func (w *watcher) joinTopic(t *topic) {
+	w.topic, w.topicIndex, t.watchers = t, len(t.watchers), append(t.watchers, w)
+}
+
+func (w *watcher) leaveTopic() {
+	t := w.topic
+	t.watchers[len(t.watchers)-1].topicIndex = w.topicIndex
+	t.watchers = removeUnordered(t.watchers, w.topicIndex)
+}
+
+// moveTo makes the watcher continue in t, which must be another topic of its span that can serve it.
+func (w *watcher) moveTo(t *topic) {
+	w.position = w.getPosition()
+	w.pace.shiftCounts(t.writes.byteCount - w.topic.writes.byteCount)
+	w.leaveTopic()
+	w.joinTopic(t)
+	if w.progressTarget > 0 {
+		w.awaitProgress(w.progressTarget)
+	}
+	if w.state == stateLive {
+		w.resume()
+	}
+}
+
 // handleNewEvents sends the events that a merge appended at firstIndex, above previousThrough.
 func (w *watcher) handleNewEvents(previousThrough domain.Revision, firstIndex int) {
 	if w.state != stateLive {
 		return
 	}
-	log := &w.topic.log
-	w.wasLive, w.pace.listRate = true, 0
 	if w.position <= previousThrough {
 		w.position = previousThrough
-		if w.canSend() {
-			w.sendEvents(log, firstIndex)
+		if w.canSend() && !w.pace.needsCheck() {
+			w.sendEvents(firstIndex)
 		}
 	}
-	if w.state == stateLive && w.position < log.through {
+	if w.state == stateLive && w.position < w.topic.log.through {
 		w.resume()
 	}
 }
 
 // resume sends what is buffered above position, and then waits for whatever is missing.
 func (w *watcher) resume() {
-	t := w.topic
-	// The state is provisional. It keeps getPosition exact while responses are sent.
-	w.state = stateBehind
-	for w.position < t.log.through {
-		if !w.canSend() {
+	h := w.topic.hub
+	for w.state = stateSending; w.state == stateSending; {
+		switch log := &w.topic.log; {
+		case w.position >= log.through:
+			w.state = stateLive
+		case !w.canSend():
 			w.awaitTurn()
-			break
-		}
-		log := &t.log
-		if w.position < log.after {
-			if w.waitForPace() {
-				break
-			}
-			log = w.findHistory()
-			if log == nil {
-				break
-			}
-		}
-		w.sendEvents(log, log.findIndexAfter(w.position))
-		if w.state == stateEnded {
-			return
+		case w.pace.needsCheck() && w.waitForPace():
+		case w.position < log.after:
+			w.moveTo(h.openTopic(w.Span, w.position))
+		default:
+			w.sendEvents(log.findIndexAfter(w.position))
 		}
 	}
-	if w.position >= t.log.through {
-		w.state, w.replay, w.hasTurn = stateLive, replay{}, false
+	if w.state == stateEnded {
+		return
+	}
+	if w.topic.isBehind() {
+		h.markChanged(w.topic)
+	} else if w.state == stateLive && w.topic.isCurrent() {
+		w.hasTurn, w.pace.listRate = false, 0
 	}
 	w.checkProgress()
 }
 
-// sendEvents sends at most one response, with the events of log from index start, and advances
+// sendEvents sends at most one response, with the events of the log from index start, and advances
 // position. canSend must hold.
-func (w *watcher) sendEvents(log *eventLog, start int) {
+func (w *watcher) sendEvents(start int) {
+	log := &w.topic.log
 	if start == len(log.events) {
 		w.position = log.through
 		return
@@ -143,9 +160,7 @@ func (w *watcher) sendEvents(log *eventLog, start int) {
 		w.position = log.getRevision(end - 1)
 	}
 	size := log.getOffset(end) - startOffset
-	if log != &w.topic.log {
-		w.pace.bucket.Take(float64(size))
-	}
+	w.pace.uncheckedBytes += size
 	events := w.filterEvents(log.events[start:end:end])
 	if len(events) == 0 {
 		return
@@ -173,6 +188,15 @@ func (w *watcher) filterEvents(events []*etcdwire.Event) []*etcdwire.Event {
 		}
 	}
 	return remaining
+}
+
+// handleCompaction reacts to a source of the topic that cannot read the history above after.
+func (w *watcher) handleCompaction(after, compactRevision domain.Revision) {
+	if position := w.getPosition(); position <= after {
+		w.expire(max(compactRevision, position+2))
+	} else {
+		w.moveTo(w.topic.hub.openTopic(w.Span, position))
+	}
 }
 
 // checkHistoryFloor expires a watch that started before a restore, an import or a recovery. Its position is
@@ -209,13 +233,12 @@ func (w *watcher) end() {
 	w.pace.timer.Stop()
 	w.progressTimer.Stop()
 	w.leaveProgressRound()
-	t, s := w.topic, w.stream
-	t.watchers[len(t.watchers)-1].topicIndex = w.topicIndex
-	t.watchers = removeUnordered(t.watchers, w.topicIndex)
+	w.leaveTopic()
+	s := w.stream
 	s.watchers[len(s.watchers)-1].streamIndex = w.streamIndex
 	s.watchers = removeUnordered(s.watchers, w.streamIndex)
 	delete(s.watchersByID, w.ID)
-	t.hub.statistics.Watches--
+	s.hub.statistics.Watches--
 	s.window.blocked.Remove(w.blockedItem)
 	w.memory.Release(w.getCost())
 }

@@ -72,10 +72,10 @@ func (w *watcher) awaitTurn() {
 	switch {
 	case w.hasTurn:
 		cost = 1
-	case w.position < log.after:
+	case w.position < log.after || w.topic.isBehind():
 		cost *= historyCostFactor
 	default:
-		cost = min(cost, 1+log.endOffset-log.getOffset(log.findIndexAfter(w.position)))
+		cost = min(cost, 1+log.getSizeAfter(w.position))
 	}
 	w.state, w.blockedItem = stateBlocked, w.stream.window.blocked.Push(w, cost, w)
 }
@@ -87,7 +87,7 @@ func (s *Stream) grantTurns() {
 		w := window.blocked.Pop()
 		w.hasTurn = true
 		w.resume()
-		if w.state == stateBehind {
+		if w.state == stateLive && w.hasTurn {
 			awaitedBytes += s.hub.loop.Tuning.Watches.TurnBytes
 		}
 	}

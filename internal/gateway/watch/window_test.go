@@ -53,7 +53,7 @@ func TestAllWatchesOfAnOverloadedStreamTakeTurns(t *testing.T) {
 	require.Equal(t, 4, quiet.eventCount)
 }
 
-func TestReplayAfterAFeedGapKeepsTheRateOfTheMissedChanges(t *testing.T) {
+func TestReplayAfterAFeedGapDoublesTheRateOfTheMissedChanges(t *testing.T) {
 	const gap = 6 * time.Second
 	m := newModel(t, 1, slowPace)
 	m.value = make([]byte, busyValueSize)
@@ -66,9 +66,9 @@ func TestReplayAfterAFeedGapKeepsTheRateOfTheMissedChanges(t *testing.T) {
 	}
 	m.putEachMillisecond(3, 1, gap)
 	require.True(t, m.RunUntil(time.Minute, func() bool { return w.eventCount > 0 }))
-	m.RunFor(gap / 2)
+	m.RunFor(gap / 4)
 	require.InDelta(t, len(m.events)/2, w.eventCount, eventsInOneSecond/2)
-	m.RunFor(gap/2 + settleTime)
+	m.RunFor(gap/4 + 3*settleTime)
 	c.requireComplete()
 }
 

@@ -24,6 +24,11 @@ type writeMeter struct {
 
 func (m *writeMeter) getCount(now time.Duration) writeCount { return writeCount{now, m.byteCount} }
 
+// extrapolate assumes that writes have continued at the last rate.
+func (m *writeMeter) extrapolate(now time.Duration) {
+	m.byteCount = max(m.byteCount, m.intervalStart.byteCount+int64(m.rate*(now-m.intervalStart.time).Seconds()))
+}
+
 func (m *writeMeter) finishInterval(now time.Duration) {
 	end := m.getCount(now)
 	m.rate, m.intervalStart = end.getRateSince(m.intervalStart), end

@@ -24,8 +24,8 @@ const (
 	// fillRatioGain with each reply and is at least minFillRatio.
 	fillRatioGain = 1.0 / 8
 	minFillRatio  = 1.0 / 16
-	// maxUrgentBytes is the charge of the urgent calls that may be open whatever the limit is.
-	maxUrgentBytes = 2 * wire.MaxPageBytes
+	// minUrgentBytes is the lowest limit for urgent calls, which also wait for no other call.
+	minUrgentBytes = 2 * wire.MaxPageBytes
 )
 
 // The latency signals of the window.
@@ -41,9 +41,9 @@ type bulkWindow struct {
 	limit *flowcontrol.AdaptiveLimit
 	// usedBytes is the charge of the open calls, and urgentBytes that of the urgent ones among them.
 	usedBytes, urgentBytes int64
-	// While waiting is not empty, timer is pending.
-	waiting flowcontrol.FairQueue[bulkFlow, *bulkCall]
-	timer   *eventloop.Timer
+	// While a queue is not empty, timer is pending.
+	waiting, urgent flowcontrol.FairQueue[bulkFlow, *bulkCall]
+	timer           *eventloop.Timer
 	// The replies of scans and of history reads each have a fill ratio.
 	scanFillRatio, changesFillRatio float64
 }
@@ -98,12 +98,15 @@ func (c *bulkCall) start(send func()) {
 		return
 	}
 	c.send = send
-	if c.isUrgent && c.window.urgentBytes+c.estimateReplyBytes() <= maxUrgentBytes {
-		c.open()
-		return
-	}
-	c.item = c.window.waiting.Push(c.flow, c.estimateReplyBytes(), c)
+	c.item = c.getQueue().Push(c.flow, c.estimateReplyBytes(), c)
 	c.window.admitCalls()
+}
+
+func (c *bulkCall) getQueue() *flowcontrol.FairQueue[bulkFlow, *bulkCall] {
+	if c.isUrgent {
+		return &c.window.urgent
+	}
+	return &c.window.waiting
 }
 
 func (c *bulkCall) open() {
@@ -120,7 +123,7 @@ func (c *bulkCall) addCharge(byteCount int64) {
 }
 
 // leaveQueue withdraws a call that has not been sent.
-func (c *bulkCall) leaveQueue() { c.window.waiting.Remove(c.item) }
+func (c *bulkCall) leaveQueue() { c.getQueue().Remove(c.item) }
 
 func (c *bulkCall) estimateReplyBytes() int64 {
 	return 1 + int64(float64(c.maxBytes)*max(*c.fillRatio, minFillRatio))
@@ -155,14 +158,17 @@ func getReplyBytes(reply wire.ShardReply) (byteCount int) {
 
 func (w *bulkWindow) admitCalls() {
 	limit := int64(w.limit.GetLimit(w.loop.GetTime()))
+	for w.urgent.GetLength() > 0 && w.urgentBytes+w.urgent.Peek().Value.estimateReplyBytes() <= max(limit, minUrgentBytes) {
+		w.urgent.Pop().open()
+	}
 	for w.waiting.GetLength() > 0 {
 		charge := w.waiting.Peek().Value.estimateReplyBytes()
-		if w.usedBytes > 0 && w.usedBytes+charge > limit {
+		if w.usedBytes > w.urgentBytes && w.usedBytes+charge > limit {
 			break
 		}
 		w.waiting.Pop().open()
 	}
-	isFull := w.waiting.GetLength() > 0
+	isFull := w.waiting.GetLength()+w.urgent.GetLength() > 0
 	w.limit.RecordUsage(float64(w.usedBytes), isFull)
 	if isFull && !w.timer.IsPending() {
 		w.timer = w.loop.RunAfter(flowcontrol.AdjustmentInterval/2, w.admitCalls)

@@ -1,0 +1,109 @@
+package watch
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+)
+
+// maxSearchedTopics bounds the topics of a span that a watcher considers. Sharing one only saves work.
+const maxSearchedTopics = 64
+
+// canServe reports whether a watcher at position would neither miss events nor wait for the replay of older ones.
+func (t *topic) canServe(position domain.Revision) bool {
+	return t.log.after <= position && (position <= t.log.through || t.isCurrent())
+}
+
+// openTopic returns the most advanced topic of span that can serve position, or a new one that starts there.
+func (h *Hub) openTopic(span keyspace.Span, position domain.Revision) (selected *topic) {
+	siblings := h.topicsBySpan[span]
+	writes := writeMeter{intervalStart: writeCount{time: h.loop.GetTime()}}
+	for _, t := range siblings[max(len(siblings)-maxSearchedTopics, 0):] {
+		if t.canServe(position) && (selected == nil || t.log.through > selected.log.through) {
+			selected = t
+		}
+		writes.rate = max(writes.rate, t.writes.rate)
+	}
+	if selected == nil {
+		selected = &topic{hub: h, span: span, log: eventLog{after: position, through: position}, writes: writes}
+		h.topics, h.topicsBySpan[span] = append(h.topics, selected), append(siblings, selected)
+		selected.attach()
+	}
+	return selected
+}
+
+// uniteTopics moves watchers between topics of one span, so that those whose logs have met become one.
+func uniteTopics(siblings []*topic) {
+	for _, t := range siblings {
+		t.merge()
+	}
+	slices.SortStableFunc(siblings, func(a, b *topic) int { return cmp.Compare(a.log.through, b.log.through) })
+	previous := siblings[0]
+	for _, next := range siblings[1:] {
+		from, to := previous, next
+		if previous.isCurrent() {
+			from, to = next, previous
+		}
+		from.visitWatchers(func(w *watcher) {
+			if position := w.getPosition(); to.canServe(position) && to.isLikelyToRetain(position) {
+				w.moveTo(to)
+			}
+		})
+		previous = to
+	}
+}
+
+// closeUnusedTopics unites the topics of each span, and closes those without watchers.
+func (h *Hub) closeUnusedTopics() {
+	// The first topic of each span stands for it. Uniting reorders them, and may open others.
+	var spans []keyspace.Span
+	for _, t := range h.topics {
+		if siblings := h.topicsBySpan[t.span]; siblings[0] == t && (len(siblings) > 1 || len(t.watchers) == 0) {
+			spans = append(spans, t.span)
+		}
+	}
+	isUnused := func(t *topic) bool { return len(t.watchers) == 0 }
+	for _, span := range spans {
+		uniteTopics(h.topicsBySpan[span])
+		if h.topicsBySpan[span] = slices.DeleteFunc(h.topicsBySpan[span], isUnused); len(h.topicsBySpan[span]) == 0 {
+			delete(h.topicsBySpan, span)
+		}
+	}
+	for _, t := range h.topics {
+		if isUnused(t) {
+			t.close()
+		}
+	}
+	h.topics = slices.DeleteFunc(h.topics, isUnused)
+}
+
+// sortByStart puts a prefix before the prefixes and keys inside it, which can then share its feeds.
+func sortByStart(topics []*topic) []*topic {
+	slices.SortStableFunc(topics, func(a, b *topic) int { return cmp.Compare(a.span.Start, b.span.Start) })
+	return topics
+}
+
+// replaceTopics moves all watchers to new topics.
+func (h *Hub) replaceTopics() {
+	replaced := sortByStart(h.topics)
+	h.topics, h.topicsBySpan = nil, map[keyspace.Span][]*topic{}
+	for _, t := range replaced {
+		t.visitWatchers(func(w *watcher) { w.moveTo(h.openTopic(w.Span, w.getPosition())) })
+		t.close()
+	}
+}
+
+// reattachTopics finds new sources for the topics that have lost a feed or have none.
+func (h *Hub) reattachTopics() {
+	var detached []*topic
+	for _, t := range h.topics {
+		if len(t.sources) == 0 || t.isSuspended || slices.ContainsFunc(t.sources, func(s *source) bool { return s.feed.isClosed }) {
+			detached = append(detached, t)
+		}
+	}
+	for _, t := range sortByStart(detached) {
+		t.attach()
+	}
+}
