@@ -72,7 +72,7 @@ func TestReplayDoublesTheRateOfChangesDuringTheWatch(t *testing.T) {
 	c.putEachMillisecond(3, 1, 10*time.Second)
 	c.RunFor(time.Minute)
 	c.setPaused(false)
-	c.RunFor(2500 * time.Millisecond)
+	c.RunFor(1500 * time.Millisecond)
 	startCount := w.eventCount
 	c.RunFor(2500 * time.Millisecond)
 	require.InDelta(t, 5*eventsInOneSecond, w.eventCount-startCount, eventsInOneSecond/2)

@@ -48,7 +48,7 @@ func (t *topic) newPace(start domain.Revision) pace {
 	return pace{
 		bucket:   flowcontrol.TokenBucket{Capacity: float64(t.hub.options.CatchUpBurstBytes)},
 		listRate: t.hub.options.GetListRate(t.span, start-1),
-		creation: t.writes.getCount(t.hub.loop.GetTime()),
+		creation: t.countWrites(t.hub.loop.GetTime()),
 	}
 }
 
@@ -100,7 +100,7 @@ func (w *watcher) isNearlyLive() bool {
 // waitForPace starts the pace timer and returns true if the watcher is catching up too fast.
 func (w *watcher) waitForPace() bool {
 	loop, p := w.topic.hub.loop, &w.pace
-	now := w.topic.writes.getCount(loop.GetTime())
+	now := w.topic.countWrites(loop.GetTime())
 	if events := w.topic.log.events; len(events) > 0 && p.isOverdrawn {
 		p.isProtobuf = hasProtobufValue(events[len(events)-1])
 	}

@@ -101,13 +101,10 @@ func (h *Hub) evictLargestTopics() {
 
 // trimBuffers updates the write rate, and drops the sent events that have been buffered for logRetention.
 func (t *topic) trimBuffers(now time.Duration) {
-	if t.isSuspended {
-		t.writes.extrapolate(now)
-	}
 	if now-t.writes.intervalStart.time < logRetention {
 		return
 	}
-	t.writes.finishInterval(now)
+	t.writes.finishInterval(t.countWrites(now))
 	lowest, _, _ := t.findWatcherOffsets()
 	t.trimLog(min(t.trimOffset, lowest))
 	t.trimOffset = t.log.endOffset

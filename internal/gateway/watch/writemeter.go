@@ -22,14 +22,15 @@ type writeMeter struct {
 	rate float64
 }
 
-func (m *writeMeter) getCount(now time.Duration) writeCount { return writeCount{now, m.byteCount} }
-
-// extrapolate assumes that writes have continued at the last rate.
-func (m *writeMeter) extrapolate(now time.Duration) {
-	m.byteCount = max(m.byteCount, m.intervalStart.byteCount+int64(m.rate*(now-m.intervalStart.time).Seconds()))
+// countWrites assumes that the writes of a suspended topic continue at their last rate.
+func (t *topic) countWrites(now time.Duration) writeCount {
+	m := &t.writes
+	if t.isSuspended {
+		m.byteCount = max(m.byteCount, m.intervalStart.byteCount+int64(m.rate*(now-m.intervalStart.time).Seconds()))
+	}
+	return writeCount{now, m.byteCount}
 }
 
-func (m *writeMeter) finishInterval(now time.Duration) {
-	end := m.getCount(now)
+func (m *writeMeter) finishInterval(end writeCount) {
 	m.rate, m.intervalStart = end.getRateSince(m.intervalStart), end
 }
