@@ -33,6 +33,8 @@ type copyDetector struct {
 	getFileIdentity func(path, anchorPath string) (string, error)
 	// markerName and identity are empty unless the log has the identity of that marker.
 	markerName, identity string
+	// markerPrefix caches the path of the marker without its name.
+	markerPrefix string
 }
 
 func (d *copyDetector) getMarkerPath(name string) string {
@@ -141,7 +143,10 @@ func (d *copyDetector) prepareRename(sequence uint64) func() error {
 	if d.markerName == "" || d.markerName == name {
 		return func() error { return nil }
 	}
-	fs, oldPath, newPath := d.fs, d.getMarkerPath(d.markerName), d.getMarkerPath(name)
+	if d.markerPrefix == "" {
+		d.markerPrefix = strings.TrimSuffix(d.getMarkerPath(name), name)
+	}
+	fs, oldPath, newPath := d.fs, d.markerPrefix+d.markerName, d.markerPrefix+name
 	d.markerName = name
 	return func() error { return fs.Rename(oldPath, newPath) }
 }

@@ -201,7 +201,7 @@ func (g *Group) GetVoterCount() int { return len(g.applied.Voters) }
 // those that the machine does not see. It lasts as long as the current machine.
 func (g *Group) SetProgressListener(listener func()) { g.onProgress = listener }
 
-// Propose appends data, which must not be empty, to the leader's log. It fails if the replica does
+// Propose appends a copy of data, which must not be empty, to the leader's log. It fails if the replica does
 // not lead or is handing leadership over, and data is then in no log.
 func (g *Group) Propose(data []byte) (index uint64, ok bool) {
 	if err := g.host.loop.CheckFormat(data); err != nil {

@@ -131,3 +131,15 @@ func TestStoppedReplicaAnswersItsLeaderRequests(t *testing.T) {
 	c.RunFor(tickInterval)
 	require.True(t, isAnswered)
 }
+
+func TestProposeDoesNotRetainData(t *testing.T) {
+	c := startCluster(t, 3, Options{})
+	leader, _ := c.waitForLeader(c.nodes)
+	data := []byte("saved")
+	index := c.proposeEntry(leader, data)
+	clear(data)
+	c.waitUntilApplied(leader, index)
+	entries, err := leader.host.log.GetEntries(leader.getGroup().ID, index, index+1, 1<<10)
+	require.NoError(t, err)
+	require.Equal(t, "saved", string(entries[0].Data))
+}

@@ -27,6 +27,8 @@ type applier struct {
 	state       state
 	largeValues tuning.LargeValues
 	verifier    valueVerifier
+	// writes is the decoding buffer of all entries with writes.
+	writes writesCommand
 	// hasFeeds makes the applier collect events, which costs a read of each previous value.
 	hasFeeds atomic.Bool
 	// releaseCount is state.ReleaseCount, published before the deletion is committed. A background
@@ -82,7 +84,7 @@ func (a *applier) loadState(db *engine.DB, seed []byte) error {
 }
 
 func (a *applier) applyEntry(batch *engine.Batch, data []byte) (*applyResult, error) {
-	var entry logEntry
+	entry := logEntry{command: &a.writes}
 	if err := codec.Decode(data, &entry); err != nil {
 		return nil, err
 	}
@@ -134,6 +136,7 @@ func (m *writesCommand) apply(a *applier, writer *mvcc.Writer, result *applyResu
 		if err := a.verifier.verifyAppliedWrite(writer, &write.Write, reply, result); err != nil {
 			return err
 		}
+		write.Key, write.Value = "", nil // The buffer must not retain the entry.
 	}
 	if !verifyAll(result.events, func(event *domain.Event) bool { return a.verifier.verifyVersion(&event.Previous) }) {
 		result.hasEvents, result.events = false, nil

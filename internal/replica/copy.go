@@ -2,6 +2,8 @@ package replica
 
 import (
 	"cmp"
+	"slices"
+	"strings"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
@@ -18,12 +20,18 @@ type copyResponder struct {
 	triggerReply func()
 	// missCount is the number of keys that are being read from the database. They share one reply.
 	missCount int
+	// hasCallbacks is false while every key has been answered at once. The responder is then reused.
+	hasCallbacks bool
 }
 
 func (s *Service) handleCopyRequest(caller eventloop.Caller, request *wire.CopyRequest) {
-	c := &copyResponder{loop: s.loop, node: caller.Node}
-	c.reply = wire.CopyReply{CopyHeader: request.CopyHeader, IsCold: !s.IsWarm(), Copies: make([]wire.Copy, 0, min(len(request.Keys), maxCopiesPerReply))}
-	c.triggerReply = s.loop.NewTrigger(c.sendReply)
+	c := s.idleResponder
+	if c == nil {
+		c = &copyResponder{loop: s.loop}
+		c.triggerReply = s.loop.NewTrigger(c.sendReply)
+	}
+	c.node, c.reply.CopyHeader, c.reply.IsCold = caller.Node, request.CopyHeader, !s.IsWarm()
+	c.reply.Copies = slices.Grow(c.reply.Copies, min(len(request.Keys), maxCopiesPerReply))
 	for index := range request.Keys {
 		key := &request.Keys[index]
 		if r := s.findReplica(key.Shard); r == nil {
@@ -34,7 +42,10 @@ func (s *Service) handleCopyRequest(caller eventloop.Caller, request *wire.CopyR
 		}
 	}
 	if len(c.reply.Copies) > 0 || len(request.Keys) == 0 {
-		c.triggerReply()
+		c.sendReply()
+	}
+	if s.idleResponder = c; c.hasCallbacks {
+		s.idleResponder = nil
 	}
 }
 
@@ -46,9 +57,11 @@ func (c *copyResponder) awaitKey(r *replica, key *wire.CopyKey) {
 		c.readKey(r, key)
 		return
 	}
+	c.hasCallbacks = true
 	r.waitUntilClosed(minClosed, func(isClosed bool) {
 		if isClosed {
 			c.readKey(r, key)
+			c.scheduleReply()
 		}
 	})
 }
@@ -60,19 +73,27 @@ func (c *copyResponder) readKey(r *replica, key *wire.CopyKey) {
 		c.addRefusal(key)
 		return
 	}
-	c.missCount++
-	r.keys.readKey(key.Key, revision, func(version domain.KeyValue, isValid bool) {
-		c.missCount--
-		switch {
-		case !isValid:
+	if version, isCached := r.keys.readCachedKey(key.Key, revision); isCached {
+		c.addVersion(key, closed, version)
+		return
+	}
+	c.missCount, c.hasCallbacks = c.missCount+1, true
+	r.keys.readStoredKey(strings.Clone(key.Key), revision, func(version domain.KeyValue, isValid bool) {
+		if c.missCount--; isValid {
+			c.addVersion(key, closed, version)
+		} else {
 			c.addRefusal(key)
-		case len(version.Value) > c.loop.Tuning.PointReads.MaxValueBytes:
-			c.addCopy(wire.Copy{Index: key.Index, Outcome: wire.CopyTooLarge})
-		default:
-			version.Key = ""
-			c.addCopy(wire.Copy{Index: key.Index, Closed: closed, KeyValue: version})
 		}
+		c.scheduleReply()
 	})
+}
+
+func (c *copyResponder) addVersion(key *wire.CopyKey, closed domain.Revision, version domain.KeyValue) {
+	if version.Key = ""; len(version.Value) > c.loop.Tuning.PointReads.MaxValueBytes {
+		c.addCopy(wire.Copy{Index: key.Index, Outcome: wire.CopyTooLarge})
+	} else {
+		c.addCopy(wire.Copy{Index: key.Index, Closed: closed, KeyValue: version})
+	}
 }
 
 func (c *copyResponder) addRefusal(key *wire.CopyKey) {
@@ -87,6 +108,9 @@ func (c *copyResponder) addCopy(answer wire.Copy) {
 		c.sendReply()
 	}
 	c.reply.Copies = append(c.reply.Copies, answer)
+}
+
+func (c *copyResponder) scheduleReply() {
 	if c.missCount == 0 {
 		c.triggerReply()
 	}

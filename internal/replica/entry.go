@@ -22,6 +22,7 @@ type command interface {
 // logEntry is the encoding of every entry of a shard's log.
 type logEntry struct {
 	elapsed time.Duration
+	// command is reused by a decoding of the same kind.
 	command command
 	// countsRecreations is the field of mvcc.Writer.
 	countsRecreations bool
@@ -37,7 +38,10 @@ func (e *logEntry) Code(c *codec.Codec) {
 	codec.CodeInt(c, &kind)
 	codec.CodeInt(c, &e.elapsed)
 	if c.IsDecoding() {
-		if e.command = newCommand(kind); e.command == nil || format != formatVersion {
+		if e.command == nil || e.command.getKind() != kind {
+			e.command = newCommand(kind)
+		}
+		if e.command == nil || format != formatVersion {
 			c.SetError(fmt.Errorf("%w: log entry of format %d and kind %d", raftgroup.ErrUnsupportedData, format, kind))
 			return
 		}
@@ -93,7 +97,7 @@ type writesCommand struct {
 
 // Code implements codec.Coder.
 func (m *writesCommand) Code(c *codec.Codec) {
-	codec.CodeList(c, &m.Writes, (*orderedWrite).Code)
+	codec.CodeListInPlace(c, &m.Writes, (*orderedWrite).Code)
 }
 
 func (*writesCommand) getKind() uint8 { return kindWrites }

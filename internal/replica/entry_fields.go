@@ -15,7 +15,7 @@ type (
 
 func (m *loggedWrite) code(c *codec.Codec) {
 	c.CodeString(&m.Key)
-	codec.CodeList(c, &m.Compares, func(compare *wire.Compare, c *codec.Codec) { (*loggedCompare)(compare).code(c) })
+	codec.CodeListInPlace(c, &m.Compares, func(compare *wire.Compare, c *codec.Codec) { (*loggedCompare)(compare).code(c) })
 	codec.CodeInt(c, &m.Mutation)
 	c.CodeBytes(&m.Value)
 	codec.CodeInt(c, &m.Lease)

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"strings"
+
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
@@ -42,7 +44,7 @@ func (r *replica) countRead(key string, isRepeated bool) {
 	default:
 		r.unreportedReads.Count++
 		if len(r.unreportedReads.Keys) < maxReportedKeyCount {
-			r.unreportedReads.Keys = append(r.unreportedReads.Keys, key)
+			r.unreportedReads.Keys = append(r.unreportedReads.Keys, strings.Clone(key))
 		}
 	}
 }

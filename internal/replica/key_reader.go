@@ -43,11 +43,21 @@ func newKeyReader(r *replica) *keyReader {
 // readKey passes the key at revision to done: at once if it is cached, and otherwise after a background job
 // that it shares with other keys.
 func (k *keyReader) readKey(key string, revision domain.Revision, done func(version domain.KeyValue, isValid bool)) {
-	r := k.replica
-	if version, isCached := r.store.GetCached(key, revision); isCached && r.applier.releaseCount.Load() == r.state.ReleaseCount && r.applier.verifier.verifyVersion(&version) {
+	if version, isCached := k.readCachedKey(key, revision); isCached {
 		done(version, true)
-		return
+	} else {
+		k.readStoredKey(key, revision, done)
 	}
+}
+
+func (k *keyReader) readCachedKey(key string, revision domain.Revision) (version domain.KeyValue, isCached bool) {
+	r := k.replica
+	version, isCached = r.store.GetCached(key, revision)
+	return version, isCached && r.applier.releaseCount.Load() == r.state.ReleaseCount && r.applier.verifier.verifyVersion(&version)
+}
+
+func (k *keyReader) readStoredKey(key string, revision domain.Revision, done func(version domain.KeyValue, isValid bool)) {
+	r := k.replica
 	k.misses = append(k.misses, cacheMiss{key: key, revision: revision, releaseCount: r.state.ReleaseCount, done: done})
 	if len(k.misses) == missBatchSize {
 		k.readMisses()
@@ -58,7 +68,9 @@ func (k *keyReader) readKey(key string, revision domain.Revision, done func(vers
 
 // prefetchKey loads the latest version of key into the cache. It changes no result.
 func (k *keyReader) prefetchKey(key string) {
-	k.readKey(key, cluster.MaxRevision, func(domain.KeyValue, bool) {})
+	if _, isCached := k.replica.store.GetCached(key, cluster.MaxRevision); !isCached {
+		k.readStoredKey(key, cluster.MaxRevision, func(domain.KeyValue, bool) {})
+	}
 }
 
 func (k *keyReader) readMisses() {

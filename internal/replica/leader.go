@@ -20,7 +20,6 @@ type leader struct {
 	// proposals are the unapplied entries of this term, in log order.
 	proposals      []proposal
 	unappliedBytes int
-	entryBuffer    []byte
 
 	sessions        map[uint64]*session
 	largeWrites     largeWriteQueue
@@ -87,17 +86,17 @@ func (l *leader) propose(body command, done func(*applyResult)) bool {
 		return false
 	}
 	entry := &logEntry{elapsed: l.getElapsed(), command: body, countsRecreations: true}
-	var err error
 	// codec.Append would encode the entry twice to find its version.
-	l.entryBuffer, err = codec.AppendInVersion(l.entryBuffer[:0], l.loop.GetActiveVersion(), entry)
+	data, err := codec.AppendInVersion(l.service.entryBuffer[:0], l.loop.GetActiveVersion(), entry)
 	if err != nil {
 		l.loop.Halt(err)
 		return false
 	}
-	index, ok := l.group.Propose(append([]byte(nil), l.entryBuffer...))
+	l.service.entryBuffer = data
+	index, ok := l.group.Propose(data)
 	if ok {
-		l.proposals = append(l.proposals, proposal{index: index, byteCount: len(l.entryBuffer), done: done})
-		l.unappliedBytes, l.proposalTime = l.unappliedBytes+len(l.entryBuffer), l.loop.GetTime()
+		l.proposals = append(l.proposals, proposal{index: index, byteCount: len(data), done: done})
+		l.unappliedBytes, l.proposalTime = l.unappliedBytes+len(data), l.loop.GetTime()
 	}
 	return ok
 }

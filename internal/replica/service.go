@@ -58,6 +58,10 @@ type Service struct {
 	loader     cacheLoader
 	reserve    reserveBudget
 	roundTimes RoundTimes
+	// entryBuffer is the encoding buffer of all leaders.
+	entryBuffer []byte
+	// idleResponder, if not nil, serves the next request.
+	idleResponder *copyResponder
 	// missBytes is what maxMissBytes bounds.
 	missBytes atomic.Int64
 }

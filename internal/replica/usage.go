@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"strings"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
@@ -51,7 +52,7 @@ func (l *leader) sampleUsage(key string, write *wire.Write) {
 	} else if index = int(l.loop.Random.Int64N(window.ReadCount + window.WriteCount)); index >= sampleCount {
 		return
 	}
-	sample := wire.RequestSample{Key: key, IsWrite: write != nil}
+	sample := wire.RequestSample{Key: strings.Clone(key), IsWrite: write != nil}
 	if write != nil {
 		// An event holds two values.
 		l.visitFeeds(key, func(f *feed) { sample.FeedBytes += int64(2 * len(write.Value) * l.getFeedWeight(f)) })

@@ -13,7 +13,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
+	"unsafe"
 
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 )
@@ -165,6 +167,14 @@ func (c *Codec) CodeString(value *string) {
 	}
 }
 
+// CodeAliasedString is CodeString, but a decoded string aliases the input, which must never change.
+func (c *Codec) CodeAliasedString(value *string) {
+	data := unsafe.Slice(unsafe.StringData(*value), len(*value))
+	if c.CodeBytes(&data); c.isDecoding {
+		*value = unsafe.String(unsafe.SliceData(data), len(data))
+	}
+}
+
 // CodeSpan codes a key span.
 func (c *Codec) CodeSpan(span *keyspace.Span) {
 	c.CodeString(&span.Start)
@@ -211,6 +221,20 @@ func CodeList[T any](c *Codec, list *[]T, codeElement func(*T, *Codec)) {
 	}
 	for index := 0; index < length && c.err == nil; index++ {
 		*list = append(*list, *new(T))
+		codeElement(&(*list)[index], c)
+	}
+}
+
+// CodeListInPlace is CodeList, but decodes into the existing array of list. codeElement must set every field,
+// because an element may hold those of an earlier value.
+func CodeListInPlace[T any](c *Codec, list *[]T, codeElement func(*T, *Codec)) {
+	if !c.isDecoding {
+		CodeList(c, list, codeElement)
+		return
+	}
+	*list = (*list)[:0]
+	for index, length := 0, c.codeLength(0); index < length && c.err == nil; index++ {
+		*list = slices.Grow(*list, 1)[:index+1]
 		codeElement(&(*list)[index], c)
 	}
 }

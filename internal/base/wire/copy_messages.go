@@ -29,7 +29,8 @@ type CopyKey struct {
 	// Index is the key's position in the batch.
 	Index int
 	Shard domain.ShardID
-	Key   string
+	// Key aliases the received frames, so whoever keeps it must clone it.
+	Key string
 	// MinClosed is the revision that the replica closes first. The sequencer must have reached it.
 	MinClosed domain.Revision
 }
@@ -38,7 +39,7 @@ type CopyKey struct {
 func (m *CopyKey) Code(c *codec.Codec) {
 	codec.CodeInt(c, &m.Index)
 	codec.CodeInt(c, &m.Shard)
-	c.CodeString(&m.Key)
+	c.CodeAliasedString(&m.Key)
 	codec.CodeInt(c, &m.MinClosed)
 }
 

@@ -186,7 +186,7 @@ func (p *process) createNodeOptions(view *cluster.View, budget memoryBudget) nod
 	file, fileCache := p.options.File, pebble.NewFileCache(min(runtime.GOMAXPROCS(0), 8), p.descriptors.tableFiles)
 	options := node.Options{
 		KeyPrefix: file.Settings.KeyPrefix, Settings: file.GetInitialSettings(), View: view, MaxVersion: p.options.MaxFormatVersion,
-		FS: vfs.Default, Directory: p.options.Directory, ProcessID: os.Getpid(), Command: p.options.Command,
+		FS: directRenameFS{vfs.Default}, Directory: p.options.Directory, ProcessID: os.Getpid(), Command: p.options.Command,
 		BlockCacheBytes: max(budget.blockCache, budget.offHeap), ValueCacheBytes: budget.valueCache, CacheSeed: rand.Uint64(),
 		AdjustPebbleOptions: func(options *pebble.Options) {
 			options.FS, options.FileCache = newPacedFS(NewFailStopFS(options.FS, p.logger, p.options.LogOutput.Flush)), fileCache

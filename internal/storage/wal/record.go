@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -144,6 +145,7 @@ func appendRecord(buffer []byte, sequence uint32, offset int64, metadata *record
 	start := len(buffer)
 	buffer = codec.Append(append(buffer, make([]byte, recordHeaderSize)...), metadata)
 	dataOffset = len(buffer)
+	buffer = slices.Grow(buffer, int(metadata.getDataLength())+recordAlignment)
 	for _, update := range updates {
 		for _, entry := range update.Entries {
 			buffer = append(buffer, entry.Data...)
