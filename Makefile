@@ -83,7 +83,7 @@ bin/compare.test:
 # Takes the measures beyond the reference mix once, in about 10 minutes. Each part is a target too,
 # such as compare-tails. To enforce the limit of compare-memory, add to COMPARE_FLAGS:
 # -storage-memory-limit 4G -control-group DIRECTORY
-WIDE_PARTS := scenarios tails kubernetes kubernetes-tls tls small large memory
+WIDE_PARTS := scenarios tails kubernetes kubernetes-tls tls small large large-value memory
 WIDE_FLAGS_scenarios := -objects 100000 -measures hot-key,churn,expiry,restart,commands
 WIDE_FLAGS_tails := -objects 200000 -measures compaction,leader-kill,snapshot -duration 8s -sustained-seconds 32
 WIDE_FLAGS_kubernetes := -objects 0 -measures kubernetes
@@ -91,6 +91,7 @@ WIDE_FLAGS_kubernetes-tls := $(WIDE_FLAGS_kubernetes) -tls
 WIDE_FLAGS_tls := -objects 50000 -measures latency,reads,writes -tls
 WIDE_FLAGS_small := -objects 50000 -value-size 100 -measures reads,writes
 WIDE_FLAGS_large := -objects 200 -value-size 1048576 -concurrency 8 -measures reads,writes
+WIDE_FLAGS_large-value := -objects 0 -measures large-value -etcd-leader-only
 WIDE_FLAGS_memory := -systems kshard -objects 1500000 -measures memory -kshard-flags "--shards 1 --memory-limit 3GiB" \
 	-storage-cpus "0 1 2" -server-cpus 3-7
 compare-wide: $(addprefix compare-,$(WIDE_PARTS))

@@ -19,6 +19,7 @@ var sloOperations = []string{workload.Read, workload.Write, workload.WriteToWatc
 
 var measures = map[string]func(*system, *testing.B) figures{
 	"hot-key":     (*system).measureHotKey,
+	"large-value": (*system).measureLargeValueReaders,
 	"churn":       (*system).measureChurn,
 	"expiry":      (*system).measureExpiry,
 	"restart":     (*system).measureRestart,

@@ -105,6 +105,7 @@ type Frontend struct {
 	leaseSerial  uint32
 	databaseSize databaseSize
 	diagnostics  diagnostics
+	largeValues  recentVersions
 }
 
 // Start serves listener until Shutdown or Close. It must be called on the loop, or before the loop

@@ -137,6 +137,11 @@ func (c *readCall) handleReply(reply *wire.ReadReply, err error) {
 	}
 	c.response = c.shape.newResponse(c.frontend.newHeader(reply.Revision), &reply.KeyValue)
 	c.response.KeyValue.Key = c.origin.key
-	c.trace.counts.Bytes += float64(getObjectBytes(&c.response.KeyValue))
-	c.finish(&c.response, nil)
+	objectBytes := getObjectBytes(&c.response.KeyValue)
+	c.trace.counts.Bytes += float64(objectBytes)
+	if objectBytes-len(c.origin.key) > grpcserver.MaxSmallMessageSize {
+		c.finish(c.frontend.largeValues.shareResponse(&c.response), nil)
+	} else {
+		c.finish(&c.response, nil)
+	}
 }

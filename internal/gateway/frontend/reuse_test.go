@@ -84,3 +84,26 @@ func TestReusedCallsKeepClientsApart(t *testing.T) {
 	}
 	group.Wait()
 }
+
+func TestLargeResponseIsSharedOnlyByEqualReads(t *testing.T) {
+	const callCount = 4
+	f := startFixture(t, Options{})
+	clients := []*clientv3.Client{f.client, f.newClient(t, nil)}
+	var replies []*wire.ReadReply
+	var group sync.WaitGroup
+	for index, name := range []string{"a", "b", "b"} {
+		value := strings.Repeat(fmt.Sprint("value", index), 50_000)
+		replies = append(replies, newReadReply(value))
+		replies[index].Revision, replies[index].KeyValue.ModRevision = domain.Revision(max(index, 1)), domain.Revision(max(index, 1))
+		for callIndex := range callCount {
+			group.Go(func() { f.assertValue(t, clients[callIndex%len(clients)], deadPrefix+name, value) })
+		}
+		f.waitUntil(t, func() bool { return len(f.store.heldReads) == (index+1)*callCount })
+	}
+	f.runOnLoop(func() {
+		for index, done := range f.store.heldReads {
+			done(replies[index/callCount])
+		}
+	})
+	group.Wait()
+}

@@ -50,6 +50,8 @@ type connection struct {
 	streams      streamTable
 	lastStreamID uint32
 	budgets      budgets
+	// sharedCharges is indexed by SharedMessage.GetSharedMemory, and nil until its first use.
+	sharedCharges map[any]sharedCharge
 
 	// partialFrame is the start of a frame, or of the preface, that spans reads.
 	partialFrame []byte

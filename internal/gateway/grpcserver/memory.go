@@ -1,6 +1,8 @@
 package grpcserver
 
 import (
+	"cmp"
+
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -86,6 +88,51 @@ func getResponseKind(size int) memoryKind {
 		return kindLargeResponses
 	}
 	return kindSmallResponses
+}
+
+// sharedCharge is the one charge for the queued messages that share their memory.
+type sharedCharge struct {
+	size, messageCount int
+}
+
+// getSharedMemory returns nil unless the item is a large SharedMessage.
+func (i *outputItem) getSharedMemory() any {
+	if i.size > MaxSmallMessageSize {
+		if shared, isShared := i.message.(SharedMessage); isShared {
+			return shared.GetSharedMemory()
+		}
+	}
+	return nil
+}
+
+func (c *connection) tryChargeResponse(item *outputItem) bool {
+	budget, memory := c.budgets[getResponseKind(item.size)], item.getSharedMemory()
+	if memory == nil {
+		return budget.TryAdd(int64(item.size))
+	}
+	charge, isCharged := c.sharedCharges[memory]
+	if !isCharged && !budget.TryAdd(int64(item.size)) {
+		return false
+	}
+	if c.sharedCharges == nil {
+		c.sharedCharges = map[any]sharedCharge{}
+	}
+	c.sharedCharges[memory] = sharedCharge{cmp.Or(charge.size, item.size), charge.messageCount + 1}
+	return true
+}
+
+func (c *connection) releaseResponse(item *outputItem) {
+	size := item.size
+	if memory := item.getSharedMemory(); memory != nil {
+		charge := c.sharedCharges[memory]
+		if charge.messageCount--; charge.messageCount > 0 {
+			c.sharedCharges[memory] = charge
+			return
+		}
+		delete(c.sharedCharges, memory)
+		size = charge.size
+	}
+	c.budgets[getResponseKind(size)].Add(-int64(size))
 }
 
 // hasTooManyCalls reports whether the newest call of c, which is already charged, exceeds a limit.

@@ -33,12 +33,13 @@ type transfer struct {
 	offset int
 	// unencodedSize is the part of the message that follows buffer.
 	unencodedSize int
+	isPooled      bool
 }
 
 var transferPool = sync.Pool{New: func() any { return new(transfer) }}
 
 func (s *Stream) releaseTransfer() {
-	if s.transfer != nil && cap(s.transfer.buffer) <= maxPooledTransferSize {
+	if s.transfer != nil && s.transfer.isPooled && cap(s.transfer.buffer) <= maxPooledTransferSize {
 		transferPool.Put(s.transfer)
 	}
 	s.transfer = nil
@@ -93,7 +94,7 @@ func (s *Stream) appendOutput(buffer []byte) []byte {
 			if s.transfer != nil {
 				continue
 			}
-			s.releaseResponse(item.size)
+			s.releaseResponse(item)
 		}
 		sent := *item
 		if len(s.queue) <= maxShiftedItemCount {
@@ -188,19 +189,23 @@ func newSizeError(item *outputItem) error {
 // fillTransfer makes sure that s.transfer exists and, unless the message is splittable, has unsent bytes.
 func (s *Stream) fillTransfer(item *outputItem) error {
 	t := s.transfer
+	_, isSplittable := item.message.(SplittableMessage)
 	switch {
 	case t == nil && item.size > math.MaxInt32:
 		return fmt.Errorf("the response has %d bytes, the limit is %d", item.size, math.MaxInt32)
+	case t == nil && isSplittable:
+		// The message is not charged for a pooled buffer, which may be large.
+		s.transfer = &transfer{buffer: item.appendPrefix(nil), unencodedSize: item.size}
 	case t == nil:
 		t = transferPool.Get().(*transfer)
-		*t = transfer{buffer: item.appendPrefix(t.buffer[:0]), unencodedSize: item.size}
+		*t = transfer{buffer: item.appendPrefix(t.buffer[:0]), unencodedSize: item.size, isPooled: true}
 		s.transfer = t
 	case t.offset == len(t.buffer):
 		t.buffer, t.offset = t.buffer[:0], 0
 	default:
 		return nil
 	}
-	if _, isSplittable := item.message.(SplittableMessage); isSplittable {
+	if isSplittable {
 		return nil
 	}
 	start := len(t.buffer)

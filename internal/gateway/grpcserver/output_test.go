@@ -10,6 +10,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
+
 	"github.com/rovana-cloud/kshard/internal/base/payload"
 )
 
@@ -61,4 +63,34 @@ func TestResponseWithAnAlteredValueIsUnavailable(t *testing.T) {
 	stream.Finish(alteredMessage{RawMessage("value")}, nil)
 	f.server.Flush()
 	assert.Equal(t, codes.Unavailable, status.Code(clientStream.RecvMsg(new([]byte))))
+}
+
+type sharedPattern struct {
+	splittablePattern
+	memory *int
+}
+
+func (m *sharedPattern) GetSharedMemory() any { return m.memory }
+
+func TestSharedMemoryIsChargedOnceUntilItsLastMessageEnds(t *testing.T) {
+	const size = 2 << 20
+	f := startFixture(t, Options{MessageMemory: flowcontrol.NewBudget(4 * size), WorkerCount: 1})
+	client := f.newFrameClient(t, http2.Setting{ID: http2.SettingInitialWindowSize, Val: 0})
+	answerCall := func(streamID uint32, memory *int) {
+		client.startCall(streamID, "Hold", nil)
+		receiveValue(t, f.heldStreams).Finish(&sharedPattern{splittablePattern{patternMessage{size: size}}, memory}, nil)
+		f.server.Flush()
+	}
+	first, second := new(int), new(int)
+	answerCall(1, first)
+	answerCall(3, first)
+	answerCall(5, second)
+	client.requireStatus(5, codes.Unavailable)
+	require.NoError(t, client.WriteRSTStream(1, http2.ErrCodeCancel))
+	answerCall(7, second)
+	client.requireStatus(7, codes.Unavailable)
+	require.NoError(t, client.WriteRSTStream(3, http2.ErrCodeCancel))
+	answerCall(9, second)
+	answerCall(11, first)
+	client.requireStatus(11, codes.Unavailable)
 }

@@ -31,6 +31,14 @@ type SplittableMessage interface {
 	AppendNext(buffer []byte, size int) ([]byte, error)
 }
 
+// SharedMessage is a SplittableMessage whose memory other messages use too. A connection is charged for that
+// memory once, however many of them it has queued.
+type SharedMessage interface {
+	SplittableMessage
+	// GetSharedMemory returns a pointer that identifies the memory.
+	GetSharedMemory() any
+}
+
 // RawMessage is an encoded message.
 type RawMessage []byte
 
@@ -161,7 +169,7 @@ func (s *Stream) addOutput(item outputItem) {
 	s.hasResponded = item.isFromResponder
 	if item.message != nil {
 		item.size, item.isContinuation, s.isInsideMessage = item.message.GetSize(), s.isInsideMessage, item.followingSize > 0
-		if !s.HasOwnLimits && !s.connection.budgets[getResponseKind(item.size)].TryAdd(int64(item.size)) {
+		if !s.HasOwnLimits && !s.connection.tryChargeResponse(&item) {
 			item = outputItem{isLast: true, err: errResponseDropped}
 		}
 	}
@@ -194,17 +202,17 @@ func (s *Stream) markReady() {
 	}
 }
 
-// releaseResponse ends the charge for a message of size bytes.
-func (s *Stream) releaseResponse(size int) {
+// releaseResponse ends the charge for the message of item, if it has one.
+func (s *Stream) releaseResponse(item *outputItem) {
 	if !s.HasOwnLimits {
-		s.connection.budgets[getResponseKind(size)].Add(-int64(size))
+		s.connection.releaseResponse(item)
 	}
 }
 
 func (s *Stream) dropOutput() {
 	s.releaseTransfer()
 	for _, item := range s.queue {
-		s.releaseResponse(item.size)
+		s.releaseResponse(&item)
 		if item.callback != nil {
 			item.callback()
 		}

@@ -133,6 +133,9 @@ func (b *batch) handleReply(node domain.NodeID, reply *wire.CopyReply) {
 			continue
 		}
 		switch open := &b.reads[answer.Index]; {
+		case answer.Outcome == wire.CopyTooLarge:
+			b.reader.statistics.LeaderCount++
+			b.reader.large.readKey(open.key, b.closeRead(open))
 		case answer.Outcome != wire.CopyOK, !payload.IsIntact(open.key, answer.KeyValue.Value):
 			if answer.Outcome == wire.CopyRefused {
 				b.reader.sources.recordRefusal(open.shard, node)

@@ -54,6 +54,7 @@ type Statistics struct {
 type Reader struct {
 	loop      *eventloop.Loop
 	view      *cluster.View
+	large     *largeReader
 	sequencer Sequencer
 	leaders   Leaders
 	sources   *sourceSelector
@@ -76,6 +77,7 @@ type Reader struct {
 func NewReader(loop *eventloop.Loop, view *cluster.View, revisions Sequencer, leaders Leaders) *Reader {
 	r := &Reader{
 		loop: loop, view: view, sequencer: revisions, leaders: leaders, batches: map[uint64]*batch{},
+		large: newLargeReader(loop, leaders),
 		// A random origin keeps replies to an earlier process from matching new batches.
 		lastBatchID: loop.Random.Uint64() >> 9,
 	}

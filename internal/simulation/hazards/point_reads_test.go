@@ -56,6 +56,9 @@ func init() {
 		{name: "fenced-source-serves-copy", fault: "stale routing", substitutions: []substitution{
 			{"replica/copy.go", "!r.state.canAccessKey(key.Key, anyRoutingVersion)", "(OLD && !(PLANTED && r.state.findSpan(key.Key) != nil))"},
 		}},
+		{name: "large-read-joins-earlier-request", substitutions: []substitution{
+			plantBefore("gateway/pointread/large_reads.go", "timer.Stop()", "callbacks, r.waiting[key] = append(callbacks, r.waiting[key]...), nil"),
+		}},
 
 		// The declarations.
 		{name: "two-allocations-in-flight", fault: "lagging replicas", substitutions: []substitution{
