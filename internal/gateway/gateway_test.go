@@ -15,7 +15,14 @@ import (
 )
 
 func (c *simulatedCluster) read(key string) (*wire.ReadReply, error) {
-	return callGateway(c, func(done func(*wire.ReadReply, error)) { c.gateway.Read(key, done) })
+	return callGateway(c, func(done func(*wire.ReadReply, error)) {
+		c.gateway.Read(key, func(reply *wire.ReadReply, err error) {
+			if err == nil {
+				reply = new(*reply)
+			}
+			done(reply, err)
+		})
+	})
 }
 
 func (c *simulatedCluster) crashShard(shard domain.ShardID) {

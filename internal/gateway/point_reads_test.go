@@ -17,7 +17,7 @@ func (c *simulatedCluster) timeReads(key string, expected domain.Revision, durat
 	for end := c.GetTime() + duration; c.GetTime() < end; c.RunFor(5 * time.Millisecond) {
 		c.startWrite(fmt.Sprint(getNamespaceSpan(2).Start, len(latencies)), wire.MutationPut)
 		floor, startTime := c.getLastRevision(), c.GetTime()
-		reply, err := callGateway(c, func(done func(*wire.ReadReply, error)) { c.gateway.Read(key, done) })
+		reply, err := c.read(key)
 		require.NoError(c.t, err)
 		require.Equal(c.t, expected, reply.KeyValue.ModRevision)
 		require.GreaterOrEqual(c.t, reply.Revision, floor)

@@ -17,6 +17,9 @@ const (
 	minFallbackDelay = 100 * time.Millisecond
 )
 
+// maxFreeBatchCount exceeds the number of batches that overlap in a healthy cluster.
+const maxFreeBatchCount = 4
+
 type read struct {
 	key   string
 	shard domain.ShardID
@@ -124,6 +127,7 @@ func (b *batch) handleBounds(current domain.Revision, bounds []domain.Revision) 
 		}
 	})
 	b.sendRequests()
+	b.releaseReads()
 }
 
 func (b *batch) handleReply(node domain.NodeID, reply *wire.CopyReply) {
@@ -153,6 +157,15 @@ func (b *batch) handleReply(node domain.NodeID, reply *wire.CopyReply) {
 		}
 	}
 	b.sendRequests()
+	b.releaseReads()
+}
+
+// releaseReads passes the memory of a finished batch to a later one.
+func (b *batch) releaseReads() {
+	if r := b.reader; b.openCount == 0 && b.reads != nil && len(r.freeReads) < maxFreeBatchCount {
+		clear(b.reads)
+		r.freeReads, b.reads = append(r.freeReads, b.reads[:0]), nil
+	}
 }
 
 func (b *batch) validateCopy(index int) {

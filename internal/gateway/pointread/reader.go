@@ -13,6 +13,7 @@
 package pointread
 
 import (
+	"slices"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
@@ -71,6 +72,8 @@ type Reader struct {
 	openCount          int
 	sequencerReadCount int
 	statistics         Statistics
+	// freeReads holds the emptied slices of finished batches.
+	freeReads [][]read
 }
 
 // NewReader returns the node's reader. A node has at most one.
@@ -87,7 +90,7 @@ func NewReader(loop *eventloop.Loop, view *cluster.View, revisions Sequencer, le
 	return r
 }
 
-// Read performs a linearizable point read. The reply has StatusOK or StatusUnavailable.
+// Read performs a linearizable point read. The reply has StatusOK or StatusUnavailable, and is valid until done returns.
 func (r *Reader) Read(key string, done func(*wire.ReadReply)) {
 	state := r.view.GetState()
 	if !state.Sequencer.HasBounds || len(state.Routing) == 0 || r.openCount >= r.loop.Tuning.PointReads.MaxOpenCount ||
@@ -116,7 +119,11 @@ func (r *Reader) startBatch() {
 	now := r.loop.GetTime()
 	r.lastBatchID++
 	started := &batch{reader: r, id: r.lastBatchID, reads: r.queued, openCount: len(r.queued), startTime: now}
-	r.batches[started.id], r.queued = started, make([]read, 0, len(r.queued))
+	r.batches[started.id], r.queued = started, nil
+	if last := len(r.freeReads) - 1; last >= 0 {
+		r.queued = r.freeReads[last]
+		r.freeReads = slices.Delete(r.freeReads, last, last+1)
+	}
 	r.statistics.QueueTimes.AddDuration(now - r.queueTime)
 	started.requestCopies()
 	r.sequencerReadCount++
