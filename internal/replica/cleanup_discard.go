@@ -19,7 +19,7 @@ const (
 // discarder proposes the steps that delete a shard's compacted history. They follow the entries of a
 // round, and share its packets and its fsync.
 type discarder struct {
-	leader *leader
+	*cleanupEnvironment
 	// hasPeriodicStep is true from the request of a periodic step until the interval after it has passed.
 	// isStepDue is true while that step waits for a round.
 	hasPeriodicStep, isStepDue bool
@@ -29,14 +29,13 @@ type discarder struct {
 
 // findRevision returns the compaction revision if a step may discard below it now, or zero.
 func (d *discarder) findRevision() domain.Revision {
-	l := d.leader
-	revision := l.getCompactRevision()
+	revision := d.replica.getCompactRevision()
 	switch {
-	case l.state.Move.ID != 0 || l.isIngesting() || revision <= l.state.DiscardedRevision:
+	case d.state.Move.ID != 0 || d.replica.isIngesting() || revision <= d.state.DiscardedRevision:
 		return 0
-	case revision > l.closed:
+	case revision > *d.closed:
 		// No write below the compaction revision may follow the discard in the log.
-		l.demandRound(revision)
+		d.rounds.demandRound(revision)
 		return 0
 	default:
 		return revision
@@ -48,9 +47,9 @@ func (r *replica) getCompactRevision() domain.Revision {
 }
 
 func (d *discarder) requestPeriodicStep() {
-	if !d.hasPeriodicStep && !d.leader.hasResigned && d.findRevision() != 0 {
+	if !d.hasPeriodicStep && !d.proposals.hasResigned && d.findRevision() != 0 {
 		d.hasPeriodicStep, d.isStepDue = true, true
-		d.leader.requestRound()
+		d.rounds.requestRound()
 	}
 }
 
@@ -65,9 +64,9 @@ func (d *discarder) proposeSteps(creditCount int) {
 		return
 	}
 	d.creditCount += creditCount
-	isIdle := d.creditCount == 0 && !d.leader.service.requests.isBusy()
+	isIdle := d.creditCount == 0 && !d.requests.isBusy()
 	for ; d.creditCount >= maxDiscardLimit; d.creditCount -= maxDiscardLimit {
-		d.leader.propose(&discardCommand{CompactRevision: revision, Limit: maxDiscardLimit}, func(*applyResult) {})
+		d.proposals.propose(&discardCommand{CompactRevision: revision, Limit: maxDiscardLimit}, func(*applyResult) {})
 	}
 	switch {
 	case !d.isStepDue:
@@ -80,8 +79,8 @@ func (d *discarder) proposeSteps(creditCount int) {
 
 func (d *discarder) proposePeriodicStep(step *discardCommand, interval time.Duration) {
 	d.isStepDue, d.creditCount = false, 0
-	d.hasPeriodicStep = d.leader.propose(step, func(*applyResult) {
-		d.leader.loop.RunAfter(interval, func() {
+	d.hasPeriodicStep = d.proposals.propose(step, func(*applyResult) {
+		d.loop.RunAfter(interval, func() {
 			d.hasPeriodicStep = false
 			d.requestPeriodicStep()
 		})

@@ -26,7 +26,7 @@ const (
 // expirer turns a leader's overdue keys into deletes that are conditional on their revision. It lists
 // the next keys only after all deletes of the last listing have finished, so it lists no key twice.
 type expirer struct {
-	leader    *leader
+	*cleanupEnvironment
 	isListing bool
 	// listed are the keys of the last listing that have no delete yet.
 	listed []domain.KeyValue
@@ -43,26 +43,21 @@ type expirer struct {
 	applyDuration time.Duration
 }
 
-func newExpirer(l *leader) *expirer {
-	return &expirer{leader: l, window: minExpiryWindow, caughtUpTime: l.loop.GetTime()}
-}
-
 func (a *attempt) isExpiry() bool { return a.caller.Node == 0 }
 
 // getLag returns an upper bound on how long a key has been overdue in this term.
-func (e *expirer) getLag() time.Duration { return e.leader.loop.GetTime() - e.caughtUpTime }
+func (e *expirer) getLag() time.Duration { return e.loop.GetTime() - e.caughtUpTime }
 
 func (e *expirer) isIdle() bool { return !e.isListing && len(e.listed) == 0 && e.pendingCount == 0 }
 
 func (e *expirer) tick() {
-	l := e.leader
 	e.adjustWindow()
-	if l.isIngesting() || !l.store.HasDeadlines() {
-		e.caughtUpTime, e.creditCount = l.loop.GetTime(), 0
+	if e.replica.isIngesting() || !e.store.HasDeadlines() {
+		e.caughtUpTime, e.creditCount = e.loop.GetTime(), 0
 		return
 	}
-	if l.loop.GetTime()-l.proposalTime >= clockInterval {
-		l.propose(&writesCommand{}, func(*applyResult) {})
+	if e.loop.GetTime()-e.proposals.proposalTime >= clockInterval {
+		e.proposals.propose(&writesCommand{}, func(*applyResult) {})
 	}
 	if e.isIdle() {
 		e.listOverdueKeys()
@@ -70,7 +65,7 @@ func (e *expirer) tick() {
 }
 
 func (e *expirer) adjustWindow() {
-	applyDuration := e.leader.group.GetApplyDuration()
+	applyDuration := e.group.GetApplyDuration()
 	utilization := float64(applyDuration-e.applyDuration) / float64(tickInterval)
 	e.applyDuration = applyDuration
 	if e.getLag() > toleratedExpiryLag && utilization < maxExpiryUtilization {
@@ -81,16 +76,15 @@ func (e *expirer) adjustWindow() {
 }
 
 func (e *expirer) listOverdueKeys() {
-	l := e.leader
-	owned, elapsed, limit := l.state.ownership, l.getElapsed(), min(listingWindowCount*e.window+e.creditCount, maxListingLength)
-	e.isListing, e.listingTime, e.creditCount = true, l.loop.GetTime(), 0
+	owned, elapsed, limit := e.state.ownership, e.proposals.getElapsed(), min(listingWindowCount*e.window+e.creditCount, maxListingLength)
+	e.isListing, e.listingTime, e.creditCount = true, e.loop.GetTime(), 0
 	var overdue []domain.KeyValue
-	l.readInBackground(func() (err error) {
-		overdue, err = l.store.ListExpired(elapsed, limit, func(key string) bool { return owned.canAccessKey(key, anyRoutingVersion) })
+	e.replica.readInBackground(func() (err error) {
+		overdue, err = e.store.ListExpired(elapsed, limit, func(key string) bool { return owned.canAccessKey(key, anyRoutingVersion) })
 		return err
 	}, func(isValid bool) {
 		e.isListing = false
-		if isValid && !l.hasResigned {
+		if isValid && !e.proposals.hasResigned {
 			e.listed, e.isTruncated = overdue, len(overdue) == limit
 			e.advance()
 		}
@@ -103,7 +97,7 @@ func (e *expirer) enqueueDeletes(creditCount int) {
 	allowedCount := min(max(e.window-e.pendingCount, 0), e.window/expiryRoundCount)
 	count := min(creditCount+allowedCount, len(e.listed))
 	for _, version := range e.listed[:count] {
-		e.leader.enqueueWrite(&attempt{write: &wire.Write{
+		e.rounds.enqueueWrite(&attempt{write: &wire.Write{
 			Key: version.Key, Mutation: wire.MutationDelete, RoutingVersion: anyRoutingVersion,
 			Compares: []wire.Compare{{Field: wire.CompareModRevision, Operand: int64(version.ModRevision)}},
 		}})
@@ -123,7 +117,7 @@ func (e *expirer) advance() {
 			e.enqueueDeletes(0)
 		}
 	case e.pendingCount > 0:
-	case e.isTruncated && !e.leader.isIngesting():
+	case e.isTruncated && !e.replica.isIngesting():
 		e.listOverdueKeys()
 	default:
 		e.listed, e.caughtUpTime = nil, e.listingTime

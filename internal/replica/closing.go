@@ -113,7 +113,7 @@ func (r *replica) forwardDemand() {
 	}
 	r.forwardedDemand = r.demand
 	if r.leader != nil {
-		r.leader.demandRound(r.demand)
+		r.leader.rounds.demandRound(r.demand)
 	} else if node := r.group.GetLeader(); node != 0 {
 		r.loop.Notify(node, &closeDemand{Target: wire.Target{Shard: r.group.Shard}, Revision: r.demand})
 	}
@@ -150,7 +150,7 @@ func (l *leader) handleDemand(caller eventloop.Caller, demand *closeDemand) {
 	} else {
 		l.followerDemands = append(l.followerDemands, followerDemand{caller.Node, demand.Revision, demand.Revision})
 	}
-	l.demandRound(demand.Revision)
+	l.rounds.demandRound(demand.Revision)
 	l.notifyFollowers()
 }
 

@@ -17,13 +17,13 @@ func (l *leader) handleIngest(caller eventloop.Caller, request *wire.IngestReque
 		l.refuse(caller, wire.StatusNotOwner)
 	case len(request.Versions) > 0 && l.group.IsNearFull():
 		l.refuse(caller, wire.StatusNoSpace)
-	case !l.hasClaimedTerm:
+	case !l.rounds.hasClaimedTerm:
 		// An ingest allocates nothing, so an earlier leader could answer reads without its versions.
 		l.refuse(caller, wire.StatusBusy)
 	case !state.IsIngesting || request.ID != state.IngestID || state.LastMoveID < l.state.LastMove:
 		// No move starts during an ingest, so one that the view lacks shows that the ingest has finished.
 		l.refuse(caller, wire.StatusBusy)
-	case l.unappliedBytes > maxUnappliedBytes || !l.propose(body, done):
+	case l.proposals.unappliedBytes > maxUnappliedBytes || !l.proposals.propose(body, done):
 		l.refuse(caller, wire.StatusBusy)
 	}
 }
@@ -33,12 +33,12 @@ func (l *leader) handleIngest(caller eventloop.Caller, request *wire.IngestReque
 func (l *leader) sealIngest() {
 	catalog := l.service.view.GetState()
 	switch {
-	case l.state.LastRevision >= catalog.IngestRevision || l.state.mayBeInIngest(catalog) || len(l.proposals) > 0:
+	case l.state.LastRevision >= catalog.IngestRevision || l.state.mayBeInIngest(catalog) || len(l.proposals.unapplied) > 0:
 	case l.store.GetCompactRevision() < catalog.HistoryFloor && l.state.Move.ID == 0:
 		// The reset has deleted request IDs, so a retried write must find its history compacted.
-		l.propose(&discardCommand{CompactRevision: catalog.HistoryFloor}, func(*applyResult) { l.sealIngest() })
+		l.proposals.propose(&discardCommand{CompactRevision: catalog.HistoryFloor}, func(*applyResult) { l.sealIngest() })
 	default:
-		l.propose(&writesCommand{Writes: []orderedWrite{{Revision: catalog.IngestRevision}}}, func(*applyResult) {})
+		l.proposals.propose(&writesCommand{Writes: []orderedWrite{{Revision: catalog.IngestRevision}}}, func(*applyResult) {})
 	}
 }
 

@@ -14,11 +14,10 @@ const confirmTimeout = 400 * time.Millisecond
 
 // moveEnvironment is all that moveSource and moveDestination see of their leader.
 type moveEnvironment struct {
-	loop   *eventloop.Loop
-	group  *raftgroup.Group
-	leader interface {
-		isResigned() bool
-		propose(body command, done func(*applyResult)) bool
+	loop      *eventloop.Loop
+	group     *raftgroup.Group
+	proposals *proposalQueue
+	leader    interface {
 		refuse(caller eventloop.Caller, status wire.Status)
 		readInBackground(read func() error, done func(isValid bool))
 	}
@@ -33,7 +32,7 @@ type moveEnvironment struct {
 // startMoves creates both sides of a move for the term of l.
 func (l *leader) startMoves() {
 	environment := &moveEnvironment{
-		loop: l.loop, group: l.group, leader: l, state: &l.state, stateChanges: &l.stateChanges,
+		loop: l.loop, group: l.group, proposals: &l.proposals, leader: l, state: &l.state, stateChanges: &l.stateChanges,
 		getRequestRate: func() float64 { return l.service.requests.rate },
 	}
 	l.source = moveSource{
@@ -42,8 +41,6 @@ func (l *leader) startMoves() {
 	l.destination = moveDestination{moveEnvironment: environment, client: l.service.client}
 	l.tasks = append(l.tasks, l.loop.StartTask(l.destination.runCopier))
 }
-
-func (l *leader) isResigned() bool { return l.hasResigned }
 
 func (l *leader) handleExport(caller eventloop.Caller, request *exportRequest) {
 	l.source.handleExport(caller, request)
@@ -59,8 +56,7 @@ func (l *leader) handleMove(caller eventloop.Caller, request *wire.MoveRequest) 
 	case l.state.hasAppliedStep(request):
 		l.replyToStep(moveStep{caller, request}, wire.StatusOK)
 	case request.Step != wire.StepConfirm:
-		l.queued.steps = append(l.queued.steps, moveStep{caller, request})
-		l.requestRound()
+		l.rounds.enqueueStep(moveStep{caller, request})
 	case l.state.Move.ID != request.Move:
 		l.refuse(caller, wire.StatusNotOwner)
 	default:
@@ -68,7 +64,7 @@ func (l *leader) handleMove(caller eventloop.Caller, request *wire.MoveRequest) 
 		l.loop.StartTask(func(task *eventloop.Task) {
 			deadline := l.loop.GetTime() + confirmTimeout
 			for !l.state.hasAppliedStep(request) {
-				if l.hasResigned || !l.stateChanges.Wait(task, deadline-l.loop.GetTime()) {
+				if l.proposals.hasResigned || !l.stateChanges.Wait(task, deadline-l.loop.GetTime()) {
 					l.refuse(caller, wire.StatusBusy)
 					return
 				}
@@ -78,13 +74,13 @@ func (l *leader) handleMove(caller eventloop.Caller, request *wire.MoveRequest) 
 	}
 }
 
-func (l *leader) proposeStep(step moveStep, revision domain.Revision) {
+func (l *leader) proposeStep(step moveStep, revision domain.Revision) bool {
 	done := func(result *applyResult) { l.replyToStep(step, getResultStatus(result)) }
-	if !l.isIngesting() && l.propose(&moveCommand{Revision: revision, Request: *step.request}, done) {
-		l.stepIndex = l.group.GetLastIndex()
-	} else {
-		l.refuse(step.caller, wire.StatusBusy)
+	if !l.isIngesting() && l.proposals.propose(&moveCommand{Revision: revision, Request: *step.request}, done) {
+		return true
 	}
+	l.refuse(step.caller, wire.StatusBusy)
+	return false
 }
 
 func (l *leader) replyToStep(step moveStep, status wire.Status) {

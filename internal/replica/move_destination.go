@@ -137,7 +137,7 @@ func (d *moveDestination) proposeImport(window *importWindow, chunk *importComma
 		}
 		window.completions.Broadcast()
 	}
-	if !d.leader.propose(chunk, done) {
+	if !d.proposals.propose(chunk, done) {
 		done(nil)
 	}
 }

@@ -74,7 +74,7 @@ func (s *moveSource) serveNextExport(queue *exportQueue) {
 		}
 	}
 	switch {
-	case s.leader.isResigned():
+	case s.proposals.hasResigned:
 		finish(nil, wire.StatusNotLeader)
 	case !call.request.IsContinuation:
 		s.exportChunk(call.request, finish)

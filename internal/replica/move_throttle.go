@@ -39,7 +39,7 @@ func (e *moveEnvironment) probeCommitLatency() time.Duration {
 	}
 	if !probe.isPending && now-probe.startTime >= latencyProbeInterval {
 		probe.startTime = now
-		probe.isPending = e.leader.propose(&writesCommand{}, func(*applyResult) {
+		probe.isPending = e.proposals.propose(&writesCommand{}, func(*applyResult) {
 			probe.isPending, probe.lastLatency = false, e.loop.GetTime()-now
 		})
 	}

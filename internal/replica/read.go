@@ -14,13 +14,12 @@ type pendingRead struct {
 }
 
 func (l *leader) handleRead(caller eventloop.Caller, request *wire.ReadRequest) {
-	if len(l.queued.reads) >= maxQueuedReads {
+	if len(l.rounds.queued.reads) >= maxQueuedReads {
 		l.refuse(caller, wire.StatusBusy)
 		return
 	}
 	l.sampleRequest(request.Key, nil)
-	l.queued.reads = append(l.queued.reads, pendingRead{caller: caller, key: request.Key})
-	l.requestRound()
+	l.rounds.enqueueRead(pendingRead{caller: caller, key: request.Key})
 }
 
 // serveReads answers the reads of a confirmed round whose entries are applied, and returns the rest.

@@ -69,8 +69,7 @@ func (r *replica) OnApplied(entry raftgroup.Entry, outcome any) {
 	}
 	r.publishEvents(result)
 	if r.leader != nil {
-		r.leader.source.recordEntry(result, len(entry.Data))
-		r.leader.finishProposal(entry, result)
+		r.leader.finishEntry(entry, result)
 	}
 }
 
@@ -95,7 +94,8 @@ func (r *replica) Close() {
 // handleProgress runs after the applied index or a confirmation has advanced.
 func (r *replica) handleProgress() {
 	if r.leader != nil {
-		r.leader.closeRounds()
+		r.leader.rounds.closeRounds()
+		r.leader.notifyFollowers()
 	}
 	r.adoptNotices()
 	r.flushFeeds()
@@ -126,4 +126,11 @@ func (r *replica) readInBackground(read func() error, done func(isValid bool)) {
 	r.group.RunInBackground(read, func(err error) {
 		done(err == nil && !r.isClosed && r.applier.releaseCount.Load() == releaseCount)
 	})
+}
+
+// prefetchPreviousValue loads what the event of a write needs. Apply would read one key at a time, after the commit.
+func (r *replica) prefetchPreviousValue(key string) {
+	if len(r.feeds) > 0 {
+		r.keys.prefetchKey(key)
+	}
 }

@@ -91,12 +91,12 @@ func (l *leader) enqueueUnlessGrowing(update *attempt) {
 		return err
 	}, func(bool) {
 		switch {
-		case l.hasResigned:
-			l.abandonRequests(requests{writes: []*attempt{update}})
+		case l.proposals.hasResigned:
+			l.rounds.abandonRequests(requests{writes: []*attempt{update}})
 		case isGrowing:
 			l.finishAttempt(update, &wire.WriteReply{Header: wire.Header{Status: wire.StatusNoSpace}})
 		default:
-			l.enqueueWrite(update)
+			l.rounds.enqueueWrite(update)
 		}
 	})
 }

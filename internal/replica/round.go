@@ -7,6 +7,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/raftgroup"
 	"github.com/rovana-cloud/kshard/internal/sequencer"
 )
 
@@ -58,7 +59,31 @@ type round struct {
 	stageTime time.Duration
 }
 
-type roundState struct {
+// roundLeader is what a roundPipeline sees of its leader: the handling of single requests.
+type roundLeader interface {
+	prefetchPreviousValue(key string)
+	refuseAlteredWrites(attempts []*attempt) []*attempt
+	finishAttempt(finished *attempt, reply *wire.WriteReply)
+	proposeStep(step moveStep, revision domain.Revision) bool
+	canServeRead(revision domain.Revision) bool
+	serveReads(reads []pendingRead, revision domain.Revision) (waiting []pendingRead)
+	refuse(caller eventloop.Caller, status wire.Status)
+	handleProgress()
+}
+
+// roundPipeline owns the waiting requests and the open rounds of one term.
+type roundPipeline struct {
+	loop      *eventloop.Loop
+	group     *raftgroup.Group
+	sequencer *sequencer.Client
+	term      uint64
+	leader    roundLeader
+	proposals *proposalQueue
+	cleanup   *cleanup
+	times     *RoundTimes
+	// closed and precedingRevision are the replica's, which closeRounds raises.
+	closed, precedingRevision *domain.Revision
+
 	queued      requests
 	queuedBytes int
 	// demanded is the highest revision demanded since the last round started.
@@ -87,97 +112,106 @@ type roundState struct {
 
 func getWriteSize(write *wire.Write) int { return len(write.Key) + len(write.Value) + writeOverhead }
 
-func (l *leader) enqueueWrite(accepted *attempt) {
-	l.queued.writes = append(l.queued.writes, accepted)
-	l.queuedBytes += getWriteSize(accepted.write)
-	l.requestRound()
+func (p *roundPipeline) enqueueWrite(accepted *attempt) {
+	p.queued.writes = append(p.queued.writes, accepted)
+	p.queuedBytes += getWriteSize(accepted.write)
+	p.requestRound()
 }
 
-func (l *leader) demandRound(revision domain.Revision) {
-	l.demanded = max(l.demanded, revision)
-	l.requestRound()
+func (p *roundPipeline) enqueueRead(read pendingRead) {
+	p.queued.reads = append(p.queued.reads, read)
+	p.requestRound()
 }
 
-func (l *leader) canStartRound() bool {
-	if l.hasResigned || l.retryTimer.IsPending() {
+func (p *roundPipeline) enqueueStep(step moveStep) {
+	p.queued.steps = append(p.queued.steps, step)
+	p.requestRound()
+}
+
+func (p *roundPipeline) demandRound(revision domain.Revision) {
+	p.demanded = max(p.demanded, revision)
+	p.requestRound()
+}
+
+func (p *roundPipeline) canStartRound() bool {
+	if p.proposals.hasResigned || p.retryTimer.IsPending() {
 		return false
 	}
-	return !l.hasClaimedTerm || len(l.queued.reads) > 0 || len(l.queued.steps) > 0 || l.discarder.isStepDue ||
-		l.demanded > max(l.allocated, l.closed) ||
-		(len(l.queued.writes) > 0 && l.unappliedBytes < maxUnappliedBytes)
+	return !p.hasClaimedTerm || len(p.queued.reads) > 0 || len(p.queued.steps) > 0 || p.cleanup.needsRound() ||
+		p.demanded > max(p.allocated, *p.closed) ||
+		(len(p.queued.writes) > 0 && p.proposals.hasRoom())
 }
 
-func (l *leader) requestRound() {
-	if !l.isRequested && l.canStartRound() {
-		l.isRequested, l.requestTime = true, l.loop.GetTime()
-		l.triggerRound()
+func (p *roundPipeline) requestRound() {
+	if !p.isRequested && p.canStartRound() {
+		p.isRequested, p.requestTime = true, p.loop.GetTime()
+		p.triggerRound()
 	}
 }
 
-func (l *leader) startRound() {
-	if l.hasMissedTick = l.allocating != nil; l.hasMissedTick {
+func (p *roundPipeline) startRound() {
+	if p.hasMissedTick = p.allocating != nil; p.hasMissedTick {
 		return
 	}
-	l.isRequested = false
-	if !l.canStartRound() {
+	p.isRequested = false
+	if !p.canStartRound() {
 		return
 	}
-	started := &round{base: l.service.sequencer.GetKnownRevision(), stageTime: l.requestTime}
-	l.service.roundTimes.Queue.FinishStage(&started.stageTime, l.loop.GetTime())
-	if l.hasClaimedTerm {
-		started.requests = l.dequeueRequests()
+	started := &round{base: p.sequencer.GetKnownRevision(), stageTime: p.requestTime}
+	p.times.Queue.FinishStage(&started.stageTime, p.loop.GetTime())
+	if p.hasClaimedTerm {
+		started.requests = p.dequeueRequests()
 	}
 	writtenKeys := make([]sequencer.KeyHash, len(started.writes))
 	for index, pending := range started.writes {
 		writtenKeys[index], pending.roundTime = sequencer.HashKey(pending.write.Key), started.stageTime
-		if len(l.feeds) > 0 {
-			// The event needs the previous value. Apply would read one at a time, after the commit.
-			l.keys.prefetchKey(pending.write.Key)
-		}
+		p.leader.prefetchPreviousValue(pending.write.Key)
 	}
-	l.demanded, l.allocating = 0, started
-	claim := sequencer.Claim{Shard: l.group.Shard, Term: l.term}
-	l.service.sequencer.AllocateAsLeader(claim, writtenKeys, len(started.writes)+len(started.steps), func(revisions sequencer.Range) {
-		if !l.hasResigned {
-			l.proposeRound(started, revisions)
+	p.demanded, p.allocating = 0, started
+	claim := sequencer.Claim{Shard: p.group.Shard, Term: p.term}
+	p.sequencer.AllocateAsLeader(claim, writtenKeys, len(started.writes)+len(started.steps), func(revisions sequencer.Range) {
+		if !p.proposals.hasResigned {
+			p.proposeRound(started, revisions)
 		}
 	})
 }
 
 // dequeueRequests takes as many of the waiting requests as one round may have.
-func (l *leader) dequeueRequests() requests {
+func (p *roundPipeline) dequeueRequests() requests {
 	writeCount, byteCount := 0, 0
-	for writeCount < min(len(l.queued.writes), maxRoundWrites) && byteCount < maxRoundBytes && l.unappliedBytes < maxUnappliedBytes {
-		byteCount += getWriteSize(l.queued.writes[writeCount].write)
+	for writeCount < min(len(p.queued.writes), maxRoundWrites) && byteCount < maxRoundBytes && p.proposals.hasRoom() {
+		byteCount += getWriteSize(p.queued.writes[writeCount].write)
 		writeCount++
 	}
-	taken := l.queued
-	taken.writes = l.queued.writes[:writeCount:writeCount]
-	l.queued = requests{writes: l.queued.writes[writeCount:], reads: make([]pendingRead, 0, len(taken.reads))}
-	l.queuedBytes -= byteCount
+	taken := p.queued
+	taken.writes = p.queued.writes[:writeCount:writeCount]
+	p.queued = requests{writes: p.queued.writes[writeCount:], reads: make([]pendingRead, 0, len(taken.reads))}
+	p.queuedBytes -= byteCount
 	return taken
 }
 
-func (l *leader) proposeRound(current *round, revisions sequencer.Range) {
-	l.service.roundTimes.Allocation.FinishStage(&current.stageTime, l.loop.GetTime())
-	lastIndex := l.group.GetLastIndex()
-	current.writes = l.refuseAlteredWrites(current.writes)
+func (p *roundPipeline) proposeRound(current *round, revisions sequencer.Range) {
+	p.times.Allocation.FinishStage(&current.stageTime, p.loop.GetTime())
+	lastIndex := p.group.GetLastIndex()
+	current.writes = p.leader.refuseAlteredWrites(current.writes)
 	// Revisions of dropped proposals are never used: their requests join a later round.
-	if !l.proposeWrites(current.writes, current.base, revisions) {
+	if !p.proposeWrites(current.writes, current.base, revisions) {
 		for _, dropped := range current.writes {
-			l.queuedBytes += getWriteSize(dropped.write)
+			p.queuedBytes += getWriteSize(dropped.write)
 		}
-		l.queued.writes = slices.Concat(current.writes, l.queued.writes)
-		l.delayNextRound()
+		p.queued.writes = slices.Concat(current.writes, p.queued.writes)
+		p.delayNextRound()
 	}
 	for index, step := range current.steps {
-		l.proposeStep(step, revisions.GetRevision(len(current.writes)+index))
+		if p.leader.proposeStep(step, revisions.GetRevision(len(current.writes)+index)) {
+			p.stepIndex = p.group.GetLastIndex()
+		}
 	}
-	current.revision, current.index = revisions.Last, l.group.GetLastIndex()
-	l.rounds, l.allocating, l.allocated, l.hasClaimedTerm = append(l.rounds, current), nil, revisions.Last, true
+	current.revision, current.index = revisions.Last, p.group.GetLastIndex()
+	p.rounds, p.allocating, p.allocated, p.hasClaimedTerm = append(p.rounds, current), nil, revisions.Last, true
 
-	l.continueCleanup(current.writes)
-	if len(current.writes) > 0 && l.trust.ConfirmsLeadership(revisions) {
+	p.cleanup.continueCleanup(current.writes)
+	if len(current.writes) > 0 && p.trust.ConfirmsLeadership(revisions) {
 		current.precedingRevision, current.precedingIndex = revisions.GetRevision(0)-1, lastIndex
 	}
 	current.writes, current.steps = nil, nil
@@ -185,51 +219,51 @@ func (l *leader) proposeRound(current *round, revisions sequencer.Range) {
 	hasProposed := current.index > lastIndex
 	if hasProposed && len(current.reads) == 0 {
 		current.isConfirmed = true // by the time that current.index is applied
-		if !l.trust.ConfirmsLeadership(revisions) {
-			l.group.Confirm(func() { l.trust.AddMembers(revisions) })
+		if !p.trust.ConfirmsLeadership(revisions) {
+			p.group.Confirm(func() { p.trust.AddMembers(revisions) })
 		}
 	} else {
 		for index := range current.reads {
 			read := &current.reads[index]
-			read.index = max(l.unappliedKeys[read.key], l.stepIndex)
+			read.index = max(p.unappliedKeys[read.key], p.stepIndex)
 		}
-		l.confirmRound(current, revisions)
+		p.confirmRound(current, revisions)
 	}
-	if l.hasMissedTick {
-		l.startRound()
+	if p.hasMissedTick {
+		p.startRound()
 	}
-	l.requestRound()
+	p.requestRound()
 }
 
-func (l *leader) confirmRound(current *round, revisions sequencer.Range) {
+func (p *roundPipeline) confirmRound(current *round, revisions sequencer.Range) {
 	finish := func() {
 		current.isConfirmed = true
-		current.reads = l.serveReads(current.reads, current.revision)
-		l.handleProgress()
+		current.reads = p.leader.serveReads(current.reads, current.revision)
+		p.leader.handleProgress()
 	}
-	if l.trust.ConfirmsLeadership(revisions) {
+	if p.trust.ConfirmsLeadership(revisions) {
 		finish()
 		return
 	}
-	l.group.Confirm(func() {
-		l.trust.AddMembers(revisions)
+	p.group.Confirm(func() {
+		p.trust.AddMembers(revisions)
 		finish()
 	})
 }
 
-func (l *leader) delayNextRound() {
-	l.retryTimer.Stop()
-	l.retryTimer = l.loop.RunAfter(proposalRetryDelay, l.requestRound)
+func (p *roundPipeline) delayNextRound() {
+	p.retryTimer.Stop()
+	p.retryTimer = p.loop.RunAfter(proposalRetryDelay, p.requestRound)
 }
 
-func (l *leader) proposeWrites(attempts []*attempt, base domain.Revision, revisions sequencer.Range) bool {
+func (p *roundPipeline) proposeWrites(attempts []*attempt, base domain.Revision, revisions sequencer.Range) bool {
 	if len(attempts) == 0 {
 		return true
 	}
 	// The seal of an ingest closes a revision outside any round, which must not be above base.
-	if !l.canServeRead(base) {
+	if !p.leader.canServeRead(base) {
 		for _, refused := range attempts {
-			l.finishAttempt(refused, &wire.WriteReply{Header: wire.Header{Status: wire.StatusBusy}})
+			p.leader.finishAttempt(refused, &wire.WriteReply{Header: wire.Header{Status: wire.StatusBusy}})
 		}
 		return true
 	}
@@ -237,63 +271,62 @@ func (l *leader) proposeWrites(attempts []*attempt, base domain.Revision, revisi
 	for index, pending := range attempts {
 		body.Writes[index] = orderedWrite{Revision: revisions.GetRevision(index), Write: *pending.write}
 	}
-	entryIndex, proposalTime := l.group.GetLastIndex()+1, l.loop.GetTime()
-	if !l.propose(body, func(result *applyResult) { l.finishWrites(attempts, entryIndex, proposalTime, result) }) {
+	entryIndex, proposalTime := p.group.GetLastIndex()+1, p.loop.GetTime()
+	if !p.proposals.propose(body, func(result *applyResult) { p.finishWrites(attempts, entryIndex, proposalTime, result) }) {
 		return false
 	}
 	for _, pending := range attempts {
-		l.unappliedKeys[pending.write.Key] = entryIndex
+		p.unappliedKeys[pending.write.Key] = entryIndex
 	}
 	return true
 }
 
-func (l *leader) finishWrites(attempts []*attempt, entryIndex uint64, proposalTime time.Duration, result *applyResult) {
+func (p *roundPipeline) finishWrites(attempts []*attempt, entryIndex uint64, proposalTime time.Duration, result *applyResult) {
 	if result == nil {
-		l.abandonRequests(requests{writes: attempts})
+		p.abandonRequests(requests{writes: attempts})
 		return
 	}
-	commitDuration := l.loop.GetTime() - proposalTime
+	commitDuration := p.loop.GetTime() - proposalTime
 	for index, finished := range attempts {
 		result.replies[index].Stages = wire.WriteStages{
 			Queue: finished.roundTime - finished.arrivalTime, Sequencer: proposalTime - finished.roundTime, Commit: commitDuration,
 		}
-		if key := finished.write.Key; l.unappliedKeys[key] == entryIndex {
-			delete(l.unappliedKeys, key)
+		if key := finished.write.Key; p.unappliedKeys[key] == entryIndex {
+			delete(p.unappliedKeys, key)
 		}
-		l.finishAttempt(finished, &result.replies[index])
+		p.leader.finishAttempt(finished, &result.replies[index])
 	}
 }
 
-func (l *leader) closeRounds() {
-	for len(l.rounds) > 0 && l.rounds[0].isConfirmed && l.rounds[0].index <= l.group.GetAppliedIndex() {
-		finished := l.rounds[0]
-		l.rounds[0], l.rounds = nil, l.rounds[1:]
-		l.closed = max(l.closed, finished.revision)
-		l.service.roundTimes.Commit.FinishStage(&finished.stageTime, l.loop.GetTime())
-		l.serveReads(finished.reads, finished.revision)
+func (p *roundPipeline) closeRounds() {
+	for len(p.rounds) > 0 && p.rounds[0].isConfirmed && p.rounds[0].index <= p.group.GetAppliedIndex() {
+		finished := p.rounds[0]
+		p.rounds[0], p.rounds = nil, p.rounds[1:]
+		*p.closed = max(*p.closed, finished.revision)
+		p.times.Commit.FinishStage(&finished.stageTime, p.loop.GetTime())
+		p.leader.serveReads(finished.reads, finished.revision)
 	}
-	if len(l.rounds) > 0 && l.rounds[0].precedingIndex <= l.group.GetAppliedIndex() {
-		l.precedingRevision = max(l.precedingRevision, l.rounds[0].precedingRevision)
+	if len(p.rounds) > 0 && p.rounds[0].precedingIndex <= p.group.GetAppliedIndex() {
+		*p.precedingRevision = max(*p.precedingRevision, p.rounds[0].precedingRevision)
 	}
-	l.notifyFollowers()
 }
 
-func (l *leader) abandonRounds() {
-	for _, open := range append(l.rounds, l.allocating, &round{requests: l.queued}) {
+func (p *roundPipeline) abandonRounds() {
+	for _, open := range append(p.rounds, p.allocating, &round{requests: p.queued}) {
 		if open != nil {
-			l.abandonRequests(open.requests)
+			p.abandonRequests(open.requests)
 		}
 	}
 }
 
-func (l *leader) abandonRequests(abandoned requests) {
+func (p *roundPipeline) abandonRequests(abandoned requests) {
 	for _, write := range abandoned.writes {
-		l.refuse(write.caller, wire.StatusNotLeader)
+		p.leader.refuse(write.caller, wire.StatusNotLeader)
 	}
 	for _, step := range abandoned.steps {
-		l.refuse(step.caller, wire.StatusNotLeader)
+		p.leader.refuse(step.caller, wire.StatusNotLeader)
 	}
 	for _, read := range abandoned.reads {
-		l.refuse(read.caller, wire.StatusNotLeader)
+		p.leader.refuse(read.caller, wire.StatusNotLeader)
 	}
 }

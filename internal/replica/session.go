@@ -41,9 +41,31 @@ func (s *session) forgetAttempts(oldest uint64) {
 	}
 }
 
-func (l *leader) expireSessions() {
-	for _, s := range l.sessions {
-		if len(s.attempts) > 0 && l.loop.GetTime()-s.useTime > sessionTimeout {
+// sessionTable holds the sessions of one term by their ID.
+type sessionTable map[uint64]*session
+
+// recordAttempt returns the attempt that request is a copy of, or else a new one, or nil if it must not execute any more.
+func (t sessionTable) recordAttempt(request *wire.WriteRequest, now time.Duration) (recorded *attempt, isNew bool) {
+	s := t[request.Request.Session]
+	if s == nil {
+		s = &session{attempts: map[uint64]*attempt{}}
+		t[request.Request.Session] = s
+	}
+	s.useTime, s.highest = now, max(s.highest, request.Attempt)
+	if s.forgetAttempts(request.OldestAttempt); request.Attempt < s.oldest {
+		return nil, false
+	}
+	if known := s.attempts[request.Attempt]; known != nil {
+		return known, false
+	}
+	recorded = &attempt{write: &request.Write, arrivalTime: now}
+	s.attempts[request.Attempt] = recorded
+	return recorded, true
+}
+
+func (t sessionTable) expireSessions(now time.Duration) {
+	for _, s := range t {
+		if len(s.attempts) > 0 && now-s.useTime > sessionTimeout {
 			s.forgetAttempts(s.highest + 1)
 		}
 	}
@@ -54,24 +76,17 @@ func (l *leader) handleWrite(caller eventloop.Caller, request *wire.WriteRequest
 		l.refuse(caller, wire.StatusNotLeader)
 		return
 	}
-	s := l.sessions[request.Request.Session]
-	if s == nil {
-		s = &session{attempts: map[uint64]*attempt{}}
-		l.sessions[request.Request.Session] = s
-	}
-	s.useTime, s.highest = l.loop.GetTime(), max(s.highest, request.Attempt)
-	if s.forgetAttempts(request.OldestAttempt); request.Attempt < s.oldest {
+	accepted, isNew := l.sessions.recordAttempt(request, l.loop.GetTime())
+	if accepted == nil {
 		l.refuse(caller, wire.StatusUnavailable)
 		return
 	}
-	if known := s.attempts[request.Attempt]; known != nil {
-		if known.caller = caller; known.reply != nil {
-			l.loop.Reply(caller, known.reply)
+	if accepted.caller = caller; !isNew {
+		if accepted.reply != nil {
+			l.loop.Reply(caller, accepted.reply)
 		}
 		return
 	}
-	accepted := &attempt{write: &request.Write, caller: caller, arrivalTime: s.useTime}
-	s.attempts[request.Attempt] = accepted
 	if status := l.admitWrite(accepted); status != wire.StatusOK {
 		l.finishAttempt(accepted, &wire.WriteReply{Header: wire.Header{Status: status}})
 		return
@@ -80,7 +95,7 @@ func (l *leader) handleWrite(caller eventloop.Caller, request *wire.WriteRequest
 	if l.needsReserve(accepted.write) {
 		l.enqueueUnlessGrowing(accepted)
 	} else {
-		l.enqueueWrite(accepted)
+		l.rounds.enqueueWrite(accepted)
 	}
 }
 
@@ -88,8 +103,8 @@ func (l *leader) admitWrite(candidate *attempt) wire.Status {
 	switch write, large := candidate.write, l.loop.Tuning.LargeValues; {
 	case !l.state.canAccessKey(write.Key, write.RoutingVersion):
 		return wire.StatusNotOwner
-	case l.queuedBytes > maxQueuedBytes,
-		len(write.Value) > large.MinBytes && !l.largeWrites.admitAttempt(candidate, l.queuedBytes > large.BacklogBytes, l.loop.GetTime()):
+	case l.rounds.queuedBytes > maxQueuedBytes,
+		len(write.Value) > large.MinBytes && !l.largeWrites.admitAttempt(candidate, l.rounds.queuedBytes > large.BacklogBytes, l.loop.GetTime()):
 		return wire.StatusBusy
 	case l.needsReserve(write) && !l.service.reserve.chargeUpdate(l.group.Shard, write):
 		return wire.StatusNoSpace
@@ -114,7 +129,7 @@ func (l *leader) finishAttempt(finished *attempt, reply *wire.WriteReply) {
 		}
 	}
 	if finished.isExpiry() {
-		l.expirer.finishDelete()
+		l.cleanup.expirer.finishDelete()
 	} else {
 		l.loop.Reply(finished.caller, reply)
 	}

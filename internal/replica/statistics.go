@@ -59,7 +59,7 @@ func (r *replica) getStatistics() ReplicaStatistics {
 		IsWarm: r.store.IsWarm(), MissCount: r.store.GetMissCount(),
 	}
 	if r.leader != nil {
-		statistics.ExpiryLag = r.leader.expirer.getLag()
+		statistics.ExpiryLag = r.leader.cleanup.expirer.getLag()
 	}
 	return statistics
 }

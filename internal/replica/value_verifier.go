@@ -73,7 +73,7 @@ func verifyAll[T any](items []T, verifyItem func(*T) bool) bool {
 // That gateway then sends its own copy again.
 func (l *leader) refuseAlteredWrites(attempts []*attempt) []*attempt {
 	return slices.DeleteFunc(attempts, func(pending *attempt) bool {
-		if l.verifyReceivedValue(pending.write.Key, pending.write.Value) {
+		if l.proposals.verifyReceivedValue(pending.write.Key, pending.write.Value) {
 			return false
 		}
 		l.finishAttempt(pending, &wire.WriteReply{Header: wire.Header{Status: wire.StatusBusy}})
@@ -82,7 +82,7 @@ func (l *leader) refuseAlteredWrites(attempts []*attempt) []*attempt {
 }
 
 // hasAlteredVersion reports whether body would store an altered value of a move, a restore or an import.
-func (l *leader) hasAlteredVersion(body command) bool {
+func (q *proposalQueue) hasAlteredVersion(body command) bool {
 	var versions []domain.StoredVersion
 	switch body := body.(type) {
 	case *importCommand:
@@ -90,13 +90,13 @@ func (l *leader) hasAlteredVersion(body command) bool {
 	case *ingestCommand:
 		versions = body.Versions
 	}
-	return slices.ContainsFunc(versions, func(version domain.StoredVersion) bool { return !l.verifyReceivedValue(version.Key, version.Value) })
+	return slices.ContainsFunc(versions, func(version domain.StoredVersion) bool { return !q.verifyReceivedValue(version.Key, version.Value) })
 }
 
-func (l *leader) verifyReceivedValue(key string, value []byte) bool {
+func (q *proposalQueue) verifyReceivedValue(key string, value []byte) bool {
 	isIntact := payload.IsIntact(key, value)
 	if !isIntact {
-		l.loop.Logger.Error("refused a value that was altered before it reached the log", "shard", l.group.Shard, "key", key)
+		q.loop.Logger.Error("refused a value that was altered before it reached the log", "shard", q.group.Shard, "key", key)
 	}
 	return isIntact
 }

@@ -160,7 +160,7 @@ func (c *testCluster) commitAlteredEntry(newCommand func(domain.Revision) comman
 	l := c.leader.service.findReplica(testShard).leader
 	c.leader.Run(func() {
 		l.service.sequencer.Allocate(1, func(revisions sequencer.Range) {
-			require.True(c.t, l.propose(unverifiedCommand{newCommand(revisions.Last)}, func(applied *applyResult) { result = applied }))
+			require.True(c.t, l.proposals.propose(unverifiedCommand{newCommand(revisions.Last)}, func(applied *applyResult) { result = applied }))
 		})
 	})
 	c.waitUntil("the entry is applied", func() bool { return result != nil })

@@ -27,14 +27,14 @@ func init() {
 			plantFalse("raftgroup/record_repairer.go", "fetched.intactValue != nil"),
 		}},
 		{name: "altered-write-is-committed", fault: "altered messages", substitutions: []substitution{
-			plantTrue("replica/value_verifier.go", "l.verifyReceivedValue(pending.write.Key, pending.write.Value)"),
+			plantTrue("replica/value_verifier.go", "l.proposals.verifyReceivedValue(pending.write.Key, pending.write.Value)"),
 			plantTrue("replica/value_verifier.go", "payload.IsIntact(write.Key, write.Value)"),
 		}},
 		{name: "altered-reply-is-accepted", fault: "altered messages", substitutions: []substitution{
 			plantTrue("net/shardclient/verification.go", "wire.VerifyVersions(reply, payload.IsVersionIntact)"),
 		}},
 		{name: "altered-move-chunk-is-committed", fault: "altered messages", substitutions: []substitution{
-			plantFalse("replica/leader.go", "l.hasAlteredVersion(body)"),
+			plantFalse("replica/proposal_queue.go", "q.hasAlteredVersion(body)"),
 			plantFalse("replica/move.go", "l.applier.verifier.hasAlteredRecords()"),
 		}},
 	})

@@ -62,15 +62,15 @@ func init() {
 
 		// The declarations.
 		{name: "two-allocations-in-flight", fault: "lagging replicas", substitutions: []substitution{
-			plantFalse("replica/round.go", "l.allocating != nil"),
+			plantFalse("replica/round.go", "p.allocating != nil"),
 		}},
 		{name: "first-round-writes", fault: "lagging replicas", substitutions: []substitution{
-			{"replica/round.go", "if l.hasClaimedTerm {", "if PLANTED || l.hasClaimedTerm {"},
+			{"replica/round.go", "if p.hasClaimedTerm {", "if PLANTED || p.hasClaimedTerm {"},
 			// The first round usually starts before any write has arrived.
-			{"replica/round.go", "return !l.hasClaimedTerm ||", "return (!PLANTED && !l.hasClaimedTerm) ||"},
+			{"replica/round.go", "return !p.hasClaimedTerm ||", "return (!PLANTED && !p.hasClaimedTerm) ||"},
 		}},
 		{name: "leader-declares-nothing", substitutions: []substitution{
-			plantBefore("replica/round.go", "l.demanded, l.allocating = 0, started", "if l.loop.ID%2 == 0 {\nwrittenKeys = nil\n}"),
+			plantBefore("replica/round.go", "p.demanded, p.allocating = 0, started", "if p.loop.ID%2 == 0 {\nwrittenKeys = nil\n}"),
 		}},
 		{name: "ingest-declares-nothing", fault: "concurrent restores", substitutions: []substitution{
 			plantBefore("gateway/ingest/ingest.go", "task.Wait(func(resolve func()) { s.Sequencer.RaiseAllBounds(", "bound = 0"),

@@ -23,7 +23,7 @@ func init() {
 			pending.firstRevision = body.Writes[index].Revision`},
 		}},
 		{name: "read-overtakes-unapplied-write", substitutions: []substitution{plantFalse("replica/read.go", "read.index > l.group.GetAppliedIndex()")}},
-		{name: "close-before-apply", substitutions: []substitution{plantTrue("replica/round.go", "l.rounds[0].index <= l.group.GetAppliedIndex()")}},
+		{name: "close-before-apply", substitutions: []substitution{plantTrue("replica/round.go", "p.rounds[0].index <= p.group.GetAppliedIndex()")}},
 		{name: "feed-passes-unapplied-round", substitutions: []substitution{
 			plantBefore("replica/round.go", "current.writes, current.steps = nil, nil", "if current.precedingRevision > 0 {\ncurrent.precedingRevision++\n}"),
 		}},
