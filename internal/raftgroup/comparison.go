@@ -121,11 +121,11 @@ func (c *comparison) compareView(g *Group, view *stateView, index uint64) {
 // computeChecksum returns "" if d fails or retires, if the disk cannot spare the files that view retains, or
 // if view has an altered record, which several replicas may have received through the log.
 func (s *scrubber) computeChecksum(task *eventloop.Task, d *database, view *stateView) string {
-	h, hash := s.host, sha256.New()
+	hash := sha256.New()
 	var cursor, lengths []byte
 	for {
 		byteCount := 0
-		if h.IsLowOnSpace() || !h.awaitDatabase(task, d, func() (err error) {
+		if s.host.IsLowOnSpace() || !s.databases.awaitDatabase(task, d, func() (err error) {
 			cursor, err = view.visitRecords(cursor, checksumStepBytes, func(key, value []byte) error {
 				if bytes.HasPrefix(key, []byte(termKeyPrefix)) {
 					return nil
@@ -184,10 +184,10 @@ func (c *comparison) applyResult(task *eventloop.Task, h *Host, d *database, cou
 	case resultInconclusive:
 	case resultConfirmed:
 		h.scrubber.statistics.ComparisonCount++
-		if h.alarms.isActive(shard, cluster.AlarmNoMajority) && h.awaitDatabase(task, d, func() error { return h.setDisputeFile(d.record, false) }) {
+		if h.alarms.isActive(shard, cluster.AlarmNoMajority) && h.databases.awaitDatabase(task, d, func() error { return h.files.setDisputeFile(d.record, false) }) {
 			h.alarms.resolveAlarms(shard, cluster.AlarmNoMajority)
 		}
-		if own := (lineage{d.record.ID}); len(c.lineage) > 1 && h.awaitDatabase(task, d, func() error { return h.writeLineage(d.record, own) }) {
+		if own := (lineage{d.record.ID}); len(c.lineage) > 1 && h.databases.awaitDatabase(task, d, func() error { return h.files.writeLineage(d.record, own) }) {
 			d.lineage = own
 		}
 	case resultDiverged:
@@ -195,6 +195,8 @@ func (c *comparison) applyResult(task *eventloop.Task, h *Host, d *database, cou
 		h.stopDamagedGroups()
 	case resultDisputed:
 		h.raiseDisputeAlarm(d.record, description)
-		h.awaitDatabase(task, d, func() error { return errors.Join(h.setDisputeFile(d.record, true), h.checkpointDisputedDatabase(d)) })
+		h.databases.awaitDatabase(task, d, func() error {
+			return errors.Join(h.files.setDisputeFile(d.record, true), h.files.checkpointDisputedDatabase(d))
+		})
 	}
 }

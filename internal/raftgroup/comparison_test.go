@@ -106,7 +106,7 @@ func TestEachDivergedDatabaseIsKeptWithItsUnflushedRecords(t *testing.T) {
 	for _, name := range names {
 		options := mvcc.NewPebbleOptions(nil)
 		options.FS, options.ReadOnly, options.DisableWAL = victim.copyDisk(), true, true
-		db, err := pebble.Open(victim.host.getStorePath(name), options)
+		db, err := pebble.Open(victim.host.files.getStorePath(name), options)
 		require.NoError(t, err)
 		value, closer, err := db.Get([]byte(alteredKey))
 		require.NoError(t, err)

@@ -2,11 +2,24 @@ package raftgroup
 
 import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 )
 
-// confirmationState implements Group.Confirm. Unlike raft's ReadIndex, a confirmation names its
+// confirmer implements Group.Confirm. Unlike raft's ReadIndex, a confirmation names its
 // term and is never forwarded, so a deposed leader cannot obtain one from its successor.
-type confirmationState struct {
+type confirmer struct {
+	loop *eventloop.Loop
+	id   domain.ReplicaID
+	// applied is the group's, and only read.
+	applied *appliedState
+	group   interface {
+		IsLeader() bool
+		GetTerm() uint64
+		newPeerHeader(to domain.ReplicaID, term uint64) peerHeader
+		hasQuorum(isCounted func(domain.ReplicaID) bool) bool
+	}
+	// confirmedNumbers holds the last confirmation that each peer has answered.
+	confirmedNumbers map[domain.ReplicaID]uint64
 	// confirmations is ordered by number and belongs to the current term.
 	confirmations    []confirmation
 	lastConfirmation uint64
@@ -24,51 +37,54 @@ func (g *Group) Confirm(done func()) {
 	if !g.isLeader {
 		return
 	}
-	g.lastConfirmation++
-	g.confirmations = append(g.confirmations, confirmation{number: g.lastConfirmation, done: done})
-	if g.repeatConfirmation(); len(g.applied.Voters) == 1 {
-		g.loop.Defer(g.completeConfirmations)
+	g.confirmer.startConfirmation(done)
+}
+
+func (c *confirmer) startConfirmation(done func()) {
+	c.lastConfirmation++
+	c.confirmations = append(c.confirmations, confirmation{number: c.lastConfirmation, done: done})
+	if c.repeatConfirmation(); len(c.applied.Voters) == 1 {
+		c.loop.Defer(c.completeConfirmations)
 	}
 }
 
-func (g *Group) repeatConfirmation() {
-	if len(g.confirmations) > 0 {
-		g.requestConfirmation(g.GetTerm(), g.lastConfirmation)
+func (c *confirmer) repeatConfirmation() {
+	if len(c.confirmations) > 0 {
+		c.requestConfirmation(c.group.GetTerm(), c.lastConfirmation)
 	}
 }
 
 // requestConfirmation asks the other voters to reply if they know no term after term.
-func (g *Group) requestConfirmation(term, number uint64) {
-	for _, id := range g.applied.Voters {
-		if id != g.ID {
-			g.loop.Notify(id.GetNode(), &confirmMessage{peerHeader: g.newPeerHeader(id, term), Number: number})
+func (c *confirmer) requestConfirmation(term, number uint64) {
+	for _, id := range c.applied.Voters {
+		if id != c.id {
+			c.loop.Notify(id.GetNode(), &confirmMessage{peerHeader: c.group.newPeerHeader(id, term), Number: number})
 		}
 	}
 }
 
-func (g *Group) receiveConfirmation(message *confirmMessage) {
+func (c *confirmer) receiveConfirmation(message *confirmMessage) {
 	switch {
-	case !message.IsReply && message.Term >= g.GetTerm():
-		reply := &confirmMessage{peerHeader: g.newPeerHeader(message.From, message.Term), Number: message.Number, IsReply: true}
-		g.loop.Notify(message.From.GetNode(), reply)
-	case message.IsReply && g.isLeader && message.Term == g.GetTerm():
-		sender := g.getPeer(message.From)
-		sender.confirmedNumber = max(sender.confirmedNumber, message.Number)
-		g.completeConfirmations()
+	case !message.IsReply && message.Term >= c.group.GetTerm():
+		reply := &confirmMessage{peerHeader: c.group.newPeerHeader(message.From, message.Term), Number: message.Number, IsReply: true}
+		c.loop.Notify(message.From.GetNode(), reply)
+	case message.IsReply && c.group.IsLeader() && message.Term == c.group.GetTerm():
+		c.confirmedNumbers[message.From] = max(c.confirmedNumbers[message.From], message.Number)
+		c.completeConfirmations()
 	}
 }
 
-func (g *Group) completeConfirmations() {
-	for len(g.confirmations) > 0 {
-		oldest := g.confirmations[0]
-		if !g.hasQuorum(func(id domain.ReplicaID) bool { return id == g.ID || g.getPeer(id).confirmedNumber >= oldest.number }) {
+func (c *confirmer) completeConfirmations() {
+	for len(c.confirmations) > 0 {
+		oldest := c.confirmations[0]
+		if !c.group.hasQuorum(func(id domain.ReplicaID) bool { return id == c.id || c.confirmedNumbers[id] >= oldest.number }) {
 			return
 		}
-		g.confirmations = g.confirmations[1:]
+		c.confirmations = c.confirmations[1:]
 		oldest.done()
 	}
 }
 
 // resetConfirmations drops the pending confirmations. Numbers keep rising across terms, so a reply
 // of an earlier term satisfies no later confirmation.
-func (g *Group) resetConfirmations() { g.confirmations = nil }
+func (c *confirmer) resetConfirmations() { c.confirmations = nil }

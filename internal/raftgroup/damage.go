@@ -42,8 +42,8 @@ type databaseFS struct {
 
 // checkBlobFilesExist covers a blob file that is missing when the database opens: Pebble would panic
 // at its first use, without a call to databaseFS. d must be read-only, so that its version is constant.
-func (h *Host) checkBlobFilesExist(d *database) error {
-	fs, directory := h.options.FS, h.getStorePath(d.record.getDirectoryName())
+func (f storeFiles) checkBlobFilesExist(d *database) error {
+	fs, directory := f.fs, f.getStorePath(d.record.getDirectoryName())
 	for file := range d.db.GetPebble().DebugCurrentVersion().BlobFiles.All() {
 		if _, err := fs.Stat(fs.PathJoin(directory, file.Physical.FileNum.String()+blobSuffix)); err != nil {
 			return err

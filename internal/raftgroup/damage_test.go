@@ -54,11 +54,11 @@ func (c *testCluster) commitValues(leader *testNode, count int) {
 
 // findFile returns the last path that matches pattern in a directory of the store.
 func (n *testNode) findFile(t *testing.T, directoryName, pattern string) string {
-	names, err := n.host.listNames(n.host.getStorePath(directoryName), "")
+	names, err := n.host.files.listNames(n.host.files.getStorePath(directoryName), "")
 	require.NoError(t, err)
 	names = slices.DeleteFunc(names, func(name string) bool { isMatch, _ := path.Match(pattern, name); return !isMatch })
 	require.NotEmpty(t, names, "files that match %q", pattern)
-	return path.Join(n.host.getStorePath(directoryName), names[len(names)-1])
+	return path.Join(n.host.files.getStorePath(directoryName), names[len(names)-1])
 }
 
 func (n *testNode) findDatabaseFile(t *testing.T, pattern string) string {
@@ -157,7 +157,7 @@ func TestScrubFindsEveryFlippedByte(t *testing.T) {
 		for size, offset := int(info.Size()), int(info.Size())-1; offset >= 0; offset -= 1 + random.IntN(1+(size-offset)/50) {
 			for _, isFlipped := range []bool{true, false} {
 				flipByte(t, node.disk, filePath, func([]byte) int { return offset })
-				err := (&scrubbedFile{host: node.host, database: node.getGroup().database, path: filePath}).verifyNextBlocks()
+				err := (&scrubbedFile{fs: node.host.files.fs, database: node.getGroup().database, path: filePath}).verifyNextBlocks()
 				require.Equal(t, isFlipped, isDamage(err), "offset %d of %d in %s: %v", offset, size, filePath, err)
 			}
 		}

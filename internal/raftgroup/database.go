@@ -16,6 +16,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
+	"github.com/rovana-cloud/kshard/internal/storage/wal"
 )
 
 // The keys that this package keeps in a replica's database.
@@ -85,6 +86,25 @@ type database struct {
 	onUnused func()
 }
 
+// databaseSet opens, guards and closes the databases of a node.
+type databaseSet struct {
+	loop    *eventloop.Loop
+	options *Options
+	files   storeFiles
+	buffers *engine.Pool
+	// mark is the disk's own.
+	mark *DurableLSN
+	host interface {
+		getLog() *wal.Log
+		stopDamagedGroups()
+		reportError(err error)
+	}
+	// retiring holds the databases that are retired but not yet closed.
+	retiring []*database
+	// backgroundError is set by Pebble's goroutines and handled on the next tick.
+	backgroundError atomic.Pointer[error]
+}
+
 // retention says what happens to the files of a retired database.
 type retention struct {
 	shouldFlush  bool
@@ -99,36 +119,36 @@ const (
 	modeReadWrite
 )
 
-func (h *Host) openPebble(d *database, mode openMode) (err error) {
-	options := h.options.NewPebbleOptions(d.record.Shard)
-	guard := &databaseFS{FS: cmp.Or(options.FS, h.options.FS), database: d}
+func (s *databaseSet) openPebble(d *database, mode openMode) (err error) {
+	options := s.options.NewPebbleOptions(d.record.Shard)
+	guard := &databaseFS{FS: cmp.Or(options.FS, s.files.fs), database: d}
 	options.FS, options.DisableWAL, options.ErrorIfNotExists, options.ReadOnly = guard, true, mode != modeCreate, mode == modeReadOnly
-	options.Logger = pebbleLogger{h.loop.Logger.With("shard", d.record.Shard)}
+	options.Logger = pebbleLogger{s.loop.Logger.With("shard", d.record.Shard)}
 	options.AddEventListener(pebble.EventListener{
 		BackgroundError: func(err error) {
 			if isDamage(err) {
 				d.recordDamage(err)
 			} else if isSystemError(err) {
-				h.backgroundError.CompareAndSwap(nil, &err)
+				s.backgroundError.CompareAndSwap(nil, &err)
 			}
 		},
 		DataCorruption:       func(info pebble.DataCorruptionInfo) { d.recordDamage(info.Details) },
 		BlobFileRewriteBegin: guard.beginRewrite,
 	})
 	options.EnsureDefaults()
-	path := h.getStorePath(d.record.getDirectoryName())
+	path := s.files.getStorePath(d.record.getDirectoryName())
 	if mode == modeCreate {
-		if err := errors.Join(h.options.FS.RemoveAll(path), h.options.FS.MkdirAll(path, 0o700), h.syncDirectory(h.getStorePath(""))); err != nil {
+		if err := errors.Join(s.files.fs.RemoveAll(path), s.files.fs.MkdirAll(path, 0o700), s.files.syncDirectory(s.files.getStorePath(""))); err != nil {
 			return err
 		}
 	}
 	if mode != modeReadOnly {
-		if err := h.writeOwnerFile(d.record); err != nil {
+		if err := s.writeOwnerFile(d.record); err != nil {
 			return err
 		}
 	}
 	d.options = options
-	d.db, err = engine.Open(path, options, h.buffers)
+	d.db, err = engine.Open(path, options, s.buffers)
 	if err != nil {
 		return fmt.Errorf("open %q: %w", path, err)
 	}
@@ -137,24 +157,24 @@ func (h *Host) openPebble(d *database, mode openMode) (err error) {
 
 // inspectDatabase loads the state of d and changes no file. Pebble takes a damaged record of its
 // manifest for the end, and a writable open would delete the tables that the later records added.
-func (h *Host) inspectDatabase(d *database) error {
-	if err := h.openPebble(d, modeReadOnly); err != nil {
+func (s *databaseSet) inspectDatabase(d *database) error {
+	if err := s.openPebble(d, modeReadOnly); err != nil {
 		return err
 	}
-	err := errors.Join(h.checkOwnerFile(d.record), h.checkBlobFilesExist(d))
+	err := errors.Join(s.checkOwnerFile(d.record), s.files.checkBlobFilesExist(d))
 	if err == nil {
 		err = d.loadState()
 	}
 	if err == nil {
-		d.lineage, err = h.readLineage(d.record)
+		d.lineage, err = s.files.readLineage(d.record)
 	}
 	if err == nil {
-		d.wasDisputed, err = h.hasDisputeFile(d.record)
+		d.wasDisputed, err = s.files.hasDisputeFile(d.record)
 	}
 	if d.db, err = nil, errors.Join(err, d.db.Close()); err != nil {
 		return err
 	}
-	base, lastIndex := h.log.GetBounds(d.record.ID)
+	base, lastIndex := s.host.getLog().GetBounds(d.record.ID)
 	if d.flushed.Index > lastIndex {
 		return fmt.Errorf("%w: shard %d is at index %d, but its log ends at %d", errLogRolledBack, d.record.Shard, d.flushed.Index, lastIndex)
 	} else if d.flushed.Index < base.Index {
@@ -163,27 +183,27 @@ func (h *Host) inspectDatabase(d *database) error {
 	return nil
 }
 
-func (h *Host) openDatabase(record replicaRecord) (*database, error) {
+func (s *databaseSet) openDatabase(record replicaRecord) (*database, error) {
 	opened := &database{record: record}
-	return opened, h.loadDatabase(opened)
+	return opened, s.loadDatabase(opened)
 }
 
 // loadDatabase opens the existing files of d.
-func (h *Host) loadDatabase(d *database) error {
-	err := h.inspectDatabase(d)
+func (s *databaseSet) loadDatabase(d *database) error {
+	err := s.inspectDatabase(d)
 	if err == nil {
-		err = h.openPebble(d, modeReadWrite)
+		err = s.openPebble(d, modeReadWrite)
 	}
 	if err == nil || errors.Is(err, errLogRolledBack) {
 		return err
 	}
 	// The manifest has vouched for the format, and Pebble does not mark every damaged file as corrupt.
-	return classifyReadError(h.getStorePath(d.record.getDirectoryName()), cmp.Or(d.getDamage(), err))
+	return classifyReadError(s.files.getStorePath(d.record.getDirectoryName()), cmp.Or(d.getDamage(), err))
 }
 
-func (h *Host) createDatabase(record replicaRecord, applied appliedState, seed []byte) (*database, error) {
+func (s *databaseSet) createDatabase(record replicaRecord, applied appliedState, seed []byte) (*database, error) {
 	created := &database{record: record}
-	if err := h.openPebble(created, modeCreate); err != nil {
+	if err := s.openPebble(created, modeCreate); err != nil {
 		return nil, err
 	}
 	created.flushed, created.seed = applied, seed
@@ -223,42 +243,42 @@ func (d *database) release() {
 
 // useDatabase runs work in the background and keeps d open meanwhile. done receives the result of
 // checkDatabase.
-func (h *Host) useDatabase(d *database, work func() error, done func(error)) {
+func (s *databaseSet) useDatabase(d *database, work func() error, done func(error)) {
 	var err error
 	d.useCount++
-	h.loop.RunInBackground(func() { err = work() }, func() {
-		done(h.checkDatabase(d, err))
+	s.loop.RunInBackground(func() { err = work() }, func() {
+		done(s.checkDatabase(d, err))
 		d.release()
 	})
 }
 
 // checkDatabase takes the result of work on d, and returns nil if that work is valid. Otherwise
 // damage has stopped the replica that uses d, or any other error has halted the node.
-func (h *Host) checkDatabase(d *database, err error) error {
+func (s *databaseSet) checkDatabase(d *database, err error) error {
 	if err != nil && isDamage(err) {
 		d.recordDamage(err)
 	}
 	if damage := d.getDamage(); damage != nil {
-		h.stopDamagedGroups()
+		s.host.stopDamagedGroups()
 		return damage
 	}
 	if err != nil {
-		h.reportError(fmt.Errorf("shard %d: %w", d.record.Shard, err))
+		s.host.reportError(fmt.Errorf("shard %d: %w", d.record.Shard, err))
 	}
 	return err
 }
 
 // awaitDatabase is useDatabase for a task. It reports whether work ran and succeeded.
-func (h *Host) awaitDatabase(task *eventloop.Task, d *database, work func() error) bool {
-	return !d.isRetired() && eventloop.Await(task, func(resolve func(error)) { h.useDatabase(d, work, resolve) }) == nil
+func (s *databaseSet) awaitDatabase(task *eventloop.Task, d *database, work func() error) bool {
+	return !d.isRetired() && eventloop.Await(task, func(resolve func(error)) { s.useDatabase(d, work, resolve) }) == nil
 }
 
 // retireDatabase closes d once nothing uses it. No new use may start.
-func (h *Host) retireDatabase(d *database, policy retention) {
-	h.retiring = append(h.retiring, d)
+func (s *databaseSet) retireDatabase(d *database, policy retention) {
+	s.retiring = append(s.retiring, d)
 	d.onUnused = func() {
 		var err error
-		h.loop.RunInBackground(func() {
+		s.loop.RunInBackground(func() {
 			if policy.shouldFlush {
 				err = d.db.Flush()
 			}
@@ -266,12 +286,12 @@ func (h *Host) retireDatabase(d *database, policy retention) {
 				err = errors.Join(err, d.db.Close())
 			}
 			if policy.shouldDelete {
-				err = errors.Join(err, h.options.FS.RemoveAll(h.getStorePath(d.record.getDirectoryName())))
+				err = errors.Join(err, s.files.fs.RemoveAll(s.files.getStorePath(d.record.getDirectoryName())))
 			}
 		}, func() {
-			h.retiring = slices.DeleteFunc(h.retiring, func(other *database) bool { return other == d })
+			s.retiring = slices.DeleteFunc(s.retiring, func(other *database) bool { return other == d })
 			if err != nil {
-				h.loop.Logger.Warn("closing a database failed", "shard", d.record.Shard, "error", err)
+				s.loop.Logger.Warn("closing a database failed", "shard", d.record.Shard, "error", err)
 			}
 		})
 	}
@@ -280,8 +300,8 @@ func (h *Host) retireDatabase(d *database, policy retention) {
 }
 
 // waitForRetiredDatabases returns once no retired database of the replica id is open or being deleted.
-func (h *Host) waitForRetiredDatabases(task *eventloop.Task, id domain.ReplicaID) {
-	for slices.ContainsFunc(h.retiring, func(d *database) bool { return d.record.ID == id }) {
+func (s *databaseSet) waitForRetiredDatabases(task *eventloop.Task, id domain.ReplicaID) {
+	for slices.ContainsFunc(s.retiring, func(d *database) bool { return d.record.ID == id }) {
 		task.Sleep(time.Millisecond)
 	}
 }

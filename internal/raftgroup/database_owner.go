@@ -14,26 +14,26 @@ import (
 const ownerPrefix = "owner-"
 
 // getOwnerFileName may run in the background: the disk's ID changes only while no database is in use.
-func (h *Host) getOwnerFileName(record replicaRecord) string {
-	return fmt.Sprintf("%s%x-%x", ownerPrefix, uint64(h.witness.own.Disk), uint64(record.ID))
+func (s *databaseSet) getOwnerFileName(record replicaRecord) string {
+	return fmt.Sprintf("%s%x-%x", ownerPrefix, uint64(s.mark.Disk), uint64(record.ID))
 }
 
 // checkOwnerFile accepts a database that has none.
-func (h *Host) checkOwnerFile(record replicaRecord) error {
-	names, err := h.listNames(h.getStorePath(record.getDirectoryName()), ownerPrefix)
+func (s *databaseSet) checkOwnerFile(record replicaRecord) error {
+	names, err := s.files.listNames(s.files.getStorePath(record.getDirectoryName()), ownerPrefix)
 	for _, name := range names {
-		if expected := h.getOwnerFileName(record); name != expected {
+		if expected := s.getOwnerFileName(record); name != expected {
 			return fmt.Errorf("%s holds the database of another replica: it has the file %q, expected %q", record.getDirectoryName(), name, expected)
 		}
 	}
 	return err
 }
 
-func (h *Host) writeOwnerFile(record replicaRecord) error {
-	fs, directory := h.options.FS, h.getStorePath(record.getDirectoryName())
-	file, err := fs.Create(fs.PathJoin(directory, h.getOwnerFileName(record)), vfs.WriteCategoryUnspecified)
+func (s *databaseSet) writeOwnerFile(record replicaRecord) error {
+	fs, directory := s.files.fs, s.files.getStorePath(record.getDirectoryName())
+	file, err := fs.Create(fs.PathJoin(directory, s.getOwnerFileName(record)), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	return errors.Join(file.Close(), h.syncDirectory(directory))
+	return errors.Join(file.Close(), s.files.syncDirectory(directory))
 }

@@ -23,13 +23,13 @@ func TestMisplacedDatabaseIsRebuilt(t *testing.T) {
 			other := replicaRecord{Shard: testShard, ID: record.ID, Generation: 9}
 			changeOwner(victim.host, &other)
 			// Its applied index fits the victim's log, but it has none of the values.
-			misplaced, err := victim.host.createDatabase(other, victim.getGroup().applied, nil)
+			misplaced, err := victim.host.databases.createDatabase(other, victim.getGroup().applied, nil)
 			require.NoError(t, err)
 			require.NoError(t, misplaced.db.Close())
 
-			disk, path := victim.copyDisk(), victim.host.getStorePath(record.getDirectoryName())
+			disk, path := victim.copyDisk(), victim.host.files.getStorePath(record.getDirectoryName())
 			require.NoError(t, disk.RemoveAll(path))
-			_, err = vfs.Clone(disk, disk, victim.host.getStorePath(other.getDirectoryName()), path)
+			_, err = vfs.Clone(disk, disk, victim.host.files.getStorePath(other.getDirectoryName()), path)
 			require.NoError(t, err)
 			require.NoError(t, c.restartNode(victim, disk))
 			c.requireRepaired(victim, cluster.AlarmDamaged, leader, followers[1])

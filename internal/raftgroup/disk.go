@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/codec"
@@ -100,24 +99,6 @@ func (r *replicaRecord) getDirectoryName() string {
 	return fmt.Sprint(getDirectoryPrefix(r.ID), r.Generation)
 }
 
-func (h *Host) getStorePath(name string) string {
-	return h.options.FS.PathJoin(h.options.Directory, storeName, name)
-}
-
-func (h *Host) listNames(directory, prefix string) ([]string, error) {
-	names, err := h.options.FS.List(directory)
-	slices.Sort(names)
-	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, prefix) }), err
-}
-
-func (h *Host) syncDirectory(path string) error {
-	directory, err := h.options.FS.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
-}
-
 // openDisk opens the log and loads its records. A damaged store is quarantined first.
 func (h *Host) openDisk() error {
 	err := h.loadStore()
@@ -131,7 +112,7 @@ func (h *Host) openDisk() error {
 
 func (h *Host) loadStore() error {
 	fs := h.options.FS
-	log, err := wal.Open(fs, h.getStorePath(logName), h.options.WAL)
+	log, err := wal.Open(fs, h.files.getStorePath(logName), h.options.WAL)
 	if err != nil {
 		return err
 	}
@@ -147,7 +128,7 @@ func (h *Host) loadRecords() error {
 	var marks markList
 	h.suspicion = suspicion{storeRecord: h.storeSuspicion}
 	if h.log.GetValue(diskKey) == nil {
-		if names, err := h.listNames(h.getStorePath(""), replicaPrefix); err != nil {
+		if names, err := h.files.listNames(h.files.getStorePath(""), replicaPrefix); err != nil {
 			return err
 		} else if len(names) > 0 {
 			return fmt.Errorf("%w: the log is empty but %s exists", wal.ErrCorrupt, names[0])
@@ -167,25 +148,8 @@ func (h *Host) loadRecords() error {
 		return fmt.Errorf("%q belongs to node %d, not node %d: check the node ID and the data directory", h.options.Directory, record.Node, h.loop.ID)
 	}
 	h.witness.reset(record, h.loop.Random.Uint64(), marks)
-	h.copyDetector = copyDetector{fs: h.options.FS, storePath: h.getStorePath(""), getFileIdentity: h.options.GetFileIdentity}
+	h.copyDetector = copyDetector{fs: h.options.FS, storePath: h.files.getStorePath(""), getFileIdentity: h.options.GetFileIdentity}
 	return h.openSuspicion(record)
-}
-
-// removeDirectories deletes the entries of directory that start with prefix and are not in keep.
-func (h *Host) removeDirectories(directory, prefix string, keep []string) error {
-	names, err := h.listNames(directory, prefix)
-	for _, name := range names {
-		if slices.Contains(keep, name) {
-			continue
-		}
-		// A file with a damaged inode cannot be deleted either, which must not halt the node at every start.
-		if removeErr := h.options.FS.RemoveAll(h.options.FS.PathJoin(directory, name)); isMediaError(removeErr) {
-			h.loop.Logger.Error("cannot delete an unused file; check the file system", "error", removeErr)
-		} else {
-			err = errors.Join(err, removeErr)
-		}
-	}
-	return err
 }
 
 // recordReplica replaces or, with a zero ID, removes the manifest's record of record.Shard in the

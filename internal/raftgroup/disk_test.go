@@ -76,7 +76,7 @@ func TestNoClusterIsFoundedBesideAQuarantine(t *testing.T) {
 	node, _ := c.waitForLeader(c.nodes)
 	c.commitEntry(node, []byte("irreplaceable"))
 	disk := node.copyDisk()
-	segment, err := disk.OpenReadWrite(node.host.getStorePath(logName)+"/0000000001.wal", vfs.WriteCategoryUnspecified)
+	segment, err := disk.OpenReadWrite(node.host.files.getStorePath(logName)+"/0000000001.wal", vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
 	_, err = segment.WriteAt([]byte("damage"), 20)
 	require.NoError(t, err)

@@ -49,14 +49,14 @@ func (g *Group) tick() {
 		if g.isLeader || g.voteWait.backoff == 0 || g.loop.GetTime()/tickInterval%slowTickCount == 0 {
 			g.raft.Tick()
 		}
-		g.repeatConfirmation()
+		g.confirmer.repeatConfirmation()
 		g.scheduleReady()
 	} else if g.leader != 0 {
 		g.checkLeaderSilence()
 	} else if !g.electionTimer.IsPending() {
 		g.postponeElection()
 	}
-	g.expireTransfers()
+	g.sender.expireTransfers()
 	g.answerLeaderWaiters()
 }
 

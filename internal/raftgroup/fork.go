@@ -115,7 +115,7 @@ func (g *Group) checkStagedHistory(task *eventloop.Task) bool {
 	}
 	point, isRead := g.readHistoryPoint(task)
 	staged, isForked := g.staged, false
-	isRead = isRead && g.host.awaitDatabase(task, staged, func() (err error) {
+	isRead = isRead && g.host.databases.awaitDatabase(task, staged, func() (err error) {
 		isForked, err = point.isContradictedBy(staged.db)
 		return err
 	})

@@ -1,9 +1,7 @@
 package raftgroup
 
 import (
-	"errors"
 	"fmt"
-	"os"
 	"strings"
 	"time"
 
@@ -36,9 +34,9 @@ func (h *Host) preserveForkedReplicas(task *eventloop.Task) (err error) {
 		}
 		group.stop()
 		// Only damage lets the node continue after a failure, and that database is kept as it is.
-		h.awaitDatabase(task, group.database, group.applyRemainingEntries)
+		h.databases.awaitDatabase(task, group.database, group.applyRemainingEntries)
 		h.stopReplica(group.Shard, retention{})
-		h.waitForRetiredDatabases(task, group.ID)
+		h.databases.waitForRetiredDatabases(task, group.ID)
 		record, name := group.database.record, fmt.Sprintf(forkNameFormat, group.Shard, group.applied.Term, group.applied.Index)
 		hardState := h.log.GetHardState(group.ID)
 		hardState.Commit = nil
@@ -50,7 +48,7 @@ func (h *Host) preserveForkedReplicas(task *eventloop.Task) (err error) {
 		if err != nil {
 			return err
 		}
-		h.startRebuild(record, fmt.Errorf("its database has been moved to %q", name))
+		h.rebuilder.startRebuild(record, fmt.Errorf("its database has been moved to %q", name))
 		h.loop.StartTask(h.raiseForkAlarms)
 	}
 	return nil
@@ -62,32 +60,22 @@ func (h *Host) moveLastFork() error {
 	if !isRecorded {
 		return nil
 	}
-	return h.moveOutOfStore(oldName, newName)
-}
-
-// moveOutOfStore moves a directory of the store, if it exists, to Options.Directory.
-func (h *Host) moveOutOfStore(oldName, newName string) error {
-	fs := h.options.FS
-	if _, err := fs.Stat(h.getStorePath(oldName)); errors.Is(err, os.ErrNotExist) {
-		return nil
-	}
-	err := fs.Rename(h.getStorePath(oldName), fs.PathJoin(h.options.Directory, newName))
-	return errors.Join(err, h.syncDirectory(h.options.Directory), h.syncDirectory(h.getStorePath("")))
+	return h.files.moveOutOfStore(oldName, newName)
 }
 
 // applyRemainingEntries puts the whole log of a stopped replica into its database, and flushes that.
 // The stored commit index trails, so the last entries may have been acknowledged too.
 func (g *Group) applyRemainingEntries() error {
-	if _, err := g.host.applyLog(g.ID, g.database.db, g.machine, g.applied); err != nil {
+	if _, err := g.host.databases.applyLog(g.ID, g.database.db, g.machine, g.applied); err != nil {
 		return err
 	}
 	return g.database.db.Flush()
 }
 
 // applyLog applies the entries of the replica id that follow state, and returns the last state.
-func (h *Host) applyLog(id domain.ReplicaID, db *engine.DB, machine Applier, state appliedState) (appliedState, error) {
-	for _, lastIndex := h.log.GetBounds(id); state.Index < lastIndex; {
-		entries, err := h.log.GetEntries(id, state.Index+1, state.Index+2, 0)
+func (s *databaseSet) applyLog(id domain.ReplicaID, db *engine.DB, machine Applier, state appliedState) (appliedState, error) {
+	for _, lastIndex := s.host.getLog().GetBounds(id); state.Index < lastIndex; {
+		entries, err := s.host.getLog().GetEntries(id, state.Index+1, state.Index+2, 0)
 		if err != nil {
 			return state, err
 		}
@@ -105,7 +93,7 @@ func (h *Host) raiseForkAlarms(task *eventloop.Task) {
 	for shards := []domain.ShardID(nil); ; task.Sleep(maintenanceInterval) {
 		var names []string
 		var err error
-		task.RunInBackground(func() { names, err = h.listNames(h.options.Directory, forkPrefix) })
+		task.RunInBackground(func() { names, err = h.files.listNames(h.options.Directory, forkPrefix) })
 		if err != nil {
 			continue
 		}

@@ -80,7 +80,7 @@ func (c *forkedCluster) requirePreservedEntries() {
 	require.NoError(c.t, c.restartNode(c.intact, c.intact.copyDisk()))
 	c.waitUntil("the alarm is raised again", c.hasForkAlarm)
 
-	names, err := c.intact.host.listNames(testDirectory, forkPrefix)
+	names, err := c.intact.host.files.listNames(testDirectory, forkPrefix)
 	require.NoError(c.t, err)
 	require.Len(c.t, names, 1)
 	path := testDirectory + "/" + names[0]
@@ -172,7 +172,7 @@ func TestRemovedReplicaIsDeletedOnlyIfItsGroupHasItsEntries(t *testing.T) {
 func TestForkedEntriesDoNotSurviveACrashDuringTheirPreservation(t *testing.T) {
 	for name, isCrashDue := range map[string]func(*Host) bool{
 		"after the rename": func(h *Host) bool {
-			names, _ := h.listNames(testDirectory, forkPrefix)
+			names, _ := h.files.listNames(testDirectory, forkPrefix)
 			return len(names) > 0
 		},
 		"after the log reset": func(h *Host) bool {

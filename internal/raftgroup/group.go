@@ -84,10 +84,11 @@ type Group struct {
 	peers map[domain.ReplicaID]*peer
 	durableTermState
 	electionState
-	confirmationState
 	snapshotState
 	configurationState
-	reclaimState
+	confirmer confirmer
+	sender    snapshotSender
+	reclaimer reclaimer
 }
 
 // peer is what a replica knows about another member.
@@ -99,8 +100,6 @@ type peer struct {
 	matchedTerm uint64
 	// acknowledgedIndex is the index in the last acknowledgement of an append that was sent to the peer.
 	acknowledgedIndex uint64
-	// confirmedNumber is the last confirmation that the peer answered in the current term.
-	confirmedNumber uint64
 	// snapshotIndex is zero except from the start of the peer's snapshot until it has caught up.
 	snapshotIndex uint64
 	// handoverTerm and handoverTime identify the last accepted request for a handover to the peer.
@@ -129,6 +128,9 @@ func newGroup(h *Host, opened *database) (*Group, error) {
 	if err != nil {
 		return nil, err
 	}
+	g.confirmer = confirmer{loop: h.loop, id: g.ID, applied: &g.applied, group: g, confirmedNumbers: map[domain.ReplicaID]uint64{}}
+	g.sender = snapshotSender{loop: h.loop, raft: g.raft, databases: &h.databases, chunkBytes: h.options.SnapshotChunkBytes, group: g}
+	g.reclaimer = reclaimer{loop: h.loop, space: &h.diskSpace, databases: &h.databases}
 	return g, g.openMachine(opened)
 }
 
@@ -151,10 +153,9 @@ func (g *Group) stop() {
 	g.isStopped, g.isRaftLeader, g.leader = true, false, 0
 	g.electionTimer.Stop()
 	g.answerLeaderWaiters()
-	g.stopSnapshots()
-	if g.cancelReclaim != nil {
-		g.cancelReclaim()
-	}
+	g.sender.stopTransfers()
+	g.fetchTask.Cancel()
+	g.reclaimer.stopCompaction()
 	g.updateLeadership()
 	if g.machine != nil {
 		g.machine.Close()
@@ -163,7 +164,7 @@ func (g *Group) stop() {
 
 func (g *Group) close(policy retention) {
 	g.stop()
-	g.host.retireDatabase(g.database, policy)
+	g.host.databases.retireDatabase(g.database, policy)
 }
 
 // GetMachine returns the state machine. Installing a snapshot replaces it.
@@ -171,6 +172,8 @@ func (g *Group) GetMachine() Machine { return g.machine }
 
 // IsLeader reports whether the replica believes that it leads and has applied every earlier term.
 func (g *Group) IsLeader() bool { return g.isLeader }
+
+func (g *Group) leadsTerm(term uint64) bool { return g.isRaftLeader && g.GetTerm() == term }
 
 // GetTerm returns the current Raft term.
 func (g *Group) GetTerm() uint64 { return g.hardState.GetTerm() }
@@ -223,7 +226,7 @@ func (g *Group) appendEntry(propose func() error) (index uint64, ok bool) {
 // RunInBackground runs work while the machine's database stays open. An error from work is reported
 // to the host, and also passed to done. It must not be called after Machine.Close.
 func (g *Group) RunInBackground(work func() error, done func(error)) {
-	g.host.useDatabase(g.database, work, done)
+	g.host.databases.useDatabase(g.database, work, done)
 }
 
 func (g *Group) step(message *raftpb.Message) {
@@ -235,7 +238,7 @@ func (g *Group) step(message *raftpb.Message) {
 func (g *Group) processReady() {
 	for !g.isStopped && g.host.diskFailure == nil && g.raft.HasReady() {
 		ready := g.raft.Ready()
-		if g.host.checkDatabase(g.database, nil) != nil {
+		if g.host.databases.checkDatabase(g.database, nil) != nil {
 			return // See raftStorage.Entries.
 		}
 		previous := g.hardState
@@ -325,7 +328,7 @@ func (g *Group) updateLeadership() {
 		return
 	}
 	g.isLeader, g.lastIndex = isLeader, g.applied.Index
-	g.resetConfirmations()
+	g.confirmer.resetConfirmations()
 	g.pendingChangeIndex = 0
 	g.loop.Logger.Info("leadership changed", "shard", g.Shard, "is_leader", isLeader, "term", g.GetTerm())
 	g.machine.OnLeadership(isLeader)

@@ -11,7 +11,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -68,17 +67,16 @@ type Host struct {
 	loop      *eventloop.Loop
 	options   Options
 	log       *wal.Log
-	buffers   *engine.Pool
+	files     storeFiles
+	databases databaseSet
+	fetcher   snapshotFetcher
+	rebuilder rebuilder
 	writer    logWriter
 	alarms    alarmList
 	scrubber  scrubber
 	relocator relocator
 	// groups is sorted by shard.
 	groups []*Group
-	// rebuilds holds the replicas of the manifest that have no group because they are damaged.
-	rebuilds []*rebuild
-	// reopened holds the last database of each shard that was reopened after a read error.
-	reopened map[domain.ShardID]replicaRecord
 
 	witness      witness
 	markReporter *markReporter
@@ -90,9 +88,7 @@ type Host struct {
 	isVerified    bool
 	diskFailure   error
 	diskListeners []func()
-	// backgroundError is set by Pebble's goroutines and handled on the next tick.
-	backgroundError atomic.Pointer[error]
-	usage           vfs.DiskUsage
+	diskSpace
 	// maintenanceTime is the time of the last maintenance run, and resumeTime of the first one
 	// after the last pause.
 	maintenanceTime, resumeTime time.Duration
@@ -104,12 +100,8 @@ type Host struct {
 	lifecycleWakes eventloop.Signal
 	// newQuarantines names the stores that this process has moved aside, until the log records them.
 	newQuarantines []string
-	// retiring holds the databases that are retired but not yet closed.
-	retiring []*database
-	// nextChunkTime is when the throttle of all snapshots allows the next request.
-	nextChunkTime time.Duration
-	isDraining    bool
-	onClosed      func()
+	isDraining     bool
+	onClosed       func()
 }
 
 // NewHost opens the node's log. Its replicas open after the current batch of events.
@@ -117,9 +109,7 @@ func NewHost(loop *eventloop.Loop, options Options) (*Host, error) {
 	options.SnapshotBytesPerSecond = cmp.Or(options.SnapshotBytesPerSecond, 64<<20)
 	options.SnapshotChunkBytes = cmp.Or(options.SnapshotChunkBytes, 1<<20)
 	options.ScrubInterval = cmp.Or(options.ScrubInterval, defaultScrubInterval)
-	h := &Host{loop: loop, options: options, buffers: engine.NewPool(cmp.Or(options.WriteBufferBytes, 64<<20)), alarms: alarmList{loop: loop}}
-	h.writer.host, h.scrubber.host, h.relocator.host = h, h, h
-	h.writer.scheduleWrite, h.reopened = loop.NewTrigger(h.writer.startWrite), map[domain.ShardID]replicaRecord{}
+	h := assembleHost(loop, options)
 	if err := h.openDisk(); err != nil {
 		return nil, err
 	}
@@ -134,7 +124,7 @@ func NewHost(loop *eventloop.Loop, options Options) (*Host, error) {
 		}
 	})
 	loop.RunEvery(tickInterval, func() {
-		if err := h.backgroundError.Swap(nil); err != nil {
+		if err := h.databases.backgroundError.Swap(nil); err != nil {
 			h.reportError(*err)
 		}
 		h.stopDamagedGroups()
@@ -148,6 +138,31 @@ func NewHost(loop *eventloop.Loop, options Options) (*Host, error) {
 	loop.StartTask(h.runLifecycle)
 	return h, nil
 }
+
+// assembleHost connects the parts of a Host, and starts nothing.
+func assembleHost(loop *eventloop.Loop, options Options) *Host {
+	h := &Host{loop: loop, options: options, files: storeFiles{options.FS, options.Directory, loop.Logger}, alarms: alarmList{loop: loop}}
+	mark := &h.witness.own
+	h.databases = databaseSet{loop: loop, options: &h.options, files: h.files, buffers: engine.NewPool(cmp.Or(options.WriteBufferBytes, 64<<20)), mark: mark, host: h}
+	h.writer = logWriter{
+		loop: loop, directory: options.Directory, getLog: h.getLog, mark: mark,
+		prepareRename: h.copyDetector.prepareRename, scheduleWrite: loop.NewTrigger(h.writer.startWrite),
+	}
+	h.fetcher = snapshotFetcher{loop: loop, databases: &h.databases, mark: mark, bytesPerSecond: options.SnapshotBytesPerSecond}
+	h.rebuilder = rebuilder{
+		loop: loop, databases: &h.databases, fetcher: &h.fetcher, writer: &h.writer, alarms: &h.alarms, manifest: &h.manifest, host: h,
+		reopened: map[domain.ShardID]replicaRecord{},
+	}
+	h.scrubber = scrubber{
+		loop: loop, interval: options.ScrubInterval, files: h.files, databases: &h.databases, host: h,
+		hasRebuilds: func() bool { return len(h.rebuilder.rebuilds) > 0 },
+	}
+	h.relocator.host = h
+	return h
+}
+
+// getLog returns the log of the current disk.
+func (h *Host) getLog() *wal.Log { return h.log }
 
 // GetDisk returns the identity of the disk, or zero while it is unverified or being replaced.
 func (h *Host) GetDisk() domain.DiskID {

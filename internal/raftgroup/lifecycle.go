@@ -2,6 +2,7 @@ package raftgroup
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -73,7 +74,7 @@ func (h *Host) runLifecycle(task *eventloop.Task) {
 			return // reportError halted the node.
 		}
 		if h.diskFailure, h.bootstrap = nil, nil; err == nil {
-			h.backgroundError.Store(nil)
+			h.databases.backgroundError.Store(nil)
 			err = h.replaceDisk()
 		}
 		if err != nil {
@@ -96,9 +97,9 @@ func (h *Host) startDisk(task *eventloop.Task) (err error) {
 	var inUse []string
 	for _, record := range slices.Clone(h.manifest.Replicas) {
 		var opened *database
-		task.RunInBackground(func() { opened, err = h.openDatabase(record) })
+		task.RunInBackground(func() { opened, err = h.databases.openDatabase(record) })
 		if isDamage(err) {
-			h.startRebuild(record, err)
+			h.rebuilder.startRebuild(record, err)
 		} else if err != nil {
 			return err
 		} else if err := h.addGroup(opened); err != nil {
@@ -110,7 +111,7 @@ func (h *Host) startDisk(task *eventloop.Task) (err error) {
 	if h.isStopping() {
 		return nil
 	}
-	if task.RunInBackground(func() { err = h.removeDirectories(h.getStorePath(""), replicaPrefix, inUse) }); err != nil || h.isStopping() {
+	if task.RunInBackground(func() { err = h.files.removeDirectories(h.files.getStorePath(""), replicaPrefix, inUse) }); err != nil || h.isStopping() {
 		return err
 	}
 	h.setVerified(true)
@@ -127,14 +128,14 @@ func (h *Host) stopDisk(task *eventloop.Task) {
 	for _, record := range h.manifest.Replicas {
 		h.stopReplica(record.Shard, retention{shouldFlush: h.diskFailure == nil})
 	}
-	for len(h.retiring) > 0 || !h.writer.suspendIfIdle() {
+	for len(h.databases.retiring) > 0 || !h.writer.suspendIfIdle() {
 		task.Sleep(time.Millisecond)
 	}
 }
 
 // stopReplica ends the group or the rebuild of shard.
 func (h *Host) stopReplica(shard domain.ShardID, policy retention) {
-	if r := h.findRebuild(shard); r != nil {
+	if r := h.rebuilder.findRebuild(shard); r != nil {
 		r.stopRebuild()
 	} else if index, found := h.findGroupIndex(shard); found {
 		group := h.groups[index]
@@ -146,11 +147,11 @@ func (h *Host) stopReplica(shard domain.ShardID, policy retention) {
 func (h *Host) addGroup(opened *database) error {
 	group, err := newGroup(h, opened)
 	if err != nil {
-		h.retireDatabase(opened, retention{})
+		h.databases.retireDatabase(opened, retention{})
 		if !isDamage(err) {
 			return fmt.Errorf("open replica of shard %d: %w", opened.record.Shard, err)
 		}
-		h.startRebuild(opened.record, err)
+		h.rebuilder.startRebuild(opened.record, err)
 		return nil
 	}
 	if opened.wasDisputed {
@@ -168,14 +169,14 @@ func (h *Host) addGroup(opened *database) error {
 
 func (h *Host) reconcileReplicas(task *eventloop.Task) (err error) {
 	if specification := h.bootstrap; specification != nil && h.manifest.CatalogVersion == 0 && len(h.manifest.Replicas) == 0 {
-		if task.RunInBackground(func() { err = h.checkNoQuarantine() }); err != nil {
+		if task.RunInBackground(func() { err = h.files.checkNoQuarantine() }); err != nil {
 			return err
 		}
 		if err = h.createReplica(task, *specification); err != nil {
 			return err
 		}
 	}
-	for _, r := range h.rebuilds {
+	for _, r := range h.rebuilder.rebuilds {
 		if r.fetched == nil {
 			continue
 		}
@@ -253,7 +254,7 @@ func (h *Host) createReplica(task *eventloop.Task, specification replicaSpecific
 		applied = appliedState{Index: 1, Term: 1, Voters: specification.founders}
 	}
 	var created *database
-	if task.RunInBackground(func() { created, err = h.createDatabase(record, applied, specification.seed) }); err != nil {
+	if task.RunInBackground(func() { created, err = h.databases.createDatabase(record, applied, specification.seed) }); err != nil {
 		return err
 	}
 	h.suspicion.noteCreatedReplica(record, len(specification.founders) > 0)
@@ -284,12 +285,23 @@ func (h *Host) deleteReplica(task *eventloop.Task, record replicaRecord) error {
 	task.Wait(h.writer.addCallback)
 	h.loop.Logger.Info("deleted replica", "shard", record.Shard)
 	h.alarms.resolveAlarms(record.Shard, cluster.ReplicaAlarmKinds...)
-	return h.removeDatabases(task, record.ID)
+	return h.databases.removeDatabases(task, record.ID)
 }
 
 // removeDatabases deletes the directories of the stopped replica id that are not in keep.
-func (h *Host) removeDatabases(task *eventloop.Task, id domain.ReplicaID, keep ...string) (err error) {
-	h.waitForRetiredDatabases(task, id)
-	task.RunInBackground(func() { err = h.removeDirectories(h.getStorePath(""), getDirectoryPrefix(id), keep) })
+func (s *databaseSet) removeDatabases(task *eventloop.Task, id domain.ReplicaID, keep ...string) (err error) {
+	s.waitForRetiredDatabases(task, id)
+	task.RunInBackground(func() { err = s.files.removeDirectories(s.files.getStorePath(""), getDirectoryPrefix(id), keep) })
 	return err
+}
+
+// stopDamagedGroups replaces each group whose database has failed with a rebuild.
+func (h *Host) stopDamagedGroups() {
+	for _, group := range h.groups {
+		if cause := group.database.getDamage(); cause != nil && !group.isStopped {
+			// A diverged database is kept, and must then be complete without the log.
+			h.stopReplica(group.Shard, retention{shouldFlush: errors.Is(cause, errDiverged)})
+			h.rebuilder.startRebuild(group.database.record, cause)
+		}
+	}
 }

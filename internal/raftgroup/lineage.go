@@ -46,8 +46,8 @@ func (g *Group) getLineage(d *database) lineage {
 	}
 }
 
-func (h *Host) readLineage(record replicaRecord) (lineage, error) {
-	names, err := h.listNames(h.getStorePath(record.getDirectoryName()), lineagePrefix)
+func (f storeFiles) readLineage(record replicaRecord) (lineage, error) {
+	names, err := f.listNames(f.getStorePath(record.getDirectoryName()), lineagePrefix)
 	var ids []domain.ReplicaID
 	for _, name := range names {
 		id, parseErr := strconv.ParseUint(strings.TrimPrefix(name, lineagePrefix), 16, 64)
@@ -56,17 +56,17 @@ func (h *Host) readLineage(record replicaRecord) (lineage, error) {
 	return newLineage(ids...), err
 }
 
-func (h *Host) writeLineage(record replicaRecord, ids lineage) error {
+func (f storeFiles) writeLineage(record replicaRecord, ids lineage) error {
 	var names []string
 	for _, id := range ids {
 		names = append(names, fmt.Sprintf("%s%x", lineagePrefix, uint64(id)))
 	}
-	return h.replaceEmptyFiles(record, lineagePrefix, names)
+	return f.replaceEmptyFiles(record, lineagePrefix, names)
 }
 
 // replaceEmptyFiles durably makes names the only files with prefix in the directory of a database.
-func (h *Host) replaceEmptyFiles(record replicaRecord, prefix string, names []string) error {
-	fs, directory := h.options.FS, h.getStorePath(record.getDirectoryName())
+func (f storeFiles) replaceEmptyFiles(record replicaRecord, prefix string, names []string) error {
+	fs, directory := f.fs, f.getStorePath(record.getDirectoryName())
 	for _, name := range names {
 		file, err := fs.Create(fs.PathJoin(directory, name), vfs.WriteCategoryUnspecified)
 		if err == nil {
@@ -76,5 +76,5 @@ func (h *Host) replaceEmptyFiles(record replicaRecord, prefix string, names []st
 			return err
 		}
 	}
-	return errors.Join(h.removeDirectories(directory, prefix, names), h.syncDirectory(directory))
+	return errors.Join(f.removeDirectories(directory, prefix, names), f.syncDirectory(directory))
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/measure"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
 )
@@ -12,7 +13,14 @@ import (
 // logWriter combines the updates of all groups into one log write at a time. Everything added
 // within one callback of the loop is written atomically, and callbacks run in order.
 type logWriter struct {
-	host          *Host
+	loop      *eventloop.Loop
+	directory string
+	getLog    func() *wal.Log
+	// mark is the disk's own. The writer raises its Sequence.
+	mark *DurableLSN
+	// prepareRename is that of copyDetector.
+	prepareRename func(sequence uint64) func() error
+
 	scheduleWrite func()
 	pending       wal.Batch
 	callbacks     []func()
@@ -35,8 +43,8 @@ func (w *logWriter) advanceSequence() {
 }
 
 func (w *logWriter) addValue(key string, value []byte) {
-	if err := w.host.loop.CheckFormat(value); err != nil {
-		w.host.loop.Halt(fmt.Errorf("store the record %q: %w", key, err))
+	if err := w.loop.CheckFormat(value); err != nil {
+		w.loop.Halt(fmt.Errorf("store the record %q: %w", key, err))
 		return
 	}
 	if w.pending.Values == nil {
@@ -60,33 +68,33 @@ func (w *logWriter) startWrite() {
 	if w.isWriting || w.isSuspended {
 		return
 	}
-	h, callbacks := w.host, w.callbacks
+	callbacks := w.callbacks
 	w.callbacks = nil
 	if !w.hasPendingData() {
 		runCallbacks(callbacks)
 		return
 	}
-	record := diskRecord{Format: diskFormatVersion, Node: h.loop.ID, Disk: h.witness.own.Disk, Sequence: h.witness.own.Sequence}
+	record := diskRecord{Format: diskFormatVersion, Node: w.loop.ID, Disk: w.mark.Disk, Sequence: w.mark.Sequence}
 	if w.shouldAdvance {
 		record.Sequence++
 		w.addValue(diskKey, codec.Append(nil, &record))
 	}
-	batch, log := w.pending, h.log
-	w.pending, w.shouldAdvance, w.isWriting, w.startTime = wal.Batch{}, false, true, h.loop.GetTime()
+	batch, log := w.pending, w.getLog()
+	w.pending, w.shouldAdvance, w.isWriting, w.startTime = wal.Batch{}, false, true, w.loop.GetTime()
 	var err error
-	renameMarker := h.copyDetector.prepareRename(record.Sequence)
-	h.loop.RunInBackground(func() {
+	renameMarker := w.prepareRename(record.Sequence)
+	w.loop.RunInBackground(func() {
 		err = log.Write(batch)
 		if err == nil {
 			err = renameMarker()
 		}
 	}, func() {
 		if err != nil {
-			h.loop.Halt(fmt.Errorf("write the log in %q: %w", h.options.Directory, err))
+			w.loop.Halt(fmt.Errorf("write the log in %q: %w", w.directory, err))
 			return
 		}
 		w.durations.AddDuration(w.getWriteAge())
-		w.isWriting, h.witness.own.Sequence = false, record.Sequence
+		w.isWriting, w.mark.Sequence = false, record.Sequence
 		runCallbacks(callbacks)
 		w.scheduleWrite()
 	})
@@ -103,7 +111,7 @@ func (w *logWriter) getWriteAge() time.Duration {
 	if !w.isWriting {
 		return 0
 	}
-	return w.host.loop.GetTime() - w.startTime
+	return w.loop.GetTime() - w.startTime
 }
 
 // suspendIfIdle stops the writer if it has nothing left to do, and reports whether it did.

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
@@ -61,7 +62,7 @@ func (h *Host) runMaintenance() {
 	// A file system that reports no usage counts as having room.
 	h.loop.RunInBackground(func() { usage, _ = h.options.FS.GetDiskUsage(h.options.Directory) }, func() { h.usage = usage })
 	if h.usage.TotalBytes > 0 {
-		h.buffers.SetDiskSpace(int64(h.usage.TotalBytes/bufferDiskDivisor), h.IsLowOnSpace())
+		h.databases.buffers.SetDiskSpace(int64(h.usage.TotalBytes/bufferDiskDivisor), h.IsLowOnSpace())
 	}
 	for _, group := range h.groups {
 		if canDetectStall && group.isApplying && now-group.applyTime > stallTimeout {
@@ -72,7 +73,9 @@ func (h *Host) runMaintenance() {
 		}
 		group.storeCommitIndex()
 		group.truncateLog()
-		group.reclaimSpace()
+		if !group.isStopped && !group.isInstalling {
+			group.reclaimer.reclaimSpace(group.database, group.applyTime)
+		}
 	}
 	h.relocator.relocateEntries()
 }
@@ -135,8 +138,22 @@ func (g *Group) findRetentionIndex(id domain.ReplicaID, matchIndex, usualIndex u
 			freeBytes = maxLowSpaceBytes
 		}
 		needed, keepBytes = max(needed, follower.snapshotIndex), max(keepBytes, (freeBytes+h.log.GetSize())/4)
-	} else if t := g.findTransfer(id); t != nil {
+	} else if t := g.sender.findTransfer(id); t != nil {
 		needed = max(needed, t.index)
 	}
 	return max(needed, h.log.GetRetentionIndex(g.ID, keepBytes))
+}
+
+// repairLog keeps the log writing until it has retired its damaged segments. truncateLog meanwhile
+// flushes the databases that depend on them.
+func (h *Host) repairLog() {
+	if damage := h.log.TakeDamage(); damage != nil {
+		h.loop.Logger.Error("a segment of the log is damaged; it will be retired", "error", damage)
+		h.alarms.raiseAlarm(0, cluster.AlarmDamagedLog, damage.Error())
+	}
+	if h.log.HasDamagedSegment() {
+		h.writer.advanceSequence()
+	} else {
+		h.alarms.resolveAlarms(0, cluster.AlarmDamagedLog)
+	}
 }

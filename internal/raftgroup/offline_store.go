@@ -10,11 +10,8 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
-	"github.com/rovana-cloud/kshard/internal/storage/engine"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
 )
-
-const offlineWriteBufferBytes = 64 << 20
 
 // OfflineStore is the disk of a stopped node. Its changes take effect together, in Commit. They do not raise
 // the disk's sequence number, so that number tells whether the node has run.
@@ -25,9 +22,9 @@ type OfflineStore struct {
 
 // OpenOfflineStore opens the store of node, and gives an empty directory its disk identity.
 func OpenOfflineStore(node domain.NodeID, random *rand.Rand, options Options) (*OfflineStore, error) {
-	h := &Host{loop: eventloop.New(node, nil, random, slog.Default()), options: options, buffers: engine.NewPool(offlineWriteBufferBytes)}
+	h := assembleHost(eventloop.New(node, nil, random, slog.Default()), options)
 	h.loop.RaiseActiveVersion(codec.MaxVersion)
-	h.writer.host, h.writer.scheduleWrite = h, func() {}
+	h.writer.scheduleWrite = func() {}
 	if err := h.loadStore(); err != nil {
 		return nil, err
 	}
@@ -70,7 +67,7 @@ func (s *OfflineStore) VisitReplicas(visit func(shard domain.ShardID, log wire.R
 		copied := &database{record: record}
 		copied.record.Generation++
 		var machine DetachedMachine
-		err := h.copyReplica(record, copied, func(applied DetachedMachine) error {
+		err := h.databases.copyReplica(record, copied, func(applied DetachedMachine) error {
 			machine = applied
 			return nil
 		})
@@ -80,7 +77,7 @@ func (s *OfflineStore) VisitReplicas(visit func(shard domain.ShardID, log wire.R
 			visit(record.Shard, wire.ReplicaLog{ID: record.ID}, false, nil)
 			err = nil
 		}
-		if err := errors.Join(err, h.options.FS.RemoveAll(h.getStorePath(copied.record.getDirectoryName()))); err != nil {
+		if err := errors.Join(err, h.options.FS.RemoveAll(h.files.getStorePath(copied.record.getDirectoryName()))); err != nil {
 			return err
 		}
 	}
@@ -107,7 +104,7 @@ func (s *OfflineStore) RemoveReplica(shard domain.ShardID) {
 // FoundReplica creates a founding replica whose machine has adopted seed. No replica of the disk may have the ID id.
 func (s *OfflineStore) FoundReplica(shard domain.ShardID, id domain.ReplicaID, founders []domain.ReplicaID, seed []byte) error {
 	h := s.host
-	created, err := h.createDatabase(replicaRecord{Shard: shard, ID: id}, appliedState{Index: 1, Term: 1, Voters: founders}, nil)
+	created, err := h.databases.createDatabase(replicaRecord{Shard: shard, ID: id}, appliedState{Index: 1, Term: 1, Voters: founders}, nil)
 	if err != nil {
 		return err
 	}

@@ -14,19 +14,21 @@ func (h *Host) registerPeerHandlers() {
 	eventloop.Handle(h.loop, h.handleDeletionQuery)
 	eventloop.Handle(h.loop, func(_ eventloop.Caller, message *raftMessage) {
 		if group := h.acceptPeerMessage(&message.peerHeader); group == nil {
-			h.offerRebuildSource(message)
+			if h.isVerified {
+				h.rebuilder.offerRebuildSource(message)
+			}
 		} else if group.checkVoteGuard(message) {
 			group.receiveRaftMessage(message)
 		}
 	})
 	eventloop.Handle(h.loop, func(_ eventloop.Caller, message *confirmMessage) {
 		if group := h.acceptPeerMessage(&message.peerHeader); group != nil && group.getVoteGuard().checkConfirmation(message) {
-			group.receiveConfirmation(message)
+			group.confirmer.receiveConfirmation(message)
 		}
 	})
 	eventloop.Handle(h.loop, func(caller eventloop.Caller, request *chunkRequest) {
 		if group := h.acceptPeerMessage(&request.peerHeader); group != nil {
-			group.serveChunk(caller, request)
+			group.sender.serveChunk(caller, request, group.database)
 		} else {
 			h.loop.Reply(caller, &chunkReply{IsRefused: true})
 		}
@@ -72,7 +74,7 @@ func (g *Group) sendRaftMessage(message *raftpb.Message) {
 	}
 	to := domain.ReplicaID(message.GetTo())
 	if message.GetType() == raftpb.MsgSnap {
-		g.offerSnapshot(to)
+		g.sender.offerSnapshot(to)
 	}
 	g.transmitRaftMessage(to, message)
 }

@@ -21,15 +21,15 @@ const disputedPrefix = "disputed-"
 const disputeFileName = "disputed"
 
 // setDisputeFile runs in the background.
-func (h *Host) setDisputeFile(record replicaRecord, isDisputed bool) error {
+func (f storeFiles) setDisputeFile(record replicaRecord, isDisputed bool) error {
 	if isDisputed {
-		return h.replaceEmptyFiles(record, disputeFileName, []string{disputeFileName})
+		return f.replaceEmptyFiles(record, disputeFileName, []string{disputeFileName})
 	}
-	return h.replaceEmptyFiles(record, disputeFileName, nil)
+	return f.replaceEmptyFiles(record, disputeFileName, nil)
 }
 
-func (h *Host) hasDisputeFile(record replicaRecord) (bool, error) {
-	names, err := h.listNames(h.getStorePath(record.getDirectoryName()), disputeFileName)
+func (f storeFiles) hasDisputeFile(record replicaRecord) (bool, error) {
+	names, err := f.listNames(f.getStorePath(record.getDirectoryName()), disputeFileName)
 	return len(names) > 0, err
 }
 
@@ -41,29 +41,29 @@ func (h *Host) raiseDisputeAlarm(record replicaRecord, evidence string) {
 
 // moveDivergedDatabase gives a diverged database an unused name. A restart would open it without an
 // error under its old name.
-func (h *Host) moveDivergedDatabase(task *eventloop.Task, record replicaRecord) {
-	h.waitForRetiredDatabases(task, record.ID)
+func (s *databaseSet) moveDivergedDatabase(task *eventloop.Task, record replicaRecord) {
+	s.waitForRetiredDatabases(task, record.ID)
 	var err error
 	task.RunInBackground(func() {
 		var usedNames []string
-		if usedNames, err = h.listNames(h.getStorePath(""), divergedPrefix); err != nil {
+		if usedNames, err = s.files.listNames(s.files.getStorePath(""), divergedPrefix); err != nil {
 			return
 		}
 		name := fmt.Sprint(divergedPrefix, record.Shard)
 		for number := 2; slices.Contains(usedNames, name); number++ {
 			name = fmt.Sprint(divergedPrefix, record.Shard, "-", number)
 		}
-		err = errors.Join(h.options.FS.Rename(h.getStorePath(record.getDirectoryName()), h.getStorePath(name)), h.syncDirectory(h.getStorePath("")))
+		err = errors.Join(s.files.fs.Rename(s.files.getStorePath(record.getDirectoryName()), s.files.getStorePath(name)), s.files.syncDirectory(s.files.getStorePath("")))
 	})
 	if err != nil {
-		h.reportError(err)
+		s.host.reportError(err)
 	}
 }
 
 // checkpointDisputedDatabase links the files of d into another directory, unless that exists. A snapshot or
 // a membership change may delete d before an operator has settled the dispute. It runs in the background.
-func (h *Host) checkpointDisputedDatabase(d *database) error {
-	fs, path := h.options.FS, h.getStorePath(disputedPrefix+d.record.getDirectoryName())
+func (f storeFiles) checkpointDisputedDatabase(d *database) error {
+	fs, path := f.fs, f.getStorePath(disputedPrefix+d.record.getDirectoryName())
 	if _, err := fs.Stat(path); err == nil {
 		return nil
 	}
@@ -71,7 +71,7 @@ func (h *Host) checkpointDisputedDatabase(d *database) error {
 	if err := errors.Join(d.db.Flush(), fs.RemoveAll(partialPath), d.db.GetPebble().Checkpoint(partialPath)); err != nil {
 		return err
 	}
-	return errors.Join(fs.Rename(partialPath, path), h.syncDirectory(h.getStorePath("")))
+	return errors.Join(fs.Rename(partialPath, path), f.syncDirectory(f.getStorePath("")))
 }
 
 // IsDisputed reports whether the replica differs from another one, and no comparison has shown which is right.

@@ -62,7 +62,7 @@ func (h *Host) removeReplacedQuarantines(task *eventloop.Task, state *cluster.St
 			for _, name := range names {
 				err = errors.Join(err, h.options.FS.RemoveAll(h.options.FS.PathJoin(h.options.Directory, name)))
 			}
-			err = errors.Join(err, h.syncDirectory(h.options.Directory))
+			err = errors.Join(err, h.files.syncDirectory(h.options.Directory))
 		})
 		names = nil
 	default:
@@ -74,8 +74,8 @@ func (h *Host) removeReplacedQuarantines(task *eventloop.Task, state *cluster.St
 
 // checkNoQuarantine guards the founding of a cluster. A node whose damaged store held the only
 // record of its cluster would otherwise serve an empty one.
-func (h *Host) checkNoQuarantine() error {
-	names, err := h.listNames(h.options.Directory, quarantinePrefix)
+func (f storeFiles) checkNoQuarantine() error {
+	names, err := f.listNames(f.directory, quarantinePrefix)
 	if err != nil || len(names) == 0 {
 		return err
 	}

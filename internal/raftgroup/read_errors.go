@@ -90,27 +90,27 @@ func (f *guardedFile) Stat() (vfs.FileInfo, error) {
 // reopenDatabase returns the replica's old database if the read that stopped it now succeeds, and otherwise
 // nil. A database that has failed twice is reopened only while no peer can replace it.
 func (r *rebuild) reopenDatabase(task *eventloop.Task) (reopened *database) {
-	h := r.host
+	b := r.rebuilder
 	opened := &database{record: r.damaged}
-	if (r.source == 0 && h.loop.GetTime() < r.nextReopenTime) || (r.source != 0 && h.reopened[r.shard] == r.damaged) {
+	if (r.source == 0 && b.loop.GetTime() < r.nextReopenTime) || (r.source != 0 && b.reopened[r.shard] == r.damaged) {
 		return nil
 	}
 	defer func() {
-		if r.nextReopenTime = h.loop.GetTime() + reopenInterval; reopened == nil {
-			h.retireDatabase(opened, retention{})
+		if r.nextReopenTime = b.loop.GetTime() + reopenInterval; reopened == nil {
+			b.databases.retireDatabase(opened, retention{})
 		}
 	}()
-	if !r.repeatFailedRead(task) || !h.awaitDatabase(task, opened, func() error { return h.loadDatabase(opened) }) {
+	if !r.repeatFailedRead(task) || !b.databases.awaitDatabase(task, opened, func() error { return b.databases.loadDatabase(opened) }) {
 		return nil
 	}
-	h.loop.Logger.Warn("a failed read has succeeded again; the replica keeps its database", "shard", r.shard)
-	h.reopened[r.shard] = r.damaged
+	b.loop.Logger.Warn("a failed read has succeeded again; the replica keeps its database", "shard", r.shard)
+	b.reopened[r.shard] = r.damaged
 	return opened
 }
 
 // repeatFailedRead reports whether the cause of the rebuild is a read that no longer fails.
 func (r *rebuild) repeatFailedRead(task *eventloop.Task) (isReadable bool) {
-	fs, log := r.host.options.FS, r.host.log
+	fs, log := r.rebuilder.databases.files.fs, r.rebuilder.host.getLog()
 	if entry, ok := errors.AsType[*wal.EntryError](r.cause); ok {
 		_, err := log.GetEntries(r.id, entry.Index, entry.Index+1, 0)
 		return err == nil

@@ -28,11 +28,11 @@ const (
 // change. The group need not have a leader either, since every applied state is committed. To its
 // peers, the replica is down until the copy is complete. The old files stay until then.
 type rebuild struct {
-	host  *Host
-	shard domain.ShardID
-	id    domain.ReplicaID
-	cause error
-	task  *eventloop.Task
+	rebuilder *rebuilder
+	shard     domain.ShardID
+	id        domain.ReplicaID
+	cause     error
+	task      *eventloop.Task
 	// damaged names the old database. nextReopenTime paces reopenDatabase while source is zero.
 	damaged        replicaRecord
 	nextReopenTime time.Duration
@@ -43,40 +43,51 @@ type rebuild struct {
 	fetched *database
 }
 
-// stopDamagedGroups replaces each group whose database has failed with a rebuild.
-func (h *Host) stopDamagedGroups() {
-	for _, group := range h.groups {
-		if cause := group.database.getDamage(); cause != nil && !group.isStopped {
-			// A diverged database is kept, and must then be complete without the log.
-			h.stopReplica(group.Shard, retention{shouldFlush: errors.Is(cause, errDiverged)})
-			h.startRebuild(group.database.record, cause)
-		}
+// rebuilder owns the rebuilds of a node.
+type rebuilder struct {
+	loop      *eventloop.Loop
+	databases *databaseSet
+	fetcher   *snapshotFetcher
+	writer    *logWriter
+	alarms    *alarmList
+	// manifest is only read.
+	manifest *manifest
+	host     interface {
+		getLog() *wal.Log
+		recordReplica(record replicaRecord)
+		addGroup(opened *database) error
+		FindGroup(shard domain.ShardID) *Group
+		wakeLifecycle()
 	}
+	// rebuilds holds the replicas of the manifest that have no group because they are damaged.
+	rebuilds []*rebuild
+	// reopened holds the last database of each shard that was reopened after a read error.
+	reopened map[domain.ShardID]replicaRecord
 }
 
-func (h *Host) startRebuild(record replicaRecord, cause error) {
-	h.loop.Logger.Error("replica is damaged; it will be rebuilt from another replica", "shard", record.Shard, "error", cause.Error())
+func (b *rebuilder) startRebuild(record replicaRecord, cause error) {
+	b.loop.Logger.Error("replica is damaged; it will be rebuilt from another replica", "shard", record.Shard, "error", cause.Error())
 	kind := cluster.AlarmDamaged
 	if errors.Is(cause, errDiverged) {
 		kind = cluster.AlarmDiverged
 	}
-	h.alarms.raiseAlarm(record.Shard, kind, cause.Error())
-	r := &rebuild{host: h, shard: record.Shard, id: record.ID, cause: cause, damaged: record, nextReopenTime: h.loop.GetTime() + reopenInterval}
-	r.task, h.rebuilds = h.loop.StartTask(r.fetchCopy), append(h.rebuilds, r)
+	b.alarms.raiseAlarm(record.Shard, kind, cause.Error())
+	r := &rebuild{rebuilder: b, shard: record.Shard, id: record.ID, cause: cause, damaged: record, nextReopenTime: b.loop.GetTime() + reopenInterval}
+	r.task, b.rebuilds = b.loop.StartTask(r.fetchCopy), append(b.rebuilds, r)
 }
 
-func (h *Host) findRebuild(shard domain.ShardID) *rebuild {
-	if index := slices.IndexFunc(h.rebuilds, func(r *rebuild) bool { return r.shard == shard }); index >= 0 {
-		return h.rebuilds[index]
+func (b *rebuilder) findRebuild(shard domain.ShardID) *rebuild {
+	if index := slices.IndexFunc(b.rebuilds, func(r *rebuild) bool { return r.shard == shard }); index >= 0 {
+		return b.rebuilds[index]
 	}
 	return nil
 }
 
 // offerRebuildSource takes a message for which no group runs. A database that does not open names no
 // members, but each of them contacts the replica as a leader or as a candidate.
-func (h *Host) offerRebuildSource(message *raftMessage) {
-	r := h.findRebuild(message.Shard)
-	if r == nil || r.id != message.To || !h.isVerified {
+func (b *rebuilder) offerRebuildSource(message *raftMessage) {
+	r := b.findRebuild(message.Shard)
+	if r == nil || r.id != message.To {
 		return
 	}
 	switch raftpb.MessageType(message.Type) {
@@ -88,38 +99,38 @@ func (h *Host) offerRebuildSource(message *raftMessage) {
 }
 
 func (r *rebuild) fetchCopy(task *eventloop.Task) {
-	h := r.host
-	task.Wait(h.writer.addCallback) // The stopped group's last writes may include a snapshot.
-	record := *h.manifest.findReplica(r.shard)
+	b := r.rebuilder
+	task.Wait(b.writer.addCallback) // The stopped group's last writes may include a snapshot.
+	record := *b.manifest.findReplica(r.shard)
 	if errors.Is(r.cause, errDiverged) {
-		h.moveDivergedDatabase(task, record)
+		b.databases.moveDivergedDatabase(task, record)
 	}
 	record.Generation++
 	for ; ; task.Sleep(rebuildRetryInterval) {
 		// An incomplete snapshot or an earlier attempt may still use the directory.
-		h.waitForRetiredDatabases(task, r.id)
+		b.databases.waitForRetiredDatabases(task, r.id)
 		if r.fetched = r.reopenDatabase(task); r.fetched != nil {
-			h.wakeLifecycle()
+			b.host.wakeLifecycle()
 			return
 		}
-		source, startTime := r.source, h.loop.GetTime()
+		source, startTime := r.source, b.loop.GetTime()
 		if source == 0 {
 			continue
 		}
 		r.source = 0
-		fetched := h.fetchSnapshot(task, record, source, r.sourceTerm)
+		fetched := b.fetcher.fetchSnapshot(task, record, source, r.sourceTerm)
 		if fetched == nil {
 			continue
 		}
 		if r.isRecentEnough(&fetched.flushed) {
 			r.fetched = fetched
-			h.wakeLifecycle()
+			b.host.wakeLifecycle()
 			return
 		}
-		duration := h.loop.GetTime() - startTime
-		h.loop.Logger.Warn("the source of a rebuild lacks entries that the damaged replica had", "shard", r.shard, "source_node", source.GetNode())
-		h.retireDatabase(fetched, retention{shouldDelete: true})
-		delete(h.reopened, r.shard) // This peer cannot replace the old database.
+		duration := b.loop.GetTime() - startTime
+		b.loop.Logger.Warn("the source of a rebuild lacks entries that the damaged replica had", "shard", r.shard, "source_node", source.GetNode())
+		b.databases.retireDatabase(fetched, retention{shouldDelete: true})
+		delete(b.reopened, r.shard) // This peer cannot replace the old database.
 		task.Sleep(time.Second + staleCopyDelayFactor*duration)
 	}
 }
@@ -129,7 +140,7 @@ func (r *rebuild) fetchCopy(task *eventloop.Task) {
 // entry qualifies only with a higher term, which shows that a leader has overwritten that entry.
 // The log of an empty or a forked replica starts at index zero, and only the term counts.
 func (r *rebuild) isRecentEnough(copied *appliedState) bool {
-	lastLost, _ := r.host.log.GetBounds(r.id)
+	lastLost, _ := r.rebuilder.host.getLog().GetBounds(r.id)
 	if damaged, ok := errors.AsType[*wal.EntryError](r.cause); ok && damaged.Index > lastLost.Index {
 		lastLost = damaged.Position
 	}
@@ -138,38 +149,38 @@ func (r *rebuild) isRecentEnough(copied *appliedState) bool {
 
 // stopRebuild leaves the replica's old files.
 func (r *rebuild) stopRebuild() {
-	h := r.host
-	h.rebuilds = slices.DeleteFunc(slices.Clone(h.rebuilds), func(other *rebuild) bool { return other == r })
+	b := r.rebuilder
+	b.rebuilds = slices.DeleteFunc(slices.Clone(b.rebuilds), func(other *rebuild) bool { return other == r })
 	r.task.Cancel()
 	if r.fetched != nil {
-		h.retireDatabase(r.fetched, retention{shouldDelete: r.fetched.record != r.damaged})
+		b.databases.retireDatabase(r.fetched, retention{shouldDelete: r.fetched.record != r.damaged})
 	}
 }
 
 // installCopy commits r.fetched with one log write, and starts the replica as after a restart.
 func (r *rebuild) installCopy(task *eventloop.Task) error {
-	h, fetched := r.host, r.fetched
+	b, fetched := r.rebuilder, r.fetched
 	r.fetched = nil
 	r.stopRebuild()
 	position := wal.Position{Index: fetched.flushed.Index, Term: fetched.flushed.Term}
 	update := wal.Update{Replica: r.id}
 	// As in Raft's own snapshots: no entry after position can be committed if the log lacks position.
-	if term, err := h.log.GetTerm(r.id, position.Index); err != nil || term != position.Term {
-		update.Reset, update.HardState = &position, h.log.GetHardState(r.id)
+	if term, err := b.host.getLog().GetTerm(r.id, position.Index); err != nil || term != position.Term {
+		update.Reset, update.HardState = &position, b.host.getLog().GetHardState(r.id)
 		if update.HardState.GetTerm() < position.Term {
 			update.HardState = &raftpb.HardState{Term: new(position.Term)}
 		}
 		update.HardState.Commit = new(position.Index)
 	}
-	h.recordReplica(fetched.record)
-	h.writer.addUpdate(update)
-	task.Wait(h.writer.addCallback)
-	h.loop.Logger.Info("rebuilt replica", "shard", r.shard, "index", position.Index)
-	h.loop.StartTask(func(task *eventloop.Task) { r.resolveAlarms(task, fetched) })
-	if err := errors.Join(h.removeDatabases(task, r.id, fetched.record.getDirectoryName()), h.addGroup(fetched)); err != nil {
+	b.host.recordReplica(fetched.record)
+	b.writer.addUpdate(update)
+	task.Wait(b.writer.addCallback)
+	b.loop.Logger.Info("rebuilt replica", "shard", r.shard, "index", position.Index)
+	b.loop.StartTask(func(task *eventloop.Task) { r.resolveAlarms(task, fetched) })
+	if err := errors.Join(b.databases.removeDatabases(task, r.id, fetched.record.getDirectoryName()), b.host.addGroup(fetched)); err != nil {
 		return err
 	}
-	if group := h.FindGroup(r.shard); group != nil && r.source != 0 && r.sourceTerm == position.Term {
+	if group := b.host.FindGroup(r.shard); group != nil && r.source != 0 && r.sourceTerm == position.Term {
 		// A leader that has truncated its log meanwhile would otherwise send a second copy.
 		group.sendRaftMessage(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), To: new(uint64(r.source)), Term: new(position.Term), Index: new(position.Index)})
 	}
@@ -179,11 +190,11 @@ func (r *rebuild) installCopy(task *eventloop.Task) error {
 // resolveAlarms first lets the comparison of a small copy finish. An operator may stop the next node as soon
 // as the alarm ends, and the copy would then have no vote of its own until that node returns.
 func (r *rebuild) resolveAlarms(task *eventloop.Task, installed *database) {
-	h := r.host
-	for deadline := h.loop.GetTime() + copyComparisonTimeout; len(installed.lineage) > 1 && h.loop.GetTime() < deadline; {
+	b := r.rebuilder
+	for deadline := b.loop.GetTime() + copyComparisonTimeout; len(installed.lineage) > 1 && b.loop.GetTime() < deadline; {
 		task.Sleep(minChecksumPollInterval)
 	}
-	if h.findRebuild(r.shard) == nil {
-		h.alarms.resolveAlarms(r.shard, cluster.AlarmDamaged, cluster.AlarmDiverged)
+	if b.findRebuild(r.shard) == nil {
+		b.alarms.resolveAlarms(r.shard, cluster.AlarmDamaged, cluster.AlarmDiverged)
 	}
 }

@@ -3,6 +3,8 @@ package raftgroup
 import (
 	"context"
 	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 )
 
 // Pebble compacts only in response to writes, so a replica without writes would keep the space of
@@ -19,7 +21,11 @@ const (
 	nearFullReclaimDelayFactor = 4
 )
 
-type reclaimState struct {
+// reclaimer compacts the database of one group.
+type reclaimer struct {
+	loop       *eventloop.Loop
+	space      *diskSpace
+	databases  *databaseSet
 	hasGarbage bool
 	// cancelReclaim is nil unless a compaction is running.
 	cancelReclaim                   context.CancelFunc
@@ -27,29 +33,29 @@ type reclaimState struct {
 }
 
 // ReportGarbage tells the group that an applied entry has deleted data from its database.
-func (g *Group) ReportGarbage() { g.hasGarbage = true }
+func (g *Group) ReportGarbage() { g.reclaimer.hasGarbage = true }
 
-func (g *Group) shouldReclaimSpace() bool {
-	now := g.loop.GetTime()
-	delay := now - g.reclaimEndTime
-	if g.host.IsNearFull() {
-		return (g.hasGarbage || delay >= nearFullReclaimInterval) && delay >= nearFullReclaimDelayFactor*g.reclaimDuration
+func (r *reclaimer) shouldReclaimSpace(applyTime time.Duration) bool {
+	now := r.loop.GetTime()
+	delay := now - r.reclaimEndTime
+	if r.space.IsNearFull() {
+		return (r.hasGarbage || delay >= nearFullReclaimInterval) && delay >= nearFullReclaimDelayFactor*r.reclaimDuration
 	}
-	if g.host.IsLowOnSpace() {
-		return g.hasGarbage && delay >= lowSpaceReclaimDelayFactor*g.reclaimDuration
+	if r.space.IsLowOnSpace() {
+		return r.hasGarbage && delay >= lowSpaceReclaimDelayFactor*r.reclaimDuration
 	}
-	return g.hasGarbage && now-g.applyTime >= reclaimIdleTime && delay >= idleReclaimDelayFactor*g.reclaimDuration
+	return r.hasGarbage && now-applyTime >= reclaimIdleTime && delay >= idleReclaimDelayFactor*r.reclaimDuration
 }
 
 // reclaimSpace compacts the whole database if it has garbage that no write will remove soon.
-func (g *Group) reclaimSpace() {
-	if g.isStopped || g.isInstalling || g.cancelReclaim != nil || !g.shouldReclaimSpace() {
+func (r *reclaimer) reclaimSpace(d *database, applyTime time.Duration) {
+	if r.cancelReclaim != nil || !r.shouldReclaimSpace(applyTime) {
 		return
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	g.hasGarbage, g.cancelReclaim = false, cancel
-	db, startTime := g.database.db, g.loop.GetTime()
-	g.RunInBackground(func() error {
+	r.hasGarbage, r.cancelReclaim = false, cancel
+	db, startTime := d.db, r.loop.GetTime()
+	r.databases.useDatabase(d, func() error {
 		// Every key starts with a table's byte, which is below 0xff.
 		if err := db.Compact(ctx, []byte{0}, []byte{0xff}); ctx.Err() == nil {
 			return err
@@ -57,6 +63,12 @@ func (g *Group) reclaimSpace() {
 		return nil
 	}, func(error) {
 		cancel()
-		g.cancelReclaim, g.reclaimEndTime, g.reclaimDuration = nil, g.loop.GetTime(), g.loop.GetTime()-startTime
+		r.cancelReclaim, r.reclaimEndTime, r.reclaimDuration = nil, r.loop.GetTime(), r.loop.GetTime()-startTime
 	})
+}
+
+func (r *reclaimer) stopCompaction() {
+	if r.cancelReclaim != nil {
+		r.cancelReclaim()
+	}
 }

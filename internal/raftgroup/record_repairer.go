@@ -107,7 +107,7 @@ func (r *RecordRepairer) StartRepairs() {
 				hasFailed = hasFailed || state != repairFinished
 			}
 			if r.isFlushDue {
-				r.isFlushDue = !h.awaitDatabase(task, d, d.db.Flush)
+				r.isFlushDue = !h.databases.awaitDatabase(task, d, d.db.Flush)
 			}
 			if hasFailed {
 				task.Sleep(repairRetryInterval)
@@ -181,7 +181,7 @@ func (r *RecordRepairer) runBetweenEntries(task *eventloop.Task, work func() err
 	for g.isApplying && !r.database.isRetired() {
 		task.Sleep(time.Millisecond)
 	}
-	return g.host.awaitDatabase(task, r.database, work)
+	return g.host.databases.awaitDatabase(task, r.database, work)
 }
 
 type recordFetchResult struct {

@@ -55,15 +55,15 @@ func (h *Host) followRecoveries(task *eventloop.Task, state *cluster.State, assi
 		}
 		h.stopReplica(listed.Shard, retention{})
 		task.Wait(h.writer.addCallback) // The stopped group's last writes may include a snapshot.
-		h.waitForRetiredDatabases(task, listed.ID)
+		h.databases.waitForRetiredDatabases(task, listed.ID)
 		record := *h.manifest.findReplica(listed.Shard)
 		h.manifest.CatalogVersion = state.Version
 		index := slices.IndexFunc(assigned, func(s replicaSpecification) bool { return s.source == record.ID })
 		if index < 0 {
-			verdict := h.compareWithSuccessor(task, state, recovery, record.ID)
-			if verdict.IsForked {
+			result := h.compareWithSuccessor(task, state, recovery, record.ID)
+			if result.IsForked {
 				err = h.preserveReplacedReplica(task, record)
-			} else if !verdict.IsRedundant {
+			} else if !result.IsRedundant {
 				h.loop.RunAfter(deletionRetryInterval, h.wakeLifecycle)
 				continue
 			}
@@ -132,13 +132,13 @@ func (h *Host) retainQuarantines() {
 func (h *Host) createSuccessor(task *eventloop.Task, source replicaRecord, specification replicaSpecification) (err error) {
 	created := &database{record: replicaRecord{Shard: specification.shard, ID: specification.id}}
 	task.RunInBackground(func() {
-		err = h.copyReplica(source, created, func(machine DetachedMachine) error {
+		err = h.databases.copyReplica(source, created, func(machine DetachedMachine) error {
 			applied := appliedState{Index: created.flushed.Index, Term: created.flushed.Term, Voters: specification.founders}
 			db := created.db
 			return errors.Join(machine.AdoptSeed(specification.seed), db.Set(appliedKey, codec.Append(nil, &applied)), db.Set(seedKey, specification.seed))
 		})
 		if err == nil {
-			err = h.reopenCopy(created)
+			err = h.databases.reopenCopy(created)
 		}
 	})
 	if isDamage(err) {
@@ -162,11 +162,11 @@ func (h *Host) preserveReplacedReplica(task *eventloop.Task, record replicaRecor
 		if _, statErr := h.options.FS.Stat(h.options.FS.PathJoin(h.options.Directory, name)); statErr == nil {
 			return
 		}
-		err = h.copyReplica(record, copied, func(DetachedMachine) error { return nil })
+		err = h.databases.copyReplica(record, copied, func(DetachedMachine) error { return nil })
 		if err == nil {
-			err = h.moveOutOfStore(copied.record.getDirectoryName(), name)
+			err = h.files.moveOutOfStore(copied.record.getDirectoryName(), name)
 		} else if isDamage(err) {
-			err = h.moveOutOfStore(record.getDirectoryName(), name)
+			err = h.files.moveOutOfStore(record.getDirectoryName(), name)
 		}
 	})
 	h.loop.StartTask(h.raiseForkAlarms)
@@ -175,21 +175,21 @@ func (h *Host) preserveReplacedReplica(task *eventloop.Task, record replicaRecor
 
 // copyReplica creates the files of target, with the state of the stopped replica source at the end of its log,
 // as changed by edit. The two share their tables through hard links, and the state of source does not change.
-func (h *Host) copyReplica(source replicaRecord, target *database, edit func(DetachedMachine) error) error {
-	opened, err := h.openDatabase(source)
+func (s *databaseSet) copyReplica(source replicaRecord, target *database, edit func(DetachedMachine) error) error {
+	opened, err := s.openDatabase(source)
 	if err != nil {
 		return err
 	}
-	path := h.getStorePath(target.record.getDirectoryName())
-	if err := errors.Join(h.options.FS.RemoveAll(path), opened.db.GetPebble().Checkpoint(path), opened.db.Close()); err != nil {
+	path := s.files.getStorePath(target.record.getDirectoryName())
+	if err := errors.Join(s.files.fs.RemoveAll(path), opened.db.GetPebble().Checkpoint(path), opened.db.Close()); err != nil {
 		return err
 	}
-	if err := h.reopenCopy(target); err != nil {
+	if err := s.reopenCopy(target); err != nil {
 		return err
 	}
-	machine, err := h.options.OpenDetachedMachine(source.Shard, target.db, target.seed)
+	machine, err := s.options.OpenDetachedMachine(source.Shard, target.db, target.seed)
 	if err == nil {
-		target.flushed, err = h.applyLog(source.ID, target.db, machine, target.flushed)
+		target.flushed, err = s.applyLog(source.ID, target.db, machine, target.flushed)
 	}
 	if err == nil {
 		err = edit(machine)
@@ -197,9 +197,9 @@ func (h *Host) copyReplica(source replicaRecord, target *database, edit func(Det
 	return errors.Join(err, target.db.Flush(), target.db.Close(), target.getDamage())
 }
 
-func (h *Host) reopenCopy(copied *database) error {
+func (s *databaseSet) reopenCopy(copied *database) error {
 	copied.flushed = appliedState{} // Decoding keeps the fields that a record omits.
-	if err := h.openPebble(copied, modeReadWrite); err != nil {
+	if err := s.openPebble(copied, modeReadWrite); err != nil {
 		return err
 	}
 	if err := copied.loadState(); err != nil {

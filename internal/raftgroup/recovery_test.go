@@ -31,7 +31,7 @@ func recoverWithPowerLoss(t *testing.T, isSource bool, eventCount int) (hadEnded
 	}
 	hasEnded := func() bool {
 		group := node.host.FindGroup(successorShard)
-		names, _ := node.host.listNames(node.host.getStorePath(""), replicaPrefix)
+		names, _ := node.host.files.listNames(node.host.files.getStorePath(""), replicaPrefix)
 		return group != nil && group.IsLeader() && len(node.host.manifest.Replicas) == 1 && len(names) == 1
 	}
 	node.Run(func() { node.host.Reconcile(state) })
@@ -46,7 +46,7 @@ func recoverWithPowerLoss(t *testing.T, isSource bool, eventCount int) (hadEnded
 	c.waitUntil("the recovery has ended", hasEnded)
 
 	db := node.host.FindGroup(successorShard).database.db
-	forks, err := node.host.listNames(testDirectory, forkPrefix)
+	forks, err := node.host.files.listNames(testDirectory, forkPrefix)
 	require.NoError(t, err)
 	require.Equal(t, isSource, len(forks) == 0)
 	if !isSource {

@@ -41,7 +41,7 @@ func (r *relocator) relocateEntries() {
 
 func (r *relocator) readStalledEntries(record replicaRecord) []*raftpb.Entry {
 	h := r.host
-	group, rebuilding := h.FindGroup(record.Shard), h.findRebuild(record.Shard)
+	group, rebuilding := h.FindGroup(record.Shard), h.rebuilder.findRebuild(record.Shard)
 	// A complete copy relies on the entries that the log had when isRecentEnough accepted it.
 	canArchive := h.isVerified && rebuilding != nil && rebuilding.fetched == nil
 	if (!canArchive && (group == nil || group.leader != 0)) || h.log.GetRetentionIndex(record.ID, laggingLogFactor*h.getMaxLogBytes()) == 0 {

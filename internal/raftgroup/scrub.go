@@ -8,8 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
@@ -26,7 +26,17 @@ const (
 // scrubber reads all files of the node, one pass after another, so that damage is repaired while
 // the other replicas are intact. journal/damage.md has its cost.
 type scrubber struct {
-	host *Host
+	loop      *eventloop.Loop
+	interval  time.Duration
+	files     storeFiles
+	databases *databaseSet
+	host      interface {
+		ListGroups() []*Group
+		IsLowOnSpace() bool
+		getLog() *wal.Log
+		reportError(err error)
+	}
+	hasRebuilds func() bool
 	// task runs from the verification of the disk until its replicas stop.
 	task *eventloop.Task
 	// readBudget paces the passes together with the checksums of all replicas.
@@ -42,17 +52,16 @@ type ScrubStatistics struct {
 }
 
 func (s *scrubber) runPasses(task *eventloop.Task) {
-	h := s.host
-	task.Sleep(h.options.ScrubInterval / scrubDelayFactor)
+	task.Sleep(s.interval / scrubDelayFactor)
 	var nextComparisonTime time.Duration
 	for {
-		startTime, startByteCount := h.loop.GetTime(), s.statistics.ByteCount
+		startTime, startByteCount := s.loop.GetTime(), s.statistics.ByteCount
 		getNextTime := func(costFactor float64) time.Duration {
 			seconds := scrubDelayFactor * costFactor * float64(s.statistics.ByteCount-startByteCount) / scrubBytesPerSecond
-			return startTime + max(h.options.ScrubInterval, time.Duration(seconds*float64(time.Second)))
+			return startTime + max(s.interval, time.Duration(seconds*float64(time.Second)))
 		}
 		shouldCompare := startTime >= nextComparisonTime
-		for _, group := range h.groups {
+		for _, group := range s.host.ListGroups() {
 			if s.verifyDatabase(task, group.database) && (shouldCompare || group.IsDisputed()) {
 				group.requestComparison()
 			}
@@ -62,33 +71,33 @@ func (s *scrubber) runPasses(task *eventloop.Task) {
 		}
 		s.verifyLog(task)
 		s.statistics.PassCount++
-		task.Sleep(getNextTime(1) - h.loop.GetTime())
+		task.Sleep(getNextTime(1) - s.loop.GetTime())
 	}
 }
 
 // chargeBytes suspends task for the time that a read of byteCount bytes may take.
 func (s *scrubber) chargeBytes(task *eventloop.Task, byteCount int) {
-	s.readBudget.Refill(s.host.loop.GetTime(), scrubBytesPerSecond)
+	s.readBudget.Refill(s.loop.GetTime(), scrubBytesPerSecond)
 	s.readBudget.Take(float64(byteCount))
 	task.Sleep(s.readBudget.GetDelay(scrubBytesPerSecond))
 }
 
 // verifyDatabase reports whether d is intact and still in use.
 func (s *scrubber) verifyDatabase(task *eventloop.Task, d *database) bool {
-	h, fs := s.host, s.host.options.FS
-	directory := h.getStorePath(d.record.getDirectoryName())
+	fs := s.files.fs
+	directory := s.files.getStorePath(d.record.getDirectoryName())
 	var names []string
-	if !h.awaitDatabase(task, d, func() (err error) {
-		names, err = h.listLiveFiles(d.db.GetPebble(), directory)
+	if !s.databases.awaitDatabase(task, d, func() (err error) {
+		names, err = s.files.listLiveFiles(d.db.GetPebble(), directory)
 		return err
 	}) {
 		return false
 	}
 	for _, name := range names {
 		path := fs.PathJoin(directory, name)
-		file := scrubbedFile{host: h, database: d, path: path}
+		file := scrubbedFile{fs: fs, database: d, path: path}
 		for isComplete := !strings.HasSuffix(name, tableSuffix) && !strings.HasSuffix(name, blobSuffix); !isComplete; isComplete = len(file.blocks) == 0 {
-			if !h.awaitDatabase(task, d, file.verifyNextBlocks) {
+			if !s.databases.awaitDatabase(task, d, file.verifyNextBlocks) {
 				return false
 			}
 			s.statistics.ByteCount += uint64(file.byteCount)
@@ -100,25 +109,25 @@ func (s *scrubber) verifyDatabase(task *eventloop.Task, d *database) bool {
 
 // listLiveFiles returns the files that db depends on, as opposed to the incomplete outputs of its
 // compactions. Only a checkpoint names them all. It also finds missing files and a damaged manifest.
-func (h *Host) listLiveFiles(db *pebble.DB, directory string) (names []string, err error) {
-	path := h.getStorePath(checkpointName)
-	description, err := pebble.Peek(directory, h.options.FS)
+func (f storeFiles) listLiveFiles(db *pebble.DB, directory string) (names []string, err error) {
+	path := f.getStorePath(checkpointName)
+	description, err := pebble.Peek(directory, f.fs)
 	if err == nil && (!description.Exists || description.FormatMajorVersion != db.FormatMajorVersion()) {
 		err = errors.New("a marker file is missing")
 	}
 	if err == nil {
-		err = errors.Join(h.options.FS.RemoveAll(path), db.Checkpoint(path))
+		err = errors.Join(f.fs.RemoveAll(path), db.Checkpoint(path))
 	}
 	if err != nil {
 		return nil, classifyReadError(directory, err)
 	}
-	names, err = h.listNames(path, "")
-	return names, errors.Join(err, h.options.FS.RemoveAll(path))
+	names, err = f.listNames(path, "")
+	return names, errors.Join(err, f.fs.RemoveAll(path))
 }
 
 // scrubbedFile is the progress in one table or blob file.
 type scrubbedFile struct {
-	host     *Host
+	fs       vfs.FS
 	database *database
 	path     string
 	// blocks remain to be verified, and byteCount is the size of the last read.
@@ -127,7 +136,7 @@ type scrubbedFile struct {
 }
 
 func (f *scrubbedFile) verifyNextBlocks() (err error) {
-	fs := f.host.options.FS
+	fs := f.fs
 	if f.blocks == nil && strings.HasSuffix(f.path, blobSuffix) {
 		f.blocks, err = listBlobBlocks(fs, f.path)
 	} else if f.blocks == nil {
@@ -145,7 +154,7 @@ func (f *scrubbedFile) verifyNextBlocks() (err error) {
 }
 
 func (s *scrubber) verifyLog(task *eventloop.Task) {
-	h, log := s.host, s.host.log
+	log := s.host.getLog()
 	var byteCount int
 	var err error
 	for sequence, last := log.GetSegmentRange(); sequence <= last && err == nil; sequence++ {
@@ -154,24 +163,10 @@ func (s *scrubber) verifyLog(task *eventloop.Task) {
 		s.chargeBytes(task, byteCount)
 	}
 	// Archived segments may hold the last copy of entries that a damaged replica needs.
-	if err == nil && len(h.rebuilds) == 0 {
-		task.RunInBackground(func() { err = h.removeDirectories(h.getStorePath(logName), wal.ArchivePrefix, nil) })
+	if err == nil && !s.hasRebuilds() {
+		task.RunInBackground(func() { err = s.files.removeDirectories(s.files.getStorePath(logName), wal.ArchivePrefix, nil) })
 	}
 	if err != nil {
-		h.reportError(err)
-	}
-}
-
-// repairLog keeps the log writing until it has retired its damaged segments. truncateLog meanwhile
-// flushes the databases that depend on them.
-func (h *Host) repairLog() {
-	if damage := h.log.TakeDamage(); damage != nil {
-		h.loop.Logger.Error("a segment of the log is damaged; it will be retired", "error", damage)
-		h.alarms.raiseAlarm(0, cluster.AlarmDamagedLog, damage.Error())
-	}
-	if h.log.HasDamagedSegment() {
-		h.writer.advanceSequence()
-	} else {
-		h.alarms.resolveAlarms(0, cluster.AlarmDamagedLog)
+		s.host.reportError(err)
 	}
 }

@@ -13,9 +13,9 @@ func TestConcurrentSnapshotsShareTwiceTheRateOfOne(t *testing.T) {
 	const chunkBytes, chunkCount = 1 << 20, 100
 	w := world.New(1)
 	defer w.Close()
-	h := &Host{loop: w.StartNode(1).Loop, options: Options{SnapshotBytesPerSecond: chunkBytes}}
-	startTime := h.chargeSnapshotBytes(chunkBytes)
+	fetcher := &snapshotFetcher{loop: w.StartNode(1).Loop, bytesPerSecond: chunkBytes}
+	startTime := fetcher.chargeSnapshotBytes(chunkBytes)
 	for count := 1; count < chunkCount; count++ {
-		require.Equal(t, startTime+time.Duration(count)*time.Second/2, h.chargeSnapshotBytes(chunkBytes))
+		require.Equal(t, startTime+time.Duration(count)*time.Second/2, fetcher.chargeSnapshotBytes(chunkBytes))
 	}
 }

@@ -57,7 +57,7 @@ func (p *historyPoint) Code(c *codec.Codec) {
 // readHistoryPoint returns the replica's last applied entry. ok is false if the replica has stopped.
 func (g *Group) readHistoryPoint(task *eventloop.Task) (point historyPoint, ok bool) {
 	d, point := g.database, historyPoint{Index: g.applied.Index, Term: g.applied.Term}
-	ok = g.host.awaitDatabase(task, d, func() (err error) {
+	ok = g.host.databases.awaitDatabase(task, d, func() (err error) {
 		point.TermChecksum, err = engine.ReadValue(d.db, encodeTermChecksumKey(point.Term))
 		return err
 	})

@@ -121,7 +121,7 @@ func (g *Group) inferAnswer(guard *voteGuard, message *raftMessage) {
 		last := wal.Position{Index: message.SenderCommit, Term: message.Term}
 		guard.addAnswer(message.From, &positionReply{Term: message.Term, Last: last, IsConfirmedLeader: true})
 	} else {
-		g.requestConfirmation(message.Term, 0)
+		g.confirmer.requestConfirmation(message.Term, 0)
 	}
 }
 

@@ -87,7 +87,7 @@ func TestSuspectDiskVotesOnlyAfterItsPeersHaveAnswered(t *testing.T) {
 			c.restartOnCopy(c.copied, c.copied.copyDisk())
 		},
 		"damaged last record": func(c *copiedCluster) {
-			log, err := wal.Open(c.oldDisk, c.copied.host.getStorePath(logName), c.options.WAL)
+			log, err := wal.Open(c.oldDisk, c.copied.host.files.getStorePath(logName), c.options.WAL)
 			require.NoError(c.t, err)
 			require.NoError(c.t, log.Write(wal.Batch{Values: map[string][]byte{wal.LostTailKey: []byte("damaged")}}))
 			require.NoError(c.t, log.Close())

@@ -5,7 +5,7 @@ package hazards
 func init() {
 	registerHazards([]hazard{
 		{name: "damage-costs-the-disk", fault: "latent damage and a lost disk", substitutions: []substitution{
-			plantBefore("raftgroup/rebuild.go", "kind := cluster.AlarmDamaged", "h.reportDamage(cause)\nreturn"),
+			plantBefore("raftgroup/rebuild.go", "kind := cluster.AlarmDamaged", "b.host.(*Host).reportDamage(cause)\nreturn"),
 		}},
 		{name: "no-scrub", fault: "latent damage", substitutions: []substitution{
 			plantFalse("raftgroup/scrub.go", "s.verifyDatabase(task, group.database)"),
@@ -21,7 +21,7 @@ func init() {
 			plantTrue("replica/value_verifier.go", "payload.IsIntact(version.Key, version.Value)"),
 		}},
 		{name: "altered-value-enters-a-snapshot", fault: "altered values", substitutions: []substitution{
-			plantFalse("raftgroup/snapshot.go", "view.hasRepairableRecord.Load()"),
+			plantFalse("raftgroup/snapshot_sender.go", "view.hasRepairableRecord.Load()"),
 		}},
 		{name: "altered-value-is-not-repaired", fault: "altered values", substitutions: []substitution{
 			plantFalse("raftgroup/record_repairer.go", "fetched.intactValue != nil"),

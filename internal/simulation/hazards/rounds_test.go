@@ -3,11 +3,11 @@ package hazards
 func init() {
 	registerHazards([]hazard{
 		{name: "confirmation-ignores-term", fault: "deposed leader", substitutions: []substitution{
-			{"raftgroup/confirmation.go", "message.Term >= g.GetTerm():", "(PLANTED || message.Term >= g.GetTerm()):"},
+			{"raftgroup/confirmation.go", "message.Term >= c.group.GetTerm():", "(PLANTED || message.Term >= c.group.GetTerm()):"},
 		}},
 		{name: "no-confirmation", fault: "deposed leader", substitutions: []substitution{
-			plantTrue("raftgroup/confirmation.go", "len(g.applied.Voters) == 1"),
-			plantTrue("raftgroup/confirmation.go", "g.getPeer(id).confirmedNumber >= oldest.number"),
+			plantTrue("raftgroup/confirmation.go", "len(c.applied.Voters) == 1"),
+			plantTrue("raftgroup/confirmation.go", "c.confirmedNumbers[id] >= oldest.number"),
 		}},
 		{name: "attestation-ignores-term", fault: "deposed leader", substitutions: []substitution{plantTrue("sequencer/claim.go", "claim.Term == m.terms[claim.Shard]")}},
 		{name: "attestation-of-restarted-member", fault: "deposed leader and restarted members", substitutions: []substitution{

@@ -1,0 +1,125 @@
+package raftgroup
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+)
+
+// snapshotSender serves the snapshots that other replicas fetch from one group.
+type snapshotSender struct {
+	loop       *eventloop.Loop
+	raft       *raft.RawNode
+	databases  *databaseSet
+	chunkBytes int
+	group      interface {
+		GetAppliedIndex() uint64
+		leadsTerm(term uint64) bool
+		getPeer(id domain.ReplicaID) *peer
+		getLineage(d *database) lineage
+	}
+	transfers []*transfer
+}
+
+// transfer is the leader's side of one snapshot.
+type transfer struct {
+	to       domain.ReplicaID
+	id       uint64
+	deadline time.Duration
+	// index is at or below the snapshot's index. The log is retained from there.
+	index    uint64
+	view     *stateView
+	database *database
+	// useCount counts the list of transfers and each chunk being read.
+	useCount int
+}
+
+func (t *transfer) release() {
+	t.useCount--
+	if t.useCount == 0 && t.view != nil {
+		t.view.close()
+		t.database.release()
+	}
+}
+
+func (s *snapshotSender) findTransfer(to domain.ReplicaID) *transfer {
+	if index := slices.IndexFunc(s.transfers, func(t *transfer) bool { return t.to == to }); index >= 0 {
+		return s.transfers[index]
+	}
+	return nil
+}
+
+// replaceTransfer ends any transfer to the replica and adds next, if not nil.
+func (s *snapshotSender) replaceTransfer(to domain.ReplicaID, next *transfer) {
+	if previous := s.findTransfer(to); previous != nil {
+		s.transfers = slices.DeleteFunc(slices.Clone(s.transfers), func(t *transfer) bool { return t == previous })
+		previous.release()
+	}
+	if next != nil {
+		next.to, next.index, next.useCount = to, s.group.GetAppliedIndex(), 1
+		s.transfers = append(s.transfers, next)
+	}
+}
+
+func (s *snapshotSender) offerSnapshot(to domain.ReplicaID) {
+	if s.findTransfer(to) == nil {
+		s.replaceTransfer(to, &transfer{deadline: s.loop.GetTime() + offerTimeout})
+	}
+}
+
+func (s *snapshotSender) expireTransfers() {
+	for _, t := range s.transfers {
+		if s.loop.GetTime() > t.deadline {
+			s.replaceTransfer(t.to, nil)
+			// Raft ignores this if the follower has acknowledged the snapshot.
+			s.raft.ReportSnapshot(uint64(t.to), raft.SnapshotFailure)
+		}
+	}
+}
+
+func (s *snapshotSender) serveChunk(caller eventloop.Caller, request *chunkRequest, source *database) {
+	t := s.findTransfer(request.From)
+	if t == nil || t.id != request.Transfer {
+		// A former leader could hold entries that the leader of request.Term lacks.
+		if len(request.Cursor) > 0 || (request.Term != anyReplicaTerm && !s.group.leadsTerm(request.Term)) {
+			s.loop.Reply(caller, &chunkReply{IsRefused: true})
+			return
+		}
+		t = &transfer{id: request.Transfer, view: source.openView(), database: source}
+		t.database.useCount++
+		s.replaceTransfer(request.From, t)
+		s.group.getPeer(request.From).snapshotIndex = t.index
+	}
+	t.deadline = s.loop.GetTime() + transferTimeout
+	t.useCount++
+	reply := &chunkReply{Lineage: s.group.getLineage(t.database)}
+	s.databases.useDatabase(t.database, func() error { return readChunk(t.view, request.Cursor, s.chunkBytes, reply) }, func(err error) {
+		if t.release(); err == nil {
+			s.loop.Reply(caller, reply)
+		}
+		if len(reply.NextCursor) == 0 {
+			t.deadline = s.loop.GetTime() + chunkTimeout + offerTimeout
+		}
+	})
+}
+
+func readChunk(view *stateView, cursor []byte, chunkBytes int, reply *chunkReply) (err error) {
+	var batch pebble.Batch
+	reply.NextCursor, err = view.visitRecords(cursor, chunkBytes, func(key, value []byte) error { return batch.Set(key, value, nil) })
+	reply.Batch, reply.Checksum = batch.Repr(), computeEntryChecksum(batch.Repr())
+	if view.hasRepairableRecord.Load() {
+		*reply = chunkReply{IsRefused: true} // The next transfer sees the repaired record.
+	}
+	return err
+}
+
+func (s *snapshotSender) stopTransfers() {
+	for _, t := range s.transfers {
+		s.replaceTransfer(t.to, nil)
+	}
+}
