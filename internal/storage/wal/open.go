@@ -148,7 +148,7 @@ func (l *Log) replayActiveSegment(contents []byte) (firstSequence uint32, err er
 	if err := checkFileHeader(contents); err != nil {
 		return 0, err
 	}
-	active := l.getActiveSegment()
+	active, checkpointFirstSequence := l.getActiveSegment(), uint32(0)
 	for active.length = fileHeaderSize; ; {
 		isCheckpoint := active.length == fileHeaderSize
 		encoded := findRecord(contents, active.sequence, int(active.length))
@@ -163,6 +163,13 @@ func (l *Log) replayActiveSegment(contents []byte) (firstSequence uint32, err er
 			l.recordDamage(active.sequence, newRecordError(active.length))
 		}
 		metadata, dataOffset, err := decodeRecord(encoded)
+		if err == nil && isCheckpoint {
+			checkpointFirstSequence = metadata.firstSequence
+		}
+		if err == nil && (active.length+recordAddressSize)%sectorSize == 0 && metadata.firstSequence < checkpointFirstSequence {
+			// A torn write has put its address in front of a former record of the recycled file.
+			return firstSequence, nil
+		}
 		if previous := l.findLiveSegment(active.sequence - 1); err == nil && isCheckpoint && previous != nil && previous.length != metadata.previousLength {
 			err = l.skipSegments(previous.sequence, newRecordError(previous.length))
 		}

@@ -26,6 +26,8 @@ const (
 	fileHeaderSize   = 16
 	recordHeaderSize = 20
 	recordAlignment  = 8
+	// recordAddressSize covers the sequence and the offset.
+	recordAddressSize = 8
 )
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)

@@ -75,7 +75,7 @@ type tail struct {
 
 // isDamaged reports whether the tail starts with a record that no torn write explains. It decides after
 // a power loss, which may have undone the last hints. A zeroed sector then passes for an unwritten
-// one, and so does, in a recycled file, damage of more than one bit after the record's header.
+// one, and so does, in a recycled file, damage of more than one bit in a record of several sectors.
 func (t tail) isDamaged() bool {
 	if len(t.data) < recordHeaderSize {
 		return false
@@ -85,7 +85,8 @@ func (t tail) isDamaged() bool {
 	if !hasAddress || length < recordHeaderSize {
 		length = recordHeaderSize
 	}
-	return !t.mayHaveUnwrittenSector(length) || t.hasIntactBody() || hasAddress && t.hasFlippedBit(length)
+	isInOneSector := t.offset%sectorSize+length <= sectorSize
+	return !t.mayHaveUnwrittenSector(length) || t.hasIntactBody() || hasAddress && (isInOneSector || t.hasFlippedBit(length))
 }
 
 // getSectorPart returns the bytes of data[:length] in the sector of data[index].

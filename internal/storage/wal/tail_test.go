@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -183,4 +184,40 @@ func TestRecordedCommitIndexNeedsItsEntry(t *testing.T) {
 		f.cutPower()
 		require.Equal(t, expectedIndex, f.GetHardState(1).GetCommit())
 	}
+}
+
+// A record's checksum does not cover its address, which may be all that the record has in its first sector.
+func TestTornWriteDoesNotValidateAFormerRecordOfARecycledFile(t *testing.T) {
+	f := createTailFixture(t, 1, true)
+	former := make([]byte, sectorSize)
+	isAtFormerRecord := func() bool {
+		active := f.getActiveSegment()
+		count, _ := active.file.ReadAt(former, active.length)
+		return count == sectorSize && (active.length+recordAddressSize)%sectorSize == 0 && int64(binary.LittleEndian.Uint32(former[4:])) == active.length
+	}
+	for !isAtFormerRecord() {
+		require.NoError(t, f.appendRandomEntry(f.random.IntN(50)))
+	}
+	start, lastIndex := f.getActiveSegment().length, f.getLastIndex()
+	require.NoError(t, f.appendRandomEntry(1))
+	disk := f.disk.CrashClone(vfs.CrashCloneCfg{})
+	require.NoError(t, world.EditFile(disk, f.getActivePath(), func(contents []byte) []byte {
+		copy(contents[start+recordAddressSize:], former[recordAddressSize:])
+		return contents
+	}))
+	f.openDisk(disk)
+	require.Equal(t, lastIndex, f.getLastIndex())
+	require.Nil(t, f.GetValue(LostTailKey))
+}
+
+func TestDamagedRecordWithinOneSectorIsReportedAfterAPowerLoss(t *testing.T) {
+	f := createTailFixture(t, 1, true)
+	for f.getActiveSegment().length%sectorSize > sectorSize/4 {
+		require.NoError(t, f.appendRandomEntry(1))
+	}
+	require.NoError(t, f.appendRandomEntry(100))
+	f.requireLostTail(f.disk.CrashClone(vfs.CrashCloneCfg{}), "50 zeroed bytes", func(contents []byte) []byte {
+		clear(contents[f.getActiveSegment().length-60:][:50])
+		return contents
+	})
 }
