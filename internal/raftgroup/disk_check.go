@@ -13,7 +13,10 @@ import (
 const (
 	// witnessGracePeriod is how long a check that has a quorum waits for the other witnesses and the
 	// Raft peers. Their answers can only fail the check, so no guarantee depends on it.
-	witnessGracePeriod     = 1500 * time.Millisecond
+	witnessGracePeriod = 1500 * time.Millisecond
+	// coldStartGracePeriod replaces it in a cluster without Witnesses.StorageNodes while no peer runs.
+	// The absent coordinator may then be the only witness of a rollback that copyDetector cannot see.
+	coldStartGracePeriod   = 10 * time.Second
 	witnessCallTimeout     = 10 * time.Second
 	witnessRetryInterval   = 50 * time.Millisecond
 	witnessWarningInterval = 10 * time.Second
@@ -161,13 +164,16 @@ func (c diskCheck) awaitQuorum(task *eventloop.Task, minSequence uint64) {
 	defer h.loop.RunEvery(witnessRetryInterval, sendQueries).Stop()
 	defer h.loop.RunEvery(witnessWarningInterval, func() { c.warnOfAbsentNodes(listOtherNodes(hasAnswered)) }).Stop()
 	for quorumTime := h.loop.GetTime(); !h.isStopping(); answers.Wait(task, witnessRetryInterval) {
-		witnesses := h.options.GetWitnesses()
+		witnesses, gracePeriod := h.options.GetWitnesses(), witnessGracePeriod
+		if len(witnesses.StorageNodes) == 0 && slices.Contains(witnesses.Coordinators, h.loop.ID) && !h.witness.hasVerifiedPeer {
+			gracePeriod = coldStartGracePeriod
+		}
 		switch {
 		case len(listOtherNodes(hasAnswered)) == 0 && !witnesses.IsIncomplete:
 			return
 		case !witnesses.hasQuorum(h.loop.ID, h.suspicion.isDiskSuspect && h.suspicion.LacksMarks, hasVouched):
 			quorumTime = h.loop.GetTime()
-		case minSequence > 0 || h.loop.GetTime()-quorumTime >= witnessGracePeriod:
+		case minSequence > 0 || h.loop.GetTime()-quorumTime >= gracePeriod:
 			return
 		}
 	}

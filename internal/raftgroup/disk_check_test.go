@@ -184,3 +184,21 @@ func TestEmptiedWitnessesLearnTheMarkOfAStoppedNode(t *testing.T) {
 	require.NoError(t, c.restartNode(followers[0], oldDisk))
 	c.waitUntil("the disk is replaced", followers[0].hasQuarantine)
 }
+
+func TestColdStartWithoutOutsideWitnessesAwaitsTheLastCoordinator(t *testing.T) {
+	c := startCluster(t, 3, Options{GetWitnesses: func() Witnesses { return Witnesses{Coordinators: []domain.NodeID{1, 2, 3}} }})
+	leader, followers := c.waitForLeader(c.nodes)
+	rolledBack, stale := followers[0], followers[1]
+	stale.Crash()
+	oldDisk := rolledBack.copyDisk()
+	c.commitEntry(leader, []byte("acknowledged"))
+	c.RunFor(2 * markInterval)
+	leader.Crash()
+	require.NoError(t, c.restartNode(rolledBack, oldDisk))
+	c.RunFor(time.Minute)
+	require.NoError(t, c.restartNode(stale, stale.copyDisk()))
+	c.RunFor(coldStartGracePeriod - time.Second)
+	require.Zero(t, rolledBack.host.GetDisk())
+	require.NoError(t, c.restartNode(leader, leader.copyDisk()))
+	c.waitUntil("the disk is replaced", rolledBack.hasQuarantine)
+}

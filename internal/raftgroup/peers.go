@@ -40,6 +40,7 @@ func (h *Host) acceptPeerMessage(header *peerHeader) *Group {
 	if !h.witness.acceptMark(header.From.GetNode(), header.Mark) {
 		return nil
 	}
+	h.witness.hasVerifiedPeer = true
 	group := h.FindGroup(header.Shard)
 	if group == nil || group.ID != header.To || group.isStopped || group.isForked {
 		return nil

@@ -71,6 +71,8 @@ type witness struct {
 	// isDirty is true while marks has changes that the log writer lacks.
 	isDirty       bool
 	scheduleStore func()
+	// hasVerifiedPeer records a message from another replica, whose node must have passed its check.
+	hasVerifiedPeer bool
 	// markSources holds the coordinators that have answered fetchMarks, and whether each had all its marks.
 	markSources map[domain.NodeID]bool
 }
