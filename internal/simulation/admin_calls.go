@@ -9,6 +9,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/admin"
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/coordinator/controller"
 )
@@ -30,6 +31,9 @@ type adminOutcome struct {
 // contain one of allowedRefusals.
 func (s *simulation) callAdmin(task *eventloop.Task, method string, request, reply any, allowedRefusals ...string) adminOutcome {
 	p, before := s.drawProcess(cluster.RoleGateway), s.getState()
+	// A follower may apply a change before the leader, which has then not acknowledged it.
+	leader := s.findLeader(before.FindShard(domain.CatalogShard)).process
+	isAcknowledged := leader == nil || leader.View.GetState().Version == before.Version
 	payload, err := admin.EncodeRequest(method, request)
 	if err != nil {
 		panic(err)
@@ -46,7 +50,7 @@ func (s *simulation) callAdmin(task *eventloop.Task, method string, request, rep
 	s.logger.Debug("operator", "method", method, "request", fmt.Sprintf("%+v", request), "error", outcome.err)
 	switch {
 	case outcome.err == nil:
-		if s.result.Counts["admin: "+method]++; s.getState().Version == before.Version {
+		if s.result.Counts["admin: "+method]++; isAcknowledged && s.getState().Version == before.Version {
 			outcome.state = before
 		}
 	case !errors.Is(outcome.err, admin.ErrUnavailable):
