@@ -76,6 +76,16 @@ func checkSafeToStop(status admin.Status) error {
 	return nil
 }
 
+// describeSoleGateway returns "" unless the cluster has one gateway. That is no element of status.Problems,
+// because a script that waits for an empty list would never end.
+func describeSoleGateway(status admin.Status) string {
+	gateways := slices.DeleteFunc(slices.Clone(status.Nodes), func(node admin.Node) bool { return !slices.Contains(node.Roles, cluster.RoleGateway) })
+	if len(gateways) != 1 {
+		return ""
+	}
+	return fmt.Sprintf(", except that node %d is the only gateway: clients have no access while it is stopped", gateways[0].ID)
+}
+
 const loadHeader = "KEYS\tSIZE\tREADS/S\tWRITES/S\tFEED/S"
 
 func formatLoad(load admin.Load) string {
@@ -129,7 +139,7 @@ func printStatus(output io.Writer, status admin.Status, rowLimit int) {
 		printRules(output, status.Rules)
 	}
 	printResolvedAlarms(output, status.Nodes)
-	fmt.Fprintln(output, selectText(len(status.Problems) == 0, "\nno problems", "\nPROBLEMS"))
+	fmt.Fprintln(output, selectText(len(status.Problems) == 0, "\nno problems"+describeSoleGateway(status), "\nPROBLEMS"))
 	for _, problem := range status.Problems {
 		fmt.Fprintln(output, "-", problem.Description)
 		if len(problem.AffectedTypes) > 0 {
