@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
@@ -75,6 +76,8 @@ type testCluster struct {
 	options  Options
 	nodes    []*testNode
 	founders []domain.ReplicaID
+	// catalogVersion is the result of Options.FetchCatalogVersion.
+	catalogVersion uint64
 }
 
 func startCluster(t *testing.T, nodeCount int, options Options) *testCluster {
@@ -87,6 +90,7 @@ func startCluster(t *testing.T, nodeCount int, options Options) *testCluster {
 		options.GetWitnesses = func() Witnesses { return Witnesses{} }
 	}
 	c := &testCluster{World: world.New(1), t: t, options: options}
+	c.options.FetchCatalogVersion = func(*eventloop.Task) (uint64, error) { return c.catalogVersion, nil }
 	t.Cleanup(c.Close)
 	for index := range nodeCount {
 		id := domain.NodeID(index + 1)

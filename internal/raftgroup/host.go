@@ -41,6 +41,8 @@ type Options struct {
 	WriteBufferBytes int64
 	// GetWitnesses returns the nodes, besides Raft peers, that remember the progress of disks.
 	GetWitnesses func() Witnesses
+	// FetchCatalogVersion returns a version that includes every change committed before the call. Only a suspect disk needs it.
+	FetchCatalogVersion func(*eventloop.Task) (uint64, error)
 	// GetFileIdentity, if set, returns a value that a rename of path keeps and that no copy of both files
 	// has. The file at anchorPath is never renamed or written.
 	GetFileIdentity func(path, anchorPath string) (string, error)
@@ -173,7 +175,10 @@ func (h *Host) GetDisk() domain.DiskID {
 }
 
 // IsSuspect reports whether a replica has yet to catch up before it votes freely, or the node before it counts as a witness.
-func (h *Host) IsSuspect() bool { return len(h.suspicion.Replicas) > 0 || h.suspicion.LacksMarks }
+// It stays true while a power loss could undo either.
+func (h *Host) IsSuspect() bool {
+	return h.suspicion.hasSuspectReplicas() || h.suspicion.LacksMarks || h.suspicion.unwrittenCount > 0
+}
 
 // AddDiskListener calls listener whenever the result of GetDisk changes.
 func (h *Host) AddDiskListener(listener func()) { h.diskListeners = append(h.diskListeners, listener) }

@@ -115,6 +115,7 @@ func (h *Host) startDisk(task *eventloop.Task) (err error) {
 		return err
 	}
 	h.setVerified(true)
+	h.loop.StartTask(h.fetchCatalogVersion)
 	h.scrubber.task = h.loop.StartTask(h.scrubber.runPasses)
 	for _, group := range h.groups {
 		group.start()
@@ -189,6 +190,7 @@ func (h *Host) reconcileReplicas(task *eventloop.Task) (err error) {
 	}
 	state := h.desiredState
 	if state == nil || state.Version == 0 || state.Version < h.manifest.CatalogVersion {
+		h.suspicion.noteReconciledState(0) // That version assigns no replica.
 		return nil
 	}
 	if state.Sequencer.Base < state.GetLastRecoveryRevision() {
@@ -216,6 +218,9 @@ func (h *Host) reconcileReplicas(task *eventloop.Task) (err error) {
 				return err
 			}
 		}
+	}
+	if !h.isStopping() {
+		h.suspicion.noteReconciledState(state.Version)
 	}
 	return h.removeReplacedQuarantines(task, state, hasFormerReplicas)
 }

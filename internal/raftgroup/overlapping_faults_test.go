@@ -173,6 +173,7 @@ func TestNewCoordinatorGetsTheMarksAfterAPowerLoss(t *testing.T) {
 			added.Run(func() { added.host.suspicion.noteCreatedReplica(replicaRecord{Shard: domain.CatalogShard}, false) })
 			c.RunFor(time.Second)
 			c.restartNodes(added, witnesses[0], witnesses[2], followers[1])
+			c.RunFor(coldStartGracePeriod - witnessGracePeriod)
 			c.waitUntil("the intact disk has passed its check", func() bool { return followers[1].host.GetDisk() != 0 })
 			witnesses[2].Crash()
 			followers[1].Crash()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
 )
 
@@ -23,6 +24,8 @@ type suspicionRecord struct {
 	LacksMarks bool
 	// IsNewWitness narrows LacksMarks to the marks from before the node became a coordinator. It has lost none.
 	IsNewWitness bool
+	// MayLackReplicas is true until a suspect disk has all replicas that the catalog assigned before its start.
+	MayLackReplicas bool
 }
 
 // Code implements codec.Coder.
@@ -32,6 +35,7 @@ func (m *suspicionRecord) Code(c *codec.Codec) {
 	codec.CodeList(c, &m.Replicas, (*domain.ReplicaID).Code)
 	c.CodeBool(&m.LacksMarks)
 	c.CodeBool(&m.IsNewWitness)
+	c.CodeBool(&m.MayLackReplicas)
 }
 
 // suspicion keeps the suspicionRecord of the open disk. A disk is suspect if it may lack writes that no
@@ -43,6 +47,10 @@ type suspicion struct {
 	// isDiskSuspect is true if this start found a suspect disk, or replicas that an earlier start left suspect.
 	isDiskSuspect bool
 	guards        map[domain.ReplicaID]*voteGuard
+	// catalogVersion, once known, includes every replica that was assigned before this start.
+	catalogVersion *uint64
+	// unwrittenCount is the number of calls of storeRecord whose write has not finished.
+	unwrittenCount int
 }
 
 // computeSuspicionID takes evidence that is the same at each start, until the disk check passes.
@@ -52,21 +60,22 @@ func computeSuspicionID(evidence ...any) string {
 
 // suspectDisk makes all replicas suspect.
 func (s *suspicion) suspectDisk(id string, replicas []replicaRecord) {
-	s.suspicionRecord = suspicionRecord{ID: id, LacksMarks: true}
+	s.suspicionRecord = suspicionRecord{ID: id, LacksMarks: true, MayLackReplicas: true}
 	for _, replica := range replicas {
 		s.Replicas = append(s.Replicas, replica.ID)
 	}
-	s.isDiskSuspect = true
 }
+
+func (s *suspicion) hasSuspectReplicas() bool { return len(s.Replicas) > 0 || s.MayLackReplicas }
 
 // createGuards ends the opening of the disk. The operator's acceptedID lifts the suspicion that it names.
 func (s *suspicion) createGuards(acceptedID string) {
 	if s.ID != "" && s.ID == acceptedID {
-		s.suspicionRecord, s.isDiskSuspect = suspicionRecord{}, false
+		s.suspicionRecord = suspicionRecord{}
 	}
-	s.guards = map[domain.ReplicaID]*voteGuard{}
+	s.guards, s.isDiskSuspect = map[domain.ReplicaID]*voteGuard{}, s.hasSuspectReplicas()
 	for _, id := range s.Replicas {
-		s.guards[id], s.isDiskSuspect = newVoteGuard(), true
+		s.guards[id] = newVoteGuard()
 	}
 }
 
@@ -82,10 +91,29 @@ func (s *suspicion) noteCreatedReplica(record replicaRecord, isFounder bool) {
 		// The node becomes a witness of every disk.
 		s.setLacksMarks(!isFounder)
 	}
-	if s.isDiskSuspect && !isFounder && s.guards[record.ID] == nil {
+	if s.MayLackReplicas && s.guards[record.ID] == nil {
 		// The lost writes may include an earlier creation of this replica.
 		s.Replicas, s.guards[record.ID] = append(s.Replicas, record.ID), newVoteGuard()
 		s.storeRecord()
+	}
+}
+
+// noteReconciledState takes a catalog version of which the disk has all replicas.
+func (s *suspicion) noteReconciledState(version uint64) {
+	if s.MayLackReplicas && s.catalogVersion != nil && version >= *s.catalogVersion {
+		s.MayLackReplicas = false
+		s.storeRecord()
+	}
+}
+
+// fetchCatalogVersion sets suspicion.catalogVersion, if the disk needs it.
+func (h *Host) fetchCatalogVersion(task *eventloop.Task) {
+	for ; h.suspicion.MayLackReplicas && !h.isStopping(); task.Sleep(tickInterval) {
+		if version, err := h.options.FetchCatalogVersion(task); err == nil {
+			h.suspicion.catalogVersion = &version
+			h.wakeLifecycle()
+			return
+		}
 	}
 }
 
@@ -119,10 +147,12 @@ func (h *Host) storeSuspicion() {
 	copyID := ""
 	if h.loop.IsVersionActive(codec.Version4) {
 		h.writer.addValue(suspicionKey, codec.Append(nil, &h.suspicion.suspicionRecord))
-	} else if len(h.suspicion.Replicas) > 0 {
+	} else if h.suspicion.hasSuspectReplicas() {
 		copyID = h.suspicion.ID
 	}
 	if value := h.copyDetector.encodeRecord(copyID); value != nil {
 		h.writer.addValue(markerKey, value)
 	}
+	h.suspicion.unwrittenCount++
+	h.writer.addCallback(func() { h.suspicion.unwrittenCount-- })
 }

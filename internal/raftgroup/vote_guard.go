@@ -16,7 +16,7 @@ import (
 // voteGuard keeps a suspect replica from contradicting the votes and acknowledgements that it may have lost.
 //
 //  1. The replica accepts no message until it has the term and the log position of all other voters, or of
-//     a leader that a majority without it has confirmed. Their maximum bounds everything that it has lost.
+//     a leader that has since committed an entry without it. Their maximum bounds everything that it has lost.
 //  2. It then acts as if it had voted in that term and had a log up to that position.
 //  3. It has caught up once its own log implies both, and needs no guard any more.
 type voteGuard struct {
@@ -182,20 +182,45 @@ func (h *Host) handlePositionQuery(caller eventloop.Caller, query *positionQuery
 	}
 	if reply := g.buildPositionReply(); g.isLeader {
 		reply.Last, reply.IsConfirmedLeader = wal.Position{Index: g.lastIndex, Term: reply.Term}, true
-		g.Confirm(func() { h.loop.Reply(caller, reply) })
-	} else if g.unwrittenCount == 0 {
+		g.Confirm(func() { g.commitEmptyEntry(func() { h.loop.Reply(caller, reply) }) })
+	} else if g.unwrittenCount == 0 && g.applied.Index >= g.hardState.GetCommit() {
+		// A log with one membership change knows that the previous one is committed. So if the asker's
+		// configuration has ended, one of its voters names a successor.
 		h.loop.Reply(caller, reply)
 	}
+}
+
+// commitEmptyEntry calls done once a new entry of the current term is committed. A majority then refuses
+// each earlier candidate, which may hold a vote that a suspect replica has lost.
+func (g *Group) commitEmptyEntry(done func()) {
+	term := g.GetTerm()
+	index, isProposed := g.appendEntry(func() error { return g.raft.Propose(nil) })
+	g.loop.StartTask(func(task *eventloop.Task) {
+		for ; isProposed && g.isLeader && g.GetTerm() == term; task.Sleep(markInterval) {
+			if g.hardState.GetCommit() >= index {
+				done()
+				return
+			}
+		}
+	})
+}
+
+// ListWaitingShards returns the shards whose suspect replicas accept no message until more peers have answered.
+func (h *Host) ListWaitingShards() (shards []domain.ShardID) {
+	for _, group := range h.listActiveGroups() {
+		if guard := group.getVoteGuard(); guard != nil && !guard.hasBounds {
+			shards = append(shards, group.Shard)
+		}
+	}
+	return shards
 }
 
 // warnOfSuspectReplicas names the nodes whose answers a suspect replica still needs.
 func (c diskCheck) warnOfSuspectReplicas() {
 	var absent []domain.NodeID
-	for _, group := range c.host.listActiveGroups() {
-		if guard := group.getVoteGuard(); guard != nil && !guard.hasBounds {
-			for _, id := range guard.listAbsentVoters() {
-				absent = append(absent, id.GetNode())
-			}
+	for _, shard := range c.host.ListWaitingShards() {
+		for _, id := range c.host.FindGroup(shard).getVoteGuard().listAbsentVoters() {
+			absent = append(absent, id.GetNode())
 		}
 	}
 	if slices.Sort(absent); len(absent) > 0 {

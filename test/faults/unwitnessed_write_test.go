@@ -77,8 +77,10 @@ func TestCopyWithoutAnUnwitnessedWriteDoesNotVote(t *testing.T) {
 			killNodes(victim)
 			startNodes(victim)
 			require.Error(t, readKey(), "the copy votes after a restart")
+			require.Error(t, victim.checkReadiness(), "the node is ready while its replicas wait")
 			leader.startProcess()
 			a.requireMarkers()
+			victim.waitUntilReady()
 		})
 	}
 }

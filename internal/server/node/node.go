@@ -186,12 +186,15 @@ func (n *Node) CheckMembership() error {
 	return nil
 }
 
-// CheckReadiness returns nil if the node performs its roles. It depends on no single shard.
+// CheckReadiness returns nil if the node performs its roles. That of a gateway depends on no single shard.
 func (n *Node) CheckReadiness() error {
 	if n.Withdrawal.IsWithdrawn() {
 		return errWithdrawn
 	}
 	err := n.CheckMembership()
+	if err == nil && n.Gateway == nil {
+		return n.checkReplicas()
+	}
 	if err == nil && n.Gateway != nil && !n.Gateway.IsReady() {
 		return errors.New("the gateway has no routing table or revision, or a restore or an import is in progress")
 	}

@@ -2,12 +2,15 @@ package node
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
 	"github.com/rovana-cloud/kshard/internal/raftgroup"
 	"github.com/rovana-cloud/kshard/internal/replica"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
@@ -23,6 +26,10 @@ func (n *Node) startStorage() (err error) {
 	hostOptions.OpenDetachedMachine = func(_ domain.ShardID, db *engine.DB, seed []byte) (raftgroup.DetachedMachine, error) {
 		return replica.OpenDetachedMachine(db, seed, replica.Options{KeyPrefix: n.options.KeyPrefix, BlockKeyCount: n.options.Shard.BlockKeyCount})
 	}
+	hostOptions.FetchCatalogVersion = func(task *eventloop.Task) (uint64, error) {
+		result, err := n.Catalog.Execute(task, catalog.ReserveRevisions{}) // It changes nothing.
+		return result.Version, err
+	}
 	if n.Host, err = raftgroup.NewHost(n.Loop, hostOptions); err != nil {
 		return err
 	}
@@ -36,6 +43,14 @@ func (n *Node) startStorage() (err error) {
 	shardOptions := n.options.Shard
 	shardOptions.KeyPrefix, shardOptions.Cache = n.options.KeyPrefix, mvcc.NewCache(cmp.Or(n.options.ValueCacheBytes, defaultCacheBytes), n.options.CacheSeed)
 	n.service = replica.NewService(n.Loop, n.Host, n.View, n.Sequencer, n.Shards, shardOptions)
+	return nil
+}
+
+// checkReplicas fails while a replica on a suspect disk waits for its peers.
+func (n *Node) checkReplicas() error {
+	if shards := n.Host.ListWaitingShards(); len(shards) > 0 {
+		return fmt.Errorf("the disk may lack acknowledged writes, so the replicas of shards %v wait for their peers", shards)
+	}
 	return nil
 }
 
