@@ -79,7 +79,7 @@ func checkSafeToStop(status admin.Status) error {
 // describeSoleGateway returns "" unless the cluster has one gateway. That is no element of status.Problems,
 // because a script that waits for an empty list would never end.
 func describeSoleGateway(status admin.Status) string {
-	gateways := slices.DeleteFunc(slices.Clone(status.Nodes), func(node admin.Node) bool { return !slices.Contains(node.Roles, cluster.RoleGateway) })
+	gateways := slices.DeleteFunc(slices.Clone(status.Nodes), func(node admin.Node) bool { return !slices.Contains(node.Roles, string(cluster.RoleGateway)) })
 	if len(gateways) != 1 {
 		return ""
 	}
