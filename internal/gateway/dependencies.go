@@ -6,6 +6,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/gateway/pointread"
 	"github.com/rovana-cloud/kshard/internal/gateway/watch"
 )
 
@@ -22,6 +23,8 @@ type Dependencies struct {
 	View      *cluster.View
 	Shards    ShardClient
 	Revisions watch.RevisionSource
+	// Bounds is used only while View shows a sequencer with bounds.
+	Bounds pointread.Sequencer
 	// Compact commits a compaction request in the catalog, and returns once View shows its
 	// immediate effect. It may return ErrCompacted. Other errors become ErrUnavailable.
 	Compact func(task *eventloop.Task, revision domain.Revision) error

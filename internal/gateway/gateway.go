@@ -73,6 +73,7 @@ type Gateway struct {
 	admission    *admission
 	counts       countCache
 	cursors      *cursorTable
+	scopeBounds  *scopeBoundReader
 	watches      *watch.Hub
 	load         loadMeter
 	freeCalls    flowcontrol.FreeList[pointCall]
@@ -93,7 +94,7 @@ func New(loop *eventloop.Loop, dependencies Dependencies, options Options) *Gate
 	options.Watch.GetListRate = cursors.getListRate
 	g := &Gateway{
 		loop: loop, dependencies: dependencies, options: options, admission: newAdmission(loop, options),
-		cursors: cursors,
+		cursors: cursors, scopeBounds: newScopeBoundReader(loop, dependencies.Bounds),
 		watches: watch.NewHub(loop, dependencies.View, dependencies.Shards, dependencies.Revisions, options.Watch),
 	}
 	dependencies.View.AddListener(func(*cluster.State) { g.drainStartupQueue() })

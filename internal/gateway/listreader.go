@@ -27,7 +27,9 @@ type part struct {
 type listReader struct {
 	*List
 	snapshot domain.Revision
-	mode     deliveryMode
+	// minClosed is the wire.ScanRequest.MinClosed of all scans.
+	minClosed domain.Revision
+	mode      deliveryMode
 	// responseBytes is the encoded size of all keys to return, if an earlier reader has measured it.
 	responseBytes int64
 	// ingestRevision is the view's before the first scan. A later ingest may add keys at snapshot.
@@ -92,7 +94,7 @@ func (r *listReader) readKeys(task *eventloop.Task) error {
 	return nil
 }
 
-func (r *listReader) selectSnapshot(task *eventloop.Task) (err error) {
+func (r *listReader) selectSnapshot(task *eventloop.Task) error {
 	g := r.gateway
 	if r.snapshot = r.request.Revision; r.isSpeculative() {
 		return r.checkCompaction()
@@ -102,11 +104,12 @@ func (r *listReader) selectSnapshot(task *eventloop.Task) (err error) {
 		r.fetchHeaderRevision()
 		return r.checkCompaction()
 	}
-	if r.headerRevision, err = g.awaitRevision(task); err != nil {
+	fresh, err := g.awaitRevision(task, r.request.Span)
+	if err != nil {
 		return err
 	}
-	if r.snapshot <= 0 {
-		r.snapshot = r.headerRevision
+	if r.headerRevision = fresh.current; r.snapshot <= 0 {
+		r.snapshot, r.minClosed = fresh.current, fresh.minClosed
 	}
 	if r.snapshot > r.headerRevision {
 		return ErrFutureRevision
@@ -226,7 +229,7 @@ func (r *listReader) callShard(task *eventloop.Task, ticket *ticket, request wir
 	if request.Limit > 0 {
 		request.MaxBytes = r.estimateStoredBytes(ticket.reservation)
 	}
-	request.Revision, request.KeysOnly = r.snapshot, r.request.IsKeysOnly
+	request.Revision, request.MinClosed, request.KeysOnly = r.snapshot, r.minClosed, r.request.IsKeysOnly
 	reply, scanned := r.gateway.dependencies.Shards.Scan(task, request)
 	if err := convertStatus(reply.Status, request.Span.Start); err != nil {
 		return scanResult{}, err

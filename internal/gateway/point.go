@@ -76,7 +76,7 @@ func (g *Gateway) Read(key string, done func(*wire.ReadReply, error)) {
 			}
 		})
 	case g.getState().GetLayout().IsProbeKey(key):
-		g.fetchRevision(func(revision domain.Revision, err error) { done(&wire.ReadReply{Revision: revision}, err) })
+		g.fetchRevision(keyspace.Span{}, func(fresh freshRevision, err error) { done(&wire.ReadReply{Revision: fresh.current}, err) })
 	case g.getState().IsFillingKey(key):
 		done(nil, errFilling)
 	default:
@@ -135,10 +135,10 @@ func (g *Gateway) isProbeSpan(span keyspace.Span) bool {
 // It depends on no shard. done receives the current revision.
 func (g *Gateway) Compact(revision domain.Revision, done func(domain.Revision, error)) {
 	g.loop.StartTask(func(task *eventloop.Task) {
-		current, err := g.awaitRevision(task)
+		fresh, err := g.awaitRevision(task, keyspace.Span{})
 		switch {
 		case err != nil:
-		case revision > current:
+		case revision > fresh.current:
 			err = ErrFutureRevision
 		case revision <= g.getState().CompactRevision:
 			err = ErrCompacted
@@ -147,6 +147,6 @@ func (g *Gateway) Compact(revision domain.Revision, done func(domain.Revision, e
 				err = fmt.Errorf("%w: compaction at revision %d: %w", ErrUnavailable, revision, err)
 			}
 		}
-		done(current, err)
+		done(fresh.current, err)
 	})
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 )
 
 const (
@@ -76,27 +77,31 @@ func (g *Gateway) refreshRevision() {
 // ReadRevision reports a revision at or above that of every operation that has finished. It
 // depends on no shard.
 func (g *Gateway) ReadRevision(done func(domain.Revision, error)) {
+	g.readSpanRevision(keyspace.Span{}, func(result freshRevision, err error) { done(result.current, err) })
+}
+
+func (g *Gateway) readSpanRevision(span keyspace.Span, done func(freshRevision, error)) {
 	g.runWhenReady(func(err error) {
 		if err != nil {
-			done(0, err)
+			done(freshRevision{}, err)
 			return
 		}
-		g.fetchRevision(done)
+		g.fetchRevision(span, done)
 	})
 }
 
 // fetchRevision reads the sequencer within revisionTimeout. A read cannot be cancelled, so none starts while
 // one is overdue: they would accumulate for as long as the outage lasts.
-func (g *Gateway) fetchRevision(done func(domain.Revision, error)) {
+func (g *Gateway) fetchRevision(span keyspace.Span, done func(freshRevision, error)) {
 	if g.overdueFetchCount > 0 {
-		done(0, errNoSequencer)
+		done(freshRevision{}, errNoSequencer)
 		return
 	}
 	timer := g.loop.RunAfter(revisionTimeout, func() {
 		g.overdueFetchCount++
-		done(0, errNoSequencer)
+		done(freshRevision{}, errNoSequencer)
 	})
-	g.dependencies.Revisions.FetchRevision(func(revision domain.Revision) {
+	g.readSequencer(span, func(revision freshRevision) {
 		if !timer.IsPending() {
 			g.overdueFetchCount--
 			return
@@ -106,10 +111,10 @@ func (g *Gateway) fetchRevision(done func(domain.Revision, error)) {
 	})
 }
 
-// awaitRevision is ReadRevision for a task.
-func (g *Gateway) awaitRevision(task *eventloop.Task) (revision domain.Revision, err error) {
+// awaitRevision is readSpanRevision for a task.
+func (g *Gateway) awaitRevision(task *eventloop.Task, span keyspace.Span) (revision freshRevision, err error) {
 	task.Wait(func(resolve func()) {
-		g.ReadRevision(func(result domain.Revision, readErr error) {
+		g.readSpanRevision(span, func(result freshRevision, readErr error) {
 			revision, err = result, readErr
 			resolve()
 		})

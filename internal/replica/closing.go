@@ -57,8 +57,10 @@ type closingState struct {
 	// demand is the highest revision that a waiter or feed needs, and forwardedDemand the highest
 	// that the leader has been asked for since the last tick.
 	demand, forwardedDemand domain.Revision
-	scheduleDemand          func()
-	closedLag               measure.LagTracker
+	// demandLeader is the leader at the last repeatDemand.
+	demandLeader   domain.NodeID
+	scheduleDemand func()
+	closedLag      measure.LagTracker
 }
 
 type closeWaiter struct {
@@ -98,7 +100,7 @@ func (r *replica) demandRevision(revision domain.Revision) {
 
 // repeatDemand recovers from lost demands and notices.
 func (r *replica) repeatDemand() {
-	r.demand, r.forwardedDemand = 0, 0
+	r.demand, r.forwardedDemand, r.demandLeader = 0, 0, r.group.GetLeader()
 	for _, waiter := range r.waiters {
 		r.demandRevision(waiter.revision)
 	}

@@ -15,6 +15,9 @@ const (
 	// maxApplyLag is how long a follower may leave a committed entry unapplied before it ends its
 	// feeds, so that gateways switch to another replica.
 	maxApplyLag = 1500 * time.Millisecond
+	// maxElectionTime is how long a replica without a leader accepts feeds. Those of a lost leader are thus in place
+	// for the first commit of its successor.
+	maxElectionTime = time.Second
 )
 
 type feedKey struct {
@@ -31,6 +34,8 @@ type feed struct {
 	scope string
 	// through is the revision up to which updates have been sent or skipped.
 	through domain.Revision
+	// The gateway has been sent all events above start, and holds the values at or above cachedFrom, if that is positive.
+	start, cachedFrom domain.Revision
 	// events are all of the span's applied events above through.
 	events                        []domain.Event
 	byteCount                     int
@@ -43,6 +48,13 @@ type feed struct {
 	// isDemanding is true while the feed is in demandingFeeds.
 	isDemanding bool
 	isEnded     bool
+}
+
+func (f *feed) addEvent(event domain.Event) {
+	if previous := &event.Previous; f.cachedFrom > 0 && previous.ModRevision >= max(f.cachedFrom, f.start+1) && len(previous.Value) > 0 {
+		wire.OmitPrevious(&event)
+	}
+	f.events, f.byteCount = append(f.events, event), f.byteCount+len(event.Current.Value)+len(event.Previous.Value)
 }
 
 type feedState struct {
@@ -68,6 +80,8 @@ type feedState struct {
 	precedingRevision domain.Revision
 	// isLagging is true on a follower that has not applied awaitedIndex within maxApplyLag.
 	isLagging bool
+	// acceptanceEndTime is maxElectionTime after the last tick at which the replica was current.
+	acceptanceEndTime time.Duration
 }
 
 // canServeFeed is false during an ingest, whose versions bypass feeds. The next feed then starts with
@@ -81,6 +95,12 @@ func (r *replica) getFeedRevision() domain.Revision { return max(r.closed, r.pre
 
 func (r *replica) isCurrent() bool {
 	return r.group.GetLeader() != 0 && !r.isLagging
+}
+
+// needsEveryRound reports whether a busy watch of several shards waits for this one. A round in each tick then
+// shares its packets with those of other shards, and saves the round trip of a demand.
+func (r *replica) needsEveryRound() bool {
+	return r.loop.GetTickInterval() > 0 && slices.ContainsFunc(r.demandingFeeds, func(f *feed) bool { return f.isContinuous })
 }
 
 // checkApplyLag ends the feeds of a follower that waits for its disk or for a snapshot. It still
@@ -101,7 +121,8 @@ func (r *replica) handleSubscribe(caller eventloop.Caller, request *wire.Subscri
 		if !r.canServeFeed(request.Span) {
 			r.sendFeedEnd(key, wire.StatusNotOwner)
 			return
-		} else if !r.isCurrent() || (request.IsOptional && r.sendRate >= r.loop.Tuning.Feeds.OptionalRate) {
+		} else if (!r.isCurrent() && (r.isLagging || r.loop.GetTime() >= r.acceptanceEndTime)) ||
+			(request.IsOptional && r.sendRate >= r.loop.Tuning.Feeds.OptionalRate) {
 			r.sendFeedEnd(key, wire.StatusBusy)
 			return
 		}
@@ -109,7 +130,7 @@ func (r *replica) handleSubscribe(caller eventloop.Caller, request *wire.Subscri
 		f.isOptional = request.IsOptional
 		r.sendUpdate(f, r.getFeedRevision())
 	}
-	f.renewTime, f.isContinuous = r.loop.GetTime(), request.IsContinuous
+	f.renewTime, f.isContinuous, f.cachedFrom = r.loop.GetTime(), request.IsContinuous, max(f.cachedFrom, request.CachedFrom)
 	hasNewDemand := request.Demand > max(f.through, f.demand)
 	if !f.isDemanding && (hasNewDemand || f.isContinuous) {
 		f.isDemanding, r.demandingFeeds = true, append(r.demandingFeeds, f)
@@ -125,7 +146,7 @@ func (r *replica) handleSubscribe(caller eventloop.Caller, request *wire.Subscri
 }
 
 func (r *replica) addFeed(key feedKey, span keyspace.Span) *feed {
-	f := &feed{feedKey: key, span: span, through: r.getFeedRevision(), openTime: r.loop.GetTime()}
+	f := &feed{feedKey: key, span: span, start: r.getFeedRevision(), through: r.getFeedRevision(), openTime: r.loop.GetTime()}
 	if scope := r.layout.FindSpanScope(span); span == keyspace.NewKeySpan(span.Start) {
 		f.scope = span.Start
 	} else if scope.Namespace != "" {
@@ -204,7 +225,7 @@ func (r *replica) publishEvents(result *applyResult) {
 		// The entry was applied just before the first feed opened, or its previous values are too large.
 		// An update that skips it makes the gateway read it from the store.
 		for _, f := range r.orderedFeeds {
-			if f.through, f.events = r.getFeedRevision(), nil; !f.isEnded {
+			if f.start, f.through, f.events = r.getFeedRevision(), r.getFeedRevision(), nil; !f.isEnded {
 				r.sendUpdate(f, r.getFeedRevision())
 			}
 		}
@@ -215,8 +236,7 @@ func (r *replica) publishEvents(result *applyResult) {
 			if len(f.events) == 0 {
 				r.pendingFeeds = append(r.pendingFeeds, f)
 			}
-			f.events = append(f.events, *event)
-			if f.byteCount += len(event.Current.Value) + len(event.Previous.Value); f.byteCount >= maxUpdateBytes {
+			if f.addEvent(*event); f.byteCount >= maxUpdateBytes {
 				r.sendUpdate(f, event.Current.ModRevision)
 			}
 		})
@@ -251,6 +271,9 @@ func (r *replica) maintainFeeds() {
 	r.checkApplyLag(now)
 	r.limitSendRate()
 	isCurrent := r.isCurrent()
+	if isCurrent {
+		r.acceptanceEndTime = now + maxElectionTime
+	}
 	// Heartbeats are due at the same moments for all feeds, so that they share packets.
 	const period = wire.FeedHeartbeatInterval - tickInterval
 	r.orderedFeeds = slices.DeleteFunc(r.orderedFeeds, func(f *feed) bool {

@@ -97,6 +97,9 @@ func (r *replica) handleProgress() {
 		r.leader.rounds.closeRounds()
 		r.leader.notifyFollowers()
 	}
+	if r.group.GetLeader() != r.demandLeader {
+		r.repeatDemand()
+	}
 	r.adoptNotices()
 	r.flushFeeds()
 	r.releaseWaiters()
@@ -114,6 +117,8 @@ func (r *replica) tick() {
 		r.leader.tick()
 	}
 }
+
+func (r *replica) getLayout() keyspace.Layout { return r.layout }
 
 func (r *replica) refuse(caller eventloop.Caller, status wire.Status) {
 	r.loop.Reply(caller, &wire.Refusal{Header: r.group.GetHeader(status)})

@@ -6,6 +6,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/raftgroup"
 	"github.com/rovana-cloud/kshard/internal/sequencer"
@@ -62,6 +63,8 @@ type round struct {
 // roundLeader is what a roundPipeline sees of its leader: the handling of single requests.
 type roundLeader interface {
 	prefetchPreviousValue(key string)
+	needsEveryRound() bool
+	getLayout() keyspace.Layout
 	refuseAlteredWrites(attempts []*attempt) []*attempt
 	finishAttempt(finished *attempt, reply *wire.WriteReply)
 	proposeStep(step moveStep, revision domain.Revision) bool
@@ -138,7 +141,7 @@ func (p *roundPipeline) canStartRound() bool {
 		return false
 	}
 	return !p.hasClaimedTerm || len(p.queued.reads) > 0 || len(p.queued.steps) > 0 || p.cleanup.needsRound() ||
-		p.demanded > max(p.allocated, *p.closed) ||
+		p.demanded > max(p.allocated, *p.closed) || (len(p.rounds) <= 1 && p.leader.needsEveryRound()) ||
 		(len(p.queued.writes) > 0 && p.proposals.hasRoom())
 }
 
@@ -162,9 +165,9 @@ func (p *roundPipeline) startRound() {
 	if p.hasClaimedTerm {
 		started.requests = p.dequeueRequests()
 	}
-	writtenKeys := make([]sequencer.KeyHash, len(started.writes))
-	for index, pending := range started.writes {
-		writtenKeys[index], pending.roundTime = sequencer.HashKey(pending.write.Key), started.stageTime
+	writtenKeys := listDeclaredKeys(p.leader.getLayout(), started.writes)
+	for _, pending := range started.writes {
+		pending.roundTime = started.stageTime
 		p.leader.prefetchPreviousValue(pending.write.Key)
 	}
 	p.demanded, p.allocating = 0, started
@@ -174,6 +177,24 @@ func (p *roundPipeline) startRound() {
 			p.proposeRound(started, revisions)
 		}
 	})
+}
+
+// listDeclaredKeys returns the keys of writes for point reads, and their namespaces and types for lists.
+func listDeclaredKeys(layout keyspace.Layout, writes []*attempt) []sequencer.KeyHash {
+	hashes := make([]sequencer.KeyHash, 0, 3*len(writes))
+	var previous keyspace.Scope
+	for _, pending := range writes {
+		scope := layout.ParseScope(pending.write.Key)
+		hashes = append(hashes, sequencer.HashKey(pending.write.Key))
+		if scope.Namespace != previous.Namespace {
+			hashes = append(hashes, sequencer.HashKey(scope.Namespace))
+		}
+		if scope.Type != previous.Type {
+			hashes = append(hashes, sequencer.HashKey(scope.Type))
+		}
+		previous = scope
+	}
+	return hashes
 }
 
 // dequeueRequests takes as many of the waiting requests as one round may have.

@@ -14,7 +14,7 @@ import (
 func (r *replica) handleScan(caller eventloop.Caller, request *wire.ScanRequest) {
 	request.MaxBytes = r.clampPageBytes(request.MaxBytes)
 	queued := r.newScan(request.GetKind(), request.Span, request.Limit, request.MaxBytes)
-	r.admitScan(caller, queued, max(request.Revision, request.Closed), func() (scanFunction, wire.Status) {
+	r.admitScan(caller, queued, max(cmp.Or(request.MinClosed, request.Revision), request.Closed), func() (scanFunction, wire.Status) {
 		if status := r.checkScanVisibility(request); status != wire.StatusOK {
 			return nil, status
 		}

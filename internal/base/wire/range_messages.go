@@ -42,6 +42,9 @@ type ScanRequest struct {
 	// SkipCount is the number of live keys at the start of Span that the reply omits. It must be
 	// zero if WithCount is set.
 	SkipCount int64
+	// MinClosed, if positive, is closed instead of Revision. The sequencer's bounds must show that a replica then
+	// has every change of Span through Revision.
+	MinClosed domain.Revision
 }
 
 // Code implements codec.Coder.
@@ -56,6 +59,9 @@ func (m *ScanRequest) Code(c *codec.Codec) {
 	c.CodeBool(&m.IsContinuation)
 	codec.CodeInt(c, &m.Closed)
 	codec.CodeInt(c, &m.SkipCount)
+	if c.HasVersion(codec.Version4) {
+		codec.CodeInt(c, &m.MinClosed)
+	}
 }
 
 // GetKind implements Message.
@@ -177,6 +183,9 @@ type Subscribe struct {
 	// IsOptional, in the message that opens the feed, states that another replica can serve it. A
 	// replica that sends too many events refuses or ends such a feed with StatusBusy.
 	IsOptional bool
+	// CachedFrom, if positive, lets the replica omit a previous version that this subscription has carried, if its
+	// revision is at least CachedFrom. See OmitPrevious.
+	CachedFrom domain.Revision
 }
 
 // Code implements codec.Coder.
@@ -187,6 +196,9 @@ func (m *Subscribe) Code(c *codec.Codec) {
 	codec.CodeInt(c, &m.Demand)
 	c.CodeBool(&m.IsContinuous)
 	c.CodeBool(&m.IsOptional)
+	if c.HasVersion(codec.Version4) {
+		codec.CodeInt(c, &m.CachedFrom)
+	}
 }
 
 // GetKind implements Message.
@@ -217,6 +229,14 @@ type FeedUpdate struct {
 	After   domain.Revision
 	Through domain.Revision
 	Events  []domain.Event
+}
+
+// OmitPrevious removes the key and the value of the previous version, which must be live, from an event of a FeedUpdate.
+func OmitPrevious(event *domain.Event) { event.Previous.Key, event.Previous.Value = "", nil }
+
+// IsPreviousOmitted recognizes the result of OmitPrevious.
+func IsPreviousOmitted(event *domain.Event) bool {
+	return event.Previous.IsLive() && event.Previous.Key == ""
 }
 
 // Code implements codec.Coder.

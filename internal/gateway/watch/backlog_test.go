@@ -42,7 +42,7 @@ func TestBusyTopicBuffersABacklog(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			const bufferBytes = 42 << 20
+			const bufferBytes = 50 << 20
 			c, w := newBusyModel(t, Options{BufferBytes: bufferBytes})
 			countReads := func(stallDuration time.Duration) uint64 {
 				previousCount := c.hub.GetStatistics().HistoryReads

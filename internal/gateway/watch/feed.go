@@ -16,9 +16,6 @@ const (
 	renewalInterval = wire.FeedLifetime / 4
 	minRetryDelay   = 2 * time.Millisecond
 	maxRetryDelay   = 500 * time.Millisecond
-	// continuousDemandCount is the number of demands in a maintenance interval at which a feed asks
-	// for an update after every round instead. That takes about as many messages, and no round trip.
-	continuousDemandCount = 16
 	// replacementDelay is how long a feed may be wider than needed, or duplicate a wider feed.
 	replacementDelay = 10 * time.Second
 )
@@ -40,6 +37,7 @@ type feed struct {
 	// below through.
 	through    domain.Revision
 	hasStarted bool
+	values     valueCache
 
 	// id and node are zero between subscriptions.
 	id   uint64
@@ -60,14 +58,14 @@ type feed struct {
 	hasRecentEvents   bool
 	recentDemandCount int
 	// isContinuous is the value of Subscribe.IsContinuous. Such a feed sends no demand until
-	// Hub.demandInterval after lastAdvanceTime, when through last rose without one.
+	// shortly after lastAdvanceTime, when through last rose without one.
 	isContinuous    bool
 	lastAdvanceTime time.Duration
 
 	// demand is the highest revision that a topic awaits, and sentDemand the highest one sent.
 	// At most one demand is outstanding.
 	demand, sentDemand domain.Revision
-	demandTimer        *eventloop.Timer
+	isDemandQueued     bool
 
 	lastUpdateTime, lastSubscribeTime, lastDemandTime time.Duration
 	// lastUsefulTime is when the feed last was neither too wide nor a duplicate.
@@ -92,7 +90,7 @@ func (h *Hub) findWidestFeed(route keyspace.Route) *feed {
 func (h *Hub) openFeed(route keyspace.Route) *feed {
 	f := h.findWidestFeed(route)
 	if f == nil {
-		f = &feed{hub: h, route: route, lastUsefulTime: h.loop.GetTime()}
+		f = &feed{hub: h, route: route, values: valueCache{from: 1}, lastUsefulTime: h.loop.GetTime()}
 		f.indexEntry = h.feedIndex.insert(route.Span, f)
 		h.feeds = append(h.feeds, f)
 		f.subscribe()
@@ -117,6 +115,8 @@ func (f *feed) close() {
 		f.isClosed = true
 		f.unsubscribe()
 		f.hub.feedIndex.remove(f.indexEntry)
+		f.hub.statistics.CachedBytes -= f.values.size
+		f.values = valueCache{}
 	}
 }
 
@@ -148,6 +148,7 @@ func (f *feed) sendSubscribe() {
 	f.lastSubscribeTime = f.hub.loop.GetTime()
 	f.hub.loop.Notify(f.node, &wire.Subscribe{
 		Target: wire.Target{Shard: f.route.Shard}, Feed: f.id, Span: f.route.Span, Demand: f.sentDemand, IsContinuous: f.isContinuous,
+		CachedFrom: f.values.from,
 	})
 }
 
@@ -158,7 +159,6 @@ func (f *feed) unsubscribe() {
 	f.cancelHandover()
 	f.id, f.node, f.isHealthy = 0, 0, false
 	f.retryTimer.Stop()
-	f.demandTimer.Stop()
 }
 
 // resubscribeLater ends the subscription and starts another, with exponential backoff.
@@ -188,37 +188,14 @@ func (f *feed) checkSubscription(now time.Duration) {
 }
 
 // checkActivity adapts the subscription to the events and demands since the last call.
-func (f *feed) checkActivity(now time.Duration) {
-	if isContinuous := f.recentDemandCount >= continuousDemandCount && f.hub.demandInterval == minDemandInterval; isContinuous != f.isContinuous {
+func (f *feed) checkActivity(now time.Duration, allowsContinuous bool) {
+	if isContinuous := f.recentDemandCount >= continuousDemandCount && allowsContinuous; isContinuous != f.isContinuous {
 		if f.isContinuous = isContinuous; f.node != 0 {
 			f.sendSubscribe()
 		}
 	}
 	f.checkHandover(now, f.hasRecentEvents || f.recentDemandCount > 1)
 	f.hasRecentEvents, f.recentDemandCount = false, 0
-}
-
-// raiseDemand asks the shard to close revision, which the sequencer must already have reached.
-func (f *feed) raiseDemand(revision domain.Revision) {
-	if revision > f.demand {
-		f.demand = revision
-		f.recentDemandCount++
-		f.sendDemand()
-	}
-}
-
-func (f *feed) sendDemand() {
-	if f.node == 0 || f.demand <= f.through || f.sentDemand > f.through || f.demandTimer.IsPending() {
-		return
-	}
-	now := f.hub.loop.GetTime()
-	if delay := max(f.lastDemandTime, f.lastAdvanceTime) + f.hub.demandInterval - now; delay > 0 {
-		f.demandTimer = f.hub.loop.RunAfter(delay, f.sendDemand)
-		return
-	}
-	f.sentDemand, f.lastDemandTime = f.demand, now
-	f.hub.statistics.Demands++
-	f.sendSubscribe()
 }
 
 func (f *feed) handleUpdate(update *wire.FeedUpdate) {
@@ -235,28 +212,21 @@ func (f *feed) handleUpdate(update *wire.FeedUpdate) {
 	if f.isContinuous && f.sentDemand <= f.through && update.Through > f.through {
 		f.lastAdvanceTime = f.lastUpdateTime
 	}
-	if update.After > f.through {
-		if f.through > 0 {
-			h.statistics.FeedGaps++
-		}
-		for _, s := range f.sources {
-			s.addGap(update.After)
-		}
+	events := update.Events
+	for len(events) > 0 && events[0].Current.ModRevision <= f.through {
+		events = events[1:]
 	}
-	var buffer [8]*source
-	matches := buffer[:0]
-	for index := range update.Events {
-		event := &update.Events[index]
-		if event.Current.ModRevision <= f.through {
-			continue
-		}
-		if matches = f.sourceIndex.appendMatches(matches[:0], event.Current.Key); len(matches) > 0 {
-			shared := newSizedEvent(*event)
-			for _, s := range matches {
-				s.addFeedEvent(shared)
-			}
-		}
+	h.statistics.CachedBytes -= f.values.size
+	missing := f.values.completeEvents(events)
+	h.statistics.CachedBytes += f.values.size
+	switch {
+	case missing > 0:
+		f.addGap(update.Through, missing)
+		events = nil
+	case update.After > f.through:
+		f.addGap(update.After, update.After)
 	}
+	f.publishEvents(events)
 	f.through = max(f.through, update.Through)
 	for _, s := range f.waiters {
 		s.isWaiting = false
@@ -265,5 +235,33 @@ func (f *feed) handleUpdate(update *wire.FeedUpdate) {
 	clear(f.waiters)
 	f.waiters = f.waiters[:0]
 	f.tryFinishHandover()
-	f.sendDemand()
+	h.demands.addFeed(f)
+	h.limitCachedValues()
+}
+
+// addGap reports that the events up to through are lost, and the cached values up to missing.
+func (f *feed) addGap(through, missing domain.Revision) {
+	for _, s := range f.sources {
+		s.addGap(through)
+	}
+	if f.through == 0 {
+		return
+	}
+	if f.hub.statistics.FeedGaps++; missing >= f.values.from {
+		f.retireValues(missing + 1)
+	} else {
+		f.sendSubscribe() // The last one may be lost.
+	}
+}
+
+func (f *feed) publishEvents(events []domain.Event) {
+	var buffer [8]*source
+	for index := range events {
+		if matches := f.sourceIndex.appendMatches(buffer[:0], events[index].Current.Key); len(matches) > 0 {
+			shared := newSizedEvent(events[index])
+			for _, s := range matches {
+				s.addFeedEvent(shared)
+			}
+		}
+	}
 }

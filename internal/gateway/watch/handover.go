@@ -47,6 +47,7 @@ func (f *feed) startHandover(node domain.NodeID, isOptional bool) {
 	f.handover = &handover{id: h.registerFeed(f), node: node, startTime: h.loop.GetTime()}
 	h.loop.Notify(node, &wire.Subscribe{
 		Target: wire.Target{Shard: f.route.Shard}, Feed: f.handover.id, Span: f.route.Span, IsOptional: isOptional, IsContinuous: f.isContinuous,
+		CachedFrom: f.values.from,
 	})
 }
 

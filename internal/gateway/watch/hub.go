@@ -55,7 +55,7 @@ type Options struct {
 	// Memory is charged for the state of watches. It may have other users. By default, only MaxWatches applies.
 	Memory *flowcontrol.Budget
 	// BufferBytes bounds the decoded size of responses that clients have not read. The events in topics
-	// may take 1.5 times as much. The default is 256 MiB.
+	// may take 1.25 times as much, and cached values a quarter. The default is 256 MiB.
 	BufferBytes int64
 	// CatchUpBytesPerSecond is the least by which a replay may exceed its range's write rate, after
 	// a burst of CatchUpBurstBytes; see pace. API servers decode a custom resource at about 10 MiB/s
@@ -101,6 +101,8 @@ type Statistics struct {
 	BufferedBytes int64
 	// UnmergedBytes is the size of events that wait for a gap, or for another shard to close their revision.
 	UnmergedBytes int64
+	// CachedBytes is the size of the values that replicas omit from later events.
+	CachedBytes int64
 	// UnreadBytes is the size of responses that clients have not read.
 	UnreadBytes int64
 
@@ -124,8 +126,7 @@ type Hub struct {
 	feedsByID  map[uint64]*feed
 	feedIndex  spanIndex[*feed]
 	lastFeedID uint64
-	// demandInterval is the shortest time between two demands of a feed.
-	demandInterval time.Duration
+	demands    *demandQueue
 
 	changedTopics []*topic
 	scheduleMerge func()
@@ -143,7 +144,7 @@ type Hub struct {
 func NewHub(loop *eventloop.Loop, view *cluster.View, shards ShardClient, revisions RevisionSource, options Options) *Hub {
 	h := &Hub{
 		loop: loop, shards: shards, revisions: revisions, options: options.applyDefaults(), state: view.GetState(),
-		topicsBySpan: map[keyspace.Span][]*topic{}, feedsByID: map[uint64]*feed{}, demandInterval: minDemandInterval,
+		topicsBySpan: map[keyspace.Span][]*topic{}, feedsByID: map[uint64]*feed{}, demands: newDemandQueue(loop),
 		// A random origin keeps updates for an earlier process from matching new feeds.
 		lastFeedID: loop.Random.Uint64() >> 16,
 	}
@@ -254,8 +255,7 @@ func (h *Hub) runMaintenance() {
 		t.wasCurrent = t.wasCurrent || t.isCurrent()
 		t.trimBuffers(now)
 	}
-	h.updateDemandInterval()
-	replacementCount := 0
+	allowsContinuous, replacementCount := h.allowsContinuousFeeds(), 0
 	for _, f := range h.feeds {
 		switch {
 		case f.isClosed:
@@ -266,7 +266,7 @@ func (h *Hub) runMaintenance() {
 			replacementCount++
 		default:
 			f.checkSubscription(now)
-			f.checkActivity(now)
+			f.checkActivity(now, allowsContinuous)
 		}
 	}
 	if replacementCount > 0 {

@@ -26,7 +26,7 @@ const (
 	targetFreeShare    = 1.0 / 4
 )
 
-func (h *Hub) getEventLimit() int64 { return h.options.BufferBytes * 3 / 2 }
+func (h *Hub) getEventLimit() int64 { return h.options.BufferBytes * 5 / 4 }
 
 func (h *Hub) getFreeBytes() int64 {
 	return h.getEventLimit() - h.statistics.BufferedBytes - h.statistics.UnmergedBytes

@@ -161,12 +161,14 @@ func (t *topic) merge() {
 func (t *topic) awaitSources() {
 	for _, s := range t.sources {
 		switch {
-		case s.getEnd() >= t.target:
 		case s.feed == nil:
 			s.addGap(t.target)
-		default:
+		case s.getEnd() < t.target:
 			s.feed.raiseDemand(t.target)
 			s.awaitUpdate()
+		case s.feed.isContinuous && len(t.sources) > 1:
+			// The feed is ahead only because it is continuous, and must stay so.
+			s.feed.raiseDemand(min(t.target, s.feed.through))
 		}
 	}
 	t.requestTurn()

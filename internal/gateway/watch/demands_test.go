@@ -36,5 +36,4 @@ func TestBusyTopicOnManyNodesReceivesABoundedRateOfUpdates(t *testing.T) {
 	require.Greater(t, w.eventCount, len(m.events)-100)
 	m.RunFor(time.Second)
 	require.Equal(t, len(m.events), w.eventCount)
-	require.Equal(t, minDemandInterval, m.hub.demandInterval)
 }

@@ -1,0 +1,100 @@
+package watch
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+)
+
+const (
+	// The caches of all feeds may take 1/cacheBufferShare of Options.BufferBytes. Above that, each retires
+	// 1/retiredShare of its entries.
+	cacheBufferShare = 4
+	retiredShare     = 8
+	// cacheEntryOverhead approximates the memory of an entry besides its value.
+	cacheEntryOverhead = 64
+)
+
+// valueCache holds the values of a feed's recent events, so that the replica can omit them from the next events of
+// the same keys. No result depends on the two agreeing: an update that cannot be completed counts as lost.
+type valueCache struct {
+	// from is wire.Subscribe.CachedFrom. It never decreases. Entries below it are retired: they remain for the
+	// updates that are under way, until the next retirement.
+	from domain.Revision
+	// revisions ascend. The value at the same index is nil once a later event has replaced it.
+	revisions []domain.Revision
+	values    [][]byte
+	// size covers the entries that are not retired.
+	size int64
+}
+
+// completeEvents restores the previous values that the replica has omitted, and returns the highest revision of one
+// that it lacks, or zero. It copies the other values, which would retain all messages that arrived with them.
+func (c *valueCache) completeEvents(events []domain.Event) (missing domain.Revision) {
+	for index := range events {
+		current, previous := &events[index].Current, &events[index].Previous
+		if !wire.IsPreviousOmitted(&events[index]) {
+			previous.Value = bytes.Clone(previous.Value)
+		} else if previous.Key, previous.Value = current.Key, c.takeValue(previous.ModRevision); previous.Value == nil {
+			missing = max(missing, previous.ModRevision)
+		}
+		if current.Value = bytes.Clone(current.Value); current.Value != nil && current.ModRevision >= c.from {
+			c.revisions, c.values = append(c.revisions, current.ModRevision), append(c.values, current.Value)
+			c.size += cacheEntryOverhead + int64(len(current.Value))
+		}
+	}
+	return missing
+}
+
+func (c *valueCache) takeValue(revision domain.Revision) (value []byte) {
+	if index, isFound := slices.BinarySearch(c.revisions, revision); isFound {
+		if value, c.values[index] = c.values[index], nil; revision >= c.from {
+			c.size -= int64(len(value))
+		}
+	}
+	return value
+}
+
+// retireEntries deletes the retired entries, and retires those below from.
+func (c *valueCache) retireEntries(from domain.Revision) {
+	count, _ := slices.BinarySearch(c.revisions, c.from)
+	clear(c.values[:count])
+	c.revisions, c.values, c.from = c.revisions[count:], c.values[count:], max(c.from, from)
+	count, _ = slices.BinarySearch(c.revisions, c.from)
+	for _, value := range c.values[:count] {
+		c.size -= cacheEntryOverhead + int64(len(value))
+	}
+}
+
+// findRetirementRevision returns the argument of retireEntries that retires the oldest entries, at least one if
+// there is any.
+func (c *valueCache) findRetirementRevision() domain.Revision {
+	first, _ := slices.BinarySearch(c.revisions, c.from)
+	if first == len(c.revisions) {
+		return c.from
+	}
+	return c.revisions[first+(len(c.revisions)-first)/retiredShare] + 1
+}
+
+// retireValues tells the replica to send the previous values below from again.
+func (f *feed) retireValues(from domain.Revision) {
+	if from <= f.values.from {
+		return
+	}
+	f.hub.statistics.CachedBytes -= f.values.size
+	f.values.retireEntries(from)
+	f.hub.statistics.CachedBytes += f.values.size
+	if f.node != 0 {
+		f.sendSubscribe()
+	}
+}
+
+func (h *Hub) limitCachedValues() {
+	for h.statistics.CachedBytes > h.options.BufferBytes/cacheBufferShare {
+		for _, f := range h.feeds {
+			f.retireValues(f.values.findRetirementRevision())
+		}
+	}
+}
