@@ -41,7 +41,7 @@ func (t *topic) requestTurn() {
 	if t.isQueued || !t.isBehind() {
 		return
 	}
-	if t.wasCurrent || slices.ContainsFunc(t.watchers, func(w *watcher) bool { return w.creationRevision <= t.log.through }) {
+	if t.lastCurrentTime > 0 || slices.ContainsFunc(t.watchers, func(w *watcher) bool { return w.creationRevision <= t.log.through }) {
 		t.hub.urgentReads.addTopic(t)
 	} else {
 		t.hub.bulkReads.addTopic(t)

@@ -252,7 +252,9 @@ func (h *Hub) runMaintenance() {
 	now := h.loop.GetTime()
 	h.closeUnusedTopics()
 	for _, t := range h.topics {
-		t.wasCurrent = t.wasCurrent || t.isCurrent()
+		if t.isCurrent() {
+			t.lastCurrentTime = now
+		}
 		t.trimBuffers(now)
 	}
 	allowsContinuous, replacementCount := h.allowsContinuousFeeds(), 0

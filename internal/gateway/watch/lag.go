@@ -9,7 +9,7 @@ import (
 // Lag describes the watches that trail the most.
 type Lag struct {
 	// BehindCount is the number of watches that wait for their client or replay history, and
-	// History the age of the oldest position among them.
+	// History the longest time for which one of them may have been owed an event.
 	BehindCount int
 	History     time.Duration
 	// Feed is the longest wait of a feed for a subscription or for a revision to close.
@@ -32,17 +32,26 @@ func (h *Hub) MeasureLag() (lag Lag) {
 	for _, f := range h.feeds {
 		lag.Feed = max(lag.Feed, f.lag.GetLag())
 	}
-	oldest := h.revisions.GetKnownRevision()
 	for _, t := range h.topics {
 		isBehind := t.isBehind()
 		for _, w := range t.watchers {
 			if isBehind || w.state != stateLive {
-				lag.BehindCount, oldest = lag.BehindCount+1, min(oldest, w.getPosition())
+				lag.BehindCount, lag.History = lag.BehindCount+1, max(lag.History, w.measureLag())
 			}
 		}
 	}
-	lag.History = h.measureAge(oldest)
 	return lag
+}
+
+// measureLag is less than the age of the position, which is old on an idle shard and at an old start revision.
+func (w *watcher) measureLag() time.Duration {
+	t, position, since := w.topic, w.getPosition(), w.pace.creation.time
+	if w.state == stateLive {
+		since = max(since, t.lastCurrentTime)
+	} else if index := t.log.findIndexAfter(position); position >= t.log.after && index < len(t.log.events) {
+		position = t.log.getRevision(index) - 1
+	}
+	return min(t.hub.measureAge(position), t.hub.loop.GetTime()-since)
 }
 
 // measureAge returns how long the sequencer has been known to be above revision.

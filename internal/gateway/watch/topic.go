@@ -2,6 +2,7 @@ package watch
 
 import (
 	"slices"
+	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
@@ -33,8 +34,8 @@ type topic struct {
 	hasProgressWaiters bool
 	// isChanged is true while the topic is in hub.changedTopics, and isQueued while it is in a readScheduler.
 	isChanged, isQueued bool
-	// wasCurrent is set by the first maintenance run at which isCurrent holds.
-	wasCurrent bool
+	// lastCurrentTime is that of the last maintenance run at which isCurrent held, or zero.
+	lastCurrentTime time.Duration
 	// readCount is the number of open history reads.
 	readCount int
 }
