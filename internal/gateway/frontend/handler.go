@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -8,6 +9,7 @@ import (
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 
 	"github.com/rovana-cloud/kshard/internal/base/admin"
+	"github.com/rovana-cloud/kshard/internal/base/cpucache"
 	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/gateway/etcdwire"
@@ -29,7 +31,7 @@ type handler struct {
 	frontend *Frontend
 	methods  map[string]*grpcserver.Method
 	// actions is the next post to the loop, and actionBytes the cost of the requests in it.
-	actions     []func()
+	actions     []action
 	actionBytes int64
 	// batchTime is zero until a request of the next post needs it.
 	batchTime time.Duration
@@ -97,8 +99,33 @@ func (h *handler) getBatchTime() time.Duration {
 	return h.batchTime
 }
 
-// runOnLoop adds action to the next post.
-func (h *handler) runOnLoop(action func()) { h.actions = append(h.actions, action) }
+// runOnLoop adds run to the next post.
+func (h *handler) runOnLoop(run func()) { h.actions = append(h.actions, action{run: run}) }
+
+// action is work for the loop. call, unless it is nil, is the memory that run uses first.
+type action struct {
+	run  func()
+	call *call
+}
+
+func executeActions(actions []action) {
+	const prefetchCount = 8
+	for group := range slices.Chunk(actions, prefetchCount) {
+		for _, next := range group {
+			if next.call != nil {
+				cpucache.PrefetchObject(next.call)
+			}
+		}
+		for _, next := range group {
+			if next.call != nil {
+				cpucache.PrefetchString(next.call.origin.key)
+			}
+		}
+		for _, next := range group {
+			next.run()
+		}
+	}
+}
 
 // FinishBatch implements grpcserver.Handler.
 func (h *handler) FinishBatch() {
@@ -107,14 +134,12 @@ func (h *handler) FinishBatch() {
 	if len(actions) == 0 {
 		return
 	}
-	h.actions = make([]func(), 0, len(actions))
+	h.actions = make([]action, 0, len(actions))
 	f.postedBytes.Add(cost)
 	runActions := func() {
 		f.postedBytes.Add(-cost)
 		f.diagnostics.batchRunTime = time.Since(clockOrigin)
-		for _, action := range actions {
-			action()
-		}
+		executeActions(actions)
 	}
 	f.dependencies.Post(runActions)
 }

@@ -6,6 +6,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"github.com/rovana-cloud/kshard/internal/base/cpucache"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
@@ -67,7 +68,7 @@ func (h *handler) handleRange(stream *grpcserver.Stream, message []byte) error {
 	}
 	c.call, c.shape = h.newCall(stream, kindRead, "Range", h.keys.copyKey(request.Key), message), getReadShape(&request)
 	c.trace.counts.Reads, stream.Recycler = 1, c
-	h.runOnLoop(c.onStart)
+	h.actions = append(h.actions, action{c.onStart, &c.call})
 	return nil
 }
 
@@ -131,6 +132,7 @@ func (c *readCall) start() {
 }
 
 func (c *readCall) handleReply(reply *wire.ReadReply, err error) {
+	cpucache.PrefetchObject(c)
 	if err != nil {
 		c.finish(nil, err)
 		return

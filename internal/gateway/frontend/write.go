@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"github.com/rovana-cloud/kshard/internal/base/cpucache"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/gateway/etcdwire"
@@ -82,7 +83,7 @@ func (h *handler) handleMutation(stream *grpcserver.Stream, method string, kind 
 
 func (h *handler) postWrite(c *writeCall, stream *grpcserver.Stream, method string, message []byte) {
 	c.call, stream.Recycler = h.newCall(stream, kindWrite, method, c.write.Key, message), c
-	h.runOnLoop(c.onStart)
+	h.actions = append(h.actions, action{c.onStart, &c.call})
 }
 
 func (c *writeCall) start() {
@@ -99,6 +100,7 @@ func (c *writeCall) start() {
 }
 
 func (c *writeCall) handleReply(reply *wire.WriteReply, err error) {
+	cpucache.PrefetchObject(c)
 	if err != nil {
 		c.finish(nil, err)
 		return

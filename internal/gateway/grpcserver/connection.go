@@ -104,6 +104,7 @@ func isRetryable(err error) bool { return errors.Is(err, unix.EAGAIN) || errors.
 
 // handleReadiness writes the backlog, and then reads the socket once.
 func (c *connection) handleReadiness() {
+	c.prefetchForInput()
 	if len(c.backlog) > 0 && !c.writeBacklog() {
 		return
 	}

@@ -173,13 +173,7 @@ func (w *worker) runCommands() {
 	w.mailbox = w.spareMailbox
 	w.hasMail.Store(false)
 	w.mutex.Unlock()
-	for index := range commands {
-		if next := &commands[index]; next.stream != nil {
-			next.stream.addOutput(next.item)
-		} else {
-			next.item.callback()
-		}
-	}
+	executeCommands(commands)
 	clear(commands)
 	w.spareMailbox = commands[:0]
 }
