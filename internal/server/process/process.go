@@ -124,6 +124,7 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	defer sockets.closeAll()
+	budget.adviseHugePages()
 	go budget.tuneGarbageCollector(ctx)
 
 	if err := p.startComponents(sockets, loaded, budget); err != nil {
