@@ -2,13 +2,14 @@ package grpcserver
 
 import (
 	"bytes"
-	"errors"
 	"time"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/sys/unix"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/rovana-cloud/kshard/internal/net/poller"
 )
 
 // phase is the life cycle of a connection. It only increases.
@@ -100,20 +101,18 @@ func (c *connection) markDirty() {
 	}
 }
 
-func isRetryable(err error) bool { return errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EINTR) }
-
 // handleReadiness writes the backlog, and then reads the socket once.
 func (c *connection) handleReadiness() {
 	c.prefetchForInput()
 	if len(c.backlog) > 0 && !c.writeBacklog() {
 		return
 	}
-	length, err := readSocket(c.descriptor, c.worker.readBuffer)
+	length, err := poller.ReadSocket(c.descriptor, c.worker.readBuffer)
 	switch {
 	case length > 0:
 		c.worker.tick.hasTransfer = c.worker.tick.hasTransfer || length >= readBufferSize/2
 		c.consumeSocketData(c.worker.readBuffer[:length])
-	case !isRetryable(err):
+	case !poller.IsRetryable(err):
 		c.close()
 	}
 }
@@ -140,8 +139,8 @@ func (c *connection) writeBacklog() bool {
 
 // writeSome writes data once and returns the unwritten rest.
 func (c *connection) writeSome(data []byte) []byte {
-	length, err := writeSocket(c.descriptor, data)
-	if err != nil && !isRetryable(err) {
+	length, err := poller.WriteSocket(c.descriptor, data)
+	if err != nil && !poller.IsRetryable(err) {
 		c.close()
 		return nil
 	}
@@ -153,7 +152,7 @@ func (c *connection) writeSome(data []byte) []byte {
 }
 
 func (c *connection) setInterest(isWriting bool) {
-	if c.worker.poller.setInterest(c.descriptor, isWriting) != nil {
+	if c.worker.poller.SetInterest(c.descriptor, isWriting) != nil {
 		c.close()
 	}
 }
@@ -235,7 +234,7 @@ func (c *connection) close() {
 	c.releaseStreams()
 	c.backlog = nil
 	delete(c.worker.connections, c.descriptor)
-	c.worker.poller.remove(c.descriptor)
+	c.worker.poller.Remove(c.descriptor)
 	_ = unix.Close(c.descriptor)
 	c.worker.server.connectionCount.Add(-1)
 }

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"net"
+
+	"github.com/rovana-cloud/kshard/internal/net/poller"
 )
 
 // Client describes the other end of a connection. It is immutable.
@@ -54,7 +56,7 @@ func (s *Server) adoptSocket(socket net.Conn, w *worker) error {
 	if string(firstBytes) == httpGetPrefix {
 		return cmp.Or(answerHTTPGet(plaintext, s.options.HTTPDocuments), io.EOF)
 	}
-	descriptor, err := duplicateDescriptor(socket)
+	descriptor, err := poller.DuplicateDescriptor(socket)
 	if err != nil {
 		return err
 	}

@@ -25,6 +25,7 @@ import (
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
+	"github.com/rovana-cloud/kshard/internal/net/poller"
 )
 
 // Method is the implementation of one gRPC method.
@@ -121,14 +122,14 @@ func Start(listener net.Listener, options Options) (*Server, error) {
 	options.setDefaults()
 	s := &Server{options: options, listener: listener, startTime: time.Now(), budgets: newServerBudgets(&options)}
 	for range options.WorkerCount {
-		poller, err := newPoller()
+		sockets, err := poller.New()
 		if err != nil {
 			for _, w := range s.workers {
-				w.poller.close()
+				w.poller.Close()
 			}
 			return nil, fmt.Errorf("create a socket poller: %w", err)
 		}
-		s.workers = append(s.workers, newWorker(s, poller))
+		s.workers = append(s.workers, newWorker(s, sockets))
 	}
 	for _, w := range s.workers {
 		s.workerGroup.Go(w.run)

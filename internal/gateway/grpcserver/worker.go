@@ -9,12 +9,11 @@ import (
 	"golang.org/x/net/http2"
 
 	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
+	"github.com/rovana-cloud/kshard/internal/net/poller"
 )
 
 const (
 	readBufferSize = 128 << 10
-	// maxPollEvents bounds the sockets that a worker reads before it writes.
-	maxPollEvents = 512
 	// saturationDelay is how long a worker waits while Options.IsSaturated is true.
 	saturationDelay = time.Millisecond
 	// maxWriteSize is how much one connection writes before the others have their turn.
@@ -34,7 +33,7 @@ type worker struct {
 	server  *Server
 	options *Options
 	handler Handler
-	poller  *poller
+	poller  *poller.Poller
 
 	// hasMail lets Flush skip a worker without locking. It is written under mutex.
 	hasMail atomic.Bool
@@ -67,9 +66,9 @@ type worker struct {
 	freeStreams flowcontrol.FreeList[Stream]
 }
 
-func newWorker(server *Server, poller *poller) *worker {
+func newWorker(server *Server, sockets *poller.Poller) *worker {
 	w := &worker{
-		server: server, options: &server.options, handler: server.options.NewHandler(), poller: poller,
+		server: server, options: &server.options, handler: server.options.NewHandler(), poller: sockets,
 		connections: map[int]*connection{}, readBuffer: make([]byte, readBufferSize), budgets: server.budgets.newBuffers(),
 	}
 	if w.options.TLSConfig != nil {
@@ -97,7 +96,7 @@ func (w *worker) wake() {
 	w.mutex.Lock()
 	if w.isWaiting {
 		w.isWaiting = false
-		w.poller.interrupt()
+		w.poller.Interrupt()
 	}
 	w.mutex.Unlock()
 }
@@ -112,7 +111,7 @@ func (w *worker) run() {
 	w.scheduleSweep()
 	for !w.isStopping || len(w.connections) > 0 {
 		descriptors := w.waitForSockets()
-		w.tick.hasTransfer = w.tick.hasTransfer || len(descriptors) >= maxPollEvents
+		w.tick.hasTransfer = w.tick.hasTransfer || len(descriptors) >= poller.MaxReadyCount
 		for _, descriptor := range descriptors {
 			if c := w.connections[descriptor]; c != nil {
 				c.handleReadiness()
@@ -131,7 +130,7 @@ func (w *worker) run() {
 	w.runCommands()
 	w.handler.FinishBatch()
 	w.budgets.flushBuffers()
-	w.poller.close()
+	w.poller.Close()
 }
 
 // waitForSockets returns the ready sockets. It blocks only if the worker has nothing else to do.
@@ -147,17 +146,17 @@ func (w *worker) waitForSockets() []int {
 	var descriptors []int
 	switch shouldRead := w.tick.shouldRead(); {
 	case isIdle && shouldRead:
-		descriptors = w.poller.wait()
+		descriptors = w.poller.Wait()
 	case isIdle:
-		w.poller.waitForInterrupt()
+		w.poller.WaitForInterrupt()
 	case shouldRead:
-		return w.poller.poll()
+		return w.poller.Poll()
 	default:
 		return nil
 	}
 	w.mutex.Lock()
 	if !w.isWaiting {
-		w.poller.clearInterrupt()
+		w.poller.ClearInterrupt()
 	}
 	w.isWaiting = false
 	w.mutex.Unlock()
@@ -206,7 +205,7 @@ func (w *worker) addConnection(descriptor int, session *tlsSession, client *Clie
 	c := newConnection(w, descriptor, session)
 	c.client = client
 	w.connections[descriptor] = c
-	if err := w.poller.add(descriptor); err != nil {
+	if err := w.poller.Add(descriptor); err != nil {
 		w.options.Logger.Warn("cannot poll a client connection", "error", err)
 		c.close()
 		return

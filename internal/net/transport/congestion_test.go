@@ -36,7 +36,7 @@ func TestSlowPeerKeepsItsConnectionAndGetsFewAcknowledgements(t *testing.T) {
 	node := startNode(t, 1, listener.Addr().String())
 	node.runOnLoop(func() { node.Loop.Notify(2, &echoMessage{}) })
 	peer := acceptPeer(t, listener)
-	_, err := (&frameReader{source: peer, onPartialFrame: func() {}}).readFrames()
+	_, err := (&frameReader{source: peer}).readFrames(make([]byte, bulkBufferSize))
 	require.NoError(t, err)
 	time.Sleep(2 * time.Second)
 

@@ -14,6 +14,8 @@ import (
 const (
 	// maxDirectWriteSize bounds the copying and encryption that one write does on the loop.
 	maxDirectWriteSize = 256 << 10
+	// bulkBufferSize is small, because the rest of a longer frame is read directly into its own slice.
+	bulkBufferSize = 8 << 10
 
 	// A node that has received messages and then sent nothing for acknowledgementCheckCount checks
 	// acknowledges them. A node that has sent messages and received nothing for maxSilentCheckCount
@@ -34,8 +36,9 @@ var (
 	errSilent   = errors.New("peer stopped acknowledging messages")
 )
 
-// connection is one TCP connection, from before its handshake until it fails. One goroutine
-// dials and reads. A second exists only while there is a backlog to write.
+// connection is one TCP connection, from before its handshake until it fails. The goroutine that
+// has dialled it reads a bulk connection, and passes any other to the receiver. Another goroutine exists only
+// while there is a backlog to write.
 type connection struct {
 	driver *Driver
 	ctx    context.Context
@@ -45,10 +48,12 @@ type connection struct {
 	id        linkID
 	isInbound bool
 	socket    *socket
-	stream    net.Conn // socket, or TLS over it
+	stream    net.Conn    // socket, or TLS over it
+	polled    *polledConn // nil for a bulk connection
 	// ownClusterID and peerClusterID are those of the two hellos.
 	ownClusterID, peerClusterID uint64
 
+	reader        frameReader   // belongs to the goroutine that reads
 	establishTime time.Duration // belongs to the loop; zero before the handshake ends
 	isClosing     bool          // belongs to the loop
 
@@ -64,17 +69,28 @@ type connection struct {
 	// unacknowledgedCheckCount is zero unless messages were received after the last sent byte.
 	unacknowledgedCheckCount atomic.Int32
 	isPeerReachable          atomic.Bool // the peer has dialled this node, which ends the backoff
-	isThrottled              atomic.Bool // the reader waits for the loop
+	throttle                 *throttle
+}
+
+// throttle shows whether a reader runs the loop or waits for it.
+type throttle struct {
+	// startTime is zero while the reader does neither.
+	startTime atomic.Int64
+}
+
+func (t *throttle) isProlonged(now time.Duration) bool {
+	startTime := time.Duration(t.startTime.Load())
+	return startTime != 0 && now-startTime > checkInterval
 }
 
 func (d *Driver) newConnection() *connection {
-	c := &connection{driver: d, isQueueing: true}
+	c := &connection{driver: d, isQueueing: true, throttle: &throttle{}}
 	c.ctx, c.cancel = context.WithCancelCause(d.ctx)
 	return c
 }
 
-// serveMessages delivers received messages until the connection fails.
-func (c *connection) serveMessages() error {
+// serveMessages delivers the received messages, and finally reports the end of the connection.
+func (c *connection) serveMessages() {
 	d := c.driver
 	d.mutex.Lock()
 	d.connections[c] = struct{}{}
@@ -82,35 +98,48 @@ func (c *connection) serveMessages() error {
 	d.Post(func() { d.handleEstablished(c) })
 	go c.writeBacklog()
 
-	reader := frameReader{source: c.stream, onPartialFrame: func() {
-		c.silentCheckCount.Store(0)
-		c.unacknowledgedCheckCount.CompareAndSwap(0, 1)
-	}}
-	var events []event
-	for {
-		d.waitForMailbox(&c.isThrottled)
-		frames, err := reader.readFrames()
-		if err == nil {
-			events, err = decodeFrames(events[:0], c, frames)
-		}
-		if err != nil {
-			return err
-		}
-		if c.silentCheckCount.Store(0); len(events) == 0 {
-			continue
-		}
-		c.unacknowledgedCheckCount.CompareAndSwap(0, 1)
-		if d.enqueueEvents(len(frames), events...) {
-			c.isThrottled.Store(true)
-			d.runBatch()
-			c.isThrottled.Store(false)
-		}
-		clear(events)
+	if c.reader.source = c.stream; c.polled != nil {
+		d.receiver.addConnection(c)
+		return
 	}
+	for scratch := make([]byte, bulkBufferSize); ; {
+		events, size, err := c.readMessages(nil, scratch)
+		if err != nil {
+			c.reportClosed(err)
+			return
+		}
+		d.finishReading(d.mailbox.addEvents(size, events...), c.throttle)
+	}
+}
+
+// readMessages reads once, and appends the messages that this completes, which hold size bytes.
+func (c *connection) readMessages(events []event, scratch []byte) (extended []event, size int, err error) {
+	frames, err := c.reader.readFrames(scratch)
+	if err == nil {
+		extended, err = decodeFrames(events, c, frames)
+	}
+	if err != nil {
+		return events, 0, err
+	}
+	if c.silentCheckCount.Store(0); len(extended) > len(events) || len(c.reader.partial) > 0 {
+		c.unacknowledgedCheckCount.CompareAndSwap(0, 1)
+	}
+	return extended, len(frames), nil
+}
+
+func (c *connection) addQueueSize(size int) {
+	c.queueSize.Add(int64(size))
+	c.driver.backlogSize.Add(int64(size))
 }
 
 func (c *connection) reportClosed(err error) {
 	c.cancel(err)
+	c.mutex.Lock()
+	for _, buffer := range c.backlog {
+		c.addQueueSize(-len(buffer))
+	}
+	c.backlog = nil
+	c.mutex.Unlock()
 	d := c.driver
 	d.mutex.Lock()
 	delete(d.connections, c)
@@ -128,6 +157,9 @@ func (c *connection) writeFrames(frames []byte, isOwned bool) {
 	c.unacknowledgedCheckCount.Store(0)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if c.ctx.Err() != nil {
+		return
+	}
 	if !c.isQueueing && len(frames) <= maxDirectWriteSize {
 		isComplete, err := c.writeDirectly(frames)
 		if isOwned {
@@ -141,11 +173,11 @@ func (c *connection) writeFrames(frames []byte, isOwned bool) {
 		}
 		return
 	}
-	if !isOwned {
+	if !isOwned || len(frames) < cap(frames)/2 {
 		frames = slices.Clone(frames)
 	}
 	c.backlog = append(c.backlog, frames)
-	c.queueSize.Add(int64(len(frames)))
+	c.addQueueSize(len(frames))
 	if !c.isQueueing {
 		c.isQueueing = true
 		go c.writeBacklog()
@@ -170,7 +202,7 @@ func (c *connection) writeBacklog() {
 	err := c.socket.flush()
 	for err == nil {
 		c.mutex.Lock()
-		buffers, size := c.backlog, c.queueSize.Load()
+		buffers := c.backlog
 		c.backlog, c.isQueueing = nil, len(buffers) > 0
 		c.mutex.Unlock()
 		if len(buffers) == 0 {
@@ -178,9 +210,9 @@ func (c *connection) writeBacklog() {
 		}
 		err = c.writeBuffers(slices.Clone(buffers)) // Writing consumes the list.
 		for _, buffer := range buffers {
+			c.addQueueSize(-len(buffer))
 			recycleBuffer(buffer)
 		}
-		c.queueSize.Add(-size)
 	}
 	c.cancel(err)
 }
@@ -227,7 +259,7 @@ func (d *Driver) monitorConnections() {
 
 func (c *connection) checkLiveness() {
 	// A throttled reader sees neither the peer's messages nor its acknowledgements.
-	isThrottled := c.isThrottled.Load()
+	isThrottled := c.throttle.isProlonged(c.driver.GetTime())
 	if isThrottled || countCheck(&c.unacknowledgedCheckCount) >= acknowledgementCheckCount {
 		c.writeFrames(acknowledgementFrame, false)
 	}

@@ -1,20 +1,21 @@
 // Package transport runs an event loop on a real machine: with the monotonic clock, background
 // goroutines, and TCP or mutual TLS between nodes.
 //
-// Events are processed in batches. All messages that a batch sends to one peer leave in one
-// non-blocking write at its end, unless they are large, so batching grows with load and adds no
-// delay when idle.
+// Events are processed in batches. All messages that a batch sends to one peer leave in one non-blocking
+// write at its end, unless they are large. Deferrable messages wait for such a write, or for the loop's tick.
 //
-// At most one goroutine runs the loop at a time. A goroutine that has just read messages or
-// finished background work runs one batch itself if the loop is idle, which saves a wake-up; the
-// goroutine of Run handles everything else.
+// At most one goroutine runs the loop at a time. On an idle node, a goroutine that has just read messages or
+// finished background work runs one batch itself, which saves a wake-up. On a node with a tick interval the
+// receiver polls for all events instead. The goroutine of Run handles everything else, and any backlog.
 package transport
 
 import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"fmt"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"net"
 	"sync"
@@ -23,12 +24,13 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
-	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
 const (
 	defaultQueueSize   = 64 << 20
 	maxIdleWorkerCount = 64
+	// pollsPerTick is even, so that a poll coincides with each tick.
+	pollsPerTick = 8
 )
 
 // Options configure a Driver. Its functions must be safe for concurrent use.
@@ -46,6 +48,8 @@ type Options struct {
 	// QueueSize is the number of received bytes at which readers wait for the loop, and the number of unsent
 	// bytes of one link at which large messages are dropped. Zero selects 64 MiB.
 	QueueSize int
+	// TotalQueueSize bounds the unsent bytes of all links together. It is at least 4*QueueSize.
+	TotalQueueSize int
 	// ServerTLS and GetClientTLS are both nil for plain TCP.
 	ServerTLS    *tls.Config
 	GetClientTLS func(host string) *tls.Config
@@ -55,14 +59,6 @@ type Options struct {
 // Statistics are cumulative counters, safe for concurrent use.
 type Statistics struct {
 	BatchCount, SentMessageCount, SentByteCount, WriteCount, DroppedMessageCount, DisconnectCount atomic.Uint64
-}
-
-// event is a callback or, if that is nil, a received message.
-type event struct {
-	callback func()
-	// source is nil for a message from this node.
-	source   *connection
-	envelope wire.Envelope
 }
 
 // Driver implements eventloop.Driver. Post, Stop, Halt and GetTime are safe on any goroutine; Send
@@ -86,19 +82,20 @@ type Driver struct {
 	// redialCount is the number of failed links that wait for their backoff or are dialling.
 	redialCount atomic.Int32
 	hosts       hostResolver
+	mailbox     *mailbox
+	receiver    *receiver
+	// backlogSize is the sum of the connections' queueSize.
+	backlogSize atomic.Int64
 
 	// mutex guards the fields of this group.
-	mutex          sync.Mutex
-	mailbox        []event
-	mailboxSize    int
-	mailboxDrained sync.Cond
-	isOwned        bool // a goroutine runs the loop, or wake holds a token
-	haltError      error
-	connections    map[*connection]struct{}
+	mutex       sync.Mutex
+	haltError   error
+	connections map[*connection]struct{}
 
 	// The fields below belong to the owner of the loop.
-	spareMailbox  []event
+	spareEvents   []event
 	timerDeadline time.Duration // zero if timer is not armed
+	isPolled      bool
 	links         map[linkID]*link
 	dirtyLinks    []*link
 }
@@ -106,14 +103,14 @@ type Driver struct {
 // New returns a driver whose loop starts with Run. Until then, the caller may use Loop directly.
 func New(options Options) *Driver {
 	options.QueueSize = cmp.Or(options.QueueSize, defaultQueueSize)
+	options.TotalQueueSize = max(options.TotalQueueSize, 4*options.QueueSize)
 	now := time.Now()
 	d := &Driver{
-		options: options, origin: now.Add(now.Truncate(time.Second).Sub(now)), isOwned: true,
+		options: options, origin: now.Add(now.Truncate(time.Second).Sub(now)), mailbox: newMailbox(options.QueueSize),
 		wake: make(chan struct{}, 1), timer: time.NewTimer(time.Hour), jobs: make(chan job),
 		connections: map[*connection]struct{}{}, links: map[linkID]*link{},
 	}
 	d.ctx, d.cancel = context.WithCancel(context.Background())
-	d.mailboxDrained.L = &d.mutex
 	d.wake <- struct{}{}
 	d.Loop = eventloop.New(options.ID, d, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), options.Logger)
 	d.Loop.RunOnceJoined(d.closeLinks)
@@ -122,7 +119,11 @@ func New(options Options) *Driver {
 
 // Run runs the loop until Stop or Halt, and returns the argument of Halt. It closes the listener
 // and all connections, but does not wait for background work, which a stalled disk could block.
-func (d *Driver) Run() error {
+func (d *Driver) Run() (err error) {
+	if d.receiver, err = newReceiver(d); err != nil {
+		return fmt.Errorf("create a socket poller: %w", err)
+	}
+	d.goroutines.Go(d.receiver.run)
 	d.goroutines.Go(d.acceptConnections)
 	d.goroutines.Go(d.monitorConnections)
 	handleTimeout := func() { d.timerDeadline = 0 }
@@ -130,7 +131,7 @@ func (d *Driver) Run() error {
 		select {
 		case <-d.wake:
 		case <-d.timer.C:
-			if !d.enqueueEvents(0, event{callback: handleTimeout}) {
+			if !d.mailbox.addEvents(0, event{callback: handleTimeout}) {
 				continue
 			}
 		}
@@ -140,6 +141,7 @@ func (d *Driver) Run() error {
 		d.runBatch()
 	}
 	d.timer.Stop()
+	d.receiver.interrupt()
 	_ = d.options.Listener.Close() // Nothing depends on the result.
 	d.goroutines.Wait()
 	d.Loop.Close()
@@ -161,9 +163,7 @@ func (d *Driver) Halt(err error) {
 	d.mutex.Lock()
 	if !d.isStopped.Swap(true) {
 		d.haltError = err
-		d.mailboxDrained.Broadcast()
-		if !d.isOwned {
-			d.isOwned = true
+		if d.mailbox.close() {
 			d.wake <- struct{}{}
 		}
 	}
@@ -178,47 +178,24 @@ func (d *Driver) GetTime() time.Duration { return time.Since(d.origin) }
 // Post runs callback on the loop, in order of posting, unless the driver stops first. It never
 // blocks and never runs callback on the calling goroutine.
 func (d *Driver) Post(callback func()) {
-	if d.enqueueEvents(0, event{callback: callback}) {
+	if d.mailbox.addEvents(0, event{callback: callback}) {
 		d.wake <- struct{}{}
 	}
 }
 
-// enqueueEvents appends events that hold size received bytes. It returns true if the loop was
-// idle, which makes the caller its owner.
-func (d *Driver) enqueueEvents(size int, events ...event) bool {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	if d.isStopped.Load() {
-		return false
+// finishReading follows a reader's call of the mailbox, which returned isOwner.
+func (d *Driver) finishReading(isOwner bool, state *throttle) {
+	state.startTime.Store(int64(d.GetTime()))
+	if isOwner {
+		d.runBatch()
 	}
-	d.mailbox = append(d.mailbox, events...)
-	d.mailboxSize += size
-	wasIdle := !d.isOwned
-	d.isOwned = true
-	return wasIdle
-}
-
-// waitForMailbox blocks while the loop is too far behind its readers.
-func (d *Driver) waitForMailbox(isWaiting *atomic.Bool) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	for d.mailboxSize > d.options.QueueSize && !d.isStopped.Load() {
-		isWaiting.Store(true)
-		d.mailboxDrained.Wait()
-		isWaiting.Store(false)
-	}
+	d.mailbox.waitForSpace()
+	state.startTime.Store(0)
 }
 
 // runBatch processes the mailbox once. The caller owns the loop, and no longer does afterwards.
 func (d *Driver) runBatch() {
-	d.mutex.Lock()
-	events := d.mailbox
-	if d.mailboxSize > d.options.QueueSize {
-		d.mailboxDrained.Broadcast()
-	}
-	d.mailbox, d.mailboxSize = d.spareMailbox, 0
-	d.mutex.Unlock()
-
+	startTime, events := d.GetTime(), d.mailbox.takeEvents(d.spareEvents)
 	for index := 0; index < len(events) && !d.isStopped.Load(); index++ {
 		if next := &events[index]; next.callback != nil {
 			next.callback()
@@ -227,23 +204,29 @@ func (d *Driver) runBatch() {
 		}
 	}
 	clear(events)
-	d.spareMailbox = events[:0]
+	d.spareEvents = events[:0]
+	deadline := time.Duration(math.MaxInt64)
 	if !d.isStopped.Load() {
-		// A timer that fires too early costs one empty batch, so it is only ever moved forward.
-		if deadline, hasDeadline := d.Loop.FinishBatch(); hasDeadline && (d.timerDeadline == 0 || deadline < d.timerDeadline) {
-			d.timerDeadline = deadline
-			d.timer.Reset(deadline - d.GetTime())
+		if next, hasDeadline := d.Loop.FinishBatch(); hasDeadline {
+			deadline = next
 		}
 		d.flushLinks()
 	}
 	d.Statistics.BatchCount.Add(1)
 
-	d.mutex.Lock()
-	hasWork := len(d.mailbox) > 0 || d.isStopped.Load()
-	d.isOwned = hasWork
-	d.mutex.Unlock()
-	if hasWork {
+	pollInterval := d.Loop.GetTickInterval() / pollsPerTick
+	// A timer that fires too early costs one empty batch, so it is only ever moved forward.
+	if pollInterval == 0 && (d.timerDeadline == 0 || deadline < d.timerDeadline) {
+		d.timerDeadline = deadline
+		d.timer.Reset(deadline - d.GetTime())
+	}
+	startsPolling := pollInterval > 0 && !d.isPolled
+	d.isPolled = pollInterval > 0
+	if !d.mailbox.releaseLoop(pollInterval, deadline, d.GetTime()-startTime) {
 		d.wake <- struct{}{}
+	}
+	if startsPolling {
+		d.receiver.interrupt()
 	}
 }
 
@@ -263,7 +246,7 @@ func (d *Driver) RunInBackground(work, done func()) {
 func (d *Driver) runWorker(next job) {
 	for {
 		next.work()
-		if next.done != nil && d.enqueueEvents(0, event{callback: next.done}) {
+		if next.done != nil && d.mailbox.addEvents(0, event{callback: next.done}) {
 			d.runBatch()
 		}
 		if next = (job{}); d.idleWorkerCount.Add(1) <= maxIdleWorkerCount {

@@ -223,8 +223,8 @@ func FuzzReadFrames(f *testing.F) {
 	f.Add([]byte{0, 0, 0, 0, 6, 0, 0, 0, 240, 1, 1, 0, 0, 0, 2, 0})
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		var received []byte
-		for reader := (frameReader{source: iotest.HalfReader(bytes.NewReader(stream)), onPartialFrame: func() {}}); ; {
-			frames, err := reader.readFrames()
+		for reader := (frameReader{source: iotest.HalfReader(bytes.NewReader(stream))}); ; {
+			frames, err := reader.readFrames(make([]byte, 16))
 			if err != nil {
 				break
 			}

@@ -14,9 +14,6 @@ import (
 const (
 	frameHeaderSize = 4
 	maxFrameSize    = 128 << 20
-
-	minReadBufferSize = 4 << 10
-	maxReadBufferSize = 256 << 10
 )
 
 var acknowledgementFrame = make([]byte, frameHeaderSize)
@@ -24,59 +21,42 @@ var acknowledgementFrame = make([]byte, frameHeaderSize)
 // frameReader splits a stream into runs of whole frames.
 type frameReader struct {
 	source io.Reader
-	// onPartialFrame is called after each read that ends inside a frame.
-	onPartialFrame func()
-	// buffer holds the start of an incomplete frame. Its capacity grows with the traffic.
-	buffer []byte
+	// partial is the start of an incomplete frame. Once that includes the header, its capacity is the frame's size.
+	partial []byte
 }
 
-// readFrames returns one or more whole frames in a new slice, which decoded messages may alias.
-func (r *frameReader) readFrames() ([]byte, error) {
-	if r.buffer == nil {
-		r.buffer = make([]byte, 0, minReadBufferSize)
-	}
-	for {
-		count, err := r.source.Read(r.buffer[len(r.buffer):cap(r.buffer)])
-		if count == 0 && err != nil {
+// readFrames reads once, by way of scratch. It returns the frames that this completes, if any, in a new
+// slice, which decoded messages may alias.
+func (r *frameReader) readFrames(scratch []byte) (frames []byte, err error) {
+	if length := len(r.partial); length >= frameHeaderSize {
+		count, err := r.source.Read(r.partial[length:cap(r.partial)])
+		if count == 0 {
 			return nil, err
 		}
-		data, end, nextSize := r.buffer[:len(r.buffer)+count], 0, 0
-		for len(data)-end >= frameHeaderSize {
-			size := binary.LittleEndian.Uint32(data[end:])
-			if size > maxFrameSize {
-				return nil, fmt.Errorf("frame of %d bytes exceeds the limit of %d bytes", size, maxFrameSize)
-			}
-			if nextSize = frameHeaderSize + int(size); nextSize > len(data)-end {
-				break
-			}
-			end += nextSize
+		if r.partial = r.partial[:length+count]; len(r.partial) == cap(r.partial) {
+			frames, r.partial = r.partial, nil
 		}
-		if len(data) == cap(data) && cap(data) < maxReadBufferSize {
-			r.buffer = make([]byte, 0, 2*cap(data))
-		}
-		if end == 0 && nextSize > cap(r.buffer) {
-			r.buffer = r.buffer[:0]
-			return r.readLargeFrame(data, nextSize)
-		}
-		frames := slices.Clone(data[:end])
-		if r.buffer = append(r.buffer[:0], data[end:]...); end > 0 {
-			return frames, nil
-		}
-		r.onPartialFrame()
+		return frames, nil
 	}
-}
-
-// readLargeFrame reads the rest of a frame of size bytes directly into its final slice.
-func (r *frameReader) readLargeFrame(prefix []byte, size int) ([]byte, error) {
-	frame := make([]byte, size)
-	for length := copy(frame, prefix); length < size; {
-		r.onPartialFrame()
-		count, err := r.source.Read(frame[length:])
-		if length += count; err != nil && length < size {
-			return nil, err
-		}
+	length := copy(scratch, r.partial)
+	count, err := r.source.Read(scratch[length:])
+	if count == 0 {
+		return nil, err
 	}
-	return frame, nil
+	data, end, partialCapacity := scratch[:length+count], 0, 0
+	for len(data)-end >= frameHeaderSize {
+		size := binary.LittleEndian.Uint32(data[end:])
+		if size > maxFrameSize {
+			return nil, fmt.Errorf("frame of %d bytes exceeds the limit of %d bytes", size, maxFrameSize)
+		}
+		if frameHeaderSize+int(size) > len(data)-end {
+			partialCapacity = frameHeaderSize + int(size)
+			break
+		}
+		end += frameHeaderSize + int(size)
+	}
+	r.partial = append(make([]byte, 0, partialCapacity), data[end:]...)
+	return slices.Clone(data[:end]), nil
 }
 
 // decodeFrames appends the messages of whole frames to events.

@@ -147,7 +147,15 @@ func (c *connection) exchangeHellos(tcp net.Conn, host string) (err error) {
 		return err
 	}
 	c.socket.isBuffering = true
-	return tcp.SetDeadline(time.Time{})
+	if c.id.isBulk {
+		return tcp.SetDeadline(time.Time{})
+	}
+	if c.polled, err = newPolledConn(tcp); err != nil {
+		return err
+	}
+	context.AfterFunc(c.ctx, func() { _ = c.polled.Close() })
+	c.socket.Conn, c.socket.useDescriptor, c.throttle = c.polled, c.polled.useDescriptor, &c.driver.receiver.throttle
+	return nil
 }
 
 func (c *connection) dialPeer() error {
@@ -190,7 +198,7 @@ func (d *Driver) acceptConnections() {
 				}
 				return
 			}
-			c.reportClosed(c.serveMessages())
+			c.serveMessages()
 		})
 	}
 }

@@ -62,6 +62,16 @@ func (l *link) getUnsentBytes() int {
 	return len(l.frames) + int(l.connections[0].queueSize.Load())
 }
 
+// getQueueLimit returns the unsent bytes of a link above which a message of size bytes is dropped. A link may
+// hold no more than remains free in total, so any number of stalled peers leave space for a healthy one.
+func (d *Driver) getQueueLimit(size int) int {
+	limit := min(2*d.options.QueueSize, d.options.TotalQueueSize-int(d.backlogSize.Load()))
+	if size > maxSmallMessageSize {
+		return max(limit/2, 0)
+	}
+	return max(limit, maxSmallMessageSize)
+}
+
 // GetUnsentBytes implements eventloop.Driver.
 func (d *Driver) GetUnsentBytes(to domain.NodeID) int {
 	return d.getLink(linkID{peer: to}).getUnsentBytes()
@@ -89,11 +99,7 @@ func (d *Driver) Send(to domain.NodeID, envelope wire.Envelope) {
 		d.logWarning("dropping an oversized message", "peer", to, "kind", envelope.Message.GetKind(), "bytes", size, "limit_bytes", maxFrameSize)
 		return
 	}
-	queueSize := d.options.QueueSize
-	if size <= maxSmallMessageSize {
-		queueSize *= 2
-	}
-	if l.getUnsentBytes() > queueSize {
+	if queueSize := d.getQueueLimit(size); l.getUnsentBytes() > queueSize {
 		d.Statistics.DroppedMessageCount.Add(1)
 		d.logWarning("dropping messages because the send queue is full", "peer", to, "limit_bytes", queueSize)
 		return
@@ -138,7 +144,7 @@ func (d *Driver) flushLink(l *link) {
 		if err != nil {
 			d.Halt(err)
 		}
-		d.enqueueEvents(0, events...)
+		d.mailbox.addEvents(0, events...)
 	} else {
 		if len(l.connections) == 0 {
 			l.connections = append(l.connections, d.startDial(l))

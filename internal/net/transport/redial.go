@@ -63,10 +63,11 @@ func (d *Driver) startDial(l *link) *connection {
 		if backoff > 0 {
 			d.redialCount.Add(-1)
 		}
-		if err == nil {
-			err = c.serveMessages()
+		if err != nil {
+			c.reportClosed(err)
+			return
 		}
-		c.reportClosed(err)
+		c.serveMessages()
 	})
 	return c
 }

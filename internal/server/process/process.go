@@ -146,7 +146,8 @@ func (p *process) startComponents(sockets *listeners, loaded credentials, budget
 	var firstState sync.Once
 	view.AddListener(func(state *cluster.State) { firstState.Do(func() { p.warnOfIgnoredSettings(state.Settings) }) })
 	transportOptions := transport.Options{
-		ID: p.options.ID, ClusterName: p.options.File.Name, Listener: sockets.peer, QueueSize: budget.getPeerQueueSize(), Logger: p.logger,
+		ID: p.options.ID, ClusterName: p.options.File.Name, Listener: sockets.peer, Logger: p.logger,
+		QueueSize: budget.getPeerQueueSize(), TotalQueueSize: int(budget.limit / 8),
 		ResolveAddress: newAddressResolver(p.options.File, view).resolveAddress,
 	}
 	if loaded.peer != nil {
