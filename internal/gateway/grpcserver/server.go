@@ -101,11 +101,12 @@ func (o *Options) setDefaults() {
 
 // Server accepts connections from one listener. Its methods are safe for concurrent use.
 type Server struct {
-	options   Options
-	listener  net.Listener
-	workers   []*worker
-	startTime time.Time
-	budgets   budgets
+	options     Options
+	listener    net.Listener
+	workers     []*worker
+	startTime   time.Time
+	utilization utilizationMeter
+	budgets     budgets
 
 	// connectionCount includes the connections that are still in their handshake.
 	connectionCount  atomic.Int64
@@ -175,11 +176,12 @@ func (s *Server) acceptConnections() {
 	}
 }
 
-// Flush wakes the workers that have queued output. A goroutine other than the stream's worker
+// Flush makes the workers send their queued output, possibly on the calling goroutine.
+// A goroutine other than the stream's worker
 // must call it after a batch of calls to Stream methods.
 func (s *Server) Flush() {
 	for _, w := range s.workers {
-		w.wake()
+		w.wakeOrRun()
 	}
 }
 

@@ -1,6 +1,31 @@
 package grpcserver
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+	"time"
+)
+
+const (
+	utilizationWindow = 50 * time.Millisecond
+	// maxLowUtilization is the number of cores up to which the caller of Flush and ReadRequests does the work
+	// of all workers. Waking them would cost about as much again.
+	maxLowUtilization = 0.3
+)
+
+// utilizationMeter measures the time that all workers of a paced server spend in turns.
+type utilizationMeter struct {
+	isLow atomic.Bool
+	// busyTime covers the time since windowStart, which belongs to the caller of ReadRequests.
+	busyTime    atomic.Int64
+	windowStart time.Duration
+}
+
+func (m *utilizationMeter) update(now time.Duration) {
+	if elapsed := now - m.windowStart; elapsed >= utilizationWindow {
+		m.isLow.Store(float64(m.busyTime.Swap(0)) < maxLowUtilization*float64(elapsed))
+		m.windowStart = now
+	}
+}
 
 // SetPaced with true makes the workers read their sockets only for ReadRequests, so that a request wakes no
 // thread. They still write responses at once.
@@ -11,7 +36,9 @@ func (s *Server) SetPaced(isPaced bool) {
 }
 
 // ReadRequests makes each worker read its sockets and finish its Handler's batch. The last one calls done.
+// It allows one caller at a time.
 func (s *Server) ReadRequests(done func()) {
+	s.utilization.update(time.Since(s.startTime))
 	var remainingCount atomic.Int32
 	remainingCount.Store(int32(len(s.workers)))
 	finishWorker := func() {
@@ -20,7 +47,8 @@ func (s *Server) ReadRequests(done func()) {
 		}
 	}
 	for _, w := range s.workers {
-		w.post(func() { w.tick.waiters, w.tick.hasTransfer = append(w.tick.waiters, finishWorker), false })
+		w.enqueue(nil, outputItem{callback: func() { w.tick.waiters, w.tick.hasTransfer = append(w.tick.waiters, finishWorker), false }})
+		w.wakeOrRun()
 	}
 }
 

@@ -28,7 +28,8 @@ type command struct {
 	item   outputItem
 }
 
-// worker serves a share of the connections on one goroutine.
+// worker serves a share of the connections on one goroutine at a time: its own or, while that is parked, a
+// caller of wakeOrRun.
 type worker struct {
 	server  *Server
 	options *Options
@@ -37,14 +38,18 @@ type worker struct {
 
 	// hasMail lets Flush skip a worker without locking. It is written under mutex.
 	hasMail atomic.Bool
-	// mutex guards the next three fields.
+	// mutex guards the fields of this group.
 	mutex   sync.Mutex
 	mailbox []command
+	// mailboxSize is the size of the messages in mailbox.
+	mailboxSize int
 	// isWaiting is true while the worker may block in the poller and nobody has interrupted it.
 	isWaiting bool
+	// isParked is true if only an interrupt can end that wait.
+	isParked  bool
 	isStopped bool
 
-	// The remaining fields belong to the worker's goroutine.
+	// The remaining fields belong to the goroutine that runs the worker.
 	connections map[int]*connection
 	// dirtyConnections have output to write. A connection is listed if its isDirty is set.
 	dirtyConnections []*connection
@@ -85,6 +90,7 @@ func (w *worker) enqueue(stream *Stream, item outputItem) {
 			w.hasMail.Store(true)
 		}
 		w.mailbox = append(w.mailbox, command{stream: stream, item: item})
+		w.mailboxSize += item.size
 	}
 	w.mutex.Unlock()
 }
@@ -101,6 +107,29 @@ func (w *worker) wake() {
 	w.mutex.Unlock()
 }
 
+// wakeOrRun is like wake, but does a parked worker's work itself while that costs less than waking a thread.
+func (w *worker) wakeOrRun() {
+	if !w.hasMail.Load() {
+		return
+	}
+	w.mutex.Lock()
+	canRun := w.isWaiting && w.isParked && w.mailboxSize < maxWriteSize && w.server.utilization.isLow.Load() && !w.isSaturated()
+	w.isWaiting = w.isWaiting && !canRun
+	w.mutex.Unlock()
+	if !canRun {
+		w.wake()
+		return
+	}
+	if w.runTurn(nil); w.tick.shouldRead() {
+		w.runTurn(w.poller.Poll())
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.isWaiting = w.isIdle() && !w.tick.shouldRead() && !w.isStopping; !w.isWaiting {
+		w.poller.Interrupt()
+	}
+}
+
 // post runs callback on the worker.
 func (w *worker) post(callback func()) {
 	w.enqueue(nil, outputItem{callback: callback})
@@ -110,19 +139,7 @@ func (w *worker) post(callback func()) {
 func (w *worker) run() {
 	w.scheduleSweep()
 	for !w.isStopping || len(w.connections) > 0 {
-		descriptors := w.waitForSockets()
-		w.tick.hasTransfer = w.tick.hasTransfer || len(descriptors) >= poller.MaxReadyCount
-		for _, descriptor := range descriptors {
-			if c := w.connections[descriptor]; c != nil {
-				c.handleReadiness()
-			}
-		}
-		w.handler.FinishBatch()
-		w.tick.finishReading()
-		w.runCommands()
-		w.flushConnections()
-		w.budgets.flushBuffers()
-		w.handler.FinishBatch()
+		w.runTurn(w.waitForSockets())
 	}
 	w.mutex.Lock()
 	w.isStopped = true
@@ -133,18 +150,42 @@ func (w *worker) run() {
 	w.poller.Close()
 }
 
+func (w *worker) runTurn(readyDescriptors []int) {
+	startTime := time.Since(w.server.startTime)
+	w.tick.hasTransfer = w.tick.hasTransfer || len(readyDescriptors) >= poller.MaxReadyCount
+	for _, descriptor := range readyDescriptors {
+		if c := w.connections[descriptor]; c != nil {
+			c.handleReadiness()
+		}
+	}
+	w.handler.FinishBatch()
+	w.tick.finishReading()
+	w.runCommands()
+	w.flushConnections()
+	w.budgets.flushBuffers()
+	w.handler.FinishBatch()
+	w.server.utilization.busyTime.Add(int64(time.Since(w.server.startTime) - startTime))
+}
+
+func (w *worker) isSaturated() bool { return w.options.IsSaturated != nil && w.options.IsSaturated() }
+
+// isIdle requires the mutex.
+func (w *worker) isIdle() bool {
+	return len(w.mailbox) == 0 && len(w.dirtyConnections) == 0 && len(w.tick.waiters) == 0
+}
+
 // waitForSockets returns the ready sockets. It blocks only if the worker has nothing else to do.
 func (w *worker) waitForSockets() []int {
-	if w.options.IsSaturated != nil && w.options.IsSaturated() {
+	if w.isSaturated() {
 		time.Sleep(saturationDelay)
 		return nil
 	}
 	w.mutex.Lock()
-	isIdle := len(w.mailbox) == 0 && len(w.dirtyConnections) == 0 && len(w.tick.waiters) == 0
-	w.isWaiting = isIdle
+	isIdle, shouldRead := w.isIdle(), w.tick.shouldRead()
+	w.isWaiting, w.isParked = isIdle, !shouldRead
 	w.mutex.Unlock()
 	var descriptors []int
-	switch shouldRead := w.tick.shouldRead(); {
+	switch {
 	case isIdle && shouldRead:
 		descriptors = w.poller.Wait()
 	case isIdle:
@@ -169,7 +210,7 @@ func (w *worker) runCommands() {
 	}
 	w.mutex.Lock()
 	commands := w.mailbox
-	w.mailbox = w.spareMailbox
+	w.mailbox, w.mailboxSize = w.spareMailbox, 0
 	w.hasMail.Store(false)
 	w.mutex.Unlock()
 	executeCommands(commands)

@@ -97,7 +97,9 @@ func WriteSocket(descriptor int, data []byte) (int, error) {
 }
 
 // WaitForInterrupt blocks until an interrupt is pending.
-func (p *Poller) WaitForInterrupt() { _, _ = unix.Poll(p.entries[:1], -1) }
+func (p *Poller) WaitForInterrupt() {
+	_, _ = unix.Poll([]unix.PollFd{{Fd: int32(p.pipeReader.Fd()), Events: unix.POLLIN}}, -1)
+}
 
 // SuspendWakeups does nothing, since only a wait wakes a thread.
 func (p *Poller) SuspendWakeups() {}

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/base/codec"
@@ -121,4 +122,35 @@ func TestNodesThatDialEachOtherSendOnOneConnection(t *testing.T) {
 		}, testTimeout, time.Millisecond)
 		node.requireEcho(t, 3-node.Loop.ID)
 	}
+}
+
+func TestStalledPeersShareOneQueueLimit(t *testing.T) {
+	const stalledCount, queueSize, healthyID = 31, 4 << 20, 100
+	listener, healthy := listenOnLoopback(t), startNode(t, healthyID, "")
+	defer func() { require.NoError(t, listener.Close()) }()
+	node := startNode(t, 1, "", func(o *Options) {
+		o.QueueSize = queueSize
+		o.ResolveAddress = func(id domain.NodeID) string {
+			if id == healthyID {
+				return healthy.address
+			}
+			return listener.Addr().String() // It never answers a handshake.
+		}
+	})
+	message := &echoMessage{Data: make([]byte, 16<<10)}
+	for range queueSize / len(message.Data) {
+		node.runOnLoop(func() {
+			unsentSize := 0
+			for peer := range domain.NodeID(stalledCount) {
+				node.Loop.Notify(2+peer, message)
+				unsentSize += node.GetUnsentBytes(2 + peer)
+			}
+			assert.LessOrEqual(t, unsentSize, 4*queueSize+stalledCount*2*maxSmallMessageSize)
+		})
+	}
+	_, err := node.callPeer(healthyID, &echoMessage{Data: make([]byte, 2<<20)})
+	require.NoError(t, err)
+
+	node.runOnLoop(node.closeLinks)
+	require.Eventually(t, func() bool { return node.backlogSize.Load() == 0 }, testTimeout, time.Millisecond)
 }

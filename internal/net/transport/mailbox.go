@@ -63,10 +63,11 @@ func (m *mailbox) poll(now time.Duration) (isOwner bool) {
 	return m.acquireLoop(len(m.events) > 0 || now >= m.deadline)
 }
 
-func (m *mailbox) getPollInterval() time.Duration {
+// getPollState returns the poll interval, and whether a poll would start a batch now.
+func (m *mailbox) getPollState() (interval time.Duration, hasWork bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.pollInterval
+	return m.pollInterval, len(m.events) > 0 && !m.isOwned
 }
 
 // waitForSpace blocks while the loop is too far behind its readers.

@@ -101,9 +101,9 @@ func (r *receiver) run() {
 }
 
 func (r *receiver) waitForSockets(hasBacklog bool) []int {
-	if interval := r.driver.mailbox.getPollInterval(); interval > 0 {
+	if interval, hasWork := r.driver.mailbox.getPollState(); interval > 0 {
 		r.sockets.SuspendWakeups()
-		if !hasBacklog {
+		if !hasBacklog && !hasWork {
 			poller.Sleep(interval - r.driver.GetTime()%interval)
 		}
 		return r.sockets.Poll()
