@@ -16,7 +16,7 @@ const (
 	// idleHedgeDelay replaces hedgeDelay for a read while no other call waits behind it. A hedged
 	// read can report more than an idle store's last write; see journal/quorum-sequencer.md.
 	idleHedgeDelay = 20 * time.Millisecond
-	// busyHedgeDelay is the least delay for minBusyCount writes or reads, which show that the store is not idle.
+	// busyHedgeDelay replaces hedgeDelay for minBusyCount writes or reads, which show that the store is not idle.
 	busyHedgeDelay = time.Millisecond
 	minBusyCount   = 4
 	minResendDelay = 10 * time.Millisecond
@@ -290,8 +290,7 @@ func (c *Client) scheduleHedge(a *allocation, isOnlyCall bool) {
 	if a.hasIdleHedgeDelay {
 		delay = idleHedgeDelay
 	} else if a.isBusy() {
-		// A hedge takes another round trip, so an offer that is late by less than that needs none.
-		delay = min(max(busyHedgeDelay, c.majorityLatency), hedgeDelay)
+		delay = busyHedgeDelay
 	}
 	a.timer.Stop()
 	a.timer = c.loop.RunAfter(delay, func() { c.hedgeAllocation(a) })
