@@ -97,10 +97,9 @@ func (p *Poller) SuspendWakeups() {
 
 // Sleep waits for about duration, which should be at most a few milliseconds. The caller keeps its
 // processor, so that the scheduler wakes no other thread; time.Sleep would also round up to a millisecond.
-// The runtime's preemption signal ends the wait early.
 func Sleep(duration time.Duration) {
 	timeout := unix.NsecToTimespec(int64(duration))
-	_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&timeout)), 0, 0)
+	_ = unix.Nanosleep(&timeout, nil) // A signal may end the wait early.
 }
 
 // WaitForInterrupt suspends wake-ups, and blocks until an interrupt is pending.

@@ -125,6 +125,8 @@ func Run(ctx context.Context, options Options) error {
 	}
 	defer sockets.closeAll()
 	budget.adviseHugePages()
+	// The receiver of a busy transport keeps a processor while it sleeps.
+	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + 1)
 	go budget.tuneGarbageCollector(ctx)
 
 	if err := p.startComponents(sockets, loaded, budget); err != nil {
