@@ -219,7 +219,7 @@ groups:
           affected: *affected
           action: Find the client that relists, or add gateways.
       - record: kshard:affected
-        expr: kshard_watch_lag_seconds > 30
+        expr: kshard_watch_lag_seconds > 5
         labels: {condition: watches_lag}
       - alert: KshardWatchesLag
         expr: |
@@ -230,7 +230,7 @@ groups:
         annotations:
           summary: A watch trails by {{ $value | humanizeDuration }}.
           affected: *affected
-          action: If kshard_watch_feed_lag_seconds is as high, a shard is the cause; otherwise a client reads too slowly.
+          action: If kshard_watch_feed_lag_seconds is as high, a shard is the cause; otherwise a client reads too slowly, or the gateway's link is full.
       - alert: KshardWatchesNearLimit
         expr: kshard_watches / kshard_watch_limit > 0.8
         for: 10m

@@ -146,6 +146,12 @@ func TestMetricsDescribeTheCluster(t *testing.T) {
 			stalled := scrapeMetrics(t, httpClient, urls[0])
 			return errors.Join(stalled.checkValue("kshard_watches_behind", 1), stalled.checkRange("kshard_watch_lag_seconds", 1, large), stalled.checkValue("kshard_watch_feed_lag_seconds", 0))
 		})
+		harness.WaitUntil(t, "status reports the watch", func() error {
+			if output := d.runAdminCommand(t, "status"); !strings.Contains(output, "behind, so its client acts on old objects") {
+				return fmt.Errorf("status has no problem for the watch:\n%s", output)
+			}
+			return nil
+		})
 		require.NoError(t, connection.Close())
 		harness.WaitUntil(t, "the lag ends", func() error { return scrapeMetrics(t, httpClient, urls[0]).checkValue("kshard_watch_lag_seconds", 0) })
 	})

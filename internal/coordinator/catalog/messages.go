@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"time"
+
 	"errors"
 	"slices"
 
@@ -180,6 +182,8 @@ type Report struct {
 	StartID uint64
 	// CPUPercent is the recent CPU time of the process, relative to that of the cores that it may use.
 	CPUPercent int64
+	// WatchLag is how far the gateway's slowest watch trails.
+	WatchLag time.Duration
 }
 
 // Code implements codec.Coder.
@@ -199,6 +203,7 @@ func (m *Report) Code(c *codec.Codec) {
 	if c.HasVersion(codec.Version4) {
 		codec.CodeInt(c, &m.StartID)
 		codec.CodeInt(c, &m.CPUPercent)
+		codec.CodeInt(c, &m.WatchLag)
 	}
 }
 

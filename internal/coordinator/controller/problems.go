@@ -71,6 +71,7 @@ func (r *statusReporter) listProblems(state *cluster.State, types []admin.Type) 
 	risks = append(risks, r.listLinkProblems(state)...)
 	risks = append(risks, r.listPlacementProblems(state, types)...)
 	risks = append(risks, r.listPrefixProblems(state)...)
+	risks = append(risks, r.listWatchProblems(state)...)
 	return append(outages, risks...)
 }
 

@@ -167,6 +167,9 @@ func (n *Node) createReport() catalog.Report {
 		report.SpareBytes, report.Latencies = n.Host.GetSpareBytes(), n.meter.GetSample()
 		report.Alarms = n.Host.ListAlarms()
 	}
+	if n.Gateway != nil {
+		report.WatchLag = n.Gateway.MeasureWatchLag().History
+	}
 	if n.options.GetCPUPercent != nil {
 		report.CPUPercent = n.options.GetCPUPercent()
 	}
