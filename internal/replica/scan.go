@@ -38,7 +38,7 @@ func (r *replica) handleChanges(caller eventloop.Caller, request *wire.ChangesRe
 	request.MaxBytes = r.clampPageBytes(request.MaxBytes)
 	queued := r.newScan(request.GetKind(), request.Span, math.MaxInt64, request.MaxBytes)
 	if request.IsUrgent {
-		queued.expectedDuration = scanStartTime
+		queued.expectedDuration, queued.weight = scanStartTime, urgentWeight
 	}
 	r.admitScan(caller, queued, request.Closed, func() (scanFunction, wire.Status) {
 		if status := r.checkChangesVisibility(request); status != wire.StatusOK {

@@ -55,7 +55,7 @@ func divideMemory(limit, cacheSize int64, self *config.Node) (memoryBudget, erro
 		share /= 2
 	}
 	if self.HasRole(cluster.RoleGateway) {
-		budget.lists, budget.watchBuffer = share/16*3, min(share/16, 1<<30)
+		budget.lists, budget.watchBuffer = share/16*3, min(share/16, 4<<30)
 		clients := flowcontrol.NewBudget(share / 20 * 7)
 		budget.sessions, budget.messages = clients.NewChild(share/32*9, 1), clients.NewChild(min(clients.GetLimit(), 2<<30), 1)
 		// Calls, or watches, fill sessions at these counts plus their reserves.
