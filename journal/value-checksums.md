@@ -50,8 +50,23 @@ which costs one paced read of the shard on every replica after each snapshot.
 In the simulation, the controller moved the only intact replica of a disputed shard 70 ms after the alarm, and its successor copied the diverged
 leader. A disputed leader therefore refuses to export keys, and to replace a voter while all voters run.
 
+## A zeroed header
+
+The codec byte of formats 1 to 3 is 0 or 1, so a value whose first byte or whole page became zero passed as one without a checksum.
+
+| Option | Verdict |
+|---|---|
+| Refuse an old value whose next four bytes are a valid checksum | Rejected: it misses a zeroed page, and with 12M old values it refuses an intact one in about 1 of 200 clusters. |
+| Refuse old values that start with zeros | Rejected: they are valid data. |
+| A flag in each version's key | Rejected: it covers neither messages nor log entries. |
+| A revision from which every value has a checksum | Chosen. It is the first one of the first sequencer epoch in format version 4, so the activation now opens an epoch. |
+
+A leader learns the format version with such a revision, and refuses a write without a checksum. The gateway adds one to its retry.
+If the leader added it, a value that was zeroed on its way would become valid.
+
 ## Open
 
 - An entry that is altered in the leader's memory after its verification, and before the first send, was acknowledged and lost, until [the review](protocol-review-5.md).
 - A move copies from one replica. For a value of formats 1 to 3, or for metadata, all destination replicas then agree on that replica's error.
 - No command lists the records in which two databases differ.
+- The last verification, while a gateway encodes a response, lacks that revision. It misses a header that becomes zero inside the gateway.

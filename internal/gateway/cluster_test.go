@@ -131,7 +131,7 @@ func (c *simulatedCluster) startMove(span keyspace.Span, shard domain.ShardID) {
 func (c *simulatedCluster) startWrite(key string, mutation wire.Mutation) {
 	write := wire.Write{Key: key, Mutation: mutation}
 	if mutation == wire.MutationPut {
-		write.Value = payload.Encode(fmt.Appendf(nil, "%0500d", c.Random.Uint64()))
+		write.Value = payload.AddChecksum(key, payload.Encode(fmt.Appendf(nil, "%0500d", c.Random.Uint64())))
 	}
 	c.pendingWriteCount++
 	c.gatewayNode.Run(func() {

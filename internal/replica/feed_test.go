@@ -8,6 +8,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/payload"
 	"github.com/rovana-cloud/kshard/internal/base/tuning"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
@@ -53,7 +54,7 @@ func TestFollowerThatReceivesNoEntriesEndsItsFeedsUntilItCatchesUp(t *testing.T)
 	require.Equal(t, wire.StatusOK, c.openFeed(lagging, 1))
 	// As during a snapshot, only the leader's heartbeats arrive.
 	request := c.newPutRequest()
-	request.Value = make([]byte, 1<<10)
+	request.Value = payload.AddChecksum(testKey, make([]byte, 1<<10))
 	c.Filter = func(_, to domain.NodeID, message wire.Message) bool {
 		return to != lagging.Loop.ID || len(codec.Append(nil, message)) < len(request.Value)
 	}

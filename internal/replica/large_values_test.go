@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/payload"
 	"github.com/rovana-cloud/kshard/internal/base/tuning"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
@@ -15,7 +16,7 @@ func TestFailedComparesHoldABoundedSizeOfValues(t *testing.T) {
 	const writeCount, valueSize = 100, 1 << 20
 	c := startCluster(t)
 	put := c.newPutRequest()
-	put.Value = make([]byte, valueSize)
+	put.Value = payload.AddChecksum(testKey, make([]byte, valueSize))
 	c.callNode(c.leader, put)
 	var replies []*wire.WriteReply
 	for range writeCount {
@@ -34,7 +35,7 @@ func TestFailedComparesHoldABoundedSizeOfValues(t *testing.T) {
 		if reply.Status == wire.StatusBusy {
 			busyCount++
 		} else {
-			require.Len(t, reply.Previous.Value, valueSize)
+			require.Len(t, reply.Previous.Value, len(put.Value))
 		}
 	}
 	require.Greater(t, busyCount, writeCount/2)
@@ -64,7 +65,7 @@ func TestDistantClientGetsATurnForALargeValue(t *testing.T) {
 	var repeatPut func(session uint64)
 	repeatPut = func(session uint64) {
 		request := c.newPutRequest()
-		request.Request.Session, request.OldestAttempt, request.Value = session, 0, make([]byte, 500)
+		request.Request.Session, request.OldestAttempt, request.Value = session, 0, payload.AddChecksum(testKey, make([]byte, 500))
 		c.client.Loop.Call(c.leader.Loop.ID, request, testTimeout, func(message wire.Message, _ error) {
 			if message.(*wire.WriteReply).Succeeded {
 				successCounts[session]++

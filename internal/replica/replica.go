@@ -43,8 +43,8 @@ func openReplica(s *Service, group *raftgroup.Group, db *engine.DB, seed []byte)
 		return nil, err
 	}
 	r.store, r.applier.store, r.state, r.closed = store, store, r.applier.state, r.applier.state.LastRevision
-	r.repairer = group.NewRecordRepairer(mvcc.VerifyRecord)
-	r.applier.verifier = valueVerifier{store: store, repairer: r.repairer}
+	r.repairer = group.NewRecordRepairer(func(key, value []byte) error { return mvcc.VerifyRecord(&r.loop.ValueVerifier, key, value) })
+	r.applier.verifier = valueVerifier{checksums: &r.loop.ValueVerifier, store: store, repairer: r.repairer}
 	r.applier.largeValues = r.loop.Tuning.LargeValues
 	r.scheduleDemand, r.keys = s.loop.NewTrigger(r.forwardDemand), newKeyReader(r)
 	r.feeds, r.feedsByScope = map[feedKey]*feed{}, map[string][]*feed{}

@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/payload"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
@@ -17,12 +18,13 @@ import (
 // Only repairs make a stored byte depend on a result, because an alteration may be local to one replica. The
 // zero value, which a DetachedMachine has, starts no repair.
 type valueVerifier struct {
-	store    *mvcc.Store
-	repairer *raftgroup.RecordRepairer
+	checksums *payload.Verifier
+	store     *mvcc.Store
+	repairer  *raftgroup.RecordRepairer
 }
 
 func (v valueVerifier) verifyVersion(version *domain.KeyValue) bool {
-	if payload.IsIntact(version.Key, version.Value) {
+	if v.checksums.IsVersionIntact(version) {
 		return true
 	}
 	if v.repairer != nil {
@@ -39,7 +41,7 @@ func (v valueVerifier) verifyStoredVersions(versions []domain.StoredVersion) boo
 // verifyAppliedWrite withholds the reply and the event of a write whose entry was altered. If that happened in
 // the leader, only the gateway has the intact value, and its retry repairs all replicas.
 func (v valueVerifier) verifyAppliedWrite(writer *mvcc.Writer, write *wire.Write, reply *wire.WriteReply, result *applyResult) error {
-	if payload.IsIntact(write.Key, write.Value) {
+	if written := (domain.KeyValue{Key: write.Key, Value: write.Value, ModRevision: reply.Revision}); v.checksums.IsVersionIntact(&written) {
 		return nil
 	}
 	*reply = wire.WriteReply{Header: wire.Header{Status: wire.StatusAlteredValue}}
@@ -73,7 +75,9 @@ func verifyAll[T any](items []T, verifyItem func(*T) bool) bool {
 // That gateway then sends its own copy again.
 func (l *leader) refuseAlteredWrites(attempts []*attempt) []*attempt {
 	return slices.DeleteFunc(attempts, func(pending *attempt) bool {
-		if l.proposals.verifyReceivedValue(pending.write.Key, pending.write.Value) {
+		// The node may lack the catalog's ChecksumRevision, but the sequencer's reply has told it the format version.
+		isOutdated := payload.LacksChecksum(pending.write.Value) && l.loop.IsVersionActive(codec.Version4)
+		if version := (domain.KeyValue{Key: pending.write.Key, Value: pending.write.Value}); !isOutdated && l.proposals.verifyReceivedVersion(&version) {
 			return false
 		}
 		l.finishAttempt(pending, &wire.WriteReply{Header: wire.Header{Status: wire.StatusBusy}})
@@ -90,13 +94,13 @@ func (q *proposalQueue) hasAlteredVersion(body command) bool {
 	case *ingestCommand:
 		versions = body.Versions
 	}
-	return slices.ContainsFunc(versions, func(version domain.StoredVersion) bool { return !q.verifyReceivedValue(version.Key, version.Value) })
+	return slices.ContainsFunc(versions, func(version domain.StoredVersion) bool { return !q.verifyReceivedVersion(&version.KeyValue) })
 }
 
-func (q *proposalQueue) verifyReceivedValue(key string, value []byte) bool {
-	isIntact := payload.IsIntact(key, value)
+func (q *proposalQueue) verifyReceivedVersion(version *domain.KeyValue) bool {
+	isIntact := q.loop.ValueVerifier.IsVersionIntact(version)
 	if !isIntact {
-		q.loop.Logger.Error("refused a value that was altered before it reached the log", "shard", q.group.Shard, "key", key)
+		q.loop.Logger.Error("refused a value that was altered before it reached the log", "shard", q.group.Shard, "key", version.Key)
 	}
 	return isIntact
 }

@@ -30,10 +30,14 @@ func (c *testCluster) putCheckedValue() domain.KeyValue {
 
 // alterRecord flips a bit in the stored value of version on node.
 func (c *testCluster) alterRecord(node *testNode, version domain.KeyValue) {
+	c.editRecord(node, version, func(value []byte) { value[len(value)-1] ^= 1 })
+}
+
+func (c *testCluster) editRecord(node *testNode, version domain.KeyValue, editValue func([]byte)) {
 	r, key := node.service.findReplica(testShard), mvcc.EncodeRecordKey(&version)
 	value, err := engine.ReadValue(r.db, key)
 	require.NoError(c.t, err)
-	value[len(value)-1] ^= 1
+	editValue(value[len(value)-len(version.Value):])
 	require.NoError(c.t, r.db.Set(key, value))
 	r.store.EvictKey(version.Key)
 }
@@ -245,4 +249,17 @@ func TestIngestConfirmsNoBatchWithAnAlteredValue(t *testing.T) {
 	require.Equal(t, wire.StatusBusy, commitBatch(1, checkedValue), "a repeated batch skips the versions that are stored")
 	require.Equal(t, wire.StatusOK, commitBatch(2))
 	require.Equal(t, wire.StatusOK, commitBatch(2, checkedValue))
+}
+
+func TestZeroedValueDoesNotPassForOneWithoutAChecksum(t *testing.T) {
+	for _, zeroCount := range []int{1, len(checkedValue)} {
+		c := startCluster(t)
+		version := c.putCheckedValue()
+		c.leader.Loop.ValueVerifier.RequireChecksums(version.ModRevision)
+		c.editRecord(c.leader, version, func(value []byte) { clear(value[:zeroCount]) })
+		reply := c.callNode(c.leader, &wire.ReadRequest{Target: testTarget, Key: testKey})
+		require.Equal(t, wire.StatusBusy, reply.GetHeader().Status)
+		c.waitUntil("the value is repaired", func() bool { return c.leader.hasAlarm(cluster.AlarmAlteredValue, true) })
+		require.Equal(t, version, c.readKey())
+	}
 }

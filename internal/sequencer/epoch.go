@@ -18,7 +18,7 @@ const (
 )
 
 // ChangeEpochs keeps the sequencer's members equal to the catalog's replicas that are not leaving,
-// and replaces an epoch without bounds after an upgrade, until task is cancelled.
+// and replaces the epoch of an earlier format version, until task is cancelled.
 // The catalog leader runs it; a successor resumes a partial change, and
 // concurrent runs are safe.
 //
@@ -40,7 +40,7 @@ func ChangeEpochs(task *eventloop.Task, view *cluster.View, catalog Catalog) {
 				task.Loop.Logger.Info("sequencer epoch opened", "epoch", current.Epoch+1)
 			}
 		case !slices.EqualFunc(current.Members, state.ListSequencerCandidates(), cluster.SequencerMember.HasSameIdentity),
-			!current.HasBounds && state.SupportsBounds():
+			!current.HasBounds && state.SupportsBounds(), state.NeedsChecksumRevision():
 			err = catalog.SealEpoch(task, current.Epoch)
 		default:
 			task.Sleep(epochCheckInterval)

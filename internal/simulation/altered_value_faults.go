@@ -35,18 +35,26 @@ func encodeValue(version codec.Version, key string, stored []byte) []byte {
 	return payload.EncodeInVersion(version, key, value)
 }
 
-// alterValue alters the first value in data if that value has a checksum, and reports whether it did.
-func alterValue(data []byte) bool {
+// alterValue alters the first value in data if that value has a checksum, and reports whether it did. In a
+// cluster that has always required checksums, it may also zero the header.
+func (s *simulation) alterValue(data []byte) bool {
 	header := payload.EncodeInVersion(codec.Version4, "", nil)
 	offset := bytes.Index(data, []byte(valueText))
 	// A zero is also the codec of a value without a checksum, after other fields that may resemble the header.
-	return offset >= len(header) && data[offset-len(header)] == header[0] && data[offset-1] != 0 && copy(data[offset:], alteredText) > 0
+	if offset < len(header) || data[offset-len(header)] != header[0] || data[offset-1] == 0 {
+		return false
+	}
+	const firstRevision = 2
+	if copy(data[offset:], alteredText); s.getState().ChecksumRevision == firstRevision && s.drawChance(0.3) {
+		clear(data[offset-len(header) : offset])
+	}
+	return true
 }
 
 // injectAlteredMessages alters values in writes, replies, feeds, moves, snapshots and repairs.
 func (s *simulation) injectAlteredMessages(task *eventloop.Task) (hasAltered bool) {
 	s.world.AlterMessage = func(message wire.Message, data []byte) {
-		hasAltered = (message.GetKind() != raftMessageKind && s.drawChance(0.3) && alterValue(data)) || hasAltered
+		hasAltered = (message.GetKind() != raftMessageKind && s.drawChance(0.3) && s.alterValue(data)) || hasAltered
 	}
 	s.waitDuringFault(task)
 	s.world.AlterMessage = nil
@@ -101,7 +109,7 @@ func (s *simulation) alterStoredValues(fs vfs.FS, directory string) (alteredCoun
 			return err
 		}
 		for isValid := iterator.First(); isValid && err == nil; isValid = iterator.Next() {
-			if value := bytes.Clone(iterator.Value()); alterValue(value) && s.drawChance(rate) {
+			if value := bytes.Clone(iterator.Value()); s.alterValue(value) && s.drawChance(rate) {
 				alteredCount++
 				err = db.Set(iterator.Key(), value, pebble.NoSync)
 			}

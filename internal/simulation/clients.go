@@ -70,6 +70,8 @@ type clients struct {
 	// isCheckingRecovery pauses the operator, so that majorities stay where they are. It also pauses the
 	// compactor and limits clients to idle gateways, since both would outpace any slow link.
 	isCheckingRecovery bool
+	// repeatedCheckCount also limits clients to idle gateways. It counts the repeated puts of checkWritable.
+	repeatedCheckCount int
 	// hasAdminCommand is true during a command of runAdminCommands, which may consist of several calls.
 	hasAdminCommand bool
 }
@@ -110,7 +112,7 @@ func (s *simulation) scheduleRequestsInSpan(span keyspace.Span) {
 func (s *simulation) scheduleRequest(key string) {
 	s.world.Schedule(s.drawSkewedDuration(8*s.world.MaxLatency), func() {
 		p := s.drawProcess(cluster.RoleGateway)
-		if p == nil || p.requestCount >= maxOpenRequestCount || s.isStopping || (s.isCheckingRecovery && p.requestCount > 0) {
+		if p == nil || p.requestCount >= maxOpenRequestCount || s.isStopping || ((s.isCheckingRecovery || s.repeatedCheckCount > 0) && p.requestCount > 0) {
 			return
 		}
 		// A request that directly follows an answer is the most likely to show a stale state.

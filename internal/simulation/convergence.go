@@ -89,7 +89,8 @@ func (s *simulation) checkAllKeysWritable(task *eventloop.Task) {
 }
 
 // checkWritable fails the run unless a put of key through p succeeds. While the compactor runs, a
-// retry may find its history discarded, so it gets three puts.
+// retry may find its history discarded, so it gets three puts. The clients yield to the last two, because
+// they can overload the smallest thresholds, and a gateway then refuses its oldest requests.
 func (s *simulation) checkWritable(task *eventloop.Task, p *process, key string) {
 	err, attemptCount := errors.New("no answer"), 1
 	if !s.isStopping || s.isCompacting {
@@ -102,6 +103,8 @@ func (s *simulation) checkWritable(task *eventloop.Task, p *process, key string)
 				done()
 			})
 		})
+		s.repeatedCheckCount++
+		defer func() { s.repeatedCheckCount-- }()
 	}
 	if err != nil {
 		s.failTask(task, RuleLiveness, "write %q through gateway %d: %v\n%s", key, p.Loop.ID, err, s.describeCluster())

@@ -65,3 +65,8 @@ func (s *State) ListSequencerCandidates() []SequencerMember {
 func (m SequencerMember) HasSameIdentity(other SequencerMember) bool {
 	return m.Node == other.Node && m.Disk == other.Disk
 }
+
+// NeedsChecksumRevision reports whether a new sequencer epoch would set ChecksumRevision.
+func (s *State) NeedsChecksumRevision() bool {
+	return s.ChecksumRevision == 0 && s.GetFormatVersion() >= codec.Version4 && !s.IsIngesting
+}

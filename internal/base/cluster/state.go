@@ -113,6 +113,9 @@ type State struct {
 	Version uint64 `json:"version"`
 	// FormatVersion is the active format version, or zero for codec.Version2. It never decreases.
 	FormatVersion codec.Version `json:"format_version,omitempty" since:"3"`
+	// ChecksumRevision is the first revision of the first sequencer epoch that opened in format version 4 outside
+	// an ingest, or zero. Every value from that revision on has a checksum.
+	ChecksumRevision domain.Revision `json:"checksum_revision,omitempty" since:"4"`
 	// KeyPrefix is the API servers' --etcd-prefix. It never changes.
 	KeyPrefix string `json:"key_prefix"`
 	// Nodes is sorted by ID.

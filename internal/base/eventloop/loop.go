@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/payload"
 	"github.com/rovana-cloud/kshard/internal/base/tuning"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
@@ -45,6 +46,8 @@ type Loop struct {
 	Logger *slog.Logger
 	// Tuning holds the thresholds of all components. A driver may replace it before any of them exists.
 	Tuning tuning.Values
+	// ValueVerifier follows the catalog's ChecksumRevision. It is safe on any goroutine.
+	ValueVerifier payload.Verifier
 
 	timers              timerHeap
 	timerSerial         uint64

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"hash/crc32"
 	"unsafe"
-
-	"github.com/rovana-cloud/kshard/internal/base/domain"
 )
 
 // ErrAltered reports a stored value that differs from what a gateway encoded for its key.
@@ -25,12 +23,27 @@ func computeChecksum(key string, stored []byte) uint32 {
 // IsIntact reports whether stored matches its checksum as the value of key, or is in a form that has no
 // checksum. It does not decompress.
 func IsIntact(key string, stored []byte) bool {
-	return len(stored) == 0 || stored[0] == codecRaw || stored[0] == codecSnappy ||
+	return len(stored) == 0 || LacksChecksum(stored) ||
 		(len(stored) >= checkedHeaderSize && binary.LittleEndian.Uint32(stored[1:]) == computeChecksum(key, stored))
 }
 
-// IsVersionIntact is IsIntact for the key and the value of version.
-func IsVersionIntact(version *domain.KeyValue) bool { return IsIntact(version.Key, version.Value) }
+// LacksChecksum reports whether stored is a value in the form of format version 3.
+func LacksChecksum(stored []byte) bool {
+	return len(stored) > 0 && (stored[0] == codecRaw || stored[0] == codecSnappy)
+}
+
+// AddChecksum returns the value of key in the form of format version 4. It returns stored itself unless LacksChecksum.
+func AddChecksum(key string, stored []byte) []byte {
+	if !LacksChecksum(stored) {
+		return stored
+	}
+	checked := append(make([]byte, checkedHeaderSize), stored[1:]...)
+	if checked[0] = codecCheckedRaw; stored[0] == codecSnappy {
+		checked[0] = codecCheckedSnappy
+	}
+	binary.LittleEndian.PutUint32(checked[1:], computeChecksum(key, checked))
+	return checked
+}
 
 // AppendVerified is AppendDecoded for a value that leaves the store. It returns ErrAltered unless IsIntact.
 func AppendVerified(buffer []byte, key string, stored []byte) ([]byte, error) {

@@ -20,6 +20,7 @@ func TestEveryFlippedBitTruncationAndWrongKeyIsRefused(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, value, decoded)
 		require.Equal(t, EncodeInVersion(codec.Version3, testKey, value), RemoveChecksum(testKey, stored))
+		require.Equal(t, stored, AddChecksum(testKey, Encode(value)))
 		require.False(t, IsIntact(testKey+"2", stored))
 		for length := 1; length < len(stored); length++ {
 			require.False(t, IsIntact(testKey, stored[:length]), "length %d", length)

@@ -85,6 +85,9 @@ func (c openEpoch) apply(t *transaction) error {
 		return newError(ErrConflict, "sequencer epoch %d is not the current sealed epoch", c.Previous)
 	}
 	base := max(t.Sequencer.Ceiling, t.GetLastRecoveryRevision())
+	if t.NeedsChecksumRevision() {
+		t.ChecksumRevision = base + 1
+	}
 	t.Sequencer = cluster.Sequencer{Epoch: c.Previous + 1, Members: t.ListSequencerCandidates(), Base: base, HasBounds: t.SupportsBounds()}
 	return t.raiseCeilingAbove(base)
 }

@@ -9,9 +9,11 @@ import (
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/payload"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
 	"github.com/rovana-cloud/kshard/internal/gateway"
@@ -169,6 +171,9 @@ func (s Server) storeVersions(task *eventloop.Task, request *Request) error {
 	for _, version := range request.KeyValues {
 		if err := CheckVersion(state.GetLayout(), &version); err != nil {
 			return err
+		}
+		if state.GetFormatVersion() >= codec.Version4 {
+			version.Value = payload.AddChecksum(version.Key, version.Value) // The command may be of an earlier release.
 		}
 		shard := state.Routing.FindRoute(version.Key).Shard
 		batches[shard] = append(batches[shard], domain.StoredVersion{KeyValue: version})

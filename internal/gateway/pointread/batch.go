@@ -5,7 +5,6 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
-	"github.com/rovana-cloud/kshard/internal/base/payload"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/sequencer"
 )
@@ -136,11 +135,13 @@ func (b *batch) handleReply(node domain.NodeID, reply *wire.CopyReply) {
 		if answer.Index < 0 || answer.Index >= len(b.reads) || b.reads[answer.Index].done == nil {
 			continue
 		}
+		version := answer.KeyValue
+		version.Key = b.reads[answer.Index].key
 		switch open := &b.reads[answer.Index]; {
 		case answer.Outcome == wire.CopyTooLarge:
 			b.reader.statistics.LeaderCount++
 			b.reader.large.readKey(open.key, b.closeRead(open))
-		case answer.Outcome != wire.CopyOK, !payload.IsIntact(open.key, answer.KeyValue.Value):
+		case answer.Outcome != wire.CopyOK, !b.reader.loop.ValueVerifier.IsVersionIntact(&version):
 			if answer.Outcome == wire.CopyRefused {
 				b.reader.sources.recordRefusal(open.shard, node)
 			}

@@ -147,6 +147,7 @@ func (op *operation) send() {
 		}
 		if write.Attempt == 0 {
 			write.Target, write.Term, write.Attempt = target, shard.term, shard.openAttempt()
+			op.addChecksum()
 			write.RoutingVersion = c.view.GetState().Version
 			if op.isFill && c.view.GetState().GetFormatVersion() >= codec.Version4 {
 				write.RoutingVersion = wire.FillRoutingVersion

@@ -1,6 +1,7 @@
 package shardclient
 
 import (
+	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/payload"
@@ -10,8 +11,17 @@ import (
 // RefuseAlteredReply sets StatusAlteredValue if a value has changed since node verified it, so that the
 // request is repeated. The verification of a response is too late for that: its first bytes may have been sent.
 func RefuseAlteredReply(loop *eventloop.Loop, node domain.NodeID, reply wire.ShardReply) {
-	if !wire.VerifyVersions(reply, payload.IsVersionIntact) {
+	if !wire.VerifyVersions(reply, loop.ValueVerifier.IsVersionIntact) {
 		loop.Logger.Error("a value was altered on its way from a replica; it will be read again", "peer", node)
 		reply.GetHeader().Status = wire.StatusAlteredValue
+	}
+}
+
+// addChecksum converts a value that was encoded before the gateway knew of format version 4, which a leader would refuse.
+func (op *operation) addChecksum() {
+	if payload.LacksChecksum(op.write.Value) && op.client.loop.IsVersionActive(codec.Version4) {
+		op.shard.largeBytes -= op.getLargeBytes()
+		op.write.Value = payload.AddChecksum(op.key, op.write.Value)
+		op.shard.largeBytes += op.getLargeBytes()
 	}
 }

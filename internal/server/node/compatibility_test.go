@@ -154,7 +154,9 @@ func TestDataDirectoriesOfAllReleasesOpen(t *testing.T) {
 }
 
 func checkArchivedData(t *testing.T, c *testCluster) {
-	require.Equal(t, newVersions(importedKey, importedRevision), c.listObjects(importedRevision))
+	imported := newVersions(importedKey, importedRevision)
+	imported[0].Value = payload.RemoveChecksum(importedKey, imported[0].Value)
+	require.Equal(t, imported, c.listObjects(importedRevision))
 	var events []domain.Event
 	current := c.requireIngest(ingest.Request{Operation: ingest.Describe}).Revision
 	c.runGatewayTask(func(node *Node, task *eventloop.Task) {

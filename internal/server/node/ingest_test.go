@@ -43,7 +43,7 @@ func (c *testCluster) listObjects(revision domain.Revision) []domain.KeyValue {
 }
 
 func newVersions(key string, revision domain.Revision) []domain.KeyValue {
-	return []domain.KeyValue{{Key: key, Value: payload.Encode([]byte(key)), CreateRevision: revision, ModRevision: revision, Version: 1}}
+	return []domain.KeyValue{{Key: key, Value: payload.AddChecksum(key, payload.Encode([]byte(key))), CreateRevision: revision, ModRevision: revision, Version: 1}}
 }
 
 func TestLaterIngestDeletesAndFencesEarlierOne(t *testing.T) {

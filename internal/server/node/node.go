@@ -142,6 +142,7 @@ func Start(loop *eventloop.Loop, options Options) (*Node, error) {
 }
 
 func (n *Node) handleState(state *cluster.State) {
+	n.Loop.ValueVerifier.RequireChecksums(state.ChecksumRevision)
 	if err := n.checkKeyPrefix(state.KeyPrefix); err != nil {
 		n.Loop.Halt(err)
 	} else if n.Host != nil {

@@ -91,7 +91,7 @@ func TestWriteSurvivesPowerLossOfAllNodes(t *testing.T) {
 	c.runUntilDone(2, func(node *Node, done func()) {
 		node.Gateway.Read(testKey, func(reply *wire.ReadReply, err error) {
 			require.NoError(t, err)
-			require.Equal(t, value, reply.KeyValue.Value)
+			require.Equal(t, payload.AddChecksum(testKey, value), reply.KeyValue.Value)
 			done()
 		})
 	})

@@ -18,7 +18,7 @@ func init() {
 			plantTrue("raftgroup/comparison_result.go", "!isRelated"),
 		}},
 		{name: "altered-value-is-served", fault: "altered values", substitutions: []substitution{
-			plantTrue("replica/value_verifier.go", "payload.IsIntact(version.Key, version.Value)"),
+			plantTrue("replica/value_verifier.go", "v.checksums.IsVersionIntact(version)"),
 		}},
 		{name: "altered-value-enters-a-snapshot", fault: "altered values", substitutions: []substitution{
 			plantFalse("raftgroup/snapshot_sender.go", "view.hasRepairableRecord.Load()"),
@@ -27,11 +27,14 @@ func init() {
 			plantFalse("raftgroup/record_repairer.go", "fetched.intactValue != nil"),
 		}},
 		{name: "altered-write-is-committed", fault: "altered messages", substitutions: []substitution{
-			plantTrue("replica/value_verifier.go", "l.proposals.verifyReceivedValue(pending.write.Key, pending.write.Value)"),
-			plantTrue("replica/value_verifier.go", "payload.IsIntact(write.Key, write.Value)"),
+			plantTrue("replica/value_verifier.go", "l.proposals.verifyReceivedVersion(&version)"),
+			plantTrue("replica/value_verifier.go", "v.checksums.IsVersionIntact(&written)"),
+		}},
+		{name: "zeroed-checksum-is-accepted", fault: "altered messages", substitutions: []substitution{
+			plantTrue("base/payload/verifier.go", "firstRevision == 0"),
 		}},
 		{name: "altered-reply-is-accepted", fault: "altered messages", substitutions: []substitution{
-			plantTrue("net/shardclient/verification.go", "wire.VerifyVersions(reply, payload.IsVersionIntact)"),
+			plantTrue("net/shardclient/verification.go", "wire.VerifyVersions(reply, loop.ValueVerifier.IsVersionIntact)"),
 		}},
 		{name: "altered-move-chunk-is-committed", fault: "altered messages", substitutions: []substitution{
 			plantFalse("replica/proposal_queue.go", "q.hasAlteredVersion(body)"),

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/payload"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/bench/checker"
 )
@@ -127,7 +128,15 @@ func isSameState(a, b domain.KeyValue, withValue bool) bool {
 		return a.IsLive() == b.IsLive()
 	}
 	return a.ModRevision == b.ModRevision && a.CreateRevision == b.CreateRevision && a.Version == b.Version && a.Lease == b.Lease &&
-		(!withValue || bytes.Equal(a.Value, b.Value))
+		(!withValue || isSameValue(a.Key, a.Value, b.Value))
+}
+
+// isSameValue allows for the checksum that a gateway adds once it knows of format version 4.
+func isSameValue(key string, a, b []byte) bool {
+	if payload.LacksChecksum(a) != payload.LacksChecksum(b) {
+		a, b = payload.AddChecksum(key, a), payload.AddChecksum(key, b)
+	}
+	return bytes.Equal(a, b)
 }
 
 // getResult returns the version that the write produces at revision if its compares hold.
@@ -160,7 +169,7 @@ func (w *Write) acceptsState(state domain.KeyValue) bool {
 // findPut returns the write of value, or nil.
 func (t *timeline) findPut(value []byte) *Write {
 	for _, write := range t.writes {
-		if write.request.Mutation == wire.MutationPut && bytes.Equal(write.request.Value, value) {
+		if write.request.Mutation == wire.MutationPut && isSameValue(write.request.Key, write.request.Value, value) {
 			return write
 		}
 	}

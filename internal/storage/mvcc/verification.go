@@ -8,17 +8,17 @@ import (
 )
 
 // VerifyRecord returns an error if a record of the database is a version whose value fails its checksum.
-func VerifyRecord(recordKey, recordValue []byte) error {
+func VerifyRecord(verifier *payload.Verifier, recordKey, recordValue []byte) error {
 	if len(recordKey) == 0 || recordKey[0] != tableVersions {
 		return nil
 	}
 	prefixSize := splitKey(recordKey)
-	key := decodePrefix(recordKey[:prefixSize])
-	if value, _, err := decodeValue(recordValue); err == nil && payload.IsIntact(key, value) {
+	version, _ := decodeSuffix(recordKey[prefixSize:]) // An unreadable revision is reported as zero.
+	value, _, err := decodeValue(recordValue)
+	if version.Key, version.Value = decodePrefix(recordKey[:prefixSize]), value; err == nil && verifier.IsVersionIntact(&version) {
 		return nil
 	}
-	version, _ := decodeSuffix(recordKey[prefixSize:]) // An unreadable revision is reported as zero.
-	return fmt.Errorf("%w: revision %d of key %q", payload.ErrAltered, version.ModRevision, key)
+	return fmt.Errorf("%w: revision %d of key %q", payload.ErrAltered, version.ModRevision, version.Key)
 }
 
 // EncodeRecordKey returns the key of the database record that holds version.

@@ -220,6 +220,7 @@ func (p *planner) initializeState(reports []Report) {
 	base := cluster.ComputeRevisionFloor(revision, p.options.Time)
 	s.Version, s.HistoryFloor, s.CompactRevision = s.Version+versionJump, base, base
 	s.Sequencer = cluster.Sequencer{Epoch: 1, Base: base, Ceiling: base + cluster.CeilingStep, HasBounds: true}
+	s.ChecksumRevision = cmp.Or(previous.ChecksumRevision, base+1)
 	p.addAction("Revisions continue above %d. All watches and continue tokens expire.", base)
 }
 
