@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rovana-cloud/kshard/internal/base/codec"
@@ -20,34 +21,54 @@ type appliedEntry struct {
 	result any
 }
 
-func (g *Group) startApply() {
-	if g.isApplying || g.database.isApplyPaused || g.isStopped || len(g.applyQueue) == 0 {
+// admitBatch returns the next entries to apply, for which it has acquired byteCount from the node's budget, or
+// nil. It uses loaded if that starts with the right entry.
+func (g *Group) admitBatch(loaded []*raftpb.Entry) (entries []*raftpb.Entry, byteCount int) {
+	if g.isApplying || g.isWaitingForBudget || g.database.isApplyPaused || g.isStopped || g.applied.Index >= g.applicableIndex {
+		return nil, 0
+	}
+	if entries = loaded; len(entries) == 0 || entries[0].GetIndex() != g.applied.Index+1 {
+		var err error
+		entries, err = raftStorage{g}.readEntries(g.applied.Index+1, g.applicableIndex+1, uint64(g.loop.Tuning.Replication.BatchBytes))
+		if g.host.databases.checkDatabase(g.database, err) != nil {
+			return nil, 0
+		}
+	}
+	byteCount = getDataSize(entries)
+	if g.isWaitingForBudget = !g.host.applyBudget.tryAcquireBytes(byteCount, g.retryApply); g.isWaitingForBudget {
+		return nil, 0
+	}
+	return entries, byteCount
+}
+
+// startApply takes the committed entries that the caller has in memory, if any.
+func (g *Group) startApply(loaded []*raftpb.Entry) {
+	entries, byteCount := g.admitBatch(loaded)
+	if entries == nil {
 		return
 	}
-	messages := g.applyQueue
-	g.applyQueue, g.isApplying, g.applyTime = nil, true, g.loop.GetTime()
+	g.isApplying, g.applyTime = true, g.loop.GetTime()
 	var outcomes []appliedEntry
 	var view *stateView
 	d, machine, state, comparedIndex := g.database, g.machine, g.applied, g.database.comparison.index
-	recordCommit := g.prepareCommitRecord(messages)
+	recordCommit := g.prepareCommitRecord(entries)
 	g.RunInBackground(func() error {
 		if err := recordCommit(); err != nil {
 			return err
 		}
-		for _, message := range messages {
-			for _, entry := range message.Entries {
-				outcome, err := applyEntry(d.db, machine, state, entry)
-				if err != nil {
-					return fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err)
-				}
-				outcomes, state = append(outcomes, outcome), outcome.state
-				if state.Index == comparedIndex {
-					view = d.openView()
-				}
+		for _, entry := range entries {
+			outcome, err := applyEntry(d.db, machine, state, entry)
+			if err != nil {
+				return fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err)
+			}
+			outcomes, state = append(outcomes, outcome), outcome.state
+			if state.Index == comparedIndex {
+				view = d.openView()
 			}
 		}
 		return nil
 	}, func(err error) {
+		g.host.applyBudget.releaseBytes(byteCount)
 		if view != nil {
 			d.comparison.compareView(g, view, comparedIndex)
 		} else if err == nil && state.Index == d.comparison.index { // The comparison began during this work.
@@ -60,14 +81,12 @@ func (g *Group) startApply() {
 		for _, outcome := range outcomes {
 			g.finishEntry(outcome)
 		}
-		for _, message := range messages {
-			g.releaseResponses(message)
-		}
+		g.step(&raftpb.Message{Type: raftpb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), Entries: entries})
 		g.isApplying = false
 		if g.updateLeadership(); g.onProgress != nil {
 			g.onProgress()
 		}
-		g.startApply()
+		g.startApply(nil)
 	})
 }
 

@@ -125,14 +125,13 @@ func (g *Group) checkStagedHistory(task *eventloop.Task) bool {
 	return isRead && !isForked
 }
 
-// prepareCommitRecord returns the background work that must precede the application of messages. The stored
+// prepareCommitRecord returns the background work that must precede the application of entries. The stored
 // commit index trails by one log write, and the fork check needs every entry that a leader has acknowledged.
-func (g *Group) prepareCommitRecord(messages []*raftpb.Message) func() error {
+func (g *Group) prepareCommitRecord(entries []*raftpb.Entry) func() error {
 	if !g.isLeader {
 		return func() error { return nil }
 	}
-	log, id, entries := g.host.log, g.ID, messages[len(messages)-1].Entries
-	last := entries[len(entries)-1]
+	log, id, last := g.host.log, g.ID, entries[len(entries)-1]
 	return func() error {
 		if err := log.RecordCommit(id, wal.Position{Index: last.GetIndex(), Term: last.GetTerm()}); err != nil {
 			return errors.New("record the commit index in the log: " + err.Error()) // Unwrapped, since it is no damage of the database.

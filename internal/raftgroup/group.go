@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"log"
+	"math"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -46,13 +47,14 @@ type Group struct {
 	Shard domain.ShardID
 	ID    domain.ReplicaID
 
-	host          *Host
-	loop          *eventloop.Loop
-	raft          *raft.RawNode
-	database      *database
-	machine       Machine
-	scheduleReady func()
-	isStopped     bool
+	host            *Host
+	loop            *eventloop.Loop
+	raft            *raft.RawNode
+	database        *database
+	machine         Machine
+	scheduleReady   func()
+	isBuildingReady bool
+	isStopped       bool
 	// isForked marks a replica with committed entries that its group lacks. It accepts no message.
 	isForked bool
 	// forkTerm is a term of the group's history after the fork, or zero if none is known.
@@ -75,8 +77,12 @@ type Group struct {
 	applied      appliedState
 	flushedIndex uint64
 	isFlushing   bool
-	applyQueue   []*raftpb.Message
-	isApplying   bool
+	// applicableIndex is the last entry that raft has passed on to be applied. The entries wait in the log.
+	applicableIndex uint64
+	// isWaitingForBudget is true until the node's applyBudget calls retryApply.
+	isWaitingForBudget bool
+	retryApply         func()
+	isApplying         bool
 	// applyTime is the start of the last batch. applyDuration sums the durations of the finished ones.
 	applyTime, applyDuration time.Duration
 	onProgress               func()
@@ -113,6 +119,10 @@ func newGroup(h *Host, opened *database) (*Group, error) {
 		applied: opened.flushed, peers: map[domain.ReplicaID]*peer{},
 	}
 	g.scheduleReady = h.loop.NewTrigger(g.processReady)
+	g.retryApply = func() {
+		g.isWaitingForBudget = false
+		g.startApply(nil)
+	}
 	// A commit index is written only along with other changes, so it may trail the database.
 	stored := h.log.GetHardState(g.ID)
 	g.hardState = &raftpb.HardState{Term: new(stored.GetTerm()), Vote: new(stored.GetVote()), Commit: new(max(stored.GetCommit(), g.applied.Index))}
@@ -122,7 +132,7 @@ func newGroup(h *Host, opened *database) (*Group, error) {
 		ID: uint64(g.ID), Storage: raftStorage{g}, Applied: g.applied.Index,
 		ElectionTick: quorumCheckTicks, HeartbeatTick: 1, CheckQuorum: true, PreVote: true,
 		AsyncStorageWrites: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
-		MaxSizePerMsg: 512 << 10, MaxCommittedSizePerReady: 8 << 20, MaxInflightMsgs: 1024, MaxInflightBytes: 8 << 20,
+		MaxSizePerMsg: maxAppendBytes, MaxCommittedSizePerReady: math.MaxUint64, MaxInflightMsgs: 1024, MaxInflightBytes: 8 << 20,
 		Logger: &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
 	})
 	if err != nil {
@@ -237,7 +247,9 @@ func (g *Group) step(message *raftpb.Message) {
 
 func (g *Group) processReady() {
 	for !g.isStopped && g.host.diskFailure == nil && g.raft.HasReady() {
+		g.isBuildingReady = true
 		ready := g.raft.Ready()
+		g.isBuildingReady = false
 		if g.host.databases.checkDatabase(g.database, nil) != nil {
 			return // See raftStorage.Entries.
 		}
@@ -259,7 +271,7 @@ func (g *Group) processReady() {
 				g.appendToLog(message, hasVoted)
 			case raftpb.MsgStorageApply:
 				g.reportToObserver(message)
-				g.applyQueue = append(g.applyQueue, message)
+				g.applicableIndex = message.Entries[len(message.Entries)-1].GetIndex()
 			default:
 				g.sendRaftMessage(message)
 			}
@@ -271,7 +283,7 @@ func (g *Group) processReady() {
 		if ready.SoftState != nil {
 			g.answerLeaderWaiters()
 		}
-		g.startApply()
+		g.startApply(ready.CommittedEntries)
 	}
 }
 

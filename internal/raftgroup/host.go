@@ -66,17 +66,19 @@ type Options struct {
 
 // Host owns the disk and the Raft groups of a node.
 type Host struct {
-	loop      *eventloop.Loop
-	options   Options
-	log       *wal.Log
-	files     storeFiles
-	databases databaseSet
-	fetcher   snapshotFetcher
-	rebuilder rebuilder
-	writer    logWriter
-	alarms    alarmList
-	scrubber  scrubber
-	relocator relocator
+	loop           *eventloop.Loop
+	options        Options
+	log            *wal.Log
+	files          storeFiles
+	databases      databaseSet
+	fetcher        snapshotFetcher
+	rebuilder      rebuilder
+	writer         logWriter
+	alarms         alarmList
+	scrubber       scrubber
+	relocator      relocator
+	applyBudget    applyBudget
+	catchUpWindows catchUpWindows
 	// groups is sorted by shard.
 	groups []*Group
 
@@ -159,7 +161,7 @@ func assembleHost(loop *eventloop.Loop, options Options) *Host {
 		loop: loop, interval: options.ScrubInterval, files: h.files, databases: &h.databases, host: h,
 		hasRebuilds: func() bool { return len(h.rebuilder.rebuilds) > 0 },
 	}
-	h.relocator.host = h
+	h.relocator.host, h.applyBudget.limits, h.catchUpWindows = h, &loop.Tuning.Replication, catchUpWindows{}
 	return h
 }
 

@@ -24,6 +24,8 @@ type logWriter struct {
 	scheduleWrite func()
 	pending       wal.Batch
 	callbacks     []func()
+	// unwrittenBytes is the size of the entries in pending and in the current write.
+	unwrittenBytes int
 	// shouldAdvance makes the next write raise the disk's sequence number.
 	shouldAdvance bool
 	isWriting     bool
@@ -34,6 +36,7 @@ type logWriter struct {
 
 func (w *logWriter) addUpdate(update wal.Update) {
 	w.pending.Updates = append(w.pending.Updates, update)
+	w.unwrittenBytes += getDataSize(update.Entries)
 	w.advanceSequence()
 }
 
@@ -79,7 +82,7 @@ func (w *logWriter) startWrite() {
 		record.Sequence++
 		w.addValue(diskKey, codec.Append(nil, &record))
 	}
-	batch, log := w.pending, w.getLog()
+	batch, byteCount, log := w.pending, w.unwrittenBytes, w.getLog()
 	w.pending, w.shouldAdvance, w.isWriting, w.startTime = wal.Batch{}, false, true, w.loop.GetTime()
 	var err error
 	renameMarker := w.prepareRename(record.Sequence)
@@ -93,6 +96,7 @@ func (w *logWriter) startWrite() {
 			w.loop.Halt(fmt.Errorf("write the log in %q: %w", w.directory, err))
 			return
 		}
+		w.unwrittenBytes -= byteCount
 		w.durations.AddDuration(w.getWriteAge())
 		w.isWriting, w.mark.Sequence = false, record.Sequence
 		runCallbacks(callbacks)

@@ -130,6 +130,11 @@ func (g *Group) receiveRaftMessage(message *raftMessage) {
 		if message.Term >= g.GetTerm() {
 			g.leaderContactTime = g.loop.GetTime()
 		}
+		if g.host.writer.unwrittenBytes >= g.loop.Tuning.Replication.UnwrittenBytes {
+			message.Entries = nil // The next append is rejected, and the leader sends them again.
+		}
+	case raftpb.MsgAppResp:
+		g.host.catchUpWindows.getWindow(message.From.GetNode()).recordResponse(message)
 	case raftpb.MsgSnap:
 		g.startFetch(message.From, message.Term)
 		return
@@ -143,7 +148,7 @@ func (g *Group) receiveRaftMessage(message *raftMessage) {
 		if g.host.isDraining {
 			return
 		}
-	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp, raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgPreVote, raftpb.MsgPreVoteResp:
+	case raftpb.MsgHeartbeatResp, raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgPreVote, raftpb.MsgPreVoteResp:
 	default:
 		// Raft would forward proposals and read indexes to a leader other than the one that asked.
 		return

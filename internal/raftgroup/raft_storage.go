@@ -5,7 +5,9 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
 )
 
@@ -16,7 +18,47 @@ func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error
 	return s.group.hardState, s.group.applied.buildSnapshot().Metadata.ConfState, nil
 }
 
+// Entries returns none for a follower whose node has a full catchUpWindow. Raft then sends an empty append.
 func (s raftStorage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
+	g, limits := s.group, &s.group.loop.Tuning.Replication
+	recipient := s.findRecipient(low)
+	if recipient == 0 {
+		return s.readEntries(low, high, min(maxBytes, uint64(limits.BatchBytes)))
+	}
+	window, now := g.host.catchUpWindows.getWindow(recipient), g.loop.GetTime()
+	if base, _ := g.host.log.GetBounds(g.ID); low > base.Index && !window.admitMessage(g.Shard, limits.CatchUpBytes, now) {
+		return nil, nil
+	}
+	entries, err := s.readEntries(low, high, maxBytes)
+	if err == nil {
+		window.messages = append(window.messages, catchUpMessage{g.Shard, entries[len(entries)-1].GetIndex(), getDataSize(entries), now})
+	}
+	return entries, err
+}
+
+// findRecipient returns the node for which raft reads the entries from index on, or zero if it needs them itself.
+// Raft does not say so, but outside of a Ready a leader reads only what it sends.
+func (s raftStorage) findRecipient(index uint64) (recipient domain.NodeID) {
+	g := s.group
+	if g.isBuildingReady || g.raft.BasicStatus().RaftState != raft.StateLeader {
+		return 0
+	}
+	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if replica := domain.ReplicaID(id); replica != g.ID && progress.Next == index && !progress.IsPaused() && (recipient == 0 || g.isPeerActive(replica)) {
+			recipient = replica.GetNode()
+		}
+	})
+	return recipient
+}
+
+func getDataSize(entries []*raftpb.Entry) (size int) {
+	for _, entry := range entries {
+		size += len(entry.Data)
+	}
+	return size
+}
+
+func (s raftStorage) readEntries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
 	entries, err := s.group.host.log.GetEntries(s.group.ID, low, high, maxBytes)
 	switch {
 	case err == nil || errors.Is(err, raft.ErrCompacted):
@@ -28,7 +70,7 @@ func (s raftStorage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error
 		return nil, raft.ErrCompacted // The follower that needs the entries gets a snapshot.
 	}
 	// Raft panics after any other error. It gets an empty entry instead, which has no effect
-	// because processReady discards the Ready of a damaged replica.
+	// because processReady and startApply stop a damaged replica.
 	s.group.database.recordDamage(err)
 	term, err := s.Term(low)
 	return []*raftpb.Entry{{Index: new(low), Term: new(term)}}, err

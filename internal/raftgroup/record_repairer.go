@@ -176,7 +176,7 @@ func (r *RecordRepairer) runBetweenEntries(task *eventloop.Task, work func() err
 	r.database.isApplyPaused = true
 	defer func() {
 		r.database.isApplyPaused = false
-		g.startApply()
+		g.startApply(nil)
 	}()
 	for g.isApplying && !r.database.isRetired() {
 		task.Sleep(time.Millisecond)

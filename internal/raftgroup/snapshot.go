@@ -62,7 +62,7 @@ func (g *Group) startFetch(leader domain.ReplicaID, term uint64) {
 // presentSnapshot steps the staged snapshot as if the current leader had sent it. That leader's term
 // is at least the source's, so its log includes every entry of the snapshot.
 func (g *Group) presentSnapshot(task *eventloop.Task) {
-	for g.processReady(); g.isApplying || g.leader == 0; g.processReady() {
+	for g.processReady(); g.applied.Index < g.applicableIndex || g.leader == 0; g.processReady() {
 		task.Sleep(time.Millisecond)
 	}
 	if g.isRaftLeader {

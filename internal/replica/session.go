@@ -100,11 +100,12 @@ func (l *leader) handleWrite(caller eventloop.Caller, request *wire.WriteRequest
 }
 
 func (l *leader) admitWrite(candidate *attempt) wire.Status {
+	nodeBytes := l.loop.Tuning.Replication.LeaderBytes
 	switch write, large := candidate.write, l.loop.Tuning.LargeValues; {
 	case !l.state.canAccessKey(write.Key, write.RoutingVersion):
 		return wire.StatusNotOwner
-	case l.rounds.queuedBytes > maxQueuedBytes,
-		len(write.Value) > large.MinBytes && !l.largeWrites.admitAttempt(candidate, l.rounds.queuedBytes > large.BacklogBytes, l.loop.GetTime()):
+	case l.rounds.queuedBytes > maxQueuedBytes, l.exceedsShare(2 * nodeBytes),
+		len(write.Value) > large.MinBytes && !l.largeWrites.admitAttempt(candidate, l.rounds.queuedBytes > large.BacklogBytes || l.exceedsShare(nodeBytes), l.loop.GetTime()):
 		return wire.StatusBusy
 	case l.needsReserve(write) && !l.service.reserve.chargeUpdate(l.group.Shard, write):
 		return wire.StatusNoSpace
@@ -113,6 +114,22 @@ func (l *leader) admitWrite(candidate *attempt) wire.Status {
 	default:
 		return wire.StatusOK
 	}
+}
+
+func (l *leader) getBacklogBytes() int { return l.rounds.queuedBytes + l.proposals.unappliedBytes }
+
+// exceedsShare reports whether the node's leaders hold more than nodeBytes of writes, and this one more than an equal part.
+func (l *leader) exceedsShare(nodeBytes int) bool {
+	groups := l.service.host.ListGroups()
+	if l.getBacklogBytes()*len(groups) <= nodeBytes {
+		return false
+	}
+	for _, group := range groups {
+		if r, ok := group.GetMachine().(*replica); ok && r.leader != nil {
+			nodeBytes -= r.leader.getBacklogBytes()
+		}
+	}
+	return nodeBytes < 0
 }
 
 func (l *leader) finishAttempt(finished *attempt, reply *wire.WriteReply) {

@@ -18,6 +18,7 @@ type Values struct {
 	Lists       Lists
 	Placement   Placement
 	PointReads  PointReads
+	Replication Replication
 	Sequencer   Sequencer
 	ShardClient ShardClient
 	Tick        Tick
@@ -37,6 +38,7 @@ func DrawValues(random *rand.Rand) Values {
 		Lists:       drawLists(random),
 		Placement:   drawPlacement(random),
 		PointReads:  drawPointReads(random),
+		Replication: drawReplication(random),
 		Sequencer:   drawSequencer(random),
 		ShardClient: drawShardClient(random),
 		Tick:        drawTick(random),

@@ -1,0 +1,55 @@
+package raftgroup
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/base/tuning"
+)
+
+func TestApplyBudgetAdmitsSmallBatchesAndOthersInOrder(t *testing.T) {
+	budget := applyBudget{limits: &tuning.Replication{ApplyBytes: 100, SmallBatchBytes: 10}}
+	require.True(t, budget.tryAcquireBytes(500, nil))
+	var admitted []int
+	for number := range 2 {
+		require.False(t, budget.tryAcquireBytes(100, func() {
+			require.True(t, budget.tryAcquireBytes(100, nil))
+			admitted = append(admitted, number)
+		}))
+	}
+	require.True(t, budget.tryAcquireBytes(10, nil))
+	budget.releaseBytes(500)
+	require.Equal(t, []int{0}, admitted)
+	budget.releaseBytes(100)
+	require.Equal(t, []int{0, 1}, admitted)
+}
+
+func TestCatchUpWindowServesShardsInTurn(t *testing.T) {
+	window := catchUpWindow{messages: []catchUpMessage{{shard: 1, lastIndex: 7, byteCount: maxAppendBytes}}}
+	window.recordResponse(&raftMessage{peerHeader: peerHeader{Shard: 1}, Index: 6})
+	require.False(t, window.admitMessage(2, maxAppendBytes, 0))
+	require.False(t, window.admitMessage(3, maxAppendBytes, 0))
+	window.recordResponse(&raftMessage{peerHeader: peerHeader{Shard: 1}, Index: 7})
+	require.False(t, window.admitMessage(1, maxAppendBytes, 0))
+	require.True(t, window.admitMessage(2, maxAppendBytes, 0))
+	require.True(t, window.admitMessage(1, maxAppendBytes, 2*catchUpWaitTimeout), "shard 3 has stopped asking")
+}
+
+func TestFollowerWithAStalledDiskHoldsFewEntriesAndCatchesUp(t *testing.T) {
+	const entryBytes, limitBytes = 10 << 10, 50 << 10
+	c := startCluster(t, 3, Options{})
+	leader, followers := c.waitForLeader(c.nodes)
+	stalled, lastIndex := followers[0], c.commitEntry(leader, []byte("first"))
+	c.waitUntilApplied(stalled, lastIndex)
+	stalled.Loop.Tuning.Replication.UnwrittenBytes, stalled.WorkStallRate = limitBytes, 1
+	for range 50 {
+		lastIndex = c.commitEntry(leader, make([]byte, entryBytes))
+	}
+	c.RunFor(100 * time.Millisecond)
+	require.Equal(t, limitBytes, stalled.host.writer.unwrittenBytes)
+	stalled.WorkStallRate = 0
+	stalled.ResumeWork()
+	c.waitUntilApplied(stalled, lastIndex)
+}
