@@ -80,10 +80,23 @@ func (d *DB) Flush() error {
 	size, err := d.drainBuffer()
 	d.drainMutex.Unlock()
 	defer d.pool.finishFlush(size)
-	if err != nil {
-		return err
+	for range getFlushCount(size) {
+		if err == nil {
+			err = d.stored.Flush()
+		}
 	}
-	return d.stored.Flush()
+	return err
+}
+
+// getFlushCount returns the number of Pebble flushes that follow the drain of size bytes. The array of Pebble's queue
+// of memtables retains a flushed batch until the next flush replaces that array. Each database would therefore hold
+// its last buffer outside the pool's limit, unless an empty flush follows.
+func getFlushCount(size int64) int {
+	const maxRetainedSize = 128 << 10
+	if size > maxRetainedSize {
+		return 2
+	}
+	return 1
 }
 
 // Compact flushes the database, compacts the keys in [start, end), and waits for the deletion of unused files.
@@ -98,21 +111,32 @@ func (d *DB) Compact(ctx context.Context, start, end []byte) error {
 
 // flushUntilClosed is Flush for a goroutine that Close does not wait for. The next commit reports an error.
 func (d *DB) flushUntilClosed() {
-	var flushed <-chan struct{}
 	d.drainMutex.Lock()
 	size, err := d.drainBuffer()
-	if size > 0 && err == nil {
-		// AsyncFlush fails only in a read-only database, which has refused the drain.
-		flushed, _ = d.stored.AsyncFlush()
-	}
 	d.drainMutex.Unlock()
-	if flushed != nil {
+	defer d.pool.finishFlush(size)
+	if size == 0 || err != nil {
+		return
+	}
+	for range getFlushCount(size) {
 		select {
-		case <-flushed:
+		case <-d.startPebbleFlush():
 		case <-d.closed:
 		}
 	}
-	d.pool.finishFlush(size)
+}
+
+// startPebbleFlush returns nil if the database is closed.
+func (d *DB) startPebbleFlush() (flushed <-chan struct{}) {
+	d.drainMutex.Lock()
+	defer d.drainMutex.Unlock()
+	select {
+	case <-d.closed:
+	default:
+		// AsyncFlush fails only in a read-only database, which has refused the drain.
+		flushed, _ = d.stored.AsyncFlush()
+	}
+	return flushed
 }
 
 // drainBuffer moves the active buffer to Pebble. It requires drainMutex. The caller passes size to

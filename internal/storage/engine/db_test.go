@@ -3,6 +3,7 @@ package engine
 import (
 	"errors"
 	"fmt"
+	"runtime"
 	"strconv"
 	"sync/atomic"
 	"testing"
@@ -153,4 +154,23 @@ func TestEncodedBatchMayHoldOnlySets(t *testing.T) {
 	}
 	require.NoError(t, encoded.DeleteRange([]byte("a"), []byte("z"), nil))
 	require.ErrorIs(t, db.NewBatch().AddEncodedSets(encoded.Repr()), pebble.ErrInvalidBatch)
+}
+
+func TestFlushedBufferIsNotRetained(t *testing.T) {
+	const valueBytes = 16 << 20
+	getHeapBytes := func() int64 {
+		var statistics runtime.MemStats
+		runtime.GC()
+		runtime.GC() // A sync.Pool keeps its items for one collection.
+		runtime.ReadMemStats(&statistics)
+		return int64(statistics.HeapAlloc)
+	}
+	db, err := Open("db", &pebble.Options{FS: vfs.NewMem(), DisableWAL: true, MemTableSize: 256 << 10}, NewPool(1<<30))
+	require.NoError(t, err)
+	initialBytes := getHeapBytes()
+	for number := range 4 {
+		require.NoError(t, errors.Join(db.Set(formatNumber(number), make([]byte, valueBytes)), db.Flush()))
+		require.Less(t, getHeapBytes()-initialBytes, int64(valueBytes/2), "flush %d", number)
+	}
+	require.NoError(t, db.Close())
 }
