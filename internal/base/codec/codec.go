@@ -157,14 +157,17 @@ func (c *Codec) CodeBytes(value *[]byte) {
 	}
 }
 
-// CodeString codes a string, which may hold any bytes.
+// CodeString codes a string, which may hold any bytes. Decoding allocates nothing if value is already equal.
 func (c *Codec) CodeString(value *string) {
 	length := c.codeLength(len(*value))
-	if c.isDecoding {
-		*value, c.buffer = string(c.buffer[:length]), c.buffer[length:]
-	} else {
+	if !c.isDecoding {
 		c.buffer = append(c.buffer, *value...)
+		return
 	}
+	if *value != string(c.buffer[:length]) {
+		*value = string(c.buffer[:length])
+	}
+	c.buffer = c.buffer[length:]
 }
 
 // CodeAliasedString is CodeString, but a decoded string aliases the input, which must never change.

@@ -110,5 +110,8 @@ type Event struct {
 // Code implements codec.Coder.
 func (e *Event) Code(c *codec.Codec) {
 	e.Current.Code(c)
+	if c.IsDecoding() {
+		e.Previous.Key = e.Current.Key // Equal keys then share their memory.
+	}
 	e.Previous.Code(c)
 }

@@ -1,7 +1,6 @@
 package frontend
 
 import (
-	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -9,7 +8,6 @@ import (
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 
 	"github.com/rovana-cloud/kshard/internal/base/admin"
-	"github.com/rovana-cloud/kshard/internal/base/cpucache"
 	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/gateway/etcdwire"
@@ -100,32 +98,7 @@ func (h *handler) getBatchTime() time.Duration {
 }
 
 // runOnLoop adds run to the next post.
-func (h *handler) runOnLoop(run func()) { h.actions = append(h.actions, action{run: run}) }
-
-// action is work for the loop. call, unless it is nil, is the memory that run uses first.
-type action struct {
-	run  func()
-	call *call
-}
-
-func executeActions(actions []action) {
-	const prefetchCount = 8
-	for group := range slices.Chunk(actions, prefetchCount) {
-		for _, next := range group {
-			if next.call != nil {
-				cpucache.PrefetchObject(next.call)
-			}
-		}
-		for _, next := range group {
-			if next.call != nil {
-				cpucache.PrefetchString(next.call.origin.key)
-			}
-		}
-		for _, next := range group {
-			next.run()
-		}
-	}
-}
+func (h *handler) runOnLoop(run func()) { h.actions = append(h.actions, action{starter: startFunction(run)}) }
 
 // FinishBatch implements grpcserver.Handler.
 func (h *handler) FinishBatch() {

@@ -64,11 +64,11 @@ func (h *handler) handleRange(stream *grpcserver.Stream, message []byte) error {
 	}
 	c := h.freeReads.Get()
 	if c.handler == nil {
-		c.readBindings = readBindings{h, c.start, c.handleReply}
+		c.readBindings = readBindings{h, c.handleReply}
 	}
 	c.call, c.shape = h.newCall(stream, kindRead, "Range", h.keys.copyKey(request.Key), message), getReadShape(&request)
 	c.trace.counts.Reads, stream.Recycler = 1, c
-	h.actions = append(h.actions, action{c.onStart, &c.call})
+	h.actions = append(h.actions, action{c, &c.call})
 	return nil
 }
 
@@ -112,10 +112,9 @@ type readCall struct {
 	response etcdwire.OperationResponse
 }
 
-// readBindings is the part of a readCall that its next use keeps, because each method value is an allocation.
+// readBindings is the part of a readCall that its next use keeps, because a method value is an allocation.
 type readBindings struct {
 	handler *handler
-	onStart func()
 	onReply func(*wire.ReadReply, error)
 }
 

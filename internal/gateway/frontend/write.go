@@ -25,7 +25,6 @@ type writeCall struct {
 // writeBindings is like readBindings.
 type writeBindings struct {
 	handler *handler
-	onStart func()
 	onReply func(*wire.WriteReply, error)
 }
 
@@ -38,7 +37,7 @@ func (c *writeCall) Recycle() {
 func (h *handler) newWriteCall(isTxn bool) *writeCall {
 	c := h.freeWrites.Get()
 	if c.handler == nil {
-		c.writeBindings = writeBindings{h, c.start, c.handleReply}
+		c.writeBindings = writeBindings{h, c.handleReply}
 	}
 	c.isTxn, c.keys, c.formatVersion = isTxn, &h.keys, h.frontend.dependencies.Loop.GetActiveVersion()
 	c.write.Compares, c.success, c.failure = c.compareStorage[:0], c.successStorage[:0], c.failureStorage[:0]
@@ -83,7 +82,7 @@ func (h *handler) handleMutation(stream *grpcserver.Stream, method string, kind 
 
 func (h *handler) postWrite(c *writeCall, stream *grpcserver.Stream, method string, message []byte) {
 	c.call, stream.Recycler = h.newCall(stream, kindWrite, method, c.write.Key, message), c
-	h.actions = append(h.actions, action{c.onStart, &c.call})
+	h.actions = append(h.actions, action{c, &c.call})
 }
 
 func (c *writeCall) start() {

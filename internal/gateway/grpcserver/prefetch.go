@@ -16,6 +16,9 @@ type PrefetchingMessage interface {
 // prefetchState loads the memory that a request or a response uses besides the connection itself.
 func (c *connection) prefetchState() {
 	cpucache.PrefetchSlice(c.streams.entries)
+	if c.session != nil {
+		cpucache.PrefetchObject(c.session)
+	}
 	cpucache.PrefetchObject(c.budgets[kindOpenCalls])
 }
 
@@ -25,6 +28,9 @@ func (c *connection) prefetchForInput() {
 	c.prefetchState()
 	cpucache.PrefetchSlice(c.headerTable.fields)
 	cpucache.PrefetchObject(c.client)
+	if c.session != nil {
+		cpucache.PrefetchObject(c.session.connection)
+	}
 }
 
 // executeCommands runs each command after three stages of prefetches, which overlap with earlier commands.
