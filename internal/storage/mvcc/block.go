@@ -41,9 +41,11 @@ type block struct {
 	oldestPage, newestPage domain.Revision
 	// pagedSum is the running sum of the paged deltas at the end of the newest page.
 	pagedSum int64
-	// recent is in arrival order, which differs from revision order after an import.
+	// recent is in arrival order, which differs from revision order after an import. Readers share its elements.
 	recent []countDelta
 
+	// index is the position in blockDirectory.list.
+	index int
 	// isDirty reports that the block is in blockDirectory.dirty.
 	isDirty bool
 }

@@ -18,6 +18,10 @@ type blockDirectory struct {
 	// list is in key order and covers the key space: list[0].start is empty.
 	list  []*block
 	dirty []*block
+	// starts is derived from list by indexStarts.
+	starts packedStrings
+	// hasNewBoundaries is true from a change of list until its publication.
+	hasNewBoundaries bool
 	// hasOversized is false only if no block's storedCount exceeds the limit. A Writer cannot read
 	// its own batch, so the next one splits.
 	hasOversized  bool
@@ -25,7 +29,17 @@ type blockDirectory struct {
 }
 
 func (d *blockDirectory) findIndex(key string) int {
-	return sort.Search(len(d.list), func(index int) bool { return d.list[index].start > key }) - 1
+	return sort.Search(len(d.list), func(index int) bool { return d.starts.getString(index) > key }) - 1
+}
+
+// indexStarts must follow each change of list.
+func (d *blockDirectory) indexStarts() {
+	d.starts.clearStrings()
+	for index, b := range d.list {
+		b.index = index
+		d.starts.addString(b.start)
+	}
+	d.hasNewBoundaries = true
 }
 
 func (d *blockDirectory) getSpan(index int) keyspace.Span {
@@ -56,6 +70,7 @@ func (s *Store) loadBlocks(v *view) error {
 	if len(d.list) == 0 || d.list[0].start != "" {
 		d.list = slices.Insert(d.list, 0, &block{})
 	}
+	d.indexStarts()
 	return err
 }
 
@@ -126,6 +141,7 @@ func (w *Writer) replaceBlocks(low, high int, replacements []*block) {
 		d.markDirty(b)
 	}
 	d.list = slices.Replace(d.list, low, high, replacements...)
+	d.indexStarts()
 }
 
 // deletePages deletes the stored pages of b that end at or below through, and appends their deltas
@@ -157,7 +173,7 @@ func (w *Writer) deletePages(b *block, through domain.Revision, deltas []countDe
 // writePages moves the recent deltas of b to pages.
 func (w *Writer) writePages(b *block, pageSize int) (err error) {
 	compactRevision := w.store.state.compactRevision
-	deltas := normalizeDeltas(b.recent, compactRevision)
+	deltas := normalizeDeltas(slices.Clone(b.recent), compactRevision)
 	if len(deltas) > 0 && deltas[0].revision <= b.newestPage {
 		if deltas, err = w.deletePages(b, maxRevision, deltas); err != nil {
 			return err
@@ -223,6 +239,7 @@ func (s *Store) publishBlocks() {
 // within limit.
 func (w *Writer) trimBlocks(limit int) (isComplete bool, err error) {
 	d, compactRevision := &w.store.blocks, w.store.state.compactRevision
+	defer d.indexStarts()
 	kept := d.list[:0]
 	for index, b := range d.list {
 		if limit <= 0 {

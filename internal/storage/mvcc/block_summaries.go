@@ -18,7 +18,7 @@ type blockSummary struct {
 }
 
 func newBlockSummary(b *block) blockSummary {
-	return blockSummary{b.start, b.liveCount, b.newestPage, slices.Clone(b.recent)}
+	return blockSummary{b.start, b.liveCount, b.newestPage, b.recent}
 }
 
 // blockSummaries is the readers' copy of the blockDirectory. It spares a count one seek
@@ -37,20 +37,25 @@ func (s *blockSummaries) findStart(start string) (index int, found bool) {
 func (s *blockSummaries) publishBlocks(d *blockDirectory) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	// A new block is dirty, so any change of the boundaries changes the length or misses a start.
-	hasSameBoundaries := len(s.list) == len(d.list)
-	for _, b := range d.dirty {
-		index, found := s.findStart(b.start)
-		if hasSameBoundaries = hasSameBoundaries && found; hasSameBoundaries {
-			s.list[index] = newBlockSummary(b)
-		}
+	changed := d.dirty
+	if d.hasNewBoundaries {
+		s.list, changed, d.hasNewBoundaries = slices.Grow(s.list[:0], len(d.list))[:len(d.list)], d.list, false
 	}
-	if !hasSameBoundaries {
-		s.list = s.list[:0]
-		for _, b := range d.list {
-			s.list = append(s.list, newBlockSummary(b))
-		}
+	for _, b := range changed {
+		s.list[b.index] = newBlockSummary(b)
 	}
+}
+
+// countBoundaries returns the number of blocks that start within span.
+func (s *blockSummaries) countBoundaries(span keyspace.Span) int {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	low, _ := s.findStart(span.Start)
+	high := len(s.list)
+	if span.End != "" {
+		high, _ = s.findStart(span.End)
+	}
+	return high - low
 }
 
 // sumBlocks counts the keys at revision of the blocks that span contains, which make up covered.

@@ -21,6 +21,8 @@ type cacheTable struct {
 	mutex sync.Mutex
 	cacheContents
 	isClosed bool
+	// touchedSum keeps the compiler from removing the loads of touchEntries.
+	touchedSum byte
 	// publishedSize and publishedCurrentSize are the table's parts of Cache.size and Cache.currentSize.
 	publishedSize, publishedCurrentSize int
 }

@@ -34,7 +34,7 @@ func (s *Store) CompactImportedLog() error {
 // collectGarbage runs the first phase that has work, since a phase cannot read another's batch.
 func (w *Writer) collectGarbage(limit int, elapsed time.Duration) (isComplete bool, err error) {
 	current, open := &w.store.state, &w.store.segment
-	if open.entryCount > 0 && open.firstRevision < current.compactRevision {
+	if len(open.revisions) > 0 && open.revisions[0] < current.compactRevision {
 		// Open rebuilds the segment from its log records, so they must outlive it.
 		w.sealSegment()
 		return false, nil
@@ -59,8 +59,8 @@ func (w *Writer) discardChanges(limit int, elapsed time.Duration) (count int, er
 	if err != nil {
 		return 0, err
 	}
-	appendedBefore := current.discardedThrough[logAppended]
-	highest := map[string]domain.Revision{}
+	appendedBefore, markBound := current.discardedThrough[logAppended], current.rootMark.Highest
+	highest := make(map[string]domain.Revision, min(limit, defaultBlockKeyCount))
 	for lastRevision := domain.Revision(0); ; count++ {
 		entry, err := reader.readEntry()
 		if err != nil {
@@ -94,7 +94,7 @@ func (w *Writer) discardChanges(limit int, elapsed time.Duration) (count int, er
 	if err := w.discardSegments(appendedBefore, current.discardedThrough[logAppended]); err != nil {
 		return 0, err
 	}
-	return count, w.raiseMarks(highest, elapsed)
+	return count, w.raiseMarks(highest, markBound, elapsed)
 }
 
 func (w *Writer) discardVersions(key string, entry *logEntry) {
@@ -110,8 +110,15 @@ func (w *Writer) discardVersions(key string, entry *logEntry) {
 
 // discardSegments deletes the index records of the segments that end in (after, through].
 func (w *Writer) discardSegments(after, through domain.Revision) error {
-	keys := keyRange{appendRevision([]byte{tableSegments}, after+1), appendRevision([]byte{tableSegments}, through+1)}
+	if through < w.store.nextSegmentEnd {
+		return nil
+	}
+	keys := newTableRange(tableSegments)
+	keys.lower = appendRevision(keys.lower, after+1)
 	return w.view.visitRecords(keys, func(key, value []byte) (bool, error) {
+		if w.store.nextSegmentEnd = decodeTrailingRevision(key); w.store.nextSegmentEnd > through {
+			return false, nil
+		}
 		scopes := decoder{data: value}
 		for scopes.hasMore() {
 			w.key = appendIndexKey(w.key[:0], logAppended, string(scopes.readBytes()), decodeTrailingRevision(key))

@@ -3,7 +3,6 @@ package mvcc
 import (
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
@@ -29,35 +28,41 @@ const maxRecordEntryCount = 64
 
 // segment is the index of the appended changes above state.indexedThrough, not yet stored.
 type segment struct {
-	// scopes maps the prefix of a type or namespace to its revisions, ascending.
-	scopes        map[string]*[]domain.Revision
-	entryCount    int
-	firstRevision domain.Revision
+	// scopes and revisions have the narrowest scope and the revision of each change.
+	scopes    packedStrings
+	revisions []domain.Revision
 	// lastRevision is the last appended revision, also while the segment is empty.
 	lastRevision domain.Revision
 }
 
 func (s *segment) addChange(scope keyspace.Scope, revision domain.Revision) {
-	if s.entryCount == 0 {
-		s.firstRevision = revision
-	}
-	s.entryCount++
-	s.lastRevision = revision
-	for _, prefix := range [...]string{scope.Type, scope.Namespace} {
-		if prefix == "" {
-			break
+	s.scopes.addString(getNarrowestPrefix(scope))
+	s.revisions, s.lastRevision = append(s.revisions, revision), revision
+}
+
+// scopeRecord is the index record of one scope. Its last revision is the base of the next one.
+type scopeRecord struct {
+	value        []byte
+	lastRevision domain.Revision
+}
+
+// buildRecords groups the changes by scope. Doing that for each change would miss the CPU caches several times.
+// The keys of the result are valid until the next change.
+func (s *segment) buildRecords(layout keyspace.Layout) map[string]scopeRecord {
+	records := make(map[string]scopeRecord, len(s.revisions)/2)
+	for index, revision := range s.revisions {
+		scope := layout.ParseScope(s.scopes.getString(index))
+		for _, prefix := range [...]string{scope.Type, scope.Namespace} {
+			if record := records[prefix]; prefix != "" {
+				records[prefix] = scopeRecord{appendUnsigned(record.value, revision-record.lastRevision), revision}
+			}
 		}
-		revisions := s.scopes[prefix]
-		if revisions == nil {
-			revisions = new([]domain.Revision)
-			s.scopes[strings.Clone(prefix)] = revisions
-		}
-		*revisions = append(*revisions, revision)
 	}
+	return records
 }
 
 func (s *Store) loadSegment(v *view) error {
-	s.segment = segment{scopes: map[string]*[]domain.Revision{}, lastRevision: s.state.indexedThrough}
+	s.segment = segment{lastRevision: s.state.indexedThrough}
 	stream, err := v.openLogStream(logAppended, "", s.state.indexedThrough, 0)
 	for ; err == nil && stream.isValid; err = stream.advance() {
 		s.segment.addChange(s.layout.ParseScope(string(stream.entry.key)), stream.entry.revision)
@@ -100,7 +105,7 @@ func (w *Writer) logAppend(version, previous *domain.KeyValue) {
 	w.record = appendLogEntry(w.record, base, version, previous)
 	w.recordEntryCount++
 	s.segment.addChange(s.layout.ParseScope(version.Key), version.ModRevision)
-	if s.segment.entryCount >= s.blockKeyCount {
+	if len(s.segment.revisions) >= s.blockKeyCount {
 		w.sealSegment()
 	} else if w.recordEntryCount == maxRecordEntryCount {
 		w.closeRecord()
@@ -120,18 +125,15 @@ func (w *Writer) sealSegment() {
 	w.closeRecord()
 	s := &w.store.segment
 	var directory []byte
-	for _, scope := range slices.Sorted(maps.Keys(s.scopes)) {
-		w.key, w.value = appendIndexKey(w.key[:0], logAppended, scope, s.lastRevision), w.value[:0]
-		var base domain.Revision
-		for _, revision := range *s.scopes[scope] {
-			w.value, base = appendUnsigned(w.value, revision-base), revision
-		}
-		w.batch.Set(w.key, w.value)
+	records := s.buildRecords(w.store.layout)
+	for _, scope := range slices.Sorted(maps.Keys(records)) {
+		w.key = appendIndexKey(w.key[:0], logAppended, scope, s.lastRevision)
+		w.batch.Set(w.key, records[scope].value)
 		directory = appendBytes(directory, scope)
 	}
 	w.batch.Set(appendRevision([]byte{tableSegments}, s.lastRevision), directory)
-	clear(s.scopes)
-	s.entryCount = 0
+	s.scopes.clearStrings()
+	s.revisions = s.revisions[:0]
 	w.updateState().indexedThrough = s.lastRevision
 }
 

@@ -14,8 +14,8 @@ import (
 // markLifetime is how long the mark of an empty namespace stays separate from its type's floor.
 const markLifetime = 24 * time.Hour
 
-// maxRaisedMarkCount bounds Store.raisedMarks to about 10 MB.
-const maxRaisedMarkCount = 50_000
+// maxTypeMarkCount bounds Store.typeMarks.
+const maxTypeMarkCount = 1000
 
 // Mark bounds the discarded changes of a scope.
 type Mark struct {
@@ -46,20 +46,26 @@ func appendMarkKey(buffer []byte, prefix string) []byte {
 
 // markTable reads marks through one iterator and buffers a Writer's updates.
 type markTable struct {
+	view *view
+	// iterator is nil until a mark is read.
 	iterator *engine.Iterator
 	updates  map[string]*Mark
 	key      []byte
 }
 
-func (v *view) openMarks() (*markTable, error) {
-	iterator, err := v.openIterator(newTableRange(tableMarks))
-	return &markTable{iterator: iterator, updates: map[string]*Mark{}}, err
-}
+func (v *view) openMarks() *markTable { return &markTable{view: v, updates: map[string]*Mark{}} }
 
 // findMark returns the mark of prefix, or nil.
 func (t *markTable) findMark(prefix string) (*Mark, error) {
 	if mark := t.updates[prefix]; mark != nil {
 		return mark, nil
+	}
+	if t.iterator == nil {
+		iterator, err := t.view.openIterator(newTableRange(tableMarks))
+		if err != nil {
+			return nil, err
+		}
+		t.iterator = iterator
 	}
 	t.key = appendMarkKey(t.key[:0], prefix)
 	if !t.iterator.SeekGE(t.key) || string(t.iterator.Key()) != string(t.key) {
@@ -87,13 +93,13 @@ func (w *Writer) writeMark(mark *Mark) {
 func (w *Writer) writeMarks(marks *markTable) {
 	for prefix, mark := range marks.updates {
 		w.writeMark(mark)
-		delete(w.store.raisedMarks, prefix)
+		delete(w.store.typeMarks, prefix)
 	}
 }
 
 func (w *Writer) deleteMark(prefix string) {
 	w.batch.Delete(appendMarkKey(nil, prefix))
-	delete(w.store.raisedMarks, prefix)
+	delete(w.store.typeMarks, prefix)
 }
 
 // findDiscarded returns a revision at or above every discarded change in scope.
@@ -101,10 +107,7 @@ func (v *view) findDiscarded(stored *state, scope keyspace.Scope) (domain.Revisi
 	if scope.Type == "" {
 		return stored.rootMark.Highest, nil
 	}
-	marks, err := v.openMarks()
-	if err != nil {
-		return 0, err
-	}
+	marks := v.openMarks()
 	if mark, err := marks.findMark(getNarrowestPrefix(scope)); err != nil {
 		return 0, err
 	} else if mark != nil {
@@ -118,33 +121,36 @@ func (v *view) findDiscarded(stored *state, scope keyspace.Scope) (domain.Revisi
 }
 
 // raiseMarks records the highest discarded revision of each type or namespace prefix. The result does
-// not depend on their order.
-func (w *Writer) raiseMarks(highest map[string]domain.Revision, elapsed time.Duration) error {
-	marks, err := w.view.openMarks()
-	if err != nil {
-		return err
+// not depend on their order. No stored mark or floor is above bound.
+func (w *Writer) raiseMarks(highest map[string]domain.Revision, bound domain.Revision, elapsed time.Duration) error {
+	marks := w.view.openMarks()
+	if len(w.store.typeMarks) > maxTypeMarkCount || w.store.typeMarks == nil {
+		w.store.typeMarks = map[string]*Mark{}
 	}
-	if len(w.store.raisedMarks) > maxRaisedMarkCount || w.store.raisedMarks == nil {
-		w.store.raisedMarks = map[string]*Mark{}
-	}
-	marks.updates = w.store.raisedMarks
-	typeMarks := map[*Mark]bool{}
+	marks.updates = w.store.typeMarks
+	raisedTypes := map[*Mark]bool{}
 	for prefix, revision := range highest {
 		scope := w.store.layout.ParseScope(prefix)
-		mark, err := marks.updateMark(scope.Type, 0)
+		typeMark, err := marks.updateMark(scope.Type, 0)
 		if err != nil {
 			return err
 		}
-		mark.Highest, typeMarks[mark] = max(mark.Highest, revision), true
-		if scope.Namespace != "" {
-			if mark, err = marks.updateMark(prefix, mark.Floor); err != nil {
+		typeMark.Highest, raisedTypes[typeMark] = max(typeMark.Highest, revision), true
+		if scope.Namespace == "" {
+			continue
+		}
+		// Only an import can leave a mark above a change that is discarded later.
+		if revision < bound {
+			stored, err := marks.findMark(prefix)
+			if err != nil {
 				return err
 			}
-			mark.Highest, mark.updateTime = max(mark.Highest, revision), elapsed
-			w.writeMark(mark)
+			revision = max(revision, cmp.Or(stored, &Mark{Highest: typeMark.Floor}).Highest)
 		}
+		w.mark = Mark{Prefix: prefix, Highest: revision, updateTime: elapsed}
+		w.writeMark(&w.mark)
 	}
-	for mark := range typeMarks {
+	for mark := range raisedTypes {
 		w.writeMark(mark)
 	}
 	return nil
@@ -176,10 +182,7 @@ func findRevisionAboveMarks(marks []Mark) (revision domain.Revision) {
 
 // importMarks merges the marks that another store exported for span.
 func (w *Writer) importMarks(span keyspace.Span, imported []Mark) error {
-	marks, err := w.view.openMarks()
-	if err != nil {
-		return err
-	}
+	marks := w.view.openMarks()
 	for _, source := range imported {
 		current, highest := w.updateState(), max(source.Highest, source.Floor)
 		current.rootMark.Highest = max(current.rootMark.Highest, highest)
@@ -230,10 +233,7 @@ func (w *Writer) raiseToFloor(marks *markTable, span keyspace.Span, floor domain
 // foldMarks examines the next limit marks, in a cycle, and folds those of namespaces that have
 // been empty for markLifetime into their type's floor.
 func (w *Writer) foldMarks(limit int, elapsed time.Duration) error {
-	marks, err := w.view.openMarks()
-	if err != nil {
-		return err
-	}
+	marks := w.view.openMarks()
 	versions, err := w.view.openVersions(newTableRange(tableVersions))
 	if err != nil {
 		return err

@@ -45,7 +45,8 @@ func NewPebbleOptions(blockCache *pebble.Cache) *pebble.Options {
 		// A drained write buffer bypasses a memtable this small, and engine.Pool limits the unflushed bytes.
 		MemTableSize:                256 << 10,
 		MemTableStopWritesThreshold: 1 << 16,
-		L0CompactionThreshold:       8,
+		// Pebble compacts at half this depth, and then rewrites all keys of the base level.
+		L0CompactionThreshold: 16,
 		// A write stall delays the Raft apply loop, so a deep L0 may slow reads but not stop writes.
 		L0StopWritesThreshold:      200,
 		LBaseMaxBytes:              2 << 30,

@@ -63,8 +63,21 @@ type pageScanner struct {
 
 func (p *pageScanner) readPage(v *view) error {
 	p.remainingBytes, p.skipCount = getByteLimit(p.request.MaxBytes), p.request.SkipCount
+	err := p.scanBlocks(v)
+	p.reply.HasMore = errors.Is(err, errPageComplete)
+	if err != nil && !p.reply.HasMore {
+		return err
+	}
+	return p.loader.loadValues(func(index int, value []byte, _ domain.RequestID) { p.reply.KeyValues[index].Value = value })
+}
+
+func (p *pageScanner) scanBlocks(v *view) error {
+	if span := p.request.Span; !span.IsEmpty() && span.End != "" && p.store.summaries.countBoundaries(span) <= 1 {
+		// The span has no whole block, whose record could spare a scan. That is the case for most namespaces.
+		return p.scanBlock(span)
+	}
 	counter := blockCounter{view: v, revision: p.request.Revision}
-	err := v.visitBlocks(p.request.Span, func(start, end, record []byte) error {
+	return v.visitBlocks(p.request.Span, func(start, end, record []byte) error {
 		count, err := counter.countKeys(start, record)
 		switch {
 		case err != nil:
@@ -77,18 +90,13 @@ func (p *pageScanner) readPage(v *view) error {
 		}
 		return p.scanBlock(keyspace.Span{Start: string(start), End: string(end)})
 	}, p.scanBlock)
-	p.reply.HasMore = errors.Is(err, errPageComplete)
-	if err != nil && !p.reply.HasMore {
-		return err
-	}
-	return p.loader.loadValues(func(index int, value []byte, _ domain.RequestID) { p.reply.KeyValues[index].Value = value })
 }
 
 func (p *pageScanner) isFull() bool {
 	return int64(len(p.reply.KeyValues)) >= p.request.Limit || p.remainingBytes <= 0
 }
 
-// scanBlock adds the live keys of span, which is within one block.
+// scanBlock adds the live keys of span, which is within two blocks.
 func (p *pageScanner) scanBlock(span keyspace.Span) error {
 	p.scannedBlockCount++
 	versions, keys := p.versions, newSpanRange(tableVersions, span)

@@ -57,8 +57,10 @@ type Store struct {
 	blocks  blockDirectory
 	segment segment
 	scratch writerScratch
-	// raisedMarks holds the marks that raiseMarks has written. Any other change of a mark removes it.
-	raisedMarks map[string]*Mark
+	// typeMarks holds the marks of types that raiseMarks has written. Any other change of a mark removes it.
+	typeMarks map[string]*Mark
+	// nextSegmentEnd is at or below the last revision of every stored segment.
+	nextSegmentEnd domain.Revision
 	// isUncommitted reports that the fields above are ahead of the database.
 	isUncommitted bool
 }

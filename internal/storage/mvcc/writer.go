@@ -31,6 +31,7 @@ type pendingVersion struct {
 // writerScratch holds the buffers that successive Writers reuse.
 type writerScratch struct {
 	key, value []byte
+	mark       Mark
 	// record is the open record of the appended log.
 	record  []byte
 	pending []pendingVersion
