@@ -29,6 +29,7 @@ type applier struct {
 	verifier    valueVerifier
 	// writes is the decoding buffer of all entries with writes.
 	writes writesCommand
+	keys   []string
 	// hasFeeds makes the applier collect events, which costs a read of each previous value.
 	hasFeeds atomic.Bool
 	// releaseCount is state.ReleaseCount, published before the deletion is committed. A background
@@ -117,8 +118,8 @@ func (m *writesCommand) apply(a *applier, writer *mvcc.Writer, result *applyResu
 	result.replies, result.hasEvents = make([]wire.WriteReply, len(m.Writes)), a.hasFeeds.Load()
 	if result.hasEvents {
 		result.events = make([]domain.Event, 0, len(m.Writes))
-		m.prefetchValues(a.store)
 	}
+	a.prefetchKeys(m.Writes)
 	for index := range m.Writes {
 		write, reply := &m.Writes[index], &result.replies[index]
 		if !a.takeRevision(write.Revision) || write.Revision <= a.state.IngestedRevision {
@@ -144,17 +145,19 @@ func (m *writesCommand) apply(a *applier, writer *mvcc.Writer, result *applyResu
 	return nil
 }
 
-// prefetchValues loads the previous values of a large entry, which shows that writes are queueing.
-func (m *writesCommand) prefetchValues(store *mvcc.Store) {
+// prefetchKeys overlaps the lookups of writes, which applyWrite does one at a time.
+func (a *applier) prefetchKeys(writes []orderedWrite) {
+	a.keys = a.keys[:0]
+	for index := range writes {
+		a.keys = append(a.keys, writes[index].Key)
+	}
+	a.store.TouchKeys(a.keys)
+	// Prefetch also reads values that may not be needed, which pays only once writes are queueing.
 	const minWriteCount = 128
-	if len(m.Writes) < minWriteCount {
-		return
+	if len(writes) >= minWriteCount && a.hasFeeds.Load() {
+		a.store.Prefetch(a.keys)
 	}
-	keys := make([]string, len(m.Writes))
-	for index := range m.Writes {
-		keys[index] = m.Writes[index].Key
-	}
-	store.Prefetch(keys)
+	clear(a.keys)
 }
 
 func (a *applier) applyWrite(writer *mvcc.Writer, write *orderedWrite, reply *wire.WriteReply, result *applyResult) (err error) {

@@ -22,6 +22,9 @@ type copyResponder struct {
 	missCount int
 	// hasCallbacks is false while every key has been answered at once. The responder is then reused.
 	hasCallbacks bool
+	// touchedShards and touchedKeys are the buffers of touchKeys.
+	touchedShards []domain.ShardID
+	touchedKeys   []string
 }
 
 func (s *Service) handleCopyRequest(caller eventloop.Caller, request *wire.CopyRequest) {
@@ -32,6 +35,7 @@ func (s *Service) handleCopyRequest(caller eventloop.Caller, request *wire.CopyR
 	}
 	c.node, c.reply.CopyHeader, c.reply.IsCold = caller.Node, request.CopyHeader, !s.IsWarm()
 	c.reply.Copies = slices.Grow(c.reply.Copies, min(len(request.Keys), maxCopiesPerReply))
+	c.touchKeys(s, request.Keys)
 	for index := range request.Keys {
 		key := &request.Keys[index]
 		if r := s.findReplica(key.Shard); r == nil {
@@ -46,6 +50,27 @@ func (s *Service) handleCopyRequest(caller eventloop.Caller, request *wire.CopyR
 	}
 	if s.idleResponder = c; c.hasCallbacks {
 		s.idleResponder = nil
+	}
+}
+
+// touchKeys passes the keys of each shard to its store together.
+func (c *copyResponder) touchKeys(s *Service, keys []wire.CopyKey) {
+	c.touchedShards = c.touchedShards[:0]
+	for first := range keys {
+		shard := keys[first].Shard
+		if slices.Contains(c.touchedShards, shard) {
+			continue
+		}
+		c.touchedShards, c.touchedKeys = append(c.touchedShards, shard), c.touchedKeys[:0]
+		for index := first; index < len(keys); index++ {
+			if keys[index].Shard == shard {
+				c.touchedKeys = append(c.touchedKeys, keys[index].Key)
+			}
+		}
+		if r := s.findReplica(shard); r != nil {
+			r.store.TouchKeys(c.touchedKeys)
+		}
+		clear(c.touchedKeys)
 	}
 }
 

@@ -2,25 +2,61 @@ package replica
 
 import (
 	"errors"
+	"sync/atomic"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/storage/mvcc"
 )
 
-// missBatchSize bounds the cache misses that one background job reads, one after the other.
-const missBatchSize = 16
+const (
+	// missBatchSize bounds the cache misses that one background job reads, one after the other.
+	missBatchSize = 16
+	// maxMissJobCount bounds a node's running jobs. More would add no throughput, and starve the load of the cache.
+	maxMissJobCount = 16
+	// A miss fails, and its client retries it, beyond maxQueuedMissCount waiting misses of a node, or beyond maxMissBytes
+	// of values that its jobs have read and not yet delivered.
+	maxQueuedMissCount = 32768
+	maxMissBytes       = 16 << 20
+)
 
-// maxMissBytes bounds the values that all jobs of a node have read and not yet delivered. Further
-// misses fail, and the client retries them.
-const maxMissBytes = 16 << 20
+// missQueue shares a node's background jobs among the replicas that have cache misses.
+type missQueue struct {
+	// waiting has each reader with misses once, in the order of their turns.
+	waiting               []*keyReader
+	queuedCount, jobCount int
+	heldBytes             atomic.Int64
+	triggerJobs           func()
+}
+
+func (q *missQueue) startJobs() {
+	for len(q.waiting) > 0 && q.jobCount < maxMissJobCount {
+		k := q.waiting[0]
+		count := min(len(k.misses), missBatchSize)
+		misses := k.misses[:count]
+		q.waiting[0], q.queuedCount = nil, q.queuedCount-count
+		if q.waiting, k.misses = q.waiting[1:], k.misses[count:]; len(k.misses) > 0 {
+			q.waiting = append(q.waiting, k)
+		}
+		if k.replica.isClosed {
+			k.deliverMisses(misses, false)
+			continue
+		}
+		q.jobCount++
+		k.replica.readInBackground(func() error { return k.readMisses(misses) }, func(isValid bool) {
+			q.jobCount--
+			k.deliverMisses(misses, isValid)
+			q.startJobs()
+		})
+	}
+}
 
 // keyReader reads single keys of one replica. Its caller has just checked that the replica owns the
 // key and has applied the key's changes through the revision.
 type keyReader struct {
-	replica       *replica
-	misses        []cacheMiss
-	triggerMisses func()
+	replica *replica
+	queue   *missQueue
+	misses  []cacheMiss
 }
 
 type cacheMiss struct {
@@ -34,11 +70,7 @@ type cacheMiss struct {
 	isRead  bool
 }
 
-func newKeyReader(r *replica) *keyReader {
-	k := &keyReader{replica: r}
-	k.triggerMisses = r.loop.NewTrigger(k.readMisses)
-	return k
-}
+func newKeyReader(r *replica) *keyReader { return &keyReader{replica: r, queue: &r.service.misses} }
 
 // readKey passes the key at revision to done: at once if it is cached, and otherwise after a background job
 // that it shares with other keys.
@@ -57,46 +89,47 @@ func (k *keyReader) readCachedKey(key string, revision domain.Revision) (version
 }
 
 func (k *keyReader) readStoredKey(key string, revision domain.Revision, done func(version domain.KeyValue, isValid bool)) {
-	r := k.replica
-	k.misses = append(k.misses, cacheMiss{key: key, revision: revision, releaseCount: r.state.ReleaseCount, done: done})
-	if len(k.misses) == missBatchSize {
-		k.readMisses()
-	} else {
-		k.triggerMisses()
+	q := k.queue
+	if q.queuedCount >= maxQueuedMissCount {
+		done(domain.KeyValue{}, false)
+		return
 	}
+	if q.queuedCount++; len(k.misses) == 0 {
+		q.waiting = append(q.waiting, k)
+	}
+	k.misses = append(k.misses, cacheMiss{key: key, revision: revision, releaseCount: k.replica.state.ReleaseCount, done: done})
+	q.triggerJobs()
 }
 
 // prefetchKey loads the latest version of key into the cache. It changes no result.
 func (k *keyReader) prefetchKey(key string) {
+	if k.replica.store.IsResident() {
+		return
+	}
 	if _, isCached := k.replica.store.GetCached(key, cluster.MaxRevision); !isCached {
 		k.readStoredKey(key, cluster.MaxRevision, func(domain.KeyValue, bool) {})
 	}
 }
 
-func (k *keyReader) readMisses() {
-	r, misses, heldBytes := k.replica, k.misses, &k.replica.service.missBytes
-	k.misses = nil
-	deliver := func(isValid bool) {
-		for _, miss := range misses {
-			heldBytes.Add(-int64(len(miss.version.Value)))
-			miss.done(miss.version, isValid && miss.isRead && miss.releaseCount == r.state.ReleaseCount)
+// readMisses runs in the background.
+func (k *keyReader) readMisses(misses []cacheMiss) error {
+	for index := 0; index < len(misses) && k.queue.heldBytes.Load() <= maxMissBytes; index++ {
+		miss := &misses[index]
+		version, err := k.replica.store.Get(miss.key, miss.revision)
+		if err == nil {
+			miss.version, miss.isRead = version, k.replica.applier.verifier.verifyVersion(&version)
+			k.queue.heldBytes.Add(int64(len(version.Value)))
+		} else if !errors.Is(err, mvcc.ErrCompacted) {
+			return err
 		}
 	}
-	if len(misses) == 0 || r.isClosed {
-		deliver(false)
-		return
+	return nil
+}
+
+func (k *keyReader) deliverMisses(misses []cacheMiss, isValid bool) {
+	for _, miss := range misses {
+		k.queue.heldBytes.Add(-int64(len(miss.version.Value)))
+		miss.done(miss.version, isValid && miss.isRead && miss.releaseCount == k.replica.state.ReleaseCount)
 	}
-	r.readInBackground(func() error {
-		for index := 0; index < len(misses) && heldBytes.Load() <= maxMissBytes; index++ {
-			miss := &misses[index]
-			version, err := r.store.Get(miss.key, miss.revision)
-			if err == nil {
-				miss.version, miss.isRead = version, r.applier.verifier.verifyVersion(&version)
-				heldBytes.Add(int64(len(version.Value)))
-			} else if !errors.Is(err, mvcc.ErrCompacted) {
-				return err
-			}
-		}
-		return nil
-	}, deliver)
+	clear(misses)
 }

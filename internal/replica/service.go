@@ -7,7 +7,6 @@ package replica
 
 import (
 	"cmp"
-	"sync/atomic"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
@@ -62,14 +61,14 @@ type Service struct {
 	entryBuffer []byte
 	// idleResponder, if not nil, serves the next request.
 	idleResponder *copyResponder
-	// missBytes is what maxMissBytes bounds.
-	missBytes atomic.Int64
+	misses        missQueue
 }
 
 // NewService registers the shard protocol's handlers on loop.
 func NewService(loop *eventloop.Loop, host *raftgroup.Host, view *cluster.View, sequencerClient *sequencer.Client, client *shardclient.Client, options Options) *Service {
 	s := &Service{loop: loop, host: host, view: view, sequencer: sequencerClient, client: client, options: options}
 	s.reserve = reserveBudget{service: s, buckets: map[updateClass]flowcontrol.TokenBucket{}}
+	s.misses.triggerJobs = loop.NewTrigger(s.misses.startJobs)
 	s.loader = cacheLoader{service: s}
 	s.scans = scanQueue{service: s, freeSlots: cmp.Or(options.ScanConcurrency, 1)}
 

@@ -23,6 +23,7 @@ type DB struct {
 	stored *pebble.DB
 	split  pebble.Split
 	pool   *Pool
+	files  *bulkReadFS
 	closed chan struct{}
 
 	// drainMutex is held during each write to stored, which keeps those writes in commit order. It is
@@ -52,11 +53,13 @@ func Open(directory string, options *pebble.Options, pool *Pool) (*DB, error) {
 			return policy
 		}
 	}
+	files := &bulkReadFS{FS: options.FS}
+	options.FS = files
 	stored, err := pebble.Open(directory, options)
 	if err != nil {
 		return nil, err
 	}
-	return &DB{stored: stored, split: options.Comparer.Split, pool: pool, closed: make(chan struct{})}, nil
+	return &DB{stored: stored, split: options.Comparer.Split, pool: pool, files: files, closed: make(chan struct{})}, nil
 }
 
 // GetPebble returns the underlying database, for its metrics and its files. It lacks the buffered records.

@@ -122,6 +122,7 @@ func BenchmarkLifeCycle(b *testing.B) {
 				s.discardAll(s.revision-domain.Revision(count/2), 4096, time.Second)
 			}
 		})
+		s.measureEvents(b, "recent-event")
 		s.measureLoad(b)
 		s.measureReads(b)
 		s.measurePhase(b, "overwrite-zipf", count, func() {
@@ -175,7 +176,11 @@ func (s *benchmarkStore) measureReads(b *testing.B) {
 			require.NoError(b, err)
 		}
 	})
-	s.measurePhase(b, "event", len(s.keys)/2, func() {
+	s.measureEvents(b, "event")
+}
+
+func (s *benchmarkStore) measureEvents(b *testing.B, name string) {
+	s.measurePhase(b, name, len(s.keys)/2, func() {
 		request := &wire.ChangesRequest{Span: keyspace.NewPrefixSpan("/registry/pods/"), After: s.revision - domain.Revision(len(s.keys)/2)}
 		for request.After < s.revision {
 			reply, err := s.ReadChanges(request, s.revision)

@@ -1,7 +1,6 @@
 package mvcc
 
 import (
-	"cmp"
 	"slices"
 	"sort"
 	"sync"
@@ -12,6 +11,8 @@ import (
 const (
 	// recentChangeCount is the number of the latest changes by which a load orders the blocks.
 	recentChangeCount = 16384
+	// A block is busy if it has more than busyFactor times the average of those changes per key.
+	busyFactor = 2
 	// sweptSlabCount bounds the work of a step that removes void entries.
 	sweptSlabCount = 32
 )
@@ -33,6 +34,13 @@ func (s *Store) IsWarm() bool {
 	s.load.mutex.Lock()
 	defer s.load.mutex.Unlock()
 	return s.load.isWarm
+}
+
+// IsResident reports whether the cache has the latest version of every key. It does no I/O.
+func (s *Store) IsResident() bool {
+	s.cache.mutex.Lock()
+	defer s.cache.mutex.Unlock()
+	return s.cache.isComplete && s.cache.omitted.addedCount == 0
 }
 
 // TakeCacheStep returns the next step of the cache's maintenance, or nil if there is none now. It does no I/O. The
@@ -71,6 +79,7 @@ func (s *Store) TakeCacheStep() func() error {
 }
 
 func (s *Store) finishLoad() {
+	s.db.SetBulkReads(false)
 	s.cache.mutex.Lock()
 	defer s.cache.mutex.Unlock()
 	s.cache.isComplete, s.load.isWarm = !s.cache.isClosed, true
@@ -98,26 +107,32 @@ func (s *Store) sweepCache() ([]keyspace.Span, error) {
 	return nil, nil
 }
 
-// planLoad divides the key space into its blocks. Those with the most recent changes per key come last.
+// planLoad divides the key space into its blocks. The busy ones are loaded first, and the others in key order.
 func (s *Store) planLoad() (spans []keyspace.Span, err error) {
 	type plannedBlock struct {
 		span                  keyspace.Span
 		keyCount, changeCount int64
 	}
 	var blocks []plannedBlock
-	var keyCount int64
+	var keyCount, changeCount int64
 	s.summaries.visitBlocks(func(span keyspace.Span, liveCount int64) {
 		blocks, keyCount = append(blocks, plannedBlock{span: span, keyCount: liveCount + 1}), keyCount+liveCount
 	})
 	s.cache.beginLoad(int(keyCount))
 	err = s.visitRecentKeys(func(key []byte) {
 		blocks[sort.Search(len(blocks), func(index int) bool { return blocks[index].span.Start > string(key) })-1].changeCount++
+		changeCount++
 	})
-	slices.Reverse(blocks)
-	slices.SortStableFunc(blocks, func(a, b plannedBlock) int { return cmp.Compare(a.changeCount*b.keyCount, b.changeCount*a.keyCount) })
+	var quietSpans []keyspace.Span
 	for _, b := range blocks {
-		spans = append(spans, b.span)
+		if b.changeCount*keyCount > busyFactor*changeCount*b.keyCount {
+			spans = append(spans, b.span)
+		} else {
+			quietSpans = append(quietSpans, b.span)
+		}
 	}
+	spans = append(spans, quietSpans...)
+	slices.Reverse(spans)
 	return spans, err
 }
 

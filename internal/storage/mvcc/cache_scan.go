@@ -1,6 +1,8 @@
 package mvcc
 
 import (
+	"sync"
+
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 )
@@ -16,6 +18,14 @@ type scannedVersion struct {
 	entry     cacheEntry
 }
 
+// scanBuffers would otherwise be as much garbage as the entries of a step take.
+type scanBuffers struct {
+	scanned []scannedVersion
+	loader  valueLoader
+}
+
+var scanBufferPool = sync.Pool{New: func() any { return new(scanBuffers) }}
+
 // loadSpan passes the latest versions of the first keys of span to the cache, and returns the rest of span, if any.
 // It fills new slabs before it takes the table's mutex, and reads values only while the cache has room.
 func (s *Store) loadSpan(span keyspace.Span) (remaining []keyspace.Span, err error) {
@@ -26,9 +36,10 @@ func (s *Store) loadSpan(span keyspace.Span) (remaining []keyspace.Span, err err
 	if err != nil {
 		return nil, err
 	}
-	var scanned []scannedVersion
-	var loader valueLoader
+	buffers := scanBufferPool.Get().(*scanBuffers)
+	scanned, loader := buffers.scanned[:0], buffers.loader
 	byteCount, hasRoom := 0, cache.hasRoom()
+	s.db.SetBulkReads(hasRoom)
 	for versions.First(); versions.Valid(); versions.NextPrefix() {
 		var version scannedVersion
 		if version.KeyValue, err = versions.readMetadata(versions.getUserKey()); err != nil {
@@ -49,7 +60,7 @@ func (s *Store) loadSpan(span keyspace.Span) (remaining []keyspace.Span, err err
 	if err := versions.Error(); err != nil {
 		return nil, err
 	}
-	slabs := allocateSlabs(scanned, cache.slabSize)
+	slabs := cache.allocateEntries(scanned)
 	if err := loader.visitValues(func(index int, value []byte, _ domain.RequestID) {
 		version := scanned[index].KeyValue
 		version.Value = value
@@ -61,14 +72,16 @@ func (s *Store) loadSpan(span keyspace.Span) (remaining []keyspace.Span, err err
 		s.cache.adoptSlab(data, epoch)
 	}
 	s.cache.omitVersions(scanned)
+	*buffers = scanBuffers{scanned, loader}
+	scanBufferPool.Put(buffers)
 	return remaining, nil
 }
 
-// allocateSlabs sets the entry of each version that gets one, and encodes the version with the Value that it has.
-func allocateSlabs(scanned []scannedVersion, slabSize int) (slabs [][]byte) {
+// allocateEntries sets the entry of each version that gets one, and encodes the version with the Value that it has.
+func (c *Cache) allocateEntries(scanned []scannedVersion) (slabs [][]byte) {
 	for len(scanned) > 0 {
 		count, size := 0, 0
-		for ; count < len(scanned) && (size == 0 || size+scanned[count].entrySize <= slabSize); count++ {
+		for ; count < len(scanned) && (size == 0 || size+scanned[count].entrySize <= c.slabSize); count++ {
 			size += scanned[count].entrySize
 		}
 		data := make([]byte, size)

@@ -14,8 +14,8 @@ import (
 // markLifetime is how long the mark of an empty namespace stays separate from its type's floor.
 const markLifetime = 24 * time.Hour
 
-// maxTypeMarkCount bounds Store.typeMarks.
-const maxTypeMarkCount = 1000
+// maxRaisedMarkCount bounds Store.raisedMarks to about 10 MB.
+const maxRaisedMarkCount = 50_000
 
 // Mark bounds the discarded changes of a scope.
 type Mark struct {
@@ -93,13 +93,13 @@ func (w *Writer) writeMark(mark *Mark) {
 func (w *Writer) writeMarks(marks *markTable) {
 	for prefix, mark := range marks.updates {
 		w.writeMark(mark)
-		delete(w.store.typeMarks, prefix)
+		delete(w.store.raisedMarks, prefix)
 	}
 }
 
 func (w *Writer) deleteMark(prefix string) {
 	w.batch.Delete(appendMarkKey(nil, prefix))
-	delete(w.store.typeMarks, prefix)
+	delete(w.store.raisedMarks, prefix)
 }
 
 // findDiscarded returns a revision at or above every discarded change in scope.
@@ -124,10 +124,10 @@ func (v *view) findDiscarded(stored *state, scope keyspace.Scope) (domain.Revisi
 // not depend on their order. No stored mark or floor is above bound.
 func (w *Writer) raiseMarks(highest map[string]domain.Revision, bound domain.Revision, elapsed time.Duration) error {
 	marks := w.view.openMarks()
-	if len(w.store.typeMarks) > maxTypeMarkCount || w.store.typeMarks == nil {
-		w.store.typeMarks = map[string]*Mark{}
+	if len(w.store.raisedMarks) > maxRaisedMarkCount || w.store.raisedMarks == nil {
+		w.store.raisedMarks = map[string]*Mark{}
 	}
-	marks.updates = w.store.typeMarks
+	marks.updates = w.store.raisedMarks
 	raisedTypes := map[*Mark]bool{}
 	for prefix, revision := range highest {
 		scope := w.store.layout.ParseScope(prefix)
@@ -139,16 +139,16 @@ func (w *Writer) raiseMarks(highest map[string]domain.Revision, bound domain.Rev
 		if scope.Namespace == "" {
 			continue
 		}
-		// Only an import can leave a mark above a change that is discarded later.
-		if revision < bound {
-			stored, err := marks.findMark(prefix)
-			if err != nil {
-				return err
-			}
-			revision = max(revision, cmp.Or(stored, &Mark{Highest: typeMark.Floor}).Highest)
+		// Only an import leaves a mark above a change that is discarded later, so a mark is rarely read.
+		mark := &w.mark
+		if revision >= bound {
+			*mark = Mark{Prefix: prefix}
+			delete(marks.updates, prefix)
+		} else if mark, err = marks.updateMark(prefix, typeMark.Floor); err != nil {
+			return err
 		}
-		w.mark = Mark{Prefix: prefix, Highest: revision, updateTime: elapsed}
-		w.writeMark(&w.mark)
+		mark.Highest, mark.updateTime = max(mark.Highest, revision), elapsed
+		w.writeMark(mark)
 	}
 	for mark := range raisedTypes {
 		w.writeMark(mark)

@@ -15,6 +15,9 @@ const (
 // reads one key at a time, which limits a shard with a cold cache to a fraction of its usual write
 // rate. Prefetch changes no result, and leaves errors for the Writer to find.
 func (s *Store) Prefetch(keys []string) {
+	if s.IsResident() {
+		return
+	}
 	misses := slices.DeleteFunc(keys, func(key string) bool {
 		_, isCached := s.cache.getVersion(key, maxRevision, false)
 		return isCached

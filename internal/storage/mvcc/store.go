@@ -57,8 +57,8 @@ type Store struct {
 	blocks  blockDirectory
 	segment segment
 	scratch writerScratch
-	// typeMarks holds the marks of types that raiseMarks has written. Any other change of a mark removes it.
-	typeMarks map[string]*Mark
+	// raisedMarks holds the marks that raiseMarks has read and written. Any other change of a mark removes it.
+	raisedMarks map[string]*Mark
 	// nextSegmentEnd is at or below the last revision of every stored segment.
 	nextSegmentEnd domain.Revision
 	// isUncommitted reports that the fields above are ahead of the database.
@@ -79,6 +79,7 @@ func Open(db *engine.DB, options Options) (*Store, error) {
 	s.hasDeadlines.Store(s.blocks.deadlineCount > 0)
 	s.summaries.publishBlocks(&s.blocks)
 	s.cache = cmp.Or(options.Cache, &Cache{}).addTable()
+	db.SetBulkReads(s.cache.cache.hasRoom())
 	if !s.state.isStored {
 		s.finishLoad()
 	}
