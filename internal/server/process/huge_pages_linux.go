@@ -16,7 +16,7 @@ const (
 	adviceChunkSize = 16 << 20
 )
 
-// adviseHugePages asks the kernel to back the Go heap with transparent huge pages, up to half of the memory
+// adviseHugePages asks the kernel to back the Go heap with transparent huge pages, up to two thirds of the memory
 // limit. Many systems use them only on request, and a TLB miss is costly in a virtual machine. The runtime
 // reuses the addresses of the chunks, which keep the advice. No chunk is touched, so none occupies memory.
 func (b memoryBudget) adviseHugePages() {
@@ -26,7 +26,7 @@ func (b memoryBudget) adviseHugePages() {
 	if limit < minHugePageLimit || string(overcommitMode) == "2\n" {
 		return
 	}
-	chunks := make([][]byte, min(limit/2, maxHugeHeapSize, debug.SetMemoryLimit(-1)/2)/adviceChunkSize)
+	chunks := make([][]byte, min(limit/3*2, maxHugeHeapSize, debug.SetMemoryLimit(-1)/3*2)/adviceChunkSize)
 	for index := range chunks {
 		chunks[index] = make([]byte, adviceChunkSize)
 		_ = unix.Madvise(chunks[index], unix.MADV_HUGEPAGE) // A kernel without huge pages refuses.
