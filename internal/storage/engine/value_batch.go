@@ -91,7 +91,9 @@ func newUncachedFetcher(cached *blob.ValueFetcher) *uncachedFetcher {
 	const bufferCount = 10
 	f := &uncachedFetcher{}
 	f.buffers.Init(bufferCount)
-	f.Init(getField(cached, "fileMapping").(blob.FileMapping), getField(cached, "readerProvider").(blob.ReaderProvider), block.ReadEnv{BufferPool: &f.buffers})
+	environment := getField(cached, "env").(block.ReadEnv)
+	environment.BufferPool = &f.buffers
+	f.Init(getField(cached, "fileMapping").(blob.FileMapping), getField(cached, "readerProvider").(blob.ReaderProvider), environment)
 	return f
 }
 
