@@ -98,7 +98,9 @@ func (h *handler) getBatchTime() time.Duration {
 }
 
 // runOnLoop adds run to the next post.
-func (h *handler) runOnLoop(run func()) { h.actions = append(h.actions, action{starter: startFunction(run)}) }
+func (h *handler) runOnLoop(run func()) {
+	h.actions = append(h.actions, action{starter: startFunction(run)})
+}
 
 // FinishBatch implements grpcserver.Handler.
 func (h *handler) FinishBatch() {

@@ -11,16 +11,18 @@ import (
 	"golang.org/x/net/http2/hpack"
 )
 
+func newSocketlessConnection(handler Handler) *connection {
+	server := &Server{options: Options{WorkerCount: 1, MaxStreamsPerConnection: 8, NewHandler: func() Handler { return handler }}}
+	server.options.setDefaults()
+	server.budgets = newServerBudgets(&server.options)
+	return newConnection(newWorker(server, nil), -1, nil)
+}
+
 // runConnection feeds input to a connection without a socket, in pieces of readSize bytes, and
 // returns its output. With isInterleaved, the connection sends after every piece.
 func runConnection(t *testing.T, input []byte, readSize int, isInterleaved bool) []byte {
-	server := &Server{options: Options{WorkerCount: 1, MaxStreamsPerConnection: 8, NewHandler: func() Handler {
-		return &testHandler{heldStreams: make(chan *Stream, len(input)), closedStreams: make(chan *Stream, len(input))}
-	}}}
-	server.options.setDefaults()
-	server.budgets = newServerBudgets(&server.options)
-	w := newWorker(server, nil)
-	c := newConnection(w, -1, nil)
+	c := newSocketlessConnection(&testHandler{heldStreams: make(chan *Stream, len(input)), closedStreams: make(chan *Stream, len(input))})
+	w := c.worker
 	var output []byte
 	collectOutput := func() {
 		for w.runCommands(); c.isDirty; {
