@@ -12,6 +12,8 @@ import (
 
 const internalPrefix = "github.com/rovana-cloud/kshard/internal/"
 
+const pebblePath = "github.com/cockroachdb/pebble/v2"
+
 // allowedImports lists, for each directory, the directories and packages that it may import besides itself.
 var allowedImports = map[string][]string{
 	"base":        {},
@@ -42,6 +44,10 @@ func TestDirectoriesImportOnlyWhatTheirRoleAllows(t *testing.T) {
 		paths := strings.Fields(line)
 		importer := strings.TrimPrefix(paths[0], internalPrefix)
 		for _, path := range paths[1:] {
+			// Pebble's interface of a file system is also that of the node and the simulation.
+			if strings.HasPrefix(path, pebblePath) && !strings.HasPrefix(path, pebblePath+"/vfs") {
+				assert.Contains(t, []string{"storage", "simulation"}, getDirectory(importer), "%s imports %s", importer, path)
+			}
 			imported, isInternal := strings.CutPrefix(path, internalPrefix)
 			if !isInternal || strings.HasSuffix(importer, "test") || getDirectory(imported) == getDirectory(importer) {
 				continue

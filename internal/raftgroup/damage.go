@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"strings"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/rovana-cloud/kshard/internal/storage/engine"
 )
 
 // errDamaged marks an error that shows the loss of data that belongs to one replica.
@@ -18,7 +18,7 @@ var errDamaged = errors.New("damaged data")
 // isDamage reports whether err, from a replica's database, shows an altered, truncated, missing or unreadable file.
 func isDamage(err error) bool {
 	return errors.Is(err, errDamaged) || errors.Is(err, os.ErrNotExist) || errors.Is(err, io.EOF) ||
-		errors.Is(err, io.ErrUnexpectedEOF) || pebble.IsCorruptionError(err)
+		errors.Is(err, io.ErrUnexpectedEOF) || engine.IsCorruption(err)
 }
 
 // recordDamage is safe on any goroutine.
@@ -31,25 +31,11 @@ func (d *database) getDamage() error {
 	return nil
 }
 
-// databaseFS is the file system of one database, and records its read errors. Pebble 2.1 panics, also on its
-// own goroutines, if it finds corruption while it opens or rewrites a blob file. databaseFS finds such damage first.
+// databaseFS is the file system of one database, and records its read errors. It is also its engine.ErrorHandler.
 type databaseFS struct {
 	vfs.FS
-	database *database
-	// rewrittenName is the input of the current rewrite. Pebble runs one at a time.
-	rewrittenName atomic.Pointer[string]
-}
-
-// checkBlobFilesExist covers a blob file that is missing when the database opens: Pebble would panic
-// at its first use, without a call to databaseFS. d must be read-only, so that its version is constant.
-func (f storeFiles) checkBlobFilesExist(d *database) error {
-	fs, directory := f.fs, f.getStorePath(d.record.getDirectoryName())
-	for file := range d.db.GetPebble().DebugCurrentVersion().BlobFiles.All() {
-		if _, err := fs.Stat(fs.PathJoin(directory, file.Physical.FileNum.String()+blobSuffix)); err != nil {
-			return err
-		}
-	}
-	return nil
+	database        *database
+	backgroundError *atomic.Pointer[error]
 }
 
 // Unwrap implements vfs.FS.
@@ -57,15 +43,6 @@ func (fs *databaseFS) Unwrap() vfs.FS { return fs.FS }
 
 // Open implements vfs.FS.
 func (fs *databaseFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
-	if strings.HasSuffix(path, blobSuffix) {
-		reader, err := openBlobFile(fs.FS, path)
-		if err == nil {
-			err = reader.Close()
-		}
-		if err != nil {
-			return nil, fs.convertError(path, err)
-		}
-	}
 	file, err := fs.FS.Open(path, options...)
 	if err != nil {
 		return nil, fs.database.checkRead(path, err)
@@ -73,27 +50,20 @@ func (fs *databaseFS) Open(path string, options ...vfs.OpenOption) (vfs.File, er
 	return &guardedFile{file, fs.database, path}, nil
 }
 
-func (fs *databaseFS) beginRewrite(info pebble.BlobFileRewriteInfo) {
-	fs.rewrittenName.Store(new(info.Input.DiskFileNum.String() + blobSuffix))
-}
-
-// Create implements vfs.FS. A rewrite creates its output before it reads its input.
-func (fs *databaseFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if category == "pebble-blob-file-rewrite" {
-		inputPath := fs.PathJoin(fs.PathDir(path), *fs.rewrittenName.Load())
-		blocks, err := listBlobBlocks(fs.FS, inputPath)
-		for err == nil && len(blocks) > 0 {
-			blocks, _, err = verifyBlocks(fs.FS, inputPath, blocks)
-		}
-		if err != nil {
-			return nil, fs.convertError(inputPath, err)
-		}
+// HandleBackgroundError implements engine.ErrorHandler.
+func (fs *databaseFS) HandleBackgroundError(err error) {
+	if isDamage(err) {
+		fs.database.recordDamage(err)
+	} else if isSystemError(err) {
+		fs.backgroundError.CompareAndSwap(nil, &err)
 	}
-	return fs.FS.Create(path, category)
 }
 
-// convertError records damage, and returns it without the marks by which Pebble recognizes corruption.
-func (fs *databaseFS) convertError(path string, err error) error {
+// HandleCorruption implements engine.ErrorHandler.
+func (fs *databaseFS) HandleCorruption(err error) { fs.database.recordDamage(err) }
+
+// ConvertFileError implements engine.ErrorHandler. It records damage.
+func (fs *databaseFS) ConvertFileError(path string, err error) error {
 	if isMediaError(err) {
 		return fs.database.checkRead(path, err)
 	}

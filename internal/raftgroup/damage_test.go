@@ -17,6 +17,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
+	"github.com/rovana-cloud/kshard/internal/storage/engine"
 	"github.com/rovana-cloud/kshard/internal/storage/mvcc"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
 )
@@ -31,7 +32,7 @@ const (
 // startFilledCluster returns a group whose replicas each have tables, blob files and unflushed entries.
 func startFilledCluster(t *testing.T, nodeCount int, options Options) (c *testCluster, leader *testNode, followers []*testNode) {
 	if options.NewPebbleOptions == nil {
-		options.NewPebbleOptions = func(domain.ShardID) *pebble.Options { return mvcc.NewPebbleOptions(nil) }
+		options.NewPebbleOptions = func(domain.ShardID) *engine.Options { return mvcc.NewPebbleOptions(nil) }
 	}
 	options.WAL.CacheSize = 1
 	c = startCluster(t, nodeCount, options)
@@ -157,7 +158,7 @@ func TestScrubFindsEveryFlippedByte(t *testing.T) {
 		for size, offset := int(info.Size()), int(info.Size())-1; offset >= 0; offset -= 1 + random.IntN(1+(size-offset)/50) {
 			for _, isFlipped := range []bool{true, false} {
 				flipByte(t, node.disk, filePath, func([]byte) int { return offset })
-				err := (&scrubbedFile{fs: node.host.files.fs, database: node.getGroup().database, path: filePath}).verifyNextBlocks()
+				err := (&scrubbedFile{FileVerifier: node.getGroup().database.db.NewFileVerifier(node.host.files.fs, filePath), path: filePath}).verifyNextBlocks()
 				require.Equal(t, isFlipped, isDamage(err), "offset %d of %d in %s: %v", offset, size, filePath, err)
 			}
 		}
@@ -228,7 +229,7 @@ func TestDamageIsNotSentInASnapshot(t *testing.T) {
 }
 
 func TestDamageInABlobRewriteDoesNotPanic(t *testing.T) {
-	c, victim, followers := startFilledCluster(t, 3, Options{ScrubInterval: noScrub, NewPebbleOptions: func(domain.ShardID) *pebble.Options {
+	c, victim, followers := startFilledCluster(t, 3, Options{ScrubInterval: noScrub, NewPebbleOptions: func(domain.ShardID) *engine.Options {
 		options := mvcc.NewPebbleOptions(nil)
 		policy := options.Experimental.ValueSeparationPolicy()
 		policy.RewriteMinimumAge = 0

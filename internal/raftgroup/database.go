@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rovana-cloud/kshard/internal/base/codec"
@@ -63,9 +62,8 @@ func (m *appliedState) buildSnapshot() *raftpb.Snapshot {
 // database is the Pebble database of a replica.
 type database struct {
 	// db is nil until openPebble has succeeded.
-	db      *engine.DB
-	options *pebble.Options
-	record  replicaRecord
+	db     *engine.DB
+	record replicaRecord
 	// flushed is the durable state when the database was opened or filled.
 	flushed appliedState
 	seed    []byte
@@ -121,21 +119,10 @@ const (
 
 func (s *databaseSet) openPebble(d *database, mode openMode) (err error) {
 	options := s.options.NewPebbleOptions(d.record.Shard)
-	guard := &databaseFS{FS: cmp.Or(options.FS, s.files.fs), database: d}
+	guard := &databaseFS{FS: cmp.Or(options.FS, s.files.fs), database: d, backgroundError: &s.backgroundError}
 	options.FS, options.DisableWAL, options.ErrorIfNotExists, options.ReadOnly = guard, true, mode != modeCreate, mode == modeReadOnly
 	options.Logger = pebbleLogger{s.loop.Logger.With("shard", d.record.Shard)}
-	options.AddEventListener(pebble.EventListener{
-		BackgroundError: func(err error) {
-			if isDamage(err) {
-				d.recordDamage(err)
-			} else if isSystemError(err) {
-				s.backgroundError.CompareAndSwap(nil, &err)
-			}
-		},
-		DataCorruption:       func(info pebble.DataCorruptionInfo) { d.recordDamage(info.Details) },
-		BlobFileRewriteBegin: guard.beginRewrite,
-	})
-	options.EnsureDefaults()
+	engine.SetErrorHandler(options, guard)
 	path := s.files.getStorePath(d.record.getDirectoryName())
 	if mode == modeCreate {
 		if err := errors.Join(s.files.fs.RemoveAll(path), s.files.fs.MkdirAll(path, 0o700), s.files.syncDirectory(s.files.getStorePath(""))); err != nil {
@@ -147,7 +134,6 @@ func (s *databaseSet) openPebble(d *database, mode openMode) (err error) {
 			return err
 		}
 	}
-	d.options = options
 	d.db, err = engine.Open(path, options, s.buffers)
 	if err != nil {
 		return fmt.Errorf("open %q: %w", path, err)
@@ -161,7 +147,7 @@ func (s *databaseSet) inspectDatabase(d *database) error {
 	if err := s.openPebble(d, modeReadOnly); err != nil {
 		return err
 	}
-	err := errors.Join(s.checkOwnerFile(d.record), s.files.checkBlobFilesExist(d))
+	err := errors.Join(s.checkOwnerFile(d.record), d.db.CheckBlobFilesExist())
 	if err == nil {
 		err = d.loadState()
 	}

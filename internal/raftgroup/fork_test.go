@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
@@ -84,7 +83,7 @@ func (c *forkedCluster) requirePreservedEntries() {
 	require.NoError(c.t, err)
 	require.Len(c.t, names, 1)
 	path := testDirectory + "/" + names[0]
-	db, err := engine.Open(path, &pebble.Options{FS: c.intact.disk, ReadOnly: true}, engine.NewPool(0))
+	db, err := engine.Open(path, &engine.Options{FS: c.intact.disk, ReadOnly: true}, engine.NewPool(0))
 	require.NoError(c.t, err)
 	value, err := engine.ReadValue(db, fmt.Appendf(nil, "%010d", c.lostIndex))
 	require.NoError(c.t, err)

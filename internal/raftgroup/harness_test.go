@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
@@ -84,7 +83,7 @@ func startCluster(t *testing.T, nodeCount int, options Options) *testCluster {
 	options.Directory, options.WAL.SegmentSize = testDirectory, 64<<10
 	options.NewMachine = func(*Group, *engine.DB, []byte) (Machine, error) { return testMachine{}, nil }
 	if options.NewPebbleOptions == nil {
-		options.NewPebbleOptions = func(domain.ShardID) *pebble.Options { return &pebble.Options{} }
+		options.NewPebbleOptions = func(domain.ShardID) *engine.Options { return &engine.Options{} }
 	}
 	if options.GetWitnesses == nil {
 		options.GetWitnesses = func() Witnesses { return Witnesses{} }

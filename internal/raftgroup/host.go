@@ -14,7 +14,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -36,7 +35,7 @@ type Options struct {
 	// OpenDetachedMachine is NewMachine for a recovery. It runs in the background.
 	OpenDetachedMachine func(shard domain.ShardID, db *engine.DB, seed []byte) (DetachedMachine, error)
 	// NewPebbleOptions may set the result's FS to a wrapper of FS.
-	NewPebbleOptions func(shard domain.ShardID) *pebble.Options
+	NewPebbleOptions func(shard domain.ShardID) *engine.Options
 	// WriteBufferBytes limits the unflushed changes of all databases. Zero selects 64 MiB.
 	WriteBufferBytes int64
 	// GetWitnesses returns the nodes, besides Raft peers, that remember the progress of disks.

@@ -68,7 +68,7 @@ func (f storeFiles) checkpointDisputedDatabase(d *database) error {
 		return nil
 	}
 	partialPath := path + ".partial"
-	if err := errors.Join(d.db.Flush(), fs.RemoveAll(partialPath), d.db.GetPebble().Checkpoint(partialPath)); err != nil {
+	if err := errors.Join(d.db.Flush(), fs.RemoveAll(partialPath), d.db.CreateCheckpoint(partialPath)); err != nil {
 		return err
 	}
 	return errors.Join(fs.Rename(partialPath, path), f.syncDirectory(f.getStorePath("")))

@@ -8,20 +8,20 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
+	"github.com/rovana-cloud/kshard/internal/storage/engine"
 	"github.com/rovana-cloud/kshard/internal/storage/mvcc"
 )
 
 func (n *testNode) getGeneration() uint64 { return n.host.manifest.findReplica(testShard).Generation }
 
 // newOptionsWithoutCompactions keeps Pebble from replacing the file that a test has selected.
-func newOptionsWithoutCompactions(domain.ShardID) *pebble.Options {
+func newOptionsWithoutCompactions(domain.ShardID) *engine.Options {
 	options := mvcc.NewPebbleOptions(nil)
 	world.DisableBackgroundWork(options)
 	return options
@@ -63,7 +63,7 @@ func TestReadErrorsOnAllNodesEndWithoutARebuild(t *testing.T) {
 	for name, shouldFail := range map[string]func(errorfs.Op) bool{
 		"data":      world.IsDataRead,
 		"databases": func(operation errorfs.Op) bool { return strings.Contains(operation.Path, replicaPrefix) },
-		"tables":    func(operation errorfs.Op) bool { return strings.HasSuffix(operation.Path, tableSuffix) },
+		"tables":    func(operation errorfs.Op) bool { return strings.HasSuffix(operation.Path, engine.TableSuffix) },
 		"log": func(operation errorfs.Op) bool {
 			return world.IsDataRead(operation) && strings.Contains(operation.Path, "/wal/")
 		},

@@ -181,7 +181,7 @@ func (s *databaseSet) copyReplica(source replicaRecord, target *database, edit f
 		return err
 	}
 	path := s.files.getStorePath(target.record.getDirectoryName())
-	if err := errors.Join(s.files.fs.RemoveAll(path), opened.db.GetPebble().Checkpoint(path), opened.db.Close()); err != nil {
+	if err := errors.Join(s.files.fs.RemoveAll(path), opened.db.CreateCheckpoint(path), opened.db.Close()); err != nil {
 		return err
 	}
 	if err := s.reopenCopy(target); err != nil {

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
@@ -50,7 +49,7 @@ func recoverWithPowerLoss(t *testing.T, isSource bool, eventCount int) (hadEnded
 	require.NoError(t, err)
 	require.Equal(t, isSource, len(forks) == 0)
 	if !isSource {
-		db, err = engine.Open(testDirectory+"/"+forks[0], &pebble.Options{FS: node.disk, ReadOnly: true, Logger: pebbleLogger{node.Loop.Logger}}, engine.NewPool(0))
+		db, err = engine.Open(testDirectory+"/"+forks[0], &engine.Options{FS: node.disk, ReadOnly: true, Logger: pebbleLogger{node.Loop.Logger}}, engine.NewPool(0))
 		require.NoError(t, err)
 		defer func() { require.NoError(t, db.Close()) }()
 	}

@@ -3,15 +3,11 @@ package raftgroup
 import (
 	"errors"
 	"os"
-	"strings"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/sstable/block"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
+	"github.com/rovana-cloud/kshard/internal/storage/engine"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
 )
 
@@ -88,15 +84,14 @@ func (s *scrubber) verifyDatabase(task *eventloop.Task, d *database) bool {
 	directory := s.files.getStorePath(d.record.getDirectoryName())
 	var names []string
 	if !s.databases.awaitDatabase(task, d, func() (err error) {
-		names, err = s.files.listLiveFiles(d.db.GetPebble(), directory)
+		names, err = s.files.listLiveFiles(d.db, directory)
 		return err
 	}) {
 		return false
 	}
 	for _, name := range names {
 		path := fs.PathJoin(directory, name)
-		file := scrubbedFile{fs: fs, database: d, path: path}
-		for isComplete := !strings.HasSuffix(name, tableSuffix) && !strings.HasSuffix(name, blobSuffix); !isComplete; isComplete = len(file.blocks) == 0 {
+		for file := (scrubbedFile{FileVerifier: d.db.NewFileVerifier(fs, path), path: path}); !file.isDeleted && !file.IsComplete(); {
 			if !s.databases.awaitDatabase(task, d, file.verifyNextBlocks) {
 				return false
 			}
@@ -109,14 +104,10 @@ func (s *scrubber) verifyDatabase(task *eventloop.Task, d *database) bool {
 
 // listLiveFiles returns the files that db depends on, as opposed to the incomplete outputs of its
 // compactions. Only a checkpoint names them all. It also finds missing files and a damaged manifest.
-func (f storeFiles) listLiveFiles(db *pebble.DB, directory string) (names []string, err error) {
+func (f storeFiles) listLiveFiles(db *engine.DB, directory string) (names []string, err error) {
 	path := f.getStorePath(checkpointName)
-	description, err := pebble.Peek(directory, f.fs)
-	if err == nil && (!description.Exists || description.FormatMajorVersion != db.FormatMajorVersion()) {
-		err = errors.New("a marker file is missing")
-	}
-	if err == nil {
-		err = errors.Join(f.fs.RemoveAll(path), db.Checkpoint(path))
+	if err = db.CheckMarkerFiles(); err == nil {
+		err = errors.Join(f.fs.RemoveAll(path), db.CreateCheckpoint(path))
 	}
 	if err != nil {
 		return nil, classifyReadError(directory, err)
@@ -125,32 +116,22 @@ func (f storeFiles) listLiveFiles(db *pebble.DB, directory string) (names []stri
 	return names, errors.Join(err, f.fs.RemoveAll(path))
 }
 
-// scrubbedFile is the progress in one table or blob file.
+// scrubbedFile is the progress in one file.
 type scrubbedFile struct {
-	fs       vfs.FS
-	database *database
-	path     string
-	// blocks remain to be verified, and byteCount is the size of the last read.
-	blocks    []block.Handle
+	*engine.FileVerifier
+	path      string
+	isDeleted bool
+	// byteCount is the size of the last read.
 	byteCount int
 }
 
 func (f *scrubbedFile) verifyNextBlocks() (err error) {
-	fs := f.fs
-	if f.blocks == nil && strings.HasSuffix(f.path, blobSuffix) {
-		f.blocks, err = listBlobBlocks(fs, f.path)
-	} else if f.blocks == nil {
-		f.blocks, err = listTableBlocks(fs, f.path, f.database.options.MakeReaderOptions())
+	f.byteCount, err = f.VerifyNextBlocks()
+	// A compaction has deleted the file, or else the next checkpoint misses it.
+	if f.isDeleted = errors.Is(err, os.ErrNotExist); f.isDeleted || err == nil {
+		return nil
 	}
-	if err == nil && len(f.blocks) > 0 {
-		f.blocks, f.byteCount, err = verifyBlocks(fs, f.path, f.blocks)
-	}
-	if errors.Is(err, os.ErrNotExist) {
-		f.blocks = nil // A compaction has deleted the file, or else the next checkpoint misses it.
-	} else if err != nil {
-		return classifyReadError(f.path, err)
-	}
-	return nil
+	return classifyReadError(f.path, err)
 }
 
 func (s *scrubber) verifyLog(task *eventloop.Task) {

@@ -4,11 +4,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/storage/engine"
 )
 
 // snapshotSender serves the snapshots that other replicas fetch from one group.
@@ -109,9 +109,9 @@ func (s *snapshotSender) serveChunk(caller eventloop.Caller, request *chunkReque
 }
 
 func readChunk(view *stateView, cursor []byte, chunkBytes int, reply *chunkReply) (err error) {
-	var batch pebble.Batch
-	reply.NextCursor, err = view.visitRecords(cursor, chunkBytes, func(key, value []byte) error { return batch.Set(key, value, nil) })
-	reply.Batch, reply.Checksum = batch.Repr(), computeEntryChecksum(batch.Repr())
+	var records engine.SetEncoder
+	reply.NextCursor, err = view.visitRecords(cursor, chunkBytes, records.AddRecord)
+	reply.Batch, reply.Checksum = records.GetBytes(), computeEntryChecksum(records.GetBytes())
 	if view.hasRepairableRecord.Load() {
 		*reply = chunkReply{IsRefused: true} // The next transfer sees the repaired record.
 	}

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 )
 
@@ -43,7 +41,7 @@ func (v *stateView) close() { _ = v.snapshot.Close() } // never fails
 // That record is appliedKey. A copy passes through several flushes, and Pebble reopens at an earlier
 // one if the end of its manifest is damaged. That state must not claim the view's index.
 func (v *stateView) visitRecords(cursor []byte, maxBytes int, visit func(key, value []byte) error) (nextCursor []byte, err error) {
-	iterator, err := v.snapshot.NewIter(&pebble.IterOptions{LowerBound: cursor})
+	iterator, err := v.snapshot.NewIter(&engine.IteratorOptions{LowerBound: cursor})
 	if err != nil {
 		return nil, err
 	}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"hash/crc32"
 
-	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rovana-cloud/kshard/internal/base/codec"
@@ -71,7 +70,7 @@ func (p *historyPoint) isContradictedBy(db engine.Reader) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	iterator, err := db.NewIter(&pebble.IterOptions{LowerBound: encodeTermKey(p.Term + 1), UpperBound: []byte(termKeyPrefix + "\xff")})
+	iterator, err := db.NewIter(&engine.IteratorOptions{LowerBound: encodeTermKey(p.Term + 1), UpperBound: []byte(termKeyPrefix + "\xff")})
 	if err != nil {
 		return false, err
 	}

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
@@ -101,7 +100,7 @@ func startCluster(t *testing.T) *testCluster {
 func (c *testCluster) startService(node *testNode) *raftgroup.Host {
 	host, err := raftgroup.NewHost(node.Loop, raftgroup.Options{
 		FS: vfs.NewMem(), Directory: "/data", GetWitnesses: func() raftgroup.Witnesses { return raftgroup.Witnesses{} },
-		NewPebbleOptions: func(domain.ShardID) *pebble.Options { return mvcc.NewPebbleOptions(nil) },
+		NewPebbleOptions: func(domain.ShardID) *engine.Options { return mvcc.NewPebbleOptions(nil) },
 		NewMachine: func(group *raftgroup.Group, db *engine.DB, seed []byte) (raftgroup.Machine, error) {
 			return node.service.NewMachine(group, db, seed)
 		},

@@ -64,11 +64,7 @@ func (l *leader) handleUsage(caller eventloop.Caller, request *wire.UsageRequest
 	reply, spans := l.usage.finished, l.state.Spans
 	reply.IsNearFull, reply.DiscardedRevision = l.group.IsNearFull(), l.state.DiscardedRevision
 	l.readInBackground(func() error {
-		// Pebble 2.1 counts only the local blob files of the current process, and subtracts the
-		// deleted ones of earlier processes. All blob files here are local.
-		metrics := l.db.GetPebble().Metrics()
-		metrics.BlobFiles.Local.LiveSize = metrics.BlobFiles.LiveSize
-		reply.DiskBytes = int64(metrics.DiskSpaceUsage())
+		reply.DiskBytes = l.db.GetDiskUsage()
 		for _, owned := range spans {
 			blocks, err := l.store.ListBlocks(owned.Span)
 			if err != nil {

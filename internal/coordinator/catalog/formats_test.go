@@ -6,12 +6,12 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/wire/wiretest"
+	"github.com/rovana-cloud/kshard/internal/storage/engine"
 )
 
 func TestFormats(t *testing.T) {
@@ -42,7 +42,7 @@ func TestFormatsOfTheDatabase(t *testing.T) {
 	s.applyProposal(2, 0, RemoveNode{Node: 4})
 	s.applyProposal(0, 0, recordProcess{Node: 2, Process: Process{ProcessID: 9}})
 	s.applyProposal(0, 0, recordSample{Sample: sample{Elapsed: 5, Revision: 1}})
-	iterator, err := s.db.NewIter(&pebble.IterOptions{})
+	iterator, err := s.db.NewIter(&engine.IteratorOptions{})
 	require.NoError(t, err)
 	var text strings.Builder
 	for iterator.First(); iterator.Valid(); iterator.Next() {

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
@@ -150,7 +149,7 @@ func (c *testCluster) startHost(node *testNode) *raftgroup.Host {
 			node.databases = append(node.databases, db)
 			return node.client.NewMachine(group, db)
 		},
-		NewPebbleOptions: func(domain.ShardID) *pebble.Options { return &pebble.Options{} },
+		NewPebbleOptions: func(domain.ShardID) *engine.Options { return &engine.Options{} },
 		GetWitnesses:     func() raftgroup.Witnesses { return raftgroup.Witnesses{Coordinators: c.coordinators} },
 	})
 	require.NoError(c.t, err)

@@ -6,8 +6,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
@@ -104,7 +102,7 @@ type appliedEntry struct {
 
 // loadStore reads db, and also returns all records of the state.
 func loadStore(db engine.Reader) (*store, []record, error) {
-	iterator, err := db.NewIter(&pebble.IterOptions{LowerBound: []byte{1}})
+	iterator, err := db.NewIter(&engine.IteratorOptions{LowerBound: []byte{1}})
 	if err != nil {
 		return nil, nil, err
 	}

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
@@ -24,7 +23,7 @@ type testStore struct {
 }
 
 func newTestStore(t *testing.T) *testStore {
-	db, err := engine.Open("", &pebble.Options{FS: vfs.NewMem()}, engine.NewPool(1<<20))
+	db, err := engine.Open("", &engine.Options{FS: vfs.NewMem()}, engine.NewPool(1<<20))
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, db.Close()) })
 	s := &testStore{t: t, db: db}

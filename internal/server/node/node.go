@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
@@ -25,6 +24,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/raftgroup"
 	"github.com/rovana-cloud/kshard/internal/replica"
 	"github.com/rovana-cloud/kshard/internal/sequencer"
+	"github.com/rovana-cloud/kshard/internal/storage/engine"
 )
 
 // Options configure a Node. Zero sizes select small defaults that suit a simulation.
@@ -53,7 +53,7 @@ type Options struct {
 	// CacheSeed keys the hash function of the value cache, so that a client cannot choose colliding keys.
 	CacheSeed uint64
 	// AdjustPebbleOptions, if set, may change the options of each database before it opens.
-	AdjustPebbleOptions func(*pebble.Options)
+	AdjustPebbleOptions func(*engine.Options)
 
 	// The options of the components. Start sets the fields that connect them or are given above.
 	Replication raftgroup.Options
@@ -84,7 +84,7 @@ type Node struct {
 	meter      *health.Meter
 	reader     *pointread.Reader
 	prefixes   prefixDetector
-	blockCache *pebble.Cache
+	blockCache *engine.BlockCache
 }
 
 // Start assembles the node loop.ID. After an error, the loop must not run.

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
@@ -38,7 +36,7 @@ func (n *Node) startStorage() (err error) {
 			return err
 		}
 	}
-	n.blockCache = pebble.NewCache(cmp.Or(n.options.BlockCacheBytes, defaultCacheBytes))
+	n.blockCache = engine.NewBlockCache(cmp.Or(n.options.BlockCacheBytes, defaultCacheBytes))
 	// The service also runs on a node that has lost the storage role, until its replicas have moved.
 	shardOptions := n.options.Shard
 	shardOptions.KeyPrefix, shardOptions.Cache = n.options.KeyPrefix, mvcc.NewCache(cmp.Or(n.options.ValueCacheBytes, defaultCacheBytes), n.options.CacheSeed)
@@ -67,7 +65,7 @@ func (n *Node) newMachine(group *raftgroup.Group, db *engine.DB, seed []byte) (r
 	return n.service.NewMachine(group, db, seed)
 }
 
-func (n *Node) newPebbleOptions(domain.ShardID) *pebble.Options {
+func (n *Node) newPebbleOptions(domain.ShardID) *engine.Options {
 	options := mvcc.NewPebbleOptions(n.blockCache)
 	options.FS = mvcc.NewBufferedFS(n.options.FS)
 	if n.options.AdjustPebbleOptions != nil {

@@ -7,6 +7,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/storage/engine"
 )
 
 // simulateJob returns the duration of a job that writes after each 100 µs of work.
@@ -28,7 +30,7 @@ func TestDutyCycleSpreadsBurstsButNotContinuousWork(t *testing.T) {
 
 func TestPacedFSRecognizesFlushesAndCompactions(t *testing.T) {
 	fs := newPacedFS(vfs.NewMem())
-	db, err := pebble.Open("", &pebble.Options{FS: fs})
+	db, err := pebble.Open("", &engine.Options{FS: fs})
 	require.NoError(t, err)
 	for range 2 {
 		require.NoError(t, db.Set([]byte("key"), []byte("value"), pebble.NoSync))

@@ -17,7 +17,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
@@ -30,6 +29,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/server/monitoring"
 	"github.com/rovana-cloud/kshard/internal/server/node"
 	"github.com/rovana-cloud/kshard/internal/server/pki"
+	"github.com/rovana-cloud/kshard/internal/storage/engine"
 )
 
 // ClusterStopSignal stops a node like SIGTERM, but without handing over its leaderships, which
@@ -187,12 +187,12 @@ func (p *process) startComponents(sockets *listeners, loaded credentials, budget
 }
 
 func (p *process) createNodeOptions(view *cluster.View, budget memoryBudget) node.Options {
-	file, fileCache := p.options.File, pebble.NewFileCache(min(runtime.GOMAXPROCS(0), 8), p.descriptors.tableFiles)
+	file, fileCache := p.options.File, engine.NewFileCache(p.descriptors.tableFiles)
 	options := node.Options{
 		KeyPrefix: file.Settings.KeyPrefix, Settings: file.GetInitialSettings(), View: view, MaxVersion: p.options.MaxFormatVersion,
 		FS: directRenameFS{vfs.Default}, Directory: p.options.Directory, ProcessID: os.Getpid(), Command: p.options.Command,
 		BlockCacheBytes: max(budget.blockCache, budget.offHeap), ValueCacheBytes: budget.valueCache, CacheSeed: rand.Uint64(),
-		AdjustPebbleOptions: func(options *pebble.Options) {
+		AdjustPebbleOptions: func(options *engine.Options) {
 			options.FS, options.FileCache = newPacedFS(NewFailStopFS(options.FS, p.logger, p.options.LogOutput.Flush)), fileCache
 		},
 	}

@@ -43,7 +43,16 @@ func (b *Batch) Set(key []byte, parts ...[]byte) {
 	_ = operation.Finish() // Only an indexed batch fails, here and below.
 }
 
-// AddEncodedSets adds the changes in the Repr of a Pebble batch, which must all be sets.
+// SetEncoder encodes records for Batch.AddEncodedSets. The zero value is empty.
+type SetEncoder struct{ sets pebble.Batch }
+
+// AddRecord copies its arguments.
+func (e *SetEncoder) AddRecord(key, value []byte) error { return e.sets.Set(key, value, nil) }
+
+// GetBytes returns the encoded records.
+func (e *SetEncoder) GetBytes() []byte { return e.sets.Repr() }
+
+// AddEncodedSets adds the records of a SetEncoder.
 func (b *Batch) AddEncodedSets(encoded []byte) error {
 	header, ok := batchrepr.ReadHeader(encoded)
 	if !ok {

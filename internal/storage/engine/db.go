@@ -15,6 +15,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/batchrepr"
+	"github.com/cockroachdb/pebble/v2/sstable"
 )
 
 // DB is a Pebble database with its write buffers. It allows one commit at a time, and is otherwise
@@ -25,6 +26,9 @@ type DB struct {
 	pool   *Pool
 	files  *bulkReadFS
 	closed chan struct{}
+
+	directory    string
+	tableOptions sstable.ReaderOptions
 
 	// drainMutex is held during each write to stored, which keeps those writes in commit order. It is
 	// acquired before mutex.
@@ -59,10 +63,10 @@ func Open(directory string, options *pebble.Options, pool *Pool) (*DB, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &DB{stored: stored, split: options.Comparer.Split, pool: pool, files: files, closed: make(chan struct{})}, nil
+	return &DB{stored: stored, split: options.Comparer.Split, pool: pool, files: files, directory: directory, tableOptions: options.MakeReaderOptions(), closed: make(chan struct{})}, nil
 }
 
-// GetPebble returns the underlying database, for its metrics and its files. It lacks the buffered records.
+// GetPebble returns the underlying database, for tests and benchmarks. It lacks the buffered records.
 func (d *DB) GetPebble() *pebble.DB { return d.stored }
 
 // Close drops the commits that have not been flushed.

@@ -15,7 +15,6 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
@@ -79,7 +78,7 @@ type Replica struct {
 func (d Disk) useStore(use func(*raftgroup.OfflineStore) error) error {
 	store, err := raftgroup.OpenOfflineStore(d.Node, d.Random, raftgroup.Options{
 		FS: d.FS, Directory: d.Directory,
-		NewPebbleOptions: func(domain.ShardID) *pebble.Options {
+		NewPebbleOptions: func(domain.ShardID) *engine.Options {
 			options := mvcc.NewPebbleOptions(nil)
 			options.DisableAutomaticCompactions, options.L0StopWritesThreshold = true, 1<<30
 			return options

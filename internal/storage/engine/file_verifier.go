@@ -1,10 +1,11 @@
-package raftgroup
+package engine
 
 import (
 	"cmp"
 	"context"
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/objstorage"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -14,14 +15,46 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// The functions of this file read Pebble's files without its block cache, which would hide damage.
-
+// The suffixes of the names of the files that hold records.
 const (
-	tableSuffix = ".sst"
-	blobSuffix  = ".blob"
-	// verificationStepBytes is the size of one read of verifyBlocks, unless a block is larger.
-	verificationStepBytes = 1 << 20
+	TableSuffix = ".sst"
+	BlobSuffix  = ".blob"
 )
+
+// verificationStepBytes is the size of one read of a FileVerifier, unless a block is larger.
+const verificationStepBytes = 1 << 20
+
+// FileVerifier verifies the checksums of one file in steps. It bypasses the block cache, which would hide damage.
+type FileVerifier struct {
+	fs           vfs.FS
+	path         string
+	tableOptions sstable.ReaderOptions
+	// blocks remain to be verified once isListed is true.
+	blocks   []block.Handle
+	isListed bool
+	buffer   []byte
+}
+
+// NewFileVerifier returns a verifier of the database's file at path in fs. It is complete at once unless the file holds records.
+func (d *DB) NewFileVerifier(fs vfs.FS, path string) *FileVerifier {
+	return &FileVerifier{fs: fs, path: path, tableOptions: d.tableOptions, isListed: !strings.HasSuffix(path, TableSuffix) && !strings.HasSuffix(path, BlobSuffix)}
+}
+
+// IsComplete reports whether all blocks have been verified.
+func (v *FileVerifier) IsComplete() bool { return v.isListed && len(v.blocks) == 0 }
+
+// VerifyNextBlocks does one step, and returns the size of its last read.
+func (v *FileVerifier) VerifyNextBlocks() (byteCount int, err error) {
+	if !v.isListed && strings.HasSuffix(v.path, BlobSuffix) {
+		v.blocks, err = listBlobBlocks(v.fs, v.path)
+	} else if !v.isListed {
+		v.blocks, err = listTableBlocks(v.fs, v.path, v.tableOptions)
+	}
+	if v.isListed = true; err != nil || len(v.blocks) == 0 {
+		return 0, err
+	}
+	return v.verifyBlocks()
+}
 
 func openReadable(fs vfs.FS, path string) (objstorage.Readable, error) {
 	file, err := fs.Open(path)
@@ -93,23 +126,26 @@ func listTableBlocks(fs vfs.FS, path string, options sstable.ReaderOptions) ([]b
 	return slices.DeleteFunc(blocks, func(handle block.Handle) bool { return handle.Length == 0 }), reader.Close()
 }
 
-// verifyBlocks verifies the checksums of the first of blocks with one read, and returns the others.
-func verifyBlocks(fs vfs.FS, path string, blocks []block.Handle) (remaining []block.Handle, byteCount int, err error) {
+// verifyBlocks verifies and removes the first of blocks, with one read.
+func (v *FileVerifier) verifyBlocks() (byteCount int, err error) {
+	blocks := v.blocks
 	start, count := blocks[0].Offset, 1
 	getEnd := func(handle block.Handle) uint64 { return handle.Offset + handle.Length + block.TrailerLen - start }
 	for count < len(blocks) && getEnd(blocks[count]) <= verificationStepBytes {
 		count++
 	}
-	file, err := fs.Open(path)
+	file, err := v.fs.Open(v.path)
 	if err != nil {
-		return nil, 0, err
+		return 0, err
 	}
-	data := make([]byte, getEnd(blocks[count-1]))
+	byteCount = int(getEnd(blocks[count-1]))
+	v.blocks, v.buffer = blocks[count:], slices.Grow(v.buffer, byteCount)
+	data := v.buffer[:byteCount]
 	_, err = file.ReadAt(data, int64(start))
 	for _, handle := range blocks[:count] {
 		if err == nil {
 			err = block.ValidateChecksum(block.ChecksumTypeCRC32c, data[handle.Offset-start:getEnd(handle)], handle)
 		}
 	}
-	return blocks[count:], len(data), errors.Join(err, file.Close())
+	return byteCount, errors.Join(err, file.Close())
 }
