@@ -82,12 +82,6 @@ func (c *Cluster) RestartNode(t testing.TB, nodeID uint64) {
 	c.StartNode(t, nodeID)
 }
 
-// GetNodePID returns the process ID of the node's latest run.
-func (c *Cluster) GetNodePID(t testing.TB, nodeID uint64) int {
-	t.Helper()
-	return c.getNodeProcess(t, nodeID).process.Pid
-}
-
 func (c *Cluster) signalNode(t testing.TB, nodeID uint64, signal syscall.Signal) *nodeProcess {
 	t.Helper()
 	node := c.getNodeProcess(t, nodeID)

@@ -3,7 +3,9 @@ package isolation
 import (
 	"crypto/rand"
 	"fmt"
+	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -22,35 +24,30 @@ func TestNodeWithManyReplicasCatchesUpWithinItsMemoryLimit(t *testing.T) {
 	}
 	client, value := harness.NewClient(t, cluster.Endpoints), make([]byte, valueBytes)
 	_, _ = rand.Read(value) // It never fails.
-	writeToAllShards := func(writeCount int) {
-		writers, ctx := errgroup.WithContext(harness.NewContext(t))
-		writers.SetLimit(16)
-		for index := range writeCount * shardCount {
-			writers.Go(func() error {
-				_, err := client.Put(ctx, fmt.Sprint(getPrefix(index%shardCount), "default/", index), string(value))
-				return err
-			})
-		}
-		require.NoError(t, writers.Wait())
-	}
 	nodes := cluster.GetStatus(t).GetNodesWithRole("storage")
-	checkMemory := func(nodeID uint64) {
-		peakMiB := harness.GetPeakResidentMiB(t, cluster.GetNodePID(t, nodeID))
-		if t.Logf("node %d: peak of %d MiB", nodeID, peakMiB); peakMiB > limitMiB {
-			t.Errorf("node %d has exceeded --memory-limit of %d MiB", nodeID, limitMiB)
-		}
+	lagging := nodes[0]
+	cluster.PauseNode(t, lagging.ID)
+	writers, ctx := errgroup.WithContext(harness.NewContext(t))
+	writers.SetLimit(16)
+	for index := range writesPerShard * shardCount {
+		writers.Go(func() error {
+			_, err := client.Put(ctx, fmt.Sprint(getPrefix(index%shardCount), "default/", index), string(value))
+			return err
+		})
 	}
+	require.NoError(t, writers.Wait())
 
-	cluster.StopNode(t, nodes[0].ID)
-	writeToAllShards(writesPerShard)
-	cluster.StartNode(t, nodes[0].ID)
-	// Without a second node, no write commits until the first has its shard's whole log.
-	checkMemory(nodes[1].ID)
-	cluster.StopNode(t, nodes[1].ID)
-	writeToAllShards(1)
-	cluster.StartNode(t, nodes[1].ID)
+	// At first, the node's disk is much slower than the network.
+	tracer := harness.StartProcess(t, filepath.Join(t.TempDir(), "strace.log"),
+		"strace", "--follow-forks", fmt.Sprint("--attach=", lagging.PID), "--trace=fdatasync", "--inject=fdatasync:delay_enter=1s")
+	cluster.ResumeNode(t, lagging.ID)
+	time.Sleep(6 * time.Second)
+	tracer.Kill()
+	require.Contains(t, tracer.ReadLog(t), "DELAYED")
 	cluster.RequireSubcommand(t, "status", "--wait-until-safe=1m")
 	for _, node := range nodes {
-		checkMemory(node.ID)
+		peakMiB := harness.GetPeakResidentMiB(t, node.PID)
+		t.Logf("node %d: peak of %d MiB", node.ID, peakMiB)
+		require.LessOrEqual(t, peakMiB, limitMiB)
 	}
 }
