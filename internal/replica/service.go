@@ -96,7 +96,9 @@ func NewService(loop *eventloop.Loop, host *raftgroup.Host, view *cluster.View, 
 	})
 	loop.RunEvery(tickInterval, func() {
 		s.loader.startSteps()
-		s.requests.updateRate()
+		if s.requests.updateRate(); s.requests.isBusy() {
+			sequencerClient.RefreshTickInterval()
+		}
 		for _, group := range host.ListGroups() {
 			if r := s.findReplica(group.Shard); r != nil {
 				r.tick()

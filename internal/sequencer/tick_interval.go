@@ -105,3 +105,11 @@ func (t *tickController) recordAllocation(operationCount int64, roundTrip time.D
 	t.interval, t.updateTime = t.interval+time.Duration(weight*float64(target-t.interval)), now
 	t.loop.SetTickInterval(t.interval.Round(tickResolution))
 }
+
+// RefreshTickInterval asks the members for their load, unless a recent allocation has. A node that is busy
+// but leads no shard would otherwise have no tick interval.
+func (c *Client) RefreshTickInterval() {
+	if c.loop.GetTime()-c.tick.updateTime >= tickLifetime/2 && c.collecting == nil {
+		c.Allocate(0, func(Range) {})
+	}
+}

@@ -2,6 +2,7 @@ package grpcserver
 
 import (
 	"bytes"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,6 +19,8 @@ const (
 	saturationDelay = time.Millisecond
 	// maxWriteSize is how much one connection writes before the others have their turn.
 	maxWriteSize = 256 << 10
+	// maxInlineWriteSize bounds the output for which wakeOrRun delays its caller.
+	maxInlineWriteSize = 512 << 10
 	// maxSweepInterval is the resolution of all timeouts.
 	maxSweepInterval = time.Second
 )
@@ -41,8 +44,6 @@ type worker struct {
 	// mutex guards the fields of this group.
 	mutex   sync.Mutex
 	mailbox []command
-	// mailboxSize is the size of the messages in mailbox.
-	mailboxSize int
 	// isWaiting is true while the worker may block in the poller and nobody has interrupted it.
 	isWaiting bool
 	// isParked is true if only an interrupt can end that wait.
@@ -90,7 +91,6 @@ func (w *worker) enqueue(stream *Stream, item outputItem) {
 			w.hasMail.Store(true)
 		}
 		w.mailbox = append(w.mailbox, command{stream: stream, item: item})
-		w.mailboxSize += item.size
 	}
 	w.mutex.Unlock()
 }
@@ -113,15 +113,15 @@ func (w *worker) wakeOrRun() {
 		return
 	}
 	w.mutex.Lock()
-	canRun := w.isWaiting && w.isParked && w.mailboxSize < maxWriteSize && w.server.utilization.isLow.Load() && !w.isSaturated()
+	canRun := w.isWaiting && w.isParked && w.server.utilization.isLow.Load() && !w.isSaturated()
 	w.isWaiting = w.isWaiting && !canRun
 	w.mutex.Unlock()
 	if !canRun {
 		w.wake()
 		return
 	}
-	if w.runTurn(nil); w.tick.shouldRead() {
-		w.runTurn(w.poller.Poll())
+	if w.runTurn(nil, maxInlineWriteSize); w.tick.shouldRead() {
+		w.runTurn(w.poller.Poll(), maxInlineWriteSize)
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -139,7 +139,7 @@ func (w *worker) post(callback func()) {
 func (w *worker) run() {
 	w.scheduleSweep()
 	for !w.isStopping || len(w.connections) > 0 {
-		w.runTurn(w.waitForSockets())
+		w.runTurn(w.waitForSockets(), math.MaxInt)
 	}
 	w.mutex.Lock()
 	w.isStopped = true
@@ -150,7 +150,7 @@ func (w *worker) run() {
 	w.poller.Close()
 }
 
-func (w *worker) runTurn(readyDescriptors []int) {
+func (w *worker) runTurn(readyDescriptors []int, writeLimit int) {
 	startTime := time.Since(w.server.startTime)
 	w.tick.hasTransfer = w.tick.hasTransfer || len(readyDescriptors) >= poller.MaxReadyCount
 	for _, descriptor := range readyDescriptors {
@@ -161,7 +161,7 @@ func (w *worker) runTurn(readyDescriptors []int) {
 	w.handler.FinishBatch()
 	w.tick.finishReading()
 	w.runCommands()
-	w.flushConnections()
+	w.flushConnections(writeLimit)
 	w.budgets.flushBuffers()
 	w.handler.FinishBatch()
 	w.server.utilization.busyTime.Add(int64(time.Since(w.server.startTime) - startTime))
@@ -210,7 +210,7 @@ func (w *worker) runCommands() {
 	}
 	w.mutex.Lock()
 	commands := w.mailbox
-	w.mailbox, w.mailboxSize = w.spareMailbox, 0
+	w.mailbox = w.spareMailbox
 	w.hasMail.Store(false)
 	w.mutex.Unlock()
 	executeCommands(commands)
@@ -218,12 +218,17 @@ func (w *worker) runCommands() {
 	w.spareMailbox = commands[:0]
 }
 
-func (w *worker) flushConnections() {
+// flushConnections leaves the remaining connections dirty once it has encoded writeLimit bytes.
+func (w *worker) flushConnections(writeLimit int) {
 	connections := w.dirtyConnections
 	w.dirtyConnections = w.spareConnections
 	for _, c := range connections {
-		c.isDirty = false
+		if c.isDirty = false; writeLimit <= 0 {
+			c.markDirty()
+			continue
+		}
 		c.flush()
+		writeLimit -= len(w.writeBuffer)
 	}
 	clear(connections)
 	w.spareConnections = connections[:0]

@@ -99,7 +99,8 @@ func (p *Poller) SuspendWakeups() {
 // processor, so that the scheduler wakes no other thread; time.Sleep would also round up to a millisecond.
 func Sleep(duration time.Duration) {
 	timeout := unix.NsecToTimespec(int64(duration))
-	_ = unix.Nanosleep(&timeout, nil) // A signal may end the wait early.
+	// An ordinary system call would keep the runtime's monitor thread busy. Its preemption signal ends the wait.
+	_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&timeout)), 0, 0)
 }
 
 // WaitForInterrupt suspends wake-ups, and blocks until an interrupt is pending.
