@@ -13,6 +13,8 @@ import (
 // memberSet is a set of member indexes.
 type memberSet uint8
 
+const allMembers = ^memberSet(0)
+
 func (s memberSet) hasMember(index int) bool { return s&(1<<index) != 0 }
 func (s memberSet) countMembers() int        { return bits.OnesCount8(uint8(s)) }
 func (s *memberSet) addMember(index int)     { *s |= 1 << index }

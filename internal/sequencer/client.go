@@ -177,7 +177,7 @@ func (c *Client) startAllocation(a *allocation) {
 func (c *Client) restartAllocation(a *allocation) {
 	a.tally, a.startTime = tally{memberCount: len(c.members)}, c.loop.GetTime()
 	a.resendDelay = c.getFirstResendDelay()
-	c.sendRequests(a)
+	c.sendRequests(a, allMembers)
 }
 
 // getFirstResendDelay is longer for a client whose relay has just been slow, as all members may be.
@@ -203,9 +203,9 @@ func (c *Client) switchEpoch(epoch uint64, members []domain.NodeID) {
 	}
 }
 
-// sendRequests asks for the missing offers or, once an offer is chosen, raises the lower counters
-// to it. It repeats that with exponential backoff.
-func (c *Client) sendRequests(a *allocation) {
+// sendRequests asks recipients for the missing offers or, once an offer is chosen, raises the lower counters
+// to it. It repeats that for all members, with exponential backoff.
+func (c *Client) sendRequests(a *allocation, recipients memberSet) {
 	request := &allocateRequest{
 		Epoch: c.epoch, Allocation: a.id, Floor: a.floor, Count: a.count, Claims: a.claims, SendTime: c.loop.GetTime(),
 		IsDeclared: true, WrittenKeys: a.writtenKeys, ReadKeys: a.readKeys, MinBound: a.minBound,
@@ -215,14 +215,14 @@ func (c *Client) sendRequests(a *allocation) {
 		request.Floor, request.Count, request.WrittenKeys, answered = a.chosen, 0, nil, a.findMembersAtOrAbove(a.chosen)
 	}
 	for index, node := range c.members {
-		if !answered.hasMember(index) {
+		if recipients.hasMember(index) && !answered.hasMember(index) {
 			c.loop.Notify(node, request)
 		}
 	}
 	a.timer.Stop()
 	a.timer = c.loop.RunAfter(a.resendDelay, func() {
 		a.resendDelay = min(2*a.resendDelay, maxResendDelay)
-		c.sendRequests(a)
+		c.sendRequests(a, allMembers)
 	})
 }
 
@@ -306,7 +306,7 @@ func (c *Client) hedgeAllocation(a *allocation) {
 		}
 	}
 	a.resendDelay = c.getFirstResendDelay()
-	c.sendRequests(a)
+	c.sendRequests(a, a.offered)
 	c.allowNextAllocation(a)
 }
 
