@@ -12,7 +12,7 @@ import (
 const (
 	// These bound the unapplied imports, behind which the destination's own writes wait. The chunks
 	// of the tail are small, and a low count makes each cover more writes.
-	maxPendingBytes     = 3 << 20
+	maxPendingBytes     = 1 << 20
 	maxPendingScanCount = 16
 	maxPendingTailCount = 3
 	// A copy that has caught up waits tailInterval after a chunk, and idleInterval after an empty one.
