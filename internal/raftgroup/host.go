@@ -36,8 +36,8 @@ type Options struct {
 	OpenDetachedMachine func(shard domain.ShardID, db *engine.DB, seed []byte) (DetachedMachine, error)
 	// NewPebbleOptions may set the result's FS to a wrapper of FS.
 	NewPebbleOptions func(shard domain.ShardID) *engine.Options
-	// WriteBufferBytes limits the unflushed changes of all databases. Zero selects 64 MiB.
-	WriteBufferBytes int64
+	// WriteBuffers limits the unflushed changes of all databases. Nil selects 64 MiB.
+	WriteBuffers *engine.Pool
 	// GetWitnesses returns the nodes, besides Raft peers, that remember the progress of disks.
 	GetWitnesses func() Witnesses
 	// FetchCatalogVersion returns a version that includes every change committed before the call. Only a suspect disk needs it.
@@ -146,7 +146,7 @@ func NewHost(loop *eventloop.Loop, options Options) (*Host, error) {
 func assembleHost(loop *eventloop.Loop, options Options) *Host {
 	h := &Host{loop: loop, options: options, files: storeFiles{options.FS, options.Directory, loop.Logger}, alarms: alarmList{loop: loop}}
 	mark := &h.witness.own
-	h.databases = databaseSet{loop: loop, options: &h.options, files: h.files, buffers: engine.NewPool(cmp.Or(options.WriteBufferBytes, 64<<20)), mark: mark, host: h}
+	h.databases = databaseSet{loop: loop, options: &h.options, files: h.files, buffers: cmp.Or(options.WriteBuffers, engine.NewPool(64<<20)), mark: mark, host: h}
 	h.writer = logWriter{
 		loop: loop, directory: options.Directory, getLog: h.getLog, mark: mark,
 		prepareRename: h.copyDetector.prepareRename, scheduleWrite: loop.NewTrigger(h.writer.startWrite),

@@ -18,6 +18,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/server/node"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
+	"github.com/rovana-cloud/kshard/internal/storage/engine"
 )
 
 const (
@@ -133,7 +134,7 @@ func (s *simulation) buildNodeOptions(fs vfs.FS) node.Options {
 	options.Settings.IsBalancerEnabled = s.isBalancerEnabled
 	options.Controller.MoveBytesPerSecond = s.moveBytesPerSecond
 	options.Gateway.Watch.BufferBytes, options.Gateway.Watch.ProgressInterval = s.watchBufferBytes, 300*time.Millisecond
-	options.Replication.ScrubInterval, options.Replication.WriteBufferBytes = scrubInterval, world.MemTableBytes
+	options.Replication.ScrubInterval, options.Replication.WriteBuffers = scrubInterval, engine.NewPool(world.MemTableBytes)
 	options.AdjustPebbleOptions = world.DisableBackgroundWork
 	return options
 }

@@ -45,13 +45,15 @@ func (c *dutyCycle) getDelay(now time.Time) time.Duration {
 type pacedFS struct {
 	vfs.FS
 	cycles map[vfs.DiskWriteCategory]*dutyCycle
+	// isUrgent suspends the pauses, since commits would wait for them.
+	isUrgent func() bool
 }
 
-func newPacedFS(fs vfs.FS) vfs.FS {
+func newPacedFS(fs vfs.FS, isUrgent func() bool) vfs.FS {
 	compactions := &dutyCycle{}
 	return &pacedFS{fs, map[vfs.DiskWriteCategory]*dutyCycle{
 		"pebble-memtable-flush": {}, "pebble-compaction": compactions, "pebble-blob-file-rewrite": compactions,
-	}}
+	}, isUrgent}
 }
 
 // Unwrap implements vfs.FS.
@@ -61,17 +63,20 @@ func (fs *pacedFS) Unwrap() vfs.FS { return fs.FS }
 func (fs *pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := fs.FS.Create(name, category)
 	if cycle := fs.cycles[category]; err == nil && cycle != nil {
-		return pacedFile{file, cycle}, nil
+		return pacedFile{file, cycle, fs.isUrgent}, nil
 	}
 	return file, err
 }
 
 type pacedFile struct {
 	vfs.File
-	cycle *dutyCycle
+	cycle    *dutyCycle
+	isUrgent func() bool
 }
 
 func (f pacedFile) Write(data []byte) (int, error) {
-	time.Sleep(f.cycle.getDelay(time.Now()))
+	if !f.isUrgent() {
+		time.Sleep(f.cycle.getDelay(time.Now()))
+	}
 	return f.File.Write(data)
 }

@@ -28,8 +28,18 @@ func TestDutyCycleSpreadsBurstsButNotContinuousWork(t *testing.T) {
 	require.Less(t, simulateJob(&dutyCycle{}, start, time.Minute), 91*time.Second)
 }
 
+func TestUrgentFlushIsNotPaced(t *testing.T) {
+	const category = "pebble-memtable-flush"
+	fs := newPacedFS(vfs.NewMem(), func() bool { return true })
+	file, err := fs.Create("table", category)
+	require.NoError(t, err)
+	_, err = file.Write([]byte("block"))
+	require.NoError(t, err)
+	require.Zero(t, fs.(*pacedFS).cycles[category].lastWriteTime)
+}
+
 func TestPacedFSRecognizesFlushesAndCompactions(t *testing.T) {
-	fs := newPacedFS(vfs.NewMem())
+	fs := newPacedFS(vfs.NewMem(), func() bool { return false })
 	db, err := pebble.Open("", &engine.Options{FS: fs})
 	require.NoError(t, err)
 	for range 2 {

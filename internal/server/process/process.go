@@ -188,19 +188,20 @@ func (p *process) startComponents(sockets *listeners, loaded credentials, budget
 
 func (p *process) createNodeOptions(view *cluster.View, budget memoryBudget) node.Options {
 	file, fileCache := p.options.File, engine.NewFileCache(p.descriptors.tableFiles)
+	writeBuffers := engine.NewPool(budget.writeBuffers)
 	options := node.Options{
 		KeyPrefix: file.Settings.KeyPrefix, Settings: file.GetInitialSettings(), View: view, MaxVersion: p.options.MaxFormatVersion,
 		FS: directRenameFS{vfs.Default}, Directory: p.options.Directory, ProcessID: os.Getpid(), Command: p.options.Command,
 		BlockCacheBytes: max(budget.blockCache, budget.offHeap), ValueCacheBytes: budget.valueCache, CacheSeed: rand.Uint64(),
 		AdjustPebbleOptions: func(options *engine.Options) {
-			options.FS, options.FileCache = newPacedFS(NewFailStopFS(options.FS, p.logger, p.options.LogOutput.Flush)), fileCache
+			options.FS, options.FileCache = newPacedFS(NewFailStopFS(options.FS, p.logger, p.options.LogOutput.Flush), writeBuffers.IsNearlyFull), fileCache
 		},
 	}
 	for _, configured := range file.Nodes {
 		options.Nodes = append(options.Nodes, configured.GetRecord())
 	}
 	options.Replication.GetFileIdentity, options.Replication.AcceptedCopyID = raftgroup.GetFileIdentity, p.options.AcceptedCopyID
-	options.Replication.WAL.CacheSize, options.Replication.WriteBufferBytes = budget.logCache, budget.writeBuffers
+	options.Replication.WAL.CacheSize, options.Replication.WriteBuffers = budget.logCache, writeBuffers
 	options.Shard.LoadConcurrency = max(runtime.GOMAXPROCS(0)*5/8, 1)
 	options.GetCPUPercent = newCPUMeter().getPercent
 	options.Shard.ScanConcurrency = min(max(runtime.GOMAXPROCS(0)/2, 1), 8)

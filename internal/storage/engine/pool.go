@@ -45,6 +45,13 @@ func (p *Pool) SetDiskSpace(size int64, isLowOnSpace bool) {
 	p.flushLargestBuffers()
 }
 
+// IsNearlyFull reports whether commits will soon wait for the running flushes.
+func (p *Pool) IsNearlyFull() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.totalSize > p.limit/4*3
+}
+
 // waitForMemory returns once neither the pool nor the active buffer of db is full.
 func (p *Pool) waitForMemory(db *DB) {
 	p.mutex.Lock()
