@@ -85,9 +85,10 @@ func (p *planner) getCPUUtilization(node domain.NodeID) float64 {
 	return p.NodeUsages[node][CPU].Utilization
 }
 
-// getSpaceDemand returns the growth of node in growthHorizonSeconds over its spare space, or zero if that is unknown.
+// getSpaceDemand returns the growth of node in growthHorizonSeconds over its spare space, or zero if that is
+// unknown. It is also zero up to maxNewBytes, whose few key blocks locate the growth too coarsely.
 func (p *planner) getSpaceDemand(node domain.NodeID) float64 {
-	if spareBytes, isKnown := p.SpareBytes[node]; isKnown {
+	if spareBytes, isKnown := p.SpareBytes[node]; isKnown && p.nodeLoads[node][StoredBytes] > maxNewBytes {
 		return p.nodeLoads[node][Growth] * growthHorizonSeconds / max(spareBytes, 1)
 	}
 	return 0
