@@ -13,14 +13,12 @@ const (
 	bulkLoadReason = optionalPrefix + "bulk load"
 	// minRedirectionGap is the excess of a node's stored bytes over the destination's at which a load is redirected.
 	minRedirectionGap = 1 << 30
-	// minAppendedBytes is more than a few key blocks, whose bounds change with splits and moves.
-	minAppendedBytes = 16 << 20
 )
 
 // redirectAppends plans one move for each free shard that grows in key order and would fill a disk.
 func (p *planner) redirectAppends() {
 	query := moveQuery{dimension: StoredBytes, minAmount: minRedirectionGap / 2, getAmount: func(source, destination Shard) float64 {
-		if !p.hasSpareCapacity(source, destination) || p.getMaxCopyBytes(destination.ID) < minAppendedBytes {
+		if !p.hasSpareCapacity(source, destination) {
 			return 0
 		}
 		return (p.getPeakLoad(listExclusiveNodes(source, destination), StoredBytes) - p.getPeakLoad(listExclusiveNodes(destination, source), StoredBytes)) / 2
@@ -46,14 +44,13 @@ func (p *planner) redirectAppends() {
 // findAppendedSpan finds the type in segment to whose end the most bytes were added since the previous
 // profile. span starts at that type's last key block, and ends at the next type.
 func (p *planner) findAppendedSpan(segment keyspace.Span) (span keyspace.Span, isFound bool) {
-	previous, maxAppendedBytes := p.PreviousProfile, float64(minAppendedBytes)
-	types := p.Profile.listBoundaries(p.Layout, segment, byType)
+	// Twice the minimum is more than a few key blocks, whose bounds change with splits and moves.
+	maxGrowth, types := 2*minLoad[Growth], p.Profile.listBoundaries(p.Layout, segment, byType)
 	for index, end := range types[1:] {
 		part := keyspace.Span{Start: types[index].key, End: end.key}
-		tail := keyspace.Span{Start: previous.findLastBlock(part), End: part.End}
-		appendedBytes := p.Profile.GetLoad(tail)[StoredBytes] - previous.GetLoad(tail)[StoredBytes]
-		if load := p.Profile.GetLoad(tail); load[Writes] > 0 && load[Growth] > 0 && appendedBytes > maxAppendedBytes {
-			span, maxAppendedBytes = keyspace.Span{Start: p.Profile.findLastBlock(part), End: part.End}, appendedBytes
+		tail := keyspace.Span{Start: p.PreviousProfile.findLastBlock(part), End: part.End}
+		if load := p.Profile.GetLoad(tail); load[Writes] > 0 && load[Growth] > maxGrowth {
+			span, maxGrowth = keyspace.Span{Start: p.Profile.findLastBlock(part), End: part.End}, load[Growth]
 			isFound = isValidBoundary(span.Start)
 		}
 	}

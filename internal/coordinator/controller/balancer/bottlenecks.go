@@ -172,7 +172,7 @@ func (p *planner) hasSpareCapacity(source, destination Shard) bool {
 	if 2*len(nodes) <= len(destination.Nodes) {
 		nodes = destination.Nodes
 	}
-	return p.isSettled(destination) && !p.isNearLimit(destination, nodes)
+	return !p.isNearLimit(destination, nodes)
 }
 
 // overloadsDestination reports whether load would take the log or a CPU of destination above

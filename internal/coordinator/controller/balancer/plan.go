@@ -92,8 +92,6 @@ type planner struct {
 	// isFree marks the available shards that are in no active or planned move.
 	isFree map[domain.ShardID]bool
 	shards map[domain.ShardID]Shard
-	// incomingBytes is what the active and the planned moves copy to each node.
-	incomingBytes map[domain.NodeID]float64
 	// nodeLoads counts each replica with the whole load of its shard, since leadership moves at no cost.
 	nodeLoads map[domain.NodeID]Load
 	// isUnsettled marks the nodes of the active, the planned and the settling moves.
@@ -120,7 +118,7 @@ func Plan(input Input) []Move {
 
 func newPlanner(input Input) *planner {
 	p := &planner{Input: input, reserved: input.Rules.GetReservedShards(), loads: map[domain.ShardID]Load{}, isFree: map[domain.ShardID]bool{}}
-	p.shards, p.nodeLoads, p.incomingBytes = map[domain.ShardID]Shard{}, map[domain.NodeID]Load{}, map[domain.NodeID]float64{}
+	p.shards, p.nodeLoads = map[domain.ShardID]Shard{}, map[domain.NodeID]Load{}
 	p.separateSpans, p.ownedTypes, p.isUnsettled = listSeparateSpans(input.Layout), map[domain.ShardID]typeSet{}, map[domain.NodeID]bool{}
 	for _, shard := range input.Shards {
 		p.isFree[shard.ID], p.shards[shard.ID] = shard.IsAvailable && !shard.IsBusy, shard
@@ -141,9 +139,6 @@ func newPlanner(input Input) *planner {
 			p.nodeLoads[node] = p.nodeLoads[node].add(p.loads[shard.ID])
 		}
 	}
-	for _, move := range input.ActiveMoves {
-		p.reserveSpace(move)
-	}
 	return p
 }
 
@@ -162,7 +157,6 @@ func (p *planner) markUnsettled(move Move) {
 
 func (p *planner) addMove(move Move) {
 	p.reserveShards(move)
-	p.reserveSpace(move)
 	p.moves = append(p.moves, move)
 }
 

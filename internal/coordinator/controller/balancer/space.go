@@ -22,10 +22,10 @@ const (
 	usageVariation = 0.2
 )
 
-// listOptionalDestinations is listDestinations without the shards that are low on disk space. Only
-// enforcement may use those.
+// listOptionalDestinations is listDestinations without the shards that are low on disk space or not
+// settled. Only enforcement may use those.
 func (p *planner) listOptionalDestinations(segment keyspace.Route) []domain.ShardID {
-	return slices.DeleteFunc(p.listDestinations(segment), func(id domain.ShardID) bool { return p.shards[id].IsLowOnSpace })
+	return slices.DeleteFunc(p.listDestinations(segment), func(id domain.ShardID) bool { return p.shards[id].IsLowOnSpace || !p.isSettled(p.shards[id]) })
 }
 
 // getCopyBytes estimates the disk space that keys with load take on source. A move copies their
@@ -41,16 +41,10 @@ func (p *planner) getMaxCopyBytes(destination domain.ShardID) float64 {
 	byteCount := math.Inf(1)
 	for _, node := range p.shards[destination].Nodes {
 		if spareBytes, isKnown := p.SpareBytes[node]; isKnown {
-			byteCount = min(byteCount, maxSpareFraction*spareBytes-p.incomingBytes[node])
+			byteCount = min(byteCount, maxSpareFraction*spareBytes)
 		}
 	}
 	return byteCount
-}
-
-func (p *planner) reserveSpace(move Move) {
-	for _, node := range p.shards[move.Destination].Nodes {
-		p.incomingBytes[node] += p.getCopyBytes(move.Source, p.Profile.GetLoad(move.Span))
-	}
 }
 
 // findNodesAlmostLowOnSpace returns the nodes that have shed data recently, or whose spare space is within
