@@ -29,7 +29,7 @@ is wrong, or if one flipped bit explains its checksum. The last two need 32 byte
 from the new ones in a single bit.
 
 What remains: a power loss within the kernel's writeback delay, and also a zeroed sector, a truncation or, in a recycled file, wider damage
-in the last records. Only the witnesses cover that.
+in a last record of several sectors. Only the witnesses cover that.
 
 `BenchmarkWrite` with 1.5 KB entries in recycled files, in µs, alternating on a busy shared machine. The extra `pwrite` is within the noise:
 

@@ -45,7 +45,7 @@ The first bound, two terms per election, was the mean of correct code, so raisin
 |---|---|
 | Two format 2 cases of `TestRemovedCoordinatorCountsTowardNoQuorum` | No node runs in that format. The same cases remain for the current one. |
 | `TestOnlyPageOfAListIsNotAContinuation` | Only a replica of v0.2.0 read the field. |
-| `TestColdStartWithoutOutsideWitnessesAwaitsTheLastCoordinator` | It went with the grace period of 10 s. That widens an accepted limit: the last coordinator now has 1.5 s to refuse a block-level rollback. |
+| `TestColdStartWithoutOutsideWitnessesAwaitsTheLastCoordinator` | It went with the grace period of 10 s. That widens an accepted limit: the last coordinator now has 1.5 s to refuse a block-level rollback. [The sixth review](protocol-review-6.md) restored both. |
 
 ## Left as it is
 
