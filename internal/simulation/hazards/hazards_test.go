@@ -76,7 +76,7 @@ func TestScenariosCatchHazards(t *testing.T) {
 				command.Env = append(os.Environ(), hazardVariable+"="+planted.name)
 				output, err := command.CombinedOutput()
 				if err != nil {
-					require.Contains(t, string(output), "recovery: ")
+					require.Regexp(t, "(recovery|"+simulation.RuleHarmfulMove+"): ", string(output))
 					t.Logf("seed %d failed", seed)
 					return
 				}
