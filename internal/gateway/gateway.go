@@ -75,7 +75,6 @@ type Gateway struct {
 	cursors      *cursorTable
 	scopeBounds  *scopeBoundReader
 	watches      *watch.Hub
-	load         loadMeter
 	freeCalls    flowcontrol.FreeList[pointCall]
 
 	// startupQueue holds the requests that arrived before the gateway could route them.
@@ -99,7 +98,6 @@ func New(loop *eventloop.Loop, dependencies Dependencies, options Options) *Gate
 	}
 	dependencies.View.AddListener(func(*cluster.State) { g.drainStartupQueue() })
 	loop.Defer(g.refreshRevision)
-	loop.RunEvery(loadInterval, g.load.startInterval)
 	loop.RunEvery(refreshInterval, func() {
 		g.refreshRevision()
 		g.drainStartupQueue()

@@ -208,7 +208,6 @@ func (l *List) run(task *eventloop.Task) {
 func (l *List) sendChunk(task *eventloop.Task, chunk *Chunk) {
 	size := l.account.markBufferedUnread()
 	l.unreadSizes = append(l.unreadSizes, size)
-	l.gateway.load.addCost(requestCost + int(size))
 	if !l.hasSentChunk {
 		l.hasSentChunk, l.waitTime = true, l.gateway.loop.GetTime()-l.requestTime
 	}

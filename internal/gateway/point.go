@@ -53,7 +53,6 @@ func (c *pointCall) release() {
 }
 
 func (c *pointCall) handleReadReply(reply *wire.ReadReply) {
-	c.gateway.load.addCost(len(reply.KeyValue.Value))
 	c.finishRead(reply, cmp.Or(convertStatus(reply.Status, c.key), c.gateway.checkRecovery(c.key, reply.Revision)))
 	c.release()
 }
@@ -80,7 +79,6 @@ func (g *Gateway) Read(key string, done func(*wire.ReadReply, error)) {
 	case g.getState().IsFillingKey(key):
 		done(nil, errFilling)
 	default:
-		g.load.addCost(requestCost)
 		c := g.newPointCall(key)
 		c.finishRead = done
 		g.dependencies.Shards.Read(key, c.onReadReply)
@@ -108,7 +106,6 @@ func (g *Gateway) Write(write wire.Write, done func(*wire.WriteReply, error)) {
 	case g.getState().IsFillingKey(key):
 		done(nil, errFilling)
 	default:
-		g.load.addCost(requestCost + len(write.Value))
 		c := g.newPointCall(key)
 		c.finishWrite = done
 		g.dependencies.Shards.Write(write, c.onWriteReply)

@@ -4,9 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/tracker"
-
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 )
@@ -19,6 +16,8 @@ const (
 	quorumCheckTicks = 10
 	// leaderTimeout is the silence after which a follower forgets its leader.
 	leaderTimeout = 450 * time.Millisecond
+	// A group that has applied nothing for idleDelay sends every second heartbeat, and its timeout is one tick longer.
+	idleDelay = 3 * time.Second
 	// campaignStagger separates the first campaigns of the voters.
 	campaignStagger = 30 * time.Millisecond
 	// Further campaigns are between one and two campaignIntervals apart.
@@ -33,9 +32,12 @@ const (
 
 type electionState struct {
 	leaderContactTime time.Duration
-	electionTimer     *eventloop.Timer
-	silenceTimer      *eventloop.Timer
-	voteWait          voteWait
+	// runTime is the time of the last discountPause.
+	runTime          time.Duration
+	electionTimer    *eventloop.Timer
+	silenceTimer     *eventloop.Timer
+	skippedTickCount int
+	voteWait         voteWait
 	// wasDrained records that a draining host has asked this group to transfer leadership.
 	wasDrained    bool
 	leaderWaiters []leaderWaiter
@@ -45,8 +47,9 @@ func (g *Group) tick() {
 	if g.applied.Term == g.GetTerm() {
 		g.voteWait.termCount = 0
 	}
-	if g.isRaftLeader {
-		if g.isLeader || g.voteWait.backoff == 0 || g.loop.GetTime()/tickInterval%slowTickCount == 0 {
+	if g.discountPause(); g.isRaftLeader {
+		if g.skippedTickCount++; g.skippedTickCount >= g.getHeartbeatTickCount() {
+			g.skippedTickCount = 0
 			g.raft.Tick()
 		}
 		g.confirmer.repeatConfirmation()
@@ -60,13 +63,32 @@ func (g *Group) tick() {
 	g.answerLeaderWaiters()
 }
 
+func (g *Group) getHeartbeatTickCount() int {
+	switch {
+	case g.isRaftLeader && !g.isLeader && g.voteWait.backoff > 0:
+		return slowTickCount
+	case g.applied.Term == g.GetTerm() && g.loop.GetTime()-g.applyTime > idleDelay:
+		return 2
+	}
+	return 1
+}
+
+// discountPause excludes from the leader's silence the time in which this node did not run. The leader
+// may share its overloaded machine, and its messages may be waiting in a socket.
+func (g *Group) discountPause() {
+	now := g.loop.GetTime()
+	g.leaderContactTime, g.runTime = min(g.leaderContactTime+max(now-g.runTime-tickInterval, 0), now), now
+}
+
 // checkLeaderSilence forgets the leader at the timeout itself rather than at the next tick, so that
 // all followers do so together. One that still knows the leader would refuse the first campaign.
 func (g *Group) checkLeaderSilence() {
 	if g.isStopped || g.isRaftLeader || g.leader == 0 {
 		return
 	}
-	if remaining := g.leaderContactTime + leaderTimeout - g.loop.GetTime(); remaining <= 0 {
+	g.discountPause()
+	timeout := leaderTimeout + time.Duration(g.getHeartbeatTickCount()-1)*tickInterval
+	if remaining := g.leaderContactTime + timeout - g.loop.GetTime(); remaining <= 0 {
 		g.forgetLeader()
 	} else if remaining < tickInterval && !g.silenceTimer.IsPending() {
 		g.silenceTimer = g.loop.RunAfter(remaining, g.checkLeaderSilence)
@@ -90,6 +112,7 @@ func (g *Group) handleDisconnect(node domain.NodeID) {
 // forgetLeader lets this replica grant votes, and schedules its own campaign. If the leader is
 // alive, the other voters refuse the pre-vote and the term does not change.
 func (g *Group) forgetLeader() {
+	g.loop.GetPeer(g.GetLeader()).Direct.ExpectReply()
 	_ = g.raft.ForgetLeader() // fails for no state
 	g.scheduleFirstElection()
 	g.scheduleReady()
@@ -132,35 +155,4 @@ func (g *Group) scheduleElection(delay time.Duration) {
 			g.postponeElection()
 		}
 	})
-}
-
-// transferLeadership starts a handover to the voter on node, or with zero to the one with the
-// longest log. It reports whether such a voter is active and caught up.
-func (g *Group) transferLeadership(node domain.NodeID) bool {
-	var best, bestMatch uint64
-	g.raft.WithProgress(func(id uint64, kind raft.ProgressType, progress tracker.Progress) {
-		replica := domain.ReplicaID(id)
-		if replica != g.ID && kind == raft.ProgressTypePeer && (node == 0 || replica.GetNode() == node) &&
-			g.isCaughtUp(replica, &progress) && progress.Match > bestMatch {
-			best, bestMatch = id, progress.Match
-		}
-	})
-	if best != 0 && g.raft.BasicStatus().LeadTransferee == 0 {
-		g.raft.TransferLeader(best)
-		g.scheduleReady()
-	}
-	return best != 0
-}
-
-// requestLeadership makes a follower ask its leader for a handover.
-func (g *Group) requestLeadership() {
-	if g.leader != 0 && !g.isRaftLeader && !g.host.isDraining && g.host.writer.getWriteAge() < slowWriteAge {
-		g.raft.TransferLeader(uint64(g.ID))
-		g.scheduleReady()
-	}
-}
-
-func (g *Group) isCaughtUp(id domain.ReplicaID, progress *tracker.Progress) bool {
-	const maxLagEntries = 64
-	return g.isPeerActive(id) && progress.State == tracker.StateReplicate && progress.Match+maxLagEntries >= g.applied.Index
 }

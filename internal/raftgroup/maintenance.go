@@ -16,10 +16,7 @@ import (
 
 const (
 	maintenanceInterval = time.Second
-	// A log write that takes slowWriteAge, or an apply that takes slowApplyAge, makes the node hand
-	// over leadership. A log write or an apply that takes stallTimeout halts it.
-	slowWriteAge = 2 * time.Second
-	slowApplyAge = 5 * time.Second
+	// A log write or an apply that takes stallTimeout halts the node.
 	stallTimeout = time.Minute
 	// pauseThreshold is the gap between two maintenance runs that shows a pause of the process.
 	pauseThreshold = 10 * maintenanceInterval
@@ -67,9 +64,6 @@ func (h *Host) runMaintenance() {
 	for _, group := range h.groups {
 		if canDetectStall && group.isApplying && now-group.applyTime > stallTimeout {
 			h.loop.Halt(fmt.Errorf("disk of %q stalled: an apply of shard %d has taken over %v", h.options.Directory, group.Shard, stallTimeout))
-		}
-		if group.isRaftLeader && (h.writer.getWriteAge() > slowWriteAge || (group.isApplying && now-max(group.applyTime, h.resumeTime) > slowApplyAge)) {
-			group.transferLeadership(0)
 		}
 		group.storeCommitIndex()
 		group.truncateLog()

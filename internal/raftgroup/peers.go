@@ -91,7 +91,20 @@ func (g *Group) transmitRaftMessage(to domain.ReplicaID, message *raftpb.Message
 	}
 	encoded.deferral = g.getPeer(to).selectDeferral(message)
 	g.reportToObserver(message)
-	g.loop.Notify(to.GetNode(), encoded)
+	if route := g.loop.GetPeer(to.GetNode()); route.IsRelayed && g.canUseRelay(message.GetType()) {
+		g.loop.NotifyThrough(route.Relay, to.GetNode(), encoded)
+	} else {
+		g.loop.Notify(to.GetNode(), encoded)
+	}
+}
+
+// canUseRelay ensures that a replica becomes and stays the leader only with direct links to a majority. Any node
+// that reaches a majority then reaches the leader through one relay.
+func (g *Group) canUseRelay(kind raftpb.MessageType) bool {
+	return kind == raftpb.MsgAppResp || kind == raftpb.MsgHeartbeatResp || g.hasQuorum(func(id domain.ReplicaID) bool {
+		route := g.loop.GetPeer(id.GetNode())
+		return !route.IsRelayed && !route.Direct.IsSilent()
+	})
 }
 
 // selectDeferral defers the messages that no commit waits for: under load, the next entry or its
@@ -137,12 +150,6 @@ func (g *Group) receiveRaftMessage(message *raftMessage) {
 		g.host.catchUpWindows.getWindow(message.From.GetNode()).recordResponse(message)
 	case raftpb.MsgSnap:
 		g.startFetch(message.From, message.Term)
-		return
-	case raftpb.MsgTransferLeader:
-		// Raft itself would stop proposing for a follower that is far behind.
-		if g.isRaftLeader && message.Term == g.GetTerm() {
-			g.continueHandover(message.From.GetNode())
-		}
 		return
 	case raftpb.MsgTimeoutNow:
 		if g.host.isDraining {

@@ -57,13 +57,10 @@ func (h *Host) registerAdminHandlers() {
 		}
 	})
 	eventloop.Handle(h.loop, func(caller eventloop.Caller, request *wire.TransferRequest) {
-		if group := h.FindGroup(request.Shard); group != nil && request.Node == h.loop.ID {
-			group.requestLeadership()
-		}
 		if group := h.FindLeadingGroup(caller, request.Shard); group != nil {
 			reply := group.buildGroupReply()
 			if reply.IsComplete = request.Node == h.loop.ID; !reply.IsComplete {
-				group.continueHandover(request.Node)
+				group.transferLeadership(request.Node)
 			}
 			h.loop.Reply(caller, reply)
 		}

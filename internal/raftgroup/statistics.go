@@ -47,7 +47,14 @@ func (h *Host) GetStatistics() Statistics {
 	return statistics
 }
 
-// GetLogWrites returns Statistics.LogWrites and Statistics.LogWriteAge.
+// GetLogWrites returns Statistics.LogWrites, and Statistics.LogWriteAge or, if longer, the age of a stalled apply.
 func (h *Host) GetLogWrites() (finished measure.Histogram, currentAge time.Duration) {
-	return h.writer.durations, h.writer.getWriteAge()
+	const stalledApplyAge = 2 * time.Second
+	currentAge = h.writer.getWriteAge()
+	for _, group := range h.groups {
+		if age := h.loop.GetTime() - group.applyTime; group.isApplying && age > stalledApplyAge {
+			currentAge = max(currentAge, age)
+		}
+	}
+	return h.writer.durations, currentAge
 }

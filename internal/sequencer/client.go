@@ -241,6 +241,7 @@ func (c *Client) handleReply(caller eventloop.Caller, reply *allocateReply) {
 		return
 	}
 	c.tick.reportedLoad = reply.getLoad()
+	c.loop.GetPeer(caller.Node).Direct.RecordReply(c.loop.GetTime() - reply.SendTime)
 	// A late reply does not end a suspicion, or a slow member would cost hedgeDelay every time.
 	if c.suspected.hasMember(index) && c.loop.GetTime()-reply.SendTime <= c.majorityLatency+hedgeDelay/2 {
 		c.suspected.removeMember(index)

@@ -19,7 +19,6 @@ import (
 )
 
 const (
-	countWithdrawals  = "log: gateway is cut off and sheds its clients"
 	countHandovers    = "log: handing over a leadership that makes no progress"
 	withdrawalTimeout = 5 * time.Second
 )
@@ -39,13 +38,21 @@ type topology struct {
 	coordinators, storageNodes, gateways []*machine
 }
 
-func runOnTopology(t *testing.T, body func(topology, *eventloop.Task)) *Result {
-	t.Helper()
-	selected := scenario{
+func newTopologyScenario() scenario {
+	return scenario{
 		coordinatorCount: 3, storageNodeCount: 3, gatewayCount: 3, shardCount: 2, replicaCount: 3,
 		tuning: tuning.NewDefault(), conditions: world.New(1).Conditions,
 	}
-	result := runScenario(Options{Seed: 1}, selected, func(s *simulation, task *eventloop.Task) {
+}
+
+func runOnTopology(t *testing.T, body func(topology, *eventloop.Task)) *Result {
+	t.Helper()
+	return runOnScenario(t, 1, newTopologyScenario(), body)
+}
+
+func runOnScenario(t *testing.T, seed uint64, selected scenario, body func(topology, *eventloop.Task)) *Result {
+	t.Helper()
+	result := runScenario(Options{Seed: seed}, selected, func(s *simulation, task *eventloop.Task) {
 		s.checkAllKeysWritable(task)
 		task.Sleep(time.Second)
 		body(topology{s, s.listMachines(cluster.RoleCoordinator), s.listMachines(cluster.RoleStorage), s.listMachines(cluster.RoleGateway)}, task)

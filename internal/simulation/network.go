@@ -11,7 +11,7 @@ import (
 )
 
 // maxNodeID bounds the node IDs of a scenario.
-const maxNodeID = 31
+const maxNodeID = 95
 
 // network holds the faults that act on single links and messages.
 type network struct {

@@ -35,6 +35,7 @@ import (
 // The rules that a violation can name, besides those of package checker.
 const (
 	RuleLiveness        = "liveness"
+	RuleUnsettled       = "unsettled"
 	RuleTraffic         = "too-little-traffic"
 	RulePanic           = "panic"
 	RuleHalt            = "node-halted"

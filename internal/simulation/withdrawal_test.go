@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
@@ -23,7 +25,7 @@ func (c topology) startReads(task *eventloop.Task, gateway *machine) *eventloop.
 }
 
 func TestEquallySlowGatewaysKeepTheirClients(t *testing.T) {
-	// A gateway without load that is slower than another for longer than these 3 s does withdraw.
+	// A gateway that is slower than another for longer than these 3 s does withdraw.
 	for name, periods := range map[string]struct{ roundTrip, slowDuration, fastDuration time.Duration }{
 		"constant": {2400 * time.Millisecond, 5 * time.Second, 0},
 		"varying":  {2 * time.Second, 3 * time.Second, 3 * time.Second},
@@ -44,13 +46,8 @@ func TestEquallySlowGatewaysKeepTheirClients(t *testing.T) {
 	}
 }
 
-// Random delays sometimes make one gateway slower than its peers for long enough to withdraw.
-func TestGatewaysWithRandomDelaysNeverAllWithdraw(t *testing.T) {
-	runOnTopology(t, func(c topology, task *eventloop.Task) {
-		check := task.Loop.RunEvery(50*time.Millisecond, func() {
-			assert.NotEmpty(t, slices.DeleteFunc(slices.Clone(c.gateways), isWithdrawn), "at %v", c.world.GetTime())
-		})
-		defer check.Stop()
+func TestRandomDelaysCauseNoWithdrawal(t *testing.T) {
+	result := runOnTopology(t, func(c topology, task *eventloop.Task) {
 		task.RunParallel(len(c.gateways), func(task *eventloop.Task, index int) {
 			for range 600 {
 				roundTrip := drawElement(c.random, 200*time.Millisecond, 2*time.Second)
@@ -60,19 +57,56 @@ func TestGatewaysWithRandomDelaysNeverAllWithdraw(t *testing.T) {
 			}
 		})
 	})
+	assert.Zero(t, result.Counts[countWithdrawals])
 }
 
-func TestSlowGatewayWithdrawsOnlyWithoutLoad(t *testing.T) {
+func TestSlowGatewayWithdrawsOnceWhateverItsLoad(t *testing.T) {
+	for _, roundTrip := range []time.Duration{time.Second, 2 * time.Second} {
+		for _, readerCount := range []int{0, 3} {
+			runOnTopology(t, func(c topology, task *eventloop.Task) {
+				slow := c.gateways[0]
+				for range readerCount {
+					defer c.startReads(task, slow).Stop()
+				}
+				task.Sleep(2 * time.Second)
+				defer c.delayLinks(slow, excludeMachines(c.machines, slow), roundTrip/2)()
+				for range 6 {
+					task.Sleep(recoveryTimeout)
+					assert.True(t, isWithdrawn(slow), "round trip %v, %d readers", roundTrip, readerCount)
+				}
+				assert.Equal(t, 1, c.result.Counts[countWithdrawals])
+			})
+		}
+	}
+}
+
+// dropLargeMessages acts like TCP over a path that loses large packets: a large message blocks its link until
+// the connection times out.
+func (c topology) dropLargeMessages(victim *machine) (undo func()) {
+	c.world.Filter = func(from, to domain.NodeID, message wire.Message) bool {
+		if (from == victim.ID || to == victim.ID) && c.blockCounts[from][to] == 0 && len(codec.Append(nil, message)) > 1400 {
+			sender, recipient := c.getMachine(from), c.getMachine(to)
+			unblock := c.blockLinks([]*machine{sender}, []*machine{recipient})
+			c.world.Schedule(4*time.Second, func() {
+				unblock()
+				c.deliverDisconnect(sender, recipient)
+				c.deliverDisconnect(recipient, sender)
+			})
+		}
+		return c.filterMessage(from, to, message)
+	}
+	return func() { c.world.Filter = c.filterMessage }
+}
+
+func TestGatewayThatLosesLargeMessagesStaysWithdrawn(t *testing.T) {
 	runOnTopology(t, func(c topology, task *eventloop.Task) {
-		slow := c.gateways[0]
-		reads := c.startReads(task, slow)
-		task.Sleep(2 * time.Second)
-		defer c.delayLinks(slow, excludeMachines(c.machines, slow), time.Second)()
-		task.Sleep(20 * time.Second)
-		assert.Zero(t, c.result.Counts[countWithdrawals])
-		reads.Stop()
-		task.Sleep(recoveryTimeout)
-		assert.True(t, isWithdrawn(slow))
+		victim := c.gateways[0]
+		defer c.startWrites(task, c.gateways[:1], 2000).timer.Stop()
+		undo := c.dropLargeMessages(victim)
+		task.Sleep(2 * recoveryTimeout)
+		assert.False(t, c.pollUntil(task, 3*time.Minute, func() bool { return !isWithdrawn(victim) }), "at %v", c.world.GetTime())
+		undo()
+		assert.True(t, c.pollUntil(task, recoveryTimeout, func() bool { return !isWithdrawn(victim) }))
 	})
 }
 

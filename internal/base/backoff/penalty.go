@@ -1,17 +1,26 @@
-// Package backoff decides how long to wait after a failure: before a retry, and before a node or a link
-// that has failed gets new work.
+// Package backoff decides how long a node or a link that has failed stays without new work.
 //
 // Its types are values without a clock or a goroutine of their own.
 package backoff
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // PenaltyLimits bound a Penalty.
 type PenaltyLimits struct {
 	// MinDelay is the delay after a first failure, and MaxDelay bounds those after later ones.
 	MinDelay, MaxDelay time.Duration
-	// ResetAge is the time without a failure after which all earlier ones are forgotten.
+	// ResetAge is the time without a failure after which all earlier ones are forgotten, unless twice the delay is longer.
 	ResetAge time.Duration
+	// GrowthFactor multiplies the delay at each further failure. Zero selects 2.
+	GrowthFactor int
+}
+
+// NewLimits returns limits under which failures up to five minutes apart count as a repetition.
+func NewLimits(minDelay, maxDelay time.Duration) PenaltyLimits {
+	return PenaltyLimits{MinDelay: minDelay, MaxDelay: maxDelay, ResetAge: 5 * time.Minute}
 }
 
 // Penalty is the failure history of one node or link. The zero value has no failure.
@@ -41,7 +50,7 @@ func (p Penalty) Update(now time.Duration, isFailing bool, limits PenaltyLimits)
 		return p
 	case p.IsFailing:
 		p.IsFailing, p.RecoveryTime = false, now
-	case uptime >= max(limits.ResetAge, p.Delay):
+	case uptime >= max(limits.ResetAge, 2*p.Delay):
 		p = Penalty{}
 	case uptime >= p.Delay:
 		p.IsActive = false
@@ -50,7 +59,7 @@ func (p Penalty) Update(now time.Duration, isFailing bool, limits PenaltyLimits)
 		return p
 	}
 	if p.FailureCount > 0 {
-		p.Delay = min(2*max(p.Delay, uptime), limits.MaxDelay)
+		p.Delay = min(time.Duration(cmp.Or(limits.GrowthFactor, 2))*max(p.Delay, uptime), limits.MaxDelay)
 	}
 	if !p.IsActive {
 		p.FailureTime = now

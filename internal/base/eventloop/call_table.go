@@ -15,9 +15,11 @@ const slotBits = 22
 
 // call is a request that waits for its reply.
 type call struct {
-	id       uint64
-	to       domain.NodeID
-	deadline time.Duration
+	id                 uint64
+	to                 domain.NodeID
+	sendTime, deadline time.Duration
+	// path, unless nil, records the reply.
+	path *Path
 	// done is nil in a free slot.
 	done func(wire.Message, error)
 }
@@ -43,15 +45,15 @@ func (t *callTable) addCall(added call) uint64 {
 	return added.id
 }
 
-// removeCall returns the callback of the pending call id to node, or nil if there is none.
-func (t *callTable) removeCall(id uint64, node domain.NodeID) (done func(wire.Message, error)) {
+// removeCall returns the pending call id to node, or the zero call if there is none.
+func (t *callTable) removeCall(id uint64, node domain.NodeID) (removed call) {
 	slot := id&(1<<slotBits-1) - 1
 	if slot >= uint64(len(t.slots)) || t.slots[slot].id != id || t.slots[slot].to != node {
-		return nil
+		return call{}
 	}
-	done, t.slots[slot] = t.slots[slot].done, call{}
+	removed, t.slots[slot] = t.slots[slot], call{}
 	t.freeSlots = append(t.freeSlots, int(slot))
-	return done
+	return removed
 }
 
 // listCalls returns copies of the selected calls, oldest first.

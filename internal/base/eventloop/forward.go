@@ -8,9 +8,6 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
-// forwardTimeout is how long a relay waits for the reply that it passes back.
-const forwardTimeout = 5 * time.Second
-
 // forwardRequest carries a request of Origin through one relay to Destination.
 type forwardRequest struct {
 	Origin, Destination domain.NodeID
@@ -29,29 +26,38 @@ func (m *forwardRequest) Code(c *codec.Codec) {
 // GetKind implements wire.Message.
 func (*forwardRequest) GetKind() wire.Kind { return 122 }
 
-// NewForwardRequest returns a message that avoids a failed link to destination: a call with it to any
-// node returns the reply of destination to request.
-func (l *Loop) NewForwardRequest(destination domain.NodeID, request wire.Message) wire.Message {
+// CallThrough is Call through relay, or directly if that equals to. It does not change the table of peers.
+func (l *Loop) CallThrough(relay, to domain.NodeID, request wire.Message, timeout time.Duration, done func(wire.Message, error)) {
+	if relay != to {
+		request = l.newForwardRequest(to, request)
+	}
+	l.startCall(call{to: relay, done: done}, request, timeout)
+}
+
+// NotifyThrough is Notify through relay.
+func (l *Loop) NotifyThrough(relay, to domain.NodeID, message wire.Message) {
+	l.Notify(relay, l.newForwardRequest(to, message))
+}
+
+func (l *Loop) newForwardRequest(destination domain.NodeID, request wire.Message) wire.Message {
 	// A request that needs a later version loses fields, so its destination cannot decode it and drops it.
 	envelope, _ := codec.AppendInVersion(nil, l.GetActiveVersion(), &wire.Envelope{Message: request})
 	return &forwardRequest{Origin: l.ID, Destination: destination, Envelope: envelope}
 }
 
 func (l *Loop) handleForwardRequest(caller Caller, request *forwardRequest) {
-	if request.Destination != l.ID {
-		l.Call(request.Destination, request, forwardTimeout, func(reply wire.Message, err error) {
+	var envelope wire.Envelope
+	switch {
+	case request.Destination != l.ID && caller.CallID == 0:
+		l.Notify(request.Destination, request)
+	case request.Destination != l.ID:
+		l.CallThrough(request.Destination, request.Destination, request, ProbeTimeout, func(reply wire.Message, err error) {
 			if err == nil {
 				l.Reply(caller, reply)
 			}
 		})
-		return
-	}
-	var envelope wire.Envelope
-	if codec.Decode(request.Envelope, &envelope) != nil || envelope.Message.GetKind() == request.GetKind() {
-		return
-	}
-	if handler := l.handlers[envelope.Message.GetKind()]; handler != nil {
-		handler(Caller{Node: request.Origin, relay: caller.Node, CallID: caller.CallID}, envelope.Message)
+	case codec.Decode(request.Envelope, &envelope) == nil:
+		l.dispatchMessage(Caller{Node: request.Origin, relay: caller.Node, CallID: caller.CallID}, envelope.Message)
 	}
 }
 

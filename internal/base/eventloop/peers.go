@@ -7,9 +7,6 @@ import (
 )
 
 const (
-	// baseTimeout is the first wait for a reply over a link without latency. It doubles at most maxTimeoutDoublings times.
-	baseTimeout         = 500 * time.Millisecond
-	maxTimeoutDoublings = 4
 	// silenceMargin is how much longer than two round trips a path may leave all requests unanswered.
 	silenceMargin = 300 * time.Millisecond
 	// A reply confirms a round trip unless it exceeds that by half plus roundTripMargin.
@@ -21,7 +18,7 @@ const (
 // Path is the measured state of one route to a peer. Only replies count, because only they show that both
 // directions work.
 //
-// Its durations advance by AdvanceTime, not by the clock, so a node that is itself paused or overloaded
+// Its durations advance by Loop.AdvancePeers, not by the clock, so a node that is itself paused or overloaded
 // does not suspect its peers.
 type Path struct {
 	RoundTrip time.Duration
@@ -29,7 +26,8 @@ type Path struct {
 	Silence time.Duration
 	// Age is the time since a reply last confirmed RoundTrip.
 	Age time.Duration
-	// NeedsLargePing makes the path ignore all replies but that to a padded ping.
+	// NeedsLargePing follows a failed connection, and makes the path ignore all replies but that to a padded ping.
+	// A path that loses only large packets would otherwise recover with each new connection.
 	NeedsLargePing bool
 
 	isAwaited, isDisconnected bool
@@ -37,8 +35,7 @@ type Path struct {
 	raisedRoundTrip, riseTime time.Duration
 }
 
-// AdvanceTime accounts for one interval in which the node has run.
-func (p *Path) AdvanceTime(interval time.Duration) {
+func (p *Path) advanceTime(interval time.Duration) {
 	if p.Age += interval; p.isAwaited {
 		p.Silence += interval
 	}
@@ -49,7 +46,7 @@ func (p *Path) ExpectReply() { p.isAwaited = true }
 
 // RecordReply accounts for a request that took duration. That includes the peer's work, so it never raises RoundTrip.
 func (p *Path) RecordReply(duration time.Duration) {
-	if p.NeedsLargePing {
+	if p.NeedsLargePing || duration < 0 {
 		return
 	}
 	if p.Silence, p.isAwaited, p.isDisconnected = 0, false, false; p.isConfirmedBy(duration) {
@@ -82,11 +79,6 @@ func (p *Path) GetLatency() time.Duration { return max(p.RoundTrip, p.Silence) }
 // IsSilent reports whether the connection has failed, or RoundTrip does not explain Silence.
 func (p *Path) IsSilent() bool { return p.isDisconnected || p.Silence > silenceMargin+2*p.RoundTrip }
 
-// GetTimeout returns how long to wait for the reply to a request that has timed out timeoutCount times.
-func (p *Path) GetTimeout(timeoutCount int) time.Duration {
-	return baseTimeout<<min(timeoutCount, maxTimeoutDoublings) + 4*p.RoundTrip
-}
-
 // Peer is one row of the node's table of peers. Calls feed it, and package health probes it and selects relays.
 type Peer struct {
 	Direct Path
@@ -95,6 +87,8 @@ type Peer struct {
 	Relay   domain.NodeID
 	// IsRelayed reports that calls take Relayed. SetRelayed changes it.
 	IsRelayed bool
+	// IsProbed marks a peer that is pinged after a failure.
+	IsProbed bool
 }
 
 // GetPeer returns the row of node, which stays valid for the life of the loop.
@@ -105,6 +99,15 @@ func (l *Loop) GetPeer(node domain.NodeID) *Peer {
 		l.peers[node] = peer
 	}
 	return peer
+}
+
+// AdvancePeers accounts for one interval in which the node has run.
+func (l *Loop) AdvancePeers(interval time.Duration) {
+	for _, peer := range l.peers {
+		peer.Direct.advanceTime(interval)
+		peer.Relayed.advanceTime(interval)
+	}
+	*l.GetPeer(l.ID) = Peer{}
 }
 
 // GetPath returns the path that calls to node currently take.
@@ -119,6 +122,6 @@ func (l *Loop) GetPath(node domain.NodeID) *Path {
 // SetRelayed selects the path to node. Calls on an abandoned direct path end at once, so that their retries take the relay.
 func (l *Loop) SetRelayed(node domain.NodeID, isRelayed bool) {
 	if l.GetPeer(node).IsRelayed = isRelayed; isRelayed {
-		l.failCalls(ErrTimeout, l.calls.listCalls(func(pending *call) bool { return pending.to == node }))
+		l.failCalls(ErrTimeout, l.calls.listCalls(func(pending *call) bool { return pending.path == &l.GetPeer(node).Direct }))
 	}
 }

@@ -44,12 +44,22 @@ func (l *Loop) Reply(caller Caller, message wire.Message) {
 	}
 }
 
-// Call sends request and later runs done exactly once, with the first reply or an error.
+// Call sends request over the current path to its recipient, and later runs done exactly once, with the first reply or an error.
 func (l *Loop) Call(to domain.NodeID, request wire.Message, timeout time.Duration, done func(wire.Message, error)) {
-	deadline := l.GetTime() + timeout
-	id := l.calls.addCall(call{to: to, deadline: deadline, done: done})
-	l.scheduleCallExpiry(deadline)
-	l.Send(to, wire.Envelope{CallID: id, Message: request})
+	peer := l.GetPeer(to)
+	path := &peer.Direct
+	if peer.IsRelayed {
+		to, request, path = peer.Relay, l.newForwardRequest(to, request), &peer.Relayed
+	}
+	path.ExpectReply()
+	l.startCall(call{to: to, path: path, done: done}, request, timeout)
+}
+
+func (l *Loop) startCall(started call, request wire.Message, timeout time.Duration) {
+	started.sendTime = l.GetTime()
+	started.deadline = started.sendTime + timeout
+	l.scheduleCallExpiry(started.deadline)
+	l.Send(started.to, wire.Envelope{CallID: l.calls.addCall(started), Message: request})
 }
 
 // scheduleCallExpiry makes expireCalls run at deadline or earlier. Nearly all calls end long before
@@ -76,8 +86,12 @@ func (l *Loop) failCalls(err error, failed []call) {
 }
 
 func (l *Loop) finishCall(id uint64, from domain.NodeID, reply wire.Message, err error) {
-	if done := l.calls.removeCall(id, from); done != nil {
-		done(reply, err)
+	finished := l.calls.removeCall(id, from)
+	if finished.path != nil && err == nil {
+		finished.path.RecordReply(l.GetTime() - finished.sendTime)
+	}
+	if finished.done != nil {
+		finished.done(reply, err)
 	}
 }
 
@@ -94,19 +108,31 @@ func (l *Loop) Deliver(from domain.NodeID, envelope wire.Envelope) {
 	}
 	if envelope.IsReply {
 		l.finishCall(envelope.CallID, from, envelope.Message, nil)
-	} else if forwarded, ok := envelope.Message.(*forwardRequest); ok {
-		l.handleForwardRequest(Caller{Node: from, CallID: envelope.CallID}, forwarded)
-	} else if handler := l.handlers[envelope.Message.GetKind()]; handler != nil {
-		handler(Caller{Node: from, CallID: envelope.CallID}, envelope.Message)
+	} else {
+		l.dispatchMessage(Caller{Node: from, CallID: envelope.CallID}, envelope.Message)
 	}
 }
 
-// DeliverDisconnect notifies the listeners and fails the pending calls to node. Only a driver
+func (l *Loop) dispatchMessage(caller Caller, message wire.Message) {
+	if handler := l.handlers[message.GetKind()]; handler != nil {
+		handler(caller, message)
+	} else if forwarded, ok := message.(*forwardRequest); ok && caller.relay == 0 {
+		l.handleForwardRequest(caller, forwarded)
+	} else if _, ok := message.(*ping); ok {
+		l.Reply(caller, message)
+	}
+}
+
+// DeliverDisconnect notifies the listeners, unless node is relayed, and fails the pending calls to node. Only a driver
 // calls it.
 func (l *Loop) DeliverDisconnect(node domain.NodeID) {
 	failed := l.calls.listCalls(func(pending *call) bool { return pending.to == node })
+	peer := l.GetPeer(node)
+	peer.Direct.isAwaited, peer.Direct.isDisconnected, peer.Direct.NeedsLargePing = true, true, peer.IsProbed
 	for _, listener := range l.disconnectListeners {
-		listener(node)
+		if !peer.IsRelayed {
+			listener(node)
+		}
 	}
 	l.failCalls(ErrDisconnected, failed)
 }

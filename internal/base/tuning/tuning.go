@@ -14,6 +14,7 @@ import "math/rand/v2"
 type Values struct {
 	Balancer    Balancer
 	Feeds       Feeds
+	Health      Health
 	LargeValues LargeValues
 	Lists       Lists
 	Placement   Placement
@@ -34,6 +35,7 @@ func DrawValues(random *rand.Rand) Values {
 	return Values{
 		Balancer:    drawBalancer(random),
 		Feeds:       drawFeeds(random),
+		Health:      drawHealth(random),
 		LargeValues: drawLargeValues(random),
 		Lists:       drawLists(random),
 		Placement:   drawPlacement(random),

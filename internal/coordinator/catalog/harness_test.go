@@ -15,6 +15,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/net/health"
 	"github.com/rovana-cloud/kshard/internal/raftgroup"
 	"github.com/rovana-cloud/kshard/internal/sequencer"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
@@ -134,6 +135,8 @@ func (c *testCluster) startNode(id domain.NodeID, role cluster.Role) *testNode {
 			options.Host = c.startHost(node)
 		case cluster.RoleStorage:
 			options.Host = node.disk
+		case cluster.RoleGateway:
+			health.StartProber(node.Loop, node.view)
 		}
 		var err error
 		node.client, err = NewClient(node.Loop, node.view, options)

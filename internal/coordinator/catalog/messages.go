@@ -174,7 +174,9 @@ type Report struct {
 	// LacksSequencer reports that the node's allocations do not complete, and IsWithdrawn that its
 	// gateway accepts no clients.
 	LacksSequencer, IsWithdrawn bool
-	// UnreachablePeers holds the coordinators and Raft peers that do not answer the node.
+	// IsCold reports that the node is still loading its value cache.
+	IsCold bool
+	// UnreachablePeers holds the coordinators and storage nodes that do not answer the node.
 	UnreachablePeers []domain.NodeID
 	// ForeignKeyPrefix, unless empty, is the --etcd-prefix of a recent API server that differs from the cluster's.
 	ForeignKeyPrefix string
@@ -204,6 +206,7 @@ func (m *Report) Code(c *codec.Codec) {
 		codec.CodeInt(c, &m.StartID)
 		codec.CodeInt(c, &m.CPUPercent)
 		codec.CodeInt(c, &m.WatchLag)
+		c.CodeBool(&m.IsCold)
 	}
 }
 

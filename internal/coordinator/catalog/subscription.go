@@ -52,7 +52,8 @@ func (c *Client) pollSource(task *eventloop.Task, index int, source domain.NodeI
 	}
 	return eventloop.Await(task, func(resolve func(bool)) {
 		c.interruptPolls[index] = func() { resolve(false) }
-		c.loop.Call(source, request, timeout, func(message wire.Message, _ error) {
+		// A poll that is held is no silence of the peer.
+		c.loop.CallThrough(source, source, request, timeout, func(message wire.Message, _ error) {
 			reply, ok := message.(*pollReply)
 			resolve(ok && c.applyDelta(&reply.Delta) && reply.Leader != 0 && reply.Delta.Version >= request.Version)
 		})

@@ -141,12 +141,12 @@ func startTerm(loop *eventloop.Loop, options Options) *controller {
 	c := &controller{term: t, replicas: &replicaController{observer: o}, moves: newMoveController(o)}
 	formation, disks, versions, keys := &formationController{o}, &diskController{o}, &versionController{t}, &keySurveyor{observer: o}
 	spans := &spanController{observer: o, moves: c.moves, planLock: &taskLock{}}
-	leaders := &leaderController{observer: o, transfers: transferHistory{}}
+	leaders := &leaderController{observer: o, candidates: map[domain.NodeID]*leaderCandidate{}, leaderships: map[domain.ShardID]*leadership{}}
 	c.status = &statusReporter{observer: o, replicas: c.replicas, moves: c.moves, keys: keys, versions: versions}
 	c.admin = &adminController{observer: o, planLock: spans.planLock, status: c.status, replicas: c.replicas, moves: c.moves, keys: keys, versions: versions}
 	for _, service := range []func(*eventloop.Task){
-		formation.formCluster, o.groups.monitorShards, spans.placeSpans, c.replicas.repairReplicas, leaders.spreadLeaders, disks.relieveDiskPressure,
-		keys.repeatSurveys, versions.activateVersionAfterDelay, c.replicas.moveReplicas, leaders.markSlowNodes, leaders.evacuateLeaders, o.nodes.recordFailures,
+		formation.formCluster, o.groups.monitorShards, spans.placeSpans, c.replicas.repairReplicas, leaders.placeLeaders, disks.relieveDiskPressure,
+		keys.repeatSurveys, versions.activateVersionAfterDelay, c.replicas.moveReplicas, leaders.publishSlowNodes, o.nodes.recordFailures,
 	} {
 		c.services = append(c.services, loop.StartTask(service))
 	}

@@ -1,9 +1,11 @@
 package health
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
+	"github.com/rovana-cloud/kshard/internal/base/backoff"
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/tuning"
 )
@@ -12,57 +14,45 @@ const (
 	// A node is slow above slowRatio times its peers' latency, and recovers below recoveryRatio times.
 	slowRatio     = 3
 	recoveryRatio = 2
-	// A node can be slow only while it leads, so that each recovery ends in the next demotion. One that is
-	// slow again within relapseInterval therefore needs backoffFactor times as long to recover.
+	// A node may be slow only while it leads, so that each recovery ends in the next demotion. One that is
+	// slow again within relapseInterval therefore needs relapseFactor times as long to recover.
 	relapseInterval  = 20 * time.Second
-	backoffFactor    = 4
+	relapseFactor    = 4
 	maxRecoveryDelay = 10 * time.Minute
+	// stalledLatency is slow even if no peer has a measurement, as when their writes have long finished.
+	stalledLatency = time.Second
 )
 
 // Detector decides whether one node is slow. The zero value is ready for use.
 type Detector struct {
-	// isContradicted is true if all samples since contradictionTime have disagreed with wasSlow.
-	wasSlow, isContradicted bool
-	contradictionTime       time.Duration
-	// recoveryDelay is zero until the node has been slow. slowTime is when it last was.
-	recoveryDelay, slowTime time.Duration
+	// SlowResource is the verdict. It is empty unless the node is slow.
+	SlowResource cluster.Resource
+	// onsetTime is zero, or the time since which all samples have been slow.
+	onsetTime time.Duration
+	penalty   backoff.Penalty
 }
 
-// DiscardEvidence makes the detector ignore earlier samples, after a period without any.
-func (d *Detector) DiscardEvidence() { d.isContradicted = false }
-
-// AddSample returns the SlowResource that the node should have, given the current one.
-func (d *Detector) AddSample(now time.Duration, limits tuning.Placement, current cluster.Resource, own Sample, peers []Sample) cluster.Resource {
-	isSlow := current != ""
-	if isSlow != d.wasSlow {
-		d.wasSlow, d.isContradicted = isSlow, false
-		if isSlow {
-			d.updateRecoveryDelay(now, limits)
-		}
+// AddSample updates SlowResource. listPeers returns the samples of the node's Raft peers.
+func (d *Detector) AddSample(now time.Duration, thresholds tuning.Placement, own Sample, listPeers func() []Sample) {
+	ratio, minExcess := slowRatio, thresholds.MinExcessLatency
+	if d.SlowResource != "" {
+		ratio, minExcess = recoveryRatio, minExcess*3/4
 	}
-	measured, delay := findSlowResource(own, peers, slowRatio, limits.MinExcessLatency), limits.SlowDelay
-	if isSlow {
-		d.slowTime = now
-		measured, delay = findSlowResource(own, peers, recoveryRatio, limits.MinExcessLatency*3/4), d.recoveryDelay
+	var measured cluster.Resource
+	if max(own.CPU, own.Disk, own.Network) > minExcess {
+		measured = findSlowResource(own, listPeers(), ratio, minExcess)
 	}
-	if (measured != "") == isSlow {
-		d.isContradicted = false
-		return current
+	if d.onsetTime = cmp.Or(d.onsetTime, now); measured == "" {
+		d.onsetTime = 0
+	} else if d.SlowResource != "" {
+		d.penalty.RecoveryTime = now
+	} else if now-d.onsetTime >= thresholds.SlowDelay {
+		d.SlowResource = measured
 	}
-	if !d.isContradicted {
-		d.isContradicted, d.contradictionTime = true, now
+	limits := backoff.PenaltyLimits{MinDelay: thresholds.MinRecoveryDelay, MaxDelay: maxRecoveryDelay, ResetAge: relapseInterval, GrowthFactor: relapseFactor}
+	if d.penalty = d.penalty.Update(now, d.SlowResource != "" && !d.penalty.IsActive, limits); !d.penalty.IsActive {
+		d.SlowResource = ""
 	}
-	if now-d.contradictionTime < delay {
-		return current
-	}
-	return measured
-}
-
-func (d *Detector) updateRecoveryDelay(now time.Duration, limits tuning.Placement) {
-	if now-d.slowTime > relapseInterval {
-		d.recoveryDelay = 0
-	}
-	d.recoveryDelay = min(max(d.recoveryDelay*backoffFactor, limits.MinRecoveryDelay), maxRecoveryDelay)
 }
 
 // findSlowResource compares own with the upper median of peers, so only a minority can be slow. A slow
@@ -76,7 +66,7 @@ func findSlowResource(own Sample, peers []Sample, ratio int, minExcess time.Dura
 			}
 		}
 		if len(latencies) == 0 {
-			continue
+			latencies = append(latencies, stalledLatency/slowRatio)
 		}
 		slices.Sort(latencies)
 		median, excess := latencies[len(latencies)/2], minExcess

@@ -5,22 +5,15 @@ import (
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
-	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/measure"
-	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
 const (
 	windowDuration = time.Second
-	// coordinatorWindowDuration is longer, so that each coordinator's minimum is that of several pings.
-	coordinatorWindowDuration = 2 * time.Second
 	// The time between two measurements is random around meanInterval. A fixed one could stay in phase
 	// with the period of a CPU or disk quota, and never see its stalls.
 	meanInterval = 100 * time.Millisecond
-	// pingedPeerCount bounds the peers that a node pings in turn.
-	pingedPeerCount = 3
-	pingTimeout     = 2 * time.Second
 )
 
 // Log is the part of *raftgroup.Host that a Meter uses.
@@ -36,11 +29,7 @@ type Meter struct {
 	log  Log
 	// logWrites is the histogram at the last measurement.
 	logWrites measure.Histogram
-	pingCount int
-
-	cpu, disk, roundTrips window
-	// coordinatorRoundTrips[i] belongs to member i of the sequencer.
-	coordinatorRoundTrips [cluster.MaxSequencerMembers]window
+	cpu, disk window
 }
 
 // StartMeter measures for as long as loop runs.
@@ -50,9 +39,8 @@ func StartMeter(loop *eventloop.Loop, view *cluster.View, log Log) *Meter {
 		for {
 			dueTime := loop.GetTime() + meanInterval/2 + time.Duration(loop.Random.Int64N(int64(meanInterval)))
 			task.Sleep(dueTime - loop.GetTime())
-			m.cpu.addLatency(loop.GetTime(), loop.GetTime()-dueTime, windowDuration)
+			m.cpu.addLatency(loop.GetTime(), loop.GetTime()-dueTime)
 			m.measureDisk()
-			m.pingPeers()
 		}
 	})
 	return m
@@ -61,22 +49,13 @@ func StartMeter(loop *eventloop.Loop, view *cluster.View, log Log) *Meter {
 // GetSample returns the current latencies.
 func (m *Meter) GetSample() Sample {
 	now := m.loop.GetTime()
-	return Sample{CPU: m.cpu.getMean(now), Disk: m.disk.getMean(now), Network: max(m.roundTrips.getMinimum(now), m.getSequencerRoundTrip(now))}
-}
-
-// getSequencerRoundTrip returns the round trip to a majority of the coordinators, or zero if fewer answer.
-func (m *Meter) getSequencerRoundTrip(now time.Duration) time.Duration {
-	var minimums []time.Duration
-	for index := range m.coordinatorRoundTrips {
-		if minimum := m.coordinatorRoundTrips[index].getMinimum(now); minimum != 0 {
-			minimums = append(minimums, minimum)
+	state, nearest := m.view.GetState(), time.Duration(0)
+	for _, peer := range ListPeers(state, m.loop.ID) {
+		if path := &m.loop.GetPeer(peer).Direct; !path.IsSilent() && (nearest == 0 || path.RoundTrip < nearest) {
+			nearest = path.RoundTrip
 		}
 	}
-	slices.Sort(minimums)
-	if majorityIndex := len(m.view.GetState().Sequencer.Members) / 2; majorityIndex < len(minimums) {
-		return minimums[majorityIndex]
-	}
-	return 0
+	return Sample{CPU: m.cpu.getMean(now), Disk: m.disk.getMean(now), Network: max(nearest, getMajorityLatency(m.loop, listSequencerNodes(state), getRoundTrip))}
 }
 
 // measureDisk includes the current write. A disk with a quota finishes many writes quickly and then
@@ -84,47 +63,9 @@ func (m *Meter) getSequencerRoundTrip(now time.Duration) time.Duration {
 func (m *Meter) measureDisk() {
 	finished, currentAge := m.log.GetLogWrites()
 	if latency := max(finished.GetMeanSince(&m.logWrites), currentAge); latency > 0 {
-		m.disk.addLatency(m.loop.GetTime(), latency, windowDuration)
+		m.disk.addLatency(m.loop.GetTime(), latency)
 	}
 	m.logWrites = finished
-}
-
-// pingPeers pings the next Raft peer and the next coordinator.
-func (m *Meter) pingPeers() {
-	state := m.view.GetState()
-	peers, members := ListPeers(state, m.loop.ID), state.Sequencer.Members
-	if len(peers) == 0 || len(members) == 0 {
-		return
-	}
-	m.pingCount++
-	m.pingNode(peers[m.pingCount%min(len(peers), pingedPeerCount)], &m.roundTrips, windowDuration)
-	index := m.pingCount % len(members)
-	m.pingNode(members[index].Node, &m.coordinatorRoundTrips[index], coordinatorWindowDuration)
-}
-
-// pingNode ignores a failure, since elections deal with nodes that do not answer.
-func (m *Meter) pingNode(node domain.NodeID, roundTrips *window, lifetime time.Duration) {
-	startTime := m.loop.GetTime()
-	m.loop.Call(node, &wire.LeaderRequest{}, pingTimeout, func(_ wire.Message, err error) {
-		if err == nil {
-			roundTrips.addLatency(m.loop.GetTime(), m.loop.GetTime()-startTime, lifetime)
-		}
-	})
-}
-
-// ListPeers returns the nodes that share a Raft group with node, ordered by group.
-func ListPeers(state *cluster.State, node domain.NodeID) (peers []domain.NodeID) {
-	for _, shard := range state.Shards {
-		if !shard.HasReplicaOn(node) {
-			continue
-		}
-		for _, replica := range shard.Replicas {
-			if peer := replica.ID.GetNode(); peer != node && !slices.Contains(peers, peer) {
-				peers = append(peers, peer)
-			}
-		}
-	}
-	return peers
 }
 
 type measurement struct{ expiryTime, latency time.Duration }
@@ -136,20 +77,9 @@ func (w *window) dropExpired(now time.Duration) {
 	*w = slices.DeleteFunc(*w, func(m measurement) bool { return now > m.expiryTime })
 }
 
-func (w *window) addLatency(now, latency, lifetime time.Duration) {
+func (w *window) addLatency(now, latency time.Duration) {
 	w.dropExpired(now)
-	*w = append(*w, measurement{now + lifetime, latency})
-}
-
-// getMinimum returns zero only for an empty window.
-func (w *window) getMinimum(now time.Duration) (minimum time.Duration) {
-	w.dropExpired(now)
-	for _, m := range *w {
-		if minimum == 0 || m.latency < minimum {
-			minimum = max(m.latency, 1)
-		}
-	}
-	return minimum
+	*w = append(*w, measurement{now + windowDuration, latency})
 }
 
 // getMean returns zero only for an empty window.

@@ -1,6 +1,3 @@
-// Package health finds the nodes that are far slower than their peers. Each node with a disk measures
-// itself with a Meter and sends the result in its heartbeats. The controller compares those with a
-// Detector. The verdict affects only which replica does the work, never a result.
 package health
 
 import (

@@ -39,7 +39,7 @@ func TestBacklogDoesNotMultiplyRetries(t *testing.T) {
 			w.RunFor(time.Second)
 			requestCount = 0
 			w.RunFor(time.Second)
-			require.InDelta(t, minWindow*int(time.Second/maxBackoff), requestCount, float64(minWindow))
+			require.InDelta(t, minWindow*int(time.Second/(100*time.Millisecond)), requestCount, float64(minWindow))
 
 			if finalStatus == wire.StatusOK {
 				header.Status = wire.StatusOK

@@ -12,6 +12,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/net/health"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
 )
 
@@ -57,7 +58,9 @@ func startSharedLink(t *testing.T) *sharedLink {
 	s.StartNode(2).Pause(time.Hour)
 	s.gateway = s.StartNode(3)
 	s.gateway.Run(func() {
-		s.client = New(s.gateway.Loop, newView([]domain.NodeID{1}, []domain.NodeID{2}), nil)
+		view := newView([]domain.NodeID{1}, []domain.NodeID{2})
+		health.StartProber(s.gateway.Loop, view)
+		s.client = New(s.gateway.Loop, view, nil)
 		s.gateway.Loop.RunEvery(time.Millisecond, func() {
 			startTime := s.GetTime()
 			s.client.Read("key", func(*wire.ReadReply) { s.latencies = append(s.latencies, s.GetTime()-startTime) })

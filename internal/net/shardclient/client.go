@@ -18,12 +18,8 @@ import (
 const (
 	// RequestTimeout bounds the retries of one request. It is below kube-apiserver's 34 s deadline.
 	RequestTimeout = 20 * time.Second
-	// replyTimeout is the first wait for a reply. It doubles with each timeout of a request.
-	replyTimeout = 500 * time.Millisecond
 	// maxReplyTimeout bounds the waits that follow from the latency of other requests.
 	maxReplyTimeout = 4 * time.Second
-	minBackoff      = time.Millisecond
-	maxBackoff      = 100 * time.Millisecond
 )
 
 // Client routes the requests of one node.
@@ -35,22 +31,18 @@ type Client struct {
 	readRequest wire.ReadRequest
 	lastRequest domain.RequestID
 	shards      map[domain.ShardID]*shardState
-	// suspects maps each node that failed to answer to the time of its last probe.
-	suspects map[domain.NodeID]time.Duration
 	// wakes is broadcast when the routing or a leader changes.
-	wakes       eventloop.Signal
-	bulk        *bulkWindow
-	congestion  congestion
-	isWithdrawn bool
+	wakes eventloop.Signal
+	bulk  *bulkWindow
 }
 
 // New returns a client. getKnownRevision returns a recent revision that the sequencer has issued;
 // a retried write can be resolved only while the history above that revision is retained.
 func New(loop *eventloop.Loop, view *cluster.View, getKnownRevision func() domain.Revision) *Client {
 	c := &Client{
-		loop: loop, view: view, getKnownRevision: getKnownRevision, bulk: newBulkWindow(loop), congestion: congestion{loop: loop},
+		loop: loop, view: view, getKnownRevision: getKnownRevision, bulk: newBulkWindow(loop),
 		lastRequest: domain.RequestID{Session: loop.Random.Uint64() | 1},
-		shards:      map[domain.ShardID]*shardState{}, suspects: map[domain.NodeID]time.Duration{},
+		shards:      map[domain.ShardID]*shardState{},
 	}
 	view.AddListener(func(*cluster.State) {
 		for _, id := range slices.Sorted(maps.Keys(c.shards)) {
@@ -59,15 +51,4 @@ func New(loop *eventloop.Loop, view *cluster.View, getKnownRevision func() domai
 		c.wakes.Broadcast()
 	})
 	return c
-}
-
-// SetWithdrawn tells the client whether its gateway has sent all its clients to other gateways.
-func (c *Client) SetWithdrawn(isWithdrawn bool) { c.isWithdrawn = isWithdrawn }
-
-func getBackoff(retryCount int) time.Duration {
-	return min(minBackoff<<min(retryCount/2, 16), maxBackoff)
-}
-
-func getReplyTimeout(timeoutCount int) time.Duration {
-	return min(replyTimeout<<min(timeoutCount, 16), RequestTimeout/2)
 }

@@ -34,7 +34,9 @@ type shardState struct {
 	retryingCount int
 	// largeBytes is the sum of getLargeBytes over operations.
 	largeBytes int
-	probeState
+	// probeTime is when all replicas were last probed, and probedNodes are those with an open probe.
+	probeTime   time.Duration
+	probedNodes []domain.NodeID
 
 	// openAttempts[i] is true while the reply to attempt oldestAttempt+i is awaited. The first
 	// element is always true.
@@ -69,13 +71,10 @@ func (s *shardState) closeAttempt(attempt uint64) {
 func (s *shardState) observeResult(node domain.NodeID, message wire.Message, err error) wire.ShardReply {
 	reply, isReply := message.(wire.ShardReply)
 	if !isReply {
-		if s.client.Suspect(node); node == s.leader && err == eventloop.ErrDisconnected { //nolint:errorlint // never wrapped
+		if node == s.leader && err == eventloop.ErrDisconnected { //nolint:errorlint // never wrapped
 			s.forgetLeader()
 		}
 		return nil
-	}
-	if len(s.client.suspects) > 0 {
-		delete(s.client.suspects, node)
 	}
 	RefuseAlteredReply(s.client.loop, node, reply)
 	header := reply.GetHeader()
@@ -83,11 +82,8 @@ func (s *shardState) observeResult(node domain.NodeID, message wire.Message, err
 	case header.Leader != 0 && (header.Term > s.term || header.Term == s.term && s.leader == 0 && header.Leader == node):
 		// Within a known term only the leader's own word counts, since followers learn of its
 		// failure no sooner than this client.
-		if s.leader != 0 && s.leader != header.Leader && s.leader != node && s.isLeaderSilent() {
-			s.client.Suspect(s.leader)
-		}
 		if header.Term > s.term {
-			s.recordContact()
+			s.contactTime = s.client.loop.GetTime()
 		}
 		s.leader, s.term = header.Leader, header.Term
 		s.client.loop.Defer(s.resendOperations)
@@ -96,17 +92,9 @@ func (s *shardState) observeResult(node domain.NodeID, message wire.Message, err
 		s.forgetLeader()
 	}
 	if node == s.leader {
-		if s.isLeaderProbed {
-			s.client.congestion.recordNeedlessProbe()
-		}
-		s.recordContact()
+		s.contactTime = s.client.loop.GetTime()
 	}
 	return reply
-}
-
-func (s *shardState) recordContact() {
-	s.contactTime, s.isLeaderProbed, s.silentProbeCount = s.client.loop.GetTime(), false, 0
-	s.probeTime = min(s.probeTime, s.contactTime)
 }
 
 func (s *shardState) forgetLeader() {

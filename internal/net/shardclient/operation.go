@@ -34,10 +34,9 @@ type operation struct {
 	isSent     bool
 	isFinished bool
 	// isRetrying is true from the first failed call to shard on.
-	isRetrying   bool
-	backoff      *eventloop.Timer
-	retryCount   int
-	timeoutCount int
+	isRetrying bool
+	backoff    *eventloop.Timer
+	retry      eventloop.Retry
 }
 
 // Read performs a linearizable point read. The reply has StatusOK or StatusUnavailable.
@@ -113,7 +112,7 @@ func (op *operation) setShard(shard *shardState) {
 		shard.contactTime = op.client.loop.GetTime()
 		shard.monitorLeader()
 	} else if shard.leader == 0 {
-		shard.probeReplicas()
+		shard.probeSilentLeader()
 	}
 }
 
@@ -158,24 +157,25 @@ func (op *operation) send() {
 	op.isSent, op.term = true, shard.term
 	node, callNumber, sendTime := shard.leader, op.callNumber, c.loop.GetTime()
 	// Copies would add to the load of a leader that is slow because it is overloaded.
-	timeout := max(getReplyTimeout(op.timeoutCount), min(4*shard.latency, maxReplyTimeout))
-	c.loop.Call(node, request, c.congestion.extendTimeout(timeout), func(message wire.Message, err error) {
+	path := c.loop.GetPath(node)
+	c.loop.Call(node, request, max(op.retry.GetTimeout(path), min(4*shard.latency, maxReplyTimeout)), func(message wire.Message, err error) {
 		if err == nil {
 			shard.latency = c.loop.GetTime() - sendTime
 			c.bulk.recordLatency(shard.latency, op.write != nil)
 		}
-		if reply := shard.observeResult(node, message, err); callNumber == op.callNumber {
+		reply := shard.observeResult(node, message, err)
+		if callNumber != op.callNumber {
+			return
+		}
+		if op.isSent = false; reply == nil {
+			op.retryAfter(op.retry.RecordFailure(path, err))
+		} else {
 			op.handleReply(reply)
 		}
 	})
 }
 
 func (op *operation) handleReply(reply wire.ShardReply) {
-	if op.isSent = false; reply == nil {
-		op.timeoutCount++
-		op.retryLater()
-		return
-	}
 	switch status := reply.GetHeader().Status; {
 	case status == wire.StatusNotLeader:
 		op.retryLater()
@@ -193,13 +193,14 @@ func (op *operation) handleReply(reply wire.ShardReply) {
 	}
 }
 
-func (op *operation) retryLater() {
+func (op *operation) retryLater() { op.retryAfter(op.retry.RecordRefusal()) }
+
+func (op *operation) retryAfter(delay time.Duration) {
 	if op.shard != nil && !op.isRetrying {
 		op.isRetrying = true
 		op.shard.retryingCount++
 	}
-	op.backoff = op.client.loop.RunAfter(getBackoff(op.retryCount), op.dispatch)
-	op.retryCount++
+	op.backoff = op.client.loop.RunAfter(delay, op.dispatch)
 }
 
 func (op *operation) finish(reply wire.ShardReply) {

@@ -12,6 +12,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/net/health"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
 )
 
@@ -46,7 +47,10 @@ func startWideCluster(t *testing.T) *wideCluster {
 	view := cluster.NewView()
 	view.Publish(state)
 	c.gateway = c.StartNode(wideGatewayID)
-	c.gateway.Run(func() { c.client = New(c.gateway.Loop, view, nil) })
+	c.gateway.Run(func() {
+		health.StartProber(c.gateway.Loop, view)
+		c.client = New(c.gateway.Loop, view, nil)
+	})
 	c.readAllShards(1)
 	c.readCount, c.probeCount = 0, 0
 	return c
@@ -94,80 +98,50 @@ func TestClientWithASlowLinkSendsFewProbes(t *testing.T) {
 	const roundCount = 10
 	c := startWideCluster(t)
 	c.delayReplies(func(domain.NodeID) time.Duration { return 400 * time.Millisecond })
+	pingCount := 0
+	c.Filter = func(from, _ domain.NodeID, message wire.Message) bool {
+		if _, isRequest := message.(wire.ShardRequest); !isRequest && from == wideGatewayID {
+			pingCount++
+		}
+		return true
+	}
 	c.readAllShards(roundCount)
 	c.GetExtraDelay = nil
 	c.RunFor(2 * time.Second)
 	require.Equal(t, roundCount*wideShardCount, c.readCount)
-	require.Less(t, c.probeCount, c.readCount/3)
-	require.Equal(t, silenceTimeout, c.client.congestion.getSilenceTimeout())
+	require.Less(t, c.probeCount+pingCount, c.readCount/3)
 }
 
-func TestTakeoverIsRequestedOnlyWhileOtherLeadersAnswerInTime(t *testing.T) {
-	c := startWideCluster(t)
-	c.Filter = func(from, _ domain.NodeID, _ wire.Message) bool { return from != 1 }
-	c.delayReplies(func(node domain.NodeID) time.Duration {
-		if node <= 2*minLateNodeCount {
-			return 2 * lateSilence
-		}
-		return 0
-	})
-	c.readAllShards(5)
-	require.Zero(t, c.transferCount)
-	c.GetExtraDelay = nil
-	require.True(t, c.RunUntil(lateReplyLifetime+2*congestedProbeDelay, func() bool { return c.transferCount > 0 }))
+// Slow leaders answer pings at once, whereas a slow network delays those too.
+func TestFollowerRelaysRequestsToALeaderBehindACutLink(t *testing.T) {
+	for name, isDelayed := range map[string]func(wire.Message) bool{
+		"fast cluster": func(wire.Message) bool { return false },
+		"slow shards":  func(message wire.Message) bool { return message.GetKind() == (*wire.ReadReply)(nil).GetKind() },
+		"slow network": func(wire.Message) bool { return true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			const slowShardCount, roundCount = 40, 5
+			c := startWideCluster(t)
+			c.GetExtraDelay = func(from, _ domain.NodeID, message wire.Message) time.Duration {
+				if isDelayed(message) && from > 1 && from <= 1+slowShardCount {
+					return 450 * time.Millisecond
+				}
+				return 0
+			}
+			c.readAllShards(roundCount)
+			c.Filter = func(from, to domain.NodeID, _ wire.Message) bool { return from != 1 || to != wideGatewayID }
+			c.readAllShards(1)
+			require.Equal(t, (roundCount+1)*wideShardCount, c.readCount)
+			require.Zero(t, c.transferCount)
+		})
+	}
 }
 
-func TestSilentLeaderCostsFewProbesBeforeATakeover(t *testing.T) {
+func TestSilentLeaderCostsFewProbes(t *testing.T) {
 	c := startWideCluster(t)
 	c.Filter = func(from, _ domain.NodeID, _ wire.Message) bool { return from != 1 }
 	c.readAllShards(1)
-	require.Zero(t, c.transferCount)
-	require.True(t, c.RunUntil(time.Second, func() bool { return c.transferCount > 0 }))
-	require.LessOrEqual(t, c.probeCount, 2*takeoverProbeCount)
-}
-
-// The slow leaders answer probes at once, so the network is not congested.
-func TestSlowShardsDoNotSuppressATakeover(t *testing.T) {
-	const slowShardCount = 40
-	c := startWideCluster(t)
-	c.GetExtraDelay = func(from, _ domain.NodeID, message wire.Message) time.Duration {
-		if _, isRead := message.(*wire.ReadReply); isRead && from > 1 && from <= 1+slowShardCount {
-			return 450 * time.Millisecond
-		}
-		return 0
-	}
-	c.readAllShards(5)
-	c.Filter = func(from, _ domain.NodeID, _ wire.Message) bool { return from != 1 }
-	c.readAllShards(30)
-	require.Positive(t, c.transferCount)
-}
-
-// A learner, a draining node or one with a slow disk ignores a TransferRequest.
-func TestTakeoverIsRequestedFromEveryFollower(t *testing.T) {
-	const tickInterval, followerCount = 100 * time.Millisecond, 2
-	for seed := range uint64(10) {
-		w, header := world.New(seed), wire.Header{Leader: 1, Term: 1}
-		t.Cleanup(w.Close)
-		transferCounts := map[domain.NodeID]int{}
-		w.Filter = func(from, _ domain.NodeID, _ wire.Message) bool { return from != header.Leader }
-		var nodes []domain.NodeID
-		for node := domain.NodeID(1); node <= 1+followerCount; node++ {
-			nodes = append(nodes, node)
-			loop, tickOffset := w.StartNode(node).Loop, w.DrawDuration(0, tickInterval)
-			eventloop.Handle(loop, func(eventloop.Caller, *wire.TransferRequest) { transferCounts[node]++ })
-			eventloop.Handle(loop, func(caller eventloop.Caller, request *wire.LeaderRequest) {
-				var delay time.Duration
-				if request.MinTerm > header.Term { // A replica answers at its first tick after the timeout.
-					delay = wire.LeaderWaitTimeout + tickInterval - (w.GetTime()+tickOffset)%tickInterval
-				}
-				loop.RunAfter(delay, func() { loop.Reply(caller, &wire.Refusal{Header: header}) })
-			})
-		}
-		view, gateway := newView(nodes), w.StartNode(9)
-		gateway.Run(func() { New(gateway.Loop, view, nil).Read("key", func(*wire.ReadReply) {}) })
-		w.RunFor(RequestTimeout)
-		require.Len(t, transferCounts, followerCount, "seed %d", seed)
-	}
+	require.LessOrEqual(t, c.probeCount, 4)
 }
 
 func TestOutageDoesNotDelayTheRetryOfALostScan(t *testing.T) {
@@ -191,24 +165,4 @@ func TestOutageDoesNotDelayTheRetryOfALostScan(t *testing.T) {
 	c.RunFor(100 * time.Millisecond)
 	scanCount = 0
 	require.True(t, c.RunUntil(2*time.Second, func() bool { return scanCount > 0 }))
-}
-
-func TestTakeoversAlternateWhicheverFollowerAnswersFirst(t *testing.T) {
-	for _, firstFollowers := range [][]domain.NodeID{{2, 2, 2, 2}, {2, 3, 2, 3}, {2, 3, 3, 2}} {
-		w := world.New(1)
-		t.Cleanup(w.Close)
-		var requestedNodes []domain.NodeID
-		for _, node := range []domain.NodeID{2, 3} {
-			eventloop.Handle(w.StartNode(node).Loop, func(eventloop.Caller, *wire.TransferRequest) { requestedNodes = append(requestedNodes, node) })
-		}
-		gateway := w.StartNode(9)
-		var shard *shardState
-		gateway.Run(func() { shard = New(gateway.Loop, newView([]domain.NodeID{1, 2, 3}), nil).getShard(1) })
-		shard.leader = 1
-		for _, follower := range firstFollowers {
-			gateway.Run(func() { shard.requestTakeover(follower) })
-			w.RunFor(time.Second)
-		}
-		require.Equal(t, []domain.NodeID{2, 3, 2, 3}, requestedNodes, "first followers %v", firstFollowers)
-	}
 }

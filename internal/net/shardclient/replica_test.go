@@ -11,6 +11,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/net/health"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
 )
 
@@ -31,6 +32,7 @@ func TestScanLeavesAFrozenReplicaButWaitsForABusyOne(t *testing.T) {
 	gateway := w.StartNode(3)
 	var counts []int64
 	gateway.Run(func() {
+		health.StartProber(gateway.Loop, view)
 		client := New(gateway.Loop, view, nil)
 		for range 2 { // one starts on each replica
 			gateway.Loop.StartTask(func(task *eventloop.Task) {
@@ -39,7 +41,7 @@ func TestScanLeavesAFrozenReplicaButWaitsForABusyOne(t *testing.T) {
 			})
 		}
 	})
-	w.RunFor(queueTime + replyTimeout)
+	w.RunFor(queueTime + 500*time.Millisecond)
 	require.Equal(t, []int64{7, 7}, counts)
 	require.Equal(t, 2, scanCount)
 }

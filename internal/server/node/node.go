@@ -13,13 +13,13 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
 	"github.com/rovana-cloud/kshard/internal/coordinator/controller"
 	"github.com/rovana-cloud/kshard/internal/gateway"
 	"github.com/rovana-cloud/kshard/internal/gateway/pointread"
 	"github.com/rovana-cloud/kshard/internal/net/health"
-	"github.com/rovana-cloud/kshard/internal/net/progress"
 	"github.com/rovana-cloud/kshard/internal/net/shardclient"
 	"github.com/rovana-cloud/kshard/internal/raftgroup"
 	"github.com/rovana-cloud/kshard/internal/replica"
@@ -73,14 +73,13 @@ type Node struct {
 	Host *raftgroup.Host
 	// Gateway is nil without the gateway role.
 	Gateway    *gateway.Gateway
-	Withdrawal Withdrawal
+	Withdrawal health.Withdrawal
 
 	options    Options
 	self       cluster.Node
 	service    *replica.Service
 	controller *controller.Runner
-	monitor    *progress.Monitor
-	links      *progress.LinkChecker
+	monitor    *health.Monitor
 	meter      *health.Meter
 	reader     *pointread.Reader
 	prefixes   prefixDetector
@@ -136,9 +135,26 @@ func Start(loop *eventloop.Loop, options Options) (*Node, error) {
 			View: n.View, Shards: gatewayShards{n.Shards, n}, Revisions: revisionSource{n.Sequencer}, Bounds: n.Sequencer, Compact: n.compactHistory,
 		}, options.Gateway)
 	}
-	n.startMonitor()
-	n.links = progress.StartLinkChecker(loop, n.View)
+	isGateway := n.Gateway != nil
+	n.monitor = health.StartMonitor(health.StartProber(loop, n.View), n.Sequencer, isGateway || n.controller != nil, isGateway)
+	if isGateway {
+		n.Withdrawal.Start(n.monitor, n.listOtherGateways)
+	}
 	return n, nil
+}
+
+// listOtherGateways returns the registered gateways or, before the catalog is known, the configured ones.
+func (n *Node) listOtherGateways() (gateways []domain.NodeID) {
+	nodes := n.View.GetState().Nodes
+	if len(nodes) == 0 {
+		nodes = n.options.Nodes
+	}
+	for _, node := range nodes {
+		if node.HasRole(cluster.RoleGateway) && node.ID != n.Loop.ID {
+			gateways = append(gateways, node.ID)
+		}
+	}
+	return gateways
 }
 
 func (n *Node) handleState(state *cluster.State) {
@@ -160,13 +176,13 @@ func (n *Node) checkKeyPrefix(actual string) error {
 
 func (n *Node) createReport() catalog.Report {
 	report := catalog.Report{Process: catalog.Process{ProcessID: n.options.ProcessID, DataDirectory: n.options.Directory, Command: n.options.Command}}
-	report.LacksSequencer, report.IsWithdrawn = n.monitor.IsSequencerFailing(), n.Withdrawal.IsWithdrawn()
+	report.LacksSequencer, report.IsWithdrawn = n.monitor.LacksSequencer(), n.Withdrawal.IsWithdrawn()
 	report.ForeignKeyPrefix = n.prefixes.getForeignPrefix(n.Loop.GetTime())
-	report.UnreachablePeers = n.links.ListUnreachablePeers()
+	report.UnreachablePeers = n.monitor.ListUnreachablePeers()
 	if n.Host != nil {
 		report.IsLowOnSpace, report.IsNearFull = n.Host.IsLowOnSpace(), n.Host.IsNearFull()
 		report.SpareBytes, report.Latencies = n.Host.GetSpareBytes(), n.meter.GetSample()
-		report.Alarms = n.Host.ListAlarms()
+		report.Alarms, report.IsCold = n.Host.ListAlarms(), !n.service.IsWarm()
 	}
 	if n.Gateway != nil {
 		report.WatchLag = n.Gateway.MeasureWatchLag().History
@@ -193,7 +209,7 @@ func (n *Node) CheckMembership() error {
 // CheckReadiness returns nil if the node performs its roles. That of a gateway depends on no single shard.
 func (n *Node) CheckReadiness() error {
 	if n.Withdrawal.IsWithdrawn() {
-		return errWithdrawn
+		return errors.New("the gateway is cut off from the coordinators or from a shard, and has sent its clients to other gateways")
 	}
 	err := n.CheckMembership()
 	if err == nil && n.Gateway == nil {

@@ -3,7 +3,7 @@ package hazards
 func init() {
 	registerHazards([]hazard{
 		{name: "late-first-attempt", substitutions: []substitution{
-			plantBefore("net/shardclient/operation.go", "op.timeoutCount++", "op.endAttempt(false)"),
+			plantBefore("net/shardclient/operation.go", "op.retryAfter(op.retry.RecordFailure(", "op.endAttempt(false)"),
 			plantFalse("replica/session.go", "request.Attempt < s.oldest"),
 		}},
 		{name: "attempt-of-another-term", substitutions: []substitution{plantFalse("replica/session.go", "request.Term != l.term")}},

@@ -16,8 +16,8 @@ type Node struct {
 	HaltError error
 	// OnHalt, if set, receives HaltError.
 	OnHalt func(error)
-	// MaxDiskDelay bounds a further delay before each piece of background work.
-	MaxDiskDelay time.Duration
+	// Each piece of background work waits for MinDiskDelay, and then for up to MaxDiskDelay more.
+	MinDiskDelay, MaxDiskDelay time.Duration
 	// WorkStallRate is the probability that a piece of background work waits for ResumeWork before it
 	// starts, and ResultStallRate that it does so between its effect on the disk and its callback.
 	WorkStallRate, ResultStallRate float64
@@ -101,7 +101,7 @@ func (n *Node) Detach() {
 // ResumeWork continues all stalled background work, and resets the stall rates.
 func (n *Node) ResumeWork() {
 	for _, step := range n.stalledSteps {
-		n.scheduleStep(step, 0, n.world.MaxBackgroundTime)
+		n.scheduleStep(step, 0, 0, n.world.MaxBackgroundTime)
 	}
 	n.stalledSteps, n.WorkStallRate, n.ResultStallRate = nil, 0, 0
 }
@@ -132,15 +132,15 @@ func (n *Node) Send(to domain.NodeID, envelope wire.Envelope) {
 func (n *Node) RunInBackground(work, done func()) {
 	n.scheduleStep(func() {
 		work()
-		n.scheduleStep(done, n.ResultStallRate, n.world.MaxBackgroundTime)
-	}, n.WorkStallRate, n.world.MaxBackgroundTime+n.MaxDiskDelay)
+		n.scheduleStep(done, n.ResultStallRate, 0, n.world.MaxBackgroundTime)
+	}, n.WorkStallRate, n.MinDiskDelay, n.world.MaxBackgroundTime+n.MaxDiskDelay)
 }
 
-func (n *Node) scheduleStep(step func(), stallRate float64, maxDelay time.Duration) {
+func (n *Node) scheduleStep(step func(), stallRate float64, fixedDelay, maxDelay time.Duration) {
 	if w := n.world; stallRate > 0 && !n.isDetached && w.Random.Float64() < stallRate {
 		n.stalledSteps = append(n.stalledSteps, step)
 	} else {
-		w.Schedule(w.DrawDuration(0, maxDelay), func() { n.Run(step) })
+		w.Schedule(fixedDelay+w.DrawDuration(0, maxDelay), func() { n.Run(step) })
 	}
 }
 

@@ -81,8 +81,8 @@ type Group struct {
 	Successors []domain.NodeID
 	// Weight is the positive cost of leading the group.
 	Weight float64
-	// IsBusy marks a group that is copying data, which a new leader would have to restart.
-	IsBusy bool
+	// IsBusy keeps a leadership from moving merely to even out the weights. MustMove makes it move whatever they are.
+	IsBusy, MustMove bool
 }
 
 // Transfer hands the leadership of Shard to Node.
@@ -102,9 +102,9 @@ func PlanTransfers(groups []Group) []Transfer {
 	})
 }
 
-// PlanEvacuation returns transfers of all leaderships off the nodes that isEvacuated selects.
-func PlanEvacuation(groups []Group, isEvacuated func(domain.NodeID) bool) []Transfer {
-	return planTransfers(groups, func(group Group, _ float64) bool { return isEvacuated(group.Leader) })
+// PlanEvacuation returns transfers of all leaderships with MustMove.
+func PlanEvacuation(groups []Group) []Transfer {
+	return planTransfers(groups, func(group Group, _ float64) bool { return group.MustMove })
 }
 
 // planTransfers offers each group to its successor with the lowest weight. weightDifference is the

@@ -1,4 +1,4 @@
-package progress
+package health
 
 import (
 	"github.com/rovana-cloud/kshard/internal/base/codec"
@@ -6,10 +6,11 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
-// query asks a peer for its penalty. The sequencer always counts.
+// query asks a peer for its score. The sequencer always counts.
 type query struct {
+	// Only nodes of format version 3 read the fields.
 	NeedsShards bool
-	// SuspectShards are those that the sender may lack. The peer checks them continuously.
+
 	SuspectShards []domain.ShardID
 }
 
@@ -25,14 +26,14 @@ func (*query) GetKind() wire.Kind { return 120 }
 
 // answer is the reply to a query.
 type answer struct {
-	// Penalty is the upper bound of the sender's penalty.
-	Penalty penalty
+	// Score is the upper bound of the sender's score.
+	Score score
 }
 
 // Code implements codec.Coder.
 func (m *answer) Code(c *codec.Codec) {
 	c.RequireVersion(codec.Version3, true)
-	codec.CodeInt(c, &m.Penalty)
+	codec.CodeInt(c, &m.Score)
 }
 
 // GetKind implements wire.Message.

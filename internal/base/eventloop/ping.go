@@ -1,0 +1,45 @@
+package eventloop
+
+import (
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+)
+
+// ProbeTimeout is the timeout of a call whose late reply is still useful.
+const ProbeTimeout = 10 * time.Second
+
+// pingPadding exceeds one packet of an ordinary network.
+var pingPadding [2048]byte
+
+// ping is answered with a copy of itself.
+type ping struct{ Padding []byte }
+
+// Code implements codec.Coder.
+func (m *ping) Code(c *codec.Codec) {
+	c.RequireVersion(codec.Version4, true)
+	c.CodeBytes(&m.Padding)
+}
+
+// GetKind implements wire.Message.
+func (*ping) GetKind() wire.Kind { return 123 }
+
+// Ping calls onReply if node, which must have a disk, answers through relay. It does not change the table of peers.
+// From format version 4 on, isLarge pads the request and the reply.
+func (l *Loop) Ping(node, relay domain.NodeID, isLarge bool, onReply func()) {
+	var request wire.Message = &ping{}
+	if !l.IsVersionActive(codec.Version4) {
+		request = &wire.LeaderRequest{}
+	} else if isLarge {
+		request = &ping{Padding: pingPadding[:]}
+	}
+	l.CallThrough(relay, node, request, ProbeTimeout, func(_ wire.Message, err error) {
+		if err == nil {
+			onReply()
+		}
+	})
+}
+
+func init() { wire.Register[ping]() }

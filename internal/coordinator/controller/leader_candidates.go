@@ -1,0 +1,112 @@
+package controller
+
+import (
+	"slices"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/backoff"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
+	"github.com/rovana-cloud/kshard/internal/net/health"
+)
+
+// The reasons why a node should not lead, by rising weight. Their sum is the node's cost.
+const (
+	// costUnproven marks a node that is cold or penalized. It receives leaderships last, but keeps those that it has.
+	costUnproven = 1 << iota
+	costSlow
+	// costUnreachableShard counts for each shard of which a leader of the catalog would reach no majority.
+	costUnreachableShard
+	costNoSequencer = 1 << 20
+	costNoReport    = 1 << 21
+)
+
+// leaderCandidate is what leaderController knows about a node with a disk.
+type leaderCandidate struct {
+	detector health.Detector
+	// penalty grows each time that the node loses a leadership to a fault. Until plannedLossEnd, a loss is no fault.
+	penalty        backoff.Penalty
+	plannedLossEnd time.Duration
+}
+
+func (c *leaderController) getCandidate(node domain.NodeID) *leaderCandidate {
+	if c.candidates[node] == nil {
+		c.candidates[node] = &leaderCandidate{}
+		if record := c.View.GetState().FindNode(node); record != nil {
+			c.candidates[node].detector.SlowResource = record.SlowResource
+		}
+	}
+	return c.candidates[node]
+}
+
+// updatePenalty records a failure of node if hasFailed is set, and reports whether the node is penalized.
+func (c *leaderController) updatePenalty(node domain.NodeID, hasFailed bool) bool {
+	penalty, now := &c.getCandidate(node).penalty, c.loop.GetTime()
+	limits := backoff.NewLimits(c.loop.Tuning.Placement.MinRecoveryDelay, c.loop.Tuning.Health.MaxPenaltyDelay)
+	// One fault ends all leaderships of a node, but their losses are observed at different times.
+	*penalty = penalty.Update(now, hasFailed && !penalty.IsActive, limits).Update(now, false, limits)
+	return penalty.IsActive
+}
+
+// getCost returns the sum of the reasons why node should not lead shard.
+func (c *leaderController) getCost(state *cluster.State, shard domain.ShardID, node domain.NodeID) (cost int) {
+	contact, record := c.Catalog.GetContact(node), state.FindNode(node)
+	if record == nil || contact.Silence > maxReportAge+(eventloop.Retry{}).GetTimeout(c.loop.GetPath(node)) {
+		return costNoReport
+	}
+	if contact.Report.LacksSequencer {
+		cost += costNoSequencer
+	}
+	if shard == domain.CatalogShard {
+		cost += costUnreachableShard * countUnreachableShards(state, contact.Report.UnreachablePeers)
+	}
+	if c.getCandidate(node).detector.SlowResource != "" {
+		cost += costSlow
+	}
+	if c.updatePenalty(node, false) || c.nodes.getFailures(*record).Penalty.GetLevel() > 1 || contact.Report.IsCold {
+		cost += costUnproven
+	}
+	return cost
+}
+
+func countUnreachableShards(state *cluster.State, unreachablePeers []domain.NodeID) (count int) {
+	for _, shard := range listDataShards(state) {
+		reachable := slices.DeleteFunc(shard.ListVoters(), func(id domain.ReplicaID) bool { return slices.Contains(unreachablePeers, id.GetNode()) })
+		if 2*len(reachable) <= len(shard.ListVoters()) {
+			count++
+		}
+	}
+	return count
+}
+
+// detectSlowNodes compares the latencies in each node's report with those of its Raft peers.
+func (c *leaderController) detectSlowNodes(state *cluster.State) {
+	for _, node := range state.Nodes {
+		report, _ := c.nodes.findRecentReport(node.ID)
+		c.getCandidate(node.ID).detector.AddSample(c.loop.GetTime(), c.loop.Tuning.Placement, report.Latencies, func() (peers []health.Sample) {
+			for _, peer := range health.ListPeers(state, node.ID) {
+				if report, isFound := c.nodes.findRecentReport(peer); isFound {
+					peers = append(peers, report.Latencies)
+				}
+			}
+			return peers
+		})
+	}
+}
+
+// publishSlowNodes maintains Node.SlowResource, by which gateways avoid a node. No transfer waits for it,
+// because a catalog leader with a stalled disk finishes no command.
+func (c *leaderController) publishSlowNodes(task *eventloop.Task) {
+	for ; ; task.Sleep(leaderInterval) {
+		for _, node := range c.View.GetState().Nodes {
+			resource := c.getCandidate(node.ID).detector.SlowResource
+			if resource != node.SlowResource && c.tryCommand(task, catalog.SetSlowResource{Node: node.ID, Resource: resource}) {
+				sample := c.Catalog.GetContact(node.ID).Report.Latencies
+				c.loop.Logger.Warn("node speed changed", "measured_node", node.ID, "slow_resource", resource,
+					"cpu_latency", sample.CPU, "disk_latency", sample.Disk, "network_latency", sample.Network)
+			}
+		}
+	}
+}

@@ -1,0 +1,105 @@
+package health
+
+import (
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+)
+
+// checkInterval is the period of the sequencer reads and of the pings by which an idle node notices that it is cut off.
+const checkInterval = time.Second
+
+// score is a sum over the services that a node lacks: the sequencer, and each shard. Zero is healthy.
+type score int64
+
+// flappingScore is that of a gateway that has failed repeatedly, but works now.
+const flappingScore score = 1
+
+// severity is one degree of failure. A node counts its own service as failed from minFailedLatency on, and offers
+// it to others only below maxHealthyLatency. The gap keeps clients from moving between about equally slow gateways.
+type severity struct {
+	maxHealthyLatency, minFailedLatency time.Duration
+	shardScore, sequencerScore          score
+}
+
+// Each score exceeds the sum of the lower ones.
+var (
+	slow        = severity{maxHealthyLatency: 750 * time.Millisecond, minFailedLatency: 900 * time.Millisecond, shardScore: 2, sequencerScore: 1 << 20}
+	unreachable = severity{maxHealthyLatency: unreachableLatency, minFailedLatency: 3 * time.Second, shardScore: 1 << 21, sequencerScore: 1 << 42}
+)
+
+// Sequencer is the part of *sequencer.Client that a Monitor uses.
+type Sequencer interface {
+	Advance(floor domain.Revision, done func())
+	GetWaitTime() time.Duration
+}
+
+// Monitor derives the latency of the node's services from the table of peers.
+type Monitor struct {
+	*Prober
+	sequencer Sequencer
+}
+
+// StartMonitor starts the node's prober. needsShards is true for a gateway and for a coordinator. A node with
+// readsSequencer reads the sequencer by itself when it is idle.
+func StartMonitor(prober *Prober, sequencer Sequencer, needsShards, readsSequencer bool) *Monitor {
+	prober.loop.RunEvery(checkInterval, func() {
+		if needsShards {
+			prober.PingNextPeer()
+		}
+		// A coordinator may answer pings although its member of the sequencer does not run.
+		if !readsSequencer && sequencer.GetWaitTime() == 0 {
+			sequencer.Advance(0, func() {})
+		}
+	})
+	return &Monitor{Prober: prober, sequencer: sequencer}
+}
+
+// LacksSequencer reports whether the node's allocations currently do not complete in time.
+func (m *Monitor) LacksSequencer() bool {
+	return m.getSequencerLatency((*eventloop.Path).GetLatency) >= unreachableLatency
+}
+
+// getSequencerLatency allows for an allocation of two round trips.
+func (m *Monitor) getSequencerLatency(getLatency pathMetric) time.Duration {
+	members := listSequencerNodes(m.view.GetState())
+	return max(getMajorityLatency(m.loop, members, getLatency), m.sequencer.GetWaitTime()-getMajorityLatency(m.loop, members, getRoundTrip))
+}
+
+func getRoundTrip(path *eventloop.Path) time.Duration { return path.RoundTrip }
+
+// getMaxLatency assumes that a path without a recent measurement has failed.
+func getMaxLatency(path *eventloop.Path) time.Duration {
+	return max(path.GetLatency(), path.Age-maxAge)
+}
+
+// computeScore sums the scores at degree of the services with minLatency. A leader has direct links to a majority
+// of its group, so a node that reaches any majority directly also reaches the leader, at least through a relay.
+func (m *Monitor) computeScore(degree severity, getLatency pathMetric, minLatency time.Duration) (sum score) {
+	if m.getSequencerLatency(getLatency) >= minLatency {
+		sum = degree.sequencerScore
+	}
+	for _, shard := range m.view.GetState().Shards {
+		if shard.ID != domain.CatalogShard && getMajorityLatency(m.loop, listVoterNodes(shard), getLatency) >= minLatency {
+			sum += degree.shardScore
+		}
+	}
+	return sum
+}
+
+// getMinScore returns the score of the known failures at degree.
+func (m *Monitor) getMinScore(degree severity) score {
+	return m.computeScore(degree, (*eventloop.Path).GetLatency, degree.minFailedLatency)
+}
+
+// getMaxScore returns the score of the failures at degree that are not known to be absent.
+func (m *Monitor) getMaxScore(degree severity) score {
+	return m.computeScore(degree, getMaxLatency, degree.maxHealthyLatency)
+}
+
+// isSuspect reports whether a service is slower than a healthy one. Its first condition spares a healthy node the search.
+func (m *Monitor) isSuspect() bool {
+	return (m.loop.GetTime() < m.surveyEnd || m.sequencer.GetWaitTime() >= slow.maxHealthyLatency) &&
+		m.computeScore(slow, (*eventloop.Path).GetLatency, slow.maxHealthyLatency) > 0
+}

@@ -1,0 +1,64 @@
+package health
+
+import (
+	"slices"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+)
+
+// ListPeers returns, in order, the other nodes that share a Raft group with node.
+func ListPeers(state *cluster.State, node domain.NodeID) []domain.NodeID {
+	nodes := listNodes(state, func(shard cluster.Shard) bool { return shard.HasReplicaOn(node) })
+	return slices.DeleteFunc(nodes, func(peer domain.NodeID) bool { return peer == node })
+}
+
+// listNodes returns, in order, the nodes with a replica of a selected shard.
+func listNodes(state *cluster.State, isSelected func(cluster.Shard) bool) (nodes []domain.NodeID) {
+	for _, shard := range state.Shards {
+		if isSelected(shard) {
+			for _, replica := range shard.Replicas {
+				nodes = append(nodes, replica.ID.GetNode())
+			}
+		}
+	}
+	slices.Sort(nodes)
+	return slices.Compact(nodes)
+}
+
+func listVoterNodes(shard cluster.Shard) (nodes []domain.NodeID) {
+	for _, voter := range shard.ListVoters() {
+		nodes = append(nodes, voter.GetNode())
+	}
+	return nodes
+}
+
+func listSequencerNodes(state *cluster.State) (nodes []domain.NodeID) {
+	for _, member := range state.Sequencer.Members {
+		nodes = append(nodes, member.Node)
+	}
+	return nodes
+}
+
+// drawNodes shuffles nodes and returns the first count of them.
+func drawNodes(loop *eventloop.Loop, nodes []domain.NodeID, count int) []domain.NodeID {
+	loop.Random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	return nodes[:min(len(nodes), count)]
+}
+
+// pathMetric derives a latency from a path.
+type pathMetric func(*eventloop.Path) time.Duration
+
+// getMajorityLatency returns the latency within which a majority of nodes answers directly, or zero without nodes.
+func getMajorityLatency(loop *eventloop.Loop, nodes []domain.NodeID, getLatency pathMetric) time.Duration {
+	latencies := make([]time.Duration, max(len(nodes), 1))
+	for index, node := range nodes {
+		if node != loop.ID {
+			latencies[index] = getLatency(&loop.GetPeer(node).Direct)
+		}
+	}
+	slices.Sort(latencies)
+	return latencies[len(nodes)/2]
+}

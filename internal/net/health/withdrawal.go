@@ -1,0 +1,164 @@
+package health
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/backoff"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+)
+
+const (
+	// A suspect gateway asks queriedCount random others for their scores every queryInterval.
+	queryInterval = 300 * time.Millisecond
+	queriedCount  = 4
+	// answerLifetime is how long the answer of a better gateway counts. It covers several lost queries.
+	answerLifetime = 2 * time.Second
+	// slowDelay is how long a service must be slow before that counts.
+	slowDelay = 4 * time.Second
+	// A stall is the gateway's own failure if another is healthy within attributionDelay of its end. From flappingCount
+	// such failures on, the gateway withdraws at the start of each stall.
+	attributionDelay = 2*queryInterval + tickInterval
+	flappingCount    = 4
+	// recoveryDelay is how long a gateway still admits a failure that has ended. Gateways notice the end of an
+	// outage at different times, and the first one must not attract the clients of the others.
+	recoveryDelay = 3 * time.Second
+)
+
+// Withdrawal decides whether a gateway sends its clients to other gateways. It does so only if its known failures
+// exceed the possible ones of another gateway that has not withdrawn, or if it cannot rule that out. An outage that
+// affects all gateways therefore moves no client. The zero value belongs to a node that never withdraws.
+type Withdrawal struct {
+	monitor      *Monitor
+	loop         *eventloop.Loop
+	listGateways func() []domain.NodeID
+	listeners    []func(isWithdrawn bool)
+	isWithdrawn  bool
+	penalty      backoff.Penalty
+
+	// minScore is the score of the known failures. slowAge is how long some service has been slow.
+	minScore score
+	slowAge  time.Duration
+	// recentScores holds the score of the known failures at each tick of the last recoveryDelay.
+	recentScores [recoveryDelay / tickInterval]score
+	tickCount    int
+	// Another gateway is known to be better until betterEnd, and to be healthy until healthyEnd.
+	betterEnd, healthyEnd time.Duration
+	attributionEnd        time.Duration
+}
+
+// Start makes the decision for as long as the node runs. listGateways returns a new list of the other gateways.
+func (w *Withdrawal) Start(monitor *Monitor, listGateways func() []domain.NodeID) {
+	w.monitor, w.loop, w.listGateways = monitor, monitor.loop, listGateways
+	eventloop.Handle(w.loop, w.handleQuery)
+	w.loop.RunEvery(tickInterval, w.runTick)
+}
+
+// IsWithdrawn reports whether the gateway must have no clients.
+func (w *Withdrawal) IsWithdrawn() bool { return w.isWithdrawn }
+
+// AddListener calls listener after every change of IsWithdrawn.
+func (w *Withdrawal) AddListener(listener func(isWithdrawn bool)) {
+	w.listeners = append(w.listeners, listener)
+}
+
+func (w *Withdrawal) runTick() {
+	now, isSuspect := w.loop.GetTime(), w.monitor.isSuspect()
+	w.updateScores(isSuspect)
+	needsAnswers := isSuspect || w.isWithdrawn || now < w.attributionEnd || w.penalty.FailureCount >= flappingCount-1
+	if needsAnswers && w.tickCount%int(queryInterval/tickInterval) == 0 {
+		w.sendQueries()
+	}
+	isIsolated, hasHealthyPeer := isSuspect && w.isIsolated(), now < w.healthyEnd
+	cannotServe := isIsolated || (isSuspect && now < w.betterEnd)
+	w.penalty = w.penalty.Update(now, cannotServe || (hasHealthyPeer && now < w.attributionEnd), backoff.NewLimits(0, w.loop.Tuning.Health.MaxWithdrawalDelay))
+	isPenalized := hasHealthyPeer && w.penalty.IsActive && (w.isWithdrawn || w.penalty.FailureCount >= flappingCount)
+	if w.isWithdrawn == (cannotServe || isPenalized) {
+		return
+	}
+	if w.isWithdrawn = !w.isWithdrawn; w.isWithdrawn {
+		w.loop.Logger.Warn("gateway is cut off and sheds its clients", "is_isolated", isIsolated, "return_delay", w.penalty.Delay)
+	} else {
+		w.loop.Logger.Info("gateway accepts clients again")
+	}
+	for _, listener := range w.listeners {
+		listener(w.isWithdrawn)
+	}
+}
+
+func (w *Withdrawal) updateScores(isSuspect bool) {
+	var slowScore, unreachableScore score
+	if isSuspect {
+		slowScore, unreachableScore = w.monitor.getMinScore(slow), w.monitor.getMinScore(unreachable)
+	}
+	w.tickCount++
+	w.minScore, w.recentScores[w.tickCount%len(w.recentScores)] = unreachableScore, slowScore+unreachableScore
+	if w.slowAge += tickInterval; slowScore == 0 {
+		w.slowAge = 0
+	} else if w.attributionEnd = w.loop.GetTime() + attributionDelay; w.slowAge >= slowDelay {
+		w.minScore += slowScore
+	}
+	if w.isWithdrawn && isSuspect {
+		w.minScore = max(w.minScore, slow.shardScore)
+	}
+}
+
+// listRelayGroups returns the catalog and the first shard. A working gateway reaches a majority of each, so any majority
+// of either has a node that can forward a query to that gateway. The shard covers an outage of the coordinators.
+func (w *Withdrawal) listRelayGroups() []cluster.Shard {
+	shards := w.monitor.view.GetState().Shards
+	return shards[:min(len(shards), 2)]
+}
+
+// isIsolated reports whether the gateway lacks the sequencer, and reaches too few nodes to rule out that another has it.
+func (w *Withdrawal) isIsolated() bool {
+	minLatency := unreachable.minFailedLatency
+	reachesMajority := func(group cluster.Shard) bool {
+		return getMajorityLatency(w.loop, listVoterNodes(group), (*eventloop.Path).GetLatency) < minLatency
+	}
+	return w.monitor.getSequencerLatency((*eventloop.Path).GetLatency) >= minLatency && !slices.ContainsFunc(w.listRelayGroups(), reachesMajority) &&
+		slices.ContainsFunc(w.listGateways(), func(node domain.NodeID) bool { return w.loop.GetPeer(node).Direct.Silence >= minLatency/2 })
+}
+
+// sendQueries asks some gateways, and the late ones through the relays too. An answer is compared with the score at the
+// time of its query as well, so it is newer than the failure.
+func (w *Withdrawal) sendQueries() {
+	request, queryScore := &query{NeedsShards: true}, w.minScore
+	recordAnswer := func(message wire.Message, _ error) {
+		reply, isAnswer := message.(*answer)
+		if isAnswer && reply.Score < min(queryScore, w.minScore) {
+			w.betterEnd = w.loop.GetTime() + answerLifetime
+		}
+		if isAnswer && reply.Score == 0 {
+			w.healthyEnd = w.loop.GetTime() + answerLifetime
+		}
+	}
+	for _, gateway := range drawNodes(w.loop, w.listGateways(), queriedCount) {
+		if w.loop.Call(gateway, request, eventloop.ProbeTimeout, recordAnswer); w.loop.GetPath(gateway).Age <= 2*queryInterval {
+			continue
+		}
+		for _, group := range w.listRelayGroups() {
+			for _, relay := range listVoterNodes(group) {
+				if !w.loop.GetPeer(relay).Direct.IsSilent() {
+					w.loop.CallThrough(relay, gateway, request, eventloop.ProbeTimeout, recordAnswer)
+				}
+			}
+		}
+	}
+}
+
+// handleQuery answers from the table, and starts the pings that the next query needs.
+func (w *Withdrawal) handleQuery(caller eventloop.Caller, _ *query) {
+	w.monitor.startSurvey()
+	maxScore := max(w.monitor.getMaxScore(slow)+w.monitor.getMaxScore(unreachable), slices.Max(w.recentScores[:]))
+	if w.isWithdrawn {
+		maxScore = math.MaxInt64
+	} else if w.penalty.FailureCount > 1 {
+		maxScore = max(maxScore, flappingScore)
+	}
+	w.loop.Reply(caller, &answer{Score: maxScore})
+}

@@ -1,0 +1,63 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+)
+
+const (
+	// Under an unchanging fault, reactions must end within settleTimeout. The check then lasts for settledDuration.
+	settleTimeout    = 30 * time.Second
+	settledDuration  = 20 * time.Second
+	countWithdrawals = "log: gateway is cut off and sheds its clients"
+	countSettlings   = "lasting faults under which the cluster settled"
+)
+
+// reactions counts the automatic actions that disturb clients.
+type reactions struct {
+	termCount       uint64
+	lastMoveID      domain.MoveID
+	withdrawalCount int
+}
+
+func (s *simulation) countReactions() reactions {
+	counts := reactions{lastMoveID: s.getState().LastMoveID, withdrawalCount: s.result.Counts[countWithdrawals]}
+	for _, shard := range s.getState().Shards {
+		var term uint64
+		for _, m := range s.listReplicaMachines(&shard) {
+			if m.process != nil && m.process.Host.FindGroup(shard.ID) != nil {
+				term = max(term, m.process.Host.FindGroup(shard.ID).GetTerm())
+			}
+		}
+		counts.termCount += term
+	}
+	return counts
+}
+
+// checkSettling requires that the fault that began at startTime causes no more reactions. A repair, which changes
+// the replicas of a group, restarts settleTimeout. The check is void once isPromised is false.
+func (s *simulation) checkSettling(task *eventloop.Task, startTime time.Duration, isPromised *bool) {
+	expected, replicas, changeTime := s.countReactions(), s.listAllReplicas(), startTime
+	for ; *isPromised && s.world.GetTime() < startTime+settleTimeout+settledDuration; task.Sleep(5 * pollInterval) {
+		if current := s.listAllReplicas(); !slices.Equal(current, replicas) {
+			replicas, changeTime = current, s.world.GetTime()
+		}
+		if s.world.GetTime() < changeTime+settleTimeout {
+			expected = s.countReactions()
+		} else if actual := s.countReactions(); actual != expected {
+			s.failTask(task, RuleUnsettled, "the links have not changed since %v, but the reactions rose from %+v to %+v\n%s", startTime, expected, actual, s.describeCluster())
+		}
+	}
+	s.result.Counts[countSettlings]++
+}
+
+func (s *simulation) listAllReplicas() (replicas []cluster.Replica) {
+	for _, shard := range s.getState().Shards {
+		replicas = append(replicas, shard.Replicas...)
+	}
+	return replicas
+}
