@@ -91,20 +91,69 @@ func (g *Group) transmitRaftMessage(to domain.ReplicaID, message *raftpb.Message
 	}
 	encoded.deferral = g.getPeer(to).selectDeferral(message)
 	g.reportToObserver(message)
-	if route := g.loop.GetPeer(to.GetNode()); route.IsRelayed && g.canUseRelay(message.GetType()) {
+	if route := g.loop.GetPeer(to.GetNode()); route.IsRelayed {
 		g.loop.NotifyThrough(route.Relay, to.GetNode(), encoded)
 	} else {
 		g.loop.Notify(to.GetNode(), encoded)
 	}
 }
 
-// canUseRelay ensures that a replica becomes and stays the leader only with direct links to a majority. Any node
-// that reaches a majority then reaches the leader through one relay.
-func (g *Group) canUseRelay(kind raftpb.MessageType) bool {
-	return kind == raftpb.MsgAppResp || kind == raftpb.MsgHeartbeatResp || g.hasQuorum(func(id domain.ReplicaID) bool {
-		route := g.loop.GetPeer(id.GetNode())
-		return !route.IsRelayed && !route.Direct.IsSilent()
-	})
+// hasDirectQuorum is the condition for counting relayed votes and acknowledgements. A leader therefore has direct
+// links to a majority, and any node that reaches a majority reaches the leader through one relay.
+func (g *Group) hasDirectQuorum() bool {
+	return g.hasQuorum(func(id domain.ReplicaID) bool { return !g.loop.GetPeer(id.GetNode()).Direct.IsSilent() })
+}
+
+func (g *Group) receiveRaftMessage(message *raftMessage) {
+	g.getPeer(message.From).isNearFull = message.IsNearFull
+	g.peerCommitIndex = max(g.peerCommitIndex, message.SenderCommit)
+	switch raftpb.MessageType(message.Type) {
+	case raftpb.MsgHeartbeat:
+		// A leader sends a commit index only up to what this replica has acknowledged.
+		if _, lastIndex := g.host.log.GetBounds(g.ID); message.Commit > lastIndex {
+			g.host.reportDamage(fmt.Errorf("log of shard %d ends at %d, but its leader has an acknowledgement of %d", g.Shard, lastIndex, message.Commit))
+			return
+		}
+		fallthrough
+	case raftpb.MsgApp:
+		if message.Term >= g.GetTerm() {
+			g.leaderContactTime = g.loop.GetTime()
+		}
+		if g.host.writer.unwrittenBytes >= g.loop.Tuning.Replication.UnwrittenBytes {
+			message.Entries = nil // The next append is rejected, and the leader sends them again.
+		}
+	case raftpb.MsgSnap:
+		g.startFetch(message.From, message.Term)
+		return
+	case raftpb.MsgTimeoutNow:
+		if g.host.isDraining {
+			return
+		}
+	case raftpb.MsgAppResp:
+		g.host.catchUpWindows.getWindow(message.From.GetNode()).recordResponse(message)
+		fallthrough
+	case raftpb.MsgHeartbeatResp, raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
+		if g.loop.GetPeer(message.From.GetNode()).IsRelayed && !g.hasDirectQuorum() {
+			return
+		}
+	case raftpb.MsgVote, raftpb.MsgPreVote:
+	default:
+		// Raft would forward proposals and read indexes to a leader other than the one that asked.
+		return
+	}
+	if g.checkHistory(message) {
+		g.step(message.convertToProtobuf())
+	}
+}
+
+// IsNearFull reports whether fewer than a majority of the voters have free disk space.
+func (g *Group) IsNearFull() bool {
+	g.getPeer(g.ID).isNearFull = g.host.IsNearFull()
+	return !g.hasQuorum(func(id domain.ReplicaID) bool { return !g.getPeer(id).isNearFull })
+}
+
+func (g *Group) hasQuorum(isCounted func(domain.ReplicaID) bool) bool {
+	return g.applied.hasMajorityWithout(g.applied.Predecessor, isCounted) && (g.applied.Successor == 0 || g.applied.hasMajorityWithout(g.applied.Successor, isCounted))
 }
 
 // selectDeferral defers the messages that no commit waits for: under load, the next entry or its
@@ -126,51 +175,4 @@ func (p *peer) selectDeferral(message *raftpb.Message) wire.Deferral {
 		return wire.DeferTwoTicks
 	}
 	return wire.DeferNever
-}
-
-func (g *Group) receiveRaftMessage(message *raftMessage) {
-	g.getPeer(message.From).isNearFull = message.IsNearFull
-	g.peerCommitIndex = max(g.peerCommitIndex, message.SenderCommit)
-	switch raftpb.MessageType(message.Type) {
-	case raftpb.MsgHeartbeat:
-		// A leader sends a commit index only up to what this replica has acknowledged.
-		if _, lastIndex := g.host.log.GetBounds(g.ID); message.Commit > lastIndex {
-			g.host.reportDamage(fmt.Errorf("log of shard %d ends at %d, but its leader has an acknowledgement of %d", g.Shard, lastIndex, message.Commit))
-			return
-		}
-		fallthrough
-	case raftpb.MsgApp:
-		if message.Term >= g.GetTerm() {
-			g.leaderContactTime = g.loop.GetTime()
-		}
-		if g.host.writer.unwrittenBytes >= g.loop.Tuning.Replication.UnwrittenBytes {
-			message.Entries = nil // The next append is rejected, and the leader sends them again.
-		}
-	case raftpb.MsgAppResp:
-		g.host.catchUpWindows.getWindow(message.From.GetNode()).recordResponse(message)
-	case raftpb.MsgSnap:
-		g.startFetch(message.From, message.Term)
-		return
-	case raftpb.MsgTimeoutNow:
-		if g.host.isDraining {
-			return
-		}
-	case raftpb.MsgHeartbeatResp, raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgPreVote, raftpb.MsgPreVoteResp:
-	default:
-		// Raft would forward proposals and read indexes to a leader other than the one that asked.
-		return
-	}
-	if g.checkHistory(message) {
-		g.step(message.convertToProtobuf())
-	}
-}
-
-// IsNearFull reports whether fewer than a majority of the voters have free disk space.
-func (g *Group) IsNearFull() bool {
-	g.getPeer(g.ID).isNearFull = g.host.IsNearFull()
-	return !g.hasQuorum(func(id domain.ReplicaID) bool { return !g.getPeer(id).isNearFull })
-}
-
-func (g *Group) hasQuorum(isCounted func(domain.ReplicaID) bool) bool {
-	return g.applied.hasMajorityWithout(g.applied.Predecessor, isCounted) && (g.applied.Successor == 0 || g.applied.hasMajorityWithout(g.applied.Successor, isCounted))
 }

@@ -135,6 +135,9 @@ func (s *simulation) buildNodeOptions(fs vfs.FS) node.Options {
 	options.Controller.MoveBytesPerSecond = s.moveBytesPerSecond
 	options.Gateway.Watch.BufferBytes, options.Gateway.Watch.ProgressInterval = s.watchBufferBytes, 300*time.Millisecond
 	options.Replication.ScrubInterval, options.Replication.WriteBuffers = scrubInterval, engine.NewPool(world.MemTableBytes)
+	if s.hasProductionScrub {
+		options.Replication.ScrubInterval = 0
+	}
 	options.AdjustPebbleOptions = world.DisableBackgroundWork
 	return options
 }
@@ -299,6 +302,13 @@ func (s *simulation) describeCluster() string {
 			continue
 		}
 		fmt.Fprintf(&text, "node %d: view %d, requests %d, readiness %v", m.ID, m.process.View.GetState().Version, m.process.requestCount, m.process.CheckReadiness())
+		for _, other := range s.machines {
+			if peer := m.process.Loop.GetPeer(other.ID); peer.IsRelayed {
+				fmt.Fprintf(&text, "; %v to node %d through %d", peer.Relayed.GetLatency().Round(time.Millisecond), other.ID, peer.Relay)
+			} else if latency := peer.Direct.GetLatency(); peer.IsProbed && latency > maxCoreDelay {
+				fmt.Fprintf(&text, "; %v to node %d", latency.Round(time.Millisecond), other.ID)
+			}
+		}
 		if m.process.Host != nil {
 			for _, group := range m.process.Host.ListGroups() {
 				fmt.Fprintf(&text, "; shard %d (%x): term %d, leader %d, applied %d, voters %d",

@@ -22,8 +22,9 @@ type scenario struct {
 	shardCount, replicaCount int
 
 	// changesShards lets the operator add and remove shards, set rules and drain nodes.
-	changesShards     bool
-	isBalancerEnabled bool
+	changesShards      bool
+	isBalancerEnabled  bool
+	hasProductionScrub bool
 
 	tuning tuning.Values
 	// maxLogBytes, when small, makes lagging replicas need snapshots.

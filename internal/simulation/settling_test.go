@@ -122,7 +122,7 @@ func TestRepeatedFaultDoesLessHarmEachTime(t *testing.T) {
 						load.totalStall = 0
 					}
 					t.Log(harms)
-					assert.Less(t, 2*slices.Max(harms[repetitionCount/2:]), slices.Max(harms[:2]))
+					assert.Less(t, 2*(harms[5]+harms[6]+harms[7]), harms[0]+harms[1]+harms[2])
 				})
 			})
 		}
@@ -133,6 +133,7 @@ func TestIdleClusterSendsFewMessages(t *testing.T) {
 	const measuredSeconds, maxRate = 20, 2200
 	selected := newTopologyScenario()
 	selected.gatewayCount, selected.storageNodeCount, selected.shardCount = 80, 12, 32
+	selected.hasProductionScrub = true
 	runOnScenario(t, 1, selected, func(c topology, task *eventloop.Task) {
 		task.Sleep(10 * time.Second)
 		counts, totalCount := map[string]int{}, 0

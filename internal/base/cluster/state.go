@@ -51,6 +51,8 @@ type Node struct {
 	SlowResource Resource `json:"slow_resource,omitempty" since:"3"`
 	// Failures is what the controller has observed of the node's outages and restarts.
 	Failures NodeFailures `json:"failures,omitzero" since:"4"`
+	// StoppedID is the start ID of the last process of the node that has announced its stop, or zero.
+	StoppedID uint64 `json:"stopped_id,omitempty" since:"4"`
 	// RegistrationVersion is the catalog version of the node's latest registration.
 	RegistrationVersion uint64 `json:"registration_version,omitempty"`
 }

@@ -57,6 +57,10 @@ func (p *Path) RecordReply(duration time.Duration) {
 // RecordPing accounts for a ping that was sent at sendTime and answered at now.
 func (p *Path) RecordPing(sendTime, now time.Duration) {
 	duration := now - sendTime
+	if duration > p.Age+silenceMargin && !p.isConfirmedBy(duration) { // A later request has confirmed RoundTrip.
+		p.RecordReply(duration)
+		return
+	}
 	if !p.IsRising() {
 		p.raisedRoundTrip, p.riseTime = duration, sendTime
 	}

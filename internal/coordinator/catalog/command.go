@@ -71,7 +71,7 @@ type transaction struct {
 // commandTypes lists all commands. Type names and field names are part of the log format. See
 // codec.GetFieldVersion for new commands and fields.
 var commandTypes = []Command{
-	foundCluster{}, registerNode{}, recordProcess{}, SetNodeDraining{}, SetSlowResource{}, SetNodeFailures{}, RemoveNode{}, UpdateSettings{}, ActivateVersion{},
+	foundCluster{}, registerNode{}, recordProcess{}, SetNodeDraining{}, SetSlowResource{}, SetNodeFailures{}, announceStop{}, RemoveNode{}, UpdateSettings{}, ActivateVersion{},
 	AddShards{}, SetShardDraining{}, DrainShard{}, RemoveShard{}, ReplaceReplica{}, PlannedReplacement{}, DropReplica{}, RecoverShard{}, FinishFill{},
 	MergeRoutes{}, StartMove{}, DecideMove{}, FinishMove{}, ReplaceRules{},
 	requestCompaction{}, recordSample{}, ForceCompaction{}, CompactShards{}, BeginIngest{}, ReserveRevisions{}, FinishIngest{}, RecordBackup{},

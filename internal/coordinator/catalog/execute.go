@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 )
@@ -47,6 +48,13 @@ func (c *Client) Execute(task *eventloop.Task, command Command) (Result, error) 
 func (c *Client) Compact(task *eventloop.Task, revision domain.Revision) error {
 	_, err := c.Execute(task, requestCompaction{Revision: revision})
 	return err
+}
+
+// AnnounceStop records that this process is about to stop on purpose, so that the restart is not penalized.
+func (c *Client) AnnounceStop(task *eventloop.Task) {
+	if c.view.GetState().GetFormatVersion() >= codec.Version4 {
+		_, _ = c.Execute(task, announceStop{Node: c.loop.ID, StartID: c.lastRequestID.Session}) // After an error, the stop counts as a failure.
+	}
 }
 
 // StartMember implements sequencer.Catalog.

@@ -29,7 +29,8 @@ func callLeader[Reply wire.Message](c *Client, task *eventloop.Task, request wir
 			c.leaderHint = target
 			return reply, nil
 		}
-		if c.leaderHint == target {
+		// A leader that answers pings may still be working on the request.
+		if c.leaderHint == target && (err == nil || c.loop.GetPath(target).IsSilent()) {
 			c.leaderHint = 0
 		}
 		delay := retry.RecordFailure(c.loop.GetPath(target), err)

@@ -73,7 +73,7 @@ func (c registerNode) apply(t *transaction) error {
 	if current.RegistrationVersion != c.Node.RegistrationVersion {
 		return newError(ErrConflict, "node %d registered again at version %d", node.ID, current.RegistrationVersion)
 	}
-	node.IsDraining, node.SlowResource, node.Failures = current.IsDraining, current.SlowResource, current.Failures
+	node.IsDraining, node.SlowResource, node.Failures, node.StoppedID = current.IsDraining, current.SlowResource, current.Failures, current.StoppedID
 	t.Nodes = slices.Clone(t.Nodes)
 	t.Nodes[index] = node
 	return nil

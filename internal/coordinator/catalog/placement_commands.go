@@ -39,6 +39,17 @@ func (c SetSlowResource) apply(t *transaction) error {
 	return t.editNode(c.Node, func(node *cluster.Node) { node.SlowResource = c.Resource })
 }
 
+// announceStop sets Node.StoppedID.
+type announceStop struct {
+	_       struct{} `since:"4"`
+	Node    domain.NodeID
+	StartID uint64
+}
+
+func (c announceStop) apply(t *transaction) error {
+	return t.editNode(c.Node, func(node *cluster.Node) { node.StoppedID = c.StartID })
+}
+
 // SetNodeFailures sets Node.Failures. It ignores the nodes that are not registered.
 type SetNodeFailures struct {
 	_       struct{} `since:"4"`

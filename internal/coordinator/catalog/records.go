@@ -43,7 +43,7 @@ var recordLists = []recordList{
 		getID: func(n *cluster.Node) domain.NodeID { return n.ID },
 		// A shortcut past reflection for the longest list. Only these commands change a node.
 		isEqual: func(a, b *cluster.Node) bool {
-			return a.RegistrationVersion == b.RegistrationVersion && a.IsDraining == b.IsDraining && a.SlowResource == b.SlowResource && a.Failures == b.Failures
+			return a.RegistrationVersion == b.RegistrationVersion && a.IsDraining == b.IsDraining && a.SlowResource == b.SlowResource && a.Failures == b.Failures && a.StoppedID == b.StoppedID
 		},
 	},
 	sortedList[cluster.Shard, domain.ShardID]{

@@ -26,7 +26,7 @@ const (
 // leaderCandidate is what leaderController knows about a node with a disk.
 type leaderCandidate struct {
 	detector health.Detector
-	// penalty grows each time that the node loses a leadership to a fault. Until plannedLossEnd, a loss is no fault.
+	// penalty grows each time that the node stops reporting or loses a leadership to a fault. Until plannedLossEnd, a loss is no fault.
 	penalty        backoff.Penalty
 	plannedLossEnd time.Duration
 }
@@ -41,19 +41,31 @@ func (c *leaderController) getCandidate(node domain.NodeID) *leaderCandidate {
 	return c.candidates[node]
 }
 
-// updatePenalty records a failure of node if hasFailed is set, and reports whether the node is penalized.
-func (c *leaderController) updatePenalty(node domain.NodeID, hasFailed bool) bool {
-	penalty, now := &c.getCandidate(node).penalty, c.loop.GetTime()
-	limits := backoff.NewLimits(c.loop.Tuning.Placement.MinRecoveryDelay, c.loop.Tuning.Health.MaxPenaltyDelay)
-	// One fault ends all leaderships of a node, but their losses are observed at different times.
-	*penalty = penalty.Update(now, hasFailed && !penalty.IsActive, limits).Update(now, false, limits)
-	return penalty.IsActive
+func (c *leaderController) updatePenalty(node domain.NodeID, isFailing bool) {
+	penalty := &c.getCandidate(node).penalty
+	*penalty = penalty.Update(c.loop.GetTime(), isFailing, backoff.NewLimits(c.loop.Tuning.Placement.MinRecoveryDelay, c.loop.Tuning.Health.MaxPenaltyDelay))
+}
+
+// recordLoss penalizes node for a leadership that it has lost to a fault. One fault ends all its leaderships, but
+// their losses are observed at different times.
+func (c *leaderController) recordLoss(node domain.NodeID) {
+	if candidate := c.getCandidate(node); !candidate.penalty.IsActive && c.loop.GetTime() >= candidate.plannedLossEnd {
+		c.updatePenalty(node, true)
+	}
+}
+
+func (c *leaderController) expectLoss(node domain.NodeID) {
+	c.getCandidate(node).plannedLossEnd = c.loop.GetTime() + 2*c.loop.Tuning.Balancer.MonitorInterval
+}
+
+func (c *leaderController) isReportOverdue(node domain.NodeID) bool {
+	return c.Catalog.GetContact(node).Silence > maxReportAge+catalog.HeartbeatInterval/2+c.loop.GetPath(node).RoundTrip
 }
 
 // getCost returns the sum of the reasons why node should not lead shard.
 func (c *leaderController) getCost(state *cluster.State, shard domain.ShardID, node domain.NodeID) (cost int) {
 	contact, record := c.Catalog.GetContact(node), state.FindNode(node)
-	if record == nil || contact.Silence > maxReportAge+(eventloop.Retry{}).GetTimeout(c.loop.GetPath(node)) {
+	if record == nil || c.isReportOverdue(node) {
 		return costNoReport
 	}
 	if contact.Report.LacksSequencer {
@@ -65,7 +77,7 @@ func (c *leaderController) getCost(state *cluster.State, shard domain.ShardID, n
 	if c.getCandidate(node).detector.SlowResource != "" {
 		cost += costSlow
 	}
-	if c.updatePenalty(node, false) || c.nodes.getFailures(*record).Penalty.GetLevel() > 1 || contact.Report.IsCold {
+	if c.getCandidate(node).penalty.IsActive || c.nodes.isStopped(*record) || c.nodes.getFailures(*record).Penalty.GetLevel() > 1 || contact.Report.IsCold {
 		cost += costUnproven
 	}
 	return cost
@@ -81,9 +93,13 @@ func countUnreachableShards(state *cluster.State, unreachablePeers []domain.Node
 	return count
 }
 
-// detectSlowNodes compares the latencies in each node's report with those of its Raft peers.
-func (c *leaderController) detectSlowNodes(state *cluster.State) {
+// updateCandidates advances the penalties, and compares the latencies in each node's report with those of its Raft peers.
+func (c *leaderController) updateCandidates(state *cluster.State) {
 	for _, node := range state.Nodes {
+		if c.nodes.isStopped(node) {
+			c.expectLoss(node.ID)
+		}
+		c.updatePenalty(node.ID, c.isReportOverdue(node.ID) && !c.nodes.isStopped(node))
 		report, _ := c.nodes.findRecentReport(node.ID)
 		c.getCandidate(node.ID).detector.AddSample(c.loop.GetTime(), c.loop.Tuning.Placement, report.Latencies, func() (peers []health.Sample) {
 			for _, peer := range health.ListPeers(state, node.ID) {

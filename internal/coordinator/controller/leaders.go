@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -32,9 +33,12 @@ type leaderController struct {
 
 // leadership is what leaderController remembers about one group.
 type leadership struct {
-	// leader is the last known one. origin is zero, or the slow node that the leadership was taken from.
-	leader, origin domain.NodeID
-	// optimalTime is when no follower last had a lower cost than leader.
+	// group is the last observation with a leader.
+	group     wire.GroupReply
+	isProbing bool
+	// origin is zero, or the slow node that the leadership was taken from.
+	origin domain.NodeID
+	// optimalTime is when no follower last had a lower cost than the leader.
 	optimalTime time.Duration
 }
 
@@ -42,25 +46,41 @@ func (c *leaderController) placeLeaders(task *eventloop.Task) {
 	for ; ; task.Sleep(leaderInterval) {
 		state := c.View.GetState()
 		maps.DeleteFunc(c.leaderships, func(id domain.ShardID, _ *leadership) bool { return state.FindShard(id) == nil })
-		c.detectSlowNodes(state)
-		if affected := slices.DeleteFunc(slices.Clone(state.Shards), func(shard cluster.Shard) bool { return c.isSettled(state, shard) }); len(affected) > 0 {
-			c.groups.probeGroups(task, affected)
+		c.updateCandidates(state)
+		for _, shard := range state.Shards {
+			c.refreshLeadership(state, shard)
 		}
-		runInParallel(task, c.planTransfers(state), probeTimeout, func(task *eventloop.Task, transfer placement.Transfer) {
+		// Nothing here waits for a reply, because the link to a leader that must be replaced may take seconds.
+		for _, transfer := range c.planTransfers(state) {
+			leader := c.leaderships[transfer.Shard].group.Leader
 			c.loop.Logger.Info("transferring leadership", "shard", transfer.Shard, "new_leader", transfer.Node)
-			c.getCandidate(c.leaderships[transfer.Shard].leader).plannedLossEnd = c.loop.GetTime() + liveNodeTimeout
-			c.Shards.CallLeader(task, &wire.TransferRequest{Target: wire.Target{Shard: transfer.Shard}, Node: transfer.Node}, probeTimeout)
-		})
+			c.expectLoss(leader)
+			c.loop.Call(leader, &wire.TransferRequest{Target: wire.Target{Shard: transfer.Shard}, Node: transfer.Node}, probeTimeout, func(wire.Message, error) {})
+		}
 	}
 }
 
-// isSettled reports whether the periodic observation of shard suffices.
-func (c *leaderController) isSettled(state *cluster.State, shard cluster.Shard) bool {
-	known := c.leaderships[shard.ID]
-	return (known == nil || known.origin == 0) &&
-		!slices.ContainsFunc(shard.Replicas, func(replica cluster.Replica) bool {
-			return c.getCost(state, shard.ID, replica.ID.GetNode()) > costUnproven
+// refreshLeadership adopts the last observation of shard, and starts another unless the periodic ones suffice.
+func (c *leaderController) refreshLeadership(state *cluster.State, shard cluster.Shard) {
+	known := cmp.Or(c.leaderships[shard.ID], &leadership{})
+	c.leaderships[shard.ID] = known
+	if observation := c.groups.observeShard(shard.ID); observation.hasLeader() {
+		if observation.group.Leader != known.group.Leader {
+			c.recordLoss(known.group.Leader)
+			known.optimalTime = c.loop.GetTime()
+		}
+		known.group = observation.group
+	}
+	hasCost := func(replica cluster.Replica) bool {
+		return c.getCost(state, shard.ID, replica.ID.GetNode()) > costUnproven
+	}
+	if !known.isProbing && (known.origin != 0 || slices.ContainsFunc(shard.Replicas, hasCost)) {
+		known.isProbing = true
+		c.loop.StartTask(func(task *eventloop.Task) {
+			c.groups.probeGroups(task, []cluster.Shard{shard})
+			known.isProbing = false
 		})
+	}
 }
 
 func (c *leaderController) planTransfers(state *cluster.State) []placement.Transfer {
@@ -70,7 +90,7 @@ func (c *leaderController) planTransfers(state *cluster.State) []placement.Trans
 	}
 	var groups []placement.Group
 	for _, shard := range state.Shards {
-		if c.groups.observeShard(shard.ID).hasLeader() {
+		if c.leaderships[shard.ID].group.Leader != 0 {
 			group := c.describeGroup(state, shard)
 			group.Weight = idleLeaderRequests + requestRates[shard.ID]
 			groups = append(groups, group)
@@ -87,50 +107,37 @@ func (c *leaderController) planTransfers(state *cluster.State) []placement.Trans
 	return slices.DeleteFunc(previous, func(transfer placement.Transfer) bool { return !slices.Contains(c.balancePlan, transfer) })
 }
 
-// recordLeader penalizes the previous leader of shard if that has lost the leadership unexpectedly.
-func (c *leaderController) recordLeader(shard domain.ShardID, leader domain.NodeID) *leadership {
-	known, now := c.leaderships[shard], c.loop.GetTime()
-	if known == nil {
-		known = &leadership{leader: leader, optimalTime: now}
-		c.leaderships[shard] = known
-	} else if known.leader != leader {
-		c.updatePenalty(known.leader, now >= c.getCandidate(known.leader).plannedLossEnd)
-		known.leader, known.optimalTime = leader, now
-	}
-	return known
-}
-
 // describeGroup decides whether the leadership of shard must move, and where it may.
 func (c *leaderController) describeGroup(state *cluster.State, shard cluster.Shard) placement.Group {
-	known, now := c.recordLeader(shard.ID, c.groups.observeShard(shard.ID).group.Leader), c.loop.GetTime()
+	known, now := c.leaderships[shard.ID], c.loop.GetTime()
 	successors, successorCost := c.listSuccessors(state, shard)
-	leaderCost := c.getCost(state, shard.ID, known.leader) &^ costUnproven
-	group := placement.Group{Shard: shard.ID, Leader: known.leader, Successors: successors}
+	leaderCost := c.getCost(state, shard.ID, known.group.Leader) &^ costUnproven
+	group := placement.Group{Shard: shard.ID, Leader: known.group.Leader, Successors: successors}
 	group.IsBusy = successorCost > 0 || isReconfiguring(shard) || state.FindActiveMove(shard.ID) != nil
 	switch {
 	case leaderCost <= successorCost:
 		known.optimalTime = now
 		if successorCost <= costUnproven && slices.Contains(successors, known.origin) {
 			group.MustMove, group.Successors, known.origin = true, []domain.NodeID{known.origin}, 0
-		} else if known.origin == known.leader && leaderCost == 0 || !shard.HasReplicaOn(known.origin) {
+		} else if known.origin == known.group.Leader && leaderCost == 0 || !shard.HasReplicaOn(known.origin) {
 			known.origin = 0
 		}
 	case leaderCost == costSlow:
 		if group.MustMove = true; known.origin == 0 && shard.ID != domain.CatalogShard {
-			known.origin = known.leader
+			known.origin = known.group.Leader
 		}
 	// Reports of an outage that affects all nodes arrive within maxReportAge of each other.
 	case leaderCost == costNoReport || now-known.optimalTime > maxReportAge:
-		c.loop.Logger.Warn("handing over a leadership that makes no progress", "shard", shard.ID, "leader", known.leader)
+		c.loop.Logger.Warn("handing over a leadership that makes no progress", "shard", shard.ID, "leader", known.group.Leader)
 		group.MustMove = true
-		c.updatePenalty(known.leader, true)
+		c.recordLoss(known.group.Leader)
 	}
 	return group
 }
 
 // listSuccessors returns the current followers with the lowest cost.
 func (c *leaderController) listSuccessors(state *cluster.State, shard cluster.Shard) (successors []domain.NodeID, minCost int) {
-	group, minCost := c.groups.observeShard(shard.ID).group, costNoReport
+	group, minCost := c.leaderships[shard.ID].group, costNoReport
 	for _, replica := range group.Replicas {
 		node := state.FindNode(replica.ID.GetNode())
 		isCurrent := replica.IsVoter && replica.IsActive && replica.IsCaughtUp && slices.Contains(shard.ListVoters(), replica.ID)

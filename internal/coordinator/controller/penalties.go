@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"maps"
 
 	"github.com/rovana-cloud/kshard/internal/base/backoff"
@@ -21,18 +22,24 @@ func (m *nodeMonitor) getFailures(node cluster.Node) cluster.NodeFailures {
 	}
 	now, thresholds := m.Catalog.GetElapsedTime(), m.loop.Tuning.Placement
 	limits := backoff.PenaltyLimits{MinDelay: min(m.DeadNodeTimeout, thresholds.MaxPenaltyDelay), MaxDelay: thresholds.MaxPenaltyDelay, ResetAge: thresholds.PenaltyResetAge}
-	// A restart is a failure, however few heartbeats it has missed.
+	// An unannounced restart is a failure, however few heartbeats it has missed.
 	if startID := m.Catalog.GetContact(node.ID).Report.StartID; startID != 0 {
-		if failures.StartID != 0 && failures.StartID != startID {
+		if failures.StartID != 0 && failures.StartID != startID && failures.StartID != node.StoppedID {
 			failures.Penalty = failures.Penalty.Update(now, true, limits)
 		}
 		failures.StartID = startID
 	}
 	// A node that was down in the previous term stays so until its first heartbeat.
-	isDown := m.isDown(node.ID) || (failures.Penalty.IsFailing && !m.Catalog.GetContact(node.ID).HasReport)
+	m.failures[node.ID] = failures
+	isDown := (m.isDown(node.ID) && !m.isStopped(node)) || (failures.Penalty.IsFailing && !m.Catalog.GetContact(node.ID).HasReport)
 	failures.Penalty = failures.Penalty.Update(now, isDown, limits)
 	m.failures[node.ID] = failures
 	return failures
+}
+
+// isStopped reports whether the node's last known process has announced its stop, and the node is not dead yet.
+func (m *nodeMonitor) isStopped(node cluster.Node) bool {
+	return node.StoppedID != 0 && cmp.Or(m.failures[node.ID].StartID, node.StoppedID) == node.StoppedID && !m.isDead(node.ID)
 }
 
 // recordFailures observes all nodes, and stores their penalties for later terms.
@@ -42,7 +49,7 @@ func (m *nodeMonitor) recordFailures(task *eventloop.Task) {
 		maps.DeleteFunc(m.failures, func(id domain.NodeID, _ cluster.NodeFailures) bool { return state.FindNode(id) == nil })
 		var command catalog.SetNodeFailures
 		for _, node := range state.Nodes {
-			if failures := m.getFailures(node); failures.Penalty != node.Failures.Penalty {
+			if failures := m.getFailures(node); failures.Penalty != node.Failures.Penalty || (node.Failures.StartID != 0 && failures != node.Failures) {
 				command.Updates = append(command.Updates, catalog.FailureUpdate{Node: node.ID, Failures: failures})
 			}
 		}

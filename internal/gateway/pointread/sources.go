@@ -30,6 +30,7 @@ type nodeLatency struct {
 	// If isAwaited is set, no reply has arrived since the request at awaitedTime.
 	isAwaited   bool
 	awaitedTime time.Duration
+	isCold      bool
 }
 
 // getEstimate counts a silence at once, so that only the first requests to a paused node are late.
@@ -63,6 +64,7 @@ const (
 	penaltyFollower = 1 << iota
 	// A zone has few of the nodes, so a batch within it needs few packets.
 	penaltyOtherZone
+	penaltyCold
 	penaltySlow
 	penaltyRefusal
 )
@@ -108,11 +110,12 @@ func (s *sourceSelector) sendRequest(id domain.NodeID, request *wire.CopyRequest
 	s.loop.Notify(id, request)
 }
 
-func (s *sourceSelector) recordLatency(id domain.NodeID, latency time.Duration) {
+func (s *sourceSelector) recordLatency(id domain.NodeID, latency time.Duration, isCold bool) {
+	s.loop.GetPeer(id).Direct.RecordReply(latency)
 	node, now := s.getNode(id), s.loop.GetTime()
 	weight := min(max(float64(now-node.sampleTime)/float64(latencyWindow), minSampleWeight), 1)
 	node.average += time.Duration(weight * float64(latency-node.average))
-	node.sampleTime, node.isAwaited = now, false
+	node.sampleTime, node.isAwaited, node.isCold = now, false, isCold
 }
 
 // recordRefusal requires an earlier selectSources of shard.
@@ -167,7 +170,10 @@ func (s *sourceSelector) rankCandidates(id domain.ShardID, sources *shardSources
 		if getZone(state, ranked.node) != zone {
 			ranked.penalty += penaltyOtherZone
 		}
-		if ranked.latency > s.getSlowLatency(s.candidates[0].latency) || state.IsSlowNode(ranked.node) {
+		if s.getNode(ranked.node).isCold {
+			ranked.penalty += penaltyCold
+		}
+		if ranked.latency > s.getSlowLatency(s.candidates[0].latency) || state.IsSlowNode(ranked.node) || s.loop.GetPeer(ranked.node).IsRelayed {
 			ranked.penalty += penaltySlow
 		}
 		if now < sources.avoidedUntil[ranked.node] {

@@ -13,7 +13,7 @@ const checkInterval = time.Second
 // score is a sum over the services that a node lacks: the sequencer, and each shard. Zero is healthy.
 type score int64
 
-// flappingScore is that of a gateway that has failed repeatedly, but works now.
+// flappingScore is that of a gateway that has stalled recently, but works now.
 const flappingScore score = 1
 
 // severity is one degree of failure. A node counts its own service as failed from minFailedLatency on, and offers
@@ -46,7 +46,7 @@ type Monitor struct {
 func StartMonitor(prober *Prober, sequencer Sequencer, needsShards, readsSequencer bool) *Monitor {
 	prober.loop.RunEvery(checkInterval, func() {
 		if needsShards {
-			prober.PingNextPeer()
+			prober.pingNextPeer()
 		}
 		// A coordinator may answer pings although its member of the sequencer does not run.
 		if !readsSequencer && sequencer.GetWaitTime() == 0 {

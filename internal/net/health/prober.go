@@ -35,16 +35,18 @@ const (
 	unreachableLatency = 1500 * time.Millisecond
 	// relayCandidateCount is the number of further relays that each ping tries while none is fast.
 	relayCandidateCount = 2
+	// minRelayDuration is how long a link stays relayed after the end of its first failure.
+	minRelayDuration = 5 * time.Second
 )
 
 // link is the prober's state for one peer.
 type link struct {
 	*eventloop.Peer
 	node domain.NodeID
-	// isRequired marks the coordinators and the Raft peers. No request fails while the link to one of them is cut, but
+	// maxAge is zero except for coordinators and Raft peers. No request fails while the link to one of them is cut, but
 	// the next stop of a node may leave no connected majority, so the status must name the link beforehand.
-	isRequired bool
-	pingAge    time.Duration
+	maxAge  time.Duration
+	pingAge time.Duration
 	// wasRelayFaster is the comparison of the previous tick.
 	wasRelayFaster bool
 	penalty        backoff.Penalty
@@ -57,9 +59,9 @@ type Prober struct {
 	// links is sorted by node, and is derived from state.
 	links []*link
 	state *cluster.State
-	// pingIndex is where the search for due pings continues, and sampleIndex the link that PingNextPeer selected last.
-	pingIndex, sampleIndex int
-	// Until surveyEnd, all links count as required.
+	// sampleIndex is the link that pingNextPeer selected last.
+	sampleIndex int
+	// Until surveyEnd, all links are kept below maxAge.
 	surveyEnd time.Duration
 }
 
@@ -80,12 +82,12 @@ func (p *Prober) ListUnreachablePeers() (peers []domain.NodeID) {
 	return peers
 }
 
-// PingNextPeer pings one of the peers without recent traffic, in turn. An idle node thus notices that it is cut off
+// pingNextPeer pings one of the peers without recent traffic, in turn. An idle node thus notices that it is cut off
 // from the shards, at a cost that is independent of their number.
-func (p *Prober) PingNextPeer() {
+func (p *Prober) pingNextPeer() {
 	for range p.links {
 		p.sampleIndex = (p.sampleIndex + 1) % len(p.links)
-		if l := p.links[p.sampleIndex]; !l.isRequired && l.Direct.Age >= maxAge/2 {
+		if l := p.links[p.sampleIndex]; l.maxAge == 0 && l.Direct.Age >= maxAge/2 {
 			p.pingPeer(l)
 			return
 		}
@@ -104,19 +106,33 @@ func (p *Prober) runTick() {
 		}
 		p.selectPath(l)
 	}
-	isSurveying, pingedCount := p.loop.GetTime() < p.surveyEnd, 0
-	for count := 0; count < len(p.links) && pingedCount < maxPingedCount; count++ {
-		p.pingIndex = (p.pingIndex + 1) % len(p.links)
-		if l := p.links[p.pingIndex]; l.isPingDue(&l.Direct, l.isRequired || isSurveying) || (l.IsRelayed && l.isPingDue(&l.Relayed, true)) {
-			p.pingPeer(l)
-			pingedCount++
-		}
+	due := p.listDueLinks(func(l *link) bool { return l.isPingDue(&l.Direct) || (l.IsRelayed && l.isPingDue(&l.Relayed)) }, maxPingedCount)
+	if p.loop.GetTime() < p.surveyEnd {
+		due = append(due, p.listDueLinks(func(l *link) bool { return l.maxAge == 0 && l.Direct.Silence == 0 && l.Direct.Age >= maxAge }, maxPingedCount+1-len(due))...)
+	}
+	for _, l := range due {
+		p.pingPeer(l)
 	}
 }
 
-func (l *link) isPingDue(path *eventloop.Path, isRequired bool) bool {
-	isUncertain := path.IsRising() || path.Silence > tickInterval+path.RoundTrip || (path.Age >= maxAge && (isRequired || path.Silence > 0))
-	return isUncertain && l.pingAge >= min(path.GetLatency()/pingIntervalDivisor, maxPingInterval)
+// listDueLinks returns the maxCount selected links that are most urgent: the silent ones, and then those that have waited longest.
+func (p *Prober) listDueLinks(isDue func(*link) bool, maxCount int) (due []*link) {
+	for _, l := range p.links {
+		if isDue(l) {
+			due = append(due, l)
+		}
+	}
+	slices.SortStableFunc(due, func(a, b *link) int {
+		return cmp.Or(cmp.Compare(min(b.Direct.Silence, 3*tickInterval), min(a.Direct.Silence, 3*tickInterval)), cmp.Compare(b.pingAge, a.pingAge))
+	})
+	return due[:min(len(due), maxCount)]
+}
+
+func (l *link) isPingDue(path *eventloop.Path) bool {
+	isLate := path.IsRising() || path.Silence > tickInterval+path.RoundTrip || path.RoundTrip >= slow.maxHealthyLatency
+	// A penalty grows only with the failures that are noticed, so a relayed link is measured most often.
+	isStale := (l.maxAge != 0 && path.Age >= l.maxAge) || (path.Silence > 0 && path.Age >= maxAge) || (l.IsRelayed && path.Age >= maxAge/4)
+	return (isLate || isStale) && l.pingAge >= min(path.GetLatency()/pingIntervalDivisor, maxPingInterval)
 }
 
 func (p *Prober) updateLinks() {
@@ -124,10 +140,9 @@ func (p *Prober) updateLinks() {
 		return
 	}
 	p.state = p.view.GetState()
-	required := slices.Concat(listSequencerNodes(p.state), listNodes(p.state, func(shard cluster.Shard) bool {
-		return shard.ID == domain.CatalogShard || shard.HasReplicaOn(p.loop.ID)
-	}))
-	nodes := slices.Concat(required, listNodes(p.state, func(cluster.Shard) bool { return true }))
+	raftPeers := ListPeers(p.state, p.loop.ID)
+	coordinators := slices.Concat(listSequencerNodes(p.state), listNodes(p.state, func(shard cluster.Shard) bool { return shard.ID == domain.CatalogShard }))
+	nodes := slices.Concat(coordinators, listNodes(p.state, func(cluster.Shard) bool { return true }))
 	slices.Sort(nodes)
 	previous := map[domain.NodeID]*link{}
 	for _, l := range p.links {
@@ -137,7 +152,12 @@ func (p *Prober) updateLinks() {
 	for _, node := range slices.Compact(nodes) {
 		if node != p.loop.ID {
 			l := cmp.Or(previous[node], &link{Peer: p.loop.GetPeer(node), node: node})
-			l.IsProbed, l.isRequired, p.links = true, slices.Contains(required, node), append(p.links, l)
+			l.IsProbed, l.maxAge, p.links = true, 0, append(p.links, l)
+			if slices.Contains(raftPeers, node) {
+				l.maxAge = maxAge / 2
+			} else if slices.Contains(coordinators, node) {
+				l.maxAge = maxAge
+			}
 			delete(previous, node)
 		}
 	}
@@ -163,6 +183,9 @@ func (p *Prober) pingPeer(l *link) {
 	for _, relay := range p.selectRelays(l) {
 		p.loop.Ping(l.node, relay, false, func() {
 			roundTrip := p.loop.GetTime() - sendTime
+			if !l.hasRelay() {
+				l.pingAge = maxPingInterval // The direct path may have recovered too.
+			}
 			if relay == l.Relay {
 				l.Relayed.RecordPing(sendTime, p.loop.GetTime())
 			} else if !l.hasRelay() || l.Relayed.GetLatency() > roundTrip+margin {
@@ -199,7 +222,7 @@ func (p *Prober) selectPath(l *link) {
 	}
 	thresholds, direct, relayed := p.loop.Tuning.Health, l.Direct.GetLatency(), l.Relayed.GetLatency()
 	isRelayFaster := l.hasRelay() && direct > 2*relayed+thresholds.RelayMargin
-	l.penalty = l.penalty.Update(p.loop.GetTime(), isRelayFaster && l.wasRelayFaster, backoff.NewLimits(time.Second, thresholds.MaxPenaltyDelay))
+	l.penalty = l.penalty.Update(p.loop.GetTime(), isRelayFaster && l.wasRelayFaster, backoff.NewLimits(minRelayDuration, thresholds.MaxPenaltyDelay))
 	l.wasRelayFaster = isRelayFaster
 	if isRelayed := l.penalty.IsActive && relayed <= direct+thresholds.RelayMargin; isRelayed != l.IsRelayed {
 		p.loop.Logger.Warn("route to peer changed", "peer", l.node, "is_relayed", isRelayed, "relay", l.Relay)

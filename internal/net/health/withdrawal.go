@@ -24,6 +24,10 @@ const (
 	// such failures on, the gateway withdraws at the start of each stall.
 	attributionDelay = 2*queryInterval + tickInterval
 	flappingCount    = 4
+	// A gateway does not call itself healthy for stallLifetime after any stall. Its statement that it is
+	// counts for healthLifetime, which exceeds the time in which another one notices its isolation.
+	stallLifetime  = time.Minute
+	healthLifetime = 5 * time.Second
 	// recoveryDelay is how long a gateway still admits a failure that has ended. Gateways notice the end of an
 	// outage at different times, and the first one must not attract the clients of the others.
 	recoveryDelay = 3 * time.Second
@@ -73,8 +77,11 @@ func (w *Withdrawal) runTick() {
 	if needsAnswers && w.tickCount%int(queryInterval/tickInterval) == 0 {
 		w.sendQueries()
 	}
-	isIsolated, hasHealthyPeer := isSuspect && w.isIsolated(), now < w.healthyEnd
-	cannotServe := isIsolated || (isSuspect && now < w.betterEnd)
+	isIsolated := isSuspect && w.isIsolated()
+	if isIsolated {
+		w.betterEnd, w.healthyEnd = now+answerLifetime, now+answerLifetime
+	}
+	cannotServe, hasHealthyPeer := isSuspect && now < w.betterEnd, now < w.healthyEnd
 	w.penalty = w.penalty.Update(now, cannotServe || (hasHealthyPeer && now < w.attributionEnd), backoff.NewLimits(0, w.loop.Tuning.Health.MaxWithdrawalDelay))
 	isPenalized := hasHealthyPeer && w.penalty.IsActive && (w.isWithdrawn || w.penalty.FailureCount >= flappingCount)
 	if w.isWithdrawn == (cannotServe || isPenalized) {
@@ -94,12 +101,13 @@ func (w *Withdrawal) updateScores(isSuspect bool) {
 	var slowScore, unreachableScore score
 	if isSuspect {
 		slowScore, unreachableScore = w.monitor.getMinScore(slow), w.monitor.getMinScore(unreachable)
+		w.attributionEnd = w.loop.GetTime() + attributionDelay
 	}
 	w.tickCount++
 	w.minScore, w.recentScores[w.tickCount%len(w.recentScores)] = unreachableScore, slowScore+unreachableScore
 	if w.slowAge += tickInterval; slowScore == 0 {
 		w.slowAge = 0
-	} else if w.attributionEnd = w.loop.GetTime() + attributionDelay; w.slowAge >= slowDelay {
+	} else if w.slowAge >= slowDelay {
 		w.minScore += slowScore
 	}
 	if w.isWithdrawn && isSuspect {
@@ -134,7 +142,7 @@ func (w *Withdrawal) sendQueries() {
 			w.betterEnd = w.loop.GetTime() + answerLifetime
 		}
 		if isAnswer && reply.Score == 0 {
-			w.healthyEnd = w.loop.GetTime() + answerLifetime
+			w.healthyEnd = w.loop.GetTime() + healthLifetime
 		}
 	}
 	for _, gateway := range drawNodes(w.loop, w.listGateways(), queriedCount) {
@@ -157,7 +165,7 @@ func (w *Withdrawal) handleQuery(caller eventloop.Caller, _ *query) {
 	maxScore := max(w.monitor.getMaxScore(slow)+w.monitor.getMaxScore(unreachable), slices.Max(w.recentScores[:]))
 	if w.isWithdrawn {
 		maxScore = math.MaxInt64
-	} else if w.penalty.FailureCount > 1 {
+	} else if w.attributionEnd != 0 && w.loop.GetTime() < w.attributionEnd+stallLifetime {
 		maxScore = max(maxScore, flappingScore)
 	}
 	w.loop.Reply(caller, &answer{Score: maxScore})

@@ -18,7 +18,8 @@ const (
 	minProbeInterval = 5 * time.Millisecond
 )
 
-// probeSilentLeader asks every replica for the leader while that is unknown or silent. It returns the delay until the next call.
+// probeSilentLeader probes a late leader, and all replicas while the leader is unknown or its node is silent.
+// It returns the delay until the next call.
 func (s *shardState) probeSilentLeader() time.Duration {
 	if s.leader != 0 && s.getSilence() < electionDelay+2*s.client.loop.GetPath(s.leader).RoundTrip {
 		return silenceTimeout
@@ -27,7 +28,9 @@ func (s *shardState) probeSilentLeader() time.Duration {
 	if shard := s.client.view.GetState().FindShard(s.id); shard != nil && (s.probeTime == 0 || now-s.probeTime >= interval) {
 		s.probeTime = now
 		for _, replica := range shard.Replicas {
-			s.awaitElection(replica.ID.GetNode())
+			if node := replica.ID.GetNode(); s.leader == 0 || node == s.leader || s.client.loop.GetPath(s.leader).IsSilent() {
+				s.awaitElection(node)
+			}
 		}
 	}
 	return interval
@@ -41,8 +44,11 @@ func (s *shardState) awaitElection(node domain.NodeID) {
 	}
 	s.probedNodes = append(s.probedNodes, node)
 	request, loop := &wire.LeaderRequest{Target: wire.Target{Shard: s.id}, MinTerm: s.term + 1}, s.client.loop
-	loop.Call(node, request, wire.LeaderWaitTimeout+eventloop.Retry{}.GetTimeout(loop.GetPath(node)), func(message wire.Message, err error) {
+	path, sendTime, term := loop.GetPath(node), loop.GetTime(), s.term
+	loop.Call(node, request, wire.LeaderWaitTimeout+eventloop.Retry{}.GetTimeout(path), func(message wire.Message, err error) {
 		s.probedNodes = slices.DeleteFunc(s.probedNodes, func(probed domain.NodeID) bool { return probed == node })
-		s.observeResult(node, message, err)
+		if s.observeResult(node, message, err) != nil && node == s.leader && term == s.term {
+			path.RecordPing(sendTime, loop.GetTime()) // A leader answers at once.
+		}
 	})
 }

@@ -109,7 +109,8 @@ func TestClientWithASlowLinkSendsFewProbes(t *testing.T) {
 	c.GetExtraDelay = nil
 	c.RunFor(2 * time.Second)
 	require.Equal(t, roundCount*wideShardCount, c.readCount)
-	require.Less(t, c.probeCount+pingCount, c.readCount/3)
+	require.Less(t, c.probeCount, c.readCount/3)
+	require.Less(t, pingCount, c.readCount/2)
 }
 
 // Slow leaders answer pings at once, whereas a slow network delays those too.

@@ -1,6 +1,8 @@
 package shardclient
 
 import (
+	"time"
+
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
@@ -10,6 +12,9 @@ import (
 // One in slowNodeOdds subscriptions and retries treats a slow node like any other, because it may be
 // the only replica that accepts them.
 const slowNodeOdds = 4
+
+// latencyStep is the resolution at which the latencies of replicas are compared.
+const latencyStep = 750 * time.Millisecond
 
 // Suspect makes the client avoid node, where it has a choice, unless the node answers a ping.
 func (c *Client) Suspect(node domain.NodeID) { c.loop.GetPeer(node).Direct.ExpectReply() }
@@ -37,15 +42,15 @@ func (s *shardState) selectReplica(prefersFollower bool) (selected domain.NodeID
 	}
 	lowestPenalty, first := 0, s.rotation+1
 	for position := first; position < first+len(shard.Replicas); position++ {
-		node, penalty := shard.Replicas[position%len(shard.Replicas)].ID.GetNode(), 0
-		if c.loop.GetPath(node).IsSilent() {
-			penalty = 4
-		} else if c.loop.GetPeer(node).IsRelayed {
-			penalty = 3
+		node := shard.Replicas[position%len(shard.Replicas)].ID.GetNode()
+		peer := c.loop.GetPeer(node)
+		penalty := 4 * int(peer.Direct.GetLatency()/latencyStep)
+		if peer.Direct.IsSilent() || peer.IsRelayed {
+			penalty += 3
 		} else if c.view.GetState().IsSlowNode(node) && (prefersFollower || s.client.loop.Random.IntN(slowNodeOdds) != 0) {
-			penalty = 2
+			penalty += 2
 		} else if prefersFollower && node == s.leader {
-			penalty = 1
+			penalty++
 		}
 		if selected == 0 || penalty < lowestPenalty {
 			selected, lowestPenalty, s.rotation = node, penalty, position

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -221,13 +222,22 @@ func (n *Node) CheckReadiness() error {
 	return err
 }
 
-// Drain hands over the node's leaderships, waiting a bounded time, and then calls done.
+// Drain announces the node's stop and transfers its leaderships, waiting a bounded time for each, and then calls done.
 func (n *Node) Drain(done func()) {
-	if n.Host == nil {
+	const announcementTimeout = time.Second
+	n.Loop.StartTask(func(task *eventloop.Task) {
+		task.Wait(func(resolve func()) {
+			n.Loop.RunAfter(announcementTimeout, resolve)
+			n.Loop.StartTask(func(child *eventloop.Task) {
+				n.Catalog.AnnounceStop(child)
+				resolve()
+			})
+		})
+		if n.Host != nil {
+			task.Wait(n.Host.Drain)
+		}
 		done()
-		return
-	}
-	n.Host.Drain(done)
+	})
 }
 
 // Close flushes and closes the node's files, and then calls done.
