@@ -18,6 +18,10 @@ const (
 	leaderTimeout = 450 * time.Millisecond
 	// A group that has applied nothing for idleDelay sends every second heartbeat, and its timeout is one tick longer.
 	idleDelay = 3 * time.Second
+	// A follower ignores a leader with minDistantRoundTrip for distantLeaderTimeout, once in each term, if a majority is
+	// less than half as far. A majority of such followers then elects one of them.
+	minDistantRoundTrip  = 600 * time.Millisecond
+	distantLeaderTimeout = 3 * time.Second
 	// campaignStagger separates the first campaigns of the voters.
 	campaignStagger = 30 * time.Millisecond
 	// Further campaigns are between one and two campaignIntervals apart.
@@ -33,9 +37,12 @@ const (
 type electionState struct {
 	leaderContactTime time.Duration
 	// runTime is the time of the last discountPause.
-	runTime          time.Duration
-	electionTimer    *eventloop.Timer
-	silenceTimer     *eventloop.Timer
+	runTime       time.Duration
+	electionTimer *eventloop.Timer
+	silenceTimer  *eventloop.Timer
+	// The leader of distantTerm is ignored until distantEnd.
+	distantTerm      uint64
+	distantEnd       time.Duration
 	skippedTickCount int
 	voteWait         voteWait
 	// wasDrained records that a draining host has asked this group to transfer leadership.
@@ -78,6 +85,18 @@ func (g *Group) getHeartbeatTickCount() int {
 func (g *Group) discountPause() {
 	now := g.loop.GetTime()
 	g.leaderContactTime, g.runTime = min(g.leaderContactTime+max(now-g.runTime-tickInterval, 0), now), now
+}
+
+// isLeaderTooDistant reports whether the messages of the leader on node count as lost.
+func (g *Group) isLeaderTooDistant(node domain.NodeID) bool {
+	roundTrip := g.loop.GetPath(node).RoundTrip
+	if roundTrip < minDistantRoundTrip || !g.hasQuorum(func(id domain.ReplicaID) bool { return g.loop.GetPeer(id.GetNode()).Direct.GetLatency() < roundTrip/2 }) {
+		return false
+	}
+	if g.distantTerm != g.GetTerm() {
+		g.distantTerm, g.distantEnd = g.GetTerm(), g.loop.GetTime()+distantLeaderTimeout
+	}
+	return g.loop.GetTime() < g.distantEnd
 }
 
 // checkLeaderSilence forgets the leader at the timeout itself rather than at the next tick, so that

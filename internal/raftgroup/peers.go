@@ -116,6 +116,9 @@ func (g *Group) receiveRaftMessage(message *raftMessage) {
 		}
 		fallthrough
 	case raftpb.MsgApp:
+		if g.isLeaderTooDistant(message.From.GetNode()) {
+			return
+		}
 		if message.Term >= g.GetTerm() {
 			g.leaderContactTime = g.loop.GetTime()
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/tuning"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
 	"github.com/rovana-cloud/kshard/internal/gateway"
@@ -19,7 +20,7 @@ import (
 
 const (
 	// recoveryTimeout is the bound of P8: how long a request or a watch may stall while the fault lasts.
-	// A slow link that stays in use adds recoveryRoundTripCount of its round trips.
+	// Slow links within the core add recoveryRoundTripCount of their round trips.
 	recoveryTimeout        = 10 * time.Second
 	recoveryRoundTripCount = 20
 	countRecoveries        = "recoveries during a lasting fault"
@@ -46,41 +47,54 @@ func (s *simulation) injectLastingLinkFaults(task *eventloop.Task) bool {
 	return s.checkRecovery(task, s.drawLinkPattern())
 }
 
+// isHealthy reports whether all nodes are ready, and no group changes its replicas.
 func (s *simulation) isHealthy() bool {
-	return s.isRepaired() && !slices.ContainsFunc(s.getState().Shards, isReconfiguring) && !slices.ContainsFunc(s.getState().Shards, s.hasLaggingReplica) &&
+	return s.isRepaired() && !slices.ContainsFunc(s.getState().Shards, isReconfiguring) &&
 		!slices.ContainsFunc(s.machines, func(m *machine) bool { return m.process == nil || m.process.CheckReadiness() != nil })
 }
 
-// hasLaggingReplica reports whether a replica is absent, or so far behind that it may be copying a snapshot.
-func (s *simulation) hasLaggingReplica(shard cluster.Shard) bool {
-	const maxUnappliedCount = 16
-	return slices.ContainsFunc(s.listReplicaMachines(&shard), func(m *machine) bool {
-		if m.process == nil {
-			return true
-		}
-		group := m.process.Host.FindGroup(shard.ID)
-		return group == nil || group.GetLeader() == 0 || group.GetUnappliedCount() > maxUnappliedCount
-	})
-}
-
-// checkRecovery runs a client from each gateway, at once and again after the cluster has reacted. It
-// then ends pattern. It returns false if a replica move has taken a majority out of the core meanwhile.
+// checkRecovery runs a client from each gateway, at once and again after the cluster has reacted. With half
+// of the seeds, the gateways are busy. It then ends pattern. It returns false if a replica move has taken a majority out of the core meanwhile.
 func (s *simulation) checkRecovery(task *eventloop.Task, pattern *linkPattern) (isPromised bool) {
 	defer pattern.restoreLinks()
 	isPromised = true
 	defer task.Loop.RunEvery(pollInterval, func() { isPromised = isPromised && pattern.hasAllMajorities(s) }).Stop()
-	gateways := s.listMachines(cluster.RoleGateway)
+	gateways, startTime := s.listMachines(cluster.RoleGateway), s.world.GetTime()
+	// Random loss and delays are faults that change, and so is noise for a detector without a delay.
+	checksSettling := s.tuning.Placement.SlowDelay > 0 && s.drawChance(0.1)
+	if checksSettling {
+		s.world.LossRate, s.world.DelayRate, s.world.DuplicationRate = 0, 0, 0
+		defer func() { s.world.Conditions = s.conditions }()
+	}
+	for _, m := range gateways {
+		// A window of a few requests would carry only a fraction of that rate over a slow link.
+		if s.tuning.ShardClient == tuning.NewDefault().ShardClient {
+			defer s.startReads(task, m).Stop()
+		}
+	}
 	task.RunParallel(len(gateways), func(task *eventloop.Task, index int) {
 		client := &failoverClient{simulation: s, gateway: gateways[index].process, isPromised: &isPromised}
-		client.timeout = recoveryTimeout + 2*recoveryRoundTripCount*s.getSlowestUsableDelay()
+		client.timeout = recoveryTimeout + 2*recoveryRoundTripCount*pattern.coreDelay
 		client.checkAllOperations(task)
 		task.Sleep(s.world.DrawDuration(0, recoveryTimeout/2))
 		client.checkAllOperations(task)
 	})
+	if checksSettling {
+		s.checkSettling(task, startTime, &isPromised)
+	}
 	if isPromised {
 		s.result.Counts[countRecoveries]++
 	}
 	return isPromised
+}
+
+// startReads sends 200 reads a second through gateway, unless that has withdrawn.
+func (s *simulation) startReads(task *eventloop.Task, gateway *machine) *eventloop.Timer {
+	return task.Loop.RunEvery(5*time.Millisecond, func() {
+		if p := gateway.process; !p.Withdrawal.IsWithdrawn() {
+			s.runOnProcess(p, func() { p.Gateway.Read(drawElement(s.random, keys...), func(*wire.ReadReply, error) {}) })
+		}
+	})
 }
 
 // failoverClient leaves a gateway only when that withdraws, like a watch of etcd's client.

@@ -19,6 +19,8 @@ const (
 type linkPattern struct {
 	// core holds the healthy machines, which all reach each other: a majority of every group, and a gateway.
 	core []*machine
+	// coreDelay is the longest one-way delay within the core.
+	coreDelay time.Duration
 	// undoes end the faults of the other links.
 	undoes []func()
 }
@@ -71,7 +73,8 @@ func (s *simulation) drawLinkPattern() *linkPattern {
 		// Loss and reordering would multiply the delay, and a connection between healthy machines has neither.
 		s.world.LossRate, s.world.DelayRate = 0, 0
 		slow := drawElement(s.random, pattern.core...)
-		pattern.undoes = append(pattern.undoes, s.delayLinks(slow, pattern.core, s.world.DrawDuration(0, maxCoreDelay)), func() { s.world.Conditions = s.conditions })
+		pattern.coreDelay = s.world.DrawDuration(0, maxCoreDelay)
+		pattern.undoes = append(pattern.undoes, s.delayLinks(slow, pattern.core, pattern.coreDelay), func() { s.world.Conditions = s.conditions })
 	}
 	return pattern
 }
@@ -104,17 +107,6 @@ func (s *simulation) degradeLinks(victim *machine, peers []*machine) (undo func(
 
 // canUseSlowLinks is false with chunks of a few bytes. A slow link would then take minutes for one snapshot.
 func (s *simulation) canUseSlowLinks() bool { return s.chunkBytes == 0 }
-
-func (s *simulation) getSlowestUsableDelay() (slowest time.Duration) {
-	for _, delays := range s.linkDelays {
-		for _, delay := range delays {
-			if delay <= maxUsableDelay {
-				slowest = max(slowest, delay)
-			}
-		}
-	}
-	return slowest
-}
 
 // refuseConnections is a partition in which both ends see their dials fail.
 func (s *simulation) refuseConnections(victim *machine, peers []*machine) (undo func()) {

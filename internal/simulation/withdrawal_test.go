@@ -15,15 +15,6 @@ import (
 
 func isWithdrawn(m *machine) bool { return m.process.Withdrawal.IsWithdrawn() }
 
-// startReads sends 200 reads a second through gateway, unless that has withdrawn.
-func (c topology) startReads(task *eventloop.Task, gateway *machine) *eventloop.Timer {
-	return task.Loop.RunEvery(5*time.Millisecond, func() {
-		if !isWithdrawn(gateway) {
-			c.runOnProcess(gateway.process, func() { gateway.process.Gateway.Read(drawElement(c.random, keys...), func(*wire.ReadReply, error) {}) })
-		}
-	})
-}
-
 func TestEquallySlowGatewaysKeepTheirClients(t *testing.T) {
 	// A gateway that is slower than another for longer than these 3 s does withdraw.
 	for name, periods := range map[string]struct{ roundTrip, slowDuration, fastDuration time.Duration }{

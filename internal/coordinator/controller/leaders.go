@@ -127,7 +127,7 @@ func (c *leaderController) describeGroup(state *cluster.State, shard cluster.Sha
 			known.origin = known.group.Leader
 		}
 	// Reports of an outage that affects all nodes arrive within maxReportAge of each other.
-	case leaderCost == costNoReport || now-known.optimalTime > maxReportAge:
+	case leaderCost&(costNoReport|costSlow) != 0 || now-known.optimalTime > maxReportAge:
 		c.loop.Logger.Warn("handing over a leadership that makes no progress", "shard", shard.ID, "leader", known.group.Leader)
 		group.MustMove = true
 		c.recordLoss(known.group.Leader)

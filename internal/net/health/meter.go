@@ -55,7 +55,13 @@ func (m *Meter) GetSample() Sample {
 			nearest = path.RoundTrip
 		}
 	}
-	return Sample{CPU: m.cpu.getMean(now), Disk: m.disk.getMean(now), Network: max(nearest, getMajorityLatency(m.loop, listSequencerNodes(state), getRoundTrip))}
+	sequencerLatency := getMajorityLatency(m.loop, listSequencerNodes(state), func(path *eventloop.Path) time.Duration {
+		if path.IsSilent() {
+			return path.Silence
+		}
+		return path.RoundTrip
+	})
+	return Sample{CPU: m.cpu.getMean(now), Disk: m.disk.getMean(now), Network: max(nearest, sequencerLatency)}
 }
 
 // measureDisk includes the current write. A disk with a quota finishes many writes quickly and then
