@@ -74,7 +74,7 @@ func (g *Group) getHeartbeatTickCount() int {
 	switch {
 	case g.isRaftLeader && !g.isLeader && g.voteWait.backoff > 0:
 		return slowTickCount
-	case g.applied.Term == g.GetTerm() && g.loop.GetTime()-g.applyTime > idleDelay:
+	case g.applied.Term == g.GetTerm() && g.loop.GetTime()-g.applyTime > idleDelay && (!g.isRaftLeader || g.hasQuorum(g.isPeerActive)):
 		return 2
 	}
 	return 1

@@ -36,7 +36,7 @@ func (f *feed) checkHandover(now time.Duration, isActive bool) {
 		if node != 0 && !h.state.IsSlowNode(node) {
 			f.startHandover(node, false)
 		}
-	case isActive && f.leader != 0 && f.leader != f.node && !h.state.IsSlowNode(f.leader) && now >= f.nextHandoverTime:
+	case isActive && f.leader != 0 && f.leader != f.node && !h.state.IsSlowNode(f.leader) && !h.loop.GetPeer(f.leader).IsRelayed && now >= f.nextHandoverTime:
 		f.nextHandoverTime = now + handoverInterval
 		f.startHandover(f.leader, true)
 	}

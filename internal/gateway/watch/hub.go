@@ -205,6 +205,12 @@ func (h *Hub) handleState(state *cluster.State) {
 		// An import has added events at revisions that logs and sources may already cover.
 		h.replaceTopics()
 	}
+	if state.CompactRevision > previous.CompactRevision {
+		// A feed that lost its replica below that revision would leave a gap that no history covers.
+		for _, f := range h.feeds {
+			f.raiseDemand(state.CompactRevision)
+		}
+	}
 	if state.IsIngesting == previous.IsIngesting && slices.Equal(state.Routing, previous.Routing) {
 		return
 	}

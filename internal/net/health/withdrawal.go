@@ -90,6 +90,7 @@ func (w *Withdrawal) runTick() {
 	if w.isWithdrawn = !w.isWithdrawn; w.isWithdrawn {
 		w.loop.Logger.Warn("gateway is cut off and sheds its clients", "is_isolated", isIsolated, "return_delay", w.penalty.Delay)
 	} else {
+		w.betterEnd = 0
 		w.loop.Logger.Info("gateway accepts clients again")
 	}
 	for _, listener := range w.listeners {

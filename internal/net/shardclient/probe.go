@@ -28,7 +28,7 @@ func (s *shardState) probeSilentLeader() time.Duration {
 	if shard := s.client.view.GetState().FindShard(s.id); shard != nil && (s.probeTime == 0 || now-s.probeTime >= interval) {
 		s.probeTime = now
 		for _, replica := range shard.Replicas {
-			if node := replica.ID.GetNode(); s.leader == 0 || node == s.leader || s.client.loop.GetPath(s.leader).IsSilent() {
+			if node := replica.ID.GetNode(); !shard.HasReplicaOn(s.leader) || node == s.leader || s.client.loop.GetPath(s.leader).IsSilent() {
 				s.awaitElection(node)
 			}
 		}
