@@ -208,7 +208,7 @@ func (h *Hub) handleState(state *cluster.State) {
 	if state.CompactRevision > previous.CompactRevision {
 		// A feed that lost its replica below that revision would leave a gap that no history covers.
 		for _, f := range h.feeds {
-			f.raiseDemand(state.CompactRevision)
+			f.raiseDemand(state.CompactRevision - 1)
 		}
 	}
 	if state.IsIngesting == previous.IsIngesting && slices.Equal(state.Routing, previous.Routing) {
