@@ -46,7 +46,6 @@ func (l *Loop) newForwardRequest(destination domain.NodeID, request wire.Message
 }
 
 func (l *Loop) handleForwardRequest(caller Caller, request *forwardRequest) {
-	var envelope wire.Envelope
 	switch {
 	case request.Destination != l.ID && caller.CallID == 0:
 		l.Notify(request.Destination, request)
@@ -56,9 +55,20 @@ func (l *Loop) handleForwardRequest(caller Caller, request *forwardRequest) {
 				l.Reply(caller, reply)
 			}
 		})
-	case codec.Decode(request.Envelope, &envelope) == nil:
-		l.dispatchMessage(Caller{Node: request.Origin, relay: caller.Node, CallID: caller.CallID}, envelope.Message)
+	default:
+		l.dispatchMessage(Caller{Node: request.Origin, relay: caller.Node, CallID: caller.CallID}, UnwrapMessage(request))
 	}
+}
+
+// UnwrapMessage returns what message carries through a relay. It returns any other message, and an undecodable one, unchanged.
+func UnwrapMessage(message wire.Message) wire.Message {
+	if request, isForwarded := message.(*forwardRequest); isForwarded {
+		var envelope wire.Envelope
+		if codec.Decode(request.Envelope, &envelope) == nil {
+			return envelope.Message
+		}
+	}
+	return message
 }
 
 func init() { wire.Register[forwardRequest]() }

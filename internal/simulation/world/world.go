@@ -11,6 +11,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
@@ -107,8 +108,9 @@ func (w *World) Close() {
 }
 
 func (w *World) transmit(from *Node, to domain.NodeID, envelope wire.Envelope) {
-	id := from.Loop.ID
-	if id != to && (w.Random.Float64() < w.LossRate || (w.Filter != nil && !w.Filter(id, to, envelope.Message))) {
+	// A fault that selects messages by their content applies to each hop of a relayed one.
+	id, message := from.Loop.ID, eventloop.UnwrapMessage(envelope.Message)
+	if id != to && (w.Random.Float64() < w.LossRate || (w.Filter != nil && !w.Filter(id, to, message))) {
 		return
 	}
 	data, err := codec.AppendInVersion(nil, from.Loop.GetActiveVersion(), &envelope)
@@ -117,7 +119,7 @@ func (w *World) transmit(from *Node, to domain.NodeID, envelope wire.Envelope) {
 		return
 	}
 	if w.AlterMessage != nil {
-		w.AlterMessage(envelope.Message, data)
+		w.AlterMessage(message, data)
 	}
 	clusterID := from.Loop.GetClusterID()
 	deliver := func() {
@@ -138,7 +140,7 @@ func (w *World) transmit(from *Node, to domain.NodeID, envelope wire.Envelope) {
 	}
 	var extraDelay time.Duration
 	if id != to && w.GetExtraDelay != nil {
-		extraDelay = w.GetExtraDelay(id, to, envelope.Message)
+		extraDelay = w.GetExtraDelay(id, to, message)
 	}
 	w.Schedule(w.drawLatency(id, to)+extraDelay, deliver)
 	if w.Random.Float64() < w.DuplicationRate {
