@@ -1,5 +1,7 @@
 # Recovery from lasting partial faults
 
+[One model of health](health-model.md) has replaced the mechanisms below.
+
 ## Problem
 
 At 4356233 a node that answered probes kept its work. A shard leader that reached one coordinator, a catalog leader without

@@ -36,6 +36,8 @@ catalog leader forgets them.
 A node may receive a minority of replicas after its first failure, and may then restart too quickly ever to count as dead. It therefore
 loses its replicas at its third failure, if the balancer is on.
 
+A stop by SIGTERM has since been [exempted](health-model.md).
+
 ## Results
 
 | Test on real processes, `dead_node_timeout: 5s` | Before | After |
