@@ -33,3 +33,25 @@ func TestLeaderThatTheGatewayCannotReachServesThroughARelay(t *testing.T) {
 	}))
 	require.NotNil(t, c.findProblem(fmt.Sprintf("node %d does not answer nodes [%d]", leader, gatewayID)))
 }
+
+func TestRollingRestartsAreNotPenalized(t *testing.T) {
+	c := startCluster(t, 6, 3)
+	for _, downtime := range []time.Duration{0, deadNodeTimeout - 3*time.Second, time.Second} {
+		for _, configured := range c.options.Nodes[1:] {
+			isDrained := false
+			c.processes[configured.ID].Run(func() { c.nodes[configured.ID].Drain(func() { isDrained = true }) })
+			require.True(t, c.RunUntil(100*time.Millisecond, func() bool { return isDrained }))
+			c.stopNode(configured.ID)
+			c.RunFor(downtime)
+			c.startNode(configured.ID)
+			c.waitUntilHealthy()
+		}
+		c.RunFor(30 * time.Second)
+		for _, node := range c.getStatus().Nodes {
+			require.Zero(t, node.FailureCount, "node %d after a downtime of %v", node.ID, downtime)
+			if node.ID >= firstStorageID {
+				require.Len(t, c.listLedShards(node.ID), 2)
+			}
+		}
+	}
+}
