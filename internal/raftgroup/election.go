@@ -18,7 +18,7 @@ const (
 	leaderTimeout = 450 * time.Millisecond
 	// A group that has applied nothing for idleDelay sends every second heartbeat, and its timeout is one tick longer.
 	idleDelay = 3 * time.Second
-	// A follower ignores a leader with minDistantRoundTrip for distantLeaderTimeout, once in each term, if a majority is
+	// A follower ignores a leader with minDistantRoundTrip for distantLeaderTimeout if a majority is
 	// less than half as far. A majority of such followers then elects one of them.
 	minDistantRoundTrip  = 600 * time.Millisecond
 	distantLeaderTimeout = 3 * time.Second
@@ -91,6 +91,7 @@ func (g *Group) discountPause() {
 func (g *Group) isLeaderTooDistant(node domain.NodeID) bool {
 	roundTrip := g.loop.GetPath(node).RoundTrip
 	if roundTrip < minDistantRoundTrip || !g.hasQuorum(func(id domain.ReplicaID) bool { return g.loop.GetPeer(id.GetNode()).Direct.GetLatency() < roundTrip/2 }) {
+		g.distantTerm = 0
 		return false
 	}
 	if g.distantTerm != g.GetTerm() {
@@ -151,7 +152,20 @@ func (g *Group) postponeElection() { g.scheduleElection(g.drawElectionDelay(g.lo
 // drawElectionDelay returns how long after startTime the election of the current term may run.
 func (g *Group) drawElectionDelay(startTime time.Duration) time.Duration {
 	wait := g.voteWait.getRemaining(startTime, g.GetTerm(), max(slices.Index(g.applied.Voters, g.ID), 0))
-	return max(wait, campaignInterval) + time.Duration(g.loop.Random.Int64N(int64(campaignInterval)))
+	return max(wait, campaignInterval+g.getVoteRoundTrip()) + time.Duration(g.loop.Random.Int64N(int64(campaignInterval)))
+}
+
+// getVoteRoundTrip returns the round trip to the nearest voter or, if longer, to the candidate that has this replica's vote.
+func (g *Group) getVoteRoundTrip() (nearest time.Duration) {
+	for _, id := range g.applied.Voters {
+		if path := g.loop.GetPath(id.GetNode()); id != g.ID && !path.IsSilent() && (nearest == 0 || path.RoundTrip < nearest) {
+			nearest = path.RoundTrip
+		}
+	}
+	if candidate := domain.ReplicaID(g.hardState.GetVote()); g.applied.Term != g.GetTerm() {
+		nearest = max(nearest, min(g.loop.GetPath(candidate.GetNode()).RoundTrip, minDistantRoundTrip))
+	}
+	return nearest
 }
 
 // extendCampaign restarts the timeout of a candidate whose vote requests have waited for its disk since

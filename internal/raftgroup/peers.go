@@ -3,6 +3,7 @@ package raftgroup
 import (
 	"fmt"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
@@ -12,12 +13,12 @@ import (
 
 func (h *Host) registerPeerHandlers() {
 	eventloop.Handle(h.loop, h.handleDeletionQuery)
-	eventloop.Handle(h.loop, func(_ eventloop.Caller, message *raftMessage) {
+	eventloop.Handle(h.loop, func(caller eventloop.Caller, message *raftMessage) {
 		if group := h.acceptPeerMessage(&message.peerHeader); group == nil {
 			if h.isVerified {
 				h.rebuilder.offerRebuildSource(message)
 			}
-		} else if group.checkVoteGuard(message) {
+		} else if group.acceptsRoute(caller, raftpb.MessageType(message.Type)) && group.checkVoteGuard(message) {
 			group.receiveRaftMessage(message)
 		}
 	})
@@ -98,9 +99,12 @@ func (g *Group) transmitRaftMessage(to domain.ReplicaID, message *raftpb.Message
 	}
 }
 
-// hasDirectQuorum is the condition for counting relayed votes and acknowledgements. A leader therefore has direct
-// links to a majority, and any node that reaches a majority reaches the leader through one relay.
-func (g *Group) hasDirectQuorum() bool {
+// acceptsRoute keeps a replica without direct links to a majority from leading. Any node that reaches a
+// majority therefore reaches the leader through one relay.
+func (g *Group) acceptsRoute(caller eventloop.Caller, kind raftpb.MessageType) bool {
+	if !caller.IsRelayed() || (!raft.IsResponseMsg(kind) && kind != raftpb.MsgTimeoutNow) {
+		return true
+	}
 	return g.hasQuorum(func(id domain.ReplicaID) bool { return !g.loop.GetPeer(id.GetNode()).Direct.IsSilent() })
 }
 
@@ -134,12 +138,7 @@ func (g *Group) receiveRaftMessage(message *raftMessage) {
 		}
 	case raftpb.MsgAppResp:
 		g.host.catchUpWindows.getWindow(message.From.GetNode()).recordResponse(message)
-		fallthrough
-	case raftpb.MsgHeartbeatResp, raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
-		if g.loop.GetPeer(message.From.GetNode()).IsRelayed && !g.hasDirectQuorum() {
-			return
-		}
-	case raftpb.MsgVote, raftpb.MsgPreVote:
+	case raftpb.MsgHeartbeatResp, raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgPreVote, raftpb.MsgPreVoteResp:
 	default:
 		// Raft would forward proposals and read indexes to a leader other than the one that asked.
 		return

@@ -102,7 +102,19 @@ func (s *simulation) degradeLinks(victim *machine, peers []*machine) (undo func(
 	if !s.canUseSlowLinks() {
 		delay += maxUsableDelay
 	}
-	return s.delayLinks(victim, peers, delay)
+	if s.drawChance(0.7) {
+		return s.delayLinks(victim, peers, delay)
+	}
+	// A delay that rises in steps causes no silence, so a leader behind it keeps its followers.
+	const step = 200 * time.Millisecond
+	steps := &linkPattern{undoes: []func(){s.delayLinks(victim, peers, delay%step)}}
+	timer := s.driver.Loop.RunEvery(step, func() {
+		if delay -= step; delay >= 0 {
+			steps.undoes = append(steps.undoes, s.delayLinks(victim, peers, step))
+		}
+	})
+	steps.undoes = append(steps.undoes, timer.Stop)
+	return steps.restoreLinks
 }
 
 // canUseSlowLinks is false with chunks of a few bytes. A slow link would then take minutes for one snapshot.

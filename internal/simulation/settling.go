@@ -2,10 +2,10 @@ package simulation
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
-	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 )
 
@@ -19,13 +19,20 @@ const (
 
 // reactions counts the automatic actions that disturb clients.
 type reactions struct {
-	termCount       uint64
-	lastMoveID      domain.MoveID
+	termCount uint64
+	// reliefMoveCount is the number of current moves that relieve a resource.
+	reliefMoveCount int
 	withdrawalCount int
 }
 
 func (s *simulation) countReactions() reactions {
-	counts := reactions{lastMoveID: s.getState().LastMoveID, withdrawalCount: s.result.Counts[countWithdrawals]}
+	counts := reactions{withdrawalCount: s.result.Counts[countWithdrawals]}
+	for _, move := range s.getState().Moves {
+		// Moves of empty spans, and those for magnified traffic, follow the random workload rather than the fault.
+		if strings.Contains(move.Reason, "relieve") && s.tuning.Balancer.TrafficFactor == 1 {
+			counts.reliefMoveCount++
+		}
+	}
 	for _, shard := range s.getState().Shards {
 		var term uint64
 		for _, m := range s.listReplicaMachines(&shard) {
@@ -48,7 +55,7 @@ func (s *simulation) checkSettling(task *eventloop.Task, startTime time.Duration
 		}
 		if s.world.GetTime() < changeTime+settleTimeout {
 			expected = s.countReactions()
-		} else if actual := s.countReactions(); actual != expected {
+		} else if actual := s.countReactions(); actual.termCount > expected.termCount || actual.reliefMoveCount > expected.reliefMoveCount || actual.withdrawalCount > expected.withdrawalCount {
 			s.failTask(task, RuleUnsettled, "the links have not changed since %v, but the reactions rose from %+v to %+v\n%s", startTime, expected, actual, s.describeCluster())
 		}
 	}

@@ -26,6 +26,9 @@ type Caller struct {
 	CallID uint64
 }
 
+// IsRelayed reports whether the message has come through a relay.
+func (c Caller) IsRelayed() bool { return c.relay != 0 }
+
 // Handle makes handler receive every message of type M. Messages without a handler are dropped.
 func Handle[M wire.Message](l *Loop, handler func(Caller, M)) {
 	var zero M

@@ -17,7 +17,7 @@ const (
 	// costUnproven marks a node that is cold or penalized. It receives leaderships last, but keeps those that it has.
 	costUnproven = 1 << iota
 	costSlow
-	// costUnreachableShard counts for each shard of which a leader of the catalog would reach no majority.
+	// costUnreachableShard counts for the group itself if the node reaches no majority of it, and for the catalog also for each such shard.
 	costUnreachableShard
 	costNoSequencer = 1 << 20
 	costNoReport    = 1 << 21
@@ -63,7 +63,7 @@ func (c *leaderController) isReportOverdue(node domain.NodeID) bool {
 }
 
 // getCost returns the sum of the reasons why node should not lead shard.
-func (c *leaderController) getCost(state *cluster.State, shard domain.ShardID, node domain.NodeID) (cost int) {
+func (c *leaderController) getCost(state *cluster.State, shard cluster.Shard, node domain.NodeID) (cost int) {
 	contact, record := c.Catalog.GetContact(node), state.FindNode(node)
 	if record == nil || c.isReportOverdue(node) {
 		return costNoReport
@@ -71,8 +71,14 @@ func (c *leaderController) getCost(state *cluster.State, shard domain.ShardID, n
 	if contact.Report.LacksSequencer {
 		cost += costNoSequencer
 	}
-	if shard == domain.CatalogShard {
-		cost += costUnreachableShard * countUnreachableShards(state, contact.Report.UnreachablePeers)
+	needed := []cluster.Shard{shard}
+	if shard.ID == domain.CatalogShard {
+		needed = state.Shards
+	}
+	for _, other := range needed {
+		if lacksMajority(other, contact.Report.UnreachablePeers) {
+			cost += costUnreachableShard
+		}
 	}
 	if c.getCandidate(node).detector.SlowResource != "" {
 		cost += costSlow
@@ -83,14 +89,12 @@ func (c *leaderController) getCost(state *cluster.State, shard domain.ShardID, n
 	return cost
 }
 
-func countUnreachableShards(state *cluster.State, unreachablePeers []domain.NodeID) (count int) {
-	for _, shard := range listDataShards(state) {
-		reachable := slices.DeleteFunc(shard.ListVoters(), func(id domain.ReplicaID) bool { return slices.Contains(unreachablePeers, id.GetNode()) })
-		if 2*len(reachable) <= len(shard.ListVoters()) {
-			count++
-		}
+func lacksMajority(shard cluster.Shard, unreachablePeers []domain.NodeID) bool {
+	if len(unreachablePeers) == 0 {
+		return false
 	}
-	return count
+	reachable := slices.DeleteFunc(shard.ListVoters(), func(id domain.ReplicaID) bool { return slices.Contains(unreachablePeers, id.GetNode()) })
+	return 2*len(reachable) <= len(shard.ListVoters())
 }
 
 // updateCandidates advances the penalties, and compares the latencies in each node's report with those of its Raft peers.

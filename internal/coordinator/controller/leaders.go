@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rovana-cloud/kshard/internal/base/backoff"
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
@@ -38,6 +39,9 @@ type leadership struct {
 	isProbing bool
 	// origin is zero, or the slow node that the leadership was taken from.
 	origin domain.NodeID
+	// successor is that of the last transfer in this term. failedTransfers counts the elections that it then did not win.
+	successor       domain.NodeID
+	failedTransfers backoff.Penalty
 	// optimalTime is when no follower last had a lower cost than the leader.
 	optimalTime time.Duration
 }
@@ -55,6 +59,7 @@ func (c *leaderController) placeLeaders(task *eventloop.Task) {
 			leader := c.leaderships[transfer.Shard].group.Leader
 			c.loop.Logger.Info("transferring leadership", "shard", transfer.Shard, "new_leader", transfer.Node)
 			c.expectLoss(leader)
+			c.leaderships[transfer.Shard].successor = transfer.Node
 			c.loop.Call(leader, &wire.TransferRequest{Target: wire.Target{Shard: transfer.Shard}, Node: transfer.Node}, probeTimeout, func(wire.Message, error) {})
 		}
 	}
@@ -69,10 +74,15 @@ func (c *leaderController) refreshLeadership(state *cluster.State, shard cluster
 			c.recordLoss(known.group.Leader)
 			known.optimalTime = c.loop.GetTime()
 		}
+		if observation.group.Term != known.group.Term {
+			c.updateFailedTransfers(known, known.successor != 0 && known.successor != observation.group.Leader)
+			known.successor = 0
+		}
 		known.group = observation.group
 	}
+	c.updateFailedTransfers(known, false)
 	hasCost := func(replica cluster.Replica) bool {
-		return c.getCost(state, shard.ID, replica.ID.GetNode()) > costUnproven
+		return c.getCost(state, shard, replica.ID.GetNode()) > costUnproven
 	}
 	if !known.isProbing && (known.origin != 0 || slices.ContainsFunc(shard.Replicas, hasCost)) {
 		known.isProbing = true
@@ -83,6 +93,10 @@ func (c *leaderController) refreshLeadership(state *cluster.State, shard cluster
 	}
 }
 
+func (c *leaderController) updateFailedTransfers(known *leadership, hasFailed bool) {
+	known.failedTransfers = known.failedTransfers.Update(c.loop.GetTime(), hasFailed, backoff.PenaltyLimits{MinDelay: time.Second, MaxDelay: time.Minute, ResetAge: 3 * time.Second})
+}
+
 func (c *leaderController) planTransfers(state *cluster.State) []placement.Transfer {
 	requestRates := map[domain.ShardID]float64{}
 	for _, route := range state.Routing {
@@ -90,7 +104,7 @@ func (c *leaderController) planTransfers(state *cluster.State) []placement.Trans
 	}
 	var groups []placement.Group
 	for _, shard := range state.Shards {
-		if c.leaderships[shard.ID].group.Leader != 0 {
+		if known := c.leaderships[shard.ID]; known.group.Leader != 0 && !known.failedTransfers.IsActive {
 			group := c.describeGroup(state, shard)
 			group.Weight = idleLeaderRequests + requestRates[shard.ID]
 			groups = append(groups, group)
@@ -111,7 +125,7 @@ func (c *leaderController) planTransfers(state *cluster.State) []placement.Trans
 func (c *leaderController) describeGroup(state *cluster.State, shard cluster.Shard) placement.Group {
 	known, now := c.leaderships[shard.ID], c.loop.GetTime()
 	successors, successorCost := c.listSuccessors(state, shard)
-	leaderCost := c.getCost(state, shard.ID, known.group.Leader) &^ costUnproven
+	leaderCost := c.getCost(state, shard, known.group.Leader) &^ costUnproven
 	group := placement.Group{Shard: shard.ID, Leader: known.group.Leader, Successors: successors}
 	group.IsBusy = successorCost > 0 || isReconfiguring(shard) || state.FindActiveMove(shard.ID) != nil
 	switch {
@@ -141,10 +155,11 @@ func (c *leaderController) listSuccessors(state *cluster.State, shard cluster.Sh
 	for _, replica := range group.Replicas {
 		node := state.FindNode(replica.ID.GetNode())
 		isCurrent := replica.IsVoter && replica.IsActive && replica.IsCaughtUp && slices.Contains(shard.ListVoters(), replica.ID)
-		if !isCurrent || node == nil || node.ID == group.Leader || node.IsDraining || !c.Catalog.GetContact(node.ID).HasReport {
+		contact := c.Catalog.GetContact(replica.ID.GetNode())
+		if !isCurrent || node == nil || node.ID == group.Leader || node.IsDraining || !contact.HasReport || lacksMajority(shard, contact.Report.UnreachablePeers) {
 			continue
 		}
-		if cost := c.getCost(state, shard.ID, node.ID); cost < minCost {
+		if cost := c.getCost(state, shard, node.ID); cost < minCost {
 			successors, minCost = []domain.NodeID{node.ID}, cost
 		} else if cost == minCost {
 			successors = append(successors, node.ID)

@@ -55,12 +55,7 @@ func (m *Meter) GetSample() Sample {
 			nearest = path.RoundTrip
 		}
 	}
-	sequencerLatency := getMajorityLatency(m.loop, listSequencerNodes(state), func(path *eventloop.Path) time.Duration {
-		if path.IsSilent() {
-			return path.Silence
-		}
-		return path.RoundTrip
-	})
+	sequencerLatency := getMajorityLatency(m.loop, listSequencerNodes(state), getRoundTrip)
 	return Sample{CPU: m.cpu.getMean(now), Disk: m.disk.getMean(now), Network: max(nearest, sequencerLatency)}
 }
 

@@ -144,7 +144,7 @@ func (w *World) transmit(from *Node, to domain.NodeID, envelope wire.Envelope) {
 	}
 	w.Schedule(w.drawLatency(id, to)+extraDelay, deliver)
 	if w.Random.Float64() < w.DuplicationRate {
-		w.Schedule(w.drawLatency(id, to)+w.DrawDuration(0, w.MaxDelay), deliver)
+		w.Schedule(w.drawLatency(id, to)+extraDelay+w.DrawDuration(0, w.MaxDelay), deliver)
 	}
 }
 
