@@ -145,3 +145,17 @@ func TestReplayReadsEachEventOnce(t *testing.T) {
 	require.True(t, m.RunUntil(time.Minute, func() bool { return w.eventCount == eventCount }))
 	require.Equal(t, eventCount, m.readEventCount)
 }
+
+// The first replies of all sources exceed the memory, so the topic is evicted after each merge.
+func TestEvictedTopicCrossesAGapOfRevisions(t *testing.T) {
+	m := newModel(t, 1, Options{BufferBytes: 2 << 10})
+	m.maxReplyEventCount = 1
+	for index := range 200 {
+		if index%20 == 0 {
+			m.revision += cluster.CeilingStep
+		}
+		m.put(m.Random.IntN(5))
+	}
+	w := m.openClient().create(Request{Span: typeSpan, StartRevision: 1})
+	require.True(t, m.RunUntil(5*time.Second, func() bool { return w.eventCount == len(m.events) }), "%d events", w.eventCount)
+}

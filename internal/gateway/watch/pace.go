@@ -15,6 +15,9 @@ import (
 // decodes about ten times as fast as JSON (journal/scale-watch-catch-up.md).
 const protobufPaceFactor = 4
 
+// maxUnpacedLag bounds the burst at the end of a replay, in time at the topic's write rate.
+const maxUnpacedLag = 4 * time.Second
+
 // hasProtobufValue reports whether event holds an unencrypted object in Kubernetes' protobuf format.
 func hasProtobufValue(event *etcdwire.Event) bool {
 	stored := event.Current.Value
@@ -91,10 +94,10 @@ func (w *watcher) getCatchUpRate(now writeCount) float64 {
 	return max(float64(minRate), w.topic.writes.rate, pastRate, w.pace.listRate-w.topic.writes.rate)
 }
 
-// isNearlyLive reports whether the watcher lacks no more than the writes of the last logRetention.
+// isNearlyLive reports whether the watcher lacks no more than the writes of the last maxUnpacedLag.
 func (w *watcher) isNearlyLive() bool {
 	t := w.topic
-	return w.position >= t.log.after && float64(t.log.getSizeAfter(w.position)) <= t.writes.rate*logRetention.Seconds() && !t.isBehind()
+	return w.position >= t.log.after && float64(t.log.getSizeAfter(w.position)) <= t.writes.rate*maxUnpacedLag.Seconds() && !t.isBehind()
 }
 
 // waitForPace starts the pace timer and returns true if the watcher is catching up too fast.

@@ -152,7 +152,8 @@ func (s *source) discardEvents() {
 			g.read.cancel()
 		}
 	}
-	s.unmerged, s.gaps, s.minEnd = eventRun{}, nil, s.topic.log.through
+	// Without a width, the next read reaches the next event however distant it is.
+	s.unmerged, s.gaps, s.minEnd, s.readWidth = eventRun{}, nil, s.topic.log.through, 0
 }
 
 // connect joins a feed that covers the route, which it opens if there is none.
