@@ -43,6 +43,8 @@ type feed struct {
 	openTime, sendTime, renewTime time.Duration
 	// sentBytes is the feed's part of feedState.sentBytes.
 	sentBytes int
+	// congestedTickCount is the number of consecutive ticks at which the feed was busy on a congested connection.
+	congestedTickCount int
 	// isContinuous and isOptional are the fields of wire.Subscribe.
 	isContinuous, isOptional bool
 	// isDemanding is true while the feed is in demandingFeeds.

@@ -14,16 +14,29 @@ func (l *leader) getFeedWeight(f *feed) int {
 	return l.group.GetVoterCount()
 }
 
-// limitSendRate ends one feed if the replica's feeds carry too much.
+// limitSendRate ends one feed if the replica's feeds carry too much, and those that their connection cannot carry.
 func (r *replica) limitSendRate() {
 	r.sendRate = takeRate(&r.sentBytes, r.sendRate)
 	if r.sendRate > r.loop.Tuning.Feeds.ShedRate {
 		selected := r.selectFeedToShed()
 		r.endFeeds(wire.StatusBusy, func(f *feed) bool { return f == selected })
 	}
+	r.endFeeds(wire.StatusBusy, r.checkCongestion)
 	for _, f := range r.orderedFeeds {
 		f.sentBytes = 0
 	}
+}
+
+// checkCongestion runs once a tick, and reports whether f should continue on another replica.
+func (r *replica) checkCongestion(f *feed) bool {
+	const minTickCount, minBusyShare = 2, 4
+	limits := r.loop.Tuning.Feeds
+	if f.sentBytes <= limits.CongestedBytes/minBusyShare || r.loop.GetUnsentBytes(f.node) < limits.CongestedBytes {
+		f.congestedTickCount = 0
+		return false
+	}
+	f.congestedTickCount++
+	return f.congestedTickCount >= minTickCount && r.group.GetVoterCount() > 1 && (f.isOptional || r.loop.GetTime()-f.openTime >= limits.MinShedAge)
 }
 
 // selectFeedToShed returns the newest optional feed, or else a leader's busiest old one, or nil.

@@ -114,3 +114,33 @@ func TestBusyLeaderShedsItsBusiestOldFeed(t *testing.T) {
 	require.NotContains(t, leaderReplica.feeds, feedKey{clientNode, 2})
 	require.Len(t, followerReplica.feeds, 1)
 }
+
+func TestBusyFeedLeavesACongestedConnection(t *testing.T) {
+	c := startCluster(t)
+	require.Equal(t, wire.StatusOK, c.sendSubscribe(c.leader, wire.Subscribe{Feed: 1, IsOptional: true}))
+	writeValues := func(size int) wire.Status {
+		for range 8 {
+			request := c.newPutRequest()
+			request.Value = payload.AddChecksum(testKey, make([]byte, size))
+			c.callNode(c.leader, request)
+			c.RunFor(tickInterval / 2)
+		}
+		return c.getLastUpdate().Status
+	}
+	require.Equal(t, wire.StatusOK, writeValues(100<<10))
+	c.leader.UnsentBytes = 1 << 20
+	c.RunFor(2 * tickInterval)
+	require.Equal(t, wire.StatusOK, writeValues(100), "a quiet feed is not the cause")
+	require.Equal(t, wire.StatusBusy, writeValues(100<<10))
+}
+
+func TestReplicaAcceptsFeedsOnlyEarlyInAnElection(t *testing.T) {
+	c := startCluster(t)
+	follower := c.followers[0]
+	c.RunFor(tickInterval)
+	c.Filter = func(from, to domain.NodeID, _ wire.Message) bool { return to != follower.Loop.ID || from == clientNode }
+	c.waitUntil("the follower has no leader", func() bool { return !follower.service.findReplica(testShard).isCurrent() })
+	require.Equal(t, wire.StatusOK, c.openFeed(follower, 1))
+	c.RunFor(maxElectionTime)
+	require.Equal(t, wire.StatusBusy, c.openFeed(follower, 2))
+}

@@ -46,7 +46,7 @@ type scanQueue struct {
 type queuedScan struct {
 	flow                          scanFlow
 	expectedDuration, arrivalTime time.Duration
-	// weight divides the charge for the excess.
+	// weight, if positive, divides the charge for the excess.
 	weight int64
 	// run must call releaseSlot exactly once, also if isAdmitted is false.
 	run func(isAdmitted bool, releaseSlot func())
@@ -58,7 +58,6 @@ func (r *replica) newScan(kind wire.Kind, span keyspace.Span, maxKeyCount, maxBy
 	scope := r.layout.FindSpanScope(span)
 	return queuedScan{
 		flow:             scanFlow{r.group.Shard, kind, cmp.Or(scope.Namespace, scope.Type)},
-		weight:           1,
 		expectedDuration: scanStartTime + keyTime*time.Duration(max(min(maxKeyCount, maxBytes/typicalKeyBytes), 0)),
 	}
 }
@@ -77,7 +76,7 @@ func (q *scanQueue) startScans() {
 		next.run(startTime-next.arrivalTime < maxScanWait, func() {
 			// A pause of the process must not become a long delay of the flows that happened to run.
 			const maxExcess = 20 * time.Millisecond
-			q.waiting.AddCost(next.flow, int64(min(max(loop.GetTime()-startTime-next.expectedDuration, 0), maxExcess))/next.weight)
+			q.waiting.AddCost(next.flow, int64(min(max(loop.GetTime()-startTime-next.expectedDuration, 0), maxExcess))/max(next.weight, 1))
 			loop.Defer(q.releaseSlot)
 		})
 	}

@@ -15,9 +15,15 @@ type Feeds struct {
 	// A leader therefore also ends feeds that are not optional, once they are MinShedAge old. That
 	// bounds the interruptions of a gateway that can use no other replica.
 	MinShedAge time.Duration
+	// A connection with CongestedBytes unsent is slower than its messages. A busy feed then leaves it, because it
+	// would delay the replies that only this node can send.
+	CongestedBytes int
 }
 
 func drawFeeds(random *rand.Rand) Feeds {
 	rate := drawValue[float64](random, 32<<20, 1<<10)
-	return Feeds{OptionalRate: rate, ShedRate: rate * 3 / 2, MinShedAge: drawValue(random, 10*time.Second, 500*time.Millisecond)}
+	return Feeds{
+		OptionalRate: rate, ShedRate: rate * 3 / 2, MinShedAge: drawValue(random, 10*time.Second, 500*time.Millisecond),
+		CongestedBytes: drawValue(random, 256<<10, 0),
+	}
 }

@@ -130,7 +130,9 @@ func drawEvent(t *rapid.T) (*Event, *mvccpb.Event) {
 	if rapid.Bool().Draw(t, "hasPrevious") {
 		event.Previous, expected.PrevKv = drawKeyValue(t)
 	}
-	return NewEvent(event), expected
+	shared := NewEvent(event)
+	shared.HasOneWatcher = rapid.Bool().Draw(t, "hasOneWatcher")
+	return shared, expected
 }
 
 func TestWatchResponseMatchesGeneratedCode(t *testing.T) {

@@ -12,6 +12,8 @@ import (
 // The embedded event must not change, and an Event must not be copied, after first use.
 type Event struct {
 	domain.Event
+	// HasOneWatcher lets a response encode the event directly into its buffer, each time that it is sent.
+	HasOneWatcher bool
 
 	// bodySizes are the encoded sizes without and with prev_kv.
 	bodySizes [2]int
@@ -47,17 +49,19 @@ func (e *Event) getBodySize(withPrevious bool) int {
 // GetSize returns the bytes that the event adds to a WatchResponse, without encoding it.
 func (e *Event) GetSize(withPrevious bool) int { return getFieldSize(e.getBodySize(withPrevious)) }
 
-func (e *Event) encode() {
+func (e *Event) appendBody(buffer []byte, withPrevious bool) ([]byte, error) {
 	// Field 1 is the type: PUT is 0 and DELETE is 1.
-	buffer := appendBool(make([]byte, 0, e.getBodySize(true)), 1, !e.Current.IsLive())
-	e.encoded, e.err = appendKeyValue(buffer, 2, &e.Current)
-	if e.err == nil && e.Previous.IsLive() {
-		e.encoded, e.err = appendKeyValue(e.encoded, 3, &e.Previous)
+	buffer, err := appendKeyValue(appendBool(buffer, 1, !e.Current.IsLive()), 2, &e.Current)
+	if err == nil && withPrevious && e.Previous.IsLive() {
+		buffer, err = appendKeyValue(buffer, 3, &e.Previous)
 	}
-	if e.err != nil {
+	if err != nil {
 		e.hasFailed.Store(true)
 	}
+	return buffer, err
 }
+
+func (e *Event) encode() { e.encoded, e.err = e.appendBody(make([]byte, 0, e.getBodySize(true)), true) }
 
 // HasFailed reports whether an attempt to send the event has found an altered value. It is safe on any goroutine.
 func (e *Event) HasFailed() bool { return e.hasFailed.Load() }
@@ -119,14 +123,28 @@ func (r *WatchResponse) appendPartStart(buffer []byte, partIndex int) (extended,
 	return appendString(buffer, 6, r.CancelReason), nil, nil
 }
 
+// appendPart appends all of a part, or nothing.
+func (r *WatchResponse) appendPart(buffer []byte, partIndex int) (extended []byte, err error) {
+	var body []byte
+	if partIndex > 0 && r.Events[partIndex-1].HasOneWatcher {
+		event := r.Events[partIndex-1]
+		extended, err = event.appendBody(appendFieldStart(buffer, 11, event.getBodySize(r.WithPrevious)), r.WithPrevious)
+	} else {
+		extended, body, err = r.appendPartStart(buffer, partIndex)
+	}
+	if err != nil {
+		return buffer, err
+	}
+	return append(extended, body...), nil
+}
+
 // AppendTo appends the encoding to buffer.
 func (r *WatchResponse) AppendTo(buffer []byte) ([]byte, error) {
 	for partIndex := range len(r.Events) + 1 {
-		extended, body, err := r.appendPartStart(buffer, partIndex)
-		if err != nil {
+		var err error
+		if buffer, err = r.appendPart(buffer, partIndex); err != nil {
 			return buffer, err
 		}
-		buffer = append(extended, body...)
 	}
 	return buffer, nil
 }
@@ -134,6 +152,14 @@ func (r *WatchResponse) AppendTo(buffer []byte) ([]byte, error) {
 // AppendNext appends the next size bytes of the encoding, or the rest if that is shorter.
 func (r *WatchResponse) AppendNext(buffer []byte, size int) ([]byte, error) {
 	for size > 0 && r.partIndex <= len(r.Events) {
+		if r.partIndex > 0 && r.partOffset == 0 && r.Events[r.partIndex-1].GetSize(r.WithPrevious) <= size {
+			extended, err := r.appendPart(buffer, r.partIndex)
+			if err != nil {
+				return buffer, err
+			}
+			buffer, size, r.partIndex = extended, size-(len(extended)-len(buffer)), r.partIndex+1
+			continue
+		}
 		var scratch [64]byte
 		start, body, err := r.appendPartStart(scratch[:0], r.partIndex)
 		if err != nil {

@@ -42,6 +42,8 @@ type feed struct {
 	// id and node are zero between subscriptions.
 	id   uint64
 	node domain.NodeID
+	// previousNode is that of the last subscription that ended.
+	previousNode domain.NodeID
 	// isHealthy reports whether the current subscription has produced an update.
 	isHealthy  bool
 	isClosed   bool
@@ -122,7 +124,10 @@ func (f *feed) close() {
 
 func (f *feed) subscribe() {
 	h := f.hub
-	if f.node = h.shards.SelectReplica(f.route.Shard); f.node == 0 {
+	if f.node = h.shards.SelectReplica(f.route.Shard); f.node == f.previousNode {
+		f.node = h.shards.SelectReplica(f.route.Shard)
+	}
+	if f.node == 0 {
 		f.resubscribeLater()
 		return
 	}
@@ -154,6 +159,7 @@ func (f *feed) sendSubscribe() {
 
 func (f *feed) unsubscribe() {
 	if f.node != 0 {
+		f.previousNode = f.node
 		f.endSubscription(f.node, f.id)
 	}
 	f.cancelHandover()
@@ -200,6 +206,9 @@ func (f *feed) checkActivity(now time.Duration, allowsContinuous bool) {
 
 func (f *feed) handleUpdate(update *wire.FeedUpdate) {
 	if update.Status != wire.StatusOK {
+		if f.isHealthy && f.node == f.leader && update.Status == wire.StatusBusy {
+			f.nextHandoverTime = f.hub.loop.GetTime() + returnDelay
+		}
 		f.resubscribeLater()
 		return
 	}
@@ -207,6 +216,9 @@ func (f *feed) handleUpdate(update *wire.FeedUpdate) {
 	f.hasStarted, f.isHealthy, f.retryDelay, f.lastUpdateTime = true, true, 0, h.loop.GetTime()
 	if update.Through >= f.sentDemand && f.lastUpdateTime-f.lastDemandTime < silenceTimeout {
 		f.timeoutCount = 0
+	}
+	if update.Leader != f.leader {
+		f.nextHandoverTime = 0
 	}
 	f.leader, f.hasRecentEvents = update.Leader, f.hasRecentEvents || len(update.Events) > 0
 	if f.isContinuous && f.sentDemand <= f.through && update.Through > f.through {
@@ -259,6 +271,7 @@ func (f *feed) publishEvents(events []domain.Event) {
 	for index := range events {
 		if matches := f.sourceIndex.appendMatches(buffer[:0], events[index].Current.Key); len(matches) > 0 {
 			shared := newSizedEvent(events[index])
+			shared.event.HasOneWatcher = len(matches) == 1 && len(matches[0].topic.watchers) == 1
 			for _, s := range matches {
 				s.addFeedEvent(shared)
 			}

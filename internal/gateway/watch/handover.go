@@ -7,8 +7,9 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
-// handoverInterval is the shortest time between two handovers of a feed.
-const handoverInterval = 5 * time.Second
+// handoverInterval is the shortest time between two handovers of a feed to one leader. returnDelay applies after that
+// leader has ended the feed.
+const handoverInterval, returnDelay = 5 * time.Second, time.Minute
 
 // handover moves an active feed to the shard's leader, which learns of commits and closed revisions
 // before its followers, or any feed off a slow node. The feed keeps its subscription until that has reached

@@ -15,7 +15,8 @@ import (
 // decodes about ten times as fast as JSON (journal/scale-watch-catch-up.md).
 const protobufPaceFactor = 4
 
-// maxUnpacedLag bounds the burst at the end of a replay, in time at the topic's write rate.
+// maxUnpacedLag bounds the burst at the end of a replay of changes made during the watch, in time
+// at the topic's write rate.
 const maxUnpacedLag = 4 * time.Second
 
 // hasProtobufValue reports whether event holds an unencrypted object in Kubernetes' protobuf format.
@@ -94,10 +95,13 @@ func (w *watcher) getCatchUpRate(now writeCount) float64 {
 	return max(float64(minRate), w.topic.writes.rate, pastRate, w.pace.listRate-w.topic.writes.rate)
 }
 
-// isNearlyLive reports whether the watcher lacks no more than the writes of the last maxUnpacedLag.
+// isNearlyLive reports whether the watcher lacks no more than the writes of the last logRetention or maxUnpacedLag.
 func (w *watcher) isNearlyLive() bool {
-	t := w.topic
-	return w.position >= t.log.after && float64(t.log.getSizeAfter(w.position)) <= t.writes.rate*maxUnpacedLag.Seconds() && !t.isBehind()
+	t, maxLag := w.topic, logRetention
+	if w.position >= w.creationRevision {
+		maxLag = maxUnpacedLag
+	}
+	return w.position >= t.log.after && float64(t.log.getSizeAfter(w.position)) <= t.writes.rate*maxLag.Seconds() && !t.isBehind()
 }
 
 // waitForPace starts the pace timer and returns true if the watcher is catching up too fast.

@@ -11,7 +11,9 @@ import (
 
 // Node is one simulated process. It implements eventloop.Driver.
 type Node struct {
-	Loop *eventloop.Loop
+	// UnsentBytes is the result of GetUnsentBytes for every peer.
+	UnsentBytes int
+	Loop        *eventloop.Loop
 	// HaltError is the argument of Halt, if the node stopped itself.
 	HaltError error
 	// OnHalt, if set, receives HaltError.
@@ -155,4 +157,4 @@ func (n *Node) Halt(err error) {
 }
 
 // GetUnsentBytes implements eventloop.Driver. A simulated message leaves its node at once.
-func (n *Node) GetUnsentBytes(domain.NodeID) int { return 0 }
+func (n *Node) GetUnsentBytes(domain.NodeID) int { return n.UnsentBytes }
