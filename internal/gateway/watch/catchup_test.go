@@ -149,13 +149,13 @@ func TestReplayReadsEachEventOnce(t *testing.T) {
 // The first replies of all sources exceed the memory, so the topic is evicted after each merge.
 func TestEvictedTopicCrossesAGapOfRevisions(t *testing.T) {
 	m := newModel(t, 1, Options{BufferBytes: 2 << 10})
-	m.maxReplyEventCount = 1
+	m.value, m.maxReplyEventCount = make([]byte, 500), 2
 	for index := range 200 {
 		if index%20 == 0 {
 			m.revision += cluster.CeilingStep
 		}
-		m.put(m.Random.IntN(5))
+		m.put(m.Random.IntN(8))
 	}
 	w := m.openClient().create(Request{Span: typeSpan, StartRevision: 1})
-	require.True(t, m.RunUntil(5*time.Second, func() bool { return w.eventCount == len(m.events) }), "%d events", w.eventCount)
+	require.True(t, m.RunUntil(time.Second, func() bool { return w.eventCount == len(m.events) }), "%d events", w.eventCount)
 }

@@ -123,15 +123,24 @@ func (f *feed) close() {
 }
 
 func (f *feed) subscribe() {
-	h := f.hub
-	if f.node = h.shards.SelectReplica(f.route.Shard); f.node == f.previousNode {
-		f.node = h.shards.SelectReplica(f.route.Shard)
-	}
-	if f.node == 0 {
+	if node := f.selectReplica(f.previousNode); node == 0 {
 		f.resubscribeLater()
-		return
+	} else {
+		f.subscribeTo(node)
 	}
-	f.id = h.registerFeed(f)
+}
+
+// selectReplica returns avoided only if the client selects it twice in a row.
+func (f *feed) selectReplica(avoided domain.NodeID) domain.NodeID {
+	if node := f.hub.shards.SelectReplica(f.route.Shard); node != avoided {
+		return node
+	}
+	return f.hub.shards.SelectReplica(f.route.Shard)
+}
+
+func (f *feed) subscribeTo(node domain.NodeID) {
+	h := f.hub
+	f.id, f.node = h.registerFeed(f), node
 	f.lastUpdateTime = h.loop.GetTime()
 	f.sentDemand, f.lastDemandTime = f.demand, f.lastUpdateTime
 	f.sendSubscribe()

@@ -123,10 +123,11 @@ type Hub struct {
 	topicsBySpan map[keyspace.Span][]*topic
 	feeds        []*feed
 	// feedsByID holds each feed under the ID of its subscription, and under that of its handover.
-	feedsByID  map[uint64]*feed
-	feedIndex  spanIndex[*feed]
-	lastFeedID uint64
-	demands    *demandQueue
+	feedsByID     map[uint64]*feed
+	feedIndex     spanIndex[*feed]
+	lastFeedID    uint64
+	demands       *demandQueue
+	failoverTimer *eventloop.Timer
 
 	changedTopics []*topic
 	scheduleMerge func()
@@ -222,15 +223,6 @@ func (h *Hub) handleState(state *cluster.State) {
 	h.reattachTopics()
 }
 
-func (h *Hub) handleDisconnect(node domain.NodeID) {
-	for _, f := range h.feeds {
-		if f.node == node {
-			h.shards.Suspect(node)
-			f.resubscribeLater()
-		}
-	}
-}
-
 func (h *Hub) markChanged(t *topic) {
 	if !t.isChanged {
 		t.isChanged = true
@@ -281,5 +273,6 @@ func (h *Hub) runMaintenance() {
 		h.reattachTopics()
 	}
 	h.feeds = slices.DeleteFunc(h.feeds, func(f *feed) bool { return f.isClosed })
+	h.monitorNodes()
 	h.sampleLag(now)
 }

@@ -226,7 +226,7 @@ func (m *model) ReadChanges(task *eventloop.Task, request wire.ChangesRequest) (
 		return &wire.ChangesReply{Header: wire.Header{Status: wire.StatusCompacted}, CompactRevision: request.CompactRevision}, route.Span
 	}
 	if maxCount := cmp.Or(m.maxReplyEventCount, int(request.MaxBytes)/len(m.value)); len(reply.Events) > maxCount {
-		reply.Through, reply.HasMore = reply.Events[max(maxCount-1, 0)].Current.ModRevision, true
+		reply.Through, reply.HasMore = max(reply.Events[0].Current.ModRevision, reply.Events[maxCount].Current.ModRevision-1), true
 		reply.Events = m.selectEvents(route.Span, request.After, reply.Through)
 	}
 	m.readEventCount += len(reply.Events)

@@ -1,0 +1,64 @@
+package watch
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+)
+
+const (
+	// A feed leaves a node that has answered no request for two round trips plus failoverSilence. That is shorter
+	// than an election, and a mistake costs only a small gap.
+	failoverSilence       = 150 * time.Millisecond
+	failoverCheckInterval = 50 * time.Millisecond
+)
+
+func (h *Hub) handleDisconnect(node domain.NodeID) {
+	for _, f := range h.feeds {
+		if f.node == node {
+			h.shards.Suspect(node)
+			f.resubscribeLater()
+		}
+	}
+}
+
+func (h *Hub) isUnresponsive(node domain.NodeID) bool {
+	path := h.loop.GetPath(node)
+	return path.Silence > failoverSilence+2*path.RoundTrip
+}
+
+// monitorNodes checks the nodes of all feeds until the next call. A gateway without feeds has no timer for that.
+func (h *Hub) monitorNodes() {
+	h.failoverTimer.Stop()
+	nodes := map[domain.NodeID]bool{}
+	for _, f := range h.feeds {
+		if f.node != 0 {
+			nodes[f.node] = true
+		}
+	}
+	if len(nodes) == 0 {
+		return
+	}
+	sorted := slices.Sorted(maps.Keys(nodes))
+	checkNodes := func() {
+		if slices.ContainsFunc(sorted, h.isUnresponsive) {
+			h.leaveUnresponsiveNodes()
+		}
+	}
+	checkNodes()
+	h.failoverTimer = h.loop.RunEvery(failoverCheckInterval, checkNodes)
+}
+
+func (h *Hub) leaveUnresponsiveNodes() {
+	for _, f := range h.feeds {
+		if !f.isHealthy || !h.isUnresponsive(f.node) || h.loop.GetTime()-f.lastUpdateTime < failoverSilence {
+			continue
+		}
+		if node := f.selectReplica(f.node); node != 0 && !h.isUnresponsive(node) {
+			f.unsubscribe()
+			f.subscribeTo(node)
+		}
+	}
+}
