@@ -161,7 +161,8 @@ func (d *DB) drainBuffer() (size int64, err error) {
 
 	// NewBatchWithSize would round the capacity up to a power of two.
 	batch := d.stored.NewBatch()
-	err = errors.Join(batch.SetRepr(make([]byte, batchrepr.HeaderLen, batchrepr.HeaderLen+view.buffer.recordBytes)), view.copyRecords(batch))
+	header := append(d.pool.batches.allocateBytes(batchrepr.HeaderLen+view.buffer.recordBytes), make([]byte, batchrepr.HeaderLen)...)
+	err = errors.Join(batch.SetRepr(header), view.copyRecords(batch))
 	if err == nil {
 		err = batch.Commit(pebble.NoSync)
 	}

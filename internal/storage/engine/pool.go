@@ -14,6 +14,7 @@ const maxBufferSize = 128 << 20
 // use the memory that idle ones do not need. It is safe for concurrent use.
 type Pool struct {
 	memoryLimit, maxBufferSize int64
+	batches                    batchMemory
 	isLowOnSpace               atomic.Bool
 
 	// mutex is acquired after DB.mutex.
@@ -31,7 +32,7 @@ type Pool struct {
 // NewPool returns a pool of limit bytes. A buffer briefly takes twice its size while it is drained.
 func NewPool(limit int64) *Pool {
 	p := &Pool{memoryLimit: limit, limit: limit, maxBufferSize: min(limit/2, maxBufferSize), filling: map[*DB]int64{}, scheduled: map[*DB]int64{}}
-	p.released.L = &p.mutex
+	p.released.L, p.batches = &p.mutex, newBatchMemory(limit)
 	return p
 }
 
