@@ -12,8 +12,9 @@ import (
 const (
 	// missBatchSize bounds the cache misses that one background job reads, one after the other.
 	missBatchSize = 16
-	// maxMissJobCount bounds a node's running jobs. More would add no throughput, and starve the load of the cache.
-	maxMissJobCount = 16
+	// maxMissJobCount bounds a node's running jobs. While the cache loads, a core ends twenty times as many misses by
+	// loading as by reading them, so the bound is lower.
+	maxMissJobCount, maxColdMissJobCount = 16, 3
 	// A miss fails, and its client retries it, beyond maxQueuedMissCount waiting misses of a node, or beyond maxMissBytes
 	// of values that its jobs have read and not yet delivered.
 	maxQueuedMissCount = 32768
@@ -26,11 +27,16 @@ type missQueue struct {
 	waiting               []*keyReader
 	queuedCount, jobCount int
 	heldBytes             atomic.Int64
+	isWarm                func() bool
 	triggerJobs           func()
 }
 
 func (q *missQueue) startJobs() {
-	for len(q.waiting) > 0 && q.jobCount < maxMissJobCount {
+	maxJobCount := maxMissJobCount
+	if !q.isWarm() {
+		maxJobCount = maxColdMissJobCount
+	}
+	for len(q.waiting) > 0 && q.jobCount < maxJobCount {
 		k := q.waiting[0]
 		count := min(len(k.misses), missBatchSize)
 		misses := k.misses[:count]

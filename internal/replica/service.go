@@ -68,7 +68,7 @@ type Service struct {
 func NewService(loop *eventloop.Loop, host *raftgroup.Host, view *cluster.View, sequencerClient *sequencer.Client, client *shardclient.Client, options Options) *Service {
 	s := &Service{loop: loop, host: host, view: view, sequencer: sequencerClient, client: client, options: options}
 	s.reserve = reserveBudget{service: s, buckets: map[updateClass]flowcontrol.TokenBucket{}}
-	s.misses.triggerJobs = loop.NewTrigger(s.misses.startJobs)
+	s.misses.triggerJobs, s.misses.isWarm = loop.NewTrigger(s.misses.startJobs), s.IsWarm
 	s.loader = cacheLoader{service: s}
 	s.scans = scanQueue{service: s, freeSlots: cmp.Or(options.ScanConcurrency, 1)}
 

@@ -16,8 +16,8 @@ const (
 	maxCopiedSlabCount = 16
 )
 
-// Cache holds the latest versions of the keys of all stores of a node, in one cacheTable for each store. It
-// divides its capacity among them. It is safe for concurrent use.
+// Cache holds the latest versions of the keys of all stores of a node, and divides its capacity among their
+// tables. It is safe for concurrent use.
 type Cache struct {
 	capacity int64
 	slabSize int
@@ -42,7 +42,7 @@ type CacheStatistics struct {
 
 // NewCache returns a cache that holds at most about capacity bytes. seed keys its hash function.
 func NewCache(capacity int64, seed uint64) *Cache {
-	const minSlabCount = 256
+	const minSlabCount = 512
 	return &Cache{capacity: capacity, seed: seed, slabSize: int(min(capacity/minSlabCount, maxSlabSize))}
 }
 

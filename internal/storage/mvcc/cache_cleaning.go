@@ -64,8 +64,6 @@ func (t *cacheTable) removeSlab(slab uint32, selectEntry func(cacheEntry) (state
 
 // voidSpan records that the store has no version in span any more.
 func (t *cacheTable) voidSpan(span keyspace.Span) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
 	t.clearedSpans, t.clearCount, t.slabs.open = append(t.clearedSpans, span), t.clearCount+1, [streamCount]uint32{}
 	t.removalCount++
 	for index := range t.stripes {

@@ -1,10 +1,13 @@
 package mvcc
 
-import "github.com/rovana-cloud/kshard/internal/base/domain"
+import (
+	"github.com/rovana-cloud/kshard/internal/base/cpucache"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+)
 
 const (
 	// stripeCount divides the index of a table, so that the growth of one part is brief.
-	stripeCount   = 128
+	stripeCount   = 32
 	minSlotCount  = 2
 	indexSlotSize = 8
 )
@@ -34,6 +37,12 @@ type indexStripe struct {
 func (x *indexStripe) getHome(tag uint32) int { return int(uint64(tag) * uint64(len(x.slots)) >> 32) }
 
 func (x *indexStripe) getNext(index int) int { return (index + 1) & (len(x.slots) - 1) }
+
+func (x *indexStripe) prefetchHome(tag uint32) {
+	if x.usedCount > 0 {
+		cpucache.PrefetchSlice(x.slots[x.getHome(tag):][:1])
+	}
+}
 
 // findSlot returns the index of the first slot with tag whose location matches, or -1.
 func (x *indexStripe) findSlot(tag uint32, isMatch func(cacheLocation) bool) int {

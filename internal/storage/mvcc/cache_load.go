@@ -36,13 +36,6 @@ func (s *Store) IsWarm() bool {
 	return s.load.isWarm
 }
 
-// IsResident reports whether the cache has the latest version of every key. It does no I/O.
-func (s *Store) IsResident() bool {
-	s.cache.mutex.Lock()
-	defer s.cache.mutex.Unlock()
-	return s.cache.isComplete && s.cache.omitted.addedCount == 0
-}
-
 // TakeCacheStep returns the next step of the cache's maintenance, or nil if there is none now. It does no I/O. The
 // caller must run the step, which takes some milliseconds, on any goroutine. Steps may run in parallel. They load the
 // cache after Open, and free the memory of cleared spans. They change no result.
@@ -51,16 +44,15 @@ func (s *Store) TakeCacheStep() func() error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	var run func() ([]keyspace.Span, error)
-	needsLoad, needsSweep := s.cache.getNeeds()
 	switch last := len(l.pending) - 1; {
 	case last >= 0:
 		span := l.pending[last]
 		l.pending, run = l.pending[:last], func() ([]keyspace.Span, error) { return s.loadSpan(span) }
 	case l.runningCount > 0 || l.hasFailed:
 		return nil
-	case needsLoad:
+	case s.cache.containsTable((*cacheTable).needsLoad):
 		run = s.planLoad
-	case needsSweep:
+	case s.cache.containsTable(func(t *cacheTable) bool { return len(t.clearedSpans) > 0 }):
 		run = s.sweepCache
 	default:
 		return nil
@@ -80,28 +72,19 @@ func (s *Store) TakeCacheStep() func() error {
 
 func (s *Store) finishLoad() {
 	s.db.SetBulkReads(false)
-	s.cache.mutex.Lock()
-	defer s.cache.mutex.Unlock()
-	s.cache.isComplete, s.load.isWarm = !s.cache.isClosed, true
+	s.cache.updateTables(func(t *cacheTable) { t.isComplete = !t.isClosed })
+	s.load.isWarm = true
 }
 
-func (t *cacheTable) getNeeds() (needsLoad, needsSweep bool) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return !t.isClosed && (!t.isComplete || t.omitted.isSaturated()), len(t.clearedSpans) > 0
-}
-
-// beginLoad must precede the views of all steps of a load.
-func (t *cacheTable) beginLoad(keyCount int) {
-	t.mutex.Lock()
-	defer t.publishAndUnlock()
-	t.isComplete, t.omitted = false, omittedKeys{expectedCount: keyCount}
+func (t *cacheTable) needsLoad() bool {
+	return !t.isClosed && (!t.isComplete || t.omitted.isSaturated())
 }
 
 func (s *Store) sweepCache() ([]keyspace.Span, error) {
-	for range sweptSlabCount {
-		if !s.cache.sweepSlab() {
-			break
+	count := 0
+	for _, table := range s.cache.tables {
+		for count < sweptSlabCount && table.sweepSlab() {
+			count++
 		}
 	}
 	return nil, nil
@@ -118,7 +101,10 @@ func (s *Store) planLoad() (spans []keyspace.Span, err error) {
 	s.summaries.visitBlocks(func(span keyspace.Span, liveCount int64) {
 		blocks, keyCount = append(blocks, plannedBlock{span: span, keyCount: liveCount + 1}), keyCount+liveCount
 	})
-	s.cache.beginLoad(int(keyCount))
+	// This must precede the views of all steps.
+	s.cache.updateTables(func(t *cacheTable) {
+		t.isComplete, t.omitted = false, omittedKeys{expectedCount: int(keyCount) / len(s.cache.tables)}
+	})
 	err = s.visitRecentKeys(func(key []byte) {
 		blocks[sort.Search(len(blocks), func(index int) bool { return blocks[index].span.Start > string(key) })-1].changeCount++
 		changeCount++

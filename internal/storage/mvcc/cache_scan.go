@@ -13,6 +13,7 @@ const loadedSlabCount, loadedBlockCount = 24, 2
 // scannedVersion is the latest version of a key, without its value.
 type scannedVersion struct {
 	domain.KeyValue
+	cached cacheKey
 	// entrySize is zero for a version that gets no entry.
 	entrySize int
 	entry     cacheEntry
@@ -29,7 +30,9 @@ var scanBufferPool = sync.Pool{New: func() any { return new(scanBuffers) }}
 // loadSpan passes the latest versions of the first keys of span to the cache, and returns the rest of span, if any.
 // It fills new slabs before it takes the table's mutex, and reads values only while the cache has room.
 func (s *Store) loadSpan(span keyspace.Span) (remaining []keyspace.Span, err error) {
-	cache, epoch := s.cache.cache, s.cache.getEpoch()
+	cache := s.cache.cache
+	var epochs []cacheEpoch
+	s.cache.updateTables(func(t *cacheTable) { epochs = append(epochs, cacheEpoch(t.removalCount)) })
 	v := view{db: s.db}
 	defer v.close(&err)
 	versions, err := v.openVersions(newSpanRange(tableVersions, span))
@@ -55,12 +58,16 @@ func (s *Store) loadSpan(span keyspace.Span) (remaining []keyspace.Span, err err
 			}
 			version.entrySize, byteCount = size, byteCount+size
 		}
+		version.cached = s.cache.newKey(version.Key)
 		scanned = append(scanned, version)
 	}
 	if err := versions.Error(); err != nil {
 		return nil, err
 	}
-	slabs := cache.allocateEntries(scanned)
+	slabs := make([][][]byte, len(epochs))
+	for index, table := range s.cache.tables {
+		slabs[index] = table.allocateEntries(scanned)
+	}
 	if err := loader.visitValues(func(index int, value []byte, _ domain.RequestID) {
 		version := scanned[index].KeyValue
 		version.Value = value
@@ -68,41 +75,40 @@ func (s *Store) loadSpan(span keyspace.Span) (remaining []keyspace.Span, err err
 	}); err != nil {
 		return nil, err
 	}
-	for _, data := range slabs {
-		s.cache.adoptSlab(data, epoch)
+	for index, table := range s.cache.tables {
+		for _, data := range slabs[index] {
+			table.adoptSlab(data, epochs[index])
+		}
 	}
-	s.cache.omitVersions(scanned)
+	omitVersions(scanned)
 	*buffers = scanBuffers{scanned, loader}
 	scanBufferPool.Put(buffers)
 	return remaining, nil
 }
 
-// allocateEntries sets the entry of each version that gets one, and encodes the version with the Value that it has.
-func (c *Cache) allocateEntries(scanned []scannedVersion) (slabs [][]byte) {
-	for len(scanned) > 0 {
+// allocateEntries sets the entry of each version of t that gets one, and encodes the version with the Value that it has.
+// It needs no mutex.
+func (t *cacheTable) allocateEntries(scanned []scannedVersion) (slabs [][]byte) {
+	var selected []*scannedVersion
+	for index := range scanned {
+		if version := &scanned[index]; version.cached.table == t && version.entrySize > 0 {
+			selected = append(selected, version)
+		}
+	}
+	for len(selected) > 0 {
 		count, size := 0, 0
-		for ; count < len(scanned) && (size == 0 || size+scanned[count].entrySize <= c.slabSize); count++ {
-			size += scanned[count].entrySize
+		for ; count < len(selected) && (size == 0 || size+selected[count].entrySize <= t.cache.slabSize); count++ {
+			size += selected[count].entrySize
 		}
 		data := make([]byte, size)
-		if size > 0 {
-			slabs = append(slabs, data)
+		slabs = append(slabs, data)
+		for _, version := range selected[:count] {
+			version.entry, data = data[:version.entrySize], data[version.entrySize:]
+			version.entry.encodeVersion(version.Key, &version.KeyValue)
 		}
-		for index := range count {
-			if version := &scanned[index]; version.entrySize > 0 {
-				version.entry, data = data[:version.entrySize], data[version.entrySize:]
-				version.entry.encodeVersion(version.Key, &version.KeyValue)
-			}
-		}
-		scanned = scanned[count:]
+		selected = selected[count:]
 	}
 	return slabs
-}
-
-func (t *cacheTable) getEpoch() cacheEpoch {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return cacheEpoch(t.removalCount)
 }
 
 // adoptSlab is fillVersion for the entries in data.
@@ -114,6 +120,10 @@ func (t *cacheTable) adoptSlab(data []byte, epoch cacheEpoch) {
 	}
 	canKeep := t.canAddSlab()
 	slab := t.addSlab(data)
+	t.slabs.visitEntries(slab, func(entry cacheEntry, _ cacheLocation) {
+		k := t.newKey(entry.getKey())
+		t.getStripe(k).prefetchHome(getTag(k.hash))
+	})
 	t.slabs.visitEntries(slab, func(entry cacheEntry, location cacheLocation) {
 		k := t.newKey(entry.getKey())
 		if _, present := t.findEntry(k); present != nil {
@@ -132,12 +142,12 @@ func (t *cacheTable) adoptSlab(data []byte, epoch cacheEpoch) {
 }
 
 // omitVersions records the versions that have no entry.
-func (t *cacheTable) omitVersions(scanned []scannedVersion) {
+func omitVersions(scanned []scannedVersion) {
 	for index := range scanned {
 		if version := &scanned[index]; version.entrySize == 0 {
-			k := t.newKey(version.Key)
+			t := version.cached.table
 			t.mutex.Lock()
-			t.omitVersion(k, &version.KeyValue)
+			t.omitVersion(version.cached, &version.KeyValue)
 			t.finishInsertion()
 		}
 	}

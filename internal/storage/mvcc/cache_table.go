@@ -3,6 +3,7 @@ package mvcc
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
@@ -11,7 +12,7 @@ import (
 // maxHistoryDepth bounds the links that a lookup follows, each of which misses the CPU caches.
 const maxHistoryDepth = 32
 
-// cacheTable holds the latest versions of one store. Once it is complete, each live key has an entry or is in
+// cacheTable holds the latest versions of one partition of a store. Once it is complete, each live key has an entry or is in
 // omitted, so a lookup also answers for the absent keys. While the store fits in memory, no lookup misses. A replaced
 // version stays reachable from its successor until its slab is cleaned, which serves the recent history.
 //
@@ -19,10 +20,10 @@ const maxHistoryDepth = 32
 type cacheTable struct {
 	cache *Cache
 	mutex sync.Mutex
+	// isResident is true while the table is complete and has omitted no key.
+	isResident atomic.Bool
 	cacheContents
 	isClosed bool
-	// touchedSum keeps the compiler from removing the loads of touchEntries.
-	touchedSum byte
 	// publishedSize and publishedCurrentSize are the table's parts of Cache.size and Cache.currentSize.
 	publishedSize, publishedCurrentSize int
 }
@@ -46,13 +47,14 @@ type cacheContents struct {
 // still the latest if its key has neither an entry nor lost one since.
 type cacheEpoch uint64
 
-// cacheKey is a key with its hash.
+// cacheKey is a key with its hash and its table.
 type cacheKey struct {
-	key  string
-	hash uint64
+	table *cacheTable
+	key   string
+	hash  uint64
 }
 
-func (t *cacheTable) newKey(key string) cacheKey { return cacheKey{key, t.cache.hashKey(key)} }
+func (t *cacheTable) newKey(key string) cacheKey { return cacheKey{t, key, t.cache.hashKey(key)} }
 
 func (t *cacheTable) getStripe(k cacheKey) *indexStripe { return &t.stripes[k.hash>>24%stripeCount] }
 
@@ -65,6 +67,9 @@ func (t *cacheTable) publishAndUnlock() {
 	}
 	t.cache.currentSize.Add(int64(t.slabs.currentSize + fixedSize - t.publishedCurrentSize))
 	t.publishedCurrentSize = t.slabs.currentSize + fixedSize
+	if isResident := t.isComplete && t.omitted.addedCount == 0; isResident != t.isResident.Load() {
+		t.isResident.Store(isResident)
+	}
 	t.mutex.Unlock()
 }
 
@@ -119,8 +124,8 @@ func (t *cacheTable) provesAbsence(k cacheKey) bool {
 }
 
 // getVersion returns key as of revision, or zero if it is absent or deleted. isUse protects the key from the next eviction.
-func (t *cacheTable) getVersion(key string, revision domain.Revision, isUse bool) (version domain.KeyValue, isFound bool) {
-	k := t.newKey(key)
+func (k cacheKey) getVersion(revision domain.Revision, isUse bool) (version domain.KeyValue, isFound bool) {
+	t := k.table
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	_, entry := t.findEntry(k)
@@ -132,7 +137,7 @@ func (t *cacheTable) getVersion(key string, revision domain.Revision, isUse bool
 	}
 	for depth := 0; entry != nil && depth < maxHistoryDepth; depth++ {
 		if entry.readField(offsetModRevision) <= int64(revision) {
-			return hideTombstone(entry.decodeVersion(key)), true
+			return hideTombstone(entry.decodeVersion(k.key)), true
 		}
 		entry = t.slabs.followLink(entry.getPrevious())
 	}
@@ -140,8 +145,8 @@ func (t *cacheTable) getVersion(key string, revision domain.Revision, isUse bool
 }
 
 // beginFill returns the argument of fillVersion, and whether key has no entry.
-func (t *cacheTable) beginFill(key string) (epoch cacheEpoch, isNeeded bool) {
-	k := t.newKey(key)
+func (k cacheKey) beginFill() (epoch cacheEpoch, isNeeded bool) {
+	t := k.table
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	_, entry := t.findEntry(k)
@@ -161,8 +166,8 @@ const (
 )
 
 // setVersion records a committed write.
-func (t *cacheTable) setVersion(version *domain.KeyValue, mode writeMode) {
-	k := t.newKey(version.Key)
+func (k cacheKey) setVersion(version *domain.KeyValue, mode writeMode) {
+	t := k.table
 	t.mutex.Lock()
 	defer t.finishInsertion()
 	stripe := t.getStripe(k)
@@ -189,8 +194,8 @@ func (t *cacheTable) setVersion(version *domain.KeyValue, mode writeMode) {
 
 // fillVersion caches the latest version of key in a view that was opened after epoch, unless a write may have
 // superseded it. It reports whether it did, and then points version.Value at the cached copy.
-func (t *cacheTable) fillVersion(key string, version *domain.KeyValue, epoch cacheEpoch) bool {
-	k := t.newKey(key)
+func (k cacheKey) fillVersion(version *domain.KeyValue, epoch cacheEpoch) bool {
+	t := k.table
 	t.mutex.Lock()
 	defer t.finishInsertion()
 	if _, entry := t.findEntry(k); entry != nil || t.hasRemovalSince(k, epoch) || !t.shouldStore(k, version) {
@@ -203,8 +208,8 @@ func (t *cacheTable) fillVersion(key string, version *domain.KeyValue, epoch cac
 }
 
 // evictKey makes the next lookup of key miss, if key has an entry.
-func (t *cacheTable) evictKey(key string) {
-	k := t.newKey(key)
+func (k cacheKey) evictKey() {
+	t := k.table
 	t.mutex.Lock()
 	defer t.finishInsertion()
 	if slot, entry := t.findEntry(k); entry != nil {

@@ -20,7 +20,7 @@ func newCompleteTable(cache *Cache) *cacheTable {
 }
 
 func (t *cacheTable) putValue(key string, size int) {
-	t.setVersion(&domain.KeyValue{Key: key, Value: bytes.Repeat([]byte{1}, size), ModRevision: 1, CreateRevision: 1, Version: 1}, writeNext)
+	t.newKey(key).setVersion(&domain.KeyValue{Key: key, Value: bytes.Repeat([]byte{1}, size), ModRevision: 1, CreateRevision: 1, Version: 1}, writeNext)
 }
 
 func (t *cacheTable) putValues(prefix string, count int) {
@@ -31,7 +31,7 @@ func (t *cacheTable) putValues(prefix string, count int) {
 
 func (t *cacheTable) countCachedValues(prefix string, count int) (cachedCount int) {
 	for index := range count {
-		if version, isFound := t.getVersion(fmt.Sprint(prefix, index), maxRevision, false); isFound && version.IsLive() {
+		if version, isFound := t.newKey(fmt.Sprint(prefix, index)).getVersion(maxRevision, false); isFound && version.IsLive() {
 			cachedCount++
 		}
 	}
@@ -43,18 +43,18 @@ func TestCacheIsBoundedAndKeepsHotKeys(t *testing.T) {
 	cache := NewCache(capacity, 0)
 	tables := [...]*cacheTable{cache.addTable(), cache.addTable()}
 	hot := domain.KeyValue{Key: "hot", Value: []byte("value"), ModRevision: 1, CreateRevision: 1, Version: 1, Lease: -2, Deadline: 3}
-	tables[0].setVersion(&hot, writeNext)
-	first, _ := tables[0].getVersion(hot.Key, maxRevision, true)
+	tables[0].newKey(hot.Key).setVersion(&hot, writeNext)
+	first, _ := tables[0].newKey(hot.Key).getVersion(maxRevision, true)
 	for index := range 20_000 {
 		tables[index%2].putValue(fmt.Sprint(index), index%300)
-		actual, _ := tables[0].getVersion(hot.Key, maxRevision, true)
+		actual, _ := tables[0].newKey(hot.Key).getVersion(maxRevision, true)
 		require.Equal(t, hot, actual)
 		require.LessOrEqual(t, cache.size.Load(), int64(capacity))
 	}
 	require.Equal(t, hot, first, "an evicted value must not change")
-	_, isFound := tables[0].getVersion("0", maxRevision, true)
+	_, isFound := tables[0].newKey("0").getVersion(maxRevision, true)
 	require.False(t, isFound)
-	_, isFound = tables[1].getVersion(hot.Key, maxRevision, true)
+	_, isFound = tables[1].newKey(hot.Key).getVersion(maxRevision, true)
 	require.False(t, isFound)
 	for _, table := range tables {
 		cache.removeTable(table)
@@ -67,14 +67,14 @@ func TestCacheIsBoundedAndKeepsHotKeys(t *testing.T) {
 func TestCacheRefusesFillAfterWrite(t *testing.T) {
 	for _, mode := range []writeMode{writeOmitted, writeNext} {
 		table := NewCache(64<<10, 0).addTable()
-		epoch, _ := table.beginFill("k")
-		table.setVersion(&domain.KeyValue{Key: "k", ModRevision: 2}, mode)
-		require.False(t, table.fillVersion("k", &domain.KeyValue{ModRevision: 1}, epoch))
-		table.evictKey("k")
-		require.False(t, table.fillVersion("k", &domain.KeyValue{ModRevision: 1}, epoch))
-		epoch, isNeeded := table.beginFill("k")
+		epoch, _ := table.newKey("k").beginFill()
+		table.newKey("k").setVersion(&domain.KeyValue{Key: "k", ModRevision: 2}, mode)
+		require.False(t, table.newKey("k").fillVersion(&domain.KeyValue{ModRevision: 1}, epoch))
+		table.newKey("k").evictKey()
+		require.False(t, table.newKey("k").fillVersion(&domain.KeyValue{ModRevision: 1}, epoch))
+		epoch, isNeeded := table.newKey("k").beginFill()
 		require.True(t, isNeeded)
-		require.True(t, table.fillVersion("k", &domain.KeyValue{ModRevision: 2}, epoch))
+		require.True(t, table.newKey("k").fillVersion(&domain.KeyValue{ModRevision: 2}, epoch))
 	}
 }
 
@@ -82,9 +82,9 @@ func TestCacheDropsEntryForOversizedWrite(t *testing.T) {
 	table := newCompleteTable(NewCache(64<<10, 0))
 	table.putValue("k", 1)
 	table.putValue("k", 64<<10)
-	_, isFound := table.getVersion("k", maxRevision, true)
+	_, isFound := table.newKey("k").getVersion(maxRevision, true)
 	require.False(t, isFound)
-	_, isFound = table.getVersion("absent", maxRevision, true)
+	_, isFound = table.newKey("absent").getVersion(maxRevision, true)
 	require.True(t, isFound)
 }
 
@@ -125,7 +125,7 @@ func TestCacheNeverReturnsASupersededVersion(t *testing.T) {
 						expected = hideTombstone(version)
 					}
 				}
-				if version, isFound := table.getVersion(key, readRevision, true); isFound {
+				if version, isFound := table.newKey(key).getVersion(readRevision, true); isFound {
 					require.Equal(t, expected, version)
 				}
 			}
@@ -135,9 +135,9 @@ func TestCacheNeverReturnsASupersededVersion(t *testing.T) {
 			}
 			histories[key] = append(histories[key], version)
 			if random.IntN(100) > 0 {
-				table.setVersion(&version, writeNext)
+				table.newKey(version.Key).setVersion(&version, writeNext)
 			} else {
-				table.setVersion(&version, writeOmitted)
+				table.newKey(version.Key).setVersion(&version, writeOmitted)
 			}
 		}
 		table.voidSpan(keyspace.Span{})
@@ -154,11 +154,11 @@ func TestVoidEntriesGoBeforeOlderCurrentOnes(t *testing.T) {
 	s := newTestStore(t, 0, NewCache(8<<20, 0))
 	defer s.closeDatabase()
 	for _, prefix := range []string{"kept/", "moved/", "new/"} {
-		s.cache.putValues(prefix, 3000)
+		s.cache.tables[0].putValues(prefix, 3000)
 		s.cache.voidSpan(keyspace.NewPrefixSpan("moved/"))
 		s.maintainCache()
 	}
-	require.Equal(t, 3000, s.cache.countCachedValues("kept/", 3000))
+	require.Equal(t, 3000, s.cache.tables[0].countCachedValues("kept/", 3000))
 }
 
 func TestClearVoidsOnlyItsSpan(t *testing.T) {

@@ -111,11 +111,11 @@ func (s *Store) readEvent(c change, versions *versionIterator, values *arena) (e
 	hasCurrent, hasPrevious := c.isTombstone, c.isCreation
 	// The cache may report a key as absent whose versions have been discarded since versions was opened.
 	if !hasCurrent {
-		event.Current, _ = s.cache.getVersion(c.key, c.revision, false)
+		event.Current, _ = s.cache.newKey(c.key).getVersion(c.revision, false)
 		hasCurrent = event.Current.IsLive()
 	}
 	if !hasPrevious {
-		event.Previous, _ = s.cache.getVersion(c.key, c.revision-1, false)
+		event.Previous, _ = s.cache.newKey(c.key).getVersion(c.revision-1, false)
 		hasPrevious = event.Previous.IsLive()
 	}
 	if hasCurrent && hasPrevious {

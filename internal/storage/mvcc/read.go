@@ -37,7 +37,7 @@ func hideTombstone(version domain.KeyValue) domain.KeyValue {
 
 // GetCached is Get without I/O. It reports false if the cache cannot answer. The Value is immutable.
 func (s *Store) GetCached(key string, revision domain.Revision) (domain.KeyValue, bool) {
-	version, isFound := s.cache.getVersion(key, revision, true)
+	version, isFound := s.cache.newKey(key).getVersion(revision, true)
 	return version, isFound && revision >= s.GetKeyCompactRevision(key)
 }
 
@@ -46,7 +46,7 @@ func (s *Store) Get(key string, revision domain.Revision) (result domain.KeyValu
 	if version, isCached := s.GetCached(key, revision); isCached {
 		return version, nil
 	}
-	epoch, isLatest := s.cache.beginFill(key)
+	epoch, isLatest := s.cache.newKey(key).beginFill()
 	s.missCount.Add(1)
 	iterator, err := s.db.NewIter(&pointOptions)
 	if err != nil {
@@ -74,7 +74,7 @@ func (s *Store) Get(key string, revision domain.Revision) (result domain.KeyValu
 			return result, err
 		}
 	}
-	if !isLatest || !s.cache.fillVersion(key, &version.KeyValue, epoch) {
+	if !isLatest || !s.cache.newKey(key).fillVersion(&version.KeyValue, epoch) {
 		version.Value = bytes.Clone(version.Value)
 	}
 	return hideTombstone(version.KeyValue), nil
@@ -83,6 +83,6 @@ func (s *Store) Get(key string, revision domain.Revision) (result domain.KeyValu
 // peekValue returns the value of the live version of key at modRevision, if that is cached. It does not count as a
 // use, so a scan keeps nothing in the cache.
 func (s *Store) peekValue(key string, modRevision domain.Revision) (value []byte, isFound bool) {
-	version, _ := s.cache.getVersion(key, modRevision, false)
+	version, _ := s.cache.newKey(key).getVersion(modRevision, false)
 	return version.Value, version.ModRevision == modRevision
 }

@@ -39,7 +39,7 @@ type Options struct {
 type Store struct {
 	db            *engine.DB
 	layout        keyspace.Layout
-	cache         *cacheTable
+	cache         cachePartitions
 	load          cacheLoad
 	blockKeyCount int
 
@@ -78,7 +78,7 @@ func Open(db *engine.DB, options Options) (*Store, error) {
 	s.compaction.Store(s.state.getCompaction())
 	s.hasDeadlines.Store(s.blocks.deadlineCount > 0)
 	s.summaries.publishBlocks(&s.blocks)
-	s.cache = cmp.Or(options.Cache, &Cache{}).addTable()
+	s.cache = cmp.Or(options.Cache, &Cache{}).addPartitions()
 	db.SetBulkReads(s.cache.cache.hasRoom())
 	if !s.state.isStored {
 		s.finishLoad()
@@ -87,7 +87,11 @@ func Open(db *engine.DB, options Options) (*Store, error) {
 }
 
 // ReleaseCache returns the store's memory to its Cache. The store remains usable without it.
-func (s *Store) ReleaseCache() { s.cache.cache.removeTable(s.cache) }
+func (s *Store) ReleaseCache() {
+	for _, table := range s.cache.tables {
+		table.cache.removeTable(table)
+	}
+}
 
 func (s *Store) loadMetadata() (err error) {
 	v := view{db: s.db}

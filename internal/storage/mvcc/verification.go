@@ -27,4 +27,4 @@ func EncodeRecordKey(version *domain.KeyValue) []byte {
 }
 
 // EvictKey removes key from the cache. It is safe on any goroutine.
-func (s *Store) EvictKey(key string) { s.cache.evictKey(key) }
+func (s *Store) EvictKey(key string) { s.cache.newKey(key).evictKey() }

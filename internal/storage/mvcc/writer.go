@@ -118,7 +118,7 @@ func (w *Writer) findLatest(key string, withValue, canUseCache bool) (latest lat
 		return latestVersion{version, len(version.Value)}, nil
 	}
 	if canUseCache {
-		if version, isFound := w.store.cache.getVersion(key, maxRevision, false); isFound {
+		if version, isFound := w.store.cache.newKey(key).getVersion(maxRevision, false); isFound {
 			return latestVersion{version, len(version.Value)}, nil
 		}
 		w.store.missCount.Add(1)
@@ -286,14 +286,14 @@ func (w *Writer) updateCache() {
 		if isLatest {
 			delete(w.latest, version.Key)
 		}
-		switch table := w.store.cache; {
+		switch cached := w.store.cache.newKey(version.Key); {
 		case !w.isImport:
-			table.setVersion(version, writeNext)
+			cached.setVersion(version, writeNext)
 		case !isLatest:
-		case version.ModRevision > w.recentAfter || table.cache.hasRoom():
-			table.setVersion(version, writeLatest)
+		case version.ModRevision > w.recentAfter || cached.table.cache.hasRoom():
+			cached.setVersion(version, writeLatest)
 		default: // A bulk copy must not evict the keys that are in use.
-			table.setVersion(version, writeOmitted)
+			cached.setVersion(version, writeOmitted)
 		}
 	}
 }
