@@ -85,3 +85,14 @@ func TestWatchCatchesUpWithAQuarterOfTheLinkToSpare(t *testing.T) {
 	b.runLoad(shardCount, 14*time.Second)
 	require.Less(t, b.lag, 200*time.Millisecond)
 }
+
+func TestWatchResumesWithTheWritesAfterItsLeaderFreezes(t *testing.T) {
+	b := startBusyWatch(t, gateway.Options{}, 100*feedBytesPerSecond)
+	b.runLoad(shardCount, 2*time.Second)
+	b.nodes[b.components.Shards.GetKnownLeader(b.findOwner(getNamespaceSpan(2)))].Pause(time.Minute)
+	for namespace := 1; namespace <= shardCount; namespace++ {
+		b.startWrite(getNamespaceSpan(namespace).Start, wire.MutationPut)
+	}
+	b.waitForWrites()
+	require.True(t, b.RunUntil(150*time.Millisecond, func() bool { return b.watch.position >= b.getLastRevision() }))
+}

@@ -2,23 +2,17 @@ package replica
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/raftgroup"
 )
 
-const (
-	maxUpdateBytes = 256 << 10
-	// maxApplyLag is how long a follower may leave a committed entry unapplied before it ends its
-	// feeds, so that gateways switch to another replica.
-	maxApplyLag = 1500 * time.Millisecond
-	// maxElectionTime is how long a replica without a leader accepts feeds. Those of a lost leader are thus in place
-	// for the first commit of its successor.
-	maxElectionTime = time.Second
-)
+const maxUpdateBytes = 256 << 10
 
 type feedKey struct {
 	node domain.NodeID
@@ -59,7 +53,18 @@ func (f *feed) addEvent(event domain.Event) {
 	f.events, f.byteCount = append(f.events, event), f.byteCount+len(event.Current.Value)+len(event.Previous.Value)
 }
 
-type feedState struct {
+// feedEnvironment is what a feedSet uses of its replica.
+type feedEnvironment struct {
+	loop     *eventloop.Loop
+	group    *raftgroup.Group
+	layout   keyspace.Layout
+	closed   *domain.Revision
+	hasFeeds *atomic.Bool
+}
+
+// feedSet holds the feeds of one replica, and sends them its events and closed revisions.
+type feedSet struct {
+	feedEnvironment
 	feeds map[feedKey]*feed
 	// orderedFeeds holds the same feeds in a deterministic order.
 	orderedFeeds []*feed
@@ -73,144 +78,85 @@ type feedState struct {
 	// rate per second.
 	sentBytes int
 	sendRate  float64
-	// awaitedIndex was known to be committed at awaitedTime.
-	awaitedIndex uint64
-	awaitedTime  time.Duration
 	// precedingRevision directly precedes the first revision of a round, once everything before that round
 	// is applied. It is as final as closed, and lets a watch that merges several shards proceed one round
 	// sooner. It is separate because a copy of a key must not be read inside a round.
 	precedingRevision domain.Revision
-	// isLagging is true on a follower that has not applied awaitedIndex within maxApplyLag.
-	isLagging bool
-	// acceptanceEndTime is maxElectionTime after the last tick at which the replica was current.
-	acceptanceEndTime time.Duration
-}
-
-// canServeFeed is false during an ingest, whose versions bypass feeds. The next feed then starts with
-// a gap, for which the gateway reads the store.
-func (r *replica) canServeFeed(span keyspace.Span) bool {
-	return r.state.ownsSpan(span) && !r.state.isFenced(span) && !r.isIngesting()
 }
 
 // getFeedRevision returns the revision through which the feeds have been given all events.
-func (r *replica) getFeedRevision() domain.Revision { return max(r.closed, r.precedingRevision) }
-
-func (r *replica) isCurrent() bool {
-	return r.group.GetLeader() != 0 && !r.isLagging
-}
+func (s *feedSet) getFeedRevision() domain.Revision { return max(*s.closed, s.precedingRevision) }
 
 // needsEveryRound reports whether a busy watch of several shards waits for this one. A round in each tick then
 // shares its packets with those of other shards, and saves the round trip of a demand.
-func (r *replica) needsEveryRound() bool {
-	return r.loop.GetTickInterval() > 0 && slices.ContainsFunc(r.demandingFeeds, func(f *feed) bool { return f.isContinuous })
+func (s *feedSet) needsEveryRound() bool {
+	return s.loop.GetTickInterval() > 0 && slices.ContainsFunc(s.demandingFeeds, func(f *feed) bool { return f.isContinuous })
 }
 
-// checkApplyLag ends the feeds of a follower that waits for its disk or for a snapshot. It still
-// hears its leader, and a watch on one shard sends no demand that would reveal the lag.
-func (r *replica) checkApplyLag(now time.Duration) {
-	if applied := r.group.GetAppliedIndex(); applied >= r.awaitedIndex {
-		r.awaitedIndex, r.awaitedTime = applied+r.group.GetUnappliedCount(), now
-	}
-	if r.isLagging = r.leader == nil && now-r.awaitedTime > maxApplyLag; r.isLagging {
-		r.endFeeds(wire.StatusBusy, func(*feed) bool { return true })
-	}
-}
-
-func (r *replica) handleSubscribe(caller eventloop.Caller, request *wire.Subscribe) {
-	key := feedKey{node: caller.Node, id: request.Feed}
-	f := r.feeds[key]
-	if f == nil {
-		if !r.canServeFeed(request.Span) {
-			r.sendFeedEnd(key, wire.StatusNotOwner)
-			return
-		} else if (!r.isCurrent() && (r.isLagging || r.loop.GetTime() >= r.acceptanceEndTime)) ||
-			(request.IsOptional && r.sendRate >= r.loop.Tuning.Feeds.OptionalRate) {
-			r.sendFeedEnd(key, wire.StatusBusy)
-			return
-		}
-		f = r.addFeed(key, request.Span)
-		f.isOptional = request.IsOptional
-		r.sendUpdate(f, r.getFeedRevision())
-	}
-	f.renewTime, f.isContinuous, f.cachedFrom = r.loop.GetTime(), request.IsContinuous, max(f.cachedFrom, request.CachedFrom)
-	hasNewDemand := request.Demand > max(f.through, f.demand)
-	if !f.isDemanding && (hasNewDemand || f.isContinuous) {
-		f.isDemanding, r.demandingFeeds = true, append(r.demandingFeeds, f)
-	}
-	if !hasNewDemand {
-		return
-	}
-	if f.demand = request.Demand; f.demand > r.getFeedRevision() {
-		r.demandRevision(f.demand)
-	} else {
-		r.flushFeeds()
-	}
-}
-
-func (r *replica) addFeed(key feedKey, span keyspace.Span) *feed {
-	f := &feed{feedKey: key, span: span, start: r.getFeedRevision(), through: r.getFeedRevision(), openTime: r.loop.GetTime()}
-	if scope := r.layout.FindSpanScope(span); span == keyspace.NewKeySpan(span.Start) {
+func (s *feedSet) addFeed(key feedKey, span keyspace.Span) *feed {
+	f := &feed{feedKey: key, span: span, start: s.getFeedRevision(), through: s.getFeedRevision(), openTime: s.loop.GetTime()}
+	if scope := s.layout.FindSpanScope(span); span == keyspace.NewKeySpan(span.Start) {
 		f.scope = span.Start
 	} else if scope.Namespace != "" {
 		f.scope = scope.Namespace
 	} else {
 		f.scope = scope.Type
 	}
-	r.feeds[key], r.orderedFeeds = f, append(r.orderedFeeds, f)
-	r.feedsByScope[f.scope] = append(r.feedsByScope[f.scope], f)
-	r.applier.hasFeeds.Store(true)
+	s.feeds[key], s.orderedFeeds = f, append(s.orderedFeeds, f)
+	s.feedsByScope[f.scope] = append(s.feedsByScope[f.scope], f)
+	s.hasFeeds.Store(true)
 	return f
 }
 
-func (r *replica) handleUnsubscribe(caller eventloop.Caller, request *wire.Unsubscribe) {
-	if f := r.feeds[feedKey{node: caller.Node, id: request.Feed}]; f != nil {
-		r.removeFeed(f)
+func (s *feedSet) handleUnsubscribe(caller eventloop.Caller, request *wire.Unsubscribe) {
+	if f := s.feeds[feedKey{node: caller.Node, id: request.Feed}]; f != nil {
+		s.removeFeed(f)
 	}
 }
 
 // removeFeed leaves f in the ordered slices, which drop ended feeds when they are next visited.
-func (r *replica) removeFeed(f *feed) {
+func (s *feedSet) removeFeed(f *feed) {
 	f.isEnded, f.events, f.demand, f.isContinuous = true, nil, 0, false
-	delete(r.feeds, f.feedKey)
-	if remaining := slices.DeleteFunc(r.feedsByScope[f.scope], func(other *feed) bool { return other == f }); len(remaining) > 0 {
-		r.feedsByScope[f.scope] = remaining
+	delete(s.feeds, f.feedKey)
+	if remaining := slices.DeleteFunc(s.feedsByScope[f.scope], func(other *feed) bool { return other == f }); len(remaining) > 0 {
+		s.feedsByScope[f.scope] = remaining
 	} else {
-		delete(r.feedsByScope, f.scope)
+		delete(s.feedsByScope, f.scope)
 	}
-	r.applier.hasFeeds.Store(len(r.feeds) > 0)
+	s.hasFeeds.Store(len(s.feeds) > 0)
 }
 
-func (r *replica) sendFeedEnd(key feedKey, status wire.Status) {
-	r.loop.Notify(key.node, &wire.FeedUpdate{Header: r.group.GetHeader(status), Feed: key.id})
+func (s *feedSet) sendFeedEnd(key feedKey, status wire.Status) {
+	s.loop.Notify(key.node, &wire.FeedUpdate{Header: s.group.GetHeader(status), Feed: key.id})
 }
 
 // endFeeds sends the selected feeds what they have, and then status.
-func (r *replica) endFeeds(status wire.Status, isSelected func(*feed) bool) {
-	for _, f := range r.orderedFeeds {
+func (s *feedSet) endFeeds(status wire.Status, isSelected func(*feed) bool) {
+	for _, f := range s.orderedFeeds {
 		if !f.isEnded && isSelected(f) {
-			r.sendUpdate(f, r.getFeedRevision())
-			r.sendFeedEnd(f.feedKey, status)
-			r.removeFeed(f)
+			s.sendUpdate(f, s.getFeedRevision())
+			s.sendFeedEnd(f.feedKey, status)
+			s.removeFeed(f)
 		}
 	}
 }
 
-func (r *replica) sendUpdate(f *feed, through domain.Revision) {
-	r.loop.Notify(f.node, &wire.FeedUpdate{Header: r.group.GetHeader(wire.StatusOK), Feed: f.id, After: f.through, Through: through, Events: f.events})
+func (s *feedSet) sendUpdate(f *feed, through domain.Revision) {
+	s.loop.Notify(f.node, &wire.FeedUpdate{Header: s.group.GetHeader(wire.StatusOK), Feed: f.id, After: f.through, Through: through, Events: f.events})
 	clear(f.events)
-	r.sentBytes, f.sentBytes = r.sentBytes+f.byteCount, f.sentBytes+f.byteCount
-	f.through, f.events, f.byteCount, f.sendTime = through, f.events[:0], 0, r.loop.GetTime()
+	s.sentBytes, f.sentBytes = s.sentBytes+f.byteCount, f.sentBytes+f.byteCount
+	f.through, f.events, f.byteCount, f.sendTime = through, f.events[:0], 0, s.loop.GetTime()
 }
 
 // visitFeeds calls visit for each feed whose span contains key.
-func (r *replica) visitFeeds(key string, visit func(*feed)) {
-	scope := r.layout.ParseScope(key)
+func (s *feedSet) visitFeeds(key string, visit func(*feed)) {
+	scope := s.layout.ParseScope(key)
 	scopes := [...]string{key, scope.Namespace, scope.Type, ""}
 	for index, name := range scopes {
 		if slices.Contains(scopes[:index], name) {
 			continue
 		}
-		for _, f := range r.feedsByScope[name] {
+		for _, f := range s.feedsByScope[name] {
 			if f.span.ContainsKey(key) {
 				visit(f)
 			}
@@ -219,46 +165,43 @@ func (r *replica) visitFeeds(key string, visit func(*feed)) {
 }
 
 // publishEvents runs after each entry, with closed at that entry's last revision.
-func (r *replica) publishEvents(result *applyResult) {
-	if len(r.feeds) == 0 {
+func (s *feedSet) publishEvents(result *applyResult) {
+	if len(s.feeds) == 0 {
 		return
 	}
 	if !result.hasEvents {
 		// The entry was applied just before the first feed opened, or its previous values are too large.
 		// An update that skips it makes the gateway read it from the store.
-		for _, f := range r.orderedFeeds {
-			if f.start, f.through, f.events = r.getFeedRevision(), r.getFeedRevision(), nil; !f.isEnded {
-				r.sendUpdate(f, r.getFeedRevision())
+		for _, f := range s.orderedFeeds {
+			if f.start, f.through, f.events = s.getFeedRevision(), s.getFeedRevision(), nil; !f.isEnded {
+				s.sendUpdate(f, s.getFeedRevision())
 			}
 		}
 	}
 	for index := range result.events {
 		event := &result.events[index]
-		r.visitFeeds(event.Current.Key, func(f *feed) {
+		s.visitFeeds(event.Current.Key, func(f *feed) {
 			if len(f.events) == 0 {
-				r.pendingFeeds = append(r.pendingFeeds, f)
+				s.pendingFeeds = append(s.pendingFeeds, f)
 			}
 			if f.addEvent(*event); f.byteCount >= maxUpdateBytes {
-				r.sendUpdate(f, event.Current.ModRevision)
+				s.sendUpdate(f, event.Current.ModRevision)
 			}
 		})
-	}
-	if result.hasNewOwnership {
-		r.endFeeds(wire.StatusNotOwner, func(f *feed) bool { return !r.canServeFeed(f.span) })
 	}
 }
 
 // flushFeeds updates the feeds that have events, and those that wait for progress and have some.
-func (r *replica) flushFeeds() {
-	for _, f := range r.pendingFeeds {
+func (s *feedSet) flushFeeds() {
+	for _, f := range s.pendingFeeds {
 		if len(f.events) > 0 {
-			r.sendUpdate(f, r.getFeedRevision())
+			s.sendUpdate(f, s.getFeedRevision())
 		}
 	}
-	r.pendingFeeds = r.pendingFeeds[:0]
-	r.demandingFeeds = slices.DeleteFunc(r.demandingFeeds, func(f *feed) bool {
-		if f.through < r.getFeedRevision() && (f.isContinuous || f.through < f.demand) {
-			r.sendUpdate(f, r.getFeedRevision())
+	s.pendingFeeds = s.pendingFeeds[:0]
+	s.demandingFeeds = slices.DeleteFunc(s.demandingFeeds, func(f *feed) bool {
+		if f.through < s.getFeedRevision() && (f.isContinuous || f.through < f.demand) {
+			s.sendUpdate(f, s.getFeedRevision())
 		}
 		if f.demand <= f.through {
 			f.demand = 0
@@ -268,23 +211,17 @@ func (r *replica) flushFeeds() {
 	})
 }
 
-func (r *replica) maintainFeeds() {
-	now := r.loop.GetTime()
-	r.checkApplyLag(now)
-	r.limitSendRate()
-	isCurrent := r.isCurrent()
-	if isCurrent {
-		r.acceptanceEndTime = now + maxElectionTime
-	}
+// runFeedTimeouts removes the feeds that have not been renewed, and sends heartbeats if isCurrent.
+func (s *feedSet) runFeedTimeouts(now time.Duration, isCurrent bool) {
 	// Heartbeats are due at the same moments for all feeds, so that they share packets.
 	const period = wire.FeedHeartbeatInterval - tickInterval
-	r.orderedFeeds = slices.DeleteFunc(r.orderedFeeds, func(f *feed) bool {
+	s.orderedFeeds = slices.DeleteFunc(s.orderedFeeds, func(f *feed) bool {
 		switch {
 		case f.isEnded:
 		case now-f.renewTime > wire.FeedLifetime:
-			r.removeFeed(f)
+			s.removeFeed(f)
 		case isCurrent && now/period != f.sendTime/period:
-			r.sendUpdate(f, r.getFeedRevision())
+			s.sendUpdate(f, s.getFeedRevision())
 		}
 		return f.isEnded
 	})

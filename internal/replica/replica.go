@@ -30,7 +30,8 @@ type replica struct {
 	discardLag      measure.LagTracker
 
 	closingState
-	feedState
+	lagState
+	feedSet
 }
 
 func openReplica(s *Service, group *raftgroup.Group, db *engine.DB, seed []byte) (raftgroup.Machine, error) {
@@ -47,6 +48,7 @@ func openReplica(s *Service, group *raftgroup.Group, db *engine.DB, seed []byte)
 	r.applier.verifier = valueVerifier{checksums: &r.loop.ValueVerifier, store: store, repairer: r.repairer}
 	r.applier.largeValues = r.loop.Tuning.LargeValues
 	r.scheduleDemand, r.keys = s.loop.NewTrigger(r.forwardDemand), newKeyReader(r)
+	r.feedEnvironment = feedEnvironment{loop: r.loop, group: group, layout: r.layout, closed: &r.closed, hasFeeds: &r.applier.hasFeeds}
 	r.feeds, r.feedsByScope = map[feedKey]*feed{}, map[string][]*feed{}
 	group.SetProgressListener(r.handleProgress)
 	return r, nil
@@ -68,6 +70,9 @@ func (r *replica) OnApplied(entry raftgroup.Entry, outcome any) {
 		r.group.RunInBackground(r.store.CompactImportedLog, func(error) {})
 	}
 	r.publishEvents(result)
+	if result.hasNewOwnership {
+		r.endFeeds(wire.StatusNotOwner, func(f *feed) bool { return !r.canServeFeed(f.span) })
+	}
 	if r.leader != nil {
 		r.leader.finishEntry(entry, result)
 	}

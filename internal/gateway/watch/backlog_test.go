@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
 )
 
 const (
@@ -100,4 +102,18 @@ func TestReplayOfOlderChangesFollowsTheMeanWriteRate(t *testing.T) {
 	require.Less(t, countEvents(settleTime), 600)
 	// 2,000 events × ln(4 s / 2 s), and the gain until the topic notices that the writes have stopped.
 	require.InDelta(t, 1500, countEvents(2*time.Second), 200)
+}
+
+func TestSuspendedTopicWaitsForRoutes(t *testing.T) {
+	c, _ := newBusyModel(t, Options{BufferBytes: 1 << 20})
+	c.shards[2].isDown = true
+	c.putEachMillisecond(3, 1, 2*time.Second)
+	require.Positive(t, c.hub.GetStatistics().Suspensions)
+	c.updateState(func(state *cluster.State) { state.IsIngesting = true })
+	c.RunFor(time.Second)
+	c.shards[2].isDown = false
+	c.updateState(func(state *cluster.State) { state.IsIngesting = false })
+	c.RunFor(10 * time.Second)
+	c.requireComplete()
+	require.True(t, c.hub.topics[0].isCurrent())
 }

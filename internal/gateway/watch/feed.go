@@ -14,8 +14,8 @@ const (
 	// silenceTimeout is how long a replica may send nothing, or leave a demand unmet.
 	silenceTimeout  = 3 * wire.FeedHeartbeatInterval
 	renewalInterval = wire.FeedLifetime / 4
-	minRetryDelay   = 2 * time.Millisecond
-	maxRetryDelay   = 500 * time.Millisecond
+	// retryDelayFactor allows for the thousands of feeds that a shard without a leader may refuse.
+	retryDelayFactor = 4
 	// replacementDelay is how long a feed may be wider than needed, or duplicate a wider feed.
 	replacementDelay = 10 * time.Second
 )
@@ -47,7 +47,7 @@ type feed struct {
 	// isHealthy reports whether the current subscription has produced an update.
 	isHealthy  bool
 	isClosed   bool
-	retryDelay time.Duration
+	retry      eventloop.Retry
 	retryTimer *eventloop.Timer
 	// timeoutCount is the number of subscriptions that have timed out since a demand was last met in time.
 	timeoutCount int
@@ -179,8 +179,7 @@ func (f *feed) unsubscribe() {
 // resubscribeLater ends the subscription and starts another, with exponential backoff.
 func (f *feed) resubscribeLater() {
 	f.unsubscribe()
-	f.retryDelay = min(max(2*f.retryDelay, minRetryDelay), maxRetryDelay)
-	f.retryTimer = f.hub.loop.RunAfter(f.retryDelay, f.subscribe)
+	f.retryTimer = f.hub.loop.RunAfter(retryDelayFactor*f.retry.RecordRefusal(), f.subscribe)
 }
 
 // checkSubscription renews the subscription, repeats lost messages and leaves a silent replica.
@@ -222,7 +221,7 @@ func (f *feed) handleUpdate(update *wire.FeedUpdate) {
 		return
 	}
 	h := f.hub
-	f.hasStarted, f.isHealthy, f.retryDelay, f.lastUpdateTime = true, true, 0, h.loop.GetTime()
+	f.hasStarted, f.isHealthy, f.retry, f.lastUpdateTime = true, true, eventloop.Retry{}, h.loop.GetTime()
 	if update.Through >= f.sentDemand && f.lastUpdateTime-f.lastDemandTime < silenceTimeout {
 		f.timeoutCount = 0
 	}

@@ -52,7 +52,7 @@ func (t *topic) requestTurn() {
 func (t *topic) startReads(scheduler *readScheduler) bool {
 	h, previousCount := t.hub, t.readCount
 	_, highest, hasWatcher := t.findWatcherOffsets()
-	if !hasWatcher || t.log.endOffset-highest > min(h.options.BufferBytes/unsentBufferShare, maxUnsentBytes) {
+	if !hasWatcher || len(t.sources) == 0 || t.log.endOffset-highest > min(h.options.BufferBytes/unsentBufferShare, maxUnsentBytes) {
 		return false
 	}
 	if t.isSuspended && !t.hasGaps() {

@@ -265,6 +265,7 @@ func (h *Hub) runMaintenance() {
 			f.close()
 			replacementCount++
 		default:
+			f.values.runMaintenance()
 			f.checkSubscription(now)
 			f.checkActivity(now, allowsContinuous)
 		}

@@ -21,8 +21,10 @@ const (
 // the same keys. No result depends on the two agreeing: an update that cannot be completed counts as lost.
 type valueCache struct {
 	// from is wire.Subscribe.CachedFrom. It never decreases. Entries below it are retired: they remain for the
-	// updates that are under way, until the next retirement.
+	// updates that are under way, until the next retirement or the second maintenance run.
 	from domain.Revision
+	// maintainedFrom was from at the last maintenance run.
+	maintainedFrom domain.Revision
 	// revisions ascend. The value at the same index is nil once a later event has replaced it.
 	revisions []domain.Revision
 	values    [][]byte
@@ -57,12 +59,23 @@ func (c *valueCache) takeValue(revision domain.Revision) (value []byte) {
 	return value
 }
 
+// deleteEntries removes the entries below revision, which must be retired.
+func (c *valueCache) deleteEntries(revision domain.Revision) {
+	count, _ := slices.BinarySearch(c.revisions, revision)
+	clear(c.values[:count])
+	c.revisions, c.values = c.revisions[count:], c.values[count:]
+}
+
+func (c *valueCache) runMaintenance() {
+	c.deleteEntries(c.maintainedFrom)
+	c.maintainedFrom = c.from
+}
+
 // retireEntries deletes the retired entries, and retires those below from.
 func (c *valueCache) retireEntries(from domain.Revision) {
+	c.deleteEntries(c.from)
+	c.from = max(c.from, from)
 	count, _ := slices.BinarySearch(c.revisions, c.from)
-	clear(c.values[:count])
-	c.revisions, c.values, c.from = c.revisions[count:], c.values[count:], max(c.from, from)
-	count, _ = slices.BinarySearch(c.revisions, c.from)
 	for _, value := range c.values[:count] {
 		c.size -= cacheEntryOverhead + int64(len(value))
 	}
@@ -80,13 +93,11 @@ func (c *valueCache) findRetirementRevision() domain.Revision {
 
 // retireValues tells the replica to send the previous values below from again.
 func (f *feed) retireValues(from domain.Revision) {
-	if from <= f.values.from {
-		return
-	}
+	isRaised := from > f.values.from
 	f.hub.statistics.CachedBytes -= f.values.size
 	f.values.retireEntries(from)
 	f.hub.statistics.CachedBytes += f.values.size
-	if f.node != 0 {
+	if isRaised && f.node != 0 {
 		f.sendSubscribe()
 	}
 }

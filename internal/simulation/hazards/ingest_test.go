@@ -7,7 +7,7 @@ func init() {
 		{name: "only-gateway-checks-history-floor", fault: fault, substitutions: []substitution{
 			plantFalse(visibilityPath, "request.CompactRevision < catalog.HistoryFloor"),
 		}},
-		{name: "feed-spans-ingest", fault: fault, substitutions: []substitution{plantTrue("replica/feed.go", "!r.isIngesting()")}},
+		{name: "feed-spans-ingest", fault: fault, substitutions: []substitution{plantTrue("replica/feed_admission.go", "!r.isIngesting()")}},
 		{name: "scan-ignores-ingest", fault: fault, substitutions: []substitution{
 			plantTrue(visibilityPath, "catalog.IngestID >= r.state.IngestID && request.Closed > catalog.IngestRevision"),
 		}},

@@ -1,0 +1,92 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+)
+
+const (
+	// maxApplyLag is how long a follower may leave a committed entry unapplied before it ends its
+	// feeds, so that gateways switch to another replica.
+	maxApplyLag = 1500 * time.Millisecond
+	// maxElectionTime is how long a replica without a leader accepts feeds. Those of a lost leader are thus in place
+	// for the first commit of its successor.
+	maxElectionTime = time.Second
+)
+
+// lagState tells whether a replica is current enough to serve feeds.
+type lagState struct {
+	// awaitedIndex was known to be committed at awaitedTime.
+	awaitedIndex uint64
+	awaitedTime  time.Duration
+	// isLagging is true on a follower that has not applied awaitedIndex within maxApplyLag.
+	isLagging bool
+	// acceptanceEndTime is maxElectionTime after the last tick at which the replica was current.
+	acceptanceEndTime time.Duration
+}
+
+// canServeFeed is false during an ingest, whose versions bypass feeds. The next feed then starts with
+// a gap, for which the gateway reads the store.
+func (r *replica) canServeFeed(span keyspace.Span) bool {
+	return r.state.ownsSpan(span) && !r.state.isFenced(span) && !r.isIngesting()
+}
+
+func (r *replica) isCurrent() bool {
+	return r.group.GetLeader() != 0 && !r.isLagging
+}
+
+// checkApplyLag ends the feeds of a follower that waits for its disk or for a snapshot. It still
+// hears its leader, and a watch on one shard sends no demand that would reveal the lag.
+func (r *replica) checkApplyLag(now time.Duration) {
+	if applied := r.group.GetAppliedIndex(); applied >= r.awaitedIndex {
+		r.awaitedIndex, r.awaitedTime = applied+r.group.GetUnappliedCount(), now
+	}
+	if r.isLagging = r.leader == nil && now-r.awaitedTime > maxApplyLag; r.isLagging {
+		r.endFeeds(wire.StatusBusy, func(*feed) bool { return true })
+	}
+}
+
+func (r *replica) handleSubscribe(caller eventloop.Caller, request *wire.Subscribe) {
+	key := feedKey{node: caller.Node, id: request.Feed}
+	f := r.feeds[key]
+	if f == nil {
+		if !r.canServeFeed(request.Span) {
+			r.sendFeedEnd(key, wire.StatusNotOwner)
+			return
+		} else if (!r.isCurrent() && (r.isLagging || r.loop.GetTime() >= r.acceptanceEndTime)) ||
+			(request.IsOptional && r.sendRate >= r.loop.Tuning.Feeds.OptionalRate) {
+			r.sendFeedEnd(key, wire.StatusBusy)
+			return
+		}
+		f = r.addFeed(key, request.Span)
+		f.isOptional = request.IsOptional
+		r.sendUpdate(f, r.getFeedRevision())
+	}
+	f.renewTime, f.isContinuous, f.cachedFrom = r.loop.GetTime(), request.IsContinuous, max(f.cachedFrom, request.CachedFrom)
+	hasNewDemand := request.Demand > max(f.through, f.demand)
+	if !f.isDemanding && (hasNewDemand || f.isContinuous) {
+		f.isDemanding, r.demandingFeeds = true, append(r.demandingFeeds, f)
+	}
+	if !hasNewDemand {
+		return
+	}
+	if f.demand = request.Demand; f.demand > r.getFeedRevision() {
+		r.demandRevision(f.demand)
+	} else {
+		r.flushFeeds()
+	}
+}
+
+func (r *replica) maintainFeeds() {
+	now := r.loop.GetTime()
+	r.checkApplyLag(now)
+	r.limitSendRate()
+	isCurrent := r.isCurrent()
+	if isCurrent {
+		r.acceptanceEndTime = now + maxElectionTime
+	}
+	r.runFeedTimeouts(now, isCurrent)
+}
