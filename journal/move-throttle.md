@@ -82,3 +82,25 @@ In the first run the host withheld 124 CPU-seconds. The three settings were not 
 
 The ramp from 4 MiB/s and the recovery after a stall took about a third of each faster move. The scan therefore now starts at 16 MiB/s and slows by 20% instead of 30%.
 That change has not been timed.
+
+## Events and leases on separate machines
+
+Leases and then events moved to one new shard under the reference rates, on six 8-core storage machines. Each row is one run on hosts that withheld 1 to 2.8
+cores from one machine, so only large differences mean anything. Rates include the copy of new writes.
+
+The roofline is the link of the destination's leader. At 50 MB/s it receives 50 and sends 100, besides about 55 of ordinary traffic, and these
+machines send 50 to 200 MB/s. Importing takes half a core of the one apply thread.
+
+| Objects | Variant | Leases, events, MB/s | Write p99 before the move, ms | Worst write p99 of 2 or 5 s during it, ms |
+|---|---|---|---|---|
+| 2.5M | As before | 36, 41 | 29 to 43 | 850 |
+| 2.5M | A fixed 48 MiB/s, on the slowest hosts | 39, 27 | 110 to 200 | 4,400 |
+| 1.5M | As before, with the common tick | 36, 36 | 39 to 93 | 620 |
+| 1.5M | Flushes not paced, and 1 MiB instead of 3 of unapplied imports | 41, 44 | 58 to 87 | 150 |
+| 1.5M | The same, and the destination's appends on the bulk connection | 30, 33 | 49 to 57 | 150 |
+
+- A paced flush takes up to 3 s longer. In the third row the write buffers filled meanwhile, and three shards of one node waited 290 ms.
+  Pacing now stops when they are three quarters full. That narrower rule, and the 1 MiB alone, were not timed separately.
+- The bulk connection gained nothing, so it was not kept. A fixed rate was slower and far worse, so the throttle stays.
+- 50 MB/s within the SLO was not reached. The writes that suffer are those of the destination's leader, which by then include the leases.
+  Not tried: followers that fetch chunks from the source's followers, which would spread the traffic over three links but takes the copy out of the log.
