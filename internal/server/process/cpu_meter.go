@@ -20,8 +20,9 @@ type cpuMeter struct {
 	percent      int64
 }
 
+// newCPUMeter must precede any change of GOMAXPROCS, whose initial value is the number of usable cores.
 func newCPUMeter() *cpuMeter {
-	return &cpuMeter{coreCount: detectCoreCount(os.DirFS("/"), runtime.GOMAXPROCS(0)), startTime: time.Now()}
+	return &cpuMeter{coreCount: detectCoreCount(os.DirFS("/"), min(runtime.GOMAXPROCS(0), runtime.NumCPU())), startTime: time.Now()}
 }
 
 // detectCoreCount returns maxProcs, or the quota of the process's control group if that is less. The

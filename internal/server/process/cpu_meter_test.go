@@ -1,11 +1,17 @@
 package process
 
 import (
+	"runtime"
 	"testing"
 	"testing/fstest"
 
 	"github.com/stretchr/testify/require"
 )
+
+func TestCoreCountIgnoresSurplusThreads(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(runtime.NumCPU() + 1))
+	require.LessOrEqual(t, newCPUMeter().coreCount, float64(runtime.NumCPU()))
+}
 
 func TestCoreCountFollowsTheLowestQuota(t *testing.T) {
 	root := fstest.MapFS{

@@ -79,6 +79,7 @@ type process struct {
 	driver      *transport.Driver
 	node        *node.Node
 	memoryLimit int64
+	cpu         *cpuMeter
 	descriptors descriptorBudget
 	// frontend and calls are nil without the gateway role.
 	frontend *frontend.Frontend
@@ -100,7 +101,7 @@ func Run(ctx context.Context, options Options) error {
 	if self == nil {
 		return fmt.Errorf("the cluster file has no node with id %d; add the node or correct --id", options.ID)
 	}
-	p := &process{options: options, logger: options.Logger.With("node", options.ID), stopContext: ctx}
+	p := &process{options: options, logger: options.Logger.With("node", options.ID), stopContext: ctx, cpu: newCPUMeter()}
 	budget, err := divideMemory(cmp.Or(options.MemoryLimit, max(GetDefaultMemoryLimit(), MinMemoryLimit)), options.CacheSize, self)
 	if err != nil {
 		return err
@@ -203,7 +204,7 @@ func (p *process) createNodeOptions(view *cluster.View, budget memoryBudget) nod
 	options.Replication.GetFileIdentity, options.Replication.AcceptedCopyID = raftgroup.GetFileIdentity, p.options.AcceptedCopyID
 	options.Replication.WAL.CacheSize, options.Replication.WriteBuffers = budget.logCache, writeBuffers
 	options.Shard.LoadConcurrency = max(runtime.GOMAXPROCS(0)*3/4, 1)
-	options.GetCPUPercent = newCPUMeter().getPercent
+	options.GetCPUPercent = p.cpu.getPercent
 	options.Shard.ScanConcurrency = min(max(runtime.GOMAXPROCS(0)/2, 1), 8)
 	options.Controller.DeadNodeTimeout, options.Controller.MoveBytesPerSecond = file.Settings.DeadNodeTimeout, file.Settings.MoveBytesPerSecond
 	options.Gateway.ListMemoryBytes = budget.lists
