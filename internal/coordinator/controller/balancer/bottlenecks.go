@@ -19,7 +19,8 @@ const (
 	// copyBytesPerRound is what a throttled move copies in one monitoring round. A move may take as long as
 	// its bottleneck has lasted, which is the best estimate of how long that would continue.
 	copyBytesPerRound = 48 << 20
-	// minReliefFraction is the smallest part of a bottleneck's load that justifies a move.
+	// minReliefFraction is the smallest part of a bottleneck's load that justifies a move. Dividing a new
+	// type needs twice as much.
 	minReliefFraction = 0.08
 	// Traffic has ended if its average falls below minRemainingFraction of itself in one round.
 	minRemainingFraction = 0.8
@@ -118,6 +119,7 @@ func (p *planner) relieveBottlenecks() {
 						p.Profile.isLoadSteady(p.EarlierProfile, move.Span, b.dimension)
 				}
 				return load[StoredBytes] <= maxNewSeconds*load[Growth] && !p.mixesTypes(move.Span, move.Destination) &&
+					(load[Growth] >= 2*minReliefFraction*b.load || (!p.cutsType(move.Start) && !p.cutsType(move.End))) &&
 					p.Profile.isLoadSteady(p.PreviousProfile, move.Span, Growth)
 			},
 		}
@@ -126,6 +128,11 @@ func (p *planner) relieveBottlenecks() {
 		}
 		p.addBestMove(query)
 	}
+}
+
+func (p *planner) cutsType(key string) bool {
+	prefix := p.Layout.ParseScope(key).Type
+	return prefix != "" && prefix != key
 }
 
 // HasLoadEnded reports whether move was to relieve a bottleneck that has ended with its traffic.
