@@ -268,7 +268,7 @@ func (g *Group) processReady() {
 			switch message.GetType() {
 			case raftpb.MsgStorageAppend:
 				g.reportToObserver(message)
-				g.appendToLog(message, hasVoted)
+				g.scheduleAppend(message, hasVoted)
 			case raftpb.MsgStorageApply:
 				g.reportToObserver(message)
 				g.applicableIndex = message.Entries[len(message.Entries)-1].GetIndex()
@@ -290,6 +290,16 @@ func (g *Group) processReady() {
 func (g *Group) reportToObserver(message *raftpb.Message) {
 	if observe := g.host.options.ObserveMessage; observe != nil {
 		observe(g, message)
+	}
+}
+
+// scheduleAppend lets a leader's entries share the write of those that arrive from other leaders. It cannot
+// commit before a follower has answered anyway.
+func (g *Group) scheduleAppend(message *raftpb.Message, hasVoted bool) {
+	if g.isLeader && g.isRaftLeader && len(g.applied.Voters) > 1 {
+		g.host.writer.allowDelay(func() { g.appendToLog(message, hasVoted) })
+	} else {
+		g.appendToLog(message, hasVoted)
 	}
 }
 

@@ -2,6 +2,7 @@ package raftgroup
 
 import (
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/codec"
@@ -24,6 +25,11 @@ type logWriter struct {
 	scheduleWrite func()
 	pending       wal.Batch
 	callbacks     []func()
+	// dueTime is when pending must be written at the latest. allowedDelay is zero except during allowDelay.
+	dueTime, allowedDelay time.Duration
+	dueTimer              *eventloop.Timer
+	// lastDuration is that of the last write.
+	lastDuration time.Duration
 	// unwrittenBytes is the size of the entries in pending and in the current write.
 	unwrittenBytes int
 	// shouldAdvance makes the next write raise the disk's sequence number.
@@ -42,7 +48,7 @@ func (w *logWriter) addUpdate(update wal.Update) {
 
 func (w *logWriter) advanceSequence() {
 	w.shouldAdvance = true
-	w.scheduleWrite()
+	w.requestWrite()
 }
 
 func (w *logWriter) addValue(key string, value []byte) {
@@ -54,15 +60,28 @@ func (w *logWriter) addValue(key string, value []byte) {
 		w.pending.Values = map[string][]byte{}
 	}
 	w.pending.Values[key] = value
-	w.scheduleWrite()
+	w.requestWrite()
 }
 
 // addCallback runs callback, if not nil, once everything added so far is durable.
 func (w *logWriter) addCallback(callback func()) {
 	if callback != nil {
 		w.callbacks = append(w.callbacks, callback)
-		w.scheduleWrite()
+		w.requestWrite()
 	}
+}
+
+func (w *logWriter) requestWrite() {
+	w.dueTime = min(w.dueTime, w.loop.GetTime()+w.allowedDelay)
+	w.scheduleWrite()
+}
+
+// allowDelay lets the changes of add wait for the next write that others need, but so briefly that they are still
+// durable within three quarters of a tick. A node that has no tick or a slow disk does not wait.
+func (w *logWriter) allowDelay(add func()) {
+	w.allowedDelay = w.loop.GetTickInterval()*3/4 - w.lastDuration
+	add()
+	w.allowedDelay = 0
 }
 
 func (w *logWriter) hasPendingData() bool { return w.shouldAdvance || w.pending.Values != nil }
@@ -71,8 +90,13 @@ func (w *logWriter) startWrite() {
 	if w.isWriting || w.isSuspended {
 		return
 	}
+	w.dueTimer.Stop()
+	if delay := w.dueTime - w.loop.GetTime(); delay > 0 && w.hasPendingData() {
+		w.dueTimer = w.loop.RunAfter(delay, w.scheduleWrite)
+		return
+	}
 	callbacks := w.callbacks
-	w.callbacks = nil
+	w.callbacks, w.dueTime = nil, math.MaxInt64
 	if !w.hasPendingData() {
 		runCallbacks(callbacks)
 		return
@@ -84,6 +108,7 @@ func (w *logWriter) startWrite() {
 	}
 	batch, byteCount, log := w.pending, w.unwrittenBytes, w.getLog()
 	w.pending, w.shouldAdvance, w.isWriting, w.startTime = wal.Batch{}, false, true, w.loop.GetTime()
+	w.dueTime = math.MaxInt64 // addValue has lowered it.
 	var err error
 	renameMarker := w.prepareRename(record.Sequence)
 	w.loop.RunInBackground(func() {
@@ -97,7 +122,8 @@ func (w *logWriter) startWrite() {
 			return
 		}
 		w.unwrittenBytes -= byteCount
-		w.durations.AddDuration(w.getWriteAge())
+		w.lastDuration = w.getWriteAge()
+		w.durations.AddDuration(w.lastDuration)
 		w.isWriting, w.mark.Sequence = false, record.Sequence
 		runCallbacks(callbacks)
 		w.scheduleWrite()

@@ -138,6 +138,9 @@ func (g *Group) receiveRaftMessage(message *raftMessage) {
 		}
 	case raftpb.MsgAppResp:
 		g.host.catchUpWindows.getWindow(message.From.GetNode()).recordResponse(message)
+		if g.isLeader && message.Index == g.lastIndex && g.unwrittenCount > 0 {
+			g.host.writer.requestWrite() // See scheduleAppend.
+		}
 	case raftpb.MsgHeartbeatResp, raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgPreVote, raftpb.MsgPreVoteResp:
 	default:
 		// Raft would forward proposals and read indexes to a leader other than the one that asked.

@@ -1,0 +1,32 @@
+package raftgroup
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestBusyLeaderDelaysItsWriteUntilItIsNeeded(t *testing.T) {
+	const interval = 80 * time.Millisecond
+	c := startCluster(t, 3, Options{})
+	leader, _ := c.waitForLeader(c.nodes)
+	c.RunFor(maintenanceInterval + interval - (leader.GetTime()-leader.host.maintenanceTime)%maintenanceInterval)
+	leader.Run(func() { leader.Loop.SetTickInterval(interval) })
+	startTime := c.GetTime()
+	c.commitEntry(leader, []byte("acknowledged"))
+	require.Less(t, c.GetTime()-startTime, interval/4)
+
+	c.isolateNode(leader)
+	c.RunFor(interval)
+	isStoredWithin := func(index uint64, duration time.Duration) bool {
+		return c.RunUntil(duration, func() bool { return leader.getGroup().DescribeLog().LastIndex >= index })
+	}
+	index := c.proposeEntry(leader, []byte("alone"))
+	require.False(t, isStoredWithin(index, interval/2))
+	require.True(t, isStoredWithin(index, interval/2))
+
+	index = c.proposeEntry(leader, []byte("shared"))
+	leader.Run(func() { leader.host.SetValue("test", []byte("value"), nil) })
+	require.True(t, isStoredWithin(index, interval/4))
+}
