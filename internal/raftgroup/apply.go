@@ -70,9 +70,9 @@ func (g *Group) startApply(loaded []*raftpb.Entry) {
 	}, func(err error) {
 		g.host.applyBudget.releaseBytes(byteCount)
 		if view != nil {
-			d.comparison.compareView(g, view, comparedIndex)
+			g.comparer.compareView(view, comparedIndex)
 		} else if err == nil && state.Index == d.comparison.index { // The comparison began during this work.
-			d.comparison.compareView(g, d.openView(), state.Index)
+			g.comparer.compareView(d.openView(), state.Index)
 		}
 		if err != nil || g.isStopped {
 			return

@@ -47,72 +47,95 @@ type comparison struct {
 	lineage lineage
 }
 
+// comparer runs the comparisons of one group.
+type comparer struct {
+	loop      *eventloop.Loop
+	id        domain.ReplicaID
+	scrubber  *scrubber
+	databases *databaseSet
+	alarms    *alarmList
+	// applied is the group's, and only read.
+	applied *appliedState
+	group   interface {
+		IsLeader() bool
+		GetLastIndex() uint64
+		newPeerHeader(to domain.ReplicaID, term uint64) peerHeader
+		areAllVotersActive() bool
+		hasQuorum(isCounted func(domain.ReplicaID) bool) bool
+		getLineage(d *database) lineage
+	}
+	getDatabase       func() *database
+	isApplying        func() bool
+	stopDamagedGroups func()
+}
+
 // requestComparison starts a comparison if the replica leads and has finished the previous one.
-func (g *Group) requestComparison() {
-	if !g.isLeader || g.database.comparison.isRunning || len(g.applied.Voters) == 1 {
+func (r *comparer) requestComparison() {
+	if !r.group.IsLeader() || r.getDatabase().comparison.isRunning || len(r.applied.Voters) == 1 {
 		return
 	}
-	id := g.loop.Random.Uint64() | 1
-	for _, member := range g.applied.listMembers() {
-		if member != g.ID {
-			g.loop.Notify(member.GetNode(), &checksumRequest{peerHeader: g.newPeerHeader(member, 0), Comparison: id, StartIndex: g.lastIndex})
+	id := r.loop.Random.Uint64() | 1
+	for _, member := range r.applied.listMembers() {
+		if member != r.id {
+			r.loop.Notify(member.GetNode(), &checksumRequest{peerHeader: r.group.newPeerHeader(member, 0), Comparison: id, StartIndex: r.group.GetLastIndex()})
 		}
 	}
-	g.database.comparison.joinComparison(g, id, g.lastIndex)
+	r.joinComparison(id, r.group.GetLastIndex())
 }
 
-// requestCopyComparison asks the leader for a comparison while the database is a copy that has been in
+// requestSnapshotComparison asks the leader for a comparison while the database is a copy that has been in
 // none. Until then, the group has one independent vote less.
-func (g *Group) requestCopyComparison() {
-	if d := g.database; len(d.lineage) > 1 && d.comparison.lineage == nil && g.applied.Index > d.comparison.index && g.leader != 0 {
-		g.loop.Notify(g.leader.GetNode(), &checksumRequest{peerHeader: g.newPeerHeader(g.leader, 0)})
+func (r *comparer) requestSnapshotComparison(leader domain.ReplicaID) {
+	if d := r.getDatabase(); len(d.lineage) > 1 && d.comparison.lineage == nil && r.applied.Index > d.comparison.index && leader != 0 {
+		r.loop.Notify(leader.GetNode(), &checksumRequest{peerHeader: r.group.newPeerHeader(leader, 0)})
 	}
-}
-
-func (g *Group) areAllVotersActive() bool {
-	return !slices.ContainsFunc(g.applied.Voters, func(id domain.ReplicaID) bool { return !g.isPeerActive(id) })
 }
 
 func (h *Host) handleChecksumRequest(caller eventloop.Caller, request *checksumRequest) {
 	reply := &checksumReply{}
 	if g := h.acceptPeerMessage(&request.peerHeader); g != nil {
-		c := &g.database.comparison
-		if request.Comparison == 0 {
-			if g.areAllVotersActive() {
-				g.requestComparison()
-			}
-		} else if c.id == request.Comparison {
-			reply.Checksum, reply.Lineage, reply.IsPending = c.checksum, c.lineage, c.isRunning || g.applied.Index < c.index
-		} else if request.StartIndex != 0 && !c.isRunning {
-			c.joinComparison(g, request.Comparison, request.StartIndex)
-		}
+		g.comparer.handleRequest(request, reply)
 	}
 	h.loop.Reply(caller, reply)
 }
 
+func (r *comparer) handleRequest(request *checksumRequest, reply *checksumReply) {
+	c := &r.getDatabase().comparison
+	if request.Comparison == 0 {
+		if r.group.areAllVotersActive() {
+			r.requestComparison()
+		}
+	} else if c.id == request.Comparison {
+		reply.Checksum, reply.Lineage, reply.IsPending = c.checksum, c.lineage, c.isRunning || r.applied.Index < c.index
+	} else if request.StartIndex != 0 && !c.isRunning {
+		r.joinComparison(request.Comparison, request.StartIndex)
+	}
+}
+
 // joinComparison leaves the opening of the view to startApply if index has not been applied yet.
-func (c *comparison) joinComparison(g *Group, id, index uint64) {
-	*c = comparison{id: id, index: index}
-	if g.applied.Index == index && !g.isApplying {
-		c.compareView(g, g.database.openView(), index)
+func (r *comparer) joinComparison(id, index uint64) {
+	r.getDatabase().comparison = comparison{id: id, index: index}
+	if r.applied.Index == index && !r.isApplying() {
+		r.compareView(r.getDatabase().openView(), index)
 	}
 }
 
 // compareView takes over view, which shows the state at index.
-func (c *comparison) compareView(g *Group, view *stateView, index uint64) {
-	d := g.database
+func (r *comparer) compareView(view *stateView, index uint64) {
+	d := r.getDatabase()
+	c := &d.comparison
 	if c.index != index || c.isRunning || d.isRetired() {
 		view.close()
 		return
 	}
 	d.useCount++
-	c.isRunning, c.lineage = true, g.getLineage(d)
-	g.loop.StartTask(func(task *eventloop.Task) {
-		c.checksum = g.host.scrubber.computeChecksum(task, d, view)
+	c.isRunning, c.lineage = true, r.group.getLineage(d)
+	r.loop.StartTask(func(task *eventloop.Task) {
+		c.checksum = r.scrubber.computeChecksum(task, d, view)
 		view.close()
 		d.release()
 		if c.checksum != "" {
-			c.applyResult(task, g.host, d, voteCounter{votes: c.collectVotes(task, g, d), voters: g.applied.Voters, hasQuorum: g.hasQuorum})
+			r.applyResult(task, d, voteCounter{votes: r.collectVotes(task, d), voters: r.applied.Voters, hasQuorum: r.group.hasQuorum})
 		}
 		c.isRunning = false
 	})
@@ -151,14 +174,14 @@ func (s *scrubber) computeChecksum(task *eventloop.Task, d *database, view *stat
 }
 
 // collectVotes omits the members that have no checksum.
-func (c *comparison) collectVotes(task *eventloop.Task, g *Group, d *database) []checksumVote {
-	members := g.applied.listMembers()
+func (r *comparer) collectVotes(task *eventloop.Task, d *database) []checksumVote {
+	members := r.applied.listMembers()
 	votes := make([]checksumVote, len(members))
 	task.RunParallel(len(members), func(task *eventloop.Task, index int) {
 		interval := minChecksumPollInterval / 2
 		for failureCount := 0; failureCount < maxChecksumFailureCount && !d.isRetired(); task.Sleep(interval) {
 			interval = min(2*interval, checksumPollInterval)
-			request := &checksumRequest{peerHeader: g.newPeerHeader(members[index], 0), Comparison: c.id}
+			request := &checksumRequest{peerHeader: r.group.newPeerHeader(members[index], 0), Comparison: d.comparison.id}
 			message, _ := task.Call(members[index].GetNode(), request, checksumPollInterval)
 			reply, ok := message.(*checksumReply)
 			switch {
@@ -175,7 +198,8 @@ func (c *comparison) collectVotes(task *eventloop.Task, g *Group, d *database) [
 	return slices.DeleteFunc(votes, func(vote checksumVote) bool { return vote.checksum == "" })
 }
 
-func (c *comparison) applyResult(task *eventloop.Task, h *Host, d *database, counter voteCounter) {
+func (r *comparer) applyResult(task *eventloop.Task, d *database, counter voteCounter) {
+	c := &d.comparison
 	if d.isRetired() {
 		return
 	}
@@ -183,20 +207,20 @@ func (c *comparison) applyResult(task *eventloop.Task, h *Host, d *database, cou
 	switch counter.evaluateChecksum(c.checksum) {
 	case resultInconclusive:
 	case resultConfirmed:
-		h.scrubber.statistics.ComparisonCount++
-		if h.alarms.isActive(shard, cluster.AlarmNoMajority) && h.databases.awaitDatabase(task, d, func() error { return h.files.setDisputeFile(d.record, false) }) {
-			h.alarms.resolveAlarms(shard, cluster.AlarmNoMajority)
+		r.scrubber.statistics.ComparisonCount++
+		if r.alarms.isActive(shard, cluster.AlarmNoMajority) && r.databases.awaitDatabase(task, d, func() error { return r.databases.files.setDisputeFile(d.record, false) }) {
+			r.alarms.resolveAlarms(shard, cluster.AlarmNoMajority)
 		}
-		if own := (lineage{d.record.ID}); len(c.lineage) > 1 && h.databases.awaitDatabase(task, d, func() error { return h.files.writeLineage(d.record, own) }) {
+		if own := (lineage{d.record.ID}); len(c.lineage) > 1 && r.databases.awaitDatabase(task, d, func() error { return r.databases.files.writeLineage(d.record, own) }) {
 			d.lineage = own
 		}
 	case resultDiverged:
 		d.recordDamage(fmt.Errorf("%w: %s", errDiverged, description))
-		h.stopDamagedGroups()
+		r.stopDamagedGroups()
 	case resultDisputed:
-		h.raiseDisputeAlarm(d.record, description)
-		h.databases.awaitDatabase(task, d, func() error {
-			return errors.Join(h.files.setDisputeFile(d.record, true), h.files.checkpointDisputedDatabase(d))
+		r.alarms.raiseDisputeAlarm(d.record, description)
+		r.databases.awaitDatabase(task, d, func() error {
+			return errors.Join(r.databases.files.setDisputeFile(d.record, true), r.databases.files.checkpointDisputedDatabase(d))
 		})
 	}
 }

@@ -28,7 +28,7 @@ func TestEqualReplicasMatchDuringWrites(t *testing.T) {
 	for range 1000 {
 		c.proposeEntry(leader, []byte("first"))
 		c.proposeEntry(leader, []byte("second"))
-		leader.Run(leader.getGroup().requestComparison)
+		leader.Run(leader.getGroup().comparer.requestComparison)
 		c.proposeEntry(leader, []byte("third"))
 		c.RunFor(5 * time.Millisecond)
 	}
@@ -42,7 +42,7 @@ func TestComparisonIncludesAReplicaThatIsApplyingItsIndex(t *testing.T) {
 	c, leader, _ := startFilledCluster(t, 3, Options{ScrubInterval: noScrub})
 	c.proposeEntry(leader, []byte("entry"))
 	c.waitUntil("the apply starts", func() bool { return leader.getGroup().isApplying })
-	leader.Run(leader.getGroup().requestComparison)
+	leader.Run(leader.getGroup().comparer.requestComparison)
 	c.waitUntil("the checksum matches", func() bool { return leader.host.scrubber.statistics.ComparisonCount == 1 })
 }
 
@@ -99,7 +99,7 @@ func TestEachDivergedDatabaseIsKeptWithItsUnflushedRecords(t *testing.T) {
 	for _, name := range names {
 		diverged := victim.getGroup().database
 		require.NoError(t, diverged.db.Set([]byte(alteredKey), []byte(name)))
-		leader.Run(leader.getGroup().requestComparison)
+		leader.Run(leader.getGroup().comparer.requestComparison)
 		c.waitUntil("the replica is rebuilt", func() bool { return victim.getGroup() != nil && victim.getGroup().database != diverged })
 		c.RunFor(2 * checksumPollInterval)
 	}
@@ -119,7 +119,7 @@ func TestCopyVotesOnceItHasBeenCompared(t *testing.T) {
 	c, leader, followers := startFilledCluster(t, 3, Options{ScrubInterval: noScrub})
 	for _, victim := range followers {
 		victim.alterState(t, "wrong")
-		leader.Run(leader.getGroup().requestComparison)
+		leader.Run(leader.getGroup().comparer.requestComparison)
 		c.requireRepaired(victim, cluster.AlarmDiverged, c.nodes...)
 	}
 }
@@ -149,7 +149,7 @@ func TestDisputeLastsAcrossRestartsUntilAComparisonEndsIt(t *testing.T) {
 		for index, node := range c.nodes {
 			node.alterState(t, map[bool]string{true: strconv.Itoa(index), false: "equal"}[isDisputed])
 		}
-		leader.Run(leader.getGroup().requestComparison)
+		leader.Run(leader.getGroup().comparer.requestComparison)
 		c.RunFor(2 * checksumPollInterval)
 		require.Equal(t, isDisputed, victim.getGroup().IsDisputed())
 		require.NoError(t, c.restartNode(victim, victim.copyDisk()))

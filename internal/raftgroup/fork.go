@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
 )
@@ -26,32 +27,39 @@ func (g *Group) checkHistory(message *raftMessage) bool {
 		}
 		g.getPeer(message.From).matchedTerm = message.Term
 	case raftpb.MsgApp:
-		if index := g.findForkIndex(message); index != 0 {
-			g.reportFork(index, g.findForkTerm(message, index))
+		if index := g.forkDetector.findForkIndex(message, g.hardState); index != 0 {
+			g.reportFork(index, g.forkDetector.findForkTerm(message, index))
 		}
 	}
 	return !g.isForked
 }
 
+// forkDetector compares the stored log of one replica with the appends of a leader. It changes nothing.
+type forkDetector struct {
+	id      domain.ReplicaID
+	log     *wal.Log
+	applied *appliedState
+}
+
 // findForkIndex returns an index at which the append of a current leader differs from a committed
 // entry, or zero. It uses the durable commit index, since the log may lack newer entries.
-func (g *Group) findForkIndex(message *raftMessage) uint64 {
+func (f forkDetector) findForkIndex(message *raftMessage, current *raftpb.HardState) uint64 {
 	switch {
-	case message.Term < g.GetTerm():
+	case message.Term < current.GetTerm():
 		return 0
-	case message.LogChecksum != 0 && g.hasOtherData(message.Index, message.LogTerm, message.LogChecksum):
+	case message.LogChecksum != 0 && f.hasOtherData(message.Index, message.LogTerm, message.LogChecksum):
 		return message.Index
-	case message.Index > g.hardState.GetCommit():
+	case message.Index > current.GetCommit():
 		return 0
 	}
-	log := g.host.log
-	commitIndex := max(g.applied.Index, log.GetHardState(g.ID).GetCommit())
+	log := f.log
+	commitIndex := max(f.applied.Index, log.GetHardState(f.id).GetCommit())
 	hasOtherTerm := func(index, term uint64) bool {
-		ownTerm, err := log.GetTerm(g.ID, index)
+		ownTerm, err := log.GetTerm(f.id, index)
 		if err == nil {
 			return ownTerm != term
 		}
-		base, _ := log.GetBounds(g.ID)
+		base, _ := log.GetBounds(f.id)
 		return index < base.Index && term > base.Term
 	}
 	if message.Index <= commitIndex && hasOtherTerm(message.Index, message.LogTerm) {
@@ -61,7 +69,7 @@ func (g *Group) findForkIndex(message *raftMessage) uint64 {
 		if entry.Index > commitIndex {
 			break
 		}
-		if hasOtherTerm(entry.Index, entry.Term) || g.hasOtherData(entry.Index, entry.Term, computeEntryChecksum(entry.Data)) {
+		if hasOtherTerm(entry.Index, entry.Term) || f.hasOtherData(entry.Index, entry.Term, computeEntryChecksum(entry.Data)) {
 			return entry.Index
 		}
 	}
@@ -70,14 +78,14 @@ func (g *Group) findForkIndex(message *raftMessage) uint64 {
 
 // findForkTerm takes the result of findForkIndex, and returns a term above all entries that both histories
 // share. The term of message may be too high: its leader may need this replica to commit anything.
-func (g *Group) findForkTerm(message *raftMessage, index uint64) uint64 {
+func (f forkDetector) findForkTerm(message *raftMessage, index uint64) uint64 {
 	term := message.LogTerm
 	for _, entry := range message.Entries {
 		if entry.Index == index {
 			term = entry.Term
 		}
 	}
-	if ownTerm, _ := g.host.log.GetTerm(g.ID, index); ownTerm > term {
+	if ownTerm, _ := f.log.GetTerm(f.id, index); ownTerm > term {
 		return term + 1
 	}
 	return term
@@ -95,16 +103,16 @@ func (g *Group) isBeyondLog(index uint64) bool {
 }
 
 // readEntryChecksum returns zero unless the stored log has an entry of term at index.
-func (g *Group) readEntryChecksum(index, term uint64) uint32 {
-	entries, err := g.host.log.GetEntries(g.ID, index, index+1, 0)
+func (f forkDetector) readEntryChecksum(index, term uint64) uint32 {
+	entries, err := f.log.GetEntries(f.id, index, index+1, 0)
 	if err != nil || entries[0].GetTerm() != term {
 		return 0
 	}
 	return computeEntryChecksum(entries[0].Data)
 }
 
-func (g *Group) hasOtherData(index, term uint64, checksum uint32) bool {
-	own := g.readEntryChecksum(index, term)
+func (f forkDetector) hasOtherData(index, term uint64, checksum uint32) bool {
+	own := f.readEntryChecksum(index, term)
 	return own != 0 && own != checksum
 }
 

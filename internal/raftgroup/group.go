@@ -92,9 +92,11 @@ type Group struct {
 	electionState
 	snapshotState
 	configurationState
-	confirmer confirmer
-	sender    snapshotSender
-	reclaimer reclaimer
+	confirmer    confirmer
+	sender       snapshotSender
+	reclaimer    reclaimer
+	comparer     comparer
+	forkDetector forkDetector
 }
 
 // peer is what a replica knows about another member.
@@ -140,6 +142,11 @@ func newGroup(h *Host, opened *database) (*Group, error) {
 	}
 	g.confirmer = confirmer{loop: h.loop, id: g.ID, applied: &g.applied, group: g, confirmedNumbers: map[domain.ReplicaID]uint64{}}
 	g.sender = snapshotSender{loop: h.loop, raft: g.raft, databases: &h.databases, chunkBytes: h.options.SnapshotChunkBytes, group: g}
+	g.comparer = comparer{
+		loop: h.loop, id: g.ID, scrubber: &h.scrubber, databases: &h.databases, alarms: &h.alarms, applied: &g.applied, group: g,
+		getDatabase: func() *database { return g.database }, isApplying: func() bool { return g.isApplying }, stopDamagedGroups: h.stopDamagedGroups,
+	}
+	g.forkDetector = forkDetector{id: g.ID, log: h.log, applied: &g.applied}
 	g.reclaimer = reclaimer{loop: h.loop, space: &h.diskSpace, databases: &h.databases}
 	return g, g.openMachine(opened)
 }

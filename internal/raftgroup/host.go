@@ -101,8 +101,7 @@ type Host struct {
 	bootstrap      *replicaSpecification
 	hasWork        bool
 	lifecycleWakes eventloop.Signal
-	// newQuarantines names the stores that this process has moved aside, until the log records them.
-	newQuarantines []string
+	quarantines    quarantineList
 	isDraining     bool
 	onClosed       func()
 }
@@ -133,7 +132,7 @@ func NewHost(loop *eventloop.Loop, options Options) (*Host, error) {
 		h.stopDamagedGroups()
 		for _, group := range h.listActiveGroups() {
 			group.tick()
-			group.requestCopyComparison()
+			group.comparer.requestSnapshotComparison(group.leader)
 			group.advanceVoteGuard()
 		}
 	})
@@ -160,6 +159,7 @@ func assembleHost(loop *eventloop.Loop, options Options) *Host {
 		loop: loop, interval: options.ScrubInterval, files: h.files, databases: &h.databases, host: h,
 		hasRebuilds: func() bool { return len(h.rebuilder.rebuilds) > 0 },
 	}
+	h.quarantines = quarantineList{node: loop.ID, files: h.files, host: h}
 	h.relocator.host, h.applyBudget.limits, h.catchUpWindows = h, &loop.Tuning.Replication, catchUpWindows{}
 	return h
 }

@@ -156,7 +156,7 @@ func (h *Host) addGroup(opened *database) error {
 		return nil
 	}
 	if opened.wasDisputed {
-		h.raiseDisputeAlarm(opened.record, "found before the last restart; the next comparison lists the checksums")
+		h.alarms.raiseDisputeAlarm(opened.record, "found before the last restart; the next comparison lists the checksums")
 	}
 	index, _ := h.findGroupIndex(group.Shard)
 	// Callers may be iterating over the old slice.
@@ -181,7 +181,7 @@ func (h *Host) reconcileReplicas(task *eventloop.Task) (err error) {
 		if r.fetched == nil {
 			continue
 		}
-		if err := r.installCopy(task); err != nil {
+		if err := r.installReplacement(task); err != nil {
 			return err
 		}
 	}
@@ -222,7 +222,7 @@ func (h *Host) reconcileReplicas(task *eventloop.Task) (err error) {
 	if !h.isStopping() {
 		h.suspicion.noteReconciledState(state.Version)
 	}
-	return h.removeReplacedQuarantines(task, state, hasFormerReplicas)
+	return h.quarantines.removeReplacedQuarantines(task, state, hasFormerReplicas)
 }
 
 // listAssignedReplicas also reports whether state still lists replicas on former disks of this node.

@@ -57,7 +57,7 @@ func (s *OfflineStore) SetValue(key string, value []byte) { s.host.writer.addVal
 func (s *OfflineStore) ListRecoveries() ([]cluster.Recovery, error) { return s.host.readRecoveries() }
 
 // RetainQuarantines leaves the deletion of the existing quarantines to the operator.
-func (s *OfflineStore) RetainQuarantines() { s.host.retainQuarantines() }
+func (s *OfflineStore) RetainQuarantines() { s.host.quarantines.retainQuarantines() }
 
 // VisitReplicas passes visit the state of each replica at the end of its log. machine is nil if the replica is
 // damaged. hasLearner reports a learner or a joint configuration.
@@ -67,7 +67,7 @@ func (s *OfflineStore) VisitReplicas(visit func(shard domain.ShardID, log wire.R
 		copied := &database{record: record}
 		copied.record.Generation++
 		var machine DetachedMachine
-		err := h.databases.copyReplica(record, copied, func(applied DetachedMachine) error {
+		err := h.databases.checkpointReplica(record, copied, func(applied DetachedMachine) error {
 			machine = applied
 			return nil
 		})

@@ -88,7 +88,7 @@ func (g *Group) transmitRaftMessage(to domain.ReplicaID, message *raftpb.Message
 	encoded := newRaftMessage(g.newPeerHeader(to, message.GetTerm()), message)
 	encoded.IsNearFull, encoded.SenderCommit = g.host.IsNearFull(), g.hardState.GetCommit()
 	if message.GetType() == raftpb.MsgApp && g.getPeer(to).matchedTerm != message.GetTerm() {
-		encoded.LogChecksum = g.readEntryChecksum(encoded.Index, encoded.LogTerm)
+		encoded.LogChecksum = g.forkDetector.readEntryChecksum(encoded.Index, encoded.LogTerm)
 	}
 	encoded.deferral = g.getPeer(to).selectDeferral(message)
 	g.reportToObserver(message)

@@ -33,10 +33,10 @@ func (f storeFiles) hasDisputeFile(record replicaRecord) (bool, error) {
 	return len(names) > 0, err
 }
 
-func (h *Host) raiseDisputeAlarm(record replicaRecord, evidence string) {
+func (l *alarmList) raiseDisputeAlarm(record replicaRecord, evidence string) {
 	description := fmt.Sprintf("%s/%s: %s", storeName, record.getDirectoryName(), evidence)
-	h.loop.Logger.Error("replicas differ and no independent majority agrees; nothing is rebuilt", "shard", record.Shard, "error", description)
-	h.alarms.raiseAlarm(record.Shard, cluster.AlarmNoMajority, description)
+	l.loop.Logger.Error("replicas differ and no independent majority agrees; nothing is rebuilt", "shard", record.Shard, "error", description)
+	l.raiseAlarm(record.Shard, cluster.AlarmNoMajority, description)
 }
 
 // moveDivergedDatabase gives a diverged database an unused name. A restart would open it without an

@@ -8,18 +8,32 @@ import (
 	"strings"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 )
 
 // quarantineKey holds the names, separated by spaces, of the quarantines that the cluster is replacing.
 const quarantineKey = "replication/quarantines"
 
+// quarantineList decides when the former stores of a node may be deleted.
+type quarantineList struct {
+	node  domain.NodeID
+	files storeFiles
+	host  interface {
+		GetDisk() domain.DiskID
+		GetValue(key string) []byte
+		SetValue(key string, value []byte, done func())
+	}
+	// newQuarantines names the stores that this process has moved aside, until the log records them.
+	newQuarantines []string
+}
+
 // replaceDisk moves the store aside and starts an empty one with a new identity. The log and all
 // databases must be closed.
 func (h *Host) replaceDisk() error {
 	fs := h.options.FS
 	if h.log != nil {
-		h.newQuarantines = append(h.newQuarantines, h.listReplacedQuarantines()...)
+		h.quarantines.newQuarantines = append(h.quarantines.newQuarantines, h.quarantines.listReplacedQuarantines()...)
 	}
 	for _, record := range h.manifest.Replicas {
 		h.alarms.resolveAlarms(record.Shard, cluster.ReplicaAlarmKinds...)
@@ -36,39 +50,39 @@ func (h *Host) replaceDisk() error {
 			return err
 		}
 		h.loop.Logger.Warn("moved the store aside", "path", target)
-		h.newQuarantines = append(h.newQuarantines, name)
+		h.quarantines.newQuarantines = append(h.quarantines.newQuarantines, name)
 		return h.loadStore()
 	}
 }
 
-func (h *Host) listReplacedQuarantines() []string {
-	return strings.Fields(string(h.GetValue(quarantineKey)))
+func (q *quarantineList) listReplacedQuarantines() []string {
+	return strings.Fields(string(q.host.GetValue(quarantineKey)))
 }
 
 // removeReplacedQuarantines deletes a quarantine only after state has first listed a former disk of
 // this node, and then none: each group has then removed its replica and has a complete successor.
 // The second fact alone also holds in a new cluster, for which the quarantine may be the last copy
 // of the old one. A quarantine without that evidence is left to the operator.
-func (h *Host) removeReplacedQuarantines(task *eventloop.Task, state *cluster.State, hasFormerReplicas bool) (err error) {
-	node, names := state.FindNode(h.loop.ID), h.listReplacedQuarantines()
+func (q *quarantineList) removeReplacedQuarantines(task *eventloop.Task, state *cluster.State, hasFormerReplicas bool) (err error) {
+	node, names := state.FindNode(q.node), q.listReplacedQuarantines()
 	if node == nil || node.Disk == 0 {
 		return nil
 	}
-	switch hasFormerDisk := hasFormerReplicas || node.Disk != h.GetDisk(); {
-	case hasFormerDisk && len(h.newQuarantines) > 0:
-		names, h.newQuarantines = slices.Concat(names, h.newQuarantines), nil
+	switch hasFormerDisk := hasFormerReplicas || node.Disk != q.host.GetDisk(); {
+	case hasFormerDisk && len(q.newQuarantines) > 0:
+		names, q.newQuarantines = slices.Concat(names, q.newQuarantines), nil
 	case !hasFormerDisk && len(names) > 0:
 		task.RunInBackground(func() {
 			for _, name := range names {
-				err = errors.Join(err, h.options.FS.RemoveAll(h.options.FS.PathJoin(h.options.Directory, name)))
+				err = errors.Join(err, q.files.fs.RemoveAll(q.files.fs.PathJoin(q.files.directory, name)))
 			}
-			err = errors.Join(err, h.files.syncDirectory(h.options.Directory))
+			err = errors.Join(err, q.files.syncDirectory(q.files.directory))
 		})
 		names = nil
 	default:
 		return nil
 	}
-	task.Wait(func(resolve func()) { h.SetValue(quarantineKey, []byte(strings.Join(names, " ")), resolve) })
+	task.Wait(func(resolve func()) { q.host.SetValue(quarantineKey, []byte(strings.Join(names, " ")), resolve) })
 	return err
 }
 
@@ -81,4 +95,9 @@ func (f storeFiles) checkNoQuarantine() error {
 	}
 	return fmt.Errorf("not founding an empty cluster, because %q holds the damaged store of an earlier one; "+
 		"move it out of the data directory, start the node and restore a backup", names[0])
+}
+
+func (q *quarantineList) retainQuarantines() {
+	q.newQuarantines = nil
+	q.host.SetValue(quarantineKey, []byte{}, nil)
 }

@@ -15,10 +15,10 @@ import (
 
 const (
 	rebuildRetryInterval = 100 * time.Millisecond
-	// A copy that was too old is repeated after staleCopyDelayFactor times its own duration.
-	staleCopyDelayFactor = 4
-	// copyComparisonTimeout bounds the time for which an alarm waits for the comparison of an installed copy.
-	copyComparisonTimeout = 2 * time.Second
+	// A copy that was too old is repeated after staleSnapshotDelayFactor times its own duration.
+	staleSnapshotDelayFactor = 4
+	// snapshotComparisonTimeout bounds the time for which an alarm waits for the comparison of an installed copy.
+	snapshotComparisonTimeout = 2 * time.Second
 )
 
 // rebuild replaces the database of a replica with a copy of another replica's state.
@@ -73,7 +73,7 @@ func (b *rebuilder) startRebuild(record replicaRecord, cause error) {
 	}
 	b.alarms.raiseAlarm(record.Shard, kind, cause.Error())
 	r := &rebuild{rebuilder: b, shard: record.Shard, id: record.ID, cause: cause, damaged: record, nextReopenTime: b.loop.GetTime() + reopenInterval}
-	r.task, b.rebuilds = b.loop.StartTask(r.fetchCopy), append(b.rebuilds, r)
+	r.task, b.rebuilds = b.loop.StartTask(r.fetchReplacement), append(b.rebuilds, r)
 }
 
 func (b *rebuilder) findRebuild(shard domain.ShardID) *rebuild {
@@ -98,7 +98,7 @@ func (b *rebuilder) offerRebuildSource(message *raftMessage) {
 	}
 }
 
-func (r *rebuild) fetchCopy(task *eventloop.Task) {
+func (r *rebuild) fetchReplacement(task *eventloop.Task) {
 	b := r.rebuilder
 	task.Wait(b.writer.addCallback) // The stopped group's last writes may include a snapshot.
 	record := *b.manifest.findReplica(r.shard)
@@ -131,7 +131,7 @@ func (r *rebuild) fetchCopy(task *eventloop.Task) {
 		b.loop.Logger.Warn("the source of a rebuild lacks entries that the damaged replica had", "shard", r.shard, "source_node", source.GetNode())
 		b.databases.retireDatabase(fetched, retention{shouldDelete: true})
 		delete(b.reopened, r.shard) // This peer cannot replace the old database.
-		task.Sleep(time.Second + staleCopyDelayFactor*duration)
+		task.Sleep(time.Second + staleSnapshotDelayFactor*duration)
 	}
 }
 
@@ -157,8 +157,8 @@ func (r *rebuild) stopRebuild() {
 	}
 }
 
-// installCopy commits r.fetched with one log write, and starts the replica as after a restart.
-func (r *rebuild) installCopy(task *eventloop.Task) error {
+// installReplacement commits r.fetched with one log write, and starts the replica as after a restart.
+func (r *rebuild) installReplacement(task *eventloop.Task) error {
 	b, fetched := r.rebuilder, r.fetched
 	r.fetched = nil
 	r.stopRebuild()
@@ -191,7 +191,7 @@ func (r *rebuild) installCopy(task *eventloop.Task) error {
 // as the alarm ends, and the copy would then have no vote of its own until that node returns.
 func (r *rebuild) resolveAlarms(task *eventloop.Task, installed *database) {
 	b := r.rebuilder
-	for deadline := b.loop.GetTime() + copyComparisonTimeout; len(installed.lineage) > 1 && b.loop.GetTime() < deadline; {
+	for deadline := b.loop.GetTime() + snapshotComparisonTimeout; len(installed.lineage) > 1 && b.loop.GetTime() < deadline; {
 		task.Sleep(minChecksumPollInterval)
 	}
 	if b.findRebuild(r.shard) == nil {

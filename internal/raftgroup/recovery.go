@@ -110,7 +110,7 @@ func (h *Host) storeRecoveries(task *eventloop.Task, recoveries []cluster.Recove
 		return
 	}
 	if slices.ContainsFunc(recoveries[len(stored):], func(r cluster.Recovery) bool { return slices.Contains(r.Nodes, h.loop.ID) }) {
-		h.retainQuarantines()
+		h.quarantines.retainQuarantines()
 	}
 	encoded, _ := json.Marshal(recoveries) // strings and numbers always encode
 	task.Wait(func(resolve func()) { h.SetValue(recoveriesKey, encoded, resolve) })
@@ -123,22 +123,17 @@ func (h *Host) readRecoveries() (recoveries []cluster.Recovery, err error) {
 	return recoveries, err
 }
 
-func (h *Host) retainQuarantines() {
-	h.newQuarantines = nil
-	h.writer.addValue(quarantineKey, []byte{})
-}
-
 // createSuccessor creates nothing if source is damaged. The successor then elects no leader.
 func (h *Host) createSuccessor(task *eventloop.Task, source replicaRecord, specification replicaSpecification) (err error) {
 	created := &database{record: replicaRecord{Shard: specification.shard, ID: specification.id}}
 	task.RunInBackground(func() {
-		err = h.databases.copyReplica(source, created, func(machine DetachedMachine) error {
+		err = h.databases.checkpointReplica(source, created, func(machine DetachedMachine) error {
 			applied := appliedState{Index: created.flushed.Index, Term: created.flushed.Term, Voters: specification.founders}
 			db := created.db
 			return errors.Join(machine.AdoptSeed(specification.seed), db.Set(appliedKey, codec.Append(nil, &applied)), db.Set(seedKey, specification.seed))
 		})
 		if err == nil {
-			err = h.databases.reopenCopy(created)
+			err = h.databases.reopenCheckpoint(created)
 		}
 	})
 	if isDamage(err) {
@@ -162,7 +157,7 @@ func (h *Host) preserveReplacedReplica(task *eventloop.Task, record replicaRecor
 		if _, statErr := h.options.FS.Stat(h.options.FS.PathJoin(h.options.Directory, name)); statErr == nil {
 			return
 		}
-		err = h.databases.copyReplica(record, copied, func(DetachedMachine) error { return nil })
+		err = h.databases.checkpointReplica(record, copied, func(DetachedMachine) error { return nil })
 		if err == nil {
 			err = h.files.moveOutOfStore(copied.record.getDirectoryName(), name)
 		} else if isDamage(err) {
@@ -173,9 +168,9 @@ func (h *Host) preserveReplacedReplica(task *eventloop.Task, record replicaRecor
 	return err
 }
 
-// copyReplica creates the files of target, with the state of the stopped replica source at the end of its log,
+// checkpointReplica creates the files of target, with the state of the stopped replica source at the end of its log,
 // as changed by edit. The two share their tables through hard links, and the state of source does not change.
-func (s *databaseSet) copyReplica(source replicaRecord, target *database, edit func(DetachedMachine) error) error {
+func (s *databaseSet) checkpointReplica(source replicaRecord, target *database, edit func(DetachedMachine) error) error {
 	opened, err := s.openDatabase(source)
 	if err != nil {
 		return err
@@ -184,7 +179,7 @@ func (s *databaseSet) copyReplica(source replicaRecord, target *database, edit f
 	if err := errors.Join(s.files.fs.RemoveAll(path), opened.db.CreateCheckpoint(path), opened.db.Close()); err != nil {
 		return err
 	}
-	if err := s.reopenCopy(target); err != nil {
+	if err := s.reopenCheckpoint(target); err != nil {
 		return err
 	}
 	machine, err := s.options.OpenDetachedMachine(source.Shard, target.db, target.seed)
@@ -197,7 +192,7 @@ func (s *databaseSet) copyReplica(source replicaRecord, target *database, edit f
 	return errors.Join(err, target.db.Flush(), target.db.Close(), target.getDamage())
 }
 
-func (s *databaseSet) reopenCopy(copied *database) error {
+func (s *databaseSet) reopenCheckpoint(copied *database) error {
 	copied.flushed = appliedState{} // Decoding keeps the fields that a record omits.
 	if err := s.openPebble(copied, modeReadWrite); err != nil {
 		return err

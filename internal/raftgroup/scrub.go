@@ -59,7 +59,7 @@ func (s *scrubber) runPasses(task *eventloop.Task) {
 		shouldCompare := startTime >= nextComparisonTime
 		for _, group := range s.host.ListGroups() {
 			if s.verifyDatabase(task, group.database) && (shouldCompare || group.IsDisputed()) {
-				group.requestComparison()
+				group.comparer.requestComparison()
 			}
 		}
 		if shouldCompare {
