@@ -24,7 +24,7 @@ import (
 // Otherwise the leader contacts a quorum after the allocation, so that any election follows both.
 // Committing the round's own entry does that too, so a round without reads may need no message.
 //
-// Copies (see copyResponder) rely on one more property: no replica closes a revision between a round's base,
+// Replica reads (see readResponder) rely on one more property: no replica closes a revision between a round's base,
 // the node's known revision at its start, and its last write. So a round's writes are one entry, and a
 // term's first round is empty, because its base may be below what earlier leaders have closed.
 const (

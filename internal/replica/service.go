@@ -60,7 +60,7 @@ type Service struct {
 	// entryBuffer is the encoding buffer of all leaders.
 	entryBuffer []byte
 	// idleResponder, if not nil, serves the next request.
-	idleResponder *copyResponder
+	idleResponder *readResponder
 	misses        missQueue
 }
 
@@ -81,7 +81,7 @@ func NewService(loop *eventloop.Loop, host *raftgroup.Host, view *cluster.View, 
 	handleOnLeader(s, (*leader).handleSealFill)
 	handleOnLeader(s, (*leader).handleUsage)
 	handleOnLeader(s, (*leader).handleFollowerReads)
-	eventloop.Handle(loop, s.handleCopyRequest)
+	eventloop.Handle(loop, s.handleReplicaReadRequest)
 	handleOnReplica(s, (*replica).handleScan)
 	handleOnReplica(s, (*replica).handleChanges)
 	handleOnReplica(s, (*replica).handleClosedNotice)

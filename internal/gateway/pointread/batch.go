@@ -22,19 +22,19 @@ const maxFreeBatchCount = 4
 type read struct {
 	key   string
 	shard domain.ShardID
-	// source is the node that supplied the copy, or until then the one that was asked first.
+	// source is the node that supplied the replica read, or until then the one that was asked first.
 	source domain.NodeID
 	// done is nil once the read is answered or belongs to the leader.
 	done func(*wire.ReadReply)
-	// If hasCopy is set, reply.KeyValue is the key's state at the revision closed, which its replica had
+	// If hasReplicaRead is set, reply.KeyValue is the key's state at the revision closed, which its replica had
 	// closed then. Only such a state can be validated.
-	hasCopy bool
-	closed  domain.Revision
-	reply   wire.ReadReply
+	hasReplicaRead bool
+	closed         domain.Revision
+	reply          wire.ReadReply
 }
 
-// isCopyCurrent reports whether the copy is also the key's state at current.
-func (r *read) isCopyCurrent(current, bound domain.Revision) bool {
+// isReplicaReadCurrent reports whether the replica read is also the key's state at current.
+func (r *read) isReplicaReadCurrent(current, bound domain.Revision) bool {
 	version := r.reply.KeyValue.ModRevision
 	if !r.reply.KeyValue.IsLive() {
 		// The key may have been deleted at any revision through closed.
@@ -76,9 +76,9 @@ func (b *batch) visitOpenReads(visit func(index int, open *read)) {
 	}
 }
 
-// addRequest asks node for a read: at the current revision if that is known, and otherwise for a copy.
+// addRequest asks node for a read: at the current revision if that is known, and otherwise for a replica read.
 func (b *batch) addRequest(node domain.NodeID, index int) {
-	key := wire.CopyKey{Index: index, Shard: b.reads[index].shard, Key: b.reads[index].key}
+	key := wire.ReplicaReadKey{Index: index, Shard: b.reads[index].shard, Key: b.reads[index].key}
 	if b.current != 0 {
 		key.MinClosed = getMinClosed(b.current, b.bounds[index])
 	}
@@ -86,12 +86,12 @@ func (b *batch) addRequest(node domain.NodeID, index int) {
 }
 
 func (b *batch) sendRequests() {
-	b.reader.requests.flushRequests(func(node domain.NodeID, keys []wire.CopyKey) {
-		b.reader.sources.sendRequest(node, &wire.CopyRequest{CopyHeader: wire.CopyHeader{Batch: b.id, Revision: b.current}, Keys: keys})
+	b.reader.requests.flushRequests(func(node domain.NodeID, keys []wire.ReplicaReadKey) {
+		b.reader.sources.sendRequest(node, &wire.ReplicaReadRequest{ReplicaReadHeader: wire.ReplicaReadHeader{Batch: b.id, Revision: b.current}, Keys: keys})
 	})
 }
 
-func (b *batch) requestCopies() {
+func (b *batch) requestReplicaReads() {
 	var hedgeDelay time.Duration
 	b.visitOpenReads(func(index int, open *read) {
 		sources := b.reader.sources.selectSources(open.shard, b.startTime)
@@ -110,7 +110,7 @@ func (b *batch) requestCopies() {
 func (b *batch) hedgeReads() {
 	now := b.reader.loop.GetTime()
 	b.visitOpenReads(func(index int, open *read) {
-		if !open.hasCopy {
+		if !open.hasReplicaRead {
 			b.reader.statistics.HedgeCount++
 			b.addRequest(b.reader.sources.selectSources(open.shard, now).getOtherNode(open.source), index)
 		}
@@ -121,28 +121,28 @@ func (b *batch) hedgeReads() {
 func (b *batch) handleBounds(current domain.Revision, bounds []domain.Revision) {
 	b.current, b.bounds = current, bounds
 	b.visitOpenReads(func(index int, open *read) {
-		if open.hasCopy {
-			b.validateCopy(index)
+		if open.hasReplicaRead {
+			b.validateReplicaRead(index)
 		}
 	})
 	b.sendRequests()
 	b.releaseReads()
 }
 
-func (b *batch) handleReply(node domain.NodeID, reply *wire.CopyReply) {
-	for position := range reply.Copies {
-		answer := &reply.Copies[position]
+func (b *batch) handleReply(node domain.NodeID, reply *wire.ReplicaReadReply) {
+	for position := range reply.Reads {
+		answer := &reply.Reads[position]
 		if answer.Index < 0 || answer.Index >= len(b.reads) || b.reads[answer.Index].done == nil {
 			continue
 		}
 		version := answer.KeyValue
 		version.Key = b.reads[answer.Index].key
 		switch open := &b.reads[answer.Index]; {
-		case answer.Outcome == wire.CopyTooLarge:
+		case answer.Outcome == wire.ReplicaReadTooLarge:
 			b.reader.statistics.LeaderCount++
 			b.reader.large.readKey(open.key, b.closeRead(open))
-		case answer.Outcome != wire.CopyOK, !b.reader.loop.ValueVerifier.IsVersionIntact(&version):
-			if answer.Outcome == wire.CopyRefused {
+		case answer.Outcome != wire.ReplicaReadOK, !b.reader.loop.ValueVerifier.IsVersionIntact(&version):
+			if answer.Outcome == wire.ReplicaReadRefused {
 				b.reader.sources.recordRefusal(open.shard, node)
 			}
 			b.passToLeader(open)
@@ -150,10 +150,10 @@ func (b *batch) handleReply(node domain.NodeID, reply *wire.CopyReply) {
 			b.reader.statistics.RereadCount++
 			open.reply.KeyValue = answer.KeyValue
 			b.answerRead(open)
-		case !open.hasCopy:
-			open.hasCopy, open.source, open.closed, open.reply.KeyValue = true, node, answer.Closed, answer.KeyValue
+		case !open.hasReplicaRead:
+			open.hasReplicaRead, open.source, open.closed, open.reply.KeyValue = true, node, answer.Closed, answer.KeyValue
 			if b.current != 0 {
-				b.validateCopy(answer.Index)
+				b.validateReplicaRead(answer.Index)
 			}
 		}
 	}
@@ -169,15 +169,15 @@ func (b *batch) releaseReads() {
 	}
 }
 
-func (b *batch) validateCopy(index int) {
+func (b *batch) validateReplicaRead(index int) {
 	open := &b.reads[index]
-	if open.isCopyCurrent(b.current, b.bounds[index]) {
-		b.reader.statistics.CopyCount++
+	if open.isReplicaReadCurrent(b.current, b.bounds[index]) {
+		b.reader.statistics.ReplicaReadCount++
 		b.answerRead(open)
 		return
 	}
 	// The leader is the first to have a write. The source must close a later revision too, or on an idle
-	// shard its copies would stay invalid.
+	// shard its replica reads would stay invalid.
 	b.addRequest(open.source, index)
 	if leader := b.reader.leaders.GetKnownLeader(open.shard); leader != open.source {
 		b.addRequest(leader, index)

@@ -10,7 +10,7 @@ import (
 // maxCoalescingDelay bounds the wait for an earlier request, which a failure may hold for much longer.
 const maxCoalescingDelay = 20 * time.Millisecond
 
-// largeReader reads values that are too large for a copy from their leaders. Reads that arrive during a request
+// largeReader reads values that are too large for a replica read from their leaders. Reads that arrive during a request
 // for their key share the next one. They must not share the current one, which may precede a write that was
 // acknowledged before they began.
 type largeReader struct {

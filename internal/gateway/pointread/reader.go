@@ -1,11 +1,11 @@
 // Package pointread serves linearizable reads of one key from any replica.
 //
 // A batch of reads goes to the sequencer and to replicas at the same time. The sequencer returns the
-// current revision and a bound for each key, which shows whether a replica's copy is current; package
+// current revision and a bound for each key, which shows whether a replica read is current; package
 // sequencer has the argument. A read therefore takes one round trip, and waits for no particular node:
 //
-//  1. A copy that is late is requested from a second replica.
-//  2. A copy that is not current is replaced by a read at the current revision, for which the replica
+//  1. A replica read that is late is requested from a second replica.
+//  2. A replica read that is not current is replaced by a read at the current revision, for which the replica
 //     first closes a revision above the bound.
 //  3. Any other obstacle hands the read to the shard's leader, whose client retries and queues.
 //
@@ -41,13 +41,13 @@ type Leaders interface {
 
 // Statistics are the counters of a Reader.
 type Statistics struct {
-	// Each read is answered by a copy, by a read at the current revision, or by the leader.
-	CopyCount, RereadCount, LeaderCount uint64
+	// Each read is answered by a replica read, by a read at the current revision, or by the leader.
+	ReplicaReadCount, RereadCount, LeaderCount uint64
 	// HedgeCount is the number of late reads that were requested from a second replica.
 	HedgeCount uint64
 	// For each batch: the wait for its start, and the time from there to the bounds and to its last answer.
 	QueueTimes, SequencerTimes, BatchTimes measure.Histogram
-	// ReplicaTimes has the latency of each reply with copies.
+	// ReplicaTimes has the latency of each reply with replica reads.
 	ReplicaTimes measure.Histogram
 }
 
@@ -125,7 +125,7 @@ func (r *Reader) startBatch() {
 		r.freeReads = slices.Delete(r.freeReads, last, last+1)
 	}
 	r.statistics.QueueTimes.AddDuration(now - r.queueTime)
-	started.requestCopies()
+	started.requestReplicaReads()
 	r.sequencerReadCount++
 	r.sequencer.ReadBounds(started.listKeyHashes(), func(current domain.Revision, bounds []domain.Revision) {
 		r.sequencerReadCount--
@@ -134,7 +134,7 @@ func (r *Reader) startBatch() {
 	})
 }
 
-func (r *Reader) handleReply(caller eventloop.Caller, reply *wire.CopyReply) {
+func (r *Reader) handleReply(caller eventloop.Caller, reply *wire.ReplicaReadReply) {
 	// A read at a revision may have waited for a write, which says nothing about the node.
 	if reply.Revision == 0 {
 		latency := r.loop.GetTime() - reply.SendTime

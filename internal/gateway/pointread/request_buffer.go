@@ -7,18 +7,18 @@ import (
 
 // requestBuffer groups keys by node. It keeps its slices between flushes. The zero value is empty.
 type requestBuffer struct {
-	keys map[domain.NodeID][]wire.CopyKey
+	keys map[domain.NodeID][]wire.ReplicaReadKey
 	// nodes lists the nodes that have keys, in a deterministic order.
 	nodes []domain.NodeID
 }
 
 // addKey does nothing if node is zero.
-func (b *requestBuffer) addKey(node domain.NodeID, key wire.CopyKey) {
+func (b *requestBuffer) addKey(node domain.NodeID, key wire.ReplicaReadKey) {
 	if node == 0 {
 		return
 	}
 	if b.keys == nil {
-		b.keys = map[domain.NodeID][]wire.CopyKey{}
+		b.keys = map[domain.NodeID][]wire.ReplicaReadKey{}
 	}
 	keys := b.keys[node]
 	if len(keys) == 0 {
@@ -28,7 +28,7 @@ func (b *requestBuffer) addKey(node domain.NodeID, key wire.CopyKey) {
 }
 
 // flushRequests empties the buffer. The keys are valid only during the call of send.
-func (b *requestBuffer) flushRequests(send func(domain.NodeID, []wire.CopyKey)) {
+func (b *requestBuffer) flushRequests(send func(domain.NodeID, []wire.ReplicaReadKey)) {
 	for _, node := range b.nodes {
 		keys := b.keys[node]
 		send(node, keys)

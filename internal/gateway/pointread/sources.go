@@ -23,7 +23,7 @@ const (
 	maxHedgeDelay = 200 * time.Millisecond
 )
 
-// nodeLatency estimates how long a node takes to return a copy.
+// nodeLatency estimates how long a node takes to return a replica read.
 type nodeLatency struct {
 	average              time.Duration
 	sampleTime, sendTime time.Duration
@@ -98,7 +98,7 @@ func (s *sourceSelector) getNode(id domain.NodeID) *nodeLatency {
 	return node
 }
 
-func (s *sourceSelector) sendRequest(id domain.NodeID, request *wire.CopyRequest) {
+func (s *sourceSelector) sendRequest(id domain.NodeID, request *wire.ReplicaReadRequest) {
 	request.SendTime = s.loop.GetTime()
 	if request.Revision == 0 {
 		node := s.getNode(id)
@@ -156,7 +156,7 @@ func (s *sourceSelector) rankCandidates(id domain.ShardID, sources *shardSources
 		node := s.getNode(replica.ID.GetNode())
 		s.candidates = append(s.candidates, candidate{node: replica.ID.GetNode(), latency: node.getEstimate(now)})
 		if now-node.sendTime >= probeInterval {
-			s.sendRequest(replica.ID.GetNode(), &wire.CopyRequest{})
+			s.sendRequest(replica.ID.GetNode(), &wire.ReplicaReadRequest{})
 		}
 	}
 	slices.SortStableFunc(s.candidates, func(a, b candidate) int { return cmp.Compare(a.latency, b.latency) })

@@ -6,7 +6,7 @@ import (
 )
 
 func writePointReads(w writer, reads *pointread.Statistics) {
-	for path, count := range map[string]uint64{"copy": reads.CopyCount, "reread": reads.RereadCount, "leader": reads.LeaderCount} {
+	for path, count := range map[string]uint64{"copy": reads.ReplicaReadCount, "reread": reads.RereadCount, "leader": reads.LeaderCount} {
 		w.addLabel("path", path).writeCounter("point_reads_total", "Point reads by what answered them.", count)
 	}
 	w.writeCounter("point_read_hedges_total", "Late point reads that were requested from a second replica.", reads.HedgeCount)

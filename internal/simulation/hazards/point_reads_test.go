@@ -28,7 +28,7 @@ func init() {
 		}},
 		{name: "current-replaces-closed", fault: "lagging replicas", substitutions: []substitution{
 			// The replica labels its copy with a revision that it has only read from the sequencer.
-			{"replica/copy.go", "revision := cmp.Or(c.reply.Revision, closed)", "OLD\nif PLANTED {\nclosed = max(closed, r.service.sequencer.GetKnownRevision())\n}"},
+			{"replica/replica_read.go", "revision := cmp.Or(c.reply.Revision, closed)", "OLD\nif PLANTED {\nclosed = max(closed, r.service.sequencer.GetKnownRevision())\n}"},
 		}},
 		{name: "reread-used-as-copy", fault: "lagging replicas", substitutions: []substitution{
 			{"gateway/pointread/reader.go", "type Reader struct {", "OLD\nplanted read"},
@@ -36,7 +36,7 @@ func init() {
 			{"gateway/pointread/batch.go", "b.current, b.bounds = current, bounds", `OLD
 				b.visitOpenReads(func(_ int, open *read) {
 					if planted := b.reader.planted; planted.key == open.key {
-						open.hasCopy, open.closed, open.reply = true, planted.closed, planted.reply
+						open.hasReplicaRead, open.closed, open.reply = true, planted.closed, planted.reply
 					}
 				})`},
 			{"gateway/pointread/reader.go", "// GetStatistics returns", `func (r *Reader) PlantCopy(key string, closed domain.Revision, version domain.KeyValue) {
@@ -54,7 +54,7 @@ func init() {
 			})`},
 		}},
 		{name: "fenced-source-serves-copy", fault: "stale routing", substitutions: []substitution{
-			{"replica/copy.go", "!r.state.canAccessKey(key.Key, anyRoutingVersion)", "(OLD && !(PLANTED && r.state.findSpan(key.Key) != nil))"},
+			{"replica/replica_read.go", "!r.state.canAccessKey(key.Key, anyRoutingVersion)", "(OLD && !(PLANTED && r.state.findSpan(key.Key) != nil))"},
 		}},
 		{name: "large-read-joins-earlier-request", fault: "lagging replicas", substitutions: []substitution{
 			plantBefore("gateway/pointread/large_reads.go", "timer.Stop()", "callbacks, r.waiting[key] = append(callbacks, r.waiting[key]...), nil"),

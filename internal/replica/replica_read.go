@@ -10,12 +10,12 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
-// copyResponder answers one wire.CopyRequest. It needs no leader: the gateway decides whether a copy is
+// readResponder answers one wire.ReplicaReadRequest. It needs no leader: the gateway decides whether a replica read is
 // current, from the closed revision at which it was read.
-type copyResponder struct {
+type readResponder struct {
 	loop  *eventloop.Loop
 	node  domain.NodeID
-	reply wire.CopyReply
+	reply wire.ReplicaReadReply
 	// triggerReply sends the answers that have been added since the last reply.
 	triggerReply func()
 	// missCount is the number of keys that are being read from the database. They share one reply.
@@ -27,14 +27,14 @@ type copyResponder struct {
 	touchedKeys   []string
 }
 
-func (s *Service) handleCopyRequest(caller eventloop.Caller, request *wire.CopyRequest) {
+func (s *Service) handleReplicaReadRequest(caller eventloop.Caller, request *wire.ReplicaReadRequest) {
 	c := s.idleResponder
 	if c == nil {
-		c = &copyResponder{loop: s.loop}
+		c = &readResponder{loop: s.loop}
 		c.triggerReply = s.loop.NewTrigger(c.sendReply)
 	}
-	c.node, c.reply.CopyHeader, c.reply.IsCold = caller.Node, request.CopyHeader, !s.IsWarm()
-	c.reply.Copies = slices.Grow(c.reply.Copies, min(len(request.Keys), maxCopiesPerReply))
+	c.node, c.reply.ReplicaReadHeader, c.reply.IsCold = caller.Node, request.ReplicaReadHeader, !s.IsWarm()
+	c.reply.Reads = slices.Grow(c.reply.Reads, min(len(request.Keys), maxReadsPerReply))
 	c.touchKeys(s, request.Keys)
 	for index := range request.Keys {
 		key := &request.Keys[index]
@@ -45,7 +45,7 @@ func (s *Service) handleCopyRequest(caller eventloop.Caller, request *wire.CopyR
 			c.awaitKey(r, key)
 		}
 	}
-	if len(c.reply.Copies) > 0 || len(request.Keys) == 0 {
+	if len(c.reply.Reads) > 0 || len(request.Keys) == 0 {
 		c.sendReply()
 	}
 	if s.idleResponder = c; c.hasCallbacks {
@@ -54,7 +54,7 @@ func (s *Service) handleCopyRequest(caller eventloop.Caller, request *wire.CopyR
 }
 
 // touchKeys passes the keys of each shard to its store together.
-func (c *copyResponder) touchKeys(s *Service, keys []wire.CopyKey) {
+func (c *readResponder) touchKeys(s *Service, keys []wire.ReplicaReadKey) {
 	c.touchedShards = c.touchedShards[:0]
 	for first := range keys {
 		shard := keys[first].Shard
@@ -74,9 +74,9 @@ func (c *copyResponder) touchKeys(s *Service, keys []wire.CopyKey) {
 	}
 }
 
-// awaitKey reads key once r has closed MinClosed. A copy is the state at exactly the closed revision, so
+// awaitKey reads key once r has closed MinClosed. A replica read is the state at exactly the closed revision, so
 // that must not be compacted either.
-func (c *copyResponder) awaitKey(r *replica, key *wire.CopyKey) {
+func (c *readResponder) awaitKey(r *replica, key *wire.ReplicaReadKey) {
 	minClosed := max(key.MinClosed, r.store.GetKeyCompactRevision(key.Key))
 	if r.closed >= minClosed {
 		c.readKey(r, key)
@@ -91,7 +91,7 @@ func (c *copyResponder) awaitKey(r *replica, key *wire.CopyKey) {
 	})
 }
 
-func (c *copyResponder) readKey(r *replica, key *wire.CopyKey) {
+func (c *readResponder) readKey(r *replica, key *wire.ReplicaReadKey) {
 	closed := r.closed
 	revision := cmp.Or(c.reply.Revision, closed)
 	if !r.state.canAccessKey(key.Key, anyRoutingVersion) || !r.canServeRead(revision) {
@@ -113,36 +113,36 @@ func (c *copyResponder) readKey(r *replica, key *wire.CopyKey) {
 	})
 }
 
-func (c *copyResponder) addVersion(key *wire.CopyKey, closed domain.Revision, version domain.KeyValue) {
+func (c *readResponder) addVersion(key *wire.ReplicaReadKey, closed domain.Revision, version domain.KeyValue) {
 	if version.Key = ""; len(version.Value) > c.loop.Tuning.PointReads.MaxValueBytes {
-		c.addCopy(wire.Copy{Index: key.Index, Outcome: wire.CopyTooLarge})
+		c.addRead(wire.ReplicaRead{Index: key.Index, Outcome: wire.ReplicaReadTooLarge})
 	} else {
-		c.addCopy(wire.Copy{Index: key.Index, Closed: closed, KeyValue: version})
+		c.addRead(wire.ReplicaRead{Index: key.Index, Closed: closed, KeyValue: version})
 	}
 }
 
-func (c *copyResponder) addRefusal(key *wire.CopyKey) {
-	c.addCopy(wire.Copy{Index: key.Index, Outcome: wire.CopyRefused})
+func (c *readResponder) addRefusal(key *wire.ReplicaReadKey) {
+	c.addRead(wire.ReplicaRead{Index: key.Index, Outcome: wire.ReplicaReadRefused})
 }
 
-// maxCopiesPerReply keeps a reply far below the transport's limit for one message.
-const maxCopiesPerReply = 128
+// maxReadsPerReply keeps a reply far below the transport's limit for one message.
+const maxReadsPerReply = 128
 
-func (c *copyResponder) addCopy(answer wire.Copy) {
-	if len(c.reply.Copies) == maxCopiesPerReply {
+func (c *readResponder) addRead(answer wire.ReplicaRead) {
+	if len(c.reply.Reads) == maxReadsPerReply {
 		c.sendReply()
 	}
-	c.reply.Copies = append(c.reply.Copies, answer)
+	c.reply.Reads = append(c.reply.Reads, answer)
 }
 
-func (c *copyResponder) scheduleReply() {
+func (c *readResponder) scheduleReply() {
 	if c.missCount == 0 {
 		c.triggerReply()
 	}
 }
 
-func (c *copyResponder) sendReply() {
+func (c *readResponder) sendReply() {
 	c.loop.Notify(c.node, &c.reply)
-	clear(c.reply.Copies)
-	c.reply.Copies = c.reply.Copies[:0]
+	clear(c.reply.Reads)
+	c.reply.Reads = c.reply.Reads[:0]
 }
