@@ -37,7 +37,7 @@ type buffer struct {
 
 func newBuffer(expectedSize int64) *buffer {
 	b := &buffer{filter: make(Filter, 1+expectedSize/bytesPerFilterWord)}
-	b.index.Store(&sortedIndex{})
+	b.index.Store(newSortedIndex(nil, nil, 0))
 	return b
 }
 
@@ -66,7 +66,7 @@ func (b *buffer) deleteRanges(ranges rangeSet) {
 	view := b.getView()
 	view.completeIndex()
 	// No earlier view has more records, so none replaces this index.
-	b.index.Store(&sortedIndex{ranges.filterRun(b.chunks, view.index.older), ranges.filterRun(b.chunks, view.index.newer), len(b.records)})
+	b.index.Store(newSortedIndex(ranges.filterRun(b.chunks, view.index.older.waitForRun()), ranges.filterRun(b.chunks, view.index.newer), len(b.records)))
 	b.deletedRanges = newRangeSet(slices.Concat(b.deletedRanges, ranges))
 	for _, deleted := range ranges {
 		b.recordBytes += recordOverhead + len(deleted.start) + len(deleted.end)
@@ -103,7 +103,7 @@ func (v *bufferView) copyRecords(batch *pebble.Batch) (err error) {
 		}
 	}
 	v.completeIndex()
-	for _, entry := range mergeRuns(v.chunks, v.index.older, v.index.newer) {
+	for _, entry := range mergeRuns(v.chunks, v.index.older.waitForRun(), v.index.newer) {
 		if key := v.chunks.getKey(entry.record); v.chunks.isDeletion(entry.record) {
 			err = batch.Delete(key, nil)
 		} else {
@@ -165,10 +165,13 @@ func (o *overlay) openCursors() []cursor {
 			o.views[index].completeIndex()
 		}
 	})
-	cursors := make([]cursor, 0, 2*len(o.views))
+	cursors := make([]cursor, 0, 3*len(o.views))
 	for index, view := range o.views {
-		for _, sorted := range [...]run{view.index.newer, view.index.older} {
-			cursors = append(cursors, cursor{chunks: view.chunks, run: sorted, newerViews: o.views[:index]})
+		older := view.index.older.parts.Load()
+		for _, sorted := range [...]run{view.index.newer, older[0], older[1]} {
+			if len(sorted) > 0 {
+				cursors = append(cursors, cursor{chunks: view.chunks, run: sorted, newerViews: o.views[:index]})
+			}
 		}
 	}
 	return cursors

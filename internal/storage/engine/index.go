@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"slices"
 	"sort"
+	"sync"
+	"sync/atomic"
 )
 
 // maxNewerCount bounds the run that every addition to an index copies.
@@ -22,8 +24,34 @@ type runEntry struct {
 // sortedIndex orders the first recordCount records of a buffer. It is immutable.
 type sortedIndex struct {
 	// A record in newer supersedes one with the same key in older.
-	older, newer run
-	recordCount  int
+	older       *mergingRun
+	newer       run
+	recordCount int
+}
+
+// mergingRun is a run that may still be in two parts. Their merge takes milliseconds, for which no commit or reader waits.
+type mergingRun struct {
+	// parts has the newer part first. That is empty after the merge.
+	parts atomic.Pointer[[2]run]
+	merge sync.WaitGroup
+}
+
+func startMerge(chunks arena, older, newer run) *mergingRun {
+	m := &mergingRun{}
+	m.parts.Store(&[2]run{newer, older})
+	if len(newer) > 0 {
+		m.merge.Go(func() { m.parts.Store(&[2]run{nil, mergeRuns(chunks, older, newer)}) })
+	}
+	return m
+}
+
+func (m *mergingRun) waitForRun() run {
+	m.merge.Wait()
+	return m.parts.Load()[1]
+}
+
+func newSortedIndex(older, newer run, recordCount int) *sortedIndex {
+	return &sortedIndex{startMerge(nil, older, nil), newer, recordCount}
 }
 
 // addRecords returns the index that also covers records, which are in commit order.
@@ -33,7 +61,7 @@ func (x *sortedIndex) addRecords(chunks arena, records []address) *sortedIndex {
 	}
 	result := &sortedIndex{x.older, mergeRuns(chunks, x.newer, sortRecords(chunks, records)), x.recordCount + len(records)}
 	if len(result.newer) >= maxNewerCount {
-		result.older, result.newer = mergeRuns(chunks, result.older, result.newer), nil
+		result.older, result.newer = startMerge(chunks, result.older.waitForRun(), result.newer), nil
 	}
 	return result
 }

@@ -169,6 +169,12 @@ func (s *benchmarkStore) measureReads(b *testing.B) {
 			s.scanSpan(wire.ScanRequest{Span: keyspace.Span{Start: s.drawKey(0), End: "/registry/pods0"}, Revision: s.revision, WithCount: true})
 		}
 	})
+	polledSpan := keyspace.Span{Start: s.drawKey(0), End: "/registry/pods0"}
+	s.measurePhase(b, "repeated-count", 1000, func() {
+		for range 1000 {
+			s.scanSpan(wire.ScanRequest{Span: polledSpan, Revision: s.revision, WithCount: true})
+		}
+	})
 	s.measurePhase(b, "quiet-namespace", 100, func() {
 		for index := range 100 {
 			span := keyspace.NewPrefixSpan(fmt.Sprintf("/registry/pods/namespace-%d/", 4000+index))

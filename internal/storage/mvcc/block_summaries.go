@@ -11,14 +11,14 @@ import (
 
 // blockSummary holds the fields of a block that a count at a recent revision needs.
 type blockSummary struct {
-	start      string
-	liveCount  int64
-	newestPage domain.Revision
-	recent     []countDelta
+	start                   string
+	liveCount               int64
+	newestPage, lastChanged domain.Revision
+	recent                  []countDelta
 }
 
 func newBlockSummary(b *block) blockSummary {
-	return blockSummary{b.start, b.liveCount, b.newestPage, b.recent}
+	return blockSummary{b.start, b.liveCount, b.newestPage, b.lastChanged, b.recent}
 }
 
 // blockSummaries is the readers' copy of the blockDirectory. It spares a count one seek
@@ -46,16 +46,32 @@ func (s *blockSummaries) publishBlocks(d *blockDirectory) {
 	}
 }
 
+// findBoundaries returns the range of the blocks that start within span. It requires the mutex.
+func (s *blockSummaries) findBoundaries(span keyspace.Span) (low, high int) {
+	low, _ = s.findStart(span.Start)
+	if high = len(s.list); span.End != "" {
+		high, _ = s.findStart(span.End)
+	}
+	return low, high
+}
+
 // countBoundaries returns the number of blocks that start within span.
 func (s *blockSummaries) countBoundaries(span keyspace.Span) int {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	low, _ := s.findStart(span.Start)
-	high := len(s.list)
-	if span.End != "" {
-		high, _ = s.findStart(span.End)
-	}
+	low, high := s.findBoundaries(span)
 	return high - low
+}
+
+// findLastChange returns a revision at or above each delta of the blocks that overlap span.
+func (s *blockSummaries) findLastChange(span keyspace.Span) (revision domain.Revision) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	low, high := s.findBoundaries(span)
+	for index := max(low-1, 0); index < high; index++ {
+		revision = max(revision, s.list[index].lastChanged)
+	}
+	return revision
 }
 
 // sumBlocks counts the keys at revision of the blocks that span contains, which make up covered.

@@ -66,7 +66,7 @@ func (v *view) widenSpan(span keyspace.Span) (widened keyspace.Span, err error) 
 }
 
 // countKeys returns the number of keys of span that are live at a retained revision.
-func (s *Store) countKeys(v *view, span keyspace.Span, revision domain.Revision) (count int64, err error) {
+func (s *Store) countKeys(v *view, edges *edgeCounts, span keyspace.Span, revision domain.Revision) (count int64, err error) {
 	if span.IsEmpty() {
 		return 0, nil
 	}
@@ -74,10 +74,10 @@ func (s *Store) countKeys(v *view, span keyspace.Span, revision domain.Revision)
 	count, covered, found := s.summaries.sumBlocks(span, revision)
 	// A compaction after v was opened may have dropped deltas from the summaries.
 	if !found || revision < s.GetCompactRevision() {
-		return v.countStoredKeys(span, revision)
+		return s.countEdge(v, edges, span, revision)
 	}
 	for _, edge := range span.Subtract(covered) {
-		edgeCount, err := v.countStoredKeys(edge, revision)
+		edgeCount, err := s.countEdge(v, edges, edge, revision)
 		if err != nil {
 			return 0, err
 		}

@@ -95,9 +95,10 @@ func (m *modelShard) getCompactRevision(span keyspace.Span) domain.Revision {
 }
 
 type model struct {
-	shards   [2]*modelShard
-	revision domain.Revision
-	elapsed  time.Duration
+	polledSpans []keyspace.Span
+	shards      [2]*modelShard
+	revision    domain.Revision
+	elapsed     time.Duration
 	// isCompactionScoped never returns to false, like the format version that it stands for.
 	isCompactionScoped bool
 }
@@ -355,12 +356,24 @@ func (m *model) checkSummaries(t *rapid.T, shard *modelShard, store *testStore) 
 	}
 }
 
+// checkPolledCounts repeats the counts of the same spans, which the store remembers.
+func (m *model) checkPolledCounts(t *rapid.T, shard *modelShard, store *testStore) {
+	for _, span := range m.polledSpans {
+		if revision := drawRevision(t, shard.compactRevision, m.revision); revision >= shard.getCompactRevision(span) {
+			reply, err := store.Scan(&wire.ScanRequest{Span: span, Revision: revision, WithCount: true})
+			require.NoError(t, err)
+			require.EqualValues(t, len(shard.listLive(span, revision)), reply.Count)
+		}
+	}
+}
+
 func (m *model) checkShards(t *rapid.T) {
 	for _, shard := range m.shards {
 		for _, replica := range shard.replicas {
 			m.checkReads(t, shard, replica)
 			m.checkChanges(t, shard, replica)
 			m.checkSummaries(t, shard, replica)
+			m.checkPolledCounts(t, shard, replica)
 		}
 	}
 }
@@ -382,6 +395,7 @@ func TestStoreMatchesModel(t *testing.T) {
 	}
 	rapid.Check(t, func(t *rapid.T) {
 		m, cache := &model{}, NewCache(rapid.SampledFrom([]int64{4 << 10, 16 << 10, 1 << 20}).Draw(t, "cacheSize"), 0)
+		m.polledSpans = rapid.SliceOfN(spanGenerator, 3, 3).Draw(t, "polledSpans")
 		blockKeyCount := rapid.SampledFrom([]int{1, 2, 5, 16, 100}).Draw(t, "blockKeyCount")
 		for index := range m.shards {
 			shard := &modelShard{history: map[string][]domain.StoredVersion{}}

@@ -18,7 +18,7 @@ var errPageComplete = errors.New("the page is complete")
 // Scan returns the KeyValues, HasMore and Count of a reply, or ErrCompacted. A MaxBytes of zero
 // means wire.MaxPageBytes. A reply with HasMore has at least one key, but may end below both limits.
 func (s *Store) Scan(request *wire.ScanRequest) (reply *wire.ScanReply, err error) {
-	v := view{db: s.db}
+	v, edges := view{db: s.db}, s.edges.Load()
 	defer v.close(&err)
 	versions, err := v.openVersions(newTableRange(tableVersions))
 	if err != nil {
@@ -40,7 +40,7 @@ func (s *Store) Scan(request *wire.ScanRequest) (reply *wire.ScanReply, err erro
 	}
 	if request.WithCount {
 		if request.Limit <= 0 || reply.HasMore {
-			reply.Count, err = s.countKeys(&v, remaining, request.Revision)
+			reply.Count, err = s.countKeys(&v, edges, remaining, request.Revision)
 		}
 		reply.Count += int64(len(reply.KeyValues))
 	}

@@ -51,6 +51,7 @@ type Store struct {
 	expiry       expiryCursor
 	// summaries changes after compaction has risen, and before Commit returns.
 	summaries blockSummaries
+	edges     atomic.Pointer[edgeCounts]
 
 	// The remaining fields belong to the current Writer.
 	state   state
@@ -77,6 +78,7 @@ func Open(db *engine.DB, options Options) (*Store, error) {
 	}
 	s.compaction.Store(s.state.getCompaction())
 	s.hasDeadlines.Store(s.blocks.deadlineCount > 0)
+	s.edges.Store(&edgeCounts{})
 	s.summaries.publishBlocks(&s.blocks)
 	s.cache = cmp.Or(options.Cache, &Cache{}).addPartitions()
 	db.SetBulkReads(s.cache.cache.hasRoom())

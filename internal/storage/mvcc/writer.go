@@ -266,6 +266,9 @@ func (w *Writer) Commit() error {
 	}
 	w.updateCache()
 	s.publishBlocks()
+	if w.isImport || w.clearedSpan != nil {
+		s.edges.Store(&edgeCounts{})
+	}
 	s.hasDeadlines.Store(s.blocks.deadlineCount > 0)
 	if w.lowestBucket != math.MaxUint64 {
 		s.expiry.noteInsertion(w.lowestBucket)
