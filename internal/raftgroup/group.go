@@ -110,9 +110,6 @@ type peer struct {
 	acknowledgedIndex uint64
 	// snapshotIndex is zero except from the start of the peer's snapshot until it has caught up.
 	snapshotIndex uint64
-	// handoverTerm and handoverTime identify the last accepted request for a handover to the peer.
-	handoverTerm uint64
-	handoverTime time.Duration
 }
 
 func newGroup(h *Host, opened *database) (*Group, error) {

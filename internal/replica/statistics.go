@@ -13,7 +13,7 @@ type Statistics struct {
 	Rounds          RoundTimes
 	QueuedScanCount int
 	Cache           mvcc.CacheStatistics
-	Replicas        []ReplicaStatistics
+	Replicas        []ShardStatistics
 }
 
 // RoundTimes are the durations of the stages of a node's rounds: the wait for the tick, the sequencer, and
@@ -22,8 +22,8 @@ type RoundTimes struct {
 	Queue, Allocation, Commit measure.Histogram
 }
 
-// ReplicaStatistics describe one replica.
-type ReplicaStatistics struct {
+// ShardStatistics describe one replica.
+type ShardStatistics struct {
 	Shard     domain.ShardID
 	FeedCount int
 	IsWarm    bool
@@ -52,8 +52,8 @@ func (s *Service) GetStatistics() (statistics Statistics) {
 	return statistics
 }
 
-func (r *replica) getStatistics() ReplicaStatistics {
-	statistics := ReplicaStatistics{
+func (r *replica) getStatistics() ShardStatistics {
+	statistics := ShardStatistics{
 		Shard: r.group.Shard, FeedCount: len(r.feeds), ClosedLag: r.closedLag.GetLag(),
 		DiscardedRevision: r.state.DiscardedRevision, DiscardLag: r.discardLag.GetLag(),
 		IsWarm: r.store.IsWarm(), MissCount: r.store.GetMissCount(),
