@@ -21,7 +21,7 @@ const (
 	// A follower ignores a leader with minDistantRoundTrip for distantLeaderTimeout if a majority is
 	// less than half as far. A majority of such followers then elects one of them.
 	minDistantRoundTrip  = 600 * time.Millisecond
-	distantLeaderTimeout = 3 * time.Second
+	distantLeaderTimeout = 6 * time.Second
 	// campaignStagger separates the first campaigns of the voters.
 	campaignStagger = 30 * time.Millisecond
 	// Further campaigns are between one and two campaignIntervals apart.

@@ -102,7 +102,7 @@ func (g *Group) transmitRaftMessage(to domain.ReplicaID, message *raftpb.Message
 // acceptsRoute keeps a replica without direct links to a majority from leading. Any node that reaches a
 // majority therefore reaches the leader through one relay.
 func (g *Group) acceptsRoute(caller eventloop.Caller, kind raftpb.MessageType) bool {
-	if !caller.IsRelayed() || (!raft.IsResponseMsg(kind) && kind != raftpb.MsgTimeoutNow) {
+	if isRelayed := caller.IsRelayed() || g.loop.GetPeer(caller.Node).IsRelayed; !isRelayed || (!raft.IsResponseMsg(kind) && kind != raftpb.MsgTimeoutNow) {
 		return true
 	}
 	return g.hasQuorum(func(id domain.ReplicaID) bool { return !g.loop.GetPeer(id.GetNode()).Direct.IsSilent() })

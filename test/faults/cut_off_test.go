@@ -20,6 +20,7 @@ import (
 	"k8s.io/client-go/dynamic"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/bench/workload"
 	"github.com/rovana-cloud/kshard/test/harness"
 	"github.com/rovana-cloud/kshard/test/harness/kube"
 )
@@ -179,4 +180,31 @@ func TestLeadersHandOverWorkThatTheyCannotFinish(t *testing.T) {
 	c.movePrefix("/registry/pods/", 3-shard)
 	require.NotEqual(t, catalogLeader.ID, c.waitForLeader(domain.CatalogShard).ID)
 	require.True(t, cut.restoreLinks())
+}
+
+func TestCutBetweenTwoZonesCausesNoElectionAndNoError(t *testing.T) {
+	skipUnlessIsolated(t)
+	c := startCluster(t, clusterOptions{shardCount: 6, storageNodeCount: 3, gatewayCount: 3})
+	listZone := func(index int) []*node {
+		return []*node{c.listNodes(coordinatorRole)[index], c.listNodes(storageRole)[index], c.listNodes(gatewayRole)[index]}
+	}
+	countReactions := func() (count int) {
+		for _, n := range c.nodes {
+			log := n.process.ReadLog(t)
+			count += strings.Count(log, "is_leader=true") + strings.Count(log, "sheds its clients")
+		}
+		return count
+	}
+	report := c.runUnderLoad(c.newLoadConfig(), func() {
+		expectedCount, cut := countReactions(), c.network.cutLinks(listZone(0), listZone(1))
+		c.waitForProblem("does not answer nodes")
+		time.Sleep(time.Duration(selectSize(15, 300)) * time.Second)
+		require.Equal(t, expectedCount, countReactions(), "elections and withdrawals")
+		require.True(t, cut.restoreLinks())
+		c.waitUntilHealthy()
+	})
+	requireNoClientError(t, report)
+	for _, operation := range []string{workload.Read, workload.Write, workload.WriteToWatcher} {
+		t.Logf("%s: %+v", operation, report.Operations[operation])
+	}
 }

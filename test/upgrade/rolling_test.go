@@ -131,3 +131,24 @@ func TestNodeRefusesAClusterInFormatVersion2AndCanGoBack(t *testing.T) {
 	actual, _ := f.listObjects()
 	require.Equal(t, expected, actual)
 }
+
+func TestMixedClusterSurvivesTheKillOfAnyNode(t *testing.T) {
+	programs := []string{buildRelease(t, previousRelease), harness.BuildKshard(t)}
+	f := startCluster(t, programs[0])
+	for index := 1; index < len(f.GetStatus(t).Nodes); index += 2 {
+		f.restartNode(index, programs[1])
+	}
+	for index, node := range f.GetStatus(t).Nodes {
+		if !slices.Contains(node.Roles, harness.RoleGateway) {
+			f.KillNode(t, node.ID)
+			f.writeObjects(fmt.Sprint("without node ", node.ID))
+			expected, _ := f.listObjects()
+			f.installProgram(programs[index%2])
+			f.StartNode(t, node.ID)
+			f.waitForRestart(index, node.PID)
+			actual, _ := f.listObjects()
+			require.Equal(t, expected, actual)
+		}
+	}
+	require.Equal(t, codec.ReleasedVersion, f.getStatus().FormatVersion)
+}

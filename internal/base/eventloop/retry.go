@@ -5,7 +5,7 @@ import "time"
 const (
 	// baseTimeout is the first wait for a reply over a link without latency. It doubles at most maxTimeoutCount times.
 	baseTimeout     = 500 * time.Millisecond
-	maxTimeoutCount = 4
+	maxTimeoutCount = 3
 	// The delay between two attempts doubles with every second failure, within these bounds.
 	minRetryDelay = time.Millisecond
 	maxRetryDelay = 100 * time.Millisecond

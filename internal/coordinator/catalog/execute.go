@@ -8,11 +8,11 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/net/health"
 )
 
 const (
 	executeTimeout = 10 * time.Second
-	minRetryDelay  = 5 * time.Millisecond
 	maxRetryDelay  = 200 * time.Millisecond
 )
 
@@ -98,17 +98,22 @@ func (c *Client) listCoordinators() []domain.NodeID {
 	return slices.Compact(nodes)
 }
 
-// selectCoordinator returns the coordinator after previous, or a random one if previous is none.
-func (c *Client) selectCoordinator(previous domain.NodeID) domain.NodeID {
+// listNearCoordinators omits those that are far slower than a majority.
+func (c *Client) listNearCoordinators() []domain.NodeID {
+	const margin = 500 * time.Millisecond
 	nodes := c.listCoordinators()
+	maxLatency := 2*health.GetMajorityLatency(c.loop, nodes, (*eventloop.Path).GetLatency) + margin
+	return slices.DeleteFunc(nodes, func(node domain.NodeID) bool {
+		peer := c.loop.GetPeer(node)
+		return peer.IsProbed && min(peer.Direct.GetLatency(), c.loop.GetPath(node).GetLatency()) > maxLatency
+	})
+}
+
+// selectCoordinator returns the near coordinator after previous, or a random one if previous is none.
+func (c *Client) selectCoordinator(previous domain.NodeID) domain.NodeID {
+	nodes := c.listNearCoordinators()
 	if index := slices.Index(nodes, previous); index >= 0 {
 		return nodes[(index+1)%len(nodes)]
 	}
 	return nodes[c.loop.Random.IntN(len(nodes))]
-}
-
-// sleepBeforeRetry sleeps for about delay and returns the next, longer delay.
-func (c *Client) sleepBeforeRetry(task *eventloop.Task, delay time.Duration) time.Duration {
-	task.Sleep(delay/2 + time.Duration(c.loop.Random.Int64N(int64(delay))))
-	return min(2*delay, maxRetryDelay)
 }

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"slices"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
@@ -16,7 +17,7 @@ func callLeader[Reply wire.Message](c *Client, task *eventloop.Task, request wir
 	}
 	var retry eventloop.Retry
 	for deadline := c.loop.GetTime() + timeout; c.loop.GetTime() < deadline; {
-		if target == 0 {
+		if !isRedirected && !slices.Contains(c.listNearCoordinators(), target) {
 			rotation = c.selectCoordinator(rotation)
 			target = rotation
 		}

@@ -30,13 +30,13 @@ func (c *Client) startPolling() {
 	for index := range sources {
 		c.interruptPolls = append(c.interruptPolls, func() {})
 		c.loop.StartTask(func(task *eventloop.Task) {
-			for delay := minRetryDelay; ; delay = c.sleepBeforeRetry(task, delay) {
+			for retry := (eventloop.Retry{}); ; task.Sleep(retry.RecordRefusal()) {
 				source := c.selectCoordinator(sources[index])
 				if len(sources) > 1 && source == sources[1-index] {
 					source = c.selectCoordinator(source)
 				}
 				for sources[index] = source; c.pollSource(task, index, source, isGateway); {
-					delay = minRetryDelay
+					retry = eventloop.Retry{}
 				}
 			}
 		})

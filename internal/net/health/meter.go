@@ -55,7 +55,7 @@ func (m *Meter) GetSample() Sample {
 			nearest = path.RoundTrip
 		}
 	}
-	sequencerLatency := getMajorityLatency(m.loop, listSequencerNodes(state), getRoundTrip)
+	sequencerLatency := GetMajorityLatency(m.loop, listSequencerNodes(state), getRoundTrip)
 	return Sample{CPU: m.cpu.getMean(now), Disk: m.disk.getMean(now), Network: max(nearest, sequencerLatency)}
 }
 

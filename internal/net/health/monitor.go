@@ -62,9 +62,9 @@ func (m *Monitor) LacksSequencer() bool {
 }
 
 // getSequencerLatency allows for an allocation of two round trips.
-func (m *Monitor) getSequencerLatency(getLatency pathMetric) time.Duration {
+func (m *Monitor) getSequencerLatency(getLatency PathMetric) time.Duration {
 	members := listSequencerNodes(m.view.GetState())
-	return max(getMajorityLatency(m.loop, members, getLatency), m.sequencer.GetWaitTime()-getMajorityLatency(m.loop, members, getRoundTrip))
+	return max(GetMajorityLatency(m.loop, members, getLatency), m.sequencer.GetWaitTime()-GetMajorityLatency(m.loop, members, getRoundTrip))
 }
 
 func getRoundTrip(path *eventloop.Path) time.Duration { return path.RoundTrip }
@@ -76,12 +76,12 @@ func getMaxLatency(path *eventloop.Path) time.Duration {
 
 // computeScore sums the scores at degree of the services with minLatency. A leader has direct links to a majority
 // of its group, so a node that reaches any majority directly also reaches the leader, at least through a relay.
-func (m *Monitor) computeScore(degree severity, getLatency pathMetric, minLatency time.Duration) (sum score) {
+func (m *Monitor) computeScore(degree severity, getLatency PathMetric, minLatency time.Duration) (sum score) {
 	if m.getSequencerLatency(getLatency) >= minLatency {
 		sum = degree.sequencerScore
 	}
 	for _, shard := range m.view.GetState().Shards {
-		if shard.ID != domain.CatalogShard && getMajorityLatency(m.loop, listVoterNodes(shard), getLatency) >= minLatency {
+		if shard.ID != domain.CatalogShard && GetMajorityLatency(m.loop, listVoterNodes(shard), getLatency) >= minLatency {
 			sum += degree.shardScore
 		}
 	}

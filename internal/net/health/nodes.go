@@ -48,11 +48,11 @@ func drawNodes(loop *eventloop.Loop, nodes []domain.NodeID, count int) []domain.
 	return nodes[:min(len(nodes), count)]
 }
 
-// pathMetric derives a latency from a path.
-type pathMetric func(*eventloop.Path) time.Duration
+// PathMetric derives a latency from a path.
+type PathMetric func(*eventloop.Path) time.Duration
 
-// getMajorityLatency returns the latency within which a majority of nodes answers directly, or zero without nodes.
-func getMajorityLatency(loop *eventloop.Loop, nodes []domain.NodeID, getLatency pathMetric) time.Duration {
+// GetMajorityLatency returns the latency within which a majority of nodes answers directly, or zero without nodes.
+func GetMajorityLatency(loop *eventloop.Loop, nodes []domain.NodeID, getLatency PathMetric) time.Duration {
 	latencies := make([]time.Duration, max(len(nodes), 1))
 	for index, node := range nodes {
 		if node != loop.ID {

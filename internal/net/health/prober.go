@@ -202,9 +202,13 @@ func (l *link) hasRelay() bool {
 // selectRelays returns the current relay and, unless that is fast, some others that this node reaches.
 func (p *Prober) selectRelays(l *link) (relays []domain.NodeID) {
 	if !l.hasRelay() || l.Relayed.GetLatency() >= p.loop.Tuning.Health.RelayMargin {
-		relays = slices.DeleteFunc(ListPeers(p.state, l.node), func(node domain.NodeID) bool {
+		// Raft peers have the same candidates, so each finds a relay if the other does.
+		if relays = ListPeers(p.state, l.node); slices.Contains(relays, p.loop.ID) {
+			relays = listNodes(p.state, func(shard cluster.Shard) bool { return shard.HasReplicaOn(l.node) || shard.HasReplicaOn(p.loop.ID) })
+		}
+		relays = slices.DeleteFunc(relays, func(node domain.NodeID) bool {
 			path := &p.loop.GetPeer(node).Direct
-			return node == p.loop.ID || node == l.Relay || path.IsSilent() || 2*path.RoundTrip > l.Direct.GetLatency()
+			return node == p.loop.ID || node == l.node || node == l.Relay || path.IsSilent() || 2*path.RoundTrip > l.Direct.GetLatency()
 		})
 		relays = drawNodes(p.loop, relays, relayCandidateCount)
 	}

@@ -127,16 +127,17 @@ func (w *Withdrawal) listRelayGroups() []cluster.Shard {
 func (w *Withdrawal) isIsolated() bool {
 	minLatency := unreachable.minFailedLatency
 	reachesMajority := func(group cluster.Shard) bool {
-		return getMajorityLatency(w.loop, listVoterNodes(group), (*eventloop.Path).GetLatency) < minLatency
+		return GetMajorityLatency(w.loop, listVoterNodes(group), (*eventloop.Path).GetLatency) < minLatency
 	}
 	return w.monitor.getSequencerLatency((*eventloop.Path).GetLatency) >= minLatency && !slices.ContainsFunc(w.listRelayGroups(), reachesMajority) &&
-		slices.ContainsFunc(w.listGateways(), func(node domain.NodeID) bool { return w.loop.GetPeer(node).Direct.Silence >= minLatency/2 })
+		slices.ContainsFunc(w.listGateways(), func(node domain.NodeID) bool { return w.loop.GetPeer(node).Direct.GetLatency() >= minLatency/2 })
 }
 
 // sendQueries asks some gateways, and the late ones through the relays too. An answer is compared with the score at the
 // time of its query as well, so it is newer than the failure.
 func (w *Withdrawal) sendQueries() {
-	request, queryScore := &query{NeedsShards: true}, w.minScore
+	request, sendTime := &query{NeedsShards: true}, w.loop.GetTime()
+	queryScore := max(w.minScore, w.recentScores[w.tickCount%len(w.recentScores)])
 	recordAnswer := func(message wire.Message, _ error) {
 		reply, isAnswer := message.(*answer)
 		if isAnswer && reply.Score < min(queryScore, w.minScore) {
@@ -147,7 +148,13 @@ func (w *Withdrawal) sendQueries() {
 		}
 	}
 	for _, gateway := range drawNodes(w.loop, w.listGateways(), queriedCount) {
-		if w.loop.Call(gateway, request, eventloop.ProbeTimeout, recordAnswer); w.loop.GetPath(gateway).Age <= 2*queryInterval {
+		path := w.loop.GetPath(gateway)
+		w.loop.Call(gateway, request, eventloop.ProbeTimeout, func(message wire.Message, err error) {
+			if recordAnswer(message, err); err == nil {
+				path.RecordPing(sendTime, w.loop.GetTime())
+			}
+		})
+		if path.Age <= 2*queryInterval && path.RoundTrip <= queryInterval {
 			continue
 		}
 		for _, group := range w.listRelayGroups() {

@@ -154,6 +154,9 @@ func (op *operation) send() {
 		}
 		write.OldestAttempt, request = shard.oldestAttempt, write
 	}
+	if op.term != shard.term {
+		op.retry = eventloop.Retry{}
+	}
 	op.isSent, op.term = true, shard.term
 	node, callNumber, sendTime := shard.leader, op.callNumber, c.loop.GetTime()
 	// Copies would add to the load of a leader that is slow because it is overloaded.
