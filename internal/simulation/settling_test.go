@@ -94,6 +94,17 @@ func TestLeadersStayWhileAllDisksAreSlow(t *testing.T) {
 	})
 }
 
+func (c topology) countLedShards(m *machine) (count int) {
+	if m.process != nil {
+		for _, group := range m.process.Host.ListGroups() {
+			if group.IsLeader() {
+				count++
+			}
+		}
+	}
+	return count
+}
+
 func TestRepeatedFaultDoesLessHarmEachTime(t *testing.T) {
 	const repetitionCount = 8
 	for name, startFault := range map[string]func(topology) (undo func()){
@@ -111,14 +122,15 @@ func TestRepeatedFaultDoesLessHarmEachTime(t *testing.T) {
 				runOnBalancedTopology(t, 1, func(c topology, task *eventloop.Task) {
 					load := c.startWrites(task, c.gateways, 0)
 					defer load.timer.Stop()
-					// The harm is the time that writes have stalled. An election counts as minStall.
+					// The harm is the time that writes have stalled. Each leadership that the first storage node loses counts as minStall.
 					var harms []time.Duration
 					for range repetitionCount {
-						termCount, undo := c.countReactions().termCount, startFault(c)
+						ledCount, undo := c.countLedShards(c.storageNodes[0]), startFault(c)
 						task.Sleep(min(period/2, 20*time.Second))
+						lostCount := max(ledCount-c.countLedShards(c.storageNodes[0]), 0)
 						undo()
 						task.Sleep(period - min(period/2, 20*time.Second))
-						harms = append(harms, load.totalStall+time.Duration(c.countReactions().termCount-termCount)*minStall)
+						harms = append(harms, load.totalStall+time.Duration(lostCount)*minStall)
 						load.totalStall = 0
 					}
 					t.Log(harms)

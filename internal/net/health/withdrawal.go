@@ -28,7 +28,7 @@ const (
 	// counts for healthLifetime, which exceeds the time in which another one notices its isolation.
 	stallLifetime  = time.Minute
 	healthLifetime = 5 * time.Second
-	// recoveryDelay is how long a gateway still admits a failure that has ended. Gateways notice the end of an
+	// recoveryDelay is how long a gateway still admits a first failure that has ended. Gateways notice the end of an
 	// outage at different times, and the first one must not attract the clients of the others.
 	recoveryDelay = 3 * time.Second
 )
@@ -47,9 +47,10 @@ type Withdrawal struct {
 	// minScore is the score of the known failures. slowAge is how long some service has been slow.
 	minScore score
 	slowAge  time.Duration
-	// recentScores holds the score of the known failures at each tick of the last recoveryDelay.
-	recentScores [recoveryDelay / tickInterval]score
-	tickCount    int
+	// currentScore is minScore without slowDelay. The gateway admits peakScore, its maximum, while stalls is active.
+	currentScore, peakScore score
+	stalls                  backoff.Penalty
+	tickCount               int
 	// Another gateway is known to be better until betterEnd, and to be healthy until healthyEnd.
 	betterEnd, healthyEnd time.Duration
 	attributionEnd        time.Duration
@@ -88,7 +89,7 @@ func (w *Withdrawal) runTick() {
 		return
 	}
 	if w.isWithdrawn = !w.isWithdrawn; w.isWithdrawn {
-		w.loop.Logger.Warn("gateway is cut off and sheds its clients", "is_isolated", isIsolated, "return_delay", w.penalty.Delay)
+		w.loop.Logger.Warn("gateway is cut off and sheds its clients", "score", w.minScore, "is_isolated", isIsolated, "return_delay", w.penalty.Delay)
 	} else {
 		w.betterEnd = 0
 		w.loop.Logger.Info("gateway accepts clients again")
@@ -105,7 +106,11 @@ func (w *Withdrawal) updateScores(isSuspect bool) {
 		w.attributionEnd = w.loop.GetTime() + attributionDelay
 	}
 	w.tickCount++
-	w.minScore, w.recentScores[w.tickCount%len(w.recentScores)] = unreachableScore, slowScore+unreachableScore
+	w.minScore, w.currentScore = unreachableScore, slowScore+unreachableScore
+	w.stalls = w.stalls.Update(w.loop.GetTime(), w.currentScore > 0, backoff.PenaltyLimits{MinDelay: recoveryDelay, MaxDelay: 3 * recoveryDelay})
+	if w.peakScore = max(w.peakScore, w.currentScore); !w.stalls.IsActive {
+		w.peakScore = 0
+	}
 	if w.slowAge += tickInterval; slowScore == 0 {
 		w.slowAge = 0
 	} else if w.slowAge >= slowDelay {
@@ -137,7 +142,7 @@ func (w *Withdrawal) isIsolated() bool {
 // time of its query as well, so it is newer than the failure.
 func (w *Withdrawal) sendQueries() {
 	request, sendTime := &query{NeedsShards: true}, w.loop.GetTime()
-	queryScore := max(w.minScore, w.recentScores[w.tickCount%len(w.recentScores)])
+	queryScore := max(w.minScore, w.currentScore)
 	recordAnswer := func(message wire.Message, _ error) {
 		reply, isAnswer := message.(*answer)
 		if isAnswer && reply.Score < min(queryScore, w.minScore) {
@@ -170,7 +175,7 @@ func (w *Withdrawal) sendQueries() {
 // handleQuery answers from the table, and starts the pings that the next query needs.
 func (w *Withdrawal) handleQuery(caller eventloop.Caller, _ *query) {
 	w.monitor.startSurvey()
-	maxScore := max(w.monitor.getMaxScore(slow)+w.monitor.getMaxScore(unreachable), slices.Max(w.recentScores[:]))
+	maxScore := max(w.monitor.getMaxScore(slow)+w.monitor.getMaxScore(unreachable), w.peakScore)
 	if w.isWithdrawn {
 		maxScore = math.MaxInt64
 	} else if w.attributionEnd != 0 && w.loop.GetTime() < w.attributionEnd+stallLifetime {
