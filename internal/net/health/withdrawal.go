@@ -83,8 +83,9 @@ func (w *Withdrawal) runTick() {
 		w.betterEnd, w.healthyEnd = now+answerLifetime, now+answerLifetime
 	}
 	cannotServe, hasHealthyPeer := isSuspect && now < w.betterEnd, now < w.healthyEnd
-	w.penalty = w.penalty.Update(now, cannotServe || (hasHealthyPeer && now < w.attributionEnd), backoff.NewLimits(0, w.loop.Tuning.Health.MaxWithdrawalDelay))
-	isPenalized := hasHealthyPeer && w.penalty.IsActive && (w.isWithdrawn || w.penalty.FailureCount >= flappingCount)
+	hasStalledAlone := now < min(w.attributionEnd, w.healthyEnd-healthLifetime+attributionDelay)
+	w.penalty = w.penalty.Update(now, cannotServe || hasStalledAlone, backoff.NewLimits(0, w.loop.Tuning.Health.MaxWithdrawalDelay))
+	isPenalized := hasHealthyPeer && (w.penalty.IsActive || isSuspect) && (w.isWithdrawn || w.penalty.FailureCount >= flappingCount)
 	if w.isWithdrawn == (cannotServe || isPenalized) {
 		return
 	}
