@@ -24,7 +24,7 @@ const (
 	// such failures on, the gateway withdraws at the start of each stall.
 	attributionDelay = 2*queryInterval + tickInterval
 	flappingCount    = 4
-	// A gateway does not call itself healthy for stallLifetime after any stall. Its statement that it is
+	// A gateway does not call itself healthy for stallLifetime after even half a stall. Its statement that it is
 	// counts for healthLifetime, which exceeds the time in which another one notices its isolation.
 	stallLifetime  = time.Minute
 	healthLifetime = 5 * time.Second
@@ -52,8 +52,8 @@ type Withdrawal struct {
 	stalls                  backoff.Penalty
 	tickCount               int
 	// Another gateway is known to be better until betterEnd, and to be healthy until healthyEnd.
-	betterEnd, healthyEnd time.Duration
-	attributionEnd        time.Duration
+	betterEnd, healthyEnd        time.Duration
+	attributionEnd, unhealthyEnd time.Duration
 }
 
 // Start makes the decision for as long as the node runs. listGateways returns a new list of the other gateways.
@@ -105,6 +105,9 @@ func (w *Withdrawal) updateScores(isSuspect bool) {
 	if isSuspect {
 		slowScore, unreachableScore = w.monitor.getMinScore(slow), w.monitor.getMinScore(unreachable)
 		w.attributionEnd = w.loop.GetTime() + attributionDelay
+	}
+	if isSuspect || w.monitor.sequencer.GetWaitTime() >= slow.maxHealthyLatency/2 {
+		w.unhealthyEnd = w.loop.GetTime() + stallLifetime
 	}
 	w.tickCount++
 	w.minScore, w.currentScore = unreachableScore, slowScore+unreachableScore
@@ -179,7 +182,7 @@ func (w *Withdrawal) handleQuery(caller eventloop.Caller, _ *query) {
 	maxScore := max(w.monitor.getMaxScore(slow)+w.monitor.getMaxScore(unreachable), w.peakScore)
 	if w.isWithdrawn {
 		maxScore = math.MaxInt64
-	} else if w.attributionEnd != 0 && w.loop.GetTime() < w.attributionEnd+stallLifetime {
+	} else if w.loop.GetTime() < w.unhealthyEnd {
 		maxScore = max(maxScore, flappingScore)
 	}
 	w.loop.Reply(caller, &answer{Score: maxScore})
