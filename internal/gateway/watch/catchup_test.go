@@ -148,8 +148,8 @@ func TestReplayReadsEachEventOnce(t *testing.T) {
 
 // The first replies of all sources exceed the memory, so the topic is evicted after each merge.
 func TestEvictedTopicCrossesAGapOfRevisions(t *testing.T) {
-	m := newModel(t, 1, Options{BufferBytes: 2 << 10})
-	m.value, m.maxReplyEventCount = make([]byte, 500), 2
+	m := newModel(t, 1, Options{BufferBytes: 1 << 20})
+	m.value, m.maxReplyEventCount = make([]byte, 200_000), 2
 	for index := range 200 {
 		if index%20 == 0 {
 			m.revision += cluster.CeilingStep
@@ -158,4 +158,15 @@ func TestEvictedTopicCrossesAGapOfRevisions(t *testing.T) {
 	}
 	w := m.openClient().create(Request{Span: typeSpan, StartRevision: 1})
 	require.True(t, m.RunUntil(time.Second, func() bool { return w.eventCount == len(m.events) }), "%d events", w.eventCount)
+}
+
+func TestReplayKeepsItsRepliesUnderTheLowestLimit(t *testing.T) {
+	const eventCount = 500
+	m := newModel(t, 1, Options{BufferBytes: 2 << 10})
+	for range eventCount {
+		m.put(m.Random.IntN(5))
+	}
+	w := m.openClient().create(Request{Span: typeSpan, StartRevision: 1})
+	require.True(t, m.RunUntil(time.Minute, func() bool { return w.eventCount == eventCount }))
+	require.Less(t, m.readEventCount, 2*eventCount)
 }

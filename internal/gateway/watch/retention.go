@@ -24,13 +24,17 @@ const (
 	minFreeShare       = 1.0 / 8
 	readAheadFreeShare = 1.0 / 6
 	targetFreeShare    = 1.0 / 4
+	// Whatever the limit is, suspended topics keep their replies while all events fit in minReplayBytes.
+	minReplayBytes = 1 << 20
 )
 
 func (h *Hub) getEventLimit() int64 { return h.options.BufferBytes * 5 / 4 }
 
 func (h *Hub) getFreeBytes() int64 {
-	return h.getEventLimit() - h.statistics.BufferedBytes - h.statistics.UnmergedBytes
+	return h.getEventLimit() - h.getUsedBytes()
 }
+
+func (h *Hub) getUsedBytes() int64 { return h.statistics.BufferedBytes + h.statistics.UnmergedBytes }
 
 func (h *Hub) getFreeShare() float64 { return float64(h.getFreeBytes()) / float64(h.getEventLimit()) }
 
@@ -83,7 +87,9 @@ func (h *Hub) evictLargestTopics() {
 		return
 	}
 	// An evicted topic keeps the replies that it needs for its next merge, or it would never make progress.
-	topics := slices.DeleteFunc(slices.Clone(h.topics), func(t *topic) bool { return t.getSize() == 0 || (t.wasEvicted && t.readCount > 0) })
+	topics := slices.DeleteFunc(slices.Clone(h.topics), func(t *topic) bool {
+		return t.getSize() == 0 || (t.wasEvicted && t.readCount > 0) || (t.isSuspended && h.getUsedBytes() <= minReplayBytes)
+	})
 	slices.SortStableFunc(topics, func(a, b *topic) int { return cmp.Compare(b.getSize(), a.getSize()) })
 	for _, t := range topics {
 		if h.getFreeShare() >= targetFreeShare {
