@@ -6,7 +6,7 @@ Above the engine, the reference load has a budget of 1.6 cores for protocol logi
 Raft log. The suspects were the ten copies of each value, the hand-offs between goroutines, and the hint and the rename that follow each log write.
 
 All figures are sums over six storage nodes on separate machines: 25,000 writes/s, 150,000 reads/s, 1M objects, a 15 s profile of one 40 s run. The hosts stole up to
-1.4 cores from a machine, so only the figures of single functions are reliable.
+1.5 cores from a machine, so only the figures of single functions are reliable.
 
 ## Roofline
 
@@ -38,8 +38,8 @@ takes 1.2, with its socket writes and cache lookups. The log misses its budget b
 ## The tail of writes
 
 It is not in the log. With a tick, 0.05 to 0.2% of the log writes took over 8 ms, rotation, truncation, hint and rename included. A write takes 22 ms at the median, in three round trips
-and two waits for a tick. Its p99 was 39 ms when the hosts stole at most 0.3 cores from a machine, and 38 to 55 ms when they stole 0.8 or more. With 12M objects, p99 was 55 to 170 ms
-in the first half of a run, in which a compaction fell, and 35 to 48 ms at its end. Discard shares the serial apply with the writes, and cost more than they did.
+and two waits for a tick. Its p99 was 39 ms when the hosts stole at most 0.3 cores from a machine, and 38 to 69 ms in eight runs in which they stole 0.8 to 1.5. With 12M objects, p99 was 55 to 170 ms
+in the first half of a run with a compaction, and 33 to 48 ms in the second. The likely cause is discard, which shares the serial apply with the writes and then cost more than they did.
 
 ## Tried or considered
 
