@@ -22,7 +22,7 @@ func drawTick(random *rand.Rand) Tick {
 		MinConcurrency:    drawValue[float64](random, 4, 0, -1),
 		ConcurrencyRange:  drawValue(random, 24, 0.5, 1),
 		MinRoundTrip:      500 * time.Microsecond,
-		BusyInterval:      drawValue(random, 5*time.Millisecond, 2*time.Millisecond),
-		IntervalPerClient: drawValue(random, 100*time.Microsecond, time.Millisecond),
+		BusyInterval:      drawValue(random, 4*time.Millisecond, 2*time.Millisecond),
+		IntervalPerClient: drawValue(random, 70*time.Microsecond, time.Millisecond),
 	}
 }

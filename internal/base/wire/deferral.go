@@ -8,7 +8,7 @@ type Deferral uint8
 const (
 	// DeferNever suits a step of a batch that has waited for its tick already. It is the default.
 	DeferNever Deferral = iota
-	// DeferOneTick suits messages that arise one at a time, and that a client waits for.
+	// DeferOneTick suits requests, which arise one at a time.
 	DeferOneTick
 	// DeferTwoTicks costs no packet on a link that carries one in each interval, whatever its phase.
 	DeferTwoTicks
@@ -24,13 +24,7 @@ type DeferrableMessage interface {
 func (*WriteRequest) GetDeferral() Deferral { return DeferOneTick }
 
 // GetDeferral implements DeferrableMessage.
-func (*WriteReply) GetDeferral() Deferral { return DeferOneTick }
-
-// GetDeferral implements DeferrableMessage.
 func (*ReadRequest) GetDeferral() Deferral { return DeferOneTick }
 
 // GetDeferral implements DeferrableMessage.
 func (*Subscribe) GetDeferral() Deferral { return DeferOneTick }
-
-// GetDeferral implements DeferrableMessage.
-func (*FeedUpdate) GetDeferral() Deferral { return DeferOneTick }

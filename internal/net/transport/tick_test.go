@@ -21,24 +21,24 @@ func TestDeferrableMessagesTakeOneWritePerTick(t *testing.T) {
 			var receivedCount atomic.Uint64
 			server.runOnLoop(func() {
 				server.Loop.SetTickInterval(4 * time.Millisecond)
-				eventloop.Handle(server.Loop, func(_ eventloop.Caller, update *wire.FeedUpdate) {
-					assert.Equal(t, receivedCount.Add(1), update.Feed)
+				eventloop.Handle(server.Loop, func(_ eventloop.Caller, request *wire.Subscribe) {
+					assert.Equal(t, receivedCount.Add(1), request.Feed)
 				})
 			})
 			client.requireEcho(t, 2)
 			client.runOnLoop(func() { client.Loop.SetTickInterval(8 * time.Millisecond) })
 			for number := range uint64(messageCount) {
-				client.runOnLoop(func() { client.Loop.Notify(2, &wire.FeedUpdate{Feed: number + 1}) })
+				client.runOnLoop(func() { client.Loop.Notify(2, &wire.Subscribe{Feed: number + 1}) })
 			}
 			require.Eventually(t, func() bool { return receivedCount.Load() == messageCount }, testTimeout, time.Millisecond)
 			client.runOnLoop(func() { assert.LessOrEqual(t, client.Statistics.WriteCount.Load(), client.Loop.GetTickCount()+1) })
 
 			// The end of the ticks releases a deferred message, and timers work without polling.
-			client.runOnLoop(func() { client.Loop.Notify(2, &wire.FeedUpdate{Feed: messageCount + 1}) })
+			client.runOnLoop(func() { client.Loop.Notify(2, &wire.Subscribe{Feed: messageCount + 1}) })
 			client.runOnLoop(func() { client.Loop.SetTickInterval(0) })
 			require.Eventually(t, func() bool { return receivedCount.Load() == messageCount+1 }, testTimeout, time.Millisecond)
 			client.runOnLoop(func() {
-				client.Loop.RunAfter(time.Millisecond, func() { client.Loop.Notify(2, &wire.FeedUpdate{Feed: messageCount + 2}) })
+				client.Loop.RunAfter(time.Millisecond, func() { client.Loop.Notify(2, &wire.Subscribe{Feed: messageCount + 2}) })
 			})
 			require.Eventually(t, func() bool { return receivedCount.Load() == messageCount+2 }, testTimeout, time.Millisecond)
 		})
@@ -51,7 +51,7 @@ func TestUrgentMessageTakesDeferredOnesAlong(t *testing.T) {
 	client.runOnLoop(func() {
 		client.Loop.SetTickInterval(time.Hour)
 		defer client.Loop.SetTickInterval(0)
-		client.Loop.Notify(2, &wire.FeedUpdate{})
+		client.Loop.Notify(2, &wire.Subscribe{})
 		client.flushLinks()
 		assert.Equal(t, uint64(1), client.Statistics.SentMessageCount.Load())
 		client.Loop.Notify(2, &echoMessage{})
