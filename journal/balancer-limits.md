@@ -39,6 +39,17 @@ from a machine. The last row also has the common tick and a faster engine, so on
 In the last row the replica sets had 12,600 and 12,700 writes/s, and 6.5 and 7.8 GiB. No CPU or log was above 20%. Its reads missed the SLO, with 30 ms on the median gateway and 59 on the
 worst. The cause was not isolated. Two leaders each served 62,000 reads/s, but their round trips did not rise.
 
+## Relief
+
+The three nodes of one replica set were confined to one core each, with 300,000 objects, 150,000 reads/s and 40,000 writes/s. The control is the build that misjudged its CPU (below). One run each.
+
+| | Moves end after | CPU of those nodes at about 120 s | Write p99 of each of the last four 10 s, ms |
+|---|---|---|---|
+| No relief | | 89 to 95% | 270 to 1,100 |
+| Relief | 46, 73 and 100 s; 0.9 GB, mostly history | 54 to 76% | 89 to 150 |
+
+The relief of a link, a disk and an event loop has only the planner's tests.
+
 ## What failed
 
 - A closed-loop fill keeps some log near its limit. Each small move then opened another shard, and the last one outlasted the fill. Shards in use now come first, and a move ends with its load.
