@@ -82,7 +82,7 @@ bin/compare.test:
 
 # Takes the measures beyond the reference mix once, in about 10 minutes. Each part is a target too,
 # such as compare-tails. To enforce the limit of compare-memory, add to COMPARE_FLAGS:
-# -storage-memory-limit 4G -control-group DIRECTORY
+# -storage-memory-limit 4G
 WIDE_PARTS := scenarios tails kubernetes kubernetes-tls tls small large large-value memory
 WIDE_FLAGS_scenarios := -objects 100000 -measures hot-key,churn,expiry,restart,commands
 WIDE_FLAGS_tails := -objects 200000 -measures compaction,leader-kill,snapshot -duration 8s -sustained-seconds 32

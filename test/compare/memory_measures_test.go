@@ -4,17 +4,17 @@ import (
 	"flag"
 	"fmt"
 	"os"
-	"path/filepath"
 	"regexp"
 	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/test/harness"
 )
 
 var (
 	storageMemoryLimit = flag.String("storage-memory-limit", "", "bytes, such as 4G, of memory and page cache that a control group allows each kshard storage node")
-	controlGroupParent = flag.String("control-group", "", "directory of a memory control group (v1 or v2) in which -storage-memory-limit may create others")
 	memoryTrialCount   = flag.Int("memory-trials", 12, "most trials of the memory measure")
 )
 
@@ -24,21 +24,9 @@ func (s *system) limitMemory(b *testing.B, argv []string) []string {
 	if *storageMemoryLimit == "" {
 		return argv
 	}
-	require.DirExists(b, *controlGroupParent, "-storage-memory-limit needs -control-group")
-	directory, err := os.MkdirTemp(*controlGroupParent, "kshard-compare-")
-	require.NoError(b, err)
-	b.Cleanup(func() { require.NoError(b, os.Remove(directory)) })
-	limitPath := findControlFile(directory, "memory.max", "memory.limit_in_bytes")
-	require.NoError(b, os.WriteFile(limitPath, []byte(*storageMemoryLimit), 0o600))
-	s.controlGroups = append(s.controlGroups, directory)
-	return append([]string{"sh", "-c", `echo $$ >"$0/cgroup.procs" && exec "$@"`, directory}, argv...)
-}
-
-func findControlFile(directory, version2Name, version1Name string) string {
-	if _, err := os.Stat(filepath.Join(directory, version2Name)); err == nil {
-		return filepath.Join(directory, version2Name)
-	}
-	return filepath.Join(directory, version1Name)
+	group := harness.NewMemoryControlGroup(b, *storageMemoryLimit)
+	s.controlGroups = append(s.controlGroups, group)
+	return group.WrapCommand(argv)
 }
 
 // measureMemory alternates saturated reads and the mix until the caches are full, which it takes to be
@@ -60,9 +48,9 @@ func (s *system) measureMemory(b *testing.B) figures {
 		}
 		previous = largest
 	}
-	for _, directory := range s.controlGroups {
+	for _, group := range s.controlGroups {
 		const name = "peak MiB with page cache, largest control group"
-		result[name] = max(result[name], readNumber(b, findControlFile(directory, "memory.peak", "memory.max_usage_in_bytes"), `(\d+)`)/(1<<20))
+		result[name] = max(result[name], float64(group.GetPeakMiB(b)))
 	}
 	return result
 }

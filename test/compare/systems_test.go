@@ -35,8 +35,8 @@ type system struct {
 	// kshardBinary and cluster are zero for etcd. cluster only runs subcommands: servers owns the processes.
 	kshardBinary string
 	cluster      *harness.Cluster
-	// controlGroups are the directories of the control groups that enforce -storage-memory-limit.
-	controlGroups []string
+	// controlGroups enforce -storage-memory-limit.
+	controlGroups []*harness.MemoryControlGroup
 	// peakRate is the last result of the rate search, and the start of the next.
 	peakRate float64
 	// missCounts holds the number of trials of the current search that missed the SLO, by getRateKey.

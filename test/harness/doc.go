@@ -7,6 +7,7 @@
 //
 // Environment variables:
 //
-//	KSHARD_TEST_BINARY   path of a kshard binary to use instead of building bin/kshard
-//	KSHARD_TEST_BACKEND  "etcd" makes StartStore start etcd, to validate a test against the reference
+//	KSHARD_TEST_BINARY         path of a kshard binary to use instead of building bin/kshard
+//	KSHARD_TEST_BACKEND        "etcd" makes StartStore start etcd, to validate a test against the reference
+//	KSHARD_TEST_CONTROL_GROUP  directory of the control group in which tests create theirs; the default is that of the test
 package harness

@@ -15,11 +15,19 @@ import (
 // GetPeakResidentMiB returns the highest resident size of a process so far. It needs Linux.
 func GetPeakResidentMiB(t testing.TB, pid int) int {
 	t.Helper()
-	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	return readInteger(t, fmt.Sprintf("/proc/%d/status", pid), `VmHWM:\s*(\d+) kB`) >> 10
+}
+
+// readInteger returns the first submatch of pattern in the file at path.
+func readInteger(t testing.TB, path, pattern string) int {
+	t.Helper()
+	content, err := os.ReadFile(path)
 	require.NoError(t, err)
-	kibibytes, err := strconv.Atoi(string(regexp.MustCompile(`VmHWM:\s*(\d+) kB`).FindSubmatch(status)[1]))
+	match := regexp.MustCompile(pattern).FindSubmatch(content)
+	require.NotNil(t, match, "no match of %q in %s", pattern, path)
+	number, err := strconv.Atoi(string(match[1]))
 	require.NoError(t, err)
-	return kibibytes >> 10
+	return number
 }
 
 // DialWithStaticWindows returns a connection with fixed flow-control windows, so that a response that is

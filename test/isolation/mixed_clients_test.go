@@ -29,7 +29,7 @@ var (
 	seed           = flag.Uint64("seed", 1, "seed of the heavy clients' start times, connections and keys")
 	clientPattern  = flag.String("clients", "", "regular expression that selects heavy clients by name")
 	loadDuration   = flag.Duration("duration", 20*time.Second, "duration of the load; the heavy clients start in its first half")
-	memoryLimitMiB = flag.Int("memory-limit-mib", 1024, "value of --memory-limit for each node")
+	memoryLimitMiB = flag.Int("memory-limit-mib", 1024, "value of --memory-limit for each node, which a control group enforces")
 )
 
 // All clients use one type, and so one shard.
@@ -110,6 +110,7 @@ func TestHeavyClientsHarmNoOther(t *testing.T) {
 	cluster := harness.StartCluster(t, harness.ClusterOptions{
 		ShardCount: 3, GatewayCount: 1, Flags: []string{"--balancer=false", fmt.Sprintf("--memory-limit=%dMiB", *memoryLimitMiB)},
 	})
+	cluster.EnforceMemoryLimits(t, *memoryLimitMiB)
 	shared := harness.DialWithStaticWindows(t, cluster.Endpoints[0])
 	putKeys(t, pb.NewKVClient(shared), heavyPrefix, smallKeyCount, smallValue)
 	putKeys(t, pb.NewKVClient(shared), largePrefix, largeKeyCount, largeValue)

@@ -14,14 +14,13 @@ import (
 )
 
 var (
-	serverCPUs = flag.String("server-cpus", "0", "CPUs of the cluster; the load generator needs ten times as many others")
-	firstRate  = flag.Float64("first-rate", 20_000, "operations per second at which the search for the peak starts")
+	serverCPUs  = flag.String("server-cpus", "0", "CPUs of the cluster; the load generator needs ten times as many others")
+	firstRate   = flag.Float64("first-rate", 20_000, "operations per second at which the search for the peak starts")
+	maxInFlight = flag.Int("max-in-flight", 200_000, "most open requests of the load generator; 80 API servers admit 48,000 by default")
 )
 
 const (
 	overloadFactor = 5
-	// maxInFlight is what 80 API servers admit by default. They refuse the rest themselves.
-	maxInFlight = 80 * 600
 	// Latency is normal once probes have met the SLO of a write for normalDuration.
 	normalLatency, normalDuration = 50 * time.Millisecond, 500 * time.Millisecond
 )
@@ -67,7 +66,7 @@ func BenchmarkOverload(b *testing.B) {
 	})
 	config := workload.NewConfig(0.01)
 	config.Endpoints, config.APIServerCount, config.WatchCount = cluster.Endpoints, 8, 0
-	config.MaxInFlight = maxInFlight
+	config.MaxInFlight = *maxInFlight
 	_, err := workload.Load(harness.NewContext(b), config)
 	require.NoError(b, err)
 	peak := 0.0
