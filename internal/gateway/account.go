@@ -11,7 +11,7 @@ type account struct {
 	admission *admission
 	list      *List
 	// memory is charged with heldBytes.
-	memory *allowance
+	memory *quota
 
 	// heldBytes is the sum of the three sizes below and the reservations of running scans.
 	heldBytes int64
@@ -21,31 +21,31 @@ type account struct {
 	bufferedBytes, unreadBytes int64
 	// holderElement is set while heldBytes is positive.
 	holderElement *list.Element
-	// tickets are the scans that wait or run.
-	tickets []*ticket
+	// permits are the scans that wait or run.
+	permits []*permit
 	// lastProgressTime is when the client last read, or was last found to have read everything.
 	lastProgressTime time.Duration
 	isClosed         bool
 }
 
 func (a *admission) openAccount(l *List) *account {
-	return &account{admission: a, list: l, memory: a.memory.openAllowance(allowanceKey{l.request.Client, memoryPage})}
+	return &account{admission: a, list: l, memory: a.memory.openQuota(quotaKey{l.request.Client, memoryPage})}
 }
 
 func (c *account) close() {
 	c.releaseUnread(c.unreadBytes)
 	c.addHeld(-c.heldBytes)
 	c.isClosed = true
-	c.admission.memory.closeAllowance(c.memory)
+	c.admission.memory.closeQuota(c.memory)
 }
 
-// setMemoryKind moves the account, with all that it holds, to its client's allowance of kind.
+// setMemoryKind moves the account, with all that it holds, to its client's quota of kind.
 func (c *account) setMemoryKind(kind memoryKind) {
-	if previous, key := c.memory, (allowanceKey{c.list.request.Client, kind}); key != previous.key && !c.isClosed {
-		c.memory = c.admission.memory.openAllowance(key)
+	if previous, key := c.memory, (quotaKey{c.list.request.Client, kind}); key != previous.key && !c.isClosed {
+		c.memory = c.admission.memory.openQuota(key)
 		previous.Add(-c.heldBytes)
 		c.memory.Add(c.heldBytes)
-		c.admission.memory.closeAllowance(previous)
+		c.admission.memory.closeQuota(previous)
 		c.admission.scheduleDispatch()
 	}
 }
@@ -123,13 +123,13 @@ func (c *account) isClientStalled(now time.Duration) bool {
 
 // isShardStalled reports whether a partial response waits for a shard that does not answer.
 func (c *account) isShardStalled(now time.Duration) bool {
-	return c.bufferedBytes+c.readAheadBytes > 0 && slices.ContainsFunc(c.tickets, func(t *ticket) bool { return t.shard.isUnresponsive(now) })
+	return c.bufferedBytes+c.readAheadBytes > 0 && slices.ContainsFunc(c.permits, func(p *permit) bool { return p.shard.isUnresponsive(now) })
 }
 
 // isGrowthStalled reports whether a partial response has waited for reclaimInterval and still lacks the
 // memory for its next page.
 func (c *account) isGrowthStalled(now time.Duration) bool {
-	return slices.ContainsFunc(c.tickets, func(t *ticket) bool {
-		return t.key.isGrowing && t.item.IsQueued() && now-t.requestTime >= reclaimInterval && !t.hasMemory()
+	return slices.ContainsFunc(c.permits, func(p *permit) bool {
+		return p.key.isGrowing && p.item.IsQueued() && now-p.requestTime >= reclaimInterval && !p.hasMemory()
 	})
 }

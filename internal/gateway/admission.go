@@ -70,7 +70,7 @@ type admission struct {
 	loop    *eventloop.Loop
 	options Options
 
-	queues   [slotKindCount]flowcontrol.FairQueue[flowKey, *ticket]
+	queues   [slotKindCount]flowcontrol.FairQueue[flowKey, *permit]
 	nextSlot slotKind
 	// longestCount is the highest List.spanCount in the queue of slotLong since that was last empty.
 	longestCount int64
@@ -94,10 +94,10 @@ type flowKey struct {
 	namespace string
 	shard     domain.ShardID
 	// memory is nil for counts, which therefore never wait behind a page that lacks memory.
-	memory *allowance
+	memory *quota
 	// isCountOnly keeps a client's count polls from queuing behind its own relists.
 	isCountOnly bool
-	// isGrowing separates the responses that may overdraw the allowance.
+	// isGrowing separates the responses that may overdraw the quota.
 	isGrowing bool
 }
 
@@ -190,7 +190,7 @@ func (a *admission) tryStartScan(slot slotKind) bool {
 		return false
 	}
 	queue := &a.queues[slot]
-	item := queue.FindFirst((*ticket).canStart)
+	item := queue.FindFirst((*permit).canStart)
 	if item == nil {
 		return false
 	}
@@ -203,7 +203,7 @@ func (a *admission) tryStartScan(slot slotKind) bool {
 }
 
 // reportShortage records that a scan waits for the memory of owner.
-func (a *admission) reportShortage(owner *allowance) {
+func (a *admission) reportShortage(owner *quota) {
 	a.memory.recordShortage(owner)
 	if !a.reclaimTimer.IsPending() {
 		a.reclaimTimer = a.loop.RunAfter(reclaimInterval, a.reclaimMemory)

@@ -30,22 +30,22 @@ const (
 
 // listMemory divides Options.ListMemoryBytes by kind, and each kind by client.
 type listMemory struct {
-	root       *flowcontrol.Budget
-	kinds      [memoryKindCount]*flowcontrol.Budget
-	allowances map[allowanceKey]*allowance
-	// shortages holds the allowances that have delayed a scan since clearShortages.
-	shortages map[*allowance]struct{}
+	root   *flowcontrol.Budget
+	kinds  [memoryKindCount]*flowcontrol.Budget
+	quotas map[quotaKey]*quota
+	// shortages holds the quotas that have delayed a scan since clearShortages.
+	shortages map[*quota]struct{}
 }
 
-type allowanceKey struct {
+type quotaKey struct {
 	client ClientID
 	kind   memoryKind
 }
 
-// allowance is the memory of one kind that one client may hold. It exists while an account uses it.
-type allowance struct {
+// quota is the memory of one kind that one client may hold. It exists while an account uses it.
+type quota struct {
 	*flowcontrol.Budget
-	key          allowanceKey
+	key          quotaKey
 	accountCount int
 	// isStalled is true from the abort of a list until the client reads or cancels another. Meanwhile
 	// only one of its lists at a time holds memory.
@@ -53,7 +53,7 @@ type allowance struct {
 }
 
 func newListMemory(limit int64) *listMemory {
-	m := &listMemory{root: flowcontrol.NewBudget(limit), allowances: map[allowanceKey]*allowance{}, shortages: map[*allowance]struct{}{}}
+	m := &listMemory{root: flowcontrol.NewBudget(limit), quotas: map[quotaKey]*quota{}, shortages: map[*quota]struct{}{}}
 	for kind := range m.kinds {
 		m.kinds[kind] = m.root.NewShare(kindShare)
 	}
@@ -61,26 +61,26 @@ func newListMemory(limit int64) *listMemory {
 	return m
 }
 
-// openAllowance must be paired with closeAllowance.
-func (m *listMemory) openAllowance(key allowanceKey) *allowance {
-	opened := m.allowances[key]
+// openQuota must be paired with closeQuota.
+func (m *listMemory) openQuota(key quotaKey) *quota {
+	opened := m.quotas[key]
 	if opened == nil {
-		opened = &allowance{Budget: m.kinds[key.kind].NewShare(clientShare), key: key}
-		m.allowances[key] = opened
+		opened = &quota{Budget: m.kinds[key.kind].NewShare(clientShare), key: key}
+		m.quotas[key] = opened
 	}
 	opened.accountCount++
 	return opened
 }
 
-func (m *listMemory) closeAllowance(closed *allowance) {
+func (m *listMemory) closeQuota(closed *quota) {
 	closed.accountCount--
 	if closed.accountCount == 0 {
-		delete(m.allowances, closed.key)
+		delete(m.quotas, closed.key)
 	}
 }
 
 // canReserve reports whether owner may take size more bytes, and thereby exceed its share by overdraft.
-func (m *listMemory) canReserve(owner *allowance, size, overdraft int64) bool {
+func (m *listMemory) canReserve(owner *quota, size, overdraft int64) bool {
 	if owner.isStalled && owner.GetUsed() > 0 && overdraft == 0 {
 		return false
 	}
@@ -92,11 +92,11 @@ func (m *listMemory) canReserve(owner *allowance, size, overdraft int64) bool {
 	return size <= min(owner.GetHeadroom()+overdraft, int64(kindShare*float64(m.root.GetHeadroom())))
 }
 
-func (m *listMemory) recordShortage(owner *allowance) { m.shortages[owner] = struct{}{} }
-func (m *listMemory) clearShortages()                 { clear(m.shortages) }
+func (m *listMemory) recordShortage(owner *quota) { m.shortages[owner] = struct{}{} }
+func (m *listMemory) clearShortages()             { clear(m.shortages) }
 
-// isContended reports whether owner lacks memory itself, or holds more than an allowance that does.
-func (m *listMemory) isContended(owner *allowance) bool {
+// isContended reports whether owner lacks memory itself, or holds more than a quota that does.
+func (m *listMemory) isContended(owner *quota) bool {
 	for short := range m.shortages {
 		if short.GetUsed() <= owner.GetUsed() && (short == owner || !short.isStalled) {
 			return true

@@ -210,31 +210,31 @@ func (r *listReader) scan(task *eventloop.Task, class scanClass, request wire.Sc
 	if request.Limit > 0 {
 		r.account.setMemoryKind(r.selectMemoryKind(class))
 	}
-	ticket := r.account.newTicket(class, g.getState().Routing.FindRoute(request.Span.Start).Shard, request.Limit > 0)
-	defer ticket.finish()
-	task.Wait(ticket.awaitAdmission)
+	permit := r.account.newPermit(class, g.getState().Routing.FindRoute(request.Span.Start).Shard, request.Limit > 0)
+	defer permit.finish()
+	task.Wait(permit.awaitAdmission)
 	if err := r.checkCompaction(); err != nil {
 		return scanResult{}, err
 	}
 	if r.readCount == 0 && r.mode == deliverWhole && r.needsUnresponsiveShard() {
 		return scanResult{}, errRestart
 	}
-	result, err := r.callShard(task, ticket, request)
+	result, err := r.callShard(task, permit, request)
 	r.account.addBuffered(result.size)
 	return result, err
 }
 
-// callShard runs an admitted scan. The result fits the ticket's reservation or has one key.
-func (r *listReader) callShard(task *eventloop.Task, ticket *ticket, request wire.ScanRequest) (scanResult, error) {
+// callShard runs an admitted scan. The result fits the permit's reservation or has one key.
+func (r *listReader) callShard(task *eventloop.Task, permit *permit, request wire.ScanRequest) (scanResult, error) {
 	if request.Limit > 0 {
-		request.MaxBytes = r.estimateStoredBytes(ticket.reservation)
+		request.MaxBytes = r.estimateStoredBytes(permit.reservation)
 	}
 	request.Revision, request.MinClosed, request.KeysOnly = r.snapshot, r.minClosed, r.request.IsKeysOnly
 	reply, scanned := r.gateway.dependencies.Shards.Scan(task, request)
 	if err := convertStatus(reply.Status, request.Span.Start); err != nil {
 		return scanResult{}, err
 	}
-	ticket.recordReply()
+	permit.recordReply()
 	if r.gateway.getState().FindFill(scanned) != nil {
 		return scanResult{}, errFilling
 	}
@@ -247,7 +247,7 @@ func (r *listReader) callShard(task *eventloop.Task, ticket *ticket, request wir
 	for index := range reply.KeyValues {
 		kv := &reply.KeyValues[index]
 		keySize := getMemorySize(kv)
-		if index > 0 && result.size+keySize > ticket.reservation {
+		if index > 0 && result.size+keySize > permit.reservation {
 			result.keyValues = reply.KeyValues[:index]
 			break
 		}

@@ -24,8 +24,8 @@ const (
 type segment struct {
 	request wire.ScanRequest
 	task    *eventloop.Task
-	// ticket is nil once the shard has answered.
-	ticket *ticket
+	// permit is nil once the shard has answered.
+	permit *permit
 	// result and err are valid if isDone. result.size is charged to account.readAheadBytes.
 	result scanResult
 	err    error
@@ -87,12 +87,12 @@ func (r *listReader) tryStartSegment(skipCount, limit int64) *segment {
 		return nil
 	}
 	s := &segment{request: wire.ScanRequest{Span: span, SkipCount: skipCount, Limit: limit}}
-	s.ticket = r.account.newTicket(classReadAhead, shard, true)
-	s.ticket.start()
+	s.permit = r.account.newPermit(classReadAhead, shard, true)
+	s.permit.start()
 	s.task = g.loop.StartTask(func(task *eventloop.Task) {
-		s.result, s.err = r.callShard(task, s.ticket, s.request)
+		s.result, s.err = r.callShard(task, s.permit, s.request)
 		r.account.addReadAhead(s.result.size)
-		s.releaseTicket()
+		s.releasePermit()
 		if s.err == nil {
 			r.refillSegments()
 			if page := s.result.keyValues; r.request.ShouldDecompress && r.mode != deliverNothing && len(page) > 0 {
@@ -106,10 +106,10 @@ func (r *listReader) tryStartSegment(skipCount, limit int64) *segment {
 	return s
 }
 
-func (s *segment) releaseTicket() {
-	if s.ticket != nil {
-		s.ticket.finish()
-		s.ticket = nil
+func (s *segment) releasePermit() {
+	if s.permit != nil {
+		s.permit.finish()
+		s.permit = nil
 	}
 }
 
@@ -147,7 +147,7 @@ func (r *listReader) consumeSegment(task *eventloop.Task) error {
 func (r *listReader) cancelSegments() {
 	for _, s := range r.segments {
 		s.task.Cancel()
-		s.releaseTicket()
+		s.releasePermit()
 		r.account.addReadAhead(-s.result.size)
 	}
 	r.segments = nil

@@ -198,6 +198,6 @@ func (s *syntheticStore) requireIdle() {
 	statistics := s.gateway.GetStatistics()
 	require.Zero(s.t, statistics.ListBytes)
 	require.Zero(s.t, a.slots)
-	require.Zero(s.t, statistics.QueuedScans+statistics.RunningScans+len(a.memory.allowances)+a.holders.Len())
+	require.Zero(s.t, statistics.QueuedScans+statistics.RunningScans+len(a.memory.quotas)+a.holders.Len())
 	require.LessOrEqual(s.t, statistics.PeakListBytes, a.options.ListMemoryBytes)
 }

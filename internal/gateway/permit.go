@@ -9,8 +9,8 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
 )
 
-// ticket is the right of one scan to run. Its owner calls either start or awaitAdmission, and then finish.
-type ticket struct {
+// permit is the right of one scan to run. Its owner calls either start or awaitAdmission, and then finish.
+type permit struct {
 	account     *account
 	key         flowKey
 	slot        slotKind
@@ -18,7 +18,7 @@ type ticket struct {
 	requestTime time.Duration
 	// reservation is set when the scan starts. It is zero for a count.
 	reservation int64
-	item        *flowcontrol.Item[flowKey, *ticket]
+	item        *flowcontrol.Item[flowKey, *permit]
 	resolve     func()
 	// slowTimer is nil until the scan starts, and pending while it counts toward admission.slots.
 	slowTimer *eventloop.Timer
@@ -32,7 +32,7 @@ func (c *account) canStartAtOnce(class scanClass, shard domain.ShardID) bool {
 		return false
 	}
 	return a.hasGatewaySlot(slot) && a.hasShardSlot(slot, a.getShardLoad(shard)) && c.hasSpareMemory(a.getReservation(class)) &&
-		a.queues[pageSlot].FindFirst((*ticket).hasMemory) == nil
+		a.queues[pageSlot].FindFirst((*permit).hasMemory) == nil
 }
 
 func (c *account) selectSlot(class scanClass) slotKind {
@@ -43,109 +43,109 @@ func (c *account) selectSlot(class scanClass) slotKind {
 	return slot
 }
 
-func (c *account) newTicket(class scanClass, shard domain.ShardID, readsKeys bool) *ticket {
+func (c *account) newPermit(class scanClass, shard domain.ShardID, readsKeys bool) *permit {
 	a, request := c.admission, &c.list.request
-	t := &ticket{
+	p := &permit{
 		account: c, slot: c.selectSlot(class), shard: a.getShardLoad(shard), requestTime: a.loop.GetTime(),
 		key: flowKey{class: class, client: request.Client, shard: shard, isCountOnly: request.IsCountOnly},
 	}
-	t.key.namespace = c.list.gateway.getState().GetLayout().FindSpanScope(request.Span).Namespace
+	p.key.namespace = c.list.gateway.getState().GetLayout().FindSpanScope(request.Span).Namespace
 	if readsKeys {
-		t.key.memory, t.key.isGrowing = c.memory, c.bufferedBytes > 0
+		p.key.memory, p.key.isGrowing = c.memory, c.bufferedBytes > 0
 	}
-	c.tickets = append(c.tickets, t)
-	return t
+	c.permits = append(c.permits, p)
+	return p
 }
 
 // awaitAdmission queues the scan, and calls resolve once it has started.
-func (t *ticket) awaitAdmission(resolve func()) {
-	a := t.account.admission
-	t.resolve, t.item = resolve, a.queues[t.slot].Push(t.key, t.computeCost(), t)
+func (p *permit) awaitAdmission(resolve func()) {
+	a := p.account.admission
+	p.resolve, p.item = resolve, a.queues[p.slot].Push(p.key, p.computeCost(), p)
 	a.scheduleDispatch()
 }
 
 // computeCost gives long lists turns in proportion to their remaining keys, so that they end together instead
 // of leaving the longest one to run alone.
-func (t *ticket) computeCost() int64 {
+func (p *permit) computeCost() int64 {
 	const minCost, maxCost = 4, 256
-	a, count := t.account.admission, t.account.list.spanCount
-	if t.slot != slotLong {
-		return classProperties[t.key.class].cost
+	a, count := p.account.admission, p.account.list.spanCount
+	if p.slot != slotLong {
+		return classProperties[p.key.class].cost
 	}
 	if a.queues[slotLong].GetLength() == 0 || count > a.longestCount {
 		a.longestCount = count
 	}
-	if t.key.isGrowing {
+	if p.key.isGrowing {
 		return minCost
 	}
 	return min(minCost*a.longestCount/count, maxCost)
 }
 
-func (t *ticket) hasMemory() bool {
-	a := t.account.admission
+func (p *permit) hasMemory() bool {
+	a := p.account.admission
 	var overdraft int64
-	if t.key.isGrowing {
+	if p.key.isGrowing {
 		// A partial response releases nothing until it is complete.
 		overdraft = a.getMaxBufferedBytes()
 	}
-	return t.key.memory == nil || a.memory.canReserve(t.key.memory, t.account.getPageBytes(t.key.class), overdraft)
+	return p.key.memory == nil || a.memory.canReserve(p.key.memory, p.account.getPageBytes(p.key.class), overdraft)
 }
 
-func (t *ticket) canStart() bool {
-	a := t.account.admission
-	if !a.hasShardSlot(t.slot, t.shard) {
+func (p *permit) canStart() bool {
+	a := p.account.admission
+	if !a.hasShardSlot(p.slot, p.shard) {
 		return false
 	}
-	hasMemory := t.hasMemory()
+	hasMemory := p.hasMemory()
 	if !hasMemory {
-		a.reportShortage(t.key.memory)
+		a.reportShortage(p.key.memory)
 	}
 	return hasMemory
 }
 
-func (t *ticket) start() {
-	c, a := t.account, t.account.admission
-	a.slots[t.slot]++
-	t.shard.slots[t.slot]++
+func (p *permit) start() {
+	c, a := p.account, p.account.admission
+	a.slots[p.slot]++
+	p.shard.slots[p.slot]++
 	a.statistics.RunningScans++
-	if t.key.memory != nil {
-		t.reservation = c.getPageBytes(t.key.class)
-		c.addHeld(t.reservation)
+	if p.key.memory != nil {
+		p.reservation = c.getPageBytes(p.key.class)
+		c.addHeld(p.reservation)
 	}
 	a.statistics.PeakListBytes = max(a.statistics.PeakListBytes, a.memory.root.GetUsed())
-	t.slowTimer = a.loop.RunAfter(slowScanTimeout, func() {
-		t.shard.slowCount++
-		t.releaseGatewaySlot()
+	p.slowTimer = a.loop.RunAfter(slowScanTimeout, func() {
+		p.shard.slowCount++
+		p.releaseGatewaySlot()
 	})
-	if t.resolve != nil {
-		t.resolve()
+	if p.resolve != nil {
+		p.resolve()
 	}
 }
 
-func (t *ticket) releaseGatewaySlot() {
-	a := t.account.admission
-	a.slots[t.slot]--
+func (p *permit) releaseGatewaySlot() {
+	a := p.account.admission
+	a.slots[p.slot]--
 	a.scheduleDispatch()
 }
 
-func (t *ticket) recordReply() { t.shard.lastReplyTime = t.account.admission.loop.GetTime() }
+func (p *permit) recordReply() { p.shard.lastReplyTime = p.account.admission.loop.GetTime() }
 
-// finish releases the slots and the reservation, or withdraws a ticket that has not started.
-func (t *ticket) finish() {
-	c, a := t.account, t.account.admission
-	c.tickets = slices.DeleteFunc(c.tickets, func(other *ticket) bool { return other == t })
+// finish releases the slots and the reservation, or withdraws a permit that has not started.
+func (p *permit) finish() {
+	c, a := p.account, p.account.admission
+	c.permits = slices.DeleteFunc(c.permits, func(other *permit) bool { return other == p })
 	switch {
-	case t.slowTimer == nil:
-		a.queues[t.slot].Remove(t.item)
+	case p.slowTimer == nil:
+		a.queues[p.slot].Remove(p.item)
 		return
-	case t.slowTimer.IsPending():
-		t.slowTimer.Stop()
-		t.releaseGatewaySlot()
+	case p.slowTimer.IsPending():
+		p.slowTimer.Stop()
+		p.releaseGatewaySlot()
 	default:
-		t.shard.slowCount--
+		p.shard.slowCount--
 	}
-	t.shard.slots[t.slot]--
+	p.shard.slots[p.slot]--
 	a.statistics.RunningScans--
-	c.addHeld(-t.reservation)
+	c.addHeld(-p.reservation)
 	a.scheduleDispatch()
 }
