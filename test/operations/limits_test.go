@@ -170,15 +170,20 @@ func exceedPendingLimit(f *limitsFixture, callCount, valueSize int) {
 	require.LessOrEqual(f.t, f.getMetric("kshard_pending_request_bytes"), f.getMetric("kshard_pending_request_limit_bytes")/4+2<<20)
 }
 
-// exceedUnreadLimit requests a large value many times without receiving it.
+// exceedUnreadLimit requests callCount large values on each connection without receiving them. Their keys differ,
+// because a connection is charged once for the responses that share a value.
 func exceedUnreadLimit(f *limitsFixture, connectionCount, callCount int) {
-	client, key := pb.NewKVClient(f.dialGateway()), []byte(testKey+"-large")
-	_, err := client.Put(f.ctx, &pb.PutRequest{Key: key, Value: newRandomValue(1 << 20)})
-	require.NoError(f.t, err)
+	client, value := pb.NewKVClient(f.dialGateway()), newRandomValue(1<<20)
+	var keys [][]byte
+	for index := range callCount {
+		keys = append(keys, fmt.Appendf(nil, "%s-large-%d", testKey, index))
+		_, err := client.Put(f.ctx, &pb.PutRequest{Key: keys[index], Value: value})
+		require.NoError(f.t, err)
+	}
 	var streams []grpc.ClientStream
 	for range connectionCount {
 		connection := f.dialGateway()
-		for range callCount {
+		for _, key := range keys {
 			streams = append(streams, f.startCall(connection, pb.KV_Range_FullMethodName, &pb.RangeRequest{Key: key}))
 		}
 	}
