@@ -41,19 +41,26 @@ type Monitor struct {
 	sequencer Sequencer
 }
 
-// StartMonitor starts the node's prober. needsShards is true for a gateway and for a coordinator. A node with
+// StartMonitor starts the checks of an idle node. needsShards is true for a gateway and for a coordinator. A node with
 // readsSequencer reads the sequencer by itself when it is idle.
 func StartMonitor(prober *Prober, sequencer Sequencer, needsShards, readsSequencer bool) *Monitor {
-	prober.loop.RunEvery(checkInterval, func() {
+	m := &Monitor{Prober: prober, sequencer: sequencer}
+	m.loop.RunEvery(checkInterval, func() {
 		if needsShards {
-			prober.pingNextPeer()
+			m.pingNextPeer()
 		}
-		// A coordinator may answer pings although its member of the sequencer does not run.
-		if !readsSequencer && sequencer.GetWaitTime() == 0 {
-			sequencer.Advance(0, func() {})
+		if !readsSequencer {
+			m.checkSequencer()
 		}
 	})
-	return &Monitor{Prober: prober, sequencer: sequencer}
+	return m
+}
+
+// checkSequencer is needed besides the pings, which a coordinator answers even if its member of the sequencer does not run.
+func (m *Monitor) checkSequencer() {
+	if m.sequencer.GetWaitTime() == 0 {
+		m.sequencer.Advance(0, func() {})
+	}
 }
 
 // LacksSequencer reports whether the node's allocations currently do not complete in time.

@@ -176,8 +176,9 @@ func (w *Withdrawal) sendQueries() {
 	}
 }
 
-// handleQuery answers from the table, and starts the pings that the next query needs.
+// handleQuery answers from the table, and starts the measurements that the next query needs.
 func (w *Withdrawal) handleQuery(caller eventloop.Caller, _ *query) {
+	defer w.monitor.checkSequencer()
 	w.monitor.startSurvey()
 	maxScore := max(w.monitor.getMaxScore(slow)+w.monitor.getMaxScore(unreachable), w.peakScore)
 	if w.isWithdrawn {
