@@ -18,8 +18,10 @@ const (
 	queriedCount  = 4
 	// answerLifetime is how long the answer of a better gateway counts. It covers several lost queries.
 	answerLifetime = 2 * time.Second
-	// slowDelay is how long a service must be slow before that counts.
-	slowDelay = 4 * time.Second
+	// slowDelay is how long a service must be slow before that counts. noisySlowDelay replaces it in a comparison
+	// with a gateway that is not healthy either.
+	slowDelay      = 4 * time.Second
+	noisySlowDelay = 7 * time.Second
 	// A stall is the gateway's own failure if another is healthy within attributionDelay of its end. From flappingCount
 	// such failures on, the gateway withdraws at the start of each stall.
 	attributionDelay = 2*queryInterval + tickInterval
@@ -149,10 +151,14 @@ func (w *Withdrawal) sendQueries() {
 	queryScore := max(w.minScore, w.currentScore)
 	recordAnswer := func(message wire.Message, _ error) {
 		reply, isAnswer := message.(*answer)
-		if isAnswer && reply.Score < min(queryScore, w.minScore) {
+		if !isAnswer {
+			return
+		}
+		isConclusive := reply.Score == 0 || w.isWithdrawn || w.minScore >= unreachable.shardScore || w.slowAge >= noisySlowDelay
+		if isConclusive && reply.Score < min(queryScore, w.minScore) {
 			w.betterEnd = w.loop.GetTime() + answerLifetime
 		}
-		if isAnswer && reply.Score == 0 {
+		if reply.Score == 0 {
 			w.healthyEnd = w.loop.GetTime() + healthLifetime
 		}
 	}
