@@ -100,6 +100,7 @@ func TestDamagedLogTailLosesNoWrite(t *testing.T) {
 			killNodes(lagging)
 			a.writeMarkers()
 			killNodes(leader, victim)
+			require.NoError(t, waltest.DropUnfinishedWrite(vfs.Default, victim.getLogDirectory()))
 			require.NoError(t, damage.DamageLog(vfs.Default, victim.getLogDirectory()))
 			startNodes(victim, lagging)
 			victim.waitForLog("is damaged", 1)

@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 )
 
@@ -49,10 +50,19 @@ func (c *Cluster) StopNode(t testing.TB, nodeID uint64) {
 	WaitUntil(t, "the node exits", c.signalNode(t, nodeID, syscall.SIGTERM).checkExited)
 }
 
-// PauseNode sends SIGSTOP to a node.
+// PauseNode sends SIGSTOP to a node, and waits until it has stopped all threads.
 func (c *Cluster) PauseNode(t testing.TB, nodeID uint64) {
 	t.Helper()
-	c.signalNode(t, nodeID, syscall.SIGSTOP)
+	node := c.signalNode(t, nodeID, syscall.SIGSTOP)
+	WaitUntil(t, "all threads of the node are stopped", func() error {
+		threads, err := procfs.AllThreads(node.process.Pid)
+		for _, thread := range threads {
+			if stat, err := thread.Stat(); err != nil || stat.State != "T" {
+				return errors.Join(err, fmt.Errorf("thread %d has the state %q", thread.PID, stat.State))
+			}
+		}
+		return err
+	})
 }
 
 // ResumeNode sends SIGCONT to a node.

@@ -3,6 +3,7 @@ package waltest
 
 import (
 	"encoding/binary"
+	"errors"
 	"slices"
 	"strings"
 
@@ -54,6 +55,29 @@ func (d TailDamage) DamageLog(fs vfs.FS, directory string) error {
 	return world.EditFile(fs, path, func(contents []byte) []byte {
 		start, end := findLastRecord(contents)
 		return d.edit(contents, start, end)
+	})
+}
+
+// DropUnfinishedWrite removes a last record whose sync had not ended when the process was killed. Nothing
+// depends on such a record, so its loss is not damage.
+func DropUnfinishedWrite(fs vfs.FS, directory string) error {
+	path, err := FindNewestSegment(fs, directory)
+	if err != nil {
+		return err
+	}
+	hintFile, err := fs.Open(fs.PathJoin(directory, "0.hints"))
+	if err != nil {
+		return err
+	}
+	var durableEnd struct{ Sequence, Length uint64 }
+	if err := errors.Join(binary.Read(hintFile, binary.LittleEndian, &durableEnd), hintFile.Close()); err != nil {
+		return err
+	}
+	return world.EditFile(fs, path, func(contents []byte) []byte {
+		if start, end := findLastRecord(contents); uint64(start) == durableEnd.Length {
+			clear(contents[start:min(end, len(contents))])
+		}
+		return contents
 	})
 }
 
