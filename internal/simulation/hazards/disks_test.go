@@ -2,7 +2,7 @@ package hazards
 
 func init() {
 	registerHazards([]hazard{
-		{name: "cache-keeps-cleared-span", substitutions: []substitution{plantFalse("storage/mvcc/writer.go", "w.clearedSpan != nil")}},
+		{name: "cache-keeps-cleared-span", substitutions: []substitution{{"storage/mvcc/writer.go", "w.store; w.clearedSpan != nil", "OLD && !PLANTED"}}},
 		{name: "cache-answers-absence-before-its-load", substitutions: []substitution{plantBefore("storage/mvcc/store.go", "if !s.state.isStored {", "s.finishLoad()")}},
 		{name: "cache-forgets-evicted-keys", substitutions: []substitution{plantFalse("storage/mvcc/cache_omitted.go", "o.addedCount > 0")}},
 		{name: "no-witness-check", fault: "old disk", substitutions: []substitution{
