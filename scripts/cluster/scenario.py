@@ -201,9 +201,20 @@ class Machine:
         for node in self.nodes:
             if node.id in node_ids:
                 sleep_until(event_time + ROLLING_RESTART_INTERVAL_SECONDS * node_ids.index(node.id))
-                self.run_admin_command("status", "--wait-until-safe")
+                self.run_admin_command("status", "--wait-until-safe=1m")
                 node.stop_process(signal.SIGTERM)
                 node.start_process()
+
+    def verify_restarts(self, event_time: float) -> None:
+        """Take part in the rolling restart, and fail unless every node without a gateway has a new process."""
+        previous = {(node["id"], node["pid"]) for node in self.get_status()["nodes"] if "gateway" not in node["roles"]}
+        self.restart_in_turn(event_time)
+        sleep_until(event_time + ROLLING_RESTART_INTERVAL_SECONDS * len(previous))
+        unchanged = previous & {(node["id"], node["pid"]) for node in self.get_status()["nodes"]}
+        if unchanged:
+            sys.exit(
+                f"nodes {sorted(node_id for node_id, _ in unchanged)} have not restarted; see their machines' output"
+            )
 
     def restart_before_load(self, start_time: float) -> None:
         """Restart all nodes with an empty page cache, which needs root."""
@@ -220,6 +231,8 @@ class Machine:
         step, event_time = self.arguments.step, start_time + EVENT_SECONDS
         if step in DOWNTIMES:
             self.kill_victims(event_time)
+        elif step == "rolling-restart" and self.is_first:
+            self.verify_restarts(event_time)
         elif step == "rolling-restart":
             self.restart_in_turn(event_time)
         elif step == "cold-start":
