@@ -24,7 +24,7 @@ demo: build
 # Runs the unit, conformance and operations tests, which need only Go.
 test:
 	go test -race -timeout 30m $(TEST_FLAGS) $$(go list ./... | grep -vxF "$$(go list $(SIMULATED_PACKAGES) ./internal/simulation)")
-	go test -race -tags portablepoll $(TEST_FLAGS) ./internal/gateway/grpcserver ./internal/net/transport
+	go test -race -tags portablepoll $(TEST_FLAGS) ./internal/gateway/grpcserver ./internal/net/poller ./internal/net/transport
 	go test -race -timeout 30m -run '^TestSeeds$$' $(TEST_FLAGS) ./internal/simulation
 	go test -timeout 30m $(TEST_FLAGS) $(SIMULATED_PACKAGES)
 	go test -short -timeout 30m $(TEST_FLAGS) ./internal/simulation

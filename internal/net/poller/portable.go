@@ -98,7 +98,10 @@ func WriteSocket(descriptor int, data []byte) (int, error) {
 
 // WaitForInterrupt blocks until an interrupt is pending.
 func (p *Poller) WaitForInterrupt() {
-	_, _ = unix.Poll([]unix.PollFd{{Fd: int32(p.pipeReader.Fd()), Events: unix.POLLIN}}, -1)
+	pipe := []unix.PollFd{{Fd: int32(p.pipeReader.Fd()), Events: unix.POLLIN}}
+	for pipe[0].Revents == 0 {
+		_, _ = unix.Poll(pipe, -1) // Any signal fails the call.
+	}
 }
 
 // SuspendWakeups does nothing, since only a wait wakes a thread.
