@@ -56,7 +56,7 @@ func TestDeadShardStallsOnlyItsWatches(t *testing.T) {
 	for range 1000 {
 		m.put(3)
 		m.RunFor(2 * time.Millisecond)
-		require.LessOrEqual(t, m.hub.GetStatistics().UnmergedBytes, int64(1<<20))
+		require.LessOrEqual(t, m.hub.GetStatistics().UnmergedBytes, m.hub.getEventLimit()/2)
 	}
 	c.requestProgress()
 	m.RunFor(settleTime)
