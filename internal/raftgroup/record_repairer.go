@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
@@ -18,6 +19,8 @@ import (
 const (
 	recordRequestTimeout = 2 * time.Second
 	repairRetryInterval  = time.Second
+	// recordScanBytes bounds one step of RequestScan.
+	recordScanBytes = 4 << 20
 	// maxAlteredRecordCount bounds the records that wait for a repair. A later read or scrub reports the others again.
 	maxAlteredRecordCount = 1 << 14
 )
@@ -38,6 +41,8 @@ type RecordRepairer struct {
 	mutex sync.Mutex
 	// statesByKey has each reported record until it is intact or deleted.
 	statesByKey map[string]repairState
+	// isScanDue is true from RequestScan until each record has been verified.
+	isScanDue atomic.Bool
 }
 
 type repairState int
@@ -60,11 +65,15 @@ func (g *Group) NewRecordRepairer(verifyRecord func(key, value []byte) error) *R
 // ReportRecord schedules the verification and repair of the record with key.
 func (r *RecordRepairer) ReportRecord(key []byte) { r.addKey(key) }
 
-// HasRecords reports whether a reported record may still be altered.
+// RequestScan schedules the verification of all records. The reports are only in memory, so a machine that
+// depends on HasRecords for the entries from before it was opened calls it then.
+func (r *RecordRepairer) RequestScan() { r.isScanDue.Store(true) }
+
+// HasRecords reports whether a reported record may still be altered, or a scan is unfinished.
 func (r *RecordRepairer) HasRecords() bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return len(r.statesByKey) > 0
+	return r.isScanDue.Load() || len(r.statesByKey) > 0
 }
 
 func (r *RecordRepairer) addKey(key []byte) repairState {
@@ -99,6 +108,9 @@ func (r *RecordRepairer) StartRepairs() {
 	r.isRunning = true
 	r.group.loop.StartTask(func(task *eventloop.Task) {
 		h, d := r.group.host, r.database
+		if r.isScanDue.Load() && r.scanRecords(task) {
+			r.isScanDue.Store(false)
+		}
 		for keys := r.listKeys(); len(keys) > 0 && !d.isRetired(); keys = r.listKeys() {
 			hasFailed := false
 			for _, key := range keys {
@@ -116,6 +128,23 @@ func (r *RecordRepairer) StartRepairs() {
 		h.alarms.resolveAlarms(r.group.Shard, cluster.AlarmAlteredValue)
 		r.isRunning = false
 	})
+}
+
+// scanRecords reports each altered record, and returns whether it has read all.
+func (r *RecordRepairer) scanRecords(task *eventloop.Task) bool {
+	var cursor []byte
+	scanStep := func() (err error) {
+		view := r.database.openView()
+		defer view.close()
+		cursor, err = view.visitRecords(cursor, recordScanBytes, func(_, _ []byte) error { return nil })
+		return err
+	}
+	for r.group.host.databases.awaitDatabase(task, r.database, scanStep) {
+		if len(cursor) == 0 {
+			return true
+		}
+	}
+	return false
 }
 
 func (r *RecordRepairer) repairRecord(task *eventloop.Task, key []byte) repairState {

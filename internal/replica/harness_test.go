@@ -56,6 +56,7 @@ func newTestView() *cluster.View {
 type testNode struct {
 	*world.Node
 	service *Service
+	disk    *vfs.MemFS
 }
 
 func (n *testNode) isLeader() bool {
@@ -86,20 +87,36 @@ func startCluster(t *testing.T) *testCluster {
 	founders := []domain.ReplicaID{domain.NewReplicaID(1, 1), domain.NewReplicaID(2, 2), domain.NewReplicaID(3, 3)}
 	var nodes []*testNode
 	for _, id := range founders {
-		node := &testNode{Node: c.StartNode(id.GetNode())}
+		node := &testNode{Node: c.StartNode(id.GetNode()), disk: vfs.NewCrashableMem()}
 		node.Run(func() { c.startService(node).Bootstrap(testShard, id, founders, []byte(allKeysSeed)) })
 		nodes = append(nodes, node)
 	}
-	c.waitUntil("a node leads", func() bool { return slices.ContainsFunc(nodes, (*testNode).isLeader) })
+	c.waitForLeader(nodes)
 	c.RunFor(time.Second)
+	return c
+}
+
+// restartNodes flushes the database of each replica, so that none applies an entry again, and then cuts the power.
+func (c *testCluster) restartNodes() {
+	nodes := append(c.followers, c.leader)
+	for _, node := range nodes {
+		require.NoError(c.t, node.service.findReplica(testShard).db.Flush())
+		node.Crash()
+		node.Node, node.disk = c.StartNode(node.Loop.ID), node.disk.CrashClone(vfs.CrashCloneCfg{})
+		node.Run(func() { c.startService(node) })
+	}
+	c.waitForLeader(nodes)
+}
+
+func (c *testCluster) waitForLeader(nodes []*testNode) {
+	c.waitUntil("a node leads", func() bool { return slices.ContainsFunc(nodes, (*testNode).isLeader) })
 	c.leader = nodes[slices.IndexFunc(nodes, (*testNode).isLeader)]
 	c.followers = slices.DeleteFunc(nodes, (*testNode).isLeader)
-	return c
 }
 
 func (c *testCluster) startService(node *testNode) *raftgroup.Host {
 	host, err := raftgroup.NewHost(node.Loop, raftgroup.Options{
-		FS: vfs.NewMem(), Directory: "/data", GetWitnesses: func() raftgroup.Witnesses { return raftgroup.Witnesses{} },
+		FS: node.disk, Directory: "/data", GetWitnesses: func() raftgroup.Witnesses { return raftgroup.Witnesses{} },
 		NewPebbleOptions: func(domain.ShardID) *engine.Options { return mvcc.NewPebbleOptions(nil) },
 		NewMachine: func(group *raftgroup.Group, db *engine.DB, seed []byte) (raftgroup.Machine, error) {
 			return node.service.NewMachine(group, db, seed)

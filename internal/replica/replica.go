@@ -46,6 +46,9 @@ func openReplica(s *Service, group *raftgroup.Group, db *engine.DB, seed []byte)
 	r.store, r.applier.store, r.state, r.closed = store, store, r.applier.state, r.applier.state.LastRevision
 	r.repairer = group.NewRecordRepairer(func(key, value []byte) error { return mvcc.VerifyRecord(&r.loop.ValueVerifier, key, value) })
 	r.applier.verifier = valueVerifier{checksums: &r.loop.ValueVerifier, store: store, repairer: r.repairer}
+	if r.state.Move.Progress.ChunkCount > 0 || r.state.hasOnlyIngestedData() {
+		r.repairer.RequestScan() // See valueVerifier.hasAlteredRecords.
+	}
 	r.applier.largeValues = r.loop.Tuning.LargeValues
 	r.scheduleDemand, r.keys = s.loop.NewTrigger(r.forwardDemand), newKeyReader(r)
 	r.feedEnvironment = feedEnvironment{loop: r.loop, group: group, layout: r.layout, closed: &r.closed, hasFeeds: &r.applier.hasFeeds}

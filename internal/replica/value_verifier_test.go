@@ -211,6 +211,28 @@ func TestDestinationConfirmsNoCopyWithAnAlteredValue(t *testing.T) {
 			require.Equal(t, expected, c.callNode(c.leader, request).GetHeader().Status)
 			c.RunFor(3 * time.Second)
 		}
+		c.restartNodes()
+		require.Contains(t, []wire.Status{expected, wire.StatusBusy}, c.callNode(c.leader, request).GetHeader().Status)
+		c.RunFor(time.Second)
+		require.Equal(t, expected, c.callNode(c.leader, request).GetHeader().Status)
+	}
+}
+
+// A repeated page does not replace the stored versions.
+func TestRestartedReplicaConfirmsNoIngestWithAnAlteredValue(t *testing.T) {
+	for expected, value := range map[wire.Status][]byte{wire.StatusOK: checkedValue, wire.StatusBusy: newAlteredValue()} {
+		c := startCluster(t)
+		ingestValue := func(value []byte) wire.Status {
+			version := domain.KeyValue{Key: testKey, Value: value, CreateRevision: 1, ModRevision: 1, Version: 1}
+			return c.commitAlteredEntry(func(domain.Revision) command {
+				return &ingestCommand{ID: 1, IsChecked: true, Versions: []domain.StoredVersion{{KeyValue: version}}}
+			}).status
+		}
+		c.commitAlteredEntry(func(domain.Revision) command { return &ingestCommand{ID: 1, IsChecked: true} })
+		require.Equal(t, expected, ingestValue(value))
+		c.restartNodes()
+		c.RunFor(time.Second)
+		require.Equal(t, expected, ingestValue(checkedValue))
 	}
 }
 
