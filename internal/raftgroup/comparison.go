@@ -77,7 +77,7 @@ func (r *comparer) requestComparison() {
 	id := r.loop.Random.Uint64() | 1
 	for _, member := range r.applied.listMembers() {
 		if member != r.id {
-			r.loop.Notify(member.GetNode(), &checksumRequest{peerHeader: r.group.newPeerHeader(member, 0), Comparison: id, StartIndex: r.group.GetLastIndex()})
+			r.loop.NotifyOverPath(member.GetNode(), &checksumRequest{peerHeader: r.group.newPeerHeader(member, 0), Comparison: id, StartIndex: r.group.GetLastIndex()})
 		}
 	}
 	r.joinComparison(id, r.group.GetLastIndex())
@@ -87,7 +87,7 @@ func (r *comparer) requestComparison() {
 // none. Until then, the group has one independent vote less.
 func (r *comparer) requestSnapshotComparison(leader domain.ReplicaID) {
 	if d := r.getDatabase(); len(d.lineage) > 1 && d.comparison.lineage == nil && r.applied.Index > d.comparison.index && leader != 0 {
-		r.loop.Notify(leader.GetNode(), &checksumRequest{peerHeader: r.group.newPeerHeader(leader, 0)})
+		r.loop.NotifyOverPath(leader.GetNode(), &checksumRequest{peerHeader: r.group.newPeerHeader(leader, 0)})
 	}
 }
 

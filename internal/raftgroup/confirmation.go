@@ -58,7 +58,7 @@ func (c *confirmer) repeatConfirmation() {
 func (c *confirmer) requestConfirmation(term, number uint64) {
 	for _, id := range c.applied.Voters {
 		if id != c.id {
-			c.loop.Notify(id.GetNode(), &confirmMessage{peerHeader: c.group.newPeerHeader(id, term), Number: number})
+			c.loop.NotifyOverPath(id.GetNode(), &confirmMessage{peerHeader: c.group.newPeerHeader(id, term), Number: number})
 		}
 	}
 }
@@ -67,7 +67,7 @@ func (c *confirmer) receiveConfirmation(message *confirmMessage) {
 	switch {
 	case !message.IsReply && message.Term >= c.group.GetTerm():
 		reply := &confirmMessage{peerHeader: c.group.newPeerHeader(message.From, message.Term), Number: message.Number, IsReply: true}
-		c.loop.Notify(message.From.GetNode(), reply)
+		c.loop.NotifyOverPath(message.From.GetNode(), reply)
 	case message.IsReply && c.group.IsLeader() && message.Term == c.group.GetTerm():
 		c.confirmedNumbers[message.From] = max(c.confirmedNumbers[message.From], message.Number)
 		c.completeConfirmations()

@@ -149,7 +149,7 @@ func (c diskCheck) awaitQuorum(task *eventloop.Task, minSequence uint64) {
 	sendQueries := func() {
 		for _, node := range listOtherNodes(hasVouched) {
 			if minSequence > 0 {
-				h.loop.Notify(node, &witnessReport{Mark: h.witness.own})
+				h.loop.NotifyOverPath(node, &witnessReport{Mark: h.witness.own})
 			}
 			h.loop.Call(node, &witnessQuery{Disk: h.witness.own.Disk}, witnessCallTimeout, func(message wire.Message, _ error) {
 				if reply, ok := message.(*witnessReply); ok && reply.Mark.Sequence >= minSequence {

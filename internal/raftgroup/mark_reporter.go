@@ -113,7 +113,7 @@ func (r *markReporter) reportMark(owner domain.NodeID, mark DurableLSN) {
 func (r *markReporter) sendMark(mark DurableLSN, nodes []domain.NodeID) {
 	for _, node := range nodes {
 		if node != r.host.loop.ID {
-			r.host.loop.Notify(node, &witnessReport{Mark: mark})
+			r.host.loop.NotifyOverPath(node, &witnessReport{Mark: mark})
 		}
 	}
 }

@@ -92,11 +92,7 @@ func (g *Group) transmitRaftMessage(to domain.ReplicaID, message *raftpb.Message
 	}
 	encoded.deferral = g.getPeer(to).selectDeferral(message)
 	g.reportToObserver(message)
-	if route := g.loop.GetPeer(to.GetNode()); route.IsRelayed {
-		g.loop.NotifyThrough(route.Relay, to.GetNode(), encoded)
-	} else {
-		g.loop.Notify(to.GetNode(), encoded)
-	}
+	g.loop.NotifyOverPath(to.GetNode(), encoded)
 }
 
 // acceptsRoute keeps a replica without direct links to a majority from leading. Any node that reaches a

@@ -193,7 +193,7 @@ func (w *witness) finishFetch() {
 func (w *witness) acceptMark(node domain.NodeID, mark DurableLSN) bool {
 	known := w.marks[mark.Disk]
 	if mark.isBehind(known) {
-		w.loop.Notify(node, &witnessReply{Mark: known})
+		w.loop.NotifyOverPath(node, &witnessReply{Mark: known})
 		return false
 	}
 	w.raiseMark(mark)

@@ -117,7 +117,7 @@ func (r *replica) forwardDemand() {
 	if r.leader != nil {
 		r.leader.rounds.demandRound(r.demand)
 	} else if node := r.group.GetLeader(); node != 0 {
-		r.loop.Notify(node, &closeDemand{Target: wire.Target{Shard: r.group.Shard}, Revision: r.demand})
+		r.loop.NotifyOverPath(node, &closeDemand{Target: wire.Target{Shard: r.group.Shard}, Revision: r.demand})
 	}
 }
 
@@ -160,7 +160,7 @@ func (l *leader) notifyFollowers() {
 	for index := range l.followerDemands {
 		if demand := &l.followerDemands[index]; demand.lowest <= l.closed {
 			demand.lowest = l.closed + 1
-			l.loop.Notify(demand.node, &closedNotice{Target: wire.Target{Shard: l.group.Shard}, Revision: l.closed, Index: l.group.GetAppliedIndex()})
+			l.loop.NotifyOverPath(demand.node, &closedNotice{Target: wire.Target{Shard: l.group.Shard}, Revision: l.closed, Index: l.group.GetAppliedIndex()})
 		}
 	}
 	l.followerDemands = slices.DeleteFunc(l.followerDemands, func(d followerDemand) bool { return d.highest <= l.closed })

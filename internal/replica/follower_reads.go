@@ -52,7 +52,7 @@ func (r *replica) countRead(key string, isRepeated bool) {
 func (r *replica) reportReads() {
 	if leader := r.group.GetLeader(); leader != 0 && r.unreportedReads.Count > 0 {
 		r.unreportedReads.Shard = r.group.Shard
-		r.loop.Notify(leader, &r.unreportedReads)
+		r.loop.NotifyOverPath(leader, &r.unreportedReads)
 	}
 	r.unreportedReads = followerReads{}
 }

@@ -34,9 +34,13 @@ func (l *Loop) CallThrough(relay, to domain.NodeID, request wire.Message, timeou
 	l.startCall(call{to: relay, done: done}, request, timeout)
 }
 
-// NotifyThrough is Notify through relay.
-func (l *Loop) NotifyThrough(relay, to domain.NodeID, message wire.Message) {
-	l.Notify(relay, l.newForwardRequest(to, message))
+// NotifyOverPath is Notify over the current path to the recipient. The replicas of a group must use it with each
+// other: a relay preserves the leader's term, so no election ends the loss of a message that avoids the relay.
+func (l *Loop) NotifyOverPath(to domain.NodeID, message wire.Message) {
+	if peer := l.GetPeer(to); peer.IsRelayed {
+		to, message = peer.Relay, l.newForwardRequest(to, message)
+	}
+	l.Notify(to, message)
 }
 
 func (l *Loop) newForwardRequest(destination domain.NodeID, request wire.Message) wire.Message {

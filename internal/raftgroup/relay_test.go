@@ -1,0 +1,38 @@
+package raftgroup
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+)
+
+// The leader has direct links to a majority of the nodes, so it keeps its term. One of those has lost its replica.
+func TestLeaderThatCommitsThroughARelayGetsConfirmations(t *testing.T) {
+	c := startCluster(t, 5, Options{})
+	leader, followers := c.waitForLeader(c.nodes)
+	stopped, relay, cutNodes := followers[0], followers[1], []domain.NodeID{followers[2].id, followers[3].id}
+	stopped.Run(stopped.getGroup().stop)
+	c.Filter = func(from, to domain.NodeID, _ wire.Message) bool {
+		return (from != leader.id || !slices.Contains(cutNodes, to)) && (to != leader.id || !slices.Contains(cutNodes, from))
+	}
+	selectRelay := func(from, to *testNode) {
+		from.Run(func() {
+			from.Loop.GetPeer(to.id).Relay = relay.id
+			from.Loop.SetRelayed(to.id, true)
+			from.Loop.DeliverDisconnect(to.id)
+		})
+	}
+	for _, follower := range followers[2:] {
+		selectRelay(leader, follower)
+		selectRelay(follower, leader)
+	}
+	c.RunFor(5 * time.Second)
+	c.commitEntry(leader, []byte("relayed"))
+
+	isConfirmed := false
+	leader.Run(func() { leader.getGroup().Confirm(func() { isConfirmed = true }) })
+	c.waitUntil("the leadership is confirmed", func() bool { return isConfirmed })
+}
