@@ -17,7 +17,7 @@ All figures are from one 32-core VM that other builds and tests kept at a load a
 | 5 | 0 | 1 | 262 |
 | 5 | 30,000 on single keys | 1 | 864 to 916 |
 
-**One recovery mechanism.** A lost update could be repaired inside the feed, by reading the gap and queuing live updates meanwhile. That is a second catch-up path with its own memory bound and its own compaction case. Instead any gap restarts the topic's log, and watchers below it read history, exactly as a resumed or slow watcher does. Moves, failover, a dead shard that lets unmerged events pile up, and the replacement of a redundant feed all reduce to `skipTo`. To keep a gap from multiplying reads by the fan-out, the watchers of a topic share each history batch.
+**One recovery mechanism.** A lost update could be repaired inside the feed, by reading the gap and queuing live updates meanwhile. That is a second catch-up path with its own memory bound and its own compaction case. Instead any gap restarts the topic's log, and watchers below it read history, exactly as a resumed or slow watcher does. Moves, failover, a dead shard that lets unmerged events pile up, and the replacement of a redundant feed all reduce to `skipTo`. To keep a gap from multiplying reads by the fan-out, the watchers of a topic share each history batch. [Gaps in each source](watch-gaps.md) have since replaced this.
 
 **Pace relative to the write rate.** A fixed replay limit would never catch up with a type written faster than the limit. New events of the topic therefore add to a watcher's allowance.
 

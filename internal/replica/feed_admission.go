@@ -12,6 +12,8 @@ const (
 	// maxApplyLag is how long a follower may leave a committed entry unapplied before it ends its
 	// feeds, so that gateways switch to another replica.
 	maxApplyLag = 1500 * time.Millisecond
+	// maxAcceptedLag is the same limit for a new feed, which has a choice of replicas.
+	maxAcceptedLag = 250 * time.Millisecond
 	// maxElectionTime is how long a replica without a leader accepts feeds. Those of a lost leader are thus in place
 	// for the first commit of its successor.
 	maxElectionTime = time.Second
@@ -38,6 +40,12 @@ func (r *replica) isCurrent() bool {
 	return r.group.GetLeader() != 0 && !r.isLagging
 }
 
+func (r *replica) canAcceptFeed() bool {
+	now := r.loop.GetTime()
+	isLate := r.leader == nil && r.group.GetAppliedIndex() < r.awaitedIndex && now-r.awaitedTime > maxAcceptedLag
+	return !isLate && !r.isLagging && (r.isCurrent() || now < r.acceptanceEndTime)
+}
+
 // checkApplyLag ends the feeds of a follower that waits for its disk or for a snapshot. It still
 // hears its leader, and a watch on one shard sends no demand that would reveal the lag.
 func (r *replica) checkApplyLag(now time.Duration) {
@@ -56,8 +64,7 @@ func (r *replica) handleSubscribe(caller eventloop.Caller, request *wire.Subscri
 		if !r.canServeFeed(request.Span) {
 			r.sendFeedEnd(key, wire.StatusNotOwner)
 			return
-		} else if (!r.isCurrent() && (r.isLagging || r.loop.GetTime() >= r.acceptanceEndTime)) ||
-			(request.IsOptional && r.sendRate >= r.loop.Tuning.Feeds.OptionalRate) {
+		} else if !r.canAcceptFeed() || (request.IsOptional && r.sendRate >= r.loop.Tuning.Feeds.OptionalRate) {
 			r.sendFeedEnd(key, wire.StatusBusy)
 			return
 		}

@@ -43,7 +43,10 @@ func TestFollowerThatAppliesNothingEndsItsFeeds(t *testing.T) {
 	require.Equal(t, wire.StatusOK, c.openFeed(stalled, 1))
 	stalled.MaxDiskDelay = time.Hour
 	c.putKey()
-	c.RunFor(3 * time.Second)
+	c.RunFor(2 * maxAcceptedLag)
+	require.Equal(t, wire.StatusBusy, c.openFeed(stalled, 3))
+	c.RunFor(3*time.Second - 2*maxAcceptedLag)
+	require.EqualValues(t, 1, c.getLastUpdate().Feed)
 	require.Equal(t, wire.StatusBusy, c.getLastUpdate().Status)
 	require.Equal(t, wire.StatusBusy, c.openFeed(stalled, 2))
 }
