@@ -106,11 +106,14 @@ func TestClientWithASlowLinkSendsFewProbes(t *testing.T) {
 		return true
 	}
 	c.readAllShards(roundCount)
-	c.GetExtraDelay = nil
 	c.RunFor(2 * time.Second)
 	require.Equal(t, roundCount*wideShardCount, c.readCount)
 	require.Less(t, c.probeCount, c.readCount/3)
 	require.Less(t, pingCount, c.readCount/2)
+
+	// The pings end once each link has been measured.
+	c.readAllShards(2 * roundCount)
+	require.Less(t, c.probeCount+pingCount, c.readCount/3)
 }
 
 // Slow leaders answer pings at once, whereas a slow network delays those too.

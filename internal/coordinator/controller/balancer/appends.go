@@ -49,8 +49,11 @@ func (p *planner) findAppendedSpan(segment keyspace.Span) (span keyspace.Span, i
 	for index, end := range types[1:] {
 		part := keyspace.Span{Start: types[index].key, End: end.key}
 		tail := keyspace.Span{Start: p.PreviousProfile.findLastBlock(part), End: part.End}
-		if load := p.Profile.GetLoad(tail); load[Writes] > 0 && load[Growth] > maxGrowth {
-			span, maxGrowth = keyspace.Span{Start: p.Profile.findLastBlock(part), End: part.End}, load[Growth]
+		load := p.Profile.GetLoad(tail)
+		// A load that has reached the next type will not return to the end of the previous one.
+		isSuccessor := isFound && span.End == part.Start && load[Growth] > 0 && p.PreviousProfile.GetLoad(part)[StoredBytes] == 0
+		if isSuccessor || (load[Writes] > 0 && load[Growth] > maxGrowth) {
+			span, maxGrowth = keyspace.Span{Start: p.Profile.findLastBlock(part), End: part.End}, max(maxGrowth, load[Growth])
 			isFound = isValidBoundary(span.Start)
 		}
 	}

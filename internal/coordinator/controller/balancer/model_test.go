@@ -34,6 +34,8 @@ type clusterModel struct {
 	finishedMoves []Move
 	finishTimes   []time.Duration
 	copiedBytes   float64
+	// peakNodeBytes is the most that any node has held, with the copies of active moves.
+	peakNodeBytes float64
 	// These are the limits of a node's disk in bytes, of its CPU in Work, and of a shard's log in Writes.
 	diskCapacity, cpuCapacity, logCapacity float64
 }
@@ -149,9 +151,15 @@ func (m *clusterModel) advanceMoves() {
 func (m *clusterModel) measureUsage() {
 	m.SpareBytes = map[domain.NodeID]float64{}
 	for node, load := range sumNodeLoads(m.Input) {
-		usage := m.NodeUsages[node]
+		usage, usedBytes := m.NodeUsages[node], load[StoredBytes]
+		for _, move := range m.ActiveMoves {
+			if slices.Contains(m.Shards[move.Destination-1].Nodes, node) {
+				usedBytes += m.Profile.GetLoad(move.Span)[StoredBytes] - m.remainingBytes[move]
+			}
+		}
 		usage[CPU].AddSample(load[Work] / m.cpuCapacity)
-		m.NodeUsages[node], m.SpareBytes[node] = usage, max(m.diskCapacity-load[StoredBytes], 0)
+		m.NodeUsages[node], m.SpareBytes[node] = usage, max(m.diskCapacity-usedBytes, 0)
+		m.peakNodeBytes = max(m.peakNodeBytes, usedBytes)
 	}
 	loads := sumShardLoads(m.Input)
 	for index, shard := range m.Shards {

@@ -103,13 +103,24 @@ func TestZipfLoadIsSpreadUntilNoNodeIsNearItsLimit(t *testing.T) {
 	for _, shardCount := range []int{2, 4, 8, 32} {
 		for _, isSequential := range []bool{false, true} {
 			t.Run(fmt.Sprintf("shards=%d/sequential=%t", shardCount, isSequential), func(t *testing.T) {
-				input := newInput(shardCount, drawZipfPoints(rand.New(rand.NewPCG(uint64(shardCount), 1)), isSequential, 1000*shardCount, 10_000*float64(shardCount)))
+				random := rand.New(rand.NewPCG(uint64(shardCount), 1))
+				drawPoints := func() []Point {
+					return drawZipfPoints(random, isSequential, 1000*shardCount, 10_000*float64(shardCount))
+				}
+				input := newInput(shardCount, drawPoints())
 				// The limit is at 1.5 times the mean load.
 				capacity := 1.5 * input.Profile.GetLoad(keyspace.Span{})[Work] / float64(shardCount) / highUtilization
 				require.LessOrEqual(t, len(runToCompletion(t, &input, capacity)), 3*shardCount)
 				for node, usage := range input.NodeUsages {
 					require.False(t, usage[CPU].isNearLimit(), "node %d has usage %v", node, usage[CPU])
 				}
+				// New samples of the same load correct the first samples' error, and then nothing moves.
+				var laterMoveCounts []int
+				for range 6 {
+					input.EarlierProfile, input.Profile = input.Profile, NewProfile(drawPoints())
+					laterMoveCounts = append(laterMoveCounts, len(runToCompletion(t, &input, capacity)))
+				}
+				require.Equal(t, []int{0, 0, 0}, laterMoveCounts[3:], "moves of all samples: %v", laterMoveCounts)
 			})
 		}
 	}

@@ -53,10 +53,12 @@ func TestFillMovesLittleAndTheReferenceLoadNothing(t *testing.T) {
 }
 
 func TestNothingMovesOnceAllDisksAreLowOnSpace(t *testing.T) {
+	const meanNodeBytes = referenceBytes / 2
 	m, data := newClusterModel(6), newReferenceDataset(t)
-	m.diskCapacity = 0.4 * referenceBytes
+	m.diskCapacity = 0.9 * meanNodeBytes
 	m.fillCluster(data, 60_000, true)
 	require.True(t, m.Shards[0].IsLowOnSpace && m.Shards[1].IsLowOnSpace, "the fill has used all disks")
+	require.Less(t, m.peakNodeBytes, 1.1*meanNodeBytes, "%v", m)
 	moveCount := m.countMoves()
 	m.runReferenceLoad(data, time.Minute)
 	require.Equal(t, moveCount, m.countMoves(), "the number of moves")
