@@ -45,19 +45,13 @@ func (v *stateView) visitRecords(cursor []byte, maxBytes int, visit func(key, va
 	if err != nil {
 		return nil, err
 	}
-	for isValid := iterator.First(); isValid && err == nil; isValid = iterator.Next() {
-		if maxBytes <= 0 {
-			nextCursor = bytes.Clone(iterator.Key())
-			break
+	nextCursor, err = iterator.VisitRecords(maxBytes, func(key, value []byte) error {
+		if bytes.Equal(key, appliedKey) {
+			return nil
 		}
-		var value []byte
-		value, err = iterator.ValueAndErr()
-		if err == nil && !bytes.Equal(iterator.Key(), appliedKey) {
-			maxBytes -= len(iterator.Key()) + len(value)
-			v.verifyRecord(iterator.Key(), value)
-			err = visit(iterator.Key(), value)
-		}
-	}
+		v.verifyRecord(key, value)
+		return visit(key, value)
+	})
 	err = errors.Join(err, iterator.Close())
 	if err != nil || len(nextCursor) > 0 {
 		return nextCursor, err

@@ -56,45 +56,109 @@ func (b *ValueBatch) VisitValues(visit func(itemIndex int, value []byte) error) 
 	slices.SortFunc(deferred, func(a, b deferredValue) int {
 		return cmp.Or(cmp.Compare(a.fetcher.BlobFileID, b.fetcher.BlobFileID), a.itemIndex-b.itemIndex)
 	})
-	var uncached *uncachedFetcher
+	var uncached uncachedFetcher
+	defer func() { err = errors.Join(err, uncached.close()) }()
 	for index := 0; index < len(deferred) && err == nil; index++ {
-		lazy := &deferred[index].fetcher
-		source := lazy.Fetcher
-		// The first value of a file brings its index into the block cache.
-		if cached, isBlob := source.(*blob.ValueFetcher); isBlob && index > 0 && deferred[index-1].fetcher.BlobFileID == lazy.BlobFileID {
-			if uncached == nil {
-				uncached = newUncachedFetcher(cached)
-			}
-			source = &uncached.ValueFetcher
-		}
 		var value []byte
-		if value, _, err = source.FetchHandle(context.Background(), deferred[index].handle, lazy.BlobFileID, lazy.Attribute.ValueLen, nil); err == nil {
+		if value, err = uncached.fetchValue(&deferred[index]); err == nil {
 			err = visit(deferred[index].itemIndex, value)
 		}
-	}
-	if uncached != nil {
-		err = errors.Join(err, uncached.Close())
-		uncached.buffers.Release()
 	}
 	return err
 }
 
-// uncachedFetcher reads blocks into reused buffers, as a compaction does. Adding them to the block cache would double the
-// cost of a scan, and evict the blocks that point reads need.
-type uncachedFetcher struct {
-	blob.ValueFetcher
-	buffers block.BufferPool
+// VisitRecords passes about maxBytes of the records from the first one on to visit, in key order. nextKey is nil after the
+// last record. The arguments of visit are valid only during the call.
+func (i *Iterator) VisitRecords(maxBytes int, visit func(key, value []byte) error) (nextKey []byte, err error) {
+	type record struct{ key, value []byte }
+	var records []record
+	var values ValueBatch
+	var chunks arena
+	var memory allocator
+	copyBytes := func(data []byte) []byte {
+		start := memory.allocateBytes(&chunks, len(data))
+		return append(chunks.getBytes(start)[:0:len(data)], data...)
+	}
+	for i.First(); i.Valid() && maxBytes > 0; i.Next() {
+		lazy := i.LazyValue()
+		value, _ := values.AddValue(i, len(records))
+		records, maxBytes = append(records, record{copyBytes(i.Key()), copyBytes(value)}), maxBytes-len(i.Key())-lazy.Len()
+	}
+	if i.Valid() {
+		nextKey = slices.Clone(i.Key())
+	}
+	if err = i.Error(); err == nil {
+		err = values.VisitValues(func(index int, value []byte) error {
+			records[index].value = copyBytes(value)
+			return nil
+		})
+	}
+	for index := 0; index < len(records) && err == nil; index++ {
+		err = visit(records[index].key, records[index].value)
+	}
+	return nextKey, err
 }
 
-// newUncachedFetcher uses the files of cached. Pebble 2.1 has no option for this, and no accessor for those files.
-func newUncachedFetcher(cached *blob.ValueFetcher) *uncachedFetcher {
+// uncachedFetcher reads the blocks of values into reused buffers, as a compaction does. Adding them to the block cache
+// would nearly double their cost, and evict the blocks that point reads need. The zero value is ready for use.
+type uncachedFetcher struct {
+	// files is nil until the first value of a blob file. It has the fields of an iterator's fetcher, for which Pebble 2.1
+	// has neither an accessor nor an option.
+	files       blob.FileMapping
+	readers     blob.ReaderProvider
+	environment block.ReadEnv
+
+	fetcher  blob.ValueFetcher
+	buffers  block.BufferPool
+	lastFile uint64
+}
+
+func (f *uncachedFetcher) fetchValue(deferred *deferredValue) (value []byte, err error) {
+	lazy, source := &deferred.fetcher, deferred.fetcher.Fetcher
+	if cached, isBlob := source.(*blob.ValueFetcher); isBlob {
+		if source = &f.fetcher; f.files == nil {
+			f.initialize(cached)
+		}
+		if f.lastFile != uint64(lazy.BlobFileID) {
+			f.lastFile = uint64(lazy.BlobFileID)
+			if err := f.cacheIndex(lazy); err != nil {
+				return nil, err
+			}
+		}
+	}
+	value, _, err = source.FetchHandle(context.Background(), deferred.handle, lazy.BlobFileID, lazy.Attribute.ValueLen, nil)
+	return value, err
+}
+
+func (f *uncachedFetcher) initialize(cached *blob.ValueFetcher) {
 	const bufferCount = 10
-	f := &uncachedFetcher{}
+	f.files, f.readers = getField(cached, "fileMapping").(blob.FileMapping), getField(cached, "readerProvider").(blob.ReaderProvider)
+	f.environment = getField(cached, "env").(block.ReadEnv)
+	buffered := f.environment
+	buffered.BufferPool = &f.buffers
 	f.buffers.Init(bufferCount)
-	environment := getField(cached, "env").(block.ReadEnv)
-	environment.BufferPool = &f.buffers
-	f.Init(getField(cached, "fileMapping").(blob.FileMapping), getField(cached, "readerProvider").(blob.ReaderProvider), environment)
-	return f
+	f.fetcher.Init(f.files, f.readers, buffered)
+}
+
+// cacheIndex brings the index of a value's file into the block cache, since each batch needs it again.
+func (f *uncachedFetcher) cacheIndex(lazy *pebble.LazyFetcher) error {
+	number, isFound := f.files.Lookup(lazy.BlobFileID)
+	if !isFound {
+		return nil // FetchHandle reports that.
+	}
+	reader, closeReader, err := f.readers.GetValueReader(context.Background(), number)
+	if err != nil {
+		return err
+	}
+	defer closeReader()
+	index, err := reader.ReadIndexBlock(context.Background(), f.environment, nil)
+	index.Release()
+	return err
+}
+
+func (f *uncachedFetcher) close() error {
+	defer f.buffers.Release()
+	return f.fetcher.Close()
 }
 
 func getField(fetcher *blob.ValueFetcher, name string) any {

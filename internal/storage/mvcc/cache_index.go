@@ -1,9 +1,6 @@
 package mvcc
 
-import (
-	"github.com/rovana-cloud/kshard/internal/base/cpucache"
-	"github.com/rovana-cloud/kshard/internal/base/domain"
-)
+import "github.com/rovana-cloud/kshard/internal/base/domain"
 
 const (
 	// stripeCount divides the index of a table, so that the growth of one part is brief.
@@ -38,10 +35,9 @@ func (x *indexStripe) getHome(tag uint32) int { return int(uint64(tag) * uint64(
 
 func (x *indexStripe) getNext(index int) int { return (index + 1) & (len(x.slots) - 1) }
 
-func (x *indexStripe) prefetchHome(tag uint32) {
-	if x.usedCount > 0 {
-		cpucache.PrefetchSlice(x.slots[x.getHome(tag):][:1])
-	}
+// getHomeSlot returns an empty slice if the stripe has no slots.
+func (x *indexStripe) getHomeSlot(tag uint32) []indexSlot {
+	return x.slots[x.getHome(tag):][:min(len(x.slots), 1)]
 }
 
 // findSlot returns the index of the first slot with tag whose location matches, or -1.

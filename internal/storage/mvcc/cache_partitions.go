@@ -61,34 +61,50 @@ func (s *Store) IsResident() bool {
 // the other. Here those of many keys overlap. It changes no result and does no I/O.
 func (s *Store) TouchKeys(keys []string) {
 	// That is about the number of loads that a core can have in flight.
-	var group [16]cacheKey
+	const groupSize = 16
+	var group [groupSize]cacheKey
+	var slots [groupSize][]indexSlot
+	var entries [groupSize][]byte
 	for len(keys) > 1 {
-		count := min(len(keys), len(group))
+		count := min(len(keys), groupSize)
 		for index := range count {
 			group[index] = s.cache.newKey(keys[index])
-			group[index].prefetchSlot()
+			slots[index] = group[index].locateSlot()
 		}
-		for _, k := range group[:count] {
-			k.prefetchEntry()
+		prefetchSlices(slots[:count])
+		for index := range count {
+			entries[index] = group[index].locateEntry()
 		}
+		prefetchSlices(entries[:count])
 		keys = keys[count:]
 	}
 }
 
-func (k cacheKey) prefetchSlot() {
-	if t := k.table; t.mutex.TryLock() {
-		t.getStripe(k).prefetchHome(getTag(k.hash))
-		t.mutex.Unlock()
+// prefetchSlices runs without a mutex, whose atomic instructions would wait for each miss of the TLB.
+func prefetchSlices[T any](targets [][]T) {
+	for _, target := range targets {
+		if len(target) > 0 {
+			cpucache.PrefetchSlice(target)
+		}
 	}
 }
 
-func (k cacheKey) prefetchEntry() {
+// locateSlot returns the first slot that a lookup reads, or nil. Like the result of locateEntry, it is only for a prefetch.
+func (k cacheKey) locateSlot() (slot []indexSlot) {
+	if t := k.table; t.mutex.TryLock() {
+		slot = t.getStripe(k).getHomeSlot(getTag(k.hash))
+		t.mutex.Unlock()
+	}
+	return slot
+}
+
+func (k cacheKey) locateEntry() (entry []byte) {
 	if t := k.table; t.mutex.TryLock() {
 		t.getStripe(k).findSlot(getTag(k.hash), func(location cacheLocation) bool {
-			entry := t.slabs.getEntry(location)
-			cpucache.PrefetchSlice(entry[:min(len(entry), 2*entryAlignment)])
+			entry = t.slabs.getEntry(location)
 			return true
 		})
 		t.mutex.Unlock()
 	}
+	return entry[:min(len(entry), 2*entryAlignment)]
 }

@@ -3,6 +3,7 @@ package mvcc
 import (
 	"sync"
 
+	"github.com/rovana-cloud/kshard/internal/base/cpucache"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 )
@@ -122,7 +123,7 @@ func (t *cacheTable) adoptSlab(data []byte, epoch cacheEpoch) {
 	slab := t.addSlab(data)
 	t.slabs.visitEntries(slab, func(entry cacheEntry, _ cacheLocation) {
 		k := t.newKey(entry.getKey())
-		t.getStripe(k).prefetchHome(getTag(k.hash))
+		cpucache.PrefetchSlice(t.getStripe(k).getHomeSlot(getTag(k.hash)))
 	})
 	t.slabs.visitEntries(slab, func(entry cacheEntry, location cacheLocation) {
 		k := t.newKey(entry.getKey())
