@@ -1,6 +1,10 @@
 package replica
 
-import "cmp"
+import (
+	"cmp"
+
+	"github.com/rovana-cloud/kshard/internal/storage/mvcc"
+)
 
 // cacheLoader runs the background steps that load and maintain the value cache. The node's replicas take turns, so
 // the busiest keys of each are loaded first.
@@ -35,13 +39,23 @@ func (l *cacheLoader) startSteps() {
 }
 
 func (l *cacheLoader) startStep(r *replica) bool {
-	step := r.store.TakeCacheStep()
+	step, maxStepCount := r.store.TakeCacheStep(), cmp.Or(l.service.options.LoadStepCount, 1)
 	if step != nil {
 		l.runningCount++
-		r.group.RunInBackground(step, func(error) {
+		r.group.RunInBackground(func() error { return runSteps(r.store, step, maxStepCount) }, func(error) {
 			l.runningCount--
 			l.startSteps()
 		})
 	}
 	return step != nil
+}
+
+// runSteps runs step and some later ones. A busy loop takes about as long to start the next job as one step does.
+func runSteps(store *mvcc.Store, step func() error, maxStepCount int) error {
+	for count := 1; step != nil; count, step = count+1, store.TakeCacheStep() {
+		if err := step(); err != nil || count == maxStepCount {
+			return err
+		}
+	}
+	return nil
 }

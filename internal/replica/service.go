@@ -33,8 +33,9 @@ type Options struct {
 	Cache     *mvcc.Cache
 	// ScanConcurrency bounds the node's concurrent scans and history reads. Zero means one.
 	ScanConcurrency int
-	// LoadConcurrency bounds the concurrent steps that load Cache after a start. Zero means one.
-	LoadConcurrency int
+	// LoadConcurrency bounds the concurrent jobs that load Cache after a start, and LoadStepCount the steps of each. Zero
+	// means one.
+	LoadConcurrency, LoadStepCount int
 	// BlockKeyCount is passed to the store. Zero selects its default.
 	BlockKeyCount int
 	// MoveChunkBytes bounds the scan step and the tail of each chunk of a move, and PageBytes each

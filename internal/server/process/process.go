@@ -203,7 +203,7 @@ func (p *process) createNodeOptions(view *cluster.View, budget memoryBudget) nod
 	}
 	options.Replication.GetFileIdentity, options.Replication.AcceptedCopyID = raftgroup.GetFileIdentity, p.options.AcceptedCopyID
 	options.Replication.WAL.CacheSize, options.Replication.WriteBuffers = budget.logCache, writeBuffers
-	options.Shard.LoadConcurrency = max(runtime.GOMAXPROCS(0)*3/4, 1)
+	options.Shard.LoadConcurrency, options.Shard.LoadStepCount = max(runtime.GOMAXPROCS(0)*7/8, 1), 16
 	options.GetCPUPercent = p.cpu.getPercent
 	options.Shard.ScanConcurrency = min(max(runtime.GOMAXPROCS(0)/2, 1), 8)
 	options.Controller.DeadNodeTimeout, options.Controller.MoveBytesPerSecond = file.Settings.DeadNodeTimeout, file.Settings.MoveBytesPerSecond

@@ -24,7 +24,7 @@ type DB struct {
 	stored *pebble.DB
 	split  pebble.Split
 	pool   *Pool
-	files  *bulkReadFS
+	files  *readFS
 	closed chan struct{}
 
 	directory    string
@@ -57,8 +57,14 @@ func Open(directory string, options *pebble.Options, pool *Pool) (*DB, error) {
 			return policy
 		}
 	}
-	files := &bulkReadFS{FS: options.FS}
+	files := &readFS{FS: options.FS}
 	options.FS = files
+	reportError := options.EventListener.BackgroundError
+	options.EventListener.BackgroundError = func(err error) {
+		if !errors.Is(err, pebble.ErrCancelledCompaction) {
+			reportError(err)
+		}
+	}
 	stored, err := pebble.Open(directory, options)
 	if err != nil {
 		return nil, err
@@ -78,6 +84,7 @@ func (d *DB) Close() error {
 	d.mutex.Unlock()
 	d.pool.finishFlush(d.pool.beginFlush(d))
 	close(d.closed)
+	d.files.isClosing.Store(true)
 	return d.stored.Close()
 }
 
