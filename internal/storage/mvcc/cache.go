@@ -27,6 +27,8 @@ type Cache struct {
 	size, currentSize atomic.Int64
 	// lastSequence numbers the slabs of all tables by age.
 	lastSequence atomic.Uint64
+	// spareSlabs are resident. The fault of a huge page takes milliseconds, for which no table may be locked.
+	spareSlabs chan []byte
 
 	// mutex guards tables, and is acquired before cacheTable.mutex.
 	mutex      sync.Mutex
@@ -42,8 +44,8 @@ type CacheStatistics struct {
 
 // NewCache returns a cache that holds at most about capacity bytes. seed keys its hash function.
 func NewCache(capacity int64, seed uint64) *Cache {
-	const minSlabCount = 512
-	return &Cache{capacity: capacity, seed: seed, slabSize: int(min(capacity/minSlabCount, maxSlabSize))}
+	const minSlabCount, spareSlabCount = 512, 4
+	return &Cache{capacity: capacity, seed: seed, slabSize: int(min(capacity/minSlabCount, maxSlabSize)), spareSlabs: make(chan []byte, spareSlabCount)}
 }
 
 // GetStatistics returns the current gauges.
@@ -56,6 +58,31 @@ func (c *Cache) hashKey(key string) uint64 {
 	digest.ResetWithSeed(c.seed)
 	_, _ = digest.WriteString(key)
 	return digest.Sum64()
+}
+
+// takeSlab returns slabSize zero bytes.
+func (c *Cache) takeSlab() []byte {
+	select {
+	case data := <-c.spareSlabs:
+		return data
+	default:
+		return make([]byte, c.slabSize)
+	}
+}
+
+// prepareSlabs replaces the spare slabs that have been taken. The caller must hold no table's mutex.
+func (c *Cache) prepareSlabs() {
+	const pageSize = 4096
+	for range cap(c.spareSlabs) - len(c.spareSlabs) {
+		data := make([]byte, c.slabSize)
+		for offset := 0; offset < len(data); offset += pageSize {
+			data[offset] = 0
+		}
+		select {
+		case c.spareSlabs <- data:
+		default:
+		}
+	}
 }
 
 func (c *Cache) addTable() *cacheTable {

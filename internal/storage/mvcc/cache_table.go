@@ -82,6 +82,7 @@ func (t *cacheTable) finishInsertion() {
 	t.publishAndUnlock()
 	if hasGrown {
 		t.cache.reclaimMemory()
+		t.cache.prepareSlabs()
 	}
 }
 
@@ -268,7 +269,7 @@ func (t *cacheTable) allocateEntry(stream slabStream, size int) cacheLocation {
 	case size > t.cache.slabSize/sharedSizeDivisor:
 		return newCacheLocation(t.addSlab(make([]byte, size)), 0)
 	default:
-		slab := t.addSlab(make([]byte, size, t.cache.slabSize))
+		slab := t.addSlab(t.cache.takeSlab()[:size])
 		t.slabs.open[stream] = slab + 1
 		return newCacheLocation(slab, 0)
 	}
