@@ -60,3 +60,5 @@ CPU-µs per write of pods with its 4.4 reads, from `BenchmarkMix`, as in [write-
 | Discard raises its marks in place, without copying or sorting them | That step from 2.8 to 1.6, and from 3.9 to 1.7 for events |
 
 The value cache now has three quarters of `--cache-size` instead of two thirds, since a value in the block cache is a second copy. That was not timed.
+
+[resident-cache.md](resident-cache.md) replaces this cache with one that can hold every key.

@@ -1,0 +1,44 @@
+# Load the cache by a scan after a start
+
+## Problem
+
+After a restart of all nodes with empty page caches, the full reference load overloaded v0.3.0 for 20 s, and its watches for over 40. The target is the SLO within 10 s.
+
+## Roofline
+
+A storage machine has 7 to 9.6 GB of entries in 10 to 12 GB of files. Measured on two of them, with a file of 1.6 GB:
+
+| Read | MB/s | CPU-seconds |
+|---|---|---|
+| 8 KiB at a time, as Pebble does | 84 to 130 | |
+| `POSIX_FADV_WILLNEED` of 1 MiB, in random order | 1,550 to 1,580 | 1.35 to 1.52 |
+| The kernel's sequential readahead | 860 to 920 | 0.12 |
+| A fault in a mapping with `MADV_HUGEPAGE`, which reads one folio of 2 MiB | 9,700 to 11,300 | 0.05 to 0.06 |
+
+The last row reused memory that the host had already backed. A starting node reaches about 3 GB/s, so its files take 3.5 s. A row costs 4 to 5 µs, a third of it page faults,
+which is 4 s on seven cores. The two hardly overlap, because each block of keys has its values in most files.
+
+## Steps
+
+Separate machines with 12M objects. The nodes start 2 s before the load. Each row is one run, and none had a violation.
+
+| Build | All nodes warm after | p99 back at its usual level after |
+|---|---|---|
+| A scan of the blocks, the busiest first | Over 30 s | Over 45 s |
+| Reads of 2 MiB; at most 16 jobs for misses; values bypass the block cache | 23 s | 28 s |
+| 16 tables for each store; 3 jobs for misses while cold | 14 s | 16 s |
+| 16 steps in a job, on 7 cores; a stop cancels its compactions | 10 s | 12 s |
+
+**The target is missed by 2 s.** The usual level was itself above the SLO for reads in these runs: about 30 ms, with or without a restart.
+
+- The first version was worse than none. Unbounded point reads took all 15,000 operations a second of the disk, and the scan got 40 MB/s on some machines.
+- The second left half of the cores idle. Loaders, misses and the event loop shared the mutex of the largest store, and the rate fell to a third once only that store was left.
+- Bypassing the block cache took a row from 5.7 to 4.2 µs. Pebble has no option for it, so `engine.ValueBatch` takes three fields of an iterator's fetcher by reflection.
+- In the third run a stop took up to 8.3 s, so two nodes started late. In the fourth it took at most 5.
+
+Not built: faulting in the heap while the disk is busy, which could save up to 1.5 s. The Go runtime returns untouched free memory at its own pace.
+
+## Rolling restart
+
+The second build restarted all coordinators and storage nodes under the load, before gateways and the controller avoided cold nodes. p99 over the two minutes was 28 / 52 / 61 ms, with no
+failed request. Of 60 intervals of 2 s, three exceeded twice the SLO for reads (at most 71 ms), two for writes (110 ms) and three for watches (140 ms).
