@@ -62,12 +62,15 @@ func TestEachFaultOccurs(t *testing.T) {
 
 func TestSeedDeterminesTrace(t *testing.T) {
 	hashes := map[uint64]bool{}
-	RunSeeds(Options{Seed: 1001}, scaleSeedCount(30), runtime.GOMAXPROCS(0), func(result *Result) bool {
-		assert.False(t, hashes[result.TraceHash], "seed %d repeats the trace of another seed", result.Seed)
-		hashes[result.TraceHash] = true
-		// Logging must not change the run, or a failure could not be inspected.
-		return assert.Equal(t, result, Run(Options{Seed: result.Seed, Log: io.Discard}))
-	})
+	// A near-full disk compacts its databases, on Pebble's goroutines.
+	for fault, seedCount := range map[string]uint64{"": 30, "near-full disks": 10} {
+		RunSeeds(Options{Seed: 1001, Fault: fault}, scaleSeedCount(seedCount), runtime.GOMAXPROCS(0), func(result *Result) bool {
+			assert.False(t, hashes[result.TraceHash], "seed %d repeats the trace of another seed", result.Seed)
+			hashes[result.TraceHash] = true
+			// Logging must not change the run, or a failure could not be inspected.
+			return assert.Equal(t, result, Run(Options{Seed: result.Seed, Fault: fault, Log: io.Discard}))
+		})
+	}
 }
 
 func BenchmarkSeed(b *testing.B) {

@@ -29,6 +29,9 @@ type DB struct {
 
 	directory    string
 	tableOptions sstable.ReaderOptions
+	// splitsCompactions is false if the options allow one compaction at a time. Pebble's scheduler counts a
+	// compaction only after its start, so two parts could overlap and number their files in either order.
+	splitsCompactions bool
 
 	// drainMutex is held during each write to stored, which keeps those writes in commit order. It is
 	// acquired before mutex.
@@ -69,7 +72,11 @@ func Open(directory string, options *pebble.Options, pool *Pool) (*DB, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &DB{stored: stored, split: options.Comparer.Split, pool: pool, files: files, directory: directory, tableOptions: options.MakeReaderOptions(), closed: make(chan struct{})}, nil
+	_, maxCompactionCount := options.CompactionConcurrencyRange()
+	return &DB{
+		stored: stored, split: options.Comparer.Split, pool: pool, files: files, closed: make(chan struct{}),
+		directory: directory, tableOptions: options.MakeReaderOptions(), splitsCompactions: maxCompactionCount > 1,
+	}, nil
 }
 
 // GetPebble returns the underlying database, for tests and benchmarks. It lacks the buffered records.
@@ -120,7 +127,7 @@ func (d *DB) Compact(ctx context.Context, start, end []byte) error {
 	}
 	// Otherwise the scrub may or may not find the replaced files, and a simulation's seed does not determine its run.
 	defer d.stored.TestOnlyWaitForCleaning()
-	return d.stored.Compact(ctx, start, end, true)
+	return d.stored.Compact(ctx, start, end, d.splitsCompactions)
 }
 
 // flushUntilClosed is Flush for a goroutine that Close does not wait for. The next commit reports an error.
