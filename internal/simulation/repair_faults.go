@@ -68,6 +68,11 @@ func (s *simulation) injectCrashLoop(task *eventloop.Task) bool {
 	if s.deadNodeTimeout < 5*time.Second && (isChecked || s.drawChance(0.3)) {
 		downtime = s.deadNodeTimeout + time.Second
 	}
+	s.runCrashLoop(task, victims, uptime, downtime, isChecked)
+	return true
+}
+
+func (s *simulation) runCrashLoop(task *eventloop.Task, victims []*machine, uptime, downtime time.Duration, isChecked bool) {
 	if isChecked {
 		s.isCheckingRecovery = true
 		defer func() { s.isCheckingRecovery = false }()
@@ -84,7 +89,7 @@ func (s *simulation) injectCrashLoop(task *eventloop.Task) bool {
 			s.checkMovesToVictims(before, victims, uptime)
 		}
 		if count == 1 || s.isStopping {
-			return true
+			return
 		}
 		s.crashMachines(victims...)
 		task.Sleep(downtime)
