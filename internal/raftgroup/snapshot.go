@@ -14,7 +14,8 @@ import (
 // One log write resets the log and switches the manifest to the new database.
 const (
 	chunkTimeout    = 2 * time.Second
-	chunkRetryCount = 3
+	minChunkTimeout = 400 * time.Millisecond
+	chunkRetryCount = 4
 	// On a link with little bandwidth, the timeout rises to twice the previous call's duration, up to maxChunkTimeout.
 	maxChunkTimeout = transferTimeout - time.Second
 	// offerTimeout and transferTimeout are the silence after which a leader gives up on a

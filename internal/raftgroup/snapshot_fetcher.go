@@ -42,7 +42,7 @@ func (f *snapshotFetcher) fetchChunks(task *eventloop.Task, staged *database, so
 		request.peerHeader = peerHeader{Shard: staged.record.Shard, From: staged.record.ID, To: source, Term: term, Mark: *f.mark}
 		callTime := f.loop.GetTime()
 		message, _ := task.Call(source.GetNode(), request, timeout)
-		timeout = min(max(2*(f.loop.GetTime()-callTime), chunkTimeout), maxChunkTimeout)
+		timeout = computeChunkTimeout(f.loop.GetTime() - callTime)
 		reply, ok := message.(*chunkReply)
 		if !ok {
 			failureCount++
@@ -62,6 +62,11 @@ func (f *snapshotFetcher) fetchChunks(task *eventloop.Task, staged *database, so
 		task.Sleep(max(startTime+f.getTransferDuration(byteCount), f.chargeSnapshotBytes(len(reply.Batch))) - f.loop.GetTime())
 	}
 	return false
+}
+
+// computeChunkTimeout takes the duration of the previous call. After a fast one, a lost chunk costs less than chunkTimeout.
+func computeChunkTimeout(previous time.Duration) time.Duration {
+	return min(max(2*previous, min(minChunkTimeout+4*previous, chunkTimeout)), maxChunkTimeout)
 }
 
 func (f *snapshotFetcher) getTransferDuration(byteCount int64) time.Duration {

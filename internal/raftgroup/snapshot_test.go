@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
 )
 
@@ -18,4 +20,47 @@ func TestConcurrentSnapshotsShareTwiceTheRateOfOne(t *testing.T) {
 	for count := 1; count < chunkCount; count++ {
 		require.Equal(t, startTime+time.Duration(count)*time.Second/2, fetcher.chargeSnapshotBytes(chunkBytes))
 	}
+}
+
+// startClusterWithLaggingNode returns an isolated follower that needs a snapshot of about 40 chunks to reach index.
+func startClusterWithLaggingNode(t *testing.T) (c *testCluster, lagging *testNode, index uint64) {
+	c = startCluster(t, 3, Options{MaxLogBytes: 1 << 10, SnapshotChunkBytes: 1})
+	leader, followers := c.waitForLeader(c.nodes)
+	c.isolateNode(followers[0])
+	for range 40 {
+		index = c.commitEntry(leader, make([]byte, 16<<10))
+	}
+	c.RunFor(5 * maintenanceInterval)
+	return c, followers[0], index
+}
+
+// The group may need that follower for its majority.
+func TestLostChunksDelayASnapshotOnlyBriefly(t *testing.T) {
+	c, lagging, index := startClusterWithLaggingNode(t)
+	replyCount := 0
+	c.Filter = func(_, _ domain.NodeID, message wire.Message) bool {
+		if _, isChunk := message.(*chunkReply); isChunk {
+			replyCount++
+			return replyCount%6 != 0
+		}
+		return true
+	}
+	c.waitUntilApplied(lagging, index)
+	require.Greater(t, replyCount, 40)
+}
+
+func TestSnapshotSurvivesChunksThatSuddenlyTakeSeconds(t *testing.T) {
+	c, lagging, index := startClusterWithLaggingNode(t)
+	replyCount := 0
+	c.Filter = nil
+	c.GetExtraDelay = func(_, _ domain.NodeID, message wire.Message) time.Duration {
+		if _, isChunk := message.(*chunkReply); isChunk {
+			if replyCount++; replyCount > 35 {
+				return 7 * time.Second
+			}
+		}
+		return 0
+	}
+	require.True(t, c.RunUntil(2*time.Minute, func() bool { return lagging.getGroup().GetAppliedIndex() >= index }))
+	require.Greater(t, replyCount, 40)
 }
