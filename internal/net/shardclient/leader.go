@@ -83,7 +83,7 @@ func (s *shardState) observeResult(node domain.NodeID, message wire.Message, err
 		// Within a known term only the leader's own word counts, since followers learn of its
 		// failure no sooner than this client.
 		if header.Term > s.term {
-			s.contactTime = s.client.loop.GetTime()
+			s.contactTime, s.latency = s.client.loop.GetTime(), 0
 		}
 		s.leader, s.term = header.Leader, header.Term
 		s.client.loop.Defer(s.resendOperations)

@@ -26,7 +26,9 @@ func (c *Client) CallLeader(task *eventloop.Task, request wire.ShardRequest, tim
 			return &wire.Refusal{Header: wire.Header{Status: wire.StatusUnavailable}}
 		}
 		if node != 0 && (now >= resendTime || term != shard.term) {
-			if isAwaited && term == shard.term {
+			if term != shard.term {
+				retry = eventloop.Retry{}
+			} else if isAwaited {
 				retry.RecordFailure(path, eventloop.ErrTimeout)
 			}
 			resendTime, term, isAwaited = now+retry.GetTimeout(path), shard.term, true

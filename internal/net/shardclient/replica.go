@@ -9,7 +9,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
-// One in slowNodeOdds subscriptions and retries treats a slow node like any other, because it may be
+// One in slowNodeOdds subscriptions and retries treats a slow or relayed node like any other, because it may be
 // the only replica that accepts them.
 const slowNodeOdds = 4
 
@@ -45,9 +45,9 @@ func (s *shardState) selectReplica(prefersFollower bool) (selected domain.NodeID
 		node := shard.Replicas[position%len(shard.Replicas)].ID.GetNode()
 		peer := c.loop.GetPeer(node)
 		penalty := 4 * int(peer.Direct.GetLatency()/latencyStep)
-		if peer.Direct.IsSilent() || peer.IsRelayed {
+		if peer.Direct.IsSilent() {
 			penalty += 3
-		} else if c.view.GetState().IsSlowNode(node) && (prefersFollower || s.client.loop.Random.IntN(slowNodeOdds) != 0) {
+		} else if (peer.IsRelayed || c.view.GetState().IsSlowNode(node)) && (prefersFollower || s.client.loop.Random.IntN(slowNodeOdds) != 0) {
 			penalty += 2
 		} else if prefersFollower && node == s.leader {
 			penalty++
