@@ -90,7 +90,7 @@ func (g *Group) discountPause() {
 // isLeaderTooDistant reports whether the messages of the leader on node count as lost.
 func (g *Group) isLeaderTooDistant(node domain.NodeID) bool {
 	roundTrip := g.loop.GetPath(node).RoundTrip
-	if roundTrip < minDistantRoundTrip || !g.hasQuorum(func(id domain.ReplicaID) bool { return g.loop.GetPeer(id.GetNode()).Direct.GetLatency() < roundTrip/2 }) {
+	if roundTrip < minDistantRoundTrip || !g.hasQuorumWithin(roundTrip/2) {
 		g.distantTerm = 0
 		return false
 	}

@@ -2,6 +2,7 @@ package raftgroup
 
 import (
 	"fmt"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -92,7 +93,21 @@ func (g *Group) transmitRaftMessage(to domain.ReplicaID, message *raftpb.Message
 	}
 	encoded.deferral = g.getPeer(to).selectDeferral(message)
 	g.reportToObserver(message)
-	g.loop.NotifyOverPath(to.GetNode(), encoded)
+	if g.hidesDistantQuorum(g.loop.GetPeer(to.GetNode())) {
+		g.loop.Notify(to.GetNode(), encoded)
+	} else {
+		g.loop.NotifyOverPath(to.GetNode(), encoded)
+	}
+}
+
+// hidesDistantQuorum reports whether the relay to a follower is far faster than the leader's direct links to any majority.
+// Clients may have only those links, and the follower would see no reason to elect another leader.
+func (g *Group) hidesDistantQuorum(follower *eventloop.Peer) bool {
+	return follower.IsRelayed && g.isRaftLeader && !g.hasQuorumWithin(follower.Relayed.RoundTrip+minDistantRoundTrip)
+}
+
+func (g *Group) hasQuorumWithin(latency time.Duration) bool {
+	return g.hasQuorum(func(id domain.ReplicaID) bool { return g.loop.GetPeer(id.GetNode()).Direct.GetLatency() < latency })
 }
 
 // acceptsRoute keeps a replica without direct links to a majority from leading. Any node that reaches a
