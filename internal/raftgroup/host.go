@@ -250,11 +250,12 @@ func isSystemError(err error) bool {
 	return errors.As(err, &errno) && errno != syscall.ENOENT
 }
 
-// Drain hands over every leadership, stops campaigning, and then calls done.
+// Drain flushes the databases, transfers every leadership, stops campaigning, and then calls done.
 func (h *Host) Drain(done func()) {
-	h.isDraining = true
 	h.loop.StartTask(func(task *eventloop.Task) {
 		defer done()
+		h.flushBeforeStop(task)
+		h.isDraining = true
 		for deadline := h.loop.GetTime() + drainTimeout; h.loop.GetTime() < deadline; task.Sleep(5 * time.Millisecond) {
 			isLeading := false
 			for _, group := range h.listActiveGroups() {

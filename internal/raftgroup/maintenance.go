@@ -2,6 +2,7 @@ package raftgroup
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -11,6 +12,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 )
 
@@ -114,6 +116,25 @@ func (g *Group) flushThrough(index uint64) {
 			g.flushedIndex = max(index, min(durable.Index, g.applied.Index))
 		}
 	})
+}
+
+// flushBeforeStop does most of the work of Close while the replicas still follow their logs. They then have
+// less to fetch after the restart. Each pass flushes what was applied during the previous one.
+func (h *Host) flushBeforeStop(task *eventloop.Task) {
+	const timeout, shortPassDuration = 10 * time.Second, 300 * time.Millisecond
+	deadline := h.loop.GetTime() + timeout
+	for duration := shortPassDuration; duration >= shortPassDuration && h.loop.GetTime() < deadline; {
+		startTime := h.loop.GetTime()
+		for _, group := range h.listActiveGroups() {
+			if !group.isStopped && !group.isInstalling && !group.isFlushing && group.applied.Index > group.flushedIndex {
+				group.flushThrough(group.applied.Index)
+			}
+		}
+		for h.loop.GetTime() < deadline && slices.ContainsFunc(h.listActiveGroups(), func(group *Group) bool { return group.isFlushing }) {
+			task.Sleep(5 * time.Millisecond)
+		}
+		duration = h.loop.GetTime() - startTime
+	}
 }
 
 // findRetentionIndex returns the index above which the leader keeps its log for the follower id.
