@@ -106,7 +106,7 @@ func (c *leaderController) planTransfers(state *cluster.State) []placement.Trans
 	for _, shard := range state.Shards {
 		if known := c.leaderships[shard.ID]; known.group.Leader != 0 && !known.failedTransfers.IsActive {
 			group := c.describeGroup(state, shard)
-			group.Weight = idleLeaderRequests + requestRates[shard.ID]
+			group.Weight, group.WeightError = idleLeaderRequests+requestRates[shard.ID], requestRates[shard.ID]/4
 			groups = append(groups, group)
 		}
 	}

@@ -81,6 +81,8 @@ type Group struct {
 	Successors []domain.NodeID
 	// Weight is the positive cost of leading the group.
 	Weight float64
+	// WeightError is how much Weight varies between two measurements of a steady load.
+	WeightError float64
 	// IsBusy keeps a leadership from moving merely to even out the weights. MustMove makes it move whatever they are.
 	IsBusy, MustMove bool
 }
@@ -108,11 +110,12 @@ func PlanEvacuation(groups []Group) []Transfer {
 }
 
 // planTransfers offers each group to its successor with the lowest weight. weightDifference is the
-// leader's weight minus that successor's.
+// leader's weight minus that successor's, less the error of the leader's.
 func planTransfers(groups []Group, shouldTransfer func(group Group, weightDifference float64) bool) []Transfer {
-	weights := map[domain.NodeID]float64{}
+	weights, weightErrors := map[domain.NodeID]float64{}, map[domain.NodeID]float64{}
 	for _, group := range groups {
 		weights[group.Leader] += group.Weight
+		weightErrors[group.Leader] += group.WeightError
 	}
 	var transfers []Transfer
 	for _, group := range groups {
@@ -120,7 +123,7 @@ func planTransfers(groups []Group, shouldTransfer func(group Group, weightDiffer
 			continue
 		}
 		successor := slices.MinFunc(group.Successors, func(a, b domain.NodeID) int { return cmp.Compare(weights[a], weights[b]) })
-		if shouldTransfer(group, weights[group.Leader]-weights[successor]) {
+		if shouldTransfer(group, weights[group.Leader]-weightErrors[group.Leader]-weights[successor]) {
 			weights[group.Leader] -= group.Weight
 			weights[successor] += group.Weight
 			transfers = append(transfers, Transfer{Shard: group.Shard, Node: successor})

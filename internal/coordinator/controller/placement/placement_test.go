@@ -53,3 +53,14 @@ func TestTransfersSpreadLeadersAndThenStop(t *testing.T) {
 	require.Equal(t, map[domain.NodeID]int{1: 3, 2: 2, 3: 2}, leaderCounts)
 	require.Empty(t, PlanTransfers(groups))
 }
+
+func TestNoiseOfBusyGroupsMovesNoIdleLeader(t *testing.T) {
+	groups := []Group{
+		{Shard: 1, Leader: 1, Weight: 44_000, WeightError: 11_000},
+		{Shard: 2, Leader: 2, Weight: 38_000, WeightError: 9_500},
+		{Shard: 3, Leader: 1, Weight: 500, Successors: []domain.NodeID{2}},
+	}
+	require.Empty(t, PlanTransfers(groups))
+	groups[1].Weight = 20_000
+	require.Equal(t, []Transfer{{Shard: 3, Node: 2}}, PlanTransfers(groups))
+}
