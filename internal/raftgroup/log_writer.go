@@ -25,9 +25,9 @@ type logWriter struct {
 	scheduleWrite func()
 	pending       wal.Batch
 	callbacks     []func()
-	// dueTime is when pending must be written at the latest. allowedDelay is zero except during allowDelay.
-	dueTime, allowedDelay time.Duration
-	dueTimer              *eventloop.Timer
+	// dueTime is when pending must be written at the latest. allowedTime is zero except during allowDelay.
+	dueTime, allowedTime time.Duration
+	dueTimer             *eventloop.Timer
 	// lastDuration is that of the last write.
 	lastDuration time.Duration
 	// unwrittenBytes is the size of the entries in pending and in the current write.
@@ -72,16 +72,16 @@ func (w *logWriter) addCallback(callback func()) {
 }
 
 func (w *logWriter) requestWrite() {
-	w.dueTime = min(w.dueTime, w.loop.GetTime()+w.allowedDelay)
+	w.dueTime = min(w.dueTime, w.allowedTime) // The loop of an OfflineStore has no clock.
 	w.scheduleWrite()
 }
 
 // allowDelay lets the changes of add wait for the next write that others need, but so briefly that they are still
 // durable within three quarters of a tick. A node that has no tick or a slow disk does not wait.
 func (w *logWriter) allowDelay(add func()) {
-	w.allowedDelay = w.loop.GetTickInterval()*3/4 - w.lastDuration
+	w.allowedTime = w.loop.GetTime() + w.loop.GetTickInterval()*3/4 - w.lastDuration
 	add()
-	w.allowedDelay = 0
+	w.allowedTime = 0
 }
 
 func (w *logWriter) hasPendingData() bool { return w.shouldAdvance || w.pending.Values != nil }
