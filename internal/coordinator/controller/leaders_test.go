@@ -2,6 +2,7 @@ package controller_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -54,4 +55,34 @@ func TestRollingRestartsAreNotPenalized(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The fault may flap, and its next pause would restart the delay of the second leadership.
+func TestNodeThatLosesOneLeadershipToAFaultLosesTheOthersWithoutDelay(t *testing.T) {
+	c := startCluster(t, 4, 3)
+	c.RunFor(10 * time.Second)
+	var victim domain.NodeID
+	var lateShard domain.ShardID
+	isLeader := map[domain.NodeID]bool{}
+	for _, shard := range c.getStatus().Shards {
+		if isLeader[shard.Leader] {
+			victim, lateShard = shard.Leader, shard.ID
+		}
+		isLeader[shard.Leader] = true
+	}
+	isTransferred := map[domain.ShardID]bool{}
+	c.Filter = func(from, to domain.NodeID, message wire.Message) bool {
+		switch message := message.(type) {
+		case *wire.TransferRequest:
+			if to == victim {
+				isTransferred[message.Shard] = true
+			}
+		case *wire.AppliedRequest: // No follower of lateShard counts as current before the first transfer.
+			return message.Shard != lateShard || len(isTransferred) > 0
+		}
+		return from != victim || !strings.HasPrefix(fmt.Sprintf("%T", message), "*sequencer.")
+	}
+	require.True(t, c.RunUntil(waitTimeout, func() bool { return len(isTransferred) > 0 }))
+	require.False(t, isTransferred[lateShard])
+	require.True(t, c.RunUntil(1750*time.Millisecond, func() bool { return isTransferred[lateShard] }))
 }
