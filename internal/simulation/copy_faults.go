@@ -102,7 +102,9 @@ func (s *simulation) injectOldDiskWithWipedWitness(task *eventloop.Task) bool {
 	reached := append([]*machine{wiped}, stale...)
 	s.restartMachines(reached...)
 	s.pollUntil(task, 5*time.Second, func() bool { return wiped.process != nil && wiped.process.Host.FindGroup(domain.CatalogShard) != nil })
-	undo := s.partitionMachines([]*machine{victim}, excludeMachines(s.machines, append(reached, victim)...))
+	// The coordinators that it reaches are cut off too, or they would relay its queries to the others.
+	side := append(reached, victim)
+	undo := s.partitionMachines(side, excludeMachines(s.machines, side...))
 	s.restartMachines(victim)
 	task.Sleep(s.drawStartGap())
 	undo()

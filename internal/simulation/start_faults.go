@@ -79,7 +79,8 @@ func (s *simulation) injectOldDiskWithAbsentWitnesses(task *eventloop.Task) bool
 		task.Sleep(s.drawStartGap())
 		s.restartInAnyOrder(task, others)
 	} else {
-		undo := s.partitionMachines([]*machine{victim}, others)
+		// Unless the stale minority is cut off too, it relays the victim's queries.
+		undo := s.partitionMachines(drawElement(s.random, majority, majority[:1]), others)
 		s.restartMachines(others...)
 		task.Sleep(s.drawStartGap())
 		undo()
