@@ -15,6 +15,8 @@ const (
 	settledDuration  = 20 * time.Second
 	countWithdrawals = "log: gateway is cut off and sheds its clients"
 	countSettlings   = "lasting faults under which the cluster settled"
+
+	countBalancingTransfers = "log: balancing the leaders"
 )
 
 // reactions counts the automatic actions that disturb clients.
@@ -47,12 +49,23 @@ func (s *simulation) countReactions() reactions {
 
 // checkSettling requires that the fault that began at startTime causes no more reactions. A repair, which changes
 // the replicas of a group, restarts settleTimeout. The check is void once isPromised is false.
+//
+// Under magnified traffic, the leaders follow the spans that the random workload moves. Each transfer that only
+// balances the leaders, within settleTimeout of a change of the routing table, then accounts for one term.
 func (s *simulation) checkSettling(task *eventloop.Task, startTime time.Duration, isPromised *bool) {
 	expected, replicas, changeTime := s.countReactions(), s.listAllReplicas(), startTime
+	routing, routingTime, transferCount := s.getState().Routing, startTime, s.result.Counts[countBalancingTransfers]
 	for ; *isPromised && s.world.GetTime() < startTime+settleTimeout+settledDuration; task.Sleep(5 * pollInterval) {
 		if current := s.listAllReplicas(); !slices.Equal(current, replicas) {
 			replicas, changeTime = current, s.world.GetTime()
 		}
+		if current := s.getState().Routing; !slices.Equal(current, routing) {
+			routing, routingTime = current, s.world.GetTime()
+		}
+		if s.tuning.Balancer.TrafficFactor > 1 && s.world.GetTime() < routingTime+settleTimeout {
+			expected.termCount += uint64(s.result.Counts[countBalancingTransfers] - transferCount)
+		}
+		transferCount = s.result.Counts[countBalancingTransfers]
 		if s.world.GetTime() < changeTime+settleTimeout {
 			expected = s.countReactions()
 		} else if actual := s.countReactions(); actual.termCount > expected.termCount || actual.reliefMoveCount > expected.reliefMoveCount || actual.withdrawalCount > expected.withdrawalCount {

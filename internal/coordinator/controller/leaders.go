@@ -118,7 +118,11 @@ func (c *leaderController) planTransfers(state *cluster.State) []placement.Trans
 	previous := c.balancePlan
 	c.balancePlan = placement.PlanTransfers(slices.DeleteFunc(groups, func(group placement.Group) bool { return group.Shard == domain.CatalogShard }))
 	c.balanceTime = c.loop.GetTime()
-	return slices.DeleteFunc(previous, func(transfer placement.Transfer) bool { return !slices.Contains(c.balancePlan, transfer) })
+	transfers = slices.DeleteFunc(previous, func(transfer placement.Transfer) bool { return !slices.Contains(c.balancePlan, transfer) })
+	for _, transfer := range transfers {
+		c.loop.Logger.Info("balancing the leaders", "shard", transfer.Shard, "leader", c.leaderships[transfer.Shard].group.Leader)
+	}
+	return transfers
 }
 
 // describeGroup decides whether the leadership of shard must move, and where it may.
