@@ -16,9 +16,12 @@ const MinMemoryLimit = 256 << 20
 
 const (
 	minCacheSize = 1 << 20
+	// minIsolatingShare is the lowest share within which a gateway stays under any load. Below it, the garbage that
+	// large values leave during one collection can exceed the limit.
+	minIsolatingShare = 512 << 20
 	// maxWriteBufferBytes lets most buffers fill before the truncation of the log forces their flush.
 	maxWriteBufferBytes = 640 << 20
-	// inFlightBytes is set aside on a storage node for the executable, and for the queues of log entries and
+	// inFlightBytes is set aside in each role for the executable, and for the queues of log entries and
 	// replies, whose sizes follow from the largest value rather than from the limit.
 	inFlightBytes = 128 << 20
 	// openBlockBytes is the part of it for the blocks that reads and compactions hold outside the Go heap.
@@ -28,7 +31,8 @@ const (
 // memoryBudget divides a node's memory, in bytes. The shares sum to about 70%
 // of limit; the rest is for connections, messages in flight and garbage.
 type memoryBudget struct {
-	limit int64
+	// recommendedLimit is the lowest limit that gives a gateway minIsolatingShare. It is zero for other nodes.
+	limit, recommendedLimit int64
 
 	blockCache, valueCache, writeBuffers, logCache int64
 	lists, watchBuffer                             int64
@@ -50,21 +54,23 @@ func divideMemory(limit, cacheSize int64, self *config.Node) (memoryBudget, erro
 		return memoryBudget{}, fmt.Errorf("--cache-size is %s; use %s to %s with a --memory-limit of %s",
 			formatSize(cacheSize), formatSize(minCacheSize), formatSize(maxCacheSize), formatSize(limit))
 	}
-	share, budget := limit, memoryBudget{limit: limit}
+	shareCount, budget := int64(1), memoryBudget{limit: limit}
 	if self.HasRole(cluster.RoleStorage) && self.HasRole(cluster.RoleGateway) {
-		share /= 2
+		shareCount = 2
 	}
+	fullShare := limit / shareCount
+	share := fullShare - min(inFlightBytes, fullShare/2)
 	if self.HasRole(cluster.RoleGateway) {
+		budget.recommendedLimit = shareCount * minIsolatingShare
 		budget.lists, budget.watchBuffer = share/16*3, min(share/16, 4<<30)
-		clients := flowcontrol.NewBudget(share / 20 * 7)
-		budget.sessions, budget.messages = clients.NewChild(share/32*9, 1), clients.NewChild(min(clients.GetLimit(), 2<<30), 1)
+		clients := flowcontrol.NewBudget(fullShare / 20 * 7)
+		budget.sessions, budget.messages = clients.NewChild(fullShare/32*9, 1), clients.NewChild(min(share/20*7, 2<<30), 1)
 		// Calls, or watches, fill sessions at these counts plus their reserves.
-		budget.connections, budget.calls, budget.watches = int(min(share>>16, 50_000)), int(min(share>>12, 1_000_000)), int(min(share>>14, 100_000))
+		budget.connections, budget.calls, budget.watches = int(min(fullShare>>16, 50_000)), int(min(fullShare>>12, 1_000_000)), int(min(fullShare>>14, 100_000))
 	}
 	// These sizes suit the catalog.
 	budget.blockCache, budget.valueCache, budget.writeBuffers, budget.logCache = 4<<20, minCacheSize, 2<<20, 4<<20
 	if self.HasRole(cluster.RoleStorage) {
-		share -= min(inFlightBytes, share/2)
 		budget.openBlocks = openBlockBytes
 		cacheSize = cmp.Or(cacheSize, getDefaultCacheSize(share))
 		// The block cache needs to hold only keys, which are about a tenth of the data.

@@ -125,6 +125,10 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	defer sockets.closeAll()
+	if budget.limit < budget.recommendedLimit {
+		p.logger.Warn("heavy clients can take this gateway past its --memory-limit; raise it",
+			"memory_limit", formatSize(budget.limit), "recommended", formatSize(budget.recommendedLimit))
+	}
 	budget.adviseHugePages()
 	// The receiver of a busy transport keeps a processor while it sleeps.
 	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + 1)
