@@ -75,7 +75,8 @@ func (p *prefetcher) predictDistances(canWaste bool) (distances []int64) {
 	return distances
 }
 
-// startPages reads ahead of the response of r, which ends with lastKey, as far as the gateway has spare capacity.
+// startPages reads ahead of the response of r, which ends with lastKey, as far as the gateway has spare memory.
+// The pages queue like any others. A list without a queued page would lose its turns while its client decodes.
 func (p *prefetcher) startPages(r *listReader, lastKey string, canWaste bool) {
 	g, request := r.gateway, r.request
 	state := g.getState()
@@ -89,12 +90,10 @@ func (p *prefetcher) startPages(r *listReader, lastKey string, canWaste bool) {
 		if remainingCount <= 0 || slices.ContainsFunc(p.pages, func(page prefetchedPage) bool { return page.remainingCount == remainingCount }) {
 			continue
 		}
-		start := findPageStart(r.parts, skipCount)
-		if len(p.pages) >= maxPrefetchedCount || !r.account.canStartAtOnce(classReadAhead, state.Routing.FindRoute(start.part.span.Start).Shard) ||
-			!r.account.hasSpareMemory(int64(len(p.pages))*r.readBytes/2) {
+		if len(p.pages) >= maxPrefetchedCount || !r.account.hasSpareMemory(int64(len(p.pages))*r.readBytes/2) {
 			return
 		}
-		l := g.newList(request, nil, start)
+		l := g.newList(request, nil, findPageStart(r.parts, skipCount))
 		p.pages = append(p.pages, prefetchedPage{l, state.HistoryFloor, state.IngestRevision, remainingCount})
 	}
 }
