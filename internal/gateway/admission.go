@@ -15,6 +15,8 @@ type scanClass uint8
 const (
 	// classSmall is a count, or a read of a few keys.
 	classSmall scanClass = iota
+	// classShort reads a list that ends with one short response.
+	classShort
 	// classRunning continues a response that has started.
 	classRunning
 	// classContinuation starts a later page of a list, or its only page.
@@ -44,8 +46,8 @@ var classProperties = [classCount]struct {
 	slot slotKind
 	cost int64
 }{
-	classSmall: {slotSmall, 1}, classReadAhead: {slotReadAhead, 1},
-	classRunning: {slotFullSize, 1}, classContinuation: {slotFullSize, 4}, classNew: {slotFullSize, 16},
+	classSmall: {slotSmall, 1}, classReadAhead: {slotReadAhead, 1}, classShort: {slotFullSize, 1},
+	classRunning: {slotFullSize, 4}, classContinuation: {slotFullSize, 16}, classNew: {slotFullSize, 64},
 }
 
 const (

@@ -142,6 +142,8 @@ func (r *listReader) selectClass() scanClass {
 	switch {
 	case r.targetCount <= r.gateway.loop.Tuning.Lists.SmallKeyCount && r.readBytes < r.gateway.admission.getReservation(classSmall)/2:
 		return classSmall
+	case r.targetCount == r.count && r.count <= r.gateway.loop.Tuning.Lists.InitialSegmentKeyCount && !r.isBulk:
+		return classShort
 	case r.readCount > 0 || r.isBulk:
 		return classRunning
 	case r.targetCount == r.count:
