@@ -82,3 +82,29 @@ The generator keeps at most 48,000 requests open, as 80 API servers do, and drop
 this does not measure the cost of refusals. The target of 2 s is missed in two runs, and recovery is slower than before. With 200,000
 open requests, goodput was 35,000 to 44,000/s and recovery took 4.3 to 6.9 s (v0.2.0: 30,000 to 38,000/s, up to 4.1 s), and
 about 1,000 writes a run got `Unavailable` because their connection's unread responses exceeded its share.
+
+## Under an enforced limit
+
+Each node of the mixed test now runs in a control group whose limit is `--memory-limit`. The first runs shared 32 cores with other jobs,
+at a load average of 60 to 180.
+
+| Limit | Gateway's peak, MiB | After it set aside 128 MiB, as storage nodes do |
+|---|---|---|
+| 256 MiB | Killed in the one run | Killed in two of three runs |
+| 512 MiB | 476 | 435 to 504; no kill in ten runs |
+| 1 GiB | 744 | 736 to 868; no kill |
+
+So the reserve has no clear gain: the resident size follows Go's soft limit. At 256 MiB the live heap averaged 117 MB, half of it received
+frames. The rest is the executable and garbage, which the budgets do not bound. A gateway therefore warns below 512 MiB. Refusing to start would break upgrades.
+
+**Not solved: leadership transfers.** With the test on eight cores beside four busy loops, seeds 1 to 4 at both 512 MiB and 1 GiB had no kill
+and no error, but a term rose in seven of the eight runs. In all logs that were read (those of the shared machine), the controller took the leader of the
+flooded shard for a slow node, and the verdict then followed the load. CPU time does not separate a busy node from a slow one:
+the leader used only about 1.4 times that of its followers. The next thing to try is to report the refusals of large values, and suspend the verdict meanwhile.
+
+At a load average above 130, the list of 200 keys also exceeded its 10 s. Such lists now overtake the chunks of long ones. The guess that they wait
+there is unconfirmed: one later run, at a load average of several hundred, still timed out.
+
+**Overload.** The benchmark again allows 200,000 open requests, and reaches the refusals. One run beside the mixed test served 28,900 operations/s
+of 60,000 offered, and 12,900/s (45%) of five times that. Latency was normal after 0.6 s. In one concurrent pair on the shared machine, v0.3.0 served
+25,800 and 21,100/s, and this build 9,300 and 11,200/s. That suggests a regression on one core, which was not profiled.

@@ -62,3 +62,23 @@ where a page takes under 10 ms among 1,000 queued lists.
 
 *A regression:* with those slots, a 200-key list timed out in `test/isolation`. Its connection's unlimited lists kept their shared
 memory overdrawn. Long lists and responses of several scans now have their own kinds of memory.
+
+## On separate machines
+
+Single runs at the reference load, on five gateway and six storage machines. The hosts stole 0.7 to 1.8 cores from the worst machine, and read p99
+missed the SLO before each storm too.
+
+| Run | Result | Read p99, ms |
+|---|---|---|
+| 1M pods in 200 pages | 13.0 s, which is 96 MB/s as stored | 38 |
+| Storm, 3M objects | Last watch current after 78 s | 35 before, 54 to 98 during |
+| The same with a bulk window of at least 8 MiB, and six prefetched pages | 67 s; not kept | 55 before, 77 to 260 during |
+| Storm, 12M objects, prefetching while scans are queued | Abandoned unfinished after 330 s, without a check | |
+
+A storm has two phases. For about 20 s (100 s with 12M objects), the gateways that were examined received 100 to 190 MB/s each. Then the longest lists run alone,
+at 40 to 90 MB/s, with the bulk window not full. Each page of 500 waits for a tick and for the sequencer read of its header, about 13 ms, so 8,000 pages
+take over 100 s whatever is prefetched. Only a pinned page without that read would be faster, which needs an exception to P6.
+With 12M objects, scans of about 135 KB also took 20 to 50 ms, even after the load had ended; with 3M they took 14 ms. Disk reads of replaced
+versions are a guess. More than two prefetched pages should hide that latency.
+
+Prefetching no longer stops while scans are queued, since a list with one page at a time cannot use its weight in the queue. That removes a condition; its gain was not isolated.
