@@ -13,6 +13,7 @@ two sides of a move.
 | 4 | A group needs a follower that is fetching a snapshot, and some chunks are lost. | Each loss cost 2 s. One of about 250 seeds with lasting link faults stalled for over 10 s behind such a follower. | After a fast chunk the timeout is 0.4 s, and there is one more attempt. |
 | 5 | A bulk load passes several small types in one round. | It was redirected at a type that it had left. One disk reached 1.15 times the mean while others had room. | It is redirected at the newest type. |
 | 6 | A node's access to the sequencer flaps. One of its shards has a current follower slightly later than the other. | Only the other leadership moved. The next healthy report restarted the delay, and a seed stalled for over 10 s. | A penalized node hands over without that delay. The seed passes. |
+| 7 | A leader's link to one follower is cut, and that to the other is slow. | It bypassed its relays to be replaced, but the second follower judged it by the relayed path, and each transfer took the cut link. The shard stalled for as long as the fault. | A follower judges a direct message by the direct path, and a transfer takes the relay. |
 
 Each has a test that failed before its fix. The seed of finding 4 takes another course after the fix, so only the unit test shows the cause.
 
@@ -48,4 +49,4 @@ moving span would leave the ingest open. The scan of the whole database is not t
 
 - A controller of v0.3.0 does not replace an upgraded leader that lacks the sequencer, and that leader no longer resigns by itself. This comes from reading.
 - A point request discards a late reply. If one copy occupies a link for 3 s, the write takes 24 s and 8 copies, and took 15 s and 5 before. From 0.8 to 2 s, both are equal.
-- The check that a cluster settles counts the leader transfers that follow moves for magnified traffic. Of about 250 seeds with lasting link faults, one failed that way, and one for too little traffic.
+- One of about 450 seeds with lasting link faults ended with too little traffic. It was not traced.

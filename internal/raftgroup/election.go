@@ -87,9 +87,12 @@ func (g *Group) discountPause() {
 	g.leaderContactTime, g.runTime = min(g.leaderContactTime+max(now-g.runTime-tickInterval, 0), now), now
 }
 
-// isLeaderTooDistant reports whether the messages of the leader on node count as lost.
-func (g *Group) isLeaderTooDistant(node domain.NodeID) bool {
-	roundTrip := g.loop.GetPath(node).RoundTrip
+// isLeaderTooDistant reports whether a message of leader counts as lost.
+func (g *Group) isLeaderTooDistant(leader eventloop.Caller) bool {
+	roundTrip := g.loop.GetPath(leader.Node).RoundTrip
+	if !leader.IsRelayed() { // See hidesDistantQuorum.
+		roundTrip = g.loop.GetPeer(leader.Node).Direct.RoundTrip
+	}
 	if roundTrip < minDistantRoundTrip || !g.hasQuorumWithin(roundTrip/2) {
 		g.distantTerm = 0
 		return false

@@ -20,7 +20,7 @@ func (h *Host) registerPeerHandlers() {
 				h.rebuilder.offerRebuildSource(message)
 			}
 		} else if group.acceptsRoute(caller, raftpb.MessageType(message.Type)) && group.checkVoteGuard(message) {
-			group.receiveRaftMessage(message)
+			group.receiveRaftMessage(caller, message)
 		}
 	})
 	eventloop.Handle(h.loop, func(_ eventloop.Caller, message *confirmMessage) {
@@ -101,9 +101,10 @@ func (g *Group) transmitRaftMessage(to domain.ReplicaID, message *raftpb.Message
 }
 
 // hidesDistantQuorum reports whether the relay to a follower is far faster than the leader's direct links to any majority.
-// Clients may have only those links, and the follower would see no reason to elect another leader.
+// Clients may have only those links, and the follower would see no reason to elect another leader. A transfer does that anyway.
 func (g *Group) hidesDistantQuorum(follower *eventloop.Peer) bool {
-	return follower.IsRelayed && g.isRaftLeader && !g.hasQuorumWithin(follower.Relayed.RoundTrip+minDistantRoundTrip)
+	return follower.IsRelayed && g.isRaftLeader && g.raft.BasicStatus().LeadTransferee == 0 &&
+		!g.hasQuorumWithin(follower.Relayed.RoundTrip+minDistantRoundTrip)
 }
 
 func (g *Group) hasQuorumWithin(latency time.Duration) bool {
@@ -119,7 +120,7 @@ func (g *Group) acceptsRoute(caller eventloop.Caller, kind raftpb.MessageType) b
 	return g.hasQuorum(func(id domain.ReplicaID) bool { return !g.loop.GetPeer(id.GetNode()).Direct.IsSilent() })
 }
 
-func (g *Group) receiveRaftMessage(message *raftMessage) {
+func (g *Group) receiveRaftMessage(caller eventloop.Caller, message *raftMessage) {
 	g.getPeer(message.From).isNearFull = message.IsNearFull
 	g.peerCommitIndex = max(g.peerCommitIndex, message.SenderCommit)
 	switch raftpb.MessageType(message.Type) {
@@ -131,7 +132,7 @@ func (g *Group) receiveRaftMessage(message *raftMessage) {
 		}
 		fallthrough
 	case raftpb.MsgApp:
-		if g.isLeaderTooDistant(message.From.GetNode()) {
+		if g.isLeaderTooDistant(caller) {
 			return
 		}
 		if message.Term >= g.GetTerm() {

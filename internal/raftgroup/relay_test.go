@@ -5,7 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
@@ -35,4 +38,29 @@ func TestLeaderThatCommitsThroughARelayGetsConfirmations(t *testing.T) {
 	isConfirmed := false
 	leader.Run(func() { leader.getGroup().Confirm(func() { isConfirmed = true }) })
 	c.waitUntil("the leadership is confirmed", func() bool { return isConfirmed })
+}
+
+// The leader's link to one follower is cut, and that to the other is slow. All three have a fast relay.
+func TestLeaderThatBypassesItsRelaysIsReplaced(t *testing.T) {
+	for name, isTransferred := range map[string]bool{"by its followers": false, "by a transfer": true} {
+		t.Run(name, func(t *testing.T) {
+			const relayID, roundTrip = 9, 2 * time.Second
+			c := startCluster(t, 3, Options{})
+			c.StartNode(relayID)
+			leader, followers := c.waitForLeader(c.nodes)
+			c.RunFor(time.Second)
+			cut, slow := followers[0], followers[1]
+			c.Filter = func(from, to domain.NodeID, _ wire.Message) bool { return from != leader.id || to != cut.id }
+			for _, follower := range followers {
+				for _, peer := range []*eventloop.Peer{leader.Loop.GetPeer(follower.id), follower.Loop.GetPeer(leader.id)} {
+					peer.Relay, peer.IsRelayed, peer.Direct.RoundTrip = relayID, true, roundTrip
+				}
+			}
+			if isTransferred {
+				slow.Loop.GetPeer(leader.id).Direct.RoundTrip = 0
+				leader.Run(func() { require.True(t, leader.getGroup().transferLeadership(cut.id)) })
+			}
+			c.waitForLeader(followers)
+		})
+	}
 }
