@@ -1,5 +1,7 @@
 # Pace the work under load
 
+[tick.md](tick.md) has replaced these mechanisms.
+
 ## Problem
 
 The first whole version used 6.5 of 8 cores at 20,000 operations/s, and only 7.1 at 50,000. Almost all of the cost was
