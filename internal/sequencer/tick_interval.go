@@ -71,7 +71,7 @@ func (m *loadMeter) addOperations(now time.Duration, client domain.NodeID, count
 func computeTickInterval(thresholds *tuning.Tick, measured load, roundTrip time.Duration) time.Duration {
 	concurrency := float64(measured.OperationRate) * max(roundTrip, thresholds.MinRoundTrip).Seconds()
 	share := min(max((concurrency-thresholds.MinConcurrency)/thresholds.ConcurrencyRange, 0), 1)
-	limit := min(max(time.Duration(measured.ClientCount)*thresholds.IntervalPerClient, thresholds.BusyInterval), 2*thresholds.BusyInterval)
+	limit := min(max(time.Duration(measured.ClientCount)*thresholds.IntervalPerClient, thresholds.BusyInterval), thresholds.MaxInterval)
 	return time.Duration(share * float64(limit))
 }
 

@@ -13,8 +13,8 @@ type Tick struct {
 	MinConcurrency, ConcurrencyRange float64
 	// MinRoundTrip replaces a shorter round trip, since a client's request takes at least that long.
 	MinRoundTrip time.Duration
-	// The limit is IntervalPerClient for each client of the sequencer, from BusyInterval to twice that.
-	BusyInterval, IntervalPerClient time.Duration
+	// The limit is IntervalPerClient for each client of the sequencer, from BusyInterval to MaxInterval.
+	BusyInterval, MaxInterval, IntervalPerClient time.Duration
 }
 
 func drawTick(random *rand.Rand) Tick {
@@ -23,6 +23,7 @@ func drawTick(random *rand.Rand) Tick {
 		ConcurrencyRange:  drawValue(random, 24, 0.5, 1),
 		MinRoundTrip:      500 * time.Microsecond,
 		BusyInterval:      drawValue(random, 4*time.Millisecond, 2*time.Millisecond),
-		IntervalPerClient: drawValue(random, 70*time.Microsecond, time.Millisecond),
+		MaxInterval:       10 * time.Millisecond,
+		IntervalPerClient: drawValue(random, 105*time.Microsecond, time.Millisecond),
 	}
 }

@@ -99,7 +99,7 @@ func Start(loop *eventloop.Loop, options Options) (*Node, error) {
 	}
 	n.View.AddListener(n.handleState)
 	if !n.self.HasRole(cluster.RoleGateway) && !n.self.HasRole(cluster.RoleStorage) {
-		loop.Tuning.Tick.BusyInterval = 0 // A coordinator forms no batches, and each request waits for its answer.
+		loop.Tuning.Tick.MaxInterval = 0 // A coordinator forms no batches, and each request waits for its answer.
 	}
 	n.Sequencer = sequencer.NewClient(loop, n.View)
 	n.Shards = shardclient.New(loop, n.View, n.Sequencer.GetKnownRevision)
