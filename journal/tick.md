@@ -34,8 +34,9 @@ each look idle, and would send each read to three coordinators.
 | Replies to writes and events leave at once, not in the next tick (interleaved) | Write 1 ms and watcher 2 ms lower, for 300 packets |
 | 4 ms instead of 5 (interleaved) | 32 / 42 / 47 to 28 / 41 / 46, for about 5,000 packets. Kept, since the SLO ranks above the packet count. |
 
-With 4 shards in use, the 5 ms tick took 26,000 to 30,000 packets and the 4 ms tick about 32,000, with 0.8 to 0.9 cores for peer sockets and 0.65 for the scheduler.
-Polling itself adds 0.3. Ticks of 3 and 2 ms on the gateways alone gave 24 / 50 / 53 and 27 / 56 / 57, against 25 / 47 / 50 at 4 ms (interleaved).
+With 4 shards in use, the 5 ms tick took 26,000 to 30,000 packets and the 4 ms tick about 32,000, with 0.8 and 1.0 cores for peer sockets and 0.7 for the scheduler.
+Polling itself adds 0.3. The last run had 32 / 48 / 51 on 12.5 cores, and the median gateway a read p99 of 24.
+Ticks of 3 and 2 ms on the gateways alone gave 24 / 50 / 53 and 27 / 56 / 57, against 25 / 47 / 50 at 4 ms (interleaved).
 
 ## Scale
 
@@ -82,6 +83,8 @@ An 8 ms tick took 2.0 cores there, at 14 and 24 ms. Two cores at v0.2.0's 9 and 
 - *Hedge an allocation only after a further round trip.* That saved about 2,000 packets, but with one slow coordinator an allocation took 7 ms instead of 5. Hedging at once gained nothing.
 - *Relay all reads.* With 5 gateways that saved 2,400 packets, and took 7.3 ms instead of 6.1: coordinators are as far from each other as from a gateway.
 - Sixteen polls a tick, and gateways without polling, changed no p99 beyond the noise. Two gRPC workers instead of four saved 0.5 cores, but halve a gateway's capacity for lists.
+- *Rarer collections on gateways shorten the read tail.* Not shown. With the collector suspended it was 21 and 24, against 27 and 30 (interleaved, so the latter
+  paid for the postponed work). But the last run, which alone had 1 GiB of garbage between collections instead of 256 MiB, had 32. Not kept.
 - Pure TCP acknowledgements could not be counted, because the machines' tunnel is itself TCP. Nothing was done about them.
 
 Close demands leave in the tick, but keep a limit of their own, for a watch that spans hundreds of nodes.
