@@ -73,9 +73,11 @@ func TestReplayDoublesTheRateOfChangesDuringTheWatch(t *testing.T) {
 	c.setPaused(true)
 	c.putEachMillisecond(3, 1, 10*time.Second)
 	c.RunFor(time.Minute)
+	pausedCount := w.eventCount
 	c.setPaused(false)
 	c.RunFor(1500 * time.Millisecond)
 	startCount := w.eventCount
+	require.InDelta(t, 3*eventsInOneSecond, startCount-pausedCount, eventsInOneSecond/2)
 	c.RunFor(2500 * time.Millisecond)
 	require.InDelta(t, 5*eventsInOneSecond, w.eventCount-startCount, eventsInOneSecond/2)
 	c.RunFor(time.Second)
@@ -83,11 +85,11 @@ func TestReplayDoublesTheRateOfChangesDuringTheWatch(t *testing.T) {
 }
 
 func TestReplayOfOlderChangesFollowsTheMeanWriteRate(t *testing.T) {
+	const largeBufferBytes = 256 << 20
 	// countEvents returns what a new watch replays in the 2 s after writeDuration of further writes.
-	countEvents := func(writeDuration time.Duration) int {
-		// A suspended topic would not notice that the writes stop.
+	countEvents := func(writeDuration time.Duration, bufferBytes int64) int {
 		options := slowPace
-		options.BufferBytes = 256 << 20
+		options.BufferBytes = bufferBytes
 		c, _ := newBusyModel(t, options)
 		c.putEachMillisecond(3, 1, 4*time.Second)
 		c.RunFor(3 * time.Second)
@@ -98,10 +100,14 @@ func TestReplayOfOlderChangesFollowsTheMeanWriteRate(t *testing.T) {
 		return w.eventCount - startCount
 	}
 	// The topic saw the bulk update, but the watch did not: the burst and 2 s at 100 events/s.
-	require.InDelta(t, 300, countEvents(0), 150)
-	require.Less(t, countEvents(settleTime), 600)
+	for _, bufferBytes := range []int64{slowPace.BufferBytes, largeBufferBytes} {
+		require.InDelta(t, 300, countEvents(0, bufferBytes), 150)
+		require.Less(t, countEvents(settleTime, bufferBytes), 600)
+	}
 	// 2,000 events × ln(4 s / 2 s), and the gain until the topic notices that the writes have stopped.
-	require.InDelta(t, 1500, countEvents(2*time.Second), 200)
+	require.InDelta(t, 1500, countEvents(2*time.Second, largeBufferBytes), 200)
+	// A suspended topic does not notice that the writes stop, and keeps their last rate.
+	require.InDelta(t, 2200, countEvents(2*time.Second, slowPace.BufferBytes), 200)
 }
 
 func TestSuspendedTopicWaitsForRoutes(t *testing.T) {

@@ -56,7 +56,8 @@ func TestDeadShardStallsOnlyItsWatches(t *testing.T) {
 	for range 1000 {
 		m.put(3)
 		m.RunFor(2 * time.Millisecond)
-		require.LessOrEqual(t, m.hub.GetStatistics().UnmergedBytes, m.hub.getEventLimit()/2)
+		// Each of two topics holds at most what remains free, which is about a third of 1.25 MiB.
+		require.LessOrEqual(t, m.hub.GetStatistics().UnmergedBytes, int64(448<<10))
 	}
 	c.requestProgress()
 	m.RunFor(settleTime)

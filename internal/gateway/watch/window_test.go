@@ -68,7 +68,7 @@ func TestReplayAfterAFeedGapDoublesTheRateOfTheMissedChanges(t *testing.T) {
 	require.True(t, m.RunUntil(time.Minute, func() bool { return w.eventCount > 0 }))
 	m.RunFor(gap / 4)
 	require.InDelta(t, len(m.events)/2, w.eventCount, eventsInOneSecond/2)
-	m.RunFor(gap/4 + 3*settleTime)
+	m.RunFor(gap/4 + settleTime)
 	c.requireComplete()
 }
 
