@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/rovana-cloud/kshard/test/harness"
 )
@@ -41,6 +42,12 @@ var accidents = []fault{
 	{"disk with swapped databases", (*injector).swapDatabases, true},
 	{"disks rotated among all nodes", (*injector).rotateDisks, true},
 	{"disk with flipped bits", (*injector).flipBits, true},
+	{"disk restored from a copy beside a lagging replica", (*injector).restoreCopyBesideLaggingReplica, true},
+	{"disk with a damaged log tail beside a lagging replica", (*injector).damageLogTailBesideLaggingReplica, true},
+	{"restart of a group in turn", (*injector).restartGroupInTurn, true},
+	{"restart of all nodes on copied directories", (*injector).restartAllOnCopies, true},
+	{"restart of the relays around a cut link", (*injector).restartRelaysAroundCutLink, true},
+	{"gateway paused during updates", (*injector).pauseGatewayDuringUpdates, true},
 }
 
 func TestPromisesHoldUnderAccidents(t *testing.T) {
@@ -48,7 +55,7 @@ func TestPromisesHoldUnderAccidents(t *testing.T) {
 	settings := parseRunSettings(t, accidents)
 	layout := cmp.Or(os.Getenv("KSHARD_PROMISE_LAYOUT"), "combined")
 	require.Contains(t, layouts, layout, "KSHARD_PROMISE_LAYOUT")
-	cluster, relayed := startRelayedCluster(t, layouts[layout], settings.shardCount)
+	cluster, relayed := startRelayedCluster(t, layouts[layout], settings)
 	faultInjector := newInjector(t, cluster, settings)
 	faultInjector.relayed = relayed
 	checkPromises(faultInjector)
@@ -79,9 +86,12 @@ func (c *relayedCluster) getAddress(nodeID uint64, portOffset int) string {
 	return harness.FormatLoopbackAddress(c.firstPort + int(nodeID-1)*portsPerNode + portOffset)
 }
 
-func startRelayedCluster(t *testing.T, layout []string, shardCount int) (*harness.Cluster, *relayedCluster) {
+func startRelayedCluster(t *testing.T, layout []string, settings runSettings) (*harness.Cluster, *relayedCluster) {
 	c := &relayedCluster{t: t, processes: map[uint64]*harness.Process{}, firstPort: harness.ReservePorts(t, len(layout)*portsPerNode)}
-	options := harness.ClusterOptions{ClusterFile: fmt.Sprintf("name: promises\nshards: %d\nsettings: {min_retention: 0s}\nnodes:\n", shardCount)}
+	options := harness.ClusterOptions{
+		Flags:       settings.clusterFlags,
+		ClusterFile: fmt.Sprintf("name: promises\nshards: %d\nsettings: {min_retention: 0s}\nnodes:\n", settings.shardCount),
+	}
 	for index, roles := range layout {
 		nodeID := uint64(index + 1)
 		options.ClusterFile += fmt.Sprintf("- id: %d\n  roles: [%s]\n  peer_address: %s\n  metrics_address: %s\n",
@@ -174,16 +184,9 @@ func (i *injector) requireService(description string, startFault func()) {
 	w := i.workload
 	i.logStep("%s", description)
 	startFault()
-	startTime, allowance := time.Now(), i.relayed.getSlowLinkAllowance()
-	maxStall := i.maxStall + allowance
-	revision, err := w.sendProbes(allowance)
-	for err != nil {
-		require.Less(i.t, time.Since(startTime), maxStall, "P8: requests stall after %s: %v", description, err)
-		time.Sleep(harness.PollInterval)
-		revision, err = w.sendProbes(allowance)
-	}
+	startTime, maxStall := time.Now(), i.maxStall+i.relayed.getSlowLinkAllowance()
+	revision := i.requireAnswers(w.getSharedClient(), description)
 	requestStall := time.Since(startTime)
-	require.Less(i.t, requestStall, maxStall, "P8: requests stalled after %s", description)
 	for w.logPosition.Load() < revision {
 		require.Less(i.t, time.Since(startTime), maxStall, "P8: a watch stalls at revision %d, below %d, after %s", w.logPosition.Load(), revision, description)
 		time.Sleep(harness.PollInterval)
@@ -191,9 +194,23 @@ func (i *injector) requireService(description string, startFault func()) {
 	i.logStep("requests served after %.1f s, watch after %.1f s", requestStall.Seconds(), time.Since(startTime).Seconds())
 }
 
+// requireAnswers requires that a whole round of probes succeeds within maxStall, and returns its highest revision.
+func (i *injector) requireAnswers(client *clientv3.Client, description string) int64 {
+	startTime, allowance := time.Now(), i.relayed.getSlowLinkAllowance()
+	maxStall := i.maxStall + allowance
+	revision, err := i.workload.sendProbes(client, allowance)
+	for err != nil {
+		require.Less(i.t, time.Since(startTime), maxStall, "P8: requests stall after %s: %v", description, err)
+		time.Sleep(harness.PollInterval)
+		revision, err = i.workload.sendProbes(client, allowance)
+	}
+	require.Less(i.t, time.Since(startTime), maxStall, "P8: requests stalled after %s", description)
+	return revision
+}
+
 // sendProbes concurrently writes, reads and lists in each namespace. It returns the highest revision.
-func (w *workload) sendProbes(extraTimeout time.Duration) (revision int64, err error) {
-	client, calls := w.getSharedClient(), make([]call, 3*len(namespaces))
+func (w *workload) sendProbes(client *clientv3.Client, extraTimeout time.Duration) (revision int64, err error) {
+	calls := make([]call, 3*len(namespaces))
 	var requests sync.WaitGroup
 	for index, namespace := range namespaces {
 		prefix := podPrefix + namespace + "/"

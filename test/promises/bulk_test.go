@@ -20,16 +20,26 @@ const (
 	bulkWatcherCount     = 3
 )
 
+// wideRange holds all keys but those below coldPrefix.
+var wideRange = keyRange{bulkPrefix, newPrefixRange(rootPrefix).end}
+
 func selectBulkNamespacePrefix(random *rand.Rand) string {
 	return bulkPrefix + selectElement(random, namespaces) + "/"
 }
 
 // generatePadding returns the part of a value of key that follows the unique number.
 func generatePadding(random *rand.Rand, key string) string {
-	if !strings.HasPrefix(key, bulkPrefix) {
-		return strings.Repeat("x", 1<<random.IntN(15))
+	switch {
+	case strings.HasPrefix(key, bulkPrefix):
+		return generateRandomBytes(random, 1<<random.IntN(17))
+	case strings.HasPrefix(key, coldPrefix):
+		return generateRandomBytes(random, 1<<random.IntN(11))
 	}
-	padding := make([]byte, 1<<random.IntN(17))
+	return strings.Repeat("x", 1<<random.IntN(15))
+}
+
+func generateRandomBytes(random *rand.Rand, length int) string {
+	padding := make([]byte, length)
 	_, _ = rand.NewChaCha8([32]byte{byte(random.Uint32()), byte(random.Uint32())}).Read(padding) // Never fails.
 	return string(padding)
 }
@@ -57,7 +67,7 @@ func (w *workload) startBulkClients(requestContext, watchContext context.Context
 	}
 	for index := range bulkWatcherCount {
 		w.startTask(watchContext, &w.watchTasks, 100*time.Millisecond, func(random *rand.Rand) {
-			watched := newPrefixRange(selectElement(random, []string{rootPrefix, bulkPrefix, selectBulkNamespacePrefix(random)}))
+			watched := selectElement(random, []keyRange{wideRange, newPrefixRange(bulkPrefix), newPrefixRange(selectBulkNamespacePrefix(random))})
 			w.runWatch(watchContext, random, watched, &w.watchCursors[watcherCount+index])
 		})
 	}
@@ -68,7 +78,7 @@ func (w *workload) startBulkClients(requestContext, watchContext context.Context
 // has been read ahead.
 func (w *workload) runBulkList(random *rand.Rand) {
 	request := read{
-		keyRange: newPrefixRange(selectElement(random, []string{bulkPrefix, bulkPrefix, rootPrefix})),
+		keyRange: selectElement(random, []keyRange{newPrefixRange(bulkPrefix), newPrefixRange(bulkPrefix), wideRange}),
 		kind:     selectElement(random, []readKind{readPage, readPage, readPage, readStream}),
 		limit:    selectElement(random, []int64{65, 65, 80, 130, 500, 0}),
 	}

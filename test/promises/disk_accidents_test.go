@@ -10,8 +10,10 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/rovana-cloud/kshard/internal/storage/wal/waltest"
 	"github.com/rovana-cloud/kshard/test/harness"
 )
 
@@ -73,21 +75,37 @@ func (i *injector) restoreTwice() {
 	i.stopNodeWhenSafe(nodeIDs[1])
 }
 
-// loseDiskBesideLaggingReplica leaves acknowledged writes on one node only, and starts that node last.
-// Another one returns without its log or its databases, or with its original store after it ran on a copy.
-func (i *injector) loseDiskBesideLaggingReplica() {
-	nodeIDs, originalDirectory := i.selectGroup(), filepath.Join(i.cluster.Directory, "store-original")
+// alterStoreBesideLaggingReplica leaves acknowledged writes on nodeIDs[0] and nodeIDs[2] only. It calls alter
+// with the store directory of the former, and starts the latter last.
+func (i *injector) alterStoreBesideLaggingReplica(nodeIDs []uint64, alter func(storeDirectory string)) {
 	victimID, laggingID, currentID := nodeIDs[0], nodeIDs[1], nodeIDs[2]
-	i.alterStore(victimID, func(storeDirectory string) {
-		i.replaceDirectory(originalDirectory, storeDirectory)
-		i.rotateDirectories(originalDirectory, storeDirectory)
-	})
 	i.waitUntilStopIsSafe()
 	delays := linkFaults{{victimID, laggingID}: cutLink, {currentID, laggingID}: cutLink}
 	i.requireService(fmt.Sprint("link faults ", delays), func() { i.relayed.linkFaults.Store(&delays) })
+	isolation := linkFaults{} // Any other node could relay the entries.
+	for _, node := range i.relayed.nodes {
+		isolation[direction{node.ID, laggingID}] = cutLink
+	}
+	i.requireService(fmt.Sprint("link faults ", isolation), func() { i.relayed.linkFaults.Store(&isolation) })
 	i.relayed.killNode(currentID)
 	i.alterStore(victimID, func(storeDirectory string) {
 		i.relayed.killNode(laggingID) // It must not receive the data that the relay is holding back.
+		alter(storeDirectory)
+	})
+	i.relayed.linkFaults.Store(nil)
+	i.relayed.startNode(laggingID)
+	time.Sleep(selectElement(i.random, []time.Duration{0, 2 * time.Second, 4 * time.Second, 13 * time.Second}))
+	i.relayed.startNode(currentID)
+}
+
+// loseDiskBesideLaggingReplica starts a node without its log or its databases, or with its original store after it ran on a copy.
+func (i *injector) loseDiskBesideLaggingReplica() {
+	nodeIDs, originalDirectory := i.selectGroup(), filepath.Join(i.cluster.Directory, "store-original")
+	i.alterStore(nodeIDs[0], func(storeDirectory string) {
+		i.replaceDirectory(originalDirectory, storeDirectory)
+		i.rotateDirectories(originalDirectory, storeDirectory)
+	})
+	i.alterStoreBesideLaggingReplica(nodeIDs, func(storeDirectory string) {
 		pattern := selectElement(i.random, []string{"", "", "*", "wal", "replica-*"})
 		if pattern == "" {
 			i.rotateDirectories(originalDirectory, storeDirectory)
@@ -98,10 +116,20 @@ func (i *injector) loseDiskBesideLaggingReplica() {
 			require.NoError(i.t, os.RemoveAll(path))
 		}
 	})
-	i.relayed.linkFaults.Store(nil)
-	i.relayed.startNode(laggingID)
-	time.Sleep(selectElement(i.random, []time.Duration{0, 2 * time.Second, 4 * time.Second, 13 * time.Second}))
-	i.relayed.startNode(currentID)
+}
+
+func (i *injector) restoreCopyBesideLaggingReplica() {
+	nodeIDs := i.selectGroup()
+	copyDirectory := i.copyStore(nodeIDs[0])
+	i.alterStoreBesideLaggingReplica(nodeIDs, func(storeDirectory string) { i.replaceDirectory(storeDirectory, copyDirectory) })
+}
+
+func (i *injector) damageLogTailBesideLaggingReplica() {
+	i.alterStoreBesideLaggingReplica(i.selectGroup(), func(storeDirectory string) {
+		damage := selectElement(i.random, waltest.TailDamages)
+		i.logStep("log damage in %s: %s", storeDirectory, damage.Name)
+		require.NoError(i.t, damage.DamageLog(vfs.Default, filepath.Join(storeDirectory, "wal")))
+	})
 }
 
 func (i *injector) copyFilesOfPeer() {

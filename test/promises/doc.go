@@ -8,6 +8,9 @@
 //	KSHARD_PROMISE_SEED      seed of the requests and of the order of the faults; default 1
 //	KSHARD_PROMISE_SHARDS    number of shards; default 3; 64 or more use sequencer relays
 //	KSHARD_PROMISE_FAULT     inject only the faults whose name contains this, such as "slow links"
+//	KSHARD_PROMISE_KEYS      number of rarely used keys; default 1000; 100000 prolong the load of a cache
+//	KSHARD_PROMISE_CLIENTS   number of clients of those keys; default 1; about 200 turn the tick on
+//	KSHARD_PROMISE_FLAGS     flags of `kshard dev`, such as "--memory-limit 256MiB --cache-size 2MiB"
 //
 // For TestPromisesHoldUnderAccidents only, whose node logs the flag -artifacts keeps:
 //

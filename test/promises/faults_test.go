@@ -128,6 +128,7 @@ func (i *injector) moveSpan(ctx context.Context, random *rand.Rand) error {
 		{"split", "pods", "--parts", strconv.Itoa(2 + random.IntN(i.shardCount-1))},
 		{"split", "events", "--at", selectElement(random, namespaces)},
 		{"move", selectElement(random, []string{bulkPrefix, selectBulkNamespacePrefix(random)}), "--to", destination},
+		{"move", selectElement(random, []string{sparsePrefix, selectSparseNamespacePrefix(random), coldPrefix + selectElement(random, namespaces) + "/"}), "--to", destination},
 	})...)
 	return err
 }

@@ -190,6 +190,26 @@ func (i *injector) cutLinkAndStopThirdNode() {
 	i.requireServiceWithoutNode(nodeIDs[2])
 }
 
+// restartRelaysAroundCutLink cuts a leader off from one gateway, whose writes then pass through another
+// node. The kill of that node loses requests and replies, so the gateway repeats writes that may have applied.
+func (i *injector) restartRelaysAroundCutLink() {
+	shard, gatewayIDs := i.selectShard(), i.relayed.listNodeIDs(harness.RoleGateway)
+	index := i.random.IntN(len(gatewayIDs))
+	if gatewayIDs[index] == shard.Leader {
+		index = (index + 1) % len(gatewayIDs)
+	}
+	delays := i.cutLinks(shard.Leader, gatewayIDs[index])
+	defer i.relayed.linkFaults.Store(nil)
+	i.requireService(fmt.Sprint("link faults ", delays), func() { i.relayed.linkFaults.Store(&delays) })
+	for _, nodeID := range shard.Replicas {
+		if nodeID != shard.Leader && nodeID != gatewayIDs[index] {
+			i.writeProbesThrough(i.workload.clients[index])
+			i.relayed.killNode(nodeID)
+			i.requireService(fmt.Sprint("the restart of node ", nodeID), func() { i.relayed.startNode(nodeID) })
+		}
+	}
+}
+
 // throttleProcess lets a node run for 30 ms at a time, which is long enough to answer heartbeats.
 func (i *injector) throttleProcess() {
 	nodeID := i.selectBusyNode()

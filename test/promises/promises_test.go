@@ -17,10 +17,20 @@ import (
 
 // runSettings holds the environment variables that the package comment describes.
 type runSettings struct {
-	duration, maxStall time.Duration
-	seed               uint64
-	shardCount         int
-	faults             []fault
+	duration, maxStall            time.Duration
+	seed                          uint64
+	shardCount                    int
+	faults                        []fault
+	coldKeyCount, coldClientCount int
+	clusterFlags                  []string
+}
+
+// parseCount returns minimum if the environment variable is empty.
+func parseCount(t *testing.T, variable string, minimum int) int {
+	count, err := strconv.Atoi(cmp.Or(os.Getenv(variable), strconv.Itoa(minimum)))
+	require.NoError(t, err, "parse %s", variable)
+	require.GreaterOrEqual(t, count, minimum, variable)
+	return count
 }
 
 // parseRunSettings skips the test if KSHARD_PROMISE_FAULT selects only faults of the other test.
@@ -35,9 +45,9 @@ func parseRunSettings(t *testing.T, candidates []fault) (settings runSettings) {
 	settings.seed, err = strconv.ParseUint(cmp.Or(os.Getenv("KSHARD_PROMISE_SEED"), "1"), 10, 64)
 	require.NoError(t, err, "parse KSHARD_PROMISE_SEED")
 	// From 64 shards on, nodes allocate revisions through sequencer relays.
-	settings.shardCount, err = strconv.Atoi(cmp.Or(os.Getenv("KSHARD_PROMISE_SHARDS"), strconv.Itoa(minShardCount)))
-	require.NoError(t, err, "parse KSHARD_PROMISE_SHARDS")
-	require.GreaterOrEqual(t, settings.shardCount, minShardCount, "KSHARD_PROMISE_SHARDS")
+	settings.shardCount = parseCount(t, "KSHARD_PROMISE_SHARDS", minShardCount)
+	settings.coldKeyCount, settings.coldClientCount = parseCount(t, "KSHARD_PROMISE_KEYS", 1000), parseCount(t, "KSHARD_PROMISE_CLIENTS", 1)
+	settings.clusterFlags = strings.Fields(os.Getenv("KSHARD_PROMISE_FLAGS"))
 	isExcluded := func(f fault) bool { return !strings.Contains(f.name, os.Getenv("KSHARD_PROMISE_FAULT")) }
 	require.NotEmpty(t, slices.DeleteFunc(slices.Concat(faults, accidents), isExcluded), "faults whose name contains KSHARD_PROMISE_FAULT")
 	settings.faults = slices.DeleteFunc(slices.Clone(candidates), isExcluded)
@@ -51,7 +61,8 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	t.Parallel()
 	settings := parseRunSettings(t, faults)
 	cluster := harness.StartCluster(t, harness.ClusterOptions{
-		ShardCount: settings.shardCount, StorageNodeCount: max(3*minShardCount, settings.shardCount), GatewayCount: 2, Flags: []string{"--min-retention", "0s"},
+		ShardCount: settings.shardCount, StorageNodeCount: max(3*minShardCount, settings.shardCount), GatewayCount: 2,
+		Flags: append([]string{"--min-retention", "0s"}, settings.clusterFlags...),
 	})
 	counts := checkPromises(newInjector(t, cluster, settings))
 	assert.Positive(t, counts["unknown writes"], "too little traffic: unknown writes")
@@ -63,7 +74,7 @@ func checkPromises(faultInjector *injector) map[string]int {
 	cluster.RequireSubcommand(t, "balancer", "off") // killShard needs to know the owner of each span.
 	cluster.SplitPrefix(t, "pods", "c", "r")
 	cluster.SplitPrefix(t, "configmaps", "c", "r")
-	clients := startWorkload(t, cluster.Endpoints, seed)
+	clients := startWorkload(t, cluster.Endpoints, faultInjector.runSettings)
 	faultInjector.workload = clients
 	faultCount := 0
 	for faultCount == 0 || clients.getTime() < duration {

@@ -19,8 +19,9 @@ import (
 const (
 	rootPrefix   = "/registry/"
 	podPrefix    = rootPrefix + "pods/"
-	eventPrefix  = rootPrefix + "events/" // Its keys have a TTL.
-	quietPrefix  = podPrefix + "quiet/"   // Written only at the start.
+	eventPrefix  = rootPrefix + "events/"  // Its keys have a TTL.
+	quietPrefix  = podPrefix + "quiet/"    // Written only at the start.
+	sparsePrefix = rootPrefix + "secrets/" // Written a few times a second.
 	eventTTL     = 2 * time.Second
 	writerCount  = 12
 	watcherCount = 10
@@ -64,8 +65,8 @@ func selectRange(random *rand.Rand) keyRange {
 	return newPrefixRange(prefix)
 }
 
-func startWorkload(t *testing.T, endpoints []string, seed uint64) *workload {
-	w := &workload{seed: seed, recorder: recorder{startTime: time.Now()}}
+func startWorkload(t *testing.T, endpoints []string, settings runSettings) *workload {
+	w := &workload{seed: settings.seed, recorder: recorder{startTime: time.Now()}}
 	for _, endpoint := range endpoints {
 		w.clients = append(w.clients, harness.NewClient(t, []string{endpoint}))
 	}
@@ -82,6 +83,7 @@ func startWorkload(t *testing.T, endpoints []string, seed uint64) *workload {
 	w.watchTasks.Go(func() {
 		w.changeLogWatch = w.receiveWatch(watchContext, w.getSharedClient(), watch{keyRange: newPrefixRange(rootPrefix), startRevision: 1}, &w.logPosition)
 	})
+	w.createColdKeys(settings.coldKeyCount)
 	for index := range watcherCount {
 		w.startTask(watchContext, &w.watchTasks, 20*time.Millisecond, func(random *rand.Rand) {
 			watched := selectElement(random, []keyRange{selectRange(random), selectRange(random), newSingleKeyRange(selectKey(random))})
@@ -111,6 +113,9 @@ func startWorkload(t *testing.T, endpoints []string, seed uint64) *workload {
 		previousPosition = position
 	})
 	w.startFreshReaders(requestContext)
+	w.startFreshListers(requestContext)
+	w.startLargeValueReaders(requestContext)
+	w.startColdClients(requestContext, settings.coldKeyCount, settings.coldClientCount)
 	return w
 }
 
