@@ -34,6 +34,7 @@ Separate machines with 12M objects. The nodes start 2 s before the load. Each ro
 - The first version was worse than none. Unbounded point reads took all 15,000 operations a second of the disk, and the scan got 40 MB/s on some machines.
 - The second left half of the cores idle. Loaders, misses and the event loop shared the mutex of the largest store, and the rate fell to a third once only that store was left.
 - Bypassing the block cache took a row from 5.7 to 4.2 µs. Pebble has no option for it, so `engine.ValueBatch` takes three fields of an iterator's fetcher by reflection.
+- A load caused 40 garbage collections. In one run, four nodes with `GOGC=40` were warm after 5 to 9 s, and the two others after 9 and 11 s. The heap may now grow by what it has gained in the last 2 s.
 - In the third run a stop took up to 8.3 s, so two nodes started late. In the fourth it took at most 5.
 
 Not built: faulting in the heap while the disk is busy, which could save up to 1.5 s. The Go runtime returns untouched free memory at its own pace.
