@@ -210,7 +210,10 @@ class Machine:
         previous = {(node["id"], node["pid"]) for node in self.get_status()["nodes"] if "gateway" not in node["roles"]}
         self.restart_in_turn(event_time)
         sleep_until(event_time + ROLLING_RESTART_INTERVAL_SECONDS * len(previous))
-        unchanged = previous & {(node["id"], node["pid"]) for node in self.get_status()["nodes"]}
+        unchanged, deadline = previous, time.monotonic() + FORMATION_TIMEOUT_SECONDS
+        while unchanged and time.monotonic() < deadline:
+            time.sleep(1)
+            unchanged = previous & {(node["id"], node["pid"]) for node in self.get_status()["nodes"]}
         if unchanged:
             sys.exit(
                 f"nodes {sorted(node_id for node_id, _ in unchanged)} have not restarted; see their machines' output"
