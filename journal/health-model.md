@@ -11,7 +11,7 @@ v0.3.0 had 16 failure detectors and 7 places that moved a leadership. They undid
 | All disks take 2.5 s, for 2 minutes | 30 terms | None |
 | A gateway with 600 reads/s has a round trip of 1 or 2 s | It keeps its clients | It withdraws once |
 | A gateway loses messages above 1,400 bytes | It returns | It stays out |
-| Nothing; 80 gateways, 32 shards, 12 storage nodes | 8,823 messages/s | Below 2,200 |
+| Nothing; 80 gateways, 32 shards, 12 storage nodes | 8,823 messages/s | 2,093 |
 
 On real processes with nftables and 2,100 requests/s, the cut between zones cost at most 0.64 s for a write and 1.6 s for an event.
 
@@ -31,14 +31,14 @@ One hop suffices because of one invariant: a leader has direct links to a majori
 
 ## Idle messages
 
-The changes are cumulative. The last two rows use the production interval of the scrub, which is ten times the simulation's.
+The changes are cumulative. The last row uses the production interval of the scrub, which is ten times the simulation's.
 
 | Change | Messages/s |
 |---|---|
 | None | 8,823 |
 | A gateway pings one node a second instead of every shard, and all of them only once one is late. Replies of the sequencer count as pings. | 2,969 |
 | Long polls are no silence, and a group without writes sends every second heartbeat | 2,232 |
-| The scrub at its production interval, and Raft peers pinged twice as often | Below 2,200 |
+| The scrub at its production interval, and Raft peers pinged twice as often | 2,093 |
 
 ## What failed
 
@@ -55,6 +55,31 @@ The changes are cumulative. The last two rows use the production interval of the
 
 The simulation let a duplicate overtake the delay of its link. A leader behind a delay of seconds therefore kept its followers by
 accident, and measured half its round trip. Duplicates are now delayed, and three in ten delays rise gradually, which keeps the followers too.
+
+## Lasting link faults
+
+The check again has its first bound, starts beside lagging replicas, has busy gateways, and checks that the cluster settles.
+No seed gave a wrong answer. The runs used different seeds, and 10,000 were not run.
+
+| Tree | Failed seeds |
+|---|---|
+| The first version | 20 of about 1,400 |
+| With gradual delays in the check | 22 of about 1,900 |
+| With one-way cuts and slow coordinators handled | 7 of about 900 |
+| With timeouts that reset at each election, and all messages between replicas relayed | 10 of about 1,300: five stalls, and five reactions after 30 s. They were not examined. |
+
+Under random round trips of 0.2 or 2 s for five minutes, 1 of 30 seeds has one withdrawal.
+
+## Separate machines
+
+Single runs of the reference load with 1M objects. The hosts stole up to 2.4 cores from one machine during the second.
+
+| Event | Result |
+|---|---|
+| A storage node is killed | The write p99 of that second is 140 ms, and 210 ms when the node returns. |
+| A rolling restart | The worst 10 s have a p99 of 57 ms for reads, 570 ms for writes and 940 ms for events. A stop took 3 to 8 s, and commits were slow after each start. |
+
+A node therefore now flushes before it leaves its groups. Its gain is unmeasured: the one run with it gave no latencies, and its stops took 5 to 12 s in all.
 
 ## Size
 
