@@ -105,15 +105,22 @@ func (c *leaderController) updateCandidates(state *cluster.State) {
 		}
 		c.updatePenalty(node.ID, c.isReportOverdue(node.ID) && !c.nodes.isStopped(node))
 		report, _ := c.nodes.findRecentReport(node.ID)
-		c.getCandidate(node.ID).detector.AddSample(c.loop.GetTime(), c.loop.Tuning.Placement, report.Latencies, func() (peers []health.Sample) {
-			for _, peer := range health.ListPeers(state, node.ID) {
-				if report, isFound := c.nodes.findRecentReport(peer); isFound {
-					peers = append(peers, report.Latencies)
-				}
-			}
-			return peers
-		})
+		c.getCandidate(node.ID).detector.AddSample(c.loop.GetTime(), c.loop.Tuning.Placement, report.Latencies, func() []health.Sample { return c.nodes.listPeerSamples(state, node.ID) })
 	}
+}
+
+func (m *nodeMonitor) listPeerSamples(state *cluster.State, node domain.NodeID) (samples []health.Sample) {
+	for _, peer := range health.ListPeers(state, node) {
+		if report, isFound := m.findRecentReport(peer); isFound {
+			samples = append(samples, report.Latencies)
+		}
+	}
+	return samples
+}
+
+// isStillSlow is false for a node that has a SlowResource only because its penalty lasts.
+func (m *nodeMonitor) isStillSlow(state *cluster.State, node cluster.Node) bool {
+	return node.SlowResource != "" && !health.HasRecovered(m.loop.Tuning.Placement, m.Catalog.GetContact(node.ID).Report.Latencies, m.listPeerSamples(state, node.ID))
 }
 
 // publishSlowNodes maintains Node.SlowResource, by which gateways avoid a node. No transfer waits for it,

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
@@ -85,4 +86,14 @@ func TestNodeThatLosesOneLeadershipToAFaultLosesTheOthersWithoutDelay(t *testing
 	require.True(t, c.RunUntil(waitTimeout, func() bool { return len(isTransferred) > 0 }))
 	require.False(t, isTransferred[lateShard])
 	require.True(t, c.RunUntil(1750*time.Millisecond, func() bool { return isTransferred[lateShard] }))
+}
+
+func TestRecoveredNodeIsNoProblemWhileItsPenaltyLasts(t *testing.T) {
+	slowNode := domain.NodeID(firstStorageID)
+	c := startSlowCluster(t, cluster.ResourceCPU, func(id domain.NodeID) bool { return id == slowNode })
+	c.waitUntil("the status names the node", func() bool { return c.findProblem("has a slow") != nil })
+	slowNode = 0
+	c.RunFor(3 * time.Second)
+	require.Empty(t, c.getStatus().Problems)
+	require.True(t, c.getState().IsSlowNode(firstStorageID))
 }

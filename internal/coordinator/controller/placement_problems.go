@@ -27,7 +27,7 @@ func (r *statusReporter) listPlacementProblems(state *cluster.State, types []adm
 		problems = append(problems, problem)
 	}
 	for _, node := range state.Nodes {
-		if node.SlowResource != "" && r.nodes.isLive(node.ID) {
+		if r.nodes.isStillSlow(state, node) && r.nodes.isLive(node.ID) {
 			sample := r.Catalog.GetContact(node.ID).Report.Latencies
 			description := fmt.Sprintf("node %d has a slow %s (latency now %v), so its replicas get no leadership or feed until it has recovered",
 				node.ID, node.SlowResource, sample.GetLatency(node.SlowResource).Round(100*time.Microsecond))

@@ -55,6 +55,11 @@ func (d *Detector) AddSample(now time.Duration, thresholds tuning.Placement, own
 	}
 }
 
+// HasRecovered reports whether own is within the thresholds at which the recovery delay of a slow node starts.
+func HasRecovered(thresholds tuning.Placement, own Sample, peers []Sample) bool {
+	return findSlowResource(own, peers, recoveryRatio, thresholds.MinExcessLatency*3/4) == ""
+}
+
 // findSlowResource compares own with the upper median of peers, so only a minority can be slow. A slow
 // CPU raises all three latencies, so it is examined first.
 func findSlowResource(own Sample, peers []Sample, ratio int, minExcess time.Duration) cluster.Resource {
