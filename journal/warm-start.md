@@ -28,8 +28,10 @@ Separate machines with 12M objects. The nodes start 2 s before the load. Each ro
 | Reads of 2 MiB; at most 16 jobs for misses; values bypass the block cache | 23 s | 28 s |
 | 16 tables for each store; 3 jobs for misses while cold | 14 s | 16 s |
 | 16 steps in a job, on 7 cores; a stop cancels its compactions | 10 s | 12 s |
+| `GOGC=40` on four of the six nodes | 11 s | 11 s |
+| Fewer collections during a load, on other machines | Not recorded | 14 s |
 
-**The target is missed by 2 s.** The usual level was itself above the SLO for reads in these runs: about 30 ms, with or without a restart.
+**The target is missed by 1 to 4 s,** and the last row does not confirm its change. The usual level was itself above the SLO for reads in these runs: about 30 ms, with or without a restart.
 
 - The first version was worse than none. Unbounded point reads took all 15,000 operations a second of the disk, and the scan got 40 MB/s on some machines.
 - The second left half of the cores idle. Loaders, misses and the event loop shared the mutex of the largest store, and the rate fell to a third once only that store was left.
