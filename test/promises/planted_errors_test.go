@@ -69,6 +69,10 @@ func TestCheckerDetectsPlantedErrors(t *testing.T) {
 		{"progress above a later event", "P3", func(h *history) { h.watches[0].notifications[2].revision = 40 }},
 		{"progress below an earlier event", "P3", func(h *history) { h.watches[0].notifications[2].revision = 19 }},
 		{"expired quiet watch", "expiry by range", func(h *history) { h.watches[1].keyRange = newPrefixRange(podPrefix + "b/") }},
+		{"expired watch of a quiet type", "expiry by range", func(h *history) { h.watches[1].keyRange = newPrefixRange(eventPrefix) }},
+		{"watch of several types expired above the compaction", "expiry by range", func(h *history) {
+			h.watches[1].keyRange, h.watches[1].startRevision = wideRange, 25
+		}},
 		{"page from another revision", "P4", func(h *history) { h.reads[1].records[0] = h.changeLog[0].current }},
 		{"wrong count", "P4", func(h *history) { h.reads[1].count = 1 }},
 		{"read expired above the compaction", "P4", func(h *history) { h.reads[2].pinnedRevision = 30 }},

@@ -58,7 +58,7 @@ func selectKey(random *rand.Rand) string {
 }
 
 func selectRange(random *rand.Rand) keyRange {
-	prefix := selectElement(random, []string{rootPrefix, podPrefix, podPrefix, eventPrefix, quietPrefix, selectNamespacePrefix(random), selectNamespacePrefix(random)})
+	prefix := selectElement(random, []string{rootPrefix, podPrefix, podPrefix, eventPrefix, quietPrefix, sparsePrefix, selectNamespacePrefix(random), selectNamespacePrefix(random)})
 	if prefix == rootPrefix { // Without bulkPrefix, whose size would lower the rate of these clients.
 		return keyRange{eventPrefix, newPrefixRange(rootPrefix).end}
 	}
