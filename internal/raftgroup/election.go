@@ -60,6 +60,7 @@ func (g *Group) tick() {
 			g.raft.Tick()
 		}
 		g.confirmer.repeatConfirmation()
+		g.transferToBypassedRelay()
 		g.scheduleReady()
 	} else if g.leader != 0 {
 		g.checkLeaderSilence()

@@ -38,6 +38,21 @@ func (g *Group) transferLeadership(node domain.NodeID) bool {
 	return best != 0
 }
 
+// transferToBypassedRelay starts a transfer to a voter that could relay this leader's messages to a majority, and so is
+// nearer to one. The followers of hidesDistantQuorum may be too few for an election, which that voter would refuse.
+func (g *Group) transferToBypassedRelay() {
+	for _, voter := range g.applied.Voters {
+		follower := g.loop.GetPeer(voter.GetNode())
+		isNearRelay := func(id domain.ReplicaID) bool {
+			peer := g.loop.GetPeer(id.GetNode())
+			return id == g.ID || id.GetNode() == follower.Relay || (peer.Relay == follower.Relay && g.hidesDistantQuorum(peer))
+		}
+		if g.hidesDistantQuorum(follower) && g.hasQuorum(isNearRelay) && g.transferLeadership(follower.Relay) {
+			return
+		}
+	}
+}
+
 func (g *Group) isCaughtUp(id domain.ReplicaID, progress *tracker.Progress) bool {
 	const maxLagEntries = 64
 	return g.isPeerActive(id) && progress.State == tracker.StateReplicate && progress.Match+maxLagEntries >= g.applied.Index

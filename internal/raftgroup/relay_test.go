@@ -64,3 +64,19 @@ func TestLeaderThatBypassesItsRelaysIsReplaced(t *testing.T) {
 		})
 	}
 }
+
+// The two followers that lose the leader are no majority, and the relay refuses them its vote.
+func TestLeaderThatBypassesItsRelaysTransfersToAVotingRelay(t *testing.T) {
+	c := startCluster(t, 4, Options{})
+	leader, followers := c.waitForLeader(c.nodes)
+	c.RunFor(time.Second)
+	relay := followers[0]
+	c.Filter = func(from, to domain.NodeID, _ wire.Message) bool { return from != leader.id || to == relay.id }
+	for _, follower := range followers[1:] {
+		for _, peer := range []*eventloop.Peer{leader.Loop.GetPeer(follower.id), follower.Loop.GetPeer(leader.id)} {
+			peer.Relay, peer.IsRelayed, peer.Direct.RoundTrip = relay.id, true, 2*time.Second
+		}
+	}
+	require.True(t, c.RunUntil(leaderTimeout, relay.getGroup().IsLeader))
+	c.commitEntry(relay, []byte("transferred"))
+}
