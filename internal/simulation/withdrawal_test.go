@@ -71,6 +71,29 @@ func TestSlowGatewayWithdrawsOnceWhateverItsLoad(t *testing.T) {
 	}
 }
 
+// The slow gateway needs 0.9 s to notice its slowness, which must then last for 7 s.
+func TestSlowGatewayWithdrawsInTimeBesideGatewaysThatStalledEarlier(t *testing.T) {
+	// On shared nodes, the first late replies arrive from all services at once.
+	selected := newTopologyScenario()
+	selected.coordinatorsHaveStorage, selected.storageNodeCount = true, 1
+	for offset := time.Duration(0); offset < time.Second; offset += 260 * time.Millisecond {
+		runOnScenario(t, 1, selected, func(c topology, task *eventloop.Task) {
+			for _, gateway := range c.gateways[1:] {
+				defer c.startReads(task, gateway).Stop()
+			}
+			undo := c.partitionMachines(c.gateways[1:], c.coordinators)
+			task.Sleep(1500 * time.Millisecond)
+			undo()
+			task.Sleep(15*time.Second + offset)
+			slow, startTime := c.gateways[0], c.world.GetTime()
+			defer c.delayLinks(slow, excludeMachines(c.machines, slow), 1250*time.Millisecond)()
+			c.sendRead(slow.process, keys[0], func(*wire.ReadReply, error) {})
+			c.waitUntil(task, "the slow gateway to withdraw", func() bool { return isWithdrawn(slow) })
+			assert.Less(t, c.world.GetTime()-startTime, 9*time.Second)
+		})
+	}
+}
+
 // dropLargeMessages acts like TCP over a path that loses large packets: a large message blocks its link until
 // the connection times out.
 func (c topology) dropLargeMessages(victim *machine) (undo func()) {

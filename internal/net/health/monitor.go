@@ -105,6 +105,11 @@ func (m *Monitor) getMaxScore(degree severity) score {
 	return m.computeScore(degree, getMaxLatency, degree.maxHealthyLatency)
 }
 
+// hasRecentFastReplies reports whether replies have just confirmed that no service is slow.
+func (m *Monitor) hasRecentFastReplies() bool {
+	return m.computeScore(slow, func(path *eventloop.Path) time.Duration { return max(path.GetLatency(), path.Age) }, slow.minFailedLatency) == 0
+}
+
 // isSuspect reports whether a service is slower than a healthy one. Its first condition spares a healthy node the search.
 func (m *Monitor) isSuspect() bool {
 	return (m.loop.GetTime() < m.surveyEnd || m.sequencer.GetWaitTime() >= slow.maxHealthyLatency) &&

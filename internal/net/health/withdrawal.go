@@ -117,9 +117,13 @@ func (w *Withdrawal) updateScores(isSuspect bool) {
 	if w.peakScore = max(w.peakScore, w.currentScore); !w.stalls.IsActive {
 		w.peakScore = 0
 	}
-	if w.slowAge += tickInterval; slowScore == 0 {
+	// The first late replies end the silence before a ping has raised the round trip. That gap is no recovery.
+	if slowScore > 0 {
+		w.slowAge += tickInterval
+	} else if w.loop.GetTime() >= w.attributionEnd || w.monitor.hasRecentFastReplies() {
 		w.slowAge = 0
-	} else if w.slowAge >= slowDelay {
+	}
+	if w.slowAge >= slowDelay {
 		w.minScore += slowScore
 	}
 	if w.isWithdrawn && isSuspect {
