@@ -125,6 +125,25 @@ func (g *Group) inferAnswer(guard *voteGuard, message *raftMessage) {
 	}
 }
 
+// announcePosition gives inferAnswer the pre-votes that no campaign sends: those from and to a learner, which may
+// already be a voter in the configuration of others. Raft counts no answer to them.
+func (g *Group) announcePosition() {
+	if g.loop.IsVersionActive(codec.Version4) || g.isStopped || g.leader != 0 || !g.hasFinalPosition() || !slices.Contains(g.applied.listMembers(), g.ID) {
+		return
+	}
+	last := g.getStoredPosition()
+	for _, id := range g.applied.listMembers() {
+		if id != g.ID && (slices.Contains(g.applied.Learners, id) || slices.Contains(g.applied.Learners, g.ID)) {
+			g.sendRaftMessage(&raftpb.Message{Type: raftpb.MsgPreVote.Enum(), To: new(uint64(id)), Term: new(g.GetTerm() + 1), Index: &last.Index, LogTerm: &last.Term})
+		}
+	}
+}
+
+// hasFinalPosition reports whether the replica's log is durable, and its committed entries are applied.
+func (g *Group) hasFinalPosition() bool {
+	return g.unwrittenCount == 0 && g.applied.Index >= g.hardState.GetCommit()
+}
+
 // checkConfirmation reports whether the replica may receive message. A nil guard allows all.
 func (v *voteGuard) checkConfirmation(message *confirmMessage) bool {
 	if v != nil && message.IsReply {
@@ -135,6 +154,7 @@ func (v *voteGuard) checkConfirmation(message *confirmMessage) bool {
 
 // advanceVoteGuard runs at each tick. It asks for the missing answers, or removes the guard of a replica that has caught up.
 func (g *Group) advanceVoteGuard() {
+	g.announcePosition()
 	guard := g.getVoteGuard()
 	if guard == nil || g.isStopped {
 		return
@@ -183,7 +203,7 @@ func (h *Host) handlePositionQuery(caller eventloop.Caller, query *positionQuery
 	if reply := g.buildPositionReply(); g.isLeader {
 		reply.Last, reply.IsConfirmedLeader = wal.Position{Index: g.lastIndex, Term: reply.Term}, true
 		g.Confirm(func() { g.commitEmptyEntry(func() { h.loop.Reply(caller, reply) }) })
-	} else if g.unwrittenCount == 0 && g.applied.Index >= g.hardState.GetCommit() {
+	} else if g.hasFinalPosition() {
 		// A log with one membership change knows that the previous one is committed. So if the asker's
 		// configuration has ended, one of its voters names a successor.
 		h.loop.Reply(caller, reply)

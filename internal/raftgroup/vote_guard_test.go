@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
@@ -160,26 +161,48 @@ func TestCopyCatchesUpFromAConfirmedLeaderWhileAPeerIsDown(t *testing.T) {
 	c.waitForLeader(followers[1:])
 }
 
+func checkStartOnCopies(t *testing.T, version codec.Version, prepare func(c *testCluster, leader, follower *testNode)) {
+	c, witnesses := startWitnessedCluster(t)
+	leader, followers := c.waitForLeader(c.nodes)
+	prepare(c, leader, followers[0])
+	index, nodes := c.commitEntry(leader, []byte("acknowledged")), slices.Concat(c.nodes, witnesses)
+	for _, node := range nodes {
+		node.Crash()
+	}
+	c.RunFor(time.Second)
+	c.InitialVersion = version
+	for _, node := range nodes {
+		c.restartOnCopy(node, node.copyDisk())
+	}
+	c.waitUntil("no node is suspect", func() bool {
+		return !slices.ContainsFunc(nodes, func(node *testNode) bool { return node.host.IsSuspect() })
+	})
+	require.Equal(t, version, leader.Loop.GetActiveVersion())
+	for _, node := range c.nodes {
+		c.waitUntilApplied(node, index)
+	}
+}
+
+// promoteAbsentLearner leaves follower a learner in its own configuration, and a voter in that of the others.
+func promoteAbsentLearner(c *testCluster, leader, follower *testNode) {
+	id := follower.getGroup().ID
+	commitChange := func(kind raftpb.ConfChangeType) uint64 {
+		group, change := leader.getGroup(), membershipChange{kind: kind, id: id}.encodeChange(nil)
+		leader.Run(func() { group.appendEntry(func() error { return group.raft.ProposeConfChange(change) }) })
+		c.RunFor(time.Second)
+		return c.commitEntry(leader, []byte("after the change"))
+	}
+	c.waitUntilApplied(follower, commitChange(raftpb.ConfChangeAddLearnerNode))
+	require.Contains(c.t, follower.getGroup().applied.Learners, id)
+	follower.Crash()
+	commitChange(raftpb.ConfChangeAddNode)
+	require.Contains(c.t, leader.getGroup().applied.Voters, id)
+}
+
 func TestCopiesOfAllNodesElectALeader(t *testing.T) {
 	for _, version := range []codec.Version{codec.ReleasedVersion, codec.MaxVersion} {
-		c, witnesses := startWitnessedCluster(t)
-		leader, _ := c.waitForLeader(c.nodes)
-		index, nodes := c.commitEntry(leader, []byte("acknowledged")), slices.Concat(c.nodes, witnesses)
-		for _, node := range nodes {
-			node.Crash()
-		}
-		c.RunFor(time.Second)
-		c.InitialVersion = version
-		for _, node := range nodes {
-			c.restartOnCopy(node, node.copyDisk())
-		}
-		c.waitUntil("no node is suspect", func() bool {
-			return !slices.ContainsFunc(nodes, func(node *testNode) bool { return node.host.IsSuspect() })
-		})
-		require.Equal(t, version, leader.Loop.GetActiveVersion())
-		for _, node := range c.nodes {
-			c.waitUntilApplied(node, index)
-		}
+		checkStartOnCopies(t, version, func(*testCluster, *testNode, *testNode) {})
+		checkStartOnCopies(t, version, promoteAbsentLearner)
 	}
 }
 
