@@ -135,3 +135,28 @@ showed that; the workload now waits for it.
 
 At `a532c21`, 4 of 100,000 seeds failed, from three bugs in the product: see [disk-witnesses.md](disk-witnesses.md) and
 [liveness.md](liveness.md). Seeds 1 to 100,000 pass at `1af5e38`, and again with the forced takeover that followed it.
+
+## After relays, the table of peers and the resident cache
+
+**Nondeterminism.** A few percent of the replays with near-full disks diverged. The first guesses were Pebble's asynchronous
+deletions and its disk usage; both were wrong. A log of each scrubbed file showed two tables with swapped numbers. Pebble's
+scheduler counts a compaction only after it has started it, so two parts of a manual compaction overlapped despite a limit
+of one. A scheduler of our own would fix that too, but production does not need an exact limit. A database with a limit of one now
+does not split its compactions. Afterwards 1,530 pairs of replays agreed, a third of them with near-full disks.
+
+**Tests that had lost their effect.**
+
+| Hazard or test | Cause | Change |
+|---|---|---|
+| `wiped-witness-counts-without-marks` was not caught | The partitioned node reached the absent witness through a relay. | The partition includes the relays. About 1 seed in 20 fails. |
+| `crash-looping-node-receives-replicas` had two seeds | Few random crash loops attract a replica. | The first loop of each run does. 7 of 7 seeds fail. |
+| One shard and eight disagreed | The script compared stored values, and the clusters activated checksums at different times. | It removes correct checksums. |
+| A false `unsettled` | Moves for magnified traffic were exempt, but not the leader transfers that follow them. | Each such balancing transfer accounts for one term. |
+
+**Mixed seeds.** 3 of 73,329 failed, all for liveness and all from bugs in the product.
+
+| Commit, seed | Cause | Fix |
+|---|---|---|
+| `299eea3`, 90909 | A leader of four voters bypassed its relay, so that two followers would replace it. They were no majority, and the relay, with a longer log, refused them its vote. | The leader transfers to a relay that is a voter. Ignoring relayed responses was rejected: with slow links between all voters, none could lead. A relay outside the group is not covered. |
+| `b070da9`, 241976 | A slow gateway's first late replies ended the silence 200 ms before a ping raised the round trip, which restarted its 7 s. | Only fast replies, or 700 ms without suspicion, restart that time. |
+| `b070da9`, 263314 | In format 3, copied replicas learn positions from pre-votes. A learner that had missed its promotion neither sent nor received one, so the group never had a leader again. | Leaderless groups in format 3 also exchange pre-votes with learners. |
