@@ -160,3 +160,7 @@ does not split its compactions. Afterwards 1,530 pairs of replays agreed, a thir
 | `299eea3`, 90909 | A leader of four voters bypassed its relay, so that two followers would replace it. They were no majority, and the relay, with a longer log, refused them its vote. | The leader transfers to a relay that is a voter. Ignoring relayed responses was rejected: with slow links between all voters, none could lead. A relay outside the group is not covered. |
 | `b070da9`, 241976 | A slow gateway's first late replies ended the silence 200 ms before a ping raised the round trip, which restarted its 7 s. | Only fast replies, or 700 ms without suspicion, restart that time. |
 | `b070da9`, 263314 | In format 3, copied replicas learn positions from pre-votes. A learner that had missed its promotion neither sent nor received one, so the group never had a leader again. | Leaderless groups in format 3 also exchange pre-votes with learners. |
+
+Seed 660026 at `c3a2824` has no fix. In format 3, a suspect replica has its leader's term confirmed by the voters of its own
+configuration. If it missed the removal of one, it waits until the operator accepts its disk, while the shard keeps serving. A rising commit index
+would not be a safe substitute, because delayed messages of a deposed leader can show one. Format 4 asks the leader instead.
