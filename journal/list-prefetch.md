@@ -82,3 +82,21 @@ With 12M objects, scans of about 135 KB also took 20 to 50 ms, even after the lo
 versions are a guess. More than two prefetched pages should hide that latency.
 
 Prefetching no longer stops while scans are queued, since a list with one page at a time cannot use its weight in the queue. That removes a condition; its gain was not isolated.
+
+## Four prefetched pages of one scan each
+
+A CPU profile from the late phase of a storm with 12M objects rules out three suspects. Counts took 4% of the time in `Store.Scan`, and reading
+values from disk under 3%. Five of the six storage nodes served scans, with at most 0.43 cores each, and no scan was queued when sampled.
+The largest part, 38%, was the initial seeks of iterators. So the 20 to 50 ms of a scan are mostly not CPU time on a replica; where they pass was not traced.
+
+A prefetched page of 500 took two round trips: one scan for its start key, then four segments of 125 keys. With two pages in flight, a list advanced
+one page for each round trip. A prefetched page that fits in one segment is now read as one, and four such pages are in flight.
+
+| Segments | Pages in flight | Replica CPU for a page of 500 | Time for a page, with scans of 31 ms |
+|---|---|---|---|
+| Several (before) | 2 | 1.64 ms | 31.6 ms |
+| 1 | 2 | 1.18 ms | Not measured |
+| 1 (kept) | 4 | 1.65 ms | 16.6 ms |
+
+The CPU time is from one run of `BenchmarkPrefetchedPage` with 1M keys on a shared machine. The longer skip to the start key consumes what the single segment
+saves. The last column is simulated time, from `TestSmallPagesOverlapSlowScans`. Pages of 5,000 keep two pages in flight.

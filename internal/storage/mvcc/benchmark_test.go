@@ -284,6 +284,30 @@ func BenchmarkCount(b *testing.B) {
 	}
 }
 
+// BenchmarkPrefetchedPage runs the scans by which a gateway prefetches a page of 500 keys, for several
+// segment counts and prefetch distances. Run it with -benchtime 1x.
+func BenchmarkPrefetchedPage(b *testing.B) {
+	const pageSize, pageCount = 500, 2000
+	for b.Loop() {
+		s := openBenchmarkStore(b)
+		s.writeKeys(len(s.keys), func(index int) string { return s.keys[index] }, s.value, false)
+		revision := s.revision
+		s.writeKeys(len(s.keys)/10, s.drawKey, s.value, false)
+		s.waitUntilIdle()
+		for _, variant := range []struct{ segmentCount, distance int64 }{{4, 2}, {1, 2}, {1, 4}} {
+			s.measurePhase(b, fmt.Sprintf("segments-%d-distance-%d", variant.segmentCount, variant.distance), pageCount, func() {
+				for range pageCount {
+					span, limit := keyspace.Span{Start: s.drawKey(0), End: "/registry/pods0"}, pageSize/variant.segmentCount
+					s.scanSpan(wire.ScanRequest{Span: span, Revision: revision, SkipCount: (variant.distance-1)*pageSize - 1, Limit: 1})
+					for index := range variant.segmentCount {
+						s.scanSpan(wire.ScanRequest{Span: span, Revision: revision, SkipCount: index * limit, Limit: limit})
+					}
+				}
+			})
+		}
+	}
+}
+
 // BenchmarkClearDeadlines clears keys whose deadlines spread over an hour, as those of events do,
 // with and without deadlines outside the span. Run it with -benchtime 1x.
 func BenchmarkClearDeadlines(b *testing.B) {
