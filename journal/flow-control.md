@@ -107,4 +107,31 @@ there is unconfirmed: one later run, at a load average of several hundred, still
 
 **Overload.** The benchmark again allows 200,000 open requests, and reaches the refusals. One run beside the mixed test served 28,900 operations/s
 of 60,000 offered, and 12,900/s (45%) of five times that. Latency was normal after 0.6 s. In one concurrent pair on the shared machine, v0.3.0 served
-25,800 and 21,100/s, and this build 9,300 and 11,200/s. That suggests a regression on one core, which was not profiled.
+25,800 and 21,100/s, and this build 9,300 and 11,200/s. The next section confirms that regression.
+
+## Not solved: less goodput on one core than v0.3.0
+
+The benchmark was shortened: 0.003 of the reference data, 3 s at 65,000 operations/s, then 10 s at 250,000. It did not search for the peak.
+Three clusters ran at once on an otherwise idle 32-core AMD EPYC VM, each with eight cores for its generator. The host was contended,
+most in the first round. Operations/s that succeeded at 250,000, in three alternating rounds:
+
+| Build | 200,000 open requests | 48,000 |
+|---|---|---|
+| v0.3.0 | 24,000, 34,400, 37,500 | 24,000, 37,600, 40,400 |
+| 2cbfd09 | 19,500, 22,700, 21,300 | 25,300, 31,000, 32,700 |
+| The same with a tick interval of zero, and so without polling | 22,600, 25,300, 27,600 | |
+| Also without the receiver's extra processor | 14,300, 21,700, 27,400 | |
+
+At 65,000/s the medians were 34,800 (v0.3.0) and 22,600 (2cbfd09), so the loss does not grow with the overload. With 200,000 open
+requests, only 2cbfd09 refused reads (36,000 to 69,000 a run) and dropped responses to writes (800 to 2,300). With 48,000 it did neither,
+and its latency was normal after 0.1 s, against 1.2 to 2.6 s.
+
+- The tick explains about 30% of the difference between the medians. It stays; see [tick.md](tick.md).
+- The retry policy was the first guess. But a point operation's timeout still follows four times the last reply's latency. Resends were not counted.
+- Hedges were 6% of the reads in both builds, and about half of the reads went to the leader singly (53%; v0.3.0: 39%).
+- CPU profiles of both builds, taken on a shared machine, have no new dominant function. The rest of the difference is unexplained.
+
+The next thing to try is to queue the reads beyond `MaxOpenCount` for a later batch, instead of sending each to the leader.
+
+The mixed test was repeated at a load average of 40 to 70. It passed once on four cores, and a term rose in all three runs on eight. Each
+verdict named the CPU, at a timer latency of 14 to 54 ms. No rule was added, and CI still runs the test alone.
