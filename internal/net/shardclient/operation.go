@@ -158,11 +158,12 @@ func (op *operation) send() {
 		op.retry = eventloop.Retry{}
 	}
 	op.isSent, op.term = true, shard.term
-	node, callNumber, sendTime := shard.leader, op.callNumber, c.loop.GetTime()
+	node, term, callNumber, sendTime := shard.leader, shard.term, op.callNumber, c.loop.GetTime()
 	// Copies would add to the load of a leader that is slow because it is overloaded.
 	path := c.loop.GetPath(node)
 	c.loop.Call(node, request, max(op.retry.GetTimeout(path), min(4*shard.latency, maxReplyTimeout)), func(message wire.Message, err error) {
-		if err == nil {
+		// A deposed leader refuses all its old requests, and their age says nothing about its successor.
+		if err == nil && term == shard.term {
 			shard.latency = c.loop.GetTime() - sendTime
 			c.bulk.recordLatency(shard.latency, op.write != nil)
 		}

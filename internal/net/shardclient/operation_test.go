@@ -27,17 +27,25 @@ type scriptedWrite struct {
 	statuses []wire.Status
 	requests []*wire.WriteRequest
 	results  []wire.Status
+	// refuseLastRequest answers the last request with StatusNotLeader.
+	refuseLastRequest func()
 }
 
 func startWrite(t *testing.T, statuses ...wire.Status) *scriptedWrite {
 	w := &scriptedWrite{World: world.New(1), t: t, view: cluster.NewView(), term: 1, statuses: statuses}
 	t.Cleanup(w.Close)
 	for id := domain.NodeID(1); id <= 2; id++ {
-		loop := w.StartNode(id).Loop
+		node := w.StartNode(id)
+		loop := node.Loop
 		eventloop.Handle(loop, func(caller eventloop.Caller, _ *wire.LeaderRequest) {
 			loop.Reply(caller, &wire.Refusal{Header: wire.Header{Status: wire.StatusNotLeader, Leader: id, Term: w.term}})
 		})
 		eventloop.Handle(loop, func(caller eventloop.Caller, request *wire.WriteRequest) {
+			w.refuseLastRequest = func() {
+				node.Run(func() {
+					loop.Reply(caller, &wire.Refusal{Header: wire.Header{Status: wire.StatusNotLeader, Leader: id, Term: w.term}})
+				})
+			}
 			if w.requests = append(w.requests, request); len(w.statuses) > 0 {
 				loop.Reply(caller, &wire.WriteReply{Header: wire.Header{Status: w.statuses[0], Leader: id, Term: w.term}})
 				w.statuses = w.statuses[1:]
@@ -114,6 +122,18 @@ func TestEveryAttemptAfterANewTermSearchesForTheFirst(t *testing.T) {
 		require.Equal(t, first.Request, retry.Request)
 		require.EqualValues(t, knownRevision, retry.Since)
 	}
+}
+
+func TestLateReplyFromAnOldTermDoesNotExtendTheTimeout(t *testing.T) {
+	w := startWrite(t)
+	w.waitForRequest(2) // Its timeout is 2 s.
+	refuseOldRequest := w.refuseLastRequest
+	w.RunFor(time.Second)
+	w.term = 2
+	require.EqualValues(t, 2, w.waitForRequest(3).Term)
+	refuseOldRequest()
+	w.RunFor(2 * time.Second)
+	require.Len(t, w.requests, 6, "expected copies after timeouts of 0.5 s and 1 s")
 }
 
 func TestAttemptAfterAMoveSearchesAtTheNewOwner(t *testing.T) {
