@@ -45,3 +45,26 @@ func TestScanLeavesAFrozenReplicaButWaitsForABusyOne(t *testing.T) {
 	require.Equal(t, []int64{7, 7}, counts)
 	require.Equal(t, 2, scanCount)
 }
+
+func TestLostScanIsRetriedOnceASlowLinkHasRecovered(t *testing.T) {
+	w, scanCount := world.New(1), 0
+	defer w.Close()
+	replica := w.StartNode(1).Loop
+	eventloop.Handle(replica, func(caller eventloop.Caller, _ *wire.ScanRequest) {
+		if scanCount++; scanCount > 1 {
+			replica.Reply(caller, &wire.ScanReply{Count: 7})
+		}
+	})
+	gateway := w.StartNode(2)
+	var reply *wire.ScanReply
+	gateway.Run(func() {
+		client, path := New(gateway.Loop, newView([]domain.NodeID{1}), nil), gateway.Loop.GetPath(1)
+		path.RoundTrip = 3 * time.Second
+		gateway.Loop.RunAfter(6*time.Second, func() { path.RecordReply(time.Millisecond) })
+		gateway.Loop.StartTask(func(task *eventloop.Task) { reply, _ = client.Scan(task, wire.ScanRequest{}) })
+	})
+	w.RunFor(5 * time.Second)
+	require.Equal(t, 1, scanCount)
+	require.True(t, w.RunUntil(2*time.Second, func() bool { return reply != nil }))
+	require.EqualValues(t, 7, reply.Count)
+}
