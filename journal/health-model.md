@@ -66,9 +66,26 @@ No seed gave a wrong answer. The runs used different seeds, and 10,000 were not 
 | The first version | 20 of about 1,400 |
 | With gradual delays in the check | 22 of about 1,900 |
 | With one-way cuts and slow coordinators handled | 7 of about 900 |
-| With timeouts that reset at each election, and all messages between replicas relayed | 10 of about 1,300: five stalls, and five reactions after 30 s. They were not examined. |
+| With timeouts that reset at each election, and all messages between replicas relayed | 10 of about 1,300: five stalls, and five reactions after 30 s. |
 
 Under random round trips of 0.2 or 2 s for five minutes, 1 of 30 seeds has one withdrawal.
+
+### Causes of the remaining failures
+
+These are those ten seeds, and seven of 594 later ones. Message traces confirm the first three causes; the others are read from logs.
+
+| Cause | Seeds | State |
+|---|---|---|
+| A leader that bypasses its relays keeps its followers, and its transfer takes the cut link. | 2 | Fixed |
+| A deposed leader's late refusals count as the shard's latency, so one lost reply of its successor costs 4 s. | 1 | Fixed: only replies of the current term count. |
+| A scan that is lost on a slow link keeps its timeout and its slot after the link recovers. | 2, one traced | Fixed: the timeout falls with the round trip. |
+| The catalog's leader must move first, which takes 4 to 8 s. Its successor needs 2 s more before it moves a shard's leader. | 2 | Open |
+| A delay rises gradually, so the withdrawal or the election comes after 7 s or more. | 2 | Open |
+| One follower hears a leader that cannot hear it, and so does not vote for the other, which is seconds from that leader. | 1 | Open. Counting silence as distance might depose an overloaded leader. |
+| The catalog elects no working leader while a replica is replaced behind cut links. | 1 | Open, mechanism unknown |
+| A list stalls although all leaders are reachable. | 1 | Open, cause unknown |
+| Late transfers without a fault, apparently to balance traffic that the simulation magnifies | 3 | The check now expects those that follow a move of a span. One followed none. |
+| Jitter of 6 ms counts as a slow network under the simulation's low `MinExcessLatency`. | 2 | Open. Production requires 20 ms. |
 
 ## Separate machines
 
