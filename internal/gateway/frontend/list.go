@@ -46,7 +46,7 @@ func (h *handler) startList(stream *grpcserver.Stream, request *etcdwire.RangeRe
 	if !span.IsSingleKey() {
 		c.trace.key = cmp.Or(scope.Namespace, scope.Type, span.Start)
 	}
-	stream.HasOwnLimits = true
+	stream.HasOwnLimits, stream.NewPadding = true, c.newPadding
 	stream.OnClose = func() { h.runOnLoop(c.close) }
 	h.runOnLoop(c.start)
 }
@@ -94,14 +94,15 @@ func (c *listCall) handleChunk(chunk *gateway.Chunk, err error) {
 
 func (c *listCall) fail(err error) {
 	c.status = convertError(err)
-	switch {
-	case errors.Is(err, gateway.ErrClientStalled):
+	if errors.Is(err, gateway.ErrClientStalled) {
 		c.stream.Abort(c.status)
-	case c.followingBytes > 0:
-		c.stream.Finish(&listMessage{ChunkedMessage: &etcdwire.Padding{Size: c.followingBytes}, call: c}, c.status)
-	default:
+	} else {
 		c.stream.Finish(nil, c.status)
 	}
+}
+
+func (c *listCall) newPadding(size int) grpcserver.Message {
+	return &listMessage{ChunkedMessage: &etcdwire.Padding{Size: size}, call: c}
 }
 
 // listMessage reports that its client is reading, so that the gateway does not take a long

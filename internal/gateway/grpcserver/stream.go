@@ -78,6 +78,9 @@ type Stream struct {
 	HasOwnLimits bool
 	// Recycler, if the handler sets it, lets the server reuse the stream after Responder.Finish.
 	Recycler Recycler
+	// NewPadding returns size bytes that complete a message if the call fails after SendPart, because a
+	// client reads the status only after a complete message. A handler that calls SendPart must set it.
+	NewPadding func(size int) Message
 
 	connection *connection
 	method     *Method
@@ -100,8 +103,8 @@ type Stream struct {
 	inputCharge int
 	inputKind   memoryKind
 	inputState  inputState
-	// isInsideMessage is true from the first queued part of a message until its last.
-	isInsideMessage bool
+	// followingSize is the number of bytes that the queued parts of a message still lack.
+	followingSize int
 	// unacknowledgedInput counts the bytes received since the last WINDOW_UPDATE.
 	unacknowledgedInput int
 	sendWindow          int64
@@ -118,7 +121,7 @@ type Stream struct {
 func (s *Stream) Send(message Message) { s.connection.worker.enqueue(s, outputItem{message: message}) }
 
 // SendPart queues a part of a message, so that the whole never has to be in memory. The next calls of
-// SendPart, Send or Finish must supply exactly followingSize more bytes.
+// SendPart, Send or Finish must supply exactly followingSize more bytes, unless the call fails.
 func (s *Stream) SendPart(part Message, followingSize int) {
 	s.connection.worker.enqueue(s, outputItem{message: part, followingSize: followingSize})
 }
@@ -167,8 +170,11 @@ func (s *Stream) addOutput(item outputItem) {
 		return
 	}
 	s.hasResponded = item.isFromResponder
+	if s.followingSize > 0 && item.isLast && !item.isAbort && item.message == nil {
+		item.message = s.NewPadding(s.followingSize)
+	}
 	if item.message != nil {
-		item.size, item.isContinuation, s.isInsideMessage = item.message.GetSize(), s.isInsideMessage, item.followingSize > 0
+		item.size, item.isContinuation, s.followingSize = item.message.GetSize(), s.followingSize > 0, item.followingSize
 		if !s.HasOwnLimits && !s.connection.tryChargeResponse(&item) {
 			item = outputItem{isLast: true, err: errResponseDropped}
 		}

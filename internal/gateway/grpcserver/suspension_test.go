@@ -27,3 +27,20 @@ func TestSuspensionEndsCallsAndRefusesConnectionsUntilItEnds(t *testing.T) {
 		assert.NoError(t, err)
 	})
 }
+
+// A gRPC client reports a status inside a message as Internal, which clientv3 does not retry.
+func TestSuspensionInsideAMessageEndsTheCallWithUnavailable(t *testing.T) {
+	runWithAndWithoutTLS(t, func(t *testing.T, f *fixture) {
+		call, stream := f.holdCall(f.ctx, t, f.newClient(t))
+		stream.NewPadding = func(size int) Message { return make(RawMessage, size) }
+		stream.SendPart(RawMessage("first part"), 100_000)
+		f.server.Flush()
+
+		f.server.SetSuspended(true)
+		var err error
+		for err == nil {
+			err = call.RecvMsg(new([]byte))
+		}
+		assert.Equal(t, codes.Unavailable, status.Code(err), "%v", err)
+	})
+}
