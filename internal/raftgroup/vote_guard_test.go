@@ -183,19 +183,20 @@ func checkStartOnCopies(t *testing.T, version codec.Version, prepare func(c *tes
 	}
 }
 
+func (c *testCluster) commitMembershipChange(leader *testNode, id domain.ReplicaID, kind raftpb.ConfChangeType) (laterIndex uint64) {
+	group, change := leader.getGroup(), membershipChange{kind: kind, id: id}.encodeChange(nil)
+	leader.Run(func() { group.appendEntry(func() error { return group.raft.ProposeConfChange(change) }) })
+	c.RunFor(time.Second)
+	return c.commitEntry(leader, []byte("after the change"))
+}
+
 // promoteAbsentLearner leaves follower a learner in its own configuration, and a voter in that of the others.
 func promoteAbsentLearner(c *testCluster, leader, follower *testNode) {
 	id := follower.getGroup().ID
-	commitChange := func(kind raftpb.ConfChangeType) uint64 {
-		group, change := leader.getGroup(), membershipChange{kind: kind, id: id}.encodeChange(nil)
-		leader.Run(func() { group.appendEntry(func() error { return group.raft.ProposeConfChange(change) }) })
-		c.RunFor(time.Second)
-		return c.commitEntry(leader, []byte("after the change"))
-	}
-	c.waitUntilApplied(follower, commitChange(raftpb.ConfChangeAddLearnerNode))
+	c.waitUntilApplied(follower, c.commitMembershipChange(leader, id, raftpb.ConfChangeAddLearnerNode))
 	require.Contains(c.t, follower.getGroup().applied.Learners, id)
 	follower.Crash()
-	commitChange(raftpb.ConfChangeAddNode)
+	c.commitMembershipChange(leader, id, raftpb.ConfChangeAddNode)
 	require.Contains(c.t, leader.getGroup().applied.Voters, id)
 }
 
