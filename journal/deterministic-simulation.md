@@ -164,3 +164,5 @@ does not split its compactions. Afterwards 1,530 pairs of replays agreed, a thir
 Seed 660026 at `c3a2824` has no fix. In format 3, a suspect replica has its leader's term confirmed by the voters of its own
 configuration. If it missed the removal of one, it waits until the operator accepts its disk, while the shard keeps serving. A rising commit index
 would not be a safe substitute, because delayed messages of a deposed leader can show one. Format 4 asks the leader instead.
+
+The pre-votes of learners at first raised the bounds too. In seed 724730 a learner had the longest log, so no voter could win. They no longer count.

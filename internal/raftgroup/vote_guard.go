@@ -111,7 +111,8 @@ func (g *Group) checkVoteGuard(message *raftMessage) bool {
 // the replica has its term confirmed by a majority without itself. An empty replica knows no voter to ask.
 func (g *Group) inferAnswer(guard *voteGuard, message *raftMessage) {
 	kind := raftpb.MessageType(message.Type)
-	if kind == raftpb.MsgPreVote {
+	// A learner's log may exceed that of every candidate, and the bounds need only the voters.
+	if kind == raftpb.MsgPreVote && !slices.Contains(g.applied.Learners, message.From) {
 		guard.addAnswer(message.From, &positionReply{Term: message.Term - 1, Last: wal.Position{Index: message.Index, Term: message.LogTerm}})
 	}
 	if kind != raftpb.MsgHeartbeat || guard.hasBounds {
