@@ -555,3 +555,74 @@ In the second attempt of 605, clientv3 3.7.4 panicked in `broadcastResponse` und
 [etcd issue 21969](https://github.com/etcd-io/etcd/issues/21969): a progress notification follows the cancellation of a watch that the client
 still holds. The probable trigger is a cancel request with the watch ID of an earlier connection, since each stream numbers its watches anew.
 Each stream now starts its watch IDs at a random number, which removes that trigger. The panic was too rare to reproduce.
+
+## The check of the tick, the resident cache, feed gaps and relays
+
+A model that had written none of the product extended the check for the changes since v0.3.0. **No history had a lost write, a wrong
+read or a wrong event.** It found one wrong error code, and one claim of the manual that was too strong. The promises above still apply.
+
+| Promise | Addition | Evidence from a scratch build |
+|---|---|---|
+| P1 to P6 with the tick on | `KSHARD_PROMISE_CLIENTS` | With 200 clients the tick was on in about half of the allocations. |
+| P4 for a list without a round | Lists and counts before and after each write to a type that rarely changes | A bound that is one too low caused 150 violations (seed 754). |
+| P6 for shared reads of a large value | Overlapping reads of 40 KiB during and after a write | Joining the earlier request caused only 1 violation (seed 752). |
+| P3 with omitted previous values and gaps | A paused gateway while 9 MiB of updates replace its cached values | Seed 706 had about 900 gaps and 13,000 omissions, but one suspension. |
+| P1, P2 and P4 with a loading or full cache | `KSHARD_PROMISE_KEYS`, `--cache-size`, restarts in turn and of all nodes | In seed 752 the load met about 2,000 keys that were already cached. Forgetting evicted keys failed the run on the status, before the checker ran (seed 755). |
+| P8 and at most once through relays | The kill of the relay between a gateway and a leader | Seed 706 had thousands of relayed messages. |
+| P1 on suspect disks | An old copy or a damaged log tail beside a lagging replica; all nodes on copies | The nodes logged the damaged tail. |
+
+The fault beside a lagging replica cut only two links, around which entries can now be relayed. It now also cuts all links to that replica.
+Not covered: P9, upgrades, clock skew, power loss, altered values, zones, and a client that stops reading.
+
+### Findings
+
+1. **A list failed with `Internal` when its gateway withdrew**, where `failures.md` promises `Unavailable`. clientv3 does not retry that.
+   The response was being sent in parts, and only the list's own failures completed the message with padding. The stream now does so for any
+   failure but an abort. A unit test reproduced the error first.
+2. **A watch on several types expired without a change in its range.** Shards track discarded changes per type and namespace, and compare a
+   wider watch with their highest one. `etcdctl` reproduces it on v0.3.0 too. The design allows a needless expiry and API servers open no such watch.
+   An exact answer needs a stored mark for keys without a type, so the manual was corrected instead. The checker is looser for those ranges only.
+3. The first version of the paused gateway required service for the client of all gateways. That client has no keepalive, so it keeps
+   sending to a stopped process. The probes now use another gateway, with the same stall limit.
+4. The checker does not know the refusals of [flow control](../docs/flow-control.md#limits). The backlog of 5,000 requests exceeds what a gateway
+   with 256 MiB admits. The run printed three of its 2,842 unexpected errors, all `too many requests`, and had no violation of another kind. The checker is unchanged.
+
+### Runs
+
+"Faults" is `TestPromisesHoldUnderFaults`, and a layout names the other test. Sizes are `--memory-limit` and `--cache-size`. The load average was 200 to 730
+on 32 cores through seed 705, and then 30 to 95. Seeds 710, 711 and 713 to 716 asserted the stall limit of 10 s.
+Two runs with planted faults had no verdict: 751 for finding 3, and 753 because its data was deleted by mistake.
+
+| Seed | Product | Setup | Faults | Acknowledged writes | Point reads | Watch events | Result |
+|---|---|---|---|---|---|---|---|
+| 701 | 74582b6 | Faults, unchanged check | 15 | 13,880 | 34,809 | 70,887 | Passed |
+| 702 | 74582b6 | combined, unchanged check | 13 | 9,871 | 25,468 | 46,239 | Passed |
+| 703 | 74582b6 | separate, unchanged check | 13 | 12,075 | 29,356 | 50,491 | Passed |
+| 1 | a62a614 | Faults | 15 | 16,997 | 34,584 | 77,009 | Passed |
+| 1, 704, 705 | a62a614 | combined twice, separate |  |  |  |  | **No verdict**: finding 3 |
+| 706 | a62a614 | combined, 16 clients, 50,000 keys, 256 MiB, cache 2 MiB | 19 | 77,097 | 80,798 | 147,730 | Passed |
+| 1 | 299eea3 | combined | 19 | 21,052 | 45,802 | 92,883 | Passed |
+| 707 | 299eea3 | separate, 200 clients, 100,000 keys | 19 | 254,622 | 745,813 | 358,447 | Passed |
+| 708 | 9cf678d | production, 100 clients, 256 MiB | 19 | 56,000 | 267,373 | 136,982 | Passed |
+| 709 | 9cf678d | Faults, 200 clients, 50,000 keys, cache 8 MiB | 15 | 227,025 | 899,786 | 447,227 | **Failed**: finding 2 |
+| 710 | 9cf678d | combined-5 | 38 | 102,542 | 229,473 | 488,951 | Passed |
+| 711 | 9cf678d | separate, only `link` | 16 | 52,969 | 121,190 | 235,367 | Passed |
+| 712 | 9cf678d | Faults, 64 shards, 100 clients | 15 | 131,202 | 644,225 | 333,331 | Passed |
+| 713 | 2cbfd09 | combined, only `restart`, 200 clients, 200,000 keys, cache 32 MiB | 36 | 352,020 | 706,341 | 462,177 | Passed |
+| 714 | 7dfde3f | production, only `beside`, 50 clients | 18 | 34,881 | 141,764 | 95,312 | Passed |
+| 715 | 7dfde3f | separate, only `gateway`, 200 clients, 256 MiB | 10 | 41,351 | 183,370 | 99,433 | **Failed**: finding 1 |
+| 716 | With the fix | As 715 | 28 | 125,503 | 610,955 | 265,387 | Passed |
+| 717 | 83cbbea | Faults, 100 clients, 50,000 keys, 256 MiB, cache 8 MiB | 15 | 151,329 | 438,746 | 302,159 | **Failed**: finding 4 |
+
+### The watch tests that 5a351f4 changed
+
+| Test | Review |
+|---|---|
+| Two tests of the replay pace | Twice the write rate is now documented, and both bound it from both sides. One left its first 1.5 s unchecked and one had 0.2 s more to finish. Both are restored. |
+| Backlog | As strict: 32 MiB now bounds the sum of two buffers instead of each. |
+| Slow client | As strict: its bound shrank with its buffer. |
+| Mean write rate | The larger buffer avoided a real change. With the old one a suspended topic replays 2,244 events instead of 1,500, as documented. Both sizes are now tested. |
+| Dead shard | The bound rose from 128 to 640 KiB and came from the code under test. It is now 448 KiB; the peak is 428. |
+| Uneven history | The bound rose from 8 to 16 MiB. It is now the design's 10 MiB; the peak is 9.99. |
+
+The two old memory bounds cannot return, because a topic now takes its share of one common limit.
