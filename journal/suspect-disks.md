@@ -40,3 +40,9 @@ The grace period of 10 s at a cold start is deleted. It only narrowed the window
 - A replica that a copy lacks altogether is suspect if the node creates it as a new member, but not as a founder: a new shard must start with one founder down.
   The shard would have to be founded and written before any later mark of the node reaches a witness.
 - With five replicas, a confirmed leader does not know of a lost vote for an unreachable candidate of the next term that is still collecting votes.
+
+## A spare coordinator that looked wiped
+
+One seed of 153,000 left the whole cluster down after a power loss, with one coordinator dead and another just being replaced by a spare. Format 3 has no
+suspicion record, so a disk without marks and replicas counts as wiped, and the spare had never stored a mark. It then waited for a coordinator
+whose own check waited for it. A node now stores its list of marks when it finishes fetching them, even if the list is empty. The seed then passes with the same faults.

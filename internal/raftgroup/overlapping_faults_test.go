@@ -198,3 +198,16 @@ func TestForkedReplicaIsRebuiltFromALeaderThatNeedsIt(t *testing.T) {
 		c.waitUntilApplied(c.intact, index)
 	}
 }
+
+func TestSpareCoordinatorIsNotTakenForWipedInFormat3(t *testing.T) {
+	w := &witness{marks: map[domain.DiskID]DurableLSN{}}
+	stored := map[string][]byte{}
+	w.witnessEnvironment = witnessEnvironment{
+		getWitnesses: func() Witnesses { return Witnesses{} }, storeValue: func(key string, value []byte) { stored[key] = value },
+		isVerified: func() bool { return true }, isStopping: func() bool { return false },
+		suspicion: &suspicion{suspicionRecord: suspicionRecord{LacksMarks: true}, storeRecord: func() {}},
+	}
+	w.finishFetch()
+	require.False(t, w.suspicion.LacksMarks)
+	require.NotEmpty(t, stored[marksKey], "openSuspicion takes a disk without this record for wiped")
+}

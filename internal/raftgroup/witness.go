@@ -182,7 +182,8 @@ func (w *witness) finishFetch() {
 	sources := slices.DeleteFunc(w.listMarkSources(), func(node domain.NodeID) bool { return !w.markSources[node] })
 	hasNothingToFetch := w.suspicion.IsNewWitness && !w.loop.IsVersionActive(codec.Version4)
 	if !isAnyAbsent || hasNothingToFetch || !witnesses.IsIncomplete && 2*len(sources) >= len(witnesses.Coordinators) {
-		w.markSources = map[domain.NodeID]bool{}
+		// In format 3, only the stored list tells a node without marks from a wiped one.
+		w.markSources, w.isDirty = map[domain.NodeID]bool{}, true
 		w.storeMarks()
 		w.suspicion.setLacksMarks(false)
 	}
