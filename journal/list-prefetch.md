@@ -83,20 +83,31 @@ versions are a guess. More than two prefetched pages should hide that latency.
 
 Prefetching no longer stops while scans are queued, since a list with one page at a time cannot use its weight in the queue. That removes a condition; its gain was not isolated.
 
-## Four prefetched pages of one scan each
+## Four prefetched pages of one segment each: not kept
 
 A CPU profile from the late phase of a storm with 12M objects rules out three suspects. Counts took 4% of the time in `Store.Scan`, and reading
 values from disk under 3%. Five of the six storage nodes served scans, with at most 0.43 cores each, and no scan was queued when sampled.
 The largest part, 38%, was the initial seeks of iterators. So the 20 to 50 ms of a scan are mostly not CPU time on a replica; where they pass was not traced.
 
 A prefetched page of 500 took two round trips: one scan for its start key, then four segments of 125 keys. With two pages in flight, a list advanced
-one page for each round trip. A prefetched page that fits in one segment is now read as one, and four such pages are in flight.
+one page for each round trip. Commit c82a6ee read such a page as one segment, and kept four in flight.
 
 | Segments | Pages in flight | Replica CPU for a page of 500 | Time for a page, with scans of 31 ms |
 |---|---|---|---|
-| Several (before) | 2 | 1.64 ms | 31.6 ms |
+| Several (kept) | 2 | 1.64 ms | 31.6 ms |
 | 1 | 2 | 1.18 ms | Not measured |
-| 1 (kept) | 4 | 1.65 ms | 16.6 ms |
+| 1 | 4 | 1.65 ms | 16.6 ms |
 
 The CPU time is from one run of `BenchmarkPrefetchedPage` with 1M keys on a shared machine. The longer skip to the start key consumes what the single segment
-saves. The last column is simulated time, from `TestSmallPagesOverlapSlowScans`. Pages of 5,000 keep two pages in flight.
+saves. The last column is simulated time, from a test of that commit.
+
+That gain did not appear in a storm with 12M objects and 260 s of load on separate machines, so the change was reverted.
+
+| Pages in flight | Recovered watches of 3,000 | Lists that failed on compaction | Longest completed list | Write p99 | Most stolen cores |
+|---|---|---|---|---|---|
+| 2 | 2,994 | 3 | 207 s | 260 ms | 1.7 (means of 15 s) |
+| 4 | 2,992 | 8 | 175 s | 870 ms | 2.9 (means of 5 s) |
+
+These are single runs, whose builds also differ in other commits. Neither had a violation, and neither check was complete.
+**Not solved:** in both, lists outlasted a compaction and started again. Segments bypass the queue that favors the longest list, so more of them may slow
+that list; this is a guess. The next step is to measure the time that scans wait for the bulk window.

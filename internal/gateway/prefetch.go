@@ -55,8 +55,7 @@ func (p *prefetcher) closePagesBefore(remainingCount int64) {
 
 // predictDistances returns the pages to read, as distances from the last one. Irregular strides leave only
 // the choice of reading every page, also those that go to other gateways, which requires canWaste.
-// isSingleSegment reports that a page takes one scan, so that more pages are needed to overlap the round trips.
-func (p *prefetcher) predictDistances(canWaste, isSingleSegment bool) (distances []int64) {
+func (p *prefetcher) predictDistances(canWaste bool) (distances []int64) {
 	last, count := p.strides[len(p.strides)-1], int64(len(p.strides))
 	var sum, matchCount int64
 	for _, stride := range p.strides {
@@ -66,9 +65,6 @@ func (p *prefetcher) predictDistances(canWaste, isSingleSegment bool) (distances
 		}
 	}
 	if matchCount >= count-1 {
-		if isSingleSegment {
-			return []int64{last, 2 * last, 3 * last, 4 * last}
-		}
 		return []int64{last, 2 * last}
 	}
 	if canWaste && sum <= maxPrefetchDistance*count {
@@ -88,8 +84,7 @@ func (p *prefetcher) startPages(r *listReader, lastKey string, canWaste bool) {
 		return
 	}
 	request.Span.Start, request.Revision = lastKey+"\x00", r.snapshot
-	isSingleSegment := request.Limit <= g.loop.Tuning.Lists.InitialSegmentKeyCount && r.storedBytes <= wire.MaxPageBytes
-	for _, distance := range p.predictDistances(canWaste, isSingleSegment) {
+	for _, distance := range p.predictDistances(canWaste) {
 		skipCount := (distance - 1) * request.Limit
 		remainingCount := r.count - r.readCount - skipCount
 		if remainingCount <= 0 || slices.ContainsFunc(p.pages, func(page prefetchedPage) bool { return page.remainingCount == remainingCount }) {

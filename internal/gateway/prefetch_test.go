@@ -103,30 +103,6 @@ func TestPagesArePrefetchedForAnyRotationOverGateways(t *testing.T) {
 	}
 }
 
-func TestSmallPagesOverlapSlowScans(t *testing.T) {
-	const pageSize, warmupCount, measuredCount = 250, 8, 16
-	s := newSyntheticStore(t, Options{}, newIncompressibleValue()[:1000])
-	s.scanDelay = 30 * time.Millisecond
-	var startTime time.Duration
-	for index := range warmupCount + measuredCount {
-		if index == warmupCount {
-			startTime, s.scanCount = s.GetTime(), 0
-		}
-		request := ListRequest{Span: podsSpan, Limit: pageSize, Revision: syntheticRevision}
-		request.Span.Start = s.keyValues[index*pageSize].Key + "\x00"
-		call := s.runList(request)
-		require.NoError(t, call.err)
-		require.Equal(t, pageSize, call.keyCount)
-	}
-	pageDuration := (s.GetTime() - startTime) / measuredCount
-	t.Logf("%v for each page, %d scans", pageDuration, s.scanCount)
-	require.Less(t, pageDuration, s.scanDelay*3/4)
-	// A page takes one scan for its start key and one for its keys. Shard boundaries add a few.
-	require.Less(t, s.scanCount, 3*measuredCount)
-	s.RunFor(nextPageTimeout)
-	s.requireIdle()
-}
-
 func TestListRateIsThatOfTheClient(t *testing.T) {
 	const decodingTime, stride = 200 * time.Millisecond, 2
 	s := newSyntheticStore(t, Options{}, newIncompressibleValue())

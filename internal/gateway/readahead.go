@@ -43,10 +43,6 @@ func (r *listReader) getSegmentKeys() int64 {
 		maxBytes := r.estimateStoredBytes(r.account.getPageBytes(classReadAhead)) * 9 / 10
 		maxKeys = max(maxBytes/(r.storedBytes/r.readCount+itemOverhead), 1)
 	}
-	if r.isSpeculative() {
-		// No client waits for the page, and each further segment repeats the seeks and skips the keys before it.
-		return min(r.getLimit(), maxKeys)
-	}
 	return min(max((r.getLimit()-1)/segmentsPerLimit+1, thresholds.MinSegmentKeyCount), maxKeys)
 }
 
@@ -56,7 +52,7 @@ func (r *listReader) startSegments(keyCount int64) {
 	for _, s := range r.segments {
 		skipCount += s.request.Limit
 	}
-	if r.request.IsSequential || (skipCount == 0 && keyCount <= segmentKeys && !r.isSpeculative()) {
+	if r.request.IsSequential || (skipCount == 0 && keyCount <= segmentKeys) {
 		return
 	}
 	for skipCount < keyCount && len(r.segments) < maxSegmentCount {

@@ -46,8 +46,6 @@ type syntheticStore struct {
 	deadShard domain.ShardID
 	// countError is added to the count of every scan.
 	countError int64
-	// scanDelay is added to the duration of every scan.
-	scanDelay time.Duration
 
 	scanCount, runningCount, peakRunningCount int
 	// peakUnreservedCount is peakRunningCount without the scans that hold a slotLong or a slotReadAhead.
@@ -114,7 +112,7 @@ func (s *syntheticStore) Scan(task *eventloop.Task, request wire.ScanRequest) (*
 		s.peakUnreservedCount = max(s.peakUnreservedCount, s.runningCount-slots[slotLong]-slots[slotReadAhead])
 		defer func() { s.runningCount-- }()
 	}
-	task.Sleep(s.scanDelay + time.Millisecond + time.Duration(count)*5*time.Microsecond)
+	task.Sleep(time.Millisecond + time.Duration(count)*5*time.Microsecond)
 	return &wire.ScanReply{KeyValues: all[:count:count], Count: int64(len(all)) + s.countError, HasMore: count < int64(len(all))}, route.Span
 }
 
