@@ -558,7 +558,7 @@ Each stream now starts its watch IDs at a random number, which removes that trig
 
 ## The check of the tick, the resident cache, feed gaps and relays
 
-A model that had written none of the product extended the check for the changes since v0.3.0. **No history had a lost write, a wrong
+A model that had written none of the product extended the check for the changes since v0.3.0. **No checked history had a lost write, a wrong
 read or a wrong event.** It found one wrong error code, and one claim of the manual that was too strong. The promises above still apply.
 
 | Promise | Addition | Evidence from a scratch build |
@@ -586,11 +586,16 @@ Not covered: P9, upgrades, clock skew, power loss, altered values, zones, and a 
    sending to a stopped process. The probes now use another gateway, with the same stall limit.
 4. The checker does not know the refusals of [flow control](../docs/flow-control.md#limits). The backlog of 5,000 requests exceeds what a gateway
    with 256 MiB admits. The run printed three of its 2,842 unexpected errors, all `too many requests`, and had no violation of another kind. The checker is unchanged.
+5. **clientv3 3.7.4 panicked in `broadcastResponse` again, so random watch IDs did not remove the panic.** It needs the confirmation of a cancel for a
+   watch that the client still holds, and then progress for the whole stream. By its source, the client also cancels a watch whose goroutine has ended
+   but has not yet reported so, and an overloaded machine can delay that report for a round trip. This explanation was not reproduced.
+   Progress for each watch instead of the stream would avoid that code, and was not tried. The run was not repeated.
 
 ### Runs
 
 "Faults" is `TestPromisesHoldUnderFaults`, and a layout names the other test. Sizes are `--memory-limit` and `--cache-size`. The load average was 200 to 730
-on 32 cores through seed 705, and then 30 to 95. Seeds 710, 711 and 713 to 716 asserted the stall limit of 10 s.
+on 32 cores through seed 705, and then 30 to 95. Seeds 710, 711 and 713 to 716 asserted the stall limit of 10 s, as did 802 and 803.
+Seeds 801 to 803 are the repeat after the last fixes. They ran together for up to 290 s, at load averages of up to 160.
 Two runs with planted faults had no verdict: 751 for finding 3, and 753 because its data was deleted by mistake.
 
 | Seed | Product | Setup | Faults | Acknowledged writes | Point reads | Watch events | Result |
@@ -613,6 +618,9 @@ Two runs with planted faults had no verdict: 751 for finding 3, and 753 because 
 | 715 | 7dfde3f | separate, only `gateway`, 200 clients, 256 MiB | 10 | 41,351 | 183,370 | 99,433 | **Failed**: finding 1 |
 | 716 | With the fix | As 715 | 28 | 125,503 | 610,955 | 265,387 | Passed |
 | 717 | 83cbbea | Faults, 100 clients, 50,000 keys, 256 MiB, cache 8 MiB | 15 | 151,329 | 438,746 | 302,159 | **Failed**: finding 4 |
+| 801 | 1319e59 | Faults, 200 clients, 50,000 keys |  |  |  |  | **No verdict**: finding 5 |
+| 802 | 1319e59 | combined, 16 clients, 50,000 keys, 256 MiB, cache 2 MiB | 38 | 108,202 | 174,573 | 247,952 | Passed |
+| 803 | 1319e59 | separate, 100 clients, 100,000 keys | 38 | 310,861 | 929,954 | 509,293 | Passed |
 
 ### The watch tests that 5a351f4 changed
 
