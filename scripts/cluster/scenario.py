@@ -42,7 +42,7 @@ SCENARIO_FLAGS = {
     "lose-coordinator": "--duration=45s",
     "lose-shard": "--duration=75s",
     "pause-gateway": "--duration=70s",
-    "rolling-restart": "--duration=2m",
+    "rolling-restart": "--duration=4m",
     "cold-start": "--duration=45s --warmup=0s",
 }
 # Seconds from the kill of a scenario's victims to their restart.
@@ -197,13 +197,19 @@ class Machine:
 
     def restart_in_turn(self, event_time: float) -> None:
         """Restart the coordinators and storage nodes one at a time. A generator has no second gateway."""
-        node_ids = [node["id"] for node in read_nodes(self.arguments.cluster_file) if "gateway" not in node["roles"]]
+        name = self.arguments.name
+        cluster_nodes = [node for node in read_nodes(self.arguments.cluster_file) if "gateway" not in node["roles"]]
+        node_ids = [node["id"] for node in cluster_nodes]
         for node in self.nodes:
             if node.id in node_ids:
                 sleep_until(event_time + ROLLING_RESTART_INTERVAL_SECONDS * node_ids.index(node.id))
+                for earlier in cluster_nodes[: node_ids.index(node.id)]:
+                    path = f"{name}-restarted-{earlier['id']}"
+                    download_file(get_host(earlier), DEFAULT_PORT, path, STEP_TIMEOUT_SECONDS)
                 self.run_admin_command("status", "--wait-until-safe=1m")
                 node.stop_process(signal.SIGTERM)
                 node.start_process()
+                (self.arguments.output_directory / f"{name}-restarted-{node.id}").touch()
 
     def verify_restarts(self, event_time: float) -> None:
         """Take part in the rolling restart, and fail unless every node without a gateway has a new process."""
