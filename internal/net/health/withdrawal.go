@@ -76,6 +76,10 @@ func (w *Withdrawal) AddListener(listener func(isWithdrawn bool)) {
 func (w *Withdrawal) runTick() {
 	now, isSuspect := w.loop.GetTime(), w.monitor.isSuspect()
 	w.updateScores(isSuspect)
+	if w.penalty.FailureCount > 0 {
+		// Between the periodic checks, a gateway without reads would miss the start of a short stall.
+		w.monitor.checkSequencer()
+	}
 	needsAnswers := isSuspect || w.isWithdrawn || now < w.attributionEnd || w.penalty.FailureCount >= flappingCount-1
 	if needsAnswers && w.tickCount%int(queryInterval/tickInterval) == 0 {
 		w.sendQueries()
