@@ -39,12 +39,21 @@ func TestBalancerSpreadsOnlyLeadersIfNothingIsNearItsLimit(t *testing.T) {
 		require.Greater(t, getPeakToMean(getRequestRates(status)), 2.0, "the load is uneven")
 		require.Empty(t, status.Moves)
 		require.Equal(t, initialSpans, status.Spans)
-		f.waitForStatus("no node leads more than 3 of the 8 shards", func(status admin.Status) bool {
-			leaderCounts := map[domain.NodeID]int{}
-			for _, shard := range status.Shards {
-				leaderCounts[shard.Leader]++
+		// Leaders are balanced by their load, so the node with the busiest shard may lead nothing else.
+		f.waitForStatus("each node leads at most 3 of the 8 shards, or 4 with less than a third of the requests", func(status admin.Status) bool {
+			leaderCounts, leaderRates, totalRate := map[domain.NodeID]int{}, map[domain.NodeID]float64{}, 0.0
+			for index, rate := range getRequestRates(status) {
+				leaderCounts[status.Shards[index].Leader]++
+				leaderRates[status.Shards[index].Leader] += rate
+				totalRate += rate
 			}
-			return slices.Max(slices.Collect(maps.Values(leaderCounts))) <= 3
+			t.Logf("leaderships by node: %v; their requests/s: %.0f", leaderCounts, slices.Sorted(maps.Values(leaderRates)))
+			for node, count := range leaderCounts {
+				if count > 4 || count == 4 && leaderRates[node] >= totalRate/3 {
+					return false
+				}
+			}
+			return len(leaderCounts) == 3
 		})
 	})
 }
