@@ -123,6 +123,9 @@ func (g *Group) acceptsRoute(caller eventloop.Caller, kind raftpb.MessageType) b
 func (g *Group) receiveRaftMessage(caller eventloop.Caller, message *raftMessage) {
 	g.getPeer(message.From).isNearFull = message.IsNearFull
 	g.peerCommitIndex = max(g.peerCommitIndex, message.SenderCommit)
+	if raftpb.MessageType(message.Type) == raftpb.MsgPreVote && g.loop.GetTime() >= g.distantEnd+distantLeaderTimeout {
+		g.distantTerm = 0 // The sender may have found the leader distant only after this replica's period.
+	}
 	switch raftpb.MessageType(message.Type) {
 	case raftpb.MsgHeartbeat:
 		// A leader sends a commit index only up to what this replica has acknowledged.
