@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -67,12 +68,20 @@ func TestWritesAfterFailedSyncsSurviveARemount(t *testing.T) {
 		}
 		return nil
 	})
+	logFailureCount := 0
 	for index, n := range nodes {
 		if undoes[index](); !isRunning(n) {
-			n.requireHalt("write the log")
+			hasFailedInLog := strings.Contains(n.process.ReadLog(t), "write the log")
+			n.requireHalt("node halted")
+			if hasFailedInLog {
+				logFailureCount++
+			} else {
+				cutPower(n) // A failed sync of a directory aborts the journal, so ext4 needs a new mount.
+			}
 			n.startProcess()
 		}
 	}
+	require.Positive(t, logFailureCount)
 	a.writeMarkers()
 	cutPower(nodes...)
 	startNodes(nodes...)
