@@ -554,7 +554,7 @@ which overlap the harness's. The second attempts used a network namespace with t
 In the second attempt of 605, clientv3 3.7.4 panicked in `broadcastResponse` under slow links. That is
 [etcd issue 21969](https://github.com/etcd-io/etcd/issues/21969): a progress notification follows the cancellation of a watch that the client
 still holds. The probable trigger is a cancel request with the watch ID of an earlier connection, since each stream numbers its watches anew.
-Each stream now starts its watch IDs at a random number, which removes that trigger. The panic was too rare to reproduce.
+Each stream now starts its watch IDs at a random number, which removes that trigger. The panic later recurred, so the guess was wrong or incomplete; see below.
 
 ## The check of the tick, the resident cache, feed gaps and relays
 

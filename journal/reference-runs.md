@@ -1,0 +1,43 @@
+# The full-size runs after the tick, the resident cache and the new balancer
+
+[docs/performance.md](../docs/performance.md) has the figures. The reference load, the killed machine, the rolling restart and the move ran on c928227, and the
+one-machine load on b070da9. The zone cut, the backup and the other rows ran on builds of the hour before.
+
+## Why the SLO was missed
+
+| Set | What happened |
+|---|---|
+| 1 | No move under load. Writes and watchers met the SLO, and reads missed it by 4 ms. |
+| 2, 3 | The fill left about 6.9M keys on one triple of nodes and 5.1M on the other. The first ran low on its 24 GiB, and the balancer moved 2.7 and 1.3 GB. The 10 s in which the larger move ended had a write p99 of 1,200 and 650 ms. |
+
+With a history of 90 s there was no such move, and set 1 met the whole SLO in one run. That is not a default setting, so it does not count as the target.
+Why the end of a large move stalls writes was not measured. The source's deletion of the span is the first suspect.
+
+In four of four runs that were examined, the gateway with the worst read p99 was the one whose host withheld the most CPU. The median gateway had 22 to 25 ms
+there. A read waits for the tick, so it has less margin than in v0.3.0.
+
+The leaderships of empty shards changed several times in a run, as the measured load of the other shards changed. That harms no request, but it is needless.
+
+## The rolling restart
+
+The first run stalled writes for 17 s. The script was at fault: several machines waited for the same safe status, and then stopped two replicas of one shard
+together. Before that, the step had restarted nothing, because of a wrong flag. With the corrected script, the worst 10 s still had a write p99 of 7.1 s.
+The long stalls followed restarts of storage nodes. Their cause was not measured; a returning replica's catch-up shares the leader's link with the
+only current follower.
+
+## Moves
+
+Leases took 55 s for 2.4 GB, and events 92 s for 4.5 GB, history included.
+
+## The simulation
+
+On 1319e59, 3 of 102,460 mixed seeds failed, all by stalls of replicas on copied directories: 2360917 and 2501924, where one replica waits for a peer, and
+2481162, where a shard has no leader after all directories were copied during a membership change. None was diagnosed further.
+
+Two later fixes came from tests. A gateway without reads noticed only half of the stalls of a link that flapped every 2 s, so it now measures
+continuously after its first. That changed the timing of a seed in which two followers ignored a distant leader in periods that did not overlap. Restarting the period
+whenever the round trip doubled did not help. Restarting it when a peer campaigns did.
+
+## Not measured
+
+64 shards; the highest rate on one machine, beside etcd; the range from half of that machine's capacity to just below it; 12M objects with TLS; a build without cgo at full size.
