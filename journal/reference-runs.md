@@ -36,7 +36,8 @@ On 1319e59, 3 of 102,460 mixed seeds failed, all by stalls of replicas on copied
 
 Two later fixes came from tests. A gateway without reads noticed only half of the stalls of a link that flapped every 2 s, so it now measures
 continuously after its first. That changed the timing of a seed in which two followers ignored a distant leader in periods that did not overlap. Restarting the period
-whenever the round trip doubled did not help. Restarting it when a peer campaigns did.
+whenever the round trip doubled did not help. Restarting it when a peer campaigns did. Its cost, by reading: if the elections keep failing, the followers can
+ignore their leader for 6 s in every 12.
 
 ## Not measured
 

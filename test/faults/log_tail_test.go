@@ -71,9 +71,10 @@ func TestWritesAfterFailedSyncsSurviveARemount(t *testing.T) {
 	logFailureCount := 0
 	for index, n := range nodes {
 		if undoes[index](); !isRunning(n) {
-			hasFailedInLog := strings.Contains(n.process.ReadLog(t), "write the log")
+			log := n.process.ReadLog(t)
+			require.Regexp(t, "input/output error|no space left on device|read-only file system", log)
 			n.requireHalt("node halted")
-			if hasFailedInLog {
+			if strings.Contains(log, "write the log") {
 				logFailureCount++
 			} else {
 				cutPower(n) // A failed sync of a directory aborts the journal, so ext4 needs a new mount.

@@ -53,7 +53,7 @@ func TestBalancerSpreadsOnlyLeadersIfNothingIsNearItsLimit(t *testing.T) {
 					return false
 				}
 			}
-			return len(leaderCounts) == 3
+			return len(leaderCounts) == 3 && leaderCounts[0] == 0
 		})
 	})
 }
