@@ -39,6 +39,16 @@ continuously after its first. That changed the timing of a seed in which two fol
 whenever the round trip doubled did not help. Restarting it when a peer campaigns did. Its cost, by reading: if the elections keep failing, the followers can
 ignore their leader for 6 s in every 12.
 
+On ec353d6, which has both fixes, 7 of 101,520 other seeds failed. None gave a wrong answer or lost a write. **All are open.**
+
+| Seeds | Last fault | Failure |
+|---|---|---|
+| 4180010, 4591774, 4610842 | Copies of all directories | The coordinators or a shard stay unavailable |
+| 4150564 | Damaged log tail | A shard stays unavailable |
+| 4150010 | Lost destination | The source does not finish the move |
+| 4060590 | Lasting link faults | A write stalls for 10 s |
+| 4600556 | Copied directory | **Two votes in one term.** A candidate crashed 2 ms after its requests, returned on an older copy, and voted for another replica. Its own candidacy had ended, so by reading, no second leader was possible. |
+
 ## Not measured
 
 64 shards; the highest rate on one machine, beside etcd; the range from half of that machine's capacity to just below it; 12M objects with TLS; a build without cgo at full size.
