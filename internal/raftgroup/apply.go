@@ -9,9 +9,36 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
 )
+
+// entryApplier applies the committed entries of one replica in the background, one batch at a time.
+type entryApplier struct {
+	loop      *eventloop.Loop
+	core      *raftCore
+	log       *wal.Log
+	databases *databaseSet
+	budget    *applyBudget
+	group     interface {
+		GetMachine() Machine
+		finishEntry(appliedEntry)
+		updateLeadership()
+	}
+	readEntries func(low, high, maxBytes uint64) ([]*raftpb.Entry, error)
+	compareView func(view *stateView, index uint64)
+
+	// applicableIndex is the last entry that raft has passed on to be applied. The entries wait in the log.
+	applicableIndex uint64
+	// isWaitingForBudget is true until budget calls retryApply.
+	isWaitingForBudget bool
+	retryApply         func()
+	isApplying         bool
+	// applyTime is the start of the last batch. applyDuration sums the durations of the finished ones.
+	applyTime, applyDuration time.Duration
+	onProgress               func()
+}
 
 // appliedEntry carries the outcome of one entry from the background to the loop.
 type appliedEntry struct {
@@ -23,36 +50,36 @@ type appliedEntry struct {
 
 // admitBatch returns the next entries to apply, for which it has acquired byteCount from the node's budget, or
 // nil. It uses loaded if that starts with the right entry.
-func (g *Group) admitBatch(loaded []*raftpb.Entry) (entries []*raftpb.Entry, byteCount int) {
-	if g.isApplying || g.isWaitingForBudget || g.database.isApplyPaused || g.isStopped || g.applied.Index >= g.applicableIndex {
+func (a *entryApplier) admitBatch(loaded []*raftpb.Entry) (entries []*raftpb.Entry, byteCount int) {
+	if a.isApplying || a.isWaitingForBudget || a.core.database.isApplyPaused || a.core.isStopped || a.core.applied.Index >= a.applicableIndex {
 		return nil, 0
 	}
-	if entries = loaded; len(entries) == 0 || entries[0].GetIndex() != g.applied.Index+1 {
+	if entries = loaded; len(entries) == 0 || entries[0].GetIndex() != a.core.applied.Index+1 {
 		var err error
-		entries, err = raftStorage{g}.readEntries(g.applied.Index+1, g.applicableIndex+1, uint64(g.loop.Tuning.Replication.BatchBytes))
-		if g.host.databases.checkDatabase(g.database, err) != nil {
+		entries, err = a.readEntries(a.core.applied.Index+1, a.applicableIndex+1, uint64(a.loop.Tuning.Replication.BatchBytes))
+		if a.databases.checkDatabase(a.core.database, err) != nil {
 			return nil, 0
 		}
 	}
 	byteCount = getDataSize(entries)
-	if g.isWaitingForBudget = !g.host.applyBudget.tryAcquireBytes(byteCount, g.retryApply); g.isWaitingForBudget {
+	if a.isWaitingForBudget = !a.budget.tryAcquireBytes(byteCount, a.retryApply); a.isWaitingForBudget {
 		return nil, 0
 	}
 	return entries, byteCount
 }
 
 // startApply takes the committed entries that the caller has in memory, if any.
-func (g *Group) startApply(loaded []*raftpb.Entry) {
-	entries, byteCount := g.admitBatch(loaded)
+func (a *entryApplier) startApply(loaded []*raftpb.Entry) {
+	entries, byteCount := a.admitBatch(loaded)
 	if entries == nil {
 		return
 	}
-	g.isApplying, g.applyTime = true, g.loop.GetTime()
+	a.isApplying, a.applyTime = true, a.loop.GetTime()
 	var outcomes []appliedEntry
 	var view *stateView
-	d, machine, state, comparedIndex := g.database, g.machine, g.applied, g.database.comparison.index
-	recordCommit := g.prepareCommitRecord(entries)
-	g.RunInBackground(func() error {
+	d, machine, state, comparedIndex := a.core.database, a.group.GetMachine(), a.core.applied, a.core.database.comparison.index
+	recordCommit := a.prepareCommitRecord(entries)
+	a.databases.useDatabase(d, func() error {
 		if err := recordCommit(); err != nil {
 			return err
 		}
@@ -68,30 +95,45 @@ func (g *Group) startApply(loaded []*raftpb.Entry) {
 		}
 		return nil
 	}, func(err error) {
-		g.host.applyBudget.releaseBytes(byteCount)
+		a.budget.releaseBytes(byteCount)
 		if view != nil {
-			g.comparer.compareView(view, comparedIndex)
+			a.compareView(view, comparedIndex)
 		} else if err == nil && state.Index == d.comparison.index { // The comparison began during this work.
-			g.comparer.compareView(d.openView(), state.Index)
+			a.compareView(d.openView(), state.Index)
 		}
-		if err != nil || g.isStopped {
+		if err != nil || a.core.isStopped {
 			return
 		}
-		g.applyDuration += g.loop.GetTime() - g.applyTime
+		a.applyDuration += a.loop.GetTime() - a.applyTime
 		for _, outcome := range outcomes {
-			g.finishEntry(outcome)
+			a.group.finishEntry(outcome)
 		}
-		g.step(&raftpb.Message{Type: raftpb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), Entries: entries})
-		g.isApplying = false
-		if g.updateLeadership(); g.onProgress != nil {
-			g.onProgress()
+		a.core.step(&raftpb.Message{Type: raftpb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), Entries: entries})
+		a.isApplying = false
+		if a.group.updateLeadership(); a.onProgress != nil {
+			a.onProgress()
 		}
-		g.startApply(nil)
+		a.startApply(nil)
 	})
 }
 
+// prepareCommitRecord returns the background work that must precede the application of entries. The stored
+// commit index trails by one log write, and the fork check needs every entry that a leader has acknowledged.
+func (a *entryApplier) prepareCommitRecord(entries []*raftpb.Entry) func() error {
+	if !a.core.isLeader {
+		return func() error { return nil }
+	}
+	log, id, last := a.log, a.core.ID, entries[len(entries)-1]
+	return func() error {
+		if err := log.RecordCommit(id, wal.Position{Index: last.GetIndex(), Term: last.GetTerm()}); err != nil {
+			return errors.New("record the commit index in the log: " + err.Error()) // Unwrapped, since it is no damage of the database.
+		}
+		return nil
+	}
+}
+
 // GetApplyDuration returns the total time that the replica has spent applying entries, which is serial work.
-func (g *Group) GetApplyDuration() time.Duration { return g.applyDuration }
+func (g *Group) GetApplyDuration() time.Duration { return g.applier.applyDuration }
 
 func applyEntry(db *engine.DB, machine Applier, state appliedState, entry *raftpb.Entry) (outcome appliedEntry, err error) {
 	outcome = appliedEntry{entry: entry, state: state}

@@ -49,45 +49,36 @@ type comparison struct {
 
 // comparer runs the comparisons of one group.
 type comparer struct {
-	loop      *eventloop.Loop
-	id        domain.ReplicaID
-	scrubber  *scrubber
-	databases *databaseSet
-	alarms    *alarmList
-	// applied is the group's, and only read.
-	applied *appliedState
-	group   interface {
-		IsLeader() bool
-		GetLastIndex() uint64
-		newPeerHeader(to domain.ReplicaID, term uint64) peerHeader
-		areAllVotersActive() bool
-		hasQuorum(isCounted func(domain.ReplicaID) bool) bool
-		getLineage(d *database) lineage
-	}
-	getDatabase       func() *database
+	loop              *eventloop.Loop
+	core              *raftCore
+	peers             *peerSet
+	outbox            *outbox
+	scrubber          *scrubber
+	databases         *databaseSet
+	alarms            *alarmList
 	isApplying        func() bool
 	stopDamagedGroups func()
 }
 
 // requestComparison starts a comparison if the replica leads and has finished the previous one.
 func (r *comparer) requestComparison() {
-	if !r.group.IsLeader() || r.getDatabase().comparison.isRunning || len(r.applied.Voters) == 1 {
+	if !r.core.IsLeader() || r.core.database.comparison.isRunning || len(r.core.applied.Voters) == 1 {
 		return
 	}
 	id := r.loop.Random.Uint64() | 1
-	for _, member := range r.applied.listMembers() {
-		if member != r.id {
-			r.loop.NotifyOverPath(member.GetNode(), &checksumRequest{peerHeader: r.group.newPeerHeader(member, 0), Comparison: id, StartIndex: r.group.GetLastIndex()})
+	for _, member := range r.core.applied.listMembers() {
+		if member != r.core.ID {
+			r.loop.NotifyOverPath(member.GetNode(), &checksumRequest{peerHeader: r.outbox.newPeerHeader(member, 0), Comparison: id, StartIndex: r.core.GetLastIndex()})
 		}
 	}
-	r.joinComparison(id, r.group.GetLastIndex())
+	r.joinComparison(id, r.core.GetLastIndex())
 }
 
 // requestSnapshotComparison asks the leader for a comparison while the database is a copy that has been in
 // none. Until then, the group has one independent vote less.
 func (r *comparer) requestSnapshotComparison(leader domain.ReplicaID) {
-	if d := r.getDatabase(); len(d.lineage) > 1 && d.comparison.lineage == nil && r.applied.Index > d.comparison.index && leader != 0 {
-		r.loop.NotifyOverPath(leader.GetNode(), &checksumRequest{peerHeader: r.group.newPeerHeader(leader, 0)})
+	if d := r.core.database; len(d.lineage) > 1 && d.comparison.lineage == nil && r.core.applied.Index > d.comparison.index && leader != 0 {
+		r.loop.NotifyOverPath(leader.GetNode(), &checksumRequest{peerHeader: r.outbox.newPeerHeader(leader, 0)})
 	}
 }
 
@@ -100,13 +91,13 @@ func (h *Host) handleChecksumRequest(caller eventloop.Caller, request *checksumR
 }
 
 func (r *comparer) handleRequest(request *checksumRequest, reply *checksumReply) {
-	c := &r.getDatabase().comparison
+	c := &r.core.database.comparison
 	if request.Comparison == 0 {
-		if r.group.areAllVotersActive() {
+		if r.peers.areAllVotersActive() {
 			r.requestComparison()
 		}
 	} else if c.id == request.Comparison {
-		reply.Checksum, reply.Lineage, reply.IsPending = c.checksum, c.lineage, c.isRunning || r.applied.Index < c.index
+		reply.Checksum, reply.Lineage, reply.IsPending = c.checksum, c.lineage, c.isRunning || r.core.applied.Index < c.index
 	} else if request.StartIndex != 0 && !c.isRunning {
 		r.joinComparison(request.Comparison, request.StartIndex)
 	}
@@ -114,28 +105,28 @@ func (r *comparer) handleRequest(request *checksumRequest, reply *checksumReply)
 
 // joinComparison leaves the opening of the view to startApply if index has not been applied yet.
 func (r *comparer) joinComparison(id, index uint64) {
-	r.getDatabase().comparison = comparison{id: id, index: index}
-	if r.applied.Index == index && !r.isApplying() {
-		r.compareView(r.getDatabase().openView(), index)
+	r.core.database.comparison = comparison{id: id, index: index}
+	if r.core.applied.Index == index && !r.isApplying() {
+		r.compareView(r.core.database.openView(), index)
 	}
 }
 
 // compareView takes over view, which shows the state at index.
 func (r *comparer) compareView(view *stateView, index uint64) {
-	d := r.getDatabase()
+	d := r.core.database
 	c := &d.comparison
 	if c.index != index || c.isRunning || d.isRetired() {
 		view.close()
 		return
 	}
 	d.useCount++
-	c.isRunning, c.lineage = true, r.group.getLineage(d)
+	c.isRunning, c.lineage = true, r.core.getLineage(d)
 	r.loop.StartTask(func(task *eventloop.Task) {
 		c.checksum = r.scrubber.computeChecksum(task, d, view)
 		view.close()
 		d.release()
 		if c.checksum != "" {
-			r.applyResult(task, d, voteCounter{votes: r.collectVotes(task, d), voters: r.applied.Voters, hasQuorum: r.group.hasQuorum})
+			r.applyResult(task, d, voteCounter{votes: r.collectVotes(task, d), voters: r.core.applied.Voters, hasQuorum: r.core.applied.hasQuorum})
 		}
 		c.isRunning = false
 	})
@@ -175,13 +166,13 @@ func (s *scrubber) computeChecksum(task *eventloop.Task, d *database, view *stat
 
 // collectVotes omits the members that have no checksum.
 func (r *comparer) collectVotes(task *eventloop.Task, d *database) []checksumVote {
-	members := r.applied.listMembers()
+	members := r.core.applied.listMembers()
 	votes := make([]checksumVote, len(members))
 	task.RunParallel(len(members), func(task *eventloop.Task, index int) {
 		interval := minChecksumPollInterval / 2
 		for failureCount := 0; failureCount < maxChecksumFailureCount && !d.isRetired(); task.Sleep(interval) {
 			interval = min(2*interval, checksumPollInterval)
-			request := &checksumRequest{peerHeader: r.group.newPeerHeader(members[index], 0), Comparison: d.comparison.id}
+			request := &checksumRequest{peerHeader: r.outbox.newPeerHeader(members[index], 0), Comparison: d.comparison.id}
 			message, _ := task.Call(members[index].GetNode(), request, checksumPollInterval)
 			reply, ok := message.(*checksumReply)
 			switch {

@@ -30,8 +30,8 @@ func TestOnlyAnIndependentMajorityRejectsAChecksum(t *testing.T) {
 		"two lineages of five voters": {5, []checksumVote{newVote("other", 2), newVote("other", 3, 2), newVote("other", 4), newVote("other", 5, 4)}, resultDisputed},
 		"three lineages of five":      {5, []checksumVote{newVote("other", 2, 3, 4), newVote("other", 3), newVote("other", 4), newVote("other", 5)}, resultDiverged},
 	} {
-		g := &Group{applied: appliedState{Voters: []domain.ReplicaID{1, 2, 3, 4, 5}[:test.voterCount]}}
-		counter := voteCounter{votes: append(test.otherVotes, newVote("own", 1)), voters: g.applied.Voters, hasQuorum: g.hasQuorum}
+		state := appliedState{Voters: []domain.ReplicaID{1, 2, 3, 4, 5}[:test.voterCount]}
+		counter := voteCounter{votes: append(test.otherVotes, newVote("own", 1)), voters: state.Voters, hasQuorum: state.hasQuorum}
 		assert.Equal(t, test.expected, counter.evaluateChecksum("own"), name)
 	}
 }

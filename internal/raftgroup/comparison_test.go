@@ -41,7 +41,7 @@ func TestEqualReplicasMatchDuringWrites(t *testing.T) {
 func TestComparisonIncludesAReplicaThatIsApplyingItsIndex(t *testing.T) {
 	c, leader, _ := startFilledCluster(t, 3, Options{ScrubInterval: noScrub})
 	c.proposeEntry(leader, []byte("entry"))
-	c.waitUntil("the apply starts", func() bool { return leader.getGroup().isApplying })
+	c.waitUntil("the apply starts", func() bool { return leader.getGroup().applier.isApplying })
 	leader.Run(leader.getGroup().comparer.requestComparison)
 	c.waitUntil("the checksum matches", func() bool { return leader.host.scrubber.statistics.ComparisonCount == 1 })
 }
@@ -132,7 +132,7 @@ func TestDisputedGroupReplacesAVoterOnlyForARepair(t *testing.T) {
 	requestReplacement := func() (learnerCount int) {
 		g := leader.getGroup()
 		request := &wire.ReconfigureRequest{Voters: []domain.ReplicaID{g.ID, followers[0].getGroup().ID, domain.NewReplicaID(2, 4)}, Version: 1}
-		leader.Run(func() { g.reconfigure(request, g.buildGroupReply().Replicas) })
+		leader.Run(func() { g.reconfigurer.reconfigure(request, g.reconfigurer.buildGroupReply().Replicas) })
 		c.RunFor(time.Second)
 		return len(g.applied.Learners)
 	}

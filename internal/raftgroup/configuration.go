@@ -93,3 +93,8 @@ func (m *appliedState) hasMajorityWithout(excluded domain.ReplicaID, isCounted f
 	}
 	return count >= getMajority(voterCount)
 }
+
+// hasQuorum reports whether isCounted holds for a majority of the voters, on both sides of a joint configuration.
+func (m *appliedState) hasQuorum(isCounted func(domain.ReplicaID) bool) bool {
+	return m.hasMajorityWithout(m.Predecessor, isCounted) && (m.Successor == 0 || m.hasMajorityWithout(m.Successor, isCounted))
+}

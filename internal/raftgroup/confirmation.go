@@ -8,16 +8,10 @@ import (
 // confirmer implements Group.Confirm. Unlike raft's ReadIndex, a confirmation names its
 // term and is never forwarded, so a deposed leader cannot obtain one from its successor.
 type confirmer struct {
-	loop *eventloop.Loop
-	id   domain.ReplicaID
-	// applied is the group's, and only read.
-	applied *appliedState
-	group   interface {
-		IsLeader() bool
-		GetTerm() uint64
-		newPeerHeader(to domain.ReplicaID, term uint64) peerHeader
-		hasQuorum(isCounted func(domain.ReplicaID) bool) bool
-	}
+	loop   *eventloop.Loop
+	core   *raftCore
+	outbox *outbox
+
 	// confirmedNumbers holds the last confirmation that each peer has answered.
 	confirmedNumbers map[domain.ReplicaID]uint64
 	// confirmations is ordered by number and belongs to the current term.
@@ -43,32 +37,32 @@ func (g *Group) Confirm(done func()) {
 func (c *confirmer) startConfirmation(done func()) {
 	c.lastConfirmation++
 	c.confirmations = append(c.confirmations, confirmation{number: c.lastConfirmation, done: done})
-	if c.repeatConfirmation(); len(c.applied.Voters) == 1 {
+	if c.repeatConfirmation(); len(c.core.applied.Voters) == 1 {
 		c.loop.Defer(c.completeConfirmations)
 	}
 }
 
 func (c *confirmer) repeatConfirmation() {
 	if len(c.confirmations) > 0 {
-		c.requestConfirmation(c.group.GetTerm(), c.lastConfirmation)
+		c.requestConfirmation(c.core.GetTerm(), c.lastConfirmation)
 	}
 }
 
 // requestConfirmation asks the other voters to reply if they know no term after term.
 func (c *confirmer) requestConfirmation(term, number uint64) {
-	for _, id := range c.applied.Voters {
-		if id != c.id {
-			c.loop.NotifyOverPath(id.GetNode(), &confirmMessage{peerHeader: c.group.newPeerHeader(id, term), Number: number})
+	for _, id := range c.core.applied.Voters {
+		if id != c.core.ID {
+			c.loop.NotifyOverPath(id.GetNode(), &confirmMessage{peerHeader: c.outbox.newPeerHeader(id, term), Number: number})
 		}
 	}
 }
 
 func (c *confirmer) receiveConfirmation(message *confirmMessage) {
 	switch {
-	case !message.IsReply && message.Term >= c.group.GetTerm():
-		reply := &confirmMessage{peerHeader: c.group.newPeerHeader(message.From, message.Term), Number: message.Number, IsReply: true}
+	case !message.IsReply && message.Term >= c.core.GetTerm():
+		reply := &confirmMessage{peerHeader: c.outbox.newPeerHeader(message.From, message.Term), Number: message.Number, IsReply: true}
 		c.loop.NotifyOverPath(message.From.GetNode(), reply)
-	case message.IsReply && c.group.IsLeader() && message.Term == c.group.GetTerm():
+	case message.IsReply && c.core.IsLeader() && message.Term == c.core.GetTerm():
 		c.confirmedNumbers[message.From] = max(c.confirmedNumbers[message.From], message.Number)
 		c.completeConfirmations()
 	}
@@ -77,7 +71,7 @@ func (c *confirmer) receiveConfirmation(message *confirmMessage) {
 func (c *confirmer) completeConfirmations() {
 	for len(c.confirmations) > 0 {
 		oldest := c.confirmations[0]
-		if !c.group.hasQuorum(func(id domain.ReplicaID) bool { return id == c.id || c.confirmedNumbers[id] >= oldest.number }) {
+		if !c.core.applied.hasQuorum(func(id domain.ReplicaID) bool { return id == c.core.ID || c.confirmedNumbers[id] >= oldest.number }) {
 			return
 		}
 		c.confirmations = c.confirmations[1:]

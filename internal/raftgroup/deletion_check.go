@@ -56,7 +56,7 @@ func init() {
 
 func (h *Host) handleDeletionQuery(caller eventloop.Caller, query *deletionQuery) {
 	group, reply := h.FindGroup(query.Shard), &deletionReply{}
-	if group == nil || group.isStopped || group.isForked {
+	if group == nil || group.isStopped || group.forkDetector.isForked {
 		h.loop.Reply(caller, reply)
 		return
 	}
@@ -81,7 +81,7 @@ func (h *Host) canDeleteReplica(task *eventloop.Task, shard *cluster.Shard) bool
 		return true
 	}
 	group := h.FindGroup(shard.ID)
-	last, isRead := group.readHistoryPoint(task)
+	last, isRead := group.forkDetector.readHistoryPoint(task)
 	for _, voter := range shard.ListVoters() {
 		if !isRead || last.Index < group.hardState.GetCommit() || voter.GetNode() == h.loop.ID || h.isStopping() {
 			continue
@@ -89,7 +89,7 @@ func (h *Host) canDeleteReplica(task *eventloop.Task, shard *cluster.Shard) bool
 		query := &deletionQuery{Shard: shard.ID, Replica: group.ID, Last: last}
 		message, _ := task.Call(voter.GetNode(), query, deletionQueryTimeout)
 		if reply, ok := message.(*deletionReply); ok && reply.IsForked {
-			group.reportFork(query.Last.Index, 0)
+			group.forkDetector.reportFork(query.Last.Index, 0)
 			return false
 		} else if ok && reply.IsRedundant {
 			return true

@@ -34,7 +34,16 @@ const (
 	slowTickCount = 3
 )
 
-type electionState struct {
+// elector times the heartbeats of a leader, and the campaigns of a replica that has none.
+type elector struct {
+	loop  *eventloop.Loop
+	core  *raftCore
+	peers *peerSet
+	group interface {
+		canCampaign() bool
+		getApplyTime() time.Duration
+	}
+
 	leaderContactTime time.Duration
 	// runTime is the time of the last discountPause.
 	runTime       time.Duration
@@ -45,37 +54,29 @@ type electionState struct {
 	distantEnd       time.Duration
 	skippedTickCount int
 	voteWait         voteWait
-	// wasDrained records that a draining host has asked this group to transfer leadership.
-	wasDrained    bool
-	leaderWaiters []leaderWaiter
 }
 
-func (g *Group) tick() {
-	if g.applied.Term == g.GetTerm() {
-		g.voteWait.termCount = 0
+func (e *elector) advanceTimers() {
+	if e.core.applied.Term == e.core.GetTerm() {
+		e.voteWait.termCount = 0
 	}
-	if g.discountPause(); g.isRaftLeader {
-		if g.skippedTickCount++; g.skippedTickCount >= g.getHeartbeatTickCount() {
-			g.skippedTickCount = 0
-			g.raft.Tick()
+	if e.discountPause(); e.core.isRaftLeader {
+		if e.skippedTickCount++; e.skippedTickCount >= e.getHeartbeatTickCount() {
+			e.skippedTickCount = 0
+			e.core.raft.Tick()
 		}
-		g.confirmer.repeatConfirmation()
-		g.transferToBypassedRelay()
-		g.scheduleReady()
-	} else if g.leader != 0 {
-		g.checkLeaderSilence()
-	} else if !g.electionTimer.IsPending() {
-		g.postponeElection()
+	} else if e.core.leader != 0 {
+		e.checkLeaderSilence()
+	} else if !e.electionTimer.IsPending() {
+		e.postponeElection()
 	}
-	g.sender.expireTransfers()
-	g.answerLeaderWaiters()
 }
 
-func (g *Group) getHeartbeatTickCount() int {
+func (e *elector) getHeartbeatTickCount() int {
 	switch {
-	case g.isRaftLeader && !g.isLeader && g.voteWait.backoff > 0:
+	case e.core.isRaftLeader && !e.core.isLeader && e.voteWait.backoff > 0:
 		return slowTickCount
-	case g.applied.Term == g.GetTerm() && g.loop.GetTime()-g.applyTime > idleDelay && (!g.isRaftLeader || g.hasQuorum(g.isPeerActive)):
+	case e.core.applied.Term == e.core.GetTerm() && e.loop.GetTime()-e.group.getApplyTime() > idleDelay && (!e.core.isRaftLeader || e.core.applied.hasQuorum(e.peers.isPeerActive)):
 		return 2
 	}
 	return 1
@@ -83,113 +84,115 @@ func (g *Group) getHeartbeatTickCount() int {
 
 // discountPause excludes from the leader's silence the time in which this node did not run. The leader
 // may share its overloaded machine, and its messages may be waiting in a socket.
-func (g *Group) discountPause() {
-	now := g.loop.GetTime()
-	g.leaderContactTime, g.runTime = min(g.leaderContactTime+max(now-g.runTime-tickInterval, 0), now), now
+func (e *elector) discountPause() {
+	now := e.loop.GetTime()
+	e.leaderContactTime, e.runTime = min(e.leaderContactTime+max(now-e.runTime-tickInterval, 0), now), now
+}
+
+// acceptLeaderMessage takes a heartbeat or an append of term, and reports whether raft may receive it.
+func (e *elector) acceptLeaderMessage(leader eventloop.Caller, term uint64) bool {
+	if e.isLeaderTooDistant(leader) {
+		return false
+	}
+	if term >= e.core.GetTerm() {
+		e.leaderContactTime = e.loop.GetTime()
+	}
+	return true
+}
+
+func (e *elector) notePreVote() {
+	if e.loop.GetTime() >= e.distantEnd+distantLeaderTimeout {
+		e.distantTerm = 0 // The sender may have found the leader distant only after this replica's period.
+	}
 }
 
 // isLeaderTooDistant reports whether a message of leader counts as lost.
-func (g *Group) isLeaderTooDistant(leader eventloop.Caller) bool {
-	roundTrip := g.loop.GetPath(leader.Node).RoundTrip
+func (e *elector) isLeaderTooDistant(leader eventloop.Caller) bool {
+	roundTrip := e.loop.GetPath(leader.Node).RoundTrip
 	if !leader.IsRelayed() { // See hidesDistantQuorum.
-		roundTrip = g.loop.GetPeer(leader.Node).Direct.RoundTrip
+		roundTrip = e.loop.GetPeer(leader.Node).Direct.RoundTrip
 	}
-	if roundTrip < minDistantRoundTrip || !g.hasQuorumWithin(roundTrip/2) {
-		g.distantTerm = 0
+	if roundTrip < minDistantRoundTrip || !e.peers.hasQuorumWithin(roundTrip/2) {
+		e.distantTerm = 0
 		return false
 	}
-	if g.distantTerm != g.GetTerm() {
-		g.distantTerm, g.distantEnd = g.GetTerm(), g.loop.GetTime()+distantLeaderTimeout
+	if e.distantTerm != e.core.GetTerm() {
+		e.distantTerm, e.distantEnd = e.core.GetTerm(), e.loop.GetTime()+distantLeaderTimeout
 	}
-	return g.loop.GetTime() < g.distantEnd
+	return e.loop.GetTime() < e.distantEnd
 }
 
 // checkLeaderSilence forgets the leader at the timeout itself rather than at the next tick, so that
 // all followers do so together. One that still knows the leader would refuse the first campaign.
-func (g *Group) checkLeaderSilence() {
-	if g.isStopped || g.isRaftLeader || g.leader == 0 {
+func (e *elector) checkLeaderSilence() {
+	if e.core.isStopped || e.core.isRaftLeader || e.core.leader == 0 {
 		return
 	}
-	g.discountPause()
-	timeout := leaderTimeout + time.Duration(g.getHeartbeatTickCount()-1)*tickInterval
-	if remaining := g.leaderContactTime + timeout - g.loop.GetTime(); remaining <= 0 {
-		g.forgetLeader()
-	} else if remaining < tickInterval && !g.silenceTimer.IsPending() {
-		g.silenceTimer = g.loop.RunAfter(remaining, g.checkLeaderSilence)
-	}
-}
-
-func (g *Group) handleDisconnect(node domain.NodeID) {
-	for _, member := range g.applied.listMembers() {
-		if member.GetNode() != node || member == g.ID {
-			continue
-		}
-		g.getPeer(member).contactTime = 0
-		if g.isRaftLeader {
-			g.raft.ReportUnreachable(uint64(member))
-		} else if member == g.leader {
-			g.forgetLeader()
-		}
+	e.discountPause()
+	timeout := leaderTimeout + time.Duration(e.getHeartbeatTickCount()-1)*tickInterval
+	if remaining := e.leaderContactTime + timeout - e.loop.GetTime(); remaining <= 0 {
+		e.forgetLeader()
+	} else if remaining < tickInterval && !e.silenceTimer.IsPending() {
+		e.silenceTimer = e.loop.RunAfter(remaining, e.checkLeaderSilence)
 	}
 }
 
 // forgetLeader lets this replica grant votes, and schedules its own campaign. If the leader is
 // alive, the other voters refuse the pre-vote and the term does not change.
-func (g *Group) forgetLeader() {
-	g.loop.GetPeer(g.GetLeader()).Direct.ExpectReply()
-	_ = g.raft.ForgetLeader() // fails for no state
-	g.scheduleFirstElection()
-	g.scheduleReady()
+func (e *elector) forgetLeader() {
+	e.loop.GetPeer(e.core.GetLeader()).Direct.ExpectReply()
+	_ = e.core.raft.ForgetLeader() // fails for no state
+	e.scheduleFirstElection()
+	e.core.scheduleReady()
 }
 
 // scheduleFirstElection orders the voters differently for each shard, which spreads the leaders.
-func (g *Group) scheduleFirstElection() {
-	candidates := slices.DeleteFunc(slices.Clone(g.applied.Voters), func(id domain.ReplicaID) bool { return id == g.leader })
-	if index := slices.Index(candidates, g.ID); index >= 0 {
-		rank := (index + int(g.Shard)) % len(candidates)
-		g.scheduleElection(5*time.Millisecond + time.Duration(rank)*campaignStagger)
+func (e *elector) scheduleFirstElection() {
+	candidates := slices.DeleteFunc(slices.Clone(e.core.applied.Voters), func(id domain.ReplicaID) bool { return id == e.core.leader })
+	if index := slices.Index(candidates, e.core.ID); index >= 0 {
+		rank := (index + int(e.core.Shard)) % len(candidates)
+		e.scheduleElection(5*time.Millisecond + time.Duration(rank)*campaignStagger)
 	}
 }
 
-func (g *Group) postponeElection() { g.scheduleElection(g.drawElectionDelay(g.loop.GetTime())) }
+func (e *elector) postponeElection() { e.scheduleElection(e.drawElectionDelay(e.loop.GetTime())) }
 
 // drawElectionDelay returns how long after startTime the election of the current term may run.
-func (g *Group) drawElectionDelay(startTime time.Duration) time.Duration {
-	wait := g.voteWait.getRemaining(startTime, g.GetTerm(), max(slices.Index(g.applied.Voters, g.ID), 0))
-	return max(wait, campaignInterval+g.getVoteRoundTrip()) + time.Duration(g.loop.Random.Int64N(int64(campaignInterval)))
+func (e *elector) drawElectionDelay(startTime time.Duration) time.Duration {
+	wait := e.voteWait.getRemaining(startTime, e.core.GetTerm(), max(slices.Index(e.core.applied.Voters, e.core.ID), 0))
+	return max(wait, campaignInterval+e.getVoteRoundTrip()) + time.Duration(e.loop.Random.Int64N(int64(campaignInterval)))
 }
 
 // getVoteRoundTrip returns the round trip to the nearest voter or, if longer, to the candidate that has this replica's vote.
-func (g *Group) getVoteRoundTrip() (nearest time.Duration) {
-	for _, id := range g.applied.Voters {
-		if path := g.loop.GetPath(id.GetNode()); id != g.ID && !path.IsSilent() && (nearest == 0 || path.RoundTrip < nearest) {
+func (e *elector) getVoteRoundTrip() (nearest time.Duration) {
+	for _, id := range e.core.applied.Voters {
+		if path := e.loop.GetPath(id.GetNode()); id != e.core.ID && !path.IsSilent() && (nearest == 0 || path.RoundTrip < nearest) {
 			nearest = path.RoundTrip
 		}
 	}
-	if candidate := domain.ReplicaID(g.hardState.GetVote()); g.applied.Term != g.GetTerm() {
-		nearest = max(nearest, min(g.loop.GetPath(candidate.GetNode()).RoundTrip, minDistantRoundTrip))
+	if candidate := domain.ReplicaID(e.core.hardState.GetVote()); e.core.applied.Term != e.core.GetTerm() {
+		nearest = max(nearest, min(e.loop.GetPath(candidate.GetNode()).RoundTrip, minDistantRoundTrip))
 	}
 	return nearest
 }
 
 // extendCampaign restarts the timeout of a candidate whose vote requests have waited for its disk since
 // startTime. The voters write next, each perhaps after a write in progress, and their disks may be as slow.
-func (g *Group) extendCampaign(startTime time.Duration) {
-	if g.durableTerm == g.GetTerm() && g.hardState.GetVote() == uint64(g.ID) {
-		g.scheduleElection(g.drawElectionDelay(startTime) + min(2*(g.loop.GetTime()-startTime), maxCampaignExtension))
+func (e *elector) extendCampaign(durableTerm uint64, startTime time.Duration) {
+	if durableTerm == e.core.GetTerm() && e.core.hardState.GetVote() == uint64(e.core.ID) {
+		e.scheduleElection(e.drawElectionDelay(startTime) + min(2*(e.loop.GetTime()-startTime), maxCampaignExtension))
 	}
 }
 
-func (g *Group) scheduleElection(delay time.Duration) {
-	g.electionTimer.Stop()
-	g.electionTimer = g.loop.RunAfter(delay, func() {
-		// A campaign that starts before the previous vote is durable would never be counted.
-		if g.leader == 0 && g.unwrittenCount == 0 && !g.host.isDraining && slices.Contains(g.applied.Voters, g.ID) {
-			_ = g.raft.Campaign() // fails for no state
-			g.scheduleReady()
+func (e *elector) scheduleElection(delay time.Duration) {
+	e.electionTimer.Stop()
+	e.electionTimer = e.loop.RunAfter(delay, func() {
+		if e.core.leader == 0 && e.group.canCampaign() && slices.Contains(e.core.applied.Voters, e.core.ID) {
+			_ = e.core.raft.Campaign() // fails for no state
+			e.core.scheduleReady()
 		}
-		if g.leader == 0 {
-			g.postponeElection()
+		if e.core.leader == 0 {
+			e.postponeElection()
 		}
 	})
 }

@@ -26,10 +26,10 @@ const (
 // the replica from its group, which may need its vote.
 func (h *Host) preserveForkedReplicas(task *eventloop.Task) (err error) {
 	for _, group := range h.groups {
-		for group.isForked && !group.isStopped && (group.isApplying || group.unwrittenCount > 0) {
+		for group.forkDetector.isForked && !group.isStopped && (group.applier.isApplying || group.appender.unwrittenCount > 0) {
 			task.Sleep(time.Millisecond)
 		}
-		if !group.isForked || group.isStopped {
+		if !group.forkDetector.isForked || group.isStopped {
 			continue
 		}
 		group.stop()
@@ -41,7 +41,7 @@ func (h *Host) preserveForkedReplicas(task *eventloop.Task) (err error) {
 		hardState := h.log.GetHardState(group.ID)
 		hardState.Commit = nil
 		// The replica has also acknowledged entries before the fork. Any copy of forkTerm has them; see isRecentEnough.
-		h.writer.addUpdate(wal.Update{Replica: group.ID, Reset: &wal.Position{Term: max(group.forkTerm, 1) - 1}, HardState: hardState})
+		h.writer.addUpdate(wal.Update{Replica: group.ID, Reset: &wal.Position{Term: max(group.forkDetector.forkTerm, 1) - 1}, HardState: hardState})
 		h.writer.addValue(forkKey, []byte(record.getDirectoryName()+" "+name))
 		task.Wait(h.writer.addCallback)
 		task.RunInBackground(func() { err = h.moveLastFork() })

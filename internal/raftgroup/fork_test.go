@@ -36,7 +36,7 @@ func startForkedCluster(t *testing.T, isTermRepeated bool) *forkedCluster {
 		c.intact, c.majority = followers[0], []*testNode{leader, followers[1]}
 	}
 	firstDisk, secondDisk := c.majority[0].copyDisk(), c.majority[1].copyDisk()
-	leader.Run(func() { leader.getGroup().transferLeadership(c.intact.id) })
+	leader.Run(func() { leader.getGroup().transferrer.transferLeadership(c.intact.id) })
 	c.waitUntil("the intact node leads", c.intact.isLeader)
 	for range lostEntryCount {
 		c.lostIndex = c.commitEntry(c.intact, []byte("lost"))
@@ -113,7 +113,7 @@ func TestLeaderNeverOverwritesCommittedEntries(t *testing.T) {
 			c.commitOtherEntries(test.entryCount, test.entrySize)
 			if test.hasLaterTerm {
 				leader, followers := c.waitForLeader(c.majority)
-				leader.Run(func() { leader.getGroup().transferLeadership(0) })
+				leader.Run(func() { leader.getGroup().transferrer.transferLeadership(0) })
 				c.waitForLeader(followers)
 			}
 			require.NoError(t, c.restartNode(c.intact, c.intact.copyDisk()))
@@ -156,7 +156,7 @@ func TestRemovedReplicaIsDeletedOnlyIfItsGroupHasItsEntries(t *testing.T) {
 
 	for range 3 {
 		leader.Run(func() {
-			group.reconfigure(&wire.ReconfigureRequest{Version: 1, Voters: []domain.ReplicaID{group.ID}}, group.buildGroupReply().Replicas)
+			group.reconfigurer.reconfigure(&wire.ReconfigureRequest{Version: 1, Voters: []domain.ReplicaID{group.ID}}, group.reconfigurer.buildGroupReply().Replicas)
 		})
 		c.RunFor(time.Second)
 	}

@@ -12,9 +12,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
-	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
-	"github.com/rovana-cloud/kshard/internal/storage/wal"
 )
 
 // Entry is a committed proposal.
@@ -42,90 +40,40 @@ type Machine interface {
 	Close()
 }
 
-// Group is one replica of a Raft group.
+// Group is one replica of a Raft group. It passes ticks, messages and each raft.Ready to its parts.
 type Group struct {
-	Shard domain.ShardID
-	ID    domain.ReplicaID
-
+	raftCore
 	host            *Host
 	loop            *eventloop.Loop
-	raft            *raft.RawNode
-	database        *database
 	machine         Machine
-	scheduleReady   func()
 	isBuildingReady bool
-	isStopped       bool
-	// isForked marks a replica with committed entries that its group lacks. It accepts no message.
-	isForked bool
-	// forkTerm is a term of the group's history after the fork, or zero if none is known.
-	forkTerm uint64
-
-	// hardState, leader and isRaftLeader reflect the last Ready. A newer term inside raft has not
-	// yet produced a vote, because votes leave only through a Ready.
-	hardState    *raftpb.HardState
-	leader       domain.ReplicaID
-	isRaftLeader bool
-	// isLeader additionally requires an applied entry of the current term.
-	isLeader bool
-	// lastIndex is the last index of the log while isLeader is true.
-	lastIndex uint64
 	// peerCommitIndex is the highest commit index of any member, which may be beyond the local log.
 	peerCommitIndex uint64
-	// unwrittenCount is the number of storage appends that wait for the log writer.
-	unwrittenCount int
 
-	applied      appliedState
-	flushedIndex uint64
-	isFlushing   bool
-	// applicableIndex is the last entry that raft has passed on to be applied. The entries wait in the log.
-	applicableIndex uint64
-	// isWaitingForBudget is true until the node's applyBudget calls retryApply.
-	isWaitingForBudget bool
-	retryApply         func()
-	isApplying         bool
-	// applyTime is the start of the last batch. applyDuration sums the durations of the finished ones.
-	applyTime, applyDuration time.Duration
-	onProgress               func()
-
-	peers map[domain.ReplicaID]*peer
-	durableTermState
-	electionState
-	snapshotState
-	configurationState
-	confirmer    confirmer
-	sender       snapshotSender
-	reclaimer    reclaimer
-	comparer     comparer
-	forkDetector forkDetector
-}
-
-// peer is what a replica knows about another member.
-type peer struct {
-	contactTime time.Duration
-	disk        domain.DiskID
-	isNearFull  bool
-	// matchedTerm is the last term in which the peer accepted an append of this replica.
-	matchedTerm uint64
-	// acknowledgedIndex is the index in the last acknowledgement of an append that was sent to the peer.
-	acknowledgedIndex uint64
-	// snapshotIndex is zero except from the start of the peer's snapshot until it has caught up.
-	snapshotIndex uint64
+	peers         peerSet
+	outbox        outbox
+	appender      logAppender
+	applier       entryApplier
+	truncator     logTruncator
+	elector       elector
+	transferrer   leadershipTransferrer
+	leaderWaiters leaderWaitList
+	confirmer     confirmer
+	guardDriver   voteGuardDriver
+	reconfigurer  reconfigurer
+	sender        snapshotSender
+	receiver      snapshotReceiver
+	reclaimer     reclaimer
+	comparer      comparer
+	forkDetector  forkDetector
 }
 
 func newGroup(h *Host, opened *database) (*Group, error) {
-	g := &Group{
-		Shard: opened.record.Shard, ID: opened.record.ID, host: h, loop: h.loop,
-		applied: opened.flushed, peers: map[domain.ReplicaID]*peer{},
-	}
-	g.scheduleReady = h.loop.NewTrigger(g.processReady)
-	g.retryApply = func() {
-		g.isWaitingForBudget = false
-		g.startApply(nil)
-	}
+	g := assembleGroup(h, opened)
 	// A commit index is written only along with other changes, so it may trail the database.
 	stored := h.log.GetHardState(g.ID)
 	g.hardState = &raftpb.HardState{Term: new(stored.GetTerm()), Vote: new(stored.GetVote()), Commit: new(max(stored.GetCommit(), g.applied.Index))}
-	g.durableTerm = stored.GetTerm()
+	g.outbox.durableTerm = stored.GetTerm()
 	var err error
 	g.raft, err = raft.NewRawNode(&raft.Config{
 		ID: uint64(g.ID), Storage: raftStorage{g}, Applied: g.applied.Index,
@@ -137,27 +85,47 @@ func newGroup(h *Host, opened *database) (*Group, error) {
 	if err != nil {
 		return nil, err
 	}
-	g.confirmer = confirmer{loop: h.loop, id: g.ID, applied: &g.applied, group: g, confirmedNumbers: map[domain.ReplicaID]uint64{}}
-	g.sender = snapshotSender{loop: h.loop, raft: g.raft, databases: &h.databases, chunkBytes: h.options.SnapshotChunkBytes, group: g}
-	g.comparer = comparer{
-		loop: h.loop, id: g.ID, scrubber: &h.scrubber, databases: &h.databases, alarms: &h.alarms, applied: &g.applied, group: g,
-		getDatabase: func() *database { return g.database }, isApplying: func() bool { return g.isApplying }, stopDamagedGroups: h.stopDamagedGroups,
-	}
-	g.forkDetector = forkDetector{id: g.ID, log: h.log, applied: &g.applied}
-	g.reclaimer = reclaimer{loop: h.loop, space: &h.diskSpace, databases: &h.databases}
 	return g, g.openMachine(opened)
 }
 
 func (g *Group) openMachine(opened *database) (err error) {
-	g.database, g.applied, g.flushedIndex, g.onProgress = opened, opened.flushed, opened.flushed.Index, nil
+	g.database, g.applied, g.truncator.flushedIndex, g.applier.onProgress = opened, opened.flushed, opened.flushed.Index, nil
 	g.machine, err = g.host.options.NewMachine(g, opened.db, opened.seed)
 	return err
 }
 
+func (g *Group) replaceMachine(installed *database) {
+	g.machine.Close()
+	g.host.databases.retireDatabase(g.database, retention{shouldDelete: true})
+	if err := g.openMachine(installed); err != nil {
+		g.machine = nil
+		_ = g.host.databases.checkDatabase(installed, err)
+	}
+}
+
 func (g *Group) start() {
-	g.scheduleFirstElection()
+	g.elector.scheduleFirstElection()
 	g.scheduleReady()
 }
+
+func (g *Group) tick() {
+	if g.elector.advanceTimers(); g.isRaftLeader {
+		g.confirmer.repeatConfirmation()
+		g.transferrer.transferToBypassedRelay()
+		g.scheduleReady()
+	}
+	g.sender.expireTransfers()
+	g.leaderWaiters.answerDueWaiters()
+	g.comparer.requestSnapshotComparison(g.leader)
+	g.guardDriver.advanceVoteGuard()
+}
+
+// canCampaign is false during a log write: a campaign that starts before the previous vote is durable would never be counted.
+func (g *Group) canCampaign() bool { return g.appender.unwrittenCount == 0 && !g.host.isDraining }
+
+func (g *Group) getApplyTime() time.Duration { return g.applier.applyTime }
+
+func (g *Group) hasApplicableEntries() bool { return g.applied.Index < g.applier.applicableIndex }
 
 // stop ends all participation in the group.
 func (g *Group) stop() {
@@ -165,10 +133,10 @@ func (g *Group) stop() {
 		return
 	}
 	g.isStopped, g.isRaftLeader, g.leader = true, false, 0
-	g.electionTimer.Stop()
-	g.answerLeaderWaiters()
+	g.elector.electionTimer.Stop()
+	g.leaderWaiters.answerDueWaiters()
 	g.sender.stopTransfers()
-	g.fetchTask.Cancel()
+	g.receiver.cancelFetch()
 	g.reclaimer.stopCompaction()
 	g.updateLeadership()
 	if g.machine != nil {
@@ -184,39 +152,14 @@ func (g *Group) close(policy retention) {
 // GetMachine returns the state machine. Installing a snapshot replaces it.
 func (g *Group) GetMachine() Machine { return g.machine }
 
-// IsLeader reports whether the replica believes that it leads and has applied every earlier term.
-func (g *Group) IsLeader() bool { return g.isLeader }
-
-func (g *Group) leadsTerm(term uint64) bool { return g.isRaftLeader && g.GetTerm() == term }
-
-// GetTerm returns the current Raft term.
-func (g *Group) GetTerm() uint64 { return g.hardState.GetTerm() }
-
-// GetLeader returns the leader's node, or zero if the replica has not heard from one recently.
-func (g *Group) GetLeader() domain.NodeID { return g.leader.GetNode() }
-
-// GetHeader returns a reply header with status and the replica's view of the leader.
-func (g *Group) GetHeader(status wire.Status) wire.Header {
-	return wire.Header{Status: status, Leader: g.GetLeader(), Term: g.GetTerm()}
-}
-
-// GetAppliedIndex returns the last index whose result the machine has received.
-func (g *Group) GetAppliedIndex() uint64 { return g.applied.Index }
-
-// GetLastIndex returns the last index of the leader's log.
-func (g *Group) GetLastIndex() uint64 { return g.lastIndex }
-
 // GetUnappliedCount returns the number of entries that are known to be committed but not applied.
 func (g *Group) GetUnappliedCount() uint64 {
 	return max(g.hardState.GetCommit(), g.peerCommitIndex, g.applied.Index) - g.applied.Index
 }
 
-// GetVoterCount returns the number of voters.
-func (g *Group) GetVoterCount() int { return len(g.applied.Voters) }
-
 // SetProgressListener makes the group call listener after each batch of applied entries, including
 // those that the machine does not see. It lasts as long as the current machine.
-func (g *Group) SetProgressListener(listener func()) { g.onProgress = listener }
+func (g *Group) SetProgressListener(listener func()) { g.applier.onProgress = listener }
 
 // Propose appends a copy of data, which must not be empty, to the leader's log. It fails if the replica does
 // not lead or is handing leadership over, and data is then in no log.
@@ -228,25 +171,10 @@ func (g *Group) Propose(data []byte) (index uint64, ok bool) {
 	return g.appendEntry(func() error { return g.raft.Propose(data) })
 }
 
-func (g *Group) appendEntry(propose func() error) (index uint64, ok bool) {
-	if !g.isLeader || propose() != nil {
-		return 0, false
-	}
-	g.lastIndex++
-	g.scheduleReady()
-	return g.lastIndex, true
-}
-
 // RunInBackground runs work while the machine's database stays open. An error from work is reported
 // to the host, and also passed to done. It must not be called after Machine.Close.
 func (g *Group) RunInBackground(work func() error, done func(error)) {
 	g.host.databases.useDatabase(g.database, work, done)
-}
-
-func (g *Group) step(message *raftpb.Message) {
-	// An error means that the sender has been removed from the group.
-	_ = g.raft.Step(message)
-	g.scheduleReady()
 }
 
 func (g *Group) processReady() {
@@ -272,79 +200,28 @@ func (g *Group) processReady() {
 			switch message.GetType() {
 			case raftpb.MsgStorageAppend:
 				g.reportToObserver(message)
-				g.scheduleAppend(message, hasVoted)
+				g.appender.scheduleAppend(message, hasVoted)
 			case raftpb.MsgStorageApply:
 				g.reportToObserver(message)
-				g.applicableIndex = message.Entries[len(message.Entries)-1].GetIndex()
+				g.applier.applicableIndex = message.Entries[len(message.Entries)-1].GetIndex()
 			default:
-				g.sendRaftMessage(message)
+				g.outbox.sendRaftMessage(message)
 			}
 		}
 		if hasVoted {
-			g.postponeElection()
+			g.elector.postponeElection()
 		}
 		g.updateLeadership()
 		if ready.SoftState != nil {
-			g.answerLeaderWaiters()
+			g.leaderWaiters.answerDueWaiters()
 		}
-		g.startApply(ready.CommittedEntries)
+		g.applier.startApply(ready.CommittedEntries)
 	}
 }
 
 func (g *Group) reportToObserver(message *raftpb.Message) {
 	if observe := g.host.options.ObserveMessage; observe != nil {
 		observe(g, message)
-	}
-}
-
-// scheduleAppend lets a leader's entries share the write of those that arrive from other leaders. It cannot
-// commit before a follower has answered anyway.
-func (g *Group) scheduleAppend(message *raftpb.Message, hasVoted bool) {
-	if g.isLeader && g.isRaftLeader && len(g.applied.Voters) > 1 {
-		g.host.writer.allowDelay(func() { g.appendToLog(message, hasVoted) })
-	} else {
-		g.appendToLog(message, hasVoted)
-	}
-}
-
-// appendToLog writes a storage append and then releases its responses, in the order of the appends.
-func (g *Group) appendToLog(message *raftpb.Message, hasVoted bool) {
-	update := wal.Update{Replica: g.ID, Entries: message.Entries, HardState: g.hardState}
-	var installed *database
-	if message.Snapshot != nil {
-		installed, g.staged = g.staged, nil
-		update.Reset = &wal.Position{Index: installed.flushed.Index, Term: installed.flushed.Term}
-		g.host.recordReplica(installed.record)
-	}
-	if hasVoted || installed != nil || len(message.Entries) > 0 {
-		g.host.writer.addUpdate(update)
-	} else if g.unwrittenCount == 0 {
-		g.releaseResponses(message)
-		return
-	}
-	g.unwrittenCount++
-	term, startTime := g.GetTerm(), g.loop.GetTime()
-	g.host.writer.addCallback(func() {
-		if g.unwrittenCount--; installed != nil {
-			g.installSnapshot(installed)
-		}
-		if term > g.durableTerm && !g.isStopped {
-			g.raiseDurableTerm(term)
-			g.extendCampaign(startTime)
-		}
-		g.releaseResponses(message)
-	})
-}
-
-func (g *Group) releaseResponses(message *raftpb.Message) {
-	for _, response := range message.Responses {
-		if g.isStopped {
-			return
-		} else if response.GetTo() == uint64(g.ID) {
-			g.step(response)
-		} else {
-			g.sendRaftMessage(response)
-		}
 	}
 }
 
@@ -355,7 +232,7 @@ func (g *Group) updateLeadership() {
 	}
 	g.isLeader, g.lastIndex = isLeader, g.applied.Index
 	g.confirmer.resetConfirmations()
-	g.pendingChangeIndex = 0
+	g.reconfigurer.forgetPendingChange()
 	g.loop.Logger.Info("leadership changed", "shard", g.Shard, "is_leader", isLeader, "term", g.GetTerm())
 	g.machine.OnLeadership(isLeader)
 }

@@ -52,7 +52,7 @@ func TestOlderReconfigurationIsIgnored(t *testing.T) {
 	group := leader.getGroup()
 	reconfigure := func(version uint64, voters ...domain.ReplicaID) (isComplete bool) {
 		leader.Run(func() {
-			isComplete = group.reconfigure(&wire.ReconfigureRequest{Version: version, Voters: voters}, group.buildGroupReply().Replicas)
+			isComplete = group.reconfigurer.reconfigure(&wire.ReconfigureRequest{Version: version, Voters: voters}, group.reconfigurer.buildGroupReply().Replicas)
 		})
 		c.RunFor(time.Second)
 		return isComplete
@@ -111,7 +111,7 @@ func TestFollowerAnswersALeaderRequestAfterAnElectionOrTheTimeout(t *testing.T) 
 	require.Equal(t, leader.id, header.Leader)
 	require.GreaterOrEqual(t, duration, wire.LeaderWaitTimeout)
 
-	c.Schedule(tickInterval, func() { leader.Run(func() { group.transferLeadership(followers[1].id) }) })
+	c.Schedule(tickInterval, func() { leader.Run(func() { group.transferrer.transferLeadership(followers[1].id) }) })
 	header, duration = askForLeader(followers[0].id, term+1)
 	require.Equal(t, followers[1].id, header.Leader)
 	require.Less(t, duration, 2*tickInterval)

@@ -132,8 +132,6 @@ func NewHost(loop *eventloop.Loop, options Options) (*Host, error) {
 		h.stopDamagedGroups()
 		for _, group := range h.listActiveGroups() {
 			group.tick()
-			group.comparer.requestSnapshotComparison(group.leader)
-			group.advanceVoteGuard()
 		}
 	})
 	loop.RunEvery(maintenanceInterval, h.runMaintenance)
@@ -166,6 +164,8 @@ func assembleHost(loop *eventloop.Loop, options Options) *Host {
 
 // getLog returns the log of the current disk.
 func (h *Host) getLog() *wal.Log { return h.log }
+
+func (h *Host) isDiskVerified() bool { return h.isVerified }
 
 // GetDisk returns the identity of the disk, or zero while it is unverified or being replaced.
 func (h *Host) GetDisk() domain.DiskID {
@@ -259,9 +259,7 @@ func (h *Host) Drain(done func()) {
 		for deadline := h.loop.GetTime() + drainTimeout; h.loop.GetTime() < deadline; task.Sleep(5 * time.Millisecond) {
 			isLeading := false
 			for _, group := range h.listActiveGroups() {
-				if group.isRaftLeader && group.transferLeadership(0) || group.leader == 0 && group.wasDrained {
-					isLeading, group.wasDrained = true, true
-				}
+				isLeading = group.transferrer.drainLeadership() || isLeading
 			}
 			if !isLeading {
 				return

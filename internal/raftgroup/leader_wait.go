@@ -15,24 +15,35 @@ type leaderWaiter struct {
 	deadline time.Duration
 }
 
+// leaderWaitList holds the leaderWaiters of one group.
+type leaderWaitList struct {
+	loop    *eventloop.Loop
+	core    *raftCore
+	waiters []leaderWaiter
+}
+
 func (h *Host) handleLeaderRequest(caller eventloop.Caller, request *wire.LeaderRequest) {
 	group := h.FindGroup(request.Shard)
-	if group == nil || group.canReportLeader(request.MinTerm) {
+	if group == nil || group.leaderWaiters.canReportLeader(request.MinTerm) {
 		h.refuseAsNotLeader(caller, group)
 		return
 	}
-	group.leaderWaiters = append(group.leaderWaiters, leaderWaiter{caller, request.MinTerm, h.loop.GetTime() + wire.LeaderWaitTimeout})
+	group.leaderWaiters.addWaiter(caller, request.MinTerm)
 }
 
-func (g *Group) canReportLeader(minTerm uint64) bool {
-	return minTerm == 0 || g.isStopped || g.isRaftLeader || (g.leader != 0 && g.GetTerm() >= minTerm)
+func (l *leaderWaitList) addWaiter(caller eventloop.Caller, minTerm uint64) {
+	l.waiters = append(l.waiters, leaderWaiter{caller, minTerm, l.loop.GetTime() + wire.LeaderWaitTimeout})
 }
 
-func (g *Group) answerLeaderWaiters() {
-	g.leaderWaiters = slices.DeleteFunc(g.leaderWaiters, func(waiter leaderWaiter) bool {
-		isDue := g.canReportLeader(waiter.minTerm) || waiter.deadline <= g.loop.GetTime()
+func (l *leaderWaitList) canReportLeader(minTerm uint64) bool {
+	return minTerm == 0 || l.core.isStopped || l.core.isRaftLeader || (l.core.leader != 0 && l.core.GetTerm() >= minTerm)
+}
+
+func (l *leaderWaitList) answerDueWaiters() {
+	l.waiters = slices.DeleteFunc(l.waiters, func(waiter leaderWaiter) bool {
+		isDue := l.canReportLeader(waiter.minTerm) || waiter.deadline <= l.loop.GetTime()
 		if isDue {
-			g.host.refuseAsNotLeader(waiter.caller, g)
+			l.loop.Reply(waiter.caller, &wire.Refusal{Header: l.core.GetHeader(wire.StatusNotLeader)})
 		}
 		return isDue
 	})

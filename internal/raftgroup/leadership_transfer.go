@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 )
 
 // transferAcknowledgementTimeout is how long a transfer waits for the successor to acknowledge the last entry. Raft would
@@ -15,23 +16,41 @@ import (
 // entries it loses, and the group elects another leader.
 const transferAcknowledgementTimeout = 300 * time.Millisecond
 
+// leadershipTransferrer passes the leadership of one group to another voter.
+type leadershipTransferrer struct {
+	loop   *eventloop.Loop
+	core   *raftCore
+	peers  *peerSet
+	outbox *outbox
+
+	// wasDrained records that drainLeadership has started a transfer.
+	wasDrained bool
+}
+
+// drainLeadership starts a transfer if the replica leads, and reports whether the group has yet to get its next leader.
+func (t *leadershipTransferrer) drainLeadership() bool {
+	isPending := t.core.isRaftLeader && t.transferLeadership(0) || t.core.leader == 0 && t.wasDrained
+	t.wasDrained = t.wasDrained || isPending
+	return isPending
+}
+
 // transferLeadership starts a transfer to the voter on node, or with zero to the one with the
 // longest log. It reports whether such a voter is active and caught up.
-func (g *Group) transferLeadership(node domain.NodeID) bool {
+func (t *leadershipTransferrer) transferLeadership(node domain.NodeID) bool {
 	var best, bestMatch uint64
-	g.raft.WithProgress(func(id uint64, kind raft.ProgressType, progress tracker.Progress) {
+	t.core.raft.WithProgress(func(id uint64, kind raft.ProgressType, progress tracker.Progress) {
 		replica := domain.ReplicaID(id)
-		if replica != g.ID && kind == raft.ProgressTypePeer && (node == 0 || replica.GetNode() == node) &&
-			g.isCaughtUp(replica, &progress) && progress.Match > bestMatch {
+		if replica != t.core.ID && kind == raft.ProgressTypePeer && (node == 0 || replica.GetNode() == node) &&
+			t.peers.isCaughtUp(replica, &progress) && progress.Match > bestMatch {
 			best, bestMatch = id, progress.Match
 		}
 	})
-	if term := g.GetTerm(); best != 0 && g.raft.BasicStatus().LeadTransferee == 0 {
-		g.raft.TransferLeader(best)
-		g.scheduleReady()
-		g.loop.RunAfter(transferAcknowledgementTimeout, func() {
-			if g.isLeader && g.GetTerm() == term && g.raft.BasicStatus().LeadTransferee == best {
-				g.sendRaftMessage(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), To: &best, Term: &term})
+	if term := t.core.GetTerm(); best != 0 && t.core.raft.BasicStatus().LeadTransferee == 0 {
+		t.core.raft.TransferLeader(best)
+		t.core.scheduleReady()
+		t.loop.RunAfter(transferAcknowledgementTimeout, func() {
+			if t.core.isLeader && t.core.GetTerm() == term && t.core.raft.BasicStatus().LeadTransferee == best {
+				t.outbox.sendRaftMessage(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), To: &best, Term: &term})
 			}
 		})
 	}
@@ -40,20 +59,15 @@ func (g *Group) transferLeadership(node domain.NodeID) bool {
 
 // transferToBypassedRelay starts a transfer to a voter that could relay this leader's messages to a majority, and so is
 // nearer to one. The followers of hidesDistantQuorum may be too few for an election, which that voter would refuse.
-func (g *Group) transferToBypassedRelay() {
-	for _, voter := range g.applied.Voters {
-		follower := g.loop.GetPeer(voter.GetNode())
+func (t *leadershipTransferrer) transferToBypassedRelay() {
+	for _, voter := range t.core.applied.Voters {
+		follower := t.loop.GetPeer(voter.GetNode())
 		isNearRelay := func(id domain.ReplicaID) bool {
-			peer := g.loop.GetPeer(id.GetNode())
-			return id == g.ID || id.GetNode() == follower.Relay || (peer.Relay == follower.Relay && g.hidesDistantQuorum(peer))
+			peer := t.loop.GetPeer(id.GetNode())
+			return id == t.core.ID || id.GetNode() == follower.Relay || (peer.Relay == follower.Relay && t.peers.hidesDistantQuorum(peer))
 		}
-		if g.hidesDistantQuorum(follower) && g.hasQuorum(isNearRelay) && g.transferLeadership(follower.Relay) {
+		if t.peers.hidesDistantQuorum(follower) && t.core.applied.hasQuorum(isNearRelay) && t.transferLeadership(follower.Relay) {
 			return
 		}
 	}
-}
-
-func (g *Group) isCaughtUp(id domain.ReplicaID, progress *tracker.Progress) bool {
-	const maxLagEntries = 64
-	return g.isPeerActive(id) && progress.State == tracker.StateReplicate && progress.Match+maxLagEntries >= g.applied.Index
 }

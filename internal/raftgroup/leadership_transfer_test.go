@@ -23,7 +23,7 @@ func TestTransferDoesNotWaitLongForAnAcknowledgement(t *testing.T) {
 	}
 	index := c.commitEntry(leader, []byte("unacknowledged"))
 
-	leader.Run(func() { leader.getGroup().transferLeadership(successor.id) })
+	leader.Run(func() { leader.getGroup().transferrer.transferLeadership(successor.id) })
 	c.RunFor(transferAcknowledgementTimeout / 2)
 	require.True(t, leader.isLeader(), "the transfer first waits for the acknowledgement")
 	require.True(t, c.RunUntil(transferAcknowledgementTimeout, successor.isLeader))

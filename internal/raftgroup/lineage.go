@@ -35,14 +35,14 @@ func (l lineage) isIndependentOf(other lineage) bool {
 }
 
 // getLineage returns the lineage of d, a database of g. An unknown one may include any member.
-func (g *Group) getLineage(d *database) lineage {
+func (c *raftCore) getLineage(d *database) lineage {
 	switch {
 	case len(d.lineage) > 0:
 		return d.lineage
 	case d.record.Generation == 0:
-		return lineage{g.ID}
+		return lineage{c.ID}
 	default: // Release 0.3 or an earlier one made the copy.
-		return newLineage(g.applied.listMembers()...)
+		return newLineage(c.applied.listMembers()...)
 	}
 }
 

@@ -88,7 +88,7 @@ func TestCopyFromBeforeAMembershipChangeWaitsForTheSuccessor(t *testing.T) {
 	c.restartOnCopy(copied, oldDisk)
 	c.RunFor(5 * time.Second)
 	stale.getGroup().database.isApplyPaused = false
-	stale.Run(stale.getGroup().retryApply)
+	stale.Run(stale.getGroup().applier.retryApply)
 	(&copiedCluster{testCluster: c, copied: copied, stale: stale}).requireNoLeader()
 }
 

@@ -6,14 +6,9 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
-	"github.com/rovana-cloud/kshard/internal/base/codec"
-	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
-	"github.com/rovana-cloud/kshard/internal/storage/engine"
 )
 
 const (
@@ -64,58 +59,19 @@ func (h *Host) runMaintenance() {
 		h.databases.buffers.SetDiskSpace(int64(h.usage.TotalBytes/bufferDiskDivisor), h.IsLowOnSpace())
 	}
 	for _, group := range h.groups {
-		if canDetectStall && group.isApplying && now-group.applyTime > stallTimeout {
+		if canDetectStall && group.applier.isApplying && now-group.applier.applyTime > stallTimeout {
 			h.loop.Halt(fmt.Errorf("disk of %q stalled: an apply of shard %d has taken over %v", h.options.Directory, group.Shard, stallTimeout))
 		}
-		group.storeCommitIndex()
-		group.truncateLog()
-		if !group.isStopped && !group.isInstalling {
-			group.reclaimer.reclaimSpace(group.database, group.applyTime)
+		group.appender.storeCommitIndex()
+		if group.isStopped || group.receiver.isInstalling {
+			continue
 		}
+		if !h.relocator.isActive {
+			group.truncator.truncateLog()
+		}
+		group.reclaimer.reclaimSpace(group.database, group.applier.applyTime)
 	}
 	h.relocator.relocateEntries()
-}
-
-// truncateLog releases the entries that are old, flushed, and not needed by a lagging follower.
-func (g *Group) truncateLog() {
-	if g.isStopped || g.isInstalling || g.host.relocator.isActive {
-		return
-	}
-	log, maxBytes := g.host.log, g.host.getMaxLogBytes()
-	index := log.GetRetentionIndex(g.ID, maxBytes)
-	if index > g.flushedIndex && g.applied.Index > g.flushedIndex && !g.isFlushing {
-		g.flushThrough(min(index, g.applied.Index))
-	}
-	if g.isRaftLeader && !g.host.IsNearFull() {
-		usualIndex := index
-		g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-			index = min(index, g.findRetentionIndex(domain.ReplicaID(id), progress.Match, usualIndex))
-		})
-	}
-	log.Truncate(g.ID, min(index, g.flushedIndex))
-}
-
-// flushThrough raises flushedIndex to at least index, which is applied. A busy database has usually
-// flushed that entry by itself, and each additional flush adds compaction work.
-func (g *Group) flushThrough(index uint64) {
-	d := g.database
-	var durable appliedState
-	g.isFlushing = true
-	g.RunInBackground(func() error {
-		data, err := engine.ReadValue(d.db.GetDurableState(), appliedKey)
-		if err != nil {
-			return err
-		}
-		if err := codec.Decode(data, &durable); err != nil || durable.Index >= index {
-			return err
-		}
-		return d.db.Flush()
-	}, func(err error) {
-		g.isFlushing = false
-		if err == nil && g.database == d {
-			g.flushedIndex = max(index, min(durable.Index, g.applied.Index))
-		}
-	})
 }
 
 // flushBeforeStop does most of the work of Close while the replicas still follow their logs. They then have
@@ -126,37 +82,15 @@ func (h *Host) flushBeforeStop(task *eventloop.Task) {
 	for duration := shortPassDuration; duration >= shortPassDuration && h.loop.GetTime() < deadline; {
 		startTime := h.loop.GetTime()
 		for _, group := range h.listActiveGroups() {
-			if !group.isStopped && !group.isInstalling && !group.isFlushing && group.applied.Index > group.flushedIndex {
-				group.flushThrough(group.applied.Index)
+			if !group.isStopped && !group.receiver.isInstalling && !group.truncator.isFlushing && group.applied.Index > group.truncator.flushedIndex {
+				group.truncator.flushThrough(group.applied.Index)
 			}
 		}
-		for h.loop.GetTime() < deadline && slices.ContainsFunc(h.listActiveGroups(), func(group *Group) bool { return group.isFlushing }) {
+		for h.loop.GetTime() < deadline && slices.ContainsFunc(h.listActiveGroups(), func(group *Group) bool { return group.truncator.isFlushing }) {
 			task.Sleep(5 * time.Millisecond)
 		}
 		duration = h.loop.GetTime() - startTime
 	}
-}
-
-// findRetentionIndex returns the index above which the leader keeps its log for the follower id.
-// usualIndex is where the log would start if no follower lagged.
-func (g *Group) findRetentionIndex(id domain.ReplicaID, matchIndex, usualIndex uint64) uint64 {
-	h, follower := g.host, g.getPeer(id)
-	needed, keepBytes := matchIndex, h.getMaxLogBytes()*laggingLogFactor
-	if matchIndex >= max(follower.snapshotIndex, usualIndex) {
-		follower.snapshotIndex = 0
-	}
-	if follower.snapshotIndex != 0 && g.loop.GetTime()-follower.contactTime < transferTimeout {
-		// Without the entries written during its snapshot, the follower would need the next one at
-		// once, for as long as the load lasts. They may take a quarter of the free space.
-		freeBytes := int64(h.usage.AvailBytes)
-		if h.usage.TotalBytes == 0 {
-			freeBytes = maxLowSpaceBytes
-		}
-		needed, keepBytes = max(needed, follower.snapshotIndex), max(keepBytes, (freeBytes+h.log.GetSize())/4)
-	} else if t := g.sender.findTransfer(id); t != nil {
-		needed = max(needed, t.index)
-	}
-	return max(needed, h.log.GetRetentionIndex(g.ID, keepBytes))
 }
 
 // repairLog keeps the log writing until it has retired its damaged segments. truncateLog meanwhile

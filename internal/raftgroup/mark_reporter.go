@@ -84,7 +84,7 @@ func (r *markReporter) forwardMarks() {
 		}
 		previousIndex, hasLaggingVoter := r.commitIndexes[group.Shard], false
 		group.raft.WithProgress(func(id uint64, kind raft.ProgressType, progress tracker.Progress) {
-			if kind == raft.ProgressTypePeer && (progress.Match < previousIndex || !group.isPeerActive(domain.ReplicaID(id))) {
+			if kind == raft.ProgressTypePeer && (progress.Match < previousIndex || !group.peers.isPeerActive(domain.ReplicaID(id))) {
 				hasLaggingVoter = true
 			}
 		})
@@ -95,7 +95,7 @@ func (r *markReporter) forwardMarks() {
 		if hasLaggingVoter {
 			r.reportMark(h.loop.ID, h.witness.own)
 			for _, voter := range group.applied.Voters {
-				r.reportMark(voter.GetNode(), h.witness.marks[group.getPeer(voter).disk])
+				r.reportMark(voter.GetNode(), h.witness.marks[group.peers.getPeer(voter).disk])
 			}
 			h.witness.storeMarks()
 		}

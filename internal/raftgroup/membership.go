@@ -103,7 +103,3 @@ func (m membership) countActiveMembers() int {
 }
 
 func getMajority(count int) int { return count/2 + 1 }
-
-func (g *Group) areAllVotersActive() bool {
-	return !slices.ContainsFunc(g.applied.Voters, func(id domain.ReplicaID) bool { return !g.isPeerActive(id) })
-}

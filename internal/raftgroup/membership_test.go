@@ -118,7 +118,9 @@ func TestGroupSurvivesItsLeaderOnceARemovalIsComplete(t *testing.T) {
 	request := &wire.ReconfigureRequest{Version: 1, Voters: []domain.ReplicaID{group.ID, remaining[0].getGroup().ID, remaining[1].getGroup().ID}}
 	repeatRequest := func() (isComplete bool) {
 		for range 5 {
-			leader.Run(func() { isComplete = group.reconfigure(request, group.buildGroupReply().Replicas) })
+			leader.Run(func() {
+				isComplete = group.reconfigurer.reconfigure(request, group.reconfigurer.buildGroupReply().Replicas)
+			})
 			c.RunFor(tickInterval / 2)
 		}
 		return isComplete
@@ -158,7 +160,9 @@ func TestReplacementOnASpareSurvivesDiskLossAtEachStep(t *testing.T) {
 			})
 			request, isComplete := &wire.ReconfigureRequest{Version: 1, Voters: []domain.ReplicaID{group.ID, kept.getGroup().ID, successor.ID}}, false
 			for range stepCount {
-				leader.Run(func() { isComplete = group.reconfigure(request, group.buildGroupReply().Replicas) })
+				leader.Run(func() {
+					isComplete = group.reconfigurer.reconfigure(request, group.reconfigurer.buildGroupReply().Replicas)
+				})
 				c.RunFor(10 * tickInterval)
 			}
 			require.Equal(t, stepCount == maxStepCount, isComplete)

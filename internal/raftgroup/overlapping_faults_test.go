@@ -74,7 +74,7 @@ func TestCopyAndOnePeerPassTheTermOfAnAbsentCandidate(t *testing.T) {
 			c.RunFor(3 * time.Second)
 			forceCampaign(absent, copied)
 			c.restartOnCopy(copied, copied.copyDisk())
-			c.waitUntil("the copy has its bounds", func() bool { return copied.getGroup() != nil && copied.getGroup().getVoteGuard().hasBounds })
+			c.waitUntil("the copy has its bounds", func() bool { return copied.getGroup() != nil && copied.getGroup().guardDriver.getVoteGuard().hasBounds })
 			absent.Crash()
 			c.Filter = nil
 			c.requireEntryOnNodes(followers, index, "acknowledged")
@@ -101,7 +101,7 @@ func TestForkedReplicaIsNotRebuiltFromAStaleFollower(t *testing.T) {
 	c.restartNodes(stale)
 	c.waitUntil("the rolled-back replica is elected", func() bool { return rolledBack.getGroup() != nil && rolledBack.getGroup().isRaftLeader })
 	c.restartNodes(c.intact)
-	c.waitUntil("the fork is found", func() bool { return c.intact.getGroup() != nil && c.intact.getGroup().isForked })
+	c.waitUntil("the fork is found", func() bool { return c.intact.getGroup() != nil && c.intact.getGroup().forkDetector.isForked })
 	rolledBack.Crash()
 	c.Filter = nil
 	require.False(t, c.RunUntil(30*time.Second, func() bool { return slices.ContainsFunc(c.nodes, (*testNode).isLeader) }),

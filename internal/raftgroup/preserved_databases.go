@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
-	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 )
 
@@ -76,10 +75,3 @@ func (f storeFiles) checkpointDisputedDatabase(d *database) error {
 
 // IsDisputed reports whether the replica differs from another one, and no comparison has shown which is right.
 func (g *Group) IsDisputed() bool { return g.host.alarms.isActive(g.Shard, cluster.AlarmNoMajority) }
-
-// wouldRemoveDisputedVoter reports whether a change to voters would replace a party to a dispute with a copy of
-// the leader, although the group needs no repair.
-func (g *Group) wouldRemoveDisputedVoter(voters []domain.ReplicaID) bool {
-	return g.IsDisputed() && g.applied.Predecessor == 0 && g.areAllVotersActive() && len(g.applied.Voters) >= len(voters) &&
-		slices.ContainsFunc(g.applied.Voters, func(id domain.ReplicaID) bool { return !slices.Contains(voters, id) })
-}

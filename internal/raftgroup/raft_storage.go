@@ -44,7 +44,7 @@ func (s raftStorage) findRecipient(index uint64) (recipient domain.NodeID) {
 		return 0
 	}
 	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if replica := domain.ReplicaID(id); replica != g.ID && progress.Next == index && !progress.IsPaused() && (recipient == 0 || g.isPeerActive(replica)) {
+		if replica := domain.ReplicaID(id); replica != g.ID && progress.Next == index && !progress.IsPaused() && (recipient == 0 || g.peers.isPeerActive(replica)) {
 			recipient = replica.GetNode()
 		}
 	})

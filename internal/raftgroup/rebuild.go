@@ -187,7 +187,7 @@ func (r *rebuild) installReplacement(task *eventloop.Task) error {
 	}
 	if group := b.host.FindGroup(r.shard); group != nil && r.source != 0 && r.sourceTerm == position.Term {
 		// A leader that has truncated its log meanwhile would otherwise send a second copy.
-		group.sendRaftMessage(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), To: new(uint64(r.source)), Term: new(position.Term), Index: new(position.Index)})
+		group.outbox.sendRaftMessage(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), To: new(uint64(r.source)), Term: new(position.Term), Index: new(position.Index)})
 	}
 	return nil
 }

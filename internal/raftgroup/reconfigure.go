@@ -2,6 +2,7 @@ package raftgroup
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -12,7 +13,13 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
-type configurationState struct {
+// reconfigurer proposes the membership changes of a leader.
+type reconfigurer struct {
+	core               *raftCore
+	peers              *peerSet
+	isDisputed         func() bool
+	transferLeadership func(domain.NodeID) bool
+
 	// pendingChangeIndex is the last entry that reconfigure proposed in this term, or zero.
 	pendingChangeIndex uint64
 	// barrierIndex is an empty entry that was proposed after the last change had been applied. A
@@ -53,34 +60,34 @@ func (h *Host) registerAdminHandlers() {
 	})
 	eventloop.Handle(h.loop, func(caller eventloop.Caller, request *wire.GroupRequest) {
 		if group := h.FindLeadingGroup(caller, request.Shard); group != nil {
-			h.loop.Reply(caller, group.buildGroupReply())
+			h.loop.Reply(caller, group.reconfigurer.buildGroupReply())
 		}
 	})
 	eventloop.Handle(h.loop, func(caller eventloop.Caller, request *wire.TransferRequest) {
 		if group := h.FindLeadingGroup(caller, request.Shard); group != nil {
-			reply := group.buildGroupReply()
+			reply := group.reconfigurer.buildGroupReply()
 			if reply.IsComplete = request.Node == h.loop.ID; !reply.IsComplete {
-				group.transferLeadership(request.Node)
+				group.transferrer.transferLeadership(request.Node)
 			}
 			h.loop.Reply(caller, reply)
 		}
 	})
 	eventloop.Handle(h.loop, func(caller eventloop.Caller, request *wire.ReconfigureRequest) {
 		if group := h.FindLeadingGroup(caller, request.Shard); group != nil {
-			reply := group.buildGroupReply()
-			reply.IsComplete = group.reconfigure(request, reply.Replicas)
+			reply := group.reconfigurer.buildGroupReply()
+			reply.IsComplete = group.reconfigurer.reconfigure(request, reply.Replicas)
 			h.loop.Reply(caller, reply)
 		}
 	})
 }
 
-func (g *Group) buildGroupReply() *wire.GroupReply {
-	reply := &wire.GroupReply{Header: g.GetHeader(wire.StatusOK)}
-	g.raft.WithProgress(func(id uint64, kind raft.ProgressType, progress tracker.Progress) {
+func (r *reconfigurer) buildGroupReply() *wire.GroupReply {
+	reply := &wire.GroupReply{Header: r.core.GetHeader(wire.StatusOK)}
+	r.core.raft.WithProgress(func(id uint64, kind raft.ProgressType, progress tracker.Progress) {
 		replica := domain.ReplicaID(id)
 		reply.Replicas = append(reply.Replicas, wire.ReplicaStatus{
 			ID: replica, IsVoter: kind == raft.ProgressTypePeer,
-			IsActive: g.isPeerActive(replica), IsCaughtUp: g.isCaughtUp(replica, &progress),
+			IsActive: r.peers.isPeerActive(replica), IsCaughtUp: r.peers.isCaughtUp(replica, &progress),
 		})
 	})
 	return reply
@@ -89,28 +96,38 @@ func (g *Group) buildGroupReply() *wire.GroupReply {
 // reconfigure starts the next change toward request.Voters, and reports whether the group has
 // reached them and no longer needs any other replica. Raft may turn a change into a no-op; the next
 // request repeats it.
-func (g *Group) reconfigure(request *wire.ReconfigureRequest, members membership) bool {
-	g.requestedVersion = max(g.requestedVersion, g.applied.ConfigurationVersion, request.Version)
-	if request.Version < g.requestedVersion || g.pendingChangeIndex > g.applied.Index || len(request.Voters) == 0 {
+func (r *reconfigurer) reconfigure(request *wire.ReconfigureRequest, members membership) bool {
+	r.requestedVersion = max(r.requestedVersion, r.core.applied.ConfigurationVersion, request.Version)
+	if request.Version < r.requestedVersion || r.pendingChangeIndex > r.core.applied.Index || len(request.Voters) == 0 {
 		return false
 	}
-	change, context := members.planChange(request.Voters, g.ID), binary.AppendUvarint(nil, request.Version)
+	change, context := members.planChange(request.Voters, r.core.ID), binary.AppendUvarint(nil, request.Version)
 	proposal := change.encodeChange(context)
-	if g.applied.Predecessor != 0 {
-		change.id, proposal = g.applied.Predecessor, &raftpb.ConfChangeV2{Context: context}
+	if r.core.applied.Predecessor != 0 {
+		change.id, proposal = r.core.applied.Predecessor, &raftpb.ConfChangeV2{Context: context}
 	}
 	switch {
-	case g.wouldRemoveDisputedVoter(request.Voters):
-	case change.id == g.ID:
-		g.transferLeadership(0)
+	case r.wouldRemoveDisputedVoter(request.Voters):
+	case change.id == r.core.ID:
+		r.transferLeadership(0)
 	case change.id != 0:
-		g.pendingChangeIndex, _ = g.appendEntry(func() error { return g.raft.ProposeConfChange(proposal) })
+		r.pendingChangeIndex, _ = r.core.appendEntry(func() error { return r.core.raft.ProposeConfChange(proposal) })
 	case !members.hasExactVoters(request.Voters):
-	case g.barrierIndex == 0 || g.barrierIndex != g.pendingChangeIndex:
-		g.barrierIndex, _ = g.appendEntry(func() error { return g.raft.Propose(nil) })
-		g.pendingChangeIndex = g.barrierIndex
+	case r.barrierIndex == 0 || r.barrierIndex != r.pendingChangeIndex:
+		r.barrierIndex, _ = r.core.appendEntry(func() error { return r.core.raft.Propose(nil) })
+		r.pendingChangeIndex = r.barrierIndex
 	default:
 		return true
 	}
 	return false
 }
+
+// wouldRemoveDisputedVoter reports whether a change to voters would replace a party to a dispute with a copy of
+// the leader, although the group needs no repair.
+func (r *reconfigurer) wouldRemoveDisputedVoter(voters []domain.ReplicaID) bool {
+	return r.isDisputed() && r.core.applied.Predecessor == 0 && r.peers.areAllVotersActive() && len(r.core.applied.Voters) >= len(voters) &&
+		slices.ContainsFunc(r.core.applied.Voters, func(id domain.ReplicaID) bool { return !slices.Contains(voters, id) })
+}
+
+// forgetPendingChange runs at each change of leadership.
+func (r *reconfigurer) forgetPendingChange() { r.pendingChangeIndex = 0 }

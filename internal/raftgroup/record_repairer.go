@@ -205,9 +205,9 @@ func (r *RecordRepairer) runBetweenEntries(task *eventloop.Task, work func() err
 	r.database.isApplyPaused = true
 	defer func() {
 		r.database.isApplyPaused = false
-		g.startApply(nil)
+		g.applier.startApply(nil)
 	}()
-	for g.isApplying && !r.database.isRetired() {
+	for g.applier.isApplying && !r.database.isRetired() {
 		task.Sleep(time.Millisecond)
 	}
 	return g.host.databases.awaitDatabase(task, r.database, work)
@@ -230,7 +230,7 @@ func (r *RecordRepairer) fetchRecord(task *eventloop.Task, key []byte) recordFet
 	result := recordFetchResult{hasAllReplies: true}
 	var replies eventloop.Signal
 	for _, member := range members {
-		g.loop.Call(member.GetNode(), &recordRequest{peerHeader: g.newPeerHeader(member, 0), Key: key}, recordRequestTimeout, func(message wire.Message, _ error) {
+		g.loop.Call(member.GetNode(), &recordRequest{peerHeader: g.outbox.newPeerHeader(member, 0), Key: key}, recordRequestTimeout, func(message wire.Message, _ error) {
 			reply, ok := message.(*recordReply)
 			lacksRecord[member], result.hasAllReplies = ok && reply.Value == nil && reply.AppliedIndex >= appliedIndex, ok && result.hasAllReplies
 			if ok && reply.Value != nil && r.verifyRecord(key, reply.Value) == nil {
@@ -242,7 +242,7 @@ func (r *RecordRepairer) fetchRecord(task *eventloop.Task, key []byte) recordFet
 	for result.intactValue == nil && len(lacksRecord) < len(members) {
 		replies.Wait(task, recordRequestTimeout)
 	}
-	result.isAbsent = g.hasQuorum(func(id domain.ReplicaID) bool { return lacksRecord[id] })
+	result.isAbsent = g.applied.hasQuorum(func(id domain.ReplicaID) bool { return lacksRecord[id] })
 	return result
 }
 

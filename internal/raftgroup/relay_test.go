@@ -58,7 +58,7 @@ func TestLeaderThatBypassesItsRelaysIsReplaced(t *testing.T) {
 			}
 			if isTransferred {
 				slow.Loop.GetPeer(leader.id).Direct.RoundTrip = 0
-				leader.Run(func() { require.True(t, leader.getGroup().transferLeadership(cut.id)) })
+				leader.Run(func() { require.True(t, leader.getGroup().transferrer.transferLeadership(cut.id)) })
 			}
 			c.waitForLeader(followers)
 		})

@@ -26,7 +26,19 @@ const (
 	anyReplicaTerm = 0
 )
 
-type snapshotState struct {
+// snapshotReceiver is the follower's side of a snapshot.
+type snapshotReceiver struct {
+	loop      *eventloop.Loop
+	core      *raftCore
+	databases *databaseSet
+	fetcher   *snapshotFetcher
+	group     interface {
+		processReady()
+		hasApplicableEntries() bool
+		replaceMachine(installed *database)
+	}
+	checkStagedHistory func(task *eventloop.Task, staged *database) bool
+
 	// fetchTerm is the term of the leader from which fetchTask copies.
 	fetchTerm uint64
 	fetchTask *eventloop.Task
@@ -37,57 +49,59 @@ type snapshotState struct {
 	lastGeneration uint64
 }
 
-func (g *Group) startFetch(leader domain.ReplicaID, term uint64) {
-	if (g.fetchTask != nil && g.fetchTerm == term) || g.isInstalling || term != g.GetTerm() || leader != g.leader {
+func (r *snapshotReceiver) startFetch(leader domain.ReplicaID, term uint64) {
+	if (r.fetchTask != nil && r.fetchTerm == term) || r.isInstalling || term != r.core.GetTerm() || leader != r.core.leader {
 		return
 	}
 	// The previous leader may be unreachable, and the new one may need this replica to commit anything.
-	g.fetchTask.Cancel()
-	g.fetchTerm = term
-	g.fetchTask = g.loop.StartTask(func(task *eventloop.Task) {
-		g.lastGeneration = max(g.lastGeneration, g.database.record.Generation) + 1
+	r.fetchTask.Cancel()
+	r.fetchTerm = term
+	r.fetchTask = r.loop.StartTask(func(task *eventloop.Task) {
+		r.lastGeneration = max(r.lastGeneration, r.core.database.record.Generation) + 1
 		defer func() {
-			g.fetchTask = nil
-			if g.staged != nil {
-				g.host.databases.retireDatabase(g.staged, retention{shouldDelete: true})
-				g.staged = nil
+			r.fetchTask = nil
+			if r.staged != nil {
+				r.databases.retireDatabase(r.staged, retention{shouldDelete: true})
+				r.staged = nil
 			}
 		}()
-		g.staged = g.host.fetcher.fetchSnapshot(task, replicaRecord{Shard: g.Shard, ID: g.ID, Generation: g.lastGeneration}, leader, term)
-		if g.staged != nil && g.checkStagedHistory(task) {
-			g.presentSnapshot(task)
+		r.staged = r.fetcher.fetchSnapshot(task, replicaRecord{Shard: r.core.Shard, ID: r.core.ID, Generation: r.lastGeneration}, leader, term)
+		if r.staged != nil && r.checkStagedHistory(task, r.staged) {
+			r.presentSnapshot(task)
 		}
 	})
 }
 
 // presentSnapshot steps the staged snapshot as if the current leader had sent it. That leader's term
 // is at least the source's, so its log includes every entry of the snapshot.
-func (g *Group) presentSnapshot(task *eventloop.Task) {
-	for g.processReady(); g.applied.Index < g.applicableIndex || g.leader == 0; g.processReady() {
+func (r *snapshotReceiver) presentSnapshot(task *eventloop.Task) {
+	for r.group.processReady(); r.group.hasApplicableEntries() || r.core.leader == 0; r.group.processReady() {
 		task.Sleep(time.Millisecond)
 	}
-	if g.isRaftLeader {
+	if r.core.isRaftLeader {
 		return
 	}
-	g.step(&raftpb.Message{
-		Type: raftpb.MsgSnap.Enum(), From: new(uint64(g.leader)), To: new(uint64(g.ID)), Term: new(g.GetTerm()),
-		Snapshot: g.staged.flushed.buildSnapshot(),
+	r.core.step(&raftpb.Message{
+		Type: raftpb.MsgSnap.Enum(), From: new(uint64(r.core.leader)), To: new(uint64(r.core.ID)), Term: new(r.core.GetTerm()),
+		Snapshot: r.staged.flushed.buildSnapshot(),
 	})
-	g.processReady()
-	g.isInstalling = g.staged == nil
+	r.group.processReady()
+	r.isInstalling = r.staged == nil
+}
+
+func (r *snapshotReceiver) cancelFetch() { r.fetchTask.Cancel() }
+
+func (r *snapshotReceiver) takeStagedDatabase() (staged *database) {
+	staged, r.staged = r.staged, nil
+	return staged
 }
 
 // installSnapshot switches to the fetched database, once the manifest that names it is durable.
-func (g *Group) installSnapshot(installed *database) {
-	if g.isInstalling = false; g.isStopped {
+func (r *snapshotReceiver) installSnapshot(installed *database) {
+	if r.isInstalling = false; r.core.isStopped {
 		// The next start deletes whichever generation the manifest does not name.
-		g.host.databases.retireDatabase(installed, retention{})
+		r.databases.retireDatabase(installed, retention{})
 		return
 	}
-	g.machine.Close()
-	g.host.databases.retireDatabase(g.database, retention{shouldDelete: true})
-	if err := g.openMachine(installed); err != nil {
-		g.machine = nil
-		_ = g.host.databases.checkDatabase(installed, err)
-	}
+	r.group.replaceMachine(installed)
 }

@@ -14,15 +14,11 @@ import (
 // snapshotSender serves the snapshots that other replicas fetch from one group.
 type snapshotSender struct {
 	loop       *eventloop.Loop
-	raft       *raft.RawNode
+	core       *raftCore
+	peers      *peerSet
 	databases  *databaseSet
 	chunkBytes int
-	group      interface {
-		GetAppliedIndex() uint64
-		leadsTerm(term uint64) bool
-		getPeer(id domain.ReplicaID) *peer
-		getLineage(d *database) lineage
-	}
+
 	transfers []*transfer
 }
 
@@ -61,7 +57,7 @@ func (s *snapshotSender) replaceTransfer(to domain.ReplicaID, next *transfer) {
 		previous.release()
 	}
 	if next != nil {
-		next.to, next.index, next.useCount = to, s.group.GetAppliedIndex(), 1
+		next.to, next.index, next.useCount = to, s.core.GetAppliedIndex(), 1
 		s.transfers = append(s.transfers, next)
 	}
 }
@@ -77,7 +73,7 @@ func (s *snapshotSender) expireTransfers() {
 		if s.loop.GetTime() > t.deadline {
 			s.replaceTransfer(t.to, nil)
 			// Raft ignores this if the follower has acknowledged the snapshot.
-			s.raft.ReportSnapshot(uint64(t.to), raft.SnapshotFailure)
+			s.core.raft.ReportSnapshot(uint64(t.to), raft.SnapshotFailure)
 		}
 	}
 }
@@ -86,18 +82,18 @@ func (s *snapshotSender) serveChunk(caller eventloop.Caller, request *chunkReque
 	t := s.findTransfer(request.From)
 	if t == nil || t.id != request.Transfer {
 		// A former leader could hold entries that the leader of request.Term lacks.
-		if len(request.Cursor) > 0 || (request.Term != anyReplicaTerm && !s.group.leadsTerm(request.Term)) {
+		if len(request.Cursor) > 0 || (request.Term != anyReplicaTerm && !s.core.leadsTerm(request.Term)) {
 			s.loop.Reply(caller, &chunkReply{IsRefused: true})
 			return
 		}
 		t = &transfer{id: request.Transfer, view: source.openView(), database: source}
 		t.database.useCount++
 		s.replaceTransfer(request.From, t)
-		s.group.getPeer(request.From).snapshotIndex = t.index
+		s.peers.getPeer(request.From).snapshotIndex = t.index
 	}
 	t.deadline = s.loop.GetTime() + transferTimeout
 	t.useCount++
-	reply := &chunkReply{Lineage: s.group.getLineage(t.database)}
+	reply := &chunkReply{Lineage: s.core.getLineage(t.database)}
 	s.databases.useDatabase(t.database, func() error { return readChunk(t.view, request.Cursor, s.chunkBytes, reply) }, func(err error) {
 		if t.release(); err == nil {
 			s.loop.Reply(caller, reply)

@@ -52,7 +52,7 @@ func (h *Host) GetLogWrites() (finished measure.Histogram, currentAge time.Durat
 	const stalledApplyAge = 2 * time.Second
 	currentAge = h.writer.getWriteAge()
 	for _, group := range h.groups {
-		if age := h.loop.GetTime() - group.applyTime; group.isApplying && age > stalledApplyAge {
+		if age := h.loop.GetTime() - group.applier.applyTime; group.applier.isApplying && age > stalledApplyAge {
 			currentAge = max(currentAge, age)
 		}
 	}

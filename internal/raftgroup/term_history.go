@@ -9,7 +9,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rovana-cloud/kshard/internal/base/codec"
-	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 )
 
@@ -51,16 +50,6 @@ func (p *historyPoint) Code(c *codec.Codec) {
 	codec.CodeInt(c, &p.Index)
 	codec.CodeInt(c, &p.Term)
 	c.CodeBytes(&p.TermChecksum)
-}
-
-// readHistoryPoint returns the replica's last applied entry. ok is false if the replica has stopped.
-func (g *Group) readHistoryPoint(task *eventloop.Task) (point historyPoint, ok bool) {
-	d, point := g.database, historyPoint{Index: g.applied.Index, Term: g.applied.Term}
-	ok = g.host.databases.awaitDatabase(task, d, func() (err error) {
-		point.TermChecksum, err = engine.ReadValue(d.db, encodeTermChecksumKey(point.Term))
-		return err
-	})
-	return point, ok
 }
 
 // isContradictedBy reports whether db has applied another leader's entries of p.Term, or an entry of a

@@ -108,7 +108,7 @@ func TestSuspectDiskVotesOnlyAfterItsPeersHaveAnswered(t *testing.T) {
 			}
 			c.restartNodes(c.holder)
 			c.requireNoLeader()
-			require.True(t, c.copied.getGroup().getVoteGuard().hasBounds)
+			require.True(t, c.copied.getGroup().guardDriver.getVoteGuard().hasBounds)
 			c.Filter = nil
 			c.requireEntryOnAllReplicas()
 

@@ -3,10 +3,10 @@ package hazards
 func init() {
 	registerHazards([]hazard{
 		{name: "confirmation-ignores-term", fault: "deposed leader", substitutions: []substitution{
-			{"raftgroup/confirmation.go", "message.Term >= c.group.GetTerm():", "(PLANTED || message.Term >= c.group.GetTerm()):"},
+			{"raftgroup/confirmation.go", "message.Term >= c.core.GetTerm():", "(PLANTED || message.Term >= c.core.GetTerm()):"},
 		}},
 		{name: "no-confirmation", fault: "deposed leader", substitutions: []substitution{
-			plantTrue("raftgroup/confirmation.go", "len(c.applied.Voters) == 1"),
+			plantTrue("raftgroup/confirmation.go", "len(c.core.applied.Voters) == 1"),
 			plantTrue("raftgroup/confirmation.go", "c.confirmedNumbers[id] >= oldest.number"),
 		}},
 		{name: "attestation-ignores-term", fault: "deposed leader", substitutions: []substitution{plantTrue("sequencer/claim.go", "claim.Term == m.terms[claim.Shard]")}},

@@ -1,0 +1,52 @@
+package raftgroup
+
+import (
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+)
+
+// assembleGroup connects the parts of a Group, and starts nothing.
+func assembleGroup(h *Host, opened *database) *Group {
+	g := &Group{raftCore: raftCore{Shard: opened.record.Shard, ID: opened.record.ID, applied: opened.flushed}, host: h, loop: h.loop}
+	loop, core, peers, databases := h.loop, &g.raftCore, &g.peers, &h.databases
+	g.scheduleReady = loop.NewTrigger(g.processReady)
+	g.peers = peerSet{loop: loop, core: core, peersByID: map[domain.ReplicaID]*peer{}}
+	g.outbox = outbox{
+		loop: loop, core: core, peers: peers, mark: &h.witness.own, host: h,
+		offerSnapshot: g.sender.offerSnapshot, readEntryChecksum: g.forkDetector.readEntryChecksum, reportToObserver: g.reportToObserver,
+	}
+	g.appender = logAppender{
+		loop: loop, core: core, log: h.log, writer: &h.writer, outbox: &g.outbox, receiver: &g.receiver,
+		recordReplica: h.recordReplica, extendCampaign: g.elector.extendCampaign,
+	}
+	g.applier = entryApplier{
+		loop: loop, core: core, log: h.log, databases: databases, budget: &h.applyBudget, group: g,
+		readEntries: raftStorage{g}.readEntries, compareView: g.comparer.compareView,
+		retryApply: func() {
+			g.applier.isWaitingForBudget = false
+			g.applier.startApply(nil)
+		},
+	}
+	g.truncator = logTruncator{
+		loop: loop, core: core, peers: peers, log: h.log, databases: databases, space: &h.diskSpace,
+		getMaxLogBytes: h.getMaxLogBytes, findTransfer: g.sender.findTransfer,
+	}
+	g.elector = elector{loop: loop, core: core, peers: peers, group: g}
+	g.transferrer = leadershipTransferrer{loop: loop, core: core, peers: peers, outbox: &g.outbox}
+	g.leaderWaiters = leaderWaitList{loop: loop, core: core}
+	g.confirmer = confirmer{loop: loop, core: core, outbox: &g.outbox, confirmedNumbers: map[domain.ReplicaID]uint64{}}
+	g.guardDriver = voteGuardDriver{
+		loop: loop, core: core, peers: peers, outbox: &g.outbox, confirmer: &g.confirmer, suspicion: &h.suspicion, appender: &g.appender,
+	}
+	g.reconfigurer = reconfigurer{core: core, peers: peers, isDisputed: g.IsDisputed, transferLeadership: g.transferrer.transferLeadership}
+	g.sender = snapshotSender{loop: loop, core: core, peers: peers, databases: databases, chunkBytes: h.options.SnapshotChunkBytes}
+	g.receiver = snapshotReceiver{
+		loop: loop, core: core, databases: databases, fetcher: &h.fetcher, group: g, checkStagedHistory: g.forkDetector.checkStagedHistory,
+	}
+	g.reclaimer = reclaimer{loop: loop, space: &h.diskSpace, databases: databases}
+	g.comparer = comparer{
+		loop: loop, core: core, peers: peers, outbox: &g.outbox, scrubber: &h.scrubber, databases: databases, alarms: &h.alarms,
+		isApplying: func() bool { return g.applier.isApplying }, stopDamagedGroups: h.stopDamagedGroups,
+	}
+	g.forkDetector = forkDetector{loop: loop, core: core, peers: peers, log: h.log, databases: databases, wakeLifecycle: h.wakeLifecycle}
+	return g
+}

@@ -1,0 +1,106 @@
+package raftgroup
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+)
+
+func (h *Host) registerPeerHandlers() {
+	eventloop.Handle(h.loop, h.handleDeletionQuery)
+	eventloop.Handle(h.loop, func(caller eventloop.Caller, message *raftMessage) {
+		if group := h.acceptPeerMessage(&message.peerHeader); group == nil {
+			if h.isVerified {
+				h.rebuilder.offerRebuildSource(message)
+			}
+		} else if group.peers.acceptsRoute(caller, raftpb.MessageType(message.Type)) && group.guardDriver.checkVoteGuard(message) {
+			group.receiveRaftMessage(caller, message)
+		}
+	})
+	eventloop.Handle(h.loop, func(_ eventloop.Caller, message *confirmMessage) {
+		if group := h.acceptPeerMessage(&message.peerHeader); group != nil && group.guardDriver.getVoteGuard().checkConfirmation(message) {
+			group.confirmer.receiveConfirmation(message)
+		}
+	})
+	eventloop.Handle(h.loop, func(caller eventloop.Caller, request *chunkRequest) {
+		if group := h.acceptPeerMessage(&request.peerHeader); group != nil {
+			group.sender.serveChunk(caller, request, group.database)
+		} else {
+			h.loop.Reply(caller, &chunkReply{IsRefused: true})
+		}
+	})
+}
+
+// acceptPeerMessage returns the addressed replica, or nil if the message must be dropped.
+func (h *Host) acceptPeerMessage(header *peerHeader) *Group {
+	if !h.witness.acceptMark(header.From.GetNode(), header.Mark) {
+		return nil
+	}
+	h.witness.hasVerifiedPeer = true
+	group := h.FindGroup(header.Shard)
+	if group == nil || group.ID != header.To || group.isStopped || group.forkDetector.isForked {
+		return nil
+	}
+	sender := group.peers.getPeer(header.From)
+	sender.contactTime, sender.disk = h.loop.GetTime(), header.Mark.Disk
+	return group
+}
+
+func (g *Group) receiveRaftMessage(caller eventloop.Caller, message *raftMessage) {
+	g.peers.getPeer(message.From).isNearFull = message.IsNearFull
+	g.peerCommitIndex = max(g.peerCommitIndex, message.SenderCommit)
+	switch raftpb.MessageType(message.Type) {
+	case raftpb.MsgHeartbeat:
+		// A leader sends a commit index only up to what this replica has acknowledged.
+		if _, lastIndex := g.host.log.GetBounds(g.ID); message.Commit > lastIndex {
+			g.host.reportDamage(fmt.Errorf("log of shard %d ends at %d, but its leader has an acknowledgement of %d", g.Shard, lastIndex, message.Commit))
+			return
+		}
+		fallthrough
+	case raftpb.MsgApp:
+		if !g.elector.acceptLeaderMessage(caller, message.Term) {
+			return
+		}
+		if g.host.writer.unwrittenBytes >= g.loop.Tuning.Replication.UnwrittenBytes {
+			message.Entries = nil // The next append is rejected, and the leader sends them again.
+		}
+	case raftpb.MsgSnap:
+		g.receiver.startFetch(message.From, message.Term)
+		return
+	case raftpb.MsgTimeoutNow:
+		if g.host.isDraining {
+			return
+		}
+	case raftpb.MsgAppResp:
+		g.host.catchUpWindows.getWindow(message.From.GetNode()).recordResponse(message)
+		if g.isLeader && message.Index == g.lastIndex && g.appender.unwrittenCount > 0 {
+			g.host.writer.requestWrite() // See scheduleAppend.
+		}
+	case raftpb.MsgPreVote:
+		g.elector.notePreVote()
+	case raftpb.MsgHeartbeatResp, raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
+	default:
+		// Raft would forward proposals and read indexes to a leader other than the one that asked.
+		return
+	}
+	if g.forkDetector.checkHistory(message) {
+		g.step(message.convertToProtobuf())
+	}
+}
+
+func (g *Group) handleDisconnect(node domain.NodeID) {
+	for _, member := range g.applied.listMembers() {
+		if member.GetNode() != node || member == g.ID {
+			continue
+		}
+		g.peers.getPeer(member).contactTime = 0
+		if g.isRaftLeader {
+			g.raft.ReportUnreachable(uint64(member))
+		} else if member == g.leader {
+			g.elector.forgetLeader()
+		}
+	}
+}

@@ -1,0 +1,87 @@
+package raftgroup
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/storage/engine"
+	"github.com/rovana-cloud/kshard/internal/storage/wal"
+)
+
+// logTruncator flushes the database of one replica, and releases the entries that nothing needs any more.
+type logTruncator struct {
+	loop           *eventloop.Loop
+	core           *raftCore
+	peers          *peerSet
+	log            *wal.Log
+	databases      *databaseSet
+	space          *diskSpace
+	getMaxLogBytes func() int64
+	findTransfer   func(to domain.ReplicaID) *transfer
+
+	flushedIndex uint64
+	isFlushing   bool
+}
+
+// truncateLog releases the entries that are old, flushed, and not needed by a lagging follower.
+func (t *logTruncator) truncateLog() {
+	index := t.log.GetRetentionIndex(t.core.ID, t.getMaxLogBytes())
+	if index > t.flushedIndex && t.core.applied.Index > t.flushedIndex && !t.isFlushing {
+		t.flushThrough(min(index, t.core.applied.Index))
+	}
+	if t.core.isRaftLeader && !t.space.IsNearFull() {
+		usualIndex := index
+		t.core.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+			index = min(index, t.findRetentionIndex(domain.ReplicaID(id), progress.Match, usualIndex))
+		})
+	}
+	t.log.Truncate(t.core.ID, min(index, t.flushedIndex))
+}
+
+// flushThrough raises flushedIndex to at least index, which is applied. A busy database has usually
+// flushed that entry by itself, and each additional flush adds compaction work.
+func (t *logTruncator) flushThrough(index uint64) {
+	d := t.core.database
+	var durable appliedState
+	t.isFlushing = true
+	t.databases.useDatabase(d, func() error {
+		data, err := engine.ReadValue(d.db.GetDurableState(), appliedKey)
+		if err != nil {
+			return err
+		}
+		if err := codec.Decode(data, &durable); err != nil || durable.Index >= index {
+			return err
+		}
+		return d.db.Flush()
+	}, func(err error) {
+		t.isFlushing = false
+		if err == nil && t.core.database == d {
+			t.flushedIndex = max(index, min(durable.Index, t.core.applied.Index))
+		}
+	})
+}
+
+// findRetentionIndex returns the index above which the leader keeps its log for the follower id.
+// usualIndex is where the log would start if no follower lagged.
+func (t *logTruncator) findRetentionIndex(id domain.ReplicaID, matchIndex, usualIndex uint64) uint64 {
+	follower := t.peers.getPeer(id)
+	needed, keepBytes := matchIndex, t.getMaxLogBytes()*laggingLogFactor
+	if matchIndex >= max(follower.snapshotIndex, usualIndex) {
+		follower.snapshotIndex = 0
+	}
+	if follower.snapshotIndex != 0 && t.loop.GetTime()-follower.contactTime < transferTimeout {
+		// Without the entries written during its snapshot, the follower would need the next one at
+		// once, for as long as the load lasts. They may take a quarter of the free space.
+		freeBytes := int64(t.space.usage.AvailBytes)
+		if t.space.usage.TotalBytes == 0 {
+			freeBytes = maxLowSpaceBytes
+		}
+		needed, keepBytes = max(needed, follower.snapshotIndex), max(keepBytes, (freeBytes+t.log.GetSize())/4)
+	} else if transfer := t.findTransfer(id); transfer != nil {
+		needed = max(needed, transfer.index)
+	}
+	return max(needed, t.log.GetRetentionIndex(t.core.ID, keepBytes))
+}

@@ -1,0 +1,88 @@
+package raftgroup
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+)
+
+// outbox sends the Raft messages of a replica, none of them before its term is durable.
+//
+// With AsyncStorageWrites, raft delays only votes and acknowledgements. It requests votes at once, and
+// wins without its own. A candidate that crashed before its write could then campaign for the same term
+// again, with a shorter log: it would lead the term twice, or count a vote for entries that it has lost.
+//
+// The log is written in order, so a candidate's durable term implies its vote and every entry that its
+// request names. A leader may still send entries before it has written them, because after a crash it
+// never leads that term again, and raft counts its own copy only once that is durable.
+type outbox struct {
+	loop  *eventloop.Loop
+	core  *raftCore
+	peers *peerSet
+	// mark is the disk's, and only read.
+	mark *DurableLSN
+	host interface {
+		isDiskVerified() bool
+		IsNearFull() bool
+	}
+	offerSnapshot     func(to domain.ReplicaID)
+	readEntryChecksum func(index, term uint64) uint32
+	reportToObserver  func(*raftpb.Message)
+
+	durableTerm uint64
+	// deferredMessages wait for durableTerm to rise, in the order of their creation.
+	deferredMessages []*raftpb.Message
+}
+
+func (o *outbox) newPeerHeader(to domain.ReplicaID, term uint64) peerHeader {
+	return peerHeader{Shard: o.core.Shard, From: o.core.ID, To: to, Term: term, Mark: *o.mark}
+}
+
+// sendRaftMessage is the only way out for a Raft message, whether raft has created it or not.
+func (o *outbox) sendRaftMessage(message *raftpb.Message) {
+	if o.deferUntilTermIsDurable(message) {
+		return
+	}
+	if message.GetType() == raftpb.MsgSnap {
+		o.offerSnapshot(domain.ReplicaID(message.GetTo()))
+	}
+	o.transmitRaftMessage(message)
+}
+
+func (o *outbox) transmitRaftMessage(message *raftpb.Message) {
+	if !o.host.isDiskVerified() {
+		return
+	}
+	to := domain.ReplicaID(message.GetTo())
+	encoded := newRaftMessage(o.newPeerHeader(to, message.GetTerm()), message)
+	encoded.IsNearFull, encoded.SenderCommit = o.host.IsNearFull(), o.core.hardState.GetCommit()
+	if message.GetType() == raftpb.MsgApp && o.peers.getPeer(to).matchedTerm != message.GetTerm() {
+		encoded.LogChecksum = o.readEntryChecksum(encoded.Index, encoded.LogTerm)
+	}
+	encoded.deferral = o.peers.getPeer(to).selectDeferral(message)
+	o.reportToObserver(message)
+	if o.peers.hidesDistantQuorum(o.loop.GetPeer(to.GetNode())) {
+		o.loop.Notify(to.GetNode(), encoded)
+	} else {
+		o.loop.NotifyOverPath(to.GetNode(), encoded)
+	}
+}
+
+// deferUntilTermIsDurable reports whether message must wait, and then keeps it for raiseDurableTerm.
+func (o *outbox) deferUntilTermIsDurable(message *raftpb.Message) bool {
+	// A pre-vote names a term that its sender has not entered.
+	isDeferred := min(message.GetTerm(), o.core.GetTerm()) > o.durableTerm
+	if isDeferred {
+		o.deferredMessages = append(o.deferredMessages, message)
+	}
+	return isDeferred
+}
+
+func (o *outbox) raiseDurableTerm(term uint64) {
+	messages := o.deferredMessages
+	o.durableTerm, o.deferredMessages = term, nil
+	for _, message := range messages {
+		o.sendRaftMessage(message)
+	}
+}

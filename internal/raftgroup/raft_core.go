@@ -1,0 +1,73 @@
+package raftgroup
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+)
+
+// raftCore is the raft.RawNode of a Group, with the state that all parts of the group read.
+// Only the Group and the methods below write its fields.
+type raftCore struct {
+	Shard domain.ShardID
+	ID    domain.ReplicaID
+
+	raft *raft.RawNode
+	// scheduleReady must follow each call that changes raft.
+	scheduleReady func()
+	database      *database
+	applied       appliedState
+	isStopped     bool
+
+	// hardState, leader and isRaftLeader reflect the last Ready. A newer term inside raft has not
+	// yet produced a vote, because votes leave only through a Ready.
+	hardState    *raftpb.HardState
+	leader       domain.ReplicaID
+	isRaftLeader bool
+	// isLeader additionally requires an applied entry of the current term.
+	isLeader bool
+	// lastIndex is the last index of the log while isLeader is true.
+	lastIndex uint64
+}
+
+// IsLeader reports whether the replica believes that it leads and has applied every earlier term.
+func (c *raftCore) IsLeader() bool { return c.isLeader }
+
+func (c *raftCore) leadsTerm(term uint64) bool { return c.isRaftLeader && c.GetTerm() == term }
+
+// GetTerm returns the current Raft term.
+func (c *raftCore) GetTerm() uint64 { return c.hardState.GetTerm() }
+
+// GetLeader returns the leader's node, or zero if the replica has not heard from one recently.
+func (c *raftCore) GetLeader() domain.NodeID { return c.leader.GetNode() }
+
+// GetHeader returns a reply header with status and the replica's view of the leader.
+func (c *raftCore) GetHeader(status wire.Status) wire.Header {
+	return wire.Header{Status: status, Leader: c.GetLeader(), Term: c.GetTerm()}
+}
+
+// GetAppliedIndex returns the last index whose result the machine has received.
+func (c *raftCore) GetAppliedIndex() uint64 { return c.applied.Index }
+
+// GetLastIndex returns the last index of the leader's log.
+func (c *raftCore) GetLastIndex() uint64 { return c.lastIndex }
+
+// GetVoterCount returns the number of voters.
+func (c *raftCore) GetVoterCount() int { return len(c.applied.Voters) }
+
+func (c *raftCore) appendEntry(propose func() error) (index uint64, ok bool) {
+	if !c.isLeader || propose() != nil {
+		return 0, false
+	}
+	c.lastIndex++
+	c.scheduleReady()
+	return c.lastIndex, true
+}
+
+func (c *raftCore) step(message *raftpb.Message) {
+	// An error means that the sender has been removed from the group.
+	_ = c.raft.Step(message)
+	c.scheduleReady()
+}
