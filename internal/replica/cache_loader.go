@@ -2,9 +2,13 @@ package replica
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/rovana-cloud/kshard/internal/storage/mvcc"
 )
+
+// sweepInterval separates the steps that free the cache entries of a moved span, each of which blocks the loop's lookups.
+const sweepInterval = 4 * time.Millisecond
 
 // cacheLoader runs the background steps that load and maintain the value cache. The node's replicas take turns, so
 // the busiest keys of each are loaded first.
@@ -43,17 +47,25 @@ func (l *cacheLoader) startStep(r *replica) bool {
 	if step != nil {
 		l.runningCount++
 		r.group.RunInBackground(func() error { return runSteps(r.store, step, maxStepCount) }, func(error) {
-			l.runningCount--
-			l.startSteps()
+			if r.store.HasPendingLoad() {
+				l.finishStep()
+			} else {
+				r.loop.RunAfter(sweepInterval, l.finishStep)
+			}
 		})
 	}
 	return step != nil
 }
 
-// runSteps runs step and some later ones. A busy loop takes about as long to start the next job as one step does.
+func (l *cacheLoader) finishStep() {
+	l.runningCount--
+	l.startSteps()
+}
+
+// runSteps runs step and some later ones of its load. A busy loop takes about as long to start the next job as one step does.
 func runSteps(store *mvcc.Store, step func() error, maxStepCount int) error {
 	for count := 1; step != nil; count, step = count+1, store.TakeCacheStep() {
-		if err := step(); err != nil || count == maxStepCount {
+		if err := step(); err != nil || count == maxStepCount || !store.HasPendingLoad() {
 			return err
 		}
 	}

@@ -13,8 +13,6 @@ const (
 	recentChangeCount = 16384
 	// A block is busy if it has more than busyFactor times the average of those changes per key.
 	busyFactor = 2
-	// sweptSlabCount bounds the work of a step that removes void entries.
-	sweptSlabCount = 32
 )
 
 // cacheLoad is the progress of the scan that makes a store's cacheTable complete. A scan costs a row less than a
@@ -34,6 +32,13 @@ func (s *Store) IsWarm() bool {
 	s.load.mutex.Lock()
 	defer s.load.mutex.Unlock()
 	return s.load.isWarm
+}
+
+// HasPendingLoad reports whether the next step of TakeCacheStep continues a load. No other step is urgent.
+func (s *Store) HasPendingLoad() bool {
+	s.load.mutex.Lock()
+	defer s.load.mutex.Unlock()
+	return len(s.load.pending) > 0
 }
 
 // TakeCacheStep returns the next step of the cache's maintenance, or nil if there is none now. It does no I/O. The
@@ -80,12 +85,10 @@ func (t *cacheTable) needsLoad() bool {
 	return !t.isClosed && (!t.isComplete || t.omitted.isSaturated())
 }
 
+// sweepCache takes one slab of each table. It holds some table's mutex throughout, so lookups hardly advance meanwhile.
 func (s *Store) sweepCache() ([]keyspace.Span, error) {
-	count := 0
 	for _, table := range s.cache.tables {
-		for count < sweptSlabCount && table.sweepSlab() {
-			count++
-		}
+		table.sweepSlab()
 	}
 	return nil, nil
 }
