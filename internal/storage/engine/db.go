@@ -50,7 +50,8 @@ type DB struct {
 // Open opens the Pebble database in directory. options.Comparer must order keys bytewise. No key may be empty.
 func Open(directory string, options *pebble.Options, pool *Pool) (*DB, error) {
 	options.EnsureDefaults()
-	options.Experimental.CompactionScheduler = newGuardedScheduler()
+	scheduler := newGuardedScheduler()
+	options.Experimental.CompactionScheduler = scheduler
 	if getPolicy := options.Experimental.ValueSeparationPolicy; getPolicy != nil {
 		options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
 			policy := getPolicy()
@@ -72,6 +73,7 @@ func Open(directory string, options *pebble.Options, pool *Pool) (*DB, error) {
 	if err != nil {
 		return nil, err
 	}
+	scheduler.enableCompactions()
 	_, maxCompactionCount := options.CompactionConcurrencyRange()
 	return &DB{
 		stored: stored, split: options.Comparer.Split, pool: pool, files: files, closed: make(chan struct{}),

@@ -3,31 +3,54 @@ package engine
 import (
 	"fmt"
 	"strings"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// guardedScheduler works around a defect of Pebble 2.1. A manual compaction that fails or is cancelled
-// withdraws its remaining parts, but one of them may be cached as the next compaction to run. Unless another
-// compaction succeeds first, Schedule removes that part from the cache, releases its locks and panics.
-type guardedScheduler struct{ pebble.CompactionScheduler }
+// guardedScheduler works around two defects of Pebble 2.1.
+//
+// A manual compaction that fails or is cancelled withdraws its remaining parts, but one of them may be cached as the next
+// compaction to run. Unless another compaction succeeds first, Schedule removes that part from the cache, releases its locks and panics.
+//
+// Open starts the compactions that are due, and then waits for them, which takes many seconds for a few gigabytes.
+type guardedScheduler struct {
+	pebble.CompactionScheduler
+	isEnabled atomic.Bool
+}
 
 // newGuardedScheduler wraps Pebble's default scheduler, whose only exported constructor omits the goroutine
 // that reacts to a rise of the concurrency limit. UpdateGetAllowedWithoutPermission replaces that.
-func newGuardedScheduler() guardedScheduler {
-	return guardedScheduler{pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()}
+func newGuardedScheduler() *guardedScheduler {
+	return &guardedScheduler{CompactionScheduler: pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()}
+}
+
+// enableCompactions must follow a successful pebble.Open.
+func (s *guardedScheduler) enableCompactions() {
+	s.isEnabled.Store(true)
+	if isGranted, grant := s.TrySchedule(); isGranted {
+		grant.Done()
+	}
+}
+
+// TrySchedule implements pebble.CompactionScheduler.
+func (s *guardedScheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
+	if !s.isEnabled.Load() {
+		return false, nil
+	}
+	return s.CompactionScheduler.TrySchedule()
 }
 
 // UpdateGetAllowedWithoutPermission implements pebble.CompactionScheduler. Returning a grant starts the waiting
 // compactions, which needs the mutex that the caller holds.
-func (s guardedScheduler) UpdateGetAllowedWithoutPermission() {
+func (s *guardedScheduler) UpdateGetAllowedWithoutPermission() {
 	if isGranted, grant := s.TrySchedule(); isGranted {
 		go grant.Done()
 	}
 }
 
 // Register implements pebble.CompactionScheduler.
-func (s guardedScheduler) Register(goroutineCount int, db pebble.DBForCompaction) {
+func (s *guardedScheduler) Register(goroutineCount int, db pebble.DBForCompaction) {
 	s.CompactionScheduler.Register(goroutineCount, scheduledDB{db})
 }
 
