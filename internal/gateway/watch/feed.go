@@ -53,9 +53,9 @@ type feed struct {
 	timeoutCount int
 
 	// leader is the shard's leader according to the last update.
-	leader           domain.NodeID
-	handover         *handover
-	nextHandoverTime time.Duration
+	leader               domain.NodeID
+	sourceSwitch         *sourceSwitch
+	nextSourceSwitchTime time.Duration
 	// hasRecentEvents and recentDemandCount cover the time since the last checkActivity.
 	hasRecentEvents   bool
 	recentDemandCount int
@@ -100,8 +100,8 @@ func (h *Hub) openFeed(route keyspace.Route) *feed {
 	return f
 }
 
-// isWasteful reports whether the feed's topics should have used other feeds for replacementDelay.
-func (f *feed) isWasteful(now time.Duration) bool {
+// shouldBeReplaced reports whether the feed's topics should have used other feeds for replacementDelay.
+func (f *feed) shouldBeReplaced(now time.Duration) bool {
 	if now-f.lastUsefulTime < replacementDelay {
 		return false
 	}
@@ -171,7 +171,7 @@ func (f *feed) unsubscribe() {
 		f.previousNode = f.node
 		f.endSubscription(f.node, f.id)
 	}
-	f.cancelHandover()
+	f.cancelSourceSwitch()
 	f.id, f.node, f.isHealthy = 0, 0, false
 	f.retryTimer.Stop()
 }
@@ -208,14 +208,14 @@ func (f *feed) checkActivity(now time.Duration, allowsContinuous bool) {
 			f.sendSubscribe()
 		}
 	}
-	f.checkHandover(now, f.hasRecentEvents || f.recentDemandCount > 1)
+	f.checkSourceSwitch(now, f.hasRecentEvents || f.recentDemandCount > 1)
 	f.hasRecentEvents, f.recentDemandCount = false, 0
 }
 
 func (f *feed) handleUpdate(update *wire.FeedUpdate) {
 	if update.Status != wire.StatusOK {
 		if f.isHealthy && f.node == f.leader && update.Status == wire.StatusBusy {
-			f.nextHandoverTime = f.hub.loop.GetTime() + returnDelay
+			f.nextSourceSwitchTime = f.hub.loop.GetTime() + returnDelay
 		}
 		f.resubscribeLater()
 		return
@@ -226,7 +226,7 @@ func (f *feed) handleUpdate(update *wire.FeedUpdate) {
 		f.timeoutCount = 0
 	}
 	if update.Leader != f.leader {
-		f.nextHandoverTime = 0
+		f.nextSourceSwitchTime = 0
 	}
 	f.leader, f.hasRecentEvents = update.Leader, f.hasRecentEvents || len(update.Events) > 0
 	if f.isContinuous && f.sentDemand <= f.through && update.Through > f.through {
@@ -254,7 +254,7 @@ func (f *feed) handleUpdate(update *wire.FeedUpdate) {
 	}
 	clear(f.waiters)
 	f.waiters = f.waiters[:0]
-	f.tryFinishHandover()
+	f.tryFinishSourceSwitch()
 	h.demands.addFeed(f)
 	h.limitCachedValues()
 }

@@ -36,7 +36,7 @@ func TestFeedLeavesASlowNodeWithoutAGap(t *testing.T) {
 	readCount, state := m.hub.GetStatistics().HistoryReads, *m.view.GetState()
 	state.Version, state.Nodes = state.Version+1, []cluster.Node{{ID: 2 + leaderNodeOffset, SlowResource: cluster.ResourceDisk}}
 	m.gateway.Run(func() { m.view.Publish(&state) })
-	for range 1 + handoverInterval/time.Second {
+	for range 1 + sourceSwitchInterval/time.Second {
 		m.putEachMillisecond(2, 1, time.Second)
 		require.EqualValues(t, 2, m.hub.feeds[0].node)
 	}
@@ -83,12 +83,12 @@ func TestBusyTopicSendsNoDemandsToAShardThatRunsRounds(t *testing.T) {
 	require.False(t, m.shards[3].feeds[0].IsContinuous)
 }
 
-func TestHandoverCountsAsOneFeed(t *testing.T) {
+func TestSourceSwitchCountsAsOneFeed(t *testing.T) {
 	m := newModel(t, 1, Options{})
 	m.Filter = func(_, to domain.NodeID, _ wire.Message) bool { return to != 2+leaderNodeOffset }
 	m.openClient().create(Request{Span: getNamespaceSpan(2), StartRevision: 1})
 	m.RunFor(settleTime)
 	m.put(2)
-	require.True(t, m.RunUntil(time.Second, func() bool { return m.hub.feeds[0].handover != nil }))
+	require.True(t, m.RunUntil(time.Second, func() bool { return m.hub.feeds[0].sourceSwitch != nil }))
 	require.Equal(t, 1, m.hub.GetStatistics().Feeds)
 }

@@ -95,7 +95,7 @@ func (o Options) applyDefaults() Options {
 // Statistics are the gauges and counters of a Hub.
 type Statistics struct {
 	Streams, Watches, MaxWatches int
-	// Feeds is the number of feeds that have a subscription. A handover does not add to it.
+	// Feeds is the number of feeds that have a subscription. A source switch does not add to it.
 	Feeds int
 	// BufferedBytes is the size of the events in the logs of topics.
 	BufferedBytes int64
@@ -122,7 +122,7 @@ type Hub struct {
 	topics       []*topic
 	topicsBySpan map[keyspace.Span][]*topic
 	feeds        []*feed
-	// feedsByID holds each feed under the ID of its subscription, and under that of its handover.
+	// feedsByID holds each feed under the ID of its subscription, and under that of its source switch.
 	feedsByID     map[uint64]*feed
 	feedIndex     spanIndex[*feed]
 	lastFeedID    uint64
@@ -158,8 +158,8 @@ func NewHub(loop *eventloop.Loop, view *cluster.View, shards ShardClient, revisi
 		case f == nil:
 		case f.id == update.Feed && f.node == caller.Node:
 			f.handleUpdate(update)
-		case f.id != update.Feed && f.handover.node == caller.Node:
-			f.handleHandoverUpdate(update)
+		case f.id != update.Feed && f.sourceSwitch.node == caller.Node:
+			f.handleSourceSwitchUpdate(update)
 		}
 	})
 	loop.AddDisconnectListener(h.handleDisconnect)
@@ -261,7 +261,7 @@ func (h *Hub) runMaintenance() {
 		case f.isClosed:
 		case f.sourceIndex.isEmpty():
 			f.close()
-		case replacementCount < maxReplacementsPerRun && f.isWasteful(now):
+		case replacementCount < maxReplacementsPerRun && f.shouldBeReplaced(now):
 			f.close()
 			replacementCount++
 		default:

@@ -34,8 +34,8 @@ func (h *Hub) openTopic(span keyspace.Span, position domain.Revision) (selected 
 	return selected
 }
 
-// uniteTopics moves watchers between topics of one span, so that those whose logs have met become one.
-func uniteTopics(siblings []*topic) {
+// mergeTopics moves watchers between topics of one span, so that those whose logs have met become one.
+func mergeTopics(siblings []*topic) {
 	for _, t := range siblings {
 		t.merge()
 	}
@@ -66,7 +66,7 @@ func (h *Hub) closeUnusedTopics() {
 	}
 	isUnused := func(t *topic) bool { return len(t.watchers) == 0 }
 	for _, span := range spans {
-		uniteTopics(h.topicsBySpan[span])
+		mergeTopics(h.topicsBySpan[span])
 		if h.topicsBySpan[span] = slices.DeleteFunc(h.topicsBySpan[span], isUnused); len(h.topicsBySpan[span]) == 0 {
 			delete(h.topicsBySpan, span)
 		}
