@@ -50,7 +50,7 @@ func callIngest(ctx context.Context, endpoint string, request ingest.Request) er
 }
 
 // The second gateway reads the catalog before the finish, and acts on that state after it.
-func TestDelayedTakeoverKeepsRestoredKeys(t *testing.T) {
+func TestDelayedResumptionKeepsRestoredKeys(t *testing.T) {
 	const deliveryDelay = 50 * time.Millisecond
 	cluster, gatewayID := startClusterWithSpareGateway(t)
 	ctx, status := harness.NewContext(t), cluster.GetStatus(t)
@@ -58,9 +58,9 @@ func TestDelayedTakeoverKeepsRestoredKeys(t *testing.T) {
 	require.NoError(t, callIngest(ctx, cluster.Endpoints[0], ingest.Request{Operation: ingest.Begin, ID: 1}))
 	require.NoError(t, callIngest(ctx, cluster.Endpoints[1], ingest.Request{Operation: ingest.Store, ID: 1, KeyValues: []domain.KeyValue{restored}}))
 
-	resumeCoordinators, takeoverErrors := pauseCoordinators(t, cluster, status), make(chan error, 1)
+	resumeCoordinators, resumptionErrors := pauseCoordinators(t, cluster, status), make(chan error, 1)
 	go func() {
-		takeoverErrors <- callIngest(ctx, cluster.Endpoints[1], ingest.Request{Operation: ingest.Begin, ID: 2, PreviousID: 1})
+		resumptionErrors <- callIngest(ctx, cluster.Endpoints[1], ingest.Request{Operation: ingest.Begin, ID: 2, PreviousID: 1})
 	}()
 	time.Sleep(deliveryDelay)
 	cluster.PauseNode(t, gatewayID)
@@ -71,7 +71,7 @@ func TestDelayedTakeoverKeepsRestoredKeys(t *testing.T) {
 	require.NoError(t, callIngest(ctx, cluster.Endpoints[0], ingest.Request{Operation: ingest.Finish, ID: 1, Revision: 1 << 40, HistoryFloor: -1}))
 	cluster.ResumeNode(t, gatewayID)
 
-	require.ErrorContains(t, <-takeoverErrors, "refused the call")
+	require.ErrorContains(t, <-resumptionErrors, "refused the call")
 	require.Len(t, listObjects(t, harness.NewClient(t, cluster.Endpoints), 0), 1)
 }
 

@@ -73,7 +73,7 @@ func (l *slowLink) transmitBytes(sender domain.NodeID, byteCount int) time.Time 
 const (
 	kindLeader   = "shard leader"
 	kindFollower = "shard follower"
-	// kindLeaderForGateway is slow only for one gateway, which therefore requests a takeover.
+	// kindLeaderForGateway is slow only for one gateway, which therefore requests a leadership transfer.
 	kindLeaderForGateway = "link of one gateway to shard leader"
 )
 

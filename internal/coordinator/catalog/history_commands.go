@@ -85,9 +85,9 @@ type BeginIngest struct {
 	ID uint64
 	// Replaces must be the current State.IngestID. If that ingest is unfinished, this one takes over.
 	Replaces uint64
-	// IsTakeover requires that Replaces is unfinished. A caller that does not set it must have found
+	// IsResumption requires that Replaces is unfinished. A caller that does not set it must have found
 	// the cluster empty after the finish of Replaces.
-	IsTakeover bool `json:",omitempty" since:"3"`
+	IsResumption bool `json:"IsTakeover,omitempty" since:"3"`
 	// HistoryFloor raises State.HistoryFloor and State.CompactRevision.
 	HistoryFloor domain.Revision
 }
@@ -98,7 +98,7 @@ func (c BeginIngest) apply(t *transaction) error {
 		return newError(ErrInvalid, "the ingest ID %x is not above %x", c.ID, c.Replaces)
 	case t.IngestID != c.ID && t.IngestID != c.Replaces:
 		return newError(ErrConflict, "another restore or import (ID %x) has started", t.IngestID)
-	case !t.IsIngesting && (t.IngestID == c.ID || c.IsTakeover):
+	case !t.IsIngesting && (t.IngestID == c.ID || c.IsResumption):
 		return newError(ErrConflict, "restore or import %x has already finished, and its data is kept", t.IngestID)
 	case len(t.Moves) > 0:
 		return newError(ErrConflict, "move %d is unfinished; wait for it or cancel it", t.Moves[0].ID)

@@ -121,7 +121,7 @@ func (s Server) beginIngest(task *eventloop.Task, request *Request) error {
 	if err != nil {
 		return err
 	}
-	command := catalog.BeginIngest{ID: request.ID, Replaces: request.PreviousID, IsTakeover: state.IsIngesting && state.IngestID != request.ID}
+	command := catalog.BeginIngest{ID: request.ID, Replaces: request.PreviousID, IsResumption: state.IsIngesting && state.IngestID != request.ID}
 	if !state.IsIngesting {
 		if err := s.checkEmpty(task); err != nil {
 			return err

@@ -56,7 +56,7 @@ func (c *testCluster) isWatchExpired(startRevision domain.Revision) (isExpired b
 	return isExpired
 }
 
-func TestTakeoverThatArrivesAfterTheFinishIsRefused(t *testing.T) {
+func TestResumptionThatArrivesAfterTheFinishIsRefused(t *testing.T) {
 	c := startCluster(t)
 	c.waitUntilReady()
 	c.beginIngestOfTestKey(500)

@@ -3,7 +3,7 @@ package hazards
 func init() {
 	const fault, visibilityPath = "concurrent restores", "replica/ingest_visibility.go"
 	registerHazards([]hazard{
-		{name: "takeover-of-finished-restore", fault: fault, substitutions: []substitution{plantFalse("coordinator/catalog/history_commands.go", "c.IsTakeover")}},
+		{name: "resumption-of-finished-restore", fault: fault, substitutions: []substitution{plantFalse("coordinator/catalog/history_commands.go", "c.IsResumption")}},
 		{name: "only-gateway-checks-history-floor", fault: fault, substitutions: []substitution{
 			plantFalse(visibilityPath, "request.CompactRevision < catalog.HistoryFloor"),
 		}},
