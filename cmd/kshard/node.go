@@ -29,7 +29,7 @@ func newNodeCommand() *cobra.Command {
 and storage nodes run; a node that is added to FILE later joins when it starts.
 
 An address that is not on loopback needs TLS or --insecure. Changed certificate files apply
-without a restart. On SIGTERM the node drains its clients and hands over its leaderships.`,
+without a restart. On SIGTERM the node drains its clients and transfers its leaderships.`,
 		Example: `  kshard node --cluster-file cluster.yaml --id 4 --data-dir /var/lib/kshard/4 \
     --cert-file pki/node-4.crt --key-file pki/node-4.key --trusted-ca-file pki/ca.crt \
     --peer-cert-file pki/node-4.crt --peer-key-file pki/node-4.key --peer-trusted-ca-file pki/ca.crt`,

@@ -162,7 +162,7 @@ func (g *Group) GetUnappliedCount() uint64 {
 func (g *Group) SetProgressListener(listener func()) { g.applier.onProgress = listener }
 
 // Propose appends a copy of data, which must not be empty, to the leader's log. It fails if the replica does
-// not lead or is handing leadership over, and data is then in no log.
+// not lead or is transferring its leadership, and data is then in no log.
 func (g *Group) Propose(data []byte) (index uint64, ok bool) {
 	if err := g.host.loop.CheckFormat(data); err != nil {
 		g.host.loop.Halt(fmt.Errorf("propose an entry to shard %d: %w", g.Shard, err))

@@ -4,7 +4,7 @@ import "time"
 
 const (
 	maxVoteBackoff = 4
-	// Elections that follow within voteBackoffLifetime keep the backoff, so a repeated handover succeeds too.
+	// Elections that follow within voteBackoffLifetime keep the backoff, so a repeated transfer succeeds too.
 	voteBackoffLifetime = 10 * time.Second
 )
 

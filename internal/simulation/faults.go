@@ -236,7 +236,7 @@ func (s *simulation) injectTransfers(task *eventloop.Task) bool {
 		successor := drawElement(s.random, shard.Replicas...).ID.GetNode()
 		leader, undo := s.findLeader(shard), func() {}
 		s.transferLeadership(shard.ID, leader, successor)
-		// A leader whose handover fails drops proposals for a while, and then continues its term.
+		// A leader whose transfer fails drops proposals for a while, and then continues its term.
 		if s.drawChance(0.2) {
 			undo = s.blockLinks([]*machine{leader}, []*machine{s.getMachine(successor)})
 		}

@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	countHandovers    = "log: handing over a leadership that makes no progress"
-	withdrawalTimeout = 5 * time.Second
+	countStallTransfers = "log: handing over a leadership that makes no progress"
+	withdrawalTimeout   = 5 * time.Second
 )
 
 func TestRecoveryUnderLastingLinkFaults(t *testing.T) {
@@ -66,7 +66,7 @@ func (c topology) checkPartition(task *eventloop.Task, victim *machine, peers []
 	c.checkRecovery(task, &linkPattern{core: excludeMachines(c.machines, victim), undoes: []func(){c.partitionMachines([]*machine{victim}, peers)}})
 }
 
-func TestLeaderHandsOverWorkThatItCannotFinish(t *testing.T) {
+func TestLeaderTransfersWorkThatItCannotFinish(t *testing.T) {
 	for name, body := range map[string]func(topology, *eventloop.Task){
 		"a shard leader reaches one coordinator": func(c topology, task *eventloop.Task) {
 			state := c.getState()
@@ -80,7 +80,7 @@ func TestLeaderHandsOverWorkThatItCannotFinish(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			result := runOnTopology(t, body)
 			assert.Equal(t, 1, result.Counts[countRecoveries])
-			assert.Positive(t, result.Counts[countHandovers])
+			assert.Positive(t, result.Counts[countStallTransfers])
 		})
 	}
 }

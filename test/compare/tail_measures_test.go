@@ -47,7 +47,7 @@ func (s *system) measureLeaderKill(b *testing.B) figures {
 func (s *system) measureSnapshot(b *testing.B) figures {
 	var replaced *server
 	if s.isKshard() {
-		// Every storage node leads some shards. It hands them over when it stops.
+		// Every storage node leads some shards. It transfers them when it stops.
 		replaced = s.findLeader(b)
 		replaced.process.Stop(b)
 	} else {

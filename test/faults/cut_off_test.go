@@ -162,7 +162,7 @@ func TestCutOffGatewayShedsAPIServers(t *testing.T) {
 	requireReadyFor(t, withdrawalTimeout/2, gateways...)
 }
 
-func TestLeadersHandOverWorkThatTheyCannotFinish(t *testing.T) {
+func TestLeadersTransferWorkThatTheyCannotFinish(t *testing.T) {
 	skipUnlessIsolated(t)
 	c := startCluster(t, clusterOptions{shardCount: 2, storageNodeCount: 3})
 	shard := findOwner(c.waitUntilHealthy(), "/registry/pods/")

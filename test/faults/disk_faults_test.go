@@ -85,7 +85,7 @@ func TestFullDiskStopsOnlyThatReplica(t *testing.T) {
 	}
 }
 
-func TestStalledDiskHandsOverAndStopsThatReplica(t *testing.T) {
+func TestStalledDiskTransfersAndStopsThatReplica(t *testing.T) {
 	c := startCluster(t, clusterOptions{shardCount: 2, storageNodeCount: 3, diskBytes: 512 << 20})
 	config := c.newLoadConfig()
 	config.CompactInterval = 0

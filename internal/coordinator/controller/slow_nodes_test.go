@@ -96,7 +96,7 @@ func TestSlowNodeLosesItsLeadershipsAndRegainsThem(t *testing.T) {
 	}
 }
 
-func TestSlowCatalogLeaderHandsOver(t *testing.T) {
+func TestSlowCatalogLeaderTransfers(t *testing.T) {
 	var slowNode domain.NodeID
 	c := startSlowCluster(t, cluster.ResourceNetwork, func(id domain.NodeID) bool { return id == slowNode })
 	slowNode = c.getStatus().Catalog.Leader

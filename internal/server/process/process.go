@@ -220,8 +220,8 @@ func (p *process) createNodeOptions(view *cluster.View, budget memoryBudget) nod
 }
 
 // stopGracefully runs off the loop and ends with the driver stopping.
-func (p *process) stopGracefully(shouldHandOver bool) {
-	p.logger.Info("node is stopping", "handover", shouldHandOver)
+func (p *process) stopGracefully(shouldTransferLeaderships bool) {
+	p.logger.Info("node is stopping", "transfers_leaderships", shouldTransferLeaderships)
 	time.AfterFunc(stopTimeout, func() { p.driver.Halt(errors.New("the graceful stop timed out; check the disk")) })
 	if p.frontend != nil {
 		ctx, cancel := context.WithTimeout(context.Background(), clientDrainTimeout)
@@ -231,7 +231,7 @@ func (p *process) stopGracefully(shouldHandOver bool) {
 		}
 	}
 	closeNode := func() { p.node.Close(p.driver.Stop) }
-	if shouldHandOver {
+	if shouldTransferLeaderships {
 		p.driver.Post(func() { p.node.Drain(closeNode) })
 	} else {
 		p.driver.Post(closeNode)

@@ -287,7 +287,7 @@ func findLastRevision(previous domain.Revision, changes []domain.KeyValue) (doma
 
 // receiveChanges returns whole revisions, since etcd never divides one between responses.
 func (i *importer) receiveChanges(ctx context.Context) (versions []domain.KeyValue, err error) {
-	// The client hands over one response at a time, so a backlog needs a short wait between them.
+	// The client delivers one response at a time, so a backlog needs a short wait between them.
 	const batchDelay = 2 * time.Millisecond
 	timer, byteCount := time.NewTimer(cutoverPollInterval), 0
 	defer timer.Stop()
