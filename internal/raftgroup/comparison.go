@@ -39,7 +39,7 @@ var errDiverged = errors.New("the state differs from that of a majority")
 // comparison is one replica's part in the latest comparison. It ends with its database.
 type comparison struct {
 	id, index uint64
-	// isRunning is true from the opening of the view until the verdict. No other comparison starts meanwhile.
+	// isRunning is true from the opening of the view until the result. No other comparison starts meanwhile.
 	isRunning bool
 	// checksum is empty until it is complete.
 	checksum string

@@ -89,17 +89,17 @@ func (h *Host) compareWithSuccessor(task *eventloop.Task, state *cluster.State, 
 		return deletionReply{IsForked: true}
 	}
 	query := &deletionQuery{Shard: successor.ID, Replica: id, Last: historyPoint{Index: last.LastIndex, Term: last.LastTerm}}
-	voters, copyCount, isForked := successor.ListVoters(), 0, false
+	voters, redundantCount, isForked := successor.ListVoters(), 0, false
 	// The node neither creates a replica nor stops during these calls.
 	task.RunParallel(len(voters), func(task *eventloop.Task, index int) {
 		message, _ := task.Call(voters[index].GetNode(), query, deletionQueryTimeout)
 		if reply, ok := message.(*deletionReply); ok && reply.IsForked {
 			isForked = true
 		} else if ok && reply.IsRedundant {
-			copyCount++
+			redundantCount++
 		}
 	})
-	return deletionReply{IsForked: isForked, IsRedundant: !isForked && 2*copyCount > len(voters)}
+	return deletionReply{IsForked: isForked, IsRedundant: !isForked && 2*redundantCount > len(voters)}
 }
 
 // storeRecoveries also leaves the quarantines to the operator if the node hosted a newly replaced shard. The

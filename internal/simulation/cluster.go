@@ -164,21 +164,21 @@ func (s *simulation) restartMachines(machines ...*machine) {
 			}
 			p.View.AddListener(s.checkVersions)
 			if p.Host != nil {
-				p.Host.AddDiskListener(func() { s.checkDiskVerdict(m, p) })
+				p.Host.AddDiskListener(func() { s.verifyDiskCheck(m, p) })
 			}
 		})
 		m.process = p
 	}
 }
 
-// checkDiskVerdict checks that a node keeps an intact disk and never serves from a rolled-back one.
-func (s *simulation) checkDiskVerdict(m *machine, p *process) {
+// verifyDiskCheck checks that a node keeps an intact disk and never serves from a rolled-back one.
+func (s *simulation) verifyDiskCheck(m *machine, p *process) {
 	switch disk := p.Host.GetDisk(); {
 	case disk == 0 || p.isStopped:
 	case s.lostDisks[disk]:
-		s.reportViolation(RuleDiskVerdict, "node %d accepted the rolled-back disk %x", m.ID, disk)
+		s.reportViolation(RuleDiskCheck, "node %d accepted the rolled-back disk %x", m.ID, disk)
 	case m.verifiedDisk != 0 && disk != m.verifiedDisk && !m.mayReplaceDisk:
-		s.reportViolation(RuleDiskVerdict, "node %d replaced the intact disk %x", m.ID, m.verifiedDisk)
+		s.reportViolation(RuleDiskCheck, "node %d replaced the intact disk %x", m.ID, m.verifiedDisk)
 	default:
 		m.verifiedDisk = disk
 	}

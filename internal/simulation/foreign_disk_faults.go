@@ -91,7 +91,7 @@ func (s *simulation) startOnForeignDisk(id domain.NodeID, fs vfs.FS) *process {
 		p.runner.ResumeDetached() // Its background work must finish before it can close its files.
 		s.result.Counts["foreign nodes halted"]++
 		if !errors.Is(err, catalog.ErrForeignCluster) || listStores() != initialStores {
-			s.reportViolation(RuleDiskVerdict, "node %d began with the foreign stores %s and halted with %s: %v", id, initialStores, listStores(), err)
+			s.reportViolation(RuleDiskCheck, "node %d began with the foreign stores %s and halted with %s: %v", id, initialStores, listStores(), err)
 		}
 	}
 	p.runner.Run(func() {

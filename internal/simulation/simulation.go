@@ -41,7 +41,7 @@ const (
 	RuleHalt            = "node-halted"
 	RuleOwnership       = "ownership"
 	RuleDivergence      = "replica-divergence"
-	RuleDiskVerdict     = "wrong-disk-verdict"
+	RuleDiskCheck       = "wrong-disk-check"
 	RuleRaftInvariant   = "raft-invariant"
 	RuleUnexpectedError = "unexpected-error"
 )

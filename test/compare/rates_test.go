@@ -19,7 +19,7 @@ const rateStep = 1.15
 
 var curveRates = flag.String("curve", "20000,40000,60000", "operations/s of the curve measure, which skips those at or above a system's peak")
 
-// searchPeakRate steps from peakRate until the SLO verdict changes, sets peakRate to the highest
+// searchPeakRate steps from peakRate until the SLO result changes, sets peakRate to the highest
 // rate that met the SLO, and returns that trial.
 func (s *system) searchPeakRate(b *testing.B) *workload.Report {
 	clear(s.missCounts)

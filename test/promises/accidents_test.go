@@ -184,7 +184,7 @@ func (i *injector) requireService(description string, startFault func()) {
 	w := i.workload
 	i.logStep("%s", description)
 	startFault()
-	startTime, maxStall := time.Now(), i.maxStall+i.relayed.getSlowLinkAllowance()
+	startTime, maxStall := time.Now(), i.maxStall+i.relayed.getSlowLinkDelay()
 	revision := i.requireAnswers(w.getSharedClient(), description)
 	requestStall := time.Since(startTime)
 	for w.logPosition.Load() < revision {
@@ -196,13 +196,13 @@ func (i *injector) requireService(description string, startFault func()) {
 
 // requireAnswers requires that a whole round of probes succeeds within maxStall, and returns its highest revision.
 func (i *injector) requireAnswers(client *clientv3.Client, description string) int64 {
-	startTime, allowance := time.Now(), i.relayed.getSlowLinkAllowance()
-	maxStall := i.maxStall + allowance
-	revision, err := i.workload.sendProbes(client, allowance)
+	startTime, extraTimeout := time.Now(), i.relayed.getSlowLinkDelay()
+	maxStall := i.maxStall + extraTimeout
+	revision, err := i.workload.sendProbes(client, extraTimeout)
 	for err != nil {
 		require.Less(i.t, time.Since(startTime), maxStall, "P8: requests stall after %s: %v", description, err)
 		time.Sleep(harness.PollInterval)
-		revision, err = i.workload.sendProbes(client, allowance)
+		revision, err = i.workload.sendProbes(client, extraTimeout)
 	}
 	require.Less(i.t, time.Since(startTime), maxStall, "P8: requests stalled after %s", description)
 	return revision

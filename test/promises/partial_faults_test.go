@@ -21,18 +21,18 @@ type linkFaults map[direction]time.Duration
 // cutLink holds back all data, but leaves the connection open, as the loss of all packets does.
 const cutLink time.Duration = -1
 
-// getSlowLinkAllowance returns the time that docs/failures.md adds to a stall for the slowest link that stays in use.
-func (c *relayedCluster) getSlowLinkAllowance() (allowance time.Duration) {
+// getSlowLinkDelay returns the time that docs/failures.md adds to a stall for the slowest link that stays in use.
+func (c *relayedCluster) getSlowLinkDelay() (extraTimeout time.Duration) {
 	const maxRoundTripInUse, roundTripCount = 1250 * time.Millisecond, 20
 	for _, node := range c.nodes {
 		for _, peer := range c.nodes {
 			outbound, inbound := c.getLinkDelay(direction{node.ID, peer.ID}), c.getLinkDelay(direction{peer.ID, node.ID})
 			if outbound != cutLink && inbound != cutLink && outbound+inbound < maxRoundTripInUse {
-				allowance = max(allowance, roundTripCount*(outbound+inbound))
+				extraTimeout = max(extraTimeout, roundTripCount*(outbound+inbound))
 			}
 		}
 	}
-	return allowance
+	return extraTimeout
 }
 
 // readFromLaggingFollower makes the replica that gateways reach fastest the one that lacks recent

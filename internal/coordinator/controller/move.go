@@ -229,13 +229,13 @@ func (c *moveController) getChunkDelay() time.Duration {
 }
 
 // confirmCopy waits until the destination holds everything through fence, while it makes progress.
-func (c *moveController) confirmCopy(task *eventloop.Task, move cluster.Move, fence domain.Revision, allowance time.Duration) *moveFailure {
-	for deadline := c.loop.GetTime() + maxConfirmDuration + allowance; ; {
-		_, failure := c.callMoveStep(task, move, move.Destination, wire.StepConfirm, fence, max(confirmTimeout, allowance))
+func (c *moveController) confirmCopy(task *eventloop.Task, move cluster.Move, fence domain.Revision, extraTimeout time.Duration) *moveFailure {
+	for deadline := c.loop.GetTime() + maxConfirmDuration + extraTimeout; ; {
+		_, failure := c.callMoveStep(task, move, move.Destination, wire.StepConfirm, fence, max(confirmTimeout, extraTimeout))
 		if failure == nil || c.loop.GetTime() >= deadline {
 			return failure
 		}
-		if destination, _ := c.callMoveStep(task, move, move.Destination, wire.StepReceive, 0, max(retryInterval, allowance)); destination == nil || !c.recordProgress(move, destination) {
+		if destination, _ := c.callMoveStep(task, move, move.Destination, wire.StepReceive, 0, max(retryInterval, extraTimeout)); destination == nil || !c.recordProgress(move, destination) {
 			return failure
 		}
 	}

@@ -25,7 +25,7 @@ const (
 
 // Detector decides whether one node is slow. The zero value is ready for use.
 type Detector struct {
-	// SlowResource is the verdict. It is empty unless the node is slow.
+	// SlowResource is the result. It is empty unless the node is slow.
 	SlowResource cluster.Resource
 	// onsetTime is zero, or the time since which all samples have been slow.
 	onsetTime time.Duration
