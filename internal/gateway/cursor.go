@@ -68,7 +68,7 @@ func (t *cursorTable) recordResponse(r *listReader, lastKey string) {
 		c.timer = t.loop.RunAfter(min(t.loop.GetTime()-nextPageTimeout-c.startTime, maxCursorRetention), func() { t.removeCursor(key, c) })
 	})
 	c.prefetcher.recordPage(r, skippedCount)
-	if c.servedCount < int64(t.loop.Tuning.Lists.MinPageStreak)*r.readCount {
+	if c.servedCount < int64(t.loop.Tuning.Lists.MinConsecutivePages)*r.readCount {
 		return
 	}
 	if t.latest != c {

@@ -79,17 +79,17 @@ func (m *listMemory) closeQuota(closed *quota) {
 	}
 }
 
-// canReserve reports whether owner may take size more bytes, and thereby exceed its share by overdraft.
-func (m *listMemory) canReserve(owner *quota, size, overdraft int64) bool {
-	if owner.isStalled && owner.GetUsed() > 0 && overdraft == 0 {
+// canReserve reports whether owner may take size more bytes, and thereby exceed its share by overcommitBytes.
+func (m *listMemory) canReserve(owner *quota, size, overcommitBytes int64) bool {
+	if owner.isStalled && owner.GetUsed() > 0 && overcommitBytes == 0 {
 		return false
 	}
 	if owner.GetUsed() == 0 && owner.key.kind != memoryBulk {
 		// The other clients may be above their shares, which fall as other kinds grow.
-		overdraft = m.root.GetLimit() / 16
+		overcommitBytes = m.root.GetLimit() / 16
 	}
-	// An overdraft leaves memory for small lists, as a share does.
-	return size <= min(owner.GetHeadroom()+overdraft, int64(kindShare*float64(m.root.GetHeadroom())))
+	// An overcommit leaves memory for small lists, as a share does.
+	return size <= min(owner.GetHeadroom()+overcommitBytes, int64(kindShare*float64(m.root.GetHeadroom())))
 }
 
 func (m *listMemory) recordShortage(owner *quota) { m.shortages[owner] = struct{}{} }

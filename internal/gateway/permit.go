@@ -83,12 +83,12 @@ func (p *permit) computeCost() int64 {
 
 func (p *permit) hasMemory() bool {
 	a := p.account.admission
-	var overdraft int64
+	var overcommitBytes int64
 	if p.key.isGrowing {
 		// A partial response releases nothing until it is complete.
-		overdraft = a.getMaxBufferedBytes()
+		overcommitBytes = a.getMaxBufferedBytes()
 	}
-	return p.key.memory == nil || a.memory.canReserve(p.key.memory, p.account.getPageBytes(p.key.class), overdraft)
+	return p.key.memory == nil || a.memory.canReserve(p.key.memory, p.account.getPageBytes(p.key.class), overcommitBytes)
 }
 
 func (p *permit) canStart() bool {

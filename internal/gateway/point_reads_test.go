@@ -12,8 +12,8 @@ import (
 	"github.com/rovana-cloud/kshard/internal/gateway"
 )
 
-// timeReads reads key every 5 ms for duration while another shard takes writes, and returns the latencies.
-func (c *simulatedCluster) timeReads(key string, expected domain.Revision, duration time.Duration) (latencies []time.Duration) {
+// measureReads reads key every 5 ms for duration while another shard takes writes, and returns the latencies.
+func (c *simulatedCluster) measureReads(key string, expected domain.Revision, duration time.Duration) (latencies []time.Duration) {
 	for end := c.GetTime() + duration; c.GetTime() < end; c.RunFor(5 * time.Millisecond) {
 		c.startWrite(fmt.Sprint(getNamespaceSpan(2).Start, len(latencies)), wire.MutationPut)
 		floor, startTime := c.getLastRevision(), c.GetTime()
@@ -42,10 +42,10 @@ func TestReadsDoNotWaitForAFailedLeader(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c, key := startCluster(t, 1, 3, gateway.Options{}), getNamespaceSpan(1).Start+"a"
 			revision := c.write(key, wire.MutationPut)
-			c.timeReads(key, revision, time.Second)
+			c.measureReads(key, revision, time.Second)
 			injectFault(c, c.components.Shards.GetKnownLeader(1))
 			// The times are simulated. An election takes hundreds of milliseconds.
-			for _, latency := range c.timeReads(key, revision, 2*time.Second) {
+			for _, latency := range c.measureReads(key, revision, 2*time.Second) {
 				require.Less(t, latency, 10*time.Millisecond)
 			}
 			statistics := c.components.GetStatistics().PointReads
@@ -61,6 +61,6 @@ func TestLargeValueIsReadFromTheLeader(t *testing.T) {
 	for _, process := range c.nodes {
 		process.Loop.Tuning.PointReads.MaxValueBytes = 1
 	}
-	latencies := c.timeReads(key, c.write(key, wire.MutationPut), 100*time.Millisecond)
+	latencies := c.measureReads(key, c.write(key, wire.MutationPut), 100*time.Millisecond)
 	require.EqualValues(t, len(latencies), c.components.GetStatistics().PointReads.LeaderCount)
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/tuning"
 )
 
-var minPageStreak = tuning.NewDefault().Lists.MinPageStreak
+var minConsecutivePages = tuning.NewDefault().Lists.MinConsecutivePages
 
 const testPageSize = 800
 
@@ -25,19 +25,19 @@ func (s *syntheticStore) getPageRequest(pageIndex int) ListRequest {
 
 // startSpeculativePage reads the first pages, and returns the request for the one that is read ahead.
 func (s *syntheticStore) startSpeculativePage() ListRequest {
-	for pageIndex := range minPageStreak {
+	for pageIndex := range minConsecutivePages {
 		require.Zero(s.t, s.gateway.GetStatistics().ListBytes)
 		s.measureList(s.getPageRequest(pageIndex))
 	}
 	s.RunFor(10 * time.Millisecond)
 	require.Positive(s.t, s.gateway.GetStatistics().ListBytes)
-	return s.getPageRequest(minPageStreak)
+	return s.getPageRequest(minConsecutivePages)
 }
 
 func TestConsecutivePagesWaitOnlyForTheSequencer(t *testing.T) {
 	s := newSyntheticStore(t, Options{}, newIncompressibleValue())
 	s.startSpeculativePage()
-	for pageIndex := minPageStreak; pageIndex*testPageSize < len(s.keyValues); pageIndex++ {
+	for pageIndex := minConsecutivePages; pageIndex*testPageSize < len(s.keyValues); pageIndex++ {
 		call := s.runList(s.getPageRequest(pageIndex))
 		require.NoError(t, call.err)
 		require.Equal(t, min(testPageSize, len(s.keyValues)-pageIndex*testPageSize), call.keyCount)

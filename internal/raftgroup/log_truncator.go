@@ -33,9 +33,9 @@ func (t *logTruncator) truncateLog() {
 		t.flushThrough(min(index, t.core.applied.Index))
 	}
 	if t.core.isRaftLeader && !t.space.IsNearFull() {
-		usualIndex := index
+		defaultIndex := index
 		t.core.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-			index = min(index, t.findRetentionIndex(domain.ReplicaID(id), progress.Match, usualIndex))
+			index = min(index, t.findRetentionIndex(domain.ReplicaID(id), progress.Match, defaultIndex))
 		})
 	}
 	t.log.Truncate(t.core.ID, min(index, t.flushedIndex))
@@ -65,11 +65,11 @@ func (t *logTruncator) flushThrough(index uint64) {
 }
 
 // findRetentionIndex returns the index above which the leader keeps its log for the follower id.
-// usualIndex is where the log would start if no follower lagged.
-func (t *logTruncator) findRetentionIndex(id domain.ReplicaID, matchIndex, usualIndex uint64) uint64 {
+// defaultIndex is where the log would start if no follower lagged.
+func (t *logTruncator) findRetentionIndex(id domain.ReplicaID, matchIndex, defaultIndex uint64) uint64 {
 	follower := t.peers.getPeer(id)
 	needed, keepBytes := matchIndex, t.getMaxLogBytes()*laggingLogFactor
-	if matchIndex >= max(follower.snapshotIndex, usualIndex) {
+	if matchIndex >= max(follower.snapshotIndex, defaultIndex) {
 		follower.snapshotIndex = 0
 	}
 	if follower.snapshotIndex != 0 && t.loop.GetTime()-follower.contactTime < transferTimeout {

@@ -53,7 +53,7 @@ func (h *Host) runMaintenance() {
 	h.markReporter.sendPeriodicReports()
 	h.repairLog()
 	var usage vfs.DiskUsage
-	// A file system that reports no usage counts as having room.
+	// A file system that reports no usage counts as having free space.
 	h.loop.RunInBackground(func() { usage, _ = h.options.FS.GetDiskUsage(h.options.Directory) }, func() { h.usage = usage })
 	if h.usage.TotalBytes > 0 {
 		h.databases.buffers.SetDiskSpace(int64(h.usage.TotalBytes/bufferDiskDivisor), h.IsLowOnSpace())

@@ -16,7 +16,7 @@ import (
 )
 
 // The deposed leader was paused during the election of its successor, and knows of no later term.
-func TestDeposedLeaderDoesNotVouchForACopy(t *testing.T) {
+func TestDeposedLeaderDoesNotConfirmACopy(t *testing.T) {
 	for name, test := range map[string]struct {
 		version       codec.Version
 		lacksElection bool

@@ -18,7 +18,7 @@ const (
 	chunkRetryCount = 4
 	// On a link with little bandwidth, the timeout rises to twice the previous call's duration, up to maxChunkTimeout.
 	maxChunkTimeout = transferTimeout - time.Second
-	// offerTimeout and transferTimeout are the silence after which a leader gives up on a
+	// offerTimeout and transferTimeout are the silence after which a leader abandons a
 	// follower that has not started, or has started, to fetch.
 	offerTimeout    = 500 * time.Millisecond
 	transferTimeout = 10 * time.Second

@@ -75,7 +75,7 @@ func getResultStatus(result *applyResult) wire.Status {
 	return result.status
 }
 
-func (q *proposalQueue) hasRoom() bool { return q.unappliedBytes < maxUnappliedBytes }
+func (q *proposalQueue) hasCapacity() bool { return q.unappliedBytes < maxUnappliedBytes }
 
 func (q *proposalQueue) abandonProposals() {
 	for _, pending := range q.unapplied {

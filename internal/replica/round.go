@@ -142,7 +142,7 @@ func (p *roundPipeline) canStartRound() bool {
 	}
 	return !p.hasClaimedTerm || len(p.queued.reads) > 0 || len(p.queued.steps) > 0 || p.cleanup.needsRound() ||
 		p.demanded > max(p.allocated, *p.closed) || (len(p.rounds) <= 1 && p.leader.needsEveryRound()) ||
-		(len(p.queued.writes) > 0 && p.proposals.hasRoom())
+		(len(p.queued.writes) > 0 && p.proposals.hasCapacity())
 }
 
 func (p *roundPipeline) requestRound() {
@@ -200,7 +200,7 @@ func listDeclaredKeys(layout keyspace.Layout, writes []*attempt) []sequencer.Key
 // dequeueRequests takes as many of the waiting requests as one round may have.
 func (p *roundPipeline) dequeueRequests() requests {
 	writeCount, byteCount := 0, 0
-	for writeCount < min(len(p.queued.writes), maxRoundWrites) && byteCount < maxRoundBytes && p.proposals.hasRoom() {
+	for writeCount < min(len(p.queued.writes), maxRoundWrites) && byteCount < maxRoundBytes && p.proposals.hasCapacity() {
 		byteCount += getWriteSize(p.queued.writes[writeCount].write)
 		writeCount++
 	}

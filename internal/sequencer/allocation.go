@@ -22,7 +22,7 @@ func (s *memberSet) removeMember(index int)  { *s &^= 1 << index }
 
 // allocation is one run of the protocol, for one or more callers.
 type allocation struct {
-	tally
+	replySet
 	id      uint64
 	floor   domain.Revision
 	count   int64
@@ -39,8 +39,8 @@ type allocation struct {
 	timer *eventloop.Timer
 }
 
-// tally holds the replies to one allocation in one epoch.
-type tally struct {
+// replySet holds the replies to one allocation in one epoch.
+type replySet struct {
 	memberCount int
 	offered     memberSet
 	// offers holds the last value of each member's offer. A duplicated request reserves a second
@@ -65,7 +65,7 @@ type reportedBounds struct {
 	values  []domain.Revision
 }
 
-func (t *tally) recordReply(index int, counter domain.Revision, isOffer bool) {
+func (t *replySet) recordReply(index int, counter domain.Revision, isOffer bool) {
 	t.counters[index] = max(t.counters[index], counter)
 	if isOffer && !t.offered.hasMember(index) {
 		t.offers[index] = counter
@@ -88,7 +88,7 @@ func (a *allocation) findCandidate() domain.Revision {
 	return sorted[a.memberCount-offerCount+majority-1]
 }
 
-func (t *tally) findMembersAtOrAbove(revision domain.Revision) (members memberSet) {
+func (t *replySet) findMembersAtOrAbove(revision domain.Revision) (members memberSet) {
 	for index, counter := range t.counters[:t.memberCount] {
 		if counter >= revision {
 			members.addMember(index)

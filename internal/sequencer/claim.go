@@ -86,14 +86,14 @@ func (m *Member) recordClaims(claims []Claim) (areCurrent bool) {
 	return areCurrent
 }
 
-func (t *tally) recordAttestation(index int, reply *allocateReply) {
+func (t *replySet) recordAttestation(index int, reply *allocateReply) {
 	if reply.Attester != 0 && reply.Counter >= t.attested[index].counter {
 		t.attested[index] = attestation{member: reply.Attester, counter: reply.Counter}
 	}
 }
 
 // listAttestations returns the members that attested revision.
-func (t *tally) listAttestations(revision domain.Revision) attestations {
+func (t *replySet) listAttestations(revision domain.Revision) attestations {
 	result := make(attestations, t.memberCount)
 	for index := range result {
 		if t.attested[index].counter >= revision {

@@ -175,7 +175,7 @@ func (c *Client) startAllocation(a *allocation) {
 
 // restartAllocation discards all replies, and asks the members of the current epoch.
 func (c *Client) restartAllocation(a *allocation) {
-	a.tally, a.startTime = tally{memberCount: len(c.members)}, c.loop.GetTime()
+	a.replySet, a.startTime = replySet{memberCount: len(c.members)}, c.loop.GetTime()
 	a.resendDelay = c.getFirstResendDelay()
 	c.sendRequests(a, allMembers)
 }

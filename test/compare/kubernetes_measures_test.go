@@ -46,32 +46,32 @@ func (s *system) measureKubernetes(b *testing.B) figures {
 	namespace, client := strings.ToLower(rand.Text()), server.Client.CoreV1()
 	server.RunKubectl(b, "create", "namespace", namespace)
 	k := &kubernetesTrial{b, client.ConfigMaps(namespace), client.Events(namespace), figures{"kube start s": startSeconds}}
-	k.timeLifecycle("100B", 100, 100, 1)
-	k.timeLifecycle("1MB", 1_000_000, 20, 1)
-	k.timeLifecycle("3KB x64", 3000, kubernetesObjectCount, kubernetesConcurrency)
-	k.timeExpiry(namespace)
-	k.timeHotKey()
+	k.measureLifecycle("100B", 100, 100, 1)
+	k.measureLifecycle("1MB", 1_000_000, 20, 1)
+	k.measureLifecycle("3KB x64", 3000, kubernetesObjectCount, kubernetesConcurrency)
+	k.measureExpiry(namespace)
+	k.measureHotKey()
 
-	objects := k.timeCreates("cold", 3000, kubernetesObjectCount, kubernetesConcurrency)
+	objects := k.measureCreates("cold", 3000, kubernetesObjectCount, kubernetesConcurrency)
 	delete(k.result, "kube cold create ms")
 	// The API server restarts too, or its reconnection backoff would be measured.
 	server.Stop(b)
 	s.restartCold(b)
 	server.Start(b)
-	k.timeGets("cold", objects[:len(objects)/10], 1)
-	k.timeRequests("cold list", 1, 1, func(int) error { return k.listObjects(len(objects) + 1) })
+	k.measureGets("cold", objects[:len(objects)/10], 1)
+	k.measureRequests("cold list", 1, 1, func(int) error { return k.listObjects(len(objects) + 1) })
 	return k.result
 }
 
-// timeRequests records the elapsed time per request.
-func (k *kubernetesTrial) timeRequests(name string, count, limit int, request func(index int) error) {
+// measureRequests records the elapsed time per request.
+func (k *kubernetesTrial) measureRequests(name string, count, limit int, request func(index int) error) {
 	k.result["kube "+name+" ms"] = 1000 * measureSeconds(func() { runConcurrently(k.b, count, limit, request) }) / float64(count)
 }
 
-func (k *kubernetesTrial) timeCreates(label string, size, count, limit int) []*corev1.ConfigMap {
+func (k *kubernetesTrial) measureCreates(label string, size, count, limit int) []*corev1.ConfigMap {
 	objects, data := make([]*corev1.ConfigMap, count), make([]byte, size)
 	_, _ = rand.Read(data) // Never fails.
-	k.timeRequests(label+" create", count, limit, func(index int) (err error) {
+	k.measureRequests(label+" create", count, limit, func(index int) (err error) {
 		objects[index], err = k.configMaps.Create(k.b.Context(), &corev1.ConfigMap{
 			ObjectMeta: metav1.ObjectMeta{GenerateName: "object-"}, BinaryData: map[string][]byte{"data": data},
 		}, metav1.CreateOptions{})
@@ -80,8 +80,8 @@ func (k *kubernetesTrial) timeCreates(label string, size, count, limit int) []*c
 	return objects
 }
 
-func (k *kubernetesTrial) timeGets(label string, objects []*corev1.ConfigMap, limit int) {
-	k.timeRequests(label+" get", len(objects), limit, func(index int) error {
+func (k *kubernetesTrial) measureGets(label string, objects []*corev1.ConfigMap, limit int) {
+	k.measureRequests(label+" get", len(objects), limit, func(index int) error {
 		_, err := k.configMaps.Get(k.b.Context(), objects[index].Name, metav1.GetOptions{})
 		return err
 	})
@@ -95,27 +95,27 @@ func (k *kubernetesTrial) listObjects(expectedCount int) error {
 	return err
 }
 
-func (k *kubernetesTrial) timeLifecycle(label string, size, count, limit int) {
+func (k *kubernetesTrial) measureLifecycle(label string, size, count, limit int) {
 	const listCount = 8
-	ctx, objects := k.b.Context(), k.timeCreates(label, size, count, limit)
-	k.timeGets(label, objects, limit)
-	k.timeRequests(label+" update", count, limit, func(index int) error {
+	ctx, objects := k.b.Context(), k.measureCreates(label, size, count, limit)
+	k.measureGets(label, objects, limit)
+	k.measureRequests(label+" update", count, limit, func(index int) error {
 		objects[index].Labels = map[string]string{"updated": "true"}
 		_, err := k.configMaps.Update(ctx, objects[index], metav1.UpdateOptions{})
 		return err
 	})
-	k.timeRequests(label+" list", listCount, 1, func(int) error { return k.listObjects(count) })
-	k.timeRequests(label+" delete all", 1, 1, func(int) error {
+	k.measureRequests(label+" list", listCount, 1, func(int) error { return k.listObjects(count) })
+	k.measureRequests(label+" delete all", 1, 1, func(int) error {
 		return k.configMaps.DeleteCollection(ctx, metav1.DeleteOptions{}, metav1.ListOptions{})
 	})
 }
 
-// timeHotKey lets ten clients update one ConfigMap, which it leaves behind.
-func (k *kubernetesTrial) timeHotKey() {
+// measureHotKey lets ten clients update one ConfigMap, which it leaves behind.
+func (k *kubernetesTrial) measureHotKey() {
 	ctx := k.b.Context()
 	_, err := k.configMaps.Create(ctx, &corev1.ConfigMap{ObjectMeta: metav1.ObjectMeta{Name: "hot"}}, metav1.CreateOptions{})
 	require.NoError(k.b, err)
-	k.timeRequests("hot commit", 300, 10, func(index int) error {
+	k.measureRequests("hot commit", 300, 10, func(index int) error {
 		for {
 			object, err := k.configMaps.Get(ctx, "hot", metav1.GetOptions{})
 			if err == nil {
@@ -129,8 +129,8 @@ func (k *kubernetesTrial) timeHotKey() {
 	})
 }
 
-// timeExpiry records how long after its TTL the deletion of each Event reaches a watch.
-func (k *kubernetesTrial) timeExpiry(namespace string) {
+// measureExpiry records how long after its TTL the deletion of each Event reaches a watch.
+func (k *kubernetesTrial) measureExpiry(namespace string) {
 	ctx, sendTimes := harness.NewContext(k.b), make([]time.Time, kubernetesObjectCount)
 	watcher, err := k.events.Watch(ctx, metav1.ListOptions{})
 	require.NoError(k.b, err)

@@ -36,7 +36,7 @@ func (s *system) measureChurn(b *testing.B) figures {
 }
 
 // measureExpiry lets 50,000 keys expire at once, in leases of 1,000 keys as kube-apiserver makes them.
-// It reports when the last deletion reached a watch, and the slowest write to a neighbouring key.
+// It reports when the last deletion reached a watch, and the slowest write to a neighboring key.
 func (s *system) measureExpiry(b *testing.B) figures {
 	const leaseCount, keysPerLease, ttlSeconds, prefix = 50, 1000, 12, "/expiry/events/"
 	client, ctx, value := s.newClient(b, s.endpoints), harness.NewContext(b), strings.Repeat("event ", 100)
@@ -58,7 +58,7 @@ func (s *system) measureExpiry(b *testing.B) figures {
 	var slowestWrite float64
 	writer.Go(func() (err error) {
 		for err == nil && watchContext.Err() == nil {
-			slowestWrite = max(slowestWrite, measureSeconds(func() { _, err = client.Put(ctx, "/expiry/neighbour", value) }))
+			slowestWrite = max(slowestWrite, measureSeconds(func() { _, err = client.Put(ctx, "/expiry/neighbor", value) }))
 			time.Sleep(5 * time.Millisecond)
 		}
 		return err

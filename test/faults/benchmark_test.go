@@ -82,7 +82,7 @@ func BenchmarkFailover(b *testing.B) {
 			slices.Sort(pauses)
 			b.ReportMetric(0, "ns/op")
 			for name, pause := range map[string]time.Duration{"median": pauses[len(pauses)/2], "max": pauses[len(pauses)-1]} {
-				b.ReportMetric(metrics.ToMilliseconds(pause), fmt.Sprint(name, "-pause-ms"))
+				b.ReportMetric(metrics.ConvertToMilliseconds(pause), fmt.Sprint(name, "-pause-ms"))
 			}
 		})
 	}

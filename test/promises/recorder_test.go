@@ -14,7 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 )
 
-// requestTimeout is short, so that pauses produce writes that apply after their client gave up.
+// requestTimeout is short, so that pauses produce writes that apply after their client timed out.
 const requestTimeout = 3 * time.Second
 
 // recorder sends requests and appends them to its history. It is safe for concurrent use.

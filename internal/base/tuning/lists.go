@@ -13,8 +13,8 @@ type Lists struct {
 	// A segment has at least MinSegmentKeyCount keys. Until the size of the objects is known, it has at
 	// most InitialSegmentKeyCount.
 	MinSegmentKeyCount, InitialSegmentKeyCount int64
-	// MinPageStreak is the number of pages of a list that the gateway serves before it reads further ones ahead.
-	MinPageStreak int
+	// MinConsecutivePages is the number of pages of a list that the gateway serves before it reads further ones ahead.
+	MinConsecutivePages int
 	// MaxPageBytes bounds the decoded size of one read from a shard.
 	MaxPageBytes int64
 	// A response above BufferedResponseShare of the list memory is read twice and sent in parts.
@@ -26,7 +26,7 @@ func drawLists(random *rand.Rand) Lists {
 		SmallKeyCount:          drawValue[int64](random, wire.MaxSmallLimit, 1, 2),
 		MinSegmentKeyCount:     drawValue[int64](random, 100, 1, 2),
 		InitialSegmentKeyCount: drawValue[int64](random, 625, 1),
-		MinPageStreak:          drawValue(random, 3, 1),
+		MinConsecutivePages:    drawValue(random, 3, 1),
 		MaxPageBytes:           drawValue[int64](random, 4<<20, 256),
 		BufferedResponseShare:  drawValue(random, 0.25, 0),
 	}

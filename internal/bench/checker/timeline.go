@@ -27,8 +27,8 @@ type version struct {
 
 	// hasUnknownDelete means that a delete with an unknown outcome compared this version.
 	hasUnknownDelete bool
-	// mayVanish means that a deletion at an unknown revision may end this version.
-	mayVanish bool
+	// mayBeDeleted means that a deletion at an unknown revision may end this version.
+	mayBeDeleted bool
 	// hiddenPutFloor is the revision above which an unseen put may follow, or never.
 	hiddenPutFloor int64
 	// The state held at confirmedAt, and the key was absent at absentAt (or never).
@@ -197,13 +197,13 @@ func (t *timeline) linkVersions() {
 		if !isLast && !t.checkSuccessor(current, &t.versions[index+1]) {
 			continue
 		}
-		current.mayVanish = t.isRemovable(current)
-		if current.mayVanish && !isLast {
+		current.mayBeDeleted = t.isRemovable(current)
+		if current.mayBeDeleted && !isLast {
 			current.absentAt = t.versions[index+1].revision - 1
 		}
 		// Only expiry can remove an unseen put, so without a TTL it is the last version.
 		if isLast || t.context.resource.HasTTL() {
-			if floor, exists := hiddenFloors[0]; exists && (current.isAbsent || current.mayVanish) {
+			if floor, exists := hiddenFloors[0]; exists && (current.isAbsent || current.mayBeDeleted) {
 				current.hiddenPutFloor = floor
 			}
 			if floor, exists := hiddenFloors[current.revision]; exists && !current.isAbsent {
@@ -270,7 +270,7 @@ func (t *timeline) checkState(rule string, revision int64, record *history.Recor
 		if index > 0 && !current.hasWrite {
 			t.checkExpiryTime(&t.versions[index-1], record.Time)
 		}
-	case record.ModRevision == 0 && current.mayVanish:
+	case record.ModRevision == 0 && current.mayBeDeleted:
 		current.absentAt = min(current.absentAt, revision)
 		t.checkExpiryTime(current, record.Time)
 	case !current.isAbsent && record.ModRevision == current.revision && record.ModRevision <= revision:
@@ -319,7 +319,7 @@ func (t *timeline) appendChanges(changes []change) []change {
 		}
 
 		unknownAfter := current.hiddenPutFloor
-		if current.mayVanish {
+		if current.mayBeDeleted {
 			unknownAfter = current.confirmedAt
 		} else if !t.context.resource.HasTTL() {
 			unknownAfter = max(unknownAfter, current.confirmedAt)

@@ -49,7 +49,7 @@ func (h *Histogram) Record(duration time.Duration) {
 
 // Summarize returns the percentiles, each rounded up to the limit of its bucket.
 func (h *Histogram) Summarize() Latency {
-	latency := Latency{Max: ToMilliseconds(time.Duration(h.maximum.Load()))}
+	latency := Latency{Max: ConvertToMilliseconds(time.Duration(h.maximum.Load()))}
 	for index := range h.buckets {
 		latency.Count += h.buckets[index].Load()
 	}
@@ -58,7 +58,7 @@ func (h *Histogram) Summarize() Latency {
 		for index := range h.buckets {
 			if remaining -= h.buckets[index].Load(); remaining <= 0 {
 				_, limit := getBucketBounds(index)
-				return min(latency.Max, ToMilliseconds(time.Duration(limit)))
+				return min(latency.Max, ConvertToMilliseconds(time.Duration(limit)))
 			}
 		}
 		return latency.Max
@@ -67,8 +67,8 @@ func (h *Histogram) Summarize() Latency {
 	return latency
 }
 
-// ToMilliseconds converts duration to fractional milliseconds.
-func ToMilliseconds(duration time.Duration) float64 { return float64(duration) / 1e6 }
+// ConvertToMilliseconds converts duration to fractional milliseconds.
+func ConvertToMilliseconds(duration time.Duration) float64 { return float64(duration) / 1e6 }
 
 // StoreMax raises target to value if it is lower.
 func StoreMax(target *atomic.Int64, value int64) {

@@ -134,7 +134,7 @@ func (r *runner) listPages(ctx context.Context, kind operation, store *store, bo
 		}
 		result.Revision = page.GetRevision()
 		if result.PageCount == 0 || len(page.Objects) == r.config.PageSize {
-			result.LastPageMS = metrics.ToMilliseconds(end - start)
+			result.LastPageMS = metrics.ConvertToMilliseconds(end - start)
 		}
 		result.ObjectCount += len(page.Objects)
 		if result.PageCount++; result.PageCount == 1 {

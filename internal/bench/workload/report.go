@@ -154,7 +154,7 @@ func (s *statistics) getTimeline() (entries []TimelineEntry) {
 			for kind := range operationLimit {
 				cell := &groups[group][kind]
 				entry := TimelineEntry{second, s.groupNames[group], operationNames[kind], 0, cell.errorCount.Load(),
-					metrics.ToMilliseconds(time.Duration(cell.maxLatency.Load())), s.successes[group][kind].GetCounts(second)}
+					metrics.ConvertToMilliseconds(time.Duration(cell.maxLatency.Load())), s.successes[group][kind].GetCounts(second)}
 				for _, count := range entry.LatencyCounts {
 					entry.SuccessCount += count
 				}

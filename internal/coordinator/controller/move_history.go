@@ -15,8 +15,8 @@ const (
 	recentMoveLifetime = 5 * time.Minute
 	// settlingRoundCount is the number of monitoring rounds after a move until the measurements show its effect.
 	settlingRoundCount = 3
-	// stuckMoveAge is the time without progress, besides the throttle's delay, after which a move is a problem.
-	stuckMoveAge = 5 * time.Second
+	// stalledMoveAge is the time without progress, besides the throttle's delay, after which a move is a problem.
+	stalledMoveAge = 5 * time.Second
 )
 
 // recentMove is a move that this controller has copied and confirmed.
@@ -71,10 +71,10 @@ func (c *moveController) describeMove(move cluster.Move) admin.Move {
 }
 
 // getStallDuration returns the time since the move's last progress, and whether that is a problem.
-func (c *moveController) getStallDuration(id domain.MoveID) (duration time.Duration, isStuck bool) {
+func (c *moveController) getStallDuration(id domain.MoveID) (duration time.Duration, isStalled bool) {
 	progressTime, hasStarted := c.moveProgressTimes[id]
 	duration = c.loop.GetTime() - progressTime
-	return duration, hasStarted && duration > stuckMoveAge+c.getChunkDelay()
+	return duration, hasStarted && duration > stalledMoveAge+c.getChunkDelay()
 }
 
 func (c *moveController) getMoveCounts() (completedCount, failedCount uint64) {

@@ -20,7 +20,7 @@ func (c *testCluster) copyDiskDuringRestart(id domain.NodeID) vfs.FS {
 	return copied
 }
 
-func TestWipedCoordinatorDoesNotVouchForAnOldDisk(t *testing.T) {
+func TestWipedCoordinatorDoesNotConfirmAnOldDisk(t *testing.T) {
 	const staleCoordinator, wipedCoordinator, intactCoordinator = 2, 3, 4
 	c := startCluster(t, 1, 5)
 	replicas := c.getStatus().Shards[0].Replicas

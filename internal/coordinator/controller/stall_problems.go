@@ -20,7 +20,7 @@ func (r *statusReporter) listStallProblems(state *cluster.State, types []admin.T
 		addProblem(nil, "the sequencer still has the coordinators of epoch %d; stop none until it has those of the catalog", state.Sequencer.Epoch)
 	}
 	for _, move := range state.Moves {
-		if age, isStuck := r.moves.getStallDuration(move.ID); isStuck {
+		if age, isStalled := r.moves.getStallDuration(move.ID); isStalled {
 			addProblem(listAffectedTypes(state, types, move.Source, move.Destination),
 				"move %d of %v is stuck: it is %s and has made no progress for %v; the leaders of shards %d and %d must reach each other and the coordinators",
 				move.ID, move.Span, move.Phase, age.Round(time.Second), move.Source, move.Destination)

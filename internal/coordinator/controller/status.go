@@ -22,7 +22,7 @@ type statusReporter struct {
 	}
 	moves interface {
 		describeMove(move cluster.Move) admin.Move
-		getStallDuration(id domain.MoveID) (duration time.Duration, isStuck bool)
+		getStallDuration(id domain.MoveID) (duration time.Duration, isStalled bool)
 		getMoveCounts() (completedCount, failedCount uint64)
 	}
 	keys interface {

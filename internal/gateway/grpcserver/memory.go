@@ -141,7 +141,7 @@ func (c *connection) hasTooManyCalls() bool {
 	return c.worker.budgets[kindOpenCalls].GetHeadroom() < reservedBytes && c.budgets[kindOpenCalls].GetHeadroom() < 0
 }
 
-func (w *worker) isScarce(kind memoryKind) bool {
+func (w *worker) isLowOnMemory(kind memoryKind) bool {
 	budget := w.server.budgets[kind]
 	return budget.GetHeadroom() < budget.GetUsed()/2
 }
@@ -161,7 +161,7 @@ func (s *Stream) isStalled() bool {
 		return false
 	}
 	w := c.worker
-	return w.now-s.progressTime > w.options.StallTimeout || (w.now-progressTime > contendedStallTimeout && w.isScarce(kind))
+	return w.now-s.progressTime > w.options.StallTimeout || (w.now-progressTime > contendedStallTimeout && w.isLowOnMemory(kind))
 }
 
 // refuse ends the call because a limit is reached. A bidirectional call gets Unavailable instead of the

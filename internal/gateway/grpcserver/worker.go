@@ -39,8 +39,8 @@ type worker struct {
 	handler Handler
 	poller  *poller.Poller
 
-	// hasMail lets Flush skip a worker without locking. It is written under mutex.
-	hasMail atomic.Bool
+	// hasPostedWork lets Flush skip a worker without locking. It is written under mutex.
+	hasPostedWork atomic.Bool
 	// mutex guards the fields of this group.
 	mutex   sync.Mutex
 	mailbox []command
@@ -88,7 +88,7 @@ func (w *worker) enqueue(stream *Stream, item outputItem) {
 	w.mutex.Lock()
 	if !w.isStopped {
 		if len(w.mailbox) == 0 {
-			w.hasMail.Store(true)
+			w.hasPostedWork.Store(true)
 		}
 		w.mailbox = append(w.mailbox, command{stream: stream, item: item})
 	}
@@ -96,7 +96,7 @@ func (w *worker) enqueue(stream *Stream, item outputItem) {
 }
 
 func (w *worker) wake() {
-	if !w.hasMail.Load() {
+	if !w.hasPostedWork.Load() {
 		return
 	}
 	w.mutex.Lock()
@@ -109,7 +109,7 @@ func (w *worker) wake() {
 
 // wakeOrRun is like wake, but does a parked worker's work itself while that costs less than waking a thread.
 func (w *worker) wakeOrRun() {
-	if !w.hasMail.Load() {
+	if !w.hasPostedWork.Load() {
 		return
 	}
 	w.mutex.Lock()
@@ -205,13 +205,13 @@ func (w *worker) waitForSockets() []int {
 }
 
 func (w *worker) runCommands() {
-	if !w.hasMail.Load() {
+	if !w.hasPostedWork.Load() {
 		return
 	}
 	w.mutex.Lock()
 	commands := w.mailbox
 	w.mailbox = w.spareMailbox
-	w.hasMail.Store(false)
+	w.hasPostedWork.Store(false)
 	w.mutex.Unlock()
 	executeCommands(commands)
 	clear(commands)

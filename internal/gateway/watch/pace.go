@@ -40,7 +40,7 @@ type pace struct {
 	refilledBytes int64
 	// uncheckedBytes have been sent and not yet taken from bucket.
 	uncheckedBytes int64
-	isOverdrawn    bool
+	isOverLimit    bool
 	// isProtobuf is the result of hasProtobufValue for a recent event.
 	isProtobuf bool
 	// listRate is the speed of the client in the list that preceded the watch, or zero.
@@ -65,7 +65,7 @@ func (p *pace) shiftCounts(byteCount int64) {
 // needsCheck reports whether the next response must follow a call of waitForPace.
 func (p *pace) needsCheck() bool {
 	const maxUncheckedBytes = 256 << 10
-	return p.isOverdrawn || p.uncheckedBytes >= maxUncheckedBytes
+	return p.isOverLimit || p.uncheckedBytes >= maxUncheckedBytes
 }
 
 // getCatchUpRate returns the bytes per second by which the replay may exceed the topic's writes. That is
@@ -108,7 +108,7 @@ func (w *watcher) isNearlyLive() bool {
 func (w *watcher) waitForPace() bool {
 	loop, p := w.topic.hub.loop, &w.pace
 	now := w.topic.countWrites(loop.GetTime())
-	if events := w.topic.log.events; len(events) > 0 && p.isOverdrawn {
+	if events := w.topic.log.events; len(events) > 0 && p.isOverLimit {
 		p.isProtobuf = hasProtobufValue(events[len(events)-1])
 	}
 	rate := w.getCatchUpRate(now)
@@ -117,7 +117,7 @@ func (w *watcher) waitForPace() bool {
 	p.bucket.Take(float64(p.refilledBytes - now.byteCount))
 	p.refilledBytes, p.uncheckedBytes = now.byteCount, 0
 	delay := p.bucket.GetDelay(rate)
-	if p.isOverdrawn = delay > 0 && !w.isNearlyLive(); !p.isOverdrawn {
+	if p.isOverLimit = delay > 0 && !w.isNearlyLive(); !p.isOverLimit {
 		return false
 	}
 	w.state = statePaced

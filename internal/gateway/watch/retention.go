@@ -9,7 +9,7 @@ import (
 )
 
 // The logs and the unmerged events of all topics share one limit. A topic keeps each event until its watchers have
-// been sent it, as long as it holds no more than remains free. Beyond that it gives up, in this order:
+// been sent it, as long as it holds no more than remains free. Beyond that it releases, in this order:
 //
 //  1. its oldest events, whose watchers continue in a topic of their own;
 //  2. its feeds, until its first watcher has consumed what it holds;

@@ -91,7 +91,7 @@ func (w *bulkWindow) newCall(request wire.ShardRequest) *bulkCall {
 	return call
 }
 
-// start runs send once the window has room. send must lead to a call of finish.
+// start runs send once the window has capacity. send must lead to a call of finish.
 func (c *bulkCall) start(send func()) {
 	if c.fillRatio == nil {
 		send()

@@ -2,7 +2,7 @@ package transport
 
 import "sync"
 
-// maxPooledBufferSize leaves room for a few pages of a list.
+// maxPooledBufferSize leaves space for a few pages of a list.
 const maxPooledBufferSize = 4 << 20
 
 // largeBuffers holds written buffers that are too large for a link to keep. Growing a new one to

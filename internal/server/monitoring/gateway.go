@@ -32,5 +32,5 @@ func writeWatches(w writer, watches watch.Statistics, lag watch.Lag) {
 	w.writeCounter("watch_history_reads_total", "Reads of stored history for watches that are behind.", watches.HistoryReads)
 	w.writeCounter("watch_history_events_total", "Events that those reads returned.", watches.HistoryEvents)
 	w.writeCounter("watch_feed_gaps_total", "Times that a feed has missed events.", watches.FeedGaps)
-	w.writeCounter("watch_suspensions_total", "Times that watches have given up their feeds for lack of memory.", watches.Suspensions)
+	w.writeCounter("watch_suspensions_total", "Times that watches have released their feeds for lack of memory.", watches.Suspensions)
 }

@@ -85,7 +85,7 @@ func divideMemory(limit, cacheSize int64, self *config.Node) (memoryBudget, erro
 
 func getWriteBufferSize(share int64) int64 { return min(share/10, maxWriteBufferBytes) }
 
-// getDefaultCacheSize leaves room for the write buffers, their copies while they drain, and those that snapshots retain.
+// getDefaultCacheSize leaves space for the write buffers, their copies while they drain, and those that snapshots retain.
 func getDefaultCacheSize(share int64) int64 { return share/10*7 - 3*getWriteBufferSize(share) }
 
 // getPeerQueueSize returns transport.Options.QueueSize. Its minimum holds the entries that one Raft group has

@@ -111,8 +111,10 @@ func (c *Cache) getTableShare() int64 { return c.capacity / max(c.tableCount.Loa
 // canHoldEntry reports whether an entry of size bytes is worth the others that it displaces.
 func (c *Cache) canHoldEntry(size int) bool { return int64(size) <= c.capacity/16 }
 
-// hasRoom reports whether values that nobody has asked for may be added.
-func (c *Cache) hasRoom() bool { return float64(c.currentSize.Load()) < loadShare*float64(c.capacity) }
+// hasCapacity reports whether values that nobody has asked for may be added.
+func (c *Cache) hasCapacity() bool {
+	return float64(c.currentSize.Load()) < loadShare*float64(c.capacity)
+}
 
 // reclaimMemory removes slabs until the cache is within its capacity. The caller must hold no table's mutex.
 func (c *Cache) reclaimMemory() {

@@ -6,7 +6,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 )
 
-// A table is cleaned while less than minUtilization of its slabs is current, even if the cache has room: the kernel
+// A table is cleaned while less than minUtilization of its slabs is current, even if the cache has capacity: the kernel
 // uses the remaining memory for files. It may always keep its part of 1/historyDivisor of the cache as history.
 const minUtilization, historyDivisor = 0.8, 8
 
@@ -62,8 +62,8 @@ func (t *cacheTable) removeSlab(slab uint32, selectEntry func(cacheEntry) (state
 	})
 }
 
-// voidSpan records that the store has no version in span any more.
-func (t *cacheTable) voidSpan(span keyspace.Span) {
+// invalidateSpan records that the store has no version in span any more.
+func (t *cacheTable) invalidateSpan(span keyspace.Span) {
 	t.clearedSpans, t.clearCount, t.slabs.open = append(t.clearedSpans, span), t.clearCount+1, [streamCount]uint32{}
 	t.removalCount++
 	for index := range t.stripes {
@@ -82,7 +82,7 @@ func (t *cacheTable) sweepSlab() bool {
 	}
 	slab := uint32(index)
 	t.slabs.visitEntries(slab, func(entry cacheEntry, _ cacheLocation) {
-		if t.isVoid(entry.getKey(), slab) {
+		if t.isInvalidated(entry.getKey(), slab) {
 			t.findEntry(t.newKey(entry.getKey()))
 		}
 	})

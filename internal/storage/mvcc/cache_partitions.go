@@ -48,8 +48,8 @@ func (p *cachePartitions) updateTables(update func(*cacheTable)) {
 	}
 }
 
-func (p *cachePartitions) voidSpan(span keyspace.Span) {
-	p.updateTables(func(t *cacheTable) { t.voidSpan(span) })
+func (p *cachePartitions) invalidateSpan(span keyspace.Span) {
+	p.updateTables(func(t *cacheTable) { t.invalidateSpan(span) })
 }
 
 // IsResident reports whether the cache has the latest version of every key. It takes no lock.

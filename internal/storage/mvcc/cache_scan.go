@@ -29,7 +29,7 @@ type scanBuffers struct {
 var scanBufferPool = sync.Pool{New: func() any { return new(scanBuffers) }}
 
 // loadSpan passes the latest versions of the first keys of span to the cache, and returns the rest of span, if any.
-// It fills new slabs before it takes the table's mutex, and reads values only while the cache has room.
+// It fills new slabs before it takes the table's mutex, and reads values only while the cache has capacity.
 func (s *Store) loadSpan(span keyspace.Span) (remaining []keyspace.Span, err error) {
 	cache := s.cache.cache
 	var epochs []cacheEpoch
@@ -42,8 +42,8 @@ func (s *Store) loadSpan(span keyspace.Span) (remaining []keyspace.Span, err err
 	}
 	buffers := scanBufferPool.Get().(*scanBuffers)
 	scanned, loader := buffers.scanned[:0], buffers.loader
-	byteCount, hasRoom := 0, cache.hasRoom()
-	s.db.SetBulkReads(hasRoom)
+	byteCount, hasCapacity := 0, cache.hasCapacity()
+	s.db.SetBulkReads(hasCapacity)
 	for versions.First(); versions.Valid(); versions.NextPrefix() {
 		var version scannedVersion
 		if version.KeyValue, err = versions.readMetadata(versions.getUserKey()); err != nil {
@@ -53,7 +53,7 @@ func (s *Store) loadSpan(span keyspace.Span) (remaining []keyspace.Span, err err
 			remaining = []keyspace.Span{{Start: version.Key, End: span.End}}
 			break
 		}
-		if size := computeEntrySize(len(version.Key), versions.getValueSize()); hasRoom && version.IsLive() && cache.canHoldEntry(size) {
+		if size := computeEntrySize(len(version.Key), versions.getValueSize()); hasCapacity && version.IsLive() && cache.canHoldEntry(size) {
 			if version.Value, _, err = loader.addValue(versions, len(scanned)); err != nil {
 				return nil, err
 			}

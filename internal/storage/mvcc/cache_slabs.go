@@ -69,7 +69,7 @@ func (s *cacheSlabs) followLink(link entryLink) cacheEntry {
 	return s.getEntry(cacheLocation(link))
 }
 
-// isFull leaves room for the slabs that a cleaning may open.
+// isFull leaves space for the slabs that a cleaning may open.
 func (s *cacheSlabs) isFull() bool { return len(s.used) >= maxSlabCount-maxSlabSize/entryAlignment }
 
 func (s *cacheSlabs) addSlab(added cacheSlab) (slab uint32) {

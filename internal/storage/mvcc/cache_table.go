@@ -96,14 +96,14 @@ func (t *cacheTable) findEntry(k cacheKey) (slot int, entry cacheEntry) {
 	if slot < 0 {
 		return slot, nil
 	}
-	if len(t.clearedSpans) > 0 && t.isVoid(k.key, stripe.slots[slot].location.getSlab()) {
+	if len(t.clearedSpans) > 0 && t.isInvalidated(k.key, stripe.slots[slot].location.getSlab()) {
 		t.deleteSlot(stripe, slot)
 		return -1, nil
 	}
 	return slot, entry
 }
 
-func (t *cacheTable) isVoid(key string, slab uint32) bool {
+func (t *cacheTable) isInvalidated(key string, slab uint32) bool {
 	unseenCount := t.clearCount - t.slabs.list[slab].clearCount
 	return slices.ContainsFunc(t.clearedSpans[len(t.clearedSpans)-unseenCount:], func(span keyspace.Span) bool { return span.ContainsKey(key) })
 }

@@ -140,7 +140,7 @@ func TestCacheNeverReturnsASupersededVersion(t *testing.T) {
 				table.newKey(version.Key).setVersion(&version, writeOmitted)
 			}
 		}
-		table.voidSpan(keyspace.Span{})
+		table.invalidateSpan(keyspace.Span{})
 		for table.sweepSlab() {
 			require.NotEmpty(t, table.clearedSpans)
 		}
@@ -155,7 +155,7 @@ func TestVoidEntriesGoBeforeOlderCurrentOnes(t *testing.T) {
 	defer s.closeDatabase()
 	for _, prefix := range []string{"kept/", "moved/", "new/"} {
 		s.cache.tables[0].putValues(prefix, 3000)
-		s.cache.voidSpan(keyspace.NewPrefixSpan("moved/"))
+		s.cache.invalidateSpan(keyspace.NewPrefixSpan("moved/"))
 		s.maintainCache()
 	}
 	require.Equal(t, 3000, s.cache.tables[0].countCachedValues("kept/", 3000))
@@ -165,7 +165,7 @@ func TestClearVoidsOnlyItsSpan(t *testing.T) {
 	table := NewCache(1<<20, 0).addTable()
 	table.putValues("a", 2)
 	table.putValues("b", 2)
-	table.voidSpan(keyspace.NewPrefixSpan("a"))
+	table.invalidateSpan(keyspace.NewPrefixSpan("a"))
 	table.putValues("a", 1)
 	require.Equal(t, 1, table.countCachedValues("a", 2))
 	require.Equal(t, 2, table.countCachedValues("b", 2))

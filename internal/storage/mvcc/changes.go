@@ -53,7 +53,7 @@ func (s *Store) visitLog(v *view, stored *state, query changeQuery) (reached dom
 			return entry.revision - 1, nil
 		}
 		reached = entry.revision
-		if !entry.isInSpan(query.span) || stored.isVoid(entry) {
+		if !entry.isInSpan(query.span) || stored.isInvalidated(entry) {
 			skippedCount++
 			continue
 		}

@@ -82,7 +82,7 @@ func (w *Writer) discardChanges(limit int, elapsed time.Duration) (count int, er
 				w.batch.Delete(w.key)
 			}
 		}
-		if current.isVoid(entry) {
+		if current.isInvalidated(entry) {
 			continue
 		}
 		w.discardVersions(key, entry)

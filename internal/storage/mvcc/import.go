@@ -14,7 +14,7 @@ func (w *Writer) Import(chunk *Chunk) error { return w.ImportWithRecent(chunk, m
 
 // ImportWithRecent is Import for a chunk whose versions above recentAfter have just been written
 // to their source. Each of those must be newer than every stored version of its key. They enter
-// the cache, which the others do only while it has room.
+// the cache, which the others do only while it has capacity.
 func (w *Writer) ImportWithRecent(chunk *Chunk, recentAfter domain.Revision) error {
 	if err := w.beginExclusive("Import"); err != nil {
 		return err

@@ -77,8 +77,8 @@ func (v *view) readState() (result state, err error) {
 	return result, err
 }
 
-// isVoid reports whether a Clear has removed the version of entry.
-func (s *state) isVoid(entry *logEntry) bool {
+// isInvalidated reports whether a Clear has removed the version of entry.
+func (s *state) isInvalidated(entry *logEntry) bool {
 	for index := range s.clears {
 		if cleared := &s.clears[index]; entry.generation < cleared.generation && entry.isInSpan(cleared.span) {
 			return true

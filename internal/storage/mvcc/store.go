@@ -81,7 +81,7 @@ func Open(db *engine.DB, options Options) (*Store, error) {
 	s.edges.Store(&edgeCounts{})
 	s.summaries.publishBlocks(&s.blocks)
 	s.cache = cmp.Or(options.Cache, &Cache{}).addPartitions()
-	db.SetBulkReads(s.cache.cache.hasRoom())
+	db.SetBulkReads(s.cache.cache.hasCapacity())
 	if !s.state.isStored {
 		s.finishLoad()
 	}

@@ -281,7 +281,7 @@ func (w *Writer) Commit() error {
 
 func (w *Writer) updateCache() {
 	if s := w.store; w.clearedSpan != nil {
-		s.cache.voidSpan(*w.clearedSpan)
+		s.cache.invalidateSpan(*w.clearedSpan)
 	}
 	for index := range w.pending {
 		version := &w.pending[index].KeyValue
@@ -293,7 +293,7 @@ func (w *Writer) updateCache() {
 		case !w.isImport:
 			cached.setVersion(version, writeNext)
 		case !isLatest:
-		case version.ModRevision > w.recentAfter || cached.table.cache.hasRoom():
+		case version.ModRevision > w.recentAfter || cached.table.cache.hasCapacity():
 			cached.setVersion(version, writeLatest)
 		default: // A bulk copy must not evict the keys that are in use.
 			cached.setVersion(version, writeOmitted)

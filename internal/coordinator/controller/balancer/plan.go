@@ -5,7 +5,7 @@
 // in order of priority. Enforcement moves spans that violate a placement rule or sit on a draining shard.
 // Redirection passes a bulk load on to emptier nodes. Shedding relieves shards that are low on disk
 // space. Relief takes load from a node or a log that is near its limit. Merging returns emptied parts of
-// a type to their neighbours. A shard takes part in at most one move at a time.
+// a type to their neighbors. A shard takes part in at most one move at a time.
 //
 // The package owns no state, so any goroutine may call it.
 package balancer
@@ -193,10 +193,10 @@ func (p *planner) mergeEmptySpans() {
 			continue
 		}
 		destinations := p.listOptionalDestinations(segment)
-		for _, neighbour := range p.segments[max(index-1, 0):min(index+2, len(p.segments))] {
-			if neighbour.Overlaps(keyspace.NewPrefixSpan(typePrefix)) && slices.Contains(destinations, neighbour.Shard) &&
-				p.keepsSpread(segment.Span, neighbour.Shard) {
-				p.addMove(Move{segment.Span, segment.Shard, neighbour.Shard, optionalPrefix + "empty span"})
+		for _, neighbor := range p.segments[max(index-1, 0):min(index+2, len(p.segments))] {
+			if neighbor.Overlaps(keyspace.NewPrefixSpan(typePrefix)) && slices.Contains(destinations, neighbor.Shard) &&
+				p.keepsSpread(segment.Span, neighbor.Shard) {
+				p.addMove(Move{segment.Span, segment.Shard, neighbor.Shard, optionalPrefix + "empty span"})
 				break
 			}
 		}
