@@ -13,7 +13,7 @@ func (w *Writer) Clear(span keyspace.Span) error {
 }
 
 func (w *Writer) clearSpan(span keyspace.Span) error {
-	if err := w.clearMarks(span); err != nil {
+	if err := w.marks.clearMarks(span); err != nil {
 		return err
 	}
 	keys := newSpanRange(tableVersions, span)
@@ -33,7 +33,7 @@ func (w *Writer) clearSpan(span keyspace.Span) error {
 	if err := w.clearBlocks(span); err != nil || w.store.blocks.deadlineCount == deadlineCount {
 		return err
 	}
-	return w.clearDeadlines(span)
+	return w.deadlines.clearDeadlines(span)
 }
 
 // clearBlocks replaces the blocks that overlap span with an empty one and their remainders.
@@ -64,4 +64,4 @@ func (w *Writer) clearBlocks(span keyspace.Span) error {
 	return nil
 }
 
-func (w *Writer) deleteRange(keys keyRange) { w.batch.DeleteRange(keys.lower, keys.upper) }
+func (w *storeChange) deleteRange(keys keyRange) { w.batch.DeleteRange(keys.lower, keys.upper) }

@@ -95,8 +95,15 @@ func (s *Store) ListExpired(elapsed time.Duration, limit int, isEligible func(ke
 	return expired, err
 }
 
+// deadlineWriter is the part of a Writer that changes the deadline index.
+type deadlineWriter struct {
+	*storeChange
+	// lowestBucket is that of the earliest added deadline, or math.MaxUint64.
+	lowestBucket uint64
+}
+
 // indexDeadline replaces the index record of previous with that of version.
-func (w *Writer) indexDeadline(version, previous *domain.KeyValue) {
+func (w *deadlineWriter) indexDeadline(version, previous *domain.KeyValue) {
 	bucket := getBucket(version.Deadline)
 	if previous.Deadline != 0 && (version.Deadline == 0 || getBucket(previous.Deadline) != bucket) {
 		w.key = appendDeadlineKey(w.key[:0], getBucket(previous.Deadline), version.Key)
@@ -111,7 +118,7 @@ func (w *Writer) indexDeadline(version, previous *domain.KeyValue) {
 }
 
 // clearDeadlines deletes the index records of span, whose blocks must have been cleared.
-func (w *Writer) clearDeadlines(span keyspace.Span) error {
+func (w *deadlineWriter) clearDeadlines(span keyspace.Span) error {
 	// An hour of deadlines has 13,000 buckets, so indexing a few blocks again is much faster.
 	const maxRebuiltBlockCount = 4
 	var remaining []keyspace.Span
@@ -133,7 +140,7 @@ func (w *Writer) clearDeadlines(span keyspace.Span) error {
 }
 
 // indexSpanDeadlines adds the index records of the stored keys of span.
-func (w *Writer) indexSpanDeadlines(span keyspace.Span) error {
+func (w *deadlineWriter) indexSpanDeadlines(span keyspace.Span) error {
 	versions, err := w.view.openVersions(newSpanRange(tableVersions, span))
 	if err != nil {
 		return err
@@ -149,7 +156,7 @@ func (w *Writer) indexSpanDeadlines(span keyspace.Span) error {
 }
 
 // clearBuckets deletes the index records of span from each bucket.
-func (w *Writer) clearBuckets(span keyspace.Span) error {
+func (w *deadlineWriter) clearBuckets(span keyspace.Span) error {
 	// Range deletions slow all readers, so a few records get point deletions.
 	const maxPointDeletionCount = 8
 	iterator, err := w.view.openIterator(newTableRange(tableDeadlines))

@@ -36,7 +36,7 @@ func (w *Writer) collectGarbage(limit int, elapsed time.Duration) (isComplete bo
 	current, open := &w.store.state, &w.store.segment
 	if len(open.revisions) > 0 && open.revisions[0] < current.compactRevision {
 		// Open rebuilds the segment from its log records, so they must outlive it.
-		w.sealSegment()
+		w.changeLog.sealSegment()
 		return false, nil
 	}
 	if count, err := w.discardChanges(limit, elapsed); count > 0 || err != nil {
@@ -48,7 +48,7 @@ func (w *Writer) collectGarbage(limit int, elapsed time.Duration) (isComplete bo
 	if isComplete, err := w.trimBlocks(limit); !isComplete || err != nil {
 		return false, err
 	}
-	return true, w.foldMarks(limit, elapsed)
+	return true, w.marks.foldMarks(limit, elapsed)
 }
 
 // discardChanges deletes the oldest changes below the compaction revision, in revision order and
@@ -94,7 +94,7 @@ func (w *Writer) discardChanges(limit int, elapsed time.Duration) (count int, er
 	if err := w.discardSegments(appendedBefore, current.discardedThrough[logAppended]); err != nil {
 		return 0, err
 	}
-	return count, w.raiseMarks(highest, markBound, elapsed)
+	return count, w.marks.raiseMarks(highest, markBound, elapsed)
 }
 
 func (w *Writer) discardVersions(key string, entry *logEntry) {

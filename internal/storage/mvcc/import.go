@@ -30,7 +30,7 @@ func (w *Writer) importChunk(chunk *Chunk) error {
 	} else {
 		current.raiseCompaction(max(chunk.CompactRevision, findRevisionAboveMarks(chunk.Marks)))
 	}
-	if err := w.importMarks(chunk.Span, chunk.Marks); err != nil {
+	if err := w.marks.importMarks(chunk.Span, chunk.Marks); err != nil {
 		return err
 	}
 	if err := w.splitBlocks(); err != nil {
@@ -70,12 +70,12 @@ func (w *Writer) importKey(versions []*domain.StoredVersion) (err error) {
 	for _, source := range versions {
 		if version := *source; version.ModRevision > previous.ModRevision {
 			w.addVersion(&version, &previous)
-			w.logImport(&version.KeyValue, &previous.KeyValue)
+			w.changeLog.logImport(&version.KeyValue, &previous.KeyValue)
 			previous = latestVersion{version.KeyValue, len(version.Value)}
 		}
 	}
 	if previous.ModRevision != stored.ModRevision {
-		w.indexDeadline(&previous.KeyValue, &stored.KeyValue)
+		w.deadlines.indexDeadline(&previous.KeyValue, &stored.KeyValue)
 	}
 	return nil
 }

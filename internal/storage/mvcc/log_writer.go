@@ -95,8 +95,15 @@ func appendLogEntry(record []byte, base domain.Revision, version, previous *doma
 	return appendBytes(appendBytes(record, version.Key), previousSuffix)
 }
 
+// changeLogWriter is the part of a Writer that adds to the change logs.
+type changeLogWriter struct {
+	*storeChange
+	// recordEntryCount is the number of changes in the open record.
+	recordEntryCount int
+}
+
 // logAppend adds a change to the open record of the appended log.
-func (w *Writer) logAppend(version, previous *domain.KeyValue) {
+func (w *changeLogWriter) logAppend(version, previous *domain.KeyValue) {
 	s := w.store
 	base := s.segment.lastRevision
 	if w.recordEntryCount == 0 {
@@ -112,7 +119,7 @@ func (w *Writer) logAppend(version, previous *domain.KeyValue) {
 	}
 }
 
-func (w *Writer) closeRecord() {
+func (w *changeLogWriter) closeRecord() {
 	if w.recordEntryCount > 0 {
 		w.recordEntryCount = 0
 		w.key = appendLogKey(w.key[:0], logAppended, w.store.segment.lastRevision)
@@ -121,7 +128,7 @@ func (w *Writer) closeRecord() {
 }
 
 // sealSegment stores one index record per scope of the segment, and the list of these scopes.
-func (w *Writer) sealSegment() {
+func (w *changeLogWriter) sealSegment() {
 	w.closeRecord()
 	s := &w.store.segment
 	var directory []byte
@@ -138,7 +145,7 @@ func (w *Writer) sealSegment() {
 }
 
 // logImport adds a change to the imported log and its index.
-func (w *Writer) logImport(version, previous *domain.KeyValue) {
+func (w *changeLogWriter) logImport(version, previous *domain.KeyValue) {
 	current, revision := w.updateState(), version.ModRevision
 	current.lastImported = max(current.lastImported, revision)
 	current.discardedThrough[logImported] = min(current.discardedThrough[logImported], revision-1)

@@ -85,19 +85,22 @@ func (t *markTable) updateMark(prefix string, seed domain.Revision) (*Mark, erro
 	return mark, err
 }
 
-func (w *Writer) writeMark(mark *Mark) {
+// markWriter is the part of a Writer that changes the marks.
+type markWriter struct{ *storeChange }
+
+func (w markWriter) writeMark(mark *Mark) {
 	w.key, w.value = appendMarkKey(w.key[:0], mark.Prefix), codec.Append(w.value[:0], mark)
 	w.batch.Set(w.key, w.value)
 }
 
-func (w *Writer) writeMarks(marks *markTable) {
+func (w markWriter) writeMarks(marks *markTable) {
 	for prefix, mark := range marks.updates {
 		w.writeMark(mark)
 		delete(w.store.raisedMarks, prefix)
 	}
 }
 
-func (w *Writer) deleteMark(prefix string) {
+func (w markWriter) deleteMark(prefix string) {
 	w.batch.Delete(appendMarkKey(nil, prefix))
 	delete(w.store.raisedMarks, prefix)
 }
@@ -122,7 +125,7 @@ func (v *view) findDiscarded(stored *state, scope keyspace.Scope) (domain.Revisi
 
 // raiseMarks records the highest discarded revision of each type or namespace prefix. The result does
 // not depend on their order. No stored mark or floor is above bound.
-func (w *Writer) raiseMarks(highest map[string]domain.Revision, bound domain.Revision, elapsed time.Duration) error {
+func (w markWriter) raiseMarks(highest map[string]domain.Revision, bound domain.Revision, elapsed time.Duration) error {
 	marks := w.view.openMarks()
 	if len(w.store.raisedMarks) > maxRaisedMarkCount || w.store.raisedMarks == nil {
 		w.store.raisedMarks = map[string]*Mark{}
@@ -181,7 +184,7 @@ func findRevisionAboveMarks(marks []Mark) (revision domain.Revision) {
 }
 
 // importMarks merges the marks that another store exported for span.
-func (w *Writer) importMarks(span keyspace.Span, imported []Mark) error {
+func (w markWriter) importMarks(span keyspace.Span, imported []Mark) error {
 	marks := w.view.openMarks()
 	for _, source := range imported {
 		current, highest := w.updateState(), max(source.Highest, source.Floor)
@@ -218,7 +221,7 @@ func (w *Writer) importMarks(span keyspace.Span, imported []Mark) error {
 
 // raiseToFloor raises the stored marks of the namespaces that overlap span, which is within one
 // type: the source may have folded its marks of the same namespaces into floor.
-func (w *Writer) raiseToFloor(marks *markTable, span keyspace.Span, floor domain.Revision) error {
+func (w markWriter) raiseToFloor(marks *markTable, span keyspace.Span, floor domain.Revision) error {
 	if floor == 0 || span.IsEmpty() {
 		return nil
 	}
@@ -232,7 +235,7 @@ func (w *Writer) raiseToFloor(marks *markTable, span keyspace.Span, floor domain
 
 // foldMarks examines the next limit marks, in a cycle, and folds those of namespaces that have
 // been empty for markLifetime into their type's floor.
-func (w *Writer) foldMarks(limit int, elapsed time.Duration) error {
+func (w markWriter) foldMarks(limit int, elapsed time.Duration) error {
 	marks := w.view.openMarks()
 	versions, err := w.view.openVersions(newTableRange(tableVersions))
 	if err != nil {
@@ -267,7 +270,7 @@ func (w *Writer) foldMarks(limit int, elapsed time.Duration) error {
 }
 
 // clearMarks deletes the marks of the scopes that span contains entirely.
-func (w *Writer) clearMarks(span keyspace.Span) error {
+func (w markWriter) clearMarks(span keyspace.Span) error {
 	return w.view.visitMarks(span, func(mark *Mark) (bool, error) {
 		if span.ContainsSpan(keyspace.NewPrefixSpan(mark.Prefix)) {
 			w.deleteMark(mark.Prefix)

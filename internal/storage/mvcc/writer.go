@@ -39,6 +39,16 @@ type writerScratch struct {
 	latest map[string]int
 }
 
+// storeChange is the uncommitted change that the parts of a Writer share.
+type storeChange struct {
+	*writerScratch
+	store *Store
+	batch *engine.Batch
+	// view shows the database without the batch.
+	view         view
+	isStateDirty bool
+}
+
 // Writer adds one atomic change to a batch. It is not safe for concurrent use, and must end with
 // Commit. After any error the store must be reopened.
 type Writer struct {
@@ -46,23 +56,19 @@ type Writer struct {
 	// bounds the work of the next rebuild. It changes the stored bytes, so all replicas must set it alike.
 	CountsRecreations bool
 
-	*writerScratch
-	store *Store
-	batch *engine.Batch
-	// view shows the database without the batch.
-	view view
-	err  error
+	storeChange
+	changeLog changeLogWriter
+	deadlines deadlineWriter
+	marks     markWriter
+	err       error
 
 	// lookup is the result of the last GetLatest, for lookupKey. Append resets hasLookup.
 	lookup    latestVersion
 	lookupKey string
 	hasLookup bool
 
-	recordEntryCount int
-	lowestBucket     uint64
-	hasChanges       bool
-	isStateDirty     bool
-	isImport         bool
+	hasChanges bool
+	isImport   bool
 	// recentAfter is the argument of ImportWithRecent. hasHistory reports an imported version at or
 	// below it.
 	recentAfter domain.Revision
@@ -74,7 +80,9 @@ type Writer struct {
 // NewWriter returns a Writer for batch, which may already hold keys of other layers. The caller
 // still owns the batch and closes it after Commit.
 func (s *Store) NewWriter(batch *engine.Batch) *Writer {
-	w := &Writer{writerScratch: &s.scratch, store: s, batch: batch, view: view{db: s.db}, lowestBucket: math.MaxUint64}
+	w := &Writer{storeChange: storeChange{writerScratch: &s.scratch, store: s, batch: batch, view: view{db: s.db}}}
+	w.changeLog, w.marks = changeLogWriter{storeChange: &w.storeChange}, markWriter{&w.storeChange}
+	w.deadlines = deadlineWriter{storeChange: &w.storeChange, lowestBucket: math.MaxUint64}
 	if s.isUncommitted {
 		w.err = errUncommitted
 	}
@@ -105,7 +113,7 @@ func (w *Writer) beginChange() {
 }
 
 // updateState returns the state record for modification.
-func (w *Writer) updateState() *state {
+func (w *storeChange) updateState() *state {
 	w.isStateDirty = true
 	return &w.store.state
 }
@@ -176,8 +184,8 @@ func (w *Writer) Append(version domain.StoredVersion, previous domain.KeyValue) 
 		}
 	}
 	w.addVersion(&version, &w.lookup)
-	w.indexDeadline(&version.KeyValue, &w.lookup.KeyValue)
-	w.logAppend(&version.KeyValue, &w.lookup.KeyValue)
+	w.deadlines.indexDeadline(&version.KeyValue, &w.lookup.KeyValue)
+	w.changeLog.logAppend(&version.KeyValue, &w.lookup.KeyValue)
 	return w.finishCall(nil)
 }
 
@@ -247,7 +255,7 @@ func (w *Writer) FindRequest(key string, id domain.RequestID, since domain.Revis
 func (w *Writer) Commit() error {
 	s := w.store
 	if w.err == nil && w.hasChanges {
-		w.closeRecord()
+		w.changeLog.closeRecord()
 		_ = w.setError(w.writeBlocks())
 		if w.isStateDirty {
 			s.state.isStored = true
@@ -270,8 +278,8 @@ func (w *Writer) Commit() error {
 		s.edges.Store(&edgeCounts{})
 	}
 	s.hasDeadlines.Store(s.blocks.deadlineCount > 0)
-	if w.lowestBucket != math.MaxUint64 {
-		s.expiry.noteInsertion(w.lowestBucket)
+	if w.deadlines.lowestBucket != math.MaxUint64 {
+		s.expiry.noteInsertion(w.deadlines.lowestBucket)
 	}
 	clear(w.pending)
 	w.pending = w.pending[:0]
