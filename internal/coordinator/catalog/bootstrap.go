@@ -24,40 +24,58 @@ const (
 // Code implements codec.Coder.
 func (c *foundCluster) Code(codec *codec.Codec) { codec.CodeJSON(c) }
 
-// noteCluster remembers that another node belongs to the cluster id, unless that is zero.
-func (c *Client) noteCluster(id uint64) { c.reportedClusterID = cmp.Or(id, c.reportedClusterID) }
+// bootstrapper founds a cluster together with the other coordinators, unless any node already belongs to one.
+type bootstrapper struct {
+	loop      *eventloop.Loop
+	options   *Options
+	startTime time.Duration
+	changed   *eventloop.Signal
+	client    interface {
+		getPosition() position
+		describeNode() cluster.Node
+		logThrottled(message string, attributes ...any)
+	}
 
-func (c *Client) handleProbe(caller eventloop.Caller, _ *probeRequest) {
-	reply := &probeReply{Node: c.describeNode(), ClusterID: cmp.Or(c.loop.GetClusterID(), c.reportedClusterID), Founding: c.founding, MaxVersion: c.options.MaxVersion}
-	c.loop.Reply(caller, reply)
+	// founding is the record that this node created or adopted, or nil.
+	founding *foundCluster
+	// reportedClusterID is the cluster of the last request that named one. It forbids founding.
+	reportedClusterID uint64
+}
+
+// noteCluster remembers that another node belongs to the cluster id, unless that is zero.
+func (b *bootstrapper) noteCluster(id uint64) { b.reportedClusterID = cmp.Or(id, b.reportedClusterID) }
+
+func (b *bootstrapper) handleProbe(caller eventloop.Caller, _ *probeRequest) {
+	reply := &probeReply{Node: b.client.describeNode(), ClusterID: cmp.Or(b.loop.GetClusterID(), b.reportedClusterID), Founding: b.founding, MaxVersion: b.options.MaxVersion}
+	b.loop.Reply(caller, reply)
 }
 
 // bootstrapCluster creates or adopts the founding record, and then the founding catalog replica.
 // It ends as soon as the node has seen a state, which from then on determines its replicas.
-func (c *Client) bootstrapCluster(task *eventloop.Task) {
-	host := c.options.Host
-	for delay := probeInterval; c.clusterID == 0; {
+func (b *bootstrapper) bootstrapCluster(task *eventloop.Task) {
+	host := b.options.Host
+	for delay := probeInterval; b.client.getPosition().ClusterID == 0; {
 		disk := host.GetDisk()
 		if disk == 0 {
-			c.changed.Wait(task, time.Minute)
+			b.changed.Wait(task, time.Minute)
 			continue
 		}
-		if c.founding == nil {
-			founding := c.findFounding(task)
+		if b.founding == nil {
+			founding := b.findFounding(task)
 			if founding == nil {
 				task.Sleep(delay)
 				delay = min(delay+probeInterval/5, maxRetryDelay)
 				continue
 			}
-			c.loop.RaiseActiveVersion(founding.FormatVersion)
+			b.loop.RaiseActiveVersion(founding.FormatVersion)
 			task.Wait(func(resolve func()) { host.SetValue(foundingKey, encodeVersioned(founding), resolve) })
-			c.founding = founding
-			c.loop.JoinCluster(founding.ClusterID)
+			b.founding = founding
+			b.loop.JoinCluster(founding.ClusterID)
 			continue
 		}
-		group := cluster.Shard{Replicas: c.founding.listReplicas()}
+		group := cluster.Shard{Replicas: b.founding.listReplicas()}
 		for _, replica := range group.Replicas {
-			if replica.ID.GetNode() == c.loop.ID && replica.Disk == disk && c.founding.ClusterID == c.loop.GetClusterID() {
+			if replica.ID.GetNode() == b.loop.ID && replica.Disk == disk && b.founding.ClusterID == b.loop.GetClusterID() {
 				host.Bootstrap(domain.CatalogShard, replica.ID, group.ListVoters(), nil)
 			}
 		}
@@ -67,14 +85,14 @@ func (c *Client) bootstrapCluster(task *eventloop.Task) {
 
 // findFounding returns a peer's founding record that names this node's disk, or a new record if
 // this node must found the cluster, or nil.
-func (c *Client) findFounding(task *eventloop.Task) *foundCluster {
-	coordinators := c.options.Coordinators
-	founding := &foundCluster{ClusterID: c.loop.Random.Uint64()>>11 | 1, KeyPrefix: c.options.KeyPrefix, Settings: c.options.Settings}
+func (b *bootstrapper) findFounding(task *eventloop.Task) *foundCluster {
+	coordinators := b.options.Coordinators
+	founding := &foundCluster{ClusterID: b.loop.Random.Uint64()>>11 | 1, KeyPrefix: b.options.KeyPrefix, Settings: b.options.Settings}
 	var missing []domain.NodeID
-	replies := c.probeNodes(task, coordinators)
+	replies := b.probeNodes(task, coordinators)
 	for index, reply := range replies {
 		switch {
-		case reply != nil && reply.Founding != nil && slices.ContainsFunc(reply.Founding.Coordinators, c.isOwnDisk):
+		case reply != nil && reply.Founding != nil && slices.ContainsFunc(reply.Founding.Coordinators, b.isOwnDisk):
 			return reply.Founding
 		case reply == nil || reply.Node.Disk == 0 || !reply.Node.HasRole(cluster.RoleCoordinator):
 			missing = append(missing, coordinators[index])
@@ -82,42 +100,42 @@ func (c *Client) findFounding(task *eventloop.Task) *foundCluster {
 			founding.Coordinators = append(founding.Coordinators, reply.Node)
 		}
 	}
-	uptime := c.loop.GetTime() - c.startTime
-	isFounder := coordinators[0] == c.loop.ID && len(missing) == 0 && (len(c.options.OtherNodes) > 0 || uptime >= foundingDelay)
-	if isFounder && c.reportedClusterID == 0 {
-		replies = append(replies, c.probeNodes(task, c.options.OtherNodes)...)
+	uptime := b.loop.GetTime() - b.startTime
+	isFounder := coordinators[0] == b.loop.ID && len(missing) == 0 && (len(b.options.OtherNodes) > 0 || uptime >= foundingDelay)
+	if isFounder && b.reportedClusterID == 0 {
+		replies = append(replies, b.probeNodes(task, b.options.OtherNodes)...)
 	}
 	founding.FormatVersion = findCommonVersion(replies)
 	switch {
-	case isFounder && c.reportedClusterID == 0 && c.loop.GetClusterID() == 0:
-		c.loop.Logger.Info("founding a cluster", "cluster", fmt.Sprintf("%x", founding.ClusterID), "coordinators", coordinators)
+	case isFounder && b.reportedClusterID == 0 && b.loop.GetClusterID() == 0:
+		b.loop.Logger.Info("founding a cluster", "cluster", fmt.Sprintf("%x", founding.ClusterID), "coordinators", coordinators)
 		return founding
 	case uptime < warningInterval:
-	case c.reportedClusterID != 0:
-		c.logThrottled("not founding a cluster, because another node belongs to one; start a majority of its coordinators",
-			"cluster", fmt.Sprintf("%x", c.reportedClusterID))
+	case b.reportedClusterID != 0:
+		b.client.logThrottled("not founding a cluster, because another node belongs to one; start a majority of its coordinators",
+			"cluster", fmt.Sprintf("%x", b.reportedClusterID))
 	default:
-		c.logThrottled("a new cluster needs all configured coordinators; start the missing ones", "missing", missing)
+		b.client.logThrottled("a new cluster needs all configured coordinators; start the missing ones", "missing", missing)
 	}
 	return nil
 }
 
-func (c *Client) isOwnDisk(node cluster.Node) bool {
-	return node.ID == c.loop.ID && node.Disk == c.options.Host.GetDisk()
+func (b *bootstrapper) isOwnDisk(node cluster.Node) bool {
+	return node.ID == b.loop.ID && node.Disk == b.options.Host.GetDisk()
 }
 
 // probeNodes returns the reply of each of nodes, or nil for one that did not answer.
-func (c *Client) probeNodes(task *eventloop.Task, nodes []domain.NodeID) []*probeReply {
+func (b *bootstrapper) probeNodes(task *eventloop.Task, nodes []domain.NodeID) []*probeReply {
 	replies, pendingCount := make([]*probeReply, len(nodes)), len(nodes)
 	if pendingCount == 0 {
 		return nil
 	}
 	task.Wait(func(resolve func()) {
 		for index, node := range nodes {
-			c.loop.Call(node, &probeRequest{}, probeTimeout, func(message wire.Message, _ error) {
+			b.loop.Call(node, &probeRequest{}, probeTimeout, func(message wire.Message, _ error) {
 				if reply, ok := message.(*probeReply); ok {
 					replies[index] = reply
-					c.noteCluster(reply.ClusterID)
+					b.noteCluster(reply.ClusterID)
 				}
 				if pendingCount--; pendingCount == 0 {
 					resolve()

@@ -82,7 +82,7 @@ func TestEmptyCoordinatorsDoNotFoundSecondCluster(t *testing.T) {
 			}
 			c.RunFor(30 * time.Second)
 			for _, id := range test.erased {
-				require.Nil(t, c.nodes[id].client.founding)
+				require.Nil(t, c.nodes[id].client.bootstrapper.founding)
 				require.Nil(t, c.nodes[id].client.machine)
 			}
 		})

@@ -71,12 +71,9 @@ type Client struct {
 	changed eventloop.Signal
 
 	// clusterID is zero until the node has seen a state, and then equals that of the loop.
-	clusterID uint64
-	// founding is the record that this node created or adopted, or nil.
-	founding *foundCluster
-	// reportedClusterID is the cluster of the last request that named one. It forbids founding.
-	reportedClusterID uint64
-	nextWarningTime   time.Duration
+	clusterID       uint64
+	bootstrapper    bootstrapper
+	nextWarningTime time.Duration
 
 	lastRequestID domain.RequestID
 	// leaderHint is the node that answered last as the leader, or zero.
@@ -105,6 +102,7 @@ func NewClient(loop *eventloop.Loop, view *cluster.View, options Options) (*Clie
 		return nil, err
 	}
 	c := &Client{loop: loop, view: view, options: options, startTime: loop.GetTime(), lastRequestID: domain.RequestID{Session: loop.Random.Uint64()}}
+	c.bootstrapper = bootstrapper{loop: loop, options: &c.options, startTime: c.startTime, changed: &c.changed, client: c}
 	c.triggerPublish = loop.NewTrigger(c.publishLocalState)
 	if options.Host != nil {
 		if err := c.loadMembership(); err != nil {
@@ -116,14 +114,14 @@ func NewClient(loop *eventloop.Loop, view *cluster.View, options Options) (*Clie
 			c.changed.Broadcast()
 		})
 	}
-	eventloop.Handle(loop, c.handleProbe)
+	eventloop.Handle(loop, c.bootstrapper.handleProbe)
 	eventloop.Handle(loop, c.handlePoll)
 	eventloop.Handle(loop, c.handleExecute)
 	eventloop.Handle(loop, c.handleHeartbeat)
 	eventloop.Handle(loop, c.handleAdmin)
 	if options.Node.HasRole(cluster.RoleCoordinator) {
 		sequencer.StartMember(loop, view, c, options.Host)
-		loop.StartTask(c.bootstrapCluster)
+		loop.StartTask(c.bootstrapper.bootstrapCluster)
 	}
 	startClusterCheck(loop, view, options)
 	loop.RunOnceJoined(func() {

@@ -106,7 +106,7 @@ func (l *leader) proposeCommand(command Command) {
 
 func (l *leader) proposeFounding(task *eventloop.Task) {
 	for l.machine.publisher.state.Version == 0 {
-		if founding := l.client.founding; founding != nil {
+		if founding := l.client.bootstrapper.founding; founding != nil {
 			l.proposeCommand(*founding)
 		}
 		task.Sleep(time.Second)
@@ -160,7 +160,7 @@ func (c *Client) FindRevision(age time.Duration) (revision domain.Revision) {
 
 // findLeader returns the local leader if it can serve a node at from, and otherwise refuses caller.
 func (c *Client) findLeader(caller eventloop.Caller, from position) *leader {
-	c.noteCluster(from.ClusterID)
+	c.bootstrapper.noteCluster(from.ClusterID)
 	if !c.IsLeader() || isForeign(from, c.view.GetState()) {
 		c.refuseRequest(caller)
 		return nil

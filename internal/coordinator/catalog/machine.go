@@ -123,7 +123,7 @@ func (c *Client) announceLeader(current *leader) {
 }
 
 func (c *Client) handlePoll(caller eventloop.Caller, request *pollRequest) {
-	c.noteCluster(request.ClusterID)
+	c.bootstrapper.noteCluster(request.ClusterID)
 	switch state := c.view.GetState(); {
 	case c.machine != nil:
 		c.machine.publisher.handlePoll(caller, request)

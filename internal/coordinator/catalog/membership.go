@@ -41,12 +41,12 @@ func (c *Client) loadMembership() error {
 	c.loop.JoinCluster(joined.ClusterID)
 	c.loop.RaiseActiveVersion(joined.FormatVersion)
 	if data := c.options.Host.GetValue(foundingKey); data != nil {
-		c.founding = &foundCluster{}
-		if err := decodeVersioned(data, c.founding); err != nil {
+		c.bootstrapper.founding = &foundCluster{}
+		if err := decodeVersioned(data, c.bootstrapper.founding); err != nil {
 			return fmt.Errorf("read the founding record: %w", err)
 		}
-		c.loop.JoinCluster(c.founding.ClusterID)
-		c.loop.RaiseActiveVersion(c.founding.FormatVersion)
+		c.loop.JoinCluster(c.bootstrapper.founding.ClusterID)
+		c.loop.RaiseActiveVersion(c.bootstrapper.founding.FormatVersion)
 	}
 	return nil
 }

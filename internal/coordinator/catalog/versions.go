@@ -18,7 +18,7 @@ type NodeVersion struct {
 
 // ProbeVersions asks nodes for their versions. It omits the nodes that do not answer.
 func (c *Client) ProbeVersions(task *eventloop.Task, nodes []domain.NodeID) (versions []NodeVersion) {
-	for index, reply := range c.probeNodes(task, nodes) {
+	for index, reply := range c.bootstrapper.probeNodes(task, nodes) {
 		if reply != nil {
 			versions = append(versions, NodeVersion{Node: nodes[index], MaxVersion: reply.MaxVersion})
 		}
