@@ -26,19 +26,22 @@ const (
 
 type hint [3]uint64
 
-func (l *Log) writeHint(slot int, fields hint) error {
+// hintFile is open for writing. Different slots may be written concurrently.
+type hintFile struct{ vfs.File }
+
+func (f hintFile) writeHint(slot int, fields hint) error {
 	encoded := make([]byte, 0, hintSlotSize)
 	for _, field := range fields {
 		encoded = binary.LittleEndian.AppendUint64(encoded, field)
 	}
-	_, err := l.hintFile.WriteAt(binary.LittleEndian.AppendUint32(encoded, crc32.Checksum(encoded, checksumTable)), int64(slot*hintSlotSize))
+	_, err := f.WriteAt(binary.LittleEndian.AppendUint32(encoded, crc32.Checksum(encoded, checksumTable)), int64(slot*hintSlotSize))
 	return err
 }
 
 // readHints returns at least one slot. A missing or damaged slot is zero.
-func (l *Log) readHints() ([]hint, error) {
+func readHints(fs vfs.FS, directory string) ([]hint, error) {
 	var contents []byte
-	file, err := l.fs.Open(l.getPath(hintFileName))
+	file, err := fs.Open(fs.PathJoin(directory, hintFileName))
 	if err == nil {
 		contents, err = io.ReadAll(file)
 		err = errors.Join(err, file.Close())
@@ -58,26 +61,33 @@ func (l *Log) readHints() ([]hint, error) {
 	return hints, nil
 }
 
+// ReadDurableLength returns the length of the newest segment of the closed log in directory after its last completed sync.
+func ReadDurableLength(fs vfs.FS, directory string) (int, error) {
+	hints, err := readHints(fs, directory)
+	if err != nil {
+		return 0, err
+	}
+	return int(hints[0][1]), nil
+}
+
 // createHintFile replaces the hints of the previous process with the durable end of the log.
 func (l *Log) createHintFile() (err error) {
 	temporaryPath := l.getPath(hintFileName + spareSuffix)
-	if l.hintFile, err = l.fs.OpenReadWrite(temporaryPath, vfs.WriteCategoryUnspecified); err != nil {
+	if l.hintFile.File, err = l.fs.OpenReadWrite(temporaryPath, vfs.WriteCategoryUnspecified); err != nil {
 		return err
 	}
-	if err := errors.Join(l.writeEndHint(), l.hintFile.SyncData()); err != nil {
+	if err := errors.Join(l.hintFile.writeEndHint(l.getActiveSegment()), l.hintFile.SyncData()); err != nil {
 		return err
 	}
 	return errors.Join(l.fs.Rename(temporaryPath, l.getPath(hintFileName)), l.directoryFile.Sync())
 }
 
-func (l *Log) writeEndHint() error {
-	active := l.getActiveSegment()
-	return l.writeHint(0, hint{uint64(active.sequence), uint64(active.length)})
+func (f hintFile) writeEndHint(active *segment) error {
+	return f.writeHint(0, hint{uint64(active.sequence), uint64(active.length)})
 }
 
 // isBeforeEndHint reports whether the replayed log ends before a record that was durable.
-func (l *Log) isBeforeEndHint(end hint) bool {
-	active := l.getActiveSegment()
+func isBeforeEndHint(active *segment, end hint) bool {
 	return slices.Compare([]uint64{uint64(active.sequence), uint64(active.length)}, end[:2]) < 0
 }
 
@@ -94,7 +104,7 @@ func (l *Log) RecordCommit(id domain.ReplicaID, committed Position) error {
 	}
 	l.hintOwners[index] = id
 	l.mutex.Unlock()
-	return l.writeHint(index+1, hint{uint64(id), committed.Index, committed.Term})
+	return l.hintFile.writeHint(index+1, hint{uint64(id), committed.Index, committed.Term})
 }
 
 // buildCommitUpdates returns the updates that store the commit indexes of hints.

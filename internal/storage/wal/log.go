@@ -77,7 +77,7 @@ type Log struct {
 	fs        vfs.FS
 	directory string
 	options   Options
-	hintFile  vfs.File // nil only during Open
+	hintFile  hintFile // not open during Open
 
 	// The fields of this group belong to the caller of Write.
 	directoryFile vfs.File
@@ -133,7 +133,7 @@ func (l *Log) appendBatch(metadata *record, batch Batch) error {
 			return err
 		}
 		// The loss of the whole segment must be evident after a power loss too.
-		if err := errors.Join(l.writeEndHint(), l.hintFile.SyncData()); err != nil {
+		if err := errors.Join(l.hintFile.writeEndHint(l.getActiveSegment()), l.hintFile.SyncData()); err != nil {
 			return err
 		}
 	}
@@ -153,7 +153,7 @@ func (l *Log) appendBatch(metadata *record, batch Batch) error {
 		l.cacheEntries(batch.Updates)
 	}
 	l.mutex.Unlock()
-	if err := errors.Join(err, l.writeEndHint()); err != nil {
+	if err := errors.Join(err, l.hintFile.writeEndHint(active)); err != nil {
 		return err
 	}
 	return l.retireSegments(metadata.firstSequence)
@@ -300,7 +300,7 @@ func (l *Log) Close() error {
 	}
 	l.writeError = errClosed
 	err := errors.Join(l.closeSegments(l.segments), l.directoryFile.Close())
-	if l.hintFile != nil {
+	if l.hintFile.File != nil {
 		err = errors.Join(err, l.hintFile.Close())
 	}
 	return err

@@ -35,7 +35,7 @@ func (l *Log) recoverTail(contents []byte, firstSequence uint32) error {
 				ErrCorrupt, active.sequence, active.length, offset)
 		}
 	}
-	hints, err := l.readHints()
+	hints, err := readHints(l.fs, l.directory)
 	if err != nil {
 		return err
 	}
@@ -44,7 +44,7 @@ func (l *Log) recoverTail(contents []byte, firstSequence uint32) error {
 		data: contents[active.length:], offset: int(active.length), sequence: active.sequence, firstSequence: firstSequence,
 		mayBeRecycled: active.fileSize >= l.options.SegmentSize,
 	}
-	if l.isBeforeEndHint(hints[0]) || hasLaterRecord || rest.isDamaged() {
+	if isBeforeEndHint(active, hints[0]) || hasLaterRecord || rest.isDamaged() {
 		description := fmt.Appendf(nil, "segment %s lacks durable records from offset %d", formatFileName(active.sequence, segmentSuffix), active.length)
 		metadata.values = []valueRecord{{key: LostTailKey, value: description}}
 	}

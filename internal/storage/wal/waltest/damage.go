@@ -3,13 +3,13 @@ package waltest
 
 import (
 	"encoding/binary"
-	"errors"
 	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
+	"github.com/rovana-cloud/kshard/internal/storage/wal"
 )
 
 // The layout of a segment and of a record's header, in bytes.
@@ -65,16 +65,12 @@ func DropUnfinishedWrite(fs vfs.FS, directory string) error {
 	if err != nil {
 		return err
 	}
-	hintFile, err := fs.Open(fs.PathJoin(directory, "0.hints"))
+	durableLength, err := wal.ReadDurableLength(fs, directory)
 	if err != nil {
 		return err
 	}
-	var durableEnd struct{ Sequence, Length uint64 }
-	if err := errors.Join(binary.Read(hintFile, binary.LittleEndian, &durableEnd), hintFile.Close()); err != nil {
-		return err
-	}
 	return world.EditFile(fs, path, func(contents []byte) []byte {
-		if start, end := findLastRecord(contents); uint64(start) == durableEnd.Length {
+		if start, end := findLastRecord(contents); start == durableLength {
 			clear(contents[start:min(end, len(contents))])
 		}
 		return contents
