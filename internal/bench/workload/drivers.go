@@ -39,8 +39,8 @@ func (r *runner) startDrivers(ctx context.Context) {
 		r.startClosedLoop(ctx, r.newRandom('h', index), r.issueHotWrite)
 	}
 	r.startScenarios(ctx)
-	r.startPeriodic(ctx, claimInterval, r.recordWatchClaims)
-	r.startPeriodic(ctx, config.ProgressInterval, func() { r.visitStreams((*watchStream).requestProgressLocked) })
+	r.startPeriodic(ctx, claimInterval, r.watchSet.recordWatchClaims)
+	r.startPeriodic(ctx, config.ProgressInterval, func() { r.watchSet.visitStreams((*watchStream).requestProgressLocked) })
 	for _, cluster := range r.clusters {
 		if cluster.resource != nil {
 			compactor := &compactor{runner: r, store: r.getStore(cluster.resource, 0)}

@@ -38,7 +38,7 @@ type runner struct {
 	dependentReadCount atomic.Int64
 
 	drivers, relists sync.WaitGroup
-	watchStreams     []*watchStream
+	watchSet         watchSet
 	fullLists        []ListResult
 }
 
@@ -84,7 +84,7 @@ func Run(ctx context.Context, config Config) (report *Report, err error) {
 func newRunner(session *session) (*runner, error) {
 	config, data := &session.config, session.data
 	r := &runner{
-		session: session, report: &Report{}, statistics: newStatistics(config, data),
+		session: session, watchSet: watchSet{session: session}, report: &Report{}, statistics: newStatistics(config, data),
 		readScopes: newDistribution(data, session.scopes, readShares), writeScopes: newDistribution(data, session.scopes, writeShares),
 		states: make([]atomic.Int64, data.SlotCount), writing: make([]atomic.Bool, data.SlotCount),
 	}
@@ -134,16 +134,16 @@ func (r *runner) executePhases(ctx context.Context) error {
 	if _, err := r.readSnapshot(ctx, history.Readback); err != nil {
 		r.report.Incomplete = append(r.report.Incomplete, "the read-back failed: "+err.Error())
 	}
-	if count := r.drainWatches(ctx); count > 0 {
+	if count := r.watchSet.drainWatches(ctx); count > 0 {
 		r.report.Incomplete = append(r.report.Incomplete, fmt.Sprintf("%d watches did not reach the final revision", count))
 	}
-	r.visitStreams(func(s *watchStream) {
+	r.watchSet.visitStreams(func(s *watchStream) {
 		s.suspendLocked()
 		r.report.Watches.Count += len(s.watches)
 	})
 	stopRelists()
 	r.relists.Wait()
-	r.recordWatchClaims()
+	r.watchSet.recordWatchClaims()
 	return nil
 }
 

@@ -20,10 +20,10 @@ func (r *runner) startScenarios(ctx context.Context) {
 		})
 	}
 	if config.RestartAt > 0 {
-		startAt(config.RestartAt, func() { r.disruptWatches(ctx, config.RestartDowntime, &r.statistics.restartRecovery, false) })
+		startAt(config.RestartAt, func() { r.watchSet.disruptWatches(ctx, config.RestartDowntime, &r.statistics.restartRecovery, false) })
 	}
 	if config.StormAt > 0 {
-		startAt(config.StormAt, func() { r.disruptWatches(ctx, 0, &r.statistics.stormRecovery, true) })
+		startAt(config.StormAt, func() { r.watchSet.disruptWatches(ctx, 0, &r.statistics.stormRecovery, true) })
 	}
 	if config.FullListType != "" {
 		startAt(config.Warmup, func() { r.runFullLists(ctx) })

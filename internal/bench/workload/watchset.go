@@ -16,9 +16,15 @@ const (
 	claimInterval = 5 * time.Second
 )
 
+// watchSet holds the watch streams of a run.
+type watchSet struct {
+	*session
+	streams []*watchStream
+}
+
 // visitStreams calls visit with each stream's mutex held.
-func (r *runner) visitStreams(visit func(*watchStream)) {
-	for _, stream := range r.watchStreams {
+func (set *watchSet) visitStreams(visit func(*watchStream)) {
+	for _, stream := range set.streams {
 		stream.mutex.Lock()
 		visit(stream)
 		stream.mutex.Unlock()
@@ -32,15 +38,15 @@ func (r *runner) startWatches(ctx, relistCtx context.Context) {
 		store := r.getStore(bounds.Type, random.Uint32())
 		if streams[store] == nil {
 			streams[store] = &watchStream{runner: r, store: store, ctx: relistCtx}
-			r.watchStreams = append(r.watchStreams, streams[store])
+			r.watchSet.streams = append(r.watchSet.streams, streams[store])
 		}
 		validator := checker.NewWatchValidator(&r.collector, bounds.Span, store.cluster.baselineRevision)
 		streams[store].watches = append(streams[store].watches, &watch{bounds: bounds, validator: validator})
 	}
-	r.visitStreams((*watchStream).resumeLocked)
+	r.watchSet.visitStreams((*watchStream).resumeLocked)
 	pollUntil(ctx, r.config.RequestTimeout, func() bool {
 		isReady := true
-		r.visitStreams(func(s *watchStream) { isReady = isReady && len(s.active) == len(s.watches) })
+		r.watchSet.visitStreams(func(s *watchStream) { isReady = isReady && len(s.active) == len(s.watches) })
 		return isReady
 	})
 }
@@ -54,8 +60,8 @@ func pollUntil(ctx context.Context, timeout time.Duration, isDone func() bool) {
 	}
 }
 
-func (r *runner) recordWatchClaims() {
-	r.visitStreams(func(s *watchStream) {
+func (set *watchSet) recordWatchClaims() {
+	set.visitStreams(func(s *watchStream) {
 		for _, w := range s.watches {
 			s.recordClaimLocked(w)
 		}
@@ -63,9 +69,9 @@ func (r *runner) recordWatchClaims() {
 }
 
 // disruptWatches drops every stream for downtime, and times each watch's recovery.
-func (r *runner) disruptWatches(ctx context.Context, downtime time.Duration, recovery *metrics.Histogram, mustRelist bool) {
-	now := r.getTime()
-	r.visitStreams(func(s *watchStream) {
+func (set *watchSet) disruptWatches(ctx context.Context, downtime time.Duration, recovery *metrics.Histogram, mustRelist bool) {
+	now := set.getTime()
+	set.visitStreams(func(s *watchStream) {
 		s.reconnectLocked(downtime)
 		for _, w := range s.watches {
 			w.recovery, w.disruptedAt, w.targetRevision = recovery, now+downtime, 0
@@ -74,9 +80,9 @@ func (r *runner) disruptWatches(ctx context.Context, downtime time.Duration, rec
 			s.relistAllLocked()
 		}
 	})
-	pollUntil(ctx, r.config.Warmup+r.config.Duration, func() bool {
+	pollUntil(ctx, set.config.Warmup+set.config.Duration, func() bool {
 		isRecovered := true
-		r.visitStreams(func(s *watchStream) {
+		set.visitStreams(func(s *watchStream) {
 			if slices.ContainsFunc(s.watches, func(w *watch) bool { return w.recovery != nil }) {
 				isRecovered = false
 				s.requestProgressLocked()
@@ -88,16 +94,16 @@ func (r *runner) disruptWatches(ctx context.Context, downtime time.Duration, rec
 
 // drainWatches waits until every watch has reached the highest revision seen so far, which
 // exposes a missing last event. It returns the number of watches that did not.
-func (r *runner) drainWatches(ctx context.Context) (behindCount int) {
+func (set *watchSet) drainWatches(ctx context.Context) (behindCount int) {
 	targets := map[*cluster]int64{}
-	for _, cluster := range r.clusters {
+	for _, cluster := range set.clusters {
 		targets[cluster] = cluster.floor.Load()
 	}
 	// backlog is the sum of the revisions that the watches lack. It never rises, so the loop ends.
 	var backlog int64
 	isDrained := func() bool {
 		behindCount, backlog = 0, 0
-		r.visitStreams(func(s *watchStream) {
+		set.visitStreams(func(s *watchStream) {
 			previousCount := behindCount
 			for _, w := range s.watches {
 				if lag := max(0, targets[s.store.cluster]-w.validator.GetRevision()); lag > 0 || w.recovery != nil {
@@ -112,8 +118,8 @@ func (r *runner) drainWatches(ctx context.Context) (behindCount int) {
 	}
 	for isDrained(); behindCount > 0; {
 		previousBacklog := backlog
-		hasAdvanced := func() bool { return r.config.ExtendsDrain && backlog < previousBacklog }
-		if pollUntil(ctx, r.config.DrainTimeout, func() bool { return isDrained() || hasAdvanced() }); !hasAdvanced() {
+		hasAdvanced := func() bool { return set.config.ExtendsDrain && backlog < previousBacklog }
+		if pollUntil(ctx, set.config.DrainTimeout, func() bool { return isDrained() || hasAdvanced() }); !hasAdvanced() {
 			break
 		}
 	}

@@ -25,17 +25,17 @@ func TestDrainWaitsWhileAWatchAdvances(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				r := &runner{session: &session{config: Config{DrainTimeout: time.Minute, ExtendsDrain: test.extendsDrain}, clusters: []*cluster{{}}}}
-				r.clusters[0].floor.Store(targetRevision)
-				validator := checker.NewWatchValidator(&r.collector, dataset.Span{}, 0)
-				r.watchStreams = []*watchStream{{store: &store{cluster: r.clusters[0]}, watches: []*watch{{validator: validator}}}}
+				set := &watchSet{session: &session{config: Config{DrainTimeout: time.Minute, ExtendsDrain: test.extendsDrain}, clusters: []*cluster{{}}}}
+				set.clusters[0].floor.Store(targetRevision)
+				validator := checker.NewWatchValidator(&checker.Collector{}, dataset.Span{}, 0)
+				set.streams = []*watchStream{{store: &store{cluster: set.clusters[0]}, watches: []*watch{{validator: validator}}}}
 				for revision := range test.lastRevision {
 					defer time.AfterFunc(time.Duration(revision+1)*stepInterval, func() {
-						r.visitStreams(func(*watchStream) { validator.ValidateProgress(revision + 1) })
+						set.visitStreams(func(*watchStream) { validator.ValidateProgress(revision + 1) })
 					}).Stop()
 				}
 				start := time.Now()
-				assert.Equal(t, test.expectedBehindCount, r.drainWatches(t.Context()))
+				assert.Equal(t, test.expectedBehindCount, set.drainWatches(t.Context()))
 				assert.InDelta(t, test.expectedDuration.Seconds(), time.Since(start).Seconds(), 1)
 			})
 		})
