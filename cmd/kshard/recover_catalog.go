@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -34,7 +33,11 @@ storage node, build one "plan" from all reports, "apply" it on each of those nod
 
 // newDiskCommand returns a command that runs on the locked data directory of a stopped node.
 func newDiskCommand(command *cobra.Command, run func(disk recovery.Disk, arguments []string) error) *cobra.Command {
-	disk, flags := recovery.Disk{FS: process.NewFailStopFS(vfs.Default, slog.Default(), func() {}), Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}, command.Flags()
+	fs := process.NewFailStopFS(vfs.Default, func(err error) {
+		command.PrintErrf("kshard: %v; free space on the disk or repair it, and run the command again\n", err)
+		os.Exit(1)
+	})
+	disk, flags := recovery.Disk{FS: fs, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}, command.Flags()
 	clusterFile := flags.String("cluster-file", "", "the cluster's YAML file")
 	flags.Uint32Var((*uint32)(&disk.Node), "id", 0, "this node's id in the cluster file")
 	flags.StringVar(&disk.Directory, "data-dir", "", "directory of this node's data")

@@ -2,7 +2,6 @@ package process
 
 import (
 	"errors"
-	"log/slog"
 	"os"
 	"slices"
 	"syscall"
@@ -14,22 +13,19 @@ import (
 // its own goroutines, or retries without a pause while it holds locks that the event loop needs.
 type failStopFS struct {
 	vfs.FS
-	logger   *slog.Logger
-	flushLog func()
+	exit func(error)
 }
 
-// NewFailStopFS returns a wrapper of fs that logs a failed write and exits with status 1. The files are
-// then as valid as after a crash.
-func NewFailStopFS(fs vfs.FS, logger *slog.Logger, flushLog func()) vfs.FS {
-	return &failStopFS{fs, logger, flushLog}
+// NewFailStopFS returns a wrapper of fs that passes a failed write to exit, which must end the process. The
+// files are then as valid as after a crash.
+func NewFailStopFS(fs vfs.FS, exit func(error)) vfs.FS {
+	return &failStopFS{fs, exit}
 }
 
 // checkWrite exits if err is a system error that is not in tolerated, and otherwise returns it.
 func (fs *failStopFS) checkWrite(err error, tolerated ...syscall.Errno) error {
 	if errno, ok := errors.AsType[syscall.Errno](err); ok && !slices.Contains(tolerated, errno) {
-		fs.logger.Error("node halted", "error", err, "action", "free space on the disk or repair it, and start again")
-		fs.flushLog()
-		os.Exit(1)
+		fs.exit(err)
 	}
 	return err
 }
@@ -86,3 +82,9 @@ func (f *failStopFile) SyncTo(length int64) (bool, error) {
 
 // Close implements vfs.File. A network file system may report a full disk only here.
 func (f *failStopFile) Close() error { return f.fs.checkWrite(f.File.Close()) }
+
+func (p *process) exitAfterFailedWrite(err error) {
+	p.logger.Error("node halted", "error", err, "action", "free space on the disk or repair it, and start again")
+	p.options.LogOutput.Flush()
+	os.Exit(1)
+}

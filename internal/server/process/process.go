@@ -199,7 +199,7 @@ func (p *process) createNodeOptions(view *cluster.View, budget memoryBudget) nod
 		FS: directRenameFS{vfs.Default}, Directory: p.options.Directory, ProcessID: os.Getpid(), Command: p.options.Command,
 		BlockCacheBytes: max(budget.blockCache, budget.offHeap), ValueCacheBytes: budget.valueCache, CacheSeed: rand.Uint64(),
 		AdjustPebbleOptions: func(options *engine.Options) {
-			options.FS, options.FileCache = newPacedFS(NewFailStopFS(options.FS, p.logger, p.options.LogOutput.Flush), writeBuffers.IsNearlyFull), fileCache
+			options.FS, options.FileCache = newPacedFS(NewFailStopFS(options.FS, p.exitAfterFailedWrite), writeBuffers.IsNearlyFull), fileCache
 		},
 	}
 	for _, configured := range file.Nodes {
