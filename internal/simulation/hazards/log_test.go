@@ -3,7 +3,7 @@ package hazards
 func init() {
 	registerHazards([]hazard{
 		{name: "damaged-tail-counts-as-torn", fault: "damaged log tail", substitutions: []substitution{
-			plantFalse("storage/wal/tail.go", "l.isBeforeEndHint(hints[0])"),
+			plantFalse("storage/wal/tail.go", "isBeforeEndHint(active, hints[0])"),
 			plantBefore("storage/wal/tail.go", "if len(t.data) < recordHeaderSize {", "return false"),
 		}},
 		{name: "torn-tail-counts-as-damaged", fault: "torn log writes with a dead node", substitutions: []substitution{
