@@ -76,14 +76,14 @@ func (h *Host) handleDeletionQuery(caller eventloop.Caller, query *deletionQuery
 // canDeleteReplica takes a shard that no longer lists the node's replica, or nil for a removed shard. It
 // reports whether a voter has applied that replica's removal and all its entries. The catalog cannot
 // know either. Without an answer, it schedules another reconciliation.
-func (h *Host) canDeleteReplica(task *eventloop.Task, shard *cluster.Shard) bool {
-	if shard == nil || h.FindGroup(shard.ID) == nil {
+func (c *reconciler) canDeleteReplica(task *eventloop.Task, shard *cluster.Shard) bool {
+	if shard == nil || c.host.FindGroup(shard.ID) == nil {
 		return true
 	}
-	group := h.FindGroup(shard.ID)
+	group := c.host.FindGroup(shard.ID)
 	last, isRead := group.forkDetector.readHistoryPoint(task)
 	for _, voter := range shard.ListVoters() {
-		if !isRead || last.Index < group.hardState.GetCommit() || voter.GetNode() == h.loop.ID || h.isStopping() {
+		if !isRead || last.Index < group.hardState.GetCommit() || voter.GetNode() == c.loop.ID || c.host.isStopping() {
 			continue
 		}
 		query := &deletionQuery{Shard: shard.ID, Replica: group.ID, Last: last}
@@ -95,6 +95,6 @@ func (h *Host) canDeleteReplica(task *eventloop.Task, shard *cluster.Shard) bool
 			return true
 		}
 	}
-	h.loop.RunAfter(deletionRetryInterval, h.wakeLifecycle)
+	c.loop.RunAfter(deletionRetryInterval, c.host.wakeLifecycle)
 	return false
 }

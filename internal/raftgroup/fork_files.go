@@ -8,6 +8,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
 )
@@ -22,10 +23,26 @@ const (
 	forkKey = "replication/fork"
 )
 
+// forkArchiver moves the databases with entries that their group lacks out of the store, and raises their alarms.
+type forkArchiver struct {
+	loop      *eventloop.Loop
+	files     storeFiles
+	databases *databaseSet
+	writer    *logWriter
+	rebuilder *rebuilder
+	alarms    *alarmList
+	host      interface {
+		getLog() *wal.Log
+		describeLog(id domain.ReplicaID, voters []domain.ReplicaID) wire.ReplicaLog
+		ListGroups() []*Group
+		stopReplica(shard domain.ShardID, policy retention)
+	}
+}
+
 // preserveForkedReplicas moves the database of each forked replica out of the store, and then rebuilds
 // the replica from its group, which may need its vote.
-func (h *Host) preserveForkedReplicas(task *eventloop.Task) (err error) {
-	for _, group := range h.groups {
+func (a *forkArchiver) preserveForkedReplicas(task *eventloop.Task) (err error) {
+	for _, group := range a.host.ListGroups() {
 		for group.forkDetector.isForked && !group.isStopped && (group.applier.isApplying || group.appender.unwrittenCount > 0) {
 			task.Sleep(time.Millisecond)
 		}
@@ -34,33 +51,33 @@ func (h *Host) preserveForkedReplicas(task *eventloop.Task) (err error) {
 		}
 		group.stop()
 		// Only damage lets the node continue after a failure, and that database is kept as it is.
-		h.databases.awaitDatabase(task, group.database, group.applyRemainingEntries)
-		h.stopReplica(group.Shard, retention{})
-		h.databases.waitForRetiredDatabases(task, group.ID)
+		a.databases.awaitDatabase(task, group.database, group.applyRemainingEntries)
+		a.host.stopReplica(group.Shard, retention{})
+		a.databases.waitForRetiredDatabases(task, group.ID)
 		record, name := group.database.record, fmt.Sprintf(forkNameFormat, group.Shard, group.applied.Term, group.applied.Index)
-		hardState := h.log.GetHardState(group.ID)
+		hardState := a.host.getLog().GetHardState(group.ID)
 		hardState.Commit = nil
 		// The replica has also acknowledged entries before the fork. Any copy of forkTerm has them; see isRecentEnough.
-		h.writer.addUpdate(wal.Update{Replica: group.ID, Reset: &wal.Position{Term: max(group.forkDetector.forkTerm, 1) - 1}, HardState: hardState})
-		h.writer.addValue(forkKey, []byte(record.getDirectoryName()+" "+name))
-		task.Wait(h.writer.addCallback)
-		task.RunInBackground(func() { err = h.moveLastFork() })
+		a.writer.addUpdate(wal.Update{Replica: group.ID, Reset: &wal.Position{Term: max(group.forkDetector.forkTerm, 1) - 1}, HardState: hardState})
+		a.writer.addValue(forkKey, []byte(record.getDirectoryName()+" "+name))
+		task.Wait(a.writer.addCallback)
+		task.RunInBackground(func() { err = a.moveLastFork() })
 		if err != nil {
 			return err
 		}
-		h.rebuilder.startRebuild(record, fmt.Errorf("its database has been moved to %q", name))
-		h.loop.StartTask(h.raiseForkAlarms)
+		a.rebuilder.startRebuild(record, fmt.Errorf("its database has been moved to %q", name))
+		a.loop.StartTask(a.raiseForkAlarms)
 	}
 	return nil
 }
 
 // moveLastFork performs the rename of forkKey, unless that has been done.
-func (h *Host) moveLastFork() error {
-	oldName, newName, isRecorded := strings.Cut(string(h.log.GetValue(forkKey)), " ")
+func (a *forkArchiver) moveLastFork() error {
+	oldName, newName, isRecorded := strings.Cut(string(a.host.getLog().GetValue(forkKey)), " ")
 	if !isRecorded {
 		return nil
 	}
-	return h.files.moveOutOfStore(oldName, newName)
+	return a.files.moveOutOfStore(oldName, newName)
 }
 
 // applyRemainingEntries puts the whole log of a stopped replica into its database, and flushes that.
@@ -89,22 +106,22 @@ func (s *databaseSet) applyLog(id domain.ReplicaID, db *engine.DB, machine Appli
 }
 
 // raiseForkAlarms keeps an alarm active for each preserved database, until none is left.
-func (h *Host) raiseForkAlarms(task *eventloop.Task) {
+func (a *forkArchiver) raiseForkAlarms(task *eventloop.Task) {
 	for shards := []domain.ShardID(nil); ; task.Sleep(maintenanceInterval) {
 		var names []string
 		var err error
-		task.RunInBackground(func() { names, err = h.files.listNames(h.options.Directory, forkPrefix) })
+		task.RunInBackground(func() { names, err = a.files.listNames(a.files.directory, forkPrefix) })
 		if err != nil {
 			continue
 		}
 		for _, shard := range shards {
-			h.alarms.resolveAlarms(shard, cluster.AlarmUnknownEntries)
+			a.alarms.resolveAlarms(shard, cluster.AlarmUnknownEntries)
 		}
 		shards = nil
 		for _, name := range names {
 			var shard domain.ShardID
 			if _, err := fmt.Sscanf(name, forkNameFormat, &shard, new(uint64), new(uint64)); err == nil {
-				h.alarms.raiseAlarm(shard, cluster.AlarmUnknownEntries, fmt.Sprintf("its database is kept as %s in the data directory", name))
+				a.alarms.raiseAlarm(shard, cluster.AlarmUnknownEntries, fmt.Sprintf("its database is kept as %s in the data directory", name))
 				shards = append(shards, shard)
 			}
 		}
@@ -112,4 +129,27 @@ func (h *Host) raiseForkAlarms(task *eventloop.Task) {
 			return
 		}
 	}
+}
+
+// preserveReplacedReplica keeps the data of record like that of a fork, unless an earlier attempt has done so.
+func (a *forkArchiver) preserveReplacedReplica(task *eventloop.Task, record replicaRecord) (err error) {
+	last := a.host.describeLog(record.ID, nil)
+	if last.LastIndex == 0 {
+		return nil
+	}
+	name, copied := fmt.Sprintf(forkNameFormat, record.Shard, last.LastTerm, last.LastIndex), &database{record: record}
+	copied.record.Generation++
+	task.RunInBackground(func() {
+		if _, statErr := a.files.fs.Stat(a.files.fs.PathJoin(a.files.directory, name)); statErr == nil {
+			return
+		}
+		err = a.databases.checkpointReplica(record, copied, func(DetachedMachine) error { return nil })
+		if err == nil {
+			err = a.files.moveOutOfStore(copied.record.getDirectoryName(), name)
+		} else if isDamage(err) {
+			err = a.files.moveOutOfStore(record.getDirectoryName(), name)
+		}
+	})
+	a.loop.StartTask(a.raiseForkAlarms)
+	return err
 }

@@ -97,8 +97,8 @@ type Host struct {
 	maintenanceTime, resumeTime time.Duration
 
 	manifest       manifest
-	desiredState   *cluster.State
-	bootstrap      *replicaSpecification
+	reconciler     reconciler
+	forkArchiver   forkArchiver
 	hasWork        bool
 	lifecycleWakes eventloop.Signal
 	quarantines    quarantineList
@@ -158,6 +158,11 @@ func assembleHost(loop *eventloop.Loop, options Options) *Host {
 		hasRebuilds: func() bool { return len(h.rebuilder.rebuilds) > 0 },
 	}
 	h.quarantines = quarantineList{node: loop.ID, files: h.files, host: h}
+	h.forkArchiver = forkArchiver{loop: loop, files: h.files, databases: &h.databases, writer: &h.writer, rebuilder: &h.rebuilder, alarms: &h.alarms, host: h}
+	h.reconciler = reconciler{
+		loop: loop, files: h.files, databases: &h.databases, writer: &h.writer, rebuilder: &h.rebuilder, forkArchiver: &h.forkArchiver,
+		quarantines: &h.quarantines, alarms: &h.alarms, suspicion: &h.suspicion, manifest: &h.manifest, mark: mark, host: h,
+	}
 	h.relocator.host, h.applyBudget.limits, h.catchUpWindows = h, &loop.Tuning.Replication, catchUpWindows{}
 	return h
 }

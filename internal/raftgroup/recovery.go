@@ -3,7 +3,6 @@ package raftgroup
 import (
 	"encoding/json"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
@@ -35,10 +34,10 @@ func (h *Host) describeLog(id domain.ReplicaID, voters []domain.ReplicaID) wire.
 
 // stopReplacedReplicas must run in the same event in which the node learns of a recovery or opens a replica.
 // From then on the node can get revisions that the replaced shard must never close; see cluster.Recovery.
-func (h *Host) stopReplacedReplicas() {
-	for _, group := range h.groups {
-		if h.desiredState != nil && h.desiredState.FindRecovery(group.Shard) != nil {
-			h.stopReplica(group.Shard, retention{})
+func (c *reconciler) stopReplacedReplicas() {
+	for _, group := range c.host.ListGroups() {
+		if c.desiredState != nil && c.desiredState.FindRecovery(group.Shard) != nil {
+			c.host.stopReplica(group.Shard, retention{})
 		}
 	}
 }
@@ -46,34 +45,34 @@ func (h *Host) stopReplacedReplicas() {
 // followRecoveries disposes of the node's replicas of replaced shards. The source of a recovery becomes the
 // only founder of the successor that has data. Any other replica is preserved if it may have later
 // writes. Otherwise it is deleted once a majority of the successor has its entries.
-func (h *Host) followRecoveries(task *eventloop.Task, state *cluster.State, assigned []replicaSpecification) (err error) {
-	h.storeRecoveries(task, state.Recoveries)
-	for _, listed := range slices.Clone(h.manifest.Replicas) {
+func (c *reconciler) followRecoveries(task *eventloop.Task, state *cluster.State, assigned []replicaSpecification) (err error) {
+	c.storeRecoveries(task, state.Recoveries)
+	for _, listed := range slices.Clone(c.manifest.Replicas) {
 		recovery := state.FindRecovery(listed.Shard)
-		if recovery == nil || h.isStopping() {
+		if recovery == nil || c.host.isStopping() {
 			continue
 		}
-		h.stopReplica(listed.Shard, retention{})
-		task.Wait(h.writer.addCallback) // The stopped group's last writes may include a snapshot.
-		h.databases.waitForRetiredDatabases(task, listed.ID)
-		record := *h.manifest.findReplica(listed.Shard)
-		h.manifest.CatalogVersion = state.Version
+		c.host.stopReplica(listed.Shard, retention{})
+		task.Wait(c.writer.addCallback) // The stopped group's last writes may include a snapshot.
+		c.databases.waitForRetiredDatabases(task, listed.ID)
+		record := *c.manifest.findReplica(listed.Shard)
+		c.manifest.CatalogVersion = state.Version
 		index := slices.IndexFunc(assigned, func(s replicaSpecification) bool { return s.source == record.ID })
 		if index < 0 {
-			result := h.compareWithSuccessor(task, state, recovery, record.ID)
+			result := c.compareWithSuccessor(task, state, recovery, record.ID)
 			if result.IsForked {
-				err = h.preserveReplacedReplica(task, record)
+				err = c.forkArchiver.preserveReplacedReplica(task, record)
 			} else if !result.IsRedundant {
-				h.loop.RunAfter(deletionRetryInterval, h.wakeLifecycle)
+				c.loop.RunAfter(deletionRetryInterval, c.host.wakeLifecycle)
 				continue
 			}
-		} else if h.manifest.findReplica(recovery.Successor) == nil {
-			err = h.createSuccessor(task, record, assigned[index])
+		} else if c.manifest.findReplica(recovery.Successor) == nil {
+			err = c.createSuccessor(task, record, assigned[index])
 		}
 		if err != nil {
 			return err
 		}
-		if err := h.deleteReplica(task, record); err != nil {
+		if err := c.deleteReplica(task, record); err != nil {
 			return err
 		}
 	}
@@ -82,9 +81,9 @@ func (h *Host) followRecoveries(task *eventloop.Task, state *cluster.State, assi
 
 // compareWithSuccessor sets IsForked unless the log of the replaced replica id is known to be a prefix of the
 // source's: both end in one term, or it was committed before the source's last term.
-func (h *Host) compareWithSuccessor(task *eventloop.Task, state *cluster.State, recovery *cluster.Recovery, id domain.ReplicaID) deletionReply {
-	last, successor := h.describeLog(id, nil), state.FindShard(recovery.Successor)
-	isCommitted := last.LastTerm < recovery.SourceTerm && last.LastIndex <= h.log.GetHardState(id).GetCommit()
+func (c *reconciler) compareWithSuccessor(task *eventloop.Task, state *cluster.State, recovery *cluster.Recovery, id domain.ReplicaID) deletionReply {
+	last, successor := c.host.describeLog(id, nil), state.FindShard(recovery.Successor)
+	isCommitted := last.LastTerm < recovery.SourceTerm && last.LastIndex <= c.host.getLog().GetHardState(id).GetCommit()
 	if recovery.Source == 0 || successor == nil || last.LastIndex > recovery.SourceIndex || (last.LastTerm != recovery.SourceTerm && !isCommitted) {
 		return deletionReply{IsForked: true}
 	}
@@ -104,16 +103,16 @@ func (h *Host) compareWithSuccessor(task *eventloop.Task, state *cluster.State, 
 
 // storeRecoveries also leaves the quarantines to the operator if the node hosted a newly replaced shard. The
 // catalog no longer lists their replicas, although the successor may lack their writes.
-func (h *Host) storeRecoveries(task *eventloop.Task, recoveries []cluster.Recovery) {
-	stored, _ := h.readRecoveries() // An unreadable record is replaced.
+func (c *reconciler) storeRecoveries(task *eventloop.Task, recoveries []cluster.Recovery) {
+	stored, _ := c.host.readRecoveries() // An unreadable record is replaced.
 	if !cluster.AreRecoveriesNewer(recoveries, stored) {
 		return
 	}
-	if slices.ContainsFunc(recoveries[len(stored):], func(r cluster.Recovery) bool { return slices.Contains(r.Nodes, h.loop.ID) }) {
-		h.quarantines.retainQuarantines()
+	if slices.ContainsFunc(recoveries[len(stored):], func(r cluster.Recovery) bool { return slices.Contains(r.Nodes, c.loop.ID) }) {
+		c.quarantines.retainQuarantines()
 	}
 	encoded, _ := json.Marshal(recoveries) // strings and numbers always encode
-	task.Wait(func(resolve func()) { h.SetValue(recoveriesKey, encoded, resolve) })
+	task.Wait(func(resolve func()) { c.host.SetValue(recoveriesKey, encoded, resolve) })
 }
 
 func (h *Host) readRecoveries() (recoveries []cluster.Recovery, err error) {
@@ -124,48 +123,25 @@ func (h *Host) readRecoveries() (recoveries []cluster.Recovery, err error) {
 }
 
 // createSuccessor creates nothing if source is damaged. The successor then elects no leader.
-func (h *Host) createSuccessor(task *eventloop.Task, source replicaRecord, specification replicaSpecification) (err error) {
+func (c *reconciler) createSuccessor(task *eventloop.Task, source replicaRecord, specification replicaSpecification) (err error) {
 	created := &database{record: replicaRecord{Shard: specification.shard, ID: specification.id}}
 	task.RunInBackground(func() {
-		err = h.databases.checkpointReplica(source, created, func(machine DetachedMachine) error {
+		err = c.databases.checkpointReplica(source, created, func(machine DetachedMachine) error {
 			applied := appliedState{Index: created.flushed.Index, Term: created.flushed.Term, Voters: specification.founders}
 			db := created.db
 			return errors.Join(machine.AdoptSeed(specification.seed), db.Set(appliedKey, codec.Append(nil, &applied)), db.Set(seedKey, specification.seed))
 		})
 		if err == nil {
-			err = h.databases.reopenCheckpoint(created)
+			err = c.databases.reopenCheckpoint(created)
 		}
 	})
 	if isDamage(err) {
-		h.loop.Logger.Error("the source of a recovery is damaged; recover the successor without it", "shard", specification.shard, "error", err)
-		return h.preserveReplacedReplica(task, source)
+		c.loop.Logger.Error("the source of a recovery is damaged; recover the successor without it", "shard", specification.shard, "error", err)
+		return c.forkArchiver.preserveReplacedReplica(task, source)
 	} else if err != nil {
 		return err
 	}
-	return h.startCreatedReplica(task, created)
-}
-
-// preserveReplacedReplica keeps the data of record like that of a fork, unless an earlier attempt has done so.
-func (h *Host) preserveReplacedReplica(task *eventloop.Task, record replicaRecord) (err error) {
-	last := h.describeLog(record.ID, nil)
-	if last.LastIndex == 0 {
-		return nil
-	}
-	name, copied := fmt.Sprintf(forkNameFormat, record.Shard, last.LastTerm, last.LastIndex), &database{record: record}
-	copied.record.Generation++
-	task.RunInBackground(func() {
-		if _, statErr := h.options.FS.Stat(h.options.FS.PathJoin(h.options.Directory, name)); statErr == nil {
-			return
-		}
-		err = h.databases.checkpointReplica(record, copied, func(DetachedMachine) error { return nil })
-		if err == nil {
-			err = h.files.moveOutOfStore(copied.record.getDirectoryName(), name)
-		} else if isDamage(err) {
-			err = h.files.moveOutOfStore(record.getDirectoryName(), name)
-		}
-	})
-	h.loop.StartTask(h.raiseForkAlarms)
-	return err
+	return c.startCreatedReplica(task, created)
 }
 
 // checkpointReplica creates the files of target, with the state of the stopped replica source at the end of its log,
