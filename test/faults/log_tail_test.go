@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -52,6 +53,24 @@ func startAccident(t *testing.T, options clusterOptions) *accident {
 func TestWritesAfterFailedSyncsSurviveARemount(t *testing.T) {
 	a := startAccident(t, clusterOptions{storageNodeCount: 3, diskBytes: 512 << 20})
 	nodes := a.listNodes(storageRole)
+	// Background work on a database can fail before the log does, so the fault repeats until it reaches a log.
+	const maxRoundCount = 10
+	for roundCount, logFailureCount := 0, 0; logFailureCount == 0; roundCount++ {
+		require.Less(t, roundCount, maxRoundCount, "no node failed in a log write")
+		a.waitUntilHealthy()
+		time.Sleep(5 * time.Second) // The source of a move compacts its database after 3 idle seconds.
+		logFailureCount = a.failSyncsAndRestart(nodes)
+		t.Logf("round %d: %d nodes failed in a log write", roundCount, logFailureCount)
+		a.writeMarkers()
+	}
+	cutPower(nodes...)
+	startNodes(nodes...)
+	a.requireMarkers()
+}
+
+// failSyncsAndRestart fails the disks' writeback until a majority of nodes has halted, and restarts all of
+// them. It returns how many halted in a log write and kept their page cache.
+func (a *accident) failSyncsAndRestart(nodes []*node) (logFailureCount int) {
 	var undoes []func()
 	pauseNodes(nodes...)
 	for _, n := range nodes {
@@ -59,8 +78,8 @@ func TestWritesAfterFailedSyncsSurviveARemount(t *testing.T) {
 	}
 	resumeNodes(nodes...)
 	isRunning := func(n *node) bool { return !n.process.HasExited() }
-	harness.WaitUntil(t, "a majority has exited", func() error {
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	harness.WaitUntil(a.t, "a majority has exited", func() error {
+		ctx, cancel := context.WithTimeout(a.t.Context(), time.Second)
 		defer cancel()
 		_, _ = a.client.Put(ctx, podsPrefix+"default/unacknowledged", newValue(24<<10)) // Later writes dirty only its last block.
 		if len(slices.DeleteFunc(slices.Clone(nodes), isRunning)) < 2 {
@@ -68,25 +87,26 @@ func TestWritesAfterFailedSyncsSurviveARemount(t *testing.T) {
 		}
 		return nil
 	})
-	logFailureCount := 0
 	for index, n := range nodes {
-		if undoes[index](); !isRunning(n) {
-			log := n.process.ReadLog(t)
-			require.Regexp(t, "input/output error|no space left on device|read-only file system", log)
+		log := ""
+		if undoes[index](); isRunning(n) {
+			n.process.Kill() // It may be about to halt.
+			n.process = nil
+		} else {
+			log = n.process.ReadLog(a.t)
+			require.Regexp(a.t, "input/output error|no space left on device|read-only file system", log)
 			n.requireHalt("node halted")
-			if strings.Contains(log, "write the log") {
-				logFailureCount++
-			} else {
-				cutPower(n) // A failed sync of a directory aborts the journal, so ext4 needs a new mount.
-			}
-			n.startProcess()
 		}
+		if os.WriteFile(n.disk.getFillerPath(), nil, 0o600) != nil {
+			// A failed sync of a directory has aborted the journal, so ext4 needs a new mount.
+			n.disk.unmountImage()
+			n.disk.mountImage()
+		} else if strings.Contains(log, "write the log") {
+			logFailureCount++
+		}
+		n.startProcess()
 	}
-	require.Positive(t, logFailureCount)
-	a.writeMarkers()
-	cutPower(nodes...)
-	startNodes(nodes...)
-	a.requireMarkers()
+	return logFailureCount
 }
 
 func TestTornWritesOnAllNodesNeedNoOperator(t *testing.T) {
