@@ -589,7 +589,8 @@ Not covered: P9, upgrades, clock skew, power loss, altered values, zones, and a 
 5. **clientv3 3.7.4 panicked in `broadcastResponse` again, so random watch IDs did not remove the panic.** It needs the confirmation of a cancel for a
    watch that the client still holds, and then progress for the whole stream. By its source, the client also cancels a watch whose goroutine has ended
    but has not yet reported so, and an overloaded machine can delay that report for a round trip. This explanation was not reproduced.
-   Progress for each watch instead of the stream would avoid that code, and was not tried. The run was not repeated.
+   A stream that has confirmed a cancel now sends progress for each watch, so the client never reaches that code with a closed watch. Watch IDs
+   start at zero again, as etcd's do. Always sending progress for each watch would be simpler, but would differ from etcd on every stream.
 
 ### Runs
 

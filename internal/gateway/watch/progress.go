@@ -18,6 +18,9 @@ type progressRound struct {
 	// isRequested is true if a request has arrived since the last round started.
 	isRequested bool
 	isRunning   bool
+	// isPerWatch is true once the stream has confirmed a cancel. clientv3 panics on progress for the
+	// whole stream while it still holds the canceled watch (etcd issue 21969).
+	isPerWatch bool
 	// target is the round's sequencer read.
 	target domain.Revision
 	// waitingCount is the number of watchers with isInProgressRound.
@@ -27,9 +30,9 @@ type progressRound struct {
 }
 
 // RequestProgress tells each watch, once it is true, that it has been sent all events through a
-// revision at or above a fresh sequencer read. If one revision holds for all watches, that is one
-// response with NoWatchID. Otherwise each watch gets its own. A watch that starts in the future gets
-// none. Concurrent requests may share their responses.
+// revision at or above a fresh sequencer read. If one revision holds for all watches and the client has
+// canceled none, that is one response with NoWatchID. Otherwise each watch gets its own. A watch that
+// starts in the future gets none. Concurrent requests may share their responses.
 func (s *Stream) RequestProgress() {
 	s.runInOrder(func() {
 		s.progress.isRequested = true
@@ -73,7 +76,7 @@ func (s *Stream) finishProgressRound() {
 		w.isInProgressRound = false
 		lowest, highestSent = min(lowest, w.getReportablePosition()), max(highestSent, w.lastSentRevision)
 	}
-	isShared := len(s.watchers) > 0 && lowest >= highestSent
+	isShared := !round.isPerWatch && len(s.watchers) > 0 && lowest >= highestSent
 	if isShared {
 		s.sendProgress(NoWatchID, lowest)
 	}

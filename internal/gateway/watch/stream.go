@@ -61,10 +61,7 @@ type Stream struct {
 
 // OpenStream returns a stream without watches. The caller must Close it.
 func (h *Hub) OpenStream(sink Sink) *Stream {
-	// After a reconnection, clientv3 may cancel a watch by its ID on the previous stream, and panics if
-	// that ends another watch (etcd issue 21969). A random first ID keeps the streams' IDs apart.
-	const firstWatchIDLimit = 1 << 27
-	s := &Stream{hub: h, sink: sink, watchersByID: map[int64]*watcher{}, nextWatchID: h.loop.Random.Int64N(firstWatchIDLimit)}
+	s := &Stream{hub: h, sink: sink, watchersByID: map[int64]*watcher{}}
 	s.window.unread = h.unread.NewChild(h.loop.Tuning.Watches.StreamWindowBytes, streamShare)
 	s.scheduleFlush = h.loop.NewTrigger(s.flush)
 	h.statistics.Streams++
@@ -95,6 +92,7 @@ func (s *Stream) Cancel(watchID int64) {
 	s.runInOrder(func() {
 		if w := s.watchersByID[watchID]; w != nil {
 			w.end()
+			s.progress.isPerWatch = true
 			s.sendControl(etcdwire.WatchResponse{WatchID: watchID, IsCanceled: true})
 		}
 		s.finishCommand()

@@ -23,17 +23,15 @@ func (m *model) compact(revision domain.Revision) {
 func TestCreateAssignsIDsAndRefusesBadRequests(t *testing.T) {
 	m := newModel(t, 1, Options{MaxWatches: 3})
 	c := m.openClient()
-	firstID := c.stream.nextWatchID
-	require.NotEqual(t, firstID, m.openClient().stream.nextWatchID)
 	fresh := c.create(Request{Span: typeSpan})
-	chosen := c.create(Request{ID: firstID + 1, Span: typeSpan, StartRevision: 1})
-	duplicate := c.create(Request{ID: firstID + 1, Span: typeSpan, StartRevision: 1})
+	chosen := c.create(Request{ID: 1, Span: typeSpan, StartRevision: 1})
+	duplicate := c.create(Request{ID: 1, Span: typeSpan, StartRevision: 1})
 	empty := c.create(Request{Span: keyspace.Span{Start: "b", End: "a"}, StartRevision: 1})
 	negative := c.create(Request{Span: typeSpan, StartRevision: -1})
 	assigned := c.create(Request{Span: typeSpan, StartRevision: 1})
 	excess := c.create(Request{Span: typeSpan, StartRevision: 1})
 	m.RunFor(settleTime)
-	require.Equal(t, []int64{firstID, firstID + 1, firstID + 2}, []int64{fresh.ID, chosen.ID, assigned.ID})
+	require.Equal(t, []int64{0, 1, 2}, []int64{fresh.ID, chosen.ID, assigned.ID})
 	require.Contains(t, duplicate.cancelReason, "duplicate watch ID")
 	require.Contains(t, empty.cancelReason, "range is empty")
 	require.Contains(t, negative.cancelReason, "start_revision -1")
@@ -83,6 +81,17 @@ func TestProgressAdvancesIdleShardsToAFreshRevision(t *testing.T) {
 	for _, w := range watches {
 		require.Equal(t, m.revision, w.position)
 	}
+}
+
+func TestProgressAfterACancelNamesEachWatch(t *testing.T) {
+	m := newModel(t, 1, Options{})
+	c := m.openClient()
+	canceled, open := c.create(Request{Span: typeSpan, StartRevision: 1}), c.create(Request{Span: typeSpan, StartRevision: 1})
+	m.RunFor(settleTime)
+	m.gateway.Run(func() { c.stream.Cancel(canceled.ID) })
+	c.requestProgress()
+	m.RunFor(settleTime)
+	require.Equal(t, []int{0, 0, 1}, []int{c.sharedProgressCount, canceled.progressCount, open.progressCount})
 }
 
 func TestFutureWatchWaitsWithoutDemands(t *testing.T) {
