@@ -3,6 +3,8 @@
 // A call is one unary gRPC request to FullMethod on any gateway. Its payload is a JSON Request and
 // its reply a JSON Response. The gateway forwards it to the controller on the catalog leader. A
 // call may be delivered more than once, so every method is idempotent.
+//
+// The package has no state besides the connections of a Client, which serves one goroutine at a time.
 package admin
 
 import (

@@ -1,4 +1,5 @@
 // Package atomicfile replaces files so that readers and crashes never see a partial one.
+// It has no state, so any goroutine may call it.
 package atomicfile
 
 import (

@@ -1,4 +1,6 @@
 // Package cluster defines the metadata that the catalog replicates and every node caches.
+// A published State is immutable, so any goroutine may read it. The View, which holds the current one, changes
+// only on the event loop.
 package cluster
 
 import (

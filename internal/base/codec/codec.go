@@ -5,7 +5,7 @@
 // slices alias the input; a holder that keeps one for long should copy it.
 //
 // The encoding of a released Version never changes. A Code method guards the fields of later versions
-// with Codec.HasVersion or Codec.RequireVersion, and package codectest pins the bytes of each version.
+// with Codec.HasVersion or Codec.RequireVersion, and package wiretest pins the bytes of each version.
 package codec
 
 import (

@@ -4,6 +4,8 @@
 // keeps the sampleCapacity highest. With T the highest priority that was dropped, a kept record stands for
 // max(1, T/cost) records, which makes every sum over records unbiased. The memory is constant, a rare large
 // list is always kept, and the figures are exact while nothing has been dropped.
+//
+// A Sampler owns the samples and belongs to its gateway's event loop. Any goroutine may read a Snapshot.
 package traffic
 
 import (

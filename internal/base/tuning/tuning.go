@@ -6,6 +6,8 @@
 //
 // Each section has a file with its type and one constructor. That lists, for each field, the
 // production value and then the alternatives for the simulation.
+//
+// The package has no state. Each event loop has its own value, which does not change while its node runs.
 package tuning
 
 import "math/rand/v2"

@@ -10,6 +10,9 @@
 //
 // Where the history does not determine a key's state (after a write with an unknown
 // outcome, or an expiry that no watch saw), every state that could occur is accepted.
+//
+// A Collector owns the violations of a run, and is safe for concurrent use. A WatchValidator serves one
+// goroutine at a time.
 package checker
 
 import (

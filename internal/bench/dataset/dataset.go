@@ -3,6 +3,8 @@
 //
 // Every key that a run may touch has a slot number. Within a type, slot order equals key
 // order, so a key range is a slot interval.
+//
+// A Dataset is immutable, so any goroutine may use it.
 package dataset
 
 import (

@@ -3,6 +3,8 @@
 // A history is a directory. metadata.json holds the format version and describes the run,
 // keys-NNN.bin hold fixed-size Records partitioned by slot, and ranges.bin holds
 // fixed-size Claims. Integers are little-endian.
+//
+// A Recorder owns the files of its directory, and is safe for concurrent use until Close.
 package history
 
 import (

@@ -1,4 +1,5 @@
 // Package metrics aggregates latencies and CPU time for benchmark reports.
+// A histogram owns its counters, and any goroutine may record in it.
 package metrics
 
 import (

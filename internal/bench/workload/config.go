@@ -1,5 +1,6 @@
 // Package workload sends kube-apiserver's requests to etcd v3 endpoints, measures the
 // responses and checks every one of them. Load creates the objects; Run applies the load.
+// Each call owns its connections and goroutines. The callbacks of Config run concurrently on those.
 package workload
 
 import (

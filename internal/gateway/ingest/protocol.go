@@ -6,6 +6,8 @@
 //
 // An ingest is Begin, any number of Store calls, and Finish. Its ID fences it: once a later ingest
 // has begun, the catalog and the shards refuse the calls of earlier ones.
+//
+// Each call runs as a task on the gateway's event loop.
 package ingest
 
 import (

@@ -1,5 +1,6 @@
 // Package config reads and writes the cluster file, the one YAML document that all nodes of a
 // cluster start from.
+// It has no state. Any goroutine may read a File that none modifies.
 package config
 
 import (

@@ -3,6 +3,8 @@
 // A certificate's organizational unit decides what its holder may do: NodeUnit allows node-to-node
 // connections, AdminUnit allows admin calls, and MetricsUnit allows nothing but metrics.
 // Any other trusted certificate may use the etcd API.
+//
+// Credentials own the loaded certificates, and are safe for concurrent use. The package has no other state.
 package pki
 
 import (

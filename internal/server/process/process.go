@@ -1,5 +1,7 @@
 // Package process runs a node as an operating system process: it locks the data directory, opens
 // the listeners, sizes the memory, and stops gracefully.
+// Run owns those resources until it returns. Its goroutines reach the node's protocol state only by posting to
+// the event loop.
 package process
 
 import (

@@ -1,5 +1,6 @@
 // Package world runs many event loops on one goroutine, over simulated time and a simulated
 // network. A seed determines every delay and every lost message.
+// A World owns its nodes, its clock and the messages in flight. Only the goroutine that runs it may touch them.
 package world
 
 import (

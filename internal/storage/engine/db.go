@@ -5,6 +5,9 @@
 // sorted batch, which Pebble flushes without a memtable. Readers see the buffers merged with the
 // database. A buffer holds whole commits and buffers are drained in order, so a crash leaves the
 // state after some commit. journal/write-buffer.md has the measurements.
+//
+// A DB owns its Pebble database and its buffers, and a Pool limits the buffers of a node. One goroutine at a
+// time may commit to a DB, while any number read it.
 package engine
 
 import (

@@ -7,6 +7,9 @@
 //
 // A frame holds a kind byte and a body. The first block is the Manifest, the following ones hold
 // the objects in ascending key order, and the last one holds their number.
+//
+// A Reader or a Writer serves one goroutine at a time, and owns the goroutines that compress or decompress its
+// blocks.
 package backup
 
 import (

@@ -1,6 +1,8 @@
 // Package devcluster runs a whole cluster on one machine, with one `kshard node` process per node.
 //
 // Its directory holds cluster.yaml, nodes/ID/node.log and nodes/ID/data.
+//
+// Run owns that directory and the node processes until it returns.
 package devcluster
 
 import (

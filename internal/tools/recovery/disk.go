@@ -6,6 +6,8 @@
 //
 // The plan has a new cluster ID. Nodes of different clusters exchange nothing, so a disk that the plan does not
 // describe, and any process that has kept running, can neither vote nor answer in the recovered cluster.
+//
+// The steps run on the calling goroutine, without an event loop. Nothing else may use the disk meanwhile.
 package recovery
 
 import (

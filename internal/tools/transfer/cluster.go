@@ -3,6 +3,9 @@
 //
 // Within this package a domain.KeyValue has its value as clients see it and its remaining TTL as
 // Deadline. Only Cluster converts to and from the stored form.
+//
+// A Cluster or an Etcd owns its connections, which the goroutines of an operation share. No event loop is
+// involved.
 package transfer
 
 import (

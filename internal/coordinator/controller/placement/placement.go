@@ -1,4 +1,5 @@
 // Package placement selects the nodes of replicas and leaders. Its functions are pure.
+// The package owns no state, so any goroutine may call it.
 package placement
 
 import (

@@ -1,4 +1,5 @@
 // Package waltest damages the end of a closed log, for the simulation and the fault tests.
+// It has no state. Nothing else may use the directory during a call.
 package waltest
 
 import (
