@@ -3,24 +3,12 @@ package raftgroup
 import (
 	"testing"
 
-	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/wire/wiretest"
 )
-
-// checkRoundTrip decodes data and, if that succeeds, requires the value to survive an encoding.
-func checkRoundTrip[T any, P interface {
-	*T
-	codec.Coder
-}](t *testing.T, data []byte) {
-	var first, second T
-	if codec.Decode(data, P(&first)) == nil {
-		require.NoError(t, codec.Decode(codec.Append(nil, P(&first)), P(&second)))
-		require.Equal(t, first, second)
-	}
-}
 
 func FuzzDiskRecords(f *testing.F) {
 	for _, seed := range []codec.Coder{
@@ -33,11 +21,11 @@ func FuzzDiskRecords(f *testing.F) {
 		f.Add(codec.Append(nil, seed))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		checkRoundTrip[diskRecord](t, data)
-		checkRoundTrip[manifest](t, data)
-		checkRoundTrip[markList](t, data)
-		checkRoundTrip[suspicionRecord](t, data)
-		checkRoundTrip[appliedState](t, data)
+		wiretest.CheckRoundTrip[diskRecord](t, data)
+		wiretest.CheckRoundTrip[manifest](t, data)
+		wiretest.CheckRoundTrip[markList](t, data)
+		wiretest.CheckRoundTrip[suspicionRecord](t, data)
+		wiretest.CheckRoundTrip[appliedState](t, data)
 	})
 }
 
@@ -55,13 +43,13 @@ func FuzzMessages(f *testing.F) {
 		f.Add(codec.Append(nil, seed))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		checkRoundTrip[raftMessage](t, data)
-		checkRoundTrip[confirmMessage](t, data)
-		checkRoundTrip[witnessQuery](t, data)
-		checkRoundTrip[witnessReply](t, data)
-		checkRoundTrip[witnessReport](t, data)
-		checkRoundTrip[positionReply](t, data)
-		checkRoundTrip[chunkRequest](t, data)
-		checkRoundTrip[chunkReply](t, data)
+		wiretest.CheckRoundTrip[raftMessage](t, data)
+		wiretest.CheckRoundTrip[confirmMessage](t, data)
+		wiretest.CheckRoundTrip[witnessQuery](t, data)
+		wiretest.CheckRoundTrip[witnessReply](t, data)
+		wiretest.CheckRoundTrip[witnessReport](t, data)
+		wiretest.CheckRoundTrip[positionReply](t, data)
+		wiretest.CheckRoundTrip[chunkRequest](t, data)
+		wiretest.CheckRoundTrip[chunkReply](t, data)
 	})
 }

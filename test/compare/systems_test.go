@@ -110,10 +110,7 @@ func (s *system) listPIDs() (pids []int) {
 func (s *system) newClient(b *testing.B, endpoints []string) *clientv3.Client {
 	config := harness.NewClientConfig(endpoints)
 	config.TLS = s.tlsConfig
-	client, err := clientv3.New(config)
-	require.NoError(b, err)
-	b.Cleanup(func() { _ = client.Close() })
-	return client
+	return harness.NewConfiguredClient(b, config)
 }
 
 // newConfig returns the reference load, without rates. etcd never compacts, which favours it: its

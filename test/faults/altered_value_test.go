@@ -22,12 +22,7 @@ import (
 
 const intactText, alteredText = "intact value", "broken value"
 
-func (n *node) findDatabase() string {
-	paths, err := filepath.Glob(filepath.Join(n.getDataDirectory(), "store", "replica-*"))
-	require.NoError(n.t, err)
-	require.Len(n.t, paths, 1)
-	return paths[0]
-}
+func (n *node) findDatabase() string { return n.findStoreFile("replica-*") }
 
 // replaceStoredText replaces oldText in the values of a stopped node, and returns the number of those values.
 func replaceStoredText(t *testing.T, n *node, oldText, newText string) (valueCount int) {

@@ -127,3 +127,10 @@ func TestFullDiskInAFlushEndsTheNodeWithAMessage(t *testing.T) {
 	killNodes(c.listNodes(storageRole)[1])
 	c.requireStoredValues(value)
 }
+
+// findStoreFile requires exactly one match of pattern.
+func (n *node) findStoreFile(pattern string) string {
+	paths := n.listStoreFiles(pattern)
+	require.Len(n.t, paths, 1)
+	return paths[0]
+}

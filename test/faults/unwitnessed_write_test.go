@@ -119,12 +119,7 @@ func (a *accident) moveToSmallInodes(nodes []*node) {
 	startNodes(nodes...)
 }
 
-func (n *node) getMarkerPath() string {
-	paths, err := filepath.Glob(filepath.Join(n.getDataDirectory(), "store", "marker", "*"))
-	require.NoError(n.t, err)
-	require.Len(n.t, paths, 1)
-	return paths[0]
-}
+func (n *node) getMarkerPath() string { return n.findStoreFile("marker/*") }
 
 func (n *node) getMarkerInode() string {
 	return strings.TrimSpace(harness.RequireCommand(n.t, "stat", "--format=%i", n.getMarkerPath()))

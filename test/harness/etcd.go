@@ -56,7 +56,14 @@ func NewClientConfig(endpoints []string, dialOptions ...grpc.DialOption) clientv
 // NewClient returns an etcd client that is closed when the test ends.
 func NewClient(t testing.TB, endpoints []string) *clientv3.Client {
 	t.Helper()
-	client, err := clientv3.New(NewClientConfig(endpoints))
+	return NewConfiguredClient(t, NewClientConfig(endpoints))
+}
+
+// NewConfiguredClient returns a client that logs nothing and is closed when the test ends.
+func NewConfiguredClient(t testing.TB, config clientv3.Config) *clientv3.Client {
+	t.Helper()
+	config.Logger = zap.NewNop()
+	client, err := clientv3.New(config)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = client.Close() })
 	return client

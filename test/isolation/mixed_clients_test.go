@@ -42,14 +42,7 @@ const (
 	smallKeyCount, largeKeyCount, ordinaryKeyCount = 10_000, 100, 200
 )
 
-var smallValue, mediumValue, largeValue = newValue(3000), newValue(100_000), newValue(1 << 20)
-
-// newValue returns incompressible bytes.
-func newValue(size int) []byte {
-	value := make([]byte, size)
-	_, _ = rand.NewChaCha8([32]byte{}).Read(value) // It never fails.
-	return value
-}
+var smallValue, mediumValue, largeValue = harness.GenerateValue(3000), harness.GenerateValue(100_000), harness.GenerateValue(1 << 20)
 
 func getKey(prefix string, index int) []byte { return fmt.Appendf(nil, "%s%05d", prefix, index) }
 

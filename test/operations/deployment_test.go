@@ -12,7 +12,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"go.uber.org/zap"
 
 	"github.com/rovana-cloud/kshard/test/harness"
 )
@@ -84,16 +83,8 @@ func (d *deployment) runFailingNode(t *testing.T, id int, flags ...string) error
 	return err
 }
 
-func createClient(t *testing.T, config clientv3.Config) *clientv3.Client {
-	config.Logger = zap.NewNop()
-	client, err := clientv3.New(config)
-	require.NoError(t, err)
-	t.Cleanup(func() { _ = client.Close() })
-	return client
-}
-
 func connectTo(t *testing.T, endpoints ...string) *clientv3.Client {
-	return createClient(t, clientv3.Config{Endpoints: endpoints})
+	return harness.NewConfiguredClient(t, clientv3.Config{Endpoints: endpoints})
 }
 
 // waitForPut retries while the cluster forms.

@@ -46,7 +46,7 @@ func (d *deployment) loadTLSConfig(t *testing.T, identity string) *tls.Config {
 }
 
 func (d *deployment) connectWithTLS(t *testing.T, id int, identity string) *clientv3.Client {
-	return createClient(t, clientv3.Config{Endpoints: []string{d.getClientAddress(id)}, TLS: d.loadTLSConfig(t, identity)})
+	return harness.NewConfiguredClient(t, clientv3.Config{Endpoints: []string{d.getClientAddress(id)}, TLS: d.loadTLSConfig(t, identity)})
 }
 
 func (d *deployment) fetchMetricsWithTLS(t *testing.T, id int, identity string) string {

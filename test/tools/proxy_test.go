@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"testing"
@@ -87,16 +86,10 @@ func listValueSizes() []int {
 	return sizes
 }
 
-func generateValue(size int) []byte {
-	value := make([]byte, size)
-	_, _ = rand.NewChaCha8([32]byte{byte(size), byte(size >> 8)}).Read(value) // It never fails.
-	return value
-}
-
 func putAndVerifyValue(ctx context.Context, client *clientv3.Client, key string, size int) error {
 	ctx, cancel := context.WithTimeout(ctx, proxiedCallTimeout)
 	defer cancel()
-	value := generateValue(size)
+	value := harness.GenerateValue(size)
 	if _, err := client.Put(ctx, key, string(value)); err != nil {
 		return fmt.Errorf("put %d bytes: %w", size, err)
 	}
@@ -125,7 +118,7 @@ func requireAllSizesPass(t *testing.T, client *clientv3.Client, prefix string) {
 	ctx := harness.NewContext(t)
 	requireIntactValue := func(key, value []byte) {
 		require.Equal(t, fmt.Sprint(prefix, len(value)), string(key))
-		require.True(t, bytes.Equal(generateValue(len(value)), value), "value of %s", key)
+		require.True(t, bytes.Equal(harness.GenerateValue(len(value)), value), "value of %s", key)
 	}
 	for eventCount := 0; eventCount < len(sizes); {
 		select {
@@ -146,7 +139,7 @@ func requireAllSizesPass(t *testing.T, client *clientv3.Client, prefix string) {
 	for _, row := range list.Kvs {
 		requireIntactValue(row.Key, row.Value)
 	}
-	_, err = client.Put(ctx, prefix+"oversized", string(generateValue(1900<<10)))
+	_, err = client.Put(ctx, prefix+"oversized", string(harness.GenerateValue(1900<<10)))
 	require.ErrorIs(t, err, rpctypes.ErrRequestTooLarge)
 }
 

@@ -101,7 +101,7 @@ func (p *Pool) GetLastError() error {
 func (p *Pool) recordError(err error) { p.lastError.Store(&err) }
 
 func (p *Pool) runTimeoutChecks() {
-	for sleep(p.ctx, timeoutCheckInterval) {
+	for WaitForDelay(p.ctx, timeoutCheckInterval) {
 		p.mutex.Lock()
 		clients, connections := p.clients, slices.Collect(maps.Keys(p.connections))
 		p.mutex.Unlock()
@@ -112,15 +112,6 @@ func (p *Pool) runTimeoutChecks() {
 		for _, client := range clients {
 			client.expireWaiting(now)
 		}
-	}
-}
-
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
 	}
 }
 
@@ -165,7 +156,7 @@ func (c *Client) maintainConnection(index int, address string) {
 				delay = minReconnectDelay
 			}
 		}
-		if !sleep(c.pool.ctx, delay) {
+		if !WaitForDelay(c.pool.ctx, delay) {
 			return
 		}
 	}
@@ -261,5 +252,15 @@ func (c *Client) expireWaiting(now time.Time) {
 	c.mutex.Unlock()
 	for _, stream := range expired {
 		stream.finish(nil, &Error{Code: codes.DeadlineExceeded, Message: "no endpoint is connected", NotSent: true})
+	}
+}
+
+// WaitForDelay waits for duration or the end of ctx, and reports whether ctx is still active.
+func WaitForDelay(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return ctx.Err() == nil
 	}
 }

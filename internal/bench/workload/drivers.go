@@ -51,7 +51,7 @@ func (r *runner) startDrivers(ctx context.Context) {
 
 func (r *runner) startPeriodic(ctx context.Context, interval time.Duration, action func()) {
 	r.drivers.Go(func() {
-		for interval > 0 && sleep(ctx, interval) {
+		for interval > 0 && etcdconn.WaitForDelay(ctx, interval) {
 			action()
 		}
 	})

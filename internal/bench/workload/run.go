@@ -126,7 +126,7 @@ func (r *runner) executePhases(ctx context.Context) error {
 		return err
 	}
 	r.startWatches(ctx, relistCtx)
-	sleep(ctx, r.config.StartDelay-r.getTime())
+	etcdconn.WaitForDelay(ctx, r.config.StartDelay-r.getTime())
 	r.applyLoad(ctx)
 
 	r.logf("reading back")
@@ -191,10 +191,10 @@ func (r *runner) applyLoad(ctx context.Context) {
 	if config.OnStart != nil {
 		config.OnStart()
 	}
-	sleep(ctx, config.Warmup)
+	etcdconn.WaitForDelay(ctx, config.Warmup)
 	cpu := newCPUMeter(config.ServerPIDs)
 	end := time.Duration(r.statistics.windowEnd.Load())
-	for lastLog := r.getTime(); r.getTime() < end && sleep(ctx, min(time.Second, end-r.getTime())); {
+	for lastLog := r.getTime(); r.getTime() < end && etcdconn.WaitForDelay(ctx, min(time.Second, end-r.getTime())); {
 		cpu.takeSample()
 		if r.getTime()-lastLog > 2*progressInterval {
 			lastLog = r.getTime()

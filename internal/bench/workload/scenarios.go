@@ -8,13 +8,14 @@ import (
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/bench/dataset"
+	"github.com/rovana-cloud/kshard/internal/bench/etcdconn"
 )
 
 func (r *runner) startScenarios(ctx context.Context) {
 	config := &r.config
 	startAt := func(delay time.Duration, scenario func()) {
 		r.drivers.Go(func() {
-			if sleep(ctx, delay) {
+			if etcdconn.WaitForDelay(ctx, delay) {
 				scenario()
 			}
 		})
@@ -52,7 +53,7 @@ func (r *runner) runFullLists(ctx context.Context) {
 		if result, err := r.listRange(ctx, operationFullList, r.getStore(bounds.Type, server), bounds, r.getTime()); err == nil {
 			r.fullLists = append(r.fullLists, result)
 		} else {
-			sleep(ctx, retryDelay)
+			etcdconn.WaitForDelay(ctx, retryDelay)
 		}
 	}
 }
@@ -72,7 +73,7 @@ func (r *runner) churnNamespace(ctx context.Context, random *rand.Rand, groups [
 	}
 	for _, group := range groups {
 		if _, err := r.listRange(ctx, operationList, r.getStore(group.Type, server), newPrefixRange(group), r.getTime()); err != nil {
-			sleep(ctx, retryDelay)
+			etcdconn.WaitForDelay(ctx, retryDelay)
 			return
 		}
 		visitSlots(group, func(store *store, slot uint32) {

@@ -163,7 +163,7 @@ func (s *session) createStores(eventTTL time.Duration) {
 // stopped growing, since some endpoints may be down.
 func (s *session) waitForConnections(ctx context.Context) error {
 	highest, lastGrowth := 0, time.Now()
-	for sleep(ctx, 10*time.Millisecond) {
+	for etcdconn.WaitForDelay(ctx, 10*time.Millisecond) {
 		usable, total := s.pool.CountConnections()
 		if usable > highest {
 			highest, lastGrowth = usable, time.Now()
@@ -238,15 +238,6 @@ func (s *session) splitScopes(size uint32) (chunks []keyRange) {
 	return chunks
 }
 
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return ctx.Err() == nil
-	}
-}
-
 // isTransient reports whether an idempotent request that failed with err may succeed later.
 func isTransient(err error) bool {
 	return slices.Contains([]codes.Code{codes.Unavailable, codes.DeadlineExceeded, codes.Canceled, codes.ResourceExhausted}, etcdconn.GetCode(err))
@@ -255,7 +246,7 @@ func isTransient(err error) bool {
 // retryTransient repeats attempt until it succeeds, fails permanently or timeout elapses.
 func retryTransient(ctx context.Context, timeout time.Duration, attempt func() error) error {
 	for deadline := time.Now().Add(timeout); ; {
-		if err := attempt(); err == nil || !isTransient(err) || time.Now().After(deadline) || !sleep(ctx, retryDelay) {
+		if err := attempt(); err == nil || !isTransient(err) || time.Now().After(deadline) || !etcdconn.WaitForDelay(ctx, retryDelay) {
 			return err
 		}
 	}

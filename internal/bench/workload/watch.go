@@ -148,7 +148,7 @@ func (s *watchStream) relistLocked(w *watch) {
 				s.establishLocked(w)
 				return
 			}
-			if !sleep(s.ctx, time.Second) {
+			if !etcdconn.WaitForDelay(s.ctx, time.Second) {
 				return
 			}
 		}

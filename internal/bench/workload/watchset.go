@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/bench/checker"
+	"github.com/rovana-cloud/kshard/internal/bench/etcdconn"
 	"github.com/rovana-cloud/kshard/internal/bench/metrics"
 )
 
@@ -54,7 +55,7 @@ func (r *runner) startWatches(ctx, relistCtx context.Context) {
 func pollUntil(ctx context.Context, timeout time.Duration, isDone func() bool) {
 	deadline := time.Now().Add(timeout)
 	for !isDone() {
-		if time.Now().After(deadline) || !sleep(ctx, catchUpPollInterval) {
+		if time.Now().After(deadline) || !etcdconn.WaitForDelay(ctx, catchUpPollInterval) {
 			return
 		}
 	}

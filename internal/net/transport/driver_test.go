@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
-	"syscall"
 	"testing"
 	"testing/iotest"
 	"time"
@@ -19,6 +18,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/measure"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/server/pki"
 )
@@ -247,12 +247,6 @@ func FuzzReadHello(f *testing.F) {
 	})
 }
 
-func getCPUTime(b *testing.B) time.Duration {
-	var usage syscall.Rusage
-	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
-
 // BenchmarkCall measures a request and its reply, both ends together, at a fixed concurrency.
 func BenchmarkCall(b *testing.B) {
 	modes := getSecurityModes(b)
@@ -273,13 +267,13 @@ func BenchmarkCall(b *testing.B) {
 				}
 				b.ReportAllocs()
 				b.ResetTimer()
-				startTime := getCPUTime(b)
+				startTime := measure.ReadCPUTime()
 				pending.Add(shape[0])
 				for range shape[0] {
 					client.Post(func() { sendNext(nil, nil) })
 				}
 				pending.Wait()
-				b.ReportMetric(float64(getCPUTime(b)-startTime)/float64(b.N), "cpu-ns/op")
+				b.ReportMetric(float64(measure.ReadCPUTime()-startTime)/float64(b.N), "cpu-ns/op")
 			})
 		}
 	}

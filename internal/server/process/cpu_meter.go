@@ -4,8 +4,9 @@ import (
 	"io/fs"
 	"os"
 	"runtime"
-	"syscall"
 	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/measure"
 )
 
 // cpuWindow is the shortest period over which a cpuMeter averages.
@@ -40,9 +41,8 @@ func detectCoreCount(root fs.FS, maxProcs int) float64 {
 
 // getPercent returns the utilization in the last complete window.
 func (m *cpuMeter) getPercent() int64 {
-	var usage syscall.Rusage
-	if elapsed := time.Since(m.startTime); elapsed >= cpuWindow && syscall.Getrusage(syscall.RUSAGE_SELF, &usage) == nil {
-		cpuTime := time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	if elapsed := time.Since(m.startTime); elapsed >= cpuWindow {
+		cpuTime := measure.ReadCPUTime()
 		m.percent = int64(100 * float64(cpuTime-m.startCPUTime) / float64(elapsed) / m.coreCount)
 		m.startTime, m.startCPUTime = m.startTime.Add(elapsed), cpuTime
 	}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime/pprof"
-	"syscall"
 	"testing"
 	"time"
 
@@ -16,6 +15,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/measure"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 )
@@ -90,18 +90,12 @@ func (s *benchmarkStore) waitUntilIdle() {
 	}
 }
 
-func readCPUTime(b *testing.B) time.Duration {
-	var usage syscall.Rusage
-	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
-
 // measurePhase reports the process's CPU time per operation, flushes and compactions included.
 func (s *benchmarkStore) measurePhase(b *testing.B, name string, operationCount int, run func()) {
-	start := readCPUTime(b)
+	start := measure.ReadCPUTime()
 	pprof.Do(b.Context(), pprof.Labels("phase", name), func(context.Context) { run() })
 	s.waitUntilIdle()
-	b.ReportMetric(float64(readCPUTime(b)-start)/1e3/float64(operationCount), "cpu-us/"+name)
+	b.ReportMetric(float64(measure.ReadCPUTime()-start)/1e3/float64(operationCount), "cpu-us/"+name)
 }
 
 func (s *benchmarkStore) scanSpan(request wire.ScanRequest) *wire.ScanReply {
@@ -141,7 +135,7 @@ func (s *benchmarkStore) measureReads(b *testing.B) {
 	const readCount = 200_000
 	// Under load, the write buffer is half full on average.
 	s.writeKeys(30_000, s.drawKey, s.value, false)
-	start := readCPUTime(b)
+	start := measure.ReadCPUTime()
 	for range readCount {
 		key := s.drawKey(0)
 		s.EvictKey(key)
@@ -149,7 +143,7 @@ func (s *benchmarkStore) measureReads(b *testing.B) {
 			b.Fatal(err)
 		}
 	}
-	b.ReportMetric(float64(readCPUTime(b)-start)/1e3/readCount, "cpu-us/get-uncached")
+	b.ReportMetric(float64(measure.ReadCPUTime()-start)/1e3/readCount, "cpu-us/get-uncached")
 	s.waitUntilIdle()
 	s.measurePhase(b, "get-cached", 10*readCount, func() {
 		for index := range 10 * readCount {

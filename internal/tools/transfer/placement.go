@@ -63,7 +63,7 @@ func (p *sizeProfile) addObject(key string, valueLength int) {
 // splits a type only if it exceeds a shard's share, and leaves the spans and the reserved shards of
 // the operator's rules alone.
 func (p *sizeProfile) planRoutes(state *cluster.State) (routes []keyspace.Route) {
-	shards := listGeneralShards(state)
+	shards := state.ListGeneralShards(state.Rules)
 	if len(shards) < 2 {
 		return nil
 	}
@@ -107,17 +107,4 @@ func (p *sizeProfile) planRoutes(state *cluster.State) (routes []keyspace.Route)
 		}
 	}
 	return routes
-}
-
-// listGeneralShards returns the shards that are neither reserved nor being removed.
-func listGeneralShards(state *cluster.State) (shards []domain.ShardID) {
-	for _, shard := range state.Shards {
-		isReserved := slices.ContainsFunc(state.Rules, func(rule cluster.PlacementRule) bool {
-			return rule.IsExclusive && slices.Contains(rule.Shards, shard.ID)
-		})
-		if shard.ID != domain.CatalogShard && !shard.IsDraining && !isReserved {
-			shards = append(shards, shard.ID)
-		}
-	}
-	return shards
 }
