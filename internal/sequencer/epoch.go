@@ -24,26 +24,29 @@ const (
 //
 // A change has three steps. The seal keeps a stopped member from starting again. Stopping a
 // majority keeps the old epoch from completing an allocation that starts later. The next epoch
-// then opens above the ceiling. Allocations wait from the second step until a new majority starts.
+// then opens above the ceiling. Allocations wait from the second step until a new majority starts, so no
+// step is taken unless a majority of the next members answers.
 func ChangeEpochs(task *eventloop.Task, view *cluster.View, catalog Catalog) {
 	for {
 		state := view.GetState()
-		current := state.Sequencer
+		current, candidates := state.Sequencer, state.ListSequencerCandidates()
+		isOutdated := !slices.EqualFunc(current.Members, candidates, cluster.SequencerMember.HasSameIdentity) ||
+			!current.HasBounds && state.SupportsBounds() || state.NeedsChecksumRevision()
+		isCurrent := func() bool {
+			return view.GetState().Sequencer.Epoch == current.Epoch && slices.Equal(view.GetState().ListSequencerCandidates(), candidates)
+		}
 		var err error
 		switch {
-		case current.IsSealed:
-			if !stopMajority(task, view, current) {
-				continue
-			}
-			err = catalog.OpenEpoch(task, current.Epoch)
-			if err == nil {
+		case !current.IsSealed && !isOutdated:
+			task.Sleep(epochCheckInterval)
+		case !probeMajority(task, isCurrent, candidates):
+		case !current.IsSealed:
+			err = catalog.SealEpoch(task, current.Epoch)
+		case !stopMajority(task, isCurrent, current):
+		default:
+			if err = catalog.OpenEpoch(task, current.Epoch); err == nil {
 				task.Loop.Logger.Info("sequencer epoch opened", "epoch", current.Epoch+1)
 			}
-		case !slices.EqualFunc(current.Members, state.ListSequencerCandidates(), cluster.SequencerMember.HasSameIdentity),
-			!current.HasBounds && state.SupportsBounds(), state.NeedsChecksumRevision():
-			err = catalog.SealEpoch(task, current.Epoch)
-		default:
-			task.Sleep(epochCheckInterval)
 		}
 		if err != nil {
 			task.Loop.Logger.Warn("sequencer epoch change will be retried", "epoch", current.Epoch, "error", err)
@@ -52,17 +55,36 @@ func ChangeEpochs(task *eventloop.Task, view *cluster.View, catalog Catalog) {
 	}
 }
 
-// stopMajority returns true once a majority of the sealed epoch has confirmed that it has stopped, or
-// false if view shows a later epoch first. A stop is permanent, so confirmations never expire.
-func stopMajority(task *eventloop.Task, view *cluster.View, sealed cluster.Sequencer) bool {
+// probeMajority returns true once a majority of candidates has answered. It stops epoch zero, which has no member.
+func probeMajority(task *eventloop.Task, isCurrent func() bool, candidates []cluster.SequencerMember) bool {
+	return sendStopRequests(task, isCurrent, cluster.Sequencer{Members: candidates}, 0)
+}
+
+// stopMajority returns true once a majority of the sealed epoch has stopped. A member that did not start
+// before the seal never will. A stop is permanent, so confirmations never expire.
+func stopMajority(task *eventloop.Task, isCurrent func() bool, sealed cluster.Sequencer) bool {
 	var stopped memberSet
+	for index, member := range sealed.Members {
+		if !member.HasStarted {
+			stopped.addMember(index)
+		}
+	}
+	return sendStopRequests(task, isCurrent, sealed, stopped)
+}
+
+// sendStopRequests returns true once stopped and the members of target that confirm are a majority. It returns
+// false once isCurrent does.
+func sendStopRequests(task *eventloop.Task, isCurrent func() bool, target cluster.Sequencer, stopped memberSet) bool {
 	var confirmations eventloop.Signal
-	for view.GetState().Sequencer.Epoch == sealed.Epoch {
-		for index, member := range sealed.Members {
+	for isCurrent() {
+		if stopped.countMembers() >= getMajority(len(target.Members)) {
+			return true
+		}
+		for index, member := range target.Members {
 			if stopped.hasMember(index) {
 				continue
 			}
-			request := &stopRequest{Epoch: sealed.Epoch, Disk: member.Disk}
+			request := &stopRequest{Epoch: target.Epoch, Disk: member.Disk}
 			task.Loop.Call(member.Node, request, stopTimeout, func(message wire.Message, _ error) {
 				if reply, ok := message.(*stopReply); ok && reply.IsStopped {
 					stopped.addMember(index)
@@ -71,9 +93,6 @@ func stopMajority(task *eventloop.Task, view *cluster.View, sealed cluster.Seque
 			})
 		}
 		confirmations.Wait(task, stopResendInterval)
-		if stopped.countMembers() >= getMajority(len(sealed.Members)) {
-			return true
-		}
 	}
 	return false
 }

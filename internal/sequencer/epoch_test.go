@@ -44,3 +44,28 @@ func TestWaitTimeCoversOldestAllocation(t *testing.T) {
 	c.RunFor(time.Second)
 	require.Zero(t, node.client.GetWaitTime())
 }
+
+// Member 3 is down, and the replica of member 1 moves to node 4, which is down too.
+func TestEpochContinuesUntilAMajorityOfItsSuccessorAnswers(t *testing.T) {
+	c := newTestCluster(t, 1, 3)
+	c.startMembers(1, 2, 3)
+	c.nodes[3].Crash()
+	c.setReplica(0, 4, 1)
+	c.startEpochChanges(10)
+	c.RunFor(5 * time.Second)
+	client := c.startNode(20, 0)
+	before, _ := c.allocateRevisions(client, 1)
+	c.startMembers(4)
+	after, _ := c.allocateRevisions(client, 1)
+	require.Greater(t, after, before)
+}
+
+func TestEpochEndsWithoutTheMembersThatNeverStarted(t *testing.T) {
+	c := newTestCluster(t, 1, 3)
+	c.startMembers(1)
+	c.setReplica(2, 4, 1)
+	c.startEpochChanges(10)
+	c.startMembers(4)
+	c.allocateRevisions(c.startNode(20, 0), 1)
+	require.EqualValues(t, 2, c.state.Sequencer.Epoch)
+}

@@ -19,7 +19,7 @@ func init() {
 			{"coordinator/catalog/execute.go", "import (", "OLD\nplantedSequencer \"github.com/rovana-cloud/kshard/internal/sequencer\""},
 			{"coordinator/catalog/execute.go", "// StartMember implements", "type sequencerRange = plantedSequencer.Range\n\nOLD"},
 		}},
-		{name: "epoch-opens-without-stop", fault: "stale sequencer members", substitutions: []substitution{plantFalse("sequencer/epoch.go", "!stopMajority(task, view, current)")}},
+		{name: "epoch-opens-without-stop", fault: "stale sequencer members", substitutions: []substitution{plantFalse("sequencer/epoch.go", "!stopMajority(task, isCurrent, current)")}},
 		{name: "epoch-opens-below-ceiling", substitutions: []substitution{
 			{"coordinator/catalog/sequencer_commands.go", "base := max(t.Sequencer.Ceiling, t.GetLastRecoveryRevision())", "OLD\nif PLANTED {\nbase = max(base-cluster.CeilingStep, 1)\n}"},
 		}},
