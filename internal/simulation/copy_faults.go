@@ -40,6 +40,7 @@ func (s *simulation) injectCopiedDirectory(task *eventloop.Task) bool {
 	disk := victim.verifiedDisk
 	victim.fs, victim.mayReplaceDisk = copied, true
 	victim.copyCount++
+	s.forgetCandidacies(victim)
 	s.restartMachines(excludeMachines(s.machines, holders...)...)
 	task.Sleep(s.drawStartGap())
 	if s.drawChance(0.5) {

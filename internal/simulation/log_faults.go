@@ -121,6 +121,7 @@ func (s *simulation) injectDamagedLogTail(task *eventloop.Task) bool {
 	}
 	disk := victim.verifiedDisk
 	victim.mayReplaceDisk = true
+	s.forgetCandidacies(victim)
 	s.restartMachines(victim)
 	task.Sleep(s.world.DrawDuration(0, 4*time.Second))
 	s.restartMachines(leader)
