@@ -8,6 +8,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/admin"
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
@@ -84,11 +85,10 @@ func (w *lossyWorkload) checkMoveRefusal(task *eventloop.Task, span keyspace.Spa
 	}
 }
 
-// checkLateFill cuts off a gateway in the middle of a Fill call. Another one finishes the recovery, with the objects or
-// without them, and clients apply mutation to the keys. The first gateway then reaches the shard before the catalog.
-func (w *lossyWorkload) checkLateFill(task *eventloop.Task, mutation wire.Mutation) {
+// startFill replaces a shard without a majority, and returns the request that writes its objects.
+func (w *lossyWorkload) startFill(task *eventloop.Task) (ingest.Request, []keyspace.Span) {
 	w.recordReplicatedRevisions(task)
-	shard, staleGateway := w.getState().FindShard(w.getState().Routing.FindRoute(drawElement(w.random, keys...)).Shard), w.listMachines(cluster.RoleGateway)[1]
+	shard := w.getState().FindShard(w.getState().Routing.FindRoute(drawElement(w.random, keys...)).Shard)
 	members := w.listReplicaMachines(shard)
 	w.hasAllKeys = true
 	w.crashMachines(members[len(members)/2:]...)
@@ -98,8 +98,13 @@ func (w *lossyWorkload) checkLateFill(task *eventloop.Task, mutation wire.Mutati
 	w.isPaused = true
 	w.waitUntil(task, "all requests to end", w.isSettled)
 	w.hasAllKeys = false
+	return ingest.Request{Operation: ingest.Fill, Shard: shard.ID, KeyValues: w.createObjects(spans)}, spans
+}
 
-	fill, undoPartition := ingest.Request{Operation: ingest.Fill, Shard: shard.ID, KeyValues: w.createObjects(spans)}, func() {}
+// checkLateFill cuts off a gateway in the middle of a Fill call. Another one finishes the recovery, with the objects or
+// without them, and clients delete the keys. The first gateway then reaches the shard before the catalog.
+func (w *lossyWorkload) checkLateFill(task *eventloop.Task, fill ingest.Request, spans []keyspace.Span) {
+	staleGateway, undoPartition := w.listMachines(cluster.RoleGateway)[1], func() {}
 	w.triggers = append(w.triggers, new(trigger(func(from, _ domain.NodeID, message wire.Message) bool {
 		_, isWrite := message.(*wire.WriteRequest)
 		if isWrite && from == staleGateway.ID {
@@ -112,26 +117,31 @@ func (w *lossyWorkload) checkLateFill(task *eventloop.Task, mutation wire.Mutati
 	if w.drawChance(0.5) {
 		w.requireDataCall(task, fill)
 	}
-	w.requireDataCall(task, ingest.Request{Operation: ingest.FinishFill, Shard: shard.ID})
+	w.requireDataCall(task, ingest.Request{Operation: ingest.FinishFill, Shard: fill.Shard})
 	undoFreeze := w.freezeViews([]*machine{staleGateway})
-	w.requestKeysThrough(task, mutation, func() *process { return w.listMachines(cluster.RoleGateway)[0].process })
-	var expected []domain.KeyValue
-	if mutation == wire.MutationPut {
-		expected = w.readObjects(task, ingest.Request{Operation: ingest.ReadFilled}, spans)
-	}
+	w.requestKeysThrough(task, wire.MutationDelete, func() *process { return w.listMachines(cluster.RoleGateway)[0].process })
 	w.crashAtRandomSteps(task, w.listMachines(cluster.RoleStorage))
 	undoPartition()
 	task.Sleep(5 * time.Second)
 	undoFreeze()
-	w.checkObjects(task, ingest.Request{Operation: ingest.ReadFilled}, spans, expected)
+	w.checkObjects(task, ingest.Request{Operation: ingest.ReadFilled}, spans, nil)
 	w.requireRefusal(task, fill, "has no unfinished recovery")
 }
 
 func TestLateFillAfterALostMajorityIsRefused(t *testing.T) {
-	runLossyWorkloads(t, func(w *lossyWorkload, task *eventloop.Task) { w.checkLateFill(task, wire.MutationDelete) })
+	runLossyWorkloads(t, func(w *lossyWorkload, task *eventloop.Task) {
+		fill, spans := w.startFill(task)
+		w.checkLateFill(task, fill, spans)
+	})
 }
 
-// limitVersion keeps these seeds in the released format version, whose shards cannot seal a fill.
-func TestLateFillAfterALostMajorityReplacesNoValueInTheReleasedFormat(t *testing.T) {
-	runLossySeedSequence(t, 2, 8, *recoverySeedCount, func(w *lossyWorkload, task *eventloop.Task) { w.checkLateFill(task, wire.MutationPut) })
+// limitVersion starts these seeds in the released format version, whose shards cannot seal a fill.
+func TestFillAfterALostMajorityWaitsForTheUpgrade(t *testing.T) {
+	runLossySeedSequence(t, 2, 8, *recoverySeedCount, func(w *lossyWorkload, task *eventloop.Task) {
+		fill, spans := w.startFill(task)
+		w.requireRefusal(task, fill, "kshard finish-upgrade")
+		w.liftVersionLimit(task)
+		w.waitUntil(task, "the activation", func() bool { return w.getState().GetFormatVersion() == codec.MaxVersion && w.isSettled() })
+		w.checkLateFill(task, fill, spans)
+	})
 }

@@ -19,17 +19,23 @@ func (s *simulation) limitVersion() {
 	}
 }
 
+// liftVersionLimit restarts that gateway without its limit, and returns it.
+func (s *simulation) liftVersionLimit(task *eventloop.Task) *machine {
+	upgraded := s.listMachines(cluster.RoleGateway)[0]
+	upgraded.maxVersion = codec.MaxVersion
+	s.crashMachines(upgraded)
+	s.restartMachines(upgraded)
+	s.waitUntil(task, "the upgraded gateway to be ready", func() bool { return upgraded.process.CheckReadiness() == nil })
+	return upgraded
+}
+
 // startUpgrade lifts that limit in half of those seeds. The newest version then becomes active during the
 // faults, after activationDelay or by the operator's command.
 func (s *simulation) startUpgrade(task *eventloop.Task) {
 	if s.options.Seed%8 != 6 {
 		return
 	}
-	upgraded := s.listMachines(cluster.RoleGateway)[0]
-	upgraded.maxVersion = codec.MaxVersion
-	s.crashMachines(upgraded)
-	s.restartMachines(upgraded)
-	s.waitUntil(task, "the upgraded gateway to be ready", func() bool { return upgraded.process.CheckReadiness() == nil })
+	upgraded := s.liftVersionLimit(task)
 	s.world.Schedule(s.world.DrawDuration(0, minFaultPhase), func() {
 		if p := upgraded.process; p != nil && !s.isStopping {
 			s.runOnProcess(p, func() {

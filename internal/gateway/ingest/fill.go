@@ -17,8 +17,6 @@ import (
 const fillConcurrency = 64
 
 func (s Server) fillKeys(task *eventloop.Task, request *Request) error {
-	// The fill is still unfinished after this allocation, so every write of a client has a higher revision.
-	startRevision := s.allocateRevision(task, 0)
 	state, err := s.fetchState(task)
 	if err != nil {
 		return err
@@ -35,22 +33,21 @@ func (s Server) fillKeys(task *eventloop.Task, request *Request) error {
 			return fmt.Errorf("key %q did not belong to shard %d", object.Key, request.Shard)
 		}
 	}
-	var compares []wire.Compare
 	if state.GetFormatVersion() < codec.Version4 {
-		// Without a seal, only this keeps a late write from replacing or deleting a client's value.
-		compares = []wire.Compare{{Field: wire.CompareModRevision, Operator: wire.OperatorLess, Operand: int64(startRevision) + 1}}
+		return fmt.Errorf("in format version %d, a late write of the backup could recreate a deleted key; "+
+			"upgrade all nodes, start the lost ones empty or remove them, and run `kshard finish-upgrade`", state.GetFormatVersion())
 	}
 	task.RunParallel(fillConcurrency, func(task *eventloop.Task, index int) {
 		for ; index < len(request.KeyValues) && err == nil; index += fillConcurrency {
-			writeErr := s.fillKey(task, &request.KeyValues[index], compares)
+			writeErr := s.fillKey(task, &request.KeyValues[index])
 			err = cmp.Or(err, writeErr)
 		}
 	})
 	return err
 }
 
-func (s Server) fillKey(task *eventloop.Task, object *domain.KeyValue, compares []wire.Compare) error {
-	write := wire.Write{Key: object.Key, Compares: compares, Mutation: wire.MutationDelete}
+func (s Server) fillKey(task *eventloop.Task, object *domain.KeyValue) error {
+	write := wire.Write{Key: object.Key, Mutation: wire.MutationDelete}
 	if object.IsLive() {
 		write.Mutation, write.Value, write.Lease, write.TTL = wire.MutationPut, object.Value, object.Lease, object.Deadline
 	}
