@@ -68,8 +68,13 @@ func (d *copyDetector) inspectMarkers(record []byte, sequence uint64) (copyID st
 	if !isOriginal {
 		return computeSuspicionID([]byte(recorded), sequence, names, identities), nil
 	}
-	if len(names) == 1 { // A crash may keep both names of a rename. markAsOriginal then replaces them.
-		d.markerName, d.identity = names[0], recorded
+	// A crash may keep both names of a rename. A new marker would make the store a copy after a second crash.
+	slices.SortStableFunc(names, func(a, b string) int { return len(a) - len(b) })
+	d.markerName, d.identity = names[len(names)-1], recorded
+	for _, name := range names[:len(names)-1] {
+		if err := d.fs.Remove(d.getMarkerPath(name)); err != nil {
+			return "", err
+		}
 	}
 	return keptID, nil
 }

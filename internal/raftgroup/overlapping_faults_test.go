@@ -211,3 +211,26 @@ func TestSpareCoordinatorIsNotTakenForWipedInFormat3(t *testing.T) {
 	require.False(t, w.suspicion.LacksMarks)
 	require.NotEmpty(t, stored[marksKey], "openSuspicion takes a disk without this record for wiped")
 }
+
+// The first crash keeps both names of the marker's rename, and the second interrupts the next start.
+func TestRepeatedCrashesMakeNoCopy(t *testing.T) {
+	c := startCluster(t, 1, Options{})
+	node, _ := c.waitForLeader(c.nodes)
+	node.Crash()
+	detector := &node.host.copyDetector
+	require.NoError(t, node.disk.Link(detector.getMarkerPath(detector.markerName), detector.getMarkerPath("0")))
+	require.NoError(t, syncTree(node.disk, detector.storePath))
+	c.restartNodes(node)
+	var disks []*vfs.MemFS
+	detector = &node.host.copyDetector
+	detector.fs = errorfs.Wrap(detector.fs, errorfs.InjectorFunc(func(errorfs.Op) error {
+		disks = append(disks, node.copyDisk())
+		return nil
+	}))
+	c.waitForLeader(c.nodes)
+	require.NotEmpty(t, disks)
+	for _, disk := range disks {
+		require.NoError(t, c.restartNode(node, disk))
+		require.False(t, node.host.suspicion.isDiskSuspect)
+	}
+}
