@@ -43,16 +43,12 @@ func (c *confirmer) startConfirmation(done func()) {
 }
 
 func (c *confirmer) repeatConfirmation() {
-	if len(c.confirmations) > 0 {
-		c.requestConfirmation(c.core.GetTerm(), c.lastConfirmation)
+	if len(c.confirmations) == 0 {
+		return
 	}
-}
-
-// requestConfirmation asks the other voters to reply if they know no term after term.
-func (c *confirmer) requestConfirmation(term, number uint64) {
 	for _, id := range c.core.applied.Voters {
 		if id != c.core.ID {
-			c.loop.NotifyOverPath(id.GetNode(), &confirmMessage{peerHeader: c.outbox.newPeerHeader(id, term), Number: number})
+			c.loop.NotifyOverPath(id.GetNode(), &confirmMessage{peerHeader: c.outbox.newPeerHeader(id, c.core.GetTerm()), Number: c.lastConfirmation})
 		}
 	}
 }

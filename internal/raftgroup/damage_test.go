@@ -183,7 +183,6 @@ func TestRebuildKeepsAcknowledgedEntriesWithoutALeader(t *testing.T) {
 	}
 }
 
-// In the released format, a learner without a leader sends more pre-votes than a voter.
 func TestRebuildCopiesAStaleLearnerAtMostOnce(t *testing.T) {
 	for offset := time.Duration(0); offset < 500*time.Millisecond; offset += 130 * time.Millisecond {
 		c, lost, followers := startFilledCluster(t, 4, Options{ScrubInterval: time.Second, MaxLogBytes: 1})

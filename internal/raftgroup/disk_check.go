@@ -87,7 +87,6 @@ func (h *Host) startWitness() {
 			h.storeSuspicion()
 		}
 	})
-	eventloop.Handle(h.loop, h.handlePositionQuery)
 	h.loop.RunEvery(witnessWarningInterval, diskCheck{h}.warnOfSuspectReplicas)
 }
 
@@ -184,7 +183,7 @@ func (c diskCheck) warnOfAbsentNodes(absent []domain.NodeID) {
 	logger.Warn("too few nodes have confirmed that the disk is current; start the absent ones", "absent", absent)
 	if suspicion := &c.host.suspicion; suspicion.isDiskSuspect {
 		logger.Warn("the data directory is a copy, or its last log record was damaged, so it may lack acknowledged writes; "+
-			"if the absent nodes are lost for good, restart with the flag", "flag", "--accept-copied-disk="+suspicion.ID)
+			"nodes of v0.3.0 count as absent; if the absent nodes are lost for good, restart with the flag", "flag", "--accept-copied-disk="+suspicion.ID)
 	}
 }
 

@@ -187,7 +187,7 @@ func (e *elector) extendCampaign(durableTerm uint64, startTime time.Duration) {
 func (e *elector) scheduleElection(delay time.Duration) {
 	e.electionTimer.Stop()
 	e.electionTimer = e.loop.RunAfter(delay, func() {
-		if e.core.leader == 0 && e.group.canCampaign() && slices.Contains(e.core.applied.Voters, e.core.ID) {
+		if e.core.leader == 0 && e.group.canCampaign() && e.core.isVoter() {
 			_ = e.core.raft.Campaign() // fails for no state
 			e.core.scheduleReady()
 		}

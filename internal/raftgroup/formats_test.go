@@ -12,6 +12,7 @@ func TestFormats(t *testing.T) {
 		"diskRecord":      wiretest.NewZero[diskRecord],
 		"manifest":        wiretest.NewZero[manifest],
 		"suspicionRecord": wiretest.NewZero[suspicionRecord],
+		"positionReply":   wiretest.NewZero[positionReply],
 		"markList":        wiretest.NewZero[markList],
 	}, "appliedState.lacksTermChecksum", "raftMessage.deferral")
 }

@@ -16,17 +16,21 @@ func (h *Host) registerPeerHandlers() {
 			if h.isVerified {
 				h.rebuilder.offerRebuildSource(message)
 			}
-		} else if group.peers.acceptsRoute(caller, raftpb.MessageType(message.Type)) && group.guardDriver.checkVoteGuard(message) {
-			group.receiveRaftMessage(caller, message)
+		} else if group.peers.acceptsRoute(caller, raftpb.MessageType(message.Type)) {
+			if group.learnCommitIndex(message); group.guardDriver.checkVoteGuard(message) {
+				group.receiveRaftMessage(caller, message)
+			}
 		}
 	})
 	eventloop.Handle(h.loop, func(_ eventloop.Caller, message *confirmMessage) {
-		if group := h.acceptPeerMessage(&message.peerHeader); group != nil && group.guardDriver.getVoteGuard().checkConfirmation(message) {
+		if group := h.acceptPeerMessage(&message.peerHeader); group != nil && group.guardDriver.getVoteGuard().allowsTerm(message.Term) {
 			group.confirmer.receiveConfirmation(message)
 		}
 	})
 	eventloop.Handle(h.loop, func(caller eventloop.Caller, request *chunkRequest) {
-		if group := h.acceptPeerMessage(&request.peerHeader); group != nil {
+		if request.To == 0 {
+			h.handlePositionQuery(caller, request)
+		} else if group := h.acceptPeerMessage(&request.peerHeader); group != nil {
 			group.sender.serveChunk(caller, request, group.database)
 		} else {
 			h.loop.Reply(caller, &chunkReply{IsRefused: true})
@@ -34,8 +38,8 @@ func (h *Host) registerPeerHandlers() {
 	})
 }
 
-// acceptPeerMessage returns the addressed replica, or nil if the message must be dropped.
-func (h *Host) acceptPeerMessage(header *peerHeader) *Group {
+// findRecipient returns the addressed replica, or nil if the message must be dropped.
+func (h *Host) findRecipient(header *peerHeader) *Group {
 	if !h.witness.acceptMark(header.From.GetNode(), header.Mark) {
 		return nil
 	}
@@ -44,9 +48,34 @@ func (h *Host) acceptPeerMessage(header *peerHeader) *Group {
 	if group == nil || group.ID != header.To || group.isStopped || group.forkDetector.isForked {
 		return nil
 	}
-	sender := group.peers.getPeer(header.From)
-	sender.contactTime, sender.disk = h.loop.GetTime(), header.Mark.Disk
 	return group
+}
+
+// acceptPeerMessage is findRecipient, and records the contact.
+func (h *Host) acceptPeerMessage(header *peerHeader) *Group {
+	group := h.findRecipient(header)
+	if group != nil {
+		sender := group.peers.getPeer(header.From)
+		sender.contactTime, sender.disk = h.loop.GetTime(), header.Mark.Disk
+	}
+	return group
+}
+
+// learnCommitIndex lets a membership change take effect without a leader. A replica that is no voter in its own
+// configuration does not campaign, yet refuses shorter logs, and the voters of another configuration may need it.
+// So a learner learns of its promotion from a candidate, and a candidate of a removal from the removed replica.
+func (g *Group) learnCommitIndex(message *raftMessage) {
+	kind := raftpb.MessageType(message.Type)
+	isNeeded := kind == raftpb.MsgPreVoteResp || kind == raftpb.MsgPreVote && !g.isVoter()
+	if !isNeeded || g.leader != 0 || message.Commit <= g.hardState.GetCommit() {
+		return
+	}
+	if term, err := g.host.log.GetTerm(g.ID, message.Commit); err == nil && term == message.RejectHint {
+		g.step(&raftpb.Message{
+			Type: raftpb.MsgApp.Enum(), From: new(uint64(g.ID)), Term: new(g.GetTerm()), Index: new(message.Commit), LogTerm: &term, Commit: new(message.Commit),
+		})
+		_ = g.raft.ForgetLeader() // fails for no state
+	}
 }
 
 func (g *Group) receiveRaftMessage(caller eventloop.Caller, message *raftMessage) {

@@ -27,7 +27,8 @@ func (m *peerHeader) Code(c *codec.Codec) {
 }
 
 // raftMessage is a raftpb.Message whose entries decode without copying. A MsgSnap carries no
-// snapshot: it tells the recipient to fetch one.
+// snapshot: it tells the recipient to fetch one. In a pre-vote and its answer, Commit and RejectHint may be the
+// index and the term of the sender's last applied entry; see Group.learnCommitIndex.
 type raftMessage struct {
 	peerHeader
 	Type       int32
@@ -130,6 +131,9 @@ func (*confirmMessage) GetKind() wire.Kind { return 41 }
 
 // chunkRequest asks for the keys from Cursor on. The leader of Term opens a snapshot for a new
 // Transfer with an empty Cursor.
+//
+// If To is zero, it is a position query for the replica Transfer, and chunkReply.Batch holds a positionReply.
+// That works in format version 3 too, where v0.3.0 refuses it.
 type chunkRequest struct {
 	peerHeader
 	Transfer uint64

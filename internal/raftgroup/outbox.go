@@ -60,6 +60,9 @@ func (o *outbox) transmitRaftMessage(message *raftpb.Message) {
 	if message.GetType() == raftpb.MsgApp && o.peers.getPeer(to).matchedTerm != message.GetTerm() {
 		encoded.LogChecksum = o.readEntryChecksum(encoded.Index, encoded.LogTerm)
 	}
+	if message.GetType() == raftpb.MsgPreVote || message.GetType() == raftpb.MsgPreVoteResp && message.GetReject() && !o.core.isVoter() {
+		encoded.Commit, encoded.RejectHint = o.core.applied.Index, o.core.applied.Term
+	}
 	encoded.deferral = o.peers.getPeer(to).selectDeferral(message)
 	o.reportToObserver(message)
 	if o.peers.hidesDistantQuorum(o.loop.GetPeer(to.GetNode())) {

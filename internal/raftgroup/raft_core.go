@@ -1,6 +1,8 @@
 package raftgroup
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -34,6 +36,8 @@ type raftCore struct {
 
 // IsLeader reports whether the replica believes that it leads and has applied every earlier term.
 func (c *raftCore) IsLeader() bool { return c.isLeader }
+
+func (c *raftCore) isVoter() bool { return slices.Contains(c.applied.Voters, c.ID) }
 
 func (c *raftCore) leadsTerm(term uint64) bool { return c.isRaftLeader && c.GetTerm() == term }
 

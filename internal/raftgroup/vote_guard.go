@@ -16,51 +16,56 @@ import (
 //  2. It then acts as if it had voted in that term and had a log up to that position.
 //  3. It has caught up once its own log implies both, and needs no guard any more.
 type voteGuard struct {
-	answered []domain.ReplicaID
+	// answers holds the last reply of each replica.
+	answers map[domain.ReplicaID]*positionReply
 	// voters is the newest configuration among the answers, that of appliedIndex.
 	voters       []domain.ReplicaID
 	appliedIndex uint64
-	// term and last are the maximum of the answers. They are final once hasBounds is true.
+	// term is final once hasBounds is true, and last can then only decrease.
 	term      uint64
 	last      wal.Position
 	hasBounds bool
-	// confirmedTerms holds, in format 3, the last term of which each peer has said that it knows no later one.
-	confirmedTerms map[domain.ReplicaID]uint64
 }
 
-func newVoteGuard() *voteGuard { return &voteGuard{confirmedTerms: map[domain.ReplicaID]uint64{}} }
+func newVoteGuard() *voteGuard { return &voteGuard{answers: map[domain.ReplicaID]*positionReply{}} }
 
 // isAsRecent is Raft's order of logs.
 func isAsRecent(position, other wal.Position) bool {
 	return position.Term > other.Term || position.Term == other.Term && position.Index >= other.Index
 }
 
+// addAnswer takes the position only from the logs of the voters. Another replica cannot campaign, and may have
+// entries that their leader never stored. Each complete set of answers is a valid bound, so the lowest one counts.
 func (v *voteGuard) addAnswer(from domain.ReplicaID, reply *positionReply) {
-	if v.hasBounds {
-		return
-	}
-	if reply.IsConfirmedLeader {
+	if reply.IsConfirmedLeader && !v.hasBounds {
 		v.term, v.last, v.hasBounds = reply.Term, reply.Last, true
-		return
 	}
-	if !slices.Contains(v.answered, from) {
-		v.answered = append(v.answered, from)
-	}
-	if reply.AppliedIndex > v.appliedIndex {
+	if v.answers[from] = reply; reply.AppliedIndex > v.appliedIndex {
 		v.appliedIndex, v.voters = reply.AppliedIndex, reply.Voters
 	}
-	if v.term = max(v.term, reply.Term); isAsRecent(reply.Last, v.last) {
-		v.last = reply.Last
+	if !v.hasBounds {
+		v.term = max(v.term, reply.Term)
 	}
-	v.hasBounds = len(v.voters) > 0 && len(v.listAbsentVoters()) == 0
+	if len(v.voters) == 0 || len(v.listAbsentVoters()) > 0 {
+		return
+	}
+	var last wal.Position
+	for id, answer := range v.answers {
+		if slices.Contains(v.voters, id) && isAsRecent(answer.Last, last) {
+			last = answer.Last
+		}
+	}
+	if !v.hasBounds || isAsRecent(v.last, last) {
+		v.last, v.hasBounds = last, true
+	}
 }
 
 func (v *voteGuard) listAbsentVoters() []domain.ReplicaID {
-	return slices.DeleteFunc(slices.Clone(v.voters), func(id domain.ReplicaID) bool { return slices.Contains(v.answered, id) })
+	return slices.DeleteFunc(slices.Clone(v.voters), func(id domain.ReplicaID) bool { return v.answers[id] != nil })
 }
 
-// allowsTerm reports whether the replica may follow or confirm a leader of term.
-func (v *voteGuard) allowsTerm(term uint64) bool { return v.hasBounds && term >= v.term }
+// allowsTerm reports whether the replica may follow or confirm a leader of term. A nil guard allows all.
+func (v *voteGuard) allowsTerm(term uint64) bool { return v == nil || v.hasBounds && term >= v.term }
 
 // allowsMessage reports whether a replica whose log ends at own may receive message.
 func (v *voteGuard) allowsMessage(message *raftMessage, own wal.Position) bool {
@@ -85,14 +90,6 @@ func (v *voteGuard) allowsMessage(message *raftMessage, own wal.Position) bool {
 // v.term, it refuses every candidate of that term.
 func (v *voteGuard) isCaughtUp(own wal.Position) bool {
 	return v.hasBounds && own.Term >= v.term && isAsRecent(own, v.last)
-}
-
-// checkConfirmation reports whether the replica may receive message. A nil guard allows all.
-func (v *voteGuard) checkConfirmation(message *confirmMessage) bool {
-	if v != nil && message.IsReply {
-		v.confirmedTerms[message.From] = message.Term
-	}
-	return v == nil || v.allowsTerm(message.Term)
 }
 
 // ListWaitingShards returns the shards whose suspect replicas accept no message until more peers have answered.

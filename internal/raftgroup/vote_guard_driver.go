@@ -37,49 +37,12 @@ func (d *voteGuardDriver) checkVoteGuard(message *raftMessage) bool {
 	if guard == nil {
 		return true
 	}
-	if !d.loop.IsVersionActive(codec.Version4) {
-		d.inferAnswer(guard, message)
-	}
 	// Raft refuses an earlier term itself, and its answer ends that term.
 	return message.Term < d.core.GetTerm() || guard.allowsMessage(message, d.appender.getStoredPosition())
 }
 
-// inferAnswer replaces positionQuery, which format 3 lacks. A heartbeat may come from a deposed leader, so
-// the replica has its term confirmed by a majority without itself. An empty replica knows no voter to ask.
-func (d *voteGuardDriver) inferAnswer(guard *voteGuard, message *raftMessage) {
-	kind := raftpb.MessageType(message.Type)
-	// A learner's log may exceed that of every candidate, and the bounds need only the voters.
-	if kind == raftpb.MsgPreVote && !slices.Contains(d.core.applied.Learners, message.From) {
-		guard.addAnswer(message.From, &positionReply{Term: message.Term - 1, Last: wal.Position{Index: message.Index, Term: message.LogTerm}})
-	}
-	if kind != raftpb.MsgHeartbeat || guard.hasBounds {
-		return
-	}
-	if len(d.core.applied.Voters) == 0 || d.core.applied.hasQuorum(func(id domain.ReplicaID) bool { return guard.confirmedTerms[id] == message.Term }) {
-		last := wal.Position{Index: message.SenderCommit, Term: message.Term}
-		guard.addAnswer(message.From, &positionReply{Term: message.Term, Last: last, IsConfirmedLeader: true})
-	} else {
-		d.confirmer.requestConfirmation(message.Term, 0)
-	}
-}
-
-// announcePosition gives inferAnswer the pre-votes that no campaign sends: those from and to a learner, which may
-// already be a voter in the configuration of others. Raft counts no answer to them.
-func (d *voteGuardDriver) announcePosition() {
-	if d.loop.IsVersionActive(codec.Version4) || d.core.isStopped || d.core.leader != 0 || !d.appender.hasFinalPosition() || !slices.Contains(d.core.applied.listMembers(), d.core.ID) {
-		return
-	}
-	last := d.appender.getStoredPosition()
-	for _, id := range d.core.applied.listMembers() {
-		if id != d.core.ID && (slices.Contains(d.core.applied.Learners, id) || slices.Contains(d.core.applied.Learners, d.core.ID)) {
-			d.outbox.sendRaftMessage(&raftpb.Message{Type: raftpb.MsgPreVote.Enum(), To: new(uint64(id)), Term: new(d.core.GetTerm() + 1), Index: &last.Index, LogTerm: &last.Term})
-		}
-	}
-}
-
 // advanceVoteGuard runs at each tick. It asks for the missing answers, or removes the guard of a replica that has caught up.
 func (d *voteGuardDriver) advanceVoteGuard() {
-	d.announcePosition()
 	guard := d.getVoteGuard()
 	if guard == nil || d.core.isStopped {
 		return
@@ -87,23 +50,25 @@ func (d *voteGuardDriver) advanceVoteGuard() {
 	if guard.addAnswer(d.core.ID, d.buildPositionReply()); guard.isCaughtUp(d.appender.getStoredPosition()) {
 		d.suspicion.clearReplica(d.core.ID)
 	}
-	if guard.hasBounds {
-		if d.core.GetTerm() < guard.term {
-			// The replica enters that term as after a rejection, so that it can campaign for the next one.
-			d.core.step(&raftpb.Message{Type: raftpb.MsgPreVoteResp.Enum(), From: new(uint64(d.core.ID)), Term: new(guard.term), Reject: new(true)})
-		}
+	if guard.hasBounds && d.core.GetTerm() < guard.term {
+		// The replica enters that term as after a rejection, so that it can campaign for the next one.
+		d.core.step(&raftpb.Message{Type: raftpb.MsgPreVoteResp.Enum(), From: new(uint64(d.core.ID)), Term: new(guard.term), Reject: new(true)})
+	}
+	if guard.hasBounds && d.core.leader != 0 {
 		return
 	}
 	// A leader that the replica's own configuration lacks is among d.peers.
 	members := slices.AppendSeq(slices.Clone(guard.voters), maps.Keys(d.peers.peersByID))
 	slices.Sort(members)
 	for _, id := range slices.Compact(members) {
-		if id == d.core.ID || !d.loop.IsVersionActive(codec.Version4) {
+		if id == d.core.ID {
 			continue
 		}
-		d.loop.Call(id.GetNode(), &positionQuery{d.outbox.newPeerHeader(id, 0)}, witnessCallTimeout, func(message wire.Message, _ error) {
-			if reply, ok := message.(*positionReply); ok {
-				guard.addAnswer(id, reply)
+		query := &chunkRequest{peerHeader: d.outbox.newPeerHeader(0, 0), Transfer: uint64(id)}
+		d.loop.Call(id.GetNode(), query, witnessCallTimeout, func(message wire.Message, _ error) {
+			var answer positionReply
+			if reply, ok := message.(*chunkReply); ok && !reply.IsRefused && codec.Decode(reply.Batch, &answer) == nil {
+				guard.addAnswer(id, &answer)
 			}
 		})
 	}
@@ -114,20 +79,23 @@ func (d *voteGuardDriver) buildPositionReply() *positionReply {
 }
 
 // handlePositionQuery answers only for the addressed replica: the successor of a wiped one knows nothing of its log.
-func (h *Host) handlePositionQuery(caller eventloop.Caller, query *positionQuery) {
-	if group := h.acceptPeerMessage(&query.peerHeader); group != nil {
-		group.guardDriver.answerPositionQuery(caller)
+// A query is no contact, since its sender takes no part in the group yet.
+func (h *Host) handlePositionQuery(caller eventloop.Caller, query *chunkRequest) {
+	query.To = domain.ReplicaID(query.Transfer)
+	if group := h.findRecipient(&query.peerHeader); group != nil {
+		group.peers.getPeer(query.From) // This replica may need the sender's answer too.
+		group.guardDriver.answerPositionQuery(func(reply *positionReply) { h.loop.Reply(caller, &chunkReply{Batch: codec.Append(nil, reply)}) })
 	}
 }
 
-func (d *voteGuardDriver) answerPositionQuery(caller eventloop.Caller) {
+func (d *voteGuardDriver) answerPositionQuery(sendReply func(*positionReply)) {
 	if reply := d.buildPositionReply(); d.core.isLeader {
 		reply.Last, reply.IsConfirmedLeader = wal.Position{Index: d.core.lastIndex, Term: reply.Term}, true
-		d.confirmer.startConfirmation(func() { d.commitEmptyEntry(func() { d.loop.Reply(caller, reply) }) })
+		d.confirmer.startConfirmation(func() { d.commitEmptyEntry(func() { sendReply(reply) }) })
 	} else if d.appender.hasFinalPosition() {
 		// A log with one membership change knows that the previous one is committed. So if the asker's
 		// configuration has ended, one of its voters names a successor.
-		d.loop.Reply(caller, reply)
+		sendReply(reply)
 	}
 }
 

@@ -201,7 +201,7 @@ func promoteAbsentLearner(c *testCluster, leader, follower *testNode) {
 }
 
 func TestCopiesOfAllNodesElectALeader(t *testing.T) {
-	for _, version := range []codec.Version{codec.ReleasedVersion, codec.MaxVersion} {
+	for _, version := range supportedVersions {
 		checkStartOnCopies(t, version, func(*testCluster, *testNode, *testNode) {})
 		checkStartOnCopies(t, version, promoteAbsentLearner)
 	}

@@ -60,20 +60,7 @@ func (m *witnessReport) Code(c *codec.Codec) {
 // GetKind implements wire.Message.
 func (*witnessReport) GetKind() wire.Kind { return 44 }
 
-// positionQuery comes from a suspect replica. See voteGuard.
-type positionQuery struct {
-	peerHeader
-}
-
-// Code implements codec.Coder.
-func (m *positionQuery) Code(c *codec.Codec) {
-	c.RequireVersion(codec.Version4, true)
-	m.peerHeader.Code(c)
-}
-
-// GetKind implements wire.Message.
-func (*positionQuery) GetKind() wire.Kind { return 150 }
-
+// positionReply answers a suspect replica, inside a chunkReply. See voteGuard.
 type positionReply struct {
 	Term uint64
 	// Last is the end of the sender's log.
@@ -96,13 +83,8 @@ func (m *positionReply) Code(c *codec.Codec) {
 	c.CodeBool(&m.IsConfirmedLeader)
 }
 
-// GetKind implements wire.Message.
-func (*positionReply) GetKind() wire.Kind { return 151 }
-
 func init() {
 	wire.Register[witnessQuery]()
 	wire.Register[witnessReply]()
 	wire.Register[witnessReport]()
-	wire.Register[positionQuery]()
-	wire.Register[positionReply]()
 }

@@ -6,10 +6,10 @@ func init() {
 			plantBefore("raftgroup/suspicion.go", "for _, replica := range replicas {", "replicas = nil"),
 		}},
 		{name: "copy-ignores-absent-voters", fault: "copied directory", substitutions: []substitution{
-			plantTrue("raftgroup/vote_guard.go", "len(v.listAbsentVoters()) == 0"),
+			plantFalse("raftgroup/vote_guard.go", "len(v.listAbsentVoters()) > 0"),
 		}},
 		{name: "copy-votes-for-a-shorter-log", fault: "copied directory", substitutions: []substitution{
-			{"raftgroup/vote_guard.go", "isAsRecent(reply.Last, v.last)", "OLD && !PLANTED"},
+			{"raftgroup/vote_guard.go", "isAsRecent(answer.Last, last)", "OLD && !PLANTED"},
 		}},
 		{name: "restart-ends-suspicion", fault: "copied directory", substitutions: []substitution{
 			plantBefore("raftgroup/disk.go", "return h.openSuspicion(record)", "h.suspicion.Replicas = nil"),
