@@ -8,7 +8,6 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/admin"
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
-	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
@@ -140,8 +139,11 @@ func TestFillAfterALostMajorityWaitsForTheUpgrade(t *testing.T) {
 	runLossySeedSequence(t, 2, 8, *recoverySeedCount, func(w *lossyWorkload, task *eventloop.Task) {
 		fill, spans := w.startFill(task)
 		w.requireRefusal(task, fill, "kshard finish-upgrade")
-		w.liftVersionLimit(task)
-		w.waitUntil(task, "the activation", func() bool { return w.getState().GetFormatVersion() == codec.MaxVersion && w.isSettled() })
+		upgraded := w.liftVersionLimit(task)
+		w.waitUntil(task, "the activation", func() bool {
+			return w.callController(task, upgraded.process, admin.MethodFinishUpgrade, nil, new(any)) == nil
+		})
+		w.waitUntil(task, "the next sequencer epoch", func() bool { return !w.getState().NeedsChecksumRevision() && w.isSettled() })
 		w.checkLateFill(task, fill, spans)
 	})
 }
