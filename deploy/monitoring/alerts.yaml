@@ -1,4 +1,4 @@
-# Prometheus alert rules for kshard. docs/monitoring.md describes the metrics.
+# Prometheus alert rules for kshard. docs/metrics.md describes the metrics.
 # Each cluster needs its own scrape job, whose name starts with "kshard".
 #
 # Two conventions make one fault raise one alert, which alerts_test.yaml checks:

@@ -35,7 +35,7 @@ type feed struct {
 	byteCount                     int
 	demand                        domain.Revision
 	openTime, sendTime, renewTime time.Duration
-	// sentBytes is the feed's part of feedState.sentBytes.
+	// sentBytes is the feed's part of feedSet.sentBytes.
 	sentBytes int
 	// congestedTickCount is the number of consecutive ticks at which the feed was busy on a congested connection.
 	congestedTickCount int
