@@ -4,12 +4,17 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 )
 
 const (
 	// maxAppendBytes bounds the entries of one message, unless it has only one.
 	maxAppendBytes = 512 << 10
+	// minAppendBytes is the size of the message that each shard may have in flight, whatever the others have.
+	minAppendBytes = 64 << 10
 	// After catchUpTimeout, a message counts as lost. Raft's own limit for each group still applies to it.
 	catchUpTimeout = 2 * time.Second
 	// A leader asks again after each heartbeat, and loses its position after catchUpWaitTimeout without that.
@@ -29,6 +34,8 @@ type catchUpMessage struct {
 	lastIndex uint64
 	byteCount int
 	sendTime  time.Duration
+	// committedBytes is that of catchUpWindows at sendTime.
+	committedBytes int
 }
 
 type catchUpWaiter struct {
@@ -63,11 +70,49 @@ func (w *catchUpWindow) recordResponse(response *raftMessage) {
 }
 
 // catchUpWindows holds the window of each peer.
-type catchUpWindows map[domain.NodeID]*catchUpWindow
+type catchUpWindows struct {
+	loop          *eventloop.Loop
+	windowsByNode map[domain.NodeID]*catchUpWindow
+	// committedBytes sums the entries that the node's leaders have committed, the last of them at commitTime.
+	committedBytes int
+	commitTime     time.Duration
+}
 
-func (windows catchUpWindows) getWindow(node domain.NodeID) *catchUpWindow {
-	if windows[node] == nil {
-		windows[node] = &catchUpWindow{}
+func (c *catchUpWindows) getWindow(node domain.NodeID) *catchUpWindow {
+	if c.windowsByNode[node] == nil {
+		c.windowsByNode[node] = &catchUpWindow{}
 	}
-	return windows[node]
+	return c.windowsByNode[node]
+}
+
+func (c *catchUpWindows) recordCommit(byteCount int) {
+	c.committedBytes, c.commitTime = c.committedBytes+byteCount, c.loop.GetTime()
+}
+
+// admitBytes returns the size of the message that shard may send to node now, or zero.
+//
+// While the node commits writes, which share its link, the bytes in flight exceed those of a current follower by
+// at most CatchUpQueueBytes. The lag thus falls by that much in each round trip, at any write rate.
+func (c *catchUpWindows) admitBytes(node domain.NodeID, shard domain.ShardID) int {
+	window, limits, now := c.getWindow(node), &c.loop.Tuning.Replication, c.loop.GetTime()
+	if !window.admitMessage(shard, limits.CatchUpBytes, now) {
+		return 0
+	} else if now-c.commitTime > tickInterval {
+		return maxAppendBytes
+	}
+	minBytes, inFlightBytes, currentBytes := minAppendBytes, 0, 0
+	for _, message := range window.messages {
+		inFlightBytes, currentBytes = inFlightBytes+message.byteCount, max(currentBytes, c.committedBytes-message.committedBytes)
+		if message.shard == shard {
+			minBytes = 0
+		}
+	}
+	// The messages that a rejection has freed may still be unsent.
+	freeBytes := limits.CatchUpQueueBytes + currentBytes - max(inFlightBytes, c.loop.GetUnsentBytes(node))
+	return min(max(freeBytes, minBytes), maxAppendBytes)
+}
+
+func (c *catchUpWindows) recordMessage(node domain.NodeID, shard domain.ShardID, entries []*raftpb.Entry) {
+	window := c.getWindow(node)
+	window.messages = append(window.messages, catchUpMessage{shard, entries[len(entries)-1].GetIndex(), getDataSize(entries), c.loop.GetTime(), c.committedBytes})
 }

@@ -195,6 +195,9 @@ func (g *Group) processReady() {
 		if g.isRaftLeader && g.hardState.GetCommit() != previous.GetCommit() {
 			g.host.markReporter.scheduleForwarding()
 		}
+		if g.isRaftLeader && len(ready.CommittedEntries) > 0 {
+			g.host.catchUpWindows.recordCommit(getDataSize(ready.CommittedEntries))
+		}
 		hasVoted := g.hardState.GetTerm() != previous.GetTerm() || g.hardState.GetVote() != previous.GetVote()
 		for _, message := range ready.Messages {
 			switch message.GetType() {

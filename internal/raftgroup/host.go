@@ -163,7 +163,8 @@ func assembleHost(loop *eventloop.Loop, options Options) *Host {
 		loop: loop, files: h.files, databases: &h.databases, writer: &h.writer, rebuilder: &h.rebuilder, forkArchiver: &h.forkArchiver,
 		quarantines: &h.quarantines, alarms: &h.alarms, suspicion: &h.suspicion, manifest: &h.manifest, mark: mark, host: h,
 	}
-	h.relocator.host, h.applyBudget.limits, h.catchUpWindows = h, &loop.Tuning.Replication, catchUpWindows{}
+	h.relocator.host, h.applyBudget.limits = h, &loop.Tuning.Replication
+	h.catchUpWindows = catchUpWindows{loop: loop, windowsByNode: map[domain.NodeID]*catchUpWindow{}}
 	return h
 }
 

@@ -25,13 +25,14 @@ func (s raftStorage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error
 	if recipient == 0 {
 		return s.readEntries(low, high, min(maxBytes, uint64(limits.BatchBytes)))
 	}
-	window, now := g.host.catchUpWindows.getWindow(recipient), g.loop.GetTime()
-	if base, _ := g.host.log.GetBounds(g.ID); low > base.Index && !window.admitMessage(g.Shard, limits.CatchUpBytes, now) {
-		return nil, nil
+	if base, _ := g.host.log.GetBounds(g.ID); low > base.Index {
+		if maxBytes = uint64(g.host.catchUpWindows.admitBytes(recipient, g.Shard)); maxBytes == 0 {
+			return nil, nil
+		}
 	}
 	entries, err := s.readEntries(low, high, maxBytes)
 	if err == nil {
-		window.messages = append(window.messages, catchUpMessage{g.Shard, entries[len(entries)-1].GetIndex(), getDataSize(entries), now})
+		g.host.catchUpWindows.recordMessage(recipient, g.Shard, entries)
 	}
 	return entries, err
 }

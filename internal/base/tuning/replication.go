@@ -8,6 +8,8 @@ type Replication struct {
 	LeaderBytes int
 	// CatchUpBytes bounds what the leaders have read from the log for one lagging node, until it acknowledges that.
 	CatchUpBytes int
+	// CatchUpQueueBytes bounds the part of that which other traffic may have to queue behind.
+	CatchUpQueueBytes int
 	// UnwrittenBytes is the backlog of the log writer at which followers accept no entries.
 	UnwrittenBytes int
 	// ApplyBytes bounds the batches being applied, except those of at most SmallBatchBytes. BatchBytes bounds each.
@@ -16,6 +18,6 @@ type Replication struct {
 
 func drawReplication(random *rand.Rand) Replication {
 	return drawValue(random,
-		Replication{LeaderBytes: 48 << 20, CatchUpBytes: 8 << 20, UnwrittenBytes: 48 << 20, ApplyBytes: 16 << 20, BatchBytes: 2 << 20, SmallBatchBytes: 64 << 10},
-		Replication{LeaderBytes: 2 << 10, CatchUpBytes: 2 << 10, UnwrittenBytes: 2 << 10, ApplyBytes: 1, BatchBytes: 1 << 10, SmallBatchBytes: 64})
+		Replication{LeaderBytes: 48 << 20, CatchUpBytes: 8 << 20, CatchUpQueueBytes: 512 << 10, UnwrittenBytes: 48 << 20, ApplyBytes: 16 << 20, BatchBytes: 2 << 20, SmallBatchBytes: 64 << 10},
+		Replication{LeaderBytes: 2 << 10, CatchUpBytes: 2 << 10, CatchUpQueueBytes: 1 << 10, UnwrittenBytes: 2 << 10, ApplyBytes: 1, BatchBytes: 1 << 10, SmallBatchBytes: 64})
 }
