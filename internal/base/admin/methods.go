@@ -33,7 +33,7 @@ type StatusRequest struct {
 	// figures date from the last such scan.
 	WithKeyCounts bool `json:"with_key_counts,omitempty"`
 	// AwaitsHeartbeats reports every node that sends no heartbeat during the call, which then takes about
-	// a second. Without it, a gateway that has just stopped counts as live for 5 seconds.
+	// a second. Without it, a gateway that has just stopped counts as live for 5 seconds. It also reports the nodes that are loading their caches.
 	AwaitsHeartbeats bool `json:"awaits_heartbeats,omitempty"`
 }
 

@@ -169,3 +169,27 @@ func TestStatusCanAwaitHeartbeatsToNoticeAStoppedGateway(t *testing.T) {
 	require.NoError(t, c.callAdmin(admin.MethodStatus, admin.StatusRequest{AwaitsHeartbeats: true}, &status))
 	require.Equal(t, []admin.Problem{{Description: fmt.Sprintf("node %d has missed a heartbeat", gateway)}}, status.Problems)
 }
+
+func TestStatusThatAwaitsHeartbeatsNamesANodeThatLoadsItsCache(t *testing.T) {
+	c := startCluster(t, 1, 3)
+	c.putKey(podKey, 10)
+	shard := c.getStatus().Shards[0]
+	follower := shard.Replicas[(slices.Index(shard.Replicas, shard.Leader)+1)%len(shard.Replicas)]
+	c.stopNode(follower)
+	c.startNode(follower)
+	require.True(t, c.RunUntil(waitTimeout, func() bool { return c.nodes[follower].Host.GetDisk() != 0 }))
+	process := c.processes[follower]
+	listProblems := func() []admin.Problem {
+		var status admin.Status
+		require.NoError(t, c.callAdmin(admin.MethodStatus, admin.StatusRequest{AwaitsHeartbeats: true}, &status))
+		return status.Problems
+	}
+	process.WorkStallRate = 1
+	problems := listProblems()
+	process.WorkStallRate = 0
+	process.ResumeWork()
+	require.Len(t, problems, 1)
+	require.Contains(t, problems[0].Description, fmt.Sprintf("node %d is loading its cache", follower))
+	c.RunFor(time.Second)
+	require.Empty(t, listProblems())
+}

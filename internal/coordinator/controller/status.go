@@ -50,6 +50,11 @@ func (r *statusReporter) getStatus(task *eventloop.Task, request admin.StatusReq
 	for _, node := range silentNodes {
 		status.Problems = append(status.Problems, admin.Problem{Description: fmt.Sprintf("node %d has missed a heartbeat", node)})
 	}
+	for _, node := range status.Nodes {
+		if request.AwaitsHeartbeats && r.Catalog.GetContact(node.ID).Report.IsCold {
+			status.Problems = append(status.Problems, admin.Problem{Description: fmt.Sprintf("node %d is loading its cache, so it would serve the requests of a stopped node slowly", node.ID)})
+		}
+	}
 	addVersions(&status, r.View.GetState().GetFormatVersion(), versions)
 	return status, nil
 }
