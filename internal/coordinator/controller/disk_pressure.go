@@ -13,6 +13,8 @@ const (
 	// pressureEscalationDelay is how long disk pressure must last before history that no client
 	// has compacted is discarded.
 	pressureEscalationDelay = 30 * time.Second
+	// reclaimDuration is how long compactions may take to end disk pressure before keys move.
+	reclaimDuration = 2 * pressureEscalationDelay
 	// pressureRetention is the history that stays even then. It is kube-apiserver's default.
 	pressureRetention = 5 * time.Minute
 )

@@ -43,6 +43,8 @@ type shardObservation struct {
 	logUsage balancer.Usage
 	// exemptionEnd is the time until which the balancer leaves a new shard to the operator.
 	exemptionEnd time.Duration
+	// lowSpaceTime is when the shard became low on space. It is zero otherwise.
+	lowSpaceTime time.Duration
 
 	moveFailure     *moveFailure
 	moveFailureTime time.Duration

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -67,9 +68,14 @@ func (c *spanController) startPlannedMoves(task *eventloop.Task) {
 		for _, voter := range shard.ListVoters() {
 			nodes = append(nodes, voter.GetNode())
 		}
+		isLowOnSpace := c.nodes.isLowOnSpace(state, shard)
+		if observation.lowSpaceTime = cmp.Or(observation.lowSpaceTime, now); !isLowOnSpace {
+			observation.lowSpaceTime = 0
+		}
 		input.Shards = append(input.Shards, balancer.Shard{
 			ID: shard.ID, Nodes: nodes, IsAvailable: observation.hasLeader(), IsDraining: shard.IsDraining, IsNearFull: observation.usage.IsNearFull,
-			IsLowOnSpace: c.nodes.isLowOnSpace(state, shard), DiskBytes: float64(observation.usage.DiskBytes), Log: observation.logUsage,
+			IsLowOnSpace: isLowOnSpace, IsReclaimingSpace: now-observation.lowSpaceTime < reclaimDuration,
+			DiskBytes: float64(observation.usage.DiskBytes), Log: observation.logUsage,
 			IsBusy:   state.FindActiveMove(shard.ID) != nil || observation.isBackingOff(now),
 			IsExempt: isAwaited[shard.ID] || now < observation.exemptionEnd,
 		})

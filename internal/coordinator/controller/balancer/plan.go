@@ -32,6 +32,8 @@ type Shard struct {
 	IsDraining bool
 	// IsNearFull marks a shard that refuses keys. IsLowOnSpace marks one that should get fewer.
 	IsNearFull, IsLowOnSpace bool
+	// IsReclaimingSpace marks a shard that has been low on space for too short a time to compact its history and garbage.
+	IsReclaimingSpace bool
 	// DiskBytes is the size of one replica, history included.
 	DiskBytes float64
 	// Log is the fraction of the time in which the leader applies its log, which is serial work.

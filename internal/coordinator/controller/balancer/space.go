@@ -20,6 +20,8 @@ const (
 	maxSpareFraction = 0.5
 	// usageVariation is the fraction by which history, logs and compactions change a node's disk usage within minutes.
 	usageVariation = 0.2
+	// historySeconds is the period whose writes must fit in the spare space of a node that receives shed data.
+	historySeconds = 300
 )
 
 // listOptionalDestinations is listDestinations without the shards that are low on disk space or not
@@ -48,7 +50,7 @@ func (p *planner) getMaxCopyBytes(destination domain.ShardID) float64 {
 }
 
 // findNodesAlmostLowOnSpace returns the nodes that have shed data recently, or whose spare space is within
-// usageVariation. Data that is shed to them would soon come back.
+// usageVariation and historySeconds. Data that is shed to them would soon come back.
 func (p *planner) findNodesAlmostLowOnSpace() map[domain.NodeID]bool {
 	isAlmostLow, usedBytes := map[domain.NodeID]bool{}, map[domain.NodeID]float64{}
 	for _, shard := range p.Shards {
@@ -56,7 +58,8 @@ func (p *planner) findNodesAlmostLowOnSpace() map[domain.NodeID]bool {
 		for _, node := range shard.Nodes {
 			usedBytes[node] += shard.DiskBytes
 			spareBytes, isKnown := p.SpareBytes[node]
-			isAlmostLow[node] = isAlmostLow[node] || hasShed || (isKnown && spareBytes < usageVariation*usedBytes[node])
+			historyBytes := historySeconds * typicalValueBytes * p.nodeLoads[node][Writes]
+			isAlmostLow[node] = isAlmostLow[node] || hasShed || (isKnown && spareBytes < usageVariation*usedBytes[node]+historyBytes)
 		}
 	}
 	return isAlmostLow
@@ -72,7 +75,7 @@ func (p *planner) hasShedRecently(shard domain.ShardID) bool {
 func (p *planner) shedData() {
 	isAlmostLow := p.findNodesAlmostLowOnSpace()
 	for _, shard := range p.Shards {
-		if !shard.IsLowOnSpace || p.hasShedRecently(shard.ID) {
+		if !shard.IsLowOnSpace || (shard.IsReclaimingSpace && !shard.IsNearFull) || p.hasShedRecently(shard.ID) {
 			continue
 		}
 		p.addBestMove(moveQuery{

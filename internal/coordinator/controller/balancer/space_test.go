@@ -72,3 +72,23 @@ func TestNothingIsShedToANodeThatIsAlmostLowOnSpace(t *testing.T) {
 	input.RecentMoves = []Move{{newSpan("secrets"), 3, 1, lowSpaceReason}}
 	require.Empty(t, Plan(input), "node 2 was low on space a moment ago")
 }
+
+func TestShardShedsNothingWhileCompactionsMayReturnItsSpace(t *testing.T) {
+	input := newPodInput(2, 10<<20)
+	input.Shards[0].IsLowOnSpace, input.Shards[0].IsReclaimingSpace = true, true
+	require.Empty(t, Plan(input))
+	input.Shards[0].IsNearFull = true
+	require.Len(t, Plan(input), 1)
+}
+
+func TestNothingIsShedToANodeThatItsOwnHistoryWillFill(t *testing.T) {
+	for writeRate, expectedCount := range map[float64]int{1000: 1, 12_500: 0} {
+		input := newInput(2, []Point{
+			newStoredPoint("/registry/configmaps/a/name", 100<<20), newStoredPoint("/registry/pods/a/name", 200<<20),
+			{"/registry/secrets/a/name", Load{Writes: writeRate}},
+		})
+		input.Routing = input.Routing.Assign(newSpan("secrets"), 2)
+		input.Shards[0].IsLowOnSpace, input.SpareBytes = true, map[domain.NodeID]float64{2: 3 << 30}
+		require.Len(t, Plan(input), expectedCount, "at %v writes/s", writeRate)
+	}
+}
