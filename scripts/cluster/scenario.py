@@ -26,15 +26,13 @@ STEP_TIMEOUT_SECONDS = 3600
 PARTS_PER_SHARD = 3
 MAX_PART_COUNT = 1024  # `kshard split` refuses more
 WARMUP_SECONDS = 10
-# A scenario's event happens this long after the start of the load, warm-up included.
-EVENT_SECONDS = 25
 MOVED_TYPES = ("leases", "events")
 
 REFERENCE_FLAGS = f"--api-servers=80 --keys-only-snapshots --warmup={WARMUP_SECONDS}s --compact-interval=1m"
 SCENARIO_FLAGS = {
     "peak": "--duration=15m",
-    "restart": f"--duration=45s --restart-at={EVENT_SECONDS}s --restart-downtime=5s",
-    "storm": f"--duration=15m --storm-at={EVENT_SECONDS}s",
+    "restart": "--duration=45s --restart-downtime=5s",
+    "storm": "--duration=15m",
     "list": "--duration=2m --list-type=pods --page-size=5000",
     "fan-out": "--duration=20s --fan-out --read-rate=0",
     "move": "--duration=4m",
@@ -237,7 +235,7 @@ class Machine:
 
     def cause_event(self, start_time: float) -> None:
         """Carry out this machine's part of the scenario's move or fault."""
-        step, event_time = self.arguments.step, start_time + EVENT_SECONDS
+        step, event_time = self.arguments.step, start_time + self.arguments.event_delay
         if step in DOWNTIMES:
             self.kill_victims(event_time)
         elif step == "rolling-restart" and self.is_first:
@@ -262,7 +260,9 @@ class Machine:
         bench_arguments.append(f"--max-history-age={max_history_age:f}s")
         if arguments.step == "restart" and arguments.host in self.gateway_hosts:
             delay = RESTART_INTERVAL_SECONDS * self.gateway_hosts.index(arguments.host)
-            bench_arguments.append(f"--restart-at={EVENT_SECONDS + delay}s")
+            bench_arguments.append(f"--restart-at={arguments.event_delay + delay}s")
+        if arguments.step == "storm":
+            bench_arguments.append(f"--storm-at={arguments.event_delay}s")
         if arguments.step == "list" and not self.is_first:
             bench_arguments.append("--list-type=")
         flags = [f"--name={arguments.name}", f"--start-delay={arguments.start_delay}"]
@@ -302,6 +302,7 @@ def main() -> int:
     parser.add_argument("--split-keys", action="store_true", help="divide the keys in `create`, not by the balancer")
     parser.add_argument("--scale", type=float, default=1, help="multiplies the reference rates")
     parser.add_argument("--start-delay", type=float, default=30, help="seconds for the initial list of all objects")
+    parser.add_argument("--event-delay", type=float, default=25, help="seconds of load, with warm-up, before the event")
     parser.add_argument("--downtime", type=float, help="seconds until killed nodes start; default: the step's")
     parser.add_argument("--timeline-step", type=int, default=5, help="seconds in each element of the timelines")
     parser.add_argument("bench_arguments", nargs="*")
