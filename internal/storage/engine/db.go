@@ -29,6 +29,8 @@ type DB struct {
 	pool   *Pool
 	files  *readFS
 	closed chan struct{}
+	// scheduler starts no compaction before the first flush, which leaves the cores of a starting node to the load of its cache.
+	scheduler *guardedScheduler
 
 	directory    string
 	tableOptions sstable.ReaderOptions
@@ -76,10 +78,9 @@ func Open(directory string, options *pebble.Options, pool *Pool) (*DB, error) {
 	if err != nil {
 		return nil, err
 	}
-	scheduler.enableCompactions()
 	_, maxCompactionCount := options.CompactionConcurrencyRange()
 	return &DB{
-		stored: stored, split: options.Comparer.Split, pool: pool, files: files, closed: make(chan struct{}),
+		stored: stored, split: options.Comparer.Split, pool: pool, files: files, scheduler: scheduler, closed: make(chan struct{}),
 		directory: directory, tableOptions: options.MakeReaderOptions(), splitsCompactions: maxCompactionCount > 1,
 	}, nil
 }
@@ -168,6 +169,7 @@ func (d *DB) startPebbleFlush() (flushed <-chan struct{}) {
 // drainBuffer moves the active buffer to Pebble. It requires drainMutex. The caller passes size to
 // Pool.finishFlush.
 func (d *DB) drainBuffer() (size int64, err error) {
+	d.scheduler.enableCompactions()
 	d.mutex.Lock()
 	size, err = d.pool.beginFlush(d), d.drainError
 	if d.active == nil || err != nil {

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestOpenStartsADueCompactionWithoutWaitingForIt(t *testing.T) {
+func TestOpenLeavesADueCompactionToTheFirstFlush(t *testing.T) {
 	memory := vfs.NewMem()
 	options := newSmallTableOptions(memory)
 	options.DisableAutomaticCompactions = true
@@ -33,6 +33,8 @@ func TestOpenStartsADueCompactionWithoutWaitingForIt(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, blockedReads.Err(), "Open waited for the compaction")
 	releaseReads()
+	require.Zero(t, db.stored.Metrics().Compact.NumInProgress)
+	require.NoError(t, db.Flush())
 	require.Eventually(t, func() bool { return db.stored.Metrics().Levels[0].TablesCount == 0 }, time.Minute, time.Millisecond)
 	require.NoError(t, db.Close())
 }

@@ -25,9 +25,11 @@ func newGuardedScheduler() *guardedScheduler {
 	return &guardedScheduler{CompactionScheduler: pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()}
 }
 
-// enableCompactions must follow a successful pebble.Open.
+// enableCompactions requires that pebble.Open has returned.
 func (s *guardedScheduler) enableCompactions() {
-	s.isEnabled.Store(true)
+	if s.isEnabled.Swap(true) {
+		return
+	}
 	if isGranted, grant := s.TrySchedule(); isGranted {
 		grant.Done()
 	}
