@@ -64,3 +64,28 @@ func TestLargeValueIsReadFromTheLeader(t *testing.T) {
 	latencies := c.measureReads(key, c.write(key, wire.MutationPut), 100*time.Millisecond)
 	require.EqualValues(t, len(latencies), c.components.GetStatistics().PointReads.LeaderCount)
 }
+
+func TestReadsBeyondTheWindowWaitForALaterBatch(t *testing.T) {
+	const windowSize, readCount = 8, 400
+	c, key := startCluster(t, 1, 3, gateway.Options{}), getNamespaceSpan(1).Start+"a"
+	for _, process := range c.nodes {
+		process.Loop.Tuning.PointReads.MaxOpenCount = windowSize
+	}
+	revision, answeredCount := c.write(key, wire.MutationPut), 0
+	c.measureReads(key, revision, time.Second)
+	c.gatewayNode.Run(func() {
+		for range readCount {
+			c.gateway.Read(key, func(reply *wire.ReadReply, err error) {
+				require.NoError(t, err)
+				require.Equal(t, revision, reply.KeyValue.ModRevision)
+				answeredCount++
+			})
+		}
+	})
+	_, err := c.read(getNamespaceSpan(2).Start + "a")
+	require.NoError(t, err)
+	require.Less(t, answeredCount, 4*windowSize, "reads that preceded that of another namespace")
+	c.RunFor(time.Second)
+	require.Equal(t, readCount, answeredCount)
+	require.Zero(t, c.components.GetStatistics().PointReads.LeaderCount)
+}

@@ -3,6 +3,7 @@ package isolation
 import (
 	"context"
 	"flag"
+	"regexp"
 	"testing"
 	"time"
 
@@ -33,15 +34,25 @@ func runAtRate(b *testing.B, config workload.Config, rate float64, duration time
 	require.NoError(b, err)
 	require.NoError(b, report.Verify())
 	// The timeline counts by end time. A count by start time would include the backlog that ends after the window.
-	goodput := 0.0
+	rates := map[string]float64{}
 	for _, entry := range report.Timeline {
-		elapsed := time.Duration(entry.Second)*time.Second - config.Warmup
-		if (entry.Operation == workload.Read || entry.Operation == workload.Write) && elapsed >= 0 && elapsed < duration {
-			goodput += float64(entry.SuccessCount) / duration.Seconds()
+		if elapsed := time.Duration(entry.Second)*time.Second - config.Warmup; elapsed >= 0 && elapsed < duration {
+			rates[entry.Operation] += float64(entry.SuccessCount) / duration.Seconds()
 		}
 	}
-	b.Logf("offered %.0f/s: %.0f/s succeeded, errors %v", rate, goodput, report.Errors)
-	return goodput, report
+	refusedCount, unsentCount := countErrors(report, "too many requests$"), countErrors(report, "not sent")
+	b.Logf("offered %.0f/s: %.0f reads/s, %.0f writes/s, %.0f lists/s; %d refused, %d not sent, %d other errors", rate,
+		rates[workload.Read], rates[workload.Write], rates[workload.List], refusedCount, unsentCount, countErrors(report, "")-refusedCount-unsentCount)
+	return rates[workload.Read] + rates[workload.Write], report
+}
+
+func countErrors(report *workload.Report, pattern string) (errorCount int64) {
+	for message, count := range report.Errors {
+		if regexp.MustCompile(pattern).MatchString(message) {
+			errorCount += count
+		}
+	}
+	return errorCount
 }
 
 // probeWrites returns the end times of its writes that fail or exceed normalLatency.

@@ -109,3 +109,37 @@ func TestTokenBucketDelaysWorkAfterItsBurst(t *testing.T) {
 	bucket.Refill(time.Hour+time.Second, rate)
 	require.Equal(t, time.Second, bucket.GetDelay(rate))
 }
+
+func TestRequestQueueServesOrExpiresEachRequestOnce(t *testing.T) {
+	const requestCount, timeout, interval = 20_000, 3 * BacklogAge, time.Millisecond
+	var queue RequestQueue[int, int]
+	random, startTimes := rand.New(rand.NewPCG(1, 2)), map[int]time.Duration{}
+	removeRequest := func(number int) time.Duration {
+		startTime, isQueued := startTimes[number]
+		require.True(t, isQueued, "request %d left the queue twice", number)
+		delete(startTimes, number)
+		return startTime
+	}
+	servedCounts := map[int]int{}
+	for number := 0; number < requestCount || !queue.IsEmpty(); number++ {
+		now := timeout + time.Duration(number)*interval
+		if number < requestCount {
+			// Group 0 is never eligible, and group 2 has eight times the requests of group 1.
+			startTimes[number] = now - time.Duration(random.Int64N(int64(BacklogAge)))
+			queue.Push(min(number%10, 2), string(rune(random.IntN(30))), number, startTimes[number])
+		}
+		for _, expired := range queue.RemoveExpired(now, timeout) {
+			require.InDelta(t, timeout+expiryInterval/2, now-removeRequest(expired), float64(expiryInterval/2))
+		}
+		if request, isFound := queue.Pop(now, func(group int) bool { return group > 0 && number%8 == 0 }); isFound {
+			require.Equal(t, removeRequest(request.Value), request.StartTime)
+			if number < requestCount {
+				servedCounts[min(request.Value%10, 2)]++
+			}
+		}
+	}
+	require.Empty(t, startTimes)
+	require.Empty(t, queue.groups)
+	require.Zero(t, servedCounts[0])
+	require.InEpsilon(t, servedCounts[1], servedCounts[2], 0.05)
+}

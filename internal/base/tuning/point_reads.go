@@ -5,10 +5,10 @@ import (
 	"time"
 )
 
-// PointReads holds the thresholds of reads from any replica. Reads beyond them go to the shard's leader,
-// whose client queues them. See journal/validated-reads.md.
+// PointReads holds the thresholds of reads from any replica. See journal/validated-reads.md.
 type PointReads struct {
-	// MaxOpenCount reads of at most MaxValueBytes stored bytes each may wait for replicas at once.
+	// MaxOpenCount reads of one shard may wait for replicas at once. Its leader serves the values above
+	// MaxValueBytes stored bytes, and all reads if MaxOpenCount is zero.
 	MaxOpenCount, MaxValueBytes int
 	// LatencyMargin is added to twice a node's latency, to give the latency that counts as slow beside it.
 	LatencyMargin time.Duration
@@ -19,7 +19,7 @@ type PointReads struct {
 
 func drawPointReads(random *rand.Rand) PointReads {
 	return PointReads{
-		MaxOpenCount:      drawValue(random, 4096, 0, 4096),
+		MaxOpenCount:      drawValue(random, 4096, 0, 2),
 		MaxValueBytes:     drawValue(random, 32<<10, 100),
 		LatencyMargin:     drawValue(random, 2*time.Millisecond, 0),
 		RandomSourceShare: drawValue[float64](random, 0, 0.5, 1),

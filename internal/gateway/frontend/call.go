@@ -27,32 +27,9 @@ type call struct {
 	trace     callTrace
 }
 
-// callOrigin determines the flow of a call. An empty key means no shard.
-type callOrigin struct {
-	kind        callKind
-	method, key string
-	connection  uint64
-}
-
 // getLayout is safe on any goroutine.
 func (f *Frontend) getLayout() keyspace.Layout {
 	return keyspace.Layout{Prefix: cmp.Or(f.getState().KeyPrefix, f.options.KeyPrefix)}
-}
-
-// findFlow is safe on any goroutine.
-func (f *Frontend) findFlow(origin *callOrigin) flowID {
-	flow := flowID{pool: poolID{kind: origin.kind}, group: cmp.Or(origin.key, origin.method), connection: origin.connection}
-	routing, layout := f.getState().Routing, f.getLayout()
-	switch {
-	case origin.key == "" || layout.IsProbeKey(origin.key):
-		return flow
-	case len(routing) == 0:
-		flow.pool.isUnrouted = true
-	default:
-		flow.pool.shard = routing.FindRoute(origin.key).Shard
-	}
-	flow.group, flow.namespace = layout.GetTypeName(origin.key), layout.ParseScope(origin.key).Namespace
-	return flow
 }
 
 func (h *handler) newCall(stream *grpcserver.Stream, kind callKind, method, key string, message []byte) call {
@@ -62,6 +39,7 @@ func (h *handler) newCall(stream *grpcserver.Stream, kind callKind, method, key 
 	}
 	c.trace.key, c.trace.counts.Bytes, c.trace.receiveTime = key, float64(len(message)), h.getBatchTime()
 	c.trace.clientName = stream.GetClient().Name
+	c.charge, h.earlyCharge = h.earlyCharge, charge{}
 	c.large, _ = stream.State.(*largeRequest)
 	if c.large != nil {
 		c.trace.receiveTime = c.large.receiveTime
@@ -76,13 +54,13 @@ func (c *call) tryAdmit() bool {
 	switch {
 	case c.large != nil:
 		c.charge, c.large.charge = c.large.charge, charge{}
-	case f.pending.hasBacklog():
-		flow := f.findFlow(&c.origin)
-		c.charge = f.pending.tryAcquire(&flow, c.cost)
+	case c.charge.cost > 0: // The worker has admitted it.
+	case f.pending.getUnattributedHeadroom() <= 0:
+		c.charge = f.pending.tryAcquire(f.findFlow(&c.origin), c.cost)
 	default:
-		c.charge = f.pending.acquireUnattributed(c.cost)
+		c.charge = f.pending.acquire(flowID{}, c.cost)
 	}
-	if c.charge.budget != nil {
+	if c.charge.cost > 0 {
 		return true
 	}
 	c.finish(nil, rpctypes.ErrGRPCRequestTooManyRequests)
@@ -95,9 +73,7 @@ func (c *call) release(err error) {
 	f.pending.release(&c.charge)
 	now := f.dependencies.Loop.GetTime()
 	c.finishTrace(now, err)
-	if f.options.ObserveCall != nil {
-		f.options.ObserveCall(c.origin.method, c.typeName, status.Code(err), now-c.startTime)
-	}
+	f.options.ObserveCall(c.origin.method, c.typeName, status.Code(err), now-c.startTime)
 }
 
 // finish answers the call with either response or err, and releases it. A worker may reuse a readCall or a

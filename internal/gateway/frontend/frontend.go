@@ -70,7 +70,7 @@ type Options struct {
 	// IsAdmin reports whether a verified client certificate may make admin calls. It must be safe
 	// for concurrent use. With TLS and no IsAdmin, nobody may; without TLS, everybody may.
 	IsAdmin func(*x509.Certificate) bool
-	// ObserveCall, if set, runs on the loop for each call that reached the loop, except watches.
+	// ObserveCall, if set, runs on the loop for each call that reached admission, except watches.
 	// method is a name such as "Range", "List" or "Txn", and typeName is that of keyspace.Layout.
 	ObserveCall func(method, typeName string, code codes.Code, duration time.Duration)
 	Logger      *slog.Logger
@@ -113,12 +113,15 @@ type Frontend struct {
 func Start(listener net.Listener, dependencies Dependencies, options Options) (*Frontend, error) {
 	options.MaxRequestBytes = cmp.Or(options.MaxRequestBytes, DefaultRequestLimit)
 	options.Memory = cmp.Or(options.Memory, flowcontrol.NewBudget(1<<30))
+	if options.ObserveCall == nil {
+		options.ObserveCall = func(string, string, codes.Code, time.Duration) {}
+	}
 	f := &Frontend{
 		dependencies: dependencies, options: options, leaseSerial: dependencies.Loop.Random.Uint32(),
 		watchBacklog: options.Memory.NewShare(memoryShare),
 	}
-	f.pending.shared = options.Memory
-	f.pending.root.Budget = options.Memory.NewChild(int64(memoryShare*float64(options.Memory.GetLimit())), memoryShare)
+	f.pending.shared, f.pending.usedBytes = options.Memory, map[uint64]int64{}
+	f.pending.root = options.Memory.NewChild(int64(memoryShare*float64(options.Memory.GetLimit())), memoryShare)
 	f.pending.scheduleDispatch = dependencies.Loop.NewTrigger(f.admitLargeRequests)
 	f.diagnostics = newDiagnostics(dependencies.Loop, options.Logger)
 	f.scheduleFlush = dependencies.Loop.NewTrigger(func() { f.server.Flush() })

@@ -31,8 +31,12 @@ type handler struct {
 	// actions is the next post to the loop, and actionBytes the cost of the requests in it.
 	actions     []action
 	actionBytes int64
-	// batchTime is zero until a request of the next post needs it.
-	batchTime time.Duration
+	// batchTime is zero until a request of the next post needs it. unattributedHeadroom is read at that time.
+	batchTime            time.Duration
+	unattributedHeadroom int64
+	// earlyCharge passes from admitEarly to newCall.
+	earlyCharge   charge
+	refusalCounts map[callLabels]int
 	// txn is reused for decoding.
 	txn        etcdwire.TxnRequest
 	keys       keyAllocator
@@ -41,7 +45,7 @@ type handler struct {
 }
 
 func newHandler(f *Frontend) *handler {
-	h := &handler{frontend: f, methods: map[string]*grpcserver.Method{}}
+	h := &handler{frontend: f, methods: map[string]*grpcserver.Method{}, refusalCounts: map[callLabels]int{}}
 	for path, handle := range map[string]func(*grpcserver.Stream, []byte) error{
 		pb.KV_Range_FullMethodName:           h.handleRange,
 		pb.KV_RangeStream_FullMethodName:     h.handleRangeStream,
@@ -69,8 +73,7 @@ func newHandler(f *Frontend) *handler {
 				h.actionBytes += getRequestCost(len(message))
 				err := handle(stream, message)
 				if err != nil {
-					f.rejectedCount.Add(1)
-					stream.Finish(nil, err)
+					h.rejectCall(stream, err)
 				}
 			},
 		}
@@ -79,6 +82,14 @@ func newHandler(f *Frontend) *handler {
 	watchMethod := h.methods[pb.Watch_Watch_FullMethodName]
 	watchMethod.IsBidirectional, watchMethod.MaxMessageSize, watchMethod.AdmitMessage = true, maxWatchRequestBytes, nil
 	return h
+}
+
+// rejectCall answers a request that is invalid or unsupported.
+func (h *handler) rejectCall(stream *grpcserver.Stream, err error) {
+	h.frontend.rejectedCount.Add(1)
+	h.frontend.pending.addUsage(h.earlyCharge.flow, -h.earlyCharge.cost)
+	h.earlyCharge = charge{}
+	stream.Finish(nil, err)
 }
 
 // FindMethod implements grpcserver.Handler.
@@ -93,6 +104,7 @@ func (h *handler) FindMethod(path string) (*grpcserver.Method, error) {
 func (h *handler) getBatchTime() time.Duration {
 	if h.batchTime == 0 {
 		h.batchTime = time.Since(clockOrigin)
+		h.unattributedHeadroom = h.frontend.pending.getUnattributedHeadroom() - h.frontend.postedBytes.Load()
 	}
 	return h.batchTime
 }
@@ -104,6 +116,7 @@ func (h *handler) runOnLoop(run func()) {
 
 // FinishBatch implements grpcserver.Handler.
 func (h *handler) FinishBatch() {
+	h.reportRefusals()
 	f, actions, cost := h.frontend, h.actions, h.actionBytes
 	h.actionBytes, h.batchTime = 0, 0
 	if len(actions) == 0 {

@@ -2,14 +2,17 @@ package frontend
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
 
 	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
@@ -65,6 +68,30 @@ func TestFloodInOneNamespaceLeavesMemoryForOthersOnItsConnection(t *testing.T) {
 	f.putKey(t, deadPrefix+"flood/token", "value")
 	group.Go(func() { assert.NoError(t, getError(f.client.Get(f.ctx, deadPrefix+"other/token"))) })
 	f.waitUntil(t, func() bool { return len(f.store.heldReads)+len(results) == callCount })
+	f.runOnLoop(f.answerHeldReads)
+	group.Wait()
+}
+
+func TestFloodOfManyNamespacesIsCountedAndLeavesMemoryForAnother(t *testing.T) {
+	const callCount, namespaceCount = 3000, 100
+	refusedCount := 0
+	f := startFixture(t, Options{
+		Memory: flowcontrol.NewBudget(callCount * callOverheadBytes),
+		ObserveCall: func(method, typeName string, code codes.Code, _ time.Duration) {
+			if code == codes.ResourceExhausted && method == "Range" && deadPrefix == "/registry/"+typeName+"/" {
+				refusedCount++
+			}
+		},
+	})
+	var group sync.WaitGroup
+	for index := range callCount {
+		group.Go(func() {
+			assert.Contains(t, []error{nil, rpctypes.ErrTooManyRequests}, getError(f.client.Get(f.ctx, fmt.Sprint(deadPrefix, index%namespaceCount, "/token"))))
+		})
+	}
+	f.waitUntil(t, func() bool { return len(f.store.heldReads)+refusedCount == callCount && refusedCount > callCount/2 })
+	group.Go(func() { assert.NoError(t, getError(f.client.Get(f.ctx, deadPrefix+"other/token"))) })
+	f.waitUntil(t, func() bool { return len(f.store.heldReads)+refusedCount == callCount+1 })
 	f.runOnLoop(f.answerHeldReads)
 	group.Wait()
 }

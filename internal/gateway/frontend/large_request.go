@@ -17,13 +17,13 @@ const admissionTimeout = 12 * time.Second
 // largeRequest is a request whose client keeps most of it until the gateway has memory for it. Overload
 // therefore delays it rather than refuses it. Its methods belong to the loop.
 type largeRequest struct {
-	frontend    *Frontend
-	stream      *grpcserver.Stream
-	flow        flowID
-	cost        int64
-	item        *flowcontrol.Item[flowID, *largeRequest]
-	timer       *eventloop.Timer
-	receiveTime time.Duration
+	frontend          *Frontend
+	stream            *grpcserver.Stream
+	flow, waitingFlow flowID
+	cost              int64
+	item              *flowcontrol.Item[flowID, *largeRequest]
+	timer             *eventloop.Timer
+	receiveTime       time.Duration
 	// charge covers the start of the request, and from the admission all of it. It is held until the call
 	// takes it over, or the stream closes.
 	charge charge
@@ -32,8 +32,10 @@ type largeRequest struct {
 // newAdmitFunction returns a grpcserver.Method.AdmitMessage.
 func (h *handler) newAdmitFunction(path string, findKey func(prefix []byte) []byte) func(*grpcserver.Stream, []byte, int) {
 	return func(stream *grpcserver.Stream, prefix []byte, size int) {
-		flow := h.frontend.findFlow(&callOrigin{kindLarge, path, convertKey(findKey(prefix)), stream.GetConnectionID()})
-		r := &largeRequest{frontend: h.frontend, stream: stream, flow: flow, cost: getRequestCost(size), receiveTime: h.getBatchTime()}
+		origin := callOrigin{kindLarge, path, convertKey(findKey(prefix)), stream.GetConnectionID()}
+		r := &largeRequest{frontend: h.frontend, stream: stream, flow: h.frontend.findFlow(&origin), cost: getRequestCost(size), receiveTime: h.getBatchTime()}
+		origin.kind = kindAwaitingMemory
+		r.waitingFlow = h.frontend.findFlow(&origin)
 		stream.State, stream.OnClose = r, func() { h.runOnLoop(r.close) }
 		h.runOnLoop(r.start)
 	}
@@ -41,10 +43,8 @@ func (h *handler) newAdmitFunction(path string, findKey func(prefix []byte) []by
 
 func (r *largeRequest) start() {
 	f := r.frontend
-	waitingFlow := r.flow
-	waitingFlow.pool.kind = kindAwaitingMemory
-	r.charge = f.pending.tryAcquire(&waitingFlow, getRequestCost(grpcserver.MaxSmallMessageSize))
-	if r.charge.budget == nil {
+	r.charge = f.pending.tryAcquire(r.waitingFlow, getRequestCost(grpcserver.MaxSmallMessageSize))
+	if r.charge.cost == 0 {
 		r.refuse()
 		return
 	}
@@ -69,14 +69,14 @@ func (r *largeRequest) close() {
 func (f *Frontend) admitLargeRequests() {
 	l := &f.pending
 	for {
-		item := l.waiting.FindFirst(func(r *largeRequest) bool { return l.hasHeadroom(&r.flow, r.cost) })
+		item := l.waiting.FindFirst(func(r *largeRequest) bool { return l.hasHeadroom(r.flow, r.cost) })
 		if item == nil {
 			return
 		}
 		r := l.waiting.Serve(item)
 		r.timer.Stop()
 		l.release(&r.charge)
-		r.charge = l.acquire(&r.flow, r.cost)
+		r.charge = l.acquire(r.flow, r.cost)
 		r.stream.ResumeInput()
 		f.scheduleFlush()
 	}

@@ -1,7 +1,9 @@
 package frontend
 
 import (
-	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"sync"
+	"sync/atomic"
+
 	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
 	"github.com/rovana-cloud/kshard/internal/gateway/grpcserver"
 )
@@ -10,10 +12,10 @@ const (
 	// callOverheadBytes approximates the memory of an unanswered call, apart from its request.
 	callOverheadBytes = 4 << 10
 	// A pool may hold poolShare of the memory that the other pools leave, so any number of dead shards
-	// leaves the others usable. Each level within a pool may hold flowShare of what its siblings leave.
+	// leaves the others usable. A flow may hold flowShare of what the others leave of that.
 	poolShare = 0.25
-	flowShare = 0.875
-	// A flow is light while it holds less than 1/lightFlowDivisor of the free memory.
+	flowShare = 2.0 / 3
+	// A flow is light while it holds less than 1/lightFlowDivisor of the amount by which the free memory exceeds its pool.
 	lightFlowDivisor = 64
 	// Calls are attributed to no pool while those without one hold less than 1/unattributedDivisor of the
 	// limit. That spares a gateway without a backlog the map operations.
@@ -35,97 +37,91 @@ const (
 	kindAwaitingMemory
 )
 
-// poolID names the calls of one kind to one shard. shard is zero for calls that need none.
-type poolID struct {
-	shard domain.ShardID
-	kind  callKind
-	// isUnrouted marks a call that needs a shard but arrived before the routing table. It may wait
-	// for a dead shard, so it must not share the pool of health checks.
-	isUnrouted bool
-}
-
-// flowID is the finest origin of a call that the gateway can see. An API server sends the calls of all
-// its users for one type on one connection, so the namespace stands for the user.
+// flowID is the finest origin of a call that the gateway can see. Its fields are hashes. The zero value
+// stands for all unattributed calls.
 type flowID struct {
-	pool poolID
-	// group is the type of the call's key. For a call that needs no shard, it is the key or the method.
-	group      string
-	connection uint64
-	namespace  string
+	// pool identifies the calls of one kind to one shard.
+	pool uint64
+	// flow identifies the connection, the type and the namespace too. An API server sends the calls of all its
+	// users for one type on one connection, so the namespace stands for the user.
+	flow uint64
 }
 
-// pendingLimiter bounds the memory of unanswered calls, in a tree with a level for each field of flowID.
-// A call counts until the gateway has answered it, also if its client has cancelled it.
+// pendingLimiter bounds the memory of unanswered calls. A call counts until the gateway has answered it,
+// also if its client has cancelled it.
 type pendingLimiter struct {
 	// shared is the parent of root.
-	shared            *flowcontrol.Budget
-	root              flowcontrol.KeyedBudget[flowID]
-	unattributedBytes int64
-	// waiting holds the large requests that are still at their clients.
+	shared, root    *flowcontrol.Budget
+	attributedBytes atomic.Int64
+
+	// mutex guards usedBytes, which has the positive usage of each flowID.pool and flowID.flow.
+	mutex     sync.Mutex
+	usedBytes map[uint64]int64
+
+	// The remaining fields belong to the loop. waiting holds the large requests that are still at their clients.
 	waiting          flowcontrol.FairQueue[flowID, *largeRequest]
 	scheduleDispatch func()
 }
 
 // charge is memory that a call holds. The zero value holds none.
 type charge struct {
-	budget *flowcontrol.KeyedBudget[flowID]
-	cost   int64
+	flow flowID
+	cost int64
 }
 
-// hasBacklog reports whether the next call must be attributed to its flow.
-func (l *pendingLimiter) hasBacklog() bool {
-	return l.unattributedBytes >= l.root.GetLimit()/unattributedDivisor
+// getUnattributedHeadroom returns the cost of the further calls that need no flow.
+func (l *pendingLimiter) getUnattributedHeadroom() int64 {
+	return l.root.GetLimit()/unattributedDivisor - l.root.GetUsed() + l.attributedBytes.Load()
 }
 
-func (l *pendingLimiter) acquireUnattributed(cost int64) charge {
-	l.unattributedBytes += cost
-	l.root.Add(cost)
-	return charge{&l.root, cost}
-}
-
-// tryAcquire returns the zero value if cost exceeds the share of flow.
-func (l *pendingLimiter) tryAcquire(flow *flowID, cost int64) charge {
-	if !l.hasBacklog() {
-		return l.acquireUnattributed(cost)
-	}
-	if !l.hasHeadroom(flow, cost) {
+// tryAcquire returns the zero value if cost exceeds the share of flow. It is safe on any goroutine.
+func (l *pendingLimiter) tryAcquire(flow flowID, cost int64) charge {
+	if l.getUnattributedHeadroom() > 0 {
+		flow = flowID{}
+	} else if !l.hasHeadroom(flow, cost) {
 		return charge{}
 	}
 	return l.acquire(flow, cost)
 }
 
-// getBudgets obliges the caller to call leaf.Release.
-func (l *pendingLimiter) getBudgets(flow *flowID) (pool, leaf *flowcontrol.KeyedBudget[flowID]) {
-	pool = l.root.GetChild(flowID{pool: flow.pool}, poolShare)
-	return pool, pool.GetChild(flowID{group: flow.group}, flowShare).GetChild(flowID{connection: flow.connection}, flowShare).
-		GetChild(flowID{namespace: flow.namespace}, flowShare)
-}
-
 // hasHeadroom is true for the first call of a pool, so that a waiting request always awaits a release. A light
 // flow may exceed its shares: they leave nothing while a flood is above its own.
-func (l *pendingLimiter) hasHeadroom(flow *flowID, cost int64) bool {
-	pool, leaf := l.getBudgets(flow)
-	defer leaf.Release(0)
+func (l *pendingLimiter) hasHeadroom(flow flowID, cost int64) bool {
+	l.mutex.Lock()
+	poolBytes, flowBytes := l.usedBytes[flow.pool], l.usedBytes[flow.flow]
+	l.mutex.Unlock()
+	poolHeadroom := poolShare*float64(poolBytes+l.root.GetHeadroom()) - float64(poolBytes)
 	freeBytes := min(l.shared.GetHeadroom(), l.root.GetLimit()-l.root.GetUsed())
-	isLight := leaf.GetUsed()+cost <= freeBytes/lightFlowDivisor
-	return pool.GetUsed() == 0 || cost <= leaf.GetHeadroom() || (isLight && pool.GetUsed() < freeBytes)
+	return poolBytes == 0 || flowBytes+cost <= max(int64(flowShare*(float64(flowBytes)+poolHeadroom)), (freeBytes-poolBytes)/lightFlowDivisor)
 }
 
-func (l *pendingLimiter) acquire(flow *flowID, cost int64) charge {
-	_, leaf := l.getBudgets(flow)
-	leaf.Add(cost)
-	return charge{leaf, cost}
+func (l *pendingLimiter) acquire(flow flowID, cost int64) charge {
+	l.addUsage(flow, cost)
+	return charge{flow, cost}
 }
 
-// release ends held and sets it to zero.
-func (l *pendingLimiter) release(held *charge) {
-	if held.budget == nil {
+func (l *pendingLimiter) addUsage(flow flowID, cost int64) {
+	if l.root.Add(cost); flow == (flowID{}) {
 		return
 	}
-	if held.budget == &l.root {
-		l.unattributedBytes -= held.cost
+	l.attributedBytes.Add(cost)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, key := range [...]uint64{flow.pool, flow.flow} {
+		if usedBytes := l.usedBytes[key] + cost; usedBytes == 0 {
+			delete(l.usedBytes, key)
+		} else {
+			l.usedBytes[key] = usedBytes
+		}
 	}
-	held.budget.Release(held.cost)
+}
+
+// release ends held and sets it to zero. It belongs to the loop.
+func (l *pendingLimiter) release(held *charge) {
+	if held.cost == 0 {
+		return
+	}
+	l.addUsage(held.flow, -held.cost)
 	if held.cost > getRequestCost(grpcserver.MaxSmallMessageSize) {
 		l.scheduleDispatch()
 	}

@@ -62,6 +62,9 @@ func (h *handler) handleRange(stream *grpcserver.Stream, message []byte) error {
 		h.startList(stream, &request, false, message)
 		return nil
 	}
+	if !h.admitEarly(stream, kindRead, "Range", request.Key, message) {
+		return nil
+	}
 	c := h.freeReads.Get()
 	if c.handler == nil {
 		c.readBindings = readBindings{h, c.handleReply}

@@ -48,6 +48,9 @@ func (h *handler) handleTxn(stream *grpcserver.Stream, message []byte) error {
 	if err := h.txn.Decode(message); err != nil {
 		return newInvalidError("%v", err)
 	}
+	if len(h.txn.Compares) > 0 && !h.admitEarly(stream, kindWrite, "Txn", h.txn.Compares[0].Key, message) {
+		return nil
+	}
 	c := h.newWriteCall(true)
 	if err := c.addRequest(&h.txn); err != nil {
 		return err
@@ -71,6 +74,9 @@ func (h *handler) handleMutation(stream *grpcserver.Stream, method string, kind 
 	}
 	if kind == etcdwire.OperationDelete && len(operation.RangeEnd) > 0 {
 		return h.startRangeDeletion(stream, &operation, message)
+	}
+	if !h.admitEarly(stream, kindWrite, method, operation.Key, message) {
+		return nil
 	}
 	c := h.newWriteCall(false)
 	if err := c.addOperation(&operation, true); err != nil {

@@ -131,6 +131,9 @@ func (c *connection) handleData(streamID uint32, flags http2.Flags, content []by
 	}
 	stream.consumeData(content)
 	switch {
+	case c.worker.refusal.trailers != nil:
+		stream.isInputClosed = flags.Has(http2.FlagDataEndStream)
+		stream.sendRefusal()
 	case flags.Has(http2.FlagDataEndStream):
 		stream.closeInput()
 	case stream.inputState == inputPaused:

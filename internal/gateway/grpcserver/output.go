@@ -228,7 +228,11 @@ func (s *Stream) fillTransfer(item *outputItem) error {
 
 // appendStatus ends the call.
 func (s *Stream) appendStatus(buffer []byte, err error) []byte {
-	buffer = s.appendHeadersFrame(buffer, encodeTrailers(err))
+	return s.appendTrailers(buffer, encodeTrailers(err))
+}
+
+func (s *Stream) appendTrailers(buffer, trailers []byte) []byte {
+	buffer = s.appendHeadersFrame(buffer, trailers)
 	if !s.isInputClosed {
 		buffer = binary.BigEndian.AppendUint32(appendFrameHeader(buffer, 4, http2.FrameRSTStream, 0, s.id), uint32(http2.ErrCodeNo))
 	}

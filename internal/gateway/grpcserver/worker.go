@@ -69,6 +69,8 @@ type worker struct {
 	framer                        *http2.Framer
 	headerDecoder                 *headerDecoder
 
+	// refusal is set from Stream.Refuse to the end of the current frame.
+	refusal     Refusal
 	freeStreams flowcontrol.FreeList[Stream]
 }
 

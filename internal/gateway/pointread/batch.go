@@ -20,8 +20,9 @@ const (
 const maxFreeBatchCount = 4
 
 type read struct {
-	key   string
-	shard domain.ShardID
+	key      string
+	window   *readWindow
+	waitTime time.Duration
 	// source is the node that supplied the replica read, or until then the one that was asked first.
 	source domain.NodeID
 	// done is nil once the read is answered or belongs to the leader.
@@ -78,7 +79,7 @@ func (b *batch) visitOpenReads(visit func(index int, open *read)) {
 
 // addRequest asks node for a read: at the current revision if that is known, and otherwise for a replica read.
 func (b *batch) addRequest(node domain.NodeID, index int) {
-	key := wire.ReplicaReadKey{Index: index, Shard: b.reads[index].shard, Key: b.reads[index].key}
+	key := wire.ReplicaReadKey{Index: index, Shard: b.reads[index].window.shard, Key: b.reads[index].key}
 	if b.current != 0 {
 		key.MinClosed = getMinClosed(b.current, b.bounds[index])
 	}
@@ -94,7 +95,7 @@ func (b *batch) sendRequests() {
 func (b *batch) requestReplicaReads() {
 	var hedgeDelay time.Duration
 	b.visitOpenReads(func(index int, open *read) {
-		sources := b.reader.sources.selectSources(open.shard, b.startTime)
+		sources := b.reader.sources.selectSources(open.window.shard, b.startTime)
 		open.source, hedgeDelay = sources.first, max(hedgeDelay, sources.hedgeDelay)
 		b.addRequest(open.source, index)
 	})
@@ -112,7 +113,7 @@ func (b *batch) hedgeReads() {
 	b.visitOpenReads(func(index int, open *read) {
 		if !open.hasReplicaRead {
 			b.reader.statistics.HedgeCount++
-			b.addRequest(b.reader.sources.selectSources(open.shard, now).getOtherNode(open.source), index)
+			b.addRequest(b.reader.sources.selectSources(open.window.shard, now).getOtherNode(open.source), index)
 		}
 	})
 	b.sendRequests()
@@ -143,7 +144,7 @@ func (b *batch) handleReply(node domain.NodeID, reply *wire.ReplicaReadReply) {
 			b.reader.large.readKey(open.key, b.closeRead(open))
 		case answer.Outcome != wire.ReplicaReadOK, !b.reader.loop.ValueVerifier.IsVersionIntact(&version):
 			if answer.Outcome == wire.ReplicaReadRefused {
-				b.reader.sources.recordRefusal(open.shard, node)
+				b.reader.sources.recordRefusal(open.window.shard, node)
 			}
 			b.passToLeader(open)
 		case reply.Revision != 0:
@@ -179,7 +180,7 @@ func (b *batch) validateReplicaRead(index int) {
 	// The leader is the first to have a write. The source must close a later revision too, or on an idle
 	// shard its replica reads would stay invalid.
 	b.addRequest(open.source, index)
-	if leader := b.reader.leaders.GetKnownLeader(open.shard); leader != open.source {
+	if leader := b.reader.leaders.GetKnownLeader(open.window.shard); leader != open.source {
 		b.addRequest(leader, index)
 	}
 }
@@ -192,13 +193,15 @@ func (b *batch) answerRead(open *read) {
 	b.closeRead(open)(&open.reply)
 }
 
-func (b *batch) passToLeader(open *read) { b.reader.readFromLeader(open.key, b.closeRead(open)) }
+func (b *batch) passToLeader(open *read) {
+	b.reader.readFromLeader(open.key, open.waitTime, b.closeRead(open))
+}
 
 // closeRead returns the callback of open, which the caller must complete.
 func (b *batch) closeRead(open *read) func(*wire.ReadReply) {
 	done := open.done
 	open.done = nil
-	b.reader.openCount--
+	open.window.releaseRead()
 	b.openCount--
 	if b.openCount == 0 {
 		b.timer.Stop()

@@ -35,6 +35,7 @@ type Sequencer interface {
 // Leaders is the part of shardclient.Client that a Reader uses.
 type Leaders interface {
 	Read(key string, done func(*wire.ReadReply))
+	ResumeRead(key string, waitTime time.Duration, done func(*wire.ReadReply))
 	GetKnownLeader(shard domain.ShardID) domain.NodeID
 	RecordReadLatency(latency time.Duration)
 }
@@ -67,9 +68,8 @@ type Reader struct {
 	triggerStart func()
 	lastBatchID  uint64
 	// batches holds the started batches that have an unanswered read.
-	batches map[uint64]*batch
-	// openCount is the number of unanswered reads in queued and batches.
-	openCount          int
+	batches            map[uint64]*batch
+	windows            map[domain.ShardID]*readWindow
 	sequencerReadCount int
 	statistics         Statistics
 	// freeReads holds the emptied slices of finished batches.
@@ -80,7 +80,7 @@ type Reader struct {
 func NewReader(loop *eventloop.Loop, view *cluster.View, revisions Sequencer, leaders Leaders) *Reader {
 	r := &Reader{
 		loop: loop, view: view, sequencer: revisions, leaders: leaders, batches: map[uint64]*batch{},
-		large: newLargeReader(loop, leaders),
+		large: newLargeReader(loop, leaders), windows: map[domain.ShardID]*readWindow{},
 		// A random origin keeps replies to an earlier process from matching new batches.
 		lastBatchID: loop.Random.Uint64() >> 9,
 	}
@@ -93,14 +93,18 @@ func NewReader(loop *eventloop.Loop, view *cluster.View, revisions Sequencer, le
 // Read performs a linearizable point read. The reply has StatusOK or StatusUnavailable, and is valid until done returns.
 func (r *Reader) Read(key string, done func(*wire.ReadReply)) {
 	state := r.view.GetState()
-	if !state.Sequencer.HasBounds || len(state.Routing) == 0 || r.openCount >= r.loop.Tuning.PointReads.MaxOpenCount ||
+	if !state.Sequencer.HasBounds || len(state.Routing) == 0 || r.loop.Tuning.PointReads.MaxOpenCount == 0 ||
 		r.sequencerReadCount >= maxSequencerReadCount {
-		r.readFromLeader(key, done)
+		r.readFromLeader(key, 0, done)
 		return
 	}
-	shard := state.Routing.FindRoute(key).Shard
-	r.openCount++
-	r.queued = append(r.queued, read{key: key, shard: shard, done: done})
+	r.getWindow(state.Routing.FindRoute(key).Shard).addRead(key, done)
+}
+
+// openRead adds a read, which has waited for window during waitTime, to the next batch.
+func (r *Reader) openRead(window *readWindow, key string, waitTime time.Duration, done func(*wire.ReadReply)) {
+	window.openCount++
+	r.queued = append(r.queued, read{key: key, window: window, waitTime: waitTime, done: done})
 	if len(r.queued) == 1 {
 		r.queueTime = r.loop.GetTime()
 		r.triggerStart()
@@ -110,9 +114,9 @@ func (r *Reader) Read(key string, done func(*wire.ReadReply)) {
 // GetStatistics returns the current counters.
 func (r *Reader) GetStatistics() Statistics { return r.statistics }
 
-func (r *Reader) readFromLeader(key string, done func(*wire.ReadReply)) {
+func (r *Reader) readFromLeader(key string, waitTime time.Duration, done func(*wire.ReadReply)) {
 	r.statistics.LeaderCount++
-	r.leaders.Read(key, done)
+	r.leaders.ResumeRead(key, waitTime, done)
 }
 
 func (r *Reader) startBatch() {

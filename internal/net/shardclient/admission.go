@@ -12,10 +12,17 @@ const (
 	retryingDivisor = 4
 )
 
+// groupKey names a group of shardState.waiting.
+type groupKey struct {
+	typePrefix       string
+	isWrite, isLarge bool
+}
+
 // start dispatches a new operation, or queues it behind those of its shard.
 func (op *operation) start() {
-	if shard := op.client.findOwner(op.key); shard != nil && (!shard.waiting.isEmpty() || shard.isWindowFull() || op.getLargeBytes() > 0) {
-		shard.waiting.pushOperation(op, op.client.view.GetState().GetLayout().ParseScope(op.key))
+	if shard := op.client.findOwner(op.key); shard != nil && (!shard.waiting.IsEmpty() || shard.isWindowFull() || op.getLargeBytes() > 0) {
+		scope := op.client.view.GetState().GetLayout().ParseScope(op.key)
+		shard.waiting.Push(groupKey{scope.Type, op.write != nil, op.getLargeBytes() > 0}, scope.Namespace, op, op.deadline-RequestTimeout)
 		shard.triggerAdmission()
 	} else {
 		op.dispatch()
@@ -52,12 +59,13 @@ func (s *shardState) adjustWindow() {
 func (s *shardState) admitOperations() {
 	loop := s.client.loop
 	now := loop.GetTime()
-	for op := s.waiting.popExpired(now); op != nil; op = s.waiting.popExpired(now) {
+	for _, op := range s.waiting.RemoveExpired(now, RequestTimeout) {
 		op.dispatch()
 	}
 	for !s.isWindowFull() {
-		switch op := s.waiting.popNext(now, s.largeBytes < loop.Tuning.LargeValues.BacklogBytes); {
-		case op == nil:
+		next, isFound := s.waiting.Pop(now, func(key groupKey) bool { return !key.isLarge || s.largeBytes < loop.Tuning.LargeValues.BacklogBytes })
+		switch op := next.Value; {
+		case !isFound:
 			return
 		case s.client.findOwner(op.key) == s:
 			op.dispatch()

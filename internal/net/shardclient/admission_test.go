@@ -9,6 +9,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/tuning"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
@@ -109,7 +110,7 @@ func TestNewOperationsOvertakeTheBacklogOfAnOutage(t *testing.T) {
 
 func TestClosedLoopClientsDoNotStarveTheBacklog(t *testing.T) {
 	s := startSlowShard(t)
-	s.RunFor(recoveryTime - 2*backlogAge)
+	s.RunFor(recoveryTime - 2*flowcontrol.BacklogAge)
 	statusCounts := map[wire.Status]int{}
 	var read func()
 	read = func() {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
@@ -27,7 +28,7 @@ type shardState struct {
 	rotation   int
 	// waiting holds the new operations that exceed window, or the limit of largeBytes. Unless it is
 	// empty, one of those is full or triggerAdmission has been called.
-	waiting          operationQueue
+	waiting          flowcontrol.RequestQueue[groupKey, *operation]
 	triggerAdmission func()
 	window           int
 	// retryingCount is the number of elements of operations with isRetrying set.
@@ -114,7 +115,7 @@ func (s *shardState) monitorLeader() {
 		return
 	}
 	s.monitor = s.client.loop.RunAfter(s.probeSilentLeader(), s.monitorLeader)
-	if !s.waiting.isEmpty() {
+	if !s.waiting.IsEmpty() {
 		s.triggerAdmission()
 	}
 	if s.leader == 0 {

@@ -40,8 +40,11 @@ type operation struct {
 }
 
 // Read performs a linearizable point read. The reply has StatusOK or StatusUnavailable.
-func (c *Client) Read(key string, done func(*wire.ReadReply)) {
-	op := &operation{client: c, key: key, deadline: c.loop.GetTime() + RequestTimeout, finishRead: done}
+func (c *Client) Read(key string, done func(*wire.ReadReply)) { c.ResumeRead(key, 0, done) }
+
+// ResumeRead is Read for a request that has already spent waitTime of its RequestTimeout.
+func (c *Client) ResumeRead(key string, waitTime time.Duration, done func(*wire.ReadReply)) {
+	op := &operation{client: c, key: key, deadline: c.loop.GetTime() + RequestTimeout - waitTime, finishRead: done}
 	op.start()
 }
 
@@ -99,7 +102,7 @@ func (op *operation) setShard(shard *shardState) {
 			op.isRetrying = false
 			op.shard.retryingCount--
 		}
-		if !op.shard.waiting.isEmpty() {
+		if !op.shard.waiting.IsEmpty() {
 			op.shard.triggerAdmission()
 		}
 	}

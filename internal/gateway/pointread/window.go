@@ -1,0 +1,63 @@
+package pointread
+
+import (
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/net/shardclient"
+)
+
+// readWindow bounds the reads of one shard that are in batches. The others wait for a later batch, so
+// that an overload does not raise the cost of a read.
+type readWindow struct {
+	reader    *Reader
+	shard     domain.ShardID
+	openCount int
+	// waiting has a group for each type. Unless it is empty, the window is full or triggerAdmission has been called.
+	waiting          flowcontrol.RequestQueue[string, waitingRead]
+	triggerAdmission func()
+}
+
+type waitingRead struct {
+	key  string
+	done func(*wire.ReadReply)
+}
+
+func (r *Reader) getWindow(shard domain.ShardID) *readWindow {
+	window := r.windows[shard]
+	if window == nil {
+		window = &readWindow{reader: r, shard: shard}
+		r.windows[shard], window.triggerAdmission = window, r.loop.NewTrigger(window.admitReads)
+	}
+	return window
+}
+
+func (w *readWindow) isFull() bool {
+	return w.openCount >= w.reader.loop.Tuning.PointReads.MaxOpenCount
+}
+
+func (w *readWindow) addRead(key string, done func(*wire.ReadReply)) {
+	if w.waiting.IsEmpty() && !w.isFull() {
+		w.reader.openRead(w, key, 0, done)
+		return
+	}
+	scope := w.reader.view.GetState().GetLayout().ParseScope(key)
+	w.waiting.Push(scope.Type, scope.Namespace, waitingRead{key, done}, w.reader.loop.GetTime())
+}
+
+func (w *readWindow) releaseRead() {
+	if w.openCount--; !w.waiting.IsEmpty() {
+		w.triggerAdmission()
+	}
+}
+
+func (w *readWindow) admitReads() {
+	now := w.reader.loop.GetTime()
+	for _, expired := range w.waiting.RemoveExpired(now, shardclient.RequestTimeout) {
+		expired.done(&wire.ReadReply{Header: wire.Header{Status: wire.StatusUnavailable}})
+	}
+	for !w.waiting.IsEmpty() && !w.isFull() {
+		next, _ := w.waiting.Pop(now, func(string) bool { return true })
+		w.reader.openRead(w, next.Value.key, now-next.StartTime, next.Value.done)
+	}
+}
