@@ -3,7 +3,6 @@ package isolation
 import (
 	"crypto/rand"
 	"fmt"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -38,12 +37,10 @@ func TestNodeWithManyReplicasCatchesUpWithinItsMemoryLimit(t *testing.T) {
 	require.NoError(t, writers.Wait())
 
 	// At first, the node's disk is much slower than the network.
-	tracer := harness.StartProcess(t, filepath.Join(t.TempDir(), "strace.log"),
-		"strace", "--follow-forks", fmt.Sprint("--attach=", lagging.PID), "--trace=fdatasync", "--inject=fdatasync:delay_enter=1s")
+	removeDelay := harness.DelaySyncs(t, lagging.PID, time.Second)
 	cluster.ResumeNode(t, lagging.ID)
 	time.Sleep(6 * time.Second)
-	tracer.Kill()
-	require.Contains(t, tracer.ReadLog(t), "DELAYED")
+	removeDelay()
 	cluster.RequireSubcommand(t, "status", "--wait-until-safe=1m")
 	for _, node := range nodes {
 		peakMiB := harness.GetPeakResidentMiB(t, node.PID)

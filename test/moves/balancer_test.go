@@ -1,7 +1,9 @@
 package moves
 
 import (
+	"fmt"
 	"maps"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +12,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/admin"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/test/harness"
 )
 
 // quietDuration exceeds the time for which a bottleneck must last before keys move.
@@ -31,6 +34,7 @@ func getPeakToMean(rates []float64) float64 {
 }
 
 func TestBalancerSpreadsOnlyLeadersIfNothingIsNearItsLimit(t *testing.T) {
+	t.Parallel()
 	f := startCluster(t, 8, 3)
 	initialSpans := f.getStatus().Spans
 	f.runUnderLoad(f.newLoadConfig(), func() {
@@ -55,5 +59,29 @@ func TestBalancerSpreadsOnlyLeadersIfNothingIsNearItsLimit(t *testing.T) {
 			}
 			return len(leaderCounts) == 3 && leaderCounts[0] == 0
 		})
+	})
+}
+
+// A slow disk is a limit that the same load reaches on any number of cores.
+func TestBalancerRelievesANodeNearItsLimit(t *testing.T) {
+	t.Parallel()
+	f := startCluster(t, 2, 2, "--replicas=1")
+	config := f.newLoadConfig()
+	config.Types, config.WriteRate, config.ReadRate = []string{"pods"}, 600, 600
+	f.runUnderLoad(config, func() {
+		owners := f.listOwners("pods")
+		require.Len(t, owners, 1)
+		status := f.GetStatus(t)
+		source := status.Nodes[status.GetShard(uint64(owners[0])).Replicas[0]-1]
+		f.waitForStatus("the controller has measured the load on the fast disk", func(status admin.Status) bool {
+			return status.Shards[owners[0]-1].WritesPerSecond >= config.WriteRate*3/4
+		})
+		removeDelay := harness.DelaySyncs(t, source.PID, 100*time.Millisecond)
+		f.waitForStatus("each shard has at least a quarter of the writes", func(status admin.Status) bool {
+			return min(status.Shards[0].WritesPerSecond, status.Shards[1].WritesPerSecond) >= config.WriteRate/4
+		})
+		removeDelay()
+		require.Equal(t, 2, countDistinct(f.listOwners("pods")))
+		harness.RequireCommand(t, "grep", "-rqE", "--include=node.log", fmt.Sprintf("balancer: relieve .* of (node %d|shard %d)", source.ID, owners[0]), filepath.Join(f.Directory, "nodes"))
 	})
 }
