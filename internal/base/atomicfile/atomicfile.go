@@ -8,6 +8,9 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
 )
 
 // Write durably replaces path with a file that holds data and is private to its owner.
@@ -28,14 +31,19 @@ func WriteStream(path string, checkTarget func() error, produce func(io.Writer) 
 	if err := checkTarget(); err != nil {
 		return err
 	}
-	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+"-*")
+	prefix := "." + filepath.Base(path) + "-partial-"
+	removeAbandonedFiles(filepath.Dir(path), prefix)
+	file, err := os.CreateTemp(filepath.Dir(path), prefix+"*")
 	if err != nil {
 		return err
 	}
+	// Sync reports the write errors. The lock must last until the rename.
+	defer func() { _ = file.Close() }()
+	_ = syscall.Flock(int(file.Fd()), syscall.LOCK_EX) // Without locks, removeAbandonedFiles removes nothing.
 	if err = produce(&syncingWriter{file: file}); err == nil {
 		err = file.Sync()
 	}
-	if err = errors.Join(err, file.Close()); err == nil {
+	if err == nil {
 		err = checkTarget()
 	}
 	if err == nil {
@@ -49,6 +57,26 @@ func WriteStream(path string, checkTarget func() error, produce func(io.Writer) 
 		return err
 	}
 	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// removeAbandonedFiles deletes the temporary files of killed writers, as far as it can. A writer locks its file
+// before the first write, so an empty one may be in use.
+func removeAbandonedFiles(directory, prefix string) {
+	entries, _ := os.ReadDir(directory) // A directory may be writable but not readable.
+	for _, entry := range entries {
+		number, hasPrefix := strings.CutPrefix(entry.Name(), prefix)
+		if _, err := strconv.ParseUint(number, 10, 64); !hasPrefix || err != nil || !entry.Type().IsRegular() {
+			continue
+		}
+		file, err := os.Open(filepath.Join(directory, entry.Name()))
+		if err != nil {
+			continue
+		}
+		if info, err := file.Stat(); err == nil && info.Size() > 0 && syscall.Flock(int(file.Fd()), syscall.LOCK_SH|syscall.LOCK_NB) == nil {
+			_ = os.Remove(file.Name())
+		}
+		_ = file.Close()
+	}
 }
 
 // syncIntervalBytes keeps each fsync short, since a long one delays those of a node on the same disk.
