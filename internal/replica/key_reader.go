@@ -79,19 +79,21 @@ type cacheMiss struct {
 func newKeyReader(r *replica) *keyReader { return &keyReader{replica: r, queue: &r.service.misses} }
 
 // readKey passes the key at revision to done: at once if it is cached, and otherwise after a background job
-// that it shares with other keys.
-func (k *keyReader) readKey(key string, revision domain.Revision, done func(version domain.KeyValue, isValid bool)) {
-	if version, isCached := k.readCachedKey(key, revision); isCached {
-		done(version, true)
+// that it shares with other keys. A cached value above maxValueBytes is invalid.
+func (k *keyReader) readKey(key string, revision domain.Revision, maxValueBytes int, done func(version domain.KeyValue, isValid bool)) {
+	if version, isCached := k.readCachedKey(key, revision, maxValueBytes); isCached {
+		done(version, len(version.Value) <= maxValueBytes)
 	} else {
 		k.readStoredKey(key, revision, done)
 	}
 }
 
-func (k *keyReader) readCachedKey(key string, revision domain.Revision) (version domain.KeyValue, isCached bool) {
+// readCachedKey does not verify a value above maxValueBytes, which the caller must not send. Its refusal is then cheap.
+func (k *keyReader) readCachedKey(key string, revision domain.Revision, maxValueBytes int) (version domain.KeyValue, isCached bool) {
 	r := k.replica
 	version, isCached = r.store.GetCached(key, revision)
-	return version, isCached && r.applier.releaseCount.Load() == r.state.ReleaseCount && r.applier.verifier.verifyVersion(&version)
+	return version, isCached && r.applier.releaseCount.Load() == r.state.ReleaseCount &&
+		(len(version.Value) > maxValueBytes || r.applier.verifier.verifyVersion(&version))
 }
 
 func (k *keyReader) readStoredKey(key string, revision domain.Revision, done func(version domain.KeyValue, isValid bool)) {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -16,7 +17,7 @@ func TestCacheMissesAreBoundedAndAllAnswered(t *testing.T) {
 	answerCounts := map[bool]int{}
 	c.leader.Run(func() {
 		for range maxQueuedMissCount + excessCount {
-			r.keys.readKey(testKey, revision, func(version domain.KeyValue, isValid bool) {
+			r.keys.readKey(testKey, revision, math.MaxInt, func(version domain.KeyValue, isValid bool) {
 				require.Equal(t, isValid, version.ModRevision == revision)
 				require.LessOrEqual(t, r.service.misses.jobCount, maxMissJobCount)
 				answerCounts[isValid]++

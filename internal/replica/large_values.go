@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -69,9 +70,31 @@ func (q *largeWriteQueue) admitAttempt(candidate *attempt, isBacklogFull bool, n
 	return true
 }
 
-// canSendValue reports whether a reply with a value of size bytes would leave the connection to caller
-// usable for other messages.
-func (r *replica) canSendValue(caller eventloop.Caller, size int) bool {
+// maxBatchValueBytes bounds the large values that a node sends in one batch of events. A fast connection never has a
+// backlog, and the reads of one round would stall the event loop for longer than an election timeout.
+const maxBatchValueBytes = 8 << 20
+
+// getMaxValueBytes returns the size up to which a value in a reply leaves the connection to caller, and the
+// event loop, usable for other messages.
+func (r *replica) getMaxValueBytes(caller eventloop.Caller) int {
 	limits := r.loop.Tuning.LargeValues
-	return size <= limits.MinBytes || r.loop.GetUnsentBytes(caller.Node) < limits.BacklogBytes
+	if r.service.batchValueBytes >= maxBatchValueBytes || r.loop.GetUnsentBytes(caller.Node) >= limits.BacklogBytes {
+		return limits.MinBytes
+	}
+	return math.MaxInt
+}
+
+// admitValue reports whether a reply to caller may have a value of size bytes, and then accounts for it.
+func (r *replica) admitValue(caller eventloop.Caller, size int) bool {
+	if size <= r.loop.Tuning.LargeValues.MinBytes {
+		return true
+	}
+	if size > r.getMaxValueBytes(caller) {
+		return false
+	}
+	if r.service.batchValueBytes == 0 {
+		r.loop.Defer(func() { r.service.batchValueBytes = 0 })
+	}
+	r.service.batchValueBytes += size
+	return true
 }

@@ -1,12 +1,14 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/payload"
 	"github.com/rovana-cloud/kshard/internal/base/tuning"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
@@ -81,4 +83,26 @@ func TestDistantClientGetsATurnForALargeValue(t *testing.T) {
 	})
 	c.RunFor(5 * time.Second)
 	require.GreaterOrEqual(t, successCounts[distantSession], 4)
+}
+
+func TestOneRoundSendsABoundedSizeOfValues(t *testing.T) {
+	const readCount, valueSize = 300, 40 << 10
+	c := startCluster(t)
+	put := c.newPutRequest()
+	put.Value = payload.AddChecksum(testKey, make([]byte, valueSize))
+	revision := c.callNode(c.leader, put).(*wire.WriteReply).Revision
+	reads := slices.Repeat([]pendingRead{{caller: eventloop.Caller{Node: clientNode, CallID: 1}, key: testKey}}, readCount)
+	for range 2 {
+		statusCounts := map[wire.Status]int{}
+		c.Filter = func(_, to domain.NodeID, message wire.Message) bool {
+			if reply, isReply := message.(wire.ShardReply); isReply && to == clientNode {
+				statusCounts[reply.GetHeader().Status]++
+			}
+			return true
+		}
+		c.leader.Run(func() { c.leader.service.findReplica(testShard).leader.serveReads(reads, revision) })
+		c.RunFor(time.Second)
+		const expectedCount = maxBatchValueBytes/valueSize + 1
+		require.Equal(t, map[wire.Status]int{wire.StatusOK: expectedCount, wire.StatusBusy: readCount - expectedCount}, statusCounts)
+	}
 }

@@ -33,8 +33,8 @@ func (l *leader) serveReads(reads []pendingRead, revision domain.Revision) (wait
 		} else if !l.state.canAccessKey(read.key, anyRoutingVersion) {
 			l.refuse(read.caller, wire.StatusNotOwner)
 		} else {
-			l.keys.readKey(read.key, revision, func(version domain.KeyValue, isValid bool) {
-				if isValid && l.canSendValue(read.caller, len(version.Value)) {
+			l.keys.readKey(read.key, revision, l.getMaxValueBytes(read.caller), func(version domain.KeyValue, isValid bool) {
+				if isValid && l.admitValue(read.caller, len(version.Value)) {
 					l.loop.Reply(read.caller, &wire.ReadReply{Header: l.group.GetHeader(wire.StatusOK), Revision: revision, KeyValue: version})
 				} else {
 					l.refuse(read.caller, wire.StatusBusy)

@@ -98,7 +98,7 @@ func (c *readResponder) readKey(r *replica, key *wire.ReplicaReadKey) {
 		c.addRefusal(key)
 		return
 	}
-	if version, isCached := r.keys.readCachedKey(key.Key, revision); isCached {
+	if version, isCached := r.keys.readCachedKey(key.Key, revision, c.loop.Tuning.PointReads.MaxValueBytes); isCached {
 		c.addVersion(key, closed, version)
 		return
 	}

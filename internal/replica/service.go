@@ -63,6 +63,8 @@ type Service struct {
 	// idleResponder, if not nil, serves the next request.
 	idleResponder *readResponder
 	misses        missQueue
+	// batchValueBytes is the size of the large values in the replies of the current batch of events.
+	batchValueBytes int
 }
 
 // NewService registers the shard protocol's handlers on loop.

@@ -141,7 +141,7 @@ func (l *leader) finishAttempt(finished *attempt, reply *wire.WriteReply) {
 		// the attempt makes its client start another.
 		sent := *reply
 		*reply = wire.WriteReply{Header: l.group.GetHeader(wire.StatusBusy)}
-		if l.canSendValue(finished.caller, valueSize) {
+		if l.admitValue(finished.caller, valueSize) {
 			reply = &sent
 		}
 	}

@@ -194,3 +194,16 @@ func TestNodeThatIsFarFromTheCoordinatorsLosesItsLeaderships(t *testing.T) {
 		require.Zero(t, c.countElections(func() { c.RunFor(30 * time.Second) }))
 	}
 }
+
+func TestLargeValuesExplainLatencyInProportionToTheirRate(t *testing.T) {
+	for bytesPerSecond, keepsLeaderships := range map[int64]bool{100 << 10: false, 20 << 20: true} {
+		var c *testCluster
+		c = startSlowCluster(t, cluster.ResourceDisk, func(id domain.NodeID) bool {
+			if id == firstStorageID {
+				c.nodes[id].Loop.ValueVerifier.LargeValueBytes.Add(bytesPerSecond / 10)
+			}
+			return id == firstStorageID
+		})
+		require.Equal(t, keepsLeaderships, c.countElections(func() { c.RunFor(20 * time.Second) }) == 0, "%d bytes/s", bytesPerSecond)
+	}
+}

@@ -21,6 +21,9 @@ const (
 	maxRecoveryDelay = 10 * time.Minute
 	// stalledLatency is slow even if no peer has a measurement, as when their writes have long finished.
 	stalledLatency = time.Second
+	// Large values delay everything else on any node, and would follow a leadership to its successor. At saturatingRate
+	// bytes of them per second, they explain up to stalledLatency.
+	saturatingRate = 32 << 20
 )
 
 // Detector decides whether one node is slow. The zero value is ready for use.
@@ -63,6 +66,7 @@ func HasRecovered(thresholds tuning.Placement, own Sample, peers []Sample) bool 
 // findSlowResource compares own with the upper median of peers, so only a minority can be slow. A slow
 // CPU raises all three latencies, so it is examined first.
 func findSlowResource(own Sample, peers []Sample, ratio int, minExcess time.Duration) cluster.Resource {
+	minExcess += stalledLatency * time.Duration(min(own.LargeValueRate, saturatingRate)) / saturatingRate
 	for _, resource := range []cluster.Resource{cluster.ResourceCPU, cluster.ResourceDisk, cluster.ResourceNetwork} {
 		var latencies []time.Duration
 		for _, peer := range peers {

@@ -30,6 +30,8 @@ type Meter struct {
 	// logWrites is the histogram at the last measurement.
 	logWrites measure.Histogram
 	cpu, disk window
+	// largeValueRate is a moving average, and largeValueBytes the total at the last measurement.
+	largeValueRate, largeValueBytes int64
 }
 
 // StartMeter measures for as long as loop runs.
@@ -41,6 +43,7 @@ func StartMeter(loop *eventloop.Loop, view *cluster.View, log Log) *Meter {
 			task.Sleep(dueTime - loop.GetTime())
 			m.cpu.addLatency(loop.GetTime(), loop.GetTime()-dueTime)
 			m.measureDisk()
+			m.measureLargeValues()
 		}
 	})
 	return m
@@ -56,7 +59,7 @@ func (m *Meter) GetSample() Sample {
 		}
 	}
 	sequencerLatency := GetMajorityLatency(m.loop, listSequencerNodes(state), getRoundTrip)
-	return Sample{CPU: m.cpu.getMean(now), Disk: m.disk.getMean(now), Network: max(nearest, sequencerLatency)}
+	return Sample{CPU: m.cpu.getMean(now), Disk: m.disk.getMean(now), Network: max(nearest, sequencerLatency), LargeValueRate: m.largeValueRate}
 }
 
 // measureDisk includes the current write. A disk with a quota finishes many writes quickly and then
@@ -67,6 +70,14 @@ func (m *Meter) measureDisk() {
 		m.disk.addLatency(m.loop.GetTime(), latency)
 	}
 	m.logWrites = finished
+}
+
+// measureLargeValues averages over measurements rather than time, so the stall that a burst causes does not dilute the burst.
+func (m *Meter) measureLargeValues() {
+	const measurementCount = 30
+	totalBytes := m.loop.ValueVerifier.LargeValueBytes.Load()
+	m.largeValueRate += ((totalBytes-m.largeValueBytes)*int64(time.Second/meanInterval) - m.largeValueRate) / measurementCount
+	m.largeValueBytes = totalBytes
 }
 
 type measurement struct{ expiryTime, latency time.Duration }

@@ -16,6 +16,8 @@ type Sample struct {
 	// Network is the shortest round trip to a Raft peer or, if longer, to a majority of the coordinators. Neither one
 	// slow peer nor the passing queues of a busy node raise it.
 	Network time.Duration
+	// LargeValueRate is the bytes of large values that the node stores or sends per second.
+	LargeValueRate int64
 }
 
 // Code implements codec.Coder.
@@ -24,6 +26,9 @@ func (m *Sample) Code(c *codec.Codec) {
 	codec.CodeInt(c, &m.CPU)
 	codec.CodeInt(c, &m.Disk)
 	codec.CodeInt(c, &m.Network)
+	if c.HasVersion(codec.Version4) {
+		codec.CodeInt(c, &m.LargeValueRate)
+	}
 }
 
 // GetLatency returns the field for resource.

@@ -98,10 +98,18 @@ type Transfer struct {
 // 1, every transfer lowers the sum of squared node weights, so transfers cannot cycle.
 const transferMargin = 1.25
 
+// A group with less than 1/negligibleRatio of the weight of another on its node stays there. Its transfer would
+// relieve nothing, and would follow each change of that other's load.
+const negligibleRatio = 10
+
 // PlanTransfers returns transfers that even out the leaders' weight over the nodes.
 func PlanTransfers(groups []Group) []Transfer {
+	maxWeights := map[domain.NodeID]float64{}
+	for _, group := range groups {
+		maxWeights[group.Leader] = max(maxWeights[group.Leader], group.Weight)
+	}
 	return planTransfers(groups, func(group Group, weightDifference float64) bool {
-		return !group.IsBusy && weightDifference > transferMargin*group.Weight
+		return !group.IsBusy && weightDifference > transferMargin*group.Weight && negligibleRatio*group.Weight >= maxWeights[group.Leader]
 	})
 }
 

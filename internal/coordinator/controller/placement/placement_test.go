@@ -54,13 +54,14 @@ func TestTransfersSpreadLeadersAndThenStop(t *testing.T) {
 	require.Empty(t, PlanTransfers(groups))
 }
 
-func TestNoiseOfBusyGroupsMovesNoIdleLeader(t *testing.T) {
+func TestNoiseOfBusyGroupsMovesNoLeader(t *testing.T) {
 	groups := []Group{
 		{Shard: 1, Leader: 1, Weight: 44_000, WeightError: 11_000},
 		{Shard: 2, Leader: 2, Weight: 38_000, WeightError: 9_500},
-		{Shard: 3, Leader: 1, Weight: 500, Successors: []domain.NodeID{2}},
+		{Shard: 3, Leader: 1, Weight: 5000, Successors: []domain.NodeID{2}},
+		{Shard: 4, Leader: 1, Weight: 500, Successors: []domain.NodeID{2}},
 	}
 	require.Empty(t, PlanTransfers(groups))
 	groups[1].Weight = 20_000
-	require.Equal(t, []Transfer{{Shard: 3, Node: 2}}, PlanTransfers(groups))
+	require.Equal(t, []Transfer{{Shard: 3, Node: 2}}, PlanTransfers(groups), "the idle shard 4 stays whatever the load")
 }
