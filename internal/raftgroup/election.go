@@ -18,10 +18,6 @@ const (
 	leaderTimeout = 450 * time.Millisecond
 	// A group that has applied nothing for idleDelay sends every second heartbeat, and its timeout is one tick longer.
 	idleDelay = 3 * time.Second
-	// A follower ignores a leader with minDistantRoundTrip for distantLeaderTimeout if a majority is
-	// less than half as far. A majority of such followers then elects one of them.
-	minDistantRoundTrip  = 600 * time.Millisecond
-	distantLeaderTimeout = 6 * time.Second
 	// campaignStagger separates the first campaigns of the voters.
 	campaignStagger = 30 * time.Millisecond
 	// Further campaigns are between one and two campaignIntervals apart.
@@ -46,12 +42,9 @@ type elector struct {
 
 	leaderContactTime time.Duration
 	// runTime is the time of the last discountPause.
-	runTime       time.Duration
-	electionTimer *eventloop.Timer
-	silenceTimer  *eventloop.Timer
-	// The leader of distantTerm is ignored until distantEnd.
-	distantTerm      uint64
-	distantEnd       time.Duration
+	runTime          time.Duration
+	electionTimer    *eventloop.Timer
+	silenceTimer     *eventloop.Timer
 	skippedTickCount int
 	voteWait         voteWait
 }
@@ -89,37 +82,11 @@ func (e *elector) discountPause() {
 	e.leaderContactTime, e.runTime = min(e.leaderContactTime+max(now-e.runTime-tickInterval, 0), now), now
 }
 
-// acceptLeaderMessage takes a heartbeat or an append of term, and reports whether raft may receive it.
-func (e *elector) acceptLeaderMessage(leader eventloop.Caller, term uint64) bool {
-	if e.isLeaderTooDistant(leader) {
-		return false
-	}
+// recordLeaderMessage takes a heartbeat or an append of term.
+func (e *elector) recordLeaderMessage(term uint64) {
 	if term >= e.core.GetTerm() {
 		e.leaderContactTime = e.loop.GetTime()
 	}
-	return true
-}
-
-func (e *elector) notePreVote() {
-	if e.loop.GetTime() >= e.distantEnd+distantLeaderTimeout {
-		e.distantTerm = 0 // The sender may have found the leader distant only after this replica's period.
-	}
-}
-
-// isLeaderTooDistant reports whether a message of leader counts as lost.
-func (e *elector) isLeaderTooDistant(leader eventloop.Caller) bool {
-	roundTrip := e.loop.GetPath(leader.Node).RoundTrip
-	if !leader.IsRelayed() { // See hidesDistantQuorum.
-		roundTrip = e.loop.GetPeer(leader.Node).Direct.RoundTrip
-	}
-	if roundTrip < minDistantRoundTrip || !e.peers.hasQuorumWithin(roundTrip/2) {
-		e.distantTerm = 0
-		return false
-	}
-	if e.distantTerm != e.core.GetTerm() {
-		e.distantTerm, e.distantEnd = e.core.GetTerm(), e.loop.GetTime()+distantLeaderTimeout
-	}
-	return e.loop.GetTime() < e.distantEnd
 }
 
 // checkLeaderSilence forgets the leader at the timeout itself rather than at the next tick, so that
@@ -171,7 +138,7 @@ func (e *elector) getVoteRoundTrip() (nearest time.Duration) {
 		}
 	}
 	if candidate := domain.ReplicaID(e.core.hardState.GetVote()); e.core.applied.Term != e.core.GetTerm() {
-		nearest = max(nearest, min(e.loop.GetPath(candidate.GetNode()).RoundTrip, minDistantRoundTrip))
+		nearest = max(nearest, min(e.loop.GetPath(candidate.GetNode()).RoundTrip, minDistantLatency))
 	}
 	return nearest
 }

@@ -57,6 +57,7 @@ type Group struct {
 	truncator     logTruncator
 	elector       elector
 	transferrer   leadershipTransferrer
+	latencies     latencyComparer
 	leaderWaiters leaderWaitList
 	confirmer     confirmer
 	guardDriver   voteGuardDriver
@@ -109,9 +110,10 @@ func (g *Group) start() {
 }
 
 func (g *Group) tick() {
+	g.latencies.measureQuorumLatency()
 	if g.elector.advanceTimers(); g.isRaftLeader {
 		g.confirmer.repeatConfirmation()
-		g.transferrer.transferToBypassedRelay()
+		g.latencies.transferToFasterFollower()
 		g.scheduleReady()
 	}
 	g.sender.expireTransfers()

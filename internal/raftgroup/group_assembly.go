@@ -11,7 +11,7 @@ func assembleGroup(h *Host, opened *database) *Group {
 	g.scheduleReady = loop.NewTrigger(g.processReady)
 	g.peers = peerSet{loop: loop, core: core, peersByID: map[domain.ReplicaID]*peer{}}
 	g.outbox = outbox{
-		loop: loop, core: core, peers: peers, mark: &h.witness.own, host: h,
+		loop: loop, core: core, peers: peers, mark: &h.witness.own, quorumLatency: &g.latencies.quorumLatency, host: h,
 		offerSnapshot: g.sender.offerSnapshot, readEntryChecksum: g.forkDetector.readEntryChecksum, reportToObserver: g.reportToObserver,
 	}
 	g.appender = logAppender{
@@ -32,6 +32,9 @@ func assembleGroup(h *Host, opened *database) *Group {
 	}
 	g.elector = elector{loop: loop, core: core, peers: peers, group: g}
 	g.transferrer = leadershipTransferrer{loop: loop, core: core, peers: peers, outbox: &g.outbox}
+	g.latencies = latencyComparer{
+		loop: loop, core: core, peers: peers, getCoordinatorLatency: h.options.GetCoordinatorLatency, transferLeadership: g.transferrer.transferLeadership,
+	}
 	g.leaderWaiters = leaderWaitList{loop: loop, core: core}
 	g.confirmer = confirmer{loop: loop, core: core, outbox: &g.outbox, confirmedNumbers: map[domain.ReplicaID]uint64{}}
 	g.guardDriver = voteGuardDriver{

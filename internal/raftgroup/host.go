@@ -40,6 +40,8 @@ type Options struct {
 	WriteBuffers *engine.Pool
 	// GetWitnesses returns the nodes, besides Raft peers, that remember the progress of disks.
 	GetWitnesses func() Witnesses
+	// GetCoordinatorLatency, if set, returns the latency of the direct links to a majority of the coordinators.
+	GetCoordinatorLatency func() time.Duration
 	// FetchCatalogVersion returns a version that includes every change committed before the call. Only a suspect disk needs it.
 	FetchCatalogVersion func(*eventloop.Task) (uint64, error)
 	// GetFileIdentity, if set, returns a value that a rename of path keeps and that no copy of both files

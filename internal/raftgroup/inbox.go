@@ -2,6 +2,7 @@ package raftgroup
 
 import (
 	"fmt"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -11,15 +12,13 @@ import (
 
 func (h *Host) registerPeerHandlers() {
 	eventloop.Handle(h.loop, h.handleDeletionQuery)
-	eventloop.Handle(h.loop, func(caller eventloop.Caller, message *raftMessage) {
+	eventloop.Handle(h.loop, func(_ eventloop.Caller, message *raftMessage) {
 		if group := h.acceptPeerMessage(&message.peerHeader); group == nil {
 			if h.isVerified {
 				h.rebuilder.offerRebuildSource(message)
 			}
-		} else if group.peers.acceptsRoute(caller, raftpb.MessageType(message.Type)) {
-			if group.learnCommitIndex(message); group.guardDriver.checkVoteGuard(message) {
-				group.receiveRaftMessage(caller, message)
-			}
+		} else if group.learnCommitIndex(message); group.guardDriver.checkVoteGuard(message) {
+			group.receiveRaftMessage(message)
 		}
 	})
 	eventloop.Handle(h.loop, func(_ eventloop.Caller, message *confirmMessage) {
@@ -78,7 +77,7 @@ func (g *Group) learnCommitIndex(message *raftMessage) {
 	}
 }
 
-func (g *Group) receiveRaftMessage(caller eventloop.Caller, message *raftMessage) {
+func (g *Group) receiveRaftMessage(message *raftMessage) {
 	g.peers.getPeer(message.From).isNearFull = message.IsNearFull
 	g.peerCommitIndex = max(g.peerCommitIndex, message.SenderCommit)
 	switch raftpb.MessageType(message.Type) {
@@ -90,9 +89,10 @@ func (g *Group) receiveRaftMessage(caller eventloop.Caller, message *raftMessage
 		}
 		fallthrough
 	case raftpb.MsgApp:
-		if !g.elector.acceptLeaderMessage(caller, message.Term) {
+		if g.latencies.shouldIgnoreLeader(message.From.GetNode(), message.Term) {
 			return
 		}
+		g.elector.recordLeaderMessage(message.Term)
 		if g.host.writer.unwrittenBytes >= g.loop.Tuning.Replication.UnwrittenBytes {
 			message.Entries = nil // The next append is rejected, and the leader sends them again.
 		}
@@ -108,9 +108,13 @@ func (g *Group) receiveRaftMessage(caller eventloop.Caller, message *raftMessage
 		if g.isLeader && message.Index == g.lastIndex && g.appender.unwrittenCount > 0 {
 			g.host.writer.requestWrite() // See scheduleAppend.
 		}
+	case raftpb.MsgHeartbeatResp:
+		g.latencies.recordReport(g.peers.getPeer(message.From), time.Duration(message.RejectHint))
 	case raftpb.MsgPreVote:
-		g.elector.notePreVote()
-	case raftpb.MsgHeartbeatResp, raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
+		if g.isRaftLeader {
+			g.peers.getPeer(message.From).contactTime = 0 // The sender does not follow this leader.
+		}
+	case raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
 	default:
 		// Raft would forward proposals and read indexes to a leader other than the one that asked.
 		return

@@ -56,18 +56,3 @@ func (t *leadershipTransferrer) transferLeadership(node domain.NodeID) bool {
 	}
 	return best != 0
 }
-
-// transferToBypassedRelay starts a transfer to a voter that could relay this leader's messages to a majority, and so is
-// nearer to one. The followers of hidesDistantQuorum may be too few for an election, which that voter would refuse.
-func (t *leadershipTransferrer) transferToBypassedRelay() {
-	for _, voter := range t.core.applied.Voters {
-		follower := t.loop.GetPeer(voter.GetNode())
-		isNearRelay := func(id domain.ReplicaID) bool {
-			peer := t.loop.GetPeer(id.GetNode())
-			return id == t.core.ID || id.GetNode() == follower.Relay || (peer.Relay == follower.Relay && t.peers.hidesDistantQuorum(peer))
-		}
-		if t.peers.hidesDistantQuorum(follower) && t.core.applied.hasQuorum(isNearRelay) && t.transferLeadership(follower.Relay) {
-			return
-		}
-	}
-}

@@ -28,7 +28,8 @@ func (m *peerHeader) Code(c *codec.Codec) {
 
 // raftMessage is a raftpb.Message whose entries decode without copying. A MsgSnap carries no
 // snapshot: it tells the recipient to fetch one. In a pre-vote and its answer, Commit and RejectHint may be the
-// index and the term of the sender's last applied entry; see Group.learnCommitIndex.
+// index and the term of the sender's last applied entry; see Group.learnCommitIndex. In a MsgHeartbeatResp,
+// RejectHint is the sender's quorum latency in nanoseconds.
 type raftMessage struct {
 	peerHeader
 	Type       int32

@@ -1,6 +1,8 @@
 package raftgroup
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
@@ -20,9 +22,10 @@ type outbox struct {
 	loop  *eventloop.Loop
 	core  *raftCore
 	peers *peerSet
-	// mark is the disk's, and only read.
-	mark *DurableLSN
-	host interface {
+	// mark is the disk's, and quorumLatency the latencyComparer's. Both are only read.
+	mark          *DurableLSN
+	quorumLatency *time.Duration
+	host          interface {
 		isDiskVerified() bool
 		IsNearFull() bool
 	}
@@ -63,13 +66,12 @@ func (o *outbox) transmitRaftMessage(message *raftpb.Message) {
 	if message.GetType() == raftpb.MsgPreVote || message.GetType() == raftpb.MsgPreVoteResp && message.GetReject() && !o.core.isVoter() {
 		encoded.Commit, encoded.RejectHint = o.core.applied.Index, o.core.applied.Term
 	}
+	if message.GetType() == raftpb.MsgHeartbeatResp {
+		encoded.RejectHint = uint64(max(*o.quorumLatency, 1))
+	}
 	encoded.deferral = o.peers.getPeer(to).selectDeferral(message)
 	o.reportToObserver(message)
-	if o.peers.hidesDistantQuorum(o.loop.GetPeer(to.GetNode())) {
-		o.loop.Notify(to.GetNode(), encoded)
-	} else {
-		o.loop.NotifyOverPath(to.GetNode(), encoded)
-	}
+	o.loop.NotifyOverPath(to.GetNode(), encoded)
 }
 
 // deferUntilTermIsDurable reports whether message must wait, and then keeps it for raiseDurableTerm.

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
@@ -24,9 +23,12 @@ type peer struct {
 	acknowledgedIndex uint64
 	// snapshotIndex is zero except from the start of the peer's snapshot until it has caught up.
 	snapshotIndex uint64
+	// quorumLatency is the peer's last report. It has been far below that of the leader of fasterTerm since fasterTime.
+	quorumLatency, fasterTime time.Duration
+	fasterTerm                uint64
 }
 
-// peerSet is what a replica knows about the other members and its paths to them.
+// peerSet is what a replica knows about the other members.
 type peerSet struct {
 	loop      *eventloop.Loop
 	core      *raftCore
@@ -45,26 +47,6 @@ func (s *peerSet) getPeer(id domain.ReplicaID) *peer {
 func (s *peerSet) isPeerActive(id domain.ReplicaID) bool {
 	contactTime := s.getPeer(id).contactTime
 	return id == s.core.ID || (contactTime != 0 && s.loop.GetTime()-contactTime < leaderTimeout)
-}
-
-// hidesDistantQuorum reports whether the relay to a follower is far faster than the leader's direct links to any majority.
-// Clients may have only those links, and the follower would see no reason to elect another leader. A transfer does that anyway.
-func (s *peerSet) hidesDistantQuorum(follower *eventloop.Peer) bool {
-	return follower.IsRelayed && s.core.isRaftLeader && s.core.raft.BasicStatus().LeadTransferee == 0 &&
-		!s.hasQuorumWithin(follower.Relayed.RoundTrip+minDistantRoundTrip)
-}
-
-func (s *peerSet) hasQuorumWithin(latency time.Duration) bool {
-	return s.core.applied.hasQuorum(func(id domain.ReplicaID) bool { return s.loop.GetPeer(id.GetNode()).Direct.GetLatency() < latency })
-}
-
-// acceptsRoute keeps a replica without direct links to a majority from leading. Any node that reaches a
-// majority therefore reaches the leader through one relay.
-func (s *peerSet) acceptsRoute(caller eventloop.Caller, kind raftpb.MessageType) bool {
-	if isRelayed := caller.IsRelayed() || s.loop.GetPeer(caller.Node).IsRelayed; !isRelayed || (!raft.IsResponseMsg(kind) && kind != raftpb.MsgTimeoutNow) {
-		return true
-	}
-	return s.core.applied.hasQuorum(func(id domain.ReplicaID) bool { return !s.loop.GetPeer(id.GetNode()).Direct.IsSilent() })
 }
 
 // IsNearFull reports whether fewer than a majority of the voters have free disk space.

@@ -66,7 +66,7 @@ func (h *Host) registerAdminHandlers() {
 	eventloop.Handle(h.loop, func(caller eventloop.Caller, request *wire.TransferRequest) {
 		if group := h.FindLeadingGroup(caller, request.Shard); group != nil {
 			reply := group.reconfigurer.buildGroupReply()
-			if reply.IsComplete = request.Node == h.loop.ID; !reply.IsComplete {
+			if reply.IsComplete = request.Node == h.loop.ID; !reply.IsComplete && !group.latencies.isSlowSuccessor(request.Node) {
 				group.transferrer.transferLeadership(request.Node)
 			}
 			h.loop.Reply(caller, reply)

@@ -41,8 +41,8 @@ func TestLeaderThatCommitsThroughARelayGetsConfirmations(t *testing.T) {
 }
 
 // The leader's link to one follower is cut, and that to the other is slow. All three have a fast relay.
-func TestLeaderThatBypassesItsRelaysIsReplaced(t *testing.T) {
-	for name, isTransferred := range map[string]bool{"by its followers": false, "by a transfer": true} {
+func TestLeaderThatNeedsItsRelaysIsReplaced(t *testing.T) {
+	for name, isTransferred := range map[string]bool{"by itself": false, "on request": true} {
 		t.Run(name, func(t *testing.T) {
 			const relayID, roundTrip = 9, 2 * time.Second
 			c := startCluster(t, 3, Options{})
@@ -65,8 +65,8 @@ func TestLeaderThatBypassesItsRelaysIsReplaced(t *testing.T) {
 	}
 }
 
-// The two followers that lose the leader are no majority, and the relay refuses them its vote.
-func TestLeaderThatBypassesItsRelaysTransfersToAVotingRelay(t *testing.T) {
+// The followers hear the leader without delay, so none of them would campaign.
+func TestLeaderWithoutDirectLinksToAMajorityTransfers(t *testing.T) {
 	c := startCluster(t, 4, Options{})
 	leader, followers := c.waitForLeader(c.nodes)
 	c.RunFor(time.Second)
@@ -77,6 +77,19 @@ func TestLeaderThatBypassesItsRelaysTransfersToAVotingRelay(t *testing.T) {
 			peer.Relay, peer.IsRelayed, peer.Direct.RoundTrip = relay.id, true, 2*time.Second
 		}
 	}
-	require.True(t, c.RunUntil(leaderTimeout, relay.getGroup().IsLeader))
-	c.commitEntry(relay, []byte("transferred"))
+	hasSuccessor := func() bool { return !leader.getGroup().IsLeader() }
+	require.False(t, c.RunUntil(transferDelay, hasSuccessor))
+	require.True(t, c.RunUntil(leaderTimeout, hasSuccessor))
+	successor, _ := c.waitForLeader(followers)
+	c.commitEntry(successor, []byte("transferred"))
+}
+
+// The heartbeats arrive, but the leader would hear a report only after seconds from one follower, and never from the other.
+func TestFollowersReplaceADistantLeader(t *testing.T) {
+	c := startCluster(t, 3, Options{})
+	leader, followers := c.waitForLeader(c.nodes)
+	c.RunFor(time.Second)
+	followers[0].Loop.GetPeer(leader.id).Direct.RoundTrip = 5 * time.Second
+	followers[1].Loop.GetPeer(leader.id).Direct.Silence = time.Second
+	require.True(t, c.RunUntil(ignoreDelay+2*leaderTimeout, func() bool { return followers[0].getGroup().IsLeader() || followers[1].getGroup().IsLeader() }))
 }

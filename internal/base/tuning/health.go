@@ -7,13 +7,18 @@ import (
 
 // Health holds the thresholds by which nodes avoid failed links. journal/health-model.md has the reasons for their values.
 type Health struct {
-	// RelayMargin is by how much a direct path must exceed twice the latency of a relayed one to be replaced by it.
+	// RelayMargin is the margin of IsFarSlower.
 	RelayMargin time.Duration
 	// MaxPenaltyDelay bounds how long a link that has failed repeatedly stays relayed, and how long a node that has
 	// lost leaderships repeatedly receives none.
 	MaxPenaltyDelay time.Duration
 	// MaxWithdrawalDelay bounds how long a gateway that has withdrawn repeatedly refuses clients after its recovery.
 	MaxWithdrawalDelay time.Duration
+}
+
+// IsFarSlower reports whether a path or a leader with latency should be replaced by one with otherLatency.
+func (h Health) IsFarSlower(latency, otherLatency time.Duration) bool {
+	return latency > 2*otherLatency+h.RelayMargin
 }
 
 func drawHealth(random *rand.Rand) Health {

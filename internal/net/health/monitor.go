@@ -68,6 +68,11 @@ func (m *Monitor) LacksSequencer() bool {
 	return m.getSequencerLatency((*eventloop.Path).GetLatency) >= unreachableLatency
 }
 
+// GetCoordinatorLatency returns the latency of the direct links to a majority of the sequencer's members.
+func (m *Monitor) GetCoordinatorLatency() time.Duration {
+	return GetMajorityLatency(m.loop, listSequencerNodes(m.view.GetState()), (*eventloop.Path).GetLatency)
+}
+
 // getSequencerLatency allows for an allocation of two round trips.
 func (m *Monitor) getSequencerLatency(getLatency PathMetric) time.Duration {
 	members := listSequencerNodes(m.view.GetState())

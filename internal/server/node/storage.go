@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
@@ -20,6 +21,7 @@ const defaultCacheBytes = 1 << 20
 func (n *Node) startStorage() (err error) {
 	hostOptions := n.options.Replication
 	hostOptions.FS, hostOptions.Directory = n.options.FS, n.options.Directory
+	hostOptions.GetCoordinatorLatency = func() time.Duration { return n.monitor.GetCoordinatorLatency() }
 	hostOptions.NewMachine, hostOptions.NewPebbleOptions, hostOptions.GetWitnesses = n.newMachine, n.newPebbleOptions, n.getWitnesses
 	hostOptions.OpenDetachedMachine = func(_ domain.ShardID, db *engine.DB, seed []byte) (raftgroup.DetachedMachine, error) {
 		return replica.OpenDetachedMachine(db, seed, replica.Options{KeyPrefix: n.options.KeyPrefix, BlockKeyCount: n.options.Shard.BlockKeyCount})

@@ -1,0 +1,110 @@
+package raftgroup
+
+import (
+	"math"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+)
+
+const (
+	// A leader transfers to a follower that has been far faster for transferDelay. The nodes notice the start and the
+	// end of an outage that affects all of them within less than that.
+	transferDelay = 2 * time.Second
+	// A follower ignores a leader that has been far slower, and at least minDistantLatency away, for ignoreDelay. It does so
+	// for ignoreDuration, and then follows for as long, so that a leader which has kept its majority can transfer to it.
+	minDistantLatency = 600 * time.Millisecond
+	ignoreDelay       = 500 * time.Millisecond
+	ignoreDuration    = 5 * time.Second
+)
+
+// latencyComparer replaces a leader whose quorum latency is far above that of a follower. The quorum latency of a replica
+// is that of its direct links to a majority of the group or, if longer, of the coordinators.
+//
+// A follower reports its quorum latency with each heartbeat response, and the leader transfers. Where the path between them
+// is too slow for that, it also proves the leader's quorum latency, so the followers elect another leader by themselves.
+// Neither step needs the controller, whose own links may have failed.
+type latencyComparer struct {
+	loop                *eventloop.Loop
+	core                *raftCore
+	peers               *peerSet
+	getCoordinatorLatency func() time.Duration
+	transferLeadership  func(domain.NodeID) bool
+
+	// quorumLatency is that of this replica at the last tick.
+	quorumLatency time.Duration
+	// The leader of distantTerm has been distant since distantTime.
+	distantTerm uint64
+	distantTime time.Duration
+}
+
+func (c *latencyComparer) measureQuorumLatency() {
+	getLatency := func(id domain.ReplicaID) time.Duration { return c.loop.GetPeer(id.GetNode()).Direct.GetLatency() }
+	c.quorumLatency = time.Hour
+	for _, voter := range c.core.applied.Voters {
+		if limit := getLatency(voter); limit < c.quorumLatency && c.core.applied.hasQuorum(func(id domain.ReplicaID) bool { return getLatency(id) <= limit }) {
+			c.quorumLatency = limit
+		}
+	}
+	if c.getCoordinatorLatency != nil {
+		c.quorumLatency = max(c.quorumLatency, c.getCoordinatorLatency())
+	}
+}
+
+// recordReport takes the quorum latency of a follower. A follower of v0.3.0 reports zero, for unknown.
+func (c *latencyComparer) recordReport(follower *peer, latency time.Duration) {
+	if follower.quorumLatency = latency; latency == 0 || !c.loop.Tuning.Health.IsFarSlower(c.quorumLatency, latency) {
+		follower.fasterTerm = 0
+	} else if follower.fasterTerm != c.core.GetTerm() {
+		follower.fasterTerm, follower.fasterTime = c.core.GetTerm(), c.loop.GetTime()
+	}
+}
+
+func (c *latencyComparer) transferToFasterFollower() {
+	var successor domain.NodeID
+	minLatency := time.Duration(math.MaxInt64)
+	for _, voter := range c.core.applied.Voters {
+		follower, reportAge := c.peers.getPeer(voter), c.loop.GetPath(voter.GetNode()).RoundTrip
+		if follower.fasterTerm == c.core.GetTerm() && c.loop.GetTime() >= follower.fasterTime+transferDelay+reportAge &&
+			c.peers.isPeerActive(voter) && follower.quorumLatency < minLatency {
+			successor, minLatency = voter.GetNode(), follower.quorumLatency
+		}
+	}
+	if successor != 0 && c.core.raft.BasicStatus().LeadTransferee == 0 && c.transferLeadership(successor) {
+		c.loop.Logger.Warn("handing over a leadership that makes no progress", "shard", c.core.Shard, "new_leader", successor,
+			"quorum_latency", c.quorumLatency, "new_quorum_latency", minLatency)
+	}
+}
+
+// isSlowSuccessor reports whether the voter on node would soon return a leadership that it received.
+func (c *latencyComparer) isSlowSuccessor(node domain.NodeID) bool {
+	for _, voter := range c.core.applied.Voters {
+		if voter.GetNode() == node && c.loop.Tuning.Health.IsFarSlower(c.peers.getPeer(voter).quorumLatency, c.quorumLatency) {
+			return true
+		}
+	}
+	return false
+}
+
+// shouldIgnoreLeader reports whether a message of the leader of term counts as lost. Its majority shares a node with that
+// of this replica, so the fastest path between the two is at most the sum of their quorum latencies.
+func (c *latencyComparer) shouldIgnoreLeader(leader domain.NodeID, term uint64) bool {
+	if term < c.core.GetTerm() {
+		return false
+	}
+	peer := c.loop.GetPeer(leader)
+	distance := peer.Direct.GetLatency()
+	if peer.Relay != 0 {
+		distance = min(distance, peer.Relayed.GetLatency())
+	}
+	if distance < minDistantLatency || !c.loop.Tuning.Health.IsFarSlower(distance-c.quorumLatency, c.quorumLatency) {
+		c.distantTerm = 0
+		return false
+	}
+	if c.distantTerm != term {
+		c.distantTerm, c.distantTime = term, c.loop.GetTime()
+	}
+	age := c.loop.GetTime() - c.distantTime - ignoreDelay
+	return age >= 0 && age%(2*ignoreDuration) < ignoreDuration
+}
