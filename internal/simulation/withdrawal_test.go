@@ -71,7 +71,7 @@ func TestSlowGatewayWithdrawsOnceWhateverItsLoad(t *testing.T) {
 	}
 }
 
-// The slow gateway needs 0.9 s to notice its slowness, which must then last for 7 s.
+// The slow gateway needs 0.9 s to notice its slowness, which must then last for 6.5 s.
 func TestSlowGatewayWithdrawsInTimeBesideGatewaysThatStalledEarlier(t *testing.T) {
 	// On shared nodes, the first late replies arrive from all services at once.
 	selected := newTopologyScenario()

@@ -11,6 +11,8 @@ const (
 	silenceMargin = 300 * time.Millisecond
 	// A reply confirms a round trip unless it exceeds that by half plus roundTripMargin.
 	roundTripMargin = 10 * time.Millisecond
+	// Within roundTripMargin, a ping raises it by only 1/jitterDivisor of the excess, so it stays near the minimum of any jitter.
+	jitterDivisor = 8
 	// A round trip rises only after all pings of riseDuration have exceeded it, so a transient queue does not raise it.
 	riseDuration = 400 * time.Millisecond
 )
@@ -24,7 +26,7 @@ type Path struct {
 	RoundTrip time.Duration
 	// Silence is how long all requests have been unanswered.
 	Silence time.Duration
-	// Age is the time since a reply last confirmed RoundTrip.
+	// Age is that of the newest request whose reply has confirmed RoundTrip.
 	Age time.Duration
 	// NeedsLargePing follows a failed connection, and makes the path ignore all replies but that to a padded ping.
 	// A path that loses only large packets would otherwise recover with each new connection.
@@ -50,7 +52,7 @@ func (p *Path) RecordReply(duration time.Duration) {
 		return
 	}
 	if p.Silence, p.isAwaited, p.isDisconnected = 0, false, false; p.isConfirmedBy(duration) {
-		p.RoundTrip, p.Age, p.raisedRoundTrip = min(p.RoundTrip, duration), 0, 0
+		p.RoundTrip, p.Age, p.raisedRoundTrip = min(p.RoundTrip, duration), min(p.Age, duration), 0
 	}
 }
 
@@ -65,7 +67,7 @@ func (p *Path) RecordPing(sendTime, now time.Duration) {
 		p.raisedRoundTrip, p.riseTime = duration, sendTime
 	}
 	if p.raisedRoundTrip = min(p.raisedRoundTrip, duration); p.isConfirmedBy(duration) || now-p.riseTime >= riseDuration {
-		p.RoundTrip = p.raisedRoundTrip
+		p.RoundTrip = max(p.raisedRoundTrip-roundTripMargin, p.RoundTrip+(p.raisedRoundTrip-p.RoundTrip)/jitterDivisor)
 	}
 	p.RecordReply(p.raisedRoundTrip)
 }
@@ -126,6 +128,12 @@ func (l *Loop) GetPath(node domain.NodeID) *Path {
 // SetRelayed selects the path to node. Calls on an abandoned direct path end at once, so that their retries take the relay.
 func (l *Loop) SetRelayed(node domain.NodeID, isRelayed bool) {
 	if l.GetPeer(node).IsRelayed = isRelayed; isRelayed {
-		l.failCalls(ErrTimeout, l.calls.listCalls(func(pending *call) bool { return pending.path == &l.GetPeer(node).Direct }))
+		l.AbandonCalls(node)
 	}
+}
+
+// AbandonCalls ends the calls to node with ErrTimeout.
+func (l *Loop) AbandonCalls(node domain.NodeID) {
+	peer := l.GetPeer(node)
+	l.failCalls(ErrTimeout, l.calls.listCalls(func(pending *call) bool { return pending.path == &peer.Direct || pending.path == &peer.Relayed }))
 }

@@ -48,6 +48,7 @@ func (l *Loop) Reply(caller Caller, message wire.Message) {
 }
 
 // Call sends request over the current path to its recipient, and later runs done exactly once, with the first reply or an error.
+// It times out early once a far faster path is known, because timeout may allow for the round trip of the old one.
 func (l *Loop) Call(to domain.NodeID, request wire.Message, timeout time.Duration, done func(wire.Message, error)) {
 	peer := l.GetPeer(to)
 	path := &peer.Direct

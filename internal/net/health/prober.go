@@ -47,9 +47,13 @@ type link struct {
 	// the next stop of a node may leave no connected majority, so the status must name the link beforehand.
 	maxAge  time.Duration
 	pingAge time.Duration
+	// roundTrip is that of the selected path at the previous tick.
+	roundTrip time.Duration
 	// wasRelayFaster is the comparison of the previous tick.
 	wasRelayFaster bool
 	penalty        backoff.Penalty
+	// After a relay has become the slower path, the link takes none until directEnd, unless the peer is unreachable.
+	directEnd time.Duration
 }
 
 // Prober measures the links to all nodes that have a replica or are members of the sequencer.
@@ -105,6 +109,10 @@ func (p *Prober) runTick() {
 			p.startSurvey()
 		}
 		p.selectPath(l)
+		previous := l.roundTrip
+		if l.roundTrip = p.loop.GetPath(l.node).RoundTrip; p.loop.Tuning.Health.IsFarSlower(previous, l.roundTrip) {
+			p.loop.AbandonCalls(l.node)
+		}
 	}
 	due := p.listDueLinks(func(l *link) bool { return l.isPingDue(&l.Direct) || (l.IsRelayed && l.isPingDue(&l.Relayed)) }, maxPingedCount)
 	if p.loop.GetTime() < p.surveyEnd {
@@ -131,7 +139,7 @@ func (p *Prober) listDueLinks(isDue func(*link) bool, maxCount int) (due []*link
 func (l *link) isPingDue(path *eventloop.Path) bool {
 	isLate := path.IsRising() || path.Silence > tickInterval+path.RoundTrip || path.RoundTrip >= slow.maxHealthyLatency
 	// A penalty grows only with the failures that are noticed, so a relayed link is measured most often.
-	isStale := (l.maxAge != 0 && path.Age >= l.maxAge) || (path.Silence > 0 && path.Age >= maxAge) || (l.IsRelayed && path.Age >= maxAge/4)
+	isStale := (l.maxAge != 0 && path.Age >= l.maxAge) || (path.Silence > 0 && path.Age >= maxAge+path.RoundTrip) || (l.IsRelayed && path.Age >= maxAge/4)
 	return (isLate || isStale) && l.pingAge >= min(path.GetLatency()/pingIntervalDivisor, maxPingInterval)
 }
 
@@ -196,7 +204,7 @@ func (p *Prober) pingPeer(l *link) {
 }
 
 func (l *link) hasRelay() bool {
-	return l.Relay != 0 && !l.Relayed.IsSilent() && l.Relayed.Age < 2*maxAge
+	return l.Relay != 0 && !l.Relayed.IsSilent() && l.Relayed.Age < 2*maxAge+l.Relayed.RoundTrip
 }
 
 // selectRelays returns the current relay and, unless that is fast, some others that this node reaches.
@@ -225,10 +233,17 @@ func (p *Prober) selectPath(l *link) {
 		return
 	}
 	thresholds, direct, relayed := p.loop.Tuning.Health, l.Direct.GetLatency(), l.Relayed.GetLatency()
-	isRelayFaster := l.hasRelay() && direct > 2*relayed+thresholds.RelayMargin
+	isRelayFaster := l.hasRelay() && thresholds.IsFarSlower(direct, relayed)
 	l.penalty = l.penalty.Update(p.loop.GetTime(), isRelayFaster && l.wasRelayFaster, backoff.NewLimits(minRelayDuration, thresholds.MaxPenaltyDelay))
 	l.wasRelayFaster = isRelayFaster
-	if isRelayed := l.penalty.IsActive && relayed <= direct+thresholds.RelayMargin; isRelayed != l.IsRelayed {
+	isRelayed := l.penalty.IsActive && !thresholds.IsFarSlower(relayed, direct)
+	if !l.IsRelayed {
+		// The queue of a saturated node follows its traffic, so the other path always looks faster.
+		isRelayed = l.penalty.IsFailing && (p.loop.GetTime() >= l.directEnd || direct >= unreachableLatency)
+	} else if l.penalty.IsActive && !isRelayed {
+		l.directEnd = p.loop.GetTime() + minRelayDuration
+	}
+	if isRelayed != l.IsRelayed {
 		p.loop.Logger.Warn("route to peer changed", "peer", l.node, "is_relayed", isRelayed, "relay", l.Relay)
 		p.loop.SetRelayed(l.node, isRelayed)
 	}

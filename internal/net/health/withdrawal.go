@@ -21,7 +21,7 @@ const (
 	// slowDelay is how long a service must be slow before that counts. noisySlowDelay replaces it in a comparison
 	// with a gateway that is not healthy either.
 	slowDelay      = 4 * time.Second
-	noisySlowDelay = 7 * time.Second
+	noisySlowDelay = 6500 * time.Millisecond
 	// A stall is the gateway's own failure if another is healthy within attributionDelay of its end. From flappingCount
 	// such failures on, the gateway withdraws at the start of each stall.
 	attributionDelay = 2*queryInterval + tickInterval
@@ -30,7 +30,7 @@ const (
 	// counts for healthLifetime, which exceeds the time in which another one notices its isolation.
 	stallLifetime  = time.Minute
 	healthLifetime = 5 * time.Second
-	// recoveryDelay is how long a gateway still admits a first failure that has ended. Gateways notice the end of an
+	// recoveryDelay is how long a gateway still admits a failure that has ended. Gateways notice the end of an
 	// outage at different times, and the first one must not attract the clients of the others.
 	recoveryDelay = 3 * time.Second
 )
@@ -49,9 +49,9 @@ type Withdrawal struct {
 	// minScore is the score of the known failures. slowAge is how long some service has been slow.
 	minScore score
 	slowAge  time.Duration
-	// currentScore is minScore without slowDelay. The gateway admits peakScore, its maximum, while stalls is active.
+	// currentScore is minScore without slowDelay. The gateway admits peakScore, its recent maximum, until peakEnd.
 	currentScore, peakScore score
-	stalls                  backoff.Penalty
+	peakEnd                 time.Duration
 	tickCount               int
 	// Another gateway is known to be better until betterEnd, and to be healthy until healthyEnd.
 	betterEnd, healthyEnd        time.Duration
@@ -117,9 +117,8 @@ func (w *Withdrawal) updateScores(isSuspect bool) {
 	}
 	w.tickCount++
 	w.minScore, w.currentScore = unreachableScore, slowScore+unreachableScore
-	w.stalls = w.stalls.Update(w.loop.GetTime(), w.currentScore > 0, backoff.PenaltyLimits{MinDelay: recoveryDelay, MaxDelay: 3 * recoveryDelay})
-	if w.peakScore = max(w.peakScore, w.currentScore); !w.stalls.IsActive {
-		w.peakScore = 0
+	if w.currentScore >= w.peakScore || w.loop.GetTime() >= w.peakEnd {
+		w.peakScore, w.peakEnd = w.currentScore, w.loop.GetTime()+recoveryDelay
 	}
 	// The first late replies end the silence before a ping has raised the round trip. That gap is no recovery.
 	if slowScore > 0 {

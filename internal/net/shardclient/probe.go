@@ -18,17 +18,22 @@ const (
 	minProbeInterval = 5 * time.Millisecond
 )
 
-// probeSilentLeader probes a late leader, and all replicas while the leader is unknown or its node is silent.
-// It returns the delay until the next call.
+// probeSilentLeader probes a late leader, and all replicas while the leader is unknown or its node is silent. It also
+// probes those that are far nearer than a distant leader, whose refusal would take seconds. It returns the delay until the next call.
 func (s *shardState) probeSilentLeader() time.Duration {
-	if s.leader != 0 && s.getSilence() < electionDelay+2*s.client.loop.GetPath(s.leader).RoundTrip {
+	loop := s.client.loop
+	path := loop.GetPath(s.leader)
+	isLate, isDistant := s.leader == 0 || s.getSilence() >= electionDelay+2*path.RoundTrip, path.GetLatency() >= latencyStep
+	if !isLate && !isDistant {
 		return silenceTimeout
 	}
-	now, interval := s.client.loop.GetTime(), min(max(s.getSilence()/8, minProbeInterval), silenceTimeout)
+	now, interval := loop.GetTime(), min(max(s.getSilence()/8, minProbeInterval), silenceTimeout)
 	if shard := s.client.view.GetState().FindShard(s.id); shard != nil && (s.probeTime == 0 || now-s.probeTime >= interval) {
 		s.probeTime = now
 		for _, replica := range shard.Replicas {
-			if node := replica.ID.GetNode(); !shard.HasReplicaOn(s.leader) || node == s.leader || s.client.loop.GetPath(s.leader).IsSilent() {
+			node := replica.ID.GetNode()
+			if isLate && (!shard.HasReplicaOn(s.leader) || node == s.leader || path.IsSilent()) ||
+				isDistant && loop.Tuning.Health.IsFarSlower(path.GetLatency(), loop.GetPath(node).GetLatency()) {
 				s.awaitElection(node)
 			}
 		}

@@ -109,14 +109,14 @@ type replicaResult struct {
 }
 
 // callReplica waits for the bulk window and calls node. A scan may queue for long, so its timeout is twice
-// the usual one, but it ends as soon as the node is silent. Above maxReplyTimeout, the timeout falls with the round trip.
+// the usual one, but it ends as soon as the node is silent.
 func (s *shardState) callReplica(task *eventloop.Task, node domain.NodeID, request wire.ShardRequest, retry eventloop.Retry) replicaResult {
 	loop, call := s.client.loop, s.client.bulk.newCall(request)
 	defer call.leaveQueue()
 	return eventloop.Await(task, func(resolve func(replicaResult)) {
 		// The reply of a cancelled task still uses the network, so it keeps its part of the window.
 		send := func() {
-			path, sendTime := loop.GetPath(node), loop.GetTime()
+			path := loop.GetPath(node)
 			var timer *eventloop.Timer
 			finish := func(message wire.Message, err error) {
 				timer.Stop()
@@ -125,7 +125,7 @@ func (s *shardState) callReplica(task *eventloop.Task, node domain.NodeID, reque
 				resolve(replicaResult{reply, path, err})
 			}
 			timer = loop.RunEvery(silenceTimeout/2, func() {
-				if path.IsSilent() || loop.GetTime()-sendTime > max(2*retry.GetTimeout(path), maxReplyTimeout) {
+				if path.IsSilent() {
 					finish(nil, eventloop.ErrTimeout)
 				}
 			})

@@ -46,25 +46,39 @@ func TestScanLeavesAFrozenReplicaButWaitsForABusyOne(t *testing.T) {
 	require.Equal(t, 2, scanCount)
 }
 
-func TestLostScanIsRetriedOnceASlowLinkHasRecovered(t *testing.T) {
-	w, scanCount := world.New(1), 0
+func TestLostRequestsAreRetriedOnceASlowLinkHasRecovered(t *testing.T) {
+	w, requestCount, replyCount, delay := world.New(1), 0, 0, 1500*time.Millisecond
 	defer w.Close()
-	replica := w.StartNode(1).Loop
-	eventloop.Handle(replica, func(caller eventloop.Caller, _ *wire.ScanRequest) {
-		if scanCount++; scanCount > 1 {
-			replica.Reply(caller, &wire.ScanReply{Count: 7})
+	w.GetExtraDelay = func(_, _ domain.NodeID, _ wire.Message) time.Duration { return delay }
+	replica, header := w.StartNode(1).Loop, wire.Header{Leader: 1, Term: 1}
+	answerProbes(replica, &header)
+	replyIfRecovered := func(caller eventloop.Caller, reply wire.Message) {
+		if requestCount++; delay == 0 {
+			replica.Reply(caller, reply)
 		}
-	})
-	gateway := w.StartNode(2)
-	var reply *wire.ScanReply
+	}
+	eventloop.Handle(replica, func(caller eventloop.Caller, _ *wire.ScanRequest) { replyIfRecovered(caller, &wire.ScanReply{}) })
+	eventloop.Handle(replica, func(caller eventloop.Caller, _ *wire.ReadRequest) { replyIfRecovered(caller, &wire.ReadReply{}) })
+	gateway, view := w.StartNode(2), newView([]domain.NodeID{1})
 	gateway.Run(func() {
-		client, path := New(gateway.Loop, newView([]domain.NodeID{1}), nil), gateway.Loop.GetPath(1)
-		path.RoundTrip = 3 * time.Second
-		gateway.Loop.RunAfter(6*time.Second, func() { path.RecordReply(time.Millisecond) })
-		gateway.Loop.StartTask(func(task *eventloop.Task) { reply, _ = client.Scan(task, wire.ScanRequest{}) })
+		health.StartProber(gateway.Loop, view)
+		gateway.Loop.GetPath(1).ExpectReply()
 	})
-	w.RunFor(5 * time.Second)
-	require.Equal(t, 1, scanCount)
-	require.True(t, w.RunUntil(2*time.Second, func() bool { return reply != nil }))
-	require.EqualValues(t, 7, reply.Count)
+	w.RunFor(10 * time.Second)
+	countReply := func(status wire.Status) {
+		require.Equal(t, wire.StatusOK, status)
+		replyCount++
+	}
+	gateway.Run(func() {
+		client := New(gateway.Loop, view, nil)
+		client.Read("a", func(reply *wire.ReadReply) { countReply(reply.Status) })
+		gateway.Loop.StartTask(func(task *eventloop.Task) {
+			reply, _ := client.Scan(task, wire.ScanRequest{})
+			countReply(reply.Status)
+		})
+	})
+	w.RunFor(6 * time.Second)
+	require.Equal(t, 2, requestCount)
+	delay = 0
+	require.True(t, w.RunUntil(time.Second, func() bool { return replyCount == 2 }))
 }
