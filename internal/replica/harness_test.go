@@ -126,7 +126,7 @@ func (c *testCluster) startService(node *testNode) *raftgroup.Host {
 	view := newTestView()
 	revisions := sequencer.NewClient(node.Loop, view)
 	client := shardclient.New(node.Loop, view, revisions.GetKnownRevision)
-	node.service = NewService(node.Loop, host, view, revisions, client, Options{KeyPrefix: keyspace.DefaultPrefix, Cache: mvcc.NewCache(64<<20, 0)})
+	node.service = NewService(node.Loop, host, view, revisions, client, Options{KeyPrefix: keyspace.DefaultPrefix, Cache: mvcc.NewCache(1<<20, 0)})
 	return host
 }
 

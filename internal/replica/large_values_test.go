@@ -86,8 +86,9 @@ func TestDistantClientGetsATurnForALargeValue(t *testing.T) {
 }
 
 func TestOneRoundSendsABoundedSizeOfValues(t *testing.T) {
-	const readCount, valueSize = 300, 40 << 10
+	const readCount, valueSize = 3000, 4000
 	c := startCluster(t)
+	c.leader.Loop.Tuning.LargeValues.MinBytes = 1000
 	put := c.newPutRequest()
 	put.Value = payload.AddChecksum(testKey, make([]byte, valueSize))
 	revision := c.callNode(c.leader, put).(*wire.WriteReply).Revision
@@ -102,7 +103,7 @@ func TestOneRoundSendsABoundedSizeOfValues(t *testing.T) {
 		}
 		c.leader.Run(func() { c.leader.service.findReplica(testShard).leader.serveReads(reads, revision) })
 		c.RunFor(time.Second)
-		const expectedCount = maxBatchValueBytes/valueSize + 1
+		expectedCount := maxBatchValueBytes/len(put.Value) + 1
 		require.Equal(t, map[wire.Status]int{wire.StatusOK: expectedCount, wire.StatusBusy: readCount - expectedCount}, statusCounts)
 	}
 }
