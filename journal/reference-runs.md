@@ -39,7 +39,7 @@ continuously after its first. That changed the timing of a seed in which two fol
 whenever the round trip doubled did not help. Restarting it when a peer campaigns did. Its cost, by reading: if the elections keep failing, the followers can
 ignore their leader for 6 s in every 12.
 
-On ec353d6, which has both fixes, 7 of 101,520 other seeds failed. None gave a wrong answer or lost a write. **All are open.**
+On ec353d6, which has both fixes, 7 of 101,520 other seeds failed. None gave a wrong answer or lost a write. [Their causes](rare-seed-failures.md) were found later.
 
 | Seeds | Last fault | Failure |
 |---|---|---|

@@ -1,6 +1,7 @@
 package raftgroup
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"slices"
@@ -106,20 +107,24 @@ func TestPowerLossAtAnyStepOfAReplacement(t *testing.T) {
 			random := world.New(seed).Random
 			c := startCluster(t, 3+2*(random.IntN(4)/3), Options{})
 			*c.Random = *random
-			leader, followers := c.waitForLeader(c.nodes)
+			leader, _ := c.waitForLeader(c.nodes)
+			leavingIndexes := random.Perm(len(c.nodes))[:[]int{0, 1, 1, len(c.nodes) / 2}[random.IntN(4)]]
 			c.assignReplicas(c.addEmptyNode())
 			request := &wire.ReconfigureRequest{Version: 1}
-			for _, node := range c.nodes {
-				if node.MaxDiskDelay = time.Duration(random.IntN(3)) * 10 * time.Millisecond; node != followers[0] {
+			for index, node := range c.nodes {
+				if node.MaxDiskDelay = time.Duration(random.IntN(3)) * 10 * time.Millisecond; !slices.Contains(leavingIndexes, index) {
 					request.Voters = append(request.Voters, domain.NewReplicaID(1, node.id))
 				}
 			}
-			group := leader.getGroup()
-			advance := func() bool {
+			advanceChange := func() (isPromoting bool) {
+				if index := slices.IndexFunc(c.nodes, (*testNode).isLeader); index >= 0 {
+					leader = c.nodes[index]
+				}
+				group := leader.getGroup()
 				leader.Run(func() { group.reconfigurer.reconfigure(request, group.reconfigurer.buildGroupReply().Replicas) })
 				return len(group.applied.Learners) > 0 && group.reconfigurer.pendingChangeIndex > group.applied.Index
 			}
-			c.waitUntil("the promotion is proposed", advance)
+			c.waitUntil("the promotion is proposed", advanceChange)
 			index := random.IntN(len(c.nodes))
 			oldDisk := c.nodes[index].copyDisk()
 			for range 1 + random.IntN(25) {
@@ -129,12 +134,16 @@ func TestPowerLossAtAnyStepOfAReplacement(t *testing.T) {
 				if random.IntN(8) == 0 {
 					c.isolateNode(c.nodes[random.IntN(len(c.nodes))])
 				}
-				leader.Run(func() { group.Propose([]byte("entry")) })
+				if candidate := c.nodes[random.IntN(len(c.nodes))]; random.IntN(20) == 0 {
+					forceCampaign(candidate, leader)
+				}
+				leader.Run(func() { leader.getGroup().Propose([]byte("entry")) })
 				c.RunFor(c.DrawDuration(0, 8*time.Millisecond))
-				advance()
+				advanceChange()
 			}
 
-			running, copied, acknowledged := c.nodes, c.nodes, group.applied
+			newest := slices.MaxFunc(c.nodes, func(a, b *testNode) int { return cmp.Compare(a.getGroup().applied.Index, b.getGroup().applied.Index) })
+			running, copied, acknowledged := c.nodes, c.nodes, newest.getGroup().applied
 			switch random.IntN(3) {
 			case 0:
 				running, copied = slices.Delete(slices.Clone(running), index, index+1), nil
