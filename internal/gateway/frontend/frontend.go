@@ -84,8 +84,9 @@ type Options struct {
 	// Memory is charged for incomplete requests, unanswered calls, and the unread responses other than
 	// lists and events. The default is 1 GiB.
 	Memory *flowcontrol.Budget
-	// CallMemory is that of grpcserver.Options.
-	CallMemory *flowcontrol.Budget
+	// CallMemory and ThrottleTransfer are those of grpcserver.Options.
+	CallMemory       *flowcontrol.Budget
+	ThrottleTransfer func(size int)
 }
 
 // Frontend is a running server. Its methods are safe for concurrent use.
@@ -130,7 +131,7 @@ func Start(listener net.Listener, dependencies Dependencies, options Options) (*
 		NewHandler: func() grpcserver.Handler { return newHandler(f) }, TLSConfig: options.TLSConfig,
 		Logger: options.Logger, WorkerCount: options.WorkerCount, MaxConnections: options.MaxConnections, MaxStreams: options.MaxStreams,
 		MessageMemory: options.Memory, CallMemory: options.CallMemory, HTTPDocuments: map[string]string{"/version": versionDocument},
-		IsSaturated: func() bool { return f.postedBytes.Load() >= maxPostedBytes },
+		IsSaturated: func() bool { return f.postedBytes.Load() >= maxPostedBytes }, ThrottleTransfer: options.ThrottleTransfer,
 	})
 	if err != nil {
 		return nil, err

@@ -112,6 +112,7 @@ func (c *connection) handleReadiness() {
 	case length > 0:
 		c.worker.tick.hasTransfer = c.worker.tick.hasTransfer || length >= readBufferSize/2
 		c.consumeSocketData(c.worker.readBuffer[:length])
+		c.worker.options.ThrottleTransfer(length)
 	case !poller.IsRetryable(err):
 		c.close()
 	}
@@ -175,6 +176,7 @@ func (c *connection) flush() {
 	}
 	if len(data) > 0 {
 		data = c.writeSome(data)
+		w.options.ThrottleTransfer(len(w.writeBuffer))
 	}
 	switch {
 	case len(data) > 0:

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/bits"
 	"slices"
 	"sync"
 
@@ -18,8 +19,6 @@ import (
 const (
 	// streamQuantum is how much one stream sends before the next has its turn.
 	streamQuantum = 64 << 10
-	// maxPooledTransferSize keeps the buffers of rare large messages out of the pool.
-	maxPooledTransferSize = 2 << 20
 	// maxIdleControlCapacity is the largest control-frame buffer that a connection keeps.
 	maxIdleControlCapacity = 128
 	// maxShiftedItemCount is the longest output queue that keeps its capacity, by moving its items forward.
@@ -36,11 +35,22 @@ type transfer struct {
 	isPooled      bool
 }
 
-var transferPool = sync.Pool{New: func() any { return new(transfer) }}
+// transferPools is indexed by the bit length of a buffer's capacity, so that a stalled call holds no buffer
+// that is much larger than its charge. Larger buffers are rare.
+var transferPools [22]sync.Pool
+
+func getPooledTransfer(size int) *transfer {
+	if t, isReused := transferPools[min(bits.Len(uint(size)), len(transferPools)-1)].Get().(*transfer); isReused {
+		return t
+	}
+	return new(transfer)
+}
 
 func (s *Stream) releaseTransfer() {
-	if s.transfer != nil && s.transfer.isPooled && cap(s.transfer.buffer) <= maxPooledTransferSize {
-		transferPool.Put(s.transfer)
+	if t := s.transfer; t != nil && t.isPooled {
+		if index := bits.Len(uint(cap(t.buffer))); index < len(transferPools) {
+			transferPools[index].Put(t)
+		}
 	}
 	s.transfer = nil
 }
@@ -190,6 +200,7 @@ func newSizeError(item *outputItem) error {
 func (s *Stream) fillTransfer(item *outputItem) error {
 	t := s.transfer
 	_, isSplittable := item.message.(SplittableMessage)
+	message, isChunked := item.message.(ChunkedMessage)
 	switch {
 	case t == nil && item.size > math.MaxInt32:
 		return fmt.Errorf("the response has %d bytes, the limit is %d", item.size, math.MaxInt32)
@@ -197,7 +208,11 @@ func (s *Stream) fillTransfer(item *outputItem) error {
 		// The message is not charged for a pooled buffer, which may be large.
 		s.transfer = &transfer{buffer: item.appendPrefix(nil), unencodedSize: item.size}
 	case t == nil:
-		t = transferPool.Get().(*transfer)
+		bufferSize := item.size
+		if isChunked {
+			bufferSize = min(bufferSize, streamQuantum)
+		}
+		t = getPooledTransfer(bufferSize)
 		*t = transfer{buffer: item.appendPrefix(t.buffer[:0]), unencodedSize: item.size, isPooled: true}
 		s.transfer = t
 	case t.offset == len(t.buffer):
@@ -210,7 +225,6 @@ func (s *Stream) fillTransfer(item *outputItem) error {
 	}
 	start := len(t.buffer)
 	var err error
-	message, isChunked := item.message.(ChunkedMessage)
 	if isChunked {
 		t.buffer, err = message.AppendChunk(t.buffer, streamQuantum)
 	} else {

@@ -62,6 +62,8 @@ type Options struct {
 	// IsSaturated, if set, reports whether the handlers' consumer has a backlog. Meanwhile the workers only
 	// write, so that requests wait at their clients. It must be safe for concurrent use.
 	IsSaturated func() bool
+	// ThrottleTransfer, if set, receives the size of each read and write, and may delay the worker.
+	ThrottleTransfer func(size int)
 	// TLSConfig enables TLS. The listener itself must be a plain one.
 	TLSConfig *tls.Config
 	// HTTPDocuments maps a path to the JSON document that answers an HTTP/1 GET.
@@ -86,6 +88,9 @@ type Options struct {
 }
 
 func (o *Options) setDefaults() {
+	if o.ThrottleTransfer == nil {
+		o.ThrottleTransfer = func(int) {}
+	}
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	o.WorkerCount = cmp.Or(o.WorkerCount, min(max(runtime.GOMAXPROCS(0)/2, 1), 8))
 	o.MaxConnections = cmp.Or(o.MaxConnections, 50_000)

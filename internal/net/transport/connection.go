@@ -124,6 +124,9 @@ func (c *connection) readMessages(events []event, scratch []byte) (extended []ev
 	if c.silentCheckCount.Store(0); len(extended) > len(events) || len(c.reader.partial) > 0 {
 		c.unacknowledgedCheckCount.CompareAndSwap(0, 1)
 	}
+	if throttleTransfer := c.driver.options.ThrottleTransfer; throttleTransfer != nil {
+		throttleTransfer(len(frames))
+	}
 	return extended, len(frames), nil
 }
 

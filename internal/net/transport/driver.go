@@ -50,6 +50,8 @@ type Options struct {
 	QueueSize int
 	// TotalQueueSize bounds the unsent bytes of all links together. It is at least 4*QueueSize.
 	TotalQueueSize int
+	// ThrottleTransfer, if set, receives the size of each read's frames, and may delay the next read.
+	ThrottleTransfer func(size int)
 	// ServerTLS and GetClientTLS are both nil for plain TCP.
 	ServerTLS    *tls.Config
 	GetClientTLS func(host string) *tls.Config

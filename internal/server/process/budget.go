@@ -16,9 +16,6 @@ const MinMemoryLimit = 256 << 20
 
 const (
 	minCacheSize = 1 << 20
-	// minIsolatingShare is the lowest share within which a gateway stays under any load. Below it, the garbage that
-	// large values leave during one collection can exceed the limit.
-	minIsolatingShare = 512 << 20
 	// maxWriteBufferBytes lets most buffers fill before the truncation of the log forces their flush.
 	maxWriteBufferBytes = 640 << 20
 	// inFlightBytes is set aside in each role for the executable, and for the queues of log entries and
@@ -31,8 +28,7 @@ const (
 // memoryBudget divides a node's memory, in bytes. The shares sum to about 70%
 // of limit; the rest is for connections, messages in flight and garbage.
 type memoryBudget struct {
-	// recommendedLimit is the lowest limit that gives a gateway minIsolatingShare. It is zero for other nodes.
-	limit, recommendedLimit int64
+	limit int64
 
 	blockCache, valueCache, writeBuffers, logCache int64
 	lists, watchBuffer                             int64
@@ -61,7 +57,6 @@ func divideMemory(limit, cacheSize int64, self *config.Node) (memoryBudget, erro
 	fullShare := limit / shareCount
 	share := fullShare - min(inFlightBytes, fullShare/2)
 	if self.HasRole(cluster.RoleGateway) {
-		budget.recommendedLimit = shareCount * minIsolatingShare
 		budget.lists, budget.watchBuffer = share/16*3, min(share/16, 4<<30)
 		clients := flowcontrol.NewBudget(fullShare / 20 * 7)
 		budget.sessions, budget.messages = clients.NewChild(fullShare/32*9, 1), clients.NewChild(min(share/20*7, 2<<30), 1)

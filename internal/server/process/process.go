@@ -127,10 +127,6 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	defer sockets.closeAll()
-	if budget.limit < budget.recommendedLimit {
-		p.logger.Warn("heavy clients can take this gateway past its --memory-limit; raise it",
-			"memory_limit", formatSize(budget.limit), "recommended", formatSize(budget.recommendedLimit))
-	}
 	budget.adviseHugePages()
 	// The receiver of a busy transport keeps a processor while it sleeps.
 	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + 1)
@@ -162,6 +158,9 @@ func (p *process) startComponents(sockets *listeners, loaded credentials, budget
 	if loaded.peer != nil {
 		transportOptions.ServerTLS, transportOptions.GetClientTLS = loaded.peer.NewServerConfig(pki.AuthorizePeer), loaded.peer.NewPeerDialConfig
 	}
+	if sockets.client != nil {
+		transportOptions.ThrottleTransfer = (&heapThrottle{maxExcessBytes: uint64(budget.limit / overshootDivisor / 4)}).throttleTransfer
+	}
 	p.driver = transport.New(transportOptions)
 	if p.node, err = node.Start(p.driver.Loop, p.createNodeOptions(view, budget)); err != nil {
 		return err
@@ -169,7 +168,7 @@ func (p *process) startComponents(sockets *listeners, loaded credentials, budget
 	if sockets.client != nil {
 		options := frontend.Options{
 			KeyPrefix: p.options.File.Settings.KeyPrefix,
-			Logger:    p.logger, Memory: budget.messages, CallMemory: budget.sessions,
+			Logger:    p.logger, Memory: budget.messages, CallMemory: budget.sessions, ThrottleTransfer: transportOptions.ThrottleTransfer,
 			MaxConnections: min(budget.connections, p.descriptors.clientConnections), MaxStreams: budget.calls, MaxRequestBytes: int(p.options.MaxRequestBytes),
 			SlowRequestThreshold: p.options.SlowRequestThreshold,
 			IsAdmin:              func(certificate *x509.Certificate) bool { return pki.CheckUnit(certificate, pki.AdminUnit) == nil },
