@@ -66,9 +66,9 @@ func newWatchRequest(key []byte, prefix string, startRevision int64) *pb.WatchRe
 	}}}
 }
 
-func putKeys(t *testing.T, client pb.KVClient, prefix string, keyCount int, value []byte) {
+func putKeys(t *testing.T, client pb.KVClient, writerCount int, prefix string, keyCount int, value []byte) {
 	group, ctx := errgroup.WithContext(harness.NewContext(t))
-	group.SetLimit(200)
+	group.SetLimit(writerCount)
 	for index := range keyCount {
 		group.Go(func() error {
 			_, err := client.Put(ctx, &pb.PutRequest{Key: getKey(prefix, index), Value: value})
@@ -99,21 +99,23 @@ func getTerms(t *testing.T, cluster *harness.Cluster) map[string]int {
 	return termsByShard
 }
 
-func TestHeavyClientsHarmNoOther(t *testing.T) {
+// startCappedCluster returns a cluster whose nodes the kernel limits to limitMiB, and a connection to it.
+func startCappedCluster(t *testing.T, limitMiB, writerCount int) (*harness.Cluster, *grpc.ClientConn) {
 	cluster := harness.StartCluster(t, harness.ClusterOptions{
-		ShardCount: 3, GatewayCount: 1, Flags: []string{"--balancer=false", fmt.Sprintf("--memory-limit=%dMiB", *memoryLimitMiB)},
+		ShardCount: 3, GatewayCount: 1, Flags: []string{"--balancer=false", fmt.Sprintf("--memory-limit=%dMiB", limitMiB)},
 	})
-	cluster.EnforceMemoryLimits(t, *memoryLimitMiB)
+	cluster.EnforceMemoryLimits(t, limitMiB)
 	shared := harness.DialWithStaticWindows(t, cluster.Endpoints[0])
-	putKeys(t, pb.NewKVClient(shared), heavyPrefix, smallKeyCount, smallValue)
-	putKeys(t, pb.NewKVClient(shared), largePrefix, largeKeyCount, largeValue)
-	putKeys(t, pb.NewKVClient(shared), ordinaryPrefix, ordinaryKeyCount, smallValue)
-	nodes, terms := cluster.GetStatus(t).Nodes, getTerms(t, cluster)
+	putKeys(t, pb.NewKVClient(shared), writerCount, heavyPrefix, smallKeyCount, smallValue)
+	putKeys(t, pb.NewKVClient(shared), writerCount, largePrefix, largeKeyCount, largeValue)
+	putKeys(t, pb.NewKVClient(shared), writerCount, ordinaryPrefix, ordinaryKeyCount, smallValue)
+	return cluster, shared
+}
 
-	ctx, cancel := context.WithTimeout(t.Context(), *loadDuration)
-	defer cancel()
+// runHeavyClients returns after ctx has ended. It requires that no node has reached limitMiB.
+func runHeavyClients(ctx context.Context, t *testing.T, cluster *harness.Cluster, shared *grpc.ClientConn, limitMiB int) {
+	nodes := cluster.GetStatus(t).Nodes
 	var group sync.WaitGroup
-	startOrdinaryClient(ctx, t, &group, shared)
 	random := rand.New(rand.NewPCG(*seed, 0))
 	for _, client := range heavyClients {
 		if !regexp.MustCompile(*clientPattern).MatchString(client.name) {
@@ -137,11 +139,32 @@ func TestHeavyClientsHarmNoOther(t *testing.T) {
 		}
 	}
 	group.Wait()
-
 	for _, node := range nodes {
 		residentMiB := harness.GetPeakResidentMiB(t, node.PID)
 		t.Logf("node %d %v peaked at %d MiB", node.ID, node.Roles, residentMiB)
-		assert.Less(t, residentMiB, *memoryLimitMiB)
+		assert.Less(t, residentMiB, limitMiB)
 	}
+}
+
+func TestHeavyClientsHarmNoOther(t *testing.T) {
+	cluster, shared := startCappedCluster(t, *memoryLimitMiB, 200)
+	terms := getTerms(t, cluster)
+	var group sync.WaitGroup
+	defer group.Wait()
+	ctx, cancel := context.WithTimeout(t.Context(), *loadDuration)
+	defer cancel()
+	startOrdinaryClient(ctx, t, &group, shared)
+	runHeavyClients(ctx, t, cluster, shared, *memoryLimitMiB)
+	group.Wait()
 	assert.Equal(t, terms, getTerms(t, cluster), "terms before and after the load")
+}
+
+func TestNoNodeIsKilledUnderTheSmallestMemoryLimit(t *testing.T) {
+	const limitMiB = 256
+	cluster, shared := startCappedCluster(t, limitMiB, 50)
+	ctx, cancel := context.WithTimeout(t.Context(), *loadDuration)
+	defer cancel()
+	runHeavyClients(ctx, t, cluster, shared, limitMiB)
+	checkList := newListCheck(pb.NewKVClient(shared), newListRequest(ordinaryPrefix), ordinaryKeyCount)
+	require.NoError(t, checkList(harness.NewContext(t)))
 }

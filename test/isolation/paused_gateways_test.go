@@ -25,7 +25,7 @@ func TestStorageNodeStaysWithinItsMemoryLimitWhileWatchingGatewaysArePaused(t *t
 		watches = append(watches, watch)
 	}
 	writer := clientv3.RetryKVClient(harness.NewClient(t, cluster.Endpoints[:1]))
-	putKeys(t, writer, ordinaryPrefix, 1, value)
+	putKeys(t, writer, 50, ordinaryPrefix, 1, value)
 	for _, watch := range watches {
 		requireCreations(t, watch, 1, value)
 	}
@@ -34,7 +34,7 @@ func TestStorageNodeStaysWithinItsMemoryLimitWhileWatchingGatewaysArePaused(t *t
 	for _, gateway := range gateways {
 		cluster.PauseNode(t, gateway.ID)
 	}
-	putKeys(t, writer, heavyPrefix, keyCount, value)
+	putKeys(t, writer, 50, heavyPrefix, keyCount, value)
 	for _, gateway := range gateways {
 		cluster.ResumeNode(t, gateway.ID)
 	}
