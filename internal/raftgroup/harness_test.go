@@ -50,8 +50,8 @@ type testNode struct {
 	host *Host
 	// readFaults outlasts a restart.
 	readFaults world.ReadFaults
-	// copyCount is the identity of all files of the disk.
-	copyCount int
+	// fileIdentity is the identity of all files of the disk.
+	fileIdentity int
 }
 
 func (n *testNode) getGroup() *Group { return n.host.FindGroup(testShard) }
@@ -104,7 +104,7 @@ func startCluster(t *testing.T, nodeCount int, options Options) *testCluster {
 
 func (c *testCluster) restartNode(node *testNode, disk *vfs.MemFS) (err error) {
 	options := c.options
-	options.GetFileIdentity = func(string, string) (string, error) { return fmt.Sprint(node.copyCount), nil }
+	options.GetFileIdentity = func(string, string) (string, error) { return fmt.Sprint(node.fileIdentity), nil }
 	options.FS, node.disk, node.Node = emptyDisk{node.readFaults.WrapFS(disk)}, disk, c.StartNode(node.id)
 	node.Run(func() { node.host, err = NewHost(node.Loop, options) })
 	return err

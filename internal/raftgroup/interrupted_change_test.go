@@ -31,7 +31,7 @@ func (c *testCluster) restartInVersion(version codec.Version, running, copied []
 	c.RunFor(time.Second)
 	c.InitialVersion, c.Filter = version, nil
 	for _, node := range copied {
-		node.copyCount++
+		node.fileIdentity++
 	}
 	c.restartNodes(running...)
 }
@@ -95,7 +95,9 @@ func TestCopyWaitsForNoReplicaWhoseRemovalItHasMissed(t *testing.T) {
 		c.commitMembershipChange(leader, followers[1].getGroup().ID, raftpb.ConfChangeRemoveNode)
 		voters := []*testNode{leader, followers[0], followers[2]}
 		c.restartInVersion(version, voters, voters)
-		c.waitUntil("no voter is suspect", func() bool { return !slices.ContainsFunc(voters, func(node *testNode) bool { return node.host.IsSuspect() }) })
+		c.waitUntil("no voter is suspect", func() bool {
+			return !slices.ContainsFunc(voters, func(node *testNode) bool { return node.host.IsSuspect() })
+		})
 	}
 }
 

@@ -49,7 +49,7 @@ func startCopiedCluster(t *testing.T) *copiedCluster {
 }
 
 func (c *testCluster) restartOnCopy(node *testNode, disk *vfs.MemFS) {
-	node.copyCount++
+	node.fileIdentity++
 	require.NoError(c.t, c.restartNode(node, disk.CrashClone(vfs.CrashCloneCfg{})))
 }
 

@@ -29,7 +29,7 @@ type adminOutcome struct {
 
 // callAdmin calls the controller through a gateway, as the commands do. An error must be retryable or
 // contain one of allowedRefusals.
-func (s *simulation) callAdmin(task *eventloop.Task, method string, request, reply any, allowedRefusals ...string) adminOutcome {
+func callAdmin(s *simulation, task *eventloop.Task, method string, request, reply any, allowedRefusals ...string) adminOutcome {
 	p, before := s.drawProcess(cluster.RoleGateway), s.getState()
 	// A follower may apply a change before the leader, which has then not acknowledged it.
 	leader := s.findLeader(before.FindShard(domain.CatalogShard)).process
@@ -55,12 +55,12 @@ func (s *simulation) callAdmin(task *eventloop.Task, method string, request, rep
 		}
 	case !errors.Is(outcome.err, admin.ErrUnavailable):
 		isAllowed := slices.ContainsFunc(allowedRefusals, func(text string) bool { return strings.Contains(outcome.err.Error(), text) })
-		s.checkReply(isAllowed, "%s %+v failed: %v", method, request, outcome.err)
+		checkReply(s, isAllowed, "%s %+v failed: %v", method, request, outcome.err)
 	}
 	return outcome
 }
 
-func (s *simulation) checkReply(isCorrect bool, format string, arguments ...any) {
+func checkReply(s *simulation, isCorrect bool, format string, arguments ...any) {
 	if !isCorrect {
 		s.reportViolation(RuleAdminReply, format, arguments...)
 	}
@@ -68,14 +68,14 @@ func (s *simulation) checkReply(isCorrect bool, format string, arguments ...any)
 
 // awaitGoal polls a random number of times, and checks that the controller reports only a goal that
 // isReached as done.
-func (s *simulation) awaitGoal(task *eventloop.Task, goal admin.Goal, isReached func(*cluster.State) bool) (isDone bool) {
-	for count := drawElement(s.random, 1, 4, 20); count > 0 && !s.isStopping && !s.isCheckingRecovery; count-- {
+func awaitGoal(s *simulation, task *eventloop.Task, goal admin.Goal, isReached func(*cluster.State) bool) (isDone bool) {
+	for count := drawElement(s.random, 1, 4, 20); count > 0 && !s.isStopping && !s.clients.isCheckingRecovery; count-- {
 		var progress admin.Progress
 		// A delayed copy of an earlier cancellation may reach the next catalog leader.
-		outcome := s.callAdmin(task, admin.MethodProgress, goal, &progress, "was cancelled")
+		outcome := callAdmin(s, task, admin.MethodProgress, goal, &progress, "was cancelled")
 		if progress.IsDone {
 			s.result.Counts["admin goals reached"]++
-			s.checkReply(outcome.state == nil || isReached(outcome.state), "goal %+v is done in state %+v", goal, outcome.state)
+			checkReply(s, outcome.state == nil || isReached(outcome.state), "goal %+v is done in state %+v", goal, outcome.state)
 			return true
 		}
 		task.Sleep(100 * time.Millisecond)

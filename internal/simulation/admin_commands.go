@@ -16,22 +16,22 @@ import (
 var ruleRefusals = []string{"would leave", "does not exist", "is draining", "--over is", "spread rule", "has a leader", "does not report its size", "could not list"}
 
 // runAdminCommands uses the admin API one command at a time, beside runOperator and the faults.
-func (s *simulation) runAdminCommands(task *eventloop.Task) {
-	commands := []func(*eventloop.Task){func(task *eventloop.Task) { s.fetchStatus(task) }, s.sendInvalidRequest, s.checkSettings, s.checkBackupCalls}
+func runAdminCommands(s *simulation, task *eventloop.Task) {
+	commands := []func(*simulation, *eventloop.Task){func(s *simulation, task *eventloop.Task) { fetchStatus(s, task) }, sendInvalidRequest, checkSettings, checkBackupCalls}
 	if commands = append(commands, commands[0], commands[0]); s.changesShards {
-		commands = append(commands, slices.Repeat([]func(*eventloop.Task){s.addOrRemoveShard, s.addOrRemoveShard, s.placeKeys, s.placeKeys, s.drainNode}, 3)...)
+		commands = append(commands, slices.Repeat([]func(*simulation, *eventloop.Task){addOrRemoveShard, addOrRemoveShard, placeKeys, placeKeys, drainNode}, 3)...)
 	}
 	for ; !s.isStopping; task.Sleep(s.world.DrawDuration(0, time.Second)) {
-		if !s.isCheckingRecovery {
-			s.hasAdminCommand = true
-			drawElement(s.random, commands...)(task)
-			s.hasAdminCommand = false
+		if !s.clients.isCheckingRecovery {
+			s.clients.hasAdminCommand = true
+			drawElement(s.random, commands...)(s, task)
+			s.clients.hasAdminCommand = false
 		}
 	}
 }
 
 // addOrRemoveShard keeps two or three shards. The controller moves the keys off a draining one.
-func (s *simulation) addOrRemoveShard(task *eventloop.Task) {
+func addOrRemoveShard(s *simulation, task *eventloop.Task) {
 	var goal, repeated admin.Goal
 	switch state := s.getState(); {
 	case slices.ContainsFunc(state.Shards, func(shard cluster.Shard) bool { return shard.IsDraining }):
@@ -41,26 +41,26 @@ func (s *simulation) addOrRemoveShard(task *eventloop.Task) {
 			s.random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
 			request.Nodes = nodes[:s.replicaCount]
 		}
-		if s.callAdmin(task, admin.MethodAddShard, request, &goal, "draining", "the next shard ID").err != nil {
+		if callAdmin(s, task, admin.MethodAddShard, request, &goal, "draining", "the next shard ID").err != nil {
 			return
 		}
-		if s.callAdmin(task, admin.MethodAddShard, request, &repeated).err == nil {
-			s.checkReply(repeated.AddedShard == goal.AddedShard, "one token added shards %d and %d", goal.AddedShard, repeated.AddedShard)
+		if callAdmin(s, task, admin.MethodAddShard, request, &repeated).err == nil {
+			checkReply(s, repeated.AddedShard == goal.AddedShard, "one token added shards %d and %d", goal.AddedShard, repeated.AddedShard)
 		}
-		s.awaitGoal(task, goal, func(state *cluster.State) bool {
+		awaitGoal(s, task, goal, func(state *cluster.State) bool {
 			return len(state.FindShard(goal.AddedShard).ListVoters()) == s.replicaCount
 		})
 	default:
 		id := s.drawDataShard().ID
-		if s.callAdmin(task, admin.MethodRemoveShard, admin.ShardRequest{Shard: id}, &goal, ruleRefusals...).err == nil &&
-			!s.awaitGoal(task, goal, func(state *cluster.State) bool { return state.FindShard(id) == nil }) && s.drawChance(0.3) {
-			s.callAdmin(task, admin.MethodCancel, admin.CancelRequest{Shard: id}, nil, "does not exist")
+		if callAdmin(s, task, admin.MethodRemoveShard, admin.ShardRequest{Shard: id}, &goal, ruleRefusals...).err == nil &&
+			!awaitGoal(s, task, goal, func(state *cluster.State) bool { return state.FindShard(id) == nil }) && s.drawChance(0.3) {
+			callAdmin(s, task, admin.MethodCancel, admin.CancelRequest{Shard: id}, nil, "does not exist")
 		}
 	}
 }
 
 // placeKeys sets rules with one of the placement commands, waits for them or cancels them, and clears them.
-func (s *simulation) placeKeys(task *eventloop.Task) {
+func placeKeys(s *simulation, task *eventloop.Task) {
 	target, shard := admin.Target{Name: drawElement(s.random, "pods", "pods", "events", "secrets")}, s.drawDataShard().ID
 	call := drawElement(s.random, []struct {
 		method  string
@@ -73,18 +73,18 @@ func (s *simulation) placeKeys(task *eventloop.Task) {
 		{admin.MethodSplit, admin.SplitRequest{Target: target, At: []string{"b"}, AtKeys: []string{"/registry/" + target.Name + "/a/1"}}},
 	}...)
 	var goal admin.Goal
-	if s.callAdmin(task, call.method, call.request, &goal, ruleRefusals...).err == nil && !s.awaitGoal(task, goal, func(state *cluster.State) bool {
+	if callAdmin(s, task, call.method, call.request, &goal, ruleRefusals...).err == nil && !awaitGoal(s, task, goal, func(state *cluster.State) bool {
 		return !slices.ContainsFunc(goal.Rules, func(rule admin.Rule) bool { return !isRuleSatisfied(rule, state.Routing) })
 	}) {
-		s.callAdmin(task, admin.MethodCancel, admin.CancelRequest{Target: &target}, nil)
+		callAdmin(s, task, admin.MethodCancel, admin.CancelRequest{Target: &target}, nil)
 	}
 	var rules []admin.Rule
-	if state := s.callAdmin(task, admin.MethodListRules, nil, &rules).state; state != nil {
+	if state := callAdmin(s, task, admin.MethodListRules, nil, &rules).state; state != nil {
 		for _, rule := range rules {
-			s.checkReply(!rule.IsSatisfied || isRuleSatisfied(rule, state.Routing), "rule %+v is reported for the routes %v", rule, state.Routing)
+			checkReply(s, !rule.IsSatisfied || isRuleSatisfied(rule, state.Routing), "rule %+v is reported for the routes %v", rule, state.Routing)
 		}
 	}
-	s.callAdmin(task, admin.MethodClearRules, admin.ClearRulesRequest{Target: drawElement(s.random, &target, nil)}, nil)
+	callAdmin(s, task, admin.MethodClearRules, admin.ClearRulesRequest{Target: drawElement(s.random, &target, nil)}, nil)
 }
 
 // isRuleSatisfied covers the keys of the rule's own span.
@@ -99,18 +99,18 @@ func isRuleSatisfied(rule admin.Rule, routing keyspace.Table) bool {
 }
 
 // drainNode empties a node, or starts to, and then lets it host replicas again.
-func (s *simulation) drainNode(task *eventloop.Task) {
-	id := drawElement(s.random, s.drawGroup().Replicas...).ID.GetNode()
+func drainNode(s *simulation, task *eventloop.Task) {
+	id := drawElement(s.random, drawGroup(s).Replicas...).ID.GetNode()
 	var goal admin.Goal
-	if s.callAdmin(task, admin.MethodDrainNode, admin.NodeRequest{Node: id}, &goal, "no other live").err == nil {
-		s.awaitGoal(task, goal, func(state *cluster.State) bool {
+	if callAdmin(s, task, admin.MethodDrainNode, admin.NodeRequest{Node: id}, &goal, "no other live").err == nil {
+		awaitGoal(s, task, goal, func(state *cluster.State) bool {
 			return !slices.ContainsFunc(state.Shards, func(shard cluster.Shard) bool { return shard.HasReplicaOn(id) || len(shard.ListVoters()) < 3 })
 		})
 	}
-	s.callAdmin(task, admin.MethodCancel, admin.CancelRequest{Node: id}, nil)
+	callAdmin(s, task, admin.MethodCancel, admin.CancelRequest{Node: id}, nil)
 }
 
-func (s *simulation) sendInvalidRequest(task *eventloop.Task) {
+func sendInvalidRequest(s *simulation, task *eventloop.Task) {
 	const absentID = 999
 	pods := admin.Target{Name: "pods"}
 	call := drawElement(s.random, []struct {
@@ -136,27 +136,27 @@ func (s *simulation) sendInvalidRequest(task *eventloop.Task) {
 		{admin.MethodSettings, admin.SettingsRequest{ReplicaCount: new(2)}, "replica count is 2"},
 		{admin.MethodProgress, admin.Goal{AddedShard: absentID}, "was cancelled"},
 	}...)
-	s.checkReply(s.callAdmin(task, call.method, call.request, nil, call.expectedRefusal).err != nil, "%s %+v succeeded", call.method, call.request)
+	checkReply(s, callAdmin(s, task, call.method, call.request, nil, call.expectedRefusal).err != nil, "%s %+v succeeded", call.method, call.request)
 }
 
 // checkSettings writes the scenario's values, so that a delayed copy of a request changes nothing.
-func (s *simulation) checkSettings(task *eventloop.Task) {
-	s.callAdmin(task, admin.MethodSetBalancer, admin.BalancerRequest{IsEnabled: s.isBalancerEnabled}, nil)
+func checkSettings(s *simulation, task *eventloop.Task) {
+	callAdmin(s, task, admin.MethodSetBalancer, admin.BalancerRequest{IsEnabled: s.isBalancerEnabled}, nil)
 	var settings admin.Settings
-	if s.callAdmin(task, admin.MethodSettings, admin.SettingsRequest{ReplicaCount: &s.replicaCount}, &settings).err == nil {
-		s.checkReply(settings.ReplicaCount == s.replicaCount && settings.IsBalancerEnabled == s.isBalancerEnabled && len(settings.Warnings) == 0,
+	if callAdmin(s, task, admin.MethodSettings, admin.SettingsRequest{ReplicaCount: &s.replicaCount}, &settings).err == nil {
+		checkReply(s, settings.ReplicaCount == s.replicaCount && settings.IsBalancerEnabled == s.isBalancerEnabled && len(settings.Warnings) == 0,
 			"settings %+v differ from the scenario", settings)
 	}
 }
 
 // checkBackupCalls checks that the revision for a past time precedes a write that started after that time.
-func (s *simulation) checkBackupCalls(task *eventloop.Task) {
+func checkBackupCalls(s *simulation, task *eventloop.Task) {
 	p, startTime := s.drawProcess(cluster.RoleGateway), s.world.GetTime()
-	if p == nil || !s.hasClients {
+	if p == nil || !s.clients.hasClients {
 		return
 	}
 	var written, found domain.Revision
-	s.sendWrite(p, wire.Write{Key: keys[len(keys)-2], Mutation: wire.MutationPut, Value: s.createValue(0)}, func(reply *wire.WriteReply, err error) {
+	s.clients.sendWrite(p, wire.Write{Key: keys[len(keys)-2], Mutation: wire.MutationPut, Value: s.clients.createValue(0)}, func(reply *wire.WriteReply, err error) {
 		if err == nil {
 			written = reply.Revision
 		}
@@ -165,10 +165,10 @@ func (s *simulation) checkBackupCalls(task *eventloop.Task) {
 	// The controller applies the age at some time during the call.
 	const maxCallDuration = 100 * time.Millisecond
 	deadline := s.world.GetTime() + maxCallDuration
-	if s.callAdmin(task, admin.MethodFindRevision, admin.FindRevisionRequest{Age: deadline - startTime}, &found, "no retained revision").err == nil {
-		s.checkReply(written == 0 || s.world.GetTime() > deadline || found < written, "revision %d for the time %v includes the later write %d", found, startTime, written)
+	if callAdmin(s, task, admin.MethodFindRevision, admin.FindRevisionRequest{Age: deadline - startTime}, &found, "no retained revision").err == nil {
+		checkReply(s, written == 0 || s.world.GetTime() > deadline || found < written, "revision %d for the time %v includes the later write %d", found, startTime, written)
 	}
-	if outcome := s.callAdmin(task, admin.MethodRecordBackup, admin.RecordBackupRequest{StartTime: time.Unix(1, 0)}, nil); outcome.err == nil {
-		s.checkReply(s.getState().LastBackupUnixTime == 1, "the catalog lacks the recorded backup")
+	if outcome := callAdmin(s, task, admin.MethodRecordBackup, admin.RecordBackupRequest{StartTime: time.Unix(1, 0)}, nil); outcome.err == nil {
+		checkReply(s, s.getState().LastBackupUnixTime == 1, "the catalog lacks the recorded backup")
 	}
 }

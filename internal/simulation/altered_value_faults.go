@@ -18,8 +18,8 @@ import (
 
 func init() {
 	registerFaults([]fault{
-		{name: "altered values", inject: (*simulation).injectAlteredValues, isExclusive: true},
-		{name: "altered messages", inject: (*simulation).injectAlteredMessages},
+		{name: "altered values", inject: injectAlteredValues, isExclusive: true},
+		{name: "altered messages", inject: injectAlteredMessages},
 	})
 }
 
@@ -37,7 +37,7 @@ func encodeValue(version codec.Version, key string, stored []byte) []byte {
 
 // alterValue alters the first value in data if that value has a checksum, and reports whether it did. In a
 // cluster that has always required checksums, it may also zero the header.
-func (s *simulation) alterValue(data []byte) bool {
+func alterValue(s *simulation, data []byte) bool {
 	header := payload.EncodeInVersion(codec.Version4, "", nil)
 	offset := bytes.Index(data, []byte(valueText))
 	// A zero is also the codec of a value without a checksum, after other fields that may resemble the header.
@@ -52,31 +52,31 @@ func (s *simulation) alterValue(data []byte) bool {
 }
 
 // injectAlteredMessages alters values in writes, replies, feeds, moves, snapshots and repairs.
-func (s *simulation) injectAlteredMessages(task *eventloop.Task) (hasAltered bool) {
+func injectAlteredMessages(s *simulation, task *eventloop.Task) (hasAltered bool) {
 	s.world.AlterMessage = func(message wire.Message, data []byte) {
-		hasAltered = (message.GetKind() != raftMessageKind && s.drawChance(0.3) && s.alterValue(data)) || hasAltered
+		hasAltered = (message.GetKind() != raftMessageKind && s.drawChance(0.3) && alterValue(s, data)) || hasAltered
 	}
-	s.waitDuringFault(task)
+	waitDuringFault(s, task)
 	s.world.AlterMessage = nil
 	return hasAltered
 }
 
 // injectAlteredValues alters values of one replica under valid block checksums. Another node may start with
 // an empty disk at the same time, and then needs a snapshot.
-func (s *simulation) injectAlteredValues(task *eventloop.Task) bool {
-	victim, shardID, id := s.drawIntactReplica()
+func injectAlteredValues(s *simulation, task *eventloop.Task) bool {
+	victim, shardID, id := drawIntactReplica(s)
 	if victim == nil || shardID == domain.CatalogShard || s.getState().GetFormatVersion() < codec.Version4 {
 		return false
 	}
 	victims, appliedIndex, alteredCount := []*machine{victim}, victim.process.Host.FindGroup(shardID).GetAppliedIndex(), 0
 	s.crashMachines(victim)
 	if directory, err := findDatabase(victim.fs, id); err == nil {
-		alteredCount = s.alterStoredValues(victim.fs, directory)
+		alteredCount = alterStoredValues(s, victim.fs, directory)
 	}
-	s.waitUntil(task, "the other replicas to catch up", func() bool { return s.haveOthersApplied(victim, shardID, appliedIndex) })
+	s.waitUntil(task, "the other replicas to catch up", func() bool { return haveOthersApplied(s, victim, shardID, appliedIndex) })
 	if shard := s.getState().FindShard(shardID); shard != nil {
-		if other := drawElement(s.random, s.listReplicaMachines(shard)...); s.canLoseDisk(other) {
-			s.crashAndReplaceDisk(other, vfs.NewCrashableMem())
+		if other := drawElement(s.random, s.listReplicaMachines(shard)...); canLoseDisk(s, other) {
+			crashAndReplaceDisk(s, other, vfs.NewCrashableMem())
 			victims = append(victims, other)
 		}
 	}
@@ -101,7 +101,7 @@ func (s *simulation) injectAlteredValues(task *eventloop.Task) bool {
 	return alteredCount > 0
 }
 
-func (s *simulation) alterStoredValues(fs vfs.FS, directory string) (alteredCount int) {
+func alterStoredValues(s *simulation, fs vfs.FS, directory string) (alteredCount int) {
 	rate := drawElement(s.random, 0.1, 1)
 	editDatabase(fs, directory, func(db *pebble.DB) error {
 		iterator, err := db.NewIter(nil)
@@ -109,7 +109,7 @@ func (s *simulation) alterStoredValues(fs vfs.FS, directory string) (alteredCoun
 			return err
 		}
 		for isValid := iterator.First(); isValid && err == nil; isValid = iterator.Next() {
-			if value := bytes.Clone(iterator.Value()); s.alterValue(value) && s.drawChance(rate) {
+			if value := bytes.Clone(iterator.Value()); alterValue(s, value) && s.drawChance(rate) {
 				alteredCount++
 				err = db.Set(iterator.Key(), value, pebble.NoSync)
 			}

@@ -54,6 +54,7 @@ var querySpans = []keyspace.Span{
 // clients is the state of the workload. Clients reach a gateway without delay and never wait for
 // each other, so they observe the real-time order exactly and keep sending through an outage.
 type clients struct {
+	*simulation
 	hasClients bool
 	hotKeys    []string
 	// extraKeys holds the keys outside of keys that a client may have written.
@@ -76,68 +77,68 @@ type clients struct {
 	hasAdminCommand bool
 }
 
-func (s *simulation) startClients() {
-	s.hasClients = true
-	for _, index := range s.random.Perm(len(keys))[:s.hotKeyCount] {
-		s.hotKeys = append(s.hotKeys, keys[index])
+func (c *clients) startClients() {
+	c.hasClients = true
+	for _, index := range c.random.Perm(len(keys))[:c.hotKeyCount] {
+		c.hotKeys = append(c.hotKeys, keys[index])
 	}
-	s.sendBursts()
+	c.sendBursts()
 	for range 2 {
-		s.startWatchClient()
+		c.startWatchClient()
 	}
-	s.driver.Loop.StartTask(s.runCompactor)
+	c.driver.Loop.StartTask(c.runCompactor)
 }
 
-func (s *simulation) sendBursts() {
-	if s.isStopping {
+func (c *clients) sendBursts() {
+	if c.isStopping {
 		return
 	}
-	for range 1 + s.random.IntN(4) {
-		key := drawElement(s.random, keys...)
-		if s.drawChance(0.5) {
-			key = drawElement(s.random, s.hotKeys...)
+	for range 1 + c.random.IntN(4) {
+		key := drawElement(c.random, keys...)
+		if c.drawChance(0.5) {
+			key = drawElement(c.random, c.hotKeys...)
 		}
-		s.scheduleRequest(key)
+		c.scheduleRequest(key)
 	}
-	s.world.Schedule(s.world.DrawDuration(0, maxBurstInterval), s.sendBursts)
+	c.world.Schedule(c.world.DrawDuration(0, maxBurstInterval), c.sendBursts)
 }
 
-func (s *simulation) scheduleRequestsInSpan(span keyspace.Span) {
+func (c *clients) scheduleRequestsInSpan(span keyspace.Span) {
 	if contained := slices.DeleteFunc(slices.Clone(keys), func(key string) bool { return !span.ContainsKey(key) }); len(contained) > 0 {
-		s.scheduleRequest(drawElement(s.random, contained...))
+		c.scheduleRequest(drawElement(c.random, contained...))
 	}
 }
 
 // scheduleRequest sends a random request about key within a few network delays.
-func (s *simulation) scheduleRequest(key string) {
-	s.world.Schedule(s.drawSkewedDuration(8*s.world.MaxLatency), func() {
-		p := s.drawProcess(cluster.RoleGateway)
-		if p == nil || p.requestCount >= maxOpenRequestCount || s.isStopping || ((s.isCheckingRecovery || s.repeatedCheckCount > 0) && p.requestCount > 0) {
+func (c *clients) scheduleRequest(key string) {
+	c.world.Schedule(c.drawSkewedDuration(8*c.world.MaxLatency), func() {
+		p := c.drawProcess(cluster.RoleGateway)
+		if p == nil || p.requestCount >= maxOpenRequestCount || c.isStopping || ((c.isCheckingRecovery || c.repeatedCheckCount > 0) && p.requestCount > 0) {
 			return
 		}
 		// A request that directly follows an answer is the most likely to show a stale state.
 		followUp := func() {
-			if s.drawChance(0.4) {
-				s.scheduleRequest(key)
+			if c.drawChance(0.4) {
+				c.scheduleRequest(key)
 			}
 		}
-		switch choice := s.random.IntN(20); {
+		switch choice := c.random.IntN(20); {
 		case choice < 11:
-			s.sendWrite(p, s.drawWrite(key), func(*wire.WriteReply, error) { followUp() })
+			c.sendWrite(p, c.drawWrite(key), func(*wire.WriteReply, error) { followUp() })
 		case choice < 16:
-			s.sendRead(p, key, func(*wire.ReadReply, error) { followUp() })
+			c.sendRead(p, key, func(*wire.ReadReply, error) { followUp() })
 		case choice < 18:
-			s.sendRead(p, "/registry/pods", func(*wire.ReadReply, error) { followUp() })
+			c.sendRead(p, "/registry/pods", func(*wire.ReadReply, error) { followUp() })
 		default:
-			s.listPages(p, s.drawList())
+			c.listPages(p, c.drawList())
 		}
 	})
 }
 
-func (s *simulation) drawWrite(key string) wire.Write {
-	known := s.versions[key]
-	write := wire.Write{Key: key, Mutation: wire.MutationPut, WithPrevious: s.drawChance(0.3)}
-	switch choice := s.random.IntN(10); {
+func (c *clients) drawWrite(key string) wire.Write {
+	known := c.versions[key]
+	write := wire.Write{Key: key, Mutation: wire.MutationPut, WithPrevious: c.drawChance(0.3)}
+	switch choice := c.random.IntN(10); {
 	case choice < 6:
 		write.Compares = []wire.Compare{{Field: wire.CompareModRevision, Operand: int64(known.ModRevision)}}
 	case choice < 7:
@@ -145,51 +146,51 @@ func (s *simulation) drawWrite(key string) wire.Write {
 	case choice < 8 && key == keyspace.CompactionKey:
 		write.Compares = []wire.Compare{{Field: wire.CompareVersion, Operand: known.Version}}
 	}
-	if known.IsLive() && s.drawChance(0.25) {
+	if known.IsLive() && c.drawChance(0.25) {
 		write.Mutation = wire.MutationDelete
 		return write
 	}
-	write.Value = s.createValue(drawElement(s.random, 0, 0, 0, 200))
-	if strings.HasPrefix(key, ttlPrefix) && s.drawChance(0.8) {
-		write.TTL = s.world.DrawDuration(10*time.Millisecond, time.Second)
+	write.Value = c.createValue(drawElement(c.random, 0, 0, 0, 200))
+	if strings.HasPrefix(key, ttlPrefix) && c.drawChance(0.8) {
+		write.TTL = c.world.DrawDuration(10*time.Millisecond, time.Second)
 		write.Lease = int64(write.TTL)
 	}
 	return write
 }
 
 // createValue returns a stored value that no other write has.
-func (s *simulation) createValue(paddingBytes int) []byte {
-	s.valueCount++
-	value := fmt.Append(nil, valueText, s.valueCount, " ")
+func (c *clients) createValue(paddingBytes int) []byte {
+	c.valueCount++
+	value := fmt.Append(nil, valueText, c.valueCount, " ")
 	for range paddingBytes {
-		value = append(value, byte(s.random.Uint32()))
+		value = append(value, byte(c.random.Uint32()))
 	}
 	return payload.Encode(value)
 }
 
-func (s *simulation) rememberVersion(key string, version domain.KeyValue) {
+func (c *clients) rememberVersion(key string, version domain.KeyValue) {
 	if !version.IsLive() {
 		version = domain.KeyValue{}
 	}
-	s.versions[key] = version
+	c.versions[key] = version
 }
 
 // callGateway runs start on p. start must call finish once, and drop the answer if that returns false.
-func (s *simulation) callGateway(p *process, start func(finish func(err error) bool)) {
+func (c *clients) callGateway(p *process, start func(finish func(err error) bool)) {
 	p.requestCount++
-	s.runOnProcess(p, func() {
+	c.runOnProcess(p, func() {
 		start(func(err error) bool {
 			p.requestCount--
 			switch {
 			case p.isStopped || err == nil:
 			case errors.Is(err, gateway.ErrUnavailable):
-				s.result.Counts["answer: unavailable"]++
+				c.result.Counts["answer: unavailable"]++
 			case errors.Is(err, gateway.ErrCompacted):
-				s.result.Counts["answer: compacted"]++
+				c.result.Counts["answer: compacted"]++
 			case errors.Is(err, gateway.ErrNoSpace):
-				s.result.Counts["answer: no space"]++
+				c.result.Counts["answer: no space"]++
 			default:
-				s.reportViolation(RuleUnexpectedError, "gateway %d: %v", p.Loop.ID, err)
+				c.reportViolation(RuleUnexpectedError, "gateway %d: %v", p.Loop.ID, err)
 			}
 			return !p.isStopped
 		})
@@ -197,61 +198,61 @@ func (s *simulation) callGateway(p *process, start func(finish func(err error) b
 }
 
 // sendWrite sends write and records the outcome. done is never called if p stops first.
-func (s *simulation) sendWrite(p *process, write wire.Write, done func(*wire.WriteReply, error)) {
+func (c *clients) sendWrite(p *process, write wire.Write, done func(*wire.WriteReply, error)) {
 	write.Value = encodeValue(p.Loop.GetActiveVersion(), write.Key, write.Value)
-	s.callGateway(p, func(finish func(error) bool) {
-		record, startTime := s.history.AddWrite(write), s.world.GetTime()
+	c.callGateway(p, func(finish func(error) bool) {
+		record, startTime := c.history.AddWrite(write), c.world.GetTime()
 		p.Gateway.Write(write, func(reply *wire.WriteReply, err error) {
 			if !finish(err) {
 				return
 			}
-			if s.options.Log != nil {
-				s.logger.Debug("write", "node", p.Loop.ID, "start", startTime, "request", fmt.Sprintf("%s %v %d %.12q", write.Key, write.Compares, write.Mutation, write.Value),
+			if c.options.Log != nil {
+				c.logger.Debug("write", "node", p.Loop.ID, "start", startTime, "request", fmt.Sprintf("%s %v %d %.12q", write.Key, write.Compares, write.Mutation, write.Value),
 					"reply", fmt.Sprintf("%+v", reply), "error", err)
 			}
 			if err == nil {
-				s.recordWriteReply(record, write, reply)
+				c.recordWriteReply(record, write, reply)
 			} else if errors.Is(err, gateway.ErrNoSpace) {
-				s.history.RemoveWrite(record)
+				c.history.RemoveWrite(record)
 			}
 			done(reply, err)
 		})
 	})
 }
 
-func (s *simulation) recordWriteReply(record *oracle.Write, write wire.Write, reply *wire.WriteReply) {
+func (c *clients) recordWriteReply(record *oracle.Write, write wire.Write, reply *wire.WriteReply) {
 	copied := *reply
 	copied.Previous.Value = bytes.Clone(reply.Previous.Value)
-	s.history.AddWriteReply(record, copied)
-	s.addToTrace(uint64(reply.Revision))
-	s.revisions = append(s.revisions, reply.Revision)
+	c.history.AddWriteReply(record, copied)
+	c.addToTrace(uint64(reply.Revision))
+	c.revisions = append(c.revisions, reply.Revision)
 	switch {
 	case !reply.Succeeded:
-		s.result.Counts["answer: conflict"]++
-		s.rememberVersion(write.Key, reply.Previous)
+		c.result.Counts["answer: conflict"]++
+		c.rememberVersion(write.Key, reply.Previous)
 	case write.Mutation == wire.MutationPut:
-		s.result.Counts[countChanges]++
-		s.rememberVersion(write.Key, domain.KeyValue{ModRevision: reply.Revision, Version: reply.Previous.Version + 1})
+		c.result.Counts[countChanges]++
+		c.rememberVersion(write.Key, domain.KeyValue{ModRevision: reply.Revision, Version: reply.Previous.Version + 1})
 	case reply.Previous.IsLive():
-		s.result.Counts[countChanges]++
-		s.rememberVersion(write.Key, domain.KeyValue{})
+		c.result.Counts[countChanges]++
+		c.rememberVersion(write.Key, domain.KeyValue{})
 	}
 }
 
 // sendRead is like sendWrite.
-func (s *simulation) sendRead(p *process, key string, done func(*wire.ReadReply, error)) {
-	s.callGateway(p, func(finish func(error) bool) {
-		floor, startTime := s.history.GetFloor(), s.world.GetTime()
+func (c *clients) sendRead(p *process, key string, done func(*wire.ReadReply, error)) {
+	c.callGateway(p, func(finish func(error) bool) {
+		floor, startTime := c.history.GetFloor(), c.world.GetTime()
 		p.Gateway.Read(key, func(reply *wire.ReadReply, err error) {
 			if !finish(err) {
 				return
 			}
 			if err == nil {
-				s.logger.Debug("read", "node", p.Loop.ID, "start", startTime, "key", key, "revision", reply.Revision, "mod_revision", reply.KeyValue.ModRevision)
-				s.history.AddRead(key, floor, reply)
-				s.addToTrace(uint64(reply.Revision))
-				s.rememberVersion(key, reply.KeyValue)
-				s.result.Counts[countReads]++
+				c.logger.Debug("read", "node", p.Loop.ID, "start", startTime, "key", key, "revision", reply.Revision, "mod_revision", reply.KeyValue.ModRevision)
+				c.history.AddRead(key, floor, reply)
+				c.addToTrace(uint64(reply.Revision))
+				c.rememberVersion(key, reply.KeyValue)
+				c.result.Counts[countReads]++
 			}
 			done(reply, err)
 		})
@@ -259,44 +260,44 @@ func (s *simulation) sendRead(p *process, key string, done func(*wire.ReadReply,
 }
 
 // drawPastRevision returns a recent revision, which may never have been issued, or zero.
-func (s *simulation) drawPastRevision() domain.Revision {
-	if len(s.revisions) == 0 {
+func (c *clients) drawPastRevision() domain.Revision {
+	if len(c.revisions) == 0 {
 		return 0
 	}
-	age := s.random.IntN(min(len(s.revisions), 1<<s.random.IntN(8)))
-	return max(s.revisions[len(s.revisions)-1-age]-domain.Revision(s.random.IntN(3)), 1)
+	age := c.random.IntN(min(len(c.revisions), 1<<c.random.IntN(8)))
+	return max(c.revisions[len(c.revisions)-1-age]-domain.Revision(c.random.IntN(3)), 1)
 }
 
-func (s *simulation) drawList() gateway.ListRequest {
+func (c *clients) drawList() gateway.ListRequest {
 	request := gateway.ListRequest{
-		Client: gateway.ClientID(s.random.IntN(3)), Span: drawElement(s.random, querySpans...), Limit: drawElement[int64](s.random, 0, 2, 3, 5),
-		IsKeysOnly: s.drawChance(0.1), IsCountOnly: s.drawChance(0.1), IsStream: s.drawChance(0.3),
+		Client: gateway.ClientID(c.random.IntN(3)), Span: drawElement(c.random, querySpans...), Limit: drawElement[int64](c.random, 0, 2, 3, 5),
+		IsKeysOnly: c.drawChance(0.1), IsCountOnly: c.drawChance(0.1), IsStream: c.drawChance(0.3),
 	}
-	if s.drawChance(0.25) {
-		request.Revision = s.drawPastRevision()
+	if c.drawChance(0.25) {
+		request.Revision = c.drawPastRevision()
 	}
 	return request
 }
 
 // listPages reads each page of request from another gateway.
-func (s *simulation) listPages(p *process, request gateway.ListRequest) {
-	s.sendList(p, request, func(page oracle.Page, err error) {
+func (c *clients) listPages(p *process, request gateway.ListRequest) {
+	c.sendList(p, request, func(page oracle.Page, err error) {
 		if err != nil || !page.HasMore || len(page.KeyValues) == 0 {
 			return
 		}
 		request.Span.Start, request.Revision = page.KeyValues[len(page.KeyValues)-1].Key+"\x00", page.Revision
-		s.world.Schedule(s.drawSkewedDuration(time.Second), func() {
-			if next := s.drawProcess(cluster.RoleGateway); next != nil && !s.isStopping {
-				s.listPages(next, request)
+		c.world.Schedule(c.drawSkewedDuration(time.Second), func() {
+			if next := c.drawProcess(cluster.RoleGateway); next != nil && !c.isStopping {
+				c.listPages(next, request)
 			}
 		})
 	})
 }
 
 // sendList is like sendWrite. It joins the chunks of a stream into one page.
-func (s *simulation) sendList(p *process, request gateway.ListRequest, done func(oracle.Page, error)) {
-	s.callGateway(p, func(finish func(error) bool) {
-		floor := s.history.GetFloor()
+func (c *clients) sendList(p *process, request gateway.ListRequest, done func(oracle.Page, error)) {
+	c.callGateway(p, func(finish func(error) bool) {
+		floor := c.history.GetFloor()
 		page := oracle.Page{Span: request.Span, Revision: request.Revision, Limit: request.Limit, IsKeysOnly: request.IsKeysOnly, IsCountOnly: request.IsCountOnly}
 		var list *gateway.List
 		list = p.Gateway.StartList(request, func(chunk *gateway.Chunk, err error) {
@@ -310,15 +311,15 @@ func (s *simulation) sendList(p *process, request gateway.ListRequest, done func
 				return
 			}
 			if err == nil {
-				if s.history.AddRevision(floor, chunk.HeaderRevision); page.Revision == 0 {
+				if c.history.AddRevision(floor, chunk.HeaderRevision); page.Revision == 0 {
 					page.Revision = chunk.HeaderRevision
 				}
-				s.logger.Debug("page", "node", p.Loop.ID, "span", page.Span, "revision", page.Revision, "count", page.Count)
-				s.history.AddPage(page)
-				s.addToTrace(uint64(page.Revision), uint64(page.Count))
-				s.result.Counts[countPages]++
+				c.logger.Debug("page", "node", p.Loop.ID, "span", page.Span, "revision", page.Revision, "count", page.Count)
+				c.history.AddPage(page)
+				c.addToTrace(uint64(page.Revision), uint64(page.Count))
+				c.result.Counts[countPages]++
 			} else if errors.Is(err, gateway.ErrCompacted) {
-				s.history.AddExpiry(request.Span, cmp.Or(request.Revision, floor))
+				c.history.AddExpiry(request.Span, cmp.Or(request.Revision, floor))
 			}
 			done(page, err)
 		})

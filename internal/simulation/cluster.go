@@ -37,8 +37,8 @@ type machine struct {
 	downCount int
 	// verifiedDisk is the identity of fs, or zero if no process has verified it yet.
 	verifiedDisk domain.DiskID
-	// copyCount is the identity of all files of fs. It rises when they are put back from a copy.
-	copyCount int
+	// fileIdentity is the identity of all files of fs. It rises when they are put back from a copy.
+	fileIdentity int
 	// mayReplaceDisk is true while fs lacks writes that a witness may or may not know of.
 	mayReplaceDisk bool
 	// hasDamage is true from the damage of a file until its repair.
@@ -157,7 +157,7 @@ func (s *simulation) restartMachines(machines ...*machine) {
 			options := s.buildNodeOptions(errorfs.Wrap(m.fs, errorfs.InjectorFunc(p.observeFileOperation)))
 			options.MaxVersion, options.Controller.ActivationDelay = m.maxVersion, activationDelay
 			options.Replication.ObserveMessage = s.newRaftObserver(p)
-			options.Replication.GetFileIdentity = func(string, string) (string, error) { return fmt.Sprint(m.copyCount), nil }
+			options.Replication.GetFileIdentity = func(string, string) (string, error) { return fmt.Sprint(m.fileIdentity), nil }
 			options.FS = m.readFaults.WrapFS(options.FS)
 			if p.Node, err = node.Start(p.runner.Loop, options); err != nil {
 				panic(fmt.Sprintf("start node %d: %v", m.ID, err))

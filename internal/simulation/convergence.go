@@ -24,33 +24,33 @@ import (
 )
 
 // checkConvergence checks that a cluster without faults finishes all its work and serves every key.
-func (s *simulation) checkConvergence(task *eventloop.Task) {
+func checkConvergence(s *simulation, task *eventloop.Task) {
 	s.isStopping = true
 	s.world.LossRate, s.world.DelayRate = 0, 0
 	s.logger.Debug("all faults have ended")
-	s.waitUntil(task, "requests, moves and repairs to finish", s.isSettled)
-	s.waitUntil(task, "every key with a TTL to expire", func() bool { return s.hasExpiredAllKeys(task) })
-	s.checkAllKeysWritable(task)
-	for _, w := range s.streams {
+	s.waitUntil(task, "requests, moves and repairs to finish", func() bool { return isSettled(s) })
+	s.waitUntil(task, "every key with a TTL to expire", func() bool { return hasExpiredAllKeys(s, task) })
+	checkAllKeysWritable(s, task)
+	for _, w := range s.clients.streams {
 		target := s.history.GetFloor()
 		if !w.isConnected() {
-			s.connectStream(w)
+			s.clients.connectStream(w)
 		}
-		s.callStream(w, (*watch.Stream).RequestProgress)
+		s.clients.callStream(w, (*watch.Stream).RequestProgress)
 		s.waitUntil(task, fmt.Sprint("a watch to reach revision ", target), func() bool { return w.hasReached(target) })
-		s.disconnectStream(w)
+		s.clients.disconnectStream(w)
 	}
-	if !s.auditChanges(task, convergenceTimeout) {
-		s.failTask(task, RuleLiveness, "a watch of all keys stopped at revision %d", s.auditedRevision)
+	if !s.clients.auditChanges(task, convergenceTimeout) {
+		s.failTask(task, RuleLiveness, "a watch of all keys stopped at revision %d", s.clients.auditedRevision)
 	}
 	// A command whose outcome was unknown can still start a move, which the check must not overlap.
-	s.waitUntil(task, "a check of the owners without a move", func() bool { return s.isSettled() && s.checkOwners(task) })
-	s.waitUntil(task, "all replicas to apply their logs", func() bool { return s.isSettled() && s.haveReplicasCaughtUp() })
+	s.waitUntil(task, "a check of the owners without a move", func() bool { return isSettled(s) && checkOwners(s, task) })
+	s.waitUntil(task, "all replicas to apply their logs", func() bool { return isSettled(s) && haveReplicasCaughtUp(s) })
 }
 
-func (s *simulation) isSettled() bool {
+func isSettled(s *simulation) bool {
 	state := s.getState()
-	return !s.isCompacting && len(state.Moves) == 0 && s.isRepaired() &&
+	return !s.clients.isCompacting && len(state.Moves) == 0 && isRepaired(s) &&
 		!slices.ContainsFunc(state.Shards, func(shard cluster.Shard) bool { return shard.IsDraining || isReconfiguring(shard) }) &&
 		!state.Sequencer.IsSealed && slices.EqualFunc(state.Sequencer.Members, state.ListSequencerCandidates(), cluster.SequencerMember.HasSameIdentity) &&
 		!slices.ContainsFunc(s.machines, func(m *machine) bool {
@@ -58,9 +58,9 @@ func (s *simulation) isSettled() bool {
 		})
 }
 
-func (s *simulation) hasExpiredAllKeys(task *eventloop.Task) (hasExpired bool) {
+func hasExpiredAllKeys(s *simulation, task *eventloop.Task) (hasExpired bool) {
 	s.awaitCallback(task, convergenceTimeout, func(done func()) {
-		s.sendList(s.drawProcess(cluster.RoleGateway), gateway.ListRequest{}, func(page oracle.Page, err error) {
+		s.clients.sendList(s.drawProcess(cluster.RoleGateway), gateway.ListRequest{}, func(page oracle.Page, err error) {
 			hasExpired = err == nil && !slices.ContainsFunc(page.KeyValues, func(version domain.KeyValue) bool { return version.Lease != 0 })
 			done()
 		})
@@ -72,7 +72,7 @@ func (s *simulation) hasExpiredAllKeys(task *eventloop.Task) (hasExpired bool) {
 }
 
 // waitUntilDisksHaveSpace waits for every replica to notice the end of injectNearFullDisks.
-func (s *simulation) waitUntilDisksHaveSpace(task *eventloop.Task) {
+func waitUntilDisksHaveSpace(s *simulation, task *eventloop.Task) {
 	s.waitUntil(task, "the shards to accept growth", func() bool {
 		return !slices.ContainsFunc(s.machines, func(m *machine) bool {
 			return m.process != nil && m.process.Host != nil && (m.process.Host.IsNearFull() ||
@@ -81,30 +81,30 @@ func (s *simulation) waitUntilDisksHaveSpace(task *eventloop.Task) {
 	})
 }
 
-func (s *simulation) checkAllKeysWritable(task *eventloop.Task) {
+func checkAllKeysWritable(s *simulation, task *eventloop.Task) {
 	gateways := s.listMachines(cluster.RoleGateway)
 	task.RunParallel(len(keys), func(task *eventloop.Task, index int) {
-		s.checkWritable(task, gateways[index%len(gateways)].process, keys[index])
+		checkWritable(s, task, gateways[index%len(gateways)].process, keys[index])
 	})
 }
 
 // checkWritable fails the run unless a put of key through p succeeds. While the compactor runs, a
 // retry may find its history discarded, so it gets three puts. The clients yield to the last two, because
 // they can overload the smallest thresholds, and a gateway then refuses its oldest requests.
-func (s *simulation) checkWritable(task *eventloop.Task, p *process, key string) {
+func checkWritable(s *simulation, task *eventloop.Task, p *process, key string) {
 	err, attemptCount := errors.New("no answer"), 1
-	if !s.isStopping || s.isCompacting {
+	if !s.isStopping || s.clients.isCompacting {
 		attemptCount = 3
 	}
 	for ; attemptCount > 0 && err != nil; attemptCount-- {
 		s.awaitCallback(task, convergenceTimeout, func(done func()) {
-			s.sendWrite(p, wire.Write{Key: key, Mutation: wire.MutationPut, Value: s.createValue(0)}, func(_ *wire.WriteReply, writeError error) {
+			s.clients.sendWrite(p, wire.Write{Key: key, Mutation: wire.MutationPut, Value: s.clients.createValue(0)}, func(_ *wire.WriteReply, writeError error) {
 				err = writeError
 				done()
 			})
 		})
-		s.repeatedCheckCount++
-		defer func() { s.repeatedCheckCount-- }()
+		s.clients.repeatedCheckCount++
+		defer func() { s.clients.repeatedCheckCount-- }()
 	}
 	if err != nil {
 		s.failTask(task, RuleLiveness, "write %q through gateway %d: %v\n%s", key, p.Loop.ID, err, s.describeCluster())
@@ -112,7 +112,7 @@ func (s *simulation) checkWritable(task *eventloop.Task, p *process, key string)
 }
 
 // checkOwners asks every shard for every segment. It returns false if the catalog changed meanwhile.
-func (s *simulation) checkOwners(task *eventloop.Task) bool {
+func checkOwners(s *simulation, task *eventloop.Task) bool {
 	state, p := s.getState(), s.drawProcess(cluster.RoleGateway)
 	var failures []string
 	var routes []keyspace.Route
@@ -149,7 +149,7 @@ func (s *simulation) checkOwners(task *eventloop.Task) bool {
 
 // haveReplicasCaughtUp reports whether the nodes run exactly the catalog's replicas, and each has
 // applied the whole log of its leader.
-func (s *simulation) haveReplicasCaughtUp() bool {
+func haveReplicasCaughtUp(s *simulation) bool {
 	unlistedCount := 0
 	for _, m := range s.machines {
 		if m.process.Host != nil {
@@ -172,7 +172,7 @@ func (s *simulation) haveReplicasCaughtUp() bool {
 }
 
 // compareReplicas checks that the closed databases of each group hold the same keys and values.
-func (s *simulation) compareReplicas() {
+func compareReplicas(s *simulation) {
 	for _, shard := range s.getState().Shards {
 		var expected []string
 		for index, replica := range shard.Replicas {

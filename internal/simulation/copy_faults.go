@@ -15,23 +15,23 @@ import (
 
 func init() {
 	registerFaults([]fault{
-		{name: "copied directory", inject: (*simulation).injectCopiedDirectory, isExclusive: true},
-		{name: "copies of all directories", inject: (*simulation).injectCopiesOfAllDirectories, isExclusive: true},
-		{name: "old disk with a wiped witness", inject: (*simulation).injectOldDiskWithWipedWitness, isExclusive: true},
+		{name: "copied directory", inject: injectCopiedDirectory, isExclusive: true},
+		{name: "copies of all directories", inject: injectCopiesOfAllDirectories, isExclusive: true},
+		{name: "old disk with a wiped witness", inject: injectOldDiskWithWipedWitness, isExclusive: true},
 	})
 }
 
 // injectCopiedDirectory stops a minority of a group, and crashes all nodes right after the next commit, so
 // that no mark may cover it. Another member gets a copy of its directory from before that commit. It and the
 // minority are a majority without the entry, whose holders start late and campaign slowly.
-func (s *simulation) injectCopiedDirectory(task *eventloop.Task) bool {
-	shard := s.drawGroup()
-	victim, stale, holders := s.splitGroup(shard)
-	if !s.canLoseDisk(victim) || isReconfiguring(*shard) || s.getState().GetFormatVersion() < codec.Version4 {
+func injectCopiedDirectory(s *simulation, task *eventloop.Task) bool {
+	shard := drawGroup(s)
+	victim, stale, holders := splitGroup(s, shard)
+	if !canLoseDisk(s, victim) || isReconfiguring(*shard) || s.getState().GetFormatVersion() < codec.Version4 {
 		return false
 	}
 	s.crashMachines(stale...)
-	copied := s.copyDiskBeforeCommit(task, victim, shard)
+	copied := copyDiskBeforeCommit(s, task, victim, shard)
 	if copied == nil {
 		s.restartMachines(stale...)
 		return false
@@ -39,75 +39,75 @@ func (s *simulation) injectCopiedDirectory(task *eventloop.Task) bool {
 	s.crashMachines(excludeMachines(s.machines, stale...)...)
 	disk := victim.verifiedDisk
 	victim.fs, victim.mayReplaceDisk = copied, true
-	victim.copyCount++
+	victim.fileIdentity++
 	s.forgetCandidacies(victim)
 	s.restartMachines(excludeMachines(s.machines, holders...)...)
-	task.Sleep(s.drawStartGap())
+	task.Sleep(drawStartGap(s))
 	if s.drawChance(0.5) {
 		s.crashMachines(victim)
-		victim.copyCount += s.random.IntN(2)
+		victim.fileIdentity += s.random.IntN(2)
 		s.restartMachines(victim)
-		task.Sleep(s.drawStartGap())
+		task.Sleep(drawStartGap(s))
 	}
-	undo := s.addDelayRule(2*time.Second, func(from, _ domain.NodeID, message wire.Message) bool {
+	undo := s.network.addDelayRule(2*time.Second, func(from, _ domain.NodeID, message wire.Message) bool {
 		return message.GetKind() == raftMessageKind && slices.Contains(listIDs(holders), from)
 	})
 	s.restartMachines(holders...)
-	s.waitDuringFault(task)
+	waitDuringFault(s, task)
 	undo()
-	s.checkAllKeysWritable(task)
-	s.discardSuspectDisk(victim, disk)
+	checkAllKeysWritable(s, task)
+	discardSuspectDisk(s, victim, disk)
 	return true
 }
 
 // discardSuspectDisk ends a fault that took writes from disk. A delayed mark could otherwise make m replace it during the next fault.
-func (s *simulation) discardSuspectDisk(m *machine, disk domain.DiskID) {
-	s.crashAndReplaceDisk(m, vfs.NewCrashableMem())
+func discardSuspectDisk(s *simulation, m *machine, disk domain.DiskID) {
+	crashAndReplaceDisk(s, m, vfs.NewCrashableMem())
 	s.lostDisks[disk], m.mayReplaceDisk = true, false
 	s.restartMachines(m)
 }
 
 // injectCopiesOfAllDirectories moves a stopped cluster to new volumes. It must need no operator and replace no disk.
-func (s *simulation) injectCopiesOfAllDirectories(task *eventloop.Task) bool {
-	if s.awaitRandomMessage(task); !s.isRepaired() {
+func injectCopiesOfAllDirectories(s *simulation, task *eventloop.Task) bool {
+	if awaitRandomMessage(s, task); !isRepaired(s) {
 		return false
 	}
 	s.crashMachines(s.machines...)
 	for _, m := range s.machines {
-		m.copyCount++
+		m.fileIdentity++
 	}
-	s.restartInAnyOrder(task, s.machines)
-	s.checkAllKeysWritable(task)
-	s.waitUntil(task, "all copies to catch up", s.isRepaired)
+	restartInAnyOrder(s, task, s.machines)
+	checkAllKeysWritable(s, task)
+	s.waitUntil(task, "all copies to catch up", func() bool { return isRepaired(s) })
 	return true
 }
 
 // injectOldDiskWithWipedWitness rolls back a storage node at the block level. A minority of the coordinators
 // has missed its last start, and another one is wiped and repaired. The node then reaches only those.
-func (s *simulation) injectOldDiskWithWipedWitness(task *eventloop.Task) bool {
+func injectOldDiskWithWipedWitness(s *simulation, task *eventloop.Task) bool {
 	catalog := s.getState().FindShard(domain.CatalogShard)
-	wiped, stale, _ := s.splitGroup(catalog)
+	wiped, stale, _ := splitGroup(s, catalog)
 	victim := drawElement(s.random, s.listMachines(cluster.RoleStorage)...)
-	if s.coordinatorsHaveStorage || !s.canLoseDisk(victim) || !s.canLoseDisk(wiped) || isReconfiguring(*catalog) || s.getState().GetFormatVersion() < codec.Version4 {
+	if s.coordinatorsHaveStorage || !canLoseDisk(s, victim) || !canLoseDisk(s, wiped) || isReconfiguring(*catalog) || s.getState().GetFormatVersion() < codec.Version4 {
 		return false
 	}
 	s.crashMachines(stale...)
-	old := s.copyStoppedDisk(task, victim, nil)
+	old := copyStoppedDisk(s, task, victim, nil)
 	if old == nil {
 		s.restartMachines(stale...)
 		return false
 	}
-	s.crashAndReplaceDisk(victim, old)
+	crashAndReplaceDisk(s, victim, old)
 	task.Sleep(witnessDelay)
-	s.crashAndReplaceDisk(wiped, vfs.NewCrashableMem())
+	crashAndReplaceDisk(s, wiped, vfs.NewCrashableMem())
 	reached := append([]*machine{wiped}, stale...)
 	s.restartMachines(reached...)
 	s.pollUntil(task, 5*time.Second, func() bool { return wiped.process != nil && wiped.process.Host.FindGroup(domain.CatalogShard) != nil })
 	// The coordinators that it reaches are cut off too, or they would relay its queries to the others.
 	side := append(reached, victim)
-	undo := s.partitionMachines(side, excludeMachines(s.machines, side...))
+	undo := s.network.partitionMachines(side, excludeMachines(s.machines, side...))
 	s.restartMachines(victim)
-	task.Sleep(s.drawStartGap())
+	task.Sleep(drawStartGap(s))
 	undo()
 	s.waitUntil(task, "a rolled-back node to replace its disk", func() bool { return victim.verifiedDisk != 0 })
 	return true

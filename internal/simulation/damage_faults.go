@@ -16,17 +16,17 @@ import (
 
 func init() {
 	registerFaults([]fault{
-		{name: "latent damage", inject: func(s *simulation, task *eventloop.Task) bool { return s.injectLatentDamage(task, false) }},
-		{name: "latent damage and a lost disk", inject: func(s *simulation, task *eventloop.Task) bool { return s.injectLatentDamage(task, true) }, isExclusive: true},
+		{name: "latent damage", inject: func(s *simulation, task *eventloop.Task) bool { return injectLatentDamage(s, task, false) }},
+		{name: "latent damage and a lost disk", inject: func(s *simulation, task *eventloop.Task) bool { return injectLatentDamage(s, task, true) }, isExclusive: true},
 	})
 }
 
 // drawIntactReplica returns a running replica whose group can survive its loss, or a nil machine.
-func (s *simulation) drawIntactReplica() (*machine, domain.ShardID, domain.ReplicaID) {
-	shard := s.drawGroup()
+func drawIntactReplica(s *simulation) (*machine, domain.ShardID, domain.ReplicaID) {
+	shard := drawGroup(s)
 	id := drawElement(s.random, shard.Replicas...).ID
 	m := s.getMachine(id.GetNode())
-	if !s.canLoseDisk(m) || isReconfiguring(*shard) || m.process.Host.FindGroup(shard.ID) == nil {
+	if !canLoseDisk(s, m) || isReconfiguring(*shard) || m.process.Host.FindGroup(shard.ID) == nil {
 		return nil, 0, 0
 	}
 	return m, shard.ID, id
@@ -34,30 +34,30 @@ func (s *simulation) drawIntactReplica() (*machine, domain.ShardID, domain.Repli
 
 // injectLatentDamage alters one file of a replica's database while its node is down. With
 // shouldLoseDisk, another node starts with an empty disk before anything has noticed the damage.
-func (s *simulation) injectLatentDamage(task *eventloop.Task, shouldLoseDisk bool) bool {
-	s.awaitRandomMessage(task)
-	victim, shard, id := s.drawIntactReplica()
+func injectLatentDamage(s *simulation, task *eventloop.Task, shouldLoseDisk bool) bool {
+	awaitRandomMessage(s, task)
+	victim, shard, id := drawIntactReplica(s)
 	if victim == nil {
 		return false
 	}
 	victims, appliedIndex := []*machine{victim}, victim.process.Host.FindGroup(shard).GetAppliedIndex()
 	s.crashMachines(victim)
-	isDamaged := s.damageDatabase(victim.fs, id)
+	isDamaged := damageDatabase(s, victim.fs, id)
 	if shouldLoseDisk {
 		// Otherwise the two faults could destroy both copies of a committed entry.
-		s.waitUntil(task, "the other replicas to catch up", func() bool { return s.haveOthersApplied(victim, shard, appliedIndex) })
-		if other := drawElement(s.random, s.listReplicaMachines(s.drawGroupOf(victim))...); s.canLoseDisk(other) {
-			s.crashAndReplaceDisk(other, vfs.NewCrashableMem())
+		s.waitUntil(task, "the other replicas to catch up", func() bool { return haveOthersApplied(s, victim, shard, appliedIndex) })
+		if other := drawElement(s.random, s.listReplicaMachines(drawGroupOf(s, victim))...); canLoseDisk(s, other) {
+			crashAndReplaceDisk(s, other, vfs.NewCrashableMem())
 			victims = append(victims, other)
 		}
 	}
 	s.restartMachines(victims...)
-	s.waitForDamageRepair(task, victim)
+	waitForDamageRepair(s, task, victim)
 	return isDamaged
 }
 
 // waitForDamageRepair takes a machine that has just started with a damaged file.
-func (s *simulation) waitForDamageRepair(task *eventloop.Task, victim *machine) {
+func waitForDamageRepair(s *simulation, task *eventloop.Task, victim *machine) {
 	victim.hasDamage = true
 	defer func() { victim.hasDamage = false }()
 	s.waitUntil(task, "a scrub and the repair of the damage", func() bool {
@@ -70,15 +70,15 @@ func hasActiveAlarm(m *machine) bool {
 }
 
 // drawGroupOf prefers a group with a replica on m.
-func (s *simulation) drawGroupOf(m *machine) *cluster.Shard {
-	shard := s.drawGroup()
+func drawGroupOf(s *simulation, m *machine) *cluster.Shard {
+	shard := drawGroup(s)
 	for count := 0; count < 10 && !slices.Contains(s.listReplicaMachines(shard), m); count++ {
-		shard = s.drawGroup()
+		shard = drawGroup(s)
 	}
 	return shard
 }
 
-func (s *simulation) haveOthersApplied(excluded *machine, id domain.ShardID, index uint64) bool {
+func haveOthersApplied(s *simulation, excluded *machine, id domain.ShardID, index uint64) bool {
 	shard := s.getState().FindShard(id)
 	return shard == nil || !slices.ContainsFunc(excludeMachines(s.listReplicaMachines(shard), excluded), func(m *machine) bool {
 		group := m.process.Host.FindGroup(id)
@@ -87,7 +87,7 @@ func (s *simulation) haveOthersApplied(excluded *machine, id domain.ShardID, ind
 }
 
 // drawDatabaseFile returns the path of a file of a stopped replica, or "" during a snapshot.
-func (s *simulation) drawDatabaseFile(fs vfs.FS, id domain.ReplicaID) string {
+func drawDatabaseFile(s *simulation, fs vfs.FS, id domain.ReplicaID) string {
 	directory, err := findDatabase(fs, id)
 	if err != nil {
 		return ""
@@ -100,8 +100,8 @@ func (s *simulation) drawDatabaseFile(fs vfs.FS, id domain.ReplicaID) string {
 }
 
 // damageDatabase flips a byte in, truncates or deletes one file, and reports whether there was one.
-func (s *simulation) damageDatabase(fs vfs.FS, id domain.ReplicaID) bool {
-	path := s.drawDatabaseFile(fs, id)
+func damageDatabase(s *simulation, fs vfs.FS, id domain.ReplicaID) bool {
+	path := drawDatabaseFile(s, fs, id)
 	if path == "" {
 		return false
 	}

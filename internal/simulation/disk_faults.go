@@ -16,11 +16,11 @@ import (
 
 func init() {
 	registerFaults([]fault{
-		{name: "crash in a log write", inject: (*simulation).injectCrashInLogWrite},
-		{name: "power loss with a dead node", inject: (*simulation).injectPowerLossWithDeadNode, isExclusive: true},
-		{name: "empty or damaged disk", inject: (*simulation).injectLostDisk},
-		{name: "near-full disks", inject: (*simulation).injectNearFullDisks},
-		{name: "old disk", inject: (*simulation).injectOldDisk, isExclusive: true},
+		{name: "crash in a log write", inject: injectCrashInLogWrite},
+		{name: "power loss with a dead node", inject: injectPowerLossWithDeadNode, isExclusive: true},
+		{name: "empty or damaged disk", inject: injectLostDisk},
+		{name: "near-full disks", inject: injectNearFullDisks},
+		{name: "old disk", inject: injectOldDisk, isExclusive: true},
 	})
 }
 
@@ -29,10 +29,10 @@ const witnessDelay = 1200 * time.Millisecond
 
 // isRepaired reports whether the catalog no longer depends on a lost disk. Only then may another
 // disk be lost, since a group survives the loss of a minority only.
-func (s *simulation) isRepaired() bool { return s.isRepairedExcept(0) }
+func isRepaired(s *simulation) bool { return isRepairedExcept(s, 0) }
 
 // isRepairedExcept is isRepaired without regard to the disks of the node excluded.
-func (s *simulation) isRepairedExcept(excluded domain.NodeID) bool {
+func isRepairedExcept(s *simulation, excluded domain.NodeID) bool {
 	state := s.getState()
 	isLost := func(node domain.NodeID, disk domain.DiskID) bool { return node != excluded && s.lostDisks[disk] }
 	return !slices.ContainsFunc(s.machines, func(m *machine) bool { return m.hasDamage || m.isSuspect() && m.ID != excluded }) &&
@@ -43,21 +43,21 @@ func (s *simulation) isRepairedExcept(excluded domain.NodeID) bool {
 		})
 }
 
-func (s *simulation) canLoseDisk(m *machine) bool {
+func canLoseDisk(s *simulation, m *machine) bool {
 	node := s.getState().FindNode(m.ID)
-	return m.process != nil && m.verifiedDisk != 0 && node != nil && node.Disk == m.verifiedDisk && s.isRepaired()
+	return m.process != nil && m.verifiedDisk != 0 && node != nil && node.Disk == m.verifiedDisk && isRepaired(s)
 }
 
 // crashAndReplaceDisk crashes m, and gives it fs as its disk.
-func (s *simulation) crashAndReplaceDisk(m *machine, fs *vfs.MemFS) {
+func crashAndReplaceDisk(s *simulation, m *machine, fs *vfs.MemFS) {
 	s.logger.Debug("losing a disk", "node", m.ID, "disk", m.verifiedDisk)
 	s.crashMachines(m)
 	s.lostDisks[m.verifiedDisk], m.verifiedDisk, m.fs = true, 0, fs
 }
 
-func (s *simulation) injectLostDisk(task *eventloop.Task) bool {
-	victim := s.awaitRandomMessage(task)
-	if !s.canLoseDisk(victim) {
+func injectLostDisk(s *simulation, task *eventloop.Task) bool {
+	victim := awaitRandomMessage(s, task)
+	if !canLoseDisk(s, victim) {
 		return false
 	}
 	fs := vfs.NewCrashableMem()
@@ -67,7 +67,7 @@ func (s *simulation) injectLostDisk(task *eventloop.Task) bool {
 			panic(err)
 		}
 	}
-	s.crashAndReplaceDisk(victim, fs)
+	crashAndReplaceDisk(s, victim, fs)
 	task.Sleep(s.drawSkewedDuration(3 * time.Second))
 	s.restartMachines(victim)
 	return true
@@ -88,7 +88,7 @@ func damageLog(fs vfs.FS) error {
 }
 
 // injectNearFullDisks makes the disks of a shard report so little free space that it refuses puts.
-func (s *simulation) injectNearFullDisks(task *eventloop.Task) bool {
+func injectNearFullDisks(s *simulation, task *eventloop.Task) bool {
 	victims := s.listReplicaMachines(s.drawDataShard())
 	setFreeSpace := func(byteCount uint64) {
 		for _, m := range victims {
@@ -98,16 +98,16 @@ func (s *simulation) injectNearFullDisks(task *eventloop.Task) bool {
 	setFreeSpace(1 << 20)
 	task.Sleep(s.world.DrawDuration(time.Second, 2*time.Second))
 	setFreeSpace(1 << 30)
-	s.waitUntilDisksHaveSpace(task)
+	waitUntilDisksHaveSpace(s, task)
 	// A delayed Raft message can report a near-full disk again, until its sender's next message.
 	task.Sleep(s.world.MaxDelay)
-	s.waitUntilDisksHaveSpace(task)
+	waitUntilDisksHaveSpace(s, task)
 	return true
 }
 
 // injectCrashInLogWrite crashes a node between two file operations of one write to its log.
-func (s *simulation) injectCrashInLogWrite(task *eventloop.Task) bool {
-	victim := s.drawVictim()
+func injectCrashInLogWrite(s *simulation, task *eventloop.Task) bool {
+	victim := drawVictim(s)
 	p, remainingCount, hasCrashed := victim.process, 1+s.random.IntN(40), false
 	if p == nil {
 		return false
@@ -122,36 +122,36 @@ func (s *simulation) injectCrashInLogWrite(task *eventloop.Task) bool {
 		}
 	})
 	if p.beforeFileOperation = nil; hasCrashed {
-		s.waitDuringFault(task)
+		waitDuringFault(s, task)
 		s.restartMachines(victim)
 	}
 	return hasCrashed
 }
 
-func (s *simulation) injectPowerLossWithDeadNode(task *eventloop.Task) bool {
-	return s.checkRecoveryWithDeadNode(task, func() { s.crashMachines(s.machines...) })
+func injectPowerLossWithDeadNode(s *simulation, task *eventloop.Task) bool {
+	return checkRecoveryWithDeadNode(s, task, func() { s.crashMachines(s.machines...) })
 }
 
 // checkRecoveryWithDeadNode calls crashAllNodes. The cluster must serve every key again while one node stays down.
-func (s *simulation) checkRecoveryWithDeadNode(task *eventloop.Task, crashAllNodes func()) bool {
-	dead := s.awaitRandomMessage(task)
-	if !s.isRepaired() || dead.HasRole(cluster.RoleGateway) {
+func checkRecoveryWithDeadNode(s *simulation, task *eventloop.Task, crashAllNodes func()) bool {
+	dead := awaitRandomMessage(s, task)
+	if !isRepaired(s) || dead.HasRole(cluster.RoleGateway) {
 		return false
 	}
 	crashAllNodes()
 	s.restartMachines(excludeMachines(s.machines, dead)...)
 	defer s.restartMachines(dead)
-	s.checkAllKeysWritable(task)
+	checkAllKeysWritable(s, task)
 	return true
 }
 
 // injectOldDisk rolls back a follower whose newest entries only the leader has, while the leader is
 // down. If it voted, the remaining followers would elect a leader without those entries.
-func (s *simulation) injectOldDisk(task *eventloop.Task) bool {
-	shard := s.drawGroup()
+func injectOldDisk(s *simulation, task *eventloop.Task) bool {
+	shard := drawGroup(s)
 	members := s.listReplicaMachines(shard)
 	victim := drawElement(s.random, members...)
-	if !s.canLoseDisk(victim) {
+	if !canLoseDisk(s, victim) {
 		return false
 	}
 	// The system detects only a rollback that a reachable witness saw, so their messages must arrive.
@@ -164,13 +164,13 @@ func (s *simulation) injectOldDisk(task *eventloop.Task) bool {
 	task.Sleep(witnessDelay)
 
 	leader := s.findLeader(shard)
-	undo := s.blockLinks([]*machine{leader}, excludeMachines(members, leader, victim))
+	undo := s.network.blockLinks([]*machine{leader}, excludeMachines(members, leader, victim))
 	task.Sleep(s.world.DrawDuration(0, 400*time.Millisecond))
-	s.crashAndReplaceDisk(victim, old)
+	crashAndReplaceDisk(s, victim, old)
 	s.crashMachines(leader)
 	undo()
 	s.restartMachines(victim)
-	s.waitDuringFault(task)
+	waitDuringFault(s, task)
 	s.restartMachines(leader)
 	s.waitUntil(task, "a rolled-back node to replace its disk", func() bool { return victim.verifiedDisk != 0 })
 	return true

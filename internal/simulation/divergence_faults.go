@@ -18,7 +18,7 @@ import (
 )
 
 func init() {
-	registerFaults([]fault{{name: "diverged replica", inject: (*simulation).injectDivergence, isExclusive: true}})
+	registerFaults([]fault{{name: "diverged replica", inject: injectDivergence, isExclusive: true}})
 }
 
 // divergentKey is in the replication layer's table, so that no client can see it.
@@ -32,14 +32,14 @@ const (
 
 // injectDivergence adds a key to one replica, with valid checksums, and may have a second replica copy it.
 // It then waits until the replicas agree.
-func (s *simulation) injectDivergence(task *eventloop.Task) bool {
-	victim, shardID, id := s.drawIntactReplica()
+func injectDivergence(s *simulation, task *eventloop.Task) bool {
+	victim, shardID, id := drawIntactReplica(s)
 	if victim == nil {
 		return false
 	}
 	// The operator's replacements would soon end the divergence without any comparison.
-	s.isCheckingRecovery = s.drawChance(0.5)
-	defer func() { s.isCheckingRecovery = false }()
+	s.clients.isCheckingRecovery = s.drawChance(0.5)
+	defer func() { s.clients.isCheckingRecovery = false }()
 	shard := s.getState().FindShard(shardID)
 	s.crashMachines(victim)
 	directory, err := findDatabase(victim.fs, id)
@@ -49,24 +49,24 @@ func (s *simulation) injectDivergence(task *eventloop.Task) bool {
 	s.restartMachines(victim)
 	if other := drawElement(s.random, shard.Replicas...).ID; other != id {
 		pair := []*machine{victim, s.getMachine(other.GetNode())}
-		undo := s.partitionMachines(pair, excludeMachines(s.listReplicaMachines(shard), pair...))
-		s.rebuildReplicas(task, partitionedRebuildTimeout, shardID, other)
+		undo := s.network.partitionMachines(pair, excludeMachines(s.listReplicaMachines(shard), pair...))
+		rebuildReplicas(s, task, partitionedRebuildTimeout, shardID, other)
 		undo()
 	}
 	s.waitUntil(task, "a diverged replica to be rebuilt", func() bool {
 		task.Sleep(time.Second / 2)
 		shard := s.getState().FindShard(shardID)
-		return shard == nil || s.settleDivergence(task, shard)
+		return shard == nil || settleDivergence(s, task, shard)
 	})
 	for _, m := range s.listReplicaMachines(shard) {
-		s.checkDivergedDatabases(m)
+		checkDivergedDatabases(s, m)
 	}
 	return err == nil
 }
 
 // settleDivergence reports whether all replicas of shard agree, which snapshots may achieve by spreading
 // divergentKey. It follows the operator's procedure of docs/damage.md for a dispute.
-func (s *simulation) settleDivergence(task *eventloop.Task, shard *cluster.Shard) bool {
+func settleDivergence(s *simulation, task *eventloop.Task, shard *cluster.Shard) bool {
 	var diverged []domain.ReplicaID
 	var divergedIndex, intactIndex uint64
 	hasAlarm, isDisputed := false, false
@@ -89,14 +89,14 @@ func (s *simulation) settleDivergence(task *eventloop.Task, shard *cluster.Shard
 	}
 	if isDisputed && intactIndex >= divergedIndex {
 		s.result.Counts["operator: settled a dispute"]++
-		s.rebuildReplicas(task, 20*time.Second, shard.ID, diverged...)
+		rebuildReplicas(s, task, 20*time.Second, shard.ID, diverged...)
 	}
 	return !hasAlarm && (len(diverged) == 0 || len(diverged) == len(shard.Replicas))
 }
 
 // rebuildReplicas restarts the nodes of ids without their databases. After timeout, or once a source has
 // proved stale, it returns its database to each replica that is not rebuilt.
-func (s *simulation) rebuildReplicas(task *eventloop.Task, timeout time.Duration, shard domain.ShardID, ids ...domain.ReplicaID) {
+func rebuildReplicas(s *simulation, task *eventloop.Task, timeout time.Duration, shard domain.ShardID, ids ...domain.ReplicaID) {
 	renameAndRestart := func(m *machine, oldPath, newPath string) {
 		s.crashMachines(m)
 		// The crash may have dropped a directory that was not durable.
@@ -125,7 +125,7 @@ func (s *simulation) rebuildReplicas(task *eventloop.Task, timeout time.Duration
 }
 
 // checkDivergedDatabases requires that m has rejected only databases with divergentKey.
-func (s *simulation) checkDivergedDatabases(m *machine) {
+func checkDivergedDatabases(s *simulation, m *machine) {
 	fs := m.fs.CrashClone(vfs.CrashCloneCfg{})
 	store := fs.PathJoin(dataDirectory, "store")
 	names, _ := fs.List(store) // An empty disk has none.

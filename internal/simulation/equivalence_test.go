@@ -31,7 +31,7 @@ type script struct {
 }
 
 func (c *script) getOrdinal(revision domain.Revision) int {
-	index, _ := slices.BinarySearch(c.revisions, revision+1)
+	index, _ := slices.BinarySearch(c.clients.revisions, revision+1)
 	return index
 }
 
@@ -53,7 +53,9 @@ func (c *script) call(send func(p *process, done func(answer string))) {
 	c.transcript = append(c.transcript, answer)
 }
 
-func (c *script) drawEarlierRevision() domain.Revision { return drawElement(c.choices, c.revisions...) }
+func (c *script) drawEarlierRevision() domain.Revision {
+	return drawElement(c.choices, c.clients.revisions...)
+}
 
 func (c *script) writeKey(key string) {
 	write := wire.Write{Key: key, Mutation: wire.MutationDelete, WithPrevious: true}
@@ -62,12 +64,12 @@ func (c *script) writeKey(key string) {
 	}
 	switch choice := c.choices.IntN(4); {
 	case choice < 2:
-		write.Compares = []wire.Compare{{Operand: int64(c.versions[key].ModRevision)}}
-	case choice < 3 && len(c.revisions) > 0:
+		write.Compares = []wire.Compare{{Operand: int64(c.clients.versions[key].ModRevision)}}
+	case choice < 3 && len(c.clients.revisions) > 0:
 		write.Compares = []wire.Compare{{Operand: int64(c.drawEarlierRevision())}}
 	}
 	c.call(func(p *process, done func(string)) {
-		c.sendWrite(p, write, func(reply *wire.WriteReply, err error) {
+		c.clients.sendWrite(p, write, func(reply *wire.WriteReply, err error) {
 			done(fmt.Sprint("write ", key, err, reply.Succeeded, c.getOrdinal(reply.Revision), c.formatVersion(reply.Previous)))
 		})
 	})
@@ -75,7 +77,7 @@ func (c *script) writeKey(key string) {
 
 func (c *script) readKey(key string) {
 	c.call(func(p *process, done func(string)) {
-		c.sendRead(p, key, func(reply *wire.ReadReply, err error) {
+		c.clients.sendRead(p, key, func(reply *wire.ReadReply, err error) {
 			done(fmt.Sprint("read ", key, err, c.getOrdinal(reply.Revision), c.formatVersion(reply.KeyValue)))
 		})
 	})
@@ -89,7 +91,7 @@ func (c *script) listSpan() {
 	}
 	for hasMore := true; hasMore; c.writeKey(drawElement(c.choices, keys...)) {
 		c.call(func(p *process, done func(string)) {
-			c.sendList(p, request, func(page oracle.Page, err error) {
+			c.clients.sendList(p, request, func(page oracle.Page, err error) {
 				answer := fmt.Sprint("page ", request.Span, err, c.getOrdinal(page.Revision), page.Count, page.HasMore)
 				for _, version := range page.KeyValues {
 					answer, request.Span.Start = answer+c.formatVersion(version), version.Key+"\x00"
@@ -103,9 +105,9 @@ func (c *script) listSpan() {
 
 // drainStream appends all events of w, through the last write, to the transcript.
 func (c *script) drainStream(w *watchStream) {
-	c.callStream(w, (*watch.Stream).RequestProgress)
-	c.waitUntil(c.task, "a watch to reach the last write", func() bool { return w.hasReached(c.revisions[len(c.revisions)-1]) })
-	c.disconnectStream(w)
+	c.clients.callStream(w, (*watch.Stream).RequestProgress)
+	c.waitUntil(c.task, "a watch to reach the last write", func() bool { return w.hasReached(c.clients.revisions[len(c.clients.revisions)-1]) })
+	c.clients.disconnectStream(w)
 	for _, event := range w.watches[0].ListEvents() {
 		c.transcript = append(c.transcript, "event "+c.formatVersion(event.Current)+c.formatVersion(event.Previous))
 	}
@@ -125,7 +127,7 @@ func (c *script) run() {
 		default:
 			w := &watchStream{watches: []*oracle.Watch{c.history.AddWatch(drawElement(c.choices, querySpans...), c.drawEarlierRevision())}}
 			streams = append(streams, w)
-			c.connectStream(w)
+			c.clients.connectStream(w)
 		}
 	}
 	for _, w := range streams {

@@ -26,7 +26,7 @@ type fault struct {
 // String names the fault in the log of a scenario.
 func (f fault) String() string { return f.name }
 
-var nodeCrash = fault{name: "crash of a node", inject: (*simulation).injectNodeCrash}
+var nodeCrash = fault{name: "crash of a node", inject: injectNodeCrash}
 
 // optionalFaults are those that a scenario selects from.
 var optionalFaults []fault
@@ -36,18 +36,18 @@ func registerFaults(added []fault) { optionalFaults = append(optionalFaults, add
 
 func init() {
 	registerFaults([]fault{
-		{name: "partition", inject: (*simulation).injectPartition},
-		{name: "deposed leader", inject: (*simulation).injectDeposedLeader},
-		{name: "lossy network", inject: (*simulation).injectLossyNetwork},
-		{name: "slow links", inject: (*simulation).injectSlowLinks},
-		{name: "slow kind of message", inject: (*simulation).injectSlowKind},
-		{name: "false disconnects", inject: (*simulation).injectDisconnects},
-		{name: "pause", inject: (*simulation).injectPause},
-		{name: "slow disk", inject: (*simulation).injectSlowDisk},
-		{name: "leader transfers", inject: (*simulation).injectTransfers},
-		{name: "crash of a group", inject: (*simulation).injectGroupCrash},
-		{name: "crash of all nodes", inject: (*simulation).injectClusterCrash},
-		{name: "graceful restart", inject: (*simulation).injectGracefulRestart},
+		{name: "partition", inject: injectPartition},
+		{name: "deposed leader", inject: injectDeposedLeader},
+		{name: "lossy network", inject: injectLossyNetwork},
+		{name: "slow links", inject: injectSlowLinks},
+		{name: "slow kind of message", inject: injectSlowKind},
+		{name: "false disconnects", inject: injectDisconnects},
+		{name: "pause", inject: injectPause},
+		{name: "slow disk", inject: injectSlowDisk},
+		{name: "leader transfers", inject: injectTransfers},
+		{name: "crash of a group", inject: injectGroupCrash},
+		{name: "crash of all nodes", inject: injectClusterCrash},
+		{name: "graceful restart", inject: injectGracefulRestart},
 	})
 }
 
@@ -59,7 +59,7 @@ func ListFaults() (names []string) {
 	return append(names, ingestWorkloadName)
 }
 
-func (s *simulation) injectFaults(task *eventloop.Task) {
+func injectFaults(s *simulation, task *eventloop.Task) {
 	for task.Sleep(s.world.DrawDuration(0, time.Second/2)); !s.isStopping; task.Sleep(s.world.DrawDuration(0, time.Second)) {
 		selected := drawElement(s.random, s.faults...)
 		s.logger.Debug("injecting", "fault", selected.name)
@@ -71,64 +71,64 @@ func (s *simulation) injectFaults(task *eventloop.Task) {
 }
 
 // waitDuringFault sleeps for a time that may be below or above each timeout of the system.
-func (s *simulation) waitDuringFault(task *eventloop.Task) {
+func waitDuringFault(s *simulation, task *eventloop.Task) {
 	task.Sleep(s.world.DrawDuration(0, drawElement(s.random, 50*time.Millisecond, 700*time.Millisecond, 1500*time.Millisecond, 3*time.Second)))
 }
 
-func (s *simulation) drawGroup() *cluster.Shard {
+func drawGroup(s *simulation) *cluster.Shard {
 	shards := s.getState().Shards
 	return &shards[s.random.IntN(len(shards))]
 }
 
 // drawVictim prefers leaders.
-func (s *simulation) drawVictim() *machine {
+func drawVictim(s *simulation) *machine {
 	if s.drawChance(0.5) {
-		return s.findLeader(s.drawGroup())
+		return s.findLeader(drawGroup(s))
 	}
 	return drawElement(s.random, s.machines...)
 }
 
-func (s *simulation) injectPartition(task *eventloop.Task) bool {
-	side := []*machine{s.drawVictim()}
+func injectPartition(s *simulation, task *eventloop.Task) bool {
+	side := []*machine{drawVictim(s)}
 	others := excludeMachines(s.machines, side...)
 	s.random.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 	side, others = slices.Concat(side, others[:s.random.IntN(len(others)/2)]), others[len(others)/2*s.random.IntN(2):]
 	others = excludeMachines(others, side...)
 	switch s.random.IntN(4) {
 	case 0:
-		defer s.blockLinks(side, others)()
+		defer s.network.blockLinks(side, others)()
 	case 1:
-		defer s.blockLinks(others, side)()
+		defer s.network.blockLinks(others, side)()
 	default:
-		defer s.partitionMachines(side, others)()
+		defer s.network.partitionMachines(side, others)()
 	}
-	s.waitDuringFault(task)
+	waitDuringFault(s, task)
 	return true
 }
 
 // injectDeposedLeader leaves a leader with the sequencer and one gateway, but without its followers.
 // The links to them either fail, or only become slow, so that late replies reach the old leader.
-func (s *simulation) injectDeposedLeader(task *eventloop.Task) bool {
-	shard := s.drawGroup()
+func injectDeposedLeader(s *simulation, task *eventloop.Task) bool {
+	shard := drawGroup(s)
 	leader := s.findLeader(shard)
 	followers := excludeMachines(s.listReplicaMachines(shard), leader)
 	staleGateway := drawElement(s.random, s.listMachines(cluster.RoleGateway)...)
-	defer s.partitionMachines([]*machine{staleGateway}, followers)()
+	defer s.network.partitionMachines([]*machine{staleGateway}, followers)()
 	if s.drawChance(0.5) {
-		defer s.partitionMachines([]*machine{leader}, followers)()
+		defer s.network.partitionMachines([]*machine{leader}, followers)()
 	} else {
-		defer s.addDelayRule(time.Hour, func(from, to domain.NodeID, message wire.Message) bool {
+		defer s.network.addDelayRule(time.Hour, func(from, to domain.NodeID, message wire.Message) bool {
 			return message.GetKind() == raftMessageKind && (from == leader.ID || to == leader.ID)
 		})()
 	}
 	if s.drawChance(0.5) {
 		for _, follower := range followers {
-			s.deliverDisconnect(follower, leader)
+			deliverDisconnect(s, follower, leader)
 		}
 	}
 	for range 3 + s.random.IntN(12) {
 		if key := drawElement(s.random, keys...); s.getState().Routing.FindRoute(key).Shard == shard.ID {
-			s.writeAndReadThrough(staleGateway, key)
+			writeAndReadThrough(s, staleGateway, key)
 		}
 		task.Sleep(100 * time.Millisecond)
 	}
@@ -136,15 +136,15 @@ func (s *simulation) injectDeposedLeader(task *eventloop.Task) bool {
 }
 
 // writeAndReadThrough writes key through any other gateway, and then reads and lists it through reader.
-func (s *simulation) writeAndReadThrough(reader *machine, key string) {
+func writeAndReadThrough(s *simulation, reader *machine, key string) {
 	writer := drawElement(s.random, excludeMachines(s.listMachines(cluster.RoleGateway), reader)...).process
 	if writer == nil {
 		return
 	}
-	s.sendWrite(writer, wire.Write{Key: key, Mutation: wire.MutationPut, Value: s.createValue(0)}, func(*wire.WriteReply, error) {
+	s.clients.sendWrite(writer, wire.Write{Key: key, Mutation: wire.MutationPut, Value: s.clients.createValue(0)}, func(*wire.WriteReply, error) {
 		if p := reader.process; p != nil && !s.isStopping {
-			s.sendRead(p, key, func(*wire.ReadReply, error) {})
-			s.listPages(p, gateway.ListRequest{Span: keyspace.NewKeySpan(key)})
+			s.clients.sendRead(p, key, func(*wire.ReadReply, error) {})
+			s.clients.listPages(p, gateway.ListRequest{Span: keyspace.NewKeySpan(key)})
 		}
 	})
 }
@@ -152,45 +152,45 @@ func (s *simulation) writeAndReadThrough(reader *machine, key string) {
 // raftMessageKind is the kind of the messages that carry Raft, as opposed to confirmations.
 const raftMessageKind wire.Kind = 40
 
-func (s *simulation) injectLossyNetwork(task *eventloop.Task) bool {
+func injectLossyNetwork(s *simulation, task *eventloop.Task) bool {
 	s.world.LossRate, s.world.DuplicationRate, s.world.DelayRate = 0.3*s.random.Float64(), 0.3*s.random.Float64(), 0.3*s.random.Float64()
-	s.waitDuringFault(task)
+	waitDuringFault(s, task)
 	s.world.Conditions = s.conditions
 	return true
 }
 
-func (s *simulation) injectSlowLinks(task *eventloop.Task) bool {
-	victim, direction := s.drawVictim().ID, s.random.IntN(3)
-	defer s.addDelayRule(s.drawSkewedDuration(4*time.Second), func(from, to domain.NodeID, _ wire.Message) bool {
+func injectSlowLinks(s *simulation, task *eventloop.Task) bool {
+	victim, direction := drawVictim(s).ID, s.random.IntN(3)
+	defer s.network.addDelayRule(s.drawSkewedDuration(4*time.Second), func(from, to domain.NodeID, _ wire.Message) bool {
 		return (from == victim && direction != 0) || (to == victim && direction != 1)
 	})()
-	s.waitDuringFault(task)
+	waitDuringFault(s, task)
 	return true
 }
 
-func (s *simulation) injectSlowKind(task *eventloop.Task) bool {
-	slowKinds := []wire.Kind{drawElement(s.random, s.seenKinds...), drawElement(s.random, s.seenKinds...), (*wire.WriteRequest)(nil).GetKind()}
+func injectSlowKind(s *simulation, task *eventloop.Task) bool {
+	slowKinds := []wire.Kind{drawElement(s.random, s.network.seenKinds...), drawElement(s.random, s.network.seenKinds...), (*wire.WriteRequest)(nil).GetKind()}
 	slowKinds, rate := slowKinds[:1+s.random.IntN(3)], drawElement(s.random, 0.2, 0.5, 1)
-	defer s.addDelayRule(s.world.DrawDuration(0, 2*time.Second), func(_, _ domain.NodeID, message wire.Message) bool {
+	defer s.network.addDelayRule(s.world.DrawDuration(0, 2*time.Second), func(_, _ domain.NodeID, message wire.Message) bool {
 		return slices.Contains(slowKinds, message.GetKind()) && s.drawChance(rate)
 	})()
-	s.waitDuringFault(task)
+	waitDuringFault(s, task)
 	return true
 }
 
-func (s *simulation) deliverDisconnect(m, peer *machine) {
+func deliverDisconnect(s *simulation, m, peer *machine) {
 	if p := m.process; p != nil && m != peer {
 		s.runOnProcess(p, func() { p.Loop.DeliverDisconnect(peer.ID) })
 	}
 }
 
-func (s *simulation) injectDisconnects(task *eventloop.Task) bool {
+func injectDisconnects(s *simulation, task *eventloop.Task) bool {
 	for range 1 + s.random.IntN(4) {
-		victim := s.drawVictim()
+		victim := drawVictim(s)
 		for _, m := range s.machines {
 			if s.drawChance(0.7) {
-				s.deliverDisconnect(m, victim)
-				s.deliverDisconnect(victim, m)
+				deliverDisconnect(s, m, victim)
+				deliverDisconnect(s, victim, m)
 			}
 		}
 		task.Sleep(s.drawSkewedDuration(time.Second / 2))
@@ -198,8 +198,8 @@ func (s *simulation) injectDisconnects(task *eventloop.Task) bool {
 	return true
 }
 
-func (s *simulation) injectPause(task *eventloop.Task) bool {
-	victim := s.drawVictim()
+func injectPause(s *simulation, task *eventloop.Task) bool {
+	victim := drawVictim(s)
 	if victim.process == nil {
 		return false
 	}
@@ -210,19 +210,19 @@ func (s *simulation) injectPause(task *eventloop.Task) bool {
 	return true
 }
 
-func (s *simulation) injectSlowDisk(task *eventloop.Task) bool {
-	p := s.drawVictim().process
+func injectSlowDisk(s *simulation, task *eventloop.Task) bool {
+	p := drawVictim(s).process
 	if p == nil || p.Host == nil {
 		return false
 	}
 	p.runner.MaxDiskDelay = drawElement(s.random, 20*time.Millisecond, 300*time.Millisecond, 3*time.Second)
 	s.logger.Debug("slowing a disk", "node", p.Loop.ID, "max_delay", p.runner.MaxDiskDelay)
-	s.waitDuringFault(task)
+	waitDuringFault(s, task)
 	p.runner.MaxDiskDelay = 0
 	return true
 }
 
-func (s *simulation) transferLeadership(shard domain.ShardID, leader *machine, successor domain.NodeID) {
+func transferLeadership(s *simulation, shard domain.ShardID, leader *machine, successor domain.NodeID) {
 	if p := leader.process; p != nil {
 		s.runOnProcess(p, func() {
 			p.Loop.Notify(p.Loop.ID, &wire.TransferRequest{Target: wire.Target{Shard: shard}, Node: successor})
@@ -230,17 +230,17 @@ func (s *simulation) transferLeadership(shard domain.ShardID, leader *machine, s
 	}
 }
 
-func (s *simulation) injectTransfers(task *eventloop.Task) bool {
-	shard := s.drawGroup()
+func injectTransfers(s *simulation, task *eventloop.Task) bool {
+	shard := drawGroup(s)
 	for range 1 + s.random.IntN(6) {
 		successor := drawElement(s.random, shard.Replicas...).ID.GetNode()
 		leader, undo := s.findLeader(shard), func() {}
-		s.transferLeadership(shard.ID, leader, successor)
+		transferLeadership(s, shard.ID, leader, successor)
 		// A leader whose transfer fails drops proposals for a while, and then continues its term.
 		if s.drawChance(0.2) {
-			undo = s.blockLinks([]*machine{leader}, []*machine{s.getMachine(successor)})
+			undo = s.network.blockLinks([]*machine{leader}, []*machine{s.getMachine(successor)})
 		}
-		s.scheduleRequestsInSpan(s.drawMoveSpan())
+		s.clients.scheduleRequestsInSpan(s.drawMoveSpan())
 		task.Sleep(s.drawSkewedDuration(time.Second / 2))
 		undo()
 	}
@@ -249,19 +249,19 @@ func (s *simulation) injectTransfers(task *eventloop.Task) bool {
 
 // crashTemporarily either kills processes, whose peers see their connections close, or cuts their
 // power, which peers notice only by silence.
-func (s *simulation) crashTemporarily(task *eventloop.Task, victims ...*machine) {
+func crashTemporarily(s *simulation, task *eventloop.Task, victims ...*machine) {
 	s.crashMachines(victims...)
 	if s.drawChance(0.5) {
-		undo := s.blockLinks(s.machines, victims)
-		s.waitDuringFault(task)
+		undo := s.network.blockLinks(s.machines, victims)
+		waitDuringFault(s, task)
 		undo()
 	} else {
 		for _, victim := range victims {
 			for _, m := range s.machines {
-				s.deliverDisconnect(m, victim)
+				deliverDisconnect(s, m, victim)
 			}
 		}
-		s.waitDuringFault(task)
+		waitDuringFault(s, task)
 	}
 	for _, index := range s.random.Perm(len(victims)) {
 		s.restartMachines(victims[index])
@@ -270,9 +270,9 @@ func (s *simulation) crashTemporarily(task *eventloop.Task, victims ...*machine)
 }
 
 // awaitRandomMessage aims the next fault at the middle of some exchange, which may be a rare one.
-func (s *simulation) awaitRandomMessage(task *eventloop.Task) (participant *machine) {
-	kind, participant := drawElement(s.random, s.seenKinds...), s.drawVictim()
-	s.awaitMessage(task, time.Second/2, func(from, to domain.NodeID, message wire.Message) bool {
+func awaitRandomMessage(s *simulation, task *eventloop.Task) (participant *machine) {
+	kind, participant := drawElement(s.random, s.network.seenKinds...), drawVictim(s)
+	s.network.awaitMessage(task, time.Second/2, func(from, to domain.NodeID, message wire.Message) bool {
 		if message.GetKind() == kind {
 			participant = s.getMachine(drawElement(s.random, from, to))
 		}
@@ -282,26 +282,26 @@ func (s *simulation) awaitRandomMessage(task *eventloop.Task) (participant *mach
 	return participant
 }
 
-func (s *simulation) injectNodeCrash(task *eventloop.Task) bool {
-	s.crashTemporarily(task, s.awaitRandomMessage(task))
+func injectNodeCrash(s *simulation, task *eventloop.Task) bool {
+	crashTemporarily(s, task, awaitRandomMessage(s, task))
 	return true
 }
 
-func (s *simulation) injectGroupCrash(task *eventloop.Task) bool {
-	s.awaitRandomMessage(task)
-	s.crashTemporarily(task, s.listReplicaMachines(s.drawGroup())...)
+func injectGroupCrash(s *simulation, task *eventloop.Task) bool {
+	awaitRandomMessage(s, task)
+	crashTemporarily(s, task, s.listReplicaMachines(drawGroup(s))...)
 	return true
 }
 
-func (s *simulation) injectClusterCrash(task *eventloop.Task) bool {
-	s.awaitRandomMessage(task)
-	s.crashTemporarily(task, s.machines...)
+func injectClusterCrash(s *simulation, task *eventloop.Task) bool {
+	awaitRandomMessage(s, task)
+	crashTemporarily(s, task, s.machines...)
 	task.Sleep(time.Second)
 	return true
 }
 
-func (s *simulation) injectGracefulRestart(task *eventloop.Task) bool {
-	victim := s.drawVictim()
+func injectGracefulRestart(s *simulation, task *eventloop.Task) bool {
+	victim := drawVictim(s)
 	p := victim.process
 	if p == nil {
 		return false
@@ -310,7 +310,7 @@ func (s *simulation) injectGracefulRestart(task *eventloop.Task) bool {
 	// The stop should find applies and log writes in flight.
 	p.runner.MaxDiskDelay = 30 * time.Millisecond
 	for range 10 {
-		s.scheduleRequest(drawElement(s.random, keys...))
+		s.clients.scheduleRequest(drawElement(s.random, keys...))
 		task.Sleep(10 * time.Millisecond)
 	}
 	if victim.process != p {

@@ -17,13 +17,13 @@ import (
 )
 
 func init() {
-	registerFaults([]fault{{name: "foreign disk", inject: (*simulation).injectForeignDisks}})
+	registerFaults([]fault{{name: "foreign disk", inject: injectForeignDisks}})
 }
 
 // injectForeignDisks runs members of one group on the disks that they had in another cluster with the same
 // cluster file, until they halt or the operator stops them. They then get their own disks back.
-func (s *simulation) injectForeignDisks(task *eventloop.Task) bool {
-	victims := s.listReplicaMachines(s.drawGroup())
+func injectForeignDisks(s *simulation, task *eventloop.Task) bool {
+	victims := s.listReplicaMachines(drawGroup(s))
 	s.random.Shuffle(len(victims), func(i, j int) { victims[i], victims[j] = victims[j], victims[i] })
 	victimCount := 1
 	// A node that starts without a cluster, and reaches only a foreign majority of the coordinators, joins them.
@@ -34,7 +34,7 @@ func (s *simulation) injectForeignDisks(task *eventloop.Task) bool {
 		victimCount = 2
 	}
 	victims = victims[:victimCount]
-	foreignMachines := s.runForeignCluster()
+	foreignMachines := runForeignCluster(s)
 	if slices.ContainsFunc(victims, func(m *machine) bool { return int(m.ID) > len(foreignMachines) || m.hasForeignProcess }) {
 		return false
 	}
@@ -42,7 +42,7 @@ func (s *simulation) injectForeignDisks(task *eventloop.Task) bool {
 	var processes []*process
 	for _, victim := range victims {
 		victim.hasForeignProcess = true
-		processes = append(processes, s.startOnForeignDisk(victim.ID, foreignMachines[victim.ID-1].fs))
+		processes = append(processes, startOnForeignDisk(s, victim.ID, foreignMachines[victim.ID-1].fs))
 	}
 	if victimCount == 1 {
 		restarted := drawElement(s.random, s.listMachines(cluster.RoleGateway)...)
@@ -61,7 +61,7 @@ func (s *simulation) injectForeignDisks(task *eventloop.Task) bool {
 }
 
 // runForeignCluster returns the machines of a finished run of the same scenario, whose terms are high.
-func (s *simulation) runForeignCluster() (machines []*machine) {
+func runForeignCluster(s *simulation) (machines []*machine) {
 	const electionCount = 20
 	result := runScenario(Options{Seed: s.random.Uint64()}, s.scenario, func(foreign *simulation, task *eventloop.Task) {
 		machines = foreign.machines
@@ -80,7 +80,7 @@ func (s *simulation) runForeignCluster() (machines []*machine) {
 
 // startOnForeignDisk starts node id on fs. The process belongs to no machine, so that no other fault and no
 // check mistakes its state for the cluster's.
-func (s *simulation) startOnForeignDisk(id domain.NodeID, fs vfs.FS) *process {
+func startOnForeignDisk(s *simulation, id domain.NodeID, fs vfs.FS) *process {
 	s.logger.Debug("starting on a foreign disk", "node", id)
 	listStores := func() string {
 		names, err := fs.List(fs.PathJoin(dataDirectory, "store"))

@@ -13,7 +13,7 @@ func TestConcurrentForeignDisksCloseTheirFiles(t *testing.T) {
 	selected.injectorCount = 2
 	result := runScenario(Options{Seed: 1}, selected, func(s *simulation, task *eventloop.Task) {
 		// Gateways are no victims, so at least two injections draw the same machine.
-		task.RunParallel(len(s.machines), func(task *eventloop.Task, _ int) { s.injectForeignDisks(task) })
+		task.RunParallel(len(s.machines), func(task *eventloop.Task, _ int) { injectForeignDisks(s, task) })
 		s.runWorkload(task)
 	})
 	requireNoViolations(t, result)

@@ -56,7 +56,7 @@ func TestBackupReturnsRestoredObjects(t *testing.T) {
 		w.requireRefusal(task, ingest.Request{Operation: ingest.CheckEmpty}, "not empty")
 		w.requireRefusal(task, ingest.Request{Operation: ingest.Begin, ID: id}, "not empty")
 		w.deleteAllKeys(task)
-		objects := w.createObjects(allSpans)
+		objects := createObjects(w.simulation, allSpans)
 		store := ingest.Request{Operation: ingest.Store, ID: id, KeyValues: objects}
 		for _, request := range []ingest.Request{
 			{Operation: ingest.CheckEmpty}, {Operation: ingest.MoveSpan, Span: w.drawMoveSpan(), Shard: w.drawDataShard().ID}, {Operation: ingest.Begin, ID: id}, store,

@@ -47,7 +47,7 @@ func (w *ingestWorkload) newIngestCommand(kind ingestKind, base domain.Revision)
 	}
 	for index, key := range keys {
 		revision := base + domain.Revision(index+1)
-		command.Versions = append(command.Versions, domain.KeyValue{Key: key, Value: encodeValue(w.getState().GetFormatVersion(), key, w.createValue(0)), CreateRevision: revision, ModRevision: revision, Version: 1})
+		command.Versions = append(command.Versions, domain.KeyValue{Key: key, Value: encodeValue(w.getState().GetFormatVersion(), key, w.clients.createValue(0)), CreateRevision: revision, ModRevision: revision, Version: 1})
 	}
 	if kind == kindRestore {
 		return command
@@ -56,7 +56,7 @@ func (w *ingestWorkload) newIngestCommand(kind ingestKind, base domain.Revision)
 	for _, index := range w.random.Perm(len(keys))[:len(keys)/2] {
 		changed := domain.KeyValue{Key: keys[index], ModRevision: command.GetLastRevision() + 1}
 		if w.drawChance(0.6) {
-			changed.Value, changed.CreateRevision, changed.Version = w.createValue(0), command.Versions[index].CreateRevision, 2
+			changed.Value, changed.CreateRevision, changed.Version = w.clients.createValue(0), command.Versions[index].CreateRevision, 2
 		}
 		command.Versions = append(command.Versions, changed)
 	}
@@ -130,7 +130,7 @@ func (w *ingestWorkload) sendIngestRequest(request ingest.Request, done func(ing
 		done(ingest.Reply{}, gateway.ErrUnavailable)
 		return
 	}
-	w.callGateway(p, func(finish func(error) bool) {
+	w.clients.callGateway(p, func(finish func(error) bool) {
 		p.Loop.StartTask(func(task *eventloop.Task) {
 			reply, err := p.NewIngestServer().Execute(task, &request)
 			w.logger.Debug("ingest", "node", p.Loop.ID, "operation", request.Operation, "id", request.ID, "error", err)

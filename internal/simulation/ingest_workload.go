@@ -25,13 +25,13 @@ const maxWriteDelay = 10 * time.Second
 // ingestFaults send no request of their own, since that would write a key of an ingest.
 var ingestFaults = []fault{
 	nodeCrash,
-	{name: "partition", inject: (*simulation).injectPartition},
-	{name: "lossy network", inject: (*simulation).injectLossyNetwork},
-	{name: "slow links", inject: (*simulation).injectSlowLinks},
-	{name: "slow kind of message", inject: (*simulation).injectSlowKind},
-	{name: "pause", inject: (*simulation).injectPause},
-	{name: "slow disk", inject: (*simulation).injectSlowDisk},
-	{name: "crash of a group", inject: (*simulation).injectGroupCrash},
+	{name: "partition", inject: injectPartition},
+	{name: "lossy network", inject: injectLossyNetwork},
+	{name: "slow links", inject: injectSlowLinks},
+	{name: "slow kind of message", inject: injectSlowKind},
+	{name: "pause", inject: injectPause},
+	{name: "slow disk", inject: injectSlowDisk},
+	{name: "crash of a group", inject: injectGroupCrash},
 }
 
 // ingestWorkload runs concurrent restores, imports and aborts on the empty cluster until one has filled
@@ -75,7 +75,7 @@ func (w *ingestWorkload) startTasks() {
 	}
 	for _, reconnectRate := range []float64{0.02, 0.2} {
 		stream := &watchStream{watches: make([]*oracle.Watch, 3)}
-		w.streams = append(w.streams, stream)
+		w.clients.streams = append(w.clients.streams, stream)
 		w.repeatUntilStopped(200*time.Millisecond, func(*eventloop.Task) { w.useWatchStream(stream, reconnectRate) })
 	}
 	w.repeatUntilStopped(maxBurstInterval, w.sendQuery)
@@ -95,12 +95,12 @@ func (w *ingestWorkload) startTasks() {
 	default:
 		if w.drawChance(0.5) {
 			// A restarted sequencer member raises all bounds, which hides whether the ingest did.
-			w.faults = []fault{{name: "slow disk", inject: (*simulation).injectSlowDisk}}
+			w.faults = []fault{{name: "slow disk", inject: injectSlowDisk}}
 		}
 		w.repeatUntilStopped(0, w.hideIngestsFromReader)
 	}
 	w.repeatUntilStopped(time.Second, w.delayIngestMessages)
-	w.repeatUntilStopped(0, w.injectFaults)
+	w.repeatUntilStopped(0, func(task *eventloop.Task) { injectFaults(w.simulation, task) })
 	if w.drawChance(0.3) {
 		w.repeatUntilStopped(0, w.runOperator)
 	}
@@ -150,9 +150,9 @@ func (w *ingestWorkload) findFinishedCommand() *ingestCommand {
 func (w *ingestWorkload) freezeView(task *eventloop.Task) {
 	victim := drawElement(w.random, w.listMachines(drawElement(w.random, cluster.RoleGateway, cluster.RoleGateway, cluster.RoleStorage))...)
 	if victim.HasRole(cluster.RoleGateway) && w.drawChance(0.5) {
-		defer w.partitionMachines([]*machine{victim}, w.listMachines(cluster.RoleCoordinator))()
+		defer w.network.partitionMachines([]*machine{victim}, w.listMachines(cluster.RoleCoordinator))()
 	} else {
-		defer w.addDelayRule(time.Hour, func(_, to domain.NodeID, message wire.Message) bool {
+		defer w.network.addDelayRule(time.Hour, func(_, to domain.NodeID, message wire.Message) bool {
 			return to == victim.ID && message.GetKind() >= firstCatalogKind && message.GetKind() <= lastCatalogKind
 		})()
 	}
@@ -162,7 +162,7 @@ func (w *ingestWorkload) freezeView(task *eventloop.Task) {
 // isolateGateway cuts one gateway off from the coordinators for all ingests.
 func (w *ingestWorkload) isolateGateway(task *eventloop.Task) {
 	w.isolatedGateway = drawElement(w.random, w.listMachines(cluster.RoleGateway)...).ID
-	defer w.partitionMachines([]*machine{w.getMachine(w.isolatedGateway)}, w.listMachines(cluster.RoleCoordinator))()
+	defer w.network.partitionMachines([]*machine{w.getMachine(w.isolatedGateway)}, w.listMachines(cluster.RoleCoordinator))()
 	w.pollUntil(task, faultPhaseTimeout, func() bool { return w.isStopping })
 }
 
@@ -173,14 +173,14 @@ func (w *ingestWorkload) hideIngestsFromReader(task *eventloop.Task) {
 	state, key, reader := w.getState(), drawElement(w.random, keys...), w.getMachine(w.isolatedGateway)
 	replicas := w.listReplicaMachines(state.FindShard(state.Routing.FindRoute(key).Shard))
 	replica := replicas[0].ID
-	defer w.partitionMachines([]*machine{reader}, replicas[1:])()
-	defer w.addDelayRule(time.Hour, func(_, to domain.NodeID, message wire.Message) bool {
+	defer w.network.partitionMachines([]*machine{reader}, replicas[1:])()
+	defer w.network.addDelayRule(time.Hour, func(_, to domain.NodeID, message wire.Message) bool {
 		kind := message.GetKind()
 		return (to == w.isolatedGateway || to == replica) && (kind == raftMessageKind || (kind >= firstCatalogKind && kind <= lastCatalogKind))
 	})()
 	w.pollUntil(task, faultPhaseTimeout/4, func() bool {
 		if p := reader.process; p != nil && p.requestCount < maxOpenRequestCount && !w.isStopping && w.findFinishedCommand() != nil {
-			w.sendRead(p, drawElement(w.random, keys...), func(*wire.ReadReply, error) {})
+			w.clients.sendRead(p, drawElement(w.random, keys...), func(*wire.ReadReply, error) {})
 		}
 		return w.isStopping
 	})
@@ -189,7 +189,7 @@ func (w *ingestWorkload) hideIngestsFromReader(task *eventloop.Task) {
 // delayIngestMessages lets the other steps of ingests overtake one step, or the scans of lists.
 func (w *ingestWorkload) delayIngestMessages(task *eventloop.Task) {
 	name := drawElement(w.random, "BeginIngest", "BeginIngest", "FinishIngest", "*wire.IngestRequest", "*wire.ScanRequest")
-	defer w.addDelayRule(2*time.Second, func(_, to domain.NodeID, message wire.Message) bool {
+	defer w.network.addDelayRule(2*time.Second, func(_, to domain.NodeID, message wire.Message) bool {
 		if kind := message.GetKind(); kind >= firstCatalogKind && kind <= lastCatalogKind {
 			return w.getMachine(to).HasRole(cluster.RoleCoordinator) && bytes.Contains(codec.Append(nil, message), []byte(name))
 		}
@@ -216,34 +216,34 @@ func (w *ingestWorkload) sendQuery(*eventloop.Task) {
 		return
 	}
 	if w.drawChance(0.3) {
-		w.sendRead(p, drawElement(w.random, keys...), func(*wire.ReadReply, error) {})
+		w.clients.sendRead(p, drawElement(w.random, keys...), func(*wire.ReadReply, error) {})
 		return
 	}
-	request := w.drawList()
+	request := w.clients.drawList()
 	if w.drawChance(0.3) {
 		request.Revision = min(w.drawHeldRevision(), w.history.GetFloor())
 	}
-	w.listPages(p, request)
+	w.clients.listPages(p, request)
 }
 
 func (w *ingestWorkload) useWatchStream(stream *watchStream, reconnectRate float64) {
 	if stream.isConnected() && !w.drawChance(reconnectRate) {
-		w.callStream(stream, (*watch.Stream).RequestProgress)
+		w.clients.callStream(stream, (*watch.Stream).RequestProgress)
 		return
 	}
-	w.disconnectStream(stream)
+	w.clients.disconnectStream(stream)
 	for index, record := range stream.watches {
 		if record == nil || w.drawChance(0.3) {
 			stream.watches[index] = w.history.AddWatch(drawElement(w.random, querySpans...), w.drawHeldRevision())
 		}
 	}
-	w.connectStream(stream)
+	w.clients.connectStream(stream)
 }
 
 func (w *ingestWorkload) createAndDeleteKey(task *eventloop.Task) {
-	put := wire.Write{Mutation: wire.MutationPut, Value: w.createValue(0)}
-	put.Key = fmt.Sprint(drawElement(w.random, keys...), "-", w.valueCount)
-	w.extraKeys = append(w.extraKeys, put.Key)
+	put := wire.Write{Mutation: wire.MutationPut, Value: w.clients.createValue(0)}
+	put.Key = fmt.Sprint(drawElement(w.random, keys...), "-", w.clients.valueCount)
+	w.clients.extraKeys = append(w.clients.extraKeys, put.Key)
 	putCount := w.writeUntilAnswered(task, put)
 	task.Sleep(w.drawSkewedDuration(time.Second))
 	deleteKey := func(task *eventloop.Task) {
@@ -264,7 +264,7 @@ func (w *ingestWorkload) writeUntilAnswered(task *eventloop.Task, write wire.Wri
 		if p != nil && p.Gateway.IsReady() && (requestCount == 0 || p.Loop.ID != w.isolatedGateway) {
 			requestCount++
 			hasEnded := false
-			w.sendWrite(p, write, func(_ *wire.WriteReply, err error) { hasEnded, isAnswered = true, err == nil })
+			w.clients.sendWrite(p, write, func(_ *wire.WriteReply, err error) { hasEnded, isAnswered = true, err == nil })
 			w.waitUntil(task, "a write to end", func() bool { return hasEnded || p.isStopped })
 			if !isAnswered {
 				w.lateWriteDeadline = w.world.GetTime() + maxWriteDelay
@@ -283,13 +283,13 @@ func (w *ingestWorkload) checkOutcome(task *eventloop.Task, finished *ingestComm
 	}
 	// The new history would report a write of this one as a phantom.
 	w.waitUntil(task, "unanswered writes to arrive", func() bool { return w.world.GetTime() >= w.lateWriteDeadline })
-	w.waitUntil(task, "requests, moves and repairs to finish", w.isSettled)
+	w.waitUntil(task, "requests, moves and repairs to finish", func() bool { return isSettled(w.simulation) })
 	remaining := w.listAllKeys(task)
-	for _, stream := range w.streams {
-		w.connectStream(stream)
-		w.callStream(stream, (*watch.Stream).RequestProgress)
+	for _, stream := range w.clients.streams {
+		w.clients.connectStream(stream)
+		w.clients.callStream(stream, (*watch.Stream).RequestProgress)
 		w.waitUntil(task, "a watch to expire or to pass the ingest", func() bool { return stream.hasReached(remaining.Revision) })
-		w.disconnectStream(stream)
+		w.clients.disconnectStream(stream)
 	}
 	w.result.Violations = append(w.result.Violations, w.history.CheckIngest(&finished.Ingest)...)
 	for _, version := range remaining.KeyValues {
@@ -299,12 +299,12 @@ func (w *ingestWorkload) checkOutcome(task *eventloop.Task, finished *ingestComm
 }
 
 func (w *ingestWorkload) resetHistory() {
-	w.auditedRevision, w.history, w.streams = w.history.GetFloor(), oracle.NewHistory(w.world.GetTime), nil
+	w.clients.auditedRevision, w.history, w.clients.streams = w.history.GetFloor(), oracle.NewHistory(w.world.GetTime), nil
 }
 
 func (w *ingestWorkload) listAllKeys(task *eventloop.Task) oracle.Page {
 	var listed *oracle.Page
-	w.sendList(w.drawProcess(cluster.RoleGateway), gateway.ListRequest{}, func(page oracle.Page, err error) {
+	w.clients.sendList(w.drawProcess(cluster.RoleGateway), gateway.ListRequest{}, func(page oracle.Page, err error) {
 		if err == nil {
 			listed = &page
 		}

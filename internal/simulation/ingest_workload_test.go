@@ -18,7 +18,7 @@ func runWithIsolatedGateway(t *testing.T, body func(*ingestWorkload, *eventloop.
 	selected.gatewayCount, selected.isBalancerEnabled, selected.lateStorageNodeCount = 2, false, 0
 	requireNoViolations(t, runScenario(Options{Seed: 1}, selected, func(s *simulation, task *eventloop.Task) {
 		isolated := s.listMachines(cluster.RoleGateway)[0]
-		undo := s.partitionMachines([]*machine{isolated}, excludeMachines(s.machines, isolated))
+		undo := s.network.partitionMachines([]*machine{isolated}, excludeMachines(s.machines, isolated))
 		body(&ingestWorkload{simulation: s, isolatedGateway: isolated.ID}, task)
 		undo()
 		s.isStopping = true
@@ -38,7 +38,7 @@ func TestIngestWriterRetriesOnAnotherGateway(t *testing.T) {
 func TestIngestWriterDeletesLatePut(t *testing.T) {
 	runWithIsolatedGateway(t, func(w *ingestWorkload, task *eventloop.Task) {
 		var lastPut *wire.Write
-		w.triggers = append(w.triggers, new(trigger(func(_, _ domain.NodeID, message wire.Message) bool {
+		w.network.triggers = append(w.network.triggers, new(trigger(func(_, _ domain.NodeID, message wire.Message) bool {
 			if request, ok := message.(*wire.WriteRequest); ok && request.Mutation == wire.MutationPut {
 				lastPut = new(request.Write)
 			}
@@ -50,7 +50,7 @@ func TestIngestWriterDeletesLatePut(t *testing.T) {
 		}
 		task.Sleep(maxWriteDelay)
 		w.writeUntilAnswered(task, *lastPut)
-		w.waitUntil(task, "the key to be deleted again", func() bool { return w.versions[lastPut.Key].ModRevision == 0 })
+		w.waitUntil(task, "the key to be deleted again", func() bool { return w.clients.versions[lastPut.Key].ModRevision == 0 })
 		w.isStopping = true
 		w.waitUntil(task, "the deletes to end", func() bool { return w.taskCount == 0 })
 		w.resetHistory()

@@ -27,35 +27,35 @@ const (
 )
 
 func init() {
-	registerFaults([]fault{{name: "lasting link faults", inject: (*simulation).injectLastingLinkFaults, isExclusive: true}})
+	registerFaults([]fault{{name: "lasting link faults", inject: injectLastingLinkFaults, isExclusive: true}})
 }
 
 // injectLastingLinkFaults checks P8 under a random pattern, which may begin at a step of a move or
 // with a change of the sequencer's epoch.
-func (s *simulation) injectLastingLinkFaults(task *eventloop.Task) bool {
-	s.isCheckingRecovery = true
-	defer func() { s.isCheckingRecovery = false }()
-	if !s.pollUntil(task, 5*time.Second, s.isHealthy) {
+func injectLastingLinkFaults(s *simulation, task *eventloop.Task) bool {
+	s.clients.isCheckingRecovery = true
+	defer func() { s.clients.isCheckingRecovery = false }()
+	if !s.pollUntil(task, 5*time.Second, func() bool { return isHealthy(s) }) {
 		return false
 	}
-	s.waitUntilDisksHaveSpace(task)
+	waitUntilDisksHaveSpace(s, task)
 	if s.drawChance(0.5) {
-		s.awaitMoveStep(task, drawElement(s.random, wire.StepFence, wire.StepConfirm, wire.StepActivate))
+		awaitMoveStep(s, task, drawElement(s.random, wire.StepFence, wire.StepConfirm, wire.StepActivate))
 	} else if s.drawChance(0.5) {
 		s.sealEpoch()
 	}
-	return s.checkRecovery(task, s.drawLinkPattern())
+	return checkRecovery(s, task, drawLinkPattern(s))
 }
 
 // isHealthy reports whether all nodes are ready, and no group changes its replicas.
-func (s *simulation) isHealthy() bool {
-	return s.isRepaired() && !slices.ContainsFunc(s.getState().Shards, isReconfiguring) &&
+func isHealthy(s *simulation) bool {
+	return isRepaired(s) && !slices.ContainsFunc(s.getState().Shards, isReconfiguring) &&
 		!slices.ContainsFunc(s.machines, func(m *machine) bool { return m.process == nil || m.process.CheckReadiness() != nil })
 }
 
 // checkRecovery runs a client from each gateway, at once and again after the cluster has reacted. With half
 // of the seeds, the gateways are busy. It then ends pattern. It returns false if a replica move has taken a majority out of the core meanwhile.
-func (s *simulation) checkRecovery(task *eventloop.Task, pattern *linkPattern) (isPromised bool) {
+func checkRecovery(s *simulation, task *eventloop.Task, pattern *linkPattern) (isPromised bool) {
 	defer pattern.restoreLinks()
 	isPromised = true
 	defer task.Loop.RunEvery(pollInterval, func() { isPromised = isPromised && pattern.hasAllMajorities(s) }).Stop()
@@ -69,7 +69,7 @@ func (s *simulation) checkRecovery(task *eventloop.Task, pattern *linkPattern) (
 	for _, m := range gateways {
 		// A window of a few requests would carry only a fraction of that rate over a slow link.
 		if s.tuning.ShardClient == tuning.NewDefault().ShardClient {
-			defer s.startReads(task, m).Stop()
+			defer startReads(s, task, m).Stop()
 		}
 	}
 	task.RunParallel(len(gateways), func(task *eventloop.Task, index int) {
@@ -80,7 +80,7 @@ func (s *simulation) checkRecovery(task *eventloop.Task, pattern *linkPattern) (
 		client.checkAllOperations(task)
 	})
 	if checksSettling {
-		s.checkSettling(task, startTime, &isPromised)
+		checkSettling(s, task, startTime, &isPromised)
 	}
 	if isPromised {
 		s.result.Counts[countRecoveries]++
@@ -89,7 +89,7 @@ func (s *simulation) checkRecovery(task *eventloop.Task, pattern *linkPattern) (
 }
 
 // startReads sends 200 reads a second through gateway, unless that has withdrawn.
-func (s *simulation) startReads(task *eventloop.Task, gateway *machine) *eventloop.Timer {
+func startReads(s *simulation, task *eventloop.Task, gateway *machine) *eventloop.Timer {
 	return task.Loop.RunEvery(5*time.Millisecond, func() {
 		if p := gateway.process; !p.Withdrawal.IsWithdrawn() {
 			s.runOnProcess(p, func() { p.Gateway.Read(drawElement(s.random, keys...), func(*wire.ReadReply, error) {}) })
@@ -145,19 +145,19 @@ func (c *failoverClient) selectKeys() (selected []string) {
 
 func (c *failoverClient) checkKey(task *eventloop.Task, key string) {
 	c.requireSuccess(task, "a write of "+key, func(p *process, done func(error)) {
-		c.sendWrite(p, wire.Write{Key: key, Mutation: wire.MutationPut, Value: c.createValue(0)}, func(_ *wire.WriteReply, err error) { done(err) })
+		c.clients.sendWrite(p, wire.Write{Key: key, Mutation: wire.MutationPut, Value: c.clients.createValue(0)}, func(_ *wire.WriteReply, err error) { done(err) })
 	})
 	c.requireSuccess(task, "a read of "+key, func(p *process, done func(error)) {
-		c.sendRead(p, key, func(_ *wire.ReadReply, err error) { done(err) })
+		c.clients.sendRead(p, key, func(_ *wire.ReadReply, err error) { done(err) })
 	})
 	c.requireSuccess(task, "a list of "+key, func(p *process, done func(error)) {
-		c.sendList(p, gateway.ListRequest{Span: keyspace.NewKeySpan(key)}, func(_ oracle.Page, err error) { done(err) })
+		c.clients.sendList(p, gateway.ListRequest{Span: keyspace.NewKeySpan(key)}, func(_ oracle.Page, err error) { done(err) })
 	})
 }
 
 // checkWatch requires each response within the timeout, until the only watch of stream has reached target.
 func (c *failoverClient) checkWatch(task *eventloop.Task, stream *watchStream, target domain.Revision) {
-	defer c.disconnectStream(stream)
+	defer c.clients.disconnectStream(stream)
 	for *c.isPromised && !stream.hasReached(target) {
 		next := stream.watches[0].Position + 1
 		c.requireSuccess(task, fmt.Sprint("a watch from revision ", next), func(p *process, done func(error)) {
@@ -167,9 +167,9 @@ func (c *failoverClient) checkWatch(task *eventloop.Task, stream *watchStream, t
 				}
 			}
 			if stream.connection == nil || stream.connection.process != p {
-				c.connectStreamTo(stream, p)
+				c.clients.connectStreamTo(stream, p)
 			}
-			c.callStream(stream, (*watch.Stream).RequestProgress)
+			c.clients.callStream(stream, (*watch.Stream).RequestProgress)
 			stream.onResponse()
 		})
 	}

@@ -53,7 +53,7 @@ func runOnTopology(t *testing.T, body func(topology, *eventloop.Task)) *Result {
 func runOnScenario(t *testing.T, seed uint64, selected scenario, body func(topology, *eventloop.Task)) *Result {
 	t.Helper()
 	result := runScenario(Options{Seed: seed}, selected, func(s *simulation, task *eventloop.Task) {
-		s.checkAllKeysWritable(task)
+		checkAllKeysWritable(s, task)
 		task.Sleep(time.Second)
 		body(topology{s, s.listMachines(cluster.RoleCoordinator), s.listMachines(cluster.RoleStorage), s.listMachines(cluster.RoleGateway)}, task)
 	})
@@ -63,7 +63,7 @@ func runOnScenario(t *testing.T, seed uint64, selected scenario, body func(topol
 
 // checkPartition checks P8 while victim is cut off from peers.
 func (c topology) checkPartition(task *eventloop.Task, victim *machine, peers []*machine) {
-	c.checkRecovery(task, &linkPattern{core: excludeMachines(c.machines, victim), undoes: []func(){c.partitionMachines([]*machine{victim}, peers)}})
+	checkRecovery(c.simulation, task, &linkPattern{core: excludeMachines(c.machines, victim), undoes: []func(){c.network.partitionMachines([]*machine{victim}, peers)}})
 }
 
 func TestLeaderTransfersWorkThatItCannotFinish(t *testing.T) {
@@ -73,7 +73,7 @@ func TestLeaderTransfersWorkThatItCannotFinish(t *testing.T) {
 			c.checkPartition(task, c.findLeader(&state.Shards[1]), excludeMachines(c.coordinators, c.findLeader(&state.Shards[0])))
 		},
 		"the catalog leader loses the storage nodes after a fence": func(c topology, task *eventloop.Task) {
-			_, controller, _ := c.awaitMoveStep(task, wire.StepConfirm)
+			_, controller, _ := awaitMoveStep(c.simulation, task, wire.StepConfirm)
 			c.checkPartition(task, controller, c.storageNodes)
 		},
 	} {
@@ -109,7 +109,7 @@ func TestOnlyGatewaysThatAloneCannotServeWithdraw(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			result := runOnTopology(t, func(c topology, task *eventloop.Task) {
-				undo := c.partitionMachines(cut.getSides(c))
+				undo := c.network.partitionMachines(cut.getSides(c))
 				for range 3 {
 					task.Sleep(withdrawalTimeout)
 					for index, m := range c.gateways {
@@ -126,7 +126,7 @@ func TestOnlyGatewaysThatAloneCannotServeWithdraw(t *testing.T) {
 
 func TestGatewayThatStartsCutOffWithdraws(t *testing.T) {
 	runOnTopology(t, func(c topology, task *eventloop.Task) {
-		defer c.partitionMachines(c.gateways[:1], c.machines)()
+		defer c.network.partitionMachines(c.gateways[:1], c.machines)()
 		c.crashMachines(c.gateways[0])
 		c.restartMachines(c.gateways[0])
 		task.Sleep(withdrawalTimeout)
@@ -136,11 +136,11 @@ func TestGatewayThatStartsCutOffWithdraws(t *testing.T) {
 
 func TestRequestsEndWhileCoordinatorsAreUnreachable(t *testing.T) {
 	runOnTopology(t, func(c topology, task *eventloop.Task) {
-		defer c.partitionMachines(c.coordinators, c.machines)()
+		defer c.network.partitionMachines(c.coordinators, c.machines)()
 		p := c.gateways[0].process
-		c.sendRead(p, "/registry/health", func(*wire.ReadReply, error) {})
-		c.sendRead(p, keys[0], func(*wire.ReadReply, error) {})
-		c.sendList(p, gateway.ListRequest{}, func(oracle.Page, error) {})
+		c.clients.sendRead(p, "/registry/health", func(*wire.ReadReply, error) {})
+		c.clients.sendRead(p, keys[0], func(*wire.ReadReply, error) {})
+		c.clients.sendList(p, gateway.ListRequest{}, func(oracle.Page, error) {})
 		c.waitUntil(task, "the requests to fail", func() bool { return p.requestCount == 0 })
 		assert.Equal(t, 3, c.result.Counts["answer: unavailable"])
 	})

@@ -53,64 +53,64 @@ func (p *linkPattern) hasAllMajorities(s *simulation) bool {
 }
 
 // drawLinkPattern removes up to all dispensable machines from the core, leaders first, and degrades their links.
-func (s *simulation) drawLinkPattern() *linkPattern {
+func drawLinkPattern(s *simulation) *linkPattern {
 	pattern := &linkPattern{core: s.machines}
 	for range drawElement(s.random, 1, 3, 4*len(s.machines)) {
-		smaller := &linkPattern{core: excludeMachines(pattern.core, s.drawVictim())}
+		smaller := &linkPattern{core: excludeMachines(pattern.core, drawVictim(s))}
 		if smaller.hasAllMajorities(s) {
 			pattern = smaller
 		}
 	}
 	s.logger.Debug("lasting link faults", "core", listIDs(pattern.core))
 	for _, victim := range excludeMachines(s.machines, pattern.core...) {
-		for _, peers := range s.drawPeerSets() {
+		for _, peers := range drawPeerSets(s) {
 			if s.drawChance(0.6) {
-				pattern.undoes = append(pattern.undoes, s.degradeLinks(victim, excludeMachines(peers, victim)))
+				pattern.undoes = append(pattern.undoes, degradeLinks(s, victim, excludeMachines(peers, victim)))
 			}
 		}
 	}
-	if s.canUseSlowLinks() && s.drawChance(0.75) {
+	if canUseSlowLinks(s) && s.drawChance(0.75) {
 		// Loss and reordering would multiply the delay, and a connection between healthy machines has neither.
 		s.world.LossRate, s.world.DelayRate = 0, 0
 		slow := drawElement(s.random, pattern.core...)
 		pattern.coreDelay = s.world.DrawDuration(0, maxCoreDelay)
-		pattern.undoes = append(pattern.undoes, s.delayLinks(slow, pattern.core, pattern.coreDelay), func() { s.world.Conditions = s.conditions })
+		pattern.undoes = append(pattern.undoes, delayLinks(s, slow, pattern.core, pattern.coreDelay), func() { s.world.Conditions = s.conditions })
 	}
 	return pattern
 }
 
 // drawPeerSets returns sets of machines whose links to a victim fail alike: all, each role, or each machine.
-func (s *simulation) drawPeerSets() [][]*machine {
+func drawPeerSets(s *simulation) [][]*machine {
 	return drawElement(s.random,
 		[][]*machine{s.machines},
 		[][]*machine{s.listMachines(cluster.RoleCoordinator), s.listMachines(cluster.RoleStorage), s.listMachines(cluster.RoleGateway)},
 		slices.Collect(slices.Chunk(s.machines, 1)), slices.Collect(slices.Chunk(s.machines, 1)))
 }
 
-func (s *simulation) degradeLinks(victim *machine, peers []*machine) (undo func()) {
+func degradeLinks(s *simulation, victim *machine, peers []*machine) (undo func()) {
 	switch s.random.IntN(6) {
 	case 0:
-		return s.blockLinks([]*machine{victim}, peers)
+		return s.network.blockLinks([]*machine{victim}, peers)
 	case 1:
-		return s.blockLinks(peers, []*machine{victim})
+		return s.network.blockLinks(peers, []*machine{victim})
 	case 2:
-		return s.partitionMachines([]*machine{victim}, peers)
+		return s.network.partitionMachines([]*machine{victim}, peers)
 	case 3:
-		return s.refuseConnections(victim, peers)
+		return refuseConnections(s, victim, peers)
 	}
 	delay := s.world.DrawDuration(0, maxLinkDelay>>s.random.IntN(4))
-	if !s.canUseSlowLinks() {
+	if !canUseSlowLinks(s) {
 		delay += maxUsableDelay
 	}
 	if s.drawChance(0.7) {
-		return s.delayLinks(victim, peers, delay)
+		return delayLinks(s, victim, peers, delay)
 	}
 	// A delay that rises in steps causes no silence, so a leader behind it keeps its followers.
 	const step = 200 * time.Millisecond
-	steps := &linkPattern{undoes: []func(){s.delayLinks(victim, peers, delay%step)}}
+	steps := &linkPattern{undoes: []func(){delayLinks(s, victim, peers, delay%step)}}
 	timer := s.driver.Loop.RunEvery(step, func() {
 		if delay -= step; delay >= 0 {
-			steps.undoes = append(steps.undoes, s.delayLinks(victim, peers, step))
+			steps.undoes = append(steps.undoes, delayLinks(s, victim, peers, step))
 		}
 	})
 	steps.undoes = append(steps.undoes, timer.Stop)
@@ -118,15 +118,15 @@ func (s *simulation) degradeLinks(victim *machine, peers []*machine) (undo func(
 }
 
 // canUseSlowLinks is false with chunks of a few bytes. A slow link would then take minutes for one snapshot.
-func (s *simulation) canUseSlowLinks() bool { return s.chunkBytes == 0 }
+func canUseSlowLinks(s *simulation) bool { return s.chunkBytes == 0 }
 
 // refuseConnections is a partition in which both ends see their dials fail.
-func (s *simulation) refuseConnections(victim *machine, peers []*machine) (undo func()) {
-	undoPartition := s.partitionMachines([]*machine{victim}, peers)
+func refuseConnections(s *simulation, victim *machine, peers []*machine) (undo func()) {
+	undoPartition := s.network.partitionMachines([]*machine{victim}, peers)
 	timer := s.driver.Loop.RunEvery(drawElement(s.random, 100*time.Millisecond, time.Second), func() {
 		for _, peer := range peers {
-			s.deliverDisconnect(victim, peer)
-			s.deliverDisconnect(peer, victim)
+			deliverDisconnect(s, victim, peer)
+			deliverDisconnect(s, peer, victim)
 		}
 	})
 	return func() {
@@ -136,12 +136,12 @@ func (s *simulation) refuseConnections(victim *machine, peers []*machine) (undo 
 }
 
 // delayLinks adds exactly delay to each message between victim and peers, so messages stay in order.
-func (s *simulation) delayLinks(victim *machine, peers []*machine, delay time.Duration) (undo func()) {
+func delayLinks(s *simulation, victim *machine, peers []*machine, delay time.Duration) (undo func()) {
 	s.logger.Debug("delaying links", "node", victim.ID, "peers", listIDs(peers), "delay", delay)
 	addDelay := func(delta time.Duration) {
 		for _, peer := range peers {
-			s.linkDelays[victim.ID][peer.ID] += delta
-			s.linkDelays[peer.ID][victim.ID] += delta
+			s.network.linkDelays[victim.ID][peer.ID] += delta
+			s.network.linkDelays[peer.ID][victim.ID] += delta
 		}
 	}
 	addDelay(delay)

@@ -16,12 +16,12 @@ import (
 
 func init() {
 	registerFaults([]fault{
-		{name: "torn log writes", inject: (*simulation).injectTornLogWrites},
+		{name: "torn log writes", inject: injectTornLogWrites},
 		{name: "torn log writes with a dead node", isExclusive: true, inject: func(s *simulation, task *eventloop.Task) bool {
-			return s.checkRecoveryWithDeadNode(task, func() { s.crashWithTornWrites(task, s.machines) })
+			return checkRecoveryWithDeadNode(s, task, func() { crashWithTornWrites(s, task, s.machines) })
 		}},
-		{name: "failed log sync", inject: (*simulation).injectFailedLogSync, isExclusive: true},
-		{name: "damaged log tail", inject: (*simulation).injectDamagedLogTail, isExclusive: true},
+		{name: "failed log sync", inject: injectFailedLogSync, isExclusive: true},
+		{name: "damaged log tail", inject: injectDamagedLogTail, isExclusive: true},
 	})
 }
 
@@ -29,7 +29,7 @@ const logDirectory = dataDirectory + "/store/wal"
 
 // crashBeforeLogSyncs crashes each of victims when it next syncs its log, and then passes that write to
 // onCrash. It crashes the victims that write nothing after a timeout.
-func (s *simulation) crashBeforeLogSyncs(task *eventloop.Task, victims []*machine, onCrash func(*machine, *world.UnsyncedWrite) error) {
+func crashBeforeLogSyncs(s *simulation, task *eventloop.Task, victims []*machine, onCrash func(*machine, *world.UnsyncedWrite) error) {
 	remaining := slices.Clone(victims)
 	crashBeforeSync := func(m *machine) error {
 		path, err := waltest.FindNewestSegment(m.fs, logDirectory)
@@ -62,53 +62,53 @@ func (s *simulation) crashBeforeLogSyncs(task *eventloop.Task, victims []*machin
 }
 
 // crashWithTornWrites cuts the power of victims while a random part of the sectors of a log write is on the disk.
-func (s *simulation) crashWithTornWrites(task *eventloop.Task, victims []*machine) {
-	s.crashBeforeLogSyncs(task, victims, func(m *machine, write *world.UnsyncedWrite) error {
+func crashWithTornWrites(s *simulation, task *eventloop.Task, victims []*machine) {
+	crashBeforeLogSyncs(s, task, victims, func(m *machine, write *world.UnsyncedWrite) error {
 		return errors.Join(write.DropSectors(s.random, 0.5), write.CopyFileTo(m.fs))
 	})
 }
 
-func (s *simulation) injectTornLogWrites(task *eventloop.Task) bool {
-	victims := s.listReplicaMachines(s.drawGroup())
-	s.crashWithTornWrites(task, victims)
-	s.waitDuringFault(task)
+func injectTornLogWrites(s *simulation, task *eventloop.Task) bool {
+	victims := s.listReplicaMachines(drawGroup(s))
+	crashWithTornWrites(s, task, victims)
+	waitDuringFault(s, task)
 	s.restartMachines(victims...)
 	return true
 }
 
 // injectFailedLogSync makes the nodes of a group exit on a failed sync. They restart with the page cache,
 // which holds that write as clean pages, and lose it in a later power loss.
-func (s *simulation) injectFailedLogSync(task *eventloop.Task) bool {
-	victims := s.listReplicaMachines(s.drawGroup())
+func injectFailedLogSync(s *simulation, task *eventloop.Task) bool {
+	victims := s.listReplicaMachines(drawGroup(s))
 	var writes []*world.UnsyncedWrite
-	s.crashBeforeLogSyncs(task, victims, func(m *machine, write *world.UnsyncedWrite) error {
+	crashBeforeLogSyncs(s, task, victims, func(m *machine, write *world.UnsyncedWrite) error {
 		m.fs, writes = write.FS, append(writes, write)
 		return nil
 	})
 	s.restartMachines(victims...)
-	s.waitDuringFault(task)
+	waitDuringFault(s, task)
 	for _, write := range writes {
 		if err := write.DropSectors(s.random, drawElement(s.random, 0.5, 1)); err != nil {
 			panic(err)
 		}
 	}
-	s.crashTemporarily(task, victims...)
+	crashTemporarily(s, task, victims...)
 	return len(writes) > 0
 }
 
 // injectDamagedLogTail destroys the last record of a follower, directly after a write that only a bare majority
 // has, and while the leader is down. If it voted, the remaining followers would elect a leader without that write.
-func (s *simulation) injectDamagedLogTail(task *eventloop.Task) bool {
-	shard := s.drawGroup()
+func injectDamagedLogTail(s *simulation, task *eventloop.Task) bool {
+	shard := drawGroup(s)
 	leader := s.findLeader(shard)
 	followers := excludeMachines(s.listReplicaMachines(shard), leader)
 	victim, damage := drawElement(s.random, followers...), drawElement(s.random, waltest.TailDamages...)
-	undo := s.blockLinks([]*machine{leader}, excludeMachines(followers, victim))
+	undo := s.network.blockLinks([]*machine{leader}, excludeMachines(followers, victim))
 	task.Sleep(s.world.DrawDuration(0, 100*time.Millisecond))
-	s.awaitMessage(task, 300*time.Millisecond, func(from, _ domain.NodeID, message wire.Message) bool {
+	s.network.awaitMessage(task, 300*time.Millisecond, func(from, _ domain.NodeID, message wire.Message) bool {
 		return from == leader.ID && message.GetKind() == (*wire.WriteReply)(nil).GetKind()
 	})
-	if undo(); !s.canLoseDisk(victim) {
+	if undo(); !canLoseDisk(s, victim) {
 		return false
 	}
 	s.logger.Debug("damaging the end of a log", "node", victim.ID, "kind", damage.Name)
@@ -126,7 +126,7 @@ func (s *simulation) injectDamagedLogTail(task *eventloop.Task) bool {
 	task.Sleep(s.world.DrawDuration(0, 4*time.Second))
 	s.restartMachines(leader)
 	s.waitUntil(task, "a node with a damaged log to verify a disk", func() bool { return victim.process.Host.GetDisk() != 0 })
-	s.checkAllKeysWritable(task)
-	s.discardSuspectDisk(victim, disk)
+	checkAllKeysWritable(s, task)
+	discardSuspectDisk(s, victim, disk)
 	return true
 }

@@ -88,9 +88,9 @@ func (w *lossyWorkload) startInterruptedMoves(task *eventloop.Task) {
 	droppedSteps, span := map[domain.MoveID]wire.MoveStep{}, keyspace.NewKeySpan(drawElement(w.random, keys...))
 	w.world.Filter = func(from, to domain.NodeID, message wire.Message) bool {
 		request, isStep := message.(*wire.MoveRequest)
-		return (!isStep || request.Step != droppedSteps[request.Move]) && w.filterMessage(from, to, message)
+		return (!isStep || request.Step != droppedSteps[request.Move]) && w.network.filterMessage(from, to, message)
 	}
-	defer func() { w.world.Filter = w.filterMessage }()
+	defer func() { w.world.Filter = w.network.filterMessage }()
 	for range 3 {
 		state := w.getState()
 		idle := slices.DeleteFunc(slices.Clone(state.Shards[1:]), func(shard cluster.Shard) bool {
@@ -128,7 +128,7 @@ func (w *lossyWorkload) startInterruptedMoves(task *eventloop.Task) {
 func (w *lossyWorkload) loseAndRecoverCatalog(task *eventloop.Task, startChanges func(*eventloop.Task)) {
 	w.recordReplicatedRevisions(task)
 	coordinators, storageNodes := w.listMachines(cluster.RoleCoordinator), w.listMachines(cluster.RoleStorage)
-	undoLag := w.partitionMachines(coordinators[:1], excludeMachines(w.machines, coordinators[0]))
+	undoLag := w.network.partitionMachines(coordinators[:1], excludeMachines(w.machines, coordinators[0]))
 	startChanges(task)
 	w.isMoving, w.isPaused = false, true
 	w.crashMachines(w.machines...)
@@ -152,7 +152,7 @@ func (w *lossyWorkload) loseAndRecoverCatalog(task *eventloop.Task, startChanges
 				}
 			}
 		}
-		w.sentSteps = nil // No message of the former cluster is accepted.
+		w.network.sentSteps = nil // No message of the former cluster is accepted.
 		return plan
 	}
 	plan := recoverDisks()
@@ -186,7 +186,7 @@ func TestCatalogRecoversFromALostMajority(t *testing.T) {
 func TestInterruptedMovesSurviveALostMajority(t *testing.T) {
 	runLossyWorkloads(t, func(w *lossyWorkload, task *eventloop.Task) {
 		for len(w.getState().Shards[1:]) < 3 {
-			w.addOrRemoveShard(task)
+			addOrRemoveShard(w.simulation, task)
 		}
 		w.loseAndRecoverCatalog(task, w.startInterruptedMoves)
 	})

@@ -87,7 +87,7 @@ func (w *lossyWorkload) sendRequests() {
 
 // sendRequest reads key if mutation is wire.MutationNone.
 func (w *lossyWorkload) sendRequest(p *process, key string, mutation wire.Mutation, done func(error)) {
-	w.callGateway(p, func(finish func(error) bool) {
+	w.clients.callGateway(p, func(finish func(error) bool) {
 		floor, minRevision, lossCount, isChecked := w.floor, w.minRevisions[key], w.lossCount, !w.uncertainKeys[key]
 		checkAnswer := func(revision, modRevision domain.Revision) {
 			isChecked = isChecked && lossCount == w.lossCount
@@ -111,7 +111,7 @@ func (w *lossyWorkload) sendRequest(p *process, key string, mutation wire.Mutati
 			})
 			return
 		}
-		p.Gateway.Write(wire.Write{Key: key, Mutation: mutation, Value: w.createValue(0)}, func(reply *wire.WriteReply, err error) {
+		p.Gateway.Write(wire.Write{Key: key, Mutation: mutation, Value: w.clients.createValue(0)}, func(reply *wire.WriteReply, err error) {
 			if finish(err) && err == nil {
 				checkAnswer(reply.Revision, reply.Revision)
 			}
@@ -143,18 +143,18 @@ func (w *lossyWorkload) waitForWrites(task *eventloop.Task) { w.requestAllKeys(t
 
 func (w *lossyWorkload) deleteAllKeys(task *eventloop.Task) {
 	w.isPaused = true
-	w.waitUntil(task, "all requests to end", w.isSettled)
+	w.waitUntil(task, "all requests to end", func() bool { return isSettled(w.simulation) })
 	w.hasAllKeys = false
 	w.requestAllKeys(task, wire.MutationDelete)
 	w.history.AddCompaction(w.floor)
 	w.history.AddRevision(0, w.floor)
-	w.auditedRevision = w.floor
+	w.clients.auditedRevision = w.floor
 }
 
 // recordReplicatedRevisions returns the mod revisions that every replica has.
 func (w *lossyWorkload) recordReplicatedRevisions(task *eventloop.Task) map[string]domain.Revision {
 	w.isPaused, w.isMoving = true, false
-	w.waitUntil(task, "all replicas to apply their logs", func() bool { return w.isSettled() && w.haveReplicasCaughtUp() })
+	w.waitUntil(task, "all replicas to apply their logs", func() bool { return isSettled(w.simulation) && haveReplicasCaughtUp(w.simulation) })
 	task.Sleep(50 * time.Millisecond)
 	w.isPaused = false
 	return maps.Clone(w.minRevisions)
@@ -193,7 +193,7 @@ func (w *lossyWorkload) watchAllKeys(p *process, after domain.Revision) (expired
 // checkExpiry checks that exactly the keys of spans have lost their watches and their state at revision.
 func (w *lossyWorkload) checkExpiry(task *eventloop.Task, spans []keyspace.Span, revision domain.Revision, watches ...map[string]bool) {
 	w.isPaused = true
-	w.waitUntil(task, "the recovery to reach all nodes", w.isSettled)
+	w.waitUntil(task, "the recovery to reach all nodes", func() bool { return isSettled(w.simulation) })
 	p := w.drawProcess(cluster.RoleGateway)
 	watches = append(watches, w.watchAllKeys(p, revision))
 	task.Sleep(2 * time.Second)
@@ -221,7 +221,7 @@ func (w *lossyWorkload) crashAtRandomSteps(task *eventloop.Task, candidates []*m
 	for range w.random.IntN(4) {
 		victim, stepCount := drawElement(w.random, candidates...), w.random.IntN(1<<w.random.IntN(8))
 		if w.drawChance(0.5) {
-			w.awaitMessage(task, time.Second, func(from, _ domain.NodeID, _ wire.Message) bool {
+			w.network.awaitMessage(task, time.Second, func(from, _ domain.NodeID, _ wire.Message) bool {
 				if from == victim.ID {
 					stepCount--
 				}
@@ -277,9 +277,9 @@ func (w *lossyWorkload) areGatewaysInformed(task *eventloop.Task, p *process, re
 // freezeViews drops the catalog's messages to machines, which still reach the sequencer and each other.
 func (w *lossyWorkload) freezeViews(machines []*machine) (undo func()) {
 	w.world.Filter = func(from, to domain.NodeID, message wire.Message) bool {
-		return w.filterMessage(from, to, message) && (!slices.Contains(listIDs(machines), to) || !strings.HasPrefix(fmt.Sprintf("%T", message), "*catalog."))
+		return w.network.filterMessage(from, to, message) && (!slices.Contains(listIDs(machines), to) || !strings.HasPrefix(fmt.Sprintf("%T", message), "*catalog."))
 	}
-	return func() { w.world.Filter = w.filterMessage }
+	return func() { w.world.Filter = w.network.filterMessage }
 }
 
 // The lost majority is either wiped, or returns intact. It then has a stale view, and so has one gateway.
@@ -301,15 +301,15 @@ func TestShardRecoversFromALostMajority(t *testing.T) {
 
 		// The survivors miss writes and moves.
 		w.isMoving = w.drawChance(0.7)
-		undoLag := w.partitionMachines(survivors, lost)
+		undoLag := w.network.partitionMachines(survivors, lost)
 		task.Sleep(w.drawSkewedDuration(4 * time.Second))
 		w.isMoving = false
-		undoLoss, isWiped := w.partitionMachines(lost, excludeMachines(w.machines, lost...)), w.drawChance(0.3) && !w.breaksOtherShard(shard.ID, lost)
+		undoLoss, isWiped := w.network.partitionMachines(lost, excludeMachines(w.machines, lost...)), w.drawChance(0.3) && !w.breaksOtherShard(shard.ID, lost)
 		undoLag()
 		staleMachines := []*machine{gateways[1]}
 		if isWiped {
 			for _, m := range lost {
-				w.crashAndReplaceDisk(m, vfs.NewCrashableMem())
+				crashAndReplaceDisk(w.simulation, m, vfs.NewCrashableMem())
 			}
 			w.restartMachines(lost...)
 		} else {
@@ -357,7 +357,7 @@ func (w *lossyWorkload) replaceShard(task *eventloop.Task, request admin.Recover
 	var reply admin.ShardRecovery
 	task.RunParallel(2, func(task *eventloop.Task, index int) {
 		if index == 1 {
-			w.awaitMessage(task, convergenceTimeout, func(domain.NodeID, domain.NodeID, wire.Message) bool { return len(w.getState().Recoveries) > 0 })
+			w.network.awaitMessage(task, convergenceTimeout, func(domain.NodeID, domain.NodeID, wire.Message) bool { return len(w.getState().Recoveries) > 0 })
 			w.crashAtRandomSteps(task, victims)
 			return
 		}

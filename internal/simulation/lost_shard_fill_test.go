@@ -15,11 +15,11 @@ import (
 	"github.com/rovana-cloud/kshard/internal/gateway/ingest"
 )
 
-func (s *simulation) createObjects(spans []keyspace.Span) (objects []domain.KeyValue) {
+func createObjects(s *simulation, spans []keyspace.Span) (objects []domain.KeyValue) {
 	for _, key := range keys {
 		if slices.ContainsFunc(spans, keyspace.NewKeySpan(key).Overlaps) {
 			revision := domain.Revision(len(objects) + 1)
-			objects = append(objects, domain.KeyValue{Key: key, Value: s.createValue(0), CreateRevision: revision, ModRevision: revision, Version: 1})
+			objects = append(objects, domain.KeyValue{Key: key, Value: s.clients.createValue(0), CreateRevision: revision, ModRevision: revision, Version: 1})
 		}
 	}
 	return objects
@@ -61,8 +61,8 @@ func (w *lossyWorkload) fillShards(task *eventloop.Task, recoveries []cluster.Re
 				}
 			})
 		}
-		objects := w.createObjects(recovery.Spans)
-		sendRequest(ingest.Fill, w.createObjects(recovery.Spans)) // An interrupted command had another backup.
+		objects := createObjects(w.simulation, recovery.Spans)
+		sendRequest(ingest.Fill, createObjects(w.simulation, recovery.Spans)) // An interrupted command had another backup.
 		for _, span := range recovery.Spans {
 			w.checkMoveRefusal(task, span)
 		}
@@ -95,19 +95,19 @@ func (w *lossyWorkload) startFill(task *eventloop.Task) (ingest.Request, []keysp
 	spans := w.replaceShard(task, admin.RecoverShardRequest{Shard: shard.ID, IsEmpty: true, IsFilling: true}, nil, members[:1])
 	w.restartMachines(members[len(members)/2:]...)
 	w.isPaused = true
-	w.waitUntil(task, "all requests to end", w.isSettled)
+	w.waitUntil(task, "all requests to end", func() bool { return isSettled(w.simulation) })
 	w.hasAllKeys = false
-	return ingest.Request{Operation: ingest.Fill, Shard: shard.ID, KeyValues: w.createObjects(spans)}, spans
+	return ingest.Request{Operation: ingest.Fill, Shard: shard.ID, KeyValues: createObjects(w.simulation, spans)}, spans
 }
 
 // checkLateFill cuts off a gateway in the middle of a Fill call. Another one finishes the recovery, with the objects or
 // without them, and clients delete the keys. The first gateway then reaches the shard before the catalog.
 func (w *lossyWorkload) checkLateFill(task *eventloop.Task, fill ingest.Request, spans []keyspace.Span) {
 	staleGateway, undoPartition := w.listMachines(cluster.RoleGateway)[1], func() {}
-	w.triggers = append(w.triggers, new(trigger(func(from, _ domain.NodeID, message wire.Message) bool {
+	w.network.triggers = append(w.network.triggers, new(trigger(func(from, _ domain.NodeID, message wire.Message) bool {
 		_, isWrite := message.(*wire.WriteRequest)
 		if isWrite && from == staleGateway.ID {
-			undoPartition = w.partitionMachines([]*machine{staleGateway}, excludeMachines(w.machines, staleGateway))
+			undoPartition = w.network.partitionMachines([]*machine{staleGateway}, excludeMachines(w.machines, staleGateway))
 		}
 		return isWrite && from == staleGateway.ID
 	})))
@@ -143,7 +143,7 @@ func TestFillAfterALostMajorityWaitsForTheUpgrade(t *testing.T) {
 		w.waitUntil(task, "the activation", func() bool {
 			return w.callController(task, upgraded.process, admin.MethodFinishUpgrade, nil, new(any)) == nil
 		})
-		w.waitUntil(task, "the next sequencer epoch", func() bool { return !w.getState().NeedsChecksumRevision() && w.isSettled() })
+		w.waitUntil(task, "the next sequencer epoch", func() bool { return !w.getState().NeedsChecksumRevision() && isSettled(w.simulation) })
 		w.checkLateFill(task, fill, spans)
 	})
 }

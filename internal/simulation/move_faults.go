@@ -15,10 +15,10 @@ import (
 
 func init() {
 	registerFaults([]fault{
-		{name: "stale routing", inject: (*simulation).injectStaleRouting},
-		{name: "failure at a move step", inject: (*simulation).injectRandomMoveFault},
-		{name: "late export of a cancelled move", inject: (*simulation).injectLateExport},
-		{name: "lost destination", inject: (*simulation).injectLostDestination, isExclusive: true},
+		{name: "stale routing", inject: injectStaleRouting},
+		{name: "failure at a move step", inject: injectRandomMoveFault},
+		{name: "late export of a cancelled move", inject: injectLateExport},
+		{name: "lost destination", inject: injectLostDestination, isExclusive: true},
 	})
 }
 
@@ -56,9 +56,9 @@ func listMoveFaults() (faults []moveFault) {
 }
 
 // awaitMoveStep starts a move, and returns once the controller has sent step of that or another one.
-func (s *simulation) awaitMoveStep(task *eventloop.Task, step wire.MoveStep) (move cluster.Move, controller *machine, ok bool) {
+func awaitMoveStep(s *simulation, task *eventloop.Task, step wire.MoveStep) (move cluster.Move, controller *machine, ok bool) {
 	s.startMove(s.drawMoveSpan(), s.drawDataShard().ID, step == wire.StepAbort)
-	ok = s.awaitMessage(task, time.Second, func(from, _ domain.NodeID, message wire.Message) bool {
+	ok = s.network.awaitMessage(task, time.Second, func(from, _ domain.NodeID, message wire.Message) bool {
 		request, isStep := message.(*wire.MoveRequest)
 		if !isStep || request.Step != step || s.getState().FindMove(request.Move) == nil {
 			return false
@@ -69,12 +69,12 @@ func (s *simulation) awaitMoveStep(task *eventloop.Task, step wire.MoveStep) (mo
 	return move, controller, ok
 }
 
-func (s *simulation) injectRandomMoveFault(task *eventloop.Task) bool {
-	return s.injectMoveFault(task, drawElement(s.random, listMoveFaults()...))
+func injectRandomMoveFault(s *simulation, task *eventloop.Task) bool {
+	return injectMoveFault(s, task, drawElement(s.random, listMoveFaults()...))
 }
 
-func (s *simulation) injectMoveFault(task *eventloop.Task, selected moveFault) bool {
-	move, victim, ok := s.awaitMoveStep(task, selected.step)
+func injectMoveFault(s *simulation, task *eventloop.Task, selected moveFault) bool {
+	move, victim, ok := awaitMoveStep(s, task, selected.step)
 	if !ok {
 		return false
 	}
@@ -94,18 +94,18 @@ func (s *simulation) injectMoveFault(task *eventloop.Task, selected moveFault) b
 	}
 	s.logger.Debug("failing a party to a move", "move", move.ID, "fault", selected, "node", victim.ID)
 	if selected.isCrash {
-		s.crashTemporarily(task, victim)
+		crashTemporarily(s, task, victim)
 	} else {
-		defer s.partitionMachines([]*machine{victim}, excludeMachines(s.machines, victim))()
-		s.waitDuringFault(task)
+		defer s.network.partitionMachines([]*machine{victim}, excludeMachines(s.machines, victim))()
+		waitDuringFault(s, task)
 	}
 	return true
 }
 
 // injectLostDestination crashes every replica of a move's destination before the decision. The
 // source must serve the span again while they stay down.
-func (s *simulation) injectLostDestination(task *eventloop.Task) bool {
-	move, _, ok := s.awaitMoveStep(task, drawElement(s.random, wire.StepReceive, wire.StepFence, wire.StepConfirm))
+func injectLostDestination(s *simulation, task *eventloop.Task) bool {
+	move, _, ok := awaitMoveStep(s, task, drawElement(s.random, wire.StepReceive, wire.StepFence, wire.StepConfirm))
 	state := s.getState()
 	// With changesShards, the source itself could be drained and removed meanwhile.
 	if !ok || s.changesShards {
@@ -114,7 +114,7 @@ func (s *simulation) injectLostDestination(task *eventloop.Task) bool {
 	victims := s.listReplicaMachines(state.FindShard(move.Destination))
 	for _, id := range []domain.ShardID{domain.CatalogShard, move.Source} {
 		shard := state.FindShard(id)
-		if len(excludeMachines(s.listReplicaMachines(shard), victims...)) <= len(shard.Replicas)/2 || isReconfiguring(*shard) || !s.isRepaired() {
+		if len(excludeMachines(s.listReplicaMachines(shard), victims...)) <= len(shard.Replicas)/2 || isReconfiguring(*shard) || !isRepaired(s) {
 			return false
 		}
 	}
@@ -126,7 +126,7 @@ func (s *simulation) injectLostDestination(task *eventloop.Task) bool {
 	})
 	index := slices.IndexFunc(keys, move.Span.ContainsKey)
 	if index >= 0 && s.getState().Routing.FindRoute(keys[index]).Shard == move.Source {
-		s.checkWritable(task, s.drawProcess(cluster.RoleGateway), keys[index])
+		checkWritable(s, task, s.drawProcess(cluster.RoleGateway), keys[index])
 	}
 	return true
 }
@@ -136,11 +136,11 @@ const firstCatalogKind, lastCatalogKind wire.Kind = 70, 99
 
 // injectStaleRouting moves a key away and back, while one gateway learns of that late, the source
 // keeps its copy for long, and writes that were routed to the source arrive late.
-func (s *simulation) injectStaleRouting(task *eventloop.Task) bool {
+func injectStaleRouting(s *simulation, task *eventloop.Task) bool {
 	key, staleGateway := drawElement(s.random, keys...), drawElement(s.random, s.listMachines(cluster.RoleGateway)...)
 	segment := segments[slices.IndexFunc(segments, func(span keyspace.Span) bool { return span.ContainsKey(key) })]
 	source, delaysWrites := s.getState().Routing.FindRoute(key).Shard, s.drawChance(0.5)
-	defer s.addDelayRule(1500*time.Millisecond, func(_, to domain.NodeID, message wire.Message) bool {
+	defer s.network.addDelayRule(1500*time.Millisecond, func(_, to domain.NodeID, message wire.Message) bool {
 		switch typed := message.(type) {
 		case *wire.MoveRequest:
 			return !delaysWrites && typed.Step == wire.StepRelease
@@ -152,7 +152,7 @@ func (s *simulation) injectStaleRouting(task *eventloop.Task) bool {
 	for _, destination := range []domain.ShardID{s.drawDataShard().ID, source} {
 		s.startMove(segment, destination, false)
 		for range 3 {
-			s.writeAndReadThrough(staleGateway, key)
+			writeAndReadThrough(s, staleGateway, key)
 			task.Sleep(s.world.DrawDuration(0, 200*time.Millisecond))
 		}
 	}
@@ -164,28 +164,28 @@ const exportRequestKind wire.Kind = 32
 
 // injectLateExport delays the source's read of recent changes until the move is cancelled, and the
 // source has discarded them. Only a new leader reads them from its store.
-func (s *simulation) injectLateExport(task *eventloop.Task) bool {
+func injectLateExport(s *simulation, task *eventloop.Task) bool {
 	const maxDelay = 4 * time.Second
 	isExport := func(_, _ domain.NodeID, message wire.Message) bool { return message.GetKind() == exportRequestKind }
-	defer s.addDelayRule(time.Hour, func(_, _ domain.NodeID, message wire.Message) bool {
+	defer s.network.addDelayRule(time.Hour, func(_, _ domain.NodeID, message wire.Message) bool {
 		request, isStep := message.(*wire.MoveRequest)
 		return isStep && request.Step == wire.StepFence
 	})()
-	move, _, ok := s.awaitMoveStep(task, wire.StepFence)
+	move, _, ok := awaitMoveStep(s, task, wire.StepFence)
 	shard := s.getState().FindShard(move.Source)
 	if !ok || shard == nil {
 		return false
 	}
-	resumeExports := s.addDelayRule(time.Second, isExport)
+	resumeExports := s.network.addDelayRule(time.Second, isExport)
 	for range 5 {
-		s.scheduleRequestsInSpan(move.Span)
+		s.clients.scheduleRequestsInSpan(move.Span)
 		task.Sleep(20 * time.Millisecond)
 	}
 	leader := s.findLeader(shard)
 	successor := excludeMachines(s.listReplicaMachines(shard), leader)[0]
-	s.transferLeadership(shard.ID, leader, successor.ID)
+	transferLeadership(s, shard.ID, leader, successor.ID)
 	resumeExports()
-	ok = s.awaitMessage(task, 2*time.Second, func(from, to domain.NodeID, message wire.Message) bool {
+	ok = s.network.awaitMessage(task, 2*time.Second, func(from, to domain.NodeID, message wire.Message) bool {
 		return to == successor.ID && isExport(from, to, message)
 	})
 	source := successor.process

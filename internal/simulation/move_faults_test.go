@@ -28,7 +28,7 @@ func TestFailureOfEachPartyAtEachMoveStep(t *testing.T) {
 		t.Run(faults[index].String(), func(t *testing.T) {
 			t.Parallel()
 			runWithFault(t, uint64(index), func(*scenario) {}, func(s *simulation, task *eventloop.Task) bool {
-				return s.injectMoveFault(task, faults[index])
+				return injectMoveFault(s, task, faults[index])
 			})
 		})
 	}
@@ -39,7 +39,7 @@ func TestLossOfDestinationBeforeDecision(t *testing.T) {
 		result := runWithFault(t, seed, func(selected *scenario) {
 			selected.storageNodeCount, selected.shardCount, selected.replicaCount, selected.coordinatorsHaveStorage = 9, 2, 3, false
 			selected.changesShards = false
-		}, (*simulation).injectLostDestination)
+		}, injectLostDestination)
 		require.Positive(t, result.Counts["log: aborting a move"])
 	}
 }

@@ -15,6 +15,7 @@ const maxNodeID = 95
 
 // network holds the faults that act on single links and messages.
 type network struct {
+	*simulation
 	// blockCounts holds the number of faults that block each link, by sender and recipient.
 	blockCounts [maxNodeID + 1][maxNodeID + 1]int
 	// linkDelays holds the constant delay of each link, indexed in the same way.
@@ -48,99 +49,99 @@ func (s *simulation) addToTrace(values ...uint64) {
 	}
 }
 
-func (s *simulation) filterMessage(from, to domain.NodeID, message wire.Message) bool {
-	kind, isBlocked := message.GetKind(), s.blockCounts[from][to] > 0
-	s.addToTrace(uint64(s.world.GetTime()), uint64(from), uint64(to), uint64(kind))
-	if s.options.LogsMessages {
-		s.logger.Debug("message", "from", from, "to", to, "is_blocked", isBlocked, "content", fmt.Sprintf("%T%.400s", message, fmt.Sprintf("%+v", message)))
+func (n *network) filterMessage(from, to domain.NodeID, message wire.Message) bool {
+	kind, isBlocked := message.GetKind(), n.blockCounts[from][to] > 0
+	n.addToTrace(uint64(n.world.GetTime()), uint64(from), uint64(to), uint64(kind))
+	if n.options.LogsMessages {
+		n.logger.Debug("message", "from", from, "to", to, "is_blocked", isBlocked, "content", fmt.Sprintf("%T%.400s", message, fmt.Sprintf("%+v", message)))
 	}
-	if !slices.Contains(s.seenKinds, kind) {
-		s.seenKinds = append(s.seenKinds, kind)
+	if !slices.Contains(n.seenKinds, kind) {
+		n.seenKinds = append(n.seenKinds, kind)
 	}
 	if request, ok := message.(*wire.MoveRequest); ok {
-		s.observeStep(from, *request)
+		n.observeStep(from, *request)
 	}
-	if request, ok := message.(*wire.WriteRequest); ok && s.drawChance(4*s.conditions.DuplicationRate) {
-		s.duplicateWriteLater(from, to, *request)
+	if request, ok := message.(*wire.WriteRequest); ok && n.drawChance(4*n.conditions.DuplicationRate) {
+		n.duplicateWriteLater(from, to, *request)
 	}
-	s.triggers = slices.DeleteFunc(s.triggers, func(t *trigger) bool { return (*t)(from, to, message) })
+	n.triggers = slices.DeleteFunc(n.triggers, func(t *trigger) bool { return (*t)(from, to, message) })
 	return !isBlocked
 }
 
 // observeStep aims writes at the short time around a fence, and delivers late duplicates of earlier
 // steps while the source is fenced.
-func (s *simulation) observeStep(from domain.NodeID, request wire.MoveRequest) {
+func (n *network) observeStep(from domain.NodeID, request wire.MoveRequest) {
 	const keptStepCount = 64
-	if s.isStopping {
+	if n.isStopping {
 		return
 	}
 	step := sentStep{from, request}
-	if slices.Contains(s.sentSteps, step) {
+	if slices.Contains(n.sentSteps, step) {
 		return
 	}
-	s.sentSteps = append(s.sentSteps[max(len(s.sentSteps)-keptStepCount, 0):], step)
-	if request.Step >= wire.StepFence && s.hasClients {
-		s.scheduleRequestsInSpan(request.Span)
+	n.sentSteps = append(n.sentSteps[max(len(n.sentSteps)-keptStepCount, 0):], step)
+	if request.Step >= wire.StepFence && n.clients.hasClients {
+		n.clients.scheduleRequestsInSpan(request.Span)
 	}
-	if request.Step != wire.StepConfirm || s.conditions.DuplicationRate == 0 {
+	if request.Step != wire.StepConfirm || n.conditions.DuplicationRate == 0 {
 		return
 	}
 	for range 4 {
-		late := drawElement(s.random, s.sentSteps...)
-		if shard := s.getState().FindShard(late.request.Shard); shard != nil && s.getMachine(late.from).process != nil {
-			sender := s.getMachine(late.from).process
-			s.runOnProcess(sender, func() { sender.Loop.Notify(s.findLeader(shard).ID, &late.request) })
+		late := drawElement(n.random, n.sentSteps...)
+		if shard := n.getState().FindShard(late.request.Shard); shard != nil && n.getMachine(late.from).process != nil {
+			sender := n.getMachine(late.from).process
+			n.runOnProcess(sender, func() { sender.Loop.Notify(n.findLeader(shard).ID, &late.request) })
 		}
 	}
 }
 
 // duplicateWriteLater delivers a copy of request seconds later, when its term may have ended.
-func (s *simulation) duplicateWriteLater(from, to domain.NodeID, request wire.WriteRequest) {
-	s.world.Schedule(s.world.DrawDuration(0, 3*time.Second), func() {
-		if p := s.getMachine(to).process; p != nil && !s.isStopping {
-			s.runOnProcess(p, func() { p.Loop.Deliver(from, wire.Envelope{Message: &request}) })
+func (n *network) duplicateWriteLater(from, to domain.NodeID, request wire.WriteRequest) {
+	n.world.Schedule(n.world.DrawDuration(0, 3*time.Second), func() {
+		if p := n.getMachine(to).process; p != nil && !n.isStopping {
+			n.runOnProcess(p, func() { p.Loop.Deliver(from, wire.Envelope{Message: &request}) })
 		}
 	})
 }
 
-func (s *simulation) getExtraDelay(from, to domain.NodeID, message wire.Message) (delay time.Duration) {
-	for _, rule := range s.delayRules {
+func (n *network) getExtraDelay(from, to domain.NodeID, message wire.Message) (delay time.Duration) {
+	for _, rule := range n.delayRules {
 		if rule.isSelected(from, to, message) {
-			delay += s.world.DrawDuration(0, rule.maxDelay)
+			delay += n.world.DrawDuration(0, rule.maxDelay)
 		}
 	}
-	return delay + s.linkDelays[from][to]
+	return delay + n.linkDelays[from][to]
 }
 
 // addDelayRule delays the selected messages until undo is called.
-func (s *simulation) addDelayRule(maxDelay time.Duration, isSelected func(from, to domain.NodeID, message wire.Message) bool) (undo func()) {
+func (n *network) addDelayRule(maxDelay time.Duration, isSelected func(from, to domain.NodeID, message wire.Message) bool) (undo func()) {
 	rule := &delayRule{isSelected: isSelected, maxDelay: maxDelay}
-	s.delayRules = append(s.delayRules, rule)
+	n.delayRules = append(n.delayRules, rule)
 	return func() {
-		s.delayRules = slices.DeleteFunc(s.delayRules, func(other *delayRule) bool { return other == rule })
+		n.delayRules = slices.DeleteFunc(n.delayRules, func(other *delayRule) bool { return other == rule })
 	}
 }
 
 // blockLinks drops the messages from each of senders to each of recipients until undo is called.
-func (s *simulation) blockLinks(senders, recipients []*machine) (undo func()) {
+func (n *network) blockLinks(senders, recipients []*machine) (undo func()) {
 	addCounts := func(delta int) {
 		for _, sender := range senders {
 			for _, recipient := range recipients {
-				s.blockCounts[sender.ID][recipient.ID] += delta
+				n.blockCounts[sender.ID][recipient.ID] += delta
 			}
 		}
 	}
-	s.logger.Debug("blocking links", "from", listIDs(senders), "to", listIDs(recipients))
+	n.logger.Debug("blocking links", "from", listIDs(senders), "to", listIDs(recipients))
 	addCounts(1)
 	return func() {
-		s.logger.Debug("unblocking links", "from", listIDs(senders), "to", listIDs(recipients))
+		n.logger.Debug("unblocking links", "from", listIDs(senders), "to", listIDs(recipients))
 		addCounts(-1)
 	}
 }
 
 // partitionMachines blocks both directions between the two sides until undo is called.
-func (s *simulation) partitionMachines(side, otherSide []*machine) (undo func()) {
-	undoForward, undoBackward := s.blockLinks(side, otherSide), s.blockLinks(otherSide, side)
+func (n *network) partitionMachines(side, otherSide []*machine) (undo func()) {
+	undoForward, undoBackward := n.blockLinks(side, otherSide), n.blockLinks(otherSide, side)
 	return func() {
 		undoForward()
 		undoBackward()
@@ -148,11 +149,11 @@ func (s *simulation) partitionMachines(side, otherSide []*machine) (undo func())
 }
 
 // awaitMessage suspends task until a selected message is sent, and returns false if timeout passes first.
-func (s *simulation) awaitMessage(task *eventloop.Task, timeout time.Duration, isSelected trigger) bool {
+func (n *network) awaitMessage(task *eventloop.Task, timeout time.Duration, isSelected trigger) bool {
 	isExpired := false
 	defer func() { isExpired = true }()
-	return s.awaitCallback(task, timeout, func(done func()) {
-		s.triggers = append(s.triggers, new(trigger(func(from, to domain.NodeID, message wire.Message) bool {
+	return n.awaitCallback(task, timeout, func(done func()) {
+		n.triggers = append(n.triggers, new(trigger(func(from, to domain.NodeID, message wire.Message) bool {
 			if !isExpired && !isSelected(from, to, message) {
 				return false
 			}

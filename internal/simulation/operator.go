@@ -26,11 +26,11 @@ var segments = func() (spans []keyspace.Span) {
 
 // runOperator keeps changing the cluster's shape through the catalog, which allows more changes than the admin API.
 func (s *simulation) runOperator(task *eventloop.Task) {
-	task.Loop.StartTask(s.runAdminCommands)
+	task.Loop.StartTask(func(task *eventloop.Task) { runAdminCommands(s, task) })
 	var span keyspace.Span
 	for ; !s.isStopping; task.Sleep(s.world.DrawDuration(0, 400*time.Millisecond)) {
 		switch choice := s.random.IntN(40); {
-		case s.isCheckingRecovery:
+		case s.clients.isCheckingRecovery:
 		case choice == 0:
 			s.replaceReplica(domain.CatalogShard, cluster.RoleCoordinator)
 		case choice < 3:

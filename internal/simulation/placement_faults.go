@@ -9,12 +9,12 @@ import (
 )
 
 func init() {
-	registerFaults([]fault{{name: "shorter history on one shard", inject: (*simulation).injectShardCompaction}})
+	registerFaults([]fault{{name: "shorter history on one shard", inject: injectShardCompaction}})
 }
 
 // injectShardCompaction applies the clients' Compact calls to one shard only, as disk pressure does.
 // Moves then carry keys with a short history to shards with a long one.
-func (s *simulation) injectShardCompaction(task *eventloop.Task) bool {
+func injectShardCompaction(s *simulation, task *eventloop.Task) bool {
 	execute := func(command catalog.Command) {
 		s.runOnCoordinator(func(task *eventloop.Task, p *process) { s.executeCommand(task, p, command) })
 	}

@@ -12,20 +12,20 @@ import (
 
 func init() {
 	registerFaults([]fault{
-		{name: "unreadable file", inject: (*simulation).injectUnreadableFile},
-		{name: "read errors on a whole group", inject: (*simulation).injectTransientReadErrors, isExclusive: true},
+		{name: "unreadable file", inject: injectUnreadableFile},
+		{name: "read errors on a whole group", inject: injectTransientReadErrors, isExclusive: true},
 	})
 }
 
 // injectUnreadableFile fails every read of one file of a database from a start of its node until the file is unused.
-func (s *simulation) injectUnreadableFile(task *eventloop.Task) bool {
-	s.awaitRandomMessage(task)
-	victim, _, id := s.drawIntactReplica()
+func injectUnreadableFile(s *simulation, task *eventloop.Task) bool {
+	awaitRandomMessage(s, task)
+	victim, _, id := drawIntactReplica(s)
 	if victim == nil {
 		return false
 	}
 	s.crashMachines(victim)
-	path := s.drawDatabaseFile(victim.fs, id)
+	path := drawDatabaseFile(s, victim.fs, id)
 	isInodeDamaged := s.drawChance(0.5)
 	s.logger.Debug("failing the reads of a file", "node", victim.ID, "path", path, "is_inode_damaged", isInodeDamaged)
 	victim.readFaults.FailReads(func(operation errorfs.Op) bool {
@@ -33,15 +33,15 @@ func (s *simulation) injectUnreadableFile(task *eventloop.Task) bool {
 	})
 	defer victim.readFaults.RestoreReads()
 	s.restartMachines(victim)
-	s.waitForDamageRepair(task, victim)
+	waitForDamageRepair(s, task, victim)
 	return path != ""
 }
 
 // injectTransientReadErrors briefly fails the reads of all databases on the nodes of one group. Their
 // replicas may all stop, and must return without a source for a rebuild.
-func (s *simulation) injectTransientReadErrors(task *eventloop.Task) bool {
-	s.awaitRandomMessage(task)
-	victims := s.listReplicaMachines(s.drawGroup())
+func injectTransientReadErrors(s *simulation, task *eventloop.Task) bool {
+	awaitRandomMessage(s, task)
+	victims := s.listReplicaMachines(drawGroup(s))
 	isRestarting := s.drawChance(0.5) // A start reads every database.
 	if isRestarting {
 		s.crashMachines(victims...)
@@ -54,7 +54,7 @@ func (s *simulation) injectTransientReadErrors(task *eventloop.Task) bool {
 	if isRestarting {
 		s.restartMachines(victims...)
 	}
-	s.waitDuringFault(task)
+	waitDuringFault(s, task)
 	for _, m := range victims {
 		m.readFaults.RestoreReads()
 	}

@@ -17,39 +17,39 @@ const RuleHarmfulMove = "harmful-replica-move"
 
 func init() {
 	registerFaults([]fault{
-		{name: "disk loss at a repair step", inject: (*simulation).injectDiskLossAtRepairStep},
-		{name: "crash loop", inject: (*simulation).injectCrashLoop},
+		{name: "disk loss at a repair step", inject: injectDiskLossAtRepairStep},
+		{name: "crash loop", inject: injectCrashLoop},
 	})
 }
 
 // injectDiskLossAtRepairStep empties the disk of one node several times, each time at a random step
 // of the repair that the previous loss started.
-func (s *simulation) injectDiskLossAtRepairStep(task *eventloop.Task) bool {
-	shard := s.drawGroup()
+func injectDiskLossAtRepairStep(s *simulation, task *eventloop.Task) bool {
+	shard := drawGroup(s)
 	victim := drawElement(s.random, s.listReplicaMachines(shard)...)
-	if !s.canLoseDisk(victim) {
+	if !canLoseDisk(s, victim) {
 		return false
 	}
-	for count := 2 + s.random.IntN(4); count > 0 && victim.verifiedDisk != 0 && s.isRepairedExcept(victim.ID); count-- {
-		s.crashAndReplaceDisk(victim, vfs.NewCrashableMem())
+	for count := 2 + s.random.IntN(4); count > 0 && victim.verifiedDisk != 0 && isRepairedExcept(s, victim.ID); count-- {
+		crashAndReplaceDisk(s, victim, vfs.NewCrashableMem())
 		task.Sleep(s.drawSkewedDuration(time.Second))
 		s.restartMachines(victim)
-		s.awaitRepairStep(task, shard.ID)
+		awaitRepairStep(s, task, shard.ID)
 	}
-	s.waitUntil(task, "the repair after repeated disk losses", func() bool { return s.isRepaired() || !s.isRepairedExcept(victim.ID) })
+	s.waitUntil(task, "the repair after repeated disk losses", func() bool { return isRepaired(s) || !isRepairedExcept(s, victim.ID) })
 	return true
 }
 
 // awaitRepairStep returns shortly after a random one of the requests that reconfigure shard. Each
 // request starts at most one membership change.
-func (s *simulation) awaitRepairStep(task *eventloop.Task, shard domain.ShardID) {
+func awaitRepairStep(s *simulation, task *eventloop.Task, shard domain.ShardID) {
 	const maxStepCount = 7
 	isStep := func(_, _ domain.NodeID, message wire.Message) bool {
 		request, ok := message.(*wire.ReconfigureRequest)
 		return ok && request.Shard == shard
 	}
 	for range 1 + s.random.IntN(maxStepCount) {
-		if !s.awaitMessage(task, 2*time.Second, isStep) {
+		if !s.network.awaitMessage(task, 2*time.Second, isStep) {
 			return
 		}
 	}
@@ -58,7 +58,7 @@ func (s *simulation) awaitRepairStep(task *eventloop.Task, shard domain.ShardID)
 
 // injectCrashLoop stops one or two nodes in turn, which may lead to their repair. They then start and crash
 // together with a constant period.
-func (s *simulation) injectCrashLoop(task *eventloop.Task) bool {
+func injectCrashLoop(s *simulation, task *eventloop.Task) bool {
 	candidates := s.listMachines(drawElement(s.random, cluster.RoleStorage, cluster.RoleStorage, cluster.RoleCoordinator))
 	s.random.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
 	victims := candidates[:drawElement(s.random, 1, 2, 2)]
@@ -68,14 +68,14 @@ func (s *simulation) injectCrashLoop(task *eventloop.Task) bool {
 	if s.deadNodeTimeout < 5*time.Second && (isChecked || s.drawChance(0.3)) {
 		downtime = s.deadNodeTimeout + time.Second
 	}
-	s.runCrashLoop(task, victims, uptime, downtime, isChecked)
+	runCrashLoop(s, task, victims, uptime, downtime, isChecked)
 	return true
 }
 
-func (s *simulation) runCrashLoop(task *eventloop.Task, victims []*machine, uptime, downtime time.Duration, isChecked bool) {
+func runCrashLoop(s *simulation, task *eventloop.Task, victims []*machine, uptime, downtime time.Duration, isChecked bool) {
 	if isChecked {
-		s.isCheckingRecovery = true
-		defer func() { s.isCheckingRecovery = false }()
+		s.clients.isCheckingRecovery = true
+		defer func() { s.clients.isCheckingRecovery = false }()
 	}
 	for _, victim := range victims {
 		s.crashMachines(victim)
@@ -86,7 +86,7 @@ func (s *simulation) runCrashLoop(task *eventloop.Task, victims []*machine, upti
 		s.restartMachines(victims...)
 		task.Sleep(uptime)
 		if isChecked && repairCount == s.result.Counts["log: replacing a replica"] {
-			s.checkMovesToVictims(before, victims, uptime)
+			checkMovesToVictims(s, before, victims, uptime)
 		}
 		if count == 1 || s.isStopping {
 			return
@@ -98,7 +98,7 @@ func (s *simulation) runCrashLoop(task *eventloop.Task, victims []*machine, upti
 
 // checkMovesToVictims checks the changes since a state in which all victims were known to be down: no group has
 // come to depend on them, and none whose penalty exceeds uptime has received a replica.
-func (s *simulation) checkMovesToVictims(before *cluster.State, victims []*machine, uptime time.Duration) {
+func checkMovesToVictims(s *simulation, before *cluster.State, victims []*machine, uptime time.Duration) {
 	if slices.ContainsFunc(victims, func(m *machine) bool {
 		return before.FindNode(m.ID) == nil || !before.FindNode(m.ID).Failures.Penalty.IsFailing
 	}) {

@@ -16,9 +16,9 @@ import (
 // theirs to repairs, and then run for almost their first penalty. Later crash loops are random.
 func injectCheckedCrashLoop(s *simulation, task *eventloop.Task) bool {
 	if s.result.Counts["crash cycles checked"] > 0 {
-		return s.injectCrashLoop(task)
+		return injectCrashLoop(s, task)
 	}
-	s.runCrashLoop(task, s.listMachines(cluster.RoleStorage)[:2], s.deadNodeTimeout*9/10, s.deadNodeTimeout+time.Second, true)
+	runCrashLoop(s, task, s.listMachines(cluster.RoleStorage)[:2], s.deadNodeTimeout*9/10, s.deadNodeTimeout+time.Second, true)
 	return true
 }
 

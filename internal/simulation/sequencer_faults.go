@@ -14,17 +14,17 @@ import (
 
 func init() {
 	registerFaults([]fault{
-		{name: "sequencer churn", inject: (*simulation).injectSequencerChurn},
-		{name: "stale sequencer members", inject: (*simulation).injectStaleMembers},
-		{name: "restart after an offer", inject: (*simulation).injectRestartAfterOffer},
-		{name: "deposed leader and restarted members", inject: (*simulation).injectForgottenTerm},
+		{name: "sequencer churn", inject: injectSequencerChurn},
+		{name: "stale sequencer members", inject: injectStaleMembers},
+		{name: "restart after an offer", inject: injectRestartAfterOffer},
+		{name: "deposed leader and restarted members", inject: injectForgottenTerm},
 	})
 }
 
 // injectSequencerChurn drives the members' counters apart with large allocations over links that
 // keep failing, while members restart and epochs change. Ordinary traffic keeps the counters so
 // close together that a wrong choice among them rarely shows.
-func (s *simulation) injectSequencerChurn(task *eventloop.Task) bool {
+func injectSequencerChurn(s *simulation, task *eventloop.Task) bool {
 	coordinators := s.listMachines(cluster.RoleCoordinator)
 	callers := excludeMachines(s.machines, coordinators...)
 	for range 4 + s.random.IntN(8) {
@@ -33,10 +33,10 @@ func (s *simulation) injectSequencerChurn(task *eventloop.Task) bool {
 		reachableCount := (len(coordinators)-1)/2 + s.random.IntN(2)
 		for _, caller := range callers {
 			s.random.Shuffle(len(coordinators), func(i, j int) { coordinators[i], coordinators[j] = coordinators[j], coordinators[i] })
-			undos = append(undos, s.blockLinks([]*machine{caller}, slices.Clone(coordinators[reachableCount:])))
+			undos = append(undos, s.network.blockLinks([]*machine{caller}, slices.Clone(coordinators[reachableCount:])))
 		}
 		for range 6 {
-			s.allocateRevisions(drawElement(s.random, callers...).process, s.drawRevisionCount(), 2)
+			allocateRevisions(s, drawElement(s.random, callers...).process, drawRevisionCount(s), 2)
 			task.Sleep(s.drawSkewedDuration(20 * time.Millisecond))
 		}
 		if victim := drawElement(s.random, coordinators...); s.drawChance(0.4) {
@@ -55,7 +55,7 @@ func (s *simulation) injectSequencerChurn(task *eventloop.Task) bool {
 
 // injectStaleMembers replaces a coordinator while one gateway reaches only that one and a slow
 // member, which both learn of the new epoch late.
-func (s *simulation) injectStaleMembers(task *eventloop.Task) bool {
+func injectStaleMembers(s *simulation, task *eventloop.Task) bool {
 	shard := s.getState().FindShard(domain.CatalogShard)
 	members, gateways := s.listReplicaMachines(shard), s.listMachines(cluster.RoleGateway)
 	spares, followers := excludeMachines(s.listMachines(cluster.RoleCoordinator), members...), excludeMachines(members, s.findLeader(shard))
@@ -64,14 +64,14 @@ func (s *simulation) injectStaleMembers(task *eventloop.Task) bool {
 	}
 	old, slow := followers[0], followers[1].process
 	side := []*machine{old, gateways[0]}
-	defer s.partitionMachines(side, excludeMachines(s.machines, old, gateways[0], followers[1]))()
+	defer s.network.partitionMachines(side, excludeMachines(s.machines, old, gateways[0], followers[1]))()
 	slow.runner.MaxDiskDelay = 100 * time.Millisecond
 	defer func() { slow.runner.MaxDiskDelay = 0 }()
 	voters := shard.ListVoters()
 	command := catalog.ReplaceReplica{Node: spares[0].ID, Old: voters[slices.IndexFunc(voters, func(id domain.ReplicaID) bool { return id.GetNode() == old.ID })]}
 	s.runOnCoordinator(func(task *eventloop.Task, p *process) { s.executeCommand(task, p, command) })
 	for range 100 {
-		s.allocateRevisions(drawElement(s.random, gateways...).process, s.drawRevisionCount(), 0)
+		allocateRevisions(s, drawElement(s.random, gateways...).process, drawRevisionCount(s), 0)
 		task.Sleep(10 * time.Millisecond)
 	}
 	return true
@@ -79,24 +79,24 @@ func (s *simulation) injectStaleMembers(task *eventloop.Task) bool {
 
 // injectRestartAfterOffer restarts the only member with a high counter, after it has offered that
 // to a caller and before the caller has written it back to another member.
-func (s *simulation) injectRestartAfterOffer(task *eventloop.Task) bool {
+func injectRestartAfterOffer(s *simulation, task *eventloop.Task) bool {
 	shard, gateways := s.getState().FindShard(domain.CatalogShard), s.listMachines(cluster.RoleGateway)
 	members := s.listReplicaMachines(shard)
 	followers := excludeMachines(members, s.findLeader(shard))
 	victim, writeBackMembers := followers[0], followers[1:len(members)/2+1]
 	writer, reader := gateways[0], gateways[1]
-	defer s.blockLinks(excludeMachines(s.machines, append(slices.Clone(members), reader)...), writeBackMembers)()
-	defer s.blockLinks([]*machine{writer, reader}, excludeMachines(members, append(slices.Clone(writeBackMembers), victim)...))()
-	undoWriteBack := s.blockLinks([]*machine{reader}, writeBackMembers)
-	undoOthers := s.blockLinks(excludeMachines(s.machines, append(slices.Clone(members), writer, reader)...), []*machine{victim})
+	defer s.network.blockLinks(excludeMachines(s.machines, append(slices.Clone(members), reader)...), writeBackMembers)()
+	defer s.network.blockLinks([]*machine{writer, reader}, excludeMachines(members, append(slices.Clone(writeBackMembers), victim)...))()
+	undoWriteBack := s.network.blockLinks([]*machine{reader}, writeBackMembers)
+	undoOthers := s.network.blockLinks(excludeMachines(s.machines, append(slices.Clone(members), writer, reader)...), []*machine{victim})
 	for _, call := range []struct {
 		caller *machine
 		count  int
 	}{{writer, 1000}, {reader, 0}} {
-		s.allocateRevisions(call.caller.process, call.count, 3)
+		allocateRevisions(s, call.caller.process, call.count, 3)
 		task.Sleep(2 * s.world.MaxLatency)
 	}
-	defer s.blockLinks([]*machine{writer, reader}, []*machine{victim})()
+	defer s.network.blockLinks([]*machine{writer, reader}, []*machine{victim})()
 	s.crashMachines(victim)
 	s.restartMachines(victim)
 	undoOthers()
@@ -108,7 +108,7 @@ func (s *simulation) injectRestartAfterOffer(task *eventloop.Task) bool {
 
 // injectForgottenTerm pauses a leader while its successor writes and all sequencer members restart.
 // The old leader then resumes, and is the first to claim a term of its shard.
-func (s *simulation) injectForgottenTerm(task *eventloop.Task) bool {
+func injectForgottenTerm(s *simulation, task *eventloop.Task) bool {
 	const writeDuration, restartDuration = time.Second, 1500 * time.Millisecond
 	key, gateways := drawElement(s.random, keys...), s.listMachines(cluster.RoleGateway)
 	state := s.getState()
@@ -118,28 +118,28 @@ func (s *simulation) injectForgottenTerm(task *eventloop.Task) bool {
 		return false
 	}
 	followers, members := excludeMachines(s.listReplicaMachines(shard), leader), s.listReplicaMachines(state.FindShard(domain.CatalogShard))
-	defer s.partitionMachines([]*machine{leader, reader}, followers)()
+	defer s.network.partitionMachines([]*machine{leader, reader}, followers)()
 	leader.process.runner.Pause(writeDuration + restartDuration)
-	s.sendWrite(writer, wire.Write{Key: key, Mutation: wire.MutationPut, Value: s.createValue(0)}, func(*wire.WriteReply, error) {})
+	s.clients.sendWrite(writer, wire.Write{Key: key, Mutation: wire.MutationPut, Value: s.clients.createValue(0)}, func(*wire.WriteReply, error) {})
 	task.Sleep(writeDuration)
-	defer s.blockLinks(followers, members)()
+	defer s.network.blockLinks(followers, members)()
 	s.crashMachines(members...)
 	s.restartMachines(members...)
 	task.Sleep(restartDuration)
 	if p := reader.process; p != nil && !s.isStopping {
-		s.sendRead(p, key, func(*wire.ReadReply, error) {})
+		s.clients.sendRead(p, key, func(*wire.ReadReply, error) {})
 	}
 	task.Sleep(200 * time.Millisecond)
 	return true
 }
 
-func (s *simulation) drawRevisionCount() int {
+func drawRevisionCount(s *simulation) int {
 	return drawElement(s.random, 0, 0, 1, 1+s.random.IntN(1000))
 }
 
 // allocateRevisions calls the sequencer from p, if not nil, and directly after its answer from up
 // to followUpCount other processes in turn.
-func (s *simulation) allocateRevisions(p *process, count, followUpCount int) {
+func allocateRevisions(s *simulation, p *process, count, followUpCount int) {
 	if p == nil || s.isStopping {
 		return
 	}
@@ -154,7 +154,7 @@ func (s *simulation) allocateRevisions(p *process, count, followUpCount int) {
 				s.history.AddRevision(floor+1, allocated.GetRevision(0))
 			}
 			if s.history.AddRevision(floor, allocated.Last); followUpCount > 0 {
-				s.allocateRevisions(drawElement(s.random, s.machines...).process, s.drawRevisionCount(), followUpCount-1)
+				allocateRevisions(s, drawElement(s.random, s.machines...).process, drawRevisionCount(s), followUpCount-1)
 			}
 		})
 	})

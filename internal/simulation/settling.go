@@ -27,7 +27,7 @@ type reactions struct {
 	withdrawalCount int
 }
 
-func (s *simulation) countReactions() reactions {
+func countReactions(s *simulation) reactions {
 	counts := reactions{withdrawalCount: s.result.Counts[countWithdrawals]}
 	for _, move := range s.getState().Moves {
 		// Moves of empty spans, and those for magnified traffic, follow the random workload rather than the fault.
@@ -52,11 +52,11 @@ func (s *simulation) countReactions() reactions {
 //
 // Under magnified traffic, the leaders follow the spans that the random workload moves. Each transfer that only
 // balances the leaders, within settleTimeout of a change of the routing table, then accounts for one term.
-func (s *simulation) checkSettling(task *eventloop.Task, startTime time.Duration, isPromised *bool) {
-	expected, replicas, changeTime := s.countReactions(), s.listAllReplicas(), startTime
+func checkSettling(s *simulation, task *eventloop.Task, startTime time.Duration, isPromised *bool) {
+	expected, replicas, changeTime := countReactions(s), listAllReplicas(s), startTime
 	routing, routingTime, transferCount := s.getState().Routing, startTime, s.result.Counts[countBalancingTransfers]
 	for ; *isPromised && s.world.GetTime() < startTime+settleTimeout+settledDuration; task.Sleep(5 * pollInterval) {
-		if current := s.listAllReplicas(); !slices.Equal(current, replicas) {
+		if current := listAllReplicas(s); !slices.Equal(current, replicas) {
 			replicas, changeTime = current, s.world.GetTime()
 		}
 		if current := s.getState().Routing; !slices.Equal(current, routing) {
@@ -67,15 +67,15 @@ func (s *simulation) checkSettling(task *eventloop.Task, startTime time.Duration
 		}
 		transferCount = s.result.Counts[countBalancingTransfers]
 		if s.world.GetTime() < changeTime+settleTimeout {
-			expected = s.countReactions()
-		} else if actual := s.countReactions(); actual.termCount > expected.termCount || actual.reliefMoveCount > expected.reliefMoveCount || actual.withdrawalCount > expected.withdrawalCount {
+			expected = countReactions(s)
+		} else if actual := countReactions(s); actual.termCount > expected.termCount || actual.reliefMoveCount > expected.reliefMoveCount || actual.withdrawalCount > expected.withdrawalCount {
 			s.failTask(task, RuleUnsettled, "the links have not changed since %v, but the reactions rose from %+v to %+v\n%s", startTime, expected, actual, s.describeCluster())
 		}
 	}
 	s.result.Counts[countSettlings]++
 }
 
-func (s *simulation) listAllReplicas() (replicas []cluster.Replica) {
+func listAllReplicas(s *simulation) (replicas []cluster.Replica) {
 	for _, shard := range s.getState().Shards {
 		replicas = append(replicas, shard.Replicas...)
 	}

@@ -31,8 +31,8 @@ func (c topology) startWrites(task *eventloop.Task, gateways []*machine, valueSi
 			if openCounts[gateway]++; openCounts[gateway] > 1 {
 				load.totalStall += minStall
 			}
-			startTime, write := c.world.GetTime(), wire.Write{Key: drawElement(c.random, keys...), Mutation: wire.MutationPut, Value: c.createValue(valueSize)}
-			c.sendWrite(gateway.process, write, func(_ *wire.WriteReply, err error) {
+			startTime, write := c.world.GetTime(), wire.Write{Key: drawElement(c.random, keys...), Mutation: wire.MutationPut, Value: c.clients.createValue(valueSize)}
+			c.clients.sendWrite(gateway.process, write, func(_ *wire.WriteReply, err error) {
 				if openCounts[gateway]--; err != nil {
 					load.failureCount++
 				}
@@ -68,10 +68,10 @@ func TestCutBetweenTwoZonesCausesOneShortStallAndNoElection(t *testing.T) {
 				load := c.startWrites(task, c.gateways, 0)
 				defer load.timer.Stop()
 				task.Sleep(2 * time.Second)
-				expected, cutTime := c.countReactions(), c.world.GetTime()
-				defer c.partitionMachines(c.listZone(index), c.listZone((index+1)%3))()
+				expected, cutTime := countReactions(c.simulation), c.world.GetTime()
+				defer c.network.partitionMachines(c.listZone(index), c.listZone((index+1)%3))()
 				task.Sleep(5 * time.Minute)
-				assert.Equal(t, expected, c.countReactions())
+				assert.Equal(t, expected, countReactions(c.simulation))
 				assert.Zero(t, load.failureCount)
 				assert.Less(t, load.lastStallStart-cutTime, 2*time.Second)
 				assert.Less(t, load.longestStall, time.Second)
@@ -84,13 +84,13 @@ func TestCutBetweenTwoZonesCausesOneShortStallAndNoElection(t *testing.T) {
 func TestLeadersStayWhileAllDisksAreSlow(t *testing.T) {
 	runOnBalancedTopology(t, 1, func(c topology, task *eventloop.Task) {
 		defer c.startWrites(task, c.gateways[:1], 0).timer.Stop()
-		expected := c.countReactions()
+		expected := countReactions(c.simulation)
 		for _, m := range slices.Concat(c.coordinators, c.storageNodes) {
 			m.process.runner.MinDiskDelay = 2500 * time.Millisecond
 			defer func() { m.process.runner.MinDiskDelay = 0 }()
 		}
 		task.Sleep(2 * time.Minute)
-		assert.Equal(t, expected, c.countReactions())
+		assert.Equal(t, expected, countReactions(c.simulation))
 	})
 }
 
@@ -112,9 +112,9 @@ func TestRepeatedFaultDoesLessHarmEachTime(t *testing.T) {
 			c.crashMachines(c.storageNodes[0])
 			return func() { c.restartMachines(c.storageNodes[0]) }
 		},
-		"link between zones":      func(c topology) func() { return c.partitionMachines(c.listZone(0), c.listZone(1)) },
-		"links of a storage node": func(c topology) func() { return c.partitionMachines(c.storageNodes[:1], c.machines) },
-		"links of a gateway":      func(c topology) func() { return c.partitionMachines(c.gateways[:1], c.machines) },
+		"link between zones":      func(c topology) func() { return c.network.partitionMachines(c.listZone(0), c.listZone(1)) },
+		"links of a storage node": func(c topology) func() { return c.network.partitionMachines(c.storageNodes[:1], c.machines) },
+		"links of a gateway":      func(c topology) func() { return c.network.partitionMachines(c.gateways[:1], c.machines) },
 	} {
 		for _, period := range []time.Duration{2 * time.Second, 8 * time.Second, 30 * time.Second, 2 * time.Minute} {
 			t.Run(fmt.Sprint(name, "/", period), func(t *testing.T) {
@@ -149,7 +149,7 @@ func TestIdleClusterSendsFewMessages(t *testing.T) {
 	runOnScenario(t, 1, selected, func(c topology, task *eventloop.Task) {
 		task.Sleep(10 * time.Second)
 		counts, totalCount := map[string]int{}, 0
-		c.awaitMessage(task, measuredSeconds*time.Second, func(_, _ domain.NodeID, message wire.Message) bool {
+		c.network.awaitMessage(task, measuredSeconds*time.Second, func(_, _ domain.NodeID, message wire.Message) bool {
 			counts[fmt.Sprintf("%T", message)]++
 			totalCount++
 			return false

@@ -97,6 +97,7 @@ func (r *Result) FormatViolations() string {
 }
 
 // simulation is the state of one run. All of it belongs to the goroutine that runs the world.
+// simulation owns the machines and the record of one run. Faults and checks are functions of it.
 type simulation struct {
 	scenario
 	options Options
@@ -117,9 +118,9 @@ type simulation struct {
 	// isStopping ends the clients, the operator and the fault injectors.
 	isStopping bool
 
-	network
+	network network
 	raftObservations
-	clients
+	clients clients
 }
 
 // Run simulates one seed.
@@ -141,9 +142,10 @@ func runScenario(options Options, selected scenario, body func(*simulation, *eve
 		scenario: selected, options: options, world: w, random: w.Random, history: oracle.NewHistory(w.GetTime),
 		result: Result{Seed: options.Seed, Counts: map[string]int{}}, lostDisks: map[domain.DiskID]bool{},
 	}
+	s.network.simulation, s.clients.simulation = s, s
 	w.Logger = slog.New(newLogHandler(s))
-	w.Filter, w.GetExtraDelay = s.filterMessage, s.getExtraDelay
-	s.logger, s.driver, s.versions = w.Logger, w.StartNode(0), map[string]domain.KeyValue{}
+	w.Filter, w.GetExtraDelay = s.network.filterMessage, s.network.getExtraDelay
+	s.logger, s.driver, s.clients.versions = w.Logger, w.StartNode(0), map[string]domain.KeyValue{}
 	s.logger.Debug("scenario", "value", fmt.Sprintf("%+v", selected))
 	defer func() {
 		if value := recover(); value != nil {
@@ -157,7 +159,7 @@ func runScenario(options Options, selected scenario, body func(*simulation, *eve
 		s.driver.Loop.StartTask(func(task *eventloop.Task) {
 			s.formCluster(task)
 			body(s, task)
-			s.checkConvergence(task)
+			checkConvergence(s, task)
 			isComplete = true
 		})
 	})
@@ -175,7 +177,7 @@ func runScenario(options Options, selected scenario, body func(*simulation, *eve
 	}
 	s.closeCluster()
 	if isComplete {
-		s.compareReplicas()
+		compareReplicas(s)
 		s.result.Violations = append(s.history.Check(), s.result.Violations...)
 	} else {
 		s.result.Violations = append(s.history.GetViolations(), s.result.Violations...)
@@ -185,12 +187,12 @@ func runScenario(options Options, selected scenario, body func(*simulation, *eve
 
 func (s *simulation) runWorkload(task *eventloop.Task) {
 	s.world.Conditions = s.conditions
-	s.startClients()
+	s.clients.startClients()
 	s.driver.Loop.StartTask(s.runOperator)
 	injectorCount := s.injectorCount
 	for range injectorCount {
 		s.driver.Loop.StartTask(func(task *eventloop.Task) {
-			s.injectFaults(task)
+			injectFaults(s, task)
 			injectorCount--
 		})
 	}

@@ -13,15 +13,15 @@ import (
 
 func init() {
 	registerFaults([]fault{
-		{name: "stalled disk writes", inject: (*simulation).injectStalledWrites},
-		{name: "stalled vote", inject: (*simulation).injectStalledVote},
-		{name: "competing candidates", inject: (*simulation).injectCompetingCandidates},
+		{name: "stalled disk writes", inject: injectStalledWrites},
+		{name: "stalled vote", inject: injectStalledVote},
+		{name: "competing candidates", inject: injectCompetingCandidates},
 	})
 }
 
 // stallDisk stalls some or all of the disk work that m starts from now on, before or after it takes
 // effect. Its result usually crashes and restarts m, and otherwise lets the work finish.
-func (s *simulation) stallDisk(m *machine) (endStall func()) {
+func stallDisk(s *simulation, m *machine) (endStall func()) {
 	p := m.process
 	if p == nil {
 		return func() {}
@@ -38,31 +38,31 @@ func (s *simulation) stallDisk(m *machine) (endStall func()) {
 }
 
 // provokeElection asks the leader of shard to transfer to successor, or cuts it off until undo is called.
-func (s *simulation) provokeElection(shard *cluster.Shard, successor *machine) (undo func()) {
+func provokeElection(s *simulation, shard *cluster.Shard, successor *machine) (undo func()) {
 	leader := s.findLeader(shard)
 	if s.drawChance(0.5) {
 		for range 1 + s.random.IntN(2) {
-			s.transferLeadership(shard.ID, leader, successor.ID)
+			transferLeadership(s, shard.ID, leader, successor.ID)
 		}
 		return func() {}
 	}
 	followers := excludeMachines(s.listReplicaMachines(shard), leader)
 	for _, follower := range followers {
-		s.deliverDisconnect(follower, leader)
+		deliverDisconnect(s, follower, leader)
 	}
-	return s.partitionMachines([]*machine{leader}, followers)
+	return s.network.partitionMachines([]*machine{leader}, followers)
 }
 
 // injectStalledWrites stalls the disk of any member of a group across requests and elections.
-func (s *simulation) injectStalledWrites(task *eventloop.Task) bool {
-	shard := s.drawGroup()
+func injectStalledWrites(s *simulation, task *eventloop.Task) bool {
+	shard := drawGroup(s)
 	members := s.listReplicaMachines(shard)
 	victim := drawElement(s.random, members...)
-	endStall := s.stallDisk(victim)
+	endStall := stallDisk(s, victim)
 	for range 1 + s.random.IntN(3) {
-		s.scheduleRequestsInSpan(s.drawMoveSpan())
+		s.clients.scheduleRequestsInSpan(s.drawMoveSpan())
 		task.Sleep(s.drawSkewedDuration(300 * time.Millisecond))
-		undo := s.provokeElection(shard, drawElement(s.random, victim, drawElement(s.random, members...)))
+		undo := provokeElection(s, shard, drawElement(s.random, victim, drawElement(s.random, members...)))
 		task.Sleep(s.drawSkewedDuration(time.Second))
 		undo()
 	}
@@ -72,8 +72,8 @@ func (s *simulation) injectStalledWrites(task *eventloop.Task) bool {
 
 // injectStalledVote stalls the disk of a candidate or a voter just before it writes a new term, and drops
 // the appends that it sends meanwhile. After a crash it then finds the others still in that election.
-func (s *simulation) injectStalledVote(task *eventloop.Task) bool {
-	shard, stallsVoter := s.drawGroup(), s.drawChance(0.3)
+func injectStalledVote(s *simulation, task *eventloop.Task) bool {
+	shard, stallsVoter := drawGroup(s), s.drawChance(0.3)
 	members := s.listReplicaMachines(shard)
 	var victim *machine
 	var cleanups []func()
@@ -81,7 +81,7 @@ func (s *simulation) injectStalledVote(task *eventloop.Task) bool {
 		kind := message.GetType()
 		switch {
 		case sender == victim && kind == raftpb.MsgApp:
-			cleanups = append(cleanups, s.blockLinks([]*machine{victim}, members))
+			cleanups = append(cleanups, s.network.blockLinks([]*machine{victim}, members))
 			return
 		case victim == nil && (kind == raftpb.MsgTimeoutNow || (kind == raftpb.MsgVote && stallsVoter)):
 			victim = s.getMachine(domain.ReplicaID(message.GetTo()).GetNode())
@@ -90,9 +90,9 @@ func (s *simulation) injectStalledVote(task *eventloop.Task) bool {
 		default:
 			return
 		}
-		cleanups = append(cleanups, s.stallDisk(victim))
+		cleanups = append(cleanups, stallDisk(s, victim))
 	})
-	defer s.provokeElection(shard, drawElement(s.random, members...))()
+	defer provokeElection(s, shard, drawElement(s.random, members...))()
 	s.pollUntil(task, time.Second, func() bool { return victim != nil })
 	task.Sleep(s.drawSkewedDuration(time.Second / 2))
 	removeListener()
@@ -105,8 +105,8 @@ func (s *simulation) injectStalledVote(task *eventloop.Task) bool {
 
 // injectCompetingCandidates stalls the disks of two candidates, so that both enter one term. They then request
 // votes in turn, and the voters' disks stall during the first request.
-func (s *simulation) injectCompetingCandidates(task *eventloop.Task) bool {
-	shard := s.drawGroup()
+func injectCompetingCandidates(s *simulation, task *eventloop.Task) bool {
+	shard := drawGroup(s)
 	members, leader := s.listReplicaMachines(shard), s.findLeader(shard)
 	var candidates []*machine
 	var resumeCallbacks []func()
@@ -119,17 +119,17 @@ func (s *simulation) injectCompetingCandidates(task *eventloop.Task) bool {
 	s.crashMachines(leader)
 	s.restartMachines(leader)
 	for _, member := range members {
-		s.deliverDisconnect(member, leader)
+		deliverDisconnect(s, member, leader)
 	}
 	hasTwoCandidates := s.pollUntil(task, time.Second, func() bool { return len(candidates) == 2 })
 	removeListener()
-	defer s.blockLinks(candidates, candidates)()
+	defer s.network.blockLinks(candidates, candidates)()
 	task.Sleep(pollInterval)
 	for index, resumeCandidate := range resumeCallbacks {
 		var endCallbacks []func()
 		if index == 0 {
 			for _, voter := range excludeMachines(members, candidates...) {
-				endCallbacks = append(endCallbacks, s.stallDisk(voter))
+				endCallbacks = append(endCallbacks, stallDisk(s, voter))
 			}
 		}
 		resumeCandidate()

@@ -13,36 +13,36 @@ import (
 
 func init() {
 	registerFaults([]fault{
-		{name: "start in any order", inject: (*simulation).injectStartInAnyOrder, isExclusive: true},
-		{name: "old disk with absent witnesses", inject: (*simulation).injectOldDiskWithAbsentWitnesses, isExclusive: true},
+		{name: "start in any order", inject: injectStartInAnyOrder, isExclusive: true},
+		{name: "old disk with absent witnesses", inject: injectOldDiskWithAbsentWitnesses, isExclusive: true},
 	})
 }
 
 // drawStartGap returns a time that is above every timeout of a starting node.
-func (s *simulation) drawStartGap() time.Duration {
+func drawStartGap(s *simulation) time.Duration {
 	return s.world.DrawDuration(2*time.Second, 5*time.Second)
 }
 
 // restartInAnyOrder restarts machines in a random order, with about two long gaps.
-func (s *simulation) restartInAnyOrder(task *eventloop.Task, machines []*machine) {
+func restartInAnyOrder(s *simulation, task *eventloop.Task, machines []*machine) {
 	for _, index := range s.random.Perm(len(machines)) {
 		s.restartMachines(machines[index])
 		if s.random.IntN(len(machines)) < 2 {
-			task.Sleep(s.drawStartGap())
+			task.Sleep(drawStartGap(s))
 		}
 	}
 }
 
-func (s *simulation) injectStartInAnyOrder(task *eventloop.Task) bool {
-	s.awaitRandomMessage(task)
+func injectStartInAnyOrder(s *simulation, task *eventloop.Task) bool {
+	awaitRandomMessage(s, task)
 	s.crashMachines(s.machines...)
-	s.restartInAnyOrder(task, s.machines)
-	s.checkAllKeysWritable(task)
+	restartInAnyOrder(s, task, s.machines)
+	checkAllKeysWritable(s, task)
 	return true
 }
 
 // splitGroup divides the members of shard at random. The victim and either other part are a majority.
-func (s *simulation) splitGroup(shard *cluster.Shard) (victim *machine, minority, rest []*machine) {
+func splitGroup(s *simulation, shard *cluster.Shard) (victim *machine, minority, rest []*machine) {
 	members := s.listReplicaMachines(shard)
 	s.random.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
 	majority := len(members)/2 + 1
@@ -52,47 +52,47 @@ func (s *simulation) splitGroup(shard *cluster.Shard) (victim *machine, minority
 // injectOldDiskWithAbsentWitnesses stops a minority of a group, copies the disk of another member,
 // and later crashes all nodes and puts the copy back. That member and the stale minority are a
 // majority without the latest entries, and all other nodes start late or are cut off from the member.
-func (s *simulation) injectOldDiskWithAbsentWitnesses(task *eventloop.Task) bool {
-	shard := s.drawGroup()
-	victim, stale, _ := s.splitGroup(shard)
+func injectOldDiskWithAbsentWitnesses(s *simulation, task *eventloop.Task) bool {
+	shard := drawGroup(s)
+	victim, stale, _ := splitGroup(s, shard)
 	members, majority := s.listReplicaMachines(shard), append([]*machine{victim}, stale...)
 	others := excludeMachines(s.machines, majority...)
 	// Some node with a disk must run and be outside the group, or only members could be witnesses.
 	hasOutsideWitness := slices.ContainsFunc(excludeMachines(s.machines, members...), func(m *machine) bool {
 		return !m.HasRole(cluster.RoleGateway) && m.HasRole(cluster.RoleCoordinator) != victim.HasRole(cluster.RoleCoordinator)
 	})
-	if !s.canLoseDisk(victim) || isReconfiguring(*shard) || !hasOutsideWitness {
+	if !canLoseDisk(s, victim) || isReconfiguring(*shard) || !hasOutsideWitness {
 		return false
 	}
 	s.crashMachines(stale...)
-	old := drawElement(s.random, s.copyStoppedDisk, s.copyRunningDisk)(task, victim, shard)
+	old := drawElement(s.random, copyStoppedDisk, copyRunningDisk)(s, task, victim, shard)
 	task.Sleep(s.drawSkewedDuration(4 * time.Second))
 	if old == nil {
 		s.restartMachines(stale...)
 		return false
 	}
 
-	s.crashAndReplaceDisk(victim, old)
+	crashAndReplaceDisk(s, victim, old)
 	s.crashMachines(others...)
 	s.restartMachines(majority...)
 	if s.drawChance(0.5) {
-		task.Sleep(s.drawStartGap())
-		s.restartInAnyOrder(task, others)
+		task.Sleep(drawStartGap(s))
+		restartInAnyOrder(s, task, others)
 	} else {
 		// Unless the stale minority is cut off too, it relays the victim's queries.
-		undo := s.partitionMachines(drawElement(s.random, majority, majority[:1]), others)
+		undo := s.network.partitionMachines(drawElement(s.random, majority, majority[:1]), others)
 		s.restartMachines(others...)
-		task.Sleep(s.drawStartGap())
+		task.Sleep(drawStartGap(s))
 		undo()
 	}
 	s.waitUntil(task, "a rolled-back node to replace its disk", func() bool { return victim.verifiedDisk != 0 })
-	s.checkAllKeysWritable(task)
+	checkAllKeysWritable(s, task)
 	return true
 }
 
 // copyStoppedDisk copies the disk of m between two starts. It returns nil unless the second one
 // passes its check, which alone makes the copy detectable, on any network.
-func (s *simulation) copyStoppedDisk(task *eventloop.Task, m *machine, _ *cluster.Shard) *vfs.MemFS {
+func copyStoppedDisk(s *simulation, task *eventloop.Task, m *machine, _ *cluster.Shard) *vfs.MemFS {
 	s.crashMachines(m)
 	copied := m.fs.CrashClone(vfs.CrashCloneCfg{})
 	s.restartMachines(m)
@@ -104,17 +104,17 @@ func (s *simulation) copyStoppedDisk(task *eventloop.Task, m *machine, _ *cluste
 
 // copyRunningDisk copies the disk of m while it runs. It returns nil unless shard then commits a new
 // entry, whose marks reach the witnesses on a reliable network.
-func (s *simulation) copyRunningDisk(task *eventloop.Task, m *machine, shard *cluster.Shard) *vfs.MemFS {
+func copyRunningDisk(s *simulation, task *eventloop.Task, m *machine, shard *cluster.Shard) *vfs.MemFS {
 	const forwardingDelay = 100 * time.Millisecond
 	s.world.LossRate, s.world.DelayRate = 0, 0
 	defer func() { s.world.Conditions = s.conditions }()
-	copied := s.copyDiskBeforeCommit(task, m, shard)
+	copied := copyDiskBeforeCommit(s, task, m, shard)
 	task.Sleep(forwardingDelay)
 	return copied
 }
 
 // copyDiskBeforeCommit copies the disk of m and returns when shard has applied a later entry, or returns nil.
-func (s *simulation) copyDiskBeforeCommit(task *eventloop.Task, m *machine, shard *cluster.Shard) *vfs.MemFS {
+func copyDiskBeforeCommit(s *simulation, task *eventloop.Task, m *machine, shard *cluster.Shard) *vfs.MemFS {
 	var leader *raftgroup.Group
 	if !s.pollUntil(task, 2*time.Second, func() bool {
 		if p := s.findLeader(shard).process; p != nil {

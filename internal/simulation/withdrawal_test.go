@@ -25,7 +25,7 @@ func TestEquallySlowGatewaysKeepTheirClients(t *testing.T) {
 			result := runOnTopology(t, func(c topology, task *eventloop.Task) {
 				task.RunParallel(len(c.gateways), func(task *eventloop.Task, index int) {
 					for range 12 {
-						undo := c.delayLinks(c.gateways[index], excludeMachines(c.machines, c.gateways[index:]...), periods.roundTrip/2)
+						undo := delayLinks(c.simulation, c.gateways[index], excludeMachines(c.machines, c.gateways[index:]...), periods.roundTrip/2)
 						task.Sleep(periods.slowDuration)
 						undo()
 						task.Sleep(c.world.DrawDuration(periods.fastDuration, 3*periods.fastDuration))
@@ -42,7 +42,7 @@ func TestRandomDelaysCauseNoWithdrawal(t *testing.T) {
 		task.RunParallel(len(c.gateways), func(task *eventloop.Task, index int) {
 			for range 600 {
 				roundTrip := drawElement(c.random, 200*time.Millisecond, 2*time.Second)
-				undo := c.delayLinks(c.gateways[index], excludeMachines(c.machines, c.gateways[index:]...), roundTrip/2)
+				undo := delayLinks(c.simulation, c.gateways[index], excludeMachines(c.machines, c.gateways[index:]...), roundTrip/2)
 				task.Sleep(500 * time.Millisecond)
 				undo()
 			}
@@ -57,10 +57,10 @@ func TestSlowGatewayWithdrawsOnceWhateverItsLoad(t *testing.T) {
 			runOnTopology(t, func(c topology, task *eventloop.Task) {
 				slow := c.gateways[0]
 				for range readerCount {
-					defer c.startReads(task, slow).Stop()
+					defer startReads(c.simulation, task, slow).Stop()
 				}
 				task.Sleep(2 * time.Second)
-				defer c.delayLinks(slow, excludeMachines(c.machines, slow), roundTrip/2)()
+				defer delayLinks(c.simulation, slow, excludeMachines(c.machines, slow), roundTrip/2)()
 				for range 6 {
 					task.Sleep(recoveryTimeout)
 					assert.True(t, isWithdrawn(slow), "round trip %v, %d readers", roundTrip, readerCount)
@@ -79,15 +79,15 @@ func TestSlowGatewayWithdrawsInTimeBesideGatewaysThatStalledEarlier(t *testing.T
 	for offset := time.Duration(0); offset < time.Second; offset += 260 * time.Millisecond {
 		runOnScenario(t, 1, selected, func(c topology, task *eventloop.Task) {
 			for _, gateway := range c.gateways[1:] {
-				defer c.startReads(task, gateway).Stop()
+				defer startReads(c.simulation, task, gateway).Stop()
 			}
-			undo := c.partitionMachines(c.gateways[1:], c.coordinators)
+			undo := c.network.partitionMachines(c.gateways[1:], c.coordinators)
 			task.Sleep(1500 * time.Millisecond)
 			undo()
 			task.Sleep(15*time.Second + offset)
 			slow, startTime := c.gateways[0], c.world.GetTime()
-			defer c.delayLinks(slow, excludeMachines(c.machines, slow), 1250*time.Millisecond)()
-			c.sendRead(slow.process, keys[0], func(*wire.ReadReply, error) {})
+			defer delayLinks(c.simulation, slow, excludeMachines(c.machines, slow), 1250*time.Millisecond)()
+			c.clients.sendRead(slow.process, keys[0], func(*wire.ReadReply, error) {})
 			c.waitUntil(task, "the slow gateway to withdraw", func() bool { return isWithdrawn(slow) })
 			assert.Less(t, c.world.GetTime()-startTime, 9*time.Second)
 		})
@@ -98,18 +98,18 @@ func TestSlowGatewayWithdrawsInTimeBesideGatewaysThatStalledEarlier(t *testing.T
 // the connection times out.
 func (c topology) dropLargeMessages(victim *machine) (undo func()) {
 	c.world.Filter = func(from, to domain.NodeID, message wire.Message) bool {
-		if (from == victim.ID || to == victim.ID) && c.blockCounts[from][to] == 0 && len(codec.Append(nil, message)) > 1400 {
+		if (from == victim.ID || to == victim.ID) && c.network.blockCounts[from][to] == 0 && len(codec.Append(nil, message)) > 1400 {
 			sender, recipient := c.getMachine(from), c.getMachine(to)
-			unblock := c.blockLinks([]*machine{sender}, []*machine{recipient})
+			unblock := c.network.blockLinks([]*machine{sender}, []*machine{recipient})
 			c.world.Schedule(4*time.Second, func() {
 				unblock()
-				c.deliverDisconnect(sender, recipient)
-				c.deliverDisconnect(recipient, sender)
+				deliverDisconnect(c.simulation, sender, recipient)
+				deliverDisconnect(c.simulation, recipient, sender)
 			})
 		}
-		return c.filterMessage(from, to, message)
+		return c.network.filterMessage(from, to, message)
 	}
-	return func() { c.world.Filter = c.filterMessage }
+	return func() { c.world.Filter = c.network.filterMessage }
 }
 
 func TestGatewayThatLosesLargeMessagesStaysWithdrawn(t *testing.T) {
@@ -126,9 +126,9 @@ func TestGatewayThatLosesLargeMessagesStaysWithdrawn(t *testing.T) {
 
 func TestBusyGatewayWithdrawsWhenItIsCutOff(t *testing.T) {
 	runOnTopology(t, func(c topology, task *eventloop.Task) {
-		defer c.startReads(task, c.gateways[0]).Stop()
+		defer startReads(c.simulation, task, c.gateways[0]).Stop()
 		task.Sleep(2 * time.Second)
-		defer c.partitionMachines(c.gateways[:1], c.coordinators)()
+		defer c.network.partitionMachines(c.gateways[:1], c.coordinators)()
 		task.Sleep(withdrawalTimeout)
 		assert.True(t, isWithdrawn(c.gateways[0]))
 	})
@@ -136,9 +136,9 @@ func TestBusyGatewayWithdrawsWhenItIsCutOff(t *testing.T) {
 
 func TestLastGatewayWithdrawsOnlyAfterAnotherHasReturned(t *testing.T) {
 	runOnTopology(t, func(c topology, task *eventloop.Task) {
-		defer c.partitionMachines(c.gateways[:2], c.storageNodes)()
+		defer c.network.partitionMachines(c.gateways[:2], c.storageNodes)()
 		task.Sleep(recoveryTimeout)
-		defer c.partitionMachines(c.gateways[2:], c.coordinators)()
+		defer c.network.partitionMachines(c.gateways[2:], c.coordinators)()
 		assert.False(t, c.pollUntil(task, recoveryTimeout, func() bool {
 			return !slices.ContainsFunc(c.gateways, func(m *machine) bool { return !isWithdrawn(m) })
 		}), "all gateways are withdrawn")
