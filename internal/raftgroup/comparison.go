@@ -82,12 +82,12 @@ func (r *comparer) requestSnapshotComparison(leader domain.ReplicaID) {
 	}
 }
 
-func (h *Host) handleChecksumRequest(caller eventloop.Caller, request *checksumRequest) {
+func (i *inbox) handleChecksumRequest(caller eventloop.Caller, request *checksumRequest) {
 	reply := &checksumReply{}
-	if g := h.acceptPeerMessage(&request.peerHeader); g != nil {
+	if g := i.acceptPeerMessage(&request.peerHeader); g != nil {
 		g.comparer.handleRequest(request, reply)
 	}
-	h.loop.Reply(caller, reply)
+	i.loop.Reply(caller, reply)
 }
 
 func (r *comparer) handleRequest(request *checksumRequest, reply *checksumReply) {

@@ -54,10 +54,10 @@ func init() {
 	wire.Register[deletionReply]()
 }
 
-func (h *Host) handleDeletionQuery(caller eventloop.Caller, query *deletionQuery) {
-	group, reply := h.FindGroup(query.Shard), &deletionReply{}
+func (i *inbox) handleDeletionQuery(caller eventloop.Caller, query *deletionQuery) {
+	group, reply := i.host.FindGroup(query.Shard), &deletionReply{}
 	if group == nil || group.isStopped || group.forkDetector.isForked {
-		h.loop.Reply(caller, reply)
+		i.loop.Reply(caller, reply)
 		return
 	}
 	db, applied := group.database.db, group.applied
@@ -68,7 +68,7 @@ func (h *Host) handleDeletionQuery(caller eventloop.Caller, query *deletionQuery
 		return err
 	}, func(err error) {
 		if err == nil {
-			h.loop.Reply(caller, reply)
+			i.loop.Reply(caller, reply)
 		}
 	})
 }

@@ -80,6 +80,7 @@ type Host struct {
 	relocator      relocator
 	applyBudget    applyBudget
 	catchUpWindows catchUpWindows
+	inbox          inbox
 	// groups is sorted by shard.
 	groups []*Group
 
@@ -118,10 +119,8 @@ func NewHost(loop *eventloop.Loop, options Options) (*Host, error) {
 		return nil, err
 	}
 	h.startWitness()
-	h.registerPeerHandlers()
-	h.registerAdminHandlers()
-	eventloop.Handle(loop, h.handleChecksumRequest)
-	eventloop.Handle(loop, h.handleRecordRequest)
+	h.inbox.registerPeerHandlers()
+	h.inbox.registerAdminHandlers()
 	loop.AddDisconnectListener(func(node domain.NodeID) {
 		for _, group := range h.listActiveGroups() {
 			group.handleDisconnect(node)
@@ -159,6 +158,7 @@ func assembleHost(loop *eventloop.Loop, options Options) *Host {
 		loop: loop, interval: options.ScrubInterval, files: h.files, databases: &h.databases, host: h,
 		hasRebuilds: func() bool { return len(h.rebuilder.rebuilds) > 0 },
 	}
+	h.inbox = inbox{loop: loop, witness: &h.witness, rebuilder: &h.rebuilder, host: h}
 	h.quarantines = quarantineList{node: loop.ID, files: h.files, host: h}
 	h.forkArchiver = forkArchiver{loop: loop, files: h.files, databases: &h.databases, writer: &h.writer, rebuilder: &h.rebuilder, alarms: &h.alarms, host: h}
 	h.reconciler = reconciler{

@@ -10,40 +10,55 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 )
 
-func (h *Host) registerPeerHandlers() {
-	eventloop.Handle(h.loop, h.handleDeletionQuery)
-	eventloop.Handle(h.loop, func(_ eventloop.Caller, message *raftMessage) {
-		if group := h.acceptPeerMessage(&message.peerHeader); group == nil {
-			if h.isVerified {
-				h.rebuilder.offerRebuildSource(message)
+// inbox passes the messages and requests that a node receives to the addressed groups.
+type inbox struct {
+	loop      *eventloop.Loop
+	witness   *witness
+	rebuilder *rebuilder
+	host      interface {
+		isDiskVerified() bool
+		FindGroup(shard domain.ShardID) *Group
+		FindLeadingGroup(caller eventloop.Caller, shard domain.ShardID) *Group
+		refuseAsNotLeader(caller eventloop.Caller, group *Group)
+	}
+}
+
+func (i *inbox) registerPeerHandlers() {
+	eventloop.Handle(i.loop, i.handleDeletionQuery)
+	eventloop.Handle(i.loop, i.handleChecksumRequest)
+	eventloop.Handle(i.loop, i.handleRecordRequest)
+	eventloop.Handle(i.loop, func(_ eventloop.Caller, message *raftMessage) {
+		if group := i.acceptPeerMessage(&message.peerHeader); group == nil {
+			if i.host.isDiskVerified() {
+				i.rebuilder.offerRebuildSource(message)
 			}
 		} else if group.learnCommitIndex(message); group.guardDriver.checkVoteGuard(message) {
 			group.receiveRaftMessage(message)
 		}
 	})
-	eventloop.Handle(h.loop, func(_ eventloop.Caller, message *confirmMessage) {
-		if group := h.acceptPeerMessage(&message.peerHeader); group != nil && group.guardDriver.getVoteGuard().allowsTerm(message.Term) {
+	eventloop.Handle(i.loop, func(_ eventloop.Caller, message *confirmMessage) {
+		if group := i.acceptPeerMessage(&message.peerHeader); group != nil && group.guardDriver.getVoteGuard().allowsTerm(message.Term) {
 			group.confirmer.receiveConfirmation(message)
 		}
 	})
-	eventloop.Handle(h.loop, func(caller eventloop.Caller, request *chunkRequest) {
+	eventloop.Handle(i.loop, func(caller eventloop.Caller, request *chunkRequest) {
 		if request.To == 0 {
-			h.handlePositionQuery(caller, request)
-		} else if group := h.acceptPeerMessage(&request.peerHeader); group != nil {
+			i.handlePositionQuery(caller, request)
+		} else if group := i.acceptPeerMessage(&request.peerHeader); group != nil {
 			group.sender.serveChunk(caller, request, group.database)
 		} else {
-			h.loop.Reply(caller, &chunkReply{IsRefused: true})
+			i.loop.Reply(caller, &chunkReply{IsRefused: true})
 		}
 	})
 }
 
 // findRecipient returns the addressed replica, or nil if the message must be dropped.
-func (h *Host) findRecipient(header *peerHeader) *Group {
-	if !h.witness.acceptMark(header.From.GetNode(), header.Mark) {
+func (i *inbox) findRecipient(header *peerHeader) *Group {
+	if !i.witness.acceptMark(header.From.GetNode(), header.Mark) {
 		return nil
 	}
-	h.witness.hasVerifiedPeer = true
-	group := h.FindGroup(header.Shard)
+	i.witness.hasVerifiedPeer = true
+	group := i.host.FindGroup(header.Shard)
 	if group == nil || group.ID != header.To || group.isStopped || group.forkDetector.isForked {
 		return nil
 	}
@@ -51,11 +66,11 @@ func (h *Host) findRecipient(header *peerHeader) *Group {
 }
 
 // acceptPeerMessage is findRecipient, and records the contact.
-func (h *Host) acceptPeerMessage(header *peerHeader) *Group {
-	group := h.findRecipient(header)
+func (i *inbox) acceptPeerMessage(header *peerHeader) *Group {
+	group := i.findRecipient(header)
 	if group != nil {
 		sender := group.peers.getPeer(header.From)
-		sender.contactTime, sender.disk = h.loop.GetTime(), header.Mark.Disk
+		sender.contactTime, sender.disk = i.loop.GetTime(), header.Mark.Disk
 	}
 	return group
 }

@@ -22,10 +22,10 @@ type leaderWaitList struct {
 	waiters []leaderWaiter
 }
 
-func (h *Host) handleLeaderRequest(caller eventloop.Caller, request *wire.LeaderRequest) {
-	group := h.FindGroup(request.Shard)
+func (i *inbox) handleLeaderRequest(caller eventloop.Caller, request *wire.LeaderRequest) {
+	group := i.host.FindGroup(request.Shard)
 	if group == nil || group.leaderWaiters.canReportLeader(request.MinTerm) {
-		h.refuseAsNotLeader(caller, group)
+		i.host.refuseAsNotLeader(caller, group)
 		return
 	}
 	group.leaderWaiters.addWaiter(caller, request.MinTerm)

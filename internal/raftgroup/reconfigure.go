@@ -49,34 +49,34 @@ func (h *Host) refuseAsNotLeader(caller eventloop.Caller, group *Group) {
 	h.loop.Reply(caller, &wire.Refusal{Header: header})
 }
 
-func (h *Host) registerAdminHandlers() {
-	eventloop.Handle(h.loop, h.handleLeaderRequest)
-	eventloop.Handle(h.loop, func(caller eventloop.Caller, request *wire.AppliedRequest) {
-		if group := h.FindGroup(request.Shard); group != nil && !group.isStopped {
-			h.loop.Reply(caller, &wire.AppliedReply{Replica: group.ID, Index: group.applied.Index})
+func (i *inbox) registerAdminHandlers() {
+	eventloop.Handle(i.loop, i.handleLeaderRequest)
+	eventloop.Handle(i.loop, func(caller eventloop.Caller, request *wire.AppliedRequest) {
+		if group := i.host.FindGroup(request.Shard); group != nil && !group.isStopped {
+			i.loop.Reply(caller, &wire.AppliedReply{Replica: group.ID, Index: group.applied.Index})
 		} else {
-			h.refuseAsNotLeader(caller, nil)
+			i.host.refuseAsNotLeader(caller, nil)
 		}
 	})
-	eventloop.Handle(h.loop, func(caller eventloop.Caller, request *wire.GroupRequest) {
-		if group := h.FindLeadingGroup(caller, request.Shard); group != nil {
-			h.loop.Reply(caller, group.reconfigurer.buildGroupReply())
+	eventloop.Handle(i.loop, func(caller eventloop.Caller, request *wire.GroupRequest) {
+		if group := i.host.FindLeadingGroup(caller, request.Shard); group != nil {
+			i.loop.Reply(caller, group.reconfigurer.buildGroupReply())
 		}
 	})
-	eventloop.Handle(h.loop, func(caller eventloop.Caller, request *wire.TransferRequest) {
-		if group := h.FindLeadingGroup(caller, request.Shard); group != nil {
+	eventloop.Handle(i.loop, func(caller eventloop.Caller, request *wire.TransferRequest) {
+		if group := i.host.FindLeadingGroup(caller, request.Shard); group != nil {
 			reply := group.reconfigurer.buildGroupReply()
-			if reply.IsComplete = request.Node == h.loop.ID; !reply.IsComplete && !group.latencies.isSlowSuccessor(request.Node) {
+			if reply.IsComplete = request.Node == i.loop.ID; !reply.IsComplete && !group.latencies.isSlowSuccessor(request.Node) {
 				group.transferrer.transferLeadership(request.Node)
 			}
-			h.loop.Reply(caller, reply)
+			i.loop.Reply(caller, reply)
 		}
 	})
-	eventloop.Handle(h.loop, func(caller eventloop.Caller, request *wire.ReconfigureRequest) {
-		if group := h.FindLeadingGroup(caller, request.Shard); group != nil {
+	eventloop.Handle(i.loop, func(caller eventloop.Caller, request *wire.ReconfigureRequest) {
+		if group := i.host.FindLeadingGroup(caller, request.Shard); group != nil {
 			reply := group.reconfigurer.buildGroupReply()
 			reply.IsComplete = group.reconfigurer.reconfigure(request, reply.Replicas)
-			h.loop.Reply(caller, reply)
+			i.loop.Reply(caller, reply)
 		}
 	})
 }

@@ -246,12 +246,12 @@ func (r *RecordRepairer) fetchRecord(task *eventloop.Task, key []byte) recordFet
 	return result
 }
 
-func (h *Host) handleRecordRequest(caller eventloop.Caller, request *recordRequest) {
-	g := h.acceptPeerMessage(&request.peerHeader)
-	if !h.isVerified {
+func (i *inbox) handleRecordRequest(caller eventloop.Caller, request *recordRequest) {
+	g := i.acceptPeerMessage(&request.peerHeader)
+	if !i.host.isDiskVerified() {
 		return // The disk may hold the record.
 	} else if g == nil || len(request.Key) == 0 {
-		h.loop.Reply(caller, &recordReply{})
+		i.loop.Reply(caller, &recordReply{})
 		return
 	}
 	reply, db := &recordReply{AppliedIndex: g.applied.Index}, g.database.db
@@ -260,7 +260,7 @@ func (h *Host) handleRecordRequest(caller eventloop.Caller, request *recordReque
 		return err
 	}, func(err error) {
 		if err == nil {
-			h.loop.Reply(caller, reply)
+			i.loop.Reply(caller, reply)
 		}
 	})
 }

@@ -80,11 +80,11 @@ func (d *voteGuardDriver) buildPositionReply() *positionReply {
 
 // handlePositionQuery answers only for the addressed replica: the successor of a wiped one knows nothing of its log.
 // A query is no contact, since its sender takes no part in the group yet.
-func (h *Host) handlePositionQuery(caller eventloop.Caller, query *chunkRequest) {
+func (i *inbox) handlePositionQuery(caller eventloop.Caller, query *chunkRequest) {
 	query.To = domain.ReplicaID(query.Transfer)
-	if group := h.findRecipient(&query.peerHeader); group != nil {
+	if group := i.findRecipient(&query.peerHeader); group != nil {
 		group.peers.getPeer(query.From) // This replica may need the sender's answer too.
-		group.guardDriver.answerPositionQuery(func(reply *positionReply) { h.loop.Reply(caller, &chunkReply{Batch: codec.Append(nil, reply)}) })
+		group.guardDriver.answerPositionQuery(func(reply *positionReply) { i.loop.Reply(caller, &chunkReply{Batch: codec.Append(nil, reply)}) })
 	}
 }
 
