@@ -22,12 +22,6 @@ func (c *Client) Suspect(node domain.NodeID) { c.loop.GetPeer(node).Direct.Expec
 // GetKnownLeader returns the node that last led shard, or zero if the client knows none.
 func (c *Client) GetKnownLeader(shard domain.ShardID) domain.NodeID { return c.getShard(shard).leader }
 
-// IsLeaderLate reports whether a request to the leader of shard would wait for an election or a slow node.
-func (c *Client) IsLeaderLate(shard domain.ShardID) bool {
-	s := c.getShard(shard)
-	return (s.operations.Len() > 0 && (s.leader == 0 || s.isLeaderSilent())) || c.view.GetState().IsSlowNode(s.leader)
-}
-
 // SelectReplica returns the node of one replica of shard, or zero if the shard is unknown. Repeated
 // calls rotate over the replicas with a working direct link.
 func (c *Client) SelectReplica(shard domain.ShardID) domain.NodeID {
