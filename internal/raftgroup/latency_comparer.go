@@ -26,11 +26,11 @@ const (
 // is too slow for that, it also proves the leader's quorum latency, so the followers elect another leader by themselves.
 // Neither step needs the controller, whose own links may have failed.
 type latencyComparer struct {
-	loop                *eventloop.Loop
-	core                *raftCore
-	peers               *peerSet
+	loop                  *eventloop.Loop
+	core                  *raftCore
+	peers                 *peerSet
 	getCoordinatorLatency func() time.Duration
-	transferLeadership  func(domain.NodeID) bool
+	transferLeadership    func(domain.NodeID) bool
 
 	// quorumLatency is that of this replica at the last tick.
 	quorumLatency time.Duration
@@ -72,7 +72,7 @@ func (c *latencyComparer) transferToFasterFollower() {
 		}
 	}
 	if successor != 0 && c.core.raft.BasicStatus().LeadTransferee == 0 && c.transferLeadership(successor) {
-		c.loop.Logger.Warn("handing over a leadership that makes no progress", "shard", c.core.Shard, "new_leader", successor,
+		c.loop.Logger.Warn("transferring a leadership that makes no progress", "shard", c.core.Shard, "new_leader", successor,
 			"quorum_latency", c.quorumLatency, "new_quorum_latency", minLatency)
 	}
 }

@@ -142,7 +142,7 @@ func (s *simulation) buildNodeOptions(fs vfs.FS) node.Options {
 	return options
 }
 
-// restartMachines undoes one crashMachines or stopMachine for each of machines.
+// restartMachines undoes one crashMachines or graceful stop for each of machines.
 func (s *simulation) restartMachines(machines ...*machine) {
 	for _, m := range machines {
 		if m.downCount--; m.downCount > 0 {

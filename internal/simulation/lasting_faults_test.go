@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	countStallTransfers = "log: handing over a leadership that makes no progress"
+	countStallTransfers = "log: transferring a leadership that makes no progress"
 	withdrawalTimeout   = 5 * time.Second
 )
 

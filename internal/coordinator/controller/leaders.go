@@ -146,7 +146,7 @@ func (c *leaderController) describeGroup(state *cluster.State, shard cluster.Sha
 		}
 	// Reports of an outage that affects all nodes arrive within maxReportAge of each other. A penalty shows a fault of this node.
 	case leaderCost&(costNoReport|costSlow) != 0 || c.getCandidate(known.group.Leader).penalty.IsActive || now-known.optimalTime > maxReportAge:
-		c.loop.Logger.Warn("handing over a leadership that makes no progress", "shard", shard.ID, "leader", known.group.Leader)
+		c.loop.Logger.Warn("transferring a leadership that makes no progress", "shard", shard.ID, "leader", known.group.Leader)
 		group.MustMove = true
 		c.recordLoss(known.group.Leader)
 	}

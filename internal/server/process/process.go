@@ -34,7 +34,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 )
 
-// ClusterStopSignal stops a node like SIGTERM, but without handing over its leaderships, which
+// ClusterStopSignal stops a node like SIGTERM, but without transferring its leaderships, which
 // would only wait in vain when the whole cluster stops.
 const ClusterStopSignal = syscall.SIGUSR1
 
