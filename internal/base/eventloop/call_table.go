@@ -20,6 +20,8 @@ type call struct {
 	sendTime, deadline time.Duration
 	// path, unless nil, records the reply.
 	path *Path
+	// lateReplyTimeout is how long the call stays pending after its timeout.
+	lateReplyTimeout time.Duration
 	// done is nil in a free slot.
 	done func(wire.Message, error)
 }
@@ -45,14 +47,23 @@ func (t *callTable) addCall(added call) uint64 {
 	return added.id
 }
 
+func getSlot(id uint64) uint64 { return id&(1<<slotBits-1) - 1 }
+
+// findCall returns the pending call id to node, or nil.
+func (t *callTable) findCall(id uint64, node domain.NodeID) *call {
+	slot := getSlot(id)
+	if slot >= uint64(len(t.slots)) || t.slots[slot].id != id || t.slots[slot].to != node {
+		return nil
+	}
+	return &t.slots[slot]
+}
+
 // removeCall returns the pending call id to node, or the zero call if there is none.
 func (t *callTable) removeCall(id uint64, node domain.NodeID) (removed call) {
-	slot := id&(1<<slotBits-1) - 1
-	if slot >= uint64(len(t.slots)) || t.slots[slot].id != id || t.slots[slot].to != node {
-		return call{}
+	if pending := t.findCall(id, node); pending != nil {
+		removed, *pending = *pending, call{}
+		t.freeSlots = append(t.freeSlots, int(getSlot(id)))
 	}
-	removed, t.slots[slot] = t.slots[slot], call{}
-	t.freeSlots = append(t.freeSlots, int(slot))
 	return removed
 }
 

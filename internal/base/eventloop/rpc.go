@@ -50,13 +50,19 @@ func (l *Loop) Reply(caller Caller, message wire.Message) {
 // Call sends request over the current path to its recipient, and later runs done exactly once, with the first reply or an error.
 // It times out early once a far faster path is known, because timeout may allow for the round trip of the old one.
 func (l *Loop) Call(to domain.NodeID, request wire.Message, timeout time.Duration, done func(wire.Message, error)) {
+	l.CallWithLateReply(to, request, timeout, 0, done)
+}
+
+// CallWithLateReply is Call, but after ErrTimeout it runs done once more: with a reply that arrives within
+// lateReplyTimeout, unless that is zero, or with an error.
+func (l *Loop) CallWithLateReply(to domain.NodeID, request wire.Message, timeout, lateReplyTimeout time.Duration, done func(wire.Message, error)) {
 	peer := l.GetPeer(to)
 	path := &peer.Direct
 	if peer.IsRelayed {
 		to, request, path = peer.Relay, l.newForwardRequest(to, request), &peer.Relayed
 	}
 	path.ExpectReply()
-	l.startCall(call{to: to, path: path, done: done}, request, timeout)
+	l.startCall(call{to: to, path: path, lateReplyTimeout: lateReplyTimeout, done: done}, request, timeout)
 }
 
 func (l *Loop) startCall(started call, request wire.Message, timeout time.Duration) {
@@ -85,7 +91,13 @@ func (l *Loop) expireCalls() {
 
 func (l *Loop) failCalls(err error, failed []call) {
 	for _, pending := range failed {
-		l.finishCall(pending.id, pending.to, nil, err)
+		if current := l.calls.findCall(pending.id, pending.to); current != nil && current.lateReplyTimeout > 0 && errors.Is(err, ErrTimeout) {
+			current.deadline, current.lateReplyTimeout = l.GetTime()+current.lateReplyTimeout, 0
+			l.scheduleCallExpiry(current.deadline)
+			pending.done(nil, err)
+		} else {
+			l.finishCall(pending.id, pending.to, nil, err)
+		}
 	}
 }
 

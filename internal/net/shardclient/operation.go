@@ -29,7 +29,7 @@ type operation struct {
 	element *list.Element
 	// term is the term of the leader that the last call went to.
 	term uint64
-	// callNumber identifies the only call whose result counts. isSent is true until that result.
+	// callNumber identifies the only call whose failure counts. isSent is true until its first result.
 	callNumber int
 	isSent     bool
 	isFinished bool
@@ -164,7 +164,8 @@ func (op *operation) send() {
 	node, term, callNumber, sendTime := shard.leader, shard.term, op.callNumber, c.loop.GetTime()
 	// Copies would add to the load of a leader that is slow because it is overloaded.
 	path := c.loop.GetPath(node)
-	c.loop.Call(node, request, max(op.retry.GetTimeout(path), min(4*shard.latency, maxReplyTimeout)), func(message wire.Message, err error) {
+	timeout, attempt := max(op.retry.GetTimeout(path), min(4*shard.latency, maxReplyTimeout)), op.getAttempt()
+	c.loop.CallWithLateReply(node, request, timeout, maxReplyTimeout, func(message wire.Message, err error) {
 		// A deposed leader refuses all its old requests, and their age says nothing about its successor.
 		if err == nil && term == shard.term {
 			shard.latency = c.loop.GetTime() - sendTime
@@ -172,14 +173,27 @@ func (op *operation) send() {
 		}
 		reply := shard.observeResult(node, message, err)
 		if callNumber != op.callNumber {
+			// A late success counts only for the open attempt: a later one may still succeed where that of the reply did not.
+			if reply != nil && reply.GetHeader().Status == wire.StatusOK && op.shard == shard && term == shard.term && attempt == op.getAttempt() {
+				op.finish(reply)
+			}
 			return
 		}
+		op.callNumber++
 		if op.isSent = false; reply == nil {
 			op.retryAfter(op.retry.RecordFailure(path, err))
 		} else {
 			op.handleReply(reply)
 		}
 	})
+}
+
+// getAttempt returns the open attempt of a write, or zero.
+func (op *operation) getAttempt() uint64 {
+	if op.write == nil {
+		return 0
+	}
+	return op.write.Attempt
 }
 
 func (op *operation) handleReply(reply wire.ShardReply) {
@@ -229,4 +243,5 @@ func (op *operation) finish(reply wire.ShardReply) {
 			op.finishRead(&wire.ReadReply{Header: *reply.GetHeader()})
 		}
 	}
+	op.write = nil // A call that waits for a late reply must not retain the value.
 }

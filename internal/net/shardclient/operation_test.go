@@ -154,3 +154,29 @@ func TestWriteInFlightIsNeitherAcknowledgedNorResentDuringAFill(t *testing.T) {
 	w.checkResult(wire.StatusUnavailable)
 	require.Len(t, w.requests, 1)
 }
+
+func TestLateReplyFinishesOnlyTheOpenAttempt(t *testing.T) {
+	for name, isRefused := range map[string]bool{"the copy is lost": false, "the copy is refused": true} {
+		t.Run(name, func(t *testing.T) {
+			w, requestCount, isFinished := world.New(1), 0, false
+			defer w.Close()
+			leader, header := w.StartNode(1).Loop, wire.Header{Leader: 1, Term: 1}
+			answerProbes(leader, &header)
+			eventloop.Handle(leader, func(caller eventloop.Caller, _ *wire.WriteRequest) {
+				if requestCount++; requestCount == 1 {
+					leader.RunAfter(900*time.Millisecond, func() { leader.Reply(caller, &wire.WriteReply{Header: header}) })
+				} else if requestCount == 2 && isRefused {
+					leader.Reply(caller, &wire.Refusal{Header: wire.Header{Status: wire.StatusBusy}})
+				}
+			})
+			gateway := w.StartNode(2)
+			gateway.Run(func() {
+				client := New(gateway.Loop, newView([]domain.NodeID{1}), func() domain.Revision { return 1 })
+				client.Write(wire.Write{Key: "a"}, func(*wire.WriteReply) { isFinished = true })
+			})
+			w.RunFor(time.Second)
+			require.Greater(t, requestCount, 1)
+			require.Equal(t, !isRefused, isFinished)
+		})
+	}
+}
