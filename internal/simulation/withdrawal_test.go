@@ -145,3 +145,23 @@ func TestLastGatewayWithdrawsOnlyAfterAnotherHasReturned(t *testing.T) {
 		assert.True(t, isWithdrawn(c.gateways[2]))
 	})
 }
+
+func TestGatewayInACrashLoopGetsNoClientsWhileAnotherIsHealthy(t *testing.T) {
+	runOnTopology(t, func(c topology, task *eventloop.Task) {
+		victim := c.gateways[0]
+		becomesReadyAfterCrash := func() bool {
+			const uptime = 8 * time.Second
+			c.crashMachines(victim)
+			c.restartMachines(victim)
+			crashTime := c.world.GetTime() + uptime
+			defer func() { task.Sleep(crashTime - c.world.GetTime()) }()
+			return c.pollUntil(task, uptime, func() bool { return victim.process.CheckReadiness() == nil })
+		}
+		for crashCount := 1; crashCount <= 8; crashCount++ {
+			assert.Equal(t, crashCount <= 5, becomesReadyAfterCrash(), "crash %d", crashCount)
+		}
+		c.crashMachines(c.gateways[1:]...)
+		assert.True(t, becomesReadyAfterCrash(), "the last gateway")
+		c.restartMachines(c.gateways[1:]...)
+	})
+}

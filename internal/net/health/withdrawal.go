@@ -26,6 +26,8 @@ const (
 	// such failures on, the gateway withdraws at the start of each stall.
 	attributionDelay = 2*queryInterval + tickInterval
 	flappingCount    = 4
+	// After flappingCount crashes, a gateway starts withdrawn for minStartDelay. Each further crash doubles that.
+	minStartDelay = 5 * time.Second
 	// A gateway does not call itself healthy for stallLifetime after even half a stall. Its statement that it is
 	// counts for healthLifetime, which exceeds the time in which another one notices its isolation.
 	stallLifetime  = time.Minute
@@ -56,6 +58,8 @@ type Withdrawal struct {
 	// Another gateway is known to be better until betterEnd, and to be healthy until healthyEnd.
 	betterEnd, healthyEnd        time.Duration
 	attributionEnd, unhealthyEnd time.Duration
+	// startEnd is the end of the penalty for the node's earlier crashes.
+	startEnd time.Duration
 }
 
 // Start makes the decision for as long as the node runs. listGateways returns a new list of the other gateways.
@@ -63,6 +67,22 @@ func (w *Withdrawal) Start(monitor *Monitor, listGateways func() []domain.NodeID
 	w.monitor, w.loop, w.listGateways = monitor, monitor.loop, listGateways
 	eventloop.Handle(w.loop, w.handleQuery)
 	w.loop.RunEvery(tickInterval, w.runTick)
+	hasCatalog := false
+	monitor.view.AddListener(func(state *cluster.State) {
+		if node := state.FindNode(w.loop.ID); node != nil && !hasCatalog {
+			hasCatalog = true
+			w.adoptNodePenalty(node.Failures.Penalty.GetLevel())
+		}
+	})
+}
+
+// adoptNodePenalty keeps a gateway in a crash loop withdrawn at its start, until it finds that no other is healthy.
+func (w *Withdrawal) adoptNodePenalty(failureCount int) {
+	if now := w.loop.GetTime(); failureCount >= flappingCount && len(w.listGateways()) > 0 {
+		delay := min(minStartDelay<<min(failureCount-flappingCount, 8), w.loop.Tuning.Health.MaxWithdrawalDelay)
+		w.startEnd, w.healthyEnd = now+delay, now+answerLifetime
+		w.runTick()
+	}
 }
 
 // IsWithdrawn reports whether the gateway must have no clients.
@@ -92,13 +112,14 @@ func (w *Withdrawal) runTick() {
 	hasStalledAlone := now < min(w.attributionEnd, w.healthyEnd-healthLifetime+attributionDelay)
 	w.penalty = w.penalty.Update(now, cannotServe || hasStalledAlone, backoff.NewLimits(0, w.loop.Tuning.Health.MaxWithdrawalDelay))
 	isPenalized := hasHealthyPeer && (w.penalty.IsActive || isSuspect) && (w.isWithdrawn || w.penalty.FailureCount >= flappingCount)
+	isPenalized = isPenalized || (hasHealthyPeer && now < w.startEnd)
 	if w.isWithdrawn == (cannotServe || isPenalized) {
 		return
 	}
 	if w.isWithdrawn = !w.isWithdrawn; w.isWithdrawn {
 		w.loop.Logger.Warn("gateway is cut off and sheds its clients", "score", w.minScore, "is_isolated", isIsolated, "return_delay", w.penalty.Delay)
 	} else {
-		w.betterEnd = 0
+		w.betterEnd, w.startEnd = 0, 0
 		w.loop.Logger.Info("gateway accepts clients again")
 	}
 	for _, listener := range w.listeners {
