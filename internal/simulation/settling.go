@@ -17,6 +17,8 @@ const (
 	countSettlings   = "lasting faults under which the cluster settled"
 
 	countBalancingTransfers = "log: balancing the leaders"
+	// balancingRoundCount is the number of monitoring rounds within which the leaders follow a moved span.
+	balancingRoundCount = 30
 )
 
 // reactions counts the automatic actions that disturb clients.
@@ -50,20 +52,22 @@ func countReactions(s *simulation) reactions {
 // checkSettling requires that the fault that began at startTime causes no more reactions. A repair, which changes
 // the replicas of a group, restarts settleTimeout. The check is void once isPromised is false.
 //
-// Under magnified traffic, the leaders follow the spans that the random workload moves. Each transfer that only
-// balances the leaders, within settleTimeout of a change of the routing table, then accounts for one term.
+// Under magnified traffic, the leaders follow the spans that the random workload moves. A change of the routing table
+// therefore excuses one balancing transfer per shard, for as long as the controller's averages need to reflect it.
 func checkSettling(s *simulation, task *eventloop.Task, startTime time.Duration, isPromised *bool) {
 	expected, replicas, changeTime := countReactions(s), listAllReplicas(s), startTime
 	routing, routingTime, transferCount := s.getState().Routing, startTime, s.result.Counts[countBalancingTransfers]
+	excusedCount, excuseDuration := 0, min(balancingRoundCount*s.tuning.Balancer.MonitorInterval, settleTimeout)
 	for ; *isPromised && s.world.GetTime() < startTime+settleTimeout+settledDuration; task.Sleep(5 * pollInterval) {
 		if current := listAllReplicas(s); !slices.Equal(current, replicas) {
 			replicas, changeTime = current, s.world.GetTime()
 		}
 		if current := s.getState().Routing; !slices.Equal(current, routing) {
-			routing, routingTime = current, s.world.GetTime()
+			routing, routingTime, excusedCount = current, s.world.GetTime(), len(s.getState().Shards)-1
 		}
-		if s.tuning.Balancer.TrafficFactor > 1 && s.world.GetTime() < routingTime+settleTimeout {
-			expected.termCount += uint64(s.result.Counts[countBalancingTransfers] - transferCount)
+		if s.tuning.Balancer.TrafficFactor > 1 && s.world.GetTime() < routingTime+excuseDuration {
+			count := min(s.result.Counts[countBalancingTransfers]-transferCount, excusedCount)
+			expected.termCount, excusedCount = expected.termCount+uint64(count), excusedCount-count
 		}
 		transferCount = s.result.Counts[countBalancingTransfers]
 		if s.world.GetTime() < changeTime+settleTimeout {
