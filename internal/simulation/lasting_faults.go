@@ -69,6 +69,10 @@ func checkRecovery(s *simulation, task *eventloop.Task, pattern *linkPattern) (i
 	for _, m := range gateways {
 		// A window of a few requests would carry only a fraction of that rate over a slow link.
 		if s.tuning.ShardClient == tuning.NewDefault().ShardClient {
+			if reads := &m.process.Loop.Tuning.PointReads; reads.MaxOpenCount > 0 {
+				reads.MaxOpenCount = tuning.NewDefault().PointReads.MaxOpenCount
+				defer func() { *reads = s.tuning.PointReads }()
+			}
 			defer startReads(s, task, m).Stop()
 		}
 	}
