@@ -17,7 +17,7 @@ const (
 	// costUnproven marks a node that is cold or penalized. It receives leaderships last, but keeps those that it has.
 	costUnproven = 1 << iota
 	costSlow
-	// costUnreachableShard counts for the group itself if the node reaches no majority of it, and for the catalog also for each such shard.
+	// costUnreachableShard counts only for the catalog, once for each group of which the node reaches no majority.
 	costUnreachableShard
 	costNoSequencer = 1 << 20
 	costNoReport    = 1 << 21
@@ -71,12 +71,8 @@ func (c *leaderController) getCost(state *cluster.State, shard cluster.Shard, no
 	if contact.Report.LacksSequencer {
 		cost += costNoSequencer
 	}
-	needed := []cluster.Shard{shard}
-	if shard.ID == domain.CatalogShard {
-		needed = state.Shards
-	}
-	for _, other := range needed {
-		if lacksMajority(other, contact.Report.UnreachablePeers) {
+	for _, other := range state.Shards {
+		if shard.ID == domain.CatalogShard && lacksMajority(other, contact.Report.UnreachablePeers) {
 			cost += costUnreachableShard
 		}
 	}
