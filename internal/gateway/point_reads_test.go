@@ -89,3 +89,34 @@ func TestReadsBeyondTheWindowWaitForALaterBatch(t *testing.T) {
 	require.Equal(t, readCount, answeredCount)
 	require.Zero(t, c.components.GetStatistics().PointReads.LeaderCount)
 }
+
+func TestBacklogOfReadsCrossesASaturatedLinkOnce(t *testing.T) {
+	// The link carries 2,500 reads a second, fewer than tuning.PointReads.MaxOpenCount.
+	const readCount, transferTime = 12_000, 400 * time.Microsecond
+	c, key := startCluster(t, 1, 3, gateway.Options{}), getNamespaceSpan(1).Start+"a"
+	c.measureReads(key, c.write(key, wire.MutationPut), time.Second)
+	var idleTime time.Duration
+	transferCount, answeredCount := 0, 0
+	c.GetExtraDelay = func(_, _ domain.NodeID, message wire.Message) time.Duration {
+		count := 1
+		switch reply := message.(type) {
+		case *wire.ReplicaReadReply:
+			count = len(reply.Reads)
+		case *wire.ReadReply:
+		default:
+			return 0
+		}
+		idleTime, transferCount = max(idleTime, c.GetTime())+time.Duration(count)*transferTime, transferCount+count
+		return idleTime - c.GetTime()
+	}
+	c.gatewayNode.Run(func() {
+		for range readCount {
+			c.gateway.Read(key, func(_ *wire.ReadReply, err error) {
+				require.NoError(t, err)
+				answeredCount++
+			})
+		}
+	})
+	require.True(t, c.RunUntil(time.Minute, func() bool { return answeredCount == readCount }))
+	require.Less(t, transferCount, readCount*5/4)
+}

@@ -108,10 +108,11 @@ func (b *batch) requestReplicaReads() {
 	})
 }
 
+// hedgeReads omits the shards with a backlog, whose capacity the duplicates would take.
 func (b *batch) hedgeReads() {
 	now := b.reader.loop.GetTime()
 	b.visitOpenReads(func(index int, open *read) {
-		if !open.hasReplicaRead {
+		if !open.hasReplicaRead && open.window.waiting.IsEmpty() {
 			b.reader.statistics.HedgeCount++
 			b.addRequest(b.reader.sources.selectSources(open.window.shard, now).getOtherNode(open.source), index)
 		}
@@ -201,7 +202,7 @@ func (b *batch) passToLeader(open *read) {
 func (b *batch) closeRead(open *read) func(*wire.ReadReply) {
 	done := open.done
 	open.done = nil
-	open.window.releaseRead()
+	open.window.releaseRead(b.reader.loop.GetTime() - b.startTime)
 	b.openCount--
 	if b.openCount == 0 {
 		b.timer.Stop()

@@ -1,17 +1,24 @@
 package pointread
 
 import (
+	"time"
+
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/net/shardclient"
 )
 
+// Each read that ends within minFallbackDelay widens a full window by one, up to tuning.PointReads.MaxOpenCount, and each
+// slower one narrows it. A saturated link thus delays no read until its batch passes it to the leader, which would send it again.
+const minWindowSize, initialWindowSize = 256, 1024
+
 // readWindow bounds the reads of one shard that are in batches. The others wait for a later batch, so
 // that an overload does not raise the cost of a read.
 type readWindow struct {
 	reader    *Reader
 	shard     domain.ShardID
+	size      int
 	openCount int
 	// waiting has a group for each type. Unless it is empty, the window is full or triggerAdmission has been called.
 	waiting          flowcontrol.RequestQueue[string, waitingRead]
@@ -26,14 +33,14 @@ type waitingRead struct {
 func (r *Reader) getWindow(shard domain.ShardID) *readWindow {
 	window := r.windows[shard]
 	if window == nil {
-		window = &readWindow{reader: r, shard: shard}
+		window = &readWindow{reader: r, shard: shard, size: initialWindowSize}
 		r.windows[shard], window.triggerAdmission = window, r.loop.NewTrigger(window.admitReads)
 	}
 	return window
 }
 
 func (w *readWindow) isFull() bool {
-	return w.openCount >= w.reader.loop.Tuning.PointReads.MaxOpenCount
+	return w.openCount >= min(w.size, w.reader.loop.Tuning.PointReads.MaxOpenCount)
 }
 
 func (w *readWindow) addRead(key string, done func(*wire.ReadReply)) {
@@ -45,7 +52,12 @@ func (w *readWindow) addRead(key string, done func(*wire.ReadReply)) {
 	w.waiting.Push(scope.Type, scope.Namespace, waitingRead{key, done}, w.reader.loop.GetTime())
 }
 
-func (w *readWindow) releaseRead() {
+func (w *readWindow) releaseRead(latency time.Duration) {
+	if latency >= minFallbackDelay {
+		w.size = max(w.size-1, minWindowSize)
+	} else if !w.waiting.IsEmpty() && w.size < w.reader.loop.Tuning.PointReads.MaxOpenCount {
+		w.size++
+	}
 	if w.openCount--; !w.waiting.IsEmpty() {
 		w.triggerAdmission()
 	}
