@@ -39,6 +39,9 @@ has not learned of its promotion, or a replica that alone knows of its removal, 
 | Send the query as a Raft message of an unused type | A leader of v0.3.0 would count the waiting replica as active, and status might allow the next stop. |
 | Send it as a chunk request to replica zero | Chosen. v0.3.0 refuses that, and records no contact. |
 
+A test with real nodes of v0.3.0 then showed that status did allow the next stop on an idle shard: the waiting replica's own pre-votes made it active.
+It now sends none, and a damaged replica takes its query as the offer of a source.
+
 The cost: a suspect replica waits while its leader runs v0.3.0. Its node can be started with an empty directory.
 
 ## The lost vote for itself

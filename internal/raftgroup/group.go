@@ -123,7 +123,10 @@ func (g *Group) tick() {
 }
 
 // canCampaign is false during a log write: a campaign that starts before the previous vote is durable would never be counted.
-func (g *Group) canCampaign() bool { return g.appender.unwrittenCount == 0 && !g.host.isDraining }
+// A waiting suspect replica would drop the answers, and its pre-votes would make it look active to the leader.
+func (g *Group) canCampaign() bool {
+	return g.appender.unwrittenCount == 0 && !g.host.isDraining && !g.guardDriver.getVoteGuard().isWaiting()
+}
 
 func (g *Group) getApplyTime() time.Duration { return g.applier.applyTime }
 

@@ -39,6 +39,8 @@ type rebuild struct {
 	// source is the last peer that was heard from, or zero. sourceTerm is anyReplicaTerm unless it leads.
 	source     domain.ReplicaID
 	sourceTerm uint64
+	// staleSource is the last peer whose copy was too old. Its pre-votes displace no other source.
+	staleSource domain.ReplicaID
 	// fetched is the complete copy or the reopened old database, until the lifecycle installs it.
 	fetched *database
 }
@@ -94,7 +96,9 @@ func (b *rebuilder) offerRebuildSource(message *raftMessage) {
 	case raftpb.MsgHeartbeat:
 		r.source, r.sourceTerm = message.From, message.Term
 	case raftpb.MsgPreVote:
-		r.source, r.sourceTerm = message.From, anyReplicaTerm
+		if message.From != r.staleSource || r.source == 0 {
+			r.source, r.sourceTerm = message.From, anyReplicaTerm
+		}
 	}
 }
 
@@ -127,6 +131,7 @@ func (r *rebuild) fetchReplacement(task *eventloop.Task) {
 			b.host.wakeLifecycle()
 			return
 		}
+		r.staleSource = source
 		duration := b.loop.GetTime() - startTime
 		b.loop.Logger.Warn("the source of a rebuild lacks entries that the damaged replica had", "shard", r.shard, "source_node", source.GetNode())
 		b.databases.retireDatabase(fetched, retention{shouldDelete: true})

@@ -64,6 +64,9 @@ func (v *voteGuard) listAbsentVoters() []domain.ReplicaID {
 	return slices.DeleteFunc(slices.Clone(v.voters), func(id domain.ReplicaID) bool { return v.answers[id] != nil })
 }
 
+// isWaiting reports whether the guard, which may be nil, still lacks its bounds.
+func (v *voteGuard) isWaiting() bool { return v != nil && !v.hasBounds }
+
 // allowsTerm reports whether the replica may follow or confirm a leader of term. A nil guard allows all.
 func (v *voteGuard) allowsTerm(term uint64) bool { return v == nil || v.hasBounds && term >= v.term }
 
@@ -95,7 +98,7 @@ func (v *voteGuard) isCaughtUp(own wal.Position) bool {
 // ListWaitingShards returns the shards whose suspect replicas accept no message until more peers have answered.
 func (h *Host) ListWaitingShards() (shards []domain.ShardID) {
 	for _, group := range h.listActiveGroups() {
-		if guard := group.guardDriver.getVoteGuard(); guard != nil && !guard.hasBounds {
+		if group.guardDriver.getVoteGuard().isWaiting() {
 			shards = append(shards, group.Shard)
 		}
 	}

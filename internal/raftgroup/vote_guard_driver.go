@@ -85,6 +85,9 @@ func (i *inbox) handlePositionQuery(caller eventloop.Caller, query *chunkRequest
 	if group := i.findRecipient(&query.peerHeader); group != nil {
 		group.peers.getPeer(query.From) // This replica may need the sender's answer too.
 		group.guardDriver.answerPositionQuery(func(reply *positionReply) { i.loop.Reply(caller, &chunkReply{Batch: codec.Append(nil, reply)}) })
+	} else if i.host.isDiskVerified() {
+		// All peers of a damaged replica may be waiting for its answer, and then send no pre-votes.
+		i.rebuilder.offerRebuildSource(&raftMessage{peerHeader: query.peerHeader, Type: int32(raftpb.MsgPreVote)})
 	}
 }
 

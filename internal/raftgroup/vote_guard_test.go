@@ -139,6 +139,21 @@ func TestCopyWaitsForItsPeersInTheReleasedFormat(t *testing.T) {
 	require.Equal(t, codec.ReleasedVersion, c.copied.Loop.GetActiveVersion())
 }
 
+// Status would otherwise allow the stop of another node.
+func TestWaitingReplicaIsInactiveToItsLeader(t *testing.T) {
+	c := startCluster(t, 3, Options{})
+	leader, followers := c.waitForLeader(c.nodes)
+	id := followers[0].getGroup().ID
+	c.Filter = func(_, _ domain.NodeID, message wire.Message) bool {
+		_, isAnswer := message.(*chunkReply)
+		return !isAnswer
+	}
+	c.restartOnCopy(followers[0], followers[0].copyDisk())
+	c.RunFor(time.Second)
+	require.False(t, c.RunUntil(testTimeout, func() bool { return leader.getGroup().peers.isPeerActive(id) }))
+	require.Equal(t, []domain.ShardID{testShard}, followers[0].host.ListWaitingShards())
+}
+
 func TestWipedPeerDoesNotAnswerForItsFormerReplica(t *testing.T) {
 	c := startCopiedCluster(t)
 	c.restartOnCopy(c.copied, c.oldDisk)
