@@ -107,6 +107,7 @@ func Sleep(duration time.Duration) {
 func (p *Poller) WaitForInterrupt() {
 	p.SuspendWakeups()
 	_ = p.rawFile.Read(func(uintptr) bool { return false }) // The interrupt is an error.
+	repeatYield()
 }
 
 // Wait is like Poll, but blocks until a socket is ready or an interrupt is pending.

@@ -33,11 +33,12 @@ type receiver struct {
 	scratch     []byte
 	events      []event
 	size        int
+	yielder     poller.Yielder
 }
 
 func newReceiver(d *Driver) (*receiver, error) {
 	sockets, err := poller.New()
-	return &receiver{driver: d, sockets: sockets, connections: map[int]*connection{}, scratch: make([]byte, receiveBufferSize)}, err
+	return &receiver{driver: d, sockets: sockets, connections: map[int]*connection{}, scratch: make([]byte, receiveBufferSize), yielder: poller.NewYielder()}, err
 }
 
 // interrupt ends the current or next wait for the sockets. It is safe on any goroutine.
@@ -104,7 +105,11 @@ func (r *receiver) waitForSockets(hasBacklog bool) []int {
 	if interval, hasWork := r.driver.mailbox.getPollState(); interval > 0 {
 		r.sockets.SuspendWakeups()
 		if !hasBacklog && !hasWork {
-			poller.Sleep(interval - r.driver.GetTime()%interval)
+			pollTime := r.driver.GetTime().Truncate(interval) + interval
+			r.yielder.YieldIfSaturated()
+			if delay := pollTime - r.driver.GetTime(); delay > 0 {
+				poller.Sleep(delay)
+			}
 		}
 		return r.sockets.Poll()
 	}
