@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	maxGarbageSize = 256 << 20
+	maxGarbageSize = 1 << 30
 	retuneInterval = 250 * time.Millisecond
 	// The heap may also grow by what the live heap has gained in growthWindow, up to 1/maxGrowthDivisor of the memory.
 	growthWindow, maxGrowthDivisor = 2 * time.Second, 12
