@@ -131,7 +131,7 @@ func drawEvent(t *rapid.T) (*Event, *mvccpb.Event) {
 		event.Previous, expected.PrevKv = drawKeyValue(t)
 	}
 	shared := NewEvent(event)
-	shared.HasOneWatcher = rapid.Bool().Draw(t, "hasOneWatcher")
+	shared.WatcherCount = rapid.IntRange(0, maxRecyclingWatcherCount+1).Draw(t, "watcherCount")
 	return shared, expected
 }
 
@@ -169,18 +169,42 @@ func TestWatchResponseMatchesGeneratedCode(t *testing.T) {
 	})
 }
 
-func TestConcurrentWatchersShareEvent(t *testing.T) {
-	value := bytes.Repeat([]byte("value"), 100)
-	response := WatchResponse{Events: []*Event{NewEvent(domain.Event{Current: domain.KeyValue{Key: "key", Value: payload.Encode(value), Version: 1}})}}
+// The expected watcher counts are below, at and above the actual one.
+func TestConcurrentWatchersShareEvents(t *testing.T) {
+	var events []*Event
+	expected := &pb.WatchResponse{}
+	for index := range 500 {
+		value := bytes.Repeat([]byte{byte(index), byte(index >> 8)}, 250)
+		event := NewEvent(domain.Event{Current: domain.KeyValue{Key: "key", Value: payload.Encode(value), Version: 1}})
+		event.WatcherCount = index % (maxRecyclingWatcherCount + 2)
+		events = append(events, event)
+		expected.Events = append(expected.Events, &mvccpb.Event{Kv: &mvccpb.KeyValue{Key: []byte("key"), Value: value, Version: 1}})
+	}
+	expectedBytes, err := proto.Marshal(expected)
+	require.NoError(t, err)
 	var group sync.WaitGroup
-	for range 8 {
+	for index := range 8 {
 		group.Go(func() {
-			encoded, err := response.AppendTo(nil)
+			var encoded []byte
+			var err error
+			for response := (WatchResponse{Events: events}); len(encoded) < len(expectedBytes) && err == nil; {
+				encoded, err = response.AppendNext(encoded, 100<<index)
+			}
 			assert.NoError(t, err)
-			assert.True(t, bytes.HasSuffix(encoded, value))
+			assert.True(t, bytes.Equal(expectedBytes, encoded), "encoding of watcher %d", index)
 		})
 	}
 	group.Wait()
+}
+
+func TestLastDeliveryReleasesTheEncoding(t *testing.T) {
+	event := NewEvent(domain.Event{Current: domain.KeyValue{Key: "key", Version: 1}})
+	event.WatcherCount = 3
+	for deliveryCount := 1; deliveryCount <= 5; deliveryCount++ {
+		_, err := (&WatchResponse{Events: []*Event{event}}).AppendTo(nil)
+		require.NoError(t, err)
+		require.Equal(t, deliveryCount == event.WatcherCount, event.encoded == nil, "after %d deliveries", deliveryCount)
+	}
 }
 
 func TestCorruptValueIsAnError(t *testing.T) {

@@ -279,7 +279,9 @@ func (f *feed) publishEvents(events []domain.Event) {
 	for index := range events {
 		if matches := f.sourceIndex.appendMatches(buffer[:0], events[index].Current.Key); len(matches) > 0 {
 			shared := newSizedEvent(events[index])
-			shared.event.HasOneWatcher = len(matches) == 1 && len(matches[0].topic.watchers) == 1
+			for _, s := range matches {
+				shared.event.WatcherCount += len(s.topic.watchers)
+			}
 			for _, s := range matches {
 				s.addFeedEvent(shared)
 			}
