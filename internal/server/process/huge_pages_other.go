@@ -2,4 +2,6 @@
 
 package process
 
-func (memoryBudget) adviseHugePages() {}
+import "context"
+
+func (memoryBudget) prepareHeap(context.Context) {}

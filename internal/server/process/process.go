@@ -127,7 +127,7 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	defer sockets.closeAll()
-	budget.adviseHugePages()
+	budget.prepareHeap(ctx)
 	// The receiver of a busy transport keeps a processor while it sleeps.
 	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + 1)
 	go budget.tuneGarbageCollector(ctx)
