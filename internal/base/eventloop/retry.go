@@ -16,8 +16,11 @@ type Retry struct{ failureCount, timeoutCount int }
 
 // GetTimeout returns how long the next attempt over path waits for its reply.
 func (r Retry) GetTimeout(path *Path) time.Duration {
-	return baseTimeout<<r.timeoutCount + 4*path.RoundTrip
+	return r.GetWorkTimeout() + 4*path.RoundTrip
 }
+
+// GetWorkTimeout returns the part of GetTimeout that allows for the work of the peer.
+func (r Retry) GetWorkTimeout() time.Duration { return baseTimeout << r.timeoutCount }
 
 // RecordFailure accounts for an attempt over path that ended with err, and returns the delay before the next. Only a timeout of a peer
 // that answers other requests shows that this one needs longer, so an outage does not delay the attempts after it.

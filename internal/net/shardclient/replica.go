@@ -102,8 +102,8 @@ type replicaResult struct {
 	err   error
 }
 
-// callReplica waits for the bulk window and calls node. A scan may queue for long, so its timeout is twice
-// the usual one, but it ends as soon as the node is silent.
+// callReplica waits for the bulk window and calls node. A scan may queue for long, so it gets twice
+// the usual time for its work, but it ends as soon as the node is silent.
 func (s *shardState) callReplica(task *eventloop.Task, node domain.NodeID, request wire.ShardRequest, retry eventloop.Retry) replicaResult {
 	loop, call := s.client.loop, s.client.bulk.newCall(request)
 	defer call.leaveQueue()
@@ -123,7 +123,7 @@ func (s *shardState) callReplica(task *eventloop.Task, node domain.NodeID, reque
 					finish(nil, eventloop.ErrTimeout)
 				}
 			})
-			loop.Call(node, request, 2*retry.GetTimeout(path), finish)
+			loop.Call(node, request, retry.GetTimeout(path)+retry.GetWorkTimeout(), finish)
 		}
 		// Retries to a dead shard must not hold the window.
 		if loop.GetPath(node).IsSilent() {
