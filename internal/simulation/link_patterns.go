@@ -11,8 +11,6 @@ const (
 	// maxCoreDelay bounds the one-way delay between two healthy machines, and maxLinkDelay that of any other link.
 	maxCoreDelay = 250 * time.Millisecond
 	maxLinkDelay = 4 * time.Second
-	// maxUsableDelay is the longest one-way delay that nodes do not treat as a failure.
-	maxUsableDelay = 625 * time.Millisecond
 )
 
 // linkPattern is a lasting state of all links.
@@ -69,7 +67,7 @@ func drawLinkPattern(s *simulation) *linkPattern {
 			}
 		}
 	}
-	if canUseSlowLinks(s) && s.drawChance(0.75) {
+	if s.drawChance(0.25) {
 		// Loss and reordering would multiply the delay, and a connection between healthy machines has neither.
 		s.world.LossRate, s.world.DelayRate = 0, 0
 		slow := drawElement(s.random, pattern.core...)
@@ -99,9 +97,6 @@ func degradeLinks(s *simulation, victim *machine, peers []*machine) (undo func()
 		return refuseConnections(s, victim, peers)
 	}
 	delay := s.world.DrawDuration(0, maxLinkDelay>>s.random.IntN(4))
-	if !canUseSlowLinks(s) {
-		delay += maxUsableDelay
-	}
 	if s.drawChance(0.7) {
 		return delayLinks(s, victim, peers, delay)
 	}
@@ -116,9 +111,6 @@ func degradeLinks(s *simulation, victim *machine, peers []*machine) (undo func()
 	steps.undoes = append(steps.undoes, timer.Stop)
 	return steps.restoreLinks
 }
-
-// canUseSlowLinks is false with chunks of a few bytes. A slow link would then take minutes for one snapshot.
-func canUseSlowLinks(s *simulation) bool { return s.chunkBytes == 0 }
 
 // refuseConnections is a partition in which both ends see their dials fail.
 func refuseConnections(s *simulation, victim *machine, peers []*machine) (undo func()) {
