@@ -26,6 +26,8 @@ const (
 	unreachableTimeout = 10 * time.Second
 	// fenceTimeout bounds the fence step. It allows for an election on the source.
 	fenceTimeout = 3 * time.Second
+	// fenceCheckInterval is the period in which a copy looks for a late fence of a deposed controller.
+	fenceCheckInterval = time.Second
 	// confirmTimeout bounds how long a fenced source waits for a destination that makes no progress.
 	confirmTimeout = 500 * time.Millisecond
 	// maxConfirmDuration is when the wait ends regardless. An abort discards the whole copy.
@@ -183,9 +185,9 @@ func (c *moveController) copySpan(task *eventloop.Task, move cluster.Move) *move
 	return nil
 }
 
-// waitUntilCaughtUp returns the destination's lag plus the duration of one call to it.
+// waitUntilCaughtUp returns the destination's lag plus the duration of one call to it. A fence ends the wait.
 func (c *moveController) waitUntilCaughtUp(task *eventloop.Task, move cluster.Move) (time.Duration, *moveFailure) {
-	timeout, allowedLag := stallTimeout+c.getChunkDelay(), minAllowedLag
+	timeout, allowedLag, fenceCheckTime := stallTimeout+c.getChunkDelay(), minAllowedLag, c.loop.GetTime()
 	for interval := minCopyPollInterval; ; interval = min(interval*3/2, maxCopyPollInterval) {
 		callTime := c.loop.GetTime()
 		destination, failure := c.callMoveStep(task, move, move.Destination, wire.StepReceive, 0, unreachableTimeout)
@@ -208,6 +210,12 @@ func (c *moveController) waitUntilCaughtUp(task *eventloop.Task, move cluster.Mo
 		}
 		if c.groups.observeShard(move.Destination).usage.IsNearFull {
 			return 0, &moveFailure{move.Destination, move.ID, "was nearly full"}
+		}
+		if c.loop.GetTime()-fenceCheckTime >= fenceCheckInterval {
+			if source, _ := c.callMoveStep(task, move, move.Source, wire.StepPrepare, 0, probeTimeout); source != nil && source.Fence != 0 {
+				return callDuration, nil
+			}
+			fenceCheckTime = c.loop.GetTime()
 		}
 		task.Sleep(interval)
 	}

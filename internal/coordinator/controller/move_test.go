@@ -162,3 +162,23 @@ func TestStalledCopyIsAbortedAndRetried(t *testing.T) {
 	c.waitForGoal(goal)
 	c.requireKey(podKey)
 }
+
+func TestLateFenceOfAPredecessorDoesNotWaitForAStalledCopy(t *testing.T) {
+	c := startCluster(t, 2, 6)
+	var fence wire.MoveRequest
+	c.Filter = func(_, _ domain.NodeID, message wire.Message) bool {
+		if request, isMove := message.(*wire.MoveRequest); isMove && request.Step == wire.StepReceive && fence.Move == 0 {
+			fence = *request
+			fence.Shard, fence.Step = fence.Source, wire.StepFence
+		}
+		return fmt.Sprintf("%T", message) != "*replica.exportRequest"
+	}
+	c.submitCommand(admin.MethodMove, movePods)
+	c.waitUntil("the copy has begun", func() bool { return fence.Move != 0 })
+	c.runTask(func(task *eventloop.Task) {
+		require.NotZero(t, c.nodes[gatewayID].Shards.CallLeader(task, &fence, time.Second).(*wire.MoveReply).Fence)
+	})
+	fenceTime := c.GetTime()
+	c.putKey(podKey, 10)
+	require.Less(t, c.GetTime()-fenceTime, 2*time.Second)
+}
