@@ -19,6 +19,15 @@ const (
 	minGarbageShare                = 5 // percent of the live heap
 )
 
+// getHeapLimit returns the default soft memory limit.
+func (b memoryBudget) getHeapLimit() int64 {
+	heapLimit := b.limit - programBytes - b.limit/overshootDivisor
+	if isCgoEnabled {
+		heapLimit -= b.offHeap + b.openBlocks
+	}
+	return heapLimit
+}
+
 // tuneGarbageCollector sets the soft memory limit and, until ctx ends, keeps the garbage between two
 // collections near a fixed size. GOMEMLIMIT and GOGC take precedence.
 //
@@ -27,11 +36,7 @@ const (
 // mark, would double the resident memory.
 func (b memoryBudget) tuneGarbageCollector(ctx context.Context) {
 	if os.Getenv("GOMEMLIMIT") == "" {
-		heapLimit := b.limit - programBytes - b.limit/overshootDivisor
-		if isCgoEnabled {
-			heapLimit -= b.offHeap + b.openBlocks
-		}
-		debug.SetMemoryLimit(heapLimit)
+		debug.SetMemoryLimit(b.getHeapLimit())
 	}
 	if os.Getenv("GOGC") != "" {
 		return

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// Transfers below minThrottledBytes, such as heartbeats, never wait.
+	// Transfers below minThrottledBytes, such as heartbeats, start no collection. They wait only behind a large one on their goroutine.
 	minThrottledBytes = 16 << 10
 	// heapCheckBytes is the size of the transfers between two measurements of the heap.
 	heapCheckBytes = 1 << 20
@@ -18,9 +18,15 @@ const (
 // budgets bound only live memory, and the runtime lets allocation continue during a collection. It is safe
 // for concurrent use.
 type heapThrottle struct {
+	// minLimitBytes replaces a lower GOMEMLIMIT, which the live heap may exceed after every collection.
+	minLimitBytes  uint64
 	maxExcessBytes uint64
 	uncheckedBytes atomic.Int64
 	mutex          sync.Mutex
+}
+
+func newHeapThrottle(budget memoryBudget) *heapThrottle {
+	return &heapThrottle{minLimitBytes: uint64(budget.getHeapLimit()), maxExcessBytes: uint64(budget.limit / overshootDivisor / 4)}
 }
 
 // throttleTransfer follows a read or write of size bytes, and may block for a collection.
@@ -34,7 +40,7 @@ func (t *heapThrottle) throttleTransfer(size int) {
 		return
 	}
 	samples := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}, {Name: "/gc/gomemlimit:bytes"}}
-	if metrics.Read(samples); samples[0].Value.Uint64()-samples[1].Value.Uint64() > samples[2].Value.Uint64()+t.maxExcessBytes {
+	if metrics.Read(samples); samples[0].Value.Uint64()-samples[1].Value.Uint64() > max(samples[2].Value.Uint64(), t.minLimitBytes)+t.maxExcessBytes {
 		debug.FreeOSMemory()
 	}
 	t.uncheckedBytes.Store(0)

@@ -159,7 +159,7 @@ func (p *process) startComponents(sockets *listeners, loaded credentials, budget
 		transportOptions.ServerTLS, transportOptions.GetClientTLS = loaded.peer.NewServerConfig(pki.AuthorizePeer), loaded.peer.NewPeerDialConfig
 	}
 	if sockets.client != nil {
-		transportOptions.ThrottleTransfer = (&heapThrottle{maxExcessBytes: uint64(budget.limit / overshootDivisor / 4)}).throttleTransfer
+		transportOptions.ThrottleTransfer = newHeapThrottle(budget).throttleTransfer
 	}
 	p.driver = transport.New(transportOptions)
 	if p.node, err = node.Start(p.driver.Loop, p.createNodeOptions(view, budget)); err != nil {
