@@ -74,8 +74,6 @@ type admission struct {
 
 	queues   [slotKindCount]flowcontrol.FairQueue[flowKey, *permit]
 	nextSlot slotKind
-	// longestCount is the highest List.spanCount in the queue of slotLong since that was last empty.
-	longestCount int64
 	// slots counts the scans that run and are not slow.
 	slots  [slotKindCount]int
 	shards map[domain.ShardID]*shardLoad
@@ -160,7 +158,7 @@ func (a *admission) hasGatewaySlot(slot slotKind) bool { return a.slots[slot] < 
 
 func (a *admission) hasShardSlot(slot slotKind, shard *shardLoad) bool {
 	limit := a.getSlotLimit(slot)
-	if slot != slotReadAhead {
+	if slot != slotReadAhead && slot != slotLong {
 		limit = max(limit/2, 1)
 	}
 	return shard.slots[slot] < limit

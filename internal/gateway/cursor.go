@@ -18,8 +18,9 @@ const (
 	maxCursorCount     = 4096
 	// maxCursorsPerKey bounds the search for the cursor of a page.
 	maxCursorsPerKey = 16
-	// minClientTimeFraction bounds the error of getListRate if other gateways were faster than this one.
-	minClientTimeFraction = 1.0 / 3
+	// getListRate exceeds the speed of a list by at most maxMeasuredSpeedup, or by maxEstimatedSpeedup if it has to
+	// assume that other gateways were as slow as this one.
+	maxMeasuredSpeedup, maxEstimatedSpeedup = 30.0, 3.0
 )
 
 // cursorKey is what all pages of a list and its watch have in common. They may use different connections.
@@ -118,7 +119,11 @@ func (t *cursorTable) getListRate(span keyspace.Span, revision domain.Revision) 
 	for _, c := range t.cursors[cursorKey{span.End, revision}] {
 		scale := float64(c.initialCount-c.remainingCount) / float64(c.servedCount)
 		seconds := max(t.loop.GetTime()-c.startTime, time.Millisecond).Seconds()
-		rate := scale * float64(c.servedBytes) / max(seconds-scale*c.waitTime.Seconds(), minClientTimeFraction*seconds)
+		maxSpeedup := maxMeasuredSpeedup
+		if scale > 1 {
+			maxSpeedup = maxEstimatedSpeedup
+		}
+		rate := scale * float64(c.servedBytes) / max(seconds-scale*c.waitTime.Seconds(), seconds/maxSpeedup)
 		if lowestRate == 0 || rate < lowestRate {
 			lowestRate = rate
 		}

@@ -78,12 +78,14 @@ type List struct {
 	// headerRevision is zero until the sequencer has answered, which then calls resumeFlush.
 	headerRevision domain.Revision
 	resumeFlush    func()
-	// start is zero once request.Span.Start is the start of the list.
+	// start.skipCount is zero once request.Span.Start is the start of the list.
 	start pageStart
 	// waitTime is the time from requestTime until the first chunk.
 	requestTime, waitTime time.Duration
 	expiryCount           int
 	hasSentChunk          bool
+	// isPrefetched is set if the list began as a speculative one.
+	isPrefetched bool
 	// isSentInParts is set once a response could not be buffered, for its size or for lack of memory.
 	isSentInParts bool
 	// isBulk is set once the result has been found too large to hold in memory at once.
@@ -109,7 +111,7 @@ func (g *Gateway) StartList(request ListRequest, sink ListSink) *List {
 }
 
 func (g *Gateway) newList(request ListRequest, sink ListSink, start pageStart) *List {
-	l := &List{gateway: g, request: request, sink: sink, start: start, spanCount: g.cursors.estimateRemainingCount(request)}
+	l := &List{gateway: g, request: request, sink: sink, isPrefetched: sink == nil, start: start, spanCount: g.cursors.estimateRemainingCount(request)}
 	l.account = g.admission.openAccount(l)
 	l.task = g.loop.StartTask(l.run)
 	return l

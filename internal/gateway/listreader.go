@@ -184,6 +184,9 @@ func (r *listReader) readPage(task *eventloop.Task) error {
 	case err != nil:
 		return err
 	case len(result.keyValues) > 0:
+		if r.isSpeculative() {
+			r.decompressInBackground(task, result.keyValues)
+		}
 		r.addPage(result)
 	case result.span.End != first.span.End:
 		// The part has been split since it was counted.

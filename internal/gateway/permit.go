@@ -60,25 +60,8 @@ func (c *account) newPermit(class scanClass, shard domain.ShardID, readsKeys boo
 // awaitAdmission queues the scan, and calls resolve once it has started.
 func (p *permit) awaitAdmission(resolve func()) {
 	a := p.account.admission
-	p.resolve, p.item = resolve, a.queues[p.slot].Push(p.key, p.computeCost(), p)
+	p.resolve, p.item = resolve, a.queues[p.slot].Push(p.key, classProperties[p.key.class].cost, p)
 	a.scheduleDispatch()
-}
-
-// computeCost gives long lists turns in proportion to their remaining keys, so that they end together instead
-// of leaving the longest one to run alone.
-func (p *permit) computeCost() int64 {
-	const minCost, maxCost = 4, 256
-	a, count := p.account.admission, p.account.list.spanCount
-	if p.slot != slotLong {
-		return classProperties[p.key.class].cost
-	}
-	if a.queues[slotLong].GetLength() == 0 || count > a.longestCount {
-		a.longestCount = count
-	}
-	if p.key.isGrowing {
-		return minCost
-	}
-	return min(minCost*a.longestCount/count, maxCost)
 }
 
 func (p *permit) hasMemory() bool {

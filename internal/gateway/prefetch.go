@@ -12,7 +12,10 @@ const (
 	strideHistoryLength = 8
 	// maxPrefetchDistance is the most consecutive pages that are read for a client with irregular strides.
 	maxPrefetchDistance = 4
-	maxPrefetchedCount  = maxPrefetchDistance + 2
+	// With regular strides, the prefetched pages have about prefetchedBytes, which a fast client decodes in the time
+	// of a slow scan. Their number is between minPrefetchedCount and maxPrefetchedCount.
+	prefetchedBytes                        = 16 << 20
+	minPrefetchedCount, maxPrefetchedCount = 2, 8
 )
 
 // prefetcher reads the pages that a client will probably request from this gateway, while it receives and
@@ -31,7 +34,7 @@ type prefetchedPage struct {
 	remainingCount int64
 }
 
-// pageStart addresses a page whose first key is unknown: it follows the first skipCount keys of part.
+// pageStart addresses a page: it follows the first skipCount keys of part.
 type pageStart struct {
 	part      part
 	skipCount int64
@@ -53,9 +56,9 @@ func (p *prefetcher) closePagesBefore(remainingCount int64) {
 	})
 }
 
-// predictDistances returns the pages to read, as distances from the last one. Irregular strides leave only
+// predictDistances returns pageCount pages to read, as distances from the last one. Irregular strides leave only
 // the choice of reading every page, also those that go to other gateways, which requires canWaste.
-func (p *prefetcher) predictDistances(canWaste bool) (distances []int64) {
+func (p *prefetcher) predictDistances(pageCount int64, canWaste bool) (distances []int64) {
 	last, count := p.strides[len(p.strides)-1], int64(len(p.strides))
 	var sum, matchCount int64
 	for _, stride := range p.strides {
@@ -65,9 +68,10 @@ func (p *prefetcher) predictDistances(canWaste bool) (distances []int64) {
 		}
 	}
 	if matchCount >= count-1 {
-		return []int64{last, 2 * last}
-	}
-	if canWaste && sum <= maxPrefetchDistance*count {
+		for index := range pageCount {
+			distances = append(distances, (index+1)*last)
+		}
+	} else if canWaste && sum <= maxPrefetchDistance*count {
 		for index := range min(slices.Max(p.strides)+1, maxPrefetchDistance) {
 			distances = append(distances, index+1)
 		}
@@ -84,7 +88,9 @@ func (p *prefetcher) startPages(r *listReader, lastKey string, canWaste bool) {
 		return
 	}
 	request.Span.Start, request.Revision = lastKey+"\x00", r.snapshot
-	for _, distance := range p.predictDistances(canWaste) {
+	// A client that abandons its list wastes no more pages than it has read.
+	pageCount := max(min(prefetchedBytes/r.readBytes, int64(len(p.strides))), minPrefetchedCount)
+	for _, distance := range p.predictDistances(pageCount, canWaste) {
 		skipCount := (distance - 1) * request.Limit
 		remainingCount := r.count - r.readCount - skipCount
 		if remainingCount <= 0 || slices.ContainsFunc(p.pages, func(page prefetchedPage) bool { return page.remainingCount == remainingCount }) {
@@ -93,20 +99,28 @@ func (p *prefetcher) startPages(r *listReader, lastKey string, canWaste bool) {
 		if len(p.pages) >= maxPrefetchedCount || !r.account.hasSpareMemory(int64(len(p.pages))*r.readBytes/2) {
 			return
 		}
-		l := g.newList(request, nil, findPageStart(r.parts, skipCount))
+		l := g.newList(request, nil, p.findPageStart(r.parts, skipCount))
 		p.pages = append(p.pages, prefetchedPage{l, state.HistoryFloor, state.IngestRevision, remainingCount})
 	}
 }
 
-// findPageStart requires that parts have more than skipCount keys.
-func findPageStart(parts []part, skipCount int64) pageStart {
+// findPageStart requires that parts have more than skipCount keys. A replica visits most keys that it skips, so the
+// result is relative to the nearest known start of an earlier page.
+func (p *prefetcher) findPageStart(parts []part, skipCount int64) pageStart {
 	for skipCount > parts[0].count {
 		skipCount, parts = skipCount-parts[0].count, parts[1:]
 	}
-	return pageStart{parts[0], skipCount}
+	start := pageStart{parts[0], skipCount}
+	for _, page := range p.pages {
+		known := page.list.start.part
+		if distance := start.part.count - known.count; known.span.End == start.part.span.End && distance > 0 && distance < start.skipCount {
+			start = pageStart{known, start.skipCount - distance}
+		}
+	}
+	return start
 }
 
-// resolveStart replaces r.start with the start key that the client will request.
+// resolveStart advances r.start to the start key that the client will request.
 func (r *listReader) resolveStart(task *eventloop.Task) error {
 	rest, skipCount := r.start.part, r.start.skipCount
 	if skipCount == 0 {
@@ -117,9 +131,9 @@ func (r *listReader) resolveStart(task *eventloop.Task) error {
 		return errRestart
 	}
 	r.account.releaseBuffered()
-	rest.span.Start = result.keyValues[0].Key + "\x00"
-	r.gateway.counts.addCount(r.getCountKey(rest.span), rest.count-skipCount)
-	r.request.Span.Start, r.start = rest.span.Start, pageStart{}
+	rest.span.Start, rest.count = result.keyValues[0].Key+"\x00", rest.count-skipCount
+	r.gateway.counts.addCount(r.getCountKey(rest.span), rest.count)
+	r.request.Span.Start, r.start = rest.span.Start, pageStart{part: rest}
 	return nil
 }
 

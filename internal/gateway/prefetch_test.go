@@ -16,9 +16,13 @@ const testPageSize = 800
 
 // getPageRequest returns the request for a pinned page of all pods.
 func (s *syntheticStore) getPageRequest(pageIndex int) ListRequest {
-	request := ListRequest{Span: podsSpan, Limit: testPageSize, Revision: syntheticRevision}
+	return s.getSizedPageRequest(pageIndex, testPageSize)
+}
+
+func (s *syntheticStore) getSizedPageRequest(pageIndex, pageSize int) ListRequest {
+	request := ListRequest{Span: podsSpan, Limit: int64(pageSize), Revision: syntheticRevision}
 	if pageIndex > 0 {
-		request.Span.Start = s.keyValues[pageIndex*testPageSize-1].Key + "\x00"
+		request.Span.Start = s.keyValues[pageIndex*pageSize-1].Key + "\x00"
 	}
 	return request
 }
@@ -46,6 +50,24 @@ func TestConsecutivePagesWaitOnlyForTheSequencer(t *testing.T) {
 		s.RunFor(10 * time.Millisecond)
 	}
 	s.requireIdle()
+}
+
+func TestPrefetchHidesSlowScansAtLittleCost(t *testing.T) {
+	const pageSize, warmupCount, measuredCount = 200, 15, 20
+	s := newSyntheticStore(t, Options{}, newIncompressibleValue())
+	s.scanDelay = 30 * time.Millisecond
+	for pageIndex := range warmupCount + measuredCount {
+		if duration := s.measureList(s.getSizedPageRequest(pageIndex, pageSize)); pageIndex < warmupCount {
+			s.RunFor(10 * time.Millisecond)
+			s.scanCount, s.skippedCount = 0, 0
+		} else {
+			require.Equal(t, 2*time.Millisecond, duration, "page %d", pageIndex)
+			s.RunFor(10 * time.Millisecond)
+		}
+	}
+	// One scan finds the start of a page, at most three pages after a known one. Another reads it.
+	require.InDelta(t, 2*measuredCount, s.scanCount, 2)
+	require.Less(t, s.skippedCount, int64(3*pageSize*measuredCount))
 }
 
 func TestUnrequestedPageIsReleased(t *testing.T) {
@@ -115,6 +137,18 @@ func TestListRateIsThatOfTheClient(t *testing.T) {
 	expectedRate := float64(testPageSize*getMemorySize(&s.keyValues[0])) / decodingTime.Seconds()
 	require.InEpsilon(t, expectedRate, s.gateway.cursors.getListRate(podsSpan, syntheticRevision), 0.15)
 	require.Zero(t, s.gateway.cursors.getListRate(podsSpan, syntheticRevision+1))
+}
+
+func TestListRateExcludesTheWaitForSlowScans(t *testing.T) {
+	const decodingTime = 10 * time.Millisecond
+	s := newSyntheticStore(t, Options{}, newIncompressibleValue())
+	s.scanDelay = 200 * time.Millisecond
+	for pageIndex := range 10 {
+		s.measureList(s.getPageRequest(pageIndex))
+		s.RunFor(decodingTime)
+	}
+	expectedRate := float64(testPageSize*getMemorySize(&s.keyValues[0])) / decodingTime.Seconds()
+	require.InEpsilon(t, expectedRate, s.gateway.cursors.getListRate(podsSpan, syntheticRevision), 0.15)
 }
 
 func TestLongListDoesNotWaitForAStormOfShortOnes(t *testing.T) {

@@ -43,6 +43,10 @@ func (r *listReader) getSegmentKeys() int64 {
 		maxBytes := r.estimateStoredBytes(r.account.getPageBytes(classReadAhead)) * 9 / 10
 		maxKeys = max(maxBytes/(r.storedBytes/r.readCount+itemOverhead), 1)
 	}
+	if r.isPrefetched {
+		// Other pages hide the latency of this one, and each segment costs a replica several seeks.
+		return maxKeys
+	}
 	return min(max((r.getLimit()-1)/segmentsPerLimit+1, thresholds.MinSegmentKeyCount), maxKeys)
 }
 
@@ -95,9 +99,7 @@ func (r *listReader) tryStartSegment(skipCount, limit int64) *segment {
 		s.releasePermit()
 		if s.err == nil {
 			r.refillSegments()
-			if page := s.result.keyValues; r.request.ShouldDecompress && r.mode != deliverNothing && len(page) > 0 {
-				task.RunInBackground(func() { decompressValues(page) })
-			}
+			r.decompressInBackground(task, s.result.keyValues)
 		}
 		if s.isDone = true; s.resumeReader != nil {
 			s.resumeReader()
@@ -151,6 +153,12 @@ func (r *listReader) cancelSegments() {
 		r.account.addReadAhead(-s.result.size)
 	}
 	r.segments = nil
+}
+
+func (r *listReader) decompressInBackground(task *eventloop.Task, page []domain.KeyValue) {
+	if r.request.ShouldDecompress && r.mode != deliverNothing && len(page) > 0 {
+		task.RunInBackground(func() { decompressValues(page) })
+	}
 }
 
 // decompressValues replaces each value with its uncompressed stored form. It leaves a corrupt value

@@ -46,6 +46,10 @@ type syntheticStore struct {
 	deadShard domain.ShardID
 	// countError is added to the count of every scan.
 	countError int64
+	// scanDelay is added to the duration of every scan.
+	scanDelay time.Duration
+	// skippedCount sums the SkipCount of all scans.
+	skippedCount int64
 
 	scanCount, runningCount, peakRunningCount int
 	// peakUnreservedCount is peakRunningCount without the scans that hold a slotLong or a slotReadAhead.
@@ -105,6 +109,7 @@ func (s *syntheticStore) Scan(task *eventloop.Task, request wire.ScanRequest) (*
 	all = all[min(request.SkipCount, int64(len(all))):]
 	count := min(int64(len(all)), request.Limit, 1+request.MaxBytes/int64(len(s.keyValues[0].Key)+len(s.keyValues[0].Value)))
 	s.scanCount++
+	s.skippedCount += request.SkipCount
 	if count > wire.MaxSmallLimit {
 		s.runningCount++
 		s.peakRunningCount = max(s.peakRunningCount, s.runningCount)
@@ -112,7 +117,7 @@ func (s *syntheticStore) Scan(task *eventloop.Task, request wire.ScanRequest) (*
 		s.peakUnreservedCount = max(s.peakUnreservedCount, s.runningCount-slots[slotLong]-slots[slotReadAhead])
 		defer func() { s.runningCount-- }()
 	}
-	task.Sleep(time.Millisecond + time.Duration(count)*5*time.Microsecond)
+	task.Sleep(s.scanDelay + time.Millisecond + time.Duration(count)*5*time.Microsecond)
 	return &wire.ScanReply{KeyValues: all[:count:count], Count: int64(len(all)) + s.countError, HasMore: count < int64(len(all))}, route.Span
 }
 
