@@ -260,3 +260,19 @@ func init() {
 	Register[Unsubscribe]()
 	Register[FeedUpdate]()
 }
+
+// GetPageBytes returns the size of the keys and stored values of a ScanReply or ChangesReply, and otherwise zero.
+func GetPageBytes(reply ShardReply) (byteCount int) {
+	switch typed := reply.(type) {
+	case *ScanReply:
+		for index := range typed.KeyValues {
+			byteCount += len(typed.KeyValues[index].Key) + len(typed.KeyValues[index].Value)
+		}
+	case *ChangesReply:
+		for index := range typed.Events {
+			event := &typed.Events[index]
+			byteCount += len(event.Current.Key) + len(event.Current.Value) + len(event.Previous.Value)
+		}
+	}
+	return byteCount
+}

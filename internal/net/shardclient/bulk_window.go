@@ -41,6 +41,8 @@ type bulkWindow struct {
 	limit *flowcontrol.AdaptiveLimit
 	// usedBytes is the charge of the open calls, and urgentBytes that of the urgent ones among them.
 	usedBytes, urgentBytes int64
+	// openCounts has the number of open calls to each node.
+	openCounts map[domain.NodeID]int
 	// While a queue is not empty, timer is pending.
 	waiting, urgent flowcontrol.FairQueue[bulkFlow, *bulkCall]
 	timer           *eventloop.Timer
@@ -63,13 +65,19 @@ type bulkCall struct {
 	fillRatio *float64
 	isUrgent  bool
 	send      func()
+	node      domain.NodeID
+	// hasWaited is set if start returned before send ran.
+	hasWaited bool
 	// item is queued while the call waits, and chargedBytes is set while it is open.
 	item         *flowcontrol.Item[bulkFlow, *bulkCall]
 	chargedBytes int64
 }
 
 func newBulkWindow(loop *eventloop.Loop) *bulkWindow {
-	return &bulkWindow{loop: loop, limit: flowcontrol.NewAdaptiveLimit(bulkLimitOptions, signalCount, loop.GetTime()), scanFillRatio: 1, changesFillRatio: 1}
+	return &bulkWindow{
+		loop: loop, openCounts: map[domain.NodeID]int{}, scanFillRatio: 1, changesFillRatio: 1,
+		limit: flowcontrol.NewAdaptiveLimit(bulkLimitOptions, signalCount, loop.GetTime()),
+	}
 }
 
 // newCall returns a call for request. It is exempt from the window if the reply is small.
@@ -91,7 +99,7 @@ func (w *bulkWindow) newCall(request wire.ShardRequest) *bulkCall {
 	return call
 }
 
-// start runs send once the window has capacity. send must lead to a call of finish.
+// start runs send once the window has capacity. send must call setNode, and lead to a call of finish.
 func (c *bulkCall) start(send func()) {
 	if c.fillRatio == nil {
 		send()
@@ -100,6 +108,14 @@ func (c *bulkCall) start(send func()) {
 	c.send = send
 	c.item = c.getQueue().Push(c.flow, c.estimateReplyBytes(), c)
 	c.window.admitCalls()
+	c.hasWaited = c.item.IsQueued()
+}
+
+// setNode counts a call that holds a part of the window toward the load of node.
+func (c *bulkCall) setNode(node domain.NodeID) {
+	if c.node = node; c.chargedBytes > 0 {
+		c.window.openCounts[node]++
+	}
 }
 
 func (c *bulkCall) getQueue() *flowcontrol.FairQueue[bulkFlow, *bulkCall] {
@@ -135,25 +151,11 @@ func (c *bulkCall) finish(reply wire.ShardReply) {
 		return
 	}
 	if reply != nil && reply.GetHeader().Status == wire.StatusOK {
-		*c.fillRatio += fillRatioGain * (min(float64(getReplyBytes(reply))/float64(c.maxBytes), 1) - *c.fillRatio)
+		*c.fillRatio += fillRatioGain * (min(float64(wire.GetPageBytes(reply))/float64(c.maxBytes), 1) - *c.fillRatio)
 	}
+	c.window.openCounts[c.node]--
 	c.addCharge(-c.chargedBytes)
 	c.window.admitCalls()
-}
-
-func getReplyBytes(reply wire.ShardReply) (byteCount int) {
-	switch typed := reply.(type) {
-	case *wire.ScanReply:
-		for index := range typed.KeyValues {
-			byteCount += len(typed.KeyValues[index].Key) + len(typed.KeyValues[index].Value)
-		}
-	case *wire.ChangesReply:
-		for index := range typed.Events {
-			event := &typed.Events[index]
-			byteCount += len(event.Current.Key) + len(event.Current.Value) + len(event.Previous.Value)
-		}
-	}
-	return byteCount
 }
 
 func (w *bulkWindow) admitCalls() {

@@ -1,6 +1,7 @@
 package shardclient
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
@@ -28,26 +29,32 @@ func (c *Client) SelectReplica(shard domain.ShardID) domain.NodeID {
 	return c.getShard(shard).selectReplica(false)
 }
 
-func (s *shardState) selectReplica(prefersFollower bool) (selected domain.NodeID) {
+// selectReplica rotates over the healthiest replicas. The first attempt of a scan goes to the one of them with the fewest
+// open pages. The leader counts as having one more.
+func (s *shardState) selectReplica(isFirstAttempt bool) (selected domain.NodeID) {
 	c := s.client
 	shard := c.view.GetState().FindShard(s.id)
 	if shard == nil {
 		return 0
 	}
-	lowestPenalty, first := 0, s.rotation+1
+	lowestPenalty, lowestLoad, first := 0, 0, s.rotation+1
 	for position := first; position < first+len(shard.Replicas); position++ {
 		node := shard.Replicas[position%len(shard.Replicas)].ID.GetNode()
 		peer := c.loop.GetPeer(node)
 		penalty := 4 * int(peer.Direct.GetLatency()/latencyStep)
 		if peer.Direct.IsSilent() {
 			penalty += 3
-		} else if (peer.IsRelayed || c.view.GetState().IsSlowNode(node)) && (prefersFollower || s.client.loop.Random.IntN(slowNodeOdds) != 0) {
+		} else if (peer.IsRelayed || c.view.GetState().IsSlowNode(node)) && (isFirstAttempt || s.client.loop.Random.IntN(slowNodeOdds) != 0) {
 			penalty += 2
-		} else if prefersFollower && node == s.leader {
-			penalty++
 		}
-		if selected == 0 || penalty < lowestPenalty {
-			selected, lowestPenalty, s.rotation = node, penalty, position
+		load := 0
+		if isFirstAttempt {
+			if load = c.bulk.openCounts[node]; node == s.leader {
+				load++
+			}
+		}
+		if selected == 0 || cmp.Or(penalty-lowestPenalty, load-lowestLoad) < 0 {
+			selected, lowestPenalty, lowestLoad, s.rotation = node, penalty, load, position
 		}
 	}
 	return selected
@@ -85,7 +92,7 @@ func (c *Client) callOwner(task *eventloop.Task, request wire.ShardRequest, span
 			*span, request.GetTarget().Shard = parts[0].Span, shard.id
 			// Followers also refuse requests when their leader is lost, and the retry must then know that the leader is silent.
 			c.Suspect(shard.leader)
-			result = shard.callReplica(task, shard.selectReplica(retryCount == 0), request, retry)
+			result = shard.callReplica(task, request, retry, retryCount == 0)
 			if reply := result.reply; reply != nil && (reply.GetHeader().Status == wire.StatusOK || reply.GetHeader().Status == wire.StatusCompacted) {
 				return reply
 			}
@@ -102,14 +109,19 @@ type replicaResult struct {
 	err   error
 }
 
-// callReplica waits for the bulk window and calls node. A scan may queue for long, so it gets twice
+// callReplica waits for the bulk window and calls a replica. A scan may queue for long, so it gets twice
 // the usual time for its work, but it ends as soon as the node is silent.
-func (s *shardState) callReplica(task *eventloop.Task, node domain.NodeID, request wire.ShardRequest, retry eventloop.Retry) replicaResult {
+func (s *shardState) callReplica(task *eventloop.Task, request wire.ShardRequest, retry eventloop.Retry, isFirstAttempt bool) replicaResult {
 	loop, call := s.client.loop, s.client.bulk.newCall(request)
+	node := s.selectReplica(isFirstAttempt)
 	defer call.leaveQueue()
 	return eventloop.Await(task, func(resolve func(replicaResult)) {
 		// The reply of a cancelled task still uses the network, so it keeps its part of the window.
 		send := func() {
+			if call.hasWaited {
+				node = s.selectReplica(isFirstAttempt)
+			}
+			call.setNode(node)
 			path := loop.GetPath(node)
 			var timer *eventloop.Timer
 			finish := func(message wire.Message, err error) {

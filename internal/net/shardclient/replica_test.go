@@ -82,3 +82,31 @@ func TestLostRequestsAreRetriedOnceASlowLinkHasRecovered(t *testing.T) {
 	delay = 0
 	require.True(t, w.RunUntil(time.Second, func() bool { return replyCount == 2 }))
 }
+
+func TestPagesGoToTheReplicasThatAnswerSooner(t *testing.T) {
+	w := world.New(1)
+	defer w.Close()
+	nodes, pageTimes, pageCounts := []domain.NodeID{1, 2, 3}, []time.Duration{10, 10, 50}, make([]int, 3)
+	for index, node := range nodes {
+		loop, header := w.StartNode(node).Loop, wire.Header{Leader: 1, Term: 1}
+		answerProbes(loop, &header)
+		eventloop.Handle(loop, func(caller eventloop.Caller, _ *wire.ScanRequest) {
+			pageCounts[index]++
+			loop.RunAfter(pageTimes[index]*time.Millisecond, func() { loop.Reply(caller, &wire.ScanReply{Header: header}) })
+		})
+	}
+	gateway := w.StartNode(4)
+	gateway.Run(func() {
+		client := New(gateway.Loop, newView(nodes, nodes), nil)
+		for range 8 {
+			gateway.Loop.StartTask(func(task *eventloop.Task) {
+				for {
+					client.Scan(task, wire.ScanRequest{Span: firstSpan, Limit: 500})
+				}
+			})
+		}
+	})
+	w.RunFor(time.Second)
+	// The leader has two open pages, and each follower three.
+	require.InEpsilonSlice(t, []int{200, 300, 60}, pageCounts, 0.15)
+}
