@@ -95,13 +95,16 @@ func (r *replica) admitScan(caller eventloop.Caller, queued queuedScan, revision
 			isIntact = err == nil && r.applier.verifier.verifyReply(reply)
 			return err
 		}, func(isValid bool) {
-			if isValid && isIntact {
-				*reply.GetHeader() = r.group.GetHeader(reply.GetHeader().Status)
-				r.loop.Reply(caller, reply)
-			} else {
+			if !isValid || !isIntact {
 				r.refuse(caller, wire.StatusBusy)
+				releaseSlot()
+				return
 			}
-			releaseSlot()
+			*reply.GetHeader() = r.group.GetHeader(reply.GetHeader().Status)
+			r.service.scanPacer.paceReply(wire.GetPageBytes(reply), func() {
+				r.loop.Reply(caller, reply)
+				releaseSlot()
+			})
 		})
 	}
 	if revision > r.closed && !r.isCurrent() {

@@ -55,6 +55,7 @@ type Service struct {
 	options    Options
 	requests   requestMeter
 	scans      scanQueue
+	scanPacer  *scanPacer
 	loader     cacheLoader
 	reserve    reserveBudget
 	roundTimes RoundTimes
@@ -74,6 +75,7 @@ func NewService(loop *eventloop.Loop, host *raftgroup.Host, view *cluster.View, 
 	s.misses.triggerJobs, s.misses.isWarm = loop.NewTrigger(s.misses.startJobs), s.IsWarm
 	s.loader = cacheLoader{service: s}
 	s.scans = scanQueue{service: s, freeSlots: cmp.Or(options.ScanConcurrency, 1)}
+	s.scanPacer = newScanPacer(loop, sequencerClient)
 
 	handleOnLeader(s, (*leader).handleWrite)
 	handleOnLeader(s, (*leader).handleRead)

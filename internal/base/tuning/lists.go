@@ -2,11 +2,12 @@ package tuning
 
 import (
 	"math/rand/v2"
+	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
-// Lists holds the thresholds by which a gateway divides and schedules the reads of a list.
+// Lists holds the thresholds by which a gateway divides and schedules the reads of a list, and a storage node paces them.
 type Lists struct {
 	// SmallKeyCount is the most keys that a list reads in the concurrency slots of small scans.
 	SmallKeyCount int64
@@ -19,6 +20,11 @@ type Lists struct {
 	MaxPageBytes int64
 	// A response above BufferedResponseShare of the list memory is read twice and sent in parts.
 	BufferedResponseShare float64
+	// A storage node paces its replies of at least MinPacedBytes. It lowers their rate, to at least MinReplyRate bytes per
+	// second, only while its round trips take over ToleratedRoundTrip.
+	MinPacedBytes      int
+	MinReplyRate       float64
+	ToleratedRoundTrip time.Duration
 }
 
 func drawLists(random *rand.Rand) Lists {
@@ -29,5 +35,8 @@ func drawLists(random *rand.Rand) Lists {
 		MinConsecutivePages:    drawValue(random, 3, 1),
 		MaxPageBytes:           drawValue[int64](random, 4<<20, 256),
 		BufferedResponseShare:  drawValue(random, 0.25, 0),
+		MinPacedBytes:          drawValue(random, 64<<10, 1),
+		MinReplyRate:           drawValue[float64](random, 32<<20, 64<<10),
+		ToleratedRoundTrip:     drawValue(random, 8*time.Millisecond, 0),
 	}
 }
