@@ -57,8 +57,8 @@ func (p *prefetcher) closePagesBefore(remainingCount int64) {
 }
 
 // predictDistances returns pageCount pages to read, as distances from the last one. Irregular strides leave only
-// the choice of reading every page, also those that go to other gateways, which requires canWaste.
-func (p *prefetcher) predictDistances(pageCount int64, canWaste bool) (distances []int64) {
+// the choice of reading every page, also those that go to other gateways, which requires canSpeculate.
+func (p *prefetcher) predictDistances(pageCount int64, canSpeculate bool) (distances []int64) {
 	last, count := p.strides[len(p.strides)-1], int64(len(p.strides))
 	var sum, matchCount int64
 	for _, stride := range p.strides {
@@ -71,7 +71,7 @@ func (p *prefetcher) predictDistances(pageCount int64, canWaste bool) (distances
 		for index := range pageCount {
 			distances = append(distances, (index+1)*last)
 		}
-	} else if canWaste && sum <= maxPrefetchDistance*count {
+	} else if canSpeculate && sum <= maxPrefetchDistance*count {
 		for index := range min(slices.Max(p.strides)+1, maxPrefetchDistance) {
 			distances = append(distances, index+1)
 		}
@@ -81,7 +81,7 @@ func (p *prefetcher) predictDistances(pageCount int64, canWaste bool) (distances
 
 // startPages reads ahead of the response of r, which ends with lastKey, as far as the gateway has spare memory.
 // The pages queue like any others. A list without a queued page would lose its turns while its client decodes.
-func (p *prefetcher) startPages(r *listReader, lastKey string, canWaste bool) {
+func (p *prefetcher) startPages(r *listReader, lastKey string, canSpeculate bool) {
 	g, request := r.gateway, r.request
 	state := g.getState()
 	if r.mode != deliverWhole || request.IsSequential || state.IngestRevision != r.ingestRevision {
@@ -90,7 +90,7 @@ func (p *prefetcher) startPages(r *listReader, lastKey string, canWaste bool) {
 	request.Span.Start, request.Revision = lastKey+"\x00", r.snapshot
 	// A client that abandons its list wastes no more pages than it has read.
 	pageCount := max(min(prefetchedBytes/r.readBytes, int64(len(p.strides))), minPrefetchedCount)
-	for _, distance := range p.predictDistances(pageCount, canWaste) {
+	for _, distance := range p.predictDistances(pageCount, canSpeculate) {
 		skipCount := (distance - 1) * request.Limit
 		remainingCount := r.count - r.readCount - skipCount
 		if remainingCount <= 0 || slices.ContainsFunc(p.pages, func(page prefetchedPage) bool { return page.remainingCount == remainingCount }) {
