@@ -198,10 +198,12 @@ func (s *simulation) runWorkload(task *eventloop.Task) {
 	}
 	task.Sleep(minFaultPhase)
 	counts := s.result.Counts
-	if !s.pollUntil(task, faultPhaseTimeout, func() bool {
+	hasMinimums := func() bool {
 		return counts[countChanges] >= minChangeCount && counts[countReads] >= minReadCount && counts[countPages] >= minPageCount &&
 			counts[countEvents] >= minEventCount && counts[countFaults] >= minFaultCount && counts[countMoves] > 0
-	}) {
+	}
+	// Each check of settling suspends the faults and the operator, so its duration does not count.
+	if !s.pollUntil(task, faultPhaseTimeout, hasMinimums) && !s.pollUntil(task, time.Duration(counts[countSettlings])*(settleTimeout+settledDuration), hasMinimums) {
 		s.failTask(task, RuleTraffic, "the fault phase ended with %v", counts)
 	}
 	s.isStopping = true
