@@ -110,7 +110,8 @@ func (g *Group) start() {
 }
 
 func (g *Group) tick() {
-	g.latencies.measureQuorumLatency()
+	_, diskStallAge := g.host.GetLogWrites()
+	g.latencies.measureLatencies(diskStallAge)
 	if g.elector.advanceTimers(); g.isRaftLeader {
 		g.confirmer.repeatConfirmation()
 		g.latencies.transferToFasterFollower()

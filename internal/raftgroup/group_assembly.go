@@ -11,7 +11,7 @@ func assembleGroup(h *Host, opened *database) *Group {
 	g.scheduleReady = loop.NewTrigger(g.processReady)
 	g.peers = peerSet{loop: loop, core: core, peersByID: map[domain.ReplicaID]*peer{}}
 	g.outbox = outbox{
-		loop: loop, core: core, peers: peers, mark: &h.witness.own, quorumLatency: &g.latencies.quorumLatency, host: h,
+		loop: loop, core: core, peers: peers, mark: &h.witness.own, quorumLatency: &g.latencies.reportedLatency, host: h,
 		offerSnapshot: g.sender.offerSnapshot, readEntryChecksum: g.forkDetector.readEntryChecksum, reportToObserver: g.reportToObserver,
 	}
 	g.appender = logAppender{

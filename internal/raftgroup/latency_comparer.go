@@ -12,6 +12,8 @@ const (
 	// A leader transfers to a follower that has been far faster for transferDelay. The nodes notice the start and the
 	// end of an outage that affects all of them within less than that.
 	transferDelay = 2 * time.Second
+	// A transfer suspends the writes, so one that has failed is repeated only after a further transferRetryDelay.
+	transferRetryDelay = 3 * time.Second
 	// A follower ignores a leader that has been far slower, and at least minDistantLatency away, for ignoreDelay. It does so
 	// for ignoreDuration, and then follows for as long, so that a leader which has kept its majority can transfer to it.
 	minDistantLatency = 600 * time.Millisecond
@@ -32,14 +34,15 @@ type latencyComparer struct {
 	getCoordinatorLatency func() time.Duration
 	transferLeadership    func(domain.NodeID) bool
 
-	// quorumLatency is that of this replica at the last tick.
-	quorumLatency time.Duration
+	// quorumLatency is that of this replica at the last tick. reportedLatency also covers a stalled disk, so that the
+	// replica neither receives a leadership for its fast links, nor keeps one that the controller takes from it.
+	quorumLatency, reportedLatency time.Duration
 	// The leader of distantTerm has been distant since distantTime.
 	distantTerm uint64
 	distantTime time.Duration
 }
 
-func (c *latencyComparer) measureQuorumLatency() {
+func (c *latencyComparer) measureLatencies(diskStallAge time.Duration) {
 	getLatency := func(id domain.ReplicaID) time.Duration { return c.loop.GetPeer(id.GetNode()).Direct.GetLatency() }
 	c.quorumLatency = time.Hour
 	for _, voter := range c.core.applied.Voters {
@@ -50,6 +53,7 @@ func (c *latencyComparer) measureQuorumLatency() {
 	if c.getCoordinatorLatency != nil {
 		c.quorumLatency = max(c.quorumLatency, c.getCoordinatorLatency())
 	}
+	c.reportedLatency = max(c.quorumLatency, diskStallAge)
 }
 
 // recordReport takes the quorum latency of a follower. A follower of v0.3.0 reports zero, for unknown.
@@ -62,17 +66,18 @@ func (c *latencyComparer) recordReport(follower *peer, latency time.Duration) {
 }
 
 func (c *latencyComparer) transferToFasterFollower() {
-	var successor domain.NodeID
+	var successor domain.ReplicaID
 	minLatency := time.Duration(math.MaxInt64)
 	for _, voter := range c.core.applied.Voters {
 		follower, reportAge := c.peers.getPeer(voter), c.loop.GetPath(voter.GetNode()).RoundTrip
 		if follower.fasterTerm == c.core.GetTerm() && c.loop.GetTime() >= follower.fasterTime+transferDelay+reportAge &&
 			c.peers.isPeerActive(voter) && follower.quorumLatency < minLatency {
-			successor, minLatency = voter.GetNode(), follower.quorumLatency
+			successor, minLatency = voter, follower.quorumLatency
 		}
 	}
-	if successor != 0 && c.core.raft.BasicStatus().LeadTransferee == 0 && c.transferLeadership(successor) {
-		c.loop.Logger.Warn("transferring a leadership that makes no progress", "shard", c.core.Shard, "new_leader", successor,
+	if successor != 0 && c.core.raft.BasicStatus().LeadTransferee == 0 && c.transferLeadership(successor.GetNode()) {
+		c.peers.getPeer(successor).fasterTime = c.loop.GetTime() + transferRetryDelay
+		c.loop.Logger.Warn("transferring a leadership that makes no progress", "shard", c.core.Shard, "new_leader", successor.GetNode(),
 			"quorum_latency", c.quorumLatency, "new_quorum_latency", minLatency)
 	}
 }
@@ -80,7 +85,7 @@ func (c *latencyComparer) transferToFasterFollower() {
 // isSlowSuccessor reports whether the voter on node would soon return a leadership that it received.
 func (c *latencyComparer) isSlowSuccessor(node domain.NodeID) bool {
 	for _, voter := range c.core.applied.Voters {
-		if voter.GetNode() == node && c.loop.Tuning.Health.IsFarSlower(c.peers.getPeer(voter).quorumLatency, c.quorumLatency) {
+		if voter.GetNode() == node && c.loop.Tuning.Health.IsFarSlower(c.peers.getPeer(voter).quorumLatency, c.reportedLatency) {
 			return true
 		}
 	}

@@ -207,3 +207,29 @@ func TestLargeValuesExplainLatencyInProportionToTheirRate(t *testing.T) {
 		require.Equal(t, keepsLeaderships, c.countElections(func() { c.RunFor(20 * time.Second) }) == 0, "%d bytes/s", bytesPerSecond)
 	}
 }
+
+func TestOnlyAStalledDiskOutweighsFollowersThatAreFarFromTheCoordinators(t *testing.T) {
+	c := startCluster(t, 3, 3)
+	leader := c.getStatus().Shards[c.findOwner(podKey)-1].Leader
+	c.GetExtraDelay = func(from, to domain.NodeID, _ wire.Message) time.Duration {
+		if from >= firstStorageID && from != leader && to > gatewayID && to < firstStorageID {
+			return 600 * time.Millisecond
+		}
+		return 0
+	}
+	runWrites := func(maxDiskDelay time.Duration) {
+		c.processes[leader].MaxDiskDelay = maxDiskDelay
+		for range 200 {
+			c.processes[gatewayID].Run(func() {
+				c.nodes[gatewayID].Shards.Write(wire.Write{Key: podKey, Mutation: wire.MutationPut}, func(*wire.WriteReply) {})
+			})
+			c.RunFor(100 * time.Millisecond)
+		}
+	}
+	runWrites(80 * time.Millisecond)
+	require.Len(t, c.listLedShards(leader), 3)
+	runWrites(time.Minute)
+	require.Empty(t, c.listLedShards(leader))
+	c.processes[leader].MaxDiskDelay = 0
+	c.RunFor(time.Minute)
+}
