@@ -89,3 +89,12 @@ func (b *Budget) GetHeadroom() int64 {
 	available := used - b.unflushed + b.parent.GetHeadroom()
 	return min(b.limit, int64(b.share*float64(available))) - used
 }
+
+// AddUsage adds size to the entry of key, and removes it at zero. It serves holders that are too many for a Budget each.
+func AddUsage[Key comparable](usedBytes map[Key]int64, key Key, size int64) {
+	if size += usedBytes[key]; size == 0 {
+		delete(usedBytes, key)
+	} else {
+		usedBytes[key] = size
+	}
+}

@@ -107,13 +107,8 @@ func (l *pendingLimiter) addUsage(flow flowID, cost int64) {
 	l.attributedBytes.Add(cost)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for _, key := range [...]uint64{flow.pool, flow.flow} {
-		if usedBytes := l.usedBytes[key] + cost; usedBytes == 0 {
-			delete(l.usedBytes, key)
-		} else {
-			l.usedBytes[key] = usedBytes
-		}
-	}
+	flowcontrol.AddUsage(l.usedBytes, flow.pool, cost)
+	flowcontrol.AddUsage(l.usedBytes, flow.flow, cost)
 }
 
 // release ends held and sets it to zero. It belongs to the loop.

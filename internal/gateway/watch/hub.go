@@ -137,7 +137,7 @@ type Hub struct {
 	statistics             Statistics
 	// unread is the parent of each stream's window.
 	unread      *flowcontrol.Budget
-	watchMemory *flowcontrol.KeyedBudget[watchOwner]
+	watchMemory *watchMemory
 	timeline    revisionTimeline
 }
 

@@ -159,7 +159,7 @@ func (s *Stream) findRefusalReason(request Request) string {
 		return "mvcc: duplicate watch ID provided on the WatchStream"
 	case request.ID < 0 || request.StartRevision < 0:
 		return fmt.Sprintf("kshard: watch_id %d and start_revision %d must not be negative", request.ID, request.StartRevision)
-	case !s.hasWatchMemory(request):
+	case !s.hub.watchMemory.hasHeadroom(s.findOwner(request), request.getCost()):
 		return fmt.Sprintf("kshard: the gateway has reached its limit of %d watches; raise its --memory-limit or add gateways", s.hub.options.MaxWatches)
 	}
 	return ""
@@ -197,8 +197,8 @@ func (s *Stream) startWatcher(request Request, headerRevision domain.Revision) {
 	if h.statistics.Watches == 1 {
 		h.sampleRevision()
 	}
-	w.memory = s.getWatchMemory(request)
-	w.memory.Add(request.getCost())
+	w.owner = s.findOwner(request)
+	s.hub.watchMemory.addUsage(w.owner, request.getCost())
 	w.startPeriodicProgress()
 	if w.checkHistoryFloor(); !isEnded(w) {
 		w.resume()

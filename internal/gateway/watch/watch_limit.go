@@ -19,9 +19,16 @@ type watchOwner struct {
 	namespace string
 }
 
-func (o Options) newWatchMemory() *flowcontrol.KeyedBudget[watchOwner] {
-	watchCount := o.MaxWatches + o.MaxWatches/reservedWatchDivisor
-	return &flowcontrol.KeyedBudget[watchOwner]{Budget: o.Memory.NewChild(int64(watchCount)*watchBytes, 1)}
+// watchMemory counts the memory of all watches, and of each owner that has one.
+type watchMemory struct {
+	total         *flowcontrol.Budget
+	reservedBytes int64
+	usedBytes     map[watchOwner]int64
+}
+
+func (o Options) newWatchMemory() *watchMemory {
+	reservedBytes := int64(o.MaxWatches/reservedWatchDivisor) * watchBytes
+	return &watchMemory{o.Memory.NewChild(int64(o.MaxWatches)*watchBytes+reservedBytes, 1), reservedBytes, map[watchOwner]int64{}}
 }
 
 // getCost returns a multiple of watchBytes.
@@ -29,14 +36,17 @@ func (r Request) getCost() int64 {
 	return int64(1+keyCopyCount*(len(r.Span.Start)+len(r.Span.End))/watchBytes) * watchBytes
 }
 
-// getWatchMemory obliges the caller to call Release on the result.
-func (s *Stream) getWatchMemory(request Request) *flowcontrol.KeyedBudget[watchOwner] {
-	return s.hub.watchMemory.GetChild(watchOwner{s, s.hub.state.GetLayout().ParseScope(request.Span.Start).Namespace}, ownerShare)
+func (s *Stream) findOwner(request Request) watchOwner {
+	return watchOwner{s, s.hub.state.GetLayout().ParseScope(request.Span.Start).Namespace}
 }
 
-func (s *Stream) hasWatchMemory(request Request) bool {
-	memory := s.getWatchMemory(request)
-	defer memory.Release(0)
-	reservedBytes := int64(s.hub.options.MaxWatches/reservedWatchDivisor) * watchBytes
-	return request.getCost() <= max(s.hub.watchMemory.GetHeadroom()-reservedBytes, memory.GetHeadroom())
+func (m *watchMemory) hasHeadroom(owner watchOwner, cost int64) bool {
+	usedBytes, freeBytes := m.usedBytes[owner], m.total.GetHeadroom()
+	return cost <= max(freeBytes-m.reservedBytes, int64(ownerShare*float64(usedBytes+freeBytes))-usedBytes)
+}
+
+// addUsage releases memory if cost is negative.
+func (m *watchMemory) addUsage(owner watchOwner, cost int64) {
+	m.total.Add(cost)
+	flowcontrol.AddUsage(m.usedBytes, owner, cost)
 }

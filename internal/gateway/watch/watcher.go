@@ -47,7 +47,7 @@ type watcher struct {
 	// response, which may first have to wait for history.
 	blockedItem *flowcontrol.Item[*watcher, *watcher]
 	hasTurn     bool
-	memory      *flowcontrol.KeyedBudget[watchOwner]
+	owner       watchOwner
 
 	// creationRevision was the known revision at the watch's creation.
 	creationRevision domain.Revision
@@ -240,7 +240,7 @@ func (w *watcher) end() {
 	delete(s.watchersByID, w.ID)
 	s.hub.statistics.Watches--
 	s.window.blocked.Remove(w.blockedItem)
-	w.memory.Release(w.getCost())
+	w.stream.hub.watchMemory.addUsage(w.owner, -w.getCost())
 }
 
 // removeUnordered replaces the element at index with the last one.
