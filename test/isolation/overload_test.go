@@ -3,7 +3,9 @@ package isolation
 import (
 	"context"
 	"flag"
+	"fmt"
 	"regexp"
+	"slices"
 	"testing"
 	"time"
 
@@ -73,7 +75,8 @@ func probeWrites(ctx context.Context, client pb.KVClient) (slowTimes []time.Time
 // times that peak.
 func BenchmarkOverload(b *testing.B) {
 	cluster := harness.StartCluster(b, harness.ClusterOptions{
-		ShardCount: 1, GatewayCount: 1, Flags: []string{"--balancer=false", "--memory-limit=2GiB"}, Launcher: []string{"taskset", "-c", *serverCPUs},
+		ShardCount: 1, GatewayCount: 1, Flags: []string{"--balancer=false", fmt.Sprintf("--memory-limit=%dMiB", *memoryLimitMiB)},
+		Launcher: []string{"taskset", "-c", *serverCPUs},
 	})
 	config := workload.NewConfig(0.01)
 	config.Endpoints, config.APIServerCount, config.WatchCount = cluster.Endpoints, 8, 0
@@ -98,6 +101,9 @@ func BenchmarkOverload(b *testing.B) {
 			recoveryTime = slowTime
 		}
 	}
+	// The probe has its own connection, so it does not wait for a backlog in those of the load.
+	lastSecond := slices.MaxFunc(report.Timeline, func(first, second workload.TimelineEntry) int { return first.Second - second.Second }).Second
+	b.ReportMetric(float64(lastSecond+1)-report.WarmupSeconds-report.MeasuredSeconds, "max-backlog-s")
 	b.ReportMetric(peak, "peak-ops/s")
 	b.ReportMetric(100*goodput/peak, "goodput-%")
 	b.ReportMetric(recoveryTime.Sub(endTime).Seconds(), "recovery-s")

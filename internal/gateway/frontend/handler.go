@@ -17,7 +17,7 @@ import (
 const (
 	// maxWatchRequestBytes is what clientv3 can send. A larger request ends the stream with all its watches.
 	maxWatchRequestBytes = 2 << 20
-	// maxPostedBytes is the cost of the requests that wait for the loop at which the workers stop reading.
+	// maxPostedBytes is the cost of the uncharged requests that wait for the loop at which the workers stop reading.
 	maxPostedBytes = 8 << 20
 )
 
@@ -28,7 +28,7 @@ var clockOrigin = time.Now()
 type handler struct {
 	frontend *Frontend
 	methods  map[string]*grpcserver.Method
-	// actions is the next post to the loop, and actionBytes the cost of the requests in it.
+	// actions is the next post to the loop, and actionBytes the cost of the uncharged requests in it.
 	actions     []action
 	actionBytes int64
 	// batchTime is zero until a request of the next post needs it. unattributedHeadroom is read at that time.

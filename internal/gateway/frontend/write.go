@@ -113,12 +113,14 @@ func (c *writeCall) handleReply(reply *wire.WriteReply, err error) {
 	c.trace.writeStages = &reply.Stages
 	c.trace.counts.Bytes += float64(getObjectBytes(&reply.Previous))
 	header := c.frontend.newHeader(reply.Revision)
-	if !c.isTxn {
-		c.finish(&c.appendResponses(c.responseStorage[:0], header, reply)[0], nil)
-		return
-	}
 	// As in etcd, the headers of the operations carry only the revision.
 	responses := c.appendResponses(c.responseStorage[:0], etcdwire.Header{Revision: reply.Revision}, reply)
+	c.write.Value = nil // An unread response is not charged for it.
+	if !c.isTxn {
+		responses[0].Header = header
+		c.finish(&responses[0], nil)
+		return
+	}
 	c.response = etcdwire.TxnResponse{Header: header, Succeeded: reply.Succeeded, Responses: responses}
 	c.finish(&c.response, nil)
 }

@@ -101,11 +101,11 @@ func (c *connection) markDirty() {
 	}
 }
 
-// handleReadiness writes the backlog, and then reads the socket once.
-func (c *connection) handleReadiness() {
+// handleReadiness writes the backlog, and then reads the socket once. It reports whether that filled the buffer.
+func (c *connection) handleReadiness() (hasMoreInput bool) {
 	c.prefetchForInput()
 	if len(c.backlog) > 0 && !c.writeBacklog() {
-		return
+		return false
 	}
 	length, err := poller.ReadSocket(c.descriptor, c.worker.readBuffer)
 	switch {
@@ -116,6 +116,7 @@ func (c *connection) handleReadiness() {
 	case !poller.IsRetryable(err):
 		c.close()
 	}
+	return length == readBufferSize && c.phase != phaseClosed
 }
 
 func (c *connection) consumeSocketData(data []byte) {

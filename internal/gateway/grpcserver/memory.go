@@ -25,6 +25,8 @@ const (
 const (
 	// openCallBytes approximates the memory of an idle call, with the handler's state.
 	openCallBytes = 1 << 10
+	// A last response of up to maxAcknowledgementBytes, such as that of a successful write, is never dropped.
+	maxAcknowledgementBytes = 128
 	// Beyond Options.MaxStreams, another 1/reservedCallDivisor of it is open to the connections that have
 	// few calls.
 	reservedCallDivisor = 8
@@ -107,6 +109,10 @@ func (i *outputItem) getSharedMemory() any {
 
 func (c *connection) tryChargeResponse(item *outputItem) bool {
 	budget, memory := c.budgets[getResponseKind(item.size)], item.getSharedMemory()
+	if item.isLast && item.size <= maxAcknowledgementBytes {
+		budget.Add(int64(item.size))
+		return true
+	}
 	if memory == nil {
 		return budget.TryAdd(int64(item.size))
 	}

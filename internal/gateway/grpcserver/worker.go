@@ -156,8 +156,11 @@ func (w *worker) runTurn(readyDescriptors []int, writeLimit int) {
 	startTime := time.Since(w.server.startTime)
 	w.tick.hasTransfer = w.tick.hasTransfer || len(readyDescriptors) >= poller.MaxReadyCount
 	for _, descriptor := range readyDescriptors {
-		if c := w.connections[descriptor]; c != nil {
-			c.handleReadiness()
+		if c := w.connections[descriptor]; c != nil && c.handleReadiness() {
+			// A pass over many full sockets is long, and the handler's consumer would be idle meanwhile.
+			w.handler.FinishBatch()
+			w.runCommands()
+			w.flushConnections(writeLimit)
 		}
 	}
 	w.handler.FinishBatch()
@@ -229,8 +232,13 @@ func (w *worker) flushConnections(writeLimit int) {
 			c.markDirty()
 			continue
 		}
-		c.flush()
-		writeLimit -= len(w.writeBuffer)
+		// The responses to one read's requests can exceed one write. They would accumulate until they are dropped.
+		writeCount := 1 + c.budgets[kindSmallResponses].GetUsed()/maxWriteSize
+		for hasOutput := true; hasOutput && writeCount > 0 && writeLimit > 0; writeCount-- {
+			c.flush()
+			writeLimit -= len(w.writeBuffer)
+			hasOutput = len(c.readyStreams) > 0 && len(c.backlog) == 0
+		}
 	}
 	clear(connections)
 	w.spareConnections = connections[:0]
