@@ -123,6 +123,14 @@ func TestLimitsRefuseSingleCalls(t *testing.T) {
 		require.NoError(t, client.WriteData(1, true, message[600:]))
 		client.requireStatus(1, codes.OK)
 	})
+	t.Run("QueuedBytesDropNoAcknowledgement", func(t *testing.T) {
+		f := startFixture(t, Options{MessageMemory: flowcontrol.NewBudget(maxAcknowledgementBytes), WorkerCount: 1})
+		client := f.newFrameClient(t)
+		client.startCall(1, "Echo", make([]byte, maxAcknowledgementBytes+1))
+		client.requireStatus(1, codes.Unavailable)
+		client.startCall(3, "Echo", make([]byte, maxAcknowledgementBytes))
+		client.requireStatus(3, codes.OK)
+	})
 	t.Run("QueuedBytes", func(t *testing.T) {
 		f := startFixture(t, Options{MessageMemory: flowcontrol.NewBudget(8 << 20), WorkerCount: 1})
 		client := f.newFrameClient(t, http2.Setting{ID: http2.SettingInitialWindowSize, Val: 0})
