@@ -7,6 +7,8 @@ import (
 )
 
 const (
+	// PeerTickInterval is the period of Loop.AdvancePeers.
+	PeerTickInterval = 100 * time.Millisecond
 	// silenceMargin is how much longer than two round trips a path may leave all requests unanswered.
 	silenceMargin = 300 * time.Millisecond
 	// A reply confirms a round trip unless it exceeds that by half plus roundTripMargin.
@@ -80,7 +82,12 @@ func (p *Path) isConfirmedBy(duration time.Duration) bool {
 func (p *Path) IsRising() bool { return p.raisedRoundTrip != 0 }
 
 // GetLatency returns a lower bound of the duration of a request.
-func (p *Path) GetLatency() time.Duration { return max(p.RoundTrip, p.Silence) }
+func (p *Path) GetLatency() time.Duration {
+	if p.Silence <= p.RoundTrip+PeerTickInterval { // Silence is rounded up.
+		return p.RoundTrip
+	}
+	return p.Silence
+}
 
 // IsSilent reports whether the connection has failed, or RoundTrip does not explain Silence.
 func (p *Path) IsSilent() bool { return p.isDisconnected || p.Silence > silenceMargin+2*p.RoundTrip }

@@ -23,7 +23,7 @@ import (
 )
 
 const (
-	tickInterval = 100 * time.Millisecond
+	tickInterval = eventloop.PeerTickInterval
 	// maxAge is the eventloop.Path.Age at which a needed peer is pinged. Traffic with a period of 1 s stays below it.
 	maxAge = 1200 * time.Millisecond
 	// A failed path is pinged after 1/pingIntervalDivisor of its latency, and at least every maxPingInterval.

@@ -135,7 +135,7 @@ func (s *shardState) callReplica(task *eventloop.Task, request wire.ShardRequest
 					finish(nil, eventloop.ErrTimeout)
 				}
 			})
-			loop.Call(node, request, retry.GetTimeout(path)+retry.GetWorkTimeout(), finish)
+			loop.Call(node, request, 2*(retry.GetWorkTimeout()+path.RoundTrip), finish)
 		}
 		// Retries to a dead shard must not hold the window.
 		if loop.GetPath(node).IsSilent() {
