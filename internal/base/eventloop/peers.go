@@ -83,7 +83,8 @@ func (p *Path) IsRising() bool { return p.raisedRoundTrip != 0 }
 
 // GetLatency returns a lower bound of the duration of a request.
 func (p *Path) GetLatency() time.Duration {
-	if p.Silence <= p.RoundTrip+PeerTickInterval { // Silence is rounded up.
+	// A ping follows an unanswered request after a round trip and up to two ticks, and Silence is rounded up.
+	if p.Silence <= 2*p.RoundTrip+min(p.RoundTrip, 2*PeerTickInterval)+PeerTickInterval {
 		return p.RoundTrip
 	}
 	return p.Silence
