@@ -109,7 +109,7 @@ there is unconfirmed: one later run, at a load average of several hundred, still
 of 60,000 offered, and 12,900/s (45%) of five times that. Latency was normal after 0.6 s. In one concurrent pair on the shared machine, v0.3.0 served
 25,800 and 21,100/s, and this build 9,300 and 11,200/s. The next section confirms that regression.
 
-## Not solved: less goodput on one core than v0.3.0
+## Less goodput on one core than v0.3.0
 
 The benchmark was shortened: 0.003 of the reference data, 3 s at 65,000 operations/s, then 10 s at 250,000. It did not search for the peak.
 Three clusters ran at once on an otherwise idle 32-core AMD EPYC VM, each with eight cores for its generator. The host was contended,
@@ -135,3 +135,54 @@ The next thing to try is to queue the reads beyond `MaxOpenCount` for a later ba
 
 The mixed test was repeated at a load average of 40 to 70. It passed once on four cores, and a term rose in all three runs on eight. Each
 verdict named the CPU, at a timer latency of 14 to 54 ms. No rule was added, and CI still runs the test alone.
+
+## Overload
+
+The profile had no dominant function, because the loss had several causes:
+
+| Cause | Change |
+|---|---|
+| Half of the reads left their batch for the leader | They wait for a later batch, in a window for each shard |
+| A waiting call needed about ten allocations: list elements, heap items and a `Budget` for each level of its flow | Slices in round-robin order, and two counters keyed by hashes |
+| A refused write was first compressed and posted to the loop, and its trailers were encoded anew | The worker refuses it with constant trailers |
+| A turn read 128 KiB of requests from a connection, but wrote only 256 KiB of responses, so those accumulated | A turn writes all small responses, also between the reads of full sockets |
+
+The first three were measured only together. With 2 GiB and 200,000 open requests, goodput at five times the peak rose from 11,100, 17,100 and 16,800/s
+to 23,600, 24,800 and 21,900/s. With 48,000 open requests it was 19,300, 27,600 and 30,700/s before, and 29,100, 30,000 and 24,100/s after.
+
+Then four builds ran at once, each on one core, three times. The host was contended, and one build's peak varied by up to a factor of 2. Thousands of operations/s under overload:
+
+| Build | 2 GiB | 512 MiB | Backlog at 512 MiB, s |
+|---|---|---|---|
+| v0.3.0 | 37, 22, 29 | 27, 16, 23 | 15, 12, 9 |
+| All small responses in a turn | 39, 23, 31 | 17, 12, 16 | 7, 13, 8 |
+| Also between reads, and admitted calls do not stop the reading (kept) | 36, no result within 85 s, 27 | 25, 16, 26 | 12, 16, 9 |
+| Instead of writing between reads, 16 reads of each socket in a turn | 38, 28, 17 | 6, 4, 5 | 3, 7, 4 |
+
+The exemption of a write's acknowledgement from dropping came after these runs.
+
+**Not solved: the backlog.** Most of 200,000 open requests wait in socket buffers, where no flow can overtake them. The benchmark's probe has its own
+connection and hid that, so the benchmark now reports it. The last row tried to empty the sockets by refusing. But the worker gets about a fifth of the one
+core, and whole seconds passed without a response. A gateway with cores of its own was not measured.
+
+**No gain: one turn for all large responses of a connection.** The slowest ordinary list of the mixed test took 6.5 and 3.2 s with it, and 7.0 and 2.9 s without.
+The test's stream window is 64 KiB, so that list needs ten round trips on a connection whose health checks take up to 1.8 s.
+
+## The smallest memory limit
+
+At 256 MiB, the gateway's marked heap was 86 to 135 MB, below its soft limit of 192 MiB. But large values left about 500 MB of garbage a second, and the runtime lets
+allocation continue during a collection. The kernel killed it at 222 MiB of anonymous memory, in two of three runs on 16 busy cores.
+
+| Option | Result |
+|---|---|
+| Refuse a limit below 512 MiB | It breaks a documented setting of v0.3.0, and 512 MiB had reached 504 too. Not built. |
+| Smaller budgets | They do not bound garbage, and 100 concurrent large writes barely fit already. Not built. |
+| Check the heap after each MiB of large transfers, and suspend them for a collection while it is above the soft limit (kept) | At most 230 of 256 MiB in nine runs, and 460 of 512 in four. Nodes with all roles reached 218 of 256. |
+
+The same commit sorted the pooled response buffers by size, because a stalled page could hold one of 2 MiB. Its own gain was not measured.
+
+## What was deleted
+
+The tree of keyed budgets, its levels for types and connections, the shard client's own queue, and the warning below 512 MiB. Those levels did not
+protect a newcomer from a flood over many namespaces, whose flows all counted as light. The threshold of a light flow now falls as its pool fills.
+The numeric constants in the files of admission still rose from 55 to 59. The limiters of lists and watches were not measured singly.
