@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/rovana-cloud/kshard/internal/base/backoff"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 )
@@ -14,6 +15,8 @@ const (
 	transferDelay = 2 * time.Second
 	// A transfer suspends the writes, so one that has failed is repeated only after a further transferRetryDelay.
 	transferRetryDelay = 3 * time.Second
+	// A disk counts as stalled from one write of stalledDiskLatency until the end of its penalty.
+	stalledDiskLatency = time.Second
 	// A follower ignores a leader that has been far slower, and at least minDistantLatency away, for ignoreDelay. It does so
 	// for ignoreDuration, and then follows for as long, so that a leader which has kept its majority can transfer to it.
 	minDistantLatency = 600 * time.Millisecond
@@ -37,6 +40,7 @@ type latencyComparer struct {
 	// quorumLatency is that of this replica at the last tick. reportedLatency also covers a stalled disk, so that the
 	// replica neither receives a leadership for its fast links, nor keeps one that the controller takes from it.
 	quorumLatency, reportedLatency time.Duration
+	diskPenalty                    backoff.Penalty
 	// The leader of distantTerm has been distant since distantTime.
 	distantTerm uint64
 	distantTime time.Duration
@@ -53,7 +57,11 @@ func (c *latencyComparer) measureLatencies(diskStallAge time.Duration) {
 	if c.getCoordinatorLatency != nil {
 		c.quorumLatency = max(c.quorumLatency, c.getCoordinatorLatency())
 	}
-	c.reportedLatency = max(c.quorumLatency, diskStallAge)
+	limits := backoff.NewLimits(c.loop.Tuning.Placement.MinRecoveryDelay, c.loop.Tuning.Health.MaxPenaltyDelay)
+	c.diskPenalty = c.diskPenalty.Update(c.loop.GetTime(), diskStallAge >= stalledDiskLatency, limits)
+	if c.reportedLatency = c.quorumLatency; c.diskPenalty.IsActive {
+		c.reportedLatency = max(c.quorumLatency, stalledDiskLatency, diskStallAge)
+	}
 }
 
 // recordReport takes the quorum latency of a follower. A follower of v0.3.0 reports zero, for unknown.

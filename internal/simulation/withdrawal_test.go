@@ -175,7 +175,7 @@ func TestGatewayBelowTheLimitForSlownessNeverWithdraws(t *testing.T) {
 			distant := c.gateways[0]
 			defer c.startWrites(task, c.gateways[1:], 10).timer.Stop()
 			defer delayLinks(c.simulation, distant, excludeMachines(c.machines, distant), roundTrip/2)()
-			for range 40 {
+			for range 100 {
 				c.clients.sendRead(distant.process, keys[0], func(*wire.ReadReply, error) {})
 				for _, m := range c.storageNodes {
 					distant.process.Shards.Suspect(m.ID)

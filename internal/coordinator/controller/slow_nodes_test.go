@@ -217,19 +217,20 @@ func TestOnlyAStalledDiskOutweighsFollowersThatAreFarFromTheCoordinators(t *test
 		}
 		return 0
 	}
-	runWrites := func(maxDiskDelay time.Duration) {
+	runWrites := func(maxDiskDelay, interval time.Duration, writeCount int) {
 		c.processes[leader].MaxDiskDelay = maxDiskDelay
-		for range 200 {
+		for range writeCount {
 			c.processes[gatewayID].Run(func() {
 				c.nodes[gatewayID].Shards.Write(wire.Write{Key: podKey, Mutation: wire.MutationPut}, func(*wire.WriteReply) {})
 			})
-			c.RunFor(100 * time.Millisecond)
+			c.RunFor(interval)
 		}
 	}
-	runWrites(80 * time.Millisecond)
+	runWrites(80*time.Millisecond, 100*time.Millisecond, 200)
 	require.Len(t, c.listLedShards(leader), 3)
-	runWrites(time.Minute)
+	// The disk is idle between the writes, and must not regain the leaderships then.
+	runWrites(3*time.Second, 10*time.Second, 6)
+	require.Zero(t, c.countElections(func() { runWrites(3*time.Second, 10*time.Second, 18) }))
 	require.Empty(t, c.listLedShards(leader))
 	c.processes[leader].MaxDiskDelay = 0
-	c.RunFor(time.Minute)
 }
