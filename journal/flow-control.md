@@ -159,7 +159,8 @@ Then four builds ran at once, each on one core, three times. The host was conten
 | Also between reads, and admitted calls do not stop the reading (kept) | 36, no result within 85 s, 27 | 25, 16, 26 | 12, 16, 9 |
 | Instead of writing between reads, 16 reads of each socket in a turn | 38, 28, 17 | 6, 4, 5 | 3, 7, 4 |
 
-The exemption of a write's acknowledgement from dropping came after these runs.
+The exemption of a write's acknowledgement from dropping came after these runs. Two later ones at 512 MiB, on a shared machine, still dropped
+410 and 202 responses to writes: that of a failed compare carries a value.
 
 **Not solved: the backlog.** Most of 200,000 open requests wait in socket buffers, where no flow can overtake them. The benchmark's probe has its own
 connection and hid that, so the benchmark now reports it. The last row tried to empty the sockets by refusing. But the worker gets about a fifth of the one
