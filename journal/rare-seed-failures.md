@@ -54,3 +54,9 @@ The checker therefore forgets such a vote, only when a fault takes writes from t
 
 No compare sees a tombstone, so a late write of `recover shard --backup` could recreate a deleted key. Gateways now refuse the fill until format 4 is active.
 Refusing the whole recovery would leave no way out: a lost node prevents the activation, and cannot be removed while it has a replica of the shard.
+
+## The search for more
+
+A temporary build drew only disk, crash and move faults, moved replicas about seven times as often, and aimed crashes at reconfigurations. Three of its 8,000 seeds
+failed, all for one reason that remains. Each new controller waits 10 s again before it aborts a move to a dead destination. The operator moved the
+catalog's leader so often that the move was still open after a minute. At the usual rate, 777 seeds of "lost destination" had no failure.
