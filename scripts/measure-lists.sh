@@ -28,7 +28,7 @@ needs_fill=true
 trap 'kill $! && wait' EXIT
 if [[ $(basename "$program") == etcd ]]; then
   GOGC=800 "${server[@]}" --data-dir "$data_directory" --listen-client-urls "http://$endpoints" --advertise-client-urls "http://$endpoints" \
-    --listen-peer-urls http://127.0.0.1:23800 --quota-backend-bytes 68719476736 --backend-batch-limit 100 --log-level error &
+    --listen-peer-urls http://127.0.0.1:23800 --quota-backend-bytes 68719476736 --backend-batch-limit 100 --log-level fatal &
 else
   "${server[@]}" dev --data-dir "$data_directory" --listen "$endpoints" --shards 10 --gateways 2 >/dev/null &
   endpoints+=,127.0.0.1:23791
