@@ -111,3 +111,4 @@ That gain did not appear in a storm with 12M objects and 260 s of load on separa
 These are single runs, whose builds also differ in other commits. Neither had a violation, and neither check was complete.
 **Not solved:** in both, lists outlasted a compaction and started again. Segments bypass the queue that favors the longest list, so more of them may slow
 that list; this is a guess. The next step is to measure the time that scans wait for the bulk window.
+[relist-storm.md](relist-storm.md) has that measurement, and what replaced the weights and the two pages.

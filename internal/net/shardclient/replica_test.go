@@ -86,13 +86,13 @@ func TestLostRequestsAreRetriedOnceASlowLinkHasRecovered(t *testing.T) {
 func TestPagesGoToTheReplicasThatAnswerSooner(t *testing.T) {
 	w := world.New(1)
 	defer w.Close()
-	nodes, pageTimes, pageCounts := []domain.NodeID{1, 2, 3}, []time.Duration{10, 10, 50}, make([]int, 3)
+	nodes, pageMilliseconds, pageCounts := []domain.NodeID{1, 2, 3}, []int{10, 10, 50}, make([]int, 3)
 	for index, node := range nodes {
 		loop, header := w.StartNode(node).Loop, wire.Header{Leader: 1, Term: 1}
 		answerProbes(loop, &header)
 		eventloop.Handle(loop, func(caller eventloop.Caller, _ *wire.ScanRequest) {
 			pageCounts[index]++
-			loop.RunAfter(pageTimes[index]*time.Millisecond, func() { loop.Reply(caller, &wire.ScanReply{Header: header}) })
+			loop.RunAfter(time.Duration(pageMilliseconds[index])*time.Millisecond, func() { loop.Reply(caller, &wire.ScanReply{Header: header}) })
 		})
 	}
 	gateway := w.StartNode(4)
