@@ -55,7 +55,7 @@ func TestLoadIsIdempotent(t *testing.T) {
 
 func TestRunAcceptsAllScenariosOnACorrectStore(t *testing.T) {
 	_, config := setUpStore(t, faultNone)
-	config.Duration, config.CompactInterval, config.ProgressInterval = 2*time.Second, 100*time.Millisecond, time.Second
+	config.Duration, config.CompactInterval, config.ProgressInterval = 6*time.Second, 100*time.Millisecond, time.Second
 	config.HotKeyWriters, config.ChurnWorkers, config.FullListType, config.PageSize = 2, 1, dataset.Pods, 50
 	config.RestartAt, config.RestartDowntime = 200*time.Millisecond, 500*time.Millisecond
 	report := runAndVerify(t, config)
