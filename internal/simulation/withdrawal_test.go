@@ -165,24 +165,3 @@ func TestGatewayInACrashLoopGetsNoClientsWhileAnotherIsHealthy(t *testing.T) {
 		c.restartMachines(c.gateways[1:]...)
 	})
 }
-
-// Its allocations take up to three round trips beside those of other nodes, and long polls leave its links silent for two.
-func TestGatewayBelowTheLimitForSlownessNeverWithdraws(t *testing.T) {
-	selected := newTopologyScenario()
-	selected.tuning.Sequencer.MinRelayClientCount = 1
-	for _, roundTrip := range []time.Duration{440 * time.Millisecond, 720 * time.Millisecond} {
-		result := runOnScenario(t, 1, selected, func(c topology, task *eventloop.Task) {
-			distant := c.gateways[0]
-			defer c.startWrites(task, c.gateways[1:], 10).timer.Stop()
-			defer delayLinks(c.simulation, distant, excludeMachines(c.machines, distant), roundTrip/2)()
-			for range 100 {
-				c.clients.sendRead(distant.process, keys[0], func(*wire.ReadReply, error) {})
-				for _, m := range c.storageNodes {
-					distant.process.Shards.Suspect(m.ID)
-				}
-				task.Sleep(c.world.DrawDuration(0, 3*time.Second))
-			}
-		})
-		assert.Zero(t, result.Counts[countWithdrawals], "round trip %v", roundTrip)
-	}
-}

@@ -1,0 +1,44 @@
+package health
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/simulation/world"
+)
+
+// startProbedPath returns the path between the two nodes of a shard, with a one-way delay.
+func startProbedPath(t *testing.T, delay time.Duration) (*world.World, *eventloop.Path) {
+	w, view := world.New(1), cluster.NewView()
+	t.Cleanup(w.Close)
+	w.GetExtraDelay = func(_, _ domain.NodeID, _ wire.Message) time.Duration { return delay }
+	replicas := []cluster.Replica{{ID: domain.NewReplicaID(1, 1)}, {ID: domain.NewReplicaID(2, 2)}}
+	view.Publish(&cluster.State{Version: 1, Shards: []cluster.Shard{{ID: 1, Replicas: replicas}}})
+	node := w.StartNode(1)
+	w.StartNode(2)
+	node.Run(func() { StartProber(node.Loop, view) })
+	return w, node.Loop.GetPath(2)
+}
+
+func TestLongPollsDoNotRaiseTheLatencyOfADistantPeer(t *testing.T) {
+	w, path := startProbedPath(t, 220*time.Millisecond)
+	w.RunFor(5 * time.Second)
+	for range 200 {
+		path.ExpectReply()
+		require.False(t, w.RunUntil(w.DrawDuration(0, 2*time.Second), func() bool { return path.GetLatency() > 450*time.Millisecond }))
+	}
+}
+
+func TestReplyToAnEarlierRequestDoesNotHideARisingDelay(t *testing.T) {
+	path := eventloop.Path{RoundTrip: 2 * time.Second, Age: 4 * time.Second}
+	path.RecordReply(2900 * time.Millisecond)
+	path.Age += 400 * time.Millisecond
+	path.RecordPing(0, 3200*time.Millisecond)
+	require.Greater(t, path.GetLatency(), 3*time.Second)
+}
