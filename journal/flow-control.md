@@ -97,7 +97,7 @@ at a load average of 60 to 180.
 So the reserve has no clear gain: the resident size follows Go's soft limit. At 256 MiB the live heap averaged 117 MB, half of it received
 frames. The rest is the executable and garbage, which the budgets do not bound. A gateway therefore warns below 512 MiB. Refusing to start would break upgrades.
 
-**Not solved: leadership transfers.** With the test on eight cores beside four busy loops, seeds 1 to 4 at both 512 MiB and 1 GiB had no kill
+**Leadership transfers,** [solved later](health-model.md#a-flooded-leader). With the test on eight cores beside four busy loops, seeds 1 to 4 at both 512 MiB and 1 GiB had no kill
 and no error, but a term rose in seven of the eight runs. In all logs that were read (those of the shared machine), the controller took the leader of the
 flooded shard for a slow node, and the verdict then followed the load. CPU time does not separate a busy node from a slow one:
 the leader used only about 1.4 times that of its followers. The next thing to try is to report the refusals of large values, and suspend the verdict meanwhile.

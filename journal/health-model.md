@@ -24,7 +24,7 @@ On real processes with nftables and 2,100 requests/s, the cut between zones cost
 | Its clock | Ticks of the prober | The real clock: a node that was paused, or whose machine is busy, suspects everyone |
 | Which nodes relay | The recipient's Raft peers | Any node: a gateway without storage would send its whole load through a coordinator instead of withdrawing |
 | What is relayed | Calls and Raft messages | Only calls: the follower behind the cut would lag and need a snapshot. Also the sequencer's messages: any majority of the members suffices. |
-| Who moves a leader | The controller, by one cost for each node | Each leader, gateway and disk monitor, as before |
+| Who moves a leader | The controller, by one cost for each node; [the group](#who-replaces-a-distant-leader) if its links fail | Each leader, gateway and disk monitor, as before |
 | Who withdraws a gateway | The gateway, from other gateways' answers | The controller: a gateway that is cut off does not hear it, and none may withdraw while the coordinators are down |
 
 One hop suffices because of one invariant: a leader has direct links to a majority. That majority meets every other.
@@ -67,25 +67,66 @@ No seed gave a wrong answer. The runs used different seeds, and 10,000 were not 
 | With gradual delays in the check | 22 of about 1,900 |
 | With one-way cuts and slow coordinators handled | 7 of about 900 |
 | With timeouts that reset at each election, and all messages between replicas relayed | 10 of about 1,300: five stalls, and five reactions after 30 s. |
+| Just before the comparison of quorum latencies | 5 of 385 |
+| With it, and the first nine changes below | 0 of 576 |
+| With slow links at any chunk size again, and a narrower exemption of balancing | 2 of 1,177, then 1 of 279 and one seed of the test suite |
+| With all changes below | FINAL |
 
-Under random round trips of 0.2 or 2 s for five minutes, 1 of 30 seeds has one withdrawal.
+Under random round trips of 0.2 or 2 s for five minutes, 1 of 80 seeds has one withdrawal. A gateway that happens to be slow for 7 s
+cannot be told from one that stays so.
 
-### Causes of the remaining failures
+### Causes
 
-These are those ten seeds, and seven of 594 later ones. Message traces confirm the first three causes; the others are read from logs.
+Failures were too rare to gather 30 on the shared machine. So the search also used denser patterns, a bound that was 1 to 3 s shorter, and
+a check of settling after every pattern. The counts are the seeds that were examined in this pass.
 
-| Cause | Seeds | State |
+| Cause | Seeds | Rule now |
 |---|---|---|
-| A leader that bypasses its relays keeps its followers, and its transfer takes the cut link. | 2 | Fixed |
-| A deposed leader's late refusals count as the shard's latency, so one lost reply of its successor costs 4 s. | 1 | Fixed: only replies of the current term count. |
-| A scan that is lost on a slow link keeps its timeout and its slot after the link recovers. | 2, one traced | Fixed: the timeout falls with the round trip. |
-| The catalog's leader must move first, which takes 4 to 8 s. Its successor needs 2 s more before it moves a shard's leader. | 2 | Open |
-| A delay rises gradually, so the withdrawal or the election comes after 7 s or more. | 2 | Open |
-| One follower hears a leader that cannot hear it, and so does not vote for the other, which is seconds from that leader. | 1 | Open. Counting silence as distance might depose an overloaded leader. |
-| The catalog elects no working leader while a replica is replaced behind cut links. | 1 | Open, mechanism unknown |
-| A list stalls although all leaders are reachable. | 1 | Open, cause unknown |
-| Late transfers without a fault, apparently to balance traffic that the simulation magnifies | 3 | The check now expects those that follow a move of a span. One followed none. |
-| Jitter of 6 ms counts as a slow network under the simulation's low `MinExcessLatency`. | 2 | Open. Production requires 20 ms. |
+| A leader behind slow or one-way links waited for the controller, whose own leader sometimes had to move first. | 3 | [The group compares quorum latencies.](#who-replaces-a-distant-leader) |
+| A reply made all pings in flight look older than itself, so a rising delay was measured seconds late. | 1 | A path ages from the request, not from the reply. |
+| A timeout allowed for a round trip of seconds, and outlasted the link's recovery. | 1 | All calls end once their path is far faster. That replaces the same rule for scans alone. |
+| A client learned of a new leader only from the refusal of the distant old one. | 1 | It asks the far nearer replicas. |
+| A leader transferred to a follower whose pre-votes it heard, but which did not hear it. | 1 | A pre-vote is no contact. |
+| A healthy gateway admitted an old failure for 9 s or longer, so a failed one kept its clients. | 3, one traced | It does so for 3 s. |
+| Beside a gateway that had stalled, a slow one withdrew only after 8 to 9 s. | 3 near misses | The delay is 6.5 s instead of 7. At 5 s, random delays made 4 of 40 seeds withdraw. |
+| One ping's jitter counted as a slow network. | 1 | Within 10 ms, a ping raises the round trip by an eighth of its excess. |
+| A point request discarded a late reply. | None | It accepts one for its open attempt. |
+| A lost scan or history read waited for eight round trips. | 2, read from logs | Two |
+| A deposed controller fenced a span while its successor waited 30 s for a stalled copy. | 1 | The copy looks for a fence every second. |
+| A long poll left a link of 400 ms silent for 800 ms, which counted as a stall, so its gateway withdrew again and again. | 3, two traced | Silence counts only beyond two round trips. |
+| Three checks of settling used up the time for a seed's four faults. | 1 | Their time does not count. |
+| With almost no requests, magnified 100 times or more, noise moves a leader after 30 s. | 2, only in the search | Open. Any threshold can be crossed late by a random load. |
+
+The catalog that elected no leader during a replacement, and the list that stalled without a known cause, did not recur.
+
+### Who replaces a distant leader
+
+Four rules did: relayed acknowledgements counted only beside a direct majority, a leader bypassed relays that hid its distance, it transferred to
+such a relay, and a pre-vote made a follower ignore it again. Each worked around a missing number: how far the leader is from its quorums,
+compared with a follower. Followers now send that number.
+
+| Option | Result |
+|---|---|
+| Only the controller decides | Its reports and transfers cross the failed links, and it needed up to 10 s. |
+| The number includes the wait for the sequencer | A sealed sequencer waits for the catalog's leader, so no follower of that looked better. It now covers only links. |
+| The number ignores the disk | A leader with a stalled disk would refuse the controller's transfer to followers with slower links. |
+| It includes the current disk write | Between two writes the group returned the leadership: 10 to 18 elections a minute. A stall now counts until its penalty ends. |
+| A new field for it | Format version 3 would be without the rule. It takes a field that Raft and v0.3.0 ignore in a heartbeat response. |
+
+## A flooded leader
+
+The controller took the leader of a flooded shard for slow, and then its successor. Its event loop also stalled for up to 970 ms,
+which causes an election: it verified each large value before it refused the read, and sent any number of them in one round.
+Both are bounded now, and the rate of large values raises the latency that the detector tolerates. Suspending the detector while a node refuses
+requests was rejected, because a slow disk causes refusals too.
+
+| Beside the isolation test, on eight shared cores | Runs | With a slow node | With an election | With a call above 10 s |
+|---|---|---|---|---|
+| Six busy loops | 8 | 0 | 1 | 5 |
+| Four busy loops | 12 | 0 | 0 | 3 |
+
+The late call is a list of 600 KB, and sometimes also an update of 100 KB. In four instrumented runs the list had its data within 2.3 s, and needed up to 7.4 s
+more to send it over the connection that it shares with the flood.
 
 ## Separate machines
 
@@ -100,5 +141,5 @@ A node therefore now flushes before it leaves its groups. Its gain is unmeasured
 
 ## Size
 
-The expectation was 1,000 fewer lines. The change deletes about as many as it adds. The table, the pings and the relays are new, and
-the cases that the tests require of a gateway still need queries between gateways.
+The expectation was 1,000 fewer lines. The first version was 60 lines larger. The fixes above added 249 more: the comparison of quorum latencies deleted 98
+and added 168. The table, the pings and the relays are new, and the cases that the tests require of a gateway still need queries between gateways.
