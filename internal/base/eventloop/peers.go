@@ -65,7 +65,7 @@ func (p *Path) RecordPing(sendTime, now time.Duration) {
 		p.RecordReply(duration)
 		return
 	}
-	if !p.IsRising() {
+	if !p.IsRising() || duration >= p.raisedRoundTrip+riseDuration { // The lower result is then too old.
 		p.raisedRoundTrip, p.riseTime = duration, sendTime
 	}
 	if p.raisedRoundTrip = min(p.raisedRoundTrip, duration); p.isConfirmedBy(duration) || now-p.riseTime >= riseDuration {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/net/health"
 )
 
 // callLeader sends request until the catalog leader answers with a Reply, or timeout passes.
@@ -21,7 +22,10 @@ func callLeader[Reply wire.Message](c *Client, task *eventloop.Task, request wir
 			rotation = c.selectCoordinator(rotation)
 			target = rotation
 		}
-		message, err := task.Call(target, request, min(retry.GetTimeout(c.loop.GetPath(target)), deadline-c.loop.GetTime()))
+		// A leader that is farther than a majority is probably being replaced, so its distance does not extend the timeout.
+		majorityLatency := health.GetMajorityLatency(c.loop, c.listCoordinators(), (*eventloop.Path).GetLatency)
+		path := eventloop.Path{RoundTrip: min(c.loop.GetPath(target).RoundTrip, majorityLatency+c.loop.Tuning.Health.RelayMargin)}
+		message, err := task.Call(target, request, min(retry.GetTimeout(&path), deadline-c.loop.GetTime()))
 		var header wire.Header
 		if answer, ok := message.(wire.ShardReply); ok && answer.GetHeader().Leader != 0 && answer.GetHeader().Term >= c.leaderTerm {
 			header, c.leaderTerm = *answer.GetHeader(), answer.GetHeader().Term

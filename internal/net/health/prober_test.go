@@ -42,3 +42,10 @@ func TestReplyToAnEarlierRequestDoesNotHideARisingDelay(t *testing.T) {
 	path.RecordPing(0, 3200*time.Millisecond)
 	require.Greater(t, path.GetLatency(), 3*time.Second)
 }
+
+func TestOldPingDoesNotBoundARisingDelay(t *testing.T) {
+	path := eventloop.Path{Age: 2 * time.Second}
+	path.RecordPing(0, 330*time.Millisecond)
+	path.RecordPing(400*time.Millisecond, 1600*time.Millisecond)
+	require.Greater(t, path.GetLatency(), time.Second)
+}
