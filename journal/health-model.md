@@ -70,7 +70,7 @@ No seed gave a wrong answer. The runs used different seeds, and 10,000 were not 
 | Just before the comparison of quorum latencies | 5 of 385 |
 | With it, and the first nine changes below | 0 of 576 |
 | With slow links at any chunk size again, and a narrower exemption of balancing | 2 of 1,177, then 1 of 279 and one seed of the test suite |
-| With all changes below | FINAL |
+| With all changes below but that for an old ping | 1 of 1,194 |
 
 Under random round trips of 0.2 or 2 s for five minutes, 1 of 80 seeds has one withdrawal. A gateway that happens to be slow for 7 s
 cannot be told from one that stays so.
@@ -94,6 +94,7 @@ a check of settling after every pattern. The counts are the seeds that were exam
 | A lost scan or history read waited for eight round trips. | 2, read from logs | Two |
 | A deposed controller fenced a span while its successor waited 30 s for a stalled copy. | 1 | The copy looks for a fence every second. |
 | A long poll left a link of 400 ms silent for 800 ms, which counted as a stall, so its gateway withdrew again and again. | 3, two traced | Silence counts only beyond two round trips. |
+| One early ping held a rising round trip at 330 ms for 3 s, and catalog calls then waited four round trips for the old leader. | 1 | A far later result replaces it. A majority's round trip bounds the timeout. |
 | Three checks of settling used up the time for a seed's four faults. | 1 | Their time does not count. |
 | With almost no requests, magnified 100 times or more, noise moves a leader after 30 s. | 2, only in the search | Open. Any threshold can be crossed late by a random load. |
 
