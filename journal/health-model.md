@@ -96,6 +96,7 @@ a check of settling after every pattern. The counts are the seeds that were exam
 | A long poll left a link of 400 ms silent for 800 ms, which counted as a stall, so its gateway withdrew again and again. | 3, two traced | Silence counts only beyond two round trips. |
 | One early ping held a rising round trip at 330 ms for 3 s, and catalog calls then waited four round trips for the old leader. | 1 | A far later result replaces it. A majority's round trip bounds the timeout. |
 | Three checks of settling used up the time for a seed's four faults. | 1 | Their time does not count. |
+| A simulated slow reader needed over a minute for its backlog after the faults. | 1 | It then reads at full speed. |
 | With almost no requests, magnified 100 times or more, noise moves a leader after 30 s. | 2, only in the search | Open. Any threshold can be crossed late by a random load. |
 
 The catalog that elected no leader during a replacement, and the list that stalled without a known cause, did not recur.

@@ -33,6 +33,7 @@ func checkConvergence(s *simulation, task *eventloop.Task) {
 	checkAllKeysWritable(s, task)
 	for _, w := range s.clients.streams {
 		target := s.history.GetFloor()
+		w.maxReadDelay = 0 // A slow reader needs minutes for the backlog of a long run.
 		if !w.isConnected() {
 			s.clients.connectStream(w)
 		}
