@@ -50,9 +50,20 @@ var accidents = []fault{
 	{"gateway paused during updates", (*injector).pauseGatewayDuringUpdates, true},
 }
 
+// extendedAccidents run only with KSHARD_PROMISE_DURATION or KSHARD_PROMISE_FAULT, which keeps the default run short.
+var extendedAccidents = []fault{
+	{"replication: crashes during a membership change", (*injector).interruptMembershipChanges, true},
+	{"replication: leader killed during a catch-up", (*injector).killLeaderDuringCatchUp, true},
+	{"replication: leader with a high quorum latency", (*injector).delayQuorumOfLeader, true},
+}
+
 func TestPromisesHoldUnderAccidents(t *testing.T) {
 	t.Parallel()
-	settings := parseRunSettings(t, accidents)
+	candidates := accidents
+	if os.Getenv("KSHARD_PROMISE_DURATION") != "" || os.Getenv("KSHARD_PROMISE_FAULT") != "" {
+		candidates = slices.Concat(accidents, extendedAccidents)
+	}
+	settings := parseRunSettings(t, candidates)
 	layout := cmp.Or(os.Getenv("KSHARD_PROMISE_LAYOUT"), "combined")
 	require.Contains(t, layouts, layout, "KSHARD_PROMISE_LAYOUT")
 	cluster, relayed := startRelayedCluster(t, layouts[layout], settings)

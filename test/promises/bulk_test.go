@@ -3,6 +3,7 @@ package promises
 import (
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"strings"
 	"sync"
@@ -87,8 +88,19 @@ func (w *workload) runBulkList(random *rand.Rand) {
 	}
 	client := selectElement(random, w.clients[:len(w.clients)-1])
 	delay := selectElement(random, []time.Duration{0, 0, 5 * time.Millisecond, 100 * time.Millisecond})
-	w.readPages(request, func() *clientv3.Client {
+	w.readPages(request, math.MaxInt, func() *clientv3.Client {
 		time.Sleep(delay)
 		return client
+	})
+}
+
+// runLongList reads enough pages for a gateway to prefetch eight, from one gateway or from each in turn.
+// It may abandon the prefetched pages.
+func (w *workload) runLongList(random *rand.Rand) {
+	gatewayCount := len(w.clients) - 1
+	index, stride := random.IntN(gatewayCount), random.IntN(2)
+	w.readPages(read{kind: readPage, keyRange: newPrefixRange(rootPrefix), limit: 65}, 12+random.IntN(30), func() *clientv3.Client {
+		index += stride
+		return w.clients[index%gatewayCount]
 	})
 }

@@ -173,11 +173,23 @@ func (c *checker) checkDeleteCause(change notification, deletes []write, put wri
 	}
 }
 
-func (c *checker) checkWrite(w write) {
-	if w.outcome == outcomeUnknown {
-		return
+// checkRefusal allows `too many requests` only for a call that overlaps an overload in time and in its keys.
+func (c *checker) checkRefusal(refused call, keys keyRange) {
+	if !slices.ContainsFunc(c.overloads, func(o overload) bool {
+		return o.startTime <= refused.endTime && refused.startTime <= o.endTime && o.start < keys.end && keys.start < o.end
+	}) {
+		c.reportViolation("P9", "call %+v for %q was refused outside the overloads %+v", refused, keys, c.overloads)
 	}
-	if w.outcome != outcomeSucceeded && w.outcome != outcomeConflict {
+}
+
+func (c *checker) checkWrite(w write) {
+	switch w.outcome {
+	case outcomeUnknown:
+		return
+	case outcomeOverloaded:
+		c.checkRefusal(w.call, newSingleKeyRange(w.key))
+		return
+	case outcomeUnexpectedError, outcomeCompacted:
 		c.reportViolation("errors", "write %+v", w)
 		return
 	}
@@ -202,6 +214,9 @@ func (c *checker) checkRead(r read) {
 	earlierRevision := c.getRevisionBefore(r.startTime)
 	switch r.outcome {
 	case outcomeUnknown:
+		return
+	case outcomeOverloaded:
+		c.checkRefusal(r.call, r.keyRange)
 		return
 	case outcomeCompacted:
 		if compacted := c.getCompactionBefore(r.endTime); compacted <= cmp.Or(r.pinnedRevision, earlierRevision) {
@@ -248,6 +263,9 @@ func (c *checker) checkWatch(w watch) {
 			next = remaining[0]
 		}
 		next.receiveTime = received.receiveTime
+		if w.omitsPrevious {
+			next.previous = record{}
+		}
 		switch {
 		case received.key == "" && received.revision >= position && (next.key == "" || next.revision > received.revision):
 		case received == next:

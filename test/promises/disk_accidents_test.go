@@ -64,6 +64,25 @@ func (i *injector) wipeRepeatedly() {
 	i.stopNodeWhenSafe(nodeIDs[2])
 }
 
+// interruptMembershipChanges kills the peers of a wiped node while their groups replace its replicas.
+func (i *injector) interruptMembershipChanges() {
+	nodeIDs := i.selectGroup()
+	i.alterStore(nodeIDs[0], i.removeDataDirectory)
+	for range 4 {
+		i.sleepRandomly(200 * time.Millisecond << i.random.IntN(4))
+		victimIDs := selectElement(i.random, [][]uint64{nodeIDs[1:2], nodeIDs[2:3], nodeIDs[1:], nodeIDs})
+		i.logStep("kill nodes %v", victimIDs)
+		for _, nodeID := range victimIDs {
+			i.relayed.killNode(nodeID)
+		}
+		for _, nodeID := range victimIDs {
+			i.relayed.startNode(nodeID)
+		}
+	}
+	i.requireService("the crashes during the repair", func() {})
+	i.stopNodeWhenSafe(nodeIDs[1])
+}
+
 // restoreTwice restores a copy again, during or after the replacement of its replicas.
 func (i *injector) restoreTwice() {
 	nodeIDs := i.selectGroup()

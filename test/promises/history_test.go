@@ -54,6 +54,7 @@ const (
 	outcomeSucceeded
 	outcomeConflict
 	outcomeCompacted
+	outcomeOverloaded // `too many requests`: a write did not apply.
 	outcomeUnexpectedError
 )
 
@@ -112,6 +113,7 @@ type notification struct {
 type watch struct {
 	keyRange
 	startRevision int64
+	omitsPrevious bool // The watch does not request prev_kv.
 	notifications []notification
 	endTime       time.Duration
 	isExpired     bool
@@ -123,6 +125,12 @@ type compaction struct {
 	revision int64
 }
 
+// overload is an interval in which the requests for one range may exceed their quota.
+type overload struct {
+	keyRange
+	startTime, endTime time.Duration
+}
+
 // history holds everything that the clients sent and received. The mutex guards it during a run.
 type history struct {
 	mutex       sync.Mutex
@@ -130,6 +138,7 @@ type history struct {
 	reads       []read
 	watches     []watch
 	compactions []compaction
+	overloads   []overload
 	// changeLog holds the events of one watch on all keys. The checker verifies it against writes
 	// before it compares anything else with it.
 	changeLog []notification

@@ -136,6 +136,7 @@ func (i *injector) pauseShardUnderBacklog() {
 		i.cluster.PauseNode(i.t, nodeID)
 	}
 	var requests sync.WaitGroup
+	startTime := i.workload.getTime()
 	for range requestCount {
 		random := rand.New(rand.NewPCG(i.random.Uint64(), 0))
 		requests.Go(func() {
@@ -148,4 +149,5 @@ func (i *injector) pauseShardUnderBacklog() {
 		i.cluster.ResumeNode(i.t, nodeID)
 	}
 	requests.Wait()
+	appendLocked(&i.workload.history, &i.workload.overloads, overload{newPrefixRange(prefix), startTime, i.workload.getTime()})
 }

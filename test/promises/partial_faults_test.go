@@ -175,6 +175,20 @@ func (i *injector) degradeLinks() {
 	i.stopNodeWhenSafe(i.selectGroup()[0])
 }
 
+// delayQuorumOfLeader delays only the links from a leader to its followers, and requires another leader.
+func (i *injector) delayQuorumOfLeader() {
+	shard, delays := i.selectShard(), linkFaults{}
+	delay := selectElement(i.random, []time.Duration{400 * time.Millisecond, 800 * time.Millisecond})
+	for _, nodeID := range shard.Replicas {
+		if nodeID != shard.Leader {
+			delays[direction{shard.Leader, nodeID}] = delay
+		}
+	}
+	defer i.relayed.linkFaults.Store(nil)
+	i.requireLastingService(fmt.Sprint("link faults ", delays), func() { i.relayed.linkFaults.Store(&delays) })
+	i.logStep("node %d leads shard %d", i.cluster.WaitForLeader(i.t, shard.ID, shard.Leader), shard.ID)
+}
+
 // cutLinkAndStopThirdNode requires that the status names a problem, or that the stop is safe.
 func (i *injector) cutLinkAndStopThirdNode() {
 	const detectionTime = 6 * time.Second

@@ -33,6 +33,7 @@ func newValidHistory() *history {
 			{call: newCall(outcomeConflict, 30), key: key, valueHash: 3, expectedRevision: 10, conflictRecord: updated},
 			{call: newCall(outcomeSucceeded, 40), key: ttlKey, valueHash: 4, lease: 7, ttl: 45},
 			{call: newCall(outcomeSucceeded, 50), key: key, isDelete: true, expectedRevision: 20},
+			{call: call{startTime: 14, endTime: 15, outcome: outcomeOverloaded}, key: key, valueHash: 5},
 		},
 		reads: []read{
 			{call: newCall(outcomeSucceeded, 25), kind: readPoint, keyRange: newSingleKeyRange(key), records: []record{updated}, count: 1},
@@ -44,6 +45,7 @@ func newValidHistory() *history {
 			{keyRange: all, startRevision: 5, isExpired: true, endTime: 80},
 		},
 		compactions: []compaction{{call{startTime: 65, endTime: 66}, 30}},
+		overloads:   []overload{{newPrefixRange(podPrefix + "a/"), 13, 16}},
 	}
 }
 
@@ -80,6 +82,10 @@ func TestCheckerDetectsPlantedErrors(t *testing.T) {
 		{"write below an earlier revision", "P6", func(h *history) { h.writes[3].startTime = 55 }},
 		{"shared revision", "P6", func(h *history) { h.changeLog[4].revision = 50 }},
 		{"early expiry", "TTL", func(h *history) { h.writes[3].ttl = 60 }},
+		{"write applied after too many requests", "P2", func(h *history) { h.writes[1].outcome = outcomeOverloaded }},
+		{"refusal in another namespace", "P9", func(h *history) { h.writes[5].key = podPrefix + "b/y" }},
+		{"refusal after the overload", "P9", func(h *history) { h.reads[0].outcome = outcomeOverloaded }},
+		{"unrequested prev_kv", "P3", func(h *history) { h.watches[0].omitsPrevious = true }},
 		{"undocumented error", "errors", func(h *history) { h.reads[0].outcome = outcomeUnexpectedError }},
 	} {
 		t.Run(test.name, func(t *testing.T) {

@@ -49,7 +49,7 @@ func parseRunSettings(t *testing.T, candidates []fault) (settings runSettings) {
 	settings.coldKeyCount, settings.coldClientCount = parseCount(t, "KSHARD_PROMISE_KEYS", 1000), parseCount(t, "KSHARD_PROMISE_CLIENTS", 1)
 	settings.clusterFlags = strings.Fields(os.Getenv("KSHARD_PROMISE_FLAGS"))
 	isExcluded := func(f fault) bool { return !strings.Contains(f.name, os.Getenv("KSHARD_PROMISE_FAULT")) }
-	require.NotEmpty(t, slices.DeleteFunc(slices.Concat(faults, accidents), isExcluded), "faults whose name contains KSHARD_PROMISE_FAULT")
+	require.NotEmpty(t, slices.DeleteFunc(slices.Concat(faults, accidents, extendedAccidents), isExcluded), "faults whose name contains KSHARD_PROMISE_FAULT")
 	settings.faults = slices.DeleteFunc(slices.Clone(candidates), isExcluded)
 	if len(settings.faults) == 0 {
 		t.Skip("KSHARD_PROMISE_FAULT selects no fault of this test")
@@ -108,10 +108,10 @@ func checkPromises(faultInjector *injector) map[string]int {
 func countTraffic(c *checker) map[string]int {
 	counts := map[string]int{"TTL expiries": c.expiryCount, "unknown writes that applied": c.appliedUnknownCount, "watches": len(c.watches)}
 	for _, w := range c.writes {
-		counts[map[outcome]string{outcomeSucceeded: "acknowledged writes", outcomeConflict: "conflicts", outcomeUnknown: "unknown writes"}[w.outcome]]++
+		counts[map[outcome]string{outcomeSucceeded: "acknowledged writes", outcomeConflict: "conflicts", outcomeUnknown: "unknown writes", outcomeOverloaded: "refused writes"}[w.outcome]]++
 	}
 	for _, r := range c.reads {
-		counts[map[outcome]string{outcomeSucceeded: string(r.kind), outcomeCompacted: "expired reads", outcomeUnknown: "failed reads"}[r.outcome]]++
+		counts[map[outcome]string{outcomeSucceeded: string(r.kind), outcomeCompacted: "expired reads", outcomeUnknown: "failed reads", outcomeOverloaded: "refused reads"}[r.outcome]]++
 		if r.kind == readPage && r.limit > 64 && r.hasMore && newPrefixRange(bulkPrefix).containsKey(r.start) {
 			counts["large pages"]++
 		}

@@ -44,6 +44,8 @@ func (r *recorder) runCall(extraTimeout time.Duration, send func(ctx context.Con
 		return result
 	case errors.Is(rpctypes.Error(err), rpctypes.ErrCompacted):
 		result.outcome = outcomeCompacted
+	case errors.Is(rpctypes.Error(err), rpctypes.ErrTooManyRequests):
+		result.outcome = outcomeOverloaded
 	case status.Code(err) != codes.Unavailable && time.Now().Before(deadline):
 		result.outcome = outcomeUnexpectedError
 	}
@@ -129,8 +131,11 @@ func (r *recorder) sendCompaction(revision int64) {
 
 // receiveWatch runs w, whose keyRange and startRevision are set, until it ends or ctx does. It
 // stores the revision of each notification in position.
-func (r *recorder) receiveWatch(ctx context.Context, client *clientv3.Client, w watch, position *atomic.Int64) watch {
-	options := []clientv3.OpOption{clientv3.WithRev(w.startRevision), clientv3.WithPrevKV(), clientv3.WithProgressNotify()}
+func (r *recorder) receiveWatch(ctx context.Context, client clientv3.Watcher, w watch, position *atomic.Int64) watch {
+	options := []clientv3.OpOption{clientv3.WithRev(w.startRevision), clientv3.WithProgressNotify()}
+	if !w.omitsPrevious {
+		options = append(options, clientv3.WithPrevKV())
+	}
 	if w.keyRange != newSingleKeyRange(w.start) {
 		options = append(options, clientv3.WithRange(w.end))
 	}

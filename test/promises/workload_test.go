@@ -3,6 +3,7 @@ package promises
 import (
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -116,6 +117,8 @@ func startWorkload(t *testing.T, endpoints []string, settings runSettings) *work
 	w.startFreshListers(requestContext)
 	w.startLargeValueReaders(requestContext)
 	w.startColdClients(requestContext, settings.coldKeyCount, settings.coldClientCount)
+	w.startTask(requestContext, &w.requestTasks, 2*time.Second, w.runLongList)
+	w.startTask(requestContext, &w.requestTasks, 2*time.Second, func(random *rand.Rand) { w.runWatchGroup(requestContext, random) })
 	return w
 }
 
@@ -179,12 +182,13 @@ func (w *workload) runList(random *rand.Rand) {
 	if random.IntN(4) == 0 {
 		request.pinnedRevision = w.selectOldRevision(random)
 	}
-	w.readPages(request, func() *clientv3.Client { return selectElement(random, w.clients) })
+	w.readPages(request, math.MaxInt, func() *clientv3.Client { return selectElement(random, w.clients) })
 }
 
-// readPages sends request, and continues it at the same revision until its range ends or a page fails.
-func (w *workload) readPages(request read, selectClient func() *clientv3.Client) {
-	for {
+// readPages sends request, and continues it at the same revision until its range ends, a page fails
+// or it has read maxPageCount pages.
+func (w *workload) readPages(request read, maxPageCount int, selectClient func() *clientv3.Client) {
+	for range maxPageCount {
 		page := w.sendRead(selectClient(), request)
 		if !page.hasMore || len(page.records) == 0 {
 			return
