@@ -29,32 +29,32 @@ var layouts = map[string][]string{
 
 // accidents apply to every layout. None destroys the disks of more than a minority of any group.
 var accidents = []fault{
-	{"reads from a lagging follower", (*injector).readFromLaggingFollower, true},
-	{"links of a gateway are cut", (*injector).cutOffGateway, true},
-	{"links of a minority are cut or delayed", (*injector).degradeLinks, true},
-	{"links between two nodes are cut, and a third stops", (*injector).cutLinkAndStopThirdNode, false},
-	{"throttled process", (*injector).throttleProcess, true},
-	{"disk wiped repeatedly", (*injector).wipeRepeatedly, true},
-	{"disk restored twice from one copy", (*injector).restoreTwice, true},
-	{"disk lost beside a lagging replica", (*injector).loseDiskBesideLaggingReplica, true},
-	{"disk with files of a peer", (*injector).copyFilesOfPeer, true},
-	{"disk with files of another cluster", (*injector).copyFilesOfForeignCluster, true},
-	{"disk with swapped databases", (*injector).swapDatabases, true},
-	{"disks rotated among all nodes", (*injector).rotateDisks, true},
-	{"disk with flipped bits", (*injector).flipBits, true},
-	{"disk restored from a copy beside a lagging replica", (*injector).restoreCopyBesideLaggingReplica, true},
-	{"disk with a damaged log tail beside a lagging replica", (*injector).damageLogTailBesideLaggingReplica, true},
-	{"restart of a group in turn", (*injector).restartGroupInTurn, true},
-	{"restart of all nodes on copied directories", (*injector).restartAllOnCopies, true},
-	{"restart of the relays around a cut link", (*injector).restartRelaysAroundCutLink, true},
-	{"gateway paused during updates", (*injector).pauseGatewayDuringUpdates, true},
+	newFault("reads from a lagging follower", linkInjector.readFromLaggingFollower, true),
+	newFault("links of a gateway are cut", linkInjector.cutOffGateway, true),
+	newFault("links of a minority are cut or delayed", linkInjector.degradeLinks, true),
+	newFault("links between two nodes are cut, and a third stops", linkInjector.cutLinkAndStopThirdNode, false),
+	newFault("throttled process", restartInjector.throttleProcess, true),
+	newFault("disk wiped repeatedly", diskInjector.wipeRepeatedly, true),
+	newFault("disk restored twice from one copy", diskInjector.restoreTwice, true),
+	newFault("disk lost beside a lagging replica", diskInjector.loseDiskBesideLaggingReplica, true),
+	newFault("disk with files of a peer", diskInjector.copyFilesOfPeer, true),
+	newFault("disk with files of another cluster", diskInjector.copyFilesOfForeignCluster, true),
+	newFault("disk with swapped databases", diskInjector.swapDatabases, true),
+	newFault("disks rotated among all nodes", diskInjector.rotateDisks, true),
+	newFault("disk with flipped bits", diskInjector.flipBits, true),
+	newFault("disk restored from a copy beside a lagging replica", diskInjector.restoreCopyBesideLaggingReplica, true),
+	newFault("disk with a damaged log tail beside a lagging replica", diskInjector.damageLogTailBesideLaggingReplica, true),
+	newFault("restart of a group in turn", restartInjector.restartGroupInTurn, true),
+	newFault("restart of all nodes on copied directories", diskInjector.restartAllOnCopies, true),
+	newFault("restart of the relays around a cut link", linkInjector.restartRelaysAroundCutLink, true),
+	newFault("gateway paused during updates", restartInjector.pauseGatewayDuringUpdates, true),
 }
 
 // extendedAccidents run only with KSHARD_PROMISE_DURATION or KSHARD_PROMISE_FAULT, which keeps the default run short.
 var extendedAccidents = []fault{
-	{"replication: crashes during a membership change", (*injector).interruptMembershipChanges, true},
-	{"replication: leader killed during a catch-up", (*injector).killLeaderDuringCatchUp, true},
-	{"replication: leader with a high quorum latency", (*injector).delayQuorumOfLeader, true},
+	newFault("replication: crashes during a membership change", diskInjector.interruptMembershipChanges, true),
+	newFault("replication: leader killed during a catch-up", restartInjector.killLeaderDuringCatchUp, true),
+	newFault("replication: leader with a high quorum latency", linkInjector.delayQuorumOfLeader, true),
 }
 
 func TestPromisesHoldUnderAccidents(t *testing.T) {
@@ -164,6 +164,11 @@ func (i *injector) selectGroup() []uint64 {
 	return nodeIDs
 }
 
+// selectBusyNode prefers leaders.
+func (i *injector) selectBusyNode() uint64 {
+	return selectElement(i.random, []uint64{i.selectShard().Leader, i.status.Catalog.Leader, selectElement(i.random, i.relayed.nodes).ID})
+}
+
 func (i *injector) logStep(format string, arguments ...any) {
 	i.t.Helper()
 	i.t.Logf("%.1f s (%s):   %s", i.workload.getTime().Seconds(), time.Now().Format("15:04:05.000"), fmt.Sprintf(format, arguments...))
@@ -203,6 +208,13 @@ func (i *injector) requireService(description string, startFault func()) {
 		time.Sleep(harness.PollInterval)
 	}
 	i.logStep("requests served after %.1f s, watch after %.1f s", requestStall.Seconds(), time.Since(startTime).Seconds())
+}
+
+// requireLastingService checks P8 at the start of a fault, and again after the reactions to it.
+func (i *injector) requireLastingService(description string, startFault func()) {
+	i.requireService(description, startFault)
+	i.sleepRandomly(4 * time.Second)
+	i.requireService("the continuation of "+description, func() {})
 }
 
 // requireAnswers requires that a whole round of probes succeeds within maxStall, and returns its highest revision.

@@ -17,17 +17,20 @@ import (
 	"github.com/rovana-cloud/kshard/test/harness"
 )
 
-func (i *injector) getStoreDirectory(nodeID uint64) string {
+// diskInjector alters the data directories of a relayedCluster.
+type diskInjector struct{ *injector }
+
+func (i diskInjector) getStoreDirectory(nodeID uint64) string {
 	return filepath.Join(i.relayed.nodes[nodeID-1].DataDirectory, "store")
 }
 
-func (i *injector) replaceDirectory(destination, source string) {
+func (i diskInjector) replaceDirectory(destination, source string) {
 	i.logStep("copy %s to %s", source, destination)
 	require.NoError(i.t, os.RemoveAll(destination))
 	harness.RequireCommand(i.t, "cp", "-a", source, destination)
 }
 
-func (i *injector) listPaths(directory, pattern string) []string {
+func (i diskInjector) listPaths(directory, pattern string) []string {
 	paths, err := filepath.Glob(filepath.Join(directory, pattern))
 	require.NoError(i.t, err)
 	require.NotEmpty(i.t, paths, "%s in %s", pattern, directory)
@@ -35,25 +38,25 @@ func (i *injector) listPaths(directory, pattern string) []string {
 }
 
 // alterStore kills the node, calls alter with its store directory, and starts the node.
-func (i *injector) alterStore(nodeID uint64, alter func(storeDirectory string)) {
+func (i diskInjector) alterStore(nodeID uint64, alter func(storeDirectory string)) {
 	i.relayed.killNode(nodeID)
 	alter(i.getStoreDirectory(nodeID))
 	i.relayed.startNode(nodeID)
 }
 
-func (i *injector) removeDataDirectory(storeDirectory string) {
+func (i diskInjector) removeDataDirectory(storeDirectory string) {
 	i.logStep("remove %s", filepath.Dir(storeDirectory))
 	require.NoError(i.t, os.RemoveAll(filepath.Dir(storeDirectory)))
 }
 
-func (i *injector) copyStore(nodeID uint64) (copyDirectory string) {
+func (i diskInjector) copyStore(nodeID uint64) (copyDirectory string) {
 	copyDirectory = filepath.Join(i.cluster.Directory, "store-copy")
 	i.alterStore(nodeID, func(storeDirectory string) { i.replaceDirectory(copyDirectory, storeDirectory) })
 	return copyDirectory
 }
 
 // wipeRepeatedly wipes one node during its own repair, and a peer as soon as the status allows a stop.
-func (i *injector) wipeRepeatedly() {
+func (i diskInjector) wipeRepeatedly() {
 	nodeIDs := i.selectGroup()
 	for range 1 + i.random.IntN(4) {
 		i.sleepRandomly(100 * time.Millisecond << i.random.IntN(5))
@@ -65,7 +68,7 @@ func (i *injector) wipeRepeatedly() {
 }
 
 // interruptMembershipChanges kills the peers of a wiped node while their groups replace its replicas.
-func (i *injector) interruptMembershipChanges() {
+func (i diskInjector) interruptMembershipChanges() {
 	nodeIDs := i.selectGroup()
 	i.alterStore(nodeIDs[0], i.removeDataDirectory)
 	for range 4 {
@@ -84,7 +87,7 @@ func (i *injector) interruptMembershipChanges() {
 }
 
 // restoreTwice restores a copy again, during or after the replacement of its replicas.
-func (i *injector) restoreTwice() {
+func (i diskInjector) restoreTwice() {
 	nodeIDs := i.selectGroup()
 	copyDirectory := i.copyStore(nodeIDs[0])
 	for range 2 {
@@ -96,7 +99,7 @@ func (i *injector) restoreTwice() {
 
 // alterStoreBesideLaggingReplica leaves acknowledged writes on nodeIDs[0] and nodeIDs[2] only. It calls alter
 // with the store directory of the former, and starts the latter last.
-func (i *injector) alterStoreBesideLaggingReplica(nodeIDs []uint64, alter func(storeDirectory string)) {
+func (i diskInjector) alterStoreBesideLaggingReplica(nodeIDs []uint64, alter func(storeDirectory string)) {
 	victimID, laggingID, currentID := nodeIDs[0], nodeIDs[1], nodeIDs[2]
 	i.waitUntilStopIsSafe()
 	delays := linkFaults{{victimID, laggingID}: cutLink, {currentID, laggingID}: cutLink}
@@ -118,7 +121,7 @@ func (i *injector) alterStoreBesideLaggingReplica(nodeIDs []uint64, alter func(s
 }
 
 // loseDiskBesideLaggingReplica starts a node without its log or its databases, or with its original store after it ran on a copy.
-func (i *injector) loseDiskBesideLaggingReplica() {
+func (i diskInjector) loseDiskBesideLaggingReplica() {
 	nodeIDs, originalDirectory := i.selectGroup(), filepath.Join(i.cluster.Directory, "store-original")
 	i.alterStore(nodeIDs[0], func(storeDirectory string) {
 		i.replaceDirectory(originalDirectory, storeDirectory)
@@ -137,13 +140,13 @@ func (i *injector) loseDiskBesideLaggingReplica() {
 	})
 }
 
-func (i *injector) restoreCopyBesideLaggingReplica() {
+func (i diskInjector) restoreCopyBesideLaggingReplica() {
 	nodeIDs := i.selectGroup()
 	copyDirectory := i.copyStore(nodeIDs[0])
 	i.alterStoreBesideLaggingReplica(nodeIDs, func(storeDirectory string) { i.replaceDirectory(storeDirectory, copyDirectory) })
 }
 
-func (i *injector) damageLogTailBesideLaggingReplica() {
+func (i diskInjector) damageLogTailBesideLaggingReplica() {
 	i.alterStoreBesideLaggingReplica(i.selectGroup(), func(storeDirectory string) {
 		damage := selectElement(i.random, waltest.TailDamages)
 		i.logStep("log damage in %s: %s", storeDirectory, damage.Name)
@@ -151,7 +154,7 @@ func (i *injector) damageLogTailBesideLaggingReplica() {
 	})
 }
 
-func (i *injector) copyFilesOfPeer() {
+func (i diskInjector) copyFilesOfPeer() {
 	nodeIDs := i.selectGroup()
 	copyDirectory := i.copyStore(nodeIDs[1])
 	i.waitUntilStopIsSafe()
@@ -159,7 +162,7 @@ func (i *injector) copyFilesOfPeer() {
 	i.stopNodeWhenSafe(selectElement(i.random, nodeIDs[1:]))
 }
 
-func (i *injector) copyFilesOfForeignCluster() {
+func (i diskInjector) copyFilesOfForeignCluster() {
 	nodeIDs := i.selectGroup()
 	i.copyFiles(nodeIDs[0], filepath.Join(i.relayed.foreignDirectory, "nodes", fmt.Sprint(nodeIDs[0]), "data", "store"))
 	i.stopNodeWhenSafe(nodeIDs[1])
@@ -167,7 +170,7 @@ func (i *injector) copyFilesOfForeignCluster() {
 
 // copyFiles replaces the node's store, its log or one of its databases with that of sourceDirectory.
 // If the node refuses them, it gets an empty disk.
-func (i *injector) copyFiles(nodeID uint64, sourceDirectory string) {
+func (i diskInjector) copyFiles(nodeID uint64, sourceDirectory string) {
 	pattern := selectElement(i.random, []string{"", "wal", "replica-*"})
 	i.alterStore(nodeID, func(storeDirectory string) {
 		i.replaceDirectory(selectElement(i.random, i.listPaths(storeDirectory, pattern)), selectElement(i.random, i.listPaths(sourceDirectory, pattern)))
@@ -179,7 +182,7 @@ func (i *injector) copyFiles(nodeID uint64, sourceDirectory string) {
 }
 
 // waitForRepairOrExit requires that the node recovers, or exits with an error and without a panic.
-func (i *injector) waitForRepairOrExit(nodeID uint64) (hasExited bool) {
+func (i diskInjector) waitForRepairOrExit(nodeID uint64) (hasExited bool) {
 	process := i.relayed.processes[nodeID]
 	harness.WaitUntil(i.t, fmt.Sprintf("node %d has recovered or exited", nodeID), func() error {
 		if process.HasExited() {
@@ -198,7 +201,7 @@ func (i *injector) waitForRepairOrExit(nodeID uint64) (hasExited bool) {
 }
 
 // rotateDirectories moves each directory to the path that precedes it, and the first to the last.
-func (i *injector) rotateDirectories(paths ...string) {
+func (i diskInjector) rotateDirectories(paths ...string) {
 	i.logStep("rotate %s", paths)
 	temporaryPath := filepath.Join(i.cluster.Directory, "rotated")
 	freePath := temporaryPath
@@ -209,14 +212,14 @@ func (i *injector) rotateDirectories(paths ...string) {
 }
 
 // swapDatabases gives each replica of one node the intact database of another shard.
-func (i *injector) swapDatabases() {
+func (i diskInjector) swapDatabases() {
 	nodeIDs := i.selectGroup()
 	i.alterStore(nodeIDs[0], func(storeDirectory string) { i.rotateDirectories(i.listPaths(storeDirectory, "replica-*")...) })
 	i.stopNodeWhenSafe(nodeIDs[1])
 }
 
 // rotateDisks starts every node on the disk of another, and then on its own, which must be intact.
-func (i *injector) rotateDisks() {
+func (i diskInjector) rotateDisks() {
 	nodeIDs := i.relayed.listNodeIDs(harness.RoleCoordinator, harness.RoleStorage)
 	var directories []string
 	for _, nodeID := range nodeIDs {
@@ -239,7 +242,7 @@ func (i *injector) rotateDisks() {
 }
 
 // flipBits inverts one bit in each of a random subset of a stopped node's files.
-func (i *injector) flipBits() {
+func (i diskInjector) flipBits() {
 	nodeIDs, probability := i.selectGroup(), selectElement(i.random, []float64{0.1, 0.3, 1})
 	i.alterStore(nodeIDs[0], func(storeDirectory string) {
 		var flips []string
@@ -260,4 +263,18 @@ func (i *injector) flipBits() {
 		i.logStep("flipped %d bits on node %d: %.1000s", len(flips), nodeIDs[0], strings.Join(flips, " "))
 	})
 	i.stopNodeWhenSafe(nodeIDs[1])
+}
+
+// restartAllOnCopies follows docs/disks.md for the move of a whole cluster. No replica has a warm peer afterwards.
+func (i diskInjector) restartAllOnCopies() {
+	nodeIDs, copyDirectory := i.relayed.listNodeIDs(harness.RoleCoordinator, harness.RoleStorage), filepath.Join(i.cluster.Directory, "store-copy")
+	for _, nodeID := range nodeIDs {
+		i.relayed.killNode(nodeID)
+	}
+	for _, index := range i.random.Perm(len(nodeIDs)) {
+		i.replaceDirectory(copyDirectory, i.getStoreDirectory(nodeIDs[index]))
+		i.rotateDirectories(copyDirectory, i.getStoreDirectory(nodeIDs[index]))
+		i.relayed.startNode(nodeIDs[index])
+	}
+	i.requireService("the start of all nodes on copies", func() {})
 }

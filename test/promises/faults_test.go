@@ -5,12 +5,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"slices"
 	"strconv"
-	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -23,8 +19,8 @@ import (
 // minShardCount is also the default.
 const minShardCount = 3
 
-// injector applies one fault at a time, on the test's goroutine. Each method waits for evidence of
-// its fault's effect, and then starts or resumes the nodes.
+// injector applies one fault at a time, on the test's goroutine. It holds what all kinds of fault
+// share. Each fault waits for evidence of its effect, and then starts or resumes the nodes.
 type injector struct {
 	runSettings
 	t         *testing.T
@@ -61,25 +57,28 @@ type fault struct {
 	hasMoves bool // Spans move and split during the fault.
 }
 
-var faults = []fault{
-	{"kill shard leaders", (*injector).killLeaders, true},
-	{"pause a shard leader", func(i *injector) { i.replaceLeader(i.cluster.PauseNode, i.cluster.ResumeNode) }, true},
-	{"stop a shard leader", func(i *injector) { i.replaceLeader(i.cluster.StopNode, i.cluster.StartNode) }, true},
-	{"kill a gateway and the catalog leader", func(i *injector) { i.interruptFrontNodes(i.cluster.KillNode, i.cluster.StartNode) }, true},
-	{"pause a gateway and the catalog leader", func(i *injector) { i.interruptFrontNodes(i.cluster.PauseNode, i.cluster.ResumeNode) }, true},
-	{"stop a gateway and the catalog leader", func(i *injector) { i.interruptFrontNodes(i.cluster.StopNode, i.cluster.StartNode) }, true},
-	{"kill all coordinators", (*injector).killCoordinators, true},
-	{"empty disk", func(i *injector) { i.replaceDisk(false) }, true},
-	{"old disk", func(i *injector) { i.replaceDisk(true) }, true},
-	{"crash the cluster", func(i *injector) { i.cluster.Crash(i.t); i.cluster.Start(i.t) }, true},
-	{"kill a whole shard", (*injector).killShard, false},
-	{"partition a leader from its followers", (*injector).partitionLeaders, true},
-	{"pause a leader while coordinators restart", (*injector).pauseLeaderAndRestartCoordinators, true},
-	{"pause a shard under a backlog", (*injector).pauseShardUnderBacklog, false},
-	{"slow links", (*injector).slowLinks, true},
+// newFault takes a method of the injector for one kind of fault, such as diskInjector.
+func newFault[T ~struct{ *injector }](name string, inject func(T), hasMoves bool) fault {
+	return fault{name, func(i *injector) { inject(T{i}) }, hasMoves}
 }
 
-type nodeAction func(t testing.TB, nodeID uint64)
+var faults = []fault{
+	newFault("kill shard leaders", processInjector.killLeaders, true),
+	newFault("pause a shard leader", func(i processInjector) { i.replaceLeader(i.cluster.PauseNode, i.cluster.ResumeNode) }, true),
+	newFault("stop a shard leader", func(i processInjector) { i.replaceLeader(i.cluster.StopNode, i.cluster.StartNode) }, true),
+	newFault("kill a gateway and the catalog leader", func(i processInjector) { i.interruptFrontNodes(i.cluster.KillNode, i.cluster.StartNode) }, true),
+	newFault("pause a gateway and the catalog leader", func(i processInjector) { i.interruptFrontNodes(i.cluster.PauseNode, i.cluster.ResumeNode) }, true),
+	newFault("stop a gateway and the catalog leader", func(i processInjector) { i.interruptFrontNodes(i.cluster.StopNode, i.cluster.StartNode) }, true),
+	newFault("kill all coordinators", processInjector.killCoordinators, true),
+	newFault("empty disk", func(i processInjector) { i.replaceDisk(false) }, true),
+	newFault("old disk", func(i processInjector) { i.replaceDisk(true) }, true),
+	newFault("crash the cluster", func(i processInjector) { i.cluster.Crash(i.t); i.cluster.Start(i.t) }, true),
+	newFault("kill a whole shard", processInjector.killShard, false),
+	newFault("partition a leader from its followers", relayInjector.partitionLeaders, true),
+	newFault("pause a leader while coordinators restart", processInjector.pauseLeaderAndRestartCoordinators, true),
+	newFault("pause a shard under a backlog", processInjector.pauseShardUnderBacklog, false),
+	newFault("slow links", relayInjector.slowLinks, true),
+}
 
 func (i *injector) sleepRandomly(maximum time.Duration) {
 	time.Sleep(time.Duration(i.random.Int64N(int64(maximum))))
@@ -166,135 +165,6 @@ func (i *injector) selectShard() harness.Shard {
 	return i.status.GetShard(i.status.GetShardIDsOfKeys(selectKey(i.random))[0])
 }
 
-func (i *injector) replaceLeader(interrupt, resume nodeAction) {
-	shard := i.selectShard()
-	leader := i.cluster.WaitForLeader(i.t, shard.ID)
-	interrupt(i.t, leader)
-	i.cluster.WaitForLeader(i.t, shard.ID, leader)
-	i.sleepRandomly(500 * time.Millisecond)
-	resume(i.t, leader)
-}
-
-// killLeaders kills several leaders in turn, because only some kills fall between the replication
-// of a write and its reply, where a retry could apply the write twice.
-func (i *injector) killLeaders() {
-	for range 6 {
-		i.replaceLeader(i.cluster.KillNode, func(_ testing.TB, nodeID uint64) { i.startAndWaitForNode(nodeID) })
-	}
-}
-
-func (i *injector) interruptFrontNodes(interrupt, resume nodeAction) {
-	nodeIDs := []uint64{selectElement(i.random, i.status.GetNodesWithRole(harness.RoleGateway)).ID, i.status.Catalog.Leader}
-	for _, nodeID := range nodeIDs {
-		interrupt(i.t, nodeID)
-	}
-	i.workload.requirePut(i.t, podPrefix+"a/probe")
-	time.Sleep(500 * time.Millisecond)
-	i.sleepRandomly(requestTimeout)
-	for _, nodeID := range nodeIDs {
-		resume(i.t, nodeID)
-	}
-}
-
-func (i *injector) killCoordinators() {
-	coordinators := i.status.GetNodesWithRole(harness.RoleCoordinator)
-	for _, node := range coordinators {
-		i.cluster.KillNode(i.t, node.ID)
-	}
-	i.sleepRandomly(time.Second)
-	for _, node := range coordinators {
-		i.cluster.StartNode(i.t, node.ID)
-	}
-}
-
-// replaceDisk restarts the leader of a shard or of the catalog with an empty or an old store.
-func (i *injector) replaceDisk(isOld bool) {
-	nodeID := selectElement(i.random, []uint64{i.selectShard().Leader, i.selectShard().Leader, i.status.Catalog.Leader})
-	storeDirectory := filepath.Join(getNode(i.status.Status, nodeID).DataDirectory, "store")
-	copyDirectory := filepath.Join(i.t.TempDir(), "store")
-	if isOld {
-		i.cluster.KillNode(i.t, nodeID)
-		harness.RequireCommand(i.t, "cp", "-a", storeDirectory, copyDirectory)
-		i.startAndWaitForNode(nodeID)
-		time.Sleep(2 * time.Second) // docs/failures.md: a rollback of under a second may be undetectable.
-	}
-	i.cluster.KillNode(i.t, nodeID)
-	require.NoError(i.t, os.RemoveAll(storeDirectory))
-	if isOld {
-		require.NoError(i.t, os.Rename(copyDirectory, storeDirectory))
-	}
-	countQuarantines := func() int {
-		log, err := os.ReadFile(filepath.Join(i.cluster.Directory, "nodes", fmt.Sprint(nodeID), "node.log"))
-		require.NoError(i.t, err)
-		return strings.Count(string(log), "quarantine")
-	}
-	previousCount := countQuarantines()
-	i.startAndWaitForNode(nodeID)
-	if isOld {
-		// The heartbeat that reports the new process does not wait for the check of the disk.
-		harness.WaitUntil(i.t, "the old store is quarantined", func() error {
-			if countQuarantines() == previousCount {
-				return fmt.Errorf("the log of node %d has no new quarantine", nodeID)
-			}
-			return nil
-		})
-	}
-}
-
-// startAndWaitForNode returns once the status names a new process for the node.
-func (i *injector) startAndWaitForNode(nodeID uint64) {
-	previousPID := getNode(i.cluster.GetStatus(i.t), nodeID).PID
-	i.cluster.StartNode(i.t, nodeID)
-	i.waitForNewProcess(nodeID, previousPID)
-}
-
 func getNode(status harness.Status, nodeID uint64) harness.Node {
 	return status.Nodes[slices.IndexFunc(status.Nodes, func(node harness.Node) bool { return node.ID == nodeID })]
-}
-
-func (i *injector) waitForNewProcess(nodeID uint64, previousPID int) {
-	i.cluster.WaitForStatus(i.t, "the node has registered", func(status harness.Status) error {
-		if getNode(status, nodeID).PID == previousPID {
-			return fmt.Errorf("node %d still has pid %d", nodeID, previousPID)
-		}
-		return nil
-	})
-}
-
-// killShard checks P5: a namespace on each of two other shards serves writes, reads, lists and watches.
-func (i *injector) killShard() {
-	for index := range minShardCount {
-		i.cluster.MovePrefix(i.t, podPrefix+namespaces[index]+"/", uint64(index+1))
-	}
-	i.waitUntilHealthy()
-	victim := i.status.GetShard(uint64(1 + i.random.IntN(minShardCount)))
-	for _, nodeID := range victim.Replicas {
-		i.cluster.KillNode(i.t, nodeID)
-	}
-	w := i.workload
-	w.requireRead(i.t, read{kind: readPoint, keyRange: newSingleKeyRange(rootPrefix + "health")})
-	servingCount := 0
-	for index := range minShardCount {
-		shard, prefix := i.status.GetShard(uint64(index+1)), podPrefix+namespaces[index]+"/"
-		survivors := slices.DeleteFunc(slices.Clone(shard.Replicas), func(nodeID uint64) bool { return slices.Contains(victim.Replicas, nodeID) })
-		if len(survivors) <= len(shard.Replicas)/2 {
-			result := w.sendWrite(w.getSharedClient(), write{key: prefix + "probe", expectedRevision: unconditional}, "")
-			require.Equal(i.t, outcomeUnknown, result.outcome, "write to shard %d, which has no majority", shard.ID)
-			continue
-		}
-		listed := w.requireRead(i.t, read{kind: readPage, keyRange: newPrefixRange(prefix)})
-		ctx, cancel := context.WithCancel(i.t.Context())
-		var position atomic.Int64
-		w.watchTasks.Go(func() {
-			appendLocked(&w.history, &w.watches, w.receiveWatch(ctx, w.getSharedClient(), watch{keyRange: listed.keyRange, startRevision: listed.headerRevision + 1}, &position))
-		})
-		waitForPosition(i.t, &position, w.requirePut(i.t, prefix+"probe"))
-		cancel()
-		w.requireRead(i.t, read{kind: readPoint, keyRange: newSingleKeyRange(prefix + "probe")})
-		servingCount++
-	}
-	require.Positive(i.t, servingCount, "shards that kept a majority")
-	for _, nodeID := range victim.Replicas {
-		i.cluster.StartNode(i.t, nodeID)
-	}
 }

@@ -1,20 +1,20 @@
 package promises
 
 import (
-	"fmt"
-	"math/rand/v2"
 	"net"
 	"path/filepath"
 	"slices"
 	"sync"
 	"syscall"
-	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/test/harness"
 )
+
+// relayInjector restarts nodes behind relays for one fault, and partitions or slows them.
+type relayInjector struct{ *injector }
 
 // relayedNode is a node that runs outside the harness's control, behind a relay on its peer address.
 type relayedNode struct {
@@ -23,7 +23,7 @@ type relayedNode struct {
 }
 
 // getAddressBehindRelay reserves one port per node for the whole run, because port blocks are limited.
-func (i *injector) getAddressBehindRelay(nodeID uint64) string {
+func (i relayInjector) getAddressBehindRelay(nodeID uint64) string {
 	const portsPerBlock = 32
 	for int(nodeID)/portsPerBlock >= len(i.portBlocks) {
 		i.portBlocks = append(i.portBlocks, harness.ReservePorts(i.t, portsPerBlock))
@@ -31,13 +31,13 @@ func (i *injector) getAddressBehindRelay(nodeID uint64) string {
 	return harness.FormatLoopbackAddress(i.portBlocks[nodeID/portsPerBlock] + int(nodeID%portsPerBlock))
 }
 
-func (i *injector) restartWithoutRelay(nodeID uint64, relayed relayedNode) {
+func (i relayInjector) restartWithoutRelay(nodeID uint64, relayed relayedNode) {
 	relayed.process.Kill()
 	require.NoError(i.t, relayed.relay.Close())
-	i.startAndWaitForNode(nodeID)
+	processInjector(i).startAndWaitForNode(nodeID)
 }
 
-func (i *injector) restartBehindRelay(relays *relaySet, nodeID uint64) relayedNode {
+func (i relayInjector) restartBehindRelay(relays *relaySet, nodeID uint64) relayedNode {
 	node := getNode(i.status.Status, nodeID)
 	nodeAddress := i.getAddressBehindRelay(nodeID)
 	i.cluster.KillNode(i.t, nodeID)
@@ -45,13 +45,13 @@ func (i *injector) restartBehindRelay(relays *relaySet, nodeID uint64) relayedNo
 		relay:   relays.startRelay(i.t, node.PeerAddress, nodeAddress),
 		process: harness.StartProcess(i.t, filepath.Join(i.t.TempDir(), "node.log"), slices.Concat(node.Command, []string{"--listen-peer", nodeAddress})...),
 	}
-	i.waitForNewProcess(nodeID, node.PID)
+	processInjector(i).waitForNewProcess(nodeID, node.PID)
 	return relayed
 }
 
 // partitionLeaders twice separates a leader from its followers, while it still reaches the gateways
 // and the coordinators. Only the terms that the coordinators hold tell it of its successor.
-func (i *injector) partitionLeaders() {
+func (i relayInjector) partitionLeaders() {
 	w, shard := i.workload, i.selectShard()
 	relays, nodes := &relaySet{nodeIDs: map[uint64]bool{}}, map[uint64]relayedNode{}
 	for _, nodeID := range shard.Replicas {
@@ -63,7 +63,7 @@ func (i *injector) partitionLeaders() {
 	for _, duringPartition := range []func(leader uint64){
 		func(leader uint64) {
 			if i.random.IntN(2) == 0 {
-				i.restartCoordinators()
+				processInjector(i).restartCoordinators()
 			}
 			i.cluster.WaitForLeader(i.t, shard.ID, leader)
 		},
@@ -80,7 +80,7 @@ func (i *injector) partitionLeaders() {
 				w.sendWrite(w.clients[1-gatewayIndex], write{key: eventPrefix + namespace + "/probe", expectedRevision: unconditional, lease: w.lease, ttl: eventTTL}, "")
 			}
 			nodes[successor].process.SendSignal(i.t, syscall.SIGSTOP)
-			i.killCoordinators()
+			processInjector(i).killCoordinators()
 			w.requireRead(i.t, read{kind: readPoint, keyRange: newSingleKeyRange(rootPrefix + "health")})
 			var reads sync.WaitGroup
 			defer reads.Wait()
@@ -109,45 +109,4 @@ func (i *injector) partitionLeaders() {
 	for _, nodeID := range shard.Replicas {
 		i.restartWithoutRelay(nodeID, nodes[nodeID])
 	}
-}
-
-// restartCoordinators restarts one coordinator after another, without waiting for any of them.
-func (i *injector) restartCoordinators() {
-	for _, node := range i.status.GetNodesWithRole(harness.RoleCoordinator) {
-		i.cluster.RestartNode(i.t, node.ID)
-		i.sleepRandomly(300 * time.Millisecond)
-	}
-}
-
-func (i *injector) pauseLeaderAndRestartCoordinators() {
-	i.replaceLeader(i.cluster.PauseNode, func(_ testing.TB, leader uint64) {
-		i.restartCoordinators()
-		i.cluster.ResumeNode(i.t, leader)
-	})
-}
-
-// pauseShardUnderBacklog sends a paused shard more requests than the gateways' windows of 1,024
-// operations hold, for long enough that they admit the newest first.
-func (i *injector) pauseShardUnderBacklog() {
-	const requestCount, duration = 5000, 2500 * time.Millisecond
-	prefix := podPrefix + selectElement(i.random, namespaces) + "/"
-	shard := i.status.GetShard(i.status.GetShardIDsOfKeys(prefix + "object-0")[0])
-	for _, nodeID := range shard.Replicas {
-		i.cluster.PauseNode(i.t, nodeID)
-	}
-	var requests sync.WaitGroup
-	startTime := i.workload.getTime()
-	for range requestCount {
-		random := rand.New(rand.NewPCG(i.random.Uint64(), 0))
-		requests.Go(func() {
-			time.Sleep(time.Duration(random.Int64N(int64(duration))))
-			i.workload.runWrite(random, fmt.Sprint(prefix, "object-", random.IntN(30)), map[string]int64{})
-		})
-	}
-	time.Sleep(duration)
-	for _, nodeID := range shard.Replicas {
-		i.cluster.ResumeNode(i.t, nodeID)
-	}
-	requests.Wait()
-	appendLocked(&i.workload.history, &i.workload.overloads, overload{newPrefixRange(prefix), startTime, i.workload.getTime()})
 }

@@ -1,17 +1,18 @@
 package promises
 
 import (
-	"context"
 	"fmt"
 	"maps"
 	"net/http"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/rovana-cloud/kshard/test/harness"
 )
+
+// linkInjector cuts and delays single links of a relayedCluster.
+type linkInjector struct{ *injector }
 
 type direction struct{ senderID, receiverID uint64 }
 
@@ -37,7 +38,7 @@ func (c *relayedCluster) getSlowLinkDelay() (extraTimeout time.Duration) {
 
 // readFromLaggingFollower makes the replica that gateways reach fastest the one that lacks recent
 // writes. Restarted coordinators then have no record of those writes either.
-func (i *injector) readFromLaggingFollower() {
+func (i linkInjector) readFromLaggingFollower() {
 	w, shard := i.workload, i.selectShard()
 	followers := slices.DeleteFunc(slices.Clone(shard.Replicas), func(nodeID uint64) bool { return nodeID == shard.Leader })
 	laggingID, delays := selectElement(i.random, followers), linkFaults{}
@@ -84,7 +85,7 @@ func (i *injector) readFromLaggingFollower() {
 }
 
 // cutLinks cuts the links between nodeID and peerIDs in one direction or in both.
-func (i *injector) cutLinks(nodeID uint64, peerIDs ...uint64) linkFaults {
+func (i linkInjector) cutLinks(nodeID uint64, peerIDs ...uint64) linkFaults {
 	delays, choice := linkFaults{}, i.random.IntN(3)
 	for _, peerID := range peerIDs {
 		if choice != 0 {
@@ -97,14 +98,7 @@ func (i *injector) cutLinks(nodeID uint64, peerIDs ...uint64) linkFaults {
 	return delays
 }
 
-// requireLastingService checks P8 at the start of a fault, and again after the reactions to it.
-func (i *injector) requireLastingService(description string, startFault func()) {
-	i.requireService(description, startFault)
-	i.sleepRandomly(4 * time.Second)
-	i.requireService("the continuation of "+description, func() {})
-}
-
-func (i *injector) cutOffGateway() {
+func (i linkInjector) cutOffGateway() {
 	gatewayID := selectElement(i.random, i.relayed.listNodeIDs(harness.RoleGateway))
 	roles := selectElement(i.random, [][]string{
 		{harness.RoleCoordinator}, {harness.RoleStorage}, {harness.RoleCoordinator, harness.RoleStorage, harness.RoleGateway},
@@ -116,7 +110,7 @@ func (i *injector) cutOffGateway() {
 	i.waitForReadiness(gatewayID, http.StatusOK)
 }
 
-func (i *injector) waitForReadiness(nodeID uint64, expectedCode int) {
+func (i linkInjector) waitForReadiness(nodeID uint64, expectedCode int) {
 	client := http.Client{Timeout: requestTimeout, Transport: &http.Transport{DisableKeepAlives: true}}
 	harness.WaitUntil(i.t, fmt.Sprintf("/readyz of node %d answers %d", nodeID, expectedCode), func() error {
 		response, err := client.Get("http://" + i.relayed.getAddress(nodeID, metricsPort) + "/readyz")
@@ -131,13 +125,8 @@ func (i *injector) waitForReadiness(nodeID uint64, expectedCode int) {
 	})
 }
 
-// selectBusyNode prefers leaders.
-func (i *injector) selectBusyNode() uint64 {
-	return selectElement(i.random, []uint64{i.selectShard().Leader, i.status.Catalog.Leader, selectElement(i.random, i.relayed.nodes).ID})
-}
-
 // selectMinority returns nodes without which one gateway and a majority of every group remain.
-func (i *injector) selectMinority() []uint64 {
+func (i linkInjector) selectMinority() []uint64 {
 	nodeIDs := []uint64{i.selectBusyNode()}
 	for _, index := range i.random.Perm(len(i.relayed.nodes))[i.random.IntN(len(i.relayed.nodes)):] {
 		extended := append(slices.Clone(nodeIDs), uint64(index+1))
@@ -153,7 +142,7 @@ func (i *injector) selectMinority() []uint64 {
 }
 
 // degradeLinks draws a condition for each direction of each link of a minority of the nodes.
-func (i *injector) degradeLinks() {
+func (i linkInjector) degradeLinks() {
 	nodeIDs := i.selectMinority()
 	conditions := selectElement(i.random, [][]time.Duration{
 		{0, cutLink}, {0, 0, 0, cutLink}, {0, 0, cutLink, 40 * time.Millisecond, 700 * time.Millisecond, 3 * time.Second},
@@ -176,7 +165,7 @@ func (i *injector) degradeLinks() {
 }
 
 // delayQuorumOfLeader delays only the links from a leader to its followers, and requires another leader.
-func (i *injector) delayQuorumOfLeader() {
+func (i linkInjector) delayQuorumOfLeader() {
 	shard, delays := i.selectShard(), linkFaults{}
 	delay := selectElement(i.random, []time.Duration{400 * time.Millisecond, 800 * time.Millisecond})
 	for _, nodeID := range shard.Replicas {
@@ -190,7 +179,7 @@ func (i *injector) delayQuorumOfLeader() {
 }
 
 // cutLinkAndStopThirdNode requires that the status names a problem, or that the stop is safe.
-func (i *injector) cutLinkAndStopThirdNode() {
+func (i linkInjector) cutLinkAndStopThirdNode() {
 	const detectionTime = 6 * time.Second
 	nodeIDs := i.selectGroup()
 	delays, startTime := i.cutLinks(nodeIDs[0], nodeIDs[1]), time.Now()
@@ -206,7 +195,7 @@ func (i *injector) cutLinkAndStopThirdNode() {
 
 // restartRelaysAroundCutLink cuts a leader off from one gateway, whose writes then pass through another
 // node. The kill of that node loses requests and replies, so the gateway repeats writes that may have applied.
-func (i *injector) restartRelaysAroundCutLink() {
+func (i linkInjector) restartRelaysAroundCutLink() {
 	shard, gatewayIDs := i.selectShard(), i.relayed.listNodeIDs(harness.RoleGateway)
 	index := i.random.IntN(len(gatewayIDs))
 	if gatewayIDs[index] == shard.Leader {
@@ -222,24 +211,4 @@ func (i *injector) restartRelaysAroundCutLink() {
 			i.requireService(fmt.Sprint("the restart of node ", nodeID), func() { i.relayed.startNode(nodeID) })
 		}
 	}
-}
-
-// throttleProcess lets a node run for 30 ms at a time, which is long enough to answer heartbeats.
-func (i *injector) throttleProcess() {
-	nodeID := i.selectBusyNode()
-	pause := selectElement(i.random, []time.Duration{100 * time.Millisecond, 300 * time.Millisecond, 600 * time.Millisecond})
-	pid := i.relayed.processes[nodeID].GetPID()
-	var throttle sync.WaitGroup
-	defer throttle.Wait()
-	ctx, cancel := context.WithCancel(i.t.Context())
-	defer cancel()
-	i.requireLastingService(fmt.Sprintf("repeated pauses of node %d for %v", nodeID, pause), func() {
-		throttle.Go(func() {
-			for ctx.Err() == nil && syscall.Kill(pid, syscall.SIGSTOP) == nil {
-				time.Sleep(pause)
-				_ = syscall.Kill(pid, syscall.SIGCONT) // Fails only after an exit, which the status reports.
-				time.Sleep(30 * time.Millisecond)
-			}
-		})
-	})
 }

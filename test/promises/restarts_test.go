@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,8 +16,11 @@ import (
 	"github.com/rovana-cloud/kshard/test/harness"
 )
 
+// restartInjector restarts and pauses the processes of a relayedCluster.
+type restartInjector struct{ *injector }
+
 // restartGroupInTurn makes each replica load its cache while its shard takes writes.
-func (i *injector) restartGroupInTurn() {
+func (i restartInjector) restartGroupInTurn() {
 	for _, nodeID := range i.selectGroup() {
 		i.waitUntilStopIsSafe()
 		i.requireService(fmt.Sprint("the graceful stop of node ", nodeID), func() { i.relayed.processes[nodeID].Stop(i.t) })
@@ -26,23 +28,9 @@ func (i *injector) restartGroupInTurn() {
 	}
 }
 
-// restartAllOnCopies follows docs/disks.md for the move of a whole cluster. No replica has a warm peer afterwards.
-func (i *injector) restartAllOnCopies() {
-	nodeIDs, copyDirectory := i.relayed.listNodeIDs(harness.RoleCoordinator, harness.RoleStorage), filepath.Join(i.cluster.Directory, "store-copy")
-	for _, nodeID := range nodeIDs {
-		i.relayed.killNode(nodeID)
-	}
-	for _, index := range i.random.Perm(len(nodeIDs)) {
-		i.replaceDirectory(copyDirectory, i.getStoreDirectory(nodeIDs[index]))
-		i.rotateDirectories(copyDirectory, i.getStoreDirectory(nodeIDs[index]))
-		i.relayed.startNode(nodeIDs[index])
-	}
-	i.requireService("the start of all nodes on copies", func() {})
-}
-
 // pauseGatewayDuringUpdates gives the feeds of a gateway a gap. The gateway has cached values of the
 // keys that change meanwhile, and those are not the previous values of the events after the gap.
-func (i *injector) pauseGatewayDuringUpdates() {
+func (i restartInjector) pauseGatewayDuringUpdates() {
 	w, gatewayIDs := i.workload, i.relayed.listNodeIDs(harness.RoleGateway)
 	index := i.random.IntN(len(gatewayIDs))
 	process, writer := i.relayed.processes[gatewayIDs[index]], w.clients[(index+1)%len(gatewayIDs)]
@@ -69,7 +57,7 @@ func (i *injector) pauseGatewayDuringUpdates() {
 }
 
 // updateBulkKeys writes updateCount values of 16 KiB in each namespace.
-func (i *injector) updateBulkKeys(writer *clientv3.Client, updateCount int) {
+func (i restartInjector) updateBulkKeys(writer *clientv3.Client, updateCount int) {
 	var writes sync.WaitGroup
 	for _, namespace := range namespaces {
 		random := rand.New(rand.NewPCG(i.random.Uint64(), 0))
@@ -84,7 +72,7 @@ func (i *injector) updateBulkKeys(writer *clientv3.Client, updateCount int) {
 }
 
 // killLeaderDuringCatchUp makes each commit depend on a follower that has missed about 28 MiB of writes.
-func (i *injector) killLeaderDuringCatchUp() {
+func (i restartInjector) killLeaderDuringCatchUp() {
 	shard := i.selectShard()
 	followerID := selectElement(i.random, slices.DeleteFunc(slices.Clone(shard.Replicas), func(nodeID uint64) bool { return nodeID == shard.Leader }))
 	i.requireService(fmt.Sprint("the kill of node ", followerID), func() { i.relayed.killNode(followerID) })
@@ -94,4 +82,24 @@ func (i *injector) killLeaderDuringCatchUp() {
 	i.sleepRandomly(600 * time.Millisecond)
 	i.requireService(fmt.Sprint("the kill of node ", leaderID), func() { i.relayed.killNode(leaderID) })
 	i.relayed.startNode(leaderID)
+}
+
+// throttleProcess lets a node run for 30 ms at a time, which is long enough to answer heartbeats.
+func (i restartInjector) throttleProcess() {
+	nodeID := i.selectBusyNode()
+	pause := selectElement(i.random, []time.Duration{100 * time.Millisecond, 300 * time.Millisecond, 600 * time.Millisecond})
+	pid := i.relayed.processes[nodeID].GetPID()
+	var throttle sync.WaitGroup
+	defer throttle.Wait()
+	ctx, cancel := context.WithCancel(i.t.Context())
+	defer cancel()
+	i.requireLastingService(fmt.Sprintf("repeated pauses of node %d for %v", nodeID, pause), func() {
+		throttle.Go(func() {
+			for ctx.Err() == nil && syscall.Kill(pid, syscall.SIGSTOP) == nil {
+				time.Sleep(pause)
+				_ = syscall.Kill(pid, syscall.SIGCONT) // Fails only after an exit, which the status reports.
+				time.Sleep(30 * time.Millisecond)
+			}
+		})
+	})
 }

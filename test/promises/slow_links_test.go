@@ -79,7 +79,7 @@ const (
 
 // slowLinks slows one node of each kind in turn. All nodes run behind relays, because either end
 // may dial a connection.
-func (i *injector) slowLinks() {
+func (i relayInjector) slowLinks() {
 	relays, nodes := &relaySet{}, i.status.Nodes
 	var relayedNodes []relayedNode
 	for _, node := range nodes {
@@ -93,7 +93,7 @@ func (i *injector) slowLinks() {
 	}
 }
 
-func (i *injector) selectNode(kind string) uint64 {
+func (i relayInjector) selectNode(kind string) uint64 {
 	if nodes := i.status.GetNodesWithRole(kind); len(nodes) > 0 {
 		return selectElement(i.random, nodes).ID
 	}
@@ -108,7 +108,7 @@ func (i *injector) selectNode(kind string) uint64 {
 
 // slowNode requires that a slow gateway does not stop the other one. Afterwards, without a restart,
 // each gateway must serve a write and complete a watch that began before the fault.
-func (i *injector) slowNode(relays *relaySet, kind string) {
+func (i relayInjector) slowNode(relays *relaySet, kind string) {
 	w, gateways := i.workload, i.status.GetNodesWithRole(harness.RoleGateway)
 	conditions := selectElement(i.random, slowConditions)
 	link := &slowLink{nodeID: domain.NodeID(i.selectNode(kind)), inbound: conditions, outbound: conditions, idleTimes: map[bool]time.Time{}}
