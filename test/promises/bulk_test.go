@@ -96,10 +96,15 @@ func (w *workload) runBulkList(random *rand.Rand) {
 
 // runLongList reads enough pages for a gateway to prefetch eight, from one gateway or from each in turn.
 // It may abandon the prefetched pages.
-func (w *workload) runLongList(random *rand.Rand) {
+func (w *workload) runLongList(random *rand.Rand, coldKeyCount int) {
+	const maxKeyCount = 2500 // The checker visits every remaining key of the range for each page.
+	listed := newPrefixRange(rootPrefix)
+	if coldKeyCount >= maxKeyCount*len(namespaces) {
+		listed.end = formatColdKey(2 * maxKeyCount * len(namespaces))
+	}
 	gatewayCount := len(w.clients) - 1
 	index, stride := random.IntN(gatewayCount), random.IntN(2)
-	w.readPages(read{kind: readPage, keyRange: newPrefixRange(rootPrefix), limit: 65}, 12+random.IntN(30), func() *clientv3.Client {
+	w.readPages(read{kind: readPage, keyRange: listed, limit: 65}, 12+random.IntN(30), func() *clientv3.Client {
 		index += stride
 		return w.clients[index%gatewayCount]
 	})

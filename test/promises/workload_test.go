@@ -117,7 +117,7 @@ func startWorkload(t *testing.T, endpoints []string, settings runSettings) *work
 	w.startFreshListers(requestContext)
 	w.startLargeValueReaders(requestContext)
 	w.startColdClients(requestContext, settings.coldKeyCount, settings.coldClientCount)
-	w.startTask(requestContext, &w.requestTasks, 2*time.Second, w.runLongList)
+	w.startTask(requestContext, &w.requestTasks, 4*time.Second, func(random *rand.Rand) { w.runLongList(random, settings.coldKeyCount) })
 	w.startTask(requestContext, &w.requestTasks, 2*time.Second, func(random *rand.Rand) { w.runWatchGroup(requestContext, random) })
 	return w
 }
