@@ -55,6 +55,7 @@ var extendedAccidents = []fault{
 	newFault("replication: crashes during a membership change", diskInjector.interruptMembershipChanges, true),
 	newFault("replication: leader killed during a catch-up", restartInjector.killLeaderDuringCatchUp, true),
 	newFault("replication: leader with a high quorum latency", linkInjector.delayQuorumOfLeader, true),
+	newFault("bursts of point reads over delayed links", linkInjector.fillReadWindow, true),
 }
 
 func TestPromisesHoldUnderAccidents(t *testing.T) {

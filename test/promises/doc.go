@@ -12,7 +12,7 @@
 //	KSHARD_PROMISE_CLIENTS   number of clients of those keys; default 1; about 200 turn the tick on
 //	KSHARD_PROMISE_FLAGS     flags of `kshard dev`, such as "--memory-limit 256MiB --cache-size 2MiB"
 //
-// The faults named "replication: ..." run only with KSHARD_PROMISE_DURATION or KSHARD_PROMISE_FAULT.
+// The faults in extendedAccidents run only with KSHARD_PROMISE_DURATION or KSHARD_PROMISE_FAULT.
 //
 // For TestPromisesHoldUnderAccidents only, whose node logs the flag -artifacts keeps:
 //

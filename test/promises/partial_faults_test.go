@@ -178,6 +178,31 @@ func (i linkInjector) delayQuorumOfLeader() {
 	i.logStep("node %d leads shard %d", i.cluster.WaitForLeader(i.t, shard.ID, shard.Leader), shard.ID)
 }
 
+// fillReadWindow sends one gateway more reads than its window for a slow shard holds. Each burst directly
+// follows a write of its key through another gateway.
+func (i linkInjector) fillReadWindow() {
+	const burstCount, readsPerBurst = 4, 1500
+	w, gatewayIDs := i.workload, i.relayed.listNodeIDs(harness.RoleGateway)
+	index, prefix, delays := i.random.IntN(len(gatewayIDs)), podPrefix+selectElement(i.random, namespaces)+"/", linkFaults{}
+	delay := selectElement(i.random, []time.Duration{60 * time.Millisecond, 150 * time.Millisecond})
+	for _, node := range i.relayed.nodes {
+		delays[direction{node.ID, gatewayIDs[index]}] = delay
+	}
+	i.relayed.linkFaults.Store(&delays)
+	defer i.relayed.linkFaults.Store(nil)
+	var reads sync.WaitGroup
+	startTime := w.getTime()
+	for range burstCount {
+		w.requirePutThrough(i.t, w.clients[(index+1)%len(gatewayIDs)], prefix+"probe")
+		for range readsPerBurst {
+			reads.Go(func() { w.sendRead(w.clients[index], newPointRead(prefix+"probe")) })
+		}
+	}
+	i.requireService(fmt.Sprint("bursts of reads with link faults ", delays), func() {})
+	reads.Wait()
+	appendLocked(&w.history, &w.overloads, overload{newPrefixRange(prefix), startTime, w.getTime()})
+}
+
 // cutLinkAndStopThirdNode requires that the status names a problem, or that the stop is safe.
 func (i linkInjector) cutLinkAndStopThirdNode() {
 	const detectionTime = 6 * time.Second
