@@ -59,10 +59,18 @@ The cost: a namespace list of over 64 KiB is paced too, and its p99 during the s
 |---|---|
 | The least loaded replica, leader included | Write p99 100 to 82, which is within the first row's range. The other four gateways ended after 20 to 27 s instead of 23 to 32. |
 | Up to eight prefetched pages, each one scan from the nearest known key | None on those links. In simulated time with scans of 31 ms, a client that takes 12 ms a page never waits; before, a page took 32 ms. Scans took 20 to 50 ms on separate machines. A page of 500 needs two scans instead of five. |
-| Long lists get equal turns | None measured, and less code. The weights had [shown no gain](list-prefetch.md#the-relist-storm) either. |
+| Long lists get equal turns | Not isolated, and less code. The weights had [shown no gain](list-prefetch.md#the-relist-storm), but see the next section. |
 | A replay keeps its client's speed after a slow list | Shown only in a unit test. The speed was capped at three times that of the list, even if this gateway had timed every page. On separate machines, leases had listed for 73 s and then replayed for 165. |
 
 One list of 600,000 pods in pages of 5,000 took 6.4 to 7.0 s in every build, at 110 to 120 MB/s, which filled the link.
+
+## Not solved: one machine
+
+Three alternating runs of `scripts/measure-lists.sh storm` took 2.41, 2.35 and 2.33 s on d93f4f5, and 2.75, 2.54 and 2.37 s with all these changes. **So they may
+cost 8% there.** The equal turns are the first suspect. On another such machine, daa2fc0 was slower than v0.3.0 in [two of three pairs](../docs/performance.md#lists-and-the-relist-storm).
+
+The last 0.7 s follow the 99th percentile. In earlier traces they belonged to the three lists of all pods, which rotate irregularly over the gateways and so get no prefetching.
+A page of 5,000 in the list of 4M pods takes 21 ms, against the 15 of a fully prefetched one. It rotates in the same way; that run was not profiled.
 
 ## Wrong guesses
 
