@@ -116,7 +116,9 @@ func (w *Withdrawal) runTick() {
 	if w.isWithdrawn == (cannotServe || isPenalized) {
 		return
 	}
-	if w.isWithdrawn = !w.isWithdrawn; w.isWithdrawn {
+	if w.isWithdrawn = !w.isWithdrawn; w.isWithdrawn && now < w.startEnd {
+		w.loop.Logger.Warn("gateway has crashed repeatedly and accepts no clients yet", "return_delay", w.startEnd-now)
+	} else if w.isWithdrawn {
 		w.loop.Logger.Warn("gateway is cut off and sheds its clients", "score", w.minScore, "is_isolated", isIsolated, "return_delay", w.penalty.Delay)
 	} else {
 		w.betterEnd, w.startEnd = 0, 0
