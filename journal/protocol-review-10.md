@@ -1,6 +1,6 @@
 # Tenth protocol review
 
-A model that wrote none of the code reviewed d93f4f5..daa2fc0 against P1 to P9, the invariants and the upgrade from c3a0061.
+A model that wrote none of the code reviewed d93f4f5..c64064c against P1 to P9, the invariants and the upgrade from c3a0061.
 It read each protocol change, and compared the refactorings line by line after removing receivers and qualifiers.
 It found no lost write, wrong answer, skipped event or permanent stall. It ran no random seeds beyond those of seven hazards, and no upgrade.
 
@@ -30,7 +30,7 @@ It found no lost write, wrong answer, skipped event or permanent stall. It ran n
 | af24463 | A recycled encoding is still being read. | Only a retained encoding is read without the mutex, and none of those is recycled. |
 | 0d0661e | The repeated prepare step changes the source. | It is a no-op for the active move, and the confirmation still precedes the commit. |
 
-5017d8c, a0c19d5, 480dedf, 6551285, a888f46, d65f0ea, 22b5dab and 39d3120 change only timing, routing or the form of a progress response.
+5017d8c, a0c19d5, 480dedf, 6551285, a888f46, d65f0ea, 22b5dab, 39d3120 and 43f8fca change only timing, routing or the form of a progress response.
 
 ## Changed tests
 
@@ -40,6 +40,9 @@ It found no lost write, wrong answer, skipped event or permanent stall. It ran n
 | c012b0a | The checker forgets a rolled-back candidate's vote for itself. | **Weaker**, and sound. All five hazards of the two affected faults are still caught within 7 seeds. |
 | 129c140 | Busy gateways get the production window of reads. | **Weaker** than its parent, and equal to d93f4f5, which drew no window of two. |
 | c4a46d8 | The checks of settling extend the timeout of the fault phase. | **Weaker** only in the time to reach the minimum counts. |
+| edde91c | Slow watch readers become fast for the final check. | **Weaker** in liveness only: every event is still checked. |
+| 725926e | The promise checker accepts `too many requests`. | **Weaker**, but only for the time and the namespace of a deliberate overload. Three planted errors cover the new rule. |
+| 604101d | It deleted the test of a distant gateway's withdrawals. | **Narrower**. That test passed without the change of 39d3120 to `getSequencerLatency`, and so do those of `health`. A unit test covers the other half of that commit. |
 | 3317a93, 25a1992 | The test of a late fill in format 3 became one of its refusal. | As strict. It no longer covers the automatic activation after a recovery. |
 | 454165e | The stalled disk takes up to 3 s instead of a minute. | Stricter: it fails without either fix. |
 | 99faaf2 | The fault repeats until it reaches a log. | As strict: it fails if the log's tail is not rewritten. |
