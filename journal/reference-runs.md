@@ -1,7 +1,19 @@
 # The full-size runs after the tick, the resident cache and the new balancer
 
-[docs/performance.md](../docs/performance.md) has the figures. The reference load, the killed machine, the rolling restart and the move ran on c928227, and the
+[docs/performance.md](../docs/performance.md) has the later reference load, rolling restart, cold start and relist of 454165e, which followed [these fixes](restarts.md). They ran in that order on one cluster.
+Below, the reference load, the killed machine, the rolling restart and the move ran on c928227, and the
 one-machine load on b070da9. The zone cut, the backup and the other rows ran on builds of the hour before.
+
+Each set of machines ran both builds, one after the other. Latencies are in ms.
+
+| Set | Build | Read p50 / p99 | Write | Watcher | Slowest event | Cores in kshard; in all | Packets/s | Moved by the fill and the load |
+|---|---|---|---|---|---|---|---|---|
+| 1 | c928227 | 10 / **29** | 19 / 48 | 19 / 47 | 170 | 13.7; 20.9 | 34,000 | 0.4 GB |
+| | v0.3.0 | 11 / **36** | 22 / **60** | 28 / **120** | 1,100 | 22.8; 34.8 | 81,000 | 11.2 GB |
+| 2 | c928227 | 10 / **40** | 19 / **92** | 21 / **140** | 3,400 | 14.0; 21.8 | 35,000 | 3.4 GB |
+| | v0.3.0 | 9 / 20 | 17 / **54** | 21 / **95** | 750 | 22.1; 33.5 | 91,000 | 9.2 GB |
+| 3 | c928227 | 10 / **38** | 22 / **120** | 26 / **150** | 2,000 | 14.5; 23.2 | 33,000 | 2.2 GB |
+| | v0.3.0 | 10 / 24 | 21 / **93** | 28 / **230** | 1,500 | 23.2; 35.7 | 86,000 | 9.2 GB |
 
 ## Why the SLO was missed
 
@@ -11,7 +23,7 @@ one-machine load on b070da9. The zone cut, the backup and the other rows ran on 
 | 2, 3 | The fill left about 6.9M keys on one triple of nodes and 5.1M on the other. The first ran low on its 24 GiB, and the balancer moved 2.7 and 1.3 GB. The 10 s in which the larger move ended had a write p99 of 1,200 and 650 ms. |
 
 With a history of 90 s there was no such move, and set 1 met the whole SLO in one run. That is not a default setting, so it does not count as the target.
-Why the end of a large move stalls writes was not measured. The source's deletion of the span is the first suspect.
+That run had a p99 of 24, 36 and 37 ms. The end of a large move stalled writes [by sweeping the cache](restarts.md).
 
 In four of four runs that were examined, the gateway with the worst read p99 was the one whose host withheld the most CPU. The median gateway had 22 to 25 ms
 there. A read waits for the tick, so it has less margin than in v0.3.0.
@@ -22,8 +34,7 @@ The leaderships of empty shards changed several times in a run, as the measured 
 
 The first run stalled writes for 17 s. The script was at fault: several machines waited for the same safe status, and then stopped two replicas of one shard
 together. Before that, the step had restarted nothing, because of a wrong flag. With the corrected script, the worst 10 s still had a write p99 of 7.1 s.
-The long stalls followed restarts of storage nodes. Their cause was not measured; a returning replica's catch-up shares the leader's link with the
-only current follower.
+The long stalls followed restarts of storage nodes. [restarts.md](restarts.md) has their causes.
 
 ## Moves
 

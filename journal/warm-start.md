@@ -45,3 +45,12 @@ Not built: faulting in the heap while the disk is busy, which could save up to 1
 
 The second build restarted all coordinators and storage nodes under the load, before gateways and the controller avoided cold nodes. p99 over the two minutes was 28 / 52 / 61 ms, with no
 failed request. Of 60 intervals of 2 s, three exceeded twice the SLO for reads (at most 71 ms), two for writes (110 ms) and three for watches (140 ms).
+
+## A regression
+
+On 454165e, after 455 s of load, three nodes were warm after 15 to 20 s and the others after 25 to 30 s. The run ended before that, with 379,000 refused reads and 4,800 failed writes.
+Each node loaded its first 5 GB quickly, and the slower ones then 220 MB/s with half of their cores idle, which is one huge page every 9 ms.
+
+The suspect is the [background faulting of the heap](collector-latency.md). It holds the address space's lock for each page, and each mapping of a file's huge page
+needs that lock exclusively. On an overloaded machine, a load of 3 GB took 5.5, 7.6, 11.4, 7.6 and 8.7 s with it, and 4.7, 6.1, 7.0, 7.1 and 7.2 s without, alternately.
+That does not show that it explains the whole difference.
