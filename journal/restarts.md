@@ -41,7 +41,8 @@ The cost, by reading: a gateway that is over 100 ms from all replicas has only 2
 
 ## Open
 
-- Only the restart of the leader of events missed the target. Its host and that of the new leader withheld up to 1.7 cores then. The 1.5 s of events equal
+- Two intervals of 10 s missed the target: one with a transfer of the events' leadership, and the next, in which a follower of that shard returned. Hosts withheld up to 1.7 cores of a machine then.
+  The 1.5 s of events equal
   `maxApplyLag`, so a feed had probably moved to the cold follower, which then fell behind. A cold follower could refuse feeds.
 - The cold start became [slower](warm-start.md#a-regression).
 - The first second after a kill was not examined. A move is still [bound by its destination's link](move-throttle.md#events-and-leases-on-separate-machines).
