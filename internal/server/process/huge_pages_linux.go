@@ -41,9 +41,12 @@ func (b memoryBudget) adviseHugePages() (advised heapChunks) {
 	return advised
 }
 
-// prepareHeap advises huge pages and, until ctx ends, faults them in before the allocator uses them.
-func (b memoryBudget) prepareHeap(ctx context.Context) {
-	if chunks := b.adviseHugePages(); len(chunks) > 0 {
-		go chunks.prefaultPages(ctx, uint64(b.limit/prefaultDivisor))
+// prepareHeap advises huge pages. Until ctx ends, prefaultHeap faults them in before the allocator uses them.
+func (b memoryBudget) prepareHeap(ctx context.Context) (prefaultHeap func()) {
+	chunks := b.adviseHugePages()
+	return func() {
+		if len(chunks) > 0 {
+			chunks.prefaultPages(ctx, uint64(b.limit/prefaultDivisor))
+		}
 	}
 }

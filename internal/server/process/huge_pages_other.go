@@ -4,4 +4,4 @@ package process
 
 import "context"
 
-func (memoryBudget) prepareHeap(context.Context) {}
+func (memoryBudget) prepareHeap(context.Context) (prefaultHeap func()) { return func() {} }

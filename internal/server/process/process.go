@@ -15,6 +15,7 @@ import (
 	"os"
 	"os/signal"
 	"runtime"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -27,6 +28,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/gateway/frontend"
 	"github.com/rovana-cloud/kshard/internal/net/transport"
 	"github.com/rovana-cloud/kshard/internal/raftgroup"
+	"github.com/rovana-cloud/kshard/internal/replica"
 	"github.com/rovana-cloud/kshard/internal/server/config"
 	"github.com/rovana-cloud/kshard/internal/server/monitoring"
 	"github.com/rovana-cloud/kshard/internal/server/node"
@@ -127,7 +129,7 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	defer sockets.closeAll()
-	budget.prepareHeap(ctx)
+	prefaultHeap := budget.prepareHeap(ctx)
 	// The receiver of a busy transport keeps a processor while it sleeps.
 	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + 1)
 	go budget.tuneGarbageCollector(ctx)
@@ -135,6 +137,8 @@ func Run(ctx context.Context, options Options) error {
 	if err := p.startComponents(sockets, loaded, budget); err != nil {
 		return err
 	}
+	// Each prefaulted page holds a lock of the address space, for which all mappings of the cache's load would wait.
+	p.driver.Post(func() { p.startAfterCacheLoad(prefaultHeap) })
 	p.logger.Info("node started", "version", options.Version, "roles", self.Roles, "peer_address", self.PeerAddress,
 		"client_address", self.ClientAddress, "peer_tls", loaded.peer != nil, "client_tls", loaded.client != nil, "memory_limit", budget.limit)
 	context.AfterFunc(ctx, func() { p.stopGracefully(clusterStop.Err() == nil) })
@@ -218,6 +222,16 @@ func (p *process) createNodeOptions(view *cluster.View, budget memoryBudget) nod
 	watch.MaxWatches, watch.BufferBytes, watch.ProgressInterval = budget.watches, budget.watchBuffer, file.Settings.ProgressNotifyInterval
 	watch.BookmarkPrefixes, watch.BookmarkInterval = file.Settings.BookmarkPrefixes, file.Settings.BookmarkInterval
 	return options
+}
+
+// startAfterCacheLoad runs on the loop. It starts a goroutine for work once the node's replicas are open and warm.
+func (p *process) startAfterCacheLoad(work func()) {
+	statistics, isCold := p.node.GetStatistics(), func(shard replica.ShardStatistics) bool { return !shard.IsWarm }
+	if statistics.Host != nil && (!statistics.Host.IsVerified || slices.ContainsFunc(statistics.Shards.Replicas, isCold)) {
+		p.driver.Loop.RunAfter(time.Second, func() { p.startAfterCacheLoad(work) })
+	} else {
+		go work()
+	}
 }
 
 // stopGracefully runs off the loop and ends with the driver stopping.
