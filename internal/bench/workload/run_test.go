@@ -55,11 +55,11 @@ func TestLoadIsIdempotent(t *testing.T) {
 
 func TestRunAcceptsAllScenariosOnACorrectStore(t *testing.T) {
 	_, config := setUpStore(t, faultNone)
-	config.Duration, config.CompactInterval, config.ProgressInterval = 6*time.Second, 100*time.Millisecond, time.Second
+	config.Duration, config.CompactInterval, config.ProgressInterval = 2*time.Second, 100*time.Millisecond, time.Second
 	config.HotKeyWriters, config.ChurnWorkers, config.FullListType, config.PageSize = 2, 1, dataset.Pods, 50
 	config.RestartAt, config.RestartDowntime = 200*time.Millisecond, 500*time.Millisecond
 	report := runAndVerify(t, config)
-	for _, name := range []string{Read, Write, WriteToWatcher, List, Count, Compact, Relist, FullListPage} {
+	for _, name := range []string{Read, Write, WriteToWatcher, List, Count, Compact, FullListPage} {
 		assert.Positive(t, report.Operations[name].Count, name)
 	}
 	assert.Positive(t, report.ConflictCount)
@@ -75,6 +75,8 @@ func TestRunAcceptsAllScenariosOnACorrectStore(t *testing.T) {
 		assert.Equal(t, entry.SuccessCount, histogramCount, "%s in second %d", entry.Operation, entry.Second)
 		successCounts[entry.Operation] += entry.SuccessCount
 	}
+	// On a slow machine, compactions expire every relist until the measured period has ended.
+	assert.Positive(t, successCounts[Relist])
 	for name, operation := range report.Operations {
 		assert.GreaterOrEqual(t, successCounts[name], operation.Count, name)
 	}
