@@ -635,3 +635,72 @@ Two runs with planted faults had no verdict: 751 for finding 3, and 753 because 
 | Uneven history | The bound rose from 8 to 16 MiB. It is now the design's 10 MiB; the peak is 9.99. |
 
 The two old memory bounds cannot return, because a topic now takes its share of one common limit.
+
+## The check of the read window, recycled events and quorum latencies
+
+A model that had written none of the product extended the check for the changes from d93f4f5 to **2ab5790**. The six runs on that commit had 137 faults and
+674,892 acknowledged writes. **No history had a lost write, a wrong read or a wrong event, and clientv3 did not panic. A watch on a throttled gateway
+exceeded the documented stall of 10 s.**
+
+| Change or promise | Addition | Evidence, mostly from builds with counters |
+|---|---|---|
+| P9 and P2: `too many requests` | It is allowed only during a flood and for its namespace. A refused write must never apply. | 2,639 refusals in seed 904, and 38,112 in 910 |
+| P6 in the window of point reads | Bursts of 1,500 reads after a write, over delayed links. The earlier faults never filled the window (seeds 904 and 907). | 45,663 reads waited (909) |
+| At most once with late replies | None | About 200 were accepted, 18 of them for writes (907) |
+| P4 with eight prefetched pages | Lists of up to 41 pages, from one gateway or each in turn, some abandoned | Reached 319 times (907) |
+| P3 with recycled encodings | 2 to 24 watches of one range, with and without `prev_kv` | 1,331 recycled and 644 retained (904) |
+| P3 with progress after a cancel | Those watches have a new stream. The other streams cancel a watch early, and then never get progress for the whole stream. | Both forms were sent (904) |
+| P1 and P8 in an interrupted membership change | Repeated kills during the repair of a wiped node | The timing is random; the interrupted step was not recorded |
+| P8 by quorum latency | Delays from a leader to its followers, which must change the leader | 8 transfers by that rule (905) |
+| P8 with a paced catch-up | The kill of the leader while a follower catches up | The limit applied 5,706 times (911) |
+
+The four new faults run only in long runs or by name. The checker's test has four more planted errors; none was planted in the product this time.
+Not covered: the rest of P9, which `isolation` tests, the suspension of transfers near the memory limit, which no run with counters reached, upgrades,
+clock skew, power loss, altered values and zones.
+
+### Findings
+
+1. **A watch on a gateway that runs for 30 of every 630 ms can lag far beyond 10 s.** In seed 922 it lagged by 13.4 s and then by 40.1 s, while requests took 2 s.
+   The default run lagged by 12.7 s once. Both passed, because their limit was the default of 45 s. The pause is below the 0.9 s at which a gateway withdraws,
+   so it kept its clients, although the controller had marked the node as slow. Its peers also closed its bulk connections 12 times for missing acknowledgements (922).
+   With a watch on each gateway, only that of the throttled one lagged: by 8 s, and by 10 s on d93f4f5 (931), so these changes did not cause it.
+   At a lower load average, 27 throttles stalled it for at most 1.7 s (908). It is not fixed. A withdrawal while the node's CPU counts as slow was not tried.
+2. **The penalty for a gateway's crash loop triples the default run of the accidents**, from 129 to 399 s. After many kills each start is withdrawn for 30 s, and the
+   status allows no stop meanwhile. That is documented. `kshard cancel --node` between the faults gave 133 to 169 s, but the test was left unchanged,
+   so it still covers accumulated penalties. The log called such a gateway cut off, which c1947b5 corrects.
+3. In seed 909, 2,810 reads failed or reached their timeout of 3 s, during bursts over links with delays of 60 or 150 ms. A window of 256 reads in 150 ms would explain that.
+
+### Runs
+
+All passed, and none was repeated for its result. The load average was 35 to 200 on 32 cores. Seeds 902, 903, 905 to 907 and 909 to 911 asserted the stall limit of 10 s.
+Seeds 921 to 926 are the repeat after the last fixes.
+
+| Seed | Product | Setup | Seconds | Faults | Acknowledged writes | Point reads | Watch events | Longest stall |
+|---|---|---|---|---|---|---|---|---|
+| 901 | daa2fc0 | Faults, 200 clients, 50,000 keys; unchanged check | 130 | 15 | 144,596 | 455,127 | 260,982 |  |
+| 902 | daa2fc0 | production, 50 clients, 256 MiB; unchanged check | 322 | 19 | 62,866 | 254,612 | 178,844 | 4.3 s |
+| 903 | daa2fc0 | separate, only `replication` | 123 | 15 | 53,866 | 84,794 | 221,736 | 2.1 s |
+| 904 | daa2fc0 | Faults, 100 clients, 50,000 keys, 256 MiB, cache 8 MiB; counters | 229 | 15 | 135,975 | 367,506 | 299,317 |  |
+| 905 | daa2fc0 | combined, only `replication`; counters | 163 | 12 | 25,999 | 55,852 | 94,967 | 4.1 s |
+| 1 | daa2fc0 | Faults, 4 CPUs | 135 | 15 | 22,575 | 42,103 | 102,721 |  |
+| 1 | daa2fc0 | combined, the same 4 CPUs | 399 | 19 | 40,160 | 128,071 | 165,849 | **12.7 s** |
+| 906 | daa2fc0 | combined-5, only `replication`, 20,000 keys | 83 | 9 | 45,709 | 50,434 | 124,982 | 2.0 s |
+| 907 | daa2fc0 | separate, 50 clients, 256 MiB; counters | 131 | 22 | 76,700 | 302,186 | 251,141 | 5.2 s |
+| 908 | daa2fc0 | combined, only `throttled` | 112 | 27 | 19,796 | 48,283 | 80,865 | 1.7 s |
+| 908 | d93f4f5 | The same | 110 | 26 | 22,617 | 51,872 | 91,560 | 2.4 s |
+| 909 | daa2fc0 | separate, only `bursts`; counters | 32 | 11 | 8,718 | 77,778 | 38,253 | 0.5 s |
+| 910 | daa2fc0 | combined, only `bursts`, 256 MiB; counters | 34 | 9 | 6,190 | 26,038 | 21,638 | 1.1 s |
+| 911 | daa2fc0 | separate, only `catch-up`; counters | 37 | 3 | 18,813 | 23,028 | 88,808 | 2.1 s |
+| 1 | d93f4f5 | combined, 4 CPUs | 129 | 19 | 28,006 | 61,179 | 127,357 | 3.5 s |
+| 1 | d3caad1 | combined, 4 CPUs, penalties canceled | 133 | 19 | 27,655 | 61,469 | 132,939 | 3.6 s |
+| 1 | d3caad1 | The same | 159 | 19 | 17,449 | 39,413 | 78,171 | 3.6 s |
+| 1 | d3caad1 | The same | 169 | 19 | 16,484 | 37,404 | 74,572 | 3.8 s |
+| 1 | d3caad1 | Faults, 2 CPUs, test with `-race` | 204 | 15 | 9,570 | 16,065 | 40,833 |  |
+| 931 | d93f4f5 | combined, one throttle with a watch per gateway | 40 | 1 | 4,579 | 8,925 | 13,239 |  |
+| 931 | 2ab5790 | The same | 39 | 1 | 4,772 | 9,643 | 14,229 |  |
+| 921 | 2ab5790 | Faults, 200 clients, 50,000 keys | 352 | 30 | 215,448 | 839,272 | 403,392 |  |
+| 922 | 2ab5790 | combined, 16 clients, 50,000 keys, 256 MiB, cache 2 MiB | 466 | 23 | 85,651 | 121,372 | 206,982 | **40.1 s** |
+| 923 | 2ab5790 | separate, 100 clients, 100,000 keys | 261 | 23 | 201,100 | 429,877 | 327,704 | 4.5 s |
+| 924 | 2ab5790 | combined-5 | 439 | 23 | 63,756 | 180,063 | 262,648 | 3.6 s |
+| 925 | 2ab5790 | Faults, 64 shards, 50 clients | 277 | 15 | 54,403 | 221,259 | 180,085 |  |
+| 926 | 2ab5790 | production, 50 clients | 364 | 23 | 54,534 | 223,099 | 168,366 | 3.6 s |
