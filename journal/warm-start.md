@@ -54,3 +54,4 @@ Each node loaded its first 5 GB quickly, and the slower ones then 220 MB/s with 
 The suspect is the [background faulting of the heap](collector-latency.md). It holds the address space's lock for each page, and each mapping of a file's huge page
 needs that lock exclusively. On an overloaded machine, a load of 3 GB took 5.5, 7.6, 11.4, 7.6 and 8.7 s with it, and 4.7, 6.1, 7.0, 7.1 and 7.2 s without, alternately.
 That does not show that it explains the whole difference.
+A storage node now starts that faulting only when its replicas are warm. This was not measured at full size.
