@@ -62,7 +62,7 @@ With TLS, `crypto/tls` is 19% of a gateway's profile, and AES-GCM itself 8%.
 | More garbage between collections | Not run. Marking is 1 to 2% of the profile with today's rule, an eighth of the memory limit up to 256 MiB. |
 | io_uring | Not built. Entering the kernel and finding the file are under 2% of the profile, and it would save nothing else. |
 
-Still open: the encoded events are a third of the allocated bytes, and reusing their buffers could save about 0.2 cores, but needs reference counts. A read of a
+The buffers of encoded events were [recycled later](collector-latency.md). Still open: a read of a
 socket with two requests sends a bare ACK, about 0.2 cores with those on peer links. A read value's checksum is verified on the loop and again on the worker.
 
 ## Many readers of one large value

@@ -62,4 +62,4 @@ On ec353d6, which has both fixes, 7 of 101,520 other seeds failed. None gave a w
 
 ## Not measured
 
-64 shards; the highest rate on one machine, beside etcd; the range from half of that machine's capacity to just below it; 12M objects with TLS; a build without cgo at full size.
+64 shards on separate machines ([one machine](collector-latency.md#sustained-runs) was measured later); 12M objects with TLS; a build without cgo at full size.
