@@ -41,6 +41,8 @@ type requestFlow[Value any] struct {
 	turnCount int
 }
 
+func (f *requestFlow[Value]) getNewestIndex() int { return len(f.requests) - 1 }
+
 // Request is an element of a RequestQueue.
 type Request[Value any] struct {
 	Value     Value
@@ -78,7 +80,7 @@ func (q *RequestQueue[Key, Value]) Pop(now time.Duration, isEligible func(Key) b
 	flow := removeElement(&group.turns, 0)
 	index = 0
 	if flow.turnCount++; flow.turnCount%oldestTurnPeriod != 0 && now-flow.requests[0].StartTime >= BacklogAge {
-		index = len(flow.requests) - 1
+		index = flow.getNewestIndex()
 	}
 	if request = removeElement(&flow.requests, index); len(flow.requests) > 0 {
 		group.turns = append(group.turns, flow)

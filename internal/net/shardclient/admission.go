@@ -21,12 +21,16 @@ type groupKey struct {
 // start dispatches a new operation, or queues it behind those of its shard.
 func (op *operation) start() {
 	if shard := op.client.findOwner(op.key); shard != nil && (!shard.waiting.IsEmpty() || shard.isWindowFull() || op.getLargeBytes() > 0) {
-		scope := op.client.view.GetState().GetLayout().ParseScope(op.key)
-		shard.waiting.Push(groupKey{scope.Type, op.write != nil, op.getLargeBytes() > 0}, scope.Namespace, op, op.deadline-RequestTimeout)
-		shard.triggerAdmission()
+		shard.pushOperation(op)
 	} else {
 		op.dispatch()
 	}
+}
+
+func (s *shardState) pushOperation(op *operation) {
+	scope := s.client.view.GetState().GetLayout().ParseScope(op.key)
+	s.waiting.Push(groupKey{scope.Type, op.write != nil, op.getLargeBytes() > 0}, scope.Namespace, op, op.deadline-RequestTimeout)
+	s.triggerAdmission()
 }
 
 // getLargeBytes returns the size of the operation's value if that is large, and otherwise zero.

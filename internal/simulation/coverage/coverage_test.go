@@ -39,7 +39,7 @@ var requiredFunctions = map[string]string{
 	"prefetching of pages":              "gateway.findPageStart",
 	"shortage of list memory":           "gateway.reclaimMemory",
 	"admission queue of point requests": "shardclient.pushOperation",
-	"backlog of point requests":         "flowcontrol.GetNewestOfFlow",
+	"backlog of point requests":         "flowcontrol.getNewestIndex",
 	"feed shedding":                     "replica.selectFeedToShed",
 	"balancing of spans":                "balancer.visitPieces",
 	"replica moves":                     "controller.startReplicaMove",
