@@ -63,3 +63,20 @@ On ec353d6, which has both fixes, 7 of 101,520 other seeds failed. None gave a w
 ## Not measured
 
 64 shards on separate machines ([one machine](collector-latency.md#sustained-runs) was measured later); 12M objects with TLS; a build without cgo at full size.
+
+## One machine on b070da9
+
+| 40,000 operations/s | Read p50 / p99 | Write | Watcher | Cores |
+|---|---|---|---|---|
+| Current | 4.0 / 6.8, 3.9 / 6.6, 3.9 / 6.6 | 6.3 / 11, 6.2 / 11, 6.2 / 11 | 6.4 / 12, 6.4 / 11, 6.4 / 11 | 3.1, 3.0, 3.0 |
+| v0.3.0 | 2.9 / 6.2, 2.9 / 5.5, 2.9 / 5.6 | 6.4 / 11, 6.2 / 10, 6.3 / 10 | 7.3 / 14, 6.4 / 10, 6.5 / 11 | 4.7, 4.0, 4.2 |
+
+| Measure | b070da9 | v0.3.0 | |
+|---|---|---|---|
+| One sequential client, reads/s | 2,237, 2,002, 2,336 | 2,157, 1,834, 2,046 | |
+| Its writes/s | 622, 549, 709 | 628, 614, 669 | |
+| Idle read p50 | 0.92, 0.91, 0.86 | 0.91, 0.95, 0.82 | |
+| Idle write p50 | 2.46, 2.59, 2.41 | 2.34, 2.54, 2.29 | |
+
+The manual has the same runs of bf30579. There, a sequential reader's median is 10% below v0.3.0's, and the median latencies at 100 operations/s are 20 and 15% above.
+The ranges overlap, and the host withheld the most CPU during the slowest run, so three runs neither show a regression nor exclude one.
