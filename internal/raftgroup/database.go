@@ -248,7 +248,8 @@ func (s *databaseSet) checkDatabase(d *database, err error) error {
 		s.host.stopDamagedGroups()
 		return damage
 	}
-	if err != nil {
+	// The log of a retired database may have been deleted during the work.
+	if isLogObsolete := d.isRetired() && errors.Is(err, errLogRolledBack); err != nil && !isLogObsolete {
 		s.host.reportError(fmt.Errorf("shard %d: %w", d.record.Shard, err))
 	}
 	return err

@@ -137,3 +137,19 @@ func TestNoSingleReadErrorHaltsTheNodeOrCostsItsOnlyReplica(t *testing.T) {
 		require.True(t, isPassed)
 	}
 }
+
+// The open of a rebuild can outlast the deletion of its replica, and then finds no log.
+func TestMissingLogOfARetiredDatabaseCostsNoDisk(t *testing.T) {
+	for _, isRetired := range []bool{false, true} {
+		c, _, followers := startFilledCluster(t, 3, Options{})
+		victim := followers[0]
+		victim.Run(func() {
+			databases, opened := &victim.host.databases, &database{record: replicaRecord{Shard: testShard + 1}}
+			databases.useDatabase(opened, func() error { return errLogRolledBack }, func(err error) { require.ErrorIs(t, err, errLogRolledBack) })
+			if isRetired {
+				databases.retireDatabase(opened, retention{})
+			}
+		})
+		require.Equal(t, !isRetired, c.RunUntil(time.Second, func() bool { return victim.host.diskFailure != nil }))
+	}
+}
