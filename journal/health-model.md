@@ -72,6 +72,7 @@ No seed gave a wrong answer. The runs used different seeds, and 10,000 were not 
 | With slow links at any chunk size again, and a narrower exemption of balancing | 2 of 1,177, then 1 of 279 and one seed of the test suite |
 | With all changes below but that for an old ping | 1 of 1,194 |
 | With that too | 1 of 963: the slow reader below, whose seed passes after that change |
+| Other seeds, on bf30579 | 2 of 2,150, both open. In 8001327 a committed move stalls writes for over 16 s, while the catalog's leader gets no reply from any storage node. In 8001484 a gateway withdraws after 30 s. |
 
 Under random round trips of 0.2 or 2 s for five minutes, 1 of 80 seeds has one withdrawal. A gateway that happens to be slow for 7 s
 cannot be told from one that stays so.

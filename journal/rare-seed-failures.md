@@ -60,3 +60,18 @@ Refusing the whole recovery would leave no way out: a lost node prevents the act
 A temporary build drew only disk, crash and move faults, moved replicas about seven times as often, and aimed crashes at reconfigurations. Three of its 8,000 seeds
 failed, all for one reason that remains. Each new controller waits 10 s again before it aborts a move to a dead destination. The operator moved the
 catalog's leader so often that the move was still open after a minute. At the usual rate, 777 seeds of "lost destination" had no failure.
+
+## The next 100,000 seeds
+
+Seeds 7004800 to 7105599 ran on edde91c and bf30579, which differ in a log text and two extracted functions, and had the same traces in 60 of 60 seeds.
+One of those 100,800 failed. In 7078713, a rebuild was reopening its old database while the replica was deleted. The open found no log and
+reported a rollback, so the node set its whole store aside. No write was lost.
+
+| Option | Verdict |
+|---|---|
+| The deletion waits for all users of the database before it removes the log | More general, but it changes the timing of most seeds, and all would have to run again. |
+| A missing log is no evidence once the database is retired | Chosen. It changes only runs that reach that error. The seed passes, and 60 of 60 other traces are unchanged. The 100,800 did not run again. |
+
+An independent review accepted that, and noted a similar race, not reproduced: a deletion does not wait for the rename that preserves a diverged database.
+
+One process for each core, with `GOMAXPROCS=1`, took 0.5 CPU-seconds a seed, where one process with four workers took 0.7.
