@@ -196,7 +196,7 @@ func TestRebuildCopiesAStaleLearnerAtMostOnce(t *testing.T) {
 			node.Crash()
 		}
 		c.RunFor(time.Second)
-		c.InitialVersion = codec.ReleasedVersion
+		c.InitialVersion = codec.Version3
 		staleTransfers := map[uint64]bool{}
 		c.Filter = func(_, to domain.NodeID, message wire.Message) bool {
 			if request, isChunkRequest := message.(*chunkRequest); isChunkRequest && to == learner.id {
@@ -210,7 +210,7 @@ func TestRebuildCopiesAStaleLearnerAtMostOnce(t *testing.T) {
 		c.RunFor(4*time.Second + offset) // The victim truncates its log again.
 		flipByte(t, victim.disk, victim.findDatabaseFile(t, "*.blob"), findValue)
 		c.waitUntil("the alarm is resolved", func() bool { return victim.hasAlarm(cluster.AlarmDamaged, true) })
-		require.Equal(t, codec.ReleasedVersion, learner.Loop.GetActiveVersion())
+		require.Equal(t, codec.Version3, learner.Loop.GetActiveVersion())
 		require.LessOrEqual(t, len(staleTransfers), 1)
 	}
 }

@@ -21,8 +21,8 @@ func TestDeposedLeaderDoesNotConfirmACopy(t *testing.T) {
 		version       codec.Version
 		lacksElection bool
 	}{
-		"released format":                    {codec.ReleasedVersion, false},
-		"released format, lacks an election": {codec.ReleasedVersion, true},
+		"released format":                    {codec.Version3, false},
+		"released format, lacks an election": {codec.Version3, true},
 		"newest format, lacks an election":   {codec.MaxVersion, true},
 	} {
 		t.Run(name, func(t *testing.T) {

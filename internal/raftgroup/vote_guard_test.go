@@ -126,7 +126,7 @@ func TestCopyWaitsForItsPeersInTheReleasedFormat(t *testing.T) {
 		node.Crash()
 	}
 	c.RunFor(time.Second)
-	c.InitialVersion = codec.ReleasedVersion
+	c.InitialVersion = codec.Version3
 	c.restartNodes(append(c.witnesses, c.stale)...)
 	c.restartOnCopy(c.copied, c.oldDisk)
 	c.requireNoLeader()
@@ -136,7 +136,7 @@ func TestCopyWaitsForItsPeersInTheReleasedFormat(t *testing.T) {
 	require.Equal(t, expectedID, c.copied.host.suspicion.ID)
 	c.restartNodes(c.holder)
 	c.requireEntryOnAllReplicas()
-	require.Equal(t, codec.ReleasedVersion, c.copied.Loop.GetActiveVersion())
+	require.Equal(t, codec.Version3, c.copied.Loop.GetActiveVersion())
 }
 
 // Status would otherwise allow the stop of another node.

@@ -16,17 +16,19 @@ const (
 	Version2 Version = 2
 	// Version3, of release v0.3.0, is the first version whose encodings state their version.
 	Version3 Version = 3
-	// Version4 is not released yet.
+	// Version4 is the newest version of release v0.4.0.
 	Version4 Version = 4
+	// Version5 is not released yet.
+	Version5 Version = 5
 
 	// MinVersion is the lowest version that this program decodes. Stored data may have it, and so do the
 	// first messages of a v0.3.0 node that starts without data.
 	MinVersion = Version2
 	// MinActiveVersion is the lowest version that this program runs in. Its formats need no check.
 	MinActiveVersion = Version3
-	MaxVersion       = Version4
+	MaxVersion       = Version5
 	// ReleasedVersion and all earlier versions never change.
-	ReleasedVersion = Version3
+	ReleasedVersion = Version4
 )
 
 // An encoding above Version2 starts with its version as a varint that is padded to two bytes. Every

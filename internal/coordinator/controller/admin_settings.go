@@ -43,5 +43,6 @@ func (c *adminController) updateSettings(task *eventloop.Task, request admin.Set
 }
 
 func (c *adminController) finishUpgrade(task *eventloop.Task, _ struct{}) (codec.Version, error) {
-	return codec.MaxVersion, c.executeCommands(task, c.versions.prepareActivation(task))
+	command := c.versions.prepareActivation(task)
+	return command.Version, c.executeCommands(task, command)
 }

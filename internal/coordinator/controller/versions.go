@@ -26,12 +26,16 @@ type versionProber interface {
 	prepareActivation(task *eventloop.Task) catalog.ActivateVersion
 }
 
-// activateVersionAfterDelay activates the newest format version once every node has accepted it throughout
+// activateVersionAfterDelay activates a later format version once every node has accepted it throughout
 // Options.ActivationDelay. The delay is only the operator's time to go back; catalog.ActivateVersion is the check.
 func (c *versionController) activateVersionAfterDelay(task *eventloop.Task) {
 	c.activateMinVersion(task)
+	var pendingVersion codec.Version
 	for successCount := 0; c.View.GetState().GetFormatVersion() < codec.MaxVersion; task.Sleep(c.ActivationDelay / activationProbeCount) {
 		command := c.prepareActivation(task)
+		if command.Version != pendingVersion {
+			pendingVersion, successCount = command.Version, 0
+		}
 		_, _, err := catalog.ApplyCommand(c.View.GetState(), command)
 		switch {
 		case err != nil:
@@ -56,7 +60,8 @@ func (c *versionController) activateMinVersion(task *eventloop.Task) {
 	}
 }
 
-// prepareActivation asks the live nodes for their versions, unless the newest one is active.
+// prepareActivation asks the live nodes for their versions, unless the newest one is active. The command
+// has the highest version that all of them accept, but at least the next one.
 func (c *versionController) prepareActivation(task *eventloop.Task) catalog.ActivateVersion {
 	state := c.View.GetState()
 	var nodes []domain.NodeID
@@ -65,7 +70,11 @@ func (c *versionController) prepareActivation(task *eventloop.Task) catalog.Acti
 			nodes = append(nodes, node.ID)
 		}
 	}
-	return catalog.ActivateVersion{Version: codec.MaxVersion, Nodes: c.Catalog.ProbeVersions(task, nodes)}
+	command := catalog.ActivateVersion{Version: codec.MaxVersion, Nodes: c.Catalog.ProbeVersions(task, nodes)}
+	for _, stated := range command.Nodes {
+		command.Version = min(command.Version, max(stated.MaxVersion, state.GetFormatVersion()+1))
+	}
+	return command
 }
 
 // addVersions sets the format versions of status and of its nodes.
