@@ -172,6 +172,11 @@ func (a *applier) applyWrite(writer *mvcc.Writer, write *orderedWrite, reply *wi
 	}
 	previous := reply.Previous
 	reply.Revision, reply.Succeeded = write.Revision, evaluateCompares(write.Compares, &previous)
+	if reply.Succeeded && !previous.IsLive() {
+		if reply.Succeeded, err = compareLastDeletion(writer, &write.Write); err != nil {
+			return err
+		}
+	}
 	needsValue := func() bool { return result.hasEvents || write.WithPrevious || !reply.Succeeded }
 	if needsValue() && !result.previousValues.tryAddValue(writer.GetLatestValueSize()) {
 		if !reply.Succeeded || write.Mutation == wire.MutationNone {
@@ -225,11 +230,24 @@ func (a *applier) resolveRetry(writer *mvcc.Writer, write *orderedWrite, reply *
 	return false, err
 }
 
+// compareLastDeletion evaluates the wire.CompareLastChange conditions of a write whose key is absent.
+func compareLastDeletion(writer *mvcc.Writer, write *wire.Write) (isTrue bool, err error) {
+	for _, compare := range write.Compares {
+		if compare.Field != wire.CompareLastChange {
+			continue
+		}
+		if bound, err := writer.GetLastChangeBound(write.Key); err != nil || int64(bound) >= compare.Operand {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
 func evaluateCompares(compares []wire.Compare, current *domain.KeyValue) bool {
 	for _, compare := range compares {
 		var field int64
 		switch compare.Field {
-		case wire.CompareModRevision:
+		case wire.CompareModRevision, wire.CompareLastChange:
 			field = int64(current.ModRevision)
 		case wire.CompareCreateRevision:
 			field = int64(current.CreateRevision)

@@ -28,6 +28,7 @@ func (m *loggedWrite) code(c *codec.Codec) {
 }
 
 func (m *loggedCompare) code(c *codec.Codec) {
+	c.RequireVersion(codec.Version5, m.Field == wire.CompareLastChange)
 	codec.CodeInt(c, &m.Field)
 	codec.CodeInt(c, &m.Operator)
 	codec.CodeInt(c, &m.Operand)

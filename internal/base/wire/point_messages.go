@@ -18,6 +18,10 @@ const (
 	CompareLease
 )
 
+// CompareLastChange is CompareModRevision, except that it also sees the deletion of an absent key. It supports only
+// OperatorLess, and is false if compaction may have discarded a deletion at or above the operand.
+const CompareLastChange CompareTarget = 100
+
 // CompareOperator relates the key's field, on the left, to the operand.
 type CompareOperator uint8
 
@@ -38,6 +42,7 @@ type Compare struct {
 
 // Code implements codec.Coder.
 func (m *Compare) Code(c *codec.Codec) {
+	c.RequireVersion(codec.Version5, m.Field == CompareLastChange)
 	codec.CodeInt(c, &m.Field)
 	codec.CodeInt(c, &m.Operator)
 	codec.CodeInt(c, &m.Operand)

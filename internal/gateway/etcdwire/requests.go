@@ -128,6 +128,9 @@ func (o *Operation) decodeRequestOp(data []byte) error {
 	return reader.err
 }
 
+// CompareLastChange is a compare target that only kshard has. Its operand is mod_revision. `kshard restore` sends it.
+const CompareLastChange pb.Compare_CompareTarget = 100
+
 // Compare is etcd's message of that name.
 type Compare struct {
 	Key, RangeEnd []byte
@@ -159,7 +162,7 @@ func (c *Compare) decode(data []byte) error {
 			c.RangeEnd = reader.bytes
 		}
 	}
-	if operandTarget != c.Target {
+	if operandTarget != c.Target && (c.Target != CompareLastChange || operandTarget != pb.Compare_MOD) {
 		c.Operand = 0
 	}
 	return reader.err

@@ -42,6 +42,7 @@ func convertTxn(request *pb.TxnRequest) (converted TxnRequest) {
 		operands := map[pb.Compare_CompareTarget]int64{
 			pb.Compare_VERSION: c.GetVersion(), pb.Compare_CREATE: c.GetCreateRevision(), pb.Compare_MOD: c.GetModRevision(), pb.Compare_LEASE: c.GetLease(),
 		}
+		operands[CompareLastChange] = c.GetModRevision()
 		converted.Compares = append(converted.Compares, Compare{Key: c.Key, RangeEnd: c.RangeEnd, Result: c.Result, Target: c.Target, Operand: operands[c.Target]})
 	}
 	for _, operation := range request.Success {

@@ -3,6 +3,8 @@ package frontend
 import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
@@ -20,6 +22,8 @@ var (
 	errTxnRevision  = newUnsupportedError("a read at a revision inside a Txn", "send a Range")
 	errIgnoreFlag   = newUnsupportedError("ignore_value or ignore_lease", "read the key and write it conditionally")
 	errMalformedTxn = newInvalidError("the Txn has an empty operation, or a compare with an unknown result or target")
+
+	errInactiveCompare = status.Error(codes.Unavailable, "kshard: a compare of the last change needs format version 5, which this gateway has not activated")
 )
 
 // compareFields and compareOperators are indexed by etcd's enumerations.
@@ -91,14 +95,20 @@ func (t *transaction) addKey(target *etcdwire.RangeRequest) error {
 }
 
 func (t *transaction) addCompare(compare *etcdwire.Compare) error {
+	field := wire.CompareLastChange
 	switch {
 	case compare.Target == pb.Compare_VALUE:
 		return errValueCompare
+	case compare.Target == etcdwire.CompareLastChange && compare.Result == pb.Compare_LESS:
+		if t.formatVersion < codec.Version5 {
+			return errInactiveCompare
+		}
 	case uint(compare.Target) >= uint(len(compareFields)), uint(compare.Result) >= uint(len(compareOperators)):
 		return errMalformedTxn
+	default:
+		field = compareFields[compare.Target]
 	}
-	t.write.Compares = append(t.write.Compares,
-		wire.Compare{Field: compareFields[compare.Target], Operator: compareOperators[compare.Result], Operand: compare.Operand})
+	t.write.Compares = append(t.write.Compares, wire.Compare{Field: field, Operator: compareOperators[compare.Result], Operand: compare.Operand})
 	return t.addKey(&etcdwire.RangeRequest{Key: compare.Key, RangeEnd: compare.RangeEnd})
 }
 

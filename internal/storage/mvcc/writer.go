@@ -159,6 +159,15 @@ func (w *Writer) GetLatest(key string, withValue bool) (domain.KeyValue, error) 
 	return hideTombstone(latest.KeyValue), w.finishCall(err)
 }
 
+// GetLastChangeBound returns a revision at or above the last change of key, which may be a discarded deletion.
+func (w *Writer) GetLastChangeBound(key string) (domain.Revision, error) {
+	if w.err != nil {
+		return 0, w.err
+	}
+	latest, err := w.findLatest(key, false, false)
+	return max(latest.ModRevision, w.store.GetKeyCompactRevision(key)-1), w.finishCall(err)
+}
+
 // Append adds a put or a tombstone above every revision appended so far. previous is the result of
 // GetLatest for the key. version.Value must not change while the Writer or its results are in use.
 func (w *Writer) Append(version domain.StoredVersion, previous domain.KeyValue) error {

@@ -97,11 +97,20 @@ func (e *Etcd) getRange(ctx context.Context, key string, options ...clientv3.OpO
 
 // getObject returns the current version of key, or the zero value if key is absent.
 func (e *Etcd) getObject(ctx context.Context, key string) (domain.KeyValue, error) {
+	object, _, err := e.getObjectAndRevision(ctx, key)
+	return object, err
+}
+
+// getObjectAndRevision is getObject, and also returns the revision of the read.
+func (e *Etcd) getObjectAndRevision(ctx context.Context, key string) (object domain.KeyValue, readRevision domain.Revision, err error) {
 	response, err := e.getRange(ctx, key)
-	if err != nil || len(response.Kvs) == 0 {
-		return domain.KeyValue{}, err
+	if err != nil {
+		return object, 0, err
 	}
-	return convertKeyValue(response.Kvs[0]), nil
+	if len(response.Kvs) > 0 {
+		object = convertKeyValue(response.Kvs[0])
+	}
+	return object, domain.Revision(response.Header.Revision), nil
 }
 
 // convertKeyValue also converts the KeyValue of a delete event, which has version zero.

@@ -37,9 +37,14 @@ or pass --allow-lower-revisions if every kubelet and controller will be restarte
 		return result, err
 	}
 	var expected setDigest
-	leases := newLeaseGranter(e)
-	_, err = visitPages(ctx, observePages(file.readPages(), expected.addPermanentValues), 1, reporter, "copying", func(ctx context.Context, page []domain.KeyValue) error {
-		return leases.writeObjects(ctx, page, e.putObject)
+	err = e.runWithFence(ctx, func(isFenceHeld clientv3.Cmp) error {
+		leases := newLeaseGranter(e)
+		_, err := visitPages(ctx, observePages(file.readPages(), expected.addPermanentValues), 1, reporter, "copying", func(ctx context.Context, page []domain.KeyValue) error {
+			return leases.writeObjects(ctx, page, func(ctx context.Context, object *domain.KeyValue, lease clientv3.LeaseID) error {
+				return e.createObject(ctx, object, lease, isFenceHeld)
+			})
+		})
+		return err
 	})
 	if err == nil {
 		err = e.verifyValues(ctx, file.Manifest.KeyPrefix, &expected, reporter)
@@ -59,10 +64,10 @@ func (e *Etcd) verifyValues(ctx context.Context, keyPrefix string, expected *set
 	return compareDigests(expected, &actual)
 }
 
-func (e *Etcd) putObject(ctx context.Context, object *domain.KeyValue, lease clientv3.LeaseID) error {
-	_, err := callEtcd(ctx, func(ctx context.Context) (*clientv3.PutResponse, error) {
-		return e.client.Put(ctx, object.Key, string(object.Value), clientv3.WithLease(lease))
-	})
+// createObject has no effect if the key exists, as it does after an earlier copy of the request, or if isFenceHeld is false.
+func (e *Etcd) createObject(ctx context.Context, object *domain.KeyValue, lease clientv3.LeaseID, isFenceHeld clientv3.Cmp) error {
+	_, err := e.commitIf(ctx, []clientv3.Cmp{isFenceHeld, clientv3.Compare(clientv3.ModRevision(object.Key), "=", 0)},
+		clientv3.OpPut(object.Key, string(object.Value), clientv3.WithLease(lease)))
 	if err != nil {
 		return fmt.Errorf("put key %q: %w", object.Key, err)
 	}
@@ -108,12 +113,19 @@ func (g *leaseGranter) getLease(ctx context.Context, ttl time.Duration) (clientv
 	if id, exists := g.idsByExpiry[expiry]; exists {
 		return id, nil
 	}
+	id, err := g.etcd.grantLease(ctx, time.Duration(expiry)*leaseInterval-elapsed)
+	if err == nil {
+		g.idsByExpiry[expiry] = id
+	}
+	return id, err
+}
+
+func (e *Etcd) grantLease(ctx context.Context, ttl time.Duration) (clientv3.LeaseID, error) {
 	response, err := callEtcd(ctx, func(ctx context.Context) (*clientv3.LeaseGrantResponse, error) {
-		return g.etcd.client.Grant(ctx, int64((time.Duration(expiry)*leaseInterval-elapsed)/time.Second))
+		return e.client.Grant(ctx, int64(ttl/time.Second))
 	})
 	if err != nil {
 		return clientv3.NoLease, fmt.Errorf("grant a lease: %w", err)
 	}
-	g.idsByExpiry[expiry] = response.ID
 	return response.ID, nil
 }

@@ -190,7 +190,7 @@ func (m *merger) recordAction(key string, action Action) {
 // result has the Value and the ModRevision of the key after the action.
 func (m *merger) writeObject(ctx context.Context, object *domain.KeyValue, lease clientv3.LeaseID) (action Action, result domain.KeyValue, err error) {
 	for {
-		current, err := m.cluster.client.getObject(ctx, object.Key)
+		current, readRevision, err := m.cluster.client.getObjectAndRevision(ctx, object.Key)
 		if err != nil {
 			return "", result, err
 		}
@@ -199,10 +199,7 @@ func (m *merger) writeObject(ctx context.Context, object *domain.KeyValue, lease
 		} else if m.IsDryRun {
 			return action, *object, nil
 		}
-		response, err := callEtcd(ctx, func(ctx context.Context) (*clientv3.TxnResponse, error) {
-			return m.cluster.client.client.Txn(ctx).If(clientv3.Compare(clientv3.ModRevision(object.Key), "=", int64(current.ModRevision))).
-				Then(clientv3.OpPut(object.Key, string(object.Value), clientv3.WithLease(lease))).Commit()
-		})
+		response, err := m.cluster.putIfUnchanged(ctx, object, lease, current.ModRevision, readRevision)
 		if err != nil {
 			return "", result, err
 		} else if response.Succeeded {

@@ -1,0 +1,39 @@
+package transfer
+
+import (
+	"context"
+	"fmt"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/gateway/etcdwire"
+)
+
+// putIfUnchanged writes object unless its key has changed since a read at readRevision found modRevision, which is
+// zero for an absent key. The shard evaluates the condition, so after any change of the key, no delayed copy of the
+// request can apply.
+func (c *Cluster) putIfUnchanged(ctx context.Context, object *domain.KeyValue, lease clientv3.LeaseID, modRevision, readRevision domain.Revision) (*clientv3.TxnResponse, error) {
+	conditions := []clientv3.Cmp{clientv3.Compare(clientv3.ModRevision(object.Key), "=", int64(modRevision))}
+	commit := func(ctx context.Context) (*clientv3.TxnResponse, error) {
+		return c.client.client.Txn(ctx).If(conditions...).Then(clientv3.OpPut(object.Key, string(object.Value), clientv3.WithLease(lease))).Commit()
+	}
+	if modRevision != 0 {
+		return callEtcd(ctx, commit)
+	}
+	// A mod revision of zero recurs after each deletion.
+	if c.state.GetFormatVersion() >= codec.Version5 {
+		conditions[0] = clientv3.Compare(clientv3.ModRevision(object.Key), "<", int64(readRevision+1))
+		conditions[0].GetCompare().Target = etcdwire.CompareLastChange
+		return callEtcd(ctx, commit)
+	}
+	ctx, cancel := context.WithTimeout(ctx, outageTimeout)
+	defer cancel()
+	response, err := commit(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("%w\nIn format version %d, a creation without a reply may still apply, even after a later deletion. "+
+			"First restart each gateway that does not answer", err, c.state.GetFormatVersion())
+	}
+	return response, nil
+}

@@ -1,0 +1,88 @@
+package migration
+
+import (
+	"context"
+	"net"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+
+	"github.com/rovana-cloud/kshard/test/harness"
+)
+
+// rawCodec passes each message through as a *[]byte.
+type rawCodec struct{}
+
+func (rawCodec) Name() string { return "proto" }
+
+func (rawCodec) Marshal(message any) ([]byte, error) { return *message.(*[]byte), nil }
+
+func (rawCodec) Unmarshal(data []byte, message any) error {
+	*message.(*[]byte) = slices.Clone(data)
+	return nil
+}
+
+// startRecordingProxy forwards unary gRPC calls to backend. replayWrites sends each Put and Txn again, as a paused
+// server does with the requests in its socket when it resumes.
+func startRecordingProxy(t *testing.T, backend string) (endpoint string, replayWrites func()) {
+	var mutex sync.Mutex
+	var replays []func(context.Context)
+	connection := harness.DialWithStaticWindows(t, backend)
+	server := grpc.NewServer(grpc.ForceServerCodec(rawCodec{}), grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
+		var request, response []byte
+		method, _ := grpc.MethodFromServerStream(stream)
+		if err := stream.RecvMsg(&request); err != nil {
+			return err
+		}
+		if strings.HasSuffix(method, "KV/Txn") || strings.HasSuffix(method, "KV/Put") {
+			mutex.Lock()
+			replays = append(replays, func(ctx context.Context) { _ = connection.Invoke(ctx, method, &request, new([]byte)) })
+			mutex.Unlock()
+		}
+		if err := connection.Invoke(stream.Context(), method, &request, &response); err != nil {
+			return err
+		}
+		return stream.SendMsg(&response)
+	}))
+	listener, err := net.Listen("tcp", harness.FormatLoopbackAddress(harness.ReservePorts(t, 1)))
+	require.NoError(t, err)
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(server.Stop)
+	return listener.Addr().String(), func() {
+		mutex.Lock()
+		defer mutex.Unlock()
+		require.NotEmpty(t, replays)
+		for _, replay := range replays {
+			replay(harness.NewContext(t))
+		}
+	}
+}
+
+func TestLateRequestsOfRestoreHaveNoEffect(t *testing.T) {
+	t.Parallel()
+	cluster, path := harness.StartCluster(t, harness.ClusterOptions{ShardCount: 1}), filepath.Join(t.TempDir(), "test.backup")
+	putValue(t, harness.NewClient(t, cluster.Endpoints), getPodKey(0), "value")
+	cluster.RequireSubcommand(t, "backup", path)
+	for flags, backend := range map[string]string{"--to-etcd --allow-lower-revisions": harness.StartEtcd(t), "--prefix=/": cluster.Endpoints[0]} {
+		t.Run(flags, func(t *testing.T) {
+			client := harness.NewClient(t, []string{backend})
+			deleteAllKeys := func() (deletedCount int64) {
+				response, err := client.Delete(harness.NewContext(t), "\x00", clientv3.WithFromKey())
+				require.NoError(t, err)
+				return response.Deleted
+			}
+			deleteAllKeys()
+			endpoint, replayWrites := startRecordingProxy(t, backend)
+			require.Zero(t, startSubcommand(t, []string{endpoint}, append([]string{"restore", path}, strings.Fields(flags)...)...).WaitForExit(t))
+			require.EqualValues(t, 1, deleteAllKeys())
+			replayWrites()
+			require.Empty(t, listObjects(t, client, 0))
+		})
+	}
+}
