@@ -222,6 +222,11 @@ func (r *shardRecovery) printPlan(output io.Writer, plan admin.ShardRecovery) {
 		fmt.Fprintln(output, "empty.")
 	}
 	printLostSpans(output, plan.EmptySpans)
+	for _, span := range plan.MovedSpans {
+		fmt.Fprintf(output, "KEPT BUT NOT SERVED: the replica's keys in %v, which another shard owns, as fork-shard-%d-* in the data directory of node %d
+",
+			span, r.request.Shard, plan.SourceNode)
+	}
 }
 
 func (r *shardRecovery) printFillPlan(output io.Writer, plan admin.ShardRecovery) {

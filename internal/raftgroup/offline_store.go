@@ -110,7 +110,7 @@ func (s *OfflineStore) FoundReplica(shard domain.ShardID, id domain.ReplicaID, f
 	}
 	machine, err := h.options.OpenDetachedMachine(shard, created.db, nil)
 	if err == nil {
-		err = machine.AdoptSeed(seed)
+		_, err = machine.AdoptSeed(seed)
 	}
 	h.recordReplica(created.record)
 	h.writer.addUpdate(created.buildFirstUpdate())

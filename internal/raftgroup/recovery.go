@@ -20,7 +20,7 @@ const recoveriesKey = "replication/recoveries"
 type DetachedMachine interface {
 	Applier
 	// AdoptSeed makes the state the first one of a group that is founded with seed.
-	AdoptSeed(seed []byte) error
+	AdoptSeed(seed []byte) (hasDeletedKeys bool, err error)
 }
 
 // DescribeLog returns the durable end of the replica's log, and its applied voters.
@@ -123,18 +123,24 @@ func (h *Host) readRecoveries() (recoveries []cluster.Recovery, err error) {
 }
 
 // createSuccessor creates nothing if source is damaged. The successor then elects no leader.
+// It first preserves a source with keys that the successor lacks, since their owner may be lost too.
 func (c *reconciler) createSuccessor(task *eventloop.Task, source replicaRecord, specification replicaSpecification) (err error) {
 	created := &database{record: replicaRecord{Shard: specification.shard, ID: specification.id}}
+	hasDeletedKeys := false
 	task.RunInBackground(func() {
-		err = c.databases.checkpointReplica(source, created, func(machine DetachedMachine) error {
+		err = c.databases.checkpointReplica(source, created, func(machine DetachedMachine) (err error) {
 			applied := appliedState{Index: created.flushed.Index, Term: created.flushed.Term, Voters: specification.founders}
 			db := created.db
-			return errors.Join(machine.AdoptSeed(specification.seed), db.Set(appliedKey, codec.Append(nil, &applied)), db.Set(seedKey, specification.seed))
+			hasDeletedKeys, err = machine.AdoptSeed(specification.seed)
+			return errors.Join(err, db.Set(appliedKey, codec.Append(nil, &applied)), db.Set(seedKey, specification.seed))
 		})
-		if err == nil {
-			err = c.databases.reopenCheckpoint(created)
-		}
 	})
+	if err == nil && hasDeletedKeys {
+		err = c.forkArchiver.preserveReplacedReplica(task, source)
+	}
+	if err == nil {
+		task.RunInBackground(func() { err = c.databases.reopenCheckpoint(created) })
+	}
 	if isDamage(err) {
 		c.loop.Logger.Error("the source of a recovery is damaged; recover the successor without it", "shard", specification.shard, "error", err)
 		return c.forkArchiver.preserveReplacedReplica(task, source)

@@ -64,18 +64,23 @@ func (m *DetachedMachine) Apply(batch *engine.Batch, entry raftgroup.Entry) (any
 
 // AdoptSeed makes the shard own exactly the spans of seed, without a move. The replica may have missed moves, so
 // it deletes all other keys, and those of a span that it has copied only in part.
-func (m *DetachedMachine) AdoptSeed(seed []byte) error {
+func (m *DetachedMachine) AdoptSeed(seed []byte) (hasDeletedKeys bool, err error) {
 	var spans []keyspace.Span
 	if err := json.Unmarshal(seed, &spans); err != nil {
-		return err
+		return false, err
 	}
 	s := &m.applier.state
 	kept := keyspace.IntersectSpans(spans, s.listStoredSpans())
 	for _, span := range keyspace.SubtractSpans([]keyspace.Span{{}}, kept) {
+		live, err := m.applier.store.Scan(&wire.ScanRequest{Span: span, Revision: cluster.MaxRevision, Limit: 1, KeysOnly: true})
+		if err != nil {
+			return false, err
+		}
+		hasDeletedKeys = hasDeletedKeys || len(live.KeyValues) > 0 || live.HasMore
 		batch := m.db.NewBatch()
 		writer := m.applier.store.NewWriter(batch)
 		if err := errors.Join(writer.Clear(span), writer.Commit(), batch.Close()); err != nil {
-			return err
+			return false, err
 		}
 	}
 	s.LastRevision = max(s.LastRevision, s.Move.Progress.getRevision())
@@ -83,5 +88,5 @@ func (m *DetachedMachine) AdoptSeed(seed []byte) error {
 	for _, span := range spans {
 		s.addSpan(ownedSpan{Span: span})
 	}
-	return errors.Join(m.db.Set(ownershipKey, codec.Append(nil, &s.ownership)), m.db.Set(clockKey, codec.Append(nil, &s.clock)))
+	return hasDeletedKeys, errors.Join(m.db.Set(ownershipKey, codec.Append(nil, &s.ownership)), m.db.Set(clockKey, codec.Append(nil, &s.clock)))
 }

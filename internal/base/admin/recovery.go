@@ -51,6 +51,8 @@ type ShardRecovery struct {
 	LostNodes []domain.NodeID `json:"lost_nodes,omitempty"`
 	// EmptySpans are the parts of Spans that lose all their keys.
 	EmptySpans []keyspace.Span `json:"empty_spans,omitempty"`
+	// MovedSpans belong to other shards, although the replica of SourceNode stores them.
+	MovedSpans []keyspace.Span `json:"moved_spans,omitempty"`
 	// Nodes host the successor.
 	Nodes []domain.NodeID `json:"nodes,omitempty"`
 	// Confirmation changes whenever the data that would be kept does.

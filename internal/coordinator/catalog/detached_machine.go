@@ -31,14 +31,14 @@ func (m *DetachedMachine) Apply(batch *engine.Batch, entry raftgroup.Entry) (any
 }
 
 // AdoptSeed stores seed, a cluster.State as JSON, in an empty database.
-func (m *DetachedMachine) AdoptSeed(seed []byte) error {
+func (m *DetachedMachine) AdoptSeed(seed []byte) (hasDeletedKeys bool, err error) {
 	state := &cluster.State{}
 	if err := json.Unmarshal(seed, state); err != nil {
-		return err
+		return false, err
 	}
 	batch := m.db.NewBatch()
 	writeRecords(batch, diffStates(m.store.state, state))
-	return errors.Join(batch.Commit(), batch.Close())
+	return false, errors.Join(batch.Commit(), batch.Close())
 }
 
 // ReadClusterID returns the cluster that disk belongs to, or zero.

@@ -136,6 +136,7 @@ func (c *adminController) planRecovery(state *cluster.State, shard *cluster.Shar
 		source = survivors[0]
 	}
 	plan.SourceNode, plan.EmptySpans = source.Log.ID.GetNode(), keyspace.SubtractSpans(plan.Spans, source.Spans)
+	plan.MovedSpans = keyspace.SubtractSpans(source.Spans, plan.Spans)
 	plan.Confirmation = admin.ComputeConfirmation(state.ClusterID, shard.ID, request.IsFilling, plan.Spans, survivorIDs, source.Log)
 	sourceHost := placement.Node{ID: plan.SourceNode}
 	if node := state.FindNode(plan.SourceNode); node != nil {
