@@ -23,6 +23,8 @@ type connectionFlags struct {
 	timeout         time.Duration
 	// flagPrefix precedes the names of the TLS flags in errors.
 	flagPrefix string
+	// client is nil until the first call. All calls of a command share it, and so reach one cluster.
+	client *admin.Client
 }
 
 func addConnectionFlags(command *cobra.Command) *connectionFlags {
@@ -74,17 +76,23 @@ func (c *connectionFlags) getAddresses() []string {
 	return addresses
 }
 
+func (c *connectionFlags) getClient() (*admin.Client, error) {
+	if c.client != nil {
+		return c.client, nil
+	}
+	tlsConfig, err := c.loadTLSConfig()
+	if err == nil {
+		c.client, err = admin.NewClient(c.getAddresses(), tlsConfig)
+	}
+	return c.client, err
+}
+
 // callAdmin invokes one admin method, retrying for the command timeout.
 func (c *connectionFlags) callAdmin(ctx context.Context, method string, body, result any) error {
-	tlsConfig, err := c.loadTLSConfig()
+	client, err := c.getClient()
 	if err != nil {
 		return err
 	}
-	client, err := admin.NewClient(c.getAddresses(), tlsConfig)
-	if err != nil {
-		return err
-	}
-	defer client.Close()
 	ctx, cancel := context.WithTimeout(ctx, c.timeout)
 	defer cancel()
 	return client.Call(ctx, method, body, result)

@@ -83,7 +83,7 @@ func collectTraffic(ctx context.Context, connection *connectionFlags, rowLimit i
 
 func fetchGatewayTraffic(ctx context.Context, connection connectionFlags, node domain.NodeID, address string) (traffic.Report, error) {
 	var reply admin.GatewayTraffic
-	connection.endpoints, connection.timeout = []string{address}, min(connection.timeout, otherGatewayTimeout)
+	connection.endpoints, connection.client, connection.timeout = []string{address}, nil, min(connection.timeout, otherGatewayTimeout)
 	err := connection.callAdmin(ctx, admin.MethodTop, nil, &reply)
 	if err == nil && reply.Node != node {
 		err = fmt.Errorf("node %d answered at its client_address %s", reply.Node, address)

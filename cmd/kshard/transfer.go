@@ -12,11 +12,11 @@ import (
 
 // connectCluster opens the connection of a backup, a restore or an import.
 func (c *connectionFlags) connectCluster(ctx context.Context) (*transfer.Cluster, error) {
-	tlsConfig, err := c.loadTLSConfig()
+	client, err := c.getClient()
 	if err != nil {
 		return nil, err
 	}
-	return transfer.Connect(ctx, c.getAddresses(), tlsConfig, c.timeout)
+	return transfer.Connect(ctx, client, c.timeout)
 }
 
 // connectEtcd is connectCluster for flags that name an etcd cluster.

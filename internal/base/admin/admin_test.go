@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -12,7 +11,6 @@ import (
 	"unicode/utf8"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc"
 
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 )
@@ -69,30 +67,13 @@ func FuzzDecodePayload(f *testing.F) {
 	})
 }
 
-// startGateway serves the admin call with handler and returns its address.
-func startGateway(t *testing.T, handler func(Request) (any, error)) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	server := grpc.NewServer(grpc.ForceServerCodec(rawCodec{}), grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
-		var payload []byte
-		if err := stream.RecvMsg(&payload); err != nil {
-			return err
-		}
-		request, err := DecodeRequest(payload)
-		if err != nil {
-			return err
-		}
-		return stream.SendMsg(new(EncodeResponse(handler(request))))
-	}))
-	go func() { _ = server.Serve(listener) }()
-	t.Cleanup(server.Stop)
-	return listener.Addr().String()
-}
-
 func TestClientRetriesOnlyWhileUnavailable(t *testing.T) {
 	var callCount atomic.Int64
 	unavailable := startGateway(t, func(Request) (any, error) { return nil, fmt.Errorf("%w: no leader", ErrUnavailable) })
 	available := startGateway(t, func(request Request) (any, error) {
+		if request.Method == MethodProgress {
+			return Progress{}, nil
+		}
 		if callCount.Add(1); request.Method != MethodStatus {
 			return nil, errors.New("unknown method")
 		}

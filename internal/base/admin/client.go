@@ -1,12 +1,13 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
@@ -17,14 +18,13 @@ import (
 const (
 	attemptTimeout   = 10 * time.Second
 	retryDelay       = 100 * time.Millisecond
+	pingInterval     = 500 * time.Millisecond
 	maxResponseBytes = 64 << 20
 )
 
-// Client calls the admin API through a list of gateways. It is not safe for concurrent use.
+// Client calls one cluster through a list of its gateways. It is safe for concurrent use.
 type Client struct {
-	connections []*grpc.ClientConn
-	// current is the index of the connection that the next attempt uses.
-	current int
+	selector *gatewaySelector
 }
 
 // NewClient returns a client for the HOST:PORT endpoints. A nil tlsConfig means plaintext.
@@ -32,32 +32,20 @@ func NewClient(endpoints []string, tlsConfig *tls.Config) (*Client, error) {
 	if len(endpoints) == 0 {
 		return nil, errors.New("no endpoint: pass a gateway's HOST:PORT with --endpoints")
 	}
-	transportCredentials := insecure.NewCredentials()
+	selector := &gatewaySelector{
+		endpoints: endpoints, credentials: insecure.NewCredentials(), selectionLock: semaphore.NewWeighted(1), connections: make([]*connection, len(endpoints)),
+	}
 	if tlsConfig != nil {
-		transportCredentials = credentials.NewTLS(tlsConfig)
+		selector.credentials = credentials.NewTLS(tlsConfig)
 	}
-	client := &Client{}
-	for _, endpoint := range endpoints {
-		connection, err := grpc.NewClient("passthrough:///"+endpoint, grpc.WithTransportCredentials(transportCredentials),
-			grpc.WithDefaultCallOptions(grpc.ForceCodec(rawCodec{}), grpc.MaxCallRecvMsgSize(maxResponseBytes)))
-		if err != nil {
-			client.Close()
-			return nil, fmt.Errorf("endpoint %q: %w", endpoint, err)
-		}
-		client.connections = append(client.connections, connection)
-	}
-	return client, nil
+	return &Client{selector: selector}, nil
 }
 
 // Close releases the connections.
-func (c *Client) Close() {
-	for _, connection := range c.connections {
-		_ = connection.Close() // It fails only when called twice.
-	}
-}
+func (c *Client) Close() { c.selector.closeConnections() }
 
 // Call invokes method and stores the reply in result, unless that is nil. While the cluster is
-// unavailable it retries on each endpoint in turn, until ctx ends.
+// unavailable it retries on each working endpoint in turn, until ctx ends.
 func (c *Client) Call(ctx context.Context, method string, body, result any) error {
 	payload, err := EncodeRequest(method, body)
 	if err != nil {
@@ -69,51 +57,66 @@ func (c *Client) Call(ctx context.Context, method string, body, result any) erro
 // Invoke sends payload to the gRPC method fullMethod and passes the reply to decode. It retries
 // like Call.
 func (c *Client) Invoke(ctx context.Context, fullMethod string, payload []byte, decode func([]byte) error) error {
+	return c.retryCall(ctx, func(ctx context.Context, selected *connection) error {
+		return selected.sendPayload(ctx, fullMethod, payload, decode)
+	})
+}
+
+func (c *Client) retryCall(ctx context.Context, call func(context.Context, *connection) error) error {
 	var firstErr error
 	for {
-		err := c.attemptCall(ctx, fullMethod, payload, decode)
+		err := c.selector.attemptCall(ctx, call)
 		if !errors.Is(err, ErrUnavailable) {
 			return err
 		}
-		if firstErr == nil {
-			firstErr = err
-		}
-		c.current = (c.current + 1) % len(c.connections)
-		select {
-		case <-ctx.Done():
+		if firstErr = cmp.Or(firstErr, err); !sleepUnlessDone(ctx, retryDelay) {
 			return firstErr
-		case <-time.After(retryDelay):
 		}
 	}
 }
 
-func (c *Client) attemptCall(ctx context.Context, fullMethod string, payload []byte, decode func([]byte) error) error {
-	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
-	defer cancel()
-	connection := c.connections[c.current]
-	endpoint := connection.Target()[len("passthrough:///"):]
-	var reply []byte
-	err := connection.Invoke(ctx, fullMethod, &payload, &reply)
-	switch status.Code(err) {
-	case codes.OK:
-		return decode(reply)
-	case codes.Unavailable, codes.DeadlineExceeded, codes.Canceled:
-		return fmt.Errorf("%w through %s (check --endpoints, the TLS flags, and that a majority of coordinators runs): %s", ErrUnavailable, endpoint, status.Convert(err).Message())
-	case codes.Unimplemented:
-		return fmt.Errorf("%s has no kshard admin API: pass a kshard gateway with --endpoints", endpoint)
-	default:
-		return fmt.Errorf("%s refused the call: %s", endpoint, status.Convert(err).Message())
+// sleepUnlessDone returns false if ctx ends within duration.
+func sleepUnlessDone(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
 	}
 }
 
-// rawCodec passes *[]byte messages through unchanged.
-type rawCodec struct{}
-
-func (rawCodec) Marshal(message any) ([]byte, error) { return *message.(*[]byte), nil }
-
-func (rawCodec) Unmarshal(data []byte, message any) error {
-	*message.(*[]byte) = append([]byte(nil), data...)
-	return nil
+// WithConnectedTimeout is context.WithTimeoutCause, but counts only the time in which the selected gateway
+// answers and reaches the controller. So cause is evidence about the shard for which a call has waited.
+func (c *Client) WithConnectedTimeout(ctx context.Context, timeout time.Duration, cause error) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	go func() {
+		var err error
+		for ; timeout > 0 && err == nil && sleepUnlessDone(ctx, pingInterval); timeout -= pingInterval {
+			err = c.retryCall(ctx, func(ctx context.Context, selected *connection) error { return selected.pingController(ctx) })
+		}
+		cancel(cmp.Or(err, cause))
+	}()
+	return ctx, func() { cancel(nil) }
 }
 
-func (rawCodec) Name() string { return "proto" }
+// GetEtcdConnection returns a connection to the etcd API of the selected gateway, for unary calls. Each call is one
+// attempt. If its outcome is unknown, it fails with codes.Unavailable, and the next call selects a gateway again.
+func (c *Client) GetEtcdConnection() grpc.ClientConnInterface { return etcdConnection{c.selector} }
+
+type etcdConnection struct{ selector *gatewaySelector }
+
+func (c etcdConnection) Invoke(ctx context.Context, method string, request, response any, _ ...grpc.CallOption) error {
+	var statusErr error
+	err := c.selector.attemptCall(ctx, func(ctx context.Context, selected *connection) error {
+		statusErr = selected.Invoke(ctx, method, request, response)
+		return selected.convertError(statusErr)
+	})
+	if errors.Is(err, ErrUnavailable) {
+		return status.Error(codes.Unavailable, err.Error())
+	}
+	return cmp.Or(statusErr, err)
+}
+
+func (etcdConnection) NewStream(_ context.Context, _ *grpc.StreamDesc, method string, _ ...grpc.CallOption) (grpc.ClientStream, error) {
+	return nil, status.Errorf(codes.Unimplemented, "method %s is a stream, but the admin client has only unary calls", method)
+}

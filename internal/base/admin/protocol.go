@@ -4,7 +4,7 @@
 // its reply a JSON Response. The gateway forwards it to the controller on the catalog leader. A
 // call may be delivered more than once, so every method is idempotent.
 //
-// The package has no state besides the connections of a Client, which serves one goroutine at a time.
+// The package has no state besides the connections of a Client.
 package admin
 
 import (

@@ -30,7 +30,7 @@ func (c *adminController) getProgress(task *eventloop.Task, goal admin.Goal) (ad
 		return c.getRemovalProgress(state, goal.RemovedShard)
 	case goal.DrainedNode != 0:
 		return c.getDrainProgress(state, goal.DrainedNode)
-	case goal.RemovedNode != 0:
+	case len(goal.Rules) == 0: // The goal is a removed node, or a client's ping.
 		return admin.Progress{IsDone: true}, nil
 	default:
 		return c.getRuleProgress(state, goal.Rules)

@@ -10,12 +10,14 @@ package transfer
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/rovana-cloud/kshard/internal/base/admin"
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
@@ -37,28 +39,20 @@ type Cluster struct {
 	// state and revision are as of Connect.
 	state    *cluster.State
 	revision domain.Revision
-	// idleClients limits the concurrency, since a client makes one call at a time.
-	idleClients chan *admin.Client
+	gateways *admin.Client
+	// callSlots limits the concurrent calls through gateways.
+	callSlots chan struct{}
 	timeout     time.Duration
 	// client uses the etcd API of the same gateways.
 	client *Etcd
 }
 
-// Connect reads the cluster's metadata, retrying for timeout. A nil tlsConfig means plaintext.
-func Connect(ctx context.Context, endpoints []string, tlsConfig *tls.Config, timeout time.Duration) (*Cluster, error) {
-	etcdClient, err := newEtcd(endpoints, tlsConfig)
-	if err != nil {
-		return nil, err
-	}
-	c := &Cluster{idleClients: make(chan *admin.Client, maxCallCount), timeout: timeout, client: etcdClient}
-	for range maxCallCount {
-		client, err := admin.NewClient(endpoints, tlsConfig)
-		if err != nil {
-			c.Close()
-			return nil, err
-		}
-		c.idleClients <- client
-	}
+// Connect reads the cluster's metadata through gateways, retrying for timeout.
+func Connect(ctx context.Context, gateways *admin.Client, timeout time.Duration) (*Cluster, error) {
+	etcdClient, connection := clientv3.NewCtxClient(ctx), gateways.GetEtcdConnection()
+	etcdClient.KV = clientv3.NewKVFromKVClient(pb.NewKVClient(connection), etcdClient)
+	etcdClient.Lease = clientv3.NewLeaseFromLeaseClient(pb.NewLeaseClient(connection), etcdClient, timeout)
+	c := &Cluster{gateways: gateways, callSlots: make(chan struct{}, maxCallCount), timeout: timeout, client: &Etcd{client: etcdClient}}
 	reply, err := c.callGateway(ctx, ingest.Request{Operation: ingest.Describe})
 	if err == nil && (reply.State == nil || len(reply.State.Routing) == 0) {
 		err = errors.New("the gateway sent no routing table")
@@ -74,17 +68,15 @@ func Connect(ctx context.Context, endpoints []string, tlsConfig *tls.Config, tim
 // Close releases the connections. No call may be running.
 func (c *Cluster) Close() {
 	c.client.Close()
-	for len(c.idleClients) > 0 {
-		(<-c.idleClients).Close()
-	}
+	c.gateways.Close()
 }
 
 func (c *Cluster) useClient(ctx context.Context, call func(context.Context, *admin.Client) error) error {
-	client := <-c.idleClients
-	defer func() { c.idleClients <- client }()
+	c.callSlots <- struct{}{}
+	defer func() { <-c.callSlots }()
 	callContext, cancel := context.WithTimeout(ctx, c.timeout)
 	defer cancel()
-	err := call(callContext, client)
+	err := call(callContext, c.gateways)
 	if err != nil && ctx.Err() != nil {
 		return context.Cause(ctx)
 	}

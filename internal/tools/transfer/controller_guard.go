@@ -92,7 +92,7 @@ var errSpanUnreachable = errors.New("the span's shard does not answer")
 
 func (c *Cluster) searchLease(ctx context.Context, span keyspace.Span, lease *leaseState) error {
 	for hasMore := true; hasMore; {
-		pageContext, cancel := context.WithTimeoutCause(ctx, unreachableTimeout, errSpanUnreachable)
+		pageContext, cancel := c.withShardTimeout(ctx)
 		response, err := c.client.getRange(pageContext, span.Start, clientv3.WithRange(cmp.Or(span.End, unboundedEnd)), clientv3.WithKeysOnly(), clientv3.WithLimit(maxEtcdPageKeys))
 		cause := context.Cause(pageContext)
 		cancel()

@@ -17,6 +17,12 @@ import (
 // unreachableTimeout is how long a shard may take for its first page before a partial backup skips it.
 const unreachableTimeout = 10 * time.Second
 
+// withShardTimeout returns a context that ends with the cause errSpanUnreachable once a working gateway has
+// waited for unreachableTimeout.
+func (c *Cluster) withShardTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	return c.gateways.WithConnectedTimeout(ctx, unreachableTimeout, errSpanUnreachable)
+}
+
 // findUnreachableSpans returns the spans of the shards that do not answer request.
 func (c *Cluster) findUnreachableSpans(ctx context.Context, request ingest.Request) ([]keyspace.Span, error) {
 	var group errgroup.Group
@@ -29,10 +35,10 @@ func (c *Cluster) findUnreachableSpans(ctx context.Context, request ingest.Reque
 		}
 		probe.Span = spans[0]
 		group.Go(func() error {
-			probeContext, cancel := context.WithTimeout(ctx, unreachableTimeout)
+			probeContext, cancel := c.withShardTimeout(ctx)
 			defer cancel()
 			_, err := c.callGateway(probeContext, probe)
-			if errors.Is(err, context.DeadlineExceeded) {
+			if errors.Is(err, errSpanUnreachable) {
 				unreachable[index], err = spans, ctx.Err()
 			}
 			return err

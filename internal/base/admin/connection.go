@@ -1,0 +1,102 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync/atomic"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/status"
+)
+
+// connection leads to one process: it never reconnects, since another cluster may then answer at its endpoint.
+type connection struct {
+	*grpc.ClientConn
+	endpoint string
+}
+
+func newConnection(endpoint string, transportCredentials credentials.TransportCredentials) (*connection, error) {
+	opened, err := grpc.NewClient("passthrough:///"+endpoint, grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxResponseBytes)),
+		grpc.WithTransportCredentials(&singleUseCredentials{TransportCredentials: transportCredentials}))
+	if err != nil {
+		return nil, fmt.Errorf("endpoint %q: %w", endpoint, err)
+	}
+	return &connection{ClientConn: opened, endpoint: endpoint}, nil
+}
+
+// singleUseCredentials refuses every handshake after the first.
+type singleUseCredentials struct {
+	credentials.TransportCredentials
+	isUsed atomic.Bool
+}
+
+func (c *singleUseCredentials) ClientHandshake(ctx context.Context, authority string, socket net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	if c.isUsed.Swap(true) {
+		return nil, nil, errors.New("the connection was closed")
+	}
+	return c.TransportCredentials.ClientHandshake(ctx, authority, socket)
+}
+
+// fetchClusterID uses a call that the gateways of every release answer without another node.
+func (c *connection) fetchClusterID(ctx context.Context) (uint64, error) {
+	response, err := pb.NewClusterClient(c).MemberList(ctx, &pb.MemberListRequest{})
+	if err == nil && response.GetHeader().GetClusterId() == 0 {
+		err = status.Error(codes.Unavailable, "the gateway has not received the catalog")
+	}
+	return response.GetHeader().GetClusterId(), c.convertError(err)
+}
+
+// pingController returns nil if the controller answers, even with a refusal.
+func (c *connection) pingController(ctx context.Context) error {
+	payload, err := EncodeRequest(MethodProgress, Goal{})
+	if err == nil {
+		err = c.sendPayload(ctx, FullMethod, payload, decodePingResponse)
+	}
+	return err
+}
+
+func decodePingResponse(payload []byte) error {
+	if err := DecodeResponse(payload, nil); errors.Is(err, ErrUnavailable) {
+		return err
+	}
+	return nil
+}
+
+func (c *connection) sendPayload(ctx context.Context, fullMethod string, payload []byte, decode func([]byte) error) error {
+	var reply []byte
+	if err := c.Invoke(ctx, fullMethod, &payload, &reply, grpc.ForceCodec(rawCodec{})); err != nil {
+		return c.convertError(err)
+	}
+	return decode(reply)
+}
+
+// convertError turns a gRPC status into an error for the operator, which matches ErrUnavailable if a retry may succeed.
+func (c *connection) convertError(err error) error {
+	switch status.Code(err) {
+	case codes.OK:
+		return nil
+	case codes.Unavailable, codes.DeadlineExceeded, codes.Canceled:
+		return fmt.Errorf("%w through %s (check --endpoints, the TLS flags, and that a majority of coordinators runs): %s", ErrUnavailable, c.endpoint, status.Convert(err).Message())
+	case codes.Unimplemented:
+		return fmt.Errorf("%s has no kshard admin API: pass a kshard gateway with --endpoints", c.endpoint)
+	default:
+		return fmt.Errorf("%s refused the call: %s", c.endpoint, status.Convert(err).Message())
+	}
+}
+
+// rawCodec passes *[]byte messages through unchanged.
+type rawCodec struct{}
+
+func (rawCodec) Marshal(message any) ([]byte, error) { return *message.(*[]byte), nil }
+
+func (rawCodec) Unmarshal(data []byte, message any) error {
+	*message.(*[]byte) = append([]byte(nil), data...)
+	return nil
+}
+
+func (rawCodec) Name() string { return "proto" }
