@@ -223,8 +223,7 @@ func (r *shardRecovery) printPlan(output io.Writer, plan admin.ShardRecovery) {
 	}
 	printLostSpans(output, plan.EmptySpans)
 	for _, span := range plan.MovedSpans {
-		fmt.Fprintf(output, "KEPT BUT NOT SERVED: the replica's keys in %v, which another shard owns, as fork-shard-%d-* in the data directory of node %d
-",
+		fmt.Fprintf(output, "KEPT BUT NOT SERVED: the replica's keys in %v, which another shard owns, as fork-shard-%d-* in the data directory of node %d\n",
 			span, r.request.Shard, plan.SourceNode)
 	}
 }

@@ -42,7 +42,7 @@ type Cluster struct {
 	gateways *admin.Client
 	// callSlots limits the concurrent calls through gateways.
 	callSlots chan struct{}
-	timeout     time.Duration
+	timeout   time.Duration
 	// client uses the etcd API of the same gateways.
 	client *Etcd
 }
