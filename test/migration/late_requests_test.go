@@ -42,10 +42,10 @@ func startRecordingProxy(t *testing.T, backend string) (endpoint string, replayW
 		}
 		if strings.HasSuffix(method, "KV/Txn") || strings.HasSuffix(method, "KV/Put") {
 			mutex.Lock()
-			replays = append(replays, func(ctx context.Context) { _ = connection.Invoke(ctx, method, &request, new([]byte)) })
+			replays = append(replays, func(ctx context.Context) { _ = connection.Invoke(ctx, method, &request, new([]byte), grpc.ForceCodec(rawCodec{})) })
 			mutex.Unlock()
 		}
-		if err := connection.Invoke(stream.Context(), method, &request, &response); err != nil {
+		if err := connection.Invoke(stream.Context(), method, &request, &response, grpc.ForceCodec(rawCodec{})); err != nil {
 			return err
 		}
 		return stream.SendMsg(&response)
