@@ -56,6 +56,15 @@ func (m *diskRecord) Code(c *codec.Codec) {
 	codec.CodeInt(c, &m.Sequence)
 }
 
+// getDiskSecret implements wal.Options.GetSecret with the disk's random ID.
+func getDiskSecret(key string, value []byte) uint64 {
+	var record diskRecord
+	if key != diskKey || codec.Decode(value, &record) != nil {
+		return 0
+	}
+	return uint64(record.Disk)
+}
+
 // replicaRecord names the database of one replica.
 type replicaRecord struct {
 	Shard      domain.ShardID
@@ -111,8 +120,9 @@ func (h *Host) openDisk() error {
 }
 
 func (h *Host) loadStore() error {
-	fs := h.options.FS
-	log, err := wal.Open(fs, h.files.getStorePath(logName), h.options.WAL)
+	options := h.options.WAL
+	options.MustOmitSalt, options.GetSecret = func() bool { return !h.loop.IsVersionActive(codec.Version5) }, getDiskSecret
+	log, err := wal.Open(h.options.FS, h.files.getStorePath(logName), options)
 	if err != nil {
 		return err
 	}

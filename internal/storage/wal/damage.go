@@ -98,11 +98,12 @@ func (l *Log) VerifySegment(sequence uint32) (byteCount int, err error) {
 		_, err = file.ReadAt(contents, 0)
 		err = errors.Join(err, file.Close())
 	}
+	id := segmentID{sequence: sequence}
 	if err == nil {
-		err = checkFileHeader(contents)
+		id.salt, err = readSalt(contents)
 	}
 	for offset := fileHeaderSize; err == nil && offset < len(contents); {
-		encoded := findRecord(contents, sequence, offset)
+		encoded := findRecord(contents, id, offset)
 		if encoded == nil {
 			err = newRecordError(int64(offset))
 		}
@@ -124,12 +125,12 @@ func newRecordError(offset int64) error {
 
 // findRecordWithDamagedData returns the record at offset if a valid one follows it, so that it is
 // not torn, and if its checksum would be valid with the data that the entries' own checksums describe.
-func findRecordWithDamagedData(contents []byte, sequence uint32, offset int) []byte {
-	encoded := delimitRecord(contents, sequence, offset)
-	if encoded == nil || findRecord(contents, sequence, offset+len(encoded)) == nil {
+func findRecordWithDamagedData(contents []byte, id segmentID, offset int) []byte {
+	encoded := delimitRecord(contents, id, offset)
+	if encoded == nil || findRecord(contents, id, offset+len(encoded)) == nil {
 		return nil
 	}
-	metadata, end, err := decodeRecord(encoded)
+	metadata, end, err := decodeRecord(encoded, id)
 	if err != nil {
 		return nil
 	}

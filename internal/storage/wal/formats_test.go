@@ -21,6 +21,8 @@ func TestFormats(t *testing.T) {
 func TestFormatsOfASegment(t *testing.T) {
 	metadata := &record{firstSequence: 2, updates: []updateRecord{{replica: 5, entries: []entryRecord{{term: 3, length: 4}}}}}
 	updates := []Update{{Entries: []*raftpb.Entry{createEntry(1, 3, []byte("data"))}}}
-	contents, _ := appendRecord(encodeFileHeader(formatVersion), 7, fileHeaderSize, metadata, updates)
+	contents, _ := appendRecord(encodeFileHeader(unsaltedVersion), segmentID{sequence: 7}, fileHeaderSize, metadata, updates)
 	wiretest.CheckText(t, "segment", codec.Version2, hex.Dump(contents))
+	contents, _ = appendRecord(encodeFileHeader(formatVersion), segmentID{sequence: 7, salt: "saltsalt"}, fileHeaderSize, metadata, updates)
+	wiretest.CheckText(t, "segment", codec.Version5, hex.Dump(contents))
 }

@@ -16,12 +16,14 @@ import (
 // without a second one. It is written before anything is acknowledged, and synced once per segment: a
 // process crash keeps it, and a power loss may leave older hints, which are still true. Release 0.3 ignores it.
 //
-//	slot 0:      sequence (8) | length (8) | zero (8) | checksum (4)    the durable end of the log
+//	slot 0:      sequence (8) | length (8) | kind (8) | checksum (4)    the durable end of the log
 //	other slots: replica (8)  | index (8)  | term (8) | checksum (4)    a committed entry
 const (
 	hintFileName = "0.hints"
 	hintSize     = 24
 	hintSlotSize = hintSize + 4
+	// endHintKind states that the segment has a salt or was not recycled. Release v0.4.0 writes zero.
+	endHintKind = 1
 )
 
 type hint [3]uint64
@@ -83,7 +85,7 @@ func (l *Log) createHintFile() (err error) {
 }
 
 func (f hintFile) writeEndHint(active *segment) error {
-	return f.writeHint(0, hint{uint64(active.sequence), uint64(active.length)})
+	return f.writeHint(0, hint{uint64(active.sequence), uint64(active.length), endHintKind})
 }
 
 // isBeforeEndHint reports whether the replayed log ends before a record that was durable.

@@ -257,7 +257,7 @@ func TestUnknownVersionIsNotCorruption(t *testing.T) {
 	fs, _ := createFilledLog(t, 1)
 	overwriteSegment(t, fs, 1, 0, encodeFileHeader(formatVersion+1))
 	_, err := Open(fs, testDirectory, testOptions)
-	require.ErrorContains(t, err, "format version is 2")
+	require.ErrorContains(t, err, "format version is 3")
 	require.NotErrorIs(t, err, ErrCorrupt)
 }
 
@@ -317,7 +317,7 @@ func FuzzOpen(f *testing.F) {
 		fs, log := createFilledLog(t, 0)
 		metadata := &record{}
 		if codec.Decode(data, metadata) == nil {
-			data, _ = appendRecord(nil, 1, log.segments[0].length, metadata, nil)
+			data, _ = appendRecord(nil, log.segments[0].segmentID, log.segments[0].length, metadata, nil)
 		}
 		overwriteSegment(t, fs, 1, log.segments[0].length, data)
 		reopened, err := Open(fs, testDirectory, testOptions)

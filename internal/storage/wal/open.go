@@ -105,11 +105,15 @@ func (l *Log) replaySegments() error {
 	for start > 0 && sequences[start-1] == sequences[start]-1 {
 		start--
 	}
+	hints, err := readHints(l.fs, l.directory)
+	if err != nil {
+		return err
+	}
 	var contents []byte
 	var firstSequence uint32
 	for _, sequence := range sequences[start:] {
 		name := formatFileName(sequence, segmentSuffix)
-		current, err := l.openSegment(name, sequence)
+		current, err := l.openSegment(name, segmentID{sequence: sequence})
 		if err != nil {
 			return err
 		}
@@ -118,7 +122,12 @@ func (l *Log) replaySegments() error {
 		if count, err := current.file.ReadAt(contents, 0); count < len(contents) {
 			return fmt.Errorf("read segment %s: %w", name, err)
 		}
-		firstSequence, err = l.replayActiveSegment(contents)
+		if current.salt, err = readSalt(contents); err == nil {
+			if sequence == slices.Max(sequences) {
+				contents = l.trimFormerContents(contents, hints[0])
+			}
+			firstSequence, err = l.replayActiveSegment(contents)
+		}
 		if errors.Is(err, ErrCorrupt) && sequence < slices.Max(sequences) {
 			err = l.skipSegments(sequence, err)
 		}
@@ -129,7 +138,7 @@ func (l *Log) replaySegments() error {
 	if firstSequence < l.segments[0].sequence && l.damage == nil {
 		l.recordDamage(l.segments[0].sequence-1, fmt.Errorf("%w: the file is missing", ErrCorrupt))
 	}
-	if err := l.recoverTail(contents, firstSequence); err != nil {
+	if err := l.recoverTail(contents, firstSequence, hints); err != nil {
 		return err
 	}
 	for _, sequence := range sequences[:len(sequences)-len(l.segments)] {
@@ -145,24 +154,21 @@ func (l *Log) replaySegments() error {
 // replayActiveSegment applies the valid prefix of contents, and returns the firstSequence of its
 // last record.
 func (l *Log) replayActiveSegment(contents []byte) (firstSequence uint32, err error) {
-	if err := checkFileHeader(contents); err != nil {
-		return 0, err
-	}
 	active, checkpointFirstSequence := l.getActiveSegment(), uint32(0)
 	for active.length = fileHeaderSize; ; {
 		isCheckpoint := active.length == fileHeaderSize
-		encoded := findRecord(contents, active.sequence, int(active.length))
+		encoded := findRecord(contents, active.segmentID, int(active.length))
 		if encoded == nil && isCheckpoint {
 			return 0, fmt.Errorf("%w: checkpoint is invalid", ErrCorrupt)
 		}
 		if encoded == nil {
-			encoded = findRecordWithDamagedData(contents, active.sequence, int(active.length))
+			encoded = findRecordWithDamagedData(contents, active.segmentID, int(active.length))
 			if encoded == nil {
 				return firstSequence, nil
 			}
 			l.recordDamage(active.sequence, newRecordError(active.length))
 		}
-		metadata, dataOffset, err := decodeRecord(encoded)
+		metadata, dataOffset, err := decodeRecord(encoded, active.segmentID)
 		if err == nil && isCheckpoint {
 			checkpointFirstSequence = metadata.firstSequence
 		}

@@ -16,15 +16,18 @@ import (
 //
 //	file header: magic (8) | format version (4) | checksum of both (4)
 //	record:      sequence (4) | offset (4) | checksum (4) | record length (4) | metadata length (4) |
-//	             metadata | data of each entry | padding to recordAlignment
+//	             salt (8, absent in unsaltedVersion) | metadata | data of each entry | padding to recordAlignment
 //
 // The checksum covers everything after it. The segment's sequence number and the record's own
-// offset distinguish a record from what a recycled file held before.
+// offset distinguish a record from what a recycled file held before. The salt is a random number
+// of the segment, and distinguishes a record from an entry's data, which a client chooses.
 const (
 	fileMagic        = "kshardwl"
-	formatVersion    = 1
+	unsaltedVersion  = 1
+	formatVersion    = 2
 	fileHeaderSize   = 16
 	recordHeaderSize = 20
+	saltSize         = 8
 	recordAlignment  = 8
 	// recordAddressSize covers the sequence and the offset.
 	recordAddressSize = 8
@@ -126,26 +129,40 @@ func encodeFileHeader(version uint32) []byte {
 	return binary.LittleEndian.AppendUint32(header, crc32.Checksum(header, checksumTable))
 }
 
-// checkFileHeader does not report an unknown version as ErrCorrupt, because the remedy differs.
-func checkFileHeader(contents []byte) error {
-	if len(contents) < fileHeaderSize {
-		return fmt.Errorf("%w: file header is truncated", ErrCorrupt)
+// segmentID is what each record of a segment repeats in its header.
+type segmentID struct {
+	sequence uint32
+	salt     string // empty in unsaltedVersion
+}
+
+func (id segmentID) getHeaderSize() int { return recordHeaderSize + len(id.salt) }
+
+// readSalt checks the file header and returns the salt of the first record, which it does not verify.
+// It does not report an unknown version as ErrCorrupt, because the remedy differs.
+func readSalt(contents []byte) (string, error) {
+	const saltOffset = fileHeaderSize + recordHeaderSize
+	if len(contents) < saltOffset+saltSize {
+		return "", fmt.Errorf("%w: file header is truncated", ErrCorrupt)
 	}
 	version := binary.LittleEndian.Uint32(contents[len(fileMagic):])
 	if string(contents[:fileHeaderSize]) != string(encodeFileHeader(version)) {
-		return fmt.Errorf("%w: file header is invalid", ErrCorrupt)
+		return "", fmt.Errorf("%w: file header is invalid", ErrCorrupt)
 	}
-	if version != formatVersion {
-		return fmt.Errorf("format version is %d, but this program reads version %d; run the kshard release that wrote it", version, formatVersion)
+	switch version {
+	case unsaltedVersion:
+		return "", nil
+	case formatVersion:
+		return string(contents[saltOffset:][:saltSize]), nil
 	}
-	return nil
+	return "", fmt.Errorf("format version is %d, but this program reads versions up to %d; run the kshard release that wrote it", version, formatVersion)
 }
 
-// appendRecord appends the record that belongs at offset of segment sequence. dataOffset is the
+// appendRecord appends the record that belongs at offset of segment id. dataOffset is the
 // index of the entries' data in the result.
-func appendRecord(buffer []byte, sequence uint32, offset int64, metadata *record, updates []Update) (result []byte, dataOffset int) {
+func appendRecord(buffer []byte, id segmentID, offset int64, metadata *record, updates []Update) (result []byte, dataOffset int) {
 	start := len(buffer)
-	buffer = codec.Append(append(buffer, make([]byte, recordHeaderSize)...), metadata)
+	buffer = append(append(buffer, zeros[:recordHeaderSize]...), id.salt...)
+	buffer = codec.Append(buffer, metadata)
 	dataOffset = len(buffer)
 	buffer = slices.Grow(buffer, int(metadata.getDataLength())+recordAlignment)
 	for _, update := range updates {
@@ -155,10 +172,10 @@ func appendRecord(buffer []byte, sequence uint32, offset int64, metadata *record
 	}
 	buffer = append(buffer, zeros[:start+getPaddedLength(len(buffer)-start)-len(buffer)]...)
 	encoded := buffer[start:]
-	binary.LittleEndian.PutUint32(encoded, sequence)
+	binary.LittleEndian.PutUint32(encoded, id.sequence)
 	binary.LittleEndian.PutUint32(encoded[4:], uint32(offset))
 	binary.LittleEndian.PutUint32(encoded[12:], uint32(len(encoded)))
-	binary.LittleEndian.PutUint32(encoded[16:], uint32(dataOffset-start-recordHeaderSize))
+	binary.LittleEndian.PutUint32(encoded[16:], uint32(dataOffset-start-id.getHeaderSize()))
 	binary.LittleEndian.PutUint32(encoded[8:], crc32.Checksum(encoded[12:], checksumTable))
 	return buffer, dataOffset
 }
@@ -166,26 +183,27 @@ func appendRecord(buffer []byte, sequence uint32, offset int64, metadata *record
 // getPaddedLength adds at least one byte, which keeps the address of an empty last entry inside the record.
 func getPaddedLength(length int) int { return length + recordAlignment - length%recordAlignment }
 
-func hasRecordAddress(header []byte, sequence uint32, offset int) bool {
-	return binary.LittleEndian.Uint64(header) == uint64(offset)<<32|uint64(sequence)
+func hasRecordAddress(header []byte, id segmentID, offset int) bool {
+	return len(header) >= id.getHeaderSize() && binary.LittleEndian.Uint64(header) == uint64(offset)<<32|uint64(id.sequence) &&
+		string(header[recordHeaderSize:id.getHeaderSize()]) == id.salt
 }
 
 // delimitRecord returns the record at offset without verifying it, or nil if its header is invalid.
-func delimitRecord(contents []byte, sequence uint32, offset int) []byte {
+func delimitRecord(contents []byte, id segmentID, offset int) []byte {
 	rest := contents[offset:]
-	if len(rest) < recordHeaderSize || !hasRecordAddress(rest, sequence, offset) {
+	if !hasRecordAddress(rest, id, offset) {
 		return nil
 	}
 	length := int64(binary.LittleEndian.Uint32(rest[12:]))
-	if length < recordHeaderSize || length > int64(len(rest)) {
+	if length < int64(id.getHeaderSize()) || length > int64(len(rest)) {
 		return nil
 	}
 	return rest[:length]
 }
 
 // findRecord returns the record at offset, or nil if there is none with a valid checksum.
-func findRecord(contents []byte, sequence uint32, offset int) []byte {
-	encoded := delimitRecord(contents, sequence, offset)
+func findRecord(contents []byte, id segmentID, offset int) []byte {
+	encoded := delimitRecord(contents, id, offset)
 	if encoded == nil || binary.LittleEndian.Uint32(encoded[8:]) != crc32.Checksum(encoded[12:], checksumTable) {
 		return nil
 	}
@@ -193,13 +211,13 @@ func findRecord(contents []byte, sequence uint32, offset int) []byte {
 }
 
 // decodeRecord parses a result of findRecord. dataOffset is the index of the entries' data.
-func decodeRecord(encoded []byte) (metadata *record, dataOffset int64, err error) {
-	dataOffset = recordHeaderSize + int64(binary.LittleEndian.Uint32(encoded[16:]))
+func decodeRecord(encoded []byte, id segmentID) (metadata *record, dataOffset int64, err error) {
+	dataOffset = int64(id.getHeaderSize()) + int64(binary.LittleEndian.Uint32(encoded[16:]))
 	if dataOffset > int64(len(encoded)) {
 		return nil, 0, fmt.Errorf("metadata ends at %d in a record of %d bytes", dataOffset, len(encoded))
 	}
 	metadata = &record{}
-	if err := codec.Decode(encoded[recordHeaderSize:dataOffset], metadata); err != nil {
+	if err := codec.Decode(encoded[id.getHeaderSize():dataOffset], metadata); err != nil {
 		return nil, 0, err
 	}
 	if end := dataOffset + metadata.getDataLength(); end >= int64(len(encoded)) {

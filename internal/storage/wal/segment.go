@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -27,7 +28,7 @@ var zeros [zeroFillSize]byte
 // segment is one file of the log. An address is a byte position in the concatenation of all
 // segments; it is meaningful only within one process.
 type segment struct {
-	sequence     uint32
+	segmentID
 	file         vfs.File // nil once closed
 	startAddress int64
 	length       int64 // bytes of the file header and the valid records
@@ -65,7 +66,7 @@ func (l *Log) findSegment(address int64) *segment {
 	return l.segments[sort.Search(len(l.segments), func(index int) bool { return l.segments[index].startAddress > address })-1]
 }
 
-func (l *Log) openSegment(name string, sequence uint32) (*segment, error) {
+func (l *Log) openSegment(name string, id segmentID) (*segment, error) {
 	file, err := l.fs.OpenReadWrite(l.getPath(name), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
@@ -74,7 +75,7 @@ func (l *Log) openSegment(name string, sequence uint32) (*segment, error) {
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	opened := &segment{sequence: sequence, file: file, fileSize: info.Size()}
+	opened := &segment{segmentID: id, file: file, fileSize: info.Size()}
 	if len(l.segments) > 0 {
 		opened.startAddress = l.getActiveSegment().getEndAddress()
 	}
@@ -90,23 +91,33 @@ func (l *Log) startSegment() error {
 	} else {
 		checkpoint.firstSequence = sequence
 	}
-	data, _ := appendRecord(encodeFileHeader(formatVersion), sequence, fileHeaderSize, checkpoint, nil)
-	return l.installSegment(sequence, data)
+	id, version := segmentID{sequence: sequence}, uint32(unsaltedVersion)
+	if l.canUseSalt() {
+		salt := make([]byte, saltSize)
+		rand.Read(salt)
+		id.salt, version = string(salt), formatVersion
+	}
+	data, _ := appendRecord(encodeFileHeader(version), id, fileHeaderSize, checkpoint, nil)
+	return l.installSegment(id, data)
+}
+
+func (l *Log) canUseSalt() bool {
+	return len(l.segments) > 0 && l.getActiveSegment().salt != "" || l.options.MustOmitSalt == nil || !l.options.MustOmitSalt()
 }
 
 // installSegment writes data to a spare or new file and only then gives it a segment's name, so that a
 // segment without a valid checkpoint is always corruption. That segment becomes the active one.
-func (l *Log) installSegment(sequence uint32, data []byte) error {
-	name := formatFileName(sequence, spareSuffix)
+func (l *Log) installSegment(id segmentID, data []byte) error {
+	name := formatFileName(id.sequence, spareSuffix)
 	if len(l.spareNames) > 0 {
 		name, l.spareNames = l.spareNames[0], l.spareNames[1:]
 	}
-	next, err := l.openSegment(name, sequence)
+	next, err := l.openSegment(name, id)
 	if err != nil {
 		return err
 	}
 	if err = next.writeDurably(data, l.options.SegmentSize); err == nil {
-		err = l.fs.Rename(l.getPath(name), l.getPath(formatFileName(sequence, segmentSuffix)))
+		err = l.fs.Rename(l.getPath(name), l.getPath(formatFileName(id.sequence, segmentSuffix)))
 	}
 	if err == nil {
 		err = l.directoryFile.Sync()
@@ -137,7 +148,8 @@ func (l *Log) createCheckpoint() *record {
 	return checkpoint
 }
 
-// retireSegments recycles or deletes the segments before firstSequence.
+// retireSegments recycles or deletes the segments before firstSequence. Only a segment with a salt can follow
+// its records with the former contents of a file.
 func (l *Log) retireSegments(firstSequence uint32) error {
 	count := int(firstSequence - l.segments[0].sequence)
 	if count == 0 {
@@ -155,7 +167,7 @@ func (l *Log) retireSegments(firstSequence uint32) error {
 		var err error
 		if old.sequence <= archivedSequence {
 			err = l.fs.Rename(path, l.getPath(ArchivePrefix+l.fs.PathBase(path)))
-		} else if len(l.spareNames) < maxSpareCount && old.sequence > damagedSequence {
+		} else if len(l.spareNames) < maxSpareCount && old.sequence > damagedSequence && l.getActiveSegment().salt != "" {
 			name := formatFileName(old.sequence, spareSuffix)
 			l.spareNames, err = append(l.spareNames, name), l.fs.Rename(path, l.getPath(name))
 		} else {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"math/bits"
+	"slices"
 )
 
 // LostTailKey has a value once Open has found that the log lacks records at its end which were durable,
@@ -25,31 +26,27 @@ const (
 //
 // After a failed sync, the page cache holds data that is not on the disk and counts as clean, so another
 // sync does nothing. The file's block allocation may have failed too. The segment is therefore written to a new file.
-func (l *Log) recoverTail(contents []byte, firstSequence uint32) error {
+func (l *Log) recoverTail(contents []byte, firstSequence uint32, hints []hint) error {
 	// A later record, even an invalid one, was begun only after a sync of the first invalid one.
 	active, hasLaterRecord := l.getActiveSegment(), false
-	for offset := int(active.length) + recordAlignment; offset+recordHeaderSize <= len(contents); offset += recordAlignment {
-		hasLaterRecord = hasLaterRecord || hasRecordAddress(contents[offset:], active.sequence, offset)
-		if findRecord(contents, active.sequence, offset) != nil {
+	rest := tail{
+		data: contents[active.length:], offset: int(active.length), segmentID: active.segmentID, firstSequence: firstSequence,
+		mayBeRecycled: active.fileSize >= l.options.SegmentSize,
+	}
+	for offset := rest.getSearchOffset(); offset+recordHeaderSize <= len(contents); offset += recordAlignment {
+		hasLaterRecord = hasLaterRecord || hasRecordAddress(contents[offset:], active.segmentID, offset)
+		if findRecord(contents, active.segmentID, offset) != nil {
 			return fmt.Errorf("%w: segment %d has an invalid record at offset %d before a valid one at offset %d",
 				ErrCorrupt, active.sequence, active.length, offset)
 		}
 	}
-	hints, err := readHints(l.fs, l.directory)
-	if err != nil {
-		return err
-	}
 	metadata := &record{firstSequence: firstSequence, updates: l.buildCommitUpdates(hints[1:])}
-	rest := tail{
-		data: contents[active.length:], offset: int(active.length), sequence: active.sequence, firstSequence: firstSequence,
-		mayBeRecycled: active.fileSize >= l.options.SegmentSize,
-	}
 	if isBeforeEndHint(active, hints[0]) || hasLaterRecord || rest.isDamaged() {
 		description := fmt.Appendf(nil, "segment %s lacks durable records from offset %d", formatFileName(active.sequence, segmentSuffix), active.length)
 		metadata.values = []valueRecord{{key: LostTailKey, value: description}}
 	}
 	if contents = contents[:active.length]; len(metadata.updates)+len(metadata.values) > 0 {
-		contents, _ = appendRecord(contents, active.sequence, active.length, metadata, nil)
+		contents, _ = appendRecord(contents, active.segmentID, active.length, metadata, nil)
 	}
 	return errors.Join(l.applyRecord(metadata, 0), l.replaceActiveSegment(contents))
 }
@@ -57,7 +54,7 @@ func (l *Log) recoverTail(contents []byte, firstSequence uint32) error {
 func (l *Log) replaceActiveSegment(contents []byte) error {
 	old := l.getActiveSegment()
 	l.segments = l.segments[:len(l.segments)-1]
-	if err := errors.Join(old.file.Close(), l.installSegment(old.sequence, contents)); err != nil {
+	if err := errors.Join(old.file.Close(), l.installSegment(old.segmentID, contents)); err != nil {
 		return err
 	}
 	l.getActiveSegment().startAddress = old.startAddress
@@ -66,24 +63,40 @@ func (l *Log) replaceActiveSegment(contents []byte) error {
 
 // tail is what follows the last valid record of the log.
 type tail struct {
-	data                    []byte
-	offset                  int // of data in the segment
-	sequence, firstSequence uint32
+	data          []byte
+	offset        int // of data in the segment
+	firstSequence uint32
+	segmentID
 	// mayBeRecycled is false if the sectors that were never written hold zeros.
 	mayBeRecycled bool
 }
+
+// getSearchOffset returns the first offset at which a later record counts. Without a salt, the data of
+// a torn record may have the layout of records, so the search skips it.
+func (t tail) getSearchOffset() int {
+	if t.salt == "" && hasRecordAddress(t.data, t.segmentID, t.offset) {
+		if metadata, dataOffset, err := decodeRecord(t.data, t.segmentID); err == nil {
+			if length := getPaddedLength(int(dataOffset + metadata.getDataLength())); length == t.getStatedLength() {
+				return t.offset + length
+			}
+		}
+	}
+	return t.offset + recordAlignment
+}
+
+func (t tail) getStatedLength() int { return int(binary.LittleEndian.Uint32(t.data[12:])) }
 
 // isDamaged reports whether the tail starts with a record that no torn write explains. It decides after
 // a power loss, which may have undone the last hints. A zeroed sector then passes for an unwritten
 // one, and so does, in a recycled file, damage of more than one bit in a record of several sectors.
 func (t tail) isDamaged() bool {
-	if len(t.data) < recordHeaderSize {
+	if len(t.data) < t.getHeaderSize() {
 		return false
 	}
-	length := int(binary.LittleEndian.Uint32(t.data[12:]))
-	hasAddress := hasRecordAddress(t.data, t.sequence, t.offset)
-	if !hasAddress || length < recordHeaderSize {
-		length = recordHeaderSize
+	length := t.getStatedLength()
+	hasAddress := hasRecordAddress(t.data, t.segmentID, t.offset)
+	if !hasAddress || length < t.getHeaderSize() {
+		length = t.getHeaderSize()
 	}
 	isInOneSector := t.offset%sectorSize+length <= sectorSize
 	return !t.mayHaveUnwrittenSector(length) || t.hasIntactBody() || hasAddress && (isInOneSector || t.hasFlippedBit(length))
@@ -115,16 +128,17 @@ func (t tail) isInWrittenSector(index, length int) bool {
 	return len(part) >= minEvidenceBytes && !isZero(part)
 }
 
-// hasIntactBody reports whether only the record's address or length is wrong. The former records of a
+// hasIntactBody reports whether only the record's address, length or salt is wrong. The former records of a
 // recycled file have a lower firstSequence.
 func (t tail) hasIntactBody() bool {
-	metadata, dataOffset, err := decodeRecord(t.data)
+	metadata, dataOffset, err := decodeRecord(t.data, t.segmentID)
 	if err != nil || metadata.firstSequence < t.firstSequence {
 		return false
 	}
 	length := min(getPaddedLength(int(dataOffset+metadata.getDataLength())), len(t.data))
-	checksum := crc32.Checksum(binary.LittleEndian.AppendUint32(nil, uint32(length)), checksumTable)
-	return crc32.Update(checksum, checksumTable, t.data[16:length]) == binary.LittleEndian.Uint32(t.data[8:]) && t.isInWrittenSector(0, length)
+	header := slices.Concat(binary.LittleEndian.AppendUint32(nil, uint32(length)), t.data[16:recordHeaderSize], []byte(t.salt))
+	checksum := crc32.Update(crc32.Checksum(header, checksumTable), checksumTable, t.data[t.getHeaderSize():length])
+	return checksum == binary.LittleEndian.Uint32(t.data[8:]) && t.isInWrittenSector(0, length)
 }
 
 // hasFlippedBit reports whether one bit explains the checksum mismatch. A CRC is linear, so the mismatch

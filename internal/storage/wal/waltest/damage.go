@@ -14,7 +14,7 @@ import (
 )
 
 // The layout of a segment and of a record's header, in bytes.
-const fileHeaderSize, offsetFieldIndex, lengthFieldIndex, recordHeaderSize = 16, 4, 12, 20
+const fileHeaderSize, offsetFieldIndex, lengthFieldIndex, recordHeaderSize = 16, 4, 12, 28
 
 // TailDamage is one way to destroy the last record of a log.
 type TailDamage struct {
