@@ -79,12 +79,13 @@ func (a *entryApplier) startApply(loaded []*raftpb.Entry) {
 	var view *stateView
 	d, machine, state, comparedIndex := a.core.database, a.group.GetMachine(), a.core.applied, a.core.database.comparison.index
 	recordCommit := a.prepareCommitRecord(entries)
+	memory, isUnawaited := &ResultMemory{budget: a.budget}, !a.core.isLeader
 	a.databases.useDatabase(d, func() error {
 		if err := recordCommit(); err != nil {
 			return err
 		}
 		for _, entry := range entries {
-			outcome, err := applyEntry(d.db, machine, state, entry)
+			outcome, err := applyEntry(d.db, machine, state, entry, Entry{IsUnawaited: isUnawaited, Memory: memory})
 			if err != nil {
 				return fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err)
 			}
@@ -92,9 +93,13 @@ func (a *entryApplier) startApply(loaded []*raftpb.Entry) {
 			if state.Index == comparedIndex {
 				view = d.openView()
 			}
+			if memory.shouldEndBatch() {
+				break
+			}
 		}
 		return nil
 	}, func(err error) {
+		memory.releaseBytes()
 		a.budget.releaseBytes(byteCount)
 		if view != nil {
 			a.compareView(view, comparedIndex)
@@ -108,7 +113,7 @@ func (a *entryApplier) startApply(loaded []*raftpb.Entry) {
 		for _, outcome := range outcomes {
 			a.group.finishEntry(outcome)
 		}
-		a.core.step(&raftpb.Message{Type: raftpb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), Entries: entries})
+		a.core.step(&raftpb.Message{Type: raftpb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), Entries: entries[:len(outcomes)]})
 		a.isApplying = false
 		if a.group.updateLeadership(); a.onProgress != nil {
 			a.onProgress()
@@ -135,7 +140,8 @@ func (a *entryApplier) prepareCommitRecord(entries []*raftpb.Entry) func() error
 // GetApplyDuration returns the total time that the replica has spent applying entries, which is serial work.
 func (g *Group) GetApplyDuration() time.Duration { return g.applier.applyDuration }
 
-func applyEntry(db *engine.DB, machine Applier, state appliedState, entry *raftpb.Entry) (outcome appliedEntry, err error) {
+// applyEntry passes input to machine, with the position and the data of entry.
+func applyEntry(db *engine.DB, machine Applier, state appliedState, entry *raftpb.Entry, input Entry) (outcome appliedEntry, err error) {
 	outcome = appliedEntry{entry: entry, state: state}
 	batch := db.NewBatch()
 	outcome.state.recordTerm(batch, entry)
@@ -151,7 +157,8 @@ func applyEntry(db *engine.DB, machine Applier, state appliedState, entry *raftp
 	if outcome.change != nil || len(entry.Data) == 0 {
 		err = batch.Commit()
 	} else {
-		outcome.result, err = machine.Apply(batch, Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Data: entry.Data})
+		input.Index, input.Term, input.Data = entry.GetIndex(), entry.GetTerm(), entry.Data
+		outcome.result, err = machine.Apply(batch, input)
 	}
 	return outcome, errors.Join(err, batch.Close())
 }

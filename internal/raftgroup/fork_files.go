@@ -96,7 +96,7 @@ func (s *databaseSet) applyLog(id domain.ReplicaID, db *engine.DB, machine Appli
 		if err != nil {
 			return state, err
 		}
-		outcome, err := applyEntry(db, machine, state, entries[0])
+		outcome, err := applyEntry(db, machine, state, entries[0], Entry{IsUnawaited: true})
 		if err != nil {
 			return state, err
 		}

@@ -19,6 +19,10 @@ import (
 type Entry struct {
 	Index, Term uint64
 	Data        []byte
+	// IsUnawaited is true if this replica has no proposer that waits for the result.
+	IsUnawaited bool
+	// Memory bounds what the result of Apply holds besides Data.
+	Memory *ResultMemory
 }
 
 // Applier is the background half of a state machine.

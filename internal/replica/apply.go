@@ -43,6 +43,8 @@ type applyResult struct {
 	// status is the outcome of any command but writes, which have replies.
 	status  wire.Status
 	replies []wire.WriteReply
+	// isUnawaited is true if no client gets the replies, which then lack their values.
+	isUnawaited bool
 	// events is complete only if hasEvents is true.
 	events         []domain.Event
 	hasEvents      bool
@@ -55,6 +57,10 @@ type applyResult struct {
 	hasGarbage bool
 	// hasEmptiedImportedLog is true if that included the last imported change.
 	hasEmptiedImportedLog bool
+}
+
+func (r *applyResult) needsReplyValue(write *orderedWrite, reply *wire.WriteReply) bool {
+	return !r.isUnawaited && (write.WithPrevious || !reply.Succeeded)
 }
 
 func (a *applier) loadState(db *engine.DB, seed []byte) error {
@@ -84,13 +90,13 @@ func (a *applier) loadState(db *engine.DB, seed []byte) error {
 	return err
 }
 
-func (a *applier) applyEntry(batch *engine.Batch, data []byte) (*applyResult, error) {
+func (a *applier) applyEntry(batch *engine.Batch, input raftgroup.Entry) (*applyResult, error) {
 	entry := logEntry{command: &a.writes}
-	if err := codec.Decode(data, &entry); err != nil {
+	if err := codec.Decode(input.Data, &entry); err != nil {
 		return nil, err
 	}
 	a.state.Elapsed = max(a.state.Elapsed, entry.elapsed)
-	result := &applyResult{hasEvents: true, previousValues: previousValueMeter{LargeValues: a.largeValues}}
+	result := &applyResult{hasEvents: true, isUnawaited: input.IsUnawaited, previousValues: previousValueMeter{LargeValues: a.largeValues, memory: input.Memory}}
 	writer := a.store.NewWriter(batch)
 	writer.CountsRecreations = entry.countsRecreations
 	if err := entry.command.apply(a, writer, result); err != nil {
@@ -129,7 +135,7 @@ func (m *writesCommand) apply(a *applier, writer *mvcc.Writer, result *applyResu
 		} else if err := a.applyWrite(writer, write, reply, result); err != nil {
 			return err
 		}
-		if reply.Succeeded && !write.WithPrevious {
+		if !result.needsReplyValue(write, reply) {
 			reply.Previous.Key, reply.Previous.Value = "", nil
 		} else if !a.verifier.verifyVersion(&reply.Previous) {
 			*reply = wire.WriteReply{Header: wire.Header{Status: wire.StatusAlteredValue}}
@@ -162,35 +168,30 @@ func (a *applier) prefetchKeys(writes []orderedWrite) {
 
 func (a *applier) applyWrite(writer *mvcc.Writer, write *orderedWrite, reply *wire.WriteReply, result *applyResult) (err error) {
 	if write.IsRetry {
-		if isResolved, err := a.resolveRetry(writer, write, reply); isResolved || err != nil {
+		if isResolved, err := a.resolveRetry(writer, write, reply, result); isResolved || err != nil {
 			return err
 		}
 	}
-	withValue := (result.hasEvents || write.WithPrevious) && !result.previousValues.isFull()
-	if reply.Previous, err = writer.GetLatest(write.Key, withValue); err != nil {
+	isOmitted, hasEffect := false, false
+	previous, err := writer.GetLatestIf(write.Key, func(metadata domain.KeyValue, valueSize int) bool {
+		reply.Revision, reply.Succeeded = write.Revision, evaluateCompares(write.Compares, &metadata)
+		hasEffect = reply.Succeeded && (write.Mutation == wire.MutationPut || write.Mutation == wire.MutationDelete && metadata.IsLive())
+		needsValue := result.needsReplyValue(write, reply) || hasEffect && result.hasEvents
+		isOmitted = needsValue && !result.previousValues.tryAddValue(valueSize)
+		return needsValue && !isOmitted
+	})
+	if err == nil && reply.Succeeded && !previous.IsLive() {
+		reply.Succeeded, err = compareLastDeletion(writer, &write.Write)
+		hasEffect = hasEffect && reply.Succeeded
+	}
+	if reply.Previous = previous; isOmitted && result.needsReplyValue(write, reply) {
+		*reply = newRetryReply(hasEffect)
+	}
+	if err != nil || !hasEffect {
 		return err
 	}
-	previous := reply.Previous
-	reply.Revision, reply.Succeeded = write.Revision, evaluateCompares(write.Compares, &previous)
-	if reply.Succeeded && !previous.IsLive() {
-		if reply.Succeeded, err = compareLastDeletion(writer, &write.Write); err != nil {
-			return err
-		}
-	}
-	needsValue := func() bool { return result.hasEvents || write.WithPrevious || !reply.Succeeded }
-	if needsValue() && !result.previousValues.tryAddValue(writer.GetLatestValueSize()) {
-		if !reply.Succeeded || write.Mutation == wire.MutationNone {
-			*reply = wire.WriteReply{Header: wire.Header{Status: wire.StatusBusy}}
-			return nil
-		}
+	if isOmitted {
 		result.hasEvents, result.events = false, nil
-	}
-	if needsValue() && !withValue {
-		reply.Previous, err = writer.GetLatest(write.Key, true)
-		previous = reply.Previous
-	}
-	if err != nil || !reply.Succeeded || write.Mutation == wire.MutationNone || (write.Mutation == wire.MutationDelete && !previous.IsLive()) {
-		return err
 	}
 	current := domain.KeyValue{Key: write.Key, ModRevision: write.Revision}
 	if write.Mutation == wire.MutationPut {
@@ -213,14 +214,22 @@ func (a *applier) applyWrite(writer *mvcc.Writer, write *orderedWrite, reply *wi
 }
 
 // resolveRetry answers a write whose earlier attempt has applied, or may have without leaving a trace.
-func (a *applier) resolveRetry(writer *mvcc.Writer, write *orderedWrite, reply *wire.WriteReply) (isResolved bool, err error) {
-	event, found, err := writer.FindRequest(write.Key, write.Request, write.Since)
+func (a *applier) resolveRetry(writer *mvcc.Writer, write *orderedWrite, reply *wire.WriteReply, result *applyResult) (isResolved bool, err error) {
+	isOmitted := false
+	event, found, err := writer.FindRequest(write.Key, write.Request, write.Since, func(_ domain.KeyValue, valueSize int) bool {
+		needsValue := write.WithPrevious && !result.isUnawaited
+		isOmitted = needsValue && !result.previousValues.tryAddValue(valueSize)
+		return needsValue && !isOmitted
+	})
 	if found && !a.verifier.verifyVersion(&event.Current) && payload.IsIntact(write.Key, write.Value) {
 		event.Current.Value = write.Value
 		writer.RepairVersion(&domain.StoredVersion{KeyValue: event.Current, Request: write.Request})
 	}
 	if found && event.Current.ModRevision >= a.store.GetKeyCompactRevision(write.Key) {
 		reply.Revision, reply.Succeeded, reply.Previous = event.Current.ModRevision, true, event.Previous
+		if isOmitted {
+			*reply = newRetryReply(true)
+		}
 		return true, err
 	}
 	if write.Since+1 < a.store.GetKeyCompactRevision(write.Key) {

@@ -36,7 +36,7 @@ func newTestApplier(t *testing.T) *testApplier {
 
 func (a *testApplier) applyCommand(body command) *applyResult {
 	batch := a.db.NewBatch()
-	result, err := a.applyEntry(batch, codec.Append(nil, &logEntry{command: body}))
+	result, err := a.applyEntry(batch, raftgroup.Entry{Data: codec.Append(nil, &logEntry{command: body})})
 	require.NoError(a.t, err)
 	require.NoError(a.t, batch.Close())
 	return result
@@ -115,7 +115,7 @@ func TestReleaseRequiresAFence(t *testing.T) {
 func TestUnknownFormatsAreUnsupported(t *testing.T) {
 	a := newTestApplier(t)
 	for _, entry := range [][]byte{{formatVersion + 1, kindWrites, 0, 0}, {formatVersion, 100, 0}} {
-		_, err := a.applyEntry(a.db.NewBatch(), entry)
+		_, err := a.applyEntry(a.db.NewBatch(), raftgroup.Entry{Data: entry})
 		require.ErrorIs(t, err, raftgroup.ErrUnsupportedData)
 	}
 	require.NoError(t, a.db.Set(ownershipKey, codec.Append(nil, &ownership{Format: formatVersion + 1})))

@@ -7,32 +7,43 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/tuning"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/raftgroup"
 )
 
 // A request of a few bytes can need a value of 1.5 MiB: a read, a failed compare, or a delete that a feed
 // reports. Limits on the size of requests do not bound these values. Beyond tuning.LargeValues, a request
-// that has changed nothing gets StatusBusy, which its client retries, and feeds read the events from history.
+// gets a status that its client retries, and feeds read the events from history.
 
 // previousValueMeter counts the previous values that the result of one entry holds. It affects only that
-// result, so replicas may differ in it.
+// result, so replicas may differ in it. Large values do not displace the others.
 type previousValueMeter struct {
 	tuning.LargeValues
-	largeBytes int
+	memory                 *raftgroup.ResultMemory
+	smallBytes, largeBytes int
 }
 
 // tryAddValue reports whether the result may hold another value of size bytes.
 func (m *previousValueMeter) tryAddValue(size int) bool {
-	if size <= m.MinBytes {
-		return true
+	usedBytes := &m.smallBytes
+	if size > m.MinBytes {
+		usedBytes = &m.largeBytes
 	}
-	if m.isFull() {
+	if size > 0 && *usedBytes > m.BacklogBytes || !m.memory.TryAddBytes(size) {
 		return false
 	}
-	m.largeBytes += size
+	*usedBytes += size
 	return true
 }
 
-func (m *previousValueMeter) isFull() bool { return m.largeBytes >= m.BacklogBytes }
+// newRetryReply replaces a reply whose previous value the replica cannot hold. If the write had an
+// effect, the client's next attempt finds it by its request ID, and gets the value then.
+func newRetryReply(hasEffect bool) wire.WriteReply {
+	if hasEffect {
+		return wire.WriteReply{Header: wire.Header{Status: wire.StatusAlteredValue}}
+	}
+	return wire.WriteReply{Header: wire.Header{Status: wire.StatusBusy}}
+}
 
 // turnTimeout is how long a session keeps its position in a largeWriteQueue without a retry.
 const turnTimeout = 3 * time.Second

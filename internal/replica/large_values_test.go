@@ -1,17 +1,20 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/payload"
 	"github.com/rovana-cloud/kshard/internal/base/tuning"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/raftgroup"
 )
 
 func TestFailedComparesHoldABoundedSizeOfValues(t *testing.T) {
@@ -106,4 +109,79 @@ func TestOneRoundSendsABoundedSizeOfValues(t *testing.T) {
 		expectedCount := maxBatchValueBytes/len(put.Value) + 1
 		require.Equal(t, map[wire.Status]int{wire.StatusOK: expectedCount, wire.StatusBusy: readCount - expectedCount}, statusCounts)
 	}
+}
+
+// applyWrites gives writes the next revisions, and returns the size of the values that the result holds.
+func (a *testApplier) applyWrites(writes []wire.Write, input raftgroup.Entry) (replies []wire.WriteReply, valueBytes int) {
+	body := &writesCommand{}
+	for index, write := range writes {
+		body.Writes = append(body.Writes, orderedWrite{Revision: a.state.LastRevision + domain.Revision(index+1), Write: write})
+	}
+	input.Data = codec.Append(nil, &logEntry{command: body})
+	batch := a.db.NewBatch()
+	result, err := a.applyEntry(batch, input)
+	require.NoError(a.t, err)
+	require.NoError(a.t, batch.Close())
+	for _, reply := range result.replies {
+		valueBytes += len(reply.Previous.Value)
+	}
+	return result.replies, valueBytes
+}
+
+func TestDeletesWithPreviousValuesHoldABoundedSizeAndGetThemByRetries(t *testing.T) {
+	limits := tuning.LargeValues{MinBytes: 1000, BacklogBytes: 10_000}
+	for _, valueSize := range []int{limits.MinBytes, 3 * limits.MinBytes} {
+		a := newTestApplier(t)
+		a.largeValues = limits
+		var puts, deletes []wire.Write
+		for index := range 100 {
+			key := fmt.Sprint(testKey, index)
+			puts = append(puts, wire.Write{Key: key, Mutation: wire.MutationPut, Value: make([]byte, valueSize)})
+			deletes = append(deletes, wire.Write{Key: key, Mutation: wire.MutationDelete, WithPrevious: true, Request: domain.RequestID{Session: 1, Number: uint64(index)}})
+		}
+		a.applyWrites(puts, raftgroup.Entry{})
+		firstRevision := a.state.LastRevision + 1
+		for len(deletes) > 0 {
+			replies, valueBytes := a.applyWrites(deletes, raftgroup.Entry{})
+			require.Positive(t, valueBytes)
+			require.LessOrEqual(t, valueBytes, limits.BacklogBytes+valueSize)
+			var retries []wire.Write
+			for index, write := range deletes {
+				if write.IsRetry = true; replies[index].Status == wire.StatusAlteredValue {
+					retries = append(retries, write)
+					continue
+				}
+				require.Equal(t, firstRevision+domain.Revision(write.Request.Number), replies[index].Revision)
+				require.Len(t, replies[index].Previous.Value, valueSize)
+			}
+			deletes = retries
+		}
+	}
+}
+
+func TestReplayReadsNoValuesForReplies(t *testing.T) {
+	a := newTestApplier(t)
+	a.largeValues = tuning.NewDefault().LargeValues
+	a.putKey(1, wire.Write{Value: make([]byte, 1000)})
+	_, valueBytes := a.applyWrites([]wire.Write{
+		{Key: testKey, Compares: []wire.Compare{{Field: wire.CompareModRevision}}},
+		{Key: testKey, Mutation: wire.MutationDelete, WithPrevious: true},
+	}, raftgroup.Entry{IsUnawaited: true})
+	require.Zero(t, valueBytes)
+	require.Zero(t, a.getModRevision())
+}
+
+func TestSessionRetainsNoPreviousValue(t *testing.T) {
+	c := startCluster(t)
+	c.putKey()
+	request := c.newPutRequest()
+	request.WithPrevious = true
+	first := c.callNode(c.leader, request).(*wire.WriteReply)
+	require.NotEmpty(t, first.Previous.Value)
+	require.Equal(t, wire.StatusAlteredValue, c.callNode(c.leader, request).GetHeader().Status)
+
+	request.Attempt, request.IsRetry = request.Attempt+1, true
+	retried := c.callNode(c.leader, request).(*wire.WriteReply)
+	require.Equal(t, first.Revision, retried.Revision)
+	require.Equal(t, first.Previous, retried.Previous)
 }

@@ -59,7 +59,7 @@ func OpenDetachedMachine(db *engine.DB, seed []byte, options Options) (machine *
 
 // Apply implements raftgroup.Applier.
 func (m *DetachedMachine) Apply(batch *engine.Batch, entry raftgroup.Entry) (any, error) {
-	return m.applier.applyEntry(batch, entry.Data)
+	return m.applier.applyEntry(batch, entry)
 }
 
 // AdoptSeed makes the shard own exactly the spans of seed, without a move. The replica may have missed moves, so

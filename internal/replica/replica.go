@@ -58,7 +58,7 @@ func openReplica(s *Service, group *raftgroup.Group, db *engine.DB, seed []byte)
 }
 
 func (r *replica) Apply(batch *engine.Batch, entry raftgroup.Entry) (any, error) {
-	return r.applier.applyEntry(batch, entry.Data)
+	return r.applier.applyEntry(batch, entry)
 }
 
 func (r *replica) OnApplied(entry raftgroup.Entry, outcome any) {

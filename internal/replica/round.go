@@ -36,6 +36,7 @@ const (
 	maxQueuedReads    = 1 << 16
 	// writeOverhead is the memory charged for a write besides its key and value.
 	writeOverhead      = 256
+	compareSize        = 16
 	proposalRetryDelay = 4 * time.Millisecond
 )
 
@@ -113,7 +114,9 @@ type roundPipeline struct {
 	retryTimer *eventloop.Timer
 }
 
-func getWriteSize(write *wire.Write) int { return len(write.Key) + len(write.Value) + writeOverhead }
+func getWriteSize(write *wire.Write) int {
+	return len(write.Key) + len(write.Value) + len(write.Compares)*compareSize + writeOverhead
+}
 
 func (p *roundPipeline) enqueueWrite(accepted *attempt) {
 	p.queued.writes = append(p.queued.writes, accepted)

@@ -136,11 +136,11 @@ func (l *leader) finishAttempt(finished *attempt, reply *wire.WriteReply) {
 	reply.Header = l.group.GetHeader(reply.Status)
 	hasEffect := reply.Succeeded && finished.write.Mutation != wire.MutationNone
 	finished.write, finished.reply = nil, reply
-	if valueSize := len(reply.Previous.Value); !hasEffect && valueSize > l.loop.Tuning.LargeValues.MinBytes {
+	if valueSize := len(reply.Previous.Value); valueSize > 0 {
 		// The session does not retain the value, not even through the entry's array of replies. A copy of
 		// the attempt makes its client start another.
 		sent := *reply
-		*reply = wire.WriteReply{Header: l.group.GetHeader(wire.StatusBusy)}
+		*reply = wire.WriteReply{Header: l.group.GetHeader(newRetryReply(hasEffect).Status)}
 		if l.admitValue(finished.caller, valueSize) {
 			reply = &sent
 		}

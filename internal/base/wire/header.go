@@ -28,7 +28,7 @@ const (
 	StatusUnavailable
 	// StatusNotEmpty means that a restore or an import would delete keys that clients wrote.
 	StatusNotEmpty
-	// StatusAlteredValue means that the previous value of a write awaits its repair. The write may have
+	// StatusAlteredValue means that the previous value of a write awaits its repair, or memory. The write may have
 	// applied, so a later attempt must search for it.
 	StatusAlteredValue
 )

@@ -16,7 +16,7 @@ func init() {
 			plantFalse("replica/move_source.go", "errors.Is(err, mvcc.ErrCompacted)"),
 		}},
 		{name: "expiry-ignores-revision", substitutions: []substitution{
-			{"replica/apply.go", "evaluateCompares(write.Compares, &previous)", "(PLANTED && write.RoutingVersion == anyRoutingVersion) || OLD"},
+			{"replica/apply.go", "evaluateCompares(write.Compares, &metadata)", "(PLANTED && write.RoutingVersion == anyRoutingVersion) || OLD"},
 		}},
 	})
 }

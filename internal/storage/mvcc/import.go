@@ -62,7 +62,7 @@ func (w *Writer) importKey(versions []*domain.StoredVersion) (err error) {
 	w.hasHistory = w.hasHistory || !isRecent
 	// A recent creation replaces no live version, and a tombstone's revision is of no use to it.
 	if !isRecent || versions[0].CreateRevision != versions[0].ModRevision {
-		if stored, err = w.findLatest(versions[0].Key, false, isRecent); err != nil {
+		if stored, _, err = w.findLatest(versions[0].Key, isRecent); err != nil {
 			return err
 		}
 	}

@@ -164,11 +164,11 @@ func (m *model) appendVersions(t *rapid.T) {
 			for _, event := range shard.listEvents(keyspace.NewKeySpan(key), shard.getCompactRevision(keyspace.NewKeySpan(key))-1, m.revision) {
 				revision := event.Current.ModRevision
 				id := domain.RequestID{Session: 1, Number: uint64(revision)}
-				actual, isFound, err := w.FindRequest(key, id, revision-1)
+				actual, isFound, err := w.FindRequest(key, id, revision-1, func(domain.KeyValue, int) bool { return true })
 				require.NoError(t, err)
 				require.True(t, isFound)
 				require.Equal(t, event, actual)
-				_, isFound, err = w.FindRequest(key, id, revision)
+				_, isFound, err = w.FindRequest(key, id, revision, nil)
 				require.NoError(t, err)
 				require.False(t, isFound)
 			}

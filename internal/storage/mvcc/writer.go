@@ -118,45 +118,62 @@ func (w *storeChange) updateState() *state {
 	return &w.store.state
 }
 
+// ValueSelector reports whether its caller needs the value of a version. metadata is zero for a tombstone, and has no Value.
+type ValueSelector func(metadata domain.KeyValue, valueSize int) bool
+
 // findLatest returns the newest version of key. The cache does not know tombstones, so a
 // caller that uses the revision of a tombstone must not set canUseCache.
-func (w *Writer) findLatest(key string, withValue, canUseCache bool) (latest latestVersion, err error) {
+//
+// If stored is not nil, the version lacks its value, and stored is positioned at it.
+func (w *Writer) findLatest(key string, canUseCache bool) (latest latestVersion, stored *versionIterator, err error) {
 	if index, isPending := w.latest[key]; isPending {
 		version := w.pending[index].KeyValue
-		return latestVersion{version, len(version.Value)}, nil
+		return latestVersion{version, len(version.Value)}, nil, nil
 	}
 	if canUseCache {
 		if version, isFound := w.store.cache.newKey(key).getVersion(maxRevision, false); isFound {
-			return latestVersion{version, len(version.Value)}, nil
+			return latestVersion{version, len(version.Value)}, nil, nil
 		}
 		w.store.missCount.Add(1)
 	}
 	versions, err := w.view.seekLatest(key)
 	if versions == nil {
-		return latest, err
+		return latest, nil, err
 	}
 	latest.valueSize = versions.getValueSize()
-	if withValue {
-		version, err := versions.copyVersion(key, &arena{})
-		latest.KeyValue = version.KeyValue
-		return latest, err
-	}
 	latest.KeyValue, err = versions.readMetadata(key)
-	return latest, err
+	return latest, versions, err
+}
+
+// selectValue returns a result of findLatest, with its value if needsValue selects that, or zero for a tombstone.
+func selectValue(latest *latestVersion, stored *versionIterator, needsValue ValueSelector) (domain.KeyValue, error) {
+	metadata := hideTombstone(latest.KeyValue)
+	if metadata.Value = nil; !needsValue(metadata, latest.valueSize) || !metadata.IsLive() {
+		return metadata, nil
+	}
+	if stored == nil {
+		return latest.KeyValue, nil
+	}
+	version, err := stored.copyVersion(latest.Key, &arena{})
+	return version.KeyValue, err
 }
 
 // GetLatest returns the newest version of key, this Writer's included, or zero if the key is absent
 // or deleted. Value is set only with withValue, and is immutable.
 func (w *Writer) GetLatest(key string, withValue bool) (domain.KeyValue, error) {
+	return w.GetLatestIf(key, func(domain.KeyValue, int) bool { return withValue })
+}
+
+// GetLatestIf is like GetLatest. Unless it fails, it calls needsValue once, before it reads the value.
+func (w *Writer) GetLatestIf(key string, needsValue ValueSelector) (version domain.KeyValue, err error) {
 	if w.err != nil {
-		return domain.KeyValue{}, w.err
+		return version, w.err
 	}
-	latest, err := w.findLatest(key, withValue, true)
-	w.lookup, w.lookupKey, w.hasLookup = latest, key, true
-	if !withValue {
-		latest.Value = nil
+	latest, stored, err := w.findLatest(key, true)
+	if w.lookup, w.lookupKey, w.hasLookup = latest, key, true; err == nil {
+		version, err = selectValue(&latest, stored, needsValue)
 	}
-	return hideTombstone(latest.KeyValue), w.finishCall(err)
+	return version, w.finishCall(err)
 }
 
 // GetLastChangeBound returns a revision at or above the last change of key, which may be a discarded deletion.
@@ -164,7 +181,7 @@ func (w *Writer) GetLastChangeBound(key string) (domain.Revision, error) {
 	if w.err != nil {
 		return 0, w.err
 	}
-	latest, err := w.findLatest(key, false, false)
+	latest, _, err := w.findLatest(key, false)
 	return max(latest.ModRevision, w.store.GetKeyCompactRevision(key)-1), w.finishCall(err)
 }
 
@@ -224,34 +241,42 @@ func (w *Writer) RepairVersion(version *domain.StoredVersion) { w.setVersionReco
 
 // FindRequest returns the change that request id made to key above since, this Writer's included.
 // A miss is conclusive only if since is at or above the compaction revision minus one.
-func (w *Writer) FindRequest(key string, id domain.RequestID, since domain.Revision) (event domain.Event, found bool, err error) {
+// needsPrevious selects the value of the version that the change replaced.
+func (w *Writer) FindRequest(key string, id domain.RequestID, since domain.Revision, needsPrevious ValueSelector) (event domain.Event, found bool, err error) {
 	if w.err != nil || id == (domain.RequestID{}) {
 		return event, false, w.err
 	}
 	// visit takes the versions newest first, and reports whether it needs the next one.
 	visit := func(version domain.StoredVersion) bool {
-		if !found && (version.ModRevision <= since || version.Request != id) {
-			return version.ModRevision > since
+		if found = version.ModRevision > since && version.Request == id; found {
+			version.Value = new(arena).copyBytes(version.Value)
+			event.Current = version.KeyValue
 		}
-		version.Value = new(arena).copyBytes(version.Value)
-		if found {
-			event.Previous = hideTombstone(version.KeyValue)
-			return false
-		}
-		event.Current, found = version.KeyValue, true
-		return true
+		return version.ModRevision > since
 	}
 	if index, isPending := w.latest[key]; isPending {
 		for ; index >= 0; index = w.pending[index].previous {
-			if !visit(w.pending[index].StoredVersion) {
-				return event, found, nil
+			version := w.pending[index].StoredVersion
+			if found {
+				event.Previous, err = selectValue(&latestVersion{version.KeyValue, len(version.Value)}, nil, needsPrevious)
+				return event, true, err
+			}
+			if !visit(version) {
+				return event, false, nil
 			}
 		}
 	}
 	versions, err := w.view.seekLatest(key)
 	for ; versions != nil && versions.Valid(); versions.Next() {
+		if found {
+			metadata, err := versions.readMetadata(key)
+			if err == nil {
+				event.Previous, err = selectValue(&latestVersion{metadata, versions.getValueSize()}, versions, needsPrevious)
+			}
+			return event, true, w.finishCall(err)
+		}
 		if version, err := versions.readVersion(key); err != nil || !visit(version) {
-			return event, found, w.finishCall(err)
+			return event, false, w.finishCall(err)
 		}
 	}
 	if versions != nil {

@@ -1,0 +1,54 @@
+package raftgroup
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/base/tuning"
+	"github.com/rovana-cloud/kshard/internal/storage/engine"
+)
+
+const largeResultBytes = 1 << 20
+
+// largeResultMachine holds largeResultBytes from each Apply until its OnApplied.
+type largeResultMachine struct {
+	testMachine
+	heldBytes, peakBytes, awaitedCount int
+}
+
+func (m *largeResultMachine) Apply(batch *engine.Batch, entry Entry) (any, error) {
+	if entry.Memory.TryAddBytes(largeResultBytes); !entry.IsUnawaited {
+		m.awaitedCount++
+	}
+	m.heldBytes += largeResultBytes
+	m.peakBytes = max(m.peakBytes, m.heldBytes)
+	return m.testMachine.Apply(batch, entry)
+}
+
+func (m *largeResultMachine) OnApplied(Entry, any) { m.heldBytes -= largeResultBytes }
+
+func TestReplayEndsABatchAtTheSizeOfItsResults(t *testing.T) {
+	c := startCluster(t, 3, Options{})
+	leader, followers := c.waitForLeader(c.nodes)
+	var lastIndex uint64
+	for range 100 {
+		lastIndex = c.commitEntry(leader, []byte("small"))
+	}
+	machine := &largeResultMachine{}
+	c.options.NewMachine = func(*Group, *engine.DB, []byte) (Machine, error) { return machine, nil }
+	require.NoError(t, c.restartNode(followers[0], followers[0].copyDisk()))
+	c.waitUntilApplied(followers[0], lastIndex)
+	require.Equal(t, leader.Loop.Tuning.Replication.BatchBytes, machine.peakBytes)
+	require.Zero(t, machine.awaitedCount)
+}
+
+func TestResultsOfAllGroupsShareOneLimit(t *testing.T) {
+	budget := &applyBudget{limits: &tuning.Replication{ApplyBytes: 100, SmallBatchBytes: 10}}
+	first, second := &ResultMemory{budget: budget}, &ResultMemory{budget: budget}
+	require.True(t, first.TryAddBytes(150))
+	require.True(t, second.TryAddBytes(10))
+	require.False(t, second.TryAddBytes(1))
+	first.releaseBytes()
+	require.True(t, second.TryAddBytes(150))
+}
