@@ -123,7 +123,11 @@ func (c *account) isClientStalled(now time.Duration) bool {
 
 // isShardStalled reports whether a partial response waits for a shard that does not answer.
 func (c *account) isShardStalled(now time.Duration) bool {
-	return c.bufferedBytes+c.readAheadBytes > 0 && slices.ContainsFunc(c.permits, func(p *permit) bool { return p.shard.isUnresponsive(now) })
+	return c.bufferedBytes+c.readAheadBytes > 0 && c.awaitsUnresponsiveShard(now)
+}
+
+func (c *account) awaitsUnresponsiveShard(now time.Duration) bool {
+	return slices.ContainsFunc(c.permits, func(p *permit) bool { return p.shard.isUnresponsive(now) })
 }
 
 // isGrowthStalled reports whether a partial response has waited for reclaimInterval and still lacks the

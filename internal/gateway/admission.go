@@ -63,7 +63,9 @@ const (
 	// unresponsiveTimeout is how long a shard with slow scans may send no reply. It outlasts a
 	// usual failover.
 	unresponsiveTimeout = time.Second
-	reclaimInterval     = 100 * time.Millisecond
+	// taskBytes is about the stack of a task. The extra tasks of all lists may take 1/taskMemoryDivisor of the list memory again.
+	taskBytes, taskMemoryDivisor = 16 << 10, 8
+	reclaimInterval              = 100 * time.Millisecond
 )
 
 // admission decides when each scan runs. A scan waits in a fair queue until the gateway and its shard
@@ -71,6 +73,7 @@ const (
 type admission struct {
 	loop    *eventloop.Loop
 	options Options
+	client  ShardClient
 
 	queues   [slotKindCount]flowcontrol.FairQueue[flowKey, *permit]
 	nextSlot slotKind
@@ -80,6 +83,8 @@ type admission struct {
 	memory *listMemory
 	// holders has the *account values that hold memory.
 	holders list.List
+	// extraTaskCount is the number of tasks that count the parts of lists, besides one for each list.
+	extraTaskCount int
 
 	scheduleDispatch func()
 	reclaimTimer     *eventloop.Timer
@@ -108,14 +113,17 @@ type shardLoad struct {
 	slowCount int
 	// lastReplyTime is when a scan last succeeded.
 	lastReplyTime time.Duration
+	// permits has a *permit for each scan that waits or runs.
+	permits           list.List
+	getOutageDuration func() time.Duration
 }
 
 func (s *shardLoad) isUnresponsive(now time.Duration) bool {
-	return s.slowCount > 0 && now-s.lastReplyTime >= unresponsiveTimeout
+	return s.slowCount > 0 && now-s.lastReplyTime >= unresponsiveTimeout || s.getOutageDuration() >= unresponsiveTimeout
 }
 
-func newAdmission(loop *eventloop.Loop, options Options) *admission {
-	a := &admission{loop: loop, options: options, shards: map[domain.ShardID]*shardLoad{}, memory: newListMemory(options.ListMemoryBytes)}
+func newAdmission(loop *eventloop.Loop, options Options, client ShardClient) *admission {
+	a := &admission{loop: loop, options: options, client: client, shards: map[domain.ShardID]*shardLoad{}, memory: newListMemory(options.ListMemoryBytes)}
 	a.scheduleDispatch = loop.NewTrigger(a.dispatch)
 	return a
 }
@@ -166,7 +174,7 @@ func (a *admission) hasShardSlot(slot slotKind, shard *shardLoad) bool {
 
 func (a *admission) getShardLoad(shard domain.ShardID) *shardLoad {
 	if a.shards[shard] == nil {
-		a.shards[shard] = &shardLoad{}
+		a.shards[shard] = &shardLoad{getOutageDuration: func() time.Duration { return a.client.GetOutageDuration(shard) }}
 	}
 	return a.shards[shard]
 }
@@ -217,12 +225,17 @@ func (a *admission) reclaimMemory() {
 	now := a.loop.GetTime()
 	var holders []*account
 	for element := a.holders.Front(); element != nil; element = element.Next() {
-		if c := element.Value.(*account); c.list.isSpeculative() || a.memory.isContended(c.memory) {
+		if c := element.Value.(*account); c.list.isSpeculative() || a.memory.isContended(c.memory) || c.awaitsUnresponsiveShard(now) {
 			holders = append(holders, c)
 		}
 	}
 	a.memory.clearShortages()
 	for _, c := range holders {
+		for _, p := range c.permits {
+			if p.shard.isUnresponsive(now) {
+				p.releaseReservation()
+			}
+		}
 		switch {
 		case c.isClientStalled(now):
 			a.statistics.AbortedLists++

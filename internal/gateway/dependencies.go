@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"time"
+
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
@@ -16,6 +18,7 @@ type ShardClient interface {
 	Write(write wire.Write, done func(*wire.WriteReply))
 	Read(key string, done func(*wire.ReadReply))
 	Scan(task *eventloop.Task, request wire.ScanRequest) (*wire.ScanReply, keyspace.Span)
+	GetOutageDuration(shard domain.ShardID) time.Duration
 }
 
 // Dependencies are the other components of the node.

@@ -92,13 +92,14 @@ func New(loop *eventloop.Loop, dependencies Dependencies, options Options) *Gate
 	cursors := &cursorTable{loop: loop, cursors: map[cursorKey][]*cursor{}}
 	options.Watch.GetListRate = cursors.getListRate
 	g := &Gateway{
-		loop: loop, dependencies: dependencies, options: options, admission: newAdmission(loop, options),
+		loop: loop, dependencies: dependencies, options: options, admission: newAdmission(loop, options, dependencies.Shards),
 		cursors: cursors, scopeBounds: newScopeBoundReader(loop, dependencies.Bounds),
 		watches: watch.NewHub(loop, dependencies.View, dependencies.Shards, dependencies.Revisions, options.Watch),
 	}
 	dependencies.View.AddListener(func(*cluster.State) { g.drainStartupQueue() })
 	loop.Defer(g.refreshRevision)
 	loop.RunEvery(refreshInterval, func() {
+		g.admission.restartExcessLists()
 		g.refreshRevision()
 		g.drainStartupQueue()
 	})

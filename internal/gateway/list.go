@@ -16,6 +16,9 @@ const streamWindow = 3
 // errRestart makes a list that has sent no chunk start again. It never reaches a sink.
 var errRestart = errors.New("restart the list")
 
+// errReplyDropped makes a list repeat a scan whose reply came when it had no memory. It never reaches a sink.
+var errReplyDropped = errors.New("repeat the scan")
+
 // ErrClientStalled ends a list after Options.StallTimeout. It wraps ErrUnavailable.
 var ErrClientStalled = fmt.Errorf("%w: the client stopped reading a list while other lists waited for memory", ErrUnavailable)
 

@@ -31,6 +31,26 @@ func (r *listReader) planFirstScan(routes []keyspace.Route) (scanClass, int64) {
 	return classSmall, 0
 }
 
+// runCounts calls countPart for each position below partCount, in as many tasks as the gateway can spare. Unless
+// all run at once, position zero is the last, because it may hold a page.
+func (a *admission) runCounts(task *eventloop.Task, partCount int, countPart func(task *eventloop.Task, position int)) {
+	spareCount := max(int(a.options.ListMemoryBytes/taskMemoryDivisor/taskBytes), a.options.ScanConcurrency) - a.extraTaskCount
+	extraCount := max(min(partCount-1, spareCount), 0)
+	firstPosition, startedCount := min(partCount-1-extraCount, 1), 0
+	a.extraTaskCount += extraCount
+	defer func() { a.extraTaskCount -= extraCount }()
+	task.RunParallel(1+extraCount, func(task *eventloop.Task, _ int) {
+		for startedCount < partCount {
+			startedCount++
+			countPart(task, (firstPosition+startedCount-1)%partCount)
+		}
+		if extraCount > 0 {
+			extraCount--
+			a.extraTaskCount--
+		}
+	})
+}
+
 // countParts sets parts, count and targetCount, and may read the first page.
 func (r *listReader) countParts(task *eventloop.Task) error {
 	span := r.request.Span
@@ -52,7 +72,7 @@ func (r *listReader) countParts(task *eventloop.Task) error {
 	var firstPage scanResult
 	var firstError error
 	isProbe := false
-	task.RunParallel(len(uncounted), func(task *eventloop.Task, position int) {
+	r.gateway.admission.runCounts(task, len(uncounted), func(task *eventloop.Task, position int) {
 		p, class, limit := &r.parts[uncounted[position]], classSmall, int64(0)
 		if uncounted[position] == 0 {
 			class, limit = r.planFirstScan(routes)

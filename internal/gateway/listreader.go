@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"fmt"
 	"math"
 
@@ -211,11 +212,23 @@ type scanResult struct {
 // scan waits for admission and reads from the owner of request.Span.Start. The keys that it
 // returns are charged to the account.
 func (r *listReader) scan(task *eventloop.Task, class scanClass, request wire.ScanRequest) (scanResult, error) {
+	for {
+		if result, err := r.tryScan(task, class, request); !errors.Is(err, errReplyDropped) {
+			return result, err
+		}
+	}
+}
+
+func (r *listReader) tryScan(task *eventloop.Task, class scanClass, request wire.ScanRequest) (scanResult, error) {
 	g := r.gateway
+	shard := g.getState().Routing.FindRoute(request.Span.Start).Shard
+	if g.admission.exceedsOutageLimit(shard, 1) {
+		return scanResult{}, newShardDownError(request.Span.Start)
+	}
 	if request.Limit > 0 {
 		r.account.setMemoryKind(r.selectMemoryKind(class))
 	}
-	permit := r.account.newPermit(class, g.getState().Routing.FindRoute(request.Span.Start).Shard, request.Limit > 0)
+	permit := r.account.newPermit(class, shard, request.Limit > 0)
 	defer permit.finish()
 	task.Wait(permit.awaitAdmission)
 	if err := r.checkCompaction(); err != nil {
@@ -245,6 +258,9 @@ func (r *listReader) callShard(task *eventloop.Task, permit *permit, request wir
 	}
 	if state := r.gateway.getState(); state.IngestRevision > max(r.ingestRevision, r.snapshot) || r.snapshot < state.GetRecoveryRevision(scanned) {
 		return scanResult{}, ErrCompacted
+	}
+	if !permit.canKeepReply() {
+		return scanResult{}, errReplyDropped
 	}
 	reply.ConvertDeadlines()
 	result := scanResult{span: scanned, count: reply.Count, keyValues: reply.KeyValues}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"container/list"
 	"slices"
 	"time"
 
@@ -18,8 +19,11 @@ type permit struct {
 	requestTime time.Duration
 	// reservation is set when the scan starts. It is zero for a count.
 	reservation int64
-	item        *flowcontrol.Item[flowKey, *permit]
-	resolve     func()
+	// heldBytes is reservation, or zero once the scan has given that up because its shard is unresponsive.
+	heldBytes    int64
+	shardElement *list.Element
+	item         *flowcontrol.Item[flowKey, *permit]
+	resolve      func()
 	// slowTimer is nil until the scan starts, and pending while it counts toward admission.slots.
 	slowTimer *eventloop.Timer
 }
@@ -53,7 +57,7 @@ func (c *account) newPermit(class scanClass, shard domain.ShardID, readsKeys boo
 	if readsKeys {
 		p.key.memory, p.key.isGrowing = c.memory, c.bufferedBytes > 0
 	}
-	c.permits = append(c.permits, p)
+	c.permits, p.shardElement = append(c.permits, p), p.shard.permits.PushBack(p)
 	return p
 }
 
@@ -64,14 +68,16 @@ func (p *permit) awaitAdmission(resolve func()) {
 	a.scheduleDispatch()
 }
 
-func (p *permit) hasMemory() bool {
+func (p *permit) hasMemory() bool { return p.canReserve(p.account.getPageBytes(p.key.class)) }
+
+func (p *permit) canReserve(size int64) bool {
 	a := p.account.admission
 	var overcommitBytes int64
 	if p.key.isGrowing {
 		// A partial response releases nothing until it is complete.
 		overcommitBytes = a.getMaxBufferedBytes()
 	}
-	return p.key.memory == nil || a.memory.canReserve(p.key.memory, p.account.getPageBytes(p.key.class), overcommitBytes)
+	return p.key.memory == nil || a.memory.canReserve(p.key.memory, size, overcommitBytes)
 }
 
 func (p *permit) canStart() bool {
@@ -93,7 +99,10 @@ func (p *permit) start() {
 	a.statistics.RunningScans++
 	if p.key.memory != nil {
 		p.reservation = c.getPageBytes(p.key.class)
-		c.addHeld(p.reservation)
+		if !p.shard.isUnresponsive(a.loop.GetTime()) {
+			p.heldBytes = p.reservation
+			c.addHeld(p.heldBytes)
+		}
 	}
 	a.statistics.PeakListBytes = max(a.statistics.PeakListBytes, a.memory.root.GetUsed())
 	p.slowTimer = a.loop.RunAfter(slowScanTimeout, func() {
@@ -111,12 +120,23 @@ func (p *permit) releaseGatewaySlot() {
 	a.scheduleDispatch()
 }
 
+func (p *permit) releaseReservation() {
+	p.account.addHeld(-p.heldBytes)
+	p.heldBytes = 0
+}
+
+// canKeepReply reports whether the list has memory for the keys that the scan has returned.
+func (p *permit) canKeepReply() bool {
+	return p.heldBytes == p.reservation || p.canReserve(p.reservation)
+}
+
 func (p *permit) recordReply() { p.shard.lastReplyTime = p.account.admission.loop.GetTime() }
 
 // finish releases the slots and the reservation, or withdraws a permit that has not started.
 func (p *permit) finish() {
 	c, a := p.account, p.account.admission
 	c.permits = slices.DeleteFunc(c.permits, func(other *permit) bool { return other == p })
+	p.shard.permits.Remove(p.shardElement)
 	switch {
 	case p.slowTimer == nil:
 		a.queues[p.slot].Remove(p.item)
@@ -129,6 +149,6 @@ func (p *permit) finish() {
 	}
 	p.shard.slots[p.slot]--
 	a.statistics.RunningScans--
-	c.addHeld(-p.reservation)
+	p.releaseReservation()
 	a.scheduleDispatch()
 }

@@ -22,6 +22,8 @@ func convertStatus(status wire.Status, key string) error {
 		return ErrCompacted
 	case wire.StatusNoSpace:
 		return ErrNoSpace
+	case wire.StatusBusy:
+		return newShardDownError(key)
 	default:
 		return fmt.Errorf("%w: no definite answer from the shard that owns key %q", ErrUnavailable, key)
 	}

@@ -84,7 +84,7 @@ func (p *prefetcher) predictDistances(pageCount int64, canSpeculate bool) (dista
 func (p *prefetcher) startPages(r *listReader, lastKey string, canSpeculate bool) {
 	g, request := r.gateway, r.request
 	state := g.getState()
-	if r.mode != deliverWhole || request.IsSequential || state.IngestRevision != r.ingestRevision {
+	if r.readCount >= r.count || r.mode != deliverWhole || request.IsSequential || state.IngestRevision != r.ingestRevision {
 		return
 	}
 	request.Span.Start, request.Revision = lastKey+"\x00", r.snapshot

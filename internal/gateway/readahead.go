@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"errors"
+
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/payload"
@@ -121,7 +123,7 @@ func (r *listReader) consumeSegment(task *eventloop.Task) error {
 	if !s.isDone {
 		task.Wait(func(resolve func()) { s.resumeReader = resolve })
 	}
-	if s.err != nil {
+	if s.err != nil && !errors.Is(s.err, errReplyDropped) {
 		return s.err
 	}
 	r.segments[0], r.segments = nil, r.segments[1:]
@@ -129,7 +131,7 @@ func (r *listReader) consumeSegment(task *eventloop.Task) error {
 	r.account.addReadAhead(-s.result.size)
 	partCount, missingCount := len(r.parts), s.request.Limit-int64(len(s.result.keyValues))
 	if len(s.result.keyValues) == 0 {
-		// The part has been split. readPage continues on the next owner.
+		// The reply was dropped, or the part has been split. readPage then continues on the next owner.
 		r.cancelSegments()
 		return r.readPage(task)
 	}

@@ -24,6 +24,8 @@ const (
 	largeNamespaceKeys = 2000
 	smallNamespace     = 4
 	smallNamespaceKeys = 10
+	// No shard from firstDeadShard on answers.
+	firstDeadShard = 100
 )
 
 var podsSpan = keyspace.NewPrefixSpan("/registry/pods/")
@@ -44,6 +46,8 @@ type syntheticStore struct {
 	gateway   *Gateway
 	keyValues []domain.KeyValue
 	deadShard domain.ShardID
+	// outageDuration is that of deadShard.
+	outageDuration time.Duration
 	// countError is added to the count of every scan.
 	countError int64
 	// scanDelay is added to the duration of every scan.
@@ -85,6 +89,13 @@ func (s *syntheticStore) updateState(update func(*cluster.State)) {
 	s.node.Run(func() { s.view.Publish(&state) })
 }
 
+func (s *syntheticStore) GetOutageDuration(shard domain.ShardID) time.Duration {
+	if shard != s.deadShard {
+		return 0
+	}
+	return s.outageDuration
+}
+
 func (s *syntheticStore) GetKnownRevision() domain.Revision { return syntheticRevision }
 
 func (s *syntheticStore) FetchRevision(done func(domain.Revision)) {
@@ -101,7 +112,7 @@ func (s *syntheticStore) selectKeyValues(span keyspace.Span) []domain.KeyValue {
 
 func (s *syntheticStore) Scan(task *eventloop.Task, request wire.ScanRequest) (*wire.ScanReply, keyspace.Span) {
 	route := s.view.GetState().Routing.Partition(request.Span)[0]
-	if route.Shard == s.deadShard {
+	if route.Shard == s.deadShard || route.Shard >= firstDeadShard {
 		task.Sleep(20 * time.Second)
 		return &wire.ScanReply{Header: wire.Header{Status: wire.StatusUnavailable}}, route.Span
 	}

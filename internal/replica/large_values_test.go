@@ -173,7 +173,9 @@ func TestReplayReadsNoValuesForReplies(t *testing.T) {
 
 func TestSessionRetainsNoPreviousValue(t *testing.T) {
 	c := startCluster(t)
-	c.putKey()
+	put := c.newPutRequest()
+	put.Value = checkedValue
+	c.callNode(c.leader, put)
 	request := c.newPutRequest()
 	request.WithPrevious = true
 	first := c.callNode(c.leader, request).(*wire.WriteReply)

@@ -51,7 +51,8 @@ func convertError(err error) error {
 		return rpctypes.ErrGRPCNoSpace
 	case errors.Is(err, gateway.ErrReservedKey):
 		return status.Error(codes.InvalidArgument, err.Error())
-	case errors.Is(err, gateway.ErrResponseTooLarge):
+	case errors.Is(err, gateway.ErrResponseTooLarge), errors.Is(err, gateway.ErrShardDown):
+		// After Unavailable, clientv3 would repeat a read 100 times.
 		return status.Error(codes.ResourceExhausted, err.Error())
 	}
 	if code := status.Code(err); code != codes.Unknown && code != codes.DeadlineExceeded && code != codes.Canceled {

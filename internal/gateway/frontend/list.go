@@ -15,6 +15,12 @@ import (
 // progressReportInterval is how often a list whose client is reading tells the gateway so.
 const progressReportInterval = 200 * time.Millisecond
 
+// maxListLimit is above any number of keys, and leaves room for arithmetic.
+const maxListLimit = 1 << 40
+
+// routeOverheadBytes is what a list holds for each further route of its span.
+const routeOverheadBytes = 128
+
 // listCall is a Range of a span or at a past revision, or a RangeStream. It stays admitted until
 // its stream has closed, since its response occupies memory until then.
 type listCall struct {
@@ -37,10 +43,11 @@ func (h *handler) startList(stream *grpcserver.Stream, request *etcdwire.RangeRe
 	c := &listCall{
 		call: h.newCall(stream, kindList, method, span.Start, message), handler: h, status: rpctypes.ErrGRPCCanceled,
 		request: gateway.ListRequest{
-			Client: gateway.ClientID(stream.GetConnectionID()), Span: span, Revision: max(request.Revision, 0), Limit: max(request.Limit, 0),
+			Client: gateway.ClientID(stream.GetConnectionID()), Span: span, Revision: max(request.Revision, 0), Limit: min(max(request.Limit, 0), maxListLimit),
 			IsKeysOnly: request.IsKeysOnly, IsCountOnly: request.IsCountOnly, IsStream: isStream, ShouldDecompress: !request.IsKeysOnly,
 		},
 	}
+	c.cost += int64(max(len(h.frontend.getState().Routing.Partition(span))-1, 0)) * routeOverheadBytes
 	scope := h.frontend.getState().GetLayout().FindSpanScope(span)
 	c.trace.listSpan, c.trace.counts.Lists = &c.request.Span, 1
 	if !span.IsSingleKey() {

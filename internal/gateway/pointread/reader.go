@@ -90,7 +90,7 @@ func NewReader(loop *eventloop.Loop, view *cluster.View, revisions Sequencer, le
 	return r
 }
 
-// Read performs a linearizable point read. The reply has StatusOK or StatusUnavailable, and is valid until done returns.
+// Read performs a linearizable point read. The reply is like that of Leaders.Read, and is valid until done returns.
 func (r *Reader) Read(key string, done func(*wire.ReadReply)) {
 	state := r.view.GetState()
 	if !state.Sequencer.HasBounds || len(state.Routing) == 0 || r.loop.Tuning.PointReads.MaxOpenCount == 0 ||

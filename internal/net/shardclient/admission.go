@@ -1,6 +1,10 @@
 package shardclient
 
-import "time"
+import (
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+)
 
 // journal/scale-overload.md has the measurements behind these limits.
 const (
@@ -18,11 +22,14 @@ type groupKey struct {
 	isWrite, isLarge bool
 }
 
-// start dispatches a new operation, or queues it behind those of its shard.
+// start dispatches a new operation, queues it behind those of its shard, or refuses it.
 func (op *operation) start() {
-	if shard := op.client.findOwner(op.key); shard != nil && (!shard.waiting.IsEmpty() || shard.isWindowFull() || op.getLargeBytes() > 0) {
+	switch shard := op.client.findOwner(op.key); {
+	case shard != nil && shard.operations.Len() >= MaxOutageWaiters && shard.isDown():
+		op.finish(&wire.Refusal{Header: wire.Header{Status: wire.StatusBusy}})
+	case shard != nil && (!shard.waiting.IsEmpty() || shard.isWindowFull() || op.getLargeBytes() > 0):
 		shard.pushOperation(op)
-	} else {
+	default:
 		op.dispatch()
 	}
 }

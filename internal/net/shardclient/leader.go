@@ -20,6 +20,10 @@ type shardState struct {
 	// contactTime is the time of the last reply from the leader, of the news of its election, or of
 	// the end of an idle period.
 	contactTime time.Duration
+	// searchTime sums the intervals of monitor. Unlike the silence, it excludes a pause of this process.
+	searchTime time.Duration
+	// failedScanCount is the number of scans and history reads that are being retried.
+	failedScanCount int
 	// latency is the duration of the last answered point request.
 	latency time.Duration
 	// operations holds the unfinished *operation values that are routed to this shard.
@@ -108,13 +112,29 @@ func (s *shardState) getSilence() time.Duration { return s.client.loop.GetTime()
 
 func (s *shardState) isLeaderSilent() bool { return s.getSilence() >= silenceTimeout }
 
-// monitorLeader runs while the shard has operations. It looks for a new leader when the known one
-// is silent, and expires the operations that wait for one or for admission.
+// startMonitor reports whether monitorLeader was not running.
+func (s *shardState) startMonitor() bool {
+	if s.monitor.IsPending() {
+		return false
+	}
+	s.contactTime = s.client.loop.GetTime()
+	s.monitorLeader()
+	return true
+}
+
+// monitorLeader runs while the shard has operations or failed scans, or is down. It looks for a new leader when
+// the known one is silent, and expires the operations that wait for one or for admission.
 func (s *shardState) monitorLeader() {
-	if s.operations.Len() == 0 {
+	isDown := s.isDown() && s.client.view.GetState().FindShard(s.id) != nil
+	if s.operations.Len()+s.failedScanCount == 0 && !isDown {
+		s.searchTime = 0
 		return
 	}
-	s.monitor = s.client.loop.RunAfter(s.probeSilentLeader(), s.monitorLeader)
+	interval := s.probeSilentLeader()
+	s.monitor, s.searchTime = s.client.loop.RunAfter(interval, s.monitorLeader), s.getOutageDuration()+interval
+	if isDown {
+		s.endExcessOperations()
+	}
 	if !s.waiting.IsEmpty() {
 		s.triggerAdmission()
 	}

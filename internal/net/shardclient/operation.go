@@ -39,7 +39,7 @@ type operation struct {
 	retry      eventloop.Retry
 }
 
-// Read performs a linearizable point read. The reply has StatusOK or StatusUnavailable.
+// Read performs a linearizable point read. The reply has StatusOK, StatusUnavailable, or StatusBusy for a shard that is down.
 func (c *Client) Read(key string, done func(*wire.ReadReply)) { c.ResumeRead(key, 0, done) }
 
 // ResumeRead is Read for a request that has already spent waitTime of its RequestTimeout.
@@ -48,7 +48,7 @@ func (c *Client) ResumeRead(key string, waitTime time.Duration, done func(*wire.
 	op.start()
 }
 
-// Write performs write at most once. The reply has StatusOK, StatusNoSpace, which means that
+// Write performs write at most once. The reply has StatusOK, StatusNoSpace or StatusBusy, which mean that
 // nothing changed, or StatusUnavailable, which leaves the outcome unknown.
 func (c *Client) Write(write wire.Write, done func(*wire.WriteReply)) {
 	c.newWrite(write, done).start()
@@ -111,10 +111,7 @@ func (op *operation) setShard(shard *shardState) {
 	}
 	op.element = shard.operations.PushBack(op)
 	shard.largeBytes += op.getLargeBytes()
-	if !shard.monitor.IsPending() {
-		shard.contactTime = op.client.loop.GetTime()
-		shard.monitorLeader()
-	} else if shard.leader == 0 {
+	if !shard.startMonitor() && shard.leader == 0 {
 		shard.probeSilentLeader()
 	}
 }

@@ -21,6 +21,7 @@ type scriptedWrite struct {
 	*world.World
 	t       *testing.T
 	gateway *world.Node
+	client  *Client
 	view    *cluster.View
 	term    uint64
 	// statuses answer the next requests. A request that finds none gets no reply.
@@ -55,7 +56,8 @@ func startWrite(t *testing.T, statuses ...wire.Status) *scriptedWrite {
 	w.gateway = w.StartNode(3)
 	w.routeAllKeys(1)
 	w.gateway.Run(func() {
-		New(w.gateway.Loop, w.view, func() domain.Revision { return knownRevision }).Write(
+		w.client = New(w.gateway.Loop, w.view, func() domain.Revision { return knownRevision })
+		w.client.Write(
 			wire.Write{Key: "key", Mutation: wire.MutationPut},
 			func(reply *wire.WriteReply) { w.results = append(w.results, reply.Status) })
 	})

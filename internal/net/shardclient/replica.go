@@ -85,6 +85,17 @@ func (c *Client) ReadChanges(task *eventloop.Task, request wire.ChangesRequest) 
 func (c *Client) callOwner(task *eventloop.Task, request wire.ShardRequest, span *keyspace.Span) wire.ShardReply {
 	requested, startTime := *span, c.loop.GetTime()
 	var retry eventloop.Retry
+	var failedShard *shardState
+	setFailedShard := func(shard *shardState) {
+		if failedShard != nil {
+			failedShard.failedScanCount--
+		}
+		if failedShard = shard; shard != nil {
+			shard.failedScanCount++
+			shard.startMonitor()
+		}
+	}
+	defer setFailedShard(nil)
 	for retryCount := 0; c.loop.GetTime()-startTime < RequestTimeout; retryCount++ {
 		var result replicaResult
 		if parts := c.view.GetState().Routing.Partition(requested); len(parts) > 0 {
@@ -96,6 +107,7 @@ func (c *Client) callOwner(task *eventloop.Task, request wire.ShardRequest, span
 			if reply := result.reply; reply != nil && (reply.GetHeader().Status == wire.StatusOK || reply.GetHeader().Status == wire.StatusCompacted) {
 				return reply
 			}
+			setFailedShard(shard)
 		}
 		c.wakes.Wait(task, retry.RecordFailure(result.path, result.err))
 	}

@@ -1,0 +1,39 @@
+package shardclient
+
+import (
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+)
+
+// A request that waits for a dead shard occupies one of kube-apiserver's concurrency seats, which the requests
+// for other shards need too. From OutageTimeout without a leader, only MaxOutageWaiters requests may wait.
+const (
+	OutageTimeout    = 8 * time.Second
+	MaxOutageWaiters = 8
+)
+
+// GetOutageDuration returns for how long the client has searched for a leader of shard without a reply from one.
+func (c *Client) GetOutageDuration(shard domain.ShardID) time.Duration {
+	return c.getShard(shard).getOutageDuration()
+}
+
+func (s *shardState) getOutageDuration() time.Duration { return min(s.searchTime, s.getSilence()) }
+
+func (s *shardState) isDown() bool { return s.getOutageDuration() >= OutageTimeout }
+
+// endExcessOperations ends the queued operations, and the oldest of the others, with an unknown outcome.
+func (s *shardState) endExcessOperations() {
+	var excess []*operation
+	for !s.waiting.IsEmpty() {
+		queued, _ := s.waiting.Pop(s.client.loop.GetTime(), func(groupKey) bool { return true })
+		excess = append(excess, queued.Value)
+	}
+	for element, count := s.operations.Front(), s.operations.Len(); count > MaxOutageWaiters; element, count = element.Next(), count-1 {
+		excess = append(excess, element.Value.(*operation))
+	}
+	for _, op := range excess {
+		op.finish(&wire.Refusal{Header: wire.Header{Status: wire.StatusUnavailable}})
+	}
+}

@@ -1,0 +1,39 @@
+package shardclient
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+)
+
+func TestFewOperationsWaitForAShardThatIsDown(t *testing.T) {
+	const writeCount = 1000
+	w := startWrite(t)
+	w.Filter = func(_, _ domain.NodeID, _ wire.Message) bool { return false }
+	statusCounts := map[wire.Status]int{}
+	startWrites := func() {
+		w.gateway.Run(func() {
+			for range writeCount {
+				w.client.Write(wire.Write{Key: "key"}, func(reply *wire.WriteReply) { statusCounts[reply.Status]++ })
+			}
+		})
+	}
+	startWrites()
+	w.RunFor(OutageTimeout - time.Second/2)
+	require.Empty(t, statusCounts)
+	w.RunFor(time.Second)
+	startWrites()
+	require.Equal(t, map[wire.Status]int{wire.StatusUnavailable: writeCount - MaxOutageWaiters, wire.StatusBusy: writeCount}, statusCounts)
+
+	// The client notices the shard's return without any request.
+	w.RunFor(2 * RequestTimeout)
+	w.Filter = nil
+	w.RunFor(3 * time.Second)
+	clear(statusCounts)
+	startWrites()
+	require.Empty(t, statusCounts)
+}
