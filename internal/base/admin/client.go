@@ -5,6 +5,8 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"math/rand/v2"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -47,11 +49,27 @@ func (c *Client) Close() { c.selector.closeConnections() }
 // Call invokes method and stores the reply in result, unless that is nil. While the cluster is
 // unavailable it retries on each working endpoint in turn, until ctx ends.
 func (c *Client) Call(ctx context.Context, method string, body, result any) error {
-	payload, err := EncodeRequest(method, body)
+	id, err := c.createCallID(ctx, method)
+	if err != nil {
+		return err
+	}
+	payload, err := EncodeCall(id, method, body)
 	if err != nil {
 		return err
 	}
 	return c.Invoke(ctx, FullMethod, payload, func(reply []byte) error { return DecodeResponse(reply, result) })
+}
+
+// createCallID returns the zero ID for a read-only method, or if the controller is of a release without IDs.
+func (c *Client) createCallID(ctx context.Context, method string) (CallID, error) {
+	if slices.Contains(readOnlyMethods, method) {
+		return CallID{}, nil
+	}
+	var progress Progress
+	if err := c.Call(ctx, MethodProgress, Goal{}, &progress); err != nil || progress.CatalogVersion == 0 {
+		return CallID{}, err
+	}
+	return CallID{Token: rand.Uint64() | 1, CatalogVersion: progress.CatalogVersion}, nil
 }
 
 // Invoke sends payload to the gRPC method fullMethod and passes the reply to decode. It retries

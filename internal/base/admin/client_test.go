@@ -130,3 +130,22 @@ func TestConnectedTimeoutRunsOnlyWhileTheGatewayAnswers(t *testing.T) {
 	defer cancel()
 	require.ErrorIs(t, waitForCause(ctx), context.DeadlineExceeded)
 }
+
+func TestRetriesOfACallShareOneID(t *testing.T) {
+	ids := make(chan CallID, 3)
+	client := newTestClient(t, startGateway(t, func(request Request) (any, error) {
+		if request.Method != MethodProgress {
+			if ids <- request.Call; len(ids) == 1 {
+				return nil, ErrUnavailable
+			}
+		}
+		return Progress{CatalogVersion: 7}, nil
+	}))
+	for range 2 {
+		require.NoError(t, client.Call(t.Context(), MethodSettings, nil, nil))
+	}
+	first := <-ids
+	require.EqualValues(t, 7, first.CatalogVersion)
+	require.Equal(t, first, <-ids)
+	require.NotEqual(t, first, <-ids)
+}

@@ -27,6 +27,9 @@ const (
 	MethodFinishUpgrade = "upgrade.finish" // none, the active codec.Version
 )
 
+// readOnlyMethods need no CallID. Every other method gets one, also a future one.
+var readOnlyMethods = []string{MethodStatus, MethodProgress, MethodListRules, MethodFindRevision, MethodTop}
+
 // StatusRequest selects the detail of a Status.
 type StatusRequest struct {
 	// WithKeyCounts scans the shards for the number of keys of each type. Without it, those
@@ -174,4 +177,6 @@ type Progress struct {
 	Moves     []Move `json:"moves,omitempty"`
 	// Obstacles lists the conditions that currently prevent progress.
 	Obstacles []string `json:"obstacles,omitempty"`
+	// CatalogVersion is the current one. It answers the zero Goal, which is a client's ping.
+	CatalogVersion uint64 `json:"catalog_version,omitempty"`
 }

@@ -2,7 +2,7 @@
 //
 // A call is one unary gRPC request to FullMethod on any gateway. Its payload is a JSON Request and
 // its reply a JSON Response. The gateway forwards it to the controller on the catalog leader. A
-// call may be delivered more than once, so every method is idempotent.
+// call may be delivered more than once, so one that may change the cluster has a CallID.
 //
 // The package has no state besides the connections of a Client.
 package admin
@@ -32,6 +32,16 @@ type Request struct {
 	Version int             `json:"version"`
 	Method  string          `json:"method"`
 	Body    json.RawMessage `json:"body,omitempty"`
+	Call    CallID          `json:"call,omitzero"`
+}
+
+// CallID is the same in all copies of a call. Once one of them is answered, the catalog gives the
+// others that answer and lets them change nothing.
+type CallID struct {
+	// Token is random, and zero for a call without an ID.
+	Token uint64 `json:"token"`
+	// CatalogVersion dates from before the first copy.
+	CatalogVersion uint64 `json:"catalog_version"`
 }
 
 // Response is the reply to an admin call. Error is empty on success.
@@ -47,11 +57,16 @@ var ErrUnavailable = errors.New("the cluster is unavailable")
 
 // EncodeRequest returns the payload that calls method with body.
 func EncodeRequest(method string, body any) ([]byte, error) {
+	return EncodeCall(CallID{}, method, body)
+}
+
+// EncodeCall is EncodeRequest for a call that may change the cluster.
+func EncodeCall(id CallID, method string, body any) ([]byte, error) {
 	encoded, err := json.Marshal(body)
 	if err != nil {
 		return nil, fmt.Errorf("encode the body of %q: %w", method, err)
 	}
-	return json.Marshal(Request{Version: Version, Method: method, Body: encoded})
+	return json.Marshal(Request{Version: Version, Method: method, Body: encoded, Call: id})
 }
 
 // DecodeRequest parses a payload and checks its version.

@@ -124,6 +124,8 @@ type State struct {
 	KeyPrefix string `json:"key_prefix"`
 	// Nodes is sorted by ID.
 	Nodes []Node `json:"nodes"`
+	// RemovedNodes lists the latest removals, newest first. A node may have registered again.
+	RemovedNodes []domain.NodeID `json:"removed_nodes,omitempty" since:"5"`
 	// Shards is sorted by ID and starts with domain.CatalogShard.
 	Shards  []Shard        `json:"shards"`
 	Routing keyspace.Table `json:"routing"`

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"errors"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
@@ -9,6 +10,9 @@ import (
 
 // adminReplyLifetime is how long the leader keeps a reply to answer copies of its request.
 const adminReplyLifetime = 10 * time.Second
+
+// fencedReplyLifetime also covers the retries of a command, since only format version 5 replicates a reply.
+const fencedReplyLifetime = time.Minute
 
 // AdminHandler serves one admin request on the catalog leader, in a task that is cancelled when
 // leadership ends. The next leader then gets the request again. The caller receives the text of
@@ -28,7 +32,18 @@ func (c *Client) SetAdminHandler(handler AdminHandler) { c.adminHandler = handle
 // CallAdmin runs the AdminHandler of the catalog leader and returns its result, or ErrUnavailable
 // after timeout. On a reply, the local View includes the changes that the handler made.
 func (c *Client) CallAdmin(task *eventloop.Task, method string, body []byte, timeout time.Duration) ([]byte, error) {
-	request := &adminRequest{position: c.getPosition(), ID: c.newRequestID(), Method: method, Body: body}
+	return c.sendAdminRequest(task, &adminRequest{position: c.getPosition(), ID: c.newRequestID(), Method: method, Body: body}, timeout)
+}
+
+// CallFencedAdmin is CallAdmin for a call whose copies share token, and all follow the catalog version since.
+// No copy changes the catalog after one of them has been answered.
+func (c *Client) CallFencedAdmin(task *eventloop.Task, token, since uint64, method string, body []byte, timeout time.Duration) ([]byte, error) {
+	from := c.getPosition()
+	from.Version = min(from.Version, since)
+	return c.sendAdminRequest(task, &adminRequest{position: from, ID: getFenceID(token), Method: method, Body: body}, timeout)
+}
+
+func (c *Client) sendAdminRequest(task *eventloop.Task, request *adminRequest, timeout time.Duration) ([]byte, error) {
 	reply, err := callLeader[*adminReply](c, task, request, timeout)
 	if err != nil {
 		return nil, err
@@ -60,7 +75,9 @@ func (l *leader) runAdminHandler(task *eventloop.Task, request *adminRequest, ca
 	c := l.client
 	var body []byte
 	err := newError(ErrInvalid, "node %d leads the catalog but has no handler for admin method %q", c.loop.ID, request.Method)
-	if c.adminHandler != nil {
+	if c.adminHandler != nil && request.isFenced() {
+		body, err = c.runFencedCall(task, request)
+	} else if c.adminHandler != nil {
 		body, err = c.adminHandler(task, request.Method, request.Body)
 	}
 	call.reply = &adminReply{
@@ -68,5 +85,11 @@ func (l *leader) runAdminHandler(task *eventloop.Task, request *adminRequest, ca
 		Body: body, Delta: l.machine.publisher.buildDelta(call.from),
 	}
 	c.loop.Reply(call.caller, call.reply)
-	c.loop.RunAfter(adminReplyLifetime, func() { delete(l.adminCalls, request.ID) })
+	lifetime := adminReplyLifetime
+	if request.isFenced() && errors.Is(err, ErrUnavailable) {
+		lifetime = 0 // The retry has the same ID.
+	} else if request.isFenced() {
+		lifetime = fencedReplyLifetime
+	}
+	c.loop.RunAfter(lifetime, func() { delete(l.adminCalls, request.ID) })
 }

@@ -55,6 +55,8 @@ type Result struct {
 	Version uint64
 	// Value is the identifier or revision that the command's documentation names, or zero.
 	Value uint64
+	// adminReply belongs to finishAdminCall.
+	adminReply string
 }
 
 // transaction is the next state under construction. It shares its slices with the published
@@ -62,8 +64,9 @@ type Result struct {
 // version that the state gets if it changes.
 type transaction struct {
 	cluster.State
-	timeline timeline
-	value    uint64
+	timeline   timeline
+	value      uint64
+	adminReply string
 	// process is the changed process record, or nil.
 	process *recordProcess
 }
@@ -75,7 +78,7 @@ var commandTypes = []Command{
 	AddShards{}, SetShardDraining{}, DrainShard{}, RemoveShard{}, ReplaceReplica{}, PlannedReplacement{}, DropReplica{}, RecoverShard{}, FinishFill{},
 	MergeRoutes{}, StartMove{}, DecideMove{}, FinishMove{}, ReplaceRules{},
 	requestCompaction{}, recordSample{}, ForceCompaction{}, CompactShards{}, BeginIngest{}, ReserveRevisions{}, FinishIngest{}, RecordBackup{},
-	startMember{}, raiseCeiling{}, sealEpoch{}, openEpoch{},
+	startMember{}, raiseCeiling{}, sealEpoch{}, openEpoch{}, finishAdminCall{},
 }
 
 func getCommandName(command Command) string {

@@ -30,8 +30,7 @@ func (c *Client) Execute(task *eventloop.Task, command Command) (Result, error) 
 			return Result{}, ErrUnavailable
 		}
 	}
-	from := c.getPosition()
-	request := &executeRequest{position: from, Proposal: proposal{ID: c.newRequestID(), Since: from.Version, Name: name, Body: body}}
+	request := &executeRequest{position: c.getPosition(), Proposal: c.newProposal(task, name, body)}
 	reply, err := callLeader[*executeReply](c, task, request, deadline-c.loop.GetTime())
 	if err != nil {
 		return Result{}, err
@@ -39,7 +38,7 @@ func (c *Client) Execute(task *eventloop.Task, command Command) (Result, error) 
 	if c.applyDelta(&reply.Delta); c.view.GetState().Version < reply.Outcome.Version {
 		return Result{}, ErrUnavailable
 	}
-	return Result{Version: reply.Outcome.Version, Value: reply.Outcome.Value}, reply.Outcome.getError()
+	return Result{Version: reply.Outcome.Version, Value: reply.Outcome.Value, adminReply: reply.Outcome.AdminReply}, reply.Outcome.getError()
 }
 
 // Compact requests the compaction of the history below revision, which the caller has checked

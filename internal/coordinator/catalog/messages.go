@@ -49,6 +49,8 @@ type outcome struct {
 	ErrorKind uint8
 	// ErrorMessage is empty on success.
 	ErrorMessage string
+	// AdminReply belongs to finishAdminCall.
+	AdminReply string
 }
 
 // Code implements codec.Coder.
@@ -57,6 +59,9 @@ func (m *outcome) Code(c *codec.Codec) {
 	codec.CodeInt(c, &m.Value)
 	codec.CodeInt(c, &m.ErrorKind)
 	c.CodeString(&m.ErrorMessage)
+	if c.RequireVersion(codec.Version5, m.AdminReply != "") {
+		c.CodeString(&m.AdminReply)
+	}
 }
 
 func newErrorOutcome(err error) outcome {

@@ -100,6 +100,9 @@ func (t *transaction) editNode(id domain.NodeID, edit func(*cluster.Node)) error
 	return nil
 }
 
+// maxRemovedNodeCount bounds State.RemovedNodes.
+const maxRemovedNodeCount = 64
+
 // RemoveNode forgets a node that hosts no replica. The node registers again if it restarts.
 type RemoveNode struct {
 	Node domain.NodeID
@@ -119,6 +122,9 @@ func (c RemoveNode) apply(t *transaction) error {
 	}
 	t.Nodes = slices.DeleteFunc(slices.Clone(t.Nodes), func(n cluster.Node) bool { return n.ID == c.Node })
 	t.process = &recordProcess{Node: c.Node}
+	if t.GetFormatVersion() >= codec.Version5 {
+		t.RemovedNodes = append([]domain.NodeID{c.Node}, t.RemovedNodes[:min(len(t.RemovedNodes), maxRemovedNodeCount-1)]...)
+	}
 	return nil
 }
 

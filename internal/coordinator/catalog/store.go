@@ -28,6 +28,9 @@ const (
 // maxReceiptCount bounds the outcomes that are kept to answer repeated proposals.
 const maxReceiptCount = 4096
 
+// maxReplyBytes bounds the admin replies in those outcomes, except for the newest.
+const maxReplyBytes = 8 << 20
+
 // versionedValue is value after formatVersion.
 type versionedValue struct{ value codec.Coder }
 
@@ -81,6 +84,8 @@ type store struct {
 	// receipts is in log order, and outcomes indexes it.
 	receipts []receipt
 	outcomes map[domain.RequestID]outcome
+	// replyBytes is the total size of outcome.AdminReply in receipts.
+	replyBytes int
 	// evicted is the newest receipt that was dropped. Its version is below state.Version, and a
 	// proposal that began at or before that version may already have been applied.
 	evicted receipt
@@ -117,6 +122,7 @@ func loadStore(db engine.Reader) (*store, []record, error) {
 			var stored receipt
 			err = decodeVersioned(value, &stored)
 			s.receipts, s.outcomes[stored.ID] = append(s.receipts, stored), stored.Outcome
+			s.replyBytes += len(stored.Outcome.AdminReply)
 		case prefixProcess:
 			var stored recordProcess
 			err = decodeVersioned(value, &stored)
@@ -149,7 +155,9 @@ func (s *store) applyEntry(batch *engine.Batch, index uint64, data []byte) (*app
 	}
 	entry := &appliedEntry{id: request.ID}
 	hasID := request.ID != domain.RequestID{}
-	if previous, isRepeated := s.outcomes[request.ID]; isRepeated {
+	if _, isFinished := s.outcomes[getFenceID(request.ID.Session)]; isFinished && request.ID.Number != 0 {
+		entry.outcome = newErrorOutcome(newError(ErrConflict, "%s belongs to the finished admin call %x", request.Name, request.ID.Session))
+	} else if previous, isRepeated := s.outcomes[request.ID]; isRepeated {
 		entry.outcome = previous
 	} else if hasID && s.evicted.Index != 0 && request.Since <= s.evicted.Outcome.Version {
 		entry.outcome = newErrorOutcome(newError(ErrUnavailable, "%s began at catalog version %d, which is too old; retry it", request.Name, request.Since))
@@ -188,7 +196,7 @@ func (s *store) applyCommand(batch *engine.Batch, command Command, entry *applie
 	if entry.records = records; len(records) > 0 {
 		s.state = &t.State
 	}
-	entry.outcome, entry.process = outcome{Version: s.state.Version, Value: t.value}, t.process
+	entry.outcome, entry.process = outcome{Version: s.state.Version, Value: t.value, AdminReply: t.adminReply}, t.process
 	if t.timeline.Elapsed == s.timeline.Elapsed && len(t.timeline.Samples) == len(s.timeline.Samples) {
 		return
 	}
@@ -200,10 +208,15 @@ func (s *store) addReceipt(batch *engine.Batch, index uint64, entry *appliedEntr
 	added := receipt{Index: index, ID: entry.id, Outcome: entry.outcome}
 	s.receipts, s.outcomes[added.ID] = append(s.receipts, added), added.Outcome
 	batch.Set(added.encodeKey(), encodeVersioned(&added))
-	if len(s.receipts) <= maxReceiptCount {
-		return
+	s.replyBytes += len(added.Outcome.AdminReply)
+	for len(s.receipts) > maxReceiptCount || s.replyBytes-len(added.Outcome.AdminReply) > maxReplyBytes {
+		s.evictReceipt(batch, entry)
 	}
-	s.evicted, s.receipts = s.receipts[0], s.receipts[1:]
+}
+
+func (s *store) evictReceipt(batch *engine.Batch, entry *appliedEntry) {
+	s.evicted, s.receipts[0] = s.receipts[0], receipt{}
+	s.receipts, s.replyBytes = s.receipts[1:], s.replyBytes-len(s.evicted.Outcome.AdminReply)
 	delete(s.outcomes, s.evicted.ID)
 	if s.evicted.Outcome.Version == s.state.Version {
 		// Without a newer version, every new proposal would count as too old.

@@ -23,7 +23,9 @@ const forwardTimeout = 8 * time.Second
 func ForwardAdminCall(task *eventloop.Task, client *catalog.Client, payload []byte) []byte {
 	request, err := admin.DecodeRequest(payload)
 	var body json.RawMessage
-	if err == nil {
+	if err == nil && request.Call.Token != 0 {
+		body, err = client.CallFencedAdmin(task, request.Call.Token, request.Call.CatalogVersion, request.Method, request.Body, forwardTimeout)
+	} else if err == nil {
 		body, err = client.CallAdmin(task, request.Method, request.Body, forwardTimeout)
 	}
 	if errors.Is(err, catalog.ErrUnavailable) {

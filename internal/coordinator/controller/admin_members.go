@@ -58,6 +58,12 @@ func (c *adminController) addShard(task *eventloop.Task, request admin.AddShardR
 // removeShard takes the shard out of every rule and marks it as draining.
 func (c *adminController) removeShard(task *eventloop.Task, request admin.ShardRequest) (admin.Goal, error) {
 	state, goal := c.View.GetState(), admin.Goal{RemovedShard: request.Shard}
+	if replaced := state.FindReplacement(request.Shard); replaced != nil {
+		return goal, fmt.Errorf("shard %d does not exist, because shard %d has replaced it", request.Shard, replaced.Successor)
+	}
+	if state.FindShard(request.Shard) == nil && request.Shard <= state.LastShardID {
+		return goal, nil
+	}
 	if _, err := findDataShard(state, request.Shard); err != nil {
 		return goal, err
 	}
@@ -86,9 +92,12 @@ func visitHostedReplicas(state *cluster.State, node domain.NodeID, visit func(cl
 
 func (c *adminController) drainNode(task *eventloop.Task, request admin.NodeRequest) (admin.Goal, error) {
 	state := c.View.GetState()
-	_, err := findNode(state, request.Node)
+	node, err := findNode(state, request.Node)
+	if err != nil {
+		return admin.Goal{}, err
+	}
 	visitHostedReplicas(state, request.Node, func(shard cluster.Shard, replica cluster.Replica) {
-		if !replica.IsLeaving && !isReconfiguring(shard) && !canShrink(shard) && len(c.nodes.listSpareNodes(state, shard)) == 0 {
+		if !node.IsDraining && !replica.IsLeaving && !isReconfiguring(shard) && !canShrink(shard) && len(c.nodes.listSpareNodes(state, shard)) == 0 {
 			err = fmt.Errorf("no other live %s node can take the replica of %s; start one first", getHostRole(shard.ID), nameGroup(shard.ID))
 		}
 	})
@@ -99,6 +108,9 @@ func (c *adminController) drainNode(task *eventloop.Task, request admin.NodeRequ
 }
 
 func (c *adminController) removeNode(task *eventloop.Task, request admin.NodeRequest) (admin.Goal, error) {
+	if state := c.View.GetState(); state.FindNode(request.Node) == nil && slices.Contains(state.RemovedNodes, request.Node) {
+		return admin.Goal{RemovedNode: request.Node}, nil
+	}
 	command := catalog.RemoveNode{Node: request.Node}
 	if _, _, err := catalog.ApplyCommand(c.View.GetState(), command); err != nil {
 		return admin.Goal{}, err

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -161,8 +162,13 @@ func (c *adminController) cancelWork(task *eventloop.Task, request admin.CancelR
 		}
 	}
 	for _, move := range c.View.GetState().Moves {
+		if move.Phase != cluster.MoveCopying || !isAffected(move) {
+			continue
+		}
 		// The abort loses to a commit that reaches the catalog first.
-		if move.Phase == cluster.MoveCopying && isAffected(move) && c.tryCommand(task, catalog.DecideMove{Move: move.ID, Phase: cluster.MoveAborted}) {
+		if _, err := c.Catalog.Execute(task, catalog.DecideMove{Move: move.ID, Phase: cluster.MoveAborted}); errors.Is(err, catalog.ErrUnavailable) {
+			return reply, err
+		} else if err == nil {
 			reply.Cancelled = append(reply.Cancelled, fmt.Sprintf("move %d of %v to shard %d", move.ID, move.Span, move.Destination))
 		}
 	}

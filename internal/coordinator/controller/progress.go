@@ -31,7 +31,7 @@ func (c *adminController) getProgress(task *eventloop.Task, goal admin.Goal) (ad
 	case goal.DrainedNode != 0:
 		return c.getDrainProgress(state, goal.DrainedNode)
 	case len(goal.Rules) == 0: // The goal is a removed node, or a client's ping.
-		return admin.Progress{IsDone: true}, nil
+		return admin.Progress{IsDone: true, CatalogVersion: state.Version}, nil
 	default:
 		return c.getRuleProgress(state, goal.Rules)
 	}

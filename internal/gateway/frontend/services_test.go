@@ -160,14 +160,14 @@ func (f *fixture) callAdmin(t *testing.T, tlsConfig *tls.Config) (reply string, 
 	client, err := admin.NewClient([]string{f.address}, tlsConfig)
 	require.NoError(t, err)
 	defer client.Close()
-	err = client.Call(f.ctx, "echo", nil, &reply)
+	err = client.Call(f.ctx, admin.MethodListRules, nil, &reply)
 	return reply, err
 }
 
 func TestAdminCallRequiresAdminCertificateUnderTLS(t *testing.T) {
 	reply, err := startFixture(t, Options{}).callAdmin(t, nil)
 	require.NoError(t, err)
-	assert.Equal(t, "echo", reply)
+	assert.Equal(t, admin.MethodListRules, reply)
 
 	directory := t.TempDir()
 	require.NoError(t, os.Chmod(directory, 0o700))

@@ -1,0 +1,88 @@
+package controller_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/base/admin"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/coordinator/controller"
+)
+
+// prepareCall returns a function that delivers a copy of one call, as admin.Client sends it.
+func (c *testCluster) prepareCall(method string, request any) func(reply any) error {
+	var progress admin.Progress
+	require.NoError(c.t, c.callAdmin(admin.MethodProgress, admin.Goal{}, &progress))
+	payload, err := admin.EncodeCall(admin.CallID{Token: c.Random.Uint64() | 1, CatalogVersion: progress.CatalogVersion}, method, request)
+	require.NoError(c.t, err)
+	return func(reply any) (err error) {
+		c.runTask(func(task *eventloop.Task) {
+			err = admin.DecodeResponse(controller.ForwardAdminCall(task, c.nodes[gatewayID].Catalog, payload), reply)
+		})
+		return err
+	}
+}
+
+func TestLateCopyDoesNotRevertALaterCommand(t *testing.T) {
+	for version := codec.MinActiveVersion; version <= codec.MaxVersion; version++ {
+		t.Run(fmt.Sprint(version), func(t *testing.T) {
+			c := newCluster(t, 1, 3)
+			c.options.MaxVersion = version
+			c.startAllNodes()
+			sendCopy := c.prepareCall(admin.MethodSettings, admin.SettingsRequest{MinRetention: new(time.Second)})
+			require.NoError(t, sendCopy(nil))
+			require.NoError(t, c.callAdmin(admin.MethodSettings, admin.SettingsRequest{MinRetention: new(time.Hour)}, nil))
+			c.restartCatalogLeader()
+			require.NoError(t, sendCopy(nil))
+			require.Equal(t, time.Hour, c.nodes[gatewayID].View.GetState().Settings.MinRetention)
+		})
+	}
+}
+
+func TestLateCopyOfACallWithoutEffectChangesNothing(t *testing.T) {
+	c := startCluster(t, 1, 4)
+	sendCancel := c.prepareCall(admin.MethodCancel, admin.CancelRequest{Node: firstStorageID})
+	sendRemoval := c.prepareCall(admin.MethodRemoveShard, admin.ShardRequest{Shard: 2})
+	require.NoError(t, sendCancel(nil))
+	require.ErrorContains(t, sendRemoval(nil), "does not exist")
+	c.submitCommand(admin.MethodDrainNode, admin.NodeRequest{Node: firstStorageID})
+	c.submitCommand(admin.MethodAddShard, admin.AddShardRequest{})
+	c.restartCatalogLeader()
+	require.NoError(t, sendCancel(nil))
+	require.ErrorContains(t, sendRemoval(nil), "does not exist")
+	state := c.nodes[gatewayID].View.GetState()
+	require.True(t, state.FindNode(firstStorageID).IsDraining)
+	require.False(t, state.FindShard(2).IsDraining)
+}
+
+func TestRetryGetsTheFirstReply(t *testing.T) {
+	c := startCluster(t, 2, 3)
+	c.submitCommand(admin.MethodMove, admin.MoveRequest{Target: movePods.Target, To: 2})
+	sendCopy := c.prepareCall(admin.MethodClearRules, admin.ClearRulesRequest{})
+	for range 2 {
+		var cleared []admin.Rule
+		require.NoError(t, sendCopy(&cleared))
+		require.Len(t, cleared, 1)
+		c.restartCatalogLeader()
+	}
+}
+
+func TestRepeatedRemovalSucceeds(t *testing.T) {
+	const removedNode = firstStorageID + 3
+	c := newCluster(t, 2, 3)
+	c.addNodes(cluster.RoleGateway, 1)
+	c.startAllNodes()
+	c.stopNode(removedNode)
+	c.RunFor(deadNodeTimeout)
+	for range 2 {
+		c.waitForGoal(c.submitCommand(admin.MethodRemoveShard, admin.ShardRequest{Shard: 2}))
+		c.waitForGoal(c.submitCommand(admin.MethodRemoveNode, admin.NodeRequest{Node: removedNode}))
+	}
+	require.ErrorContains(t, c.callAdmin(admin.MethodRemoveShard, admin.ShardRequest{Shard: 3}, nil), "does not exist")
+	require.ErrorContains(t, c.callAdmin(admin.MethodRemoveNode, admin.NodeRequest{Node: removedNode + 1}, nil), "not registered")
+}
