@@ -41,19 +41,21 @@ type Files struct {
 // concurrent use.
 type Credentials struct {
 	files  Files
+	checks []Authorizer
 	logger *slog.Logger
 
 	mutex sync.Mutex
-	// contents is what was last read, even if it was invalid, so that each change is logged once.
+	// contents is in use. lastError is that of the last reload, so that each is logged once.
 	contents    [3][]byte
+	lastError   string
 	readTime    time.Time
 	certificate tls.Certificate
 	authorities *x509.CertPool
 }
 
-// LoadCredentials reads files. After a later invalid change, the last valid contents stay in use.
-func LoadCredentials(files Files, logger *slog.Logger) (*Credentials, error) {
-	c := &Credentials{files: files, logger: logger}
+// LoadCredentials reads files, whose certificate must pass checks. After a later invalid change, the last valid contents stay in use.
+func LoadCredentials(files Files, logger *slog.Logger, checks ...Authorizer) (*Credentials, error) {
+	c := &Credentials{files: files, checks: checks, logger: logger}
 	if _, err := c.readFiles(); err != nil {
 		return nil, err
 	}
@@ -71,28 +73,48 @@ func (c *Credentials) readFiles() (hasChanged bool, err error) {
 	if c.authorities != nil && slices.EqualFunc(contents[:], c.contents[:], bytes.Equal) {
 		return false, nil
 	}
-	c.contents = contents
-	certificate, err := tls.X509KeyPair(contents[0], contents[1])
+	certificate, err := c.parseKeyPair(contents[0], contents[1])
 	if err != nil {
 		return false, fmt.Errorf("certificate %s with key %s: %w", c.files.Certificate, c.files.Key, err)
+	}
+	if err := checkPEMBlocks(contents[2]); err != nil {
+		return false, fmt.Errorf("CA file %s: %w", c.files.TrustedAuthorities, err)
 	}
 	authorities := x509.NewCertPool()
 	if !authorities.AppendCertsFromPEM(contents[2]) {
 		return false, fmt.Errorf("CA file %s contains no PEM certificate", c.files.TrustedAuthorities)
 	}
-	c.certificate, c.authorities = certificate, authorities
+	c.contents, c.certificate, c.authorities = contents, certificate, authorities
 	return true, nil
+}
+
+func (c *Credentials) parseKeyPair(certificateText, keyText []byte) (tls.Certificate, error) {
+	certificate, err := tls.X509KeyPair(certificateText, keyText)
+	if err != nil {
+		return certificate, err
+	}
+	err = checkPEMBlocks(certificateText)
+	for _, check := range c.checks {
+		err = errors.Join(err, check(certificate.Leaf))
+	}
+	// A start has no better certificate, and the node's other ports may work without this one.
+	if c.certificate.Leaf != nil {
+		err = errors.Join(err, checkValidity(certificate.Leaf))
+	}
+	return certificate, err
 }
 
 func (c *Credentials) getCurrent() (tls.Certificate, *x509.CertPool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if time.Since(c.readTime) >= reloadInterval {
-		if hasChanged, err := c.readFiles(); err != nil {
+		hasChanged, err := c.readFiles()
+		if err != nil && err.Error() != c.lastError {
 			c.logger.Error("cannot reload TLS files; keeping the previous ones", "error", err)
 		} else if hasChanged {
 			c.logger.Info("reloaded TLS files", "certificate", c.files.Certificate, "expiry", c.certificate.Leaf.NotAfter)
 		}
+		c.lastError = fmt.Sprint(err)
 	}
 	return c.certificate, c.authorities
 }

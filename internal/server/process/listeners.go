@@ -2,6 +2,7 @@ package process
 
 import (
 	"cmp"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -17,30 +18,32 @@ type credentials struct {
 }
 
 func loadCredentials(options Options, logger *slog.Logger) (loaded credentials, err error) {
-	if loaded.client, err = loadFiles(options.ClientTLS, "--", logger); err != nil {
+	if loaded.client, err = loadFiles(options.ClientTLS, "--", logger, pki.CheckServerUsage); err != nil {
 		return loaded, err
 	}
-	if loaded.peer, err = loadFiles(options.PeerTLS, "--peer-", logger); err != nil || loaded.peer == nil {
-		return loaded, err
+	loaded.peer, err = loadFiles(options.PeerTLS, "--peer-", logger, checkPeerCertificate)
+	return loaded, err
+}
+
+func checkPeerCertificate(certificate *x509.Certificate) error {
+	if err := pki.CheckUnit(certificate, pki.NodeUnit); err != nil {
+		return fmt.Errorf("--peer-cert-file: %w; use a node certificate from `kshard certs`", err)
 	}
-	if err := pki.CheckUnit(loaded.peer.GetCertificate(), pki.NodeUnit); err != nil {
-		return loaded, fmt.Errorf("--peer-cert-file: %w; use a node certificate from `kshard certs`", err)
-	}
-	return loaded, nil
+	return pki.CheckServerUsage(certificate)
 }
 
 func describeTLSFlags(prefix string) string {
 	return fmt.Sprintf("%[1]scert-file, %[1]skey-file and %[1]strusted-ca-file", prefix)
 }
 
-func loadFiles(files pki.Files, flagPrefix string, logger *slog.Logger) (*pki.Credentials, error) {
+func loadFiles(files pki.Files, flagPrefix string, logger *slog.Logger, check pki.Authorizer) (*pki.Credentials, error) {
 	if files == (pki.Files{}) {
 		return nil, nil
 	}
 	if files.Certificate == "" || files.Key == "" || files.TrustedAuthorities == "" {
 		return nil, fmt.Errorf("%s must be passed together", describeTLSFlags(flagPrefix))
 	}
-	loaded, err := pki.LoadCredentials(files, logger)
+	loaded, err := pki.LoadCredentials(files, logger, check)
 	if err != nil {
 		return nil, fmt.Errorf("load %s: %w", describeTLSFlags(flagPrefix), err)
 	}

@@ -1,0 +1,40 @@
+package pki
+
+import (
+	"bytes"
+	"crypto/x509"
+	"encoding/pem"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// checkPEMBlocks refuses a truncated or damaged block, which the standard library would skip.
+func checkPEMBlocks(text []byte) error {
+	expectedCount, validCount := bytes.Count(append([]byte("\n"), text...), []byte("\n-----BEGIN")), 0
+	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
+		if _, err := x509.ParseCertificate(block.Bytes); err == nil || block.Type != "CERTIFICATE" {
+			validCount++
+		}
+	}
+	if validCount < expectedCount {
+		return fmt.Errorf("%d of its %d PEM blocks are truncated or damaged", expectedCount-validCount, expectedCount)
+	}
+	return nil
+}
+
+func checkValidity(certificate *x509.Certificate) error {
+	if now := time.Now(); now.Before(certificate.NotBefore) || now.After(certificate.NotAfter) {
+		return fmt.Errorf("certificate %q is valid only from %v to %v", certificate.Subject, certificate.NotBefore, certificate.NotAfter)
+	}
+	return nil
+}
+
+// CheckServerUsage returns an error if clients would refuse a server with certificate because of its key usage.
+func CheckServerUsage(certificate *x509.Certificate) error {
+	usages := certificate.ExtKeyUsage
+	if len(usages) > 0 && !slices.Contains(usages, x509.ExtKeyUsageServerAuth) && !slices.Contains(usages, x509.ExtKeyUsageAny) {
+		return fmt.Errorf("certificate %q lacks the extended key usage serverAuth", certificate.Subject)
+	}
+	return nil
+}

@@ -1,0 +1,44 @@
+package pki
+
+import (
+	"log/slog"
+	"os"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestReloadKeepsThePreviousFilesIfHandshakesWouldFail(t *testing.T) {
+	server := Subject{Name: "node", Unit: NodeUnit, Hosts: []string{"127.0.0.1"}}
+	for name, installFiles := range map[string]func(*Authority, Files) error{
+		"expired certificate": func(authority *Authority, _ Files) error { return authority.IssueCertificate(server, time.Second) },
+		"client certificate": func(authority *Authority, _ Files) error {
+			return authority.IssueCertificate(Subject{Name: server.Name, Unit: ClientUnit}, time.Hour)
+		},
+		"truncated second CA": func(_ *Authority, files Files) error {
+			text, err := os.ReadFile(files.TrustedAuthorities)
+			if err != nil {
+				return err
+			}
+			return os.WriteFile(files.TrustedAuthorities, append(text, text[:len(text)-100]...), 0o600)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				directory := t.TempDir()
+				authority, err := OpenAuthority(directory, "test")
+				require.NoError(t, err)
+				require.NoError(t, authority.IssueCertificate(server, time.Hour))
+				files := GetFiles(directory, server.Name)
+				credentials, err := LoadCredentials(files, slog.New(slog.DiscardHandler), CheckServerUsage)
+				require.NoError(t, err)
+				expected := credentials.GetCertificate()
+				require.NoError(t, installFiles(authority, files))
+				time.Sleep(2 * reloadInterval)
+				require.Same(t, expected, credentials.GetCertificate())
+			})
+		})
+	}
+}
