@@ -137,13 +137,21 @@ func (r *statusReporter) describeTypes(state *cluster.State) []admin.Type {
 	layout := state.GetLayout()
 	loads := map[string]admin.Load{}
 	for _, prefix := range r.groups.usage.profile.ListTypes(layout) {
-		loads[prefix] = admin.Load{}
+		if len(prefix) <= maxTypePrefixBytes {
+			loads[prefix] = admin.Load{}
+		}
 	}
 	for _, route := range state.Routing {
 		loads[layout.FindSpanScope(route.Span).Type] = admin.Load{}
 	}
 	delete(loads, "")
+	other := admin.Type{Name: otherTypeName, Prefix: layout.Prefix + "/"}
 	for _, count := range r.keys.getTypeCounts() {
+		if count.isOther {
+			other.KeyCount += count.keyCount
+			other.Shards = append(other.Shards, state.Routing.FindRoute(count.span.Start).Shard)
+			continue
+		}
 		prefix := layout.ParseScope(count.span.Start).Type
 		blocks := clipBlocks(r.groups.observeShard(state.Routing.FindRoute(count.span.Start).Shard).usage.Blocks, count.span)
 		loads[prefix] = admin.Load{
@@ -159,6 +167,10 @@ func (r *statusReporter) describeTypes(state *cluster.State) []admin.Type {
 		described = append(described, admin.Type{
 			Name: admin.GetResourceName(layout.GetTypeName(prefix)), Prefix: prefix, Shards: balancer.ListOwners(state.Routing, span), Load: load,
 		})
+	}
+	if other.KeyCount > 0 {
+		other.Shards = slices.Compact(slices.Sorted(slices.Values(other.Shards)))
+		described = append(described, other)
 	}
 	return described
 }

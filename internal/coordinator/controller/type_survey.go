@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/admin"
@@ -18,6 +19,12 @@ const (
 	surveyInterval = time.Minute
 	// maxSurveyWait is how long a status call waits for shards that keep answering.
 	maxSurveyWait = 3 * time.Second
+	// Clients choose the names of types. The counts of one route, and of all, hold at most maxNamedBytes, of
+	// which each takes typeCountOverhead besides its name. The remaining keys count as otherTypeName.
+	maxNamedBytes, typeCountOverhead = 1 << 20, 64
+	// maxTypePrefixBytes is above the prefix of any type of Kubernetes.
+	maxTypePrefixBytes = 1024
+	otherTypeName      = "(other)"
 )
 
 // typeCount is the number of keys of one type in one span.
@@ -25,6 +32,23 @@ type typeCount struct {
 	// span lies inside the type's span, and had one owner when it was counted.
 	span     keyspace.Span
 	keyCount int64
+	// isOther marks the sum of the types in span that have no count of their own.
+	isOther bool
+}
+
+func (c typeCount) getSize() int { return len(c.span.Start) + typeCountOverhead }
+
+// limitCounts replaces the counts of whole that exceed maxBytes or maxTypePrefixBytes by their sum, which comes first.
+func limitCounts(counts []typeCount, maxBytes int, whole keyspace.Span) []typeCount {
+	limited := []typeCount{{span: whole, isOther: true}}
+	for _, count := range counts {
+		if count.isOther || count.getSize() > min(maxBytes, maxTypePrefixBytes) {
+			limited[0].keyCount += count.keyCount
+		} else {
+			limited, maxBytes = append(limited, count), maxBytes-count.getSize()
+		}
+	}
+	return slices.DeleteFunc(limited, func(count typeCount) bool { return count.keyCount == 0 })
 }
 
 // typeSurvey lists the types that have keys. Each route is counted by a task that outlives the status call
@@ -83,7 +107,13 @@ func (k *keySurveyor) surveyRoute(task *eventloop.Task, route keyspace.Route) {
 		delete(s.routes, route)
 		return
 	}
-	s.counts = append(slices.DeleteFunc(s.counts, func(count typeCount) bool { return count.span.Overlaps(route.Span) }), counts...)
+	s.counts = slices.DeleteFunc(s.counts, func(count typeCount) bool { return count.span.Overlaps(route.Span) })
+	remainingBytes := maxNamedBytes
+	for _, count := range s.counts {
+		remainingBytes -= count.getSize()
+	}
+	// A route inside one type always names it.
+	s.counts = append(s.counts, limitCounts(counts, max(remainingBytes, maxTypePrefixBytes), route.Span)...)
 	slices.SortFunc(s.counts, func(a, b typeCount) int { return cmp.Compare(a.span.Start, b.span.Start) })
 	s.routes[route].expiryTime = k.loop.GetTime() + surveyLifetime
 }
@@ -115,7 +145,7 @@ func (k *keySurveyor) countTypes(task *eventloop.Task, request wire.ScanRequest)
 			break
 		}
 		request.Span.Start = page.GetNextKey()
-		if last := len(counts) - 1; last >= 0 && counts[last].span.ContainsKey(request.Span.Start) {
+		if last := len(counts) - 1; last >= 0 && !counts[last].isOther && counts[last].span.ContainsKey(request.Span.Start) {
 			rest := counts[last].span.Intersect(request.Span)
 			counted, scanned := k.Shards.Scan(task, wire.ScanRequest{Span: rest, Revision: request.Revision, WithCount: true})
 			if counted.Status != wire.StatusOK || scanned != rest {
@@ -124,16 +154,17 @@ func (k *keySurveyor) countTypes(task *eventloop.Task, request wire.ScanRequest)
 			counts[last].keyCount += counted.Count
 			request.Span.Start = rest.End
 		}
+		counts = limitCounts(counts, maxNamedBytes, whole)
 	}
 	return counts, true
 }
 
 // addKeyToCounts counts key, which is in whole and above all keys counted so far.
 func addKeyToCounts(counts []typeCount, key string, layout keyspace.Layout, whole keyspace.Span) []typeCount {
-	if last := len(counts) - 1; last >= 0 && counts[last].span.ContainsKey(key) {
+	if last := len(counts) - 1; last >= 0 && !counts[last].isOther && counts[last].span.ContainsKey(key) {
 		counts[last].keyCount++
 	} else if prefix := layout.ParseScope(key).Type; prefix != "" {
-		counts = append(counts, typeCount{keyspace.NewPrefixSpan(prefix).Intersect(whole), 1})
+		counts = append(counts, typeCount{span: keyspace.NewPrefixSpan(strings.Clone(prefix)).Intersect(whole), keyCount: 1})
 	}
 	return counts
 }

@@ -45,3 +45,25 @@ func TestKeyCountsOfManyTypesAreCompleteOrMarked(t *testing.T) {
 	}
 	requireCounts(true)
 }
+
+func TestTypesBeyondTheLimitsAreCountedTogether(t *testing.T) {
+	const keyCount = 3000
+	c := startCluster(t, 1, 3)
+	c.runTask(func(task *eventloop.Task) {
+		task.RunParallel(keyCount, func(task *eventloop.Task, index int) {
+			key := fmt.Sprintf("/registry/%0*d/name", []int{900, 4000}[index%2], index)
+			write := wire.Write{Key: key, Mutation: wire.MutationPut, Value: []byte{0}}
+			eventloop.Await(task, func(resolve func(*wire.WriteReply)) { c.nodes[gatewayID].Shards.Write(write, resolve) })
+		})
+	})
+	c.RunFor(3 * time.Second)
+	var countedKeys, prefixBytes int64
+	for _, described := range c.getStatus().Types {
+		require.LessOrEqual(t, len(described.Prefix), 1024)
+		if described.KeyCount > 0 {
+			countedKeys, prefixBytes = countedKeys+described.KeyCount, prefixBytes+int64(len(described.Prefix))
+		}
+	}
+	require.EqualValues(t, keyCount, countedKeys)
+	require.LessOrEqual(t, prefixBytes, int64(1<<20))
+}
