@@ -136,7 +136,7 @@ func TestLateFillAfterALostMajorityIsRefused(t *testing.T) {
 
 // limitVersion starts these seeds in the released format version, whose shards cannot seal a fill.
 func TestFillAfterALostMajorityWaitsForTheUpgrade(t *testing.T) {
-	runLossySeedSequence(t, 2, 8, *recoverySeedCount, func(w *lossyWorkload, task *eventloop.Task) {
+	runLossySeedSequence(t, 2, 16, *recoverySeedCount, func(w *lossyWorkload, task *eventloop.Task) {
 		fill, spans := w.startFill(task)
 		w.requireRefusal(task, fill, "kshard finish-upgrade")
 		upgraded := w.liftVersionLimit(task)
