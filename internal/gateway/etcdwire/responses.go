@@ -3,6 +3,7 @@ package etcdwire
 import (
 	"fmt"
 	"math"
+	"unsafe"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/payload"
@@ -196,6 +197,9 @@ type TxnResponse struct {
 	Header    Header
 	Succeeded bool
 	Responses []OperationResponse
+
+	// encodedCount is the position of AppendChunk in Responses.
+	encodedCount int
 }
 
 // GetSize returns the encoded size.
@@ -212,9 +216,25 @@ func (r *TxnResponse) GetSize() int {
 
 // AppendTo appends the encoding to buffer.
 func (r *TxnResponse) AppendTo(buffer []byte) ([]byte, error) {
-	buffer = appendBool(r.Header.appendTo(buffer), 2, r.Succeeded)
+	r.encodedCount = 0
+	return r.AppendChunk(buffer, math.MaxInt)
+}
+
+// GetMemorySize returns the size of the largest operation twice. All of them refer to the key's previous or its new value.
+func (r *TxnResponse) GetMemorySize() (size int) {
 	for index := range r.Responses {
-		response := &r.Responses[index]
+		size = max(size, 2*r.Responses[index].GetSize())
+	}
+	return size + len(r.Responses)*int(unsafe.Sizeof(OperationResponse{}))
+}
+
+// AppendChunk is like RangeResponse.AppendChunk.
+func (r *TxnResponse) AppendChunk(buffer []byte, minSize int) ([]byte, error) {
+	if r.encodedCount == 0 {
+		buffer = appendBool(r.Header.appendTo(buffer), 2, r.Succeeded)
+	}
+	for start := len(buffer); r.encodedCount < len(r.Responses) && len(buffer)-start < minSize; r.encodedCount++ {
+		response := &r.Responses[r.encodedCount]
 		size := response.GetSize()
 		buffer = appendFieldStart(appendFieldStart(buffer, 3, getFieldSize(size)), byte(response.Kind), size)
 		var err error

@@ -32,6 +32,9 @@ const (
 // closeTimeout bounds phaseAnnounced and phaseLingering.
 const closeTimeout = 2 * time.Second
 
+// maxUnsentControlBytes is the size of the control frames at which a connection with a backlog is no longer read.
+const maxUnsentControlBytes = maxWriteSize
+
 var errShuttingDown = status.Error(codes.Unavailable, "the server is shutting down: reconnect to another endpoint")
 
 // connection is the HTTP/2 state of one socket. It belongs to its worker's goroutine. An idle
@@ -74,11 +77,13 @@ type connection struct {
 	// readyStreams may be able to send. Streams that wait for the connection's window are in
 	// waitingStreams, and those that wait for their own window are in neither list.
 	readyStreams, waitingStreams []*Stream
-	// backlog is what the socket did not accept. While it is not empty, the worker neither reads
-	// nor encodes for this connection, which bounds its memory.
+	// backlog is what the socket did not accept. While it is not empty, the worker encodes nothing
+	// for this connection, which bounds its memory. It also reads nothing until the next sweep.
 	backlog     []byte
 	backlogTime time.Duration
-	isDirty     bool
+	// isReadingDuringBacklog is set by that sweep, because grpc-go stops reading while its own writes are blocked.
+	isReadingDuringBacklog bool
+	isDirty                bool
 	// isHoldingProbe is true while the PING received at probeTime is unacknowledged.
 	isHoldingProbe bool
 	probeTime      time.Duration
@@ -105,7 +110,12 @@ func (c *connection) markDirty() {
 func (c *connection) handleReadiness() (hasMoreInput bool) {
 	c.prefetchForInput()
 	if len(c.backlog) > 0 && !c.writeBacklog() {
-		return false
+		if c.isReadingDuringBacklog && len(c.controlFrames) >= maxUnsentControlBytes {
+			c.setInterest(false)
+		}
+		if !c.isReadingDuringBacklog || c.phase == phaseClosed {
+			return false
+		}
 	}
 	length, err := poller.ReadSocket(c.descriptor, c.worker.readBuffer)
 	switch {
@@ -134,7 +144,7 @@ func (c *connection) writeBacklog() bool {
 		return false
 	}
 	c.backlog = nil
-	c.setInterest(false)
+	c.setInterest(true)
 	c.markDirty()
 	return c.phase != phaseClosed
 }
@@ -153,8 +163,9 @@ func (c *connection) writeSome(data []byte) []byte {
 	return data
 }
 
-func (c *connection) setInterest(isWriting bool) {
-	if c.worker.poller.SetInterest(c.descriptor, isWriting) != nil {
+func (c *connection) setInterest(isReading bool) {
+	c.isReadingDuringBacklog = isReading && len(c.backlog) > 0
+	if c.phase != phaseClosed && c.worker.poller.SetInterest(c.descriptor, isReading, len(c.backlog) > 0) != nil {
 		c.close()
 	}
 }
@@ -182,7 +193,7 @@ func (c *connection) flush() {
 	switch {
 	case len(data) > 0:
 		c.backlog, c.backlogTime, w.tick.hasTransfer = bytes.Clone(data), w.now, true
-		c.setInterest(true)
+		c.setInterest(false)
 	case c.phase == phaseDraining && c.streams.streamCount == 0 && len(c.controlFrames) == 0:
 		c.setPhase(phaseLingering)
 		if unix.Shutdown(c.descriptor, unix.SHUT_WR) != nil {
@@ -251,6 +262,8 @@ func (c *connection) checkTimeouts() {
 		c.close()
 	case c.phase == phaseAnnounced && phaseAge > closeTimeout:
 		c.stopAcceptingStreams()
+	case len(c.backlog) > 0:
+		c.setInterest(true)
 	case c.isProbeOverdue():
 		c.markDirty()
 	}

@@ -180,6 +180,22 @@ func TestUnreadSocketBlocksNoOtherConnectionAndTimesOut(t *testing.T) {
 	assert.Less(t, message.offset, 64<<20, "the server encodes only what the socket buffers hold")
 }
 
+func TestClientThatReadsOnlyAfterItsWritesDoesNotDeadlock(t *testing.T) {
+	f := startFixture(t, Options{WorkerCount: 1, StallTimeout: testTimeout})
+	client := f.newFrameClient(t, http2.Setting{ID: http2.SettingInitialWindowSize, Val: maxWindow})
+	require.NoError(t, client.WriteWindowUpdate(0, maxWindow-defaultWindow))
+	client.startCall(1, "Hold", nil)
+	const aboveSocketBuffers = 64 << 20
+	stream := receiveValue(t, f.heldStreams)
+	stream.Finish(RawMessage(make([]byte, aboveSocketBuffers)), nil)
+	f.server.Flush()
+	const ignoredFrameType = 0xf0
+	for range aboveSocketBuffers / maxFrameSize {
+		require.NoError(t, client.WriteRawFrame(ignoredFrameType, 0, 0, make([]byte, maxFrameSize)))
+	}
+	client.requireStatus(1, codes.OK)
+}
+
 func TestStallTimeoutSparesUnansweredCallsAndThoseWithOwnLimits(t *testing.T) {
 	f := startFixture(t, Options{StallTimeout: 400 * time.Millisecond})
 	client := f.newFrameClient(t, http2.Setting{ID: http2.SettingInitialWindowSize, Val: 0})

@@ -109,12 +109,15 @@ func (i *outputItem) getSharedMemory() any {
 
 func (c *connection) tryChargeResponse(item *outputItem) bool {
 	budget, memory := c.budgets[getResponseKind(item.size)], item.getSharedMemory()
-	if item.isLast && item.size <= maxAcknowledgementBytes {
+	if item.charge = item.size; item.isLast && item.size <= maxAcknowledgementBytes {
 		budget.Add(int64(item.size))
 		return true
 	}
+	if repetitive, isRepetitive := item.message.(RepetitiveMessage); isRepetitive {
+		item.charge = min(item.size, repetitive.GetMemorySize())
+	}
 	if memory == nil {
-		return budget.TryAdd(int64(item.size))
+		return budget.TryAdd(int64(item.charge))
 	}
 	charge, isCharged := c.sharedCharges[memory]
 	if !isCharged && !budget.TryAdd(int64(item.size)) {
@@ -128,7 +131,7 @@ func (c *connection) tryChargeResponse(item *outputItem) bool {
 }
 
 func (c *connection) releaseResponse(item *outputItem) {
-	size := item.size
+	size := item.charge
 	if memory := item.getSharedMemory(); memory != nil {
 		charge := c.sharedCharges[memory]
 		if charge.messageCount--; charge.messageCount > 0 {
@@ -138,7 +141,7 @@ func (c *connection) releaseResponse(item *outputItem) {
 		delete(c.sharedCharges, memory)
 		size = charge.size
 	}
-	c.budgets[getResponseKind(size)].Add(-int64(size))
+	c.budgets[getResponseKind(item.size)].Add(-int64(size))
 }
 
 // hasTooManyCalls reports whether the newest call of c, which is already charged, exceeds a limit.

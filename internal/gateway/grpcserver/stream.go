@@ -39,6 +39,13 @@ type SharedMessage interface {
 	GetSharedMemory() any
 }
 
+// RepetitiveMessage is a ChunkedMessage whose encoding may repeat its data.
+type RepetitiveMessage interface {
+	ChunkedMessage
+	// GetMemorySize returns the memory that the message and one of its chunks occupy.
+	GetMemorySize() int
+}
+
 // RawMessage is an encoded message.
 type RawMessage []byte
 
@@ -51,8 +58,8 @@ func (m RawMessage) AppendTo(buffer []byte) ([]byte, error) { return append(buff
 // outputItem is one step of a stream's output: a message, then either a callback or the status.
 type outputItem struct {
 	message Message
-	// size is the message's size, which the worker sets.
-	size int
+	// size is the message's size, and charge its part of a budget. The worker sets both.
+	size, charge int
 	// followingSize is the size of the later parts of the message, and isContinuation is true unless
 	// this is its first part.
 	followingSize  int

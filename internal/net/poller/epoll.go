@@ -54,11 +54,14 @@ func (p *Poller) Add(descriptor int) error {
 	return unix.EpollCtl(p.descriptor, unix.EPOLL_CTL_ADD, descriptor, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(descriptor)})
 }
 
-// SetInterest selects whether the socket is reported when it is writable or when it is readable.
-func (p *Poller) SetInterest(descriptor int, isWriting bool) error {
-	event := unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(descriptor)}
+// SetInterest selects whether the socket is reported when it is readable, and when it is writable.
+func (p *Poller) SetInterest(descriptor int, isReading, isWriting bool) error {
+	event := unix.EpollEvent{Fd: int32(descriptor)}
+	if isReading {
+		event.Events = unix.EPOLLIN
+	}
 	if isWriting {
-		event.Events = unix.EPOLLOUT
+		event.Events |= unix.EPOLLOUT
 	}
 	return unix.EpollCtl(p.descriptor, unix.EPOLL_CTL_MOD, descriptor, &event)
 }

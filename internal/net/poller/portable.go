@@ -39,11 +39,14 @@ func (p *Poller) Add(descriptor int) error {
 	return nil
 }
 
-// SetInterest selects whether the socket is reported when it is writable or when it is readable.
-func (p *Poller) SetInterest(descriptor int, isWriting bool) error {
+// SetInterest selects whether the socket is reported when it is readable, and when it is writable.
+func (p *Poller) SetInterest(descriptor int, isReading, isWriting bool) error {
 	entry := &p.entries[p.findIndex(descriptor)]
-	if entry.Events = unix.POLLIN; isWriting {
-		entry.Events = unix.POLLOUT
+	if entry.Events = 0; isReading {
+		entry.Events = unix.POLLIN
+	}
+	if isWriting {
+		entry.Events |= unix.POLLOUT
 	}
 	return nil
 }
