@@ -2,11 +2,13 @@ package operations
 
 import (
 	"context"
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 	"github.com/rovana-cloud/kshard/test/harness"
 )
 
@@ -65,6 +67,19 @@ func TestRangeDeletion(t *testing.T) {
 		cancel()
 		waitForLogLine(t, nodes[0], "the client has canceled the DeleteRange")
 		require.Positive(t, countKeys(t, prefix))
+	})
+	t.Run("known issue: a list sees a part of it", func(t *testing.T) {
+		const prefix = "/registry/secrets/default/"
+		putNumberedKeys(t, client, prefix, 2, "value")
+		deletion, err := client.Delete(ctx, prefix, clientv3.WithPrefix())
+		require.NoError(t, err)
+		before, err := client.Get(ctx, prefix, clientv3.WithPrefix(), clientv3.WithRev(deletion.Header.Revision-1))
+		require.NoError(t, err)
+		var violation error
+		if before.Count != 2 {
+			violation = fmt.Errorf("%d of 2 keys exist just before the deletion's revision", before.Count)
+		}
+		knownissue.ExpectFailure(t, violation, "1 of 2 keys")
 	})
 	t.Run("a key that is created later survives", func(t *testing.T) {
 		result := startDeletion(ctx, t)

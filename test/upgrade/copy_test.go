@@ -10,10 +10,10 @@ import (
 	"github.com/rovana-cloud/kshard/test/harness"
 )
 
-// The previous release answers no position query, and must not count its sender as a working replica.
+// v0.3.0 answers no position query, and must not count its sender as a working replica.
 func TestCopiedDirectoryWaitsForUpgradedPeers(t *testing.T) {
 	current := harness.BuildKshard(t)
-	f := startCluster(t, buildRelease(t, previousRelease))
+	f := startCluster(t, buildRelease(t, "v0.3.0"))
 	f.writeObjects("before the copy")
 	nodes := f.GetStatus(t).Nodes
 	index := slices.IndexFunc(nodes, func(node harness.Node) bool { return slices.Contains(node.Roles, harness.RoleStorage) })
@@ -33,5 +33,5 @@ func TestCopiedDirectoryWaitsForUpgradedPeers(t *testing.T) {
 	f.waitForRestart(index, node.PID)
 	actual, _ := f.listObjects()
 	require.Equal(t, expected, actual)
-	require.Equal(t, codec.ReleasedVersion, f.getStatus().FormatVersion)
+	require.Equal(t, codec.Version3, f.getStatus().FormatVersion)
 }

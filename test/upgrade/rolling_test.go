@@ -18,7 +18,11 @@ import (
 )
 
 func TestRollingUpgradeUnderLoad(t *testing.T) {
-	previous, current := buildRelease(t, previousRelease), harness.BuildKshard(t)
+	runWithCompatibleReleases(t, checkRollingUpgradeUnderLoad)
+}
+
+func checkRollingUpgradeUnderLoad(t *testing.T, previous string, version codec.Version) {
+	current := harness.BuildKshard(t)
 	f := startCluster(t, previous)
 	config := workload.NewConfig(0.005)
 	config.Endpoints, config.Dataset.ObjectCount, config.Dataset.NamespaceCount = f.Endpoints, 10_000, 100
@@ -41,10 +45,10 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 			f.restartNode(index, previous)
 			f.installProgram(current)
 			status := f.getStatus()
-			require.Equal(t, codec.ReleasedVersion, status.FormatVersion)
-			require.Equal(t, codec.ReleasedVersion, status.Nodes[index].MaxFormatVersion)
+			require.Equal(t, version, status.FormatVersion)
+			require.Equal(t, version, status.Nodes[index].MaxFormatVersion)
 			_, err := f.RunSubcommand(t.Context(), "finish-upgrade")
-			require.ErrorContains(t, err, "accepts format version 3 at most")
+			require.ErrorContains(t, err, fmt.Sprintf("accepts format version %d at most", version))
 			f.restartNode(index, current)
 		}
 		require.Contains(t, f.RequireSubcommand(t, "status"), "all nodes accept the next one")
@@ -62,7 +66,11 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 }
 
 func TestPreviousReleaseIsRefusedOnceTheNewVersionIsActive(t *testing.T) {
-	previous, current := buildRelease(t, previousRelease), harness.BuildKshard(t)
+	runWithCompatibleReleases(t, checkPreviousReleaseIsRefusedOnceTheNewVersionIsActive)
+}
+
+func checkPreviousReleaseIsRefusedOnceTheNewVersionIsActive(t *testing.T, previous string, _ codec.Version) {
+	current := harness.BuildKshard(t)
 	f := startCluster(t, current)
 	f.writeObjects("value")
 	expected, _ := f.listObjects()
@@ -84,16 +92,20 @@ func TestPreviousReleaseIsRefusedOnceTheNewVersionIsActive(t *testing.T) {
 }
 
 func TestMaxFormatVersionPreventsTheActivation(t *testing.T) {
-	f := startCluster(t, buildRelease(t, previousRelease))
+	runWithCompatibleReleases(t, checkMaxFormatVersionPreventsTheActivation)
+}
+
+func checkMaxFormatVersionPreventsTheActivation(t *testing.T, previous string, version codec.Version) {
+	f := startCluster(t, previous)
 	f.installProgram(harness.BuildKshard(t))
 	f.Restart(t)
 	node := f.GetStatus(t).Nodes[0]
 	f.StopNode(t, node.ID)
-	require.ErrorContains(t, f.runNodeUntilExit(node, "--max-format-version", "9"), "use 3 to 4")
-	harness.StartProcess(t, filepath.Join(t.TempDir(), "node.log"), slices.Concat(node.Command, []string{"--max-format-version", "3"})...)
+	require.ErrorContains(t, f.runNodeUntilExit(node, "--max-format-version", "9"), "use 3 to 5")
+	harness.StartProcess(t, filepath.Join(t.TempDir(), "node.log"), slices.Concat(node.Command, []string{"--max-format-version", fmt.Sprint(version)})...)
 	f.waitForRestart(0, node.PID)
 	_, err := f.RunSubcommand(t.Context(), "finish-upgrade")
-	require.ErrorContains(t, err, "accepts format version 3 at most")
+	require.ErrorContains(t, err, fmt.Sprintf("accepts format version %d at most", version))
 	require.Contains(t, f.RequireSubcommand(t, "status"), "the next one waits for nodes 1\n")
 }
 
@@ -133,7 +145,11 @@ func TestNodeRefusesAClusterInFormatVersion2AndCanGoBack(t *testing.T) {
 }
 
 func TestMixedClusterSurvivesTheKillOfAnyNode(t *testing.T) {
-	programs := []string{buildRelease(t, previousRelease), harness.BuildKshard(t)}
+	runWithCompatibleReleases(t, checkMixedClusterSurvivesTheKillOfAnyNode)
+}
+
+func checkMixedClusterSurvivesTheKillOfAnyNode(t *testing.T, previous string, version codec.Version) {
+	programs := []string{previous, harness.BuildKshard(t)}
 	f := startCluster(t, programs[0])
 	for index := 1; index < len(f.GetStatus(t).Nodes); index += 2 {
 		f.restartNode(index, programs[1])
@@ -150,5 +166,5 @@ func TestMixedClusterSurvivesTheKillOfAnyNode(t *testing.T) {
 			require.Equal(t, expected, actual)
 		}
 	}
-	require.Equal(t, codec.ReleasedVersion, f.getStatus().FormatVersion)
+	require.Equal(t, version, f.getStatus().FormatVersion)
 }
