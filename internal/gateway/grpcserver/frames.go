@@ -10,7 +10,8 @@ const (
 	frameHeaderSize = 9
 	// maxFrameSize is the protocol's default, which the server uses in both directions.
 	maxFrameSize = 16 << 10
-	// maxHeaderSize bounds a request's headers, both encoded and decoded.
+	// maxHeaderSize bounds the headers of an HTTP/1 request, and the encoded HPACK strings that are decoded. A longer string
+	// is skipped. It exceeds headerTableSize after any Huffman decoding, so its size does not matter to the table.
 	maxHeaderSize   = 16 << 10
 	headerTableSize = 4096
 	maxStreamID     = 1<<31 - 1
@@ -70,8 +71,7 @@ func (c *connection) sendSettings(settings ...http2.Setting) {
 func (c *connection) sendPreface() {
 	c.sendSettings(
 		http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: uint32(c.worker.options.MaxStreamsPerConnection)},
-		http2.Setting{ID: http2.SettingInitialWindowSize, Val: streamReceiveWindow},
-		http2.Setting{ID: http2.SettingMaxHeaderListSize, Val: maxHeaderSize})
+		http2.Setting{ID: http2.SettingInitialWindowSize, Val: streamReceiveWindow})
 	c.sendIntegerFrame(http2.FrameWindowUpdate, 0, connectionReceiveWindow-defaultWindow)
 }
 

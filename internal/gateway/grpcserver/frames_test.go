@@ -1,7 +1,6 @@
 package grpcserver
 
 import (
-	"bytes"
 	"io"
 	"testing"
 	"time"
@@ -9,7 +8,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/http2"
-	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc/codes"
 
 	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
@@ -62,10 +60,7 @@ func TestProtocolErrorsCloseConnection(t *testing.T) {
 		"MalformedHeaderBlock": {newFrame(http2.FrameHeaders, endHeaders, 1, 0xff, 0x7f), http2.ErrCodeCompression},
 		"ShortPing":            {newFrame(http2.FramePing, 0, 0, 1), http2.ErrCodeFrameSize},
 		"WindowOverflow":       {newFrame(http2.FrameWindowUpdate, 0, 0, 0x7f, 0xff, 0xff, 0xff), http2.ErrCodeFlowControl},
-		"EndlessHeaderBlock": {
-			append(newFrame(http2.FrameHeaders, 0, 1, make([]byte, maxFrameSize)...), newFrame(http2.FrameContinuation, 0, 1, 0)...),
-			http2.ErrCodeEnhanceYourCalm,
-		},
+		"TruncatedHeaders":     {append(newFrame(http2.FrameHeaders, 0, 1, make([]byte, maxFrameSize)...), newFrame(http2.FrameContinuation, endHeaders, 1, 0)...), http2.ErrCodeCompression},
 	} {
 		t.Run(name, func(t *testing.T) {
 			client := f.newFrameClient(t)
@@ -147,16 +142,6 @@ func TestLimitsRefuseSingleCalls(t *testing.T) {
 		client.requireStatus(5, codes.OK)
 		_, err := f.invokeMethod(f.newClient(t), "Echo", make([]byte, 1<<19))
 		assert.NoError(t, err, "a connection without a backlog is served")
-	})
-	t.Run("DecodedHeaderSize", func(t *testing.T) {
-		client := startFixture(t, Options{}).newFrameClient(t)
-		block := bytes.NewBuffer(encodeRequestHeaders("Echo"))
-		encoder := hpack.NewEncoder(block)
-		for range 20 {
-			require.NoError(t, encoder.WriteField(hpack.HeaderField{Name: "name", Value: string(make([]byte, 1000))}))
-		}
-		require.NoError(t, client.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: block.Bytes(), EndHeaders: true}))
-		client.requireStatus(1, codes.ResourceExhausted)
 	})
 	t.Run("TruncatedMessage", func(t *testing.T) {
 		client := startFixture(t, Options{}).newFrameClient(t)

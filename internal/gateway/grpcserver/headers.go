@@ -25,8 +25,7 @@ var (
 	responseHeaderBlock = encodeFields(hpack.HeaderField{Name: ":status", Value: "200"}, hpack.HeaderField{Name: "content-type", Value: contentType})
 	successTrailerBlock = encodeFields(hpack.HeaderField{Name: "grpc-status", Value: "0"})
 
-	errNotGRPC        = status.Error(codes.InvalidArgument, "this port serves only gRPC: the method must be POST and the content-type application/grpc")
-	errHeadersTooLong = status.Errorf(codes.ResourceExhausted, "the request headers exceed %d bytes", maxHeaderSize)
+	errNotGRPC = status.Error(codes.InvalidArgument, "this port serves only gRPC: the method must be POST and the content-type application/grpc")
 )
 
 func encodeFields(fields ...hpack.HeaderField) []byte {
@@ -58,34 +57,39 @@ func encodeTrailers(err error) []byte {
 		hpack.HeaderField{Name: "grpc-message", Value: message.String()})
 }
 
-// headerBlock is a header block that spans frames.
+// headerBlock is the header block of a request. Its size has no limit: kube-apiserver forwards its users' tracing
+// headers, and the refusal of one user's call would end a watch stream that others share.
 type headerBlock struct {
 	streamID uint32
 	flags    http2.Flags
-	data     []byte
+	blockState
 }
 
 func (c *connection) handleContinuation(flags http2.Flags, fragment []byte) {
-	block := c.partialHeaders
-	if block.data = append(block.data, fragment...); len(block.data) > maxHeaderSize {
-		c.fail(http2.ErrCodeEnhanceYourCalm, "header block exceeds SETTINGS_MAX_HEADER_LIST_SIZE")
-	} else if flags.Has(http2.FlagContinuationEndHeaders) {
+	block, isLast := c.partialHeaders, flags.Has(http2.FlagContinuationEndHeaders)
+	if isLast {
 		c.partialHeaders = nil
-		c.handleHeaders(block.streamID, block.flags|http2.FlagHeadersEndHeaders, block.data)
+	}
+	c.handleFragment(block, fragment, isLast)
+}
+
+func (c *connection) handleHeaders(streamID uint32, flags http2.Flags, fragment []byte) {
+	block, isLast := headerBlock{streamID: streamID, flags: flags}, flags.Has(http2.FlagHeadersEndHeaders)
+	if c.handleFragment(&block, fragment, isLast); !isLast {
+		c.partialHeaders = new(block)
 	}
 }
 
-func (c *connection) handleHeaders(streamID uint32, flags http2.Flags, block []byte) {
-	if !flags.Has(http2.FlagHeadersEndHeaders) {
-		c.partialHeaders = &headerBlock{streamID: streamID, flags: flags, data: bytes.Clone(block)}
-		return
-	}
-	// Every block is decoded, also that of a refused call, to keep the HPACK table in step.
-	headers, isValid := c.worker.headerDecoder.decodeBlock(&c.headerTable, block)
-	if !isValid {
+// handleFragment decodes every block, also that of a refused call, to keep the HPACK table in step.
+func (c *connection) handleFragment(block *headerBlock, fragment []byte, isLast bool) {
+	if !c.worker.headerDecoder.decodeFragment(&c.headerTable, &block.blockState, fragment, isLast) {
 		c.fail(http2.ErrCodeCompression, "malformed HPACK header block")
-		return
+	} else if isLast {
+		c.openStream(block.streamID, block.flags, &block.headers)
 	}
+}
+
+func (c *connection) openStream(streamID uint32, flags http2.Flags, headers *requestHeaders) {
 	if streamID <= c.lastStreamID {
 		// gRPC requests have no trailers.
 		if stream := c.streams.getStream(streamID); stream != nil {
@@ -106,7 +110,7 @@ func (c *connection) handleHeaders(streamID uint32, flags http2.Flags, block []b
 	c.streams.addStream(stream)
 	c.budgets[kindOpenCalls].Add(openCallBytes)
 	var err error
-	stream.method, err = c.findMethod(&headers)
+	stream.method, err = c.findMethod(headers)
 	if err != nil {
 		stream.fail(err)
 	} else if c.hasTooManyCalls() {
@@ -118,10 +122,7 @@ func (c *connection) handleHeaders(streamID uint32, flags http2.Flags, block []b
 }
 
 func (c *connection) findMethod(headers *requestHeaders) (*Method, error) {
-	switch {
-	case headers.size > maxHeaderSize:
-		return nil, errHeadersTooLong
-	case !headers.isPost || !headers.isGRPC || headers.route == nil:
+	if !headers.isPost || !headers.isGRPC || headers.route == nil {
 		return nil, errNotGRPC
 	}
 	method, err := headers.route.method, headers.route.err

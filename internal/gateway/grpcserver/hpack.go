@@ -3,6 +3,8 @@ package grpcserver
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
+	"math/bits"
 
 	"golang.org/x/net/http2/hpack"
 )
@@ -85,10 +87,35 @@ type headerDecoder struct {
 	staticFields [staticFieldCount]headerField
 	text         bytes.Buffer
 
-	// remaining is the undecoded rest of the current block. It is empty once isMalformed is set.
-	remaining   []byte
-	isMalformed bool
+	// remaining is the undecoded rest of the current fragment. It is empty once isMalformed or isTruncated is set.
+	remaining                []byte
+	isMalformed, isTruncated bool
 }
+
+// tokenKind names the units in which a block is decoded.
+type tokenKind uint8
+
+const (
+	tokenInstruction tokenKind = iota
+	tokenName
+	tokenValue
+)
+
+// blockState is the progress of decoding one header block. Its size does not depend on that of the block.
+type blockState struct {
+	headers   requestHeaders
+	nextToken tokenKind
+	// literal is the field whose value is the next token. The table gets it if isIndexed.
+	literal   headerField
+	isIndexed bool
+	// partialToken is the start of a token that spans fragments.
+	partialToken []byte
+	// skippedSize is the number of bytes that a string above maxHeaderSize still lacks.
+	skippedSize int
+}
+
+// skippedString replaces a string above maxHeaderSize. It is no known name or value, and fits in no table.
+var skippedString = bytes.Repeat([]byte{'?'}, headerTableSize)
 
 func newHeaderDecoder(handler Handler) *headerDecoder {
 	d := &headerDecoder{handler: handler, routes: map[string]*route{}}
@@ -127,31 +154,74 @@ func (d *headerDecoder) findRoute(path []byte) *route {
 	return found
 }
 
-// decodeBlock decodes a complete header block and updates table. After an invalid block, table is unusable.
-func (d *headerDecoder) decodeBlock(table *headerTable, block []byte) (headers requestHeaders, isValid bool) {
-	for d.remaining, d.isMalformed = block, false; len(d.remaining) > 0; {
-		switch first := d.remaining[0]; {
-		case first&0x80 != 0:
-			headers.addField(d.getField(table, d.readInteger(7)))
-		case first&0x40 != 0:
-			field := d.readLiteral(table, 6)
-			headers.addField(field)
+// decodeFragment decodes the next part of a header block and updates table. After an invalid block, table is unusable.
+func (d *headerDecoder) decodeFragment(table *headerTable, block *blockState, fragment []byte, isLast bool) (isValid bool) {
+	isCopied := len(block.partialToken) > 0
+	if isCopied {
+		fragment = append(block.partialToken, fragment...)
+	}
+	d.remaining, d.isMalformed, d.isTruncated, block.partialToken = fragment, false, false, nil
+	for d.skipInput(block); len(d.remaining) > 0; {
+		token := d.remaining
+		if d.decodeToken(table, block); d.isTruncated {
+			if block.partialToken = token; !isCopied {
+				block.partialToken = bytes.Clone(token)
+			}
+		}
+		isCopied = false
+	}
+	return !d.isMalformed && (!isLast || (!d.isTruncated && block.nextToken == tokenInstruction && block.skippedSize == 0))
+}
+
+// decodeToken changes neither table nor block if the token is truncated.
+func (d *headerDecoder) decodeToken(table *headerTable, block *blockState) {
+	if block.nextToken == tokenInstruction {
+		d.decodeInstruction(table, block)
+		return
+	}
+	switch text := d.readString(block); {
+	case d.isTruncated:
+	case block.nextToken == tokenName:
+		block.literal, block.nextToken = newField(text), tokenValue
+	default:
+		field := d.setValue(block.literal, text)
+		block.headers.addField(field)
+		if block.nextToken = tokenInstruction; block.isIndexed {
 			table.fields, table.size = append(table.fields, field), table.size+field.size
 			table.evictFields()
-		case first&0x20 != 0:
-			// A size update must precede the fields.
-			if table.maxSize = uint32(d.readInteger(5)); table.maxSize > headerTableSize || (headers.size > 0 && table.size > 0) {
-				d.markMalformed()
-			}
-			table.evictFields()
-		default:
-			headers.addField(d.readLiteral(table, 4))
 		}
 	}
-	return headers, !d.isMalformed
+}
+
+func (d *headerDecoder) decodeInstruction(table *headerTable, block *blockState) {
+	// The highest set bit of an instruction gives its kind, and the bits below it start an integer.
+	const indexedFieldBits, indexedLiteralBits, sizeUpdateBits, plainLiteralBits = 7, 6, 5, 4
+	prefixBits := max(bits.Len8(d.remaining[0])-1, plainLiteralBits)
+	switch value := d.readInteger(prefixBits); {
+	case d.isTruncated:
+	case prefixBits == indexedFieldBits:
+		block.headers.addField(d.getField(table, value))
+	case prefixBits == sizeUpdateBits:
+		// A size update must precede the fields.
+		if table.maxSize = uint32(value); table.maxSize > headerTableSize || (block.headers.size > 0 && table.size > 0) {
+			d.markMalformed()
+		}
+		table.evictFields()
+	case value == 0:
+		block.nextToken, block.isIndexed = tokenName, prefixBits == indexedLiteralBits
+	default:
+		block.literal, block.nextToken, block.isIndexed = d.getField(table, value), tokenValue, prefixBits == indexedLiteralBits
+	}
+}
+
+func (d *headerDecoder) skipInput(block *blockState) {
+	size := min(block.skippedSize, len(d.remaining))
+	d.remaining, block.skippedSize = d.remaining[size:], block.skippedSize-size
 }
 
 func (d *headerDecoder) markMalformed() { d.remaining, d.isMalformed = nil, true }
+
+func (d *headerDecoder) markTruncated() { d.remaining, d.isTruncated = nil, true }
 
 func (d *headerDecoder) getField(table *headerTable, index int) headerField {
 	switch {
@@ -165,20 +235,10 @@ func (d *headerDecoder) getField(table *headerTable, index int) headerField {
 	}
 }
 
-func (d *headerDecoder) readLiteral(table *headerTable, prefixBits int) headerField {
-	var field headerField
-	if nameIndex := d.readInteger(prefixBits); nameIndex > 0 {
-		field = d.getField(table, nameIndex)
-	} else {
-		field = newField(d.readString())
-	}
-	return d.setValue(field, d.readString())
-}
-
-// readInteger refuses values far above maxHeaderSize, which are valid as no index, length or table size.
+// readInteger refuses values above math.MaxInt32.
 func (d *headerDecoder) readInteger(prefixBits int) int {
 	if len(d.remaining) == 0 {
-		d.markMalformed()
+		d.markTruncated()
 		return 0
 	}
 	mask := 1<<prefixBits - 1
@@ -187,7 +247,11 @@ func (d *headerDecoder) readInteger(prefixBits int) int {
 		return prefix
 	}
 	excess, length := binary.Uvarint(d.remaining)
-	if length <= 0 || length == binary.MaxVarintLen64 || excess > maxHeaderSize {
+	if length == 0 {
+		d.markTruncated()
+		return 0
+	}
+	if length < 0 || length == binary.MaxVarintLen64 || excess > uint64(math.MaxInt32-prefix) {
 		d.markMalformed()
 		return 0
 	}
@@ -196,11 +260,16 @@ func (d *headerDecoder) readInteger(prefixBits int) int {
 }
 
 // readString returns bytes that are valid until its next call.
-func (d *headerDecoder) readString() []byte {
+func (d *headerDecoder) readString(block *blockState) []byte {
 	isHuffmanCoded := len(d.remaining) > 0 && d.remaining[0]&0x80 != 0
 	length := d.readInteger(7)
+	if length > maxHeaderSize {
+		block.skippedSize = length
+		d.skipInput(block)
+		return skippedString
+	}
 	if length > len(d.remaining) {
-		d.markMalformed()
+		d.markTruncated()
 		return nil
 	}
 	encoded := d.remaining[:length]

@@ -2,6 +2,7 @@ package grpcserver
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -33,6 +34,34 @@ func encodeRandomBlocks(seed uint64, blockCount int) []byte {
 	return buffer.Bytes()
 }
 
+// decodeFragments decodes block in fragments of fragmentSize bytes.
+func decodeFragments(decoder *headerDecoder, table *headerTable, block []byte, fragmentSize int) (headers requestHeaders, isValid bool) {
+	var state blockState
+	for ; len(block) > fragmentSize; block = block[fragmentSize:] {
+		if !decoder.decodeFragment(table, &state, block[:fragmentSize], false) {
+			return state.headers, false
+		}
+	}
+	isValid = decoder.decodeFragment(table, &state, block, true)
+	return state.headers, isValid
+}
+
+func TestLongIndexedLiteralIsNotBufferedAndEmptiesTheTable(t *testing.T) {
+	const fragmentCount = 100
+	decoder, table := newHeaderDecoder(&testHandler{}), headerTable{maxSize: headerTableSize}
+	var state blockState
+	start := binary.AppendUvarint([]byte("\x43\x04POST\x40\x01a\x7f"), fragmentCount*maxFrameSize-0x7f)
+	require.True(t, decoder.decodeFragment(&table, &state, start, false))
+	for range fragmentCount {
+		require.False(t, decoder.decodeFragment(&table, new(state), nil, true), "a block that ends inside a string")
+		require.True(t, decoder.decodeFragment(&table, &state, make([]byte, maxFrameSize), false))
+		require.Empty(t, state.partialToken)
+	}
+	require.True(t, decoder.decodeFragment(&table, &state, nil, true))
+	require.True(t, state.headers.isPost)
+	require.Empty(t, table.fields)
+}
+
 // FuzzHeaderDecoder compares headerDecoder with hpack.Decoder.
 func FuzzHeaderDecoder(f *testing.F) {
 	for seed := range 12 {
@@ -46,7 +75,7 @@ func FuzzHeaderDecoder(f *testing.F) {
 		decoder, table, reference := newHeaderDecoder(handler), headerTable{maxSize: headerTableSize}, hpack.NewDecoder(headerTableSize, nil)
 		for block := range bytes.SplitSeq(input, blockSeparator) {
 			block = block[:min(len(block), maxHeaderSize)]
-			headers, isValid := decoder.decodeBlock(&table, block)
+			headers, isValid := decodeFragments(decoder, &table, block, []int{1, 3, 100, maxHeaderSize}[len(block)%4])
 			fields, err := reference.DecodeFull(block)
 			if err != nil {
 				// The reference refuses two leading size updates, which RFC 7541 allows.
