@@ -125,4 +125,7 @@ func (g *Gateway) GetStatistics() Statistics {
 // MeasureWatchLag returns the lag of the watches that trail the most. It visits every watch.
 func (g *Gateway) MeasureWatchLag() watch.Lag { return g.watches.MeasureLag() }
 
+// CheckWatchWakeups returns an error if a watch waits for something that will not happen. It visits every watch.
+func (g *Gateway) CheckWatchWakeups() error { return g.watches.CheckWakeups() }
+
 func (g *Gateway) getState() *cluster.State { return g.dependencies.View.GetState() }

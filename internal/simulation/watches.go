@@ -136,6 +136,7 @@ func (c *clients) startWatchClient() {
 	c.streams = append(c.streams, w)
 	c.driver.Loop.StartTask(func(task *eventloop.Task) {
 		for ; !c.isStopping; task.Sleep(c.world.DrawDuration(0, 200*time.Millisecond)) {
+			c.checkWatchWakeups()
 			index := slices.Index(w.watches, nil)
 			if index < 0 && c.drawChance(0.03) {
 				index = c.random.IntN(len(w.watches))
@@ -155,6 +156,19 @@ func (c *clients) startWatchClient() {
 			}
 		}
 	})
+}
+
+// checkWatchWakeups finds a silent watch before a progress request revives it.
+func (c *clients) checkWatchWakeups() {
+	for _, m := range c.listMachines(cluster.RoleGateway) {
+		if p := m.process; p != nil {
+			c.runOnProcess(p, func() {
+				if err := p.Gateway.CheckWatchWakeups(); err != nil {
+					c.reportViolation(RuleLiveness, "gateway %d: %v", m.ID, err)
+				}
+			})
+		}
+	}
 }
 
 // hasReached reports whether every watch of w has expired or has all events through revision.

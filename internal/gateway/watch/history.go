@@ -7,7 +7,9 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/gateway/etcdwire"
 )
 
 // A source divides a long gap by revision and reads the parts at once. The rest of a truncated reply remains a
@@ -24,7 +26,7 @@ const (
 	// storedEventOverhead approximates what a replica counts for an event besides keys and values.
 	storedEventOverhead = 64
 	// A source stops reading when it has maxReadAheadCount replies open or unmerged. A decoded reply is expected
-	// to have decodedSizeFactor times the size of its limit.
+	// to have decodedSizeFactor times the size of its limit. Values that compress better get lower limits.
 	maxReadAheadCount = 8
 	decodedSizeFactor = 2
 	// A topic stops reading when none of its watchers is within 1/unsentBufferShare of Options.BufferBytes,
@@ -32,7 +34,8 @@ const (
 	unsentBufferShare = 16
 	maxUnsentBytes    = 16 << 20
 	maxResubscribeLag = 500 * time.Millisecond
-	historyRetryDelay = 20 * time.Millisecond
+	// The delay before a read is repeated doubles from historyRetryDelay to maxHistoryRetryDelay.
+	historyRetryDelay, maxHistoryRetryDelay = 20 * time.Millisecond, 500 * time.Millisecond
 )
 
 // requestTurn queues a topic that is behind. Its reads are urgent if they replace the events of a feed, as opposed
@@ -58,33 +61,47 @@ func (t *topic) startReads(scheduler *readScheduler) bool {
 	if t.isSuspended && !t.hasGaps() {
 		t.extendOrEndSuspension()
 	}
-	if !t.checkFeedHealth() {
+	if !t.checkFeedHealth() || scheduler.waitForSlowShard(t) {
 		return false
 	}
 	var selected *source
-	selectedIndex := 0
+	selectedIndex, mergeable := 0, t.findMergeableRevision()
 	for _, s := range t.sources {
 		switch index := s.findUnreadGap(); {
 		case index < 0:
-		case index == 0 && len(s.unmerged.events) == 0:
+		case index == 0 && len(s.unmerged.events) == 0 && (!s.isEvicted() || s.evictedRevision <= mergeable):
 			s.startRead(scheduler, index)
 		case selected == nil || s.gaps[index].after < selected.gaps[selectedIndex].after:
 			selected, selectedIndex = s, index
 		}
 	}
-	if t.readCount == previousCount && selected != nil && scheduler.activeBytes < maxReadAheadBytes && !t.wasEvicted && h.hasSpareMemory() {
+	if t.readCount == previousCount && selected != nil && scheduler.activeBytes < maxReadAheadBytes && !t.wasEvicted && selected.hasMemoryToReadAhead(scheduler) {
 		selected.startRead(scheduler, selectedIndex)
 	}
 	return t.readCount > previousCount
 }
 
+// hasMemoryToReadAhead also counts the open reads if the source's events have been evicted once.
+func (s *source) hasMemoryToReadAhead(scheduler *readScheduler) bool {
+	h := s.topic.hub
+	if s.isEvicted() {
+		return float64(h.getFreeBytes()-scheduler.activeBytes-s.evictedBytes) > targetFreeShare*float64(h.getEventLimit())
+	}
+	return h.hasSpareMemory()
+}
+
 // extendOrEndSuspension keeps a topic that is far behind without feeds, whose events would take the link from the
 // older ones.
 func (t *topic) extendOrEndSuspension() {
-	if h := t.hub; h.measureAge(t.log.through) > maxResubscribeLag {
+	h := t.hub
+	if h.measureAge(t.log.through) > maxResubscribeLag {
 		t.target = max(t.target, h.revisions.GetKnownRevision())
 		h.markChanged(t)
-	} else if !t.hasExcessEvents() {
+		return
+	}
+	// Other topics may have taken the free memory since the last merge. An excess that remains after limitSize
+	// is unsent, and sending it marks the topic as changed.
+	if t.limitSize(); !t.hasExcessEvents() {
 		t.setSuspended(false)
 	}
 }
@@ -106,12 +123,15 @@ func (s *source) getReplyLimit(isDense bool) int64 {
 	if isDense {
 		totalBytes = s.topic.hub.options.BufferBytes / readBufferShare
 	}
-	return min(max(totalBytes/int64(len(s.topic.sources)), minReplyBytes), maxReplyBytes)
+	sourceBytes := max(totalBytes/int64(len(s.topic.sources)), minReplyBytes)
+	return min(max(sourceBytes*decodedSizeFactor/s.getDecodedRatio(), 1), maxReplyBytes)
 }
+
+func (s *source) getDecodedRatio() int64 { return max(s.decodedRatio, decodedSizeFactor) }
 
 // findUnreadGap returns the index of the first gap without a read, or -1 if there is none within the read-ahead.
 func (s *source) findUnreadGap() int {
-	replyBytes := decodedSizeFactor * s.getReplyLimit(s.readWidth > 0)
+	replyBytes := s.getDecodedRatio() * s.getReplyLimit(s.readWidth > 0)
 	precedingBytes := s.unmerged.size
 	for index, g := range s.gaps {
 		if precedingBytes >= maxReadAheadCount*replyBytes {
@@ -136,8 +156,12 @@ func (s *source) startRead(scheduler *readScheduler, index int) {
 		MaxBytes: s.getReplyLimit(s.readWidth > 0), IsUrgent: scheduler.isUrgent,
 	}
 	h.statistics.HistoryReads++
-	g.read = scheduler.startRead(t, request.MaxBytes, func(task *eventloop.Task) {
-		reply, readSpan := h.shards.ReadChanges(task, request)
+	expectedBytes := request.MaxBytes
+	if index == 0 && s.isEvicted() {
+		expectedBytes = max(expectedBytes, s.evictedBytes)
+	}
+	g.read = scheduler.startRead(s, expectedBytes, func(task *eventloop.Task) {
+		reply, readSpan := h.readChanges(task, request)
 		// readSpan is narrower if the route has been split, and the source is about to be replaced.
 		isValid := reply.Status == wire.StatusOK && reply.Through > request.After && readSpan == request.Span
 		if !isValid && reply.Status != wire.StatusCompacted {
@@ -158,8 +182,33 @@ func (s *source) startRead(scheduler *readScheduler, index int) {
 	})
 }
 
+// readChanges repeats request while its shard is unavailable. The read thus stays slow, and takes no further turn.
+func (h *Hub) readChanges(task *eventloop.Task, request wire.ChangesRequest) (*wire.ChangesReply, keyspace.Span) {
+	for delay := historyRetryDelay; ; delay = min(2*delay, maxHistoryRetryDelay) {
+		reply, readSpan := h.shards.ReadChanges(task, request)
+		if reply.Status != wire.StatusUnavailable || readSpan != request.Span {
+			return reply, readSpan
+		}
+		task.Sleep(delay)
+	}
+}
+
+// measureEvents returns the stored and the decoded size of events.
+func measureEvents(events []domain.Event) (storedBytes, decodedBytes int64) {
+	for index := range events {
+		current, previous := &events[index].Current, &events[index].Previous
+		storedBytes += int64(storedEventOverhead + len(current.Key) + len(current.Value) + len(previous.Key) + len(previous.Value))
+		decodedBytes += int64(etcdwire.GetKeyValueSize(current) + etcdwire.GetKeyValueSize(previous))
+	}
+	return storedBytes, decodedBytes
+}
+
 // updateReadWidth extrapolates from the revisions that reply covers.
 func (s *source) updateReadWidth(request *wire.ChangesRequest, reply *wire.ChangesReply) {
+	storedBytes, decodedBytes := measureEvents(reply.Events)
+	if storedBytes > 0 {
+		s.decodedRatio = decodedBytes / storedBytes
+	}
 	width := float64(reply.Through - request.After)
 	switch {
 	case reply.Through < request.Through:
@@ -173,12 +222,7 @@ func (s *source) updateReadWidth(request *wire.ChangesRequest, reply *wire.Chang
 	case len(reply.Events) == 0:
 		width = float64(cluster.MaxRevision)
 	default:
-		storedBytes := 0
-		for index := range reply.Events {
-			current, previous := &reply.Events[index].Current, &reply.Events[index].Previous
-			storedBytes += storedEventOverhead + len(current.Key) + len(current.Value) + len(previous.Key) + len(previous.Value)
-		}
-		width *= min(replyFillRatio*float64(request.MaxBytes)/float64(storedBytes), maxWidthGrowth)
+		width *= min(replyFillRatio*float64(s.getReplyLimit(true))/float64(storedBytes), maxWidthGrowth)
 	}
 	s.readWidth = max(domain.Revision(width), 1)
 }

@@ -255,6 +255,7 @@ func (h *Hub) runMaintenance() {
 		}
 		t.trimBuffers(now)
 	}
+	h.evictStalledTopics(now)
 	allowsContinuous, replacementCount := h.allowsContinuousFeeds(), 0
 	for _, f := range h.feeds {
 		switch {

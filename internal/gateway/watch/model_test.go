@@ -43,6 +43,8 @@ type model struct {
 	value                   []byte
 	// readDelay is added to each history read.
 	readDelay time.Duration
+	// replyInterval, if positive, makes the replies of history reads arrive together, at its multiples.
+	replyInterval time.Duration
 	// maxReplyEventCount, if positive, replaces the byte limit of history reads. readEventCount counts their events.
 	maxReplyEventCount, readEventCount int
 }
@@ -82,7 +84,10 @@ func newModel(t testing.TB, seed uint64, options Options) *model {
 		m.startShard(id)
 	}
 	m.gateway = m.StartNode(gatewayNodeID)
-	m.gateway.Run(func() { m.hub = NewHub(m.gateway.Loop, m.view, m, m, options) })
+	m.gateway.Run(func() {
+		m.hub = NewHub(m.gateway.Loop, m.view, m, m, options)
+		m.gateway.Loop.RunEvery(settleTime, func() { m.gateway.Loop.Defer(func() { require.NoError(t, m.hub.CheckWakeups()) }) })
+	})
 	m.updateState(func(state *cluster.State) { state.Routing = m.routing })
 	return m
 }
@@ -211,6 +216,9 @@ func (m *model) moveNamespace(namespace int, shard domain.ShardID, delay time.Du
 
 func (m *model) ReadChanges(task *eventloop.Task, request wire.ChangesRequest) (*wire.ChangesReply, keyspace.Span) {
 	task.Sleep(m.readDelay + m.DrawDuration(time.Millisecond, 3*time.Millisecond))
+	if m.replyInterval > 0 {
+		task.Sleep(m.replyInterval - task.Loop.GetTime()%m.replyInterval)
+	}
 	route := m.routing.Partition(request.Span)[0]
 	s := m.shards[route.Shard]
 	if s.isDown {

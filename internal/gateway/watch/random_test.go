@@ -86,7 +86,8 @@ func TestWatchesAreExactUnderRandomFaults(t *testing.T) {
 			statistics := m.hub.GetStatistics()
 			require.Equal(t, []int64{0, 0, 0}, []int64{statistics.BufferedBytes, statistics.UnmergedBytes, statistics.UnreadBytes})
 			require.Equal(t, []int{0, 0, 0}, []int{statistics.Streams, statistics.Watches, statistics.Feeds})
-			require.Zero(t, m.hub.urgentReads.activeBytes+m.hub.urgentReads.slowBytes+m.hub.bulkReads.activeBytes+m.hub.bulkReads.slowBytes)
+			require.Zero(t, m.hub.urgentReads.activeBytes+m.hub.bulkReads.activeBytes)
+			require.Zero(t, len(m.hub.urgentReads.slowShards)+len(m.hub.bulkReads.slowShards))
 			require.Zero(t, len(m.hub.topics)+len(m.hub.topicsBySpan))
 		})
 	}

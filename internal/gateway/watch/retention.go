@@ -1,8 +1,6 @@
 package watch
 
 import (
-	"cmp"
-	"slices"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
@@ -79,29 +77,6 @@ func (t *topic) limitSize() {
 	if t.hasExcessEvents() && !t.isSuspended {
 		t.hub.statistics.Suspensions++
 		t.setSuspended(true)
-	}
-}
-
-func (h *Hub) evictLargestTopics() {
-	if h.getFreeShare() >= minFreeShare {
-		return
-	}
-	// An evicted topic keeps the replies that it needs for its next merge, or it would never make progress.
-	topics := slices.DeleteFunc(slices.Clone(h.topics), func(t *topic) bool {
-		return t.getSize() == 0 || (t.wasEvicted && t.readCount > 0) || (t.isSuspended && h.getUsedBytes() <= minReplayBytes)
-	})
-	slices.SortStableFunc(topics, func(a, b *topic) int { return cmp.Compare(b.getSize(), a.getSize()) })
-	for _, t := range topics {
-		if h.getFreeShare() >= targetFreeShare {
-			return
-		}
-		_, highest, _ := t.findWatcherOffsets()
-		size := t.getSize()
-		if t.trimLog(highest); t.getSize() > size/2 {
-			t.discardEvents()
-			t.wasEvicted = true
-			t.setSuspended(true)
-		}
 	}
 }
 

@@ -28,6 +28,11 @@ type source struct {
 	// readWidth is the number of revisions that are expected to fill most of a reply. It is zero until a
 	// reply has been truncated.
 	readWidth domain.Revision
+	// decodedRatio is the decoded size of the last reply's events, divided by their stored size.
+	decodedRatio int64
+	// evictedRevision and evictedBytes describe the first event of the last eviction.
+	evictedRevision domain.Revision
+	evictedBytes    int64
 }
 
 // gap is a range of revisions, (after, through], whose events a source has yet to read from stored history.
@@ -146,14 +151,20 @@ func (s *source) takeEvents(events []sizedEvent, revision domain.Revision) []siz
 func (s *source) discardEvents() {
 	s.disconnect()
 	s.topic.addUnmergedBytes(-s.unmerged.size)
-	for _, g := range s.gaps {
+	s.discardGaps(0)
+	// Without a width, the next read reaches the next event however distant it is.
+	s.unmerged, s.minEnd, s.readWidth = eventRun{}, s.topic.log.through, 0
+}
+
+// discardGaps removes the gaps from index start, with their events and reads.
+func (s *source) discardGaps(start int) {
+	for _, g := range s.gaps[start:] {
 		s.topic.addUnmergedBytes(-g.following.size)
 		if g.read != nil {
 			g.read.cancel()
 		}
 	}
-	// Without a width, the next read reaches the next event however distant it is.
-	s.unmerged, s.gaps, s.minEnd, s.readWidth = eventRun{}, nil, s.topic.log.through, 0
+	s.gaps = slices.Delete(s.gaps, start, len(s.gaps))
 }
 
 // connect joins a feed that covers the route, which it opens if there is none.

@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"container/list"
 	"slices"
 	"time"
 
@@ -27,6 +28,8 @@ type topic struct {
 	unmergedBytes int64
 	// wasEvicted is true from an eviction until the log next grows.
 	wasEvicted bool
+	// stallStart is the last maintenance run at which the log had grown or no event was unmerged.
+	stallStart revisionSample
 
 	// target is the highest revision that an unmerged event or a progress response awaits.
 	target domain.Revision
@@ -34,26 +37,27 @@ type topic struct {
 	hasProgressWaiters bool
 	// isChanged is true while the topic is in hub.changedTopics, and isQueued while it is in a readScheduler.
 	isChanged, isQueued bool
+	// slowShard is set while the topic is queued at slowShardElement of its waiters.
+	slowShard        *slowShard
+	slowShardElement *list.Element
 	// lastCurrentTime is that of the last maintenance run at which isCurrent held, or zero.
 	lastCurrentTime time.Duration
 	// readCount is the number of open history reads.
 	readCount int
 }
 
-func (t *topic) discardEvents() {
+func (t *topic) close() {
+	t.leaveSlowShard()
 	for _, s := range t.sources {
 		s.discardEvents()
 	}
 	t.trimLog(t.log.endOffset)
-}
-
-func (t *topic) close() {
-	t.discardEvents()
 	t.sources = nil
 }
 
 // attach adapts the sources to the current routing table, and replaces their closed feeds.
 func (t *topic) attach() {
+	t.leaveSlowShard()
 	t.merge()
 	obsolete := make(map[keyspace.Route]*source, len(t.sources))
 	for _, s := range t.sources {

@@ -1,0 +1,143 @@
+package watch
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+)
+
+// An evicted source remembers the revision of its next event, and needs that event again only once it can be merged.
+// Every reply therefore advances its topic, even if it is evicted at once, and no topic has to keep events while it
+// waits for another shard. Only a revision that several sources share must be in memory as a whole.
+const (
+	// Topics whose events have waited stalledTopicTimeout for a shard may together hold maxStalledShare of the limit.
+	stalledTopicTimeout = 3 * time.Second
+	maxStalledShare     = 1.0 / 8
+	// Whatever the limit is, the events of one revision may take minRevisionBytes.
+	minRevisionBytes = 16 << 20
+)
+
+func (h *Hub) evictLargestTopics() {
+	if h.getFreeShare() >= minFreeShare {
+		return
+	}
+	assembling := h.selectAssemblingTopic()
+	topics := slices.DeleteFunc(slices.Clone(h.topics), func(t *topic) bool {
+		return t.getSize() == 0 || (t.isSuspended && h.getUsedBytes() <= minReplayBytes)
+	})
+	slices.SortStableFunc(topics, func(a, b *topic) int { return cmp.Compare(b.getSize(), a.getSize()) })
+	for _, t := range topics {
+		if h.getFreeShare() >= targetFreeShare {
+			return
+		}
+		_, highest, _ := t.findWatcherOffsets()
+		size := t.getSize()
+		switch t.trimLog(highest); {
+		case t.getSize() <= size/2:
+		case t == assembling:
+			t.keepNextRevision()
+		default:
+			t.evictEvents()
+		}
+	}
+}
+
+// evictStalledTopics keeps the topics that wait for an unreachable shard from occupying the memory of the others.
+func (h *Hub) evictStalledTopics(now time.Duration) {
+	remainingBytes := max(int64(maxStalledShare*float64(h.getEventLimit())), minReplayBytes)
+	assembling := h.selectAssemblingTopic()
+	for _, t := range h.topics {
+		switch {
+		case t.unmergedBytes == 0 || t.log.through > t.stallStart.revision:
+			t.stallStart = revisionSample{now, t.log.through}
+		case now-t.stallStart.time < stalledTopicTimeout || t == assembling:
+		case t.unmergedBytes <= remainingBytes:
+			remainingBytes -= t.unmergedBytes
+		default:
+			t.evictEvents()
+		}
+	}
+}
+
+// selectAssemblingTopic returns the one topic that may keep a part of its next revision, or nil. It prefers one that
+// waits for no slow read.
+func (h *Hub) selectAssemblingTopic() (selected *topic) {
+	for _, t := range h.topics {
+		switch {
+		case t.unmergedBytes == 0 || !slices.ContainsFunc(t.sources, (*source).lacksNextRevision) || !slices.ContainsFunc(t.sources, (*source).hasNextRevision):
+		case t.slowShard == nil && !slices.ContainsFunc(t.sources, (*source).awaitsSlowRead):
+			return t
+		case selected == nil:
+			selected = t
+		}
+	}
+	return selected
+}
+
+func (s *source) hasNextRevision() bool {
+	return len(s.unmerged.events) > 0 && s.unmerged.events[0].revision == s.topic.log.through+1
+}
+
+func (s *source) lacksNextRevision() bool {
+	return s.isEvicted() && s.evictedRevision == s.topic.log.through+1
+}
+
+func (s *source) awaitsSlowRead() bool {
+	return len(s.gaps) > 0 && s.gaps[0].read != nil && s.gaps[0].read.slowShard != nil
+}
+
+// keepNextRevision evicts all events but those that directly follow the log. If they exceed the limit, no later
+// attempt could deliver them, and the watchers that need them expire.
+func (t *topic) keepNextRevision() {
+	after := t.log.through
+	if t.evictEventsAbove(after + 1); t.unmergedBytes > max(t.hub.getEventLimit(), minRevisionBytes) {
+		t.visitWatchers(func(w *watcher) { w.handleCompaction(after, after+2) })
+		t.evictEvents()
+	}
+}
+
+func (t *topic) evictEvents() { t.evictEventsAbove(t.log.through) }
+
+// evictEventsAbove empties the log, drops the unmerged events above revision and suspends the topic.
+func (t *topic) evictEventsAbove(revision domain.Revision) {
+	for _, s := range t.sources {
+		s.evictEventsAbove(revision)
+	}
+	t.trimLog(t.log.endOffset)
+	t.wasEvicted = true
+	t.setSuspended(true)
+}
+
+// evictEventsAbove disconnects the source, and makes it end before its first event above revision. Without such an
+// event, it keeps the read of its first gap.
+func (s *source) evictEventsAbove(revision domain.Revision) {
+	s.disconnect()
+	retained := s.takeEvents(nil, revision)
+	if events := s.unmerged.events; len(events) > 0 {
+		s.discardEvents()
+		s.evictedRevision, s.evictedBytes, s.minEnd = events[0].revision, events[0].size, events[0].revision-1
+	} else if len(s.gaps) > 0 {
+		first := s.gaps[0]
+		s.discardGaps(1)
+		s.topic.addUnmergedBytes(-first.following.size)
+		first.following, s.minEnd = eventRun{}, first.through
+	}
+	for _, event := range retained {
+		s.appendEvent(&s.unmerged, event)
+	}
+}
+
+// isEvicted reports whether the source's next event is the one at evictedRevision.
+func (s *source) isEvicted() bool { return s.getClosedRevision() < s.evictedRevision }
+
+// findMergeableRevision returns the highest revision whose evicted events the topic could merge at once.
+func (t *topic) findMergeableRevision() domain.Revision {
+	revision := cluster.MaxRevision
+	for _, s := range t.sources {
+		revision = min(revision, max(s.getClosedRevision(), s.evictedRevision))
+	}
+	return revision
+}

@@ -1,0 +1,47 @@
+package watch
+
+import (
+	"fmt"
+	"slices"
+)
+
+// hasWakeup reports whether some future callback will advance the topic if it lacks an event.
+func (t *topic) hasWakeup() bool {
+	switch {
+	case t.isChanged, t.isQueued, t.readCount > 0:
+		return true
+	case len(t.sources) == 0: // The next routing table attaches it.
+		return true
+	case t.isBehind():
+		return slices.ContainsFunc(t.sources, func(s *source) bool { return s.isWaiting }) ||
+			!slices.ContainsFunc(t.watchers, func(w *watcher) bool { return w.state == stateLive })
+	}
+	return !slices.ContainsFunc(t.sources, func(s *source) bool { return s.feed.isClosed || (s.getEnd() < t.target && !s.isWaiting) })
+}
+
+// hasWakeup reports whether some future callback will resume the watcher.
+func (w *watcher) hasWakeup() bool {
+	switch window := &w.stream.window; w.state {
+	case stateBlocked:
+		return w.blockedItem.IsQueued() && (window.unread.GetUsed() > 0 || window.retryTimer.IsPending())
+	case statePaced:
+		return w.pace.timer.IsPending()
+	default:
+		return w.state == stateLive
+	}
+}
+
+// CheckWakeups returns an error if a watch waits for something that will not happen. It visits every watch.
+func (h *Hub) CheckWakeups() error {
+	for _, t := range h.topics {
+		for _, w := range t.watchers {
+			if !w.hasWakeup() {
+				return fmt.Errorf("nothing will resume the watcher of span %v in state %d at revision %d", t.span, w.state, w.position)
+			}
+		}
+		if len(t.watchers) > 0 && !t.hasWakeup() {
+			return fmt.Errorf("nothing will advance the topic of span %v from revision %d (isSuspended %t, hasGaps %t)", t.span, t.log.through, t.isSuspended, t.hasGaps())
+		}
+	}
+	return nil
+}
