@@ -119,6 +119,7 @@ func (g *Group) tick() {
 	if g.elector.advanceTimers(); g.isRaftLeader {
 		g.confirmer.repeatConfirmation()
 		g.latencies.transferToFasterFollower()
+		g.transferIfOutOfSpace()
 		g.scheduleReady()
 	}
 	g.sender.expireTransfers()

@@ -13,6 +13,7 @@ func assembleGroup(h *Host, opened *database) *Group {
 	g.outbox = outbox{
 		loop: loop, core: core, peers: peers, mark: &h.witness.own, quorumLatency: &g.latencies.reportedLatency, host: h,
 		offerSnapshot: g.sender.offerSnapshot, readEntryChecksum: g.forkDetector.readEntryChecksum, reportToObserver: g.reportToObserver,
+		shouldWithholdEntries: g.shouldWithholdEntries,
 	}
 	g.appender = logAppender{
 		loop: loop, core: core, log: h.log, writer: &h.writer, outbox: &g.outbox, receiver: &g.receiver,
@@ -27,7 +28,7 @@ func assembleGroup(h *Host, opened *database) *Group {
 		},
 	}
 	g.truncator = logTruncator{
-		loop: loop, core: core, peers: peers, log: h.log, databases: databases, space: &h.diskSpace,
+		loop: loop, core: core, peers: peers, log: h.log, databases: databases, space: &h.space.usage,
 		getMaxLogBytes: h.getMaxLogBytes, findTransfer: g.sender.findTransfer,
 	}
 	g.elector = elector{loop: loop, core: core, peers: peers, group: g}
@@ -45,7 +46,7 @@ func assembleGroup(h *Host, opened *database) *Group {
 	g.receiver = snapshotReceiver{
 		loop: loop, core: core, databases: databases, fetcher: &h.fetcher, group: g, checkStagedHistory: g.forkDetector.checkStagedHistory,
 	}
-	g.reclaimer = reclaimer{loop: loop, space: &h.diskSpace, databases: databases}
+	g.reclaimer = reclaimer{loop: loop, space: &h.space.usage, databases: databases}
 	g.comparer = comparer{
 		loop: loop, core: core, peers: peers, outbox: &g.outbox, scrubber: &h.scrubber, databases: databases, alarms: &h.alarms,
 		isApplying: func() bool { return g.applier.isApplying }, stopDamagedGroups: h.stopDamagedGroups,

@@ -3,6 +3,7 @@ package raftgroup
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -43,6 +44,19 @@ func (emptyDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	return vfs.DiskUsage{AvailBytes: 100 << 30, TotalBytes: 100 << 30}, nil
 }
 
+// nodeDisk is an emptyDisk unless its node has getDiskUsage.
+type nodeDisk struct {
+	emptyDisk
+	node *testNode
+}
+
+func (d nodeDisk) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	if getDiskUsage := d.node.getDiskUsage.Load(); getDiskUsage != nil {
+		return (*getDiskUsage)()
+	}
+	return d.emptyDisk.GetDiskUsage(path)
+}
+
 type testNode struct {
 	*world.Node
 	id   domain.NodeID
@@ -52,6 +66,7 @@ type testNode struct {
 	readFaults world.ReadFaults
 	// fileIdentity is the identity of all files of the disk.
 	fileIdentity int
+	getDiskUsage atomic.Pointer[func() (vfs.DiskUsage, error)]
 }
 
 func (n *testNode) getGroup() *Group { return n.host.FindGroup(testShard) }
@@ -105,7 +120,7 @@ func startCluster(t *testing.T, nodeCount int, options Options) *testCluster {
 func (c *testCluster) restartNode(node *testNode, disk *vfs.MemFS) (err error) {
 	options := c.options
 	options.GetFileIdentity = func(string, string) (string, error) { return fmt.Sprint(node.fileIdentity), nil }
-	options.FS, node.disk, node.Node = emptyDisk{node.readFaults.WrapFS(disk)}, disk, c.StartNode(node.id)
+	options.FS, node.disk, node.Node = nodeDisk{emptyDisk{node.readFaults.WrapFS(disk)}, node}, disk, c.StartNode(node.id)
 	node.Run(func() { node.host, err = NewHost(node.Loop, options) })
 	return err
 }

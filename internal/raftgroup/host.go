@@ -20,6 +20,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/storage/diskspace"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
 )
@@ -94,7 +95,7 @@ type Host struct {
 	isVerified    bool
 	diskFailure   error
 	diskListeners []func()
-	diskSpace
+	space         spaceMonitor
 	// maintenanceTime is the time of the last maintenance run, and resumeTime of the first one
 	// after the last pause.
 	maintenanceTime, resumeTime time.Duration
@@ -115,9 +116,14 @@ func NewHost(loop *eventloop.Loop, options Options) (*Host, error) {
 	options.SnapshotChunkBytes = cmp.Or(options.SnapshotChunkBytes, 1<<20)
 	options.ScrubInterval = cmp.Or(options.ScrubInterval, defaultScrubInterval)
 	h := assembleHost(loop, options)
+	if err := h.space.account.ReleaseBallast(); err != nil {
+		loop.Logger.Warn("cannot delete the ballast file", "error", err)
+	}
 	if err := h.openDisk(); err != nil {
 		return nil, err
 	}
+	h.space.buffers.SetAccount(h.space.account)
+	h.space.setUsage(h.space.account.MeasureUsage())
 	h.startWitness()
 	h.inbox.registerPeerHandlers()
 	h.inbox.registerAdminHandlers()
@@ -131,12 +137,16 @@ func NewHost(loop *eventloop.Loop, options Options) (*Host, error) {
 			h.reportError(*err)
 		}
 		h.stopDamagedGroups()
+		if h.isVerified {
+			h.space.startMeasurement()
+		}
 		for _, group := range h.listActiveGroups() {
 			group.tick()
 		}
 	})
 	loop.RunEvery(maintenanceInterval, h.runMaintenance)
 	loop.StartTask(h.runLifecycle)
+	loop.StartTask(h.discardOutdatedDatabases)
 	return h, nil
 }
 
@@ -150,6 +160,8 @@ func assembleHost(loop *eventloop.Loop, options Options) *Host {
 		prepareRename: h.copyDetector.prepareRename, scheduleWrite: loop.NewTrigger(h.writer.startWrite),
 	}
 	h.fetcher = snapshotFetcher{loop: loop, databases: &h.databases, mark: mark, bytesPerSecond: options.SnapshotBytesPerSecond}
+	h.space = spaceMonitor{loop: loop, account: diskspace.NewAccount(options.FS, options.Directory), buffers: h.databases.buffers}
+	h.fetcher.space = snapshotSpace{loop: loop, monitor: &h.space, alarms: &h.alarms, shortages: map[domain.ShardID]spaceShortage{}}
 	h.rebuilder = rebuilder{
 		loop: loop, databases: &h.databases, fetcher: &h.fetcher, writer: &h.writer, alarms: &h.alarms, manifest: &h.manifest, host: h,
 		reopened: map[domain.ShardID]replicaRecord{},

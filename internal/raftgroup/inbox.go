@@ -93,7 +93,8 @@ func (g *Group) learnCommitIndex(message *raftMessage) {
 }
 
 func (g *Group) receiveRaftMessage(message *raftMessage) {
-	g.peers.getPeer(message.From).isNearFull = message.IsNearFull
+	sender := g.peers.getPeer(message.From)
+	sender.isNearFull, sender.usage = message.IsNearFull, message.Usage
 	g.peerCommitIndex = max(g.peerCommitIndex, message.SenderCommit)
 	switch raftpb.MessageType(message.Type) {
 	case raftpb.MsgHeartbeat:
@@ -119,6 +120,7 @@ func (g *Group) receiveRaftMessage(message *raftMessage) {
 			return
 		}
 	case raftpb.MsgAppResp:
+		sender.needsSnapshot = sender.needsSnapshot && message.Reject
 		g.host.catchUpWindows.getWindow(message.From.GetNode()).recordResponse(message)
 		if g.isLeader && message.Index == g.lastIndex && g.appender.unwrittenCount > 0 {
 			g.host.writer.requestWrite() // See scheduleAppend.

@@ -7,6 +7,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/storage/diskspace"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
 )
@@ -18,7 +19,7 @@ type logTruncator struct {
 	peers          *peerSet
 	log            *wal.Log
 	databases      *databaseSet
-	space          *diskSpace
+	space          *diskspace.Usage
 	getMaxLogBytes func() int64
 	findTransfer   func(to domain.ReplicaID) *transfer
 
@@ -32,7 +33,7 @@ func (t *logTruncator) truncateLog() {
 	if index > t.flushedIndex && t.core.applied.Index > t.flushedIndex && !t.isFlushing {
 		t.flushThrough(min(index, t.core.applied.Index))
 	}
-	if t.core.isRaftLeader && !t.space.IsNearFull() {
+	if t.core.isRaftLeader {
 		defaultIndex := index
 		t.core.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 			index = min(index, t.findRetentionIndex(domain.ReplicaID(id), progress.Match, defaultIndex))
@@ -69,19 +70,32 @@ func (t *logTruncator) flushThrough(index uint64) {
 func (t *logTruncator) findRetentionIndex(id domain.ReplicaID, matchIndex, defaultIndex uint64) uint64 {
 	follower := t.peers.getPeer(id)
 	needed, keepBytes := matchIndex, t.getMaxLogBytes()*laggingLogFactor
+	if t.space.IsNearFull() {
+		keepBytes = t.getMaxLogBytes()
+	}
 	if matchIndex >= max(follower.snapshotIndex, defaultIndex) {
-		follower.snapshotIndex = 0
+		follower.snapshotIndex, follower.hasExceededLogLimit = 0, false
 	}
 	if follower.snapshotIndex != 0 && t.loop.GetTime()-follower.contactTime < transferTimeout {
 		// Without the entries written during its snapshot, the follower would need the next one at
-		// once, for as long as the load lasts. They may take a quarter of the free space.
-		freeBytes := int64(t.space.usage.AvailBytes)
-		if t.space.usage.TotalBytes == 0 {
-			freeBytes = maxLowSpaceBytes
-		}
-		needed, keepBytes = max(needed, follower.snapshotIndex), max(keepBytes, (freeBytes+t.log.GetSize())/4)
+		// once, for as long as the load lasts.
+		needed, keepBytes = max(needed, follower.snapshotIndex), max(keepBytes, t.getSnapshotLogBytes(follower))
+		follower.hasExceededLogLimit = follower.hasExceededLogLimit || t.log.GetRetentionIndex(t.core.ID, keepBytes) > needed
 	} else if transfer := t.findTransfer(id); transfer != nil {
 		needed = max(needed, transfer.index)
 	}
 	return max(needed, t.log.GetRetentionIndex(t.core.ID, keepBytes))
+}
+
+// getSnapshotLogBytes returns how large the log may become for the snapshot of follower: a quarter of the space that it could
+// have or, if that has not sufficed, almost all that the disk can take before it is near full. The latter costs the shards their older history.
+func (t *logTruncator) getSnapshotLogBytes(follower *peer) int64 {
+	if t.space.TotalBytes == 0 {
+		return laggingLogFactor * defaultMaxLogBytes
+	}
+	byteCount := (t.space.FreeBytes + t.log.GetSize()) / 4
+	if follower.hasExceededLogLimit {
+		byteCount = max(byteCount, t.space.FreeBytes+t.log.GetSize()-t.space.GetFloorBytes(diskspace.FloorGrowth)/8*9)
+	}
+	return byteCount
 }

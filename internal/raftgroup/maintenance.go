@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 )
@@ -21,18 +19,15 @@ const (
 	defaultMaxLogBytes = 512 << 20
 	// laggingLogFactor times the usual log size is kept for a follower that lags.
 	laggingLogFactor = 4
-	// The disk's usage does not show the write buffers. They are limited to 1/bufferDiskDivisor of its
-	// capacity, which is small beside the thresholds of free space.
-	bufferDiskDivisor = 40
 )
 
 func (h *Host) getMaxLogBytes() int64 {
 	if h.options.MaxLogBytes != 0 {
 		return h.options.MaxLogBytes
-	} else if h.usage.TotalBytes == 0 {
+	} else if h.space.usage.TotalBytes == 0 {
 		return defaultMaxLogBytes
 	}
-	return min(int64(h.usage.TotalBytes/32), defaultMaxLogBytes)
+	return min(h.space.usage.TotalBytes/32, defaultMaxLogBytes)
 }
 
 func (h *Host) runMaintenance() {
@@ -52,12 +47,7 @@ func (h *Host) runMaintenance() {
 	h.witness.storeMarks()
 	h.markReporter.sendPeriodicReports()
 	h.repairLog()
-	var usage vfs.DiskUsage
-	// A file system that reports no usage counts as having free space.
-	h.loop.RunInBackground(func() { usage, _ = h.options.FS.GetDiskUsage(h.options.Directory) }, func() { h.usage = usage })
-	if h.usage.TotalBytes > 0 {
-		h.databases.buffers.SetDiskSpace(int64(h.usage.TotalBytes/bufferDiskDivisor), h.IsLowOnSpace())
-	}
+	h.fetcher.space.expireShortages()
 	for _, group := range h.groups {
 		if canDetectStall && group.applier.isApplying && now-group.applier.applyTime > stallTimeout {
 			h.loop.Halt(fmt.Errorf("disk of %q stalled: an apply of shard %d has taken over %v", h.options.Directory, group.Shard, stallTimeout))

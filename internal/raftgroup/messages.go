@@ -6,6 +6,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/storage/diskspace"
 )
 
 // peerHeader addresses a message from one replica to another.
@@ -41,6 +42,8 @@ type raftMessage struct {
 	Context    []byte
 	Entries    []raftEntry
 	IsNearFull bool
+	// Usage is that of the sender's disk. It is zero without IsNearFull.
+	Usage diskspace.Usage
 	// SenderCommit is the sender's commit index. Raft limits Commit to the recipient's log.
 	SenderCommit uint64
 	// LogChecksum is that of the entry at Index, or zero. A leader sends it until a follower has accepted an append.
@@ -67,6 +70,10 @@ func (m *raftMessage) Code(c *codec.Codec) {
 	codec.CodeInt(c, &m.SenderCommit)
 	if c.HasVersion(codec.Version3) {
 		codec.CodeInt(c, &m.LogChecksum)
+	}
+	if c.HasVersion(codec.Version5) {
+		codec.CodeInt(c, &m.Usage.TotalBytes)
+		codec.CodeInt(c, &m.Usage.FreeBytes)
 	}
 }
 
@@ -139,6 +146,8 @@ type chunkRequest struct {
 	peerHeader
 	Transfer uint64
 	Cursor   []byte
+	// IsSizeQuery asks only for chunkReply.TotalBytes, and opens no snapshot.
+	IsSizeQuery bool
 }
 
 // Code implements codec.Coder.
@@ -146,6 +155,9 @@ func (m *chunkRequest) Code(c *codec.Codec) {
 	m.peerHeader.Code(c)
 	codec.CodeInt(c, &m.Transfer)
 	c.CodeBytes(&m.Cursor)
+	if c.RequireVersion(codec.Version5, m.IsSizeQuery) {
+		c.CodeBool(&m.IsSizeQuery)
+	}
 }
 
 // GetKind implements wire.Message.
@@ -159,6 +171,8 @@ type chunkReply struct {
 	// Checksum is that of Batch, and Lineage that of the source. Both are zero before format version 4.
 	Checksum uint32
 	Lineage  lineage
+	// TotalBytes is the estimated size of a snapshot. It is zero except in the reply to a size query.
+	TotalBytes int64
 }
 
 // Code implements codec.Coder.
@@ -169,6 +183,9 @@ func (m *chunkReply) Code(c *codec.Codec) {
 	if c.HasVersion(codec.Version4) {
 		codec.CodeInt(c, &m.Checksum)
 		m.Lineage.Code(c)
+	}
+	if c.HasVersion(codec.Version5) {
+		codec.CodeInt(c, &m.TotalBytes)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/storage/diskspace"
 )
 
 // outbox sends the Raft messages of a replica, none of them before its term is durable.
@@ -27,8 +28,10 @@ type outbox struct {
 	quorumLatency *time.Duration
 	host          interface {
 		isDiskVerified() bool
-		IsNearFull() bool
+		GetDiskUsage() diskspace.Usage
 	}
+	shouldWithholdEntries func(to domain.ReplicaID) bool
+
 	offerSnapshot     func(to domain.ReplicaID)
 	readEntryChecksum func(index, term uint64) uint32
 	reportToObserver  func(*raftpb.Message)
@@ -58,8 +61,14 @@ func (o *outbox) transmitRaftMessage(message *raftpb.Message) {
 		return
 	}
 	to := domain.ReplicaID(message.GetTo())
+	if len(message.Entries) > 0 && o.shouldWithholdEntries(to) {
+		return // To raft, the message is lost.
+	}
 	encoded := newRaftMessage(o.newPeerHeader(to, message.GetTerm()), message)
-	encoded.IsNearFull, encoded.SenderCommit = o.host.IsNearFull(), o.core.hardState.GetCommit()
+	encoded.SenderCommit = o.core.hardState.GetCommit()
+	if usage := o.host.GetDiskUsage(); usage.IsNearFull() {
+		encoded.IsNearFull, encoded.Usage = true, usage
+	}
 	if message.GetType() == raftpb.MsgApp && o.peers.getPeer(to).matchedTerm != message.GetTerm() {
 		encoded.LogChecksum = o.readEntryChecksum(encoded.Index, encoded.LogTerm)
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/storage/diskspace"
 )
 
 // peer is what a replica knows about another member.
@@ -17,12 +18,20 @@ type peer struct {
 	contactTime time.Duration
 	disk        domain.DiskID
 	isNearFull  bool
+	// usage is zero unless the peer is near full and format version 5 is active.
+	usage diskspace.Usage
+	// needsSnapshot is true from the offer of a snapshot until the peer accepts an append. snapshotBytes
+	// is what it has acknowledged of its last transfer.
+	needsSnapshot bool
+	snapshotBytes int64
 	// matchedTerm is the last term in which the peer accepted an append of this replica.
 	matchedTerm uint64
 	// acknowledgedIndex is the index in the last acknowledgement of an append that was sent to the peer.
 	acknowledgedIndex uint64
 	// snapshotIndex is zero except from the start of the peer's snapshot until it has caught up.
 	snapshotIndex uint64
+	// hasExceededLogLimit is true from a truncation of entries that the peer needed after its snapshot, until it has caught up.
+	hasExceededLogLimit bool
 	// quorumLatency is the peer's last report. It has been far below that of the leader of fasterTerm since fasterTime.
 	quorumLatency, fasterTime time.Duration
 	fasterTerm                uint64
@@ -47,12 +56,6 @@ func (s *peerSet) getPeer(id domain.ReplicaID) *peer {
 func (s *peerSet) isPeerActive(id domain.ReplicaID) bool {
 	contactTime := s.getPeer(id).contactTime
 	return id == s.core.ID || (contactTime != 0 && s.loop.GetTime()-contactTime < leaderTimeout)
-}
-
-// IsNearFull reports whether fewer than a majority of the voters have free disk space.
-func (g *Group) IsNearFull() bool {
-	g.peers.getPeer(g.ID).isNearFull = g.host.IsNearFull()
-	return !g.applied.hasQuorum(func(id domain.ReplicaID) bool { return !g.peers.getPeer(id).isNearFull })
 }
 
 // selectDeferral defers the messages that no commit waits for: under load, the next entry or its

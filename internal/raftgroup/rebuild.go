@@ -68,14 +68,22 @@ type rebuilder struct {
 }
 
 func (b *rebuilder) startRebuild(record replicaRecord, cause error) {
-	b.loop.Logger.Error("replica is damaged; it will be rebuilt from another replica", "shard", record.Shard, "error", cause.Error())
+	b.reportCause(record.Shard, cause)
+	r := &rebuild{rebuilder: b, shard: record.Shard, id: record.ID, cause: cause, damaged: record, nextReopenTime: b.loop.GetTime() + reopenInterval}
+	r.task, b.rebuilds = b.loop.StartTask(r.fetchReplacement), append(b.rebuilds, r)
+}
+
+func (b *rebuilder) reportCause(shard domain.ShardID, cause error) {
+	if errors.Is(cause, errOutdated) {
+		b.loop.Logger.Warn("replacing an outdated database, because the disk cannot hold it beside a snapshot", "shard", shard)
+		return
+	}
+	b.loop.Logger.Error("replica is damaged; it will be rebuilt from another replica", "shard", shard, "error", cause.Error())
 	kind := cluster.AlarmDamaged
 	if errors.Is(cause, errDiverged) {
 		kind = cluster.AlarmDiverged
 	}
-	b.alarms.raiseAlarm(record.Shard, kind, cause.Error())
-	r := &rebuild{rebuilder: b, shard: record.Shard, id: record.ID, cause: cause, damaged: record, nextReopenTime: b.loop.GetTime() + reopenInterval}
-	r.task, b.rebuilds = b.loop.StartTask(r.fetchReplacement), append(b.rebuilds, r)
+	b.alarms.raiseAlarm(shard, kind, cause.Error())
 }
 
 func (b *rebuilder) findRebuild(shard domain.ShardID) *rebuild {
@@ -108,6 +116,8 @@ func (r *rebuild) fetchReplacement(task *eventloop.Task) {
 	record := *b.manifest.findReplica(r.shard)
 	if errors.Is(r.cause, errDiverged) {
 		b.databases.moveDivergedDatabase(task, record)
+	} else if errors.Is(r.cause, errOutdated) {
+		b.databases.deleteOutdatedDatabase(task, record)
 	}
 	record.Generation++
 	for ; ; task.Sleep(rebuildRetryInterval) {

@@ -2,9 +2,12 @@ package raftgroup
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/storage/diskspace"
+	"github.com/rovana-cloud/kshard/internal/storage/engine"
 )
 
 // Pebble compacts only in response to writes, so a replica without writes would keep the space of
@@ -15,6 +18,7 @@ const (
 	// nearFullReclaimInterval repeats the compaction without new garbage, since a view or a
 	// restart may have kept the earlier garbage from it.
 	nearFullReclaimInterval = time.Minute
+	noSpaceReclaimDelay     = 10 * time.Second
 	// The time between two compactions is a multiple of the first one's duration.
 	idleReclaimDelayFactor     = 50
 	lowSpaceReclaimDelayFactor = 20
@@ -24,12 +28,14 @@ const (
 // reclaimer compacts the database of one group.
 type reclaimer struct {
 	loop       *eventloop.Loop
-	space      *diskSpace
+	space      *diskspace.Usage
 	databases  *databaseSet
 	hasGarbage bool
 	// cancelReclaim is nil unless a compaction is running.
 	cancelReclaim                   context.CancelFunc
 	reclaimEndTime, reclaimDuration time.Duration
+	// retryTime delays the next compaction after one that did not fit on the disk.
+	retryTime time.Duration
 }
 
 // ReportGarbage tells the group that an applied entry has deleted data from its database.
@@ -49,20 +55,24 @@ func (r *reclaimer) shouldReclaimSpace(applyTime time.Duration) bool {
 
 // reclaimSpace compacts the whole database if it has garbage that no write will remove soon.
 func (r *reclaimer) reclaimSpace(d *database, applyTime time.Duration) {
-	if r.cancelReclaim != nil || !r.shouldReclaimSpace(applyTime) {
+	if r.cancelReclaim != nil || r.loop.GetTime() < r.retryTime || !r.shouldReclaimSpace(applyTime) {
 		return
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	r.hasGarbage, r.cancelReclaim = false, cancel
-	db, startTime := d.db, r.loop.GetTime()
+	db, startTime, lacksSpace := d.db, r.loop.GetTime(), false
 	r.databases.useDatabase(d, func() error {
 		// Every key starts with a table's byte, which is below 0xff.
-		if err := db.Compact(ctx, []byte{0}, []byte{0xff}); ctx.Err() == nil {
-			return err
+		err := db.Compact(ctx, []byte{0}, []byte{0xff})
+		if lacksSpace = errors.Is(err, engine.ErrNoSpace); lacksSpace || ctx.Err() != nil {
+			return nil
 		}
-		return nil
+		return err
 	}, func(error) {
 		cancel()
+		if lacksSpace {
+			r.hasGarbage, r.retryTime = true, r.loop.GetTime()+noSpaceReclaimDelay
+		}
 		r.cancelReclaim, r.reclaimEndTime, r.reclaimDuration = nil, r.loop.GetTime(), r.loop.GetTime()-startTime
 	})
 }

@@ -88,6 +88,7 @@ func (r *reconfigurer) buildGroupReply() *wire.GroupReply {
 		reply.Replicas = append(reply.Replicas, wire.ReplicaStatus{
 			ID: replica, IsVoter: kind == raft.ProgressTypePeer,
 			IsActive: r.peers.isPeerActive(replica), IsCaughtUp: r.peers.isCaughtUp(replica, &progress),
+			SnapshotBytes: r.peers.getPeer(replica).snapshotBytes, MatchIndex: progress.Match,
 		})
 	})
 	return reply

@@ -10,7 +10,10 @@ import (
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
 )
 
-// relocator keeps a stalled replica, which has no leader or waits for a rebuild, from filling the
+// maxRelocatedBytes is well above the entries that a leader may have uncommitted.
+const maxRelocatedBytes = 32 << 20
+
+// relocator keeps a stalled replica, which has no leader or waits for a snapshot or a rebuild, from filling the
 // disk. The log retires its segments in order, so one old entry would retain the writes of all other
 // replicas. The relocator writes such entries again, at the end of the log.
 type relocator struct {
@@ -44,13 +47,17 @@ func (r *relocator) readStalledEntries(record replicaRecord) []*raftpb.Entry {
 	group, rebuilding := h.FindGroup(record.Shard), h.rebuilder.findRebuild(record.Shard)
 	// A complete copy relies on the entries that the log had when isRecentEnough accepted it.
 	canArchive := h.isVerified && rebuilding != nil && rebuilding.fetched == nil
-	if (!canArchive && (group == nil || group.leader != 0)) || h.log.GetRetentionIndex(record.ID, laggingLogFactor*h.getMaxLogBytes()) == 0 {
+	oldIndex := h.log.GetRetentionIndex(record.ID, laggingLogFactor*h.getMaxLogBytes())
+	// An entry that is known to be committed is released once it has been applied.
+	isStalled := group != nil && (group.leader == 0 || oldIndex > group.hardState.GetCommit())
+	if (!canArchive && !isStalled) || oldIndex == 0 {
 		return nil
 	}
 	// A replica with a database has truncated all but its uncommitted entries. One without may have
 	// many, of which any source of a rebuild is likely to lack only the newest.
-	start := h.log.FindSuffix(record.ID, max(h.getMaxLogBytes()/32, 1<<20))
+	start := h.log.FindSuffix(record.ID, maxRelocatedBytes)
 	if canArchive {
+		start = h.log.FindSuffix(record.ID, max(h.getMaxLogBytes()/32, 1<<20))
 		h.log.Archive(record.ID, start-1)
 	}
 	base, lastIndex := h.log.GetBounds(record.ID)

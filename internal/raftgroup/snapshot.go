@@ -22,6 +22,9 @@ const (
 	// follower that has not started, or has started, to fetch.
 	offerTimeout    = 500 * time.Millisecond
 	transferTimeout = 10 * time.Second
+	// While it writes one chunk, a follower keeps its transfer alive for at most maxKeepaliveDuration.
+	keepaliveInterval    = 2 * time.Second
+	maxKeepaliveDuration = 5 * time.Minute
 	// anyReplicaTerm, as the term of a chunkRequest, asks for the state of a replica that need not lead.
 	anyReplicaTerm = 0
 )

@@ -5,14 +5,17 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/storage/diskspace"
 )
 
 // snapshotFetcher copies the databases of other replicas, and throttles those copies together.
 type snapshotFetcher struct {
 	loop      *eventloop.Loop
 	databases *databaseSet
+	space     snapshotSpace
 	// mark is the disk's own.
 	mark           *DurableLSN
 	bytesPerSecond int64
@@ -21,47 +24,114 @@ type snapshotFetcher struct {
 }
 
 // fetchSnapshot copies the state of source, the leader of term, into a new database. It returns nil
-// after a failure.
+// after a failure, or if the copy does not fit on the disk.
 func (f *snapshotFetcher) fetchSnapshot(task *eventloop.Task, record replicaRecord, source domain.ReplicaID, term uint64) (fetched *database) {
+	byteCount, isAnswered := f.querySize(task, record, source, term)
+	if !isAnswered {
+		return nil
+	}
+	reservation := f.space.reserveSpace(task, record.Shard, byteCount)
+	if reservation == nil {
+		task.Sleep(spaceRetryInterval)
+		return nil
+	}
 	staged := &database{record: record}
 	defer func() {
-		if fetched == nil {
+		if f.space.releaseSpace(reservation); fetched == nil {
 			f.databases.retireDatabase(staged, retention{shouldDelete: true})
 		}
 	}()
-	if f.databases.awaitDatabase(task, staged, func() error { return f.databases.openPebble(staged, modeCreate) }) && f.fetchChunks(task, staged, source, term) {
+	if f.databases.awaitDatabase(task, staged, func() error { return f.databases.openPebble(staged, modeCreate) }) &&
+		f.fetchChunks(task, staged, f.newChunkClient(record, source, term), reservation) {
 		return staged
 	}
 	return nil
 }
 
-func (f *snapshotFetcher) fetchChunks(task *eventloop.Task, staged *database, source domain.ReplicaID, term uint64) bool {
-	request := &chunkRequest{Transfer: f.loop.Random.Uint64() | 1}
-	startTime, byteCount := f.loop.GetTime(), int64(0)
-	for failureCount, timeout := 0, chunkTimeout; failureCount < chunkRetryCount; {
-		request.peerHeader = peerHeader{Shard: staged.record.Shard, From: staged.record.ID, To: source, Term: term, Mark: *f.mark}
-		callTime := f.loop.GetTime()
-		message, _ := task.Call(source.GetNode(), request, timeout)
-		timeout = computeChunkTimeout(f.loop.GetTime() - callTime)
-		reply, ok := message.(*chunkReply)
-		if !ok {
-			failureCount++
-			continue
+// querySize returns the estimated size of a snapshot of source, or zero before format version 5.
+func (f *snapshotFetcher) querySize(task *eventloop.Task, record replicaRecord, source domain.ReplicaID, term uint64) (byteCount int64, isAnswered bool) {
+	if !f.loop.IsVersionActive(codec.Version5) {
+		return 0, true
+	}
+	client := f.newChunkClient(record, source, term)
+	client.request.IsSizeQuery = true
+	if reply := client.callSource(task); reply != nil {
+		return reply.TotalBytes, true
+	}
+	return 0, false
+}
+
+// chunkClient makes the calls of one transfer.
+type chunkClient struct {
+	mark    *DurableLSN
+	request chunkRequest
+	timeout time.Duration
+}
+
+func (f *snapshotFetcher) newChunkClient(record replicaRecord, source domain.ReplicaID, term uint64) *chunkClient {
+	header := peerHeader{Shard: record.Shard, From: record.ID, To: source, Term: term}
+	return &chunkClient{mark: f.mark, request: chunkRequest{peerHeader: header, Transfer: f.loop.Random.Uint64() | 1}, timeout: chunkTimeout}
+}
+
+// callSource returns nil if the source refuses the request or does not answer.
+func (c *chunkClient) callSource(task *eventloop.Task) *chunkReply {
+	for range chunkRetryCount {
+		request, callTime := c.request, task.Loop.GetTime()
+		request.Mark = *c.mark
+		message, _ := task.Call(request.To.GetNode(), &request, c.timeout)
+		c.timeout = computeChunkTimeout(task.Loop.GetTime() - callTime)
+		if reply, ok := message.(*chunkReply); ok && reply.IsRefused {
+			return nil
+		} else if ok {
+			return reply
 		}
-		staged.lineage = newLineage(slices.Concat(staged.lineage, reply.Lineage, lineage{source, staged.record.ID})...)
-		isAltered := reply.Checksum != 0 && reply.Checksum != computeEntryChecksum(reply.Batch)
-		if reply.IsRefused || isAltered || !f.databases.awaitDatabase(task, staged, func() error { return staged.writeChunk(reply) }) {
+	}
+	return nil
+}
+
+// runWithKeepalive repeats the request during work, since the source drops a silent transfer. A write to a
+// slow disk waits for the flush of a whole buffer.
+func (c *chunkClient) runWithKeepalive(loop *eventloop.Loop, work func() bool) bool {
+	keepalive := loop.StartTask(func(task *eventloop.Task) {
+		for range maxKeepaliveDuration / keepaliveInterval {
+			if task.Sleep(keepaliveInterval); len(c.request.Cursor) == 0 || c.callSource(task) == nil {
+				return
+			}
+		}
+	})
+	defer keepalive.Cancel()
+	return work()
+}
+
+func (f *snapshotFetcher) fetchChunks(task *eventloop.Task, staged *database, client *chunkClient, reservation *diskspace.Reservation) bool {
+	shard, startTime, byteCount := staged.record.Shard, f.loop.GetTime(), int64(0)
+	for {
+		reply := client.callSource(task)
+		if reply == nil || (reply.Checksum != 0 && reply.Checksum != computeEntryChecksum(reply.Batch)) {
+			return false
+		}
+		staged.lineage = newLineage(slices.Concat(staged.lineage, reply.Lineage, lineage{client.request.To, staged.record.ID})...)
+		client.request.Cursor = reply.NextCursor
+		var usage diskspace.Usage
+		if !client.runWithKeepalive(f.loop, func() bool {
+			return f.databases.awaitDatabase(task, staged, func() error {
+				usage = f.space.monitor.account.MeasureUsage()
+				return staged.writeChunk(reply)
+			})
+		}) {
 			return false
 		}
 		byteCount += int64(len(reply.Batch))
+		reservation.RecordWrite(int64(len(reply.Batch)))
 		if len(reply.NextCursor) == 0 {
-			f.loop.Logger.Info("fetched snapshot", "shard", request.Shard, "bytes", byteCount, "duration", f.loop.GetTime()-startTime)
+			f.loop.Logger.Info("fetched snapshot", "shard", shard, "bytes", byteCount, "duration", f.loop.GetTime()-startTime)
 			return f.databases.awaitDatabase(task, staged, func() error { return f.databases.files.writeLineage(staged.record, staged.lineage) })
 		}
-		request.Cursor, failureCount = reply.NextCursor, 0
+		if !f.space.canContinue(shard, byteCount, usage) {
+			return false
+		}
 		task.Sleep(max(startTime+f.getTransferDuration(byteCount), f.chargeSnapshotBytes(len(reply.Batch))) - f.loop.GetTime())
 	}
-	return false
 }
 
 // computeChunkTimeout takes the duration of the previous call. After a fast one, a lost chunk costs less than chunkTimeout.

@@ -1,6 +1,7 @@
 package raftgroup
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -33,6 +34,10 @@ type transfer struct {
 	database *database
 	// useCount counts the list of transfers and each chunk being read.
 	useCount int
+	// nextCursor follows the last chunk that was read. A request for it acknowledges sentBytes.
+	nextCursor []byte
+	sentBytes  int64
+	isComplete bool
 }
 
 func (t *transfer) release() {
@@ -63,6 +68,7 @@ func (s *snapshotSender) replaceTransfer(to domain.ReplicaID, next *transfer) {
 }
 
 func (s *snapshotSender) offerSnapshot(to domain.ReplicaID) {
+	s.peers.getPeer(to).needsSnapshot = true
 	if s.findTransfer(to) == nil {
 		s.replaceTransfer(to, &transfer{deadline: s.loop.GetTime() + offerTimeout})
 	}
@@ -71,7 +77,9 @@ func (s *snapshotSender) offerSnapshot(to domain.ReplicaID) {
 func (s *snapshotSender) expireTransfers() {
 	for _, t := range s.transfers {
 		if s.loop.GetTime() > t.deadline {
-			s.replaceTransfer(t.to, nil)
+			if s.replaceTransfer(t.to, nil); t.view != nil && !t.isComplete {
+				s.peers.getPeer(t.to).snapshotIndex = 0
+			}
 			// Raft ignores this if the follower has acknowledged the snapshot.
 			s.core.raft.ReportSnapshot(uint64(t.to), raft.SnapshotFailure)
 		}
@@ -79,7 +87,11 @@ func (s *snapshotSender) expireTransfers() {
 }
 
 func (s *snapshotSender) serveChunk(caller eventloop.Caller, request *chunkRequest, source *database) {
-	t := s.findTransfer(request.From)
+	if request.IsSizeQuery {
+		s.serveSize(caller, source)
+		return
+	}
+	t, recipient := s.findTransfer(request.From), s.peers.getPeer(request.From)
 	if t == nil || t.id != request.Transfer {
 		// A former leader could hold entries that the leader of request.Term lacks.
 		if len(request.Cursor) > 0 || (request.Term != anyReplicaTerm && !s.core.leadsTerm(request.Term)) {
@@ -89,7 +101,10 @@ func (s *snapshotSender) serveChunk(caller eventloop.Caller, request *chunkReque
 		t = &transfer{id: request.Transfer, view: source.openView(), database: source}
 		t.database.useCount++
 		s.replaceTransfer(request.From, t)
-		s.peers.getPeer(request.From).snapshotIndex = t.index
+		recipient.snapshotIndex, recipient.needsSnapshot = t.index, true
+	}
+	if bytes.Equal(request.Cursor, t.nextCursor) {
+		recipient.snapshotBytes = t.sentBytes
 	}
 	t.deadline = s.loop.GetTime() + transferTimeout
 	t.useCount++
@@ -99,8 +114,21 @@ func (s *snapshotSender) serveChunk(caller eventloop.Caller, request *chunkReque
 			s.loop.Reply(caller, reply)
 		}
 		if len(reply.NextCursor) == 0 {
-			t.deadline = s.loop.GetTime() + chunkTimeout + offerTimeout
+			t.deadline, t.isComplete = s.loop.GetTime()+chunkTimeout+offerTimeout, err == nil && !reply.IsRefused
+		} else if bytes.Equal(request.Cursor, t.nextCursor) {
+			t.nextCursor, t.sentBytes = reply.NextCursor, t.sentBytes+int64(len(reply.Batch))
 		}
+	})
+}
+
+func (s *snapshotSender) serveSize(caller eventloop.Caller, source *database) {
+	reply := &chunkReply{}
+	s.databases.useDatabase(source, func() error {
+		reply.TotalBytes = source.db.EstimateCopySize()
+		return nil
+	}, func(err error) {
+		reply.IsRefused = err != nil
+		s.loop.Reply(caller, reply)
 	})
 }
 

@@ -64,3 +64,39 @@ func TestSnapshotSurvivesChunksThatSuddenlyTakeSeconds(t *testing.T) {
 	require.True(t, c.RunUntil(2*time.Minute, func() bool { return lagging.getGroup().GetAppliedIndex() >= index }))
 	require.Greater(t, replyCount, 40)
 }
+
+func TestSnapshotSurvivesAWriteThatOutlastsTheTransferTimeout(t *testing.T) {
+	c, lagging, index := startClusterWithLaggingNode(t)
+	chunkCount, transfers := 0, map[uint64]bool{}
+	c.Filter = func(_, _ domain.NodeID, message wire.Message) bool {
+		if request, ok := message.(*chunkRequest); ok && len(request.Cursor) > 0 {
+			if chunkCount, transfers[request.Transfer] = chunkCount+1, true; chunkCount == 10 {
+				lagging.WorkStallRate = 1
+			}
+		}
+		return true
+	}
+	c.waitUntil("the disk stalls", func() bool { return lagging.WorkStallRate > 0 })
+	c.RunFor(2 * transferTimeout)
+	lagging.WorkStallRate = 0
+	lagging.ResumeWork()
+	c.waitUntilApplied(lagging, index)
+	require.Len(t, transfers, 1)
+}
+
+func TestSnapshotConvergesIfItsWritesExceedAQuarterOfTheFreeSpace(t *testing.T) {
+	c := startCluster(t, 3, Options{MaxLogBytes: 1 << 10, SnapshotChunkBytes: 16 << 10, SnapshotBytesPerSecond: 100 << 10})
+	leader, followers := c.waitForLeader(c.nodes)
+	c.isolateNode(followers[0])
+	c.commitRandomBytes(leader, 1<<20)
+	c.RunFor(5 * maintenanceInterval)
+	leader.setFreeBytes(8 << 20)
+	c.Filter = nil
+	var index uint64
+	for range 400 { // A snapshot takes 10 s, in which other shards write 4 MiB to the log.
+		leader.Run(func() { leader.host.SetValue("filler", make([]byte, 20<<10), nil) })
+		index = c.commitEntry(leader, []byte("x"))
+		c.RunFor(tickInterval)
+	}
+	require.Greater(t, followers[0].getGroup().GetAppliedIndex()+5, index)
+}

@@ -1,35 +1,68 @@
 package raftgroup
 
-import "github.com/cockroachdb/pebble/v2/vfs"
+import (
+	"time"
 
-const (
-	maxReservedBytes = 2 << 30
-	maxLowSpaceBytes = 8 << 30
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/storage/diskspace"
+	"github.com/rovana-cloud/kshard/internal/storage/engine"
 )
 
-// diskSpace classifies the last measured usage of the disk.
-type diskSpace struct{ usage vfs.DiskUsage }
+// A measurement does not show the write buffers. They are limited to 1/bufferDiskDivisor of the disk's capacity
+// and 1/bufferFreeDivisor of its free space, but not below minBufferBytes.
+const (
+	bufferDiskDivisor = 40
+	bufferFreeDivisor = 8
+	minBufferBytes    = 1 << 20
+)
 
-// GetReserve returns the size of the disk's reserve, a fifth of its capacity or 2 GiB if that is less,
-// and the part of it that is free. Deletes, compaction and a limited rate of updates run in the reserve.
-func (s *diskSpace) GetReserve() (totalBytes, freeBytes int64) {
-	reserve := min(s.usage.TotalBytes/5, maxReservedBytes)
-	return int64(reserve), int64(min(s.usage.AvailBytes, reserve))
+// spaceMonitor measures the node's disk, and holds the last result for the loop.
+type spaceMonitor struct {
+	loop    *eventloop.Loop
+	account *diskspace.Account
+	buffers *engine.Pool
+
+	usage                   diskspace.Usage
+	measurementTime         time.Duration
+	isMeasuring, hasBallast bool
 }
 
-// IsNearFull reports whether a part of the reserve is in use.
-func (s *diskSpace) IsNearFull() bool {
-	totalBytes, freeBytes := s.GetReserve()
-	return freeBytes < totalBytes
+// GetDiskUsage returns the last measurement of the node's disk.
+func (h *Host) GetDiskUsage() diskspace.Usage { return h.space.usage }
+
+// IsNearFull is that of diskspace.Usage.
+func (h *Host) IsNearFull() bool { return h.space.usage.IsNearFull() }
+
+// IsLowOnSpace is that of diskspace.Usage.
+func (h *Host) IsLowOnSpace() bool { return h.space.usage.IsLowOnSpace() }
+
+// startMeasurement runs in each tick. One second of writes can cross several floors of a small disk, so
+// only a disk that is not low on space is measured less often.
+func (m *spaceMonitor) startMeasurement() {
+	if m.isMeasuring || (!m.usage.IsLowOnSpace() && m.loop.GetTime()-m.measurementTime < maintenanceInterval) {
+		return
+	}
+	m.isMeasuring, m.measurementTime = true, m.loop.GetTime()
+	usage, hasBallast := m.usage, m.hasBallast
+	m.loop.RunInBackground(func() {
+		if !hasBallast {
+			hasBallast, _ = m.account.CreateBallast() // The next measurement tries again.
+		}
+		usage = m.account.MeasureUsage()
+	}, func() {
+		m.isMeasuring, m.hasBallast = false, hasBallast
+		m.setUsage(usage)
+	})
 }
 
-func (s *diskSpace) getLowSpaceBytes() uint64 { return min(s.usage.TotalBytes/10*3, maxLowSpaceBytes) }
+// measureUsage returns a new measurement.
+func (m *spaceMonitor) measureUsage(task *eventloop.Task) (usage diskspace.Usage) {
+	task.RunInBackground(func() { usage = m.account.MeasureUsage() })
+	return usage
+}
 
-// IsLowOnSpace reports whether the disk is near full or approaches that: it has less than 30% of its
-// capacity left, or 8 GiB if that is less.
-func (s *diskSpace) IsLowOnSpace() bool { return s.usage.AvailBytes < s.getLowSpaceBytes() }
-
-// GetSpareBytes returns what the disk can take before it is low on space, or zero if that is unknown.
-func (s *diskSpace) GetSpareBytes() int64 {
-	return max(int64(s.usage.AvailBytes)-int64(s.getLowSpaceBytes()), 0)
+func (m *spaceMonitor) setUsage(usage diskspace.Usage) {
+	if m.usage = usage; usage.TotalBytes > 0 {
+		m.buffers.SetDiskSpace(min(usage.TotalBytes/bufferDiskDivisor, max(usage.FreeBytes/bufferFreeDivisor, minBufferBytes)), usage.IsLowOnSpace())
+	}
 }

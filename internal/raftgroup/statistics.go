@@ -32,7 +32,7 @@ type GroupStatistics struct {
 func (h *Host) GetStatistics() Statistics {
 	statistics := Statistics{
 		IsVerified: h.isVerified, IsLowOnSpace: h.IsLowOnSpace(), IsNearFull: h.IsNearFull(),
-		DiskBytes: h.usage.TotalBytes, AvailableBytes: h.usage.AvailBytes,
+		DiskBytes: uint64(h.space.usage.TotalBytes), AvailableBytes: uint64(h.space.usage.FreeBytes),
 		LogWrites: h.writer.durations, LogWriteAge: h.writer.getWriteAge(), Scrub: h.scrubber.statistics, Alarms: h.ListAlarms(),
 	}
 	if h.isVerified { // Otherwise the log may be closing.

@@ -10,6 +10,8 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/payload"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/raftgroup"
+	"github.com/rovana-cloud/kshard/internal/storage/diskspace"
 	"github.com/rovana-cloud/kshard/internal/storage/mvcc"
 )
 
@@ -42,19 +44,20 @@ type reserveBudget struct {
 }
 
 // chargeUpdate reports whether write requires an existing key and is within the budget of its class.
-func (b *reserveBudget) chargeUpdate(shard domain.ShardID, write *wire.Write) bool {
+func (b *reserveBudget) chargeUpdate(group *raftgroup.Group, write *wire.Write) bool {
 	if !slices.ContainsFunc(write.Compares, func(compare wire.Compare) bool {
 		return compare.Field == wire.CompareModRevision && compare.Operator == wire.OperatorEqual && compare.Operand > 0
 	}) {
 		return false
 	}
-	host := b.service.host
-	totalBytes, freeBytes := host.GetReserve()
+	host, usage := b.service.host, group.GetFullestDisk()
+	totalBytes := usage.GetFloorBytes(diskspace.FloorGrowth)
+	freeBytes := min(usage.FreeBytes, totalBytes)
 	// Renewals have a constant rate, so their history is on the disk already and does not grow.
 	if b.isLease(write) && freeBytes >= totalBytes/4 {
 		return true
 	}
-	class := updateClass{shard, payload.HasDeletionTimestamp(write.Value), b.isLease(write)}
+	class := updateClass{group.Shard, payload.HasDeletionTimestamp(write.Value), b.isLease(write)}
 	bucket, shardBytes := b.buckets[class], float64(freeBytes)/float64(len(host.ListGroups()))
 	rate := max(rateShare*shardBytes/historyLifetime.Seconds(), 1)
 	bucket.Capacity = burstShare * shardBytes

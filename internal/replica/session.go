@@ -107,7 +107,7 @@ func (l *leader) admitWrite(candidate *attempt) wire.Status {
 	case l.rounds.queuedBytes > maxQueuedBytes, l.exceedsShare(2 * nodeBytes),
 		len(write.Value) > large.MinBytes && !l.largeWrites.admitAttempt(candidate, l.rounds.queuedBytes > large.BacklogBytes || l.exceedsShare(nodeBytes), l.loop.GetTime()):
 		return wire.StatusBusy
-	case l.needsReserve(write) && !l.service.reserve.chargeUpdate(l.group.Shard, write):
+	case l.needsReserve(write) && !l.service.reserve.chargeUpdate(l.group, write):
 		return wire.StatusNoSpace
 	case !l.source.admitWrite(write):
 		return wire.StatusBusy

@@ -21,12 +21,14 @@ const (
 	AlarmNoMajority AlarmKind = "no_majority"
 	// AlarmUnknownEntries reports a replica with committed entries that its leader lacks. It keeps its files.
 	AlarmUnknownEntries AlarmKind = "unknown_entries"
+	// AlarmNoSpace reports a replica that needs a snapshot which does not fit on its disk.
+	AlarmNoSpace AlarmKind = "no_space"
 	// AlarmDamagedLog reports damage in the log that a node's replicas share. It has no shard.
 	AlarmDamagedLog AlarmKind = "damaged_log"
 )
 
 // ReplicaAlarmKinds are the kinds that concern one replica.
-var ReplicaAlarmKinds = []AlarmKind{AlarmDamaged, AlarmAlteredValue, AlarmDiverged, AlarmNoMajority, AlarmUnknownEntries}
+var ReplicaAlarmKinds = []AlarmKind{AlarmDamaged, AlarmAlteredValue, AlarmDiverged, AlarmNoMajority, AlarmUnknownEntries, AlarmNoSpace}
 
 // Alarm is a defect that a node has found in its stored data.
 type Alarm struct {

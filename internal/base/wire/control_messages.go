@@ -144,6 +144,9 @@ type ReplicaStatus struct {
 	// IsActive reports that the leader has heard from the replica within an election timeout.
 	IsActive   bool
 	IsCaughtUp bool
+	// SnapshotBytes is what the replica has acknowledged of its last snapshot, and MatchIndex of the log. Both are zero before format version 5.
+	SnapshotBytes int64
+	MatchIndex    uint64
 }
 
 // Code implements codec.Coder.
@@ -152,6 +155,10 @@ func (m *ReplicaStatus) Code(c *codec.Codec) {
 	c.CodeBool(&m.IsVoter)
 	c.CodeBool(&m.IsActive)
 	c.CodeBool(&m.IsCaughtUp)
+	if c.HasVersion(codec.Version5) {
+		codec.CodeInt(c, &m.SnapshotBytes)
+		codec.CodeInt(c, &m.MatchIndex)
+	}
 }
 
 // GroupReply answers ReconfigureRequest, TransferRequest and GroupRequest.

@@ -174,8 +174,10 @@ type Report struct {
 	IsLowOnSpace, IsNearFull bool
 	// SpareBytes is what the disk can take before it is low on space. Without IsLowOnSpace, zero means unknown.
 	SpareBytes int64
-	Latencies  health.Sample
-	Alarms     []cluster.Alarm
+	// UsableBytes is what the disk can take before it is near full. It is zero before format version 5.
+	UsableBytes int64
+	Latencies   health.Sample
+	Alarms      []cluster.Alarm
 	// LacksSequencer reports that the node's allocations do not complete, and IsWithdrawn that its
 	// gateway accepts no clients.
 	LacksSequencer, IsWithdrawn bool
@@ -212,6 +214,9 @@ func (m *Report) Code(c *codec.Codec) {
 		codec.CodeInt(c, &m.CPUPercent)
 		codec.CodeInt(c, &m.WatchLag)
 		c.CodeBool(&m.IsCold)
+	}
+	if c.HasVersion(codec.Version5) {
+		codec.CodeInt(c, &m.UsableBytes)
 	}
 }
 

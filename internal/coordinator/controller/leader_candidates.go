@@ -14,7 +14,7 @@ import (
 
 // The reasons why a node should not lead, by rising weight. Their sum is the node's cost.
 const (
-	// costUnproven marks a node that is cold or penalized. It receives leaderships last, but keeps those that it has.
+	// costUnproven marks a node that is cold, near full or penalized. It receives leaderships last, but keeps those that it has.
 	costUnproven = 1 << iota
 	costSlow
 	// costUnreachableShard counts only for the catalog, once for each group of which the node reaches no majority.
@@ -79,7 +79,8 @@ func (c *leaderController) getCost(state *cluster.State, shard cluster.Shard, no
 	if c.getCandidate(node).detector.SlowResource != "" {
 		cost += costSlow
 	}
-	if c.getCandidate(node).penalty.IsActive || c.nodes.isStopped(*record) || c.nodes.getFailures(*record).Penalty.GetLevel() > 1 || contact.Report.IsCold {
+	if c.getCandidate(node).penalty.IsActive || c.nodes.isStopped(*record) || c.nodes.getFailures(*record).Penalty.GetLevel() > 1 ||
+		contact.Report.IsCold || contact.Report.IsNearFull {
 		cost += costUnproven
 	}
 	return cost

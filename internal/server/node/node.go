@@ -185,7 +185,8 @@ func (n *Node) createReport() catalog.Report {
 	report.UnreachablePeers = n.monitor.ListUnreachablePeers()
 	if n.Host != nil {
 		report.IsLowOnSpace, report.IsNearFull = n.Host.IsLowOnSpace(), n.Host.IsNearFull()
-		report.SpareBytes, report.Latencies = n.Host.GetSpareBytes(), n.meter.GetSample()
+		report.SpareBytes, report.UsableBytes = n.Host.GetDiskUsage().GetSpareBytes(), n.Host.GetDiskUsage().GetUsableBytes()
+		report.Latencies = n.meter.GetSample()
 		report.Alarms, report.IsCold = n.Host.ListAlarms(), !n.service.IsWarm()
 	}
 	if n.Gateway != nil {

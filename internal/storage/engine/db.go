@@ -66,11 +66,14 @@ func Open(directory string, options *pebble.Options, pool *Pool) (*DB, error) {
 			return policy
 		}
 	}
+	if pool.account != nil {
+		limitCompactionSpace(options, pool, scheduler)
+	}
 	files := &readFS{FS: options.FS}
 	options.FS = files
 	reportError := options.EventListener.BackgroundError
 	options.EventListener.BackgroundError = func(err error) {
-		if !errors.Is(err, pebble.ErrCancelledCompaction) {
+		if !errors.Is(err, pebble.ErrCancelledCompaction) && !errors.Is(err, ErrNoSpace) {
 			reportError(err)
 		}
 	}
@@ -127,6 +130,7 @@ func getFlushCount(size int64) int {
 }
 
 // Compact flushes the database, compacts the keys in [start, end), and waits for the deletion of unused files.
+// After ErrNoSpace, the database is intact.
 func (d *DB) Compact(ctx context.Context, start, end []byte) error {
 	if err := d.Flush(); err != nil {
 		return err

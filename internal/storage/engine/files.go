@@ -21,6 +21,13 @@ func (d *DB) GetDiskUsage() int64 {
 	return int64(metrics.DiskSpaceUsage())
 }
 
+// EstimateCopySize returns about what a copy of the database's records takes on a disk. It includes deleted records until their compaction.
+func (d *DB) EstimateCopySize() int64 {
+	metrics := d.stored.Metrics()
+	liveShare := float64(metrics.BlobFiles.ReferencedValueSize) / float64(max(metrics.BlobFiles.ValueSize, 1))
+	return metrics.Total().TablesSize + int64(liveShare*float64(metrics.BlobFiles.LiveSize)) + d.pool.getBufferSize(d)
+}
+
 // CreateCheckpoint links or copies the files of the flushed state into directory, which must not exist.
 func (d *DB) CreateCheckpoint(directory string) error { return d.stored.Checkpoint(directory) }
 
@@ -93,7 +100,7 @@ func (fs *verifyingFS) Open(path string, options ...vfs.OpenOption) (vfs.File, e
 
 // Create implements vfs.FS. A rewrite creates its output before it reads its input.
 func (fs *verifyingFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if category == "pebble-blob-file-rewrite" {
+	if category == rewriteCategory {
 		for input := (FileVerifier{fs: fs.FS, path: fs.PathJoin(fs.PathDir(path), *fs.rewrittenName.Load())}); !input.IsComplete(); {
 			if _, err := input.VerifyNextBlocks(); err != nil {
 				return nil, fs.handler.ConvertFileError(input.path, err)

@@ -3,6 +3,8 @@ package engine
 import (
 	"sync"
 	"sync/atomic"
+
+	"github.com/rovana-cloud/kshard/internal/storage/diskspace"
 )
 
 const lowSpaceGarbageRatio = 0.05
@@ -16,6 +18,8 @@ type Pool struct {
 	memoryLimit, maxBufferSize int64
 	batches                    batchMemory
 	isLowOnSpace               atomic.Bool
+	// account is nil if compactions reserve no disk space.
+	account *diskspace.Account
 
 	// mutex is acquired after DB.mutex.
 	mutex    sync.Mutex
@@ -44,6 +48,23 @@ func (p *Pool) SetDiskSpace(size int64, isLowOnSpace bool) {
 	defer p.mutex.Unlock()
 	p.limit = min(p.memoryLimit, size)
 	p.flushLargestBuffers()
+}
+
+// SetAccount makes the compactions of the pool's databases reserve their disk space. No database may be open.
+func (p *Pool) SetAccount(account *diskspace.Account) { p.account = account }
+
+// GetTotalSize returns the bytes that have not been flushed.
+func (p *Pool) GetTotalSize() int64 {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.totalSize
+}
+
+// getBufferSize returns the size of the active buffer of db.
+func (p *Pool) getBufferSize(db *DB) int64 {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.filling[db] + p.scheduled[db]
 }
 
 // IsNearlyFull reports whether commits will soon wait for the running flushes.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -35,6 +36,13 @@ func (s *guardedScheduler) enableCompactions() {
 	}
 }
 
+// suspendCompactions starts none until the next flush or a delay. Pebble would repeat a failed one at once.
+func (s *guardedScheduler) suspendCompactions() {
+	const retryDelay = 10 * time.Second
+	s.isEnabled.Store(false)
+	time.AfterFunc(retryDelay, s.enableCompactions)
+}
+
 // TrySchedule implements pebble.CompactionScheduler.
 func (s *guardedScheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
 	if !s.isEnabled.Load() {
@@ -53,10 +61,13 @@ func (s *guardedScheduler) UpdateGetAllowedWithoutPermission() {
 
 // Register implements pebble.CompactionScheduler.
 func (s *guardedScheduler) Register(goroutineCount int, db pebble.DBForCompaction) {
-	s.CompactionScheduler.Register(goroutineCount, scheduledDB{db})
+	s.CompactionScheduler.Register(goroutineCount, scheduledDB{db, &s.isEnabled})
 }
 
-type scheduledDB struct{ pebble.DBForCompaction }
+type scheduledDB struct {
+	pebble.DBForCompaction
+	isEnabled *atomic.Bool
+}
 
 // Schedule implements pebble.DBForCompaction.
 func (d scheduledDB) Schedule(grant pebble.CompactionGrantHandle) (isScheduled bool) {
@@ -68,5 +79,5 @@ func (d scheduledDB) Schedule(grant pebble.CompactionGrantHandle) (isScheduled b
 			isScheduled = d.Schedule(grant)
 		}
 	}()
-	return d.DBForCompaction.Schedule(grant)
+	return d.isEnabled.Load() && d.DBForCompaction.Schedule(grant)
 }

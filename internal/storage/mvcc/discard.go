@@ -2,10 +2,12 @@ package mvcc
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/storage/engine"
 )
 
 // Discard raises the compaction revision to at least compactRevision, and does one step of garbage
@@ -28,7 +30,11 @@ func (w *Writer) HasImportedChanges() bool {
 // CompactImportedLog frees the disk space of the discarded imported changes. Pebble does not do that
 // after the last of them, since no later write overlaps their files.
 func (s *Store) CompactImportedLog() error {
-	return s.db.Compact(context.Background(), []byte{tableImportedIndex}, []byte{tableImportedLog + 1})
+	err := s.db.Compact(context.Background(), []byte{tableImportedIndex}, []byte{tableImportedLog + 1})
+	if errors.Is(err, engine.ErrNoSpace) {
+		return nil // A node that is near full repeats the compaction of its databases.
+	}
+	return err
 }
 
 // collectGarbage runs the first phase that has work, since a phase cannot read another's batch.

@@ -1,0 +1,66 @@
+package raftgroup
+
+import (
+	"slices"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/storage/diskspace"
+)
+
+// The log cannot wait for space, so a leader limits the entries instead. If a majority has space, the group
+// continues without the replicas that have none. Otherwise it accepts only what its fullest replica can store.
+
+// canStoreEntries is false for a peer that is silent or needs a snapshot. Its free space is then unknown or of no use.
+func (s *peerSet) canStoreEntries(id domain.ReplicaID) bool {
+	return id == s.core.ID || (s.isPeerActive(id) && !s.getPeer(id).needsSnapshot)
+}
+
+// hasSpace reports whether the replica can store entries, and is known to have at least floor free.
+func (g *Group) hasSpace(id domain.ReplicaID, floor diskspace.Floor) bool {
+	if id == g.ID {
+		return !g.host.space.usage.IsBelow(floor)
+	}
+	known := g.peers.getPeer(id)
+	return g.peers.canStoreEntries(id) && (!known.isNearFull || (known.usage.TotalBytes > 0 && !known.usage.IsBelow(floor)))
+}
+
+// IsNearFull reports whether the leader must refuse growth: a commit needs a voter that is near full, or its own disk has no room for the log.
+func (g *Group) IsNearFull() bool {
+	if g.host.space.usage.IsBelow(diskspace.FloorAppend) {
+		return true
+	}
+	hasNearFullVoter := g.host.IsNearFull() ||
+		slices.ContainsFunc(g.applied.Voters, func(id domain.ReplicaID) bool { return g.peers.getPeer(id).isNearFull && g.peers.isPeerActive(id) })
+	return hasNearFullVoter && !g.applied.hasQuorum(func(id domain.ReplicaID) bool { return g.hasSpace(id, diskspace.FloorGrowth) })
+}
+
+// GetFullestDisk returns the usage with the least free space among the voters that receive the leader's entries.
+func (g *Group) GetFullestDisk() diskspace.Usage {
+	fullest := g.host.space.usage
+	for _, id := range g.applied.Voters {
+		usage := g.peers.getPeer(id).usage
+		if usage.TotalBytes > 0 && fullest.HasFreeBytes(usage.FreeBytes) && g.peers.canStoreEntries(id) && !g.shouldWithholdEntries(id) {
+			fullest = usage
+		}
+	}
+	return fullest
+}
+
+// shouldWithholdEntries reports whether the peer has no room for entries, and a quorum has much more. The
+// catalog is exempt, because it does not grow with the load.
+func (g *Group) shouldWithholdEntries(id domain.ReplicaID) bool {
+	return g.peers.getPeer(id).usage.IsBelow(diskspace.FloorAppend) && g.Shard != domain.CatalogShard &&
+		g.applied.hasQuorum(func(voter domain.ReplicaID) bool { return g.hasSpace(voter, diskspace.FloorSnapshot) })
+}
+
+// transferIfOutOfSpace passes the leadership to a voter with space, before the leader's disk makes the group refuse growth.
+func (g *Group) transferIfOutOfSpace() {
+	if !g.isLeader || !g.host.space.usage.IsBelow(diskspace.FloorLeadership) || g.Shard == domain.CatalogShard {
+		return
+	}
+	for _, id := range g.applied.Voters {
+		if g.hasSpace(id, diskspace.FloorSnapshot) && !g.latencies.isSlowSuccessor(id.GetNode()) && g.transferrer.transferLeadership(id.GetNode()) {
+			return
+		}
+	}
+}

@@ -1,0 +1,94 @@
+package raftgroup
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/storage/diskspace"
+)
+
+// errOutdated is the cause of a rebuild that first deletes the replica's database.
+var errOutdated = errors.New("the database is outdated, and a snapshot fits only in its space")
+
+// discardOutdatedDatabases lets a lagging replica catch up although its disk cannot hold two copies. The replica
+// keeps its log and its votes. The task handles one replica at a time, and runs as long as the host.
+func (h *Host) discardOutdatedDatabases(task *eventloop.Task) {
+	for ; ; task.Sleep(spaceRetryInterval) {
+		for _, group := range h.listActiveGroups() {
+			if group.shouldDiscardDatabase(task) {
+				group.database.recordDamage(errOutdated)
+				h.stopDamagedGroups()
+			}
+		}
+	}
+}
+
+// shouldDiscardDatabase is false for a replica that applies any entry meanwhile.
+func (g *Group) shouldDiscardDatabase(task *eventloop.Task) bool {
+	d, index := g.database, g.applied.Index
+	isStalled := func() bool { return g.isLaggingForSpace() && g.database == d && g.applied.Index == index }
+	if !isStalled() {
+		return false
+	}
+	task.Sleep(spaceRetryInterval)
+	return isStalled() && g.fitsOnlyWithout(task, d) && isStalled() && g.isDatabaseRedundant(task) && isStalled()
+}
+
+// isLaggingForSpace is false while the node writes a snapshot, whose installation will return space.
+func (g *Group) isLaggingForSpace() bool {
+	h := g.host
+	if !h.isVerified || g.isStopped || g.isRaftLeader || g.leader == 0 || g.applied.Index == 0 || g.peerCommitIndex <= g.applied.Index ||
+		h.fetcher.space.reservationCount > 0 || len(h.databases.retiring) > 0 || g.receiver.staged != nil || g.receiver.isInstalling {
+		return false
+	}
+	return h.alarms.isActive(g.Shard, cluster.AlarmNoSpace) || h.space.usage.IsBelow(diskspace.FloorAppend)
+}
+
+// fitsOnlyWithout reports whether the leader's state fits on the disk if d is deleted, and not otherwise.
+func (g *Group) fitsOnlyWithout(task *eventloop.Task, d *database) bool {
+	byteCount, _ := g.host.fetcher.querySize(task, d.record, g.leader, g.GetTerm())
+	var ownBytes int64
+	if byteCount == 0 || !g.host.databases.awaitDatabase(task, d, func() error {
+		ownBytes = d.db.GetDiskUsage()
+		return nil
+	}) {
+		return false
+	}
+	usage := g.host.space.measureUsage(task)
+	// The margin covers the error of the estimate, and the growth until the snapshot starts.
+	requiredBytes := byteCount + byteCount/16 + usage.GetFloorBytes(diskspace.FloorSnapshot)
+	return !usage.HasFreeBytes(byteCount+usage.GetFloorBytes(diskspace.FloorSnapshot)) && usage.HasFreeBytes(requiredBytes-ownBytes)
+}
+
+// isDatabaseRedundant reports whether a quorum of other voters has applied every entry that the replica has.
+func (g *Group) isDatabaseRedundant(task *eventloop.Task) bool {
+	last, isRead := g.forkDetector.readHistoryPoint(task)
+	var holders []domain.ReplicaID
+	for _, voter := range g.applied.Voters {
+		if isRead && voter.GetNode() != g.loop.ID {
+			message, _ := task.Call(voter.GetNode(), &deletionQuery{Shard: g.Shard, Last: last}, deletionQueryTimeout)
+			if reply, ok := message.(*deletionReply); ok && reply.IsRedundant {
+				holders = append(holders, voter)
+			}
+		}
+	}
+	return last.Index == g.applied.Index && g.appender.hasFinalPosition() && !g.IsDisputed() && !g.forkDetector.isForked &&
+		g.applied.hasQuorum(func(id domain.ReplicaID) bool { return slices.Contains(holders, id) })
+}
+
+// deleteOutdatedDatabase renames the directory first, so that a crash leaves the manifest's database whole or missing.
+func (s *databaseSet) deleteOutdatedDatabase(task *eventloop.Task, record replicaRecord) {
+	s.waitForRetiredDatabases(task, record.ID)
+	files, placeholder := s.files, &database{record: record}
+	defer s.retireDatabase(placeholder, retention{}) // A deletion of the replica waits for it.
+	s.awaitDatabase(task, placeholder, func() error {
+		path := files.getStorePath(getDirectoryPrefix(record.ID) + "outdated")
+		if err := errors.Join(files.fs.Rename(files.getStorePath(record.getDirectoryName()), path), files.syncDirectory(files.getStorePath(""))); err != nil {
+			return err
+		}
+		return errors.Join(files.fs.RemoveAll(path), files.syncDirectory(files.getStorePath("")))
+	})
+}

@@ -1,0 +1,165 @@
+package raftgroup
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+)
+
+// The reserve of a disk of smallDiskBytes is 2 MiB.
+const smallDiskBytes = 10 << 20
+
+func sumFileSizes(fs vfs.FS, path string) (byteCount int64) {
+	if info, err := fs.Stat(path); err == nil && !info.IsDir() {
+		return info.Size()
+	}
+	names, _ := fs.List(path) // The path may have been deleted.
+	for _, name := range names {
+		byteCount += sumFileSizes(fs, fs.PathJoin(path, name))
+	}
+	return byteCount
+}
+
+// setFreeBytes gives the node a disk of smallDiskBytes, whose free space follows its files from now on.
+func (n *testNode) setFreeBytes(freeBytes int64) (getFreeBytes func() int64) {
+	disk := n.disk
+	limit := sumFileSizes(disk, testDirectory) + freeBytes
+	getFreeBytes = func() int64 { return limit - sumFileSizes(disk, testDirectory) }
+	n.getDiskUsage.Store(new(func() (vfs.DiskUsage, error) {
+		return vfs.DiskUsage{TotalBytes: smallDiskBytes, AvailBytes: uint64(max(getFreeBytes(), 0))}, nil
+	}))
+	return getFreeBytes
+}
+
+func (n *testNode) isWaitingForSpace() bool {
+	return n.host.alarms.isActive(testShard, cluster.AlarmNoSpace)
+}
+
+// commitRandomBytes takes a tick for each entry of 64 KiB.
+func (c *testCluster) commitRandomBytes(leader *testNode, byteCount int) (index uint64) {
+	for range byteCount / (64 << 10) {
+		data := make([]byte, 64<<10)
+		for offset := range data {
+			data[offset] = byte(leader.Loop.Random.Uint32())
+		}
+		data[0] = 'x' // The first byte of an entry is its format version.
+		index = c.commitEntry(leader, data)
+		c.RunFor(tickInterval)
+	}
+	return index
+}
+
+// startClusterWithOutdatedNode returns an isolated follower that has 3 MiB of the leader's 4 MiB, and needs a snapshot to reach index.
+func startClusterWithOutdatedNode(t *testing.T) (c *testCluster, outdated, other *testNode, index uint64) {
+	c = startCluster(t, 3, Options{MaxLogBytes: 1 << 10, SnapshotChunkBytes: 64 << 10})
+	leader, followers := c.waitForLeader(c.nodes)
+	c.commitRandomBytes(leader, 3<<20)
+	c.isolateNode(followers[0])
+	index = c.commitRandomBytes(leader, 1<<20)
+	c.RunFor(5 * maintenanceInterval)
+	return c, followers[0], followers[1], index
+}
+
+func TestSnapshotWaitsUntilItFits(t *testing.T) {
+	for _, isSizeKnown := range []bool{true, false} {
+		t.Run(fmt.Sprint("size_known=", isSizeKnown), func(t *testing.T) {
+			c, outdated, _, index := startClusterWithOutdatedNode(t)
+			require.True(t, outdated.Loop.IsVersionActive(codec.Version5))
+			getFreeBytes := outdated.setFreeBytes(600 << 10)
+			c.Filter = func(_, _ domain.NodeID, message wire.Message) bool {
+				if reply, ok := message.(*chunkReply); ok && !isSizeKnown {
+					reply.TotalBytes = 0
+				}
+				return true
+			}
+			require.False(t, c.RunUntil(testTimeout, func() bool { return getFreeBytes() <= 0 }), "the disk is full")
+			require.True(t, outdated.isWaitingForSpace())
+			outdated.setFreeBytes(smallDiskBytes)
+			c.waitUntilApplied(outdated, index)
+			require.False(t, outdated.isWaitingForSpace())
+		})
+	}
+}
+
+func TestOutdatedDatabaseIsDeletedOnlyOnceAQuorumHasItsEntries(t *testing.T) {
+	c, outdated, other, index := startClusterWithOutdatedNode(t)
+	getFreeBytes, oldDatabase := outdated.setFreeBytes(2<<20), outdated.getGroup().database
+	c.Filter = func(_, to domain.NodeID, message wire.Message) bool {
+		_, isQuery := message.(*deletionQuery)
+		return !isQuery || to != other.id
+	}
+	require.False(t, c.RunUntil(testTimeout, oldDatabase.isRetired))
+	c.Filter = nil
+	c.waitUntil("the replica has caught up", func() bool {
+		require.Positive(t, getFreeBytes())
+		return outdated.getGroup() != nil && outdated.getGroup().GetAppliedIndex() >= index
+	})
+	require.True(t, slices.Equal(other.readState(t), outdated.readState(t)))
+}
+
+func TestSilentReplicaDoesNotCountAsFreeSpace(t *testing.T) {
+	c := startCluster(t, 3, Options{})
+	leader, followers := c.waitForLeader(c.nodes)
+	followers[0].setFreeBytes(1 << 20)
+	c.RunFor(2 * maintenanceInterval)
+	require.False(t, leader.getGroup().IsNearFull())
+	c.isolateNode(followers[1])
+	c.waitUntil("the group is near full", leader.getGroup().IsNearFull)
+	require.LessOrEqual(t, leader.getGroup().GetFullestDisk().FreeBytes, int64(1<<20))
+	followers[0].setFreeBytes(smallDiskBytes)
+	c.waitUntil("the group has space", func() bool { return !leader.getGroup().IsNearFull() })
+}
+
+func TestFailedMeasurementDoesNotCountAsFreeSpace(t *testing.T) {
+	c := startCluster(t, 3, Options{})
+	node := c.nodes[0]
+	node.getDiskUsage.Store(new(func() (vfs.DiskUsage, error) { return vfs.DiskUsage{}, errors.New("injected failure") }))
+	c.waitUntil("the node is near full", node.host.IsNearFull)
+	node.getDiskUsage.Store(new(func() (vfs.DiskUsage, error) { return vfs.DiskUsage{}, errors.ErrUnsupported }))
+	c.waitUntil("the node has space", func() bool { return !node.host.IsNearFull() })
+}
+
+func TestGroupContinuesWithoutAReplicaThatIsOutOfSpace(t *testing.T) {
+	c := startCluster(t, 3, Options{MaxLogBytes: 1 << 10})
+	victim, others := c.waitForLeader(c.nodes)
+	getFreeBytes := victim.setFreeBytes(640 << 10)
+	leader, _ := c.waitForLeader(others)
+	index := c.commitRandomBytes(leader, 2<<20)
+	require.Positive(t, getFreeBytes())
+	require.False(t, leader.getGroup().IsNearFull())
+	victim.setFreeBytes(smallDiskBytes)
+	c.waitUntilApplied(victim, index)
+}
+
+func TestLargeUncommittedTailDoesNotRetainTheLog(t *testing.T) {
+	const maxLogBytes = 1 << 20
+	for _, hasLeader := range []bool{false, true} {
+		t.Run(fmt.Sprint("has_leader=", hasLeader), func(t *testing.T) {
+			c := startCluster(t, 3, Options{MaxLogBytes: maxLogBytes})
+			victim, followers := c.waitForLeader(c.nodes)
+			c.Filter = func(_, _ domain.NodeID, message wire.Message) bool {
+				encoded, isRaft := message.(*raftMessage)
+				return hasLeader && (!isRaft || len(encoded.Entries) == 0)
+			}
+			c.proposeEntry(victim, make([]byte, maxLogBytes))
+			index := c.proposeEntry(victim, make([]byte, maxLogBytes))
+			for range 20 { // The records stand for the writes of other shards.
+				victim.Run(func() { victim.host.SetValue("filler", make([]byte, maxLogBytes/4), nil) })
+				c.RunFor(time.Second)
+				require.Less(t, victim.host.log.GetSize(), int64((laggingLogFactor+5)*maxLogBytes))
+			}
+			c.isolateNode(followers[1])
+			c.waitUntilApplied(followers[0], index)
+		})
+	}
+}

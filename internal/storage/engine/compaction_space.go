@@ -1,0 +1,165 @@
+package engine
+
+import (
+	"errors"
+	"math"
+	"reflect"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/rovana-cloud/kshard/internal/storage/diskspace"
+)
+
+// ErrNoSpace reports a compaction that was abandoned because its output does not fit on the disk.
+var ErrNoSpace = errors.New("the output of the compaction does not fit on the disk")
+
+const (
+	compactionCategory vfs.DiskWriteCategory = "pebble-compaction"
+	rewriteCategory    vfs.DiskWriteCategory = "pebble-blob-file-rewrite"
+)
+
+// compactionSpace reserves the disk space for the compactions of one database. A compaction deletes its inputs
+// only after it has written all its outputs, so there are two steps:
+//
+//   - At its start, it reserves the size of its inputs with their separated values. If that would leave the disk
+//     low on space, it rewrites only the keys. Pebble then returns the space of deleted values one blob file at a time.
+//   - Each output file reserves its largest size. If that fails, Pebble deletes the earlier outputs.
+type compactionSpace struct {
+	vfs.FS
+	pool         *Pool
+	scheduler    *guardedScheduler
+	maxFileBytes int64
+
+	mutex sync.Mutex
+	// jobs holds the running compactions by their job ID.
+	jobs map[int]compactionJob
+	// rewriteBytes is the size of the input of the current rewrite of a blob file. Pebble runs one at a time.
+	rewriteBytes int64
+}
+
+type compactionJob struct {
+	reservation      *diskspace.Reservation
+	mayRewriteValues bool
+	maxOutputBytes   int64
+}
+
+// limitCompactionSpace wraps options.FS.
+func limitCompactionSpace(options *pebble.Options, pool *Pool, scheduler *guardedScheduler) {
+	if totalBytes := pool.account.MeasureUsage().TotalBytes; totalBytes > 0 {
+		// A compaction of level 0 may rewrite the whole base level, which must fit in the reserve of a small disk too.
+		options.LBaseMaxBytes = min(options.LBaseMaxBytes, totalBytes/20+1)
+		for level, size := range options.TargetFileSizes {
+			options.TargetFileSizes[level] = min(size, totalBytes/200+1)
+		}
+	}
+	space := &compactionSpace{
+		FS: options.FS, pool: pool, scheduler: scheduler, maxFileBytes: 2 * slices.Max(options.TargetFileSizes[:]), jobs: map[int]compactionJob{},
+	}
+	options.FS = space
+	options.AddEventListener(pebble.EventListener{
+		CompactionBegin: space.beginCompaction, CompactionEnd: space.endCompaction, BlobFileRewriteBegin: space.beginRewrite,
+	})
+	if getPolicy := options.Experimental.ValueSeparationPolicy; getPolicy != nil {
+		options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy { return space.restrictPolicy(getPolicy()) }
+	}
+}
+
+// beginCompaction runs under Pebble's mutex, so it uses the last measurement.
+func (s *compactionSpace) beginCompaction(info pebble.CompactionInfo) {
+	var tableBytes, valueBytes int64
+	for _, level := range info.Input {
+		for _, table := range level.Tables {
+			tableBytes, valueBytes = tableBytes+int64(table.Size), valueBytes+sumReferencedBytes(table)
+		}
+	}
+	job, usage := compactionJob{reservation: s.pool.account.NewReservation(false), maxOutputBytes: tableBytes}, s.pool.account.GetLastUsage()
+	if job.mayRewriteValues = job.reservation.TryReserve(usage, tableBytes+valueBytes, usage.GetLowSpaceBytes()); job.mayRewriteValues {
+		job.maxOutputBytes += valueBytes
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.jobs[info.JobID] = job
+}
+
+// sumReferencedBytes returns the size of the values that table has in blob files. Pebble exports only the IDs of those files.
+func sumReferencedBytes(table pebble.TableInfo) (byteCount int64) {
+	references := reflect.ValueOf(table).FieldByName("blobReferences")
+	for index := range references.Len() {
+		byteCount += int64(references.Index(index).FieldByName("ValueSize").Uint())
+	}
+	return byteCount
+}
+
+func (s *compactionSpace) endCompaction(info pebble.CompactionInfo) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.jobs[info.JobID].reservation.Release()
+	delete(s.jobs, info.JobID)
+}
+
+func (s *compactionSpace) beginRewrite(info pebble.BlobFileRewriteInfo) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.rewriteBytes = int64(info.Input.Size)
+}
+
+// restrictPolicy applies to all running compactions, because Pebble does not say which one asks.
+func (s *compactionSpace) restrictPolicy(policy pebble.ValueSeparationPolicy) pebble.ValueSeparationPolicy {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, job := range s.jobs {
+		if !job.mayRewriteValues {
+			policy.MaxBlobReferenceDepth = math.MaxInt32
+		}
+	}
+	return policy
+}
+
+// getMaxFileBytes bounds the next output of category, with the blob file that belongs to a table.
+func (s *compactionSpace) getMaxFileBytes(category vfs.DiskWriteCategory) (byteCount int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if category == rewriteCategory {
+		return s.rewriteBytes
+	}
+	for _, job := range s.jobs {
+		byteCount = max(byteCount, min(job.maxOutputBytes, s.maxFileBytes))
+	}
+	return byteCount
+}
+
+// Unwrap implements vfs.FS.
+func (s *compactionSpace) Unwrap() vfs.FS { return s.FS }
+
+// Create implements vfs.FS. It leaves the space that the write buffers need for their flushes, which cannot be refused.
+func (s *compactionSpace) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category != rewriteCategory && (category != compactionCategory || !strings.HasSuffix(name, TableSuffix)) {
+		return s.FS.Create(name, category)
+	}
+	usage, reservation := s.pool.account.MeasureUsage(), s.pool.account.NewReservation(true)
+	if !reservation.TryReserve(usage, s.getMaxFileBytes(category), usage.GetFloorBytes(diskspace.FloorCompaction)+s.pool.GetTotalSize()) {
+		s.scheduler.suspendCompactions()
+		return nil, ErrNoSpace
+	}
+	file, err := s.FS.Create(name, category)
+	if err != nil {
+		reservation.Release()
+		return nil, err
+	}
+	return reservedFile{file, reservation}, nil
+}
+
+type reservedFile struct {
+	vfs.File
+	reservation *diskspace.Reservation
+}
+
+// Close implements vfs.File.
+func (f reservedFile) Close() error {
+	defer f.reservation.Release()
+	return f.File.Close()
+}
