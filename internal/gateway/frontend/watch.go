@@ -27,10 +27,12 @@ type watchCall struct {
 	stream     *grpcserver.Stream
 	clientName string
 	watches    *watch.Stream
-	// backlog is charged for each create and cancel request until the client has read the next responses.
+	// backlog is charged for each create and cancel request until the client has read its response, if it has one.
 	// The stream's window bounds events, but not a client that keeps sending and never reads.
 	backlog *flowcontrol.Budget
-	// unansweredBytes is the part of backlog that no responses follow yet.
+	// requestCosts holds the charges of the requests that watches has not finished, oldest first.
+	requestCosts []int64
+	// unansweredBytes is the charge of the requests that the next call of sendResponses answers.
 	unansweredBytes int64
 	// unreadSends describes the calls of sendResponses whose responses the client has not read, oldest first.
 	unreadSends []watchSend
@@ -57,7 +59,7 @@ func (h *handler) handleWatchRequest(stream *grpcserver.Stream, message []byte) 
 		c.onSent = func() { h.runOnLoop(acknowledge) }
 		h.runOnLoop(func() {
 			c.watches = h.frontend.dependencies.Gateway.OpenWatchStream(c.sendResponses)
-			c.watches.OnStall = c.abort
+			c.watches.OnStall, c.watches.OnRequestFinished = c.abort, c.finishRequest
 		})
 	}
 	switch request := request.RequestUnion.(type) {
@@ -98,9 +100,18 @@ func (c *watchCall) chargeRequest(keyBytes int) {
 	switch cost := int64(watchRequestOverheadBytes + keyBytes); {
 	case c.isClosed:
 	case c.backlog.TryAdd(cost):
-		c.unansweredBytes += cost
+		c.requestCosts = append(c.requestCosts, cost)
 	default:
 		c.abort()
+	}
+}
+
+func (c *watchCall) finishRequest(hasResponse bool) {
+	cost := c.requestCosts[0]
+	if c.requestCosts = c.requestCosts[1:]; hasResponse {
+		c.unansweredBytes += cost
+	} else {
+		c.backlog.Add(-cost)
 	}
 }
 

@@ -106,8 +106,8 @@ func TestReplayOfOlderChangesFollowsTheMeanWriteRate(t *testing.T) {
 	}
 	// 2,000 events × ln(4 s / 2 s), and the gain until the topic notices that the writes have stopped.
 	require.InDelta(t, 1500, countEvents(2*time.Second, largeBufferBytes), 200)
-	// A suspended topic does not notice that the writes stop, and keeps their last rate.
-	require.InDelta(t, 2200, countEvents(2*time.Second, slowPace.BufferBytes), 200)
+	// A suspended topic does not notice that the writes stop, and replays at twice their last rate.
+	require.InDelta(t, 4000, countEvents(2*time.Second, slowPace.BufferBytes), 200)
 }
 
 func TestSuspendedTopicWaitsForRoutes(t *testing.T) {
@@ -122,4 +122,27 @@ func TestSuspendedTopicWaitsForRoutes(t *testing.T) {
 	c.RunFor(10 * time.Second)
 	c.requireComplete()
 	require.True(t, c.hub.topics[0].isCurrent())
+}
+
+// The other replays fill the memory, so the busy topic is suspended before it has measured its writes.
+func TestSuspendedReplayMeasuresItsWriteRate(t *testing.T) {
+	const lag, otherCount = 8 * time.Second, 60
+	m := newModel(t, 1, slowPace)
+	m.value = make([]byte, 1<<20)
+	for index := range 4 * otherCount {
+		m.put(100 + index%otherCount)
+	}
+	m.put(3)
+	m.value = make([]byte, busyValueSize)
+	m.putEachMillisecond(3, 1, lag)
+	m.knownRevision = m.revision
+	c := m.openClient()
+	w := c.create(Request{Span: getNamespaceSpan(3), StartRevision: 1})
+	for index := range otherCount {
+		c.create(Request{Span: getNamespaceSpan(100 + index), StartRevision: 1})
+	}
+	m.putEachMillisecond(3, 1, settleTime)
+	require.True(t, m.hub.topicsBySpan[w.Span][0].isSuspended)
+	m.putEachMillisecond(3, 1, lag+time.Second)
+	require.Less(t, len(c.selectExpected(w, m.revision)), 100)
 }

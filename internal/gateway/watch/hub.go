@@ -17,6 +17,7 @@ package watch
 
 import (
 	"cmp"
+	"container/list"
 	"slices"
 	"time"
 
@@ -54,7 +55,7 @@ type Options struct {
 	MaxWatches int
 	// Memory is charged for the state of watches. It may have other users. By default, only MaxWatches applies.
 	Memory *flowcontrol.Budget
-	// BufferBytes bounds the decoded size of responses that clients have not read. The events in topics
+	// BufferBytes bounds the decoded size of responses that clients have not read, which many streams may double. The events in topics
 	// may take 1.25 times as much, and cached values a quarter. The default is 256 MiB.
 	BufferBytes int64
 	// CatchUpBytesPerSecond is the least by which a replay may exceed its range's write rate, after
@@ -73,8 +74,8 @@ type Options struct {
 	// did not allow bookmarks (kubectl get -w prints blank rows). Set it for the types whose
 	// filtered informers relist after API server restarts. See journal/watch-merge.md.
 	BookmarkPrefixes []string
-	// BookmarkInterval is the period of those responses, and the age of a watch at the first one.
-	// The default is 1 minute.
+	// BookmarkInterval is the period of those responses, and the age of a watch at the first one. Any
+	// watch gets them while it replays changes that are older than itself. The default is 1 minute.
 	BookmarkInterval time.Duration
 }
 
@@ -136,7 +137,12 @@ type Hub struct {
 	urgentReads, bulkReads *readScheduler
 	statistics             Statistics
 	// unread is the parent of each stream's window.
-	unread      *flowcontrol.Budget
+	unread               *flowcontrol.Budget
+	memoryQueues         [responseClassCount]memoryQueue
+	scheduleMemoryGrants func()
+	// streams holds the open streams.
+	streams     list.List
+	fetcher     revisionFetcher
 	watchMemory *watchMemory
 	timeline    revisionTimeline
 }
@@ -151,7 +157,8 @@ func NewHub(loop *eventloop.Loop, view *cluster.View, shards ShardClient, revisi
 	}
 	h.unread, h.watchMemory = flowcontrol.NewBudget(h.options.BufferBytes), h.options.newWatchMemory()
 	h.urgentReads, h.bulkReads = newReadScheduler(loop, true), newReadScheduler(loop, false)
-	h.scheduleMerge = loop.NewTrigger(h.mergeChangedTopics)
+	h.scheduleMerge, h.scheduleMemoryGrants = loop.NewTrigger(h.mergeChangedTopics), loop.NewTrigger(h.grantMemory)
+	h.fetcher.revisions = revisions
 	eventloop.Handle(loop, func(caller eventloop.Caller, update *wire.FeedUpdate) {
 		shardclient.RefuseAlteredReply(loop, caller.Node, update)
 		switch f := h.feedsByID[update.Feed]; {
@@ -171,7 +178,7 @@ func NewHub(loop *eventloop.Loop, view *cluster.View, shards ShardClient, revisi
 // GetStatistics returns the current gauges and counters.
 func (h *Hub) GetStatistics() Statistics {
 	statistics := h.statistics
-	statistics.MaxWatches, statistics.UnreadBytes = h.options.MaxWatches, h.unread.GetUsed()
+	statistics.Streams, statistics.MaxWatches, statistics.UnreadBytes = h.streams.Len(), h.options.MaxWatches, h.unread.GetUsed()
 	for _, f := range h.feeds {
 		if f.id != 0 {
 			statistics.Feeds++
@@ -248,12 +255,14 @@ func (h *Hub) runMaintenance() {
 	// Each replaced feed costs its topics a history read.
 	const maxReplacementsPerRun = 64
 	now := h.loop.GetTime()
+	h.endStalledStreams(now)
 	h.closeUnusedTopics()
 	for _, t := range h.topics {
 		if t.isCurrent() {
 			t.lastCurrentTime = now
 		}
 		t.trimBuffers(now)
+		t.sampleWrites(now)
 	}
 	h.evictStalledTopics(now)
 	allowsContinuous, replacementCount := h.allowsContinuousFeeds(), 0

@@ -43,6 +43,9 @@ type model struct {
 	value                   []byte
 	// readDelay is added to each history read.
 	readDelay time.Duration
+	// fetchDelay is added to each of the fetchCount sequencer reads.
+	fetchDelay time.Duration
+	fetchCount int
 	// replyInterval, if positive, makes the replies of history reads arrive together, at its multiples.
 	replyInterval time.Duration
 	// maxReplyEventCount, if positive, replaces the byte limit of history reads. readEventCount counts their events.
@@ -248,7 +251,8 @@ func (m *model) Suspect(domain.NodeID) {}
 func (m *model) GetKnownRevision() domain.Revision { return m.knownRevision }
 
 func (m *model) FetchRevision(done func(domain.Revision)) {
-	m.gateway.Loop.RunAfter(time.Millisecond, func() {
+	m.fetchCount++
+	m.gateway.Loop.RunAfter(m.fetchDelay+time.Millisecond, func() {
 		m.knownRevision = m.revision
 		done(m.revision)
 	})
@@ -271,6 +275,7 @@ type clientWatch struct {
 	Request
 	// position is the revision that the client would resume after.
 	position                  domain.Revision
+	headerRevision            domain.Revision
 	eventCount, progressCount int
 	isCreated, isCanceled     bool
 	compactRevision           domain.Revision
@@ -343,6 +348,8 @@ func (c *client) applyResponse(w *clientWatch, response etcdwire.WatchResponse) 
 	}
 	through := response.Header.Revision
 	require.LessOrEqual(c.t, through, c.revision)
+	require.GreaterOrEqual(c.t, through, w.headerRevision, "header revision")
+	w.headerRevision = through
 	if count := len(response.Events); count > 0 {
 		require.GreaterOrEqual(c.t, through, response.Events[count-1].Current.ModRevision)
 		through = response.Events[count-1].Current.ModRevision

@@ -120,7 +120,7 @@ func (w *watcher) waitForPace() bool {
 	if p.isOverLimit = delay > 0 && !w.isNearlyLive(); !p.isOverLimit {
 		return false
 	}
-	w.state = statePaced
+	w.state, w.topic.sample.isNeeded = statePaced, true
 	// The delay ignores the tokens of new events, whose surplus would be lost during a long one.
 	const maxDelay = 20 * time.Millisecond
 	p.timer = loop.RunAfter(min(max(delay, time.Millisecond), maxDelay), w.resume)

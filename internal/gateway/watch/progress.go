@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -21,7 +22,8 @@ type progressRound struct {
 	// isPerWatch is true once the stream has confirmed a cancel. clientv3 panics on progress for the
 	// whole stream while it still holds the canceled watch (etcd issue 21969).
 	isPerWatch bool
-	// target is the round's sequencer read.
+	// target is the result of fetch, the round's sequencer read.
+	fetch  revisionFetch
 	target domain.Revision
 	// waitingCount is the number of watchers with isInProgressRound.
 	waitingCount int
@@ -34,11 +36,11 @@ type progressRound struct {
 // canceled none, that is one response with NoWatchID. Otherwise each watch gets its own. A watch that
 // starts in the future gets none. Concurrent requests may share their responses.
 func (s *Stream) RequestProgress() {
-	s.runInOrder(func() {
+	s.runInOrder(command{isProgress: true, run: func() {
 		s.progress.isRequested = true
 		s.startProgressRound()
 		s.finishCommand()
-	})
+	}})
 }
 
 func (s *Stream) startProgressRound() {
@@ -47,7 +49,7 @@ func (s *Stream) startProgressRound() {
 		return
 	}
 	round.isRequested, round.isRunning = false, true
-	s.hub.revisions.FetchRevision(func(revision domain.Revision) {
+	round.fetch = s.hub.fetcher.fetchRevision(func(revision domain.Revision) {
 		round.target = revision
 		round.timer = s.hub.loop.RunAfter(progressRoundTimeout, s.finishProgressRound)
 		for _, w := range s.watchers {
@@ -130,7 +132,7 @@ func (w *watcher) sendProgress() {
 // awaitProgress makes a progress response due at revision, which the sequencer must have reached.
 func (w *watcher) awaitProgress(revision domain.Revision) {
 	t := w.topic
-	w.progressTarget = max(w.progressTarget, revision)
+	w.progressTarget, w.lastProgressTarget = cmp.Or(w.progressTarget, revision), max(w.lastProgressTarget, revision)
 	t.hasProgressWaiters, t.target = true, max(t.target, revision)
 	t.hub.markChanged(t)
 }
@@ -141,6 +143,9 @@ func (w *watcher) checkProgress() {
 	case w.progressTarget == 0:
 	case w.getPosition() < w.progressTarget:
 		w.topic.hasProgressWaiters = true
+	case w.getPosition() < w.lastProgressTarget:
+		w.progressTarget, w.topic.hasProgressWaiters = w.lastProgressTarget, true
+		w.sendProgress()
 	case w.isInProgressRound:
 		w.progressTarget = 0
 		w.leaveProgressRound()
@@ -153,21 +158,35 @@ func (w *watcher) checkProgress() {
 // startPeriodicProgress starts the timer for progress_notify or, failing that, for bookmarks.
 func (w *watcher) startPeriodicProgress() {
 	h := w.topic.hub
-	interval := h.options.ProgressInterval
+	interval, isPermanent := h.options.ProgressInterval, true
 	if !w.WithProgress {
-		interval = h.options.BookmarkInterval
 		containsWatch := func(prefix string) bool { return keyspace.NewPrefixSpan(prefix).ContainsSpan(w.Span) }
-		if !slices.ContainsFunc(h.options.BookmarkPrefixes, containsWatch) {
-			return
-		}
+		interval, isPermanent = h.options.BookmarkInterval, slices.ContainsFunc(h.options.BookmarkPrefixes, containsWatch)
 	}
+	wasReplaying := false
 	w.progressTimer = h.loop.RunEvery(interval, func() {
-		// A busy watch needs bookmarks too: the API server's selector may discard all its events.
-		isDue := !w.WithProgress || !w.hasRecentEvents
+		hasRecentEvents := w.hasRecentEvents
 		w.hasRecentEvents = false
-		if isDue && w.progressTarget == 0 && !w.stream.window.isOverfull() {
+		// A busy watch needs bookmarks too: the API server's selector may discard all its events.
+		switch {
+		case w.stream.window.isOverfull(), w.WithProgress && hasRecentEvents:
+		case w.isReplaying() && !w.WithProgress:
+			if hasRecentEvents {
+				wasReplaying = true
+				w.sendProgress()
+			}
+		case !isPermanent:
+			if w.progressTimer.Stop(); wasReplaying {
+				w.sendProgress()
+			}
+		case w.progressTarget == 0:
 			w.awaitProgress(h.revisions.GetKnownRevision())
 			w.checkProgress()
 		}
 	})
+}
+
+// isReplaying reports whether the watcher waits for changes that are older than itself.
+func (w *watcher) isReplaying() bool {
+	return w.getPosition() < w.creationRevision && (w.state != stateLive || w.topic.isBehind())
 }

@@ -1,8 +1,10 @@
 package watch
 
 import (
+	"container/list"
 	"fmt"
 
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/gateway/etcdwire"
@@ -39,16 +41,22 @@ type Stream struct {
 	// OnStall, if set, runs when the client has stopped reading while other streams need its memory. It
 	// should end the call and Close the stream.
 	OnStall func()
+	// OnRequestFinished, if set, runs for each call of Create and Cancel, in order, once the stream no longer holds the
+	// request. With hasResponse, the next call of the sink answers it.
+	OnRequestFinished func(hasResponse bool)
 
 	hub  *Hub
 	sink Sink
+	// element is that of hub.streams.
+	element *list.Element
 
 	watchers     []*watcher
 	watchersByID map[int64]*watcher
 	nextWatchID  int64
 	// commands holds the client's requests from the oldest unfinished one. Clients match create
 	// responses by order, so a create that awaits the sequencer delays the requests after it.
-	commands []func()
+	commands    []command
+	createFetch revisionFetch
 
 	output        []etcdwire.WatchResponse
 	outputBytes   int64
@@ -64,39 +72,40 @@ func (h *Hub) OpenStream(sink Sink) *Stream {
 	s := &Stream{hub: h, sink: sink, watchersByID: map[int64]*watcher{}}
 	s.window.unread = h.unread.NewChild(h.loop.Tuning.Watches.StreamWindowBytes, streamShare)
 	s.scheduleFlush = h.loop.NewTrigger(s.flush)
-	h.statistics.Streams++
+	s.element = h.streams.PushBack(s)
 	return s
 }
 
 // Create starts a watch. Its first response has IsCreated, and also IsCanceled and a CancelReason
 // if the request is refused. That response depends on no shard. Expiry is a later response.
 func (s *Stream) Create(request Request) {
-	s.runInOrder(func() {
+	// No revision reaches the bound, and later sums cannot overflow.
+	request.StartRevision = min(request.StartRevision, cluster.MaxRevision+1)
+	s.runInOrder(command{run: func() {
 		if request.StartRevision != 0 {
 			s.startWatcher(request, s.hub.revisions.GetKnownRevision())
-			s.finishCommand()
+			s.finishRequest(true)
 			return
 		}
-		s.hub.revisions.FetchRevision(func(revision domain.Revision) {
-			if !s.isClosed {
-				request.StartRevision = revision + 1
-				s.startWatcher(request, revision)
-				s.finishCommand()
-			}
+		s.createFetch = s.hub.fetcher.fetchRevision(func(revision domain.Revision) {
+			request.StartRevision, s.createFetch = revision+1, revisionFetch{}
+			s.startWatcher(request, revision)
+			s.finishRequest(true)
 		})
-	})
+	}})
 }
 
 // Cancel ends a watch with a response that has IsCanceled. Like etcd, it ignores an unknown ID.
 func (s *Stream) Cancel(watchID int64) {
-	s.runInOrder(func() {
-		if w := s.watchersByID[watchID]; w != nil {
+	s.runInOrder(command{run: func() {
+		w := s.watchersByID[watchID]
+		if w != nil {
 			w.end()
 			s.progress.isPerWatch = true
 			s.sendControl(etcdwire.WatchResponse{WatchID: watchID, IsCanceled: true})
 		}
-		s.finishCommand()
-	})
+		s.finishRequest(w != nil)
+	}})
 }
 
 func isEnded(w *watcher) bool { return w.state == stateEnded }
@@ -107,7 +116,8 @@ func (s *Stream) Acknowledge(size int64) {
 		return
 	}
 	s.window.unread.Add(-size)
-	s.window.stallTimer.Stop()
+	s.window.readBytes, s.window.progressTime = s.window.readBytes+size, s.hub.loop.GetTime()
+	s.hub.scheduleMemoryGrants()
 	s.grantTurns()
 	s.startProgressRound()
 }
@@ -122,32 +132,11 @@ func (s *Stream) Close() {
 		s.watchers[0].end()
 	}
 	s.window.close()
+	s.createFetch.cancel()
+	s.progress.fetch.cancel()
 	s.output, s.commands = nil, nil
-	s.hub.statistics.Streams--
-}
-
-// runInOrder runs command once all earlier commands have called finishCommand.
-func (s *Stream) runInOrder(command func()) {
-	if s.isClosed {
-		return
-	}
-	if s.commands = append(s.commands, command); len(s.commands) == 1 {
-		command()
-	}
-}
-
-func (s *Stream) finishCommand() {
-	if len(s.commands) == 1 {
-		s.commands = nil
-		return
-	}
-	// The finished command stays queued until then, which keeps new commands behind the rest.
-	s.hub.loop.Defer(func() {
-		if !s.isClosed {
-			s.commands = s.commands[1:]
-			s.commands[0]()
-		}
-	})
+	s.hub.streams.Remove(s.element)
+	s.hub.scheduleMemoryGrants()
 }
 
 // findRefusalReason returns why the watch cannot be created, or an empty string.
@@ -214,6 +203,9 @@ func (s *Stream) sendControl(response etcdwire.WatchResponse) {
 func (s *Stream) send(response etcdwire.WatchResponse, size int64) {
 	s.output = append(s.output, response)
 	s.outputBytes += size
+	if s.window.unread.GetUsed() == 0 {
+		s.window.progressTime = s.hub.loop.GetTime()
+	}
 	s.window.unread.Add(size)
 	s.scheduleFlush()
 }
@@ -222,6 +214,5 @@ func (s *Stream) flush() {
 	if output, size := s.output, s.outputBytes; len(output) > 0 {
 		s.output, s.outputBytes = nil, 0
 		s.sink(output, size)
-		s.monitorClient()
 	}
 }

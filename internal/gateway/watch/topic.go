@@ -22,6 +22,7 @@ type topic struct {
 	// log.through never decreases. Once it has risen, the sequencer has reached it.
 	log    eventLog
 	writes writeMeter
+	sample writeSample
 	// trimOffset was log.endOffset at the end of the last interval of writes.
 	trimOffset int64
 	// unmergedBytes is the size of the events in sources.
@@ -47,6 +48,7 @@ type topic struct {
 }
 
 func (t *topic) close() {
+	t.sample.closeCounter()
 	t.leaveSlowShard()
 	for _, s := range t.sources {
 		s.discardEvents()

@@ -24,6 +24,8 @@ func (w *watcher) hasWakeup() bool {
 	switch window := &w.stream.window; w.state {
 	case stateBlocked:
 		return w.blockedItem.IsQueued() && (window.unread.GetUsed() > 0 || window.retryTimer.IsPending())
+	case stateAwaitingMemory:
+		return w.memory.queue != nil
 	case statePaced:
 		return w.pace.timer.IsPending()
 	default:

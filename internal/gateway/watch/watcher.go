@@ -17,6 +17,8 @@ const (
 	stateLive watcherState = iota
 	// stateBlocked waits in a queue of the stream for the client to read.
 	stateBlocked
+	// stateAwaitingMemory waits in a memoryQueue for the clients of all streams to read.
+	stateAwaitingMemory
 	// statePaced waits for the pace timer.
 	statePaced
 	// stateSending lasts for one call of resume. It keeps getPosition exact while responses are sent.
@@ -37,7 +39,7 @@ type watcher struct {
 	// position never decreases. Every event from StartRevision through position has been sent or
 	// filtered, and none above it. See getPosition for a live watcher.
 	position domain.Revision
-	// lastSentRevision is the revision that the client would resume after.
+	// lastSentRevision is the last header revision of events or progress, or else precedes StartRevision.
 	lastSentRevision domain.Revision
 	// compactRevision is the compaction at the watch's creation. An event below it expires the
 	// watch even if it is still buffered, so that the outcome does not depend on the gateway.
@@ -48,13 +50,15 @@ type watcher struct {
 	blockedItem *flowcontrol.Item[*watcher, *watcher]
 	hasTurn     bool
 	owner       watchOwner
+	memory      memoryRequest
 
 	// creationRevision was the known revision at the watch's creation.
 	creationRevision domain.Revision
 	pace             pace
 
-	// progressTarget, if positive, is the position at which a progress response is due.
-	progressTarget domain.Revision
+	// progressTarget, if positive, is the position at which a progress response is due. Requests that arrive meanwhile
+	// raise only lastProgressTarget, or frequent ones would postpone the response forever.
+	progressTarget, lastProgressTarget domain.Revision
 	// isInProgressRound is true if the stream's progress round waits for this watcher.
 	isInProgressRound bool
 	// hasRecentEvents is true if events were sent since the last periodic progress check.
@@ -88,7 +92,7 @@ func (w *watcher) moveTo(t *topic) {
 	w.leaveTopic()
 	w.joinTopic(t)
 	if w.progressTarget > 0 {
-		w.awaitProgress(w.progressTarget)
+		w.awaitProgress(w.lastProgressTarget)
 	}
 	if w.state == stateLive {
 		w.resume()
@@ -155,11 +159,13 @@ func (w *watcher) sendEvents(start int) {
 	}
 	startOffset := log.offsets[start]
 	end := log.findIndexAtOffset(startOffset + w.getResponseLimit())
-	w.hasTurn = false
+	size := log.getOffset(end) - startOffset
+	if w.hasTurn = false; w.waitForMemory(size) {
+		return
+	}
 	if w.position = log.through; end < len(log.events) {
 		w.position = log.getRevision(end - 1)
 	}
-	size := log.getOffset(end) - startOffset
 	w.pace.uncheckedBytes += size
 	events := w.filterEvents(log.events[start:end:end])
 	if len(events) == 0 {
@@ -170,7 +176,7 @@ func (w *watcher) sendEvents(start int) {
 		w.expire(w.position + 1)
 		return
 	}
-	w.lastSentRevision, w.hasRecentEvents = events[len(events)-1].Current.ModRevision, true
+	w.lastSentRevision, w.hasRecentEvents = w.position, true
 	w.topic.hub.statistics.DeliveredEvents += uint64(len(events))
 	w.stream.send(etcdwire.WatchResponse{
 		Header: etcdwire.Header{Revision: w.position}, WatchID: w.ID, Events: events, WithPrevious: w.WithPrevious,
@@ -232,6 +238,7 @@ func (w *watcher) end() {
 	w.state = stateEnded
 	w.pace.timer.Stop()
 	w.progressTimer.Stop()
+	w.cancelMemoryRequest()
 	w.leaveProgressRound()
 	w.leaveTopic()
 	s := w.stream

@@ -19,8 +19,6 @@ const (
 	historyCostFactor = 4
 	// turnRetryInterval is how long a turn that waits for history delays the next ones.
 	turnRetryInterval = 20 * time.Millisecond
-	// stallTimeout is how long a client may read nothing while Options.BufferBytes is over half full.
-	stallTimeout = 10 * time.Second
 )
 
 // window bounds the unread responses of a stream. While it is full, the watchers take turns of one small
@@ -29,14 +27,17 @@ type window struct {
 	// unread covers Stream.output and the responses that the sink has not acknowledged.
 	unread *flowcontrol.Budget
 	// blocked holds the watchers in stateBlocked. Unless it is empty, an Acknowledge or retryTimer follows.
-	blocked                flowcontrol.FairQueue[*watcher, *watcher]
-	retryTimer, stallTimer *eventloop.Timer
+	blocked    flowcontrol.FairQueue[*watcher, *watcher]
+	retryTimer *eventloop.Timer
+	// readBytes is the size of all acknowledged responses.
+	readBytes int64
+	// progressTime is when the client last acknowledged a response, or last had none to read.
+	progressTime time.Duration
 }
 
 func (w *window) close() {
 	w.unread.Add(-w.unread.GetUsed())
 	w.retryTimer.Stop()
-	w.stallTimer.Stop()
 }
 
 func (w *window) getSize() int64 {
@@ -60,10 +61,14 @@ func (w *watcher) canSend() bool {
 
 // getResponseLimit returns the size after which the watcher's next response ends.
 func (w *watcher) getResponseLimit() int64 {
-	if w.hasTurn {
-		return w.topic.hub.loop.Tuning.Watches.TurnBytes
+	h, limit := w.topic.hub, int64(maxResponseBytes)
+	if h.unread.GetHeadroom() <= 0 {
+		limit = minWindowBytes / 2 // Small events stay in classSmall.
 	}
-	return min(w.stream.window.getCapacity(), maxResponseBytes)
+	if w.hasTurn {
+		return min(h.loop.Tuning.Watches.TurnBytes, limit)
+	}
+	return min(w.stream.window.getCapacity(), limit)
 }
 
 // awaitTurn queues the watcher at the cost of its next response, so a quiet watch overtakes busy ones.
@@ -94,19 +99,4 @@ func (s *Stream) grantTurns() {
 	if window.blocked.GetLength() > 0 && awaitedBytes > 0 && !window.retryTimer.IsPending() {
 		window.retryTimer = s.hub.loop.RunAfter(turnRetryInterval, s.grantTurns)
 	}
-	s.monitorClient()
-}
-
-// monitorClient keeps stallTimer pending while the stream holds more than its guaranteed window.
-func (s *Stream) monitorClient() {
-	if s.OnStall == nil || s.window.unread.GetUsed() <= minWindowBytes || s.window.stallTimer.IsPending() {
-		return
-	}
-	s.window.stallTimer = s.hub.loop.RunAfter(stallTimeout, func() {
-		if all := s.hub.unread; all.GetUsed() > all.GetHeadroom() {
-			s.OnStall()
-		} else {
-			s.monitorClient()
-		}
-	})
 }
