@@ -31,7 +31,7 @@ type discarder struct {
 func (d *discarder) findRevision() domain.Revision {
 	revision := d.replica.getCompactRevision()
 	switch {
-	case d.state.Move.ID != 0 || d.replica.isIngesting() || revision <= d.state.DiscardedRevision:
+	case d.state.Move.ID != 0 || revision <= d.state.DiscardedRevision:
 		return 0
 	case revision > *d.closed:
 		// No write below the compaction revision may follow the discard in the log.
@@ -42,8 +42,15 @@ func (d *discarder) findRevision() domain.Revision {
 	}
 }
 
+// getCompactRevision returns zero between the finish of an ingest and its seal, which needs a log without unapplied entries.
 func (r *replica) getCompactRevision() domain.Revision {
-	return r.service.view.GetState().GetShardCompactRevision(r.group.Shard)
+	switch catalog := r.service.view.GetState(); {
+	case !r.isIngesting():
+		return catalog.GetShardCompactRevision(r.group.Shard)
+	case catalog.IsIngesting && r.state.hasOnlyIngestedData():
+		return r.state.CompleteRevision
+	}
+	return 0
 }
 
 func (d *discarder) requestPeriodicStep() {

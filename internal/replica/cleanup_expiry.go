@@ -52,12 +52,14 @@ func (e *expirer) isIdle() bool { return !e.isListing && len(e.listed) == 0 && e
 
 func (e *expirer) tick() {
 	e.adjustWindow()
+	// The seal of an ingest waits for a log without unapplied entries.
+	mayDelaySeal := e.replica.isIngesting() && len(e.proposals.unapplied) > 0
+	if e.store.HasDeadlines() && e.loop.GetTime()-e.proposals.proposalTime >= clockInterval && !mayDelaySeal {
+		e.proposals.propose(&writesCommand{}, func(*applyResult) {})
+	}
 	if e.replica.isIngesting() || !e.store.HasDeadlines() {
 		e.caughtUpTime, e.creditCount = e.loop.GetTime(), 0
 		return
-	}
-	if e.loop.GetTime()-e.proposals.proposalTime >= clockInterval {
-		e.proposals.propose(&writesCommand{}, func(*applyResult) {})
 	}
 	if e.isIdle() {
 		e.listOverdueKeys()

@@ -59,6 +59,7 @@ const (
 	kindIngest
 	kindDiscard
 	kindSealFill
+	kindAmendIngest
 )
 
 func newCommand(kind uint8) command {
@@ -75,6 +76,8 @@ func newCommand(kind uint8) command {
 		return &discardCommand{}
 	case kindSealFill:
 		return &sealFillCommand{}
+	case kindAmendIngest:
+		return &amendIngestCommand{}
 	}
 	return nil
 }

@@ -1,7 +1,10 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
@@ -9,18 +12,22 @@ import (
 )
 
 func (l *leader) handleIngest(caller eventloop.Caller, request *wire.IngestRequest) {
+	body := &ingestCommand{ID: request.ID, Versions: request.Versions, IsChecked: true, HistoryFloor: l.service.view.GetState().HistoryFloor}
+	l.proposeIngestEntry(caller, request.ID, body, len(request.Versions) > 0)
+}
+
+func (l *leader) proposeIngestEntry(caller eventloop.Caller, id uint64, body command, needsSpace bool) {
 	state := l.service.view.GetState()
 	done := func(result *applyResult) { l.refuse(caller, getResultStatus(result)) }
-	body := &ingestCommand{ID: request.ID, Versions: request.Versions, IsChecked: true, HistoryFloor: state.HistoryFloor}
 	switch {
-	case request.ID < state.IngestID:
+	case id < state.IngestID:
 		l.refuse(caller, wire.StatusNotOwner)
-	case len(request.Versions) > 0 && l.group.IsNearFull():
+	case needsSpace && l.group.IsNearFull():
 		l.refuse(caller, wire.StatusNoSpace)
 	case !l.rounds.hasClaimedTerm:
 		// An ingest allocates nothing, so an earlier leader could answer reads without its versions.
 		l.refuse(caller, wire.StatusBusy)
-	case !state.IsIngesting || request.ID != state.IngestID || state.LastMoveID < l.state.LastMove:
+	case !state.IsIngesting || id != state.IngestID || state.LastMoveID < l.state.LastMove:
 		// No move starts during an ingest, so one that the view lacks shows that the ingest has finished.
 		l.refuse(caller, wire.StatusBusy)
 	case l.proposals.unappliedBytes > maxUnappliedBytes || !l.proposals.propose(body, done):
@@ -71,6 +78,8 @@ func (m *ingestCommand) apply(a *applier, writer *mvcc.Writer, result *applyResu
 		}
 		a.state.IngestedRevision = max(a.state.IngestedRevision, m.Versions[index].ModRevision)
 	}
+	// A delayed copy of a batch could recreate a key whose deletion has been discarded.
+	m.Versions = slices.DeleteFunc(m.Versions, func(version domain.StoredVersion) bool { return version.ModRevision <= a.state.CompleteRevision })
 	shiftDeadlines(m.Versions, a.state.Elapsed)
 	if !a.verifier.verifyStoredVersions(m.Versions) || a.verifier.hasAlteredRecords() {
 		result.status = wire.StatusBusy
@@ -90,7 +99,7 @@ func (m *ingestCommand) resetShard(a *applier, writer *mvcc.Writer, result *appl
 		}
 		return err
 	}
-	s.IngestID, s.ResetRevision, s.IngestedRevision, s.DiscardedRevision = m.ID, s.LastRevision, 0, 0
+	s.IngestID, s.ResetRevision, s.IngestedRevision, s.DiscardedRevision, s.CompleteRevision = m.ID, s.LastRevision, 0, 0, 0
 	s.ReleaseCount++
 	result.hasNewOwnership = true
 	return writer.Clear(keyspace.Span{})

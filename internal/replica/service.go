@@ -84,6 +84,7 @@ func NewService(loop *eventloop.Loop, host *raftgroup.Host, view *cluster.View, 
 	handleOnLeader(s, (*leader).handleExport)
 	handleOnLeader(s, (*leader).handleIngest)
 	handleOnLeader(s, (*leader).handleSealFill)
+	handleOnLeader(s, (*leader).handleAmendIngest)
 	handleOnLeader(s, (*leader).handleUsage)
 	handleOnLeader(s, (*leader).handleFollowerReads)
 	eventloop.Handle(loop, s.handleReplicaReadRequest)

@@ -115,6 +115,8 @@ type ownership struct {
 	// LastRevision then. While the two revisions are equal, the shard holds only ingested data.
 	IngestID      uint64
 	ResetRevision domain.Revision
+	// CompleteRevision is the revision through which that ingest has stored all its versions, or zero.
+	CompleteRevision domain.Revision
 }
 
 // Code implements codec.Coder.
@@ -126,6 +128,9 @@ func (o *ownership) Code(c *codec.Codec) {
 	codec.CodeInt(c, &o.ReleaseCount)
 	codec.CodeInt(c, &o.IngestID)
 	codec.CodeInt(c, &o.ResetRevision)
+	if c.RequireVersion(codec.Version5, o.CompleteRevision != 0) {
+		codec.CodeInt(c, &o.CompleteRevision)
+	}
 }
 
 // state is the replicated state of a shard, apart from its versions.

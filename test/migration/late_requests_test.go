@@ -2,9 +2,7 @@ package migration
 
 import (
 	"context"
-	"net"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -16,45 +14,23 @@ import (
 	"github.com/rovana-cloud/kshard/test/harness"
 )
 
-// rawCodec passes each message through as a *[]byte.
-type rawCodec struct{}
-
-func (rawCodec) Name() string { return "proto" }
-
-func (rawCodec) Marshal(message any) ([]byte, error) { return *message.(*[]byte), nil }
-
-func (rawCodec) Unmarshal(data []byte, message any) error {
-	*message.(*[]byte) = slices.Clone(data)
-	return nil
-}
-
-// startRecordingProxy forwards unary gRPC calls to backend. replayWrites sends each Put and Txn again, as a paused
+// startRecordingProxy forwards gRPC calls to backend. replayWrites sends each Put and Txn again, as a paused
 // server does with the requests in its socket when it resumes.
 func startRecordingProxy(t *testing.T, backend string) (endpoint string, replayWrites func()) {
 	var mutex sync.Mutex
 	var replays []func(context.Context)
 	connection := harness.DialWithStaticWindows(t, backend)
-	server := grpc.NewServer(grpc.ForceServerCodec(rawCodec{}), grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
-		var request, response []byte
-		method, _ := grpc.MethodFromServerStream(stream)
-		if err := stream.RecvMsg(&request); err != nil {
-			return err
-		}
+	endpoint = startProxy(t, connection, func(method string, request []byte) []byte {
+		mutex.Lock()
+		defer mutex.Unlock()
 		if strings.HasSuffix(method, "KV/Txn") || strings.HasSuffix(method, "KV/Put") {
-			mutex.Lock()
-			replays = append(replays, func(ctx context.Context) { _ = connection.Invoke(ctx, method, &request, new([]byte), grpc.ForceCodec(rawCodec{})) })
-			mutex.Unlock()
+			replays = append(replays, func(ctx context.Context) {
+				_ = connection.Invoke(ctx, method, &request, new([]byte), grpc.ForceCodec(rawCodec{}))
+			})
 		}
-		if err := connection.Invoke(stream.Context(), method, &request, &response, grpc.ForceCodec(rawCodec{})); err != nil {
-			return err
-		}
-		return stream.SendMsg(&response)
-	}))
-	listener, err := net.Listen("tcp", harness.FormatLoopbackAddress(harness.ReservePorts(t, 1)))
-	require.NoError(t, err)
-	go func() { _ = server.Serve(listener) }()
-	t.Cleanup(server.Stop)
-	return listener.Addr().String(), func() {
+		return request
+	})
+	return endpoint, func() {
 		mutex.Lock()
 		defer mutex.Unlock()
 		require.NotEmpty(t, replays)

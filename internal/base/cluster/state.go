@@ -136,7 +136,7 @@ type State struct {
 	// expires, whatever its range.
 	HistoryFloor domain.Revision `json:"history_floor"`
 	// IsIngesting is set during a restore or an import. Gateways refuse clients, and shards
-	// neither expire keys nor discard history.
+	// expire no keys and discard history only at the import's request.
 	IsIngesting bool `json:"is_ingesting"`
 	// IngestID identifies the running or the last restore or import. It never decreases.
 	IngestID uint64 `json:"ingest_id,omitempty"`

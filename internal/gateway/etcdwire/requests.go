@@ -4,6 +4,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
 // MaxTxnElements bounds the compares, and the operations of each branch, that TxnRequest.Decode
@@ -129,7 +130,7 @@ func (o *Operation) decodeRequestOp(data []byte) error {
 }
 
 // CompareLastChange is a compare target that only kshard has. Its operand is mod_revision. `kshard restore` sends it.
-const CompareLastChange pb.Compare_CompareTarget = 100
+const CompareLastChange = pb.Compare_CompareTarget(wire.CompareLastChange)
 
 // Compare is etcd's message of that name.
 type Compare struct {

@@ -196,12 +196,17 @@ func CheckVersion(layout keyspace.Layout, version *domain.KeyValue) error {
 	return nil
 }
 
-// sendBatches calls the shards in parallel. It returns ErrNotEmpty only if no shard has another error.
-func (s Server) sendBatches(task *eventloop.Task, id uint64, batches map[domain.ShardID][]domain.StoredVersion) (err error) {
-	shards, isNotEmpty := slices.Sorted(maps.Keys(batches)), false
+func (s Server) sendBatches(task *eventloop.Task, id uint64, batches map[domain.ShardID][]domain.StoredVersion) error {
+	return s.callShards(task, slices.Sorted(maps.Keys(batches)), func(target wire.Target) wire.ShardRequest {
+		return &wire.IngestRequest{Target: target, ID: id, Versions: batches[target.Shard]}
+	})
+}
+
+// callShards calls shards in parallel. It returns ErrNotEmpty only if no shard has another error.
+func (s Server) callShards(task *eventloop.Task, shards []domain.ShardID, newRequest func(wire.Target) wire.ShardRequest) (err error) {
+	isNotEmpty := false
 	task.RunParallel(len(shards), func(task *eventloop.Task, index int) {
-		request := &wire.IngestRequest{Target: wire.Target{Shard: shards[index]}, ID: id, Versions: batches[shards[index]]}
-		switch status := s.Shards.CallLeader(task, request, shardTimeout).GetHeader().Status; status {
+		switch status := s.Shards.CallLeader(task, newRequest(wire.Target{Shard: shards[index]}), shardTimeout).GetHeader().Status; status {
 		case wire.StatusOK:
 		case wire.StatusNotEmpty:
 			isNotEmpty = true

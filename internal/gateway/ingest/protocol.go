@@ -60,6 +60,11 @@ const (
 	SealFill
 	// ReadFilled is ReadPage at the current revision, also for keys that clients cannot read yet.
 	ReadFilled
+	// SetDeadlines replaces the TTLs of the versions in the ingest ID that have the Key and ModRevision of KeyValues.
+	// Their Version orders the calls: an update does not replace one with the same or a higher value.
+	SetDeadlines
+	// DiscardHistory states that the ingest ID has stored all its versions through Revision, and needs no history below it.
+	DiscardHistory
 )
 
 // hasClusterID reports whether Request.ID, unless zero, must be the cluster's, so that no command mixes two clusters.

@@ -80,6 +80,10 @@ func (s Server) Execute(task *eventloop.Task, request *Request) (reply Reply, er
 		err = s.beginIngest(task, request)
 	case Store:
 		err = s.storeVersions(task, request)
+	case SetDeadlines:
+		err = s.setDeadlines(task, request)
+	case DiscardHistory:
+		err = s.discardHistory(task, request)
 	case Advance:
 		reply.Revision, err = s.advanceSequencer(task, request.Revision)
 	case ReadStored:

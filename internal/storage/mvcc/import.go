@@ -79,3 +79,42 @@ func (w *Writer) importKey(versions []*domain.StoredVersion) (err error) {
 	}
 	return nil
 }
+
+// ReplaceDeadlines gives the latest version of each key in updates the Deadline and Request of that update, if it
+// has the same ModRevision, a deadline and a lower Request.Number. It stops once it has rewritten maxBytes of values.
+// It must be the only change of its Writer.
+func (w *Writer) ReplaceDeadlines(updates []domain.StoredVersion, maxBytes int) (isComplete bool, err error) {
+	if err := w.beginExclusive("ReplaceDeadlines"); err != nil {
+		return false, err
+	}
+	w.isImport, w.recentAfter = true, maxRevision
+	for ; len(updates) > 0 && maxBytes > 0; updates = updates[1:] {
+		byteCount, err := w.replaceDeadline(&updates[0])
+		if err != nil {
+			return false, w.finishCall(err)
+		}
+		maxBytes -= byteCount
+	}
+	return len(updates) == 0, nil
+}
+
+func (w *Writer) replaceDeadline(update *domain.StoredVersion) (byteCount int, err error) {
+	if _, isPending := w.latest[update.Key]; isPending || update.Deadline == 0 {
+		return 0, nil
+	}
+	versions, err := w.view.seekLatest(update.Key)
+	if versions == nil {
+		return 0, err
+	}
+	stored, err := versions.readVersion(update.Key)
+	if err != nil || stored.ModRevision != update.ModRevision || stored.Deadline == 0 || stored.Request.Number >= update.Request.Number {
+		return 0, err
+	}
+	replacement := stored
+	replacement.Value, replacement.Deadline, replacement.Request = slices.Clone(stored.Value), update.Deadline, update.Request
+	// The deadline is part of the record's key. No change log entry holds that key, because the version is the latest.
+	w.batch.Delete(EncodeRecordKey(&stored.KeyValue))
+	w.addVersion(&replacement, &latestVersion{stored.KeyValue, len(stored.Value)})
+	w.deadlines.indexDeadline(&replacement.KeyValue, &stored.KeyValue)
+	return len(stored.Value), nil
+}

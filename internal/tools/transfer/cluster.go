@@ -110,9 +110,11 @@ func (c *Cluster) readPages(ctx context.Context, request ingest.Request) pages {
 
 // readObjects is readPages with decoded values. Fetching, decoding and the caller run in parallel.
 func (c *Cluster) readObjects(ctx context.Context, request ingest.Request) pages {
-	return prefetchPages(ctx, func(ctx context.Context) pages {
-		return decodeValues(prefetchPages(ctx, func(ctx context.Context) pages { return c.readPages(ctx, request) }))
-	})
+	return prefetchObjects(ctx, func(ctx context.Context) pages { return c.readPages(ctx, request) })
+}
+
+func prefetchObjects(ctx context.Context, open func(context.Context) pages) pages {
+	return prefetchPages(ctx, func(ctx context.Context) pages { return decodeValues(prefetchPages(ctx, open)) })
 }
 
 // decodeValues converts the values of source from their stored form.

@@ -4,11 +4,12 @@ import (
 	"context"
 	"fmt"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
-	"github.com/rovana-cloud/kshard/internal/gateway/etcdwire"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
 // putIfUnchanged writes object unless its key has changed since a read at readRevision found modRevision, which is
@@ -25,7 +26,7 @@ func (c *Cluster) putIfUnchanged(ctx context.Context, object *domain.KeyValue, l
 	// A mod revision of zero recurs after each deletion.
 	if c.state.GetFormatVersion() >= codec.Version5 {
 		conditions[0] = clientv3.Compare(clientv3.ModRevision(object.Key), "<", int64(readRevision+1))
-		conditions[0].GetCompare().Target = etcdwire.CompareLastChange
+		conditions[0].GetCompare().Target = pb.Compare_CompareTarget(wire.CompareLastChange)
 		return callEtcd(ctx, commit)
 	}
 	ctx, cancel := context.WithTimeout(ctx, outageTimeout)

@@ -5,12 +5,16 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -31,6 +35,10 @@ type Etcd struct {
 	// clusterID and revision are as of ConnectEtcd.
 	clusterID uint64
 	revision  domain.Revision
+	tlsConfig *tls.Config
+	// watchGeneration rises before and after each attempt to open a watch stream. The client resumes a watch
+	// by itself, possibly on an etcd with another history.
+	watchGeneration atomic.Int64
 	// leaseExpiries caches when each lease ends, by the local monotonic clock.
 	leaseExpiries map[int64]time.Time
 }
@@ -38,14 +46,31 @@ type Etcd struct {
 // newEtcd sends no request.
 func newEtcd(endpoints []string, tlsConfig *tls.Config) (*Etcd, error) {
 	const maxRequestBytes = 128 << 20
+	e, backoffConfig := &Etcd{tlsConfig: tlsConfig, leaseExpiries: map[int64]time.Time{}}, backoff.DefaultConfig
+	backoffConfig.MaxDelay = time.Second
 	client, err := clientv3.New(clientv3.Config{
 		Endpoints: endpoints, TLS: tlsConfig, Logger: zap.NewNop(), MaxCallSendMsgSize: maxRequestBytes,
 		DialKeepAliveTime: 30 * time.Second, DialKeepAliveTimeout: 10 * time.Second,
+		DialOptions: []grpc.DialOption{
+			grpc.WithChainStreamInterceptor(e.countWatchStreams),
+			grpc.WithConnectParams(grpc.ConnectParams{Backoff: backoffConfig, MinConnectTimeout: 20 * time.Second}),
+		},
 	})
 	if err != nil {
 		return nil, fmt.Errorf("connect to etcd at %q: %w", endpoints, err)
 	}
-	return &Etcd{client: client, leaseExpiries: map[int64]time.Time{}}, nil
+	e.client = client
+	return e, nil
+}
+
+func (e *Etcd) countWatchStreams(ctx context.Context, description *grpc.StreamDesc, connection *grpc.ClientConn, method string,
+	openStream grpc.Streamer, options ...grpc.CallOption,
+) (grpc.ClientStream, error) {
+	if method == pb.Watch_Watch_FullMethodName {
+		e.watchGeneration.Add(1)
+		defer e.watchGeneration.Add(1)
+	}
+	return openStream(ctx, description, connection, method, options...)
 }
 
 // ConnectEtcd reads etcd's revision, retrying for timeout. A nil tlsConfig means plaintext.
@@ -119,36 +144,4 @@ func convertKeyValue(source *mvccpb.KeyValue) domain.KeyValue {
 		Key: string(source.Key), Value: source.Value, CreateRevision: domain.Revision(source.CreateRevision),
 		ModRevision: domain.Revision(source.ModRevision), Version: source.Version, Lease: source.Lease,
 	}
-}
-
-// addDeadlines gives each version the remaining TTL of its lease, which is positive even if the
-// lease has ended.
-func (e *Etcd) addDeadlines(ctx context.Context, versions []domain.KeyValue) error {
-	const maxCachedLeaseCount = 100_000
-	for index := range versions {
-		version := &versions[index]
-		if version.Lease == 0 {
-			continue
-		}
-		expiry, isCached := e.leaseExpiries[version.Lease]
-		// A lease that seems to have ended may have been renewed.
-		if !isCached || (!expiry.IsZero() && time.Until(expiry) <= 0) {
-			response, err := callEtcd(ctx, func(ctx context.Context) (*clientv3.LeaseTimeToLiveResponse, error) {
-				return e.client.TimeToLive(ctx, clientv3.LeaseID(version.Lease))
-			})
-			if err != nil {
-				return fmt.Errorf("read the TTL of key %q: %w", version.Key, err)
-			}
-			// etcd rounds down to seconds, and reports -1 for a lease that has ended.
-			if expiry = (time.Time{}); response.TTL >= 0 {
-				expiry = time.Now().Add(time.Duration(response.TTL+1) * time.Second)
-			}
-			if len(e.leaseExpiries) >= maxCachedLeaseCount {
-				clear(e.leaseExpiries)
-			}
-			e.leaseExpiries[version.Lease] = expiry
-		}
-		version.Deadline = max(time.Until(expiry), 1)
-	}
-	return nil
 }

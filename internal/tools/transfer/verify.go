@@ -11,14 +11,33 @@ import (
 	"github.com/rovana-cloud/kshard/internal/gateway/ingest"
 )
 
+// compareWithSource compares all objects, and collects i.leasedKeys. After an interruption of the watch it ignores
+// isKeysOnly, because a restored etcd reuses revisions. It returns errCutoverDelayed once isOutdated is true.
+func (i *importer) compareWithSource(ctx context.Context, isKeysOnly bool, isOutdated func() bool) (Totals, error) {
+	version := i.getSourceVersion()
+	scan := i.lastScan.newFollowingScan(isKeysOnly && version.watchGeneration == i.compared.watchGeneration)
+	i.leasedKeys = map[string]leasedKey{}
+	totals, err := i.runScan(ctx, scan, func(ctx context.Context, scan *etcdScan, reporter Reporter) (Totals, error) {
+		if isOutdated() {
+			return Totals{}, i.newActiveWriterError()
+		}
+		return i.verifySection(ctx, scan, reporter)
+	})
+	if err == nil {
+		i.compared, i.lastScan = version, scan
+	}
+	return totals, err
+}
+
 // verifySection compares what the shards hold with the next section of scan.
 func (i *importer) verifySection(ctx context.Context, scan *etcdScan, reporter Reporter) (Totals, error) {
 	reply, err := i.target.callGateway(ctx, ingest.Request{Operation: ingest.Advance, Revision: i.revision})
 	if err != nil {
 		return Totals{}, err
 	}
-	stored := i.target.readObjects(ctx, ingest.Request{
-		Operation: ingest.ReadStored, ID: i.id, Span: keyspace.Span{Start: scan.nextKey}, Revision: reply.Revision, IsKeysOnly: scan.isKeysOnly,
+	request := ingest.Request{Operation: ingest.ReadStored, ID: i.id, Span: keyspace.Span{Start: scan.nextKey}, Revision: reply.Revision, IsKeysOnly: scan.isKeysOnly}
+	stored := prefetchObjects(ctx, func(ctx context.Context) pages {
+		return observePages(i.target.readPages(ctx, request), i.recordLeasedKeys)
 	})
 	totals, err := compareSnapshots(scan.readSection(ctx, i.revision, sectionDuration), stored, scan, reporter)
 	if err != nil {

@@ -1,0 +1,55 @@
+package ingest
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
+)
+
+// checkAmendment returns nil if the gateway may send a wire.AmendIngestRequest for the ingest id.
+func (s Server) checkAmendment(task *eventloop.Task, id uint64) error {
+	if version := s.View.GetState().GetFormatVersion(); version < codec.Version5 {
+		return newUnavailableError("the operation needs format version %d, but the gateway is at version %d", codec.Version5, version)
+	}
+	return s.checkCurrentIngest(task, id)
+}
+
+func (s Server) setDeadlines(task *eventloop.Task, request *Request) error {
+	if err := s.checkAmendment(task, request.ID); err != nil {
+		return err
+	}
+	batches := map[domain.ShardID][]domain.StoredVersion{}
+	for _, update := range request.KeyValues {
+		shard := s.View.GetState().Routing.FindRoute(update.Key).Shard
+		batches[shard] = append(batches[shard], domain.StoredVersion{KeyValue: update, Request: domain.RequestID{Number: uint64(update.Version)}})
+	}
+	return s.callShards(task, slices.Sorted(maps.Keys(batches)), func(target wire.Target) wire.ShardRequest {
+		return &wire.AmendIngestRequest{Target: target, ID: request.ID, Deadlines: batches[target.Shard]}
+	})
+}
+
+func (s Server) discardHistory(task *eventloop.Task, request *Request) error {
+	if err := s.checkAmendment(task, request.ID); err != nil {
+		return err
+	}
+	// A shard discards only below its closed revision.
+	if _, err := s.advanceSequencer(task, request.Revision); err != nil {
+		return err
+	}
+	// A shard's compaction revision outlasts an abort, so the catalog must record it first.
+	if _, err := s.Catalog.Execute(task, catalog.BeginIngest{ID: request.ID, HistoryFloor: request.Revision}); err != nil {
+		return err
+	}
+	var shards []domain.ShardID
+	for _, shard := range s.View.GetState().Shards[1:] {
+		shards = append(shards, shard.ID)
+	}
+	return s.callShards(task, shards, func(target wire.Target) wire.ShardRequest {
+		return &wire.AmendIngestRequest{Target: target, ID: request.ID, CompleteRevision: request.Revision}
+	})
+}

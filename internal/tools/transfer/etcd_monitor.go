@@ -1,0 +1,111 @@
+package transfer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+)
+
+const (
+	probeInterval = 250 * time.Millisecond
+	// maxProbeGap is the longest time without a successful probe that does not count as an outage.
+	maxProbeGap = 3 * time.Second
+	// maxReconnectDelay is gRPC's longest backoff, with its jitter. A backoff is also shorter than the outage so far.
+	maxReconnectDelay = 144 * time.Second
+)
+
+// probeWrites returns etcd's term if it accepts writes. A list of the alarms passes through the Raft log like
+// a write, but changes nothing. A read would also succeed with a stalled disk or an exceeded quota.
+func (e *Etcd) probeWrites(ctx context.Context) (term uint64, err error) {
+	ctx, cancel := context.WithTimeout(ctx, maxProbeGap)
+	defer cancel()
+	switch response, err := e.client.AlarmList(ctx); {
+	case err != nil:
+		return 0, fmt.Errorf("list the alarms at %q: %w", e.client.Endpoints(), err)
+	case response.Header.ClusterId != e.clusterID:
+		return 0, fmt.Errorf("%q belongs to cluster %x, expected %x", e.client.Endpoints(), response.Header.ClusterId, e.clusterID)
+	case len(response.Alarms) > 0:
+		return 0, fmt.Errorf("etcd has the alarm %v; see `etcdctl alarm`", response.Alarms[0].Alarm)
+	default:
+		return response.Header.RaftTerm, nil
+	}
+}
+
+// etcdAvailability summarizes the probes of all members.
+type etcdAvailability struct {
+	// Each client could write from writableTime through probeTime. writableTime may be in the future.
+	writableTime, probeTime time.Time
+	term                    uint64
+	// member answered the probe that started at probeTime.
+	member *Etcd
+}
+
+func (a *etcdAvailability) recordSuccess(member *Etcd, term uint64, startTime, endTime time.Time) {
+	if startTime.Before(a.probeTime) {
+		return
+	}
+	gap := endTime.Sub(a.probeTime)
+	reconnectTime := endTime.Add(min(gap, maxReconnectDelay))
+	if (gap > maxProbeGap || (term != a.term && a.term != 0)) && reconnectTime.After(a.writableTime) {
+		a.writableTime = reconnectTime
+	}
+	a.member, a.term, a.probeTime = member, term, startTime
+}
+
+func (a *etcdAvailability) isAvailable() bool {
+	return a.member != nil && time.Since(a.probeTime) <= maxProbeGap
+}
+
+// etcdMonitor probes each endpoint over its own connection, so that a failed member hides no other.
+type etcdMonitor struct {
+	mutex        sync.Mutex
+	availability etcdAvailability
+	// endpointErrors has the result of the last probe of each endpoint.
+	endpointErrors []error
+}
+
+// startMonitor probes until ctx ends. It fails if etcd refuses the probe's call.
+func (e *Etcd) startMonitor(ctx context.Context) (*etcdMonitor, error) {
+	if _, err := callEtcd(ctx, e.client.AlarmList); err != nil {
+		return nil, fmt.Errorf("list the alarms: %w", err)
+	}
+	endpoints := e.client.Endpoints()
+	m := &etcdMonitor{availability: etcdAvailability{writableTime: time.Now(), probeTime: time.Now()}, endpointErrors: make([]error, len(endpoints))}
+	for index, endpoint := range endpoints {
+		member, err := newEtcd([]string{endpoint}, e.tlsConfig)
+		if err != nil {
+			return nil, err
+		}
+		member.clusterID = e.clusterID
+		go m.probeMember(ctx, index, member)
+	}
+	return m, nil
+}
+
+func (m *etcdMonitor) probeMember(ctx context.Context, index int, member *Etcd) {
+	defer member.Close()
+	for ; ctx.Err() == nil; time.Sleep(probeInterval) {
+		startTime := time.Now()
+		term, err := member.probeWrites(ctx)
+		m.mutex.Lock()
+		if m.endpointErrors[index] = err; err == nil {
+			m.availability.recordSuccess(member, term, startTime, time.Now())
+		}
+		m.mutex.Unlock()
+	}
+}
+
+func (m *etcdMonitor) getAvailability() etcdAvailability {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.availability
+}
+
+// getProbeErrors returns nil unless the last probe of some endpoint has failed.
+func (m *etcdMonitor) getProbeErrors() error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return errors.Join(m.endpointErrors...)
+}
