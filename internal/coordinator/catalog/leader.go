@@ -57,7 +57,7 @@ type leader struct {
 
 func newLeader(m *machine) *leader {
 	l := &leader{
-		client: m.client, machine: m, startTime: m.client.loop.GetTime(), startElapsed: m.timeline.Elapsed,
+		client: m.client, machine: m, startTime: m.client.loop.GetTime(), startElapsed: m.timeline.Elapsed + m.client.loop.GetTime() - m.timelineTime,
 		proposals: map[domain.RequestID]pendingCall{}, adminCalls: map[domain.RequestID]*adminCall{}, heartbeats: map[domain.NodeID]heartbeat{},
 	}
 	if m.publisher.state.Version == 0 {
@@ -136,8 +136,8 @@ func (l *leader) getElapsed() time.Duration {
 	return l.startElapsed + l.client.loop.GetTime() - l.startTime
 }
 
-// GetElapsedTime returns the total duration of all terms of catalog leadership, or zero unless IsLeader.
-// A new leader continues from the last replicated sample, so it may step back by some seconds.
+// GetElapsedTime returns the time for which the catalog has run, or zero unless IsLeader. A new leader adds the
+// time since it has applied or loaded the last sample, so one that has just started may step back by some seconds.
 func (c *Client) GetElapsedTime() time.Duration {
 	if !c.IsLeader() {
 		return 0
@@ -154,6 +154,10 @@ func (c *Client) FindRevision(age time.Duration) (revision domain.Revision) {
 	for _, samples := range []timeline{c.machine.timeline, c.leader.termTimeline} {
 		samples.Elapsed = c.leader.getElapsed()
 		revision = max(revision, samples.findRevision(age))
+	}
+	// A sample that was under way at the end of an ingest may name a state that clients never saw.
+	if revision < c.view.GetState().IngestRevision {
+		return 0
 	}
 	return revision
 }

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
@@ -26,7 +27,9 @@ type machine struct {
 	store     *store
 	publisher *publisher
 	timeline  timeline
-	processes map[domain.NodeID]Process
+	// timelineTime is the local time at which timeline.Elapsed was loaded or applied.
+	timelineTime time.Duration
+	processes    map[domain.NodeID]Process
 }
 
 // NewMachine returns the state machine for the local replica of domain.CatalogShard. The group has
@@ -37,7 +40,7 @@ func (c *Client) NewMachine(group Group, db *engine.DB) (raftgroup.Machine, erro
 		return nil, fmt.Errorf("load the catalog: %w", err)
 	}
 	m := &machine{
-		client: c, group: group, store: loaded, timeline: loaded.timeline, processes: loaded.loadedProcesses,
+		client: c, group: group, store: loaded, timeline: loaded.timeline, timelineTime: c.loop.GetTime(), processes: loaded.loadedProcesses,
 		publisher: newPublisher(c.loop, group, loaded.state, records),
 	}
 	c.machine = m
@@ -58,7 +61,13 @@ func (m *machine) Apply(batch *engine.Batch, entry raftgroup.Entry) (any, error)
 // OnApplied implements raftgroup.Machine.
 func (m *machine) OnApplied(_ raftgroup.Entry, result any) {
 	applied := result.(*appliedEntry)
+	if applied.timeline.Elapsed != m.timeline.Elapsed {
+		m.timelineTime = m.client.loop.GetTime()
+	}
 	m.timeline = applied.timeline
+	if leader := m.client.leader; leader != nil && m.publisher.state.IsIngesting && !applied.state.IsIngesting {
+		leader.termTimeline.Samples = nil // See FinishIngest.
+	}
 	if applied.process != nil {
 		m.processes[applied.process.Node] = applied.process.Process
 	}

@@ -26,7 +26,7 @@ func (m *sample) Code(c *codec.Codec) {
 // timeline dates revisions. It is replicated but not part of cluster.State, so that a sample does
 // not cause a message to every node. Methods never modify the receiver's slice.
 type timeline struct {
-	// Elapsed sums the monotonic time of all catalog leaders. It never runs faster than real time.
+	// Elapsed is the monotonic time for which the catalog has run. It never runs faster than real time.
 	Elapsed time.Duration
 	// Samples ascend in both fields.
 	Samples []sample
