@@ -149,7 +149,7 @@ func (s *databaseSet) inspectDatabase(d *database) error {
 	}
 	err := errors.Join(s.checkOwnerFile(d.record), d.db.CheckBlobFilesExist())
 	if err == nil {
-		err = d.loadState()
+		err = cmp.Or(d.loadState(), d.checkMembers())
 	}
 	if err == nil {
 		d.lineage, err = s.files.readLineage(d.record)

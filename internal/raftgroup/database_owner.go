@@ -3,8 +3,11 @@ package raftgroup
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
 )
 
 // ownerPrefix starts the name of an empty file in a database's directory. The rest names the disk and the
@@ -27,6 +30,16 @@ func (s *databaseSet) checkOwnerFile(record replicaRecord) error {
 		}
 	}
 	return err
+}
+
+// checkMembers recognizes the database of another shard of the node, also if it has no owner file.
+func (d *database) checkMembers() error {
+	members := slices.Concat(d.flushed.Voters, d.flushed.Learners)
+	index := slices.IndexFunc(members, func(id domain.ReplicaID) bool { return id.GetNode() == d.record.ID.GetNode() })
+	if index >= 0 && !slices.Contains(members, d.record.ID) {
+		return fmt.Errorf("%s holds the database of another replica, %x", d.record.getDirectoryName(), uint64(members[index]))
+	}
+	return nil
 }
 
 func (s *databaseSet) writeOwnerFile(record replicaRecord) error {

@@ -47,3 +47,22 @@ func TestDatabaseWithoutOwnerFileGetsOne(t *testing.T) {
 	require.Empty(t, node.host.ListAlarms())
 	require.Equal(t, path, node.findDatabaseFile(t, "owner-*"))
 }
+
+func TestMisplacedDatabaseWithoutOwnerFileIsRebuilt(t *testing.T) {
+	c, leader, followers := startFilledCluster(t, 3, Options{ScrubInterval: noScrub})
+	victim := followers[0]
+	record, applied := *victim.host.manifest.findReplica(testShard), victim.getGroup().applied
+	other := replicaRecord{Shard: testShard + 1, ID: domain.NewReplicaID(9, victim.host.loop.ID)}
+	applied.Voters = []domain.ReplicaID{other.ID}
+	misplaced, err := victim.host.databases.createDatabase(other, applied, nil)
+	require.NoError(t, err)
+	require.NoError(t, misplaced.db.Close())
+
+	disk, path := victim.copyDisk(), victim.host.files.getStorePath(record.getDirectoryName())
+	require.NoError(t, disk.RemoveAll(path))
+	_, err = vfs.Clone(disk, disk, victim.host.files.getStorePath(other.getDirectoryName()), path)
+	require.NoError(t, err)
+	require.NoError(t, world.RemoveFile(disk, disk.PathJoin(path, victim.host.databases.getOwnerFileName(other))))
+	require.NoError(t, c.restartNode(victim, disk))
+	c.requireRepaired(victim, cluster.AlarmDamaged, leader, followers[1])
+}

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// Empty coordinators that reach no other node found a new cluster, as if their volumes were not mounted.
+// Empty coordinators that reach no other node must not found a new cluster: their volumes may only be unmounted.
 func TestClusterOfWipedCoordinatorsCostsTheStorageNodesNothing(t *testing.T) {
 	a := &accident{testCluster: startCluster(t, clusterOptions{shardCount: accidentShardCount, storageNodeCount: 3}), markers: map[string]string{}}
 	a.placeMarkers()
@@ -21,7 +21,7 @@ func TestClusterOfWipedCoordinatorsCostsTheStorageNodesNothing(t *testing.T) {
 		n.wipeDisk()
 	}
 	startNodes(coordinators...)
-	coordinators[0].waitForLog("founding a cluster", 1)
+	coordinators[0].waitForLog("a new cluster needs all configured coordinators and storage nodes", 1)
 	startNodes(excludeNodes(a.nodes, coordinators...)...)
 	time.Sleep(longGap)
 	for _, n := range a.listNodes(storageRole) {

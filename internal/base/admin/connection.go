@@ -46,7 +46,7 @@ func (c *singleUseCredentials) ClientHandshake(ctx context.Context, authority st
 func (c *connection) fetchClusterID(ctx context.Context) (uint64, error) {
 	response, err := pb.NewClusterClient(c).MemberList(ctx, &pb.MemberListRequest{})
 	if err == nil && response.GetHeader().GetClusterId() == 0 {
-		err = status.Error(codes.Unavailable, "the gateway has not received the catalog")
+		err = status.Error(codes.Unavailable, "the gateway has not received the catalog; a new cluster needs all coordinators and storage nodes of its cluster file")
 	}
 	return response.GetHeader().GetClusterId(), c.convertError(err)
 }

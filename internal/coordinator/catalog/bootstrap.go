@@ -103,7 +103,13 @@ func (b *bootstrapper) findFounding(task *eventloop.Task) *foundCluster {
 	uptime := b.loop.GetTime() - b.startTime
 	isFounder := coordinators[0] == b.loop.ID && len(missing) == 0 && (len(b.options.OtherNodes) > 0 || uptime >= foundingDelay)
 	if isFounder && b.reportedClusterID == 0 {
-		replies = append(replies, b.probeNodes(task, b.options.OtherNodes)...)
+		// A silent storage node may hold the data of a cluster whose coordinators have lost their disks.
+		for index, reply := range b.probeNodes(task, b.options.OtherNodes) {
+			if node := b.options.OtherNodes[index]; reply == nil && !slices.Contains(b.options.DisklessNodes, node) {
+				missing, isFounder = append(missing, node), false
+			}
+			replies = append(replies, reply)
+		}
 	}
 	founding.FormatVersion = findCommonVersion(replies)
 	switch {
@@ -115,7 +121,7 @@ func (b *bootstrapper) findFounding(task *eventloop.Task) *foundCluster {
 		b.client.logThrottled("not founding a cluster, because another node belongs to one; start a majority of its coordinators",
 			"cluster", fmt.Sprintf("%x", b.reportedClusterID))
 	default:
-		b.client.logThrottled("a new cluster needs all configured coordinators; start the missing ones", "missing", missing)
+		b.client.logThrottled("a new cluster needs all configured coordinators and storage nodes; start the missing ones, or remove them from the cluster file", "missing", missing)
 	}
 	return nil
 }

@@ -136,3 +136,15 @@ func TestNodeJoinsThroughReplacedCoordinator(t *testing.T) {
 	c.waitUntil("node 20 is registered", storage.client.IsRegistered)
 	require.Greater(t, c.allocateRevision(storage, 1), before)
 }
+
+func TestFoundingWaitsForAllStorageNodes(t *testing.T) {
+	c := newTestCluster(t, 1)
+	c.otherNodes = []domain.NodeID{20, 21}
+	for _, id := range c.coordinators {
+		c.startNode(id, cluster.RoleCoordinator)
+	}
+	c.startNode(20, cluster.RoleStorage)
+	c.RunFor(5 * time.Minute)
+	require.Empty(t, c.states)
+	c.waitUntil("node 21 is registered", c.startNode(21, cluster.RoleStorage).client.IsRegistered)
+}

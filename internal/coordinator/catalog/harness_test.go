@@ -78,10 +78,13 @@ func newTestCluster(t *testing.T, seed uint64) *testCluster {
 	return c
 }
 
-// startCluster starts the coordinators and gateway 10, and waits until the gateway is registered.
+// startCluster starts the configured nodes and gateway 10, and waits until the gateway is registered.
 func (c *testCluster) startCluster() *testNode {
 	for _, id := range c.coordinators {
 		c.startNode(id, cluster.RoleCoordinator)
+	}
+	for _, id := range c.otherNodes {
+		c.startNode(id, cluster.RoleStorage)
 	}
 	gateway := c.startNode(10, cluster.RoleGateway)
 	c.waitUntil("the gateway is registered", gateway.client.IsRegistered)

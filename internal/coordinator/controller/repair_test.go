@@ -43,6 +43,7 @@ func TestFormationUsesDisjointSetsAndSeparatesBusyTypes(t *testing.T) {
 
 func TestFormationWaitsABoundedTimeForAbsentNodes(t *testing.T) {
 	c := newCluster(t, 2, 6)
+	c.options.Nodes = c.options.Nodes[:firstStorageID+2] // No cluster is founded while a configured storage node is silent.
 	for id := range domain.NodeID(firstStorageID + 2) {
 		c.startNode(id + 1)
 	}
