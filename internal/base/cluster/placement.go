@@ -19,6 +19,8 @@ type PlacementRule struct {
 	IsExclusive bool `json:"is_exclusive,omitempty"`
 	// SpreadCount, if positive, is the number of shards to spread the keys over.
 	SpreadCount int `json:"spread_count,omitempty"`
+	// ParentShards, if not empty, are those that the operator chose for the keys before a split. Some may no longer exist.
+	ParentShards []domain.ShardID `json:"parent_shards,omitempty" since:"5"`
 }
 
 // GetSpan returns the keys that the rule covers.

@@ -55,10 +55,16 @@ func (c *adminController) replaceRules(task *eventloop.Task, target admin.Target
 	if target.IsResource() && c.keys.isKnownEmpty(task, span) {
 		goal.Warnings = []string{fmt.Sprintf("%q has no keys yet; if it should, check that %q is a plural, or PLURAL.GROUP for a custom resource", span.Start, target.Name)}
 	}
+	previousRules := c.View.GetState().Rules
 	if err := c.executeCommands(task, catalog.ReplaceRules{Span: span, Rules: rules}); err != nil {
 		return admin.Goal{}, err
 	}
-	goal.Rules = slices.DeleteFunc(describeRules(c.View.GetState()), func(rule admin.Rule) bool { return !rule.Overlaps(span) })
+	state := c.View.GetState()
+	wereGeneral := state.ListGeneralShards(previousRules)
+	if released := slices.DeleteFunc(state.ListGeneralShards(state.Rules), func(id domain.ShardID) bool { return slices.Contains(wereGeneral, id) }); len(released) > 0 {
+		goal.Warnings = append(goal.Warnings, fmt.Sprintf("shards %v are no longer reserved, so the balancer may move other keys to them", released))
+	}
+	goal.Rules = slices.DeleteFunc(describeRules(state), func(rule admin.Rule) bool { return !rule.Overlaps(span) })
 	return goal, nil
 }
 

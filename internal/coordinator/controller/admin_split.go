@@ -8,6 +8,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/admin"
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
@@ -29,12 +30,10 @@ func (c *adminController) splitTarget(task *eventloop.Task, request admin.SplitR
 		return admin.Goal{}, err
 	}
 	state := c.View.GetState()
-	shards, isExclusive := state.ListGeneralShards(listOtherRules(state, span)), false
-	for _, rule := range state.Rules {
-		// The parts stay within a set of shards that the operator has chosen for the whole.
-		if rule.GetSpan().ContainsSpan(span) && len(rule.Shards) > 1 {
-			shards, isExclusive = slices.Clone(rule.Shards), rule.IsExclusive
-		}
+	parent := findParentRule(state, span)
+	shards := slices.Clone(parent.Shards)
+	if len(shards) == 0 {
+		shards = state.ListGeneralShards(listOtherRules(state, span))
 	}
 	if shards = slices.DeleteFunc(shards, func(id domain.ShardID) bool { return !c.groups.observeShard(id).hasLeader() }); len(shards) == 0 {
 		return admin.Goal{}, errors.New("no shard that could receive a part has a leader; see `kshard status`")
@@ -42,13 +41,47 @@ func (c *adminController) splitTarget(task *eventloop.Task, request admin.SplitR
 	c.sortByLoad(state, shards)
 	var rules []cluster.PlacementRule
 	for _, part := range assignParts(state.Routing, span, boundaries, shards) {
-		rules = append(rules, cluster.PlacementRule{Prefix: part.Start, End: part.End, Shards: []domain.ShardID{part.Shard}, IsExclusive: isExclusive})
+		rule := cluster.PlacementRule{Prefix: part.Start, End: part.End, Shards: []domain.ShardID{part.Shard}, IsExclusive: parent.IsExclusive}
+		if state.GetFormatVersion() >= codec.Version5 {
+			rule.ParentShards = parent.Shards
+		}
+		rules = append(rules, rule)
 	}
 	goal, err := c.replaceRules(task, request.Target, span, rules)
 	if len(rules) > len(shards) {
 		goal.Warnings = append(goal.Warnings, fmt.Sprintf("%d parts share %d available shards; `kshard shard add` creates more", len(rules), len(shards)))
 	}
 	return goal, err
+}
+
+// findParentRule returns the shards to which the operator has confined all of span, by reservations or by pins
+// to several shards. It returns the zero rule if the parts may go to any shard.
+func findParentRule(state *cluster.State, span keyspace.Span) cluster.PlacementRule {
+	parent, coveredEnd, isChosen := cluster.PlacementRule{IsExclusive: true}, span.Start, map[domain.ShardID]bool{}
+	for _, rule := range state.Rules {
+		if !rule.GetSpan().Overlaps(span) {
+			continue
+		}
+		if rule.Prefix > coveredEnd || (!rule.IsExclusive && len(rule.Shards)+len(rule.ParentShards) <= 1) {
+			return cluster.PlacementRule{}
+		}
+		parent.IsExclusive, coveredEnd = parent.IsExclusive && rule.IsExclusive, rule.GetSpan().End
+		for _, id := range slices.Concat(rule.Shards, rule.ParentShards) {
+			isChosen[id] = true
+		}
+	}
+	if coveredEnd < span.End {
+		return cluster.PlacementRule{}
+	}
+	allowed := state.ListGeneralShards(listOtherRules(state, span))
+	for _, rule := range state.Rules {
+		if rule.GetSpan().Overlaps(span) {
+			allowed = append(allowed, rule.Shards...)
+		}
+	}
+	slices.Sort(allowed)
+	parent.Shards = slices.DeleteFunc(slices.Compact(allowed), func(id domain.ShardID) bool { return !isChosen[id] })
+	return parent
 }
 
 // selectBoundaries returns the ascending keys inside span that each start a part.
