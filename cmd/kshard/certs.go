@@ -5,16 +5,23 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/rovana-cloud/kshard/internal/base/atomicfile"
 	"github.com/rovana-cloud/kshard/internal/server/config"
 	"github.com/rovana-cloud/kshard/internal/server/pki"
 )
 
 func init() { addCommand(newCertsCommand) }
+
+// gatewayHostsName is the file in --output-dir that lists the --gateway-host names.
+const gatewayHostsName = "gateway-hosts"
 
 func newCertsCommand() *cobra.Command {
 	var clusterFile, outputDirectory string
@@ -31,6 +38,7 @@ func newCertsCommand() *cobra.Command {
   client.crt, client.key    the etcd API only, for API servers and etcdctl
   admin.crt, admin.key      the etcd API and admin commands
   metrics.crt, metrics.key  metrics and health checks only, for Prometheus
+  gateway-hosts             the names from --gateway-host
 
 Existing certificates are kept unless they have expired or no longer match the cluster
 file, so run the command again after adding a node. The names that an earlier
@@ -58,11 +66,15 @@ file, so run the command again after adding a node. The names that an earlier
 			if err != nil {
 				return err
 			}
-			gatewayHosts, err := listIssuedGatewayHosts(authority, file)
+			hostsPath := filepath.Join(outputDirectory, gatewayHostsName)
+			gatewayHosts, err := readGatewayHosts(hostsPath, authority, file)
 			if err != nil {
 				return err
 			}
-			gatewayHosts = slices.DeleteFunc(append(gatewayHosts, addedHosts...), func(host string) bool { return slices.Contains(removedHosts, host) })
+			gatewayHosts = slices.Compact(slices.Sorted(slices.Values(excludeHosts(append(gatewayHosts, addedHosts...), removedHosts))))
+			if err := atomicfile.Write(hostsPath, []byte(strings.Join(gatewayHosts, "\n"))); err != nil {
+				return err
+			}
 			return issueCertificates(command.OutOrStdout(), authority, listSubjects(file, gatewayHosts), validity, isRenewing)
 		},
 	}
@@ -86,9 +98,24 @@ func buildNodeSubject(node config.Node) pki.Subject {
 	return subject
 }
 
-// listIssuedGatewayHosts returns the hosts in the gateways' certificates that do not come from file.
+func excludeHosts(hosts, excluded []string) []string {
+	return slices.DeleteFunc(slices.Clone(hosts), func(host string) bool { return slices.Contains(excluded, host) })
+}
+
+// readGatewayHosts returns the earlier --gateway-host names.
+func readGatewayHosts(path string, authority *pki.Authority, file *config.File) ([]string, error) {
+	data, err := os.ReadFile(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return listIssuedGatewayHosts(authority, file)
+	}
+	return strings.Fields(string(data)), err
+}
+
+// listIssuedGatewayHosts returns the hosts in the gateways' certificates that do not come from file. A certificate
+// that lacks an address of its node has a former one, so its hosts count only if all certificates share them.
 func listIssuedGatewayHosts(authority *pki.Authority, file *config.File) ([]string, error) {
 	var gatewayHosts []string
+	certificateCount, hostCounts := 0, map[string]int{}
 	for _, node := range file.Nodes {
 		if node.ClientAddress == "" {
 			continue
@@ -98,7 +125,17 @@ func listIssuedGatewayHosts(authority *pki.Authority, file *config.File) ([]stri
 		if err != nil {
 			return nil, err
 		}
-		gatewayHosts = append(gatewayHosts, slices.DeleteFunc(hosts, func(host string) bool { return slices.Contains(subject.Hosts, host) })...)
+		certificateCount += min(len(hosts), 1)
+		for _, host := range excludeHosts(hosts, subject.Hosts) {
+			if hostCounts[host]++; len(excludeHosts(subject.Hosts, hosts)) == 0 {
+				gatewayHosts = append(gatewayHosts, host)
+			}
+		}
+	}
+	for host, count := range hostCounts {
+		if count == certificateCount {
+			gatewayHosts = append(gatewayHosts, host)
+		}
 	}
 	return gatewayHosts, nil
 }
