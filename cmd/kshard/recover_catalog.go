@@ -15,6 +15,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/rovana-cloud/kshard/internal/base/atomicfile"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/raftgroup"
 	"github.com/rovana-cloud/kshard/internal/server/config"
 	"github.com/rovana-cloud/kshard/internal/server/process"
 	"github.com/rovana-cloud/kshard/internal/tools/recovery"
@@ -37,7 +39,7 @@ func newDiskCommand(command *cobra.Command, run func(disk recovery.Disk, argumen
 		command.PrintErrf("kshard: %v; free space on the disk or repair it, and run the command again\n", err)
 		os.Exit(1)
 	})
-	disk, flags := recovery.Disk{FS: fs, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}, command.Flags()
+	disk, flags := recovery.Disk{FS: fs, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), GetFileIdentity: raftgroup.GetFileIdentity}, command.Flags()
 	clusterFile := flags.String("cluster-file", "", "the cluster's YAML file")
 	flags.Uint32Var((*uint32)(&disk.Node), "id", 0, "this node's id in the cluster file")
 	flags.StringVar(&disk.Directory, "data-dir", "", "directory of this node's data")
@@ -96,9 +98,10 @@ func newCatalogPlanCommand() *cobra.Command {
 	clusterFile := command.Flags().String("cluster-file", "", "the cluster's YAML file")
 	outputPath := command.Flags().String("output", "", "the plan's file, which must not hold anything else")
 	confirmation := command.Flags().String("confirm", "", confirmHelp)
+	minRevision := command.Flags().Int64("min-revision", 0, "also continue above this revision")
 	markRequired(command, "cluster-file", "output")
 	command.RunE = func(command *cobra.Command, paths []string) error {
-		plan, err := buildCatalogPlan(*clusterFile, paths)
+		plan, err := buildCatalogPlan(*clusterFile, paths, domain.Revision(*minRevision))
 		if err != nil {
 			return err
 		}
@@ -135,7 +138,7 @@ func writeCatalogPlan(path string, plan *recovery.Plan) error {
 	return atomicfile.WriteStream(path, checkAbsence, func(output io.Writer) error { return json.NewEncoder(output).Encode(plan) })
 }
 
-func buildCatalogPlan(clusterFile string, reportPaths []string) (*recovery.Plan, error) {
+func buildCatalogPlan(clusterFile string, reportPaths []string, minRevision domain.Revision) (*recovery.Plan, error) {
 	file, err := config.Load(clusterFile)
 	if err != nil {
 		return nil, err
@@ -147,7 +150,9 @@ func buildCatalogPlan(clusterFile string, reportPaths []string) (*recovery.Plan,
 		}
 	}
 	slices.SortStableFunc(reports, func(a, b recovery.Report) int { return cmp.Compare(a.Node, b.Node) })
-	options := recovery.Options{KeyPrefix: file.Settings.KeyPrefix, Settings: file.GetInitialSettings(), ClusterID: rand.Uint64()>>11 | 1, Time: time.Now()}
+	options := recovery.Options{
+		KeyPrefix: file.Settings.KeyPrefix, Settings: file.GetInitialSettings(), ClusterID: rand.Uint64()>>11 | 1, Time: time.Now(), MinRevision: minRevision,
+	}
 	for _, configured := range file.Nodes {
 		options.Nodes = append(options.Nodes, configured.GetRecord())
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/codec"
@@ -45,6 +46,21 @@ func (s *OfflineStore) Close() error { return s.host.log.Close() }
 // GetDisk returns the disk's identity and sequence number.
 func (s *OfflineStore) GetDisk() (domain.DiskID, uint64) {
 	return s.host.witness.own.Disk, s.host.witness.own.Sequence
+}
+
+// GetWitnessedSequences returns the highest sequence number that the node has seen of each other disk.
+func (s *OfflineStore) GetWitnessedSequences() map[domain.DiskID]uint64 {
+	sequences := map[domain.DiskID]uint64{}
+	for disk, mark := range s.host.witness.marks {
+		sequences[disk] = mark.Sequence
+	}
+	return sequences
+}
+
+// IsSuspectReplica reports whether the disk itself shows that the replica id may lack acknowledged entries. A new
+// copy of the store is recognized only with Options.GetFileIdentity.
+func (s *OfflineStore) IsSuspectReplica(id domain.ReplicaID) bool {
+	return slices.Contains(s.host.suspicion.Replicas, id)
 }
 
 // GetValue returns a committed node-level record, or nil.

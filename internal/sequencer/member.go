@@ -49,6 +49,9 @@ type Member struct {
 	ceiling domain.Revision
 	// bounds is nil unless the epoch has bounds.
 	bounds *boundTable
+	// headroom is what the member keeps below the ceiling beyond one step, for a catalog without a leader. A start
+	// or a new epoch skips those revisions, so it is a quarter of what the member has issued since the last skip.
+	headroom domain.Revision
 	// stoppedEpoch is the newest epoch in which this process must not answer, or start.
 	stoppedEpoch uint64
 
@@ -84,7 +87,9 @@ func (m *Member) updateCeiling() {
 	}
 }
 
-func (m *Member) isNearCeiling() bool { return m.ceiling-m.counter < cluster.CeilingStep/2 }
+func (m *Member) isNearCeiling() bool {
+	return m.ceiling-m.counter < m.headroom+m.view.GetState().GetCeilingStep()/2
+}
 
 func (m *Member) maintainMembership(task *eventloop.Task) {
 	for {
@@ -100,6 +105,7 @@ func (m *Member) maintainMembership(task *eventloop.Task) {
 				m.epoch, m.boundDisk, m.index = state.Epoch, identity.Disk, domain.Revision(index)
 				// The catalog gives no two starts of one member index the same counter.
 				m.counter, m.ceiling, m.incarnation = counter, counter, incarnation(counter+1)
+				m.headroom = 0
 				m.updateCeiling()
 				if state.HasBounds {
 					// The first counter is at or above every bound of an earlier process or epoch.
@@ -108,7 +114,7 @@ func (m *Member) maintainMembership(task *eventloop.Task) {
 				m.loop.Logger.Info("sequencer member started", "epoch", m.epoch, "counter", counter)
 			}
 		case isOpen && state.Epoch == m.epoch && m.isNearCeiling():
-			err = m.catalog.RaiseCeiling(task, m.epoch, m.counter)
+			err = m.catalog.RaiseCeiling(task, m.epoch, m.counter+m.headroom)
 		default:
 			m.wakeup.Wait(task, time.Minute)
 		}
@@ -159,6 +165,11 @@ func (m *Member) reserveValues(floor domain.Revision, count int64) bool {
 	if floor > m.ceiling || count < 0 || count > int64(cluster.CeilingStep) {
 		return false
 	}
+	if floor-m.counter > m.headroom+m.view.GetState().GetCeilingStep()/4 {
+		m.headroom = 0
+	}
+	size := domain.Revision(count) * stride
+	m.headroom = min(max(m.headroom+size/4, size), cluster.CeilingStep-m.view.GetState().GetCeilingStep())
 	m.counter = max(m.counter, floor)
 	last := m.counter
 	if count > 0 {

@@ -25,7 +25,13 @@ func ComputeRestoreFloor(ceiling domain.Revision, backupTime, now time.Time) dom
 }
 
 // ComputeRevisionFloor returns the revision above which a cluster continues after a restore or the loss of its
-// catalog. The term that grows with time keeps it above clusters that were restored or recovered earlier.
+// catalog: the clock's term plus the fewest multiples of RevisionJump that put it one such jump above lastKnown.
+// So it grows with time, and stays above a cluster that continued earlier from the same data or from similar data.
 func ComputeRevisionFloor(lastKnown domain.Revision, now time.Time) domain.Revision {
-	return max(lastKnown+RevisionJump, domain.Revision(now.Sub(revisionEpoch).Microseconds()*revisionsPerMicrosecond))
+	if now.Before(revisionEpoch) {
+		return lastKnown + RevisionJump
+	}
+	clockTerm := domain.Revision(now.Sub(revisionEpoch).Microseconds() * revisionsPerMicrosecond)
+	shortfall := max(lastKnown+RevisionJump-clockTerm, 0)
+	return clockTerm + (shortfall+RevisionJump-1)/RevisionJump*RevisionJump
 }

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 )
 
 func TestRepeatedRestoresStayAboveEachOther(t *testing.T) {
@@ -22,4 +24,28 @@ func TestRestoresOfARecoveredClusterStayAboveEachOther(t *testing.T) {
 	first := ComputeRestoreFloor(ceiling, backupTime, backupTime.Add(time.Hour))
 	require.Greater(t, ComputeRestoreFloor(ceiling, backupTime, backupTime.Add(2*time.Hour)), first+revisionsPerHour)
 	require.Equal(t, ceiling+RevisionJump, ComputeRestoreFloor(ceiling, backupTime, time.Unix(0, 0)), "with a clock that was reset")
+}
+
+func TestRecoveriesOfARestoredClusterStayAboveEachOther(t *testing.T) {
+	const revisionsPerHour = 200_000 * 3600 * 8
+	restoreTime := revisionEpoch.AddDate(1, 0, 0)
+	older := ComputeRevisionFloor(0, restoreTime)
+	first := ComputeRevisionFloor(older+revisionsPerHour, restoreTime.Add(time.Hour))
+	require.GreaterOrEqual(t, first, older+revisionsPerHour+RevisionJump)
+	require.Greater(t, ComputeRevisionFloor(older, restoreTime.Add(2*time.Hour)), first+revisionsPerHour)
+}
+
+func TestRestoresOfDifferentBackupsStayAboveEachOther(t *testing.T) {
+	restoreTime := revisionEpoch.AddDate(1, 0, 0)
+	ceiling, now := ComputeRevisionFloor(0, restoreTime)+CeilingStep, restoreTime.Add(24*time.Hour)
+	first := ComputeRestoreFloor(ceiling, restoreTime.Add(time.Hour), now)
+	require.Greater(t, ComputeRestoreFloor(ceiling, restoreTime.Add(12*time.Hour), now.Add(time.Hour)), first)
+}
+
+func TestRevisionOfAnotherRestoreCountsAsReplaced(t *testing.T) {
+	state := State{Sequencer: Sequencer{Ceiling: 2 * RevisionJump}}
+	require.False(t, state.IsReplacedRevision(keyspace.Span{}, 3*RevisionJump))
+	state.HistoryFloor = RevisionJump
+	require.True(t, state.IsReplacedRevision(keyspace.Span{}, 3*RevisionJump))
+	require.False(t, state.IsReplacedRevision(keyspace.Span{}, 2*RevisionJump+1))
 }

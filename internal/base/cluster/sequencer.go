@@ -11,9 +11,11 @@ import (
 const (
 	// MaxSequencerMembers bounds the members of an epoch, and so the voters of the catalog.
 	MaxSequencerMembers = 8
-	// CeilingStep is how far one member start or one raise moves the ceiling. It lasts over five
-	// minutes at 100,000 writes per second, and MaxRevision allows 33 million steps.
+	// CeilingStep is State.GetCeilingStep before format version 5, and bounds the distance of the ceiling from the
+	// highest counter. It lasts over five minutes at 100,000 writes per second.
 	CeilingStep domain.Revision = 1 << 28
+	// smallCeilingStep is what ComputeRevisionFloor gains in half a second, so that restarts do not outrun it.
+	smallCeilingStep domain.Revision = 1 << 20
 	// MaxRevision bounds the ceiling, so that every revision is exact as a float64.
 	MaxRevision domain.Revision = 1<<53 - 1
 )
@@ -41,6 +43,14 @@ type Sequencer struct {
 	// HasBounds makes the members refuse allocations that do not declare their keys, and report the
 	// bounds of keys. It is constant within an epoch, and never cleared.
 	HasBounds bool `json:"has_bounds,omitempty" since:"3"`
+}
+
+// GetCeilingStep returns how far one member start, epoch or raise moves the ceiling.
+func (s *State) GetCeilingStep() domain.Revision {
+	if s.GetFormatVersion() >= codec.Version5 {
+		return smallCeilingStep
+	}
+	return CeilingStep
 }
 
 // SupportsBounds reports whether a new epoch has Sequencer.HasBounds.

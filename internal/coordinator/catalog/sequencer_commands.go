@@ -7,12 +7,12 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 )
 
-// raiseCeilingAbove leaves at least one CeilingStep between revision and the ceiling.
+// raiseCeilingAbove leaves at least one step between revision and the ceiling.
 func (t *transaction) raiseCeilingAbove(revision domain.Revision) error {
 	if revision > cluster.MaxRevision-cluster.CeilingStep {
 		return newError(ErrConflict, "revision %d is too close to the maximum %d", revision, cluster.MaxRevision)
 	}
-	t.Sequencer.Ceiling = max(t.Sequencer.Ceiling, revision+cluster.CeilingStep)
+	t.Sequencer.Ceiling = max(t.Sequencer.Ceiling, revision+t.GetCeilingStep())
 	return nil
 }
 

@@ -47,6 +47,8 @@ type Disk struct {
 	// KeyPrefix must be the cluster's.
 	KeyPrefix string
 	Random    *rand.Rand
+	// GetFileIdentity must be the node's raftgroup.Options.GetFileIdentity.
+	GetFileIdentity func(path, anchorPath string) (string, error)
 }
 
 // Report describes one disk. It has the boundaries of spans, and no other key or value.
@@ -62,6 +64,8 @@ type Report struct {
 	PlannedClusterID uint64 `json:"planned_cluster_id,omitempty"`
 	// PlannedRevision is the first revision of the last plan that was applied to the disk, or zero.
 	PlannedRevision domain.Revision `json:"planned_revision,omitempty"`
+	// WitnessedSequences holds the highest Sequence that the node has seen of each other disk.
+	WitnessedSequences map[domain.DiskID]uint64 `json:"witnessed_sequences,omitempty"`
 	// Catalog is nil unless the disk has an intact replica of it.
 	Catalog    *cluster.State     `json:"catalog,omitempty"`
 	Recoveries []cluster.Recovery `json:"recoveries,omitempty"`
@@ -74,12 +78,14 @@ type Replica struct {
 	Log        wire.ReplicaLog `json:"log"`
 	HasLearner bool            `json:"has_learner"`
 	IsDamaged  bool            `json:"is_damaged"`
+	// IsSuspect marks a replica that may lack entries which it has acknowledged.
+	IsSuspect bool `json:"is_suspect,omitempty"`
 	replica.Summary
 }
 
 func (d Disk) useStore(use func(*raftgroup.OfflineStore) error) error {
 	store, err := raftgroup.OpenOfflineStore(d.Node, d.Random, raftgroup.Options{
-		FS: d.FS, Directory: d.Directory,
+		FS: d.FS, Directory: d.Directory, GetFileIdentity: d.GetFileIdentity,
 		NewPebbleOptions: func(domain.ShardID) *engine.Options {
 			options := mvcc.NewPebbleOptions(nil)
 			options.DisableAutomaticCompactions, options.L0StopWritesThreshold = true, 1<<30
@@ -129,7 +135,12 @@ func InspectDisk(disk Disk) (Report, error) {
 		if applied != nil {
 			report.PlannedRevision = applied.Revision
 		}
-		return errors.Join(clusterErr, plannedErr, recoveriesErr, planErr, store.VisitReplicas(report.addReplica))
+		report.WitnessedSequences = store.GetWitnessedSequences()
+		visitErr := store.VisitReplicas(report.addReplica)
+		for index, described := range report.Replicas {
+			report.Replicas[index].IsSuspect = store.IsSuspectReplica(described.Log.ID)
+		}
+		return errors.Join(clusterErr, plannedErr, recoveriesErr, planErr, visitErr)
 	})
 	return report, err
 }

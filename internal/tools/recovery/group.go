@@ -15,7 +15,8 @@ import (
 type group struct {
 	id       domain.ShardID
 	replicas []Replica
-	// survivors are the replicas with data. best has the longest log of them, and is zero if there is none.
+	// survivors are the replicas with data. best has the longest log of them, and is zero if there is none. It is on
+	// a rolled-back disk only if all are, since a node sets such a disk aside when it starts.
 	survivors []Replica
 	best      Replica
 }
@@ -23,13 +24,19 @@ type group struct {
 // listGroups returns the groups in the order of their IDs.
 func listGroups(reports []Report) []*group {
 	groups := map[domain.ShardID]*group{}
+	rollbacks := map[domain.ReplicaID]int{}
 	for _, report := range reports {
 		for _, replica := range report.Replicas {
+			if isRolledBack(report, reports) {
+				replica.IsSuspect, rollbacks[replica.Log.ID] = true, 1
+			}
 			g := cmp.Or(groups[replica.Shard], &group{id: replica.Shard})
 			groups[g.id], g.replicas = g, append(g.replicas, replica)
 			if replica.Log.LastIndex > 0 {
 				g.survivors = append(g.survivors, replica)
-				g.best = slices.MaxFunc(g.survivors, func(a, b Replica) int { return wire.CompareLogs(a.Log, b.Log) })
+				g.best = slices.MaxFunc(g.survivors, func(a, b Replica) int {
+					return cmp.Or(rollbacks[b.Log.ID]-rollbacks[a.Log.ID], wire.CompareLogs(a.Log, b.Log))
+				})
 			}
 		}
 	}
@@ -37,15 +44,21 @@ func listGroups(reports []Report) []*group {
 	return slices.SortedFunc(maps.Values(groups), func(a, b *group) int { return cmp.Compare(a.id, b.id) })
 }
 
-func (g *group) listSurvivorIDs() (ids []domain.ReplicaID) {
-	for _, survivor := range g.survivors {
-		ids = append(ids, survivor.Log.ID)
-	}
-	return ids
+// isRolledBack reports whether one of reports has seen a later state of the disk of report.
+func isRolledBack(report Report, reports []Report) bool {
+	return slices.ContainsFunc(reports, func(witness Report) bool { return witness.WitnessedSequences[report.Disk] > report.Sequence })
 }
 
 // hasMajority reports whether best has every acknowledged write.
-func (g *group) hasMajority() bool { return g.best.Log.HasMajority(g.listSurvivorIDs()) }
+func (g *group) hasMajority() bool {
+	var ids []domain.ReplicaID
+	for _, survivor := range g.survivors {
+		if !survivor.IsSuspect {
+			ids = append(ids, survivor.Log.ID)
+		}
+	}
+	return g.best.Log.HasMajority(ids)
+}
 
 // isSettled reports whether the group can continue as it is. Whichever voter it elects, it then owns exactly
 // spans and has no unfinished move or membership change.

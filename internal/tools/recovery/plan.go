@@ -33,6 +33,8 @@ type Options struct {
 	// ClusterID is a new random number.
 	ClusterID uint64
 	Time      time.Time
+	// MinRevision is a further lower bound of the new revisions.
+	MinRevision domain.Revision
 }
 
 // Plan is the first catalog of a recovered cluster.
@@ -88,6 +90,9 @@ func BuildPlan(reports []Report, options Options) (*Plan, error) {
 	p := &planner{Plan: Plan{Sequences: map[domain.DiskID]uint64{}}, options: options}
 	p.selectPreviousState(reports)
 	p.initializeState(reports)
+	if base := p.State.Sequencer.Base; base > cluster.MaxRevision/2 {
+		return nil, fmt.Errorf("the cluster would continue at revision %d, above the limit %d; check --min-revision and this machine's clock", base, cluster.MaxRevision/2)
+	}
 	p.addNodes(reports)
 	p.State.Routing = buildRouting(groups, &p.previous)
 	for _, g := range groups {
@@ -108,7 +113,7 @@ func BuildPlan(reports []Report, options Options) (*Plan, error) {
 	}
 	p.removeInvalidRules()
 	slices.SortFunc(p.State.Shards, func(a, b cluster.Shard) int { return cmp.Compare(a.ID, b.ID) })
-	p.Confirmation = admin.ComputeConfirmation(reports, options.Nodes, options.Settings)
+	p.Confirmation = admin.ComputeConfirmation(reports, options.Nodes, options.Settings, options.MinRevision)
 	p.Checksum = p.computeChecksum()
 	return &p.Plan, nil
 }
@@ -217,9 +222,9 @@ func (p *planner) initializeState(reports []Report) {
 			}
 		}
 	}
-	base := cluster.ComputeRevisionFloor(revision, p.options.Time)
+	base := max(cluster.ComputeRevisionFloor(revision, p.options.Time), p.options.MinRevision)
 	s.Version, s.HistoryFloor, s.CompactRevision = s.Version+versionJump, base, base
-	s.Sequencer = cluster.Sequencer{Epoch: 1, Base: base, Ceiling: base + cluster.CeilingStep, HasBounds: true}
+	s.Sequencer = cluster.Sequencer{Epoch: 1, Base: base, Ceiling: base + s.GetCeilingStep(), HasBounds: true}
 	s.ChecksumRevision = cmp.Or(previous.ChecksumRevision, base+1)
 	p.addAction("Revisions continue above %d. All watches and continue tokens expire.", base)
 }
@@ -231,6 +236,8 @@ func (p *planner) addNodes(reports []Report) {
 		node := p.addNode(report.Node, report.Disk)
 		if len(report.Replicas) == 0 {
 			p.addAction("Node %d has no replica in the inspected directory.", node.ID)
+		} else if isRolledBack(report, reports) || slices.ContainsFunc(report.Replicas, func(r Replica) bool { return r.IsSuspect }) {
+			p.addAction("Node %d has a copied, rolled-back or damaged disk, whose replicas count toward no majority.", node.ID)
 		}
 		if node.HasRole(cluster.RoleCoordinator) {
 			coordinators = append(coordinators, node.ID)

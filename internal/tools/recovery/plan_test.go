@@ -143,3 +143,25 @@ func TestFinishedFillStaysFinished(t *testing.T) {
 		require.False(t, plan.State.IsFillingKey("a"))
 	}
 }
+
+func TestOldDiskCountsTowardNoMajority(t *testing.T) {
+	for name, test := range map[string]struct {
+		isSuspect         bool
+		witnessedSequence uint64
+		expectsLoss       bool
+	}{"current": {false, 8, false}, "copied": {true, 8, true}, "rolled back": {false, 9, true}} {
+		reports, options := buildInput(replica.Summary{OwnedSpans: allSpans})
+		log := &reports[1].Replicas[0].Log
+		log.Voters = append(log.Voters, domain.NewReplicaID(2, 3), domain.NewReplicaID(3, 4))
+		second := reports[1].Replicas[0]
+		second.Log.ID, second.IsSuspect = log.Voters[1], test.isSuspect
+		reports = append(reports, Report{Node: 3, Disk: 3, Sequence: 8, ClusterID: 7, Replicas: []Replica{second}})
+		reports[1].WitnessedSequences = map[domain.DiskID]uint64{3: test.witnessedSequence}
+		for _, id := range []domain.NodeID{3, 4} {
+			options.Nodes = append(options.Nodes, cluster.Node{ID: id, Roles: []cluster.Role{cluster.RoleStorage}})
+		}
+		plan, err := BuildPlan(append(reports, Report{Node: 4, Disk: 4}), options)
+		require.NoError(t, err, name)
+		require.Equal(t, test.expectsLoss, plan.MayLoseKeys, name)
+	}
+}
