@@ -29,8 +29,8 @@ type Options struct {
 	// Coordinators are the configured coordinators, in any order. All founders of a cluster must
 	// have the same list. Afterward, one reachable entry suffices.
 	Coordinators []domain.NodeID
-	// OtherNodes are further configured nodes. A cluster is not founded if one of them knows one.
-	// DisklessNodes are those of them that are only gateways.
+	// OtherNodes are further configured nodes. A cluster is not founded if one of them knows one, or has a
+	// disk and does not answer. DisklessNodes are those of them that are only gateways.
 	OtherNodes, DisklessNodes []domain.NodeID
 	// KeyPrefix and Settings take effect only if this node founds the cluster.
 	KeyPrefix string
@@ -39,7 +39,7 @@ type Options struct {
 	MaxVersion codec.Version
 	// Host is the node's *raftgroup.Host, or a nil interface for a node without a disk.
 	Host Host
-	// Sequencer is the node's sequencer client. A coordinator needs it.
+	// Sequencer is the node's sequencer client. A node with a disk needs it.
 	Sequencer *sequencer.Client
 	// GetReport, if set, returns the contents of the next heartbeat.
 	GetReport func() Report
@@ -95,8 +95,8 @@ type Client struct {
 	fencedRequests map[*eventloop.Task]*adminRequest
 }
 
-// NewClient starts the node's client, which publishes every state that it learns to view. On a
-// coordinator it also starts the sequencer member. A node has exactly one client.
+// NewClient starts the node's client, which publishes every state that it learns to view. With a
+// disk it also starts the sequencer member. A node has exactly one client.
 func NewClient(loop *eventloop.Loop, view *cluster.View, options Options) (*Client, error) {
 	options.Node.ID, options.MaxVersion = loop.ID, cmp.Or(options.MaxVersion, codec.MaxVersion)
 	options.Coordinators = slices.Compact(slices.Sorted(slices.Values(options.Coordinators)))
@@ -121,8 +121,11 @@ func NewClient(loop *eventloop.Loop, view *cluster.View, options Options) (*Clie
 	eventloop.Handle(loop, c.handleExecute)
 	eventloop.Handle(loop, c.handleHeartbeat)
 	eventloop.Handle(loop, c.handleAdmin)
-	if options.Node.HasRole(cluster.RoleCoordinator) {
+	if options.Host != nil {
+		// A node that has lost the coordinator role stays a member until its catalog replica has moved.
 		sequencer.StartMember(loop, view, c, options.Host)
+	}
+	if options.Node.HasRole(cluster.RoleCoordinator) {
 		loop.StartTask(c.bootstrapper.bootstrapCluster)
 	}
 	startClusterCheck(loop, view, options)

@@ -68,11 +68,27 @@ func (r *statusReporter) listProblems(state *cluster.State, types []admin.Type) 
 		problem.AffectedTypes = listAffectedTypes(state, types, listHostedShards(state, node.ID)...)
 		risks = append(risks, problem)
 	}
+	risks = append(risks, listSequencerProblems(state)...)
 	risks = append(risks, r.listLinkProblems(state)...)
 	risks = append(risks, r.listPlacementProblems(state, types)...)
 	risks = append(risks, r.listPrefixProblems(state)...)
 	risks = append(risks, r.listWatchProblems(state)...)
 	return append(outages, risks...)
+}
+
+// listSequencerProblems describes why a healthy catalog does not imply a healthy sequencer.
+func listSequencerProblems(state *cluster.State) (problems []admin.Problem) {
+	candidates := state.ListSequencerCandidates()
+	if state.Sequencer.IsSealed || !slices.EqualFunc(state.Sequencer.Members, candidates, cluster.SequencerMember.HasSameIdentity) {
+		problems = append(problems, admin.Problem{Description: "the sequencer is changing its members; stop no coordinator yet"})
+	}
+	for _, member := range candidates {
+		if node := state.FindNode(member.Node); node != nil && !node.HasRole(cluster.RoleCoordinator) {
+			problems = append(problems, admin.Problem{Description: fmt.Sprintf(
+				"the catalog has a replica on node %d, which lacks the coordinator role; give it that role again, or start a spare coordinator", node.ID)})
+		}
+	}
+	return problems
 }
 
 func listHostedShards(state *cluster.State, node domain.NodeID) (hosted []domain.ShardID) {

@@ -128,7 +128,7 @@ func Start(loop *eventloop.Loop, options Options) (*Node, error) {
 	if n.Catalog, err = catalog.NewClient(loop, n.View, catalogOptions); err != nil {
 		return nil, err
 	}
-	if n.self.HasRole(cluster.RoleCoordinator) {
+	if n.Host != nil { // A node that has lost the coordinator role may lead the catalog until its replica has moved.
 		settings := options.Controller
 		settings.View, settings.Catalog, settings.Shards, settings.Sequencer = n.View, n.Catalog, n.Shards, n.Sequencer
 		n.controller = controller.Start(loop, settings)
@@ -140,7 +140,7 @@ func Start(loop *eventloop.Loop, options Options) (*Node, error) {
 		}, options.Gateway)
 	}
 	isGateway := n.Gateway != nil
-	n.monitor = health.StartMonitor(health.StartProber(loop, n.View), n.Sequencer, isGateway || n.controller != nil, isGateway)
+	n.monitor = health.StartMonitor(health.StartProber(loop, n.View), n.Sequencer, isGateway || n.self.HasRole(cluster.RoleCoordinator), isGateway)
 	if isGateway {
 		n.Withdrawal.Start(n.monitor, n.listOtherGateways)
 	}
