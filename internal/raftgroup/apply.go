@@ -48,6 +48,11 @@ type appliedEntry struct {
 	result any
 }
 
+func (a *entryApplier) isStalled() bool {
+	const stalledApplyAge = 2 * time.Second
+	return a.isApplying && a.loop.GetTime()-a.applyTime > stalledApplyAge
+}
+
 // admitBatch returns the next entries to apply, for which it has acquired byteCount from the node's budget, or
 // nil. It uses loaded if that starts with the right entry.
 func (a *entryApplier) admitBatch(loaded []*raftpb.Entry) (entries []*raftpb.Entry, byteCount int) {

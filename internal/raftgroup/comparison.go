@@ -45,6 +45,8 @@ type comparison struct {
 	checksum string
 	// lineage is that of the database when its view was opened, and nil before that.
 	lineage lineage
+	// hasDifference is true if a member had another checksum. It may have missed the votes that reject it.
+	hasDifference bool
 }
 
 // comparer runs the comparisons of one group.
@@ -58,6 +60,8 @@ type comparer struct {
 	alarms            *alarmList
 	isApplying        func() bool
 	stopDamagedGroups func()
+	// repeatTime is the earliest time of the next request of repeatComparison.
+	repeatTime time.Duration
 }
 
 // requestComparison starts a comparison if the replica leads and has finished the previous one.
@@ -81,6 +85,21 @@ func (r *comparer) requestSnapshotComparison(leader domain.ReplicaID) {
 		r.loop.NotifyOverPath(leader.GetNode(), &checksumRequest{peerHeader: r.outbox.newPeerHeader(leader, 0)})
 	}
 }
+
+// repeatComparison asks the leader for a comparison while a difference is known, so that a member which
+// returns or is rebuilt settles it at once.
+func (r *comparer) repeatComparison(leader domain.ReplicaID) {
+	c, now := &r.core.database.comparison, r.loop.GetTime()
+	isNeeded := !c.isRunning && leader != 0 && (c.hasDifference || r.isDisputed())
+	if isNeeded && now < r.repeatTime {
+		return
+	}
+	if r.repeatTime = now + r.scrubber.interval/scrubDelayFactor; isNeeded {
+		r.loop.NotifyOverPath(leader.GetNode(), &checksumRequest{peerHeader: r.outbox.newPeerHeader(leader, 0)})
+	}
+}
+
+func (r *comparer) isDisputed() bool { return r.alarms.isActive(r.core.Shard, cluster.AlarmNoMajority) }
 
 func (i *inbox) handleChecksumRequest(caller eventloop.Caller, request *checksumRequest) {
 	reply := &checksumReply{}
@@ -195,11 +214,12 @@ func (r *comparer) applyResult(task *eventloop.Task, d *database, counter voteCo
 		return
 	}
 	shard, description := d.record.Shard, fmt.Sprintf("at index %d, %s", c.index, counter.describeVotes())
+	c.hasDifference = len(counter.listVotes(c.checksum)) < len(counter.votes)
 	switch counter.evaluateChecksum(c.checksum) {
 	case resultInconclusive:
 	case resultConfirmed:
 		r.scrubber.statistics.ComparisonCount++
-		if r.alarms.isActive(shard, cluster.AlarmNoMajority) && r.databases.awaitDatabase(task, d, func() error { return r.databases.files.setDisputeFile(d.record, false) }) {
+		if r.isDisputed() && r.databases.awaitDatabase(task, d, func() error { return r.databases.files.setDisputeFile(d.record, false) }) {
 			r.alarms.resolveAlarms(shard, cluster.AlarmNoMajority)
 		}
 		if own := (lineage{d.record.ID}); len(c.lineage) > 1 && r.databases.awaitDatabase(task, d, func() error { return r.databases.files.writeLineage(d.record, own) }) {

@@ -157,3 +157,24 @@ func TestDisputeLastsAcrossRestartsUntilAComparisonEndsIt(t *testing.T) {
 		require.Equal(t, isDisputed, victim.getGroup().IsDisputed())
 	}
 }
+
+func TestCopyOfADisputedReplicaIsDisputedFromItsStart(t *testing.T) {
+	c, leader, followers := startFilledCluster(t, 3, Options{ScrubInterval: noScrub})
+	copied := followers[1]
+	c.isolateNode(copied)
+	leader.alterState(t, "wrong")
+	leader.Run(leader.getGroup().comparer.requestComparison)
+	c.waitUntil("the leader is disputed", leader.getGroup().IsDisputed)
+	c.Filter = func(_, _ domain.NodeID, message wire.Message) bool {
+		_, isComparison := message.(*checksumRequest)
+		return !isComparison
+	}
+	disk := copied.copyDisk()
+	require.NoError(t, disk.RemoveAll(copied.host.files.getStorePath(copied.getGroup().database.record.getDirectoryName())))
+	for range 2 {
+		require.NoError(t, c.restartNode(copied, disk))
+		c.waitUntilApplied(copied, leader.getGroup().GetAppliedIndex())
+		require.True(t, copied.getGroup().IsDisputed())
+		disk = copied.copyDisk()
+	}
+}

@@ -73,7 +73,7 @@ type database struct {
 	comparison comparison
 	// lineage is the stored one; see Group.getLineage.
 	lineage lineage
-	// wasDisputed is true if the directory had disputeFileName when the database was opened.
+	// wasDisputed is true if the directory had disputeFileName when the database was opened, or if its source was disputed.
 	wasDisputed bool
 	// repairer is nil unless the machine's records have checksums. It sets isApplyPaused while it uses the database.
 	repairer      *RecordRepairer

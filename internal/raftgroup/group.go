@@ -95,6 +95,9 @@ func newGroup(h *Host, opened *database) (*Group, error) {
 
 func (g *Group) openMachine(opened *database) (err error) {
 	g.database, g.applied, g.truncator.flushedIndex, g.applier.onProgress = opened, opened.flushed, opened.flushed.Index, nil
+	if opened.wasDisputed {
+		g.host.alarms.raiseDisputeAlarm(opened.record, "found before the last restart, or in the source of this copy; the next comparison lists the checksums")
+	}
 	g.machine, err = g.host.options.NewMachine(g, opened.db, opened.seed)
 	return err
 }
@@ -120,18 +123,23 @@ func (g *Group) tick() {
 		g.confirmer.repeatConfirmation()
 		g.latencies.transferToFasterFollower()
 		g.transferIfOutOfSpace()
+		if !g.isLeader && g.applier.isStalled() { // The controller moves only a leadership that has begun.
+			g.transferrer.transferLeadership(0)
+		}
 		g.scheduleReady()
 	}
 	g.sender.expireTransfers()
 	g.leaderWaiters.answerDueWaiters()
 	g.comparer.requestSnapshotComparison(g.leader)
+	g.comparer.repeatComparison(g.leader)
 	g.guardDriver.advanceVoteGuard()
 }
 
 // canCampaign is false during a log write: a campaign that starts before the previous vote is durable would never be counted.
 // A waiting suspect replica would drop the answers, and its pre-votes would make it look active to the leader.
+// A replica that cannot apply entries would win, and never serve.
 func (g *Group) canCampaign() bool {
-	return g.appender.unwrittenCount == 0 && !g.host.isDraining && !g.guardDriver.getVoteGuard().isWaiting()
+	return g.appender.unwrittenCount == 0 && !g.applier.isStalled() && !g.host.isDraining && !g.guardDriver.getVoteGuard().isWaiting()
 }
 
 func (g *Group) getApplyTime() time.Duration { return g.applier.applyTime }

@@ -42,7 +42,7 @@ func assembleGroup(h *Host, opened *database) *Group {
 		loop: loop, core: core, peers: peers, outbox: &g.outbox, confirmer: &g.confirmer, suspicion: &h.suspicion, appender: &g.appender,
 	}
 	g.reconfigurer = reconfigurer{core: core, peers: peers, isDisputed: g.IsDisputed, transferLeadership: g.transferrer.transferLeadership}
-	g.sender = snapshotSender{loop: loop, core: core, peers: peers, databases: databases, chunkBytes: h.options.SnapshotChunkBytes}
+	g.sender = snapshotSender{isDisputed: g.IsDisputed, loop: loop, core: core, peers: peers, databases: databases, chunkBytes: h.options.SnapshotChunkBytes}
 	g.receiver = snapshotReceiver{
 		loop: loop, core: core, databases: databases, fetcher: &h.fetcher, group: g, checkStagedHistory: g.forkDetector.checkStagedHistory,
 	}

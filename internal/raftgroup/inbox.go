@@ -28,6 +28,10 @@ func (i *inbox) registerPeerHandlers() {
 	eventloop.Handle(i.loop, i.handleChecksumRequest)
 	eventloop.Handle(i.loop, i.handleRecordRequest)
 	eventloop.Handle(i.loop, func(_ eventloop.Caller, message *raftMessage) {
+		if message.DataChecksum != 0 && message.DataChecksum != message.computeDataChecksum() {
+			i.loop.Logger.Error("entries were altered on their way from the leader; it will send them again", "shard", message.Shard, "peer", message.From.GetNode())
+			return
+		}
 		if group := i.acceptPeerMessage(&message.peerHeader); group == nil {
 			if i.host.isDiskVerified() {
 				i.rebuilder.offerRebuildSource(message)

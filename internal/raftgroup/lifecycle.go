@@ -141,9 +141,6 @@ func (h *Host) addGroup(opened *database) error {
 		h.rebuilder.startRebuild(opened.record, err)
 		return nil
 	}
-	if opened.wasDisputed {
-		h.alarms.raiseDisputeAlarm(opened.record, "found before the last restart; the next comparison lists the checksums")
-	}
 	index, _ := h.findGroupIndex(group.Shard)
 	// Callers may be iterating over the old slice.
 	h.groups = slices.Insert(slices.Clone(h.groups), index, group)

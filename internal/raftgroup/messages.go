@@ -1,6 +1,8 @@
 package raftgroup
 
 import (
+	"hash/crc32"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rovana-cloud/kshard/internal/base/codec"
@@ -48,6 +50,8 @@ type raftMessage struct {
 	SenderCommit uint64
 	// LogChecksum is that of the entry at Index, or zero. A leader sends it until a follower has accepted an append.
 	LogChecksum uint32
+	// DataChecksum is the result of computeDataChecksum at the sender. It is zero before format version 5.
+	DataChecksum uint32
 	// deferral is not encoded.
 	deferral wire.Deferral
 }
@@ -74,7 +78,16 @@ func (m *raftMessage) Code(c *codec.Codec) {
 	if c.HasVersion(codec.Version5) {
 		codec.CodeInt(c, &m.Usage.TotalBytes)
 		codec.CodeInt(c, &m.Usage.FreeBytes)
+		codec.CodeInt(c, &m.DataChecksum)
 	}
+}
+
+// computeDataChecksum covers the data of the entries. A follower must not acknowledge an altered copy.
+func (m *raftMessage) computeDataChecksum() (checksum uint32) {
+	for index := range m.Entries {
+		checksum = crc32.Update(checksum, crc32.IEEETable, m.Entries[index].Data)
+	}
+	return checksum
 }
 
 // GetKind implements wire.Message.
@@ -173,6 +186,8 @@ type chunkReply struct {
 	Lineage  lineage
 	// TotalBytes is the estimated size of a snapshot. It is zero except in the reply to a size query.
 	TotalBytes int64
+	// IsDisputed is that of the source. It is false before format version 5.
+	IsDisputed bool
 }
 
 // Code implements codec.Coder.
@@ -186,6 +201,7 @@ func (m *chunkReply) Code(c *codec.Codec) {
 	}
 	if c.HasVersion(codec.Version5) {
 		codec.CodeInt(c, &m.TotalBytes)
+		c.CodeBool(&m.IsDisputed)
 	}
 }
 

@@ -78,6 +78,7 @@ func (o *outbox) transmitRaftMessage(message *raftpb.Message) {
 	if message.GetType() == raftpb.MsgHeartbeatResp {
 		encoded.RejectHint = uint64(max(*o.quorumLatency, 1))
 	}
+	encoded.DataChecksum = encoded.computeDataChecksum()
 	encoded.deferral = o.peers.getPeer(to).selectDeferral(message)
 	o.reportToObserver(message)
 	o.loop.NotifyOverPath(to.GetNode(), encoded)

@@ -34,7 +34,9 @@ func (f storeFiles) hasDisputeFile(record replicaRecord) (bool, error) {
 
 func (l *alarmList) raiseDisputeAlarm(record replicaRecord, evidence string) {
 	description := fmt.Sprintf("%s/%s: %s", storeName, record.getDirectoryName(), evidence)
-	l.loop.Logger.Error("replicas differ and no independent majority agrees; nothing is rebuilt", "shard", record.Shard, "error", description)
+	if !l.isActive(record.Shard, cluster.AlarmNoMajority) {
+		l.loop.Logger.Error("replicas differ and no independent majority agrees; nothing is rebuilt", "shard", record.Shard, "error", description)
+	}
 	l.raiseAlarm(record.Shard, cluster.AlarmNoMajority, description)
 }
 

@@ -19,6 +19,7 @@ type snapshotSender struct {
 	peers      *peerSet
 	databases  *databaseSet
 	chunkBytes int
+	isDisputed func() bool
 
 	transfers []*transfer
 }
@@ -108,7 +109,7 @@ func (s *snapshotSender) serveChunk(caller eventloop.Caller, request *chunkReque
 	}
 	t.deadline = s.loop.GetTime() + transferTimeout
 	t.useCount++
-	reply := &chunkReply{Lineage: s.core.getLineage(t.database)}
+	reply := &chunkReply{Lineage: s.core.getLineage(t.database), IsDisputed: s.isDisputed()}
 	s.databases.useDatabase(t.database, func() error { return readChunk(t.view, request.Cursor, s.chunkBytes, reply) }, func(err error) {
 		if t.release(); err == nil {
 			s.loop.Reply(caller, reply)

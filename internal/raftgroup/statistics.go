@@ -49,11 +49,10 @@ func (h *Host) GetStatistics() Statistics {
 
 // GetLogWrites returns Statistics.LogWrites, and Statistics.LogWriteAge or, if longer, the age of a stalled apply.
 func (h *Host) GetLogWrites() (finished measure.Histogram, currentAge time.Duration) {
-	const stalledApplyAge = 2 * time.Second
 	currentAge = h.writer.getWriteAge()
 	for _, group := range h.groups {
-		if age := h.loop.GetTime() - group.applier.applyTime; group.applier.isApplying && age > stalledApplyAge {
-			currentAge = max(currentAge, age)
+		if group.applier.isStalled() {
+			currentAge = max(currentAge, h.loop.GetTime()-group.applier.applyTime)
 		}
 	}
 	return h.writer.durations, currentAge

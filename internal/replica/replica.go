@@ -72,6 +72,7 @@ func (r *replica) OnApplied(entry raftgroup.Entry, outcome any) {
 	if result.hasEmptiedImportedLog {
 		r.group.RunInBackground(r.store.CompactImportedLog, func(error) {})
 	}
+	r.endDisputedFeeds()
 	r.publishEvents(result)
 	if result.hasNewOwnership {
 		r.endFeeds(wire.StatusNotOwner, func(f *feed) bool { return !r.canServeFeed(f.span) })
@@ -109,6 +110,7 @@ func (r *replica) handleProgress() {
 		r.repeatDemand()
 	}
 	r.adoptNotices()
+	r.endDisputedFeeds()
 	r.flushFeeds()
 	r.releaseWaiters()
 }
@@ -118,11 +120,18 @@ func (r *replica) tick() {
 	r.repeatDemand()
 	r.closedLag.UpdateLag(r.loop.GetTime(), r.closed, r.demand)
 	r.discardLag.UpdateLag(r.loop.GetTime(), r.state.DiscardedRevision, r.getCompactRevision())
+	r.endDisputedFeeds()
 	r.maintainFeeds()
 	r.reportReads()
 	r.repairer.StartRepairs()
 	if r.leader != nil {
 		r.leader.tick()
+	}
+}
+
+func (r *replica) endDisputedFeeds() {
+	if r.group.IsDisputed() {
+		r.endFeeds(wire.StatusBusy, func(*feed) bool { return true })
 	}
 }
 

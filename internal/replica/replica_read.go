@@ -38,7 +38,7 @@ func (s *Service) handleReplicaReadRequest(caller eventloop.Caller, request *wir
 	c.touchKeys(s, request.Keys)
 	for index := range request.Keys {
 		key := &request.Keys[index]
-		if r := s.findReplica(key.Shard); r == nil {
+		if r := s.findServingReplica(key.Shard); r == nil {
 			c.addRefusal(key)
 		} else {
 			r.countRead(key.Key, request.Revision != 0)

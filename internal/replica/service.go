@@ -77,8 +77,8 @@ func NewService(loop *eventloop.Loop, host *raftgroup.Host, view *cluster.View, 
 	s.scans = scanQueue{service: s, freeSlots: cmp.Or(options.ScanConcurrency, 1)}
 	s.scanPacer = newScanPacer(loop, sequencerClient)
 
-	handleOnLeader(s, (*leader).handleWrite)
-	handleOnLeader(s, (*leader).handleRead)
+	handleOnLeader(s, refuseIfDisputed((*leader).handleWrite))
+	handleOnLeader(s, refuseIfDisputed((*leader).handleRead))
 	handleOnLeader(s, (*leader).handleDemand)
 	handleOnLeader(s, (*leader).handleMove)
 	handleOnLeader(s, (*leader).handleExport)
@@ -88,13 +88,13 @@ func NewService(loop *eventloop.Loop, host *raftgroup.Host, view *cluster.View, 
 	handleOnLeader(s, (*leader).handleUsage)
 	handleOnLeader(s, (*leader).handleFollowerReads)
 	eventloop.Handle(loop, s.handleReplicaReadRequest)
-	handleOnReplica(s, (*replica).handleScan)
-	handleOnReplica(s, (*replica).handleChanges)
+	handleOnReplica(s, refuseIfDisputed((*replica).handleScan))
+	handleOnReplica(s, refuseIfDisputed((*replica).handleChanges))
 	handleOnReplica(s, (*replica).handleClosedNotice)
 	handleOnReplica(s, (*replica).handleSurvivorRequest)
 	handleOnReplica(s, (*replica).handleUnsubscribe)
 	eventloop.Handle(loop, func(caller eventloop.Caller, request *wire.Subscribe) {
-		if r := s.findReplica(request.Shard); r != nil {
+		if r := s.findServingReplica(request.Shard); r != nil {
 			r.handleSubscribe(caller, request)
 		} else {
 			loop.Notify(caller.Node, &wire.FeedUpdate{Header: wire.Header{Status: wire.StatusBusy}, Feed: request.Feed})
@@ -122,6 +122,28 @@ func (s *Service) findReplica(shard domain.ShardID) *replica {
 	}
 	return nil
 }
+
+// findServingReplica is findReplica for a request whose answer depends on the stored keys. A replica that is known
+// to differ from another one answers none, until a majority has confirmed it.
+func (s *Service) findServingReplica(shard domain.ShardID) *replica {
+	if r := s.findReplica(shard); r != nil && !r.group.IsDisputed() {
+		return r
+	}
+	return nil
+}
+
+// refuseIfDisputed is findServingReplica for a handler. A write's earlier copy may have applied, so its outcome is unknown.
+func refuseIfDisputed[R interface{ getReplica() *replica }, M any](handler func(R, eventloop.Caller, M)) func(R, eventloop.Caller, M) {
+	return func(receiver R, caller eventloop.Caller, request M) {
+		if r := receiver.getReplica(); r.group.IsDisputed() {
+			r.refuse(caller, wire.StatusUnavailable)
+		} else {
+			handler(receiver, caller, request)
+		}
+	}
+}
+
+func (r *replica) getReplica() *replica { return r }
 
 func handleOnLeader[M wire.ShardRequest](s *Service, handler func(*leader, eventloop.Caller, M)) {
 	eventloop.Handle(s.loop, func(caller eventloop.Caller, request M) {

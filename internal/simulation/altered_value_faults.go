@@ -51,10 +51,11 @@ func alterValue(s *simulation, data []byte) bool {
 	return true
 }
 
-// injectAlteredMessages alters values in writes, replies, feeds, moves, snapshots and repairs.
+// injectAlteredMessages alters values in writes, appends, replies, feeds, moves, snapshots and repairs.
 func injectAlteredMessages(s *simulation, task *eventloop.Task) (hasAltered bool) {
+	isVerifiedByFollowers := !s.startsInEarlierVersion()
 	s.world.AlterMessage = func(message wire.Message, data []byte) {
-		hasAltered = (message.GetKind() != raftMessageKind && s.drawChance(0.3) && alterValue(s, data)) || hasAltered
+		hasAltered = ((message.GetKind() != raftMessageKind || isVerifiedByFollowers) && s.drawChance(0.3) && alterValue(s, data)) || hasAltered
 	}
 	waitDuringFault(s, task)
 	s.world.AlterMessage = nil
