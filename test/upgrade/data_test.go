@@ -24,6 +24,7 @@ func TestDataDirectoriesAndBackupsOfEachReleaseOpenWhole(t *testing.T) {
 			f.writeObjects("logged")
 			expected, _ := f.listObjects()
 			f.RequireSubcommand(t, "backup", backupPath)
+			expectedVersion := max(f.getStatus().FormatVersion, codec.MinActiveVersion)
 			f.Crash(t)
 
 			f.installProgram(current)
@@ -35,7 +36,7 @@ func TestDataDirectoriesAndBackupsOfEachReleaseOpenWhole(t *testing.T) {
 				require.Equal(t, expectedHistory, actual)
 			}
 			requireObjects()
-			f.waitForFormatVersion(codec.MinActiveVersion)
+			f.waitForFormatVersion(expectedVersion)
 			f.RequireSubcommand(t, "finish-upgrade")
 			requireObjects()
 			for _, shard := range []uint64{1, 2} {

@@ -82,7 +82,7 @@ func checkPreviousReleaseIsRefusedOnceTheNewVersionIsActive(t *testing.T, previo
 	f.installProgram(previous)
 	for _, node := range nodes {
 		if !slices.Contains(node.Roles, harness.RoleGateway) {
-			require.ErrorContains(t, f.runNodeUntilExit(node), "run the kshard version that wrote it", "node %d", node.ID)
+			require.ErrorContains(t, f.runNodeUntilExit(node), "run the kshard release that wrote it", "node %d", node.ID)
 		}
 	}
 	f.installProgram(current)
