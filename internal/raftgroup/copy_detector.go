@@ -33,6 +33,8 @@ type copyDetector struct {
 	getFileIdentity func(path, anchorPath string) (string, error)
 	// markerName and identity are empty unless the log has the identity of that marker.
 	markerName, identity string
+	// currentIdentity is identity, unless release v0.3.0 has recorded only an inode number.
+	currentIdentity string
 	// markerPrefix caches the path of the marker without its name.
 	markerPrefix string
 }
@@ -63,11 +65,12 @@ func (d *copyDetector) inspectMarkers(record []byte, sequence uint64) (copyID st
 			return "", err
 		}
 		named, err := strconv.ParseUint(name, 10, 64)
-		isOriginal = isOriginal && err == nil && named <= sequence && identities[index] == recorded
+		isOriginal = isOriginal && err == nil && named <= sequence && isSameFile(recorded, identities[index])
 	}
 	if !isOriginal {
 		return computeSuspicionID([]byte(recorded), sequence, names, identities), nil
 	}
+	d.currentIdentity = identities[0]
 	// A crash may keep both names of a rename. A new marker would make the store a copy after a second crash.
 	slices.SortStableFunc(names, func(a, b string) int { return len(a) - len(b) })
 	d.markerName, d.identity = names[len(names)-1], recorded
@@ -77,6 +80,12 @@ func (d *copyDetector) inspectMarkers(record []byte, sequence uint64) (copyID st
 		}
 	}
 	return keptID, nil
+}
+
+// isSameFile allows for the record of release v0.3.0 on a file system without birth times.
+func isSameFile(recorded, identity string) bool {
+	inode, isInodeOnly := strings.CutSuffix(recorded, "born 0.000000000")
+	return identity == recorded || isInodeOnly && strings.HasPrefix(identity, inode) && !strings.Contains(identity, "born")
 }
 
 // markAsOriginal gives a store that has passed the disk check a valid marker, which a write of encodeRecord then commits.
@@ -89,7 +98,7 @@ func (d *copyDetector) markAsOriginal(task *eventloop.Task, sequence uint64) (er
 	if err != nil {
 		return err
 	}
-	d.markerName, d.identity = name, identity
+	d.markerName, d.identity, d.currentIdentity = name, identity, identity
 	return nil
 }
 

@@ -119,7 +119,9 @@ func startCluster(t *testing.T, nodeCount int, options Options) *testCluster {
 
 func (c *testCluster) restartNode(node *testNode, disk *vfs.MemFS) (err error) {
 	options := c.options
-	options.GetFileIdentity = func(string, string) (string, error) { return fmt.Sprint(node.fileIdentity), nil }
+	if options.GetFileIdentity == nil {
+		options.GetFileIdentity = func(string, string) (string, error) { return fmt.Sprint(node.fileIdentity), nil }
+	}
 	options.FS, node.disk, node.Node = nodeDisk{emptyDisk{node.readFaults.WrapFS(disk)}, node}, disk, c.StartNode(node.id)
 	node.Run(func() { node.host, err = NewHost(node.Loop, options) })
 	return err

@@ -147,6 +147,7 @@ func (h *Host) storeSuspicion() {
 	copyID := ""
 	if h.loop.IsVersionActive(codec.Version4) {
 		h.writer.addValue(suspicionKey, codec.Append(nil, &h.suspicion.suspicionRecord))
+		h.copyDetector.identity = h.copyDetector.currentIdentity // Until now, v0.3.0 had to recognize it.
 	} else if h.suspicion.hasSuspectReplicas() {
 		copyID = h.suspicion.ID
 	}

@@ -31,7 +31,9 @@ func (m *nodeMonitor) getFailures(node cluster.Node) cluster.NodeFailures {
 	}
 	// A node that was down in the previous term stays so until its first heartbeat.
 	m.failures[node.ID] = failures
-	isDown := (m.isDown(node.ID) && !m.isStopped(node)) || (failures.Penalty.IsFailing && !m.Catalog.GetContact(node.ID).HasReport)
+	// Format version 3 has no announcement, so any stop may be a planned one.
+	mayBePlanned := m.isStopped(node) || !m.loop.IsVersionActive(codec.Version4) && !m.isDead(node.ID)
+	isDown := (m.isDown(node.ID) && !mayBePlanned) || (failures.Penalty.IsFailing && !m.Catalog.GetContact(node.ID).HasReport)
 	failures.Penalty = failures.Penalty.Update(now, isDown, limits)
 	m.failures[node.ID] = failures
 	return failures
