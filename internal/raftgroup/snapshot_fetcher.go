@@ -110,6 +110,7 @@ func (f *snapshotFetcher) fetchChunks(task *eventloop.Task, staged *database, cl
 		if reply == nil || (reply.Checksum != 0 && reply.Checksum != computeEntryChecksum(reply.Batch)) {
 			return false
 		}
+		staged.wasDisputed = reply.IsDisputed
 		staged.lineage = newLineage(slices.Concat(staged.lineage, reply.Lineage, lineage{client.request.To, staged.record.ID})...)
 		client.request.Cursor = reply.NextCursor
 		var usage diskspace.Usage
@@ -125,7 +126,9 @@ func (f *snapshotFetcher) fetchChunks(task *eventloop.Task, staged *database, cl
 		reservation.RecordWrite(int64(len(reply.Batch)))
 		if len(reply.NextCursor) == 0 {
 			f.loop.Logger.Info("fetched snapshot", "shard", shard, "bytes", byteCount, "duration", f.loop.GetTime()-startTime)
-			return f.databases.awaitDatabase(task, staged, func() error { return f.databases.files.writeLineage(staged.record, staged.lineage) })
+			return f.databases.awaitDatabase(task, staged, func() error {
+				return errors.Join(f.databases.files.writeLineage(staged.record, staged.lineage), f.databases.files.setDisputeFile(staged.record, staged.wasDisputed))
+			})
 		}
 		if !f.space.canContinue(shard, byteCount, usage) {
 			return false

@@ -11,7 +11,7 @@ import (
 
 func TestRestartsAreNoFailuresWhileStopsCannotBeAnnounced(t *testing.T) {
 	c := newCluster(t, 1, 4)
-	c.options.MaxVersion = codec.Version3
+	c.InitialVersion, c.options.MaxVersion = 0, codec.Version3
 	c.startAllNodes()
 	for range 3 {
 		c.stopNode(firstStorageID)
