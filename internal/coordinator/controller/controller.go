@@ -108,13 +108,14 @@ func Start(loop *eventloop.Loop, options Options) *Runner {
 	options.FormationTimeout = cmp.Or(options.FormationTimeout, DefaultFormationTimeout)
 	options.MoveBytesPerSecond = cmp.Or(options.MoveBytesPerSecond, DefaultMoveBytesPerSecond)
 
-	r := &Runner{}
+	r, outages := &Runner{}, &moveOutageMonitor{loop: loop, shards: options.Shards, outageStarts: map[domain.ShardID]time.Duration{}}
+	options.View.AddListener(outages.synchronizeTasks)
 	options.Catalog.AddLeadershipListener(func(isLeader bool) {
 		if r.current != nil {
 			r.current.stop()
 		}
 		if r.current = nil; isLeader {
-			r.current = startTerm(loop, options)
+			r.current = startTerm(loop, options, outages)
 		}
 	})
 	options.View.AddListener(func(*cluster.State) {
@@ -131,14 +132,15 @@ func Start(loop *eventloop.Loop, options Options) *Runner {
 	return r
 }
 
-func startTerm(loop *eventloop.Loop, options Options) *controller {
+func startTerm(loop *eventloop.Loop, options Options, outages *moveOutageMonitor) *controller {
 	t := &term{Options: options, loop: loop}
 	o := observer{
 		term:   t,
 		nodes:  &nodeMonitor{term: t, failures: map[domain.NodeID]cluster.NodeFailures{}},
 		groups: &groupMonitor{term: t, shards: map[domain.ShardID]*shardObservation{}},
 	}
-	c := &controller{term: t, replicas: &replicaController{observer: o}, moves: newMoveController(o)}
+	repairs := repairMonitor{observer: o, backoffEnds: map[domain.NodeID]time.Duration{}}
+	c := &controller{term: t, replicas: &replicaController{observer: o, repairs: repairs}, moves: newMoveController(o, outages)}
 	formation, disks, versions, keys := &formationController{o}, &diskController{o}, &versionController{t}, &keySurveyor{observer: o}
 	spans := &spanController{observer: o, moves: c.moves, planLock: &taskLock{}}
 	leaders := &leaderController{observer: o, candidates: map[domain.NodeID]*leaderCandidate{}, leaderships: map[domain.ShardID]*leadership{}}

@@ -34,9 +34,8 @@ type shardObservation struct {
 	group wire.GroupReply
 	// probeTime is the start of the probe that group comes from.
 	probeTime time.Duration
-	// isUnreachable reports that all probes since outageStart have failed.
+	// isUnreachable reports that the last probe has failed.
 	isUnreachable bool
-	outageStart   time.Duration
 	// usage is the last reply, whose traffic is that of the last complete window.
 	usage    wire.UsageReply
 	hasUsage bool
@@ -45,6 +44,8 @@ type shardObservation struct {
 	exemptionEnd time.Duration
 	// lowSpaceTime is when the shard became low on space. It is zero otherwise.
 	lowSpaceTime time.Duration
+	// lacksMoveSpace reports that the last plan left out a required move to the shard, because it does not fit.
+	lacksMoveSpace bool
 
 	moveFailure     *moveFailure
 	moveFailureTime time.Duration
@@ -66,13 +67,6 @@ func (o *shardObservation) findReplica(id domain.ReplicaID) wire.ReplicaStatus {
 		return o.group.Replicas[index]
 	}
 	return wire.ReplicaStatus{}
-}
-
-func (o *shardObservation) getOutage(now time.Duration) time.Duration {
-	if !o.isUnreachable {
-		return 0
-	}
-	return now - o.outageStart
 }
 
 func (o *shardObservation) recordMoveFailure(now time.Duration, failure *moveFailure) {
@@ -103,8 +97,8 @@ func (m *groupMonitor) probeGroups(task *eventloop.Task, shards []cluster.Shard)
 		}
 		if observation.probeTime = startTime; hasLeader {
 			observation.group, observation.isUnreachable = *reply, false
-		} else if !observation.isUnreachable {
-			observation.group, observation.isUnreachable, observation.outageStart = wire.GroupReply{}, true, m.loop.GetTime()
+		} else {
+			observation.group, observation.isUnreachable = wire.GroupReply{}, true
 		}
 	})
 	m.changed.Broadcast()

@@ -58,6 +58,7 @@ const (
 // moveController drives the moves that the catalog has recorded, and owns their progress.
 type moveController struct {
 	observer
+	outages      *moveOutageMonitor
 	moveSteps    taskSet[moveStepKey]
 	moveProgress map[domain.MoveID]int64
 	// moveProgressTimes holds when each move last changed its phase or copied data.
@@ -69,9 +70,10 @@ type moveController struct {
 	completedMoveCount, failedMoveCount uint64
 }
 
-func newMoveController(o observer) *moveController {
+func newMoveController(o observer, outages *moveOutageMonitor) *moveController {
 	return &moveController{
-		observer: o, moveProgress: map[domain.MoveID]int64{}, moveProgressTimes: map[domain.MoveID]time.Duration{}, isFencing: map[domain.MoveID]bool{},
+		observer: o, outages: outages,
+		moveProgress: map[domain.MoveID]int64{}, moveProgressTimes: map[domain.MoveID]time.Duration{}, isFencing: map[domain.MoveID]bool{},
 	}
 }
 
@@ -160,7 +162,7 @@ func (c *moveController) callMoveStep(task *eventloop.Task, move cluster.Move, s
 func (c *moveController) copySpan(task *eventloop.Task, move cluster.Move) *moveFailure {
 	defer delete(c.moveProgress, move.ID)
 	startTime := c.loop.GetTime()
-	source, failure := c.callMoveStep(task, move, move.Source, wire.StepPrepare, 0, unreachableTimeout)
+	source, failure := c.callMoveStep(task, move, move.Source, wire.StepPrepare, 0, c.outages.getRemainingTimeout(move.Source))
 	if failure != nil {
 		return failure
 	}
@@ -190,7 +192,7 @@ func (c *moveController) waitUntilCaughtUp(task *eventloop.Task, move cluster.Mo
 	timeout, allowedLag, fenceCheckTime := stallTimeout+c.getChunkDelay(), minAllowedLag, c.loop.GetTime()
 	for interval := minCopyPollInterval; ; interval = min(interval*3/2, maxCopyPollInterval) {
 		callTime := c.loop.GetTime()
-		destination, failure := c.callMoveStep(task, move, move.Destination, wire.StepReceive, 0, unreachableTimeout)
+		destination, failure := c.callMoveStep(task, move, move.Destination, wire.StepReceive, 0, c.outages.getRemainingTimeout(move.Destination))
 		if failure != nil {
 			return 0, failure
 		}
@@ -205,7 +207,7 @@ func (c *moveController) waitUntilCaughtUp(task *eventloop.Task, move cluster.Mo
 		if c.loop.GetTime()-c.moveProgressTimes[move.ID] > timeout {
 			return 0, &moveFailure{move.Destination, move.ID, fmt.Sprintf("copied nothing for %v", timeout.Round(time.Second))}
 		}
-		if c.groups.observeShard(move.Source).getOutage(c.loop.GetTime()) > unreachableTimeout {
+		if c.outages.getOutage(move.Source) > unreachableTimeout {
 			return 0, &moveFailure{move.Source, move.ID, "had no leader"}
 		}
 		if c.groups.observeShard(move.Destination).usage.IsNearFull {

@@ -69,6 +69,7 @@ func (r *statusReporter) listProblems(state *cluster.State, types []admin.Type) 
 		risks = append(risks, problem)
 	}
 	risks = append(risks, listSequencerProblems(state)...)
+	risks = append(risks, r.listSpaceProblems(state)...)
 	risks = append(risks, r.listLinkProblems(state)...)
 	risks = append(risks, r.listPlacementProblems(state, types)...)
 	risks = append(risks, r.listPrefixProblems(state)...)

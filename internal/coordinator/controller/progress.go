@@ -113,6 +113,8 @@ func (c *adminController) listMoveObstacles(state *cluster.State, shards []domai
 			obstacles = append(obstacles, fmt.Sprintf("shard %d has no leader", id))
 		case observation.usage.IsNearFull:
 			obstacles = append(obstacles, fmt.Sprintf("shard %d is nearly full and receives no keys", id))
+		case observation.lacksMoveSpace:
+			obstacles = append(obstacles, describeMoveShortage(id))
 		case observation.isBackingOff(c.loop.GetTime()):
 			obstacles = append(obstacles, observation.moveFailure.Error()+"; retrying")
 		}

@@ -27,6 +27,7 @@ const (
 type replicaController struct {
 	observer
 	reconfigurations taskSet[reconfigurationKey]
+	repairs          repairMonitor
 }
 
 // repairReplicas records in the catalog which replicas to replace. reconfigureGroup does the rest.
@@ -73,13 +74,22 @@ type departure struct {
 // planReplacement returns the most urgent replacement that can start now.
 func (c *replicaController) planReplacement(state *cluster.State) (catalog.ReplaceReplica, bool) {
 	var departures []departure
-	repairCount := 0
+	// A stalled repair does not count. The repair of a dead node waits only for others of its kind.
+	repairCount, deadNodeRepairCount := 0, 0
+	c.repairs.recordProgress(state)
 	for _, shard := range state.Shards {
 		// Without a quorum a group cannot change, and its replicas may yet return.
 		hasLeader := c.groups.observeShard(shard.ID).hasLeader()
 		if hasLeader && isReconfiguring(shard) {
-			repairCount++
+			if !c.repairs.isStalled(shard.ID) {
+				if repairCount++; slices.ContainsFunc(shard.Replicas, func(replica cluster.Replica) bool { return c.nodes.isDead(replica.ID.GetNode()) }) {
+					deadNodeRepairCount++
+				}
+			}
 			if command, isNeeded := c.planReversal(state, shard); isNeeded {
+				return command, true
+			}
+			if command := c.planRedirection(state, shard); command.Node != 0 {
 				return command, true
 			}
 		}
@@ -102,7 +112,7 @@ func (c *replicaController) planReplacement(state *cluster.State) (catalog.Repla
 	slices.SortStableFunc(departures, func(a, b departure) int { return cmp.Compare(a.cause, b.cause) })
 	for _, d := range departures {
 		// A group whose new replica has died already counts as a repair.
-		if repairCount < getRepairLimit(state) || isReconfiguring(d.shard) {
+		if repairCount < getRepairLimit(state) || isReconfiguring(d.shard) || (d.cause == placement.CauseDeadNode && deadNodeRepairCount < getRepairLimit(state)) {
 			if node := c.selectSpareNode(state, d); node != 0 || c.isRemovalSafe(state, d) {
 				return catalog.ReplaceReplica{Shard: d.shard.ID, Old: d.replica, Node: node}, true
 			}
@@ -111,12 +121,12 @@ func (c *replicaController) planReplacement(state *cluster.State) (catalog.Repla
 	return catalog.ReplaceReplica{}, false
 }
 
-// planReversal keeps a healthy leaving replica that still votes, if its successor is down and has no vote yet.
+// planReversal keeps a healthy leaving replica that still votes, if its successor is down or stalled and has no vote yet.
 func (c *replicaController) planReversal(state *cluster.State, shard cluster.Shard) (catalog.ReplaceReplica, bool) {
 	command := catalog.ReplaceReplica{Shard: shard.ID}
 	for _, replica := range shard.Replicas {
 		node, isVoter := state.FindNode(replica.ID.GetNode()), c.groups.observeShard(shard.ID).findReplica(replica.ID).IsVoter
-		if !replica.IsLeaving && !isVoter && c.nodes.isDown(node.ID) {
+		if !replica.IsLeaving && !isVoter && (c.nodes.isDown(node.ID) || replica.ID == c.repairs.findStalledReplica(shard)) {
 			command.Old = replica.ID
 		}
 		if replica.IsLeaving && isVoter && node.Disk == replica.Disk && c.nodes.canHost(*node, getHostRole(shard.ID)) && !c.nodes.getFailures(*node).Penalty.IsActive {
@@ -125,6 +135,16 @@ func (c *replicaController) planReversal(state *cluster.State, shard cluster.Sha
 	}
 	isHosted := slices.ContainsFunc(shard.ListVoters(), func(voter domain.ReplicaID) bool { return voter.GetNode() == command.Node })
 	return command, command.Old != 0 && command.Node != 0 && !isHosted
+}
+
+// planRedirection gives a stalled copy another destination. The result has no Node if there is none.
+func (c *replicaController) planRedirection(state *cluster.State, shard cluster.Shard) catalog.ReplaceReplica {
+	command := catalog.ReplaceReplica{Shard: shard.ID, Old: c.repairs.findStalledReplica(shard)}
+	if command.Old != 0 {
+		spares := slices.DeleteFunc(c.listSparesWithSpace(state, shard), c.repairs.hasStalledRecently)
+		command.Node = c.selectSuccessorNode(state, departure{shard, command.Old, placement.CauseDrain}, spares)
+	}
+	return command
 }
 
 // isRemovalSafe reports whether the replica may leave without a successor. A dead one does so only from
@@ -162,7 +182,13 @@ func getHostRole(shard domain.ShardID) cluster.Role {
 
 // selectSpareNode returns the node for the replica's successor, or zero if there is none.
 func (c *replicaController) selectSpareNode(state *cluster.State, d departure) domain.NodeID {
+	spares := c.listSparesWithSpace(state, d.shard)
+	preferred := slices.DeleteFunc(slices.Clone(spares), c.repairs.hasStalledRecently)
+	return cmp.Or(c.selectSuccessorNode(state, d, preferred), c.selectSuccessorNode(state, d, spares))
+}
+
+func (c *replicaController) selectSuccessorNode(state *cluster.State, d departure, spares []placement.Node) domain.NodeID {
 	source := c.nodes.describeHost(*state.FindNode(d.replica.GetNode()), nil)
 	members := slices.DeleteFunc(c.nodes.listMembers(state, d.shard, nil), func(member placement.Node) bool { return member.ID == source.ID })
-	return placement.SelectReplacement(c.nodes.listSpareNodes(state, d.shard), members, source, d.cause).ID
+	return placement.SelectReplacement(spares, members, source, d.cause).ID
 }

@@ -33,7 +33,9 @@ func (c *replicaController) moveReplicas(task *eventloop.Task) {
 			if len(state.Routing) == 0 || state.IsIngesting {
 				break
 			}
-			destinations := slices.DeleteFunc(c.nodes.listHosts(state, role), func(host placement.Node) bool { return usablePlanCounts[host.ID] < minUsablePlanCount })
+			destinations := slices.DeleteFunc(c.nodes.listHosts(state, role), func(host placement.Node) bool {
+				return usablePlanCounts[host.ID] < minUsablePlanCount || c.repairs.hasStalledRecently(host)
+			})
 			for _, command := range c.planReplicaMoves(state, role, destinations) {
 				c.startReplicaMove(task, *state.FindShard(command.Shard), command)
 			}
@@ -54,7 +56,9 @@ func (c *replicaController) planReplicaMoves(state *cluster.State, role cluster.
 		switch {
 		case getHostRole(shard.ID) != role || !observation.hasLeader():
 		case isReconfiguring(shard):
-			limit--
+			if !c.repairs.isStalled(shard.ID) {
+				limit--
+			}
 			receiver := slices.Max(shard.ListVoters()).GetNode()
 			destinations = slices.DeleteFunc(destinations, func(host placement.Node) bool { return host.ID == receiver })
 		case c.canMoveReplica(state, shard):

@@ -57,7 +57,7 @@ func (c *spanController) startPlannedMoves(task *eventloop.Task) {
 	input := balancer.Input{
 		Layout: state.GetLayout(), Routing: state.Routing, Rules: convertRules(state.Rules), Profile: c.groups.usage.profile,
 		PreviousProfile: c.groups.usage.earlierProfiles[0], EarlierProfile: c.groups.usage.earlierProfiles[balancer.SustainedRoundCount-1],
-		NodeUsages: c.groups.usage.nodeUsages, SpareBytes: c.listSpareBytes(state),
+		NodeUsages: c.groups.usage.nodeUsages, SpareBytes: c.listSpareBytes(state), UsableBytes: c.listUsableBytes(state),
 		IsBalancing: state.Settings.IsBalancerEnabled && len(c.groups.usage.rounds) > 1,
 	}
 	input.RecentMoves, input.SettlingMoves = c.moves.listRecentMoves()
@@ -89,7 +89,11 @@ func (c *spanController) startPlannedMoves(task *eventloop.Task) {
 		}
 	}
 	var moves []balancer.Move
-	task.RunInBackground(func() { moves = balancer.Plan(input) })
+	var lacksSpace map[domain.ShardID]bool
+	task.RunInBackground(func() { moves, lacksSpace = balancer.PlanWithShortages(input) })
+	for _, shard := range input.Shards {
+		c.groups.observeShard(shard.ID).lacksMoveSpace = lacksSpace[shard.ID]
+	}
 	for _, move := range moves {
 		c.tryCommand(task, catalog.StartMove{Span: move.Span, Source: move.Source, Destination: move.Destination, Reason: move.Reason})
 	}
@@ -115,7 +119,7 @@ func (c *spanController) findAwaitedShards(state *cluster.State) map[domain.Shar
 			continue
 		}
 		for _, destination := range pin.Shards {
-			if observation := c.groups.observeShard(destination); observation.hasLeader() && !observation.usage.IsNearFull {
+			if observation := c.groups.observeShard(destination); observation.hasLeader() && !observation.usage.IsNearFull && !observation.lacksMoveSpace {
 				isAwaited[route.Shard], isAwaited[destination] = true, true
 			}
 		}

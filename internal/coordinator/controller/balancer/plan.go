@@ -68,6 +68,8 @@ type Input struct {
 	NodeUsages                      map[domain.NodeID]NodeUsage
 	// SpareBytes is what each node's disk can take before it is low on space. Unknown values are absent.
 	SpareBytes map[domain.NodeID]float64
+	// UsableBytes is what each node's disk can take before it is near full. Unknown values are absent. Nil means no limits.
+	UsableBytes map[domain.NodeID]int64
 	// ActiveMoves are under way.
 	ActiveMoves []Move
 	// RecentMoves finished within the last few minutes. Balancing does not reverse them, and
@@ -99,11 +101,19 @@ type planner struct {
 	// isUnsettled marks the nodes of the active, the planned and the settling moves.
 	isUnsettled map[domain.NodeID]bool
 	moves       []Move
+	lacksSpace  map[domain.ShardID]bool
 }
 
 // Plan returns the moves to start now. They involve disjoint shards that are in no active move.
 func Plan(input Input) []Move {
+	moves, _ := PlanWithShortages(input)
+	return moves
+}
+
+// PlanWithShortages is Plan, and also returns the shards that lack the disk space for a required move.
+func PlanWithShortages(input Input) (moves []Move, lacksSpace map[domain.ShardID]bool) {
 	p := newPlanner(input)
+	p.lacksSpace = map[domain.ShardID]bool{}
 	p.enforceAssignments()
 	p.enforceSpreads()
 	if input.IsBalancing {
@@ -115,7 +125,7 @@ func Plan(input Input) []Move {
 		p.relieveBottlenecks()
 		p.mergeEmptySpans()
 	}
-	return p.moves
+	return p.moves, p.lacksSpace
 }
 
 func newPlanner(input Input) *planner {

@@ -98,9 +98,7 @@ func (p *planner) enforceAssignments() {
 		} else if p.Rules.isAllowed(segment.Start, segment.Shard, p.reserved) {
 			continue
 		}
-		if destinations := p.listDestinations(segment); len(destinations) > 0 {
-			p.addMove(Move{segment.Span, segment.Shard, p.selectLeastLoaded(segment.Span, destinations), reason})
-		}
+		p.addRequiredMove(segment, p.listDestinations(segment), reason)
 	}
 }
 
@@ -144,7 +142,7 @@ func (p *planner) addOwner(spread Spread, segments []keyspace.Route, owners []do
 			continue
 		}
 		if middle := p.Profile.findMiddle(p.Layout, spread.Start, segment.Span); middle != "" {
-			p.addMove(Move{keyspace.Span{Start: middle, End: segment.End}, segment.Shard, p.selectLeastLoaded(segment.Span, destinations), "spread rule"})
+			p.addRequiredMove(keyspace.Route{Span: keyspace.Span{Start: middle, End: segment.End}, Shard: segment.Shard}, destinations, "spread rule")
 			return
 		}
 	}
@@ -166,7 +164,7 @@ func (p *planner) removeOwner(segments []keyspace.Route, owners []domain.ShardID
 			return !slices.Contains(owners, shard) || segmentCounts[shard] < segmentCounts[segment.Shard]
 		})
 		if p.isFree[segment.Shard] && len(destinations) > 0 {
-			p.addMove(Move{segment.Span, segment.Shard, p.selectLeastLoaded(segment.Span, destinations), "spread rule"})
+			p.addRequiredMove(segment, destinations, "spread rule")
 			return
 		}
 	}

@@ -49,6 +49,50 @@ func (p *planner) getMaxCopyBytes(destination domain.ShardID) float64 {
 	return byteCount
 }
 
+// addRequiredMove moves route to one of destinations or, if it fits on none, its largest upper part that does.
+func (p *planner) addRequiredMove(route keyspace.Route, destinations []domain.ShardID, reason string) {
+	for part := route.Span; len(destinations) > 0; {
+		fitting := slices.DeleteFunc(slices.Clone(destinations), func(id domain.ShardID) bool { return !p.hasSpaceForPart(route, part, id) })
+		if len(fitting) > 0 {
+			p.addMove(Move{part, route.Shard, p.selectLeastLoaded(part, fitting), reason})
+			return
+		}
+		if part.Start = p.Profile.findMiddle(p.Layout, p.Layout.FindSpanScope(part).Type, part); part.Start == "" || p.getDiskBytes(route.Shard, part) <= minShedBytes {
+			break
+		}
+	}
+	for _, id := range destinations {
+		p.lacksSpace[id] = true
+	}
+}
+
+// getDiskBytes is a higher estimate than getCopyBytes, since keys without recent writes may have history too.
+func (p *planner) getDiskBytes(source domain.ShardID, span keyspace.Span) float64 {
+	load := p.Profile.GetLoad(span)
+	return max(p.getCopyBytes(source, load), p.shards[source].DiskBytes*load[StoredBytes]/max(p.loads[source][StoredBytes], 1))
+}
+
+// hasSpaceForPart reports whether the move of route, starting with part, leaves no node of destination near full. A node that
+// also hosts the source gets the space of each part back. A majority of the nodes must have reported.
+func (p *planner) hasSpaceForPart(route keyspace.Route, part keyspace.Span, destination domain.ShardID) bool {
+	routeBytes, nodes, knownCount := p.getDiskBytes(route.Shard, route.Span), p.shards[destination].Nodes, 0
+	if p.UsableBytes == nil || routeBytes <= minShedBytes {
+		return true
+	}
+	for _, node := range nodes {
+		byteCount := routeBytes
+		if slices.Contains(p.shards[route.Shard].Nodes, node) {
+			byteCount = min(routeBytes, p.getDiskBytes(route.Shard, part)/maxSpareFraction)
+		}
+		if usableBytes, isKnown := p.UsableBytes[node]; isKnown && float64(usableBytes) < byteCount {
+			return false
+		} else if isKnown {
+			knownCount++
+		}
+	}
+	return 2*knownCount > len(nodes)
+}
+
 // findNodesAlmostLowOnSpace returns the nodes that have shed data recently, or whose spare space is within
 // usageVariation and historySeconds. Data that is shed to them would soon come back.
 func (p *planner) findNodesAlmostLowOnSpace() map[domain.NodeID]bool {

@@ -92,3 +92,18 @@ func TestNothingIsShedToANodeThatItsOwnHistoryWillFill(t *testing.T) {
 		require.Len(t, Plan(input), expectedCount, "at %v writes/s", writeRate)
 	}
 }
+
+func TestRequiredMoveProceedsInPartsOnlyOnNodesThatHostTheSource(t *testing.T) {
+	input := newPodInput(2, 10<<20)
+	input.Rules.Pins = []Pin{{Span: newSpan("pods"), Shards: []domain.ShardID{2}}}
+	input.UsableBytes = map[domain.NodeID]int64{1: 70 << 20, 2: 70 << 20}
+	moves, lacksSpace := PlanWithShortages(input)
+	require.Empty(t, moves)
+	require.True(t, lacksSpace[2])
+
+	input.Shards[1].Nodes = input.Shards[0].Nodes
+	moves, lacksSpace = PlanWithShortages(input)
+	require.Len(t, moves, 1)
+	require.Equal(t, float64(30<<20), input.Profile.GetLoad(moves[0].Span)[StoredBytes])
+	require.Empty(t, lacksSpace)
+}
