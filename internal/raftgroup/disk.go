@@ -136,6 +136,8 @@ func (h *Host) loadStore() error {
 func (h *Host) loadRecords() error {
 	record := diskRecord{Format: diskFormatVersion, Node: h.loop.ID, Disk: domain.DiskID(h.loop.Random.Uint64()>>12 + 1)}
 	var marks markList
+	var history startHistory
+	h.writer.bootRecord = nil
 	h.suspicion = suspicion{storeRecord: h.storeSuspicion}
 	if h.log.GetValue(diskKey) == nil {
 		if names, err := h.files.listNames(h.files.getStorePath(""), replicaPrefix); err != nil {
@@ -144,7 +146,9 @@ func (h *Host) loadRecords() error {
 			return fmt.Errorf("%w: the log is empty but %s exists", wal.ErrCorrupt, names[0])
 		}
 	}
-	for key, value := range map[string]codec.Coder{diskKey: &record, manifestKey: &h.manifest, marksKey: &marks, suspicionKey: &h.suspicion.suspicionRecord} {
+	for key, value := range map[string]codec.Coder{
+		diskKey: &record, manifestKey: &h.manifest, marksKey: &marks, startsKey: &history, suspicionKey: &h.suspicion.suspicionRecord,
+	} {
 		if data := h.log.GetValue(key); data != nil {
 			if err := codec.Decode(data, value); err != nil {
 				return fmt.Errorf("%w in %q: %w", ErrUnsupportedData, h.options.Directory, err)
@@ -157,7 +161,7 @@ func (h *Host) loadRecords() error {
 	if record.Node != h.loop.ID {
 		return fmt.Errorf("%q belongs to node %d, not node %d: check the node ID and the data directory", h.options.Directory, record.Node, h.loop.ID)
 	}
-	h.witness.reset(record, h.loop.Random.Uint64(), marks)
+	h.witness.reset(record, h.loop.Random.Uint64(), marks, history)
 	h.copyDetector = copyDetector{fs: h.options.FS, storePath: h.files.getStorePath(""), getFileIdentity: h.options.GetFileIdentity}
 	return h.openSuspicion(record)
 }

@@ -13,78 +13,28 @@ import (
 const (
 	// witnessGracePeriod is how long a check that has a quorum waits for the other witnesses and the
 	// Raft peers. Their answers can only fail the check, so no guarantee depends on it.
-	witnessGracePeriod = 1500 * time.Millisecond
-	// coldStartGracePeriod replaces it in a cluster without Witnesses.StorageNodes while no peer runs.
-	// The absent coordinator may then be the only witness of a rollback that copyDetector cannot see.
-	coldStartGracePeriod   = 10 * time.Second
+	witnessGracePeriod     = 1500 * time.Millisecond
 	witnessCallTimeout     = 10 * time.Second
 	witnessRetryInterval   = 50 * time.Millisecond
 	witnessWarningInterval = 10 * time.Second
 )
 
-// Witnesses are the nodes that store the marks of disks with which they may share no group.
-//
-// The Raft peers alone cannot vouch for a disk. Of three replicas, the one that saw its last write
-// may be down for good, and the other may have been down earlier. So the evidence has to be where any
-// two quorums share a node other than the disk's owner:
-//
-//   - A majority of Coordinators that does not count the owner is a quorum. It shares another node
-//     with every majority of Coordinators.
-//   - A coordinator must also start when it is needed for that majority. Two majorities that count it
-//     may share nothing else, so they are a quorum only along with half of StorageNodes. That half
-//     shares a node with every majority of StorageNodes.
-//   - A suspect disk counts toward no quorum, not even its own. StorageNodes may be
-//     empty, and several disks may have been put back together. An answer from every witness and Raft
-//     peer replaces the quorum, since no further evidence exists.
-//
-// A minority of each list may thus be down, for any time.
-type Witnesses struct {
-	// Coordinators host the replicas of the catalog.
-	Coordinators []domain.NodeID
-	// LeavingCoordinators are being replaced by other nodes. They only pass their marks on to those.
-	LeavingCoordinators []domain.NodeID
-	// StorageNodes are the storage nodes that are not in Coordinators.
-	StorageNodes []domain.NodeID
-	// IsIncomplete is true while the node has yet to learn the witnesses. There is no quorum then.
-	IsIncomplete bool
-}
-
-// listNodes returns the witnesses of the disk of owner.
-func (w Witnesses) listNodes(owner domain.NodeID) []domain.NodeID {
-	index := slices.Index(w.Coordinators, owner)
-	if index < 0 {
-		return slices.Clone(w.Coordinators)
-	}
-	return slices.Concat(w.Coordinators[:index], w.Coordinators[index+1:], w.StorageNodes)
-}
-
-// hasQuorum reports whether the nodes of hasAnswered, which excludes owner, can vouch for its disk.
-func (w Witnesses) hasQuorum(owner domain.NodeID, isOwnerExcluded bool, hasAnswered map[domain.NodeID]bool) bool {
-	countAnswers := func(nodes []domain.NodeID) int {
-		return len(slices.DeleteFunc(slices.Clone(nodes), func(node domain.NodeID) bool { return !hasAnswered[node] }))
-	}
-	missingCount := min(getMajority(len(w.Coordinators)), len(w.Coordinators)) - countAnswers(w.Coordinators)
-	if !isOwnerExcluded && slices.Contains(w.Coordinators, owner) && 2*countAnswers(w.StorageNodes) >= len(w.StorageNodes) {
-		missingCount--
-	}
-	return missingCount <= 0 && !w.IsIncomplete
-}
-
 // startWitness connects the witness, the reporter and the vote guards to the open disk and to other nodes.
 func (h *Host) startWitness() {
-	h.markReporter = newMarkReporter(h)
+	h.markReporter = &markReporter{host: h}
 	h.witness.registerHandlers(witnessEnvironment{
 		loop: h.loop, getWitnesses: h.options.GetWitnesses, storeValue: h.writer.addValue, awaitWrite: h.writer.addCallback,
 		isVerified: func() bool { return h.isVerified }, isStopping: h.isStopping,
 		lacksCatalogReplica: func() bool {
 			return (h.loop.GetClusterID() != 0 || h.manifest.CatalogVersion != 0) && h.manifest.findReplica(domain.CatalogShard) == nil
 		},
-		suspicion: &h.suspicion, onNewMark: h.markReporter.scheduleForwarding, onRollback: h.reportDamage,
+		suspicion: &h.suspicion, listReplacedShards: h.reconciler.listReplacedShards, onRollback: h.reportDamage,
 	})
 	h.AddDiskListener(h.witness.fetchMarks)
 	h.loop.AddVersionListener(func() {
 		if h.isVerified {
 			h.storeSuspicion()
+			h.storeStartHistory()
 		}
 	})
 	h.loop.RunEvery(witnessWarningInterval, diskCheck{h}.warnOfSuspectReplicas)
@@ -98,7 +48,8 @@ type diskCheck struct{ host *Host }
 //
 // The node acknowledges nothing before that, so a copy of the disk from before any start in which it
 // did is below the mark of a quorum. The sequence number rises only after the first step, or a node
-// that kept crashing would count its way up to that mark.
+// that kept crashing would count its way up to that mark. A witness that has stored this start attests no
+// further mark of an earlier one, so the second step also voids the acknowledgements that a leader still withholds.
 func (c diskCheck) checkDisk(task *eventloop.Task) {
 	h, isNew := c.host, c.host.witness.own.Start == 0
 	if !isNew {
@@ -112,8 +63,10 @@ func (c diskCheck) checkDisk(task *eventloop.Task) {
 		h.reportError(err)
 		return
 	}
+	h.writer.bootRecord = h.options.BootRecord
 	// One write replaces the evidence against the disk with the record of its consequences.
 	h.suspicion.storeRecord()
+	h.storeStartHistory()
 	h.writer.addValue(wal.LostTailKey, nil)
 	h.writer.advanceSequence()
 	task.Wait(h.writer.addCallback)
@@ -163,18 +116,26 @@ func (c diskCheck) awaitQuorum(task *eventloop.Task, minSequence uint64) {
 	defer h.loop.RunEvery(witnessRetryInterval, sendQueries).Stop()
 	defer h.loop.RunEvery(witnessWarningInterval, func() { c.warnOfAbsentNodes(listOtherNodes(hasAnswered)) }).Stop()
 	for quorumTime := h.loop.GetTime(); !h.isStopping(); answers.Wait(task, witnessRetryInterval) {
-		witnesses, gracePeriod := h.options.GetWitnesses(), witnessGracePeriod
-		if len(witnesses.StorageNodes) == 0 && slices.Contains(witnesses.Coordinators, h.loop.ID) && !h.witness.hasVerifiedPeer {
-			gracePeriod = coldStartGracePeriod
-		}
+		witnesses := h.options.GetWitnesses()
 		switch {
 		case len(listOtherNodes(hasAnswered)) == 0 && !witnesses.IsIncomplete:
 			return
-		case !witnesses.hasQuorum(h.loop.ID, h.suspicion.isDiskSuspect && h.suspicion.LacksMarks, hasVouched):
+		case !c.hasQuorum(witnesses, func(node domain.NodeID) bool { return hasVouched[node] }):
 			quorumTime = h.loop.GetTime()
-		case minSequence > 0 || h.loop.GetTime()-quorumTime >= gracePeriod:
+		case minSequence > 0 || h.loop.GetTime()-quorumTime >= witnessGracePeriod:
 			return
 		}
+	}
+}
+
+func (c diskCheck) hasQuorum(witnesses Witnesses, hasVouched func(domain.NodeID) bool) bool {
+	switch owner, suspicion := c.host.loop.ID, &c.host.suspicion; {
+	case suspicion.isDiskSuspect && suspicion.LacksMarks:
+		return witnesses.hasMajority(owner, false, hasVouched)
+	case suspicion.isDiskCurrent:
+		return witnesses.hasWriteQuorum(owner, hasVouched)
+	default:
+		return witnesses.hasReadQuorum(owner, hasVouched)
 	}
 }
 
@@ -184,7 +145,19 @@ func (c diskCheck) warnOfAbsentNodes(absent []domain.NodeID) {
 	if suspicion := &c.host.suspicion; suspicion.isDiskSuspect {
 		logger.Warn("the data directory is a copy, or its last log record was damaged, so it may lack acknowledged writes; "+
 			"nodes of v0.3.0 count as absent; if the absent nodes are lost for good, restart with the flag", "flag", "--accept-copied-disk="+suspicion.ID)
+	} else if id := c.host.GetAcceptanceID(); id != "" {
+		logger.Warn("the machine has restarted, so the volume may be an old snapshot that lacks acknowledged writes; "+
+			"if it is not, or if the absent nodes are lost for good, restart with the flag", "flag", "--accept-copied-disk="+id)
 	}
+}
+
+// GetAcceptanceID returns the Options.AcceptedCopyID with which a coordinator's disk needs no read quorum, or "" if
+// that would change nothing.
+func (h *Host) GetAcceptanceID() string {
+	if h.suspicion.isDiskCurrent || !slices.Contains(h.options.GetWitnesses().Coordinators, h.loop.ID) {
+		return ""
+	}
+	return h.suspicion.startID
 }
 
 func (c diskCheck) listWitnessesAndPeers() []domain.NodeID {

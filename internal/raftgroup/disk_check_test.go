@@ -11,11 +11,12 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/simulation/world"
 )
 
 // The owner of the disk is node 0, and bit N of a set stands for node N.
 func TestWitnessQuorumsMeetEveryMajorityAndNeedNoMore(t *testing.T) {
-	for _, counts := range [][2]int{{1, 3}, {3, 1}, {3, 2}, {3, 3}, {3, 4}, {4, 3}, {5, 3}} {
+	for _, counts := range [][2]int{{1, 3}, {3, 0}, {3, 1}, {3, 2}, {3, 3}, {3, 4}, {4, 3}, {5, 3}} {
 		for firstCoordinator := range 2 {
 			var witnesses Witnesses
 			var coordinatorSet, storageSet uint
@@ -27,23 +28,27 @@ func TestWitnessQuorumsMeetEveryMajorityAndNeedNoMore(t *testing.T) {
 					witnesses.StorageNodes, storageSet = append(witnesses.StorageNodes, node), storageSet|1<<node
 				}
 			}
-			var quorums, majorities []uint
+			var readQuorums, writeQuorums, majorities []uint
 			for set := range uint(1 << nodeCount) {
-				hasAnswered := map[domain.NodeID]bool{}
-				for node := 1; node < nodeCount; node++ {
-					hasAnswered[domain.NodeID(node)] = set&(1<<node) != 0
+				isInSet := func(node domain.NodeID) bool { return node != 0 && set&(1<<node) != 0 }
+				if witnesses.hasReadQuorum(0, isInSet) {
+					readQuorums = append(readQuorums, set)
 				}
-				if witnesses.hasQuorum(0, false, hasAnswered) {
-					quorums = append(quorums, set)
+				if witnesses.hasWriteQuorum(0, isInSet) {
+					writeQuorums = append(writeQuorums, set)
 				}
-				if bits.OnesCount(set&coordinatorSet) > counts[0]/2 && bits.OnesCount(set&storageSet) > counts[1]/2 {
+				if bits.OnesCount(set&coordinatorSet) > counts[0]/2 && bits.OnesCount(set&storageSet) >= min(getMajority(counts[1]), counts[1]) {
 					majorities = append(majorities, set)
 				}
 			}
-			require.Subset(t, quorums, majorities, "%+v", witnesses)
-			for _, quorum := range quorums {
-				isDisjoint := func(majority uint) bool { return quorum&majority&^1 == 0 }
-				require.False(t, slices.ContainsFunc(majorities, isDisjoint), "quorum %b of %+v", quorum, witnesses)
+			require.Subset(t, writeQuorums, majorities, "%+v", witnesses)
+			require.Subset(t, writeQuorums, readQuorums, "%+v", witnesses)
+			if firstCoordinator > 0 || counts[1] > 1 {
+				require.Subset(t, readQuorums, majorities, "%+v", witnesses)
+			}
+			for _, quorum := range readQuorums {
+				isDisjoint := func(other uint) bool { return quorum&other&^1 == 0 }
+				require.False(t, slices.ContainsFunc(writeQuorums, isDisjoint), "quorum %b of %+v", quorum, witnesses)
 			}
 		}
 	}
@@ -54,7 +59,7 @@ func startWitnessedCluster(t *testing.T) (c *testCluster, witnesses []*testNode)
 	ids := []domain.NodeID{4, 5, 6}
 	c = startCluster(t, 3, Options{GetWitnesses: func() Witnesses { return Witnesses{Coordinators: ids} }})
 	for _, id := range ids {
-		witnesses = append(witnesses, &testNode{id: id})
+		witnesses = append(witnesses, &testNode{id: id, bootRecord: &world.BootRecord{}})
 		require.NoError(t, c.restartNode(witnesses[len(witnesses)-1], vfs.NewCrashableMem()))
 	}
 	return c, witnesses
@@ -67,13 +72,13 @@ func TestOldDiskWaitsForAQuorumOfWitnesses(t *testing.T) {
 				_, isReport := message.(*witnessReport)
 				return !isReport || (from == copied.id && copied.host.GetDisk() == 0)
 			}
+			leader.disableAttestation()
 			require.NoError(c.t, c.restartNode(copied, copied.copyDisk()))
 			c.commitEntry(leader, []byte("acknowledged"))
 		},
 		"copy of a running node that reaches no witness": func(c *testCluster, leader, copied *testNode) {
 			c.Filter = func(from, to domain.NodeID, _ wire.Message) bool { return from != copied.id || to == leader.id }
 			c.commitEntry(leader, []byte("acknowledged"))
-			c.RunFor(3 * markInterval)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -102,19 +107,6 @@ func TestOldDiskWaitsForAQuorumOfWitnesses(t *testing.T) {
 			c.waitUntil("the disk is replaced", rolledBack.hasQuarantine)
 		})
 	}
-}
-
-func TestMarksAreForwardedWhenTheLeadersWriteCompletesACommit(t *testing.T) {
-	c, witnesses := startWitnessedCluster(t)
-	leader, followers := c.waitForLeader(c.nodes)
-	c.commitEntry(leader, []byte("on all replicas"))
-	c.RunFor(2*maintenanceInterval + maintenanceInterval/4)
-	followers[0].Crash()
-	leader.MaxDiskDelay = markInterval
-	c.commitEntry(leader, []byte("on two replicas"))
-	expected := leader.host.witness.own
-	c.RunFor(3 * markInterval)
-	require.Equal(t, expected, witnesses[0].host.witness.marks[expected.Disk])
 }
 
 // The old disk lists the coordinators 4, 5 and 6. Node 4 missed its later writes, and node 5 was removed before them.
@@ -192,12 +184,11 @@ func TestColdStartWithoutOutsideWitnessesAwaitsTheLastCoordinator(t *testing.T) 
 	stale.Crash()
 	oldDisk := rolledBack.copyDisk()
 	c.commitEntry(leader, []byte("acknowledged"))
-	c.RunFor(2 * markInterval)
 	leader.Crash()
 	require.NoError(t, c.restartNode(rolledBack, oldDisk))
 	c.RunFor(time.Minute)
 	require.NoError(t, c.restartNode(stale, stale.copyDisk()))
-	c.RunFor(coldStartGracePeriod - time.Second)
+	c.RunFor(time.Minute)
 	require.Zero(t, rolledBack.host.GetDisk())
 	require.NoError(t, c.restartNode(leader, leader.copyDisk()))
 	c.waitUntil("the disk is replaced", rolledBack.hasQuarantine)

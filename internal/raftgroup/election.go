@@ -47,6 +47,9 @@ type elector struct {
 	silenceTimer     *eventloop.Timer
 	skippedTickCount int
 	voteWait         voteWait
+	// extension is the time that extendElection has added to the election of extendedTerm.
+	extension    time.Duration
+	extendedTerm uint64
 }
 
 func (e *elector) advanceTimers() {
@@ -147,8 +150,18 @@ func (e *elector) getVoteRoundTrip() (nearest time.Duration) {
 // startTime. The voters write next, each perhaps after a write in progress, and their disks may be as slow.
 func (e *elector) extendCampaign(durableTerm uint64, startTime time.Duration) {
 	if durableTerm == e.core.GetTerm() && e.core.hardState.GetVote() == uint64(e.core.ID) {
-		e.scheduleElection(e.drawElectionDelay(startTime) + min(2*(e.loop.GetTime()-startTime), maxCampaignExtension))
+		e.extendElection(startTime)
 	}
+}
+
+// extendElection restarts the election timeout after a step that began at startTime and that the other voters take too.
+func (e *elector) extendElection(startTime time.Duration) {
+	now := e.loop.GetTime()
+	if e.extendedTerm != e.core.GetTerm() {
+		e.extendedTerm, e.extension = e.core.GetTerm(), 0
+	}
+	e.extension += min(2*(now-startTime), maxCampaignExtension)
+	e.scheduleElection(e.drawElectionDelay(startTime) + e.extension)
 }
 
 func (e *elector) scheduleElection(delay time.Duration) {

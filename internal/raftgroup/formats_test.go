@@ -13,6 +13,7 @@ func TestFormats(t *testing.T) {
 		"manifest":        wiretest.NewZero[manifest],
 		"suspicionRecord": wiretest.NewZero[suspicionRecord],
 		"positionReply":   wiretest.NewZero[positionReply],
+		"startHistory":    wiretest.NewZero[startHistory],
 		"markList":        wiretest.NewZero[markList],
 	}, "appliedState.lacksTermChecksum", "raftMessage.deferral")
 }

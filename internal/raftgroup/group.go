@@ -56,6 +56,8 @@ type Group struct {
 
 	peers         peerSet
 	outbox        outbox
+	voteGate      voteGate
+	commitGate    commitGate
 	appender      logAppender
 	applier       entryApplier
 	truncator     logTruncator
@@ -135,11 +137,12 @@ func (g *Group) tick() {
 	g.guardDriver.advanceVoteGuard()
 }
 
-// canCampaign is false during a log write: a campaign that starts before the previous vote is durable would never be counted.
+// canCampaign is false during a log write: a campaign that starts before the previous vote is attested would never be counted.
 // A waiting suspect replica would drop the answers, and its pre-votes would make it look active to the leader.
 // A replica that cannot apply entries would win, and never serve.
 func (g *Group) canCampaign() bool {
-	return g.appender.unwrittenCount == 0 && !g.applier.isStalled() && !g.host.isDraining && !g.guardDriver.getVoteGuard().isWaiting()
+	return g.appender.unwrittenCount == 0 && len(g.voteGate.withheld) == 0 &&
+		!g.applier.isStalled() && !g.host.isDraining && !g.guardDriver.getVoteGuard().isWaiting()
 }
 
 func (g *Group) getApplyTime() time.Duration { return g.applier.applyTime }
@@ -210,9 +213,6 @@ func (g *Group) processReady() {
 		}
 		if ready.SoftState != nil {
 			g.leader, g.isRaftLeader = domain.ReplicaID(ready.Lead), ready.RaftState == raft.StateLeader
-		}
-		if g.isRaftLeader && g.hardState.GetCommit() != previous.GetCommit() {
-			g.host.markReporter.scheduleForwarding()
 		}
 		if g.isRaftLeader && len(ready.CommittedEntries) > 0 {
 			g.host.catchUpWindows.recordCommit(getDataSize(ready.CommittedEntries))

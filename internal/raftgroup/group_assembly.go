@@ -11,12 +11,17 @@ func assembleGroup(h *Host, opened *database) *Group {
 	g.scheduleReady = loop.NewTrigger(g.processReady)
 	g.peers = peerSet{loop: loop, core: core, peersByID: map[domain.ReplicaID]*peer{}}
 	g.outbox = outbox{
-		loop: loop, core: core, peers: peers, mark: &h.witness.own, quorumLatency: &g.latencies.reportedLatency, host: h,
+		loop: loop, core: core, peers: peers, voteGate: &g.voteGate, mark: &h.witness.own, quorumLatency: &g.latencies.reportedLatency, host: h,
 		offerSnapshot: g.sender.offerSnapshot, readEntryChecksum: g.forkDetector.readEntryChecksum, reportToObserver: g.reportToObserver,
 		shouldWithholdEntries: g.shouldWithholdEntries,
 	}
+	g.voteGate = voteGate{
+		loop: loop, core: core, attester: &h.attester, diskMark: &h.witness.own,
+		transmitRaftMessage: g.outbox.transmitRaftMessage, extendElection: g.elector.extendElection,
+	}
+	g.commitGate = commitGate{loop: loop, core: core, attester: &h.attester}
 	g.appender = logAppender{
-		loop: loop, core: core, log: h.log, writer: &h.writer, outbox: &g.outbox, receiver: &g.receiver,
+		loop: loop, core: core, log: h.log, writer: &h.writer, outbox: &g.outbox, commitGate: &g.commitGate, receiver: &g.receiver,
 		recordReplica: h.recordReplica, extendCampaign: g.elector.extendCampaign,
 	}
 	g.applier = entryApplier{

@@ -67,12 +67,19 @@ type testNode struct {
 	// fileIdentity is the identity of all files of the disk.
 	fileIdentity int
 	getDiskUsage atomic.Pointer[func() (vfs.DiskUsage, error)]
+	// bootRecord, if set, outlasts a restart.
+	bootRecord BootRecord
 }
 
 func (n *testNode) getGroup() *Group { return n.host.FindGroup(testShard) }
 
 func (n *testNode) isLeader() bool {
 	return !n.IsDown() && n.getGroup() != nil && n.getGroup().IsLeader()
+}
+
+// disableAttestation makes the process vote and commit without its witnesses, as v0.4.0 does.
+func (n *testNode) disableAttestation() {
+	n.host.attester.getWitnesses = func() Witnesses { return Witnesses{} }
 }
 
 // copyDisk returns what a power loss would leave on the disk.
@@ -122,6 +129,7 @@ func (c *testCluster) restartNode(node *testNode, disk *vfs.MemFS) (err error) {
 	if options.GetFileIdentity == nil {
 		options.GetFileIdentity = func(string, string) (string, error) { return fmt.Sprint(node.fileIdentity), nil }
 	}
+	options.BootRecord = node.bootRecord
 	options.FS, node.disk, node.Node = nodeDisk{emptyDisk{node.readFaults.WrapFS(disk)}, node}, disk, c.StartNode(node.id)
 	node.Run(func() { node.host, err = NewHost(node.Loop, options) })
 	return err

@@ -48,6 +48,8 @@ type Options struct {
 	// GetFileIdentity, if set, returns a value that a rename of path keeps and that no copy of both files
 	// has. The file at anchorPath is never renamed or written.
 	GetFileIdentity func(path, anchorPath string) (string, error)
+	// BootRecord, if set, proves that a disk has lost no write since the last process.
+	BootRecord BootRecord
 	// AcceptedCopyID names one suspect store that counts as current.
 	AcceptedCopyID string
 	WAL            wal.Options
@@ -86,6 +88,7 @@ type Host struct {
 	groups []*Group
 
 	witness      witness
+	attester     attester
 	markReporter *markReporter
 	copyDetector copyDetector
 	suspicion    suspicion
@@ -158,6 +161,9 @@ func assembleHost(loop *eventloop.Loop, options Options) *Host {
 	h.writer = logWriter{
 		loop: loop, directory: options.Directory, getLog: h.getLog, mark: mark,
 		prepareRename: h.copyDetector.prepareRename, scheduleWrite: loop.NewTrigger(h.writer.startWrite),
+	}
+	h.attester = attester{
+		loop: loop, getWitnesses: options.GetWitnesses, progress: map[domain.NodeID]*attestationProgress{}, triggerWaiters: loop.NewTrigger(h.attester.runWaiters),
 	}
 	h.fetcher = snapshotFetcher{loop: loop, databases: &h.databases, mark: mark, bytesPerSecond: options.SnapshotBytesPerSecond}
 	h.space = spaceMonitor{loop: loop, account: diskspace.NewAccount(options.FS, options.Directory), buffers: h.databases.buffers}

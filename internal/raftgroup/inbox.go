@@ -61,7 +61,6 @@ func (i *inbox) findRecipient(header *peerHeader) *Group {
 	if !i.witness.acceptMark(header.From.GetNode(), header.Mark) {
 		return nil
 	}
-	i.witness.hasVerifiedPeer = true
 	group := i.host.FindGroup(header.Shard)
 	if group == nil || group.ID != header.To || group.isStopped || group.forkDetector.isForked {
 		return nil
@@ -141,7 +140,7 @@ func (g *Group) receiveRaftMessage(message *raftMessage) {
 		return
 	}
 	if g.forkDetector.checkHistory(message) {
-		g.step(message.convertToProtobuf())
+		g.commitGate.stepMessage(message.convertToProtobuf(), message.Mark)
 	}
 }
 

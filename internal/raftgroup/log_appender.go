@@ -11,12 +11,13 @@ import (
 
 // logAppender writes the entries and the hard state of one replica to the node's log.
 type logAppender struct {
-	loop     *eventloop.Loop
-	core     *raftCore
-	log      *wal.Log
-	writer   *logWriter
-	outbox   *outbox
-	receiver interface {
+	loop       *eventloop.Loop
+	core       *raftCore
+	log        *wal.Log
+	writer     *logWriter
+	outbox     *outbox
+	commitGate *commitGate
+	receiver   interface {
 		takeStagedDatabase() *database
 		installSnapshot(installed *database)
 	}
@@ -71,7 +72,7 @@ func (a *logAppender) releaseResponses(message *raftpb.Message) {
 		if a.core.isStopped {
 			return
 		} else if response.GetTo() == uint64(a.core.ID) {
-			a.core.step(response)
+			a.commitGate.stepMessage(response, *a.writer.mark)
 		} else {
 			a.outbox.sendRaftMessage(response)
 		}

@@ -21,6 +21,8 @@ type logWriter struct {
 	mark *DurableLSN
 	// prepareRename is that of copyDetector.
 	prepareRename func(sequence uint64) func() error
+	// bootRecord is that of Options once the disk has passed the first step of its check, and nil before.
+	bootRecord BootRecord
 
 	scheduleWrite func()
 	pending       wal.Batch
@@ -102,8 +104,10 @@ func (w *logWriter) startWrite() {
 		return
 	}
 	record := diskRecord{Format: diskFormatVersion, Node: w.loop.ID, Disk: w.mark.Disk, Sequence: w.mark.Sequence}
+	var bootRecord BootRecord
 	if w.shouldAdvance {
 		record.Sequence++
+		bootRecord = w.bootRecord
 		w.addValue(diskKey, codec.Append(nil, &record))
 	}
 	batch, byteCount, log := w.pending, w.unwrittenBytes, w.getLog()
@@ -115,6 +119,9 @@ func (w *logWriter) startWrite() {
 		err = log.Write(batch)
 		if err == nil {
 			err = renameMarker()
+		}
+		if err == nil && bootRecord != nil {
+			err = bootRecord.WriteSequence(record.Disk, record.Sequence)
 		}
 	}, func() {
 		if err != nil {

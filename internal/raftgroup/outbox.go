@@ -20,9 +20,10 @@ import (
 // request names. A leader may still send entries before it has written them, because after a crash it
 // never leads that term again, and raft counts its own copy only once that is durable.
 type outbox struct {
-	loop  *eventloop.Loop
-	core  *raftCore
-	peers *peerSet
+	loop     *eventloop.Loop
+	core     *raftCore
+	peers    *peerSet
+	voteGate *voteGate
 	// mark is the disk's, and quorumLatency the latencyComparer's. Both are only read.
 	mark          *DurableLSN
 	quorumLatency *time.Duration
@@ -47,7 +48,7 @@ func (o *outbox) newPeerHeader(to domain.ReplicaID, term uint64) peerHeader {
 
 // sendRaftMessage is the only way out for a Raft message, whether raft has created it or not.
 func (o *outbox) sendRaftMessage(message *raftpb.Message) {
-	if o.deferUntilTermIsDurable(message) {
+	if o.deferUntilTermIsDurable(message) || o.voteGate.withholdVote(message) {
 		return
 	}
 	if message.GetType() == raftpb.MsgSnap {

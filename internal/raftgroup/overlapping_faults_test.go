@@ -13,6 +13,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/simulation/world"
 )
 
 // The deposed leader was paused during the election of its successor, and knows of no later term.
@@ -142,6 +143,10 @@ func TestFourthCoordinatorBecomesAWitnessWhileOneIsDown(t *testing.T) {
 	witnesses[0] = &testNode{id: 7}
 	c.options.GetWitnesses = func() Witnesses { return Witnesses{Coordinators: []domain.NodeID{4, 5, 6, 7}} }
 	require.NoError(t, c.restartNode(witnesses[0], vfs.NewCrashableMem()))
+	witnesses[0].host.witness.getWitnesses = func() Witnesses { return Witnesses{Coordinators: []domain.NodeID{4, 5, 6}} }
+	c.waitUntil("the disk is verified", func() bool { return witnesses[0].host.GetDisk() != 0 })
+	require.True(t, witnesses[0].host.suspicion.LacksMarks)
+	witnesses[0].host.witness.getWitnesses = c.options.GetWitnesses
 	c.RunFor(time.Second)
 	c.restartNodes(slices.Concat(witnesses, c.nodes)...)
 	c.waitForLeader(c.nodes)
@@ -156,7 +161,7 @@ func TestNewCoordinatorGetsTheMarksAfterAPowerLoss(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, witnesses := startWitnessedCluster(t)
-			added := &testNode{id: 7}
+			added := &testNode{id: 7, bootRecord: &world.BootRecord{}}
 			require.NoError(t, c.restartNode(added, vfs.NewCrashableMem()))
 			leader, followers := c.waitForLeader(c.nodes)
 			c.RunFor(time.Second)
@@ -173,7 +178,6 @@ func TestNewCoordinatorGetsTheMarksAfterAPowerLoss(t *testing.T) {
 			added.Run(func() { added.host.suspicion.noteCreatedReplica(replicaRecord{Shard: domain.CatalogShard}, false) })
 			c.RunFor(time.Second)
 			c.restartNodes(added, witnesses[0], witnesses[2], followers[1])
-			c.RunFor(coldStartGracePeriod - witnessGracePeriod)
 			c.waitUntil("the intact disk has passed its check", func() bool { return followers[1].host.GetDisk() != 0 })
 			witnesses[2].Crash()
 			followers[1].Crash()

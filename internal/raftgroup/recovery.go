@@ -42,6 +42,15 @@ func (c *reconciler) stopReplacedReplicas() {
 	}
 }
 
+func (c *reconciler) listReplacedShards() (shards []domain.ShardID) {
+	if c.desiredState != nil {
+		for _, recovery := range c.desiredState.Recoveries {
+			shards = append(shards, recovery.Shard)
+		}
+	}
+	return shards
+}
+
 // followRecoveries disposes of the node's replicas of replaced shards. The source of a recovery becomes the
 // only founder of the successor that has data. Any other replica is preserved if it may have later
 // writes. Otherwise it is deleted once a majority of the successor has its entries.

@@ -14,6 +14,17 @@ import (
 // suspicionKey holds a suspicionRecord.
 const suspicionKey = "replication/suspicion"
 
+// BootRecord keeps the sequence numbers of disks outside their volumes, until the machine restarts. A number is
+// written after the log write that it names, and before anything that depends on that write is sent.
+type BootRecord interface {
+	// ReadSequence returns the last number that was written for disk, or zero.
+	ReadSequence(disk domain.DiskID) uint64
+	// WriteSequence runs in the background, one call at a time.
+	WriteSequence(disk domain.DiskID, sequence uint64) error
+	// GetBootID returns a value that changes when the machine restarts.
+	GetBootID() string
+}
+
 // suspicionRecord lists what a disk may have lost and has not yet recovered from other nodes.
 type suspicionRecord struct {
 	// ID names the last start at which the disk was suspect, for Options.AcceptedCopyID.
@@ -39,14 +50,18 @@ func (m *suspicionRecord) Code(c *codec.Codec) {
 }
 
 // suspicion keeps the suspicionRecord of the open disk. A disk is suspect if it may lack writes that no
-// witness knows of: it is a copy, or its last log record was damaged.
+// witness knows of: it is a copy, it is behind the BootRecord, or its last log record was damaged.
 type suspicion struct {
 	suspicionRecord
 	// storeRecord adds the record to the next log write.
 	storeRecord func()
 	// isDiskSuspect is true if this start found a suspect disk, or replicas that an earlier start left suspect.
 	isDiskSuspect bool
-	guards        map[domain.ReplicaID]*voteGuard
+	// isDiskCurrent is true if the BootRecord or the operator vouches that the disk has lost no write since the last process.
+	isDiskCurrent bool
+	// startID names the state of the disk at this start, for Options.AcceptedCopyID.
+	startID string
+	guards  map[domain.ReplicaID]*voteGuard
 	// catalogVersion, once known, includes every replica that was assigned before this start.
 	catalogVersion *uint64
 	// unwrittenCount is the number of calls of storeRecord whose write has not finished.
@@ -71,7 +86,7 @@ func (s *suspicion) hasSuspectReplicas() bool { return len(s.Replicas) > 0 || s.
 // createGuards ends the opening of the disk. The operator's acceptedID lifts the suspicion that it names.
 func (s *suspicion) createGuards(acceptedID string) {
 	if s.ID != "" && s.ID == acceptedID {
-		s.suspicionRecord = suspicionRecord{}
+		s.suspicionRecord, s.isDiskCurrent = suspicionRecord{}, s.isDiskCurrent || s.hasSuspectReplicas()
 	}
 	s.guards, s.isDiskSuspect = map[domain.ReplicaID]*voteGuard{}, s.hasSuspectReplicas()
 	for _, id := range s.Replicas {
@@ -132,6 +147,17 @@ func (h *Host) openSuspicion(record diskRecord) error {
 	if h.log.GetValue(wal.LostTailKey) != nil {
 		id = computeSuspicionID(id, record)
 	}
+	bootID, bootSequence := "", uint64(0)
+	if h.options.BootRecord != nil {
+		bootID, bootSequence = h.options.BootRecord.GetBootID(), h.options.BootRecord.ReadSequence(record.Disk)
+	}
+	h.suspicion.startID = computeSuspicionID(record, bootID, bootSequence)
+	if id == "" && record.Sequence < bootSequence {
+		id = h.suspicion.startID
+	}
+	// The last process may have ended between a log write and its record. A lower record has missed a process.
+	matchesBootRecord := id == "" && bootSequence != 0 && record.Sequence <= bootSequence+1
+	h.suspicion.isDiskCurrent = matchesBootRecord || h.suspicion.startID == h.options.AcceptedCopyID
 	if id != "" {
 		h.suspicion.suspectDisk(id, h.manifest.Replicas)
 	} else if h.log.GetValue(suspicionKey) == nil && h.log.GetValue(marksKey) == nil && len(h.manifest.Replicas) == 0 {

@@ -39,6 +39,7 @@ func startCopiedCluster(t *testing.T) *copiedCluster {
 		_, isReport := message.(*witnessReport)
 		return !isReport
 	}
+	leader.disableAttestation()
 	c.index = c.commitEntry(leader, []byte(unwitnessedEntry))
 	c.copied.Crash()
 	leader.Crash()

@@ -57,7 +57,7 @@ type witnessEnvironment struct {
 	// lacksCatalogReplica is false until the cluster has been founded.
 	lacksCatalogReplica func() bool
 	suspicion           *suspicion
-	onNewMark           func()
+	listReplacedShards  func() []domain.ShardID
 	onRollback          func(error)
 }
 
@@ -71,15 +71,18 @@ type witness struct {
 	// isDirty is true while marks has changes that the log writer lacks.
 	isDirty       bool
 	scheduleStore func()
-	// hasVerifiedPeer records a message from another replica, whose node must have passed its check.
-	hasVerifiedPeer bool
+	// history ends with the current incarnation.
+	history startHistory
+	// wasUnlisted is true if the coordinators have lacked this node during fetchMarks, so that no majority relies on its former disk.
+	wasUnlisted bool
 	// markSources holds the coordinators that have answered fetchMarks, and whether each had all its marks.
 	markSources map[domain.NodeID]bool
 }
 
-func (w *witness) reset(record diskRecord, incarnation uint64, stored markList) {
+func (w *witness) reset(record diskRecord, incarnation uint64, stored markList, history startHistory) {
 	w.own = DurableLSN{Disk: record.Disk, Incarnation: incarnation, Start: record.Sequence, Sequence: record.Sequence}
-	w.markSources = map[domain.NodeID]bool{}
+	w.markSources, w.history = map[domain.NodeID]bool{}, history
+	w.history.addStart(w.own)
 	// The marks of others outlive a replaced store.
 	w.isDirty = w.marks != nil
 	if w.marks == nil {
@@ -103,7 +106,8 @@ func (w *witness) registerHandlers(environment witnessEnvironment) {
 }
 
 func (w *witness) handleQuery(caller eventloop.Caller, query *witnessQuery) {
-	reply := &witnessReply{Mark: w.marks[query.Disk], MayLackMarks: w.mayLackMarks(caller.Node)}
+	w.acceptMark(caller.Node, query.Mark)
+	reply := &witnessReply{Mark: w.marks[query.Disk], MayLackMarks: w.mayLackMarks(caller.Node), ReplacedShards: w.listReplacedShards()}
 	if query.Disk == 0 {
 		if reply.AllMarks = w.listMarks(); w.isVerified() {
 			reply.AllMarks = append(reply.AllMarks, w.own)
@@ -136,9 +140,9 @@ func (w *witness) mayLackMarks(owner domain.NodeID) bool {
 	return slices.Contains(witnesses.Coordinators, w.loop.ID) && w.lacksCatalogReplica()
 }
 
-// fetchMarks restores the marks of a wiped, suspect or new witness. It needs those of half of the coordinators,
-// without this node: they share another node with every majority. Answers from all of them also suffice, since
-// no further evidence exists.
+// fetchMarks restores the marks of a wiped, suspect or new witness. Half of the coordinators, without this node, share
+// another node with every majority. A witness that has lost marks needs more than half, since the majority that stored them
+// may have included a coordinator that has been removed. Answers from all of them also suffice, since no further evidence exists.
 // In format 3 the replies have no marks, and the node gets them only from sendPeriodicReports.
 func (w *witness) fetchMarks() {
 	sources := w.markSources
@@ -181,7 +185,12 @@ func (w *witness) finishFetch() {
 	})
 	sources := slices.DeleteFunc(w.listMarkSources(), func(node domain.NodeID) bool { return !w.markSources[node] })
 	hasNothingToFetch := w.suspicion.IsNewWitness && !w.loop.IsVersionActive(codec.Version4)
-	if !isAnyAbsent || hasNothingToFetch || !witnesses.IsIncomplete && 2*len(sources) >= len(witnesses.Coordinators) {
+	minSourceCount := getMajority(len(witnesses.Coordinators))
+	w.wasUnlisted = isAnyAbsent && (w.wasUnlisted || !witnesses.IsIncomplete && !slices.Contains(witnesses.Coordinators, w.loop.ID))
+	if w.suspicion.IsNewWitness || w.wasUnlisted {
+		minSourceCount = getMajority(len(witnesses.Coordinators) - 1)
+	}
+	if !isAnyAbsent || hasNothingToFetch || !witnesses.IsIncomplete && len(sources) >= minSourceCount {
 		// In format 3, only the stored list tells a node without marks from a wiped one.
 		w.markSources, w.isDirty = map[domain.NodeID]bool{}, true
 		w.storeMarks()
@@ -204,13 +213,12 @@ func (w *witness) acceptMark(node domain.NodeID, mark DurableLSN) bool {
 func (w *witness) raiseMark(mark DurableLSN) {
 	if mark.Sequence > w.marks[mark.Disk].Sequence {
 		w.marks[mark.Disk], w.isDirty = mark, true
-		w.onNewMark()
 	}
 }
 
 func (w *witness) compareOwnMark(node domain.NodeID, remembered DurableLSN) {
-	if w.own.isBehind(remembered) {
-		w.onRollback(fmt.Errorf("disk started at sequence %d, but node %d witnessed %d", w.own.Start, node, remembered.Sequence))
+	if start, found := w.history.findConflictingStart(remembered); found {
+		w.onRollback(fmt.Errorf("disk started at sequence %d, but node %d witnessed %d", start.Start, node, remembered.Sequence))
 	}
 }
 

@@ -12,6 +12,8 @@ type witnessQuery struct {
 	Disk domain.DiskID
 	// IsNewWitness is that of the caller's suspicionRecord.
 	IsNewWitness bool
+	// Mark, unless zero, stands for a witnessReport that precedes the query.
+	Mark DurableLSN
 }
 
 // Code implements codec.Coder.
@@ -19,6 +21,9 @@ func (m *witnessQuery) Code(c *codec.Codec) {
 	codec.CodeInt(c, &m.Disk)
 	if c.HasVersion(codec.Version4) {
 		c.CodeBool(&m.IsNewWitness)
+	}
+	if c.HasVersion(codec.Version5) {
+		m.Mark.Code(c)
 	}
 }
 
@@ -32,6 +37,8 @@ type witnessReply struct {
 	MayLackMarks bool
 	// AllMarks answers a query without a disk.
 	AllMarks []DurableLSN
+	// ReplacedShards are those of the recoveries in the witness's view. Their leaders must commit nothing more.
+	ReplacedShards []domain.ShardID
 }
 
 // Code implements codec.Coder.
@@ -42,6 +49,9 @@ func (m *witnessReply) Code(c *codec.Codec) {
 	}
 	if c.HasVersion(codec.Version4) {
 		codec.CodeList(c, &m.AllMarks, (*DurableLSN).Code)
+	}
+	if c.HasVersion(codec.Version5) {
+		codec.CodeList(c, &m.ReplacedShards, func(shard *domain.ShardID, c *codec.Codec) { codec.CodeInt(c, shard) })
 	}
 }
 

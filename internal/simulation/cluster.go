@@ -39,6 +39,10 @@ type machine struct {
 	verifiedDisk domain.DiskID
 	// fileIdentity is the identity of all files of fs. It rises when they are put back from a copy.
 	fileIdentity int
+	// bootRecord is that at the end of the last process.
+	bootRecord world.BootRecord
+	// acceptedCopyID is raftgroup.Options.AcceptedCopyID.
+	acceptedCopyID string
 	// mayReplaceDisk is true while fs lacks writes that a witness may or may not know of.
 	mayReplaceDisk bool
 	// hasDamage is true from the damage of a file until its repair.
@@ -60,6 +64,8 @@ type process struct {
 	*node.Node
 	runner    *world.Node
 	isStopped bool
+	// bootRecord is a copy, since a stopped process still writes to its former file system.
+	bootRecord world.BootRecord
 	// requestCount is the number of client requests that await an answer.
 	requestCount int
 	// beforeFileOperation, if set, runs before each file operation of the log.
@@ -149,7 +155,7 @@ func (s *simulation) restartMachines(machines ...*machine) {
 			continue
 		}
 		s.logger.Debug("starting", "node", m.ID)
-		p := &process{runner: s.world.StartNode(m.ID)}
+		p := &process{runner: s.world.StartNode(m.ID), bootRecord: m.bootRecord}
 		p.runner.Loop.Tuning = s.tuning
 		p.runner.OnHalt = func(err error) { s.reportViolation(RuleHalt, "node %d: %v", m.ID, err) }
 		p.runner.Run(func() {
@@ -158,6 +164,7 @@ func (s *simulation) restartMachines(machines ...*machine) {
 			options.MaxVersion, options.Controller.ActivationDelay = m.maxVersion, activationDelay
 			options.Replication.ObserveMessage = s.newRaftObserver(p)
 			options.Replication.GetFileIdentity = func(string, string) (string, error) { return fmt.Sprint(m.fileIdentity), nil }
+			options.Replication.BootRecord, options.Replication.AcceptedCopyID = &p.bootRecord, m.acceptedCopyID
 			options.FS = m.readFaults.WrapFS(options.FS)
 			if p.Node, err = node.Start(p.runner.Loop, options); err != nil {
 				panic(fmt.Sprintf("start node %d: %v", m.ID, err))
@@ -184,16 +191,23 @@ func (s *simulation) verifyDiskCheck(m *machine, p *process) {
 	}
 }
 
-// crashMachines stops machines at one instant. Usually all their unsynced writes are lost.
+// crashMachines stops machines at one instant. Usually all their unsynced writes are lost, and their boot records.
 func (s *simulation) crashMachines(machines ...*machine) {
 	for _, m := range machines {
-		if m.downCount++; m.process != nil {
-			s.logger.Debug("crashing", "node", m.ID)
-			// Any other percentage would depend on the order of a map inside CrashClone.
-			keptPercent := drawElement(s.random, 0, 0, 0, 100)
-			m.fs = m.fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: keptPercent, RNG: rand.New(rand.NewPCG(0, 0))})
-			s.closeProcess(m)
+		if s.killProcess(m); s.drawChance(0.7) {
+			m.bootRecord.RestartMachine()
 		}
+	}
+}
+
+// killProcess is crashMachines for a machine that keeps its boot record.
+func (s *simulation) killProcess(m *machine) {
+	if m.downCount++; m.process != nil {
+		s.logger.Debug("crashing", "node", m.ID)
+		// Any other percentage would depend on the order of a map inside CrashClone.
+		keptPercent := drawElement(s.random, 0, 0, 0, 100)
+		m.fs = m.fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: keptPercent, RNG: rand.New(rand.NewPCG(0, 0))})
+		s.closeProcess(m)
 	}
 }
 
@@ -202,7 +216,7 @@ func (s *simulation) crashMachines(machines ...*machine) {
 func (s *simulation) closeProcess(m *machine) (isClosed *bool) {
 	p := m.process
 	s.getState() // Its view may be the newest one.
-	m.process, p.isStopped, isClosed = nil, true, new(false)
+	m.process, m.bootRecord, p.isStopped, isClosed = nil, p.bootRecord, true, new(false)
 	s.closeNode(p.runner, p.Node, func() { *isClosed = true })
 	return isClosed
 }

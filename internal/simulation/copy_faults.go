@@ -40,7 +40,6 @@ func injectCopiedDirectory(s *simulation, task *eventloop.Task) bool {
 	disk := victim.verifiedDisk
 	victim.fs, victim.mayReplaceDisk = copied, true
 	victim.fileIdentity++
-	s.forgetCandidacies(victim)
 	s.restartMachines(excludeMachines(s.machines, holders...)...)
 	task.Sleep(drawStartGap(s))
 	if s.drawChance(0.5) {

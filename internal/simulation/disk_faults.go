@@ -141,6 +141,7 @@ func checkRecoveryWithDeadNode(s *simulation, task *eventloop.Task, crashAllNode
 	crashAllNodes()
 	s.restartMachines(excludeMachines(s.machines, dead)...)
 	defer s.restartMachines(dead)
+	acceptUnprovenDisks(s, task, dead)
 	checkAllKeysWritable(s, task)
 	return true
 }

@@ -113,7 +113,7 @@ func injectDamagedLogTail(s *simulation, task *eventloop.Task) bool {
 	}
 	s.logger.Debug("damaging the end of a log", "node", victim.ID, "kind", damage.Name)
 	cached := world.CopyWithPageCache(victim.fs)
-	if s.crashMachines(leader, victim); !damage.IsEvidentAfterPowerLoss {
+	if s.crashMachines(leader, victim); s.drawChance(0.5) {
 		victim.fs = cached
 	}
 	if err := damage.DamageLog(victim.fs, logDirectory); err != nil {
@@ -121,7 +121,6 @@ func injectDamagedLogTail(s *simulation, task *eventloop.Task) bool {
 	}
 	disk := victim.verifiedDisk
 	victim.mayReplaceDisk = true
-	s.forgetCandidacies(victim)
 	s.restartMachines(victim)
 	task.Sleep(s.world.DrawDuration(0, 4*time.Second))
 	s.restartMachines(leader)

@@ -59,15 +59,3 @@ func (s *simulation) addRaftListener(shard domain.ShardID, handleMessage func(se
 		s.raftListeners = slices.DeleteFunc(s.raftListeners, func(other *raftListener) bool { return other == listener })
 	}
 }
-
-// forgetCandidacies takes a stopped machine whose disk has lost writes.
-func (s *simulation) forgetCandidacies(m *machine) {
-	state := s.getState()
-	for _, shard := range state.Shards {
-		for _, replica := range shard.Replicas {
-			if history := s.raftHistories[raftGroupID{state.ClusterID, shard.ID}]; history != nil && replica.ID.GetNode() == m.ID {
-				history.ForgetCandidacies(uint64(replica.ID))
-			}
-		}
-	}
-}

@@ -86,6 +86,8 @@ func drawScenario(seed uint64) scenario {
 		drawn.storageNodeCount, drawn.replicaCount, drawn.shardCount = 6, 5, 2
 	case 2:
 		drawn.storageNodeCount, drawn.coordinatorsHaveStorage = 1, true
+	case 5:
+		drawn.storageNodeCount, drawn.coordinatorsHaveStorage = drawElement(random, 0, 0, 0, 2), true
 	case 3, 4:
 		drawn.storageNodeCount, drawn.shardCount = 6, 2 // The replica sets start disjoint.
 	}

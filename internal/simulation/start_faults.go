@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -55,17 +54,13 @@ func splitGroup(s *simulation, shard *cluster.Shard) (victim *machine, minority,
 func injectOldDiskWithAbsentWitnesses(s *simulation, task *eventloop.Task) bool {
 	shard := drawGroup(s)
 	victim, stale, _ := splitGroup(s, shard)
-	members, majority := s.listReplicaMachines(shard), append([]*machine{victim}, stale...)
+	majority := append([]*machine{victim}, stale...)
 	others := excludeMachines(s.machines, majority...)
-	// Some node with a disk must run and be outside the group, or only members could be witnesses.
-	hasOutsideWitness := slices.ContainsFunc(excludeMachines(s.machines, members...), func(m *machine) bool {
-		return !m.HasRole(cluster.RoleGateway) && m.HasRole(cluster.RoleCoordinator) != victim.HasRole(cluster.RoleCoordinator)
-	})
-	if !canLoseDisk(s, victim) || isReconfiguring(*shard) || !hasOutsideWitness {
+	if !canLoseDisk(s, victim) || isReconfiguring(*shard) {
 		return false
 	}
 	s.crashMachines(stale...)
-	old := drawElement(s.random, copyStoppedDisk, copyRunningDisk)(s, task, victim, shard)
+	old := drawElement(s.random, copyStoppedDisk, copyDiskBeforeCommit)(s, task, victim, shard)
 	task.Sleep(s.drawSkewedDuration(4 * time.Second))
 	if old == nil {
 		s.restartMachines(stale...)
@@ -99,17 +94,6 @@ func copyStoppedDisk(s *simulation, task *eventloop.Task, m *machine, _ *cluster
 	if !s.pollUntil(task, 5*time.Second, func() bool { return m.process != nil && m.process.Host.GetDisk() != 0 }) {
 		return nil
 	}
-	return copied
-}
-
-// copyRunningDisk copies the disk of m while it runs. It returns nil unless shard then commits a new
-// entry, whose marks reach the witnesses on a reliable network.
-func copyRunningDisk(s *simulation, task *eventloop.Task, m *machine, shard *cluster.Shard) *vfs.MemFS {
-	const forwardingDelay = 100 * time.Millisecond
-	s.world.LossRate, s.world.DelayRate = 0, 0
-	defer func() { s.world.Conditions = s.conditions }()
-	copied := copyDiskBeforeCommit(s, task, m, shard)
-	task.Sleep(forwardingDelay)
 	return copied
 }
 

@@ -96,6 +96,7 @@ func TestNodeRefusesAnotherCluster(t *testing.T) {
 	for _, id := range []domain.NodeID{1, 2, 3, 10} {
 		c.eraseDisk(id)
 	}
+	c.RunFor(time.Second) // A message of the first cluster that is still in flight would prevent the founding.
 	gateway := c.startCluster()
 
 	storage := c.startNode(20, cluster.RoleStorage)

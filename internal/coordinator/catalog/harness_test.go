@@ -43,13 +43,14 @@ func (h *memoryHost) Bootstrap(domain.ShardID, domain.ReplicaID, []domain.Replic
 
 type testNode struct {
 	*world.Node
-	role      cluster.Role
-	fs        *vfs.MemFS
-	disk      *memoryHost
-	databases []*engine.DB
-	view      *cluster.View
-	client    *Client
-	sequencer *sequencer.Client
+	role       cluster.Role
+	fs         *vfs.MemFS
+	disk       *memoryHost
+	bootRecord world.BootRecord
+	databases  []*engine.DB
+	view       *cluster.View
+	client     *Client
+	sequencer  *sequencer.Client
 }
 
 // testCluster runs real catalog replicas on its coordinators.
@@ -116,7 +117,7 @@ func (c *testCluster) startNode(id domain.NodeID, role cluster.Role) *testNode {
 	c.crashNode(id)
 	node := &testNode{role: role, view: cluster.NewView()}
 	if previous := c.nodes[id]; previous != nil {
-		node.fs, node.disk = previous.fs, previous.disk
+		node.fs, node.disk, node.bootRecord = previous.fs, previous.disk, previous.bootRecord
 	} else {
 		node.fs, node.disk = vfs.NewCrashableMem(), &memoryHost{disk: domain.DiskID(c.Random.Uint32()) + 1, values: map[string][]byte{}}
 	}
@@ -150,13 +151,22 @@ func (c *testCluster) startNode(id domain.NodeID, role cluster.Role) *testNode {
 
 func (c *testCluster) startHost(node *testNode) *raftgroup.Host {
 	host, err := raftgroup.NewHost(node.Loop, raftgroup.Options{
-		FS: node.fs, Directory: "/data", WAL: wal.Options{SegmentSize: 64 << 10},
+		FS: node.fs, Directory: "/data", WAL: wal.Options{SegmentSize: 64 << 10}, BootRecord: &node.bootRecord,
 		NewMachine: func(group *raftgroup.Group, db *engine.DB, _ []byte) (raftgroup.Machine, error) {
 			node.databases = append(node.databases, db)
 			return node.client.NewMachine(group, db)
 		},
 		NewPebbleOptions: func(domain.ShardID) *engine.Options { return &engine.Options{} },
-		GetWitnesses:     func() raftgroup.Witnesses { return raftgroup.Witnesses{Coordinators: c.coordinators} },
+		GetWitnesses: func() raftgroup.Witnesses {
+			witnesses := raftgroup.Witnesses{}
+			for _, member := range node.view.GetState().ListSequencerCandidates() {
+				witnesses.Coordinators = append(witnesses.Coordinators, member.Node)
+			}
+			if witnesses.Coordinators == nil {
+				witnesses.Coordinators = c.coordinators
+			}
+			return witnesses
+		},
 	})
 	require.NoError(c.t, err)
 	node.view.AddListener(host.Reconcile)

@@ -229,8 +229,9 @@ func TestOnlyAStalledDiskOutweighsFollowersThatAreFarFromTheCoordinators(t *test
 	runWrites(80*time.Millisecond, 100*time.Millisecond, 200)
 	require.Len(t, c.listLedShards(leader), 3)
 	// The disk is idle between the writes, and must not regain the leaderships then.
-	runWrites(3*time.Second, 10*time.Second, 6)
-	require.Zero(t, c.countElections(func() { runWrites(3*time.Second, 10*time.Second, 18) }))
+	c.processes[leader].MinDiskDelay = 1200 * time.Millisecond
+	runWrites(1800*time.Millisecond, 10*time.Second, 6)
+	require.Zero(t, c.countElections(func() { runWrites(1800*time.Millisecond, 10*time.Second, 18) }))
 	require.Empty(t, c.listLedShards(leader))
-	c.processes[leader].MaxDiskDelay = 0
+	c.processes[leader].MinDiskDelay, c.processes[leader].MaxDiskDelay = 0, 0
 }

@@ -22,7 +22,7 @@ func (n *Node) startStorage() (err error) {
 	hostOptions := n.options.Replication
 	hostOptions.FS, hostOptions.Directory = n.options.FS, n.options.Directory
 	hostOptions.GetCoordinatorLatency = func() time.Duration { return n.monitor.GetCoordinatorLatency() }
-	hostOptions.NewMachine, hostOptions.NewPebbleOptions, hostOptions.GetWitnesses = n.newMachine, n.newPebbleOptions, n.getWitnesses
+	hostOptions.NewMachine, hostOptions.NewPebbleOptions, hostOptions.GetWitnesses = n.newMachine, n.newPebbleOptions, n.newWitnessCache()
 	hostOptions.OpenDetachedMachine = func(_ domain.ShardID, db *engine.DB, seed []byte) (raftgroup.DetachedMachine, error) {
 		return replica.OpenDetachedMachine(db, seed, replica.Options{KeyPrefix: n.options.KeyPrefix, BlockKeyCount: n.options.Shard.BlockKeyCount})
 	}
@@ -76,6 +76,18 @@ func (n *Node) newPebbleOptions(domain.ShardID) *engine.Options {
 	return options
 }
 
+// newWitnessCache returns a function that returns the witnesses of the current view. Each commit may call it.
+func (n *Node) newWitnessCache() func() raftgroup.Witnesses {
+	var state *cluster.State
+	var witnesses raftgroup.Witnesses
+	return func() raftgroup.Witnesses {
+		if state != n.View.GetState() {
+			state, witnesses = n.View.GetState(), n.getWitnesses()
+		}
+		return witnesses
+	}
+}
+
 // getWitnesses takes the witnesses from the catalog, since a cluster file may be partial or out of
 // date. Only a coordinator falls back on that file: it may have to found the cluster.
 func (n *Node) getWitnesses() (witnesses raftgroup.Witnesses) {
@@ -102,5 +114,20 @@ func (n *Node) getWitnesses() (witnesses raftgroup.Witnesses) {
 			witnesses.StorageNodes = append(witnesses.StorageNodes, node.ID)
 		}
 	}
+	witnesses.IsStorageInOneZone = isMajorityInOneZone(nodes, witnesses.StorageNodes)
 	return witnesses
+}
+
+// isMajorityInOneZone reports whether nodes has enough zones to survive the loss of one, and one has most of selected.
+func isMajorityInOneZone(nodes []cluster.Node, selected []domain.NodeID) bool {
+	countsByZone, maxCount := map[string]int{}, 0
+	for _, node := range nodes {
+		if count := countsByZone[node.Zone]; node.Zone != "" {
+			if slices.Contains(selected, node.ID) {
+				count++
+			}
+			countsByZone[node.Zone], maxCount = count, max(maxCount, count)
+		}
+	}
+	return len(countsByZone) >= cluster.MinRedundantCount && 2*maxCount > len(selected)
 }

@@ -211,6 +211,11 @@ func (p *process) createNodeOptions(view *cluster.View, budget memoryBudget) nod
 		options.Nodes = append(options.Nodes, configured.GetRecord())
 	}
 	options.Replication.GetFileIdentity, options.Replication.AcceptedCopyID = raftgroup.GetFileIdentity, p.options.AcceptedCopyID
+	if record, err := openBootRecord(sharedMemoryDirectory, bootIDPath); err == nil {
+		options.Replication.BootRecord = record
+	} else {
+		p.options.Logger.Warn("shared memory is unusable, so each restart of the process counts as a restart of the machine", "error", err)
+	}
 	options.Replication.WAL.CacheSize, options.Replication.WriteBuffers = budget.logCache, writeBuffers
 	options.Shard.LoadConcurrency, options.Shard.LoadStepCount = max(runtime.GOMAXPROCS(0)*7/8, 1), 16
 	options.GetCPUPercent = p.cpu.getPercent

@@ -3,6 +3,7 @@ package hazards
 func init() {
 	registerHazards([]hazard{
 		{name: "damaged-tail-counts-as-torn", fault: "damaged log tail", substitutions: []substitution{
+			commitWithoutAttestation,
 			plantFalse("storage/wal/tail.go", "isBeforeEndHint(active, hints[0])"),
 			plantBefore("storage/wal/tail.go", "if len(t.data) < t.getHeaderSize() {", "return false"),
 		}},

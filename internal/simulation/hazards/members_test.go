@@ -12,13 +12,10 @@ func init() {
 			plantFalse("coordinator/catalog/preconditions.go", "node.Failures.Penalty.IsActive"),
 		}},
 		{name: "witness-check-times-out", fault: "old disk with absent witnesses", substitutions: []substitution{
-			{"raftgroup/disk_check.go", "missingCount <= 0 && !w.IsIncomplete", "OLD || (PLANTED && len(hasAnswered) > 0)"},
-		}},
-		{name: "marks-not-forwarded", fault: "old disk with absent witnesses", substitutions: []substitution{
-			{"raftgroup/mark_reporter.go", "if hasLaggingVoter {", "if hasLaggingVoter && !PLANTED {"},
+			plantBefore("raftgroup/disk_check.go", "switch owner, suspicion :=", "return countNodes(c.listWitnessesAndPeers(), hasVouched) > 0"),
 		}},
 		{name: "coordinator-witnesses-itself", fault: "old disk with absent witnesses", substitutions: []substitution{
-			plantTrue("raftgroup/disk_check.go", "2*countAnswers(w.StorageNodes) >= len(w.StorageNodes)"),
+			plantTrue("raftgroup/witness_quorum.go", "w.usesStorageNodes() && 2*countNodes(w.StorageNodes, hasAnswered) > len(w.StorageNodes)"),
 		}},
 	})
 }

@@ -3,7 +3,6 @@ package oracle
 import (
 	"bytes"
 	"fmt"
-	"maps"
 
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -62,14 +61,6 @@ func (h *RaftHistory) RecordMessage(sender RaftReplica, currentTerm uint64, mess
 		}
 	}
 	return nil
-}
-
-// ForgetCandidacies takes a stopped replica that has lost writes. Its vote for itself in a term that it did not
-// lead no longer binds it: only the stopped process counted that vote, and no peer need know of the term.
-func (h *RaftHistory) ForgetCandidacies(replica uint64) {
-	maps.DeleteFunc(h.candidates, func(id voteID, candidate uint64) bool {
-		return id.voter == replica && candidate == replica && h.leaders[id.term].ID != replica
-	})
 }
 
 func (h *RaftHistory) recordVote(id voteID, candidate uint64) error {

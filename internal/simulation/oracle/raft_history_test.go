@@ -46,15 +46,5 @@ func TestRaftHistoryFindsEachViolation(t *testing.T) {
 			require.NoError(t, recordEvent(history, valid))
 		}
 		require.ErrorContains(t, recordEvent(history, last), expected)
-		history.ForgetCandidacies(1) // It has led its term.
-		history.ForgetCandidacies(2) // It has voted for another replica.
-		require.ErrorContains(t, recordEvent(history, last), expected)
 	}
-
-	history, secondVote := NewRaftHistory(), event{from: 1, to: 3, term: 3, kind: raftpb.MsgVoteResp}
-	require.NoError(t, recordEvent(history, validEvents[0]))
-	history.ForgetCandidacies(2)
-	require.ErrorContains(t, recordEvent(history, secondVote), "replica 1 voted for 1 and 3")
-	history.ForgetCandidacies(1)
-	require.NoError(t, recordEvent(history, secondVote))
 }

@@ -19,24 +19,22 @@ const fileHeaderSize, offsetFieldIndex, lengthFieldIndex, recordHeaderSize = 16,
 // TailDamage is one way to destroy the last record of a log.
 type TailDamage struct {
 	Name string
-	// IsEvidentAfterPowerLoss is false if only the page cache may tell the result from a torn write.
-	IsEvidentAfterPowerLoss bool
 	// edit takes the newest segment and the bounds of its last record. If it is nil, the segment is deleted.
 	edit func(contents []byte, start, end int) []byte
 }
 
 // TailDamages lists all kinds.
 var TailDamages = []TailDamage{
-	{"bit in the payload", true, func(contents []byte, start, end int) []byte { return flipBit(contents, (start+end)/2) }},
-	{"bit in the length", false, func(contents []byte, start, _ int) []byte { return flipBit(contents, start+lengthFieldIndex+1) }},
-	{"bit in the address", false, func(contents []byte, start, _ int) []byte { return flipBit(contents, start) }},
-	{"zeroed sector", false, func(contents []byte, _, end int) []byte {
+	{"bit in the payload", func(contents []byte, start, end int) []byte { return flipBit(contents, (start+end)/2) }},
+	{"bit in the length", func(contents []byte, start, _ int) []byte { return flipBit(contents, start+lengthFieldIndex+1) }},
+	{"bit in the address", func(contents []byte, start, _ int) []byte { return flipBit(contents, start) }},
+	{"zeroed sector", func(contents []byte, _, end int) []byte {
 		lastIndex := len(strings.TrimRight(string(contents[:end]), "\x00")) - 1
 		clear(contents[lastIndex-lastIndex%world.SectorBytes : end])
 		return contents
 	}},
-	{"truncated segment", false, func(contents []byte, start, _ int) []byte { return contents[:start] }},
-	{"deleted segment", true, nil},
+	{"truncated segment", func(contents []byte, start, _ int) []byte { return contents[:start] }},
+	{"deleted segment", nil},
 }
 
 func flipBit(contents []byte, index int) []byte {

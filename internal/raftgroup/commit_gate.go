@@ -1,0 +1,111 @@
+package raftgroup
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+)
+
+// attestationDelay, plus one tick of the loop, is how long a leader waits for a member that has kept up so far
+// before it involves the witnesses. It affects only latency and load.
+const attestationDelay = 2 * time.Millisecond
+
+// acknowledgement is a successful MsgAppResp. The mark is that of the sender's disk, and covers the entry at index.
+type acknowledgement struct {
+	from  domain.ReplicaID
+	index uint64
+	mark  DurableLSN
+}
+
+// commitGate keeps a leader from committing an entry that the rollback of a disk could take from the majority.
+//
+// It withholds each acknowledgement from raft, the leader's own too, until one of these holds:
+//
+//   - Its mark is attested. The sender then never votes without the entry.
+//   - All members have acknowledged the entry. Every majority then has it on another disk too. Learners count,
+//     since the log may already hold their promotion.
+//   - The entry is committed.
+type commitGate struct {
+	loop     *eventloop.Loop
+	core     *raftCore
+	attester *attester
+
+	// The other fields belong to term.
+	term uint64
+	// latest holds the highest acknowledgement of each member's current incarnation.
+	latest   map[domain.ReplicaID]acknowledgement
+	withheld []withheldAcknowledgement
+	timer    *eventloop.Timer
+}
+
+type withheldAcknowledgement struct {
+	acknowledgement
+	// requestTime is when the attestation of the mark is requested at the latest.
+	requestTime time.Duration
+}
+
+// stepMessage passes message to raft, now or later. The mark is that of the sender's disk.
+func (c *commitGate) stepMessage(message *raftpb.Message, mark DurableLSN) {
+	if message.GetType() != raftpb.MsgAppResp || message.GetReject() || !c.core.leadsTerm(message.GetTerm()) {
+		c.core.step(message)
+		return
+	}
+	if c.term != message.GetTerm() {
+		c.term, c.latest, c.withheld = message.GetTerm(), map[domain.ReplicaID]acknowledgement{}, nil
+	}
+	received := acknowledgement{from: domain.ReplicaID(message.GetFrom()), index: message.GetIndex(), mark: mark}
+	previous := c.latest[received.from]
+	if previous.mark.Incarnation != mark.Incarnation {
+		c.withheld = slices.DeleteFunc(c.withheld, func(other withheldAcknowledgement) bool { return other.from == received.from })
+	}
+	if previous.mark.Incarnation != mark.Incarnation || previous.index < received.index {
+		c.latest[received.from] = received
+	}
+	if !slices.ContainsFunc(c.withheld, func(other withheldAcknowledgement) bool {
+		return other.from == received.from && other.index == received.index
+	}) {
+		c.withheld = append(c.withheld, withheldAcknowledgement{received, c.loop.GetTime() + attestationDelay + c.loop.GetTickInterval()})
+	}
+	c.releaseAttested()
+}
+
+// getCommonIndex returns the highest index that all members have acknowledged.
+func (c *commitGate) getCommonIndex() uint64 {
+	index := uint64(math.MaxUint64)
+	for _, members := range [][]domain.ReplicaID{c.core.applied.Voters, c.core.applied.Learners} {
+		for _, id := range members {
+			index = min(index, c.latest[id].index)
+		}
+	}
+	return index
+}
+
+// releaseAttested implements attestationWaiter.
+func (c *commitGate) releaseAttested() {
+	if !c.core.leadsTerm(c.term) || slices.Contains(c.attester.replacedShards, c.core.Shard) {
+		c.withheld = nil
+		return
+	}
+	commonIndex, commitIndex := c.getCommonIndex(), c.core.hardState.GetCommit()
+	c.withheld = slices.DeleteFunc(c.withheld, func(next withheldAcknowledgement) bool {
+		isSafe := next.index <= max(commonIndex, commitIndex) || c.attester.isAttested(next.from.GetNode(), next.mark)
+		if isSafe {
+			c.core.step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(uint64(next.from)), Term: new(c.term), Index: new(next.index)})
+		}
+		return isSafe
+	})
+	hasLaggingMember := commonIndex < commitIndex
+	// The newest marks go first, since they cover the older ones.
+	for _, next := range slices.Backward(c.withheld) {
+		if delay := c.withheld[0].requestTime - c.loop.GetTime(); hasLaggingMember || delay <= 0 {
+			c.attester.requestAttestation(next.from.GetNode(), next.mark, c)
+		} else if !c.timer.IsPending() {
+			c.timer = c.loop.RunAfter(delay, c.releaseAttested)
+		}
+	}
+}

@@ -1,0 +1,62 @@
+package raftgroup
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+)
+
+// voteGate withholds the votes and the vote requests of a replica until their mark is attested. A disk that
+// has lost one of them thus fails its check, and no replica votes twice in a term or leads it twice.
+type voteGate struct {
+	loop     *eventloop.Loop
+	core     *raftCore
+	attester *attester
+	// diskMark is the disk's, and only read.
+	diskMark            *DurableLSN
+	transmitRaftMessage func(*raftpb.Message)
+	extendElection      func(startTime time.Duration)
+
+	// withheld has waited for the attestation of mark since startTime. Its messages have one term.
+	withheld  []*raftpb.Message
+	mark      DurableLSN
+	startTime time.Duration
+}
+
+// withholdVote takes a message whose term and vote are durable, and reports whether the gate will send it.
+func (v *voteGate) withholdVote(message *raftpb.Message) bool {
+	if message.GetType() != raftpb.MsgVote && (message.GetType() != raftpb.MsgVoteResp || message.GetReject()) {
+		return false
+	}
+	if message.GetTerm() < v.core.GetTerm() {
+		return true
+	}
+	if len(v.withheld) == 0 || v.withheld[0].GetTerm() != message.GetTerm() {
+		v.withheld, v.mark, v.startTime = nil, *v.diskMark, v.loop.GetTime()
+	}
+	if !slices.ContainsFunc(v.withheld, func(other *raftpb.Message) bool { return other.GetTo() == message.GetTo() }) {
+		v.withheld = append(v.withheld, message)
+	}
+	v.releaseAttested()
+	return true
+}
+
+// releaseAttested implements attestationWaiter.
+func (v *voteGate) releaseAttested() {
+	if len(v.withheld) == 0 || v.core.isStopped || v.withheld[0].GetTerm() != v.core.GetTerm() {
+		v.withheld = nil
+		return
+	}
+	if !v.attester.isAttested(v.loop.ID, v.mark) {
+		v.attester.requestAttestation(v.loop.ID, v.mark, v)
+		return
+	}
+	for _, message := range v.withheld {
+		v.transmitRaftMessage(message)
+	}
+	v.withheld = nil
+	v.extendElection(v.startTime)
+}

@@ -1,0 +1,73 @@
+package raftgroup
+
+import (
+	"slices"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+)
+
+// Witnesses are the nodes that store the marks of disks with which they may share no group.
+//
+// The Raft peers alone cannot vouch for a disk. Of three replicas, the one that saw its last write
+// may be down for good, and the other may have been down earlier. So a write quorum stores a mark, a read quorum
+// checks the disk at a start, and any two of those share a node other than the disk's owner:
+//
+//   - A majority of Coordinators that does not count the owner is a quorum of both kinds.
+//   - A coordinator must also work when it is needed for that majority. Two majorities that count it may share
+//     nothing else. A write quorum then also has half of StorageNodes, and a read quorum a majority of them.
+//   - If one failure can stop more than half of StorageNodes, a write quorum needs none of them, and no read
+//     quorum counts the owner.
+//   - A disk that is known to be current needs no read quorum; see BootRecord.
+//   - A suspect disk counts toward no read quorum, not even its own, since several disks may have been put back
+//     together. An answer from every witness and Raft peer replaces the quorum, since no further evidence exists.
+type Witnesses struct {
+	// Coordinators host the replicas of the catalog.
+	Coordinators []domain.NodeID
+	// LeavingCoordinators are being replaced by other nodes. They only pass their marks on to those.
+	LeavingCoordinators []domain.NodeID
+	// StorageNodes are the storage nodes that are not in Coordinators.
+	StorageNodes []domain.NodeID
+	// IsStorageInOneZone is true if the cluster must survive the loss of a zone with more than half of StorageNodes.
+	IsStorageInOneZone bool
+	// IsIncomplete is true while the node has yet to learn the witnesses. There is no quorum then.
+	IsIncomplete bool
+}
+
+// listNodes returns the witnesses of the disk of owner.
+func (w Witnesses) listNodes(owner domain.NodeID) []domain.NodeID {
+	index := slices.Index(w.Coordinators, owner)
+	if index < 0 {
+		return slices.Clone(w.Coordinators)
+	}
+	return slices.Concat(w.Coordinators[:index], w.Coordinators[index+1:], w.StorageNodes)
+}
+
+func countNodes(nodes []domain.NodeID, isCounted func(domain.NodeID) bool) (count int) {
+	for _, node := range nodes {
+		if isCounted(node) {
+			count++
+		}
+	}
+	return count
+}
+
+func (w Witnesses) usesStorageNodes() bool { return len(w.StorageNodes) > 1 && !w.IsStorageInOneZone }
+
+// hasWriteQuorum reports whether the nodes of hasStored, which excludes owner, attest a mark of its disk.
+func (w Witnesses) hasWriteQuorum(owner domain.NodeID, hasStored func(domain.NodeID) bool) bool {
+	return w.hasMajority(owner, !w.usesStorageNodes() || 2*countNodes(w.StorageNodes, hasStored) >= len(w.StorageNodes), hasStored)
+}
+
+// hasReadQuorum reports whether the nodes of hasAnswered, which excludes owner, have every attested mark of its disk.
+func (w Witnesses) hasReadQuorum(owner domain.NodeID, hasAnswered func(domain.NodeID) bool) bool {
+	return w.hasMajority(owner, w.usesStorageNodes() && 2*countNodes(w.StorageNodes, hasAnswered) > len(w.StorageNodes), hasAnswered)
+}
+
+// hasMajority reports whether the nodes of isCounted, and owner if isOwnerCounted, are a majority of Coordinators.
+func (w Witnesses) hasMajority(owner domain.NodeID, isOwnerCounted bool, isCounted func(domain.NodeID) bool) bool {
+	missingCount := min(getMajority(len(w.Coordinators)), len(w.Coordinators)) - countNodes(w.Coordinators, isCounted)
+	if isOwnerCounted && slices.Contains(w.Coordinators, owner) {
+		missingCount--
+	}
+	return missingCount <= 0 && !w.IsIncomplete
+}

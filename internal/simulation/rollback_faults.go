@@ -1,0 +1,94 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+)
+
+func init() {
+	registerFaults([]fault{{name: "rollback at any moment", inject: injectRollbackAtAnyMoment, isExclusive: true}})
+}
+
+// injectRollbackAtAnyMoment takes a block-level snapshot of a running member, and puts it back right after a later vote,
+// acknowledgement or commit, on any network. A minority of the group may have missed that step, and the other
+// members or all other nodes may start late.
+func injectRollbackAtAnyMoment(s *simulation, task *eventloop.Task) bool {
+	shard := drawGroup(s)
+	victim, stale, holders := splitGroup(s, shard)
+	if !canLoseDisk(s, victim) {
+		return false
+	}
+	if s.drawChance(0.2) {
+		stale = nil
+	}
+	s.crashMachines(stale...)
+	task.Sleep(s.drawSkewedDuration(2 * time.Second))
+	snapshot := victim.fs.CrashClone(vfs.CrashCloneCfg{})
+	kind := drawElement(s.random, raftpb.MsgStorageApply, raftpb.MsgStorageApply, raftpb.MsgAppResp, raftpb.MsgVote, raftpb.MsgVoteResp)
+	remainingCount := 1 + s.random.IntN(6)
+	if kind == raftpb.MsgVote || kind == raftpb.MsgVoteResp {
+		leader := s.findLeader(shard)
+		if successors := excludeMachines(append(slices.Clone(holders), victim), leader); len(successors) > 0 {
+			transferLeadership(s, shard.ID, leader, drawElement(s.random, successors...).ID)
+		}
+		remainingCount = 1
+	}
+	var undo func()
+	s.awaitCallback(task, 2*time.Second, func(done func()) {
+		undo = s.addRaftListener(shard.ID, func(_ *machine, message *raftpb.Message) {
+			if message.GetType() != kind {
+				return
+			}
+			if remainingCount--; remainingCount == 0 {
+				done()
+			}
+		})
+	})
+	undo()
+	task.Sleep(s.drawSkewedDuration(4 * s.world.MaxLatency))
+	if !canLoseDisk(s, victim) {
+		s.restartMachines(stale...)
+		return false
+	}
+
+	late := drawElement(s.random, nil, holders, holders, excludeMachines(excludeMachines(s.machines, victim), stale...))
+	disk := victim.verifiedDisk
+	s.crashMachines(victim)
+	s.crashMachines(late...)
+	victim.fs, victim.mayReplaceDisk = snapshot, true
+	s.restartMachines(victim)
+	s.restartMachines(stale...)
+	task.Sleep(drawStartGap(s))
+	restartInAnyOrder(s, task, late)
+	s.waitUntil(task, "a rolled-back node to verify a disk", func() bool { return victim.process.Host.GetDisk() != 0 })
+	checkAllKeysWritable(s, task)
+	discardSuspectDisk(s, victim, disk)
+	return true
+}
+
+// acceptUnprovenDisks is the operator of a cluster whose storage nodes cannot be witnesses. While the coordinator dead is
+// down, another one cannot tell the restart of its machine from a rollback. It must wait, and name the flag that ends the wait.
+func acceptUnprovenDisks(s *simulation, task *eventloop.Task, dead *machine) {
+	if !s.coordinatorsHaveStorage {
+		return
+	}
+	task.Sleep(drawStartGap(s))
+	for _, m := range excludeMachines(s.machines, dead) {
+		if m.process.Host == nil || m.process.Host.GetDisk() != 0 || m.bootRecord.ReadSequence(m.verifiedDisk) != 0 {
+			continue
+		}
+		if id := m.process.Host.GetAcceptanceID(); id != "" && dead.HasRole(cluster.RoleCoordinator) {
+			s.result.Counts["accepted disks"]++
+			s.killProcess(m)
+			m.acceptedCopyID = id
+			s.restartMachines(m)
+			m.acceptedCopyID = ""
+		}
+	}
+}
