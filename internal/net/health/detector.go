@@ -21,6 +21,8 @@ const (
 	maxRecoveryDelay = 10 * time.Minute
 	// stalledLatency is slow even if no peer has a measurement, as when their writes have long finished.
 	stalledLatency = time.Second
+	// idleDiskDelay is how long after a stall a disk without writes starts to recover.
+	idleDiskDelay = 30 * time.Second
 	// Large values delay everything else on any node, and would follow a leadership to its successor. At saturatingRate
 	// bytes of them per second, they explain up to stalledLatency.
 	saturatingRate = 32 << 20
@@ -32,6 +34,8 @@ type Detector struct {
 	SlowResource cluster.Resource
 	// onsetTime is zero, or the time since which all samples have been slow.
 	onsetTime time.Duration
+	// stallTime is that of the last sample with a disk above stalledLatency, or zero.
+	stallTime time.Duration
 	penalty   backoff.Penalty
 }
 
@@ -45,8 +49,15 @@ func (d *Detector) AddSample(now time.Duration, thresholds tuning.Placement, own
 	if max(own.CPU, own.Disk, own.Network) > minExcess {
 		measured = findSlowResource(own, listPeers(), ratio, minExcess)
 	}
+	if own.Disk > stalledLatency {
+		d.stallTime = now
+	}
 	if d.onsetTime = cmp.Or(d.onsetTime, now); measured == "" {
 		d.onsetTime = 0
+		// A disk without writes has no measurement, which is no evidence that its stalls have ended.
+		if d.SlowResource == cluster.ResourceDisk && own.Disk == 0 && d.stallTime != 0 && now-d.stallTime < idleDiskDelay {
+			d.penalty.RecoveryTime = now
+		}
 	} else if d.SlowResource != "" {
 		d.penalty.RecoveryTime = now
 	} else if now-d.onsetTime >= thresholds.SlowDelay {
