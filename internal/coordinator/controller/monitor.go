@@ -46,6 +46,9 @@ type shardObservation struct {
 	lowSpaceTime time.Duration
 	// lacksMoveSpace reports that the last plan left out a required move to the shard, because it does not fit.
 	lacksMoveSpace bool
+	// oversizedCopy is the last move from the shard that has filled its destination, until oversizedCopyEnd.
+	oversizedCopy    balancer.CopySize
+	oversizedCopyEnd time.Duration
 
 	moveFailure     *moveFailure
 	moveFailureTime time.Duration

@@ -10,6 +10,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
+	"github.com/rovana-cloud/kshard/internal/coordinator/controller/balancer"
 )
 
 // A move runs as up to three tasks, each derived from the move's record in the catalog:
@@ -36,6 +37,8 @@ const (
 	// maxChunkBytes.
 	stallTimeout  = 30 * time.Second
 	maxChunkBytes = 4 << 20
+	// oversizedCopyLifetime is how long the size of a copy that did not fit is remembered.
+	oversizedCopyLifetime = 10 * time.Minute
 	// releaseDelay is how long the source keeps its copy while the destination has not activated.
 	releaseDelay = 10 * time.Second
 
@@ -211,6 +214,10 @@ func (c *moveController) waitUntilCaughtUp(task *eventloop.Task, move cluster.Mo
 			return 0, &moveFailure{move.Source, move.ID, "had no leader"}
 		}
 		if c.groups.observeShard(move.Destination).usage.IsNearFull {
+			// The size was underestimated. Without a lower bound, the next attempt would fill the destination again.
+			source := c.groups.observeShard(move.Source)
+			source.oversizedCopy = balancer.CopySize{Span: move.Span, ByteCount: 1.5 * float64(destination.CopiedBytes)}
+			source.oversizedCopyEnd = c.loop.GetTime() + oversizedCopyLifetime
 			return 0, &moveFailure{move.Destination, move.ID, "was nearly full"}
 		}
 		if c.loop.GetTime()-fenceCheckTime >= fenceCheckInterval {

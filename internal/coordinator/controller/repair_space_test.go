@@ -58,12 +58,9 @@ func TestRepairAndDrainWaitForASpareWithEnoughSpace(t *testing.T) {
 }
 
 func TestRequiredMoveWaitsForSpace(t *testing.T) {
-	c := startCluster(t, 2, 6)
-	// Sizes are measured by blocks of keys. The moves make one start at the pods.
-	c.waitForGoal(c.submitCommand(admin.MethodMove, movePods))
-	moveBack := movePods
-	moveBack.To = 1
-	c.waitForGoal(c.submitCommand(admin.MethodMove, moveBack))
+	c := newCluster(t, 2, 6)
+	c.options.Shard.BlockKeyCount = 2 // Sizes are measured by blocks of keys.
+	c.startAllNodes()
 	c.storePods()
 	nodes := c.getStatus().Shards[1].Replicas
 	c.setFreeSpace(almostNearFullPercent, nodes...)

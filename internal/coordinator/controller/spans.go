@@ -72,10 +72,13 @@ func (c *spanController) startPlannedMoves(task *eventloop.Task) {
 		if observation.lowSpaceTime = cmp.Or(observation.lowSpaceTime, now); !isLowOnSpace {
 			observation.lowSpaceTime = 0
 		}
+		if now >= observation.oversizedCopyEnd {
+			observation.oversizedCopy = balancer.CopySize{}
+		}
 		input.Shards = append(input.Shards, balancer.Shard{
 			ID: shard.ID, Nodes: nodes, IsAvailable: observation.hasLeader(), IsDraining: shard.IsDraining, IsNearFull: observation.usage.IsNearFull,
 			IsLowOnSpace: isLowOnSpace, IsReclaimingSpace: now-observation.lowSpaceTime < reclaimDuration,
-			DiskBytes: float64(observation.usage.DiskBytes), Log: observation.logUsage,
+			DiskBytes: float64(observation.usage.DiskBytes), OversizedCopy: observation.oversizedCopy, Log: observation.logUsage,
 			IsBusy:   state.FindActiveMove(shard.ID) != nil || observation.isBackingOff(now),
 			IsExempt: isAwaited[shard.ID] || now < observation.exemptionEnd,
 		})

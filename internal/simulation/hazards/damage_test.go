@@ -5,7 +5,7 @@ package hazards
 func init() {
 	registerHazards([]hazard{
 		{name: "damage-costs-the-disk", fault: "latent damage and a lost disk", substitutions: []substitution{
-			plantBefore("raftgroup/rebuild.go", "kind := cluster.AlarmDamaged", "b.host.(*Host).reportDamage(cause)\nreturn"),
+			plantBefore("raftgroup/rebuild.go", "b.reportCause(record.Shard, cause)", "b.host.(*Host).reportDamage(cause)\nreturn"),
 		}},
 		{name: "no-scrub", fault: "latent damage", substitutions: []substitution{
 			plantFalse("raftgroup/scrub.go", "s.verifyDatabase(task, group.database)"),

@@ -32,6 +32,8 @@ type Shard struct {
 	IsDraining bool
 	// IsNearFull marks a shard that refuses keys. IsLowOnSpace marks one that should get fewer.
 	IsNearFull, IsLowOnSpace bool
+	// OversizedCopy is known from a move that did not fit. The profile misses the size of a span with few keys.
+	OversizedCopy CopySize
 	// IsReclaimingSpace marks a shard that has been low on space for too short a time to compact its history and garbage.
 	IsReclaimingSpace bool
 	// DiskBytes is the size of one replica, history included.

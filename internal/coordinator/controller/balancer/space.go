@@ -66,10 +66,20 @@ func (p *planner) addRequiredMove(route keyspace.Route, destinations []domain.Sh
 	}
 }
 
+// CopySize is the disk space that a copy of Span needs at least.
+type CopySize struct {
+	Span      keyspace.Span
+	ByteCount float64
+}
+
 // getDiskBytes is a higher estimate than getCopyBytes, since keys without recent writes may have history too.
 func (p *planner) getDiskBytes(source domain.ShardID, span keyspace.Span) float64 {
 	load := p.Profile.GetLoad(span)
-	return max(p.getCopyBytes(source, load), p.shards[source].DiskBytes*load[StoredBytes]/max(p.loads[source][StoredBytes], 1))
+	byteCount := max(p.getCopyBytes(source, load), p.shards[source].DiskBytes*load[StoredBytes]/max(p.loads[source][StoredBytes], 1))
+	if known := p.shards[source].OversizedCopy; span.ContainsSpan(known.Span) {
+		return max(byteCount, known.ByteCount)
+	}
+	return byteCount
 }
 
 // hasSpaceForPart reports whether the move of route, starting with part, leaves no node of destination near full. A node that

@@ -107,3 +107,13 @@ func TestRequiredMoveProceedsInPartsOnlyOnNodesThatHostTheSource(t *testing.T) {
 	require.Equal(t, float64(30<<20), input.Profile.GetLoad(moves[0].Span)[StoredBytes])
 	require.Empty(t, lacksSpace)
 }
+
+func TestMoveThatHasFilledItsDestinationWaitsForMoreSpace(t *testing.T) {
+	input := newPodInput(2, 1)
+	input.Rules.Pins = []Pin{{Span: newSpan("pods"), Shards: []domain.ShardID{2}}}
+	input.UsableBytes = map[domain.NodeID]int64{2: 70 << 20}
+	input.Shards[0].OversizedCopy = CopySize{newSpan("pods"), 100 << 20}
+	require.Empty(t, Plan(input))
+	input.UsableBytes[2] = 100 << 20
+	require.Len(t, Plan(input), 1)
+}
