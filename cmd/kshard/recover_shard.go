@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -86,13 +87,16 @@ func (r *shardRecovery) recoverFromBackup(command *cobra.Command, path string) (
 
 func (r *shardRecovery) replaceShard(command *cobra.Command) error {
 	plan, err := r.requestRecovery(command)
-	if err == nil && (plan.Successor == 0 || plan.IsFilling) {
-		err = r.confirmPlan(command, plan)
-	}
 	if err != nil {
 		return err
 	}
-	guard, err := r.cluster.CheckControllerManager(command.Context(), plan.Spans, newTransferReporter(command))
+	guard, err := r.cluster.NewControllerGuard(command.Context(), plan.Spans, newTransferReporter(command))
+	if err == nil && (plan.Successor == 0 || plan.IsFilling) {
+		err = r.confirmPlan(command, plan, guard)
+	}
+	if err == nil {
+		err = guard.CheckLease(command.Context())
+	}
 	if err != nil {
 		return err
 	}
@@ -166,7 +170,7 @@ func (r *shardRecovery) waitForGateways(command *cobra.Command, plan *admin.Shar
 }
 
 // confirmPlan prints plan and fails, unless the operator has confirmed it with the same flags and file.
-func (r *shardRecovery) confirmPlan(command *cobra.Command, plan admin.ShardRecovery) (err error) {
+func (r *shardRecovery) confirmPlan(command *cobra.Command, plan admin.ShardRecovery, guard *transfer.ControllerGuard) (err error) {
 	if plan.IsFilling && !r.request.IsEmpty {
 		return fmt.Errorf("shard %d waits for its objects; pass --backup or --empty", plan.Successor)
 	}
@@ -180,9 +184,17 @@ func (r *shardRecovery) confirmPlan(command *cobra.Command, plan admin.ShardReco
 		}
 		inputs = append(inputs, r.file.Manifest, r.source.Digest)
 	}
+	// A code that includes the operator's statement stays valid if the Lease becomes readable, but not conversely.
+	detectionErr, statedInputs := guard.CheckDetectability(), append(slices.Clip(inputs), "kube-controller-manager is stopped")
+	if detectionErr != nil || r.confirmation == admin.ComputeConfirmation(statedInputs...) {
+		inputs = statedInputs
+	}
 	if err = checkConfirmation(r.confirmation, admin.ComputeConfirmation(inputs...)); err != nil {
 		r.printPlan(command.OutOrStdout(), plan)
 		fmt.Fprint(command.OutOrStdout(), r.cluster.DescribeGarbageCollection(plan.Spans))
+		if detectionErr != nil {
+			err = fmt.Errorf("%w.\nCheck that yourself: with the following code, you state that every instance is stopped.\n%w", detectionErr, err)
+		}
 	}
 	return err
 }

@@ -24,6 +24,9 @@ func addMergeFlags(command *cobra.Command) *mergeFlags {
 	flags.BoolVar(&f.options.IsDryRun, "dry-run", false, "with --namespace or --prefix, list what would change and write nothing")
 	flags.BoolVar(&f.options.Overwrites, "overwrite", false, "with --namespace or --prefix, also replace the keys that now have another value")
 	flags.BoolVar(&f.options.AllowsOtherCluster, "allow-other-cluster", false, "with --namespace or --prefix, accept a backup with another cluster ID")
+	flags.BoolVar(&f.options.AllowsOrphans, "allow-orphans", false, "with --overwrite, accept that objects lose their owner because it gets its former UID")
+	flags.BoolVar(&f.options.IsControllerManagerStopped, "controller-manager-stopped", false,
+		"with --namespace or --prefix, state that every kube-controller-manager is stopped, in case the command cannot check it")
 	return f
 }
 

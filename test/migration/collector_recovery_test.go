@@ -32,11 +32,15 @@ func startWithSeparateShard(t *testing.T, prefixes ...string) (cluster *harness.
 
 // planRecovery returns the plan to recover shard 3, and the arguments that confirm it.
 func (p *controlPlane) planRecovery(flags ...string) (plan string, arguments []string) {
-	arguments = append([]string{"recover", "shard", "3"}, flags...)
+	return planShardRecovery(p.t, p.Cluster, "3", flags...)
+}
+
+func planShardRecovery(t *testing.T, cluster *harness.Cluster, shard string, flags ...string) (plan string, arguments []string) {
+	arguments = append([]string{"recover", "shard", shard}, flags...)
 	var confirmation string
-	harness.WaitUntil(p.t, "the command prints a plan", func() (err error) {
-		plan, err = p.RunSubcommand(harness.NewContext(p.t), arguments...)
-		require.Error(p.t, err)
+	harness.WaitUntil(t, "the command prints a plan", func() (err error) {
+		plan, err = cluster.RunSubcommand(harness.NewContext(t), arguments...)
+		require.Error(t, err)
 		confirmation = regexp.MustCompile(`--confirm \w+`).FindString(err.Error())
 		if confirmation == "" || regexp.MustCompile(`new shard on nodes [\d,]*[89]`).MatchString(plan) {
 			return err

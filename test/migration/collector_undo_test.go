@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	corev1 "k8s.io/api/core/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 
 	"github.com/rovana-cloud/kshard/test/harness"
 )
@@ -55,9 +57,11 @@ func TestUndoBesideUndetectedCollectorFailsExactlyIfObjectsVanish(t *testing.T) 
 		}
 		return nil
 	})
+	requireFailure(t, p.Cluster, "pass --controller-manager-stopped", "restore", path, "--namespace=default")
+	require.Empty(t, p.runKubectl("get secrets --output=name"))
 	// After the pause, the watches of the three types catch up in no particular order.
 	p.manager.SendSignal(t, syscall.SIGSTOP)
-	command := startSubcommand(t, p.Endpoints, "restore", path, "--namespace=default")
+	command := startSubcommand(t, p.Endpoints, "restore", path, "--namespace=default", "--controller-manager-stopped")
 	waitForOutput(t, command, "has been deleted")
 	p.manager.SendSignal(t, syscall.SIGCONT)
 	exitStatus := command.WaitForExit(t)
@@ -77,10 +81,10 @@ func TestUndoDetectsEveryControllerManager(t *testing.T) {
 	p.createOwnerChain("default", "chain")
 	p.RequireSubcommand(t, "backup", path)
 	p.deleteOwnerChain("default", "chain")
-	requireFailure(t, p.Cluster, `deleted meanwhile: "/other/prefix/secrets/default/chain"`, "restore", path, "--prefix=/other/prefix/secrets/")
+	requireFailure(t, p.Cluster, `deleted meanwhile: "/other/prefix/secrets/default/chain"`, "restore", path, "--prefix=/other/prefix/secrets/", "--controller-manager-stopped")
 	p.manager.Kill()
 
-	arguments := []string{"restore", path, "--prefix=/other/prefix/serviceaccounts/default/chain"}
+	arguments := []string{"restore", path, "--prefix=/other/prefix/serviceaccounts/default/chain", "--controller-manager-stopped"}
 	command := startSubcommand(t, p.Endpoints, arguments...)
 	waitForOutput(t, command, "has no lease")
 	command.SendSignal(t, syscall.SIGSTOP)
@@ -118,6 +122,10 @@ func TestUndoReportsWhatKubernetesWouldReject(t *testing.T) {
 	p.runKubectl("delete services port address")
 	require.Contains(t, p.RequireSubcommand(t, "restore", path, "--namespace=shop"), "2 created")
 	require.Equal(t, expected, p.listUIDs("shop"))
+	_, err = p.server.Client.CoreV1().Services("default").Create(harness.NewContext(t), &corev1.Service{
+		ObjectMeta: metav1.ObjectMeta{Name: "port"}, Spec: corev1.ServiceSpec{Type: corev1.ServiceTypeNodePort, Ports: []corev1.ServicePort{{Port: 80, NodePort: 30080}}},
+	}, metav1.CreateOptions{})
+	require.ErrorContains(t, err, "already allocated")
 
 	p.runKubectl("delete namespace shop --wait=false")
 	requireFailure(t, p.Cluster, `namespace "shop" is Terminating`, "restore", path, "--prefix=/registry/secrets/shop/")

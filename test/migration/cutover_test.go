@@ -13,8 +13,6 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/rovana-cloud/kshard/internal/base/admin"
-	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/gateway/ingest"
 	"github.com/rovana-cloud/kshard/test/harness"
@@ -24,11 +22,8 @@ import (
 func readStoredTTL(t *testing.T, cluster *harness.Cluster) time.Duration {
 	response, err := harness.NewClient(t, cluster.Endpoints).Get(harness.NewContext(t), eventKey)
 	require.NoError(t, err)
-	client, err := admin.NewClient(cluster.Endpoints, nil)
-	require.NoError(t, err)
-	defer client.Close()
 	request, reply := ingest.Request{Operation: ingest.ReadPage, Revision: domain.Revision(response.Header.Revision)}, ingest.Reply{}
-	require.NoError(t, client.Invoke(harness.NewContext(t), admin.DataMethod, codec.Append(nil, &request), func(data []byte) error { return codec.Decode(data, &reply) }))
+	require.NoError(t, callIngestWithReply(harness.NewContext(t), cluster.Endpoints[0], request, &reply))
 	require.Len(t, reply.KeyValues, 1)
 	return reply.KeyValues[0].Deadline
 }

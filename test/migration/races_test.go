@@ -41,12 +41,16 @@ func pauseCoordinators(t *testing.T, cluster *harness.Cluster, status harness.St
 
 // callIngest makes one of the calls of `kshard restore`.
 func callIngest(ctx context.Context, endpoint string, request ingest.Request) error {
+	return callIngestWithReply(ctx, endpoint, request, &ingest.Reply{})
+}
+
+func callIngestWithReply(ctx context.Context, endpoint string, request ingest.Request, reply *ingest.Reply) error {
 	client, err := admin.NewClient([]string{endpoint}, nil)
 	if err != nil {
 		return err
 	}
 	defer client.Close()
-	return client.Invoke(ctx, admin.DataMethod, codec.Append(nil, &request), func([]byte) error { return nil })
+	return client.Invoke(ctx, admin.DataMethod, codec.Append(nil, &request), func(data []byte) error { return codec.Decode(data, reply) })
 }
 
 // The second gateway reads the catalog before the finish, and acts on that state after it.

@@ -166,7 +166,7 @@ func TestRestoreUndoesDeletionOfNamespace(t *testing.T) {
 
 	cluster.RequireSubcommand(t, "backup", path, "--time", pastTime)
 	manager.Kill()
-	require.Contains(t, cluster.RequireSubcommand(t, "restore", path, "--namespace=shop"), " 0 kept")
+	require.Contains(t, cluster.RequireSubcommand(t, "restore", path, "--namespace=shop", "--controller-manager-stopped"), " 0 kept")
 	server.StartControllerManager(t)
 	require.ElementsMatch(t, expected, listUIDs())
 	require.Equal(t, "YWJj", runKubectl("get secret password --output=jsonpath={.data.value}"))

@@ -10,6 +10,9 @@ import (
 // The field numbers that the built-in types share.
 const metadataField, specField = 1, 2
 
+// rawField holds the object in a runtime.Unknown.
+const rawField = 2
+
 const protobufPrefix = "k8s\x00"
 
 // message is an encoded protobuf message.
@@ -17,7 +20,6 @@ type message []byte
 
 // unwrapObject returns the object in value's runtime.Unknown envelope, or nil.
 func unwrapObject(value []byte) message {
-	const rawField = 2
 	if envelope, isProtobuf := bytes.CutPrefix(value, []byte(protobufPrefix)); isProtobuf {
 		return message(envelope).getBytes(rawField)
 	}
@@ -62,4 +64,18 @@ func (m message) getInt32(number protowire.Number) int32 {
 		return int32(value)
 	}
 	return 0
+}
+
+// replaceBytes returns a copy of m in which content is the only value of a field. It omits a malformed remainder.
+func (m message) replaceBytes(replacedNumber protowire.Number, content []byte) (result message) {
+	for {
+		number, _, length := protowire.ConsumeField(m)
+		if length < 0 {
+			return protowire.AppendBytes(protowire.AppendTag(result, replacedNumber, protowire.BytesType), content)
+		}
+		if number != replacedNumber {
+			result = append(result, m[:length]...)
+		}
+		m = m[length:]
+	}
 }

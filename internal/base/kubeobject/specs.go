@@ -19,7 +19,7 @@ func ParseServiceAllocations(value []byte) (allocations []string, isParsed bool)
 	spec := unwrapObject(value).getBytes(specField)
 	for _, address := range append(slices.Collect(spec.listBytes(clusterIPsField)), spec.getBytes(clusterIPField)) {
 		if len(address) > 0 && string(address) != "None" {
-			allocations = append(allocations, "cluster IP "+string(address))
+			allocations = append(allocations, clusterIPPrefix+string(address))
 		}
 	}
 	nodePorts := []int32{spec.getInt32(healthCheckPortField)}
@@ -28,7 +28,7 @@ func ParseServiceAllocations(value []byte) (allocations []string, isParsed bool)
 	}
 	for _, port := range nodePorts {
 		if port != 0 {
-			allocations = append(allocations, fmt.Sprint("node port ", port))
+			allocations = append(allocations, fmt.Sprint(nodePortPrefix, port))
 		}
 	}
 	slices.Sort(allocations)

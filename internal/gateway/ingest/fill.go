@@ -1,8 +1,11 @@
 package ingest
 
 import (
+	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/rovana-cloud/kshard/internal/base/codec"
@@ -37,13 +40,55 @@ func (s Server) fillKeys(task *eventloop.Task, request *Request) error {
 		return fmt.Errorf("in format version %d, a late write of the backup could recreate a deleted key; "+
 			"upgrade all nodes, start the lost ones empty or remove them, and run `kshard finish-upgrade`", state.GetFormatVersion())
 	}
+	refused := map[string]*domain.KeyValue{}
 	task.RunParallel(fillConcurrency, func(task *eventloop.Task, index int) {
 		for ; index < len(request.KeyValues) && err == nil; index += fillConcurrency {
-			writeErr := s.fillKey(task, &request.KeyValues[index])
-			err = cmp.Or(err, writeErr)
+			object := &request.KeyValues[index]
+			if writeErr := s.fillKey(task, object); errors.Is(writeErr, errFillSealed) && object.Deadline != 0 {
+				refused[object.Key] = object
+			} else {
+				err = cmp.Or(err, writeErr)
+			}
 		}
 	})
-	return err
+	if err != nil || len(refused) == 0 {
+		return err
+	}
+	return s.checkEarlierFill(task, refused, recovery.Revision-1)
+}
+
+var errFillSealed = errors.New("an earlier command has ended the fill")
+
+func newSealedError(key string) error {
+	return fmt.Errorf("%w of key %q; pass --empty to serve what it has written", errFillSealed, key)
+}
+
+// checkEarlierFill returns nil if the changes above the revision after include a put of each of objects, which may
+// have expired since. It deletes from objects.
+func (s Server) checkEarlierFill(task *eventloop.Task, objects map[string]*domain.KeyValue, after domain.Revision) error {
+	keys, revision := slices.Sorted(maps.Keys(objects)), s.allocateRevision(task, 0)
+	for _, route := range s.View.GetState().Routing.Partition(keyspace.Span{Start: keys[0], End: keys[len(keys)-1] + "\x00"}) {
+		for after, hasMore := after, slices.ContainsFunc(keys, route.ContainsKey); hasMore; {
+			reply, _ := s.Shards.ReadChanges(task, wire.ChangesRequest{Span: route.Span, After: after, Closed: revision})
+			if reply.Status == wire.StatusCompacted {
+				// Only a command that has written its whole backup seals a fill and leaves it unfinished.
+				maps.DeleteFunc(objects, func(key string, _ *domain.KeyValue) bool { return route.ContainsKey(key) })
+				break
+			} else if reply.Status != wire.StatusOK {
+				return newUnavailableError("the owner of %v answered %q", route.Span, reply.Status)
+			}
+			for _, event := range reply.Events {
+				if object := objects[event.Current.Key]; object != nil && event.Current.IsLive() && bytes.Equal(event.Current.Value, object.Value) {
+					delete(objects, object.Key)
+				}
+			}
+			after, hasMore = reply.Through, reply.HasMore
+		}
+	}
+	if len(objects) > 0 {
+		return newSealedError(slices.Min(slices.Collect(maps.Keys(objects))))
+	}
+	return nil
 }
 
 func (s Server) fillKey(task *eventloop.Task, object *domain.KeyValue) error {
@@ -55,7 +100,7 @@ func (s Server) fillKey(task *eventloop.Task, object *domain.KeyValue) error {
 	case wire.StatusOK:
 		return nil
 	case wire.StatusNotOwner:
-		return fmt.Errorf("an earlier command has ended the fill of key %q; pass --empty to serve what it has written", object.Key)
+		return newSealedError(object.Key)
 	case wire.StatusNoSpace:
 		return fmt.Errorf("the owner of key %q is nearly full; add disk space, and repeat the command", object.Key)
 	default:

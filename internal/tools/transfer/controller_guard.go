@@ -20,6 +20,8 @@ import (
 const (
 	// controllerLeaseSuffix follows the API servers' --etcd-prefix in the key of kube-controller-manager's Lease.
 	controllerLeaseSuffix = "/leases/kube-system/kube-controller-manager"
+	// controllerObjectSuffix belongs to an object that kube-controller-manager creates in every cluster.
+	controllerObjectSuffix = "/serviceaccounts/kube-system/default"
 	// defaultLeaseDuration is the default of --leader-elect-lease-duration. It applies to an encrypted Lease.
 	defaultLeaseDuration = 15 * time.Second
 	// reactionDelay covers a standby's next attempt to acquire the Lease, at most 4.4 s by default, and
@@ -34,7 +36,7 @@ const (
 type ControllerGuard struct {
 	cluster  *Cluster
 	reporter Reporter
-	// lease is as of the end of CheckControllerManager.
+	// lease is as of NewControllerGuard.
 	lease leaseState
 }
 
@@ -43,47 +45,67 @@ type leaseState struct {
 	key         string
 	modRevision domain.Revision
 	duration    time.Duration
-	// isUnreadable is set if the shard of the Lease under key_prefix is lost or does not answer.
+	// isUnreadable is set if the search has skipped a shard that is lost or does not answer.
 	isUnreadable bool
+	// hasControllerObject shows that kube-controller-manager has run. It is valid only if key is empty.
+	hasControllerObject bool
 }
 
-// CheckControllerManager fails if kube-controller-manager renews or acquires its Lease within the Lease's
-// duration. It does not read lostSpans, and checks nothing if their loss leaves no object without its owner.
-func (c *Cluster) CheckControllerManager(ctx context.Context, lostSpans []keyspace.Span, reporter Reporter) (*ControllerGuard, error) {
-	if c.hasOnlyEventsAndLeases(lostSpans) {
-		return &ControllerGuard{cluster: c, reporter: reporter}, nil
+// NewControllerGuard reads the Lease of kube-controller-manager. It does not read lostSpans, and the guard checks
+// nothing if their loss leaves no object without its owner.
+func (c *Cluster) NewControllerGuard(ctx context.Context, lostSpans []keyspace.Span, reporter Reporter) (guard *ControllerGuard, err error) {
+	guard = &ControllerGuard{cluster: c, reporter: reporter}
+	if !c.hasOnlyEventsAndLeases(lostSpans) {
+		guard.lease, err = c.findControllerLease(ctx, lostSpans)
 	}
-	lease, err := c.findControllerLease(ctx, lostSpans)
+	return guard, err
+}
+
+// CheckDetectability fails if the guard cannot tell whether kube-controller-manager runs. A command then changes
+// nothing, unless the operator states that it is stopped.
+func (g *ControllerGuard) CheckDetectability() error {
 	switch {
-	case err != nil:
-	case lease.key != "":
-		reporter.ReportMessage("checking for up to %v that kube-controller-manager has stopped", lease.duration+reactionDelay)
-		err = c.waitForLeaseExpiry(ctx, lease)
-	case lease.isUnreadable:
-		reporter.ReportMessage("warning: cannot check that kube-controller-manager is stopped, because the shard of its lease is unreachable")
-	default:
-		reporter.ReportMessage("warning: kube-controller-manager has no lease; one that runs with --leader-elect=false or another lease name is detected only by its deletions")
+	case g.lease.key != "":
+	case g.lease.isUnreadable:
+		return errors.New("cannot check that kube-controller-manager is stopped, because a shard that may hold its lease is unreachable")
+	case g.lease.hasControllerObject:
+		return errors.New("cannot check that kube-controller-manager is stopped, because it has run without a lease in this store, for example with --leader-elect=false")
 	}
-	return &ControllerGuard{cluster: c, reporter: reporter, lease: lease}, err
+	return nil
+}
+
+// CheckLease fails if kube-controller-manager renews or acquires its Lease within the Lease's duration.
+func (g *ControllerGuard) CheckLease(ctx context.Context) error {
+	if g.lease.key == "" {
+		return nil
+	}
+	g.reporter.ReportMessage("checking for up to %v that kube-controller-manager has stopped", g.lease.duration+reactionDelay)
+	return g.cluster.waitForLeaseExpiry(ctx, g.lease)
 }
 
 // findControllerLease also searches all keys outside key_prefix, for API servers with another --etcd-prefix.
 func (c *Cluster) findControllerLease(ctx context.Context, lostSpans []keyspace.Span) (lease leaseState, err error) {
-	defaultSpan := keyspace.NewKeySpan(c.state.KeyPrefix + controllerLeaseSuffix)
-	lease.isUnreadable = slices.ContainsFunc(lostSpans, defaultSpan.Overlaps)
-	spans := append(keyspace.Span{Start: firstKey}.Subtract(keyspace.NewPrefixSpan(c.state.KeyPrefix+"/")), defaultSpan)
-	for _, span := range keyspace.SubtractSpans(spans, lostSpans) {
-		// A second lost shard must not prevent the recovery of the first.
-		if err := c.searchLease(ctx, span, &lease); errors.Is(err, errSpanUnreachable) {
-			lease.isUnreadable = lease.isUnreadable || span == defaultSpan
-		} else if err != nil {
-			return lease, fmt.Errorf("search the lease of kube-controller-manager in %v: %w", span, err)
+	searchSpans := func(spans ...keyspace.Span) error {
+		lease.isUnreadable = slices.ContainsFunc(spans, func(span keyspace.Span) bool { return slices.ContainsFunc(lostSpans, span.Overlaps) })
+		for _, span := range keyspace.SubtractSpans(spans, lostSpans) {
+			// A second lost shard must not prevent the recovery of the first.
+			if err := c.searchLease(ctx, span, &lease); errors.Is(err, errSpanUnreachable) {
+				lease.isUnreadable = true
+			} else if err != nil {
+				return fmt.Errorf("search the lease of kube-controller-manager in %v: %w", span, err)
+			}
 		}
+		return nil
 	}
-	if lease.key != "" {
+	outsideSpans := keyspace.Span{Start: firstKey}.Subtract(keyspace.NewPrefixSpan(c.state.KeyPrefix + "/"))
+	switch err = searchSpans(append(outsideSpans, keyspace.NewKeySpan(c.state.KeyPrefix+controllerLeaseSuffix))...); {
+	case err != nil:
+	case lease.key != "":
 		var object domain.KeyValue
 		object, err = c.client.getObject(ctx, lease.key)
 		lease.duration = cmp.Or(max(kubeobject.ParseLeaseDuration(object.Value), 0), defaultLeaseDuration)
+	case !lease.isUnreadable:
+		err = searchSpans(keyspace.NewKeySpan(c.state.KeyPrefix + controllerObjectSuffix))
 	}
 	return lease, err
 }
@@ -104,6 +126,7 @@ func (c *Cluster) searchLease(ctx context.Context, span keyspace.Span, lease *le
 			if strings.HasSuffix(key, controllerLeaseSuffix) && revision > lease.modRevision {
 				lease.key, lease.modRevision = key, revision
 			}
+			lease.hasControllerObject = lease.hasControllerObject || strings.HasSuffix(key, controllerObjectSuffix)
 			span.Start = key + "\x00"
 		}
 		hasMore = response.More
@@ -158,6 +181,8 @@ func (g *ControllerGuard) verifyObjects(ctx context.Context, objects []expectedO
 	lease, err := g.cluster.findControllerLease(ctx, nil)
 	if err == nil && lease.modRevision > g.lease.modRevision {
 		err = fmt.Errorf("kube-controller-manager acquired its lease %q during the command, so its garbage collector may delete objects", lease.key)
+	} else if err == nil && lease.key != g.lease.key && g.lease.key != "" && lease.isUnreadable {
+		err = fmt.Errorf("cannot check that kube-controller-manager has stayed stopped, because the shard of its lease %q is now unreachable", g.lease.key)
 	}
 	return err
 }

@@ -79,6 +79,8 @@ type leaseGranter struct {
 	etcd        *Etcd
 	startTime   time.Time
 	idsByExpiry map[int64]clientv3.LeaseID
+	// startsAtWrite is set for kshard, where a TTL counts from each write and not from the grant.
+	startsAtWrite bool
 }
 
 const leaseInterval = 10 * time.Second
@@ -109,6 +111,9 @@ func (g *leaseGranter) getLease(ctx context.Context, ttl time.Duration) (clientv
 		return clientv3.NoLease, nil
 	}
 	elapsed := time.Since(g.startTime)
+	if g.startsAtWrite {
+		elapsed = 0
+	}
 	expiry := int64((elapsed+ttl)/leaseInterval) + 2
 	if id, exists := g.idsByExpiry[expiry]; exists {
 		return id, nil

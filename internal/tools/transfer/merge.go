@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -16,9 +17,6 @@ import (
 
 // mergePageBytes bounds the objects that a merge reads from the file in one pass.
 const mergePageBytes = 256 << 20
-
-// ErrEmptySelection means that a backup has no object that a merge selects.
-var ErrEmptySelection = errors.New("the backup has no object in the selected namespaces and prefixes; nothing was changed")
 
 // Action is what a merge does with one object.
 type Action string
@@ -32,6 +30,7 @@ const (
 	// ActionConflict replaces a write of a Service whose node port or cluster IP another Service holds.
 	ActionConflict Action = "conflict"
 	// ActionTerminating replaces ActionKeep for an object whose deletion began after the backup, and is unfinished.
+	// It replaces ActionOverwrite for one that is being deleted only in the backup.
 	ActionTerminating Action = "terminating"
 	// ActionOrphan is reported in addition, for an object whose owners are all absent.
 	ActionOrphan Action = "orphan"
@@ -40,7 +39,9 @@ const (
 // MergeOptions control MergeFile.
 type MergeOptions struct {
 	Selection
-	IsDryRun, Overwrites, AllowsPartial, AllowsOtherCluster bool
+	IsDryRun, Overwrites, AllowsPartial, AllowsOtherCluster, AllowsOrphans bool
+	// IsControllerManagerStopped is the operator's statement. It does not override a renewed Lease.
+	IsControllerManagerStopped bool
 	// ReportAction, unless nil, is called for each object, one call at a time.
 	ReportAction func(key string, action Action)
 }
@@ -49,19 +50,20 @@ type MergeOptions struct {
 // verifies that they remain. It deletes nothing, and changes nothing before it has checked the whole file and
 // that kube-controller-manager is stopped. It is not atomic, and may be repeated. It returns the count of each action.
 func (c *Cluster) MergeFile(ctx context.Context, file *File, options MergeOptions, reporter Reporter) (map[Action]int64, error) {
-	m := &merger{MergeOptions: options, cluster: c, file: file, reporter: reporter, counts: map[Action]int64{}, graph: newOwnershipGraph()}
+	m := newMerger(c, file, options, reporter)
 	locations, err := m.checkPreconditions(ctx)
 	if err != nil {
 		return nil, err
 	}
-	source, leases := splitPagesByType(c.state.GetLayout(), file.readLocations(locations, mergePageBytes)), newLeaseGranter(c.client)
-	_, err = visitPages(ctx, source, 1, reporter, "restoring", func(ctx context.Context, page []domain.KeyValue) error {
-		return leases.writeObjects(ctx, page, m.mergeObject)
-	})
+	err = m.mergeObjects(ctx, locations, "restoring")
+	if err == nil && !m.IsDryRun {
+		err = m.verifyAllocations(ctx)
+	}
 	for _, message := range m.messages {
 		reporter.ReportMessage("%s", message)
 	}
 	if err == nil && !m.IsDryRun {
+		m.guard.lease.modRevision = max(m.guard.lease.modRevision, m.restoredLeaseRevision)
 		err = m.guard.verifyObjects(ctx, m.expected, reactionDelay)
 	}
 	if err == nil {
@@ -72,6 +74,22 @@ func (c *Cluster) MergeFile(ctx context.Context, file *File, options MergeOption
 	return nil, err
 }
 
+func newMerger(cluster *Cluster, file *File, options MergeOptions, reporter Reporter) *merger {
+	return &merger{
+		MergeOptions: options, cluster: cluster, file: file, reporter: reporter, counts: map[Action]int64{}, graph: newOwnershipGraph(),
+		replacedOwners: newReplacedOwners(cluster.state.GetLayout()),
+	}
+}
+
+func (m *merger) mergeObjects(ctx context.Context, locations []objectLocation, step string) error {
+	source, leases := splitPagesByType(m.cluster.state.GetLayout(), m.file.readLocations(locations, mergePageBytes)), newLeaseGranter(m.cluster.client)
+	leases.startsAtWrite = true
+	_, err := visitPages(ctx, source, 1, m.reporter, step, func(ctx context.Context, page []domain.KeyValue) error {
+		return leases.writeObjects(ctx, page, m.mergeObject)
+	})
+	return err
+}
+
 // checkPreconditions returns the locations of the objects to merge.
 func (m *merger) checkPreconditions(ctx context.Context) ([]objectLocation, error) {
 	if err := m.checkManifest(); err != nil {
@@ -80,11 +98,11 @@ func (m *merger) checkPreconditions(ctx context.Context) ([]objectLocation, erro
 	selected, err := m.file.locateObjects(ctx, m.Selection, m.reporter)
 	if err != nil {
 		return nil, err
-	} else if len(selected.locations) == 0 {
-		return nil, ErrEmptySelection
+	} else if len(selected.unmatchedSelectors) > 0 {
+		return nil, fmt.Errorf("the backup has no object in %s; nothing was changed", strings.Join(selected.unmatchedSelectors, " or "))
 	}
 	if !m.IsDryRun {
-		if m.guard, err = m.cluster.CheckControllerManager(ctx, nil, m.reporter); err != nil {
+		if err := m.checkControllerManager(ctx); err != nil {
 			return nil, err
 		}
 	}
@@ -93,19 +111,27 @@ func (m *merger) checkPreconditions(ctx context.Context) ([]objectLocation, erro
 			return nil, err
 		}
 	}
-	return selected.locations, m.checkNamespaces(ctx, selected)
+	if err := m.checkNamespaces(ctx, selected); err != nil {
+		return nil, err
+	}
+	return selected.locations, m.checkOverwrites(ctx, selected.locations)
 }
 
 // checkCompleteness fails if an object was not written, or will be deleted when kube-controller-manager starts.
 func (m *merger) checkCompleteness(ctx context.Context) error {
 	lostOwnerCount, err := m.reportOrphans(ctx)
-	if err != nil || m.IsDryRun {
+	if err != nil {
+		return err
+	}
+	if err = m.checkLiveDependents(ctx, m); m.IsDryRun {
 		return err
 	}
 	if lostOwnerCount > 0 {
-		err = fmt.Errorf("the garbage collector will delete %d restored objects, listed as orphan, because their owners are absent, are being deleted or have another UID. Restore the owners too, or remove the ownerReferences, before you start kube-controller-manager", lostOwnerCount)
+		err = errors.Join(err, fmt.Errorf("the garbage collector will delete %d restored objects, listed as orphan, because their owners are absent, are being deleted or have another UID. Restore the owners too, or remove the ownerReferences, before you start kube-controller-manager", lostOwnerCount))
 	}
-	if count := m.counts[ActionTerminating]; count > 0 {
+	if count := m.counts[ActionTerminating]; count > 0 && m.Overwrites {
+		err = errors.Join(err, fmt.Errorf("%d objects, listed as terminating, were not overwritten, because Kubernetes was deleting them when the backup was taken, and would continue. Save an earlier state with `kshard backup --time`, or keep their current values", count))
+	} else if count > 0 {
 		err = errors.Join(err, fmt.Errorf("%d objects, listed as terminating, were not restored, because Kubernetes is still deleting them. Restore their keys with --prefix and --overwrite, or repeat the command once they are gone", count))
 	}
 	if count := m.counts[ActionConflict]; count > 0 {
@@ -145,13 +171,23 @@ type merger struct {
 	// guard is nil in a dry run.
 	guard *ControllerGuard
 	// serviceHolders is the result of readServiceAllocations before the first write.
-	serviceHolders map[string]string
+	serviceHolders map[string][]string
+	// liveOrphanKeys is the sorted result of the last checkLiveDependents.
+	liveOrphanKeys []string
+	// allocationMutex serializes the updates of the allocation bitmaps.
+	allocationMutex sync.Mutex
 	// mutex guards the fields below and the calls of ReportAction.
-	mutex    sync.Mutex
-	counts   map[Action]int64
-	graph    *ownershipGraph
-	expected []expectedObject
-	messages []string
+	mutex          sync.Mutex
+	counts         map[Action]int64
+	graph          *ownershipGraph
+	expected       []expectedObject
+	messages       []string
+	replacedOwners *replacedOwners
+	// restoredAllocations has the node ports and cluster IPs of the restored Services.
+	restoredAllocations []string
+	hasRestoredBitmap   bool
+	// restoredLeaseRevision is the revision at which the Lease of kube-controller-manager got the backup's value, or zero.
+	restoredLeaseRevision domain.Revision
 }
 
 func (m *merger) mergeObject(ctx context.Context, object *domain.KeyValue, lease clientv3.LeaseID) error {
@@ -164,7 +200,19 @@ func (m *merger) mergeObject(ctx context.Context, object *domain.KeyValue, lease
 	defer m.mutex.Unlock()
 	m.recordAction(object.Key, action)
 	m.addOwner(metadata)
-	if action != ActionKeep && action != ActionConflict && object.Deadline == 0 && !metadata.HasDeletionTimestamp {
+	if action == ActionKeep || action == ActionConflict || action == ActionTerminating {
+		return nil
+	}
+	if m.Overwrites {
+		m.replacedOwners.restoredKeys[object.Key] = true
+	}
+	if strings.HasSuffix(object.Key, controllerLeaseSuffix) {
+		m.restoredLeaseRevision = max(m.restoredLeaseRevision, result.ModRevision)
+	}
+	m.recordAllocations(object)
+	if metadata.HasDeletionTimestamp {
+		m.messages = append(m.messages, fmt.Sprintf("warning: %q is being deleted in the backup, so Kubernetes will delete it again; to keep it, restore an earlier state", object.Key))
+	} else if object.Deadline == 0 {
 		m.graph.addDependent(object.Key, metadata)
 		m.expected = append(m.expected, expectedObject{object.Key, result.ModRevision})
 	}
@@ -196,8 +244,13 @@ func (m *merger) writeObject(ctx context.Context, object *domain.KeyValue, lease
 		}
 		if action = m.selectAction(object, &current); action != ActionCreate && action != ActionOverwrite {
 			return action, current, nil
-		} else if m.IsDryRun {
+		}
+		m.replacedOwners.recordWrite(&current, object)
+		if m.IsDryRun {
 			return action, *object, nil
+		}
+		if err := m.reserveAllocations(ctx, m.parseAllocations(object)); err != nil {
+			return "", result, err
 		}
 		response, err := m.cluster.putIfUnchanged(ctx, object, lease, current.ModRevision, readRevision)
 		if err != nil {
@@ -208,15 +261,23 @@ func (m *merger) writeObject(ctx context.Context, object *domain.KeyValue, lease
 	}
 }
 
+func isTerminating(object *domain.KeyValue) bool {
+	return kubeobject.ParseMetadata(object.Value).HasDeletionTimestamp
+}
+
 func (m *merger) selectAction(object, current *domain.KeyValue) Action {
 	switch {
 	case current.IsLive() && bytes.Equal(current.Value, object.Value):
 		return ActionIdentical
 	case current.IsLive() && !m.Overwrites:
-		if kubeobject.ParseMetadata(current.Value).HasDeletionTimestamp && !kubeobject.ParseMetadata(object.Value).HasDeletionTimestamp {
+		if isTerminating(current) && !isTerminating(object) {
 			return ActionTerminating
 		}
 		return ActionKeep
+	case current.IsLive() && isTerminating(object) && !isTerminating(current):
+		return ActionTerminating
+	case m.guard != nil && strings.HasSuffix(object.Key, controllerLeaseSuffix) && current.ModRevision > m.guard.lease.modRevision:
+		return ActionKeep // The guard's final check must see this write.
 	case m.hasAllocationConflict(object):
 		return ActionConflict
 	case current.IsLive():

@@ -3,7 +3,6 @@ package transfer
 import (
 	"context"
 	"fmt"
-	"strings"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
@@ -36,7 +35,7 @@ func (m *merger) checkNamespaces(ctx context.Context, selected selectedObjects) 
 		switch {
 		case err != nil:
 			return err
-		case kubeobject.ParseMetadata(current.Value).HasDeletionTimestamp:
+		case isTerminating(&current):
 			return fmt.Errorf("namespace %q is Terminating, so Kubernetes would delete the restored objects; nothing was changed. Let kube-controller-manager finish the deletion first", name)
 		case isTerminatingInBackup && isReplaced:
 			return fmt.Errorf("namespace %q is already Terminating in the backup; nothing was changed. Save an earlier state with `kshard backup --time`", name)
@@ -45,44 +44,26 @@ func (m *merger) checkNamespaces(ctx context.Context, selected selectedObjects) 
 	return nil
 }
 
-// readServiceAllocations returns the key of the Service that holds each node port and cluster IP.
-func (c *Cluster) readServiceAllocations(ctx context.Context) (map[string]string, error) {
-	described, err := c.callGateway(ctx, ingest.Request{Operation: ingest.Describe})
-	if err != nil {
-		return nil, err
+func (m *merger) checkControllerManager(ctx context.Context) (err error) {
+	if m.guard, err = m.cluster.NewControllerGuard(ctx, nil, m.reporter); err != nil {
+		return err
 	}
-	holders := map[string]string{}
-	for page, err := range c.readObjects(ctx, ingest.Request{Operation: ingest.ReadPage, Revision: described.Revision, Span: keyspace.NewPrefixSpan(c.state.KeyPrefix + serviceType)}) {
-		if err != nil {
-			return nil, fmt.Errorf("list the Services: %w", err)
-		}
-		for _, service := range page {
-			allocations, _ := kubeobject.ParseServiceAllocations(service.Value)
-			for _, allocation := range allocations {
-				holders[allocation] = strings.Clone(service.Key)
-			}
-		}
+	if err := m.guard.CheckDetectability(); err != nil && !m.IsControllerManagerStopped {
+		return fmt.Errorf("%w; nothing was changed. Stop every instance, and pass --controller-manager-stopped", err)
 	}
-	return holders, nil
+	if m.guard.lease.key == "" {
+		m.reporter.ReportMessage("kube-controller-manager has no lease that the command can read, so only deletions would reveal one")
+	}
+	return m.guard.CheckLease(ctx)
 }
 
-// hasAllocationConflict reports whether object is a Service whose node port or cluster IP another one holds.
-func (m *merger) hasAllocationConflict(object *domain.KeyValue) (hasConflict bool) {
-	if !strings.HasPrefix(object.Key, m.cluster.state.KeyPrefix+serviceType) {
-		return false
+// readCurrentObjects returns the objects of span at a revision above all finished writes.
+func (c *Cluster) readCurrentObjects(ctx context.Context, span keyspace.Span) pages {
+	described, err := c.callGateway(ctx, ingest.Request{Operation: ingest.Describe})
+	if err != nil {
+		return func(yield func([]domain.KeyValue, error) bool) { yield(nil, err) }
 	}
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	allocations, isParsed := kubeobject.ParseServiceAllocations(object.Value)
-	if !isParsed {
-		m.messages = append(m.messages, fmt.Sprintf("warning: %q is encrypted or not in protobuf; check that no other Service has its node ports or cluster IPs", object.Key))
-	}
-	for _, allocation := range allocations {
-		if holder, isHeld := m.serviceHolders[allocation]; isHeld && holder != object.Key {
-			m.messages, hasConflict = append(m.messages, fmt.Sprintf("%q needs %q, which now belongs to %q", object.Key, allocation, holder)), true
-		}
-	}
-	return hasConflict
+	return c.readObjects(ctx, ingest.Request{Operation: ingest.ReadPage, ID: c.state.ClusterID, Revision: described.Revision, Span: span})
 }
 
 // reportOrphans reports the merged objects whose owners are all absent. lostOwnerCount omits those whose

@@ -47,10 +47,11 @@ func (g *ControllerGuard) VerifyRecovery(ctx context.Context, recoveredSpans []k
 	}
 	recovered := *g.cluster
 	recovered.state, g.cluster = described.State, &recovered
-	// No client has seen the recovered keys at this revision, so no deletion through it results from the recovery.
-	revision := max(recovered.state.CompactRevision, 1)
-	for _, span := range recoveredSpans {
-		revision = max(revision, recovered.state.GetRecoveryRevision(span))
+	// This is the first revision at which all spans are readable. If this recovery is the last, no client has seen its keys
+	// at that revision, so no deletion through it results from the recovery.
+	revision := max(recovered.state.GetRecoveryRevision(keyspace.Span{}), 1)
+	for _, shard := range recovered.state.Shards {
+		revision = max(revision, recovered.state.GetShardCompactRevision(shard.ID))
 	}
 	if err := g.verifyDependents(ctx, revision, output); err != nil {
 		return fmt.Errorf("the shard is recovered and serves clients, but: %w\nStop every kube-controller-manager. `kshard backup --revision %d` saves the state before any deletion, and `kshard restore --prefix` restores objects from that file", err, revision)

@@ -60,12 +60,15 @@ type selectedObjects struct {
 	// namespaces has the objects' namespaces. A value is true if that Namespace is selected and terminating.
 	namespaces  map[string]bool
 	hasServices bool
+	// unmatchedSelectors describes the spans and namespaces without an object.
+	unmatchedSelectors []string
 }
 
 // locateObjects checks the whole file.
 func (f *File) locateObjects(ctx context.Context, selection Selection, reporter Reporter) (selectedObjects, error) {
 	selected := selectedObjects{namespaces: map[string]bool{}}
 	var totals Totals
+	unmatchedSpans := slices.Clone(selection.Spans)
 	layout := keyspace.Layout{Prefix: f.Manifest.KeyPrefix}
 	for page, err := range f.readPages() {
 		if err := cmp.Or(err, context.Cause(ctx)); err != nil {
@@ -75,6 +78,7 @@ func (f *File) locateObjects(ctx context.Context, selection Selection, reporter 
 			if !selection.containsKey(layout, object.Key) {
 				continue
 			}
+			unmatchedSpans = slices.DeleteFunc(unmatchedSpans, func(span keyspace.Span) bool { return span.ContainsKey(object.Key) })
 			location := objectLocation{page: f.positions[len(f.positions)-1], index: index, byteCount: len(object.Key) + len(object.Value), rank: object.CreateRevision}
 			_, isNamespace := parseNamespaceKey(layout, object.Key)
 			if isNamespace {
@@ -88,6 +92,14 @@ func (f *File) locateObjects(ctx context.Context, selection Selection, reporter 
 		}
 		totals.addPage(page)
 		reporter.ReportProgress("checking", totals)
+	}
+	for _, span := range unmatchedSpans {
+		selected.unmatchedSelectors = append(selected.unmatchedSelectors, fmt.Sprintf("prefix %q", span.Start))
+	}
+	for _, name := range selection.Namespaces {
+		if _, isMatched := selected.namespaces[name]; !isMatched {
+			selected.unmatchedSelectors = append(selected.unmatchedSelectors, fmt.Sprintf("namespace %q", name))
+		}
 	}
 	slices.SortFunc(selected.locations, func(a, b objectLocation) int { return cmp.Compare(a.rank, b.rank) })
 	return selected, nil

@@ -1,0 +1,28 @@
+package transfer
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+// statelessLessor returns the TTL as the lease ID, as kshard does in effect.
+type statelessLessor struct{ clientv3.Lease }
+
+func (statelessLessor) Grant(_ context.Context, seconds int64) (*clientv3.LeaseGrantResponse, error) {
+	return &clientv3.LeaseGrantResponse{ID: clientv3.LeaseID(seconds)}, nil
+}
+
+func TestTTLDoesNotGrowWithDurationOfUndo(t *testing.T) {
+	granter := newLeaseGranter(&Etcd{client: &clientv3.Client{Lease: statelessLessor{}}})
+	granter.startsAtWrite = true
+	for _, seconds := range []int{3700, 100} {
+		lease, err := granter.getLease(t.Context(), time.Duration(seconds)*time.Second)
+		require.NoError(t, err)
+		require.EqualValues(t, seconds+20, lease)
+		granter.startTime = granter.startTime.Add(-time.Hour)
+	}
+}

@@ -1,0 +1,109 @@
+package transfer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/kubeobject"
+)
+
+// bitmapKeys follow key_prefix in the keys at which the API servers record the allocated node ports and cluster IPs.
+var bitmapKeys = []string{"/ranges/servicenodeports", "/ranges/serviceips", "/ranges/secondaryserviceips"}
+
+// readServiceAllocations returns the keys of the Services that hold each node port and cluster IP.
+func (c *Cluster) readServiceAllocations(ctx context.Context) (map[string][]string, error) {
+	holders := map[string][]string{}
+	for page, err := range c.readCurrentObjects(ctx, keyspace.NewPrefixSpan(c.state.KeyPrefix+serviceType)) {
+		if err != nil {
+			return nil, fmt.Errorf("list the Services: %w", err)
+		}
+		for _, service := range page {
+			allocations, _ := kubeobject.ParseServiceAllocations(service.Value)
+			for _, allocation := range allocations {
+				holders[allocation] = append(holders[allocation], strings.Clone(service.Key))
+			}
+		}
+	}
+	return holders, nil
+}
+
+// hasAllocationConflict reports whether object is a Service whose node port or cluster IP another one holds.
+func (m *merger) hasAllocationConflict(object *domain.KeyValue) (hasConflict bool) {
+	if !strings.HasPrefix(object.Key, m.cluster.state.KeyPrefix+serviceType) {
+		return false
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	allocations, isParsed := kubeobject.ParseServiceAllocations(object.Value)
+	if !isParsed {
+		m.messages = append(m.messages, fmt.Sprintf("warning: %q is encrypted or not in protobuf; check that no other Service has its node ports or cluster IPs", object.Key))
+	}
+	for _, allocation := range allocations {
+		if holders := m.serviceHolders[allocation]; len(holders) > 0 && !slices.Contains(holders, object.Key) {
+			m.messages, hasConflict = append(m.messages, fmt.Sprintf("%q needs %q, which now belongs to %q", object.Key, allocation, holders[0])), true
+		}
+	}
+	return hasConflict
+}
+
+// parseAllocations returns nil unless object is a Service.
+func (m *merger) parseAllocations(object *domain.KeyValue) (allocations []string) {
+	if strings.HasPrefix(object.Key, m.cluster.state.KeyPrefix+serviceType) {
+		allocations, _ = kubeobject.ParseServiceAllocations(object.Value)
+	}
+	return allocations
+}
+
+// recordAllocations needs m.mutex.
+func (m *merger) recordAllocations(restored *domain.KeyValue) {
+	m.hasRestoredBitmap = m.hasRestoredBitmap || slices.Contains(bitmapKeys, strings.TrimPrefix(restored.Key, m.cluster.state.KeyPrefix))
+	m.restoredAllocations = append(m.restoredAllocations, m.parseAllocations(restored)...)
+}
+
+// reserveAllocations marks allocations in the bitmaps, as an API server does before it writes a Service.
+func (m *merger) reserveAllocations(ctx context.Context, allocations []string) error {
+	if len(allocations) == 0 {
+		return nil
+	}
+	m.allocationMutex.Lock()
+	defer m.allocationMutex.Unlock()
+	for keys := bitmapKeys; len(keys) > 0; {
+		bitmap, readRevision, err := m.cluster.client.getObjectAndRevision(ctx, m.cluster.state.KeyPrefix+keys[0])
+		if err != nil {
+			return err
+		}
+		var isChanged bool
+		if bitmap.Value, isChanged = kubeobject.AddAllocations(bitmap.Value, allocations); !isChanged {
+			keys = keys[1:]
+		} else if _, err := m.cluster.putIfUnchanged(ctx, &bitmap, clientv3.NoLease, bitmap.ModRevision, readRevision); err != nil {
+			return fmt.Errorf("update key %q: %w", bitmap.Key, err)
+		}
+	}
+	return nil
+}
+
+// verifyAllocations fails if another Service got a restored node port or cluster IP before its reservation.
+func (m *merger) verifyAllocations(ctx context.Context) error {
+	if len(m.restoredAllocations) == 0 && !m.hasRestoredBitmap {
+		return nil
+	}
+	holders, err := m.cluster.readServiceAllocations(ctx)
+	if err == nil && m.hasRestoredBitmap {
+		// The backup's bitmap lacks the Services that were created later.
+		err = m.reserveAllocations(ctx, slices.Collect(maps.Keys(holders)))
+	}
+	for _, allocation := range m.restoredAllocations {
+		if keys := holders[allocation]; len(keys) > 1 {
+			err = errors.Join(err, fmt.Errorf("the Services %q all have %q; change or delete all but one", keys, allocation))
+		}
+	}
+	return err
+}

@@ -1,0 +1,76 @@
+package migration
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/gateway/ingest"
+	"github.com/rovana-cloud/kshard/test/harness"
+)
+
+func TestOwnersAreCheckedAfterRecoveryOfTwoShards(t *testing.T) {
+	t.Parallel()
+	cluster, killMajority := startWithSeparateShard(t, "/registry/configmaps/")
+	cluster.RequireSubcommand(t, "shard", "add", "--nodes=7,8,9")
+	cluster.MovePrefix(t, "/registry/leases/", 4)
+	client, path := harness.NewClient(t, cluster.Endpoints), filepath.Join(t.TempDir(), "test.backup")
+	putValue(t, client, "/registry/configmaps/default/owner", encodeObject("owner"))
+	putValue(t, client, orphanKey, encodeObject("dependent", "owner"))
+	cluster.RequireSubcommand(t, "backup", path)
+	cluster.KillNode(t, 7) // A survivor could still answer a read of the Lease.
+	killMajority()
+
+	// Both commands need the operator's statement while the Lease is unreadable.
+	undo := startSubcommand(t, cluster.Endpoints, "restore", path, "--prefix", orphanKey)
+	require.Equal(t, 1, undo.WaitForExit(t))
+	require.Contains(t, undo.ReadLog(t), "pass --controller-manager-stopped")
+	_, arguments := planShardRecovery(t, cluster, "3", "--empty")
+	requireFailure(t, cluster, "you state that every instance is stopped", "recover", "shard", "3", "--empty")
+
+	require.Contains(t, cluster.RequireSubcommand(t, arguments...), "repeat this command once all shards serve")
+	_, arguments = planShardRecovery(t, cluster, "4", "--empty")
+	cluster.RequireSubcommand(t, arguments...)
+	require.Contains(t, cluster.RequireSubcommand(t, "recover", "shard", "3", "--empty"), fmt.Sprintf("orphan %q", orphanKey))
+}
+
+func TestSealedFillCanBeRepeatedAfterExpiry(t *testing.T) {
+	t.Parallel()
+	const eventPrefix = "/registry/events/"
+	cluster, killMajority := startWithSeparateShard(t, eventPrefix)
+	client, path := harness.NewClient(t, cluster.Endpoints), filepath.Join(t.TempDir(), "test.backup")
+	putValue(t, client, eventKey+"-never", "event")
+	for output := ""; !strings.Contains(output, "saved 2 objects"); {
+		putValue(t, client, eventKey, "event", clientv3.WithLease(grantLease(t, client, 3)))
+		output = cluster.RequireSubcommand(t, "backup", path)
+	}
+	putValue(t, client, eventKey+"-later", "event", clientv3.WithLease(grantLease(t, client, 3600)))
+	cluster.RequireSubcommand(t, "backup", path+".later")
+	killMajority()
+	_, arguments := planShardRecovery(t, cluster, "3", "--backup", path)
+	proxy := startProxy(t, harness.DialWithStaticWindows(t, cluster.Endpoints[0]), func(_ string, message []byte) []byte {
+		if request := (ingest.Request{}); codec.Decode(message, &request) == nil && request.Operation == ingest.FinishFill {
+			return nil
+		}
+		return message
+	})
+	require.Equal(t, 1, startSubcommand(t, []string{proxy}, arguments...).WaitForExit(t))
+	harness.WaitUntil(t, "the restored key expires", func() error {
+		var reply ingest.Reply
+		err := callIngestWithReply(t.Context(), cluster.Endpoints[0], ingest.Request{Operation: ingest.ReadFilled, Span: keyspace.NewPrefixSpan(eventPrefix)}, &reply)
+		if err == nil && len(reply.KeyValues) != 1 {
+			err = fmt.Errorf("the shard has %d keys", len(reply.KeyValues))
+		}
+		return err
+	})
+	_, otherArguments := planShardRecovery(t, cluster, "3", "--backup", path+".later")
+	requireFailure(t, cluster, "has ended the fill", otherArguments...)
+	cluster.RequireSubcommand(t, arguments...)
+	require.Len(t, listObjects(t, client, 0), 1)
+}
