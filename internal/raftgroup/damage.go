@@ -50,6 +50,25 @@ func (fs *databaseFS) Open(path string, options ...vfs.OpenOption) (vfs.File, er
 	return &guardedFile{file, fs.database, path}, nil
 }
 
+// Create implements vfs.FS. It records a missing directory as damage, and creates it again. Pebble would
+// repeat the failed flush forever, and the database could not be closed.
+func (fs *databaseFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := fs.FS.Create(path, category)
+	if !errors.Is(err, os.ErrNotExist) {
+		return file, err
+	}
+	directory := fs.PathDir(path)
+	fs.database.recordDamage(err)
+	if _, err = fs.Stat(fs.PathDir(directory)); err == nil {
+		err = fs.MkdirAll(directory, 0o700)
+	}
+	if err != nil {
+		fs.backgroundError.CompareAndSwap(nil, &err) // The node cannot continue without its store.
+		return nil, err
+	}
+	return fs.FS.Create(path, category)
+}
+
 // HandleBackgroundError implements engine.ErrorHandler.
 func (fs *databaseFS) HandleBackgroundError(err error) {
 	if isDamage(err) {

@@ -117,12 +117,16 @@ const (
 	modeReadWrite
 )
 
-func (s *databaseSet) openPebble(d *database, mode openMode) (err error) {
+func (s *databaseSet) newPebbleOptions(d *database, mode openMode) *engine.Options {
 	options := s.options.NewPebbleOptions(d.record.Shard)
 	guard := &databaseFS{FS: cmp.Or(options.FS, s.files.fs), database: d, backgroundError: &s.backgroundError}
 	options.FS, options.DisableWAL, options.ErrorIfNotExists, options.ReadOnly = guard, true, mode != modeCreate, mode == modeReadOnly
 	options.Logger = pebbleLogger{s.loop.Logger.With("shard", d.record.Shard)}
 	engine.SetErrorHandler(options, guard)
+	return options
+}
+
+func (s *databaseSet) openPebble(d *database, mode openMode) (err error) {
 	path := s.files.getStorePath(d.record.getDirectoryName())
 	if mode == modeCreate {
 		if err := errors.Join(s.files.fs.RemoveAll(path), s.files.fs.MkdirAll(path, 0o700), s.files.syncDirectory(s.files.getStorePath(""))); err != nil {
@@ -134,7 +138,7 @@ func (s *databaseSet) openPebble(d *database, mode openMode) (err error) {
 			return err
 		}
 	}
-	d.db, err = engine.Open(path, options, s.buffers)
+	d.db, err = engine.Open(path, s.newPebbleOptions(d, mode), s.buffers)
 	if err != nil {
 		return fmt.Errorf("open %q: %w", path, err)
 	}
@@ -217,6 +221,16 @@ func (d *database) loadState() (err error) {
 	checksum, err := engine.ReadValue(d.db, encodeTermChecksumKey(d.flushed.Term))
 	d.flushed.lacksTermChecksum = checksum == nil
 	return err
+}
+
+// readDurableIndex returns the applied index that a crash would leave.
+func (d *database) readDurableIndex() (uint64, error) {
+	var durable appliedState
+	data, err := engine.ReadValue(d.db.GetDurableState(), appliedKey)
+	if err == nil {
+		err = codec.Decode(data, &durable)
+	}
+	return durable.Index, err
 }
 
 func (d *database) isRetired() bool { return d.onUnused != nil }

@@ -4,11 +4,9 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 
-	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/storage/diskspace"
-	"github.com/rovana-cloud/kshard/internal/storage/engine"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
 )
 
@@ -46,21 +44,17 @@ func (t *logTruncator) truncateLog() {
 // flushed that entry by itself, and each additional flush adds compaction work.
 func (t *logTruncator) flushThrough(index uint64) {
 	d := t.core.database
-	var durable appliedState
+	var durableIndex uint64
 	t.isFlushing = true
-	t.databases.useDatabase(d, func() error {
-		data, err := engine.ReadValue(d.db.GetDurableState(), appliedKey)
-		if err != nil {
-			return err
-		}
-		if err := codec.Decode(data, &durable); err != nil || durable.Index >= index {
+	t.databases.useDatabase(d, func() (err error) {
+		if durableIndex, err = d.readDurableIndex(); err != nil || durableIndex >= index {
 			return err
 		}
 		return d.db.Flush()
 	}, func(err error) {
 		t.isFlushing = false
 		if err == nil && t.core.database == d {
-			t.flushedIndex = max(index, min(durable.Index, t.core.applied.Index))
+			t.flushedIndex = max(index, min(durableIndex, t.core.applied.Index))
 		}
 	})
 }

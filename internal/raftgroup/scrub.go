@@ -1,7 +1,9 @@
 package raftgroup
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"os"
 	"time"
 
@@ -84,7 +86,7 @@ func (s *scrubber) verifyDatabase(task *eventloop.Task, d *database) bool {
 	directory := s.files.getStorePath(d.record.getDirectoryName())
 	var names []string
 	if !s.databases.awaitDatabase(task, d, func() (err error) {
-		names, err = s.files.listLiveFiles(d.db, directory)
+		names, err = s.databases.listLiveFiles(d, directory)
 		return err
 	}) {
 		return false
@@ -102,18 +104,39 @@ func (s *scrubber) verifyDatabase(task *eventloop.Task, d *database) bool {
 	return true
 }
 
-// listLiveFiles returns the files that db depends on, as opposed to the incomplete outputs of its
-// compactions. Only a checkpoint names them all. It also finds missing files and a damaged manifest.
-func (f storeFiles) listLiveFiles(db *engine.DB, directory string) (names []string, err error) {
-	path := f.getStorePath(checkpointName)
-	if err = db.CheckMarkerFiles(); err == nil {
-		err = errors.Join(f.fs.RemoveAll(path), db.CreateCheckpoint(path))
+// listLiveFiles returns the files that d depends on, as opposed to the incomplete outputs of its
+// compactions. Only a checkpoint names them all. It also finds whatever would fail the next open of d.
+func (s *databaseSet) listLiveFiles(d *database, directory string) (names []string, err error) {
+	fs, path := s.files.fs, s.files.getStorePath(checkpointName)
+	durableIndex, err := d.readDurableIndex()
+	_, lineageErr := s.files.readLineage(d.record)
+	if err = cmp.Or(err, lineageErr, d.db.CheckMarkerFiles(), s.checkOwnerFile(d.record)); err == nil {
+		err = errors.Join(fs.RemoveAll(path), d.db.CreateCheckpoint(path))
+	}
+	if err == nil {
+		err = s.checkCheckpoint(d.record, path, durableIndex)
 	}
 	if err != nil {
+		_ = fs.RemoveAll(path) // Its links would keep the space of the damaged files. The next pass tries again.
 		return nil, classifyReadError(directory, err)
 	}
-	names, err = f.listNames(path, "")
-	return names, errors.Join(err, f.fs.RemoveAll(path))
+	names, err = s.files.listNames(path, "")
+	return names, errors.Join(err, fs.RemoveAll(path))
+}
+
+// checkCheckpoint opens the checkpoint at path. Pebble accepts a manifest that ends after any of its records.
+func (s *databaseSet) checkCheckpoint(record replicaRecord, path string, minIndex uint64) (err error) {
+	copied := &database{record: record}
+	if copied.db, err = engine.Open(path, s.newPebbleOptions(copied, modeReadOnly), s.buffers); err != nil {
+		return cmp.Or(copied.getDamage(), err)
+	}
+	if err = copied.db.CheckBlobFilesExist(); err == nil {
+		err = copied.loadState()
+	}
+	if err == nil && copied.flushed.Index < minIndex {
+		err = fmt.Errorf("the manifest ends at applied index %d, expected at least %d", copied.flushed.Index, minIndex)
+	}
+	return cmp.Or(copied.getDamage(), errors.Join(err, copied.db.Close()))
 }
 
 // scrubbedFile is the progress in one file.

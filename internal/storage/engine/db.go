@@ -101,7 +101,7 @@ func (d *DB) Close() error {
 	d.pool.finishFlush(d.pool.beginFlush(d))
 	close(d.closed)
 	d.files.isClosing.Store(true)
-	return d.stored.Close()
+	return d.closePebble()
 }
 
 // Flush makes all earlier commits durable.

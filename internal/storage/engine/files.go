@@ -31,12 +31,17 @@ func (d *DB) EstimateCopySize() int64 {
 // CreateCheckpoint links or copies the files of the flushed state into directory, which must not exist.
 func (d *DB) CreateCheckpoint(directory string) error { return d.stored.Checkpoint(directory) }
 
-// CheckMarkerFiles returns an error if the files that name the manifest and the format are missing.
+// CheckMarkerFiles returns an error if the files that name the manifest and the format are missing, or that manifest is.
 func (d *DB) CheckMarkerFiles() error {
 	description, err := pebble.Peek(d.directory, d.files)
 	if err == nil && (!description.Exists || description.FormatMajorVersion != d.stored.FormatMajorVersion()) {
 		err = errors.New("a marker file is missing")
 	}
+	if err != nil {
+		return err
+	}
+	// Pebble keeps the previous manifest too, so a concurrent rotation does not delete this one.
+	_, err = d.files.Stat(description.ManifestFilename)
 	return err
 }
 

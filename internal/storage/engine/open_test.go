@@ -3,9 +3,12 @@ package engine
 import (
 	"context"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
@@ -37,4 +40,40 @@ func TestOpenLeavesADueCompactionToTheFirstFlush(t *testing.T) {
 	require.NoError(t, db.Flush())
 	require.Eventually(t, func() bool { return db.stored.Metrics().Levels[0].TablesCount == 0 }, time.Minute, time.Millisecond)
 	require.NoError(t, db.Close())
+}
+
+// A compaction that outlives a failed Open divides by zero in the closed file cache.
+func TestFailedOpenStartsNoCompaction(t *testing.T) {
+	memory := vfs.NewCrashableMem()
+	options := newSmallTableOptions(memory)
+	options.DisableAutomaticCompactions = true
+	db, err := Open("db", options, NewPool(16<<20))
+	require.NoError(t, err)
+	flushOverlappingChanges(t, db)
+	require.NoError(t, db.Close())
+
+	failureCount := 0
+	for successCount, hasFailed := int64(0), true; hasFailed; successCount++ {
+		var operationCount atomic.Int64
+		var isCompacting atomic.Bool
+		options := newSmallTableOptions(errorfs.Wrap(memory.CrashClone(vfs.CrashCloneCfg{}), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			// Pebble ends the process after a failed write of its manifest.
+			isRecoverable := operation.Kind == errorfs.OpList || strings.Contains(operation.Path, "temporary")
+			if isRecoverable && operationCount.Add(1) > successCount {
+				time.Sleep(10 * time.Millisecond) // Any compaction that was scheduled can start.
+				return syscall.ENOSPC
+			}
+			return nil
+		})))
+		options.DisableTableStats = false
+		options.EventListener = &pebble.EventListener{CompactionBegin: func(pebble.CompactionInfo) { isCompacting.Store(true) }}
+		db, err := Open("db", options, NewPool(0))
+		if hasFailed = err != nil; !hasFailed {
+			require.NoError(t, db.Close())
+		} else {
+			failureCount++
+			require.Never(t, isCompacting.Load, 20*time.Millisecond, time.Millisecond, "after %d operations", successCount)
+		}
+	}
+	require.Greater(t, failureCount, 3)
 }

@@ -22,6 +22,8 @@ type readFS struct {
 	hasBulkReads atomic.Bool
 	// isClosing fails the reads of tables. That ends the running compactions, for which Pebble's Close would wait many seconds.
 	isClosing atomic.Bool
+	// isRewriteBlocked is true while the reads of the current rewrite of a blob file keep failing.
+	isRewriteBlocked atomic.Bool
 }
 
 // Unwrap implements vfs.FS.
@@ -60,5 +62,9 @@ func (f *readFile) ReadAt(buffer []byte, offset int64) (int, error) {
 			_ = f.Prefetch(page, hugePageSize)
 		})
 	}
-	return f.File.ReadAt(buffer, offset)
+	count, err := f.File.ReadAt(buffer, offset)
+	if err != nil && isRewritingValues() {
+		return f.retryRewriteRead(buffer, offset), nil
+	}
+	return count, err
 }

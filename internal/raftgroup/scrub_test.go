@@ -1,0 +1,55 @@
+package raftgroup
+
+import (
+	"bytes"
+	"path"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/simulation/world"
+)
+
+func TestScrubFindsWhatWouldFailTheNextOpen(t *testing.T) {
+	editFile := func(t *testing.T, n *testNode, pattern string, edit func([]byte) []byte) {
+		require.NoError(t, world.EditFile(n.disk, n.findDatabaseFile(t, pattern), edit))
+	}
+	for name, damageDatabase := range map[string]func(t *testing.T, n *testNode){
+		"empty manifest": func(t *testing.T, n *testNode) { editFile(t, n, "MANIFEST-*", func([]byte) []byte { return nil }) },
+		"manifest without its last flush": func(t *testing.T, n *testNode) {
+			length := sumFileSizes(n.disk, n.findDatabaseFile(t, "MANIFEST-*"))
+			require.NoError(t, n.getGroup().database.db.Flush())
+			editFile(t, n, "MANIFEST-*", func(contents []byte) []byte { return contents[:length] })
+		},
+		"altered options": func(t *testing.T, n *testNode) {
+			editFile(t, n, "OPTIONS-*", func(contents []byte) []byte {
+				return bytes.ReplaceAll(contents, []byte("kshard.v1"), []byte("kshard.v0"))
+			})
+		},
+		"marker of a missing manifest": func(t *testing.T, n *testNode) {
+			marker := n.findDatabaseFile(t, "marker.manifest.*")
+			require.NoError(t, n.disk.Rename(marker, marker+"9"))
+		},
+		"owner file of another replica": func(t *testing.T, n *testNode) {
+			owner := n.findDatabaseFile(t, ownerPrefix+"*")
+			require.NoError(t, n.disk.Rename(owner, owner+"9"))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, leader, followers := startFilledCluster(t, 3, Options{ScrubInterval: time.Second})
+			damageDatabase(t, followers[0])
+			c.requireRepaired(followers[0], cluster.AlarmDamaged, leader, followers[1])
+		})
+	}
+}
+
+func TestFlushIntoAMissingDirectoryStartsARebuild(t *testing.T) {
+	c, leader, followers := startFilledCluster(t, 3, Options{ScrubInterval: noScrub})
+	victim, flushed := followers[0], make(chan error, 1)
+	require.NoError(t, victim.disk.RemoveAll(path.Dir(victim.findDatabaseFile(t, "MANIFEST-*"))))
+	go func() { flushed <- victim.getGroup().database.db.Flush() }()
+	require.Eventually(t, func() bool { return len(flushed) > 0 }, 30*time.Second, time.Millisecond, "the flush has not returned")
+	c.requireRepaired(victim, cluster.AlarmDamaged, leader, followers[1])
+}
