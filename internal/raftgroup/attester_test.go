@@ -1,6 +1,7 @@
 package raftgroup
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
 	"github.com/rovana-cloud/kshard/internal/storage/wal/waltest"
@@ -191,4 +193,31 @@ func TestWipedWitnessOfFourNeedsThreeSources(t *testing.T) {
 	require.True(t, wiped.host.suspicion.LacksMarks)
 	c.restartNodes(absent)
 	c.waitUntil("the witness has the marks", func() bool { return !wiped.host.suspicion.LacksMarks })
+}
+
+// The running nodes have the bytes that they would have if the write had never been made.
+func TestRollbackOfAHolderAndItsWitnessLosesNoWrite(t *testing.T) {
+	c, witnesses := startWitnessedCluster(t)
+	leader, followers := c.waitForLeader(c.nodes)
+	c.RunFor(time.Second)
+	crashNodes(followers[1], witnesses[1])
+	holderDisk, witnessDisk := followers[0].copyDisk(), witnesses[0].copyDisk()
+	c.commitEntry(leader, []byte("acknowledged"))
+	crashNodes(slices.Concat(c.nodes, witnesses)...)
+	c.RunFor(time.Second)
+
+	for _, node := range witnesses {
+		node.bootRecord = &world.BootRecord{}
+	}
+	c.options.GetWitnesses = func() Witnesses {
+		return Witnesses{Coordinators: []domain.NodeID{4, 5, 6}, StorageNodes: []domain.NodeID{1, 2, 3}}
+	}
+	c.restartNodes(followers[1], witnesses[1])
+	require.NoError(t, c.restartNode(followers[0], holderDisk))
+	require.NoError(t, c.restartNode(witnesses[0], witnessDisk))
+	var violation error
+	if c.RunUntil(time.Minute, func() bool { return slices.ContainsFunc(followers, (*testNode).isLeader) }) {
+		violation = errors.New("a replica without the acknowledged entry leads")
+	}
+	knownissue.ExpectFailure(t, violation, "without the acknowledged entry")
 }

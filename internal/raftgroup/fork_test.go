@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/codec"
@@ -189,6 +190,59 @@ func TestForkedEntriesDoNotSurviveACrashDuringTheirPreservation(t *testing.T) {
 			require.Zero(t, lastIndex, "the rebuilt replica would apply the forked entries of its log")
 			c.requirePreservedEntries()
 			c.waitUntilApplied(c.intact, c.commitOtherEntries(1, 1))
+		})
+	}
+}
+
+// The third replica has elected the rolled-back one, and has stopped for good before any commit.
+func TestForkedReplicaIsRebuiltFromALeaderWithoutACommit(t *testing.T) {
+	c := &forkedCluster{testCluster: startCluster(t, 3, Options{})}
+	c.intact, c.majority = c.waitForLeader(c.nodes)
+	rolledBack, third := c.majority[0], c.majority[1]
+	c.RunFor(time.Second)
+	third.Crash()
+	index := c.commitEntry(c.intact, []byte("before the fork"))
+	oldDisk := rolledBack.copyDisk()
+	c.commitEntry(c.intact, []byte("lost"))
+	c.crashWithoutMarks()
+
+	c.Filter = func(_, to domain.NodeID, message wire.Message) bool {
+		return to != third.id || !hasRaftType(message, raftpb.MsgApp)
+	}
+	require.NoError(t, c.restartNode(rolledBack, oldDisk))
+	c.restartNodes(third)
+	c.waitUntil("the rolled-back replica is elected", func() bool { return rolledBack.getGroup() != nil && rolledBack.getGroup().isRaftLeader })
+	third.Crash()
+	c.restartNodes(c.intact)
+	c.waitUntil("the alarm is raised", c.hasForkAlarm)
+	c.waitUntil("the replica is rebuilt", func() bool { return c.intact.getGroup() != nil })
+
+	require.Less(t, c.intact.getGroup().GetAppliedIndex(), index)
+	rolledBack.Crash()
+	c.Filter = nil
+	c.restartNodes(third)
+	require.False(t, c.RunUntil(testTimeout, func() bool { return slices.ContainsFunc(c.nodes, (*testNode).isLeader) }), "a replica without entry %d leads", index)
+	third.Crash()
+	c.restartNodes(rolledBack)
+	c.requireEntryOnNodes([]*testNode{rolledBack, c.intact}, index, "before the fork")
+}
+
+func TestDeletionOfAReplicaKeepsItsDivergedDatabase(t *testing.T) {
+	for name, isStopped := range map[string]bool{"before its stop": false, "before the rename": true} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 3, Options{})
+			_, followers := c.waitForLeader(c.nodes)
+			victim := followers[0]
+			victim.Run(func() {
+				if victim.getGroup().database.recordDamage(errDiverged); isStopped {
+					victim.host.stopDamagedGroups()
+				}
+				victim.host.Reconcile(&cluster.State{Version: 1})
+			})
+			c.waitUntil("the replica is deleted", func() bool { return len(victim.host.manifest.Replicas) == 0 })
+			c.RunFor(time.Second)
+			require.NoError(t, victim.HaltError)
+			victim.findFile(t, divergedPrefix+"1", "*.sst")
 		})
 	}
 }

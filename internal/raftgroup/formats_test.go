@@ -15,5 +15,5 @@ func TestFormats(t *testing.T) {
 		"positionReply":   wiretest.NewZero[positionReply],
 		"startHistory":    wiretest.NewZero[startHistory],
 		"markList":        wiretest.NewZero[markList],
-	}, "appliedState.lacksTermChecksum", "raftMessage.deferral")
+	}, "appliedState.lacksTermChecksum", "raftMessage.deferral", "startHistory.isAccepted")
 }

@@ -170,7 +170,7 @@ func assembleHost(loop *eventloop.Loop, options Options) *Host {
 	h.fetcher.space = snapshotSpace{loop: loop, monitor: &h.space, alarms: &h.alarms, shortages: map[domain.ShardID]spaceShortage{}}
 	h.rebuilder = rebuilder{
 		loop: loop, databases: &h.databases, fetcher: &h.fetcher, writer: &h.writer, alarms: &h.alarms, manifest: &h.manifest, host: h,
-		reopened: map[domain.ShardID]replicaRecord{},
+		suspicion: &h.suspicion, reopened: map[domain.ShardID]replicaRecord{},
 	}
 	h.scrubber = scrubber{
 		loop: loop, interval: options.ScrubInterval, files: h.files, databases: &h.databases, host: h,

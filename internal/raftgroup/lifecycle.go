@@ -131,6 +131,14 @@ func (h *Host) stopReplica(shard domain.ShardID, policy retention) {
 	}
 }
 
+// stopReplicaForDeletion is stopReplica, but first waits until a diverged database is safe from the deletion.
+func (h *Host) stopReplicaForDeletion(task *eventloop.Task, shard domain.ShardID) {
+	for h.stopDamagedGroups(); h.rebuilder.findRebuild(shard) != nil && h.rebuilder.findRebuild(shard).isPreserving; {
+		task.Sleep(time.Millisecond)
+	}
+	h.stopReplica(shard, retention{})
+}
+
 func (h *Host) addGroup(opened *database) error {
 	group, err := newGroup(h, opened)
 	if err != nil {

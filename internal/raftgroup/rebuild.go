@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
@@ -39,10 +40,14 @@ type rebuild struct {
 	// source is the last peer that was heard from, or zero. sourceTerm is anyReplicaTerm unless it leads.
 	source     domain.ReplicaID
 	sourceTerm uint64
+	// sourceLogTerm is the term of the last entry in the log of source.
+	sourceLogTerm uint64
 	// staleSource is the last peer whose copy was too old. Its pre-votes displace no other source.
 	staleSource domain.ReplicaID
 	// fetched is the complete copy or the reopened old database, until the lifecycle installs it.
 	fetched *database
+	// isPreserving is true until a diverged database has its final name.
+	isPreserving bool
 }
 
 // rebuilder owns the rebuilds of a node.
@@ -52,6 +57,7 @@ type rebuilder struct {
 	fetcher   *snapshotFetcher
 	writer    *logWriter
 	alarms    *alarmList
+	suspicion *suspicion
 	// manifest is only read.
 	manifest *manifest
 	host     interface {
@@ -70,6 +76,7 @@ type rebuilder struct {
 func (b *rebuilder) startRebuild(record replicaRecord, cause error) {
 	b.reportCause(record.Shard, cause)
 	r := &rebuild{rebuilder: b, shard: record.Shard, id: record.ID, cause: cause, damaged: record, nextReopenTime: b.loop.GetTime() + reopenInterval}
+	r.isPreserving = errors.Is(cause, errDiverged)
 	r.task, b.rebuilds = b.loop.StartTask(r.fetchReplacement), append(b.rebuilds, r)
 }
 
@@ -102,10 +109,10 @@ func (b *rebuilder) offerRebuildSource(message *raftMessage) {
 	}
 	switch raftpb.MessageType(message.Type) {
 	case raftpb.MsgHeartbeat:
-		r.source, r.sourceTerm = message.From, message.Term
+		r.source, r.sourceTerm, r.sourceLogTerm = message.From, message.Term, message.Term
 	case raftpb.MsgPreVote:
 		if message.From != r.staleSource || r.source == 0 {
-			r.source, r.sourceTerm = message.From, anyReplicaTerm
+			r.source, r.sourceTerm, r.sourceLogTerm = message.From, anyReplicaTerm, message.LogTerm
 		}
 	}
 }
@@ -116,6 +123,7 @@ func (r *rebuild) fetchReplacement(task *eventloop.Task) {
 	record := *b.manifest.findReplica(r.shard)
 	if errors.Is(r.cause, errDiverged) {
 		b.databases.moveDivergedDatabase(task, record)
+		r.isPreserving = false
 	} else if errors.Is(r.cause, errOutdated) {
 		b.databases.deleteOutdatedDatabase(task, record)
 	}
@@ -127,7 +135,7 @@ func (r *rebuild) fetchReplacement(task *eventloop.Task) {
 			b.host.wakeLifecycle()
 			return
 		}
-		source, startTime := r.source, b.loop.GetTime()
+		source, sourceLogTerm, startTime := r.source, r.sourceLogTerm, b.loop.GetTime()
 		if source == 0 {
 			continue
 		}
@@ -136,7 +144,7 @@ func (r *rebuild) fetchReplacement(task *eventloop.Task) {
 		if fetched == nil {
 			continue
 		}
-		if r.isRecentEnough(&fetched.flushed) {
+		if r.isRecentEnough(&fetched.flushed) || r.canCatchUpAfterFork(sourceLogTerm) {
 			r.fetched = fetched
 			b.host.wakeLifecycle()
 			return
@@ -160,6 +168,30 @@ func (r *rebuild) isRecentEnough(copied *appliedState) bool {
 		lastLost = damaged.Position
 	}
 	return lastLost.Index > 0 && copied.Index >= lastLost.Index || copied.Term > lastLost.Term
+}
+
+// canCatchUpAfterFork reports whether a forked replica may take any copy from a source whose log ends in sourceLogTerm.
+// That source has the missing entries, but may need this replica to commit them.
+func (r *rebuild) canCatchUpAfterFork(sourceLogTerm uint64) bool {
+	lastLost, _ := r.rebuilder.host.getLog().GetBounds(r.id)
+	return lastLost.Index == 0 && lastLost.Term > 0 && sourceLogTerm > lastLost.Term && r.rebuilder.loop.IsVersionActive(codec.Version4)
+}
+
+// guardVotes makes a replica with such a copy vote only for the logs that have a term after the fork.
+func (r *rebuild) guardVotes(copied *appliedState) {
+	b := r.rebuilder
+	lastLost, _ := b.host.getLog().GetBounds(r.id)
+	if lastLost.Index > 0 || lastLost.Term < max(copied.Term, 1) {
+		return
+	}
+	guard := b.suspicion.guards[r.id]
+	if guard == nil {
+		guard = b.suspicion.suspectReplica(r.id)
+		guard.hasBounds = true
+	}
+	if guard.last.Term <= lastLost.Term {
+		guard.last = wal.Position{Term: lastLost.Term + 1}
+	}
 }
 
 // stopRebuild leaves the replica's old files.
@@ -187,6 +219,7 @@ func (r *rebuild) installReplacement(task *eventloop.Task) error {
 		}
 		update.HardState.Commit = new(position.Index)
 	}
+	r.guardVotes(&fetched.flushed)
 	b.host.recordReplica(fetched.record)
 	b.writer.addUpdate(update)
 	task.Wait(b.writer.addCallback)

@@ -49,6 +49,7 @@ type reconciler struct {
 		ListGroups() []*Group
 		addGroup(opened *database) error
 		stopReplica(shard domain.ShardID, policy retention)
+		stopReplicaForDeletion(task *eventloop.Task, shard domain.ShardID)
 		isStopping() bool
 		wakeLifecycle()
 	}
@@ -173,7 +174,7 @@ func (d *database) buildFirstUpdate() wal.Update {
 }
 
 func (c *reconciler) deleteReplica(task *eventloop.Task, record replicaRecord) error {
-	c.host.stopReplica(record.Shard, retention{})
+	c.host.stopReplicaForDeletion(task, record.Shard)
 	c.host.recordReplica(replicaRecord{Shard: record.Shard})
 	c.writer.addUpdate(wal.Update{Replica: record.ID, Remove: true})
 	task.Wait(c.writer.addCallback)

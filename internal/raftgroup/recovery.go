@@ -61,7 +61,7 @@ func (c *reconciler) followRecoveries(task *eventloop.Task, state *cluster.State
 		if recovery == nil || c.host.isStopping() {
 			continue
 		}
-		c.host.stopReplica(listed.Shard, retention{})
+		c.host.stopReplicaForDeletion(task, listed.Shard)
 		task.Wait(c.writer.addCallback) // The stopped group's last writes may include a snapshot.
 		c.databases.waitForRetiredDatabases(task, listed.ID)
 		record := *c.manifest.findReplica(listed.Shard)

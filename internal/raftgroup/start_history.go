@@ -16,6 +16,8 @@ const (
 // the Start of the next, are its own. That exposes a rolled-back disk which has since been written past a witness's mark.
 type startHistory struct {
 	Starts []DurableLSN
+	// isAccepted is not encoded. It is true if the operator has given up the writes that this start lacks.
+	isAccepted bool
 }
 
 // Code implements codec.Coder.
@@ -42,7 +44,7 @@ func (m *startHistory) findConflictingStart(remembered DurableLSN) (start Durabl
 // still start on the disk, and would leave a gap.
 func (h *Host) storeStartHistory() {
 	var value []byte
-	if h.loop.IsVersionActive(codec.Version5) {
+	if h.loop.IsVersionActive(codec.Version5) && !h.witness.history.isAccepted {
 		value = codec.Append(nil, &h.witness.history)
 	}
 	h.writer.addValue(startsKey, value)

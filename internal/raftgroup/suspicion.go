@@ -1,6 +1,7 @@
 package raftgroup
 
 import (
+	"cmp"
 	"fmt"
 	"hash/crc32"
 	"slices"
@@ -84,14 +85,17 @@ func (s *suspicion) suspectDisk(id string, replicas []replicaRecord) {
 func (s *suspicion) hasSuspectReplicas() bool { return len(s.Replicas) > 0 || s.MayLackReplicas }
 
 // createGuards ends the opening of the disk. The operator's acceptedID lifts the suspicion that it names.
-func (s *suspicion) createGuards(acceptedID string) {
+func (s *suspicion) createGuards(acceptedID string) (isAccepted bool) {
+	isAccepted = s.startID == acceptedID
 	if s.ID != "" && s.ID == acceptedID {
-		s.suspicionRecord, s.isDiskCurrent = suspicionRecord{}, s.isDiskCurrent || s.hasSuspectReplicas()
+		isAccepted = isAccepted || s.hasSuspectReplicas()
+		s.suspicionRecord = suspicionRecord{}
 	}
 	s.guards, s.isDiskSuspect = map[domain.ReplicaID]*voteGuard{}, s.hasSuspectReplicas()
 	for _, id := range s.Replicas {
 		s.guards[id] = newVoteGuard()
 	}
+	return isAccepted
 }
 
 // setLacksMarks takes true when the node becomes a witness, and false once it has the marks.
@@ -108,9 +112,15 @@ func (s *suspicion) noteCreatedReplica(record replicaRecord, isFounder bool) {
 	}
 	if s.MayLackReplicas && s.guards[record.ID] == nil {
 		// The lost writes may include an earlier creation of this replica.
-		s.Replicas, s.guards[record.ID] = append(s.Replicas, record.ID), newVoteGuard()
-		s.storeRecord()
+		s.suspectReplica(record.ID)
 	}
+}
+
+// suspectReplica takes a replica without a guard, and returns its new one.
+func (s *suspicion) suspectReplica(id domain.ReplicaID) *voteGuard {
+	s.ID, s.Replicas, s.guards[id] = cmp.Or(s.ID, s.startID), append(s.Replicas, id), newVoteGuard()
+	s.storeRecord()
+	return s.guards[id]
 }
 
 // noteReconciledState takes a catalog version of which the disk has all replicas.
@@ -156,14 +166,15 @@ func (h *Host) openSuspicion(record diskRecord) error {
 		id = h.suspicion.startID
 	}
 	// The last process may have ended between a log write and its record. A lower record has missed a process.
-	matchesBootRecord := id == "" && bootSequence != 0 && record.Sequence <= bootSequence+1
-	h.suspicion.isDiskCurrent = matchesBootRecord || h.suspicion.startID == h.options.AcceptedCopyID
+	h.suspicion.isDiskCurrent = id == "" && bootSequence != 0 && record.Sequence <= bootSequence+1
 	if id != "" {
 		h.suspicion.suspectDisk(id, h.manifest.Replicas)
 	} else if h.log.GetValue(suspicionKey) == nil && h.log.GetValue(marksKey) == nil && len(h.manifest.Replicas) == 0 {
 		h.suspicion.LacksMarks = true // The disk may have been wiped.
 	}
-	h.suspicion.createGuards(h.options.AcceptedCopyID)
+	if h.suspicion.createGuards(h.options.AcceptedCopyID) {
+		h.suspicion.isDiskCurrent, h.witness.history.isAccepted = true, true
+	}
 	return err
 }
 

@@ -57,7 +57,7 @@ func TestUnwitnessedRollbackKeepsTheIntactCopy(t *testing.T) {
 }
 
 // The leader and a follower die right after a write, and the follower's volume returns to a snapshot.
-func TestBlockLevelRollbackRaisesAnAlarmWhenTheHolderReturns(t *testing.T) {
+func TestBlockLevelRollbackRightAfterAWriteLosesNothing(t *testing.T) {
 	options := clusterOptions{shardCount: accidentShardCount, storageNodeCount: 3, diskBytes: 512 << 20}
 	a := &accident{testCluster: startCluster(t, options), role: storageRole, markers: map[string]string{}}
 	a.placeMarkers()
@@ -69,16 +69,37 @@ func TestBlockLevelRollbackRaisesAnAlarmWhenTheHolderReturns(t *testing.T) {
 	harness.RequireCommand(t, "cp", "--sparse=always", victim.disk.imagePath, snapshot)
 	victim.disk.unblockWrites()
 
-	key := a.writeAndKillHolders(holder, victim, a.listNodes(coordinatorRole))
+	a.writeAndKillHolders(holder, victim, a.listNodes(coordinatorRole))
 	victim.disk.unmountImage()
 	harness.RequireCommand(t, "cp", "--sparse=always", snapshot, victim.disk.imagePath)
 	victim.disk.mountImage()
 	startNodes(excludeNodes(a.listDiskNodes(), holder)...)
-	require.Empty(t, a.getRange(key).Kvs, "a witness has detected the rollback")
+	victim.waitForLog("disk is damaged or rolled back", 1)
 	holder.startProcess()
-	a.waitForProblem("had committed writes that its group has lost")
-	paths, err := filepath.Glob(filepath.Join(holder.getDataDirectory(), "fork-shard-1-*"))
-	require.NoError(t, err)
-	require.Len(t, paths, 1)
-	require.Contains(t, harness.RequireCommand(t, harness.BuildKshard(t), "fork", "list", paths[0]), key)
+	a.requireMarkers()
+}
+
+// writeAndKillHolders writes a marker to shard 1, whose third replica is down. The write gets its revision before
+// coordinators are paused, and must not be acknowledged until they are back. It then kills them too.
+func (a *accident) writeAndKillHolders(leader, follower *node, coordinators []*node) {
+	const value = "on two replicas"
+	key, result := getMarkerPrefix(0)+"last", make(chan error, 1)
+	follower.pauseProcess()
+	go func() {
+		_, err := a.client.Put(a.t.Context(), key, value)
+		result <- err
+	}()
+	time.Sleep(200 * time.Millisecond) // The leader steps down after a second without the follower.
+	for _, n := range coordinators {
+		n.pauseProcess()
+	}
+	follower.resumeProcess()
+	time.Sleep(300 * time.Millisecond)
+	require.Empty(a.t, result, "the write is acknowledged without a witness")
+	for _, n := range coordinators {
+		n.resumeProcess()
+	}
+	require.NoError(a.t, <-result)
+	killNodes(append([]*node{leader, follower}, coordinators...)...)
+	a.markers[key] = value
 }

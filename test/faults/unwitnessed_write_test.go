@@ -22,7 +22,7 @@ const (
 	copyOverDirectory  = `cp --archive "$1/." "$2"`
 )
 
-// A write is on the leader and the victim, and both die before a witness has stored a mark that covers it.
+// The victim and the leader die before a witness has stored a mark of the victim that covers the last write.
 func TestCopyWithoutAnUnwitnessedWriteDoesNotVote(t *testing.T) {
 	skipUnlessIsolated(t)
 	for name, test := range map[string]struct {
@@ -49,14 +49,13 @@ func TestCopyWithoutAnUnwitnessedWriteDoesNotVote(t *testing.T) {
 			}
 			a.writeMarkers()
 			leader, victim, lagging := a.listMembers()
-			killNodes(lagging)
-			time.Sleep(3 * time.Second) // The elections end, and idle replicas store their commit indexes.
+			time.Sleep(3 * time.Second) // Idle replicas store their commit indexes.
 			oldDisk, coordinators := victim.copyRunningDisk(), a.listNodes(coordinatorRole)
 			uninformed := coordinators
 			if test.wipesWitness {
 				uninformed = coordinators[1:]
 			}
-			key := a.writeAndKillHolders(leader, victim, uninformed)
+			key := a.writeWithoutMark(victim, uninformed)
 			readKey := func() error {
 				ctx, cancel := context.WithTimeout(t.Context(), attemptTimeout)
 				defer cancel()
@@ -73,7 +72,7 @@ func TestCopyWithoutAnUnwitnessedWriteDoesNotVote(t *testing.T) {
 				coordinators[0].restartWithEmptyDisk()
 			}
 			startNodes(append(uninformed, victim, lagging)...)
-			require.Error(t, readKey(), "the shard serves without the only holder of its last write")
+			require.Error(t, readKey(), "the copy votes without an answer from the leader")
 			killNodes(victim)
 			startNodes(victim)
 			require.Error(t, readKey(), "the copy votes after a restart")
@@ -85,21 +84,21 @@ func TestCopyWithoutAnUnwitnessedWriteDoesNotVote(t *testing.T) {
 	}
 }
 
-// writeAndKillHolders writes a marker to shard 1, whose third replica is down. The write gets its revision before
-// coordinators are cut off, and commits afterwards. It kills them too, so that they store no mark that covers it.
-func (a *accident) writeAndKillHolders(leader, follower *node, coordinators []*node) (key string) {
+// writeWithoutMark writes a marker to shard 1, which follower stores only once it is cut off from all nodes.
+// It then kills coordinators and all storage nodes.
+func (a *accident) writeWithoutMark(follower *node, coordinators []*node) (key string) {
 	const value = "on no witness"
-	key, result := getMarkerPrefix(0)+"unwitnessed", make(chan error)
+	key = getMarkerPrefix(0) + "unwitnessed"
 	follower.pauseProcess()
-	go func() {
-		_, err := a.client.Put(a.t.Context(), key, value)
-		result <- err
-	}()
-	time.Sleep(200 * time.Millisecond) // The leader steps down after a second without the follower.
-	cut := a.network.cutLinks([]*node{leader, follower}, coordinators)
-	follower.resumeProcess()
-	require.NoError(a.t, <-result)
-	killNodes(append([]*node{leader, follower}, coordinators...)...)
+	_, err := a.client.Put(a.t.Context(), key, value)
+	require.NoError(a.t, err)
+	cut, markerPath := a.network.cutLinks([]*node{follower}, excludeNodes(a.nodes, follower)), follower.getMarkerPath()
+	follower.resumeProcess() // The entry is in its socket.
+	require.Eventually(a.t, func() bool {
+		_, err := os.Stat(markerPath)
+		return err != nil
+	}, attemptTimeout, time.Millisecond, "the follower has not written its log")
+	killNodes(append(a.listNodes(storageRole), coordinators...)...)
 	cut.restoreLinks()
 	a.markers[key] = value
 	return key
