@@ -65,7 +65,7 @@ func OpenAuthority(directory, clusterName string) (*Authority, error) {
 		})
 	}
 	if err == nil {
-		a.pair, err = tls.LoadX509KeyPair(files.Certificate, files.Key)
+		a.pair, err = loadPairFromBundle(files)
 	}
 	if err == nil && !a.pair.Leaf.IsCA {
 		err = fmt.Errorf("%s is not a CA certificate", files.Certificate)
@@ -73,7 +73,26 @@ func OpenAuthority(directory, clusterName string) (*Authority, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open the CA in %s, which needs both ca.crt and ca.key or neither: %w", directory, err)
 	}
+	if expiry := a.pair.Leaf.NotAfter; time.Now().After(expiry) {
+		return nil, fmt.Errorf("the CA in %s expired at %s; replace it with a new one, in another directory", directory, expiry.Format(time.RFC3339))
+	}
 	return a, nil
+}
+
+// loadPairFromBundle finds the certificate of the key at any index. During a replacement of the CA, the file has two.
+func loadPairFromBundle(files Files) (tls.Certificate, error) {
+	bundle, bundleErr := os.ReadFile(files.Certificate)
+	key, keyErr := os.ReadFile(files.Key)
+	if err := cmp.Or(bundleErr, keyErr); err != nil {
+		return tls.Certificate{}, err
+	}
+	pair, err := tls.X509KeyPair(bundle, key)
+	for block, rest := pem.Decode(bundle); err != nil && block != nil; block, rest = pem.Decode(rest) {
+		if later, laterErr := tls.X509KeyPair(rest, key); laterErr == nil {
+			return later, nil
+		}
+	}
+	return pair, err
 }
 
 // HasCertificate reports whether subject has an unexpired certificate of this authority that is

@@ -1,0 +1,38 @@
+package pki
+
+import (
+	"os"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestAuthorityOpensFromABundle(t *testing.T) {
+	var bundle []byte
+	var current *Authority
+	for range 2 {
+		var err error
+		current, err = OpenAuthority(t.TempDir(), "test")
+		require.NoError(t, err)
+		certificate, err := os.ReadFile(GetFiles(current.directory, authorityName).Certificate)
+		require.NoError(t, err)
+		bundle = append(bundle, certificate...)
+	}
+	require.NoError(t, os.WriteFile(GetFiles(current.directory, authorityName).Certificate, bundle, 0o600))
+	reopened, err := OpenAuthority(current.directory, "test")
+	require.NoError(t, err)
+	require.True(t, reopened.pair.Leaf.Equal(current.pair.Leaf))
+}
+
+func TestExpiredAuthorityIsRefused(t *testing.T) {
+	directory := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		_, err := OpenAuthority(directory, "test")
+		require.NoError(t, err)
+		time.Sleep(authorityValidity + time.Hour)
+		_, err = OpenAuthority(directory, "test")
+		require.ErrorContains(t, err, "expired")
+	})
+}
