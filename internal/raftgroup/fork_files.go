@@ -1,9 +1,13 @@
 package raftgroup
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/encoding/protodelim"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
@@ -21,6 +25,8 @@ const (
 	// forkKey holds the old and the new name of the last forked database, separated by a space. It is written
 	// with the reset of that replica's log, so no crash separates the two. The old name is never used again.
 	forkKey = "replication/fork"
+	// forkLogName is a file in a damaged fork. It has the readable log entries, as size-delimited raftpb.Entry messages.
+	forkLogName = "log-entries"
 )
 
 // forkArchiver moves the databases with entries that their group lacks out of the store, and raises their alarms.
@@ -147,9 +153,30 @@ func (a *forkArchiver) preserveReplacedReplica(task *eventloop.Task, record repl
 		if err == nil {
 			err = a.files.moveOutOfStore(copied.record.getDirectoryName(), name)
 		} else if isDamage(err) {
-			err = a.files.moveOutOfStore(record.getDirectoryName(), name)
+			if err = a.saveLogEntries(record); err == nil || isMediaError(err) {
+				err = a.files.moveOutOfStore(record.getDirectoryName(), name)
+			}
 		}
 	})
 	a.loop.StartTask(a.raiseForkAlarms)
 	return err
+}
+
+// saveLogEntries writes forkLogName into the damaged database of record, which cannot apply them.
+func (a *forkArchiver) saveLogEntries(record replicaRecord) error {
+	fs, log, directory := a.files.fs, a.host.getLog(), a.files.getStorePath(record.getDirectoryName())
+	if err := fs.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	file, err := fs.Create(fs.PathJoin(directory, forkLogName), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	base, lastIndex := log.GetBounds(record.ID)
+	for index := base.Index + 1; index <= lastIndex && err == nil; index++ {
+		if entries, readErr := log.GetEntries(record.ID, index, index+1, 0); readErr == nil {
+			_, err = protodelim.MarshalTo(file, entries[0])
+		}
+	}
+	return errors.Join(err, file.Sync(), file.Close(), a.files.syncDirectory(directory))
 }

@@ -1,13 +1,16 @@
 package raftgroup
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/simulation/world"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 )
 
@@ -68,4 +71,24 @@ func TestRecoverySurvivesAPowerLossAtEveryStep(t *testing.T) {
 		require.Positive(t, eventCount)
 		t.Logf("is_source %t: %d steps", isSource, eventCount)
 	}
+}
+
+func TestDamagedReplicaOfAReplacedShardKeepsItsLog(t *testing.T) {
+	c, node, _ := startFilledCluster(t, 1, Options{
+		ScrubInterval: noScrub, OpenDetachedMachine: func(domain.ShardID, *engine.DB, []byte) (DetachedMachine, error) { return testMachine{}, nil },
+	})
+	c.commitEntry(node, []byte("the only copy"))
+	require.NoError(t, world.RemoveFile(node.disk, node.findDatabaseFile(t, "*.sst")))
+	node.Run(func() {
+		node.host.Reconcile(&cluster.State{Version: 1, Recoveries: []cluster.Recovery{{Shard: testShard}}})
+	})
+	c.waitUntil("the replica has left the store", func() bool { return len(node.host.manifest.Replicas) == 0 })
+	forks, err := node.host.files.listNames(testDirectory, forkPrefix)
+	require.NoError(t, err)
+	require.Len(t, forks, 1)
+	file, err := node.disk.Open(node.disk.PathJoin(testDirectory, forks[0], "log-entries"))
+	require.NoError(t, err)
+	contents, err := io.ReadAll(file)
+	require.NoError(t, errors.Join(err, file.Close()))
+	require.Contains(t, string(contents), "the only copy")
 }

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
@@ -34,4 +35,12 @@ func ComputeRevisionFloor(lastKnown domain.Revision, now time.Time) domain.Revis
 	clockTerm := domain.Revision(now.Sub(revisionEpoch).Microseconds() * revisionsPerMicrosecond)
 	shortfall := max(lastKnown+RevisionJump-clockTerm, 0)
 	return clockTerm + (shortfall+RevisionJump-1)/RevisionJump*RevisionJump
+}
+
+// CheckMinRevision leaves a cluster that starts at the operator's minRevision the range for later restores.
+func CheckMinRevision(minRevision domain.Revision) error {
+	if limit := MaxRevision / 4; minRevision > limit {
+		return fmt.Errorf("--min-revision is %d, above the limit %d, so the cluster's backups might not be restorable", minRevision, limit)
+	}
+	return nil
 }

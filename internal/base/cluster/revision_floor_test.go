@@ -1,12 +1,15 @@
 package cluster
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 )
 
 func TestRepeatedRestoresStayAboveEachOther(t *testing.T) {
@@ -48,4 +51,20 @@ func TestRevisionOfAnotherRestoreCountsAsReplaced(t *testing.T) {
 	state.HistoryFloor = RevisionJump
 	require.True(t, state.IsReplacedRevision(keyspace.Span{}, 3*RevisionJump))
 	require.False(t, state.IsReplacedRevision(keyspace.Span{}, 2*RevisionJump+1))
+}
+
+// Without --min-revision, nothing tells the second of two restores or recoveries how many jumps the first has made.
+func TestKnownIssueOldDataContinuesBelowALaterRestore(t *testing.T) {
+	expectLowerFloor := func(first, second domain.Revision) {
+		var violation error
+		if second <= first {
+			violation = fmt.Errorf("the second floor is lower: %d after %d", second, first)
+		}
+		knownissue.ExpectFailure(t, violation, "the second floor is lower")
+	}
+	restoreTime := revisionEpoch.AddDate(1, 0, 0)
+	restored := ComputeRevisionFloor(0, restoreTime)
+	recovered := ComputeRevisionFloor(restored, restoreTime.AddDate(0, 0, 6))
+	expectLowerFloor(recovered, ComputeRestoreFloor(0, restoreTime, restoreTime.AddDate(0, 0, 7)))
+	expectLowerFloor(recovered, ComputeRevisionFloor(restored, restoreTime.AddDate(0, 0, 7)))
 }

@@ -80,7 +80,7 @@ type planner struct {
 // BuildPlan takes the shards and the routing table from the storage nodes, because a surviving coordinator may
 // have missed changes. Such a coordinator supplies only the settings, the placement rules and lower bounds.
 func BuildPlan(reports []Report, options Options) (*Plan, error) {
-	if err := checkReports(reports, options); err != nil {
+	if err := cmp.Or(checkReports(reports, options), cluster.CheckMinRevision(options.MinRevision)); err != nil {
 		return nil, err
 	}
 	groups := listGroups(reports)

@@ -165,3 +165,14 @@ func TestOldDiskCountsTowardNoMajority(t *testing.T) {
 		require.Equal(t, test.expectsLoss, plan.MayLoseKeys, name)
 	}
 }
+
+func TestMinRevisionRaisesTheBaseWithinItsLimit(t *testing.T) {
+	reports, options := buildInput(replica.Summary{OwnedSpans: allSpans})
+	options.MinRevision = 1 << 50
+	plan, err := BuildPlan(reports, options)
+	require.NoError(t, err)
+	require.Equal(t, options.MinRevision, plan.State.Sequencer.Base)
+	options.MinRevision = cluster.MaxRevision / 2
+	_, err = BuildPlan(reports, options)
+	require.ErrorContains(t, err, "--min-revision is")
+}

@@ -20,6 +20,9 @@ func (c *Cluster) Restore(ctx context.Context, file *File, minRevision domain.Re
 	if floor > cluster.MaxRevision/2 || file.Manifest.Ceiling > cluster.MaxRevision/2 {
 		return result, fmt.Errorf("the cluster would continue at revision %d, above the limit %d; check --min-revision and this machine's clock", floor, cluster.MaxRevision/2)
 	}
+	if err := cluster.CheckMinRevision(minRevision); err != nil {
+		return result, err
+	}
 	if err := c.CheckKeyPrefix(file); err != nil {
 		return result, fmt.Errorf("%w; create the cluster with the backup's", err)
 	}
