@@ -82,14 +82,17 @@ func (t *logTruncator) findRetentionIndex(id domain.ReplicaID, matchIndex, defau
 }
 
 // getSnapshotLogBytes returns how large the log may become for the snapshot of follower: a quarter of the space that it could
-// have or, if that has not sufficed, almost all that the disk can take before it is near full. The latter costs the shards their older history.
+// have or, if that has not sufficed, almost all. It makes only a disk with little room low on space, which costs history.
 func (t *logTruncator) getSnapshotLogBytes(follower *peer) int64 {
 	if t.space.TotalBytes == 0 {
 		return laggingLogFactor * defaultMaxLogBytes
 	}
-	byteCount := (t.space.FreeBytes + t.log.GetSize()) / 4
-	if follower.hasExceededLogLimit {
-		byteCount = max(byteCount, t.space.FreeBytes+t.log.GetSize()-t.space.GetFloorBytes(diskspace.FloorGrowth)/8*9)
+	availableBytes, floorBytes := t.space.FreeBytes+t.log.GetSize(), t.space.GetLowSpaceBytes()
+	if !follower.hasExceededLogLimit {
+		return availableBytes / 4
 	}
-	return byteCount
+	if availableBytes < 2*floorBytes {
+		floorBytes = t.space.GetFloorBytes(diskspace.FloorGrowth)
+	}
+	return max(availableBytes/4, availableBytes-floorBytes/8*9)
 }

@@ -1,12 +1,14 @@
 package raftgroup
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
 )
@@ -85,12 +87,20 @@ func TestSnapshotSurvivesAWriteThatOutlastsTheTransferTimeout(t *testing.T) {
 }
 
 func TestSnapshotConvergesIfItsWritesExceedAQuarterOfTheFreeSpace(t *testing.T) {
+	require.NoError(t, checkSnapshotConverges(t, 8<<20))
+}
+
+func TestSnapshotConvergesIfItsWritesExceedTheFreeSpace(t *testing.T) {
+	knownissue.ExpectFailure(t, checkSnapshotConverges(t, 4<<20), "has not caught up")
+}
+
+func checkSnapshotConverges(t *testing.T, leaderFreeBytes int64) error {
 	c := startCluster(t, 3, Options{MaxLogBytes: 1 << 10, SnapshotChunkBytes: 16 << 10, SnapshotBytesPerSecond: 100 << 10})
 	leader, followers := c.waitForLeader(c.nodes)
 	c.isolateNode(followers[0])
 	c.commitRandomBytes(leader, 1<<20)
 	c.RunFor(5 * maintenanceInterval)
-	leader.setFreeBytes(8 << 20)
+	leader.setFreeBytes(leaderFreeBytes)
 	c.Filter = nil
 	var index uint64
 	for range 400 { // A snapshot takes 10 s, in which other shards write 4 MiB to the log.
@@ -98,5 +108,8 @@ func TestSnapshotConvergesIfItsWritesExceedAQuarterOfTheFreeSpace(t *testing.T) 
 		index = c.commitEntry(leader, []byte("x"))
 		c.RunFor(tickInterval)
 	}
-	require.Greater(t, followers[0].getGroup().GetAppliedIndex()+5, index)
+	if appliedIndex := followers[0].getGroup().GetAppliedIndex(); appliedIndex+5 < index {
+		return fmt.Errorf("the follower at index %d has not caught up with index %d", appliedIndex, index)
+	}
+	return nil
 }

@@ -39,7 +39,7 @@ func (h *Host) IsLowOnSpace() bool { return h.space.usage.IsLowOnSpace() }
 // startMeasurement runs in each tick. One second of writes can cross several floors of a small disk, so
 // only a disk that is not low on space is measured less often.
 func (m *spaceMonitor) startMeasurement() {
-	if m.isMeasuring || (!m.usage.IsLowOnSpace() && m.loop.GetTime()-m.measurementTime < maintenanceInterval) {
+	if m.isMeasuring || (m.hasBallast && !m.usage.IsLowOnSpace() && m.loop.GetTime()-m.measurementTime < maintenanceInterval) {
 		return
 	}
 	m.isMeasuring, m.measurementTime = true, m.loop.GetTime()

@@ -42,7 +42,7 @@ func TestOpenLeavesADueCompactionToTheFirstFlush(t *testing.T) {
 	require.NoError(t, db.Close())
 }
 
-// A compaction that outlives a failed Open divides by zero in the closed file cache.
+// A compaction that outlives a failed Open panics in the closed file cache.
 func TestFailedOpenStartsNoCompaction(t *testing.T) {
 	memory := vfs.NewCrashableMem()
 	options := newSmallTableOptions(memory)
