@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
@@ -119,6 +120,9 @@ func (m *ingestCommand) findClientData(a *applier) (isFound bool, err error) {
 	}
 	for after := m.HistoryFloor; ; {
 		changes, err := a.store.ReadChanges(&wire.ChangesRequest{After: after, MaxBytes: 1}, a.state.LastRevision)
+		if errors.Is(err, mvcc.ErrRevisionTooLarge) {
+			return true, nil
+		}
 		if err != nil || len(changes.Events) > 0 {
 			return true, err
 		}

@@ -58,7 +58,11 @@ func (r *replica) handleChanges(caller eventloop.Caller, request *wire.ChangesRe
 			if through <= request.After {
 				return &wire.ChangesReply{Through: request.After}, nil
 			}
-			return r.store.ReadChanges(request, through)
+			reply, err := r.store.ReadChanges(request, through)
+			if errors.Is(err, mvcc.ErrRevisionTooLarge) {
+				return &wire.ChangesReply{Header: wire.Header{Status: wire.StatusCompacted}, CompactRevision: request.After + 2}, nil
+			}
+			return reply, err
 		}, wire.StatusOK
 	})
 }

@@ -12,6 +12,7 @@ sources allow the merge. Each reply thus makes progress even if it is evicted at
 that assembles a revision which several sources share, as only an import's transactions do.
 
 The tester's lead about compressible values had a related cause: the read-ahead assumed a ratio of 2, and evicted itself. Reply limits now follow the measured ratio.
+Without that, `TestReplayOfCompressibleValuesReadsEachEventAboutOnce` reads 26,732 events to deliver 3,000.
 
 **Rejected.** A byte limit on exempt topics: those of a dead shard would fill it, and healthy ones would lose their guarantee.
 

@@ -41,14 +41,8 @@ func TestNearFullShardRefusesOnlyGrowth(t *testing.T) {
 	watch := c.openWatch(prefix, c.getRevision()+1)
 	deleteRevision := c.deleteKey(prefix + "0")
 	require.Equal(t, deleteRevision, watch.receiveEvents(1)[0].Kv.ModRevision)
-	// Only the gateway that has answered a Compact call is certain to know of it.
-	balancedClient := c.client
-	for _, endpoint := range c.endpoints {
-		c.client = harness.NewClient(t, []string{endpoint})
-		c.compactHistory(c.putKey(podsPrefix+"default/other-shard", "value"))
-		require.Positive(t, c.openWatch(prefix, 1).receiveResponse().CompactRevision)
-	}
-	c.client = balancedClient
+	c.compactHistory(c.putKey(podsPrefix+"default/other-shard", "value"))
+	require.Positive(t, c.openWatch(prefix, 1).receiveResponse().CompactRevision)
 
 	// Deletes and a compaction alone end the condition.
 	for index := 1; index < keyCount; index++ {

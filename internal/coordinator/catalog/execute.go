@@ -45,7 +45,10 @@ func (c *Client) Execute(task *eventloop.Task, command Command) (Result, error) 
 // against a fresh sequencer read. It takes effect once revision is Settings.MinRetention old. The
 // error is ErrAlreadyCompacted if revision is not above every earlier request and compaction.
 func (c *Client) Compact(task *eventloop.Task, revision domain.Revision) error {
-	_, err := c.Execute(task, requestCompaction{Revision: revision})
+	result, err := c.Execute(task, requestCompaction{Revision: revision})
+	if err == nil && c.view.GetState().CompactRevision >= revision {
+		c.waitForGateways(task, result.Version)
+	}
 	return err
 }
 

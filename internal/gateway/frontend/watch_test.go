@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
 func TestCancelsOfUnknownWatchesHoldNoMemory(t *testing.T) {
@@ -17,4 +18,16 @@ func TestCancelsOfUnknownWatchesHoldNoMemory(t *testing.T) {
 	}
 	f.waitUntil(t, func() bool { return f.dependencies.Gateway.GetStatistics().Watch.Streams == 1 })
 	f.runOnLoop(func() { assert.Zero(t, f.watchBacklog.GetUsed()) })
+}
+
+// clientv3 sends each create of a stream only after the response to the previous one.
+func TestSuccessiveCreatesWaitForNoTick(t *testing.T) {
+	f := startFixture(t, Options{})
+	for range 5 {
+		require.True(t, (<-f.client.Watch(f.ctx, podKey, clientv3.WithRev(1), clientv3.WithCreatedNotify())).Created)
+		f.server.SetPaced(true)
+		tickEnd := make(chan struct{})
+		f.runOnLoop(func() { f.server.ReadRequests(func() { close(tickEnd) }) })
+		<-tickEnd
+	}
 }

@@ -47,7 +47,7 @@ func (s *Server) ReadRequests(done func()) {
 		}
 	}
 	for _, w := range s.workers {
-		w.enqueue(nil, outputItem{callback: func() { w.tick.waiters, w.tick.hasTransfer = append(w.tick.waiters, finishWorker), false }})
+		w.enqueue(nil, outputItem{callback: func() { w.tick.startTick(finishWorker) }})
 		w.wakeOrRun()
 	}
 }
@@ -58,11 +58,23 @@ type workerTick struct {
 	// hasTransfer is set if the input or output of a connection has exceeded a buffer or a flow-control
 	// window since the last tick. Pacing would limit that transfer to one of those per tick.
 	hasTransfer bool
+	// unpacedTickCount is the number of ticks until the effect of Stream.ExpectRequest ends.
+	unpacedTickCount int
 	// waiters run after the next pass over the sockets.
 	waiters []func()
 }
 
-func (t *workerTick) shouldRead() bool { return !t.isPaced || t.hasTransfer || len(t.waiters) > 0 }
+// ExpectRequest declares that the client may send its next request only after the response to the current one. The
+// worker then reads its sockets at once for more than a whole tick, which would otherwise allow one such request.
+func (s *Stream) ExpectRequest() { s.connection.worker.tick.unpacedTickCount = 2 }
+
+func (t *workerTick) startTick(waiter func()) {
+	t.waiters, t.hasTransfer, t.unpacedTickCount = append(t.waiters, waiter), false, max(t.unpacedTickCount-1, 0)
+}
+
+func (t *workerTick) shouldRead() bool {
+	return !t.isPaced || t.hasTransfer || t.unpacedTickCount > 0 || len(t.waiters) > 0
+}
 
 func (t *workerTick) finishReading() {
 	for _, waiter := range t.waiters {

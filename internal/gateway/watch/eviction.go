@@ -53,7 +53,7 @@ func (h *Hub) evictStalledTopics(now time.Duration) {
 		switch {
 		case t.unmergedBytes == 0 || t.log.through > t.stallStart.revision:
 			t.stallStart = revisionSample{now, t.log.through}
-		case now-t.stallStart.time < stalledTopicTimeout || t == assembling:
+		case now-t.stallStart.time < stalledTopicTimeout || t == assembling || !t.hasLiveWatcher():
 		case t.unmergedBytes <= remainingBytes:
 			remainingBytes -= t.unmergedBytes
 		default:
@@ -103,12 +103,15 @@ func (t *topic) evictEvents() { t.evictEventsAbove(t.log.through) }
 
 // evictEventsAbove empties the log, drops the unmerged events above revision and suspends the topic.
 func (t *topic) evictEventsAbove(revision domain.Revision) {
+	size, readCount := t.getSize(), t.readCount
 	for _, s := range t.sources {
 		s.evictEventsAbove(revision)
 	}
 	t.trimLog(t.log.endOffset)
-	t.wasEvicted = true
-	t.setSuspended(true)
+	// Marking an unchanged topic would repeat the eviction without end.
+	if t.wasEvicted = true; !t.isSuspended || t.getSize() < size || t.readCount < readCount {
+		t.setSuspended(true)
+	}
 }
 
 // evictEventsAbove disconnects the source, and makes it end before its first event above revision. Without such an

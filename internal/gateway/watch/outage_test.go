@@ -9,6 +9,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/payload"
 )
 
 // resumeTypeWatches creates watches of typeSpan that each need a topic of their own.
@@ -61,10 +62,7 @@ func TestWatchesOfADeadShardReleaseTheirEventsAndReadThemOnce(t *testing.T) {
 func TestReplayOfManyRoutesWithLargeEventsStaysWithinTheLimit(t *testing.T) {
 	const routeCount = 100
 	m := newModel(t, 1, Options{BufferBytes: 8 << 20, CatchUpBytesPerSecond: 1 << 40})
-	for namespace := range routeCount {
-		m.routing = m.routing.Assign(getNamespaceSpan(100+namespace), domain.ShardID(1+namespace%modelShardCount))
-	}
-	m.updateState(func(state *cluster.State) { state.Routing = m.routing })
+	m.splitNamespaces(routeCount)
 	m.value = make([]byte, 1<<20)
 	for range 4 * routeCount {
 		m.put(100 + m.Random.IntN(routeCount))
@@ -107,4 +105,45 @@ func TestWatchesThatResumeTogetherDeliverLaterEvents(t *testing.T) {
 			c.requireComplete()
 		})
 	}
+}
+
+// Each route has a part of one imported revision.
+func TestSharedRevisionIsDeliveredOrExpiresItsWatches(t *testing.T) {
+	for routeCount, isExpired := range map[int]bool{12: false, 60: true} {
+		m := newModel(t, 1, Options{BufferBytes: 4 << 20})
+		m.revision, m.value = 10, make([]byte, 1<<20)
+		m.splitNamespaces(routeCount)
+		for namespace := range routeCount {
+			m.events = append(m.events, domain.Event{Current: domain.KeyValue{Key: getNamespacePrefix(100+namespace) + "a", ModRevision: m.revision, Version: 1, Value: m.value}})
+		}
+		for _, s := range m.shards {
+			s.closed = m.revision
+		}
+		c := m.openClient()
+		c.resumeTypeWatches(5)
+		require.False(t, m.RunUntil(5*time.Second, func() bool { return m.hub.getUsedBytes() > 24<<20 }))
+		c.requireComplete()
+		for _, w := range c.watches {
+			require.Equal(t, isExpired, w.compactRevision > m.revision)
+		}
+	}
+}
+
+// splitNamespaces gives routeCount namespaces, from number 100, a route each.
+func (m *model) splitNamespaces(routeCount int) {
+	for namespace := range routeCount {
+		m.routing = m.routing.Assign(getNamespaceSpan(100+namespace), domain.ShardID(1+namespace%modelShardCount))
+	}
+	m.updateState(func(state *cluster.State) { state.Routing = m.routing })
+}
+
+func TestReplayOfCompressibleValuesReadsEachEventAboutOnce(t *testing.T) {
+	m := newModel(t, 1, Options{BufferBytes: 8 << 20})
+	m.value = payload.Encode(make([]byte, 40<<10))
+	m.putEachMillisecond(2, 3, time.Second)
+	c := m.openClient()
+	c.create(Request{Span: getNamespaceSpan(2), StartRevision: 1})
+	m.RunFor(20 * time.Second)
+	c.requireComplete()
+	require.Less(t, m.readEventCount, len(m.events)*5/4)
 }

@@ -92,3 +92,45 @@ func TestWatchesAreExactUnderRandomFaults(t *testing.T) {
 		})
 	}
 }
+
+// The events exceed the memory, so topics are evicted all the time. No progress response revives a silent watch.
+func TestWatchesWithoutProgressAreExactUnderEvictions(t *testing.T) {
+	for seed := range uint64(6) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			m := newModel(t, seed, Options{BufferBytes: 2 << 20 << (seed % 3), CatchUpBytesPerSecond: 64 << 20})
+			m.LossRate, m.replyInterval = 0.03*float64(seed%2), time.Duration(seed%4)*time.Millisecond
+			clients, value := []*client{m.openClient(), m.openClient(), m.openClient()}, make([]byte, 3<<20)
+			for range 300 {
+				c, shard := clients[m.Random.IntN(len(clients))], m.shards[domain.ShardID(1+m.Random.IntN(modelShardCount))]
+				m.value = value[:len(value)>>m.Random.IntN(8)]
+				switch namespace, action := m.Random.IntN(randomNamespaceCount), m.Random.IntN(100); {
+				case action < 10:
+					request := m.drawRequest()
+					request.WithProgress = false
+					c.create(request)
+				case action < 14:
+					c.setPaused(!c.isPaused)
+				case action < 16:
+					m.moveNamespace(namespace, shard.id, m.DrawDuration(0, 50*time.Millisecond))
+				case action < 17:
+					shard.isDown = true
+					m.Schedule(m.DrawDuration(0, 6*time.Second), func() { shard.isDown = false })
+				case action < 20:
+					m.readDelay = time.Duration(m.Random.IntN(2)) * 2 * slowReadTimeout
+				default:
+					m.put(namespace)
+				}
+				m.RunFor(m.DrawDuration(0, 50*time.Millisecond))
+			}
+			m.readDelay = 0
+			for _, c := range clients {
+				c.setPaused(false)
+			}
+			m.RunFor(30 * time.Second)
+			for _, c := range clients {
+				c.requireComplete()
+			}
+			require.Zero(t, m.hub.GetStatistics().ExpiredWatches)
+		})
+	}
+}

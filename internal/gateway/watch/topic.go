@@ -104,6 +104,10 @@ func (t *topic) hasGaps() bool {
 	return slices.ContainsFunc(t.sources, func(s *source) bool { return len(s.gaps) > 0 })
 }
 
+func (t *topic) hasLiveWatcher() bool {
+	return slices.ContainsFunc(t.watchers, func(w *watcher) bool { return w.state == stateLive })
+}
+
 // isBehind reports whether the log waits for stored history.
 func (t *topic) isBehind() bool { return t.isSuspended || t.hasGaps() }
 

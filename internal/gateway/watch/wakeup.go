@@ -13,8 +13,7 @@ func (t *topic) hasWakeup() bool {
 	case len(t.sources) == 0: // The next routing table attaches it.
 		return true
 	case t.isBehind():
-		return slices.ContainsFunc(t.sources, func(s *source) bool { return s.isWaiting }) ||
-			!slices.ContainsFunc(t.watchers, func(w *watcher) bool { return w.state == stateLive })
+		return slices.ContainsFunc(t.sources, func(s *source) bool { return s.isWaiting }) || !t.hasLiveWatcher()
 	}
 	return !slices.ContainsFunc(t.sources, func(s *source) bool { return s.feed.isClosed || (s.getEnd() < t.target && !s.isWaiting) })
 }

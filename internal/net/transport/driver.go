@@ -185,6 +185,13 @@ func (d *Driver) Post(callback func()) {
 	}
 }
 
+// WakeLoop starts an idle loop on the posted callbacks without waiting for the next poll. It is safe on any goroutine.
+func (d *Driver) WakeLoop() {
+	if d.mailbox.poll(d.GetTime()) {
+		d.wake <- struct{}{}
+	}
+}
+
 // finishReading follows a reader's call of the mailbox, which returned isOwner.
 func (d *Driver) finishReading(isOwner bool, state *throttle) {
 	state.startTime.Store(int64(d.GetTime()))

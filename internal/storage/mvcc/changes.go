@@ -6,6 +6,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/payload"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
@@ -15,6 +16,33 @@ const skippedEntryCost = 8
 
 // maxChangeCount bounds the work of a call whose changes are small, since each needs a seek.
 const maxChangeCount = 2048
+
+// maxRevisionBytes bounds the decoded size of the changes that share a revision in one reply. Only an import brings
+// such revisions, and one response must hold all their events.
+const maxRevisionBytes = 16 << 20
+
+// ErrRevisionTooLarge means that the changes of a span at the first requested revision exceed maxRevisionBytes.
+var ErrRevisionTooLarge = errors.New("the changes of one revision are too large for a reply")
+
+// revisionMeter sums the events of the last revision that it was given.
+type revisionMeter struct {
+	revision              domain.Revision
+	eventCount, byteCount int
+}
+
+func (m *revisionMeter) addEvent(event *domain.Event) error {
+	if revision := event.Current.ModRevision; revision != m.revision {
+		*m = revisionMeter{revision: revision}
+	}
+	for _, version := range [...]*domain.KeyValue{&event.Current, &event.Previous} {
+		decodedLength, _ := payload.GetDecodedLength(version.Value) // The caller verifies the values.
+		m.byteCount += itemOverhead + len(version.Key) + max(decodedLength, len(version.Value))
+	}
+	if m.eventCount++; m.eventCount > 1 && m.byteCount > maxRevisionBytes {
+		return ErrRevisionTooLarge
+	}
+	return nil
+}
 
 // changeQuery selects the changes of span in (after, through].
 type changeQuery struct {
@@ -136,7 +164,7 @@ func (s *Store) readEvent(c change, versions *versionIterator, values *arena) (e
 
 // ReadChanges returns the events of the request's span above After and at or below through. It
 // sets Events, Through and HasMore, or else Status and CompactRevision. A reply with HasMore may
-// have no events, but its Through is above After.
+// have no events, but its Through is above After. The error may be ErrRevisionTooLarge.
 func (s *Store) ReadChanges(request *wire.ChangesRequest, through domain.Revision) (reply *wire.ChangesReply, err error) {
 	v := view{db: s.db}
 	defer v.close(&err)
@@ -166,13 +194,16 @@ func (s *Store) ReadChanges(request *wire.ChangesRequest, through domain.Revisio
 		return reply, nil
 	}
 	var values arena
+	var meter revisionMeter
 	query := changeQuery{span: span, after: after, through: through, maxBytes: getByteLimit(request.MaxBytes)}
 	query.visit = func(c change) (int, error) {
 		if c.revision < compactRevision {
 			return 0, ErrCompacted
 		}
 		event, err := s.readEvent(c, versions, &values)
-		reply.Events = append(reply.Events, event)
+		if reply.Events = append(reply.Events, event); err == nil {
+			err = meter.addEvent(&event)
+		}
 		return GetItemSize(&event.Current) + GetItemSize(&event.Previous), err
 	}
 	if isKey {
@@ -182,6 +213,9 @@ func (s *Store) ReadChanges(request *wire.ChangesRequest, through domain.Revisio
 	}
 	if errors.Is(err, ErrCompacted) {
 		return compacted, nil
+	}
+	if errors.Is(err, ErrRevisionTooLarge) && meter.revision-1 > after {
+		reply.Events, reply.Through, err = reply.Events[:len(reply.Events)-meter.eventCount], meter.revision-1, nil
 	}
 	reply.HasMore = reply.Through < through
 	return reply, err

@@ -1,0 +1,32 @@
+package catalog
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+)
+
+func TestCompactReturnsOnceOtherGatewaysKnowOfIt(t *testing.T) {
+	c := newTestCluster(t, 1)
+	c.settings.MinRetention = 0
+	gateway, other := c.startCluster(), c.startNode(11, cluster.RoleGateway)
+	c.waitUntil("the other gateway is registered", other.client.IsRegistered)
+	compactDuringPause := func(pause time.Duration) (requested, known domain.Revision) {
+		requested = c.allocateRevision(gateway, 1)
+		other.Pause(pause)
+		c.runTask(gateway, func(task *eventloop.Task) {
+			require.NoError(t, gateway.client.Compact(task, requested))
+			known = other.view.GetState().CompactRevision
+		})
+		return requested, known
+	}
+	requested, known := compactDuringPause(time.Second)
+	require.Equal(t, requested, known)
+	requested, known = compactDuringPause(time.Minute)
+	require.Less(t, known, requested, "a hung gateway must not block the compaction")
+}
