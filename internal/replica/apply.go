@@ -287,6 +287,9 @@ func (m *discardCommand) apply(a *applier, writer *mvcc.Writer, result *applyRes
 	if a.state.Move.ID != 0 {
 		return nil
 	}
+	if m.TracksUntypedKeys {
+		writer.TrackUntypedKeys()
+	}
 	hadImportedChanges := writer.HasImportedChanges()
 	isComplete, err := writer.Discard(m.CompactRevision, m.Limit, a.state.Elapsed)
 	result.hasEmptiedImportedLog = hadImportedChanges && !writer.HasImportedChanges()

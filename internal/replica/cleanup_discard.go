@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 )
 
@@ -73,15 +74,19 @@ func (d *discarder) proposeSteps(creditCount int) {
 	d.creditCount += creditCount
 	isIdle := d.creditCount == 0 && !d.requests.isBusy()
 	for ; d.creditCount >= maxDiscardLimit; d.creditCount -= maxDiscardLimit {
-		d.proposals.propose(&discardCommand{CompactRevision: revision, Limit: maxDiscardLimit}, func(*applyResult) {})
+		d.proposals.propose(d.newStep(revision, maxDiscardLimit), func(*applyResult) {})
 	}
 	switch {
 	case !d.isStepDue:
 	case isIdle:
-		d.proposePeriodicStep(&discardCommand{CompactRevision: revision, Limit: maxDiscardLimit}, idleDiscardInterval)
+		d.proposePeriodicStep(d.newStep(revision, maxDiscardLimit), idleDiscardInterval)
 	default:
-		d.proposePeriodicStep(&discardCommand{CompactRevision: revision, Limit: minDiscardLimit + d.creditCount}, busyDiscardInterval)
+		d.proposePeriodicStep(d.newStep(revision, minDiscardLimit+d.creditCount), busyDiscardInterval)
 	}
+}
+
+func (d *discarder) newStep(revision domain.Revision, limit int) *discardCommand {
+	return &discardCommand{CompactRevision: revision, Limit: limit, TracksUntypedKeys: d.loop.IsVersionActive(codec.Version5)}
 }
 
 func (d *discarder) proposePeriodicStep(step *discardCommand, interval time.Duration) {

@@ -161,12 +161,17 @@ func (*ingestCommand) getKind() uint8 { return kindIngest }
 type discardCommand struct {
 	CompactRevision domain.Revision
 	Limit           int
+	// TracksUntypedKeys selects mvcc.Writer.TrackUntypedKeys.
+	TracksUntypedKeys bool
 }
 
 // Code implements codec.Coder.
 func (m *discardCommand) Code(c *codec.Codec) {
 	codec.CodeInt(c, &m.CompactRevision)
 	codec.CodeInt(c, &m.Limit)
+	if c.RequireVersion(codec.Version5, m.TracksUntypedKeys) {
+		c.CodeBool(&m.TracksUntypedKeys)
+	}
 }
 
 func (*discardCommand) getKind() uint8 { return kindDiscard }

@@ -7,7 +7,6 @@ import (
 	"path"
 	"slices"
 	"sort"
-	"strings"
 	"time"
 )
 
@@ -284,13 +283,11 @@ func (c *checker) checkWatch(w watch) {
 }
 
 // checkWatchExpiry requires a compacted change after position in the range of the watch or, for a
-// watch on one key, in its namespace. For a watch on several types, docs/etcd-api.md allows any key.
+// watch on one key, in its namespace.
 func (c *checker) checkWatchExpiry(w watch, position int64) {
 	scope := w.keyRange
 	if scope == newSingleKeyRange(scope.start) {
 		scope = newPrefixRange(path.Dir(scope.start) + "/")
-	} else if typeName, _, _ := strings.Cut(strings.TrimPrefix(scope.start, rootPrefix), "/"); scope.end > newPrefixRange(rootPrefix+typeName+"/").end {
-		scope = newPrefixRange(rootPrefix)
 	}
 	compacted := c.getCompactionBefore(w.endTime)
 	changes := c.changeLog[findChangeAfter(c.changeLog, position):]

@@ -72,6 +72,7 @@ func TestCheckerDetectsPlantedErrors(t *testing.T) {
 		{"progress below an earlier event", "P3", func(h *history) { h.watches[0].notifications[2].revision = 19 }},
 		{"expired quiet watch", "expiry by range", func(h *history) { h.watches[1].keyRange = newPrefixRange(podPrefix + "b/") }},
 		{"expired watch of a quiet type", "expiry by range", func(h *history) { h.watches[1].keyRange = newPrefixRange(eventPrefix) }},
+		{"expired watch of several quiet types", "expiry by range", func(h *history) { h.watches[1].keyRange = keyRange{eventPrefix, podPrefix} }},
 		{"watch of several types expired above the compaction", "expiry by range", func(h *history) {
 			h.watches[1].keyRange, h.watches[1].startRevision = wideRange, 25
 		}},

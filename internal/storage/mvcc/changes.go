@@ -185,7 +185,7 @@ func (s *Store) ReadChanges(request *wire.ChangesRequest, through domain.Revisio
 	}
 	// Changes are discarded in order, so a key with a version at or below after has all later ones.
 	if after < stored.rootMark.Highest && (!isKey || !versions.seekVersion(span.Start, after)) {
-		if discarded, err := v.findDiscarded(&stored, s.layout.FindSpanScope(span)); err != nil || after < discarded {
+		if discarded, err := v.findDiscardedInSpan(&stored, s.layout, span); err != nil || after < discarded {
 			return compacted, err
 		}
 	}

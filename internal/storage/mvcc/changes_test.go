@@ -1,13 +1,16 @@
 package mvcc
 
 import (
+	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 	"github.com/rovana-cloud/kshard/internal/base/payload"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
@@ -28,4 +31,39 @@ func TestChangesEndBeforeAnOversizedRevision(t *testing.T) {
 	_, err := s.ReadChanges(&wire.ChangesRequest{After: reply.Through}, 1000)
 	require.ErrorIs(t, err, ErrRevisionTooLarge)
 	require.Len(t, s.readChanges(keyspace.NewPrefixSpan("/r/pods/1"), reply.Through, 1000).Events, 11)
+}
+
+func TestWatchOfSeveralTypesExpiresOnlyForItsOwnKeys(t *testing.T) {
+	span := keyspace.Span{Start: "/r/nodes/m", End: "/r/secrets/"}
+	for key, isExpired := range map[string]bool{
+		"/r/leases/a/k": false, "/r/secrets/a/k": false, keyspace.CompactionKey: false,
+		"/r/nodes/n": true, "/r/pods/a/k": true, "/r/other.io": true,
+	} {
+		source, destination := openTestStore(t, 0), openTestStore(t, 0)
+		source.tracksUntypedKeys = true
+		source.writeValue(key, 20, []byte("value"))
+		source.writeValue(key, 30, nil)
+		source.discardAll(100, 100, time.Second)
+		source.reopenDatabase()
+		chunk, _, err := source.Export(span, nil, 100, wire.MaxPageBytes)
+		require.NoError(t, err)
+		destination.importChunk(chunk)
+		for _, s := range []*testStore{source, destination} {
+			require.Equal(t, isExpired, s.readChanges(span, 29, 1000).Status == wire.StatusCompacted, key)
+			require.Equal(t, wire.StatusOK, s.readChanges(span, 30, 1000).Status, key)
+		}
+	}
+}
+
+// A store cannot tell such a key from one that was created and deleted, unless it remembers every deleted name.
+func TestWatchOfAnAbsentKeyExpiresForItsNamespace(t *testing.T) {
+	s := openTestStore(t, 0)
+	s.writeValue("/r/pods/a/other", 20, []byte("value"))
+	s.writeValue("/r/pods/a/other", 30, nil)
+	s.discardAll(100, 100, time.Second)
+	var violation error
+	if s.readChanges(keyspace.NewKeySpan("/r/pods/a/absent"), 10, 1000).Status == wire.StatusCompacted {
+		violation = errors.New("the watch of an absent key expired")
+	}
+	knownissue.ExpectFailure(t, violation, "absent key expired")
 }

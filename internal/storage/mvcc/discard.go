@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 )
 
@@ -18,6 +19,9 @@ func (w *Writer) Discard(compactRevision domain.Revision, limit int, elapsed tim
 		return false, err
 	}
 	w.updateState().raiseCompaction(compactRevision)
+	if w.marks.tracksUntypedKeys {
+		w.store.state.rootMark.startUntypedBounds()
+	}
 	isComplete, err = w.collectGarbage(max(limit, 1), elapsed)
 	return isComplete, w.finishCall(err)
 }
@@ -95,6 +99,8 @@ func (w *Writer) discardChanges(limit int, elapsed time.Duration) (count int, er
 		current.rootMark.Highest = max(current.rootMark.Highest, entry.revision)
 		if scope.Type != "" {
 			highest[getNarrowestPrefix(scope)] = entry.revision
+		} else {
+			current.rootMark.raiseUntypedBounds(w.store.layout, keyspace.NewKeySpan(key), &Mark{Highest: entry.revision})
 		}
 	}
 	if err := w.discardSegments(appendedBefore, current.discardedThrough[logAppended]); err != nil {

@@ -27,6 +27,7 @@ type testStore struct {
 	options           Options
 	pool              *engine.Pool
 	countsRecreations bool
+	tracksUntypedKeys bool
 }
 
 func newTestStore(t require.TestingT, blockKeyCount int, cache *Cache) *testStore {
@@ -100,6 +101,9 @@ func (s *testStore) writeValue(key string, revision domain.Revision, value []byt
 
 func (s *testStore) discardStep(revision domain.Revision, limit int, elapsed time.Duration) (isComplete bool) {
 	s.runWriter(func(w *Writer) (err error) {
+		if s.tracksUntypedKeys {
+			w.TrackUntypedKeys()
+		}
 		isComplete, err = w.Discard(revision, limit, elapsed)
 		return err
 	})

@@ -28,6 +28,8 @@ type Mark struct {
 	Floor domain.Revision
 	// updateTime is the shard's elapsed time at the last update, or zero if not yet known.
 	updateTime time.Duration
+	// untypedBounds of the whole key space are zero, or each above every discarded change in a group of keys without a type.
+	untypedBounds [untypedGroupCount]domain.Revision
 }
 
 // Code implements codec.Coder.
@@ -36,6 +38,11 @@ func (m *Mark) Code(c *codec.Codec) {
 	codec.CodeInt(c, &m.Highest)
 	codec.CodeInt(c, &m.Floor)
 	codec.CodeInt(c, &m.updateTime)
+	if c.RequireVersion(codec.Version5, m.hasUntypedBounds()) {
+		for group := range m.untypedBounds {
+			codec.CodeInt(c, &m.untypedBounds[group])
+		}
+	}
 }
 
 func getNarrowestPrefix(scope keyspace.Scope) string { return cmp.Or(scope.Namespace, scope.Type) }
@@ -86,7 +93,10 @@ func (t *markTable) updateMark(prefix string, seed domain.Revision) (*Mark, erro
 }
 
 // markWriter is the part of a Writer that changes the marks.
-type markWriter struct{ *storeChange }
+type markWriter struct {
+	*storeChange
+	tracksUntypedKeys bool
+}
 
 func (w markWriter) writeMark(mark *Mark) {
 	w.key, w.value = appendMarkKey(w.key[:0], mark.Prefix), codec.Append(w.value[:0], mark)
@@ -188,10 +198,14 @@ func (w markWriter) importMarks(span keyspace.Span, imported []Mark) error {
 	marks := w.view.openMarks()
 	for _, source := range imported {
 		current, highest := w.updateState(), max(source.Highest, source.Floor)
+		if source.hasUntypedBounds() {
+			current.rootMark.startUntypedBounds()
+		}
 		current.rootMark.Highest = max(current.rootMark.Highest, highest)
 		scope := w.store.layout.ParseScope(source.Prefix)
 		if scope.Type == "" {
 			current.rootMark.Floor = max(current.rootMark.Floor, source.Floor)
+			current.rootMark.raiseUntypedBounds(w.store.layout, span, &source)
 			continue
 		}
 		mark, err := marks.updateMark(scope.Type, 0)

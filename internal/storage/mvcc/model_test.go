@@ -243,7 +243,9 @@ func (m *model) discardHistory(t *rapid.T) {
 		m.shards[0].hasCoarseMarks, m.shards[1].hasCoarseMarks = true, true
 	}
 	limit, stepCount := rapid.IntRange(1, 20).Draw(t, "limit"), rapid.IntRange(1, 30).Draw(t, "stepCount")
+	tracksUntypedKeys := rapid.Bool().Draw(t, "tracksUntypedKeys")
 	for _, replica := range shard.replicas {
+		replica.tracksUntypedKeys = tracksUntypedKeys
 		for step := 0; step < stepCount && !replica.discardStep(shard.compactRevision, limit, m.elapsed); step++ {
 			require.Equal(t, shard.compactRevision, replica.GetCompactRevision())
 		}

@@ -81,7 +81,7 @@ type Writer struct {
 // still owns the batch and closes it after Commit.
 func (s *Store) NewWriter(batch *engine.Batch) *Writer {
 	w := &Writer{storeChange: storeChange{writerScratch: &s.scratch, store: s, batch: batch, view: view{db: s.db}}}
-	w.changeLog, w.marks = changeLogWriter{storeChange: &w.storeChange}, markWriter{&w.storeChange}
+	w.changeLog, w.marks = changeLogWriter{storeChange: &w.storeChange}, markWriter{storeChange: &w.storeChange}
 	w.deadlines = deadlineWriter{storeChange: &w.storeChange, lowestBucket: math.MaxUint64}
 	if s.isUncommitted {
 		w.err = errUncommitted
