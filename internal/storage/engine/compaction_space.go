@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"bytes"
 	"errors"
 	"math"
 	"reflect"
@@ -162,4 +163,21 @@ type reservedFile struct {
 func (f reservedFile) Close() error {
 	defer f.reservation.Release()
 	return f.File.Close()
+}
+
+// listPartEnds divides [start, end) so that each part has a quarter of the free space in the tables of the last level.
+func (d *DB) listPartEnds(start, end []byte) (ends [][]byte) {
+	if d.pool.account == nil {
+		return [][]byte{end}
+	}
+	levels, _ := d.stored.SSTables() // It fails only with options.
+	usage, byteCount := d.pool.account.MeasureUsage(), int64(0)
+	for _, table := range levels[len(levels)-1] {
+		key := table.Smallest.UserKey
+		if !usage.HasFreeBytes(4*byteCount) && bytes.Compare(start, key) < 0 && bytes.Compare(key, end) < 0 {
+			ends, byteCount = append(ends, key), 0
+		}
+		byteCount += int64(table.Size)
+	}
+	return append(ends, end)
 }

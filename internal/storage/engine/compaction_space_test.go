@@ -99,3 +99,22 @@ func TestCompactionThatDoesNotFitIsAbandoned(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, value, interleavedValueSize)
 }
+
+func TestCompactionOfLargeTablesProceedsInParts(t *testing.T) {
+	db, disk := openInterleavedDB(t, 6<<20, 1<<20)
+	compactOnDisk := func(totalBytes int64) {
+		disk.mutex.Lock()
+		disk.totalBytes, disk.maxUsedBytes = totalBytes, 0
+		disk.mutex.Unlock()
+		require.NoError(t, db.Compact(t.Context(), []byte{0}, []byte{0xff}))
+	}
+	compactOnDisk(64 << 20)
+	batch := db.NewBatch()
+	for number := 0; number < interleavedKeyCount; number += 4 {
+		batch.Delete(formatNumber(number))
+	}
+	require.NoError(t, batch.Commit())
+	compactOnDisk(6 << 20)
+	require.Less(t, disk.getMaxUsedBytes(), int64(11<<19))
+	require.Less(t, db.GetDiskUsage(), int64(7<<19))
+}

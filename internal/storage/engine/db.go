@@ -135,9 +135,16 @@ func (d *DB) Compact(ctx context.Context, start, end []byte) error {
 	if err := d.Flush(); err != nil {
 		return err
 	}
-	// Otherwise the scrub may or may not find the replaced files, and a simulation's seed does not determine its run.
-	defer d.stored.TestOnlyWaitForCleaning()
-	return d.stored.Compact(ctx, start, end, d.splitsCompactions)
+	for _, partEnd := range d.listPartEnds(start, end) {
+		err := d.stored.Compact(ctx, start, partEnd, d.splitsCompactions)
+		// The next part needs the space. Also, the scrub may or may not find the replaced files otherwise,
+		// and a simulation's seed would not determine its run.
+		if d.stored.TestOnlyWaitForCleaning(); err != nil {
+			return err
+		}
+		start = partEnd
+	}
+	return nil
 }
 
 // flushUntilClosed is Flush for a goroutine that Close does not wait for. The next commit reports an error.
