@@ -39,18 +39,23 @@ func (g *Group) GetFullestDisk() diskspace.Usage {
 	fullest := g.host.space.usage
 	for _, id := range g.applied.Voters {
 		usage := g.peers.getPeer(id).usage
-		if usage.TotalBytes > 0 && fullest.HasFreeBytes(usage.FreeBytes) && g.peers.canStoreEntries(id) && !g.shouldWithholdEntries(id) {
+		if usage.TotalBytes > 0 && fullest.HasFreeBytes(usage.FreeBytes) && g.peers.canStoreEntries(id) && !g.peers.getPeer(id).areEntriesWithheld {
 			fullest = usage
 		}
 	}
 	return fullest
 }
 
-// shouldWithholdEntries reports whether the peer has no room for entries, and a quorum has much more. The
-// catalog is exempt, because it does not grow with the load.
-func (g *Group) shouldWithholdEntries(id domain.ReplicaID) bool {
-	return g.peers.getPeer(id).usage.IsBelow(diskspace.FloorAppend) && g.Shard != domain.CatalogShard &&
-		g.applied.hasQuorum(func(voter domain.ReplicaID) bool { return g.hasSpace(voter, diskspace.FloorSnapshot) })
+// shouldWithholdEntries reports whether the peer is almost out of space, and either a quorum has much more or the
+// entries after previousIndex do not fit. The catalog is exempt, because it does not grow with the load.
+func (g *Group) shouldWithholdEntries(id domain.ReplicaID, previousIndex uint64) bool {
+	// An entry takes space in the log and in the database, and the peer has other replicas.
+	const backlogDivisor = 4
+	known := g.peers.getPeer(id)
+	known.areEntriesWithheld = known.usage.IsBelow(diskspace.FloorAppend) && g.Shard != domain.CatalogShard &&
+		(g.applied.hasQuorum(func(voter domain.ReplicaID) bool { return g.hasSpace(voter, diskspace.FloorSnapshot) }) ||
+			(previousIndex < g.applied.Index && g.host.log.FindSuffix(g.ID, known.usage.FreeBytes/backlogDivisor) > previousIndex+1))
+	return known.areEntriesWithheld
 }
 
 // transferIfOutOfSpace passes the leadership to a voter with space, before the leader's disk makes the group refuse growth.

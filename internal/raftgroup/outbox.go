@@ -31,7 +31,7 @@ type outbox struct {
 		isDiskVerified() bool
 		GetDiskUsage() diskspace.Usage
 	}
-	shouldWithholdEntries func(to domain.ReplicaID) bool
+	shouldWithholdEntries func(to domain.ReplicaID, previousIndex uint64) bool
 
 	offerSnapshot     func(to domain.ReplicaID)
 	readEntryChecksum func(index, term uint64) uint32
@@ -62,7 +62,7 @@ func (o *outbox) transmitRaftMessage(message *raftpb.Message) {
 		return
 	}
 	to := domain.ReplicaID(message.GetTo())
-	if len(message.Entries) > 0 && o.shouldWithholdEntries(to) {
+	if len(message.Entries) > 0 && o.shouldWithholdEntries(to, message.GetIndex()) {
 		return // To raft, the message is lost.
 	}
 	encoded := newRaftMessage(o.newPeerHeader(to, message.GetTerm()), message)

@@ -20,6 +20,8 @@ type peer struct {
 	isNearFull  bool
 	// usage is zero unless the peer is near full and format version 5 is active.
 	usage diskspace.Usage
+	// areEntriesWithheld is the last result of Group.shouldWithholdEntries.
+	areEntriesWithheld bool
 	// needsSnapshot is true from the offer of a snapshot until the peer accepts an append. snapshotBytes
 	// is what it has acknowledged of its last transfer.
 	needsSnapshot bool

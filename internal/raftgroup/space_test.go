@@ -163,3 +163,19 @@ func TestLargeUncommittedTailDoesNotRetainTheLog(t *testing.T) {
 		})
 	}
 }
+
+func TestReplicaThatIsOutOfSpaceReceivesNoBacklogThatExceedsItsSpace(t *testing.T) {
+	c := startCluster(t, 3, Options{MaxLogBytes: 1 << 30})
+	leader, followers := c.waitForLeader(c.nodes)
+	getFreeBytes := followers[0].setFreeBytes(400 << 10)
+	c.RunFor(2 * maintenanceInterval)
+	c.commitEntry(leader, []byte("withheld"))
+	c.isolateNode(followers[1])
+	c.commitEntry(leader, []byte("needs the replica"))
+
+	c.Filter = nil
+	c.RunFor(maintenanceInterval)
+	c.commitRandomBytes(leader, 1<<20)
+	c.isolateNode(followers[1])
+	require.False(t, c.RunUntil(testTimeout, func() bool { return getFreeBytes() <= 0 }), "the disk is full")
+}
