@@ -11,6 +11,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/raftgroup"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 	"github.com/rovana-cloud/kshard/internal/storage/mvcc"
 )
@@ -87,4 +88,25 @@ func TestKnownIssueMoveCopiesAnAlteredRecord(t *testing.T) {
 		}
 	}
 	knownissue.ExpectFailure(t, violation, "version 2")
+}
+
+func TestFeedOfADisputedReplicaEndsBelowTheEntryThatItOmits(t *testing.T) {
+	c := startCluster(t)
+	revision, follower := c.putKey(), c.followers[0]
+	for index, node := range append(c.followers, c.leader) {
+		require.NoError(t, node.service.findReplica(testShard).db.Set([]byte("\x01record"), []byte{byte(index)}))
+	}
+	r := follower.service.findReplica(testShard)
+	for !c.RunUntil(time.Second, r.group.IsDisputed) {
+		require.Less(t, c.GetTime(), time.Minute)
+		c.openFeed(follower, 1)
+	}
+	require.NotEmpty(t, r.feeds)
+	result := &applyResult{state: r.state}
+	result.state.LastRevision = revision + 1000
+	follower.Run(func() { r.OnApplied(raftgroup.Entry{}, result) })
+	c.RunFor(tickInterval)
+	for _, update := range c.updates {
+		require.Less(t, update.Through, result.state.LastRevision)
+	}
 }

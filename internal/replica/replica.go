@@ -129,9 +129,16 @@ func (r *replica) tick() {
 	}
 }
 
+// endDisputedFeeds sends no last update, since that would cover the applied entry whose events are not published.
 func (r *replica) endDisputedFeeds() {
-	if r.group.IsDisputed() {
-		r.endFeeds(wire.StatusBusy, func(*feed) bool { return true })
+	if !r.group.IsDisputed() {
+		return
+	}
+	for _, f := range r.orderedFeeds {
+		if !f.isEnded {
+			r.sendFeedEnd(f.feedKey, wire.StatusBusy)
+			r.removeFeed(f)
+		}
 	}
 }
 
