@@ -41,7 +41,7 @@ B and C have the same bytes in both cases, so only a node outside the group can 
 | A majority of the coordinators, counting the starting node | Right for storage nodes. For the catalog, B and C are such a majority: 6 of 8 seeds failed. |
 | The same, and for such a coordinator three fixed storage nodes | They may share a zone with the dead coordinator |
 | The same, with half of all storage nodes | Chosen |
-| Acknowledge a write only once its mark is on the witnesses or all replicas have it | Exact for copies of running nodes too. Not built: each write would wait for its slowest replica, or for a round trip and an fsync on the coordinators. |
+| Acknowledge a write only once its mark is on the witnesses or all replicas have it | Exact for copies of running nodes too. Rejected at first, since each write waits for its slowest replica, or for a round trip and an fsync on the coordinators. [Built later](bugs/J1-volume-snapshot.md), in place of the forwarding below. |
 
 Each further part closes one gap:
 

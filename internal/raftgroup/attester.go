@@ -25,6 +25,8 @@ type attester struct {
 	// waiters run once, after the next reply or after witnessRetryInterval.
 	waiters    []attestationWaiter
 	retryTimer *eventloop.Timer
+	// isStalled is true if there were waiters at the last warnOfAbsentWitnesses, and no mark has been attested since.
+	isStalled bool
 	// triggerWaiters calls runWaiters after the current batch of events.
 	triggerWaiters func()
 }
@@ -109,9 +111,20 @@ func (a *attester) countWitnesses(witnesses Witnesses, owner domain.NodeID, prog
 		return progress.witnesses[node] != nil && progress.witnesses[node].storedSequence >= sequence
 	}
 	if sequence > progress.attestedSequence && witnesses.hasWriteQuorum(owner, hasStored) {
-		progress.attestedSequence = sequence
+		progress.attestedSequence, a.isStalled = sequence, false
 		a.triggerWaiters()
 	}
+}
+
+// warnOfAbsentWitnesses runs every witnessWarningInterval, and reports if waiters have got no attestation in that time.
+func (a *attester) warnOfAbsentWitnesses() {
+	if progress := a.progress[a.loop.ID]; a.isStalled && len(a.waiters) > 0 && progress != nil {
+		absent := slices.DeleteFunc(a.getWitnesses().listNodes(a.loop.ID), func(node domain.NodeID) bool {
+			return progress.witnesses[node] == nil || progress.witnesses[node].unansweredCount == 0
+		})
+		a.loop.Logger.Warn("votes and commits wait for witnesses; start the absent ones, with an empty disk if theirs is lost", "absent", absent)
+	}
+	a.isStalled = len(a.waiters) > 0
 }
 
 func (a *attester) runWaiters() {

@@ -38,6 +38,7 @@ func (h *Host) startWitness() {
 		}
 	})
 	h.loop.RunEvery(witnessWarningInterval, diskCheck{h}.warnOfSuspectReplicas)
+	h.loop.RunEvery(witnessWarningInterval, h.attester.warnOfAbsentWitnesses)
 }
 
 // diskCheck compares the disk of a starting host with the marks that other nodes have of it.

@@ -61,6 +61,7 @@ func TestBlockLevelRollbackRightAfterAWriteLosesNothing(t *testing.T) {
 	options := clusterOptions{shardCount: accidentShardCount, storageNodeCount: 3, diskBytes: 512 << 20}
 	a := &accident{testCluster: startCluster(t, options), role: storageRole, markers: map[string]string{}}
 	a.placeMarkers()
+	a.writeMarkers()
 	holder, victim, lagging := a.listMembers()
 	killNodes(lagging)
 	time.Sleep(3 * time.Second) // The elections end, and idle replicas store their commit indexes.
