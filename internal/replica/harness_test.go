@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
@@ -76,8 +77,11 @@ type testCluster struct {
 	lastAttempt uint64
 }
 
-func startCluster(t *testing.T) *testCluster {
+func startCluster(t *testing.T) *testCluster { return startClusterInVersion(t, codec.MaxVersion) }
+
+func startClusterInVersion(t *testing.T, version codec.Version) *testCluster {
 	c := &testCluster{World: world.New(1), t: t}
+	c.InitialVersion = version
 	t.Cleanup(c.Close)
 	c.client = c.StartNode(clientNode)
 	c.client.Run(func() {

@@ -136,7 +136,7 @@ func TestReplicaWithAnAlteredKeyIsRebuilt(t *testing.T) {
 }
 
 func TestValueThatIsAlteredInAnAppendIsRepairedWithoutARead(t *testing.T) {
-	c := startCluster(t)
+	c := startClusterInVersion(t, codec.Version4) // In later versions the follower drops the append.
 	c.putKey()
 	c.AlterMessage = func(message wire.Message, data []byte) {
 		_, isWrite := message.(*wire.WriteRequest)
