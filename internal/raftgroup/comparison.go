@@ -78,6 +78,9 @@ func (r *comparer) requestComparison() {
 	r.joinComparison(id, r.core.GetLastIndex())
 }
 
+// RequestComparison makes a leader compare the state of all members, unless it is doing so.
+func (g *Group) RequestComparison() { g.comparer.requestComparison() }
+
 // requestSnapshotComparison asks the leader for a comparison while the database is a copy that has been in
 // none. Until then, the group has one independent vote less.
 func (r *comparer) requestSnapshotComparison(leader domain.ReplicaID) {

@@ -58,6 +58,16 @@ func (c *raftCore) GetAppliedIndex() uint64 { return c.applied.Index }
 // GetLastIndex returns the last index of the leader's log.
 func (c *raftCore) GetLastIndex() uint64 { return c.lastIndex }
 
+// ListOtherVoterNodes returns the nodes of the voters besides this replica.
+func (c *raftCore) ListOtherVoterNodes() (nodes []domain.NodeID) {
+	for _, id := range c.applied.Voters {
+		if id != c.ID {
+			nodes = append(nodes, id.GetNode())
+		}
+	}
+	return nodes
+}
+
 // GetVoterCount returns the number of voters.
 func (c *raftCore) GetVoterCount() int { return len(c.applied.Voters) }
 

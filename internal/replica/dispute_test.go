@@ -73,21 +73,29 @@ func TestKnownIssueAlteredRecordIsServedUntilAComparison(t *testing.T) {
 	knownissue.ExpectFailure(t, checkFirstVersion(c.readKey()), "version 2")
 }
 
-func TestKnownIssueMoveCopiesAnAlteredRecord(t *testing.T) {
+func TestMoveExportsOnlyWhatASecondReplicaHas(t *testing.T) {
 	c := startCluster(t)
 	c.alterVersionNumber()
 	c.runMoveStep(wire.StepPrepare)
-	var violation error
-	for progress := (copyProgress{}); progress.Through == 0; {
-		reply, isExported := c.callNode(c.leader, &exportRequest{Target: wire.Target{Shard: testShard}, Move: 1, Progress: progress, ScanBytes: 1 << 20}).(*exportReply)
-		if !isExported {
-			break
+	exportVersions := func() (versions []domain.StoredVersion) {
+		for progress := (copyProgress{}); progress.Through == 0; {
+			reply, isExported := c.callNode(c.leader, &exportRequest{Target: wire.Target{Shard: testShard}, Move: 1, Progress: progress, ScanBytes: 1}).(*exportReply)
+			if !isExported {
+				break
+			}
+			progress, versions = reply.Progress, append(versions, reply.Chunk.Versions...)
 		}
-		if progress = reply.Progress; len(reply.Chunk.Versions) > 0 {
-			violation = checkFirstVersion(reply.Chunk.Versions[0].KeyValue)
-		}
+		return versions
 	}
-	knownissue.ExpectFailure(t, violation, "version 2")
+	require.Empty(t, exportVersions())
+
+	// The refusal has started a comparison, which stops the leader.
+	c.RunFor(time.Second)
+	require.False(t, c.leader.isLeader())
+	c.waitForLeader(c.followers)
+	versions := exportVersions()
+	require.Len(t, versions, 1)
+	require.NoError(t, checkFirstVersion(versions[0].KeyValue))
 }
 
 func TestFeedOfADisputedReplicaEndsBelowTheEntryThatItOmits(t *testing.T) {

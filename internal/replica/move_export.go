@@ -92,6 +92,9 @@ type chunkExport struct {
 	reached domain.Revision
 	// growthBytes is the size of the covered writes outside tailSpan.
 	growthBytes int
+	// storedPart describes the versions that came from the database, and storedChecksum is their sumChecksums.
+	storedPart     exportChecksumRequest
+	storedChecksum uint64
 }
 
 func newChunkExport(source *state, progress copyProgress) *chunkExport {
@@ -127,6 +130,7 @@ func (e *chunkExport) readStoredTail(store *mvcc.Store) error {
 	chunk, reached, err := store.ExportChanges(e.tailSpan, e.Progress.getRevision(), e.lastRevision, e.maxBytes)
 	if err == nil {
 		e.Chunk.Versions, e.reached = chunk.Versions, reached
+		e.storedPart.HasStoredTail, e.storedChecksum = true, sumChecksums(chunk.Versions)
 	}
 	return err
 }
@@ -144,6 +148,7 @@ func (e *chunkExport) continueScan(store *mvcc.Store, scanBytes int) error {
 	if err != nil {
 		return err
 	}
+	e.storedPart.ScanBytes, e.storedPart.EndCursor, e.storedChecksum = maxBytes, cursor, e.storedChecksum+sumChecksums(chunk.Versions)
 	e.ThrottledBytes = max(sumVersionBytes(chunk.Versions)-int64(e.growthBytes), 0)
 	chunk.Versions = slices.Concat(chunk.Versions, e.Chunk.Versions)
 	if e.Chunk, e.Progress.Cursor = *chunk, cursor; cursor == nil {

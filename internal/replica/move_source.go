@@ -106,7 +106,11 @@ func (s *moveSource) exportChunk(request *exportRequest, done func(*exportReply,
 		export.CommitLatency = s.probeCommitLatency()
 	}
 	isBuffered := export.readBufferedTail(&s.outgoing)
-	reply := func() {
+	reply := func(isConfirmed bool) {
+		if !isConfirmed {
+			done(nil, wire.StatusBusy)
+			return
+		}
 		if !s.verifier.verifyReply(&export.exportReply) {
 			s.outgoing = outgoingMove{} // The value may have been altered in its buffer.
 			done(nil, wire.StatusBusy)
@@ -120,7 +124,7 @@ func (s *moveSource) exportChunk(request *exportRequest, done func(*exportReply,
 		done(&export.exportReply, wire.StatusOK)
 	}
 	if isBuffered && request.Progress.Through != 0 {
-		reply()
+		reply(true)
 		return
 	}
 	var isCompacted bool
@@ -138,7 +142,7 @@ func (s *moveSource) exportChunk(request *exportRequest, done func(*exportReply,
 		return err
 	}, func(isValid bool) {
 		if isValid && !isCompacted {
-			reply()
+			s.confirmExport(request.Move, export, reply)
 		} else {
 			done(nil, wire.StatusBusy)
 		}

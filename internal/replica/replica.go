@@ -23,11 +23,12 @@ type replica struct {
 	state    state
 	isClosed bool
 	// leader is nil unless the group leads.
-	leader          *leader
-	keys            *keyReader
-	repairer        *raftgroup.RecordRepairer
-	unreportedReads followerReads
-	discardLag      measure.LagTracker
+	leader           *leader
+	keys             *keyReader
+	repairer         *raftgroup.RecordRepairer
+	unreportedReads  followerReads
+	discardLag       measure.LagTracker
+	isCheckingExport bool
 
 	closingState
 	lagState

@@ -91,6 +91,7 @@ func NewService(loop *eventloop.Loop, host *raftgroup.Host, view *cluster.View, 
 	handleOnReplica(s, refuseIfDisputed((*replica).handleScan))
 	handleOnReplica(s, refuseIfDisputed((*replica).handleChanges))
 	handleOnReplica(s, (*replica).handleClosedNotice)
+	handleOnReplica(s, (*replica).handleExportChecksum)
 	handleOnReplica(s, (*replica).handleSurvivorRequest)
 	handleOnReplica(s, (*replica).handleUnsubscribe)
 	eventloop.Handle(loop, func(caller eventloop.Caller, request *wire.Subscribe) {

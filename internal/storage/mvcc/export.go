@@ -55,13 +55,16 @@ func (s *Store) Export(span keyspace.Span, cursor []byte, through domain.Revisio
 		next, err = exportMarks(&v, chunk, cmp.Or(s.layout.ParseScope(span.Start).Type, span.Start), maxBytes)
 	case cursor[0] == tableMarks:
 		next, err = exportMarks(&v, chunk, string(cursor[1:]), maxBytes)
-	case cursor[0] >= tableVersions:
+	case IsVersionCursor(cursor):
 		next, err = exportVersions(&v, chunk, cursor, through, maxBytes)
 	default:
 		err = fmt.Errorf("export cursor %q did not come from Export", cursor)
 	}
 	return chunk, next, err
 }
+
+// IsVersionCursor reports whether Export continues from cursor with versions, in descending order of EncodeRecordKey.
+func IsVersionCursor(cursor []byte) bool { return len(cursor) > 0 && cursor[0] >= tableVersions }
 
 // GetExportedSpan returns the part of span that Export does not visit from cursor on. isFound is
 // false if that part is empty.
