@@ -130,6 +130,7 @@ func (g *Group) tick() {
 		}
 		g.scheduleReady()
 	}
+	g.peers.recordAppliedIndex()
 	g.sender.expireTransfers()
 	g.leaderWaiters.answerDueWaiters()
 	g.comparer.requestSnapshotComparison(g.leader)

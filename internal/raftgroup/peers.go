@@ -1,6 +1,7 @@
 package raftgroup
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -44,6 +45,13 @@ type peerSet struct {
 	loop      *eventloop.Loop
 	core      *raftCore
 	peersByID map[domain.ReplicaID]*peer
+	// appliedIndexes has the applied index at each of the last ticks, newest first.
+	appliedIndexes [50]uint64
+}
+
+func (s *peerSet) recordAppliedIndex() {
+	copy(s.appliedIndexes[1:], s.appliedIndexes[:])
+	s.appliedIndexes[0] = s.core.applied.Index
 }
 
 func (s *peerSet) getPeer(id domain.ReplicaID) *peer {
@@ -85,7 +93,12 @@ func (s *peerSet) areAllVotersActive() bool {
 	return !slices.ContainsFunc(s.core.applied.Voters, func(id domain.ReplicaID) bool { return !s.isPeerActive(id) })
 }
 
+// isCaughtUp allows for the entries that the other members commit during two round trips to a distant one.
 func (s *peerSet) isCaughtUp(id domain.ReplicaID, progress *tracker.Progress) bool {
 	const maxLagEntries = 64
-	return s.isPeerActive(id) && progress.State == tracker.StateReplicate && progress.Match+maxLagEntries >= s.core.applied.Index
+	requiredIndex := s.core.applied.Index
+	if tickCount := min(int(2*s.loop.GetPath(id.GetNode()).RoundTrip/tickInterval), len(s.appliedIndexes)-1); tickCount > 0 {
+		requiredIndex = cmp.Or(s.appliedIndexes[tickCount], requiredIndex)
+	}
+	return s.isPeerActive(id) && progress.State == tracker.StateReplicate && progress.Match+maxLagEntries >= requiredIndex
 }

@@ -12,7 +12,7 @@ const (
 	maxBufferedBytes = 64 << 20
 	// After the tail has been incomplete for maxLagDuration, the source admits only half a chunk
 	// of writes to the span per export, for the rest of the move. The limit does not apply while
-	// no export has been answered for writeLimitLifetime.
+	// no export has been answered for writeLimitLifetime plus four round trips to the destination.
 	maxLagDuration     = 10 * time.Second
 	writeLimitLifetime = 500 * time.Millisecond
 )
@@ -40,6 +40,7 @@ type outgoingMove struct {
 	// exportTime is the time of the last export, and caughtUpTime of the last with a complete tail.
 	exportTime, caughtUpTime time.Duration
 	isLimitingWrites         bool
+	roundTrip                time.Duration
 	// admissibleBytes is what remains of the limit until the next export.
 	admissibleBytes int
 }
@@ -86,7 +87,7 @@ func (o *outgoingMove) visitChanges(after, lastRevision domain.Revision, maxByte
 
 func (o *outgoingMove) recordExport(now time.Duration, isTailComplete bool, chunkBytes int) {
 	// An absent destination is not a slow one.
-	if isTailComplete || now-o.exportTime > exportTimeout {
+	if isTailComplete || now-o.exportTime > exportTimeout+4*o.roundTrip {
 		o.caughtUpTime = now
 	}
 	o.exportTime, o.admissibleBytes = now, chunkBytes/2
@@ -95,7 +96,7 @@ func (o *outgoingMove) recordExport(now time.Duration, isTailComplete bool, chun
 
 // admitWrite reports whether a write of byteCount bytes to the moving span may proceed.
 func (o *outgoingMove) admitWrite(now time.Duration, byteCount int) bool {
-	if o.isLimitingWrites && o.admissibleBytes <= 0 && now-o.exportTime < writeLimitLifetime {
+	if o.isLimitingWrites && o.admissibleBytes <= 0 && now-o.exportTime < writeLimitLifetime+4*o.roundTrip {
 		return false
 	}
 	o.admissibleBytes -= byteCount

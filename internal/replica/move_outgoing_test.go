@@ -82,3 +82,13 @@ func TestWritesAreLimitedOnlyForADestinationThatStaysBehind(t *testing.T) {
 	require.False(t, outgoing.admitWrite(now, 1))
 	require.True(t, outgoing.admitWrite(now+writeLimitLifetime, 1), "the destination has stopped")
 }
+
+func TestWriteLimitOutlastsTheRoundTripToADistantDestination(t *testing.T) {
+	const roundTrip = 700 * time.Millisecond
+	outgoing, now := &outgoingMove{move: testMoveID, roundTrip: roundTrip}, time.Duration(0)
+	for ; now < 2*maxLagDuration; now += 3 * roundTrip {
+		outgoing.recordExport(now, false, maxTailBytes)
+	}
+	require.True(t, outgoing.admitWrite(now, maxTailBytes))
+	require.False(t, outgoing.admitWrite(now, 1))
+}

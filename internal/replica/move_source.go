@@ -65,6 +65,8 @@ func (s *moveSource) serveNextExport(queue *exportQueue) {
 	finish := func(reply *exportReply, status wire.Status) {
 		if status == wire.StatusOK {
 			queue.move, queue.progress = call.request.Move, reply.Progress
+			s.outgoing.roundTrip = s.loop.GetPath(call.caller.Node).RoundTrip
+			s.loop.GetPeer(call.caller.Node).Direct.ExpectReply() // The destination may be no Raft peer, and is then pinged only on demand.
 			s.loop.Reply(call.caller, reply)
 		} else {
 			s.leader.refuse(call.caller, status)

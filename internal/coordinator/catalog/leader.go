@@ -45,6 +45,8 @@ type leader struct {
 	client    *Client
 	machine   *machine
 	startTime time.Duration
+	// runTime is the time of the last getRunTime, and pauseDuration sums the pauses of this process in the term.
+	runTime, pauseDuration time.Duration
 	// startElapsed is the replicated elapsed time at startTime.
 	startElapsed time.Duration
 	// termTimeline has a sample per minSampleInterval of this term. It is not replicated, and no command uses it.
@@ -118,6 +120,7 @@ func (l *leader) recordSamples(task *eventloop.Task) {
 	c := l.client
 	for lastTime := l.startTime - maxSampleInterval; ; {
 		task.Sleep(minSampleInterval)
+		l.getRunTime()
 		current := eventloop.Await(task, func(resolve func(sequencer.Range)) { c.options.Sequencer.Allocate(0, resolve) })
 		next := sample{Elapsed: l.getElapsed(), Revision: current.Last}
 		// The compaction revision itself is still readable.
@@ -130,6 +133,17 @@ func (l *leader) recordSamples(task *eventloop.Task) {
 		lastTime = c.loop.GetTime()
 		l.proposeCommand(recordSample{Sample: next})
 	}
+}
+
+// getRunTime returns the loop's time without the pauses of this process, during which the silence of
+// other nodes says nothing about them. It must be called every minSampleInterval.
+func (l *leader) getRunTime() time.Duration {
+	now := l.client.loop.GetTime()
+	if gap := now - max(l.runTime, l.startTime); gap > 2*minSampleInterval {
+		l.pauseDuration += gap - minSampleInterval
+	}
+	l.runTime = now
+	return now - l.pauseDuration
 }
 
 func (l *leader) getElapsed() time.Duration {
@@ -202,7 +216,7 @@ func (l *leader) answerProposal(applied *appliedEntry) {
 
 func (c *Client) handleHeartbeat(caller eventloop.Caller, request *heartbeatRequest) {
 	if l := c.findLeader(caller, request.position); l != nil {
-		l.heartbeats[caller.Node] = heartbeat{arrivalTime: c.loop.GetTime(), report: request.Report, catalogVersion: request.Version}
+		l.heartbeats[caller.Node] = heartbeat{arrivalTime: l.getRunTime(), report: request.Report, catalogVersion: request.Version}
 		l.saveProcess(caller.Node, request.Report.Process)
 		c.loop.Reply(caller, &heartbeatReply{Header: l.machine.group.GetHeader(wire.StatusOK), position: c.getPosition()})
 	}
@@ -226,7 +240,7 @@ func (c *Client) GetContact(node domain.NodeID) Contact {
 	if !ok {
 		last.report.Process = c.leader.machine.processes[node]
 	}
-	return Contact{Silence: c.loop.GetTime() - max(last.arrivalTime, c.leader.startTime), HasReport: ok, CatalogVersion: last.catalogVersion, Report: last.report}
+	return Contact{Silence: c.leader.getRunTime() - max(last.arrivalTime, c.leader.startTime), HasReport: ok, CatalogVersion: last.catalogVersion, Report: last.report}
 }
 
 // GetHistoryAge returns the age of the oldest retained history, to within the sampling interval. It

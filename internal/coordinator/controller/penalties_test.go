@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
 func TestRestartsAreNoFailuresWhileStopsCannotBeAnnounced(t *testing.T) {
@@ -20,6 +22,20 @@ func TestRestartsAreNoFailuresWhileStopsCannotBeAnnounced(t *testing.T) {
 		c.RunFor(3 * time.Second)
 	}
 	for _, node := range c.getStatus().Nodes {
+		require.Zero(t, node.FailureCount, "node %d", node.ID)
+	}
+}
+
+func TestPauseOfTheCoordinatorsIsNoFailureOfOtherNodes(t *testing.T) {
+	c := startCluster(t, 1, 3)
+	for id := domain.NodeID(gatewayID + 1); id < firstStorageID; id++ {
+		c.processes[id].Pause(7 * time.Second)
+	}
+	c.Filter = func(from, _ domain.NodeID, _ wire.Message) bool { return from < firstStorageID } // Their connections have timed out.
+	c.RunFor(7*time.Second + 600*time.Millisecond)
+	c.Filter = nil
+	c.RunFor(3 * time.Second)
+	for _, node := range c.getStatus().Nodes[firstStorageID-1:] {
 		require.Zero(t, node.FailureCount, "node %d", node.ID)
 	}
 }

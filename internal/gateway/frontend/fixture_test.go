@@ -45,10 +45,10 @@ type memoryStore struct {
 	heldReads   []func(*wire.ReadReply)
 }
 
-func (s *memoryStore) FetchRevision(done func(domain.Revision))   { done(s.revision) }
-func (s *memoryStore) GetKnownRevision() domain.Revision          { return s.revision }
-func (s *memoryStore) SelectReplica(domain.ShardID) domain.NodeID { return nodeID }
-func (s *memoryStore) Suspect(domain.NodeID)                      {}
+func (s *memoryStore) FetchRevision(done func(domain.Revision))                     { done(s.revision) }
+func (s *memoryStore) GetKnownRevision() domain.Revision                            { return s.revision }
+func (s *memoryStore) SelectReplica(domain.ShardID, ...domain.NodeID) domain.NodeID { return nodeID }
+func (s *memoryStore) Suspect(domain.NodeID)                                        {}
 
 func (s *memoryStore) getSnapshot(span keyspace.Span, revision domain.Revision) map[string]domain.KeyValue {
 	snapshot := map[string]domain.KeyValue{}

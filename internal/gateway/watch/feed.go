@@ -130,12 +130,9 @@ func (f *feed) subscribe() {
 	}
 }
 
-// selectReplica returns avoided only if the client selects it twice in a row.
+// selectReplica returns avoided only if no other replica answers.
 func (f *feed) selectReplica(avoided domain.NodeID) domain.NodeID {
-	if node := f.hub.shards.SelectReplica(f.route.Shard); node != avoided {
-		return node
-	}
-	return f.hub.shards.SelectReplica(f.route.Shard)
+	return f.hub.shards.SelectReplica(f.route.Shard, avoided)
 }
 
 func (f *feed) subscribeTo(node domain.NodeID) {

@@ -36,7 +36,7 @@ const maintenanceInterval = 250 * time.Millisecond
 // ShardClient is the part of shardclient.Client that watches use.
 type ShardClient interface {
 	ReadChanges(task *eventloop.Task, request wire.ChangesRequest) (*wire.ChangesReply, keyspace.Span)
-	SelectReplica(shard domain.ShardID) domain.NodeID
+	SelectReplica(shard domain.ShardID, avoided ...domain.NodeID) domain.NodeID
 	Suspect(node domain.NodeID)
 }
 

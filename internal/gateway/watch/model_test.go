@@ -244,7 +244,9 @@ func (m *model) ReadChanges(task *eventloop.Task, request wire.ChangesRequest) (
 	return reply, route.Span
 }
 
-func (m *model) SelectReplica(shard domain.ShardID) domain.NodeID { return domain.NodeID(shard) }
+func (m *model) SelectReplica(shard domain.ShardID, _ ...domain.NodeID) domain.NodeID {
+	return domain.NodeID(shard)
+}
 
 func (m *model) Suspect(domain.NodeID) {}
 

@@ -2,8 +2,10 @@ package shardclient
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
@@ -24,22 +26,30 @@ func (c *Client) Suspect(node domain.NodeID) { c.loop.GetPeer(node).Direct.Expec
 func (c *Client) GetKnownLeader(shard domain.ShardID) domain.NodeID { return c.getShard(shard).leader }
 
 // SelectReplica returns the node of one replica of shard, or zero if the shard is unknown. Repeated
-// calls rotate over the replicas with a working direct link.
-func (c *Client) SelectReplica(shard domain.ShardID) domain.NodeID {
-	return c.getShard(shard).selectReplica(false)
+// calls rotate over the replicas with a working direct link. It returns one of avoided only if no other node answers.
+func (c *Client) SelectReplica(shard domain.ShardID, avoided ...domain.NodeID) domain.NodeID {
+	return c.getShard(shard).selectReplica(false, avoided)
 }
 
 // selectReplica rotates over the healthiest replicas. The first attempt of a scan goes to the one of them with the fewest
 // open pages. The leader counts as having one more.
-func (s *shardState) selectReplica(isFirstAttempt bool) (selected domain.NodeID) {
+func (s *shardState) selectReplica(isFirstAttempt bool, avoided []domain.NodeID) (selected domain.NodeID) {
 	c := s.client
 	shard := c.view.GetState().FindShard(s.id)
 	if shard == nil {
 		return 0
 	}
+	if !slices.ContainsFunc(shard.Replicas, func(replica cluster.Replica) bool {
+		return !slices.Contains(avoided, replica.ID.GetNode()) && !c.loop.GetPeer(replica.ID.GetNode()).Direct.IsSilent()
+	}) {
+		avoided = nil
+	}
 	lowestPenalty, lowestLoad, first := 0, 0, s.rotation+1
 	for position := first; position < first+len(shard.Replicas); position++ {
 		node := shard.Replicas[position%len(shard.Replicas)].ID.GetNode()
+		if slices.Contains(avoided, node) {
+			continue
+		}
 		peer := c.loop.GetPeer(node)
 		penalty := 4 * int(peer.Direct.GetLatency()/latencyStep)
 		if peer.Direct.IsSilent() {
@@ -85,6 +95,8 @@ func (c *Client) ReadChanges(task *eventloop.Task, request wire.ChangesRequest) 
 func (c *Client) callOwner(task *eventloop.Task, request wire.ShardRequest, span *keyspace.Span) wire.ShardReply {
 	requested, startTime := *span, c.loop.GetTime()
 	var retry eventloop.Retry
+	// The nearest replicas may be unable to serve. A minority has at most two.
+	var failedNodes [2]domain.NodeID
 	var failedShard *shardState
 	setFailedShard := func(shard *shardState) {
 		if failedShard != nil {
@@ -103,7 +115,8 @@ func (c *Client) callOwner(task *eventloop.Task, request wire.ShardRequest, span
 			*span, request.GetTarget().Shard = parts[0].Span, shard.id
 			// Followers also refuse requests when their leader is lost, and the retry must then know that the leader is silent.
 			c.Suspect(shard.leader)
-			result = shard.callReplica(task, request, retry, retryCount == 0)
+			result = shard.callReplica(task, request, retry, failedNodes)
+			failedNodes = [...]domain.NodeID{result.node, failedNodes[0]}
 			if reply := result.reply; reply != nil && (reply.GetHeader().Status == wire.StatusOK || reply.GetHeader().Status == wire.StatusCompacted) {
 				return reply
 			}
@@ -117,21 +130,23 @@ func (c *Client) callOwner(task *eventloop.Task, request wire.ShardRequest, span
 // replicaResult is the outcome of one call over path. reply is nil after an error.
 type replicaResult struct {
 	reply wire.ShardReply
+	node  domain.NodeID
 	path  *eventloop.Path
 	err   error
 }
 
 // callReplica waits for the bulk window and calls a replica. A scan may queue for long, so it gets twice
 // the usual time for its work, but it ends as soon as the node is silent.
-func (s *shardState) callReplica(task *eventloop.Task, request wire.ShardRequest, retry eventloop.Retry, isFirstAttempt bool) replicaResult {
+func (s *shardState) callReplica(task *eventloop.Task, request wire.ShardRequest, retry eventloop.Retry, failedNodes [2]domain.NodeID) replicaResult {
+	isFirstAttempt := retry == eventloop.Retry{}
 	loop, call := s.client.loop, s.client.bulk.newCall(request)
-	node := s.selectReplica(isFirstAttempt)
+	node := s.selectReplica(isFirstAttempt, failedNodes[:])
 	defer call.leaveQueue()
 	return eventloop.Await(task, func(resolve func(replicaResult)) {
 		// The reply of a cancelled task still uses the network, so it keeps its part of the window.
 		send := func() {
 			if call.hasWaited {
-				node = s.selectReplica(isFirstAttempt)
+				node = s.selectReplica(isFirstAttempt, failedNodes[:])
 			}
 			call.setNode(node)
 			path := loop.GetPath(node)
@@ -140,7 +155,7 @@ func (s *shardState) callReplica(task *eventloop.Task, request wire.ShardRequest
 				timer.Stop()
 				reply := s.observeResult(node, message, err)
 				call.finish(reply)
-				resolve(replicaResult{reply, path, err})
+				resolve(replicaResult{reply, node, path, err})
 			}
 			timer = loop.RunEvery(silenceTimeout/2, func() {
 				if path.IsSilent() {

@@ -110,3 +110,36 @@ func TestPagesGoToTheReplicasThatAnswerSooner(t *testing.T) {
 	// The leader has two open pages, and each follower three.
 	require.InEpsilonSlice(t, []int{200, 300, 60}, pageCounts, 0.15)
 }
+
+func TestDistantReplicaServesIfTheNearOneCannot(t *testing.T) {
+	w := world.New(1)
+	defer w.Close()
+	w.GetExtraDelay = func(from, _ domain.NodeID, _ wire.Message) time.Duration {
+		return map[domain.NodeID]time.Duration{2: 900 * time.Millisecond}[from]
+	}
+	for id, status := range []wire.Status{wire.StatusNotLeader, wire.StatusOK} {
+		replica := w.StartNode(domain.NodeID(id + 1)).Loop
+		answerProbes(replica, &wire.Header{Leader: 2, Term: 1})
+		eventloop.Handle(replica, func(caller eventloop.Caller, _ *wire.ScanRequest) {
+			replica.Reply(caller, &wire.ScanReply{Header: wire.Header{Status: status}})
+		})
+	}
+	gateway, view := w.StartNode(3), newView([]domain.NodeID{1, 2})
+	gateway.Run(func() {
+		health.StartProber(gateway.Loop, view)
+		gateway.Loop.GetPath(2).ExpectReply()
+	})
+	w.RunFor(10 * time.Second)
+	status := wire.StatusUnavailable
+	gateway.Run(func() {
+		client := New(gateway.Loop, view, nil)
+		require.EqualValues(t, 1, client.SelectReplica(1))
+		require.EqualValues(t, 2, client.SelectReplica(1, 1))
+		gateway.Loop.StartTask(func(task *eventloop.Task) {
+			reply, _ := client.Scan(task, wire.ScanRequest{})
+			status = reply.Status
+		})
+	})
+	w.RunFor(3 * time.Second)
+	require.Equal(t, wire.StatusOK, status)
+}
