@@ -46,8 +46,10 @@ type applyResult struct {
 	// isUnawaited is true if no client gets the replies, which then lack their values.
 	isUnawaited bool
 	// events is complete only if hasEvents is true.
-	events         []domain.Event
-	hasEvents      bool
+	events    []domain.Event
+	hasEvents bool
+	// writtenKeys, unless nil, includes the keys of all events that the result lacks.
+	writtenKeys    []string
 	previousValues previousValueMeter
 	// movingVersions are the versions that the entry added to the span of an outgoing move.
 	movingVersions []domain.StoredVersion
@@ -121,7 +123,8 @@ func (a *applier) takeRevision(revision domain.Revision) bool {
 }
 
 func (m *writesCommand) apply(a *applier, writer *mvcc.Writer, result *applyResult) error {
-	result.replies, result.hasEvents = make([]wire.WriteReply, len(m.Writes)), a.hasFeeds.Load()
+	hasFeeds := a.hasFeeds.Load()
+	result.replies, result.hasEvents = make([]wire.WriteReply, len(m.Writes)), hasFeeds
 	if result.hasEvents {
 		result.events = make([]domain.Event, 0, len(m.Writes))
 	}
@@ -143,10 +146,16 @@ func (m *writesCommand) apply(a *applier, writer *mvcc.Writer, result *applyResu
 		if err := a.verifier.verifyAppliedWrite(writer, &write.Write, reply, result); err != nil {
 			return err
 		}
-		write.Key, write.Value = "", nil // The buffer must not retain the entry.
 	}
 	if !verifyAll(result.events, func(event *domain.Event) bool { return a.verifier.verifyVersion(&event.Previous) }) {
 		result.hasEvents, result.events = false, nil
+	}
+	for index := range m.Writes {
+		write := &m.Writes[index]
+		if hasFeeds && !result.hasEvents {
+			result.writtenKeys = append(result.writtenKeys, write.Key)
+		}
+		write.Key, write.Value = "", nil // The buffer must not retain the entry.
 	}
 	return nil
 }

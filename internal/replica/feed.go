@@ -164,19 +164,27 @@ func (s *feedSet) visitFeeds(key string, visit func(*feed)) {
 	}
 }
 
+// skipEvents sends an update that skips the unsent events of f, which makes the gateway read them from the store.
+func (s *feedSet) skipEvents(f *feed) {
+	if revision := s.getFeedRevision(); !f.isEnded && f.start < revision {
+		f.start, f.through, f.events = revision, revision, nil
+		s.sendUpdate(f, revision)
+	}
+}
+
 // publishEvents runs after each entry, with closed at that entry's last revision.
 func (s *feedSet) publishEvents(result *applyResult) {
 	if len(s.feeds) == 0 {
 		return
 	}
-	if !result.hasEvents {
-		// The entry was applied just before the first feed opened, or its previous values are too large.
-		// An update that skips it makes the gateway read it from the store.
+	// An entry lacks events if it was applied just before the first feed opened, or its previous values are too large.
+	if !result.hasEvents && result.writtenKeys == nil {
 		for _, f := range s.orderedFeeds {
-			if f.start, f.through, f.events = s.getFeedRevision(), s.getFeedRevision(), nil; !f.isEnded {
-				s.sendUpdate(f, s.getFeedRevision())
-			}
+			s.skipEvents(f)
 		}
+	}
+	for _, key := range result.writtenKeys {
+		s.visitFeeds(key, s.skipEvents)
 	}
 	for index := range result.events {
 		event := &result.events[index]

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/payload"
 	"github.com/rovana-cloud/kshard/internal/base/tuning"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
@@ -146,4 +148,38 @@ func TestReplicaAcceptsFeedsOnlyEarlyInAnElection(t *testing.T) {
 	require.Equal(t, wire.StatusOK, c.openFeed(follower, 1))
 	c.RunFor(maxElectionTime)
 	require.Equal(t, wire.StatusBusy, c.openFeed(follower, 2))
+}
+
+// Each gap makes a gateway read the store for every topic of the feed.
+func TestOmittedEventsLeaveAGapOnlyInTheFeedsOfTheirKeys(t *testing.T) {
+	const keyCount, valueSize = 16, 1 << 20
+	c := startCluster(t)
+	node := c.followers[0]
+	newRequest := func(index int, mutation wire.Mutation) *wire.WriteRequest {
+		request := c.newPutRequest()
+		request.Key, request.Mutation, request.OldestAttempt = fmt.Sprint(testKey, index), mutation, 1
+		return request
+	}
+	for index := range keyCount {
+		request := newRequest(index, wire.MutationPut)
+		request.Value = payload.AddChecksum(request.Key, make([]byte, valueSize))
+		c.callNode(c.leader, request)
+	}
+	c.RunFor(time.Second)
+	c.client.Run(func() {
+		c.client.Loop.Notify(node.Loop.ID, &wire.Subscribe{Target: testTarget, Feed: 2, Span: keyspace.NewKeySpan(testKey)})
+	})
+	require.Equal(t, wire.StatusOK, c.openFeed(node, 1))
+	c.client.Run(func() {
+		for index := range keyCount {
+			c.client.Loop.Call(c.leader.Loop.ID, newRequest(index, wire.MutationDelete), testTimeout, func(wire.Message, error) {})
+		}
+	})
+	c.RunFor(2 * time.Second)
+	hasGap, through := map[uint64]bool{}, map[uint64]domain.Revision{}
+	for _, update := range c.updates {
+		previous, hasStarted := through[update.Feed]
+		hasGap[update.Feed], through[update.Feed] = hasGap[update.Feed] || (hasStarted && update.After > previous), update.Through
+	}
+	require.Equal(t, map[uint64]bool{1: true, 2: false}, hasGap)
 }
