@@ -52,6 +52,8 @@ type Member struct {
 	// headroom is what the member keeps below the ceiling beyond one step, for a catalog without a leader. A start
 	// or a new epoch skips those revisions, so it is a quarter of what the member has issued since the last skip.
 	headroom domain.Revision
+	// isNearGap is true from a request close to cluster.Sequencer.Gap until a raise has removed that.
+	isNearGap bool
 	// stoppedEpoch is the newest epoch in which this process must not answer, or start.
 	stoppedEpoch uint64
 
@@ -81,14 +83,14 @@ func (m *Member) IsServing() bool { return m.epoch > m.stoppedEpoch }
 func (m *Member) updateCeiling() {
 	switch state := &m.view.GetState().Sequencer; {
 	case state.Epoch == m.epoch:
-		m.ceiling = state.Ceiling
+		m.ceiling, m.isNearGap = state.Ceiling, m.isNearGap && state.Gap.End > 0
 	case state.Epoch > m.epoch:
 		m.stoppedEpoch = max(m.stoppedEpoch, state.Epoch-1)
 	}
 }
 
 func (m *Member) isNearCeiling() bool {
-	return m.ceiling-m.counter < m.headroom+m.view.GetState().GetCeilingStep()/2
+	return m.isNearGap || m.ceiling-m.counter < m.headroom+m.view.GetState().GetCeilingStep()/2
 }
 
 func (m *Member) maintainMembership(task *eventloop.Task) {
@@ -160,7 +162,7 @@ func (m *Member) canServe(request *allocateRequest) bool {
 	return request.Epoch == m.epoch && m.IsServing() && !hasUndeclaredWrites && request.MinBound <= m.ceiling
 }
 
-// reserveValues advances the counter, and returns false if that would exceed the ceiling.
+// reserveValues advances the counter, and returns false if that would exceed the ceiling or enter the gap.
 func (m *Member) reserveValues(floor domain.Revision, count int64) bool {
 	if floor > m.ceiling || count < 0 || count > int64(cluster.CeilingStep) {
 		return false
@@ -170,15 +172,21 @@ func (m *Member) reserveValues(floor domain.Revision, count int64) bool {
 	}
 	size := domain.Revision(count) * stride
 	m.headroom = min(max(m.headroom+size/4, size), cluster.CeilingStep-m.view.GetState().GetCeilingStep())
-	m.counter = max(m.counter, floor)
-	last := m.counter
+	start := max(m.counter, floor)
+	last := start
 	if count > 0 {
 		// No revision directly follows a completed one, so a watch resumed from one always starts
 		// below the next. Whether it expires then does not depend on which member was chosen.
 		first := last + 2 + (m.index-last-2)&(stride-1)
 		last = first + domain.Revision(count-1)*stride
 	}
-	if last <= m.ceiling {
+	if gap := m.view.GetState().Sequencer.Gap; gap.Overlaps(start, 2*last) {
+		m.isNearGap = true
+		if m.wakeup.Broadcast(); gap.Overlaps(start, last) {
+			return false
+		}
+	}
+	if m.counter = start; last <= m.ceiling {
 		m.counter = last
 	}
 	if m.isNearCeiling() {

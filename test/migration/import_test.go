@@ -72,6 +72,8 @@ func TestImportKeepsRevisionsHistoryAndTTLs(t *testing.T) {
 	source, target, ctx := harness.NewClient(t, []string{endpoint}), harness.NewClient(t, cluster.Endpoints[1:]), harness.NewContext(t)
 	cluster.SplitPrefix(t, podPrefix, "ns-10", "ns-20")
 	createObjects(t, source, 300)
+	// Restarts put the cluster's own revisions above the source's.
+	cluster.Restart(t)
 	stopWriter := startWriter(t, source)
 
 	// Neither an aborted nor an interrupted attempt leaves a key behind.
@@ -83,10 +85,6 @@ func TestImportKeepsRevisionsHistoryAndTTLs(t *testing.T) {
 	require.Contains(t, interrupted.ReadLog(t), "Repeat the command")
 	_, err := source.Delete(ctx, getPodKey(200))
 	require.NoError(t, err)
-	// Only history above the cluster's own revision is kept, and each attempt has raised that a little above the source's.
-	for range 200 {
-		putValue(t, source, getPodKey(1), "between attempts")
-	}
 
 	running := startImport(t, cluster, endpoint)
 	_, err = target.Put(ctx, getPodKey(0), "early")

@@ -43,7 +43,22 @@ type Sequencer struct {
 	// HasBounds makes the members refuse allocations that do not declare their keys, and report the
 	// bounds of keys. It is constant within an epoch, and never cleared.
 	HasBounds bool `json:"has_bounds,omitempty" since:"3"`
+	// Gap lies between the first revisions of a new cluster and those that follow a restart. It proves to an import
+	// that no client has them. The first raise of the ceiling removes it.
+	Gap RevisionGap `json:"gap,omitzero" since:"5"`
 }
+
+// InitialGapStart leaves a new cluster enough revisions for a few moves.
+const InitialGapStart domain.Revision = 256
+
+// RevisionGap states that no counter has ever been above Start and below End. The zero value is empty.
+type RevisionGap struct {
+	Start domain.Revision `json:"start"`
+	End   domain.Revision `json:"end"`
+}
+
+// Overlaps reports whether the gap has a revision from first through last.
+func (g RevisionGap) Overlaps(first, last domain.Revision) bool { return first < g.End && last > g.Start }
 
 // GetCeilingStep returns how far one member start, epoch or raise moves the ceiling.
 func (s *State) GetCeilingStep() domain.Revision {

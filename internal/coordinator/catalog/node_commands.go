@@ -49,6 +49,9 @@ func (c foundCluster) apply(t *transaction) error {
 	group.Founders = group.ListVoters()
 	t.Shards, t.LastReplicaSerial = []cluster.Shard{group}, uint32(len(group.Replicas))
 	t.Sequencer = cluster.Sequencer{Ceiling: 1, IsSealed: true}
+	if t.GetFormatVersion() >= codec.Version5 {
+		t.Sequencer.Gap = cluster.RevisionGap{Start: cluster.InitialGapStart, End: t.GetCeilingStep()}
+	}
 	return openEpoch{}.apply(t)
 }
 

@@ -59,6 +59,7 @@ func (c raiseCeiling) apply(t *transaction) error {
 	if err := t.checkOpenEpoch(c.Epoch); err != nil {
 		return err
 	}
+	t.Sequencer.Gap = cluster.RevisionGap{}
 	return t.raiseCeilingAbove(min(c.Counter, t.Sequencer.Ceiling))
 }
 
@@ -88,6 +89,6 @@ func (c openEpoch) apply(t *transaction) error {
 	if t.NeedsChecksumRevision() {
 		t.ChecksumRevision = base + 1
 	}
-	t.Sequencer = cluster.Sequencer{Epoch: c.Previous + 1, Members: t.ListSequencerCandidates(), Base: base, HasBounds: t.SupportsBounds()}
+	t.Sequencer = cluster.Sequencer{Epoch: c.Previous + 1, Members: t.ListSequencerCandidates(), Base: base, HasBounds: t.SupportsBounds(), Gap: t.Sequencer.Gap}
 	return t.raiseCeilingAbove(base)
 }

@@ -139,8 +139,8 @@ func (i *importer) run(ctx context.Context) (result Result, err error) {
 	if err != nil {
 		return result, err
 	}
-	if described.Revision >= snapshot {
-		i.reporter.ReportMessage("the empty cluster has issued revisions up to %d, so watches from those will expire and their clients will relist", described.Revision)
+	if issued := findIssuedRevision(&described, i.revision); issued >= snapshot {
+		i.reporter.ReportMessage("the empty cluster has issued revisions up to %d, so watches from those will expire and their clients will relist", issued)
 	}
 	i.reporter.ReportMessage("ready for the cut-over: copied revision %d, verified the copy and caught up to revision %d", snapshot, i.revision)
 	if err := i.waitForCutover(ctx); err != nil {
@@ -151,13 +151,21 @@ func (i *importer) run(ctx context.Context) (result Result, err error) {
 		i.reporter.ReportMessage("warning: an API server that uses only an unavailable etcd member cannot be detected; make sure that it is stopped: %v", err)
 	}
 	// A watch from a revision that both clusters have issued could belong to a list of the empty one.
-	historyFloor := max(i.historyFloor, described.Revision+1)
+	historyFloor := max(i.historyFloor, findIssuedRevision(&described, i.revision)+1)
 	if historyFloor > i.revision {
 		historyFloor = -1
 	}
 	result.Revision, result.ObjectCount = i.revision, copied.ObjectCount+i.addedKeyCount
 	_, err = i.target.callGateway(ctx, ingest.Request{Operation: ingest.Finish, ID: i.id, Revision: i.revision, HistoryFloor: historyFloor})
 	return result, err
+}
+
+// findIssuedRevision returns an upper bound of the revisions through sourceRevision that the described cluster has issued.
+func findIssuedRevision(described *ingest.Reply, sourceRevision domain.Revision) domain.Revision {
+	if gap := described.State.Sequencer.Gap; sourceRevision < gap.End {
+		return min(described.Revision, gap.Start)
+	}
+	return described.Revision
 }
 
 // runScan alternates between catching up with the source and processing one section of scan at i.revision.
