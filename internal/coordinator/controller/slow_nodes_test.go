@@ -164,6 +164,8 @@ func TestAllocationsDoNotWaitForASlowCoordinator(t *testing.T) {
 				client := c.nodes[gatewayID]
 				client.Loop.Tuning.Sequencer.MinRelayClientCount = minRelayClientCount
 				c.waitUntil("the node is slow", func() bool { return client.View.GetState().IsSlowNode(slowNode) })
+				// A relayed allocation takes up to six messages in sequence, which must stay well below the limit.
+				c.MaxLatency = 200 * time.Microsecond
 				var maxLatency time.Duration
 				for range 1000 {
 					// Concurrent allocations make the members' offers differ.
@@ -174,7 +176,7 @@ func TestAllocationsDoNotWaitForASlowCoordinator(t *testing.T) {
 					})
 					c.RunFor(3 * time.Millisecond)
 				}
-				require.Less(t, maxLatency, 3*time.Millisecond)
+				require.Less(t, maxLatency, 1600*time.Microsecond)
 			})
 		}
 	}
