@@ -58,7 +58,9 @@ type RevisionGap struct {
 }
 
 // Overlaps reports whether the gap has a revision from first through last.
-func (g RevisionGap) Overlaps(first, last domain.Revision) bool { return first < g.End && last > g.Start }
+func (g RevisionGap) Overlaps(first, last domain.Revision) bool {
+	return first < g.End && last > g.Start
+}
 
 // GetCeilingStep returns how far one member start, epoch or raise moves the ceiling.
 func (s *State) GetCeilingStep() domain.Revision {
