@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"cmp"
 	"container/list"
 	"fmt"
 
@@ -57,6 +58,9 @@ type Stream struct {
 	// responses by order, so a create that awaits the sequencer delays the requests after it.
 	commands    []command
 	createFetch revisionFetch
+	// freshRevision is from a sequencer read that started after the first freshCount of createCount creates had arrived.
+	freshRevision           domain.Revision
+	freshCount, createCount uint64
 
 	output        []etcdwire.WatchResponse
 	outputBytes   int64
@@ -81,17 +85,25 @@ func (h *Hub) OpenStream(sink Sink) *Stream {
 func (s *Stream) Create(request Request) {
 	// No revision reaches the bound, and later sums cannot overflow.
 	request.StartRevision = min(request.StartRevision, cluster.MaxRevision+1)
+	s.createCount++
+	number := s.createCount
+	start := func(headerRevision domain.Revision) {
+		request.StartRevision = cmp.Or(request.StartRevision, headerRevision+1)
+		s.startWatcher(request, headerRevision)
+		s.finishRequest(true)
+	}
 	s.runInOrder(command{run: func() {
-		if request.StartRevision != 0 {
-			s.startWatcher(request, s.hub.revisions.GetKnownRevision())
-			s.finishRequest(true)
-			return
+		switch createCount := s.createCount; {
+		case request.StartRevision != 0:
+			start(s.hub.revisions.GetKnownRevision())
+		case number <= s.freshCount:
+			start(s.freshRevision)
+		default:
+			s.createFetch = s.hub.fetcher.fetchRevision(func(revision domain.Revision) {
+				s.freshRevision, s.freshCount, s.createFetch = revision, createCount, revisionFetch{}
+				start(revision)
+			})
 		}
-		s.createFetch = s.hub.fetcher.fetchRevision(func(revision domain.Revision) {
-			request.StartRevision, s.createFetch = revision+1, revisionFetch{}
-			s.startWatcher(request, revision)
-			s.finishRequest(true)
-		})
 	}})
 }
 

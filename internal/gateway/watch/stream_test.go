@@ -274,3 +274,18 @@ func TestWatchThatResumesAtAnAlteredEventExpires(t *testing.T) {
 	require.Zero(t, resumed.eventCount)
 	require.Greater(t, resumed.compactRevision, revision)
 }
+
+func TestQueuedCreatesShareOneFreshSequencerRead(t *testing.T) {
+	m := newModel(t, 1, Options{})
+	m.fetchDelay = settleTime
+	c := m.openClient()
+	for range 100 {
+		c.create(Request{Span: typeSpan})
+	}
+	m.RunFor(3 * settleTime)
+	require.Zero(t, len(c.creating))
+	revision, later := m.put(2), c.create(Request{Span: typeSpan})
+	m.RunFor(3 * settleTime)
+	require.Equal(t, revision, later.position)
+	require.Zero(t, later.eventCount)
+}
