@@ -16,8 +16,9 @@ const maxUnansweredQueries = 4
 // attester makes witnesses store marks. A mark is attested once a write quorum of its owner's witnesses has stored
 // it. The disk then passes no check without the writes that the mark covers; see Witnesses.
 type attester struct {
-	loop         *eventloop.Loop
-	getWitnesses func() Witnesses
+	loop               *eventloop.Loop
+	getWitnesses       func() Witnesses
+	recordCoordinators func(coordinatorList)
 	// progress belongs to the incarnation of each node that was last passed to requestAttestation.
 	progress map[domain.NodeID]*attestationProgress
 	// replacedShards holds the shards that a witness has reported as replaced by a recovery.
@@ -92,6 +93,7 @@ func (a *attester) sendMark(node domain.NodeID, witness *witnessProgress, mark D
 		if !ok || mark.isBehind(reply.Mark) {
 			return
 		}
+		a.recordCoordinators(reply.Coordinators)
 		if len(reply.ReplacedShards) > len(a.replacedShards) {
 			a.replacedShards = reply.ReplacedShards
 		}

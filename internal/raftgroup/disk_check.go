@@ -23,7 +23,7 @@ const (
 func (h *Host) startWitness() {
 	h.markReporter = &markReporter{host: h}
 	h.witness.registerHandlers(witnessEnvironment{
-		loop: h.loop, getWitnesses: h.options.GetWitnesses, storeValue: h.writer.addValue, awaitWrite: h.writer.addCallback,
+		loop: h.loop, getWitnesses: h.options.GetWitnesses, view: &h.witnessView, storeValue: h.writer.addValue, awaitWrite: h.writer.addCallback,
 		isVerified: func() bool { return h.isVerified }, isStopping: h.isStopping,
 		lacksCatalogReplica: func() bool {
 			return (h.loop.GetClusterID() != 0 || h.manifest.CatalogVersion != 0) && h.manifest.findReplica(domain.CatalogShard) == nil
@@ -107,6 +107,7 @@ func (c diskCheck) awaitQuorum(task *eventloop.Task, minSequence uint64) {
 			h.loop.Call(node, &witnessQuery{Disk: h.witness.own.Disk}, witnessCallTimeout, func(message wire.Message, _ error) {
 				if reply, ok := message.(*witnessReply); ok && reply.Mark.Sequence >= minSequence {
 					hasAnswered[node], hasVouched[node] = true, hasVouched[node] || !reply.MayLackMarks || minSequence > 0
+					h.witnessView.recordCoordinators(reply.Coordinators)
 					h.witness.compareOwnMark(node, reply.Mark)
 					answers.Broadcast()
 				}
@@ -117,7 +118,7 @@ func (c diskCheck) awaitQuorum(task *eventloop.Task, minSequence uint64) {
 	defer h.loop.RunEvery(witnessRetryInterval, sendQueries).Stop()
 	defer h.loop.RunEvery(witnessWarningInterval, func() { c.warnOfAbsentNodes(listOtherNodes(hasAnswered)) }).Stop()
 	for quorumTime := h.loop.GetTime(); !h.isStopping(); answers.Wait(task, witnessRetryInterval) {
-		witnesses := h.options.GetWitnesses()
+		witnesses := h.witnessView.getWitnesses()
 		switch {
 		case len(listOtherNodes(hasAnswered)) == 0 && !witnesses.IsIncomplete:
 			return
@@ -162,7 +163,7 @@ func (h *Host) GetAcceptanceID() string {
 }
 
 func (c diskCheck) listWitnessesAndPeers() []domain.NodeID {
-	nodes := c.host.options.GetWitnesses().listNodes(c.host.loop.ID)
+	nodes := c.host.witnessView.getWitnesses().listNodes(c.host.loop.ID)
 	for _, group := range c.host.groups {
 		for _, member := range group.applied.listMembers() {
 			nodes = append(nodes, member.GetNode())

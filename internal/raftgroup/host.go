@@ -88,6 +88,7 @@ type Host struct {
 	groups []*Group
 
 	witness      witness
+	witnessView  witnessView
 	attester     attester
 	markReporter *markReporter
 	copyDetector copyDetector
@@ -162,8 +163,10 @@ func assembleHost(loop *eventloop.Loop, options Options) *Host {
 		loop: loop, directory: options.Directory, getLog: h.getLog, mark: mark,
 		prepareRename: h.copyDetector.prepareRename, scheduleWrite: loop.NewTrigger(h.writer.startWrite),
 	}
+	h.witnessView.getOwnWitnesses = options.GetWitnesses
 	h.attester = attester{
-		loop: loop, getWitnesses: options.GetWitnesses, progress: map[domain.NodeID]*attestationProgress{}, triggerWaiters: loop.NewTrigger(h.attester.runWaiters),
+		loop: loop, getWitnesses: h.witnessView.getWitnesses, recordCoordinators: h.witnessView.recordCoordinators,
+		progress: map[domain.NodeID]*attestationProgress{}, triggerWaiters: loop.NewTrigger(h.attester.runWaiters),
 	}
 	h.fetcher = snapshotFetcher{loop: loop, databases: &h.databases, mark: mark, bytesPerSecond: options.SnapshotBytesPerSecond}
 	h.space = spaceMonitor{loop: loop, account: diskspace.NewAccount(options.FS, options.Directory), buffers: h.databases.buffers}

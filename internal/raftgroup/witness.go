@@ -49,6 +49,7 @@ func (m *markList) Code(c *codec.Codec) {
 type witnessEnvironment struct {
 	loop         *eventloop.Loop
 	getWitnesses func() Witnesses
+	view         *witnessView
 	// storeValue adds a record to the next log write. awaitWrite calls done once all added records are durable.
 	storeValue func(key string, value []byte)
 	awaitWrite func(done func())
@@ -107,7 +108,10 @@ func (w *witness) registerHandlers(environment witnessEnvironment) {
 
 func (w *witness) handleQuery(caller eventloop.Caller, query *witnessQuery) {
 	w.acceptMark(caller.Node, query.Mark)
-	reply := &witnessReply{Mark: w.marks[query.Disk], MayLackMarks: w.mayLackMarks(caller.Node), ReplacedShards: w.listReplacedShards()}
+	w.view.recordCoordinators(query.Coordinators)
+	reply := &witnessReply{
+		Mark: w.marks[query.Disk], MayLackMarks: w.mayLackMarks(caller.Node), ReplacedShards: w.listReplacedShards(), Coordinators: w.view.getCoordinators(),
+	}
 	if query.Disk == 0 {
 		if reply.AllMarks = w.listMarks(); w.isVerified() {
 			reply.AllMarks = append(reply.AllMarks, w.own)
@@ -153,7 +157,8 @@ func (w *witness) fetchMarks() {
 		if node == w.loop.ID || sources[node] {
 			continue
 		}
-		w.loop.Call(node, &witnessQuery{IsNewWitness: w.suspicion.IsNewWitness}, witnessCallTimeout, func(message wire.Message, _ error) {
+		query := &witnessQuery{IsNewWitness: w.suspicion.IsNewWitness, Coordinators: w.view.getCoordinators()}
+		w.loop.Call(node, query, witnessCallTimeout, func(message wire.Message, _ error) {
 			if reply, ok := message.(*witnessReply); ok {
 				for _, mark := range reply.AllMarks {
 					w.raiseMark(mark)

@@ -14,6 +14,8 @@ type witnessQuery struct {
 	IsNewWitness bool
 	// Mark, unless zero, stands for a witnessReport that precedes the query.
 	Mark DurableLSN
+	// Coordinators is set by a caller that fetches all marks; see witnessView.
+	Coordinators coordinatorList
 }
 
 // Code implements codec.Coder.
@@ -24,6 +26,7 @@ func (m *witnessQuery) Code(c *codec.Codec) {
 	}
 	if c.HasVersion(codec.Version5) {
 		m.Mark.Code(c)
+		m.Coordinators.Code(c)
 	}
 }
 
@@ -39,6 +42,7 @@ type witnessReply struct {
 	AllMarks []DurableLSN
 	// ReplacedShards are those of the recoveries in the witness's view. Their leaders must commit nothing more.
 	ReplacedShards []domain.ShardID
+	Coordinators   coordinatorList
 }
 
 // Code implements codec.Coder.
@@ -52,6 +56,7 @@ func (m *witnessReply) Code(c *codec.Codec) {
 	}
 	if c.HasVersion(codec.Version5) {
 		codec.CodeList(c, &m.ReplacedShards, func(shard *domain.ShardID, c *codec.Codec) { codec.CodeInt(c, shard) })
+		m.Coordinators.Code(c)
 	}
 }
 

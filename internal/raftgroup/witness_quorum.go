@@ -21,6 +21,8 @@ import (
 //   - A suspect disk counts toward no read quorum, not even its own, since several disks may have been put back
 //     together. An answer from every witness and Raft peer replaces the quorum, since no further evidence exists.
 type Witnesses struct {
+	// CatalogVersion is that of the state that lists them.
+	CatalogVersion uint64
 	// Coordinators host the replicas of the catalog.
 	Coordinators []domain.NodeID
 	// LeavingCoordinators are being replaced by other nodes. They only pass their marks on to those.

@@ -18,6 +18,7 @@ Marks reached the witnesses after the acknowledgement: 25 ms later or more, and 
 2. `voteGate` sends a vote or a vote request only once the mark is attested.
 3. A start needs a read quorum, which meets every write quorum in a node other than the disk's owner. Two of three nodes are none.
 4. The *boot record* in `/dev/shm` follows each log write. A disk that matches it needs no read quorum, so a restarted process needs no operator. One that is behind it is suspect.
+5. In format 5, queries and replies name the newest list of coordinators. A leader with an old view could otherwise get an attestation from the former ones after a new one had fetched its marks.
 
 Before format 5 is active, the attestation uses the messages of v0.3.0, so earlier releases serve as witnesses.
 
@@ -72,12 +73,12 @@ The figures are medians of three alternating runs of 64a9787 and its parent, wit
 
 - A holder and its witness go back together on restarted machines, while the other holder and the other witness are down. The running nodes then have exactly the bytes of a
   history without the write. `TestRollbackOfAHolderAndItsWitnessLosesNoWrite` is an expected failure.
-- Read, not reproduced: quorums of two different lists of witnesses need not meet. A new coordinator fetches the marks, but a leader with an older view can
-  get an attestation after that, and new storage nodes fetch nothing at the change. The reports every 10 s close the gap. Replies that carry the witness's newer list would close it at once.
+- Quorums of two different lists of storage nodes need not meet, until the next report, within 10 s. That matters only for a coordinator's disk while another coordinator is down.
+  `TestNewStorageNodesRefuseARolledBackCoordinator` is an expected failure. A fix needs a handover at each change, as the coordinators have.
 - Read, not reproduced: a volume moves to another machine, and its snapshot from that moment returns to the first one within one boot. It matches the old boot record. Only a cluster without outside witnesses, or with a coordinator down, depends on that record.
 
 ## Tests
 
-`TestDiskThatLosesAnEntryRightAfterItsCommitIsRefused`, `TestCommitNeedsAllMembersOrTheWitnesses`, `TestMarkIsNotAttestedAfterARestartWithoutIt` and
+`TestDiskThatLosesAnEntryRightAfterItsCommitIsRefused`, `TestLeaderWithAnOldViewUsesTheNewCoordinators`, `TestCommitNeedsAllMembersOrTheWitnesses`, `TestMarkIsNotAttestedAfterARestartWithoutIt` and
 `TestNodeWithoutOutsideWitnessesStartsOnlyOnACurrentDisk` in `internal/raftgroup`; `TestBlockLevelRollbackRightAfterAWriteLosesNothing` on real processes.
 The simulation has the fault "rollback at any moment", and three nodes that are coordinators and storage nodes in 3 of 32 seeds. The hazard `commit-without-attestation` removes the gate.

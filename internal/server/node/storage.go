@@ -96,6 +96,7 @@ func (n *Node) getWitnesses() (witnesses raftgroup.Witnesses) {
 	if len(state.Routing) == 0 {
 		nodes = n.options.Nodes
 	}
+	witnesses.CatalogVersion = state.Version
 	witnesses.IsIncomplete = state.Version == 0 && !n.self.HasRole(cluster.RoleCoordinator)
 	for _, member := range state.ListSequencerCandidates() {
 		witnesses.Coordinators = append(witnesses.Coordinators, member.Node)
