@@ -13,5 +13,6 @@
 | Refuse every request | A single client would fail just after the shard's return, where it used to wait. |
 | A shorter timeout for all requests | It fails requests during an ordinary election or a partition that a relay repairs. |
 
+- **Wrong first:** the refusals also began when all shards were down, where they protect nothing. The slow start of `TestAccidents` then served too few reads.
 - **Cost:** in an outage of 8 to 20 s, most requests for that shard now fail instead of waiting. In the first 8 s they still take seats.
 - **Tests:** `TestFewOperationsWaitForAShardThatIsDown` in `internal/net/shardclient`, and `TestFewListsWaitForAShardThatIsDown` in `internal/gateway`.

@@ -131,7 +131,8 @@ func (s *shardState) monitorLeader() {
 		return
 	}
 	interval := s.probeSilentLeader()
-	s.monitor, s.searchTime = s.client.loop.RunAfter(interval, s.monitorLeader), s.getOutageDuration()+interval
+	s.monitor = s.client.loop.RunAfter(interval, s.monitorLeader)
+	s.addSearchTime(interval)
 	if isDown {
 		s.endExcessOperations()
 	}

@@ -1,9 +1,11 @@
 package shardclient
 
 import (
+	"slices"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
@@ -22,6 +24,16 @@ func (c *Client) GetOutageDuration(shard domain.ShardID) time.Duration {
 func (s *shardState) getOutageDuration() time.Duration { return min(s.searchTime, s.getSilence()) }
 
 func (s *shardState) isDown() bool { return s.getOutageDuration() >= OutageTimeout }
+
+// addSearchTime stops short of OutageTimeout while all other shards lack a leader too. A refusal would then help no request.
+func (s *shardState) addSearchTime(interval time.Duration) {
+	s.searchTime = s.getOutageDuration() + interval
+	if s.searchTime > OutageTimeout/2 && !slices.ContainsFunc(s.client.view.GetState().Routing, func(route keyspace.Route) bool {
+		return s.client.GetOutageDuration(route.Shard) < OutageTimeout/4
+	}) {
+		s.searchTime = OutageTimeout / 2
+	}
+}
 
 // endExcessOperations ends the queued operations, and the oldest of the others, with an unknown outcome.
 func (s *shardState) endExcessOperations() {

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
@@ -23,7 +24,12 @@ func TestFewOperationsWaitForAShardThatIsDown(t *testing.T) {
 		})
 	}
 	startWrites()
-	w.RunFor(OutageTimeout - time.Second/2)
+	w.RunFor(OutageTimeout + time.Second)
+	require.Empty(t, statusCounts, "no other shard has keys")
+	state := *w.view.GetState()
+	state.Version, state.Routing = state.Version+1, state.Routing.Assign(keyspace.NewPrefixSpan("other"), 2)
+	w.gateway.Run(func() { w.view.Publish(&state) })
+	w.RunFor(OutageTimeout/2 - time.Second/2)
 	require.Empty(t, statusCounts)
 	w.RunFor(time.Second)
 	startWrites()
