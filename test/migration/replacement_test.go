@@ -66,9 +66,11 @@ func TestBackupReplacesOnlyAnOlderBackupOfItsCluster(t *testing.T) {
 	cluster.RequireSubcommand(t, "backup", path)
 	requireFailureAfterResume(t, overtaken, "newer backup")
 
-	// The restart puts the revisions of the other cluster above the backup's.
-	otherCluster.Restart(t)
+	// The restart puts the revisions of the other cluster above the backup's. If that cluster answered at
+	// the start, the command would fail before it reads a page.
+	otherCluster.Stop(t)
 	redirected := startPausedBackup(t, append(cluster.Endpoints, otherCluster.Endpoints...), path)
+	otherCluster.Start(t)
 	cluster.Crash(t)
 	requireFailureAfterResume(t, redirected, "--endpoints must name one cluster")
 	require.GreaterOrEqual(t, parseNumber(t, cluster.RequireSubcommand(t, "restore", path, "--verify-only"), "at revision"), laterRevision)
