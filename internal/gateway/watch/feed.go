@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
@@ -18,6 +19,9 @@ const (
 	retryDelayFactor = 4
 	// replacementDelay is how long a feed may be wider than needed, or duplicate a wider feed.
 	replacementDelay = 10 * time.Second
+	// A new feed that would overlap maxFeedOverlapCount others covers its whole namespace, type or route instead. That
+	// bounds the copies of an event that a replica sends.
+	maxFeedOverlapCount = 4
 )
 
 // feed keeps a subscription to some replica of route.Shard and hands each event to the topics
@@ -31,6 +35,8 @@ type feed struct {
 	sources []*source
 	// fullSourceCount is the number of sources that need all of route.
 	fullSourceCount int
+	// isWidened is true if route is wider than that of the first source, because of maxFeedOverlapCount.
+	isWidened bool
 	// waiters are the sources whose topics merge again at the next update.
 	waiters []*source
 	// through never decreases. Each source has received all its events that are above its minEnd and at or
@@ -92,12 +98,26 @@ func (h *Hub) findWidestFeed(route keyspace.Route) *feed {
 func (h *Hub) openFeed(route keyspace.Route) *feed {
 	f := h.findWidestFeed(route)
 	if f == nil {
-		f = &feed{hub: h, route: route, values: valueCache{from: 1}, lastUsefulTime: h.loop.GetTime()}
-		f.indexEntry = h.feedIndex.insert(route.Span, f)
+		f = &feed{hub: h, route: h.selectFeedRoute(route), values: valueCache{from: 1}, lastUsefulTime: h.loop.GetTime()}
+		f.indexEntry, f.isWidened = h.feedIndex.insert(f.route.Span, f), f.route != route
 		h.feeds = append(h.feeds, f)
 		f.subscribe()
 	}
 	return f
+}
+
+// selectFeedRoute returns the route of a new feed that covers route.
+func (h *Hub) selectFeedRoute(route keyspace.Route) keyspace.Route {
+	if h.feedIndex.countOverlaps(route.Span, maxFeedOverlapCount) < maxFeedOverlapCount {
+		return route
+	}
+	scope := h.state.GetLayout().FindSpanScope(route.Span)
+	for _, part := range h.getRoutes(keyspace.NewPrefixSpan(cmp.Or(scope.Namespace, scope.Type))) {
+		if part.Shard == route.Shard && part.ContainsSpan(route.Span) {
+			return part
+		}
+	}
+	return route
 }
 
 // shouldBeReplaced reports whether the feed's topics should have used other feeds for replacementDelay.
@@ -105,7 +125,8 @@ func (f *feed) shouldBeReplaced(now time.Duration) bool {
 	if now-f.lastUsefulTime < replacementDelay {
 		return false
 	}
-	if f.isHealthy && (f.fullSourceCount == 0 || f.hub.findWidestFeed(f.route) != f) {
+	isTooWide := f.fullSourceCount == 0 && (!f.isWidened || len(f.sources) <= maxFeedOverlapCount)
+	if f.isHealthy && (isTooWide || f.hub.findWidestFeed(f.route) != f) {
 		return true
 	}
 	f.lastUsefulTime = now

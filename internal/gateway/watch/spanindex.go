@@ -80,6 +80,24 @@ func (e *spanEntry[T]) appendMatches(matches []T, key string) []T {
 	return matches
 }
 
+// countOverlaps returns the number of spans of several keys that overlap span, up to limit.
+func (x *spanIndex[T]) countOverlaps(span keyspace.Span, limit int) int {
+	return x.root.countOverlaps(span, limit)
+}
+
+func (e *spanEntry[T]) countOverlaps(span keyspace.Span, limit int) (count int) {
+	for ; e != nil && count < limit && (e.maxEnd == "" || span.Start < e.maxEnd); e = e.right {
+		count += e.left.countOverlaps(span, limit-count)
+		if count == limit || (span.End != "" && span.End <= e.span.Start) {
+			break
+		}
+		if e.span.Overlaps(span) {
+			count++
+		}
+	}
+	return count
+}
+
 // splitAround returns the subtrees of the entries before and after pivot, without pivot itself.
 func (e *spanEntry[T]) splitAround(pivot *spanEntry[T]) (lower, upper *spanEntry[T]) {
 	switch {

@@ -33,6 +33,13 @@ func TestSpanIndexMatchesLinearSearch(t *testing.T) {
 				}
 			}
 			require.ElementsMatch(t, expected, index.appendMatches(nil, key))
+			query, overlapCount := keyspace.NewPrefixSpan(key), 0
+			for _, entry := range entries {
+				if !entry.span.IsSingleKey() && entry.span.Overlaps(query) {
+					overlapCount++
+				}
+			}
+			require.Equal(t, min(overlapCount, 3), index.countOverlaps(query, 3))
 			require.Equal(t, len(entries) == 0, index.isEmpty())
 		}
 	})
