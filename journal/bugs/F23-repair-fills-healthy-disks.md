@@ -16,3 +16,4 @@
 - **Limits:** a disk that an earlier release has filled has no ballast.
 - **Test:** `TestRepairAndDrainWaitForASpareWithEnoughSpace` and `TestRequiredMoveWaitsForSpace` in the controller;
   `TestNodeStartsOnADiskThatItsOwnFilesHaveFilled` and the seeded `TestKillsDrainsAndMovesFillNoDisk` in `test/faults`.
+- **On 100 GiB:** the drain of a shard of 1,500 MiB waited beside a spare with 2,300 MiB free, and status gave the reason.

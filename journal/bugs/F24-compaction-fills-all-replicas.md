@@ -14,3 +14,4 @@
   an unexported field of Pebble, which the tests cover.
 - **Test:** `TestCompactionRewritesValuesOnlyIfTheyFit`, `TestDeletedValuesReturnTheirSpaceWithoutARewriteOfAllValues` and
   `TestCompactionThatDoesNotFitIsAbandoned` in `storage/engine`.
+- **On 100 GiB:** with one replica of 2,282 MiB and 2,217 MiB free, three Compact calls left at least 2,206 MiB free, sampled each second.

@@ -13,3 +13,4 @@
   use it.
 - **Limits:** a damaged or diverged database and a quarantine are never deleted first. Their successors wait for space.
 - **Test:** `TestSnapshotWaitsUntilItFits` and `TestOutdatedDatabaseIsDeletedOnlyOnceAQuorumHasItsEntries` in `raftgroup`.
+- **On 100 GiB:** a node with a shard of 600 MiB and 1,150 MiB free deleted its database, and caught up with one snapshot of 10 s.

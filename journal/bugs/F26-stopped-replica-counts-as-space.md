@@ -9,3 +9,4 @@
 - **Cost:** with one of three replicas near full, stopping another makes the shard refuse growth.
 - **Limits:** retries of writes that were in flight at a change of the leader are not refused. The reproduction accepted 2.
 - **Test:** `TestSilentReplicaDoesNotCountAsFreeSpace` and `TestFailedMeasurementDoesNotCountAsFreeSpace` in `raftgroup`.
+- **On 100 GiB:** the reproduction accepted 8 creates, and no node exited.
