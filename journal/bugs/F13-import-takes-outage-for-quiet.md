@@ -7,10 +7,10 @@
 **Cause.** The quiet period counted from the last write, including time in which etcd could accept none.
 
 **Fix.** The import probes each endpoint on its own connection (`etcd_monitor.go`). The probe lists the alarms: unlike a linearizable read, that passes through
-etcd's log, and shows an exceeded quota. A new term or 3 s without a success restart the period. A restart alone would not do, because gRPC's backoff can keep
+etcd's log, and shows an exceeded quota. A new term, the return of a member, or 3 s without a success restart the period. A restart alone would not do, because gRPC's backoff can keep
 an API server away for longer than 15 s. The period therefore also grows by the outage's length, up to 144 s.
 
-One case remains: an API server whose only etcd member is down while the others serve. Its silence cannot be told from a stop, and the import
+One case remains: an API server whose only etcd member stays down while the others serve. Its silence cannot be told from a stop, and the import
 must survive the failure of a member. The command names the unavailable endpoints at the cut-over.
 
 **Cost.** Four entries per second and endpoint in etcd's log. A cut-over directly after an outage of etcd takes up to 144 s longer.

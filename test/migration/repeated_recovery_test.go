@@ -54,13 +54,7 @@ func TestSealedFillCanBeRepeatedAfterExpiry(t *testing.T) {
 	cluster.RequireSubcommand(t, "backup", path+".later")
 	killMajority()
 	_, arguments := planShardRecovery(t, cluster, "3", "--backup", path)
-	proxy := startProxy(t, harness.DialWithStaticWindows(t, cluster.Endpoints[0]), func(_ string, message []byte) []byte {
-		if request := (ingest.Request{}); codec.Decode(message, &request) == nil && request.Operation == ingest.FinishFill {
-			return nil
-		}
-		return message
-	})
-	require.Equal(t, 1, startSubcommand(t, []string{proxy}, arguments...).WaitForExit(t))
+	runUntilOperation(t, cluster, ingest.FinishFill, arguments)
 	harness.WaitUntil(t, "the restored key expires", func() error {
 		var reply ingest.Reply
 		err := callIngestWithReply(t.Context(), cluster.Endpoints[0], ingest.Request{Operation: ingest.ReadFilled, Span: keyspace.NewPrefixSpan(eventPrefix)}, &reply)
@@ -73,4 +67,30 @@ func TestSealedFillCanBeRepeatedAfterExpiry(t *testing.T) {
 	requireFailure(t, cluster, "has ended the fill", otherArguments...)
 	cluster.RequireSubcommand(t, arguments...)
 	require.Len(t, listObjects(t, client, 0), 1)
+}
+
+// runUntilOperation runs a command whose call of operation does not reach the gateway.
+func runUntilOperation(t *testing.T, cluster *harness.Cluster, operation ingest.Operation, arguments []string) {
+	proxy := startProxy(t, harness.DialWithStaticWindows(t, cluster.Endpoints[0]), func(_ string, message []byte) []byte {
+		if request := (ingest.Request{}); codec.Decode(message, &request) == nil && request.Operation == operation {
+			return nil
+		}
+		return message
+	})
+	require.Equal(t, 1, startSubcommand(t, []string{proxy}, arguments...).WaitForExit(t))
+}
+
+// The withheld call could arrive at any time, and must not open a part of a later backup to clients.
+func TestFillIsSealedBeforeItsFinishIsSent(t *testing.T) {
+	t.Parallel()
+	cluster, killMajority := startWithSeparateShard(t, podPrefix)
+	path := filepath.Join(t.TempDir(), "test.backup")
+	putValue(t, harness.NewClient(t, cluster.Endpoints), getPodKey(0), "value")
+	cluster.RequireSubcommand(t, "backup", path)
+	killMajority()
+	_, backupArguments := planShardRecovery(t, cluster, "3", "--backup", path)
+	runUntilOperation(t, cluster, ingest.Fill, backupArguments)
+	_, arguments := planShardRecovery(t, cluster, "3", "--empty")
+	runUntilOperation(t, cluster, ingest.FinishFill, arguments)
+	requireFailure(t, cluster, "has ended the fill", backupArguments...)
 }

@@ -71,8 +71,6 @@ func (s Server) checkEarlierFill(task *eventloop.Task, objects map[string]*domai
 		for after, hasMore := after, slices.ContainsFunc(keys, route.ContainsKey); hasMore; {
 			reply, _ := s.Shards.ReadChanges(task, wire.ChangesRequest{Span: route.Span, After: after, Closed: revision})
 			if reply.Status == wire.StatusCompacted {
-				// Only a command that has written its whole backup seals a fill and leaves it unfinished.
-				maps.DeleteFunc(objects, func(key string, _ *domain.KeyValue) bool { return route.ContainsKey(key) })
 				break
 			} else if reply.Status != wire.StatusOK {
 				return newUnavailableError("the owner of %v answered %q", route.Span, reply.Status)

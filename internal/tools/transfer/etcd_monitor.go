@@ -46,12 +46,16 @@ func (a *etcdAvailability) recordSuccess(member *Etcd, term uint64, startTime, e
 	if startTime.Before(a.probeTime) {
 		return
 	}
-	gap := endTime.Sub(a.probeTime)
-	reconnectTime := endTime.Add(min(gap, maxReconnectDelay))
-	if (gap > maxProbeGap || (term != a.term && a.term != 0)) && reconnectTime.After(a.writableTime) {
-		a.writableTime = reconnectTime
+	if gap := endTime.Sub(a.probeTime); gap > maxProbeGap || (term != a.term && a.term != 0) {
+		a.recordOutage(gap, endTime)
 	}
 	a.member, a.term, a.probeTime = member, term, startTime
+}
+
+func (a *etcdAvailability) recordOutage(duration time.Duration, endTime time.Time) {
+	if reconnectTime := endTime.Add(min(duration, maxReconnectDelay)); reconnectTime.After(a.writableTime) {
+		a.writableTime = reconnectTime
+	}
 }
 
 func (a *etcdAvailability) isAvailable() bool {
@@ -64,6 +68,8 @@ type etcdMonitor struct {
 	availability etcdAvailability
 	// endpointErrors has the result of the last probe of each endpoint.
 	endpointErrors []error
+	// failureTimes maps the index of each failing endpoint to the start of its first failed probe.
+	failureTimes map[int]time.Time
 }
 
 // startMonitor probes until ctx ends. It fails if etcd refuses the probe's call.
@@ -72,7 +78,9 @@ func (e *Etcd) startMonitor(ctx context.Context) (*etcdMonitor, error) {
 		return nil, fmt.Errorf("list the alarms: %w", err)
 	}
 	endpoints := e.client.Endpoints()
-	m := &etcdMonitor{availability: etcdAvailability{writableTime: time.Now(), probeTime: time.Now()}, endpointErrors: make([]error, len(endpoints))}
+	m := &etcdMonitor{
+		availability: etcdAvailability{writableTime: time.Now(), probeTime: time.Now()}, endpointErrors: make([]error, len(endpoints)), failureTimes: map[int]time.Time{},
+	}
 	for index, endpoint := range endpoints {
 		member, err := newEtcd([]string{endpoint}, e.tlsConfig)
 		if err != nil {
@@ -89,11 +97,24 @@ func (m *etcdMonitor) probeMember(ctx context.Context, index int, member *Etcd) 
 	for ; ctx.Err() == nil; time.Sleep(probeInterval) {
 		startTime := time.Now()
 		term, err := member.probeWrites(ctx)
-		m.mutex.Lock()
-		if m.endpointErrors[index] = err; err == nil {
-			m.availability.recordSuccess(member, term, startTime, time.Now())
+		m.recordProbe(index, member, term, startTime, err)
+	}
+}
+
+func (m *etcdMonitor) recordProbe(index int, member *Etcd, term uint64, startTime time.Time, err error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	failureTime, hadFailed := m.failureTimes[index]
+	if m.endpointErrors[index] = err; err != nil {
+		if !hadFailed {
+			m.failureTimes[index] = startTime
 		}
-		m.mutex.Unlock()
+		return
+	}
+	if m.availability.recordSuccess(member, term, startTime, time.Now()); hadFailed {
+		// An API server may use only this member.
+		m.availability.recordOutage(time.Since(failureTime), time.Now())
+		delete(m.failureTimes, index)
 	}
 }
 

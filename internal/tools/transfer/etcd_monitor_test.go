@@ -53,3 +53,13 @@ func TestOutageRestartsQuietPeriodAfterClientBackoff(t *testing.T) {
 		require.Equal(t, time.Duration(probe.expectedSecond)*time.Second, availability.writableTime.Sub(startTime))
 	}
 }
+
+func TestReturnOfOneMemberRestartsQuietPeriod(t *testing.T) {
+	startTime := time.Now()
+	// A probeTime in the future stands for other members that answer throughout.
+	monitor := &etcdMonitor{availability: etcdAvailability{probeTime: startTime.Add(time.Hour)}, endpointErrors: make([]error, 1), failureTimes: map[int]time.Time{}}
+	monitor.recordProbe(0, nil, 0, startTime.Add(-time.Minute), context.DeadlineExceeded)
+	require.Zero(t, monitor.getAvailability().writableTime)
+	monitor.recordProbe(0, nil, 2, startTime, nil)
+	require.GreaterOrEqual(t, monitor.getAvailability().writableTime.Sub(startTime), time.Minute)
+}

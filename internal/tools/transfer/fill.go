@@ -148,6 +148,10 @@ func listDifferences(expected pages, stored iter.Seq2[domain.KeyValue, error]) p
 
 // FinishFill opens the keys of the lost shard to clients.
 func (c *Cluster) FinishFill(ctx context.Context, shard domain.ShardID) error {
+	// After a confirmed seal, a delayed FinishFill cannot open the keys in the middle of a later command's writes.
+	if _, err := c.callGateway(ctx, ingest.Request{Operation: ingest.SealFill, ID: c.state.ClusterID, Shard: shard}); err != nil {
+		return err
+	}
 	_, err := c.callGateway(ctx, ingest.Request{Operation: ingest.FinishFill, ID: c.state.ClusterID, Shard: shard})
 	return err
 }
