@@ -15,4 +15,5 @@ must survive the failure of a member. The command names the unavailable endpoint
 
 **Cost.** Four entries per second and endpoint in etcd's log. A cut-over directly after an outage of etcd takes up to 144 s longer.
 
-**Tests.** `TestImportWaitsWhileEtcdRefusesWrites`, `TestOutageRestartsQuietPeriodAfterClientBackoff`.
+**Tests.** `TestImportWaitsWhileEtcdRefusesWrites`, `TestOutageRestartsQuietPeriodAfterClientBackoff`, `TestReturnOfOneMemberRestartsQuietPeriod`.
+`TestImportWaitsForClientsOfUnavailableMember` shows the remaining case, and is expected to fail.

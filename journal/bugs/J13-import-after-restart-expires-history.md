@@ -18,3 +18,4 @@ History still expires where both clusters may really have issued the same revisi
 **Cost.** One more catalog commit in a cluster's life, requested at revision 128. Allocations beyond 256 wait for it.
 
 **Tests.** `TestImportKeepsRevisionsHistoryAndTTLs`, with its restart restored and without its padding writes, and `TestNoRevisionOfGapIsIssuedBeforeItsRemoval`.
+`TestImportKeepsHistoryAtRevisionsThatBothClustersIssued` shows the remaining case, and is expected to fail.

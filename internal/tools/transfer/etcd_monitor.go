@@ -86,7 +86,7 @@ func (e *Etcd) startMonitor(ctx context.Context) (*etcdMonitor, error) {
 		if err != nil {
 			return nil, err
 		}
-		member.clusterID = e.clusterID
+		member.clusterID, m.endpointErrors[index] = e.clusterID, fmt.Errorf("%q has not answered", endpoint)
 		go m.probeMember(ctx, index, member)
 	}
 	return m, nil

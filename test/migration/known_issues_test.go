@@ -1,0 +1,39 @@
+package migration
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/rovana-cloud/kshard/internal/base/knownissue"
+	"github.com/rovana-cloud/kshard/internal/gateway/ingest"
+	"github.com/rovana-cloud/kshard/test/harness"
+)
+
+// An API server that uses only the unavailable member may still run.
+func TestImportWaitsForClientsOfUnavailableMember(t *testing.T) {
+	t.Parallel()
+	endpoint, cluster := harness.StartEtcd(t), harness.StartCluster(t, harness.ClusterOptions{ShardCount: 1})
+	running := startImport(t, cluster, endpoint+","+harness.FormatLoopbackAddress(harness.ReservePorts(t, 1)))
+	running.requestCutover(t)
+	var violation error
+	if running.WaitForExit(t) == 0 {
+		violation = errors.New("the import exited with status 0")
+	}
+	require.Contains(t, running.ReadLog(t), "cannot be detected")
+	knownissue.ExpectFailure(t, violation, "exited with status 0")
+}
+
+func TestImportKeepsHistoryAtRevisionsThatBothClustersIssued(t *testing.T) {
+	t.Parallel()
+	endpoint, cluster := harness.StartEtcd(t), harness.StartCluster(t, harness.ClusterOptions{ShardCount: 1})
+	require.NoError(t, callIngest(harness.NewContext(t), cluster.Endpoints[0], ingest.Request{Operation: ingest.Advance, Revision: 1000}))
+	running := startImport(t, cluster, endpoint)
+	revision := putValue(t, harness.NewClient(t, []string{endpoint}), eventKey, "event")
+	running.requestCutover(t)
+	require.Zero(t, running.WaitForExit(t))
+	response := <-harness.NewClient(t, cluster.Endpoints).Watch(harness.NewContext(t), eventKey, clientv3.WithRev(revision))
+	knownissue.ExpectFailure(t, response.Err(), "has been compacted")
+}
