@@ -53,6 +53,7 @@ func (c *call) tryAdmit() bool {
 	c.startTime, c.trace.queueDelay = f.dependencies.Loop.GetTime(), f.diagnostics.batchRunTime-c.trace.receiveTime
 	switch {
 	case c.large != nil:
+		c.large.finishUpload()
 		c.charge, c.large.charge = c.large.charge, charge{}
 	case c.charge.cost > 0: // The worker has admitted it.
 	case f.pending.getUnattributedHeadroom() <= 0:

@@ -77,8 +77,8 @@ type Options struct {
 	ObserveCall func(method, typeName string, code codes.Code, duration time.Duration)
 	Logger      *slog.Logger
 
-	// WorkerCount, MaxConnections and MaxStreams are those of grpcserver.Options.
-	WorkerCount, MaxConnections, MaxStreams int
+	// WorkerCount, MaxConnections, MaxHandshakes and MaxStreams are those of grpcserver.Options.
+	WorkerCount, MaxConnections, MaxHandshakes, MaxStreams int
 	// MaxRequestBytes is the size limit of a request.
 	MaxRequestBytes int
 	// SlowRequestThreshold is the duration from which a call is logged. Zero logs none.
@@ -123,7 +123,7 @@ func Start(listener net.Listener, dependencies Dependencies, options Options) (*
 		dependencies: dependencies, options: options, leaseSerial: dependencies.Loop.Random.Uint32(),
 		watchBacklog: options.Memory.NewShare(memoryShare),
 	}
-	f.pending.shared, f.pending.usedBytes = options.Memory, map[uint64]int64{}
+	f.pending.shared, f.pending.usedBytes, f.pending.uploadBytes = options.Memory, map[uint64]int64{}, map[uploadKey]int64{}
 	f.pending.root = options.Memory.NewChild(int64(memoryShare*float64(options.Memory.GetLimit())), memoryShare)
 	f.pending.scheduleDispatch = dependencies.Loop.NewTrigger(f.admitLargeRequests)
 	f.diagnostics = newDiagnostics(dependencies.Loop, options.Logger)
@@ -133,6 +133,7 @@ func Start(listener net.Listener, dependencies Dependencies, options Options) (*
 		NewHandler: func() grpcserver.Handler { return newHandler(f) }, TLSConfig: options.TLSConfig,
 		Logger: options.Logger, WorkerCount: options.WorkerCount, MaxConnections: options.MaxConnections, MaxStreams: options.MaxStreams,
 		MessageMemory: options.Memory, CallMemory: options.CallMemory, HTTPDocuments: map[string]string{"/version": versionDocument},
+		MaxHandshakes: options.MaxHandshakes, IsAdmissionDelayed: f.pending.hasWaitingRequests.Load,
 		IsSaturated: func() bool { return f.postedBytes.Load() >= maxPostedBytes }, ThrottleTransfer: options.ThrottleTransfer,
 	})
 	if err != nil {

@@ -14,6 +14,13 @@ import (
 // kube-apiserver's deadline of 34 s.
 const admissionTimeout = 12 * time.Second
 
+// A further request of an uploadKey waits while its incomplete ones hold 1/uploadDivisor of the memory for
+// unanswered calls, so that a slow or paused client leaves most of its pool to others.
+const uploadDivisor = 16
+
+// uploadKey identifies the large requests of one connection to one shard.
+type uploadKey struct{ pool, connection uint64 }
+
 // largeRequest is a request whose client keeps most of it until the gateway has memory for it. Overload
 // therefore delays it rather than refuses it. Its methods belong to the loop.
 type largeRequest struct {
@@ -24,6 +31,9 @@ type largeRequest struct {
 	item              *flowcontrol.Item[flowID, *largeRequest]
 	timer             *eventloop.Timer
 	receiveTime       time.Duration
+	// isUploading is true while cost is part of pendingLimiter.uploadBytes[upload].
+	isUploading bool
+	upload      uploadKey
 	// charge covers the start of the request, and from the admission all of it. It is held until the call
 	// takes it over, or the stream closes.
 	charge charge
@@ -35,7 +45,7 @@ func (h *handler) newAdmitFunction(path string, findKey func(prefix []byte) []by
 		origin := callOrigin{kindLarge, path, convertKey(findKey(prefix)), stream.GetConnectionID()}
 		r := &largeRequest{frontend: h.frontend, stream: stream, flow: h.frontend.findFlow(&origin), cost: getRequestCost(size), receiveTime: h.getBatchTime()}
 		origin.kind = kindAwaitingMemory
-		r.waitingFlow = h.frontend.findFlow(&origin)
+		r.waitingFlow, r.upload = h.frontend.findFlow(&origin), uploadKey{r.flow.pool, origin.connection}
 		stream.State, stream.OnClose = r, func() { h.runOnLoop(r.close) }
 		h.runOnLoop(r.start)
 	}
@@ -64,19 +74,33 @@ func (r *largeRequest) close() {
 	r.timer.Stop()
 	r.frontend.pending.waiting.Remove(r.item)
 	r.frontend.pending.release(&r.charge)
+	r.finishUpload()
+}
+
+func (r *largeRequest) finishUpload() {
+	l := &r.frontend.pending
+	if r.isUploading {
+		r.isUploading = false
+		flowcontrol.AddUsage(l.uploadBytes, r.upload, -r.cost)
+	}
+	l.scheduleDispatch()
 }
 
 func (f *Frontend) admitLargeRequests() {
 	l := &f.pending
 	for {
-		item := l.waiting.FindFirst(func(r *largeRequest) bool { return l.hasHeadroom(r.flow, r.cost) })
+		item := l.waiting.FindFirst(func(r *largeRequest) bool {
+			return l.uploadBytes[r.upload] <= l.root.GetLimit()/uploadDivisor && l.hasHeadroom(r.flow, r.cost)
+		})
 		if item == nil {
+			l.hasWaitingRequests.Store(l.waiting.GetLength() > 0)
 			return
 		}
 		r := l.waiting.Serve(item)
 		r.timer.Stop()
 		l.release(&r.charge)
-		r.charge = l.acquire(r.flow, r.cost)
+		r.charge, r.isUploading = l.acquire(r.flow, r.cost), true
+		flowcontrol.AddUsage(l.uploadBytes, r.upload, r.cost)
 		r.stream.ResumeInput()
 		f.scheduleFlush()
 	}

@@ -53,6 +53,8 @@ type pendingLimiter struct {
 	// shared is the parent of root.
 	shared, root    *flowcontrol.Budget
 	attributedBytes atomic.Int64
+	// hasWaitingRequests is true if the last dispatch has left a request in waiting.
+	hasWaitingRequests atomic.Bool
 
 	// mutex guards usedBytes, which has the positive usage of each flowID.pool and flowID.flow.
 	mutex     sync.Mutex
@@ -61,6 +63,8 @@ type pendingLimiter struct {
 	// The remaining fields belong to the loop. waiting holds the large requests that are still at their clients.
 	waiting          flowcontrol.FairQueue[flowID, *largeRequest]
 	scheduleDispatch func()
+	// uploadBytes is the cost of the admitted requests that have not arrived yet.
+	uploadBytes map[uploadKey]int64
 }
 
 // charge is memory that a call holds. The zero value holds none.

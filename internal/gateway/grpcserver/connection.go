@@ -67,11 +67,16 @@ type connection struct {
 	// isProxy is set once sendWindow has exceeded minProxyWindow.
 	isProxy bool
 
-	sendWindow          int64
-	initialStreamWindow int64
-	hasSentHeaders      bool
-	// dataTime is when a DATA frame was last sent or received.
-	dataTime time.Duration
+	sendWindow int64
+	// The windows of the streams are based on initialStreamWindow. pendingWindowDelta is the change of that
+	// setting since the last write, which visits the streams once for any number of SETTINGS frames.
+	initialStreamWindow, pendingWindowDelta int64
+	hasSentHeaders                          bool
+	// dataTime is when a DATA frame was last sent or received, and inputTime when one was last received.
+	dataTime, inputTime time.Duration
+	// largeResponseTime is since when large responses have been queued without interruption. If that lasts,
+	// the connection gets no reserved memory until slowReaderEndTime.
+	largeResponseTime, slowReaderEndTime time.Duration
 	// controlFrames precede all stream output in the next write.
 	controlFrames []byte
 	// readyStreams may be able to send. Streams that wait for the connection's window are in
@@ -81,6 +86,8 @@ type connection struct {
 	// for this connection, which bounds its memory. It also reads nothing until the next sweep.
 	backlog     []byte
 	backlogTime time.Duration
+	// backlogCapacity is the size of the array behind backlog, and backlogCharge the part of Server.backlogMemory.
+	backlogCapacity, backlogCharge int
 	// isReadingDuringBacklog is set by that sweep, because grpc-go stops reading while its own writes are blocked.
 	isReadingDuringBacklog bool
 	isDirty                bool
@@ -123,6 +130,10 @@ func (c *connection) handleReadiness() (hasMoreInput bool) {
 		c.worker.tick.hasTransfer = c.worker.tick.hasTransfer || length >= readBufferSize/2
 		c.consumeSocketData(c.worker.readBuffer[:length])
 		c.worker.options.ThrottleTransfer(length)
+		if len(c.backlog) > 0 {
+			c.readyStreams = c.removeClosedStreams(c.readyStreams)
+			c.updateBacklogCharge()
+		}
 	case !poller.IsRetryable(err):
 		c.close()
 	}
@@ -144,6 +155,7 @@ func (c *connection) writeBacklog() bool {
 		return false
 	}
 	c.backlog = nil
+	c.updateBacklogCharge()
 	c.setInterest(true)
 	c.markDirty()
 	return c.phase != phaseClosed
@@ -193,6 +205,8 @@ func (c *connection) flush() {
 	switch {
 	case len(data) > 0:
 		c.backlog, c.backlogTime, w.tick.hasTransfer = bytes.Clone(data), w.now, true
+		c.backlogCapacity = cap(c.backlog)
+		c.updateBacklogCharge()
 		c.setInterest(false)
 	case c.phase == phaseDraining && c.streams.streamCount == 0 && len(c.controlFrames) == 0:
 		c.setPhase(phaseLingering)
@@ -247,6 +261,7 @@ func (c *connection) close() {
 	c.setPhase(phaseClosed)
 	c.releaseStreams()
 	c.backlog = nil
+	c.updateBacklogCharge()
 	delete(c.worker.connections, c.descriptor)
 	c.worker.poller.Remove(c.descriptor)
 	_ = unix.Close(c.descriptor)
@@ -267,11 +282,21 @@ func (c *connection) checkTimeouts() {
 	case c.isProbeOverdue():
 		c.markDirty()
 	}
+	if c.budgets[kindLargeResponses].GetUsed() > 0 && now-c.largeResponseTime > contendedStallTimeout {
+		c.slowReaderEndTime = now + stallTimeout
+	}
 	for stream := range c.streams.visitStreams {
 		if stream.isStalled() {
-			// Clients map CANCEL to Canceled and would resend a write; this code maps to
-			// ResourceExhausted.
-			c.resetStream(stream, http2.ErrCodeEnhanceYourCalm)
+			c.resetStalledStream(stream)
 		}
 	}
+}
+
+func (c *connection) resetStalledStream(stream *Stream) {
+	// Clients map CANCEL to Canceled and would resend a write; this code maps to ResourceExhausted.
+	code := http2.ErrCodeEnhanceYourCalm
+	if stream.hasRequest { // It may have taken effect, so its status must not be a refusal.
+		c.controlFrames, code = stream.appendHeadersFrame(c.controlFrames, encodeTrailers(errResponseDropped)), http2.ErrCodeNo
+	}
+	c.resetStream(stream, code)
 }

@@ -12,9 +12,7 @@ import (
 )
 
 func newSocketlessConnection(handler Handler) *connection {
-	server := &Server{options: Options{WorkerCount: 1, MaxStreamsPerConnection: 8, NewHandler: func() Handler { return handler }}}
-	server.options.setDefaults()
-	server.budgets = newServerBudgets(&server.options)
+	server := newServer(nil, Options{WorkerCount: 1, MaxStreamsPerConnection: 8, NewHandler: func() Handler { return handler }})
 	return newConnection(newWorker(server, nil), -1, nil)
 }
 

@@ -6,6 +6,9 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"syscall"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/rovana-cloud/kshard/internal/net/poller"
 )
@@ -23,21 +26,44 @@ type Client struct {
 // GetClient is safe on any goroutine.
 func (s *Stream) GetClient() *Client { return s.connection.client }
 
+// waitForInput returns once a read of socket would not block. Until then the connection needs no buffer.
+func waitForInput(socket net.Conn) error {
+	source, hasDescriptor := socket.(syscall.Conn)
+	if !hasDescriptor {
+		return nil
+	}
+	rawSocket, err := source.SyscallConn()
+	if err != nil {
+		return err
+	}
+	return rawSocket.Read(func(descriptor uintptr) bool {
+		_, _, err := unix.Recvfrom(int(descriptor), make([]byte, 1), unix.MSG_PEEK)
+		return !poller.IsRetryable(err)
+	})
+}
+
 // adoptSocket completes the handshake and transfers the socket's descriptor to w. It returns io.EOF for a
 // connection that has ended in order: one that sent nothing, or an HTTP/1 request that has been answered.
-func (s *Server) adoptSocket(socket net.Conn, w *worker) error {
+func (s *Server) adoptSocket(accepted net.Conn, w *worker) error {
 	// Closing the original removes it from the runtime's poller; the duplicate stays open.
-	closeSocket := func() { _ = socket.Close() }
+	closeSocket := func() { _ = accepted.Close() }
 	defer closeSocket()
 	ctx, cancel := context.WithTimeout(s.acceptContext, s.options.StallTimeout)
 	defer cancel()
 	context.AfterFunc(ctx, closeSocket)
+	if err := waitForInput(accepted); err != nil {
+		return fmt.Errorf("wait for the first byte: %w", err)
+	}
+	socket, err := s.handshakes.Admit(ctx, accepted)
+	if err != nil {
+		return fmt.Errorf("wait for other handshakes: %w", err)
+	}
+	defer func() { _ = socket.Close() }()
 
-	client, plaintext := &Client{Address: socket.RemoteAddr().String()}, socket
+	client, plaintext := &Client{Address: socket.RemoteAddr().String()}, net.Conn(socket)
 	client.Name, _, _ = net.SplitHostPort(client.Address) // A Unix socket has no host.
 	var session *tlsSession
 	if s.options.TLSConfig != nil {
-		var err error
 		session, err = startTLSSession(ctx, socket, s.options.TLSConfig)
 		if err != nil {
 			return err
@@ -49,7 +75,7 @@ func (s *Server) adoptSocket(socket net.Conn, w *worker) error {
 		}
 	}
 	firstBytes := make([]byte, len(httpGetPrefix))
-	_, err := io.ReadFull(plaintext, firstBytes)
+	_, err = io.ReadFull(plaintext, firstBytes)
 	if err != nil {
 		return fmt.Errorf("read the connection preface: %w", err)
 	}

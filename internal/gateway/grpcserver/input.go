@@ -119,7 +119,7 @@ func (c *connection) findStream(streamID uint32) *Stream {
 }
 
 func (c *connection) handleData(streamID uint32, flags http2.Flags, content []byte, payloadLength int) {
-	c.dataTime = c.worker.now
+	c.dataTime, c.inputTime = c.worker.now, c.worker.now
 	c.acknowledgeInput(0, &c.unacknowledgedInput, payloadLength, connectionReceiveWindow)
 	stream := c.findStream(streamID)
 	if stream == nil {
@@ -306,7 +306,7 @@ func (c *connection) handleSettings(frame *http2.SettingsFrame) {
 	if frame.IsAck() {
 		return
 	}
-	window := c.initialStreamWindow
+	window := c.initialStreamWindow + c.pendingWindowDelta
 	for index := range frame.NumSettings() {
 		setting := frame.Setting(index)
 		var code http2.ConnectionError
@@ -319,8 +319,12 @@ func (c *connection) handleSettings(frame *http2.SettingsFrame) {
 		}
 	}
 	c.sendControlFrame(http2.FrameSettings, http2.FlagSettingsAck, 0, nil)
-	if delta := window - c.initialStreamWindow; delta != 0 {
-		c.initialStreamWindow = window
+	c.pendingWindowDelta = window - c.initialStreamWindow
+}
+
+func (c *connection) applyWindowSetting() {
+	if delta := c.pendingWindowDelta; delta != 0 {
+		c.initialStreamWindow, c.pendingWindowDelta = c.initialStreamWindow+delta, 0
 		for stream := range c.streams.visitStreams {
 			stream.addSendWindow(delta)
 		}
@@ -353,7 +357,7 @@ func (c *connection) resumeWaitingStreams() {
 }
 
 func (s *Stream) addSendWindow(delta int64) {
-	if s.sendWindow += delta; s.sendWindow > maxWindow {
+	if s.sendWindow += delta; s.sendWindow+s.connection.pendingWindowDelta > maxWindow {
 		s.connection.resetStream(s, http2.ErrCodeFlowControl)
 	} else {
 		s.markReady()

@@ -32,6 +32,10 @@ const (
 	reservedCallDivisor = 8
 	// memoryShare is the part of the remaining memory that one kind, and one connection within it, may hold.
 	memoryShare = 0.5
+	// Shares leave nothing while slow readers are above theirs. A kind of response may therefore grow to firstResponseShare
+	// for a connection that holds none, and to lightConnectionShare for one that holds at most 1/lightConnectionDivisor
+	// of Options.MessageMemory.
+	firstResponseShare, lightConnectionShare, lightConnectionDivisor = 0.75, 0.625, 32
 	// workerFlushBytes bounds how far the server's budgets trail one worker during a turn.
 	workerFlushBytes = 32 << 10
 	// contendedStallTimeout replaces Options.StallTimeout for a call whose kind of memory is scarce.
@@ -108,19 +112,19 @@ func (i *outputItem) getSharedMemory() any {
 }
 
 func (c *connection) tryChargeResponse(item *outputItem) bool {
-	budget, memory := c.budgets[getResponseKind(item.size)], item.getSharedMemory()
+	kind, memory := getResponseKind(item.size), item.getSharedMemory()
 	if item.charge = item.size; item.isLast && item.size <= maxAcknowledgementBytes {
-		budget.Add(int64(item.size))
+		c.budgets[kind].Add(int64(item.size))
 		return true
 	}
 	if repetitive, isRepetitive := item.message.(RepetitiveMessage); isRepetitive {
 		item.charge = min(item.size, repetitive.GetMemorySize())
 	}
 	if memory == nil {
-		return budget.TryAdd(int64(item.charge))
+		return c.tryAddResponseBytes(kind, int64(item.charge))
 	}
 	charge, isCharged := c.sharedCharges[memory]
-	if !isCharged && !budget.TryAdd(int64(item.size)) {
+	if !isCharged && !c.tryAddResponseBytes(kind, int64(item.size)) {
 		return false
 	}
 	if c.sharedCharges == nil {
@@ -128,6 +132,30 @@ func (c *connection) tryChargeResponse(item *outputItem) bool {
 	}
 	c.sharedCharges[memory] = sharedCharge{cmp.Or(charge.size, item.size), charge.messageCount + 1}
 	return true
+}
+
+func (c *connection) tryAddResponseBytes(kind memoryKind, size int64) bool {
+	budget := c.budgets[kind]
+	if size > budget.GetHeadroom() && !c.canUseReserve(kind, size) {
+		return false
+	}
+	if kind == kindLargeResponses && budget.GetUsed() == 0 {
+		c.largeResponseTime = c.worker.now
+	}
+	budget.Add(size)
+	return true
+}
+
+// canUseReserve reports whether c may exceed its share of kind by a response of size bytes.
+func (c *connection) canUseReserve(kind memoryKind, size int64) bool {
+	memory, share := c.worker.options.MessageMemory, firstResponseShare
+	if ownSize := c.budgets[kind].GetUsed(); ownSize > 0 {
+		if share = lightConnectionShare; ownSize+size > memory.GetLimit()/lightConnectionDivisor {
+			return false
+		}
+	}
+	totalSize, isSlowReader := c.worker.server.budgets[kind].GetUsed(), kind == kindLargeResponses && c.worker.now < c.slowReaderEndTime
+	return !isSlowReader && float64(totalSize+size) <= share*float64(totalSize+memory.GetHeadroom())
 }
 
 func (c *connection) releaseResponse(item *outputItem) {
@@ -159,18 +187,29 @@ func (w *worker) isLowOnMemory(kind memoryKind) bool {
 func (s *Stream) isStalled() bool {
 	c := s.connection
 	// A call that only waits for its turn on a busy connection is not the client's fault.
-	kind, progressTime := s.inputKind, max(s.progressTime, c.dataTime)
+	kind, progressTime, isAdmitted := s.inputKind, s.progressTime, false
 	switch {
 	case len(s.queue) > 0 && !s.HasOwnLimits:
 		kind = getResponseKind(s.queue[0].size)
-		if s.sendWindow <= 0 {
-			progressTime = s.progressTime
+		if s.sendWindow > 0 {
+			progressTime = max(progressTime, c.dataTime)
 		}
 	case s.inputState == inputPaused, !s.isExpectingRequest(), len(s.partialInput) == 0 && s.method.IsBidirectional:
 		return false
+	default:
+		// The calls of a proxy belong to different clients.
+		if isAdmitted = s.inputState == inputAdmitted; !c.isProxy {
+			progressTime = max(progressTime, c.inputTime)
+		}
 	}
 	w := c.worker
-	return w.now-s.progressTime > w.options.StallTimeout || (w.now-progressTime > contendedStallTimeout && w.isLowOnMemory(kind))
+	return w.now-s.progressTime > w.options.StallTimeout ||
+		w.now-progressTime > contendedStallTimeout && (w.isLowOnMemory(kind) || isAdmitted && w.needsAdmittedMemory())
+}
+
+// needsAdmittedMemory is false while the worker reads nothing, because every request then appears to be stalled.
+func (w *worker) needsAdmittedMemory() bool {
+	return w.options.IsAdmissionDelayed != nil && w.options.IsAdmissionDelayed() && !w.isSaturated()
 }
 
 // refuse ends the call because a limit is reached. A bidirectional call gets Unavailable instead of the

@@ -56,16 +56,17 @@ func (s *Stream) releaseTransfer() {
 }
 
 // appendOutput appends the control frames, and then the output of the ready streams in
-// round-robin order, until about maxWriteSize.
+// round-robin order, until about Server.getWriteSize.
 func (c *connection) appendOutput(buffer []byte) []byte {
+	c.applyWindowSetting()
 	buffer = append(buffer, c.controlFrames...)
 	if c.controlFrames = c.controlFrames[:0]; cap(c.controlFrames) > maxIdleControlCapacity {
 		c.controlFrames = nil
 	}
-	index := 0
-	for ; index < len(c.readyStreams) && len(buffer) < maxWriteSize; index++ {
+	index, writeSize := 0, c.worker.server.getWriteSize()
+	for ; index < len(c.readyStreams) && len(buffer) < writeSize; index++ {
 		stream := c.readyStreams[index]
-		buffer = stream.appendOutput(buffer)
+		buffer = stream.appendOutput(buffer, writeSize/(maxWriteSize/streamQuantum))
 		switch {
 		case len(stream.queue) == 0 || stream.sendWindow <= 0:
 			stream.isReady = false
@@ -79,20 +80,26 @@ func (c *connection) appendOutput(buffer []byte) []byte {
 	if c.readyStreams = slices.Delete(c.readyStreams, 0, index); len(c.readyStreams) > 0 {
 		c.markDirty()
 	}
-	if len(c.waitingStreams) > 2*c.streams.streamCount {
-		c.waitingStreams = slices.DeleteFunc(c.waitingStreams, func(s *Stream) bool { return s.isClosed })
-	}
+	c.waitingStreams = c.removeClosedStreams(c.waitingStreams)
 	return c.appendProbeAcknowledgement(buffer)
 }
 
-// appendOutput appends about streamQuantum bytes at most. It stops earlier only if the queue is
+// removeClosedStreams acts only once they are the majority, so its amortized cost is constant.
+func (c *connection) removeClosedStreams(streams []*Stream) []*Stream {
+	if len(streams) <= 2*c.streams.streamCount {
+		return streams
+	}
+	return slices.DeleteFunc(streams, func(s *Stream) bool { return s.isClosed })
+}
+
+// appendOutput appends about quantum bytes at most. It stops earlier only if the queue is
 // empty or its first item is a message that lacks a send window.
-func (s *Stream) appendOutput(buffer []byte) []byte {
-	c, limit := s.connection, len(buffer)+streamQuantum
+func (s *Stream) appendOutput(buffer []byte, quantum int) []byte {
+	c, limit := s.connection, len(buffer)+quantum
 	for len(s.queue) > 0 {
 		item := &s.queue[0]
 		if item.message != nil {
-			window := int(min(s.sendWindow, c.sendWindow, maxFrameSize))
+			window := int(min(s.sendWindow, c.sendWindow, maxFrameSize, int64(quantum)))
 			if window <= 0 || len(buffer) >= limit {
 				c.worker.tick.hasTransfer = c.worker.tick.hasTransfer || window <= 0
 				return buffer

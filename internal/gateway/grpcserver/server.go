@@ -25,6 +25,7 @@ import (
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
+	"github.com/rovana-cloud/kshard/internal/net/handshake"
 	"github.com/rovana-cloud/kshard/internal/net/poller"
 )
 
@@ -62,6 +63,9 @@ type Options struct {
 	// IsSaturated, if set, reports whether the handlers' consumer has a backlog. Meanwhile the workers only
 	// write, so that requests wait at their clients. It must be safe for concurrent use.
 	IsSaturated func() bool
+	// IsAdmissionDelayed, if set, reports whether a request waits for Stream.ResumeInput. The admitted requests of
+	// stalled clients are then reset. It must be safe for concurrent use.
+	IsAdmissionDelayed func() bool
 	// ThrottleTransfer, if set, receives the size of each read and write, and may delay the worker.
 	ThrottleTransfer func(size int)
 	// TLSConfig enables TLS. The listener itself must be a plain one.
@@ -74,6 +78,8 @@ type Options struct {
 	WorkerCount int
 	// MaxConnections defaults to 50,000. Further connections are closed at once.
 	MaxConnections int
+	// MaxHandshakes bounds those between their first byte and their preface. It defaults to 1,024.
+	MaxHandshakes int
 	// MaxStreamsPerConnection defaults to 65,536. Clients queue further calls themselves.
 	MaxStreamsPerConnection int
 	// MaxStreams bounds the open calls of all connections, except for a reserve for those that have few.
@@ -94,6 +100,7 @@ func (o *Options) setDefaults() {
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	o.WorkerCount = cmp.Or(o.WorkerCount, min(max(runtime.GOMAXPROCS(0)/2, 1), 8))
 	o.MaxConnections = cmp.Or(o.MaxConnections, 50_000)
+	o.MaxHandshakes = cmp.Or(o.MaxHandshakes, 1024)
 	o.MaxStreamsPerConnection = cmp.Or(o.MaxStreamsPerConnection, 1<<16)
 	o.MaxStreams = cmp.Or(o.MaxStreams, 1_000_000)
 	o.CallMemory = cmp.Or(o.CallMemory, flowcontrol.NewBudget(flowcontrol.Unlimited))
@@ -106,12 +113,14 @@ func (o *Options) setDefaults() {
 
 // Server accepts connections from one listener. Its methods are safe for concurrent use.
 type Server struct {
-	options     Options
-	listener    net.Listener
-	workers     []*worker
-	startTime   time.Time
-	utilization utilizationMeter
-	budgets     budgets
+	options       Options
+	listener      net.Listener
+	workers       []*worker
+	startTime     time.Time
+	utilization   utilizationMeter
+	budgets       budgets
+	backlogMemory *flowcontrol.Budget
+	handshakes    *handshake.Limiter
 
 	// connectionCount includes the connections that are still in their handshake.
 	connectionCount  atomic.Int64
@@ -123,11 +132,19 @@ type Server struct {
 	workerGroup      sync.WaitGroup
 }
 
+func newServer(listener net.Listener, options Options) *Server {
+	options.setDefaults()
+	return &Server{
+		options: options, listener: listener, startTime: time.Now(), budgets: newServerBudgets(&options),
+		backlogMemory: flowcontrol.NewBudget(max(options.MessageMemory.GetLimit()/backlogMemoryDivisor, minBacklogMemory)),
+		handshakes:    handshake.NewLimiter(options.MaxHandshakes),
+	}
+}
+
 // Start serves listener, which must yield TCP or Unix connections, until Shutdown or Close.
 func Start(listener net.Listener, options Options) (*Server, error) {
-	options.setDefaults()
-	s := &Server{options: options, listener: listener, startTime: time.Now(), budgets: newServerBudgets(&options)}
-	for range options.WorkerCount {
+	s := newServer(listener, options)
+	for range s.options.WorkerCount {
 		sockets, err := poller.New()
 		if err != nil {
 			for _, w := range s.workers {

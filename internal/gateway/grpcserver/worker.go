@@ -57,7 +57,7 @@ type worker struct {
 	spareConnections []*connection
 	spareMailbox     []command
 	isStopping       bool
-	// now is the time since startTime, as of the last sweep.
+	// now advances by one interval in each sweep, so that a pause of the server does not count against its clients.
 	now     time.Duration
 	tick    workerTick
 	budgets budgets
@@ -233,7 +233,7 @@ func (w *worker) flushConnections(writeLimit int) {
 			continue
 		}
 		// The responses to one read's requests can exceed one write. They would accumulate until they are dropped.
-		writeCount := 1 + c.budgets[kindSmallResponses].GetUsed()/maxWriteSize
+		writeCount := 1 + c.budgets[kindSmallResponses].GetUsed()/int64(w.server.getWriteSize())
 		for hasOutput := true; hasOutput && writeCount > 0 && writeLimit > 0; writeCount-- {
 			c.flush()
 			writeLimit -= len(w.writeBuffer)
@@ -245,9 +245,10 @@ func (w *worker) flushConnections(writeLimit int) {
 }
 
 func (w *worker) scheduleSweep() {
-	time.AfterFunc(min(maxSweepInterval, w.options.StallTimeout/4), func() {
+	interval := min(maxSweepInterval, w.options.StallTimeout/4)
+	time.AfterFunc(interval, func() {
 		w.post(func() {
-			w.now = time.Since(w.server.startTime)
+			w.now += interval
 			for _, c := range w.connections {
 				c.checkTimeouts()
 			}

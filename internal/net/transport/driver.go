@@ -40,6 +40,8 @@ type Options struct {
 	ClusterName string
 	// Listener accepts peers. The driver closes it.
 	Listener net.Listener
+	// MaxHandshakes bounds the accepted connections that have not sent their hello. Zero selects 1,024.
+	MaxHandshakes int
 	// ResolveAddress returns a node's HOST:PORT, or "" if it is unknown. A node without an
 	// address is reachable only while it keeps a connection open.
 	ResolveAddress func(domain.NodeID) string

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -12,10 +13,12 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/net/handshake"
 )
 
 const (
-	handshakeTimeout = 5 * time.Second
+	handshakeTimeout     = 5 * time.Second
+	defaultMaxHandshakes = 1024
 
 	// A hello is helloMagic, its minVersion (2 bytes), the body's length (2 bytes) and the body.
 	helloMagic      = "kshard\r\n"
@@ -178,8 +181,9 @@ func (c *connection) dialPeer() error {
 }
 
 func (d *Driver) acceptConnections() {
+	listener := handshake.NewLimiter(cmp.Or(d.options.MaxHandshakes, defaultMaxHandshakes)).LimitListener(d.options.Listener)
 	for {
-		tcp, err := d.options.Listener.Accept()
+		tcp, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
@@ -198,6 +202,7 @@ func (d *Driver) acceptConnections() {
 				}
 				return
 			}
+			tcp.(*handshake.Conn).FinishHandshake()
 			c.serveMessages()
 		})
 	}

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"syscall"
 
+	"github.com/rovana-cloud/kshard/internal/net/handshake"
 	"github.com/rovana-cloud/kshard/internal/net/poller"
 )
 
@@ -29,7 +30,11 @@ func newSocket(tcp net.Conn) (*socket, error) {
 	if !hasDescriptor {
 		return nil, fmt.Errorf("connection of type %T has no file descriptor", tcp)
 	}
-	if connection, isTCP := tcp.(*net.TCPConn); isTCP {
+	unwrapped := tcp
+	if limited, isLimited := tcp.(*handshake.Conn); isLimited {
+		unwrapped = limited.Conn
+	}
+	if connection, isTCP := unwrapped.(*net.TCPConn); isTCP {
 		if err := connection.SetKeepAlivePeriod(keepAlivePeriod); err != nil {
 			return nil, err
 		}

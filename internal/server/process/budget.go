@@ -8,6 +8,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
+	"github.com/rovana-cloud/kshard/internal/net/handshake"
 	"github.com/rovana-cloud/kshard/internal/server/config"
 )
 
@@ -86,5 +87,8 @@ func getDefaultCacheSize(share int64) int64 { return share/10*7 - 3*getWriteBuff
 // getPeerQueueSize returns transport.Options.QueueSize. Its minimum holds the entries that one Raft group has
 // in flight.
 func (b memoryBudget) getPeerQueueSize() int { return int(min(max(b.limit/32, 10<<20), 64<<20)) }
+
+// getHandshakeCount returns the number of concurrent handshakes on each port.
+func (b memoryBudget) getHandshakeCount() int { return int(b.limit / 32 / handshake.MemorySize) }
 
 func formatSize(size int64) string { return humanize.IBytes(uint64(size)) }

@@ -8,9 +8,9 @@ import (
 	"github.com/rovana-cloud/kshard/internal/server/config"
 )
 
-// descriptorBudget divides the limit on open files. At least 3/16 of it remain for peer connections, the
+// descriptorBudget divides the limit on open files. At least 5/32 of it remain for established peer connections, the
 // log and the files that databases write.
-type descriptorBudget struct{ clientConnections, metricsConnections, tableFiles int }
+type descriptorBudget struct{ clientConnections, metricsConnections, peerHandshakes, tableFiles int }
 
 func divideDescriptors(self *config.Node) (descriptorBudget, error) {
 	var limits syscall.Rlimit
@@ -19,7 +19,7 @@ func divideDescriptors(self *config.Node) (descriptorBudget, error) {
 	}
 	const maxTableFiles = 1 << 15
 	limit := int(min(limits.Cur, 1<<20))
-	budget := descriptorBudget{clientConnections: limit / 4 * 3, metricsConnections: limit / 16, tableFiles: min(limit/4, maxTableFiles)}
+	budget := descriptorBudget{clientConnections: limit / 4 * 3, metricsConnections: limit / 16, peerHandshakes: limit / 32, tableFiles: min(limit/4, maxTableFiles)}
 	if self.HasRole(cluster.RoleStorage) {
 		budget.clientConnections -= budget.tableFiles
 	}

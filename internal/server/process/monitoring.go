@@ -15,8 +15,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
-	"golang.org/x/net/netutil"
 
+	"github.com/rovana-cloud/kshard/internal/net/handshake"
 	"github.com/rovana-cloud/kshard/internal/server/monitoring"
 	"github.com/rovana-cloud/kshard/internal/server/pki"
 )
@@ -24,12 +24,11 @@ import (
 const (
 	healthCheckTimeout = 2 * time.Second
 	headerTimeout      = 10 * time.Second
-	idleTimeout        = 2 * time.Minute
 	maxHeaderBytes     = 16 << 10
 )
 
 // serveMonitoring serves health checks, metrics and profiles until listener is closed.
-func (p *process) serveMonitoring(listener net.Listener, loaded credentials) {
+func (p *process) serveMonitoring(listener net.Listener, maxConnections int, loaded credentials) {
 	mux := http.NewServeMux()
 	mux.Handle("GET /livez", p.newHealthHandler(func() error { return nil }))
 	mux.Handle("GET /startupz", p.newHealthHandler(p.node.CheckMembership))
@@ -49,14 +48,16 @@ func (p *process) serveMonitoring(listener net.Listener, loaded credentials) {
 		protected.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
 		protected.HandleFunc("/debug/pprof/trace", pprof.Trace)
 	}
-	listener = netutil.LimitListener(listener, p.descriptors.metricsConnections)
+	// A client needs no certificate, so a connection serves one request and counts as a handshake until it closes.
+	listener = handshake.NewLimiter(maxConnections).LimitListener(listener)
 	if loaded.client != nil {
 		listener = tls.NewListener(listener, loaded.client.NewMonitoringConfig())
 	}
 	server := &http.Server{
-		Handler: mux, ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
+		Handler: mux, ReadHeaderTimeout: headerTimeout, MaxHeaderBytes: maxHeaderBytes,
 		ErrorLog: slog.NewLogLogger(p.logger.Handler(), slog.LevelDebug),
 	}
+	server.SetKeepAlivesEnabled(false)
 	if err := server.Serve(listener); !errors.Is(err, net.ErrClosed) {
 		p.logger.Error("metrics listener failed", "error", err)
 	}

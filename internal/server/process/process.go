@@ -157,6 +157,7 @@ func (p *process) startComponents(sockets *listeners, loaded credentials, budget
 	transportOptions := transport.Options{
 		ID: p.options.ID, ClusterName: p.options.File.Name, Listener: sockets.peer, Logger: p.logger,
 		QueueSize: budget.getPeerQueueSize(), TotalQueueSize: int(budget.limit / 8),
+		MaxHandshakes:  min(budget.getHandshakeCount(), p.descriptors.peerHandshakes),
 		ResolveAddress: newAddressResolver(p.options.File, view).resolveAddress,
 	}
 	if loaded.peer != nil {
@@ -174,8 +175,8 @@ func (p *process) startComponents(sockets *listeners, loaded credentials, budget
 			KeyPrefix: p.options.File.Settings.KeyPrefix,
 			Logger:    p.logger, Memory: budget.messages, CallMemory: budget.sessions, ThrottleTransfer: transportOptions.ThrottleTransfer,
 			MaxConnections: min(budget.connections, p.descriptors.clientConnections), MaxStreams: budget.calls, MaxRequestBytes: int(p.options.MaxRequestBytes),
-			SlowRequestThreshold: p.options.SlowRequestThreshold,
-			IsAdmin:              func(certificate *x509.Certificate) bool { return pki.CheckUnit(certificate, pki.AdminUnit) == nil },
+			SlowRequestThreshold: p.options.SlowRequestThreshold, MaxHandshakes: budget.getHandshakeCount(),
+			IsAdmin: func(certificate *x509.Certificate) bool { return pki.CheckUnit(certificate, pki.AdminUnit) == nil },
 		}
 		p.calls = monitoring.NewCallRecorder()
 		options.ObserveCall = p.calls.ObserveCall
@@ -191,7 +192,7 @@ func (p *process) startComponents(sockets *listeners, loaded credentials, budget
 		p.node.Withdrawal.AddListener(p.frontend.SetWithdrawn)
 	}
 	if sockets.metrics != nil {
-		go p.serveMonitoring(sockets.metrics, loaded)
+		go p.serveMonitoring(sockets.metrics, min(budget.getHandshakeCount(), p.descriptors.metricsConnections), loaded)
 	}
 	return nil
 }

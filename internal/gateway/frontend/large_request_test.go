@@ -1,0 +1,56 @@
+package frontend
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"net"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
+)
+
+// startIncompletePuts sends the first frame of putCount large requests, each in its own namespace, on a new connection.
+func (f *fixture) startIncompletePuts(t *testing.T, putCount uint32) {
+	socket, err := net.Dial("tcp", f.address)
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = socket.Close() })
+	_, err = socket.Write([]byte(http2.ClientPreface))
+	require.NoError(t, err)
+	var headers bytes.Buffer
+	framer, encoder := http2.NewFramer(socket, nil), hpack.NewEncoder(&headers)
+	for name, value := range map[string]string{":method": "POST", ":path": pb.KV_Put_FullMethodName, "content-type": "application/grpc"} {
+		require.NoError(t, encoder.WriteField(hpack.HeaderField{Name: name, Value: value}))
+	}
+	for index := range putCount {
+		request, err := proto.Marshal(&pb.PutRequest{Key: fmt.Appendf(nil, "/registry/pods/%d/pod", index), Value: make([]byte, 1<<20)})
+		require.NoError(t, err)
+		require.NoError(t, framer.WriteHeaders(http2.HeadersFrameParam{StreamID: 2*index + 1, BlockFragment: headers.Bytes(), EndHeaders: true}))
+		require.NoError(t, framer.WriteData(2*index+1, false, append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(request))), request[:10_000]...)))
+	}
+}
+
+func TestPausedUploadsLeaveMemoryForOtherConnections(t *testing.T) {
+	const putCount = 20
+	f := startFixture(t, Options{Memory: flowcontrol.NewBudget(256 << 20)})
+	f.startIncompletePuts(t, putCount)
+	f.waitUntil(t, func() bool { return f.pending.waiting.GetLength() >= putCount/2 })
+	require.Less(t, f.options.Memory.GetUsed(), int64(putCount/2<<20))
+	f.putKey(t, podKey, strings.Repeat("v", 1<<20))
+}
+
+func TestPausedUploadsOfManyConnectionsYieldTheirMemory(t *testing.T) {
+	f := startFixture(t, Options{Memory: flowcontrol.NewBudget(64 << 20)})
+	for range 9 {
+		f.startIncompletePuts(t, 1)
+	}
+	f.waitUntil(t, func() bool { return f.pending.waiting.GetLength() >= 2 })
+	f.putKey(t, podKey, strings.Repeat("v", 1<<20))
+}

@@ -1,0 +1,165 @@
+// Package handshake bounds the descriptors and the memory of accepted connections whose other end has not
+// identified itself yet.
+package handshake
+
+import (
+	"container/list"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"syscall"
+	"time"
+)
+
+const (
+	// MaxInputSize is the number of bytes that one handshake may read.
+	MaxInputSize = 32 << 10
+	// MemorySize is the memory of a TLS handshake that has read MaxInputSize bytes.
+	MemorySize = 4 * MaxInputSize
+
+	// While a connection waits for a slot, the oldest handshake is closed after a timeout. Each such eviction
+	// halves the timeout and any other release doubles it, so that a queue of stalled connections drains quickly.
+	minEvictionTimeout = 50 * time.Millisecond
+	maxEvictionTimeout = 2 * time.Second
+)
+
+var errInputTooLarge = fmt.Errorf("the handshake exceeds %d bytes", MaxInputSize)
+
+// Limiter has a fixed number of slots for concurrent handshakes. It is safe for concurrent use.
+type Limiter struct {
+	slotCount int
+	// admissionLock has an element while a caller of Admit is first in the queue. slotReleased wakes that caller.
+	admissionLock, slotReleased chan struct{}
+
+	// mutex guards the remaining fields.
+	mutex sync.Mutex
+	// connections has the *Conn of each occupied slot, oldest first.
+	connections     list.List
+	evictionTimeout time.Duration
+}
+
+// NewLimiter returns a limiter with slotCount slots, or at least one.
+func NewLimiter(slotCount int) *Limiter {
+	return &Limiter{slotCount: max(slotCount, 1), admissionLock: make(chan struct{}, 1), slotReleased: make(chan struct{}, 1)}
+}
+
+// Admit waits for a slot for socket. If ctx ends first, it closes socket and returns net.ErrClosed.
+func (l *Limiter) Admit(ctx context.Context, socket net.Conn) (*Conn, error) {
+	l.admissionLock <- struct{}{}
+	defer func() { <-l.admissionLock }()
+	c := &Conn{Conn: socket, limiter: l}
+	for ctx.Err() == nil {
+		delay := l.tryAcquireSlot(c)
+		if delay == 0 {
+			return c, nil
+		}
+		select {
+		case <-l.slotReleased:
+		case <-time.After(delay):
+		case <-ctx.Done():
+		}
+	}
+	_ = socket.Close() // Nothing depends on the result.
+	return nil, net.ErrClosed
+}
+
+// tryAcquireSlot returns zero if c has a slot, and otherwise the delay until the next attempt.
+func (l *Limiter) tryAcquireSlot(c *Conn) time.Duration {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	switch l.connections.Len() {
+	case 0:
+		l.evictionTimeout = maxEvictionTimeout
+	case l.slotCount:
+		oldest := l.connections.Front().Value.(*Conn)
+		if delay := l.evictionTimeout - time.Since(oldest.startTime); delay > 0 {
+			return delay
+		}
+		l.connections.Remove(oldest.element)
+		oldest.element, l.evictionTimeout = nil, max(l.evictionTimeout/2, minEvictionTimeout)
+		_ = oldest.Conn.Close() // Its owner may have closed it.
+	}
+	c.startTime, c.element = time.Now(), l.connections.PushBack(c)
+	return 0
+}
+
+func (l *Limiter) releaseSlot(c *Conn) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if c.element == nil {
+		return
+	}
+	l.connections.Remove(c.element)
+	c.element, l.evictionTimeout = nil, min(2*l.evictionTimeout, maxEvictionTimeout)
+	select {
+	case l.slotReleased <- struct{}{}:
+	default:
+	}
+}
+
+// Conn holds a slot until FinishHandshake or Close.
+type Conn struct {
+	net.Conn
+	limiter *Limiter
+	// inputSize and isFinished belong to the reader.
+	inputSize  int
+	isFinished bool
+	// The limiter's mutex guards the remaining fields. element is nil without a slot.
+	startTime time.Time
+	element   *list.Element
+}
+
+// Read fails once the handshake has read MaxInputSize bytes.
+func (c *Conn) Read(buffer []byte) (int, error) {
+	if c.isFinished {
+		return c.Conn.Read(buffer)
+	}
+	if c.inputSize == MaxInputSize {
+		return 0, errInputTooLarge
+	}
+	length, err := c.Conn.Read(buffer[:min(len(buffer), MaxInputSize-c.inputSize)])
+	c.inputSize += length
+	return length, err
+}
+
+// FinishHandshake releases the slot and ends the limit on input. It must not be concurrent with Read.
+func (c *Conn) FinishHandshake() {
+	c.isFinished = true
+	c.limiter.releaseSlot(c)
+}
+
+// Close implements net.Conn.
+func (c *Conn) Close() error {
+	defer c.limiter.releaseSlot(c)
+	return c.Conn.Close()
+}
+
+// SyscallConn implements syscall.Conn.
+func (c *Conn) SyscallConn() (syscall.RawConn, error) {
+	if socket, hasDescriptor := c.Conn.(syscall.Conn); hasDescriptor {
+		return socket.SyscallConn()
+	}
+	return nil, errors.ErrUnsupported
+}
+
+// LimitListener returns a listener that passes each connection to Admit. Further connections wait in the
+// kernel, where they need no descriptor.
+func (l *Limiter) LimitListener(listener net.Listener) net.Listener {
+	return limitedListener{listener, l}
+}
+
+type limitedListener struct {
+	net.Listener
+	limiter *Limiter
+}
+
+// Accept implements net.Listener.
+func (l limitedListener) Accept() (net.Conn, error) {
+	socket, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return l.limiter.Admit(context.Background(), socket)
+}

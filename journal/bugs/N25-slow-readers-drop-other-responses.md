@@ -1,0 +1,11 @@
+# N25: slow readers get the responses of others dropped
+
+**Found by** a model tester of clients. **State:** fixed.
+
+- **How it showed:** beside 24 slow readers of 1 MB objects, 36 of 136 calls of a client with one call at a time got `the response was dropped`.
+- **Cause:** each connection may hold half of what the others leave, and that remainder fell below one response.
+- **Fix:** a connection that holds few responses may exceed its share, and one that holds none may exceed it further. A connection that has had
+  large responses queued for 2 s gets no such reserve for a minute, so that slow readers do not fill it. Now 0 of 141 calls fail.
+- **Cost:** responses of one kind may hold three quarters of the free message memory, instead of half.
+- **Limit:** connections that all start to stall within the same 2 s can still exhaust the reserve for that time.
+- **Test:** `TestSlowReadersLeaveMemoryForTheResponsesOfOthers` in `internal/gateway/grpcserver`.
