@@ -172,6 +172,7 @@ func (a *accident) restoreIntoNewCluster(victims ...*node) (foreignDisks []strin
 	for _, n := range a.nodes {
 		n.wipeDisk()
 	}
+	a.adminClient = a.newAdminClient() // A client stays with the cluster that has answered first.
 	startNodes(a.nodes...)
 	a.waitUntilHealthy()
 	a.runSubcommand("restore", backupPath)
