@@ -62,6 +62,9 @@ file, so run the command again after adding a node. The names that an earlier
 			if err != nil {
 				return err
 			}
+			if _, err := os.Stat(pki.GetFiles(outputDirectory, "").TrustedAuthorities); err != nil && isRenewing {
+				return fmt.Errorf("--renew needs the cluster's CA in --output-dir: %w", err)
+			}
 			authority, err := pki.OpenAuthority(outputDirectory, file.Name)
 			if err != nil {
 				return err

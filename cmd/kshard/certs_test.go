@@ -41,3 +41,10 @@ func TestFormerAddressIsNoGatewayHost(t *testing.T) {
 		}
 	}
 }
+
+func TestRenewalCreatesNoAuthority(t *testing.T) {
+	command := newRootCommand()
+	command.SetOut(io.Discard)
+	command.SetArgs([]string{"certs", "--renew", "--cluster-file", "../../deploy/cluster.yaml", "--output-dir", t.TempDir()})
+	require.ErrorContains(t, command.Execute(), "--renew needs the cluster's CA")
+}
