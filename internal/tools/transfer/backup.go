@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/admin"
@@ -49,12 +50,16 @@ func (c *Cluster) WriteBackup(ctx context.Context, path string, options BackupOp
 		ClusterID: c.state.ClusterID, KeyPrefix: c.state.KeyPrefix, Revision: result.Revision, Ceiling: c.state.Sequencer.Ceiling, StartTime: time.Now().UTC(),
 	}
 	request := ingest.Request{Operation: ingest.ReadPage, ID: c.state.ClusterID, Revision: result.Revision}
+	replaced := c.listReplacedSpans(result.Revision)
+	if len(replaced) > 0 && !options.SkipsUnreachableShards {
+		return result, fmt.Errorf("the keys in %v were recovered after revision %d, and have no earlier state; --skip-unreachable saves the others", replaced, result.Revision)
+	}
 	if options.SkipsUnreachableShards {
 		missing, err := c.findUnreachableSpans(ctx, request)
 		if err != nil {
 			return result, err
 		}
-		manifest.MissingSpans = missing
+		manifest.MissingSpans = slices.Concat(replaced, missing)
 		ReportMissingSpans(reporter, manifest)
 	}
 	isEmpty := false

@@ -29,7 +29,7 @@ func (c *Cluster) findUnreachableSpans(ctx context.Context, request ingest.Reque
 	group.SetLimit(maxCallCount)
 	unreachable := make([][]keyspace.Span, len(c.state.Shards))
 	for index, shard := range c.state.Shards {
-		spans, probe := c.state.ListShardSpans(shard.ID), request
+		spans, probe := keyspace.SubtractSpans(c.state.ListShardSpans(shard.ID), c.listReplacedSpans(request.Revision)), request
 		if len(spans) == 0 {
 			continue
 		}
@@ -48,6 +48,16 @@ func (c *Cluster) findUnreachableSpans(ctx context.Context, request ingest.Reque
 	return slices.Concat(unreachable...), err
 }
 
+// listReplacedSpans returns the keys whose state at revision a later recovery has given up.
+func (c *Cluster) listReplacedSpans(revision domain.Revision) (spans []keyspace.Span) {
+	for _, recovery := range c.state.Recoveries {
+		if revision < max(recovery.Revision, recovery.FilledRevision) {
+			spans = append(spans, keyspace.SubtractSpans(recovery.Spans, spans)...)
+		}
+	}
+	return spans
+}
+
 // ReportMissingSpans names what a partial backup lacks.
 func ReportMissingSpans(reporter Reporter, manifest backup.Manifest) {
 	if manifest.ClusterID == 0 {
@@ -55,7 +65,7 @@ func ReportMissingSpans(reporter Reporter, manifest backup.Manifest) {
 		return
 	}
 	for _, span := range manifest.MissingSpans {
-		reporter.ReportMessage("warning: the backup lacks all keys in %v, whose shard was unreachable", span)
+		reporter.ReportMessage("warning: the backup lacks all keys in %v, whose shard was unreachable or had been replaced", span)
 	}
 }
 
