@@ -151,7 +151,7 @@ func (g *Gateway) takePrefetchedPage(request ListRequest) *List {
 		}
 		page, state := p.pages[index], g.getState()
 		p.pages = slices.Delete(p.pages, index, index+1)
-		if !page.list.isClosed && g.IsReady() && request.Revision >= state.CompactRevision &&
+		if !page.list.isClosed && g.IsReady() && request.Revision >= max(state.CompactRevision, state.GetRecoveryRevision(request.Span)) &&
 			page.historyFloor == state.HistoryFloor && page.ingestRevision == state.IngestRevision {
 			return page.list
 		}

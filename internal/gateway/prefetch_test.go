@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/tuning"
 )
 
@@ -102,6 +103,15 @@ func TestCompactionInvalidatesASpeculativePage(t *testing.T) {
 	require.ErrorIs(t, s.runList(request).err, ErrCompacted)
 	s.RunFor(nextPageTimeout)
 	s.requireIdle()
+}
+
+func TestRecoveryInvalidatesASpeculativePage(t *testing.T) {
+	s := newSyntheticStore(t, Options{}, newIncompressibleValue())
+	request := s.startSpeculativePage()
+	s.updateState(func(state *cluster.State) {
+		state.Recoveries = []cluster.Recovery{{Spans: []keyspace.Span{podsSpan}, Revision: syntheticRevision + 1}}
+	})
+	require.ErrorIs(t, s.runList(request).err, ErrCompacted)
 }
 
 // Each page arrives on another connection, and other gateways serve the pages in between.

@@ -51,8 +51,8 @@ func (c *reconciler) listReplacedShards() (shards []domain.ShardID) {
 	return shards
 }
 
-// followRecoveries disposes of the node's replicas of replaced shards. The source of a recovery becomes the
-// only founder of the successor that has data. Any other replica is preserved if it may have later
+// followRecoveries disposes of the node's replicas of replaced shards. The source of a recovery, and each replica with
+// the same log, becomes a founder of the successor with data. Any other replica is preserved if it may have later
 // writes. Otherwise it is deleted once a majority of the successor has its entries.
 func (c *reconciler) followRecoveries(task *eventloop.Task, state *cluster.State, assigned []replicaSpecification) (err error) {
 	c.storeRecoveries(task, state.Recoveries)
@@ -66,7 +66,8 @@ func (c *reconciler) followRecoveries(task *eventloop.Task, state *cluster.State
 		c.databases.waitForRetiredDatabases(task, listed.ID)
 		record := *c.manifest.findReplica(listed.Shard)
 		c.manifest.CatalogVersion = state.Version
-		index := slices.IndexFunc(assigned, func(s replicaSpecification) bool { return s.source == record.ID })
+		isSource := record.ID == recovery.Source || c.canReplaceSource(recovery, record.ID)
+		index := slices.IndexFunc(assigned, func(s replicaSpecification) bool { return isSource && s.source == recovery.Source })
 		if index < 0 {
 			result := c.compareWithSuccessor(task, state, recovery, record.ID)
 			if result.IsForked {
@@ -86,6 +87,15 @@ func (c *reconciler) followRecoveries(task *eventloop.Task, state *cluster.State
 		}
 	}
 	return nil
+}
+
+// canReplaceSource reports whether the replaced replica id has the source's log, and the node has no empty successor.
+func (c *reconciler) canReplaceSource(recovery *cluster.Recovery, id domain.ReplicaID) bool {
+	if successor := c.manifest.findReplica(recovery.Successor); successor != nil && c.host.describeLog(successor.ID, nil).LastIndex == 0 {
+		return false
+	}
+	last := c.host.describeLog(id, nil)
+	return last.LastIndex > 0 && last.LastIndex == recovery.SourceIndex && last.LastTerm == recovery.SourceTerm
 }
 
 // compareWithSuccessor sets IsForked unless the log of the replaced replica id is known to be a prefix of the

@@ -8,24 +8,20 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/admin"
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
 func TestSurvivorKeepsKeysWhoseMoveItMissed(t *testing.T) {
 	runLossySeeds(t, 4, func(w *lossyWorkload, task *eventloop.Task) {
 		replicated, span := w.recordReplicatedRevisions(task), keyspace.NewKeySpan(keys[0])
 		shard := w.getState().FindShard(w.getState().Routing.FindRoute(span.Start).Shard)
-		others := slices.DeleteFunc(slices.Clone(w.getState().Shards[1:]), func(other cluster.Shard) bool { return other.ID == shard.ID })
 		members := w.listReplicaMachines(shard)
 		survivor, lost := members[0], members[1:]
 		w.crashMachines(survivor)
-		w.waitUntil(task, "the move to finish", func() bool {
-			w.startMove(span, others[0].ID, false)
-			return w.pollUntil(task, 5*time.Second, func() bool {
-				return w.getState().Routing.FindRoute(span.Start).Shard != shard.ID && len(w.getState().Moves) == 0
-			})
-		})
+		w.moveFirstKey(task, func(moves []cluster.Move) bool { return len(moves) == 0 })
 		w.crashMachines(lost...)
 		w.restartMachines(survivor)
 		task.Sleep(6 * time.Second) // The controller must not select the lost nodes.
@@ -35,4 +31,40 @@ func TestSurvivorKeepsKeysWhoseMoveItMissed(t *testing.T) {
 			w.reportViolation(ruleRecovery, "node %d has deleted its copy of %v, which may be the last one", survivor.ID, span)
 		}
 	})
+}
+
+func TestSuccessorSurvivesTheLossOfItsSource(t *testing.T) {
+	runLossySeeds(t, 4, func(w *lossyWorkload, task *eventloop.Task) {
+		// The last step of the move never arrives, so the plan replaces its source.
+		w.world.Filter = func(from, to domain.NodeID, message wire.Message) bool {
+			request, isStep := message.(*wire.MoveRequest)
+			return (!isStep || request.Step != wire.StepRelease) && w.network.filterMessage(from, to, message)
+		}
+		shard := w.moveFirstKey(task, func(moves []cluster.Move) bool { return len(moves) > 0 && moves[0].IsDestinationFinished })
+		w.isPaused = true
+		task.Sleep(3 * time.Second)
+		w.crashMachines(w.machines...)
+		w.world.Filter, w.network.sentSteps = w.network.filterMessage, nil
+		disks := slices.Concat(w.listMachines(cluster.RoleCoordinator), w.listMachines(cluster.RoleStorage))
+		plan := w.buildPlan(task, disks)
+		w.applyPlan(task, disks, plan)
+		source := disks[slices.Index(listIDs(disks), plan.State.FindRecovery(shard).Source.GetNode())]
+		task.Sleep(2 * time.Second) // Unlike TCP, the network would deliver their last messages to the next processes.
+		w.restartMachines(excludeMachines(w.machines, source)...)
+		w.requestAllKeys(task, wire.MutationNone)
+		w.restartMachines(source)
+	})
+}
+
+// moveFirstKey returns the former owner of keys[0], once another shard owns it and the moves satisfy isDone.
+func (w *lossyWorkload) moveFirstKey(task *eventloop.Task, isDone func([]cluster.Move) bool) domain.ShardID {
+	source := w.getState().Routing.FindRoute(keys[0]).Shard
+	others := slices.DeleteFunc(slices.Clone(w.getState().Shards[1:]), func(other cluster.Shard) bool { return other.ID == source })
+	w.waitUntil(task, "the move to commit", func() bool {
+		w.startMove(keyspace.NewKeySpan(keys[0]), others[0].ID, false)
+		return w.pollUntil(task, 5*time.Second, func() bool {
+			return w.getState().Routing.FindRoute(keys[0]).Shard != source && isDone(w.getState().Moves)
+		})
+	})
+	return source
 }

@@ -41,9 +41,14 @@ func startClusterCheck(loop *eventloop.Loop, view *cluster.View, options Options
 		loop: loop, view: view, coordinators: options.Coordinators, references: slices.Concat(options.Coordinators, storageNodes),
 		otherNodes: options.OtherNodes, clusterIDs: map[domain.NodeID]uint64{},
 	}
-	loop.OnPeerCluster = func(peer domain.NodeID, clusterID uint64) { k.clusterIDs[peer] = clusterID }
+	loop.OnPeerCluster = func(peer domain.NodeID, clusterID uint64) {
+		if !cluster.IsReplacedCluster(clusterID, loop.GetClusterID()) {
+			k.clusterIDs[peer] = clusterID
+		}
+		k.haltIfReplaced(peer, clusterID)
+	}
 	loop.StartTask(func(task *eventloop.Task) {
-		// A node that most references have agreed with never halts later, whichever disks they come back with.
+		// A node that most references have agreed with later halts only for a recovery of its own cluster.
 		for delay := probeInterval; !k.hasMajority(k.references, loop.GetClusterID()); delay = min(delay+probeInterval/5, time.Second) {
 			k.probeNodes(task, k.references)
 			if loop.GetClusterID() == 0 {
@@ -52,8 +57,16 @@ func startClusterCheck(loop *eventloop.Loop, view *cluster.View, options Options
 			}
 			task.Sleep(delay)
 		}
-		loop.OnPeerCluster = nil
+		loop.OnPeerCluster = k.haltIfReplaced
 	})
+}
+
+// haltIfReplaced needs no majority: the nodes that a recovery has given up may be one, and must not serve beside it.
+func (k *clusterCheck) haltIfReplaced(peer domain.NodeID, clusterID uint64) {
+	if ownID := k.loop.GetClusterID(); cluster.IsReplacedCluster(ownID, clusterID) {
+		k.loop.Halt(fmt.Errorf("%w: a recovery of the catalog has replaced its cluster %x by %x, to which node %d belongs; its files are kept; "+
+			"start it with an empty data directory, unless it has only missed `kshard recover catalog apply`", ErrForeignCluster, ownID, clusterID, peer))
+	}
 }
 
 // probeNodes asks nodes, and follows the references as soon as their answers suffice.

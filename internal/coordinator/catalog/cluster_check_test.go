@@ -79,3 +79,23 @@ func TestNodeDoesNotJoinAMinorityOfTheCoordinators(t *testing.T) {
 	c.startNode(2, cluster.RoleCoordinator)
 	c.waitUntil("node 20 is registered", storage.client.IsRegistered)
 }
+
+func TestMajorityOfAReplacedClusterHalts(t *testing.T) {
+	c := newTestCluster(t, 1)
+	c.otherNodes = []domain.NodeID{20}
+	formerID := c.startCluster().Loop.GetClusterID()
+	recoveredID := cluster.DeriveClusterID(cluster.DeriveClusterID(formerID, 3), 5)
+	require.False(t, cluster.IsReplacedCluster(recoveredID, formerID))
+	c.crashNode(20)
+	c.nodes[20].disk.values[membershipKey] = encodeVersioned(&membershipRecord{ClusterID: recoveredID})
+	c.eraseDisk(10)
+	for _, id := range []domain.NodeID{20, 1, 2, 3} {
+		c.startNode(id, c.nodes[id].role)
+	}
+	c.RunFor(10 * time.Second)
+	require.NoError(t, c.nodes[20].HaltError)
+	for _, id := range c.coordinators {
+		require.ErrorIs(t, c.nodes[id].HaltError, ErrForeignCluster)
+		c.eraseDisk(id)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 )
@@ -56,7 +57,11 @@ func (c RecoverShard) apply(t *transaction) error {
 		return err
 	}
 	successor := t.FindShard(recovery.Successor)
-	successor.InitialSpans, successor.IsDraining, successor.CompactRevision = recovery.Spans, lost.IsDraining, recovery.Revision
+	successor.InitialSpans, successor.IsDraining = recovery.Spans, lost.IsDraining
+	if t.GetFormatVersion() < codec.Version5 {
+		// This also compacts the spans that arrive later. Gateways expire the recovered ones in any case.
+		successor.CompactRevision = recovery.Revision
+	}
 	t.Shards = slices.DeleteFunc(t.Shards, func(s cluster.Shard) bool { return s.ID == c.Shard })
 	t.Routing, t.Rules = slices.Clone(t.Routing), RenameShardInRules(t.Rules, c.Shard, recovery.Successor)
 	for index := range t.Routing {

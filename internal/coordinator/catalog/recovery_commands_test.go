@@ -33,3 +33,12 @@ func TestFillExcludesMovesAndIngests(t *testing.T) {
 		applyAll(t, state, FinishFill{Shard: 2}, command)
 	}
 }
+
+func TestRecoveryExpiresOnlyTheRecoveredSpans(t *testing.T) {
+	state := newStateWithMovedPods(t)
+	state.FormatVersion = codec.Version5
+	state = applyAll(t, state, RecoverShard{Shard: 2, Nodes: []domain.NodeID{4}})
+	require.Zero(t, state.GetShardCompactRevision(state.LastShardID), "it would also apply to spans that move to the successor")
+	require.True(t, state.IsReplacedRevision(podSpan, 1))
+	require.False(t, state.IsReplacedRevision(eventSpan, 1))
+}

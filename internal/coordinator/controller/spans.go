@@ -79,7 +79,7 @@ func (c *spanController) startPlannedMoves(task *eventloop.Task) {
 			ID: shard.ID, Nodes: nodes, IsAvailable: observation.hasLeader(), IsDraining: shard.IsDraining, IsNearFull: observation.usage.IsNearFull,
 			IsLowOnSpace: isLowOnSpace, IsReclaimingSpace: now-observation.lowSpaceTime < reclaimDuration,
 			DiskBytes: float64(observation.usage.DiskBytes), OversizedCopy: observation.oversizedCopy, Log: observation.logUsage,
-			IsBusy:   state.FindActiveMove(shard.ID) != nil || observation.isBackingOff(now),
+			IsBusy:   state.FindActiveMove(shard.ID) != nil || state.FindShardFill(shard.ID) != nil || observation.isBackingOff(now),
 			IsExempt: isAwaited[shard.ID] || now < observation.exemptionEnd,
 		})
 		// The keys of a shard that was never measured would look empty.

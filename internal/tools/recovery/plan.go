@@ -13,6 +13,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
 	"github.com/rovana-cloud/kshard/internal/coordinator/controller/placement"
 )
@@ -30,7 +31,7 @@ type Options struct {
 	Nodes     []cluster.Node
 	KeyPrefix string
 	Settings  cluster.Settings
-	// ClusterID is a new random number.
+	// ClusterID is a new random number, from which the plan derives its ID.
 	ClusterID uint64
 	Time      time.Time
 	// MinRevision is a further lower bound of the new revisions.
@@ -95,18 +96,22 @@ func BuildPlan(reports []Report, options Options) (*Plan, error) {
 	}
 	p.addNodes(reports)
 	p.State.Routing = buildRouting(groups, &p.previous)
+	p.keepUnfinishedIngest(groups)
 	for _, g := range groups {
 		p.checkMove(g, groups)
 		if err := p.addGroup(g); err != nil {
 			return nil, err
 		}
 	}
-	if unowned := p.State.ListShardSpans(0); len(unowned) > 0 {
+	unowned := p.State.ListShardSpans(0)
+	if len(unowned) > 0 {
 		// The shard that owned them is unknown. A new ID stands for it.
 		p.State.LastShardID++
 		if err := p.addSuccessor(&group{id: p.State.LastShardID}, unowned); err != nil {
 			return nil, err
 		}
+	}
+	if len(unowned) > 0 && !p.State.IsIngesting {
 		p.State.FindOrigin(p.State.LastShardID).IsFilling = true
 		p.addKeyLoss("LOST: all keys in %v, which no report has. They are refused until you run `kshard recover shard %d` with --backup or --empty.",
 			unowned, p.State.LastShardID-1)
@@ -155,6 +160,15 @@ func checkClusterIDs(reports []Report) (err error) {
 	return err
 }
 
+func findLatestClusterID(reports []Report) (id uint64) {
+	for _, report := range reports {
+		if id == 0 || cluster.IsReplacedCluster(id, report.ClusterID) {
+			id = report.ClusterID
+		}
+	}
+	return id
+}
+
 func hasReport(reports []Report, node domain.NodeID) bool {
 	return slices.ContainsFunc(reports, func(report Report) bool { return report.Node == node })
 }
@@ -199,7 +213,8 @@ func (p *planner) selectPreviousState(reports []Report) {
 func (p *planner) initializeState(reports []Report) {
 	previous, s := &p.previous, &p.State
 	*s = cluster.State{
-		ClusterID: p.options.ClusterID, Version: previous.Version, FormatVersion: codec.MaxVersion, KeyPrefix: p.options.KeyPrefix,
+		ClusterID: cluster.DeriveClusterID(findLatestClusterID(reports), p.options.ClusterID),
+		Version:   previous.Version, FormatVersion: codec.MaxVersion, KeyPrefix: p.options.KeyPrefix,
 		Settings: previous.Settings, Rules: previous.Rules, Recoveries: slices.Clone(previous.Recoveries), IngestID: previous.IngestID,
 		LastShardID: previous.LastShardID, LastReplicaSerial: previous.LastReplicaSerial, LastMoveID: previous.LastMoveID,
 		FormerClusterIDs: slices.Clone(previous.FormerClusterIDs),
@@ -271,6 +286,18 @@ func (p *planner) foundShard(id domain.ShardID, nodes []domain.NodeID, spans []k
 	p.State.Shards, p.State.Routing = append(p.State.Shards, shard), assignSpans(p.State.Routing, spans, id)
 }
 
+// keepUnfinishedIngest keeps clients off a restore or an import that a shard with a majority is in, unless some
+// disk has seen its end.
+func (p *planner) keepUnfinishedIngest(groups []*group) {
+	id := p.State.IngestID
+	isIngesting := func(g *group) bool { return g.best.IngestID == id && g.best.IsIngesting && g.hasMajority() }
+	hasFinished := func(g *group) bool { return g.best.IngestID == id && !g.best.IsIngesting }
+	if slices.ContainsFunc(groups, isIngesting) && !slices.ContainsFunc(groups, hasFinished) && (p.previous.IngestID < id || p.previous.IsIngesting) {
+		p.State.IsIngesting = true
+		p.addAction("A restore or an import is unfinished. The cluster refuses clients until you repeat it, or pass --abort.")
+	}
+}
+
 // checkMove reports a move of g that no other majority knows. If its other shard is lost, so are the writes that a
 // source took after the copy, or that a destination took after the decision.
 func (p *planner) checkMove(g *group, groups []*group) {
@@ -284,7 +311,7 @@ func (p *planner) checkMove(g *group, groups []*group) {
 // addGroup keeps a settled group, and replaces any other as `kshard recover shard` does.
 func (p *planner) addGroup(g *group) error {
 	spans, isCurrent := p.State.ListShardSpans(g.id), p.previous.FindRecovery(g.id) == nil
-	if g.best.IsIngesting && len(spans) > 0 {
+	if g.best.IsIngesting && !p.State.IsIngesting && len(spans) > 0 {
 		p.addKeyLoss("MAY BE LOST: keys in %v, because shard %d has not seen the end of a restore or an import", spans, g.id)
 	}
 	switch {
@@ -324,7 +351,14 @@ func (p *planner) addSuccessor(g *group, spans []keyspace.Span) error {
 	if node := s.FindNode(source.ID); node != nil {
 		source.Zone = node.Zone
 	}
-	nodes, err := placement.SelectSuccessorNodes(p.hosts, source, max(s.Settings.ReplicaCount, (len(g.best.Log.Voters)-1)|1))
+	hosts := slices.Clone(p.hosts)
+	for index, host := range hosts {
+		// A replica with the same log also founds the successor, which then does not depend on one disk.
+		if slices.ContainsFunc(g.survivors, func(r Replica) bool { return r.Log.ID.GetNode() == host.ID && wire.CompareLogs(r.Log, g.best.Log) == 0 }) {
+			hosts[index].ReplicaCount = -1
+		}
+	}
+	nodes, err := placement.SelectSuccessorNodes(hosts, source, max(s.Settings.ReplicaCount, (len(g.best.Log.Voters)-1)|1))
 	if err != nil {
 		return err
 	}

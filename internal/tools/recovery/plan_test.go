@@ -176,3 +176,19 @@ func TestMinRevisionRaisesTheBaseWithinItsLimit(t *testing.T) {
 	_, err = BuildPlan(reports, options)
 	require.ErrorContains(t, err, "--min-revision is")
 }
+
+func TestUnfinishedIngestStaysClosedToClients(t *testing.T) {
+	for _, isIngesting := range []bool{true, false} {
+		plan, err := BuildPlan(buildInput(
+			replica.Summary{OwnedSpans: lowerSpans, IngestID: 4, IsIngesting: true}, replica.Summary{OwnedSpans: upperSpans, IngestID: 4, IsIngesting: isIngesting}))
+		require.NoError(t, err)
+		require.Equal(t, isIngesting, plan.State.IsIngesting)
+	}
+}
+
+func TestClusterIDOfAPlanShowsTheRecovery(t *testing.T) {
+	reports, options := buildInput(replica.Summary{OwnedSpans: allSpans})
+	plan, err := BuildPlan(reports, options)
+	require.NoError(t, err)
+	require.True(t, cluster.IsReplacedCluster(reports[1].ClusterID, plan.State.ClusterID))
+}
