@@ -153,7 +153,9 @@ func (w *World) transmit(from *Node, to domain.NodeID, envelope wire.Envelope) {
 func (w *World) reportRefusal(sender *Node, peer domain.NodeID, peerClusterID uint64) {
 	w.Schedule(w.MaxLatency, func() {
 		sender.Run(func() {
-			sender.Loop.ReportPeerCluster(peer, peerClusterID)
+			if !sender.isDetached {
+				sender.Loop.ReportPeerCluster(peer, peerClusterID)
+			}
 			sender.Loop.DeliverDisconnect(peer)
 		})
 	})
