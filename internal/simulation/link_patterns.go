@@ -47,7 +47,19 @@ func (p *linkPattern) hasMajority(s *simulation, shard cluster.Shard) bool {
 
 func (p *linkPattern) hasAllMajorities(s *simulation) bool {
 	return !slices.ContainsFunc(s.getState().Shards, func(shard cluster.Shard) bool { return !p.hasMajority(s, shard) }) &&
-		slices.ContainsFunc(p.core, func(m *machine) bool { return m.HasRole(cluster.RoleGateway) })
+		slices.ContainsFunc(p.core, func(m *machine) bool { return m.HasRole(cluster.RoleGateway) }) && hasWitnessQuorum(s, p.core)
+}
+
+// hasWitnessQuorum reports whether healthy, which has a majority of the coordinators, can attest their marks.
+// A bare majority needs half of the other storage nodes; see raftgroup.Witnesses.
+func hasWitnessQuorum(s *simulation, healthy []*machine) bool {
+	var coordinators []*machine
+	for _, member := range s.getState().ListSequencerCandidates() {
+		coordinators = append(coordinators, s.getMachine(member.Node))
+	}
+	storageNodes := excludeMachines(s.listMachines(cluster.RoleStorage), coordinators...)
+	return len(coordinators)-len(excludeMachines(coordinators, healthy...)) > len(coordinators)/2+1 ||
+		len(storageNodes) < 2 || 2*len(excludeMachines(storageNodes, healthy...)) <= len(storageNodes)
 }
 
 // drawLinkPattern removes up to all dispensable machines from the core, leaders first, and degrades their links.

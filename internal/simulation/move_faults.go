@@ -120,16 +120,10 @@ func injectLostDestination(s *simulation, task *eventloop.Task) bool {
 	}
 	s.crashMachines(victims...)
 	defer func() { s.restartMachines(victims...) }()
-	// Without a coordinator, the catalog commits only while half of the other storage nodes are its witnesses.
-	coordinators := s.listReplicaMachines(state.FindShard(domain.CatalogShard))
-	if witnesses := excludeMachines(s.listMachines(cluster.RoleStorage), coordinators...); len(witnesses) > 1 && len(excludeMachines(coordinators, victims...)) < len(coordinators) {
-		for _, m := range witnesses {
-			if slices.Contains(victims, m) && 2*len(excludeMachines(witnesses, victims...)) < len(witnesses) {
-				waitDuringFault(s, task)
-				s.restartMachines(m)
-				victims = excludeMachines(victims, m)
-			}
-		}
+	for !hasWitnessQuorum(s, excludeMachines(s.machines, victims...)) {
+		waitDuringFault(s, task)
+		s.restartMachines(victims[0])
+		victims = victims[1:]
 	}
 	s.waitUntil(task, "the source to finish a move whose destination is down", func() bool {
 		current := s.getState().FindMove(move.ID)

@@ -67,7 +67,8 @@ The figures are medians of three alternating runs of 64a9787 and its parent, wit
 - With three nodes, a restarted machine waits for both others or for `--accept-copied-disk`. B and C have the same bytes whether or not B went back, so no protocol avoids that.
   There is no catalog leader then, so only the log names the flag, not `kshard status`.
 - While one of three coordinators is down, the groups that need the other two commit only with half of the other storage nodes. Seed 3654 showed that with three of five
-  nodes down. The alternative is to need an operator in every layout when a coordinator's machine restarts beside a dead one.
+  nodes down, and seed 10439 of a build with only combined roles under link faults. It narrows the condition of P8, and the simulation's checks follow that.
+  The alternative is to need an operator in every layout when a coordinator's machine restarts beside a dead one.
 
 ## What remains
 
