@@ -17,6 +17,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/gateway"
 	"github.com/rovana-cloud/kshard/internal/gateway/watch"
+	"github.com/rovana-cloud/kshard/internal/net/shardclient"
 	"github.com/rovana-cloud/kshard/internal/raftgroup"
 	"github.com/rovana-cloud/kshard/internal/simulation/oracle"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
@@ -98,11 +99,15 @@ func checkWritable(s *simulation, task *eventloop.Task, p *process, key string) 
 		attemptCount = 3
 	}
 	for ; attemptCount > 0 && err != nil; attemptCount-- {
-		s.awaitCallback(task, convergenceTimeout, func(done func()) {
-			s.clients.sendWrite(p, wire.Write{Key: key, Mutation: wire.MutationPut, Value: s.clients.createValue(0)}, func(_ *wire.WriteReply, writeError error) {
-				err = writeError
-				done()
+		// A gateway refuses a put for a shard that is down. The put gets the time for which it would otherwise wait.
+		s.pollUntil(task, shardclient.RequestTimeout, func() bool {
+			s.awaitCallback(task, convergenceTimeout, func(done func()) {
+				s.clients.sendWrite(p, wire.Write{Key: key, Mutation: wire.MutationPut, Value: s.clients.createValue(0)}, func(_ *wire.WriteReply, writeError error) {
+					err = writeError
+					done()
+				})
 			})
+			return !errors.Is(err, gateway.ErrShardDown)
 		})
 		s.clients.repeatedCheckCount++
 		defer func() { s.clients.repeatedCheckCount-- }()
