@@ -65,6 +65,9 @@ func (c *cleanup) continueCleanup(writes []*attempt) {
 	for _, write := range writes {
 		if !write.isExpiry() {
 			clientWriteCount++
+			if write.write != nil { // A finished attempt has none.
+				c.expirer.creditBytes += cleanupFactor * getExcessKeyBytes(write.write.Key)
+			}
 		}
 	}
 	c.expirer.enqueueDeletes(cleanupFactor * clientWriteCount)

@@ -21,6 +21,10 @@ const (
 	// A listing holds listingWindowCount windows plus one key per credit, up to maxListingLength keys.
 	listingWindowCount = 4
 	maxListingLength   = 1 << 16
+	// The bytes by which its keys exceed shortKeyBytes may add up to minListingBytes plus those of the writes that
+	// granted the credits, up to maxListingBytes.
+	shortKeyBytes                    = 128
+	minListingBytes, maxListingBytes = 1 << 20, 8 << 20
 )
 
 // expirer turns a leader's overdue keys into deletes that are conditional on their revision. It lists
@@ -33,8 +37,8 @@ type expirer struct {
 	// listingTime is when the last listing began. isTruncated reports that it omitted overdue keys.
 	listingTime time.Duration
 	isTruncated bool
-	// creditCount is the number of credits granted since the last listing.
-	creditCount int
+	// creditCount is the number of credits granted since the last listing, and creditBytes their excess key bytes.
+	creditCount, creditBytes int
 	// pendingCount is the number of unfinished deletes. Only credits take it above window.
 	pendingCount, window int
 	// Every key that was overdue at caughtUpTime has been deleted.
@@ -44,6 +48,8 @@ type expirer struct {
 }
 
 func (a *attempt) isExpiry() bool { return a.caller.Node == 0 }
+
+func getExcessKeyBytes(key string) int { return max(len(key)-shortKeyBytes, 0) }
 
 // getLag returns an upper bound on how long a key has been overdue in this term.
 func (e *expirer) getLag() time.Duration { return e.loop.GetTime() - e.caughtUpTime }
@@ -58,7 +64,7 @@ func (e *expirer) tick() {
 		e.proposals.propose(&writesCommand{}, func(*applyResult) {})
 	}
 	if e.replica.isIngesting() || !e.store.HasDeadlines() {
-		e.caughtUpTime, e.creditCount = e.loop.GetTime(), 0
+		e.caughtUpTime, e.creditCount, e.creditBytes = e.loop.GetTime(), 0, 0
 		return
 	}
 	if e.isIdle() {
@@ -79,15 +85,21 @@ func (e *expirer) adjustWindow() {
 
 func (e *expirer) listOverdueKeys() {
 	owned, elapsed, limit := e.state.ownership, e.proposals.getElapsed(), min(listingWindowCount*e.window+e.creditCount, maxListingLength)
-	e.isListing, e.listingTime, e.creditCount = true, e.loop.GetTime(), 0
+	remainingBytes := min(minListingBytes+e.creditBytes, maxListingBytes)
+	e.isListing, e.listingTime, e.creditCount, e.creditBytes = true, e.loop.GetTime(), 0, 0
 	var overdue []domain.KeyValue
-	e.replica.readInBackground(func() (err error) {
-		overdue, err = e.store.ListExpired(elapsed, limit, func(key string) bool { return owned.canAccessKey(key, anyRoutingVersion) })
-		return err
+	isFull := func() bool { return len(overdue) >= limit || remainingBytes <= 0 }
+	e.replica.readInBackground(func() error {
+		return e.store.VisitExpired(elapsed, func(version domain.KeyValue) bool {
+			if owned.canAccessKey(version.Key, anyRoutingVersion) {
+				overdue, remainingBytes = append(overdue, version), remainingBytes-getExcessKeyBytes(version.Key)
+			}
+			return !isFull()
+		})
 	}, func(isValid bool) {
 		e.isListing = false
 		if isValid && !e.proposals.hasResigned {
-			e.listed, e.isTruncated = overdue, len(overdue) == limit
+			e.listed, e.isTruncated = overdue, isFull()
 			e.advance()
 		}
 	})

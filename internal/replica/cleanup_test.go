@@ -73,3 +73,22 @@ func TestDiscardOutpacesWritesAtHighLatency(t *testing.T) {
 	require.Equal(t, state.CompactRevision, c.getUsage().DiscardedRevision)
 	require.Zero(t, c.leader.service.GetStatistics().Replicas[0].DiscardLag)
 }
+
+func TestMassExpiryOfLongKeysHoldsFewAtATime(t *testing.T) {
+	const keyCount, keySize = 1200, 4000
+	c := startCluster(t)
+	deadline := c.GetTime() + time.Minute
+	for index := range keyCount {
+		request := c.newPutRequest()
+		request.Key, request.TTL = fmt.Sprintf("/registry/events/default/%0*d", keySize, index), deadline-c.GetTime()
+		c.callNode(c.leader, request)
+	}
+	e, peakCount := &c.leader.service.findReplica(testShard).leader.cleanup.expirer, 0
+	c.RunUntil(deadline+2*time.Second-c.GetTime(), func() bool {
+		peakCount = max(peakCount, len(e.listed)+e.pendingCount)
+		return false
+	})
+	require.Zero(t, c.getUsage().KeyCount)
+	require.Positive(t, peakCount)
+	require.Less(t, peakCount*keySize, 2<<20)
+}

@@ -64,10 +64,24 @@ func (s *Store) HasDeadlines() bool { return s.hasDeadlines.Load() }
 // ListExpired returns the Key and ModRevision of up to limit eligible live keys whose Deadline is
 // at or below elapsed, approximately oldest first.
 func (s *Store) ListExpired(elapsed time.Duration, limit int, isEligible func(key string) bool) (expired []domain.KeyValue, err error) {
+	if limit <= 0 {
+		return nil, nil
+	}
+	err = s.VisitExpired(elapsed, func(version domain.KeyValue) bool {
+		if isEligible(version.Key) {
+			expired = append(expired, version)
+		}
+		return len(expired) < limit
+	})
+	return expired, err
+}
+
+// VisitExpired calls visit with the keys of ListExpired, until it returns false.
+func (s *Store) VisitExpired(elapsed time.Duration, visit func(domain.KeyValue) bool) (err error) {
 	position, generation := s.expiry.beginScan(getBucket(elapsed))
 	keys := keyRange{[]byte(position), appendDeadlineKey(nil, getBucket(elapsed)+1, "")}
-	if limit <= 0 || position >= string(keys.upper) {
-		return nil, nil
+	if position >= string(keys.upper) {
+		return nil
 	}
 	v := view{db: s.db}
 	defer v.close(&err)
@@ -82,17 +96,12 @@ func (s *Store) ListExpired(elapsed time.Duration, limit int, isEligible func(ke
 		if fields.err != nil || len(indexKey) < bucketKeySize {
 			return false, errCorrupt
 		}
-		if deadline <= elapsed {
-			if key := string(indexKey[bucketKeySize:]); isEligible(key) {
-				expired = append(expired, domain.KeyValue{Key: key, ModRevision: revision})
-			}
-		}
-		return len(expired) < limit, nil
+		return deadline > elapsed || visit(domain.KeyValue{Key: string(indexKey[bucketKeySize:]), ModRevision: revision}), nil
 	})
 	if isEmpty && err == nil {
 		s.expiry.advancePosition(keys.upper, generation)
 	}
-	return expired, err
+	return err
 }
 
 // deadlineWriter is the part of a Writer that changes the deadline index.
