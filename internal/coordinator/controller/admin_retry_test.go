@@ -11,6 +11,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 	"github.com/rovana-cloud/kshard/internal/coordinator/controller"
 )
 
@@ -58,6 +59,19 @@ func TestLateCopyOfACallWithoutEffectChangesNothing(t *testing.T) {
 	state := c.nodes[gatewayID].View.GetState()
 	require.True(t, state.FindNode(firstStorageID).IsDraining)
 	require.False(t, state.FindShard(2).IsDraining)
+}
+
+// Replicas of v0.4.0 know no fence, so only format version 5 can refuse a command that the first copy did not propose.
+func TestKnownIssueLateCancelTakesEffectInFormat4(t *testing.T) {
+	c := newCluster(t, 1, 4)
+	c.options.MaxVersion = codec.Version4
+	c.startAllNodes()
+	sendCancel := c.prepareCall(admin.MethodCancel, admin.CancelRequest{Node: firstStorageID})
+	require.NoError(t, sendCancel(nil))
+	c.submitCommand(admin.MethodDrainNode, admin.NodeRequest{Node: firstStorageID})
+	c.restartCatalogLeader()
+	require.NoError(t, sendCancel(nil))
+	knownissue.ExpectFailure(t, c.callAdmin(admin.MethodProgress, admin.Goal{DrainedNode: firstStorageID}, nil), "was cancelled")
 }
 
 func TestRetryGetsTheFirstReply(t *testing.T) {
