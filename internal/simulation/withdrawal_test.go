@@ -165,3 +165,81 @@ func TestGatewayInACrashLoopGetsNoClientsWhileAnotherIsHealthy(t *testing.T) {
 		c.restartMachines(c.gateways[1:]...)
 	})
 }
+
+// startPauses lets m run for 30 ms after each pause.
+func startPauses(task *eventloop.Task, m *machine, pause time.Duration) *eventloop.Timer {
+	return task.Loop.RunEvery(pause+30*time.Millisecond, func() { m.process.runner.Pause(pause) })
+}
+
+func TestThrottledGatewayWithdrawsOnce(t *testing.T) {
+	for _, pause := range []time.Duration{300 * time.Millisecond, 600 * time.Millisecond, 1500 * time.Millisecond} {
+		result := runOnTopology(t, func(c topology, task *eventloop.Task) {
+			throttled := c.gateways[0]
+			pauses := startPauses(task, throttled, pause)
+			for range 6 {
+				task.Sleep(recoveryTimeout)
+				assert.True(t, isWithdrawn(throttled), "pauses of %v", pause)
+			}
+			pauses.Stop()
+			task.Sleep(recoveryTimeout)
+			assert.False(t, isWithdrawn(throttled), "after pauses of %v", pause)
+		})
+		assert.Equal(t, 1, result.Counts[countWithdrawals], "pauses of %v", pause)
+	}
+}
+
+func TestSinglePausesAndEqualThrottlingCauseNoWithdrawal(t *testing.T) {
+	result := runOnTopology(t, func(c topology, task *eventloop.Task) {
+		for range 8 {
+			c.gateways[0].process.runner.Pause(600 * time.Millisecond)
+			task.Sleep(2 * time.Second)
+		}
+		c.gateways[0].process.runner.Pause(recoveryTimeout)
+		task.Sleep(2 * recoveryTimeout)
+		for _, m := range c.gateways {
+			defer startPauses(task, m, 600*time.Millisecond).Stop()
+			task.Sleep(200 * time.Millisecond)
+		}
+		task.Sleep(time.Minute)
+	})
+	assert.Zero(t, result.Counts[countWithdrawals])
+}
+
+func TestSlowGatewayWithdrawsInTimeAfterAllWereSlowRepeatedly(t *testing.T) {
+	runOnTopology(t, func(c topology, task *eventloop.Task) {
+		for range 6 {
+			task.Sleep(3 * time.Second)
+			undo := c.network.partitionMachines(c.gateways, c.coordinators)
+			task.Sleep(2200 * time.Millisecond)
+			undo()
+		}
+		assert.Zero(t, c.result.Counts[countWithdrawals])
+		task.Sleep(time.Second)
+		slow := c.gateways[0]
+		defer startReads(c.simulation, task, slow).Stop()
+		defer delayLinks(c.simulation, slow, excludeMachines(c.machines, slow), time.Second)()
+		task.Sleep(recoveryTimeout)
+		assert.True(t, isWithdrawn(slow))
+	})
+}
+
+// Its allocations take up to three round trips beside those of other nodes, and long polls leave its links silent for two.
+func TestGatewayBelowTheLimitForSlownessNeverWithdraws(t *testing.T) {
+	selected := newTopologyScenario()
+	selected.tuning.Sequencer.MinRelayClientCount = 1
+	for _, roundTrip := range []time.Duration{440 * time.Millisecond, 720 * time.Millisecond} {
+		result := runOnScenario(t, 1, selected, func(c topology, task *eventloop.Task) {
+			distant := c.gateways[0]
+			defer c.startWrites(task, c.gateways[1:], 10).timer.Stop()
+			defer delayLinks(c.simulation, distant, excludeMachines(c.machines, distant), roundTrip/2)()
+			for range 100 {
+				c.clients.sendRead(distant.process, keys[0], func(*wire.ReadReply, error) {})
+				for _, m := range c.storageNodes {
+					distant.process.Shards.Suspect(m.ID)
+				}
+				task.Sleep(c.world.DrawDuration(0, 3*time.Second))
+			}
+		})
+		assert.Zero(t, result.Counts[countWithdrawals], "round trip %v", roundTrip)
+	}
+}

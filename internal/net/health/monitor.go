@@ -16,6 +16,9 @@ type score int64
 // flappingScore is that of a gateway that has stalled recently, but works now.
 const flappingScore score = 1
 
+// throttledScore is that of a gateway whose process rarely runs. It equals that of a slow sequencer, which also delays every request.
+const throttledScore score = 1 << 20
+
 // severity is one degree of failure. A node counts its own service as failed from minFailedLatency on, and offers
 // it to others only below maxHealthyLatency. The gap keeps clients from moving between about equally slow gateways.
 type severity struct {

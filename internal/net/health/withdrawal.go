@@ -22,6 +22,11 @@ const (
 	// with a gateway that is not healthy either.
 	slowDelay      = 4 * time.Second
 	noisySlowDelay = 6500 * time.Millisecond
+	// A gateway has jitter once it has been slow jitterCount times, at most jitterLifetime apart. jitterDelay then replaces
+	// its noisySlowDelay and its recoveryDelay, since neither a slow nor a fast period is likely to last.
+	jitterCount    = 3
+	jitterLifetime = 30 * time.Second
+	jitterDelay    = 8 * time.Second
 	// A stall is the gateway's own failure if another is healthy within attributionDelay of its end. From flappingCount
 	// such failures on, the gateway withdraws at the start of each stall.
 	attributionDelay = 2*queryInterval + tickInterval
@@ -54,7 +59,11 @@ type Withdrawal struct {
 	// currentScore is minScore without slowDelay. The gateway admits peakScore, its recent maximum, until peakEnd.
 	currentScore, peakScore score
 	peakEnd                 time.Duration
-	tickCount               int
+	// slowPeriods counts the periods with a positive slowAge.
+	slowPeriods backoff.Penalty
+	pauses      pauseDetector
+	// nextQueryTime is when the gateway may next ask others. Until queriedEnd, another one relies on its answers.
+	nextQueryTime, queriedEnd time.Duration
 	// Another gateway is known to be better until betterEnd, and to be healthy until healthyEnd.
 	betterEnd, healthyEnd        time.Duration
 	attributionEnd, unhealthyEnd time.Duration
@@ -65,6 +74,7 @@ type Withdrawal struct {
 // Start makes the decision for as long as the node runs. listGateways returns a new list of the other gateways.
 func (w *Withdrawal) Start(monitor *Monitor, listGateways func() []domain.NodeID) {
 	w.monitor, w.loop, w.listGateways = monitor, monitor.loop, listGateways
+	w.pauses.tickTime = w.loop.GetTime()
 	eventloop.Handle(w.loop, w.handleQuery)
 	w.loop.RunEvery(tickInterval, w.runTick)
 	hasCatalog := false
@@ -94,14 +104,17 @@ func (w *Withdrawal) AddListener(listener func(isWithdrawn bool)) {
 }
 
 func (w *Withdrawal) runTick() {
-	now, isSuspect := w.loop.GetTime(), w.monitor.isSuspect()
+	now := w.loop.GetTime()
+	w.pauses.recordTick(now)
+	isSuspect := w.pauses.isThrottled || w.monitor.isSuspect()
 	w.updateScores(isSuspect)
-	if w.penalty.FailureCount > 0 {
+	if w.penalty.FailureCount > 0 || now < w.queriedEnd {
 		// Between the periodic checks, a gateway without reads would miss the start of a short stall.
 		w.monitor.checkSequencer()
 	}
 	needsAnswers := isSuspect || w.isWithdrawn || now < w.attributionEnd || w.penalty.FailureCount >= flappingCount-1
-	if needsAnswers && w.tickCount%int(queryInterval/tickInterval) == 0 {
+	if needsAnswers && now >= w.nextQueryTime {
+		w.nextQueryTime = now + queryInterval - tickInterval/2
 		w.sendQueries()
 	}
 	isIsolated := isSuspect && w.isIsolated()
@@ -109,7 +122,8 @@ func (w *Withdrawal) runTick() {
 		w.betterEnd, w.healthyEnd = now+answerLifetime, now+answerLifetime
 	}
 	cannotServe, hasHealthyPeer := isSuspect && now < w.betterEnd, now < w.healthyEnd
-	hasStalledAlone := now < min(w.attributionEnd, w.healthyEnd-healthLifetime+attributionDelay)
+	// One stall counts once, however irregularly the answers arrive.
+	hasStalledAlone := now < w.attributionEnd && (w.penalty.IsFailing && hasHealthyPeer || now < w.healthyEnd-healthLifetime+attributionDelay)
 	w.penalty = w.penalty.Update(now, cannotServe || hasStalledAlone, backoff.NewLimits(0, w.loop.Tuning.Health.MaxWithdrawalDelay))
 	isPenalized := hasHealthyPeer && (w.penalty.IsActive || isSuspect) && (w.isWithdrawn || w.penalty.FailureCount >= flappingCount)
 	isPenalized = isPenalized || (hasHealthyPeer && now < w.startEnd)
@@ -132,16 +146,15 @@ func (w *Withdrawal) runTick() {
 func (w *Withdrawal) updateScores(isSuspect bool) {
 	var slowScore, unreachableScore score
 	if isSuspect {
-		slowScore, unreachableScore = w.monitor.getMinScore(slow), w.monitor.getMinScore(unreachable)
+		slowScore, unreachableScore = max(w.monitor.getMinScore(slow), w.pauses.getMinScore()), w.monitor.getMinScore(unreachable)
 		w.attributionEnd = w.loop.GetTime() + attributionDelay
 	}
 	if isSuspect || w.monitor.sequencer.GetWaitTime() >= slow.maxHealthyLatency/2 {
 		w.unhealthyEnd = w.loop.GetTime() + stallLifetime
 	}
-	w.tickCount++
 	w.minScore, w.currentScore = unreachableScore, slowScore+unreachableScore
 	if w.currentScore >= w.peakScore || w.loop.GetTime() >= w.peakEnd {
-		w.peakScore, w.peakEnd = w.currentScore, w.loop.GetTime()+recoveryDelay
+		w.peakScore, w.peakEnd = w.currentScore, w.loop.GetTime()+w.extendForJitter(recoveryDelay)
 	}
 	// The first late replies end the silence before a ping has raised the round trip. That gap is no recovery.
 	if slowScore > 0 {
@@ -149,12 +162,23 @@ func (w *Withdrawal) updateScores(isSuspect bool) {
 	} else if w.loop.GetTime() >= w.attributionEnd || w.monitor.hasRecentFastReplies() {
 		w.slowAge = 0
 	}
+	w.slowPeriods = w.slowPeriods.Update(w.loop.GetTime(), w.slowAge > 0, backoff.PenaltyLimits{ResetAge: jitterLifetime})
 	if w.slowAge >= slowDelay {
 		w.minScore += slowScore
+	} else {
+		w.minScore += w.pauses.getMinScore()
 	}
 	if w.isWithdrawn && isSuspect {
 		w.minScore = max(w.minScore, slow.shardScore)
 	}
+}
+
+func (w *Withdrawal) extendForJitter(delay time.Duration) time.Duration {
+	// An unreachable service is no jitter, and the clients of a gateway that is cut off cannot wait for jitterDelay.
+	if w.slowPeriods.FailureCount >= jitterCount && w.currentScore < unreachable.shardScore {
+		return jitterDelay
+	}
+	return delay
 }
 
 // listRelayGroups returns the catalog and the first shard. A working gateway reaches a majority of each, so any majority
@@ -184,7 +208,8 @@ func (w *Withdrawal) sendQueries() {
 		if !isAnswer {
 			return
 		}
-		isConclusive := reply.Score == 0 || w.isWithdrawn || w.minScore >= unreachable.shardScore || w.slowAge >= noisySlowDelay
+		isConclusive := reply.Score == 0 || w.isWithdrawn || w.pauses.isThrottled || w.minScore >= unreachable.shardScore ||
+			w.slowAge >= w.extendForJitter(noisySlowDelay)
 		if isConclusive && reply.Score < min(queryScore, w.minScore) {
 			w.betterEnd = w.loop.GetTime() + answerLifetime
 		}
@@ -216,7 +241,8 @@ func (w *Withdrawal) sendQueries() {
 func (w *Withdrawal) handleQuery(caller eventloop.Caller, _ *query) {
 	defer w.monitor.checkSequencer()
 	w.monitor.startSurvey()
-	maxScore := max(w.monitor.getMaxScore(slow)+w.monitor.getMaxScore(unreachable), w.peakScore)
+	w.queriedEnd = w.loop.GetTime() + answerLifetime
+	maxScore := max(max(w.monitor.getMaxScore(slow), w.pauses.getMaxScore())+w.monitor.getMaxScore(unreachable), w.peakScore)
 	if w.isWithdrawn {
 		maxScore = math.MaxInt64
 	} else if w.loop.GetTime() < w.unhealthyEnd {
