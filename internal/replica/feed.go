@@ -23,7 +23,9 @@ type feedKey struct {
 // misses an update sees the gap and reads the store.
 type feed struct {
 	feedKey
-	span keyspace.Span
+	// subscriber sent the last Subscribe. Updates take its path.
+	subscriber eventloop.Caller
+	span       keyspace.Span
 	// scope is the feed's entry in feedsByScope.
 	scope string
 	// through is the revision up to which updates have been sent or skipped.
@@ -93,8 +95,8 @@ func (s *feedSet) needsEveryRound() bool {
 	return s.loop.GetTickInterval() > 0 && slices.ContainsFunc(s.demandingFeeds, func(f *feed) bool { return f.isContinuous })
 }
 
-func (s *feedSet) addFeed(key feedKey, span keyspace.Span) *feed {
-	f := &feed{feedKey: key, span: span, start: s.getFeedRevision(), through: s.getFeedRevision(), openTime: s.loop.GetTime()}
+func (s *feedSet) addFeed(subscriber eventloop.Caller, key feedKey, span keyspace.Span) *feed {
+	f := &feed{feedKey: key, subscriber: subscriber, span: span, start: s.getFeedRevision(), through: s.getFeedRevision(), openTime: s.loop.GetTime()}
 	if scope := s.layout.FindSpanScope(span); span == keyspace.NewKeySpan(span.Start) {
 		f.scope = span.Start
 	} else if scope.Namespace != "" {
@@ -126,8 +128,8 @@ func (s *feedSet) removeFeed(f *feed) {
 	s.hasFeeds.Store(len(s.feeds) > 0)
 }
 
-func (s *feedSet) sendFeedEnd(key feedKey, status wire.Status) {
-	s.loop.Notify(key.node, &wire.FeedUpdate{Header: s.group.GetHeader(status), Feed: key.id})
+func (s *feedSet) sendFeedEnd(subscriber eventloop.Caller, id uint64, status wire.Status) {
+	s.loop.NotifyCaller(subscriber, &wire.FeedUpdate{Header: s.group.GetHeader(status), Feed: id})
 }
 
 // endFeeds sends the selected feeds what they have, and then status.
@@ -135,14 +137,14 @@ func (s *feedSet) endFeeds(status wire.Status, isSelected func(*feed) bool) {
 	for _, f := range s.orderedFeeds {
 		if !f.isEnded && isSelected(f) {
 			s.sendUpdate(f, s.getFeedRevision())
-			s.sendFeedEnd(f.feedKey, status)
+			s.sendFeedEnd(f.subscriber, f.id, status)
 			s.removeFeed(f)
 		}
 	}
 }
 
 func (s *feedSet) sendUpdate(f *feed, through domain.Revision) {
-	s.loop.Notify(f.node, &wire.FeedUpdate{Header: s.group.GetHeader(wire.StatusOK), Feed: f.id, After: f.through, Through: through, Events: f.events})
+	s.loop.NotifyCaller(f.subscriber, &wire.FeedUpdate{Header: s.group.GetHeader(wire.StatusOK), Feed: f.id, After: f.through, Through: through, Events: f.events})
 	clear(f.events)
 	s.sentBytes, f.sentBytes = s.sentBytes+f.byteCount, f.sentBytes+f.byteCount
 	f.through, f.events, f.byteCount, f.sendTime = through, f.events[:0], 0, s.loop.GetTime()

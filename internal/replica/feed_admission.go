@@ -62,16 +62,17 @@ func (r *replica) handleSubscribe(caller eventloop.Caller, request *wire.Subscri
 	f := r.feeds[key]
 	if f == nil {
 		if !r.canServeFeed(request.Span) {
-			r.sendFeedEnd(key, wire.StatusNotOwner)
+			r.sendFeedEnd(caller, key.id, wire.StatusNotOwner)
 			return
 		} else if !r.canAcceptFeed() || (request.IsOptional && r.sendRate >= r.loop.Tuning.Feeds.OptionalRate) {
-			r.sendFeedEnd(key, wire.StatusBusy)
+			r.sendFeedEnd(caller, key.id, wire.StatusBusy)
 			return
 		}
-		f = r.addFeed(key, request.Span)
+		f = r.addFeed(caller, key, request.Span)
 		f.isOptional = request.IsOptional
 		r.sendUpdate(f, r.getFeedRevision())
 	}
+	f.subscriber = caller
 	f.renewTime, f.isContinuous, f.cachedFrom = r.loop.GetTime(), request.IsContinuous, max(f.cachedFrom, request.CachedFrom)
 	hasNewDemand := request.Demand > max(f.through, f.demand)
 	if !f.isDemanding && (hasNewDemand || f.isContinuous) {

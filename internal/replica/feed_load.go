@@ -31,7 +31,7 @@ func (r *replica) limitSendRate() {
 func (r *replica) checkCongestion(f *feed) bool {
 	const minTickCount, minBusyShare = 2, 4
 	limits := r.loop.Tuning.Feeds
-	if f.sentBytes <= limits.CongestedBytes/minBusyShare || r.loop.GetUnsentBytes(f.node) < limits.CongestedBytes {
+	if f.sentBytes <= limits.CongestedBytes/minBusyShare || r.loop.GetUnsentBytes(f.subscriber.GetNextHop()) < limits.CongestedBytes {
 		f.congestedTickCount = 0
 		return false
 	}

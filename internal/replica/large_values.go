@@ -89,7 +89,7 @@ const maxBatchValueBytes = 8 << 20
 // event loop, usable for other messages.
 func (r *replica) getMaxValueBytes(caller eventloop.Caller) int {
 	limits := r.loop.Tuning.LargeValues
-	if r.service.batchValueBytes >= maxBatchValueBytes || r.loop.GetUnsentBytes(caller.Node) >= limits.BacklogBytes {
+	if r.service.batchValueBytes >= maxBatchValueBytes || r.loop.GetUnsentBytes(caller.GetNextHop()) >= limits.BacklogBytes {
 		return limits.MinBytes
 	}
 	return math.MaxInt

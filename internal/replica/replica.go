@@ -137,7 +137,7 @@ func (r *replica) endDisputedFeeds() {
 	}
 	for _, f := range r.orderedFeeds {
 		if !f.isEnded {
-			r.sendFeedEnd(f.feedKey, wire.StatusBusy)
+			r.sendFeedEnd(f.subscriber, f.id, wire.StatusBusy)
 			r.removeFeed(f)
 		}
 	}

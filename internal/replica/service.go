@@ -98,7 +98,7 @@ func NewService(loop *eventloop.Loop, host *raftgroup.Host, view *cluster.View, 
 		if r := s.findServingReplica(request.Shard); r != nil {
 			r.handleSubscribe(caller, request)
 		} else {
-			loop.Notify(caller.Node, &wire.FeedUpdate{Header: wire.Header{Status: wire.StatusBusy}, Feed: request.Feed})
+			loop.NotifyCaller(caller, &wire.FeedUpdate{Header: wire.Header{Status: wire.StatusBusy}, Feed: request.Feed})
 		}
 	})
 	loop.RunEvery(tickInterval, func() {

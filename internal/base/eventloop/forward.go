@@ -43,6 +43,14 @@ func (l *Loop) NotifyOverPath(to domain.NodeID, message wire.Message) {
 	l.Notify(to, message)
 }
 
+// NotifyCaller is Notify over the path that the message of caller took.
+func (l *Loop) NotifyCaller(caller Caller, message wire.Message) {
+	if caller.IsRelayed() {
+		message = l.newForwardRequest(caller.Node, message)
+	}
+	l.Notify(caller.GetNextHop(), message)
+}
+
 func (l *Loop) newForwardRequest(destination domain.NodeID, request wire.Message) wire.Message {
 	// A request that needs a later version loses fields, so its destination cannot decode it and drops it.
 	envelope, _ := codec.AppendInVersion(nil, l.GetActiveVersion(), &wire.Envelope{Message: request})

@@ -29,6 +29,9 @@ type Caller struct {
 // IsRelayed reports whether the message has come through a relay.
 func (c Caller) IsRelayed() bool { return c.relay != 0 }
 
+// GetNextHop returns the node to which answers are sent.
+func (c Caller) GetNextHop() domain.NodeID { return cmp.Or(c.relay, c.Node) }
+
 // Handle makes handler receive every message of type M. Messages without a handler are dropped.
 func Handle[M wire.Message](l *Loop, handler func(Caller, M)) {
 	var zero M
@@ -43,7 +46,7 @@ func (l *Loop) Notify(to domain.NodeID, message wire.Message) {
 // Reply answers a call. It does nothing for a one-way message.
 func (l *Loop) Reply(caller Caller, message wire.Message) {
 	if caller.CallID != 0 {
-		l.Send(cmp.Or(caller.relay, caller.Node), wire.Envelope{CallID: caller.CallID, IsReply: true, Message: message})
+		l.Send(caller.GetNextHop(), wire.Envelope{CallID: caller.CallID, IsReply: true, Message: message})
 	}
 }
 

@@ -25,7 +25,7 @@ func (h *Hub) handleDisconnect(node domain.NodeID) {
 }
 
 func (h *Hub) isUnresponsive(node domain.NodeID) bool {
-	path := &h.loop.GetPeer(node).Direct // Updates take no relay.
+	path := h.loop.GetPath(node)
 	return path.Silence > failoverSilence+2*path.RoundTrip
 }
 

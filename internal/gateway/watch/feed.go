@@ -172,13 +172,13 @@ func (h *Hub) registerFeed(f *feed) uint64 {
 }
 
 func (f *feed) endSubscription(node domain.NodeID, id uint64) {
-	f.hub.loop.Notify(node, &wire.Unsubscribe{Target: wire.Target{Shard: f.route.Shard}, Feed: id})
+	f.hub.loop.NotifyOverPath(node, &wire.Unsubscribe{Target: wire.Target{Shard: f.route.Shard}, Feed: id})
 	delete(f.hub.feedsByID, id)
 }
 
 func (f *feed) sendSubscribe() {
 	f.lastSubscribeTime = f.hub.loop.GetTime()
-	f.hub.loop.Notify(f.node, &wire.Subscribe{
+	f.hub.loop.NotifyOverPath(f.node, &wire.Subscribe{
 		Target: wire.Target{Shard: f.route.Shard}, Feed: f.id, Span: f.route.Span, Demand: f.sentDemand, IsContinuous: f.isContinuous,
 		CachedFrom: f.values.from,
 	})

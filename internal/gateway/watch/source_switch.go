@@ -46,7 +46,7 @@ func (f *feed) checkSourceSwitch(now time.Duration, isActive bool) {
 func (f *feed) startSourceSwitch(node domain.NodeID, isOptional bool) {
 	h := f.hub
 	f.sourceSwitch = &sourceSwitch{id: h.registerFeed(f), node: node, startTime: h.loop.GetTime()}
-	h.loop.Notify(node, &wire.Subscribe{
+	h.loop.NotifyOverPath(node, &wire.Subscribe{
 		Target: wire.Target{Shard: f.route.Shard}, Feed: f.sourceSwitch.id, Span: f.route.Span, IsOptional: isOptional, IsContinuous: f.isContinuous,
 		CachedFrom: f.values.from,
 	})

@@ -174,7 +174,7 @@ func (p *Prober) updateLinks() {
 	}
 }
 
-// pingPeer pings the direct path and, while that is slow or relayed, the paths through the peer's Raft peers.
+// pingPeer pings the direct path and, while that is slow or relayed, the paths through relays.
 func (p *Prober) pingPeer(l *link) {
 	l.pingAge = 0
 	sendTime, margin := p.loop.GetTime(), p.loop.Tuning.Health.RelayMargin
@@ -214,16 +214,32 @@ func (p *Prober) selectRelays(l *link) (relays []domain.NodeID) {
 		if relays = ListPeers(p.state, l.node); slices.Contains(relays, p.loop.ID) {
 			relays = listNodes(p.state, func(shard cluster.Shard) bool { return shard.HasReplicaOn(l.node) || shard.HasReplicaOn(p.loop.ID) })
 		}
-		relays = slices.DeleteFunc(relays, func(node domain.NodeID) bool {
-			path := &p.loop.GetPeer(node).Direct
-			return node == p.loop.ID || node == l.node || node == l.Relay || path.IsSilent() || 2*path.RoundTrip > l.Direct.GetLatency()
-		})
-		relays = drawNodes(p.loop, relays, relayCandidateCount)
+		relays = p.drawRelays(l, relays)
+		if p.needsCoordinatorRelay(l) {
+			relays = append(relays, p.drawRelays(l, listSequencerNodes(p.state))...)
+		}
 	}
 	if l.Relay != 0 {
 		relays = append(relays, l.Relay)
 	}
 	return relays
+}
+
+// drawRelays returns some of candidates that may be faster than the direct path of l.
+func (p *Prober) drawRelays(l *link, candidates []domain.NodeID) []domain.NodeID {
+	return drawNodes(p.loop, slices.DeleteFunc(candidates, func(node domain.NodeID) bool {
+		path := &p.loop.GetPeer(node).Direct
+		return node == p.loop.ID || node == l.node || node == l.Relay || path.IsSilent() || 2*path.RoundTrip > l.Direct.GetLatency()
+	}), relayCandidateCount)
+}
+
+// needsCoordinatorRelay reports whether this node is a gateway that lacks the majority of one of the peer's shards. Each
+// other gateway may lack a shard too, but both a gateway and a leader have direct links to a majority of the coordinators.
+func (p *Prober) needsCoordinatorRelay(l *link) bool {
+	self := p.state.FindNode(p.loop.ID)
+	return self != nil && self.HasRole(cluster.RoleGateway) && slices.ContainsFunc(p.state.Shards, func(shard cluster.Shard) bool {
+		return shard.HasReplicaOn(l.node) && GetMajorityLatency(p.loop, listVoterNodes(shard), (*eventloop.Path).GetLatency) >= unreachableLatency
+	})
 }
 
 // selectPath takes the relay while the link is penalized. A peer that resumes answers both paths at

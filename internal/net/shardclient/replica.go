@@ -20,13 +20,13 @@ const slowNodeOdds = 4
 const latencyStep = 750 * time.Millisecond
 
 // Suspect makes the client avoid node, where it has a choice, unless the node answers a ping.
-func (c *Client) Suspect(node domain.NodeID) { c.loop.GetPeer(node).Direct.ExpectReply() }
+func (c *Client) Suspect(node domain.NodeID) { c.loop.GetPath(node).ExpectReply() }
 
 // GetKnownLeader returns the node that last led shard, or zero if the client knows none.
 func (c *Client) GetKnownLeader(shard domain.ShardID) domain.NodeID { return c.getShard(shard).leader }
 
 // SelectReplica returns the node of one replica of shard, or zero if the shard is unknown. Repeated
-// calls rotate over the replicas with a working direct link. It returns one of avoided only if no other node answers.
+// calls rotate over the replicas with a working direct link, or else with a relay. It returns one of avoided only if no other node answers.
 func (c *Client) SelectReplica(shard domain.ShardID, avoided ...domain.NodeID) domain.NodeID {
 	return c.getShard(shard).selectReplica(false, avoided)
 }
@@ -40,7 +40,7 @@ func (s *shardState) selectReplica(isFirstAttempt bool, avoided []domain.NodeID)
 		return 0
 	}
 	if !slices.ContainsFunc(shard.Replicas, func(replica cluster.Replica) bool {
-		return !slices.Contains(avoided, replica.ID.GetNode()) && !c.loop.GetPeer(replica.ID.GetNode()).Direct.IsSilent()
+		return !slices.Contains(avoided, replica.ID.GetNode()) && !c.loop.GetPath(replica.ID.GetNode()).IsSilent()
 	}) {
 		avoided = nil
 	}
@@ -50,10 +50,12 @@ func (s *shardState) selectReplica(isFirstAttempt bool, avoided []domain.NodeID)
 		if slices.Contains(avoided, node) {
 			continue
 		}
-		peer := c.loop.GetPeer(node)
-		penalty := 4 * int(peer.Direct.GetLatency()/latencyStep)
-		if peer.Direct.IsSilent() {
+		peer, path := c.loop.GetPeer(node), c.loop.GetPath(node)
+		penalty := 4 * int(path.GetLatency()/latencyStep)
+		if path.IsSilent() {
 			penalty += 3
+		} else if peer.Direct.IsSilent() {
+			penalty += 2
 		} else if (peer.IsRelayed || c.view.GetState().IsSlowNode(node)) && (isFirstAttempt || s.client.loop.Random.IntN(slowNodeOdds) != 0) {
 			penalty += 2
 		}
