@@ -14,6 +14,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/tuning"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/gateway"
 	"github.com/rovana-cloud/kshard/internal/gateway/watch"
@@ -34,12 +35,17 @@ func checkConvergence(s *simulation, task *eventloop.Task) {
 	checkAllKeysWritable(s, task)
 	for _, w := range s.clients.streams {
 		target := s.history.GetFloor()
-		w.maxReadDelay = 0 // A slow reader needs minutes for the backlog of a long run.
 		if !w.isConnected() {
 			s.clients.connectStream(w)
 		}
 		s.clients.callStream(w, (*watch.Stream).RequestProgress)
-		s.waitUntil(task, fmt.Sprint("a watch to reach revision ", target), func() bool { return w.hasReached(target) })
+		// A slow reader can need minutes for the backlog of a long run, so each of its advances restarts the timeout.
+		for !w.hasReached(target) {
+			positionSum := w.sumPositions(target)
+			s.waitUntil(task, fmt.Sprint("a watch to reach revision ", target), func() bool {
+				return w.hasReached(target) || (w.maxReadDelay > 0 && w.sumPositions(target) > positionSum)
+			})
+		}
 		s.clients.disconnectStream(w)
 	}
 	if !s.clients.auditChanges(task, convergenceTimeout) {
@@ -91,8 +97,8 @@ func checkAllKeysWritable(s *simulation, task *eventloop.Task) {
 }
 
 // checkWritable fails the run unless a put of key through p succeeds. While the compactor runs, a
-// retry may find its history discarded, so it gets three puts. The clients yield to the last two, because
-// they can overload the smallest thresholds, and a gateway then refuses its oldest requests.
+// retry may find its history discarded, so it gets three puts. With a window below that of production, the clients
+// yield to the last two, because they can overload it, and a gateway then refuses its oldest requests.
 func checkWritable(s *simulation, task *eventloop.Task, p *process, key string) {
 	err, attemptCount := errors.New("no answer"), 1
 	if !s.isStopping || s.clients.isCompacting {
@@ -109,8 +115,10 @@ func checkWritable(s *simulation, task *eventloop.Task, p *process, key string) 
 			})
 			return !errors.Is(err, gateway.ErrShardDown)
 		})
-		s.clients.repeatedCheckCount++
-		defer func() { s.clients.repeatedCheckCount-- }()
+		if s.tuning.ShardClient != tuning.NewDefault().ShardClient {
+			s.clients.repeatedCheckCount++
+			defer func() { s.clients.repeatedCheckCount-- }()
+		}
 	}
 	if err != nil {
 		s.failTask(task, RuleLiveness, "write %q through gateway %d: %v\n%s", key, p.Loop.ID, err, s.describeCluster())

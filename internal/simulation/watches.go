@@ -176,6 +176,18 @@ func (w *watchStream) hasReached(revision domain.Revision) bool {
 	return !slices.ContainsFunc(w.watches, func(record *oracle.Watch) bool { return record != nil && record.Position < revision })
 }
 
+// sumPositions counts a watch that has ended or has passed limit as being at limit.
+func (w *watchStream) sumPositions(limit domain.Revision) (sum domain.Revision) {
+	for _, record := range w.watches {
+		if record == nil {
+			sum += limit
+		} else {
+			sum += min(record.Position, limit)
+		}
+	}
+	return sum
+}
+
 // auditChanges advances auditedRevision by a watch of all keys or, if that has expired, by a list.
 // It reports whether it reached the floor before timeout.
 func (c *clients) auditChanges(task *eventloop.Task, timeout time.Duration) bool {
