@@ -216,7 +216,7 @@ func (c *Client) sendRequests(a *allocation, recipients memberSet) {
 	}
 	for index, node := range c.members {
 		if recipients.hasMember(index) && !answered.hasMember(index) {
-			c.loop.Notify(node, request)
+			c.sendRequest(node, request)
 		}
 	}
 	a.timer.Stop()
@@ -224,6 +224,25 @@ func (c *Client) sendRequests(a *allocation, recipients memberSet) {
 		a.resendDelay = min(2*a.resendDelay, maxResendDelay)
 		c.sendRequests(a, allMembers)
 	})
+}
+
+// sendRequest takes the path around a cut link only if the direct links reach no majority.
+func (c *Client) sendRequest(node domain.NodeID, request *allocateRequest) {
+	if c.loop.GetPeer(node).IsRelayed && !c.hasDirectMajority() {
+		c.loop.NotifyOverPath(node, request)
+	} else {
+		c.loop.Notify(node, request)
+	}
+}
+
+func (c *Client) hasDirectMajority() bool {
+	reachedCount := 0
+	for _, node := range c.members {
+		if !c.loop.GetPeer(node).Direct.IsSilent() {
+			reachedCount++
+		}
+	}
+	return reachedCount >= getMajority(len(c.members))
 }
 
 func (c *Client) suspectMember(node domain.NodeID) {
@@ -241,7 +260,9 @@ func (c *Client) handleReply(caller eventloop.Caller, reply *allocateReply) {
 		return
 	}
 	c.tick.reportedLoad = reply.getLoad()
-	c.loop.GetPeer(caller.Node).Direct.RecordReply(c.loop.GetTime() - reply.SendTime)
+	if !caller.IsRelayed() {
+		c.loop.GetPeer(caller.Node).Direct.RecordReply(c.loop.GetTime() - reply.SendTime)
+	}
 	// A late reply does not end a suspicion, or a slow member would cost hedgeDelay every time.
 	if c.suspected.hasMember(index) && c.loop.GetTime()-reply.SendTime <= c.majorityLatency+hedgeDelay/2 {
 		c.suspected.removeMember(index)

@@ -129,7 +129,7 @@ func (m *Member) maintainMembership(task *eventloop.Task) {
 
 func (m *Member) handleAllocate(caller eventloop.Caller, request *allocateRequest) {
 	if !m.canServe(request) || !m.reserveValues(request.Floor, request.Count) {
-		m.loop.Notify(caller.Node, buildRefusal(m.view.GetState()))
+		m.loop.NotifyCaller(caller, buildRefusal(m.view.GetState()))
 		return
 	}
 	reply := &allocateReply{Epoch: m.epoch, Allocation: request.Allocation, Count: request.Count, Counter: m.counter, SendTime: request.SendTime}
@@ -145,7 +145,7 @@ func (m *Member) handleAllocate(caller eventloop.Caller, request *allocateReques
 	if m.recordClaims(request.Claims) {
 		reply.Attester = m.incarnation
 	}
-	m.loop.Notify(caller.Node, reply)
+	m.loop.NotifyCaller(caller, reply)
 }
 
 // buildRefusal names no members after a recovery. A client then learns of an epoch only from a view, which

@@ -134,6 +134,25 @@ func TestGatewayThatStartsCutOffWithdraws(t *testing.T) {
 	})
 }
 
+func TestBurstOfReadsOverASlowLinkEndsWithinTheRecoveryTimeout(t *testing.T) {
+	const readCount, roundTrip = 6000, 150 * time.Millisecond
+	runOnTopology(t, func(c topology, task *eventloop.Task) {
+		p, successCount := c.gateways[0].process, 0
+		defer delayLinks(c.simulation, c.gateways[0], excludeMachines(c.machines, c.gateways[0]), roundTrip/2)()
+		task.Sleep(2 * time.Second)
+		c.runOnProcess(p, func() {
+			for range readCount {
+				p.Gateway.Read(keys[0], func(_ *wire.ReadReply, err error) {
+					if err == nil {
+						successCount++
+					}
+				})
+			}
+		})
+		assert.True(t, c.pollUntil(task, recoveryTimeout, func() bool { return successCount == readCount }))
+	})
+}
+
 func TestRequestsEndWhileCoordinatorsAreUnreachable(t *testing.T) {
 	runOnTopology(t, func(c topology, task *eventloop.Task) {
 		defer c.network.partitionMachines(c.coordinators, c.machines)()

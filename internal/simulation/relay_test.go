@@ -42,3 +42,14 @@ func TestGatewaysThatAreCutOffFromDifferentShardsServeAllKeys(t *testing.T) {
 		}
 	}
 }
+
+func TestGatewaysThatReachOneCoordinatorGetRevisions(t *testing.T) {
+	for _, minRelayClientCount := range []int{1, 64} {
+		selected := newTopologyScenario()
+		selected.tuning.Sequencer.MinRelayClientCount = minRelayClientCount
+		result := runOnScenario(t, 1, selected, func(c topology, task *eventloop.Task) {
+			checkRecovery(c.simulation, task, &linkPattern{core: c.machines, undoes: []func(){c.network.partitionMachines(c.gateways, c.coordinators[1:])}})
+		})
+		assert.Equal(t, 1, result.Counts[countRecoveries])
+	}
+}

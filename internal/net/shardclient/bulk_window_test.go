@@ -211,3 +211,17 @@ func TestSlowShardDoesNotDelayThePagesOfAnother(t *testing.T) {
 		})
 	}
 }
+
+func TestScanThatWaitsForTheBulkWindowEndsAtTheRequestTimeout(t *testing.T) {
+	s := startSharedLink(t)
+	s.client.bulk.usedBytes = 1 << 40
+	var reply *wire.ScanReply
+	s.gateway.Run(func() {
+		s.gateway.Loop.StartTask(func(task *eventloop.Task) {
+			reply, _ = s.client.Scan(task, wire.ScanRequest{Span: firstSpan, Limit: 500, MaxBytes: pageBytes})
+		})
+	})
+	require.True(t, s.RunUntil(RequestTimeout+time.Second, func() bool { return reply != nil }))
+	require.Equal(t, wire.StatusUnavailable, reply.Status)
+	require.Zero(t, s.client.bulk.waiting.GetLength())
+}

@@ -117,7 +117,7 @@ func (c *Client) callOwner(task *eventloop.Task, request wire.ShardRequest, span
 			*span, request.GetTarget().Shard = parts[0].Span, shard.id
 			// Followers also refuse requests when their leader is lost, and the retry must then know that the leader is silent.
 			c.Suspect(shard.leader)
-			result = shard.callReplica(task, request, retry, failedNodes)
+			result = shard.callReplica(task, request, retry, failedNodes, startTime+RequestTimeout)
 			failedNodes = [...]domain.NodeID{result.node, failedNodes[0]}
 			if reply := result.reply; reply != nil && (reply.GetHeader().Status == wire.StatusOK || reply.GetHeader().Status == wire.StatusCompacted) {
 				return reply
@@ -137,17 +137,20 @@ type replicaResult struct {
 	err   error
 }
 
-// callReplica waits for the bulk window and calls a replica. A scan may queue for long, so it gets twice
+// callReplica waits for the bulk window until deadline, and calls a replica. A scan may queue for long, so it gets twice
 // the usual time for its work, but it ends as soon as the node is silent.
-func (s *shardState) callReplica(task *eventloop.Task, request wire.ShardRequest, retry eventloop.Retry, failedNodes [2]domain.NodeID) replicaResult {
+func (s *shardState) callReplica(task *eventloop.Task, request wire.ShardRequest, retry eventloop.Retry, failedNodes [2]domain.NodeID, deadline time.Duration) replicaResult {
 	isFirstAttempt := retry == eventloop.Retry{}
 	loop, call := s.client.loop, s.client.bulk.newCall(request)
 	node := s.selectReplica(isFirstAttempt, failedNodes[:])
 	defer call.leaveQueue()
+	var queueTimer *eventloop.Timer
+	defer func() { queueTimer.Stop() }()
 	return eventloop.Await(task, func(resolve func(replicaResult)) {
 		// The reply of a cancelled task still uses the network, so it keeps its part of the window.
 		send := func() {
 			if call.hasWaited {
+				queueTimer.Stop()
 				node = s.selectReplica(isFirstAttempt, failedNodes[:])
 			}
 			call.setNode(node)
@@ -169,8 +172,11 @@ func (s *shardState) callReplica(task *eventloop.Task, request wire.ShardRequest
 		// Retries to a dead shard must not hold the window.
 		if loop.GetPath(node).IsSilent() {
 			send()
-		} else {
-			call.start(send)
+		} else if call.start(send); call.hasWaited {
+			queueTimer = loop.RunAfter(deadline-loop.GetTime(), func() {
+				call.leaveQueue()
+				resolve(replicaResult{})
+			})
 		}
 	})
 }

@@ -1,0 +1,52 @@
+package simulation
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/knownissue"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+)
+
+// The gateways that remain cannot tell this from a partition in which the third one works.
+func TestGatewaysStayReadyWhileMostNodesAreDown(t *testing.T) {
+	var violation error
+	runOnTopology(t, func(c topology, task *eventloop.Task) {
+		stopped := slices.Concat(c.coordinators[1:], c.storageNodes[1:], c.gateways[2:])
+		c.crashMachines(stopped...)
+		task.Sleep(recoveryTimeout)
+		if isWithdrawn(c.gateways[0]) && isWithdrawn(c.gateways[1]) {
+			violation = errors.New("all gateways have withdrawn")
+		}
+		c.restartMachines(stopped...)
+		assert.True(t, c.pollUntil(task, recoveryTimeout, func() bool { return !slices.ContainsFunc(c.gateways, isWithdrawn) }))
+	})
+	knownissue.ExpectFailure(t, violation, "all gateways have withdrawn")
+}
+
+// The only witnesses of the restarted coordinator's last writes may be among the stopped nodes.
+func TestHealthyShardServesAfterANeededCoordinatorRestarts(t *testing.T) {
+	selected := newTopologyScenario()
+	selected.storageNodeCount = 6
+	violation := errors.New("a write to the healthy shard stalls")
+	runOnScenario(t, 1, selected, func(c topology, task *eventloop.Task) {
+		shard := c.getState().FindShard(c.getState().Routing.FindRoute(keys[0]).Shard)
+		stopped := append(excludeMachines(c.storageNodes, c.listReplicaMachines(shard)[:2]...), c.coordinators[0])
+		c.crashMachines(stopped...)
+		checkWritable(c.simulation, task, c.gateways[0].process, keys[0])
+		c.crashMachines(c.coordinators[1])
+		c.restartMachines(c.coordinators[1])
+		isWritten := false
+		write := wire.Write{Key: keys[0], Mutation: wire.MutationPut, Value: c.clients.createValue(0)}
+		c.clients.sendWrite(c.gateways[0].process, write, func(_ *wire.WriteReply, err error) { isWritten = err == nil })
+		if c.pollUntil(task, recoveryTimeout, func() bool { return isWritten }) {
+			violation = nil
+		}
+		c.restartMachines(stopped...)
+	})
+	knownissue.ExpectFailure(t, violation, "healthy shard stalls")
+}
