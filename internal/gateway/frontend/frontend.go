@@ -133,7 +133,7 @@ func Start(listener net.Listener, dependencies Dependencies, options Options) (*
 		NewHandler: func() grpcserver.Handler { return newHandler(f) }, TLSConfig: options.TLSConfig,
 		Logger: options.Logger, WorkerCount: options.WorkerCount, MaxConnections: options.MaxConnections, MaxStreams: options.MaxStreams,
 		MessageMemory: options.Memory, CallMemory: options.CallMemory, HTTPDocuments: map[string]string{"/version": versionDocument},
-		MaxHandshakes: options.MaxHandshakes, IsAdmissionDelayed: f.pending.hasWaitingRequests.Load,
+		MaxHandshakes: options.MaxHandshakes, IsAdmissionDelayed: f.pending.hasStarvedFlow.Load,
 		IsSaturated: func() bool { return f.postedBytes.Load() >= maxPostedBytes }, ThrottleTransfer: options.ThrottleTransfer,
 	})
 	if err != nil {

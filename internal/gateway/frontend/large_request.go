@@ -15,8 +15,9 @@ import (
 const admissionTimeout = 12 * time.Second
 
 // A further request of an uploadKey waits while its incomplete ones hold 1/uploadDivisor of the memory for
-// unanswered calls, so that a slow or paused client leaves most of its pool to others.
-const uploadDivisor = 16
+// unanswered calls, so that a slow or paused client leaves most of its pool to others. The first request of
+// a flow has twice that limit, so that it does not wait for the other users of its connection.
+const uploadDivisor = 32
 
 // uploadKey identifies the large requests of one connection to one shard.
 type uploadKey struct{ pool, connection uint64 }
@@ -89,11 +90,16 @@ func (r *largeRequest) finishUpload() {
 func (f *Frontend) admitLargeRequests() {
 	l := &f.pending
 	for {
+		hasStarvedFlow := false
 		item := l.waiting.FindFirst(func(r *largeRequest) bool {
-			return l.uploadBytes[r.upload] <= l.root.GetLimit()/uploadDivisor && l.hasHeadroom(r.flow, r.cost)
+			maxUploadBytes := l.root.GetLimit() / uploadDivisor
+			if l.isIdleFlow(r.flow) {
+				maxUploadBytes, hasStarvedFlow = 2*maxUploadBytes, true
+			}
+			return l.uploadBytes[r.upload] <= maxUploadBytes && l.hasHeadroom(r.flow, r.cost)
 		})
 		if item == nil {
-			l.hasWaitingRequests.Store(l.waiting.GetLength() > 0)
+			l.hasStarvedFlow.Store(hasStarvedFlow)
 			return
 		}
 		r := l.waiting.Serve(item)

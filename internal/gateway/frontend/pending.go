@@ -53,8 +53,8 @@ type pendingLimiter struct {
 	// shared is the parent of root.
 	shared, root    *flowcontrol.Budget
 	attributedBytes atomic.Int64
-	// hasWaitingRequests is true if the last dispatch has left a request in waiting.
-	hasWaitingRequests atomic.Bool
+	// hasStarvedFlow is true if the last dispatch has left a request in waiting whose flow holds nothing.
+	hasStarvedFlow atomic.Bool
 
 	// mutex guards usedBytes, which has the positive usage of each flowID.pool and flowID.flow.
 	mutex     sync.Mutex
@@ -97,6 +97,12 @@ func (l *pendingLimiter) hasHeadroom(flow flowID, cost int64) bool {
 	poolHeadroom := poolShare*float64(poolBytes+l.root.GetHeadroom()) - float64(poolBytes)
 	freeBytes := min(l.shared.GetHeadroom(), l.root.GetLimit()-l.root.GetUsed())
 	return poolBytes == 0 || flowBytes+cost <= max(int64(flowShare*(float64(flowBytes)+poolHeadroom)), (freeBytes-poolBytes)/lightFlowDivisor)
+}
+
+func (l *pendingLimiter) isIdleFlow(flow flowID) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.usedBytes[flow.flow] == 0
 }
 
 func (l *pendingLimiter) acquire(flow flowID, cost int64) charge {
