@@ -259,9 +259,6 @@ func (r *listReader) callShard(task *eventloop.Task, permit *permit, request wir
 	if state := r.gateway.getState(); state.IngestRevision > max(r.ingestRevision, r.snapshot) || r.snapshot < state.GetRecoveryRevision(scanned) {
 		return scanResult{}, ErrCompacted
 	}
-	if !permit.canKeepReply() {
-		return scanResult{}, errReplyDropped
-	}
 	reply.ConvertDeadlines()
 	result := scanResult{span: scanned, count: reply.Count, keyValues: reply.KeyValues}
 	// Values may decompress to more than was reserved. The surplus is read again.
@@ -274,6 +271,9 @@ func (r *listReader) callShard(task *eventloop.Task, permit *permit, request wir
 		}
 		result.size += keySize
 		result.storedSize += int64(len(kv.Key) + len(kv.Value))
+	}
+	if !permit.canKeepReply(result.size) {
+		return scanResult{}, errReplyDropped
 	}
 	return result, nil
 }

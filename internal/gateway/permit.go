@@ -125,8 +125,12 @@ func (p *permit) releaseReservation() {
 	p.heldBytes = 0
 }
 
-// canKeepReply reports whether the list has memory for the keys that the scan has returned.
-func (p *permit) canKeepReply() bool {
+// canKeepReply reports whether the list has memory for the size bytes that the scan has returned. Only one
+// large object can exceed its reservation and the list memory. The next is read again once that memory is free.
+func (p *permit) canKeepReply(size int64) bool {
+	if size > p.reservation && p.account.admission.memory.root.GetHeadroom() < 0 {
+		return false
+	}
 	return p.heldBytes == p.reservation || p.canReserve(p.reservation)
 }
 

@@ -33,6 +33,9 @@ type buffer struct {
 	filter Filter
 	// index covers a prefix of records. Any reader may replace it with one that covers more.
 	index atomic.Pointer[sortedIndex]
+	// snapshotCount is the number of open snapshots that show the buffer.
+	snapshotCount int
+	isDrained     bool
 }
 
 func newBuffer(expectedSize int64) *buffer {

@@ -204,6 +204,9 @@ func (d *DB) drainBuffer() (size int64, err error) {
 	defer d.mutex.Unlock()
 	d.drainError = err
 	if err == nil {
+		if d.draining.isDrained = true; d.draining.snapshotCount > 0 {
+			d.pool.addRetainedBytes(d.draining.recordBytes)
+		}
 		d.draining = nil
 	}
 	return size, err
@@ -228,7 +231,11 @@ type Snapshot struct {
 func (d *DB) NewSnapshot() *Snapshot {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return &Snapshot{d.stored.NewSnapshot(), d.getOverlay()}
+	s := &Snapshot{d.stored.NewSnapshot(), d.getOverlay()}
+	for index := range s.overlay.views {
+		s.overlay.views[index].buffer.snapshotCount++
+	}
+	return s
 }
 
 // NewIter is like DB.NewIter.
@@ -238,7 +245,18 @@ func (s *Snapshot) NewIter(options *pebble.IterOptions) (*Iterator, error) {
 }
 
 // Close releases the snapshot.
-func (s *Snapshot) Close() error { return s.stored.Close() }
+func (s *Snapshot) Close() error {
+	d := s.overlay.db
+	d.mutex.Lock()
+	for index := range s.overlay.views {
+		b := s.overlay.views[index].buffer
+		if b.snapshotCount--; b.snapshotCount == 0 && b.isDrained {
+			d.pool.addRetainedBytes(-b.recordBytes)
+		}
+	}
+	d.mutex.Unlock()
+	return s.stored.Close()
+}
 
 // durableReader shows only the flushed commits.
 type durableReader struct{ db *DB }

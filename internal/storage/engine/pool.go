@@ -24,8 +24,8 @@ type Pool struct {
 	// mutex is acquired after DB.mutex.
 	mutex    sync.Mutex
 	released sync.Cond
-	// limit is at most memoryLimit.
-	limit int64
+	// limit is at most memoryLimit and diskLimit. retainedSize is that of the drained buffers that snapshots hold.
+	limit, diskLimit, retainedSize int64
 	// filling has the size of each active buffer, until it moves to scheduled with the start of its flush.
 	filling, scheduled map[*DB]int64
 	// fillingSize is the sum of filling. It stays within half of limit, so a flush is running whenever
@@ -35,7 +35,7 @@ type Pool struct {
 
 // NewPool returns a pool of limit bytes. A buffer briefly takes twice its size while it is drained.
 func NewPool(limit int64) *Pool {
-	p := &Pool{memoryLimit: limit, limit: limit, maxBufferSize: min(limit/2, maxBufferSize), filling: map[*DB]int64{}, scheduled: map[*DB]int64{}}
+	p := &Pool{memoryLimit: limit, limit: limit, diskLimit: limit, maxBufferSize: min(limit/2, maxBufferSize), filling: map[*DB]int64{}, scheduled: map[*DB]int64{}}
 	p.released.L, p.batches = &p.mutex, newBatchMemory(limit)
 	return p
 }
@@ -46,7 +46,21 @@ func (p *Pool) SetDiskSpace(size int64, isLowOnSpace bool) {
 	p.isLowOnSpace.Store(isLowOnSpace)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.limit = min(p.memoryLimit, size)
+	p.diskLimit = size
+	p.updateLimit()
+}
+
+func (p *Pool) addRetainedBytes(size int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.retainedSize += int64(size)
+	p.updateLimit()
+}
+
+// updateLimit lets snapshots retain about memoryLimit. The active buffers, which fill half of the limit, must fit in the rest of that.
+func (p *Pool) updateLimit() {
+	const minLimitDivisor = 16
+	p.limit = min(p.memoryLimit, p.diskLimit, max(2*(p.memoryLimit-p.retainedSize), p.memoryLimit/minLimitDivisor))
 	p.flushLargestBuffers()
 }
 
