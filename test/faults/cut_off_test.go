@@ -173,7 +173,10 @@ func TestLeadersTransferWorkThatTheyCannotFinish(t *testing.T) {
 	defer cancel()
 	_, err := c.client.Put(ctx, "/registry/pods/default/web", "value")
 	require.NoError(t, err)
-	require.NotEqual(t, shardLeader.ID, c.waitForLeader(shard).ID)
+	// A relay can complete the put before the transfer.
+	for ; c.waitForLeader(shard).ID == shardLeader.ID; time.Sleep(harness.PollInterval) {
+		require.NoError(t, ctx.Err(), "node %d still leads shard %d", shardLeader.ID, shard)
+	}
 	require.True(t, cut.restoreLinks())
 
 	cut = c.network.cutLinks([]*node{catalogLeader}, c.listNodes(storageRole))
