@@ -31,8 +31,9 @@ type entryApplier struct {
 
 	// applicableIndex is the last entry that raft has passed on to be applied. The entries wait in the log.
 	applicableIndex uint64
-	// isWaitingForBudget is true until budget calls retryApply.
+	// isWaitingForBudget is true from budgetWaitTime until budget calls retryApply.
 	isWaitingForBudget bool
+	budgetWaitTime     time.Duration
 	retryApply         func()
 	isApplying         bool
 	// applyTime is the start of the last batch. applyDuration sums the durations of the finished ones.
@@ -48,8 +49,14 @@ type appliedEntry struct {
 	result any
 }
 
+const stalledApplyAge = 2 * time.Second
+
+// cannotApply also covers a wait for the budget, which the stalled batches of other groups may hold.
+func (a *entryApplier) cannotApply() bool {
+	return a.isStalled() || a.isWaitingForBudget && a.loop.GetTime()-a.budgetWaitTime > stalledApplyAge
+}
+
 func (a *entryApplier) isStalled() bool {
-	const stalledApplyAge = 2 * time.Second
 	return a.isApplying && a.loop.GetTime()-a.applyTime > stalledApplyAge
 }
 
@@ -68,6 +75,7 @@ func (a *entryApplier) admitBatch(loaded []*raftpb.Entry) (entries []*raftpb.Ent
 	}
 	byteCount = getDataSize(entries)
 	if a.isWaitingForBudget = !a.budget.tryAcquireBytes(byteCount, a.retryApply); a.isWaitingForBudget {
+		a.budgetWaitTime = a.loop.GetTime()
 		return nil, 0
 	}
 	return entries, byteCount

@@ -125,7 +125,7 @@ func (g *Group) tick() {
 		g.confirmer.repeatConfirmation()
 		g.latencies.transferToFasterFollower()
 		g.transferIfOutOfSpace()
-		if !g.isLeader && g.applier.isStalled() { // The controller moves only a leadership that has begun.
+		if !g.isLeader && g.applier.cannotApply() { // The controller moves only a leadership that has begun.
 			g.transferrer.transferLeadership(0)
 		}
 		g.scheduleReady()
@@ -143,7 +143,7 @@ func (g *Group) tick() {
 // A replica that cannot apply entries would win, and never serve.
 func (g *Group) canCampaign() bool {
 	return g.appender.unwrittenCount == 0 && len(g.voteGate.withheld) == 0 &&
-		!g.applier.isStalled() && !g.host.isDraining && !g.guardDriver.getVoteGuard().isWaiting()
+		!g.applier.cannotApply() && !g.host.isDraining && !g.guardDriver.getVoteGuard().isWaiting()
 }
 
 func (g *Group) getApplyTime() time.Duration { return g.applier.applyTime }

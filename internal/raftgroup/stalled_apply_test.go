@@ -39,3 +39,16 @@ func TestWinnerThatCannotApplyPassesItsLeadershipOn(t *testing.T) {
 	c.waitUntil("the stalled replica wins", func() bool { return stalled.getGroup().isRaftLeader && !leader.isLeader() })
 	c.waitForLeader(c.nodes)
 }
+
+func TestWinnerThatWaitsForTheApplyBudgetPassesItsLeadershipOn(t *testing.T) {
+	c := startCluster(t, 3, Options{})
+	leader, followers := c.waitForLeader(c.nodes)
+	c.RunFor(time.Second)
+	waiting := followers[0]
+	budget := waiting.getGroup().applier.budget
+	budget.usedBytes += budget.limits.ApplyBytes // The stalled batches of other groups hold it.
+	c.commitEntry(leader, make([]byte, 2*budget.limits.SmallBatchBytes))
+	leader.Run(func() { leader.getGroup().transferrer.transferLeadership(waiting.id) })
+	c.waitUntil("the waiting replica wins", func() bool { return waiting.getGroup().isRaftLeader && !leader.isLeader() })
+	c.waitForLeader(c.nodes)
+}

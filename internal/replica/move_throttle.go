@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
@@ -55,6 +56,8 @@ type scanThrottle struct {
 	limit  *flowcontrol.AdaptiveLimit
 	rate   float64
 	bucket flowcontrol.TokenBucket
+	// dueTime is when the next step is allowed, or zero before the first.
+	dueTime time.Duration
 }
 
 // newScanThrottle returns a throttle of at most bytesPerSecond. Zero selects the highest rate.
@@ -74,16 +77,23 @@ func newScanThrottle(bytesPerSecond int64, now time.Duration) *scanThrottle {
 // getDelay returns the time until the next export is allowed.
 func (t *scanThrottle) getDelay(now time.Duration) time.Duration {
 	t.bucket.Refill(now, t.rate)
-	return t.bucket.GetDelay(t.rate)
+	delay := t.bucket.GetDelay(t.rate)
+	if delay > 0 {
+		t.dueTime = now + delay
+	}
+	return delay
 }
 
 // reserveScanBytes returns the size of the next scan step, and charges it.
 func (t *scanThrottle) reserveScanBytes(now time.Duration) int {
-	scanBytes := int(min(1+t.rate*scanInterval.Seconds(), maxScanBytes))
+	// The source serves one chunk per round trip to its followers. A step that had to wait for that covers the wait too.
+	waitTime := min(max(now-cmp.Or(t.dueTime, now)-idleInterval, 0), time.Second)
+	scanBytes := int(min(1+t.rate*(scanInterval+waitTime).Seconds(), maxScanBytes))
 	// A late wake-up is made up for, up to idleInterval.
 	t.bucket.Capacity = t.rate * idleInterval.Seconds()
 	t.bucket.Refill(now, t.rate)
-	t.chargeBytes(int64(scanBytes))
+	t.bucket.Take(min(float64(scanBytes), 1+t.rate*scanInterval.Seconds()))
+	t.dueTime = now + t.bucket.GetDelay(t.rate)
 	return scanBytes
 }
 

@@ -57,3 +57,15 @@ func TestScanThrottleIgnoresNoiseThatTheScanDoesNotCause(t *testing.T) {
 	t.Logf("mean rate %.0f MiB/s", rateSum/sampleCount/(1<<20))
 	require.Greater(t, rateSum/sampleCount, maxRate/3.0)
 }
+
+func TestScanKeepsItsRateIfEachChunkTakesARoundTrip(t *testing.T) {
+	const bytesPerSecond, duration = 8 << 20, 10 * time.Second
+	for _, roundTrip := range []time.Duration{time.Millisecond, 50 * time.Millisecond} {
+		throttle, byteCount := newScanThrottle(bytesPerSecond, 0), 0
+		for now := time.Duration(0); now < duration; now += max(throttle.getDelay(now), roundTrip) {
+			byteCount += throttle.reserveScanBytes(now)
+			throttle.recordLatencies(now, 0, 0)
+		}
+		require.InEpsilon(t, bytesPerSecond, float64(byteCount)/duration.Seconds(), 0.1, "round trip %v", roundTrip)
+	}
+}

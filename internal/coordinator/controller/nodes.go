@@ -22,6 +22,8 @@ const (
 type nodeMonitor struct {
 	*term
 	failures map[domain.NodeID]cluster.NodeFailures
+	// isolationEnd follows the last time at which most nodes were silent.
+	isolationEnd time.Duration
 }
 
 // isLive reports whether the node has sent a heartbeat lately. At the start of a term, all have.

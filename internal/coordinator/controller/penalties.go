@@ -33,7 +33,7 @@ func (m *nodeMonitor) getFailures(node cluster.Node) cluster.NodeFailures {
 	m.failures[node.ID] = failures
 	// Format version 3 has no announcement, so any stop may be a planned one.
 	mayBePlanned := m.isStopped(node) || !m.loop.IsVersionActive(codec.Version4) && !m.isDead(node.ID)
-	isDown := (m.isDown(node.ID) && !mayBePlanned) || (failures.Penalty.IsFailing && !m.Catalog.GetContact(node.ID).HasReport)
+	isDown := (m.isDown(node.ID) && !mayBePlanned && m.loop.GetTime() >= m.isolationEnd) || (failures.Penalty.IsFailing && !m.Catalog.GetContact(node.ID).HasReport)
 	failures.Penalty = failures.Penalty.Update(now, isDown, limits)
 	m.failures[node.ID] = failures
 	return failures
@@ -44,11 +44,28 @@ func (m *nodeMonitor) isStopped(node cluster.Node) bool {
 	return node.StoppedID != 0 && cmp.Or(m.failures[node.ID].StartID, node.StoppedID) == node.StoppedID && !m.isDead(node.ID)
 }
 
+// detectIsolation takes the silence of most other nodes for a fault of the coordinators' own links.
+func (m *nodeMonitor) detectIsolation(state *cluster.State) {
+	otherCount, silentCount := 0, 0
+	for _, node := range state.Nodes {
+		if node.HasRole(cluster.RoleCoordinator) {
+			continue
+		}
+		if otherCount++; m.Catalog.GetContact(node.ID).Silence >= liveNodeTimeout/2 && !m.isDead(node.ID) {
+			silentCount++
+		}
+	}
+	if silentCount > max(otherCount/2, 1) {
+		m.isolationEnd = m.loop.GetTime() + liveNodeTimeout
+	}
+}
+
 // recordFailures observes all nodes, and stores their penalties for later terms.
 func (m *nodeMonitor) recordFailures(task *eventloop.Task) {
 	for ; ; task.Sleep(failurePollInterval) {
 		state := m.View.GetState()
 		maps.DeleteFunc(m.failures, func(id domain.NodeID, _ cluster.NodeFailures) bool { return state.FindNode(id) == nil })
+		m.detectIsolation(state)
 		var command catalog.SetNodeFailures
 		for _, node := range state.Nodes {
 			if failures := m.getFailures(node); failures.Penalty != node.Failures.Penalty || (node.Failures.StartID != 0 && failures != node.Failures) {

@@ -39,3 +39,16 @@ func TestPauseOfTheCoordinatorsIsNoFailureOfOtherNodes(t *testing.T) {
 		require.Zero(t, node.FailureCount, "node %d", node.ID)
 	}
 }
+
+func TestPartitionOfTheCoordinatorsIsNoFailureOfOtherNodes(t *testing.T) {
+	c := startCluster(t, 1, 3)
+	c.Filter = func(from, to domain.NodeID, _ wire.Message) bool {
+		return (from < firstStorageID) == (to < firstStorageID)
+	}
+	c.RunFor(7 * time.Second)
+	c.Filter = nil
+	c.RunFor(10 * time.Second)
+	for _, node := range c.getStatus().Nodes {
+		require.Zero(t, node.FailureCount, "node %d", node.ID)
+	}
+}

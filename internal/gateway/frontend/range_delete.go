@@ -2,6 +2,7 @@ package frontend
 
 import (
 	"cmp"
+	"errors"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -39,7 +40,7 @@ type rangeDeletion struct {
 	remaining                   keyspace.Span
 	startRevision, lastRevision domain.Revision
 	deletedCount                int64
-	isCanceled                  bool
+	isCanceled, hasSentDelete   bool
 }
 
 func (h *handler) startRangeDeletion(stream *grpcserver.Stream, operation *etcdwire.Operation, message []byte) error {
@@ -63,7 +64,9 @@ func (d *rangeDeletion) serveCall(task *eventloop.Task) ([]byte, error) {
 	logger.Info("range deletion started")
 	err := d.deleteKeys(task)
 	logger.Info("range deletion ended", "deleted_keys", d.deletedCount, "error", err)
-	if err != nil {
+	if errors.Is(err, gateway.ErrShardDown) && d.hasSentDelete {
+		return nil, status.Error(codes.Unavailable, "kshard: a shard went down during the DeleteRange, which may have deleted some keys")
+	} else if err != nil {
 		return nil, err
 	}
 	return proto.Marshal(&pb.DeleteRangeResponse{Header: d.frontend.newProtoHeader(d.lastRevision), Deleted: d.deletedCount})
@@ -125,6 +128,7 @@ func (d *rangeDeletion) deleteBatch(task *eventloop.Task, keys []string) (firstE
 	if len(keys) == 0 {
 		return nil
 	}
+	d.hasSentDelete = true
 	f, openCount := d.frontend, len(keys)
 	existedAtStart := []wire.Compare{{Field: wire.CompareCreateRevision, Operator: wire.OperatorLess, Operand: int64(d.startRevision) + 1}}
 	task.Wait(func(resolve func()) {

@@ -48,6 +48,7 @@ type Credentials struct {
 	// contents is in use. lastError is that of the last reload, so that each is logged once.
 	contents    [3][]byte
 	lastError   string
+	peerHost    string
 	readTime    time.Time
 	certificate tls.Certificate
 	authorities *x509.CertPool
@@ -84,6 +85,11 @@ func (c *Credentials) readFiles() (hasChanged bool, err error) {
 	if !authorities.AppendCertsFromPEM(contents[2]) {
 		return false, fmt.Errorf("CA file %s contains no PEM certificate", c.files.TrustedAuthorities)
 	}
+	if c.peerHost != "" && verifyPeer(c.certificate, c.authorities, c.peerHost) == nil {
+		if err := verifyPeer(certificate, authorities, c.peerHost); err != nil {
+			return false, fmt.Errorf("peers would refuse certificate %s: %w", c.files.Certificate, err)
+		}
+	}
 	c.contents, c.certificate, c.authorities = contents, certificate, authorities
 	return true, nil
 }
@@ -117,6 +123,13 @@ func (c *Credentials) getCurrent() (tls.Certificate, *x509.CertPool) {
 		c.lastError = fmt.Sprint(err)
 	}
 	return c.certificate, c.authorities
+}
+
+// SetPeerHost makes a reload refuse files with which this node would stop accepting itself as the peer at host.
+func (c *Credentials) SetPeerHost(host string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.peerHost = host
 }
 
 // GetCertificate returns the current certificate.

@@ -2,6 +2,7 @@ package pki
 
 import (
 	"bytes"
+	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
 	"fmt"
@@ -28,6 +29,19 @@ func checkValidity(certificate *x509.Certificate) error {
 		return fmt.Errorf("certificate %q is valid only from %v to %v", certificate.Subject, certificate.NotBefore, certificate.NotAfter)
 	}
 	return nil
+}
+
+func verifyPeer(certificate tls.Certificate, authorities *x509.CertPool, host string) error {
+	chain, err := x509.ParseCertificates(slices.Concat(certificate.Certificate...))
+	if err != nil {
+		return err
+	}
+	intermediates := x509.NewCertPool()
+	for _, intermediate := range chain[1:] {
+		intermediates.AddCert(intermediate)
+	}
+	_, err = chain[0].Verify(x509.VerifyOptions{DNSName: host, Roots: authorities, Intermediates: intermediates})
+	return err
 }
 
 // CheckServerUsage returns an error if clients would refuse a server with certificate because of its key usage.

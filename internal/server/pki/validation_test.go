@@ -17,6 +17,9 @@ func TestReloadKeepsThePreviousFilesIfHandshakesWouldFail(t *testing.T) {
 		"client certificate": func(authority *Authority, _ Files) error {
 			return authority.IssueCertificate(Subject{Name: server.Name, Unit: ClientUnit}, time.Hour)
 		},
+		"certificate of another node": func(authority *Authority, _ Files) error {
+			return authority.IssueCertificate(Subject{Name: server.Name, Unit: NodeUnit, Hosts: []string{"127.0.0.2"}}, time.Hour)
+		},
 		"truncated second CA": func(_ *Authority, files Files) error {
 			text, err := os.ReadFile(files.TrustedAuthorities)
 			if err != nil {
@@ -34,6 +37,7 @@ func TestReloadKeepsThePreviousFilesIfHandshakesWouldFail(t *testing.T) {
 				files := GetFiles(directory, server.Name)
 				credentials, err := LoadCredentials(files, slog.New(slog.DiscardHandler), CheckServerUsage)
 				require.NoError(t, err)
+				credentials.SetPeerHost(server.Hosts[0])
 				expected := credentials.GetCertificate()
 				require.NoError(t, installFiles(authority, files))
 				time.Sleep(2 * reloadInterval)

@@ -17,11 +17,15 @@ type credentials struct {
 	client, peer *pki.Credentials
 }
 
-func loadCredentials(options Options, logger *slog.Logger) (loaded credentials, err error) {
+func loadCredentials(options Options, self *config.Node, logger *slog.Logger) (loaded credentials, err error) {
 	if loaded.client, err = loadFiles(options.ClientTLS, "--", logger, pki.CheckServerUsage); err != nil {
 		return loaded, err
 	}
-	loaded.peer, err = loadFiles(options.PeerTLS, "--peer-", logger, checkPeerCertificate)
+	if loaded.peer, err = loadFiles(options.PeerTLS, "--peer-", logger, checkPeerCertificate); err != nil || loaded.peer == nil {
+		return loaded, err
+	}
+	host, _, err := config.SplitAddress(self.PeerAddress)
+	loaded.peer.SetPeerHost(host)
 	return loaded, err
 }
 

@@ -114,7 +114,7 @@ func Run(ctx context.Context, options Options) error {
 	if p.descriptors, err = divideDescriptors(self); err != nil {
 		return err
 	}
-	loaded, err := loadCredentials(options, p.logger)
+	loaded, err := loadCredentials(options, self, p.logger)
 	if err != nil {
 		return err
 	}

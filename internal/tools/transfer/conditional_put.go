@@ -3,6 +3,7 @@ package transfer
 import (
 	"context"
 	"fmt"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -32,6 +33,9 @@ func (c *Cluster) putIfUnchanged(ctx context.Context, object *domain.KeyValue, l
 	ctx, cancel := context.WithTimeout(ctx, outageTimeout)
 	defer cancel()
 	response, err := commit(ctx)
+	for ; isRefusedForLoad(err); response, err = commit(ctx) {
+		time.Sleep(etcdRetryDelay)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%w\nIn format version %d, a creation without a reply may still apply, even after a later deletion. "+
 			"First restart each gateway that does not answer", err, c.state.GetFormatVersion())

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -107,11 +108,16 @@ func callEtcd[Response any](ctx context.Context, call func(context.Context) (Res
 			return response, errSourceCompacted
 		} else if err == nil {
 			return response, nil
-		} else if (code != codes.Unavailable && !errors.Is(err, rpctypes.ErrTooManyRequests)) || ctx.Err() != nil {
+		} else if (code != codes.Unavailable && !isRefusedForLoad(err)) || ctx.Err() != nil {
 			return response, fmt.Errorf("etcd: %w", err)
 		}
 		time.Sleep(etcdRetryDelay)
 	}
+}
+
+// isRefusedForLoad reports whether too many requests were waiting, in all or for one shard. The request has had no effect.
+func isRefusedForLoad(err error) bool {
+	return errors.Is(err, rpctypes.ErrTooManyRequests) || status.Code(err) == codes.ResourceExhausted && strings.Contains(err.Error(), "too many requests")
 }
 
 var errSourceCompacted = errors.New("etcd compacted a revision that the import still needed, because its changes were not copied for that long; repeat the import, and if this recurs raise kube-apiserver's --etcd-compaction-interval and etcd's --auto-compaction-retention")
