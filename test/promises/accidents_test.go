@@ -2,6 +2,7 @@ package promises
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -220,16 +221,23 @@ func (i *injector) requireLastingService(description string, startFault func()) 
 
 // requireAnswers requires that a whole round of probes succeeds within maxStall, and returns its highest revision.
 func (i *injector) requireAnswers(client *clientv3.Client, description string) int64 {
-	startTime, extraTimeout := time.Now(), i.relayed.getSlowLinkDelay()
-	maxStall := i.maxStall + extraTimeout
-	revision, err := i.workload.sendProbes(client, extraTimeout)
-	for err != nil {
-		require.Less(i.t, time.Since(startTime), maxStall, "P8: requests stall after %s: %v", description, err)
-		time.Sleep(harness.PollInterval)
-		revision, err = i.workload.sendProbes(client, extraTimeout)
-	}
-	require.Less(i.t, time.Since(startTime), maxStall, "P8: requests stalled after %s", description)
+	revision, err := i.probeUntilAnswered(client, description)
+	require.NoError(i.t, err)
 	return revision
+}
+
+func (i *injector) probeUntilAnswered(client *clientv3.Client, description string) (int64, error) {
+	startTime, extraTimeout := time.Now(), i.relayed.getSlowLinkDelay()
+	lastError := errors.New("the first round of probes was late")
+	for ; ; time.Sleep(harness.PollInterval) {
+		revision, err := i.workload.sendProbes(client, extraTimeout)
+		lastError = cmp.Or(err, lastError)
+		if stall := time.Since(startTime); stall >= i.maxStall+extraTimeout {
+			return 0, fmt.Errorf("P8: requests stall for %v after %s: %w", stall, description, lastError)
+		} else if err == nil {
+			return revision, nil
+		}
+	}
 }
 
 // sendProbes concurrently writes, reads and lists in each namespace. It returns the highest revision.

@@ -172,12 +172,12 @@ func (c *checker) checkDeleteCause(change notification, deletes []write, put wri
 	}
 }
 
-// checkRefusal allows `too many requests` only for a call that overlaps an overload in time and in its keys.
+// checkRefusal allows `too many requests` only for a call that overlaps an outage in time and in its keys.
 func (c *checker) checkRefusal(refused call, keys keyRange) {
-	if !slices.ContainsFunc(c.overloads, func(o overload) bool {
+	if !slices.ContainsFunc(c.outages, func(o outage) bool {
 		return o.startTime <= refused.endTime && refused.startTime <= o.endTime && o.start < keys.end && keys.start < o.end
 	}) {
-		c.reportViolation("P9", "call %+v for %q was refused outside the overloads %+v", refused, keys, c.overloads)
+		c.reportViolation("P9", "call %+v for %q was refused outside the outages %+v", refused, keys, c.outages)
 	}
 }
 

@@ -109,6 +109,7 @@ func (i diskInjector) alterStoreBesideLaggingReplica(nodeIDs []uint64, alter fun
 		isolation[direction{node.ID, laggingID}] = cutLink
 	}
 	i.requireService(fmt.Sprint("link faults ", isolation), func() { i.relayed.linkFaults.Store(&isolation) })
+	defer i.startOutage(i.cluster.GetStatus(i.t), nodeIDs[:3])()
 	i.relayed.killNode(currentID)
 	i.alterStore(victimID, func(storeDirectory string) {
 		i.relayed.killNode(laggingID) // It must not receive the data that the relay is holding back.

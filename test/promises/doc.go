@@ -10,6 +10,7 @@
 //	KSHARD_PROMISE_FAULT     inject only the faults whose name contains this, such as "slow links"
 //	KSHARD_PROMISE_KEYS      number of rarely used keys; default 1000; 100000 prolong the load of a cache
 //	KSHARD_PROMISE_CLIENTS   number of clients of those keys; default 1; about 200 turn the tick on
+//	KSHARD_PROMISE_MAX_STALL longest stall during or after a fault; default 10s
 //	KSHARD_PROMISE_FLAGS     flags of `kshard dev`, such as "--memory-limit 256MiB --cache-size 2MiB"
 //
 // The faults in extendedAccidents run only with KSHARD_PROMISE_DURATION or KSHARD_PROMISE_FAULT.
@@ -17,5 +18,4 @@
 // For TestPromisesHoldUnderAccidents only, whose node logs the flag -artifacts keeps:
 //
 //	KSHARD_PROMISE_LAYOUT     roles of the nodes: combined (the default), combined-5, production or separate
-//	KSHARD_PROMISE_MAX_STALL  longest stall under a lasting fault; default 45s; use 10s on an idle machine
 package promises

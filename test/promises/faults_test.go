@@ -87,6 +87,7 @@ func (i *injector) sleepRandomly(maximum time.Duration) {
 // runFault injects the fault, and returns when every shard takes writes and watches have advanced.
 func (i *injector) runFault(f fault) {
 	i.waitUntilHealthy()
+	i.checkResidentMemory()
 	ctx, stopMoves := context.WithCancel(i.t.Context())
 	defer stopMoves()
 	moveCount := make(chan int, 1)
@@ -105,7 +106,7 @@ func (i *injector) runFault(f fault) {
 	f.inject(i)
 	stopMoves()
 	i.moveCount += <-moveCount
-	waitForPosition(i.t, &i.workload.logPosition, i.writeProbes())
+	i.requireService("the end of the fault", func() {})
 }
 
 // writeProbes writes to every namespace of pods, and returns the last revision.

@@ -125,8 +125,8 @@ type compaction struct {
 	revision int64
 }
 
-// overload is an interval in which the requests for one range may exceed their quota.
-type overload struct {
+// outage is an interval in which the shard of one range lacks a majority, or recovers from that.
+type outage struct {
 	keyRange
 	startTime, endTime time.Duration
 }
@@ -138,7 +138,7 @@ type history struct {
 	reads       []read
 	watches     []watch
 	compactions []compaction
-	overloads   []overload
+	outages     []outage
 	// changeLog holds the events of one watch on all keys. The checker verifies it against writes
 	// before it compares anything else with it.
 	changeLog []notification

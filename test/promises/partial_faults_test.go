@@ -25,6 +25,9 @@ const cutLink time.Duration = -1
 // getSlowLinkDelay returns the time that docs/failures.md adds to a stall for the slowest link that stays in use.
 func (c *relayedCluster) getSlowLinkDelay() (extraTimeout time.Duration) {
 	const maxRoundTripInUse, roundTripCount = 1250 * time.Millisecond, 20
+	if c == nil {
+		return 0
+	}
 	for _, node := range c.nodes {
 		for _, peer := range c.nodes {
 			outbound, inbound := c.getLinkDelay(direction{node.ID, peer.ID}), c.getLinkDelay(direction{peer.ID, node.ID})
@@ -191,7 +194,6 @@ func (i linkInjector) fillReadWindow() {
 	i.relayed.linkFaults.Store(&delays)
 	defer i.relayed.linkFaults.Store(nil)
 	var reads sync.WaitGroup
-	startTime := w.getTime()
 	for range burstCount {
 		w.requirePutThrough(i.t, w.clients[(index+1)%len(gatewayIDs)], prefix+"probe")
 		for range readsPerBurst {
@@ -200,7 +202,6 @@ func (i linkInjector) fillReadWindow() {
 	}
 	i.requireService(fmt.Sprint("bursts of reads with link faults ", delays), func() {})
 	reads.Wait()
-	appendLocked(&w.history, &w.overloads, overload{newPrefixRange(prefix), startTime, w.getTime()})
 }
 
 // cutLinkAndStopThirdNode requires that the status names a problem, or that the stop is safe.

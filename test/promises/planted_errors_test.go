@@ -45,7 +45,7 @@ func newValidHistory() *history {
 			{keyRange: all, startRevision: 5, isExpired: true, endTime: 80},
 		},
 		compactions: []compaction{{call{startTime: 65, endTime: 66}, 30}},
-		overloads:   []overload{{newPrefixRange(podPrefix + "a/"), 13, 16}},
+		outages:     []outage{{newPrefixRange(podPrefix + "a/"), 13, 16}},
 	}
 }
 
@@ -85,7 +85,7 @@ func TestCheckerDetectsPlantedErrors(t *testing.T) {
 		{"early expiry", "TTL", func(h *history) { h.writes[3].ttl = 60 }},
 		{"write applied after too many requests", "P2", func(h *history) { h.writes[1].outcome = outcomeOverloaded }},
 		{"refusal in another namespace", "P9", func(h *history) { h.writes[5].key = podPrefix + "b/y" }},
-		{"refusal after the overload", "P9", func(h *history) { h.reads[0].outcome = outcomeOverloaded }},
+		{"refusal after the outage", "P9", func(h *history) { h.reads[0].outcome = outcomeOverloaded }},
 		{"unrequested prev_kv", "P3", func(h *history) { h.watches[0].omitsPrevious = true }},
 		{"undocumented error", "errors", func(h *history) { h.reads[0].outcome = outcomeUnexpectedError }},
 	} {

@@ -1,15 +1,12 @@
 package promises
 
 import (
-	"context"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -26,7 +23,7 @@ type nodeAction func(t testing.TB, nodeID uint64)
 func (i processInjector) replaceLeader(interrupt, resume nodeAction) {
 	shard := i.selectShard()
 	leader := i.cluster.WaitForLeader(i.t, shard.ID)
-	interrupt(i.t, leader)
+	i.requireService(fmt.Sprint("the loss of node ", leader), func() { interrupt(i.t, leader) })
 	i.cluster.WaitForLeader(i.t, shard.ID, leader)
 	i.sleepRandomly(500 * time.Millisecond)
 	resume(i.t, leader)
@@ -114,44 +111,6 @@ func (i processInjector) waitForNewProcess(nodeID uint64, previousPID int) {
 	})
 }
 
-// killShard checks P5: a namespace on each of two other shards serves writes, reads, lists and watches.
-func (i processInjector) killShard() {
-	for index := range minShardCount {
-		i.cluster.MovePrefix(i.t, podPrefix+namespaces[index]+"/", uint64(index+1))
-	}
-	i.waitUntilHealthy()
-	victim := i.status.GetShard(uint64(1 + i.random.IntN(minShardCount)))
-	for _, nodeID := range victim.Replicas {
-		i.cluster.KillNode(i.t, nodeID)
-	}
-	w := i.workload
-	w.requireRead(i.t, read{kind: readPoint, keyRange: newSingleKeyRange(rootPrefix + "health")})
-	servingCount := 0
-	for index := range minShardCount {
-		shard, prefix := i.status.GetShard(uint64(index+1)), podPrefix+namespaces[index]+"/"
-		survivors := slices.DeleteFunc(slices.Clone(shard.Replicas), func(nodeID uint64) bool { return slices.Contains(victim.Replicas, nodeID) })
-		if len(survivors) <= len(shard.Replicas)/2 {
-			result := w.sendWrite(w.getSharedClient(), write{key: prefix + "probe", expectedRevision: unconditional}, "")
-			require.Equal(i.t, outcomeUnknown, result.outcome, "write to shard %d, which has no majority", shard.ID)
-			continue
-		}
-		listed := w.requireRead(i.t, read{kind: readPage, keyRange: newPrefixRange(prefix)})
-		ctx, cancel := context.WithCancel(i.t.Context())
-		var position atomic.Int64
-		w.watchTasks.Go(func() {
-			appendLocked(&w.history, &w.watches, w.receiveWatch(ctx, w.getSharedClient(), watch{keyRange: listed.keyRange, startRevision: listed.headerRevision + 1}, &position))
-		})
-		waitForPosition(i.t, &position, w.requirePut(i.t, prefix+"probe"))
-		cancel()
-		w.requireRead(i.t, read{kind: readPoint, keyRange: newSingleKeyRange(prefix + "probe")})
-		servingCount++
-	}
-	require.Positive(i.t, servingCount, "shards that kept a majority")
-	for _, nodeID := range victim.Replicas {
-		i.cluster.StartNode(i.t, nodeID)
-	}
-}
-
 // restartCoordinators restarts one coordinator after another, without waiting for any of them.
 func (i processInjector) restartCoordinators() {
 	for _, node := range i.status.GetNodesWithRole(harness.RoleCoordinator) {
@@ -190,5 +149,5 @@ func (i processInjector) pauseShardUnderBacklog() {
 		i.cluster.ResumeNode(i.t, nodeID)
 	}
 	requests.Wait()
-	appendLocked(&i.workload.history, &i.workload.overloads, overload{newPrefixRange(prefix), startTime, i.workload.getTime()})
+	appendLocked(&i.workload.history, &i.workload.outages, outage{newPrefixRange(prefix), startTime, i.workload.getTime()})
 }

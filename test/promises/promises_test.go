@@ -39,15 +39,15 @@ func parseRunSettings(t *testing.T, candidates []fault) (settings runSettings) {
 	var err error
 	settings.duration, err = time.ParseDuration(cmp.Or(os.Getenv("KSHARD_PROMISE_DURATION"), "0s"))
 	require.NoError(t, err, "parse KSHARD_PROMISE_DURATION")
-	// The default is below dead_node_timeout, so that the replacement of a node cannot end a stall.
-	settings.maxStall, err = time.ParseDuration(cmp.Or(os.Getenv("KSHARD_PROMISE_MAX_STALL"), "45s"))
+	// The default is the bound of docs/failures.md.
+	settings.maxStall, err = time.ParseDuration(cmp.Or(os.Getenv("KSHARD_PROMISE_MAX_STALL"), "10s"))
 	require.NoError(t, err, "parse KSHARD_PROMISE_MAX_STALL")
 	settings.seed, err = strconv.ParseUint(cmp.Or(os.Getenv("KSHARD_PROMISE_SEED"), "1"), 10, 64)
 	require.NoError(t, err, "parse KSHARD_PROMISE_SEED")
 	// From 64 shards on, nodes allocate revisions through sequencer relays.
 	settings.shardCount = parseCount(t, "KSHARD_PROMISE_SHARDS", minShardCount)
 	settings.coldKeyCount, settings.coldClientCount = parseCount(t, "KSHARD_PROMISE_KEYS", 1000), parseCount(t, "KSHARD_PROMISE_CLIENTS", 1)
-	settings.clusterFlags = strings.Fields(os.Getenv("KSHARD_PROMISE_FLAGS"))
+	settings.clusterFlags = append([]string{"--memory-limit", "1GiB"}, strings.Fields(os.Getenv("KSHARD_PROMISE_FLAGS"))...)
 	isExcluded := func(f fault) bool { return !strings.Contains(f.name, os.Getenv("KSHARD_PROMISE_FAULT")) }
 	require.NotEmpty(t, slices.DeleteFunc(slices.Concat(faults, accidents, extendedAccidents), isExcluded), "faults whose name contains KSHARD_PROMISE_FAULT")
 	settings.faults = slices.DeleteFunc(slices.Clone(candidates), isExcluded)
@@ -85,6 +85,7 @@ func checkPromises(faultInjector *injector) map[string]int {
 		}
 	}
 	faultInjector.waitUntilHealthy()
+	faultInjector.checkResidentMemory()
 
 	result := checkHistory(clients.finishHistory(t))
 	for promise, violations := range result.violations {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -44,7 +45,8 @@ func (r *recorder) runCall(extraTimeout time.Duration, send func(ctx context.Con
 		return result
 	case errors.Is(rpctypes.Error(err), rpctypes.ErrCompacted):
 		result.outcome = outcomeCompacted
-	case errors.Is(rpctypes.Error(err), rpctypes.ErrTooManyRequests):
+	case errors.Is(rpctypes.Error(err), rpctypes.ErrTooManyRequests),
+		status.Code(err) == codes.ResourceExhausted && strings.Contains(err.Error(), "too many requests wait for a shard"):
 		result.outcome = outcomeOverloaded
 	case status.Code(err) != codes.Unavailable && time.Now().Before(deadline):
 		result.outcome = outcomeUnexpectedError

@@ -13,6 +13,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 	"github.com/rovana-cloud/kshard/test/harness"
 )
 
@@ -44,7 +45,6 @@ func (i restartInjector) pauseGatewayDuringUpdates() {
 	})
 	i.updateBulkKeys(writer, 16)
 	process.SendSignal(i.t, syscall.SIGSTOP)
-	// The client of all gateways has no keepalive, so it keeps sending requests to the paused one.
 	i.requireAnswers(writer, fmt.Sprint("the pause of node ", gatewayIDs[index]))
 	i.updateBulkKeys(writer, 100)
 	i.sleepRandomly(3 * time.Second)
@@ -54,6 +54,19 @@ func (i restartInjector) pauseGatewayDuringUpdates() {
 	process.SendSignal(i.t, syscall.SIGCONT)
 	i.updateBulkKeys(writer, 16)
 	waitForPosition(i.t, &position, i.writeProbes())
+	i.probeThroughPausedGateway(index)
+}
+
+// probeThroughPausedGateway checks P8 for a client of all gateways. The kernel keeps the connections of a paused process
+// open, so the client uses them until its own keepalive fails, which takes kube-apiserver 40 s.
+func (i restartInjector) probeThroughPausedGateway(index int) {
+	process := i.relayed.processes[i.relayed.listNodeIDs(harness.RoleGateway)[index]]
+	process.SendSignal(i.t, syscall.SIGSTOP)
+	defer process.SendSignal(i.t, syscall.SIGCONT)
+	// The client may have no connection to a gateway that has just restarted.
+	_, err := i.probeUntilAnswered(i.workload.getSharedClient(), "the pause of one of the client's gateways")
+	knownissue.ReportRace(i.t, err, "context deadline exceeded")
+	i.requireAnswers(i.workload.clients[(index+1)%(len(i.workload.clients)-1)], "the lasting pause of another gateway")
 }
 
 // updateBulkKeys writes updateCount values of 16 KiB in each namespace.
