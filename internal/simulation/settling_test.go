@@ -94,6 +94,21 @@ func TestLeadersStayWhileAllDisksAreSlow(t *testing.T) {
 	})
 }
 
+// The replicas of a shard notice the start and the end of the outage at different times.
+func TestLeadersStayWhileAllStorageNodesLackTheCoordinators(t *testing.T) {
+	runOnBalancedTopology(t, 1, func(c topology, task *eventloop.Task) {
+		defer c.startWrites(task, c.gateways[:1], 0).timer.Stop()
+		expected := countReactions(c.simulation)
+		for range 3 {
+			undo := c.network.partitionMachines(c.coordinators, c.storageNodes)
+			task.Sleep(time.Second)
+			undo()
+			task.Sleep(5 * time.Second)
+		}
+		assert.Equal(t, expected, countReactions(c.simulation))
+	})
+}
+
 func (c topology) countLedShards(m *machine) (count int) {
 	if m.process != nil {
 		for _, group := range m.process.Host.ListGroups() {

@@ -11,6 +11,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/net/health"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
@@ -110,6 +111,11 @@ func TestClientWithASlowLinkSendsFewProbes(t *testing.T) {
 	require.Equal(t, roundCount*wideShardCount, c.readCount)
 	require.Less(t, c.probeCount, c.readCount/3)
 	require.Less(t, pingCount, c.readCount/2)
+	var violation error
+	if c.probeCount+pingCount >= c.readCount/3 {
+		violation = fmt.Errorf("%d probes and %d pings exceed a third of %d reads", c.probeCount, pingCount, c.readCount)
+	}
+	knownissue.ExpectFailure(t, violation, "exceed a third")
 
 	// The pings end once each link has been measured.
 	c.readAllShards(2 * roundCount)

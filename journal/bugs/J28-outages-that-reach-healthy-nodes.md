@@ -1,0 +1,18 @@
+# J28: all gateways can withdraw, and a restarted coordinator waits for storage nodes
+
+**Found by** the project's earlier reviews. **State:** both open. The tests are expected failures in `internal/simulation`.
+
+## All gateways withdraw
+
+- **Trigger:** the coordinators and the first shard lack a majority, and one gateway is down too.
+- **Cause:** the other gateways see the same silence as in a partition whose far side works. There they must withdraw, or their clients would stall for good.
+- **Effect:** no request could be served anyway. The gateways return with the majorities, but gRPC's backoff can delay their clients.
+- **Not tried:** treating a refused connection as proof of a dead node. A firewall that rejects packets looks the same.
+- **Test:** `TestGatewaysStayReadyWhileMostNodesAreDown`
+
+## A restarted coordinator waits
+
+- **Trigger:** one of three coordinators and most storage nodes are down, and a second coordinator restarts. Shards with a majority then stall too.
+- **Cause:** its last writes may have been witnessed only by the nodes that are down. Starting without them could accept a rolled-back disk, and safety comes first.
+- **Way out:** start the stopped coordinator, or the storage nodes.
+- **Test:** `TestHealthyShardServesAfterANeededCoordinatorRestarts`
