@@ -3,6 +3,7 @@ package raftgroup
 import (
 	"errors"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"slices"
 
@@ -55,6 +56,19 @@ func (s *OfflineStore) GetWitnessedSequences() map[domain.DiskID]uint64 {
 		sequences[disk] = mark.Sequence
 	}
 	return sequences
+}
+
+// AcceptDisks deletes the marks that would refuse a disk at its number in sequences.
+func (s *OfflineStore) AcceptDisks(sequences map[domain.DiskID]uint64) {
+	w := &s.host.witness
+	markCount := len(w.marks)
+	maps.DeleteFunc(w.marks, func(disk domain.DiskID, mark DurableLSN) bool {
+		sequence, isListed := sequences[disk]
+		return isListed && sequence < mark.Sequence
+	})
+	if len(w.marks) < markCount {
+		s.SetValue(marksKey, codec.Append(nil, &markList{Marks: w.listMarks()}))
+	}
 }
 
 // IsSuspectReplica reports whether the disk itself shows that the replica id may lack acknowledged entries. A new

@@ -28,6 +28,9 @@ const (
 // maxReceiptCount bounds the outcomes that are kept to answer repeated proposals.
 const maxReceiptCount = 4096
 
+// maxReceiptsPerVersion keeps the receipts of a running admin call's version far from eviction, from codec.Version5 on.
+const maxReceiptsPerVersion = 64
+
 // maxReplyBytes bounds the admin replies in those outcomes, except for the newest.
 const maxReplyBytes = 8 << 20
 
@@ -209,9 +212,20 @@ func (s *store) addReceipt(batch *engine.Batch, index uint64, entry *appliedEntr
 	s.receipts, s.outcomes[added.ID] = append(s.receipts, added), added.Outcome
 	batch.Set(added.encodeKey(), encodeVersioned(&added))
 	s.replyBytes += len(added.Outcome.AdminReply)
+	offset := len(s.receipts) - maxReceiptsPerVersion
+	if s.state.GetFormatVersion() >= codec.Version5 && offset >= 0 && s.receipts[offset].Outcome.Version == s.state.Version {
+		s.advanceVersion(entry)
+	}
 	for len(s.receipts) > maxReceiptCount || s.replyBytes-len(added.Outcome.AdminReply) > maxReplyBytes {
 		s.evictReceipt(batch, entry)
 	}
+}
+
+// advanceVersion gives entry, which has changed nothing, a new version of the state.
+func (s *store) advanceVersion(entry *appliedEntry) {
+	next := *s.state
+	next.Version++
+	s.state, entry.records = &next, []record{encodeHeader(&next)}
 }
 
 func (s *store) evictReceipt(batch *engine.Batch, entry *appliedEntry) {
@@ -220,9 +234,7 @@ func (s *store) evictReceipt(batch *engine.Batch, entry *appliedEntry) {
 	delete(s.outcomes, s.evicted.ID)
 	if s.evicted.Outcome.Version == s.state.Version {
 		// Without a newer version, every new proposal would count as too old.
-		next := *s.state
-		next.Version++
-		s.state, entry.records = &next, []record{encodeHeader(&next)}
+		s.advanceVersion(entry)
 	}
 	batch.Delete(s.evicted.encodeKey())
 	batch.Set([]byte{prefixEvicted}, encodeVersioned(&s.evicted))

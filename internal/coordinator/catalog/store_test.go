@@ -95,6 +95,18 @@ func TestRepeatedProposalGetsFirstOutcome(t *testing.T) {
 	require.Empty(t, s.state.Moves)
 }
 
+func TestCallsThatChangeNothingNeverBecomeTooOld(t *testing.T) {
+	const proposalsPerCall = 3
+	s := newTestStore(t)
+	s.state.FormatVersion = codec.Version5
+	for call := range uint64(maxReceiptCount) {
+		since := s.state.Version
+		for index := range uint64(proposalsPerCall) {
+			require.NoError(t, s.applyProposal(1+call*proposalsPerCall+index, since, UpdateSettings{}).getError())
+		}
+	}
+}
+
 func TestNewerFormatIsUnsupported(t *testing.T) {
 	s := newTestStore(t)
 	for _, data := range [][]byte{{formatVersion + 1}, encodeVersioned(&proposal{Name: "FutureCommand"})} {

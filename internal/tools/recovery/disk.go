@@ -196,6 +196,7 @@ func ApplyPlan(disk Disk, plan *Plan) error {
 		}
 		store.SetCatalogVersion(plan.State.Version)
 		store.RetainQuarantines()
+		store.AcceptDisks(plan.Sequences)
 		store.RemoveReplica(domain.CatalogShard)
 		founders := plan.State.FindShard(domain.CatalogShard).Founders
 		for _, founder := range founders {

@@ -34,7 +34,7 @@ type Options struct {
 	// ClusterID is a new random number, from which the plan derives its ID.
 	ClusterID uint64
 	Time      time.Time
-	// MinRevision is a further lower bound of the new revisions.
+	// MinRevision is a revision that clients have seen.
 	MinRevision domain.Revision
 }
 
@@ -237,7 +237,7 @@ func (p *planner) initializeState(reports []Report) {
 			}
 		}
 	}
-	base := max(cluster.ComputeRevisionFloor(revision, p.options.Time), p.options.MinRevision)
+	base := cluster.ComputeRevisionFloor(max(revision, p.options.MinRevision), p.options.Time)
 	s.Version, s.HistoryFloor, s.CompactRevision = s.Version+versionJump, base, base
 	s.Sequencer = cluster.Sequencer{Epoch: 1, Base: base, Ceiling: base + s.GetCeilingStep(), HasBounds: true}
 	s.ChecksumRevision = cmp.Or(previous.ChecksumRevision, base+1)
@@ -286,11 +286,14 @@ func (p *planner) foundShard(id domain.ShardID, nodes []domain.NodeID, spans []k
 	p.State.Shards, p.State.Routing = append(p.State.Shards, shard), assignSpans(p.State.Routing, spans, id)
 }
 
-// keepUnfinishedIngest keeps clients off a restore or an import that a shard with a majority is in, unless some
+// keepUnfinishedIngest keeps clients off a restore or an import that all shards, or one with a majority, are in, unless some
 // disk has seen its end.
 func (p *planner) keepUnfinishedIngest(groups []*group) {
 	id := p.State.IngestID
-	isIngesting := func(g *group) bool { return g.best.IngestID == id && g.best.IsIngesting && g.hasMajority() }
+	hasOtherData := slices.ContainsFunc(groups, func(g *group) bool { return len(g.best.OwnedSpans) > 0 && g.best.IngestID != id && g.best.LastMove != 0 })
+	isIngesting := func(g *group) bool {
+		return g.best.IngestID == id && g.best.IsIngesting && (g.hasMajority() || !hasOtherData)
+	}
 	hasFinished := func(g *group) bool { return g.best.IngestID == id && !g.best.IsIngesting }
 	if slices.ContainsFunc(groups, isIngesting) && !slices.ContainsFunc(groups, hasFinished) && (p.previous.IngestID < id || p.previous.IsIngesting) {
 		p.State.IsIngesting = true

@@ -171,7 +171,8 @@ func TestMinRevisionRaisesTheBaseWithinItsLimit(t *testing.T) {
 	options.MinRevision = 1 << 50
 	plan, err := BuildPlan(reports, options)
 	require.NoError(t, err)
-	require.Equal(t, options.MinRevision, plan.State.Sequencer.Base)
+	require.Equal(t, options.MinRevision+cluster.RevisionJump, plan.State.Sequencer.Base)
+	require.Greater(t, plan.State.CompactRevision, options.MinRevision+1, "a watch from the next revision must expire")
 	options.MinRevision = cluster.MaxRevision / 2
 	_, err = BuildPlan(reports, options)
 	require.ErrorContains(t, err, "--min-revision is")
@@ -184,6 +185,28 @@ func TestUnfinishedIngestStaysClosedToClients(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, isIngesting, plan.State.IsIngesting)
 	}
+}
+
+func TestUnfinishedIngestWithoutAMajorityStaysClosedToClients(t *testing.T) {
+	reports, options := buildInput(replica.Summary{OwnedSpans: allSpans, IngestID: 4, IsIngesting: true})
+	log := &reports[1].Replicas[0].Log
+	log.Voters = append(log.Voters, domain.NewReplicaID(2, 3))
+	plan, err := BuildPlan(reports, options)
+	require.NoError(t, err)
+	require.True(t, plan.State.IsIngesting)
+}
+
+func TestRolledBackDiskWithTheLongestLogIsTheSource(t *testing.T) {
+	reports, options := buildInput(replica.Summary{OwnedSpans: allSpans})
+	log := &reports[1].Replicas[0].Log
+	log.Voters = append(log.Voters, domain.NewReplicaID(2, 3))
+	longest := reports[1].Replicas[0]
+	longest.Log.ID, longest.Log.LastIndex = log.Voters[1], log.LastIndex+1
+	reports[1].WitnessedSequences = map[domain.DiskID]uint64{3: 9}
+	options.Nodes = append(options.Nodes, cluster.Node{ID: 3, Roles: []cluster.Role{cluster.RoleStorage}})
+	plan, err := BuildPlan(append(reports, Report{Node: 3, Disk: 3, Sequence: 8, ClusterID: 7, Replicas: []Replica{longest}}), options)
+	require.NoError(t, err)
+	require.Equal(t, longest.Log.ID, plan.State.FindRecovery(1).Source)
 }
 
 func TestClusterIDOfAPlanShowsTheRecovery(t *testing.T) {

@@ -16,12 +16,13 @@ import (
 // Restore loads file into the empty cluster, which then continues above minRevision and above
 // every revision of the backup's cluster. It changes nothing before it has checked the whole file.
 func (c *Cluster) Restore(ctx context.Context, file *File, minRevision domain.Revision, reporter Reporter) (Result, error) {
-	result, floor := Result{Revision: file.Manifest.Revision}, max(minRevision, cluster.ComputeRestoreFloor(file.Manifest.Ceiling, file.Manifest.StartTime, time.Now()))
-	if floor > cluster.MaxRevision/2 || file.Manifest.Ceiling > cluster.MaxRevision/2 {
-		return result, fmt.Errorf("the cluster would continue at revision %d, above the limit %d; check --min-revision and this machine's clock", floor, cluster.MaxRevision/2)
-	}
+	result, now := Result{Revision: file.Manifest.Revision}, time.Now()
 	if err := cluster.CheckMinRevision(minRevision); err != nil {
 		return result, err
+	}
+	floor := max(cluster.ComputeRevisionFloor(minRevision, now), cluster.ComputeRestoreFloor(file.Manifest.Ceiling, file.Manifest.StartTime, now))
+	if floor > cluster.MaxRevision/2 || file.Manifest.Ceiling > cluster.MaxRevision/2 {
+		return result, fmt.Errorf("the cluster would continue at revision %d, above the limit %d; check --min-revision and this machine's clock", floor, cluster.MaxRevision/2)
 	}
 	if err := c.CheckKeyPrefix(file); err != nil {
 		return result, fmt.Errorf("%w; create the cluster with the backup's", err)
