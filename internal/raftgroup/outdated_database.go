@@ -48,6 +48,7 @@ func (g *Group) isLaggingForSpace() bool {
 }
 
 // fitsOnlyWithout reports whether the leader's state fits on the disk if d is deleted, and not otherwise.
+// That includes a smaller state if the node receives no entries, which would have deleted the difference.
 func (g *Group) fitsOnlyWithout(task *eventloop.Task, d *database) bool {
 	byteCount, _ := g.host.fetcher.querySize(task, d.record, g.leader, g.GetTerm())
 	var ownBytes int64
@@ -58,6 +59,11 @@ func (g *Group) fitsOnlyWithout(task *eventloop.Task, d *database) bool {
 		return false
 	}
 	usage := g.host.space.measureUsage(task)
+	const minSavedBytes = 256 << 10
+	if usage.IsBelow(diskspace.FloorAppend) && ownBytes > byteCount+byteCount/4+minSavedBytes &&
+		usage.HasFreeBytes(byteCount+byteCount/16+getSnapshotFloor(usage, byteCount)-ownBytes) {
+		return true
+	}
 	// The margin covers the error of the estimate, and the growth until the snapshot starts.
 	requiredBytes := byteCount + byteCount/16 + usage.GetFloorBytes(diskspace.FloorSnapshot)
 	return !usage.HasFreeBytes(byteCount+usage.GetFloorBytes(diskspace.FloorSnapshot)) && usage.HasFreeBytes(requiredBytes-ownBytes)

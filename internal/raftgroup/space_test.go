@@ -107,6 +107,26 @@ func TestOutdatedDatabaseIsDeletedOnlyOnceAQuorumHasItsEntries(t *testing.T) {
 	require.True(t, slices.Equal(other.readState(t), outdated.readState(t)))
 }
 
+func TestFullNodeDeletesADatabaseOnlyIfTheLeadersIsSmaller(t *testing.T) {
+	c := startCluster(t, 3, Options{MaxLogBytes: 1 << 10})
+	leader, followers := c.waitForLeader(c.nodes)
+	c.commitRandomBytes(leader, 1<<20)
+	c.RunFor(5 * maintenanceInterval)
+	oldDatabase := followers[0].getGroup().database
+	require.NoError(t, oldDatabase.db.Flush())
+	followers[0].setFreeBytes(300 << 10)
+	c.RunFor(2 * maintenanceInterval)
+	c.commitEntry(leader, []byte("x"))
+	require.False(t, c.RunUntil(testTimeout, oldDatabase.isRetired))
+	c.Filter = func(_, _ domain.NodeID, message wire.Message) bool {
+		if reply, ok := message.(*chunkReply); ok {
+			reply.TotalBytes /= 2
+		}
+		return true
+	}
+	c.waitUntil("the database is deleted", oldDatabase.isRetired)
+}
+
 func TestSilentReplicaDoesNotCountAsFreeSpace(t *testing.T) {
 	c := startCluster(t, 3, Options{})
 	leader, followers := c.waitForLeader(c.nodes)

@@ -11,7 +11,7 @@ import (
 // goroutine. Such a read is therefore repeated until it succeeds. The file system has reported the error meanwhile.
 const (
 	minRewriteRetryDelay = time.Millisecond
-	maxRewriteRetryDelay = time.Minute
+	maxRewriteRetryDelay = time.Second
 	// Close stops waiting for a rewrite whose delay has reached blockedRewriteDelay.
 	blockedRewriteDelay = 500 * time.Millisecond
 )

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -47,4 +48,26 @@ func TestReadErrorInABlobFileRewriteDoesNotPanic(t *testing.T) {
 		}
 		isRepaired.Store(true)
 	}
+}
+
+// failingFile fails each read before repairTime.
+type failingFile struct {
+	vfs.File
+	repairTime time.Time
+}
+
+func (f failingFile) ReadAt(buffer []byte, _ int64) (int, error) {
+	if time.Now().Before(f.repairTime) {
+		return 0, syscall.EIO
+	}
+	return len(buffer), nil
+}
+
+func TestRewriteContinuesSoonAfterLongReadErrors(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		repairTime := time.Now().Add(35 * time.Second)
+		file := readFile{File: failingFile{repairTime: repairTime}, fs: &readFS{}}
+		require.Equal(t, 1, file.retryRewriteRead(make([]byte, 1), 0))
+		require.LessOrEqual(t, time.Since(repairTime), time.Second)
+	})
 }
