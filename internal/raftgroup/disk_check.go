@@ -95,6 +95,7 @@ func (c diskCheck) replayCatalog(task *eventloop.Task) {
 func (c diskCheck) awaitQuorum(task *eventloop.Task, minSequence uint64) {
 	// hasVouched is hasAnswered without the nodes that may lack marks.
 	h, hasAnswered, hasVouched := c.host, map[domain.NodeID]bool{}, map[domain.NodeID]bool{}
+	needsMarks := minSequence == 0 && (!h.suspicion.isDiskCurrent || h.suspicion.isDiskSuspect)
 	var answers eventloop.Signal
 	listOtherNodes := func(isExcluded map[domain.NodeID]bool) []domain.NodeID {
 		return slices.DeleteFunc(c.listWitnessesAndPeers(), func(node domain.NodeID) bool { return isExcluded[node] || node == h.loop.ID })
@@ -106,7 +107,7 @@ func (c diskCheck) awaitQuorum(task *eventloop.Task, minSequence uint64) {
 			}
 			h.loop.Call(node, &witnessQuery{Disk: h.witness.own.Disk}, witnessCallTimeout, func(message wire.Message, _ error) {
 				if reply, ok := message.(*witnessReply); ok && reply.Mark.Sequence >= minSequence {
-					hasAnswered[node], hasVouched[node] = true, hasVouched[node] || !reply.MayLackMarks || minSequence > 0
+					hasAnswered[node], hasVouched[node] = true, hasVouched[node] || !reply.MayLackMarks || !needsMarks
 					h.witnessView.recordCoordinators(reply.Coordinators)
 					h.witness.compareOwnMark(node, reply.Mark)
 					answers.Broadcast()

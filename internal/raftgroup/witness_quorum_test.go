@@ -11,6 +11,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/knownissue"
+	"github.com/rovana-cloud/kshard/internal/simulation/world"
 )
 
 func (c *testCluster) startWitnesses(ids ...domain.NodeID) (nodes []*testNode) {
@@ -60,4 +61,57 @@ func TestNewStorageNodesRefuseARolledBackCoordinator(t *testing.T) {
 		violation = errors.New("a replica without the acknowledged entry leads")
 	}
 	knownissue.ExpectFailure(t, violation, "without the acknowledged entry")
+}
+
+func TestCurrentDiskStartsWithWipedWitnesses(t *testing.T) {
+	witnesses := Witnesses{Coordinators: []domain.NodeID{1, 2, 3}, StorageNodes: []domain.NodeID{4, 5}}
+	c := startCluster(t, 3, Options{GetWitnesses: func() Witnesses { return witnesses }})
+	c.waitForLeader(c.nodes)
+	storageNodes := c.startWitnesses(4, 5)
+	c.nodes[1].bootRecord = &world.BootRecord{}
+	c.restartNodes(c.nodes[1])
+	c.RunFor(3 * time.Second)
+	crashNodes(c.nodes[:2]...)
+	for _, node := range storageNodes {
+		require.NoError(t, c.restartNode(node, vfs.NewCrashableMem()))
+	}
+	c.restartNodes(c.nodes[1])
+	c.waitUntil("the disk has passed its check", func() bool { return c.nodes[1].host.GetDisk() != 0 })
+	c.waitForLeader(c.nodes[1:])
+}
+
+// Two of the three voters run in each case. P8 requires that they elect a leader.
+func TestMajorityElectsALeaderWithoutOtherNodes(t *testing.T) {
+	voters := []domain.NodeID{1, 2, 3}
+	for name, test := range map[string]struct {
+		witnesses    Witnesses
+		runningNodes []domain.NodeID
+		isRebooted   bool
+	}{
+		"most storage nodes are down":       {Witnesses{Coordinators: voters, StorageNodes: []domain.NodeID{4, 5, 6}}, []domain.NodeID{4}, false},
+		"half are down and a voter reboots": {Witnesses{Coordinators: voters, StorageNodes: []domain.NodeID{4, 5}}, []domain.NodeID{4}, true},
+		"the successor of a voter is down":  {Witnesses{Coordinators: []domain.NodeID{1, 3, 4}, LeavingCoordinators: voters[1:2]}, nil, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			witnesses := Witnesses{Coordinators: voters, StorageNodes: test.witnesses.StorageNodes}
+			c := startCluster(t, 3, Options{GetWitnesses: func() Witnesses { return witnesses }})
+			c.waitForLeader(c.nodes)
+			c.startWitnesses(test.runningNodes...)
+			record := &world.BootRecord{}
+			c.nodes[1].bootRecord, c.nodes[2].bootRecord = record, &world.BootRecord{}
+			c.restartNodes(c.nodes[1:]...)
+			c.RunFor(3 * time.Second)
+			c.waitForLeader(c.nodes)
+			crashNodes(c.nodes...)
+			if witnesses = test.witnesses; test.isRebooted {
+				record.RestartMachine()
+			}
+			c.restartNodes(c.nodes[1:]...)
+			var violation error
+			if !c.RunUntil(time.Minute, func() bool { return slices.ContainsFunc(c.nodes[1:], (*testNode).isLeader) }) {
+				violation = errors.New("the majority has no leader")
+			}
+			knownissue.ExpectFailure(t, violation, "has no leader")
+		})
+	}
 }
