@@ -47,14 +47,18 @@ func (g *Group) GetFullestDisk() diskspace.Usage {
 }
 
 // shouldWithholdEntries reports whether the peer is almost out of space, and either a quorum has much more or the
-// entries after previousIndex do not fit. The catalog is exempt, because it does not grow with the load.
+// entries after previousIndex do not fit. With both, the space of the peer's ballast does not count either.
+// The catalog is exempt, because it does not grow with the load.
 func (g *Group) shouldWithholdEntries(id domain.ReplicaID, previousIndex uint64) bool {
 	// An entry takes space in the log and in the database, and the peer has other replicas.
 	const backlogDivisor = 4
 	known := g.peers.getPeer(id)
-	known.areEntriesWithheld = known.usage.IsBelow(diskspace.FloorAppend) && g.Shard != domain.CatalogShard &&
-		(g.applied.hasQuorum(func(voter domain.ReplicaID) bool { return g.hasSpace(voter, diskspace.FloorSnapshot) }) ||
-			(previousIndex < g.applied.Index && g.host.log.FindSuffix(g.ID, known.usage.FreeBytes/backlogDivisor) > previousIndex+1))
+	known.areEntriesWithheld = false
+	if known.usage.MayLackBallast() && g.Shard != domain.CatalogShard {
+		hasQuorum := g.applied.hasQuorum(func(voter domain.ReplicaID) bool { return g.hasSpace(voter, diskspace.FloorSnapshot) })
+		isTooLarge := previousIndex < g.applied.Index && g.host.log.FindSuffix(g.ID, known.usage.FreeBytes/backlogDivisor) > previousIndex+1
+		known.areEntriesWithheld = hasQuorum && isTooLarge || known.usage.IsBelow(diskspace.FloorAppend) && (hasQuorum || isTooLarge)
+	}
 	return known.areEntriesWithheld
 }
 

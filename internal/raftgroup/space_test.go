@@ -199,3 +199,15 @@ func TestReplicaThatIsOutOfSpaceReceivesNoBacklogThatExceedsItsSpace(t *testing.
 	c.isolateNode(followers[1])
 	require.False(t, c.RunUntil(testTimeout, func() bool { return getFreeBytes() <= 0 }), "the disk is full")
 }
+
+func TestBacklogDoesNotTakeTheSpaceOfAReleasedBallast(t *testing.T) {
+	c := startCluster(t, 3, Options{})
+	leader, followers := c.waitForLeader(c.nodes)
+	followers[0].setFreeBytes(400 << 10)
+	c.RunFor(2 * maintenanceInterval)
+	index := c.commitRandomBytes(leader, 2<<20)
+	getFreeBytes := followers[0].setFreeBytes(1400 << 10)
+	require.False(t, c.RunUntil(testTimeout, func() bool { return getFreeBytes() < 1<<20 }))
+	followers[0].setFreeBytes(smallDiskBytes)
+	c.waitUntilApplied(followers[0], index)
+}

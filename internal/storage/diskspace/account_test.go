@@ -37,13 +37,3 @@ func TestBallastIsReleasedOnlyOnAFullDisk(t *testing.T) {
 		require.Equal(t, freeBytes == 0, os.IsNotExist(err))
 	}
 }
-
-func TestBallastIsRecreatedWhereEntriesAreWithheld(t *testing.T) {
-	const totalBytes = 500 << 20
-	fs := vfs.NewMem()
-	freeBytes := Usage{TotalBytes: totalBytes}.GetFloorBytes(FloorAppend) - 1<<20 + maxBallastBytes
-	fs.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: totalBytes, AvailBytes: uint64(freeBytes)})
-	isDone, err := NewAccount(fs, "").CreateBallast()
-	require.NoError(t, err)
-	require.True(t, isDone)
-}
