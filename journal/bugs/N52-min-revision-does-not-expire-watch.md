@@ -1,4 +1,4 @@
-# N52: a watch from `--min-revision` survives a restore
+# N52: a watch from `--min-revision` survives a catalog recovery
 
 **Found by** a model tester of the fixes to the operator's commands. **State:** fixed.
 

@@ -1,4 +1,4 @@
-# N54: an admin command fails after 2,048 commands without effect
+# N54: an admin command fails after 1,365 commands without effect
 
 **Found by** a model tester of the fixes to the operator's commands. **State:** fixed.
 

@@ -1,8 +1,9 @@
-# N55: a returning node halts a cluster that was recovered from older disks
+# N55: a recovery from older disks counts as the earlier one
 
-**Found by** a model tester of the fixes to the operator's commands. **State:** open.
+**Found by** a model tester of the fixes to the operator's commands. **State:** fixed.
 
-- **How it showed:** the catalog was recovered twice, all those disks were lost, and it was recovered again from disks that had missed both. When one lost node returned, the recovered nodes exited.
-- **Cause:** the fix of N1 orders clusters by a generation in their ID. The lost branch has the higher one.
-- **Fix:** none. An ID of 53 bits could name two ancestors instead, but a majority from three recoveries earlier would then serve again. The halt is not stored: stop the returning node, and start the others.
-- **Test:** `TestRecoveryFromOlderDisksIsNotReplacedByALostBranch` in `internal/base/cluster` is an expected failure.
+- **How it showed:** the catalog was recovered from disks that had missed other recoveries. With two missed, one returning node halted all current ones. With one, a returning majority served beside them.
+- **Cause:** the fix of N1 ordered clusters by a count of recoveries in their ID.
+- **Fix:** the ID holds the plan's time instead, and always exceeds those on its disks.
+- **Cost:** the order of two recoveries without a common disk depends on the clock. The lineage has 16 bits, so one in 65,536 unrelated recovered clusters would halt a node that it reaches.
+- **Test:** `TestLastRecoveryReplacesAllOthers` in `internal/base/cluster`.

@@ -1,21 +1,22 @@
 package cluster
 
 import (
-	"errors"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 )
 
-func TestRecoveryFromOlderDisksIsNotReplacedByALostBranch(t *testing.T) {
-	const originalID = 1<<50 | 7
-	lostID, currentID := DeriveClusterID(DeriveClusterID(originalID, 1), 3), DeriveClusterID(originalID, 5)
-	require.True(t, IsReplacedCluster(originalID, currentID))
-	var violation error
-	if IsReplacedCluster(currentID, lostID) {
-		violation = errors.New("the current cluster counts as replaced")
+func TestLastRecoveryReplacesAllOthers(t *testing.T) {
+	const originalID = 1<<50 | 1<<36 | 7
+	start := revisionEpoch.AddDate(1, 0, 0)
+	firstID := DeriveClusterID(originalID, 1, start)
+	// The second recovery has a clock that was reset, and the third has disks that missed both others.
+	ids := []uint64{originalID, firstID, DeriveClusterID(firstID, 3, time.Unix(0, 0)), DeriveClusterID(originalID, 5, start.Add(time.Second))}
+	for index, id := range ids {
+		for otherIndex, otherID := range ids {
+			require.Equal(t, index < otherIndex, IsReplacedCluster(id, otherID))
+		}
+		require.False(t, IsReplacedCluster(1<<51|7, id))
 	}
-	knownissue.ExpectFailure(t, violation, "counts as replaced")
 }

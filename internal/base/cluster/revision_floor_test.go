@@ -51,6 +51,7 @@ func TestRevisionOfAnotherRestoreCountsAsReplaced(t *testing.T) {
 	state.HistoryFloor = RevisionJump
 	require.True(t, state.IsReplacedRevision(keyspace.Span{}, 3*RevisionJump))
 	require.False(t, state.IsReplacedRevision(keyspace.Span{}, 2*RevisionJump+1))
+	require.False(t, state.IsReplacedRevision(keyspace.Span{}, 2*RevisionJump+100*CeilingStep), "the state has missed 100 restarts")
 }
 
 // Without --min-revision, nothing tells the second of two restores or recoveries how many jumps the first has made.

@@ -84,7 +84,7 @@ func TestMajorityOfAReplacedClusterHalts(t *testing.T) {
 	c := newTestCluster(t, 1)
 	c.otherNodes = []domain.NodeID{20}
 	formerID := c.startCluster().Loop.GetClusterID()
-	recoveredID := cluster.DeriveClusterID(cluster.DeriveClusterID(formerID, 3), 5)
+	recoveredID := cluster.DeriveClusterID(cluster.DeriveClusterID(formerID, 3, time.Time{}), 5, time.Time{})
 	require.False(t, cluster.IsReplacedCluster(recoveredID, formerID))
 	c.crashNode(20)
 	c.nodes[20].disk.values[membershipKey] = encodeVersioned(&membershipRecord{ClusterID: recoveredID})

@@ -166,6 +166,11 @@ func findLatestClusterID(reports []Report) (id uint64) {
 			id = report.ClusterID
 		}
 	}
+	for _, report := range reports {
+		if cluster.IsReplacedCluster(id, report.PlannedClusterID) {
+			id = report.PlannedClusterID
+		}
+	}
 	return id
 }
 
@@ -213,7 +218,7 @@ func (p *planner) selectPreviousState(reports []Report) {
 func (p *planner) initializeState(reports []Report) {
 	previous, s := &p.previous, &p.State
 	*s = cluster.State{
-		ClusterID: cluster.DeriveClusterID(findLatestClusterID(reports), p.options.ClusterID),
+		ClusterID: cluster.DeriveClusterID(findLatestClusterID(reports), p.options.ClusterID, p.options.Time),
 		Version:   previous.Version, FormatVersion: codec.MaxVersion, KeyPrefix: p.options.KeyPrefix,
 		Settings: previous.Settings, Rules: previous.Rules, Recoveries: slices.Clone(previous.Recoveries), IngestID: previous.IngestID,
 		LastShardID: previous.LastShardID, LastReplicaSerial: previous.LastReplicaSerial, LastMoveID: previous.LastMoveID,
