@@ -85,6 +85,27 @@ func TestLeaderTransfersWorkThatItCannotFinish(t *testing.T) {
 	}
 }
 
+// The leader's quorum latency is high, but not far above that of its followers, so only the controller can replace it.
+func TestDistantCatalogLeaderThatLacksAllShardsIsReplaced(t *testing.T) {
+	for seed := uint64(1); seed <= scaleSeedCount(4); seed++ {
+		result := runOnScenario(t, seed, newTopologyScenario(), func(c topology, task *eventloop.Task) {
+			_, leader, _ := awaitMoveStep(c.simulation, task, wire.StepActivate)
+			followers := excludeMachines(c.coordinators, leader)
+			near, far := followers[seed%2], followers[1-seed%2]
+			pattern := &linkPattern{core: excludeMachines(c.machines, leader), coreDelay: 165 * time.Millisecond}
+			pattern.undoes = []func(){
+				delayLinks(c.simulation, leader, []*machine{near}, 443*time.Millisecond),
+				delayLinks(c.simulation, far, pattern.core, pattern.coreDelay),
+				c.network.blockLinks([]*machine{leader}, []*machine{far}),
+				c.network.partitionMachines([]*machine{leader}, c.storageNodes),
+			}
+			assert.True(t, c.pollUntil(task, recoveryTimeout, func() bool { return c.countLedShards(near)+c.countLedShards(far) > 0 }), "seed %d", seed)
+			checkRecovery(c.simulation, task, pattern)
+		})
+		assert.Equal(t, 1, result.Counts[countRecoveries])
+	}
+}
+
 func TestOnlyGatewaysThatAloneCannotServeWithdraw(t *testing.T) {
 	for name, cut := range map[string]struct {
 		getSides func(topology) (side, otherSide []*machine)

@@ -14,19 +14,29 @@ const (
 	// bounds the stall if that follower must complete the quorum or take over.
 	maxReplicaLag       = 300 * time.Millisecond
 	appliedPollInterval = 50 * time.Millisecond
+	// maxFollowerRoundTrip is the longest round trip to a follower for which a probe allows.
+	maxFollowerRoundTrip = 1500 * time.Millisecond
 )
 
 // markLaggingReplicas sets IsCaughtUp of each active follower from what that has applied. The leader
 // knows only the follower's log, of which gigabytes may be unapplied. roundTrip is that to the leader.
 func (m *groupMonitor) markLaggingReplicas(task *eventloop.Task, shard domain.ShardID, group *wire.GroupReply, roundTrip time.Duration) {
+	// A distant follower may be the only successor of a catalog leader that lacks the shards. Data shards replace a
+	// distant leader by themselves, and a transfer over links that are all slow would only stall them.
+	var followerRoundTrip time.Duration
+	for _, replica := range group.Replicas {
+		if path := m.loop.GetPath(replica.ID.GetNode()); shard == domain.CatalogShard && replica.IsActive && path.RoundTrip <= maxFollowerRoundTrip {
+			followerRoundTrip = max(followerRoundTrip, path.RoundTrip)
+		}
+	}
 	fetchProgress := func(task *eventloop.Task, node domain.NodeID) *wire.AppliedReply {
-		message, _ := task.Call(node, &wire.AppliedRequest{Target: wire.Target{Shard: shard}}, probeTimeout+roundTrip)
+		message, _ := task.Call(node, &wire.AppliedRequest{Target: wire.Target{Shard: shard}}, probeTimeout+max(roundTrip, followerRoundTrip))
 		reply, _ := message.(*wire.AppliedReply)
 		return reply
 	}
 	leader := fetchProgress(task, group.Leader)
 	var current []domain.ReplicaID
-	runInParallel(task, group.Replicas, probeTimeout, func(task *eventloop.Task, replica wire.ReplicaStatus) {
+	runInParallel(task, group.Replicas, probeTimeout+followerRoundTrip, func(task *eventloop.Task, replica wire.ReplicaStatus) {
 		for deadline := m.loop.GetTime() + maxReplicaLag; leader != nil && replica.IsActive && m.loop.GetTime() <= deadline; task.Sleep(appliedPollInterval) {
 			progress := leader
 			if replica.ID != leader.Replica {
