@@ -65,3 +65,21 @@ func TestOverwriteOfLeaseAndOfTerminatingObject(t *testing.T) {
 		require.Contains(t, cluster.RequireSubcommand(t, "restore", path, "--namespace=kube-system", "--overwrite"), "1 overwritten")
 	})
 }
+
+func TestOverwriteKeepsIPAddressOfLiveService(t *testing.T) {
+	t.Parallel()
+	const prefix = "/registry/ipaddresses/"
+	cluster, path := harness.StartCluster(t, harness.ClusterOptions{ShardCount: 1}), filepath.Join(t.TempDir(), "test.backup")
+	client := harness.NewClient(t, cluster.Endpoints)
+	putAddresses := func(parentName string) {
+		putValue(t, client, prefix+"10.0.0.1", parentName)
+		putValue(t, client, prefix+"10.0.0.2", parentName)
+	}
+	putAddresses("deleted")
+	cluster.RequireSubcommand(t, "backup", path)
+	putAddresses("live")
+	putValue(t, client, "/registry/services/specs/shop/live", "k8s\x00\x12\x0c\x12\x0a\x1a\x0810.0.0.1") // clusterIP: 10.0.0.1
+	output := cluster.RequireSubcommand(t, "restore", path, "--prefix", prefix, "--overwrite")
+	require.Contains(t, output, `keep "`+prefix+`10.0.0.1"`)
+	require.Contains(t, output, `overwrite "`+prefix+`10.0.0.2"`)
+}

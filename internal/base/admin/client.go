@@ -104,12 +104,12 @@ func sleepUnlessDone(ctx context.Context, duration time.Duration) bool {
 }
 
 // WithConnectedTimeout is context.WithTimeoutCause, but counts only the time in which the selected gateway
-// answers and reaches the controller. So cause is evidence about the shard for which a call has waited.
+// answers, reaches the controller and transfers no data. So cause is evidence about the shard for which a call has waited.
 func (c *Client) WithConnectedTimeout(ctx context.Context, timeout time.Duration, cause error) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	go func() {
 		var err error
-		for ; timeout > 0 && err == nil && sleepUnlessDone(ctx, pingInterval); timeout -= pingInterval {
+		for ; timeout > 0 && err == nil && c.selector.waitForIdleTime(ctx, pingInterval); timeout -= pingInterval {
 			err = c.retryCall(ctx, func(ctx context.Context, selected *connection) error { return selected.pingController(ctx) })
 		}
 		cancel(cmp.Or(err, cause))

@@ -94,6 +94,16 @@ func TestSilentEndpointsGetOnlyOneProbe(t *testing.T) {
 	require.EqualValues(t, 3, gateways[2].putCount.Load())
 }
 
+func TestSilentEndpointLeavesTimeForCallWithShortTimeout(t *testing.T) {
+	silent := startFakeGateway(t, anyAddress, 1, acceptRequest)
+	silent.isSilent.Store(true)
+	// Without a controller, the longer degradedProbeTimeout applies, which leaves a margin for a busy machine.
+	client := newTestClient(t, startGateway(t, func(Request) (any, error) { return nil, ErrUnavailable }), silent.address)
+	ctx, cancel := context.WithTimeout(t.Context(), degradedProbeTimeout)
+	defer cancel()
+	require.NoError(t, putKey(ctx, client))
+}
+
 func TestEndpointsOfTwoClustersAreRefused(t *testing.T) {
 	first, second := startFakeGateway(t, anyAddress, 1, acceptRequest), startFakeGateway(t, anyAddress, 2, acceptRequest)
 	client := newTestClient(t, first.address, second.address)

@@ -20,9 +20,9 @@ type connection struct {
 	endpoint string
 }
 
-func newConnection(endpoint string, transportCredentials credentials.TransportCredentials) (*connection, error) {
+func newConnection(endpoint string, transportCredentials credentials.TransportCredentials, byteCount *atomic.Int64) (*connection, error) {
 	opened, err := grpc.NewClient("passthrough:///"+endpoint, grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxResponseBytes)),
-		grpc.WithTransportCredentials(&singleUseCredentials{TransportCredentials: transportCredentials}))
+		grpc.WithTransportCredentials(&singleUseCredentials{TransportCredentials: transportCredentials, byteCount: byteCount}))
 	if err != nil {
 		return nil, fmt.Errorf("endpoint %q: %w", endpoint, err)
 	}
@@ -32,14 +32,15 @@ func newConnection(endpoint string, transportCredentials credentials.TransportCr
 // singleUseCredentials refuses every handshake after the first.
 type singleUseCredentials struct {
 	credentials.TransportCredentials
-	isUsed atomic.Bool
+	isUsed    atomic.Bool
+	byteCount *atomic.Int64
 }
 
 func (c *singleUseCredentials) ClientHandshake(ctx context.Context, authority string, socket net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	if c.isUsed.Swap(true) {
 		return nil, nil, errors.New("the connection was closed")
 	}
-	return c.TransportCredentials.ClientHandshake(ctx, authority, socket)
+	return c.TransportCredentials.ClientHandshake(ctx, authority, countingSocket{socket, c.byteCount})
 }
 
 // fetchClusterID uses a call that the gateways of every release answer without another node.

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/status"
 )
 
 const (
@@ -26,6 +27,8 @@ type gatewaySelector struct {
 	credentials credentials.TransportCredentials
 	// current is nil while a selection is needed.
 	current atomic.Pointer[connection]
+	// byteCount is the traffic of all connections.
+	byteCount atomic.Int64
 
 	// selectionLock guards the fields below.
 	selectionLock *semaphore.Weighted
@@ -50,10 +53,17 @@ func (s *gatewaySelector) attemptCall(ctx context.Context, call func(context.Con
 	if err != nil {
 		return err
 	}
-	attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout)
+	attemptContext, cancel := context.WithCancel(ctx)
 	defer cancel()
+	go func() {
+		s.waitForIdleTime(attemptContext, attemptTimeout)
+		cancel()
+	}()
 	if err = call(attemptContext, selected); errors.Is(err, ErrUnavailable) && !errors.Is(ctx.Err(), context.Canceled) {
 		s.current.CompareAndSwap(selected, nil)
+		if attemptContext.Err() != nil {
+			err = selected.convertError(status.FromContextError(context.DeadlineExceeded).Err())
+		}
 	}
 	return err
 }
@@ -82,6 +92,9 @@ func (s *gatewaySelector) getConnection(ctx context.Context) (*connection, error
 func (s *gatewaySelector) probeEndpoints(ctx context.Context) []probeResult {
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
+	// A silent endpoint must leave most of a short timeout to the call.
+	deadline, _ := ctx.Deadline()
+	maxDelay := time.Until(deadline) / 3
 	results := make([]probeResult, len(s.endpoints))
 	var group sync.WaitGroup
 	for index := range results {
@@ -90,9 +103,9 @@ func (s *gatewaySelector) probeEndpoints(ctx context.Context) []probeResult {
 			if result.clusterID, result.err = s.identifyEndpoint(ctx, index); result.err != nil || len(results) == 1 {
 				return
 			}
-			time.AfterFunc(degradedProbeTimeout, cancel)
+			time.AfterFunc(min(degradedProbeTimeout, maxDelay), cancel)
 			if result.err = s.connections[index].pingController(ctx); result.err == nil {
-				time.AfterFunc(probeTimeout, cancel)
+				time.AfterFunc(min(probeTimeout, maxDelay), cancel)
 			}
 		})
 	}
@@ -104,7 +117,7 @@ func (s *gatewaySelector) probeEndpoints(ctx context.Context) []probeResult {
 func (s *gatewaySelector) identifyEndpoint(ctx context.Context, index int) (clusterID uint64, err error) {
 	wasOpen := s.connections[index] != nil
 	if !wasOpen {
-		if s.connections[index], err = newConnection(s.endpoints[index], s.credentials); err != nil {
+		if s.connections[index], err = newConnection(s.endpoints[index], s.credentials, &s.byteCount); err != nil {
 			return 0, err
 		}
 	}

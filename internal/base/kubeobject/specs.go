@@ -12,6 +12,9 @@ func ParseLeaseDuration(value []byte) time.Duration {
 	return time.Duration(unwrapObject(value).getBytes(specField).getInt32(durationField)) * time.Second
 }
 
+// FormatIPAllocation returns the element of ParseServiceAllocations for a cluster IP.
+func FormatIPAllocation(address string) string { return clusterIPPrefix + address }
+
 // ParseServiceAllocations returns what no two Services may share, such as "node port 30080" and
 // "cluster IP 10.0.0.5". isParsed is false unless value is in protobuf.
 func ParseServiceAllocations(value []byte) (allocations []string, isParsed bool) {
@@ -19,7 +22,7 @@ func ParseServiceAllocations(value []byte) (allocations []string, isParsed bool)
 	spec := unwrapObject(value).getBytes(specField)
 	for _, address := range append(slices.Collect(spec.listBytes(clusterIPsField)), spec.getBytes(clusterIPField)) {
 		if len(address) > 0 && string(address) != "None" {
-			allocations = append(allocations, clusterIPPrefix+string(address))
+			allocations = append(allocations, FormatIPAllocation(string(address)))
 		}
 	}
 	nodePorts := []int32{spec.getInt32(healthCheckPortField)}

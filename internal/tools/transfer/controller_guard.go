@@ -10,7 +10,6 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
@@ -154,8 +153,9 @@ func (c *Cluster) waitForLeaseExpiry(ctx context.Context, lease leaseState) erro
 
 // expectedObject is an object that existed at revision, without a TTL or a deletion timestamp.
 type expectedObject struct {
-	key      string
-	revision domain.Revision
+	key       string
+	revision  domain.Revision
+	byteCount int
 }
 
 // verifyObjects fails if kube-controller-manager has started since the check, or if any of objects is deleted within delay.
@@ -190,10 +190,9 @@ func (g *ControllerGuard) verifyObjects(ctx context.Context, objects []expectedO
 // listDeletedKeys includes objects that were created again, and those that wait for a finalizer or a kubelet.
 func (g *ControllerGuard) listDeletedKeys(ctx context.Context, objects []expectedObject) ([]string, error) {
 	keys := make([]string, len(objects))
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxPutCount)
+	group, ctx := newRequestGroup(ctx)
 	for index, expected := range objects {
-		group.Go(func() error {
+		group.startRequest(expected.byteCount, func() error {
 			actual, err := g.cluster.client.getObject(ctx, expected.key)
 			if !actual.IsLive() || actual.CreateRevision > expected.revision || kubeobject.ParseMetadata(actual.Value).HasDeletionTimestamp {
 				keys[index] = expected.key

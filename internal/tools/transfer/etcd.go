@@ -96,7 +96,8 @@ func (e *Etcd) Close() { _ = e.client.Close() }
 
 // callEtcd repeats an idempotent call while etcd is unavailable, for up to outageTimeout.
 func callEtcd[Response any](ctx context.Context, call func(context.Context) (Response, error)) (Response, error) {
-	ctx, cancel := context.WithTimeout(ctx, outageTimeout)
+	// A member without a leader then refuses the call at once, instead of at its request timeout.
+	ctx, cancel := context.WithTimeout(clientv3.WithRequireLeader(ctx), outageTimeout)
 	defer cancel()
 	for {
 		response, err := call(ctx)

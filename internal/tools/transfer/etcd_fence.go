@@ -17,7 +17,7 @@ const (
 	fenceTTL = 7 * 24 * time.Hour
 )
 
-// runWithFence calls write, which must make each of its requests conditional on isFenceHeld. Once it has returned
+// runWithFence calls write, which must make each of its requests conditional on isFenceHeld, or use commitOnce. Once it has returned
 // nil, the condition was true throughout write, and etcd refuses every delayed copy of those requests.
 // The fence is a key with a lease, so after the revocation a delayed copy cannot create the key again either.
 func (e *Etcd) runWithFence(ctx context.Context, write func(isFenceHeld clientv3.Cmp) error) (err error) {
@@ -42,6 +42,18 @@ func (e *Etcd) runWithFence(ctx context.Context, write func(isFenceHeld clientv3
 	isHeld, err := e.commitIf(ctx, []clientv3.Cmp{isFenceHeld})
 	if err == nil && !isHeld {
 		err = fmt.Errorf("another client wrote to etcd before the load, or deleted key %q during it", fenceKey)
+	}
+	return err
+}
+
+// commitOnce is for an operation that fits etcd's size limit only without conditions. It is never repeated, so
+// after a success no delayed copy exists. It does nothing if isFenceHeld is false beforehand.
+func (e *Etcd) commitOnce(ctx context.Context, isFenceHeld clientv3.Cmp, operation clientv3.Op) error {
+	isHeld, err := e.commitIf(ctx, []clientv3.Cmp{isFenceHeld})
+	if isHeld {
+		ctx, cancel := context.WithTimeout(ctx, outageTimeout)
+		defer cancel()
+		_, err = e.client.Do(ctx, operation)
 	}
 	return err
 }

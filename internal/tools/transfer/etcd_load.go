@@ -2,11 +2,12 @@ package transfer
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
@@ -66,8 +67,11 @@ func (e *Etcd) verifyValues(ctx context.Context, keyPrefix string, expected *set
 
 // createObject has no effect if the key exists, as it does after an earlier copy of the request, or if isFenceHeld is false.
 func (e *Etcd) createObject(ctx context.Context, object *domain.KeyValue, lease clientv3.LeaseID, isFenceHeld clientv3.Cmp) error {
-	_, err := e.commitIf(ctx, []clientv3.Cmp{isFenceHeld, clientv3.Compare(clientv3.ModRevision(object.Key), "=", 0)},
-		clientv3.OpPut(object.Key, string(object.Value), clientv3.WithLease(lease)))
+	put := clientv3.OpPut(object.Key, string(object.Value), clientv3.WithLease(lease))
+	_, err := e.commitIf(ctx, []clientv3.Cmp{isFenceHeld, clientv3.Compare(clientv3.ModRevision(object.Key), "=", 0)}, put)
+	if errors.Is(err, rpctypes.ErrRequestTooLarge) {
+		err = e.commitOnce(ctx, isFenceHeld, put)
+	}
 	if err != nil {
 		return fmt.Errorf("put key %q: %w", object.Key, err)
 	}
@@ -91,15 +95,14 @@ func newLeaseGranter(etcd *Etcd) *leaseGranter {
 
 // writeObjects calls write concurrently for each object, with a lease for its TTL.
 func (g *leaseGranter) writeObjects(ctx context.Context, objects []domain.KeyValue, write func(context.Context, *domain.KeyValue, clientv3.LeaseID) error) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxPutCount)
+	group, ctx := newRequestGroup(ctx)
 	for _, object := range objects {
 		lease, err := g.getLease(ctx, object.Deadline)
 		if err != nil {
 			group.Go(func() error { return err })
 			break
 		}
-		group.Go(func() error { return write(ctx, &object, lease) })
+		group.startRequest(len(object.Key)+len(object.Value), func() error { return write(ctx, &object, lease) })
 	}
 	return group.Wait()
 }

@@ -25,12 +25,19 @@ func (e *Etcd) probeWrites(ctx context.Context) (term uint64, err error) {
 	case err != nil:
 		return 0, fmt.Errorf("list the alarms at %q: %w", e.client.Endpoints(), err)
 	case response.Header.ClusterId != e.clusterID:
-		return 0, fmt.Errorf("%q belongs to cluster %x, expected %x", e.client.Endpoints(), response.Header.ClusterId, e.clusterID)
+		return 0, e.checkClusterID(response.Header.ClusterId)
 	case len(response.Alarms) > 0:
 		return 0, fmt.Errorf("etcd has the alarm %v; see `etcdctl alarm`", response.Alarms[0].Alarm)
 	default:
 		return response.Header.RaftTerm, nil
 	}
+}
+
+func (e *Etcd) checkClusterID(clusterID uint64) error {
+	if clusterID != e.clusterID {
+		return fmt.Errorf("%q belongs to cluster %x, expected %x", e.client.Endpoints(), clusterID, e.clusterID)
+	}
+	return nil
 }
 
 // etcdAvailability summarizes the probes of all members.
@@ -64,8 +71,12 @@ func (a *etcdAvailability) isAvailable() bool {
 
 // etcdMonitor probes each endpoint over its own connection, so that a failed member hides no other.
 type etcdMonitor struct {
+	givenEndpoints []string
+	startTime      time.Time
+	// mutex guards the fields below.
 	mutex        sync.Mutex
 	availability etcdAvailability
+	members      map[uint64]memberState
 	// endpointErrors has the result of the last probe of each endpoint.
 	endpointErrors []error
 	// failureTimes maps the index of each failing endpoint to the start of its first failed probe.
@@ -77,27 +88,41 @@ func (e *Etcd) startMonitor(ctx context.Context) (*etcdMonitor, error) {
 	if _, err := callEtcd(ctx, e.client.AlarmList); err != nil {
 		return nil, fmt.Errorf("list the alarms: %w", err)
 	}
-	endpoints := e.client.Endpoints()
+	now := time.Now()
 	m := &etcdMonitor{
-		availability: etcdAvailability{writableTime: time.Now(), probeTime: time.Now()}, endpointErrors: make([]error, len(endpoints)), failureTimes: map[int]time.Time{},
+		givenEndpoints: e.client.Endpoints(), startTime: now, availability: etcdAvailability{writableTime: now, probeTime: now}, failureTimes: map[int]time.Time{},
 	}
-	for index, endpoint := range endpoints {
-		member, err := newEtcd([]string{endpoint}, e.tlsConfig)
-		if err != nil {
-			return nil, err
-		}
-		member.clusterID, m.endpointErrors[index] = e.clusterID, fmt.Errorf("%q has not answered", endpoint)
-		go m.probeMember(ctx, index, member)
-	}
+	m.startProbes(ctx, e, m.givenEndpoints)
 	return m, nil
+}
+
+// startProbes connects to each of endpoints with the TLS configuration of source.
+func (m *etcdMonitor) startProbes(ctx context.Context, source *Etcd, endpoints []string) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, endpoint := range endpoints {
+		member, err := newEtcd([]string{endpoint}, source.tlsConfig)
+		if err == nil {
+			member.clusterID, err = source.clusterID, fmt.Errorf("%q has not answered", endpoint)
+			go m.probeMember(ctx, len(m.endpointErrors), member)
+		}
+		m.endpointErrors = append(m.endpointErrors, err)
+	}
 }
 
 func (m *etcdMonitor) probeMember(ctx context.Context, index int, member *Etcd) {
 	defer member.Close()
 	for ; ctx.Err() == nil; time.Sleep(probeInterval) {
-		startTime := time.Now()
-		term, err := member.probeWrites(ctx)
-		m.recordProbe(index, member, term, startTime, err)
+		startTime, term := time.Now(), uint64(0)
+		response, err := member.listMembers(ctx)
+		if err == nil {
+			m.startProbes(ctx, member, m.recordMembers(response, time.Now()))
+			startTime = time.Now()
+			term, err = member.probeWrites(ctx)
+		}
+		if m.recordProbe(index, member, term, startTime, err); err == nil {
+			m.recordCommit(response.Header.MemberId, time.Now())
+		}
 	}
 }
 

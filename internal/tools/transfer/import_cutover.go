@@ -81,8 +81,15 @@ func (i *importer) checkCutover(ctx context.Context) error {
 			return err
 		}
 	}
+	// The limit exceeds each delay at the default period, and keeps a shorter period short.
+	const maxDelayFactor = 4
+	delay := min(i.monitor.getMemberDelay(i.writeTime, time.Now()), maxDelayFactor*i.QuietPeriod)
 	if err := i.checkQuietPeriod(i.QuietPeriod); err != nil {
 		return err
+	}
+	if remaining := time.Until(i.writeTime.Add(i.QuietPeriod + delay)); remaining > 0 {
+		return errors.Join(fmt.Errorf("%w for %v, because an unavailable etcd member may block the writes of a running API server",
+			errCutoverDelayed, remaining.Round(time.Second)), i.monitor.getProbeErrors())
 	}
 	if err := i.correctDeadlines(ctx); err != nil {
 		return err

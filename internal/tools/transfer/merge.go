@@ -106,7 +106,7 @@ func (m *merger) checkPreconditions(ctx context.Context) ([]objectLocation, erro
 			return nil, err
 		}
 	}
-	if selected.hasServices {
+	if selected.hasServices || selected.hasIPAddresses {
 		if m.serviceHolders, err = m.cluster.readServiceAllocations(ctx); err != nil {
 			return nil, err
 		}
@@ -214,7 +214,7 @@ func (m *merger) mergeObject(ctx context.Context, object *domain.KeyValue, lease
 		m.messages = append(m.messages, fmt.Sprintf("warning: %q is being deleted in the backup, so Kubernetes will delete it again; to keep it, restore an earlier state", object.Key))
 	} else if object.Deadline == 0 {
 		m.graph.addDependent(object.Key, metadata)
-		m.expected = append(m.expected, expectedObject{object.Key, result.ModRevision})
+		m.expected = append(m.expected, expectedObject{object.Key, result.ModRevision, len(object.Value)})
 	}
 	return nil
 }
@@ -278,6 +278,8 @@ func (m *merger) selectAction(object, current *domain.KeyValue) Action {
 		return ActionTerminating
 	case m.guard != nil && strings.HasSuffix(object.Key, controllerLeaseSuffix) && current.ModRevision > m.guard.lease.modRevision:
 		return ActionKeep // The guard's final check must see this write.
+	case current.IsLive() && m.isHeldIPAddress(object.Key):
+		return ActionKeep
 	case m.hasAllocationConflict(object):
 		return ActionConflict
 	case current.IsLive():

@@ -54,6 +54,13 @@ func (m *merger) hasAllocationConflict(object *domain.KeyValue) (hasConflict boo
 	return hasConflict
 }
 
+// isHeldIPAddress reports whether key is that of the IPAddress of a live Service. The backup's version may name
+// another Service as its parent, and the API servers would then release the address.
+func (m *merger) isHeldIPAddress(key string) bool {
+	address, isIPAddress := strings.CutPrefix(key, m.cluster.state.KeyPrefix+ipAddressType)
+	return isIPAddress && len(m.serviceHolders[kubeobject.FormatIPAllocation(address)]) > 0
+}
+
 // parseAllocations returns nil unless object is a Service.
 func (m *merger) parseAllocations(object *domain.KeyValue) (allocations []string) {
 	if strings.HasPrefix(object.Key, m.cluster.state.KeyPrefix+serviceType) {

@@ -14,7 +14,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/tools/backup"
 )
 
-// unreachableTimeout is how long a shard may take for its first page before a partial backup skips it.
+// unreachableTimeout is how long a shard may take for one key before a partial backup skips it.
 const unreachableTimeout = 10 * time.Second
 
 // withShardTimeout returns a context that ends with the cause errSpanUnreachable once a working gateway has
@@ -33,7 +33,8 @@ func (c *Cluster) findUnreachableSpans(ctx context.Context, request ingest.Reque
 		if len(spans) == 0 {
 			continue
 		}
-		probe.Span = spans[0]
+		// The duration of a whole page would depend on the link.
+		probe.Span = keyspace.NewKeySpan(spans[0].Start)
 		group.Go(func() error {
 			probeContext, cancel := c.withShardTimeout(ctx)
 			defer cancel()

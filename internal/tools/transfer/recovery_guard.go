@@ -96,7 +96,7 @@ func (g *ControllerGuard) reportOrphans(ctx context.Context, revision domain.Rev
 			graph.addOwner(metadata.UID)
 			graph.addDependent(object.Key, metadata)
 			if kubeobject.IsOpaque(object.Value) && object.Deadline == 0 {
-				objects = append(objects, expectedObject{strings.Clone(object.Key), revision})
+				objects = append(objects, expectedObject{strings.Clone(object.Key), revision, len(object.Value)})
 			}
 		}
 		return nil
@@ -110,7 +110,7 @@ func (g *ControllerGuard) reportOrphans(ctx context.Context, revision domain.Rev
 	orphans := graph.listOrphans()
 	for _, orphan := range orphans {
 		fmt.Fprintf(output, "%s %q\n", ActionOrphan, orphan.key)
-		objects = append(objects, expectedObject{orphan.key, revision})
+		objects = append(objects, expectedObject{key: orphan.key, revision: revision})
 	}
 	if len(orphans) > 0 {
 		fmt.Fprintf(output, "WILL BE DELETED by the garbage collector: these %d objects, whose owners are absent, and their dependents. To keep one, remove its ownerReferences before you start kube-controller-manager.\n", len(orphans))

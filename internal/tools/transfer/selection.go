@@ -14,8 +14,8 @@ import (
 	"github.com/rovana-cloud/kshard/internal/tools/backup"
 )
 
-// These follow key_prefix in the keys of Namespaces and Services.
-const namespaceType, serviceType = "/namespaces/", "/services/specs/"
+// These follow key_prefix in the keys of Namespaces, Services and IPAddresses.
+const namespaceType, serviceType, ipAddressType = "/namespaces/", "/services/specs/", "/ipaddresses/"
 
 // Selection is the union of some spans and some Kubernetes namespaces.
 type Selection struct {
@@ -58,8 +58,8 @@ type selectedObjects struct {
 	// locations are in ascending rank.
 	locations []objectLocation
 	// namespaces has the objects' namespaces. A value is true if that Namespace is selected and terminating.
-	namespaces  map[string]bool
-	hasServices bool
+	namespaces                  map[string]bool
+	hasServices, hasIPAddresses bool
 	// unmatchedSelectors describes the spans and namespaces without an object.
 	unmatchedSelectors []string
 }
@@ -88,6 +88,7 @@ func (f *File) locateObjects(ctx context.Context, selection Selection, reporter 
 				selected.namespaces[strings.Clone(name)] = isNamespace && kubeobject.ParseMetadata(object.Value).HasDeletionTimestamp
 			}
 			selected.hasServices = selected.hasServices || strings.HasPrefix(object.Key, layout.Prefix+serviceType)
+			selected.hasIPAddresses = selected.hasIPAddresses || strings.HasPrefix(object.Key, layout.Prefix+ipAddressType)
 			selected.locations = append(selected.locations, location)
 		}
 		totals.addPage(page)

@@ -1,0 +1,44 @@
+package admin
+
+import (
+	"context"
+	"net"
+	"sync/atomic"
+	"time"
+)
+
+// minTransferBytes is the traffic per pingInterval from which a connection is not idle. Pings stay far below it.
+const minTransferBytes = 8 << 10
+
+// countingSocket adds the bytes of both directions to byteCount.
+type countingSocket struct {
+	net.Conn
+	byteCount *atomic.Int64
+}
+
+func (s countingSocket) Read(buffer []byte) (int, error) {
+	count, err := s.Conn.Read(buffer)
+	s.byteCount.Add(int64(count))
+	return count, err
+}
+
+func (s countingSocket) Write(buffer []byte) (int, error) {
+	count, err := s.Conn.Write(buffer)
+	s.byteCount.Add(int64(count))
+	return count, err
+}
+
+// waitForIdleTime returns true once the connections have been idle for a total of duration, or false if ctx ends first.
+// While they transfer data, a call may be waiting only for the link.
+func (s *gatewaySelector) waitForIdleTime(ctx context.Context, duration time.Duration) bool {
+	for duration > 0 {
+		initialCount := s.byteCount.Load()
+		if !sleepUnlessDone(ctx, pingInterval) {
+			return false
+		}
+		if s.byteCount.Load()-initialCount < minTransferBytes {
+			duration -= pingInterval
+		}
+	}
+	return true
+}

@@ -1,0 +1,33 @@
+package admin
+
+import (
+	"context"
+	"io"
+	"net"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestAttemptTimeoutExcludesDataTransfer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		selector := newTestClient(t, anyAddress).selector
+		selector.current.Store(&connection{})
+		local, remote := net.Pipe()
+		defer func() { require.NoError(t, local.Close()) }()
+		go func() { _, _ = io.Copy(io.Discard, remote) }()
+		require.NoError(t, selector.attemptCall(t.Context(), func(ctx context.Context, _ *connection) error {
+			for range 4 * attemptTimeout / pingInterval {
+				_, err := countingSocket{local, &selector.byteCount}.Write(make([]byte, minTransferBytes))
+				require.NoError(t, err)
+				time.Sleep(pingInterval / 2)
+			}
+			require.NoError(t, ctx.Err())
+			time.Sleep(attemptTimeout + 2*pingInterval)
+			require.Error(t, ctx.Err())
+			return nil
+		}))
+	})
+}

@@ -1,0 +1,38 @@
+package transfer
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+func TestFailingMemberExtendsQuietPeriod(t *testing.T) {
+	now := time.Now()
+	monitor := &etcdMonitor{givenEndpoints: []string{"a:2379"}, startTime: now.Add(-time.Hour)}
+	recordProbe := func(id uint64, hasCommitted bool) []string {
+		urls := monitor.recordMembers(&clientv3.MemberListResponse{Header: &pb.ResponseHeader{MemberId: id}, Members: []*pb.Member{
+			{ID: 1, ClientURLs: []string{"http://a:2379"}}, {ID: 2, ClientURLs: []string{"http://b:2379"}}, {ID: 3, ClientURLs: []string{"http://c:2379"}, IsLearner: true},
+		}}, now)
+		if hasCommitted {
+			monitor.recordCommit(id, now)
+		}
+		return urls
+	}
+	requireDelay := func(expected time.Duration, memberState string) {
+		require.Empty(t, recordProbe(1, true))
+		require.Equal(t, expected, monitor.getMemberDelay(now, now), memberState)
+	}
+	require.Equal(t, []string{"http://b:2379"}, recordProbe(1, true))
+	requireDelay(40*time.Second, "never reached")
+	recordProbe(2, true)
+	requireDelay(0, "healthy")
+	now = now.Add(10 * time.Second)
+	requireDelay(30*time.Second, "silent")
+	now = now.Add(time.Minute)
+	requireDelay(0, "silent beyond the keepalive timeout")
+	recordProbe(2, false)
+	requireDelay(10*time.Second, "without a leader")
+}
