@@ -61,9 +61,9 @@ lint:
 	golangci-lint run ./...
 	cd test && golangci-lint run ./...
 	cd experiments/log-engine && golangci-lint run ./...
-	git ls-files -z '*.sh' .ci/run | xargs -0 shellcheck
+	git grep -lz '^#!.*bash' -- ':!*.md' ':!*.go' | xargs -0 shellcheck
 	cd scripts/cluster && ruff check --no-cache . && ruff format --no-cache --check . && mypy --cache-dir /dev/null .
-	for directory in test/reproductions/*/; do (cd $$directory && ruff check --no-cache . && ruff format --no-cache --check . && mypy --strict --cache-dir /dev/null .) || exit; done
+	for directory in $(sort $(dir $(wildcard test/reproductions/*/*.py))); do (cd $$directory && ruff check --no-cache . && ruff format --no-cache --check . && mypy --strict --cache-dir /dev/null .) || exit; done
 	promtool check rules --lint-fatal deploy/monitoring/alerts.yaml
 	promtool test rules deploy/monitoring/alerts_test.yaml
 

@@ -14,8 +14,8 @@ func newBalancerCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "balancer (on | off)",
 		Short: "Switch automatic balancing on or off",
-		Long: `Switch the automatic balancing of keys and leaders on or off. Placement rules, drains and repair
-work in either state. Moves that are under way finish.`,
+		Long: `Switch the automatic balancing of keys, replicas and leaders on or off. Placement rules, drains,
+repair and the separation of zones work in either state. Moves that are under way finish.`,
 		Example:   "  kshard balancer off",
 		ValidArgs: []string{"on", "off"},
 		Args:      cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),

@@ -52,7 +52,11 @@ spec:
       volumeMounts:
         - {name: configuration, mountPath: /etc/kshard, readOnly: true}
         - {name: data, mountPath: /var/lib/kshard}
+        # The boot record must outlast the pod; see docs/disks.md#restarted-machines.
+        - {name: shared-memory, mountPath: /dev/shm}
   volumes:
+    - name: shared-memory
+      hostPath: {path: /dev/shm/kshard-pod, type: DirectoryOrCreate}
     - name: configuration
       hostPath: {path: /etc/kshard, type: Directory}
     - name: data

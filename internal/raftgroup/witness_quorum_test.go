@@ -115,3 +115,37 @@ func TestMajorityElectsALeaderWithoutOtherNodes(t *testing.T) {
 		})
 	}
 }
+
+// A process that writes no boot record acknowledges an entry, and its disk then returns to the state before it.
+func TestOldEvidenceDoesNotAcceptASnapshot(t *testing.T) {
+	for name, isFlagRetained := range map[string]bool{"retained flag": true, "stale boot record": false} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 3, Options{GetWitnesses: func() Witnesses { return Witnesses{Coordinators: []domain.NodeID{1, 2, 3}} }})
+			c.waitForLeader(c.nodes)
+			victim, stale, record := c.nodes[1], c.nodes[2], &world.BootRecord{}
+			victim.bootRecord, stale.bootRecord = record, &world.BootRecord{}
+			c.restartNodes(victim, stale)
+			c.RunFor(3 * time.Second)
+			crashNodes(victim, stale)
+			disk := victim.copyDisk()
+			victim.bootRecord = nil
+			c.restartNodes(victim)
+			c.options.AcceptedCopyID = victim.host.GetAcceptanceID()
+			c.restartNodes(victim)
+			leader, _ := c.waitForLeader(c.nodes[:2])
+			c.commitEntry(leader, []byte("acknowledged"))
+			crashNodes(c.nodes[:2]...)
+			c.RunFor(time.Second)
+			if !isFlagRetained {
+				victim.bootRecord, c.options.AcceptedCopyID = record, ""
+			}
+			c.restartNodes(stale)
+			require.NoError(t, c.restartNode(victim, disk))
+			var violation error
+			if c.RunUntil(time.Minute, func() bool { return slices.ContainsFunc(c.nodes[1:], (*testNode).isLeader) }) {
+				violation = errors.New("a replica without the acknowledged entry leads")
+			}
+			knownissue.ExpectFailure(t, violation, "without the acknowledged entry")
+		})
+	}
+}

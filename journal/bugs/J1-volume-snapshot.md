@@ -63,7 +63,7 @@ The figures are medians of three alternating runs of 64a9787 and its parent, wit
 | Writes per second of 512 writers | 38,400 (37,800 to 40,700) | 38,700 (22,200 to 40,300) |
 | The same with one replica paused | 41,600 (38,300 to 42,000) | 35,700 (27,100 to 38,200) |
 
-- An election takes two more rounds to the witnesses.
+- An election takes two more rounds to the witnesses. At a round trip of 0.6 s, on shared CPUs, a model tester measured failovers of 10.8 to 17.6 s (7 runs), and 4.6 to 12.0 s for v0.4.0 (6 runs).
 - With three nodes, a restarted machine waits for both others or for `--accept-copied-disk`. B and C have the same bytes whether or not B went back, so no protocol avoids that.
   There is no catalog leader then, so only the log names the flag, not `kshard status`.
 - While one of three coordinators is down, the groups that need the other two commit only with half of the other storage nodes. Seed 3654 showed that with three of five

@@ -111,12 +111,17 @@ func (n *Node) getWitnesses() (witnesses raftgroup.Witnesses) {
 	for _, node := range nodes {
 		if state.Version == 0 && node.HasRole(cluster.RoleCoordinator) {
 			witnesses.Coordinators = append(witnesses.Coordinators, node.ID)
-		} else if node.HasRole(cluster.RoleStorage) && !slices.Contains(witnesses.Coordinators, node.ID) {
+		} else if node.HasRole(cluster.RoleStorage) && !slices.Contains(witnesses.Coordinators, node.ID) && !isDrained(state, node) {
 			witnesses.StorageNodes = append(witnesses.StorageNodes, node.ID)
 		}
 	}
 	witnesses.IsStorageInOneZone = isMajorityInOneZone(nodes, witnesses.StorageNodes)
 	return witnesses
+}
+
+// isDrained reports whether the operator may have stopped node for good.
+func isDrained(state *cluster.State, node cluster.Node) bool {
+	return node.IsDraining && !slices.ContainsFunc(state.Shards, func(shard cluster.Shard) bool { return shard.HasReplicaOn(node.ID) })
 }
 
 // isMajorityInOneZone reports whether nodes has enough zones to survive the loss of one, and one has most of selected.
