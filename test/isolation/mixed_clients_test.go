@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"os"
 	"path/filepath"
 	"regexp"
 	"strconv"
@@ -26,10 +27,12 @@ import (
 )
 
 var (
-	seed           = flag.Uint64("seed", 1, "seed of the heavy clients' start times, connections and keys")
-	clientPattern  = flag.String("clients", "", "regular expression that selects heavy clients by name")
-	loadDuration   = flag.Duration("duration", 20*time.Second, "duration of the load; the heavy clients start in its first half")
-	memoryLimitMiB = flag.Int("memory-limit-mib", 1024, "value of --memory-limit for each node, which a control group enforces")
+	seed            = flag.Uint64("seed", 1, "seed of the heavy clients' start times, connections and keys")
+	clientPattern   = flag.String("clients", "", "regular expression that selects heavy clients by name")
+	loadDuration    = flag.Duration("duration", 20*time.Second, "duration of the load; the heavy clients start in its first half")
+	childEndpoint   = flag.String("child-endpoint", "", "address of the gateway; the test sets it for its child process")
+	isSingleProcess = flag.Bool("single-process", false, "run all heavy clients in the process of the ordinary client")
+	memoryLimitMiB  = flag.Int("memory-limit-mib", 1024, "value of --memory-limit for each node, which a control group enforces")
 )
 
 // All clients use one type, and so one shard.
@@ -112,9 +115,8 @@ func startCappedCluster(t *testing.T, limitMiB, writerCount int) (*harness.Clust
 	return cluster, shared
 }
 
-// runHeavyClients returns after ctx has ended. It requires that no node has reached limitMiB.
-func runHeavyClients(ctx context.Context, t *testing.T, cluster *harness.Cluster, shared *grpc.ClientConn, limitMiB int) {
-	nodes := cluster.GetStatus(t).Nodes
+// runCallers runs, until ctx ends, the heavy clients that use the connection shared or, if that is nil, all others.
+func runCallers(ctx context.Context, t *testing.T, endpoint string, shared *grpc.ClientConn) {
 	var group sync.WaitGroup
 	random := rand.New(rand.NewPCG(*seed, 0))
 	for _, client := range heavyClients {
@@ -122,15 +124,19 @@ func runHeavyClients(ctx context.Context, t *testing.T, cluster *harness.Cluster
 			continue
 		}
 		connections := []*grpc.ClientConn{shared}
-		if client.needsOwnConnection || random.IntN(2) == 0 {
-			connections = nil
-			for range 1 + random.IntN(8) {
-				connections = append(connections, harness.DialWithStaticWindows(t, cluster.Endpoints[0]))
-			}
+		hasOwnConnections := client.needsOwnConnection || random.IntN(2) == 0
+		if hasOwnConnections {
+			connections = make([]*grpc.ClientConn, 1+random.IntN(8))
+		}
+		for index := 0; hasOwnConnections && shared == nil && index < len(connections); index++ {
+			connections[index] = harness.DialWithStaticWindows(t, endpoint)
 		}
 		startDelay := time.Duration(random.Int64N(int64(*loadDuration / 2)))
 		for index := range client.callerCount {
 			c := &caller{ctx, connections[index%len(connections)], rand.New(rand.NewPCG(*seed, random.Uint64()))}
+			if hasOwnConnections != (shared == nil) {
+				continue
+			}
 			group.Go(func() {
 				for time.Sleep(startDelay); ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
 					client.call(c)
@@ -138,6 +144,26 @@ func runHeavyClients(ctx context.Context, t *testing.T, cluster *harness.Cluster
 			})
 		}
 	}
+	group.Wait()
+}
+
+// runHeavyClients returns after ctx has ended. It requires that no node has reached limitMiB.
+//
+// An API server has one connection for a type, so the clients with their own connections stand for other programs. They run
+// in a child process, where their goroutines are not in the run queue of the ordinary client.
+func runHeavyClients(ctx context.Context, t *testing.T, cluster *harness.Cluster, shared *grpc.ClientConn, limitMiB int) {
+	nodes := cluster.GetStatus(t).Nodes
+	var group sync.WaitGroup
+	group.Go(func() {
+		if *isSingleProcess {
+			runCallers(ctx, t, cluster.Endpoints[0], nil)
+			return
+		}
+		_, err := harness.RunCommand(t.Context(), os.Args[0], "-test.run=^TestHeavyClientsHarmNoOther$", "-child-endpoint="+cluster.Endpoints[0],
+			fmt.Sprint("-seed=", *seed), "-clients="+*clientPattern, "-duration="+loadDuration.String())
+		assert.NoError(t, err)
+	})
+	runCallers(ctx, t, cluster.Endpoints[0], shared)
 	group.Wait()
 	for _, node := range nodes {
 		residentMiB := harness.GetPeakResidentMiB(t, node.PID)
@@ -147,6 +173,12 @@ func runHeavyClients(ctx context.Context, t *testing.T, cluster *harness.Cluster
 }
 
 func TestHeavyClientsHarmNoOther(t *testing.T) {
+	if *childEndpoint != "" {
+		ctx, cancel := context.WithTimeout(t.Context(), *loadDuration)
+		defer cancel()
+		runCallers(ctx, t, *childEndpoint, nil)
+		return
+	}
 	cluster, shared := startCappedCluster(t, *memoryLimitMiB, 200)
 	terms := getTerms(t, cluster)
 	var group sync.WaitGroup
