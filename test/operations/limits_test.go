@@ -109,9 +109,9 @@ func exceedSizeLimits(f *limitsFixture) {
 	require.NoError(f.t, err)
 	_, err = pb.NewLeaseClient(connection).LeaseGrant(f.ctx, &pb.LeaseGrantRequest{TTL: 33_554_432})
 	require.ErrorContains(f.t, err, "too large lease TTL")
-	// The gateway announces this limit, so grpc-go applies it itself.
+	// Request headers have no limit.
 	_, err = client.Range(metadata.AppendToOutgoingContext(f.ctx, "padding", strings.Repeat("x", 17<<10)), &pb.RangeRequest{Key: key})
-	require.ErrorContains(f.t, err, "16384")
+	require.NoError(f.t, err)
 }
 
 func exceedConnectionLimit(f *limitsFixture) {
