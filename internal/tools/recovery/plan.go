@@ -295,7 +295,9 @@ func (p *planner) foundShard(id domain.ShardID, nodes []domain.NodeID, spans []k
 // disk has seen its end.
 func (p *planner) keepUnfinishedIngest(groups []*group) {
 	id := p.State.IngestID
-	hasOtherData := slices.ContainsFunc(groups, func(g *group) bool { return len(g.best.OwnedSpans) > 0 && g.best.IngestID != id && g.best.LastMove != 0 })
+	hasOtherData := slices.ContainsFunc(groups, func(g *group) bool {
+		return len(g.best.OwnedSpans) > 0 && g.best.IngestID != id && g.best.LastMove != 0
+	})
 	isIngesting := func(g *group) bool {
 		return g.best.IngestID == id && g.best.IsIngesting && (g.hasMajority() || !hasOtherData)
 	}
