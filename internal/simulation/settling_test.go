@@ -149,6 +149,7 @@ func TestRepeatedFaultDoesLessHarmEachTime(t *testing.T) {
 						load.totalStall = 0
 					}
 					t.Log(harms)
+					assert.Less(t, 2*slices.Max(harms[repetitionCount/2:]), slices.Max(harms[:2]))
 					assert.Less(t, 2*(harms[5]+harms[6]+harms[7]), harms[0]+harms[1]+harms[2])
 				})
 			})
