@@ -125,6 +125,11 @@ func (s *testServer) Range(_ context.Context, request *pb.RangeRequest) (*pb.Ran
 		revision -= 1000
 	}
 	response := s.readRange(request, revision)
+	if s.fault == faultUnpinnedPage && request.Revision != 0 && len(response.Kvs) > 0 {
+		// On a slow machine, no write of the run may fall between two pages.
+		pair := response.Kvs[0]
+		response.Kvs[0] = &mvccpb.KeyValue{Key: pair.Key, ModRevision: max(pair.ModRevision, request.Revision+1), Value: pair.Value}
+	}
 	if request.CountOnly && s.injectsFault(faultWrongCount) {
 		response.Count++
 	}
