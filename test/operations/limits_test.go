@@ -194,7 +194,7 @@ func exceedUnreadLimit(f *limitsFixture, connectionCount, callCount int) {
 	for _, stream := range streams {
 		if err := stream.RecvMsg(&pb.RangeResponse{}); err != nil {
 			// The second error ends a response that stalled while others needed its memory.
-			require.Regexp(f.t, "too many response bytes|ENHANCE_YOUR_CALM", err)
+			require.Regexp(f.t, "too many response bytes|Internal desc = unexpected EOF", err)
 			refusedCount++
 		}
 	}
