@@ -39,3 +39,5 @@ Other stored bytes were checked by reading: snapshots, backups, forks and the hi
 ## Tests
 
 `TestFormerContentsAreNeverRecords`, `TestDataOfATornWriteIsNeverARecord` and `TestOnlySaltedSegmentsReuseFiles` in `internal/storage/wal`.
+The expected failures are `TestUnsaltedTornWriteWithoutItsHeaderIsNoDamage`, `TestUnsaltedRecycledSegmentReportsADamagedLastRecord` and
+`TestUnsaltedRecycledSegmentKeepsALastRecordWithoutAnEntry`. None of the three cases fails with a salt.

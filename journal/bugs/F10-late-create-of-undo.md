@@ -19,3 +19,4 @@ misses the case in which another client creates the key.
 **Cost.** One more lookup, past the cache, per created key. It was not measured.
 
 **Tests.** `TestLateRequestsOfRestoreHaveNoEffect`, and `TestLastChangeCompareSeesDeletions` for discarded tombstones.
+`TestLateCreationIsRefusedBeforeFormatVersion5` (tools/transfer) is the expected failure. It replays the real request against a model of the compares.

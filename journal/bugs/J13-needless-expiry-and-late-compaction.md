@@ -17,6 +17,7 @@ A Compact call that takes effect at once polls the other gateways until they hav
   created and deleted, a shard would have to remember every deleted name forever, so no bounded store is exact. A filter of deleted names would only lower the rate, and was not built.
   The watch's revision is below the compaction, where etcd expires it too. `TestWatchOfAnAbsentKeyExpiresForItsNamespace` is the expected failure.
 - A gateway that does not answer within 2 s can serve correct, compacted history until it hears from a coordinator. Waiting for it would let one hung gateway fail every compaction.
+  `TestGatewayThatMissedACompactionServesNoCompactedRevision` (simulation) is the expected failure. There the storage nodes miss the compaction too; otherwise they refused its list.
 
 **P3's wording.** The brief promises an expired error if R is compacted, and the docs said "if a needed change is compacted". They now have the brief's words, and
 define compaction for a range. A quiet range still resumes exactly: expiring it would cause the relists that the brief asks to avoid.

@@ -15,4 +15,4 @@ view, and that majority meets every write quorum. A commit by all members includ
 check can prevent that, since the pause may follow the check. With `--empty` or `--backup`, all replicas may return and finish a write in flight without a witness.
 A client cannot tell that from the delayed reply, so a round to the coordinators for every write would remove no outcome. The command's warning about unreachable gateways therefore stays.
 
-**Test.** `TestMajorityOfAReplacedShardCommitsNothing`.
+**Test.** `TestMajorityOfAReplacedShardCommitsNothing`. `TestPausedGatewayAcknowledgesNoWriteThatARecoveryHasLost` (simulation) is the expected failure for the delayed reply.

@@ -7,3 +7,4 @@
 - **Notes:** The halt is not stored, so that such a mistake is reversible. A former majority that reaches no recovered node cannot know of the recovery, and still serves. Recoveries by earlier releases have unrelated IDs.
 - **Cost:** A rehearsal on copies of the disks stops the original nodes if it can reach them. They start again once it is stopped.
 - **Test:** `TestMajorityOfAReplacedClusterHalts` (catalog), `TestClusterIDOfAPlanShowsTheRecovery` (tools/recovery).
+  `TestReplacedClusterWithoutALinkToItsSuccessorIssuesNoRevision` (catalog) is the expected failure for the open case.

@@ -6,4 +6,5 @@
 - **Fix:** Every replica whose log ends in the same term and index does so, also in `recover shard`. The catalog's plan prefers their nodes.
 - **Notes:** If the source's log is longer than all others, as after a crash under load, the successor still depends on that disk. The other replicas then become forks, and need `kshard fork export`.
 - **Cost:** None.
-- **Test:** `TestSuccessorSurvivesTheLossOfItsSource` (simulation).
+- **Test:** `TestSuccessorSurvivesTheLossOfItsSource` (simulation). `TestSuccessorSurvivesTheLossOfASourceWithALongerLog` is the expected failure
+  for the open case. It does not fail if the last entry reaches the followers.

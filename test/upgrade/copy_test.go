@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 	"github.com/rovana-cloud/kshard/test/harness"
 )
 
@@ -24,7 +25,7 @@ func TestCopiedDirectoryWaitsForUpgradedPeers(t *testing.T) {
 	f.installProgram(current)
 	f.StartNode(t, node.ID)
 	_, err := f.RunSubcommand(t.Context(), "status", "--wait-until-safe", "5s")
-	require.Error(t, err)
+	knownissue.ExpectFailure(t, err, "does not hear from its replica")
 	require.NotEmpty(t, f.getStatus().Problems)
 	f.writeObjects("after the copy")
 	expected, _ := f.listObjects()

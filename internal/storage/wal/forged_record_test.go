@@ -29,7 +29,7 @@ func forgeRecords(id segmentID, start, end int64) (data []byte) {
 	return data[:end-start]
 }
 
-func openWithSalt(t *testing.T, fs vfs.FS, isSalted bool) *Log {
+func newSaltOptions(isSalted bool) Options {
 	options := testOptions
 	options.MustOmitSalt = func() bool { return !isSalted }
 	options.GetSecret = func(key string, value []byte) uint64 {
@@ -38,7 +38,11 @@ func openWithSalt(t *testing.T, fs vfs.FS, isSalted bool) *Log {
 		}
 		return binary.LittleEndian.Uint64(value)
 	}
-	log, err := Open(fs, testDirectory, options)
+	return options
+}
+
+func openWithSalt(t *testing.T, fs vfs.FS, isSalted bool) *Log {
+	log, err := Open(fs, testDirectory, newSaltOptions(isSalted))
 	require.NoError(t, err)
 	return log
 }
@@ -88,23 +92,28 @@ func TestFormerContentsAreNeverRecords(t *testing.T) {
 	}
 }
 
+// createTornWrite returns a disk whose log has one entry, and then a torn write with forged records in its data.
+func createTornWrite(t *testing.T, isSalted, hasHeader bool) vfs.FS {
+	disk := vfs.NewCrashableMem()
+	log := openWithSalt(t, disk, isSalted)
+	writeEntry(t, log, []byte("data"))
+	active := log.getActiveSegment()
+	start := active.length
+	writeEntry(t, log, make([]byte, 8*sectorSize))
+	disk = disk.CrashClone(vfs.CrashCloneCfg{})
+	require.NoError(t, world.EditFile(disk, log.getPath(formatFileName(1, segmentSuffix)), func(contents []byte) []byte {
+		copy(contents[2*sectorSize:], forgeRecords(active.segmentID, 2*sectorSize, 4*sectorSize))
+		if !hasHeader {
+			clear(contents[start:sectorSize])
+		}
+		return contents
+	}))
+	return disk
+}
+
 func TestDataOfATornWriteIsNeverARecord(t *testing.T) {
 	for _, test := range []struct{ isSalted, hasHeader bool }{{true, true}, {true, false}, {false, true}} {
-		disk := vfs.NewCrashableMem()
-		log := openWithSalt(t, disk, test.isSalted)
-		writeEntry(t, log, []byte("data"))
-		active := log.getActiveSegment()
-		start := active.length
-		writeEntry(t, log, make([]byte, 8*sectorSize))
-		disk = disk.CrashClone(vfs.CrashCloneCfg{})
-		require.NoError(t, world.EditFile(disk, log.getPath(formatFileName(1, segmentSuffix)), func(contents []byte) []byte {
-			copy(contents[2*sectorSize:], forgeRecords(active.segmentID, 2*sectorSize, 4*sectorSize))
-			if !test.hasHeader {
-				clear(contents[start:sectorSize])
-			}
-			return contents
-		}))
-		requireIntactLog(t, openWithSalt(t, disk, test.isSalted), 1)
+		requireIntactLog(t, openWithSalt(t, createTornWrite(t, test.isSalted, test.hasHeader), test.isSalted), 1)
 	}
 }
 
