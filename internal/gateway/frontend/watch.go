@@ -55,11 +55,12 @@ func (h *handler) handleWatchRequest(stream *grpcserver.Stream, message []byte) 
 		c = &watchCall{handler: h, stream: stream, clientName: stream.GetClient().Name, backlog: h.frontend.watchBacklog.NewShare(memoryShare)}
 		stream.State, stream.HasOwnLimits = c, true
 		stream.OnClose = func() { h.runOnLoop(c.close) }
-		acknowledge := c.acknowledgeSend
+		acknowledge, connectionID := c.acknowledgeSend, stream.GetConnectionID()
 		c.onSent = func() { h.runOnLoop(acknowledge) }
 		h.runOnLoop(func() {
 			c.watches = h.frontend.dependencies.Gateway.OpenWatchStream(c.sendResponses)
 			c.watches.OnStall, c.watches.OnRequestFinished = c.abort, c.finishRequest
+			c.watches.ConnectionID, c.watches.GetTransferredBytes = connectionID, stream.GetTransferredBytes
 		})
 	}
 	switch request := request.RequestUnion.(type) {

@@ -94,6 +94,8 @@ type connection struct {
 	// isHoldingProbe is true while the PING received at probeTime is unacknowledged.
 	isHoldingProbe bool
 	probeTime      time.Duration
+	// recentWrittenBytes is what the socket has accepted since the last checkTimeouts.
+	recentWrittenBytes int
 }
 
 func newConnection(w *worker, descriptor int, session *tlsSession) *connection {
@@ -169,7 +171,7 @@ func (c *connection) writeSome(data []byte) []byte {
 		return nil
 	}
 	if length > 0 {
-		c.backlogTime = c.worker.now
+		c.backlogTime, c.recentWrittenBytes = c.worker.now, c.recentWrittenBytes+length
 		return data[length:]
 	}
 	return data
@@ -278,7 +280,10 @@ func (c *connection) checkTimeouts() {
 	case c.phase == phaseAnnounced && phaseAge > closeTimeout:
 		c.stopAcceptingStreams()
 	case len(c.backlog) > 0:
-		c.setInterest(true)
+		// The poller reports a socket only once a third of its buffer is free, which takes long on a slow link.
+		if !c.writeBacklog() {
+			c.setInterest(true)
+		}
 	case c.isProbeOverdue():
 		c.markDirty()
 	}
@@ -288,8 +293,11 @@ func (c *connection) checkTimeouts() {
 	for stream := range c.streams.visitStreams {
 		if stream.isStalled() {
 			c.resetStalledStream(stream)
+		} else if stream.isReady && stream.sendWindow > 0 {
+			stream.addTransferredBytes(c.recentWrittenBytes)
 		}
 	}
+	c.recentWrittenBytes = 0
 }
 
 func (c *connection) resetStalledStream(stream *Stream) {

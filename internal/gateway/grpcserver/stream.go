@@ -2,6 +2,7 @@ package grpcserver
 
 import (
 	"crypto/tls"
+	"sync/atomic"
 	"time"
 )
 
@@ -116,6 +117,7 @@ type Stream struct {
 	unacknowledgedInput int
 	sendWindow          int64
 	progressTime        time.Duration
+	transferredBytes    atomic.Int64
 
 	// queue holds the unsent output. It starts in firstItem, which suffices for a unary call.
 	queue     []outputItem
@@ -148,6 +150,16 @@ func (s *Stream) Finish(message Message, err error) {
 // part of a message may report a truncated message instead.
 func (s *Stream) Abort(err error) {
 	s.connection.worker.enqueue(s, outputItem{isLast: true, isAbort: true, err: err})
+}
+
+// GetTransferredBytes counts, for a stream with HasOwnLimits, its bytes that have passed flow control, and those that
+// the socket accepted while the stream waited for its turn on the connection. It is safe on any goroutine.
+func (s *Stream) GetTransferredBytes() int64 { return s.transferredBytes.Load() }
+
+func (s *Stream) addTransferredBytes(byteCount int) {
+	if s.HasOwnLimits {
+		s.transferredBytes.Add(int64(byteCount))
+	}
 }
 
 // GetConnectionID returns a number that is unique to the stream's connection within the server.

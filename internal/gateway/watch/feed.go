@@ -22,6 +22,10 @@ const (
 	// A new feed that would overlap maxFeedOverlapCount others covers its whole namespace, type or route instead. That
 	// bounds the copies of an event that a replica sends.
 	maxFeedOverlapCount = 4
+	// An event always goes to guaranteedCopyCount sources. Between two merges, all feeds together make about
+	// maxExtraCopyCount further copies. That bounds the duration and the memory of a turn of the loop.
+	guaranteedCopyCount = 16
+	maxExtraCopyCount   = 1 << 16
 )
 
 // feed keeps a subscription to some replica of route.Shard and hands each event to the topics
@@ -293,9 +297,19 @@ func (f *feed) addGap(through, missing domain.Revision) {
 }
 
 func (f *feed) publishEvents(events []domain.Event) {
-	var buffer [8]*source
+	matches := make([]*source, 0, guaranteedCopyCount)
 	for index := range events {
-		if matches := f.sourceIndex.appendMatches(buffer[:0], events[index].Current.Key); len(matches) > 0 {
+		current := &events[index].Current
+		matches = f.sourceIndex.appendMatches(matches[:0], current.Key)
+		if extraCount := len(matches) - guaranteedCopyCount; extraCount > 0 {
+			// A source can leave the feed only between revisions.
+			startsRevision := index == 0 || events[index-1].Current.ModRevision < current.ModRevision
+			if f.hub.extraCopyCount += extraCount; f.hub.extraCopyCount > maxExtraCopyCount && startsRevision {
+				f.through = max(f.through, current.ModRevision-1)
+				matches = suspendExtraSources(matches)
+			}
+		}
+		if len(matches) > 0 {
 			shared := newSizedEvent(events[index])
 			for _, s := range matches {
 				shared.event.WatcherCount += len(s.topic.watchers)
@@ -305,4 +319,21 @@ func (f *feed) publishEvents(events []domain.Event) {
 			}
 		}
 	}
+}
+
+// suspendExtraSources makes the topics of the sources after the first guaranteedCopyCount continue from stored
+// history, whose reads are bounded, and returns the other sources. It exempts prefixes and single keys, few of which
+// can contain one key.
+func suspendExtraSources(sources []*source) []*source {
+	remaining := sources[:guaranteedCopyCount]
+	for _, s := range sources[guaranteedCopyCount:] {
+		if span := s.topic.span; span == keyspace.NewPrefixSpan(span.Start) || span.End == span.Start+"\x00" {
+			remaining = append(remaining, s)
+		} else {
+			s.topic.hub.statistics.Suspensions++
+			s.topic.hasExcessOverlap = true
+			s.topic.setSuspended(true)
+		}
+	}
+	return remaining
 }

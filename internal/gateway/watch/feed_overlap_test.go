@@ -3,6 +3,7 @@ package watch
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -38,4 +39,45 @@ func TestOverlappingWatchesShareFewFeeds(t *testing.T) {
 			c.requireComplete()
 		})
 	}
+}
+
+func TestUpdateForManyOverlappingWatchesIsCopiedABoundedNumberOfTimes(t *testing.T) {
+	const watchCount, eventCount = 1000, 200
+	m := newModel(t, 1, Options{})
+	m.updateState(func(state *cluster.State) { state.KeyPrefix = keyspace.DefaultPrefix })
+	c, prefix := m.openClient(), getNamespacePrefix(2)
+	c.create(Request{Span: getNamespaceSpan(2)})
+	for index := range watchCount {
+		c.create(Request{Span: keyspace.Span{Start: fmt.Sprint(prefix, index), End: fmt.Sprint(prefix, "z", index)}, SkipsPuts: index%20 > 0})
+	}
+	m.RunFor(settleTime)
+	feeds := m.shards[2].feeds
+	m.value, m.shards[2].feeds, m.readDelay = []byte{1}, nil, time.Second
+	for range eventCount / 2 {
+		m.commit(false, prefix+"k", prefix+"l")
+	}
+	m.shards[2].feeds = feeds
+	m.runRound(m.shards[2])
+	m.RunFor(m.readDelay / 2)
+	copyCount := 0
+	for _, topic := range m.hub.topics {
+		copyCount += len(m.selectEvents(topic.span, 0, topic.log.through))
+	}
+	require.Less(t, copyCount, watchCount*eventCount/2)
+	require.Equal(t, eventCount, c.watches[0].eventCount, "events of the prefix watch")
+	m.knownRevision = 1 // Reads of changes above the creation revision are urgent.
+	replay := m.openClient().create(Request{Span: keyspace.NewPrefixSpan(prefix + "k"), StartRevision: 2})
+	m.knownRevision = m.revision
+	m.RunFor(m.readDelay * 5 / 4)
+	require.Equal(t, eventCount/2, replay.eventCount, "events of another watch that reads history")
+	m.readDelay = 0
+	m.RunFor(5 * time.Second)
+	m.commit(true, prefix+"k")
+	m.RunFor(time.Second)
+	c.requireComplete()
+	idleCapacity := 0
+	for _, topic := range m.hub.topics {
+		idleCapacity += cap(topic.sources[0].unmerged.events)
+	}
+	require.Less(t, idleCapacity, watchCount*eventCount/2, "capacity that the sources retain")
 }

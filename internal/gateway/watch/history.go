@@ -44,9 +44,12 @@ func (t *topic) requestTurn() {
 	if t.isQueued || !t.isBehind() {
 		return
 	}
-	if t.lastCurrentTime > 0 || slices.ContainsFunc(t.watchers, func(w *watcher) bool { return w.creationRevision <= t.log.through }) {
+	switch {
+	case t.hasExcessOverlap:
+		t.hub.overlapReads.addTopic(t)
+	case t.lastCurrentTime > 0 || slices.ContainsFunc(t.watchers, func(w *watcher) bool { return w.creationRevision <= t.log.through }):
 		t.hub.urgentReads.addTopic(t)
-	} else {
+	default:
 		t.hub.bulkReads.addTopic(t)
 	}
 }

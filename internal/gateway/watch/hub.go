@@ -132,13 +132,18 @@ type Hub struct {
 
 	changedTopics []*topic
 	scheduleMerge func()
+	// extraCopyCount is the part of maxExtraCopyCount that the feeds have used since the last merge.
+	extraCopyCount int
 	// mergeBuffer is empty between merges.
 	mergeBuffer            []sizedEvent
 	urgentReads, bulkReads *readScheduler
-	statistics             Statistics
+	// overlapReads serves the topics with hasExcessOverlap, which would otherwise delay the reads of all others.
+	overlapReads *readScheduler
+	statistics   Statistics
 	// unread is the parent of each stream's window.
 	unread               *flowcontrol.Budget
 	memoryQueues         [responseClassCount]memoryQueue
+	lastGrantedClass     int
 	scheduleMemoryGrants func()
 	// streams holds the open streams.
 	streams     list.List
@@ -157,6 +162,7 @@ func NewHub(loop *eventloop.Loop, view *cluster.View, shards ShardClient, revisi
 	}
 	h.unread, h.watchMemory = flowcontrol.NewBudget(h.options.BufferBytes), h.options.newWatchMemory()
 	h.urgentReads, h.bulkReads = newReadScheduler(loop, true), newReadScheduler(loop, false)
+	h.overlapReads = newReadScheduler(loop, false)
 	h.scheduleMerge, h.scheduleMemoryGrants = loop.NewTrigger(h.mergeChangedTopics), loop.NewTrigger(h.grantMemory)
 	h.fetcher.revisions = revisions
 	eventloop.Handle(loop, func(caller eventloop.Caller, update *wire.FeedUpdate) {
@@ -247,7 +253,7 @@ func (h *Hub) mergeChangedTopics() {
 		t.awaitSources()
 	}
 	clear(h.changedTopics)
-	h.changedTopics = h.changedTopics[:0]
+	h.changedTopics, h.extraCopyCount = h.changedTopics[:0], 0
 	h.evictLargestTopics()
 }
 
@@ -259,7 +265,7 @@ func (h *Hub) runMaintenance() {
 	h.closeUnusedTopics()
 	for _, t := range h.topics {
 		if t.isCurrent() {
-			t.lastCurrentTime = now
+			t.lastCurrentTime, t.hasExcessOverlap = now, false
 		}
 		t.trimBuffers(now)
 		t.sampleWrites(now)

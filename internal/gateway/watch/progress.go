@@ -171,7 +171,7 @@ func (w *watcher) startPeriodicProgress() {
 		switch {
 		case w.stream.window.isOverfull(), w.WithProgress && hasRecentEvents:
 		case w.isReplaying() && !w.WithProgress:
-			if hasRecentEvents {
+			if hasRecentEvents || ((w.SkipsPuts || w.SkipsDeletes) && w.getPosition() > w.lastSentRevision) {
 				wasReplaying = true
 				w.sendProgress()
 			}
@@ -188,5 +188,5 @@ func (w *watcher) startPeriodicProgress() {
 
 // isReplaying reports whether the watcher waits for changes that are older than itself.
 func (w *watcher) isReplaying() bool {
-	return w.getPosition() < w.creationRevision && (w.state != stateLive || w.topic.isBehind())
+	return w.getPosition() < w.creationRevision && (w.state != stateLive || !w.topic.isCurrent())
 }

@@ -67,3 +67,17 @@ func TestRequestsDuringASequencerOutageHoldBoundedMemory(t *testing.T) {
 	require.True(t, late.isCreated)
 	require.Positive(t, w.progressCount)
 }
+
+func TestReplayThatStartsDuringAnOutageGetsBookmarks(t *testing.T) {
+	for _, skipsPuts := range []bool{false, true} {
+		m := newModel(t, 1, Options{CatchUpBytesPerSecond: 1 << 20, CatchUpBurstBytes: 1 << 20, BookmarkInterval: 3 * time.Second})
+		m.value = make([]byte, busyValueSize)
+		m.putEachMillisecond(2, 1, 1300*time.Millisecond)
+		m.knownRevision, m.shards[2].isDown = m.revision, true
+		replay := m.openClient().create(Request{Span: getNamespaceSpan(2), StartRevision: 1, SkipsPuts: skipsPuts})
+		m.RunFor(4 * time.Second)
+		m.shards[2].isDown = false
+		m.RunFor(9 * time.Second)
+		require.Equal(t, 3, replay.progressCount, "skipsPuts %t", skipsPuts)
+	}
+}

@@ -2,108 +2,200 @@ package watch
 
 import (
 	"container/list"
+	"slices"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
 )
 
 // The windows of all streams add up to Options.BufferBytes, but each has a minimum, and admits an event of any size.
-// The hub therefore bounds the sum as well. Each class of response may use one step more than the previous class,
-// so streams that are never read cannot displace those that are, nor large events small ones.
+// The hub therefore bounds the sum as well. Once Options.BufferBytes is exhausted, a response needs the reserve of its
+// class, which no other class can use. The class follows from the response's size and the stream's reader level, so
+// streams that are not read cannot displace those that are, nor busy streams quiet ones, nor large events smaller ones.
 const (
-	// A class is a sum of these.
-	classSmall, classProvenReader = 1, 2
-	responseClassCount            = 4
+	levelUnprovenReader = iota
+	levelProvenReader
+	// levelActiveReader is a proven reader that has acknowledged a response since the next one became due.
+	levelActiveReader
+	readerLevelCount
+)
+
+// sizeClassLimits holds the largest response of each size class but the last.
+var sizeClassLimits = [...]int64{8 << 10, minWindowBytes, 128 << 10, 512 << 10}
+
+const (
+	responseClassCount = readerLevelCount * (len(sizeClassLimits) + 1)
 	// A stream is a proven reader once it has acknowledged provenReaderBytes, which exceeds HTTP/2's default window.
 	provenReaderBytes = 256 << 10
-	// A step is 1/classStepDivisor of Options.BufferBytes, and holds at least one event of the default maximum size.
-	classStepDivisor  = 4
-	minClassStepBytes = 4 << 20
+	// A reserve admits responses while it holds less than 1/reserveDivisor of Options.BufferBytes, or minReserveBytes.
+	reserveDivisor  = 16
+	minReserveBytes = 1 << 20
+	// minProgressBytes is how much of a response a client must receive to restart the stall timeout.
+	minProgressBytes = 16 << 10
 	// reservationTimeout is how long memory stays reserved for a watcher that has to read its events again.
 	reservationTimeout = time.Second
 	// stallTimeout is how long a client may read nothing while Options.BufferBytes is over half full.
-	// contendedStallTimeout replaces it while watchers may have to wait for memory.
+	// contendedStallTimeout replaces it while watchers wait for memory.
 	stallTimeout, contendedStallTimeout = 10 * time.Second, 5 * time.Second
 )
 
 // memoryQueue holds the watchers in stateAwaitingMemory whose responses have one class.
 type memoryQueue struct {
 	list.List
-	// The newest and the oldest watcher take turns, so neither waits for all the others.
+	// byConnection holds the same watchers. Its next one and the newest take turns, so that neither a connection nor
+	// a new watcher waits for all the others.
+	byConnection flowcontrol.FairQueue[uint64, *watcher]
 	isNewestNext bool
+	// usedReserveBytes is the size of the unread responses and the reservations in the reserve of the class.
+	usedReserveBytes int64
+}
+
+// reserveCharge is an unread response in the reserve of class. It ends when window.readBytes reaches endOffset.
+type reserveCharge struct {
+	class                *memoryQueue
+	byteCount, endOffset int64
 }
 
 // memoryRequest is a watcher's claim to byteCount bytes for its next response.
 type memoryRequest struct {
 	byteCount int64
-	// queue is set while the watcher waits at element, and timer while the bytes are reserved.
+	// queue is set while the watcher waits at element and item, and timer while the bytes are reserved.
 	queue   *memoryQueue
 	element *list.Element
+	item    *flowcontrol.Item[uint64, *watcher]
 	timer   *eventloop.Timer
+	// reserve is the class whose reserve holds the reserved bytes, if any does.
+	reserve *memoryQueue
 }
 
-func (h *Hub) hasResponseMemory(class int) bool {
-	return h.unread.GetHeadroom()+int64(class+1)*max(h.options.BufferBytes/classStepDivisor, minClassStepBytes) > 0
+func (r *memoryRequest) leaveQueue() {
+	r.queue.Remove(r.element)
+	r.queue.byConnection.Remove(r.item)
 }
 
-// waitForMemory queues the watcher and returns true if the hub has no memory for a response of size bytes.
-func (w *watcher) waitForMemory(size int64) bool {
-	h, class := w.stream.hub, 0
+// findResponseMemory reports whether a response of class may be sent. reserve is class if it needs the reserve.
+func (h *Hub) findResponseMemory(class *memoryQueue) (reserve *memoryQueue, hasMemory bool) {
+	if h.unread.GetHeadroom() > 0 {
+		return nil, true
+	}
+	return class, class.usedReserveBytes < max(h.options.BufferBytes/reserveDivisor, minReserveBytes)
+}
+
+func (w *watcher) getResponseClass(size int64) *memoryQueue {
+	level := levelProvenReader
+	if w.stream.window.readBytes < provenReaderBytes {
+		level = levelUnprovenReader
+	} else if w.hasTurn {
+		level = levelActiveReader
+	}
+	sizeIndex, _ := slices.BinarySearch(sizeClassLimits[:], size)
+	return &w.stream.hub.memoryQueues[sizeIndex*readerLevelCount+level]
+}
+
+// requestMemory is findResponseMemory for a response of size bytes. Without memory, it queues the watcher.
+func (w *watcher) requestMemory(size int64) (reserve *memoryQueue, hasMemory bool) {
 	if w.memory.timer != nil {
+		reserve = w.memory.reserve
 		w.cancelMemoryRequest()
-		return false
+		return reserve, true
 	}
-	if size <= minWindowBytes {
-		class += classSmall
-	}
-	if w.stream.window.readBytes >= provenReaderBytes {
-		class += classProvenReader
-	}
-	queue := &h.memoryQueues[class]
-	if queue.Len() == 0 && h.hasResponseMemory(class) {
-		return false
+	queue := w.getResponseClass(size)
+	if reserve, hasMemory = w.stream.hub.findResponseMemory(queue); hasMemory && queue.Len() == 0 {
+		return reserve, true
 	}
 	w.state, w.memory = stateAwaitingMemory, memoryRequest{byteCount: size, queue: queue, element: queue.PushBack(w)}
-	return true
+	w.memory.item = queue.byConnection.Push(w.stream.ConnectionID, size, w)
+	return nil, false
+}
+
+// chargeReserve charges the stream's last response, of size bytes, to reserve, which may be nil.
+func (w *window) chargeReserve(reserve *memoryQueue, size int64) {
+	if reserve != nil {
+		reserve.usedReserveBytes += size
+		w.reserveCharges = append(w.reserveCharges, reserveCharge{reserve, size, w.readBytes + w.unread.GetUsed()})
+	}
+}
+
+// releaseResponses ends all charges for the oldest size bytes of unread responses.
+func (w *window) releaseResponses(size int64) {
+	w.unread.Add(-size)
+	for w.readBytes += size; len(w.reserveCharges) > 0 && w.reserveCharges[0].endOffset <= w.readBytes; {
+		w.reserveCharges[0].class.usedReserveBytes -= w.reserveCharges[0].byteCount
+		w.reserveCharges = w.reserveCharges[1:]
+	}
+}
+
+func (w *watcher) addReservedBytes(byteCount int64) {
+	if w.stream.hub.unread.Add(byteCount); w.memory.reserve != nil {
+		w.memory.reserve.usedReserveBytes += byteCount
+	}
 }
 
 func (w *watcher) cancelMemoryRequest() {
 	switch h, request := w.stream.hub, &w.memory; {
 	case request.queue != nil:
-		request.queue.Remove(request.element)
+		request.leaveQueue()
 	case request.timer != nil:
 		request.timer.Stop()
-		h.unread.Add(-request.byteCount)
+		w.addReservedBytes(-request.byteCount)
 		h.scheduleMemoryGrants()
 	}
 	w.memory = memoryRequest{}
 }
 
+// grantMemory serves the classes in round-robin order.
 func (h *Hub) grantMemory() {
-	for class := responseClassCount - 1; class >= 0; class-- {
-		for queue := &h.memoryQueues[class]; queue.Len() > 0 && h.hasResponseMemory(class); {
-			element := queue.Front()
-			if queue.isNewestNext = !queue.isNewestNext; !queue.isNewestNext {
-				element = queue.Back()
-			}
-			w := queue.Remove(element).(*watcher)
-			h.unread.Add(w.memory.byteCount)
-			w.memory.queue, w.memory.timer, w.hasTurn = nil, h.loop.RunAfter(reservationTimeout, w.cancelMemoryRequest), true
-			if w.resume(); w.state == stateBlocked {
-				w.cancelMemoryRequest()
-			}
+	for skippedCount := 0; skippedCount < responseClassCount; {
+		h.lastGrantedClass = (h.lastGrantedClass + 1) % responseClassCount
+		if skippedCount++; h.tryGrantMemory(&h.memoryQueues[h.lastGrantedClass]) {
+			skippedCount = 0
 		}
+	}
+}
+
+// tryGrantMemory resumes one watcher of queue, and reports whether there was one, and memory for it.
+func (h *Hub) tryGrantMemory(queue *memoryQueue) bool {
+	if queue.Len() == 0 {
+		return false
+	}
+	reserve, hasMemory := h.findResponseMemory(queue)
+	if !hasMemory {
+		return false
+	}
+	w := queue.Back().Value.(*watcher)
+	if queue.isNewestNext = !queue.isNewestNext; queue.isNewestNext {
+		w = queue.byConnection.Pop()
+	}
+	w.memory.leaveQueue()
+	w.memory = memoryRequest{byteCount: w.memory.byteCount, reserve: reserve, timer: h.loop.RunAfter(reservationTimeout, w.cancelMemoryRequest)}
+	w.addReservedBytes(w.memory.byteCount)
+	w.hasTurn = true
+	if w.resume(); w.state == stateBlocked {
+		w.cancelMemoryRequest()
+	}
+	return true
+}
+
+// sampleProgress counts the transfer of a part of a response as progress.
+func (s *Stream) sampleProgress(now time.Duration) {
+	if s.GetTransferredBytes == nil {
+		return
+	}
+	if byteCount := s.GetTransferredBytes(); byteCount-s.window.transferredBytes >= minProgressBytes {
+		s.window.transferredBytes, s.window.progressTime = byteCount, now
 	}
 }
 
 // endStalledStreams calls Stream.OnStall for the clients that have stopped reading, while others need their memory.
 func (h *Hub) endStalledStreams(now time.Duration) {
 	timeout, guaranteedBytes := stallTimeout, int64(minWindowBytes)
-	if !h.hasResponseMemory(0) {
+	if slices.ContainsFunc(h.memoryQueues[:], func(queue memoryQueue) bool { return queue.Len() > 0 }) {
 		timeout, guaranteedBytes = contendedStallTimeout, 0
 	}
 	for element := h.streams.Front(); element != nil && h.unread.GetUsed() > h.unread.GetHeadroom(); {
 		s := element.Value.(*Stream)
+		s.sampleProgress(now)
 		if element = element.Next(); s.OnStall != nil && s.window.unread.GetUsed() > guaranteedBytes && now-s.window.progressTime >= timeout {
 			s.OnStall()
 		}

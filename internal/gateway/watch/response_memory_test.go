@@ -62,3 +62,90 @@ func TestWatchersThatWaitedForMemoryGetAllEvents(t *testing.T) {
 	m.RunFor(settleTime)
 	require.Zero(t, m.hub.unread.GetUsed())
 }
+
+// openReaders returns clients that each watch the namespace from its next event.
+func (m *model) openReaders(clientCount, namespace int) (clients []*client) {
+	for range clientCount {
+		c := m.openClient()
+		c.stream.OnStall = c.stream.Close
+		c.create(Request{Span: getNamespaceSpan(namespace), StartRevision: m.revision + 1})
+		clients = append(clients, c)
+	}
+	m.RunFor(settleTime)
+	return clients
+}
+
+func (m *model) putValues(namespace, valueCount, valueSize int) {
+	m.value = make([]byte, valueSize)
+	for range valueCount {
+		m.put(namespace)
+	}
+	m.RunFor(time.Second)
+}
+
+func TestLaggingStreamsDoNotStarveAQuietStream(t *testing.T) {
+	m := newModel(t, 1, Options{BufferBytes: 24 << 20})
+	quiet := m.openReaders(1, 3)[0]
+	for _, c := range m.openReaders(80, 2) {
+		c.isPaused = true
+		for index := range 20 {
+			m.Schedule(time.Duration(index)*time.Second, func() {
+				c.setPaused(false)
+				c.isPaused = true
+			})
+		}
+	}
+	m.putValues(2, 20, 800<<10)
+	m.RunFor(3 * time.Second)
+	for _, valueSize := range []int{100, 40 << 10, 100} {
+		m.putValues(3, 1, valueSize)
+		quiet.requireComplete()
+	}
+}
+
+func TestPausedProvenReadersDoNotStallAnotherReader(t *testing.T) {
+	m := newModel(t, 1, Options{BufferBytes: 24 << 20})
+	reader, paused := m.openReaders(1, 3)[0], m.openReaders(600, 2)
+	m.putValues(3, 1, 300<<10)
+	m.putValues(2, 1, 300<<10)
+	for _, c := range paused {
+		c.requireComplete()
+		c.setPaused(true)
+	}
+	m.putValues(2, 1, 1<<20)
+	for _, valueSize := range []int{40 << 10, 300 << 10} {
+		m.putValues(3, 20, valueSize)
+		reader.requireComplete()
+	}
+	// Only the first event of the paused streams' size waits for some of them to end.
+	m.putValues(3, 10, 1<<20)
+	m.RunFor(contendedStallTimeout)
+	reader.requireComplete()
+}
+
+func TestStreamThatReceivesALargeEventSlowlyIsNotEnded(t *testing.T) {
+	m := newModel(t, 1, Options{BufferBytes: 4 << 20})
+	clients := m.openReaders(4, 2)
+	for index, bytesPerSecond := range []int64{1, 20 << 10, 20 << 10, 20 << 10} {
+		clients[index].setPaused(true)
+		clients[index].stream.GetTransferredBytes = func() int64 { return bytesPerSecond * int64(m.GetTime()/time.Second) }
+	}
+	m.putValues(2, 1, 1<<20)
+	m.RunFor(3 * stallTimeout)
+	for index, c := range clients {
+		require.Equal(t, index == 0, c.stream.isClosed, "isClosed of stream %d", index)
+	}
+}
+
+func TestConnectionsTakeTurnsForResponseMemory(t *testing.T) {
+	m := newModel(t, 1, Options{BufferBytes: 24 << 20})
+	clients := m.openReaders(600, 2)
+	for index, c := range clients {
+		c.stream.ConnectionID, c.isPaused = uint64(1+index/120), true
+	}
+	reader := clients[len(clients)/2]
+	reader.stream.ConnectionID, reader.isPaused = 0, false
+	m.putValues(2, 1, 1<<20)
+	m.RunFor(contendedStallTimeout)
+	reader.requireComplete()
+}

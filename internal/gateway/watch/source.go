@@ -126,8 +126,8 @@ func (s *source) fillGap(g *gap, events []domain.Event, through domain.Revision)
 // takeEvents removes the events at or below revision, which the source must have closed, and appends them to
 // events. Its cost does not depend on the events that remain.
 func (s *source) takeEvents(events []sizedEvent, revision domain.Revision) []sizedEvent {
-	// maxIdleCapacity keeps a source from retaining the array of a past backlog.
-	const maxIdleCapacity = 1024
+	// These keep a source, and the sources of all topics together, from retaining the arrays of a past backlog.
+	const maxIdleCapacity, maxTotalIdleCapacity, minIdleCapacity = 1024, 1 << 16, 4
 	run := &s.unmerged
 	count := sort.Search(len(run.events), func(index int) bool { return run.events[index].revision > revision })
 	taken := run.events[:count]
@@ -139,7 +139,7 @@ func (s *source) takeEvents(events []sizedEvent, revision domain.Revision) []siz
 	switch clear(taken); {
 	case count < len(run.events):
 		run.events = run.events[count:]
-	case cap(taken) <= maxIdleCapacity:
+	case cap(taken) <= minIdleCapacity, cap(taken) <= maxIdleCapacity && cap(taken)*len(s.topic.hub.topics) <= maxTotalIdleCapacity:
 		run.events = taken[:0]
 	default:
 		run.events = nil

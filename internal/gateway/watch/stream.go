@@ -39,9 +39,14 @@ type Sink func(responses []etcdwire.WatchResponse, size int64)
 
 // Stream is the server side of one etcd Watch call. After Close, its methods do nothing.
 type Stream struct {
+	// ConnectionID groups the streams that share their turns while they wait for memory.
+	ConnectionID uint64
 	// OnStall, if set, runs when the client has stopped reading while other streams need its memory. It
 	// should end the call and Close the stream.
 	OnStall func()
+	// GetTransferredBytes, if set, returns a counter that grows while the transport transmits the stream's responses.
+	// Without it, only Acknowledge prevents OnStall.
+	GetTransferredBytes func() int64
 	// OnRequestFinished, if set, runs for each call of Create and Cancel, in order, once the stream no longer holds the
 	// request. With hasResponse, the next call of the sink answers it.
 	OnRequestFinished func(hasResponse bool)
@@ -127,8 +132,8 @@ func (s *Stream) Acknowledge(size int64) {
 	if s.isClosed {
 		return
 	}
-	s.window.unread.Add(-size)
-	s.window.readBytes, s.window.progressTime = s.window.readBytes+size, s.hub.loop.GetTime()
+	s.window.releaseResponses(size)
+	s.window.progressTime = s.hub.loop.GetTime()
 	s.hub.scheduleMemoryGrants()
 	s.grantTurns()
 	s.startProgressRound()

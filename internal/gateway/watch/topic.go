@@ -18,6 +18,8 @@ type topic struct {
 	watchers []*watcher
 	// isSuspended is true while the sources have no feeds, because the topic lacked memory for their events.
 	isSuspended bool
+	// hasExcessOverlap is true from a suspension because of maxExtraCopyCount until the topic is current again.
+	hasExcessOverlap bool
 
 	// log.through never decreases. Once it has risen, the sequencer has reached it.
 	log    eventLog

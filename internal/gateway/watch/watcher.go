@@ -160,7 +160,8 @@ func (w *watcher) sendEvents(start int) {
 	startOffset := log.offsets[start]
 	end := log.findIndexAtOffset(startOffset + w.getResponseLimit())
 	size := log.getOffset(end) - startOffset
-	if w.hasTurn = false; w.waitForMemory(size) {
+	reserve, hasMemory := w.requestMemory(size)
+	if w.hasTurn = false; !hasMemory {
 		return
 	}
 	if w.position = log.through; end < len(log.events) {
@@ -181,6 +182,7 @@ func (w *watcher) sendEvents(start int) {
 	w.stream.send(etcdwire.WatchResponse{
 		Header: etcdwire.Header{Revision: w.position}, WatchID: w.ID, Events: events, WithPrevious: w.WithPrevious,
 	}, size)
+	w.stream.window.chargeReserve(reserve, size)
 }
 
 func (w *watcher) filterEvents(events []*etcdwire.Event) []*etcdwire.Event {

@@ -31,12 +31,16 @@ type window struct {
 	retryTimer *eventloop.Timer
 	// readBytes is the size of all acknowledged responses.
 	readBytes int64
-	// progressTime is when the client last acknowledged a response, or last had none to read.
+	// progressTime is when the client last received a response or a part of one, or last had none to read.
 	progressTime time.Duration
+	// transferredBytes is the last result of Stream.GetTransferredBytes that counted as progress.
+	transferredBytes int64
+	// reserveCharges is ordered by endOffset.
+	reserveCharges []reserveCharge
 }
 
 func (w *window) close() {
-	w.unread.Add(-w.unread.GetUsed())
+	w.releaseResponses(w.unread.GetUsed())
 	w.retryTimer.Stop()
 }
 
@@ -63,7 +67,7 @@ func (w *watcher) canSend() bool {
 func (w *watcher) getResponseLimit() int64 {
 	h, limit := w.topic.hub, int64(maxResponseBytes)
 	if h.unread.GetHeadroom() <= 0 {
-		limit = minWindowBytes / 2 // Small events stay in classSmall.
+		limit = minWindowBytes / 2 // Small events stay in the small size classes.
 	}
 	if w.hasTurn {
 		return min(h.loop.Tuning.Watches.TurnBytes, limit)
