@@ -47,19 +47,34 @@ func (g *Group) GetFullestDisk() diskspace.Usage {
 }
 
 // shouldWithholdEntries reports whether the peer is almost out of space, and either a quorum has much more or the
-// entries after previousIndex do not fit. With both, the space of the peer's ballast does not count either.
+// entries after previousIndex do not fit. With both, it does so a margin earlier.
 // The catalog is exempt, because it does not grow with the load.
 func (g *Group) shouldWithholdEntries(id domain.ReplicaID, previousIndex uint64) bool {
 	// An entry takes space in the log and in the database, and the peer has other replicas.
 	const backlogDivisor = 4
 	known := g.peers.getPeer(id)
 	known.areEntriesWithheld = false
-	if known.usage.MayLackBallast() && g.Shard != domain.CatalogShard {
+	if known.usage.IsNearFloorAppend() && g.Shard != domain.CatalogShard {
 		hasQuorum := g.applied.hasQuorum(func(voter domain.ReplicaID) bool { return g.hasSpace(voter, diskspace.FloorSnapshot) })
 		isTooLarge := previousIndex < g.applied.Index && g.host.log.FindSuffix(g.ID, known.usage.FreeBytes/backlogDivisor) > previousIndex+1
 		known.areEntriesWithheld = hasQuorum && isTooLarge || known.usage.IsBelow(diskspace.FloorAppend) && (hasQuorum || isTooLarge)
 	}
 	return known.areEntriesWithheld
+}
+
+// admitEntries bounds the space that a follower takes beyond its last measurement: by the entries
+// since then, and by those that its database lacks.
+func (g *Group) admitEntries(message *raftMessage) bool {
+	const unmeasuredDivisor, unappliedDivisor = 16, 8
+	space := &g.host.space
+	if !space.usage.HasFreeBytes(unmeasuredDivisor*space.unmeasuredBytes) || space.usage.IsLowOnSpace() && g.hardState.GetCommit() > g.applied.Index &&
+		g.host.log.FindSuffix(g.ID, space.usage.FreeBytes/int64(unappliedDivisor*len(g.host.groups))) > g.applied.Index+1 {
+		return false
+	}
+	for _, entry := range message.Entries {
+		space.unmeasuredBytes += int64(len(entry.Data))
+	}
+	return true
 }
 
 // transferIfOutOfSpace passes the leadership to a voter with space, before the leader's disk makes the group refuse growth.

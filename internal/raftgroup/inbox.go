@@ -112,7 +112,7 @@ func (g *Group) receiveRaftMessage(message *raftMessage) {
 			return
 		}
 		g.elector.recordLeaderMessage(message.Term)
-		if g.host.writer.unwrittenBytes >= g.loop.Tuning.Replication.UnwrittenBytes {
+		if g.host.writer.unwrittenBytes >= g.loop.Tuning.Replication.UnwrittenBytes || g.Shard != domain.CatalogShard && !g.admitEntries(message) {
 			message.Entries = nil // The next append is rejected, and the leader sends them again.
 		}
 	case raftpb.MsgSnap:

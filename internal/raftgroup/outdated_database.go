@@ -44,7 +44,7 @@ func (g *Group) isLaggingForSpace() bool {
 		h.fetcher.space.reservationCount > 0 || len(h.databases.retiring) > 0 || g.receiver.staged != nil || g.receiver.isInstalling {
 		return false
 	}
-	return h.alarms.isActive(g.Shard, cluster.AlarmNoSpace) || h.space.usage.MayLackBallast()
+	return h.alarms.isActive(g.Shard, cluster.AlarmNoSpace) || h.space.usage.IsNearFloorAppend()
 }
 
 // fitsOnlyWithout reports whether the leader's state fits on the disk if d is deleted, and not otherwise.
@@ -60,7 +60,7 @@ func (g *Group) fitsOnlyWithout(task *eventloop.Task, d *database) bool {
 	}
 	usage := g.host.space.measureUsage(task)
 	const minSavedBytes = 256 << 10
-	if usage.MayLackBallast() && ownBytes > byteCount+byteCount/4+minSavedBytes &&
+	if usage.IsNearFloorAppend() && ownBytes > byteCount+byteCount/4+minSavedBytes &&
 		usage.HasFreeBytes(byteCount+byteCount/16+getSnapshotFloor(usage, byteCount)-ownBytes) {
 		return true
 	}

@@ -25,6 +25,8 @@ type spaceMonitor struct {
 	usage                   diskspace.Usage
 	measurementTime         time.Duration
 	isMeasuring, hasBallast bool
+	// unmeasuredBytes is the size of the entries that followers have accepted since the measurement of usage began.
+	unmeasuredBytes int64
 }
 
 // GetDiskUsage returns the last measurement of the node's disk.
@@ -43,7 +45,7 @@ func (m *spaceMonitor) startMeasurement() {
 		return
 	}
 	m.isMeasuring, m.measurementTime = true, m.loop.GetTime()
-	usage, hasBallast := m.usage, m.hasBallast
+	usage, hasBallast, measuredBytes := m.usage, m.hasBallast, m.unmeasuredBytes
 	m.loop.RunInBackground(func() {
 		if !hasBallast {
 			hasBallast, _ = m.account.CreateBallast() // The next measurement tries again.
@@ -51,6 +53,7 @@ func (m *spaceMonitor) startMeasurement() {
 		usage = m.account.MeasureUsage()
 	}, func() {
 		m.isMeasuring, m.hasBallast = false, hasBallast
+		m.unmeasuredBytes -= measuredBytes
 		m.setUsage(usage)
 	})
 }

@@ -211,3 +211,25 @@ func TestBacklogDoesNotTakeTheSpaceOfAReleasedBallast(t *testing.T) {
 	followers[0].setFreeBytes(smallDiskBytes)
 	c.waitUntilApplied(followers[0], index)
 }
+
+func TestFollowerStoresNoMoreUnappliedEntriesThanItCanApply(t *testing.T) {
+	c := startCluster(t, 3, Options{})
+	leader, followers := c.waitForLeader(c.nodes)
+	getFreeBytes, budget := followers[0].setFreeBytes(2500<<10), followers[0].getGroup().applier.budget
+	c.RunFor(2 * maintenanceInterval)
+	budget.usedBytes += budget.limits.ApplyBytes
+	initialBytes := getFreeBytes()
+	c.commitEntry(leader, make([]byte, 2*budget.limits.SmallBatchBytes))
+	c.commitRandomBytes(leader, 2<<20)
+	require.Greater(t, getFreeBytes(), initialBytes*2/3)
+}
+
+func TestCatchUpDoesNotOutrunTheMeasurements(t *testing.T) {
+	c := startCluster(t, 3, Options{MaxLogBytes: 1 << 30})
+	leader, followers := c.waitForLeader(c.nodes)
+	getFreeBytes := followers[0].setFreeBytes(4 << 20)
+	c.isolateNode(followers[0])
+	c.commitRandomBytes(leader, 6<<20)
+	c.Filter = nil
+	require.False(t, c.RunUntil(testTimeout, func() bool { return getFreeBytes() <= 0 }), "the disk is full")
+}

@@ -16,18 +16,11 @@ const (
 	maxBallastBytes = 32 << 20
 )
 
-func (u Usage) getBallastBytes() int64 { return min(maxBallastBytes, u.TotalBytes/10) }
-
-// MayLackBallast reports whether all free space above FloorAppend can be that of a released ballast.
-func (u Usage) MayLackBallast() bool {
-	return !u.HasFreeBytes(u.GetFloorBytes(FloorAppend) + u.getBallastBytes())
-}
-
 // CreateBallast creates the ballast file if it fits above FloorAppend. It reports whether nothing remains to do.
 func (a *Account) CreateBallast() (isDone bool, err error) {
 	usage, reservation := a.MeasureUsage(), a.NewReservation(true)
 	defer reservation.Release()
-	byteCount := usage.getBallastBytes()
+	byteCount := min(maxBallastBytes, usage.TotalBytes/10)
 	if byteCount == 0 || !reservation.TryReserve(usage, byteCount, usage.GetFloorBytes(FloorAppend)) {
 		return byteCount == 0, nil
 	}

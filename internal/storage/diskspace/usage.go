@@ -44,6 +44,12 @@ func (u Usage) HasFreeBytes(byteCount int64) bool {
 // IsNearFull reports whether a part of the reserve is in use. Deletes, compactions and a limited rate of updates run in the reserve.
 func (u Usage) IsNearFull() bool { return u.IsBelow(FloorGrowth) }
 
+// IsNearFloorAppend reports whether the space above FloorAppend may be that of a released ballast and of entries in flight.
+func (u Usage) IsNearFloorAppend() bool {
+	const maxMarginBytes = 128 << 20
+	return !u.HasFreeBytes(u.GetFloorBytes(FloorAppend) + min(u.TotalBytes/10, maxMarginBytes))
+}
+
 // GetLowSpaceBytes returns 30% of the capacity, or 8 GiB if that is less.
 func (u Usage) GetLowSpaceBytes() int64 { return min(u.TotalBytes/10*3, maxLowSpaceBytes) }
 
