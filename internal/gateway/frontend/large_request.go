@@ -19,6 +19,14 @@ const admissionTimeout = 12 * time.Second
 // a flow has twice that limit, so that it does not wait for the other users of its connection.
 const uploadDivisor = 32
 
+// Both limits are at least minUploadBytes, or 1/minUploadDivisor of that memory if that is less, so that a
+// distant client sends several requests in each round trip.
+const minUploadBytes, minUploadDivisor = 2 << 20, 10
+
+// maxTimeoutRestarts is how often admissionTimeout restarts for a request that has memory, and waits only for
+// the uploads of its own connection. The total is the minute that an incomplete request may take.
+const maxTimeoutRestarts = 4
+
 // uploadKey identifies the large requests of one connection to one shard.
 type uploadKey struct{ pool, connection uint64 }
 
@@ -31,7 +39,9 @@ type largeRequest struct {
 	cost              int64
 	item              *flowcontrol.Item[flowID, *largeRequest]
 	timer             *eventloop.Timer
+	restartCount      int
 	receiveTime       time.Duration
+	isFromProxy       bool
 	// isUploading is true while cost is part of pendingLimiter.uploadBytes[upload].
 	isUploading bool
 	upload      uploadKey
@@ -45,7 +55,7 @@ func (h *handler) newAdmitFunction(path string, findKey func(prefix []byte) []by
 	return func(stream *grpcserver.Stream, prefix []byte, size int) {
 		origin := callOrigin{kindLarge, path, convertKey(findKey(prefix)), stream.GetConnectionID()}
 		r := &largeRequest{frontend: h.frontend, stream: stream, flow: h.frontend.findFlow(&origin), cost: getRequestCost(size), receiveTime: h.getBatchTime()}
-		origin.kind = kindAwaitingMemory
+		origin.kind, r.isFromProxy = kindAwaitingMemory, stream.IsFromProxy()
 		r.waitingFlow, r.upload = h.frontend.findFlow(&origin), uploadKey{r.flow.pool, origin.connection}
 		stream.State, stream.OnClose = r, func() { h.runOnLoop(r.close) }
 		h.runOnLoop(r.start)
@@ -60,7 +70,18 @@ func (r *largeRequest) start() {
 		return
 	}
 	r.item = f.pending.waiting.Push(r.flow, r.cost, r)
-	r.timer = f.dependencies.Loop.RunAfter(admissionTimeout, r.refuse)
+	r.timer = f.dependencies.Loop.RunAfter(admissionTimeout, r.handleTimeout)
+	f.pending.scheduleDispatch()
+}
+
+func (r *largeRequest) handleTimeout() {
+	f := r.frontend
+	if r.restartCount == maxTimeoutRestarts || !f.pending.hasHeadroom(r.flow, r.cost) {
+		r.refuse()
+		return
+	}
+	r.restartCount++
+	r.timer = f.dependencies.Loop.RunAfter(admissionTimeout, r.handleTimeout)
 	f.pending.scheduleDispatch()
 }
 
@@ -87,16 +108,24 @@ func (r *largeRequest) finishUpload() {
 	l.scheduleDispatch()
 }
 
+func (l *pendingLimiter) getMaxUploadBytes(isIdleFlow bool) int64 {
+	size := l.root.GetLimit() / uploadDivisor
+	if isIdleFlow {
+		size *= 2
+	}
+	return max(size, min(minUploadBytes, l.root.GetLimit()/minUploadDivisor))
+}
+
 func (f *Frontend) admitLargeRequests() {
 	l := &f.pending
 	for {
 		hasStarvedFlow := false
 		item := l.waiting.FindFirst(func(r *largeRequest) bool {
-			maxUploadBytes := l.root.GetLimit() / uploadDivisor
-			if l.isIdleFlow(r.flow) {
-				maxUploadBytes, hasStarvedFlow = 2*maxUploadBytes, true
-			}
-			return l.uploadBytes[r.upload] <= maxUploadBytes && l.hasHeadroom(r.flow, r.cost)
+			isIdleFlow := l.isIdleFlow(r.flow)
+			canUpload := l.uploadBytes[r.upload] <= l.getMaxUploadBytes(isIdleFlow)
+			// A client gains nothing if the uploads that it waits for end, unless they are of another client of a proxy.
+			hasStarvedFlow = hasStarvedFlow || isIdleFlow && (canUpload || r.isFromProxy)
+			return canUpload && l.hasHeadroom(r.flow, r.cost)
 		})
 		if item == nil {
 			l.hasStarvedFlow.Store(hasStarvedFlow)

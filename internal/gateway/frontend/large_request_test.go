@@ -54,3 +54,39 @@ func TestPausedUploadsOfManyConnectionsYieldTheirMemory(t *testing.T) {
 	f.waitUntil(t, func() bool { return f.pending.waiting.GetLength() >= 2 })
 	f.putKey(t, podKey, strings.Repeat("v", 1<<20))
 }
+
+// startLimitedUploads returns a fixture with the memory of the smallest gateway, on which requests of one
+// connection wait for its upload limit.
+func startLimitedUploads(t *testing.T) *fixture {
+	f := startFixture(t, Options{Memory: flowcontrol.NewBudget(44 << 20)})
+	f.startIncompletePuts(t, 6)
+	f.waitUntil(t, func() bool {
+		f.admitLargeRequests()
+		return f.pending.waiting.GetLength() == 4
+	})
+	return f
+}
+
+func TestRequestsDoNotEndTheUploadsOfTheirOwnClient(t *testing.T) {
+	require.False(t, startLimitedUploads(t).pending.hasStarvedFlow.Load())
+}
+
+func TestAdmissionTimeoutRestartsWhileMemoryIsFree(t *testing.T) {
+	f := startLimitedUploads(t)
+	timeoutCount := 0
+	f.waitUntil(t, func() bool {
+		var request *largeRequest
+		f.pending.waiting.FindFirst(func(r *largeRequest) bool { request = r; return true })
+		for ; f.rejectedCount.Load() == 0; timeoutCount++ {
+			request.timer.Stop()
+			request.handleTimeout()
+		}
+		return true
+	})
+	require.Equal(t, 5, timeoutCount)
+}
+
+func TestSmallestGatewayAdmitsSeveralUploadsOfOneFlow(t *testing.T) {
+	f := startFixture(t, Options{Memory: flowcontrol.NewBudget(44 << 20)})
+	require.GreaterOrEqual(t, f.pending.getMaxUploadBytes(false), 2*getRequestCost(800_000))
+}

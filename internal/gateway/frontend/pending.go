@@ -53,7 +53,8 @@ type pendingLimiter struct {
 	// shared is the parent of root.
 	shared, root    *flowcontrol.Budget
 	attributedBytes atomic.Int64
-	// hasStarvedFlow is true if the last dispatch has left a request in waiting whose flow holds nothing.
+	// hasStarvedFlow is true if the last dispatch has left a request in waiting whose flow holds nothing,
+	// and which does not wait for the uploads of its own client.
 	hasStarvedFlow atomic.Bool
 
 	// mutex guards usedBytes, which has the positive usage of each flowID.pool and flowID.flow.

@@ -26,6 +26,9 @@ type Client struct {
 // GetClient is safe on any goroutine.
 func (s *Stream) GetClient() *Client { return s.connection.client }
 
+// IsFromProxy reports whether the connection may carry the calls of several clients. It belongs to the worker.
+func (s *Stream) IsFromProxy() bool { return s.connection.isProxy }
+
 // waitForInput returns once a read of socket would not block. Until then the connection needs no buffer.
 func waitForInput(socket net.Conn) error {
 	source, hasDescriptor := socket.(syscall.Conn)

@@ -88,7 +88,13 @@ func getDefaultCacheSize(share int64) int64 { return share/10*7 - 3*getWriteBuff
 // in flight.
 func (b memoryBudget) getPeerQueueSize() int { return int(min(max(b.limit/32, 10<<20), 64<<20)) }
 
-// getHandshakeCount returns the number of concurrent handshakes on each port.
+// getHandshakeCount returns the number of concurrent handshakes on the peer port, and on the metrics port.
 func (b memoryBudget) getHandshakeCount() int { return int(b.limit / 32 / handshake.MemorySize) }
+
+// getClientHandshakeCount returns that of the client port. A handshake holds its slot for a round trip, so all
+// permitted connections open within 16 round trips.
+func (b memoryBudget) getClientHandshakeCount() int {
+	return max(b.getHandshakeCount(), b.connections/16)
+}
 
 func formatSize(size int64) string { return humanize.IBytes(uint64(size)) }

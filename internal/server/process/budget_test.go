@@ -46,3 +46,11 @@ func TestBudgetLeavesAQuarterOfTheLimit(t *testing.T) {
 		}
 	}
 }
+
+func TestAllConnectionsOpenWithinTwentyRoundTrips(t *testing.T) {
+	for limit := int64(MinMemoryLimit); limit <= 1<<40; limit *= 2 {
+		b, err := divideMemory(limit, 0, &config.Node{Roles: []cluster.Role{cluster.RoleGateway}})
+		require.NoError(t, err)
+		require.Less(t, b.connections/b.getClientHandshakeCount(), 20, "limit %d", limit)
+	}
+}

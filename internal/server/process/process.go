@@ -175,7 +175,7 @@ func (p *process) startComponents(sockets *listeners, loaded credentials, budget
 			KeyPrefix: p.options.File.Settings.KeyPrefix,
 			Logger:    p.logger, Memory: budget.messages, CallMemory: budget.sessions, ThrottleTransfer: transportOptions.ThrottleTransfer,
 			MaxConnections: min(budget.connections, p.descriptors.clientConnections), MaxStreams: budget.calls, MaxRequestBytes: int(p.options.MaxRequestBytes),
-			SlowRequestThreshold: p.options.SlowRequestThreshold, MaxHandshakes: budget.getHandshakeCount(),
+			SlowRequestThreshold: p.options.SlowRequestThreshold, MaxHandshakes: budget.getClientHandshakeCount(),
 			IsAdmin: func(certificate *x509.Certificate) bool { return pki.CheckUnit(certificate, pki.AdminUnit) == nil },
 		}
 		p.calls = monitoring.NewCallRecorder()
