@@ -58,15 +58,11 @@ func (s *OfflineStore) GetWitnessedSequences() map[domain.DiskID]uint64 {
 	return sequences
 }
 
-// AcceptDisks deletes the marks that would refuse a disk at its number in sequences.
-func (s *OfflineStore) AcceptDisks(sequences map[domain.DiskID]uint64) {
+// DeleteMarks makes the node accept each of disks in its current state.
+func (s *OfflineStore) DeleteMarks(disks []domain.DiskID) {
 	w := &s.host.witness
 	markCount := len(w.marks)
-	maps.DeleteFunc(w.marks, func(disk domain.DiskID, mark DurableLSN) bool {
-		sequence, isListed := sequences[disk]
-		return isListed && sequence < mark.Sequence
-	})
-	if len(w.marks) < markCount {
+	if maps.DeleteFunc(w.marks, func(disk domain.DiskID, _ DurableLSN) bool { return slices.Contains(disks, disk) }); len(w.marks) < markCount {
 		s.SetValue(marksKey, codec.Append(nil, &markList{Marks: w.listMarks()}))
 	}
 }

@@ -48,10 +48,10 @@ func (m *nodeMonitor) isStopped(node cluster.Node) bool {
 func (m *nodeMonitor) detectIsolation(state *cluster.State) {
 	otherCount, silentCount := 0, 0
 	for _, node := range state.Nodes {
-		if node.HasRole(cluster.RoleCoordinator) {
+		if node.HasRole(cluster.RoleCoordinator) || m.isStopped(node) || m.isDead(node.ID) || m.failures[node.ID].Penalty.IsFailing {
 			continue
 		}
-		if otherCount++; m.Catalog.GetContact(node.ID).Silence >= liveNodeTimeout/2 && !m.isDead(node.ID) {
+		if otherCount++; m.Catalog.GetContact(node.ID).Silence >= liveNodeTimeout/2 {
 			silentCount++
 		}
 	}

@@ -40,6 +40,22 @@ func TestPauseOfTheCoordinatorsIsNoFailureOfOtherNodes(t *testing.T) {
 	}
 }
 
+func TestEarlierFailuresHideNoLaterOne(t *testing.T) {
+	c := startCluster(t, 1, 3)
+	for lastID := firstStorageID + 1; lastID < firstStorageID+3; lastID++ {
+		isCutOff := func(node domain.NodeID) bool { return node >= firstStorageID && node <= domain.NodeID(lastID) }
+		c.Filter = func(from, to domain.NodeID, _ wire.Message) bool { return !isCutOff(from) && !isCutOff(to) }
+		c.RunFor(6500 * time.Millisecond)
+	}
+	c.Filter = nil
+	c.RunFor(10 * time.Second)
+	for _, node := range c.getStatus().Nodes {
+		if node.ID == firstStorageID+2 {
+			require.Positive(t, node.FailureCount)
+		}
+	}
+}
+
 func TestPartitionOfTheCoordinatorsIsNoFailureOfOtherNodes(t *testing.T) {
 	c := startCluster(t, 1, 3)
 	c.Filter = func(from, to domain.NodeID, _ wire.Message) bool {

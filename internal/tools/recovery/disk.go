@@ -14,6 +14,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 
@@ -37,6 +38,8 @@ type appliedPlan struct {
 	PreviousClusterID, Sequence uint64
 	// Revision is the plan's first one. The recovered cluster may issue revisions that no surviving replica stores.
 	Revision domain.Revision
+	// Rollbacks is that of the plan. For a repeated plan, it replaces the marks that ApplyPlan has deleted.
+	Rollbacks map[domain.DiskID]uint64 `json:",omitempty"`
 }
 
 // Disk is the data directory of a stopped node.
@@ -132,10 +135,13 @@ func InspectDisk(disk Disk) (Report, error) {
 		report.PlannedClusterID, plannedErr = catalog.ReadClusterID(store)
 		report.Recoveries, recoveriesErr = store.ListRecoveries()
 		applied, planErr := readAppliedPlan(store)
+		report.WitnessedSequences = store.GetWitnessedSequences()
 		if applied != nil {
 			report.PlannedRevision = applied.Revision
+			for id, sequence := range applied.Rollbacks {
+				report.WitnessedSequences[id] = max(report.WitnessedSequences[id], sequence)
+			}
 		}
-		report.WitnessedSequences = store.GetWitnessedSequences()
 		visitErr := store.VisitReplicas(report.addReplica)
 		for index, described := range report.Replicas {
 			report.Replicas[index].IsSuspect = store.IsSuspectReplica(described.Log.ID)
@@ -196,7 +202,7 @@ func ApplyPlan(disk Disk, plan *Plan) error {
 		}
 		store.SetCatalogVersion(plan.State.Version)
 		store.RetainQuarantines()
-		store.AcceptDisks(plan.Sequences)
+		store.DeleteMarks(slices.Collect(maps.Keys(plan.Rollbacks)))
 		store.RemoveReplica(domain.CatalogShard)
 		founders := plan.State.FindShard(domain.CatalogShard).Founders
 		for _, founder := range founders {
@@ -207,7 +213,7 @@ func ApplyPlan(disk Disk, plan *Plan) error {
 				return err
 			}
 		}
-		store.SetValue(appliedPlanKey, encodeJSON(appliedPlan{PreviousClusterID: previousID, Sequence: sequence, Revision: plan.State.Sequencer.Base}))
+		store.SetValue(appliedPlanKey, encodeJSON(appliedPlan{PreviousClusterID: previousID, Sequence: sequence, Revision: plan.State.Sequencer.Base, Rollbacks: plan.Rollbacks}))
 		catalog.SetClusterID(store, plan.State.ClusterID, plan.State.FormatVersion)
 		return store.Commit()
 	})

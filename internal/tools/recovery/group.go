@@ -18,23 +18,24 @@ type group struct {
 	// survivors are the replicas with data. best has the longest log of them, and is zero if there is none.
 	survivors []Replica
 	best      Replica
-	// hasRollback is true if a replica is on a rolled-back disk. ApplyPlan accepts that disk, so the replica must never vote.
-	hasRollback bool
 }
 
 // listGroups returns the groups in the order of their IDs.
 func listGroups(reports []Report) []*group {
 	groups := map[domain.ShardID]*group{}
+	rollbacks := map[domain.ReplicaID]int{}
 	for _, report := range reports {
 		for _, replica := range report.Replicas {
-			g := cmp.Or(groups[replica.Shard], &group{id: replica.Shard})
 			if isRolledBack(report, reports) {
-				replica.IsSuspect, g.hasRollback = true, true
+				replica.IsSuspect, rollbacks[replica.Log.ID] = true, 1
 			}
+			g := cmp.Or(groups[replica.Shard], &group{id: replica.Shard})
 			groups[g.id], g.replicas = g, append(g.replicas, replica)
 			if replica.Log.LastIndex > 0 {
 				g.survivors = append(g.survivors, replica)
-				g.best = slices.MaxFunc(g.survivors, func(a, b Replica) int { return wire.CompareLogs(a.Log, b.Log) })
+				g.best = slices.MaxFunc(g.survivors, func(a, b Replica) int {
+					return cmp.Or(wire.CompareLogs(a.Log, b.Log), rollbacks[b.Log.ID]-rollbacks[a.Log.ID])
+				})
 			}
 		}
 	}
@@ -63,7 +64,7 @@ func (g *group) hasMajority() bool {
 func (g *group) isSettled(spans []keyspace.Span) bool {
 	voters := g.best.Log.Voters
 	hasDamage := slices.ContainsFunc(g.replicas, func(r Replica) bool { return r.IsDamaged })
-	return g.hasMajority() && !hasDamage && !g.hasRollback && len(voters)%2 == 1 && !slices.ContainsFunc(g.survivors, func(r Replica) bool {
+	return g.hasMajority() && !hasDamage && len(voters)%2 == 1 && !slices.ContainsFunc(g.survivors, func(r Replica) bool {
 		return slices.Contains(voters, r.Log.ID) && (r.IsMoving || r.HasLearner || !slices.Equal(r.Log.Voters, voters) || !slices.Equal(r.OwnedSpans, spans))
 	})
 }

@@ -43,6 +43,8 @@ type Plan struct {
 	State cluster.State `json:"state"`
 	// Sequences holds the sequence number of each inspected disk.
 	Sequences map[domain.DiskID]uint64 `json:"sequences"`
+	// Rollbacks holds the rolled-back disks that the plan needs, each with a sequence number that it has lost.
+	Rollbacks map[domain.DiskID]uint64 `json:"rollbacks,omitempty"`
 	// Actions and Losses are sentences for the operator.
 	Actions []string `json:"actions"`
 	Losses  []string `json:"losses"`
@@ -95,6 +97,7 @@ func BuildPlan(reports []Report, options Options) (*Plan, error) {
 		return nil, fmt.Errorf("the cluster would continue at revision %d, above the limit %d; check --min-revision and this machine's clock", base, cluster.MaxRevision/2)
 	}
 	p.addNodes(reports)
+	p.acceptRollbacks(reports, groups)
 	p.State.Routing = buildRouting(groups, &p.previous)
 	p.keepUnfinishedIngest(groups)
 	for _, g := range groups {
@@ -291,6 +294,22 @@ func (p *planner) foundShard(id domain.ShardID, nodes []domain.NodeID, spans []k
 	p.State.Shards, p.State.Routing = append(p.State.Shards, shard), assignSpans(p.State.Routing, spans, id)
 }
 
+// acceptRollbacks selects the rolled-back disks that have the longest log of a shard, or that the catalog needs for
+// its majority. A node sets any other one aside when it starts, unless an earlier plan may have accepted it.
+func (p *planner) acceptRollbacks(reports []Report, groups []*group) {
+	rolledBack := slices.DeleteFunc(slices.Clone(reports), func(r Report) bool { return !isRolledBack(r, reports) })
+	founders := p.State.FindShard(domain.CatalogShard).Founders
+	intact := slices.DeleteFunc(slices.Clone(founders), func(id domain.ReplicaID) bool { return hasReport(rolledBack, id.GetNode()) })
+	isRepeated := slices.ContainsFunc(reports, func(r Report) bool { return r.PlannedClusterID != 0 && r.PlannedClusterID != r.ClusterID })
+	p.Rollbacks = map[domain.DiskID]uint64{}
+	for _, report := range rolledBack {
+		if isRepeated || slices.ContainsFunc(groups, func(g *group) bool { return g.best.Log.ID.GetNode() == report.Node }) ||
+			2*len(intact) <= len(founders) && p.State.FindNode(report.Node).HasRole(cluster.RoleCoordinator) {
+			p.Rollbacks[report.Disk] = report.Sequence + 1
+		}
+	}
+}
+
 // keepUnfinishedIngest keeps clients off a restore or an import that all shards, or one with a majority, are in, unless some
 // disk has seen its end.
 func (p *planner) keepUnfinishedIngest(groups []*group) {
@@ -324,12 +343,14 @@ func (p *planner) addGroup(g *group) error {
 	if g.best.IsIngesting && !p.State.IsIngesting && len(spans) > 0 {
 		p.addKeyLoss("MAY BE LOST: keys in %v, because shard %d has not seen the end of a restore or an import", spans, g.id)
 	}
+	// A replica on an accepted disk may lack entries that it has acknowledged, so it must never vote.
+	hasRollback := slices.ContainsFunc(g.replicas, func(r Replica) bool { return p.Rollbacks[p.State.FindNode(r.Log.ID.GetNode()).Disk] != 0 })
 	switch {
-	case isCurrent && g.isSettled(spans):
+	case isCurrent && !hasRollback && g.isSettled(spans):
 		p.keepGroup(g)
 		return nil
 	case isCurrent && g.hasMajority():
-		p.addAction("Shard %d was in a move or a repair. It continues as shard %d, with all its writes.", g.id, p.State.LastShardID+1)
+		p.addAction("Shard %d was in a move or a repair, or has a rolled-back replica. It continues as shard %d, with all its writes.", g.id, p.State.LastShardID+1)
 	case len(spans) > 0:
 		p.addAction("Shard %d has no majority. It continues as shard %d, from the replica of node %d.", g.id, p.State.LastShardID+1, g.best.Log.ID.GetNode())
 		p.addKeyLoss("MAY BE LOST: changes of %v after revision %d", spans, g.best.LastRevision)

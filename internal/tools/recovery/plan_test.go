@@ -209,6 +209,46 @@ func TestRolledBackDiskWithTheLongestLogIsTheSource(t *testing.T) {
 	require.Equal(t, longest.Log.ID, plan.State.FindRecovery(1).Source)
 }
 
+// buildRollbackInput adds two replicas to the shard. That of node 4 is on a rolled-back disk, and ends at lastIndex.
+func buildRollbackInput(lastIndex uint64) ([]Report, Options) {
+	reports, options := buildInput(replica.Summary{OwnedSpans: allSpans})
+	log := &reports[1].Replicas[0].Log
+	log.Voters = append(log.Voters, domain.NewReplicaID(2, 3), domain.NewReplicaID(3, 4))
+	for _, voter := range log.Voters[1:] {
+		node, copied := voter.GetNode(), reports[1].Replicas[0]
+		copied.Log.ID = voter
+		reports = append(reports, Report{Node: node, Disk: domain.DiskID(node), Sequence: 8, ClusterID: 7, Replicas: []Replica{copied}})
+		options.Nodes = append(options.Nodes, cluster.Node{ID: node, Roles: []cluster.Role{cluster.RoleStorage}})
+	}
+	reports[0].WitnessedSequences, reports[3].Replicas[0].Log.LastIndex = map[domain.DiskID]uint64{4: 9}, lastIndex
+	return reports, options
+}
+
+func TestIntactMajorityContinuesWithoutARolledBackDisk(t *testing.T) {
+	plan, err := BuildPlan(buildRollbackInput(5))
+	require.NoError(t, err)
+	require.Empty(t, plan.State.Recoveries)
+}
+
+func TestRepeatedPlanStillKnowsOfARollback(t *testing.T) {
+	reports, options := buildRollbackInput(6)
+	disk := Disk{Node: 1, FS: vfs.NewMem(), Directory: "data", Random: rand.New(rand.NewPCG(1, 1))}
+	require.NoError(t, disk.FS.MkdirAll(disk.Directory, 0o700))
+	for round := range 3 {
+		report, err := InspectDisk(disk)
+		require.NoError(t, err)
+		if round == 0 {
+			report.WitnessedSequences = reports[0].WitnessedSequences
+		}
+		reports[0] = report
+		plan, err := BuildPlan(reports, options)
+		require.NoError(t, err)
+		require.NotNil(t, plan.State.FindRecovery(1), "round %d", round)
+		require.NoError(t, ApplyPlan(disk, plan))
+		reports[1].Replicas[0].Log.LastIndex++ // A corrected report makes the disk unnecessary.
+	}
+}
+
 func TestClusterIDOfAPlanShowsTheRecovery(t *testing.T) {
 	reports, options := buildInput(replica.Summary{OwnedSpans: allSpans})
 	plan, err := BuildPlan(reports, options)
