@@ -227,13 +227,12 @@ func (p *planner) initializeState(reports []Report) {
 		LastShardID: previous.LastShardID, LastReplicaSerial: previous.LastReplicaSerial, LastMoveID: previous.LastMoveID,
 		FormerClusterIDs: slices.Clone(previous.FormerClusterIDs),
 	}
-	revision := max(previous.Sequencer.Ceiling, previous.GetLastRecoveryRevision())
+	revision := p.findCatalogRevision(reports)
 	for _, recovery := range s.Recoveries {
 		s.LastShardID, s.LastMoveID = max(s.LastShardID, recovery.Shard, recovery.Successor), max(s.LastMoveID, recovery.LastMoveID)
 	}
 	for _, report := range reports {
 		s.Version, p.Sequences[report.Disk] = max(s.Version, report.CatalogVersion), report.Sequence
-		revision = max(revision, report.PlannedRevision)
 		if report.ClusterID != 0 && !slices.Contains(s.FormerClusterIDs, report.ClusterID) {
 			s.FormerClusterIDs = append(s.FormerClusterIDs, report.ClusterID)
 		}
@@ -250,6 +249,23 @@ func (p *planner) initializeState(reports []Report) {
 	s.Sequencer = cluster.Sequencer{Epoch: 1, Base: base, Ceiling: base + s.GetCeilingStep(), HasBounds: true}
 	s.ChecksumRevision = cmp.Or(previous.ChecksumRevision, base+1)
 	p.addAction("Revisions continue above %d. All watches and continue tokens expire.", base)
+}
+
+// findCatalogRevision returns the last known revision of the catalogs and earlier plans. A plan that all its disks
+// have received, and that none has run, has issued none. It counts with the revision from which it has jumped.
+func (p *planner) findCatalogRevision(reports []Report) domain.Revision {
+	previous, unstartedCount := &p.previous, 0
+	revision := max(previous.Sequencer.Ceiling, previous.GetLastRecoveryRevision())
+	for _, report := range reports {
+		revision = max(revision, report.PlannedRevision)
+		if report.PlannedClusterID == previous.ClusterID && report.ClusterID != previous.ClusterID {
+			unstartedCount++
+		}
+	}
+	if previous.Version > 0 && unstartedCount > 0 && unstartedCount == len(previous.Nodes) {
+		return previous.Sequencer.Base - cluster.RevisionJump
+	}
+	return revision
 }
 
 // addNodes registers the inspected nodes, and founds the catalog's group and the sequencer on the coordinators.

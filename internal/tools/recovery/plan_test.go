@@ -255,3 +255,17 @@ func TestClusterIDOfAPlanShowsTheRecovery(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, cluster.IsReplacedCluster(reports[1].ClusterID, plan.State.ClusterID))
 }
+
+func TestPlanThatNoNodeHasRunCausesNoFurtherJump(t *testing.T) {
+	reports, options := buildInput(replica.Summary{OwnedSpans: allSpans})
+	first, err := BuildPlan(reports, options)
+	require.NoError(t, err)
+	for index := range reports {
+		reports[index].PlannedClusterID, reports[index].PlannedRevision = first.State.ClusterID, first.State.Sequencer.Base
+	}
+	reports[0].Catalog = &first.State
+	second, err := BuildPlan(reports, options)
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, second.State.Sequencer.Base, first.State.Sequencer.Base)
+	require.Less(t, second.State.Sequencer.Base, first.State.Sequencer.Base+cluster.RevisionJump)
+}

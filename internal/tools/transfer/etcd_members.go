@@ -35,6 +35,9 @@ func (e *Etcd) listMembers(ctx context.Context) (*clientv3.MemberListResponse, e
 	if err != nil {
 		return nil, fmt.Errorf("list the members at %q: %w", e.client.Endpoints(), err)
 	}
+	if response.Header == nil {
+		return response, nil
+	}
 	return response, e.checkClusterID(response.Header.ClusterId)
 }
 
@@ -42,6 +45,10 @@ func (e *Etcd) listMembers(ctx context.Context) (*clientv3.MemberListResponse, e
 func (m *etcdMonitor) recordMembers(response *clientv3.MemberListResponse, now time.Time) (urls []string) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	if response.Header == nil { // `etcd grpc-proxy` lists itself, and hides the members.
+		m.members = map[uint64]memberState{0: {}}
+		return nil
+	}
 	members := map[uint64]memberState{}
 	for _, member := range response.Members {
 		if member.IsLearner || len(member.ClientURLs) == 0 {

@@ -36,3 +36,9 @@ func TestFailingMemberExtendsQuietPeriod(t *testing.T) {
 	recordProbe(2, false)
 	requireDelay(10*time.Second, "without a leader")
 }
+
+func TestMembersBehindAProxyCountAsUnreached(t *testing.T) {
+	monitor, now := &etcdMonitor{}, time.Now()
+	require.Empty(t, monitor.recordMembers(&clientv3.MemberListResponse{Members: []*pb.Member{{ClientURLs: []string{"127.0.0.1:23790"}}}}, now))
+	require.Equal(t, silentMemberDelay, monitor.getMemberDelay(now, now))
+}

@@ -121,7 +121,7 @@ func (m *etcdMonitor) probeMember(ctx context.Context, index int, member *Etcd) 
 			term, err = member.probeWrites(ctx)
 		}
 		if m.recordProbe(index, member, term, startTime, err); err == nil {
-			m.recordCommit(response.Header.MemberId, time.Now())
+			m.recordCommit(response.Header.GetMemberId(), time.Now())
 		}
 	}
 }
