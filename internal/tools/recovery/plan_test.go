@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"encoding/json"
+	"errors"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/replica"
 )
@@ -228,6 +230,19 @@ func TestIntactMajorityContinuesWithoutARolledBackDisk(t *testing.T) {
 	plan, err := BuildPlan(buildRollbackInput(5))
 	require.NoError(t, err)
 	require.Empty(t, plan.State.Recoveries)
+}
+
+// Nodes 2 and 4 have acknowledged entry 6, and only the lost coordinators have the mark of node 4.
+func TestUnwitnessedRollbackCannotOutvoteTheLongestLog(t *testing.T) {
+	reports, options := buildRollbackInput(5)
+	reports[0].WitnessedSequences, reports[1].Replicas[0].Log.LastIndex = nil, 6
+	plan, err := BuildPlan(reports, options)
+	require.NoError(t, err)
+	var violation error
+	if plan.State.FindRecovery(1) == nil && !plan.MayLoseKeys {
+		violation = errors.New("the two shorter logs can elect a leader")
+	}
+	knownissue.ExpectFailure(t, violation, "shorter logs can elect")
 }
 
 func TestRepeatedPlanStillKnowsOfARollback(t *testing.T) {
