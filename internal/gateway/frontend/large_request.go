@@ -122,9 +122,10 @@ func (f *Frontend) admitLargeRequests() {
 		hasStarvedFlow := false
 		item := l.waiting.FindFirst(func(r *largeRequest) bool {
 			isIdleFlow := l.isIdleFlow(r.flow)
-			canUpload := l.uploadBytes[r.upload] <= l.getMaxUploadBytes(isIdleFlow)
-			// A client gains nothing if the uploads that it waits for end, unless they are of another client of a proxy.
-			hasStarvedFlow = hasStarvedFlow || isIdleFlow && (canUpload || r.isFromProxy)
+			// A proxy also sends the requests that wait, so the limit would save no memory.
+			canUpload := r.isFromProxy || l.uploadBytes[r.upload] <= l.getMaxUploadBytes(isIdleFlow)
+			// A client gains nothing if the uploads that it waits for end.
+			hasStarvedFlow = hasStarvedFlow || isIdleFlow && canUpload
 			return canUpload && l.hasHeadroom(r.flow, r.cost)
 		})
 		if item == nil {

@@ -18,7 +18,7 @@ import (
 )
 
 // startIncompletePuts sends the first frame of putCount large requests, each in its own namespace, on a new connection.
-func (f *fixture) startIncompletePuts(t *testing.T, putCount uint32) {
+func (f *fixture) startIncompletePuts(t *testing.T, putCount uint32, settings ...http2.Setting) {
 	socket, err := net.Dial("tcp", f.address)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = socket.Close() })
@@ -26,6 +26,7 @@ func (f *fixture) startIncompletePuts(t *testing.T, putCount uint32) {
 	require.NoError(t, err)
 	var headers bytes.Buffer
 	framer, encoder := http2.NewFramer(socket, nil), hpack.NewEncoder(&headers)
+	require.NoError(t, framer.WriteSettings(settings...))
 	for name, value := range map[string]string{":method": "POST", ":path": pb.KV_Put_FullMethodName, "content-type": "application/grpc"} {
 		require.NoError(t, encoder.WriteField(hpack.HeaderField{Name: name, Value: value}))
 	}
@@ -89,4 +90,12 @@ func TestAdmissionTimeoutRestartsWhileMemoryIsFree(t *testing.T) {
 func TestSmallestGatewayAdmitsSeveralUploadsOfOneFlow(t *testing.T) {
 	f := startFixture(t, Options{Memory: flowcontrol.NewBudget(44 << 20)})
 	require.GreaterOrEqual(t, f.pending.getMaxUploadBytes(false), 2*getRequestCost(800_000))
+}
+
+func TestProxyHasNoUploadLimit(t *testing.T) {
+	const putCount = 4
+	f := startFixture(t, Options{Memory: flowcontrol.NewBudget(44 << 20)})
+	f.startIncompletePuts(t, putCount, http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: 100})
+	f.waitUntil(t, func() bool { return f.pending.root.GetUsed() > putCount<<20 })
+	require.False(t, f.pending.hasStarvedFlow.Load())
 }

@@ -59,3 +59,12 @@ func TestUnadmittedRequestsOfAProxyStayWithinTheBudget(t *testing.T) {
 	_, code := client.readStatus()
 	require.Equal(t, codes.ResourceExhausted, code)
 }
+
+func TestProxyIsRecognizedBeforeTheFirstResponse(t *testing.T) {
+	f := startFixture(t, Options{})
+	client := f.newFrameClient(t)
+	require.NoError(t, client.WriteSettings(http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: 100}))
+	client.openStream(1, "AdmitAndEcho")
+	client.writeFrames(1, encodeMessage(newPattern(50_000))[:maxFrameSize])
+	require.True(t, receiveValue(t, f.heldStreams).IsFromProxy())
+}

@@ -64,7 +64,7 @@ type connection struct {
 	partialHeaders *headerBlock
 	// unacknowledgedInput counts the DATA bytes received since the last WINDOW_UPDATE.
 	unacknowledgedInput int
-	// isProxy is set once sendWindow has exceeded minProxyWindow.
+	// isProxy is set by a positive SETTINGS_MAX_CONCURRENT_STREAMS, or once sendWindow has exceeded minProxyWindow.
 	isProxy bool
 
 	sendWindow int64

@@ -317,6 +317,10 @@ func (c *connection) handleSettings(frame *http2.SettingsFrame) {
 		if setting.ID == http2.SettingInitialWindowSize {
 			window = int64(setting.Val)
 		}
+		// HAProxy enlarges its window only after the first response. A gRPC client omits this setting or sends zero.
+		if setting.ID == http2.SettingMaxConcurrentStreams && setting.Val > 0 {
+			c.markProxy()
+		}
 	}
 	c.sendControlFrame(http2.FrameSettings, http2.FlagSettingsAck, 0, nil)
 	c.pendingWindowDelta = window - c.initialStreamWindow
@@ -345,7 +349,13 @@ func (c *connection) handleWindowUpdate(frame *http2.WindowUpdateFrame) {
 	if len(c.waitingStreams) > 0 {
 		c.resumeWaitingStreams()
 	}
-	if c.sendWindow > minProxyWindow && !c.isProxy {
+	if c.sendWindow > minProxyWindow {
+		c.markProxy()
+	}
+}
+
+func (c *connection) markProxy() {
+	if !c.isProxy {
 		c.isProxy = true
 		c.sendSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: connectionReceiveWindow})
 	}
