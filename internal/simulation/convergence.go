@@ -106,7 +106,9 @@ func checkWritable(s *simulation, task *eventloop.Task, p *process, key string) 
 	}
 	for ; attemptCount > 0 && err != nil; attemptCount-- {
 		// A gateway refuses a put for a shard that is down. The put gets the time for which it would otherwise wait.
+		deadline, putCount := s.world.GetTime()+shardclient.RequestTimeout, 0
 		s.pollUntil(task, shardclient.RequestTimeout, func() bool {
+			putCount++
 			s.awaitCallback(task, convergenceTimeout, func(done func()) {
 				s.clients.sendWrite(p, wire.Write{Key: key, Mutation: wire.MutationPut, Value: s.clients.createValue(0)}, func(_ *wire.WriteReply, writeError error) {
 					err = writeError
@@ -115,6 +117,9 @@ func checkWritable(s *simulation, task *eventloop.Task, p *process, key string) 
 			})
 			return !errors.Is(err, gateway.ErrShardDown)
 		})
+		if err == nil && putCount > 1 && s.world.GetTime() > deadline {
+			err = fmt.Errorf("a refused put succeeded only after RequestTimeout (%v)", shardclient.RequestTimeout)
+		}
 		if s.tuning.ShardClient != tuning.NewDefault().ShardClient {
 			s.clients.repeatedCheckCount++
 			defer func() { s.clients.repeatedCheckCount-- }()

@@ -33,7 +33,7 @@ func TestGatewaysStayReadyWhileMostNodesAreDown(t *testing.T) {
 func TestHealthyShardServesAfterANeededCoordinatorRestarts(t *testing.T) {
 	selected := newTopologyScenario()
 	selected.storageNodeCount = 6
-	violation := errors.New("a write to the healthy shard stalls")
+	var violation error
 	runOnScenario(t, 1, selected, func(c topology, task *eventloop.Task) {
 		shard := c.getState().FindShard(c.getState().Routing.FindRoute(keys[0]).Shard)
 		stopped := append(excludeMachines(c.storageNodes, c.listReplicaMachines(shard)[:2]...), c.coordinators[0])
@@ -41,13 +41,55 @@ func TestHealthyShardServesAfterANeededCoordinatorRestarts(t *testing.T) {
 		checkWritable(c.simulation, task, c.gateways[0].process, keys[0])
 		c.crashMachines(c.coordinators[1])
 		c.restartMachines(c.coordinators[1])
-		isWritten := false
-		write := wire.Write{Key: keys[0], Mutation: wire.MutationPut, Value: c.clients.createValue(0)}
-		c.clients.sendWrite(c.gateways[0].process, write, func(_ *wire.WriteReply, err error) { isWritten = err == nil })
-		if c.pollUntil(task, recoveryTimeout, func() bool { return isWritten }) {
-			violation = nil
-		}
+		violation = c.checkHealthyShard(task)
 		c.restartMachines(stopped...)
+	})
+	knownissue.ExpectFailure(t, violation, "healthy shard stalls")
+}
+
+// checkHealthyShard returns an error unless a put of keys[0] through the first gateway succeeds within recoveryTimeout.
+func (c topology) checkHealthyShard(task *eventloop.Task) error {
+	isWritten := false
+	write := wire.Write{Key: keys[0], Mutation: wire.MutationPut, Value: c.clients.createValue(0)}
+	c.clients.sendWrite(c.gateways[0].process, write, func(_ *wire.WriteReply, err error) { isWritten = err == nil })
+	if !c.pollUntil(task, recoveryTimeout, func() bool { return isWritten }) {
+		return errors.New("a write to the healthy shard stalls")
+	}
+	return nil
+}
+
+// The condition of P8 holds, but hasWitnessQuorum excludes this case from "lasting link faults" and "lost destination".
+func TestHealthyShardServesWithoutAWitnessQuorum(t *testing.T) {
+	selected := newTopologyScenario()
+	selected.storageNodeCount = 6
+	var violation error
+	runOnScenario(t, 1, selected, func(c topology, task *eventloop.Task) {
+		shard := c.getState().FindShard(c.getState().Routing.FindRoute(keys[0]).Shard)
+		isolated := append(excludeMachines(c.storageNodes, c.listReplicaMachines(shard)[:2]...), c.coordinators[0])
+		defer c.network.partitionMachines(isolated, excludeMachines(c.machines, isolated...))()
+		// Puts succeed until one depends on a commit in the catalog.
+		c.pollUntil(task, convergenceTimeout, func() bool {
+			task.Sleep(time.Second)
+			violation = c.checkHealthyShard(task)
+			return violation != nil
+		})
+	})
+	knownissue.ExpectFailure(t, violation, "healthy shard stalls")
+}
+
+// The condition of P8 holds, but "power loss with a dead node" passes this case only with acceptUnprovenDisks.
+func TestTwoOfThreeNodesServeAfterAPowerLoss(t *testing.T) {
+	selected := newTopologyScenario()
+	selected.storageNodeCount, selected.coordinatorsHaveStorage = 0, true
+	var violation error
+	runOnScenario(t, 1, selected, func(c topology, task *eventloop.Task) {
+		for _, m := range c.coordinators {
+			c.killProcess(m)
+			m.bootRecord.RestartMachine()
+		}
+		c.restartMachines(c.coordinators[1:]...)
+		violation = c.checkHealthyShard(task)
+		c.restartMachines(c.coordinators[0])
 	})
 	knownissue.ExpectFailure(t, violation, "healthy shard stalls")
 }

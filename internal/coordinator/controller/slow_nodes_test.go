@@ -211,6 +211,13 @@ func TestLargeValuesExplainLatencyInProportionToTheirRate(t *testing.T) {
 }
 
 func TestOnlyAStalledDiskOutweighsFollowersThatAreFarFromTheCoordinators(t *testing.T) {
+	for _, minDiskDelay := range []time.Duration{0, 1200 * time.Millisecond} {
+		t.Run(fmt.Sprint("minDiskDelay=", minDiskDelay), func(t *testing.T) { checkStalledDiskPenalty(t, minDiskDelay) })
+	}
+}
+
+// checkStalledDiskPenalty delays each write of the stalled disk by minDiskDelay to 3 s.
+func checkStalledDiskPenalty(t *testing.T, minDiskDelay time.Duration) {
 	c := startCluster(t, 3, 3)
 	leader := c.getStatus().Shards[c.findOwner(podKey)-1].Leader
 	c.GetExtraDelay = func(from, to domain.NodeID, _ wire.Message) time.Duration {
@@ -231,9 +238,9 @@ func TestOnlyAStalledDiskOutweighsFollowersThatAreFarFromTheCoordinators(t *test
 	runWrites(80*time.Millisecond, 100*time.Millisecond, 200)
 	require.Len(t, c.listLedShards(leader), 3)
 	// The disk is idle between the writes, and must not regain the leaderships then.
-	c.processes[leader].MinDiskDelay = 1200 * time.Millisecond
-	runWrites(1800*time.Millisecond, 10*time.Second, 6)
-	require.Zero(t, c.countElections(func() { runWrites(1800*time.Millisecond, 10*time.Second, 18) }))
+	c.processes[leader].MinDiskDelay = minDiskDelay
+	runWrites(3*time.Second-minDiskDelay, 10*time.Second, 6)
+	require.Zero(t, c.countElections(func() { runWrites(3*time.Second-minDiskDelay, 10*time.Second, 18) }))
 	require.Empty(t, c.listLedShards(leader))
 	c.processes[leader].MinDiskDelay, c.processes[leader].MaxDiskDelay = 0, 0
 }

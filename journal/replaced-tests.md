@@ -1,0 +1,48 @@
+# Replaced tests
+
+A test that is itself wrong may be replaced only by one as strict. These changes were checked by a model reviewer that wrote none of them.
+It read the removed and changed lines of the tests, harnesses and hazards from v0.4.0 (646295f) to 79d7c92.
+A *mutant* is a build with one planted bug. A verdict that names no run rests on reading alone.
+
+## Weaker than before
+
+| Test | Finding | Now |
+|---|---|---|
+| `TestOnlyAStalledDiskOutweighsFollowersThatAreFarFromTheCoordinators` | The old test was right, and the new delays hid [a bug](bugs/idle-disk-counts-as-recovered.md). Without its fix, the old delays fail 15 of 20 seeds and the new ones none. | Restored: it runs both. Each passes 20 of 20 seeds. |
+| The simulation's `checkWritable` | A refused put may be repeated, since a gateway used to hold it. But the last repetition could wait 20 s more. | Tightened: it must succeed within the same 20 s. |
+| "lasting link faults", "lost destination" | The old checks were right: they demanded P8 and P5. They now omit a bare majority of coordinators without half of the storage nodes. | [Open](bugs/N62-majority-needs-other-nodes.md). `TestHealthyShardServesWithoutAWitnessQuorum` is an expected failure. With one more storage node it does not stall. |
+| "power loss with a dead node", "torn log writes with a dead node" | The old checks demanded P8. With combined roles, an operator now helps. That is the cost of keeping P1 after a rollback. | [Open](bugs/J1-volume-snapshot.md#cost). `TestTwoOfThreeNodesServeAfterAPowerLoss` is an expected failure. With the boot records kept it does not stall. |
+| `TestHeavyClientsHarmNoOther` | Callers, seed and assertions are the same, but the ordinary client shares its process with fewer of them. No test ran the old arrangement. | [Open](bugs/J18-flood-delays-its-own-client.md). `TestHeavyClientsHarmNoOtherInTheirProcess` runs it, and reports a timeout as the known issue. Three runs had none; the slowest list took 6.4 s. |
+
+## As strict, or stricter
+
+| Test | Verdict |
+|---|---|
+| `TestAllocationsDoNotWaitForASlowCoordinator` | The old limit equalled six healthy hops, and 1 of 20 seeds failed at 3.001 ms. The new test passes all 20. Both fail in all 6 cases on two mutants that wait for the slow member. Neither detects a mutant that keeps a slow relay. |
+| `TestCopyWithoutAnUnwitnessedWriteDoesNotVote` | Its old setup, a commit without a witness, no longer exists. All 4 cases fail on a mutant whose copy votes at once. |
+| The vote guard's tests and hazards, `damaged-tail-counts-as-torn` | They disable the attestation, which would mask the mechanism under test. |
+| `TestMarksAreForwardedWhen...`, `marks-not-forwarded` | Removed with the forwarding. Their successors allow no delay. |
+| `TestWitnessQuorumsMeetEveryMajorityAndNeedNoMore` | As strict for safety. It no longer demands that two of three nodes can start, as above. |
+| `TestBlockLevelRollback...`, `TestClusterOfWipedCoordinators...`, the three cases for header limits | They demanded a bug, and now demand its absence. |
+| `TestReplayOfOlderChangesFollowsTheMeanWriteRate` | 4,000 events is the documented rate. The tolerance is the same. |
+| `TestLeadersTransferWorkThatTheyCannotFinish` | The put and the transfer share the old timeout. |
+| Three tests of undo with `--controller-manager-stopped` | All assertions remain, and one demands the refusal without the flag. |
+| `killShard`, `exceedUnreadLimit` | They accept the product's new errors. P5 allows the refusal, and the checker requires that it had no effect. |
+| The rest of `test/promises`, `TestNearFullShardRefusesOnlyGrowth`, `TestImportKeepsRevisionsHistoryAndTTLs` | Stricter. |
+| The simulation's votes, slow readers, old disks, log tails and altered appends | Stricter. |
+| `TestRunDetectsFaultyStores` | The mock's unpinned page is now always wrong. The same rule must report it. |
+| `TestFillAfterALostMajorityWaitsForTheUpgrade`, `TestValueThatIsAlteredInAnAppend...`, `test/upgrade`, tests of formats | They follow format 5, and still cover the formats that they did. |
+| `TestFormationWaitsABoundedTimeForAbsentNodes`, `TestNodeRefusesAnotherCluster`, `TestFourthCoordinator...`, `TestBackupReplacesOnly...`, harnesses | Setup only. The first no longer founds a cluster while a configured storage node is absent, which the product now refuses. |
+
+## Before v0.4.0
+
+| Commit | Verdict |
+|---|---|
+| 460cf61 | The old test assumed a fast machine. A relist must still succeed, but may end after the measured period. |
+| 6406e0d | The old test was wrong, since leaders are balanced by load. The new one is weaker: it passed one run of a mutant that never balances, with 1, 4 and 3 leaderships. The product may leave such a split, so the old bound cannot return. `TestTransfersSpreadLeadersAndThenStop` fails on that mutant. |
+| 1305a02 | The old bound omitted keys that the workload writes. The new one adds only those. |
+| 0a9f20e | It fixes the injector and the client. No check or timeout changed. |
+| 028627e | The harness crashed a gateway during another fault's check. The activation still falls among the faults; that restart no longer does. |
+| 3e3f067 | The old rule reported the documented compaction by age. The exception needs a flag, and tests cover its boundary. |
+| 0b3b5bc | As strict. It fails on a mutant that reports the age of the run. |
+| 99faaf2 | As strict; see [its entry](bugs/T10-failed-sync-test-repeats.md). |
