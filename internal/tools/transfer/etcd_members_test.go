@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -41,4 +42,25 @@ func TestMembersBehindAProxyCountAsUnreached(t *testing.T) {
 	monitor, now := &etcdMonitor{}, time.Now()
 	require.Empty(t, monitor.recordMembers(&clientv3.MemberListResponse{Members: []*pb.Member{{ClientURLs: []string{"127.0.0.1:23790"}}}}, now))
 	require.Equal(t, silentMemberDelay, monitor.getMemberDelay(now, now))
+}
+
+// headerlessAlarms answers like etcd 3.4.
+type headerlessAlarms struct {
+	clientv3.Maintenance
+	clientv3.KV
+}
+
+func (headerlessAlarms) AlarmList(context.Context) (*clientv3.AlarmResponse, error) {
+	return &clientv3.AlarmResponse{}, nil
+}
+
+func (headerlessAlarms) Get(context.Context, string, ...clientv3.OpOption) (*clientv3.GetResponse, error) {
+	return &clientv3.GetResponse{Header: &pb.ResponseHeader{ClusterId: 7, RaftTerm: 3}}, nil
+}
+
+func TestProbeNeedsNoHeaderInTheAlarmList(t *testing.T) {
+	source := &Etcd{clusterID: 7, client: &clientv3.Client{Maintenance: headerlessAlarms{}, KV: headerlessAlarms{}}}
+	term, err := source.probeWrites(t.Context())
+	require.NoError(t, err)
+	require.EqualValues(t, 3, term)
 }

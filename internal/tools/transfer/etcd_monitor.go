@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"sync"
 	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
 const (
@@ -21,7 +23,14 @@ const (
 func (e *Etcd) probeWrites(ctx context.Context) (term uint64, err error) {
 	ctx, cancel := context.WithTimeout(ctx, maxProbeGap)
 	defer cancel()
-	switch response, err := e.client.AlarmList(ctx); {
+	response, err := e.client.AlarmList(ctx)
+	if err == nil && response.Header == nil { // etcd 3.4 omits it.
+		var read *clientv3.GetResponse
+		if read, err = e.client.Get(ctx, firstKey, clientv3.WithSerializable()); err == nil {
+			response.Header = read.Header
+		}
+	}
+	switch {
 	case err != nil:
 		return 0, fmt.Errorf("list the alarms at %q: %w", e.client.Endpoints(), err)
 	case response.Header.ClusterId != e.clusterID:
