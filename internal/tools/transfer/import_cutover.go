@@ -110,7 +110,8 @@ func (i *importer) checkQuietPeriod(period time.Duration) error {
 	case availability.probeTime.Sub(i.writeTime) < period:
 		return i.newActiveWriterError()
 	case period > 0 && availability.probeTime.Sub(availability.writableTime) < period:
-		return fmt.Errorf("%w for %v after an outage or an election of etcd, in which a running API server would reconnect and write",
+		return fmt.Errorf("%w for %v after an outage or an election of etcd, in which a running API server would reconnect and write; "+
+			"stop any etcd member that keeps restarting",
 			errCutoverDelayed, time.Until(availability.writableTime.Add(i.QuietPeriod)).Round(time.Second))
 	}
 	return nil

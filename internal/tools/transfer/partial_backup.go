@@ -23,6 +23,12 @@ func (c *Cluster) withShardTimeout(ctx context.Context) (context.Context, contex
 	return c.gateways.WithConnectedTimeout(ctx, unreachableTimeout, errSpanUnreachable)
 }
 
+// selectProbeSpan returns the first two possible keys of span. The duration of a whole page would depend on the
+// link, and a gateway answers for a single key without its shard if that could be a health check.
+func selectProbeSpan(span keyspace.Span) keyspace.Span {
+	return span.Intersect(keyspace.Span{Start: span.Start, End: span.Start + "\x00\x00"})
+}
+
 // findUnreachableSpans returns the spans of the shards that do not answer request.
 func (c *Cluster) findUnreachableSpans(ctx context.Context, request ingest.Request) ([]keyspace.Span, error) {
 	var group errgroup.Group
@@ -33,8 +39,7 @@ func (c *Cluster) findUnreachableSpans(ctx context.Context, request ingest.Reque
 		if len(spans) == 0 {
 			continue
 		}
-		// The duration of a whole page would depend on the link.
-		probe.Span = keyspace.NewKeySpan(spans[0].Start)
+		probe.Span = selectProbeSpan(spans[0])
 		group.Go(func() error {
 			probeContext, cancel := c.withShardTimeout(ctx)
 			defer cancel()
