@@ -3,12 +3,14 @@ package simulation
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/gateway/ingest"
@@ -75,5 +77,32 @@ func TestBackupReturnsRestoredObjects(t *testing.T) {
 		w.checkObjects(task, read, allSpans, objects)
 		read.ID++
 		w.requireRefusal(task, read, "must name one cluster")
+	})
+}
+
+// An import shortens the TTLs of half of its objects and discards its history. Nodes crash between the calls.
+func TestRestoredObjectsExpireAtTheirCorrectedDeadlines(t *testing.T) {
+	runLossySeedSequence(t, 1, 8, 3, func(w *lossyWorkload, task *eventloop.Task) {
+		allSpans, id := []keyspace.Span{{}}, ingest.NewID(0, w.random.Uint32())
+		w.deleteAllKeys(task)
+		objects := createObjects(w.simulation, allSpans)
+		var corrections []domain.KeyValue
+		for index := range objects {
+			if objects[index].Lease, objects[index].Deadline = 1, time.Hour; index < len(objects)/2 {
+				corrections = append(corrections, domain.KeyValue{Key: objects[index].Key, ModRevision: objects[index].ModRevision, Version: 1, Deadline: time.Second})
+			}
+		}
+		lastRevision := objects[len(objects)-1].ModRevision
+		for _, request := range []ingest.Request{
+			{Operation: ingest.Begin}, {Operation: ingest.Store, KeyValues: objects}, {Operation: ingest.DiscardHistory, Revision: lastRevision},
+			{Operation: ingest.SetDeadlines, KeyValues: corrections}, {Operation: ingest.Finish, Revision: restoreFloor, HistoryFloor: -1},
+		} {
+			request.ID = id
+			w.requireDataCall(task, request)
+			w.crashAtRandomSteps(task, w.machines)
+		}
+		task.Sleep(20 * time.Second)
+		described := w.requireDataCall(task, ingest.Request{Operation: ingest.Describe})
+		w.checkObjects(task, ingest.Request{Operation: ingest.ReadPage, Revision: described.Revision}, allSpans, objects[len(corrections):])
 	})
 }

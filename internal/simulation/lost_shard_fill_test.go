@@ -147,3 +147,23 @@ func TestFillAfterALostMajorityWaitsForTheUpgrade(t *testing.T) {
 		w.checkLateFill(task, fill, spans)
 	})
 }
+
+func TestSealedFillAfterALostMajorityAcceptsOnlyItsExpiredObjects(t *testing.T) {
+	runLossySeedSequence(t, 1, 8, 3, func(w *lossyWorkload, task *eventloop.Task) {
+		fill, spans := w.startFill(task)
+		w.waitUntil(task, "a longer retention", func() bool {
+			return w.callController(task, w.listMachines(cluster.RoleGateway)[0].process, admin.MethodSettings, admin.SettingsRequest{MinRetention: new(time.Hour)}, new(any)) == nil
+		})
+		for index := range fill.KeyValues {
+			object := &fill.KeyValues[index]
+			object.Value, object.Lease, object.Deadline = encodeValue(w.getState().GetFormatVersion(), object.Key, object.Value), 1, time.Second
+		}
+		w.requireDataCall(task, fill)
+		w.requireDataCall(task, ingest.Request{Operation: ingest.SealFill, Shard: fill.Shard})
+		w.waitUntil(task, "the expiry", func() bool { return len(w.readObjects(task, ingest.Request{Operation: ingest.ReadFilled}, spans)) == 0 })
+		w.requireDataCall(task, fill)
+		fill.KeyValues[0].Value = w.clients.createValue(0)
+		w.requireRefusal(task, fill, "has ended the fill")
+		w.requireDataCall(task, ingest.Request{Operation: ingest.FinishFill, Shard: fill.Shard})
+	})
+}

@@ -28,6 +28,9 @@ func TestCrashLoopsBesideSpareNodes(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			selected := drawScenario(seed)
+			if selected.storageNodeCount == 0 {
+				selected.coordinatorsHaveStorage = false // That layout is for clusters without other storage nodes.
+			}
 			selected.storageNodeCount, selected.replicaCount, selected.shardCount, selected.deadNodeTimeout = 5, 3, 4, 2*time.Second
 			selected.changesShards, selected.isBalancerEnabled = false, true
 			selected.tuning.Placement = tuning.NewDefault().Placement
