@@ -3,7 +3,6 @@ package raftgroup
 import (
 	"errors"
 	"log/slog"
-	"maps"
 	"math/rand/v2"
 	"slices"
 
@@ -58,13 +57,11 @@ func (s *OfflineStore) GetWitnessedSequences() map[domain.DiskID]uint64 {
 	return sequences
 }
 
-// DeleteMarks makes the node accept each of disks in its current state.
-func (s *OfflineStore) DeleteMarks(disks []domain.DiskID) {
+// SetMark makes the node refuse disk exactly if it starts below sequence.
+func (s *OfflineStore) SetMark(disk domain.DiskID, sequence uint64) {
 	w := &s.host.witness
-	markCount := len(w.marks)
-	if maps.DeleteFunc(w.marks, func(disk domain.DiskID, _ DurableLSN) bool { return slices.Contains(disks, disk) }); len(w.marks) < markCount {
-		s.SetValue(marksKey, codec.Append(nil, &markList{Marks: w.listMarks()}))
-	}
+	w.marks[disk] = DurableLSN{Disk: disk, Sequence: sequence}
+	s.SetValue(marksKey, codec.Append(nil, &markList{Marks: w.listMarks()}))
 }
 
 // IsSuspectReplica reports whether the disk itself shows that the replica id may lack acknowledged entries. A new

@@ -81,3 +81,32 @@ func TestUpdateForManyOverlappingWatchesIsCopiedABoundedNumberOfTimes(t *testing
 	}
 	require.Less(t, idleCapacity, watchCount*eventCount/2, "capacity that the sources retain")
 }
+
+func TestOverlappingWatchesResumeAlthoughEachTurnIsLate(t *testing.T) {
+	m := newModel(t, 1, Options{})
+	m.updateState(func(state *cluster.State) { state.KeyPrefix = keyspace.DefaultPrefix })
+	c, prefix := m.openClient(), getNamespacePrefix(2)
+	c.create(Request{Span: getNamespaceSpan(1)})
+	for index := range 1000 {
+		c.create(Request{Span: keyspace.Span{Start: fmt.Sprint(prefix, index), End: fmt.Sprint(prefix, "z", index)}, SkipsPuts: index%20 > 0})
+	}
+	m.RunFor(settleTime)
+	feeds := m.shards[2].feeds
+	m.value, m.shards[2].feeds, m.readDelay = []byte{1}, nil, 3*maxResubscribeLag
+	for range 100 {
+		m.commit(false, prefix+"k", prefix+"l")
+	}
+	m.knownRevision = m.revision
+	m.RunFor(2 * maxResubscribeLag)
+	m.shards[2].feeds = feeds
+	m.runRound(m.shards[2])
+	for range 600 {
+		m.commit(false, getNamespacePrefix(1)+"k")
+		m.knownRevision = m.revision
+		m.RunFor(200 * time.Millisecond)
+	}
+	c.requireComplete()
+	for _, topic := range m.hub.topics {
+		require.False(t, topic.isSuspended)
+	}
+}

@@ -94,10 +94,11 @@ func (s *source) hasMemoryToReadAhead(scheduler *readScheduler) bool {
 }
 
 // extendOrEndSuspension keeps a topic that is far behind without feeds, whose events would take the link from the
-// older ones.
+// older ones. A topic with excess overlap waits long for each turn, so an extension without events suffices for it.
 func (t *topic) extendOrEndSuspension() {
 	h := t.hub
-	if h.measureAge(t.log.through) > maxResubscribeLag {
+	isQuiet := t.hasExcessOverlap && t.extensionOffset == t.log.endOffset
+	if t.extensionOffset = t.log.endOffset; !isQuiet && h.measureAge(t.log.through) > maxResubscribeLag {
 		t.target = max(t.target, h.revisions.GetKnownRevision())
 		h.markChanged(t)
 		return

@@ -1,11 +1,14 @@
 package watch
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 )
 
 func TestUnreadStreamsStayWithinTheLimitAndStarveNoReader(t *testing.T) {
@@ -148,4 +151,23 @@ func TestConnectionsTakeTurnsForResponseMemory(t *testing.T) {
 	m.putValues(2, 1, 1<<20)
 	m.RunFor(contendedStallTimeout)
 	reader.requireComplete()
+}
+
+func TestSlowTransfersDoNotDelayAFastStream(t *testing.T) {
+	m := newModel(t, 1, Options{BufferBytes: 4 << 20})
+	for _, c := range m.openReaders(8, 2) {
+		c.setPaused(true)
+		c.stream.GetTransferredBytes = func() int64 { return 20 << 10 * int64(m.GetTime()/time.Second) }
+	}
+	reader := m.openReaders(1, 1)[0]
+	m.putValues(2, 1, 1<<20)
+	m.RunFor(time.Second)
+	eventCount := reader.watches[0].eventCount
+	m.putValues(1, 1, 1<<20)
+	m.RunFor(2 * stallTimeout)
+	var violation error
+	if reader.watches[0].eventCount == eventCount {
+		violation = errors.New("the fast stream has no event")
+	}
+	knownissue.ExpectFailure(t, violation, "has no event")
 }

@@ -20,6 +20,8 @@ type topic struct {
 	isSuspended bool
 	// hasExcessOverlap is true from a suspension because of maxExtraCopyCount until the topic is current again.
 	hasExcessOverlap bool
+	// extensionOffset is log.endOffset at the last call of extendOrEndSuspension.
+	extensionOffset int64
 
 	// log.through never decreases. Once it has risen, the sequencer has reached it.
 	log    eventLog

@@ -14,7 +14,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"slices"
 
@@ -202,7 +201,12 @@ func ApplyPlan(disk Disk, plan *Plan) error {
 		}
 		store.SetCatalogVersion(plan.State.Version)
 		store.RetainQuarantines()
-		store.DeleteMarks(slices.Collect(maps.Keys(plan.Rollbacks)))
+		for accepted := range plan.Rollbacks {
+			store.SetMark(accepted, 0)
+		}
+		for refused, lostSequence := range plan.RefusedRollbacks {
+			store.SetMark(refused, lostSequence) // A new coordinator has no marks.
+		}
 		store.RemoveReplica(domain.CatalogShard)
 		founders := plan.State.FindShard(domain.CatalogShard).Founders
 		for _, founder := range founders {

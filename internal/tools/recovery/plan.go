@@ -45,6 +45,8 @@ type Plan struct {
 	Sequences map[domain.DiskID]uint64 `json:"sequences"`
 	// Rollbacks holds the rolled-back disks that the plan needs, each with a sequence number that it has lost.
 	Rollbacks map[domain.DiskID]uint64 `json:"rollbacks,omitempty"`
+	// RefusedRollbacks holds the other rolled-back disks in the same way.
+	RefusedRollbacks map[domain.DiskID]uint64 `json:"refused_rollbacks,omitempty"`
 	// Actions and Losses are sentences for the operator.
 	Actions []string `json:"actions"`
 	Losses  []string `json:"losses"`
@@ -262,7 +264,8 @@ func (p *planner) findCatalogRevision(reports []Report) domain.Revision {
 			unstartedCount++
 		}
 	}
-	if previous.Version > 0 && unstartedCount > 0 && unstartedCount == len(previous.Nodes) {
+	inspectedNodes := slices.DeleteFunc(slices.Clone(previous.Nodes), func(node cluster.Node) bool { return node.Disk == absentDisk })
+	if previous.Version > 0 && unstartedCount > 0 && unstartedCount == len(inspectedNodes) {
 		return previous.Sequencer.Base - cluster.RevisionJump
 	}
 	return revision
@@ -317,11 +320,13 @@ func (p *planner) acceptRollbacks(reports []Report, groups []*group) {
 	founders := p.State.FindShard(domain.CatalogShard).Founders
 	intact := slices.DeleteFunc(slices.Clone(founders), func(id domain.ReplicaID) bool { return hasReport(rolledBack, id.GetNode()) })
 	isRepeated := slices.ContainsFunc(reports, func(r Report) bool { return r.PlannedClusterID != 0 && r.PlannedClusterID != r.ClusterID })
-	p.Rollbacks = map[domain.DiskID]uint64{}
+	p.Rollbacks, p.RefusedRollbacks = map[domain.DiskID]uint64{}, map[domain.DiskID]uint64{}
 	for _, report := range rolledBack {
 		if isRepeated || slices.ContainsFunc(groups, func(g *group) bool { return g.best.Log.ID.GetNode() == report.Node }) ||
 			2*len(intact) <= len(founders) && p.State.FindNode(report.Node).HasRole(cluster.RoleCoordinator) {
 			p.Rollbacks[report.Disk] = report.Sequence + 1
+		} else {
+			p.RefusedRollbacks[report.Disk] = report.Sequence + 1
 		}
 	}
 }

@@ -272,7 +272,8 @@ func TestClusterIDOfAPlanShowsTheRecovery(t *testing.T) {
 }
 
 func TestPlanThatNoNodeHasRunCausesNoFurtherJump(t *testing.T) {
-	reports, options := buildInput(replica.Summary{OwnedSpans: allSpans})
+	reports, options := buildRollbackInput(5)
+	reports, options.Nodes = reports[:3], options.Nodes[:3] // The operator has removed node 4.
 	first, err := BuildPlan(reports, options)
 	require.NoError(t, err)
 	for index := range reports {
@@ -283,4 +284,20 @@ func TestPlanThatNoNodeHasRunCausesNoFurtherJump(t *testing.T) {
 	require.NoError(t, err)
 	require.GreaterOrEqual(t, second.State.Sequencer.Base, first.State.Sequencer.Base)
 	require.Less(t, second.State.Sequencer.Base, first.State.Sequencer.Base+cluster.RevisionJump)
+}
+
+func TestNewCoordinatorRefusesARolledBackDisk(t *testing.T) {
+	reports, options := buildRollbackInput(5)
+	reports[1].WitnessedSequences = reports[0].WitnessedSequences
+	disk := Disk{Node: 1, FS: vfs.NewMem(), Directory: "data", Random: rand.New(rand.NewPCG(1, 1))}
+	require.NoError(t, disk.FS.MkdirAll(disk.Directory, 0o700))
+	var err error
+	reports[0], err = InspectDisk(disk)
+	require.NoError(t, err)
+	plan, err := BuildPlan(reports, options)
+	require.NoError(t, err)
+	require.NoError(t, ApplyPlan(disk, plan))
+	reports[0], err = InspectDisk(disk)
+	require.NoError(t, err)
+	require.True(t, isRolledBack(reports[3], reports[:1]))
 }

@@ -14,8 +14,8 @@ import (
 const (
 	// silentMemberDelay is the keepalive time plus the keepalive timeout, after which kube-apiserver closes a connection.
 	silentMemberDelay = 40 * time.Second
-	// failingMemberDelay lets two requests reach etcd's timeout of 7 s within the default quiet period.
-	failingMemberDelay = 10 * time.Second
+	// failingMemberDelay is kube-apiserver's request timeout. It never closes the connection of such a member.
+	failingMemberDelay = time.Minute
 	// discoveryDelay lets the given endpoints identify their members before the advertised URLs of the others are probed.
 	discoveryDelay = time.Second
 )

@@ -35,7 +35,7 @@ func TestFailingMemberExtendsQuietPeriod(t *testing.T) {
 	now = now.Add(time.Minute)
 	requireDelay(0, "silent beyond the keepalive timeout")
 	recordProbe(2, false)
-	requireDelay(10*time.Second, "without a leader")
+	requireDelay(time.Minute, "without a leader")
 }
 
 func TestMembersBehindAProxyCountAsUnreached(t *testing.T) {

@@ -58,18 +58,20 @@ def encode_text(text: str) -> str:
 
 
 class Cluster:
-    """Three nodes with all roles."""
+    """Three nodes with all roles. Further nodes have only the storage role."""
 
-    def __init__(self) -> None:
+    def __init__(self, node_count: int = 3, shard_count: int = 8) -> None:
         self.directory = Path(tempfile.mkdtemp(prefix="kshard-"))
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
         self.endpoints = ",".join(f"127.0.0.1:{21050 + node}" for node in (1, 2, 3))
-        text = "name: production\nshards: 8\nreplicas: 3\nnodes:\n"
+        text = f"name: production\nshards: {shard_count}\nreplicas: 3\nnodes:\n"
         for node in (1, 2, 3):
             text += f"  - id: {node}\n    roles: [coordinator, storage, gateway]\n"
             text += f"    peer_address: 127.0.0.1:{21000 + node}\n    client_address: 127.0.0.1:{21050 + node}\n"
+        for node in range(4, node_count + 1):
+            text += f"  - id: {node}\n    roles: [storage]\n    peer_address: 127.0.0.1:{21000 + node}\n"
         (self.directory / "cluster.yaml").write_text(text)
-        for node in (1, 2, 3):
+        for node in range(1, node_count + 1):
             self.start_node(node)
         wait_until(
             lambda: run_etcdctl(self.endpoints, "get", "/", "--prefix"),
@@ -123,7 +125,7 @@ class EtcdCluster:
     def start_member(self, index: int) -> None:
         peer_url, client_url = self.peer_urls[index], self.client_urls[index]
         command = [
-            "etcd",
+            os.environ.get("ETCD", "etcd"),
             f"--name=member-{index}",
             f"--data-dir={self.directory}/{index}",
         ]
