@@ -46,3 +46,14 @@ A *mutant* is a build with one planted bug. A verdict that names no run rests on
 | 3e3f067 | The old rule reported the documented compaction by age. The exception needs a flag, and tests cover its boundary. |
 | 0b3b5bc | As strict. It fails on a mutant that reports the age of the run. |
 | 99faaf2 | As strict; see [its entry](bugs/T10-failed-sync-test-repeats.md). |
+
+## Later changes
+
+Checked by a second model reviewer, by reading.
+
+| Test | Verdict |
+|---|---|
+| `TestCrashLoopsBesideSpareNodes` | As strict. Seed 3 had drawn the new layout of three nodes, in which it checked no crash cycle; it had no violation. All its seeds have their former layouts again. That layout also replaces those of seeds 0 and 3 in other tests. |
+| `TestFailingMemberExtendsQuietPeriod` | As strict. It demands the longer period of N115. |
+| `TestPlanThatNoNodeHasRunCausesNoFurtherJump` | Weaker, since it had replaced its input. It now runs both. |
+| `startIncompletePuts` | Setup only. |

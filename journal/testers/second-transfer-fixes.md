@@ -48,6 +48,27 @@
 - **Trigger:** an idle kube-apiserver with all three etcd endpoints still runs at the cut-over. One follower is cut off from its peers, but answers clients.
 - **Expected:** the import waits. **Got:** exit 0 after 2 to 3 minutes, with only the warning about a server that uses *only* that member. etcd then acknowledged a Namespace that kshard lacks.
 - **Cause:** `failingMemberDelay` (`etcd_members.go:18`) makes the period 25 s. Each third call of the API server waits at that member, and the connection is never closed, so its pauses vary and sometimes exceed 25 s. The script's last two intervals add up: by their timing, the revision between them is the expiry of the master lease, which is no write.
-- **Repeated:** see below. v0.4.0 has it too (1 of 1).
+- **Repeated:** 4 of 15 runs of 4 to 5 minutes. Two of the four were on an overloaded machine. Two further runs were void. The control passes 2 of 2. v0.4.0 has it too (1 of 1).
 - **Possible fix:** use the full limit of 60 s for a member that answers but commits nothing, or refuse the cut-over until the operator stops that member.
 - **Script:** `isolated-etcd-member-hides-api-server.py` (probabilistic, up to 5 minutes)
+
+## 6. An undo of 4 MB over a link of 1 Mbit/s still fails (N44 is incomplete)
+
+- **Promise:** UN1, UN4.
+- **Trigger:** 16 Secrets of 250 kB, with `tc` limiting the link to the gateway to 1 Mbit/s or 500 kbit/s (queue of 300 ms).
+- **Expected:** exit 0. v0.4.0 needs 39 s and 73 s. **Got:** exit 1 after 2 minutes, with a partial undo. At 1 Mbit/s it had sent 15 MB.
+- **Cause (inferred):** `admin/traffic.go` counts writes to the socket, not delivered bytes. `ss` shows 400 to 560 kB in the send queue, which the kernel refills in bursts. The half seconds between the bursts count as idle, and add up without a reset. The concurrent puts time out and start again.
+- **Repeated:** 4 of 4 with `tc`, and 1 of 1 through a proxy at 500 kbit/s. The control and 2 Mbit/s pass, and v0.4.0 passes 5 of 5. Through a proxy at 1 Mbit/s it passed in 185 s (v0.4.0: 102 s).
+- **Possible fix:** require consecutive idle time, and double the timeout of a call after each attempt that timed out.
+- **Script:** `undo-over-shaped-link-times-out.py` (`RATE=1mbit` selects another rate)
+
+## Seen once on each version, no script
+
+A Service was created again with another cluster IP. `restore --prefix /registry/ --overwrite` exits 1 with `deleted meanwhile: "/registry/ipaddresses/..."`, probably because the API server deletes the IPAddress before its Service is written. A repetition succeeds. v0.4.0 does the same.
+
+## Leads
+
+- etcd 3.5 and 3.6, and etcd with TLS or authentication, as the source.
+- A TCP load balancer as the source endpoint: a member that answered through it once is never probed at its own URL.
+- Find 6 before format version 5, where one timed-out creation fails the undo.
+- A full restore or an import over a slow link. N47 was only read.

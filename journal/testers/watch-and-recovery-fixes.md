@@ -26,7 +26,7 @@
 - Trigger: the layout of deploy/cluster.yaml. Nodes 4 and 5 acknowledge `new` while node 6 is down. Coordinators 2 and 3 lose their disks, and node 4 returns on a snapshot of its stopped process. ONE pass of the recovery. Nodes 1 and 5 start 8 s after the others.
 - Expected: `new`. The plan prints "Node 4 has a copied, rolled-back or damaged disk, whose replicas count toward no majority" and "Shard 1 continues with all its writes".
 - Got: `old`; node 5's intact replica becomes a fork. The same happens if all three coordinators are lost and only node 5 starts late.
-- Cause: `acceptRollbacks` (internal/tools/recovery/plan.go:315) assumes that a node sets an unaccepted disk aside when it starts. But the new coordinators 2 and 3 are founders without marks, so they attest it, and `keepGroup` keeps node 4's replica with its real `Disk`. Unlike t3recovery's find 7, the plan has the evidence.
+- Cause: `acceptRollbacks` (internal/tools/recovery/plan.go:315) assumes that a node sets an unaccepted disk aside when it starts. But the new coordinators 2 and 3 are founders without marks, so they attest it, and `keepGroup` keeps node 4's replica with its real `Disk`. Unlike N105, the plan has the evidence.
 - Repeated: 2 of 2, and 1 of 1 without any coordinator. The control (no rollback) passes. 70fbbcb, the commit before N102's fix, passes; v0.4.0 fails too.
 - Script: `plan-keeps-known-rolled-back-voter.py` (35 s).
 - Fix: `ApplyPlan` stores the marks of each unaccepted rolled-back disk on all disks, or sets that disk aside itself.

@@ -28,16 +28,16 @@ func (s countingSocket) Write(buffer []byte) (int, error) {
 	return count, err
 }
 
-// waitForIdleTime returns true once the connections have been idle for a total of duration, or false if ctx ends first.
+// waitForIdleTime returns true once the connections have been idle for duration without a break, or false if ctx ends first.
 // While they transfer data, a call may be waiting only for the link.
 func (s *gatewaySelector) waitForIdleTime(ctx context.Context, duration time.Duration) bool {
-	for duration > 0 {
+	for idleTime := time.Duration(0); idleTime < duration; {
 		initialCount := s.byteCount.Load()
 		if !sleepUnlessDone(ctx, pingInterval) {
 			return false
 		}
-		if s.byteCount.Load()-initialCount < minTransferBytes {
-			duration -= pingInterval
+		if idleTime += pingInterval; s.byteCount.Load()-initialCount >= minTransferBytes {
+			idleTime = 0
 		}
 	}
 	return true

@@ -24,6 +24,11 @@ func TestAttemptTimeoutExcludesDataTransfer(t *testing.T) {
 				require.NoError(t, err)
 				time.Sleep(pingInterval / 2)
 			}
+			// A full socket accepts data in bursts.
+			for range 4 {
+				time.Sleep(attemptTimeout / 2)
+				selector.byteCount.Add(minTransferBytes)
+			}
 			require.NoError(t, ctx.Err())
 			time.Sleep(attemptTimeout + 2*pingInterval)
 			require.Error(t, ctx.Err())

@@ -274,6 +274,12 @@ func TestClusterIDOfAPlanShowsTheRecovery(t *testing.T) {
 func TestPlanThatNoNodeHasRunCausesNoFurtherJump(t *testing.T) {
 	reports, options := buildRollbackInput(5)
 	reports, options.Nodes = reports[:3], options.Nodes[:3] // The operator has removed node 4.
+	requireNoFurtherJump(t, reports, options)
+	reports, options = buildInput(replica.Summary{OwnedSpans: allSpans})
+	requireNoFurtherJump(t, reports, options)
+}
+
+func requireNoFurtherJump(t *testing.T, reports []Report, options Options) {
 	first, err := BuildPlan(reports, options)
 	require.NoError(t, err)
 	for index := range reports {
