@@ -6,7 +6,7 @@
 
 **Cause.** The command refused the old Service, but overwrote the IPAddress object. That then named an absent parent, so the API server deleted it.
 
-**Fix.** An IPAddress is kept while a live Service has its address. Encrypted Services cannot be read, so this does not cover them.
+**Fix.** An IPAddress is kept while a live Service has its address. An encrypted Service cannot be read, so all live ones are kept while one exists.
 
 **Cost.** One list of the Services if the selection has IPAddress objects.
 

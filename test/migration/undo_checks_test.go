@@ -82,4 +82,7 @@ func TestOverwriteKeepsIPAddressOfLiveService(t *testing.T) {
 	output := cluster.RequireSubcommand(t, "restore", path, "--prefix", prefix, "--overwrite")
 	require.Contains(t, output, `keep "`+prefix+`10.0.0.1"`)
 	require.Contains(t, output, `overwrite "`+prefix+`10.0.0.2"`)
+	putAddresses("encrypted")
+	putValue(t, client, "/registry/services/specs/shop/encrypted", "k8s:enc:aescbc:v1:key:ciphertext")
+	require.Contains(t, cluster.RequireSubcommand(t, "restore", path, "--prefix", prefix, "--overwrite"), `keep "`+prefix+`10.0.0.2"`)
 }

@@ -18,6 +18,9 @@ import (
 // bitmapKeys follow key_prefix in the keys at which the API servers record the allocated node ports and cluster IPs.
 var bitmapKeys = []string{"/ranges/servicenodeports", "/ranges/serviceips", "/ranges/secondaryserviceips"}
 
+// unknownAllocation stands for the allocations of the Services that cannot be read. One of them is its holder.
+const unknownAllocation = "unknown"
+
 // readServiceAllocations returns the keys of the Services that hold each node port and cluster IP.
 func (c *Cluster) readServiceAllocations(ctx context.Context) (map[string][]string, error) {
 	holders := map[string][]string{}
@@ -26,6 +29,9 @@ func (c *Cluster) readServiceAllocations(ctx context.Context) (map[string][]stri
 			return nil, fmt.Errorf("list the Services: %w", err)
 		}
 		for _, service := range page {
+			if kubeobject.IsOpaque(service.Value) {
+				holders[unknownAllocation] = []string{strings.Clone(service.Key)}
+			}
 			allocations, _ := kubeobject.ParseServiceAllocations(service.Value)
 			for _, allocation := range allocations {
 				holders[allocation] = append(holders[allocation], strings.Clone(service.Key))
@@ -54,11 +60,11 @@ func (m *merger) hasAllocationConflict(object *domain.KeyValue) (hasConflict boo
 	return hasConflict
 }
 
-// isHeldIPAddress reports whether key is that of the IPAddress of a live Service. The backup's version may name
+// isHeldIPAddress reports whether key may be that of the IPAddress of a live Service. The backup's version may name
 // another Service as its parent, and the API servers would then release the address.
 func (m *merger) isHeldIPAddress(key string) bool {
 	address, isIPAddress := strings.CutPrefix(key, m.cluster.state.KeyPrefix+ipAddressType)
-	return isIPAddress && len(m.serviceHolders[kubeobject.FormatIPAllocation(address)]) > 0
+	return isIPAddress && len(m.serviceHolders[kubeobject.FormatIPAllocation(address)])+len(m.serviceHolders[unknownAllocation]) > 0
 }
 
 // parseAllocations returns nil unless object is a Service.
