@@ -154,6 +154,7 @@ type State struct {
 
 	Settings  Settings  `json:"settings"`
 	Sequencer Sequencer `json:"sequencer"`
+	Leases    Leases    `json:"leases,omitzero" since:"5"`
 	// Rules is sorted by Prefix, and their spans are disjoint.
 	Rules []PlacementRule `json:"rules"`
 	// Moves is sorted by ID. A move is removed once both of its shards have finished it.

@@ -112,6 +112,7 @@ func (b *bootstrapper) findFounding(task *eventloop.Task) *foundCluster {
 		}
 	}
 	founding.FormatVersion = findCommonVersion(replies)
+	founding.TracksLeases = founding.FormatVersion >= codec.Version5
 	switch {
 	case isFounder && b.reportedClusterID == 0 && b.loop.GetClusterID() == 0:
 		b.loop.Logger.Info("founding a cluster", "cluster", fmt.Sprintf("%x", founding.ClusterID), "coordinators", coordinators)

@@ -78,7 +78,7 @@ var commandTypes = []Command{
 	AddShards{}, SetShardDraining{}, DrainShard{}, RemoveShard{}, ReplaceReplica{}, PlannedReplacement{}, DropReplica{}, RecoverShard{}, FinishFill{},
 	MergeRoutes{}, StartMove{}, DecideMove{}, FinishMove{}, ReplaceRules{},
 	requestCompaction{}, recordSample{}, ForceCompaction{}, CompactShards{}, BeginIngest{}, ReserveRevisions{}, FinishIngest{}, RecordBackup{},
-	startMember{}, raiseCeiling{}, sealEpoch{}, openEpoch{}, finishAdminCall{},
+	startMember{}, raiseCeiling{}, sealEpoch{}, openEpoch{}, finishAdminCall{}, reserveLeases{},
 }
 
 func getCommandName(command Command) string {

@@ -106,6 +106,7 @@ func (c BeginIngest) apply(t *transaction) error {
 		return newError(ErrConflict, "the recovery of a shard is unfinished; see `kshard status`")
 	}
 	t.IsIngesting, t.IngestID = true, c.ID
+	t.Leases = cluster.Leases{} // The keys bring the lease IDs of their source.
 	t.HistoryFloor, t.CompactRevision = max(t.HistoryFloor, c.HistoryFloor), max(t.CompactRevision, c.HistoryFloor)
 	return nil
 }

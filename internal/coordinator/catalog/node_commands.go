@@ -19,6 +19,8 @@ type foundCluster struct {
 	Coordinators []cluster.Node
 	// FormatVersion is the first value of State.FormatVersion.
 	FormatVersion codec.Version `json:",omitempty" since:"3"`
+	// TracksLeases is the first value of State.Leases.IsTracked.
+	TracksLeases bool `json:",omitempty" since:"5"`
 }
 
 func (c foundCluster) listReplicas() []cluster.Replica {
@@ -40,6 +42,7 @@ func (c foundCluster) apply(t *transaction) error {
 		return newError(ErrInvalid, "%v", err)
 	}
 	t.ClusterID, t.KeyPrefix, t.Settings, t.FormatVersion = c.ClusterID, c.KeyPrefix, c.Settings, c.FormatVersion
+	t.Leases.IsTracked = c.TracksLeases
 	for _, node := range c.Coordinators {
 		if err := (registerNode{Node: node}).apply(t); err != nil {
 			return err

@@ -61,6 +61,8 @@ type Dependencies struct {
 	CallAdmin func(task *eventloop.Task, request []byte) ([]byte, error)
 	// CallData executes a request of a backup, a restore or an import (package ingest).
 	CallData func(task *eventloop.Task, request []byte, logOperation func(name string)) ([]byte, error)
+	// ReserveLeases is that of catalog.Client.
+	ReserveLeases func(task *eventloop.Task, seconds, count int64) (int64, error)
 }
 
 // Options configure a Frontend. A zero limit selects its default.
@@ -105,7 +107,7 @@ type Frontend struct {
 	pending       pendingLimiter
 	// watchBacklog is the parent of each watchCall.backlog.
 	watchBacklog *flowcontrol.Budget
-	leaseSerial  uint32
+	leaseSerials *leaseSerials
 	databaseSize databaseSize
 	diagnostics  diagnostics
 	largeValues  recentVersions
@@ -120,7 +122,7 @@ func Start(listener net.Listener, dependencies Dependencies, options Options) (*
 		options.ObserveCall = func(string, string, codes.Code, time.Duration) {}
 	}
 	f := &Frontend{
-		dependencies: dependencies, options: options, leaseSerial: dependencies.Loop.Random.Uint32(),
+		dependencies: dependencies, options: options, leaseSerials: newLeaseSerials(dependencies),
 		watchBacklog: options.Memory.NewShare(memoryShare),
 	}
 	f.pending.shared, f.pending.usedBytes, f.pending.uploadBytes = options.Memory, map[uint64]int64{}, map[uploadKey]int64{}

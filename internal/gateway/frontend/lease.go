@@ -11,9 +11,8 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 )
 
-// A lease has no state. Its ID consists of, from the top: a zero sign bit, the TTL in seconds, a
-// serial number, and a checksum by which any gateway recognizes IDs that no gateway issued. The
-// serial number only makes IDs look distinct; two grants with equal IDs are interchangeable.
+// A lease ID consists of, from the top: a zero sign bit, the TTL in seconds, a serial number, and a
+// checksum. cluster.Leases bounds the serial numbers. Two grants with equal IDs are interchangeable.
 const (
 	leaseTTLBits      = 25
 	leaseSerialBits   = 22
@@ -37,8 +36,12 @@ func encodeLeaseID(seconds int64, serial uint32) int64 {
 	return appendLeaseChecksum(seconds<<leaseSerialBits | int64(serial%(1<<leaseSerialBits)))
 }
 
+func splitLeaseID(id int64) (seconds, serial int64) {
+	return id >> (leaseSerialBits + leaseChecksumBits), id >> leaseChecksumBits % (1 << leaseSerialBits)
+}
+
 func decodeLeaseID(id int64) (ttl time.Duration, isValid bool) {
-	seconds := id >> (leaseSerialBits + leaseChecksumBits)
+	seconds, _ := splitLeaseID(id)
 	return time.Duration(seconds) * time.Second, seconds > 0 && id == appendLeaseChecksum(id>>leaseChecksumBits)
 }
 
@@ -53,7 +56,22 @@ func (f *Frontend) grantLease(task *eventloop.Task, request *pb.LeaseGrantReques
 	if err != nil {
 		return nil, err
 	}
-	f.leaseSerial++
 	seconds := max(request.TTL, 1)
-	return &pb.LeaseGrantResponse{Header: header, ID: encodeLeaseID(seconds, f.leaseSerial), TTL: seconds}, nil
+	serial, err := f.leaseSerials.allocateSerial(task, seconds)
+	return &pb.LeaseGrantResponse{Header: header, ID: encodeLeaseID(seconds, serial), TTL: seconds}, err
+}
+
+// isLeaseKnown reports whether a write with the lease id, which may be zero, can omit verifyLease.
+func (f *Frontend) isLeaseKnown(id int64) bool {
+	return id == 0 || f.getState().Version != 0 && f.getState().Leases.MayBeGranted(splitLeaseID(id))
+}
+
+// verifyLease returns ErrGRPCLeaseNotFound if no gateway can have granted id.
+func (f *Frontend) verifyLease(task *eventloop.Task, id int64) error {
+	// This waits for the first state of a starting gateway.
+	if _, err := f.awaitHeader(task, f.dependencies.Gateway.ReadRevision); err != nil {
+		return err
+	}
+	seconds, serial := splitLeaseID(id)
+	return f.leaseSerials.verifySerial(task, seconds, serial)
 }

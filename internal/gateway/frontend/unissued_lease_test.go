@@ -10,6 +10,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 )
 
+// The state of the fixture has no record of leases, like that of an upgraded cluster.
 func TestKnownIssueUnissuedLeaseIsAccepted(t *testing.T) {
 	f := startFixture(t, Options{})
 	_, violation := f.client.Put(f.ctx, "/registry/events/default/event", "value", clientv3.WithLease(clientv3.LeaseID(encodeLeaseID(60, 7))))

@@ -3,6 +3,7 @@ package frontend
 import (
 	"github.com/rovana-cloud/kshard/internal/base/cpucache"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/gateway/etcdwire"
 	"github.com/rovana-cloud/kshard/internal/gateway/grpcserver"
@@ -95,6 +96,8 @@ func (c *writeCall) start() {
 	c.trace.counts.Writes = 1
 	switch core := c.frontend.dependencies.Gateway; {
 	case !c.tryAdmit():
+	case !c.frontend.isLeaseKnown(c.write.Lease):
+		c.frontend.dependencies.Loop.StartTask(c.writeWithUnknownLease)
 	case c.write.Key != "":
 		core.Write(c.write, c.onReply)
 	default:
@@ -102,6 +105,14 @@ func (c *writeCall) start() {
 			c.handleReply(&wire.WriteReply{Revision: revision, Succeeded: true}, err)
 		})
 	}
+}
+
+func (c *writeCall) writeWithUnknownLease(task *eventloop.Task) {
+	if err := c.frontend.verifyLease(task, c.write.Lease); err != nil {
+		c.finish(nil, err)
+		return
+	}
+	c.frontend.dependencies.Gateway.Write(c.write, c.onReply)
 }
 
 func (c *writeCall) handleReply(reply *wire.WriteReply, err error) {

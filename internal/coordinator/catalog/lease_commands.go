@@ -1,0 +1,31 @@
+package catalog
+
+import (
+	"maps"
+
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+)
+
+// reserveLeases reserves Count serial numbers for leases of Seconds. Result.Value is the first.
+type reserveLeases struct {
+	_              struct{} `since:"5"`
+	Seconds, Count int64
+}
+
+func (c reserveLeases) apply(t *transaction) error {
+	if !t.Leases.IsTracked || c.Count <= 0 {
+		return nil
+	}
+	counter, counts := t.Leases.GetCounter(c.Seconds), map[int64]int64{}
+	maps.Copy(counts, t.Leases.Counts)
+	t.Leases.Counts, t.value = counts, uint64(counts[counter])
+	counts[counter] += c.Count
+	return nil
+}
+
+// ReserveLeases reserves count serial numbers for leases with a TTL of seconds, and returns the first.
+// The View then has every earlier reservation, also if count is zero.
+func (c *Client) ReserveLeases(task *eventloop.Task, seconds, count int64) (int64, error) {
+	result, err := c.Execute(task, reserveLeases{Seconds: seconds, Count: count})
+	return int64(result.Value), err
+}
