@@ -52,7 +52,7 @@ func newDiskCommand(command *cobra.Command, run func(disk recovery.Disk, argumen
 		if file.FindNode(disk.Node) == nil {
 			return fmt.Errorf("the cluster file has no node with id %d", disk.Node)
 		}
-		disk.KeyPrefix = file.Settings.KeyPrefix
+		disk.KeyPrefix, disk.BootRecord = file.Settings.KeyPrefix, process.OpenBootRecord()
 		disk.Directory, err = resolveDataDirectory(disk.Directory)
 		if err != nil {
 			return err

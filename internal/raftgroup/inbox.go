@@ -36,7 +36,7 @@ func (i *inbox) registerPeerHandlers() {
 			if i.host.isDiskVerified() {
 				i.rebuilder.offerRebuildSource(message)
 			}
-		} else if group.learnCommitIndex(message); group.guardDriver.checkVoteGuard(message) {
+		} else if group.learnCommitIndex(message); group.guardDriver.checkVoteGuard(message) && group.checkRequiredLog(message) {
 			group.receiveRaftMessage(message)
 		}
 	})

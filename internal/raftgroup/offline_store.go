@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
@@ -13,6 +15,9 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
 )
+
+// MinOfflineVersion is the format version in which an OfflineStore writes, until RaiseActiveVersion.
+const MinOfflineVersion = codec.Version4
 
 // OfflineStore is the disk of a stopped node. Its changes take effect together, in Commit. They do not raise
 // the disk's sequence number, so that number tells whether the node has run.
@@ -24,7 +29,7 @@ type OfflineStore struct {
 // OpenOfflineStore opens the store of node, and gives an empty directory its disk identity.
 func OpenOfflineStore(node domain.NodeID, random *rand.Rand, options Options) (*OfflineStore, error) {
 	h := assembleHost(eventloop.New(node, nil, random, slog.Default()), options)
-	h.loop.RaiseActiveVersion(codec.MaxVersion)
+	h.loop.RaiseActiveVersion(MinOfflineVersion)
 	h.writer.scheduleWrite = func() {}
 	if err := h.loadStore(); err != nil {
 		return nil, err
@@ -39,6 +44,9 @@ func OpenOfflineStore(node domain.NodeID, random *rand.Rand, options Options) (*
 	}
 	return s, nil
 }
+
+// RaiseActiveVersion lets the store write records of version.
+func (s *OfflineStore) RaiseActiveVersion(version codec.Version) { s.host.loop.RaiseActiveVersion(version) }
 
 // Close discards the changes since the last Commit.
 func (s *OfflineStore) Close() error { return s.host.log.Close() }
@@ -70,6 +78,9 @@ func (s *OfflineStore) IsSuspectReplica(id domain.ReplicaID) bool {
 	return slices.Contains(s.host.suspicion.Replicas, id)
 }
 
+// IsDiskCurrent reports whether Options.BootRecord shows that the disk has lost no write since the node last ran.
+func (s *OfflineStore) IsDiskCurrent() bool { return s.host.suspicion.isDiskCurrent }
+
 // GetValue returns a committed node-level record, or nil.
 func (s *OfflineStore) GetValue(key string) []byte { return s.host.GetValue(key) }
 
@@ -83,19 +94,22 @@ func (s *OfflineStore) ListRecoveries() ([]cluster.Recovery, error) { return s.h
 func (s *OfflineStore) RetainQuarantines() { s.host.quarantines.retainQuarantines() }
 
 // VisitReplicas passes visit the state of each replica at the end of its log. machine is nil if the replica is
-// damaged. hasLearner reports a learner or a joint configuration.
+// damaged. hasLearner reports a learner, a joint configuration, or a change of them that the replica has not committed.
 func (s *OfflineStore) VisitReplicas(visit func(shard domain.ShardID, log wire.ReplicaLog, hasLearner bool, machine DetachedMachine)) error {
 	h := s.host
 	for _, record := range h.manifest.Replicas {
 		copied := &database{record: record}
 		copied.record.Generation++
 		var machine DetachedMachine
-		err := h.databases.checkpointReplica(record, copied, func(applied DetachedMachine) error {
+		hasUncommittedChange := false
+		err := h.databases.checkpointReplica(record, copied, func(applied DetachedMachine) (err error) {
 			machine = applied
-			return nil
+			hasUncommittedChange, err = s.hasUncommittedMembershipChange(record.ID)
+			return err
 		})
 		if err == nil {
-			visit(record.Shard, h.describeLog(record.ID, copied.flushed.Voters), len(copied.flushed.Learners) > 0 || copied.flushed.Successor != 0, machine)
+			hasLearner := len(copied.flushed.Learners) > 0 || copied.flushed.Successor != 0 || hasUncommittedChange
+			visit(record.Shard, h.describeLog(record.ID, copied.flushed.Voters), hasLearner, machine)
 		} else if isDamage(err) {
 			visit(record.Shard, wire.ReplicaLog{ID: record.ID}, false, nil)
 			err = nil
@@ -105,6 +119,17 @@ func (s *OfflineStore) VisitReplicas(visit func(shard domain.ShardID, log wire.R
 		}
 	}
 	return nil
+}
+
+func (s *OfflineStore) hasUncommittedMembershipChange(id domain.ReplicaID) (bool, error) {
+	log := s.host.log
+	base, lastIndex := log.GetBounds(id)
+	for index := max(base.Index, log.GetHardState(id).GetCommit()) + 1; index <= lastIndex; index++ {
+		if entries, err := log.GetEntries(id, index, index+1, 0); err != nil || entries[0].GetType() != raftpb.EntryNormal {
+			return err == nil, err
+		}
+	}
+	return false, nil
 }
 
 // GetCatalogVersion returns the newest catalog version that has changed the disk's replicas.

@@ -23,8 +23,14 @@ type DetachedMachine interface {
 	AdoptSeed(seed []byte) (hasDeletedKeys bool, err error)
 }
 
-// DescribeLog returns the durable end of the replica's log, and its applied voters.
-func (g *Group) DescribeLog() wire.ReplicaLog { return g.host.describeLog(g.ID, g.applied.Voters) }
+// DescribeLog returns the durable end of the replica's log, and its applied voters. It omits those while the log is
+// below RequiredLogs, since no majority of them can elect it.
+func (g *Group) DescribeLog() wire.ReplicaLog {
+	if !g.hasRequiredLog() {
+		return g.host.describeLog(g.ID, nil)
+	}
+	return g.host.describeLog(g.ID, g.applied.Voters)
+}
 
 func (h *Host) describeLog(id domain.ReplicaID, voters []domain.ReplicaID) wire.ReplicaLog {
 	_, lastIndex := h.log.GetBounds(id)
@@ -52,8 +58,8 @@ func (c *reconciler) listReplacedShards() (shards []domain.ShardID) {
 }
 
 // followRecoveries disposes of the node's replicas of replaced shards. The source of a recovery, and each replica with
-// the same log, becomes a founder of the successor with data. Any other replica is preserved if it may have later
-// writes. Otherwise it is deleted once a majority of the successor has its entries.
+// the same log, becomes a founder of the successor with data. Any other replica stays until a majority of the successor has
+// that data, so that another recovery can use it. It is then preserved if it may have later writes, and else deleted.
 func (c *reconciler) followRecoveries(task *eventloop.Task, state *cluster.State, assigned []replicaSpecification) (err error) {
 	c.storeRecoveries(task, state.Recoveries)
 	for _, listed := range slices.Clone(c.manifest.Replicas) {
@@ -98,13 +104,17 @@ func (c *reconciler) canReplaceSource(recovery *cluster.Recovery, id domain.Repl
 	return last.LastIndex > 0 && last.LastIndex == recovery.SourceIndex && last.LastTerm == recovery.SourceTerm
 }
 
-// compareWithSuccessor sets IsForked unless the log of the replaced replica id is known to be a prefix of the
-// source's: both end in one term, or it was committed before the source's last term.
+// compareWithSuccessor sets no field while the successor lacks a majority with data. It then sets IsForked unless the log of the
+// replaced replica id is known to be a prefix of the source's: both end in one term, or it was committed before the source's last term.
 func (c *reconciler) compareWithSuccessor(task *eventloop.Task, state *cluster.State, recovery *cluster.Recovery, id domain.ReplicaID) deletionReply {
 	last, successor := c.host.describeLog(id, nil), state.FindShard(recovery.Successor)
 	isCommitted := last.LastTerm < recovery.SourceTerm && last.LastIndex <= c.host.getLog().GetHardState(id).GetCommit()
-	if recovery.Source == 0 || successor == nil || last.LastIndex > recovery.SourceIndex || (last.LastTerm != recovery.SourceTerm && !isCommitted) {
+	if recovery.Source == 0 || successor == nil {
 		return deletionReply{IsForked: true}
+	}
+	isPrefix := last.LastIndex <= recovery.SourceIndex && (last.LastTerm == recovery.SourceTerm || isCommitted)
+	if !isPrefix {
+		last.LastIndex, last.LastTerm = recovery.SourceIndex, recovery.SourceTerm
 	}
 	query := &deletionQuery{Shard: successor.ID, Replica: id, Last: historyPoint{Index: last.LastIndex, Term: last.LastTerm}}
 	voters, redundantCount, isForked := successor.ListVoters(), 0, false
@@ -117,7 +127,9 @@ func (c *reconciler) compareWithSuccessor(task *eventloop.Task, state *cluster.S
 			redundantCount++
 		}
 	})
-	return deletionReply{IsForked: isForked, IsRedundant: !isForked && 2*redundantCount > len(voters)}
+	hasMajority := 2*redundantCount > len(voters)
+	isForked = isForked || hasMajority && !isPrefix
+	return deletionReply{IsForked: isForked, IsRedundant: hasMajority && !isForked}
 }
 
 // storeRecoveries also leaves the quarantines to the operator if the node hosted a newly replaced shard. The

@@ -1,11 +1,13 @@
 package simulation
 
 import (
-	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/assert"
 
 	"github.com/rovana-cloud/kshard/internal/base/admin"
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
@@ -13,6 +15,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/tools/recovery"
 )
 
 func TestSurvivorKeepsKeysWhoseMoveItMissed(t *testing.T) {
@@ -42,35 +45,88 @@ func TestSuccessorSurvivesTheLossOfItsSource(t *testing.T) {
 	})
 }
 
+// The followers may be rolled back, so only the operator can give up the source's last entry.
 func TestSuccessorSurvivesTheLossOfASourceWithALongerLog(t *testing.T) {
-	expectLossyFailure(t, 1, "successor has no leader", func(w *lossyWorkload, task *eventloop.Task) (violation error) {
+	runLossySeeds(t, 2, func(w *lossyWorkload, task *eventloop.Task) {
 		var replacedID domain.ShardID
 		source := w.recoverWithoutSource(task, func(shard *cluster.Shard) {
 			replacedID = shard.ID
-			leader := w.findLeader(shard)
-			group := leader.process.Host.FindGroup(shard.ID)
-			lastIndex := group.DescribeLog().LastIndex
-			filter := w.world.Filter
-			followers := listIDs(excludeMachines(w.listReplicaMachines(shard), leader))
-			w.world.Filter = func(from, to domain.NodeID, message wire.Message) bool {
-				return !slices.Contains(followers, to) && filter(from, to, message)
-			}
-			key := keys[slices.IndexFunc(keys, func(key string) bool { return w.getState().Routing.FindRoute(key).Shard == shard.ID })]
-			w.sendRequest(w.drawProcess(cluster.RoleGateway), key, wire.MutationPut, func(error) {})
-			w.waitUntil(task, "an entry that only the leader has", func() bool { return group.DescribeLog().LastIndex > lastIndex })
-			task.Sleep(200 * time.Millisecond)
+			w.appendOnlyToLeader(task, shard)
 		})
 		task.Sleep(30 * time.Second)
-		successor := w.getState().FindShard(w.getState().FindRecovery(replacedID).Successor)
-		if !slices.ContainsFunc(excludeMachines(w.listReplicaMachines(successor), source), func(m *machine) bool {
-			group := m.process.Host.FindGroup(successor.ID)
-			return group != nil && group.IsLeader()
-		}) {
-			violation = errors.New("the successor has no leader, although a majority had every acknowledged write")
-		}
-		w.restartMachines(source)
-		return violation
+		request := admin.RecoverShardRequest{Shard: w.getState().FindRecovery(replacedID).Successor}
+		_, err := w.callRecoverShard(task, w.drawProcess(cluster.RoleGateway), request)
+		assert.ErrorContains(t, err, "`kshard recover catalog` uses the other replicas")
+		w.waitForProblem(task, "`kshard recover catalog` uses the other replicas")
+		w.loseDisk(source)
+		w.recoverAfterPowerLoss(task)
+		w.restartMachines(w.machines...)
+		w.requestAllKeys(task, wire.MutationNone)
 	})
+}
+
+// appendOnlyToLeader returns the leader of shard, whose log then has an entry that the other replicas lack.
+func (w *lossyWorkload) appendOnlyToLeader(task *eventloop.Task, shard *cluster.Shard) *machine {
+	leader := w.findLeader(shard)
+	group := leader.process.Host.FindGroup(shard.ID)
+	lastIndex := group.DescribeLog().LastIndex
+	filter := w.world.Filter
+	followers := listIDs(excludeMachines(w.listReplicaMachines(shard), leader))
+	w.world.Filter = func(from, to domain.NodeID, message wire.Message) bool {
+		return !slices.Contains(followers, to) && filter(from, to, message)
+	}
+	key := keys[slices.IndexFunc(keys, func(key string) bool { return w.getState().Routing.FindRoute(key).Shard == shard.ID })]
+	w.sendRequest(w.drawProcess(cluster.RoleGateway), key, wire.MutationPut, func(error) {})
+	w.waitUntil(task, "an entry that only the leader has", func() bool { return group.DescribeLog().LastIndex > lastIndex })
+	task.Sleep(200 * time.Millisecond)
+	return leader
+}
+
+// After a restart of their machines, the followers cannot be told from snapshots that have lost an acknowledged entry.
+func TestShorterLogsElectNoLeaderAfterACatalogRecovery(t *testing.T) {
+	for _, isHolderLost := range []bool{false, true} {
+		runLossySeeds(t, 2, func(w *lossyWorkload, task *eventloop.Task) {
+			replicated := w.recordReplicatedRevisions(task)
+			w.isPaused = true
+			shard := w.getState().FindShard(w.getState().Routing.FindRoute(keys[0]).Shard)
+			holder := w.appendOnlyToLeader(task, shard)
+			followers := excludeMachines(w.listReplicaMachines(shard), holder)
+			w.recoverAfterPowerLoss(task)
+			w.restartMachines(excludeMachines(w.machines, holder)...)
+			task.Sleep(10 * time.Second)
+			w.waitForProblem(task, fmt.Sprintf("needs its longest log: start nodes [%d], or run `kshard recover shard %d`", holder.ID, shard.ID))
+			if isHolderLost {
+				w.replaceShard(task, admin.RecoverShardRequest{Shard: shard.ID}, replicated, followers)
+			}
+			w.restartMachines(holder)
+			w.requestAllKeys(task, wire.MutationNone)
+		})
+	}
+}
+
+// waitForProblem returns once the status has a problem with expectedText.
+func (w *lossyWorkload) waitForProblem(task *eventloop.Task, expectedText string) {
+	w.waitUntil(task, "the problem "+expectedText, func() bool {
+		var status admin.Status
+		err := w.callController(task, w.drawProcess(cluster.RoleGateway), admin.MethodStatus, struct{}{}, &status)
+		return err == nil && slices.ContainsFunc(status.Problems, func(problem admin.Problem) bool { return strings.Contains(problem.Description, expectedText) })
+	})
+}
+
+// recoverAfterPowerLoss crashes all machines, and applies one plan to all disks.
+func (w *lossyWorkload) recoverAfterPowerLoss(task *eventloop.Task) *recovery.Plan {
+	for _, m := range w.machines {
+		if m.process != nil {
+			w.killProcess(m)
+		}
+		m.bootRecord.RestartMachine()
+	}
+	w.world.Filter, w.network.sentSteps = w.network.filterMessage, nil
+	disks := slices.Concat(w.listMachines(cluster.RoleCoordinator), w.listMachines(cluster.RoleStorage))
+	plan := w.buildPlan(task, disks)
+	w.applyPlan(task, disks, plan)
+	task.Sleep(2 * time.Second) // Unlike TCP, the network would deliver their last messages to the next processes.
+	return plan
 }
 
 // recoverWithoutSource recovers the catalog with a plan that replaces one shard, and starts all machines but the
@@ -85,13 +141,7 @@ func (w *lossyWorkload) recoverWithoutSource(task *eventloop.Task, prepareLogs f
 	w.isPaused = true
 	task.Sleep(3 * time.Second)
 	prepareLogs(w.getState().FindShard(shard))
-	w.crashMachines(w.machines...)
-	w.world.Filter, w.network.sentSteps = w.network.filterMessage, nil
-	disks := slices.Concat(w.listMachines(cluster.RoleCoordinator), w.listMachines(cluster.RoleStorage))
-	plan := w.buildPlan(task, disks)
-	w.applyPlan(task, disks, plan)
-	source := disks[slices.Index(listIDs(disks), plan.State.FindRecovery(shard).Source.GetNode())]
-	task.Sleep(2 * time.Second) // Unlike TCP, the network would deliver their last messages to the next processes.
+	source := w.machines[slices.Index(listIDs(w.machines), w.recoverAfterPowerLoss(task).State.FindRecovery(shard).Source.GetNode())]
 	w.restartMachines(excludeMachines(w.machines, source)...)
 	return source
 }

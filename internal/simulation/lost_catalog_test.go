@@ -34,7 +34,7 @@ func (w *lossyWorkload) runWithPowerLoss(task *eventloop.Task, m *machine, step 
 			}
 			return nil
 		}))
-		if err := step(recovery.Disk{Node: m.ID, FS: observed, Directory: dataDirectory, KeyPrefix: keyspace.DefaultPrefix, Random: w.random}); err != nil {
+		if err := step(recovery.Disk{Node: m.ID, FS: observed, Directory: dataDirectory, KeyPrefix: keyspace.DefaultPrefix, Random: w.random, BootRecord: &m.bootRecord}); err != nil {
 			w.failTask(task, ruleRecovery, "node %d: %v", m.ID, err)
 		}
 		images = append(images, fs.CrashClone(vfs.CrashCloneCfg{}))
@@ -64,6 +64,11 @@ func (w *lossyWorkload) applyPlan(task *eventloop.Task, machines []*machine, pla
 			return errors.Join(recovery.CheckDirectory(disk), plan.Verify(), recovery.ApplyPlan(disk, plan))
 		})
 	}
+}
+
+// loseDisk gives the stopped machine m an empty disk.
+func (w *lossyWorkload) loseDisk(m *machine) {
+	w.lostDisks[m.verifiedDisk], m.verifiedDisk, m.fs = true, 0, vfs.NewCrashableMem()
 }
 
 // startRandomChanges returns during moves or a joint configuration.
@@ -136,7 +141,7 @@ func (w *lossyWorkload) loseAndRecoverCatalog(task *eventloop.Task, startChanges
 	w.random.Shuffle(len(storageNodes), func(i, j int) { storageNodes[i], storageNodes[j] = storageNodes[j], storageNodes[i] })
 	lostStorageCount, disks := drawElement(w.random, 0, 0, w.replicaCount/2, w.replicaCount-1), slices.Concat(coordinators, storageNodes)
 	for _, m := range slices.Concat(coordinators[w.random.IntN(2):], storageNodes[:lostStorageCount]) {
-		w.lostDisks[m.verifiedDisk], m.verifiedDisk, m.fs = true, 0, vfs.NewCrashableMem()
+		w.loseDisk(m)
 	}
 	if w.drawChance(0.3) {
 		w.applyPlan(task, disks[:w.random.IntN(len(disks))], w.buildPlan(task, disks)) // The operator abandons this plan.

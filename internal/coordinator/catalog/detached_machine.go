@@ -41,16 +41,27 @@ func (m *DetachedMachine) AdoptSeed(seed []byte) (hasDeletedKeys bool, err error
 	return false, errors.Join(batch.Commit(), batch.Close())
 }
 
-// ReadClusterID returns the cluster that disk belongs to, or zero.
-func ReadClusterID(disk *raftgroup.OfflineStore) (id uint64, err error) {
-	var joined membershipRecord
+func readMembership(disk *raftgroup.OfflineStore) (joined membershipRecord, err error) {
 	if data := disk.GetValue(membershipKey); data != nil {
 		err = decodeVersioned(data, &joined)
 	}
+	return joined, err
+}
+
+// ReadClusterID returns the cluster that disk belongs to, or zero.
+func ReadClusterID(disk *raftgroup.OfflineStore) (uint64, error) {
+	joined, err := readMembership(disk)
 	return joined.ClusterID, err
+}
+
+// ReadFormatVersion returns the highest format version that disk knows to be active, or zero.
+func ReadFormatVersion(disk *raftgroup.OfflineStore) (codec.Version, error) {
+	joined, err := readMembership(disk)
+	return joined.FormatVersion, err
 }
 
 // SetClusterID makes disk belong to the cluster id, in which version is active.
 func SetClusterID(disk *raftgroup.OfflineStore, id uint64, version codec.Version) {
+	disk.RaiseActiveVersion(version)
 	disk.SetValue(membershipKey, encodeVersioned(&membershipRecord{ClusterID: id, FormatVersion: version}))
 }

@@ -95,6 +95,26 @@ func listFillProblems(state *cluster.State, types []admin.Type) (problems []admi
 	return problems
 }
 
+// describeMissingSource returns a clause for a shard without a leader, or "" unless it was founded from another shard's replica.
+func describeMissingSource(state *cluster.State, shard domain.ShardID) string {
+	origin := state.FindOrigin(shard)
+	if origin == nil || origin.Source == 0 {
+		return ""
+	}
+	return fmt.Sprintf("; if it has had no leader since it replaced shard %d and the replica of node %d is lost, `kshard recover catalog` uses the other replicas of shard %[1]d",
+		origin.Shard, origin.Source.GetNode())
+}
+
+// describeRecoveryWait returns a clause for a shard without a leader, whose absent nodes are a minority, or "" if no recovery explains that.
+func describeRecoveryWait(state *cluster.State, shard domain.ShardID, absent []domain.NodeID) string {
+	clause := describeMissingSource(state, shard)
+	if slices.Sort(absent); shard != domain.CatalogShard && len(state.FormerClusterIDs) > 0 && len(absent) > 0 {
+		clause = fmt.Sprintf("; its first election after a catalog recovery also needs its longest log: start nodes %v, or run `kshard recover shard %d` if their disks are lost%s",
+			slices.Compact(absent), shard, clause)
+	}
+	return clause
+}
+
 // listSurvivors returns the replicas of shard that answer and have data, with the longest log first.
 func (c *adminController) listSurvivors(task *eventloop.Task, shard *cluster.Shard) []*wire.SurvivorReply {
 	survivors := make([]*wire.SurvivorReply, len(shard.Replicas))
@@ -116,7 +136,11 @@ func (c *adminController) listSurvivors(task *eventloop.Task, shard *cluster.Sha
 func (c *adminController) planRecovery(state *cluster.State, shard *cluster.Shard, survivors []*wire.SurvivorReply, request admin.RecoverShardRequest) (admin.ShardRecovery, wire.ReplicaLog, error) {
 	plan := admin.ShardRecovery{Spans: state.ListShardSpans(shard.ID)}
 	var survivorIDs []domain.ReplicaID
+	var holders []domain.NodeID
 	for _, survivor := range survivors {
+		if !request.IsEmpty && wire.CompareLogs(survivor.Log, survivors[0].Log) == 0 {
+			holders = append(holders, survivor.Log.ID.GetNode())
+		}
 		survivorIDs = append(survivorIDs, survivor.Log.ID)
 		plan.Survivors = append(plan.Survivors, admin.Survivor{Node: survivor.Log.ID.GetNode(), KeyCount: survivor.KeyCount, LastRevision: survivor.LastRevision})
 	}
@@ -131,7 +155,8 @@ func (c *adminController) planRecovery(state *cluster.State, shard *cluster.Shar
 		return plan, source.Log, fmt.Errorf("shard %d has a leader or a majority of its replicas, and repairs itself; see `kshard status`", shard.ID)
 	case request.IsEmpty:
 	case len(survivors) == 0:
-		return plan, source.Log, fmt.Errorf("no replica of shard %d with data answers; start one of the nodes %v, or pass --backup or --empty", shard.ID, plan.LostNodes)
+		return plan, source.Log, fmt.Errorf("no replica of shard %d with data answers; start one of the nodes %v, or pass --backup or --empty%s",
+			shard.ID, plan.LostNodes, describeMissingSource(state, shard.ID))
 	default:
 		source = survivors[0]
 	}
@@ -153,6 +178,6 @@ func (c *adminController) planRecovery(state *cluster.State, shard *cluster.Shar
 		}
 	}
 	var err error
-	plan.Nodes, err = placement.SelectSuccessorNodes(hosts, sourceHost, len(shard.ListVoters()))
+	plan.Nodes, err = placement.SelectSuccessorNodes(hosts, sourceHost, holders, len(shard.ListVoters()))
 	return plan, source.Log, err
 }

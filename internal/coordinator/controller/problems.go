@@ -36,7 +36,8 @@ func (r *statusReporter) listProblems(state *cluster.State, types []admin.Type) 
 				addProblem(&outages, "has no leader, so its requests stall; a majority of its nodes %v must run and reach each other; restart nodes %v, or run `kshard recover shard %d` if their disks are lost",
 					r.describeShard(shard).Replicas, down, shard.ID)
 			} else {
-				addProblem(&outages, "has no leader, so its requests stall; a majority of its nodes %v must run and reach each other", r.describeShard(shard).Replicas)
+				addProblem(&outages, "has no leader, so its requests stall; a majority of its nodes %v must run and reach each other%s",
+					r.describeShard(shard).Replicas, describeRecoveryWait(state, shard.ID, slices.Concat(lost, down)))
 			}
 			continue
 		}

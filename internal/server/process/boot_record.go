@@ -10,6 +10,7 @@ import (
 	"syscall"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/raftgroup"
 )
 
 const (
@@ -24,6 +25,15 @@ type bootRecord struct {
 	// file is that of disk, or nil before the first write.
 	file *os.File
 	disk domain.DiskID
+}
+
+// OpenBootRecord returns the record that this user's nodes keep on this machine, or nil if shared memory is unusable.
+func OpenBootRecord() raftgroup.BootRecord {
+	record, err := openBootRecord(sharedMemoryDirectory, bootIDPath)
+	if err != nil {
+		return nil
+	}
+	return record
 }
 
 // openBootRecord uses a private directory in parentDirectory, which other users may be able to write.

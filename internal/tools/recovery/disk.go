@@ -11,6 +11,7 @@
 package recovery
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -20,6 +21,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
@@ -49,8 +51,9 @@ type Disk struct {
 	// KeyPrefix must be the cluster's.
 	KeyPrefix string
 	Random    *rand.Rand
-	// GetFileIdentity must be the node's raftgroup.Options.GetFileIdentity.
+	// GetFileIdentity and BootRecord must be those of the node's raftgroup.Options.
 	GetFileIdentity func(path, anchorPath string) (string, error)
+	BootRecord      raftgroup.BootRecord
 }
 
 // Report describes one disk. It has the boundaries of spans, and no other key or value.
@@ -60,14 +63,17 @@ type Report struct {
 	Sequence  uint64        `json:"sequence"`
 	KeyPrefix string        `json:"key_prefix"`
 	// ClusterID is zero for a disk that has never joined a cluster.
-	ClusterID      uint64 `json:"cluster_id"`
-	CatalogVersion uint64 `json:"catalog_version"`
+	ClusterID      uint64        `json:"cluster_id"`
+	CatalogVersion uint64        `json:"catalog_version"`
+	FormatVersion  codec.Version `json:"format_version,omitempty"`
 	// PlannedClusterID differs from ClusterID if the node has not run since a plan was applied to the disk.
 	PlannedClusterID uint64 `json:"planned_cluster_id,omitempty"`
 	// PlannedRevision is the first revision of the last plan that was applied to the disk, or zero.
 	PlannedRevision domain.Revision `json:"planned_revision,omitempty"`
 	// WitnessedSequences holds the highest Sequence that the node has seen of each other disk.
 	WitnessedSequences map[domain.DiskID]uint64 `json:"witnessed_sequences,omitempty"`
+	// AcceptedRollbacks is Plan.Rollbacks of the last plan that was applied to the disk.
+	AcceptedRollbacks map[domain.DiskID]uint64 `json:"accepted_rollbacks,omitempty"`
 	// Catalog is nil unless the disk has an intact replica of it.
 	Catalog    *cluster.State     `json:"catalog,omitempty"`
 	Recoveries []cluster.Recovery `json:"recoveries,omitempty"`
@@ -82,12 +88,16 @@ type Replica struct {
 	IsDamaged  bool            `json:"is_damaged"`
 	// IsSuspect marks a replica that may lack entries which it has acknowledged.
 	IsSuspect bool `json:"is_suspect,omitempty"`
+	// IsCurrent marks a replica that is known to have every entry which it has acknowledged.
+	IsCurrent bool `json:"is_current,omitempty"`
+	// RequiredLog is that of the last plan that was applied to the disk; see raftgroup.RequiredLogs.
+	RequiredLog wire.ReplicaLog `json:"required_log,omitzero"`
 	replica.Summary
 }
 
 func (d Disk) useStore(use func(*raftgroup.OfflineStore) error) error {
 	store, err := raftgroup.OpenOfflineStore(d.Node, d.Random, raftgroup.Options{
-		FS: d.FS, Directory: d.Directory, GetFileIdentity: d.GetFileIdentity,
+		FS: d.FS, Directory: d.Directory, GetFileIdentity: d.GetFileIdentity, BootRecord: d.BootRecord,
 		NewPebbleOptions: func(domain.ShardID) *engine.Options {
 			options := mvcc.NewPebbleOptions(nil)
 			options.DisableAutomaticCompactions, options.L0StopWritesThreshold = true, 1<<30
@@ -127,7 +137,8 @@ func CheckDirectory(disk Disk) error {
 func InspectDisk(disk Disk) (Report, error) {
 	report := Report{Node: disk.Node, KeyPrefix: disk.KeyPrefix}
 	err := disk.useStore(func(store *raftgroup.OfflineStore) error {
-		var clusterErr, plannedErr, recoveriesErr error
+		var clusterErr, plannedErr, recoveriesErr, versionErr error
+		report.FormatVersion, versionErr = catalog.ReadFormatVersion(store)
 		report.Disk, report.Sequence = store.GetDisk()
 		report.CatalogVersion = store.GetCatalogVersion()
 		report.ClusterID, clusterErr = readLastActiveCluster(store)
@@ -136,16 +147,19 @@ func InspectDisk(disk Disk) (Report, error) {
 		applied, planErr := readAppliedPlan(store)
 		report.WitnessedSequences = store.GetWitnessedSequences()
 		if applied != nil {
-			report.PlannedRevision = applied.Revision
+			report.PlannedRevision, report.AcceptedRollbacks = applied.Revision, applied.Rollbacks
 			for id, sequence := range applied.Rollbacks {
 				report.WitnessedSequences[id] = max(report.WitnessedSequences[id], sequence)
 			}
 		}
 		visitErr := store.VisitReplicas(report.addReplica)
-		for index, described := range report.Replicas {
-			report.Replicas[index].IsSuspect = store.IsSuspectReplica(described.Log.ID)
+		requiredLogs, logsErr := store.ReadRequiredLogs()
+		for index := range report.Replicas {
+			described := &report.Replicas[index]
+			described.IsSuspect, described.RequiredLog = store.IsSuspectReplica(described.Log.ID), requiredLogs[described.Shard]
+			described.IsCurrent = store.IsDiskCurrent() && !described.IsSuspect && wire.CompareLogs(described.Log, described.RequiredLog) >= 0
 		}
-		return errors.Join(clusterErr, plannedErr, recoveriesErr, planErr, visitErr)
+		return errors.Join(clusterErr, plannedErr, recoveriesErr, versionErr, planErr, visitErr, logsErr)
 	})
 	return report, err
 }
@@ -199,6 +213,11 @@ func ApplyPlan(disk Disk, plan *Plan) error {
 		if err != nil {
 			return err
 		}
+		if version, err := catalog.ReadFormatVersion(store); err != nil || version > plan.State.FormatVersion {
+			return cmp.Or(err, fmt.Errorf("%q has format version %d, but the plan has %d; inspect all nodes again with this release, and build a new plan",
+				disk.Directory, version, plan.State.FormatVersion))
+		}
+		store.SetRequiredLogs(plan.RequiredLogs)
 		store.SetCatalogVersion(plan.State.Version)
 		store.RetainQuarantines()
 		for accepted := range plan.Rollbacks {

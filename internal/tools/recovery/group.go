@@ -27,7 +27,7 @@ func listGroups(reports []Report) []*group {
 	for _, report := range reports {
 		for _, replica := range report.Replicas {
 			if isRolledBack(report, reports) {
-				replica.IsSuspect, rollbacks[replica.Log.ID] = true, 1
+				replica.IsSuspect, replica.IsCurrent, rollbacks[replica.Log.ID] = true, false, 1
 			}
 			g := cmp.Or(groups[replica.Shard], &group{id: replica.Shard})
 			groups[g.id], g.replicas = g, append(g.replicas, replica)
@@ -43,16 +43,16 @@ func listGroups(reports []Report) []*group {
 	return slices.SortedFunc(maps.Values(groups), func(a, b *group) int { return cmp.Compare(a.id, b.id) })
 }
 
-// isRolledBack reports whether one of reports has seen a later state of the disk of report.
-func isRolledBack(report Report, reports []Report) bool {
-	return slices.ContainsFunc(reports, func(witness Report) bool { return witness.WitnessedSequences[report.Disk] > report.Sequence })
+// hasMajority reports whether best has every acknowledged write. That is unknown if an earlier plan saw a longer log.
+func (g *group) hasMajority() bool {
+	return g.hasMajorityOf(func(r Replica) bool { return !r.IsSuspect && wire.CompareLogs(g.best.Log, r.RequiredLog) >= 0 })
 }
 
-// hasMajority reports whether best has every acknowledged write.
-func (g *group) hasMajority() bool {
+// hasMajorityOf reports whether most voters are survivors that satisfy isCounted.
+func (g *group) hasMajorityOf(isCounted func(Replica) bool) bool {
 	var ids []domain.ReplicaID
 	for _, survivor := range g.survivors {
-		if !survivor.IsSuspect {
+		if isCounted(survivor) {
 			ids = append(ids, survivor.Log.ID)
 		}
 	}

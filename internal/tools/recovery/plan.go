@@ -16,6 +16,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
 	"github.com/rovana-cloud/kshard/internal/coordinator/controller/placement"
+	"github.com/rovana-cloud/kshard/internal/raftgroup"
 )
 
 const (
@@ -47,6 +48,8 @@ type Plan struct {
 	Rollbacks map[domain.DiskID]uint64 `json:"rollbacks,omitempty"`
 	// RefusedRollbacks holds the other rolled-back disks in the same way.
 	RefusedRollbacks map[domain.DiskID]uint64 `json:"refused_rollbacks,omitempty"`
+	// RequiredLogs names the shards that continue although a voter with a shorter log may be rolled back.
+	RequiredLogs raftgroup.RequiredLogs `json:"required_logs,omitempty"`
 	// Actions and Losses are sentences for the operator.
 	Actions []string `json:"actions"`
 	Losses  []string `json:"losses"`
@@ -92,7 +95,7 @@ func BuildPlan(reports []Report, options Options) (*Plan, error) {
 	if !slices.ContainsFunc(groups, func(g *group) bool { return len(g.survivors) > 0 }) {
 		return nil, errors.New("no report has a replica with data; pass the reports of the storage nodes, or restore a backup into a new cluster")
 	}
-	p := &planner{Plan: Plan{Sequences: map[domain.DiskID]uint64{}}, options: options}
+	p := &planner{Plan: Plan{Sequences: map[domain.DiskID]uint64{}, RequiredLogs: raftgroup.RequiredLogs{}}, options: options}
 	p.selectPreviousState(reports)
 	p.initializeState(reports)
 	if base := p.State.Sequencer.Base; base > cluster.MaxRevision/2 {
@@ -108,6 +111,7 @@ func BuildPlan(reports []Report, options Options) (*Plan, error) {
 			return nil, err
 		}
 	}
+	p.reportUnverifiedDisks(groups)
 	unowned := p.State.ListShardSpans(0)
 	if len(unowned) > 0 {
 		// The shard that owned them is unknown. A new ID stands for it.
@@ -224,7 +228,7 @@ func (p *planner) initializeState(reports []Report) {
 	previous, s := &p.previous, &p.State
 	*s = cluster.State{
 		ClusterID: cluster.DeriveClusterID(findLatestClusterID(reports), p.options.ClusterID, p.options.Time),
-		Version:   previous.Version, FormatVersion: codec.MaxVersion, KeyPrefix: p.options.KeyPrefix,
+		Version:   previous.Version, FormatVersion: p.selectFormatVersion(reports), KeyPrefix: p.options.KeyPrefix,
 		Settings: previous.Settings, Rules: previous.Rules, Recoveries: slices.Clone(previous.Recoveries), IngestID: previous.IngestID,
 		LastShardID: previous.LastShardID, LastReplicaSerial: previous.LastReplicaSerial, LastMoveID: previous.LastMoveID,
 		FormerClusterIDs: slices.Clone(previous.FormerClusterIDs),
@@ -251,6 +255,18 @@ func (p *planner) initializeState(reports []Report) {
 	s.Sequencer = cluster.Sequencer{Epoch: 1, Base: base, Ceiling: base + s.GetCeilingStep(), HasBounds: true}
 	s.ChecksumRevision = cmp.Or(previous.ChecksumRevision, base+1)
 	p.addAction("Revisions continue above %d. All watches and continue tokens expire.", base)
+}
+
+// selectFormatVersion keeps the active version, so that the nodes can still go back to the release before an upgrade.
+func (p *planner) selectFormatVersion(reports []Report) codec.Version {
+	version := p.previous.FormatVersion
+	for _, report := range reports {
+		version = max(version, report.FormatVersion)
+	}
+	if version < raftgroup.MinOfflineVersion {
+		p.addAction("Format version %d becomes active, so no node can go back to a release before v0.4.0.", raftgroup.MinOfflineVersion)
+	}
+	return max(version, raftgroup.MinOfflineVersion)
 }
 
 // findCatalogRevision returns the last known revision of the catalogs and earlier plans. A plan that all its disks
@@ -313,24 +329,6 @@ func (p *planner) foundShard(id domain.ShardID, nodes []domain.NodeID, spans []k
 	p.State.Shards, p.State.Routing = append(p.State.Shards, shard), assignSpans(p.State.Routing, spans, id)
 }
 
-// acceptRollbacks selects the rolled-back disks that have the longest log of a shard, or that the catalog needs for
-// its majority. A node sets any other one aside when it starts, unless an earlier plan may have accepted it.
-func (p *planner) acceptRollbacks(reports []Report, groups []*group) {
-	rolledBack := slices.DeleteFunc(slices.Clone(reports), func(r Report) bool { return !isRolledBack(r, reports) })
-	founders := p.State.FindShard(domain.CatalogShard).Founders
-	intact := slices.DeleteFunc(slices.Clone(founders), func(id domain.ReplicaID) bool { return hasReport(rolledBack, id.GetNode()) })
-	isRepeated := slices.ContainsFunc(reports, func(r Report) bool { return r.PlannedClusterID != 0 && r.PlannedClusterID != r.ClusterID })
-	p.Rollbacks, p.RefusedRollbacks = map[domain.DiskID]uint64{}, map[domain.DiskID]uint64{}
-	for _, report := range rolledBack {
-		if isRepeated || slices.ContainsFunc(groups, func(g *group) bool { return g.best.Log.ID.GetNode() == report.Node }) ||
-			2*len(intact) <= len(founders) && p.State.FindNode(report.Node).HasRole(cluster.RoleCoordinator) {
-			p.Rollbacks[report.Disk] = report.Sequence + 1
-		} else {
-			p.RefusedRollbacks[report.Disk] = report.Sequence + 1
-		}
-	}
-}
-
 // keepUnfinishedIngest keeps clients off a restore or an import that all shards, or one with a majority, are in, unless some
 // disk has seen its end.
 func (p *planner) keepUnfinishedIngest(groups []*group) {
@@ -369,6 +367,7 @@ func (p *planner) addGroup(g *group) error {
 	switch {
 	case isCurrent && !hasRollback && g.isSettled(spans):
 		p.keepGroup(g)
+		p.requireLongestLog(g)
 		return nil
 	case isCurrent && g.hasMajority():
 		p.addAction("Shard %d was in a move or a repair, or has a rolled-back replica. It continues as shard %d, with all its writes.", g.id, p.State.LastShardID+1)
@@ -403,14 +402,13 @@ func (p *planner) addSuccessor(g *group, spans []keyspace.Span) error {
 	if node := s.FindNode(source.ID); node != nil {
 		source.Zone = node.Zone
 	}
-	hosts := slices.Clone(p.hosts)
-	for index, host := range hosts {
-		// A replica with the same log also founds the successor, which then does not depend on one disk.
-		if slices.ContainsFunc(g.survivors, func(r Replica) bool { return r.Log.ID.GetNode() == host.ID && wire.CompareLogs(r.Log, g.best.Log) == 0 }) {
-			hosts[index].ReplicaCount = -1
+	var holders []domain.NodeID
+	for _, survivor := range g.survivors {
+		if wire.CompareLogs(survivor.Log, g.best.Log) == 0 {
+			holders = append(holders, survivor.Log.ID.GetNode())
 		}
 	}
-	nodes, err := placement.SelectSuccessorNodes(hosts, source, max(s.Settings.ReplicaCount, (len(g.best.Log.Voters)-1)|1))
+	nodes, err := placement.SelectSuccessorNodes(p.hosts, source, holders, max(s.Settings.ReplicaCount, (len(g.best.Log.Voters)-1)|1))
 	if err != nil {
 		return err
 	}

@@ -2,7 +2,6 @@ package recovery
 
 import (
 	"encoding/json"
-	"errors"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -11,9 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
-	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/replica"
 )
@@ -238,11 +237,49 @@ func TestUnwitnessedRollbackCannotOutvoteTheLongestLog(t *testing.T) {
 	reports[0].WitnessedSequences, reports[1].Replicas[0].Log.LastIndex = nil, 6
 	plan, err := BuildPlan(reports, options)
 	require.NoError(t, err)
-	var violation error
-	if plan.State.FindRecovery(1) == nil && !plan.MayLoseKeys {
-		violation = errors.New("the two shorter logs can elect a leader")
+	require.Equal(t, reports[1].Replicas[0].Log, plan.RequiredLogs[1])
+	require.Empty(t, plan.State.Recoveries, "a successor needs the space of a second copy")
+	require.Contains(t, strings.Join(plan.Actions, "\n"), "disks of nodes [2 3 4] are current")
+
+	reports[2].Replicas[0].IsCurrent, reports[3].Replicas[0].IsCurrent = true, true
+	plan, err = BuildPlan(reports, options)
+	require.NoError(t, err)
+	require.Empty(t, plan.RequiredLogs)
+	require.NotContains(t, strings.Join(plan.Actions, "\n"), "are current")
+}
+
+func TestLossOfTheRequiredLogIsReported(t *testing.T) {
+	for _, lastIndex := range []uint64{5, 6} {
+		reports, options := buildRollbackInput(5)
+		reports[0].WitnessedSequences, reports[1].Replicas[0].Log.LastIndex = nil, lastIndex
+		for _, report := range reports[1:] {
+			report.Replicas[0].RequiredLog = wire.ReplicaLog{LastIndex: 6, LastTerm: 2}
+		}
+		plan, err := BuildPlan(reports, options)
+		require.NoError(t, err)
+		require.Equal(t, lastIndex == 5, plan.MayLoseKeys)
 	}
-	knownissue.ExpectFailure(t, violation, "shorter logs can elect")
+}
+
+func TestRepeatedPlanAcceptsNoNeedlessRollback(t *testing.T) {
+	reports, options := buildRollbackInput(5)
+	reports[1].PlannedClusterID = 8
+	plan, err := BuildPlan(reports, options)
+	require.NoError(t, err)
+	require.Empty(t, plan.State.Recoveries)
+	require.Contains(t, plan.RefusedRollbacks, reports[3].Disk)
+}
+
+func TestPlanKeepsTheActiveFormatVersion(t *testing.T) {
+	for active, expected := range map[codec.Version]codec.Version{codec.Version3: codec.Version4, codec.Version4: codec.Version4, codec.Version5: codec.Version5} {
+		reports, options := buildInput(replica.Summary{OwnedSpans: allSpans})
+		reports[1].FormatVersion = active
+		plan, err := BuildPlan(reports, options)
+		require.NoError(t, err)
+		require.Equal(t, expected, plan.State.FormatVersion)
+		require.LessOrEqual(t, codec.FindJSONVersion(plan.State), expected)
+		require.Equal(t, active != expected, strings.Contains(strings.Join(plan.Actions, "\n"), "becomes active"))
+	}
 }
 
 func TestRepeatedPlanStillKnowsOfARollback(t *testing.T) {

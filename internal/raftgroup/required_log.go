@@ -1,0 +1,44 @@
+package raftgroup
+
+import (
+	"encoding/json"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+)
+
+// requiredLogsKey holds RequiredLogs as JSON. Only a recovery of the catalog writes it.
+const requiredLogsKey = "replication/required-logs"
+
+// RequiredLogs holds the shortest log with which a replica of each shard may become its leader. The lost witnesses
+// may have known that a shorter one was rolled back. Every entry of a later leader satisfies the requirement.
+type RequiredLogs map[domain.ShardID]wire.ReplicaLog
+
+func (h *Host) readRequiredLogs() (logs RequiredLogs, err error) {
+	if data := h.GetValue(requiredLogsKey); data != nil {
+		err = json.Unmarshal(data, &logs)
+	}
+	return logs, err
+}
+
+// ReadRequiredLogs returns the committed value of SetRequiredLogs.
+func (s *OfflineStore) ReadRequiredLogs() (RequiredLogs, error) { return s.host.readRequiredLogs() }
+
+// SetRequiredLogs replaces the requirements of all shards.
+func (s *OfflineStore) SetRequiredLogs(logs RequiredLogs) {
+	encoded, _ := json.Marshal(logs) // numbers always encode
+	s.SetValue(requiredLogsKey, encoded)
+}
+
+func (g *Group) hasRequiredLog() bool {
+	logs, err := g.host.readRequiredLogs()
+	return err == nil && wire.CompareLogs(g.host.describeLog(g.ID, nil), logs[g.Shard]) >= 0
+}
+
+// checkRequiredLog reports whether the replica may receive message. Without its required log it wins no pre-vote.
+// It still requests them, since a damaged peer finds the source of its rebuild that way.
+func (g *Group) checkRequiredLog(message *raftMessage) bool {
+	return raftpb.MessageType(message.Type) != raftpb.MsgPreVoteResp || message.Reject || g.hasRequiredLog()
+}

@@ -1,0 +1,62 @@
+package recovery
+
+import (
+	"slices"
+
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+)
+
+// isRolledBack reports whether one of reports has seen a later state of the disk of report.
+func isRolledBack(report Report, reports []Report) bool {
+	return slices.ContainsFunc(reports, func(witness Report) bool { return witness.WitnessedSequences[report.Disk] > report.Sequence })
+}
+
+// acceptRollbacks selects the rolled-back disks that have the longest log of a shard, that the catalog needs for
+// its majority, or that an earlier plan has accepted. A node sets any other one aside when it starts.
+func (p *planner) acceptRollbacks(reports []Report, groups []*group) {
+	rolledBack := slices.DeleteFunc(slices.Clone(reports), func(r Report) bool { return !isRolledBack(r, reports) })
+	founders := p.State.FindShard(domain.CatalogShard).Founders
+	intact := slices.DeleteFunc(slices.Clone(founders), func(id domain.ReplicaID) bool { return hasReport(rolledBack, id.GetNode()) })
+	p.Rollbacks, p.RefusedRollbacks = map[domain.DiskID]uint64{}, map[domain.DiskID]uint64{}
+	for _, report := range rolledBack {
+		wasAccepted := slices.ContainsFunc(reports, func(r Report) bool { return r.AcceptedRollbacks[report.Disk] > report.Sequence })
+		if wasAccepted || slices.ContainsFunc(groups, func(g *group) bool { return g.best.Log.ID.GetNode() == report.Node }) ||
+			2*len(intact) <= len(founders) && p.State.FindNode(report.Node).HasRole(cluster.RoleCoordinator) {
+			p.Rollbacks[report.Disk] = report.Sequence + 1
+		} else {
+			p.RefusedRollbacks[report.Disk] = report.Sequence + 1
+		}
+	}
+}
+
+// requireLongestLog keeps the voters of g from electing a shorter log than their longest, unless each shorter one is
+// known to be current. Its disk may have lost entries of which only the lost coordinators had a mark.
+func (p *planner) requireLongestLog(g *group) {
+	voters := slices.DeleteFunc(slices.Clone(g.survivors), func(r Replica) bool { return !slices.Contains(g.best.Log.Voters, r.Log.ID) })
+	longest := slices.MaxFunc(voters, func(a, b Replica) int { return wire.CompareLogs(a.Log, b.Log) }).Log
+	if slices.ContainsFunc(g.replicas, func(r Replica) bool { return !r.IsCurrent && wire.CompareLogs(r.Log, longest) < 0 }) {
+		p.RequiredLogs[g.id] = longest
+		p.addAction("Shard %d elects only a replica with its longest log, such as that of node %d.", g.id, longest.ID.GetNode())
+	}
+}
+
+// reportUnverifiedDisks names the disks whose age decides whether a shard with a majority has all its writes.
+func (p *planner) reportUnverifiedDisks(groups []*group) {
+	var nodes []domain.NodeID
+	for _, g := range groups {
+		if !g.hasMajority() || g.hasMajorityOf(func(r Replica) bool { return r.IsCurrent }) {
+			continue
+		}
+		for _, survivor := range g.survivors {
+			if !survivor.IsCurrent {
+				nodes = append(nodes, survivor.Log.ID.GetNode())
+			}
+		}
+	}
+	if slices.Sort(nodes); len(nodes) > 0 {
+		p.addAction("No record shows that the disks of nodes %v are current. If they are restored snapshots, a later write is lost unless another inspected disk has it.",
+			slices.Compact(nodes))
+	}
+}
