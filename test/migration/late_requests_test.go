@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 
 	"github.com/rovana-cloud/kshard/test/harness"
@@ -48,15 +47,10 @@ func TestLateRequestsOfRestoreHaveNoEffect(t *testing.T) {
 	for flags, backend := range map[string]string{"--to-etcd --allow-lower-revisions": harness.StartEtcd(t), "--prefix=/": cluster.Endpoints[0]} {
 		t.Run(flags, func(t *testing.T) {
 			client := harness.NewClient(t, []string{backend})
-			deleteAllKeys := func() (deletedCount int64) {
-				response, err := client.Delete(harness.NewContext(t), "\x00", clientv3.WithFromKey())
-				require.NoError(t, err)
-				return response.Deleted
-			}
-			deleteAllKeys()
+			deleteAllObjects(t, client)
 			endpoint, replayWrites := startRecordingProxy(t, backend)
 			require.Zero(t, startSubcommand(t, []string{endpoint}, append([]string{"restore", path}, strings.Fields(flags)...)...).WaitForExit(t))
-			require.EqualValues(t, 1, deleteAllKeys())
+			require.EqualValues(t, 1, deleteAllObjects(t, client))
 			replayWrites()
 			require.Empty(t, listObjects(t, client, 0))
 		})

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -27,14 +28,23 @@ func (rawCodec) Unmarshal(data []byte, message any) error {
 
 // startProxy forwards gRPC calls to backend, and passes each request message through rewriteRequest.
 func startProxy(t *testing.T, backend *grpc.ClientConn, rewriteRequest func(method string, request []byte) []byte) (endpoint string) {
+	return startFilteringProxy(t, backend, rewriteRequest, func(string, []byte) error { return nil })
+}
+
+// startFilteringProxy also passes the latest request to checkResponse before each response. An error replaces the response.
+func startFilteringProxy(
+	t *testing.T, backend *grpc.ClientConn, rewriteRequest func(method string, request []byte) []byte, checkResponse func(method string, request []byte) error,
+) (endpoint string) {
 	server := grpc.NewServer(grpc.ForceServerCodec(rawCodec{}), grpc.UnknownServiceHandler(func(_ any, incoming grpc.ServerStream) error {
 		method, _ := grpc.MethodFromServerStream(incoming)
 		outgoing, err := backend.NewStream(incoming.Context(), &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method, grpc.ForceCodec(rawCodec{}))
 		if err != nil {
 			return err
 		}
+		var latestRequest atomic.Value
 		go func() {
 			for request := []byte(nil); incoming.RecvMsg(&request) == nil; {
+				latestRequest.Store(request)
 				_ = outgoing.SendMsg(new(rewriteRequest(method, request))) // RecvMsg returns the error.
 			}
 			_ = outgoing.CloseSend()
@@ -43,7 +53,10 @@ func startProxy(t *testing.T, backend *grpc.ClientConn, rewriteRequest func(meth
 			if err = outgoing.RecvMsg(&response); errors.Is(err, io.EOF) {
 				return nil
 			} else if err == nil {
-				err = incoming.SendMsg(&response)
+				request, _ := latestRequest.Load().([]byte)
+				if err = checkResponse(method, request); err == nil {
+					err = incoming.SendMsg(&response)
+				}
 			}
 		}
 		return err
