@@ -11,7 +11,7 @@ SIMULATED_PACKAGES := ./cmd/kshard-sim $(addprefix ./internal/,coordinator/catal
 # Their results are never cached: go test cannot see that they depend on bin/kshard.
 CLUSTER_TEST := go -C test test -count=1 -p 1 -timeout 30m $(TEST_FLAGS)
 
-.PHONY: build demo test simulate simulation-coverage e2e e2e-accidents e2e-faults e2e-isolation e2e-others lint tools compare compare-wide bin/compare.test
+.PHONY: build demo test simulate simulation-coverage e2e e2e-accidents e2e-faults e2e-isolation e2e-migration e2e-others lint tools compare compare-wide bin/compare.test
 
 # Builds bin/kshard and bin/kshard-bench.
 build:
@@ -40,7 +40,7 @@ simulation-coverage:
 
 # Runs the packages under test/ that `make test` does not. Needs `make tools`.
 # The parts are separate targets, so that CI can run them on separate CPUs.
-e2e: e2e-accidents e2e-faults e2e-isolation e2e-others
+e2e: e2e-accidents e2e-faults e2e-isolation e2e-migration e2e-others
 
 e2e-accidents:
 	$(CLUSTER_TEST) -run '^TestAccidents$$' ./faults
@@ -51,8 +51,11 @@ e2e-faults:
 e2e-isolation:
 	$(CLUSTER_TEST) ./isolation
 
+e2e-migration:
+	$(CLUSTER_TEST) ./migration
+
 e2e-others:
-	$(CLUSTER_TEST) $$(go -C test list ./... | grep -vxF "$$(go -C test list ./faults ./isolation $(GO_ONLY_PACKAGES))")
+	$(CLUSTER_TEST) $$(go -C test list ./... | grep -vxF "$$(go -C test list ./faults ./isolation ./migration $(GO_ONLY_PACKAGES))")
 
 # Checks both modules, the scripts and the alert rules. Needs `make tools`.
 lint:

@@ -37,7 +37,7 @@ reach it through "kshard move", a placement rule or the balancer.`,
 	request := admin.AddShardRequest{Token: rand.Uint64() | 1}
 	flags := addGoalFlags(command)
 	nodes := command.Flags().StringSlice("nodes", nil, "IDs of the storage nodes that host the replicas")
-	command.Flags().IntVar(&request.ReplicaCount, "replicas", 0, "number of replicas, 3 or 5 (default: the cluster's setting)")
+	command.Flags().IntVar(&request.ReplicaCount, "replicas", 0, "number of replicas, 3 or 5 (default: the cluster's setting, which may be 1)")
 	command.MarkFlagsMutuallyExclusive("nodes", "replicas")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		if request.Nodes, err = parseIDs[domain.NodeID]("--nodes", *nodes...); err != nil {
