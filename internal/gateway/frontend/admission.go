@@ -50,7 +50,7 @@ func (h *handler) admitEarly(stream *grpcserver.Stream, kind callKind, method st
 	origin := callOrigin{kind, method, h.keys.copyKey(key), stream.GetConnectionID()}
 	cost := getRequestCost(len(message))
 	h.actionBytes -= cost
-	if h.earlyCharge = f.pending.tryAcquire(f.findFlow(&origin), cost); h.earlyCharge.cost > 0 {
+	if h.earlyCharge = f.pending.tryAcquire(f.findFlow(&origin), origin.key, cost); h.earlyCharge.cost > 0 {
 		return true
 	}
 	stream.Refuse(overloadRefusal)

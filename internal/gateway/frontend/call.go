@@ -57,9 +57,9 @@ func (c *call) tryAdmit() bool {
 		c.charge, c.large.charge = c.large.charge, charge{}
 	case c.charge.cost > 0: // The worker has admitted it.
 	case f.pending.getUnattributedHeadroom() <= 0:
-		c.charge = f.pending.tryAcquire(f.findFlow(&c.origin), c.cost)
+		c.charge = f.pending.tryAcquire(f.findFlow(&c.origin), c.origin.key, c.cost)
 	default:
-		c.charge = f.pending.acquire(flowID{}, c.cost)
+		c.charge = f.pending.acquire(charge{cost: c.cost})
 	}
 	if c.charge.cost > 0 {
 		return true

@@ -89,7 +89,7 @@ func newHandler(f *Frontend) *handler {
 // rejectCall answers a request that is invalid or unsupported.
 func (h *handler) rejectCall(stream *grpcserver.Stream, err error) {
 	h.frontend.rejectedCount.Add(1)
-	h.frontend.pending.addUsage(h.earlyCharge.flow, -h.earlyCharge.cost)
+	h.frontend.pending.addUsage(h.earlyCharge, -h.earlyCharge.cost)
 	h.earlyCharge = charge{}
 	stream.Finish(nil, err)
 }

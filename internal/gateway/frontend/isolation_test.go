@@ -18,6 +18,8 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
+const floodCallCount = 1000
+
 func TestLongKeyIsAbsentAndEndsNoOtherWatch(t *testing.T) {
 	f := startFixture(t, Options{})
 	longestKey := podKey + strings.Repeat("k", MaxKeyBytes-len(podKey))
@@ -70,6 +72,31 @@ func TestFloodInOneNamespaceLeavesMemoryForOthersOnItsConnection(t *testing.T) {
 	f.waitUntil(t, func() bool { return len(f.store.heldReads)+len(results) == callCount })
 	f.runOnLoop(f.answerHeldReads)
 	group.Wait()
+}
+
+// readBesideFlood fills the quota of a namespace with reads of floodKeyCount keys, and returns the result of a read of another key there.
+func readBesideFlood(t *testing.T, floodKeyCount int) error {
+	f := startFixture(t, Options{Memory: flowcontrol.NewBudget(floodCallCount * callOverheadBytes)})
+	floodResults, otherResult := make(chan error, floodCallCount), make(chan error, 1)
+	var group sync.WaitGroup
+	for index := range floodCallCount {
+		group.Go(func() {
+			floodResults <- getError(f.client.Get(f.ctx, fmt.Sprint(deadPrefix, "shared/flood-", index%floodKeyCount)))
+		})
+	}
+	f.waitUntil(t, func() bool { return len(f.store.heldReads)+len(floodResults) == floodCallCount })
+	assert.NotEmpty(t, floodResults, "refusals of the flood")
+	group.Go(func() { otherResult <- getError(f.client.Get(f.ctx, deadPrefix+"shared/other")) })
+	f.waitUntil(t, func() bool { return len(f.store.heldReads)+len(floodResults)+len(otherResult) == floodCallCount+1 })
+	f.runOnLoop(f.answerHeldReads)
+	group.Wait()
+	return <-otherResult
+}
+
+func TestFloodOfFewKeysLeavesMemoryForOtherKeysOfItsNamespace(t *testing.T) {
+	for _, floodKeyCount := range []int{1, 20} {
+		require.NoError(t, readBesideFlood(t, floodKeyCount), "floodKeyCount %d", floodKeyCount)
+	}
 }
 
 func TestFloodOfManyNamespacesIsCountedAndLeavesMemoryForAnother(t *testing.T) {

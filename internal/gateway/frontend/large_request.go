@@ -36,6 +36,7 @@ type largeRequest struct {
 	frontend          *Frontend
 	stream            *grpcserver.Stream
 	flow, waitingFlow flowID
+	key               string
 	cost              int64
 	item              *flowcontrol.Item[flowID, *largeRequest]
 	timer             *eventloop.Timer
@@ -54,7 +55,7 @@ type largeRequest struct {
 func (h *handler) newAdmitFunction(path string, findKey func(prefix []byte) []byte) func(*grpcserver.Stream, []byte, int) {
 	return func(stream *grpcserver.Stream, prefix []byte, size int) {
 		origin := callOrigin{kindLarge, path, convertKey(findKey(prefix)), stream.GetConnectionID()}
-		r := &largeRequest{frontend: h.frontend, stream: stream, flow: h.frontend.findFlow(&origin), cost: getRequestCost(size), receiveTime: h.getBatchTime()}
+		r := &largeRequest{frontend: h.frontend, stream: stream, key: origin.key, flow: h.frontend.findFlow(&origin), cost: getRequestCost(size), receiveTime: h.getBatchTime()}
 		origin.kind, r.isFromProxy = kindAwaitingMemory, stream.IsFromProxy()
 		r.waitingFlow, r.upload = h.frontend.findFlow(&origin), uploadKey{r.flow.pool, origin.connection}
 		stream.State, stream.OnClose = r, func() { h.runOnLoop(r.close) }
@@ -64,7 +65,7 @@ func (h *handler) newAdmitFunction(path string, findKey func(prefix []byte) []by
 
 func (r *largeRequest) start() {
 	f := r.frontend
-	r.charge = f.pending.tryAcquire(r.waitingFlow, getRequestCost(grpcserver.MaxSmallMessageSize))
+	r.charge = f.pending.tryAcquire(r.waitingFlow, r.key, getRequestCost(grpcserver.MaxSmallMessageSize))
 	if r.charge.cost == 0 {
 		r.refuse()
 		return
@@ -121,7 +122,7 @@ func (f *Frontend) admitLargeRequests() {
 	for {
 		hasStarvedFlow := false
 		item := l.waiting.FindFirst(func(r *largeRequest) bool {
-			isIdleFlow := l.isIdleFlow(r.flow)
+			isIdleFlow := l.isIdle(r.flow.flow)
 			// A proxy also sends the requests that wait, so the limit would save no memory.
 			canUpload := r.isFromProxy || l.uploadBytes[r.upload] <= l.getMaxUploadBytes(isIdleFlow)
 			// A client gains nothing if the uploads that it waits for end.
@@ -135,7 +136,7 @@ func (f *Frontend) admitLargeRequests() {
 		r := l.waiting.Serve(item)
 		r.timer.Stop()
 		l.release(&r.charge)
-		r.charge, r.isUploading = l.acquire(r.flow, r.cost), true
+		r.charge, r.isUploading = l.acquire(charge{flow: r.flow, cost: r.cost}), true
 		flowcontrol.AddUsage(l.uploadBytes, r.upload, r.cost)
 		r.stream.ResumeInput()
 		f.scheduleFlush()

@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"hash/maphash"
 	"sync"
 	"sync/atomic"
 
@@ -57,7 +58,7 @@ type pendingLimiter struct {
 	// and which does not wait for the uploads of its own client.
 	hasStarvedFlow atomic.Bool
 
-	// mutex guards usedBytes, which has the positive usage of each flowID.pool and flowID.flow.
+	// mutex guards usedBytes, which has the positive usage of each flowID.pool, flowID.flow and charge.key.
 	mutex     sync.Mutex
 	usedBytes map[uint64]int64
 
@@ -71,6 +72,8 @@ type pendingLimiter struct {
 // charge is memory that a call holds. The zero value holds none.
 type charge struct {
 	flow flowID
+	// key is the hash of the call's flow and key, or 0 if the call does not count for its key.
+	key  uint64
 	cost int64
 }
 
@@ -79,14 +82,20 @@ func (l *pendingLimiter) getUnattributedHeadroom() int64 {
 	return l.root.GetLimit()/unattributedDivisor - l.root.GetUsed() + l.attributedBytes.Load()
 }
 
-// tryAcquire returns the zero value if cost exceeds the share of flow. It is safe on any goroutine.
-func (l *pendingLimiter) tryAcquire(flow flowID, cost int64) charge {
+// tryAcquire returns the zero value if cost exceeds the share of flow. The calls whose key already has one in
+// flow form a second flow, so that a flood of few keys leaves memory for the other keys. It is safe on any goroutine.
+func (l *pendingLimiter) tryAcquire(flow flowID, key string, cost int64) charge {
 	if l.getUnattributedHeadroom() > 0 {
-		flow = flowID{}
-	} else if !l.hasHeadroom(flow, cost) {
+		return l.acquire(charge{cost: cost})
+	}
+	keyHash := flow.flow ^ maphash.String(flowSeed, key)
+	if !l.isIdle(keyHash) {
+		flow.flow = ^flow.flow
+	}
+	if !l.hasHeadroom(flow, cost) {
 		return charge{}
 	}
-	return l.acquire(flow, cost)
+	return l.acquire(charge{flow, keyHash, cost})
 }
 
 // hasHeadroom is true for the first call of a pool, so that a waiting request always awaits a release. A light
@@ -100,26 +109,30 @@ func (l *pendingLimiter) hasHeadroom(flow flowID, cost int64) bool {
 	return poolBytes == 0 || flowBytes+cost <= max(int64(flowShare*(float64(flowBytes)+poolHeadroom)), (freeBytes-poolBytes)/lightFlowDivisor)
 }
 
-func (l *pendingLimiter) isIdleFlow(flow flowID) bool {
+// isIdle reports whether usedBytes has no entry for hash.
+func (l *pendingLimiter) isIdle(hash uint64) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.usedBytes[flow.flow] == 0
+	return l.usedBytes[hash] == 0
 }
 
-func (l *pendingLimiter) acquire(flow flowID, cost int64) charge {
-	l.addUsage(flow, cost)
-	return charge{flow, cost}
+func (l *pendingLimiter) acquire(held charge) charge {
+	l.addUsage(held, held.cost)
+	return held
 }
 
-func (l *pendingLimiter) addUsage(flow flowID, cost int64) {
-	if l.root.Add(cost); flow == (flowID{}) {
+func (l *pendingLimiter) addUsage(held charge, cost int64) {
+	if l.root.Add(cost); held.flow == (flowID{}) {
 		return
 	}
 	l.attributedBytes.Add(cost)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	flowcontrol.AddUsage(l.usedBytes, flow.pool, cost)
-	flowcontrol.AddUsage(l.usedBytes, flow.flow, cost)
+	flowcontrol.AddUsage(l.usedBytes, held.flow.pool, cost)
+	flowcontrol.AddUsage(l.usedBytes, held.flow.flow, cost)
+	if held.key != 0 {
+		flowcontrol.AddUsage(l.usedBytes, held.key, cost)
+	}
 }
 
 // release ends held and sets it to zero. It belongs to the loop.
@@ -127,7 +140,7 @@ func (l *pendingLimiter) release(held *charge) {
 	if held.cost == 0 {
 		return
 	}
-	l.addUsage(held.flow, -held.cost)
+	l.addUsage(*held, -held.cost)
 	if held.cost > getRequestCost(grpcserver.MaxSmallMessageSize) {
 		l.scheduleDispatch()
 	}
