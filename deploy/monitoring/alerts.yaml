@@ -351,12 +351,11 @@ groups:
           summary: A move has been under way for an hour, and none has finished.
           action: Check its progress in kshard status. Raise move_bytes_per_second, or cancel it.
       - alert: KshardMemoryAboveLimit
-        expr: process_resident_memory_bytes > 1.2 * kshard_memory_limit_bytes
-        for: 10m
+        expr: process_resident_memory_bytes > kshard_memory_limit_bytes
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} uses more memory than its --memory-limit."
-          action: Raise the limit, or give the node fewer replicas.
+          action: Unset GOMEMLIMIT and GOGC. Otherwise raise the limit, or give the node fewer replicas.
       - alert: KshardBackupIsOld
         expr: time() - max by (job) (kshard_last_backup_timestamp_seconds) > 25 * 3600
         for: 30m

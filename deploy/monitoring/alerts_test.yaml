@@ -200,3 +200,17 @@ tests:
               summary: Lists and watches wait for 2 of the replicas.
               affected: shard 1 on s3, shard 2 on s3
               action: Check each node's disk and its connection to the shard's leader.
+
+  - name: one sample above the memory limit
+    interval: 1m
+    input_series:
+      - {series: 'kshard_cluster_problems{job="kshard"}', values: 0x40}
+      - {series: 'kshard_memory_limit_bytes{job="kshard",instance="g2"}', values: 1000x40}
+      - {series: 'process_resident_memory_bytes{job="kshard",instance="g2"}', values: 1000x19 1001 1000x19}
+    promql_expr_test:
+      - expr: *fired
+        eval_time: 19m
+        exp_samples: []
+      - expr: *fired
+        eval_time: 20m
+        exp_samples: [{labels: '{alertname="KshardMemoryAboveLimit"}', value: 1}]
