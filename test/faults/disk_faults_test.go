@@ -89,7 +89,7 @@ func TestStalledDiskTransfersAndStopsThatReplica(t *testing.T) {
 		defer victim.disk.unblockWrites()
 		c.waitForLeader(1, victim)
 		c.waitForWrites(config)
-		if isFullSize() { // The node halts after a minute.
+		if harness.IsFullSize() { // The node halts after a minute.
 			victim.waitForLog("node halted", 1)
 			victim.disk.unblockWrites()
 			victim.requireHalt("stalled")

@@ -88,10 +88,8 @@ func skipUnlessIsolated(t testing.TB) {
 	}
 }
 
-func isFullSize() bool { return os.Getenv("KSHARD_TEST_FULL_SIZE") != "" }
-
 func selectSize[T any](reduced, full T) T {
-	if isFullSize() {
+	if harness.IsFullSize() {
 		return full
 	}
 	return reduced

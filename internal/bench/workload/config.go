@@ -105,11 +105,16 @@ type Config struct {
 	ChurnWorkers int
 	// FullListType is a type that one client lists repeatedly in full.
 	FullListType string
+	// FullListPageSize replaces PageSize for those lists, unless it is 0.
+	FullListPageSize int
 	// At RestartAt after the start of the load, every watch stream is dropped. It resumes
 	// on another endpoint after RestartDowntime. 0 disables this.
 	RestartAt, RestartDowntime time.Duration
 	// At StormAt after the start of the load, every watch relists. 0 disables this.
 	StormAt time.Duration
+	// StormAwaitsExpiry makes the store cause that storm: the watches are disconnected until StormAt, and
+	// the load starts when the store has compacted a change in the range of each. Duration limits that wait.
+	StormAwaitsExpiry bool
 
 	// HistoryDirectory keeps the history. If it is empty, a temporary directory is used
 	// and is kept only after a violation.
@@ -139,6 +144,9 @@ type Config struct {
 	// OnExpiry, if not nil, is called concurrently when a list or a watch fails because revision is
 	// compacted. It must not block.
 	OnExpiry func(revision int64)
+	// OnStormEnd, if not nil, is called when all watches are current after the storm, or the load has
+	// ended. It must not block.
+	OnStormEnd func()
 }
 
 // NewConfig returns the reference load with its objects and rates multiplied by scale.

@@ -198,8 +198,14 @@ func (c *compactor) tryCompaction() error {
 	if c.version++; revision == 0 {
 		return nil
 	}
-	metrics.StoreMax(&c.store.cluster.compactRevision, revision)
-	if _, err = c.store.client.Invoke(etcdconn.MethodCompact, etcdconn.EncodeCompact(revision), timeout); isCompacted(err) {
+	return c.runner.invokeCompact(c.store, revision)
+}
+
+// invokeCompact requests a compaction to revision. A higher compaction revision is no error.
+func (r *runner) invokeCompact(store *store, revision int64) error {
+	metrics.StoreMax(&store.cluster.compactRevision, revision)
+	_, err := store.client.Invoke(etcdconn.MethodCompact, etcdconn.EncodeCompact(revision), r.config.RequestTimeout)
+	if isCompacted(err) {
 		return nil
 	}
 	return err

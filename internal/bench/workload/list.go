@@ -104,6 +104,9 @@ func (r *runner) listRange(ctx context.Context, kind operation, store *store, bo
 
 func (r *runner) listPages(ctx context.Context, kind operation, store *store, bounds keyRange) (result ListResult, err error) {
 	request := etcdconn.RangeRequest{Limit: int64(r.config.PageSize)}
+	if kind == operationFullList && r.config.FullListPageSize > 0 {
+		request.Limit = int64(r.config.FullListPageSize)
+	}
 	isStream := r.config.RangeStream && bounds.end != nil
 	if isStream {
 		request.Limit = 0
@@ -133,7 +136,7 @@ func (r *runner) listPages(ctx context.Context, kind operation, store *store, bo
 			r.statistics.recordOperation(operationPage, bounds.Type, start, end, nil)
 		}
 		result.Revision = page.GetRevision()
-		if result.PageCount == 0 || len(page.Objects) == r.config.PageSize {
+		if result.PageCount == 0 || len(page.Objects) == int(request.Limit) {
 			result.LastPageMS = metrics.ConvertToMilliseconds(end - start)
 		}
 		result.ObjectCount += len(page.Objects)

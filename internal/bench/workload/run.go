@@ -126,6 +126,11 @@ func (r *runner) executePhases(ctx context.Context) error {
 		return err
 	}
 	r.startWatches(ctx, relistCtx)
+	if r.config.StormAwaitsExpiry {
+		if err := r.expireWatches(ctx); err != nil {
+			return fmt.Errorf("expire the watches: %w", err)
+		}
+	}
 	etcdconn.WaitForDelay(ctx, r.config.StartDelay-r.getTime())
 	r.applyLoad(ctx)
 

@@ -24,7 +24,12 @@ func (r *runner) startScenarios(ctx context.Context) {
 		startAt(config.RestartAt, func() { r.watchSet.disruptWatches(ctx, config.RestartDowntime, &r.statistics.restartRecovery, false) })
 	}
 	if config.StormAt > 0 {
-		startAt(config.StormAt, func() { r.watchSet.disruptWatches(ctx, 0, &r.statistics.stormRecovery, true) })
+		startAt(config.StormAt, func() {
+			r.watchSet.disruptWatches(ctx, 0, &r.statistics.stormRecovery, !config.StormAwaitsExpiry)
+			if config.OnStormEnd != nil {
+				config.OnStormEnd()
+			}
+		})
 	}
 	if config.FullListType != "" {
 		startAt(config.Warmup, func() { r.runFullLists(ctx) })

@@ -135,7 +135,7 @@ func (s *watchStream) relistLocked(w *watch) {
 	if w.isRelisting {
 		return
 	}
-	w.isRelisting = true
+	w.isRelisting, w.targetRevision = true, 0
 	s.recordClaimLocked(w)
 	r.statistics.relistCount.Add(1)
 	r.relists.Go(func() {
