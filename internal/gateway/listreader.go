@@ -79,7 +79,9 @@ func (r *listReader) readKeys(task *eventloop.Task) error {
 			break
 		}
 		if r.mode != deliverWhole && len(r.keyValues) > 0 {
-			r.flush(task, false)
+			if err := r.flush(task, false); err != nil {
+				return err
+			}
 		}
 		r.refillSegments()
 		readNext := r.readPage
@@ -91,8 +93,7 @@ func (r *listReader) readKeys(task *eventloop.Task) error {
 		}
 	}
 	r.cacheCounts()
-	r.flush(task, true)
-	return nil
+	return r.flush(task, true)
 }
 
 func (r *listReader) selectSnapshot(task *eventloop.Task) error {
@@ -122,7 +123,8 @@ func (r *listReader) checkCompaction() error {
 	if r.gateway.getState().FindFill(r.request.Span) != nil {
 		return errFilling
 	}
-	if state := r.gateway.getState(); r.snapshot < state.CompactRevision || state.IsReplacedRevision(r.request.Span, r.snapshot) {
+	if state := r.gateway.getState(); r.snapshot < max(state.CompactRevision, r.gateway.dependencies.Revisions.GetCompactRevision()) ||
+		state.IsReplacedRevision(r.request.Span, r.snapshot) {
 		return ErrCompacted
 	}
 	return nil
@@ -326,14 +328,18 @@ func (r *listReader) addPage(result scanResult) {
 }
 
 // flush delivers keyValues.
-func (r *listReader) flush(task *eventloop.Task, isLast bool) {
+func (r *listReader) flush(task *eventloop.Task, isLast bool) error {
 	if r.mode == deliverNothing {
 		r.keyValues = nil
 		r.account.releaseBuffered()
-		return
+		return nil
 	}
 	if r.headerRevision == 0 {
 		task.Wait(func(resolve func()) { r.resumeFlush = resolve })
+	}
+	// The read of headerRevision may have reported a compaction that the view lacks.
+	if !r.hasSentChunk && r.request.Revision > 0 && r.snapshot < r.gateway.dependencies.Revisions.GetCompactRevision() {
+		return ErrCompacted
 	}
 	chunk := &Chunk{
 		HeaderRevision: r.headerRevision, KeyValues: r.keyValues, Count: r.count,
@@ -344,4 +350,5 @@ func (r *listReader) flush(task *eventloop.Task, isLast bool) {
 	if isLast && len(chunk.KeyValues) > 0 {
 		r.gateway.cursors.recordResponse(r, chunk.KeyValues[len(chunk.KeyValues)-1].Key)
 	}
+	return nil
 }

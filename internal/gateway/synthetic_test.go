@@ -96,6 +96,8 @@ func (s *syntheticStore) GetOutageDuration(shard domain.ShardID) time.Duration {
 	return s.outageDuration
 }
 
+func (s *syntheticStore) GetCompactRevision() domain.Revision { return 0 }
+
 func (s *syntheticStore) GetKnownRevision() domain.Revision { return syntheticRevision }
 
 func (s *syntheticStore) FetchRevision(done func(domain.Revision)) {

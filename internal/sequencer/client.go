@@ -77,6 +77,7 @@ type Client struct {
 	// majorityLatency is a moving average of the time until a majority has replied.
 	majorityLatency time.Duration
 	knownRevision   domain.Revision
+	compactRevision domain.Revision
 	durations       measure.Histogram
 }
 
@@ -148,6 +149,10 @@ func (c *Client) Advance(floor domain.Revision, done func()) {
 
 // GetKnownRevision returns the highest result so far, or zero.
 func (c *Client) GetKnownRevision() domain.Revision { return c.knownRevision }
+
+// GetCompactRevision returns the highest compaction revision that a member has reported, or zero before codec.Version5.
+// Once an allocation has completed, it covers each compaction that a majority of the members knew at its start.
+func (c *Client) GetCompactRevision() domain.Revision { return c.compactRevision }
 
 func (c *Client) startSharedAllocation() {
 	c.isDue = c.collecting != nil && len(c.waiters) > 0
@@ -259,7 +264,7 @@ func (c *Client) handleReply(caller eventloop.Caller, reply *allocateReply) {
 	if reply.Epoch != c.epoch || index < 0 {
 		return
 	}
-	c.tick.reportedLoad = reply.getLoad()
+	c.tick.reportedLoad, c.compactRevision = reply.getLoad(), max(c.compactRevision, reply.CompactRevision)
 	if !caller.IsRelayed() {
 		c.loop.GetPeer(caller.Node).Direct.RecordReply(c.loop.GetTime() - reply.SendTime)
 	}

@@ -142,6 +142,7 @@ func (m *Member) handleAllocate(caller eventloop.Caller, request *allocateReques
 	}
 	m.load.addOperations(m.loop.GetTime(), caller.Node, request.Count+int64(len(request.ReadKeys)))
 	reply.setLoad(m.load.last)
+	reply.CompactRevision = m.view.GetState().CompactRevision
 	if m.recordClaims(request.Claims) {
 		reply.Attester = m.incarnation
 	}

@@ -67,6 +67,8 @@ type allocateReply struct {
 	Bounds []domain.Revision
 	// OperationRate is load.OperationRate.
 	OperationRate int64
+	// CompactRevision is that of the member's view.
+	CompactRevision domain.Revision
 }
 
 // Code implements codec.Coder.
@@ -83,6 +85,9 @@ func (m *allocateReply) Code(c *codec.Codec) {
 	}
 	if c.HasVersion(codec.Version4) {
 		codec.CodeInt(c, &m.OperationRate)
+	}
+	if c.HasVersion(codec.Version5) {
+		codec.CodeInt(c, &m.CompactRevision)
 	}
 }
 

@@ -51,12 +51,17 @@ func (*relayRequest) GetKind() wire.Kind { return 65 }
 type relayReply struct {
 	Last         domain.Revision
 	Attestations attestations
+	// CompactRevision is the result of the relay's GetCompactRevision.
+	CompactRevision domain.Revision
 }
 
 // Code implements codec.Coder.
 func (m *relayReply) Code(c *codec.Codec) {
 	codec.CodeInt(c, &m.Last)
 	m.Attestations.Code(c)
+	if c.HasVersion(codec.Version5) {
+		codec.CodeInt(c, &m.CompactRevision)
+	}
 }
 
 // GetKind implements wire.Message.
@@ -88,7 +93,7 @@ func (c *Client) relayAllocation(a *allocation) bool {
 	request := &relayRequest{Count: a.count, Claims: a.claims, IsDeclared: true, Floor: a.floor, WrittenKeys: a.writtenKeys}
 	c.loop.Call(relay, request, timeout, func(message wire.Message, _ error) {
 		if reply, ok := message.(*relayReply); ok && len(reply.Attestations) <= cluster.MaxSequencerMembers {
-			c.tick.reportedLoad = load{}
+			c.tick.reportedLoad, c.compactRevision = load{}, max(c.compactRevision, reply.CompactRevision)
 			// The reply may show that the members are fast again, but one slow relay says nothing about the others.
 			c.recordMajorityLatency(min((c.loop.GetTime()-sendTime)/2, c.majorityLatency))
 			c.completeAllocation(a, reply.Last, reply.Attestations)
@@ -117,7 +122,7 @@ func (c *Client) handleRelayRequest(caller eventloop.Caller, request *relayReque
 			c.loop.Reply(caller, &wire.Refusal{Header: wire.Header{Status: wire.StatusBusy}})
 			return
 		}
-		c.loop.Reply(caller, &relayReply{Last: result.Last, Attestations: result.attestations})
+		c.loop.Reply(caller, &relayReply{Last: result.Last, Attestations: result.attestations, CompactRevision: c.compactRevision})
 	})
 }
 

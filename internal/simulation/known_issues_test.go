@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"cmp"
 	"errors"
 	"testing"
 	"time"
@@ -13,10 +12,8 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
-	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
-	"github.com/rovana-cloud/kshard/internal/gateway"
 	"github.com/rovana-cloud/kshard/internal/gateway/ingest"
 )
 
@@ -79,32 +76,6 @@ func TestFillFinishesInFormatVersion3(t *testing.T) {
 		fill, _ := w.startFill(task)
 		_, violation := w.sendDataCall(task, w.drawProcess(cluster.RoleGateway), fill)
 		w.requireDataCall(task, ingest.Request{Operation: ingest.FinishFill, Shard: fill.Shard})
-		return violation
-	})
-}
-
-func TestGatewayThatMissedACompactionServesNoCompactedRevision(t *testing.T) {
-	expectLossyFailure(t, 1, "below the compaction", func(w *lossyWorkload, task *eventloop.Task) (violation error) {
-		gateways, revision := w.listMachines(cluster.RoleGateway), w.floor
-		w.waitForWrites(task)
-		w.isPaused = true
-		healthy, stale, compactRevision := gateways[0].process, gateways[1].process, w.floor
-		// A shard refuses the list itself once it has applied the compaction.
-		defer w.freezeViews(append(w.listMachines(cluster.RoleStorage), gateways[1]))()
-		assert.NoError(t, w.runProcessTask(task, healthy, func(task *eventloop.Task) error { return healthy.Catalog.Compact(task, compactRevision) }))
-		w.waitUntil(task, "the compaction", func() bool { return healthy.View.GetState().CompactRevision >= compactRevision })
-		w.awaitCallback(task, convergenceTimeout, func(done func()) {
-			w.runOnProcess(stale, func() {
-				var list *gateway.List
-				list = stale.Gateway.StartList(gateway.ListRequest{Span: keyspace.NewKeySpan(keys[0]), Revision: revision}, func(_ *gateway.Chunk, err error) {
-					if !errors.Is(err, gateway.ErrCompacted) {
-						violation = cmp.Or(err, errors.New("a list below the compaction revision has succeeded"))
-					}
-					stale.Loop.Defer(func() { list.Close() })
-					done()
-				})
-			})
-		})
 		return violation
 	})
 }

@@ -6,38 +6,68 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/net/health"
 )
 
-// gatewayTimeout is how long a hung gateway delays a compaction. Until it learns of it, it can serve only correct history.
+// gatewayTimeout is how long a hung gateway delays a compaction.
 const gatewayTimeout = 2 * time.Second
 
-// waitForGateways returns once the View of each gateway that answers has version.
-func (c *Client) waitForGateways(task *eventloop.Task, version uint64) {
-	var finished eventloop.Signal
-	openCount := 0
+// publishCompaction returns once no gateway can miss the compaction that the catalog has at version. A majority of the
+// sequencer's members suffices, since a gateway reads the sequencer before it serves an old revision. They report it
+// only to a node on which codec.Version5 is active, so the gateways are awaited too, as far as they answer.
+func (c *Client) publishCompaction(task *eventloop.Task, version uint64) error {
+	var gateways, members []domain.NodeID
 	for _, node := range c.view.GetState().Nodes {
-		if node.HasRole(cluster.RoleGateway) && node.ID != c.loop.ID {
-			openCount++
-			defer c.loop.StartTask(func(task *eventloop.Task) {
-				c.waitForVersion(task, node.ID, version)
-				if openCount--; openCount == 0 {
-					finished.Broadcast()
-				}
-			}).Cancel()
+		if node.HasRole(cluster.RoleGateway) {
+			gateways = append(gateways, node.ID)
 		}
 	}
-	if openCount > 0 {
-		finished.Wait(task, gatewayTimeout)
+	c.waitForViews(task, gateways, len(gateways), version, gatewayTimeout)
+	for deadline := c.loop.GetTime() + executeTimeout; c.loop.GetTime() < deadline; task.Sleep(maxRetryDelay) {
+		members = members[:0]
+		for _, member := range c.view.GetState().Sequencer.Members {
+			members = append(members, member.Node)
+		}
+		timeout := gatewayTimeout + 2*health.GetMajorityLatency(c.loop, members, func(path *eventloop.Path) time.Duration { return path.RoundTrip })
+		if c.waitForViews(task, members, len(members)/2+1, version, timeout) {
+			return nil
+		}
 	}
+	return ErrUnavailable
 }
 
-// waitForVersion polls node until it has version, or a call fails.
-func (c *Client) waitForVersion(task *eventloop.Task, node domain.NodeID, version uint64) {
+// waitForViews reports whether the Views of requiredCount of nodes reach version within timeout.
+func (c *Client) waitForViews(task *eventloop.Task, nodes []domain.NodeID, requiredCount int, version uint64, timeout time.Duration) bool {
+	var finished eventloop.Signal
+	openCount := 0
+	for _, node := range nodes {
+		if node == c.loop.ID {
+			requiredCount--
+			continue
+		}
+		openCount++
+		defer c.loop.StartTask(func(task *eventloop.Task) {
+			if c.waitForVersion(task, node, version, timeout) {
+				requiredCount--
+			}
+			if openCount--; openCount == 0 || requiredCount == 0 {
+				finished.Broadcast()
+			}
+		}).Cancel()
+	}
+	if requiredCount > 0 {
+		finished.Wait(task, timeout)
+	}
+	return requiredCount <= 0
+}
+
+// waitForVersion polls node until it has version. It returns false once a call fails.
+func (c *Client) waitForVersion(task *eventloop.Task, node domain.NodeID, version uint64, timeout time.Duration) bool {
 	request := &pollRequest{position: position{ClusterID: c.clusterID, Version: version - 1}, IsImmediate: true}
 	for retry := (eventloop.Retry{}); ; task.Sleep(retry.RecordRefusal()) {
-		message, _ := task.Call(node, request, gatewayTimeout)
+		message, _ := task.Call(node, request, timeout)
 		if reply, isReply := message.(*pollReply); !isReply || reply.Delta.Version >= version {
-			return
+			return isReply
 		}
 	}
 }

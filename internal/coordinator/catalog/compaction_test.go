@@ -9,7 +9,24 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
+
+func TestCompactNeedsAMajorityOfTheSequencerMembers(t *testing.T) {
+	c := newTestCluster(t, 1)
+	c.settings.MinRetention = 0
+	gateway := c.startCluster()
+	c.allocateRevision(gateway, 1)
+	members := gateway.view.GetState().Sequencer.Members
+	for index, expected := range []error{nil, ErrUnavailable} {
+		c.Filter = func(from, to domain.NodeID, message wire.Message) bool {
+			_, isPoll := message.(*pollRequest)
+			return !isPoll || from != gateway.Loop.ID || (to != members[0].Node && to != members[index].Node)
+		}
+		revision := c.allocateRevision(gateway, 1)
+		c.runTask(gateway, func(task *eventloop.Task) { require.ErrorIs(t, gateway.client.Compact(task, revision), expected) })
+	}
+}
 
 func TestCompactReturnsOnceOtherGatewaysKnowOfIt(t *testing.T) {
 	c := newTestCluster(t, 1)

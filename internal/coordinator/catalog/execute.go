@@ -47,7 +47,7 @@ func (c *Client) Execute(task *eventloop.Task, command Command) (Result, error) 
 func (c *Client) Compact(task *eventloop.Task, revision domain.Revision) error {
 	result, err := c.Execute(task, requestCompaction{Revision: revision})
 	if err == nil && c.view.GetState().CompactRevision >= revision {
-		c.waitForGateways(task, result.Version)
+		return c.publishCompaction(task, result.Version)
 	}
 	return err
 }

@@ -46,6 +46,7 @@ type memoryStore struct {
 }
 
 func (s *memoryStore) FetchRevision(done func(domain.Revision))                     { done(s.revision) }
+func (s *memoryStore) GetCompactRevision() domain.Revision                          { return 0 }
 func (s *memoryStore) GetKnownRevision() domain.Revision                            { return s.revision }
 func (s *memoryStore) SelectReplica(domain.ShardID, ...domain.NodeID) domain.NodeID { return nodeID }
 func (s *memoryStore) Suspect(domain.NodeID)                                        {}

@@ -46,6 +46,8 @@ type RevisionSource interface {
 	FetchRevision(done func(domain.Revision))
 	// GetKnownRevision returns the highest result so far.
 	GetKnownRevision() domain.Revision
+	// GetCompactRevision returns the compaction revision that those reads have reported. A stale View has a lower one.
+	GetCompactRevision() domain.Revision
 }
 
 // Options configure a Hub. A zero field selects its default.

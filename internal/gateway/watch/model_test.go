@@ -43,6 +43,9 @@ type model struct {
 	value                   []byte
 	// readDelay is added to each history read.
 	readDelay time.Duration
+	// A sequencer read sets reportedCompactRevision to sequencerCompactRevision.
+	sequencerCompactRevision, reportedCompactRevision domain.Revision
+
 	// fetchDelay is added to each of the fetchCount sequencer reads.
 	fetchDelay time.Duration
 	fetchCount int
@@ -252,10 +255,12 @@ func (m *model) Suspect(domain.NodeID) {}
 
 func (m *model) GetKnownRevision() domain.Revision { return m.knownRevision }
 
+func (m *model) GetCompactRevision() domain.Revision { return m.reportedCompactRevision }
+
 func (m *model) FetchRevision(done func(domain.Revision)) {
 	m.fetchCount++
 	m.gateway.Loop.RunAfter(m.fetchDelay+time.Millisecond, func() {
-		m.knownRevision = m.revision
+		m.knownRevision, m.reportedCompactRevision = m.revision, m.sequencerCompactRevision
 		done(m.revision)
 	})
 }

@@ -93,7 +93,6 @@ func (s *Stream) Create(request Request) {
 	s.createCount++
 	number := s.createCount
 	start := func(headerRevision domain.Revision) {
-		request.StartRevision = cmp.Or(request.StartRevision, headerRevision+1)
 		s.startWatcher(request, headerRevision)
 		s.finishRequest(true)
 	}
@@ -188,7 +187,8 @@ func (s *Stream) startWatcher(request Request, headerRevision domain.Revision) {
 	response.WatchID = request.ID
 	s.send(response, controlResponseBytes)
 
-	h := s.hub
+	h, isResumed := s.hub, request.StartRevision != 0
+	request.StartRevision = cmp.Or(request.StartRevision, headerRevision+1)
 	t := h.openTopic(request.Span, request.StartRevision-1)
 	t.merge()
 	w := &watcher{
@@ -206,6 +206,9 @@ func (s *Stream) startWatcher(request Request, headerRevision domain.Revision) {
 	w.owner = s.findOwner(request)
 	s.hub.watchMemory.addUsage(w.owner, request.getCost())
 	w.startPeriodicProgress()
+	if isResumed {
+		w.fetchCompaction()
+	}
 	if w.checkHistoryFloor(); !isEnded(w) {
 		w.resume()
 	}

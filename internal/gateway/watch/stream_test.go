@@ -147,6 +147,23 @@ func TestExpiryDependsOnTheRange(t *testing.T) {
 	require.Equal(t, []int{2, 1}, []int{atCompaction.eventCount, quiet.eventCount})
 }
 
+func TestWatchExpiresForACompactionThatTheViewLacks(t *testing.T) {
+	m := newModel(t, 1, Options{})
+	c := m.openClient()
+	live := c.create(Request{Span: getNamespaceSpan(2), StartRevision: 1})
+	m.RunFor(settleTime)
+	first, second := m.put(2), m.put(2)
+	m.RunFor(settleTime)
+	m.sequencerCompactRevision, m.fetchDelay = second, time.Second
+	buffered, stored := c.create(Request{Span: getNamespaceSpan(2), StartRevision: first}), c.create(Request{Span: typeSpan, StartRevision: first})
+	retained := c.create(Request{Span: typeSpan, StartRevision: second})
+	m.RunFor(settleTime)
+	require.True(t, retained.isCreated, "a create must not wait for the sequencer")
+	m.RunFor(2 * time.Second)
+	require.Equal(t, []domain.Revision{second, second}, []domain.Revision{buffered.compactRevision, stored.compactRevision})
+	require.Equal(t, []int{2, 0, 0, 1}, []int{live.eventCount, buffered.eventCount, stored.eventCount, retained.eventCount})
+}
+
 func TestRestoreExpiresEarlierWatches(t *testing.T) {
 	m := newModel(t, 1, Options{})
 	c := m.openClient()

@@ -25,6 +25,8 @@ func (w *watcher) hasWakeup() bool {
 		return w.blockedItem.IsQueued() && (window.unread.GetUsed() > 0 || window.retryTimer.IsPending())
 	case stateAwaitingMemory:
 		return w.memory.queue != nil
+	case stateAwaitingCompaction:
+		return w.isFetchingCompaction
 	case statePaced:
 		return w.pace.timer.IsPending()
 	default:

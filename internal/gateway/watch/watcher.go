@@ -19,6 +19,8 @@ const (
 	stateBlocked
 	// stateAwaitingMemory waits in a memoryQueue for the clients of all streams to read.
 	stateAwaitingMemory
+	// stateAwaitingCompaction waits for compactionFetch.
+	stateAwaitingCompaction
 	// statePaced waits for the pace timer.
 	statePaced
 	// stateSending lasts for one call of resume. It keeps getPosition exact while responses are sent.
@@ -44,6 +46,9 @@ type watcher struct {
 	// compactRevision is the compaction at the watch's creation. An event below it expires the
 	// watch even if it is still buffered, so that the outcome does not depend on the gateway.
 	compactRevision domain.Revision
+	// isFetchingCompaction is true until compactionFetch has confirmed compactRevision. No event is sent before.
+	isFetchingCompaction bool
+	compactionFetch      revisionFetch
 
 	// blockedItem is queued in stateBlocked. hasTurn is true from the end of that wait until the next
 	// response, which may first have to wait for history.
@@ -150,6 +155,10 @@ func (w *watcher) sendEvents(start int) {
 		w.position = log.through
 		return
 	}
+	if w.isFetchingCompaction {
+		w.state = stateAwaitingCompaction
+		return
+	}
 	// The Kubernetes storage suite expects a watch that starts below the compaction revision to
 	// fail if it needs the value that an update at exactly that revision replaced.
 	if first, revision := log.events[start], log.getRevision(start); revision < w.compactRevision ||
@@ -198,6 +207,18 @@ func (w *watcher) filterEvents(events []*etcdwire.Event) []*etcdwire.Event {
 	return remaining
 }
 
+// fetchCompaction raises compactRevision to that of any Compact call which the gateway has missed.
+func (w *watcher) fetchCompaction() {
+	h := w.stream.hub
+	w.isFetchingCompaction = true
+	w.compactionFetch = h.fetcher.fetchRevision(func(domain.Revision) {
+		w.isFetchingCompaction, w.compactRevision = false, max(w.compactRevision, h.revisions.GetCompactRevision())
+		if w.state == stateAwaitingCompaction {
+			w.resume()
+		}
+	})
+}
+
 // handleCompaction reacts to a source of the topic that cannot read the history above after.
 func (w *watcher) handleCompaction(after, compactRevision domain.Revision) {
 	if position := w.getPosition(); position <= after {
@@ -240,6 +261,7 @@ func (w *watcher) end() {
 	w.state = stateEnded
 	w.pace.timer.Stop()
 	w.progressTimer.Stop()
+	w.compactionFetch.cancel()
 	w.cancelMemoryRequest()
 	w.leaveProgressRound()
 	w.leaveTopic()
