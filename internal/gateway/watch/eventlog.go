@@ -21,8 +21,10 @@ type sizedEvent struct {
 
 func newSizedEvent(stored domain.Event) sizedEvent {
 	event := etcdwire.NewEvent(stored)
-	return sizedEvent{event, stored.Current.ModRevision, int64(event.GetSize(true)) + eventOverhead}
+	return sizedEvent{event, stored.Current.ModRevision, getEventSize(event)}
 }
+
+func getEventSize(event *etcdwire.Event) int64 { return int64(event.GetSize(true)) + eventOverhead }
 
 // sortEvents orders events by revision. Only imported transactions share one.
 func sortEvents(events []sizedEvent) {

@@ -142,11 +142,14 @@ type Hub struct {
 	// overlapReads serves the topics with hasExcessOverlap, which would otherwise delay the reads of all others.
 	overlapReads *readScheduler
 	statistics   Statistics
-	// unread is the parent of each stream's window.
+	// unread is the parent of each stream's window. It counts each of sharedEvents once.
 	unread               *flowcontrol.Budget
 	memoryQueues         [responseClassCount]memoryQueue
+	sharedEvents         map[sharedEventKey]*sharedEvent
 	lastGrantedClass     int
 	scheduleMemoryGrants func()
+	// windowBytes is the sum of all windows, which count each response in full.
+	windowBytes int64
 	// streams holds the open streams.
 	streams     list.List
 	fetcher     revisionFetcher
@@ -159,6 +162,7 @@ func NewHub(loop *eventloop.Loop, view *cluster.View, shards ShardClient, revisi
 	h := &Hub{
 		loop: loop, shards: shards, revisions: revisions, options: options.applyDefaults(), state: view.GetState(),
 		topicsBySpan: map[keyspace.Span][]*topic{}, feedsByID: map[uint64]*feed{}, demands: newDemandQueue(loop),
+		sharedEvents: map[sharedEventKey]*sharedEvent{},
 		// A random origin keeps updates for an earlier process from matching new feeds.
 		lastFeedID: loop.Random.Uint64() >> 16,
 	}

@@ -7,17 +7,20 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
+	"github.com/rovana-cloud/kshard/internal/gateway/etcdwire"
 )
 
 // The windows of all streams add up to Options.BufferBytes, but each has a minimum, and admits an event of any size.
 // The hub therefore bounds the sum as well. Once Options.BufferBytes is exhausted, a response needs the reserve of its
 // class, which no other class can use. The class follows from the response's size and the stream's reader level, so
-// streams that are not read cannot displace those that are, nor busy streams quiet ones, nor large events smaller ones.
+// slow and unread streams cannot displace the others, nor busy streams quiet ones, nor large events smaller ones.
 const (
 	levelUnprovenReader = iota
 	levelProvenReader
 	// levelActiveReader is a proven reader that has acknowledged a response since the next one became due.
 	levelActiveReader
+	// levelSlowReader is a stream whose window.transferDelay has reached slowReaderDelay.
+	levelSlowReader
 	readerLevelCount
 )
 
@@ -29,7 +32,7 @@ const (
 	// A stream is a proven reader once it has acknowledged provenReaderBytes, which exceeds HTTP/2's default window.
 	provenReaderBytes = 256 << 10
 	// A reserve admits responses while it holds less than 1/reserveDivisor of Options.BufferBytes, or minReserveBytes.
-	reserveDivisor  = 16
+	reserveDivisor  = int64(responseClassCount)
 	minReserveBytes = 1 << 20
 	// minProgressBytes is how much of a response a client must receive to restart the stall timeout.
 	minProgressBytes = 16 << 10
@@ -51,15 +54,11 @@ type memoryQueue struct {
 	usedReserveBytes int64
 }
 
-// reserveCharge is an unread response in the reserve of class. It ends when window.readBytes reaches endOffset.
-type reserveCharge struct {
-	class                *memoryQueue
-	byteCount, endOffset int64
-}
-
 // memoryRequest is a watcher's claim to byteCount bytes for its next response.
 type memoryRequest struct {
 	byteCount int64
+	// hadTurn is the watcher's hasTurn at the time of the request.
+	hadTurn bool
 	// queue is set while the watcher waits at element and item, and timer while the bytes are reserved.
 	queue   *memoryQueue
 	element *list.Element
@@ -84,52 +83,35 @@ func (h *Hub) findResponseMemory(class *memoryQueue) (reserve *memoryQueue, hasM
 
 func (w *watcher) getResponseClass(size int64) *memoryQueue {
 	level := levelProvenReader
-	if w.stream.window.readBytes < provenReaderBytes {
+	switch window := &w.stream.window; {
+	case window.transferDelay >= slowReaderDelay:
+		level = levelSlowReader
+	case window.readBytes < provenReaderBytes:
 		level = levelUnprovenReader
-	} else if w.hasTurn {
+	case w.hasTurn:
 		level = levelActiveReader
 	}
 	sizeIndex, _ := slices.BinarySearch(sizeClassLimits[:], size)
 	return &w.stream.hub.memoryQueues[sizeIndex*readerLevelCount+level]
 }
 
-// requestMemory is findResponseMemory for a response of size bytes. Without memory, it queues the watcher.
-func (w *watcher) requestMemory(size int64) (reserve *memoryQueue, hasMemory bool) {
+// requestMemory is findResponseMemory for a response with events and size bytes. Without memory, it queues the watcher.
+func (w *watcher) requestMemory(events []*etcdwire.Event, size int64) (class, reserve *memoryQueue, hasMemory bool) {
 	if w.memory.timer != nil {
 		reserve = w.memory.reserve
 		w.cancelMemoryRequest()
-		return reserve, true
+		return reserve, reserve, true
 	}
-	queue := w.getResponseClass(size)
-	if reserve, hasMemory = w.stream.hub.findResponseMemory(queue); hasMemory && queue.Len() == 0 {
-		return reserve, true
+	h, queue := w.stream.hub, w.getResponseClass(size)
+	if size >= minSharedEventBytes && h.sharesAllEvents(events, queue) {
+		return queue, nil, true
 	}
-	w.state, w.memory = stateAwaitingMemory, memoryRequest{byteCount: size, queue: queue, element: queue.PushBack(w)}
+	if reserve, hasMemory = h.findResponseMemory(queue); hasMemory && queue.Len() == 0 {
+		return queue, reserve, true
+	}
+	w.state, w.memory = stateAwaitingMemory, memoryRequest{byteCount: size, hadTurn: w.hasTurn, queue: queue, element: queue.PushBack(w)}
 	w.memory.item = queue.byConnection.Push(w.stream.ConnectionID, size, w)
-	return nil, false
-}
-
-// chargeReserve charges the stream's last response, of size bytes, to reserve, which may be nil.
-func (w *window) chargeReserve(reserve *memoryQueue, size int64) {
-	if reserve != nil {
-		reserve.usedReserveBytes += size
-		w.reserveCharges = append(w.reserveCharges, reserveCharge{reserve, size, w.readBytes + w.unread.GetUsed()})
-	}
-}
-
-// releaseResponses ends all charges for the oldest size bytes of unread responses.
-func (w *window) releaseResponses(size int64) {
-	w.unread.Add(-size)
-	for w.readBytes += size; len(w.reserveCharges) > 0 && w.reserveCharges[0].endOffset <= w.readBytes; {
-		w.reserveCharges[0].class.usedReserveBytes -= w.reserveCharges[0].byteCount
-		w.reserveCharges = w.reserveCharges[1:]
-	}
-}
-
-func (w *watcher) addReservedBytes(byteCount int64) {
-	if w.stream.hub.unread.Add(byteCount); w.memory.reserve != nil {
-		w.memory.reserve.usedReserveBytes += byteCount
-	}
+	return nil, nil, false
 }
 
 func (w *watcher) cancelMemoryRequest() {
@@ -138,7 +120,7 @@ func (w *watcher) cancelMemoryRequest() {
 		request.leaveQueue()
 	case request.timer != nil:
 		request.timer.Stop()
-		w.addReservedBytes(-request.byteCount)
+		h.addUnreadBytes(request.reserve, -request.byteCount)
 		h.scheduleMemoryGrants()
 	}
 	w.memory = memoryRequest{}
@@ -169,7 +151,7 @@ func (h *Hub) tryGrantMemory(queue *memoryQueue) bool {
 	}
 	w.memory.leaveQueue()
 	w.memory = memoryRequest{byteCount: w.memory.byteCount, reserve: reserve, timer: h.loop.RunAfter(reservationTimeout, w.cancelMemoryRequest)}
-	w.addReservedBytes(w.memory.byteCount)
+	h.addUnreadBytes(reserve, w.memory.byteCount)
 	w.hasTurn = true
 	if w.resume(); w.state == stateBlocked {
 		w.cancelMemoryRequest()
@@ -193,7 +175,7 @@ func (h *Hub) endStalledStreams(now time.Duration) {
 	if slices.ContainsFunc(h.memoryQueues[:], func(queue memoryQueue) bool { return queue.Len() > 0 }) {
 		timeout, guaranteedBytes = contendedStallTimeout, 0
 	}
-	for element := h.streams.Front(); element != nil && h.unread.GetUsed() > h.unread.GetHeadroom(); {
+	for element := h.streams.Front(); element != nil && 2*max(h.windowBytes, h.unread.GetUsed()) > h.options.BufferBytes; {
 		s := element.Value.(*Stream)
 		s.sampleProgress(now)
 		if element = element.Next(); s.OnStall != nil && s.window.unread.GetUsed() > guaranteedBytes && now-s.window.progressTime >= timeout {

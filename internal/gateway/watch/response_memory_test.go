@@ -3,6 +3,7 @@ package watch
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -153,20 +154,125 @@ func TestConnectionsTakeTurnsForResponseMemory(t *testing.T) {
 	reader.requireComplete()
 }
 
-func TestSlowTransfersDoNotDelayAFastStream(t *testing.T) {
-	m := newModel(t, 1, Options{BufferBytes: 4 << 20})
-	for _, c := range m.openReaders(8, 2) {
+// slowDownClients makes the clients transfer their responses without ever finishing one.
+func (m *model) slowDownClients(clients []*client) {
+	for _, c := range clients {
 		c.setPaused(true)
 		c.stream.GetTransferredBytes = func() int64 { return 20 << 10 * int64(m.GetTime()/time.Second) }
 	}
+}
+
+// firstSeparateNamespace is the first of those that openSeparateReaders uses.
+const firstSeparateNamespace = 10
+
+// openSeparateReaders returns clients that each have their own connection and namespace, and so share no event.
+func (m *model) openSeparateReaders(clientCount int) (clients []*client) {
+	for index := range clientCount {
+		clients = append(clients, m.openReaders(1, firstSeparateNamespace+index)...)
+		clients[index].stream.ConnectionID = uint64(1 + index)
+	}
+	return clients
+}
+
+func (m *model) putSeparateValues(namespaceCount, valueSize int) {
+	m.value = make([]byte, valueSize)
+	for index := range namespaceCount {
+		m.put(firstSeparateNamespace + index)
+		m.RunFor(5 * time.Millisecond)
+	}
+	m.RunFor(time.Second)
+}
+
+func TestSlowTransfersDoNotDelayAFastStream(t *testing.T) {
+	m := newModel(t, 1, Options{BufferBytes: 4 << 20})
+	m.slowDownClients(m.openReaders(8, 2))
 	reader := m.openReaders(1, 1)[0]
 	m.putValues(2, 1, 1<<20)
 	m.RunFor(time.Second)
-	eventCount := reader.watches[0].eventCount
 	m.putValues(1, 1, 1<<20)
+	reader.requireComplete()
+}
+
+func TestPausedConnectionsDoNotDelayAReader(t *testing.T) {
+	m := newModel(t, 1, Options{BufferBytes: 24 << 20})
+	other, clients := m.openReaders(1, 3)[0], m.openReaders(600, 2)
+	for index, c := range clients {
+		c.stream.ConnectionID, c.isPaused = uint64(1+index), index != len(clients)/2
+	}
+	m.putValues(2, 1, 1<<20)
+	clients[len(clients)/2].requireComplete()
+	m.putValues(3, 1, 1<<20)
+	other.requireComplete()
+}
+
+func TestKnownSlowReadersOfSeparateEventsDoNotDelayAFastStream(t *testing.T) {
+	m := newModel(t, 1, Options{BufferBytes: 4 << 20})
+	reader, slow := m.openReaders(1, 2)[0], m.openSeparateReaders(8)
+	m.slowDownClients(slow)
+	m.putSeparateValues(len(slow), 300<<10)
+	m.putValues(2, 1, 300<<10)
+	for _, c := range slow {
+		c.setPaused(false)
+	}
+	m.slowDownClients(slow)
+	m.putSeparateValues(len(slow), 1<<20)
+	m.putValues(2, 1, 1<<20)
+	reader.requireComplete()
+}
+
+func TestWaitingWatchersShareTheEventOfOneThatGetsMemory(t *testing.T) {
+	m := newModel(t, 1, Options{BufferBytes: 4 << 20})
+	sharing, separate := m.openReaders(20, 2), m.openSeparateReaders(5)
+	m.slowDownClients(slices.Concat(sharing, separate))
+	m.putSeparateValues(len(separate), 1<<20)
+	m.putValues(2, 1, 1<<20)
+	require.Zero(t, sharing[0].watches[0].eventCount)
+	separate[len(separate)-1].setPaused(false) // Its response has filled the reserve.
+	m.RunFor(settleTime)
+	for _, c := range slices.Concat(sharing, separate) {
+		c.requireComplete()
+	}
+	for _, c := range slices.Concat(sharing, separate) {
+		m.gateway.Run(c.stream.Close)
+	}
+	require.Zero(t, m.hub.unread.GetUsed())
+	require.Empty(t, m.hub.sharedEvents)
+}
+
+// The streams of the tests above share their events, and so rarely exhaust the memory.
+func TestPausedStreamsOfSeparateEventsStayWithinTheLimitAndEnd(t *testing.T) {
+	const bufferBytes = 8 << 20
+	m := newModel(t, 1, Options{BufferBytes: bufferBytes})
+	quiet, clients := m.openReaders(1, 2)[0], m.openSeparateReaders(120)
+	for _, c := range clients {
+		c.stream.ConnectionID, c.isPaused = 1, true
+	}
+	reader := clients[len(clients)/2]
+	reader.stream.ConnectionID, reader.isPaused = 2, false
+	m.putSeparateValues(len(clients), 1<<20)
+	var unreadBytes int64
+	for _, c := range clients {
+		unreadBytes += c.unreadBytes
+	}
+	require.Less(t, unreadBytes, int64(2*bufferBytes))
+	for _, valueSize := range []int{100, 300 << 10} {
+		m.putValues(2, 1, valueSize)
+		quiet.requireComplete()
+	}
+	m.RunFor(contendedStallTimeout)
+	reader.requireComplete()
+}
+
+// A stream is not known to be slow before its first slow transfer has ended.
+func TestKnownIssueFirstSlowTransfersOfSeparateEventsDelayAFastStream(t *testing.T) {
+	m := newModel(t, 1, Options{BufferBytes: 4 << 20})
+	reader, slow := m.openReaders(1, 2)[0], m.openSeparateReaders(8)
+	m.slowDownClients(slow)
+	m.putSeparateValues(len(slow), 1<<20)
+	m.putValues(2, 1, 1<<20)
 	m.RunFor(2 * stallTimeout)
 	var violation error
-	if reader.watches[0].eventCount == eventCount {
+	if reader.watches[0].eventCount == 0 {
 		violation = errors.New("the fast stream has no event")
 	}
 	knownissue.ExpectFailure(t, violation, "has no event")

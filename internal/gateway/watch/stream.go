@@ -131,8 +131,8 @@ func (s *Stream) Acknowledge(size int64) {
 	if s.isClosed {
 		return
 	}
-	s.window.releaseResponses(size)
-	s.window.progressTime = s.hub.loop.GetTime()
+	s.releaseResponses(size)
+	s.window.recordTransfer(s.hub.loop.GetTime(), size)
 	s.hub.scheduleMemoryGrants()
 	s.grantTurns()
 	s.startProgressRound()
@@ -147,7 +147,8 @@ func (s *Stream) Close() {
 	for len(s.watchers) > 0 {
 		s.watchers[0].end()
 	}
-	s.window.close()
+	s.releaseResponses(s.window.unread.GetUsed())
+	s.window.retryTimer.Stop()
 	s.createFetch.cancel()
 	s.progress.fetch.cancel()
 	s.output, s.commands = nil, nil
@@ -225,8 +226,10 @@ func (s *Stream) send(response etcdwire.WatchResponse, size int64) {
 	s.outputBytes += size
 	if s.window.unread.GetUsed() == 0 {
 		s.window.progressTime = s.hub.loop.GetTime()
+		s.window.transferStart = s.window.progressTime
 	}
 	s.window.unread.Add(size)
+	s.hub.windowBytes += size
 	s.scheduleFlush()
 }
 

@@ -169,7 +169,8 @@ func (w *watcher) sendEvents(start int) {
 	startOffset := log.offsets[start]
 	end := log.findIndexAtOffset(startOffset + w.getResponseLimit())
 	size := log.getOffset(end) - startOffset
-	reserve, hasMemory := w.requestMemory(size)
+	startPosition, hasWaited := w.position, w.memory.timer != nil
+	class, reserve, hasMemory := w.requestMemory(log.events[start:end], size)
 	if w.hasTurn = false; !hasMemory {
 		return
 	}
@@ -191,7 +192,9 @@ func (w *watcher) sendEvents(start int) {
 	w.stream.send(etcdwire.WatchResponse{
 		Header: etcdwire.Header{Revision: w.position}, WatchID: w.ID, Events: events, WithPrevious: w.WithPrevious,
 	}, size)
-	w.stream.window.chargeReserve(reserve, size)
+	if w.stream.chargeResponse(events, size, class, reserve) && hasWaited {
+		w.topic.resumeSharingWatchers(startPosition, reserve)
+	}
 }
 
 func (w *watcher) filterEvents(events []*etcdwire.Event) []*etcdwire.Event {

@@ -19,6 +19,11 @@ const (
 	historyCostFactor = 4
 	// turnRetryInterval is how long a turn that waits for history delays the next ones.
 	turnRetryInterval = 20 * time.Millisecond
+	// A fast reader needs fastReaderLatency for a response, plus its transfer at fastReaderBytesPerSecond.
+	fastReaderLatency        = 100 * time.Millisecond
+	fastReaderBytesPerSecond = 1 << 20
+	// slowReaderDelay and maxTransferDelay are the threshold and the bound of window.transferDelay.
+	slowReaderDelay, maxTransferDelay = time.Second, 1500 * time.Millisecond
 )
 
 // window bounds the unread responses of a stream. While it is full, the watchers take turns of one small
@@ -35,13 +40,18 @@ type window struct {
 	progressTime time.Duration
 	// transferredBytes is the last result of Stream.GetTransferredBytes that counted as progress.
 	transferredBytes int64
-	// reserveCharges is ordered by endOffset.
-	reserveCharges []reserveCharge
+	// transferStart is when the oldest unread response became the oldest.
+	transferStart time.Duration
+	// transferDelay is how much longer the recent responses took than they would for a fast reader.
+	transferDelay time.Duration
+	// charges is ordered by endOffset.
+	charges []responseCharge
 }
 
-func (w *window) close() {
-	w.releaseResponses(w.unread.GetUsed())
-	w.retryTimer.Stop()
+// recordTransfer accounts for the acknowledgement of size bytes.
+func (w *window) recordTransfer(now time.Duration, size int64) {
+	w.transferDelay += max(now-w.transferStart-fastReaderLatency, 0) - time.Duration(size)*(time.Second/fastReaderBytesPerSecond)
+	w.transferDelay, w.transferStart, w.progressTime = min(max(w.transferDelay, 0), maxTransferDelay), now, now
 }
 
 func (w *window) getSize() int64 {
