@@ -9,9 +9,9 @@
 **Fix.** There are five size classes, each with its reserves (N81). A stream that has acknowledged a response since its next one became due has classes of its own, which a paused stream cannot enter.
 Within a class, connections share the turns that went to the oldest watcher. The reproduction's events take 0.02 s.
 
-**Rejected.** Charging a shared event once: each stream's transfer holds its own decompressed copy of a value.
+**Wrong first.** Charging a shared event once was rejected, in the belief that each transfer holds its own copy. It does not, and N123 does that now.
 
-**Cost.** An idle reader and a paused one look the same until each has been sent an event. A reader's first event of the paused streams' size class thus waits for some of them to end.
+**Cost.** An idle reader and a paused one look the same until each has been sent an event. If the paused streams hold different events, a reader's first event of the paused streams' size class thus waits for some of them to end.
 With few paused connections, as in the tests, that is one period of 5 s. With hundreds it can be several.
 
-**Tests.** `TestPausedProvenReadersDoNotStallAnotherReader` and `TestConnectionsTakeTurnsForResponseMemory` fail without the fix.
+**Tests.** `TestPausedProvenReadersDoNotStallAnotherReader`, `TestPausedConnectionsDoNotDelayAReader` and `TestConnectionsTakeTurnsForResponseMemory` fail without the fix.
