@@ -53,6 +53,8 @@ type constantStore struct {
 func (constantStore) FetchRevision(done func(domain.Revision)) { done(revision) }
 func (constantStore) GetKnownRevision() domain.Revision        { return revision }
 
+func (constantStore) GetCompactRevision() domain.Revision { return 0 }
+
 func (constantStore) Read(key string, done func(*wire.ReadReply)) {
 	done(&wire.ReadReply{Revision: revision, KeyValue: domain.KeyValue{Key: key, Value: storedValue, CreateRevision: revision, ModRevision: revision, Version: 1}})
 }
