@@ -84,6 +84,8 @@ type Gateway struct {
 	isRefreshing      bool
 	// overdueFetchCount is the number of sequencer reads that have timed out and are still open.
 	overdueFetchCount int
+	// migrationList is the open list of checkMigrations, or nil.
+	migrationList *List
 }
 
 // New returns the gateway of a node. It may be called before the first routing table exists.
@@ -98,6 +100,7 @@ func New(loop *eventloop.Loop, dependencies Dependencies, options Options) *Gate
 	}
 	dependencies.View.AddListener(func(*cluster.State) { g.drainStartupQueue() })
 	loop.Defer(g.refreshRevision)
+	loop.RunEvery(g.watches.GetBookmarkInterval(), g.checkMigrations)
 	loop.RunEvery(refreshInterval, func() {
 		g.admission.restartExcessLists()
 		g.refreshRevision()

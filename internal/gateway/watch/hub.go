@@ -199,6 +199,9 @@ func (h *Hub) GetStatistics() Statistics {
 	return statistics
 }
 
+// GetBookmarkInterval returns Options.BookmarkInterval or its default.
+func (h *Hub) GetBookmarkInterval() time.Duration { return h.options.BookmarkInterval }
+
 // getRoutes returns the parts of span by owner. There are none before the first routing table,
 // nor during a restore or an import, whose data does not pass through feeds.
 func (h *Hub) getRoutes(span keyspace.Span) []keyspace.Route {

@@ -5,6 +5,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 )
 
 // kube-apiserver requests progress every 100 ms while a consistent list waits for its watch cache.
@@ -43,6 +47,20 @@ func TestLongReplayGetsBookmarks(t *testing.T) {
 		}
 		c.requireComplete()
 	}
+}
+
+func TestTypeBookmarkReachesOnlyEarlierWatchesOfAWholeType(t *testing.T) {
+	m := newModel(t, 1, Options{})
+	m.updateState(func(state *cluster.State) { state.KeyPrefix = keyspace.DefaultPrefix })
+	c := m.openClient()
+	earlier, narrow := c.create(Request{Span: typeSpan, StartRevision: 1}), c.create(Request{Span: getNamespaceSpan(3), StartRevision: 1})
+	revision := m.put(2)
+	later := c.create(Request{Span: typeSpan, StartRevision: revision + 1})
+	for _, requested := range []domain.Revision{0, revision, revision} {
+		m.gateway.Run(func() { m.hub.SendTypeBookmarks(requested) })
+		m.RunFor(time.Second)
+	}
+	require.Equal(t, []int{1, 0, 0}, []int{earlier.progressCount, narrow.progressCount, later.progressCount})
 }
 
 func TestRequestsDuringASequencerOutageHoldBoundedMemory(t *testing.T) {

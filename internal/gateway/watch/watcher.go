@@ -64,6 +64,8 @@ type watcher struct {
 	// progressTarget, if positive, is the position at which a progress response is due. Requests that arrive meanwhile
 	// raise only lastProgressTarget, or frequent ones would postpone the response forever.
 	progressTarget, lastProgressTarget domain.Revision
+	// typeBookmarkRevision is the last revision for which Hub.SendTypeBookmarks has made a progress response due.
+	typeBookmarkRevision domain.Revision
 	// isInProgressRound is true if the stream's progress round waits for this watcher.
 	isInProgressRound bool
 	// hasRecentEvents is true if events were sent since the last periodic progress check.
