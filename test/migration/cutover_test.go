@@ -129,6 +129,7 @@ func TestImportDiscardsHistoryWhileItFollows(t *testing.T) {
 	source, target := harness.NewClient(t, []string{endpoint}), harness.NewClient(t, cluster.Endpoints)
 	cluster.RequireSubcommand(t, "settings", "--min-retention=1s", "--max-history-age=1s")
 	running, stopWriter := startImport(t, cluster, endpoint), startWriter(t, source)
+	cluster.RequireSubcommand(t, "shard", "add") // This shard takes no part in the import.
 	harness.WaitUntil(t, "the compaction revision passes the copied revision", func() error {
 		if revision := parseNumber(t, cluster.RequireSubcommand(t, "status", "--output=json"), `\n  "compact_revision":`); revision < running.snapshotRevision+200 {
 			return fmt.Errorf("the compaction revision is %d", revision)

@@ -45,11 +45,13 @@ func (s Server) discardHistory(task *eventloop.Task, request *Request) error {
 	if _, err := s.Catalog.Execute(task, catalog.BeginIngest{ID: request.ID, HistoryFloor: request.Revision}); err != nil {
 		return err
 	}
+	// A shard that was added during the ingest does not know it, and owns no span.
 	var shards []domain.ShardID
-	for _, shard := range s.View.GetState().Shards[1:] {
-		shards = append(shards, shard.ID)
+	for _, route := range s.View.GetState().Routing {
+		shards = append(shards, route.Shard)
 	}
-	return s.callShards(task, shards, func(target wire.Target) wire.ShardRequest {
+	slices.Sort(shards)
+	return s.callShards(task, slices.Compact(shards), func(target wire.Target) wire.ShardRequest {
 		return &wire.AmendIngestRequest{Target: target, ID: request.ID, CompleteRevision: request.Revision}
 	})
 }
