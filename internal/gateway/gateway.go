@@ -76,6 +76,7 @@ type Gateway struct {
 	scopeBounds  *scopeBoundReader
 	watches      *watch.Hub
 	freeCalls    flowcontrol.FreeList[pointCall]
+	viewChanges  eventloop.Signal
 
 	// startupQueue holds the requests that arrived before the gateway could route them.
 	startupQueue []queuedRequest
@@ -98,7 +99,10 @@ func New(loop *eventloop.Loop, dependencies Dependencies, options Options) *Gate
 		cursors: cursors, scopeBounds: newScopeBoundReader(loop, dependencies.Bounds),
 		watches: watch.NewHub(loop, dependencies.View, dependencies.Shards, dependencies.Revisions, options.Watch),
 	}
-	dependencies.View.AddListener(func(*cluster.State) { g.drainStartupQueue() })
+	dependencies.View.AddListener(func(*cluster.State) {
+		g.drainStartupQueue()
+		g.viewChanges.Broadcast()
+	})
 	loop.Defer(g.refreshRevision)
 	loop.RunEvery(g.watches.GetBookmarkInterval(), g.checkMigrations)
 	loop.RunEvery(refreshInterval, func() {

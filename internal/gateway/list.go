@@ -87,6 +87,8 @@ type List struct {
 	requestTime, waitTime time.Duration
 	expiryCount           int
 	hasSentChunk          bool
+	// deletionDeadline is zero until the list first waits for a range deletion.
+	deletionDeadline time.Duration
 	// isPrefetched is set if the list began as a speculative one.
 	isPrefetched bool
 	// isSentInParts is set once a response could not be buffered, for its size or for lack of memory.
@@ -197,6 +199,9 @@ func (l *List) run(task *eventloop.Task) {
 	const maxExpiries = 3
 	reader := listReader{List: l}
 	err := reader.read(task)
+	if !l.hasSentChunk && !l.isSpeculative() && (errors.Is(err, ErrDeletionPending) || errors.Is(err, ErrHiddenRevision) && l.request.Revision <= 0) {
+		err = l.waitForDeletion(task, reader.snapshot)
+	}
 	// An unpinned list whose snapshot expired in the queue takes a newer one.
 	if errors.Is(err, ErrCompacted) && l.request.Revision <= 0 && !l.hasSentChunk && l.expiryCount < maxExpiries {
 		l.expiryCount++

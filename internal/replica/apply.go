@@ -55,6 +55,8 @@ type applyResult struct {
 	movingVersions []domain.StoredVersion
 	// hasNewOwnership makes the entry store the ownership record.
 	hasNewOwnership bool
+	// hasNewDeletions does the same for the deletionState.
+	hasNewDeletions bool
 	// hasGarbage is true if the entry deleted history.
 	hasGarbage bool
 	// hasEmptiedImportedLog is true if that included the last imported change.
@@ -78,7 +80,11 @@ func (a *applier) loadState(db *engine.DB, seed []byte) error {
 	}
 	clockData, clockErr := engine.ReadValue(db, clockKey)
 	ownershipData, ownershipErr := engine.ReadValue(db, ownershipKey)
-	err := errors.Join(clockErr, ownershipErr)
+	deletionsData, deletionsErr := engine.ReadValue(db, deletionsKey)
+	err := errors.Join(clockErr, ownershipErr, deletionsErr)
+	if err == nil && deletionsData != nil {
+		err = codec.Decode(deletionsData, &a.state.deletions)
+	}
 	if err == nil && clockData != nil {
 		err = codec.Decode(clockData, &a.state.clock)
 	}
@@ -109,6 +115,9 @@ func (a *applier) applyEntry(batch *engine.Batch, input raftgroup.Entry) (*apply
 		a.releaseCount.Store(a.state.ReleaseCount)
 		batch.Set(ownershipKey, codec.Append(nil, &a.state.ownership))
 	}
+	if result.hasNewDeletions {
+		batch.Set(deletionsKey, codec.Append(nil, &a.state.deletions))
+	}
 	result.state = a.state
 	return result, writer.Commit()
 }
@@ -133,7 +142,7 @@ func (m *writesCommand) apply(a *applier, writer *mvcc.Writer, result *applyResu
 		write, reply := &m.Writes[index], &result.replies[index]
 		if !a.takeRevision(write.Revision) || write.Revision <= a.state.IngestedRevision {
 			reply.Status = wire.StatusBusy
-		} else if !a.state.canAccessKey(write.Key, write.RoutingVersion) {
+		} else if !a.state.canApplyWrite(&write.Write) {
 			reply.Status = wire.StatusNotOwner
 		} else if err := a.applyWrite(writer, write, reply, result); err != nil {
 			return err
@@ -304,6 +313,7 @@ func (m *discardCommand) apply(a *applier, writer *mvcc.Writer, result *applyRes
 	result.hasEmptiedImportedLog = hadImportedChanges && !writer.HasImportedChanges()
 	if result.hasGarbage = !isComplete; isComplete {
 		a.state.DiscardedRevision = max(a.state.DiscardedRevision, m.CompactRevision)
+		result.hasNewDeletions = a.state.deletions.discardIntervals(m.CompactRevision)
 	}
 	return err
 }

@@ -32,6 +32,9 @@ func (o *ownership) hasAppliedStep(request *wire.MoveRequest) bool {
 // isStepAllowed reports whether request is a valid next step for an unfinished move.
 func (s *state) isStepAllowed(request *wire.MoveRequest, revision domain.Revision) bool {
 	isIdle, isActive := s.Move.ID == 0, s.Move.ID == request.Move
+	if isIdle && request.Step != wire.StepAbort && s.deletions.isFenced(request.Span) {
+		return false
+	}
 	switch request.Step {
 	case wire.StepPrepare:
 		// The copy covers revisions up to the sequencer's only.

@@ -63,7 +63,7 @@ func (c *cleanup) needsRound() bool { return c.discarder.isStepDue }
 func (c *cleanup) continueCleanup(writes []*attempt) {
 	clientWriteCount := 0
 	for _, write := range writes {
-		if !write.isExpiry() {
+		if !write.isInternal() {
 			clientWriteCount++
 			if write.write != nil { // A finished attempt has none.
 				c.expirer.creditBytes += cleanupFactor * getExcessKeyBytes(write.write.Key)

@@ -47,7 +47,15 @@ type expirer struct {
 	applyDuration time.Duration
 }
 
-func (a *attempt) isExpiry() bool { return a.caller.Node == 0 }
+func (a *attempt) isInternal() bool { return a.done != nil }
+
+// newInternalDelete returns the leader's own delete of version, which fails if the key has changed.
+func newInternalDelete(version domain.KeyValue, done func(*wire.WriteReply)) *attempt {
+	return &attempt{done: done, write: &wire.Write{
+		Key: version.Key, Mutation: wire.MutationDelete, RoutingVersion: anyRoutingVersion,
+		Compares: []wire.Compare{{Field: wire.CompareModRevision, Operand: int64(version.ModRevision)}},
+	}}
+}
 
 func getExcessKeyBytes(key string) int { return max(len(key)-shortKeyBytes, 0) }
 
@@ -84,7 +92,7 @@ func (e *expirer) adjustWindow() {
 }
 
 func (e *expirer) listOverdueKeys() {
-	owned, elapsed, limit := e.state.ownership, e.proposals.getElapsed(), min(listingWindowCount*e.window+e.creditCount, maxListingLength)
+	owned, elapsed, limit := *e.state, e.proposals.getElapsed(), min(listingWindowCount*e.window+e.creditCount, maxListingLength)
 	remainingBytes := min(minListingBytes+e.creditBytes, maxListingBytes)
 	e.isListing, e.listingTime, e.creditCount, e.creditBytes = true, e.loop.GetTime(), 0, 0
 	var overdue []domain.KeyValue
@@ -111,15 +119,12 @@ func (e *expirer) enqueueDeletes(creditCount int) {
 	allowedCount := min(max(e.window-e.pendingCount, 0), e.window/expiryRoundCount)
 	count := min(creditCount+allowedCount, len(e.listed))
 	for _, version := range e.listed[:count] {
-		e.rounds.enqueueWrite(&attempt{write: &wire.Write{
-			Key: version.Key, Mutation: wire.MutationDelete, RoutingVersion: anyRoutingVersion,
-			Compares: []wire.Compare{{Field: wire.CompareModRevision, Operand: int64(version.ModRevision)}},
-		}})
+		e.rounds.enqueueWrite(newInternalDelete(version, e.finishDelete))
 	}
 	e.listed, e.pendingCount = e.listed[count:], e.pendingCount+count
 }
 
-func (e *expirer) finishDelete() {
+func (e *expirer) finishDelete(*wire.WriteReply) {
 	e.pendingCount--
 	e.advance()
 }

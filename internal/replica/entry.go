@@ -60,6 +60,7 @@ const (
 	kindDiscard
 	kindSealFill
 	kindAmendIngest
+	kindDeletion
 )
 
 func newCommand(kind uint8) command {
@@ -78,6 +79,8 @@ func newCommand(kind uint8) command {
 		return &sealFillCommand{}
 	case kindAmendIngest:
 		return &amendIngestCommand{}
+	case kindDeletion:
+		return &deletionCommand{}
 	}
 	return nil
 }

@@ -44,3 +44,12 @@ func (m *loggedMoveStep) code(c *codec.Codec) {
 	codec.CodeInt(c, &m.Fence)
 	codec.CodeInt(c, &m.RoutingVersion)
 }
+
+func codeHiddenIntervals(c *codec.Codec, intervals *[]wire.HiddenInterval) {
+	codec.CodeList(c, intervals, func(interval *wire.HiddenInterval, c *codec.Codec) {
+		codec.CodeInt(c, &interval.DeletionID)
+		c.CodeSpan(&interval.Span)
+		codec.CodeInt(c, &interval.After)
+		codec.CodeInt(c, &interval.End)
+	})
+}

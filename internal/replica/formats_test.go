@@ -13,6 +13,7 @@ func TestFormats(t *testing.T) {
 	samples := wiretest.Samples{
 		"clock":     wiretest.NewZero[clock],
 		"ownership": wiretest.NewZero[ownership],
+		"deletions": wiretest.NewZero[deletionState],
 	}
 	for kind := range uint8(math.MaxUint8) {
 		if body := newCommand(kind); body != nil {

@@ -57,8 +57,8 @@ func (s *state) hasOnlyIngestedData() bool {
 
 func (m *ingestCommand) apply(a *applier, writer *mvcc.Writer, result *applyResult) error {
 	switch {
-	case a.state.Move.ID != 0:
-		// A move tails its source by revision, and would miss these versions.
+	case a.state.Move.ID != 0, a.state.deletions.Active.ID != 0:
+		// A move tails its source by revision, and would miss these versions. A range deletion would delete them.
 		result.status = wire.StatusBusy
 		return nil
 	case m.ID > a.state.IngestID && len(m.Versions) == 0:
@@ -102,6 +102,7 @@ func (m *ingestCommand) resetShard(a *applier, writer *mvcc.Writer, result *appl
 	}
 	s.IngestID, s.ResetRevision, s.IngestedRevision, s.DiscardedRevision, s.CompleteRevision = m.ID, s.LastRevision, 0, 0, 0
 	s.ReleaseCount++
+	result.hasNewDeletions = s.deletions.discardIntervals(cluster.MaxRevision)
 	result.hasNewOwnership = true
 	return writer.Clear(keyspace.Span{})
 }

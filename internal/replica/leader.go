@@ -36,6 +36,7 @@ func newLeader(r *replica) *leader {
 	l.usage.startWindow(r.loop.GetTime(), r.group.GetApplyDuration())
 	l.cleanup = newCleanup(l)
 	l.startMoves()
+	l.tasks = append(l.tasks, l.loop.StartTask(l.runDeleter))
 	l.rounds.requestRound()
 	return l
 }
@@ -63,7 +64,7 @@ func (l *leader) finishEntry(entry raftgroup.Entry, result *applyResult) {
 	if !l.proposals.finishProposal(entry, result) {
 		return
 	}
-	if result.hasNewOwnership {
+	if result.hasNewOwnership || result.hasNewDeletions {
 		l.stateChanges.Broadcast()
 	}
 	l.rounds.requestRound()

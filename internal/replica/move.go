@@ -56,7 +56,7 @@ func (l *leader) handleMove(caller eventloop.Caller, request *wire.MoveRequest) 
 	case l.state.hasAppliedStep(request):
 		l.replyToStep(moveStep{caller, request}, wire.StatusOK)
 	case request.Step != wire.StepConfirm:
-		l.rounds.enqueueStep(moveStep{caller, request})
+		l.rounds.enqueueStep(roundStep{caller, func(revision domain.Revision) bool { return l.proposeStep(moveStep{caller, request}, revision) }})
 	case l.state.Move.ID != request.Move:
 		l.refuse(caller, wire.StatusNotOwner)
 	default:
@@ -90,6 +90,9 @@ func (l *leader) replyToStep(step moveStep, status wire.Status) {
 	reply := &wire.MoveReply{Header: l.group.GetHeader(status), IsFinished: l.state.isMoveFinished(step.request.Move)}
 	if move := &l.state.Move; move.ID == step.request.Move {
 		reply.Fence, reply.CopiedBytes, reply.Lag = move.Fence, move.Progress.ByteCount, l.destination.getLag(move.ID)
+		if step.request.Step == wire.StepPrepare {
+			reply.Hidden = clipIntervals(move.Span, l.state.deletions.Hidden...)
+		}
 	}
 	l.loop.Reply(step.caller, reply)
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"math"
+	"slices"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
@@ -52,12 +53,19 @@ func (r *OfflineReader) ReadObjects() iter.Seq2[[]domain.KeyValue, error] {
 				return
 			}
 			reply.Elapsed = r.machine.applier.state.Elapsed
-			if reply.ConvertDeadlines(); !yield(reply.KeyValues, nil) || !reply.HasMore {
+			reply.ConvertDeadlines()
+			if !yield(slices.DeleteFunc(slices.Clone(reply.KeyValues), r.isDeleted), nil) || !reply.HasMore {
 				return
 			}
 			request.Span.Start = reply.GetNextKey()
 		}
 	}
+}
+
+// isDeleted reports whether version belongs to a committed range deletion that the replica has not finished.
+func (r *OfflineReader) isDeleted(version domain.KeyValue) bool {
+	active := &r.machine.applier.state.deletions.Active
+	return active.IsCommitted && active.Span.ContainsKey(version.Key)
 }
 
 // VisitVersions calls visit for each retained put and delete.

@@ -30,7 +30,7 @@ func (l *leader) serveReads(reads []pendingRead, revision domain.Revision) (wait
 			waiting = append(waiting, read)
 		} else if !isVisible {
 			l.refuse(read.caller, wire.StatusBusy)
-		} else if !l.state.canAccessKey(read.key, anyRoutingVersion) {
+		} else if !l.state.canReadKey(read.key, revision) {
 			l.refuse(read.caller, wire.StatusNotOwner)
 		} else {
 			l.keys.readKey(read.key, revision, l.getMaxValueBytes(read.caller), func(version domain.KeyValue, isValid bool) {

@@ -83,6 +83,13 @@ func (m *DetachedMachine) AdoptSeed(seed []byte) (hasDeletedKeys bool, err error
 			return false, err
 		}
 	}
+	if active := s.deletions.Active; active.ID != 0 && !active.IsCommitted {
+		// The catalog may have forgotten the deletion. If it is committed and pending, the controller repeats that step.
+		s.deletions.LastID, s.deletions.Active = active.ID-1, activeDeletion{}
+		if err := m.db.Set(deletionsKey, codec.Append(nil, &s.deletions)); err != nil {
+			return false, err
+		}
+	}
 	s.LastRevision = max(s.LastRevision, s.Move.Progress.getRevision())
 	s.Spans, s.Move, s.DiscardedRevision = nil, activeMove{}, 0
 	for _, span := range spans {

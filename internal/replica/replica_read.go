@@ -94,7 +94,7 @@ func (c *readResponder) awaitKey(r *replica, key *wire.ReplicaReadKey) {
 func (c *readResponder) readKey(r *replica, key *wire.ReplicaReadKey) {
 	closed := r.closed
 	revision := cmp.Or(c.reply.Revision, closed)
-	if !r.state.canAccessKey(key.Key, anyRoutingVersion) || !r.canServeRead(revision) {
+	if !r.state.canReadKey(key.Key, revision) || !r.canServeRead(revision) {
 		c.addRefusal(key)
 		return
 	}

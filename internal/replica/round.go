@@ -43,8 +43,16 @@ const (
 // requests is the work of one round, or the work that waits for one.
 type requests struct {
 	writes []*attempt
-	steps  []moveStep
+	steps  []roundStep
 	reads  []pendingRead
+}
+
+// roundStep is a step of a move or a range deletion that takes a revision.
+type roundStep struct {
+	// caller is zero for the leader's own step.
+	caller eventloop.Caller
+	// propose reports whether it has appended an entry.
+	propose func(revision domain.Revision) bool
 }
 
 type round struct {
@@ -68,7 +76,6 @@ type roundLeader interface {
 	getLayout() keyspace.Layout
 	refuseAlteredWrites(attempts []*attempt) []*attempt
 	finishAttempt(finished *attempt, reply *wire.WriteReply)
-	proposeStep(step moveStep, revision domain.Revision) bool
 	canServeRead(revision domain.Revision) bool
 	serveReads(reads []pendingRead, revision domain.Revision) (waiting []pendingRead)
 	refuse(caller eventloop.Caller, status wire.Status)
@@ -102,7 +109,7 @@ type roundPipeline struct {
 	rounds []*round
 	// unappliedKeys maps each key with an unapplied write to the index of its last one.
 	unappliedKeys map[string]uint64
-	// stepIndex is the index of the last move step, which may be a fence.
+	// stepIndex is the index of the last step, which may be a fence.
 	stepIndex uint64
 	// isRequested is true from requestTime until triggerRound starts a round, in a tick.
 	isRequested  bool
@@ -129,7 +136,7 @@ func (p *roundPipeline) enqueueRead(read pendingRead) {
 	p.requestRound()
 }
 
-func (p *roundPipeline) enqueueStep(step moveStep) {
+func (p *roundPipeline) enqueueStep(step roundStep) {
 	p.queued.steps = append(p.queued.steps, step)
 	p.requestRound()
 }
@@ -227,7 +234,7 @@ func (p *roundPipeline) proposeRound(current *round, revisions sequencer.Range) 
 		p.delayNextRound()
 	}
 	for index, step := range current.steps {
-		if p.leader.proposeStep(step, revisions.GetRevision(len(current.writes)+index)) {
+		if step.propose(revisions.GetRevision(len(current.writes) + index)) {
 			p.stepIndex = p.group.GetLastIndex()
 		}
 	}

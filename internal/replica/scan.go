@@ -21,6 +21,9 @@ func (r *replica) handleScan(caller eventloop.Caller, request *wire.ScanRequest)
 		if !r.state.canReadSpan(request.Span, request.Revision) {
 			return nil, wire.StatusNotOwner
 		}
+		if status := r.checkDeletionVisibility(request.Span, request.Revision); status != wire.StatusOK {
+			return nil, status
+		}
 		elapsed := r.state.Elapsed
 		return func() (wire.ShardReply, error) {
 			reply, err := r.store.Scan(request)

@@ -81,6 +81,7 @@ func NewService(loop *eventloop.Loop, host *raftgroup.Host, view *cluster.View, 
 	handleOnLeader(s, refuseIfDisputed((*leader).handleRead))
 	handleOnLeader(s, (*leader).handleDemand)
 	handleOnLeader(s, (*leader).handleMove)
+	handleOnLeader(s, (*leader).handleDeletion)
 	handleOnLeader(s, (*leader).handleExport)
 	handleOnLeader(s, (*leader).handleIngest)
 	handleOnLeader(s, (*leader).handleSealFill)

@@ -24,8 +24,9 @@ type session struct {
 // attempt is a write that waits for a round or its result, or the record of that result.
 type attempt struct {
 	write *wire.Write
-	// caller is zero for an expiry.
+	// The leader's own delete has done instead of caller.
 	caller eventloop.Caller
+	done   func(*wire.WriteReply)
 	reply  *wire.WriteReply
 	// arrivalTime and roundTime start the first two of the wire.WriteStages.
 	arrivalTime, roundTime time.Duration
@@ -145,8 +146,8 @@ func (l *leader) finishAttempt(finished *attempt, reply *wire.WriteReply) {
 			reply = &sent
 		}
 	}
-	if finished.isExpiry() {
-		l.cleanup.expirer.finishDelete()
+	if finished.isInternal() {
+		finished.done(reply)
 	} else {
 		l.loop.Reply(finished.caller, reply)
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
 // formatVersion covers the log entries and the records below.
@@ -18,6 +19,7 @@ const formatVersion = 1
 var (
 	clockKey     = []byte("\x01clock")
 	ownershipKey = []byte("\x01ownership")
+	deletionsKey = []byte("\x01deletions")
 )
 
 // clock is the part of the replicated state that almost every entry changes.
@@ -137,6 +139,7 @@ func (o *ownership) Code(c *codec.Codec) {
 type state struct {
 	clock
 	ownership
+	deletions deletionState
 }
 
 // findSpan returns the owned span that contains key, or nil.
@@ -163,7 +166,20 @@ func (o *ownership) canReadSpan(span keyspace.Span, revision domain.Revision) bo
 }
 
 // canAccessKey reports whether the shard owns key, unfenced, for a request routed at routingVersion.
-func (o *ownership) canAccessKey(key string, routingVersion uint64) bool {
+func (s *state) canAccessKey(key string, routingVersion uint64) bool {
+	return s.ownsKey(key, routingVersion) && (s.deletions.Active.ID == 0 || !s.deletions.Active.Span.ContainsKey(key))
+}
+
+// canApplyWrite is canAccessKey, except that the leader's own deletes pass the fence of a committed deletion.
+func (s *state) canApplyWrite(write *wire.Write) bool {
+	if write.RoutingVersion == anyRoutingVersion && s.deletions.Active.IsCommitted {
+		return s.ownsKey(write.Key, anyRoutingVersion)
+	}
+	return s.canAccessKey(write.Key, write.RoutingVersion)
+}
+
+// ownsKey is canAccessKey without the fence of a range deletion.
+func (o *ownership) ownsKey(key string, routingVersion uint64) bool {
 	owned := o.findSpan(key)
 	return owned != nil && routingVersion >= owned.RoutingVersion && (o.Move.Fence == 0 || !o.Move.Span.ContainsKey(key))
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 )
@@ -16,6 +17,10 @@ type Summary struct {
 	// IngestID is the last restore or import. IsIngesting is true until the shard has learned of its finish.
 	IngestID    uint64 `json:"ingest_id"`
 	IsIngesting bool   `json:"is_ingesting"`
+	// Deletion is the range deletion for which the shard has a fence, without PendingShards, or nil.
+	Deletion *cluster.Deletion `json:"deletion,omitempty"`
+	// CommittedDeletionIDs are the finished range deletions that are not compacted.
+	CommittedDeletionIDs []uint64 `json:"committed_deletion_ids,omitempty"`
 	// CatalogVersion and LastRevision are the highest in the state.
 	CatalogVersion uint64          `json:"catalog_version"`
 	LastRevision   domain.Revision `json:"last_revision"`
@@ -27,6 +32,16 @@ func (m *DetachedMachine) SummarizeState() Summary {
 	summary := Summary{
 		StoredSpans: s.listStoredSpans(), LastMove: s.LastMove, IsMoving: s.Move.ID != 0, IngestID: s.IngestID, IsIngesting: s.hasOnlyIngestedData(),
 		LastRevision: max(s.LastRevision, s.IngestedRevision, s.Move.Progress.getRevision()),
+	}
+	summary.CatalogVersion = s.deletions.LastID
+	if active := s.deletions.Active; active.ID != 0 {
+		summary.Deletion = &cluster.Deletion{ID: active.ID, Span: keyspace.BinarySpan{Span: active.Span}, Phase: cluster.DeletionFencing, Revision: active.Revision}
+		if active.IsCommitted {
+			summary.Deletion.Phase = cluster.DeletionCommitted
+		}
+	}
+	for _, interval := range s.deletions.Hidden {
+		summary.CommittedDeletionIDs = append(summary.CommittedDeletionIDs, interval.DeletionID)
 	}
 	for _, owned := range s.Spans {
 		summary.OwnedSpans, summary.CatalogVersion = append(summary.OwnedSpans, owned.Span), max(summary.CatalogVersion, owned.RoutingVersion)

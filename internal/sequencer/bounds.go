@@ -55,6 +55,15 @@ func (c *Client) RaiseAllBounds(bound domain.Revision, done func()) {
 	c.startAllocation(&allocation{minBound: bound, waiters: []waiter{{done: func(Range) { done() }}}})
 }
 
+// AllocateBarrier allocates one revision as for a write to all keys. No read at or above it is answered by a
+// replica that lacks an entry which was committed before the call.
+func (c *Client) AllocateBarrier(done func(domain.Revision)) {
+	c.Allocate(0, func(current Range) {
+		barrier := waiter{count: 1, done: func(result Range) { done(result.Last) }}
+		c.startAllocation(&allocation{floor: current.Last, minBound: current.Last, count: 1, waiters: []waiter{barrier}})
+	})
+}
+
 // advanceToBound moves the store past the first counter of a restarted member. That is the member's bound
 // of all keys, and until then no replica can close a revision above it.
 func (c *Client) advanceToBound(current, bound domain.Revision) {

@@ -318,6 +318,8 @@ func (c *clients) sendList(p *process, request gateway.ListRequest, done func(or
 				c.history.AddPage(page)
 				c.addToTrace(uint64(page.Revision), uint64(page.Count))
 				c.result.Counts[countPages]++
+			} else if errors.Is(err, gateway.ErrHiddenRevision) {
+				c.history.AddHiddenRevision(request.Span, request.Revision)
 			} else if errors.Is(err, gateway.ErrCompacted) {
 				c.history.AddExpiry(request.Span, cmp.Or(request.Revision, floor))
 			}

@@ -170,6 +170,7 @@ func (s *simulation) restartMachines(machines ...*machine) {
 				panic(fmt.Sprintf("start node %d: %v", m.ID, err))
 			}
 			p.View.AddListener(s.checkVersions)
+			p.View.AddListener(s.clients.observeDeletions)
 			if p.Host != nil {
 				p.Host.AddDiskListener(func() { s.verifyDiskCheck(m, p) })
 			}

@@ -189,6 +189,9 @@ func (s *simulation) runWorkload(task *eventloop.Task) {
 	s.world.Conditions = s.conditions
 	s.clients.startClients()
 	s.driver.Loop.StartTask(s.runOperator)
+	if s.hasRangeDeletions() {
+		s.driver.Loop.StartTask(s.clients.runRangeDeleter)
+	}
 	injectorCount := s.injectorCount
 	for range injectorCount {
 		s.driver.Loop.StartTask(func(task *eventloop.Task) {

@@ -1,34 +1,33 @@
 # J12: a range delete is not atomic
 
-**Found by** the project's earlier reviews, and reproduced by a model tester. **State:** open; designs were compared with the code, and none has been built yet.
+**Found by** the project's earlier reviews, and reproduced by a model tester. **State:** fixed from format version 5.
 
-- **How it shows:** a list beside `etcdctl del --prefix` sees a part of the keys, and a cancelled call leaves a part. Kubernetes sends no such call.
-- **Cause:** the gateway deletes batches of 128 keys, each key with its own revision.
-- **Test:** "known issue: a list sees a part of it" in `TestRangeDeletion` of `test/operations`.
+- **How it showed:** a list beside `etcdctl del --prefix` saw a part of the keys, and a cancelled call left a part. Kubernetes sends no such call.
+- **Cause:** the gateway deleted batches of 128 keys, and nothing else knew of the deletion.
+- **Fix:** a [two-phase commit](../../docs/architecture.md#range-deletes). Each key keeps its own revision, and no read is served between the commit and a shard's last delete.
+- **Tests:** `TestRangeDeletion` of `test/operations`; `range_deletions_test.go` of the simulation and of its hazards. A third of the seeds send range deletes.
+
+## Cost
+
+- The range is unavailable during the deletion, and an operator cannot stop a committed one. Lists of it, and `kshard status`'s key counts of its routes, wait or are stale.
+- Revisions inside a deletion are unreadable for its keys.
+- A range delete waits for moves of its keys, and for other range deletes on its shards.
 
 ## Designs
-
-All verdicts come from reading.
 
 | Design | Verdict |
 |---|---|
 | Refuse ranges of several keys | It breaks a documented procedure. |
-| Continue after a cancel | Lists still see a part, and a gateway's crash still leaves one. An operator could no longer stop a mistake. |
+| Continue after a cancel | Lists still see a part, and a gateway's crash still leaves one. |
 | One log entry for the range | It covers one shard, and its memory in a replay is unbounded, as in [F4](F4-previous-values-exceed-memory.md). |
-| Fence the range, and keep a revision for each key | Other shards and the sequencer go on, so a list can get a revision between two of the deletes. |
-| Fence the range, and give all tombstones one revision | The fix left to try. |
+| Fence the range, and give all tombstones one revision | It needs a closed revision for each range, and a large deletion would expire its watches ([F40](F40-imported-range-delete-blocks-watch.md)). |
+| Fence the range, and answer reads inside the deletion as empty | A watch from such a list would get deletes of keys that the list lacked. |
+| Fence the range, and refuse reads inside the deletion | Built. The other verdicts come from reading. |
 
-That fix has four steps, and needs a new format version:
+## What the first design missed
 
-1. The catalog records the deletion, which excludes moves of the range. The controller drives it, so that it outlives its gateway.
-2. Each shard commits a fence. It then holds the range's requests, and releases no later revision to the range's scans and feeds.
-3. One compare-and-swap in the catalog commits a revision allocated after all fences, or aborts. A cancel can only abort.
-4. Each shard writes its tombstones at that revision in bounded entries, and lifts the fence.
-
-Its obstacles:
-
-- `mvcc.Writer.Append` refuses a repeated revision, so the tombstones need the imported log. Feeds carry no imported changes, and need a gap there.
-- A replica has one closed revision. Step 2 needs one for the range, or else it stalls the whole shard.
-- A watch expires at a revision with more than 16 MiB of its events ([F40](F40-imported-range-delete-blocks-watch.md)). A large deletion would
-  make its watchers relist, where today they get every event. Avoiding that needs replies that end within a revision.
-- A shard that dies after step 3 must finish the deletion even through `recover shard`, whose survivor may lack the fence.
+- A follower without the fence answers reads from the sequencer's bounds. The commit's revision therefore raises the bounds of all keys.
+- A move copies the history inside a deletion, so it must copy the hidden intervals too.
+- Requests that retried against the fence would fill the gateway's window for the shard. They wait outside it.
+- The simulation found wrong counts in 3 of the first 45 seeds. The fence counted at `MaxRevision`, and the store cached that count for all later revisions.
+  `TestCountOfTheLatestStateIsNotCached` shows it.

@@ -2,13 +2,14 @@ package operations
 
 import (
 	"context"
-	"fmt"
+	"errors"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 	"github.com/rovana-cloud/kshard/test/harness"
 )
 
@@ -60,28 +61,34 @@ func TestRangeDeletion(t *testing.T) {
 		<-events
 		return result
 	}
-	t.Run("cancellation stops it", func(t *testing.T) {
+	t.Run("it outlasts a cancellation, and a backup waits for it", func(t *testing.T) {
 		putNumberedKeys(t, client, prefix, keyCount, "value")
 		callContext, cancel := context.WithCancel(ctx)
 		startDeletion(callContext, t)
 		cancel()
-		waitForLogLine(t, nodes[0], "the client has canceled the DeleteRange")
-		require.Positive(t, countKeys(t, prefix))
+		require.Contains(t, d.runAdminCommand(t, "backup", d.getPath("kshard.backup")), " 193 objects")
+		require.Zero(t, countKeys(t, prefix))
+		waitForLogLine(t, nodes[0], "deleted_keys=8000")
 	})
-	t.Run("known issue: a list sees a part of it", func(t *testing.T) {
-		const prefix = "/registry/secrets/default/"
-		putNumberedKeys(t, client, prefix, 2, "value")
-		deletion, err := client.Delete(ctx, prefix, clientv3.WithPrefix())
-		require.NoError(t, err)
-		before, err := client.Get(ctx, prefix, clientv3.WithPrefix(), clientv3.WithRev(deletion.Header.Revision-1))
-		require.NoError(t, err)
-		var violation error
-		if before.Count != 2 {
-			violation = fmt.Errorf("%d of 2 keys exist just before the deletion's revision", before.Count)
+	t.Run("no revision has a part of it", func(t *testing.T) {
+		for _, prefix := range []string{"/registry/pods/a/", "/registry/pods/z/"} {
+			putNumberedKeys(t, client, prefix, 2, "value")
 		}
-		knownissue.ExpectFailure(t, violation, "1 of 2 keys")
+		before, err := client.Get(ctx, "/registry/pods")
+		require.NoError(t, err)
+		deletion, err := client.Delete(ctx, "/registry/pods/", clientv3.WithRange("/registry/pods/\xff"))
+		require.NoError(t, err)
+		var counts []int64
+		for revision := before.Header.Revision; revision <= deletion.Header.Revision; revision++ {
+			if response, err := client.Get(ctx, "/registry/pods/", clientv3.WithPrefix(), clientv3.WithRev(revision)); !errors.Is(err, rpctypes.ErrCompacted) {
+				require.NoError(t, err)
+				counts = append(counts, response.Count)
+			}
+		}
+		require.Equal(t, []int64{4, 0}, slices.Compact(counts))
 	})
 	t.Run("a key that is created later survives", func(t *testing.T) {
+		putNumberedKeys(t, client, prefix, keyCount, "value")
 		result := startDeletion(ctx, t)
 		_, err := client.Put(ctx, prefix+"later", "value")
 		require.NoError(t, err)

@@ -76,6 +76,9 @@ func (c *connection) sendPayload(ctx context.Context, fullMethod string, payload
 	return decode(reply)
 }
 
+// ErrRevisionRefused means that a read may succeed at a later revision.
+var ErrRevisionRefused = errors.New("refused the revision")
+
 // convertError turns a gRPC status into an error for the operator, which matches ErrUnavailable if a retry may succeed.
 func (c *connection) convertError(err error) error {
 	switch status.Code(err) {
@@ -83,6 +86,8 @@ func (c *connection) convertError(err error) error {
 		return nil
 	case codes.Unavailable, codes.DeadlineExceeded, codes.Canceled:
 		return fmt.Errorf("%w through %s (check --endpoints, the TLS flags, and that a majority of coordinators runs): %s", ErrUnavailable, c.endpoint, status.Convert(err).Message())
+	case codes.Aborted:
+		return fmt.Errorf("%s %w: %s", c.endpoint, ErrRevisionRefused, status.Convert(err).Message())
 	case codes.Unimplemented:
 		return fmt.Errorf("%s has no kshard admin API: pass a kshard gateway with --endpoints", c.endpoint)
 	default:

@@ -159,6 +159,8 @@ type State struct {
 	Rules []PlacementRule `json:"rules"`
 	// Moves is sorted by ID. A move is removed once both of its shards have finished it.
 	Moves []Move `json:"moves"`
+	// Deletions is sorted by ID. A range deletion is removed once all of its shards have finished it.
+	Deletions []Deletion `json:"deletions,omitempty" since:"5"`
 	// Recoveries is sorted by Revision. It never shrinks, because a lost node may return at any time.
 	Recoveries []Recovery `json:"recoveries,omitempty" since:"3"`
 

@@ -55,6 +55,14 @@ func (s Span) Intersect(other Span) Span {
 	return result
 }
 
+// Extend returns the smallest span that contains both spans.
+func (s Span) Extend(other Span) Span {
+	if s.End == "" || other.End == "" {
+		return Span{Start: min(s.Start, other.Start)}
+	}
+	return Span{Start: min(s.Start, other.Start), End: max(s.End, other.End)}
+}
+
 // Overlaps reports whether the spans have a key in common.
 func (s Span) Overlaps(other Span) bool { return !s.Intersect(other).IsEmpty() }
 

@@ -74,6 +74,8 @@ type MoveReply struct {
 	// leader has caught up once.
 	Lag         time.Duration
 	CopiedBytes int64
+	// Hidden holds the intervals of the span, in the reply to StepPrepare.
+	Hidden []HiddenInterval
 }
 
 // Code implements codec.Coder.
@@ -83,6 +85,9 @@ func (m *MoveReply) Code(c *codec.Codec) {
 	codec.CodeInt(c, &m.Fence)
 	codec.CodeInt(c, &m.Lag)
 	codec.CodeInt(c, &m.CopiedBytes)
+	if c.RequireVersion(codec.Version5, len(m.Hidden) > 0) {
+		codec.CodeList(c, &m.Hidden, (*HiddenInterval).Code)
+	}
 }
 
 // GetKind implements Message.

@@ -31,10 +31,12 @@ const (
 	// StatusAlteredValue means that the previous value of a write awaits its repair, or memory. The write may have
 	// applied, so a later attempt must search for it.
 	StatusAlteredValue
+	// StatusDeleting means that the revision of a scan is inside a range deletion of its keys, and stays unreadable.
+	StatusDeleting
 )
 
 func (s Status) String() string {
-	names := [...]string{"ok", "not leader", "not owner", "compacted", "busy", "no space", "unavailable", "not empty", "altered value"}
+	names := [...]string{"ok", "not leader", "not owner", "compacted", "busy", "no space", "unavailable", "not empty", "altered value", "deleting"}
 	if int(s) < len(names) {
 		return names[s]
 	}

@@ -76,7 +76,7 @@ type transaction struct {
 var commandTypes = []Command{
 	foundCluster{}, registerNode{}, recordProcess{}, SetNodeDraining{}, SetSlowResource{}, SetNodeFailures{}, announceStop{}, RemoveNode{}, UpdateSettings{}, ActivateVersion{},
 	AddShards{}, SetShardDraining{}, DrainShard{}, RemoveShard{}, ReplaceReplica{}, PlannedReplacement{}, DropReplica{}, RecoverShard{}, FinishFill{},
-	MergeRoutes{}, StartMove{}, DecideMove{}, FinishMove{}, ReplaceRules{},
+	MergeRoutes{}, StartMove{}, DecideMove{}, FinishMove{}, ReplaceRules{}, StartDeletion{}, DecideDeletion{}, FinishDeletion{},
 	requestCompaction{}, recordSample{}, ForceCompaction{}, CompactShards{}, BeginIngest{}, ReserveRevisions{}, FinishIngest{}, RecordBackup{},
 	startMember{}, raiseCeiling{}, sealEpoch{}, openEpoch{}, finishAdminCall{}, reserveLeases{},
 }

@@ -100,6 +100,8 @@ func (c BeginIngest) apply(t *transaction) error {
 		return newError(ErrConflict, "another restore or import (ID %x) has started", t.IngestID)
 	case !t.IsIngesting && (t.IngestID == c.ID || c.IsResumption):
 		return newError(ErrConflict, "restore or import %x has already finished, and its data is kept", t.IngestID)
+	case len(t.Deletions) > 0:
+		return newError(ErrConflict, "the range delete of %v is unfinished; wait for it", t.Deletions[0].Span)
 	case len(t.Moves) > 0:
 		return newError(ErrConflict, "move %d is unfinished; wait for it or cancel it", t.Moves[0].ID)
 	case t.FindFill(keyspace.Span{}) != nil && t.GetFormatVersion() >= codec.Version4:

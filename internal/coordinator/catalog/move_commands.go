@@ -72,6 +72,9 @@ func (c StartMove) apply(t *transaction) error {
 		if move := t.FindActiveMove(shard); move != nil {
 			return newError(ErrConflict, "shard %d has not finished move %d", shard, move.ID)
 		}
+		if t.HasPendingDeletion(shard, c.Span) {
+			return newError(ErrConflict, "shard %d has not finished a range deletion in %v", shard, c.Span)
+		}
 		// A span that a move has changed refuses wire.FillRoutingVersion.
 		if fill := t.FindShardFill(shard); fill != nil && t.GetFormatVersion() >= codec.Version4 {
 			return newError(ErrConflict, "shard %d waits for `kshard recover shard %d` to finish", shard, fill.Shard)

@@ -56,6 +56,7 @@ func (c RecoverShard) apply(t *transaction) error {
 	if err := (AddShards{FirstID: recovery.Successor, Nodes: [][]domain.NodeID{c.Nodes}}).apply(t); err != nil {
 		return err
 	}
+	t.transferDeletions(c.Shard, recovery.Successor)
 	successor := t.FindShard(recovery.Successor)
 	successor.InitialSpans, successor.IsDraining = recovery.Spans, lost.IsDraining
 	if t.GetFormatVersion() < codec.Version5 {

@@ -14,6 +14,7 @@
 //	replicaController          repairs, drains and replica moves
 //	spanController             which spans move
 //	moveController             the steps of each move
+//	deletionController         the end of each range deletion
 //	leaderController           leadership transfers
 //	keySurveyor                key counts and sizes
 //	statusReporter             status, problems and metrics
@@ -89,11 +90,12 @@ const MinDeadNodeTimeout = liveNodeTimeout
 // controller connects the parts of one term of catalog leadership, and runs their tasks.
 type controller struct {
 	*term
-	services []*eventloop.Task
-	replicas *replicaController
-	moves    *moveController
-	status   *statusReporter
-	admin    *adminController
+	services  []*eventloop.Task
+	replicas  *replicaController
+	moves     *moveController
+	deletions deletionController
+	status    *statusReporter
+	admin     *adminController
 }
 
 // Runner holds the controller of the current term, if the node leads the catalog.
@@ -140,7 +142,7 @@ func startTerm(loop *eventloop.Loop, options Options, outages *moveOutageMonitor
 		groups: &groupMonitor{term: t, shards: map[domain.ShardID]*shardObservation{}},
 	}
 	repairs := repairMonitor{observer: o, backoffEnds: map[domain.NodeID]time.Duration{}}
-	c := &controller{term: t, replicas: &replicaController{observer: o, repairs: repairs}, moves: newMoveController(o, outages)}
+	c := &controller{term: t, deletions: deletionController{term: t}, replicas: &replicaController{observer: o, repairs: repairs}, moves: newMoveController(o, outages)}
 	formation, disks, versions, keys := &formationController{o}, &diskController{o}, &versionController{t}, &keySurveyor{observer: o}
 	spans := &spanController{observer: o, moves: c.moves, planLock: &taskLock{}}
 	leaders := &leaderController{observer: o, candidates: map[domain.NodeID]*leaderCandidate{}, leaderships: map[domain.ShardID]*leadership{}}
@@ -161,12 +163,14 @@ func (c *controller) stop() {
 		task.Cancel()
 	}
 	c.moves.synchronizeTasks(&cluster.State{})
+	c.deletions.synchronizeTasks(&cluster.State{})
 	c.replicas.synchronizeTasks(&cluster.State{})
 }
 
 func (c *controller) handleCatalogChange() {
 	state := c.View.GetState()
 	c.moves.synchronizeTasks(state)
+	c.deletions.synchronizeTasks(state)
 	c.replicas.synchronizeTasks(state)
 	c.changed.Broadcast()
 }

@@ -169,6 +169,12 @@ func (c *moveController) copySpan(task *eventloop.Task, move cluster.Move) *move
 	if failure != nil {
 		return failure
 	}
+	if len(source.Hidden) > 0 {
+		request := &wire.DeletionRequest{Target: wire.Target{Shard: move.Destination}, Step: wire.DeletionInherit, Inherited: source.Hidden}
+		if status := c.Shards.CallLeader(task, request, c.outages.getRemainingTimeout(move.Destination)).GetHeader().Status; status != wire.StatusOK {
+			return &moveFailure{move.Destination, move.ID, fmt.Sprintf("answered the source's range deletions with %q", status)}
+		}
+	}
 	// A predecessor may have fenced the source. It did so only after the destination caught up.
 	var latency time.Duration
 	if source.Fence == 0 {

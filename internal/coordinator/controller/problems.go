@@ -70,6 +70,7 @@ func (r *statusReporter) listProblems(state *cluster.State, types []admin.Type) 
 		risks = append(risks, problem)
 	}
 	risks = append(risks, listSequencerProblems(state)...)
+	risks = append(risks, listDeletionProblems(state)...)
 	risks = append(risks, r.listSpaceProblems(state)...)
 	risks = append(risks, r.listLinkProblems(state)...)
 	risks = append(risks, r.listPlacementProblems(state, types)...)

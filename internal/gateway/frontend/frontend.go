@@ -26,6 +26,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/gateway"
 	"github.com/rovana-cloud/kshard/internal/gateway/etcdwire"
 	"github.com/rovana-cloud/kshard/internal/gateway/grpcserver"
+	"github.com/rovana-cloud/kshard/internal/gateway/rangedelete"
 )
 
 // MaxKeyBytes is the size limit of a stored key. A request that stores nothing may name a longer one.
@@ -56,6 +57,7 @@ type Dependencies struct {
 	WakeLoop func()
 	View     *cluster.View
 	Gateway  *gateway.Gateway
+	Deleter  *rangedelete.Deleter
 	// CallAdmin passes an admin request (package admin) to the controller and returns the
 	// response. It must time out. An error reaches the client as Unavailable.
 	CallAdmin func(task *eventloop.Task, request []byte) ([]byte, error)

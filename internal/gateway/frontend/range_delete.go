@@ -3,15 +3,16 @@ package frontend
 import (
 	"cmp"
 	"errors"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/traffic"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
@@ -20,19 +21,16 @@ import (
 	"github.com/rovana-cloud/kshard/internal/gateway/grpcserver"
 )
 
-// A range deletion removes at most deleteBatchKeyCount keys per minDeleteBatchInterval, 5,120 a second,
-// because every watch of the range must decode each deleted object.
-const (
-	deleteBatchKeyCount    = 128
-	minDeleteBatchInterval = 25 * time.Millisecond
-)
+// deletionStackBytes covers the tasks of a range deletion and of its list.
+const deletionStackBytes = 32 << 10
 
 var (
 	errRangePrevious    = newUnsupportedError("prev_kv in a DeleteRange with range_end", "read the range before deleting it")
 	errDeletionCanceled = status.Error(codes.Unavailable, "kshard: the client has canceled the DeleteRange")
 )
 
-// rangeDeletion deletes the keys that a span held at its start, each with its own revision. It belongs to the loop.
+// rangeDeletion serves one DeleteRange, on the loop. Before codec.Version5 it is not atomic: it deletes the keys
+// that the span held at its start, in batches.
 type rangeDeletion struct {
 	frontend *Frontend
 	stream   *grpcserver.Stream
@@ -52,16 +50,36 @@ func (h *handler) startRangeDeletion(stream *grpcserver.Stream, operation *etcdw
 	}
 	d := &rangeDeletion{frontend: h.frontend, stream: stream, remaining: convertSpan(operation.Key, operation.RangeEnd)}
 	c := h.newCall(stream, kindLarge, "DeleteMany", d.remaining.Start, message)
-	c.cost += deleteBatchKeyCount * getRequestCost(MaxKeyBytes)
+	if c.cost += deletionStackBytes; !d.isAtomic() {
+		c.cost += flowcontrol.DeleteBatchKeyCount * getRequestCost(MaxKeyBytes)
+	}
 	c.trace.key = "" // Its duration is no fault, and each of its deletes is sampled.
 	stream.OnClose = func() { h.runOnLoop(func() { d.isCanceled = true }) }
 	h.startTask(c, d.serveCall)
 	return nil
 }
 
+// isAtomic is safe on any goroutine, and never changes back to false.
+func (d *rangeDeletion) isAtomic() bool {
+	return d.frontend.dependencies.View.GetState().GetFormatVersion() >= codec.Version5
+}
+
 func (d *rangeDeletion) serveCall(task *eventloop.Task) ([]byte, error) {
+	// A gateway that has just started does not know the format version yet.
+	if _, err := d.frontend.awaitHeader(task, d.frontend.dependencies.Gateway.ReadRevision); err != nil {
+		return nil, err
+	}
 	logger := d.frontend.diagnostics.newClientLogger(d.stream).With("start", d.remaining.Start, "end", d.remaining.End)
 	logger.Info("range deletion started")
+	if d.isAtomic() {
+		result, err := d.frontend.dependencies.Deleter.DeleteRange(task, gateway.ClientID(d.stream.GetConnectionID()), d.remaining, func() bool { return d.isCanceled })
+		logger.Info("range deletion ended", "deleted_keys", result.DeletedCount, "previous_revision", result.PreviousRevision, "error", err)
+		d.recordTraffic(d.remaining.Start, result.DeletedCount)
+		if err != nil {
+			return nil, err
+		}
+		return d.encodeResponse(result.Revision, result.DeletedCount)
+	}
 	err := d.deleteKeys(task)
 	logger.Info("range deletion ended", "deleted_keys", d.deletedCount, "error", err)
 	if errors.Is(err, gateway.ErrShardDown) && d.hasSentDelete {
@@ -69,7 +87,16 @@ func (d *rangeDeletion) serveCall(task *eventloop.Task) ([]byte, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	return proto.Marshal(&pb.DeleteRangeResponse{Header: d.frontend.newProtoHeader(d.lastRevision), Deleted: d.deletedCount})
+	return d.encodeResponse(d.lastRevision, d.deletedCount)
+}
+
+func (d *rangeDeletion) encodeResponse(revision domain.Revision, deletedCount int64) ([]byte, error) {
+	return proto.Marshal(&pb.DeleteRangeResponse{Header: d.frontend.newProtoHeader(revision), Deleted: deletedCount})
+}
+
+func (d *rangeDeletion) recordTraffic(key string, writeCount int64) {
+	f := d.frontend
+	f.diagnostics.traffic.RecordTraffic(f.dependencies.Loop.GetTime(), d.stream.GetClient().Name, key, traffic.Counts{Writes: float64(writeCount)})
 }
 
 func (d *rangeDeletion) deleteKeys(task *eventloop.Task) error {
@@ -84,12 +111,10 @@ func (d *rangeDeletion) deleteKeys(task *eventloop.Task) error {
 			return errDeletionCanceled
 		}
 		err = d.deleteBatch(task, keys)
-		if err != nil || len(keys) < deleteBatchKeyCount {
+		if err != nil || len(keys) < flowcontrol.DeleteBatchKeyCount {
 			return err
 		}
-		// Pausing for as long as the batch took slows the deletion down with a busy shard.
-		duration := loop.GetTime() - startTime
-		task.Sleep(max(duration, minDeleteBatchInterval-duration))
+		task.Sleep(flowcontrol.GetDeleteBatchDelay(loop.GetTime() - startTime))
 	}
 }
 
@@ -98,7 +123,7 @@ func (d *rangeDeletion) listNextKeys(task *eventloop.Task) (keys []string, err e
 	var list *gateway.List
 	defer func() { list.Close() }()
 	request := gateway.ListRequest{
-		Client: gateway.ClientID(d.stream.GetConnectionID()), Span: d.remaining, Limit: deleteBatchKeyCount,
+		Client: gateway.ClientID(d.stream.GetConnectionID()), Span: d.remaining, Limit: flowcontrol.DeleteBatchKeyCount,
 		IsKeysOnly: true, IsStream: true, IsSequential: true,
 	}
 	err = eventloop.Await(task, func(resolve func(error)) {
@@ -146,7 +171,7 @@ func (d *rangeDeletion) deleteBatch(task *eventloop.Task, keys []string) (firstE
 			}
 		}
 		for _, key := range keys {
-			f.diagnostics.traffic.RecordTraffic(f.dependencies.Loop.GetTime(), d.stream.GetClient().Name, key, traffic.Counts{Writes: 1})
+			d.recordTraffic(key, 1)
 			f.dependencies.Gateway.Write(wire.Write{Key: key, Compares: existedAtStart, Mutation: wire.MutationDelete}, handleReply)
 		}
 	})

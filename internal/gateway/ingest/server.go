@@ -34,7 +34,8 @@ type Server struct {
 }
 
 // HandleCall executes an encoded Request and returns the encoded Reply. An error is a gRPC status,
-// with the code Unavailable if the same call may succeed later. logOperation runs before the operation.
+// with the code Unavailable if the same call may succeed later, and Aborted if it may at a later revision.
+// logOperation runs before the operation.
 func (s Server) HandleCall(task *eventloop.Task, message []byte, logOperation func(name string)) ([]byte, error) {
 	var request Request
 	if err := codec.Decode(message, &request); err != nil {
@@ -44,6 +45,8 @@ func (s Server) HandleCall(task *eventloop.Task, message []byte, logOperation fu
 	reply, err := s.Execute(task, &request)
 	if errors.Is(err, gateway.ErrUnavailable) || errors.Is(err, catalog.ErrUnavailable) {
 		return nil, status.Error(codes.Unavailable, err.Error())
+	} else if errors.Is(err, gateway.ErrHiddenRevision) {
+		return nil, status.Error(codes.Aborted, err.Error())
 	} else if err != nil {
 		return nil, status.Error(codes.FailedPrecondition, err.Error())
 	}
@@ -146,7 +149,9 @@ func (s Server) readPage(task *eventloop.Task, request *Request) (Reply, error) 
 			}
 		})
 	})
-	if errors.Is(err, gateway.ErrCompacted) {
+	if errors.Is(err, gateway.ErrHiddenRevision) {
+		err = fmt.Errorf("read revision %d: %w; select another revision", request.Revision, err)
+	} else if errors.Is(err, gateway.ErrCompacted) {
 		err = fmt.Errorf("revision %d was compacted before the backup had read it; repeat the backup, and raise min_retention if this recurs", request.Revision)
 	}
 	return newPage(page, hasMore, span, request.Span), err

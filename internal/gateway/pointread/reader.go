@@ -94,7 +94,7 @@ func NewReader(loop *eventloop.Loop, view *cluster.View, revisions Sequencer, le
 func (r *Reader) Read(key string, done func(*wire.ReadReply)) {
 	state := r.view.GetState()
 	if !state.Sequencer.HasBounds || len(state.Routing) == 0 || r.loop.Tuning.PointReads.MaxOpenCount == 0 ||
-		r.sequencerReadCount >= maxSequencerReadCount {
+		r.sequencerReadCount >= maxSequencerReadCount || state.IsDeletingKey(key) {
 		r.readFromLeader(key, 0, done)
 		return
 	}

@@ -34,6 +34,10 @@ type Client struct {
 	// wakes is broadcast when the routing or a leader changes.
 	wakes eventloop.Signal
 	bulk  *bulkWindow
+	// suspended holds the operations that wait for a range deletion. It has had some since suspensionTime.
+	suspended       []*operation
+	suspensionTime  time.Duration
+	suspensionTimer *eventloop.Timer
 }
 
 // New returns a client. getKnownRevision returns a recent revision that the sequencer has issued;
@@ -48,6 +52,7 @@ func New(loop *eventloop.Loop, view *cluster.View, getKnownRevision func() domai
 		for _, id := range slices.Sorted(maps.Keys(c.shards)) {
 			c.shards[id].rerouteOperations()
 		}
+		c.resumeOperations()
 		c.wakes.Broadcast()
 	})
 	return c

@@ -128,6 +128,8 @@ func (op *operation) dispatch() {
 	}
 	if op.setShard(c.findOwner(op.key)); op.shard == nil {
 		op.retryLater()
+	} else if op.getAttempt() == 0 && !op.isFill && c.view.GetState().IsDeletingKey(op.key) {
+		c.suspendOperation(op)
 	} else if op.shard.leader != 0 {
 		op.send()
 	}

@@ -73,7 +73,7 @@ func (s *shardState) selectReplica(isFirstAttempt bool, avoided []domain.NodeID)
 }
 
 // Scan reads from the owner of request.Span.Start, and returns the part of the span that the reply
-// covers. The reply has StatusOK, StatusCompacted or StatusUnavailable.
+// covers. The reply has StatusOK, StatusCompacted, StatusDeleting or StatusUnavailable.
 func (c *Client) Scan(task *eventloop.Task, request wire.ScanRequest) (*wire.ScanReply, keyspace.Span) {
 	request.Closed = max(request.Closed, c.view.GetState().IngestRevision)
 	reply := c.callOwner(task, &request, &request.Span)
@@ -119,7 +119,7 @@ func (c *Client) callOwner(task *eventloop.Task, request wire.ShardRequest, span
 			c.Suspect(shard.leader)
 			result = shard.callReplica(task, request, retry, failedNodes, startTime+RequestTimeout)
 			failedNodes = [...]domain.NodeID{result.node, failedNodes[0]}
-			if reply := result.reply; reply != nil && (reply.GetHeader().Status == wire.StatusOK || reply.GetHeader().Status == wire.StatusCompacted) {
+			if reply := result.reply; reply != nil && isFinalStatus(reply.GetHeader().Status) {
 				return reply
 			}
 			setFailedShard(shard)
@@ -127,6 +127,10 @@ func (c *Client) callOwner(task *eventloop.Task, request wire.ShardRequest, span
 		c.wakes.Wait(task, retry.RecordFailure(result.path, result.err))
 	}
 	return &wire.Refusal{Header: wire.Header{Status: wire.StatusUnavailable}}
+}
+
+func isFinalStatus(status wire.Status) bool {
+	return status == wire.StatusOK || status == wire.StatusCompacted || status == wire.StatusDeleting
 }
 
 // replicaResult is the outcome of one call over path. reply is nil after an error.

@@ -20,6 +20,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/coordinator/controller"
 	"github.com/rovana-cloud/kshard/internal/gateway"
 	"github.com/rovana-cloud/kshard/internal/gateway/pointread"
+	"github.com/rovana-cloud/kshard/internal/gateway/rangedelete"
 	"github.com/rovana-cloud/kshard/internal/net/health"
 	"github.com/rovana-cloud/kshard/internal/net/shardclient"
 	"github.com/rovana-cloud/kshard/internal/raftgroup"
@@ -72,8 +73,9 @@ type Node struct {
 	Shards    *shardclient.Client
 	// Host is nil for a node that is only a gateway.
 	Host *raftgroup.Host
-	// Gateway is nil without the gateway role.
+	// Gateway and Deleter are nil without the gateway role.
 	Gateway    *gateway.Gateway
+	Deleter    *rangedelete.Deleter
 	Withdrawal health.Withdrawal
 
 	options    Options
@@ -138,6 +140,7 @@ func Start(loop *eventloop.Loop, options Options) (*Node, error) {
 		n.Gateway = gateway.New(loop, gateway.Dependencies{
 			View: n.View, Shards: gatewayShards{n.Shards, n}, Revisions: revisionSource{n.Sequencer}, Bounds: n.Sequencer, Compact: n.compactHistory,
 		}, options.Gateway)
+		n.Deleter = rangedelete.NewDeleter(n.View, n.Catalog, n.Sequencer, n.Shards, n.Gateway)
 	}
 	isGateway := n.Gateway != nil
 	n.monitor = health.StartMonitor(health.StartProber(loop, n.View), n.Sequencer, isGateway || n.self.HasRole(cluster.RoleCoordinator), isGateway)

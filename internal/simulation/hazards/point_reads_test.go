@@ -54,7 +54,7 @@ func init() {
 			})`},
 		}},
 		{name: "fenced-source-serves-copy", fault: "stale routing", substitutions: []substitution{
-			{"replica/replica_read.go", "!r.state.canAccessKey(key.Key, anyRoutingVersion)", "(OLD && !(PLANTED && r.state.findSpan(key.Key) != nil))"},
+			{"replica/replica_read.go", "!r.state.canReadKey(key.Key, revision)", "(OLD && !(PLANTED && r.state.findSpan(key.Key) != nil))"},
 		}},
 		{name: "large-read-joins-earlier-request", fault: "lagging replicas", substitutions: []substitution{
 			plantBefore("gateway/pointread/large_reads.go", "timer.Stop()", "callbacks, r.waiting[key] = append(callbacks, r.waiting[key]...), nil"),

@@ -65,11 +65,13 @@ func (h *History) buildChangeLog() *changeLog {
 		}
 	}
 	l.keys = slices.Sorted(maps.Keys(l.timelines))
-	for _, line := range l.timelines {
+	for key, line := range l.timelines {
 		slices.SortFunc(line.changes, func(a, b *change) int { return cmp.Compare(a.version.ModRevision, b.version.ModRevision) })
 		for _, unwatched := range h.gaps {
 			if slices.ContainsFunc(line.writes, func(write *Write) bool {
 				return write.floor < unwatched.end.Revision && (write.reply == nil || write.request.TTL > 0)
+			}) || slices.ContainsFunc(h.rangeCommits, func(commit spanRevision) bool {
+				return commit.revision < unwatched.end.Revision && commit.span.ContainsKey(key)
 			}) {
 				line.gaps = append(line.gaps, unwatched)
 			}

@@ -26,6 +26,7 @@ func (h *History) Check() []Violation {
 	for _, page := range h.pages {
 		l.checkPage(page)
 	}
+	l.checkRangeDeletions()
 	return h.violations
 }
 
@@ -64,7 +65,7 @@ func (l *changeLog) checkCause(line *timeline, current *change) {
 	version, event := current.version, current.event
 	if !version.IsLive() {
 		deadline := line.getDeadline(event.Previous)
-		if deadline != 0 && deadline <= event.time {
+		if deadline != 0 && deadline <= event.time || l.isRangeDeleted(event) {
 			return
 		}
 		if write := line.findDelete(event); write != nil && event.Previous.IsLive() {

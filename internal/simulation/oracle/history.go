@@ -39,6 +39,9 @@ type History struct {
 	watches    []*Watch
 	gaps       []gap
 	violations []Violation
+
+	rangeDeletions            []*RangeDeletion
+	rangeCommits, hiddenReads []spanRevision
 }
 
 // NewHistory returns the history of an empty store.

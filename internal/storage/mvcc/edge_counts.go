@@ -3,6 +3,7 @@ package mvcc
 import (
 	"sync"
 
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 )
@@ -60,7 +61,8 @@ func (s *Store) countEdge(v *view, edges *edgeCounts, span keyspace.Span, revisi
 		}
 	}
 	count, err := v.countStoredKeys(span, revision)
-	if err == nil {
+	// A count at MaxRevision is that of the latest state, which later writes change.
+	if err == nil && revision < cluster.MaxRevision {
 		edges.setCount(span, edgeCount{revision, count})
 	}
 	return count, err

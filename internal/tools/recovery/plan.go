@@ -126,6 +126,7 @@ func BuildPlan(reports []Report, options Options) (*Plan, error) {
 			unowned, p.State.LastShardID-1)
 	}
 	p.removeInvalidRules()
+	p.decideDeletions(groups)
 	slices.SortFunc(p.State.Shards, func(a, b cluster.Shard) int { return cmp.Compare(a.ID, b.ID) })
 	p.Confirmation = admin.ComputeConfirmation(reports, options.Nodes, options.Settings, options.MinRevision)
 	p.Checksum = p.computeChecksum()

@@ -39,6 +39,21 @@ func (c *Cluster) FindRevision(ctx context.Context, pastTime time.Time) (revisio
 // WriteBackup saves the cluster. path changes only once the backup is complete, and only if
 // checkReplacement allows it.
 func (c *Cluster) WriteBackup(ctx context.Context, path string, options BackupOptions, reporter Reporter) (Result, error) {
+	for {
+		result, err := c.writeSnapshot(ctx, path, options, reporter)
+		if options.Revision != 0 || !errors.Is(err, admin.ErrRevisionRefused) {
+			return result, err
+		}
+		reporter.ReportMessage("revision %d is inside a range delete; starting again at the current revision", c.revision)
+		reply, err := c.callGateway(ctx, ingest.Request{Operation: ingest.Describe})
+		if err != nil {
+			return result, err
+		}
+		c.state, c.revision = cmp.Or(reply.State, c.state), reply.Revision
+	}
+}
+
+func (c *Cluster) writeSnapshot(ctx context.Context, path string, options BackupOptions, reporter Reporter) (Result, error) {
 	result := Result{Revision: cmp.Or(options.Revision, c.revision)}
 	if c.state.IsIngesting {
 		return result, errors.New("a restore or an import has not finished, so the cluster has no consistent state to back up")

@@ -1,0 +1,80 @@
+package controller
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/admin"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
+)
+
+// deletionDecisionTimeout is how long a range deletion stays fenced if its gateway does not decide it.
+const deletionDecisionTimeout = 5 * time.Second
+
+// deletionController ends the range deletions that gateways have started.
+type deletionController struct {
+	*term
+	steps taskSet[deletionStepKey]
+}
+
+// deletionStepKey identifies a task of a deletion. shard is zero while the deletion is undecided.
+type deletionStepKey struct {
+	id    uint64
+	shard domain.ShardID
+}
+
+func (c *deletionController) synchronizeTasks(state *cluster.State) {
+	var keys []deletionStepKey
+	for _, deletion := range state.Deletions {
+		if deletion.Phase == cluster.DeletionFencing {
+			keys = append(keys, deletionStepKey{id: deletion.ID})
+			continue
+		}
+		for _, shard := range deletion.PendingShards {
+			// The deletion also covers the keys that a recovery writes from a backup.
+			if state.FindShardFill(shard) == nil {
+				keys = append(keys, deletionStepKey{deletion.ID, shard})
+			}
+		}
+	}
+	c.steps.synchronize(c.loop, keys, func(task *eventloop.Task, key deletionStepKey) {
+		var command catalog.Command = catalog.DecideDeletion{ID: key.id}
+		if key.shard == 0 {
+			task.Sleep(deletionDecisionTimeout)
+		} else {
+			c.finishDeletion(task, state.FindDeletion(key.id), key.shard)
+			command = catalog.FinishDeletion{ID: key.id, Shard: key.shard}
+		}
+		for !c.tryCommand(task, command) {
+			task.Sleep(retryInterval)
+		}
+	})
+}
+
+// finishDeletion repeats the decision to shard until that has lifted its fence.
+func (c *deletionController) finishDeletion(task *eventloop.Task, deletion *cluster.Deletion, shard domain.ShardID) {
+	request := &wire.DeletionRequest{Target: wire.Target{Shard: shard}, Step: wire.DeletionAbort, ID: deletion.ID}
+	if deletion.Phase == cluster.DeletionCommitted {
+		request.Step, request.Span, request.Revision = wire.DeletionCommit, deletion.Span.Span, deletion.Revision
+	}
+	for retry := (eventloop.Retry{}); ; task.Sleep(retry.RecordRefusal()) {
+		if reply, ok := c.Shards.CallLeader(task, request, unreachableTimeout).(*wire.DeletionReply); ok && reply.IsFinished {
+			return
+		}
+	}
+}
+
+func listDeletionProblems(state *cluster.State) (problems []admin.Problem) {
+	for _, deletion := range state.Deletions {
+		if deletion.Phase == cluster.DeletionCommitted {
+			problems = append(problems, admin.Problem{IsAdvisory: true, Description: fmt.Sprintf(
+				"shards %v are deleting the range %v, whose requests wait until then; its last revision with all keys is %d",
+				deletion.PendingShards, deletion.Span, deletion.Revision)})
+		}
+	}
+	return problems
+}

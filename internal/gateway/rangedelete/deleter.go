@@ -1,0 +1,188 @@
+// Package rangedelete deletes a range of keys atomically, by a two-phase commit. The gateway records the deletion in the
+// catalog, fences the range on each shard, and decides. The controller aborts a deletion that stays undecided, and passes
+// the decision to the shards, so the outcome does not depend on the gateway.
+package rangedelete
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
+	"github.com/rovana-cloud/kshard/internal/gateway"
+	"github.com/rovana-cloud/kshard/internal/net/shardclient"
+	"github.com/rovana-cloud/kshard/internal/sequencer"
+)
+
+const (
+	// fenceTimeout bounds how long shards stay fenced for one that does not answer. It allows for an election.
+	fenceTimeout = 3 * time.Second
+	// checkInterval is the period in which a waiting call checks its client and its shards.
+	checkInterval = time.Second
+)
+
+// ErrAborted means that the call has deleted no key, and never will. It wraps gateway.ErrUnavailable.
+var ErrAborted = fmt.Errorf("%w: the DeleteRange has deleted no key", gateway.ErrUnavailable)
+
+var errCanceled = errors.New("the client has canceled the DeleteRange")
+
+// Deleter executes the range deletions of a gateway. It belongs to the event loop.
+type Deleter struct {
+	view      *cluster.View
+	catalog   *catalog.Client
+	sequencer *sequencer.Client
+	shards    *shardclient.Client
+	gateway   *gateway.Gateway
+	// isStarting limits the gateway to one open catalog.StartDeletion, since most concurrent ones would conflict.
+	isStarting bool
+	// changed is broadcast when the view or isStarting changes.
+	changed eventloop.Signal
+}
+
+// NewDeleter returns the deleter of a node with the given components.
+func NewDeleter(view *cluster.View, catalogClient *catalog.Client, sequencerClient *sequencer.Client, shards *shardclient.Client, g *gateway.Gateway) *Deleter {
+	d := &Deleter{view: view, catalog: catalogClient, sequencer: sequencerClient, shards: shards, gateway: g}
+	view.AddListener(func(*cluster.State) { d.changed.Broadcast() })
+	return d
+}
+
+// Result describes a deletion.
+type Result struct {
+	// The span has DeletedCount keys at PreviousRevision. Both are zero unless the deletion is known to be committed.
+	PreviousRevision domain.Revision
+	DeletedCount     int64
+	// Revision is at or above the revisions of all deletes. It is zero after an error.
+	Revision domain.Revision
+}
+
+// DeleteRange deletes all keys of span or none. It needs codec.Version5. isCanceled aborts a deletion that is not
+// committed yet, and ends the wait for a committed one.
+func (d *Deleter) DeleteRange(task *eventloop.Task, client gateway.ClientID, span keyspace.Span, isCanceled func() bool) (Result, error) {
+	for !isCanceled() {
+		// The count waits for an unreachable shard before any other is fenced.
+		keyCount, revision, err := d.countKeys(task, client, span)
+		switch {
+		case errors.Is(err, gateway.ErrDeletionPending):
+			continue
+		case err != nil:
+			return Result{}, fmt.Errorf("%w: %w", ErrAborted, err)
+		case keyCount == 0:
+			return Result{Revision: revision}, nil
+		}
+		id, err := d.startDeletion(task, catalog.StartDeletion{Span: keyspace.BinarySpan{Span: span}, Revision: revision})
+		if err == nil {
+			return d.runDeletion(task, id, isCanceled)
+		} else if !errors.Is(err, catalog.ErrConflict) {
+			return Result{}, fmt.Errorf("%w: %w", ErrAborted, err)
+		}
+	}
+	return Result{}, fmt.Errorf("%w: %w", ErrAborted, errCanceled)
+}
+
+func (d *Deleter) countKeys(task *eventloop.Task, client gateway.ClientID, span keyspace.Span) (keyCount int64, revision domain.Revision, err error) {
+	var list *gateway.List
+	defer func() { list.Close() }()
+	err = eventloop.Await(task, func(resolve func(error)) {
+		list = d.gateway.StartList(gateway.ListRequest{Client: client, Span: span, IsCountOnly: true}, func(chunk *gateway.Chunk, err error) {
+			if err == nil {
+				keyCount, revision = chunk.Count, chunk.HeaderRevision
+			}
+			resolve(err)
+		})
+	})
+	return keyCount, revision, err
+}
+
+// startDeletion returns catalog.ErrConflict if the view does not allow command within checkInterval.
+func (d *Deleter) startDeletion(task *eventloop.Task, command catalog.StartDeletion) (id uint64, err error) {
+	if !d.waitUntil(task, func() bool {
+		_, _, err := catalog.ApplyCommand(d.view.GetState(), command)
+		return !d.isStarting && !errors.Is(err, catalog.ErrConflict)
+	}) {
+		return 0, catalog.ErrConflict
+	}
+	d.isStarting = true
+	defer func() {
+		d.isStarting = false
+		d.changed.Broadcast()
+	}()
+	result, err := d.catalog.Execute(task, command)
+	return result.Value, err
+}
+
+// waitUntil reports whether condition has become true within checkInterval.
+func (d *Deleter) waitUntil(task *eventloop.Task, condition func() bool) bool {
+	for deadline := task.Loop.GetTime() + checkInterval; !condition(); {
+		if !d.changed.Wait(task, deadline-task.Loop.GetTime()) {
+			return false
+		}
+	}
+	return true
+}
+
+func (d *Deleter) runDeletion(task *eventloop.Task, id uint64, isCanceled func() bool) (result Result, err error) {
+	if result.DeletedCount, err = d.fenceShards(task, id); err == nil {
+		// A replica that lacks its fence then answers no read above the commit's revision.
+		result.PreviousRevision = eventloop.Await(task, d.sequencer.AllocateBarrier)
+		if isCanceled() {
+			err = errCanceled
+		}
+	}
+	if err != nil {
+		// Only this call can commit, so the controller's timeout makes up for a failure of the command.
+		_, _ = d.catalog.Execute(task, catalog.DecideDeletion{ID: id})
+		return Result{}, fmt.Errorf("%w: %w", ErrAborted, err)
+	}
+	if _, err = d.catalog.Execute(task, catalog.DecideDeletion{ID: id, Revision: result.PreviousRevision}); errors.Is(err, catalog.ErrConflict) {
+		return Result{}, fmt.Errorf("%w: %w", ErrAborted, err)
+	} else if err != nil {
+		return Result{}, fmt.Errorf("%w: the DeleteRange deletes all keys or none: %w", gateway.ErrUnavailable, err)
+	}
+	if err := d.waitForShards(task, id, isCanceled); err != nil {
+		return result, fmt.Errorf("%w: the DeleteRange is committed, and continues: %w", gateway.ErrUnavailable, err)
+	}
+	result.Revision = eventloop.Await(task, func(resolve func(sequencer.Range)) { d.sequencer.Allocate(1, resolve) }).Last
+	return result, nil
+}
+
+// fenceShards returns the number of keys that a commit deletes.
+func (d *Deleter) fenceShards(task *eventloop.Task, id uint64) (keyCount int64, err error) {
+	deletion := d.view.GetState().FindDeletion(id)
+	if deletion == nil || deletion.Phase != cluster.DeletionFencing {
+		return 0, fmt.Errorf("the controller has aborted range deletion %d", id)
+	}
+	task.RunParallel(len(deletion.PendingShards), func(task *eventloop.Task, index int) {
+		request := &wire.DeletionRequest{
+			Target: wire.Target{Shard: deletion.PendingShards[index]}, Step: wire.DeletionFence, ID: id, Span: deletion.Span.Span, Revision: deletion.Revision,
+		}
+		if reply, ok := d.shards.CallLeader(task, request, fenceTimeout).(*wire.DeletionReply); ok && reply.Status == wire.StatusOK && !reply.IsFinished {
+			keyCount += reply.KeyCount
+		} else {
+			err = fmt.Errorf("shard %d has not fenced the range within %v", request.Shard, fenceTimeout)
+		}
+	})
+	return keyCount, err
+}
+
+// waitForShards returns nil once all shards have finished the committed deletion id.
+func (d *Deleter) waitForShards(task *eventloop.Task, id uint64, isCanceled func() bool) error {
+	var deletion *cluster.Deletion
+	for !d.waitUntil(task, func() bool {
+		deletion = d.view.GetState().FindDeletion(id)
+		return deletion == nil
+	}) {
+		if isCanceled() {
+			return errCanceled
+		}
+		probe := &wire.GroupRequest{Target: wire.Target{Shard: deletion.PendingShards[0]}}
+		if d.shards.CallLeader(task, probe, shardclient.RequestTimeout).GetHeader().Status != wire.StatusOK {
+			return fmt.Errorf("shard %d has had no leader for %v", probe.Shard, shardclient.RequestTimeout)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,114 @@
+package oracle
+
+import (
+	"slices"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/bench/checker"
+)
+
+// RulePartialDeletion is broken if a read sees a part of a range deletion, or one stays incomplete.
+const RulePartialDeletion = "partial-range-deletion"
+
+// RangeDeletion is a range deletion that has been sent. Without a reply, its outcome is unknown.
+type RangeDeletion struct {
+	span  keyspace.Span
+	floor domain.Revision
+	// previousRevision is the last revision before its deletes, or zero unless it is known to be committed.
+	previousRevision domain.Revision
+	// revision is that of the reply, or zero.
+	revision domain.Revision
+}
+
+// AddRangeDeletion records that a deletion of span is being sent.
+func (h *History) AddRangeDeletion(span keyspace.Span) *RangeDeletion {
+	request := &RangeDeletion{span: span, floor: h.floor}
+	h.rangeDeletions = append(h.rangeDeletions, request)
+	return request
+}
+
+// RemoveRangeDeletion records that request was refused, so it must never apply.
+func (h *History) RemoveRangeDeletion(request *RangeDeletion) {
+	h.rangeDeletions = slices.DeleteFunc(h.rangeDeletions, func(other *RangeDeletion) bool { return other == request })
+}
+
+// AddRangeDeletionReply records the success of request. previousRevision is zero if the span was empty at revision.
+func (h *History) AddRangeDeletionReply(request *RangeDeletion, previousRevision, revision domain.Revision, deletedCount int64) {
+	request.previousRevision, request.revision = previousRevision, revision
+	if previousRevision == 0 {
+		h.RemoveRangeDeletion(request)
+		h.AddPage(Page{Span: request.span, Revision: revision, IsCountOnly: true})
+	} else {
+		h.AddRevision(request.floor, previousRevision)
+		h.AddPage(Page{Span: request.span, Revision: previousRevision, IsCountOnly: true, Count: deletedCount})
+	}
+	h.AddRevision(request.floor, revision)
+}
+
+// spanRevision names the state of a span at one revision.
+type spanRevision struct {
+	span     keyspace.Span
+	revision domain.Revision
+}
+
+// AddRangeCommit records that the store has decided to delete the keys that span has at previousRevision. It is idempotent.
+func (h *History) AddRangeCommit(span keyspace.Span, previousRevision domain.Revision) {
+	if commit := (spanRevision{span, previousRevision}); !slices.Contains(h.rangeCommits, commit) {
+		h.rangeCommits = append(h.rangeCommits, commit)
+	}
+}
+
+// AddHiddenRevision records that a list was refused because revision is inside a range deletion.
+func (h *History) AddHiddenRevision(span keyspace.Span, revision domain.Revision) {
+	h.hiddenReads = append(h.hiddenReads, spanRevision{span, revision})
+}
+
+// isRangeDeleted reports whether a commit explains the delete event.
+func (h *History) isRangeDeleted(event *timedEvent) bool {
+	return event.Previous.IsLive() && slices.ContainsFunc(h.rangeCommits, func(commit spanRevision) bool {
+		return commit.span.ContainsKey(event.Current.Key) && event.Previous.ModRevision <= commit.revision && commit.revision < event.Current.ModRevision
+	})
+}
+
+func (l *changeLog) checkRangeDeletions() {
+	for _, commit := range l.rangeCommits {
+		// The earliest commit takes the earliest request, which leaves the most requests to the later ones.
+		index := slices.IndexFunc(l.rangeDeletions, func(r *RangeDeletion) bool { return r.previousRevision == commit.revision })
+		if index < 0 {
+			index = slices.IndexFunc(l.rangeDeletions, func(r *RangeDeletion) bool {
+				return r.previousRevision == 0 && r.span == commit.span && r.floor < commit.revision
+			})
+		}
+		if index < 0 {
+			l.report(checker.RulePhantomWrite, "no request explains the deletion of %v after revision %d", commit.span, commit.revision)
+			continue
+		}
+		request := l.rangeDeletions[index]
+		request.previousRevision = commit.revision
+		l.checkDeleted(commit, spanRevision{commit.span, request.revision})
+		for _, page := range l.pages {
+			l.checkDeleted(commit, spanRevision{page.Span, page.Revision})
+		}
+	}
+	for _, read := range l.hiddenReads {
+		if !slices.ContainsFunc(l.rangeDeletions, func(r *RangeDeletion) bool {
+			return r.span.Overlaps(read.span) && 0 < r.previousRevision && r.previousRevision < read.revision && (r.revision == 0 || read.revision < r.revision)
+		}) {
+			l.report(checker.RuleFalseExpiry, "%v was refused at revision %d, which is inside no range deletion", read.span, read.revision)
+		}
+	}
+}
+
+// checkDeleted checks that a read above the revision of commit has none of the versions which that deletes.
+func (l *changeLog) checkDeleted(commit, read spanRevision) {
+	for _, key := range l.keys {
+		if read.revision <= commit.revision || !commit.span.ContainsKey(key) || !read.span.ContainsKey(key) {
+			continue
+		}
+		if state, isKnown := l.getState(key, read.revision); isKnown && state.IsLive() && state.ModRevision <= commit.revision {
+			l.report(RulePartialDeletion, "%v at revision %d has %s, although %v was deleted after revision %d",
+				read.span, read.revision, formatVersion(state), commit.span, commit.revision)
+		}
+	}
+}

@@ -1,0 +1,214 @@
+package simulation
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/rovana-cloud/kshard/internal/base/admin"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/gateway"
+)
+
+// deletedSpan has 7 keys. In a deletionTest, the 3 in lateSpan belong to another shard than those in earlySpan.
+var (
+	deletedSpan = keyspace.NewPrefixSpan("/registry/pods/")
+	earlySpan   = keyspace.Span{Start: deletedSpan.Start, End: "/registry/pods/b/"}
+	lateSpan    = keyspace.Span{Start: earlySpan.End, End: deletedSpan.End}
+)
+
+const earlyKey, lateKey = "/registry/pods/a/0", "/registry/pods/b/0"
+
+// deletionTest holds a deletion of deletedSpan that the first gateway starts. All other requests use the second one.
+type deletionTest struct {
+	*lossyWorkload
+	task                  *eventloop.Task
+	earlyShard, lateShard domain.ShardID
+}
+
+func runDeletionTest(t *testing.T, body func(*deletionTest)) {
+	runLossySeeds(t, *recoverySeedCount/8, func(w *lossyWorkload, task *eventloop.Task) {
+		d := &deletionTest{w, task, w.getState().Shards[1].ID, w.getState().Shards[2].ID}
+		d.moveSpan(keyspace.Span{}, d.earlyShard)
+		d.moveSpan(lateSpan, d.lateShard)
+		w.recordReplicatedRevisions(task)
+		w.isPaused = true
+		w.allowLoss([]keyspace.Span{deletedSpan}, nil)
+		body(d)
+	})
+}
+
+func (d *deletionTest) getGateway(index int) *machine {
+	return d.listMachines(cluster.RoleGateway)[index]
+}
+
+func (d *deletionTest) moveSpan(span keyspace.Span, destination domain.ShardID) {
+	d.waitUntil(d.task, "a span to move", func() bool {
+		routes := slices.DeleteFunc(d.getState().Routing.Partition(span), func(route keyspace.Route) bool { return route.Shard == destination })
+		if len(routes) > 0 && isSettled(d.simulation) {
+			d.startMove(routes[0].Span, destination, false)
+		}
+		return len(routes) == 0 && isSettled(d.simulation)
+	})
+}
+
+// startDeletion drops the step droppedStep to the late shard until undo is called.
+func (d *deletionTest) startDeletion(droppedStep wire.DeletionStep) (undo func()) {
+	d.world.Filter = func(from, to domain.NodeID, message wire.Message) bool {
+		request, isStep := message.(*wire.DeletionRequest)
+		return (!isStep || request.Step != droppedStep || request.Shard == d.earlyShard) && d.network.filterMessage(from, to, message)
+	}
+	p := d.getGateway(0).process
+	d.history.AddRangeDeletion(deletedSpan)
+	d.runOnProcess(p, func() {
+		p.Loop.StartTask(func(task *eventloop.Task) {
+			_, _ = p.Deleter.DeleteRange(task, 0, deletedSpan, func() bool { return false })
+		})
+	})
+	d.waitUntil(d.task, "the deletion to reach the dropped step", func() bool {
+		deletions := d.getState().Deletions
+		return len(deletions) > 0 && (droppedStep == wire.DeletionFence || len(deletions[0].PendingShards) == 1)
+	})
+	d.task.Sleep(time.Second)
+	return func() { d.world.Filter = d.network.filterMessage }
+}
+
+func (d *deletionTest) requireCount(span keyspace.Span, revision domain.Revision, expectedCount int64, expectedErr error) {
+	p, count := d.getGateway(1).process, int64(0)
+	err := d.runProcessTask(d.task, p, func(task *eventloop.Task) error {
+		var list *gateway.List
+		defer func() { list.Close() }()
+		return eventloop.Await(task, func(resolve func(error)) {
+			list = p.Gateway.StartList(gateway.ListRequest{Span: span, Revision: revision, IsCountOnly: true}, func(chunk *gateway.Chunk, err error) {
+				if resolve(err); err == nil {
+					count = chunk.Count
+				}
+			})
+		})
+	})
+	if count != expectedCount || !errors.Is(err, expectedErr) {
+		d.failTask(d.task, ruleRecovery, "the count of %v at revision %d is %d with error %v, expected %d with error %v", span, revision, count, err, expectedCount, expectedErr)
+	}
+}
+
+func (d *deletionTest) requireAnswer(key string, mutation wire.Mutation, timeout time.Duration, expectedErr error) {
+	err := errors.New("no answer")
+	d.awaitCallback(d.task, timeout, func(done func()) {
+		d.sendRequest(d.getGateway(1).process, key, mutation, func(requestErr error) {
+			err = requestErr
+			done()
+		})
+	})
+	if !errors.Is(err, expectedErr) {
+		d.failTask(d.task, ruleRecovery, "mutation %d of %q has error %v after at most %v, expected %v", mutation, key, err, timeout, expectedErr)
+	}
+}
+
+func TestRangeDeletionIsAbortedWithoutAllFences(t *testing.T) {
+	for name, crashesGateway := range map[string]bool{"by its gateway": false, "by the controller": true} {
+		t.Run(name, func(t *testing.T) {
+			runDeletionTest(t, func(d *deletionTest) {
+				defer d.startDeletion(wire.DeletionFence)()
+				if crashesGateway {
+					d.crashMachines(d.getGateway(0))
+					d.restartMachines(d.getGateway(0))
+				}
+				d.requireAnswer(earlyKey, wire.MutationPut, 8*time.Second, nil)
+				d.requireCount(deletedSpan, 0, 7, nil)
+			})
+		})
+	}
+}
+
+func TestCommittedRangeDeletionSurvivesCrashesAndMoves(t *testing.T) {
+	runDeletionTest(t, func(d *deletionTest) {
+		undo := d.startDeletion(wire.DeletionCommit)
+		previousRevision := d.getState().Deletions[0].Revision
+		d.requireCount(earlySpan, 0, 0, nil)
+		d.requireAnswer(earlyKey, wire.MutationPut, 5*time.Second, nil)
+		partialRevision := d.floor
+		d.requireCount(deletedSpan, 0, 0, gateway.ErrUnavailable)
+		d.crashMachines(d.machines...)
+		undo()
+		d.restartMachines(d.machines...)
+		d.moveSpan(lateSpan, d.earlyShard)
+		d.requireCount(deletedSpan, 0, 1, nil)
+		d.requireCount(deletedSpan, previousRevision, 7, nil)
+		d.requireCount(deletedSpan, partialRevision, 0, gateway.ErrCompacted)
+		d.requireCount(earlySpan, partialRevision, 1, nil)
+	})
+}
+
+func TestRangeDeletionDelaysNoOtherKeyOfItsShard(t *testing.T) {
+	runDeletionTest(t, func(d *deletionTest) {
+		d.moveSpan(keyspace.NewKeySpan(keys[0]), d.lateShard)
+		defer d.startDeletion(wire.DeletionCommit)()
+		for range 2 * d.tuning.ShardClient.MinWindow {
+			d.sendRequest(d.getGateway(1).process, lateKey, wire.MutationPut, func(error) {})
+		}
+		d.task.Sleep(time.Second)
+		d.requireAnswer(keys[0], wire.MutationPut, 5*time.Second, nil)
+		d.requireCount(keyspace.NewKeySpan(keys[0]), 0, 1, nil)
+	})
+}
+
+func TestRangeDeletionContinuesOnARecoveredShard(t *testing.T) {
+	for name, hasFence := range map[string]bool{"with the fence": true, "without the fence": false} {
+		t.Run(name, func(t *testing.T) {
+			runDeletionTest(t, func(d *deletionTest) {
+				shard := d.getState().FindShard(d.lateShard)
+				survivor := excludeMachines(d.listReplicaMachines(shard), d.findLeader(shard))[:1]
+				lost, undoLag := excludeMachines(d.listReplicaMachines(shard), survivor...), func() {}
+				if !hasFence {
+					undoLag = d.network.partitionMachines(survivor, excludeMachines(d.machines, survivor...))
+				}
+				undo := d.startDeletion(wire.DeletionCommit)
+				defer d.network.partitionMachines(lost, excludeMachines(d.machines, lost...))()
+				d.task.Sleep(2 * time.Second)
+				undoLag()
+				d.task.Sleep(6 * time.Second) // The controller must not select the lost nodes.
+				d.replaceShard(d.task, admin.RecoverShardRequest{Shard: shard.ID}, nil, survivor)
+				d.requireCount(deletedSpan, 0, 0, gateway.ErrUnavailable)
+				d.requireAnswer(lateKey, wire.MutationNone, time.Minute, gateway.ErrUnavailable)
+				d.requireAnswer(lateKey, wire.MutationPut, time.Minute, gateway.ErrUnavailable)
+				undo()
+				d.requireCount(deletedSpan, 0, 0, nil)
+				d.allowLoss([]keyspace.Span{deletedSpan}, nil)
+			})
+		})
+	}
+}
+
+func TestRangeDeletionIsDecidedByACatalogRecovery(t *testing.T) {
+	for name, test := range map[string]struct {
+		droppedStep   wire.DeletionStep
+		expectedCount int64
+	}{"undecided": {wire.DeletionFence, 7}, "committed": {wire.DeletionCommit, 0}} {
+		t.Run(name, func(t *testing.T) {
+			runDeletionTest(t, func(d *deletionTest) {
+				undo := d.startDeletion(test.droppedStep)
+				d.crashMachines(d.machines...)
+				d.task.Sleep(2 * time.Second) // No message of the former cluster may be in flight.
+				undo()
+				coordinators := d.listMachines(cluster.RoleCoordinator)
+				for _, m := range coordinators {
+					d.lostDisks[m.verifiedDisk], m.verifiedDisk, m.fs = true, 0, vfs.NewCrashableMem()
+				}
+				disks := slices.Concat(coordinators, d.listMachines(cluster.RoleStorage))
+				d.applyPlan(d.task, disks, d.buildPlan(d.task, disks))
+				d.network.sentSteps = nil
+				d.history.AddRangeDeletion(deletedSpan) // The plan's commit has a revision of its own.
+				d.restartMachines(d.machines...)
+				d.waitUntil(d.task, "the deletion to end", func() bool { return isSettled(d.simulation) })
+				d.requireCount(deletedSpan, 0, test.expectedCount, nil)
+			})
+		})
+	}
+}
