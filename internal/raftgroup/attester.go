@@ -1,6 +1,7 @@
 package raftgroup
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -19,8 +20,9 @@ type attester struct {
 	loop               *eventloop.Loop
 	getWitnesses       func() Witnesses
 	recordCoordinators func(coordinatorList)
-	// progress belongs to the incarnation of each node that was last passed to requestAttestation.
-	progress map[domain.NodeID]*attestationProgress
+	getOwnStorageLists func() []storageWitnessList
+	// progress can have several incarnations of a node, since a group withholds the acknowledgement of a former one until it gets the next.
+	progress map[incarnationKey]*attestationProgress
 	// replacedShards holds the shards that a witness has reported as replaced by a recovery.
 	replacedShards []domain.ShardID
 	// waiters run once, after the next reply or after witnessRetryInterval.
@@ -34,11 +36,20 @@ type attester struct {
 
 type attestationWaiter interface{ releaseAttested() }
 
-type attestationProgress struct {
+type incarnationKey struct {
+	owner       domain.NodeID
 	incarnation uint64
+}
+
+type attestationProgress struct {
+	// isIdle is true if there was no request since the last deleteIdleProgress.
+	isIdle bool
 	// attestedSequence is the highest sequence number that a write quorum has stored.
 	attestedSequence uint64
 	witnesses        map[domain.NodeID]*witnessProgress
+	// storageLists is from the owner's latest reply, and valid for the marks through listedSequence.
+	storageLists   []storageWitnessList
+	listedSequence uint64
 }
 
 type witnessProgress struct {
@@ -49,35 +60,59 @@ type witnessProgress struct {
 }
 
 func (a *attester) isAttested(owner domain.NodeID, mark DurableLSN) bool {
-	progress := a.progress[owner]
-	return progress != nil && progress.incarnation == mark.Incarnation && progress.attestedSequence >= mark.Sequence
+	progress := a.progress[incarnationKey{owner, mark.Incarnation}]
+	return progress != nil && progress.attestedSequence >= mark.Sequence
 }
 
 // requestAttestation sends mark to the witnesses of owner that lack it, and schedules waiter. The waiter must
 // repeat the request until isAttested returns true.
 func (a *attester) requestAttestation(owner domain.NodeID, mark DurableLSN, waiter attestationWaiter) {
-	progress := a.progress[owner]
-	if progress == nil || progress.incarnation != mark.Incarnation {
-		progress = &attestationProgress{incarnation: mark.Incarnation, witnesses: map[domain.NodeID]*witnessProgress{}}
-		a.progress[owner] = progress
+	key := incarnationKey{owner, mark.Incarnation}
+	if a.progress[key] == nil {
+		a.progress[key] = &attestationProgress{witnesses: map[domain.NodeID]*witnessProgress{}}
 	}
+	progress := a.progress[key]
+	progress.isIdle = false
 	if !slices.Contains(a.waiters, waiter) {
 		a.waiters = append(a.waiters, waiter)
 	}
 	if !a.retryTimer.IsPending() {
 		a.retryTimer = a.loop.RunAfter(witnessRetryInterval, a.triggerWaiters)
 	}
-	witnesses := a.getWitnesses()
-	for _, node := range witnesses.listNodes(owner) {
+	witnesses := a.getDiskWitnesses(owner, progress)
+	nodes := witnesses.listNodes(owner)
+	if a.needsOwnerReply(witnesses, owner) {
+		nodes = append(nodes, owner)
+	}
+	for _, node := range nodes {
 		if progress.witnesses[node] == nil {
 			progress.witnesses[node] = &witnessProgress{}
 		}
-		a.sendMark(node, progress.witnesses[node], mark, func() { a.countWitnesses(a.getWitnesses(), owner, progress, mark.Sequence) })
+		a.sendMark(node, progress.witnesses[node], mark, func(reply *witnessReply) {
+			if len(reply.StorageLists) > 0 && reply.Mark.Sequence >= progress.listedSequence {
+				progress.storageLists, progress.listedSequence = reply.StorageLists, reply.Mark.Sequence
+			}
+			a.countWitnesses(owner, progress, mark.Sequence)
+		})
 	}
-	a.countWitnesses(witnesses, owner, progress, mark.Sequence) // The quorum may be empty, or may have changed.
+	a.countWitnesses(owner, progress, mark.Sequence) // The quorum may be empty, or may have changed.
 }
 
-func (a *attester) sendMark(node domain.NodeID, witness *witnessProgress, mark DurableLSN, onStored func()) {
+// getDiskWitnesses returns the witnesses of the disk of owner.
+func (a *attester) getDiskWitnesses(owner domain.NodeID, progress *attestationProgress) Witnesses {
+	witnesses := a.getWitnesses()
+	if witnesses.storageLists = progress.storageLists; owner == a.loop.ID {
+		witnesses.storageLists = a.getOwnStorageLists()
+	}
+	return witnesses
+}
+
+// needsOwnerReply reports whether only owner knows which storage nodes count for its disk.
+func (a *attester) needsOwnerReply(witnesses Witnesses, owner domain.NodeID) bool {
+	return owner != a.loop.ID && a.loop.IsVersionActive(codec.Version5) && slices.Contains(witnesses.Coordinators, owner)
+}
+
+func (a *attester) sendMark(node domain.NodeID, witness *witnessProgress, mark DurableLSN, onStored func(*witnessReply)) {
 	isNew := witness.sentSequence < mark.Sequence && witness.unansweredCount < maxUnansweredQueries
 	if witness.storedSequence >= mark.Sequence || !isNew && a.loop.GetTime()-witness.sendTime < witnessRetryInterval {
 		return
@@ -99,7 +134,7 @@ func (a *attester) sendMark(node domain.NodeID, witness *witnessProgress, mark D
 		}
 		if witness.unansweredCount = 0; reply.Mark.Sequence >= mark.Sequence {
 			witness.storedSequence = max(witness.storedSequence, mark.Sequence)
-			onStored()
+			onStored(reply)
 		} else if witness.sentSequence == mark.Sequence {
 			witness.sentSequence = witness.storedSequence // The report was lost, or the query has overtaken it.
 			a.triggerWaiters()
@@ -108,11 +143,16 @@ func (a *attester) sendMark(node domain.NodeID, witness *witnessProgress, mark D
 }
 
 // countWitnesses raises progress.attestedSequence to sequence if a write quorum has stored that.
-func (a *attester) countWitnesses(witnesses Witnesses, owner domain.NodeID, progress *attestationProgress, sequence uint64) {
+func (a *attester) countWitnesses(owner domain.NodeID, progress *attestationProgress, sequence uint64) {
 	hasStored := func(node domain.NodeID) bool {
-		return progress.witnesses[node] != nil && progress.witnesses[node].storedSequence >= sequence
+		return node != owner && progress.witnesses[node] != nil && progress.witnesses[node].storedSequence >= sequence
 	}
-	if sequence > progress.attestedSequence && witnesses.hasWriteQuorum(owner, hasStored) {
+	if sequence <= progress.attestedSequence {
+		return
+	}
+	witnesses := a.getDiskWitnesses(owner, progress)
+	hasLists := progress.listedSequence >= sequence || !a.needsOwnerReply(witnesses, owner)
+	if witnesses.hasMajority(owner, hasLists, hasStored) && witnesses.hasWriteQuorum(owner, hasStored) {
 		progress.attestedSequence, a.isStalled = sequence, false
 		a.triggerWaiters()
 	}
@@ -120,13 +160,28 @@ func (a *attester) countWitnesses(witnesses Witnesses, owner domain.NodeID, prog
 
 // warnOfAbsentWitnesses runs every witnessWarningInterval, and reports if waiters have got no attestation in that time.
 func (a *attester) warnOfAbsentWitnesses() {
-	if progress := a.progress[a.loop.ID]; a.isStalled && len(a.waiters) > 0 && progress != nil {
-		absent := slices.DeleteFunc(a.getWitnesses().listNodes(a.loop.ID), func(node domain.NodeID) bool {
-			return progress.witnesses[node] == nil || progress.witnesses[node].unansweredCount == 0
-		})
+	if a.isStalled && len(a.waiters) > 0 {
+		isAbsent := map[domain.NodeID]bool{}
+		for _, progress := range a.progress {
+			for node, witness := range progress.witnesses {
+				if witness.unansweredCount > 0 {
+					isAbsent[node] = true
+				}
+			}
+		}
+		absent := slices.Sorted(maps.Keys(isAbsent))
 		a.loop.Logger.Warn("votes and commits wait for witnesses; start the absent ones, with an empty disk if theirs is lost", "absent", absent)
 	}
 	a.isStalled = len(a.waiters) > 0
+}
+
+// deleteIdleProgress runs periodically. A later request for a deleted incarnation asks the witnesses again.
+func (a *attester) deleteIdleProgress() {
+	maps.DeleteFunc(a.progress, func(_ incarnationKey, progress *attestationProgress) bool {
+		wasIdle := progress.isIdle
+		progress.isIdle = true
+		return wasIdle
+	})
 }
 
 func (a *attester) runWaiters() {

@@ -110,6 +110,35 @@ func TestMarkIsNotAttestedAfterARestartWithoutIt(t *testing.T) {
 	require.False(t, followers[0].hasQuarantine())
 }
 
+// markWaiter requests the attestation of one mark, as a gate does.
+type markWaiter struct {
+	attester *attester
+	owner    domain.NodeID
+	mark     DurableLSN
+	isDone   bool
+}
+
+func (w *markWaiter) releaseAttested() {
+	if w.isDone = w.attester.isAttested(w.owner, w.mark); !w.isDone {
+		w.attester.requestAttestation(w.owner, w.mark, w)
+	}
+}
+
+func TestMarkOfAFormerIncarnationDelaysNoOtherAttestation(t *testing.T) {
+	c, _ := startWitnessedCluster(t)
+	leader, followers := c.waitForLeader(c.nodes)
+	former := &markWaiter{attester: &leader.host.attester, owner: followers[0].id, mark: followers[0].host.witness.own}
+	c.restartNodes(followers[0])
+	c.RunFor(3 * time.Second)
+	current := &markWaiter{attester: former.attester, owner: former.owner, mark: followers[0].host.witness.own}
+	leader.Run(func() {
+		current.releaseAttested()
+		former.releaseAttested()
+	})
+	c.waitUntil("the current mark is attested", func() bool { return current.isDone })
+	require.False(t, former.isDone)
+}
+
 func TestMajorityOfAReplacedShardCommitsNothing(t *testing.T) {
 	c, witnesses := startWitnessedCluster(t)
 	leader, followers := c.waitForLeader(c.nodes)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/codec"
@@ -137,6 +138,7 @@ func (h *Host) loadRecords() error {
 	record := diskRecord{Format: diskFormatVersion, Node: h.loop.ID, Disk: domain.DiskID(h.loop.Random.Uint64()>>12 + 1)}
 	var marks markList
 	var history startHistory
+	var storageWitnesses storageWitnessRecord
 	h.writer.bootRecord = nil
 	h.suspicion = suspicion{storeRecord: h.storeSuspicion}
 	if h.log.GetValue(diskKey) == nil {
@@ -148,6 +150,7 @@ func (h *Host) loadRecords() error {
 	}
 	for key, value := range map[string]codec.Coder{
 		diskKey: &record, manifestKey: &h.manifest, marksKey: &marks, startsKey: &history, suspicionKey: &h.suspicion.suspicionRecord,
+		storageWitnessesKey: &storageWitnesses,
 	} {
 		if data := h.log.GetValue(key); data != nil {
 			if err := codec.Decode(data, value); err != nil {
@@ -162,6 +165,8 @@ func (h *Host) loadRecords() error {
 		return fmt.Errorf("%q belongs to node %d, not node %d: check the node ID and the data directory", h.options.Directory, record.Node, h.loop.ID)
 	}
 	h.witness.reset(record, h.loop.Random.Uint64(), marks, history)
+	h.witnessSelector = witnessSelector{host: h, silencesByNode: map[domain.NodeID]time.Duration{}}
+	h.witnessSelector.setRecord(storageWitnesses)
 	h.copyDetector = copyDetector{fs: h.options.FS, storePath: h.files.getStorePath(""), getFileIdentity: h.options.GetFileIdentity}
 	return h.openSuspicion(record)
 }

@@ -1,6 +1,7 @@
 package raftgroup
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -25,20 +26,27 @@ func (h *Host) startWitness() {
 	h.witness.registerHandlers(witnessEnvironment{
 		loop: h.loop, getWitnesses: h.options.GetWitnesses, view: &h.witnessView, storeValue: h.writer.addValue, awaitWrite: h.writer.addCallback,
 		isVerified: func() bool { return h.isVerified }, isStopping: h.isStopping,
-		lacksCatalogReplica: func() bool {
-			return (h.loop.GetClusterID() != 0 || h.manifest.CatalogVersion != 0) && h.manifest.findReplica(domain.CatalogShard) == nil
-		},
+		lacksCatalogReplica: h.lacksCatalogReplica, getStorageLists: h.witnessSelector.getLists,
 		suspicion: &h.suspicion, listReplacedShards: h.reconciler.listReplacedShards, onRollback: h.reportDamage,
 	})
 	h.AddDiskListener(h.witness.fetchMarks)
+	h.AddDiskListener(h.witnessSelector.probeWitnesses)
+	h.loop.RunEvery(maintenanceInterval, h.witnessSelector.probeWitnesses)
 	h.loop.AddVersionListener(func() {
 		if h.isVerified {
 			h.storeSuspicion()
 			h.storeStartHistory()
+			h.witnessSelector.updateRecord()
 		}
 	})
 	h.loop.RunEvery(witnessWarningInterval, diskCheck{h}.warnOfSuspectReplicas)
 	h.loop.RunEvery(witnessWarningInterval, h.attester.warnOfAbsentWitnesses)
+	h.loop.RunEvery(witnessCallTimeout, h.attester.deleteIdleProgress)
+}
+
+// lacksCatalogReplica is false until the cluster has been founded.
+func (h *Host) lacksCatalogReplica() bool {
+	return (h.loop.GetClusterID() != 0 || h.manifest.CatalogVersion != 0) && h.manifest.findReplica(domain.CatalogShard) == nil
 }
 
 // diskCheck compares the disk of a starting host with the marks that other nodes have of it.
@@ -95,7 +103,12 @@ func (c diskCheck) replayCatalog(task *eventloop.Task) {
 func (c diskCheck) awaitQuorum(task *eventloop.Task, minSequence uint64) {
 	// hasVouched is hasAnswered without the nodes that may lack marks.
 	h, hasAnswered, hasVouched := c.host, map[domain.NodeID]bool{}, map[domain.NodeID]bool{}
-	needsMarks := minSequence == 0 && (!h.suspicion.isDiskCurrent || h.suspicion.isDiskSuspect)
+	needsMarks := func() bool {
+		return minSequence == 0 && !h.acceptance.isAccepted && (!h.suspicion.isDiskCurrent || h.suspicion.isDiskSuspect)
+	}
+	// A late answer must not accept a disk whose suspicion has been stored.
+	canAccept := minSequence == 0
+	defer func() { canAccept = false }()
 	var answers eventloop.Signal
 	listOtherNodes := func(isExcluded map[domain.NodeID]bool) []domain.NodeID {
 		return slices.DeleteFunc(c.listWitnessesAndPeers(), func(node domain.NodeID) bool { return isExcluded[node] || node == h.loop.ID })
@@ -107,7 +120,10 @@ func (c diskCheck) awaitQuorum(task *eventloop.Task, minSequence uint64) {
 			}
 			h.loop.Call(node, &witnessQuery{Disk: h.witness.own.Disk}, witnessCallTimeout, func(message wire.Message, _ error) {
 				if reply, ok := message.(*witnessReply); ok && reply.Mark.Sequence >= minSequence {
-					hasAnswered[node], hasVouched[node] = true, hasVouched[node] || !reply.MayLackMarks || !needsMarks
+					if canAccept {
+						h.recordCheckAnswer(node)
+					}
+					hasAnswered[node], hasVouched[node] = true, hasVouched[node] || !reply.MayLackMarks || !needsMarks()
 					h.witnessView.recordCoordinators(reply.Coordinators)
 					h.witness.compareOwnMark(node, reply.Mark)
 					answers.Broadcast()
@@ -119,7 +135,7 @@ func (c diskCheck) awaitQuorum(task *eventloop.Task, minSequence uint64) {
 	defer h.loop.RunEvery(witnessRetryInterval, sendQueries).Stop()
 	defer h.loop.RunEvery(witnessWarningInterval, func() { c.warnOfAbsentNodes(listOtherNodes(hasAnswered)) }).Stop()
 	for quorumTime := h.loop.GetTime(); !h.isStopping(); answers.Wait(task, witnessRetryInterval) {
-		witnesses := h.witnessView.getWitnesses()
+		witnesses := h.witnessSelector.getOwnWitnesses()
 		switch {
 		case len(listOtherNodes(hasAnswered)) == 0 && !witnesses.IsIncomplete:
 			return
@@ -135,7 +151,7 @@ func (c diskCheck) hasQuorum(witnesses Witnesses, hasVouched func(domain.NodeID)
 	switch owner, suspicion := c.host.loop.ID, &c.host.suspicion; {
 	case suspicion.isDiskSuspect && suspicion.LacksMarks:
 		return witnesses.hasMajority(owner, false, hasVouched)
-	case suspicion.isDiskCurrent:
+	case suspicion.isDiskCurrent || hasVouched(c.host.acceptance.witness):
 		return witnesses.hasWriteQuorum(owner, hasVouched)
 	default:
 		return witnesses.hasReadQuorum(owner, hasVouched)
@@ -145,26 +161,17 @@ func (c diskCheck) hasQuorum(witnesses Witnesses, hasVouched func(domain.NodeID)
 func (c diskCheck) warnOfAbsentNodes(absent []domain.NodeID) {
 	logger := c.host.loop.Logger
 	logger.Warn("too few nodes have confirmed that the disk is current; start the absent ones", "absent", absent)
-	if suspicion := &c.host.suspicion; suspicion.isDiskSuspect {
+	if suspicion, id := &c.host.suspicion, c.host.GetAcceptanceID(); suspicion.isDiskSuspect {
 		logger.Warn("the data directory is a copy, or its last log record was damaged, so it may lack acknowledged writes; "+
-			"nodes of v0.3.0 count as absent; if the absent nodes are lost for good, restart with the flag", "flag", "--accept-copied-disk="+suspicion.ID)
-	} else if id := c.host.GetAcceptanceID(); id != "" {
+			"nodes of v0.3.0 count as absent; if the absent nodes are lost for good, restart with the flag", "flag", "--accept-copied-disk="+cmp.Or(id, suspicion.ID))
+	} else if id != "" {
 		logger.Warn("the machine has restarted, so the volume may be an old snapshot that lacks acknowledged writes; "+
 			"if it is not, or if the absent nodes are lost for good, restart with the flag", "flag", "--accept-copied-disk="+id)
 	}
 }
 
-// GetAcceptanceID returns the Options.AcceptedCopyID with which a coordinator's disk needs no read quorum, or "" if
-// that would change nothing.
-func (h *Host) GetAcceptanceID() string {
-	if h.suspicion.isDiskCurrent || !slices.Contains(h.options.GetWitnesses().Coordinators, h.loop.ID) {
-		return ""
-	}
-	return h.suspicion.startID
-}
-
 func (c diskCheck) listWitnessesAndPeers() []domain.NodeID {
-	nodes := c.host.witnessView.getWitnesses().listNodes(c.host.loop.ID)
+	nodes := c.host.witnessSelector.getOwnWitnesses().listNodes(c.host.loop.ID)
 	for _, group := range c.host.groups {
 		for _, member := range group.applied.listMembers() {
 			nodes = append(nodes, member.GetNode())

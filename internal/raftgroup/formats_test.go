@@ -8,12 +8,13 @@ import (
 
 func TestFormats(t *testing.T) {
 	wiretest.CheckFormats(t, wiretest.Samples{
-		"appliedState":    wiretest.NewZero[appliedState],
-		"diskRecord":      wiretest.NewZero[diskRecord],
-		"manifest":        wiretest.NewZero[manifest],
-		"suspicionRecord": wiretest.NewZero[suspicionRecord],
-		"positionReply":   wiretest.NewZero[positionReply],
-		"startHistory":    wiretest.NewZero[startHistory],
-		"markList":        wiretest.NewZero[markList],
+		"appliedState":         wiretest.NewZero[appliedState],
+		"diskRecord":           wiretest.NewZero[diskRecord],
+		"manifest":             wiretest.NewZero[manifest],
+		"suspicionRecord":      wiretest.NewZero[suspicionRecord],
+		"positionReply":        wiretest.NewZero[positionReply],
+		"startHistory":         wiretest.NewZero[startHistory],
+		"storageWitnessRecord": wiretest.NewZero[storageWitnessRecord],
+		"markList":             wiretest.NewZero[markList],
 	}, "appliedState.lacksTermChecksum", "raftMessage.deferral", "startHistory.isAccepted")
 }

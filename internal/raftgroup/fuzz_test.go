@@ -15,6 +15,7 @@ func FuzzDiskRecords(f *testing.F) {
 		&diskRecord{Format: diskFormatVersion, Node: 1, Disk: 2, Sequence: 3},
 		&manifest{CatalogVersion: 1, Replicas: []replicaRecord{{Shard: 2, ID: 3, Generation: 4}}},
 		&markList{Marks: []DurableLSN{{Disk: 1, Incarnation: 2, Start: 3, Sequence: 4}}},
+		&storageWitnessRecord{Lists: []storageWitnessList{{Domains: [][]domain.NodeID{{1, 2}, {3}}}}},
 		&suspicionRecord{ID: "1f0c93aa", Replicas: []domain.ReplicaID{1}, LacksMarks: true},
 		&appliedState{Index: 1, Term: 2, Voters: []domain.ReplicaID{3}, Learners: []domain.ReplicaID{4}},
 	} {
@@ -23,6 +24,7 @@ func FuzzDiskRecords(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		wiretest.CheckRoundTrip[diskRecord](t, data)
 		wiretest.CheckRoundTrip[manifest](t, data)
+		wiretest.CheckRoundTrip[storageWitnessRecord](t, data)
 		wiretest.CheckRoundTrip[markList](t, data)
 		wiretest.CheckRoundTrip[suspicionRecord](t, data)
 		wiretest.CheckRoundTrip[appliedState](t, data)

@@ -87,12 +87,14 @@ type Host struct {
 	// groups is sorted by shard.
 	groups []*Group
 
-	witness      witness
-	witnessView  witnessView
-	attester     attester
-	markReporter *markReporter
-	copyDetector copyDetector
-	suspicion    suspicion
+	witness         witness
+	witnessView     witnessView
+	witnessSelector witnessSelector
+	attester        attester
+	markReporter    *markReporter
+	copyDetector    copyDetector
+	suspicion       suspicion
+	acceptance      acceptance
 
 	// isVerified is true from the end of the witness check until the disk fails. Groups neither
 	// send nor receive messages without it.
@@ -166,7 +168,8 @@ func assembleHost(loop *eventloop.Loop, options Options) *Host {
 	h.witnessView.getOwnWitnesses = options.GetWitnesses
 	h.attester = attester{
 		loop: loop, getWitnesses: h.witnessView.getWitnesses, recordCoordinators: h.witnessView.recordCoordinators,
-		progress: map[domain.NodeID]*attestationProgress{}, triggerWaiters: loop.NewTrigger(h.attester.runWaiters),
+		getOwnStorageLists: h.witnessSelector.getLists,
+		progress:           map[incarnationKey]*attestationProgress{}, triggerWaiters: loop.NewTrigger(h.attester.runWaiters),
 	}
 	h.fetcher = snapshotFetcher{loop: loop, databases: &h.databases, mark: mark, bytesPerSecond: options.SnapshotBytesPerSecond}
 	h.space = spaceMonitor{loop: loop, account: diskspace.NewAccount(options.FS, options.Directory), buffers: h.databases.buffers}

@@ -161,6 +161,7 @@ func (s *OfflineStore) FoundReplica(shard domain.ShardID, id domain.ReplicaID, f
 		_, err = machine.AdoptSeed(seed)
 	}
 	h.recordReplica(created.record)
+	s.SetValue(storageWitnessesKey, nil) // The recovered cluster may lack those nodes.
 	h.writer.addUpdate(created.buildFirstUpdate())
 	return errors.Join(err, created.db.Flush(), created.db.Close())
 }

@@ -58,7 +58,7 @@ type suspicion struct {
 	storeRecord func()
 	// isDiskSuspect is true if this start found a suspect disk, or replicas that an earlier start left suspect.
 	isDiskSuspect bool
-	// isDiskCurrent is true if the BootRecord or the operator vouches that the disk has lost no write since the last process.
+	// isDiskCurrent is true if the BootRecord proves that the disk has lost no write since the last process.
 	isDiskCurrent bool
 	// startID names the state of the disk at this start, for Options.AcceptedCopyID.
 	startID string
@@ -84,18 +84,11 @@ func (s *suspicion) suspectDisk(id string, replicas []replicaRecord) {
 
 func (s *suspicion) hasSuspectReplicas() bool { return len(s.Replicas) > 0 || s.MayLackReplicas }
 
-// createGuards ends the opening of the disk. The operator's acceptedID lifts the suspicion that it names.
-func (s *suspicion) createGuards(acceptedID string) (isAccepted bool) {
-	isAccepted = s.startID == acceptedID
-	if s.ID != "" && s.ID == acceptedID {
-		isAccepted = isAccepted || s.hasSuspectReplicas()
-		s.suspicionRecord = suspicionRecord{}
-	}
+func (s *suspicion) createGuards() {
 	s.guards, s.isDiskSuspect = map[domain.ReplicaID]*voteGuard{}, s.hasSuspectReplicas()
 	for _, id := range s.Replicas {
 		s.guards[id] = newVoteGuard()
 	}
-	return isAccepted
 }
 
 // setLacksMarks takes true when the node becomes a witness, and false once it has the marks.
@@ -116,9 +109,9 @@ func (s *suspicion) noteCreatedReplica(record replicaRecord, isFounder bool) {
 	}
 }
 
-// suspectReplica takes a replica without a guard, and returns its new one.
+// suspectReplica takes a replica without a guard, and returns its new one. No ID that has accepted this start lifts it.
 func (s *suspicion) suspectReplica(id domain.ReplicaID) *voteGuard {
-	s.ID, s.Replicas, s.guards[id] = cmp.Or(s.ID, s.startID), append(s.Replicas, id), newVoteGuard()
+	s.ID, s.Replicas, s.guards[id] = cmp.Or(s.ID, computeSuspicionID(s.startID, "replica", id)), append(s.Replicas, id), newVoteGuard()
 	s.storeRecord()
 	return s.guards[id]
 }
@@ -172,9 +165,7 @@ func (h *Host) openSuspicion(record diskRecord) error {
 	} else if h.log.GetValue(suspicionKey) == nil && h.log.GetValue(marksKey) == nil && len(h.manifest.Replicas) == 0 {
 		h.suspicion.LacksMarks = true // The disk may have been wiped.
 	}
-	if h.suspicion.createGuards(h.options.AcceptedCopyID) {
-		h.suspicion.isDiskCurrent, h.witness.history.isAccepted = true, true
-	}
+	h.openAcceptance()
 	return err
 }
 

@@ -59,6 +59,7 @@ type witnessEnvironment struct {
 	lacksCatalogReplica func() bool
 	suspicion           *suspicion
 	listReplacedShards  func() []domain.ShardID
+	getStorageLists     func() []storageWitnessList
 	onRollback          func(error)
 }
 
@@ -107,6 +108,13 @@ func (w *witness) registerHandlers(environment witnessEnvironment) {
 }
 
 func (w *witness) handleQuery(caller eventloop.Caller, query *witnessQuery) {
+	if query.Disk == w.own.Disk {
+		// Another incarnation may lack a list that was current for query.Mark.
+		if query.Mark.Incarnation == w.own.Incarnation {
+			w.loop.Reply(caller, &witnessReply{Mark: w.own, StorageLists: w.getStorageLists()})
+		}
+		return
+	}
 	w.acceptMark(caller.Node, query.Mark)
 	w.view.recordCoordinators(query.Coordinators)
 	reply := &witnessReply{

@@ -43,6 +43,8 @@ type witnessReply struct {
 	// ReplacedShards are those of the recoveries in the witness's view. Their leaders must commit nothing more.
 	ReplacedShards []domain.ShardID
 	Coordinators   coordinatorList
+	// StorageLists is set only by the owner of the disk; see storageWitnessRecord.
+	StorageLists []storageWitnessList
 }
 
 // Code implements codec.Coder.
@@ -57,6 +59,7 @@ func (m *witnessReply) Code(c *codec.Codec) {
 	if c.HasVersion(codec.Version5) {
 		codec.CodeList(c, &m.ReplacedShards, func(shard *domain.ShardID, c *codec.Codec) { codec.CodeInt(c, shard) })
 		m.Coordinators.Code(c)
+		codec.CodeList(c, &m.StorageLists, (*storageWitnessList).Code)
 	}
 }
 

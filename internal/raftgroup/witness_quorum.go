@@ -14,9 +14,7 @@ import (
 //
 //   - A majority of Coordinators that does not count the owner is a quorum of both kinds.
 //   - A coordinator must also work when it is needed for that majority. Two majorities that count it may share
-//     nothing else. A write quorum then also has half of StorageNodes, and a read quorum a majority of them.
-//   - If one failure can stop more than half of StorageNodes, a write quorum needs none of them, and no read
-//     quorum counts the owner.
+//     nothing else. Each quorum then also has one of the same kind among the storage nodes; see storageWitnessList.
 //   - A disk that is known to be current needs no read quorum; see BootRecord.
 //   - A suspect disk counts toward no read quorum, not even its own, since several disks may have been put back
 //     together. An answer from every witness and Raft peer replaces the quorum, since no further evidence exists.
@@ -29,19 +27,32 @@ type Witnesses struct {
 	LeavingCoordinators []domain.NodeID
 	// StorageNodes are the storage nodes that are not in Coordinators.
 	StorageNodes []domain.NodeID
-	// IsStorageInOneZone is true if the cluster must survive the loss of a zone with more than half of StorageNodes.
-	IsStorageInOneZone bool
+	// ZonesByNode is empty unless the cluster must survive the loss of a zone.
+	ZonesByNode map[domain.NodeID]string
 	// IsIncomplete is true while the node has yet to learn the witnesses. There is no quorum then.
 	IsIncomplete bool
+	// storageLists, unless empty, is the storageWitnessRecord of one disk, and replaces StorageNodes in its quorums.
+	storageLists []storageWitnessList
+}
+
+func (w Witnesses) getStorageLists() []storageWitnessList {
+	if len(w.storageLists) > 0 {
+		return w.storageLists
+	}
+	return []storageWitnessList{groupByFailureDomain(w.StorageNodes, w.ZonesByNode)}
 }
 
 // listNodes returns the witnesses of the disk of owner.
 func (w Witnesses) listNodes(owner domain.NodeID) []domain.NodeID {
-	index := slices.Index(w.Coordinators, owner)
-	if index < 0 {
+	if !slices.Contains(w.Coordinators, owner) {
 		return slices.Clone(w.Coordinators)
 	}
-	return slices.Concat(w.Coordinators[:index], w.Coordinators[index+1:], w.StorageNodes)
+	nodes := slices.Concat(w.Coordinators, w.StorageNodes)
+	for _, list := range w.storageLists {
+		nodes = append(nodes, list.listNodes()...)
+	}
+	slices.Sort(nodes)
+	return slices.DeleteFunc(slices.Compact(nodes), func(node domain.NodeID) bool { return node == owner })
 }
 
 func countNodes(nodes []domain.NodeID, isCounted func(domain.NodeID) bool) (count int) {
@@ -53,16 +64,15 @@ func countNodes(nodes []domain.NodeID, isCounted func(domain.NodeID) bool) (coun
 	return count
 }
 
-func (w Witnesses) usesStorageNodes() bool { return len(w.StorageNodes) > 1 && !w.IsStorageInOneZone }
-
 // hasWriteQuorum reports whether the nodes of hasStored, which excludes owner, attest a mark of its disk.
 func (w Witnesses) hasWriteQuorum(owner domain.NodeID, hasStored func(domain.NodeID) bool) bool {
-	return w.hasMajority(owner, !w.usesStorageNodes() || 2*countNodes(w.StorageNodes, hasStored) >= len(w.StorageNodes), hasStored)
+	lacksQuorum := func(list storageWitnessList) bool { return !list.hasWriteQuorum(hasStored) }
+	return w.hasMajority(owner, slices.Contains(w.Coordinators, owner) && !slices.ContainsFunc(w.getStorageLists(), lacksQuorum), hasStored)
 }
 
 // hasReadQuorum reports whether the nodes of hasAnswered, which excludes owner, have every attested mark of its disk.
 func (w Witnesses) hasReadQuorum(owner domain.NodeID, hasAnswered func(domain.NodeID) bool) bool {
-	return w.hasMajority(owner, w.usesStorageNodes() && 2*countNodes(w.StorageNodes, hasAnswered) > len(w.StorageNodes), hasAnswered)
+	return w.hasMajority(owner, w.getStorageLists()[0].hasReadQuorum(hasAnswered), hasAnswered)
 }
 
 // hasMajority reports whether the nodes of isCounted, and owner if isOwnerCounted, are a majority of Coordinators.

@@ -24,6 +24,19 @@ func (c *testCluster) startWitnesses(ids ...domain.NodeID) (nodes []*testNode) {
 	return nodes
 }
 
+// startCoordinators starts a group on the coordinators 1 to 3, and otherNodes. All share the view witnesses.
+func startCoordinators(t *testing.T, witnesses *Witnesses, otherNodes ...domain.NodeID) (*testCluster, []*testNode) {
+	witnesses.Coordinators = []domain.NodeID{1, 2, 3}
+	c := startCluster(t, 3, Options{GetWitnesses: func() Witnesses { return *witnesses }})
+	c.waitForLeader(c.nodes)
+	return c, c.startWitnesses(otherNodes...)
+}
+
+// electsLeader reports whether one of candidates leads within a minute.
+func (c *testCluster) electsLeader(candidates []*testNode) bool {
+	return c.RunUntil(time.Minute, func() bool { return slices.ContainsFunc(candidates, (*testNode).isLeader) })
+}
+
 // Node 7 has replaced node 4 and has fetched the marks. The leader still lists the coordinators 4, 5 and 6.
 func TestLeaderWithAnOldViewUsesTheNewCoordinators(t *testing.T) {
 	c, witnesses := startWitnessedCluster(t)
@@ -42,32 +55,8 @@ func TestLeaderWithAnOldViewUsesTheNewCoordinators(t *testing.T) {
 	c.waitUntil("the disk is replaced", followers[0].hasQuarantine)
 }
 
-// The marks are on the storage nodes 4 and 5, and three more join before the next periodic report.
-func TestNewStorageNodesRefuseARolledBackCoordinator(t *testing.T) {
-	witnesses := Witnesses{Coordinators: []domain.NodeID{1, 2, 3}, StorageNodes: []domain.NodeID{4, 5}}
-	c := startCluster(t, 3, Options{GetWitnesses: func() Witnesses { return witnesses }})
-	leader, followers := c.waitForLeader(c.nodes)
-	storageNodes := c.startWitnesses(4, 5, 6, 7, 8)
-	followers[1].Crash()
-	disk := followers[0].copyDisk()
-	c.commitEntry(leader, []byte("acknowledged"))
-	crashNodes(slices.Concat(c.nodes, storageNodes[:2])...)
-	c.RunFor(time.Second)
-	witnesses.StorageNodes = []domain.NodeID{4, 5, 6, 7, 8}
-	c.restartNodes(followers[1])
-	require.NoError(t, c.restartNode(followers[0], disk))
-	var violation error
-	if c.RunUntil(time.Minute, func() bool { return slices.ContainsFunc(followers, (*testNode).isLeader) }) {
-		violation = errors.New("a replica without the acknowledged entry leads")
-	}
-	knownissue.ExpectFailure(t, violation, "without the acknowledged entry")
-}
-
 func TestCurrentDiskStartsWithWipedWitnesses(t *testing.T) {
-	witnesses := Witnesses{Coordinators: []domain.NodeID{1, 2, 3}, StorageNodes: []domain.NodeID{4, 5}}
-	c := startCluster(t, 3, Options{GetWitnesses: func() Witnesses { return witnesses }})
-	c.waitForLeader(c.nodes)
-	storageNodes := c.startWitnesses(4, 5)
+	c, storageNodes := startCoordinators(t, &Witnesses{StorageNodes: []domain.NodeID{4, 5}}, 4, 5)
 	c.nodes[1].bootRecord = &world.BootRecord{}
 	c.restartNodes(c.nodes[1])
 	c.RunFor(3 * time.Second)
@@ -82,70 +71,46 @@ func TestCurrentDiskStartsWithWipedWitnesses(t *testing.T) {
 
 // Two of the three voters run in each case. P8 requires that they elect a leader.
 func TestMajorityElectsALeaderWithoutOtherNodes(t *testing.T) {
-	voters := []domain.NodeID{1, 2, 3}
+	zones := map[domain.NodeID]string{4: "a", 5: "b", 6: "c", 7: "c"}
 	for name, test := range map[string]struct {
-		witnesses    Witnesses
-		runningNodes []domain.NodeID
-		isRebooted   bool
+		storageNodeCount, runningCount int
+		zonesByNode                    map[domain.NodeID]string
+		// absence is how long the other storage nodes are down before the voters stop.
+		absence                  time.Duration
+		isRebooted, isKnownIssue bool
 	}{
-		"most storage nodes are down":       {Witnesses{Coordinators: voters, StorageNodes: []domain.NodeID{4, 5, 6}}, []domain.NodeID{4}, false},
-		"half are down and a voter reboots": {Witnesses{Coordinators: voters, StorageNodes: []domain.NodeID{4, 5}}, []domain.NodeID{4}, true},
-		"the successor of a voter is down":  {Witnesses{Coordinators: []domain.NodeID{1, 3, 4}, LeavingCoordinators: voters[1:2]}, nil, false},
+		"most storage nodes are down":                  {storageNodeCount: 6, runningCount: 2},
+		"a zone is down and a voter reboots":           {storageNodeCount: 4, runningCount: 2, zonesByNode: zones, isRebooted: true},
+		"most have long been down and a voter reboots": {storageNodeCount: 6, runningCount: 2, absence: witnessSilenceTimeout, isRebooted: true},
+		"all but one have long been down":              {storageNodeCount: 3, runningCount: 1, absence: witnessSilenceTimeout},
+		"all have long been down":                      {storageNodeCount: 2, absence: witnessSilenceTimeout},
+		// The stopped nodes are a quorum of the other kind, so these cases must wait; see journal/storage-witnesses.md.
+		"all but one have just failed":              {storageNodeCount: 3, runningCount: 1, isKnownIssue: true},
+		"half have just failed and a voter reboots": {storageNodeCount: 2, runningCount: 1, isRebooted: true, isKnownIssue: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			witnesses := Witnesses{Coordinators: voters, StorageNodes: test.witnesses.StorageNodes}
-			c := startCluster(t, 3, Options{GetWitnesses: func() Witnesses { return witnesses }})
-			c.waitForLeader(c.nodes)
-			c.startWitnesses(test.runningNodes...)
+			ids := []domain.NodeID{4, 5, 6, 7, 8, 9}[:test.storageNodeCount]
+			c, storageNodes := startCoordinators(t, &Witnesses{StorageNodes: ids, ZonesByNode: test.zonesByNode}, ids...)
 			record := &world.BootRecord{}
 			c.nodes[1].bootRecord, c.nodes[2].bootRecord = record, &world.BootRecord{}
 			c.restartNodes(c.nodes[1:]...)
 			c.RunFor(3 * time.Second)
 			c.waitForLeader(c.nodes)
-			crashNodes(c.nodes...)
-			if witnesses = test.witnesses; test.isRebooted {
+			crashNodes(storageNodes[test.runningCount:]...)
+			c.RunFor(test.absence + maintenanceInterval)
+			if crashNodes(c.nodes...); test.isRebooted {
 				record.RestartMachine()
 			}
 			c.restartNodes(c.nodes[1:]...)
 			var violation error
-			if !c.RunUntil(time.Minute, func() bool { return slices.ContainsFunc(c.nodes[1:], (*testNode).isLeader) }) {
+			if !c.electsLeader(c.nodes[1:]) {
 				violation = errors.New("the majority has no leader")
 			}
-			knownissue.ExpectFailure(t, violation, "has no leader")
-		})
-	}
-}
-
-// A process that writes no boot record acknowledges an entry, and its disk then returns to the state before it.
-func TestOldEvidenceDoesNotAcceptASnapshot(t *testing.T) {
-	for name, isFlagRetained := range map[string]bool{"retained flag": true, "stale boot record": false} {
-		t.Run(name, func(t *testing.T) {
-			c := startCluster(t, 3, Options{GetWitnesses: func() Witnesses { return Witnesses{Coordinators: []domain.NodeID{1, 2, 3}} }})
-			c.waitForLeader(c.nodes)
-			victim, stale, record := c.nodes[1], c.nodes[2], &world.BootRecord{}
-			victim.bootRecord, stale.bootRecord = record, &world.BootRecord{}
-			c.restartNodes(victim, stale)
-			c.RunFor(3 * time.Second)
-			crashNodes(victim, stale)
-			disk := victim.copyDisk()
-			victim.bootRecord = nil
-			c.restartNodes(victim)
-			c.options.AcceptedCopyID = victim.host.GetAcceptanceID()
-			c.restartNodes(victim)
-			leader, _ := c.waitForLeader(c.nodes[:2])
-			c.commitEntry(leader, []byte("acknowledged"))
-			crashNodes(c.nodes[:2]...)
-			c.RunFor(time.Second)
-			if !isFlagRetained {
-				victim.bootRecord, c.options.AcceptedCopyID = record, ""
+			if test.isKnownIssue {
+				knownissue.ExpectFailure(t, violation, "has no leader")
+			} else {
+				require.NoError(t, violation)
 			}
-			c.restartNodes(stale)
-			require.NoError(t, c.restartNode(victim, disk))
-			var violation error
-			if c.RunUntil(time.Minute, func() bool { return slices.ContainsFunc(c.nodes[1:], (*testNode).isLeader) }) {
-				violation = errors.New("a replica without the acknowledged entry leads")
-			}
-			knownissue.ExpectFailure(t, violation, "without the acknowledged entry")
 		})
 	}
 }

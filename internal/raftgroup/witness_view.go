@@ -16,7 +16,7 @@ type coordinatorList struct {
 // Code implements codec.Coder.
 func (m *coordinatorList) Code(c *codec.Codec) {
 	codec.CodeInt(c, &m.CatalogVersion)
-	codec.CodeList(c, &m.Nodes, func(node *domain.NodeID, c *codec.Codec) { codec.CodeInt(c, node) })
+	codeNodes(&m.Nodes, c)
 }
 
 // witnessView holds the newest coordinators that the node's view, a witnessQuery or a witnessReply has named.

@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -51,15 +53,21 @@ func (p *linkPattern) hasAllMajorities(s *simulation) bool {
 }
 
 // hasWitnessQuorum reports whether healthy, which has a majority of the coordinators, can attest their marks.
-// A bare majority needs half of the other storage nodes; see raftgroup.Witnesses.
+// A bare majority needs other storage nodes in two failure domains, or in one of two; see raftgroup.Witnesses. The majority
+// of any shard provides them, unless it includes a coordinator or is in one zone.
 func hasWitnessQuorum(s *simulation, healthy []*machine) bool {
 	var coordinators []*machine
 	for _, member := range s.getState().ListSequencerCandidates() {
 		coordinators = append(coordinators, s.getMachine(member.Node))
 	}
-	storageNodes := excludeMachines(s.listMachines(cluster.RoleStorage), coordinators...)
-	return len(coordinators)-len(excludeMachines(coordinators, healthy...)) > len(coordinators)/2+1 ||
-		len(storageNodes) < 2 || 2*len(excludeMachines(storageNodes, healthy...)) <= len(storageNodes)
+	isDomain, isHealthyDomain := map[string]bool{}, map[string]bool{}
+	for _, m := range excludeMachines(s.listMachines(cluster.RoleStorage), coordinators...) {
+		name := cmp.Or(m.Zone, fmt.Sprint(m.ID))
+		if isDomain[name] = true; slices.Contains(healthy, m) {
+			isHealthyDomain[name] = true
+		}
+	}
+	return len(coordinators)-len(excludeMachines(coordinators, healthy...)) > len(coordinators)/2+1 || len(isHealthyDomain) >= min(len(isDomain)-1, 2)
 }
 
 // drawLinkPattern removes up to all dispensable machines from the core, leaders first, and degrades their links.

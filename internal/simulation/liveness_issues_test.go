@@ -29,22 +29,37 @@ func TestGatewaysStayReadyWhileMostNodesAreDown(t *testing.T) {
 	knownissue.ExpectFailure(t, violation, "all gateways have withdrawn")
 }
 
-// The only witnesses of the restarted coordinator's last writes may be among the stopped nodes.
 func TestHealthyShardServesAfterANeededCoordinatorRestarts(t *testing.T) {
-	selected := newTopologyScenario()
-	selected.storageNodeCount = 6
-	var violation error
-	runOnScenario(t, 1, selected, func(c topology, task *eventloop.Task) {
-		shard := c.getState().FindShard(c.getState().Routing.FindRoute(keys[0]).Shard)
-		stopped := append(excludeMachines(c.storageNodes, c.listReplicaMachines(shard)[:2]...), c.coordinators[0])
-		c.crashMachines(stopped...)
-		checkWritable(c.simulation, task, c.gateways[0].process, keys[0])
-		c.crashMachines(c.coordinators[1])
-		c.restartMachines(c.coordinators[1])
-		violation = c.checkHealthyShard(task)
-		c.restartMachines(stopped...)
-	})
-	knownissue.ExpectFailure(t, violation, "healthy shard stalls")
+	for name, test := range map[string]struct{ isRebooted, isOutageLong bool }{
+		"process": {}, "machine in a long outage": {true, true}, "machine right after the failures": {isRebooted: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			selected := newTopologyScenario()
+			selected.storageNodeCount = 6
+			var violation error
+			runOnScenario(t, 1, selected, func(c topology, task *eventloop.Task) {
+				shard := c.getState().FindShard(c.getState().Routing.FindRoute(keys[0]).Shard)
+				stopped := append(excludeMachines(c.storageNodes, c.listReplicaMachines(shard)[:2]...), c.coordinators[0])
+				c.crashMachines(stopped...)
+				checkWritable(c.simulation, task, c.gateways[0].process, keys[0])
+				if test.isOutageLong {
+					task.Sleep(65 * time.Second)
+				}
+				if c.killProcess(c.coordinators[1]); test.isRebooted {
+					c.coordinators[1].bootRecord.RestartMachine()
+				}
+				c.restartMachines(c.coordinators[1])
+				violation = c.checkHealthyShard(task)
+				c.restartMachines(stopped...)
+			})
+			if test.isRebooted && !test.isOutageLong {
+				// The only witnesses of the coordinator's last writes may be among the stopped nodes.
+				knownissue.ExpectFailure(t, violation, "healthy shard stalls")
+			} else {
+				assert.NoError(t, violation)
+			}
+		})
+	}
 }
 
 // checkHealthyShard returns an error unless a put of keys[0] through the first gateway succeeds within recoveryTimeout.
@@ -58,8 +73,7 @@ func (c topology) checkHealthyShard(task *eventloop.Task) error {
 	return nil
 }
 
-// The condition of P8 holds, but hasWitnessQuorum excludes this case from "lasting link faults" and "lost destination".
-func TestHealthyShardServesWithoutAWitnessQuorum(t *testing.T) {
+func TestHealthyShardServesWithoutMostStorageNodes(t *testing.T) {
 	selected := newTopologyScenario()
 	selected.storageNodeCount = 6
 	var violation error
@@ -74,7 +88,7 @@ func TestHealthyShardServesWithoutAWitnessQuorum(t *testing.T) {
 			return violation != nil
 		})
 	})
-	knownissue.ExpectFailure(t, violation, "healthy shard stalls")
+	assert.NoError(t, violation)
 }
 
 // The condition of P8 holds, but "power loss with a dead node" passes this case only with acceptUnprovenDisks.

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 )
 
@@ -75,15 +76,17 @@ func injectRollbackAtAnyMoment(s *simulation, task *eventloop.Task) bool {
 // acceptUnprovenDisks is the operator of a cluster whose storage nodes cannot be witnesses. While the coordinator dead is
 // down, another one cannot tell the restart of its machine from a rollback. It must wait, and name the flag that ends the wait.
 func acceptUnprovenDisks(s *simulation, task *eventloop.Task, dead *machine) {
-	if !s.coordinatorsHaveStorage {
+	if !s.coordinatorsHaveStorage || !dead.HasRole(cluster.RoleCoordinator) || !hasWitnessQuorum(s, nil) {
 		return
 	}
 	task.Sleep(drawStartGap(s))
-	for _, m := range excludeMachines(s.machines, dead) {
+	for _, m := range excludeMachines(s.listReplicaMachines(s.getState().FindShard(domain.CatalogShard)), dead) {
 		if m.process.Host == nil || m.process.Host.GetDisk() != 0 || m.bootRecord.ReadSequence(m.verifiedDisk) != 0 {
 			continue
 		}
-		if id := m.process.Host.GetAcceptanceID(); id != "" && dead.HasRole(cluster.RoleCoordinator) {
+		host := m.process.Host
+		s.pollUntil(task, recoveryTimeout, func() bool { return host.GetDisk() != 0 || host.GetAcceptanceID() != "" })
+		if id := host.GetAcceptanceID(); id != "" {
 			s.result.Counts["accepted disks"]++
 			s.killProcess(m)
 			m.acceptedCopyID = id

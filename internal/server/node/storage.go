@@ -115,7 +115,7 @@ func (n *Node) getWitnesses() (witnesses raftgroup.Witnesses) {
 			witnesses.StorageNodes = append(witnesses.StorageNodes, node.ID)
 		}
 	}
-	witnesses.IsStorageInOneZone = isMajorityInOneZone(nodes, witnesses.StorageNodes)
+	witnesses.ZonesByNode = getRedundantZones(nodes)
 	return witnesses
 }
 
@@ -124,16 +124,16 @@ func isDrained(state *cluster.State, node cluster.Node) bool {
 	return node.IsDraining && !slices.ContainsFunc(state.Shards, func(shard cluster.Shard) bool { return shard.HasReplicaOn(node.ID) })
 }
 
-// isMajorityInOneZone reports whether nodes has enough zones to survive the loss of one, and one has most of selected.
-func isMajorityInOneZone(nodes []cluster.Node, selected []domain.NodeID) bool {
-	countsByZone, maxCount := map[string]int{}, 0
+// getRedundantZones returns the zone of each node that has one, or nil if the zones are too few to survive the loss of one.
+func getRedundantZones(nodes []cluster.Node) map[domain.NodeID]string {
+	zonesByNode, isZone := map[domain.NodeID]string{}, map[string]bool{}
 	for _, node := range nodes {
-		if count := countsByZone[node.Zone]; node.Zone != "" {
-			if slices.Contains(selected, node.ID) {
-				count++
-			}
-			countsByZone[node.Zone], maxCount = count, max(maxCount, count)
+		if node.Zone != "" {
+			zonesByNode[node.ID], isZone[node.Zone] = node.Zone, true
 		}
 	}
-	return len(countsByZone) >= cluster.MinRedundantCount && 2*maxCount > len(selected)
+	if len(isZone) < cluster.MinRedundantCount {
+		return nil
+	}
+	return zonesByNode
 }

@@ -15,7 +15,7 @@ func init() {
 			plantBefore("raftgroup/disk_check.go", "switch owner, suspicion :=", "return countNodes(c.listWitnessesAndPeers(), hasVouched) > 0"),
 		}},
 		{name: "coordinator-witnesses-itself", fault: "old disk with absent witnesses", substitutions: []substitution{
-			plantTrue("raftgroup/witness_quorum.go", "w.usesStorageNodes() && 2*countNodes(w.StorageNodes, hasAnswered) > len(w.StorageNodes)"),
+			plantTrue("raftgroup/witness_quorum.go", "w.getStorageLists()[0].hasReadQuorum(hasAnswered)"),
 		}},
 	})
 }

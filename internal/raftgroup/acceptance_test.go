@@ -1,0 +1,94 @@
+package raftgroup
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/base/knownissue"
+	"github.com/rovana-cloud/kshard/internal/simulation/world"
+)
+
+// acceptDisk restarts node with the ID that it names, and waits for its check.
+func (c *testCluster) acceptDisk(node *testNode) {
+	c.waitUntil("the node names an ID", func() bool { return node.host.GetAcceptanceID() != "" })
+	c.options.AcceptedCopyID = node.host.GetAcceptanceID()
+	c.restartNodes(node)
+	c.waitUntil("the disk has passed its check", func() bool { return node.host.GetDisk() != 0 })
+}
+
+func TestRetainedFlagDoesNotAcceptASnapshot(t *testing.T) {
+	for name, test := range map[string]struct{ isHolderLate, isCopy bool }{
+		"the holder ran at the acceptance": {}, "the holder started later": {isHolderLate: true}, "the disk is a copy": {isCopy: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, _ := startCoordinators(t, &Witnesses{})
+			holder, victim, stale := c.nodes[0], c.nodes[1], c.nodes[2]
+			holder.bootRecord, stale.bootRecord = &world.BootRecord{}, &world.BootRecord{}
+			c.restartNodes(holder, stale)
+			c.RunFor(3 * time.Second)
+			if crashNodes(victim, stale); test.isCopy {
+				victim.fileIdentity++
+			}
+			disk := victim.copyDisk()
+			c.restartNodes(victim)
+			if c.acceptDisk(victim); test.isHolderLate {
+				c.restartNodes(stale)
+				holder, stale = stale, holder
+				stale.Crash()
+			}
+			leader, _ := c.waitForLeader(c.nodes)
+			c.commitEntry(leader, []byte("acknowledged"))
+			crashNodes(holder, victim)
+			c.RunFor(time.Second)
+			c.restartNodes(stale)
+			require.NoError(t, c.restartNode(victim, disk))
+			require.False(t, c.electsLeader(c.nodes), "a replica without the acknowledged entry leads")
+		})
+	}
+}
+
+func TestRetainedFlagDoesNotLiftALaterVoteGuard(t *testing.T) {
+	c, _ := startCoordinators(t, &Witnesses{})
+	node := c.nodes[0]
+	c.nodes[2].Crash()
+	c.restartNodes(node)
+	c.acceptDisk(node)
+	id := node.getGroup().ID
+	c.isolateNode(node)
+	node.Run(func() { node.host.suspicion.suspectReplica(id) })
+	c.RunFor(time.Second)
+	node.Crash()
+	c.Filter = nil
+	c.restartNodes(node)
+	c.RunFor(time.Second)
+	require.Contains(t, node.host.suspicion.guards, id)
+}
+
+// A process that writes no boot record acknowledges an entry, and its disk then returns to the state before it.
+func TestStaleBootRecordDoesNotAcceptASnapshot(t *testing.T) {
+	c, _ := startCoordinators(t, &Witnesses{})
+	victim, stale, record := c.nodes[1], c.nodes[2], &world.BootRecord{}
+	victim.bootRecord, stale.bootRecord = record, &world.BootRecord{}
+	c.restartNodes(victim, stale)
+	c.RunFor(3 * time.Second)
+	crashNodes(victim, stale)
+	disk := victim.copyDisk()
+	victim.bootRecord = nil
+	c.restartNodes(victim)
+	c.acceptDisk(victim)
+	leader, _ := c.waitForLeader(c.nodes[:2])
+	c.commitEntry(leader, []byte("acknowledged"))
+	crashNodes(c.nodes[:2]...)
+	c.RunFor(time.Second)
+	victim.bootRecord, c.options.AcceptedCopyID = record, ""
+	c.restartNodes(stale)
+	require.NoError(t, c.restartNode(victim, disk))
+	var violation error
+	if c.electsLeader(c.nodes[1:]) {
+		violation = errors.New("a replica without the acknowledged entry leads")
+	}
+	knownissue.ExpectFailure(t, violation, "without the acknowledged entry")
+}

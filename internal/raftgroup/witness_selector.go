@@ -1,0 +1,187 @@
+package raftgroup
+
+import (
+	"slices"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+)
+
+const (
+	// storageWitnessesKey holds a storageWitnessRecord.
+	storageWitnessesKey = "replication/storage-witnesses"
+	// witnessProbeInterval is the time between a witness's reply and its next probe.
+	witnessProbeInterval = 10 * time.Second
+	// witnessSilenceTimeout is the time without a reply after which a storage node leaves the list. It affects only availability.
+	witnessSilenceTimeout = time.Minute
+)
+
+// storageWitnessRecord names the storage nodes that witness a disk. A mark needs a write quorum of each list.
+type storageWitnessRecord struct {
+	// Lists starts with the current list. During a handover, the previous one follows.
+	Lists []storageWitnessList
+}
+
+// Code implements codec.Coder.
+func (m *storageWitnessRecord) Code(c *codec.Codec) {
+	c.RequireVersion(codec.Version5, true)
+	codec.CodeList(c, &m.Lists, (*storageWitnessList).Code)
+}
+
+// witnessSelector keeps the storageWitnessRecord of the node's disk. Leaders ask the owner for it, and the check at a start
+// uses the current list that it finds on the disk, so no view of the catalog decides whether two quorums meet.
+//
+// A handover writes both lists with a new sequence number, and drops the previous list once that number is attested.
+// A snapshot from before the write asks the previous list, which then refuses it. A later one asks the current list.
+type witnessSelector struct {
+	host   *Host
+	record storageWitnessRecord
+	// handoverMark covers the write of record. It is zero unless isAttesting is true and that write is durable.
+	isAttesting  bool
+	handoverMark DurableLSN
+	// silencesByNode holds for how long the node has run since the last reply of each witness. It lacks those that
+	// are neither in the current list nor have answered this process.
+	silencesByNode map[domain.NodeID]time.Duration
+}
+
+// getLists returns storageWitnessRecord.Lists. Before format 5 is active, a coordinator follows its view, as the leaders do.
+func (s *witnessSelector) getLists() []storageWitnessList {
+	h := s.host
+	switch witnesses := h.witnessView.getWitnesses(); {
+	case len(s.record.Lists) > 0 && !s.dependsOnRemovedNodes(witnesses):
+		return s.record.Lists
+	case slices.Contains(witnesses.Coordinators, h.loop.ID) && (!h.loop.IsVersionActive(codec.Version5) || !h.lacksCatalogReplica()):
+		return witnesses.getStorageLists()
+	default:
+		return []storageWitnessList{{}}
+	}
+}
+
+// dependsOnRemovedNodes reports whether no handover can ever finish: the operator has removed a list's write quorums,
+// and the coordinators are too few to have a majority without this node.
+func (s *witnessSelector) dependsOnRemovedNodes(witnesses Witnesses) bool {
+	return slices.Contains(witnesses.Coordinators, s.host.loop.ID) && len(witnesses.Coordinators) < cluster.MinRedundantCount &&
+		slices.ContainsFunc(s.record.Lists, func(list storageWitnessList) bool {
+			return !list.hasWriteQuorum(func(node domain.NodeID) bool { return slices.Contains(witnesses.StorageNodes, node) })
+		})
+}
+
+// getOwnWitnesses returns the witnesses of the node's own disk.
+func (s *witnessSelector) getOwnWitnesses() Witnesses {
+	witnesses := s.host.witnessView.getWitnesses()
+	witnesses.storageLists = s.getLists()
+	return witnesses
+}
+
+// probeWitnesses runs every maintenanceInterval.
+func (s *witnessSelector) probeWitnesses() {
+	h := s.host
+	if s.updateRecord(); !h.isVerified || len(s.record.Lists) == 0 || !s.isCoordinator() {
+		return
+	}
+	witnesses := h.witnessView.getWitnesses()
+	for node := range s.silencesByNode {
+		s.silencesByNode[node] += maintenanceInterval
+	}
+	for _, node := range slices.Concat(witnesses.Coordinators, witnesses.StorageNodes) {
+		if node == h.loop.ID || s.hasAnsweredWithin(node, witnessProbeInterval) {
+			continue
+		}
+		h.loop.Call(node, &witnessQuery{Disk: h.witness.own.Disk}, witnessCallTimeout, func(message wire.Message, _ error) {
+			if _, ok := message.(*witnessReply); !ok {
+				return
+			}
+			wasSilent := !s.hasAnsweredWithin(node, witnessSilenceTimeout)
+			if s.silencesByNode[node] = 0; wasSilent {
+				s.updateRecord()
+			}
+		})
+	}
+}
+
+func (s *witnessSelector) hasAnsweredWithin(node domain.NodeID, duration time.Duration) bool {
+	silence, found := s.silencesByNode[node]
+	return found && silence < duration
+}
+
+// isCoordinator is also true while the node joins or leaves the coordinators.
+func (s *witnessSelector) isCoordinator() bool {
+	h := s.host
+	return h.manifest.findReplica(domain.CatalogShard) != nil || slices.Contains(h.witnessView.getWitnesses().Coordinators, h.loop.ID)
+}
+
+// updateRecord writes the first record, or starts or resumes a handover.
+func (s *witnessSelector) updateRecord() {
+	h := s.host
+	if !h.isVerified || h.isStopping() || !h.loop.IsVersionActive(codec.Version5) {
+		return
+	}
+	switch witnesses := s.getOwnWitnesses(); {
+	case len(s.record.Lists) == 0 || s.dependsOnRemovedNodes(witnesses):
+		s.storeRecord(witnesses.storageLists...)
+	case len(s.record.Lists) > 1:
+		s.attestRecord()
+	case s.isCoordinator() && !witnesses.hasWriteQuorum(h.loop.ID, func(node domain.NodeID) bool { return s.hasAnsweredWithin(node, 2*witnessProbeInterval) }):
+		// A handover could not finish, and the node itself may be the one that is cut off.
+	default:
+		if current, next := s.record.Lists[0], s.selectList(witnesses); !slices.EqualFunc(current.Domains, next.Domains, slices.Equal) {
+			s.storeRecord(next, current)
+			h.writer.advanceSequence()
+			s.attestRecord()
+		}
+	}
+}
+
+func (s *witnessSelector) selectList(witnesses Witnesses) storageWitnessList {
+	if !s.isCoordinator() {
+		return storageWitnessList{}
+	}
+	isSilent := func(node domain.NodeID) bool { return !s.hasAnsweredWithin(node, witnessSilenceTimeout) }
+	return groupByFailureDomain(slices.DeleteFunc(slices.Clone(witnesses.StorageNodes), isSilent), witnesses.ZonesByNode)
+}
+
+// setRecord counts the silence of each listed node from now at the latest.
+func (s *witnessSelector) setRecord(record storageWitnessRecord) {
+	s.record = record
+	if len(record.Lists) == 0 {
+		return
+	}
+	for _, node := range record.Lists[0].listNodes() {
+		if _, found := s.silencesByNode[node]; !found {
+			s.silencesByNode[node] = 0
+		}
+	}
+}
+
+func (s *witnessSelector) storeRecord(lists ...storageWitnessList) {
+	s.setRecord(storageWitnessRecord{Lists: lists})
+	s.host.writer.addValue(storageWitnessesKey, codec.Append(nil, &s.record))
+}
+
+// attestRecord starts the attestation that ends the handover, unless it is running.
+func (s *witnessSelector) attestRecord() {
+	if s.isAttesting {
+		return
+	}
+	s.isAttesting = true
+	s.host.writer.addCallback(func() {
+		s.handoverMark = s.host.witness.own
+		s.releaseAttested()
+	})
+}
+
+// releaseAttested implements attestationWaiter.
+func (s *witnessSelector) releaseAttested() {
+	switch h := s.host; {
+	case s.handoverMark.Disk == 0 || h.isStopping():
+	case h.attester.isAttested(h.loop.ID, s.handoverMark):
+		s.isAttesting, s.handoverMark = false, DurableLSN{}
+		s.storeRecord(s.record.Lists[0])
+		s.updateRecord()
+	default:
+		h.attester.requestAttestation(h.loop.ID, s.handoverMark, s)
+	}
+}
