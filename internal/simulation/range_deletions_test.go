@@ -61,9 +61,10 @@ func (d *deletionTest) moveSpan(span keyspace.Span, destination domain.ShardID) 
 
 // startDeletion drops the step droppedStep to the late shard until undo is called.
 func (d *deletionTest) startDeletion(droppedStep wire.DeletionStep) (undo func()) {
+	filter := d.world.Filter
 	d.world.Filter = func(from, to domain.NodeID, message wire.Message) bool {
 		request, isStep := message.(*wire.DeletionRequest)
-		return (!isStep || request.Step != droppedStep || request.Shard == d.earlyShard) && d.network.filterMessage(from, to, message)
+		return (!isStep || request.Step != droppedStep || request.Shard == d.earlyShard) && filter(from, to, message)
 	}
 	p := d.getGateway(0).process
 	d.history.AddRangeDeletion(deletedSpan)
@@ -77,7 +78,7 @@ func (d *deletionTest) startDeletion(droppedStep wire.DeletionStep) (undo func()
 		return len(deletions) > 0 && (droppedStep == wire.DeletionFence || len(deletions[0].PendingShards) == 1)
 	})
 	d.task.Sleep(time.Second)
-	return func() { d.world.Filter = d.network.filterMessage }
+	return func() { d.world.Filter = filter }
 }
 
 func (d *deletionTest) requireCount(span keyspace.Span, revision domain.Revision, expectedCount int64, expectedErr error) {
@@ -159,31 +160,52 @@ func TestRangeDeletionDelaysNoOtherKeyOfItsShard(t *testing.T) {
 	})
 }
 
-func TestRangeDeletionContinuesOnARecoveredShard(t *testing.T) {
-	for name, hasFence := range map[string]bool{"with the fence": true, "without the fence": false} {
-		t.Run(name, func(t *testing.T) {
-			runDeletionTest(t, func(d *deletionTest) {
-				shard := d.getState().FindShard(d.lateShard)
-				survivor := excludeMachines(d.listReplicaMachines(shard), d.findLeader(shard))[:1]
-				lost, undoLag := excludeMachines(d.listReplicaMachines(shard), survivor...), func() {}
-				if !hasFence {
-					undoLag = d.network.partitionMachines(survivor, excludeMachines(d.machines, survivor...))
-				}
-				undo := d.startDeletion(wire.DeletionCommit)
-				defer d.network.partitionMachines(lost, excludeMachines(d.machines, lost...))()
-				d.task.Sleep(2 * time.Second)
-				undoLag()
-				d.task.Sleep(6 * time.Second) // The controller must not select the lost nodes.
-				d.replaceShard(d.task, admin.RecoverShardRequest{Shard: shard.ID}, nil, survivor)
-				d.requireCount(deletedSpan, 0, 0, gateway.ErrUnavailable)
-				d.requireAnswer(lateKey, wire.MutationNone, time.Minute, gateway.ErrUnavailable)
-				d.requireAnswer(lateKey, wire.MutationPut, time.Minute, gateway.ErrUnavailable)
-				undo()
-				d.requireCount(deletedSpan, 0, 0, nil)
-				d.allowLoss([]keyspace.Span{deletedSpan}, nil)
-			})
-		})
-	}
+func TestReplicaWithoutTheFenceServesNoPartOfARangeDeletion(t *testing.T) {
+	runDeletionTest(t, func(d *deletionTest) {
+		shard, span := d.getState().FindShard(d.lateShard), keyspace.NewKeySpan(lateKey)
+		replicas := d.listReplicaMachines(shard)
+		for range 2 * len(replicas) {
+			d.requireCount(span, 0, 1, nil) // Each follower closes a revision above the bound of span.
+		}
+		follower := excludeMachines(replicas, d.findLeader(shard))[:1]
+		defer d.network.partitionMachines(follower, excludeMachines(d.machines, follower[0], d.getGateway(1)))()
+		defer d.network.partitionMachines([]*machine{d.getGateway(1)}, excludeMachines(replicas, follower...))() // It would be a relay.
+		defer d.freezeViews([]*machine{d.getGateway(1)})()
+		defer d.startDeletion(wire.DeletionCommit)()
+		d.requireCount(span, 0, 0, gateway.ErrUnavailable)
+		d.requireAnswer(lateKey, wire.MutationNone, time.Minute, gateway.ErrUnavailable)
+	})
+}
+
+func TestRangeDeletionContinuesOnASurvivorWithTheFence(t *testing.T) {
+	runShardRecoveryDuringDeletion(t, true)
+}
+
+func TestRangeDeletionContinuesOnASurvivorWithoutTheFence(t *testing.T) {
+	runShardRecoveryDuringDeletion(t, false)
+}
+
+func runShardRecoveryDuringDeletion(t *testing.T, hasFence bool) {
+	runDeletionTest(t, func(d *deletionTest) {
+		shard := d.getState().FindShard(d.lateShard)
+		survivor := excludeMachines(d.listReplicaMachines(shard), d.findLeader(shard))[:1]
+		lost, undoLag := excludeMachines(d.listReplicaMachines(shard), survivor...), func() {}
+		if !hasFence {
+			undoLag = d.network.partitionMachines(survivor, excludeMachines(d.machines, survivor...))
+		}
+		undo := d.startDeletion(wire.DeletionCommit)
+		defer d.network.partitionMachines(lost, excludeMachines(d.machines, lost...))()
+		d.task.Sleep(2 * time.Second)
+		undoLag()
+		d.task.Sleep(6 * time.Second) // The controller must not select the lost nodes.
+		d.replaceShard(d.task, admin.RecoverShardRequest{Shard: shard.ID}, nil, survivor)
+		d.requireCount(deletedSpan, 0, 0, gateway.ErrUnavailable)
+		d.requireAnswer(lateKey, wire.MutationNone, time.Minute, gateway.ErrUnavailable)
+		d.requireAnswer(lateKey, wire.MutationPut, time.Minute, gateway.ErrUnavailable)
+		undo()
+		d.requireCount(deletedSpan, 0, 0, nil)
+		d.allowLoss([]keyspace.Span{deletedSpan}, nil)
+	})
 }
 
 func TestRangeDeletionIsDecidedByACatalogRecovery(t *testing.T) {

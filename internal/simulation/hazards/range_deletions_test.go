@@ -12,10 +12,10 @@ func init() {
 			plantFalse("base/cluster/deletion.go", "len(s.Deletions) > 0"),
 			plantTrue("replica/state.go", "s.deletions.Active.ID == 0"),
 		}},
-		{name: "recovered-shard-serves-deleted-keys", test: "TestRangeDeletionContinuesOnARecoveredShard", substitutions: []substitution{
+		{name: "recovered-shard-serves-deleted-keys", test: "TestRangeDeletionContinuesOnASurvivorWithoutTheFence", substitutions: []substitution{
 			plantFalse("base/cluster/deletion.go", "d.Phase != DeletionAborted"),
 		}},
-		{name: "range-deletion-raises-no-bound", fault: "lagging replicas", substitutions: []substitution{
+		{name: "range-deletion-raises-no-bound", test: "TestReplicaWithoutTheFenceServesNoPartOfARangeDeletion", substitutions: []substitution{
 			plantBefore("sequencer/bounds.go", "barrier := waiter{", "current.Last = 0"),
 		}},
 	})
