@@ -22,7 +22,7 @@ type attester struct {
 	recordCoordinators func(coordinatorList)
 	getOwnStorageLists func() []storageWitnessList
 	// progress can have several incarnations of a node, since a group withholds the acknowledgement of a former one until it gets the next.
-	progress map[incarnationKey]*attestationProgress
+	progress map[attestationKey]*attestationProgress
 	// replacedShards holds the shards that a witness has reported as replaced by a recovery.
 	replacedShards []domain.ShardID
 	// waiters run once, after the next reply or after witnessRetryInterval.
@@ -30,15 +30,22 @@ type attester struct {
 	retryTimer *eventloop.Timer
 	// isStalled is true if there were waiters at the last warnOfAbsentWitnesses, and no mark has been attested since.
 	isStalled bool
+	// absentWitnesses is from the last warning, unless a mark has been attested since.
+	absentWitnesses []domain.NodeID
 	// triggerWaiters calls runWaiters after the current batch of events.
 	triggerWaiters func()
 }
 
-type attestationWaiter interface{ releaseAttested() }
+type attestationWaiter interface {
+	releaseAttested()
+	// needsRecoveries reports whether a reply counts only if it would name a replaced shard.
+	needsRecoveries() bool
+}
 
-type incarnationKey struct {
-	owner       domain.NodeID
-	incarnation uint64
+type attestationKey struct {
+	owner           domain.NodeID
+	incarnation     uint64
+	needsRecoveries bool
 }
 
 type attestationProgress struct {
@@ -59,15 +66,15 @@ type witnessProgress struct {
 	unansweredCount int
 }
 
-func (a *attester) isAttested(owner domain.NodeID, mark DurableLSN) bool {
-	progress := a.progress[incarnationKey{owner, mark.Incarnation}]
+func (a *attester) isAttested(owner domain.NodeID, mark DurableLSN, waiter attestationWaiter) bool {
+	progress := a.progress[attestationKey{owner, mark.Incarnation, waiter.needsRecoveries()}]
 	return progress != nil && progress.attestedSequence >= mark.Sequence
 }
 
 // requestAttestation sends mark to the witnesses of owner that lack it, and schedules waiter. The waiter must
 // repeat the request until isAttested returns true.
 func (a *attester) requestAttestation(owner domain.NodeID, mark DurableLSN, waiter attestationWaiter) {
-	key := incarnationKey{owner, mark.Incarnation}
+	key := attestationKey{owner, mark.Incarnation, waiter.needsRecoveries()}
 	if a.progress[key] == nil {
 		a.progress[key] = &attestationProgress{witnesses: map[domain.NodeID]*witnessProgress{}}
 	}
@@ -88,7 +95,7 @@ func (a *attester) requestAttestation(owner domain.NodeID, mark DurableLSN, wait
 		if progress.witnesses[node] == nil {
 			progress.witnesses[node] = &witnessProgress{}
 		}
-		a.sendMark(node, progress.witnesses[node], mark, func(reply *witnessReply) {
+		a.sendMark(node, progress.witnesses[node], mark, key.needsRecoveries, func(reply *witnessReply) {
 			if len(reply.StorageLists) > 0 && reply.Mark.Sequence >= progress.listedSequence {
 				progress.storageLists, progress.listedSequence = reply.StorageLists, reply.Mark.Sequence
 			}
@@ -112,7 +119,7 @@ func (a *attester) needsOwnerReply(witnesses Witnesses, owner domain.NodeID) boo
 	return owner != a.loop.ID && a.loop.IsVersionActive(codec.Version5) && slices.Contains(witnesses.Coordinators, owner)
 }
 
-func (a *attester) sendMark(node domain.NodeID, witness *witnessProgress, mark DurableLSN, onStored func(*witnessReply)) {
+func (a *attester) sendMark(node domain.NodeID, witness *witnessProgress, mark DurableLSN, needsRecoveries bool, onStored func(*witnessReply)) {
 	isNew := witness.sentSequence < mark.Sequence && witness.unansweredCount < maxUnansweredQueries
 	if witness.storedSequence >= mark.Sequence || !isNew && a.loop.GetTime()-witness.sendTime < witnessRetryInterval {
 		return
@@ -125,7 +132,7 @@ func (a *attester) sendMark(node domain.NodeID, witness *witnessProgress, mark D
 	a.loop.Call(node, &witnessQuery{Disk: mark.Disk, Mark: mark}, witnessCallTimeout, func(message wire.Message, _ error) {
 		reply, ok := message.(*witnessReply)
 		// A later incarnation may have passed its check without mark, which therefore never counts at this witness.
-		if !ok || mark.isBehind(reply.Mark) {
+		if !ok || mark.isBehind(reply.Mark) || needsRecoveries && reply.MayLackRecoveries {
 			return
 		}
 		a.recordCoordinators(reply.Coordinators)
@@ -153,31 +160,38 @@ func (a *attester) countWitnesses(owner domain.NodeID, progress *attestationProg
 	witnesses := a.getDiskWitnesses(owner, progress)
 	hasLists := progress.listedSequence >= sequence || !a.needsOwnerReply(witnesses, owner)
 	if witnesses.hasMajority(owner, hasLists, hasStored) && witnesses.hasWriteQuorum(owner, hasStored) {
-		progress.attestedSequence, a.isStalled = sequence, false
+		progress.attestedSequence, a.isStalled, a.absentWitnesses = sequence, false, nil
 		a.triggerWaiters()
 	}
 }
 
 // warnOfAbsentWitnesses runs every witnessWarningInterval, and reports if waiters have got no attestation in that time.
 func (a *attester) warnOfAbsentWitnesses() {
-	if a.isStalled && len(a.waiters) > 0 {
-		isAbsent := map[domain.NodeID]bool{}
-		for _, progress := range a.progress {
-			for node, witness := range progress.witnesses {
-				if witness.unansweredCount > 0 {
-					isAbsent[node] = true
-				}
-			}
-		}
-		absent := slices.Sorted(maps.Keys(isAbsent))
-		a.loop.Logger.Warn("votes and commits wait for witnesses; start the absent ones, with an empty disk if theirs is lost", "absent", absent)
+	if a.absentWitnesses = nil; a.isStalled && len(a.waiters) > 0 {
+		a.absentWitnesses = a.listSilentWitnesses()
+		a.loop.Logger.Warn("votes and commits wait for witnesses; start the absent ones, with an empty disk if theirs is lost", "absent", a.absentWitnesses)
 	}
 	a.isStalled = len(a.waiters) > 0
 }
 
+func (a *attester) listSilentWitnesses() []domain.NodeID {
+	isSilent := map[domain.NodeID]bool{}
+	for _, progress := range a.progress {
+		for node, witness := range progress.witnesses {
+			if witness.unansweredCount > 0 {
+				isSilent[node] = true
+			}
+		}
+	}
+	return slices.Sorted(maps.Keys(isSilent))
+}
+
+// ListAbsentWitnesses returns the nodes without which this node's votes and commits have waited for witnessWarningInterval.
+func (h *Host) ListAbsentWitnesses() []domain.NodeID { return h.attester.absentWitnesses }
+
 // deleteIdleProgress runs periodically. A later request for a deleted incarnation asks the witnesses again.
 func (a *attester) deleteIdleProgress() {
-	maps.DeleteFunc(a.progress, func(_ incarnationKey, progress *attestationProgress) bool {
+	maps.DeleteFunc(a.progress, func(_ attestationKey, progress *attestationProgress) bool {
 		wasIdle := progress.isIdle
 		progress.isIdle = true
 		return wasIdle

@@ -118,8 +118,10 @@ type markWaiter struct {
 	isDone   bool
 }
 
+func (*markWaiter) needsRecoveries() bool { return false }
+
 func (w *markWaiter) releaseAttested() {
-	if w.isDone = w.attester.isAttested(w.owner, w.mark); !w.isDone {
+	if w.isDone = w.attester.isAttested(w.owner, w.mark, w); !w.isDone {
 		w.attester.requestAttestation(w.owner, w.mark, w)
 	}
 }
@@ -148,6 +150,20 @@ func TestMajorityOfAReplacedShardCommitsNothing(t *testing.T) {
 		node.Run(func() { node.host.Reconcile(&cluster.State{Recoveries: []cluster.Recovery{{Shard: testShard}}}) })
 	}
 	c.requireNoCommit(leader, c.proposeEntry(leader, []byte("after the recovery")))
+}
+
+// Node 6 is down, and node 4 may have missed a recovery. Node 5 has yet to get a view of the founded cluster.
+func TestCoordinatorWithoutAViewAttestsNoCommitOfAShard(t *testing.T) {
+	c, witnesses := startWitnessedCluster(t)
+	leader, followers := c.waitForLeader(c.nodes)
+	crashNodes(followers[0], witnesses[2])
+	c.commitEntry(leader, []byte("first"))
+	witnesses[0].Run(func() { witnesses[0].host.Reconcile(&cluster.State{Version: 1}) })
+	witnesses[1].host.manifest.CatalogVersion = 1
+	index := c.proposeEntry(leader, []byte("second"))
+	c.requireNoCommit(leader, index)
+	witnesses[1].Run(func() { witnesses[1].host.Reconcile(&cluster.State{Version: 1}) })
+	c.waitUntilApplied(leader, index)
 }
 
 func TestNodeWithoutOutsideWitnessesStartsOnlyOnACurrentDisk(t *testing.T) {

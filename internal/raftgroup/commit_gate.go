@@ -85,6 +85,9 @@ func (c *commitGate) getCommonIndex() uint64 {
 	return index
 }
 
+// needsRecoveries implements attestationWaiter.
+func (c *commitGate) needsRecoveries() bool { return c.core.Shard != domain.CatalogShard }
+
 // releaseAttested implements attestationWaiter.
 func (c *commitGate) releaseAttested() {
 	if !c.core.leadsTerm(c.term) || slices.Contains(c.attester.replacedShards, c.core.Shard) {
@@ -93,7 +96,7 @@ func (c *commitGate) releaseAttested() {
 	}
 	commonIndex, commitIndex := c.getCommonIndex(), c.core.hardState.GetCommit()
 	c.withheld = slices.DeleteFunc(c.withheld, func(next withheldAcknowledgement) bool {
-		isSafe := next.index <= max(commonIndex, commitIndex) || c.attester.isAttested(next.from.GetNode(), next.mark)
+		isSafe := next.index <= max(commonIndex, commitIndex) || c.attester.isAttested(next.from.GetNode(), next.mark, c)
 		if isSafe {
 			c.core.step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(uint64(next.from)), Term: new(c.term), Index: new(next.index)})
 		}

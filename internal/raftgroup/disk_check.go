@@ -26,7 +26,7 @@ func (h *Host) startWitness() {
 	h.witness.registerHandlers(witnessEnvironment{
 		loop: h.loop, getWitnesses: h.options.GetWitnesses, view: &h.witnessView, storeValue: h.writer.addValue, awaitWrite: h.writer.addCallback,
 		isVerified: func() bool { return h.isVerified }, isStopping: h.isStopping,
-		lacksCatalogReplica: h.lacksCatalogReplica, getStorageLists: h.witnessSelector.getLists,
+		lacksCatalogReplica: h.lacksCatalogReplica, getStorageLists: h.witnessSelector.getLists, mayLackRecoveries: h.mayLackRecoveries,
 		suspicion: &h.suspicion, listReplacedShards: h.reconciler.listReplacedShards, onRollback: h.reportDamage,
 	})
 	h.AddDiskListener(h.witness.fetchMarks)
@@ -44,9 +44,23 @@ func (h *Host) startWitness() {
 	h.loop.RunEvery(witnessCallTimeout, h.attester.deleteIdleProgress)
 }
 
+func (h *Host) isClusterFounded() bool {
+	return h.loop.GetClusterID() != 0 || h.manifest.CatalogVersion != 0
+}
+
 // lacksCatalogReplica is false until the cluster has been founded.
 func (h *Host) lacksCatalogReplica() bool {
-	return (h.loop.GetClusterID() != 0 || h.manifest.CatalogVersion != 0) && h.manifest.findReplica(domain.CatalogShard) == nil
+	return h.isClusterFounded() && h.manifest.findReplica(domain.CatalogShard) == nil
+}
+
+// mayLackRecoveries reports whether the node is a coordinator that has no view yet, or still replays its catalog replica.
+func (h *Host) mayLackRecoveries() bool {
+	if !h.isClusterFounded() || !slices.Contains(h.options.GetWitnesses().Coordinators, h.loop.ID) {
+		return false
+	}
+	index, hasCatalog := h.findGroupIndex(domain.CatalogShard)
+	state := h.reconciler.desiredState
+	return state == nil || state.Version == 0 || !h.isVerified && hasCatalog && h.groups[index].GetUnappliedCount() > 0
 }
 
 // diskCheck compares the disk of a starting host with the marks that other nodes have of it.

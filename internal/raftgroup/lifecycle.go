@@ -24,6 +24,7 @@ func (h *Host) Bootstrap(shard domain.ShardID, id domain.ReplicaID, founders []d
 func (h *Host) Reconcile(state *cluster.State) {
 	h.reconciler.desiredState = state
 	h.reconciler.stopReplacedReplicas()
+	h.witness.fetchMarks() // The node may have become a witness, and its predecessor is about to leave.
 	h.wakeLifecycle()
 }
 

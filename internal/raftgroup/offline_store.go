@@ -46,7 +46,9 @@ func OpenOfflineStore(node domain.NodeID, random *rand.Rand, options Options) (*
 }
 
 // RaiseActiveVersion lets the store write records of version.
-func (s *OfflineStore) RaiseActiveVersion(version codec.Version) { s.host.loop.RaiseActiveVersion(version) }
+func (s *OfflineStore) RaiseActiveVersion(version codec.Version) {
+	s.host.loop.RaiseActiveVersion(version)
+}
 
 // Close discards the changes since the last Commit.
 func (s *OfflineStore) Close() error { return s.host.log.Close() }

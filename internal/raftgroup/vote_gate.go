@@ -44,13 +44,16 @@ func (v *voteGate) withholdVote(message *raftpb.Message) bool {
 	return true
 }
 
+// needsRecoveries implements attestationWaiter.
+func (*voteGate) needsRecoveries() bool { return false }
+
 // releaseAttested implements attestationWaiter.
 func (v *voteGate) releaseAttested() {
 	if len(v.withheld) == 0 || v.core.isStopped || v.withheld[0].GetTerm() != v.core.GetTerm() {
 		v.withheld = nil
 		return
 	}
-	if !v.attester.isAttested(v.loop.ID, v.mark) {
+	if !v.attester.isAttested(v.loop.ID, v.mark, v) {
 		v.attester.requestAttestation(v.loop.ID, v.mark, v)
 		return
 	}

@@ -58,6 +58,7 @@ type witnessEnvironment struct {
 	// lacksCatalogReplica is false until the cluster has been founded.
 	lacksCatalogReplica func() bool
 	suspicion           *suspicion
+	mayLackRecoveries   func() bool
 	listReplacedShards  func() []domain.ShardID
 	getStorageLists     func() []storageWitnessList
 	onRollback          func(error)
@@ -119,6 +120,7 @@ func (w *witness) handleQuery(caller eventloop.Caller, query *witnessQuery) {
 	w.view.recordCoordinators(query.Coordinators)
 	reply := &witnessReply{
 		Mark: w.marks[query.Disk], MayLackMarks: w.mayLackMarks(caller.Node), ReplacedShards: w.listReplacedShards(), Coordinators: w.view.getCoordinators(),
+		MayLackRecoveries: w.mayLackRecoveries(),
 	}
 	if query.Disk == 0 {
 		if reply.AllMarks = w.listMarks(); w.isVerified() {
@@ -157,6 +159,11 @@ func (w *witness) mayLackMarks(owner domain.NodeID) bool {
 // may have included a coordinator that has been removed. Answers from all of them also suffice, since no further evidence exists.
 // In format 3 the replies have no marks, and the node gets them only from sendPeriodicReports.
 func (w *witness) fetchMarks() {
+	if slices.Contains(w.getWitnesses().JoiningCoordinators, w.loop.ID) {
+		// The current coordinators still attest marks without this node.
+		w.markSources, w.wasUnlisted = map[domain.NodeID]bool{}, true
+		return
+	}
 	sources := w.markSources
 	if w.finishFetch(); !w.suspicion.LacksMarks || !w.isVerified() {
 		return

@@ -42,7 +42,9 @@ type witnessReply struct {
 	AllMarks []DurableLSN
 	// ReplacedShards are those of the recoveries in the witness's view. Their leaders must commit nothing more.
 	ReplacedShards []domain.ShardID
-	Coordinators   coordinatorList
+	// MayLackRecoveries reports a coordinator whose ReplacedShards proves nothing.
+	MayLackRecoveries bool
+	Coordinators      coordinatorList
 	// StorageLists is set only by the owner of the disk; see storageWitnessRecord.
 	StorageLists []storageWitnessList
 }
@@ -60,6 +62,7 @@ func (m *witnessReply) Code(c *codec.Codec) {
 		codec.CodeList(c, &m.ReplacedShards, func(shard *domain.ShardID, c *codec.Codec) { codec.CodeInt(c, shard) })
 		m.Coordinators.Code(c)
 		codec.CodeList(c, &m.StorageLists, (*storageWitnessList).Code)
+		c.CodeBool(&m.MayLackRecoveries)
 	}
 }
 

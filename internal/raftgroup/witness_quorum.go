@@ -21,10 +21,12 @@ import (
 type Witnesses struct {
 	// CatalogVersion is that of the state that lists them.
 	CatalogVersion uint64
-	// Coordinators host the replicas of the catalog.
+	// Coordinators host the voters of the catalog.
 	Coordinators []domain.NodeID
 	// LeavingCoordinators are being replaced by other nodes. They only pass their marks on to those.
 	LeavingCoordinators []domain.NodeID
+	// JoiningCoordinators have no vote yet. They fetch the marks once they are in Coordinators.
+	JoiningCoordinators []domain.NodeID
 	// StorageNodes are the storage nodes that are not in Coordinators.
 	StorageNodes []domain.NodeID
 	// ZonesByNode is empty unless the cluster must survive the loss of a zone.

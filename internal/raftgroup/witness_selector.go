@@ -122,7 +122,7 @@ func (s *witnessSelector) updateRecord() {
 	switch witnesses := s.getOwnWitnesses(); {
 	case len(s.record.Lists) == 0 || s.dependsOnRemovedNodes(witnesses):
 		s.storeRecord(witnesses.storageLists...)
-	case len(s.record.Lists) > 1:
+	case len(s.record.Lists) > 1 || s.isAttesting:
 		s.attestRecord()
 	case s.isCoordinator() && !witnesses.hasWriteQuorum(h.loop.ID, func(node domain.NodeID) bool { return s.hasAnsweredWithin(node, 2*witnessProbeInterval) }):
 		// A handover could not finish, and the node itself may be the one that is cut off.
@@ -173,11 +173,14 @@ func (s *witnessSelector) attestRecord() {
 	})
 }
 
+// needsRecoveries implements attestationWaiter.
+func (*witnessSelector) needsRecoveries() bool { return false }
+
 // releaseAttested implements attestationWaiter.
 func (s *witnessSelector) releaseAttested() {
 	switch h := s.host; {
 	case s.handoverMark.Disk == 0 || h.isStopping():
-	case h.attester.isAttested(h.loop.ID, s.handoverMark):
+	case h.attester.isAttested(h.loop.ID, s.handoverMark, s):
 		s.isAttesting, s.handoverMark = false, DurableLSN{}
 		s.storeRecord(s.record.Lists[0])
 		s.updateRecord()

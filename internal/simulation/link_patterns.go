@@ -57,8 +57,8 @@ func (p *linkPattern) hasAllMajorities(s *simulation) bool {
 // of any shard provides them, unless it includes a coordinator or is in one zone.
 func hasWitnessQuorum(s *simulation, healthy []*machine) bool {
 	var coordinators []*machine
-	for _, member := range s.getState().ListSequencerCandidates() {
-		coordinators = append(coordinators, s.getMachine(member.Node))
+	for _, id := range s.getState().ListWitnessCoordinators() {
+		coordinators = append(coordinators, s.getMachine(id))
 	}
 	isDomain, isHealthyDomain := map[string]bool{}, map[string]bool{}
 	for _, m := range excludeMachines(s.listMachines(cluster.RoleStorage), coordinators...) {

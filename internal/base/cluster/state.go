@@ -76,6 +76,8 @@ type Replica struct {
 	Disk domain.DiskID    `json:"disk"`
 	// IsLeaving marks a replica that keeps running until the group has removed it.
 	IsLeaving bool `json:"is_leaving,omitempty"`
+	// IsWitness is set only in the catalog's group; see State.ListWitnessCoordinators.
+	IsWitness bool `json:"is_witness,omitempty" since:"5"`
 }
 
 // Shard is a Raft group. A node has at most one replica of it for each Disk.

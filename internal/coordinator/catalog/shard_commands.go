@@ -255,6 +255,9 @@ func (c DropReplica) apply(t *transaction) error {
 	if slices.Contains(shard.ListVoters(), c.Replica) {
 		return newError(ErrConflict, "replica %x of shard %d is not leaving", c.Replica, c.Shard)
 	}
+	if slices.ContainsFunc(shard.Replicas, func(r cluster.Replica) bool { return r.ID == c.Replica && r.IsWitness }) {
+		return newError(ErrConflict, "replica %x of the catalog is still a witness", c.Replica)
+	}
 	shard.Replicas = slices.DeleteFunc(shard.Replicas, func(r cluster.Replica) bool { return r.ID == c.Replica })
 	return nil
 }

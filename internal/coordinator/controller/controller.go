@@ -66,6 +66,8 @@ type Options struct {
 	Catalog   Catalog
 	Shards    ShardClient
 	Sequencer Sequencer
+	// ListAbsentWitnesses is that of the node's raftgroup.Host.
+	ListAbsentWitnesses func() []domain.NodeID
 	// DeadNodeTimeout is the silence after which a node's replicas are replaced.
 	DeadNodeTimeout time.Duration
 	// FormationTimeout is how long a new cluster waits for absent storage nodes after the latest

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
@@ -17,6 +18,8 @@ type reconfigurationKey struct {
 	newestVoter domain.ReplicaID
 	// The counts change with a removal, and when a leaving replica is kept after all.
 	voterCount, replicaCount int
+	// hasWitnesses changes with the activation of format 5.
+	hasWitnesses bool
 }
 
 func listReconfigurations(state *cluster.State) []reconfigurationKey {
@@ -24,8 +27,8 @@ func listReconfigurations(state *cluster.State) []reconfigurationKey {
 	for _, shard := range state.Shards {
 		// The catalog can grow, which no leaving replica shows.
 		if isReconfiguring(shard) || shard.ID == domain.CatalogShard {
-			voters := shard.ListVoters()
-			keys = append(keys, reconfigurationKey{shard.ID, slices.Max(voters), len(voters), len(shard.Replicas)})
+			voters, hasWitnesses := shard.ListVoters(), shard.ID == domain.CatalogShard && state.GetFormatVersion() >= codec.Version5
+			keys = append(keys, reconfigurationKey{shard.ID, slices.Max(voters), len(voters), len(shard.Replicas), hasWitnesses})
 		}
 	}
 	return keys
@@ -44,7 +47,10 @@ func (c *replicaController) reconfigureGroup(task *eventloop.Task, key reconfigu
 		shard := state.FindShard(key.shard)
 		request := &wire.ReconfigureRequest{Target: wire.Target{Shard: shard.ID}, Version: state.Version, Voters: shard.ListVoters()}
 		reply, ok := c.Shards.CallLeader(task, request, unreachableTimeout).(*wire.GroupReply)
-		if !ok || reply.Status != wire.StatusOK || !reply.IsComplete {
+		if !ok || reply.Status != wire.StatusOK {
+			continue
+		}
+		if key.hasWitnesses && !c.updateWitnesses(task, state, reply.Replicas) || !reply.IsComplete {
 			continue
 		}
 		if !isReconfiguring(*shard) {
@@ -56,4 +62,22 @@ func (c *replicaController) reconfigureGroup(task *eventloop.Task, key reconfigu
 			}
 		}
 	}
+}
+
+// updateWitnesses makes a new coordinator a witness once it votes, and keeps a leaving one until then. It reports
+// whether the catalog has that result.
+func (c *replicaController) updateWitnesses(task *eventloop.Task, state *cluster.State, members []wire.ReplicaStatus) bool {
+	group, currentNodes := state.FindShard(domain.CatalogShard), state.ListWitnessCoordinators()
+	isVoter := func(id domain.ReplicaID) bool {
+		return slices.ContainsFunc(members, func(member wire.ReplicaStatus) bool { return member.ID == id && member.IsVoter })
+	}
+	next := slices.DeleteFunc(group.ListVoters(), func(id domain.ReplicaID) bool { return !isVoter(id) && !slices.Contains(currentNodes, id.GetNode()) })
+	for _, replica := range group.Replicas {
+		isNodeListed := slices.ContainsFunc(next, func(id domain.ReplicaID) bool { return id.GetNode() == replica.ID.GetNode() })
+		if len(next) < len(group.ListVoters()) && isVoter(replica.ID) && !isNodeListed {
+			next = append(next, replica.ID)
+		}
+	}
+	isOutdated := func(replica cluster.Replica) bool { return replica.IsWitness != slices.Contains(next, replica.ID) }
+	return !slices.ContainsFunc(group.Replicas, isOutdated) || c.tryCommand(task, catalog.SetWitnesses{Replicas: next, ExpectedReplicas: group.Replicas})
 }

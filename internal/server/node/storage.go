@@ -98,12 +98,14 @@ func (n *Node) getWitnesses() (witnesses raftgroup.Witnesses) {
 	}
 	witnesses.CatalogVersion = state.Version
 	witnesses.IsIncomplete = state.Version == 0 && !n.self.HasRole(cluster.RoleCoordinator)
-	for _, member := range state.ListSequencerCandidates() {
-		witnesses.Coordinators = append(witnesses.Coordinators, member.Node)
-	}
+	witnesses.Coordinators = state.ListWitnessCoordinators()
 	if catalog := state.FindShard(domain.CatalogShard); catalog != nil {
 		for _, member := range catalog.Replicas {
-			if id := member.ID.GetNode(); !slices.Contains(witnesses.Coordinators, id) && !slices.Contains(witnesses.LeavingCoordinators, id) {
+			switch id := member.ID.GetNode(); {
+			case slices.Contains(witnesses.Coordinators, id):
+			case !member.IsLeaving:
+				witnesses.JoiningCoordinators = append(witnesses.JoiningCoordinators, id)
+			case !slices.Contains(witnesses.LeavingCoordinators, id):
 				witnesses.LeavingCoordinators = append(witnesses.LeavingCoordinators, id)
 			}
 		}
