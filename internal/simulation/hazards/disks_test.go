@@ -1,6 +1,6 @@
 package hazards
 
-var commitWithoutAttestation = plantTrue("raftgroup/commit_gate.go", "c.attester.isAttested(next.from.GetNode(), next.mark)")
+var commitWithoutAttestation = plantTrue("raftgroup/commit_gate.go", "c.attester.isAttested(next.from.GetNode(), next.mark, c)")
 
 func init() {
 	registerHazards([]hazard{
