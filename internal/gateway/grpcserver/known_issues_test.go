@@ -11,17 +11,31 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 )
 
-func TestKnownIssueOverloadLeavesCallsInTheSocket(t *testing.T) {
-	w := newManualWorker(t, Options{IsSaturated: func() bool { return true }})
+// expectUnreadCalls sends more than minSize bytes of calls, and expects that turnCount turns do not read all of them.
+func expectUnreadCalls(t *testing.T, options Options, minSize, turnCount int) {
+	w := newManualWorker(t, options)
 	client, block := newUnreadClient(t, w), encodeRequestHeaders("Echo")
-	_, err := unix.Write(client.descriptor, append(appendFrameHeader(nil, len(block), http2.FrameHeaders, http2.FlagHeadersEndHeaders, 1), block...))
+	require.NoError(t, unix.SetsockoptInt(client.descriptor, unix.SOL_SOCKET, unix.SO_SNDBUF, 2*readBufferSize))
+	var frames []byte
+	for streamID := uint32(1); len(frames) <= minSize; streamID += 2 {
+		frames = append(appendFrameHeader(frames, len(block), http2.FrameHeaders, http2.FlagHeadersEndHeaders, streamID), block...)
+	}
+	_, err := unix.Write(client.descriptor, frames)
 	require.NoError(t, err)
-	for range 10 {
+	for range turnCount {
 		w.runTurn(w.waitForSockets(), maxWriteSize)
 	}
 	var violation error
 	if size, _ := unix.Read(client.connection.descriptor, w.readBuffer); size > 0 {
-		violation = fmt.Errorf("a call of %d bytes was neither queued nor refused", size)
+		violation = fmt.Errorf("%d bytes of calls were neither queued nor refused", size)
 	}
 	knownissue.ExpectFailure(t, violation, "neither queued nor refused")
+}
+
+func TestKnownIssueOverloadLeavesCallsInTheSocket(t *testing.T) {
+	t.Run("the loop is saturated", func(t *testing.T) {
+		expectUnreadCalls(t, Options{IsSaturated: func() bool { return true }}, 0, 10)
+	})
+	// One turn then takes seconds.
+	t.Run("the worker lacks CPU", func(t *testing.T) { expectUnreadCalls(t, Options{}, readBufferSize, 1) })
 }
