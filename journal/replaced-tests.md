@@ -10,8 +10,8 @@ A *mutant* is a build with one planted bug. A verdict that names no run rests on
 |---|---|---|
 | `TestOnlyAStalledDiskOutweighsFollowersThatAreFarFromTheCoordinators` | The old test was right, and the new delays hid [a bug](bugs/idle-disk-counts-as-recovered.md). Without its fix, the old delays fail 15 of 20 seeds and the new ones none. | Restored: it runs both. Each passes 20 of 20 seeds. |
 | The simulation's `checkWritable` | A refused put may be repeated, since a gateway used to hold it. But the last repetition could wait 20 s more. | Tightened: it must succeed within the same 20 s. |
-| "lasting link faults", "lost destination" | The old checks were right: they demanded P8 and P5. They now omit a bare majority of coordinators without half of the storage nodes. | [Open](bugs/N62-majority-needs-other-nodes.md). `TestHealthyShardServesWithoutAWitnessQuorum` is an expected failure. With one more storage node it does not stall. |
-| "power loss with a dead node", "torn log writes with a dead node" | The old checks demanded P8. With combined roles, an operator now helps. That is the cost of keeping P1 after a rollback. | [Open](bugs/J1-volume-snapshot.md#cost). `TestTwoOfThreeNodesServeAfterAPowerLoss` is an expected failure. With the boot records kept it does not stall. |
+| "lasting link faults", "lost destination" | The old checks were right: they demanded P8 and P5. They omitted a bare majority of coordinators without half of the storage nodes. | [Restored](bugs/N62-majority-needs-other-nodes.md), except where the healthy majorities include a coordinator or are in one zone, and no other storage nodes replace them. |
+| "power loss with a dead node", "torn log writes with a dead node" | The old checks demanded P8. With combined roles and fewer than two other storage nodes, an operator now helps. That is the cost of keeping P1 after a rollback. | [Open](bugs/J1-volume-snapshot.md#cost). `TestTwoOfThreeNodesServeAfterAPowerLoss` is an expected failure. With the boot records kept it does not stall. |
 | `TestHeavyClientsHarmNoOther` | Callers, seed and assertions are the same, but the ordinary client shares its process with fewer of them. No test ran the old arrangement. | [Open](bugs/J18-flood-delays-its-own-client.md). `TestHeavyClientsHarmNoOtherInTheirProcess` runs it, and reports a timeout as the known issue. Three runs had none; the slowest list took 6.4 s. |
 
 ## As strict, or stricter

@@ -70,12 +70,16 @@ The figures are medians of three alternating runs of 64a9787 and its parent, wit
   nodes down, and seed 10439 of a build with only combined roles under link faults. It narrows the condition of P8, and the simulation's checks follow that.
   The alternative is to need an operator in every layout when a coordinator's machine restarts beside a dead one.
 
+The quorums among the storage nodes [have since changed](../storage-witnesses.md).
+
 ## What remains
 
 - A holder and its witness go back together on restarted machines, while the other holder and the other witness are down. The running nodes then have exactly the bytes of a
   history without the write. `TestRollbackOfAHolderAndItsWitnessLosesNoWrite` is an expected failure.
-- Quorums of two different lists of storage nodes need not meet, until the next report, within 10 s. That matters only for a coordinator's disk while another coordinator is down.
-  `TestNewStorageNodesRefuseARolledBackCoordinator` is an expected failure. A fix needs a handover at each change, as the coordinators have.
+- Before format 5 is active, quorums of two different lists of storage nodes need not meet. In format 5, [the list is on the owner's disk](../storage-witnesses.md), with a handover at each change.
+  `TestNewStorageNodesRefuseARolledBackCoordinator` fails in all four cases without that.
+- Read, not reproduced: a coordinator keeps a newer list of coordinators that a fetch has named only in memory. If it restarts before it has applied that change, a leader with
+  an equally old view can use the former list, until the next periodic report.
 - Read, not reproduced: a volume moves to another machine, and its snapshot from that moment returns to the first one within one boot. It matches the old boot record. Only a cluster without outside witnesses, or with a coordinator down, depends on that record.
 
 ## Tests

@@ -1,6 +1,6 @@
 # J28: all gateways can withdraw, and a restarted coordinator waits for storage nodes
 
-**Found by** the project's earlier reviews. **State:** both open. The tests are expected failures in `internal/simulation`.
+**Found by** the project's earlier reviews. **State:** the first is open, and the second fixed as far as P1 allows. The tests are in `internal/simulation`.
 
 ## All gateways withdraw
 
@@ -14,5 +14,6 @@
 
 - **Trigger:** one of three coordinators and most storage nodes are down, and a second coordinator restarts. Shards with a majority then stall too.
 - **Cause:** its last writes may have been witnessed only by the nodes that are down. Starting without them could accept a rolled-back disk, and safety comes first.
-- **Way out:** start the stopped coordinator, or the storage nodes.
+- **Fix:** [smaller quorums](../storage-witnesses.md). A restarted process needs two storage nodes. A restarted machine does not need those that had been silent for a minute.
+- **What remains:** a machine that restarts within a minute of those failures must wait, as that file shows. Start the stopped nodes, or use `--accept-copied-disk`. That case is an expected failure.
 - **Test:** `TestHealthyShardServesAfterANeededCoordinatorRestarts`
