@@ -31,7 +31,7 @@ func (h *Host) startWitness() {
 	})
 	h.AddDiskListener(h.witness.fetchMarks)
 	h.AddDiskListener(h.witnessSelector.probeWitnesses)
-	h.loop.RunEvery(maintenanceInterval, h.witnessSelector.probeWitnesses)
+	h.loop.RunEvery(maintenanceInterval, h.witnessSelector.advanceSilences)
 	h.loop.AddVersionListener(func() {
 		if h.isVerified {
 			h.storeSuspicion()

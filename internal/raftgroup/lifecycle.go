@@ -25,6 +25,7 @@ func (h *Host) Reconcile(state *cluster.State) {
 	h.reconciler.desiredState = state
 	h.reconciler.stopReplacedReplicas()
 	h.witness.fetchMarks() // The node may have become a witness, and its predecessor is about to leave.
+	h.witnessSelector.probeWitnesses()
 	h.wakeLifecycle()
 }
 

@@ -76,16 +76,21 @@ func (s *witnessSelector) getOwnWitnesses() Witnesses {
 	return witnesses
 }
 
-// probeWitnesses runs every maintenanceInterval.
+// advanceSilences runs every maintenanceInterval.
+func (s *witnessSelector) advanceSilences() {
+	for node := range s.silencesByNode {
+		s.silencesByNode[node] += maintenanceInterval
+	}
+	s.probeWitnesses()
+}
+
+// probeWitnesses also runs after each change of the view.
 func (s *witnessSelector) probeWitnesses() {
 	h := s.host
 	if s.updateRecord(); !h.isVerified || len(s.record.Lists) == 0 || !s.isCoordinator() {
 		return
 	}
 	witnesses := h.witnessView.getWitnesses()
-	for node := range s.silencesByNode {
-		s.silencesByNode[node] += maintenanceInterval
-	}
 	for _, node := range slices.Concat(witnesses.Coordinators, witnesses.StorageNodes) {
 		if node == h.loop.ID || s.hasAnsweredWithin(node, witnessProbeInterval) {
 			continue

@@ -76,7 +76,7 @@ func injectRollbackAtAnyMoment(s *simulation, task *eventloop.Task) bool {
 // acceptUnprovenDisks is the operator of a cluster whose storage nodes cannot be witnesses. While the coordinator dead is
 // down, another one cannot tell the restart of its machine from a rollback. It must wait, and name the flag that ends the wait.
 func acceptUnprovenDisks(s *simulation, task *eventloop.Task, dead *machine) {
-	if !s.coordinatorsHaveStorage || !dead.HasRole(cluster.RoleCoordinator) || !hasWitnessQuorum(s, nil) {
+	if !s.coordinatorsHaveStorage || !dead.HasRole(cluster.RoleCoordinator) || s.storageNodeCount > 1 && !s.changesShards {
 		return
 	}
 	task.Sleep(drawStartGap(s))
