@@ -37,3 +37,8 @@ With three nodes that have all roles, W and R are empty, so the start waits.
 - A leader sends one more query for each mark of a coordinator, in parallel with the others. Each coordinator probes each storage node every 10 s. Neither was timed.
 - Format 5 has one more record, and two more fields in a witness's reply.
 - With fewer than three coordinators, no majority lacks the owner, so a list whose nodes the operator has removed is dropped without a handover.
+
+## Failure on the way
+
+The list first followed the view only once a second. Seeds 5092 and 5128 of "power loss with a dead node" cut the power within 0.7 s after a second storage node had
+become available, and the coordinators waited for an operator. The list now follows each change of the view.
