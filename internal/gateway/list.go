@@ -199,8 +199,8 @@ func (l *List) run(task *eventloop.Task) {
 	const maxExpiries = 3
 	reader := listReader{List: l}
 	err := reader.read(task)
-	if !l.hasSentChunk && !l.isSpeculative() && (errors.Is(err, ErrDeletionPending) || errors.Is(err, ErrHiddenRevision) && l.request.Revision <= 0) {
-		err = l.waitForDeletion(task, reader.snapshot)
+	if errors.Is(err, ErrHiddenRevision) && l.request.Revision <= 0 && !l.hasSentChunk {
+		err = l.replaceHiddenSnapshot(task)
 	}
 	// An unpinned list whose snapshot expired in the queue takes a newer one.
 	if errors.Is(err, ErrCompacted) && l.request.Revision <= 0 && !l.hasSentChunk && l.expiryCount < maxExpiries {

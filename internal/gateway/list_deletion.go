@@ -10,30 +10,63 @@ import (
 	"github.com/rovana-cloud/kshard/internal/net/shardclient"
 )
 
-// deletionPollInterval is the delay before a list restarts for a deletion that the view does not show.
-const deletionPollInterval = 20 * time.Millisecond
+// maxRestartDelay bounds the random delay before a list replaces a snapshot that is inside a range deletion.
+const maxRestartDelay = 20 * time.Millisecond
 
 var (
-	// ErrDeletionPending ends a list that has waited for a range deletion in vain. It wraps ErrUnavailable.
+	// ErrDeletionPending ends a list whose wait for a range deletion has timed out. It wraps ErrUnavailable.
 	ErrDeletionPending = fmt.Errorf("%w: a DeleteRange of these keys has not finished; see `kshard status`", ErrUnavailable)
 	// ErrHiddenRevision refuses a revision at which the keys may have a part of a range deletion. It wraps ErrCompacted.
 	ErrHiddenRevision = fmt.Errorf("%w: it is inside a DeleteRange", ErrCompacted)
 )
 
-// waitForDeletion returns errRestart once the view shows no deletion that delays a read at snapshot. The list holds
-// no memory and no scan slot meanwhile.
-func (l *List) waitForDeletion(task *eventloop.Task, snapshot domain.Revision) error {
-	g := l.gateway
-	l.account.releaseBuffered()
-	l.deletionDeadline = cmp.Or(l.deletionDeadline, g.loop.GetTime()+shardclient.RequestTimeout)
-	if !g.getState().IsDeletingSpan(l.request.Span, snapshot) {
-		task.Sleep(deletionPollInterval)
-	}
-	for g.loop.GetTime() < l.deletionDeadline {
-		if !g.getState().IsDeletingSpan(l.request.Span, snapshot) {
-			return errRestart
+// HiddenRevisionError is ErrHiddenRevision with the last revision before the deletion.
+type HiddenRevisionError struct{ PreviousRevision domain.Revision }
+
+func (e HiddenRevisionError) Error() string {
+	return fmt.Sprintf("%v that follows revision %d", ErrHiddenRevision, e.PreviousRevision)
+}
+
+func (HiddenRevisionError) Unwrap() error { return ErrHiddenRevision }
+
+// getDeletionTimeout returns for how long the list may still wait for range deletions.
+func (l *List) getDeletionTimeout() time.Duration {
+	now := l.gateway.loop.GetTime()
+	l.deletionDeadline = cmp.Or(l.deletionDeadline, now+shardclient.RequestTimeout)
+	return l.deletionDeadline - now
+}
+
+// waitForDeletions returns nil once the view shows no unfinished deletion that may hide the snapshot. That is necessary
+// because a recovered shard may lack its fence. The list holds no memory and no scan slot meanwhile.
+func (r *listReader) waitForDeletions(task *eventloop.Task) error {
+	for r.gateway.getState().IsDeletingSpan(r.request.Span, r.snapshot) {
+		if r.isSpeculative() || !r.gateway.viewChanges.Wait(task, r.getDeletionTimeout()) {
+			return ErrDeletionPending
 		}
-		g.viewChanges.Wait(task, l.deletionDeadline-g.loop.GetTime())
 	}
-	return ErrDeletionPending
+	return nil
+}
+
+// replaceHiddenSnapshot returns errRestart, unless the list has waited too long.
+func (l *List) replaceHiddenSnapshot(task *eventloop.Task) error {
+	if l.getDeletionTimeout() <= 0 {
+		return ErrDeletionPending
+	}
+	l.account.releaseBuffered()
+	task.Sleep(time.Duration(task.Loop.Random.Int64N(int64(maxRestartDelay))))
+	return errRestart
+}
+
+// CountKeys returns the only chunk of a list of request without keys.
+func (g *Gateway) CountKeys(task *eventloop.Task, request ListRequest) (counted *Chunk, err error) {
+	var list *List
+	defer func() { list.Close() }()
+	request.IsCountOnly = true
+	task.Wait(func(resolve func()) {
+		list = g.StartList(request, func(chunk *Chunk, listErr error) {
+			counted, err = chunk, listErr
+			resolve()
+		})
+	})
+	return counted, err
 }

@@ -57,9 +57,8 @@ func (r *listReader) countParts(task *eventloop.Task) error {
 	if span.IsEmpty() || r.gateway.isProbeSpan(span) {
 		return nil
 	}
-	// A recovered shard may lack the fence of a deletion, which a view that routes to it has.
-	if r.gateway.getState().IsDeletingSpan(span, r.snapshot) {
-		return ErrDeletionPending
+	if err := r.waitForDeletions(task); err != nil {
+		return err
 	}
 	routes := r.gateway.getState().Routing.Partition(span)
 	var uncounted []int

@@ -251,6 +251,9 @@ func (r *listReader) callShard(task *eventloop.Task, permit *permit, request wir
 	}
 	request.Revision, request.MinClosed, request.KeysOnly = r.snapshot, r.minClosed, r.request.IsKeysOnly
 	reply, scanned := r.gateway.dependencies.Shards.Scan(task, request)
+	if reply.Status == wire.StatusDeleting {
+		return scanResult{}, HiddenRevisionError{reply.PreviousRevision}
+	}
 	if err := convertStatus(reply.Status, request.Span.Start); err != nil {
 		return scanResult{}, err
 	}

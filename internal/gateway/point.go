@@ -20,8 +20,6 @@ func convertStatus(status wire.Status, key string) error {
 		return nil
 	case wire.StatusCompacted:
 		return ErrCompacted
-	case wire.StatusDeleting:
-		return ErrHiddenRevision
 	case wire.StatusNoSpace:
 		return ErrNoSpace
 	case wire.StatusBusy:

@@ -58,14 +58,18 @@ func (s *deletionState) isFenced(span keyspace.Span) bool {
 	return s.Active.ID != 0 && s.Active.Span.Overlaps(span)
 }
 
-// isHidden reports whether revision is inside a finished deletion whose span isSelected.
 func (s *deletionState) isHidden(revision domain.Revision, isSelected func(keyspace.Span) bool) bool {
+	return s.findInterval(revision, isSelected) != nil
+}
+
+// findInterval returns an interval that contains revision and whose span isSelected, or nil.
+func (s *deletionState) findInterval(revision domain.Revision, isSelected func(keyspace.Span) bool) *wire.HiddenInterval {
 	for index := len(s.Hidden) - 1; index >= 0 && revision < s.Hidden[index].End; index-- {
 		if interval := &s.Hidden[index]; revision > interval.After && isSelected(interval.Span) {
-			return true
+			return interval
 		}
 	}
-	return false
+	return nil
 }
 
 // addIntervals keeps Hidden sorted by End. Above maxHiddenBytes it merges the oldest intervals, which hides more history.

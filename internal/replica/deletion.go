@@ -17,18 +17,19 @@ func (s *state) canReadKey(key string, revision domain.Revision) bool {
 	return s.canAccessKey(key, anyRoutingVersion) && !s.deletions.isHidden(revision, func(span keyspace.Span) bool { return span.ContainsKey(key) })
 }
 
-// checkDeletionVisibility returns StatusOK unless a scan of span at revision could see a part of a range deletion.
-func (r *replica) checkDeletionVisibility(span keyspace.Span, revision domain.Revision) wire.Status {
-	switch s := &r.state.deletions; {
-	case s.isHidden(revision, span.Overlaps):
-		return wire.StatusDeleting
+// checkDeletionVisibility returns the refusal of a scan of span at revision that could see a part of a range deletion, or nil.
+func (r *replica) checkDeletionVisibility(span keyspace.Span, revision domain.Revision) *wire.ScanReply {
+	s := &r.state.deletions
+	switch interval := s.findInterval(revision, span.Overlaps); {
+	case interval != nil:
+		return &wire.ScanReply{Header: wire.Header{Status: wire.StatusDeleting}, PreviousRevision: interval.After}
 	case !s.isFenced(span) || revision <= s.Active.Revision:
-		return wire.StatusOK
+		return nil
 	case s.Active.IsCommitted && revision <= r.closed:
-		return wire.StatusDeleting
+		return &wire.ScanReply{Header: wire.Header{Status: wire.StatusDeleting}, PreviousRevision: s.Active.Revision}
 	}
 	// The commit may be at or above revision, or the finish at or below it.
-	return wire.StatusBusy
+	return &wire.ScanReply{Header: wire.Header{Status: wire.StatusBusy}}
 }
 
 func (l *leader) handleDeletion(caller eventloop.Caller, request *wire.DeletionRequest) {

@@ -21,8 +21,8 @@ func (r *replica) handleScan(caller eventloop.Caller, request *wire.ScanRequest)
 		if !r.state.canReadSpan(request.Span, request.Revision) {
 			return nil, wire.StatusNotOwner
 		}
-		if status := r.checkDeletionVisibility(request.Span, request.Revision); status != wire.StatusOK {
-			return nil, status
+		if refusal := r.checkDeletionVisibility(request.Span, request.Revision); refusal != nil {
+			return func() (wire.ShardReply, error) { return refusal, nil }, wire.StatusOK
 		}
 		elapsed := r.state.Elapsed
 		return func() (wire.ShardReply, error) {

@@ -81,20 +81,20 @@ func (d *deletionTest) startDeletion(droppedStep wire.DeletionStep) (undo func()
 	return func() { d.world.Filter = filter }
 }
 
-func (d *deletionTest) requireCount(span keyspace.Span, revision domain.Revision, expectedCount int64, expectedErr error) {
-	p, count := d.getGateway(1).process, int64(0)
-	err := d.runProcessTask(d.task, p, func(task *eventloop.Task) error {
-		var list *gateway.List
-		defer func() { list.Close() }()
-		return eventloop.Await(task, func(resolve func(error)) {
-			list = p.Gateway.StartList(gateway.ListRequest{Span: span, Revision: revision, IsCountOnly: true}, func(chunk *gateway.Chunk, err error) {
-				if resolve(err); err == nil {
-					count = chunk.Count
-				}
-			})
-		})
+func (d *deletionTest) countKeys(span keyspace.Span, revision domain.Revision) (count int64, err error) {
+	p := d.getGateway(1).process
+	err = d.runProcessTask(d.task, p, func(task *eventloop.Task) error {
+		counted, err := p.Gateway.CountKeys(task, gateway.ListRequest{Span: span, Revision: revision})
+		if err == nil {
+			count = counted.Count
+		}
+		return err
 	})
-	if count != expectedCount || !errors.Is(err, expectedErr) {
+	return count, err
+}
+
+func (d *deletionTest) requireCount(span keyspace.Span, revision domain.Revision, expectedCount int64, expectedErr error) {
+	if count, err := d.countKeys(span, revision); count != expectedCount || !errors.Is(err, expectedErr) {
 		d.failTask(d.task, ruleRecovery, "the count of %v at revision %d is %d with error %v, expected %d with error %v", span, revision, count, err, expectedCount, expectedErr)
 	}
 }
@@ -233,4 +233,49 @@ func TestRangeDeletionIsDecidedByACatalogRecovery(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRangeDeletionSucceedsOverSlowLinks(t *testing.T) {
+	runDeletionTest(t, func(d *deletionTest) {
+		p := d.getGateway(0).process
+		for _, m := range excludeMachines(d.machines, d.getGateway(0)) {
+			d.network.linkDelays[p.Loop.ID][m.ID], d.network.linkDelays[m.ID][p.Loop.ID] = 600*time.Millisecond, 600*time.Millisecond
+		}
+		defer clear(d.network.linkDelays[:])
+		d.task.Sleep(10 * time.Second)
+		d.history.AddRangeDeletion(deletedSpan)
+		if err := d.runProcessTask(d.task, p, func(task *eventloop.Task) error {
+			_, err := p.Deleter.DeleteRange(task, 0, deletedSpan, func() bool { return false })
+			return err
+		}); err != nil {
+			d.failTask(d.task, ruleRecovery, "delete %v: %v", deletedSpan, err)
+		}
+	})
+}
+
+func TestContinuousRangeDeletionsStarveNoListOrMove(t *testing.T) {
+	runDeletionTest(t, func(d *deletionTest) {
+		isStopped, deletionCount := false, 0
+		for index, key := range slices.DeleteFunc(slices.Clone(keys), func(key string) bool { return !deletedSpan.ContainsKey(key) }) {
+			d.runRequestTask(d.getGateway(index%2).process, func(task *eventloop.Task, p *process) {
+				for ; !isStopped; deletionCount++ {
+					_ = eventloop.Await(task, func(resolve func(error)) { d.sendRequest(p, key, wire.MutationPut, resolve) })
+					d.history.AddRangeDeletion(keyspace.NewKeySpan(key))
+					_, _ = p.Deleter.DeleteRange(task, 0, keyspace.NewKeySpan(key), func() bool { return false })
+				}
+			})
+		}
+		d.waitUntil(d.task, "20 deletions", func() bool { return deletionCount >= 20 })
+		for range 20 {
+			if _, err := d.countKeys(deletedSpan, 0); err != nil {
+				d.failTask(d.task, ruleRecovery, "count %v: %v", deletedSpan, err)
+			}
+		}
+		d.waitUntil(d.task, "the move", func() bool {
+			d.startMove(lateSpan, d.earlyShard, false)
+			return d.pollUntil(d.task, 30*time.Second, func() bool { return d.getState().Routing.FindRoute(lateKey).Shard == d.earlyShard })
+		})
+		isStopped = true
+		d.waitUntil(d.task, "the deletions to end", func() bool { return isSettled(d.simulation) })
+	})
 }

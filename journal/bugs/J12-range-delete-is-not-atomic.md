@@ -12,6 +12,7 @@
 - The range is unavailable during the deletion, and an operator cannot stop a committed one. Lists of it, and `kshard status`'s key counts of its routes, wait or are stale.
 - Revisions inside a deletion are unreadable for its keys.
 - A range delete waits for moves of its keys, and for other range deletes on its shards.
+- Each one raises the bounds of all keys, so the next read on every shard waits for a round.
 
 ## Designs
 
@@ -31,3 +32,5 @@
 - Requests that retried against the fence would fill the gateway's window for the shard. They wait outside it.
 - The simulation found wrong counts in 3 of the first 45 seeds. The fence counted at `MaxRevision`, and the store cached that count for all later revisions.
   `TestCountOfTheLatestStateIsNotCached` shows it.
+- A review found three more gaps. Fixed timeouts left too little time on slow links. `backup --revision` failed inside a deletion, which is where an undo looks.
+  Continuous small deletions could starve lists and moves, so a list now keeps its snapshot while it waits, and a move can queue behind a deletion.

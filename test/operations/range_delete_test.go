@@ -3,6 +3,7 @@ package operations
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -46,6 +47,7 @@ func TestRangeDeletion(t *testing.T) {
 			}
 		}
 		require.IsIncreasing(t, revisions)
+		require.Contains(t, d.runAdminCommand(t, "backup", d.getPath("past.backup"), "--revision", fmt.Sprint(revisions[200])), " 577 objects")
 		require.Zero(t, countKeys(t, "/registry/pods/"))
 		require.Equal(t, "0\n", runEtcdctl(t, "del", "--prefix", "/registry/pods/"))
 		require.Equal(t, "0\n", runEtcdctl(t, "del", "/registry/a/", "/a"))

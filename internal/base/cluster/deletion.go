@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"slices"
+	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
@@ -25,6 +26,8 @@ type Deletion struct {
 	Phase DeletionPhase       `json:"phase"`
 	// Revision is below the revisions of all its deletes. The commit raises it.
 	Revision domain.Revision `json:"revision"`
+	// RoundTrip is the longest from its gateway to a node. The timeouts of DeletionFencing grow with it.
+	RoundTrip time.Duration `json:"round_trip"`
 	// PendingShards are the owners of Span that have not finished their part.
 	PendingShards []domain.ShardID `json:"pending_shards"`
 }
@@ -51,4 +54,9 @@ func (s *State) IsDeletingSpan(span keyspace.Span, revision domain.Revision) boo
 // unless it was recovered from a replica without the fence. A view that routes to such a shard has the deletion.
 func (s *State) IsDeletingKey(key string) bool {
 	return len(s.Deletions) > 0 && s.IsDeletingSpan(keyspace.NewKeySpan(key), MaxRevision)
+}
+
+// IsMoveBlockedByDeletion reports whether move must wait for an earlier deletion. No later one can start before its end.
+func (s *State) IsMoveBlockedByDeletion(move *Move) bool {
+	return s.HasPendingDeletion(move.Source, move.Span) || s.HasPendingDeletion(move.Destination, move.Span)
 }

@@ -76,6 +76,8 @@ type ScanReply struct {
 	Count   int64
 	// Elapsed is the shard's elapsed time, the base of each Deadline.
 	Elapsed time.Duration
+	// PreviousRevision belongs to StatusDeleting: the last revision before the deletion.
+	PreviousRevision domain.Revision
 }
 
 // GetNextKey returns the lowest key after KeyValues, which must not be empty.
@@ -98,6 +100,9 @@ func (m *ScanReply) Code(c *codec.Codec) {
 	c.CodeBool(&m.HasMore)
 	codec.CodeInt(c, &m.Count)
 	codec.CodeInt(c, &m.Elapsed)
+	if c.RequireVersion(codec.Version5, m.PreviousRevision != 0) {
+		codec.CodeInt(c, &m.PreviousRevision)
+	}
 }
 
 // GetKind implements Message.

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"slices"
+	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
@@ -14,7 +15,8 @@ type StartDeletion struct {
 	_    struct{} `since:"5"`
 	Span keyspace.BinarySpan
 	// Revision must have been issued.
-	Revision domain.Revision
+	Revision  domain.Revision
+	RoundTrip time.Duration
 }
 
 func (c StartDeletion) apply(t *transaction) error {
@@ -28,7 +30,7 @@ func (c StartDeletion) apply(t *transaction) error {
 	}):
 		return newError(ErrConflict, "keys of %v are moving", c.Span)
 	}
-	deletion := cluster.Deletion{ID: t.Version, Span: c.Span, Phase: cluster.DeletionFencing, Revision: c.Revision}
+	deletion := cluster.Deletion{ID: t.Version, Span: c.Span, Phase: cluster.DeletionFencing, Revision: c.Revision, RoundTrip: c.RoundTrip}
 	for _, route := range t.Routing.Partition(c.Span.Span) {
 		if t.HasPendingDeletion(route.Shard, keyspace.Span{}) {
 			return newError(ErrConflict, "shard %d has not finished another range deletion", route.Shard)

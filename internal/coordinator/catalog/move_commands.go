@@ -72,9 +72,6 @@ func (c StartMove) apply(t *transaction) error {
 		if move := t.FindActiveMove(shard); move != nil {
 			return newError(ErrConflict, "shard %d has not finished move %d", shard, move.ID)
 		}
-		if t.HasPendingDeletion(shard, c.Span) {
-			return newError(ErrConflict, "shard %d has not finished a range deletion in %v", shard, c.Span)
-		}
 		// A span that a move has changed refuses wire.FillRoutingVersion.
 		if fill := t.FindShardFill(shard); fill != nil && t.GetFormatVersion() >= codec.Version4 {
 			return newError(ErrConflict, "shard %d waits for `kshard recover shard %d` to finish", shard, fill.Shard)
@@ -121,6 +118,8 @@ func (c DecideMove) apply(t *transaction) error {
 		return nil
 	case move.Phase != cluster.MoveCopying:
 		return newError(ErrConflict, "move %d is already %s", c.Move, move.Phase)
+	case c.Phase == cluster.MoveCommitted && t.IsMoveBlockedByDeletion(move):
+		return newError(ErrConflict, "a range deletion in %v is unfinished", move.Span)
 	}
 	if move.Phase = c.Phase; c.Phase == cluster.MoveCommitted {
 		move.RoutingVersion, t.Routing = t.Version, t.Routing.Assign(move.Span, move.Destination)

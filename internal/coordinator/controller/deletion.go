@@ -13,7 +13,8 @@ import (
 )
 
 // deletionDecisionTimeout is how long a range deletion stays fenced if its gateway does not decide it.
-const deletionDecisionTimeout = 5 * time.Second
+// decisionRoundTripCount allows for slow links.
+const deletionDecisionTimeout, decisionRoundTripCount = 5 * time.Second, 16
 
 // deletionController ends the range deletions that gateways have started.
 type deletionController struct {
@@ -44,7 +45,7 @@ func (c *deletionController) synchronizeTasks(state *cluster.State) {
 	c.steps.synchronize(c.loop, keys, func(task *eventloop.Task, key deletionStepKey) {
 		var command catalog.Command = catalog.DecideDeletion{ID: key.id}
 		if key.shard == 0 {
-			task.Sleep(deletionDecisionTimeout)
+			task.Sleep(deletionDecisionTimeout + decisionRoundTripCount*state.FindDeletion(key.id).RoundTrip)
 		} else {
 			c.finishDeletion(task, state.FindDeletion(key.id), key.shard)
 			command = catalog.FinishDeletion{ID: key.id, Shard: key.shard}

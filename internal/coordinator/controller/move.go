@@ -164,6 +164,14 @@ func (c *moveController) callMoveStep(task *eventloop.Task, move cluster.Move, s
 // copySpan returns nil once the source is fenced and the destination durably holds all its data.
 func (c *moveController) copySpan(task *eventloop.Task, move cluster.Move) *moveFailure {
 	defer delete(c.moveProgress, move.ID)
+	for ; c.View.GetState().IsMoveBlockedByDeletion(&move); c.changed.Wait(task, reconcileInterval) {
+		for _, shard := range []domain.ShardID{move.Source, move.Destination} {
+			if c.outages.getOutage(shard) > unreachableTimeout {
+				return &moveFailure{shard, move.ID, "had no leader"}
+			}
+		}
+		c.moveProgressTimes[move.ID] = c.loop.GetTime()
+	}
 	startTime := c.loop.GetTime()
 	source, failure := c.callMoveStep(task, move, move.Source, wire.StepPrepare, 0, c.outages.getRemainingTimeout(move.Source))
 	if failure != nil {

@@ -98,9 +98,6 @@ func (c *spanController) startPlannedMoves(task *eventloop.Task) {
 		c.groups.observeShard(shard.ID).lacksMoveSpace = lacksSpace[shard.ID]
 	}
 	for _, move := range moves {
-		if state := c.View.GetState(); state.HasPendingDeletion(move.Source, move.Span) || state.HasPendingDeletion(move.Destination, move.Span) {
-			continue
-		}
 		c.tryCommand(task, catalog.StartMove{Span: move.Span, Source: move.Source, Destination: move.Destination, Reason: move.Reason})
 	}
 }

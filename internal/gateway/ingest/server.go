@@ -75,6 +75,8 @@ func (s Server) Execute(task *eventloop.Task, request *Request) (reply Reply, er
 		reply.State, err = s.fetchState(task)
 	case ReadPage:
 		return s.readPage(task, request)
+	case FindReadable:
+		reply.Revision, err = s.findReadableRevision(task, request.Revision)
 	case CheckEmpty:
 		err = s.checkUnused(task)
 	case MoveSpan:
@@ -120,6 +122,16 @@ func (s Server) fetchState(task *eventloop.Task) (*cluster.State, error) {
 // allocateRevision consumes count revisions and returns the last one, or the current one.
 func (s Server) allocateRevision(task *eventloop.Task, count int) domain.Revision {
 	return eventloop.Await(task, func(resolve func(sequencer.Range)) { s.Sequencer.Allocate(count, resolve) }).Last
+}
+
+func (s Server) findReadableRevision(task *eventloop.Task, revision domain.Revision) (domain.Revision, error) {
+	for {
+		var hidden gateway.HiddenRevisionError
+		if _, err := s.Gateway.CountKeys(task, gateway.ListRequest{Revision: revision}); !errors.As(err, &hidden) {
+			return revision, err
+		}
+		revision = hidden.PreviousRevision
+	}
 }
 
 // readPage reads from one shard through the gateway's scan admission.

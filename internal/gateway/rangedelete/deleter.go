@@ -15,13 +15,18 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
 	"github.com/rovana-cloud/kshard/internal/gateway"
+	"github.com/rovana-cloud/kshard/internal/net/health"
 	"github.com/rovana-cloud/kshard/internal/net/shardclient"
 	"github.com/rovana-cloud/kshard/internal/sequencer"
 )
 
 const (
-	// fenceTimeout bounds how long shards stay fenced for one that does not answer. It allows for an election.
-	fenceTimeout = 3 * time.Second
+	// fenceTimeout bounds how long shards stay fenced for one that does not answer. It allows for an election,
+	// and fenceRoundTripCount for slow links.
+	fenceTimeout, fenceRoundTripCount = 3 * time.Second, 8
+	// No deletion starts while another is younger than exclusiveDuration. Short deletions on several shards
+	// would otherwise leave no revision that is inside none of them, which a list of all those shards needs.
+	exclusiveDuration = 500 * time.Millisecond
 	// checkInterval is the period in which a waiting call checks its client and its shards.
 	checkInterval = time.Second
 )
@@ -40,14 +45,22 @@ type Deleter struct {
 	gateway   *gateway.Gateway
 	// isStarting limits the gateway to one open catalog.StartDeletion, since most concurrent ones would conflict.
 	isStarting bool
+	// newestID is the highest deletion that the view has shown, since newestTime.
+	newestID   uint64
+	newestTime time.Duration
 	// changed is broadcast when the view or isStarting changes.
 	changed eventloop.Signal
 }
 
 // NewDeleter returns the deleter of a node with the given components.
-func NewDeleter(view *cluster.View, catalogClient *catalog.Client, sequencerClient *sequencer.Client, shards *shardclient.Client, g *gateway.Gateway) *Deleter {
+func NewDeleter(loop *eventloop.Loop, view *cluster.View, catalogClient *catalog.Client, sequencerClient *sequencer.Client, shards *shardclient.Client, g *gateway.Gateway) *Deleter {
 	d := &Deleter{view: view, catalog: catalogClient, sequencer: sequencerClient, shards: shards, gateway: g}
-	view.AddListener(func(*cluster.State) { d.changed.Broadcast() })
+	view.AddListener(func(state *cluster.State) {
+		if count := len(state.Deletions); count > 0 && state.Deletions[count-1].ID > d.newestID {
+			d.newestID, d.newestTime = state.Deletions[count-1].ID, loop.GetTime()
+		}
+		d.changed.Broadcast()
+	})
 	return d
 }
 
@@ -65,16 +78,16 @@ type Result struct {
 func (d *Deleter) DeleteRange(task *eventloop.Task, client gateway.ClientID, span keyspace.Span, isCanceled func() bool) (Result, error) {
 	for !isCanceled() {
 		// The count waits for an unreachable shard before any other is fenced.
-		keyCount, revision, err := d.countKeys(task, client, span)
+		counted, err := d.gateway.CountKeys(task, gateway.ListRequest{Client: client, Span: span})
 		switch {
 		case errors.Is(err, gateway.ErrDeletionPending):
 			continue
 		case err != nil:
 			return Result{}, fmt.Errorf("%w: %w", ErrAborted, err)
-		case keyCount == 0:
-			return Result{Revision: revision}, nil
+		case counted.Count == 0:
+			return Result{Revision: counted.HeaderRevision}, nil
 		}
-		id, err := d.startDeletion(task, catalog.StartDeletion{Span: keyspace.BinarySpan{Span: span}, Revision: revision})
+		id, err := d.startDeletion(task, catalog.StartDeletion{Span: keyspace.BinarySpan{Span: span}})
 		if err == nil {
 			return d.runDeletion(task, id, isCanceled)
 		} else if !errors.Is(err, catalog.ErrConflict) {
@@ -84,25 +97,14 @@ func (d *Deleter) DeleteRange(task *eventloop.Task, client gateway.ClientID, spa
 	return Result{}, fmt.Errorf("%w: %w", ErrAborted, errCanceled)
 }
 
-func (d *Deleter) countKeys(task *eventloop.Task, client gateway.ClientID, span keyspace.Span) (keyCount int64, revision domain.Revision, err error) {
-	var list *gateway.List
-	defer func() { list.Close() }()
-	err = eventloop.Await(task, func(resolve func(error)) {
-		list = d.gateway.StartList(gateway.ListRequest{Client: client, Span: span, IsCountOnly: true}, func(chunk *gateway.Chunk, err error) {
-			if err == nil {
-				keyCount, revision = chunk.Count, chunk.HeaderRevision
-			}
-			resolve(err)
-		})
-	})
-	return keyCount, revision, err
-}
-
 // startDeletion returns catalog.ErrConflict if the view does not allow command within checkInterval.
 func (d *Deleter) startDeletion(task *eventloop.Task, command catalog.StartDeletion) (id uint64, err error) {
 	if !d.waitUntil(task, func() bool {
+		if d.isStarting || d.view.GetState().FindDeletion(d.newestID) != nil && task.Loop.GetTime()-d.newestTime < exclusiveDuration {
+			return false
+		}
 		_, _, err := catalog.ApplyCommand(d.view.GetState(), command)
-		return !d.isStarting && !errors.Is(err, catalog.ErrConflict)
+		return !errors.Is(err, catalog.ErrConflict)
 	}) {
 		return 0, catalog.ErrConflict
 	}
@@ -111,6 +113,7 @@ func (d *Deleter) startDeletion(task *eventloop.Task, command catalog.StartDelet
 		d.isStarting = false
 		d.changed.Broadcast()
 	}()
+	command.Revision, command.RoundTrip = d.sequencer.GetKnownRevision(), health.GetMaxRoundTrip(task.Loop, d.view.GetState())
 	result, err := d.catalog.Execute(task, command)
 	return result.Value, err
 }
@@ -156,14 +159,15 @@ func (d *Deleter) fenceShards(task *eventloop.Task, id uint64) (keyCount int64, 
 	if deletion == nil || deletion.Phase != cluster.DeletionFencing {
 		return 0, fmt.Errorf("the controller has aborted range deletion %d", id)
 	}
+	timeout := fenceTimeout + fenceRoundTripCount*deletion.RoundTrip
 	task.RunParallel(len(deletion.PendingShards), func(task *eventloop.Task, index int) {
 		request := &wire.DeletionRequest{
 			Target: wire.Target{Shard: deletion.PendingShards[index]}, Step: wire.DeletionFence, ID: id, Span: deletion.Span.Span, Revision: deletion.Revision,
 		}
-		if reply, ok := d.shards.CallLeader(task, request, fenceTimeout).(*wire.DeletionReply); ok && reply.Status == wire.StatusOK && !reply.IsFinished {
+		if reply, ok := d.shards.CallLeader(task, request, timeout).(*wire.DeletionReply); ok && reply.Status == wire.StatusOK && !reply.IsFinished {
 			keyCount += reply.KeyCount
 		} else {
-			err = fmt.Errorf("shard %d has not fenced the range within %v", request.Shard, fenceTimeout)
+			err = fmt.Errorf("shard %d has not fenced the range within %v", request.Shard, timeout)
 		}
 	})
 	return keyCount, err

@@ -62,3 +62,13 @@ func GetMajorityLatency(loop *eventloop.Loop, nodes []domain.NodeID, getLatency 
 	slices.Sort(latencies)
 	return latencies[len(nodes)/2]
 }
+
+// GetMaxRoundTrip returns the longest round trip to a node of state that answers.
+func GetMaxRoundTrip(loop *eventloop.Loop, state *cluster.State) (roundTrip time.Duration) {
+	for _, node := range state.Nodes {
+		if path := loop.GetPath(node.ID); !path.IsSilent() {
+			roundTrip = max(roundTrip, path.RoundTrip)
+		}
+	}
+	return roundTrip
+}

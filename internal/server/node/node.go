@@ -141,7 +141,7 @@ func Start(loop *eventloop.Loop, options Options) (*Node, error) {
 		n.Gateway = gateway.New(loop, gateway.Dependencies{
 			View: n.View, Shards: gatewayShards{n.Shards, n}, Revisions: revisionSource{n.Sequencer}, Bounds: n.Sequencer, Compact: n.compactHistory,
 		}, options.Gateway)
-		n.Deleter = rangedelete.NewDeleter(n.View, n.Catalog, n.Sequencer, n.Shards, n.Gateway)
+		n.Deleter = rangedelete.NewDeleter(loop, n.View, n.Catalog, n.Sequencer, n.Shards, n.Gateway)
 	}
 	isGateway := n.Gateway != nil
 	n.monitor = health.StartMonitor(health.StartProber(loop, n.View), n.Sequencer, isGateway || n.self.HasRole(cluster.RoleCoordinator), isGateway)

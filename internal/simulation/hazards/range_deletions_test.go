@@ -3,7 +3,7 @@ package hazards
 func init() {
 	registerHazards([]hazard{
 		{name: "scan-inside-range-deletion", test: "TestCommittedRangeDeletionSurvivesCrashesAndMoves", substitutions: []substitution{
-			plantFalse("replica/deletion.go", "s.isHidden(revision, span.Overlaps)"),
+			plantFalse("replica/deletion.go", "interval != nil"),
 		}},
 		{name: "move-drops-hidden-intervals", test: "TestCommittedRangeDeletionSurvivesCrashesAndMoves", substitutions: []substitution{
 			plantFalse("coordinator/controller/move.go", "len(source.Hidden) > 0"),

@@ -41,15 +41,22 @@ func (c *Cluster) FindRevision(ctx context.Context, pastTime time.Time) (revisio
 func (c *Cluster) WriteBackup(ctx context.Context, path string, options BackupOptions, reporter Reporter) (Result, error) {
 	for {
 		result, err := c.writeSnapshot(ctx, path, options, reporter)
-		if options.Revision != 0 || !errors.Is(err, admin.ErrRevisionRefused) {
+		if !errors.Is(err, admin.ErrRevisionRefused) {
 			return result, err
 		}
-		reporter.ReportMessage("revision %d is inside a range delete; starting again at the current revision", c.revision)
-		reply, err := c.callGateway(ctx, ingest.Request{Operation: ingest.Describe})
+		// A current backup must have all acknowledged writes, and one of the past no later state.
+		var reply ingest.Reply
+		if options.Revision == 0 {
+			reply, err = c.callGateway(ctx, ingest.Request{Operation: ingest.Describe})
+			c.state, c.revision = cmp.Or(reply.State, c.state), reply.Revision
+		} else {
+			reply, err = c.callGateway(ctx, ingest.Request{Operation: ingest.FindReadable, ID: c.state.ClusterID, Revision: options.Revision})
+			options.Revision = reply.Revision
+		}
 		if err != nil {
 			return result, err
 		}
-		c.state, c.revision = cmp.Or(reply.State, c.state), reply.Revision
+		reporter.ReportMessage("revision %d is inside a range delete; starting again at revision %d", result.Revision, reply.Revision)
 	}
 }
 
