@@ -81,6 +81,7 @@ func newHandler(f *Frontend) *handler {
 		}
 	}
 	h.methods[admin.DataMethod].MaxMessageSize = MaxRequestLimit + admin.MaxBatchBytes + keyspace.MaxKeyBytes
+	h.methods[pb.KV_Txn_FullMethodName].MaxMessageSize += maxUndoOverhead
 	watchMethod := h.methods[pb.Watch_Watch_FullMethodName]
 	watchMethod.IsBidirectional, watchMethod.MaxMessageSize, watchMethod.AdmitMessage = true, maxWatchRequestBytes, nil
 	return h

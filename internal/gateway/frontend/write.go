@@ -1,6 +1,8 @@
 package frontend
 
 import (
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
 	"github.com/rovana-cloud/kshard/internal/base/cpucache"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
@@ -45,8 +47,22 @@ func (h *handler) newWriteCall(isTxn bool) *writeCall {
 	return c
 }
 
+// maxUndoOverhead bounds what the Txn of an undo has besides the key and the value of its put.
+const maxUndoOverhead = MaxKeyBytes + 128
+
+// getLimitedSize returns the bytes of request that count toward Options.MaxRequestBytes. The condition of an
+// undo does not, because it is longer than that of the request which stored the object.
+func getLimitedSize(request *etcdwire.TxnRequest, messageSize int) int {
+	if len(request.Compares) == 1 && request.Compares[0].Target == etcdwire.CompareLastChange && len(request.Success) == 1 {
+		return len(request.Success[0].Key) + len(request.Success[0].Value)
+	}
+	return messageSize
+}
+
 func (h *handler) handleTxn(stream *grpcserver.Stream, message []byte) error {
-	if err := h.txn.Decode(message); err != nil {
+	if err := h.txn.Decode(message); getLimitedSize(&h.txn, len(message)) > h.frontend.options.MaxRequestBytes {
+		return rpctypes.ErrGRPCRequestTooLarge
+	} else if err != nil {
 		return newInvalidError("%v", err)
 	}
 	if len(h.txn.Compares) > 0 && !h.admitEarly(stream, kindWrite, "Txn", h.txn.Compares[0].Key, message) {

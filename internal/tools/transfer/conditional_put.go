@@ -21,13 +21,13 @@ func (c *Cluster) putIfUnchanged(ctx context.Context, object *domain.KeyValue, l
 	commit := func(ctx context.Context) (*clientv3.TxnResponse, error) {
 		return c.client.client.Txn(ctx).If(conditions...).Then(clientv3.OpPut(object.Key, string(object.Value), clientv3.WithLease(lease))).Commit()
 	}
-	if modRevision != 0 {
-		return callEtcd(ctx, commit)
-	}
-	// A mod revision of zero recurs after each deletion.
+	// A mod revision of zero recurs after each deletion. Gateways also exempt this condition from their size limit.
 	if c.state.GetFormatVersion() >= codec.Version5 {
 		conditions[0] = clientv3.Compare(clientv3.ModRevision(object.Key), "<", int64(readRevision+1))
 		conditions[0].GetCompare().Target = pb.Compare_CompareTarget(wire.CompareLastChange)
+		return callEtcd(ctx, commit)
+	}
+	if modRevision != 0 {
 		return callEtcd(ctx, commit)
 	}
 	ctx, cancel := context.WithTimeout(ctx, outageTimeout)
