@@ -43,6 +43,7 @@ type bulkWindow struct {
 	usedBytes, urgentBytes int64
 	// openCounts has the number of open calls to each node.
 	openCounts map[domain.NodeID]int
+	pageQueues map[pageQueueKey]*pageQueue
 	// While a queue is not empty, timer is pending.
 	waiting, urgent flowcontrol.FairQueue[bulkFlow, *bulkCall]
 	timer           *eventloop.Timer
@@ -64,8 +65,10 @@ type bulkCall struct {
 	maxBytes  int64
 	fillRatio *float64
 	isUrgent  bool
+	isCount   bool
 	send      func()
 	node      domain.NodeID
+	sendTime  time.Duration
 	// hasWaited is set if start returned before send ran.
 	hasWaited bool
 	// item is queued while the call waits, and chargedBytes is set while it is open.
@@ -75,7 +78,7 @@ type bulkCall struct {
 
 func newBulkWindow(loop *eventloop.Loop) *bulkWindow {
 	return &bulkWindow{
-		loop: loop, openCounts: map[domain.NodeID]int{}, scanFillRatio: 1, changesFillRatio: 1,
+		loop: loop, openCounts: map[domain.NodeID]int{}, pageQueues: map[pageQueueKey]*pageQueue{}, scanFillRatio: 1, changesFillRatio: 1,
 		limit: flowcontrol.NewAdaptiveLimit(bulkLimitOptions, signalCount, loop.GetTime()),
 	}
 }
@@ -86,8 +89,8 @@ func (w *bulkWindow) newCall(request wire.ShardRequest) *bulkCall {
 	switch typed := request.(type) {
 	case *wire.ScanRequest:
 		call.flow.end, call.flow.revision = typed.Span.End, typed.Revision
-		if typed.Limit > wire.MaxSmallLimit {
-			call.maxBytes, call.fillRatio = typed.MaxBytes, &w.scanFillRatio
+		if call.maxBytes, call.isCount = typed.MaxBytes, typed.Limit == 0; typed.Limit > wire.MaxSmallLimit {
+			call.fillRatio = &w.scanFillRatio
 		}
 	case *wire.ChangesRequest:
 		call.flow.end, call.isUrgent = typed.Span.End, typed.IsUrgent

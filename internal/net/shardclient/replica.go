@@ -2,12 +2,14 @@ package shardclient
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
@@ -110,77 +112,138 @@ func (c *Client) callOwner(task *eventloop.Task, request wire.ShardRequest, span
 		}
 	}
 	defer setFailedShard(nil)
-	for retryCount := 0; c.loop.GetTime()-startTime < RequestTimeout; retryCount++ {
+	scan := &scanAttempts{request: request, span: span, deadline: startTime + RequestTimeout}
+	defer func() { scan.reply, scan.isFinished = nil, true }() // An open call must retain no page.
+	for scan.reply == nil && c.loop.GetTime() < scan.deadline {
 		var result replicaResult
 		if parts := c.view.GetState().Routing.Partition(requested); len(parts) > 0 {
 			shard := c.getShard(parts[0].Shard)
 			*span, request.GetTarget().Shard = parts[0].Span, shard.id
 			// Followers also refuse requests when their leader is lost, and the retry must then know that the leader is silent.
 			c.Suspect(shard.leader)
-			result = shard.callReplica(task, request, retry, failedNodes, startTime+RequestTimeout)
+			result = shard.callReplica(task, scan, retry, failedNodes)
 			failedNodes = [...]domain.NodeID{result.node, failedNodes[0]}
-			if reply := result.reply; reply != nil && isFinalStatus(reply.GetHeader().Status) {
-				return reply
+			if scan.reply != nil {
+				break
 			}
 			setFailedShard(shard)
 		}
 		c.wakes.Wait(task, retry.RecordFailure(result.path, result.err))
 	}
-	return &wire.Refusal{Header: wire.Header{Status: wire.StatusUnavailable}}
+	if scan.reply == nil {
+		return &wire.Refusal{Header: wire.Header{Status: wire.StatusUnavailable}}
+	}
+	*span = scan.replySpan
+	return scan.reply
+}
+
+// scanAttempts is the state that all attempts of one request share. The first conclusive reply ends the request,
+// even if its attempt has timed out.
+type scanAttempts struct {
+	request  wire.ShardRequest
+	span     *keyspace.Span
+	deadline time.Duration
+	// reply is the answer for replySpan, which was the value of span in its attempt. It is not set once isFinished is.
+	reply      wire.ShardReply
+	replySpan  keyspace.Span
+	isFinished bool
+	// endAttempt ends the current attempt.
+	endAttempt func(replicaResult)
+}
+
+func (a *scanAttempts) recordReply(reply wire.ShardReply, span keyspace.Span) {
+	if reply != nil && !a.isFinished && isFinalStatus(reply.GetHeader().Status) {
+		a.reply, a.replySpan, a.isFinished = reply, span, true
+		a.endAttempt(replicaResult{})
+	}
 }
 
 func isFinalStatus(status wire.Status) bool {
 	return status == wire.StatusOK || status == wire.StatusCompacted || status == wire.StatusDeleting
 }
 
-// replicaResult is the outcome of one call over path. reply is nil after an error.
+// replicaResult is the outcome of one call over path.
 type replicaResult struct {
-	reply wire.ShardReply
-	node  domain.NodeID
-	path  *eventloop.Path
-	err   error
+	node domain.NodeID
+	path *eventloop.Path
+	err  error
 }
 
-// callReplica waits for the bulk window until deadline, and calls a replica. A scan may queue for long, so it gets twice
-// the usual time for its work, but it ends as soon as the node is silent.
-func (s *shardState) callReplica(task *eventloop.Task, request wire.ShardRequest, retry eventloop.Retry, failedNodes [2]domain.NodeID, deadline time.Duration) replicaResult {
+// callReplica waits for a replica's pageQueue and for the bulk window until the deadline, and calls it.
+func (s *shardState) callReplica(task *eventloop.Task, scan *scanAttempts, retry eventloop.Retry, failedNodes [2]domain.NodeID) replicaResult {
 	isFirstAttempt := retry == eventloop.Retry{}
-	loop, call := s.client.loop, s.client.bulk.newCall(request)
+	loop, call := s.client.loop, s.client.bulk.newCall(scan.request)
 	node := s.selectReplica(isFirstAttempt, failedNodes[:])
-	defer call.leaveQueue()
+	pages := call.getPageQueue(node)
+	var pageItem *flowcontrol.Item[bulkFlow, func()]
 	var queueTimer *eventloop.Timer
-	defer func() { queueTimer.Stop() }()
+	leaveQueues := func() {
+		queueTimer.Stop()
+		pages.waiting.Remove(pageItem)
+		call.leaveQueue()
+	}
+	defer leaveQueues()
 	return eventloop.Await(task, func(resolve func(replicaResult)) {
-		// The reply of a cancelled task still uses the network, so it keeps its part of the window.
+		scan.endAttempt = func(result replicaResult) {
+			leaveQueues()
+			resolve(result)
+		}
 		send := func() {
-			if call.hasWaited {
-				queueTimer.Stop()
+			if queueTimer.Stop(); call.hasWaited || (pageItem != nil && loop.GetPath(node).IsSilent()) {
 				node = s.selectReplica(isFirstAttempt, failedNodes[:])
 			}
-			call.setNode(node)
-			path := loop.GetPath(node)
-			var timer *eventloop.Timer
-			finish := func(message wire.Message, err error) {
-				timer.Stop()
-				reply := s.observeResult(node, message, err)
-				call.finish(reply)
-				resolve(replicaResult{reply, node, path, err})
+			s.sendAttempt(scan, call, node, retry, resolve)
+		}
+		start := func() {
+			// Retries to a dead shard must not hold the window.
+			if loop.GetPath(node).IsSilent() {
+				send()
+			} else {
+				call.start(send)
 			}
-			timer = loop.RunEvery(silenceTimeout/2, func() {
-				if path.IsSilent() {
-					finish(nil, eventloop.ErrTimeout)
-				}
-			})
-			loop.Call(node, request, 2*(retry.GetWorkTimeout()+path.RoundTrip), finish)
 		}
-		// Retries to a dead shard must not hold the window.
-		if loop.GetPath(node).IsSilent() {
-			send()
-		} else if call.start(send); call.hasWaited {
-			queueTimer = loop.RunAfter(deadline-loop.GetTime(), func() {
-				call.leaveQueue()
-				resolve(replicaResult{})
-			})
+		if !isFirstAttempt || !call.isCount {
+			pageItem = pages.tryEnqueue(call, start)
 		}
+		if pageItem == nil {
+			start()
+		}
+		if pageItem != nil || call.hasWaited {
+			queueTimer = loop.RunAfter(scan.deadline-loop.GetTime(), func() { scan.endAttempt(replicaResult{}) })
+		}
+	})
+}
+
+// sendAttempt calls node. A scan may queue for long, so it gets twice the usual time for its work, but the attempt ends as
+// soon as the node is silent. The reply of a cancelled task still uses the network, so it keeps its part of the window.
+func (s *shardState) sendAttempt(scan *scanAttempts, call *bulkCall, node domain.NodeID, retry eventloop.Retry, resolve func(replicaResult)) {
+	loop := s.client.loop
+	path, pages, span := loop.GetPath(node), call.getPageQueue(node), *scan.span
+	call.setNode(node)
+	pages.recordSend(call)
+	var timer *eventloop.Timer
+	finish := func(reply wire.ShardReply, err error) {
+		timer.Stop()
+		call.finish(reply)
+		resolve(replicaResult{node, path, err})
+	}
+	timer = loop.RunEvery(silenceTimeout/2, func() {
+		if path.IsSilent() {
+			finish(nil, eventloop.ErrTimeout)
+		}
+	})
+	// The frequent retries to a dead shard must not accumulate.
+	lateReplyTimeout, isLastResult := RequestTimeout, path.IsSilent()
+	if isLastResult {
+		lateReplyTimeout = 0
+	}
+	loop.CallWithLateReply(node, scan.request, 2*(retry.GetWorkTimeout()+path.RoundTrip), lateReplyTimeout, func(message wire.Message, err error) {
+		reply := s.observeResult(node, message, err)
+		scan.recordReply(reply, span)
+		finish(reply, err)
+		if isLastResult || !errors.Is(err, eventloop.ErrTimeout) {
+			pages.recordEnd(call, reply != nil && reply.GetHeader().Status == wire.StatusOK)
+		}
+		isLastResult = true
 	})
 }

@@ -1,17 +1,22 @@
 package shardclient
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
-	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
-func TestKnownIssueConcurrentScansFailOnASaturatedLink(t *testing.T) {
+func TestConcurrentScansFinishOnASaturatedLink(t *testing.T) {
+	t.Run("full pages", func(t *testing.T) { checkScansOnSaturatedLink(t, 500) })
+	t.Run("few large objects", func(t *testing.T) { checkScansOnSaturatedLink(t, wire.MaxSmallLimit) })
+}
+
+func checkScansOnSaturatedLink(t *testing.T, limit int64) {
 	const scanCount, transferTime = 60, 250 * time.Millisecond
 	s, successCount := startSharedLink(t), 0
 	var idleTime time.Duration
@@ -25,15 +30,13 @@ func TestKnownIssueConcurrentScansFailOnASaturatedLink(t *testing.T) {
 	s.gateway.Run(func() {
 		for range scanCount {
 			s.gateway.Loop.StartTask(func(task *eventloop.Task) {
-				if reply, _ := s.client.Scan(task, wire.ScanRequest{Span: firstSpan, Limit: 500, MaxBytes: pageBytes}); reply.Status == wire.StatusOK {
+				if reply, _ := s.client.Scan(task, wire.ScanRequest{Span: firstSpan, Limit: limit, MaxBytes: pageBytes}); reply.Status == wire.StatusOK {
 					successCount++
 				}
 			})
 		}
 	})
-	var violation error
-	if !s.RunUntil(2*scanCount*transferTime, func() bool { return successCount == scanCount }) {
-		violation = fmt.Errorf("%d of %d scans succeeded in twice their transfer time", successCount, scanCount)
-	}
-	knownissue.ExpectFailure(t, violation, "in twice their transfer time")
+	s.RunUntil(2*scanCount*transferTime, func() bool { return successCount == scanCount })
+	require.Equal(t, scanCount, successCount)
+	require.Less(t, idleTime, 3*scanCount*transferTime/2, "retries have occupied the link")
 }
