@@ -157,6 +157,23 @@ func TestRepeatedFaultDoesLessHarmEachTime(t *testing.T) {
 	}
 }
 
+// The gateway only writes, so it reads the sequencer just for its health checks.
+func TestShortStallsOfAGatewayCountInEveryPhaseOfItsChecks(t *testing.T) {
+	for phase := time.Duration(0); phase < time.Second; phase += 130 * time.Millisecond {
+		runOnTopology(t, func(c topology, task *eventloop.Task) {
+			defer c.startWrites(task, c.gateways, 0).timer.Stop()
+			task.Sleep(3*time.Second + phase)
+			for range 4 {
+				undo := c.network.partitionMachines(c.gateways[:1], c.machines)
+				task.Sleep(time.Second)
+				undo()
+				task.Sleep(time.Second)
+			}
+			assert.True(t, isWithdrawn(c.gateways[0]), "phase %v", phase)
+		})
+	}
+}
+
 func TestIdleClusterSendsFewMessages(t *testing.T) {
 	const measuredSeconds, maxRate = 20, 2200
 	selected := newTopologyScenario()

@@ -79,7 +79,11 @@ func (m *Monitor) GetCoordinatorLatency() time.Duration {
 // getSequencerLatency allows for an allocation of three round trips, the first of them to a relay.
 func (m *Monitor) getSequencerLatency(getLatency PathMetric) time.Duration {
 	members := listSequencerNodes(m.view.GetState())
-	return max(GetMajorityLatency(m.loop, members, getLatency), m.sequencer.GetWaitTime()-2*GetMajorityLatency(m.loop, members, getRoundTrip))
+	return max(GetMajorityLatency(m.loop, members, getLatency), m.sequencer.GetWaitTime()-2*m.getSequencerRoundTrip())
+}
+
+func (m *Monitor) getSequencerRoundTrip() time.Duration {
+	return GetMajorityLatency(m.loop, listSequencerNodes(m.view.GetState()), getRoundTrip)
 }
 
 func getRoundTrip(path *eventloop.Path) time.Duration { return path.RoundTrip }

@@ -47,6 +47,8 @@ type link struct {
 	// the next stop of a node may leave no connected majority, so the status must name the link beforehand.
 	maxAge  time.Duration
 	pingAge time.Duration
+	// isSurveyed is true while a ping of the survey is unanswered, and not yet slow.
+	isSurveyed bool
 	// roundTrip is that of the selected path at the previous tick.
 	roundTrip time.Duration
 	// wasRelayFaster is the comparison of the previous tick.
@@ -101,11 +103,20 @@ func (p *Prober) pingNextPeer() {
 // startSurvey keeps all links measured for a few seconds.
 func (p *Prober) startSurvey() { p.surveyEnd = p.loop.GetTime() + 2*maxAge }
 
+// hasNewlyLateLink reports whether a link has become late in the last tick, as at the start of a stall.
+func (p *Prober) hasNewlyLateLink() bool {
+	return slices.ContainsFunc(p.links, func(l *link) bool { return isLate(&l.Direct) && l.Direct.Silence <= 2*tickInterval+l.Direct.RoundTrip })
+}
+
+func isLate(path *eventloop.Path) bool { return path.Silence > tickInterval+path.RoundTrip }
+
 func (p *Prober) runTick() {
 	p.loop.AdvancePeers(tickInterval)
 	p.updateLinks()
 	for _, l := range p.links {
-		if l.pingAge += tickInterval; l.Direct.IsSilent() || l.Direct.RoundTrip >= slow.maxHealthyLatency {
+		// An idle link that has become slower looks silent at its first ping, which must not prolong the survey that sent it.
+		l.isSurveyed = l.isSurveyed && l.Direct.Silence > 0 && l.Direct.Silence < slow.maxHealthyLatency
+		if l.pingAge += tickInterval; (l.Direct.IsSilent() && !l.isSurveyed) || l.Direct.RoundTrip >= slow.maxHealthyLatency {
 			p.startSurvey()
 		}
 		p.selectPath(l)
@@ -116,7 +127,9 @@ func (p *Prober) runTick() {
 	}
 	due := p.listDueLinks(func(l *link) bool { return l.isPingDue(&l.Direct) || (l.IsRelayed && l.isPingDue(&l.Relayed)) }, maxPingedCount)
 	if p.loop.GetTime() < p.surveyEnd {
-		due = append(due, p.listDueLinks(func(l *link) bool { return l.maxAge == 0 && l.Direct.Silence == 0 && l.Direct.Age >= maxAge }, maxPingedCount+1-len(due))...)
+		for _, l := range p.listDueLinks(func(l *link) bool { return l.maxAge == 0 && l.Direct.Silence == 0 && l.Direct.Age >= maxAge }, maxPingedCount+1-len(due)) {
+			l.isSurveyed, due = true, append(due, l)
+		}
 	}
 	for _, l := range due {
 		p.pingPeer(l)
@@ -137,10 +150,10 @@ func (p *Prober) listDueLinks(isDue func(*link) bool, maxCount int) (due []*link
 }
 
 func (l *link) isPingDue(path *eventloop.Path) bool {
-	isLate := path.IsRising() || path.Silence > tickInterval+path.RoundTrip || path.RoundTrip >= slow.maxHealthyLatency
+	isSuspect := path.IsRising() || isLate(path) || path.RoundTrip >= slow.maxHealthyLatency
 	// A penalty grows only with the failures that are noticed, so a relayed link is measured most often.
 	isStale := (l.maxAge != 0 && path.Age >= l.maxAge) || (path.Silence > 0 && path.Age >= maxAge+path.RoundTrip) || (l.IsRelayed && path.Age >= maxAge/4)
-	return (isLate || isStale) && l.pingAge >= min(path.GetLatency()/pingIntervalDivisor, maxPingInterval)
+	return (isSuspect || isStale) && l.pingAge >= min(path.GetLatency()/pingIntervalDivisor, maxPingInterval)
 }
 
 func (p *Prober) updateLinks() {

@@ -67,6 +67,8 @@ type Withdrawal struct {
 	// Another gateway is known to be better until betterEnd, and to be healthy until healthyEnd.
 	betterEnd, healthyEnd        time.Duration
 	attributionEnd, unhealthyEnd time.Duration
+	// lateTime is when a late link last caused a check of the sequencer.
+	lateTime time.Duration
 	// startEnd is the end of the penalty for the node's earlier crashes.
 	startEnd time.Duration
 }
@@ -108,10 +110,7 @@ func (w *Withdrawal) runTick() {
 	w.pauses.recordTick(now)
 	isSuspect := w.pauses.isThrottled || w.monitor.isSuspect()
 	w.updateScores(isSuspect)
-	if w.penalty.FailureCount > 0 || now < w.queriedEnd {
-		// Between the periodic checks, a gateway without reads would miss the start of a short stall.
-		w.monitor.checkSequencer()
-	}
+	w.checkShortStall(now)
 	needsAnswers := isSuspect || w.isWithdrawn || now < w.attributionEnd || w.penalty.FailureCount >= flappingCount-1
 	if needsAnswers && now >= w.nextQueryTime {
 		w.nextQueryTime = now + queryInterval - tickInterval/2
@@ -140,6 +139,21 @@ func (w *Withdrawal) runTick() {
 	}
 	for _, listener := range w.listeners {
 		listener(w.isWithdrawn)
+	}
+}
+
+// checkShortStall reads the sequencer between the periodic checks, or a gateway without reads would miss a short stall.
+func (w *Withdrawal) checkShortStall(now time.Duration) {
+	waitTime := w.monitor.sequencer.GetWaitTime()
+	if now >= w.lateTime+checkInterval && w.monitor.hasNewlyLateLink() {
+		w.lateTime = now
+	}
+	if w.penalty.FailureCount > 0 || now < w.queriedEnd || now == w.lateTime {
+		w.monitor.checkSequencer()
+	}
+	// A link is late two ticks after the start of a stall.
+	if age := now - w.lateTime; waitTime > age-tickInterval && age+2*tickInterval >= slow.maxHealthyLatency+2*w.monitor.getSequencerRoundTrip() {
+		w.attributionEnd = now + attributionDelay
 	}
 }
 

@@ -11,7 +11,6 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
-	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/net/health"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
@@ -109,13 +108,8 @@ func TestClientWithASlowLinkSendsFewProbes(t *testing.T) {
 	c.readAllShards(roundCount)
 	c.RunFor(2 * time.Second)
 	require.Equal(t, roundCount*wideShardCount, c.readCount)
-	require.Less(t, c.probeCount, c.readCount/3)
-	require.Less(t, pingCount, c.readCount/2)
-	var violation error
-	if c.probeCount+pingCount >= c.readCount/3 {
-		violation = fmt.Errorf("%d probes and %d pings exceed a third of %d reads", c.probeCount, pingCount, c.readCount)
-	}
-	knownissue.ExpectFailure(t, violation, "exceed a third")
+	require.Less(t, c.probeCount+pingCount, c.readCount/3)
+	t.Logf("%d probes and %d pings", c.probeCount, pingCount)
 
 	// The pings end once each link has been measured.
 	c.readAllShards(2 * roundCount)
