@@ -119,6 +119,10 @@ func TestOnlyGatewaysThatAloneCannotServeWithdraw(t *testing.T) {
 		"two from all others": {func(c topology) (_, _ []*machine) {
 			return c.gateways[:2], excludeMachines(c.machines, c.gateways[:2]...)
 		}, 2},
+		"two with a minority of the nodes": {func(c topology) (_, _ []*machine) {
+			side := slices.Concat(c.gateways[:2], c.coordinators[:1], c.storageNodes[:1])
+			return side, excludeMachines(c.machines, side...)
+		}, 2},
 		"one from a shard leader": {func(c topology) (_, _ []*machine) {
 			return c.gateways[:1], []*machine{c.findLeader(&c.getState().Shards[1])}
 		}, 0},

@@ -1,6 +1,7 @@
 package health
 
 import (
+	"math"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
@@ -82,8 +83,20 @@ func (m *Monitor) getSequencerLatency(getLatency PathMetric) time.Duration {
 	return max(GetMajorityLatency(m.loop, members, getLatency), m.sequencer.GetWaitTime()-2*m.getSequencerRoundTrip())
 }
 
+// getSequencerRoundTrip returns the round trip to the nearest majority of the members. A silent member keeps its last
+// round trip, so it is left out if the others suffice.
 func (m *Monitor) getSequencerRoundTrip() time.Duration {
-	return GetMajorityLatency(m.loop, listSequencerNodes(m.view.GetState()), getRoundTrip)
+	members := listSequencerNodes(m.view.GetState())
+	roundTrip := GetMajorityLatency(m.loop, members, func(path *eventloop.Path) time.Duration {
+		if path.IsSilent() {
+			return math.MaxInt64
+		}
+		return path.RoundTrip
+	})
+	if roundTrip == math.MaxInt64 {
+		return GetMajorityLatency(m.loop, members, getRoundTrip)
+	}
+	return roundTrip
 }
 
 func getRoundTrip(path *eventloop.Path) time.Duration { return path.RoundTrip }
