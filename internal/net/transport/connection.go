@@ -44,6 +44,8 @@ type connection struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc // closes the connection
 
+	dialTimeout time.Duration
+
 	// The fields of this group are constant after the handshake.
 	id        linkID
 	isInbound bool

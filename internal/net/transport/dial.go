@@ -48,11 +48,11 @@ func (r *hostResolver) resolveHost(ctx context.Context, resolver *net.Resolver, 
 	return nil, result.Err
 }
 
-// dialHost connects to the first address of host that answers.
-func (d *Driver) dialHost(ctx context.Context, host, port string) (net.Conn, error) {
+// dialHost connects to the first address of host that answers. It extends timeout while many links have failed.
+func (d *Driver) dialHost(ctx context.Context, host, port string, timeout time.Duration) (net.Conn, error) {
 	addresses, failures := d.hosts.resolveHost(ctx, d.options.Resolver, host)
 	for _, address := range addresses {
-		tcp, err := (&net.Dialer{Timeout: d.getDialTimeout()}).DialContext(ctx, "tcp", net.JoinHostPort(address, port))
+		tcp, err := (&net.Dialer{Timeout: max(timeout, 2*d.getBackoffLimit())}).DialContext(ctx, "tcp", net.JoinHostPort(address, port))
 		if err == nil {
 			return tcp, nil
 		}

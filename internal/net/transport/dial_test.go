@@ -39,6 +39,13 @@ func startNameServer(t *testing.T, delay time.Duration) (resolver *net.Resolver,
 	}}, isSilent
 }
 
+func TestBulkDialToAConnectedPeerAlwaysAllowsForALongRoundTrip(t *testing.T) {
+	d := &Driver{links: map[linkID]*link{{peer: 2}: {connections: []*connection{{establishTime: time.Second}}}}}
+	for range 100 {
+		require.Equal(t, longDialTimeout, d.getDialTimeout(linkID{peer: 2, isBulk: true}))
+	}
+}
+
 func TestPeerIsReachedDespiteSlowOrSilentNameServer(t *testing.T) {
 	t.Parallel()
 	_, port, err := net.SplitHostPort(startNode(t, 2, "").address)

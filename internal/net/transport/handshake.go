@@ -170,7 +170,7 @@ func (c *connection) dialPeer() error {
 	if err != nil {
 		return err
 	}
-	tcp, err := c.driver.dialHost(c.ctx, host, port)
+	tcp, err := c.driver.dialHost(c.ctx, host, port, c.dialTimeout)
 	if err != nil {
 		return err
 	}

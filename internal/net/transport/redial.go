@@ -27,13 +27,16 @@ func (d *Driver) getBackoffLimit() time.Duration {
 	return min(max(time.Duration(d.redialCount.Load())*redialSpacing, fastDialBackoff), maxDialBackoff)
 }
 
-// getDialTimeout allows for a long round trip while many links have failed.
-func (d *Driver) getDialTimeout() time.Duration {
+// getDialTimeout always allows for a long round trip on the bulk link to a connected peer.
+// A failed dial counts as a disconnect, which ends the calls and feeds on the other link too.
+func (d *Driver) getDialTimeout(id linkID) time.Duration {
+	other := d.links[linkID{peer: id.peer}]
+	isConnected := other != nil && len(other.connections) > 0 && other.connections[0].establishTime != 0
 	timeout := minDialTimeout
-	if rand.IntN(longDialOdds) == 0 {
+	if isConnected || rand.IntN(longDialOdds) == 0 {
 		timeout = longDialTimeout
 	}
-	return max(timeout, 2*d.getBackoffLimit())
+	return timeout
 }
 
 // waitForBackoff returns between a half and all of backoff after closeTime. It follows the current
@@ -52,7 +55,7 @@ func (c *connection) waitForBackoff(closeTime, backoff time.Duration) {
 // startDial returns a connection that queues the messages of l while it waits for the backoff and dials.
 func (d *Driver) startDial(l *link) *connection {
 	c := d.newConnection()
-	c.id = l.id
+	c.id, c.dialTimeout = l.id, d.getDialTimeout(l.id)
 	closeTime, backoff := l.closeTime, l.dialBackoff
 	d.goroutines.Go(func() {
 		if backoff > 0 {
