@@ -29,6 +29,19 @@ func (h *Hub) isUnresponsive(node domain.NodeID) bool {
 	return path.Silence > failoverSilence+2*path.RoundTrip
 }
 
+// getShardRoundTrip returns the round trip to the nearest replica of shard that answers, or zero.
+func (h *Hub) getShardRoundTrip(shard domain.ShardID) time.Duration {
+	nearest := time.Duration(-1)
+	if group := h.state.FindShard(shard); group != nil {
+		for _, replica := range group.Replicas {
+			if path := h.loop.GetPath(replica.ID.GetNode()); !path.IsSilent() && (nearest < 0 || path.RoundTrip < nearest) {
+				nearest = path.RoundTrip
+			}
+		}
+	}
+	return max(nearest, 0)
+}
+
 // monitorNodes checks the nodes of all feeds until the next call. A gateway without feeds has no timer for that.
 func (h *Hub) monitorNodes() {
 	h.failoverTimer.Stop()

@@ -15,6 +15,8 @@ const (
 	// silenceTimeout is how long a replica may send nothing, or leave a demand unmet.
 	silenceTimeout  = 3 * wire.FeedHeartbeatInterval
 	renewalInterval = wire.FeedLifetime / 4
+	// demandRoundTripCount covers a demand, and the allocation and the commit of its round.
+	demandRoundTripCount = 3
 	// retryDelayFactor allows for the thousands of feeds that a shard without a leader may refuse.
 	retryDelayFactor = 4
 	// replacementDelay is how long a feed may be wider than needed, or duplicate a wider feed.
@@ -211,7 +213,7 @@ func (f *feed) checkSubscription(now time.Duration) {
 	}
 	hasOpenDemand := f.sentDemand > f.through
 	// Once several replicas have timed out, the links may merely be slow.
-	timeout := silenceTimeout << min(f.timeoutCount/3, 2)
+	timeout := silenceTimeout<<min(f.timeoutCount/3, 2) + demandRoundTripCount*f.hub.getShardRoundTrip(f.route.Shard)
 	switch sinceSubscribe := now - f.lastSubscribeTime; {
 	case now-f.lastUpdateTime >= timeout, hasOpenDemand && now-f.lastDemandTime >= timeout:
 		f.timeoutCount++

@@ -34,6 +34,10 @@ const (
 	unsentBufferShare = 16
 	maxUnsentBytes    = 16 << 20
 	maxResubscribeLag = 500 * time.Millisecond
+	// A suspended topic always trails by the round trips of its last extension.
+	extensionRoundTripCount = 3
+	// A distant shard gets maxReadAheadCount further replies for each readAheadRoundTrip, or a replay could be slower than the writes.
+	readAheadRoundTrip, maxReadAheadFactor = 300 * time.Millisecond, 4
 	// The delay before a read is repeated doubles from historyRetryDelay to maxHistoryRetryDelay.
 	historyRetryDelay, maxHistoryRetryDelay = 20 * time.Millisecond, 500 * time.Millisecond
 )
@@ -97,8 +101,12 @@ func (s *source) hasMemoryToReadAhead(scheduler *readScheduler) bool {
 // older ones. A topic with excess overlap waits long for each turn, so an extension without events suffices for it.
 func (t *topic) extendOrEndSuspension() {
 	h := t.hub
+	var roundTrip time.Duration
+	for _, s := range t.sources {
+		roundTrip = max(roundTrip, h.getShardRoundTrip(s.route.Shard))
+	}
 	isQuiet := t.hasExcessOverlap && t.extensionOffset == t.log.endOffset
-	if t.extensionOffset = t.log.endOffset; !isQuiet && h.measureAge(t.log.through) > maxResubscribeLag {
+	if t.extensionOffset = t.log.endOffset; !isQuiet && h.measureAge(t.log.through) > maxResubscribeLag+extensionRoundTripCount*roundTrip {
 		t.target = max(t.target, h.revisions.GetKnownRevision())
 		h.markChanged(t)
 		return
@@ -136,9 +144,10 @@ func (s *source) getDecodedRatio() int64 { return max(s.decodedRatio, decodedSiz
 // findUnreadGap returns the index of the first gap without a read, or -1 if there is none within the read-ahead.
 func (s *source) findUnreadGap() int {
 	replyBytes := s.getDecodedRatio() * s.getReplyLimit(s.readWidth > 0)
+	factor := min(1+int64(s.topic.hub.getShardRoundTrip(s.route.Shard)/readAheadRoundTrip), maxReadAheadFactor)
 	precedingBytes := s.unmerged.size
 	for index, g := range s.gaps {
-		if precedingBytes >= maxReadAheadCount*replyBytes {
+		if precedingBytes >= factor*maxReadAheadCount*replyBytes {
 			break
 		} else if g.read == nil {
 			return index
