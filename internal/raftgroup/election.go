@@ -70,12 +70,21 @@ func (e *elector) advanceTimers() {
 
 func (e *elector) getHeartbeatTickCount() int {
 	switch {
-	case e.core.isRaftLeader && !e.core.isLeader && e.voteWait.backoff > 0:
+	case e.core.isRaftLeader && (!e.core.isLeader && e.voteWait.backoff > 0 || e.getBurstInterval() > 0):
 		return slowTickCount
 	case e.core.applied.Term == e.core.GetTerm() && e.loop.GetTime()-e.group.getApplyTime() > idleDelay && (!e.core.isRaftLeader || e.core.applied.hasQuorum(e.peers.isPeerActive)):
 		return 2
 	}
 	return 1
+}
+
+// getBurstInterval returns the round trip if all other voters are distant, or else zero. While a connection's
+// congestion window is full, its messages arrive in bursts that are one round trip apart.
+func (e *elector) getBurstInterval() time.Duration {
+	if roundTrip := e.getNearestRoundTrip(); roundTrip >= leaderTimeout-tickInterval {
+		return roundTrip
+	}
+	return 0
 }
 
 // discountPause excludes from the leader's silence the time in which this node did not run. The leader
@@ -99,7 +108,7 @@ func (e *elector) checkLeaderSilence() {
 		return
 	}
 	e.discountPause()
-	timeout := leaderTimeout + time.Duration(e.getHeartbeatTickCount()-1)*tickInterval
+	timeout := leaderTimeout + time.Duration(e.getHeartbeatTickCount()-1)*tickInterval + e.getBurstInterval()
 	if remaining := e.leaderContactTime + timeout - e.loop.GetTime(); remaining <= 0 {
 		e.forgetLeader()
 	} else if remaining < tickInterval && !e.silenceTimer.IsPending() {
@@ -133,13 +142,20 @@ func (e *elector) drawElectionDelay(startTime time.Duration) time.Duration {
 	return max(wait, campaignInterval+e.getVoteRoundTrip()) + time.Duration(e.loop.Random.Int64N(int64(campaignInterval)))
 }
 
-// getVoteRoundTrip returns the round trip to the nearest voter or, if longer, to the candidate that has this replica's vote.
-func (e *elector) getVoteRoundTrip() (nearest time.Duration) {
+// getNearestRoundTrip returns the round trip to the nearest voter that answers, or zero.
+func (e *elector) getNearestRoundTrip() (nearest time.Duration) {
+	isFound := false
 	for _, id := range e.core.applied.Voters {
-		if path := e.loop.GetPath(id.GetNode()); id != e.core.ID && !path.IsSilent() && (nearest == 0 || path.RoundTrip < nearest) {
-			nearest = path.RoundTrip
+		if path := e.loop.GetPath(id.GetNode()); id != e.core.ID && !path.IsSilent() && (!isFound || path.RoundTrip < nearest) {
+			nearest, isFound = path.RoundTrip, true
 		}
 	}
+	return nearest
+}
+
+// getVoteRoundTrip returns the round trip to the nearest voter or, if longer, to the candidate that has this replica's vote.
+func (e *elector) getVoteRoundTrip() time.Duration {
+	nearest := e.getNearestRoundTrip()
 	if candidate := domain.ReplicaID(e.core.hardState.GetVote()); e.core.applied.Term != e.core.GetTerm() {
 		nearest = max(nearest, min(e.loop.GetPath(candidate.GetNode()).RoundTrip, minDistantLatency))
 	}

@@ -1,0 +1,37 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+)
+
+// A TCP connection with a full congestion window delivers its messages once per round trip.
+func TestDistantVotersKeepTheirLeaderWhileMessagesArriveInBursts(t *testing.T) {
+	const roundTrip = 1200 * time.Millisecond
+	runOnTopology(t, func(c topology, task *eventloop.Task) {
+		voters, getDelay, hasBursts := listIDs(c.storageNodes), c.world.GetExtraDelay, false
+		defer func() { c.world.GetExtraDelay = getDelay }()
+		c.world.GetExtraDelay = func(from, to domain.NodeID, _ wire.Message) time.Duration {
+			switch {
+			case from == to || !slices.Contains(voters, from) || !slices.Contains(voters, to):
+				return 0
+			case hasBursts:
+				return roundTrip*3/2 - c.world.GetTime()%roundTrip
+			}
+			return roundTrip / 2
+		}
+		task.Sleep(time.Minute)
+		expected := countReactions(c.simulation)
+		hasBursts = true
+		task.Sleep(10 * time.Second)
+		assert.Equal(t, expected, countReactions(c.simulation))
+		assert.NotNil(t, c.findLeader(&c.getState().Shards[1]))
+	})
+}
