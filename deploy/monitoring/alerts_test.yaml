@@ -55,7 +55,7 @@ tests:
     input_series:
       - {series: 'up{job="kshard",instance="c1"}', values: 0x40}
       - {series: 'up{job="kshard",instance="c2"}', values: 0x40}
-      - {series: 'kshard_ready{job="kshard",instance="g1"}', values: 0x40}
+      - {series: 'kshard_ready{job="kshard",instance="g1"}', values: 0x40} # Gateways that start during the outage have no revision.
       - {series: 'kshard_ready{job="kshard",instance="g2"}', values: 0x40}
       - {series: 'kshard_sequencer_suspected_members{job="kshard",instance="g1"}', values: 2x40}
       - {series: 'kshard_requests_total{job="kshard",code="Unavailable",resource="pods"}', values: 0+60x40}

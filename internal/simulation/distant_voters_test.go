@@ -28,10 +28,12 @@ func TestDistantVotersKeepTheirLeaderWhileMessagesArriveInBursts(t *testing.T) {
 			return roundTrip / 2
 		}
 		task.Sleep(time.Minute)
-		expected := countReactions(c.simulation)
+		defer c.startWrites(task, c.gateways[:1], 0).timer.Stop()
+		task.Sleep(5 * time.Second)
+		shard := c.getState().FindShard(c.getState().Routing.FindRoute(keys[0]).Shard)
+		leader := c.findLeader(shard)
+		assert.NotNil(t, leader)
 		hasBursts = true
-		task.Sleep(10 * time.Second)
-		assert.Equal(t, expected, countReactions(c.simulation))
-		assert.NotNil(t, c.findLeader(&c.getState().Shards[1]))
+		assert.False(t, c.pollUntil(task, 20*time.Second, func() bool { return c.findLeader(shard) != leader }))
 	})
 }

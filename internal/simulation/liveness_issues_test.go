@@ -107,26 +107,3 @@ func TestTwoOfThreeNodesServeAfterAPowerLoss(t *testing.T) {
 	})
 	knownissue.ExpectFailure(t, violation, "healthy shard stalls")
 }
-
-// The gateway is near the limit for slowness, so its stalls are rare, and the fourth one can come at any time.
-func TestGatewayWithMarginalLinksToTheCoordinatorsSettles(t *testing.T) {
-	selected := newTopologyScenario()
-	selected.coordinatorCount, selected.tuning.Sequencer.MinRelayClientCount = 5, 1
-	var violation error
-	runOnScenario(t, 1, selected, func(c topology, task *eventloop.Task) {
-		marginal := c.gateways[0]
-		defer c.startWrites(task, c.gateways, 0).timer.Stop()
-		defer startReads(c.simulation, task, marginal).Stop()
-		defer delayLinks(c.simulation, c.coordinators[4], c.coordinators[:4], 1500*time.Millisecond)()
-		defer c.network.partitionMachines(c.coordinators[4:], c.storageNodes)()
-		defer delayLinks(c.simulation, marginal, c.coordinators[1:2], 474*time.Millisecond)()
-		defer c.network.blockLinks(c.gateways[:1], c.coordinators[3:4])()
-		defer delayLinks(c.simulation, marginal, c.coordinators[4:], 220*time.Millisecond)()
-		task.Sleep(settleTimeout)
-		expectedCount := c.result.Counts[countWithdrawals]
-		if c.pollUntil(task, settledDuration, func() bool { return c.result.Counts[countWithdrawals] > expectedCount }) {
-			violation = errors.New("a gateway withdraws after settleTimeout")
-		}
-	})
-	knownissue.ReportRace(t, violation, "withdraws after settleTimeout")
-}

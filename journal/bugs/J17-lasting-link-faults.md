@@ -1,6 +1,6 @@
 # J17: a stalled move and a late withdrawal under lasting link faults
 
-**Found by** the project's simulation. Both seeds were replayed on bf30579. **State:** the stall is fixed, and the late withdrawal is open.
+**Found by** the project's simulation. Both seeds were replayed on bf30579.
 
 ## A committed move stalls writes (seed 8001327)
 
@@ -15,7 +15,10 @@
 
 ## A gateway withdraws 48 s after the fault (seed 8001484)
 
-- **Cause, from its log:** the gateway had slow or cut links to three of five coordinators. It was withdrawn by the penalty for repeated stalls, which starts
-  with the fourth. If stalls are rare, that can be at any time. What stalled was not traced. No request exceeded the bound.
-- **Test:** `TestGatewayWithMarginalLinksToTheCoordinatorsSettles` has those links, and reports a late withdrawal as a known race. It has not shown one on this build.
-  A stall now counts only once (T9), which may be the reason.
+- **Cause:** the gateway had slow or cut links to three of five coordinators, and its nearest majority was 440 ms away. An allocation may take two such round trips before its wait counts.
+  But the cut link kept its last round trip of almost zero, and completed a majority in that calculation. Ordinary allocations of 0.8 s thus counted as stalls, and the fourth, at any time, withdrew the gateway.
+- **Fix:** silent members are left out of that round trip while the others are a majority.
+- **Wrong first:** the guess that T9's fix had removed it. `TestGatewayWithMarginalLinksToTheCoordinatorsSettles` has those links, but showed no withdrawal in 60 variants without the fix.
+  A replay of the seed with the wait of each stall in its log showed the cause.
+- **Cost:** such a gateway notices a stalled sequencer two round trips later.
+- **Test:** `TestSilentMemberDoesNotShortenTheExpectedAllocation` in `internal/net/health` fails without the fix.

@@ -7,7 +7,8 @@
 - **Trigger:** the coordinators and the first shard lack a majority, and one gateway is down too.
 - **Cause:** the other gateways see the same silence as in a partition whose far side works. There they must withdraw, or their clients would stall for good.
 - **Effect:** no request could be served anyway. The gateways return with the majorities, but gRPC's backoff can delay their clients.
-- **Not tried:** treating a refused connection as proof of a dead node. A firewall that rejects packets looks the same.
+- **Why no fix exists:** the case "two with a minority of the nodes" of `TestOnlyGatewaysThatAloneCannotServeWithdraw` is that partition. The same gateways reach the same nodes, and P8 demands
+  that they withdraw. A refused connection does not separate the two: a machine without power sends none, and a firewall that rejects packets does.
 - **Test:** `TestGatewaysStayReadyWhileMostNodesAreDown`
 
 ## A restarted coordinator waits
