@@ -14,6 +14,14 @@
 - A range delete waits for moves of its keys, and for other range deletes on its shards.
 - Each one raises the bounds of all keys, so the next read on every shard waits for a round.
 
+One run of each with etcdctl, on three nodes and two shards of one busy machine:
+
+| | v0.4.0 | With the fix |
+|---|---|---|
+| A range of 3 keys, including the start of etcdctl | 15 ms | 59 ms |
+| 400 such calls, 64 at a time | 421 a second, of which some failed | 23 a second |
+| 60,000 keys on two shards | 12.1 s | 6.2 s |
+
 ## Designs
 
 | Design | Verdict |

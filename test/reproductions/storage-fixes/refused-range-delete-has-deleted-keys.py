@@ -33,7 +33,7 @@ def check_deletion() -> bool:
     time.sleep(1)
     for _ in range(LIST_COUNT):
         start_etcdctl("get --prefix /registry/pods/z/")
-    error = deletion.communicate()[1].splitlines()[-1]
+    error = (deletion.communicate()[1] or "success").splitlines()[-1]
     output = start_etcdctl("get --prefix --limit 1 /registry/pods/a/").communicate()[0]
     deleted_count = KEY_COUNT - json.loads(output).get("count", 0)
     print(f"{deleted_count} of {KEY_COUNT} keys deleted; the answer was: {error}")
