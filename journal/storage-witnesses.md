@@ -34,11 +34,13 @@ With three nodes that have all roles, W and R are empty, so the start waits.
 
 - A restarted machine beside a dead coordinator tolerates one absent domain, besides the nodes that had been silent for a minute. It used to tolerate any minority.
   After a power loss that kills a coordinator and storage nodes of two zones, the other coordinators need `--accept-copied-disk`.
-- A leader sends one more query for each mark of a coordinator, in parallel with the others. Each coordinator probes each storage node every 10 s. Neither was timed.
-- Format 5 has one more record, and two more fields in a witness's reply.
+- A leader's first attestation for a coordinator, and the first after a change of its list, takes a round trip to that node. Each coordinator probes each storage node every 10 s. Neither was timed.
+- Format 5 has one more record, three more fields in a witness's reply, and one in each Raft message.
 - With fewer than three coordinators, no majority lacks the owner, so a list whose nodes the operator has removed is dropped without a handover.
 
-## Failure on the way
+## Failures on the way
 
 The list first followed the view only once a second. Seeds 5092 and 5128 of "power loss with a dead node" cut the power within 0.7 s after a second storage node had
 become available, and the coordinators waited for an operator. The list now follows each change of the view.
+
+A leader first asked the owner for its list at every mark. With a distant follower, that added a round trip to each commit. Raft messages now carry the list's version.

@@ -55,8 +55,8 @@ type attestationProgress struct {
 	attestedSequence uint64
 	witnesses        map[domain.NodeID]*witnessProgress
 	// storageLists is from the owner's latest reply, and valid for the marks through listedSequence.
-	storageLists   []storageWitnessList
-	listedSequence uint64
+	storageLists                 []storageWitnessList
+	listedSequence, listsVersion uint64
 }
 
 type witnessProgress struct {
@@ -88,7 +88,7 @@ func (a *attester) requestAttestation(owner domain.NodeID, mark DurableLSN, wait
 	}
 	witnesses := a.getDiskWitnesses(owner, progress)
 	nodes := witnesses.listNodes(owner)
-	if a.needsOwnerReply(witnesses, owner) {
+	if progress.listedSequence < mark.Sequence && a.needsOwnerReply(witnesses, owner) {
 		nodes = append(nodes, owner)
 	}
 	for _, node := range nodes {
@@ -97,12 +97,20 @@ func (a *attester) requestAttestation(owner domain.NodeID, mark DurableLSN, wait
 		}
 		a.sendMark(node, progress.witnesses[node], mark, key.needsRecoveries, func(reply *witnessReply) {
 			if len(reply.StorageLists) > 0 && reply.Mark.Sequence >= progress.listedSequence {
-				progress.storageLists, progress.listedSequence = reply.StorageLists, reply.Mark.Sequence
+				progress.storageLists, progress.listedSequence, progress.listsVersion = reply.StorageLists, reply.Mark.Sequence, reply.StorageListsVersion
 			}
 			a.countWitnesses(owner, progress, mark.Sequence)
 		})
 	}
 	a.countWitnesses(owner, progress, mark.Sequence) // The quorum may be empty, or may have changed.
+}
+
+// confirmStorageLists saves waiter a round trip to the sender of message, if its storage witnesses are unchanged.
+func (a *attester) confirmStorageLists(message *raftMessage, waiter attestationWaiter) {
+	progress := a.progress[attestationKey{message.From.GetNode(), message.Mark.Incarnation, waiter.needsRecoveries()}]
+	if progress != nil && progress.listsVersion != 0 && progress.listsVersion == message.StorageListsVersion {
+		progress.listedSequence = max(progress.listedSequence, message.Mark.Sequence)
+	}
 }
 
 // getDiskWitnesses returns the witnesses of the disk of owner.

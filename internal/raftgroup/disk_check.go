@@ -26,7 +26,7 @@ func (h *Host) startWitness() {
 	h.witness.registerHandlers(witnessEnvironment{
 		loop: h.loop, getWitnesses: h.options.GetWitnesses, view: &h.witnessView, storeValue: h.writer.addValue, awaitWrite: h.writer.addCallback,
 		isVerified: func() bool { return h.isVerified }, isStopping: h.isStopping,
-		lacksCatalogReplica: h.lacksCatalogReplica, getStorageLists: h.witnessSelector.getLists, mayLackRecoveries: h.mayLackRecoveries,
+		lacksCatalogReplica: h.lacksCatalogReplica, selector: &h.witnessSelector, mayLackRecoveries: h.mayLackRecoveries,
 		suspicion: &h.suspicion, listReplacedShards: h.reconciler.listReplacedShards, onRollback: h.reportDamage,
 	})
 	h.AddDiskListener(h.witness.fetchMarks)

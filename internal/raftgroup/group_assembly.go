@@ -13,7 +13,7 @@ func assembleGroup(h *Host, opened *database) *Group {
 	g.outbox = outbox{
 		loop: loop, core: core, peers: peers, voteGate: &g.voteGate, mark: &h.witness.own, quorumLatency: &g.latencies.reportedLatency, host: h,
 		offerSnapshot: g.sender.offerSnapshot, readEntryChecksum: g.forkDetector.readEntryChecksum, reportToObserver: g.reportToObserver,
-		shouldWithholdEntries: g.shouldWithholdEntries,
+		shouldWithholdEntries: g.shouldWithholdEntries, storageListsVersion: &h.witnessSelector.version,
 	}
 	g.voteGate = voteGate{
 		loop: loop, core: core, attester: &h.attester, diskMark: &h.witness.own,

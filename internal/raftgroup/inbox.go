@@ -124,6 +124,7 @@ func (g *Group) receiveRaftMessage(message *raftMessage) {
 		}
 	case raftpb.MsgAppResp:
 		sender.needsSnapshot = sender.needsSnapshot && message.Reject
+		g.host.attester.confirmStorageLists(message, &g.commitGate)
 		g.host.catchUpWindows.getWindow(message.From.GetNode()).recordResponse(message)
 		if g.isLeader && message.Index == g.lastIndex && g.appender.unwrittenCount > 0 {
 			g.host.writer.requestWrite() // See scheduleAppend.

@@ -52,6 +52,8 @@ type raftMessage struct {
 	LogChecksum uint32
 	// DataChecksum is the result of computeDataChecksum at the sender. It is zero before format version 5.
 	DataChecksum uint32
+	// StorageListsVersion is the sender's witnessSelector.version.
+	StorageListsVersion uint64
 	// deferral is not encoded.
 	deferral wire.Deferral
 }
@@ -79,6 +81,7 @@ func (m *raftMessage) Code(c *codec.Codec) {
 		codec.CodeInt(c, &m.Usage.TotalBytes)
 		codec.CodeInt(c, &m.Usage.FreeBytes)
 		codec.CodeInt(c, &m.DataChecksum)
+		codec.CodeInt(c, &m.StorageListsVersion)
 	}
 }
 

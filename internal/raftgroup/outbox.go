@@ -27,7 +27,9 @@ type outbox struct {
 	// mark is the disk's, and quorumLatency the latencyComparer's. Both are only read.
 	mark          *DurableLSN
 	quorumLatency *time.Duration
-	host          interface {
+	// storageListsVersion is witnessSelector.version, and only read.
+	storageListsVersion *uint64
+	host                interface {
 		isDiskVerified() bool
 		GetDiskUsage() diskspace.Usage
 	}
@@ -66,7 +68,7 @@ func (o *outbox) transmitRaftMessage(message *raftpb.Message) {
 		return // To raft, the message is lost.
 	}
 	encoded := newRaftMessage(o.newPeerHeader(to, message.GetTerm()), message)
-	encoded.SenderCommit = o.core.hardState.GetCommit()
+	encoded.SenderCommit, encoded.StorageListsVersion = o.core.hardState.GetCommit(), *o.storageListsVersion
 	if usage := o.host.GetDiskUsage(); usage.IsNearFull() {
 		encoded.IsNearFull, encoded.Usage = true, usage
 	}

@@ -60,7 +60,7 @@ type witnessEnvironment struct {
 	suspicion           *suspicion
 	mayLackRecoveries   func() bool
 	listReplacedShards  func() []domain.ShardID
-	getStorageLists     func() []storageWitnessList
+	selector            *witnessSelector
 	onRollback          func(error)
 }
 
@@ -112,7 +112,7 @@ func (w *witness) handleQuery(caller eventloop.Caller, query *witnessQuery) {
 	if query.Disk == w.own.Disk {
 		// Another incarnation may lack a list that was current for query.Mark.
 		if query.Mark.Incarnation == w.own.Incarnation {
-			w.loop.Reply(caller, &witnessReply{Mark: w.own, StorageLists: w.getStorageLists()})
+			w.loop.Reply(caller, &witnessReply{Mark: w.own, StorageLists: w.selector.getLists(), StorageListsVersion: w.selector.version})
 		}
 		return
 	}

@@ -46,7 +46,8 @@ type witnessReply struct {
 	MayLackRecoveries bool
 	Coordinators      coordinatorList
 	// StorageLists is set only by the owner of the disk; see storageWitnessRecord.
-	StorageLists []storageWitnessList
+	StorageLists        []storageWitnessList
+	StorageListsVersion uint64
 }
 
 // Code implements codec.Coder.
@@ -62,6 +63,7 @@ func (m *witnessReply) Code(c *codec.Codec) {
 		codec.CodeList(c, &m.ReplacedShards, func(shard *domain.ShardID, c *codec.Codec) { codec.CodeInt(c, shard) })
 		m.Coordinators.Code(c)
 		codec.CodeList(c, &m.StorageLists, (*storageWitnessList).Code)
+		codec.CodeInt(c, &m.StorageListsVersion)
 		c.CodeBool(&m.MayLackRecoveries)
 	}
 }

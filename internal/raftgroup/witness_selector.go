@@ -39,6 +39,8 @@ func (m *storageWitnessRecord) Code(c *codec.Codec) {
 type witnessSelector struct {
 	host   *Host
 	record storageWitnessRecord
+	// version identifies record within the incarnation. It is zero without a record.
+	version uint64
 	// handoverMark covers the write of record. It is zero unless isAttesting is true and that write is durable.
 	isAttesting  bool
 	handoverMark DurableLSN
@@ -154,6 +156,7 @@ func (s *witnessSelector) setRecord(record storageWitnessRecord) {
 	if len(record.Lists) == 0 {
 		return
 	}
+	s.version++
 	for _, node := range record.Lists[0].listNodes() {
 		if _, found := s.silencesByNode[node]; !found {
 			s.silencesByNode[node] = 0

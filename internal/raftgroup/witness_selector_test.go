@@ -82,3 +82,15 @@ func TestReturnedStorageNodesBecomeWitnessesAgain(t *testing.T) {
 	c.restartNodes(c.nodes[1:]...)
 	require.True(t, c.electsLeader(c.nodes[1:]))
 }
+
+func TestLeaderAsksForUnchangedStorageWitnessesOnlyOnce(t *testing.T) {
+	c, _ := startCoordinators(t, &Witnesses{StorageNodes: []domain.NodeID{4, 5, 6}}, 4, 5, 6)
+	leader, followers := c.waitForLeader(c.nodes)
+	followers[1].Crash()
+	c.commitEntry(leader, []byte("first"))
+	c.Filter = func(_, to domain.NodeID, message wire.Message) bool {
+		query, isQuery := message.(*witnessQuery)
+		return !isQuery || to != followers[0].id || query.Disk != followers[0].host.GetDisk()
+	}
+	c.commitEntry(leader, []byte("second"))
+}
