@@ -19,6 +19,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/raftgroup"
 	"github.com/rovana-cloud/kshard/internal/server/config"
 	"github.com/rovana-cloud/kshard/internal/server/process"
+	"github.com/rovana-cloud/kshard/internal/tools/floorlog"
 	"github.com/rovana-cloud/kshard/internal/tools/recovery"
 	"github.com/rovana-cloud/kshard/internal/tools/transfer"
 )
@@ -101,7 +102,8 @@ func newCatalogPlanCommand() *cobra.Command {
 	minRevision := command.Flags().Int64("min-revision", 0, "also continue above this revision")
 	markRequired(command, "cluster-file", "output")
 	command.RunE = func(command *cobra.Command, paths []string) error {
-		plan, err := buildCatalogPlan(*clusterFile, paths, domain.Revision(*minRevision))
+		now := time.Now()
+		plan, err := buildCatalogPlan(command, *clusterFile, paths, domain.Revision(*minRevision), now)
 		if err != nil {
 			return err
 		}
@@ -116,6 +118,12 @@ func newCatalogPlanCommand() *cobra.Command {
 		}
 		if err := writeCatalogPlan(*outputPath, plan); err != nil {
 			return err
+		}
+		state := &plan.State
+		if err := floorlog.AppendRecord(floorlog.Record{
+			ClusterIDs: append([]uint64{state.ClusterID}, state.FormerClusterIDs...), Floor: state.Sequencer.Base, Time: now, FormatVersion: state.FormatVersion,
+		}); err != nil {
+			command.PrintErrf("warning: %v\n", err)
 		}
 		fmt.Fprintf(command.OutOrStdout(), "done: apply %q on each of the %d inspected nodes\n", *outputPath, len(paths))
 		return nil
@@ -138,7 +146,7 @@ func writeCatalogPlan(path string, plan *recovery.Plan) error {
 	return atomicfile.WriteStream(path, checkAbsence, func(output io.Writer) error { return json.NewEncoder(output).Encode(plan) })
 }
 
-func buildCatalogPlan(clusterFile string, reportPaths []string, minRevision domain.Revision) (*recovery.Plan, error) {
+func buildCatalogPlan(command *cobra.Command, clusterFile string, reportPaths []string, minRevision domain.Revision, now time.Time) (*recovery.Plan, error) {
 	file, err := config.Load(clusterFile)
 	if err != nil {
 		return nil, err
@@ -151,10 +159,17 @@ func buildCatalogPlan(clusterFile string, reportPaths []string, minRevision doma
 	}
 	slices.SortStableFunc(reports, func(a, b recovery.Report) int { return cmp.Compare(a.Node, b.Node) })
 	options := recovery.Options{
-		KeyPrefix: file.Settings.KeyPrefix, Settings: file.GetInitialSettings(), ClusterID: rand.Uint64()>>11 | 1, Time: time.Now(), MinRevision: minRevision,
+		KeyPrefix: file.Settings.KeyPrefix, Settings: file.GetInitialSettings(), ClusterID: rand.Uint64()>>11 | 1, Time: now, MinRevision: minRevision,
 	}
 	for _, configured := range file.Nodes {
 		options.Nodes = append(options.Nodes, configured.GetRecord())
+	}
+	var clusterIDs []uint64
+	for _, report := range reports {
+		clusterIDs = append(clusterIDs, report.ClusterID, report.PlannedClusterID)
+	}
+	if options.MinFloor, err = floorlog.ReadFloor(clusterIDs, now); err != nil {
+		command.PrintErrf("warning: %v\n", err)
 	}
 	return recovery.BuildPlan(reports, options)
 }

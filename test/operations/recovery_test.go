@@ -309,6 +309,13 @@ func TestRecoverCatalog(t *testing.T) {
 	d.killNodes(1, 2, 3, 4, 5, 6, recoveryGateway)
 	require.NoError(t, os.Rename(d.getPath("data-2"), d.getPath("lost-disk")))
 	d.wipeNodes(2, 3)
+	oldArguments := d.inspectDisks(d.getPath("old-disks.plan"))
+	for index, argument := range oldArguments {
+		if filepath.Ext(argument) == ".report" {
+			oldArguments[index] += ".old"
+			require.NoError(t, os.Rename(argument, oldArguments[index]))
+		}
+	}
 	d.recoverCatalog("from-a-coordinator", "placement rules are those of node 1")
 
 	d.killNodes(2)
@@ -317,7 +324,17 @@ func TestRecoverCatalog(t *testing.T) {
 	require.ErrorContains(t, d.runFailingNode(t, 2, d.listNodeTLSFlags(2)...), "belongs to another cluster")
 	d.requireObjects()
 
-	d.killNodes(4, 5, 6, recoveryGateway)
+	d.killNodes(1, 3, 4, 5, 6, recoveryGateway)
+	require.ErrorContains(t, d.runFailingNode(t, 2, d.listNodeTLSFlags(2)...), "belongs to another cluster", "while no recovered node runs")
 	d.wipeNodes(1, 2, 3)
 	d.recoverCatalog("from-storage-nodes", "no coordinator has the catalog")
+
+	// The first reports have missed both recoveries.
+	response, err := d.client.Get(harness.NewContext(t), keptPrefix)
+	require.NoError(t, err)
+	_, text, _ := strings.Cut(d.requireFailure("nothing has changed", oldArguments...), "Revisions continue above ")
+	var floor int64
+	_, err = fmt.Sscanf(text, "%d", &floor)
+	require.NoError(t, err)
+	require.Greater(t, floor, response.Header.Revision)
 }

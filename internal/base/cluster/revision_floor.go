@@ -37,6 +37,14 @@ func ComputeRevisionFloor(lastKnown domain.Revision, now time.Time) domain.Revis
 	return clockTerm + (shortfall+RevisionJump-1)/RevisionJump*RevisionJump
 }
 
+// ExtrapolateRevision returns a revision above those of a cluster that has continued at floor since startTime.
+func ExtrapolateRevision(floor domain.Revision, startTime, now time.Time) domain.Revision {
+	if !now.After(startTime) {
+		return floor + RevisionJump
+	}
+	return floor + domain.Revision(now.Sub(startTime).Microseconds()*revisionsPerMicrosecond)
+}
+
 // CheckMinRevision leaves a cluster that starts at the operator's minRevision the range for later restores.
 func CheckMinRevision(minRevision domain.Revision) error {
 	if limit := MaxRevision / 4; minRevision > limit {

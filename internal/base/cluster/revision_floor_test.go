@@ -54,7 +54,7 @@ func TestRevisionOfAnotherRestoreCountsAsReplaced(t *testing.T) {
 	require.False(t, state.IsReplacedRevision(keyspace.Span{}, 2*RevisionJump+100*CeilingStep), "the state has missed 100 restarts")
 }
 
-// Without --min-revision, nothing tells the second of two restores or recoveries how many jumps the first has made.
+// Without --min-revision or a common machine, nothing tells the second of two restores or recoveries how many jumps the first has made.
 func TestKnownIssueOldDataContinuesBelowALaterRestore(t *testing.T) {
 	expectLowerFloor := func(first, second domain.Revision) {
 		var violation error

@@ -19,6 +19,9 @@ const maxReferenceStorageCount = 6
 // ErrForeignCluster halts a node that belongs to another cluster than the nodes of its cluster file.
 var ErrForeignCluster = errors.New("this node belongs to another cluster")
 
+// ErrReplacedCluster is the ErrForeignCluster of a node that has met a later recovery of its own cluster.
+var ErrReplacedCluster = fmt.Errorf("%w: a recovery of the catalog has replaced its cluster", ErrForeignCluster)
+
 // clusterCheck compares a starting node's cluster with that of the other nodes. It lets a node without a
 // cluster join one, and halts a node of another cluster. Without enough answers it keeps asking.
 //
@@ -64,8 +67,8 @@ func startClusterCheck(loop *eventloop.Loop, view *cluster.View, options Options
 // haltIfReplaced needs no majority: the nodes that a recovery has given up may be one, and must not serve beside it.
 func (k *clusterCheck) haltIfReplaced(peer domain.NodeID, clusterID uint64) {
 	if ownID := k.loop.GetClusterID(); cluster.IsReplacedCluster(ownID, clusterID) {
-		k.loop.Halt(fmt.Errorf("%w: a recovery of the catalog has replaced its cluster %x by %x, to which node %d belongs; its files are kept; "+
-			"start it with an empty data directory, unless it has only missed `kshard recover catalog apply`", ErrForeignCluster, ownID, clusterID, peer))
+		k.loop.Halt(fmt.Errorf("%w %x by %x, to which node %d belongs; its files are kept; "+
+			"start it with an empty data directory, unless it has only missed `kshard recover catalog apply`", ErrReplacedCluster, ownID, clusterID, peer))
 	}
 }
 

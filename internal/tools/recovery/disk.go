@@ -238,6 +238,9 @@ func ApplyPlan(disk Disk, plan *Plan) error {
 		}
 		store.SetValue(appliedPlanKey, encodeJSON(appliedPlan{PreviousClusterID: previousID, Sequence: sequence, Revision: plan.State.Sequencer.Base, Rollbacks: plan.Rollbacks}))
 		catalog.SetClusterID(store, plan.State.ClusterID, plan.State.FormatVersion)
+		if err := disk.removeMarker(); err != nil {
+			return err
+		}
 		return store.Commit()
 	})
 }

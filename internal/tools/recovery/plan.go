@@ -37,6 +37,8 @@ type Options struct {
 	Time      time.Time
 	// MinRevision is a revision that clients have seen.
 	MinRevision domain.Revision
+	// MinFloor is above the revisions of the known restores and recoveries that the reports may have missed.
+	MinFloor domain.Revision
 }
 
 // Plan is the first catalog of a recovered cluster.
@@ -125,6 +127,7 @@ func BuildPlan(reports []Report, options Options) (*Plan, error) {
 		p.addKeyLoss("LOST: all keys in %v, which no report has. They are refused until you run `kshard recover shard %d` with --backup or --empty.",
 			unowned, p.State.LastShardID-1)
 	}
+	p.addAction("By confirming, you state that no node will run on a disk outside this plan. A majority of those could serve the former cluster.")
 	p.removeInvalidRules()
 	p.decideDeletions(groups)
 	slices.SortFunc(p.State.Shards, func(a, b cluster.Shard) int { return cmp.Compare(a.ID, b.ID) })
@@ -251,7 +254,7 @@ func (p *planner) initializeState(reports []Report) {
 			}
 		}
 	}
-	base := cluster.ComputeRevisionFloor(max(revision, p.options.MinRevision), p.options.Time)
+	base := max(cluster.ComputeRevisionFloor(max(revision, p.options.MinRevision), p.options.Time), p.options.MinFloor)
 	s.Version, s.HistoryFloor, s.CompactRevision = s.Version+versionJump, base, base
 	s.Sequencer = cluster.Sequencer{Epoch: 1, Base: base, Ceiling: base + s.GetCeilingStep(), HasBounds: true}
 	s.ChecksumRevision = cmp.Or(previous.ChecksumRevision, base+1)
@@ -334,12 +337,14 @@ func (p *planner) foundShard(id domain.ShardID, nodes []domain.NodeID, spans []k
 // disk has seen its end.
 func (p *planner) keepUnfinishedIngest(groups []*group) {
 	id := p.State.IngestID
-	hasOtherData := slices.ContainsFunc(groups, func(g *group) bool {
-		return len(g.best.OwnedSpans) > 0 && g.best.IngestID != id && g.best.LastMove != 0
-	})
-	isIngesting := func(g *group) bool {
-		return g.best.IngestID == id && g.best.IsIngesting && (g.hasMajority() || !hasOtherData)
+	// The repetition of an interrupted ingest may have reached only the catalog.
+	isInIngest := func(g *group) bool {
+		return g.best.IsIngesting && (g.best.IngestID == id || p.previous.IsIngesting && p.previous.IngestID == id)
 	}
+	hasOtherData := slices.ContainsFunc(groups, func(g *group) bool {
+		return len(g.best.OwnedSpans) > 0 && g.best.IngestID != id && !isInIngest(g) && g.best.LastMove != 0
+	})
+	isIngesting := func(g *group) bool { return isInIngest(g) && (g.hasMajority() || !hasOtherData) }
 	hasFinished := func(g *group) bool { return g.best.IngestID == id && !g.best.IsIngesting }
 	if slices.ContainsFunc(groups, isIngesting) && !slices.ContainsFunc(groups, hasFinished) && (p.previous.IngestID < id || p.previous.IsIngesting) {
 		p.State.IsIngesting = true

@@ -197,6 +197,14 @@ func TestUnfinishedIngestWithoutAMajorityStaysClosedToClients(t *testing.T) {
 	require.True(t, plan.State.IsIngesting)
 }
 
+func TestRepeatedIngestThatNoShardHasSeenStaysClosedToClients(t *testing.T) {
+	reports, options := buildInput(replica.Summary{OwnedSpans: allSpans, LastMove: 1, IngestID: 4, IsIngesting: true})
+	reports[0].Catalog = &cluster.State{Version: 9, Settings: options.Settings, IngestID: 5, IsIngesting: true}
+	plan, err := BuildPlan(reports, options)
+	require.NoError(t, err)
+	require.True(t, plan.State.IsIngesting)
+}
+
 func TestRolledBackDiskWithTheLongestLogIsTheSource(t *testing.T) {
 	reports, options := buildInput(replica.Summary{OwnedSpans: allSpans})
 	log := &reports[1].Replicas[0].Log

@@ -11,6 +11,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/gateway/ingest"
+	"github.com/rovana-cloud/kshard/internal/tools/floorlog"
 )
 
 // Restore loads file into the empty cluster, which then continues above minRevision and above
@@ -20,7 +21,12 @@ func (c *Cluster) Restore(ctx context.Context, file *File, minRevision domain.Re
 	if err := cluster.CheckMinRevision(minRevision); err != nil {
 		return result, err
 	}
-	floor := max(cluster.ComputeRevisionFloor(minRevision, now), cluster.ComputeRestoreFloor(file.Manifest.Ceiling, file.Manifest.StartTime, now))
+	clusterIDs := []uint64{file.Manifest.ClusterID, c.GetID()}
+	floor, err := floorlog.ReadFloor(clusterIDs, now)
+	if err != nil {
+		reporter.ReportMessage("warning: %v", err)
+	}
+	floor = max(floor, cluster.ComputeRevisionFloor(minRevision, now), cluster.ComputeRestoreFloor(file.Manifest.Ceiling, file.Manifest.StartTime, now))
 	if floor > cluster.MaxRevision/2 || file.Manifest.Ceiling > cluster.MaxRevision/2 {
 		return result, fmt.Errorf("the cluster would continue at revision %d, above the limit %d; check --min-revision and this machine's clock", floor, cluster.MaxRevision/2)
 	}
@@ -37,6 +43,9 @@ func (c *Cluster) Restore(ctx context.Context, file *File, minRevision domain.Re
 		err = c.verifyStoredVersions(ctx, id, floor, &expected)
 	}
 	if err == nil {
+		if err := floorlog.AppendRecord(floorlog.Record{ClusterIDs: clusterIDs, Floor: floor, Time: now, FormatVersion: c.state.GetFormatVersion()}); err != nil {
+			reporter.ReportMessage("warning: %v", err)
+		}
 		_, err = c.callGateway(ctx, ingest.Request{Operation: ingest.Finish, ID: id, Revision: floor, HistoryFloor: -1})
 	}
 	return result, explainInterruption(err)
