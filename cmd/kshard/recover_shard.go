@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/rovana-cloud/kshard/internal/base/admin"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/tools/transfer"
@@ -163,7 +165,8 @@ func (r *shardRecovery) waitForGateways(command *cobra.Command, plan *admin.Shar
 	}
 	*plan = current
 	if len(plan.UninformedGateways) > 0 {
-		fmt.Fprintf(command.OutOrStdout(), "warning: the gateways on nodes %s are unreachable. Make sure that they are stopped, or they may still acknowledge a lost write.\n",
+		time.Sleep(cluster.MaxUncheckedWriteAge)
+		fmt.Fprintf(command.OutOrStdout(), "warning: the gateways on nodes %s are unreachable. Make sure that they are stopped: one whose machine is suspended may still acknowledge a lost write.\n",
 			joinValues(plan.UninformedGateways))
 	}
 	return err

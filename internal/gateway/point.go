@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"time"
 
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
@@ -35,7 +37,9 @@ type pointCall struct {
 	onReadReply  func(*wire.ReadReply)
 	onWriteReply func(*wire.WriteReply)
 
-	key         string
+	key string
+	// startTime is set only for a write.
+	startTime   time.Duration
 	finishRead  func(*wire.ReadReply, error)
 	finishWrite func(*wire.WriteReply, error)
 }
@@ -60,8 +64,25 @@ func (c *pointCall) handleReadReply(reply *wire.ReadReply) {
 }
 
 func (c *pointCall) handleWriteReply(reply *wire.WriteReply) {
-	c.finishWrite(reply, convertStatus(reply.Status, c.key))
+	if reply.Status == wire.StatusOK && c.gateway.loop.GetTime()-c.startTime >= cluster.MaxUncheckedWriteAge {
+		c.gateway.checkLateReply(c.key, reply, c.finishWrite)
+	} else {
+		c.finishWrite(reply, convertStatus(reply.Status, c.key))
+	}
 	c.release()
+}
+
+// checkLateReply passes on reply unless a recovery that the view lacks may have lost its write. The sequencer
+// answers only once the view has all recoveries.
+func (g *Gateway) checkLateReply(key string, reply *wire.WriteReply, done func(*wire.WriteReply, error)) {
+	span := keyspace.NewKeySpan(key)
+	knownRevision := g.getState().GetRecoveryRevision(span)
+	g.fetchRevision(keyspace.Span{}, func(_ freshRevision, err error) {
+		if err != nil || g.getState().GetRecoveryRevision(span) != knownRevision {
+			err = convertStatus(wire.StatusUnavailable, key)
+		}
+		done(reply, err)
+	})
 }
 
 // Read is a linearizable read of key. The reply is valid only if the error is nil, and until done returns. To
@@ -109,7 +130,7 @@ func (g *Gateway) Write(write wire.Write, done func(*wire.WriteReply, error)) {
 		done(nil, errFilling)
 	default:
 		c := g.newPointCall(key)
-		c.finishWrite = done
+		c.finishWrite, c.startTime = done, g.loop.GetTime()
 		g.dependencies.Shards.Write(write, c.onWriteReply)
 	}
 }

@@ -2,10 +2,15 @@ package cluster
 
 import (
 	"slices"
+	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 )
+
+// MaxUncheckedWriteAge is the age above which a gateway checks for a recovery before it answers a write. A lost write
+// began before its recovery, so from this long afterward not even a gateway with a stale view acknowledges it.
+const MaxUncheckedWriteAge = 2 * time.Second
 
 // Recovery records that the operator has replaced a shard without a majority by a new one.
 //
