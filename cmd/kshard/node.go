@@ -15,7 +15,6 @@ import (
 	"github.com/rovana-cloud/kshard/internal/gateway/frontend"
 	"github.com/rovana-cloud/kshard/internal/server/config"
 	"github.com/rovana-cloud/kshard/internal/server/process"
-	"github.com/rovana-cloud/kshard/internal/tools/recovery"
 )
 
 func init() { addCommand(newNodeCommand) }
@@ -54,7 +53,7 @@ without a restart. On SIGTERM the node drains its clients and transfers its lead
 				return err
 			}
 			options.Command, options.Version = os.Args, getVersion()
-			return recovery.RunUnlessReplaced(options.Directory, func() error { return process.Run(command.Context(), options) })
+			return process.RunUnlessReplaced(options.Directory, func() error { return process.Run(command.Context(), options) })
 		},
 	}
 	flags := command.Flags()

@@ -16,6 +16,10 @@ import (
 // tells a replica of a replaced shard from a current one.
 const recoveriesKey = "replication/recoveries"
 
+// ReplacedMarkerPath is a file in Options.Directory that keeps a node from starting once it has met the cluster that has
+// replaced its own. Otherwise a majority of such nodes would serve as soon as they restart while that cluster is unreachable.
+const ReplacedMarkerPath = storeName + "/REPLACED"
+
 // DetachedMachine is a state machine without a group. It runs in the background only.
 type DetachedMachine interface {
 	Applier

@@ -73,6 +73,20 @@ func TestRecoverySurvivesAPowerLossAtEveryStep(t *testing.T) {
 	}
 }
 
+func TestReplacedReplicaStaysUntilTheSuccessorHasData(t *testing.T) {
+	c := startCluster(t, 1, Options{OpenDetachedMachine: func(domain.ShardID, *engine.DB, []byte) (DetachedMachine, error) { return testMachine{}, nil }})
+	node, _ := c.waitForLeader(c.nodes)
+	c.commitEntry(node, []byte("not in the source"))
+	lostNode := node.id + 1
+	state := &cluster.State{
+		Version: 1, Recoveries: []cluster.Recovery{{Shard: testShard, Successor: successorShard, Source: domain.NewReplicaID(2, lostNode), SourceTerm: 9, SourceIndex: 2}},
+		Shards: []cluster.Shard{{ID: successorShard, Replicas: []cluster.Replica{{ID: domain.NewReplicaID(3, lostNode)}}}},
+	}
+	node.Run(func() { node.host.Reconcile(state) })
+	c.RunFor(5 * deletionQueryTimeout)
+	require.NotNil(t, node.host.manifest.findReplica(testShard))
+}
+
 func TestDamagedReplicaOfAReplacedShardKeepsItsLog(t *testing.T) {
 	c, node, _ := startFilledCluster(t, 1, Options{
 		ScrubInterval: noScrub, OpenDetachedMachine: func(domain.ShardID, *engine.DB, []byte) (DetachedMachine, error) { return testMachine{}, nil },

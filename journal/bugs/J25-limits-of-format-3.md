@@ -20,4 +20,6 @@
 ## `recover shard --backup` waits for the activation (open)
 
 - **Cause:** a shard of format 3 cannot seal a fill, so a late write could create a deleted key again. The gateway refuses the fill instead.
+- **Not built:** v0.3.0 refuses a late write only for its term, or for a routing version that a move has raised. A seal could thus be a move of the whole shard and back, which needs the space of a copy,
+  or an election, which a single replica cannot hold. Accepting the operator's word that all gateways were restarted would replace a check of the state machine.
 - **Test:** `TestFillFinishesInFormatVersion3` (simulation) is the expected failure.

@@ -11,8 +11,15 @@ resumed and acknowledged the first update too.
 also list the replaced shards, and their leaders then release no acknowledgement. The successor serves only after a majority of the coordinators has the recovery in its
 view, and that majority meets every write quorum. A commit by all members includes the survivor, whose whole log the successor has. There is no further cost.
 
-**What remains.** A write that was committed before the recovery is lost with it, and its reply can be delayed for any time, for example in a paused gateway. No
-check can prevent that, since the pause may follow the check. With `--empty` or `--backup`, all replicas may return and finish a write in flight without a witness.
-A client cannot tell that from the delayed reply, so a round to the coordinators for every write would remove no outcome. The command's warning about unreachable gateways therefore stays.
+**A paused gateway.** A write that was committed before the recovery is lost with it, and a gateway that resumed later passed on its reply. So did one whose replicas all
+returned after `--empty` or `--backup`. This was first judged unfixable, because a pause may follow any check. But a pause almost always hits a write while it waits for its shard.
+A gateway now reads the sequencer before it answers a write that is 2 s old. That succeeds only once its view has all recoveries, and it answers `Unavailable` if a new one covers the key.
+Every lost write began before the recovery, and the command waits 2 s if a gateway is unreachable.
 
-**Test.** `TestMajorityOfAReplacedShardCommitsNothing`. `TestPausedGatewayAcknowledgesNoWriteThatARecoveryHasLost` (simulation) is the expected failure for the delayed reply.
+**Cost.** A write of 2 s or more takes one more round to the coordinators. Without their majority it ends as `Unavailable` although it was committed.
+
+**What remains.** The reply can be delayed after the check: in the gateway's send queue, the network or the client. A suspended machine may also stop the clock that
+measures the age. No protocol prevents the first: the reply has left before the recovery begins, the recovery cannot recall it, and no surviving disk has the write. A client cannot tell
+the second from the first, so a check of every write would cost a round and remove no outcome. In both, the plan has named the write's keys as `MAY BE LOST`.
+
+**Test.** `TestMajorityOfAReplacedShardCommitsNothing`, `TestPausedGatewayAcknowledgesNoWriteThatARecoveryHasLost` (simulation).

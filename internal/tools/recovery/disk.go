@@ -16,6 +16,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -238,7 +239,7 @@ func ApplyPlan(disk Disk, plan *Plan) error {
 		}
 		store.SetValue(appliedPlanKey, encodeJSON(appliedPlan{PreviousClusterID: previousID, Sequence: sequence, Revision: plan.State.Sequencer.Base, Rollbacks: plan.Rollbacks}))
 		catalog.SetClusterID(store, plan.State.ClusterID, plan.State.FormatVersion)
-		if err := disk.removeMarker(); err != nil {
+		if err := disk.FS.Remove(disk.FS.PathJoin(disk.Directory, raftgroup.ReplacedMarkerPath)); err != nil && !errors.Is(err, os.ErrNotExist) {
 			return err
 		}
 		return store.Commit()

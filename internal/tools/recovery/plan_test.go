@@ -15,6 +15,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/replica"
+	"github.com/rovana-cloud/kshard/internal/simulation/world"
 )
 
 var lowerSpans, upperSpans, allSpans = []keyspace.Span{{End: "m"}}, []keyspace.Span{{Start: "m"}}, []keyspace.Span{{}}
@@ -307,6 +308,25 @@ func TestRepeatedPlanStillKnowsOfARollback(t *testing.T) {
 		require.NoError(t, ApplyPlan(disk, plan))
 		reports[1].Replicas[0].Log.LastIndex++ // A corrected report makes the disk unnecessary.
 	}
+}
+
+func TestBootRecordShowsTheAgeOfAnInspectedDisk(t *testing.T) {
+	reports, options := buildInput(replica.Summary{OwnedSpans: allSpans})
+	disk := Disk{Node: 1, FS: vfs.NewMem(), Directory: "data", Random: rand.New(rand.NewPCG(1, 1)), BootRecord: &world.BootRecord{}}
+	require.NoError(t, disk.FS.MkdirAll(disk.Directory, 0o700))
+	inspectDisk := func() Report {
+		report, err := InspectDisk(disk)
+		require.NoError(t, err)
+		return report
+	}
+	reports[0] = inspectDisk()
+	plan, err := BuildPlan(reports, options)
+	require.NoError(t, err)
+	require.NoError(t, ApplyPlan(disk, plan))
+	unverified := inspectDisk().Replicas[0]
+	require.False(t, unverified.IsSuspect || unverified.IsCurrent)
+	require.NoError(t, disk.BootRecord.WriteSequence(reports[0].Disk, reports[0].Sequence+1))
+	require.True(t, inspectDisk().Replicas[0].IsSuspect)
 }
 
 func TestClusterIDOfAPlanShowsTheRecovery(t *testing.T) {
