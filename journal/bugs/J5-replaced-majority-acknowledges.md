@@ -23,3 +23,4 @@ measures the age. No protocol prevents the first: the reply has left before the 
 the second from the first, so a check of every write would cost a round and remove no outcome. In both, the plan has named the write's keys as `MAY BE LOST`.
 
 **Test.** `TestMajorityOfAReplacedShardCommitsNothing`, `TestPausedGatewayAcknowledgesNoWriteThatARecoveryHasLost` (simulation).
+`TestDelayedReplyAcknowledgesNoWriteThatARecoveryHasLost` is the expected failure for a delay in the network.
