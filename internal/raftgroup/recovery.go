@@ -76,7 +76,7 @@ func (c *reconciler) followRecoveries(task *eventloop.Task, state *cluster.State
 		c.databases.waitForRetiredDatabases(task, listed.ID)
 		record := *c.manifest.findReplica(listed.Shard)
 		c.manifest.CatalogVersion = state.Version
-		isSource := record.ID == recovery.Source || c.canReplaceSource(recovery, record.ID)
+		isSource := record.ID == recovery.Source && !c.mayOutvoteFounder(state, recovery) || c.canReplaceSource(recovery, record.ID)
 		index := slices.IndexFunc(assigned, func(s replicaSpecification) bool { return isSource && s.source == recovery.Source })
 		if index < 0 {
 			result := c.compareWithSuccessor(task, state, recovery, record.ID)
@@ -97,6 +97,16 @@ func (c *reconciler) followRecoveries(task *eventloop.Task, state *cluster.State
 		}
 	}
 	return nil
+}
+
+// mayOutvoteFounder reports whether the source has received entries since its selection, while another replica may found the
+// successor with the selected log. A later term of the replaced shard would win against the successor's own writes.
+func (c *reconciler) mayOutvoteFounder(state *cluster.State, recovery *cluster.Recovery) bool {
+	selected, successor := wire.ReplicaLog{LastTerm: recovery.SourceTerm, LastIndex: recovery.SourceIndex}, state.FindShard(recovery.Successor)
+	return successor != nil && selected.LastIndex > 0 && wire.CompareLogs(c.host.describeLog(recovery.Source, nil), selected) > 0 &&
+		slices.ContainsFunc(successor.Founders, func(id domain.ReplicaID) bool {
+			return id.GetNode() != c.loop.ID && slices.Contains(recovery.Nodes, id.GetNode())
+		})
 }
 
 // canReplaceSource reports whether the replaced replica id has the source's log, and the node has no empty successor.

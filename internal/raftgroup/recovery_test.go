@@ -87,6 +87,28 @@ func TestReplacedReplicaStaysUntilTheSuccessorHasData(t *testing.T) {
 	require.NotNil(t, node.host.manifest.findReplica(testShard))
 }
 
+func TestSourceWithLaterEntriesFoundsTheSuccessorOnlyAlone(t *testing.T) {
+	for _, hasOtherHolder := range []bool{false, true} {
+		c := startCluster(t, 1, Options{OpenDetachedMachine: func(domain.ShardID, *engine.DB, []byte) (DetachedMachine, error) { return testMachine{}, nil }})
+		node, _ := c.waitForLeader(c.nodes)
+		selected := node.getGroup().DescribeLog()
+		c.commitEntry(node, []byte("after the selection"))
+		recovery := cluster.Recovery{
+			Shard: testShard, Nodes: []domain.NodeID{node.id}, Successor: successorShard, Source: selected.ID, SourceTerm: selected.LastTerm, SourceIndex: selected.LastIndex,
+		}
+		if hasOtherHolder {
+			recovery.Nodes = append(recovery.Nodes, node.id+1)
+		}
+		founders := []domain.ReplicaID{domain.NewReplicaID(2, node.id), domain.NewReplicaID(3, node.id+1)}
+		successor := cluster.Shard{ID: successorShard, Founders: founders, Replicas: []cluster.Replica{{ID: founders[0], Disk: node.host.GetDisk()}, {ID: founders[1]}}}
+		node.Run(func() {
+			node.host.Reconcile(&cluster.State{Version: 1, Recoveries: []cluster.Recovery{recovery}, Shards: []cluster.Shard{successor}})
+		})
+		c.waitUntil("the successor exists", func() bool { return node.host.FindGroup(successorShard) != nil })
+		require.Equal(t, hasOtherHolder, node.host.FindGroup(successorShard).DescribeLog().LastIndex == 0)
+	}
+}
+
 func TestDamagedReplicaOfAReplacedShardKeepsItsLog(t *testing.T) {
 	c, node, _ := startFilledCluster(t, 1, Options{
 		ScrubInterval: noScrub, OpenDetachedMachine: func(domain.ShardID, *engine.DB, []byte) (DetachedMachine, error) { return testMachine{}, nil },

@@ -2,6 +2,8 @@ package raftgroup
 
 import (
 	"encoding/json"
+	"maps"
+	"math"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -16,6 +18,11 @@ const requiredLogsKey = "replication/required-logs"
 // may have known that a shorter one was rolled back. Every entry of a later leader satisfies the requirement.
 type RequiredLogs map[domain.ShardID]wire.ReplicaLog
 
+// ForbidElections requires a log of shard that no replica has.
+func (l RequiredLogs) ForbidElections(shard domain.ShardID) {
+	l[shard] = wire.ReplicaLog{LastTerm: math.MaxUint64}
+}
+
 func (h *Host) readRequiredLogs() (logs RequiredLogs, err error) {
 	if data := h.GetValue(requiredLogsKey); data != nil {
 		err = json.Unmarshal(data, &logs)
@@ -23,8 +30,12 @@ func (h *Host) readRequiredLogs() (logs RequiredLogs, err error) {
 	return logs, err
 }
 
-// ReadRequiredLogs returns the committed value of SetRequiredLogs.
-func (s *OfflineStore) ReadRequiredLogs() (RequiredLogs, error) { return s.host.readRequiredLogs() }
+// ReadRequiredLogs returns the committed value of SetRequiredLogs, without the effects of ForbidElections.
+func (s *OfflineStore) ReadRequiredLogs() (RequiredLogs, error) {
+	logs, err := s.host.readRequiredLogs()
+	maps.DeleteFunc(logs, func(_ domain.ShardID, log wire.ReplicaLog) bool { return log.LastTerm == math.MaxUint64 })
+	return logs, err
+}
 
 // SetRequiredLogs replaces the requirements of all shards.
 func (s *OfflineStore) SetRequiredLogs(logs RequiredLogs) {

@@ -101,7 +101,7 @@ func describeMissingSource(state *cluster.State, shard domain.ShardID) string {
 	if origin == nil || origin.Source == 0 {
 		return ""
 	}
-	return fmt.Sprintf("; if it has had no leader since it replaced shard %d and the replica of node %d is lost, `kshard recover catalog` uses the other replicas of shard %[1]d",
+	return fmt.Sprintf("; if it has had no leader since it replaced shard %d, start node %d; failing that, `kshard recover catalog` uses the other replicas of shard %[1]d",
 		origin.Shard, origin.Source.GetNode())
 }
 

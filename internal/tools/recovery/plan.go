@@ -50,7 +50,7 @@ type Plan struct {
 	Rollbacks map[domain.DiskID]uint64 `json:"rollbacks,omitempty"`
 	// RefusedRollbacks holds the other rolled-back disks in the same way.
 	RefusedRollbacks map[domain.DiskID]uint64 `json:"refused_rollbacks,omitempty"`
-	// RequiredLogs names the shards that continue although a voter with a shorter log may be rolled back.
+	// RequiredLogs names the replaced shards, and those that continue although a voter with a shorter log may be rolled back.
 	RequiredLogs raftgroup.RequiredLogs `json:"required_logs,omitempty"`
 	// Actions and Losses are sentences for the operator.
 	Actions []string `json:"actions"`
@@ -128,6 +128,9 @@ func BuildPlan(reports []Report, options Options) (*Plan, error) {
 			unowned, p.State.LastShardID-1)
 	}
 	p.addAction("By confirming, you state that no node will run on a disk outside this plan. A majority of those could serve the former cluster.")
+	for _, recovery := range p.State.Recoveries {
+		p.RequiredLogs.ForbidElections(recovery.Shard) // Its replicas run until their nodes have received the catalog.
+	}
 	p.removeInvalidRules()
 	p.decideDeletions(groups)
 	slices.SortFunc(p.State.Shards, func(a, b cluster.Shard) int { return cmp.Compare(a.ID, b.ID) })

@@ -217,6 +217,7 @@ func TestRolledBackDiskWithTheLongestLogIsTheSource(t *testing.T) {
 	plan, err := BuildPlan(append(reports, Report{Node: 3, Disk: 3, Sequence: 8, ClusterID: 7, Replicas: []Replica{longest}}), options)
 	require.NoError(t, err)
 	require.Equal(t, longest.Log.ID, plan.State.FindRecovery(1).Source)
+	require.Negative(t, wire.CompareLogs(longest.Log, plan.RequiredLogs[1]), "an election could change the source's log")
 }
 
 // buildRollbackInput adds two replicas to the shard. That of node 4 is on a rolled-back disk, and ends at lastIndex.
