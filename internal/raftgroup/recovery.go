@@ -3,6 +3,7 @@ package raftgroup
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
@@ -15,6 +16,9 @@ import (
 // recoveriesKey holds State.Recoveries as JSON, unless that is empty. Without the catalog, nothing else
 // tells a replica of a replaced shard from a current one.
 const recoveriesKey = "replication/recoveries"
+
+// losslessRevisionKey holds, in decimal, the Recovery.Revision of the last catalog's plan if that has lost no key.
+const losslessRevisionKey = "replication/lossless-revision"
 
 // ReplacedMarkerPath is a file in Options.Directory that keeps a node from starting once it has met the cluster that has
 // replaced its own. Otherwise a majority of such nodes would serve as soon as they restart while that cluster is unreachable.
@@ -87,7 +91,7 @@ func (c *reconciler) followRecoveries(task *eventloop.Task, state *cluster.State
 				continue
 			}
 		} else if c.manifest.findReplica(recovery.Successor) == nil {
-			err = c.createSuccessor(task, record, assigned[index])
+			err = c.createSuccessor(task, record, assigned[index], recovery.Revision)
 		}
 		if err != nil {
 			return err
@@ -167,9 +171,18 @@ func (h *Host) readRecoveries() (recoveries []cluster.Recovery, err error) {
 	return recoveries, err
 }
 
+// SetLosslessRecovery records whether every key has an owner with all its writes after the recoveries at revision.
+func (s *OfflineStore) SetLosslessRecovery(revision domain.Revision, isLossless bool) {
+	var value []byte
+	if isLossless {
+		value = fmt.Append(nil, revision)
+	}
+	s.SetValue(losslessRevisionKey, value)
+}
+
 // createSuccessor creates nothing if source is damaged. The successor then elects no leader.
-// It first preserves a source with keys that the successor lacks, since their owner may be lost too.
-func (c *reconciler) createSuccessor(task *eventloop.Task, source replicaRecord, specification replicaSpecification) (err error) {
+// It first preserves a source with keys that the successor lacks, unless the plan has found their owner intact.
+func (c *reconciler) createSuccessor(task *eventloop.Task, source replicaRecord, specification replicaSpecification, revision domain.Revision) (err error) {
 	created := &database{record: replicaRecord{Shard: specification.shard, ID: specification.id}}
 	hasDeletedKeys := false
 	task.RunInBackground(func() {
@@ -180,7 +193,7 @@ func (c *reconciler) createSuccessor(task *eventloop.Task, source replicaRecord,
 			return errors.Join(err, db.Set(appliedKey, codec.Append(nil, &applied)), db.Set(seedKey, specification.seed))
 		})
 	})
-	if err == nil && hasDeletedKeys {
+	if err == nil && hasDeletedKeys && string(c.host.getLog().GetValue(losslessRevisionKey)) != fmt.Sprint(revision) {
 		err = c.forkArchiver.preserveReplacedReplica(task, source)
 	}
 	if err == nil {

@@ -45,6 +45,16 @@ func TestSuccessorSurvivesTheLossOfItsSource(t *testing.T) {
 	})
 }
 
+func TestLosslessRecoveryDuringAMoveLeavesNoFork(t *testing.T) {
+	runLossySeeds(t, 2, func(w *lossyWorkload, task *eventloop.Task) {
+		w.restartMachines(w.recoverWithoutSource(task, func(*cluster.Shard) {}))
+		w.requestAllKeys(task, wire.MutationNone)
+		for _, m := range w.machines {
+			assert.False(t, hasFileWithPrefix(m, dataDirectory, "fork-"), "node %d has a fork", m.ID)
+		}
+	})
+}
+
 // The followers may be rolled back, so only the operator can give up the source's last entry.
 func TestSuccessorSurvivesTheLossOfASourceWithALongerLog(t *testing.T) {
 	runLossySeeds(t, 2, func(w *lossyWorkload, task *eventloop.Task) {

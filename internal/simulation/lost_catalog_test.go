@@ -196,3 +196,23 @@ func TestInterruptedMovesSurviveALostMajority(t *testing.T) {
 		w.loseAndRecoverCatalog(task, w.startInterruptedMoves)
 	})
 }
+
+func TestRolledBackDiskIsSetAsideAfterALostMajority(t *testing.T) {
+	runLossySeeds(t, 2, func(w *lossyWorkload, task *eventloop.Task) {
+		shard := w.getState().FindShard(w.getState().Routing.FindRoute(keys[0]).Shard)
+		rolledBack := excludeMachines(w.listReplicaMachines(shard), w.findLeader(shard))[0]
+		w.crashMachines(rolledBack)
+		snapshot := rolledBack.fs.CrashClone(vfs.CrashCloneCfg{})
+		w.restartMachines(rolledBack)
+		task.Sleep(5 * time.Second)
+		w.recordReplicatedRevisions(task)
+		w.crashMachines(rolledBack)
+		w.loseDisk(rolledBack) // The simulation then reports any use of that disk.
+		rolledBack.fs = snapshot
+		if plan := w.recoverAfterPowerLoss(task); len(plan.RefusedRollbacks) != 1 || len(plan.State.Recoveries) > 0 {
+			w.failTask(task, ruleRecovery, "the plan refuses the disks %v and has the recoveries %v, expected one disk and no recovery", plan.RefusedRollbacks, plan.State.Recoveries)
+		}
+		w.restartMachines(w.machines...)
+		w.requestAllKeys(task, wire.MutationNone)
+	})
+}

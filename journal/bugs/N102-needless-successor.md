@@ -4,6 +4,6 @@
 
 - **How it showed:** the successor's copy did not fit beside the old replicas, so the shard had no leader. In another run, the old replica raised a false alarm.
 - **Cause:** the fix of N51 accepted every rolled-back disk.
-- **Fix:** the plan accepts only a disk with the longest log of a shard, or one that the catalog needs for its majority.
+- **Fix:** the plan accepts only a disk with the longest log of a shard, or one that the catalog needs for its majority. A move that a refused disk has missed causes no successor either.
 - **Cost:** none. By reading, a successor that is needed still waits for the space of a second copy.
-- **Test:** `TestIntactMajorityContinuesWithoutARolledBackDisk` in `internal/tools/recovery`.
+- **Test:** `TestIntactMajorityContinuesWithoutARolledBackDisk` in `internal/tools/recovery`, and `TestRolledBackDiskIsSetAsideAfterALostMajority` (simulation).

@@ -219,6 +219,7 @@ func ApplyPlan(disk Disk, plan *Plan) error {
 				disk.Directory, version, plan.State.FormatVersion))
 		}
 		store.SetRequiredLogs(plan.RequiredLogs)
+		store.SetLosslessRecovery(plan.State.Sequencer.Base, !plan.MayLoseKeys)
 		store.SetCatalogVersion(plan.State.Version)
 		store.RetainQuarantines()
 		for accepted := range plan.Rollbacks {

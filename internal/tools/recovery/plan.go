@@ -373,8 +373,13 @@ func (p *planner) addGroup(g *group) error {
 	}
 	// A replica on an accepted disk may lack entries that it has acknowledged, so it must never vote.
 	hasRollback := slices.ContainsFunc(g.replicas, func(r Replica) bool { return p.Rollbacks[p.State.FindNode(r.Log.ID.GetNode()).Disk] != 0 })
+	// A refused disk is set aside, so the moves that it has missed do not matter.
+	remaining := *g
+	remaining.survivors = slices.DeleteFunc(slices.Clone(g.survivors), func(r Replica) bool {
+		return p.RefusedRollbacks[p.State.FindNode(r.Log.ID.GetNode()).Disk] != 0
+	})
 	switch {
-	case isCurrent && !hasRollback && g.isSettled(spans):
+	case isCurrent && !hasRollback && remaining.isSettled(spans):
 		p.keepGroup(g)
 		p.requireLongestLog(g)
 		return nil
