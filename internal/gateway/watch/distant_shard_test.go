@@ -33,6 +33,20 @@ func TestSuspendedWatchOfADistantShardCatchesUp(t *testing.T) {
 	require.Less(t, len(m.events)-w.eventCount, 1000, "the watch is over 1 s behind")
 }
 
+func TestReplayKeepsItsReadAheadAcrossAMove(t *testing.T) {
+	m := newDistantModel(t, Options{})
+	m.value = make([]byte, 4000)
+	m.putEachMillisecond(2, 1, 10*time.Second)
+	c := m.openClient()
+	w := c.create(Request{Span: getNamespaceSpan(2), StartRevision: 1})
+	require.True(t, m.RunUntil(time.Minute, func() bool { return w.eventCount > 0 }))
+	m.moveNamespace(2, 3, 0)
+	m.RunFor(m.readDelay * 5 / 2)
+	require.Greater(t, w.eventCount, 500, "events after the subscription and one round of reads")
+	m.RunFor(time.Minute)
+	c.requireComplete()
+}
+
 func TestFeedOfADistantShardOutlastsADelayOfTwoRoundTrips(t *testing.T) {
 	m := newDistantModel(t, Options{})
 	m.openClient().create(Request{Span: getNamespaceSpan(2), StartRevision: 1})

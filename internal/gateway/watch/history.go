@@ -216,6 +216,16 @@ func measureEvents(events []domain.Event) (storedBytes, decodedBytes int64) {
 	return storedBytes, decodedBytes
 }
 
+// inheritReadWidth takes the estimates of the densest of previous that overlaps the source. A replay would otherwise
+// start again with one small read after each change of the routing.
+func (s *source) inheritReadWidth(previous []*source) {
+	for _, other := range previous {
+		if other.readWidth > 0 && (s.readWidth == 0 || other.readWidth < s.readWidth) && other.route.Overlaps(s.route.Span) {
+			s.readWidth, s.decodedRatio = other.readWidth, other.decodedRatio
+		}
+	}
+}
+
 // updateReadWidth extrapolates from the revisions that reply covers.
 func (s *source) updateReadWidth(request *wire.ChangesRequest, reply *wire.ChangesReply) {
 	storedBytes, decodedBytes := measureEvents(reply.Events)

@@ -74,6 +74,7 @@ func (t *topic) attach() {
 		s := obsolete[route]
 		if delete(obsolete, route); s == nil {
 			s = &source{topic: t, route: route, minEnd: t.log.through}
+			s.inheritReadWidth(t.sources)
 		}
 		sources = append(sources, s)
 	}

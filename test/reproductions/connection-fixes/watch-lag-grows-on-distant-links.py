@@ -34,7 +34,7 @@ def check_lag() -> bool:
             command = [PROGRAM, "move", endpoint_flag, f"{PREFIX}load-0", f"--to={shard}"]
             result = subprocess.run(command, capture_output=True, text=True, check=False)
             print(f"move to shard {shard}: exit status {result.returncode} {result.stderr[-200:]}")
-            time.sleep(1)
+            time.sleep(get_parameter("MOVE_INTERVAL", 1))
 
     threading.Thread(target=read_events).start()
     time.sleep(1)
