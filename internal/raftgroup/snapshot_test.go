@@ -95,7 +95,7 @@ func TestSnapshotConvergesIfItsWritesExceedTheFreeSpace(t *testing.T) {
 }
 
 func checkSnapshotConverges(t *testing.T, leaderFreeBytes int64) error {
-	c := startCluster(t, 3, Options{MaxLogBytes: 1 << 10, SnapshotChunkBytes: 16 << 10, SnapshotBytesPerSecond: 100 << 10})
+	c := startCluster(t, 3, Options{MaxLogBytes: 1 << 10, SnapshotChunkBytes: 16 << 10, SnapshotBytesPerSecond: 100 << 10, NewPebbleOptions: newOptionsWithoutCompactions})
 	leader, followers := c.waitForLeader(c.nodes)
 	c.isolateNode(followers[0])
 	c.commitRandomBytes(leader, 1<<20)

@@ -61,7 +61,7 @@ func (c *testCluster) commitRandomBytes(leader *testNode, byteCount int) (index 
 
 // startClusterWithOutdatedNode returns an isolated follower that has 3 MiB of the leader's 4 MiB, and needs a snapshot to reach index.
 func startClusterWithOutdatedNode(t *testing.T) (c *testCluster, outdated, other *testNode, index uint64) {
-	c = startCluster(t, 3, Options{MaxLogBytes: 1 << 10, SnapshotChunkBytes: 64 << 10})
+	c = startCluster(t, 3, Options{MaxLogBytes: 1 << 10, SnapshotChunkBytes: 64 << 10, NewPebbleOptions: newOptionsWithoutCompactions})
 	leader, followers := c.waitForLeader(c.nodes)
 	c.commitRandomBytes(leader, 3<<20)
 	c.isolateNode(followers[0])
