@@ -7,6 +7,5 @@
   instead of 1,024. The workload's requests filled it while they waited for the leader, so each put of the check expired in the queue.
 - **Wrong guess:** that a power loss had dropped synced log records. The run's summary omits the fault that is still active, here a deliberate rollback.
 - **Second wrong guess:** that the check's own parallel puts filled the window. Limiting them changed nothing.
-- **Fix:** with a small window, the check repeats a failed put for at most the promised 10 s.
-  Seed 5096 of "old disk with absent witnesses" at 7c4fee0, with the same window, ended the check 2 s after an outage.
+- **Fix:** with a small window, the check repeats a put that began while the shard had no leader, for at most the promised 10 s.
 - **Test:** `kshard-sim replay --seed 103116` at bbd6de0 fails, and passes with that change applied there.

@@ -7,3 +7,6 @@
 - **Cause:** not established. The election is in the range that [J1](J1-volume-snapshot.md#cost) measured for attested votes.
 - **Wrong guess:** the query for the owner's storage witnesses at each commit. The seed fails alike without it.
 - **Test:** `kshard-sim replay --seed 5110 --fault "lasting link faults"` at that commit.
+
+Seed 5002 of that fault, just before b179e19, also stalled a moving span for 19 s at such a round trip. The catalog's leader reached the shards only through a relay, and its
+transfers of the leadership kept failing. That was not investigated.
