@@ -2,7 +2,11 @@
 
 **Found by** the project's earlier runs on separate machines. **State:** open.
 
-- **How it showed:** in the first 22 s, 11% of the reads and 1% of the writes failed.
-- **Cause:** the caches were still loading; see [the runs](../warm-start.md).
-- **Fix:** 690fad1 may have fixed it. The run has not been repeated.
-- **Test:** none. The case needs the full data set and load.
+- **How it shows:** in the first 22 s, 11% of the reads and 1% of the writes failed. It [repeats on one machine](../../docs/performance.md#a-restart-of-all-nodes), without a wrong answer.
+  Nearly all failures there are requests that the generator did not send, because 200,000 were waiting. With at most 48,000 open requests, as 80 API servers allow,
+  kshard refused none, and the slowest took 16 s.
+- **Cause:** while [the caches load](../warm-start.md), the cluster has about an eighth of its capacity, and no replica is warm. The excess can only wait or be refused.
+- **690fad1 is not the fix.** At 175,000 operations/s, 33% of the requests failed with it and 30% without. Small values need few file mappings, so it may still help with large ones.
+- **Tried:** serving before loading, with 16 jobs for cache misses instead of 3, and one job for the load. At that rate the first 12 s served 49,000 operations/s instead of 21,000.
+  But the failures lasted 40 s instead of 20, and 45% of the requests failed, 21,000 of them by a timeout. It was not kept.
+- **Test:** `TestKnownIssueLoadAboveTheColdCapacityFails` in `internal/net/shardclient` shows the failure on a scripted shard. Only `scripts/measure-cold-start.sh` measures the cold capacity.
