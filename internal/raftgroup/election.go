@@ -18,10 +18,12 @@ const (
 	leaderTimeout = 450 * time.Millisecond
 	// A group that has applied nothing for idleDelay sends every second heartbeat, and its timeout is one tick longer.
 	idleDelay = 3 * time.Second
-	// campaignStagger separates the first campaigns of the voters.
+	// campaignStagger separates the first campaigns of the voters, in addition to one round trip.
 	campaignStagger = 30 * time.Millisecond
 	// Further campaigns are between one and two campaignIntervals apart.
 	campaignInterval = 150 * time.Millisecond
+	// voteRoundTripCount covers a vote request and its reply, and the attestation of each, which may follow one in progress.
+	voteRoundTripCount = 4
 	// maxCampaignExtension bounds the time that a candidate allows for its voters' disks, since its own
 	// may have stalled only once.
 	maxCampaignExtension = 5 * time.Second
@@ -130,7 +132,7 @@ func (e *elector) scheduleFirstElection() {
 	candidates := slices.DeleteFunc(slices.Clone(e.core.applied.Voters), func(id domain.ReplicaID) bool { return id == e.core.leader })
 	if index := slices.Index(candidates, e.core.ID); index >= 0 {
 		rank := (index + int(e.core.Shard)) % len(candidates)
-		e.scheduleElection(5*time.Millisecond + time.Duration(rank)*campaignStagger)
+		e.scheduleElection(5*time.Millisecond + time.Duration(rank)*(campaignStagger+e.getNearestRoundTrip()))
 	}
 }
 
@@ -138,7 +140,11 @@ func (e *elector) postponeElection() { e.scheduleElection(e.drawElectionDelay(e.
 
 // drawElectionDelay returns how long after startTime the election of the current term may run.
 func (e *elector) drawElectionDelay(startTime time.Duration) time.Duration {
-	wait := e.voteWait.getRemaining(startTime, e.core.GetTerm(), max(slices.Index(e.core.applied.Voters, e.core.ID), 0))
+	voterIndex := max(slices.Index(e.core.applied.Voters, e.core.ID), 0)
+	wait := e.voteWait.getRemaining(startTime, e.core.GetTerm(), voterIndex)
+	if e.voteWait.termCount > 0 {
+		wait = max(wait, e.voteWait.start+time.Duration(voteRoundTripCount+voterIndex)*e.getNearestRoundTrip()-startTime)
+	}
 	return max(wait, campaignInterval+e.getVoteRoundTrip()) + time.Duration(e.loop.Random.Int64N(int64(campaignInterval)))
 }
 

@@ -11,10 +11,10 @@ const (
 // voteWait is how long a replica lets the election of a term run before it starts the next. The wait doubles
 // with each term that commits nothing, or a round trip above campaignInterval would never elect a leader.
 type voteWait struct {
-	// The wait for term, which is zero before the first, lasts until end and has been doubled backoff times.
-	term    uint64
-	end     time.Duration
-	backoff int
+	// The wait for term, which is zero before the first, lasts from start until end and has been doubled backoff times.
+	term       uint64
+	start, end time.Duration
+	backoff    int
 	// termCount is the number of terms that have begun since the last one with a commit.
 	termCount int
 }
@@ -29,7 +29,7 @@ func (w *voteWait) getRemaining(now time.Duration, term uint64, voterIndex int) 
 		w.backoff = min(max(w.termCount, w.backoff), maxVoteBackoff)
 		w.termCount++
 		doubled := campaignInterval << w.backoff
-		w.end = now + doubled + time.Duration(voterIndex)*(doubled-campaignInterval)
+		w.start, w.end = now, now+doubled+time.Duration(voterIndex)*(doubled-campaignInterval)
 	}
 	w.term = term
 	return w.end - now

@@ -37,3 +37,35 @@ func TestDistantVotersKeepTheirLeaderWhileMessagesArriveInBursts(t *testing.T) {
 		assert.False(t, c.pollUntil(task, 20*time.Second, func() bool { return c.findLeader(shard) != leader }))
 	})
 }
+
+// delayAllLinks sets the round trip between any two nodes, and waits until they have measured it.
+func (c topology) delayAllLinks(task *eventloop.Task, roundTrip time.Duration) (undo func()) {
+	getDelay := c.world.GetExtraDelay
+	c.world.GetExtraDelay = func(from, to domain.NodeID, _ wire.Message) time.Duration {
+		if from == to {
+			return 0
+		}
+		return roundTrip / 2
+	}
+	task.Sleep(time.Minute)
+	return func() { c.world.GetExtraDelay = getDelay }
+}
+
+func TestDistantVotersElectALeaderWithinTenRoundTrips(t *testing.T) {
+	const roundTrip = time.Second
+	for seed := range uint64(2) {
+		runOnScenario(t, seed+1, newTopologyScenario(), func(c topology, task *eventloop.Task) {
+			defer c.delayAllLinks(task, roundTrip)()
+			defer c.startWrites(task, c.gateways[:1], 0).timer.Stop()
+			task.Sleep(5 * time.Second)
+			shard := c.getState().FindShard(c.getState().Routing.FindRoute(keys[0]).Shard)
+			previous, startTime := c.findLeader(shard), c.world.GetTime()
+			defer c.network.partitionMachines([]*machine{previous}, excludeMachines(c.machines, previous))()
+			c.pollUntil(task, time.Minute, func() bool {
+				leader := c.findLeader(shard)
+				return leader != previous && leader.process.Host.FindGroup(shard.ID).IsLeader()
+			})
+			assert.Less(t, c.world.GetTime()-startTime, 10*roundTrip, "seed %d", seed+1)
+		})
+	}
+}
