@@ -32,10 +32,11 @@ func (s *moveSource) recordEntry(result *applyResult, entryBytes int) {
 	s.outgoing.recordEntry(result, entryBytes)
 }
 
-// exportQueue is the source's side of one pipeline. It builds one chunk at a time.
+// exportQueue is the source's side of one pipeline. It builds one chunk at a time, while the earlier ones wait for confirmExport.
 type exportQueue struct {
-	// calls[0] is being served.
-	calls []exportCall
+	// calls are unanswered, and the chunk of calls[builtCount] is being built.
+	calls      []*exportCall
+	builtCount int
 	// progress is the end of the last chunk, which belongs to move.
 	move     domain.MoveID
 	progress copyProgress
@@ -44,6 +45,10 @@ type exportQueue struct {
 type exportCall struct {
 	caller  eventloop.Caller
 	request *exportRequest
+	// export is nil until the chunk is built. status is valid once isFinished is set.
+	export     *chunkExport
+	status     wire.Status
+	isFinished bool
 }
 
 func (s *moveSource) handleExport(caller eventloop.Caller, request *exportRequest) {
@@ -55,23 +60,40 @@ func (s *moveSource) handleExport(caller eventloop.Caller, request *exportReques
 	queue := s.exports
 	if len(queue.calls) >= 2*maxOpenExportCount {
 		s.leader.refuse(caller, wire.StatusBusy)
-	} else if queue.calls = append(queue.calls, exportCall{caller, request}); len(queue.calls) == 1 {
+	} else if queue.calls = append(queue.calls, &exportCall{caller: caller, request: request}); len(queue.calls) == queue.builtCount+1 {
 		s.serveNextExport(queue)
 	}
 }
 
-func (s *moveSource) serveNextExport(queue *exportQueue) {
-	call := queue.calls[0]
-	finish := func(reply *exportReply, status wire.Status) {
-		if status == wire.StatusOK {
-			queue.move, queue.progress = call.request.Move, reply.Progress
-			s.outgoing.roundTrip = s.loop.GetPath(call.caller.Node).RoundTrip
-			s.loop.GetPeer(call.caller.Node).Direct.ExpectReply() // The destination may be no Raft peer, and is then pinged only on demand.
-			s.loop.Reply(call.caller, reply)
-		} else {
-			s.leader.refuse(call.caller, status)
+// sendFinishedExports answers the calls in order of arrival, which the destination relies on.
+func (s *moveSource) sendFinishedExports(queue *exportQueue) {
+	for len(queue.calls) > 0 && queue.calls[0].isFinished {
+		call := queue.calls[0]
+		queue.calls[0], queue.calls = nil, queue.calls[1:]
+		if queue.builtCount--; call.status != wire.StatusOK {
+			s.leader.refuse(call.caller, call.status)
+			continue
 		}
-		if queue.calls = queue.calls[1:]; len(queue.calls) > 0 {
+		s.outgoing.roundTrip = s.loop.GetPath(call.caller.Node).RoundTrip
+		s.loop.GetPeer(call.caller.Node).Direct.ExpectReply() // The destination may be no Raft peer, and is then pinged only on demand.
+		s.loop.Reply(call.caller, &call.export.exportReply)
+	}
+}
+
+func (s *moveSource) serveNextExport(queue *exportQueue) {
+	call := queue.calls[queue.builtCount]
+	answerCall := func(status wire.Status) {
+		call.status, call.isFinished = status, true
+		s.sendFinishedExports(queue)
+	}
+	finish := func(export *chunkExport, status wire.Status) {
+		if queue.builtCount++; status == wire.StatusOK {
+			call.export, queue.move, queue.progress = export, call.request.Move, export.Progress
+			s.confirmExport(call.request.Move, export, answerCall)
+		} else {
+			answerCall(status)
+		}
+		if len(queue.calls) > queue.builtCount {
 			s.serveNextExport(queue)
 		}
 	}
@@ -88,9 +110,9 @@ func (s *moveSource) serveNextExport(queue *exportQueue) {
 	}
 }
 
-// exportChunk passes done a reply with StatusOK, or a refusal's status. It needs no check after its
+// exportChunk passes done an unconfirmed chunk with StatusOK, or a refusal's status. It needs no check after its
 // read: once the move ends, nothing uses the reply.
-func (s *moveSource) exportChunk(request *exportRequest, done func(*exportReply, wire.Status)) {
+func (s *moveSource) exportChunk(request *exportRequest, done func(*chunkExport, wire.Status)) {
 	source := *s.state
 	if source.Move.ID != request.Move || !source.Move.IsSource || source.LastRevision < request.Progress.getRevision() {
 		done(nil, wire.StatusNotOwner)
@@ -108,11 +130,7 @@ func (s *moveSource) exportChunk(request *exportRequest, done func(*exportReply,
 		export.CommitLatency = s.probeCommitLatency()
 	}
 	isBuffered := export.readBufferedTail(&s.outgoing)
-	reply := func(isConfirmed bool) {
-		if !isConfirmed {
-			done(nil, wire.StatusBusy)
-			return
-		}
+	reply := func() {
 		if !s.verifier.verifyReply(&export.exportReply) {
 			s.outgoing = outgoingMove{} // The value may have been altered in its buffer.
 			done(nil, wire.StatusBusy)
@@ -123,10 +141,10 @@ func (s *moveSource) exportChunk(request *exportRequest, done func(*exportReply,
 		export.finishReply()
 		export.Chunk.IsCompactionScoped = true
 		shiftDeadlines(export.Chunk.Versions, -source.Elapsed)
-		done(&export.exportReply, wire.StatusOK)
+		done(export, wire.StatusOK)
 	}
 	if isBuffered && request.Progress.Through != 0 {
-		reply(true)
+		reply()
 		return
 	}
 	var isCompacted bool
@@ -144,7 +162,7 @@ func (s *moveSource) exportChunk(request *exportRequest, done func(*exportReply,
 		return err
 	}, func(isValid bool) {
 		if isValid && !isCompacted {
-			s.confirmExport(request.Move, export, reply)
+			reply()
 		} else {
 			done(nil, wire.StatusBusy)
 		}

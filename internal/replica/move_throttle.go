@@ -86,7 +86,7 @@ func (t *scanThrottle) getDelay(now time.Duration) time.Duration {
 
 // reserveScanBytes returns the size of the next scan step, and charges it.
 func (t *scanThrottle) reserveScanBytes(now time.Duration) int {
-	// The source serves one chunk per round trip to its followers. A step that had to wait for that covers the wait too.
+	// At most maxOpenExportCount chunks arrive per round trip. A step that had to wait for that covers the wait too.
 	waitTime := min(max(now-cmp.Or(t.dueTime, now)-idleInterval, 0), time.Second)
 	scanBytes := int(min(1+t.rate*(scanInterval+waitTime).Seconds(), maxScanBytes))
 	// A late wake-up is made up for, up to idleInterval.

@@ -65,11 +65,11 @@ func sumChecksums(versions []domain.StoredVersion) (sum uint64) {
 	return sum
 }
 
-// confirmExport passes done whether another replica has the stored versions of export.
-func (s *moveSource) confirmExport(move domain.MoveID, export *chunkExport, done func(isConfirmed bool)) {
+// confirmExport passes done StatusOK if another replica has the stored versions of export, or else StatusBusy.
+func (s *moveSource) confirmExport(move domain.MoveID, export *chunkExport, done func(wire.Status)) {
 	request, nodes := &export.storedPart, s.group.ListOtherVoterNodes()
 	if len(nodes) == 0 || !s.loop.IsVersionActive(codec.Version5) || request.ScanBytes == 0 && !request.HasStoredTail {
-		done(true)
+		done(wire.StatusOK)
 		return
 	}
 	request.Shard, request.Move, request.Start, request.Reached = s.group.Shard, move, export.Start, export.reached
@@ -82,8 +82,10 @@ func (s *moveSource) confirmExport(move domain.MoveID, export *chunkExport, done
 				s.group.RequestComparison()
 			}
 			if openCount--; !isConfirmed {
-				if isConfirmed = isReply && reply.Checksum == export.storedChecksum; isConfirmed || openCount == 0 {
-					done(isConfirmed)
+				if isConfirmed = isReply && reply.Checksum == export.storedChecksum; isConfirmed {
+					done(wire.StatusOK)
+				} else if openCount == 0 {
+					done(wire.StatusBusy)
 				}
 			}
 		})
@@ -92,12 +94,12 @@ func (s *moveSource) confirmExport(move domain.MoveID, export *chunkExport, done
 
 func (r *replica) handleExportChecksum(caller eventloop.Caller, request *exportChecksumRequest) {
 	r.waitUntilClosed(request.Reached, func(isClosed bool) {
-		// The leader proceeds with its fastest follower, so a slower one must not queue the reads.
-		if !isClosed || r.state.Move.ID != request.Move || r.isCheckingExport {
+		// The leader proceeds with its fastest follower, so a slower one must not queue more reads than one pipeline has.
+		if !isClosed || r.state.Move.ID != request.Move || r.exportCheckCount >= maxOpenExportCount {
 			r.refuse(caller, wire.StatusBusy)
 			return
 		}
-		r.isCheckingExport = true
+		r.exportCheckCount++
 		export, reply := newChunkExport(&r.state, request.Start), &exportChecksumReply{}
 		r.readInBackground(func() (err error) {
 			if reply.Checksum, err = request.computeChecksum(r.store, export); errors.Is(err, mvcc.ErrCompacted) {
@@ -105,7 +107,7 @@ func (r *replica) handleExportChecksum(caller eventloop.Caller, request *exportC
 			}
 			return err
 		}, func(isValid bool) {
-			if r.isCheckingExport = false; isValid && r.state.Move.ID == request.Move {
+			if r.exportCheckCount--; isValid && r.state.Move.ID == request.Move {
 				r.loop.Reply(caller, reply)
 			} else {
 				r.refuse(caller, wire.StatusBusy)

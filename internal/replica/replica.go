@@ -28,7 +28,7 @@ type replica struct {
 	repairer         *raftgroup.RecordRepairer
 	unreportedReads  followerReads
 	discardLag       measure.LagTracker
-	isCheckingExport bool
+	exportCheckCount int
 
 	closingState
 	lagState
