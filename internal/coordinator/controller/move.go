@@ -49,7 +49,7 @@ const (
 	maxAllowedLag   = time.Second
 	lagPollInterval = 10 * time.Millisecond
 	// On slow links the limits follow the measured latency. A poll also raises the allowed lag by its
-	// duration over slowPollDivisor, and the confirmation may take latencyFactor times an earlier step.
+	// duration over slowPollDivisor, and the fence and the confirmation may each take a further latencyFactor times an earlier step.
 	slowPollDivisor = 4
 	latencyFactor   = 4
 
@@ -177,6 +177,7 @@ func (c *moveController) copySpan(task *eventloop.Task, move cluster.Move) *move
 	if failure != nil {
 		return failure
 	}
+	prepareDuration := c.getStepDuration(startTime)
 	if len(source.Hidden) > 0 {
 		request := &wire.DeletionRequest{Target: wire.Target{Shard: move.Destination}, Step: wire.DeletionInherit, Inherited: source.Hidden}
 		if status := c.Shards.CallLeader(task, request, c.outages.getRemainingTimeout(move.Destination)).GetHeader().Status; status != wire.StatusOK {
@@ -193,15 +194,20 @@ func (c *moveController) copySpan(task *eventloop.Task, move cluster.Move) *move
 	}
 	fenceTime := c.loop.GetTime()
 	c.isFencing[move.ID] = true
-	if source, failure = c.callMoveStep(task, move, move.Source, wire.StepFence, 0, fenceTimeout); failure != nil {
+	if source, failure = c.callMoveStep(task, move, move.Source, wire.StepFence, 0, fenceTimeout+latencyFactor*max(latency, prepareDuration)); failure != nil {
 		return failure
 	}
 	confirmTime := c.loop.GetTime()
-	if failure = c.confirmCopy(task, move, source.Fence, latencyFactor*max(latency, confirmTime-fenceTime)); failure != nil {
+	if failure = c.confirmCopy(task, move, source.Fence, latencyFactor*max(latency, c.getStepDuration(fenceTime))); failure != nil {
 		return failure
 	}
 	c.recentMoves = append(c.recentMoves, recentMove{move, c.moveProgress[move.ID], startTime, fenceTime, confirmTime, c.loop.GetTime()})
 	return nil
+}
+
+// getStepDuration returns the time since startTime, up to fenceTimeout, because the step may have waited for an election.
+func (c *moveController) getStepDuration(startTime time.Duration) time.Duration {
+	return min(c.loop.GetTime()-startTime, fenceTimeout)
 }
 
 // waitUntilCaughtUp returns the destination's lag plus the duration of one call to it. A fence ends the wait.
