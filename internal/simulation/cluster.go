@@ -31,6 +31,8 @@ const (
 type machine struct {
 	cluster.Node
 	fs *vfs.MemFS
+	// wrapFS, unless it is nil, wraps the file system of each new process.
+	wrapFS func(vfs.FS) vfs.FS
 	// process is nil while the machine is down.
 	process *process
 	// downCount is the number of faults that keep the machine down.
@@ -161,6 +163,9 @@ func (s *simulation) restartMachines(machines ...*machine) {
 		p.runner.Run(func() {
 			var err error
 			options := s.buildNodeOptions(errorfs.Wrap(m.fs, errorfs.InjectorFunc(p.observeFileOperation)))
+			if m.wrapFS != nil {
+				options.FS = m.wrapFS(options.FS)
+			}
 			options.MaxVersion, options.Controller.ActivationDelay = m.maxVersion, activationDelay
 			options.Replication.ObserveMessage = s.newRaftObserver(p)
 			options.Replication.GetFileIdentity = func(string, string) (string, error) { return fmt.Sprint(m.fileIdentity), nil }
