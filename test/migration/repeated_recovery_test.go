@@ -94,3 +94,24 @@ func TestFillIsSealedBeforeItsFinishIsSent(t *testing.T) {
 	runUntilOperation(t, cluster, ingest.FinishFill, arguments)
 	requireFailure(t, cluster, "has ended the fill", backupArguments...)
 }
+
+// kube-apiserver indexes the key of a failed compare without a check.
+func TestCompactorGetsAnErrorAfterARecoveryHasLostItsKey(t *testing.T) {
+	t.Parallel()
+	const key = keyspace.CompactionKey
+	cluster, killMajority := startWithSeparateShard(t)
+	cluster.RequireSubcommand(t, "shard", "remove", "2")
+	client := harness.NewClient(t, cluster.Endpoints)
+	claimCompaction := func(version int64) error {
+		_, err := client.Txn(harness.NewContext(t)).If(clientv3.Compare(clientv3.Version(key), "=", version)).Then(clientv3.OpPut(key, "0")).Else(clientv3.OpGet(key)).Commit()
+		return err
+	}
+	require.NoError(t, claimCompaction(1), "without a recovery, the answer is etcd's")
+	require.NoError(t, claimCompaction(0))
+	killMajority()
+	_, arguments := planShardRecovery(t, cluster, "3", "--empty")
+	cluster.RequireSubcommand(t, arguments...)
+	require.ErrorContains(t, claimCompaction(1), "etcdctl put compact_rev_key 0")
+	require.NoError(t, claimCompaction(0))
+	require.NoError(t, claimCompaction(7))
+}

@@ -6,6 +6,7 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -158,4 +159,27 @@ func TestRetriesOfACallShareOneID(t *testing.T) {
 	require.EqualValues(t, 7, first.CatalogVersion)
 	require.Equal(t, first, <-ids)
 	require.NotEqual(t, first, <-ids)
+}
+
+func TestConnectedTimeoutRunsWhileCallsAreRefused(t *testing.T) {
+	const endpointCount, callerCount = 16, 8
+	var endpoints []string
+	for range endpointCount {
+		endpoints = append(endpoints, startGateway(t, func(request Request) (any, error) {
+			if request.Method == MethodSettings {
+				return nil, ErrUnavailable
+			}
+			return acceptRequest(request)
+		}))
+	}
+	client, cause := newTestClient(t, endpoints...), errors.New("the shard is unreachable")
+	parent, cancelParent := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancelParent()
+	ctx, cancel := client.WithConnectedTimeout(parent, 2*pingInterval, cause)
+	defer cancel()
+	for range callerCount - 1 {
+		go func() { _ = client.Call(ctx, MethodSettings, nil, nil) }()
+	}
+	require.ErrorIs(t, client.Call(ctx, MethodSettings, nil, nil), ErrUnavailable)
+	require.ErrorIs(t, context.Cause(ctx), cause)
 }

@@ -27,7 +27,7 @@ type gatewaySelector struct {
 	credentials credentials.TransportCredentials
 	// current is nil while a selection is needed.
 	current atomic.Pointer[connection]
-	// byteCount is the traffic of all connections.
+	// byteCount is the traffic of all connections, without retryBytes for each refusal and probe.
 	byteCount atomic.Int64
 
 	// selectionLock guards the fields below.
@@ -61,6 +61,7 @@ func (s *gatewaySelector) attemptCall(ctx context.Context, call func(context.Con
 	}()
 	if err = call(attemptContext, selected); errors.Is(err, ErrUnavailable) && !errors.Is(ctx.Err(), context.Canceled) {
 		s.current.CompareAndSwap(selected, nil)
+		s.byteCount.Add(-retryBytes)
 		if attemptContext.Err() != nil {
 			err = selected.convertError(status.FromContextError(context.DeadlineExceeded).Err())
 		}
@@ -96,6 +97,7 @@ func (s *gatewaySelector) probeEndpoints(ctx context.Context) []probeResult {
 	deadline, _ := ctx.Deadline()
 	maxDelay := time.Until(deadline) / 3
 	results := make([]probeResult, len(s.endpoints))
+	s.byteCount.Add(-retryBytes * int64(len(results)))
 	var group sync.WaitGroup
 	for index := range results {
 		group.Go(func() {

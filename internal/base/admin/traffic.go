@@ -10,6 +10,10 @@ import (
 // minTransferBytes is the traffic per pingInterval from which a connection is not idle. Pings stay far below it.
 const minTransferBytes = 8 << 10
 
+// retryBytes bounds the traffic of a refused attempt, and that of the probe of one endpoint. It is deducted from the
+// count, so that retries do not pass for a transfer.
+const retryBytes = 1 << 10
+
 // countingSocket adds the bytes of both directions to byteCount.
 type countingSocket struct {
 	net.Conn

@@ -24,6 +24,8 @@ var (
 	errMalformedTxn = newInvalidError("the Txn has an empty operation, or a compare with an unknown result or target")
 
 	errInactiveCompare = status.Error(codes.Unavailable, "kshard: a compare of the last change needs format version 5, which this gateway has not activated")
+
+	errLostCompactionKey = status.Error(codes.FailedPrecondition, "kshard: a recovery has lost compact_rev_key; run `etcdctl put compact_rev_key 0`, or restart one API server")
 )
 
 // compareFields and compareOperators are indexed by etcd's enumerations.

@@ -6,6 +6,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cpucache"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/gateway/etcdwire"
 	"github.com/rovana-cloud/kshard/internal/gateway/grpcserver"
@@ -131,8 +132,17 @@ func (c *writeCall) writeWithUnknownLease(task *eventloop.Task) {
 	c.frontend.dependencies.Gateway.Write(c.write, c.onReply)
 }
 
+// hasLostCompactionKey reports whether reply would panic a kube-apiserver that has run since before a recovery.
+func (c *writeCall) hasLostCompactionKey(reply *wire.WriteReply) bool {
+	return !reply.Succeeded && c.write.Key == keyspace.CompactionKey && !reply.Previous.IsLive() && len(c.failure) > 0 &&
+		c.frontend.getState().GetRecoveryRevision(keyspace.NewKeySpan(c.write.Key)) > 0
+}
+
 func (c *writeCall) handleReply(reply *wire.WriteReply, err error) {
 	cpucache.PrefetchObject(c)
+	if err == nil && c.hasLostCompactionKey(reply) {
+		err = errLostCompactionKey
+	}
 	if err != nil {
 		c.finish(nil, err)
 		return
