@@ -27,7 +27,7 @@ func (h *Host) startWitness() {
 		loop: h.loop, getWitnesses: h.options.GetWitnesses, view: &h.witnessView, storeValue: h.writer.addValue, awaitWrite: h.writer.addCallback,
 		isVerified: func() bool { return h.isVerified }, isStopping: h.isStopping,
 		lacksCatalogReplica: h.lacksCatalogReplica, selector: &h.witnessSelector, mayLackRecoveries: h.mayLackRecoveries,
-		suspicion: &h.suspicion, listReplacedShards: h.reconciler.listReplacedShards, onRollback: h.reportDamage,
+		suspicion: &h.suspicion, listReplacedShards: h.reconciler.listReplacedShards, onRollback: h.reportRollback,
 	})
 	h.AddDiskListener(h.witness.fetchMarks)
 	h.AddDiskListener(h.witnessSelector.probeWitnesses)
@@ -124,8 +124,14 @@ func (c diskCheck) awaitQuorum(task *eventloop.Task, minSequence uint64) {
 	canAccept := minSequence == 0
 	defer func() { canAccept = false }()
 	var answers eventloop.Signal
+	listUnlistedNodes := func() []domain.NodeID {
+		if minSequence > 0 || h.suspicion.isDiskCurrent || h.acceptance.isAccepted {
+			return nil
+		}
+		return h.options.GetWitnesses().UnlistedNodes
+	}
 	listOtherNodes := func(isExcluded map[domain.NodeID]bool) []domain.NodeID {
-		return slices.DeleteFunc(c.listWitnessesAndPeers(), func(node domain.NodeID) bool { return isExcluded[node] || node == h.loop.ID })
+		return slices.DeleteFunc(append(c.listWitnessesAndPeers(), listUnlistedNodes()...), func(node domain.NodeID) bool { return isExcluded[node] || node == h.loop.ID })
 	}
 	sendQueries := func() {
 		for _, node := range listOtherNodes(hasVouched) {
@@ -149,11 +155,13 @@ func (c diskCheck) awaitQuorum(task *eventloop.Task, minSequence uint64) {
 	defer h.loop.RunEvery(witnessRetryInterval, sendQueries).Stop()
 	defer h.loop.RunEvery(witnessWarningInterval, func() { c.warnOfAbsentNodes(listOtherNodes(hasAnswered)) }).Stop()
 	for quorumTime := h.loop.GetTime(); !h.isStopping(); answers.Wait(task, witnessRetryInterval) {
-		witnesses := h.witnessSelector.getOwnWitnesses()
+		witnesses, unlisted := h.witnessSelector.getOwnWitnesses(), listUnlistedNodes()
 		switch {
 		case len(listOtherNodes(hasAnswered)) == 0 && !witnesses.IsIncomplete:
 			return
 		case !c.hasQuorum(witnesses, func(node domain.NodeID) bool { return hasVouched[node] }):
+			quorumTime = h.loop.GetTime()
+		case len(unlisted) > 0 && !slices.ContainsFunc(unlisted, func(node domain.NodeID) bool { return hasVouched[node] }):
 			quorumTime = h.loop.GetTime()
 		case minSequence > 0 || h.loop.GetTime()-quorumTime >= witnessGracePeriod:
 			return

@@ -237,7 +237,7 @@ func TestDeletionOfAReplicaKeepsItsDivergedDatabase(t *testing.T) {
 				if victim.getGroup().database.recordDamage(errDiverged); isStopped {
 					victim.host.stopDamagedGroups()
 				}
-				victim.host.Reconcile(&cluster.State{Version: 1})
+				victim.host.Reconcile(&cluster.State{Version: 1, LastShardID: testShard})
 			})
 			c.waitUntil("the replica is deleted", func() bool { return len(victim.host.manifest.Replicas) == 0 })
 			c.RunFor(time.Second)

@@ -61,12 +61,17 @@ func (h *Host) runLifecycle(task *eventloop.Task) {
 		if h.diskFailure == nil {
 			return // reportError halted the node.
 		}
+		cause := h.diskFailure
 		if h.diskFailure, h.reconciler.bootstrap = nil, nil; err == nil {
 			h.databases.backgroundError.Store(nil)
 			err = h.replaceDisk()
 		}
 		if err != nil {
 			h.loop.Halt(fmt.Errorf("replace the store in %q: %w", h.options.Directory, err))
+			return
+		}
+		if errors.Is(cause, errForkedCatalog) {
+			h.loop.Halt(cause)
 			return
 		}
 		h.writer.resume()

@@ -28,6 +28,19 @@ type quarantineList struct {
 	newQuarantines []string
 }
 
+// errForkedCatalog halts a node whose cached catalog state may be from a fork. No later process deletes that quarantine.
+var errForkedCatalog = errors.New("the node has run as the only coordinator on a rolled-back disk; " +
+	"the writes of that time are kept in the newest quarantine directory; start the node again")
+
+// reportRollback implements witnessEnvironment.onRollback.
+func (h *Host) reportRollback(err error, wasUsed bool) {
+	index, hasCatalog := h.findGroupIndex(domain.CatalogShard)
+	if wasUsed && hasCatalog && slices.Equal(h.groups[index].applied.Voters, []domain.ReplicaID{h.groups[index].ID}) {
+		err = fmt.Errorf("%w: %w", err, errForkedCatalog)
+	}
+	h.reportDamage(err)
+}
+
 // replaceDisk moves the store aside and starts an empty one with a new identity. The log and all
 // databases must be closed.
 func (h *Host) replaceDisk() error {

@@ -94,8 +94,16 @@ func (c *reconciler) reconcileReplicas(task *eventloop.Task) (err error) {
 		if state.FindRecovery(record.Shard) != nil {
 			continue // followRecoveries still needs it.
 		}
+		if state.FindShard(record.Shard) == nil && record.Shard > state.LastShardID {
+			continue // state has never created the shard, so it is from a fork of the catalog.
+		}
 		if !slices.ContainsFunc(assigned, func(s replicaSpecification) bool { return s.id == record.ID }) && c.canDeleteReplica(task, state.FindShard(record.Shard)) {
 			c.manifest.CatalogVersion = state.Version
+			if state.FindShard(record.Shard) == nil {
+				if err := c.preserveUndrainedReplica(task, record); err != nil {
+					return err
+				}
+			}
 			if err := c.deleteReplica(task, record); err != nil {
 				return err
 			}

@@ -27,6 +27,8 @@ const ReplacedMarkerPath = storeName + "/REPLACED"
 // DetachedMachine is a state machine without a group. It runs in the background only.
 type DetachedMachine interface {
 	Applier
+	// HasStoredSpans is false once the shard has passed all its keys on.
+	HasStoredSpans() bool
 	// AdoptSeed makes the state the first one of a group that is founded with seed.
 	AdoptSeed(seed []byte) (hasDeletedKeys bool, err error)
 }

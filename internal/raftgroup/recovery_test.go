@@ -17,6 +17,7 @@ import (
 const successorShard = testShard + 1
 
 func (testMachine) AdoptSeed([]byte) (bool, error) { return false, nil }
+func (testMachine) HasStoredSpans() bool           { return false }
 
 // recoverWithPowerLoss replaces a group of one replica, and cuts the power after eventCount events. It checks
 // that the group's last entry is in the successor or else preserved, and reports whether the recovery had ended before.

@@ -61,7 +61,8 @@ type witnessEnvironment struct {
 	mayLackRecoveries   func() bool
 	listReplacedShards  func() []domain.ShardID
 	selector            *witnessSelector
-	onRollback          func(error)
+	// onRollback gets wasUsed if the disk has passed a check since its rollback.
+	onRollback func(err error, wasUsed bool)
 }
 
 // witness remembers the marks of other nodes' disks, and checks this node's disk against theirs.
@@ -238,7 +239,8 @@ func (w *witness) raiseMark(mark DurableLSN) {
 
 func (w *witness) compareOwnMark(node domain.NodeID, remembered DurableLSN) {
 	if start, found := w.history.findConflictingStart(remembered); found {
-		w.onRollback(fmt.Errorf("disk started at sequence %d, but node %d witnessed %d", start.Start, node, remembered.Sequence))
+		wasUsed := w.isVerified() || start.Incarnation != w.own.Incarnation
+		w.onRollback(fmt.Errorf("disk started at sequence %d, but node %d witnessed %d", start.Start, node, remembered.Sequence), wasUsed)
 	}
 }
 

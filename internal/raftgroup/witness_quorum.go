@@ -29,6 +29,9 @@ type Witnesses struct {
 	JoiningCoordinators []domain.NodeID
 	// StorageNodes are the storage nodes that are not in Coordinators.
 	StorageNodes []domain.NodeID
+	// UnlistedNodes have a disk and are named only by the cluster file. It is empty unless this node is the only one in
+	// Coordinators. Its disk may then be a snapshot from before they joined.
+	UnlistedNodes []domain.NodeID
 	// ZonesByNode is empty unless the cluster must survive the loss of a zone.
 	ZonesByNode map[domain.NodeID]string
 	// IsIncomplete is true while the node has yet to learn the witnesses. There is no quorum then.

@@ -97,3 +97,6 @@ func (m *DetachedMachine) AdoptSeed(seed []byte) (hasDeletedKeys bool, err error
 	}
 	return hasDeletedKeys, errors.Join(m.db.Set(ownershipKey, codec.Append(nil, &s.ownership)), m.db.Set(clockKey, codec.Append(nil, &s.clock)))
 }
+
+// HasStoredSpans implements raftgroup.DetachedMachine.
+func (m *DetachedMachine) HasStoredSpans() bool { return len(m.applier.state.listStoredSpans()) > 0 }

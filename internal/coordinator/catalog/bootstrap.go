@@ -19,6 +19,8 @@ const (
 	// foundingDelay lets the polls of an existing cluster's nodes arrive, when the configuration
 	// lists none of those nodes. It exceeds the longest gap between their retries.
 	foundingDelay = 3 * maxRetryDelay
+	// gatewayReportTimeout is how long the clusterReport of a node without a disk forbids founding. No data depends on it.
+	gatewayReportTimeout = 10 * time.Second
 )
 
 // Code implements codec.Coder.
@@ -38,15 +40,44 @@ type bootstrapper struct {
 
 	// founding is the record that this node created or adopted, or nil.
 	founding *foundCluster
-	// reportedClusterID is the cluster of the last request that named one. It forbids founding.
-	reportedClusterID uint64
+	// reports has at most one element for each node. Each forbids founding.
+	reports []clusterReport
 }
 
-// noteCluster remembers that another node belongs to the cluster id, unless that is zero.
-func (b *bootstrapper) noteCluster(id uint64) { b.reportedClusterID = cmp.Or(id, b.reportedClusterID) }
+// clusterReport is a node's last statement that a cluster exists.
+type clusterReport struct {
+	node        domain.NodeID
+	clusterID   uint64
+	arrivalTime time.Duration
+}
+
+// noteCluster records that node knows of the cluster id, unless that is zero or this node has joined a cluster.
+func (b *bootstrapper) noteCluster(node domain.NodeID, id uint64) {
+	if id != 0 && b.loop.GetClusterID() == 0 {
+		b.deleteReport(node)
+		b.reports = append(b.reports, clusterReport{node: node, clusterID: id, arrivalTime: b.loop.GetTime()})
+	}
+}
+
+func (b *bootstrapper) deleteReport(node domain.NodeID) {
+	b.reports = slices.DeleteFunc(b.reports, func(report clusterReport) bool { return report.node == node })
+}
+
+// findReport returns an unexpired report of a node outside excludedNodes, or the zero value.
+func (b *bootstrapper) findReport(excludedNodes ...domain.NodeID) clusterReport {
+	for _, report := range b.reports {
+		isExpired := slices.Contains(b.options.DisklessNodes, report.node) && b.loop.GetTime()-report.arrivalTime > gatewayReportTimeout
+		if !isExpired && !slices.Contains(excludedNodes, report.node) {
+			return report
+		}
+	}
+	return clusterReport{}
+}
 
 func (b *bootstrapper) handleProbe(caller eventloop.Caller, _ *probeRequest) {
-	reply := &probeReply{Node: b.client.describeNode(), ClusterID: cmp.Or(b.loop.GetClusterID(), b.reportedClusterID), Founding: b.founding, MaxVersion: b.options.MaxVersion}
+	// The founder asks each coordinator itself. A relayed report of one would circulate after its source has stopped.
+	clusterID := cmp.Or(b.loop.GetClusterID(), b.findReport(b.options.Coordinators...).clusterID)
+	reply := &probeReply{Node: b.client.describeNode(), ClusterID: clusterID, Founding: b.founding, MaxVersion: b.options.MaxVersion}
 	b.loop.Reply(caller, reply)
 }
 
@@ -102,7 +133,7 @@ func (b *bootstrapper) findFounding(task *eventloop.Task) *foundCluster {
 	}
 	uptime := b.loop.GetTime() - b.startTime
 	isFounder := coordinators[0] == b.loop.ID && len(missing) == 0 && (len(b.options.OtherNodes) > 0 || uptime >= foundingDelay)
-	if isFounder && b.reportedClusterID == 0 {
+	if isFounder {
 		// A silent storage node may hold the data of a cluster whose coordinators have lost their disks.
 		for index, reply := range b.probeNodes(task, b.options.OtherNodes) {
 			if node := b.options.OtherNodes[index]; reply == nil && !slices.Contains(b.options.DisklessNodes, node) {
@@ -113,14 +144,14 @@ func (b *bootstrapper) findFounding(task *eventloop.Task) *foundCluster {
 	}
 	founding.FormatVersion = findCommonVersion(replies)
 	founding.TracksLeases = founding.FormatVersion >= codec.Version5
-	switch {
-	case isFounder && b.reportedClusterID == 0 && b.loop.GetClusterID() == 0:
+	switch report := cmp.Or(b.findReport(coordinators...), b.findReport()); {
+	case isFounder && report.clusterID == 0 && b.loop.GetClusterID() == 0:
 		b.loop.Logger.Info("founding a cluster", "cluster", fmt.Sprintf("%x", founding.ClusterID), "coordinators", coordinators)
 		return founding
 	case uptime < warningInterval:
-	case b.reportedClusterID != 0:
-		b.client.logThrottled("not founding a cluster, because another node belongs to one; start a majority of its coordinators",
-			"cluster", fmt.Sprintf("%x", b.reportedClusterID))
+	case report.clusterID != 0 || b.loop.GetClusterID() != 0:
+		b.client.logThrottled("not founding a cluster, because another node belongs to one; start a majority of its coordinators, or stop its gateways if all its disks are lost",
+			"cluster", fmt.Sprintf("%x", cmp.Or(report.clusterID, b.loop.GetClusterID())), "reporting_node", report.node)
 	default:
 		b.client.logThrottled("a new cluster needs all configured coordinators and storage nodes; start the missing ones, or remove them from the cluster file", "missing", missing)
 	}
@@ -142,7 +173,8 @@ func (b *bootstrapper) probeNodes(task *eventloop.Task, nodes []domain.NodeID) [
 			b.loop.Call(node, &probeRequest{}, probeTimeout, func(message wire.Message, _ error) {
 				if reply, ok := message.(*probeReply); ok {
 					replies[index] = reply
-					b.noteCluster(reply.ClusterID)
+					b.deleteReport(node)
+					b.noteCluster(node, reply.ClusterID)
 				}
 				if pendingCount--; pendingCount == 0 {
 					resolve()

@@ -149,3 +149,19 @@ func TestFoundingWaitsForAllStorageNodes(t *testing.T) {
 	require.Empty(t, c.states)
 	c.waitUntil("node 21 is registered", c.startNode(21, cluster.RoleStorage).client.IsRegistered)
 }
+
+func TestFormerGatewayPreventsFoundingOnlyWhileItRuns(t *testing.T) {
+	c := newTestCluster(t, 1)
+	c.startCluster()
+	c.otherNodes = []domain.NodeID{10}
+	for _, id := range c.coordinators {
+		c.eraseDisk(id)
+	}
+	for _, id := range c.coordinators {
+		c.startNode(id, cluster.RoleCoordinator).client.options.DisklessNodes = c.otherNodes
+	}
+	c.RunFor(30 * time.Second)
+	require.Nil(t, c.nodes[1].client.bootstrapper.founding)
+	c.eraseDisk(10)
+	c.waitUntil("node 1 is registered", c.nodes[1].client.IsRegistered)
+}

@@ -65,3 +65,6 @@ func SetClusterID(disk *raftgroup.OfflineStore, id uint64, version codec.Version
 	disk.RaiseActiveVersion(version)
 	disk.SetValue(membershipKey, encodeVersioned(&membershipRecord{ClusterID: id, FormatVersion: version}))
 }
+
+// HasStoredSpans implements raftgroup.DetachedMachine. The catalog has no keys.
+func (*DetachedMachine) HasStoredSpans() bool { return false }

@@ -178,7 +178,7 @@ func (c *Client) FindRevision(age time.Duration) (revision domain.Revision) {
 
 // findLeader returns the local leader if it can serve a node at from, and otherwise refuses caller.
 func (c *Client) findLeader(caller eventloop.Caller, from position) *leader {
-	c.bootstrapper.noteCluster(from.ClusterID)
+	c.bootstrapper.noteCluster(caller.Node, from.ClusterID)
 	if !c.IsLeader() || isForeign(from, c.view.GetState()) {
 		c.refuseRequest(caller)
 		return nil

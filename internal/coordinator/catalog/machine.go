@@ -132,16 +132,22 @@ func (c *Client) announceLeader(current *leader) {
 }
 
 func (c *Client) handlePoll(caller eventloop.Caller, request *pollRequest) {
-	c.bootstrapper.noteCluster(request.ClusterID)
+	c.bootstrapper.noteCluster(caller.Node, request.ClusterID)
 	switch state := c.view.GetState(); {
 	case c.machine != nil:
 		c.machine.publisher.handlePoll(caller, request)
-	case request.Version < state.Version && (request.Version == 0 || request.IsImmediate):
+	case request.Version < state.Version && (request.Version == 0 || request.IsImmediate) && !c.hasOtherDisk(state):
 		// The coordinators that the caller knows may all have been replaced. The state names their successors.
 		c.loop.Reply(caller, &pollReply{Delta: delta{position: c.getPosition(), Records: diffStates(&cluster.State{}, state)}})
 	default:
 		c.loop.Reply(caller, &pollReply{})
 	}
+}
+
+// hasOtherDisk reports whether state lists this node with a disk that is unverified or replaced. state may be from that disk.
+func (c *Client) hasOtherDisk(state *cluster.State) bool {
+	node := state.FindNode(c.loop.ID)
+	return node != nil && node.Disk != c.describeNode().Disk
 }
 
 func (c *Client) refuseRequest(caller eventloop.Caller) {

@@ -117,6 +117,10 @@ func (c *Client) applyDelta(change *delta) bool {
 		c.logThrottled("cannot decode the catalog state; run the same kshard version on all nodes", "error", err)
 		return false
 	}
+	if current := c.view.GetState(); state.LastShardID < current.LastShardID || state.LastReplicaSerial < current.LastReplicaSerial || state.LastMoveID < current.LastMoveID {
+		c.logThrottled("refusing a catalog state that lacks allocated IDs; a coordinator's disk has been rolled back", "version", state.Version)
+		return false
+	}
 	c.publishState(state)
 	return true
 }

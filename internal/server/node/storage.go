@@ -118,7 +118,25 @@ func (n *Node) getWitnesses() (witnesses raftgroup.Witnesses) {
 		}
 	}
 	witnesses.ZonesByNode = getRedundantZones(nodes)
+	if slices.Equal(witnesses.Coordinators, []domain.NodeID{n.self.ID}) {
+		witnesses.UnlistedNodes = n.listUnlistedNodes(state, witnesses.StorageNodes)
+	}
 	return witnesses
+}
+
+// listUnlistedNodes returns the other configured nodes with a disk, without storageNodes and those that state has drained or removed.
+func (n *Node) listUnlistedNodes(state *cluster.State, storageNodes []domain.NodeID) (unlisted []domain.NodeID) {
+	for _, node := range n.options.Nodes {
+		isRetired := slices.Contains(state.RemovedNodes, node.ID)
+		if registered := state.FindNode(node.ID); registered != nil {
+			isRetired = isDrained(state, *registered)
+		}
+		hasDisk := node.HasRole(cluster.RoleCoordinator) || node.HasRole(cluster.RoleStorage)
+		if hasDisk && !isRetired && node.ID != n.self.ID && !slices.Contains(storageNodes, node.ID) {
+			unlisted = append(unlisted, node.ID)
+		}
+	}
+	return unlisted
 }
 
 // isDrained reports whether the operator may have stopped node for good.

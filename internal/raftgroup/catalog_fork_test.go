@@ -1,0 +1,90 @@
+package raftgroup
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/knownissue"
+	"github.com/rovana-cloud/kshard/internal/storage/engine"
+)
+
+func TestStateThatNeverCreatedAShardDeletesNoReplica(t *testing.T) {
+	c := startCluster(t, 1, Options{})
+	node, _ := c.waitForLeader(c.nodes)
+	node.Run(func() { node.host.Reconcile(&cluster.State{Version: 100}) })
+	c.RunFor(time.Second)
+	require.NotNil(t, node.getGroup())
+}
+
+// restoreSnapshotFromBeforeGrowth starts the only coordinator, isolated, on a snapshot from before node 2 became its witness.
+func restoreSnapshotFromBeforeGrowth(t *testing.T, unlistedNodes ...domain.NodeID) (*testCluster, *testNode) {
+	witnesses := Witnesses{Coordinators: []domain.NodeID{1}}
+	c := startCluster(t, 0, Options{GetWitnesses: func() Witnesses { return witnesses }})
+	node, id := &testNode{id: 1}, domain.NewReplicaID(1, 1)
+	require.NoError(t, c.restartNode(node, vfs.NewCrashableMem()))
+	node.Run(func() { node.host.Bootstrap(domain.CatalogShard, id, []domain.ReplicaID{id}, nil) })
+	c.RunFor(time.Second)
+	snapshot := node.copyDisk()
+	witnesses.Coordinators = []domain.NodeID{1, 2}
+	require.NoError(t, c.restartNode(&testNode{id: 2}, vfs.NewCrashableMem()))
+	require.NoError(t, c.restartNode(node, node.copyDisk()))
+	c.RunFor(5 * time.Second)
+
+	c.isolateNode(node)
+	c.options.GetWitnesses = func() Witnesses { return Witnesses{Coordinators: []domain.NodeID{1}, UnlistedNodes: unlistedNodes} }
+	require.NoError(t, c.restartNode(node, snapshot))
+	c.RunFor(20 * time.Second)
+	return c, node
+}
+
+func TestSnapshotFromBeforeGrowthAwaitsAConfiguredNode(t *testing.T) {
+	c, node := restoreSnapshotFromBeforeGrowth(t, 2)
+	require.Zero(t, node.host.GetDisk())
+	c.Filter = nil
+	c.waitUntil("the disk is replaced", node.hasQuarantine)
+	require.NoError(t, node.HaltError)
+}
+
+func TestCoordinatorThatForkedTheCatalogHaltsAfterItsQuarantine(t *testing.T) {
+	c, node := restoreSnapshotFromBeforeGrowth(t)
+	c.Filter = nil
+	node.Run(func() { node.Loop.NotifyOverPath(2, &witnessReport{Mark: node.host.witness.own}) })
+	c.waitUntil("the disk is replaced", node.hasQuarantine)
+	require.ErrorContains(t, node.HaltError, "only coordinator")
+}
+
+func TestSnapshotWithItsFormerClusterFilePassesTheDiskCheck(t *testing.T) {
+	var violation error
+	if _, node := restoreSnapshotFromBeforeGrowth(t); node.host.GetDisk() != 0 {
+		violation = errors.New("the snapshot has passed its check")
+	}
+	knownissue.ExpectFailure(t, violation, "passed its check")
+}
+
+type spanMachine struct {
+	testMachine
+	hasSpans bool
+}
+
+func (m spanMachine) HasStoredSpans() bool { return m.hasSpans }
+
+func TestReplicaOfARemovedShardIsKeptUnlessItIsDrained(t *testing.T) {
+	for _, hasSpans := range []bool{false, true} {
+		c := startCluster(t, 1, Options{OpenDetachedMachine: func(domain.ShardID, *engine.DB, []byte) (DetachedMachine, error) {
+			return spanMachine{hasSpans: hasSpans}, nil
+		}})
+		node, _ := c.waitForLeader(c.nodes)
+		c.commitEntry(node, []byte("acknowledged"))
+		node.Run(func() { node.host.Reconcile(&cluster.State{Version: 100, LastShardID: testShard}) })
+		c.waitUntil("the replica is deleted", func() bool { return len(node.host.manifest.Replicas) == 0 })
+		names, err := node.host.files.listNames(testDirectory, "removed-shard-")
+		require.NoError(t, err)
+		require.Equal(t, hasSpans, len(names) == 1)
+	}
+}
