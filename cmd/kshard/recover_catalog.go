@@ -132,9 +132,14 @@ func newCatalogPlanCommand() *cobra.Command {
 }
 
 // writeCatalogPlan replaces no file: each plan has its own cluster ID, and some disks may already have that of an earlier one.
+// If it keeps the file, it stores that plan in plan.
 func writeCatalogPlan(path string, plan *recovery.Plan) error {
 	var existing recovery.Plan
 	if readJSONFile(path, &existing) == nil && existing.Verify() == nil && existing.Confirmation == plan.Confirmation {
+		if floorlog.IsSuperseded(existing.State.ClusterID, existing.State.FormerClusterIDs) {
+			return fmt.Errorf("the plan in %q would reuse the revisions of a later restore or recovery; pass another --output, and apply the new plan on all nodes", path)
+		}
+		*plan = existing
 		return nil
 	}
 	checkAbsence := func() error {

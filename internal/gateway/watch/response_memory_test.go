@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/base/knownissue"
+	"github.com/rovana-cloud/kshard/internal/gateway/etcdwire"
 )
 
 func TestUnreadStreamsStayWithinTheLimitAndStarveNoReader(t *testing.T) {
@@ -276,4 +277,13 @@ func TestKnownIssueFirstSlowTransfersOfSeparateEventsDelayAFastStream(t *testing
 		violation = errors.New("the fast stream has no event")
 	}
 	knownissue.ExpectFailure(t, violation, "has no event")
+}
+
+// An unread response would otherwise retain every event of the log's array.
+func TestResponseDoesNotAliasTheTopicLog(t *testing.T) {
+	logged := []*etcdwire.Event{{}, {}}
+	sent := new(watcher).filterEvents(logged[:1])
+	require.Len(t, sent, 1)
+	require.Same(t, logged[0], sent[0])
+	require.NotSame(t, &logged[0], &sent[0])
 }

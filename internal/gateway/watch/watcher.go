@@ -199,9 +199,10 @@ func (w *watcher) sendEvents(start int) {
 	}
 }
 
+// filterEvents returns a new slice, so that an unread response retains only its own events.
 func (w *watcher) filterEvents(events []*etcdwire.Event) []*etcdwire.Event {
 	if !w.SkipsPuts && !w.SkipsDeletes {
-		return events
+		return slices.Clone(events)
 	}
 	var remaining []*etcdwire.Event
 	for _, event := range events {

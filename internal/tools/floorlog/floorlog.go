@@ -67,15 +67,31 @@ func writeRecord(record Record) error {
 
 // ReadFloor returns a revision above those of every recorded cluster that shares data with one of clusterIDs, or zero.
 func ReadFloor(clusterIDs []uint64, now time.Time) (domain.Revision, error) {
-	var contents []byte
+	contents, err := readContents()
+	return computeFloor(contents, clusterIDs, now), err
+}
+
+// IsSuperseded reports whether the last record with one of sourceIDs is that of a cluster other than clusterID.
+func IsSuperseded(clusterID uint64, sourceIDs []uint64) (isSuperseded bool) {
+	contents, _ := readContents() // ReadFloor reports the error.
+	for line := range bytes.Lines(contents) {
+		var record Record
+		if json.Unmarshal(line, &record) == nil && slices.ContainsFunc(record.ClusterIDs, func(id uint64) bool { return slices.Contains(sourceIDs, id) }) {
+			isSuperseded = !slices.Contains(record.ClusterIDs, clusterID)
+		}
+	}
+	return isSuperseded
+}
+
+func readContents() (contents []byte, err error) {
 	path, err := getPath()
 	if err == nil {
 		contents, err = os.ReadFile(path)
 	}
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return 0, fmt.Errorf("earlier restores and recoveries are unknown; pass --min-revision if there were any since this data was written: %w", err)
+		return nil, fmt.Errorf("earlier restores and recoveries are unknown; pass --min-revision if there were any since this data was written: %w", err)
 	}
-	return computeFloor(contents, clusterIDs, now), nil
+	return contents, nil
 }
 
 func computeFloor(contents []byte, clusterIDs []uint64, now time.Time) (floor domain.Revision) {
