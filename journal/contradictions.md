@@ -6,7 +6,7 @@ A model reviewer listed 19. Where one was a broken promise, the system was fixed
 |---|---|---|
 | C1 | Expiry of a quiet watch | P3 has its original words, and compaction is defined for a range ([J13](bugs/J13-needless-expiry-and-late-compaction.md)). |
 | C2 | Kubelets need a watch cache | The API server decodes each event for each selector watch, with any store. The README's limits say so. |
-| C3 | Events and leases on one shard | Not rechecked. |
+| C3 | Events and leases on one shard | The move works. Both pages now say that the reference load needs several shards for them. |
 | C4 | 1,000 nodes | No build has run on 1,000 machines, and the README says so. |
 | C5, C6 | Diverged replicas; a rolled-back disk | Fixed as J2 and J1. Their remainders are known issues. |
 | C7 | The memory alert | It fires on the first sample above the limit. |

@@ -57,3 +57,16 @@ Checked by a second model reviewer, by reading.
 | `TestFailingMemberExtendsQuietPeriod` | As strict. It demands the longer period of N115. |
 | `TestPlanThatNoNodeHasRunCausesNoFurtherJump` | Weaker, since it had replaced its input. It now runs both. |
 | `startIncompletePuts` | Setup only. |
+
+## Changes from 46b2496 to 01081dc
+
+A model reviewer read the changed lines, and ran nothing. It judged most changes as strict, and these as weaker. They have not been restored yet.
+
+| Check | What it newly accepts |
+|---|---|
+| `hasWitnessQuorum` | A stall if the connected storage nodes are all in one of three zones |
+| `checkWritable` | A failed put that began without a leader, with any tuning of the shard client |
+| `TestRangeDeletion` | Compacted revisions inside the deletion, which is the fix's design |
+| Two fixtures of the free-space tests | They run without background compactions. |
+
+Nobody has checked the oracle's exemptions for range deletes, the reboot in `recoverWithoutSource`, or the changed input in 4296164.
