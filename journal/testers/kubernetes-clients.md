@@ -39,7 +39,7 @@ Tested at 46b2496. No lost write, lost event or wrong list was found. The script
 
 ## Small differences, without a script
 
-- With `keys_only`, kshard returns each key's lease, and etcd 3.7.4 returns none (LI3 says "as in etcd").
+- With `keys_only`, kshard returns each key's lease, and etcd 3.7.4 returns none (LI3 says "as in etcd"). That is a regression of etcd 3.7 (etcd-io/etcd#22209), so kshard keeps the lease.
 - etcd accepts a first Compact at revision 0. kshard answers "compacted".
 - `kshard move` and `split` with a prefix that is not valid UTF-8 report `done`, but for the prefix with U+FFFD. Kubernetes has no such type.
 

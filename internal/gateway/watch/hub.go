@@ -219,7 +219,7 @@ func (h *Hub) handleState(state *cluster.State) {
 			t.visitWatchers((*watcher).handleIngest)
 		}
 	}
-	if len(state.Recoveries) > len(previous.Recoveries) {
+	if cluster.AreRecoveriesNewer(state.Recoveries, previous.Recoveries) {
 		for _, t := range h.topics {
 			t.visitWatchers((*watcher).checkHistoryFloor)
 		}

@@ -164,6 +164,23 @@ func TestWatchExpiresForACompactionThatTheViewLacks(t *testing.T) {
 	require.Equal(t, []int{2, 0, 0, 1}, []int{live.eventCount, buffered.eventCount, stored.eventCount, retained.eventCount})
 }
 
+func TestEndOfAFillExpiresTheWatchesOfItsKeys(t *testing.T) {
+	m := newModel(t, 1, Options{})
+	c := m.openClient()
+	recovery := cluster.Recovery{Spans: []keyspace.Span{getNamespaceSpan(2)}, Revision: 1000, IsFilling: true}
+	m.revision = recovery.Revision
+	m.updateState(func(state *cluster.State) { state.Recoveries = []cluster.Recovery{recovery} })
+	filled, other := c.create(Request{Span: getNamespaceSpan(2)}), c.create(Request{Span: getNamespaceSpan(3)})
+	m.RunFor(settleTime)
+	require.Zero(t, filled.compactRevision)
+	m.revision = 2000
+	recovery.IsFilling, recovery.FilledRevision = false, m.revision
+	m.updateState(func(state *cluster.State) { state.Recoveries = []cluster.Recovery{recovery} })
+	m.RunFor(settleTime)
+	require.Equal(t, recovery.FilledRevision+1, filled.compactRevision)
+	require.Zero(t, other.compactRevision)
+}
+
 func TestRestoreExpiresEarlierWatches(t *testing.T) {
 	m := newModel(t, 1, Options{})
 	c := m.openClient()

@@ -14,6 +14,9 @@ import (
 const (
 	frameHeaderSize = 4
 	maxFrameSize    = 128 << 20
+	// The buffer of an incomplete frame has at most frameGrowthFactor times the received bytes, or times minFrameCapacity.
+	frameGrowthFactor = 8
+	minFrameCapacity  = 32 << 10
 )
 
 var acknowledgementFrame = make([]byte, frameHeaderSize)
@@ -21,8 +24,18 @@ var acknowledgementFrame = make([]byte, frameHeaderSize)
 // frameReader splits a stream into runs of whole frames.
 type frameReader struct {
 	source io.Reader
-	// partial is the start of an incomplete frame. Once that includes the header, its capacity is the frame's size.
+	// partial is the start of an incomplete frame. Its capacity never exceeds the frame's size.
 	partial []byte
+}
+
+// growPartial returns a copy of partial with spare capacity for more of its frame, which has frameSize bytes.
+// All capacities are fractions of frameSize, so a frame is copied for a seventh of its size at most.
+func growPartial(partial []byte, frameSize int) []byte {
+	capacity := frameSize
+	for capacity/frameGrowthFactor > max(len(partial), minFrameCapacity) {
+		capacity /= frameGrowthFactor
+	}
+	return append(make([]byte, 0, capacity), partial...)
 }
 
 // readFrames reads once, by way of scratch. It returns the frames that this completes, if any, in a new
@@ -33,8 +46,11 @@ func (r *frameReader) readFrames(scratch []byte) (frames []byte, err error) {
 		if count == 0 {
 			return nil, err
 		}
-		if r.partial = r.partial[:length+count]; len(r.partial) == cap(r.partial) {
+		r.partial = r.partial[:length+count]
+		if frameSize := frameHeaderSize + int(binary.LittleEndian.Uint32(r.partial)); len(r.partial) == frameSize {
 			frames, r.partial = r.partial, nil
+		} else if len(r.partial) == cap(r.partial) {
+			r.partial = growPartial(r.partial, frameSize)
 		}
 		return frames, nil
 	}
@@ -43,19 +59,19 @@ func (r *frameReader) readFrames(scratch []byte) (frames []byte, err error) {
 	if count == 0 {
 		return nil, err
 	}
-	data, end, partialCapacity := scratch[:length+count], 0, 0
+	data, end, partialFrameSize := scratch[:length+count], 0, 0
 	for len(data)-end >= frameHeaderSize {
 		size := binary.LittleEndian.Uint32(data[end:])
 		if size > maxFrameSize {
 			return nil, fmt.Errorf("frame of %d bytes exceeds the limit of %d bytes", size, maxFrameSize)
 		}
 		if frameHeaderSize+int(size) > len(data)-end {
-			partialCapacity = frameHeaderSize + int(size)
+			partialFrameSize = frameHeaderSize + int(size)
 			break
 		}
 		end += frameHeaderSize + int(size)
 	}
-	r.partial = append(make([]byte, 0, partialCapacity), data[end:]...)
+	r.partial = growPartial(data[end:], partialFrameSize)
 	return slices.Clone(data[:end]), nil
 }
 
