@@ -2,6 +2,7 @@ package frontend
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"sync"
@@ -74,10 +75,11 @@ func TestFloodInOneNamespaceLeavesMemoryForOthersOnItsConnection(t *testing.T) {
 	group.Wait()
 }
 
-// readBesideFlood fills the quota of a namespace with reads of floodKeyCount keys, and returns the result of a read of another key there.
-func readBesideFlood(t *testing.T, floodKeyCount int) error {
+// readBesideFlood fills the quota of a namespace with reads of floodKeyCount keys, and returns the errors of readerCount
+// concurrent reads of another key there.
+func readBesideFlood(t *testing.T, floodKeyCount, readerCount int) (err error) {
 	f := startFixture(t, Options{Memory: flowcontrol.NewBudget(floodCallCount * callOverheadBytes)})
-	floodResults, otherResult := make(chan error, floodCallCount), make(chan error, 1)
+	floodResults, otherResults := make(chan error, floodCallCount), make(chan error, readerCount)
 	var group sync.WaitGroup
 	for index := range floodCallCount {
 		group.Go(func() {
@@ -86,16 +88,29 @@ func readBesideFlood(t *testing.T, floodKeyCount int) error {
 	}
 	f.waitUntil(t, func() bool { return len(f.store.heldReads)+len(floodResults) == floodCallCount })
 	assert.NotEmpty(t, floodResults, "refusals of the flood")
-	group.Go(func() { otherResult <- getError(f.client.Get(f.ctx, deadPrefix+"shared/other")) })
-	f.waitUntil(t, func() bool { return len(f.store.heldReads)+len(floodResults)+len(otherResult) == floodCallCount+1 })
+	for range readerCount {
+		group.Go(func() { otherResults <- getError(f.client.Get(f.ctx, deadPrefix+"shared/other")) })
+	}
+	f.waitUntil(t, func() bool {
+		return len(f.store.heldReads)+len(floodResults)+len(otherResults) == floodCallCount+readerCount
+	})
 	f.runOnLoop(f.answerHeldReads)
 	group.Wait()
-	return <-otherResult
+	for range readerCount {
+		err = errors.Join(err, <-otherResults)
+	}
+	return err
 }
 
 func TestFloodOfFewKeysLeavesMemoryForOtherKeysOfItsNamespace(t *testing.T) {
 	for _, floodKeyCount := range []int{1, 20} {
-		require.NoError(t, readBesideFlood(t, floodKeyCount), "floodKeyCount %d", floodKeyCount)
+		require.NoError(t, readBesideFlood(t, floodKeyCount, 1), "floodKeyCount %d", floodKeyCount)
+	}
+}
+
+func TestFloodOfFewKeysLeavesMemoryForConcurrentReadsOfAnotherKey(t *testing.T) {
+	for _, floodKeyCount := range []int{1, 5} {
+		require.NoError(t, readBesideFlood(t, floodKeyCount, 4), "floodKeyCount %d", floodKeyCount)
 	}
 }
 

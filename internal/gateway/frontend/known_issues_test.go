@@ -8,5 +8,5 @@ import (
 
 // No attribute of a call separates the other user's read from those of the flood.
 func TestKnownIssueFloodOfDistinctKeysRefusesOtherUsersOfItsQuota(t *testing.T) {
-	knownissue.ExpectFailure(t, readBesideFlood(t, floodCallCount), "too many requests")
+	knownissue.ExpectFailure(t, readBesideFlood(t, floodCallCount, 1), "too many requests")
 }

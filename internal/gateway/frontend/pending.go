@@ -18,6 +18,8 @@ const (
 	flowShare = 2.0 / 3
 	// A flow is light while it holds less than 1/lightFlowDivisor of the amount by which the free memory exceeds its pool.
 	lightFlowDivisor = 64
+	// A key is light while it holds at most 1/lightKeyDivisor of the headroom of its flow.
+	lightKeyDivisor = 4
 	// Calls are attributed to no pool while those without one hold less than 1/unattributedDivisor of the
 	// limit. That spares a gateway without a backlog the map operations.
 	unattributedDivisor = 32
@@ -83,16 +85,21 @@ func (l *pendingLimiter) getUnattributedHeadroom() int64 {
 }
 
 // tryAcquire returns the zero value if cost exceeds the share of flow. The calls whose key already has one in
-// flow form a second flow, so that a flood of few keys leaves memory for the other keys. It is safe on any goroutine.
+// flow form a second flow, so that a flood of few keys leaves memory for the other keys. While that flow is full,
+// the calls of a light key stay in flow. It is safe on any goroutine.
 func (l *pendingLimiter) tryAcquire(flow flowID, key string, cost int64) charge {
 	if l.getUnattributedHeadroom() > 0 {
 		return l.acquire(charge{cost: cost})
 	}
 	keyHash := flow.flow ^ maphash.String(flowSeed, key)
-	if !l.isIdle(keyHash) {
-		flow.flow = ^flow.flow
+	requiredBytes := cost
+	if keyBytes := l.getUsedBytes(keyHash); keyBytes > 0 {
+		if repeated := (flowID{pool: flow.pool, flow: ^flow.flow}); l.hasHeadroom(repeated, cost) {
+			return l.acquire(charge{repeated, keyHash, cost})
+		}
+		requiredBytes = lightKeyDivisor * (keyBytes + cost)
 	}
-	if !l.hasHeadroom(flow, cost) {
+	if !l.hasHeadroom(flow, requiredBytes) {
 		return charge{}
 	}
 	return l.acquire(charge{flow, keyHash, cost})
@@ -110,10 +117,12 @@ func (l *pendingLimiter) hasHeadroom(flow flowID, cost int64) bool {
 }
 
 // isIdle reports whether usedBytes has no entry for hash.
-func (l *pendingLimiter) isIdle(hash uint64) bool {
+func (l *pendingLimiter) isIdle(hash uint64) bool { return l.getUsedBytes(hash) == 0 }
+
+func (l *pendingLimiter) getUsedBytes(hash uint64) int64 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.usedBytes[hash] == 0
+	return l.usedBytes[hash]
 }
 
 func (l *pendingLimiter) acquire(held charge) charge {
