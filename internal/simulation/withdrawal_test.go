@@ -51,6 +51,66 @@ func TestRandomDelaysCauseNoWithdrawal(t *testing.T) {
 	assert.Zero(t, result.Counts[countWithdrawals])
 }
 
+// runWithDeadShard runs body while one shard lacks a majority. The other one loses its majority with spare. The first gateway is idle.
+func runWithDeadShard(t *testing.T, body func(c topology, task *eventloop.Task, spare *machine)) *Result {
+	selected := newTopologyScenario()
+	selected.storageNodeCount = 6
+	return runOnScenario(t, 1, selected, func(c topology, task *eventloop.Task) {
+		serving := c.listReplicaMachines(&c.getState().Shards[1])[:2]
+		stopped := excludeMachines(c.storageNodes, serving...)
+		for _, gateway := range c.gateways[1:] {
+			defer startReads(c.simulation, task, gateway).Stop()
+		}
+		c.crashMachines(stopped...)
+		task.Sleep(recoveryTimeout)
+		body(c, task, serving[0])
+		c.restartMachines(stopped...)
+	})
+}
+
+func TestPausesOfAStorageNodeBesideADeadShardCauseNoWithdrawal(t *testing.T) {
+	result := runWithDeadShard(t, func(c topology, task *eventloop.Task, spare *machine) {
+		for _, pause := range []time.Duration{1500 * time.Millisecond, 3500 * time.Millisecond} {
+			for range 8 {
+				spare.process.runner.Pause(pause)
+				task.Sleep(pause + c.world.DrawDuration(3*time.Second, 6*time.Second))
+			}
+		}
+	})
+	assert.Zero(t, result.Counts[countWithdrawals])
+}
+
+func TestSlowGatewayWithdrawsInTimeBesideADeadShard(t *testing.T) {
+	for _, roundTrip := range []time.Duration{time.Second, 2 * time.Second, 2500 * time.Millisecond} {
+		result := runWithDeadShard(t, func(c topology, task *eventloop.Task, _ *machine) {
+			slow := c.gateways[1]
+			defer delayLinks(c.simulation, slow, excludeMachines(c.machines, slow), roundTrip/2)()
+			for range 2 {
+				task.Sleep(recoveryTimeout)
+				assert.True(t, isWithdrawn(slow), "round trip %v", roundTrip)
+			}
+		})
+		assert.Equal(t, 1, result.Counts[countWithdrawals], "round trip %v", roundTrip)
+	}
+}
+
+func TestRepeatedPausesOfAShardCauseNoWithdrawal(t *testing.T) {
+	selected := newTopologyScenario()
+	selected.storageNodeCount = 6
+	for _, pause := range []time.Duration{time.Second, 1500 * time.Millisecond} {
+		result := runOnScenario(t, 1, selected, func(c topology, task *eventloop.Task) {
+			defer c.startWrites(task, c.gateways[1:], 0).timer.Stop()
+			for range 30 {
+				for _, m := range c.listReplicaMachines(&c.getState().Shards[1]) {
+					m.process.runner.Pause(pause)
+				}
+				task.Sleep(pause + c.world.DrawDuration(2*time.Second, 6*time.Second))
+			}
+		})
+		assert.Zero(t, result.Counts[countWithdrawals], "pause %v", pause)
+	}
+}
+
 func TestSlowGatewayWithdrawsOnceWhateverItsLoad(t *testing.T) {
 	for _, roundTrip := range []time.Duration{time.Second, 2 * time.Second} {
 		for _, readerCount := range []int{0, 3} {

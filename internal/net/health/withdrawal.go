@@ -27,8 +27,9 @@ const (
 	jitterCount    = 3
 	jitterLifetime = 30 * time.Second
 	jitterDelay    = 8 * time.Second
-	// A stall is the gateway's own failure if another is healthy within attributionDelay of its end. From flappingCount
-	// such failures on, the gateway withdraws at the start of each stall.
+	// A stall that includes the sequencer is the gateway's own failure if another is healthy within attributionDelay of its
+	// end. From flappingCount such failures on, the gateway withdraws at the start of each stall. A stall of shards alone
+	// proves nothing: an idle gateway measures them too rarely to notice a short one.
 	attributionDelay = 2*queryInterval + tickInterval
 	flappingCount    = 4
 	// After flappingCount crashes, a gateway starts withdrawn for minStartDelay. Each further crash doubles that.
@@ -53,13 +54,13 @@ type Withdrawal struct {
 	isWithdrawn  bool
 	penalty      backoff.Penalty
 
-	// minScore is the score of the known failures. slowAge is how long some service has been slow.
-	minScore score
-	slowAge  time.Duration
+	// minScore is the score of the known failures. noisyScore has only the slow ones that have lasted for noisySlowDelay.
+	minScore, noisyScore score
+	slowScores           scoreHistory
 	// currentScore is minScore without slowDelay. The gateway admits peakScore, its recent maximum, until peakEnd.
 	currentScore, peakScore score
 	peakEnd                 time.Duration
-	// slowPeriods counts the periods with a positive slowAge.
+	// slowPeriods counts the periods in which slowScores is not empty.
 	slowPeriods backoff.Penalty
 	pauses      pauseDetector
 	// nextQueryTime is when the gateway may next ask others. Until queriedEnd, another one relies on its answers.
@@ -67,6 +68,8 @@ type Withdrawal struct {
 	// Another gateway is known to be better until betterEnd, and to be healthy until healthyEnd.
 	betterEnd, healthyEnd        time.Duration
 	attributionEnd, unhealthyEnd time.Duration
+	// sequencerStallEnd is attributionEnd without the stalls of shards alone.
+	sequencerStallEnd time.Duration
 	// lateTime is when a late link last caused a check of the sequencer.
 	lateTime time.Duration
 	// startEnd is the end of the penalty for the node's earlier crashes.
@@ -122,7 +125,8 @@ func (w *Withdrawal) runTick() {
 	}
 	cannotServe, hasHealthyPeer := isSuspect && now < w.betterEnd, now < w.healthyEnd
 	// One stall counts once, however irregularly the answers arrive.
-	hasStalledAlone := now < w.attributionEnd && (w.penalty.IsFailing && hasHealthyPeer || now < w.healthyEnd-healthLifetime+attributionDelay)
+	hasStalledAlone := now < w.attributionEnd && w.penalty.IsFailing && hasHealthyPeer ||
+		now < min(w.sequencerStallEnd, w.healthyEnd-healthLifetime+attributionDelay)
 	w.penalty = w.penalty.Update(now, cannotServe || hasStalledAlone, backoff.NewLimits(0, w.loop.Tuning.Health.MaxWithdrawalDelay))
 	isPenalized := hasHealthyPeer && (w.penalty.IsActive || isSuspect) && (w.isWithdrawn || w.penalty.FailureCount >= flappingCount)
 	isPenalized = isPenalized || (hasHealthyPeer && now < w.startEnd)
@@ -153,7 +157,7 @@ func (w *Withdrawal) checkShortStall(now time.Duration) {
 	}
 	// A link is late two ticks after the start of a stall.
 	if age := now - w.lateTime; waitTime > age-tickInterval && age+2*tickInterval >= slow.maxHealthyLatency+2*w.monitor.getSequencerRoundTrip() {
-		w.attributionEnd = now + attributionDelay
+		w.attributionEnd, w.sequencerStallEnd = now+attributionDelay, now+attributionDelay
 	}
 }
 
@@ -162,26 +166,28 @@ func (w *Withdrawal) updateScores(isSuspect bool) {
 	if isSuspect {
 		slowScore, unreachableScore = max(w.monitor.getMinScore(slow), w.pauses.getMinScore()), w.monitor.getMinScore(unreachable)
 		w.attributionEnd = w.loop.GetTime() + attributionDelay
+		if w.pauses.isThrottled || w.monitor.getSequencerLatency((*eventloop.Path).GetLatency) >= slow.maxHealthyLatency {
+			w.sequencerStallEnd = w.attributionEnd
+		}
 	}
 	if isSuspect || w.monitor.sequencer.GetWaitTime() >= slow.maxHealthyLatency/2 {
 		w.unhealthyEnd = w.loop.GetTime() + stallLifetime
 	}
-	w.minScore, w.currentScore = unreachableScore, slowScore+unreachableScore
+	w.currentScore = slowScore + unreachableScore
 	if w.currentScore >= w.peakScore || w.loop.GetTime() >= w.peakEnd {
 		w.peakScore, w.peakEnd = w.currentScore, w.loop.GetTime()+w.extendForJitter(recoveryDelay)
 	}
 	// The first late replies end the silence before a ping has raised the round trip. That gap is no recovery.
 	if slowScore > 0 {
-		w.slowAge += tickInterval
+		w.slowScores.addScore(slowScore)
 	} else if w.loop.GetTime() >= w.attributionEnd || w.monitor.hasRecentFastReplies() {
-		w.slowAge = 0
+		w.slowScores = nil
 	}
-	w.slowPeriods = w.slowPeriods.Update(w.loop.GetTime(), w.slowAge > 0, backoff.PenaltyLimits{ResetAge: jitterLifetime})
-	if w.slowAge >= slowDelay {
-		w.minScore += slowScore
-	} else {
-		w.minScore += w.pauses.getMinScore()
+	w.slowPeriods = w.slowPeriods.Update(w.loop.GetTime(), len(w.slowScores) > 0, backoff.PenaltyLimits{ResetAge: jitterLifetime})
+	getLastingScore := func(delay time.Duration) score {
+		return unreachableScore + max(min(w.slowScores.getLastingScore(delay), slowScore), w.pauses.getMinScore())
 	}
+	w.minScore, w.noisyScore = getLastingScore(slowDelay), getLastingScore(w.extendForJitter(noisySlowDelay))
 	if w.isWithdrawn && isSuspect {
 		w.minScore = max(w.minScore, slow.shardScore)
 	}
@@ -222,8 +228,7 @@ func (w *Withdrawal) sendQueries() {
 		if !isAnswer {
 			return
 		}
-		isConclusive := reply.Score == 0 || w.isWithdrawn || w.pauses.isThrottled || w.minScore >= unreachable.shardScore ||
-			w.slowAge >= w.extendForJitter(noisySlowDelay)
+		isConclusive := reply.Score == 0 || w.isWithdrawn || w.pauses.isThrottled || reply.Score < w.noisyScore
 		if isConclusive && reply.Score < min(queryScore, w.minScore) {
 			w.betterEnd = w.loop.GetTime() + answerLifetime
 		}
