@@ -53,7 +53,7 @@ without a restart. On SIGTERM the node drains its clients and transfers its lead
 				return err
 			}
 			options.Command, options.Version = os.Args, getVersion()
-			return process.RunUnlessReplaced(options.Directory, func() error { return process.Run(command.Context(), options) })
+			return process.Run(command.Context(), options)
 		},
 	}
 	flags := command.Flags()

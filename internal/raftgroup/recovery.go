@@ -20,10 +20,6 @@ const recoveriesKey = "replication/recoveries"
 // losslessRevisionKey holds, in decimal, the Recovery.Revision of the last catalog's plan if that has lost no key.
 const losslessRevisionKey = "replication/lossless-revision"
 
-// ReplacedMarkerPath is a file in Options.Directory that keeps a node from starting once it has met the cluster that has
-// replaced its own. Otherwise a majority of such nodes would serve as soon as they restart while that cluster is unreachable.
-const ReplacedMarkerPath = storeName + "/REPLACED"
-
 // DetachedMachine is a state machine without a group. It runs in the background only.
 type DetachedMachine interface {
 	Applier

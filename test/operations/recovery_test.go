@@ -326,6 +326,7 @@ func TestRecoverCatalog(t *testing.T) {
 
 	d.killNodes(1, 3, 4, 5, 6, recoveryGateway)
 	require.ErrorContains(t, d.runFailingNode(t, 2, d.listNodeTLSFlags(2)...), "belongs to another cluster", "while no recovered node runs")
+	require.Contains(t, harness.RequireCommand(t, d.binary, d.listDiskArguments(2, "data-2", "inspect")...), "replacing_cluster_id")
 	d.wipeNodes(1, 2, 3)
 	d.recoverCatalog("from-storage-nodes", "no coordinator has the catalog")
 

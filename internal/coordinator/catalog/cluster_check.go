@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
@@ -13,8 +14,12 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
-// maxReferenceStorageCount bounds the storage nodes to which every starting node connects.
-const maxReferenceStorageCount = 6
+const (
+	// maxReferenceStorageCount bounds the storage nodes to which every starting node connects.
+	maxReferenceStorageCount = 6
+	// replacementWriteTimeout bounds how long a stalled disk delays the halt of a replaced node.
+	replacementWriteTimeout = 2 * time.Second
+)
 
 // ErrForeignCluster halts a node that belongs to another cluster than the nodes of its cluster file.
 var ErrForeignCluster = errors.New("this node belongs to another cluster")
@@ -35,6 +40,9 @@ type clusterCheck struct {
 	// clusterIDs holds what each peer has stated last.
 	clusterIDs map[domain.NodeID]uint64
 	changed    eventloop.Signal
+	// options.Host is nil for a gateway, which joins the recovered cluster at its next start.
+	options    Options
+	isReplaced bool
 }
 
 func startClusterCheck(loop *eventloop.Loop, view *cluster.View, options Options) {
@@ -42,7 +50,7 @@ func startClusterCheck(loop *eventloop.Loop, view *cluster.View, options Options
 	storageNodes = storageNodes[:min(len(storageNodes), maxReferenceStorageCount)]
 	k := &clusterCheck{
 		loop: loop, view: view, coordinators: options.Coordinators, references: slices.Concat(options.Coordinators, storageNodes),
-		otherNodes: options.OtherNodes, clusterIDs: map[domain.NodeID]uint64{},
+		otherNodes: options.OtherNodes, clusterIDs: map[domain.NodeID]uint64{}, options: options,
 	}
 	loop.OnPeerCluster = func(peer domain.NodeID, clusterID uint64) {
 		if !cluster.IsReplacedCluster(clusterID, loop.GetClusterID()) {
@@ -66,10 +74,23 @@ func startClusterCheck(loop *eventloop.Loop, view *cluster.View, options Options
 
 // haltIfReplaced needs no majority: the nodes that a recovery has given up may be one, and must not serve beside it.
 func (k *clusterCheck) haltIfReplaced(peer domain.NodeID, clusterID uint64) {
-	if ownID := k.loop.GetClusterID(); cluster.IsReplacedCluster(ownID, clusterID) {
-		k.loop.Halt(fmt.Errorf("%w %x by %x, to which node %d belongs; its files are kept; "+
-			"start it with an empty data directory, unless it has only missed `kshard recover catalog apply`", ErrReplacedCluster, ownID, clusterID, peer))
+	ownID := k.loop.GetClusterID()
+	if k.isReplaced || !cluster.IsReplacedCluster(ownID, clusterID) {
+		return
 	}
+	k.isReplaced = true
+	haltNode := func() { k.loop.Halt(fmt.Errorf("met node %d: %w", peer, newReplacedError(ownID, clusterID))) }
+	if k.options.Host == nil {
+		haltNode()
+		return
+	}
+	k.options.Host.SetValue(replacingClusterKey, strconv.AppendUint(nil, clusterID, 10), haltNode)
+	k.loop.RunAfter(replacementWriteTimeout, haltNode)
+}
+
+func newReplacedError(ownID, replacingID uint64) error {
+	return fmt.Errorf("%w %x by %x; its files are kept; start it with an empty data directory, unless it has only missed `kshard recover catalog apply`; "+
+		"to give that recovery up, stop its nodes and run `kshard recover catalog` on the former disks", ErrReplacedCluster, ownID, replacingID)
 }
 
 // probeNodes asks nodes, and follows the references as soon as their answers suffice.
@@ -97,7 +118,7 @@ func (k *clusterCheck) followReferences() {
 			continue
 		}
 		k.loop.JoinCluster(clusterID)
-		if ownID := k.loop.GetClusterID(); ownID != clusterID {
+		if ownID := k.loop.GetClusterID(); ownID != clusterID && !k.isReplaced {
 			k.loop.Halt(fmt.Errorf("%w: its cluster ID is %x, but that of nodes %v is %x; its files are kept; "+
 				"start it with its own data directory or an empty one, unless it has only missed `kshard recover catalog apply`", ErrForeignCluster, ownID, k.listMembers(k.references, clusterID), clusterID))
 		}

@@ -64,6 +64,7 @@ func ReadFormatVersion(disk *raftgroup.OfflineStore) (codec.Version, error) {
 func SetClusterID(disk *raftgroup.OfflineStore, id uint64, version codec.Version) {
 	disk.RaiseActiveVersion(version)
 	disk.SetValue(membershipKey, encodeVersioned(&membershipRecord{ClusterID: id, FormatVersion: version}))
+	disk.SetValue(replacingClusterKey, nil)
 }
 
 // HasStoredSpans implements raftgroup.DetachedMachine. The catalog has no keys.

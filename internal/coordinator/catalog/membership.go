@@ -2,7 +2,9 @@ package catalog
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
+	"strconv"
 
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 )
@@ -11,6 +13,9 @@ import (
 const (
 	membershipKey = "catalog/cluster-id"
 	foundingKey   = "catalog/founding"
+	// replacingClusterKey holds, in decimal, the ID of a recovered cluster that the node has met. The node then starts only
+	// after another recovery: a majority of such nodes would serve revisions below those that clients have seen.
+	replacingClusterKey = "catalog/replacing-cluster-id"
 )
 
 // membershipRecord ties a disk to its cluster.
@@ -37,6 +42,9 @@ func (c *Client) loadMembership() error {
 			return fmt.Errorf("read the cluster ID: %w", err)
 		}
 	}
+	if replacingID, err := ReadReplacingClusterID(c.options.Host); err != nil || replacingID != 0 {
+		return cmp.Or(err, newReplacedError(joined.ClusterID, replacingID))
+	}
 	c.clusterID = joined.ClusterID
 	c.loop.JoinCluster(joined.ClusterID)
 	c.loop.RaiseActiveVersion(joined.FormatVersion)
@@ -49,6 +57,14 @@ func (c *Client) loadMembership() error {
 		c.loop.RaiseActiveVersion(c.bootstrapper.founding.FormatVersion)
 	}
 	return nil
+}
+
+// ReadReplacingClusterID returns the ID of a recovered cluster that has halted the node of disk, or zero.
+func ReadReplacingClusterID(disk interface{ GetValue(key string) []byte }) (uint64, error) {
+	if data := disk.GetValue(replacingClusterKey); len(data) > 0 {
+		return strconv.ParseUint(string(data), 10, 64)
+	}
+	return 0, nil
 }
 
 func (c *Client) saveMembership() {

@@ -16,7 +16,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -69,6 +68,8 @@ type Report struct {
 	FormatVersion  codec.Version `json:"format_version,omitempty"`
 	// PlannedClusterID differs from ClusterID if the node has not run since a plan was applied to the disk.
 	PlannedClusterID uint64 `json:"planned_cluster_id,omitempty"`
+	// ReplacingClusterID is that of a recovered cluster which has halted the node, or zero.
+	ReplacingClusterID uint64 `json:"replacing_cluster_id,omitempty"`
 	// PlannedRevision is the first revision of the last plan that was applied to the disk, or zero.
 	PlannedRevision domain.Revision `json:"planned_revision,omitempty"`
 	// WitnessedSequences holds the highest Sequence that the node has seen of each other disk.
@@ -138,12 +139,13 @@ func CheckDirectory(disk Disk) error {
 func InspectDisk(disk Disk) (Report, error) {
 	report := Report{Node: disk.Node, KeyPrefix: disk.KeyPrefix}
 	err := disk.useStore(func(store *raftgroup.OfflineStore) error {
-		var clusterErr, plannedErr, recoveriesErr, versionErr error
+		var clusterErr, plannedErr, replacingErr, recoveriesErr, versionErr error
 		report.FormatVersion, versionErr = catalog.ReadFormatVersion(store)
 		report.Disk, report.Sequence = store.GetDisk()
 		report.CatalogVersion = store.GetCatalogVersion()
 		report.ClusterID, clusterErr = readLastActiveCluster(store)
 		report.PlannedClusterID, plannedErr = catalog.ReadClusterID(store)
+		report.ReplacingClusterID, replacingErr = catalog.ReadReplacingClusterID(store)
 		report.Recoveries, recoveriesErr = store.ListRecoveries()
 		applied, planErr := readAppliedPlan(store)
 		report.WitnessedSequences = store.GetWitnessedSequences()
@@ -160,7 +162,7 @@ func InspectDisk(disk Disk) (Report, error) {
 			described.IsSuspect, described.RequiredLog = store.IsSuspectReplica(described.Log.ID), requiredLogs[described.Shard]
 			described.IsCurrent = store.IsDiskCurrent() && !described.IsSuspect && wire.CompareLogs(described.Log, described.RequiredLog) >= 0
 		}
-		return errors.Join(clusterErr, plannedErr, recoveriesErr, versionErr, planErr, visitErr, logsErr)
+		return errors.Join(clusterErr, plannedErr, replacingErr, recoveriesErr, versionErr, planErr, visitErr, logsErr)
 	})
 	return report, err
 }
@@ -240,9 +242,6 @@ func ApplyPlan(disk Disk, plan *Plan) error {
 		}
 		store.SetValue(appliedPlanKey, encodeJSON(appliedPlan{PreviousClusterID: previousID, Sequence: sequence, Revision: plan.State.Sequencer.Base, Rollbacks: plan.Rollbacks}))
 		catalog.SetClusterID(store, plan.State.ClusterID, plan.State.FormatVersion)
-		if err := disk.FS.Remove(disk.FS.PathJoin(disk.Directory, raftgroup.ReplacedMarkerPath)); err != nil && !errors.Is(err, os.ErrNotExist) {
-			return err
-		}
 		return store.Commit()
 	})
 }

@@ -183,8 +183,10 @@ func findLatestClusterID(reports []Report) (id uint64) {
 		}
 	}
 	for _, report := range reports {
-		if cluster.IsReplacedCluster(id, report.PlannedClusterID) {
-			id = report.PlannedClusterID
+		for _, laterID := range []uint64{report.PlannedClusterID, report.ReplacingClusterID} {
+			if cluster.IsReplacedCluster(id, laterID) {
+				id = laterID
+			}
 		}
 	}
 	return id
@@ -256,6 +258,10 @@ func (p *planner) initializeState(reports []Report) {
 				s.LastReplicaSerial = max(s.LastReplicaSerial, uint32(id>>32))
 			}
 		}
+	}
+	if slices.ContainsFunc(reports, func(r Report) bool { return r.ReplacingClusterID != 0 }) {
+		// That cluster has continued from similar data. Its plan may be from another machine, with another clock.
+		revision = cluster.ComputeRevisionFloor(revision, p.options.Time) + cluster.RevisionJump
 	}
 	base := max(cluster.ComputeRevisionFloor(max(revision, p.options.MinRevision), p.options.Time), p.options.MinFloor)
 	s.Version, s.HistoryFloor, s.CompactRevision = s.Version+versionJump, base, base

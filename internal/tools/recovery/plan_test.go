@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -372,4 +373,16 @@ func TestNewCoordinatorRefusesARolledBackDisk(t *testing.T) {
 	reports[0], err = InspectDisk(disk)
 	require.NoError(t, err)
 	require.True(t, isRolledBack(reports[3], reports[:1]))
+}
+
+func TestPlanForReplacedDisksContinuesAboveTheReplacingCluster(t *testing.T) {
+	reports, options := buildInput(replica.Summary{OwnedSpans: allSpans})
+	options.Time = time.Date(2027, time.January, 9, 0, 0, 0, 0, time.UTC)
+	replacing, err := BuildPlan(reports, options)
+	require.NoError(t, err)
+	reports[1].ReplacingClusterID, options.Time = replacing.State.ClusterID, options.Time.Add(-24*time.Hour)
+	plan, err := BuildPlan(reports, options)
+	require.NoError(t, err)
+	require.Greater(t, plan.State.Sequencer.Base, replacing.State.Sequencer.Base+cluster.RevisionJump)
+	require.True(t, cluster.IsReplacedCluster(replacing.State.ClusterID, plan.State.ClusterID))
 }

@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
-"""The operator goes back to the former cluster as docs/recovery.md says, while a watch keeps running.
+"""The operator goes back to the former disks while a watch keeps running, by a catalog recovery if they do not start.
 
 The watch must expire or get the next write. CONTROL=1 only restarts the recovered cluster.
 """
 
+import shutil
 import time
 from pathlib import Path
 
@@ -36,7 +37,13 @@ cluster.kill_nodes(*SAMPLE_ROLES)
 if not IS_CONTROL:
     cluster.erase_disks(1, 4)
     for node in LOST_NODES:
-        (cluster.get_data_directory(node) / "store/REPLACED").unlink()
+        (cluster.get_data_directory(node) / "store/REPLACED").unlink(missing_ok=True)
+    cluster.start_nodes(*LOST_NODES)
+    time.sleep(5)
+    if all(cluster.processes[node].poll() is not None for node in LOST_NODES):
+        shutil.rmtree(Path.home() / "kshard")  # The plan runs on a machine without the floor records.
+        cluster.recover_catalog()
+    cluster.kill_nodes(*LOST_NODES)
 cluster.start_all_nodes()
 new_revision = cluster.put_key(KEY, "latest")
 time.sleep(20)
