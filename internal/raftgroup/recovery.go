@@ -29,10 +29,10 @@ type DetachedMachine interface {
 	AdoptSeed(seed []byte) (hasDeletedKeys bool, err error)
 }
 
-// DescribeLog returns the durable end of the replica's log, and its applied voters. It omits those while the log is
-// below RequiredLogs, since no majority of them can elect it.
+// DescribeLog returns the durable end of the replica's log, and its applied voters. It omits those while
+// RequiredLogs keeps a majority of them from electing a leader.
 func (g *Group) DescribeLog() wire.ReplicaLog {
-	if !g.hasRequiredLog() {
+	if !g.hasRequiredLog() || g.isSuspectWithRequiredLog() {
 		return g.host.describeLog(g.ID, nil)
 	}
 	return g.host.describeLog(g.ID, g.applied.Voters)

@@ -114,6 +114,23 @@ func TestShorterLogsElectNoLeaderAfterACatalogRecovery(t *testing.T) {
 	}
 }
 
+func TestShardRecoversIfTheLongestLogIsCopiedAfterACatalogRecovery(t *testing.T) {
+	runLossySeeds(t, 2, func(w *lossyWorkload, task *eventloop.Task) {
+		replicated := w.recordReplicatedRevisions(task)
+		w.isPaused = true
+		shard := w.getState().FindShard(w.getState().Routing.FindRoute(keys[0]).Shard)
+		holder := w.appendOnlyToLeader(task, shard)
+		lost := excludeMachines(w.listReplicaMachines(shard), holder)[0]
+		w.recoverAfterPowerLoss(task)
+		w.loseDisk(lost)
+		holder.fileIdentity++
+		w.restartMachines(w.machines...)
+		task.Sleep(10 * time.Second)
+		w.replaceShard(task, admin.RecoverShardRequest{Shard: shard.ID}, replicated, []*machine{holder})
+		w.requestAllKeys(task, wire.MutationNone)
+	})
+}
+
 // waitForProblem returns once the status has a problem with expectedText.
 func (w *lossyWorkload) waitForProblem(task *eventloop.Task, expectedText string) {
 	w.waitUntil(task, "the problem "+expectedText, func() bool {

@@ -96,3 +96,10 @@ func TestClientRetriesOnlyWhileUnavailable(t *testing.T) {
 	defer cancel()
 	require.ErrorIs(t, isolated.Call(ctx, MethodStatus, nil, nil), ErrUnavailable)
 }
+
+func TestCallWithInvalidUTF8IsRefused(t *testing.T) {
+	for _, name := range []string{"/a\xff", "/a\\\xff", "/a\ufffd", `/a\ufffd`} {
+		_, err := EncodeRequest(MethodMove, MoveRequest{Target: Target{Name: name}})
+		require.Equal(t, utf8.ValidString(name), err == nil, "%q: %v", name, err)
+	}
+}

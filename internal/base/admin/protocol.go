@@ -8,6 +8,7 @@
 package admin
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -65,6 +66,10 @@ func EncodeCall(id CallID, method string, body any) ([]byte, error) {
 	encoded, err := json.Marshal(body)
 	if err != nil {
 		return nil, fmt.Errorf("encode the body of %q: %w", method, err)
+	}
+	// Marshal writes this escape sequence only in place of an invalid byte. The call would act on other keys.
+	if bytes.Contains(bytes.ReplaceAll(encoded, []byte(`\\`), nil), []byte(`\ufffd`)) {
+		return nil, fmt.Errorf("an argument of %q is not valid UTF-8: %s", method, encoded)
 	}
 	return json.Marshal(Request{Version: Version, Method: method, Body: encoded, Call: id})
 }

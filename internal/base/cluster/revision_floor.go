@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -21,8 +22,7 @@ var revisionEpoch = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
 // ComputeRestoreFloor is ComputeRevisionFloor for a backup. It grows with the backup's age, since a cluster that
 // was itself restored or recovered may be ahead of the clock, and two restores must not share their revisions.
 func ComputeRestoreFloor(ceiling domain.Revision, backupTime, now time.Time) domain.Revision {
-	age := max(min(now.Sub(backupTime), now.Sub(revisionEpoch)), 0)
-	return ComputeRevisionFloor(ceiling+domain.Revision(age.Microseconds()*revisionsPerMicrosecond), now)
+	return ComputeRevisionFloor(ceiling+estimateConsumption(backupTime, now), now)
 }
 
 // ComputeRevisionFloor returns the revision above which a cluster continues after a restore or the loss of its
@@ -39,10 +39,13 @@ func ComputeRevisionFloor(lastKnown domain.Revision, now time.Time) domain.Revis
 
 // ExtrapolateRevision returns a revision above those of a cluster that has continued at floor since startTime.
 func ExtrapolateRevision(floor domain.Revision, startTime, now time.Time) domain.Revision {
-	if !now.After(startTime) {
-		return floor + RevisionJump
-	}
-	return floor + domain.Revision(now.Sub(startTime).Microseconds()*revisionsPerMicrosecond)
+	return floor + cmp.Or(estimateConsumption(startTime, now), RevisionJump)
+}
+
+// estimateConsumption bounds the revisions issued from startTime to now. A startTime before revisionEpoch is from a clock that was reset.
+func estimateConsumption(startTime, now time.Time) domain.Revision {
+	age := max(min(now.Sub(startTime), now.Sub(revisionEpoch)), 0)
+	return domain.Revision(age.Microseconds() * revisionsPerMicrosecond)
 }
 
 // CheckMinRevision leaves a cluster that starts at the operator's minRevision the range for later restores.

@@ -69,3 +69,8 @@ func TestKnownIssueOldDataContinuesBelowALaterRestore(t *testing.T) {
 	expectLowerFloor(recovered, ComputeRestoreFloor(0, restoreTime, restoreTime.AddDate(0, 0, 7)))
 	expectLowerFloor(recovered, ComputeRevisionFloor(restored, restoreTime.AddDate(0, 0, 7)))
 }
+
+func TestExtrapolationFromAResetClockStartsAtTheEpoch(t *testing.T) {
+	now := revisionEpoch.AddDate(1, 0, 0)
+	require.Equal(t, ExtrapolateRevision(7, revisionEpoch, now), ExtrapolateRevision(7, time.Unix(0, 0), now))
+}

@@ -28,6 +28,9 @@ type (
 // CatalogShard is the Raft group of the catalog. It owns no keys.
 const CatalogShard ShardID = 0
 
+// MaxLeaseSeconds is the longest TTL that a gateway grants, about 388 days.
+const MaxLeaseSeconds = 1<<25 - 1
+
 // NewReplicaID combines a positive serial number with the hosting node.
 func NewReplicaID(serial uint32, node NodeID) ReplicaID {
 	return ReplicaID(serial)<<32 | ReplicaID(node)

@@ -26,6 +26,7 @@ func findNode(state *cluster.State, id domain.NodeID) (*cluster.Node, error) {
 }
 
 func (c *adminController) addShard(task *eventloop.Task, request admin.AddShardRequest) (admin.Goal, error) {
+	unresponsive := c.nodes.listUnresponsiveHosts(task)
 	c.planLock.acquire(task)
 	defer c.planLock.release()
 	state := c.View.GetState()
@@ -34,7 +35,7 @@ func (c *adminController) addShard(task *eventloop.Task, request admin.AddShardR
 			return admin.Goal{AddedShard: shard.ID}, nil
 		}
 	}
-	hosts, replicaCount := c.nodes.listHosts(state, cluster.RoleStorage), cmp.Or(len(request.Nodes), request.ReplicaCount, state.Settings.ReplicaCount)
+	hosts, replicaCount := c.nodes.listFounderHosts(state, unresponsive), cmp.Or(len(request.Nodes), request.ReplicaCount, state.Settings.ReplicaCount)
 	if replicaCount != 3 && replicaCount != 5 && replicaCount != state.Settings.ReplicaCount {
 		return admin.Goal{}, fmt.Errorf("a shard has 3 or 5 replicas, not %d", replicaCount)
 	}

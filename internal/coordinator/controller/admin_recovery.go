@@ -31,7 +31,8 @@ func (c *adminController) recoverShard(task *eventloop.Task, request admin.Recov
 	if err != nil {
 		return admin.ShardRecovery{}, err
 	}
-	plan, source, err := c.planRecovery(state, shard, c.listSurvivors(task, shard), request)
+	survivors := c.listSurvivors(task, shard)
+	plan, source, err := c.planRecovery(state, shard, survivors, c.nodes.listUnresponsiveHosts(task), request)
 	if err != nil || request.Confirmation == "" {
 		return plan, err
 	}
@@ -133,7 +134,9 @@ func (c *adminController) listSurvivors(task *eventloop.Task, shard *cluster.Sha
 	return survivors
 }
 
-func (c *adminController) planRecovery(state *cluster.State, shard *cluster.Shard, survivors []*wire.SurvivorReply, request admin.RecoverShardRequest) (admin.ShardRecovery, wire.ReplicaLog, error) {
+func (c *adminController) planRecovery(state *cluster.State, shard *cluster.Shard, survivors []*wire.SurvivorReply, unresponsive []domain.NodeID,
+	request admin.RecoverShardRequest,
+) (admin.ShardRecovery, wire.ReplicaLog, error) {
 	plan := admin.ShardRecovery{Spans: state.ListShardSpans(shard.ID)}
 	var survivorIDs []domain.ReplicaID
 	var holders []domain.NodeID
@@ -169,8 +172,7 @@ func (c *adminController) planRecovery(state *cluster.State, shard *cluster.Shar
 	}
 	remaining := *state
 	remaining.Shards = slices.DeleteFunc(slices.Clone(state.Shards), func(other cluster.Shard) bool { return other.ID == shard.ID })
-	// A new controller takes every node for live at first.
-	hosts := slices.DeleteFunc(c.nodes.listHosts(&remaining, cluster.RoleStorage), func(host placement.Node) bool { return !c.Catalog.GetContact(host.ID).HasReport })
+	hosts := c.nodes.listFounderHosts(&remaining, unresponsive)
 	for index, host := range hosts {
 		// The operator has just replaced this disk. Only a repeated failure shows that the node is unreliable.
 		if slices.Contains(plan.LostNodes, host.ID) && host.Penalty.GetLevel() <= 1 {

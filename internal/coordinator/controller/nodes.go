@@ -61,6 +61,28 @@ func (m *nodeMonitor) waitForReports(task *eventloop.Task, minTime time.Duration
 	}
 }
 
+// listUnresponsiveHosts returns the storage nodes that count as live, but neither answer a probe nor send their next
+// heartbeat. The founders of a shard cannot be replaced until a majority of them has run.
+func (m *nodeMonitor) listUnresponsiveHosts(task *eventloop.Task) (nodes []domain.NodeID) {
+	for _, host := range m.listHosts(m.View.GetState(), cluster.RoleStorage) {
+		nodes = append(nodes, host.ID)
+	}
+	startTime := m.loop.GetTime()
+	for _, reply := range m.Catalog.ProbeVersions(task, nodes) {
+		nodes = slices.DeleteFunc(nodes, func(id domain.NodeID) bool { return id == reply.Node })
+	}
+	if len(nodes) == 0 {
+		return nil
+	}
+	silentNodes := m.waitForReports(task, startTime)
+	return slices.DeleteFunc(nodes, func(id domain.NodeID) bool { return !slices.Contains(silentNodes, id) })
+}
+
+// listFounderHosts is listHosts for a new shard, with the result of listUnresponsiveHosts.
+func (m *nodeMonitor) listFounderHosts(state *cluster.State, unresponsive []domain.NodeID) []placement.Node {
+	return slices.DeleteFunc(m.listHosts(state, cluster.RoleStorage), func(host placement.Node) bool { return slices.Contains(unresponsive, host.ID) })
+}
+
 func (m *nodeMonitor) isUnderDiskPressure(node cluster.Node) bool {
 	return node.HasRole(cluster.RoleStorage) && m.isLive(node.ID) && m.Catalog.GetContact(node.ID).Report.IsLowOnSpace
 }

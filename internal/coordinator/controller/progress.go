@@ -68,6 +68,9 @@ func (c *adminController) getRuleProgress(state *cluster.State, expectedRules []
 }
 
 func (c *adminController) getRemovalProgress(state *cluster.State, id domain.ShardID) (admin.Progress, error) {
+	if replaced := state.FindReplacement(id); replaced != nil {
+		return c.getRemovalProgress(state, replaced.Successor) // It has the keys, and continues the removal unless the catalog was recovered.
+	}
 	shard := state.FindShard(id)
 	if shard == nil {
 		return admin.Progress{IsDone: true}, nil

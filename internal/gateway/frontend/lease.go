@@ -8,6 +8,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 )
 
@@ -20,8 +21,7 @@ const (
 	// leaseFormatVersion seeds the checksum.
 	leaseFormatVersion = 1
 
-	// maxLeaseSeconds is about 388 days.
-	maxLeaseSeconds = 1<<leaseTTLBits - 1
+	maxLeaseSeconds = min(domain.MaxLeaseSeconds, 1<<leaseTTLBits-1)
 )
 
 var errLeaseID = newUnsupportedError("a lease ID chosen by the client", "pass ID 0")

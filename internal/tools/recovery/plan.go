@@ -385,12 +385,12 @@ func (p *planner) addGroup(g *group) error {
 		return p.RefusedRollbacks[p.State.FindNode(r.Log.ID.GetNode()).Disk] != 0
 	})
 	switch {
-	case isCurrent && !hasRollback && remaining.isSettled(spans):
+	case isCurrent && !hasRollback && remaining.isSettled(spans) && remaining.canElectRequiredLog():
 		p.keepGroup(g)
 		p.requireLongestLog(g)
 		return nil
 	case isCurrent && g.hasMajority():
-		p.addAction("Shard %d was in a move or a repair, or has a rolled-back replica. It continues as shard %d, with all its writes.", g.id, p.State.LastShardID+1)
+		p.addAction("Shard %d was in a move or a repair, or has a copied or rolled-back replica. It continues as shard %d, with all its writes.", g.id, p.State.LastShardID+1)
 	case len(spans) > 0:
 		p.addAction("Shard %d has no majority. It continues as shard %d, from the replica of node %d.", g.id, p.State.LastShardID+1, g.best.Log.ID.GetNode())
 		p.addKeyLoss("MAY BE LOST: changes of %v after revision %d", spans, g.best.LastRevision)

@@ -3,6 +3,7 @@ package recovery
 import (
 	"encoding/json"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -385,4 +386,29 @@ func TestPlanForReplacedDisksContinuesAboveTheReplacingCluster(t *testing.T) {
 	require.NoError(t, err)
 	require.Greater(t, plan.State.Sequencer.Base, replacing.State.Sequencer.Base+cluster.RevisionJump)
 	require.True(t, cluster.IsReplacedCluster(replacing.State.ClusterID, plan.State.ClusterID))
+}
+
+func TestSuspectReplicaWithTheRequiredLogFoundsASuccessorIfAVoterIsLost(t *testing.T) {
+	for _, hasLostVoter := range []bool{false, true} {
+		reports, options := buildRollbackInput(5)
+		suspect, intact := &reports[1].Replicas[0], reports[2].Replicas[0]
+		reports[0].WitnessedSequences, suspect.Log.LastIndex, suspect.IsSuspect = nil, 6, true
+		if hasLostVoter {
+			intact.Log.ID = domain.NewReplicaID(4, 5)
+			reports = append(reports, Report{Node: 5, Disk: 5, ClusterID: 7, Replicas: []Replica{intact}}, Report{Node: 6, Disk: 6})
+			for _, report := range reports[4:] {
+				options.Nodes = append(options.Nodes, cluster.Node{ID: report.Node, Roles: []cluster.Role{cluster.RoleStorage}})
+			}
+			for _, report := range reports[1:5] {
+				report.Replicas[0].Log.Voters = append(slices.Clone(intact.Log.Voters), intact.Log.ID, domain.NewReplicaID(5, 6))
+			}
+		}
+		plan, err := BuildPlan(reports, options)
+		require.NoError(t, err)
+		require.False(t, plan.MayLoseKeys)
+		require.Equal(t, hasLostVoter, plan.State.FindRecovery(1) != nil)
+		if hasLostVoter {
+			require.Equal(t, suspect.Log.ID, plan.State.FindRecovery(1).Source)
+		}
+	}
 }

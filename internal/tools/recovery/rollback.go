@@ -31,12 +31,28 @@ func (p *planner) acceptRollbacks(reports []Report, groups []*group) {
 	}
 }
 
-// requireLongestLog keeps the voters of g from electing a shorter log than their longest, unless each shorter one is
-// known to be current. Its disk may have lost entries of which only the lost coordinators had a mark.
+// findRequiredLog returns the longest log of the voters, unless each shorter one is known to be current. Its disk may
+// have lost entries of which only the lost coordinators had a mark.
+func (g *group) findRequiredLog() (longest wire.ReplicaLog, isRequired bool) {
+	longest = slices.MaxFunc(g.listVoters(), func(a, b Replica) int { return wire.CompareLogs(a.Log, b.Log) }).Log
+	return longest, slices.ContainsFunc(g.replicas, func(r Replica) bool { return !r.IsCurrent && wire.CompareLogs(r.Log, longest) < 0 })
+}
+
+func (g *group) listVoters() []Replica {
+	return slices.DeleteFunc(slices.Clone(g.survivors), func(r Replica) bool { return !slices.Contains(g.best.Log.Voters, r.Log.ID) })
+}
+
+// canElectRequiredLog takes a group with a majority. A suspect replica campaigns only once all voters have answered it.
+func (g *group) canElectRequiredLog() bool {
+	longest, isRequired := g.findRequiredLog()
+	voters := g.listVoters()
+	return !isRequired || len(voters) == len(g.best.Log.Voters) ||
+		slices.ContainsFunc(voters, func(r Replica) bool { return !r.IsSuspect && wire.CompareLogs(r.Log, longest) == 0 })
+}
+
+// requireLongestLog keeps the voters of g from electing a shorter log than that of findRequiredLog.
 func (p *planner) requireLongestLog(g *group) {
-	voters := slices.DeleteFunc(slices.Clone(g.survivors), func(r Replica) bool { return !slices.Contains(g.best.Log.Voters, r.Log.ID) })
-	longest := slices.MaxFunc(voters, func(a, b Replica) int { return wire.CompareLogs(a.Log, b.Log) }).Log
-	if slices.ContainsFunc(g.replicas, func(r Replica) bool { return !r.IsCurrent && wire.CompareLogs(r.Log, longest) < 0 }) {
+	if longest, isRequired := g.findRequiredLog(); isRequired {
 		p.RequiredLogs[g.id] = longest
 		p.addAction("Shard %d elects only a replica with its longest log, such as that of node %d.", g.id, longest.ID.GetNode())
 	}

@@ -107,21 +107,25 @@ func (g *leaseGranter) writeObjects(ctx context.Context, objects []domain.KeyVal
 	return group.Wait()
 }
 
-// getLease returns a lease that lasts from one to two intervals longer than ttl. The first
+// getLease returns a lease that lasts from one to two intervals longer than ttl, or as long as the store allows. The first
 // interval keeps it alive until the put arrives.
 func (g *leaseGranter) getLease(ctx context.Context, ttl time.Duration) (clientv3.LeaseID, error) {
 	if ttl == 0 {
 		return clientv3.NoLease, nil
 	}
-	elapsed := time.Since(g.startTime)
+	elapsed, maxTTL := time.Since(g.startTime), clientv3.MaxLeaseTTL*time.Second
 	if g.startsAtWrite {
-		elapsed = 0
+		elapsed, maxTTL = 0, domain.MaxLeaseSeconds*time.Second
 	}
 	expiry := int64((elapsed+ttl)/leaseInterval) + 2
 	if id, exists := g.idsByExpiry[expiry]; exists {
 		return id, nil
 	}
-	id, err := g.etcd.grantLease(ctx, time.Duration(expiry)*leaseInterval-elapsed)
+	grantedTTL := time.Duration(expiry)*leaseInterval - elapsed
+	if ttl < maxTTL+leaseInterval {
+		grantedTTL = min(grantedTTL, maxTTL)
+	}
+	id, err := g.etcd.grantLease(ctx, grantedTTL)
 	if err == nil {
 		g.idsByExpiry[expiry] = id
 	}

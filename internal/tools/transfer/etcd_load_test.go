@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/rovana-cloud/kshard/internal/base/domain"
 )
 
 // statelessLessor returns the TTL as the lease ID, as kshard does in effect.
@@ -24,5 +26,15 @@ func TestTTLDoesNotGrowWithDurationOfUndo(t *testing.T) {
 		require.NoError(t, err)
 		require.EqualValues(t, seconds+20, lease)
 		granter.startTime = granter.startTime.Add(-time.Hour)
+	}
+}
+
+func TestMaximumTTLIsNotExtended(t *testing.T) {
+	for startsAtWrite, seconds := range map[bool]time.Duration{true: domain.MaxLeaseSeconds, false: clientv3.MaxLeaseTTL} {
+		granter := newLeaseGranter(&Etcd{client: &clientv3.Client{Lease: statelessLessor{}}})
+		granter.startsAtWrite = startsAtWrite
+		lease, err := granter.getLease(t.Context(), seconds*time.Second)
+		require.NoError(t, err)
+		require.EqualValues(t, seconds, lease)
 	}
 }

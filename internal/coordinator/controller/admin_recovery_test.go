@@ -1,0 +1,62 @@
+package controller_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/base/admin"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+)
+
+// stopReplicaNodes returns the nodes of shard.
+func (c *testCluster) stopReplicaNodes(shard domain.ShardID) (nodes []domain.NodeID) {
+	for _, voter := range c.nodes[gatewayID].View.GetState().FindShard(shard).ListVoters() {
+		nodes = append(nodes, voter.GetNode())
+		c.stopNode(voter.GetNode())
+	}
+	return nodes
+}
+
+// recoverEmptyShard confirms the first plan that the controller offers.
+func (c *testCluster) recoverEmptyShard(shard domain.ShardID) (reply admin.ShardRecovery) {
+	request := admin.RecoverShardRequest{Shard: shard, IsEmpty: true}
+	c.waitUntil("the recovery is accepted", func() bool {
+		err := c.callAdmin(admin.MethodRecoverShard, request, &reply)
+		request.Confirmation = reply.Confirmation
+		return err == nil && reply.Successor != 0
+	})
+	return reply
+}
+
+func TestPromptRecoverySelectsRunningNodes(t *testing.T) {
+	c := startCluster(t, 2, 6)
+	lostNodes := c.stopReplicaNodes(2)
+	var plan admin.ShardRecovery
+	c.waitUntil("there is a plan", func() bool {
+		return c.callAdmin(admin.MethodRecoverShard, admin.RecoverShardRequest{Shard: 2, IsEmpty: true}, &plan) == nil
+	})
+	require.Len(t, plan.Nodes, 3)
+	for _, node := range plan.Nodes {
+		require.NotContains(t, lostNodes, node)
+	}
+}
+
+func TestNewShardAvoidsNodesThatHaveJustStopped(t *testing.T) {
+	c := startCluster(t, 1, 6)
+	for _, node := range c.options.Nodes[4:] {
+		if !c.nodes[gatewayID].View.GetState().FindShard(1).HasReplicaOn(node.ID) {
+			c.stopNode(node.ID)
+		}
+	}
+	c.waitForGoal(c.submitCommand(admin.MethodAddShard, admin.AddShardRequest{}))
+}
+
+func TestRemovalOfARecoveredShardWaitsForItsSuccessor(t *testing.T) {
+	c := startCluster(t, 2, 6)
+	c.stopReplicaNodes(2)
+	goal := c.submitCommand(admin.MethodRemoveShard, admin.ShardRequest{Shard: 2})
+	successor := c.recoverEmptyShard(2).Successor
+	c.waitForGoal(goal)
+	require.Nil(t, c.nodes[gatewayID].View.GetState().FindShard(successor))
+}
