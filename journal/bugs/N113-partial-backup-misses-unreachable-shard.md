@@ -6,4 +6,4 @@
 - **Cause:** the fix of N42 probes a shard's first key. A gateway answers for `/registry/pods0` by itself, as for a health check.
 - **Fix:** the probe covers two keys.
 - **Cost:** none.
-- **Test:** `TestProbeOfAShardIsNoHealthCheck` in `internal/tools/transfer`.
+- **Test:** `TestProbeOfAShardIsNoHealthCheck` in `internal/tools/transfer`, which fails with a probe of one key.

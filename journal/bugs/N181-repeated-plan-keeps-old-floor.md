@@ -6,4 +6,4 @@
 - **Cause:** the command keeps a file with the same confirmation code, which does not cover the revision floor.
 - **Fix:** it refuses to keep the file if a later restore or plan of the same data is recorded.
 - **Cost:** that repetition needs another `--output`.
-- **Test:** `TestPlanFileIsNotKeptAfterALaterRestore`.
+- **Test:** `TestPlanFileIsNotKeptAfterALaterRestore`, which fails without the call of `IsSuperseded`.

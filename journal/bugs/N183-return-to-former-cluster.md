@@ -9,4 +9,4 @@
 - **Rejected:** expiring watches from far future revisions breaks etcd's semantics, and helps no informer behind a watch cache.
 - **Cost:** the way back is a catalog recovery, also after a rehearsal that has reached the original nodes. A halt waits for one log write, at most 2 s.
   Former disks that have never met the recovered cluster still start (N1).
-- **Test:** `TestPlanForReplacedDisksContinuesAboveTheReplacingCluster` (tools/recovery) and `TestRecoverCatalog` (test/operations). The script now runs that recovery if the nodes refuse to start.
+- **Test:** `TestPlanForReplacedDisksContinuesAboveTheReplacingCluster` (tools/recovery), which fails without the fix, and `TestRecoverCatalog` (test/operations). The script now runs that recovery if the nodes refuse to start.

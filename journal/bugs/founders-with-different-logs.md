@@ -8,3 +8,4 @@
 - **Fix:** a source whose log has advanced founds the successor only if no other founder's node hosted the old shard. A catalog's plan forbids elections in the shards that it replaces, since their replicas run until the catalog arrives.
 - **Cost:** if that other founder lacks the selected log, the successor has no data. Status then names `recover catalog`, which uses the source.
 - **Test:** `TestSourceWithLaterEntriesFoundsTheSuccessorOnlyAlone` (raftgroup), `TestRolledBackDiskWithTheLongestLogIsTheSource` (tools/recovery).
+  The first fails without `mayOutvoteFounder`, and the second without `ForbidElections`.
