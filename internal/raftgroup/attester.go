@@ -20,7 +20,7 @@ type attester struct {
 	loop               *eventloop.Loop
 	getWitnesses       func() Witnesses
 	recordCoordinators func(coordinatorList)
-	getOwnStorageLists func() []storageWitnessList
+	getOwnStorageLists func() (lists []storageWitnessList, adoptedEpoch uint64)
 	// progress can have several incarnations of a node, since a group withholds the acknowledgement of a former one until it gets the next.
 	progress map[attestationKey]*attestationProgress
 	// replacedShards holds the shards that a witness has reported as replaced by a recovery.
@@ -57,6 +57,9 @@ type attestationProgress struct {
 	// storageLists is from the owner's latest reply, and valid for the marks through listedSequence.
 	storageLists                 []storageWitnessList
 	listedSequence, listsVersion uint64
+	adoptedEpoch                 uint64
+	// overrides is the union of those in all replies.
+	overrides overrideSet
 }
 
 type witnessProgress struct {
@@ -98,6 +101,11 @@ func (a *attester) requestAttestation(owner domain.NodeID, mark DurableLSN, wait
 		a.sendMark(node, progress.witnesses[node], mark, key.needsRecoveries, func(reply *witnessReply) {
 			if len(reply.StorageLists) > 0 && reply.Mark.Sequence >= progress.listedSequence {
 				progress.storageLists, progress.listedSequence, progress.listsVersion = reply.StorageLists, reply.Mark.Sequence, reply.StorageListsVersion
+				progress.adoptedEpoch = reply.AdoptedEpoch
+			}
+			var isChanged bool
+			if progress.overrides, isChanged = progress.overrides.mergeSet(reply.Overrides); isChanged {
+				a.triggerWaiters() // The overrides may name further witnesses.
 			}
 			a.countWitnesses(owner, progress, mark.Sequence)
 		})
@@ -115,11 +123,11 @@ func (a *attester) confirmStorageLists(message *raftMessage, waiter attestationW
 
 // getDiskWitnesses returns the witnesses of the disk of owner.
 func (a *attester) getDiskWitnesses(owner domain.NodeID, progress *attestationProgress) Witnesses {
-	witnesses := a.getWitnesses()
+	witnesses, adoptedEpoch := a.getWitnesses(), progress.adoptedEpoch
 	if witnesses.storageLists = progress.storageLists; owner == a.loop.ID {
-		witnesses.storageLists = a.getOwnStorageLists()
+		witnesses.storageLists, adoptedEpoch = a.getOwnStorageLists()
 	}
-	return witnesses
+	return witnesses.applyOverrides(progress.overrides, adoptedEpoch)
 }
 
 // needsOwnerReply reports whether only owner knows which storage nodes count for its disk.

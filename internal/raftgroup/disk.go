@@ -137,6 +137,7 @@ func (h *Host) loadStore() error {
 func (h *Host) loadRecords() error {
 	record := diskRecord{Format: diskFormatVersion, Node: h.loop.ID, Disk: domain.DiskID(h.loop.Random.Uint64()>>12 + 1)}
 	var marks markList
+	var overrides overrideRecord
 	var history startHistory
 	var storageWitnesses storageWitnessRecord
 	h.writer.bootRecord = nil
@@ -150,7 +151,7 @@ func (h *Host) loadRecords() error {
 	}
 	for key, value := range map[string]codec.Coder{
 		diskKey: &record, manifestKey: &h.manifest, marksKey: &marks, startsKey: &history, suspicionKey: &h.suspicion.suspicionRecord,
-		storageWitnessesKey: &storageWitnesses,
+		storageWitnessesKey: &storageWitnesses, overridesKey: &overrides,
 	} {
 		if data := h.log.GetValue(key); data != nil {
 			if err := codec.Decode(data, value); err != nil {
@@ -164,8 +165,9 @@ func (h *Host) loadRecords() error {
 	if record.Node != h.loop.ID {
 		return fmt.Errorf("%q belongs to node %d, not node %d: check the node ID and the data directory", h.options.Directory, record.Node, h.loop.ID)
 	}
-	h.witness.reset(record, h.loop.Random.Uint64(), marks, history)
+	h.witness.reset(record, h.loop.Random.Uint64(), marks, overrides, history)
 	h.witnessSelector = witnessSelector{host: h, silencesByNode: map[domain.NodeID]time.Duration{}}
+	h.witnessSelector.proposer = overrideProposer{host: h, presenceByNode: map[domain.NodeID]coordinatorPresence{}}
 	h.witnessSelector.setRecord(storageWitnesses)
 	h.copyDetector = copyDetector{fs: h.options.FS, storePath: h.files.getStorePath(""), getFileIdentity: h.options.GetFileIdentity}
 	return h.openSuspicion(record)

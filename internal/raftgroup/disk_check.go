@@ -146,6 +146,7 @@ func (c diskCheck) awaitQuorum(task *eventloop.Task, minSequence uint64) {
 					hasAnswered[node], hasVouched[node] = true, hasVouched[node] || !reply.MayLackMarks || !needsMarks()
 					h.witnessView.recordCoordinators(reply.Coordinators)
 					h.witness.compareOwnMark(node, reply.Mark)
+					h.witness.mergeOverrides(node, reply.Mark, reply.Overrides)
 					answers.Broadcast()
 				}
 			})

@@ -15,6 +15,7 @@ func TestFormats(t *testing.T) {
 		"positionReply":        wiretest.NewZero[positionReply],
 		"startHistory":         wiretest.NewZero[startHistory],
 		"storageWitnessRecord": wiretest.NewZero[storageWitnessRecord],
+		"overrideRecord":       wiretest.NewZero[overrideRecord],
 		"markList":             wiretest.NewZero[markList],
 	}, "appliedState.lacksTermChecksum", "raftMessage.deferral", "startHistory.isAccepted")
 }

@@ -168,8 +168,10 @@ func assembleHost(loop *eventloop.Loop, options Options) *Host {
 	h.witnessView.getOwnWitnesses = options.GetWitnesses
 	h.attester = attester{
 		loop: loop, getWitnesses: h.witnessView.getWitnesses, recordCoordinators: h.witnessView.recordCoordinators,
-		getOwnStorageLists: h.witnessSelector.getLists,
-		progress:           map[attestationKey]*attestationProgress{}, triggerWaiters: loop.NewTrigger(h.attester.runWaiters),
+		getOwnStorageLists: func() ([]storageWitnessList, uint64) {
+			return h.witnessSelector.getLists(), h.witness.getOverrideRecord().AdoptedEpoch
+		},
+		progress: map[attestationKey]*attestationProgress{}, triggerWaiters: loop.NewTrigger(h.attester.runWaiters),
 	}
 	h.fetcher = snapshotFetcher{loop: loop, databases: &h.databases, mark: mark, bytesPerSecond: options.SnapshotBytesPerSecond}
 	h.space = spaceMonitor{loop: loop, account: diskspace.NewAccount(options.FS, options.Directory), buffers: h.databases.buffers}

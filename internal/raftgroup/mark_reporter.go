@@ -51,20 +51,25 @@ func (r *markReporter) sendPeriodicReports() {
 		r.reported = DurableLSN{}
 		if slices.Contains(witnesses.Coordinators, h.loop.ID) {
 			for _, mark := range h.witness.listMarks() {
-				r.sendMark(mark, witnesses.Coordinators)
+				r.sendMark(mark.Disk, mark, witnesses.Coordinators)
 			}
 		}
 	}
 	if r.reported != h.witness.own {
 		r.reported = h.witness.own
-		r.sendMark(r.reported, witnesses.listNodes(h.loop.ID))
+		r.sendMark(r.reported.Disk, r.reported, witnesses.listNodes(h.loop.ID))
 	}
 }
 
-func (r *markReporter) sendMark(mark DurableLSN, nodes []domain.NodeID) {
+// sendMark takes the node's mark of disk, which may be zero.
+func (r *markReporter) sendMark(disk domain.DiskID, mark DurableLSN, nodes []domain.NodeID) {
+	report := witnessReport{Mark: mark}
+	if disk != r.host.witness.own.Disk {
+		report.Overrides = r.host.witness.listOverrides(disk)
+	}
 	for _, node := range nodes {
 		if node != r.host.loop.ID {
-			r.host.loop.NotifyOverPath(node, &witnessReport{Mark: mark})
+			r.host.loop.NotifyOverPath(node, new(report))
 		}
 	}
 }

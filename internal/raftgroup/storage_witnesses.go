@@ -42,6 +42,10 @@ func groupByFailureDomain(nodes []domain.NodeID, zonesByNode map[domain.NodeID]s
 
 func (l *storageWitnessList) listNodes() []domain.NodeID { return slices.Concat(l.Domains...) }
 
+func (l *storageWitnessList) isEqual(other storageWitnessList) bool {
+	return slices.EqualFunc(l.Domains, other.Domains, slices.Equal)
+}
+
 // hasWriteQuorum needs one of two domains, and none of one, so that no single failure stops the writes.
 func (l *storageWitnessList) hasWriteQuorum(hasStored func(domain.NodeID) bool) bool {
 	missingCount := min(len(l.Domains)-1, getMajority(cluster.MinRedundantCount))

@@ -72,7 +72,9 @@ type witness struct {
 	witnessEnvironment
 	own   DurableLSN
 	marks map[domain.DiskID]DurableLSN
-	// isDirty is true while marks has changes that the log writer lacks.
+	// overrideRecord is read through getOverrideRecord.
+	overrideRecord overrideRecord
+	// isDirty is true while marks or overrideRecord has changes that the log writer lacks.
 	isDirty       bool
 	scheduleStore func()
 	// history ends with the current incarnation.
@@ -83,14 +85,14 @@ type witness struct {
 	markSources map[domain.NodeID]bool
 }
 
-func (w *witness) reset(record diskRecord, incarnation uint64, stored markList, history startHistory) {
+func (w *witness) reset(record diskRecord, incarnation uint64, stored markList, overrides overrideRecord, history startHistory) {
 	w.own = DurableLSN{Disk: record.Disk, Incarnation: incarnation, Start: record.Sequence, Sequence: record.Sequence}
 	w.markSources, w.history = map[domain.NodeID]bool{}, history
 	w.history.addStart(w.own)
 	// The marks of others outlive a replaced store.
-	w.isDirty = w.marks != nil
+	w.isDirty, w.overrideRecord.AdoptedEpoch = w.marks != nil, overrides.AdoptedEpoch
 	if w.marks == nil {
-		w.marks = map[domain.DiskID]DurableLSN{}
+		w.marks, w.overrideRecord = map[domain.DiskID]DurableLSN{}, overrides
 		for _, mark := range stored.Marks {
 			w.marks[mark.Disk] = mark
 		}
@@ -104,6 +106,7 @@ func (w *witness) registerHandlers(environment witnessEnvironment) {
 	eventloop.Handle(w.loop, w.handleQuery)
 	eventloop.Handle(w.loop, func(caller eventloop.Caller, report *witnessReport) {
 		w.acceptMark(caller.Node, report.Mark)
+		w.mergeOverrides(caller.Node, report.Mark, report.Overrides)
 		w.scheduleStore()
 	})
 	eventloop.Handle(w.loop, func(caller eventloop.Caller, reply *witnessReply) { w.compareOwnMark(caller.Node, reply.Mark) })
@@ -113,17 +116,22 @@ func (w *witness) handleQuery(caller eventloop.Caller, query *witnessQuery) {
 	if query.Disk == w.own.Disk {
 		// Another incarnation may lack a list that was current for query.Mark.
 		if query.Mark.Incarnation == w.own.Incarnation {
-			w.loop.Reply(caller, &witnessReply{Mark: w.own, StorageLists: w.selector.getLists(), StorageListsVersion: w.selector.version})
+			w.loop.Reply(caller, &witnessReply{
+				Mark: w.own, StorageLists: w.selector.getLists(), StorageListsVersion: w.selector.version, AdoptedEpoch: w.getOverrideRecord().AdoptedEpoch,
+			})
 		}
 		return
 	}
 	w.acceptMark(caller.Node, query.Mark)
+	w.mergeOverrides(caller.Node, query.Mark, query.Overrides)
 	w.view.recordCoordinators(query.Coordinators)
 	reply := &witnessReply{
 		Mark: w.marks[query.Disk], MayLackMarks: w.mayLackMarks(caller.Node), ReplacedShards: w.listReplacedShards(), Coordinators: w.view.getCoordinators(),
-		MayLackRecoveries: w.mayLackRecoveries(),
+		MayLackRecoveries: w.mayLackRecoveries(), Overrides: w.listOverrides(query.Disk),
 	}
 	if query.Disk == 0 {
+		// Only other nodes keep the mark that belongs to an override of the own disk.
+		reply.Overrides = slices.DeleteFunc(slices.Clone(w.getOverrideRecord().Overrides), func(override witnessOverride) bool { return override.Disk == w.own.Disk })
 		if reply.AllMarks = w.listMarks(); w.isVerified() {
 			reply.AllMarks = append(reply.AllMarks, w.own)
 		} else {
@@ -179,6 +187,7 @@ func (w *witness) fetchMarks() {
 				for _, mark := range reply.AllMarks {
 					w.raiseMark(mark)
 				}
+				w.mergeOverrides(node, w.marks[w.own.Disk], reply.Overrides)
 				sources[node] = sources[node] || !reply.MayLackMarks
 				w.finishFetch()
 			}
@@ -250,6 +259,9 @@ func (w *witness) storeMarks() {
 	if w.isDirty && !w.isStopping() {
 		w.isDirty = false
 		w.storeValue(marksKey, codec.Append(nil, &markList{Marks: w.listMarks()}))
+		if len(w.overrideRecord.Overrides) > 0 {
+			w.storeValue(overridesKey, codec.Append(nil, &w.overrideRecord))
+		}
 	}
 }
 

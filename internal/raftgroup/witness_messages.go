@@ -16,6 +16,8 @@ type witnessQuery struct {
 	Mark DurableLSN
 	// Coordinators is set by a caller that fetches all marks; see witnessView.
 	Coordinators coordinatorList
+	// Overrides are pending ones of Disk, which the witness stores before it replies.
+	Overrides overrideSet
 }
 
 // Code implements codec.Coder.
@@ -27,6 +29,7 @@ func (m *witnessQuery) Code(c *codec.Codec) {
 	if c.HasVersion(codec.Version5) {
 		m.Mark.Code(c)
 		m.Coordinators.Code(c)
+		m.Overrides.Code(c)
 	}
 }
 
@@ -48,6 +51,10 @@ type witnessReply struct {
 	// StorageLists is set only by the owner of the disk; see storageWitnessRecord.
 	StorageLists        []storageWitnessList
 	StorageListsVersion uint64
+	// AdoptedEpoch belongs to StorageLists; see overrideRecord.
+	AdoptedEpoch uint64
+	// Overrides belong to Mark or to AllMarks.
+	Overrides overrideSet
 }
 
 // Code implements codec.Coder.
@@ -65,6 +72,8 @@ func (m *witnessReply) Code(c *codec.Codec) {
 		codec.CodeList(c, &m.StorageLists, (*storageWitnessList).Code)
 		codec.CodeInt(c, &m.StorageListsVersion)
 		c.CodeBool(&m.MayLackRecoveries)
+		codec.CodeInt(c, &m.AdoptedEpoch)
+		m.Overrides.Code(c)
 	}
 }
 
@@ -73,11 +82,16 @@ func (*witnessReply) GetKind() wire.Kind { return 43 }
 
 type witnessReport struct {
 	Mark DurableLSN
+	// Overrides belong to Mark.
+	Overrides overrideSet
 }
 
 // Code implements codec.Coder.
 func (m *witnessReport) Code(c *codec.Codec) {
 	m.Mark.Code(c)
+	if c.HasVersion(codec.Version5) {
+		m.Overrides.Code(c)
+	}
 }
 
 // GetKind implements wire.Message.

@@ -3,6 +3,7 @@ package raftgroup
 import (
 	"slices"
 
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 )
 
@@ -34,10 +35,22 @@ type Witnesses struct {
 	UnlistedNodes []domain.NodeID
 	// ZonesByNode is empty unless the cluster must survive the loss of a zone.
 	ZonesByNode map[domain.NodeID]string
+	// RegisteredNodes is cluster.State.Nodes.
+	RegisteredNodes []cluster.Node
 	// IsIncomplete is true while the node has yet to learn the witnesses. There is no quorum then.
 	IsIncomplete bool
 	// storageLists, unless empty, is the storageWitnessRecord of one disk, and replaces StorageNodes in its quorums.
 	storageLists []storageWitnessList
+	// pendingLists are those of the disk's pending overrides. Quorums of both kinds need each of them too.
+	pendingLists []storageWitnessList
+}
+
+// findDisk returns the registered disk of node, or zero.
+func (w Witnesses) findDisk(node domain.NodeID) domain.DiskID {
+	if registered := (&cluster.State{Nodes: w.RegisteredNodes}).FindNode(node); registered != nil {
+		return registered.Disk
+	}
+	return 0
 }
 
 func (w Witnesses) getStorageLists() []storageWitnessList {
@@ -53,7 +66,7 @@ func (w Witnesses) listNodes(owner domain.NodeID) []domain.NodeID {
 		return slices.Clone(w.Coordinators)
 	}
 	nodes := slices.Concat(w.Coordinators, w.StorageNodes)
-	for _, list := range w.storageLists {
+	for _, list := range slices.Concat(w.storageLists, w.pendingLists) {
 		nodes = append(nodes, list.listNodes()...)
 	}
 	slices.Sort(nodes)
@@ -72,12 +85,14 @@ func countNodes(nodes []domain.NodeID, isCounted func(domain.NodeID) bool) (coun
 // hasWriteQuorum reports whether the nodes of hasStored, which excludes owner, attest a mark of its disk.
 func (w Witnesses) hasWriteQuorum(owner domain.NodeID, hasStored func(domain.NodeID) bool) bool {
 	lacksQuorum := func(list storageWitnessList) bool { return !list.hasWriteQuorum(hasStored) }
-	return w.hasMajority(owner, slices.Contains(w.Coordinators, owner) && !slices.ContainsFunc(w.getStorageLists(), lacksQuorum), hasStored)
+	isOwnerCounted := slices.Contains(w.Coordinators, owner) && !slices.ContainsFunc(w.getStorageLists(), lacksQuorum) && !slices.ContainsFunc(w.pendingLists, lacksQuorum)
+	return w.hasMajority(owner, isOwnerCounted, hasStored)
 }
 
 // hasReadQuorum reports whether the nodes of hasAnswered, which excludes owner, have every attested mark of its disk.
 func (w Witnesses) hasReadQuorum(owner domain.NodeID, hasAnswered func(domain.NodeID) bool) bool {
-	return w.hasMajority(owner, w.getStorageLists()[0].hasReadQuorum(hasAnswered), hasAnswered)
+	lacksQuorum := func(list storageWitnessList) bool { return !list.hasReadQuorum(hasAnswered) }
+	return w.hasMajority(owner, w.getStorageLists()[0].hasReadQuorum(hasAnswered) && !slices.ContainsFunc(w.pendingLists, lacksQuorum), hasAnswered)
 }
 
 // hasMajority reports whether the nodes of isCounted, and owner if isOwnerCounted, are a majority of Coordinators.

@@ -47,6 +47,7 @@ type witnessSelector struct {
 	// silencesByNode holds for how long the node has run since the last reply of each witness. It lacks those that
 	// are neither in the current list nor have answered this process.
 	silencesByNode map[domain.NodeID]time.Duration
+	proposer       overrideProposer
 }
 
 // getLists returns storageWitnessRecord.Lists. Before format 5 is active, a coordinator follows its view, as the leaders do.
@@ -73,9 +74,9 @@ func (s *witnessSelector) dependsOnRemovedNodes(witnesses Witnesses) bool {
 
 // getOwnWitnesses returns the witnesses of the node's own disk.
 func (s *witnessSelector) getOwnWitnesses() Witnesses {
-	witnesses := s.host.witnessView.getWitnesses()
+	witnesses, w := s.host.witnessView.getWitnesses(), &s.host.witness
 	witnesses.storageLists = s.getLists()
-	return witnesses
+	return witnesses.applyOverrides(w.listOverrides(w.own.Disk), w.getOverrideRecord().AdoptedEpoch)
 }
 
 // advanceSilences runs every maintenanceInterval.
@@ -98,9 +99,11 @@ func (s *witnessSelector) probeWitnesses() {
 			continue
 		}
 		h.loop.Call(node, &witnessQuery{Disk: h.witness.own.Disk}, witnessCallTimeout, func(message wire.Message, _ error) {
-			if _, ok := message.(*witnessReply); !ok {
+			reply, ok := message.(*witnessReply)
+			if !ok {
 				return
 			}
+			h.witness.mergeOverrides(node, reply.Mark, reply.Overrides)
 			wasSilent := !s.hasAnsweredWithin(node, witnessSilenceTimeout)
 			if s.silencesByNode[node] = 0; wasSilent {
 				s.updateRecord()
@@ -126,6 +129,7 @@ func (s *witnessSelector) updateRecord() {
 	if !h.isVerified || h.isStopping() || !h.loop.IsVersionActive(codec.Version5) {
 		return
 	}
+	s.adoptOverride()
 	switch witnesses := s.getOwnWitnesses(); {
 	case len(s.record.Lists) == 0 || s.dependsOnRemovedNodes(witnesses):
 		s.storeRecord(witnesses.storageLists...)
@@ -134,11 +138,23 @@ func (s *witnessSelector) updateRecord() {
 	case s.isCoordinator() && !witnesses.hasWriteQuorum(h.loop.ID, func(node domain.NodeID) bool { return s.hasAnsweredWithin(node, 2*witnessProbeInterval) }):
 		// A handover could not finish, and the node itself may be the one that is cut off.
 	default:
-		if current, next := s.record.Lists[0], s.selectList(witnesses); !slices.EqualFunc(current.Domains, next.Domains, slices.Equal) {
+		if current, next := s.record.Lists[0], s.selectList(witnesses); !current.isEqual(next) {
 			s.storeRecord(next, current)
 			h.writer.advanceSequence()
 			s.attestRecord()
+		} else if slices.Contains(witnesses.Coordinators, h.loop.ID) {
+			s.proposer.updateOverrides(current)
 		}
+	}
+}
+
+// adoptOverride makes the list of a final override the record, in one write with its epoch.
+func (s *witnessSelector) adoptOverride() {
+	w := &s.host.witness
+	if overrides := w.listOverrides(w.own.Disk); len(overrides) > 0 && overrides[0].IsFinal && overrides[0].Epoch > w.overrideRecord.AdoptedEpoch {
+		w.overrideRecord.AdoptedEpoch, w.isDirty = overrides[0].Epoch, true
+		w.storeMarks()
+		s.storeRecord(overrides[0].List)
 	}
 }
 

@@ -96,7 +96,7 @@ func (n *Node) getWitnesses() (witnesses raftgroup.Witnesses) {
 	if len(state.Routing) == 0 {
 		nodes = n.options.Nodes
 	}
-	witnesses.CatalogVersion = state.Version
+	witnesses.CatalogVersion, witnesses.RegisteredNodes = state.Version, state.Nodes
 	witnesses.IsIncomplete = state.Version == 0 && !n.self.HasRole(cluster.RoleCoordinator)
 	witnesses.Coordinators = state.ListWitnessCoordinators()
 	if catalog := state.FindShard(domain.CatalogShard); catalog != nil {
