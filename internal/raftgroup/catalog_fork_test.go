@@ -2,6 +2,8 @@ package raftgroup
 
 import (
 	"errors"
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -87,4 +89,26 @@ func TestReplicaOfARemovedShardIsKeptUnlessItIsDrained(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, hasSpans, len(names) == 1)
 	}
+}
+
+func TestDamagedReplicaOfARemovedShardIsKept(t *testing.T) {
+	c := startCluster(t, 1, Options{})
+	node, _ := c.waitForLeader(c.nodes)
+	c.commitEntry(node, []byte("acknowledged"))
+	directory := node.host.files.getStorePath(node.getGroup().database.record.getDirectoryName())
+	node.Crash()
+	disk := node.copyDisk()
+	names, err := disk.List(directory)
+	require.NoError(t, err)
+	for _, name := range names {
+		if strings.HasPrefix(name, "MANIFEST") {
+			require.NoError(t, disk.Remove(disk.PathJoin(directory, name)))
+		}
+	}
+	require.NoError(t, c.restartNode(node, disk))
+	node.Run(func() { node.host.Reconcile(&cluster.State{Version: 100, LastShardID: testShard}) })
+	c.waitUntil("the replica is deleted", func() bool { return len(node.host.manifest.Replicas) == 0 })
+	entries, err := disk.Stat(disk.PathJoin(testDirectory, fmt.Sprintf(undrainedNameFormat, testShard, uint64(c.founders[0])), forkLogName))
+	require.NoError(t, err)
+	require.NotZero(t, entries.Size())
 }

@@ -104,30 +104,12 @@ func (c *reconciler) canDeleteReplica(task *eventloop.Task, shard *cluster.Shard
 
 // preserveUndrainedReplica stops a replica of a removed shard, and keeps its data unless its own log has passed all keys on.
 // It has either missed those moves, or a fork of the catalog has removed another shard with the same ID. No voter is left to ask.
-func (c *reconciler) preserveUndrainedReplica(task *eventloop.Task, record replicaRecord) (err error) {
+func (c *reconciler) preserveUndrainedReplica(task *eventloop.Task, record replicaRecord) error {
 	c.host.stopReplicaForDeletion(task, record.Shard)
 	task.Wait(c.writer.addCallback) // The stopped group's last writes may include a snapshot.
 	c.databases.waitForRetiredDatabases(task, record.ID)
 	if record = *c.manifest.findReplica(record.Shard); c.host.describeLog(record.ID, nil).LastIndex == 0 {
 		return nil
 	}
-	name, copied, hasSpans := fmt.Sprintf(undrainedNameFormat, record.Shard, uint64(record.ID)), &database{record: record}, false
-	copied.record.Generation++
-	task.RunInBackground(func() {
-		if _, statErr := c.files.fs.Stat(c.files.fs.PathJoin(c.files.directory, name)); statErr == nil {
-			return
-		}
-		err = c.databases.checkpointReplica(record, copied, func(machine DetachedMachine) error {
-			hasSpans = machine.HasStoredSpans()
-			return nil
-		})
-		if err == nil && hasSpans {
-			c.files.logger.Warn("keeping a replica that still has keys of a removed shard", "directory", name)
-			err = c.files.moveOutOfStore(copied.record.getDirectoryName(), name)
-		}
-	})
-	if isDamage(err) {
-		return nil
-	}
-	return err
+	return c.forkArchiver.preserveReplica(task, record, fmt.Sprintf(undrainedNameFormat, record.Shard, uint64(record.ID)), DetachedMachine.HasStoredSpans)
 }

@@ -137,28 +137,41 @@ func (a *forkArchiver) raiseForkAlarms(task *eventloop.Task) {
 	}
 }
 
-// preserveReplacedReplica keeps the data of record like that of a fork, unless an earlier attempt has done so.
-func (a *forkArchiver) preserveReplacedReplica(task *eventloop.Task, record replicaRecord) (err error) {
+// preserveReplacedReplica keeps the data of record like that of a fork.
+func (a *forkArchiver) preserveReplacedReplica(task *eventloop.Task, record replicaRecord) error {
 	last := a.host.describeLog(record.ID, nil)
 	if last.LastIndex == 0 {
 		return nil
 	}
-	name, copied := fmt.Sprintf(forkNameFormat, record.Shard, last.LastTerm, last.LastIndex), &database{record: record}
+	err := a.preserveReplica(task, record, fmt.Sprintf(forkNameFormat, record.Shard, last.LastTerm, last.LastIndex), func(DetachedMachine) bool { return true })
+	a.loop.StartTask(a.raiseForkAlarms)
+	return err
+}
+
+// preserveReplica keeps the database and the log of a stopped replica as name in Options.Directory, unless an earlier attempt has
+// done so, or isNeeded returns false after its last entry. A damaged database proves nothing, and is always kept.
+func (a *forkArchiver) preserveReplica(task *eventloop.Task, record replicaRecord, name string, isNeeded func(DetachedMachine) bool) (err error) {
+	copied, isKept := &database{record: record}, false
 	copied.record.Generation++
 	task.RunInBackground(func() {
 		if _, statErr := a.files.fs.Stat(a.files.fs.PathJoin(a.files.directory, name)); statErr == nil {
 			return
 		}
-		err = a.databases.checkpointReplica(record, copied, func(DetachedMachine) error { return nil })
-		if err == nil {
+		err = a.databases.checkpointReplica(record, copied, func(machine DetachedMachine) error {
+			isKept = isNeeded(machine)
+			return nil
+		})
+		if err == nil && isKept {
 			err = a.files.moveOutOfStore(copied.record.getDirectoryName(), name)
 		} else if isDamage(err) {
-			if err = a.saveLogEntries(record); err == nil || isMediaError(err) {
+			if isKept, err = true, a.saveLogEntries(record); err == nil || isMediaError(err) {
 				err = a.files.moveOutOfStore(record.getDirectoryName(), name)
 			}
 		}
 	})
-	a.loop.StartTask(a.raiseForkAlarms)
+	if err == nil && isKept {
+		a.loop.Logger.Warn("keeping the data of a replica that the catalog no longer lists", "directory", name)
+	}
 	return err
 }
 

@@ -86,6 +86,7 @@ func TestMajorityElectsALeaderWithoutOtherNodes(t *testing.T) {
 		"all have long been down":                      {storageNodeCount: 2, absence: witnessSilenceTimeout},
 		// The stopped nodes are a quorum of the other kind, so these cases must wait; see journal/storage-witnesses.md.
 		"all but one have just failed":              {storageNodeCount: 3, runningCount: 1, isKnownIssue: true},
+		"half run, but in one of three zones":       {storageNodeCount: 4, runningCount: 2, zonesByNode: map[domain.NodeID]string{4: "a", 5: "a", 6: "b", 7: "c"}, isKnownIssue: true},
 		"half have just failed and a voter reboots": {storageNodeCount: 2, runningCount: 1, isRebooted: true, isKnownIssue: true},
 	} {
 		t.Run(name, func(t *testing.T) {
