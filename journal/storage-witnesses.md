@@ -27,6 +27,7 @@ With three nodes that have all roles, W and R are empty, so the start waits.
 | Two failure domains, and all but one | Chosen. Every shard that is spread over storage nodes brings its own write quorum. |
 | A list in the catalog, with a fetch by each new node | Not built. An old snapshot has an old catalog, and the catalog cannot commit while its witnesses are absent. |
 | A list on the owner's disk, which attests each change with both lists | Chosen. A snapshot has the list that witnessed the first write after it, however old it is. Any policy for the list is then safe. |
+| An override by the other coordinators while the owner is absent | Added for [N171](bugs/N171-returning-coordinator-needs-removed-nodes.md). |
 | Drop a silent node after 5 s | Rejected by reasoning. If the remaining nodes fail just as the dropped ones return, the handover cannot finish. Flapping links would do that often. It is one minute. |
 | B promises A to use no quorum without it | Not built. It would let a restarted B continue beside A with any two storage nodes, at the cost of a second handover protocol. |
 
