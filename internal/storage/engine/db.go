@@ -15,6 +15,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/batchrepr"
@@ -77,7 +78,7 @@ func Open(directory string, options *pebble.Options, pool *Pool) (*DB, error) {
 			reportError(err)
 		}
 	}
-	stored, err := pebble.Open(directory, options)
+	stored, err := openWithManifest(directory, options)
 	if err != nil {
 		return nil, err
 	}
@@ -86,6 +87,21 @@ func Open(directory string, options *pebble.Options, pool *Pool) (*DB, error) {
 		stored: stored, split: options.Comparer.Split, pool: pool, files: files, scheduler: scheduler, closed: make(chan struct{}),
 		directory: directory, tableOptions: options.MakeReaderOptions(), splitsCompactions: maxCompactionCount > 1,
 	}, nil
+}
+
+// openWithManifest is pebble.Open, but a writable database always starts a manifest. Pebble omits that if it finds no
+// log file to replay, as after a crash during an open. Its checkpoints would then have an empty manifest.
+func openWithManifest(directory string, options *pebble.Options) (*pebble.DB, error) {
+	var hasManifest atomic.Bool
+	options.AddEventListener(pebble.EventListener{ManifestCreated: func(pebble.ManifestCreateInfo) { hasManifest.Store(true) }})
+	stored, err := pebble.Open(directory, options)
+	if err != nil || options.ReadOnly || hasManifest.Load() {
+		return stored, err
+	}
+	if err := stored.Flush(); err != nil {
+		return nil, errors.Join(err, stored.Close())
+	}
+	return stored, nil
 }
 
 // GetPebble returns the underlying database, for tests and benchmarks. It lacks the buffered records.
