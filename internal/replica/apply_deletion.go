@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
@@ -15,8 +16,12 @@ import (
 // It is atomic because no read of its span is served above the commit's revision and below the shard's finish.
 // The commit's revision is the same on all shards, and follows all fences.
 
-// maxHiddenBytes bounds a shard's hidden intervals, of which each costs intervalOverhead and its span's bounds.
-const maxHiddenBytes, intervalOverhead = 256 << 10, 32
+const (
+	// maxHiddenBytes bounds a shard's exact hidden intervals, of which each costs intervalOverhead and its span's bounds.
+	maxHiddenBytes, intervalOverhead = 256 << 10, 32
+	// Older intervals keep maxBoundBytes of each bound. They are merged only above maxHiddenCount intervals.
+	maxBoundBytes, maxHiddenCount = 128, 2048
+)
 
 // activeDeletion is the one range deletion for which the shard has a fence. Its ID is zero if there is none.
 type activeDeletion struct {
@@ -72,7 +77,7 @@ func (s *deletionState) findInterval(revision domain.Revision, isSelected func(k
 	return nil
 }
 
-// addIntervals keeps Hidden sorted by End. Above maxHiddenBytes it merges the oldest intervals, which hides more history.
+// addIntervals keeps Hidden sorted by End. Above maxHiddenBytes it widens or merges the oldest intervals, which hides more history.
 func (s *deletionState) addIntervals(added ...wire.HiddenInterval) {
 	added = slices.DeleteFunc(slices.Clone(added), func(interval wire.HiddenInterval) bool {
 		return slices.ContainsFunc(s.Hidden, func(known wire.HiddenInterval) bool {
@@ -81,17 +86,31 @@ func (s *deletionState) addIntervals(added ...wire.HiddenInterval) {
 	})
 	hidden, byteCount := slices.Concat(s.Hidden, added), 0
 	slices.SortStableFunc(hidden, func(a, b wire.HiddenInterval) int { return cmp.Compare(a.End, b.End) })
-	for index := len(hidden) - 1; index > 0; index-- {
-		if byteCount += intervalOverhead + len(hidden[index].Span.Start) + len(hidden[index].Span.End); byteCount > maxHiddenBytes {
-			merged := &hidden[index]
-			for _, older := range hidden[:index] {
-				merged.Span, merged.After = merged.Span.Extend(older.Span), min(merged.After, older.After)
-			}
-			hidden = hidden[index:]
-			break
+	for index := len(hidden) - 1; index >= 0; index-- {
+		interval := &hidden[index]
+		if byteCount += intervalOverhead + len(interval.Span.Start) + len(interval.Span.End); byteCount <= maxHiddenBytes {
+			continue
 		}
+		if len(hidden)-index >= maxHiddenCount {
+			for _, older := range hidden[:index] {
+				interval.Span, interval.After = interval.Span.Extend(older.Span), min(interval.After, older.After)
+			}
+			hidden, index = hidden[index:], 0
+		}
+		interval.Span = truncateBounds(interval.Span)
 	}
 	s.Hidden = hidden
+}
+
+// truncateBounds returns a span that contains span, and whose bounds have at most maxBoundBytes.
+func truncateBounds(span keyspace.Span) keyspace.Span {
+	if len(span.Start) > maxBoundBytes {
+		span.Start = strings.Clone(span.Start[:maxBoundBytes])
+	}
+	if len(span.End) > maxBoundBytes {
+		span.End = keyspace.NewPrefixSpan(span.End[:maxBoundBytes]).End
+	}
+	return span
 }
 
 // clipIntervals returns the parts of intervals that are in span.

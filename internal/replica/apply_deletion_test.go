@@ -12,8 +12,25 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
+func TestLongBoundsHideNoOtherKeys(t *testing.T) {
+	getSpan := func(index domain.Revision) keyspace.Span {
+		return keyspace.NewPrefixSpan(fmt.Sprintf("/registry/%s/%04000d/", []string{"configmaps", "secrets"}[index%2], index))
+	}
+	var s deletionState
+	for index := range domain.Revision(maxHiddenCount) {
+		s.addIntervals(wire.HiddenInterval{Span: getSpan(index), After: 10 * index, End: 10*index + 2})
+	}
+	require.Less(t, len(codec.Append(nil, &s)), maxHiddenBytes+maxHiddenCount*(intervalOverhead+2*maxBoundBytes))
+	for index := range domain.Revision(maxHiddenCount) {
+		span := getSpan(index)
+		require.True(t, s.isHidden(10*index+1, func(hidden keyspace.Span) bool { return hidden.ContainsSpan(span) }))
+		require.False(t, s.isHidden(10*index+1, keyspace.NewPrefixSpan("/registry/pods/").Overlaps))
+		require.False(t, s.isHidden(10*index+2, getSpan(index).Overlaps))
+	}
+}
+
 func TestHiddenIntervalsAreMergedAboveTheirSizeLimit(t *testing.T) {
-	const intervalCount = 300
+	const intervalCount = maxHiddenCount + 300
 	getSpan := func(index domain.Revision) keyspace.Span {
 		return keyspace.NewPrefixSpan(fmt.Sprintf("%01000d/", index*7%intervalCount))
 	}
@@ -25,7 +42,8 @@ func TestHiddenIntervalsAreMergedAboveTheirSizeLimit(t *testing.T) {
 		s.addIntervals(interval)
 		require.Len(t, s.Hidden, length)
 	}
-	require.Less(t, len(codec.Append(nil, &s)), maxHiddenBytes+2*keyspace.MaxKeyBytes)
+	require.Len(t, s.Hidden, maxHiddenCount)
+	require.Less(t, len(codec.Append(nil, &s)), maxHiddenBytes+maxHiddenCount*(intervalOverhead+2*maxBoundBytes))
 	for index := range domain.Revision(intervalCount) {
 		require.True(t, s.isHidden(10*index+1, getSpan(index).Overlaps))
 		if index > intervalCount-100 {
