@@ -72,17 +72,31 @@ func (c *pointCall) handleWriteReply(reply *wire.WriteReply) {
 	c.release()
 }
 
-// checkLateReply passes on reply unless a recovery that the view lacks may have lost its write. The sequencer
-// answers only once the view has all recoveries.
+// checkLateReply passes on reply unless a recovery that the view lacks may have lost its write.
 func (g *Gateway) checkLateReply(key string, reply *wire.WriteReply, done func(*wire.WriteReply, error)) {
 	span := keyspace.NewKeySpan(key)
-	knownRevision := g.getState().GetRecoveryRevision(span)
+	g.checkUnknownRecovery(span, g.getState().GetRecoveryRevision(span), func(err error) { done(reply, err) })
+}
+
+// checkUnknownRecovery passes nil to done if knownRevision is still that of the last recovery of span. The sequencer
+// answers only once the view has all recoveries.
+func (g *Gateway) checkUnknownRecovery(span keyspace.Span, knownRevision domain.Revision, done func(error)) {
 	g.fetchRevision(keyspace.Span{}, func(_ freshRevision, err error) {
 		if err != nil || g.getState().GetRecoveryRevision(span) != knownRevision {
-			err = convertStatus(wire.StatusUnavailable, key)
+			err = convertStatus(wire.StatusUnavailable, span.Start)
 		}
-		done(reply, err)
+		done(err)
 	})
+}
+
+// RunSpanWrite returns the error of write, which changes keys of span in several steps. If a recovery may have
+// lost one of the steps, it returns ErrUnavailable.
+func (g *Gateway) RunSpanWrite(task *eventloop.Task, span keyspace.Span, write func() error) error {
+	startTime, knownRevision := g.loop.GetTime(), g.getState().GetRecoveryRevision(span)
+	if err := write(); err != nil || g.loop.GetTime()-startTime < cluster.MaxUncheckedWriteAge && g.getState().GetRecoveryRevision(span) == knownRevision {
+		return err
+	}
+	return eventloop.Await(task, func(resolve func(error)) { g.checkUnknownRecovery(span, knownRevision, resolve) })
 }
 
 // Read is a linearizable read of key. The reply is valid only if the error is nil, and until done returns. To

@@ -6,8 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/rovana-cloud/kshard/internal/base/admin"
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
@@ -15,6 +13,8 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/gateway"
+	"github.com/rovana-cloud/kshard/internal/gateway/rangedelete"
+	"github.com/rovana-cloud/kshard/internal/net/shardclient"
 )
 
 // deletedSpan has 7 keys. In a deletionTest, the 3 in lateSpan belong to another shard than those in earlySpan.
@@ -128,6 +128,19 @@ func TestRangeDeletionIsAbortedWithoutAllFences(t *testing.T) {
 	}
 }
 
+func TestNewControllerDoesNotProlongAnUndecidedRangeDeletion(t *testing.T) {
+	runDeletionTest(t, func(d *deletionTest) {
+		defer d.startDeletion(wire.DeletionFence)()
+		d.crashMachines(d.getGateway(0))
+		d.restartMachines(d.getGateway(0))
+		d.task.Sleep(2 * time.Second)
+		leader := d.findLeader(d.getState().FindShard(domain.CatalogShard))
+		d.crashMachines(leader)
+		d.restartMachines(leader)
+		d.requireAnswer(earlyKey, wire.MutationPut, 5*time.Second, nil)
+	})
+}
+
 func TestCommittedRangeDeletionSurvivesCrashesAndMoves(t *testing.T) {
 	runDeletionTest(t, func(d *deletionTest) {
 		undo := d.startDeletion(wire.DeletionCommit)
@@ -216,23 +229,100 @@ func TestRangeDeletionIsDecidedByACatalogRecovery(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runDeletionTest(t, func(d *deletionTest) {
 				undo := d.startDeletion(test.droppedStep)
-				d.crashMachines(d.machines...)
-				d.task.Sleep(2 * time.Second) // No message of the former cluster may be in flight.
-				undo()
-				coordinators := d.listMachines(cluster.RoleCoordinator)
-				for _, m := range coordinators {
-					d.lostDisks[m.verifiedDisk], m.verifiedDisk, m.fs = true, 0, vfs.NewCrashableMem()
-				}
-				disks := slices.Concat(coordinators, d.listMachines(cluster.RoleStorage))
-				d.applyPlan(d.task, disks, d.buildPlan(d.task, disks))
-				d.network.sentSteps = nil
-				d.history.AddRangeDeletion(deletedSpan) // The plan's commit has a revision of its own.
-				d.restartMachines(d.machines...)
-				d.waitUntil(d.task, "the deletion to end", func() bool { return isSettled(d.simulation) })
+				d.recoverCatalog(undo, d.listMachines(cluster.RoleCoordinator))
 				d.requireCount(deletedSpan, 0, test.expectedCount, nil)
 			})
 		})
 	}
+}
+
+func TestRangeDeletionWithoutAFenceIsDecidedByACatalogRecovery(t *testing.T) {
+	runDeletionTest(t, func(d *deletionTest) {
+		shard, coordinators := d.getState().FindShard(d.lateShard), d.listMachines(cluster.RoleCoordinator)
+		survivor := excludeMachines(d.listReplicaMachines(shard), d.findLeader(shard))[:1]
+		lost := excludeMachines(d.listReplicaMachines(shard), survivor...)
+		undoLag := d.network.partitionMachines(survivor, excludeMachines(d.machines, survivor...))
+		undo := d.startDeletion(wire.DeletionCommit)
+		d.recoverCatalog(func() { undo(); undoLag() }, slices.Concat(lost, coordinators[1:]))
+		d.requireCount(deletedSpan, 0, 0, nil)
+		d.allowLoss([]keyspace.Span{deletedSpan}, nil)
+	})
+}
+
+// recoverCatalog stops all nodes, calls undoFaults, and recovers the cluster without the disks of lost.
+func (d *deletionTest) recoverCatalog(undoFaults func(), lost []*machine) {
+	d.crashMachines(d.machines...)
+	d.task.Sleep(2 * time.Second) // No message of the former cluster may be in flight.
+	undoFaults()
+	for _, m := range lost {
+		d.loseDisk(m)
+	}
+	disks := slices.Concat(d.listMachines(cluster.RoleCoordinator), d.listMachines(cluster.RoleStorage))
+	d.applyPlan(d.task, disks, d.buildPlan(d.task, disks))
+	d.network.sentSteps = nil
+	d.history.AddRangeDeletion(deletedSpan) // The plan's commit has a revision of its own.
+	d.restartMachines(d.machines...)
+	d.waitUntil(d.task, "the deletion to end", func() bool { return isSettled(d.simulation) })
+}
+
+// deleteRange returns the error of a deletion of deletedSpan through the first gateway.
+func (d *deletionTest) deleteRange() error {
+	p := d.getGateway(0).process
+	d.history.AddRangeDeletion(deletedSpan)
+	return d.runProcessTask(d.task, p, func(task *eventloop.Task) error {
+		_, err := p.Deleter.DeleteRange(task, 0, deletedSpan, func() bool { return false })
+		return err
+	})
+}
+
+func TestRepeatedRangeDeletionFailsOnAShardWithoutAMajority(t *testing.T) {
+	for name, droppedStep := range map[string]wire.DeletionStep{"aborted": wire.DeletionFence, "committed": wire.DeletionCommit} {
+		t.Run(name, func(t *testing.T) {
+			runDeletionTest(t, func(d *deletionTest) {
+				undo, lost := d.startDeletion(droppedStep), d.listReplicaMachines(d.getState().FindShard(d.lateShard))[1:]
+				d.crashMachines(lost...)
+				undo()
+				d.task.Sleep(5 * time.Second)
+				startTime := d.world.GetTime()
+				if err, duration := d.deleteRange(), d.world.GetTime()-startTime; !errors.Is(err, rangedelete.ErrAborted) || duration > shardclient.RequestTimeout+2*time.Second {
+					d.failTask(d.task, ruleRecovery, "the deletion has error %v after %v, expected ErrAborted within RequestTimeout", err, duration)
+				}
+				d.restartMachines(lost...)
+			})
+		})
+	}
+}
+
+func TestPausedGatewayAcknowledgesNoRangeDeletionThatARecoveryHasLost(t *testing.T) {
+	runDeletionTest(t, func(d *deletionTest) {
+		shard, paused := d.getState().FindShard(d.lateShard), d.getGateway(1).process
+		survivor := excludeMachines(d.listReplicaMachines(shard), d.findLeader(shard))[:1]
+		lost := excludeMachines(d.listReplicaMachines(shard), survivor...)
+		d.crashMachines(survivor...)
+		var deletionErr error
+		isAnswered := false
+		d.history.AddRangeDeletion(deletedSpan)
+		d.runRequestTask(paused, func(task *eventloop.Task, p *process) {
+			_, deletionErr = p.Deleter.DeleteRange(task, 0, deletedSpan, func() bool { return false })
+			isAnswered = true
+		})
+		d.network.awaitMessage(d.task, convergenceTimeout, func(_, _ domain.NodeID, message wire.Message) bool {
+			request, isStep := message.(*wire.DeletionRequest)
+			return isStep && request.Step == wire.DeletionCommit
+		})
+		paused.runner.Pause(20 * time.Second)
+		d.waitUntil(d.task, "the deletion to end", func() bool { return len(d.getState().Deletions) == 0 })
+		d.crashMachines(lost...)
+		defer d.restartMachines(lost...)
+		d.restartMachines(survivor...)
+		d.task.Sleep(6 * time.Second) // The controller must not select the lost nodes.
+		d.replaceShard(d.task, admin.RecoverShardRequest{Shard: shard.ID}, nil, survivor)
+		d.waitUntil(d.task, "the paused gateway's answer", func() bool { return isAnswered })
+		d.requireCount(deletedSpan, 0, 3, nil)
+		if !errors.Is(deletionErr, gateway.ErrUnavailable) {
+			d.failTask(d.task, ruleRecovery, "the lost deletion has error %v, expected ErrUnavailable", deletionErr)
+		}
+	})
 }
 
 func TestRangeDeletionSucceedsOverSlowLinks(t *testing.T) {
@@ -243,11 +333,7 @@ func TestRangeDeletionSucceedsOverSlowLinks(t *testing.T) {
 		}
 		defer clear(d.network.linkDelays[:])
 		d.task.Sleep(10 * time.Second)
-		d.history.AddRangeDeletion(deletedSpan)
-		if err := d.runProcessTask(d.task, p, func(task *eventloop.Task) error {
-			_, err := p.Deleter.DeleteRange(task, 0, deletedSpan, func() bool { return false })
-			return err
-		}); err != nil {
+		if err := d.deleteRange(); err != nil {
 			d.failTask(d.task, ruleRecovery, "delete %v: %v", deletedSpan, err)
 		}
 	})

@@ -144,7 +144,8 @@ func startTerm(loop *eventloop.Loop, options Options, outages *moveOutageMonitor
 		groups: &groupMonitor{term: t, shards: map[domain.ShardID]*shardObservation{}},
 	}
 	repairs := repairMonitor{observer: o, backoffEnds: map[domain.NodeID]time.Duration{}}
-	c := &controller{term: t, deletions: deletionController{term: t}, replicas: &replicaController{observer: o, repairs: repairs}, moves: newMoveController(o, outages)}
+	c := &controller{term: t, replicas: &replicaController{observer: o, repairs: repairs}, moves: newMoveController(o, outages)}
+	c.deletions = deletionController{term: t, startVersion: options.View.GetState().Version}
 	formation, disks, versions, keys := &formationController{o}, &diskController{o}, &versionController{t}, &keySurveyor{observer: o}
 	spans := &spanController{observer: o, moves: c.moves, planLock: &taskLock{}}
 	leaders := &leaderController{observer: o, candidates: map[domain.NodeID]*leaderCandidate{}, leaderships: map[domain.ShardID]*leadership{}}

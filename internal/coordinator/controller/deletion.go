@@ -2,6 +2,7 @@ package controller
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/admin"
@@ -12,14 +13,20 @@ import (
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
 )
 
-// deletionDecisionTimeout is how long a range deletion stays fenced if its gateway does not decide it.
-// decisionRoundTripCount allows for slow links.
-const deletionDecisionTimeout, decisionRoundTripCount = 5 * time.Second, 16
+const (
+	// deletionDecisionTimeout is how long a range deletion stays fenced if its gateway does not decide it.
+	// decisionRoundTripCount allows for slow links.
+	deletionDecisionTimeout, decisionRoundTripCount = 5 * time.Second, 16
+	// inheritedDecisionTimeout replaces it for a deletion of an earlier term, which may have waited for long already.
+	inheritedDecisionTimeout = time.Second
+)
 
 // deletionController ends the range deletions that gateways have started.
 type deletionController struct {
 	*term
-	steps taskSet[deletionStepKey]
+	// startVersion is the catalog version at the start of the term.
+	startVersion uint64
+	steps        taskSet[deletionStepKey]
 }
 
 // deletionStepKey identifies a task of a deletion. shard is zero while the deletion is undecided.
@@ -37,7 +44,8 @@ func (c *deletionController) synchronizeTasks(state *cluster.State) {
 		}
 		for _, shard := range deletion.PendingShards {
 			// The deletion also covers the keys that a recovery writes from a backup.
-			if state.FindShardFill(shard) == nil {
+			// A catalog recovery can leave a shard several deletions, and the shard ignores an ID below its last one.
+			if state.FindShardFill(shard) == nil && !slices.ContainsFunc(keys, func(key deletionStepKey) bool { return key.shard == shard }) {
 				keys = append(keys, deletionStepKey{deletion.ID, shard})
 			}
 		}
@@ -45,7 +53,11 @@ func (c *deletionController) synchronizeTasks(state *cluster.State) {
 	c.steps.synchronize(c.loop, keys, func(task *eventloop.Task, key deletionStepKey) {
 		var command catalog.Command = catalog.DecideDeletion{ID: key.id}
 		if key.shard == 0 {
-			task.Sleep(deletionDecisionTimeout + decisionRoundTripCount*state.FindDeletion(key.id).RoundTrip)
+			timeout := deletionDecisionTimeout
+			if key.id <= c.startVersion {
+				timeout = inheritedDecisionTimeout
+			}
+			task.Sleep(timeout + decisionRoundTripCount*state.FindDeletion(key.id).RoundTrip)
 		} else {
 			c.finishDeletion(task, state.FindDeletion(key.id), key.shard)
 			command = catalog.FinishDeletion{ID: key.id, Shard: key.shard}

@@ -80,7 +80,7 @@ func (d *rangeDeletion) serveCall(task *eventloop.Task) ([]byte, error) {
 		}
 		return d.encodeResponse(result.Revision, result.DeletedCount)
 	}
-	err := d.deleteKeys(task)
+	err := d.frontend.dependencies.Gateway.RunSpanWrite(task, d.remaining, func() error { return d.deleteKeys(task) })
 	logger.Info("range deletion ended", "deleted_keys", d.deletedCount, "error", err)
 	if errors.Is(err, gateway.ErrShardDown) && d.hasSentDelete {
 		return nil, status.Error(codes.Unavailable, "kshard: a shard went down during the DeleteRange, which may have deleted some keys")

@@ -65,13 +65,15 @@ const (
 	SetDeadlines
 	// DiscardHistory states that the ingest ID has stored all its versions through Revision, and needs no history below it.
 	DiscardHistory
-	// FindReadable returns the highest Revision through that of the request which is inside no range deletion.
+	// FindReadable returns the highest Revision through that of the request which is inside no range deletion of Span.
 	FindReadable
+	// CheckLeader is unavailable until the leader of Shard answers.
+	CheckLeader
 )
 
 // hasClusterID reports whether Request.ID, unless zero, must be the cluster's, so that no command mixes two clusters.
 func (o Operation) hasClusterID() bool {
-	return slices.Contains([]Operation{ReadPage, Fill, FinishFill, SealFill, ReadFilled, FindReadable}, o)
+	return slices.Contains([]Operation{ReadPage, Fill, FinishFill, SealFill, ReadFilled, FindReadable, CheckLeader}, o)
 }
 
 // Request is the payload of a call. Values are in their stored form (package payload), and each

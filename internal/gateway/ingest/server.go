@@ -76,7 +76,11 @@ func (s Server) Execute(task *eventloop.Task, request *Request) (reply Reply, er
 	case ReadPage:
 		return s.readPage(task, request)
 	case FindReadable:
-		reply.Revision, err = s.findReadableRevision(task, request.Revision)
+		reply.Revision, err = s.findReadableRevision(task, request)
+	case CheckLeader:
+		if err = s.Shards.CheckLeader(task, request.Shard); err != nil {
+			err = newUnavailableError("%v", err)
+		}
 	case CheckEmpty:
 		err = s.checkUnused(task)
 	case MoveSpan:
@@ -124,13 +128,17 @@ func (s Server) allocateRevision(task *eventloop.Task, count int) domain.Revisio
 	return eventloop.Await(task, func(resolve func(sequencer.Range)) { s.Sequencer.Allocate(count, resolve) }).Last
 }
 
-func (s Server) findReadableRevision(task *eventloop.Task, revision domain.Revision) (domain.Revision, error) {
-	for {
+func (s Server) findReadableRevision(task *eventloop.Task, request *Request) (domain.Revision, error) {
+	for revision := request.Revision; ; {
 		var hidden gateway.HiddenRevisionError
-		if _, err := s.Gateway.CountKeys(task, gateway.ListRequest{Revision: revision}); !errors.As(err, &hidden) {
+		switch _, err := s.Gateway.CountKeys(task, gateway.ListRequest{Span: request.Span, Revision: revision}); {
+		case errors.As(err, &hidden):
+			revision = hidden.PreviousRevision
+		case errors.Is(err, gateway.ErrCompacted) && revision < request.Revision:
+			return revision, nil // The client omits the keys of a later recovery, or reports the compaction.
+		default:
 			return revision, err
 		}
-		revision = hidden.PreviousRevision
 	}
 }
 

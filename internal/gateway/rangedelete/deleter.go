@@ -6,6 +6,7 @@ package rangedelete
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
@@ -69,7 +70,7 @@ type Result struct {
 	// The span has DeletedCount keys at PreviousRevision. Both are zero unless the deletion is known to be committed.
 	PreviousRevision domain.Revision
 	DeletedCount     int64
-	// Revision is at or above the revisions of all deletes. It is zero after an error.
+	// Revision is at or above the revisions of all deletes. It is valid only without an error.
 	Revision domain.Revision
 }
 
@@ -77,6 +78,9 @@ type Result struct {
 // committed yet, and ends the wait for a committed one.
 func (d *Deleter) DeleteRange(task *eventloop.Task, client gateway.ClientID, span keyspace.Span, isCanceled func() bool) (Result, error) {
 	for !isCanceled() {
+		if err := d.checkLeaders(task, d.listBlockingShards(span)); err != nil {
+			return Result{}, fmt.Errorf("%w: %w", ErrAborted, err)
+		}
 		// The count waits for an unreachable shard before any other is fenced.
 		counted, err := d.gateway.CountKeys(task, gateway.ListRequest{Client: client, Span: span})
 		switch {
@@ -89,12 +93,39 @@ func (d *Deleter) DeleteRange(task *eventloop.Task, client gateway.ClientID, spa
 		}
 		id, err := d.startDeletion(task, catalog.StartDeletion{Span: keyspace.BinarySpan{Span: span}})
 		if err == nil {
-			return d.runDeletion(task, id, isCanceled)
+			var result Result
+			err = d.gateway.RunSpanWrite(task, span, func() (err error) {
+				result, err = d.runDeletion(task, id, isCanceled)
+				return err
+			})
+			return result, err
 		} else if !errors.Is(err, catalog.ErrConflict) {
 			return Result{}, fmt.Errorf("%w: %w", ErrAborted, err)
 		}
 	}
 	return Result{}, fmt.Errorf("%w: %w", ErrAborted, errCanceled)
+}
+
+// listBlockingShards returns the owners of span whose move or earlier deletion can delay a deletion of span.
+func (d *Deleter) listBlockingShards(span keyspace.Span) (shards []domain.ShardID) {
+	state := d.view.GetState()
+	for _, shard := range state.Shards {
+		isBusy := state.HasPendingDeletion(shard.ID, keyspace.Span{}) || state.FindActiveMove(shard.ID) != nil
+		if isBusy && slices.ContainsFunc(state.ListShardSpans(shard.ID), span.Overlaps) {
+			shards = append(shards, shard.ID)
+		}
+	}
+	return shards
+}
+
+// checkLeaders returns nil once the leaders of all shards have answered.
+func (d *Deleter) checkLeaders(task *eventloop.Task, shards []domain.ShardID) (err error) {
+	task.RunParallel(len(shards), func(task *eventloop.Task, index int) {
+		if leaderErr := d.shards.CheckLeader(task, shards[index]); leaderErr != nil {
+			err = leaderErr
+		}
+	})
+	return err
 }
 
 // startDeletion returns catalog.ErrConflict if the view does not allow command within checkInterval.
@@ -183,9 +214,8 @@ func (d *Deleter) waitForShards(task *eventloop.Task, id uint64, isCanceled func
 		if isCanceled() {
 			return errCanceled
 		}
-		probe := &wire.GroupRequest{Target: wire.Target{Shard: deletion.PendingShards[0]}}
-		if d.shards.CallLeader(task, probe, shardclient.RequestTimeout).GetHeader().Status != wire.StatusOK {
-			return fmt.Errorf("shard %d has had no leader for %v", probe.Shard, shardclient.RequestTimeout)
+		if err := d.checkLeaders(task, deletion.PendingShards); err != nil {
+			return err
 		}
 	}
 	return nil

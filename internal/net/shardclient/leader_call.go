@@ -1,8 +1,10 @@
 package shardclient
 
 import (
+	"fmt"
 	"time"
 
+	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
@@ -47,4 +49,12 @@ func (c *Client) CallLeader(task *eventloop.Task, request wire.ShardRequest, tim
 		finished.Wait(task, min(remaining, shard.probeSilentLeader()))
 	}
 	return result
+}
+
+// CheckLeader returns nil if a leader of shard answers within RequestTimeout.
+func (c *Client) CheckLeader(task *eventloop.Task, shard domain.ShardID) error {
+	if c.CallLeader(task, &wire.GroupRequest{Target: wire.Target{Shard: shard}}, RequestTimeout).GetHeader().Status != wire.StatusOK {
+		return fmt.Errorf("shard %d has had no leader for %v", shard, RequestTimeout)
+	}
+	return nil
 }

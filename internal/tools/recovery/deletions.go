@@ -7,23 +7,29 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 )
 
-// decideDeletions ends the range deletions for which a replica has a fence. Each is committed if any disk has
-// seen its commit, and otherwise aborted. A shard that has finished one ignores the decision.
+// decideDeletions ends the unfinished range deletions. Each is committed if any disk has seen its commit,
+// and otherwise aborted. A shard that has finished one ignores the decision.
 func (p *planner) decideDeletions(groups []*group) {
+	known := slices.Clone(p.previous.Deletions)
 	var committedIDs []uint64
-	for _, deletion := range p.previous.Deletions {
+	for _, g := range groups {
+		for _, survivor := range g.survivors {
+			committedIDs = append(committedIDs, survivor.CommittedDeletionIDs...)
+			if survivor.Deletion != nil {
+				p.addDeletion(g, *survivor.Deletion)
+				known = append(known, *survivor.Deletion)
+			}
+		}
+	}
+	for _, deletion := range known {
 		if deletion.Phase == cluster.DeletionCommitted {
 			committedIDs = append(committedIDs, deletion.ID)
 		}
 	}
-	for _, g := range groups {
-		for _, survivor := range g.survivors {
-			committedIDs = append(committedIDs, survivor.CommittedDeletionIDs...)
-			if survivor.Deletion == nil {
-				continue
-			}
-			if p.addDeletion(g, *survivor.Deletion); survivor.Deletion.Phase == cluster.DeletionCommitted {
-				committedIDs = append(committedIDs, survivor.Deletion.ID)
+	for _, deletion := range known {
+		for _, g := range groups {
+			if slices.Contains(committedIDs, deletion.ID) && (slices.Contains(deletion.PendingShards, g.id) || p.hasMissedDeletion(g, deletion)) {
+				p.addDeletion(g, deletion)
 			}
 		}
 	}
@@ -38,6 +44,12 @@ func (p *planner) decideDeletions(groups []*group) {
 	}
 }
 
+// hasMissedDeletion reports whether g continues with keys of deletion, from a state before it. A surviving catalog
+// may be stale, so the revision must prove that g has no key which was written after the commit.
+func (p *planner) hasMissedDeletion(g *group, deletion cluster.Deletion) bool {
+	return g.best.CatalogVersion < deletion.ID && g.best.LastRevision <= deletion.Revision && slices.ContainsFunc(g.best.OwnedSpans, deletion.Span.Overlaps)
+}
+
 // addDeletion makes the shard that continues g, if any, take part in deletion.
 func (p *planner) addDeletion(g *group, deletion cluster.Deletion) {
 	s, shard := &p.State, g.id
@@ -48,6 +60,7 @@ func (p *planner) addDeletion(g *group, deletion cluster.Deletion) {
 		return
 	}
 	if s.FindDeletion(deletion.ID) == nil {
+		deletion.PendingShards = nil
 		s.Deletions = append(s.Deletions, deletion)
 		slices.SortFunc(s.Deletions, func(a, b cluster.Deletion) int { return cmp.Compare(a.ID, b.ID) })
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/admin"
 	"github.com/rovana-cloud/kshard/internal/base/atomicfile"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/gateway/ingest"
 	"github.com/rovana-cloud/kshard/internal/tools/backup"
 )
@@ -40,60 +41,84 @@ func (c *Cluster) FindRevision(ctx context.Context, pastTime time.Time) (revisio
 // checkReplacement allows it.
 func (c *Cluster) WriteBackup(ctx context.Context, path string, options BackupOptions, reporter Reporter) (Result, error) {
 	for {
-		result, err := c.writeSnapshot(ctx, path, options, reporter)
+		revision := cmp.Or(options.Revision, c.revision)
+		manifest, err := c.buildManifest(ctx, revision, options.SkipsUnreachableShards)
+		if err != nil {
+			return Result{Revision: revision}, err
+		}
+		if len(manifest.MissingSpans) > 0 {
+			ReportMissingSpans(reporter, manifest)
+		}
+		result, err := c.writeSnapshot(ctx, path, manifest, reporter)
+		if err == nil && options.Revision == 0 && len(manifest.MissingSpans) == 0 {
+			c.recordBackup(ctx, manifest.StartTime, reporter)
+		}
 		if !errors.Is(err, admin.ErrRevisionRefused) {
 			return result, err
 		}
 		// A current backup must have all acknowledged writes, and one of the past no later state.
-		var reply ingest.Reply
 		if options.Revision == 0 {
+			var reply ingest.Reply
 			reply, err = c.callGateway(ctx, ingest.Request{Operation: ingest.Describe})
 			c.state, c.revision = cmp.Or(reply.State, c.state), reply.Revision
 		} else {
-			reply, err = c.callGateway(ctx, ingest.Request{Operation: ingest.FindReadable, ID: c.state.ClusterID, Revision: options.Revision})
-			options.Revision = reply.Revision
+			options.Revision, err = c.findReadableRevision(ctx, manifest)
 		}
 		if err != nil {
 			return result, err
 		}
-		reporter.ReportMessage("revision %d is inside a range delete; starting again at revision %d", result.Revision, reply.Revision)
+		reporter.ReportMessage("revision %d is inside a range delete; starting again at revision %d", revision, cmp.Or(options.Revision, c.revision))
 	}
 }
 
-func (c *Cluster) writeSnapshot(ctx context.Context, path string, options BackupOptions, reporter Reporter) (Result, error) {
-	result := Result{Revision: cmp.Or(options.Revision, c.revision)}
-	if c.state.IsIngesting {
-		return result, errors.New("a restore or an import has not finished, so the cluster has no consistent state to back up")
-	}
-	if oldest := max(c.state.CompactRevision, 1); result.Revision < oldest || result.Revision > c.revision {
-		return result, fmt.Errorf("revision %d is outside the retained history, which has the revisions %d to %d", result.Revision, oldest, c.revision)
-	}
-	manifest := backup.Manifest{
-		ClusterID: c.state.ClusterID, KeyPrefix: c.state.KeyPrefix, Revision: result.Revision, Ceiling: c.state.Sequencer.Ceiling, StartTime: time.Now().UTC(),
-	}
-	request := ingest.Request{Operation: ingest.ReadPage, ID: c.state.ClusterID, Revision: result.Revision}
-	replaced := c.listReplacedSpans(result.Revision)
-	if len(replaced) > 0 && !options.SkipsUnreachableShards {
-		return result, fmt.Errorf("the keys in %v were recovered after revision %d, and have no earlier state; --skip-unreachable saves the others", replaced, result.Revision)
-	}
-	if options.SkipsUnreachableShards {
-		missing, err := c.findUnreachableSpans(ctx, request)
+// findReadableRevision returns a revision before the range deletions that hide keys of manifest, except its MissingSpans.
+func (c *Cluster) findReadableRevision(ctx context.Context, manifest backup.Manifest) (domain.Revision, error) {
+	revision := manifest.Revision
+	for _, span := range keyspace.SubtractSpans([]keyspace.Span{{}}, manifest.MissingSpans) {
+		reply, err := c.callGateway(ctx, ingest.Request{Operation: ingest.FindReadable, ID: manifest.ClusterID, Span: span, Revision: manifest.Revision})
 		if err != nil {
-			return result, err
+			return 0, err
 		}
-		manifest.MissingSpans = slices.Concat(replaced, missing)
-		ReportMissingSpans(reporter, manifest)
+		revision = min(revision, reply.Revision)
 	}
-	isEmpty := false
+	return revision, nil
+}
+
+// buildManifest describes a backup of revision. Only with allowsMissingSpans can it have MissingSpans.
+func (c *Cluster) buildManifest(ctx context.Context, revision domain.Revision, allowsMissingSpans bool) (backup.Manifest, error) {
+	manifest := backup.Manifest{
+		ClusterID: c.state.ClusterID, KeyPrefix: c.state.KeyPrefix, Revision: revision, Ceiling: c.state.Sequencer.Ceiling, StartTime: time.Now().UTC(),
+	}
+	if c.state.IsIngesting {
+		return manifest, errors.New("a restore or an import has not finished, so the cluster has no consistent state to back up")
+	}
+	if oldest := max(c.state.CompactRevision, 1); revision < oldest || revision > c.revision {
+		return manifest, fmt.Errorf("revision %d is outside the retained history, which has the revisions %d to %d", revision, oldest, c.revision)
+	}
+	replaced := c.listReplacedSpans(revision)
+	if !allowsMissingSpans {
+		if len(replaced) > 0 {
+			return manifest, fmt.Errorf("the keys in %v were recovered after revision %d, and have no earlier state; --skip-unreachable saves the others", replaced, revision)
+		}
+		return manifest, nil
+	}
+	unreachable, err := c.findUnreachableSpans(ctx, newPageRequest(manifest))
+	manifest.MissingSpans = slices.Concat(replaced, unreachable)
+	return manifest, err
+}
+
+func newPageRequest(manifest backup.Manifest) ingest.Request {
+	return ingest.Request{Operation: ingest.ReadPage, ID: manifest.ClusterID, Revision: manifest.Revision}
+}
+
+func (c *Cluster) writeSnapshot(ctx context.Context, path string, manifest backup.Manifest, reporter Reporter) (Result, error) {
+	result, isEmpty := Result{Revision: manifest.Revision}, false
 	checkTarget := func() error { return checkReplacement(path, manifest, isEmpty) }
 	err := atomicfile.WriteStream(path, checkTarget, func(output io.Writer) (err error) {
-		result.Totals, err = writeVerifiedBackup(ctx, output, manifest, c.readObjectsOutside(ctx, request, manifest.MissingSpans), reporter)
+		result.Totals, err = writeVerifiedBackup(ctx, output, manifest, c.readObjectsOutside(ctx, newPageRequest(manifest), manifest.MissingSpans), reporter)
 		isEmpty = result.ObjectCount == 0
 		return err
 	})
-	if err == nil && options.Revision == 0 && len(manifest.MissingSpans) == 0 {
-		c.recordBackup(ctx, manifest.StartTime, reporter)
-	}
 	return result, err
 }
 

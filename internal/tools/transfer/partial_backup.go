@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/rovana-cloud/kshard/internal/base/admin"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/gateway/ingest"
@@ -39,13 +40,18 @@ func (c *Cluster) findUnreachableSpans(ctx context.Context, request ingest.Reque
 		if len(spans) == 0 {
 			continue
 		}
-		probe.Span = selectProbeSpan(spans[0])
+		if probe.Span = selectProbeSpan(spans[0]); c.state.IsDeletingSpan(probe.Span, request.Revision) {
+			// A read would wait for the range deletion, also on a healthy shard.
+			probe = ingest.Request{Operation: ingest.CheckLeader, ID: request.ID, Shard: shard.ID}
+		}
 		group.Go(func() error {
 			probeContext, cancel := c.withShardTimeout(ctx)
 			defer cancel()
 			_, err := c.callGateway(probeContext, probe)
 			if errors.Is(err, errSpanUnreachable) {
 				unreachable[index], err = spans, ctx.Err()
+			} else if errors.Is(err, admin.ErrRevisionRefused) {
+				return nil // The shard has answered.
 			}
 			return err
 		})

@@ -1,0 +1,46 @@
+package recovery
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/replica"
+)
+
+func TestCommittedDeletionReachesShardsWithoutItsFence(t *testing.T) {
+	committed := cluster.Deletion{ID: 5, Phase: cluster.DeletionCommitted, Revision: 100}
+	newCatalog := func(phase cluster.DeletionPhase, pendingShards ...domain.ShardID) []cluster.Deletion {
+		return []cluster.Deletion{{ID: 5, Phase: phase, Revision: 100, PendingShards: pendingShards}}
+	}
+	fenced := replica.Summary{Deletion: &committed, CatalogVersion: 5, LastRevision: 110}
+	finished := replica.Summary{CommittedDeletionIDs: []uint64{5}, CatalogVersion: 5, LastRevision: 120}
+	for name, test := range map[string]struct {
+		catalog        []cluster.Deletion
+		first, second  replica.Summary
+		expectedShards []domain.ShardID
+	}{
+		"the catalog has the commit":        {newCatalog(cluster.DeletionCommitted, 2), finished, replica.Summary{LastRevision: 130}, []domain.ShardID{2}},
+		"the catalog has missed the commit": {newCatalog(cluster.DeletionFencing, 1, 2), finished, replica.Summary{LastRevision: 130}, []domain.ShardID{1, 2}},
+		"only a shard has the commit":       {nil, fenced, replica.Summary{LastRevision: 90}, []domain.ShardID{1, 2}},
+		"the lost majority had finished":    {newCatalog(cluster.DeletionCommitted, 1), fenced, replica.Summary{LastRevision: 90}, []domain.ShardID{1, 2}},
+		"the shard may have later writes":   {newCatalog(cluster.DeletionCommitted, 1), fenced, replica.Summary{LastRevision: 101}, []domain.ShardID{1}},
+		"no disk has the commit":            {newCatalog(cluster.DeletionFencing, 1, 2), replica.Summary{}, replica.Summary{}, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			test.first.OwnedSpans, test.second.OwnedSpans = lowerSpans, upperSpans
+			reports, options := buildInput(test.first, test.second)
+			reports[0].Catalog = &cluster.State{Version: 6, Settings: options.Settings, Deletions: test.catalog}
+			plan, err := BuildPlan(reports, options)
+			require.NoError(t, err)
+			var shards []domain.ShardID
+			for _, deletion := range plan.State.Deletions {
+				require.Equal(t, cluster.DeletionCommitted, deletion.Phase)
+				shards = append(shards, deletion.PendingShards...)
+			}
+			require.ElementsMatch(t, test.expectedShards, shards)
+		})
+	}
+}
