@@ -96,17 +96,6 @@ func checkAllKeysWritable(s *simulation, task *eventloop.Task) {
 	})
 }
 
-func hasLeaderForKey(s *simulation, key string) bool {
-	shard := s.getState().Routing.FindRoute(key).Shard
-	return slices.ContainsFunc(s.machines, func(m *machine) bool {
-		if m.process == nil || m.process.Host == nil {
-			return false
-		}
-		group := m.process.Host.FindGroup(shard)
-		return group != nil && group.IsLeader()
-	})
-}
-
 // checkWritable fails the run unless a put of key through p succeeds. While the compactor runs, a
 // retry may find its history discarded, so it gets three puts. With a window below that of production, the clients
 // yield to the last two, because they can overload it, and a gateway then refuses its oldest requests.
@@ -121,15 +110,14 @@ func checkWritable(s *simulation, task *eventloop.Task, p *process, key string) 
 		deadline, putCount := s.world.GetTime()+shardclient.RequestTimeout, 0
 		s.pollUntil(task, shardclient.RequestTimeout, func() bool {
 			putCount++
-			hadLeader := hasLeaderForKey(s, key)
 			s.awaitCallback(task, convergenceTimeout, func(done func()) {
 				s.clients.sendWrite(p, wire.Write{Key: key, Mutation: wire.MutationPut, Value: s.clients.createValue(0)}, func(_ *wire.WriteReply, writeError error) {
 					err = writeError
 					done()
 				})
 			})
-			// Until the shard has a leader, earlier requests of the clients can fill a small window.
-			isQueueExpired := err != nil && hasSmallWindow && s.world.GetTime() < recoveryDeadline && !hadLeader
+			// Requests from before the end of an outage can fill a small window until their next retry.
+			isQueueExpired := err != nil && hasSmallWindow && s.world.GetTime() < recoveryDeadline
 			return !errors.Is(err, gateway.ErrShardDown) && !isQueueExpired
 		})
 		if err == nil && putCount > 1 && s.world.GetTime() > deadline {
