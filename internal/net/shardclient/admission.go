@@ -25,7 +25,7 @@ type groupKey struct {
 // start dispatches a new or resumed operation, queues it behind those of its shard, or refuses it.
 func (op *operation) start() {
 	switch shard := op.client.findOwner(op.key); {
-	case shard != nil && shard.operations.Len() >= MaxOutageWaiters && shard.isDown() && (op.write == nil || !op.write.IsRetry):
+	case shard != nil && shard.operations.Len() >= MaxOutageWaiters && shard.isDown() && op.canRefuse():
 		op.finish(&wire.Refusal{Header: wire.Header{Status: wire.StatusBusy}})
 	case shard != nil && (!shard.waiting.IsEmpty() || shard.isWindowFull() || op.getLargeBytes() > 0):
 		shard.pushOperation(op)

@@ -35,17 +35,25 @@ func (s *shardState) addSearchTime(interval time.Duration) {
 	}
 }
 
-// endExcessOperations ends the queued operations, and the oldest of the others, with an unknown outcome.
+// canRefuse reports whether op, which has no open attempt, is known to have had no effect.
+func (op *operation) canRefuse() bool { return op.write == nil || !op.write.IsRetry }
+
+// endExcessOperations refuses the queued operations, and ends the oldest of the others with an unknown outcome.
 func (s *shardState) endExcessOperations() {
 	var excess []*operation
 	for !s.waiting.IsEmpty() {
 		queued, _ := s.waiting.Pop(s.client.loop.GetTime(), func(groupKey) bool { return true })
 		excess = append(excess, queued.Value)
 	}
+	queuedCount := len(excess)
 	for element, count := s.operations.Front(), s.operations.Len(); count > MaxOutageWaiters; element, count = element.Next(), count-1 {
 		excess = append(excess, element.Value.(*operation))
 	}
-	for _, op := range excess {
-		op.finish(&wire.Refusal{Header: wire.Header{Status: wire.StatusUnavailable}})
+	for index, op := range excess {
+		status := wire.StatusUnavailable
+		if index < queuedCount && op.canRefuse() {
+			status = wire.StatusBusy
+		}
+		op.finish(&wire.Refusal{Header: wire.Header{Status: status}})
 	}
 }

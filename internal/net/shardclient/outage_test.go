@@ -43,3 +43,19 @@ func TestFewOperationsWaitForAShardThatIsDown(t *testing.T) {
 	startWrites()
 	require.Empty(t, statusCounts)
 }
+
+func TestQueuedOperationsForAShardThatIsDownGetADefiniteRefusal(t *testing.T) {
+	const queuedCount = 10
+	w := startWrite(t)
+	w.Filter = func(_, _ domain.NodeID, _ wire.Message) bool { return false }
+	state, statusCounts := *w.view.GetState(), map[wire.Status]int{}
+	state.Version, state.Routing = state.Version+1, state.Routing.Assign(keyspace.NewPrefixSpan("other"), 2)
+	w.gateway.Run(func() {
+		w.view.Publish(&state)
+		for range w.gateway.Loop.Tuning.ShardClient.MinWindow - 1 + queuedCount {
+			w.client.Write(wire.Write{Key: "key"}, func(reply *wire.WriteReply) { statusCounts[reply.Status]++ })
+		}
+	})
+	w.RunFor(OutageTimeout + 2*time.Second)
+	require.Equal(t, queuedCount, statusCounts[wire.StatusBusy])
+}
