@@ -1,10 +1,10 @@
 package operations
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -76,18 +76,40 @@ func TestRangeDeletion(t *testing.T) {
 		for _, prefix := range []string{"/registry/pods/a/", "/registry/pods/z/"} {
 			putNumberedKeys(t, client, prefix, 2, "value")
 		}
+		events := watchDeletes(t, "/registry/pods/")
 		before, err := client.Get(ctx, "/registry/pods")
 		require.NoError(t, err)
 		deletion, err := client.Delete(ctx, "/registry/pods/", clientv3.WithRange("/registry/pods/\xff"))
 		require.NoError(t, err)
-		var counts []int64
-		for revision := before.Header.Revision; revision <= deletion.Header.Revision; revision++ {
-			if response, err := client.Get(ctx, "/registry/pods/", clientv3.WithPrefix(), clientv3.WithRev(revision)); !errors.Is(err, rpctypes.ErrCompacted) {
-				require.NoError(t, err)
-				counts = append(counts, response.Count)
+		var firstDeleteRevision, lastDeleteRevision int64
+		for count := 0; count < 4; {
+			response, isOpen := <-events
+			require.True(t, isOpen)
+			for _, event := range response.Events {
+				firstDeleteRevision, lastDeleteRevision, count = cmp.Or(firstDeleteRevision, event.Kv.ModRevision), event.Kv.ModRevision, count+1
 			}
 		}
-		require.Equal(t, []int64{4, 0}, slices.Compact(counts))
+		commitRevision := readLoggedPreviousRevision(t, nodes[0], 4)
+		require.IsIncreasing(t, []int64{before.Header.Revision, commitRevision, firstDeleteRevision, lastDeleteRevision, deletion.Header.Revision})
+		// Each shard's finish follows its last delete, and precedes the revision of the reply.
+		isFinished := false
+		for revision := before.Header.Revision; revision <= deletion.Header.Revision; revision++ {
+			response, err := client.Get(ctx, "/registry/pods/", clientv3.WithPrefix(), clientv3.WithRev(revision))
+			isFinished = isFinished || revision > lastDeleteRevision && (err == nil || revision >= deletion.Header.Revision-1)
+			switch {
+			case revision <= commitRevision:
+				require.NoError(t, err, "revision %d", revision)
+				require.EqualValues(t, 4, response.Count, "revision %d", revision)
+			case isFinished:
+				require.NoError(t, err, "revision %d", revision)
+				require.Zero(t, response.Count, "revision %d", revision)
+			default:
+				require.ErrorIs(t, err, rpctypes.ErrCompacted, "revision %d", revision)
+			}
+			others, err := client.Get(ctx, "/registry/podtemplates/", clientv3.WithPrefix(), clientv3.WithCountOnly(), clientv3.WithRev(revision))
+			require.NoError(t, err, "revision %d", revision)
+			require.EqualValues(t, 192, others.Count)
+		}
 	})
 	t.Run("a key that is created later survives", func(t *testing.T) {
 		putNumberedKeys(t, client, prefix, keyCount, "value")
@@ -101,4 +123,15 @@ func TestRangeDeletion(t *testing.T) {
 		require.Equal(t, "193\n", runEtcdctl(t, "del", "--from-key", prefix))
 		requireValue(t, client, "value")
 	})
+}
+
+// readLoggedPreviousRevision returns the last revision before the range deletion that has deleted keyCount keys.
+func readLoggedPreviousRevision(t *testing.T, gateway *harness.Process, keyCount int) int64 {
+	prefix := fmt.Sprintf("deleted_keys=%d previous_revision=", keyCount)
+	waitForLogLine(t, gateway, prefix)
+	_, suffix, _ := strings.Cut(gateway.ReadLog(t), prefix)
+	var revision int64
+	_, err := fmt.Sscan(suffix, &revision)
+	require.NoError(t, err)
+	return revision
 }
