@@ -13,6 +13,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/gateway"
+	"github.com/rovana-cloud/kshard/internal/gateway/ingest"
 	"github.com/rovana-cloud/kshard/internal/gateway/rangedelete"
 	"github.com/rovana-cloud/kshard/internal/net/shardclient"
 )
@@ -291,6 +292,30 @@ func TestRepeatedRangeDeletionFailsOnAShardWithoutAMajority(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestOperationsOfAPartialBackupNeedNoOtherShard(t *testing.T) {
+	runDeletionTest(t, func(d *deletionTest) {
+		undo, p := d.startDeletion(wire.DeletionCommit), d.getGateway(1).process
+		execute := func(request ingest.Request) (reply ingest.Reply, err error) {
+			err = d.runProcessTask(d.task, p, func(task *eventloop.Task) (err error) {
+				reply, err = p.NewIngestServer().Execute(task, &request)
+				return err
+			})
+			return reply, err
+		}
+		_, deletingErr := execute(ingest.Request{Operation: ingest.CheckLeader, Shard: d.lateShard})
+		previousRevision, lost := d.getState().Deletions[0].Revision, d.listReplicaMachines(d.getState().FindShard(d.lateShard))
+		d.crashMachines(lost...)
+		_, lostErr := execute(ingest.Request{Operation: ingest.CheckLeader, Shard: d.lateShard})
+		reply, err := execute(ingest.Request{Operation: ingest.FindReadable, Span: earlySpan, Revision: previousRevision + 1})
+		if deletingErr != nil || !errors.Is(lostErr, gateway.ErrUnavailable) || err != nil || reply.Revision != previousRevision {
+			d.failTask(d.task, ruleRecovery, "CheckLeader has errors %v and %v, expected nil and ErrUnavailable; FindReadable has revision %d and error %v, expected %d",
+				deletingErr, lostErr, reply.Revision, err, previousRevision)
+		}
+		undo()
+		d.restartMachines(lost...)
+	})
 }
 
 func TestPausedGatewayAcknowledgesNoRangeDeletionThatARecoveryHasLost(t *testing.T) {
