@@ -60,13 +60,13 @@ Checked by a second model reviewer, by reading.
 
 ## Changes from 46b2496 to 01081dc
 
-A model reviewer read the changed lines, and ran nothing. It judged most changes as strict, and these as weaker. They have not been restored yet.
+A model reviewer read the changed lines, and ran nothing. It judged most changes as strict, and these as weaker.
 
 | Check | What it newly accepts |
 |---|---|
 | `hasWitnessQuorum` | A stall if the connected storage nodes are all in one of three zones |
-| `checkWritable` | A failed put that began without a leader, with any tuning of the shard client |
-| `TestRangeDeletion` | Compacted revisions inside the deletion, which is the fix's design |
+| `checkWritable` | A failed put that began without a leader, with any tuning of the shard client. Since restored, with [a fix](bugs/seed-103116-write-after-rollback.md). |
+| `TestRangeDeletion` | Compacted revisions inside the deletion, which is the fix's design. It now demands those, and accepts no others. |
 | Two fixtures of the free-space tests | They run without background compactions. |
 
 Nobody has checked the oracle's exemptions for range deletes, the reboot in `recoverWithoutSource`, or the changed input in 4296164.

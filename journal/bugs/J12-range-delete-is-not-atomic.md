@@ -42,3 +42,10 @@ One run of each with etcdctl, on three nodes and two shards of one busy machine:
   `TestCountOfTheLatestStateIsNotCached` shows it.
 - A review found three more gaps. Fixed timeouts left too little time on slow links. `backup --revision` failed inside a deletion, which is where an undo looks.
   Continuous small deletions could starve lists and moves, so a list now keeps its snapshot while it waits, and a move can queue behind a deletion.
+
+## Watches and watch caches
+
+A watch gets each delete with its own revision, once and in order, which is what P3 and AP9 promise. etcd gives them one revision and one response.
+An API server's cache can serve a list between two of them with either store: `watchCache.processEvent` takes the lock, applies one event and wakes the waiting lists.
+That was read in k8s.io/apiserver 0.37.2, and not run. No store can prevent it, so the manual says so. With kshard such a list is the state at its revision, and a
+consistent list that starts after the reply waits for all deletes.

@@ -8,9 +8,11 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/rovana-cloud/kshard/internal/base/admin"
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
@@ -21,12 +23,15 @@ import (
 	"github.com/rovana-cloud/kshard/internal/tools/backup"
 )
 
-// ingestCodec is the gRPC codec of the ingest protocol.
+// ingestCodec is the gRPC codec of the ingest protocol, and of etcd's responses.
 type ingestCodec struct{}
 
 func (ingestCodec) Name() string { return "proto" }
 
 func (ingestCodec) Marshal(reply any) ([]byte, error) {
+	if response, isProto := reply.(proto.Message); isProto {
+		return proto.Marshal(response)
+	}
 	return codec.Append(nil, reply.(*ingest.Reply)), nil
 }
 
@@ -40,6 +45,9 @@ func writePartialBackup(t *testing.T, state cluster.State, revision domain.Revis
 	state.ClusterID, state.Sequencer.Ceiling = 1, 200
 	state.Shards, state.Routing = []cluster.Shard{{ID: 1}, {ID: 2}}, keyspace.Table{{Shard: 1}}.Assign(keyspace.Span{Start: "m"}, 2)
 	server := grpc.NewServer(grpc.ForceServerCodec(ingestCodec{}), grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
+		if method, _ := grpc.MethodFromServerStream(stream); method == pb.Cluster_MemberList_FullMethodName {
+			return stream.SendMsg(&pb.MemberListResponse{Header: &pb.ResponseHeader{ClusterId: state.ClusterID}})
+		}
 		request, reply := &ingest.Request{}, ingest.Reply{State: &state, Revision: 100}
 		err := stream.RecvMsg(request)
 		if err == nil && request.Operation != ingest.Describe {
