@@ -35,8 +35,7 @@ type deletionStepKey struct {
 	shard domain.ShardID
 }
 
-func (c *deletionController) synchronizeTasks(state *cluster.State) {
-	var keys []deletionStepKey
+func listDeletionSteps(state *cluster.State) (keys []deletionStepKey) {
 	for _, deletion := range state.Deletions {
 		if deletion.Phase == cluster.DeletionFencing {
 			keys = append(keys, deletionStepKey{id: deletion.ID})
@@ -50,7 +49,11 @@ func (c *deletionController) synchronizeTasks(state *cluster.State) {
 			}
 		}
 	}
-	c.steps.synchronize(c.loop, keys, func(task *eventloop.Task, key deletionStepKey) {
+	return keys
+}
+
+func (c *deletionController) synchronizeTasks(state *cluster.State) {
+	c.steps.synchronize(c.loop, listDeletionSteps(state), func(task *eventloop.Task, key deletionStepKey) {
 		var command catalog.Command = catalog.DecideDeletion{ID: key.id}
 		if key.shard == 0 {
 			timeout := deletionDecisionTimeout
