@@ -28,6 +28,9 @@ const (
 	// checksumCostFactor is about the bytes read for each byte of state, since neighboring keys have
 	// their values in different blocks.
 	checksumCostFactor = 4
+	// A disk that is low on space reads lowSpaceSpeedFactor times as fast, so that the view retains less. It gives
+	// the view up once it has lost 1/lowSpaceLossDivisor of its free space.
+	lowSpaceSpeedFactor, lowSpaceLossDivisor = 8, 4
 	// termKeyPrefix starts the keys of the term history. A checksum omits them, because a replica
 	// has none for the terms that it applied in release 0.2.
 	termKeyPrefix = "\x00term"
@@ -159,9 +162,9 @@ func (r *comparer) compareView(view *stateView, index uint64) {
 func (s *scrubber) computeChecksum(task *eventloop.Task, d *database, view *stateView) string {
 	hash := sha256.New()
 	var cursor, lengths []byte
-	for {
-		byteCount := 0
-		if s.host.IsLowOnSpace() || !s.databases.awaitDatabase(task, d, func() (err error) {
+	for initialBytes := s.host.GetDiskUsage().FreeBytes; ; {
+		byteCount, usage := 0, s.host.GetDiskUsage()
+		if usage.IsLowOnSpace() && usage.FreeBytes < initialBytes-initialBytes/lowSpaceLossDivisor || !s.databases.awaitDatabase(task, d, func() (err error) {
 			cursor, err = view.visitRecords(cursor, checksumStepBytes, func(key, value []byte) error {
 				if bytes.HasPrefix(key, []byte(termKeyPrefix)) {
 					return nil
@@ -176,6 +179,9 @@ func (s *scrubber) computeChecksum(task *eventloop.Task, d *database, view *stat
 			return err
 		}) {
 			return ""
+		}
+		if usage.IsLowOnSpace() {
+			byteCount /= lowSpaceSpeedFactor
 		}
 		s.chargeBytes(task, checksumCostFactor*byteCount)
 		if len(cursor) == 0 && view.hasAlteredRecord.Load() {

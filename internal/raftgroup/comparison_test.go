@@ -59,6 +59,32 @@ func TestDivergedMinorityIsRebuilt(t *testing.T) {
 	}
 }
 
+func TestNodesThatAreLowOnSpaceAreCompared(t *testing.T) {
+	c, _, followers := startFilledCluster(t, 3, Options{ScrubInterval: time.Second})
+	for _, node := range c.nodes {
+		node.setFreeBytes(1800 << 10)
+		c.waitUntil("the node is near full", node.host.IsNearFull)
+	}
+	followers[0].alterState(t, "wrong")
+	c.waitUntil("the divergence is found", func() bool { return followers[0].hasAlarm(cluster.AlarmDiverged, true) })
+}
+
+func TestComparisonEndsIfADiskThatIsLowOnSpaceFills(t *testing.T) {
+	c, leader, _ := startFilledCluster(t, 3, Options{ScrubInterval: noScrub})
+	c.commitRandomBytes(leader, 1<<20)
+	leader.setFreeBytes(2500 << 10)
+	c.waitUntil("the node is low on space", leader.host.IsLowOnSpace)
+	leader.host.scrubber.readBudget.Refill(leader.Loop.GetTime(), scrubBytesPerSecond)
+	leader.host.scrubber.readBudget.Take(2 * scrubBytesPerSecond) // The second step waits.
+	leader.Run(leader.getGroup().comparer.requestComparison)
+	c.RunFor(time.Second)
+	comparison := &leader.getGroup().database.comparison
+	require.True(t, comparison.isRunning)
+	leader.setFreeBytes(1500 << 10)
+	c.waitUntil("the comparison has ended", func() bool { return !comparison.isRunning })
+	require.Empty(t, comparison.checksum)
+}
+
 func TestDivergedReplicaStaysStoppedAfterARestart(t *testing.T) {
 	c, _, followers := startFilledCluster(t, 3, Options{ScrubInterval: time.Second})
 	victim := followers[0]

@@ -9,6 +9,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
+	"github.com/rovana-cloud/kshard/internal/storage/diskspace"
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
 )
@@ -30,7 +31,7 @@ type scrubber struct {
 	databases *databaseSet
 	host      interface {
 		ListGroups() []*Group
-		IsLowOnSpace() bool
+		GetDiskUsage() diskspace.Usage
 		getLog() *wal.Log
 		reportError(err error)
 	}

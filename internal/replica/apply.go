@@ -106,7 +106,7 @@ func (a *applier) applyEntry(batch *engine.Batch, input raftgroup.Entry) (*apply
 	a.state.Elapsed = max(a.state.Elapsed, entry.elapsed)
 	result := &applyResult{hasEvents: true, isUnawaited: input.IsUnawaited, previousValues: previousValueMeter{LargeValues: a.largeValues, memory: input.Memory}}
 	writer := a.store.NewWriter(batch)
-	writer.CountsRecreations = entry.countsRecreations
+	writer.CountsRecreations, writer.AddsKeyChecksums = entry.countsRecreations, entry.addsKeyChecksums
 	if err := entry.command.apply(a, writer, result); err != nil {
 		return nil, err
 	}

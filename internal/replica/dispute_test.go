@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
@@ -44,20 +45,38 @@ func TestDisputedReplicasAnswerNothingUntilTheyAgree(t *testing.T) {
 	requireStatus(wire.StatusOK)
 }
 
-// alterVersionNumber gives the leader's copy of testKey another version number, under valid checksums.
-func (c *testCluster) alterVersionNumber() {
+// readStoredVersion returns the leader's version of testKey, from which mvcc.EncodeRecordKey can compute its record's key.
+func (c *testCluster) readStoredVersion() domain.KeyValue {
+	version, err := c.leader.service.findReplica(testShard).store.Get(testKey, cluster.MaxRevision)
+	require.NoError(c.t, err)
+	return version
+}
+
+// moveRecord puts testKey, and gives its record on the leader another key, under valid checksums of its block and its value.
+func (c *testCluster) moveRecord(editKey func(version domain.KeyValue, recordKey []byte) []byte) {
 	c.putKey()
-	version, db := c.readKey(), c.leader.service.findReplica(testShard).db
-	version.Key = testKey
+	version, db := c.readStoredVersion(), c.leader.service.findReplica(testShard).db
 	value, err := engine.ReadValue(db, mvcc.EncodeRecordKey(&version))
 	require.NoError(c.t, err)
 	require.NotEmpty(c.t, value)
 	batch := db.NewBatch()
 	batch.Delete(mvcc.EncodeRecordKey(&version))
-	version.Version++
-	batch.Set(mvcc.EncodeRecordKey(&version), value)
+	batch.Set(editKey(version, mvcc.EncodeRecordKey(&version)), value)
 	require.NoError(c.t, errors.Join(batch.Commit(), batch.Close()))
 	c.leader.service.findReplica(testShard).store.EvictKey(testKey)
+}
+
+// alterVersionNumber is moveRecord for the version number. With updatesChecksum, the checksum of the record's key is valid too.
+func (c *testCluster) alterVersionNumber(updatesChecksum bool) {
+	const checksumSize = 4
+	c.moveRecord(func(version domain.KeyValue, original []byte) []byte {
+		version.Version++
+		altered := mvcc.EncodeRecordKey(&version)
+		if !updatesChecksum && version.HasKeyChecksum {
+			copy(altered[len(altered)-checksumSize:], original[len(original)-checksumSize:])
+		}
+		return altered
+	})
 }
 
 func checkFirstVersion(version domain.KeyValue) error {
@@ -67,15 +86,50 @@ func checkFirstVersion(version domain.KeyValue) error {
 	return nil
 }
 
+func TestAlteredMetadataIsNeverUsed(t *testing.T) {
+	for name, newRequest := range map[string]func(c *testCluster, revision domain.Revision) wire.Message{
+		"read": func(*testCluster, domain.Revision) wire.Message {
+			return &wire.ReadRequest{Target: testTarget, Key: testKey}
+		},
+		"scan": func(_ *testCluster, revision domain.Revision) wire.Message {
+			return &wire.ScanRequest{Target: testTarget, Span: testSpan, Revision: revision, Limit: 1, KeysOnly: true}
+		},
+		"write": func(c *testCluster, _ domain.Revision) wire.Message { return c.newPutRequest() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t)
+			c.alterVersionNumber(false)
+			victim, others := c.leader, c.followers
+			request := newRequest(c, victim.service.findReplica(testShard).state.LastRevision)
+			require.NotEqual(t, wire.StatusOK, c.callNode(victim, request).GetHeader().Status)
+			c.waitUntil("the replica is rebuilt", func() bool { return victim.hasAlarm(cluster.AlarmDamaged, true) })
+			c.waitForLeader(others)
+			c.RunFor(time.Second)
+			rebuilt, err := victim.service.findReplica(testShard).store.Get(testKey, cluster.MaxRevision)
+			require.NoError(t, err)
+			require.Equal(t, c.readStoredVersion(), rebuilt)
+		})
+	}
+}
+
 func TestKnownIssueAlteredRecordIsServedUntilAComparison(t *testing.T) {
 	c := startCluster(t)
-	c.alterVersionNumber()
+	c.alterVersionNumber(true)
 	knownissue.ExpectFailure(t, checkFirstVersion(c.readKey()), "version 2")
+}
+
+func TestKnownIssueRecordWithAnAlteredKeyIsAbsentUntilAComparison(t *testing.T) {
+	c := startCluster(t)
+	c.moveRecord(func(_ domain.KeyValue, recordKey []byte) []byte {
+		recordKey[len(testKey)] ^= 1
+		return recordKey
+	})
+	knownissue.ExpectFailure(t, checkFirstVersion(c.readKey()), "version 0")
 }
 
 func TestMoveExportsOnlyWhatASecondReplicaHas(t *testing.T) {
 	c := startCluster(t)
-	c.alterVersionNumber()
+	c.alterVersionNumber(true)
 	c.runMoveStep(wire.StepPrepare)
 	exportVersions := func() (versions []domain.StoredVersion) {
 		for progress := (copyProgress{}); progress.Through == 0; {

@@ -24,8 +24,27 @@ type logEntry struct {
 	elapsed time.Duration
 	// command is reused by a decoding of the same kind.
 	command command
-	// countsRecreations is the field of mvcc.Writer.
-	countsRecreations bool
+	// countsRecreations and addsKeyChecksums are the fields of mvcc.Writer.
+	countsRecreations, addsKeyChecksums bool
+}
+
+// The bits of the last byte of a logEntry.
+const (
+	flagCountsRecreations uint8 = 1 << iota
+	flagAddsKeyChecksums
+)
+
+func (e *logEntry) codeFlags(c *codec.Codec) {
+	var flags uint8
+	if e.countsRecreations {
+		flags |= flagCountsRecreations
+	}
+	if c.RequireVersion(codec.Version5, e.addsKeyChecksums) && e.addsKeyChecksums {
+		flags |= flagAddsKeyChecksums
+	}
+	if codec.CodeInt(c, &flags); c.IsDecoding() {
+		e.countsRecreations, e.addsKeyChecksums = flags&flagCountsRecreations != 0, flags&flagAddsKeyChecksums != 0
+	}
 }
 
 // Code implements codec.Coder.
@@ -47,8 +66,8 @@ func (e *logEntry) Code(c *codec.Codec) {
 		}
 	}
 	e.command.Code(c)
-	if c.RequireVersion(codec.Version3, e.countsRecreations) {
-		c.CodeBool(&e.countsRecreations)
+	if c.RequireVersion(codec.Version3, e.countsRecreations || e.addsKeyChecksums) {
+		e.codeFlags(c)
 	}
 }
 

@@ -40,7 +40,7 @@ func (q *proposalQueue) propose(body command, done func(*applyResult)) bool {
 	if q.hasResigned || q.hasAlteredVersion(body) {
 		return false
 	}
-	entry := &logEntry{elapsed: q.getElapsed(), command: body, countsRecreations: true}
+	entry := &logEntry{elapsed: q.getElapsed(), command: body, countsRecreations: true, addsKeyChecksums: q.loop.IsVersionActive(codec.Version5)}
 	// codec.Append would encode the entry twice to find its version.
 	data, err := codec.AppendInVersion((*q.buffer)[:0], q.loop.GetActiveVersion(), entry)
 	if err != nil {

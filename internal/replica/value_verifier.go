@@ -29,7 +29,11 @@ func (v valueVerifier) verifyVersion(version *domain.KeyValue) bool {
 	}
 	if v.repairer != nil {
 		v.store.EvictKey(version.Key)
-		v.repairer.ReportRecord(mvcc.EncodeRecordKey(version))
+		// A version from a log entry does not tell the form of its record's key. The report of an absent record has no effect.
+		reported := *version
+		for _, reported.HasKeyChecksum = range []bool{false, true} {
+			v.repairer.ReportRecord(mvcc.EncodeRecordKey(&reported))
+		}
 	}
 	return false
 }

@@ -25,7 +25,7 @@ func (c *testCluster) putCheckedValue() domain.KeyValue {
 	request.Value = checkedValue
 	require.Equal(c.t, wire.StatusOK, c.callNode(c.leader, request).GetHeader().Status)
 	c.RunFor(200 * time.Millisecond)
-	return c.readKey()
+	return c.readStoredVersion()
 }
 
 // alterRecord flips a bit in the stored value of version on node.
@@ -282,6 +282,7 @@ func TestZeroedValueDoesNotPassForOneWithoutAChecksum(t *testing.T) {
 		reply := c.callNode(c.leader, &wire.ReadRequest{Target: testTarget, Key: testKey})
 		require.Equal(t, wire.StatusBusy, reply.GetHeader().Status)
 		c.waitUntil("the value is repaired", func() bool { return c.leader.hasAlarm(cluster.AlarmAlteredValue, true) })
+		version.HasKeyChecksum = false // A reply lacks it.
 		require.Equal(t, version, c.readKey())
 	}
 }

@@ -1,6 +1,6 @@
 # J2: replicas that are known to disagree keep answering
 
-**Found by** the project's earlier reviews, and reproduced by a model tester. **State:** fixed once a difference is known. Open before that.
+**Found by** the project's earlier reviews, and reproduced by a model tester. **State:** fixed once a difference is known. Partly fixed before that.
 
 - **How it showed:** one replica had a value that was altered under valid checksums, and another had lost its disk. During `no_majority`, 13 of 15 reads were wrong.
 - **Cause:** the alarm only stopped moves. A copy of a disputed replica knew nothing of the dispute.
@@ -12,7 +12,28 @@
 - **Cost:** the shard is unavailable from the alarm until a comparison confirms its replicas. A comparison reads 8 MiB of state a second.
 - **Tests:** `TestDisputedReplicasAnswerNothingUntilTheyAgree` in `internal/replica`, and `TestCopyOfADisputedReplicaIsDisputedFromItsStart` in `internal/raftgroup`.
 
+## Before a difference is known
+
+- **Cause:** a value has a checksum of its own, which covers its key. The revisions, version number, lease and deadline had one only inside a Pebble block,
+  and none in the write buffer, the block cache or the value cache. The state machine read them too, so one flipped bit spread to later versions.
+- **Fix:** from format 5, the Pebble key of each version and tombstone ends with a 28-bit checksum. Each accessor of `versionIterator` verifies it, and a failure
+  rebuilds the replica. The header and the key of each cache entry have a checksum in every format. After a failure all lookups of that table miss, and the node exits.
+- **Why in the key:** compares, counts and keys-only scans read no value. Discard deletes a record by its whole key, so `KeyValue.HasKeyChecksum` follows a version through the cache.
+- **Wrong first:** an import reported its altered values under keys without a checksum, and was confirmed. `TestIngestConfirmsNoBatchWithAnAlteredValue` found that.
+- **Low space:** such nodes took no part, because a view retains deleted data. They now read eight times as fast, and leave only if they lose a quarter of their free space meanwhile.
+- **Cost:** 4 bytes in each version and each change, 8 bytes in each cache entry, and one XXH64 of about 100 bytes for each access. The effect on throughput was not measured.
+- **Tests:** `TestAlteredMetadataIsNeverUsed` in `replica`, `TestFlippedBitInARecordKeyFailsTheScan` and `TestFlippedBitInACacheEntryChangesNoResult` in `mvcc`,
+  and `TestNodesThatAreLowOnSpaceAreCompared` in `raftgroup`.
+
 ## Open
 
-Until the next comparison, nothing notices a change of metadata, or one that keeps a value's CRC-32C valid. Only reading every key from a majority
-would close that, at twice the cost of each read, page and feed. It was not tried. `TestKnownIssueAlteredRecordIsServedUntilAComparison` shows it.
+A checksum can reject only the bytes that a read visits, and only if they changed after it was computed. These remain until the next comparison:
+
+| Alteration | Why | Would need |
+|---|---|---|
+| It keeps a checksum valid, or precedes its computation | The replica holds a valid record, and has no evidence against it. | Every read, page and feed from a majority. Two replicas that differ still could not tell which is right. |
+| A record's key or revision changes so that a seek passes it, or a slot of an index in memory changes | The read visits no altered byte. A scan over the new position finds the record. | The same, or a hash tree over all keys |
+| Block counts, the change log, marks and the deadline index | Not built | A checksum in each of these records |
+| The metadata of a record from before format 5 | It gets a checksum with its next write or move. | A rewrite of all records |
+
+`TestKnownIssueAlteredRecordIsServedUntilAComparison` shows the first, and `TestKnownIssueRecordWithAnAlteredKeyIsAbsentUntilAComparison` the second.

@@ -68,6 +68,8 @@ type KeyValue struct {
 	Lease   int64
 	// Deadline is the shard's elapsed time at which the key expires, or zero without a TTL.
 	Deadline time.Duration
+	// HasKeyChecksum is true if the version was read from a record whose key ends with a checksum. It is not encoded.
+	HasKeyChecksum bool
 }
 
 // IsLive reports whether the version holds a value, as opposed to a tombstone or an absent key.

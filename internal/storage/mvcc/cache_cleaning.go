@@ -43,6 +43,9 @@ func (t *cacheTable) evictSlab(keepsUsedEntries bool) bool {
 // removeSlab drops slab. selectEntry says whether an entry is copied, and with which state.
 func (t *cacheTable) removeSlab(slab uint32, selectEntry func(cacheEntry) (state entryState, isKept bool)) {
 	t.slabs.removeSlab(slab, func(entry cacheEntry, location cacheLocation) {
+		if !t.verifyEntry(entry) {
+			return
+		}
 		k := t.newKey(entry.getKey())
 		slot, found := t.findEntry(k)
 		if found == nil {
@@ -82,7 +85,7 @@ func (t *cacheTable) sweepSlab() bool {
 	}
 	slab := uint32(index)
 	t.slabs.visitEntries(slab, func(entry cacheEntry, _ cacheLocation) {
-		if t.isInvalidated(entry.getKey(), slab) {
+		if t.verifyEntry(entry) && t.isInvalidated(entry.getKey(), slab) {
 			t.findEntry(t.newKey(entry.getKey()))
 		}
 	})

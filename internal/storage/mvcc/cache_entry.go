@@ -5,13 +5,17 @@ import (
 	"time"
 	"unsafe"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 )
 
 // The offsets of the fields of a cache entry. The key and the value follow the header.
 const (
-	// offsetSizes holds the entryState in its lowest byte, the key's size in the next three, and the value's size.
-	offsetSizes = 8 * iota
+	// offsetState holds the entryState in its lowest byte, and a checksum of the other fields and the key in its upper half.
+	offsetState = 8 * iota
+	// offsetSizes holds HasKeyChecksum in its lowest byte, the key's size in the next three, and the value's size.
+	offsetSizes
 	offsetModRevision
 	offsetCreateRevision
 	offsetVersion
@@ -21,6 +25,8 @@ const (
 	offsetPrevious
 	entryHeaderSize
 )
+
+const offsetChecksum = offsetState + 4
 
 // entryAlignment is a line of the CPU caches, so that a lookup reads two for the header and a usual key.
 const entryAlignment = 64
@@ -48,10 +54,28 @@ func (e cacheEntry) encodeVersion(key string, version *domain.KeyValue) {
 		int64(len(version.Value))<<32 | int64(len(key))<<8,
 		int64(version.ModRevision), int64(version.CreateRevision), version.Version, version.Lease, int64(version.Deadline),
 	} {
-		binary.LittleEndian.PutUint64(e[8*index:], uint64(field))
+		binary.LittleEndian.PutUint64(e[offsetSizes+8*index:], uint64(field))
+	}
+	if version.HasKeyChecksum {
+		e[offsetSizes] = 1
 	}
 	copy(e[entryHeaderSize:], key)
 	copy(e[entryHeaderSize+len(key):], version.Value)
+	e.updateChecksum()
+}
+
+// computeChecksum omits the value, which has its own checksum. It tolerates an altered key size.
+func (e cacheEntry) computeChecksum() uint32 {
+	keySize, _ := e.getSizes()
+	return uint32(xxhash.Sum64(e[offsetSizes:min(entryHeaderSize+keySize, len(e))]))
+}
+
+func (e cacheEntry) updateChecksum() {
+	binary.LittleEndian.PutUint32(e[offsetChecksum:], e.computeChecksum())
+}
+
+func (e cacheEntry) isIntact() bool {
+	return binary.LittleEndian.Uint32(e[offsetChecksum:]) == e.computeChecksum()
 }
 
 // decodeVersion returns the version of key, whose Value aliases the entry.
@@ -64,6 +88,7 @@ func (e cacheEntry) decodeVersion(key string) domain.KeyValue {
 		Version:        e.readField(offsetVersion),
 		Lease:          e.readField(offsetLease),
 		Deadline:       time.Duration(e.readField(offsetDeadline)),
+		HasKeyChecksum: e[offsetSizes] != 0,
 	}
 }
 
@@ -73,11 +98,12 @@ func (e cacheEntry) getPrevious() entryLink { return entryLink(e.readField(offse
 
 func (e cacheEntry) setPrevious(link entryLink) {
 	binary.LittleEndian.PutUint64(e[offsetPrevious:], uint64(link))
+	e.updateChecksum()
 }
 
-func (e cacheEntry) getState() entryState { return entryState(e[offsetSizes]) }
+func (e cacheEntry) getState() entryState { return entryState(e[offsetState]) }
 
-func (e cacheEntry) setState(state entryState) { e[offsetSizes] = byte(state) }
+func (e cacheEntry) setState(state entryState) { e[offsetState] = byte(state) }
 
 func (e cacheEntry) getSizes() (keySize, valueSize int) {
 	sizes := e.readField(offsetSizes)

@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"errors"
 	"slices"
 	"sort"
 	"sync"
@@ -14,6 +15,9 @@ const (
 	// A block is busy if it has more than busyFactor times the average of those changes per key.
 	busyFactor = 2
 )
+
+// ErrAlteredCache is the result of a step of TakeCacheStep. It is no damage of the database.
+var ErrAlteredCache = errors.New("an entry of the cache does not match its checksum; check the machine's memory")
 
 // cacheLoad is the progress of the scan that makes a store's cacheTable complete. A scan costs a row less than a
 // tenth of what a point read does.
@@ -55,6 +59,8 @@ func (s *Store) TakeCacheStep() func() error {
 		l.pending, run = l.pending[:last], func() ([]keyspace.Span, error) { return s.loadSpan(span) }
 	case l.runningCount > 0 || l.hasFailed:
 		return nil
+	case s.cache.containsTable(func(t *cacheTable) bool { return t.hasAlteredEntry }):
+		run = func() ([]keyspace.Span, error) { return nil, ErrAlteredCache }
 	case s.cache.containsTable((*cacheTable).needsLoad):
 		run = s.planLoad
 	case s.cache.containsTable(func(t *cacheTable) bool { return len(t.clearedSpans) > 0 }):

@@ -127,7 +127,7 @@ func (t *cacheTable) adoptSlab(data []byte, epoch cacheEpoch) {
 	})
 	t.slabs.visitEntries(slab, func(entry cacheEntry, location cacheLocation) {
 		k := t.newKey(entry.getKey())
-		if _, present := t.findEntry(k); present != nil {
+		if _, present := t.findEntry(k); present != nil || !t.verifyEntry(entry) {
 			t.slabs.supersedeEntry(location)
 		} else if canKeep && !t.hasRemovalSince(k, epoch) {
 			t.addSlot(k, location)

@@ -24,6 +24,8 @@ type cacheTable struct {
 	isResident atomic.Bool
 	cacheContents
 	isClosed bool
+	// hasAlteredEntry makes all lookups miss, since the table does not know whose entry it has lost.
+	hasAlteredEntry bool
 	// publishedSize and publishedCurrentSize are the table's parts of Cache.size and Cache.currentSize.
 	publishedSize, publishedCurrentSize int
 }
@@ -88,10 +90,13 @@ func (t *cacheTable) finishInsertion() {
 
 // findEntry returns the slot and the entry of k, or nil. It removes a void entry.
 func (t *cacheTable) findEntry(k cacheKey) (slot int, entry cacheEntry) {
+	if t.hasAlteredEntry {
+		return -1, nil // The index may refer to removed slabs.
+	}
 	stripe := t.getStripe(k)
 	slot = stripe.findSlot(getTag(k.hash), func(location cacheLocation) bool {
 		entry = t.slabs.getEntry(location)
-		return entry.getKey() == k.key
+		return t.verifyEntry(entry) && entry.getKey() == k.key
 	})
 	if slot < 0 {
 		return slot, nil
@@ -101,6 +106,12 @@ func (t *cacheTable) findEntry(k cacheKey) (slot int, entry cacheEntry) {
 		return -1, nil
 	}
 	return slot, entry
+}
+
+// verifyEntry must precede the use of the header or the key of entry.
+func (t *cacheTable) verifyEntry(entry cacheEntry) bool {
+	t.hasAlteredEntry = t.hasAlteredEntry || !entry.isIntact()
+	return !t.hasAlteredEntry
 }
 
 func (t *cacheTable) isInvalidated(key string, slab uint32) bool {
@@ -121,7 +132,7 @@ func (t *cacheTable) addSlot(k cacheKey, location cacheLocation) {
 
 // provesAbsence reports whether k is not live if it has no entry.
 func (t *cacheTable) provesAbsence(k cacheKey) bool {
-	return t.isComplete && !t.omitted.mayContainHash(k.hash)
+	return t.isComplete && !t.hasAlteredEntry && !t.omitted.mayContainHash(k.hash)
 }
 
 // getVersion returns key as of revision, or zero if it is absent or deleted. isUse protects the key from the next eviction.
@@ -136,7 +147,7 @@ func (k cacheKey) getVersion(revision domain.Revision, isUse bool) (version doma
 	if isUse && entry.getState() != entryUsed {
 		entry.setState(entryUsed)
 	}
-	for depth := 0; entry != nil && depth < maxHistoryDepth; depth++ {
+	for depth := 0; entry != nil && depth < maxHistoryDepth && (depth == 0 || t.verifyEntry(entry)); depth++ {
 		if entry.readField(offsetModRevision) <= int64(revision) {
 			return hideTombstone(entry.decodeVersion(k.key)), true
 		}
@@ -244,7 +255,7 @@ func (t *cacheTable) omitVersion(k cacheKey, version *domain.KeyValue) {
 	}
 }
 
-func (t *cacheTable) canAddSlab() bool { return !t.isClosed && !t.slabs.isFull() }
+func (t *cacheTable) canAddSlab() bool { return !t.isClosed && !t.hasAlteredEntry && !t.slabs.isFull() }
 
 func (t *cacheTable) canStore(k cacheKey, version *domain.KeyValue) bool {
 	return t.canAddSlab() && t.cache.canHoldEntry(computeEntrySize(len(k.key), len(version.Value)))

@@ -115,7 +115,7 @@ func (w *Writer) discardVersions(key string, entry *logEntry) {
 		w.batch.Delete(w.key)
 	}
 	if entry.isTombstone {
-		w.key = appendSeekKey(w.key[:0], key, entry.revision)
+		w.key = appendRecordKey(w.key[:0], &domain.KeyValue{Key: key, ModRevision: entry.revision, HasKeyChecksum: entry.hasKeyChecksum})
 		w.batch.Delete(w.key)
 	}
 }

@@ -27,6 +27,7 @@ type testStore struct {
 	options           Options
 	pool              *engine.Pool
 	countsRecreations bool
+	addsKeyChecksums  bool
 	tracksUntypedKeys bool
 }
 
@@ -67,7 +68,7 @@ func (s *testStore) reopenDatabase() {
 func (s *testStore) runWriter(change func(w *Writer) error) {
 	batch := s.db.NewBatch()
 	w := s.NewWriter(batch)
-	w.CountsRecreations = s.countsRecreations
+	w.CountsRecreations, w.AddsKeyChecksums = s.countsRecreations, s.addsKeyChecksums
 	require.NoError(s.t, change(w))
 	require.NoError(s.t, w.Commit())
 	require.NoError(s.t, batch.Close())

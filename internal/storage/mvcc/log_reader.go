@@ -6,12 +6,21 @@ import (
 	"github.com/rovana-cloud/kshard/internal/storage/engine"
 )
 
+// The stored kinds of a change.
+const (
+	changePut = iota
+	changeTombstone
+	changeCheckedTombstone
+)
+
 // logEntry is one change. Its slices are valid until its reader advances.
 type logEntry struct {
 	revision    domain.Revision
 	generation  int64
 	isTombstone bool
-	key         []byte
+	// hasKeyChecksum is set only for a tombstone.
+	hasKeyChecksum bool
+	key            []byte
 	// previousSuffix completes the Pebble key of the live version that the change replaced, if any.
 	previousSuffix []byte
 }
@@ -23,7 +32,8 @@ func (e *logEntry) isInSpan(span keyspace.Span) bool {
 // decodeNext replaces the entry with its successor in the same record.
 func (e *logEntry) decodeNext(record *decoder) {
 	e.revision += record.readRevision()
-	e.isTombstone = record.readUnsigned() != 0
+	kind := record.readUnsigned()
+	e.isTombstone, e.hasKeyChecksum = kind != changePut, kind == changeCheckedTombstone
 	e.key, e.previousSuffix = record.readBytes(), record.readBytes()
 }
 

@@ -82,16 +82,19 @@ func appendIndexKey(buffer []byte, kind logKind, scope string, revision domain.R
 
 // appendLogEntry appends a change to a record whose preceding entry has revision base.
 func appendLogEntry(record []byte, base domain.Revision, version, previous *domain.KeyValue) []byte {
-	var suffixBuffer [64]byte
+	var keyBuffer [256]byte
 	var previousSuffix []byte
 	if previous.IsLive() {
-		previousSuffix = appendSuffix(suffixBuffer[:0], previous)
+		previousKey := appendRecordKey(keyBuffer[:0], previous)
+		previousSuffix = previousKey[splitKey(previousKey):]
 	}
-	isTombstone := 1
+	kind := changeTombstone
 	if version.IsLive() {
-		isTombstone = 0
+		kind = changePut
+	} else if version.HasKeyChecksum {
+		kind = changeCheckedTombstone
 	}
-	record = appendUnsigned(appendUnsigned(record, version.ModRevision-base), isTombstone)
+	record = appendUnsigned(appendUnsigned(record, version.ModRevision-base), kind)
 	return appendBytes(appendBytes(record, version.Key), previousSuffix)
 }
 

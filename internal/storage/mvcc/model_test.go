@@ -55,6 +55,7 @@ func (m *modelShard) listEvents(span keyspace.Span, after, through domain.Revisi
 	for key, versions := range m.history {
 		for _, version := range versions {
 			if span.ContainsKey(key) && version.ModRevision > after && version.ModRevision <= through {
+				version.HasKeyChecksum = version.HasKeyChecksum && version.IsLive() // ReadChanges reads no tombstone's record.
 				events = append(events, domain.Event{Current: version.KeyValue, Previous: m.getVersion(key, version.ModRevision-1)})
 			}
 		}
@@ -101,6 +102,19 @@ type model struct {
 	elapsed     time.Duration
 	// isCompactionScoped never returns to false, like the format version that it stands for.
 	isCompactionScoped bool
+}
+
+// toggleKeyChecksums mixes both forms of records in one store.
+func (m *model) toggleKeyChecksums(t *rapid.T) {
+	for _, replica := range m.drawShard(t).replicas {
+		replica.addsKeyChecksums = !replica.addsKeyChecksums
+	}
+}
+
+// addVersion records a version that the replicas store now.
+func (m *modelShard) addVersion(version domain.StoredVersion) {
+	version.HasKeyChecksum = m.replicas[0].addsKeyChecksums
+	m.history[version.Key] = append(m.history[version.Key], version)
 }
 
 var (
@@ -150,7 +164,8 @@ func (m *model) appendVersions(t *rapid.T) {
 		key := keyGenerator.Draw(t, "key")
 		m.revision += drawRevision(t, 1, 3)
 		version := m.drawVersion(t, key, m.revision, shard.getVersion(key, m.revision))
-		versions, shard.history[key] = append(versions, version), append(shard.history[key], version)
+		versions = append(versions, version)
+		shard.addVersion(version)
 	}
 	for _, replica := range shard.replicas {
 		replica.runWriter(func(w *Writer) error {
@@ -167,6 +182,7 @@ func (m *model) appendVersions(t *rapid.T) {
 				actual, isFound, err := w.FindRequest(key, id, revision-1, func(domain.KeyValue, int) bool { return true })
 				require.NoError(t, err)
 				require.True(t, isFound)
+				actual.Current.HasKeyChecksum = actual.Current.HasKeyChecksum && actual.Current.IsLive()
 				require.Equal(t, event, actual)
 				_, isFound, err = w.FindRequest(key, id, revision, nil)
 				require.NoError(t, err)
@@ -188,7 +204,8 @@ func (m *model) ingestVersions(t *rapid.T) {
 		revision := drawRevision(t, low, m.revision)
 		m.revision = max(m.revision, revision)
 		version := m.drawVersion(t, key, revision, shard.getVersion(key, revision))
-		chunk.Versions, shard.history[key] = append(chunk.Versions, version), append(shard.history[key], version)
+		chunk.Versions = append(chunk.Versions, version)
+		shard.addVersion(version)
 	}
 	shard.importChunk(chunk)
 	if rapid.Bool().Draw(t, "isRepeated") {
@@ -230,7 +247,9 @@ func (m *model) copySpan(t *rapid.T) {
 	copyTail(span, m.revision)
 	for key, versions := range source.history {
 		if span.ContainsKey(key) {
-			destination.history[key] = slices.Clone(versions)
+			for _, version := range versions {
+				destination.addVersion(version)
+			}
 		}
 	}
 }
@@ -414,6 +433,7 @@ func TestStoreMatchesModel(t *testing.T) {
 			"append2": m.appendVersions,
 			"ingest":  m.ingestVersions,
 			"copy":    m.copySpan,
+			"toggle":  m.toggleKeyChecksums,
 			"discard": m.discardHistory,
 			"clear":   func(t *rapid.T) { m.drawShard(t).clearSpan(spanGenerator.Draw(t, "span")) },
 			"flush":   func(t *rapid.T) { require.NoError(t, m.drawShard(t).replicas[0].db.Flush()) },

@@ -60,7 +60,7 @@ func (s *Store) Get(key string, revision domain.Revision) (result domain.KeyValu
 	if revision < s.GetKeyCompactRevision(key) {
 		return result, ErrCompacted
 	}
-	versions := versionIterator{Iterator: iterator, seekKey: make([]byte, 0, len(key)+2+revisionSize)}
+	versions := versionIterator{Iterator: iterator, seekKey: make([]byte, 0, len(key)+2+revisionSize), checksumError: new(error)}
 	isFound := isLatest && versions.seekVersion(key, maxRevision)
 	if !isLatest || (isFound && versions.getRevision() > revision) {
 		isLatest, isFound = false, versions.seekVersion(key, revision)

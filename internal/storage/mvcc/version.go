@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"time"
 
@@ -12,13 +13,21 @@ import (
 // requestSize is the size of the request ID that precedes the value of a version.
 const requestSize = 16
 
-// appendSeekKey appends the position of key's newest version at or below revision. It is also the
-// whole Pebble key of a tombstone at revision.
+// appendSeekKey appends the position of key's newest version at or below revision.
 func appendSeekKey(buffer []byte, key string, revision domain.Revision) []byte {
 	return appendRevision(appendPrefix(buffer, tableVersions, key), ^revision)
 }
 
-// appendSuffix appends the part of a version's Pebble key that follows the user key. It holds all
+// appendRecordKey appends the Pebble key of version.
+func appendRecordKey(buffer []byte, version *domain.KeyValue) []byte {
+	start := len(buffer)
+	if buffer = appendSuffix(appendPrefix(buffer, tableVersions, version.Key), version); !version.HasKeyChecksum {
+		return buffer
+	}
+	return binary.BigEndian.AppendUint32(buffer, computeKeyChecksum(buffer[start:]))
+}
+
+// appendSuffix appends the part of a version's Pebble key between the user key and the checksum. It holds all
 // metadata, so that compares, counts and block splits never read a separated value.
 func appendSuffix(buffer []byte, version *domain.KeyValue) []byte {
 	buffer = appendRevision(buffer, ^version.ModRevision)
@@ -37,6 +46,7 @@ func decodeSuffix(suffix []byte) (domain.KeyValue, error) {
 		return domain.KeyValue{}, errCorrupt
 	}
 	version := domain.KeyValue{ModRevision: ^decodeRevision(suffix)}
+	suffix, version.HasKeyChecksum = trimKeyChecksum(suffix)
 	fields := decoder{data: suffix[revisionSize:]}
 	if fields.hasMore() {
 		version.CreateRevision = version.ModRevision - fields.readRevision()
@@ -44,7 +54,10 @@ func decodeSuffix(suffix []byte) (domain.KeyValue, error) {
 		version.Lease = fields.readUnsigned()
 		version.Deadline = time.Duration(fields.readUnsigned())
 	}
-	return version, fields.err
+	if fields.hasMore() || fields.err != nil {
+		return version, errCorruptKey
+	}
+	return version, nil
 }
 
 // versionIterator reads the versions table: user keys ascending, revisions descending.
@@ -52,16 +65,30 @@ func decodeSuffix(suffix []byte) (domain.KeyValue, error) {
 type versionIterator struct {
 	*engine.Iterator
 	seekKey []byte
+	// checksumError receives the first failure of verifyRecordKey. The iterators of a view share it.
+	checksumError *error
 }
 
+// getSuffix verifies the current key.
 func (i *versionIterator) getSuffix() []byte {
 	key := i.Key()
+	if *i.checksumError == nil {
+		*i.checksumError = verifyRecordKey(key)
+	}
 	return key[splitKey(key):]
+}
+
+// Error includes an altered key that any accessor has read.
+func (i *versionIterator) Error() error { return cmp.Or(*i.checksumError, i.Iterator.Error()) }
+
+func isLiveSuffix(suffix []byte) bool {
+	metadata, _ := trimKeyChecksum(suffix)
+	return len(metadata) > revisionSize
 }
 
 func (i *versionIterator) getRevision() domain.Revision { return ^decodeRevision(i.getSuffix()) }
 
-func (i *versionIterator) isLive() bool { return len(i.getSuffix()) > revisionSize }
+func (i *versionIterator) isLive() bool { return isLiveSuffix(i.getSuffix()) }
 
 // getPrefix returns the encoded user key, which is valid until the iterator moves.
 func (i *versionIterator) getPrefix() []byte {
@@ -94,7 +121,7 @@ func (i *versionIterator) skipToLive(revision domain.Revision) bool {
 		suffix := i.getSuffix()
 		switch {
 		case ^decodeRevision(suffix) <= revision:
-			if len(suffix) > revisionSize {
+			if isLiveSuffix(suffix) {
 				return true
 			}
 			stepCount = 0
@@ -115,7 +142,7 @@ func (i *versionIterator) skipToLive(revision domain.Revision) bool {
 func (i *versionIterator) readMetadata(key string) (domain.KeyValue, error) {
 	version, err := decodeSuffix(i.getSuffix())
 	version.Key = key
-	return version, err
+	return version, cmp.Or(*i.checksumError, err)
 }
 
 // readVersion returns the current version. Its Value is valid until the iterator moves.

@@ -14,6 +14,8 @@ type view struct {
 	iterators []*engine.Iterator
 	// points is the iterator of seekLatest, once opened.
 	points *versionIterator
+	// checksumError is that of all versionIterators.
+	checksumError error
 }
 
 func (v *view) openIterator(keys keyRange) (iterator *engine.Iterator, err error) {
@@ -31,7 +33,7 @@ func (v *view) openIterator(keys keyRange) (iterator *engine.Iterator, err error
 
 func (v *view) openVersions(keys keyRange) (*versionIterator, error) {
 	iterator, err := v.openIterator(keys)
-	return &versionIterator{Iterator: iterator}, err
+	return &versionIterator{Iterator: iterator, checksumError: &v.checksumError}, err
 }
 
 // seekLatest returns an iterator on the newest version of key, or nil if there is none. All calls
@@ -72,6 +74,9 @@ func (v *view) visitRecords(keys keyRange, visit func(key, value []byte) (bool, 
 
 // close closes the iterators and adds their errors to *err.
 func (v *view) close(err *error) {
+	if v.checksumError != nil {
+		*err = v.checksumError // Any other error may be its consequence.
+	}
 	for _, iterator := range v.iterators {
 		if closeErr := iterator.Close(); closeErr != nil {
 			*err = errors.Join(*err, closeErr)

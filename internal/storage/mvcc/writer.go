@@ -55,6 +55,8 @@ type Writer struct {
 	// CountsRecreations makes each retained creation of a key count toward the size of a rebuilt block, which
 	// bounds the work of the next rebuild. It changes the stored bytes, so all replicas must set it alike.
 	CountsRecreations bool
+	// AddsKeyChecksums ends the key of each new version with a checksum. All replicas must set it alike.
+	AddsKeyChecksums bool
 
 	storeChange
 	changeLog changeLogWriter
@@ -220,6 +222,7 @@ func (w *Writer) addVersion(version *domain.StoredVersion, previous *latestVersi
 	if !version.IsLive() {
 		version.KeyValue = domain.KeyValue{Key: version.Key, ModRevision: version.ModRevision}
 	}
+	version.HasKeyChecksum = w.AddsKeyChecksums
 	w.setVersionRecord(version)
 	w.countChange(&version.KeyValue, previous)
 	index, isPending := w.latest[version.Key]
@@ -231,7 +234,7 @@ func (w *Writer) addVersion(version *domain.StoredVersion, previous *latestVersi
 }
 
 func (w *Writer) setVersionRecord(version *domain.StoredVersion) {
-	w.key = appendSuffix(appendPrefix(w.key[:0], tableVersions, version.Key), &version.KeyValue)
+	w.key = appendRecordKey(w.key[:0], &version.KeyValue)
 	w.value = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(w.value[:0], version.Request.Session), version.Request.Number)
 	w.batch.Set(w.key, w.value, version.Value)
 }

@@ -55,6 +55,7 @@ func NewZero[T any, P interface {
 // An encoding must preserve each field, except those listed as TYPE.FIELD in transientFields.
 func CheckFormats(t *testing.T, samples Samples, transientFields ...string) {
 	packageName, coderNames := listCoders(t, ".")
+	transientFields = append([]string{"KeyValue.HasKeyChecksum"}, transientFields...) // The formats of most packages contain this type.
 	all := Samples{}
 	maps.Copy(all, samples)
 	for _, message := range wire.ListMessages() {
