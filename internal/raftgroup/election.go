@@ -41,6 +41,8 @@ type elector struct {
 		canCampaign() bool
 		getApplyTime() time.Duration
 	}
+	// getCoordinatorLatency may be nil.
+	getCoordinatorLatency func() time.Duration
 
 	leaderContactTime time.Duration
 	// runTime is the time of the last discountPause.
@@ -143,9 +145,28 @@ func (e *elector) drawElectionDelay(startTime time.Duration) time.Duration {
 	voterIndex := max(slices.Index(e.core.applied.Voters, e.core.ID), 0)
 	wait := e.voteWait.getRemaining(startTime, e.core.GetTerm(), voterIndex)
 	if e.voteWait.termCount > 0 {
-		wait = max(wait, e.voteWait.start+time.Duration(voteRoundTripCount+voterIndex)*e.getNearestRoundTrip()-startTime)
+		roundTrip := e.getNearestRoundTrip()
+		voteDuration := voteRoundTripCount*max(roundTrip, e.getAttestationLatency()) + time.Duration(voterIndex)*roundTrip
+		wait = max(wait, e.voteWait.start+voteDuration-startTime)
 	}
 	return max(wait, campaignInterval+e.getVoteRoundTrip()) + time.Duration(e.loop.Random.Int64N(int64(campaignInterval)))
+}
+
+// getAttestationLatency estimates the round trip to the witnesses of a vote. It is bounded because it includes silence.
+func (e *elector) getAttestationLatency() time.Duration {
+	if e.getCoordinatorLatency == nil {
+		return 0
+	}
+	return min(e.getCoordinatorLatency(), minDistantLatency)
+}
+
+// resolveSplitVote takes a rival whose vote request of the current term this replica has refused. If this replica is a
+// candidate too, and the voters that answer are no quorum without rival, neither can win. The lower ID then campaigns at once.
+func (e *elector) resolveSplitVote(rival domain.ReplicaID) {
+	canVote := func(id domain.ReplicaID) bool { return id != rival && !e.loop.GetPath(id.GetNode()).IsSilent() }
+	if e.core.leader == 0 && e.core.hardState.GetVote() == uint64(e.core.ID) && e.core.ID < rival && !e.core.applied.hasQuorum(canVote) {
+		e.scheduleElection(0)
+	}
 }
 
 // getNearestRoundTrip returns the round trip to the nearest voter that answers, or zero.

@@ -13,7 +13,7 @@ func assembleGroup(h *Host, opened *database) *Group {
 	g.outbox = outbox{
 		loop: loop, core: core, peers: peers, voteGate: &g.voteGate, mark: &h.witness.own, quorumLatency: &g.latencies.reportedLatency, host: h,
 		offerSnapshot: g.sender.offerSnapshot, readEntryChecksum: g.forkDetector.readEntryChecksum, reportToObserver: g.reportToObserver,
-		shouldWithholdEntries: g.shouldWithholdEntries, storageListsVersion: &h.witnessSelector.version,
+		shouldWithholdEntries: g.shouldWithholdEntries, storageListsVersion: &h.witnessSelector.version, resolveSplitVote: g.elector.resolveSplitVote,
 	}
 	g.voteGate = voteGate{
 		loop: loop, core: core, attester: &h.attester, diskMark: &h.witness.own,
@@ -36,7 +36,7 @@ func assembleGroup(h *Host, opened *database) *Group {
 		loop: loop, core: core, peers: peers, log: h.log, databases: databases, space: &h.space.usage,
 		getMaxLogBytes: h.getMaxLogBytes, findTransfer: g.sender.findTransfer,
 	}
-	g.elector = elector{loop: loop, core: core, peers: peers, group: g}
+	g.elector = elector{loop: loop, core: core, peers: peers, group: g, getCoordinatorLatency: h.options.GetCoordinatorLatency}
 	g.transferrer = leadershipTransferrer{loop: loop, core: core, peers: peers, outbox: &g.outbox}
 	g.latencies = latencyComparer{
 		loop: loop, core: core, peers: peers, getCoordinatorLatency: h.options.GetCoordinatorLatency, transferLeadership: g.transferrer.transferLeadership,

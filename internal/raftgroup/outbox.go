@@ -38,6 +38,7 @@ type outbox struct {
 	offerSnapshot     func(to domain.ReplicaID)
 	readEntryChecksum func(index, term uint64) uint32
 	reportToObserver  func(*raftpb.Message)
+	resolveSplitVote  func(rival domain.ReplicaID)
 
 	durableTerm uint64
 	// deferredMessages wait for durableTerm to rise, in the order of their creation.
@@ -52,6 +53,9 @@ func (o *outbox) newPeerHeader(to domain.ReplicaID, term uint64) peerHeader {
 func (o *outbox) sendRaftMessage(message *raftpb.Message) {
 	if o.deferUntilTermIsDurable(message) || o.voteGate.withholdVote(message) {
 		return
+	}
+	if message.GetType() == raftpb.MsgVoteResp && message.GetReject() && message.GetTerm() == o.core.GetTerm() {
+		o.resolveSplitVote(domain.ReplicaID(message.GetTo()))
 	}
 	if message.GetType() == raftpb.MsgSnap {
 		o.offerSnapshot(domain.ReplicaID(message.GetTo()))

@@ -69,3 +69,41 @@ func TestDistantVotersElectALeaderWithinTenRoundTrips(t *testing.T) {
 		})
 	}
 }
+
+// The survivors have not measured their round trip yet, so both campaign, and split the votes.
+func TestSplitVoteOfTheLastTwoVotersIsRepeatedAtOnce(t *testing.T) {
+	for _, roundTrip := range []time.Duration{500 * time.Millisecond, time.Second} {
+		runOnTopology(t, func(c topology, task *eventloop.Task) {
+			group := c.getState().FindShard(domain.CatalogShard)
+			previous, startTime := c.findLeader(group), c.world.GetTime()
+			survivors := excludeMachines(c.coordinators, previous)
+			defer c.network.partitionMachines([]*machine{previous}, excludeMachines(c.machines, previous))()
+			defer delayLinks(c.simulation, survivors[0], excludeMachines(c.machines, survivors[0]), roundTrip/2)()
+			c.pollUntil(task, time.Minute, func() bool {
+				return slices.ContainsFunc(survivors, func(m *machine) bool { return m.process.Host.FindGroup(group.ID).IsLeader() })
+			})
+			assert.Less(t, c.world.GetTime()-startTime, 12*roundTrip, "round trip %v", roundTrip)
+		})
+	}
+}
+
+// The voters are near each other, but each vote waits for a round trip to the coordinators.
+func TestTransferTakesOneTermWithDistantCoordinators(t *testing.T) {
+	for _, roundTrip := range []time.Duration{600 * time.Millisecond, 1200 * time.Millisecond} {
+		runOnTopology(t, func(c topology, task *eventloop.Task) {
+			for _, m := range c.coordinators {
+				defer delayLinks(c.simulation, m, c.storageNodes, roundTrip/2)()
+			}
+			shard := &c.getState().Shards[1]
+			for range 2 {
+				task.Sleep(15 * time.Second)
+				previous := c.findLeader(shard)
+				term, successor := previous.process.Host.FindGroup(shard.ID).GetTerm(), excludeMachines(c.storageNodes, previous)[0]
+				transferLeadership(c.simulation, shard.ID, previous, successor.ID)
+				task.Sleep(10 * roundTrip)
+				assert.Equal(t, successor.ID, c.findLeader(shard).ID, "round trip %v", roundTrip)
+				assert.Equal(t, term+1, successor.process.Host.FindGroup(shard.ID).GetTerm(), "round trip %v", roundTrip)
+			}
+		})
+	}
+}

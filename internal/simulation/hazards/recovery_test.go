@@ -4,7 +4,7 @@ func init() {
 	const test, fillTest = "TestShardRecoversFromALostMajority", "TestLateFillAfterALostMajorityIsRefused"
 	registerHazards([]hazard{
 		{name: "refusal-names-members-after-recovery", test: test, substitutions: []substitution{plantFalse("sequencer/member.go", "len(state.Recoveries) > 0")}},
-		{name: "watch-survives-recovery", test: test, substitutions: []substitution{plantFalse("gateway/watch/hub.go", "len(state.Recoveries) > len(previous.Recoveries)")}},
+		{name: "watch-survives-recovery", test: test, substitutions: []substitution{plantFalse("gateway/watch/hub.go", "cluster.AreRecoveriesNewer(state.Recoveries, previous.Recoveries)")}},
 		{name: "recovery-of-a-healthy-shard", test: test, substitutions: []substitution{
 			{"coordinator/controller/admin_recovery.go", "case c.groups.observeShard(shard.ID).hasLeader() ||", "case PLANTED:\nOLD"},
 		}},
