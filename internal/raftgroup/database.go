@@ -67,6 +67,8 @@ type database struct {
 	// flushed is the durable state when the database was opened or filled.
 	flushed appliedState
 	seed    []byte
+	// lastLegacyIndex is the last entry that a release before 0.3 has applied to the database or to its source.
+	lastLegacyIndex uint64
 	// damage is the first evidence that the replica's data is wrong or lost. Any goroutine may set it.
 	// No work on the database succeeds afterward, even if it has ignored the error of a read.
 	damage     atomic.Pointer[error]
@@ -184,6 +186,11 @@ func (s *databaseSet) loadDatabase(d *database) error {
 	if err == nil {
 		err = s.openPebble(d, modeReadWrite)
 	}
+	if err == nil {
+		// Releases 0.1 and 0.2 store different bytes for one entry, and no record tells which of them has applied it.
+		// So a follower that lacks such an entry must get a snapshot.
+		s.host.getLog().Truncate(d.record.ID, d.lastLegacyIndex)
+	}
 	if err == nil || errors.Is(err, errLogRolledBack) {
 		return err
 	}
@@ -216,6 +223,9 @@ func (d *database) loadState() (err error) {
 		return fmt.Errorf("database %s has no applied index", d.record.getDirectoryName())
 	}
 	if err = codec.Decode(data, &d.flushed); err != nil {
+		return err
+	}
+	if d.lastLegacyIndex, err = findLastLegacyIndex(d.db, d.flushed.Index); err != nil {
 		return err
 	}
 	checksum, err := engine.ReadValue(d.db, encodeTermChecksumKey(d.flushed.Term))

@@ -38,6 +38,19 @@ func (m *appliedState) recordTerm(batch *engine.Batch, entry *raftpb.Entry) {
 	}
 }
 
+// findLastLegacyIndex returns the last index through appliedIndex that has no term records in db.
+func findLastLegacyIndex(db engine.Reader, appliedIndex uint64) (uint64, error) {
+	iterator, err := db.NewIter(&engine.IteratorOptions{LowerBound: encodeTermKey(0), UpperBound: []byte(termKeyPrefix + "\xff")})
+	if err != nil {
+		return 0, err
+	}
+	if iterator.First() {
+		firstIndex, _ := binary.Uvarint(iterator.Value())
+		appliedIndex = min(appliedIndex, firstIndex-1)
+	}
+	return appliedIndex, errors.Join(iterator.Error(), iterator.Close())
+}
+
 // historyPoint identifies an applied entry to a replica that may no longer have it in its log.
 type historyPoint struct {
 	Index, Term uint64

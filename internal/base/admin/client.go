@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -20,6 +21,7 @@ import (
 const (
 	attemptTimeout   = 10 * time.Second
 	retryDelay       = 100 * time.Millisecond
+	noRetryTimeout   = time.Duration(math.MaxInt64)
 	pingInterval     = 500 * time.Millisecond
 	maxResponseBytes = 64 << 20
 )
@@ -75,19 +77,25 @@ func (c *Client) createCallID(ctx context.Context, method string) (CallID, error
 // Invoke sends payload to the gRPC method fullMethod and passes the reply to decode. It retries
 // like Call.
 func (c *Client) Invoke(ctx context.Context, fullMethod string, payload []byte, decode func([]byte) error) error {
-	return c.retryCall(ctx, func(ctx context.Context, selected *connection) error {
+	return c.InvokeWithRetryTimeout(ctx, noRetryTimeout, fullMethod, payload, decode)
+}
+
+// InvokeWithRetryTimeout is Invoke, but starts no attempt after retryTimeout. Unlike a deadline of ctx, that does not
+// end an attempt whose data is still crossing a slow link.
+func (c *Client) InvokeWithRetryTimeout(ctx context.Context, retryTimeout time.Duration, fullMethod string, payload []byte, decode func([]byte) error) error {
+	return c.retryCall(ctx, retryTimeout, func(ctx context.Context, selected *connection) error {
 		return selected.sendPayload(ctx, fullMethod, payload, decode)
 	})
 }
 
-func (c *Client) retryCall(ctx context.Context, call func(context.Context, *connection) error) error {
+func (c *Client) retryCall(ctx context.Context, retryTimeout time.Duration, call func(context.Context, *connection) error) error {
 	var firstErr error
-	for {
+	for startTime := time.Now(); ; {
 		err := c.selector.attemptCall(ctx, call)
 		if !errors.Is(err, ErrUnavailable) {
 			return err
 		}
-		if firstErr = cmp.Or(firstErr, err); !sleepUnlessDone(ctx, retryDelay) {
+		if firstErr = cmp.Or(firstErr, err); !sleepUnlessDone(ctx, retryDelay) || time.Since(startTime) >= retryTimeout {
 			return firstErr
 		}
 	}
@@ -110,7 +118,7 @@ func (c *Client) WithConnectedTimeout(ctx context.Context, timeout time.Duration
 	go func() {
 		var err error
 		for ; timeout > 0 && err == nil && c.selector.waitForIdleTime(ctx, pingInterval); timeout -= pingInterval {
-			err = c.retryCall(ctx, func(ctx context.Context, selected *connection) error { return selected.pingController(ctx) })
+			err = c.retryCall(ctx, noRetryTimeout, func(ctx context.Context, selected *connection) error { return selected.pingController(ctx) })
 		}
 		cancel(cmp.Or(err, cause))
 	}()

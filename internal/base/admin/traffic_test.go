@@ -36,3 +36,21 @@ func TestAttemptTimeoutExcludesDataTransfer(t *testing.T) {
 		}))
 	})
 }
+
+func TestRetryTimeoutEndsNoTransfer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, attemptCount := newTestClient(t, anyAddress), 0
+		client.selector.current.Store(&connection{})
+		err := client.retryCall(t.Context(), time.Minute, func(ctx context.Context, _ *connection) error {
+			for range 2 * time.Minute / pingInterval {
+				client.selector.byteCount.Add(minTransferBytes)
+				time.Sleep(pingInterval)
+			}
+			attemptCount++
+			require.NoError(t, ctx.Err())
+			return ErrUnavailable
+		})
+		require.ErrorIs(t, err, ErrUnavailable)
+		require.Equal(t, 1, attemptCount)
+	})
+}

@@ -53,7 +53,10 @@ func Connect(ctx context.Context, gateways *admin.Client, timeout time.Duration)
 	etcdClient.KV = clientv3.NewKVFromKVClient(pb.NewKVClient(connection), etcdClient)
 	etcdClient.Lease = clientv3.NewLeaseFromLeaseClient(pb.NewLeaseClient(connection), etcdClient, timeout)
 	c := &Cluster{gateways: gateways, callSlots: make(chan struct{}, maxCallCount), timeout: timeout, client: &Etcd{client: etcdClient}}
-	reply, err := c.callGateway(ctx, ingest.Request{Operation: ingest.Describe})
+	var reply ingest.Reply
+	connectContext, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	err := c.invokeGateway(connectContext, ingest.Request{Operation: ingest.Describe}, &reply)
 	if err == nil && (reply.State == nil || len(reply.State.Routing) == 0) {
 		err = errors.New("the gateway sent no routing table")
 	}
@@ -71,12 +74,10 @@ func (c *Cluster) Close() {
 	c.gateways.Close()
 }
 
-func (c *Cluster) useClient(ctx context.Context, call func(context.Context, *admin.Client) error) error {
+func (c *Cluster) useClient(ctx context.Context, call func() error) error {
 	c.callSlots <- struct{}{}
 	defer func() { <-c.callSlots }()
-	callContext, cancel := context.WithTimeout(ctx, c.timeout)
-	defer cancel()
-	err := call(callContext, c.gateways)
+	err := call()
 	if err != nil && ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
@@ -84,14 +85,20 @@ func (c *Cluster) useClient(ctx context.Context, call func(context.Context, *adm
 }
 
 func (c *Cluster) callGateway(ctx context.Context, request ingest.Request) (reply ingest.Reply, err error) {
-	err = c.useClient(ctx, func(ctx context.Context, client *admin.Client) error {
-		return client.Invoke(ctx, admin.DataMethod, codec.Append(nil, &request), func(data []byte) error { return codec.Decode(data, &reply) })
-	})
+	err = c.useClient(ctx, func() error { return c.invokeGateway(ctx, request, &reply) })
 	return reply, err
 }
 
+func (c *Cluster) invokeGateway(ctx context.Context, request ingest.Request, reply *ingest.Reply) error {
+	return c.gateways.InvokeWithRetryTimeout(ctx, c.timeout, admin.DataMethod, codec.Append(nil, &request), func(data []byte) error { return codec.Decode(data, reply) })
+}
+
 func (c *Cluster) callController(ctx context.Context, method string, body, result any) error {
-	return c.useClient(ctx, func(ctx context.Context, client *admin.Client) error { return client.Call(ctx, method, body, result) })
+	return c.useClient(ctx, func() error {
+		ctx, cancel := context.WithTimeout(ctx, c.timeout)
+		defer cancel()
+		return c.gateways.Call(ctx, method, body, result)
+	})
 }
 
 // readPages returns the pages that request selects, from the start of the key space.

@@ -17,7 +17,9 @@ import (
 )
 
 const (
-	etcdPageBytes   = 32 << 20
+	etcdPageBytes = 32 << 20
+	// slowPageBytes applies once a larger page has not arrived within outageTimeout.
+	slowPageBytes   = 1 << 20
 	maxEtcdPageKeys = 20_000
 	// sampleInterval is the number of keys from one sample of a scan to the next.
 	sampleInterval = 256
@@ -33,9 +35,10 @@ type etcdScan struct {
 	root       string
 	isKeysOnly bool
 	// nextKey is the lowest key that no page has covered. It is empty after the last page.
-	nextKey string
-	limit   int64
-	window  keyWindow
+	nextKey   string
+	limit     int64
+	pageBytes int64
+	window    keyWindow
 	// samples holds one in sampleInterval of the keyCount keys read so far.
 	samples  []string
 	keyCount int
@@ -44,13 +47,15 @@ type etcdScan struct {
 }
 
 func newEtcdScan(getRange rangeReader, keyPrefix string, isKeysOnly bool) *etcdScan {
-	return &etcdScan{getRange: getRange, root: keyPrefix + "/", isKeysOnly: isKeysOnly, nextKey: firstKey, limit: 100}
+	return &etcdScan{getRange: getRange, root: keyPrefix + "/", isKeysOnly: isKeysOnly, nextKey: firstKey, limit: 100, pageBytes: etcdPageBytes}
 }
 
 // newFollowingScan returns another scan of all keys. s must have finished.
 func (s *etcdScan) newFollowingScan(isKeysOnly bool) *etcdScan {
 	following := newEtcdScan(s.getRange, strings.TrimSuffix(s.root, "/"), isKeysOnly)
-	following.earlierSamples = s.samples
+	if following.earlierSamples = s.samples; s.pageBytes == slowPageBytes {
+		following.limit, following.pageBytes = 1, slowPageBytes
+	}
 	return following
 }
 
@@ -112,6 +117,9 @@ func (s *etcdScan) readPage(ctx context.Context, revision domain.Revision) ([]do
 	if status.Code(err) == codes.ResourceExhausted && s.limit > 1 {
 		s.limit = (s.limit + 7) / 8
 		return nil, nil
+	} else if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil && s.limit > 1 {
+		s.limit, s.pageBytes = 1, slowPageBytes
+		return nil, nil
 	} else if err != nil {
 		return nil, err
 	}
@@ -145,6 +153,6 @@ func (s *etcdScan) adaptBounds(page []domain.KeyValue, windowKeyCount int64) {
 	if totals.ObjectCount > 0 {
 		// A short page says little about the size of the following values, so it never raises the limit.
 		ceiling := min(max(s.limit, 4*totals.ObjectCount), maxEtcdPageKeys)
-		s.limit = max(min(ceiling, totals.ObjectCount*etcdPageBytes/totals.ByteCount), 1)
+		s.limit = max(min(ceiling, totals.ObjectCount*s.pageBytes/totals.ByteCount), 1)
 	}
 }

@@ -124,3 +124,19 @@ func TestEtcdScanContinuesAfterCompaction(t *testing.T) {
 	require.Equal(t, source.keys, append(keys, requireKeys(t, scan.readSection(t.Context(), 2, time.Hour))...))
 	require.True(t, scan.isFinished())
 }
+
+func TestEtcdScanShrinksItsPagesAfterATimeout(t *testing.T) {
+	source, timeoutCount := newCountingEtcd(300, 256, func(index int) string { return fmt.Sprint("/registry/pods/", index) }), 0
+	getRange := func(ctx context.Context, key string, options ...clientv3.OpOption) (*clientv3.GetResponse, error) {
+		response, err := source.getRange(ctx, key, options...)
+		if len(response.Kvs)*len(source.value) > 10<<20 {
+			timeoutCount++
+			return nil, fmt.Errorf("etcd: %w", context.DeadlineExceeded)
+		}
+		return response, err
+	}
+	scan := newEtcdScan(getRange, "/registry", false)
+	require.Equal(t, source.keys, requireKeys(t, scan.readLatestPages(t.Context())))
+	require.Equal(t, source.keys, requireKeys(t, scan.newFollowingScan(false).readLatestPages(t.Context())))
+	require.Equal(t, 1, timeoutCount)
+}

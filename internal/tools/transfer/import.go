@@ -11,6 +11,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/gateway/ingest"
 )
@@ -36,14 +37,16 @@ type ImportOptions struct {
 // passed, and holds no other key. No step needs an older revision, so etcd may compact as usual.
 type importer struct {
 	ImportOptions
-	source   *Etcd
-	target   *Cluster
-	reporter Reporter
-	id       uint64
-	changes  clientv3.WatchChan
-	copyScan *etcdScan
-	revision domain.Revision
-	followed Totals
+	source *Etcd
+	target *Cluster
+	// targetState is the result of the last refreshTargetState. The operator may change the settings and the format version.
+	targetState *cluster.State
+	reporter    Reporter
+	id          uint64
+	changes     clientv3.WatchChan
+	copyScan    *etcdScan
+	revision    domain.Revision
+	followed    Totals
 	// addedKeyCount is the number of followed creations minus that of followed deletions.
 	addedKeyCount int64
 	// lastWrite is the last stored change that a lease expiry cannot explain. It arrived at writeTime.
@@ -86,7 +89,7 @@ func (c *Cluster) Import(ctx context.Context, source *Etcd, options ImportOption
 	if !hasNamespaces {
 		reporter.ReportMessage("warning: etcd has no key under %q, as every Kubernetes cluster does; check --source-endpoints and the cluster's key_prefix before the cut-over", namespacePrefix)
 	}
-	i := &importer{monitor: monitor, ImportOptions: options, source: source, target: c, reporter: reporter, id: id, copyScan: checkScan.newFollowingScan(false)}
+	i := &importer{monitor: monitor, ImportOptions: options, source: source, target: c, targetState: c.state, reporter: reporter, id: id, copyScan: checkScan.newFollowingScan(false)}
 	result, err := i.run(ctx)
 	if err != nil {
 		return result, explainInterruption(err)
@@ -158,6 +161,12 @@ func (i *importer) run(ctx context.Context) (result Result, err error) {
 	result.Revision, result.ObjectCount = i.revision, copied.ObjectCount+i.addedKeyCount
 	_, err = i.target.callGateway(ctx, ingest.Request{Operation: ingest.Finish, ID: i.id, Revision: i.revision, HistoryFloor: historyFloor})
 	return result, err
+}
+
+func (i *importer) refreshTargetState(ctx context.Context) error {
+	reply, err := i.target.callGateway(ctx, ingest.Request{Operation: ingest.Describe})
+	i.targetState = cmp.Or(reply.State, i.targetState)
+	return err
 }
 
 // findIssuedRevision returns an upper bound of the revisions through sourceRevision that the described cluster has issued.

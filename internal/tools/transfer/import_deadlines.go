@@ -68,7 +68,12 @@ func (i *importer) correctDeadlines(ctx context.Context) error {
 }
 
 func (i *importer) storeDeadlines(ctx context.Context, keys []string) error {
-	if version := i.target.state.GetFormatVersion(); len(keys) > 0 && version < codec.Version5 {
+	if len(keys) > 0 {
+		if err := i.refreshTargetState(ctx); err != nil {
+			return err
+		}
+	}
+	if version := i.targetState.GetFormatVersion(); len(keys) > 0 && version < codec.Version5 {
 		return fmt.Errorf("the TTL of key %q differs from etcd's, and format version %d cannot correct it; upgrade all nodes, and run `kshard finish-upgrade`", keys[0], version)
 	}
 	i.correctionCount++

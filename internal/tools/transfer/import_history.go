@@ -21,10 +21,10 @@ type revisionSample struct {
 
 // limitHistory discards the history that the cluster would not retain if the API servers used it. The copy must be complete.
 func (i *importer) limitHistory(ctx context.Context) error {
-	settings := i.target.state.Settings
+	settings := i.targetState.Settings
 	retention := max(settings.MinRetention, min(cmp.Or(settings.MaxHistoryAge, apiServerRetention), apiServerRetention))
 	isDue := len(i.samples) == 0 || time.Since(i.samples[len(i.samples)-1].time) >= max(retention/10, time.Second)
-	if !isDue || i.target.state.GetFormatVersion() < codec.Version5 {
+	if !isDue {
 		return nil
 	}
 	var floor domain.Revision
@@ -35,6 +35,9 @@ func (i *importer) limitHistory(ctx context.Context) error {
 	// Finish keeps history only if its floor is above the compaction revision.
 	if floor-1 <= i.discardedRevision {
 		return nil
+	}
+	if err := i.refreshTargetState(ctx); err != nil || i.targetState.GetFormatVersion() < codec.Version5 || i.targetState.Settings != settings {
+		return err
 	}
 	i.historyFloor, i.discardedRevision = max(i.historyFloor, floor), floor-1
 	_, err := i.target.callGateway(ctx, ingest.Request{Operation: ingest.DiscardHistory, ID: i.id, Revision: i.discardedRevision})

@@ -1,0 +1,38 @@
+package raftgroup
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestFollowerGetsASnapshotInsteadOfTheEntriesOfAReleaseWithoutTermRecords(t *testing.T) {
+	for _, isLegacy := range []bool{false, true} {
+		c := startCluster(t, 3, Options{})
+		leader, followers := c.waitForLeader(c.nodes)
+		lagging := followers[0]
+		c.waitUntilApplied(lagging, c.commitEntry(leader, []byte("received")))
+		c.isolateNode(lagging)
+		index := c.commitEntry(leader, []byte("missed"))
+		c.waitUntilApplied(followers[1], index)
+		for _, node := range c.nodes {
+			db := node.getGroup().database.db
+			if isLegacy {
+				batch := db.NewBatch()
+				batch.DeleteRange(encodeTermKey(0), []byte(termKeyPrefix+"\xff"))
+				require.NoError(t, batch.Commit())
+				batch.Close()
+			}
+			require.NoError(t, db.Flush())
+		}
+		c.RunFor(time.Second)
+		for _, node := range c.nodes {
+			node.Crash()
+			require.NoError(t, c.restartNode(node, node.copyDisk()))
+		}
+		c.Filter = nil
+		c.waitUntilApplied(lagging, index)
+		require.Equal(t, isLegacy, lagging.getGroup().database.record.Generation > 0)
+	}
+}
