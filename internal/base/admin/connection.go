@@ -40,6 +40,7 @@ func (c *singleUseCredentials) ClientHandshake(ctx context.Context, authority st
 	if c.isUsed.Swap(true) {
 		return nil, nil, errors.New("the connection was closed")
 	}
+	limitUnsentBytes(socket)
 	return c.TransportCredentials.ClientHandshake(ctx, authority, countingSocket{socket, c.byteCount})
 }
 

@@ -4,7 +4,6 @@ import (
 	"container/list"
 	"time"
 
-	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
@@ -150,7 +149,7 @@ func (op *operation) send() {
 			write.Target, write.Term, write.Attempt = target, shard.term, shard.openAttempt()
 			op.addChecksum()
 			write.RoutingVersion = c.view.GetState().Version
-			if op.isFill && c.view.GetState().GetFormatVersion() >= codec.Version4 {
+			if op.isFill {
 				write.RoutingVersion = wire.FillRoutingVersion
 			}
 		}
@@ -199,7 +198,7 @@ func (op *operation) handleReply(reply wire.ShardReply) {
 	switch status := reply.GetHeader().Status; {
 	case status == wire.StatusNotLeader:
 		op.retryLater()
-	case status == wire.StatusNotOwner && op.isFill && op.write.RoutingVersion == wire.FillRoutingVersion:
+	case status == wire.StatusNotOwner && op.isFill:
 		op.finish(reply)
 	case status == wire.StatusNotOwner, status == wire.StatusBusy:
 		op.endAttempt(true)
