@@ -25,6 +25,7 @@ type voteGuard struct {
 	term      uint64
 	last      wal.Position
 	hasBounds bool
+	probe     electionProbe
 }
 
 func newVoteGuard() *voteGuard { return &voteGuard{answers: map[domain.ReplicaID]*positionReply{}} }

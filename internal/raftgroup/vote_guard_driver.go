@@ -69,6 +69,8 @@ func (d *voteGuardDriver) advanceVoteGuard() {
 			var answer positionReply
 			if reply, ok := message.(*chunkReply); ok && !reply.IsRefused && codec.Decode(reply.Batch, &answer) == nil {
 				guard.addAnswer(id, &answer)
+			} else if ok && reply.IsRefused && !d.loop.IsVersionActive(codec.Version4) {
+				d.probeElection(guard, id)
 			}
 		})
 	}

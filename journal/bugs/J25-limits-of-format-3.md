@@ -1,6 +1,6 @@
 # J25: three operations do not finish in format 3
 
-**Found by** the project's earlier reviews and [simulation runs](../rare-seed-failures.md). **State:** one case is fixed, and two are open.
+**Found by** the project's earlier reviews and [simulation runs](../rare-seed-failures.md). **State:** two cases are fixed, and the third in part.
 
 ## A leader without the coordinators stayed (fixed)
 
@@ -11,15 +11,20 @@
 - **Cost:** if all replicas of a mixed shard lack the coordinators, an upgraded leader transfers in vain.
 - **Test:** `TestLeaderWithoutCoordinatorsTransfersToAFollowerWithoutAReport` (raftgroup), which erases the reports. The case was not run with real nodes of v0.3.0.
 
-## A suspect replica waits for nodes of v0.3.0 (open)
+## A suspect replica waited for nodes of v0.3.0 (fixed)
 
 - **Cause:** it must learn what it may have acknowledged, and v0.3.0 answers no such query. [Inferring that from heartbeats](../rare-seed-failures.md#the-query-in-format-3)
-  can miss a lost vote. The wait ends when its peers are upgraded.
-- **Test:** `TestCopiedDirectoryWaitsForUpgradedPeers` (test/upgrade) marks the wait as an expected failure.
+  can miss a lost vote.
+- **Fix:** it asks all other members for their term, with requests that v0.3.0 has. If they share one, it has the leadership transferred, and takes the next leader's term as its bound.
+- **Cost:** one transfer for each shard of the copy. It needs all other members, and two other voters.
+- **Test:** `TestCopiedDirectoryRejoinsPeersOfTheThirdRelease` (test/upgrade), with real nodes of v0.3.0. It was the expected failure. The simulation has no such nodes.
 
-## `recover shard --backup` waits for the activation (open)
+## `recover shard --backup` waits for the activation (open beside a gateway that is down or not upgraded)
 
-- **Cause:** a shard of format 3 cannot seal a fill, so a late write could create a deleted key again. The gateway refuses the fill instead.
-- **Not built:** v0.3.0 refuses a late write only for its term, or for a routing version that a move has raised. A seal could thus be a move of the whole shard and back, which needs the space of a copy,
-  or an election, which a single replica cannot hold. Accepting the operator's word that all gateways were restarted would replace a check of the state machine.
-- **Test:** `TestFillFinishesInFormatVersion3` (simulation) is the expected failure.
+- **Cause:** a shard of format 3 has no entry that seals a fill, so a late write could create a deleted key again.
+- **Fix:** the first key of each span moves to another shard and back. v0.3.0 joins it with the rest of the span, whose routing version then refuses the fill's writes.
+  With coordinators and storage nodes of v0.3.0, a recovery of two spans took 1.6 s (`fill-beside-nodes-of-v0.3.0.py`).
+- **Wrong guesses:** that the whole shard had to move, and that the move would compact the other shard.
+- **Cost:** in format 3, the end of a fill needs another shard that serves, also with `--empty` after an interrupted `--backup`.
+- **Open:** the fill is refused unless every gateway answers and runs this release. One of v0.4.0 would confirm the seal without any effect, and a silent one may be such a gateway.
+- **Test:** `TestLateFillIsRefusedInFormatVersion3WithUpgradedGateways` (simulation) passed 100 seeds, and fails all 6 of its own without the moves. `TestFillFinishesInFormatVersion3` is the expected failure.

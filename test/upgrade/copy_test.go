@@ -7,12 +7,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/base/codec"
-	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 	"github.com/rovana-cloud/kshard/test/harness"
 )
 
-// v0.3.0 answers no position query, and must not count its sender as a working replica.
-func TestCopiedDirectoryWaitsForUpgradedPeers(t *testing.T) {
+// v0.3.0 answers no position query.
+func TestCopiedDirectoryRejoinsPeersOfTheThirdRelease(t *testing.T) {
 	current := harness.BuildKshard(t)
 	f := startCluster(t, buildRelease(t, "v0.3.0"))
 	f.writeObjects("before the copy")
@@ -24,11 +23,14 @@ func TestCopiedDirectoryWaitsForUpgradedPeers(t *testing.T) {
 	harness.RequireCommand(t, "cp", "-a", node.DataDirectory+"-original", node.DataDirectory)
 	f.installProgram(current)
 	f.StartNode(t, node.ID)
-	_, err := f.RunSubcommand(t.Context(), "status", "--wait-until-safe", "5s")
-	knownissue.ExpectFailure(t, err, "does not hear from its replica")
-	require.NotEmpty(t, f.getStatus().Problems)
+	f.RequireSubcommand(t, "status", "--wait-until-safe", "60s")
+	// The copy now completes each majority.
+	other := nodes[index+1]
+	require.Contains(t, other.Roles, harness.RoleStorage)
+	f.KillNode(t, other.ID)
 	f.writeObjects("after the copy")
 	expected, _ := f.listObjects()
+	f.StartNode(t, other.ID)
 
 	f.Restart(t)
 	f.waitForRestart(index, node.PID)
