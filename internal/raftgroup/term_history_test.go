@@ -1,6 +1,7 @@
 package raftgroup
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -21,8 +22,7 @@ func TestFollowerGetsASnapshotInsteadOfTheEntriesOfAReleaseWithoutTermRecords(t 
 			if isLegacy {
 				batch := db.NewBatch()
 				batch.DeleteRange(encodeTermKey(0), []byte(termKeyPrefix+"\xff"))
-				require.NoError(t, batch.Commit())
-				batch.Close()
+				require.NoError(t, errors.Join(batch.Commit(), batch.Close()))
 			}
 			require.NoError(t, db.Flush())
 		}

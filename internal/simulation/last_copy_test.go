@@ -114,6 +114,27 @@ func TestShorterLogsElectNoLeaderAfterACatalogRecovery(t *testing.T) {
 	}
 }
 
+// The entry was never acknowledged, but no disk shows that.
+func TestMajorityElectsALeaderWithoutTheLongestLogAfterACatalogRecovery(t *testing.T) {
+	expectLossyFailure(t, 1, "has no leader", func(w *lossyWorkload, task *eventloop.Task) (violation error) {
+		w.isPaused = true
+		shard := w.getState().FindShard(w.getState().Routing.FindRoute(keys[0]).Shard)
+		holder := w.appendOnlyToLeader(task, shard)
+		w.recoverAfterPowerLoss(task)
+		w.restartMachines(excludeMachines(w.machines, holder)...)
+		task.Sleep(10 * time.Second)
+		if !slices.ContainsFunc(excludeMachines(w.listReplicaMachines(shard), holder), func(m *machine) bool {
+			group := m.process.Host.FindGroup(shard.ID)
+			return group != nil && group.IsLeader()
+		}) {
+			violation = fmt.Errorf("shard %d has no leader", shard.ID)
+		}
+		w.restartMachines(holder)
+		w.requestAllKeys(task, wire.MutationNone)
+		return violation
+	})
+}
+
 func TestShardRecoversIfTheLongestLogIsCopiedAfterACatalogRecovery(t *testing.T) {
 	runLossySeeds(t, 2, func(w *lossyWorkload, task *eventloop.Task) {
 		replicated := w.recordReplicatedRevisions(task)

@@ -8,3 +8,4 @@
 - **Rejected:** a successor for each such shard needs the space of a second copy (N102). Not campaigning at all would leave a damaged peer without the pre-votes from which it finds its source. A voter whose promotion is uncommitted cannot campaign, so a shard with an uncommitted membership change gets a successor.
 - **Cost:** such a shard is unavailable until a node with its longest log has started, even if the last entries were never acknowledged. Status says so. A node of v0.4.0 ignores the position.
 - **Test:** `TestShorterLogsElectNoLeaderAfterACatalogRecovery` (simulation), `TestUnwitnessedRollbackCannotOutvoteTheLongestLog` and `TestLossOfTheRequiredLogIsReported` (tools/recovery).
+  `TestMajorityElectsALeaderWithoutTheLongestLogAfterACatalogRecovery` (simulation) is the expected failure for the wait.

@@ -30,10 +30,10 @@ func TestTTLDoesNotGrowWithDurationOfUndo(t *testing.T) {
 }
 
 func TestMaximumTTLIsNotExtended(t *testing.T) {
-	for startsAtWrite, seconds := range map[bool]time.Duration{true: domain.MaxLeaseSeconds, false: clientv3.MaxLeaseTTL} {
+	for startsAtWrite, seconds := range map[bool]int64{true: domain.MaxLeaseSeconds, false: clientv3.MaxLeaseTTL} {
 		granter := newLeaseGranter(&Etcd{client: &clientv3.Client{Lease: statelessLessor{}}})
 		granter.startsAtWrite = startsAtWrite
-		lease, err := granter.getLease(t.Context(), seconds*time.Second)
+		lease, err := granter.getLease(t.Context(), time.Duration(seconds)*time.Second)
 		require.NoError(t, err)
 		require.EqualValues(t, seconds, lease)
 	}
