@@ -48,10 +48,11 @@ type Credentials struct {
 	// contents is in use. lastError is that of the last reload, so that each is logged once.
 	contents    [3][]byte
 	lastError   string
-	peerHost    string
 	readTime    time.Time
 	certificate tls.Certificate
 	authorities *x509.CertPool
+	// verifications that the certificate in use passes must succeed for its replacement too.
+	verifications []x509.VerifyOptions
 }
 
 // LoadCredentials reads files, whose certificate must pass checks. After a later invalid change, the last valid contents stay in use.
@@ -60,6 +61,7 @@ func LoadCredentials(files Files, logger *slog.Logger, checks ...Authorizer) (*C
 	if _, err := c.readFiles(); err != nil {
 		return nil, err
 	}
+	c.verifications = []x509.VerifyOptions{{KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}}}
 	return c, nil
 }
 
@@ -85,9 +87,12 @@ func (c *Credentials) readFiles() (hasChanged bool, err error) {
 	if !authorities.AppendCertsFromPEM(contents[2]) {
 		return false, fmt.Errorf("CA file %s contains no PEM certificate", c.files.TrustedAuthorities)
 	}
-	if c.peerHost != "" && verifyPeer(c.certificate, c.authorities, c.peerHost) == nil {
-		if err := verifyPeer(certificate, authorities, c.peerHost); err != nil {
-			return false, fmt.Errorf("peers would refuse certificate %s: %w", c.files.Certificate, err)
+	for _, options := range c.verifications {
+		if verifyChain(c.certificate, c.authorities, options) != nil {
+			continue
+		}
+		if err := verifyChain(certificate, authorities, options); err != nil {
+			return false, fmt.Errorf("certificate %s fails the verification with %s: %w", c.files.Certificate, c.files.TrustedAuthorities, err)
 		}
 	}
 	c.contents, c.certificate, c.authorities = contents, certificate, authorities
@@ -129,7 +134,8 @@ func (c *Credentials) getCurrent() (tls.Certificate, *x509.CertPool) {
 func (c *Credentials) SetPeerHost(host string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.peerHost = host
+	c.verifications = append(c.verifications,
+		x509.VerifyOptions{DNSName: host}, x509.VerifyOptions{KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}})
 }
 
 // GetCertificate returns the current certificate.

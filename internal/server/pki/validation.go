@@ -31,16 +31,16 @@ func checkValidity(certificate *x509.Certificate) error {
 	return nil
 }
 
-func verifyPeer(certificate tls.Certificate, authorities *x509.CertPool, host string) error {
+func verifyChain(certificate tls.Certificate, authorities *x509.CertPool, options x509.VerifyOptions) error {
 	chain, err := x509.ParseCertificates(slices.Concat(certificate.Certificate...))
 	if err != nil {
 		return err
 	}
-	intermediates := x509.NewCertPool()
+	options.Roots, options.Intermediates = authorities, x509.NewCertPool()
 	for _, intermediate := range chain[1:] {
-		intermediates.AddCert(intermediate)
+		options.Intermediates.AddCert(intermediate)
 	}
-	_, err = chain[0].Verify(x509.VerifyOptions{DNSName: host, Roots: authorities, Intermediates: intermediates})
+	_, err = chain[0].Verify(options)
 	return err
 }
 

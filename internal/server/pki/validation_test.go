@@ -1,7 +1,9 @@
 package pki
 
 import (
+	"crypto/x509"
 	"log/slog"
+	"net"
 	"os"
 	"testing"
 	"testing/synctest"
@@ -19,6 +21,11 @@ func TestReloadKeepsThePreviousFilesIfHandshakesWouldFail(t *testing.T) {
 		},
 		"certificate of another node": func(authority *Authority, _ Files) error {
 			return authority.IssueCertificate(Subject{Name: server.Name, Unit: NodeUnit, Hosts: []string{"127.0.0.2"}}, time.Hour)
+		},
+		"certificate without clientAuth": func(authority *Authority, files Files) error {
+			return authority.writeCertificate(files, time.Hour, &x509.Certificate{
+				IPAddresses: []net.IP{net.ParseIP(server.Hosts[0])}, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
+			})
 		},
 		"truncated second CA": func(_ *Authority, files Files) error {
 			text, err := os.ReadFile(files.TrustedAuthorities)
@@ -45,4 +52,30 @@ func TestReloadKeepsThePreviousFilesIfHandshakesWouldFail(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestClientPortAcceptsAnotherAuthorityOnlyOnceItIsTrusted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := Subject{Name: "node", Unit: NodeUnit, Hosts: []string{"127.0.0.1"}}
+		directory := t.TempDir()
+		authority, err := OpenAuthority(directory, "test")
+		require.NoError(t, err)
+		require.NoError(t, authority.IssueCertificate(server, time.Hour))
+		files := GetFiles(directory, server.Name)
+		credentials, err := LoadCredentials(files, slog.New(slog.DiscardHandler), CheckServerUsage)
+		require.NoError(t, err)
+		previous := credentials.GetCertificate()
+
+		other, err := OpenAuthority(t.TempDir(), "test")
+		require.NoError(t, err)
+		otherAuthorityPath := GetFiles(other.directory, server.Name).TrustedAuthorities
+		other.directory = directory
+		require.NoError(t, other.IssueCertificate(server, time.Hour))
+		time.Sleep(2 * reloadInterval)
+		require.Same(t, previous, credentials.GetCertificate())
+
+		require.NoError(t, os.Rename(otherAuthorityPath, files.TrustedAuthorities))
+		time.Sleep(2 * reloadInterval)
+		require.NoError(t, credentials.GetCertificate().CheckSignatureFrom(other.pair.Leaf))
+	})
 }
