@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -16,23 +17,24 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// nodeProcess is one run of a node. It is immutable.
+// nodeProcess is one run of a node.
 type nodeProcess struct {
 	command []string
 	// process holds a pidfd on Linux, so a signal never reaches a process that reuses the ID.
 	process *os.Process
 	// child is set if the harness, rather than `kshard dev`, started this run.
-	child *Process
+	child     *Process
+	hasExited atomic.Bool
 }
 
 // checkExited returns nil once the process has released its files and ports.
 func (n *nodeProcess) checkExited() error {
-	if n.process.Signal(syscall.Signal(0)) != nil {
-		return nil
-	}
 	// A zombie whose other threads are gone holds nothing, even if its parent never reaps it.
+	// While its parent does, the status is neither a zombie's nor reliably absent, so the result is stored.
 	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", n.process.Pid))
-	if bytes.Contains(status, []byte("\nState:\tZ")) && bytes.Contains(status, []byte("\nThreads:\t1\n")) {
+	isZombie := bytes.Contains(status, []byte("\nState:\tZ")) && bytes.Contains(status, []byte("\nThreads:\t1\n"))
+	if isZombie || n.hasExited.Load() || n.process.Signal(syscall.Signal(0)) != nil {
+		n.hasExited.Store(true)
 		return nil
 	}
 	return fmt.Errorf("process %d is running", n.process.Pid)
