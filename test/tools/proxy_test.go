@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"testing"
 	"time"
 
@@ -15,11 +16,21 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 	"github.com/rovana-cloud/kshard/test/harness"
 	"github.com/rovana-cloud/kshard/test/harness/kube"
 )
 
-const proxiedCallTimeout = 30 * time.Second
+const (
+	proxiedCallTimeout = 30 * time.Second
+	// HAProxy 2.6 aborts its connection to a server if trailers arrive while their stream's buffer is nearly full.
+	// No response of these tests fills largeHAProxyBufferSize.
+	defaultHAProxyBufferSize, largeHAProxyBufferSize = 16 << 10, 12 << 20
+	abortedCallSymptom                               = "the proxy aborted a call"
+)
+
+// abortedCallPattern matches what a client reports when HAProxy has lost the server before, within or after a response.
+var abortedCallPattern = regexp.MustCompile("REFUSED_STREAM|unexpected EOF|without sending trailers|502 \\(Bad Gateway\\)")
 
 // proxyTarget is a gateway, with the files that a client needs if it uses TLS.
 type proxyTarget struct {
@@ -50,7 +61,7 @@ http {
 	return []string{harness.FindProgram(t, "nginx"), "-e", "stderr", "-p", t.TempDir(), "-c", configuration}
 }
 
-func buildHAProxyCommand(t *testing.T, listenAddress string, target proxyTarget) []string {
+func buildHAProxyCommand(t *testing.T, listenAddress string, target proxyTarget, bufferSize int) []string {
 	serverOptions := "proto h2"
 	if !target.files.Empty() {
 		certificate, err := os.ReadFile(target.files.CertFile)
@@ -64,6 +75,7 @@ func buildHAProxyCommand(t *testing.T, listenAddress string, target proxyTarget)
 global
   nbthread 2
   maxconn 256
+  tune.bufsize %d
 listen kshard
   mode http
   timeout connect 30s
@@ -71,7 +83,7 @@ listen kshard
   timeout server 1h
   bind %s proto h2
   server gateway %s %s
-`, listenAddress, target.address, serverOptions))
+`, bufferSize, listenAddress, target.address, serverOptions))
 	return []string{harness.FindProgram(t, "haproxy"), "-db", "-f", configuration}
 }
 
@@ -104,7 +116,8 @@ func putAndVerifyValue(ctx context.Context, client *clientv3.Client, key string,
 	return nil
 }
 
-func requireAllSizesPass(t *testing.T, client *clientv3.Client, prefix string) {
+// checkAllSizes returns the error of a failed unary call. Wrong data and a failed watch fail t.
+func checkAllSizes(t *testing.T, client *clientv3.Client, prefix string) error {
 	sizes := listValueSizes()
 	responses := client.Watch(t.Context(), prefix, clientv3.WithPrefix(), clientv3.WithCreatedNotify())
 	require.True(t, (<-responses).Created)
@@ -113,7 +126,9 @@ func requireAllSizesPass(t *testing.T, client *clientv3.Client, prefix string) {
 	for _, size := range sizes {
 		group.Go(func() error { return putAndVerifyValue(groupContext, client, fmt.Sprint(prefix, size), size) })
 	}
-	require.NoError(t, group.Wait())
+	if err := group.Wait(); err != nil {
+		return err
+	}
 
 	ctx := harness.NewContext(t)
 	requireIntactValue := func(key, value []byte) {
@@ -134,30 +149,51 @@ func requireAllSizesPass(t *testing.T, client *clientv3.Client, prefix string) {
 		}
 	}
 	list, err := client.Get(ctx, prefix, clientv3.WithPrefix())
-	require.NoError(t, err)
+	if err != nil {
+		return fmt.Errorf("list: %w", err)
+	}
 	require.Len(t, list.Kvs, len(sizes))
 	for _, row := range list.Kvs {
 		requireIntactValue(row.Key, row.Value)
 	}
 	_, err = client.Put(ctx, prefix+"oversized", string(harness.GenerateValue(1900<<10)))
 	require.ErrorIs(t, err, rpctypes.ErrRequestTooLarge)
+	return nil
+}
+
+// startProxy returns a client of the proxy that buildCommand configures.
+func startProxy(t *testing.T, buildCommand func(listenAddress string) []string) *clientv3.Client {
+	address := harness.FormatLoopbackAddress(harness.ReservePorts(t, 1))
+	proxy := harness.StartProcess(t, filepath.Join(t.TempDir(), "proxy.log"), buildCommand(address)...)
+	client := harness.NewClient(t, []string{address})
+	proxy.WaitUntil(t, "a read through the proxy succeeds", func() error {
+		_, err := client.Get(harness.NewContext(t), "/probe")
+		return err
+	})
+	return client
 }
 
 func runThroughEachProxy(t *testing.T, target proxyTarget) {
-	for name, buildCommand := range map[string]func(*testing.T, string, proxyTarget) []string{
-		"nginx": buildNginxCommand, "HAProxy": buildHAProxyCommand,
-	} {
-		t.Run(name, func(t *testing.T) {
-			address := harness.FormatLoopbackAddress(harness.ReservePorts(t, 1))
-			proxy := harness.StartProcess(t, filepath.Join(t.TempDir(), "proxy.log"), buildCommand(t, address, target)...)
-			client := harness.NewClient(t, []string{address})
-			proxy.WaitUntil(t, "a read through the proxy succeeds", func() error {
-				_, err := client.Get(harness.NewContext(t), "/probe")
-				return err
-			})
-			requireAllSizesPass(t, client, "/registry/secrets/"+name+"/")
+	t.Run("nginx", func(t *testing.T) {
+		client := startProxy(t, func(address string) []string { return buildNginxCommand(t, address, target) })
+		require.NoError(t, checkAllSizes(t, client, "/registry/secrets/nginx/"))
+	})
+	t.Run("HAProxy with large buffers", func(t *testing.T) {
+		client := startProxy(t, func(address string) []string {
+			return buildHAProxyCommand(t, address, target, largeHAProxyBufferSize)
 		})
-	}
+		require.NoError(t, checkAllSizes(t, client, "/registry/secrets/large-buffers/"))
+	})
+	t.Run("HAProxy", func(t *testing.T) {
+		client := startProxy(t, func(address string) []string {
+			return buildHAProxyCommand(t, address, target, defaultHAProxyBufferSize)
+		})
+		err := checkAllSizes(t, client, "/registry/secrets/HAProxy/")
+		if err != nil && abortedCallPattern.MatchString(err.Error()) {
+			err = fmt.Errorf("%s: %w", abortedCallSymptom, err)
+		}
+		knownissue.ReportRace(t, err, abortedCallSymptom)
+	})
 }
 
 func TestProxiesWithoutTLS(t *testing.T) {
