@@ -49,3 +49,8 @@ A watch gets each delete with its own revision, once and in order, which is what
 An API server's cache can serve a list between two of them with either store: `watchCache.processEvent` takes the lock, applies one event and wakes the waiting lists.
 That was read in k8s.io/apiserver 0.37.2, and not run. No store can prevent it, so the manual says so. With kshard such a list is the state at its revision, and a
 consistent list that starts after the reply waits for all deletes.
+
+## The test without the fix
+
+With the atomic path disabled, `TestRangeDeletion` fails: its backups have 376 objects instead of 577, and 8,065 instead of 193. Its check of each revision then
+lacks the logged commit. With the revision before the first delete in its place, that check fails too.
