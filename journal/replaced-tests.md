@@ -67,6 +67,6 @@ A model reviewer read the changed lines, and ran nothing. It judged most changes
 | `hasWitnessQuorum` | A stall if the connected storage nodes are all in one of three zones |
 | `checkWritable` | A failed put that began without a leader, with any tuning of the shard client. Since restored, with [a fix](bugs/seed-103116-write-after-rollback.md). |
 | `TestRangeDeletion` | Compacted revisions inside the deletion, which is the fix's design. It now demands those, and accepts no others. |
-| Two fixtures of the free-space tests | They run without background compactions. |
+| Two fixtures of the free-space tests | They ran without background compactions. Restored; see [N261](bugs/N261-leader-floods-a-full-follower.md). |
 
 Nobody has checked the oracle's exemptions for range deletes, the reboot in `recoverWithoutSource`, or the changed input in 4296164.

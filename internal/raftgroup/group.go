@@ -53,6 +53,8 @@ type Group struct {
 	isBuildingReady bool
 	// peerCommitIndex is the highest commit index of any member, which may be beyond the local log.
 	peerCommitIndex uint64
+	// nextRefusalTime is the earliest time at which an append that does not fit on the disk is answered.
+	nextRefusalTime time.Duration
 
 	peers         peerSet
 	outbox        outbox
@@ -77,6 +79,7 @@ type Group struct {
 
 func newGroup(h *Host, opened *database) (*Group, error) {
 	g := assembleGroup(h, opened)
+	g.truncator.retained = retainedLog{loop: h.loop, core: &g.raftCore, shared: h.log, files: h.files, segmentSize: h.options.WAL.SegmentSize}
 	// A commit index is written only along with other changes, so it may trail the database.
 	stored := h.log.GetHardState(g.ID)
 	g.hardState = &raftpb.HardState{Term: new(stored.GetTerm()), Vote: new(stored.GetVote()), Commit: new(max(stored.GetCommit(), g.applied.Index))}
@@ -161,6 +164,7 @@ func (g *Group) stop() {
 	g.sender.stopTransfers()
 	g.receiver.cancelFetch()
 	g.reclaimer.stopCompaction()
+	g.truncator.retained.release()
 	g.updateLeadership()
 	if g.machine != nil {
 		g.machine.Close()
@@ -191,6 +195,7 @@ func (g *Group) Propose(data []byte) (index uint64, ok bool) {
 		g.host.loop.Halt(fmt.Errorf("propose an entry to shard %d: %w", g.Shard, err))
 		return 0, false
 	}
+	g.truncator.retained.uncopiedBytes += int64(len(data))
 	return g.appendEntry(func() error { return g.raft.Propose(data) })
 }
 

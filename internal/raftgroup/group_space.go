@@ -2,6 +2,7 @@ package raftgroup
 
 import (
 	"slices"
+	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/storage/diskspace"
@@ -74,6 +75,19 @@ func (g *Group) admitEntries(message *raftMessage) bool {
 	for _, entry := range message.Entries {
 		space.unmeasuredBytes += int64(len(entry.Data))
 	}
+	return true
+}
+
+// refuseEntries removes the entries of message, and reports whether the rest may be answered. Each answer makes the
+// leader send its whole backlog again at once, so most are omitted. The leader then probes once for each heartbeat.
+func (g *Group) refuseEntries(message *raftMessage) bool {
+	const answerInterval = time.Second
+	if len(message.Entries) == 0 {
+		return true
+	} else if g.loop.GetTime() < g.nextRefusalTime {
+		return false
+	}
+	message.Entries, g.nextRefusalTime = nil, g.loop.GetTime()+answerInterval
 	return true
 }
 

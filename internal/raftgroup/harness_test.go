@@ -1,6 +1,7 @@
 package raftgroup
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -23,14 +24,19 @@ const (
 	testTimeout   = 10 * time.Second
 )
 
-// testMachine stores each entry under its index, and fails for the entry "fail".
+// unstoredEntryPrefix starts an entry that takes space only in the log, like an update whose history is discarded.
+const unstoredEntryPrefix = "unstored"
+
+// testMachine stores each other entry under its index, and fails for the entry "fail".
 type testMachine struct{}
 
 func (testMachine) Apply(batch *engine.Batch, entry Entry) (any, error) {
 	if string(entry.Data) == "fail" {
 		return nil, fmt.Errorf("%w: entry %d", ErrUnsupportedData, entry.Index)
 	}
-	batch.Set(fmt.Appendf(nil, "%010d", entry.Index), entry.Data)
+	if !bytes.HasPrefix(entry.Data, []byte(unstoredEntryPrefix)) {
+		batch.Set(fmt.Appendf(nil, "%010d", entry.Index), entry.Data)
+	}
 	return nil, batch.Commit()
 }
 func (testMachine) OnApplied(Entry, any) {}
@@ -68,7 +74,8 @@ type testNode struct {
 	fileIdentity int
 	getDiskUsage atomic.Pointer[func() (vfs.DiskUsage, error)]
 	// bootRecord, if set, outlasts a restart.
-	bootRecord BootRecord
+	bootRecord  BootRecord
+	compactions compactionTracker
 }
 
 func (n *testNode) getGroup() *Group { return n.host.FindGroup(testShard) }
@@ -99,6 +106,20 @@ type testCluster struct {
 	founders []domain.ReplicaID
 	// catalogVersion is the result of Options.FetchCatalogVersion.
 	catalogVersion uint64
+	// hosts includes those that have crashed.
+	hosts []*Host
+}
+
+// close also closes the databases, whose goroutines would keep all disks in memory until the last test has ended.
+func (c *testCluster) close() {
+	c.Close()
+	for _, host := range c.hosts {
+		for _, group := range host.groups {
+			if !group.database.isRetired() {
+				_ = group.database.db.Close() // It reports the views that were open at the crash.
+			}
+		}
+	}
 }
 
 func startCluster(t *testing.T, nodeCount int, options Options) *testCluster {
@@ -112,7 +133,7 @@ func startCluster(t *testing.T, nodeCount int, options Options) *testCluster {
 	}
 	c := &testCluster{World: world.New(1), t: t, options: options}
 	c.options.FetchCatalogVersion = func(*eventloop.Task) (uint64, error) { return c.catalogVersion, nil }
-	t.Cleanup(c.Close)
+	t.Cleanup(c.close)
 	for index := range nodeCount {
 		id := domain.NodeID(index + 1)
 		c.nodes, c.founders = append(c.nodes, &testNode{id: id}), append(c.founders, domain.NewReplicaID(1, id))
@@ -130,8 +151,14 @@ func (c *testCluster) restartNode(node *testNode, disk *vfs.MemFS) (err error) {
 		options.GetFileIdentity = func(string, string) (string, error) { return fmt.Sprint(node.fileIdentity), nil }
 	}
 	options.BootRecord = node.bootRecord
+	options.NewPebbleOptions = func(shard domain.ShardID) *engine.Options {
+		return node.trackCompactions(c.options.NewPebbleOptions(shard))
+	}
 	options.FS, node.disk, node.Node = nodeDisk{emptyDisk{node.readFaults.WrapFS(disk)}, node}, disk, c.StartNode(node.id)
 	node.Run(func() { node.host, err = NewHost(node.Loop, options) })
+	if err == nil {
+		c.hosts = append(c.hosts, node.host)
+	}
 	return err
 }
 

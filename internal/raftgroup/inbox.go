@@ -112,8 +112,10 @@ func (g *Group) receiveRaftMessage(message *raftMessage) {
 			return
 		}
 		g.elector.recordLeaderMessage(message.Term)
-		if g.host.writer.unwrittenBytes >= g.loop.Tuning.Replication.UnwrittenBytes || g.Shard != domain.CatalogShard && !g.admitEntries(message) {
+		if g.host.writer.unwrittenBytes >= g.loop.Tuning.Replication.UnwrittenBytes {
 			message.Entries = nil // The next append is rejected, and the leader sends them again.
+		} else if g.Shard != domain.CatalogShard && !g.admitEntries(message) && !g.refuseEntries(message) {
+			return
 		}
 	case raftpb.MsgSnap:
 		g.receiver.startFetch(message.From, message.Term)

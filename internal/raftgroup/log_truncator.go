@@ -1,6 +1,9 @@
 package raftgroup
 
 import (
+	"cmp"
+	"math"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 
@@ -23,6 +26,10 @@ type logTruncator struct {
 
 	flushedIndex uint64
 	isFlushing   bool
+
+	retained retainedLog
+	// pacingBytes is the size of retained at which writes wait, or zero if they do not.
+	pacingBytes int64
 }
 
 // truncateLog releases the entries that are old, flushed, and not needed by a lagging follower.
@@ -31,6 +38,7 @@ func (t *logTruncator) truncateLog() {
 	if index > t.flushedIndex && t.core.applied.Index > t.flushedIndex && !t.isFlushing {
 		t.flushThrough(min(index, t.core.applied.Index))
 	}
+	t.updateRetainedLog()
 	if t.core.isRaftLeader {
 		defaultIndex := index
 		t.core.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
@@ -70,10 +78,13 @@ func (t *logTruncator) findRetentionIndex(id domain.ReplicaID, matchIndex, defau
 	if matchIndex >= max(follower.snapshotIndex, defaultIndex) {
 		follower.snapshotIndex, follower.hasExceededLogLimit = 0, false
 	}
-	if follower.snapshotIndex != 0 && t.loop.GetTime()-follower.contactTime < transferTimeout {
+	if t.isCatchingUp(follower) {
 		// Without the entries written during its snapshot, the follower would need the next one at
 		// once, for as long as the load lasts.
-		needed, keepBytes = max(needed, follower.snapshotIndex), max(keepBytes, t.getSnapshotLogBytes(follower))
+		needed, keepBytes = max(needed, follower.snapshotIndex), max(keepBytes, t.getSnapshotLogBytes(follower, t.log.GetSize()))
+		if baseIndex, lastIndex, isValid := t.retained.getBounds(); isValid && baseIndex <= needed {
+			needed = max(needed, lastIndex)
+		}
 		follower.hasExceededLogLimit = follower.hasExceededLogLimit || t.log.GetRetentionIndex(t.core.ID, keepBytes) > needed
 	} else if transfer := t.findTransfer(id); transfer != nil {
 		needed = max(needed, transfer.index)
@@ -81,13 +92,57 @@ func (t *logTruncator) findRetentionIndex(id domain.ReplicaID, matchIndex, defau
 	return max(needed, t.log.GetRetentionIndex(t.core.ID, keepBytes))
 }
 
-// getSnapshotLogBytes returns how large the log may become for the snapshot of follower: a quarter of the space that it could
+// isCatchingUp is true from the start of a follower's snapshot until it has caught up, unless it is silent.
+func (t *logTruncator) isCatchingUp(follower *peer) bool {
+	return follower.snapshotIndex != 0 && t.loop.GetTime()-follower.contactTime < transferTimeout
+}
+
+// updateRetainedLog serves the followers for which the shared log has once been too short.
+func (t *logTruncator) updateRetainedLog() {
+	baseIndex, size := uint64(math.MaxUint64), t.retained.getSize()
+	t.pacingBytes = 0
+	t.core.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		follower := t.peers.getPeer(domain.ReplicaID(id))
+		needed, maxBytes := max(progress.Match, follower.snapshotIndex), t.getSnapshotLogBytes(follower, size)
+		if !t.core.isRaftLeader || !follower.hasExceededLogLimit || !t.isCatchingUp(follower) || needed < t.retained.getBaseIndex() || size > maxBytes {
+			return
+		}
+		baseIndex = min(baseIndex, needed)
+		if position := needed + uint64(follower.snapshotBytes); position != follower.catchUpPosition {
+			follower.catchUpPosition, follower.catchUpTime = position, t.loop.GetTime()
+		}
+		// The writes get their space evenly over the snapshot. A follower that makes no progress delays none.
+		if t.loop.GetTime()-follower.catchUpTime < transferTimeout {
+			const initialShare, finalShare = 0.25, 0.75
+			byteCount := int64(float64(maxBytes)*(initialShare+(finalShare-initialShare)*follower.getSnapshotProgress())) + 1
+			t.pacingBytes = min(byteCount, cmp.Or(t.pacingBytes, byteCount))
+		}
+	})
+	if baseIndex == math.MaxUint64 {
+		t.retained.release()
+	} else {
+		t.retained.retainEntries(baseIndex)
+	}
+}
+
+// ShouldDelayWrites reports whether the leader lacks the space to keep more entries for a follower's repeated
+// snapshot. An urgent write has a further eighth of that space.
+func (g *Group) ShouldDelayWrites(isUrgent bool) bool {
+	t := &g.truncator
+	maxBytes := t.pacingBytes
+	if isUrgent {
+		maxBytes += maxBytes / 8
+	}
+	return maxBytes > 0 && t.retained.log != nil && t.retained.getSize()+t.retained.uncopiedBytes >= maxBytes
+}
+
+// getSnapshotLogBytes returns how large a log of usedBytes may become for the snapshot of follower: a quarter of the space that it could
 // have or, if that has not sufficed, almost all. It makes only a disk with little room low on space, which costs history.
-func (t *logTruncator) getSnapshotLogBytes(follower *peer) int64 {
+func (t *logTruncator) getSnapshotLogBytes(follower *peer, usedBytes int64) int64 {
 	if t.space.TotalBytes == 0 {
 		return laggingLogFactor * defaultMaxLogBytes
 	}
-	availableBytes, floorBytes := t.space.FreeBytes+t.log.GetSize(), t.space.GetLowSpaceBytes()
+	availableBytes, floorBytes := t.space.FreeBytes+usedBytes, t.space.GetLowSpaceBytes()
 	if !follower.hasExceededLogLimit {
 		return availableBytes / 4
 	}

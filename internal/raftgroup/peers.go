@@ -27,6 +27,11 @@ type peer struct {
 	// is what it has acknowledged of its last transfer.
 	needsSnapshot bool
 	snapshotBytes int64
+	// snapshotTotalBytes is the last answer to its query of a snapshot's size, or zero.
+	snapshotTotalBytes int64
+	// catchUpPosition changes with each acknowledged chunk or entry. It last did at about catchUpTime.
+	catchUpPosition uint64
+	catchUpTime     time.Duration
 	// matchedTerm is the last term in which the peer accepted an append of this replica.
 	matchedTerm uint64
 	// acknowledgedIndex is the index in the last acknowledgement of an append that was sent to the peer.
@@ -66,6 +71,14 @@ func (s *peerSet) getPeer(id domain.ReplicaID) *peer {
 func (s *peerSet) isPeerActive(id domain.ReplicaID) bool {
 	contactTime := s.getPeer(id).contactTime
 	return id == s.core.ID || (contactTime != 0 && s.loop.GetTime()-contactTime < leaderTimeout)
+}
+
+// getSnapshotProgress returns the share of its snapshot that the peer has acknowledged, or 1 if that is unknown.
+func (p *peer) getSnapshotProgress() float64 {
+	if !p.needsSnapshot || p.snapshotBytes >= p.snapshotTotalBytes {
+		return 1
+	}
+	return float64(p.snapshotBytes) / float64(p.snapshotTotalBytes)
 }
 
 // selectDeferral defers the messages that no commit waits for: under load, the next entry or its

@@ -25,7 +25,7 @@ func (s raftStorage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error
 	if recipient == 0 {
 		return s.readEntries(low, high, min(maxBytes, uint64(limits.BatchBytes)))
 	}
-	if base, _ := g.host.log.GetBounds(g.ID); low > base.Index {
+	if low > g.truncator.retained.getBaseIndex() {
 		if maxBytes = uint64(g.host.catchUpWindows.admitBytes(recipient, g.Shard)); maxBytes == 0 {
 			return nil, nil
 		}
@@ -61,6 +61,11 @@ func getDataSize(entries []*raftpb.Entry) (size int) {
 
 func (s raftStorage) readEntries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
 	entries, err := s.group.host.log.GetEntries(s.group.ID, low, high, maxBytes)
+	if _, lastIndex, isValid := s.group.truncator.retained.getBounds(); isValid && errors.Is(err, raft.ErrCompacted) {
+		if entries, err = s.group.truncator.retained.log.GetEntries(s.group.ID, low, min(high, lastIndex+1), maxBytes); err != nil {
+			err = raft.ErrCompacted
+		}
+	}
 	switch {
 	case err == nil || errors.Is(err, raft.ErrCompacted):
 		return entries, err
@@ -78,7 +83,11 @@ func (s raftStorage) readEntries(low, high, maxBytes uint64) ([]*raftpb.Entry, e
 }
 
 func (s raftStorage) Term(index uint64) (uint64, error) {
-	return s.group.host.log.GetTerm(s.group.ID, index)
+	term, err := s.group.host.log.GetTerm(s.group.ID, index)
+	if _, _, isValid := s.group.truncator.retained.getBounds(); isValid && errors.Is(err, raft.ErrCompacted) {
+		return s.group.truncator.retained.log.GetTerm(s.group.ID, index)
+	}
+	return term, err
 }
 
 func (s raftStorage) LastIndex() (uint64, error) {
@@ -87,8 +96,7 @@ func (s raftStorage) LastIndex() (uint64, error) {
 }
 
 func (s raftStorage) FirstIndex() (uint64, error) {
-	base, _ := s.group.host.log.GetBounds(s.group.ID)
-	return base.Index + 1, nil
+	return s.group.truncator.retained.getBaseIndex() + 1, nil
 }
 
 func (s raftStorage) Snapshot() (*raftpb.Snapshot, error) {

@@ -89,7 +89,7 @@ func (s *snapshotSender) expireTransfers() {
 
 func (s *snapshotSender) serveChunk(caller eventloop.Caller, request *chunkRequest, source *database) {
 	if request.IsSizeQuery {
-		s.serveSize(caller, source)
+		s.serveSize(caller, s.peers.getPeer(request.From), source)
 		return
 	}
 	t, recipient := s.findTransfer(request.From), s.peers.getPeer(request.From)
@@ -122,13 +122,13 @@ func (s *snapshotSender) serveChunk(caller eventloop.Caller, request *chunkReque
 	})
 }
 
-func (s *snapshotSender) serveSize(caller eventloop.Caller, source *database) {
+func (s *snapshotSender) serveSize(caller eventloop.Caller, recipient *peer, source *database) {
 	reply := &chunkReply{}
 	s.databases.useDatabase(source, func() error {
 		reply.TotalBytes = source.db.EstimateCopySize()
 		return nil
 	}, func(err error) {
-		reply.IsRefused = err != nil
+		reply.IsRefused, recipient.snapshotTotalBytes = err != nil, reply.TotalBytes
 		s.loop.Reply(caller, reply)
 	})
 }

@@ -2,13 +2,13 @@ package raftgroup
 
 import (
 	"fmt"
+	"os"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
-	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
 )
@@ -91,11 +91,11 @@ func TestSnapshotConvergesIfItsWritesExceedAQuarterOfTheFreeSpace(t *testing.T) 
 }
 
 func TestSnapshotConvergesIfItsWritesExceedTheFreeSpace(t *testing.T) {
-	knownissue.ExpectFailure(t, checkSnapshotConverges(t, 4<<20), "has not caught up")
+	require.NoError(t, checkSnapshotConverges(t, 4<<20))
 }
 
 func checkSnapshotConverges(t *testing.T, leaderFreeBytes int64) error {
-	c := startCluster(t, 3, Options{MaxLogBytes: 1 << 10, SnapshotChunkBytes: 16 << 10, SnapshotBytesPerSecond: 100 << 10, NewPebbleOptions: newOptionsWithoutCompactions})
+	c := startCluster(t, 3, Options{MaxLogBytes: 1 << 10, SnapshotChunkBytes: 16 << 10, SnapshotBytesPerSecond: 100 << 10})
 	leader, followers := c.waitForLeader(c.nodes)
 	c.isolateNode(followers[0])
 	c.commitRandomBytes(leader, 1<<20)
@@ -112,4 +112,49 @@ func checkSnapshotConverges(t *testing.T, leaderFreeBytes int64) error {
 		return fmt.Errorf("the follower at index %d has not caught up with index %d", appliedIndex, index)
 	}
 	return nil
+}
+
+// startRepeatedSnapshot returns a follower whose snapshot takes 10 s, and a leader that has space for about 3 s of writeEntries.
+func startRepeatedSnapshot(t *testing.T) (c *testCluster, leader, follower *testNode, writeEntries func(time.Duration) (delayCount int)) {
+	c = startCluster(t, 3, Options{MaxLogBytes: 1 << 10, SnapshotChunkBytes: 16 << 10, SnapshotBytesPerSecond: 100 << 10})
+	leader, followers := c.waitForLeader(c.nodes)
+	c.isolateNode(followers[0])
+	c.commitRandomBytes(leader, 1<<20)
+	c.RunFor(5 * maintenanceInterval)
+	getFreeBytes := leader.setFreeBytes(4 << 20)
+	c.Filter = nil
+	return c, leader, followers[0], func(duration time.Duration) (delayCount int) {
+		for range duration / tickInterval {
+			if leader.getGroup().ShouldDelayWrites(false) {
+				delayCount++
+			} else {
+				c.commitEntry(leader, append([]byte(unstoredEntryPrefix), make([]byte, 32<<10)...))
+			}
+			c.RunFor(tickInterval)
+			require.Positive(t, getFreeBytes())
+		}
+		return delayCount
+	}
+}
+
+func TestLeaderDelaysItsOwnWritesUntilARepeatedSnapshotConverges(t *testing.T) {
+	c, leader, follower, writeEntries := startRepeatedSnapshot(t)
+	require.Positive(t, writeEntries(25*time.Second))
+	require.Greater(t, follower.getGroup().GetAppliedIndex()+5, leader.getGroup().GetAppliedIndex())
+	require.Zero(t, writeEntries(2*time.Second))
+	c.RunFor(tickInterval)
+	require.Equal(t, leader.readState(t), follower.readState(t))
+	_, err := leader.disk.Stat(leader.getGroup().truncator.retained.path)
+	require.ErrorIs(t, err, os.ErrNotExist)
+}
+
+func TestStalledSnapshotDelaysNoWrites(t *testing.T) {
+	c, leader, follower, writeEntries := startRepeatedSnapshot(t)
+	for writeEntries(time.Second) == 0 {
+		require.Less(t, c.GetTime(), time.Minute)
+	}
+	follower.WorkStallRate = 1
+	writeEntries(transferTimeout + keepaliveInterval + 2*maintenanceInterval)
+	require.Zero(t, writeEntries(5*time.Second))
+	require.Nil(t, leader.getGroup().truncator.retained.log)
 }

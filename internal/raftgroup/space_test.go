@@ -31,12 +31,21 @@ func sumFileSizes(fs vfs.FS, path string) (byteCount int64) {
 }
 
 // setFreeBytes gives the node a disk of smallDiskBytes, whose free space follows its files from now on.
+// getFreeBytes stays zero once a compaction has filled it.
 func (n *testNode) setFreeBytes(freeBytes int64) (getFreeBytes func() int64) {
+	n.waitForCompactions()
 	disk := n.disk
 	limit := sumFileSizes(disk, testDirectory) + freeBytes
-	getFreeBytes = func() int64 { return limit - sumFileSizes(disk, testDirectory) }
+	measureFreeBytes := func() int64 { return limit - sumFileSizes(disk, testDirectory) }
+	n.compactions.hasFilledDisk.Store(false)
+	getFreeBytes = func() int64 {
+		if n.compactions.hasFilledDisk.Load() {
+			return 0
+		}
+		return measureFreeBytes()
+	}
 	n.getDiskUsage.Store(new(func() (vfs.DiskUsage, error) {
-		return vfs.DiskUsage{TotalBytes: smallDiskBytes, AvailBytes: uint64(max(getFreeBytes(), 0))}, nil
+		return vfs.DiskUsage{TotalBytes: smallDiskBytes, AvailBytes: uint64(max(measureFreeBytes(), 0))}, nil
 	}))
 	return getFreeBytes
 }
@@ -61,7 +70,7 @@ func (c *testCluster) commitRandomBytes(leader *testNode, byteCount int) (index 
 
 // startClusterWithOutdatedNode returns an isolated follower that has 3 MiB of the leader's 4 MiB, and needs a snapshot to reach index.
 func startClusterWithOutdatedNode(t *testing.T) (c *testCluster, outdated, other *testNode, index uint64) {
-	c = startCluster(t, 3, Options{MaxLogBytes: 1 << 10, SnapshotChunkBytes: 64 << 10, NewPebbleOptions: newOptionsWithoutCompactions})
+	c = startCluster(t, 3, Options{MaxLogBytes: 1 << 10, SnapshotChunkBytes: 64 << 10})
 	leader, followers := c.waitForLeader(c.nodes)
 	c.commitRandomBytes(leader, 3<<20)
 	c.isolateNode(followers[0])
@@ -232,4 +241,30 @@ func TestCatchUpDoesNotOutrunTheMeasurements(t *testing.T) {
 	c.commitRandomBytes(leader, 6<<20)
 	c.Filter = nil
 	require.False(t, c.RunUntil(testTimeout, func() bool { return getFreeBytes() <= 0 }), "the disk is full")
+}
+
+func TestLeaderDoesNotFloodAFollowerThatRefusesItsEntries(t *testing.T) {
+	const backlogBytes = 2 << 20
+	c := startCluster(t, 3, Options{})
+	leader, followers := c.waitForLeader(c.nodes)
+	followers[0].setFreeBytes(4 << 20)
+	c.RunFor(2 * maintenanceInterval)
+	followers[0].host.space.unmeasuredBytes += smallDiskBytes
+	followers[0].host.space.isMeasuring = true
+	index := c.commitRandomBytes(leader, backlogBytes)
+	sentBytes := 0
+	c.Filter = func(_, _ domain.NodeID, message wire.Message) bool {
+		if encoded, isRaft := message.(*raftMessage); isRaft {
+			for _, entry := range encoded.Entries {
+				sentBytes += len(entry.Data)
+			}
+		}
+		require.Less(t, sentBytes, 15*backlogBytes)
+		return true
+	}
+	c.RunFor(time.Second)
+	require.Less(t, followers[0].getGroup().GetAppliedIndex(), index)
+	c.Filter, followers[0].host.space.isMeasuring = nil, false
+	followers[0].setFreeBytes(4 * smallDiskBytes)
+	c.waitUntilApplied(followers[0], index)
 }

@@ -110,7 +110,7 @@ func (l *leader) admitWrite(candidate *attempt) wire.Status {
 		return wire.StatusBusy
 	case l.needsReserve(write) && !l.service.reserve.chargeUpdate(l.group, write):
 		return wire.StatusNoSpace
-	case !l.source.admitWrite(write):
+	case l.group.ShouldDelayWrites(false) && l.group.ShouldDelayWrites(l.service.reserve.isLease(write)), !l.source.admitWrite(write):
 		return wire.StatusBusy
 	default:
 		return wire.StatusOK

@@ -1,6 +1,6 @@
 # J23: a follower fills up, and a snapshot does not converge
 
-**Found by** the project's earlier reviews and runs. **State:** the first is fixed, the second only partly.
+**Found by** the project's earlier reviews and runs. **State:** fixed.
 
 - **How it showed:** by reading. Both are now reproduced by tests in simulated time.
 - **Cause:** a leader knew only its own free space. It kept at most a quarter of that as log for a snapshot, and none while it was near full.
@@ -10,9 +10,14 @@
   leader keeps a quarter.
 - **What failed:** on disks of 100 GiB, the leader sent such a replica its whole backlog once the quorum fell below half of the reserve. It now
   sends only a backlog that fits.
-- **Rejected:** slowing or refusing writes until the snapshot converges. One slow follower would then hold back a shard with a healthy majority, and
-  the log is shared with shards that this leader cannot slow. This was reasoned, not built.
-- **Cost:** a replica without space lags, so its shard survives no further failure. On a tight disk the longer log can shorten the history.
-- **Limits:** **open:** a snapshot is still repeated for as long as the node's writes during it exceed the leader's free space above the reserve.
-- **Test:** `TestGroupContinuesWithoutAReplicaThatIsOutOfSpace` and `TestSnapshotConvergesIfItsWritesExceedAQuarterOfTheFreeSpace` in `raftgroup`.
-  `TestSnapshotConvergesIfItsWritesExceedTheFreeSpace` is expected to fail.
+- **Writes above the free space:** the shared log retires segments in order, so the entries for one snapshot retained the writes of all shards. For a repeated
+  snapshot the leader now copies that shard's applied entries to a log of their own (`retainedLog`), from which Raft reads what the shared log has dropped. It admits
+  clients' writes up to a quarter of the available space, rising to three quarters with the snapshot's progress, and answers `Busy` above that. Leases get an eighth more.
+  A follower that has made no progress for 10 s delays nothing, and gets another snapshot.
+- **Rejected:** refusing the entries of other shards, whose replicas would then need snapshots too. Writing the entries again at the end of the shared log, which
+  must be one record and so holds only some megabytes.
+- **Cost:** a replica without space lags, so its shard survives no further failure. On a tight disk the longer log can shorten the history. During a repeated
+  snapshot the leader writes each entry twice, and a slow follower can limit its shard's write rate until it has caught up.
+- **Limits:** the first snapshot is lost. Moves, imports and range deletes are not delayed, so one of them can cost a further snapshot. So does a change of the leader.
+- **Test:** `TestGroupContinuesWithoutAReplicaThatIsOutOfSpace`, `TestSnapshotConvergesIfItsWritesExceedTheFreeSpace`,
+  `TestLeaderDelaysItsOwnWritesUntilARepeatedSnapshotConverges` and `TestStalledSnapshotDelaysNoWrites` in `raftgroup`. The second and third fail without the separate log.

@@ -1,0 +1,130 @@
+package raftgroup
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/storage/wal"
+)
+
+// retainedBatchBytes bounds the entries of one write to a retainedLog.
+const retainedBatchBytes = 4 << 20
+
+// retainedLog is a leader's copy of the applied entries that a follower needs after its snapshot. In the shared log
+// they would also retain the writes of all other shards, which this leader cannot limit. It is never opened again,
+// and any failure only costs the follower another snapshot.
+type retainedLog struct {
+	loop        *eventloop.Loop
+	core        *raftCore
+	shared      *wal.Log
+	files       storeFiles
+	segmentSize int64
+
+	// log is nil until the first copy has ended, and after release.
+	log  *wal.Log
+	path string
+	// isBusy is true during background work. shouldRelease defers a release until its end.
+	isBusy, shouldRelease bool
+	// uncopiedBytes is the size of the proposals since the start of the last finished copy.
+	uncopiedBytes int64
+}
+
+// getBounds returns the range (baseIndex, lastIndex] of the entries. isValid requires that the shared log continues it.
+func (r *retainedLog) getBounds() (baseIndex, lastIndex uint64, isValid bool) {
+	if r.log == nil {
+		return 0, 0, false
+	}
+	base, lastIndex := r.log.GetBounds(r.core.ID)
+	sharedBase, _ := r.shared.GetBounds(r.core.ID)
+	return base.Index, lastIndex, lastIndex >= sharedBase.Index
+}
+
+// getBaseIndex returns the index after which either log has the replica's entries.
+func (r *retainedLog) getBaseIndex() uint64 {
+	sharedBase, _ := r.shared.GetBounds(r.core.ID)
+	if baseIndex, _, isValid := r.getBounds(); isValid {
+		return min(baseIndex, sharedBase.Index)
+	}
+	return sharedBase.Index
+}
+
+func (r *retainedLog) getSize() int64 {
+	if r.log == nil {
+		return 0
+	}
+	return r.log.GetSize()
+}
+
+// retainEntries keeps the entries after baseIndex, and starts to copy those that have been applied since its last call.
+func (r *retainedLog) retainEntries(baseIndex uint64) {
+	id, log := r.core.ID, r.log
+	_, lastIndex, isValid := r.getBounds()
+	if r.isBusy {
+		return
+	} else if log != nil && (!isValid || lastIndex < baseIndex) {
+		r.release()
+		return
+	} else if log == nil {
+		r.path = r.files.getStorePath(fmt.Sprint(getDirectoryPrefix(id), "log-", r.core.GetTerm()))
+		r.loop.Logger.Warn("keeping a separate log for a repeated snapshot; writes are delayed if it does not fit", "shard", r.core.Shard)
+	}
+	r.isBusy = true
+	appliedIndex, copiedBytes := r.core.applied.Index, r.uncopiedBytes
+	var err error
+	r.loop.RunInBackground(func() {
+		if log == nil {
+			log, err = r.createLog(baseIndex)
+		}
+		if err == nil {
+			log.Truncate(id, baseIndex)
+			err = r.copyEntries(log, appliedIndex)
+		}
+	}, func() {
+		r.log, r.isBusy, r.uncopiedBytes = log, false, r.uncopiedBytes-copiedBytes
+		if err != nil {
+			r.loop.Logger.Warn("copying entries for a snapshot failed", "shard", r.core.Shard, "error", err)
+		}
+		if err != nil || r.shouldRelease {
+			r.release()
+		}
+	})
+}
+
+func (r *retainedLog) createLog(baseIndex uint64) (log *wal.Log, err error) {
+	term, err := r.shared.GetTerm(r.core.ID, baseIndex)
+	if err = errors.Join(err, r.files.fs.RemoveAll(r.path)); err == nil {
+		log, err = wal.Open(r.files.fs, r.path, wal.Options{SegmentSize: r.segmentSize, CacheSize: 1})
+	}
+	if err != nil {
+		return nil, err
+	}
+	return log, log.Write(wal.Batch{Updates: []wal.Update{{Replica: r.core.ID, Reset: &wal.Position{Index: baseIndex, Term: term}}}})
+}
+
+// copyEntries ends with an empty write, which deletes the truncated segments even if no entry is new.
+func (r *retainedLog) copyEntries(log *wal.Log, throughIndex uint64) error {
+	for {
+		_, lastIndex := log.GetBounds(r.core.ID)
+		if lastIndex >= throughIndex {
+			return log.Write(wal.Batch{})
+		}
+		entries, err := r.shared.GetEntries(r.core.ID, lastIndex+1, throughIndex+1, retainedBatchBytes)
+		if err == nil {
+			err = log.Write(wal.Batch{Updates: []wal.Update{{Replica: r.core.ID, Entries: entries}}})
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// release deletes the copy. The next start of the node deletes whatever remains.
+func (r *retainedLog) release() {
+	log := r.log
+	if r.shouldRelease = r.isBusy; r.isBusy || log == nil {
+		return
+	}
+	r.log, r.isBusy = nil, true
+	r.loop.RunInBackground(func() { _ = errors.Join(log.Close(), r.files.fs.RemoveAll(r.path)) }, func() { r.isBusy, r.shouldRelease = false, false })
+}
