@@ -12,5 +12,5 @@
 ## The other failures of those tests
 
 - Pebble compacts in real time, so on a busy machine a compaction held its space for many simulated seconds, or began before a test had made the disk small.
-  With compactions on, 3 of 35 runs of the three affected tests failed. `compactionTracker` now ends them between two events, and records whether one filled the disk.
+  With compactions on, 3 of 48 runs of the four affected tests failed. `compactionTracker` now ends them between two events, and records whether one filled the disk.
 - No test closed its databases, so each kept its disks in memory. The package's peak fell from 5.9 GB to 1.6 GB.
