@@ -71,7 +71,9 @@ type Client struct {
 	changed eventloop.Signal
 
 	// clusterID is zero until the node has seen a state, and then equals that of the loop.
-	clusterID       uint64
+	clusterID uint64
+	// viewChecksum is the position.Checksum that came with the view's state.
+	viewChecksum    uint64
 	bootstrapper    bootstrapper
 	nextWarningTime time.Duration
 
@@ -138,7 +140,7 @@ func NewClient(loop *eventloop.Loop, view *cluster.View, options Options) (*Clie
 }
 
 func (c *Client) getPosition() position {
-	return position{ClusterID: c.clusterID, Version: c.view.GetState().Version}
+	return position{ClusterID: c.clusterID, Version: c.view.GetState().Version, Checksum: c.viewChecksum}
 }
 
 // describeNode returns the record that the catalog should have for this node.

@@ -218,7 +218,11 @@ func (c *Client) handleHeartbeat(caller eventloop.Caller, request *heartbeatRequ
 	if l := c.findLeader(caller, request.position); l != nil {
 		l.heartbeats[caller.Node] = heartbeat{arrivalTime: l.getRunTime(), report: request.Report, catalogVersion: request.Version}
 		l.saveProcess(caller.Node, request.Report.Process)
-		c.loop.Reply(caller, &heartbeatReply{Header: l.machine.group.GetHeader(wire.StatusOK), position: c.getPosition()})
+		reply := &heartbeatReply{Header: l.machine.group.GetHeader(wire.StatusOK), position: l.machine.publisher.getPosition()}
+		if reply.LacksState = l.machine.publisher.lacksState(request); reply.LacksState {
+			reply.Coordinators = l.machine.publisher.state.ListWitnessCoordinators()
+		}
+		c.loop.Reply(caller, reply)
 	}
 }
 

@@ -106,7 +106,7 @@ func (m *machine) Close() {
 // publishLocalState brings the view and the leadership listeners up to date with the local replica.
 func (c *Client) publishLocalState() {
 	if c.machine != nil {
-		c.publishState(c.machine.publisher.state)
+		c.publishState(c.machine.publisher.state, c.machine.publisher.getPosition().Checksum)
 	}
 	current := c.leader
 	if c.machine == nil || c.machine.publisher.state.Version == 0 || c.machine.publisher.state.ClusterID != c.clusterID {

@@ -18,12 +18,17 @@ type position struct {
 	// ClusterID is zero until the sender has joined a cluster.
 	ClusterID uint64
 	Version   uint64
+	// Checksum is the sum of the checksums of the state's records, or zero if it is unknown.
+	Checksum uint64
 }
 
 // Code implements codec.Coder.
 func (m *position) Code(c *codec.Codec) {
 	codec.CodeInt(c, &m.ClusterID)
 	codec.CodeInt(c, &m.Version)
+	if c.HasVersion(codec.Version5) {
+		codec.CodeInt(c, &m.Checksum)
+	}
 }
 
 // delta turns any state from version Base up to Version into the state at Version. With a zero
@@ -223,13 +228,17 @@ func (m *Report) Code(c *codec.Codec) {
 // heartbeatRequest tells the catalog leader that the sender is alive.
 type heartbeatRequest struct {
 	position
-	Report Report
+	Report       Report
+	AllocatedIDs allocatedIDs
 }
 
 // Code implements codec.Coder.
 func (m *heartbeatRequest) Code(c *codec.Codec) {
 	m.position.Code(c)
 	m.Report.Code(c)
+	if c.HasVersion(codec.Version5) {
+		m.AllocatedIDs.Code(c)
+	}
 }
 
 // GetKind implements wire.Message.
@@ -239,12 +248,19 @@ func (*heartbeatRequest) GetKind() wire.Kind { return 74 }
 type heartbeatReply struct {
 	wire.Header
 	position
+	// LacksState reports that the leader has never had the sender's state. Coordinators is set only then.
+	LacksState   bool
+	Coordinators []domain.NodeID
 }
 
 // Code implements codec.Coder.
 func (m *heartbeatReply) Code(c *codec.Codec) {
 	m.Header.Code(c)
 	m.position.Code(c)
+	if c.HasVersion(codec.Version5) {
+		c.CodeBool(&m.LacksState)
+		codec.CodeList(c, &m.Coordinators, func(node *domain.NodeID, c *codec.Codec) { codec.CodeInt(c, node) })
+	}
 }
 
 // GetKind implements wire.Message.

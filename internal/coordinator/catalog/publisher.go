@@ -39,6 +39,10 @@ type publisher struct {
 	values map[string][]byte
 	// changes holds the keys that each of the newest versions changed; the last is state.Version.
 	changes [][]string
+	// checksums holds position.Checksum of the version before changes, and of each one in it.
+	checksums []uint64
+	// checksumsByKey holds the terms of the last checksum.
+	checksumsByKey map[string]uint64
 	// deltas caches the deltas to state by their Base.
 	deltas map[uint64]delta
 	// urgentVersion is at or above the last version that changed routing or history.
@@ -54,11 +58,13 @@ type publisher struct {
 func newPublisher(loop *eventloop.Loop, group Group, state *cluster.State, records []record) *publisher {
 	p := &publisher{
 		loop: loop, group: group, state: state, urgentVersion: state.Version,
-		values: map[string][]byte{}, deltas: map[uint64]delta{},
+		values: map[string][]byte{}, deltas: map[uint64]delta{}, checksums: []uint64{0}, checksumsByKey: map[string]uint64{},
 	}
 	for _, stored := range records {
 		p.values[stored.Key] = stored.Value
 	}
+	// Replicas may have stored a record with different releases, whose encodings differ.
+	p.checksums[0] = p.updateChecksums(diffStates(&cluster.State{}, state))
 	p.triggerUrgent = loop.NewTrigger(func() { p.answerPolls(func(poll heldPoll) bool { return p.isUrgent(poll.request) }) })
 	p.sweepTimer = loop.RunEvery(pollSweepInterval, func() {
 		p.answerPolls(func(poll heldPoll) bool { return loop.GetTime()-poll.arrivalTime >= pollHoldTime })
@@ -78,7 +84,7 @@ func (p *publisher) close() {
 
 // publishChange installs the next version, which differs from the current one by records.
 func (p *publisher) publishChange(next *cluster.State, records []record) {
-	previous := p.state
+	previous, checksum := p.state, p.updateChecksums(records)
 	keys := make([]string, len(records))
 	for index, change := range records {
 		if keys[index] = change.Key; len(change.Value) == 0 {
@@ -88,6 +94,7 @@ func (p *publisher) publishChange(next *cluster.State, records []record) {
 		}
 	}
 	p.state, p.changes = next, append(p.changes[max(len(p.changes)+1-maxChangeCount, 0):], keys)
+	p.checksums = append(p.checksums[len(p.checksums)-len(p.changes):], checksum)
 	clear(p.deltas)
 	if previous.Version == 0 || !slices.Equal(previous.Routing, next.Routing) || previous.CompactRevision != next.CompactRevision ||
 		previous.IsIngesting != next.IsIngesting {
@@ -97,9 +104,16 @@ func (p *publisher) publishChange(next *cluster.State, records []record) {
 	p.scheduleRound()
 }
 
-// buildDelta returns what a node at from lacks.
+func (p *publisher) getPosition() position {
+	return position{ClusterID: p.state.ClusterID, Version: p.state.Version, Checksum: p.checksums[len(p.checksums)-1]}
+}
+
+// buildDelta returns what a node at from lacks. One with another history gets the zero value.
 func (p *publisher) buildDelta(from position) delta {
-	result := delta{position: position{ClusterID: p.state.ClusterID, Version: p.state.Version}}
+	if p.hasOtherChecksum(from) && !isForeign(from, p.state) {
+		return delta{}
+	}
+	result := delta{position: p.getPosition()}
 	if from.Version >= p.state.Version || isForeign(from, p.state) {
 		return result
 	}

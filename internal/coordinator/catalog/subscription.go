@@ -67,7 +67,7 @@ func (c *Client) sendHeartbeats(task *eventloop.Task) {
 		}
 	}
 	for {
-		request := &heartbeatRequest{position: c.getPosition()}
+		request := &heartbeatRequest{position: c.getPosition(), AllocatedIDs: getAllocatedIDs(c.view.GetState())}
 		if c.options.GetReport != nil {
 			request.Report = c.options.GetReport()
 		}
@@ -76,6 +76,9 @@ func (c *Client) sendHeartbeats(task *eventloop.Task) {
 		if err != nil {
 			c.discoverCoordinators()
 			continue
+		}
+		if reply.LacksState {
+			c.haltIfForked(task, request, reply.Version)
 		}
 		if source := c.leaderHint; reply.Version > c.view.GetState().Version {
 			c.loop.RunAfter(getPacingInterval(c.view.GetState())+staleMargin, func() { c.recoverIfStale(source, reply.Version) })
@@ -101,7 +104,7 @@ func (c *Client) recoverIfStale(leaderNode domain.NodeID, version uint64) {
 func (c *Client) applyDelta(change *delta) bool {
 	// The local replica's state is cheaper than decoding, if it is as new.
 	if c.machine != nil {
-		c.publishState(c.machine.publisher.state)
+		c.publishState(c.machine.publisher.state, c.machine.publisher.getPosition().Checksum)
 	}
 	base := c.view.GetState()
 	switch {
@@ -117,15 +120,15 @@ func (c *Client) applyDelta(change *delta) bool {
 		c.logThrottled("cannot decode the catalog state; run the same kshard version on all nodes", "error", err)
 		return false
 	}
-	if current := c.view.GetState(); state.LastShardID < current.LastShardID || state.LastReplicaSerial < current.LastReplicaSerial || state.LastMoveID < current.LastMoveID {
+	if current := getAllocatedIDs(c.view.GetState()); current.isAheadOf(state) {
 		c.logThrottled("refusing a catalog state that lacks allocated IDs; a coordinator's disk has been rolled back", "version", state.Version)
 		return false
 	}
-	c.publishState(state)
+	c.publishState(state, change.Checksum)
 	return true
 }
 
-func (c *Client) publishState(state *cluster.State) {
+func (c *Client) publishState(state *cluster.State, checksum uint64) {
 	if state.Version <= c.view.GetState().Version || !c.checkClusterID(state.ClusterID) {
 		return
 	}
@@ -134,6 +137,7 @@ func (c *Client) publishState(state *cluster.State) {
 		c.saveMembership()
 	}
 	c.loop.RaiseActiveVersion(state.GetFormatVersion())
+	c.viewChecksum = checksum
 	c.view.Publish(state)
 	c.changed.Broadcast()
 }
