@@ -25,7 +25,7 @@ func (h *Host) startWitness() {
 	h.markReporter = &markReporter{host: h}
 	h.witness.registerHandlers(witnessEnvironment{
 		loop: h.loop, getWitnesses: h.options.GetWitnesses, view: &h.witnessView, storeValue: h.writer.addValue, awaitWrite: h.writer.addCallback,
-		isVerified: func() bool { return h.isVerified }, isStopping: h.isStopping,
+		isVerified: func() bool { return h.isVerified }, isStopping: h.isStopping, advanceSequence: h.writer.advanceSequence,
 		lacksCatalogReplica: h.lacksCatalogReplica, selector: &h.witnessSelector, mayLackRecoveries: h.mayLackRecoveries,
 		suspicion: &h.suspicion, listReplacedShards: h.reconciler.listReplacedShards, onRollback: h.reportRollback,
 	})
@@ -135,10 +135,12 @@ func (c diskCheck) awaitQuorum(task *eventloop.Task, minSequence uint64) {
 	}
 	sendQueries := func() {
 		for _, node := range listOtherNodes(hasVouched) {
+			query := &witnessQuery{Disk: h.witness.own.Disk}
 			if minSequence > 0 {
+				query.Mark = h.witness.own
 				h.loop.NotifyOverPath(node, &witnessReport{Mark: h.witness.own})
 			}
-			h.loop.Call(node, &witnessQuery{Disk: h.witness.own.Disk}, witnessCallTimeout, func(message wire.Message, _ error) {
+			h.loop.Call(node, query, witnessCallTimeout, func(message wire.Message, _ error) {
 				if reply, ok := message.(*witnessReply); ok && reply.Mark.Sequence >= minSequence {
 					if canAccept {
 						h.recordCheckAnswer(node)

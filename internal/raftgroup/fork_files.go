@@ -139,11 +139,15 @@ func (a *forkArchiver) raiseForkAlarms(task *eventloop.Task) {
 
 // preserveReplacedReplica keeps the data of record like that of a fork.
 func (a *forkArchiver) preserveReplacedReplica(task *eventloop.Task, record replicaRecord) error {
+	return a.preserveAsFork(task, record, func(DetachedMachine) bool { return true })
+}
+
+func (a *forkArchiver) preserveAsFork(task *eventloop.Task, record replicaRecord, isNeeded func(DetachedMachine) bool) error {
 	last := a.host.describeLog(record.ID, nil)
 	if last.LastIndex == 0 {
 		return nil
 	}
-	err := a.preserveReplica(task, record, fmt.Sprintf(forkNameFormat, record.Shard, last.LastTerm, last.LastIndex), func(DetachedMachine) bool { return true })
+	err := a.preserveReplica(task, record, fmt.Sprintf(forkNameFormat, record.Shard, last.LastTerm, last.LastIndex), isNeeded)
 	a.loop.StartTask(a.raiseForkAlarms)
 	return err
 }

@@ -215,6 +215,9 @@ func (h *Host) IsSuspect() bool {
 	return h.suspicion.hasSuspectReplicas() || h.suspicion.LacksMarks || h.suspicion.unwrittenCount > 0
 }
 
+// LacksMarks reports whether the node has yet to fetch the marks that it needs as a witness.
+func (h *Host) LacksMarks() bool { return h.suspicion.LacksMarks }
+
 // AddDiskListener calls listener whenever the result of GetDisk changes.
 func (h *Host) AddDiskListener(listener func()) { h.diskListeners = append(h.diskListeners, listener) }
 

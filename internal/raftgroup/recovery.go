@@ -82,7 +82,10 @@ func (c *reconciler) followRecoveries(task *eventloop.Task, state *cluster.State
 		index := slices.IndexFunc(assigned, func(s replicaSpecification) bool { return isSource && s.source == recovery.Source })
 		if index < 0 {
 			result := c.compareWithSuccessor(task, state, recovery, record.ID)
-			if result.IsForked {
+			if recovery.Source == 0 && recovery.Successor == 0 {
+				// The plan has removed a shard without known keys, such as one that was being created.
+				err = c.forkArchiver.preserveAsFork(task, record, DetachedMachine.HasStoredSpans)
+			} else if result.IsForked {
 				err = c.forkArchiver.preserveReplacedReplica(task, record)
 			} else if !result.IsRedundant {
 				c.loop.RunAfter(deletionRetryInterval, c.host.wakeLifecycle)

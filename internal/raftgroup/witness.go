@@ -53,6 +53,8 @@ type witnessEnvironment struct {
 	// storeValue adds a record to the next log write. awaitWrite calls done once all added records are durable.
 	storeValue func(key string, value []byte)
 	awaitWrite func(done func())
+	// advanceSequence raises the disk's sequence number with the next log write.
+	advanceSequence func()
 	// isVerified is true once the disk has passed its check, and isStopping while it is closed or replaced.
 	isVerified, isStopping func() bool
 	// lacksCatalogReplica is false until the cluster has been founded.
@@ -77,6 +79,8 @@ type witness struct {
 	// isDirty is true while marks or overrideRecord has changes that the log writer lacks.
 	isDirty       bool
 	scheduleStore func()
+	// hasUnnumberedMarks is true if marks or overrideRecord has changed since the last advanceSequence of the witness.
+	hasUnnumberedMarks bool
 	// history ends with the current incarnation.
 	history startHistory
 	// wasUnlisted is true if the coordinators have lacked this node during fetchMarks, so that no majority relies on its former disk.
@@ -144,6 +148,12 @@ func (w *witness) handleQuery(caller eventloop.Caller, query *witnessQuery) {
 	}
 	if w.isStopping() {
 		return
+	}
+	// A rollback that loses an attested mark must show in this disk's own sequence number. Reports do not raise it, or two
+	// witnesses would keep raising each other's. Before the check has passed, the number must stay; see checkDisk.
+	if w.hasUnnumberedMarks && w.isVerified() && (query.Mark.Disk != 0 || len(query.Overrides) > 0) {
+		w.hasUnnumberedMarks = false
+		w.advanceSequence()
 	}
 	// The caller relies on the answer after a power loss of this node.
 	w.storeMarks()
@@ -242,7 +252,7 @@ func (w *witness) acceptMark(node domain.NodeID, mark DurableLSN) bool {
 
 func (w *witness) raiseMark(mark DurableLSN) {
 	if mark.Sequence > w.marks[mark.Disk].Sequence {
-		w.marks[mark.Disk], w.isDirty = mark, true
+		w.marks[mark.Disk], w.isDirty, w.hasUnnumberedMarks = mark, true, true
 	}
 }
 
@@ -253,7 +263,7 @@ func (w *witness) compareOwnMark(node domain.NodeID, remembered DurableLSN) {
 	}
 }
 
-// storeMarks passes the marks of others to the log writer. That does not raise the disk's sequence
+// storeMarks passes the marks of others to the log writer. That alone does not raise the disk's sequence
 // number, so a node serves as a witness during its own check.
 func (w *witness) storeMarks() {
 	if w.isDirty && !w.isStopping() {

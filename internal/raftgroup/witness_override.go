@@ -111,6 +111,6 @@ func (w *witness) mergeOverrides(node domain.NodeID, mark DurableLSN, overrides 
 		return
 	}
 	if w.compareOwnMark(node, mark); !w.isStopping() {
-		w.overrideRecord, w.isDirty = record, true
+		w.overrideRecord, w.isDirty, w.hasUnnumberedMarks = record, true, true
 	}
 }

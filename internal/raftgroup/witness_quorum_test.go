@@ -115,3 +115,22 @@ func TestMajorityElectsALeaderWithoutOtherNodes(t *testing.T) {
 		})
 	}
 }
+
+// The snapshot of the witness lacks no Raft state, since it has no replica.
+func TestWitnessThatLosesOnlyMarksIsSuspect(t *testing.T) {
+	c, witnesses := startWitnessedCluster(t)
+	witness := witnesses[0]
+	witness.bootRecord = &world.BootRecord{}
+	c.restartNodes(witness)
+	leader, followers := c.waitForLeader(c.nodes)
+	crashNodes(followers[1], witnesses[2])
+	c.RunFor(3 * maintenanceInterval)
+	ownerDisk, witnessDisk := followers[0].copyDisk(), witness.copyDisk()
+	c.commitEntry(leader, []byte("acknowledged"))
+	crashNodes(leader, followers[0], witnesses[0], witnesses[1])
+	c.RunFor(time.Second)
+	c.restartNodes(witnesses[2], followers[1])
+	require.NoError(t, c.restartNode(witness, witnessDisk))
+	require.NoError(t, c.restartNode(followers[0], ownerDisk))
+	require.False(t, c.RunUntil(30*time.Second, func() bool { return followers[0].host.GetDisk() != 0 }), "a disk without the acknowledged entry has passed its check")
+}

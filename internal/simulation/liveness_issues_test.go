@@ -11,6 +11,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
 )
 
 // The gateways that remain cannot tell this from a partition in which the third one works.
@@ -89,6 +90,28 @@ func TestHealthyShardServesWithoutMostStorageNodes(t *testing.T) {
 		})
 	})
 	assert.NoError(t, violation)
+}
+
+// v0.4.0 needs only half of the other storage nodes here, and hasWitnessQuorum excludes the case. A coordinator that
+// restarts during the outage of their zone would have to wait if they were a write quorum; see journal/storage-witnesses.md.
+func TestCatalogCommitsWithHalfOfTheStorageNodesInOneZone(t *testing.T) {
+	selected := newTopologyScenario()
+	selected.storageNodeCount, selected.hasZones = 4, true
+	violation := errors.New("a commit in the catalog stalls")
+	runOnScenario(t, 1, selected, func(c topology, task *eventloop.Task) {
+		isolated := slices.DeleteFunc(slices.Clone(c.storageNodes), func(m *machine) bool { return m.Zone == c.storageNodes[0].Zone })
+		assert.Len(t, isolated, len(c.storageNodes)/2)
+		isolated = append(isolated, c.coordinators[2])
+		defer c.network.partitionMachines(isolated, excludeMachines(c.machines, isolated...))()
+		task.Sleep(recoveryTimeout)
+		c.runRequestTask(c.coordinators[0].process, func(task *eventloop.Task, p *process) {
+			if _, isApplied := c.executeCommand(task, p, catalog.ReserveRevisions{}); isApplied {
+				violation = nil
+			}
+		})
+		task.Sleep(12 * time.Second) // Exceeds the timeout of the command.
+	})
+	knownissue.ExpectFailure(t, violation, "catalog stalls")
 }
 
 // The condition of P8 holds, but "power loss with a dead node" passes this case only with acceptUnprovenDisks.

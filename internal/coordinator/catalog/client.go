@@ -82,6 +82,8 @@ type Client struct {
 	leaderHint domain.NodeID
 	// leaderTerm is the highest term with a leader in any answer. A follower with a lower one names a former leader.
 	leaderTerm uint64
+	// firstLeaderVersion is that of the first heartbeatReply, or zero. An earlier state may precede the start of the process.
+	firstLeaderVersion uint64
 	// interruptPolls holds, for each polling task, a function that abandons its current poll.
 	interruptPolls []func()
 
@@ -168,7 +170,7 @@ func (c *Client) maintainRegistration(task *eventloop.Task) {
 	for {
 		state, node := c.view.GetState(), c.describeNode()
 		current, isRegistered := state.FindNode(node.ID), c.IsRegistered()
-		wasRegistered = wasRegistered || isRegistered
+		wasRegistered = wasRegistered || isRegistered && c.firstLeaderVersion != 0 && state.Version >= c.firstLeaderVersion
 		isRemoved := wasRegistered && current == nil
 		if state.Version == 0 || (c.options.Host != nil && node.Disk == 0) || isRegistered || isRemoved {
 			c.changed.Wait(task, time.Minute)

@@ -198,6 +198,8 @@ type Report struct {
 	CPUPercent int64
 	// WatchLag is how far the gateway's slowest watch trails.
 	WatchLag time.Duration
+	// LacksMarks reports that the node does not yet count as a witness. It is false before format version 5.
+	LacksMarks bool
 }
 
 // Code implements codec.Coder.
@@ -222,6 +224,7 @@ func (m *Report) Code(c *codec.Codec) {
 	}
 	if c.HasVersion(codec.Version5) {
 		codec.CodeInt(c, &m.UsableBytes)
+		c.CodeBool(&m.LacksMarks)
 	}
 }
 

@@ -77,6 +77,10 @@ func (c *Client) sendHeartbeats(task *eventloop.Task) {
 			c.discoverCoordinators()
 			continue
 		}
+		if c.firstLeaderVersion == 0 {
+			c.firstLeaderVersion = reply.Version
+			c.changed.Broadcast()
+		}
 		if reply.LacksState {
 			c.haltIfForked(task, request, reply.Version)
 		}

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"slices"
+	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/codec"
@@ -10,6 +11,9 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/coordinator/catalog"
 )
+
+// markFetchTimeout bounds waitForMarks. It affects only availability, since a witness without the marks counts toward no read quorum.
+const markFetchTimeout = 10 * time.Second
 
 // reconfigurationKey identifies the task that brings a group to one set of voters.
 type reconfigurationKey struct {
@@ -56,10 +60,27 @@ func (c *replicaController) reconfigureGroup(task *eventloop.Task, key reconfigu
 		if !isReconfiguring(*shard) {
 			return
 		}
+		if key.hasWitnesses {
+			c.waitForMarks(task, c.View.GetState())
+		}
 		for _, replica := range shard.Replicas {
 			if replica.IsLeaving {
 				c.tryCommand(task, catalog.DropReplica{Shard: shard.ID, Replica: replica.ID})
 			}
+		}
+	}
+}
+
+// waitForMarks returns once the live witnesses of state have fetched their marks, for which they may need a leaving coordinator.
+func (c *replicaController) waitForMarks(task *eventloop.Task, state *cluster.State) {
+	isSource := func(replica cluster.Replica) bool { return replica.IsLeaving && c.nodes.isLive(replica.ID.GetNode()) }
+	isFetching := func(node domain.NodeID) bool {
+		contact := c.Catalog.GetContact(node)
+		return c.nodes.isLive(node) && (contact.Report.LacksMarks || contact.CatalogVersion < state.Version)
+	}
+	for deadline := c.loop.GetTime() + markFetchTimeout; c.loop.GetTime() < deadline; task.Sleep(retryInterval) {
+		if !slices.ContainsFunc(state.FindShard(domain.CatalogShard).Replicas, isSource) || !slices.ContainsFunc(state.ListWitnessCoordinators(), isFetching) {
+			return
 		}
 	}
 }

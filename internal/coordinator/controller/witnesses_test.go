@@ -11,6 +11,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/admin"
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
 // startClusterWithSpareCoordinator also returns the catalog's followers.
@@ -56,4 +57,21 @@ func TestStatusNamesTheWitnessesThatTheCatalogAwaits(t *testing.T) {
 	}
 	c.RunFor(40 * time.Second)
 	require.Contains(t, fmt.Sprint(c.getStatus().Problems), fmt.Sprint("witnesses ", absent))
+}
+
+func TestPredecessorStaysUntilItsSuccessorHasTheMarks(t *testing.T) {
+	c, spare, followers := startClusterWithSpareCoordinator(t)
+	c.stopNode(followers[0])
+	const witnessQueryKind = 42
+	c.Filter = func(from, to domain.NodeID, message wire.Message) bool {
+		return from != spare || to != followers[1] || message.GetKind() != witnessQueryKind
+	}
+	c.submitCommand(admin.MethodDrainNode, admin.NodeRequest{Node: followers[1]})
+	c.waitUntil("the successor is a witness", func() bool {
+		return slices.Contains(c.nodes[gatewayID].View.GetState().ListWitnessCoordinators(), spare)
+	})
+	c.RunFor(3 * time.Second)
+	c.Filter = nil
+	c.waitUntil("the drained coordinator has left", func() bool { return !c.hasCatalogReplica(followers[1]) })
+	c.waitUntil("the successor has the marks", func() bool { return !c.nodes[spare].Host.IsSuspect() })
 }

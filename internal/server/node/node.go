@@ -190,7 +190,7 @@ func (n *Node) createReport() catalog.Report {
 	if n.Host != nil {
 		report.IsLowOnSpace, report.IsNearFull = n.Host.IsLowOnSpace(), n.Host.IsNearFull()
 		report.SpareBytes, report.UsableBytes = n.Host.GetDiskUsage().GetSpareBytes(), n.Host.GetDiskUsage().GetUsableBytes()
-		report.Latencies = n.meter.GetSample()
+		report.Latencies, report.LacksMarks = n.meter.GetSample(), n.Host.LacksMarks()
 		report.Alarms, report.IsCold = n.Host.ListAlarms(), !n.service.IsWarm()
 	}
 	if n.Gateway != nil {
