@@ -64,7 +64,7 @@ A model reviewer read the changed lines, and ran nothing. It judged most changes
 
 | Check | What it newly accepts |
 |---|---|
-| `hasWitnessQuorum` | A stall if the connected storage nodes are all in one of three zones |
+| `hasWitnessQuorum` | A stall if the connected storage nodes are all in one of three zones. `TestCatalogCommitsWithHalfOfTheStorageNodesInOneZone` now expects that failure at the former strength; see [storage-witnesses.md](storage-witnesses.md#cost). |
 | `checkWritable` | A failed put that began without a leader, with any tuning of the shard client. Since restored, with [a fix](bugs/seed-103116-write-after-rollback.md). |
 | `TestRangeDeletion` | Compacted revisions inside the deletion, which is the fix's design. It now demands those, and accepts no others. |
 | Two fixtures of the free-space tests | They ran without background compactions. Restored; see [N261](bugs/N261-leader-floods-a-full-follower.md). |

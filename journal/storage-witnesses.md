@@ -35,6 +35,8 @@ With three nodes that have all roles, W and R are empty, so the start waits.
 
 - A restarted machine beside a dead coordinator tolerates one absent domain, besides the nodes that had been silent for a minute. It used to tolerate any minority.
   After a power loss that kills a coordinator and storage nodes of two zones, the other coordinators need `--accept-copied-disk`.
+- Half of the storage nodes are no write quorum if they are all in one of three zones, although they were in the fix of J1. If they were, a machine that restarts during the outage of that zone would have to wait.
+  That takes fewer faults, so it was preferred. `TestCatalogCommitsWithHalfOfTheStorageNodesInOneZone` expects the stall.
 - A leader's first attestation for a coordinator, and the first after a change of its list, takes a round trip to that node. Each coordinator probes each storage node every 10 s. Neither was timed.
 - Format 5 has one more record, three more fields in a witness's reply, and one in each Raft message.
 - With fewer than three coordinators, no majority lacks the owner, so a list whose nodes the operator has removed is dropped without a handover.

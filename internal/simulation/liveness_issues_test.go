@@ -92,8 +92,8 @@ func TestHealthyShardServesWithoutMostStorageNodes(t *testing.T) {
 	assert.NoError(t, violation)
 }
 
-// v0.4.0 needs only half of the other storage nodes here, and hasWitnessQuorum excludes the case. A coordinator that
-// restarts during the outage of their zone would have to wait if they were a write quorum; see journal/storage-witnesses.md.
+// The condition of P8 holds, but hasWitnessQuorum excludes the case. A coordinator that restarts during the outage
+// of that zone would have to wait if its nodes were a write quorum; see journal/storage-witnesses.md.
 func TestCatalogCommitsWithHalfOfTheStorageNodesInOneZone(t *testing.T) {
 	selected := newTopologyScenario()
 	selected.storageNodeCount, selected.hasZones = 4, true

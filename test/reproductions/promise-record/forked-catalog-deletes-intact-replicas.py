@@ -39,6 +39,11 @@ if os.environ.get("RESTART"):
 print_replica_directories()
 cluster.set_isolation(False)
 time.sleep(15)
+cluster.write_cluster_file()  # All nodes share the file, and that of OLD_FILE=1 lacks nodes 2 and 3.
+if cluster.processes[1].poll() is not None:
+    print("node 1 has exited after its quarantine; starting it with the current file")
+    cluster.start_nodes(1)
+    time.sleep(5)
 values = read_values("15 s after the links returned")
 for node in 2, 3:
     cluster.stop_nodes(node, signal_number=signal.SIGTERM)
