@@ -132,6 +132,7 @@ func NewHost(loop *eventloop.Loop, options Options) (*Host, error) {
 	h.space.setUsage(h.space.account.MeasureUsage())
 	h.startWitness()
 	h.inbox.registerPeerHandlers()
+	eventloop.Handle(loop, h.reconciler.handleRankQuery)
 	h.inbox.registerAdminHandlers()
 	loop.AddDisconnectListener(func(node domain.NodeID) {
 		for _, group := range h.listActiveGroups() {
@@ -189,7 +190,7 @@ func assembleHost(loop *eventloop.Loop, options Options) *Host {
 	h.forkArchiver = forkArchiver{loop: loop, files: h.files, databases: &h.databases, writer: &h.writer, rebuilder: &h.rebuilder, alarms: &h.alarms, host: h}
 	h.reconciler = reconciler{
 		loop: loop, files: h.files, databases: &h.databases, writer: &h.writer, rebuilder: &h.rebuilder, forkArchiver: &h.forkArchiver,
-		quarantines: &h.quarantines, alarms: &h.alarms, suspicion: &h.suspicion, manifest: &h.manifest, mark: mark, host: h,
+		quarantines: &h.quarantines, alarms: &h.alarms, suspicion: &h.suspicion, manifest: &h.manifest, space: &h.space, mark: mark, host: h,
 	}
 	h.relocator.host, h.applyBudget.limits = h, &loop.Tuning.Replication
 	h.catchUpWindows = catchUpWindows{loop: loop, windowsByNode: map[domain.NodeID]*catchUpWindow{}}

@@ -37,6 +37,7 @@ type reconciler struct {
 	alarms       *alarmList
 	suspicion    *suspicion
 	manifest     *manifest
+	space        *spaceMonitor
 	// mark is the disk's, and only read.
 	mark *DurableLSN
 	host interface {

@@ -65,7 +65,7 @@ func (c *reconciler) listReplacedShards() (shards []domain.ShardID) {
 
 // followRecoveries disposes of the node's replicas of replaced shards. The source of a recovery, and each replica with
 // the same log, becomes a founder of the successor with data. Any other replica stays until a majority of the successor has
-// that data, so that another recovery can use it. It is then preserved if it may have later writes, and else deleted.
+// that data, so that another recovery can use it; but see canYieldSpace. It is then preserved if it may have later writes, and else deleted.
 func (c *reconciler) followRecoveries(task *eventloop.Task, state *cluster.State, assigned []replicaSpecification) (err error) {
 	c.storeRecoveries(task, state.Recoveries)
 	for _, listed := range slices.Clone(c.manifest.Replicas) {
@@ -87,7 +87,7 @@ func (c *reconciler) followRecoveries(task *eventloop.Task, state *cluster.State
 				err = c.forkArchiver.preserveAsFork(task, record, DetachedMachine.HasStoredSpans)
 			} else if result.IsForked {
 				err = c.forkArchiver.preserveReplacedReplica(task, record)
-			} else if !result.IsRedundant {
+			} else if !result.IsRedundant && !c.canYieldSpace(task, state, recovery, record.ID) {
 				c.loop.RunAfter(deletionRetryInterval, c.host.wakeLifecycle)
 				continue
 			}
@@ -123,15 +123,21 @@ func (c *reconciler) canReplaceSource(recovery *cluster.Recovery, id domain.Repl
 	return last.LastIndex > 0 && last.LastIndex == recovery.SourceIndex && last.LastTerm == recovery.SourceTerm
 }
 
-// compareWithSuccessor sets no field while the successor lacks a majority with data. It then sets IsForked unless the log of the
-// replaced replica id is known to be a prefix of the source's: both end in one term, or it was committed before the source's last term.
+// isSourcePrefix reports whether the log of the replaced replica id is known to be a prefix of the source's: both end in
+// one term, or it was committed before the source's last term.
+func (c *reconciler) isSourcePrefix(recovery *cluster.Recovery, id domain.ReplicaID) bool {
+	last := c.host.describeLog(id, nil)
+	isCommitted := last.LastTerm < recovery.SourceTerm && last.LastIndex <= c.host.getLog().GetHardState(id).GetCommit()
+	return last.LastIndex <= recovery.SourceIndex && (last.LastTerm == recovery.SourceTerm || isCommitted)
+}
+
+// compareWithSuccessor sets no field while the successor lacks a majority with data. It then sets IsForked unless isSourcePrefix.
 func (c *reconciler) compareWithSuccessor(task *eventloop.Task, state *cluster.State, recovery *cluster.Recovery, id domain.ReplicaID) deletionReply {
 	last, successor := c.host.describeLog(id, nil), state.FindShard(recovery.Successor)
-	isCommitted := last.LastTerm < recovery.SourceTerm && last.LastIndex <= c.host.getLog().GetHardState(id).GetCommit()
 	if recovery.Source == 0 || successor == nil {
 		return deletionReply{IsForked: true}
 	}
-	isPrefix := last.LastIndex <= recovery.SourceIndex && (last.LastTerm == recovery.SourceTerm || isCommitted)
+	isPrefix := c.isSourcePrefix(recovery, id)
 	if !isPrefix {
 		last.LastIndex, last.LastTerm = recovery.SourceIndex, recovery.SourceTerm
 	}

@@ -1,7 +1,9 @@
 package simulation
 
 import (
-	"errors"
+	"fmt"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -14,14 +16,17 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 )
 
-// smallDisk is half empty, but has no space for a copy of a replica until isEnlarged is set.
+// smallDisk is half empty, but has no space for a copy of a replica until isEnlarged is set or the replaced replica is deleted.
 type smallDisk struct {
 	vfs.FS
 	isEnlarged *atomic.Bool
+	// replacedPrefix starts the name of the replaced replica's directory.
+	replacedPrefix string
 }
 
 func (d smallDisk) GetDiskUsage(path string) (vfs.DiskUsage, error) {
-	if d.isEnlarged.Load() {
+	names, _ := d.List(d.PathJoin(dataDirectory, "store"))
+	if d.isEnlarged.Load() || !slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, d.replacedPrefix) }) {
 		return d.FS.GetDiskUsage(path)
 	}
 	return vfs.DiskUsage{TotalBytes: 2 << 10, AvailBytes: 1 << 10}, nil
@@ -36,8 +41,10 @@ func (w *lossyWorkload) recoverOnSmallDisks(task *eventloop.Task, hasLongerLog b
 		if replacedID = shard.ID; hasLongerLog {
 			w.appendOnlyToLeader(task, shard)
 		}
-		for _, m := range w.listMachines(cluster.RoleStorage) {
-			m.wrapFS = func(fs vfs.FS) vfs.FS { return smallDisk{fs, &isEnlarged} }
+		for _, replica := range shard.Replicas {
+			w.getMachine(replica.ID.GetNode()).wrapFS = func(fs vfs.FS) vfs.FS {
+				return smallDisk{fs, &isEnlarged, fmt.Sprintf("replica-%x-", uint64(replica.ID))}
+			}
 		}
 	}))
 	task.Sleep(30 * time.Second)
@@ -51,11 +58,5 @@ func TestSuccessorOfEqualLogsNeedsNoSpaceForACopy(t *testing.T) {
 }
 
 func TestSuccessorOfUnequalLogsNeedsNoSpaceForACopy(t *testing.T) {
-	const symptom = "the successor has no leader"
-	expectLossyFailure(t, 1, symptom, func(w *lossyWorkload, task *eventloop.Task) error {
-		if !w.recoverOnSmallDisks(task, true) {
-			return errors.New(symptom)
-		}
-		return nil
-	})
+	runLossySeedSequence(t, 1, 1, 1, func(w *lossyWorkload, task *eventloop.Task) { assert.True(t, w.recoverOnSmallDisks(task, true)) })
 }
