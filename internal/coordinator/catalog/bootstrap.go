@@ -19,8 +19,8 @@ const (
 	// foundingDelay lets the polls of an existing cluster's nodes arrive, when the configuration
 	// lists none of those nodes. It exceeds the longest gap between their retries.
 	foundingDelay = 3 * maxRetryDelay
-	// gatewayReportTimeout is how long the clusterReport of a node without a disk forbids founding. No data depends on it.
-	gatewayReportTimeout = 10 * time.Second
+	// reportTimeout is how long a clusterReport forbids founding. No data depends on it, since the founder waits for each configured node with a disk.
+	reportTimeout = 10 * time.Second
 )
 
 // Code implements codec.Coder.
@@ -66,8 +66,7 @@ func (b *bootstrapper) deleteReport(node domain.NodeID) {
 // findReport returns an unexpired report of a node outside excludedNodes, or the zero value.
 func (b *bootstrapper) findReport(excludedNodes ...domain.NodeID) clusterReport {
 	for _, report := range b.reports {
-		isExpired := slices.Contains(b.options.DisklessNodes, report.node) && b.loop.GetTime()-report.arrivalTime > gatewayReportTimeout
-		if !isExpired && !slices.Contains(excludedNodes, report.node) {
+		if b.loop.GetTime()-report.arrivalTime <= reportTimeout && !slices.Contains(excludedNodes, report.node) {
 			return report
 		}
 	}

@@ -165,3 +165,29 @@ func TestFormerGatewayPreventsFoundingOnlyWhileItRuns(t *testing.T) {
 	c.eraseDisk(10)
 	c.waitUntil("node 1 is registered", c.nodes[1].client.IsRegistered)
 }
+
+// Node 20 reaches all coordinators with the ID of the former cluster, and is then emptied or stopped for good.
+func TestFormerNodePreventsFoundingOnlyWhileItReports(t *testing.T) {
+	for _, isListed := range []bool{false, true} {
+		c := newTestCluster(t, 1)
+		c.addShards(c.startCluster())
+		c.eraseDisk(10)
+		if isListed {
+			c.otherNodes = []domain.NodeID{20}
+		}
+		for _, id := range c.coordinators {
+			c.eraseDisk(id)
+		}
+		for _, id := range c.coordinators {
+			c.startNode(id, cluster.RoleCoordinator)
+		}
+		c.RunFor(30 * time.Second)
+		require.Nil(t, c.nodes[1].client.bootstrapper.founding)
+		if c.eraseDisk(20); isListed {
+			c.RunFor(30 * time.Second)
+			require.Nil(t, c.nodes[1].client.bootstrapper.founding, "a silent storage node may have data")
+			c.startNode(20, cluster.RoleStorage)
+		}
+		c.waitUntil("node 1 is registered", c.nodes[1].client.IsRegistered)
+	}
+}

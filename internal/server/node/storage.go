@@ -124,7 +124,8 @@ func (n *Node) getWitnesses() (witnesses raftgroup.Witnesses) {
 	return witnesses
 }
 
-// listUnlistedNodes returns the other configured nodes with a disk, without storageNodes and those that state has drained or removed.
+// listUnlistedNodes returns the other configured nodes with a disk, without storageNodes. A node that state has drained or removed
+// may have joined again since, so it is omitted only if storageNodes can report the later writes.
 func (n *Node) listUnlistedNodes(state *cluster.State, storageNodes []domain.NodeID) (unlisted []domain.NodeID) {
 	for _, node := range n.options.Nodes {
 		isRetired := slices.Contains(state.RemovedNodes, node.ID)
@@ -132,7 +133,7 @@ func (n *Node) listUnlistedNodes(state *cluster.State, storageNodes []domain.Nod
 			isRetired = isDrained(state, *registered)
 		}
 		hasDisk := node.HasRole(cluster.RoleCoordinator) || node.HasRole(cluster.RoleStorage)
-		if hasDisk && !isRetired && node.ID != n.self.ID && !slices.Contains(storageNodes, node.ID) {
+		if hasDisk && (!isRetired || len(storageNodes) == 0) && node.ID != n.self.ID && !slices.Contains(storageNodes, node.ID) {
 			unlisted = append(unlisted, node.ID)
 		}
 	}

@@ -19,3 +19,15 @@ func TestDrainedStorageNodeIsNoWitness(t *testing.T) {
 	})
 	require.Equal(t, []domain.NodeID{1, 2}, n.getWitnesses().StorageNodes)
 }
+
+// The state may be that of a snapshot, after which the nodes have joined again.
+func TestSoleNodeAwaitsTheRetiredNodesOfItsClusterFile(t *testing.T) {
+	roles := []cluster.Role{cluster.RoleCoordinator, cluster.RoleStorage}
+	nodes := []cluster.Node{{ID: 1, Roles: roles}, {ID: 2, Roles: roles, IsDraining: true}, {ID: 3, Roles: roles}}
+	n := &Node{View: cluster.NewView(), self: nodes[0], options: Options{Nodes: nodes}}
+	n.View.Publish(&cluster.State{
+		Version: 1, Routing: keyspace.Table{{Shard: 1}}, Nodes: nodes[:2], RemovedNodes: []domain.NodeID{3},
+		Shards: []cluster.Shard{{ID: domain.CatalogShard, Replicas: []cluster.Replica{{ID: domain.NewReplicaID(1, 1)}}}},
+	})
+	require.Equal(t, []domain.NodeID{2, 3}, n.getWitnesses().UnlistedNodes)
+}
