@@ -20,7 +20,7 @@ import (
 type smallDisk struct {
 	vfs.FS
 	isEnlarged *atomic.Bool
-	// replacedPrefix starts the name of the replaced replica's directory.
+	// replacedPrefix starts the name of the replaced replica's directory. It is empty on a node without one.
 	replacedPrefix string
 }
 
@@ -41,10 +41,12 @@ func (w *lossyWorkload) recoverOnSmallDisks(task *eventloop.Task, hasLongerLog b
 		if replacedID = shard.ID; hasLongerLog {
 			w.appendOnlyToLeader(task, shard)
 		}
+		prefixesByNode := map[domain.NodeID]string{}
 		for _, replica := range shard.Replicas {
-			w.getMachine(replica.ID.GetNode()).wrapFS = func(fs vfs.FS) vfs.FS {
-				return smallDisk{fs, &isEnlarged, fmt.Sprintf("replica-%x-", uint64(replica.ID))}
-			}
+			prefixesByNode[replica.ID.GetNode()] = fmt.Sprintf("replica-%x-", uint64(replica.ID))
+		}
+		for _, m := range w.listMachines(cluster.RoleStorage) {
+			m.wrapFS = func(fs vfs.FS) vfs.FS { return smallDisk{fs, &isEnlarged, prefixesByNode[m.ID]} }
 		}
 	}))
 	task.Sleep(30 * time.Second)

@@ -423,12 +423,14 @@ func (p *planner) addSuccessor(g *group, spans []keyspace.Span) error {
 		source.Zone = node.Zone
 	}
 	var holders []domain.NodeID
-	for _, survivor := range g.survivors {
-		if wire.CompareLogs(survivor.Log, g.best.Log) == 0 {
+	replicaCount := max(s.Settings.ReplicaCount, (len(g.best.Log.Voters)-1)|1)
+	// The node of a shorter log gets the space for its copy by deleting that replica, and another node may have none.
+	for _, survivor := range slices.SortedStableFunc(slices.Values(g.survivors), func(a, b Replica) int { return wire.CompareLogs(b.Log, a.Log) }) {
+		if wire.CompareLogs(survivor.Log, g.best.Log) == 0 || len(holders) < replicaCount {
 			holders = append(holders, survivor.Log.ID.GetNode())
 		}
 	}
-	nodes, err := placement.SelectSuccessorNodes(p.hosts, source, holders, max(s.Settings.ReplicaCount, (len(g.best.Log.Voters)-1)|1))
+	nodes, err := placement.SelectSuccessorNodes(p.hosts, source, holders, replicaCount)
 	if err != nil {
 		return err
 	}
