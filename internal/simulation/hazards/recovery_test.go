@@ -12,7 +12,7 @@ func init() {
 			plantFalse("coordinator/controller/admin_recovery.go", "c.Catalog.GetContact(node.ID).CatalogVersion < version"),
 		}},
 		{name: "recovery-from-a-survivor-deletes-later-entries", test: test, substitutions: []substitution{
-			plantBefore("raftgroup/recovery.go", "isCommitted := last.LastTerm", "if recovery.Source != 0 {\nreturn deletionReply{IsRedundant: true}\n}"),
+			plantBefore("raftgroup/recovery.go", "if recovery.Source == 0 || successor == nil {", "if recovery.Source != 0 {\nreturn deletionReply{IsRedundant: true}\n}"),
 		}},
 		{name: "only-gateway-checks-fill", test: fillTest, substitutions: []substitution{
 			plantBefore("replica/fill.go", "spans := slices.Clone(a.state.Spans)", "return nil"),
