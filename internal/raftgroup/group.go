@@ -79,7 +79,6 @@ type Group struct {
 
 func newGroup(h *Host, opened *database) (*Group, error) {
 	g := assembleGroup(h, opened)
-	g.truncator.retained = retainedLog{loop: h.loop, core: &g.raftCore, shared: h.log, files: h.files, segmentSize: h.options.WAL.SegmentSize}
 	// A commit index is written only along with other changes, so it may trail the database.
 	stored := h.log.GetHardState(g.ID)
 	g.hardState = &raftpb.HardState{Term: new(stored.GetTerm()), Vote: new(stored.GetVote()), Commit: new(max(stored.GetCommit(), g.applied.Index))}

@@ -34,7 +34,8 @@ func assembleGroup(h *Host, opened *database) *Group {
 	}
 	g.truncator = logTruncator{
 		loop: loop, core: core, peers: peers, log: h.log, databases: databases, space: &h.space.usage,
-		getMaxLogBytes: h.getMaxLogBytes, findTransfer: g.sender.findTransfer,
+		getMaxLogBytes: h.getMaxLogBytes, getLaggingLogBytes: h.getLaggingLogBytes, findTransfer: g.sender.findTransfer,
+		retained: retainedLog{loop: loop, core: core, shared: h.log, files: h.files, segmentSize: h.options.WAL.SegmentSize},
 	}
 	g.elector = elector{loop: loop, core: core, peers: peers, group: g, getCoordinatorLatency: h.options.GetCoordinatorLatency}
 	g.transferrer = leadershipTransferrer{loop: loop, core: core, peers: peers, outbox: &g.outbox}

@@ -15,14 +15,14 @@ import (
 
 // logTruncator flushes the database of one replica, and releases the entries that nothing needs any more.
 type logTruncator struct {
-	loop           *eventloop.Loop
-	core           *raftCore
-	peers          *peerSet
-	log            *wal.Log
-	databases      *databaseSet
-	space          *diskspace.Usage
-	getMaxLogBytes func() int64
-	findTransfer   func(to domain.ReplicaID) *transfer
+	loop                               *eventloop.Loop
+	core                               *raftCore
+	peers                              *peerSet
+	log                                *wal.Log
+	databases                          *databaseSet
+	space                              *diskspace.Usage
+	getMaxLogBytes, getLaggingLogBytes func() int64
+	findTransfer                       func(to domain.ReplicaID) *transfer
 
 	flushedIndex uint64
 	isFlushing   bool
@@ -71,10 +71,7 @@ func (t *logTruncator) flushThrough(index uint64) {
 // defaultIndex is where the log would start if no follower lagged.
 func (t *logTruncator) findRetentionIndex(id domain.ReplicaID, matchIndex, defaultIndex uint64) uint64 {
 	follower := t.peers.getPeer(id)
-	needed, keepBytes := matchIndex, t.getMaxLogBytes()*laggingLogFactor
-	if t.space.IsNearFull() {
-		keepBytes = t.getMaxLogBytes()
-	}
+	needed, keepBytes := matchIndex, t.getLaggingLogBytes()
 	if matchIndex >= max(follower.snapshotIndex, defaultIndex) {
 		follower.snapshotIndex, follower.hasExceededLogLimit = 0, false
 	}

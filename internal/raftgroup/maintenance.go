@@ -30,6 +30,14 @@ func (h *Host) getMaxLogBytes() int64 {
 	return min(h.space.usage.TotalBytes/32, defaultMaxLogBytes)
 }
 
+// getLaggingLogBytes returns how large the log may become for a replica that lags or has stalled.
+func (h *Host) getLaggingLogBytes() int64 {
+	if h.IsNearFull() {
+		return h.getMaxLogBytes()
+	}
+	return laggingLogFactor * h.getMaxLogBytes()
+}
+
 func (h *Host) runMaintenance() {
 	// A pause of the process also ages the work in flight, which is no evidence against the disk.
 	now := h.loop.GetTime()

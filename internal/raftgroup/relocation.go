@@ -25,7 +25,7 @@ type relocator struct {
 // relocateEntries handles at most one replica, because it reads the entries on the loop.
 func (r *relocator) relocateEntries() {
 	h := r.host
-	if r.isActive || h.log.GetSize() <= laggingLogFactor*h.getMaxLogBytes() {
+	if r.isActive || h.log.GetSize() <= h.getLaggingLogBytes() {
 		return
 	}
 	r.isActive = true
@@ -47,7 +47,7 @@ func (r *relocator) readStalledEntries(record replicaRecord) []*raftpb.Entry {
 	group, rebuilding := h.FindGroup(record.Shard), h.rebuilder.findRebuild(record.Shard)
 	// A complete copy relies on the entries that the log had when isRecentEnough accepted it.
 	canArchive := h.isVerified && rebuilding != nil && rebuilding.fetched == nil
-	oldIndex := h.log.GetRetentionIndex(record.ID, laggingLogFactor*h.getMaxLogBytes())
+	oldIndex := h.log.GetRetentionIndex(record.ID, h.getLaggingLogBytes())
 	// An entry that is known to be committed is released once it has been applied.
 	isStalled := group != nil && (group.leader == 0 || oldIndex > group.hardState.GetCommit())
 	if (!canArchive && !isStalled) || oldIndex == 0 {

@@ -268,3 +268,17 @@ func TestLeaderDoesNotFloodAFollowerThatRefusesItsEntries(t *testing.T) {
 	followers[0].setFreeBytes(4 * smallDiskBytes)
 	c.waitUntilApplied(followers[0], index)
 }
+
+func TestStalledReplicaDoesNotFillADiskThatIsNearFull(t *testing.T) {
+	const maxLogBytes = 512 << 10
+	c := startCluster(t, 3, Options{MaxLogBytes: maxLogBytes})
+	victim, _ := c.waitForLeader(c.nodes)
+	c.isolateNode(victim)
+	c.proposeEntry(victim, []byte("uncommitted"))
+	getFreeBytes := victim.setFreeBytes(3 * maxLogBytes)
+	for range 60 { // The records stand for the writes of other shards.
+		victim.Run(func() { victim.host.SetValue("filler", make([]byte, maxLogBytes/16), nil) })
+		c.RunFor(time.Second)
+		require.Positive(t, getFreeBytes())
+	}
+}

@@ -19,7 +19,9 @@ const (
 // keys of its records itself, so the others are intact.
 var errCorruptKey = fmt.Errorf("%w: the metadata of a version is altered", pebble.ErrCorruption)
 
-func computeKeyChecksum(data []byte) uint32 { return uint32(xxhash.Sum64(data)) | keyChecksumFlag*0x01010101 }
+func computeKeyChecksum(data []byte) uint32 {
+	return uint32(xxhash.Sum64(data)) | keyChecksumFlag*0x01010101
+}
 
 // trimKeyChecksum takes the part of a version's Pebble key that follows the user key.
 func trimKeyChecksum(suffix []byte) (metadata []byte, hasChecksum bool) {
