@@ -82,6 +82,15 @@ func (d *deletionTest) startDeletion(droppedStep wire.DeletionStep) (undo func()
 	return func() { d.world.Filter = filter }
 }
 
+// delayLinks gives all links of distant a round trip of 1.2 s, and returns once the nodes have measured it.
+func (d *deletionTest) delayLinks(distant *machine) (undo func()) {
+	for _, m := range excludeMachines(d.machines, distant) {
+		d.network.linkDelays[distant.ID][m.ID], d.network.linkDelays[m.ID][distant.ID] = 600*time.Millisecond, 600*time.Millisecond
+	}
+	d.task.Sleep(10 * time.Second)
+	return func() { clear(d.network.linkDelays[:]) }
+}
+
 func (d *deletionTest) countKeys(span keyspace.Span, revision domain.Revision) (count int64, err error) {
 	p := d.getGateway(1).process
 	err = d.runProcessTask(d.task, p, func(task *eventloop.Task) error {
@@ -139,6 +148,18 @@ func TestNewControllerDoesNotProlongAnUndecidedRangeDeletion(t *testing.T) {
 		d.crashMachines(leader)
 		d.restartMachines(leader)
 		d.requireAnswer(earlyKey, wire.MutationPut, 5*time.Second, nil)
+	})
+}
+
+func TestDistantFollowerDoesNotProlongAnUndecidedRangeDeletion(t *testing.T) {
+	runDeletionTest(t, func(d *deletionTest) {
+		shard := d.getState().FindShard(domain.CatalogShard)
+		distant := excludeMachines(d.listReplicaMachines(shard), d.findLeader(shard))[0]
+		defer d.delayLinks(distant)()
+		defer d.startDeletion(wire.DeletionFence)()
+		d.crashMachines(d.getGateway(0))
+		d.restartMachines(d.getGateway(0))
+		d.requireAnswer(earlyKey, wire.MutationPut, 8*time.Second, nil)
 	})
 }
 
@@ -352,12 +373,7 @@ func TestPausedGatewayAcknowledgesNoRangeDeletionThatARecoveryHasLost(t *testing
 
 func TestRangeDeletionSucceedsOverSlowLinks(t *testing.T) {
 	runDeletionTest(t, func(d *deletionTest) {
-		p := d.getGateway(0).process
-		for _, m := range excludeMachines(d.machines, d.getGateway(0)) {
-			d.network.linkDelays[p.Loop.ID][m.ID], d.network.linkDelays[m.ID][p.Loop.ID] = 600*time.Millisecond, 600*time.Millisecond
-		}
-		defer clear(d.network.linkDelays[:])
-		d.task.Sleep(10 * time.Second)
+		defer d.delayLinks(d.getGateway(0))()
 		if err := d.deleteRange(); err != nil {
 			d.failTask(d.task, ruleRecovery, "delete %v: %v", deletedSpan, err)
 		}

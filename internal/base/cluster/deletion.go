@@ -26,7 +26,7 @@ type Deletion struct {
 	Phase DeletionPhase       `json:"phase"`
 	// Revision is below the revisions of all its deletes. The commit raises it.
 	Revision domain.Revision `json:"revision"`
-	// RoundTrip is the longest from its gateway to a node. The timeouts of DeletionFencing grow with it.
+	// RoundTrip is the longest from its gateway to a node that it needs. The timeouts of DeletionFencing grow with it.
 	RoundTrip time.Duration `json:"round_trip"`
 	// PendingShards are the owners of Span that have not finished their part.
 	PendingShards []domain.ShardID `json:"pending_shards"`

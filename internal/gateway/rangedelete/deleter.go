@@ -144,9 +144,22 @@ func (d *Deleter) startDeletion(task *eventloop.Task, command catalog.StartDelet
 		d.isStarting = false
 		d.changed.Broadcast()
 	}()
-	command.Revision, command.RoundTrip = d.sequencer.GetKnownRevision(), health.GetMaxRoundTrip(task.Loop, d.view.GetState())
+	command.Revision, command.RoundTrip = d.sequencer.GetKnownRevision(), d.getRoundTrip(task.Loop, command.Span.Span)
 	result, err := d.catalog.Execute(task, command)
 	return result.Value, err
+}
+
+// getRoundTrip returns the longest round trip to the nodes that a deletion of span needs for its decision.
+func (d *Deleter) getRoundTrip(loop *eventloop.Loop, span keyspace.Span) time.Duration {
+	state := d.view.GetState()
+	roundTrip := health.GetQuorumRoundTrip(loop, state.FindShard(domain.CatalogShard))
+	for _, route := range state.Routing.Partition(span) {
+		roundTrip = max(roundTrip, health.GetQuorumRoundTrip(loop, state.FindShard(route.Shard)))
+		if leader := d.shards.GetKnownLeader(route.Shard); leader != 0 {
+			roundTrip = max(roundTrip, loop.GetPath(leader).RoundTrip)
+		}
+	}
+	return roundTrip
 }
 
 // waitUntil reports whether condition has become true within checkInterval.

@@ -63,12 +63,14 @@ func GetMajorityLatency(loop *eventloop.Loop, nodes []domain.NodeID, getLatency 
 	return latencies[len(nodes)/2]
 }
 
-// GetMaxRoundTrip returns the longest round trip to a node of state that answers.
-func GetMaxRoundTrip(loop *eventloop.Loop, state *cluster.State) (roundTrip time.Duration) {
-	for _, node := range state.Nodes {
-		if path := loop.GetPath(node.ID); !path.IsSilent() {
-			roundTrip = max(roundTrip, path.RoundTrip)
+// GetQuorumRoundTrip returns the round trip within which a majority of shard's voters answers, or all that answer at all.
+func GetQuorumRoundTrip(loop *eventloop.Loop, shard *cluster.Shard) time.Duration {
+	voters, roundTrips := shard.ListVoters(), []time.Duration{0}
+	for _, voter := range voters {
+		if path := loop.GetPath(voter.GetNode()); !path.IsSilent() {
+			roundTrips = append(roundTrips, path.RoundTrip)
 		}
 	}
-	return roundTrip
+	slices.Sort(roundTrips)
+	return roundTrips[min(len(voters)/2+1, len(roundTrips)-1)]
 }
