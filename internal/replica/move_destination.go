@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
@@ -15,6 +16,8 @@ const (
 	maxPendingBytes     = 1 << 20
 	maxPendingScanCount = 16
 	maxPendingTailCount = 3
+	// With distant followers, the bytes of slowCommitBytesPerSecond during a commit may be pending, up to maxDistantPendingBytes.
+	slowCommitBytesPerSecond, maxDistantPendingBytes = 2 * minBytesPerSecond, 8 << 20
 	// A copy that has caught up waits tailInterval after a chunk, and idleInterval after an empty one.
 	tailInterval = 2 * time.Millisecond
 	idleInterval = 10 * time.Millisecond
@@ -51,14 +54,20 @@ func (d *moveDestination) getLag(move domain.MoveID) time.Duration {
 type importWindow struct {
 	pendingCount int
 	pendingBytes int64
-	hasFailed    bool
-	completions  eventloop.Signal
+	// minLatency is that of the fastest import, so it excludes the wait behind others. It is zero before the first.
+	minLatency  time.Duration
+	hasFailed   bool
+	completions eventloop.Signal
 }
 
-// waitForCount waits until at most count chunks and less than maxPendingBytes are pending, and
+func (w *importWindow) getByteLimit() int64 {
+	return min(max(maxPendingBytes, int64(slowCommitBytesPerSecond*w.minLatency.Seconds())), maxDistantPendingBytes)
+}
+
+// waitForCount waits until at most count chunks and less than getByteLimit are pending, and
 // reports whether none has failed.
 func (w *importWindow) waitForCount(task *eventloop.Task, count int) bool {
-	for w.pendingCount > count || w.pendingBytes >= maxPendingBytes {
+	for w.pendingCount > count || w.pendingBytes >= w.getByteLimit() {
 		w.completions.Wait(task, time.Hour)
 	}
 	return !w.hasFailed
@@ -126,11 +135,13 @@ func (d *moveDestination) copySpan(task *eventloop.Task, exports *exportPipeline
 
 // proposeImport calls onApplied if the chunk is stored.
 func (d *moveDestination) proposeImport(window *importWindow, chunk *importCommand, onApplied func()) {
-	byteCount := sumVersionBytes(chunk.Chunk.Versions)
+	byteCount, startTime := sumVersionBytes(chunk.Chunk.Versions), d.loop.GetTime()
 	window.pendingCount, window.pendingBytes = window.pendingCount+1, window.pendingBytes+byteCount
 	done := func(result *applyResult) {
 		window.pendingCount, window.pendingBytes = window.pendingCount-1, window.pendingBytes-byteCount
 		if getResultStatus(result) == wire.StatusOK {
+			latency := d.loop.GetTime() - startTime
+			window.minLatency = min(cmp.Or(window.minLatency, latency), latency)
 			onApplied()
 		} else {
 			window.hasFailed = true

@@ -44,3 +44,58 @@ func TestDistantFollowersOfTheSourceAllowTheMinimumCopyRate(t *testing.T) {
 	require.Positive(t, checksumCount)
 	require.Less(t, c.GetTime()-startTime, mebibyteCount/minMebibytesPerSecond*time.Second)
 }
+
+// delayLinks raises the round trip of the selected links in steps, because a sudden delay would cause elections.
+func (c *testCluster) delayLinks(roundTrip time.Duration, isSelected func(from, to domain.NodeID) bool) {
+	for step := range 10 {
+		c.GetExtraDelay = func(from, to domain.NodeID, _ wire.Message) time.Duration {
+			if from == to || !isSelected(from, to) {
+				return 0
+			}
+			return roundTrip / 20 * time.Duration(step+1)
+		}
+		c.RunFor(1500 * time.Millisecond)
+	}
+	c.RunFor(5 * time.Second)
+}
+
+func (c *testCluster) requireMovedPodsWithin(timeout time.Duration) {
+	c.submitCommand(admin.MethodMove, movePods)
+	require.True(c.t, c.RunUntil(timeout, func() bool { return c.getState().Routing.FindRoute(podKey).Shard == 2 }))
+}
+
+func TestIdleKeysMoveToDistantReplicas(t *testing.T) {
+	for _, roundTrip := range []time.Duration{700 * time.Millisecond, 1200 * time.Millisecond} {
+		c := startCluster(t, 2, 6)
+		c.putKey(podKey, 10)
+		destination := c.getState().FindShard(2)
+		c.delayLinks(roundTrip, func(from, to domain.NodeID) bool { return destination.HasReplicaOn(from) && destination.HasReplicaOn(to) })
+		c.requireMovedPodsWithin(30 * time.Second)
+	}
+}
+
+func TestIdleKeysMoveFromADistantShard(t *testing.T) {
+	for name, isControllerNear := range map[string]bool{"far from all nodes": false, "far from the destination": true} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 2, 6)
+			c.putKey(podKey, 10)
+			source := c.getState().FindShard(1)
+			c.delayLinks(1200*time.Millisecond, func(from, to domain.NodeID) bool {
+				return source.HasReplicaOn(from) != source.HasReplicaOn(to) && (!isControllerNear || min(from, to) >= firstStorageID)
+			})
+			c.requireMovedPodsWithin(time.Minute)
+		})
+	}
+}
+
+func TestDistantFollowersOfTheDestinationAllowTheMinimumCopyRate(t *testing.T) {
+	const mebibyteCount, minMebibytesPerSecond, roundTrip = 24, 4, 600 * time.Millisecond
+	c := startCluster(t, 2, 6)
+	for index := range 8 * mebibyteCount {
+		c.putKey(fmt.Sprint(podKey, index), 128<<10)
+	}
+	destination := c.getState().FindShard(2)
+	c.delayLinks(roundTrip, func(from, to domain.NodeID) bool { return destination.HasReplicaOn(from) && destination.HasReplicaOn(to) })
+	// The steps before and after the copy take a few round trips.
+	c.requireMovedPodsWithin(mebibyteCount/minMebibytesPerSecond*time.Second + 4*roundTrip)
+}

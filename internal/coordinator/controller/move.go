@@ -52,6 +52,8 @@ const (
 	// duration over slowPollDivisor, and the fence and the confirmation may each take a further latencyFactor times an earlier step.
 	slowPollDivisor = 4
 	latencyFactor   = 4
+	// The confirmation needs a commit of the destination, so it may also take commitFactor times that of wire.StepReceive.
+	commitFactor = 2
 
 	minCopyPollInterval = 2 * time.Millisecond
 	maxCopyPollInterval = 200 * time.Millisecond
@@ -185,8 +187,13 @@ func (c *moveController) copySpan(task *eventloop.Task, move cluster.Move) *move
 		}
 	}
 	// A predecessor may have fenced the source. It did so only after the destination caught up.
-	var latency time.Duration
+	var latency, receiveDuration time.Duration
 	if source.Fence == 0 {
+		receiveTime := c.loop.GetTime()
+		if _, failure = c.callMoveStep(task, move, move.Destination, wire.StepReceive, 0, c.outages.getRemainingTimeout(move.Destination)); failure != nil {
+			return failure
+		}
+		receiveDuration = c.getStepDuration(receiveTime)
 		latency, failure = c.waitUntilCaughtUp(task, move)
 		if failure != nil {
 			return failure
@@ -198,7 +205,7 @@ func (c *moveController) copySpan(task *eventloop.Task, move cluster.Move) *move
 		return failure
 	}
 	confirmTime := c.loop.GetTime()
-	if failure = c.confirmCopy(task, move, source.Fence, latencyFactor*max(latency, c.getStepDuration(fenceTime))); failure != nil {
+	if failure = c.confirmCopy(task, move, source.Fence, max(latencyFactor*max(latency, c.getStepDuration(fenceTime)), commitFactor*receiveDuration)); failure != nil {
 		return failure
 	}
 	c.recentMoves = append(c.recentMoves, recentMove{move, c.moveProgress[move.ID], startTime, fenceTime, confirmTime, c.loop.GetTime()})
@@ -213,6 +220,8 @@ func (c *moveController) getStepDuration(startTime time.Duration) time.Duration 
 // waitUntilCaughtUp returns the destination's lag plus the duration of one call to it. A fence ends the wait.
 func (c *moveController) waitUntilCaughtUp(task *eventloop.Task, move cluster.Move) (time.Duration, *moveFailure) {
 	timeout, allowedLag, fenceCheckTime := stallTimeout+c.getChunkDelay(), minAllowedLag, c.loop.GetTime()
+	// minLag is at least the round trip between the shards, which no wait can remove.
+	minLag := fenceTimeout
 	for interval := minCopyPollInterval; ; interval = min(interval*3/2, maxCopyPollInterval) {
 		callTime := c.loop.GetTime()
 		destination, failure := c.callMoveStep(task, move, move.Destination, wire.StepReceive, 0, c.outages.getRemainingTimeout(move.Destination))
@@ -225,7 +234,8 @@ func (c *moveController) waitUntilCaughtUp(task *eventloop.Task, move cluster.Mo
 			if destination.Lag <= allowedLag {
 				return destination.Lag + callDuration, nil
 			}
-			interval, allowedLag = lagPollInterval, min(allowedLag+allowedLagStep+callDuration/slowPollDivisor, maxAllowedLag+latencyFactor*callDuration)
+			interval, minLag = lagPollInterval, min(minLag, destination.Lag)
+			allowedLag = min(allowedLag+allowedLagStep+callDuration/slowPollDivisor, max(maxAllowedLag, minLag+minLag/slowPollDivisor)+latencyFactor*callDuration)
 		}
 		if c.loop.GetTime()-c.moveProgressTimes[move.ID] > timeout {
 			return 0, &moveFailure{move.Destination, move.ID, fmt.Sprintf("copied nothing for %v", timeout.Round(time.Second))}
@@ -241,8 +251,11 @@ func (c *moveController) waitUntilCaughtUp(task *eventloop.Task, move cluster.Mo
 			return 0, &moveFailure{move.Destination, move.ID, "was nearly full"}
 		}
 		if c.loop.GetTime()-fenceCheckTime >= fenceCheckInterval {
+			checkTime := c.loop.GetTime()
 			if source, _ := c.callMoveStep(task, move, move.Source, wire.StepPrepare, 0, probeTimeout); source != nil && source.Fence != 0 {
 				return callDuration, nil
+			} else if source != nil && destination.Lag > 0 {
+				allowedLag += (c.loop.GetTime() - checkTime) / slowPollDivisor
 			}
 			fenceCheckTime = c.loop.GetTime()
 		}
