@@ -86,6 +86,9 @@ type Client struct {
 	firstLeaderVersion uint64
 	// interruptPolls holds, for each polling task, a function that abandons its current poll.
 	interruptPolls []func()
+	// nextCompaction collects the calls of Compact while isCompacting.
+	nextCompaction *compactionBatch
+	isCompacting   bool
 
 	// machine and leader are nil unless the node has a catalog replica, and unless that leads.
 	machine *machine

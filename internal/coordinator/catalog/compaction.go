@@ -9,8 +9,56 @@ import (
 	"github.com/rovana-cloud/kshard/internal/net/health"
 )
 
-// gatewayTimeout is how long a hung gateway delays a compaction.
-const gatewayTimeout = 2 * time.Second
+const (
+	// gatewayTimeout is how long a hung gateway delays a compaction.
+	gatewayTimeout = 2 * time.Second
+	// compactionInterval separates a node's compaction commands, since each sends a change of the catalog to all nodes.
+	compactionInterval = 50 * time.Millisecond
+)
+
+// compactionBatch is one command for concurrent calls of Compact, of which the highest revision takes effect first.
+type compactionBatch struct {
+	revision domain.Revision
+	finished eventloop.Signal
+	err      error
+}
+
+// Compact requests the compaction of the history below revision, which the caller has checked
+// against a fresh sequencer read. It takes effect once revision is Settings.MinRetention old. The
+// error is ErrAlreadyCompacted if revision is not above every earlier request and compaction.
+func (c *Client) Compact(task *eventloop.Task, revision domain.Revision) error {
+	if c.nextCompaction == nil {
+		c.nextCompaction = &compactionBatch{}
+	}
+	batch := c.nextCompaction
+	isDuplicate := revision == batch.revision
+	batch.revision = max(batch.revision, revision)
+	if !c.isCompacting {
+		c.isCompacting = true
+		c.loop.StartTask(c.runCompactions)
+	}
+	if !batch.finished.Wait(task, 2*executeTimeout) {
+		return ErrUnavailable
+	}
+	if batch.err == nil && (isDuplicate || revision < batch.revision) {
+		return newError(ErrAlreadyCompacted, "revision %d is not above the compaction revision %d", revision, batch.revision)
+	}
+	return batch.err
+}
+
+func (c *Client) runCompactions(task *eventloop.Task) {
+	for ; c.nextCompaction != nil; task.Sleep(compactionInterval) {
+		batch := c.nextCompaction
+		c.nextCompaction = nil
+		result, err := c.Execute(task, requestCompaction{Revision: batch.revision})
+		if err == nil && c.view.GetState().CompactRevision >= batch.revision {
+			err = c.publishCompaction(task, result.Version)
+		}
+		batch.err = err
+		batch.finished.Broadcast()
+	}
+	c.isCompacting = false
+}
 
 // publishCompaction returns once no gateway can miss the compaction that the catalog has at version. A majority of the
 // sequencer's members suffices, since a gateway reads the sequencer before it serves an old revision. They report it

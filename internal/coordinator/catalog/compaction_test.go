@@ -47,3 +47,30 @@ func TestCompactReturnsOnceOtherGatewaysKnowOfIt(t *testing.T) {
 	requested, known = compactDuringPause(time.Minute)
 	require.Less(t, known, requested, "a hung gateway must not block the compaction")
 }
+
+func TestConcurrentCompactionsShareOneCommand(t *testing.T) {
+	c := newTestCluster(t, 1)
+	c.settings.MinRetention = 0
+	gateway := c.startCluster()
+	var revisions []domain.Revision
+	for range 100 {
+		revisions = append(revisions, c.allocateRevision(gateway, 1))
+	}
+	highest := revisions[len(revisions)-1]
+	revisions = append(revisions, highest)
+	var compacted []domain.Revision
+	finishedCount := 0
+	for _, revision := range revisions {
+		gateway.Loop.StartTask(func(task *eventloop.Task) {
+			if err := gateway.client.Compact(task, revision); err == nil {
+				compacted = append(compacted, revision)
+			} else {
+				require.ErrorIs(t, err, ErrAlreadyCompacted)
+			}
+			require.GreaterOrEqual(t, gateway.view.GetState().CompactRevision, revision)
+			finishedCount++
+		})
+	}
+	c.waitUntil("all calls return", func() bool { return finishedCount == len(revisions) })
+	require.Equal(t, []domain.Revision{highest}, compacted)
+}

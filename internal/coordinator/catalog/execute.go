@@ -41,17 +41,6 @@ func (c *Client) Execute(task *eventloop.Task, command Command) (Result, error) 
 	return Result{Version: reply.Outcome.Version, Value: reply.Outcome.Value, adminReply: reply.Outcome.AdminReply}, reply.Outcome.getError()
 }
 
-// Compact requests the compaction of the history below revision, which the caller has checked
-// against a fresh sequencer read. It takes effect once revision is Settings.MinRetention old. The
-// error is ErrAlreadyCompacted if revision is not above every earlier request and compaction.
-func (c *Client) Compact(task *eventloop.Task, revision domain.Revision) error {
-	result, err := c.Execute(task, requestCompaction{Revision: revision})
-	if err == nil && c.view.GetState().CompactRevision >= revision {
-		return c.publishCompaction(task, result.Version)
-	}
-	return err
-}
-
 // AnnounceStop records that this process is about to stop on purpose, so that the restart is not penalized.
 func (c *Client) AnnounceStop(task *eventloop.Task) {
 	if c.view.GetState().GetFormatVersion() >= codec.Version4 {
