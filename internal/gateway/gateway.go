@@ -74,9 +74,11 @@ type Gateway struct {
 	counts       countCache
 	cursors      *cursorTable
 	scopeBounds  *scopeBoundReader
-	watches      *watch.Hub
-	freeCalls    flowcontrol.FreeList[pointCall]
-	viewChanges  eventloop.Signal
+	// headerFetcher reads the header revisions of pinned lists.
+	headerFetcher *watch.RevisionFetcher
+	watches       *watch.Hub
+	freeCalls     flowcontrol.FreeList[pointCall]
+	viewChanges   eventloop.Signal
 
 	// startupQueue holds the requests that arrived before the gateway could route them.
 	startupQueue []queuedRequest
@@ -96,7 +98,7 @@ func New(loop *eventloop.Loop, dependencies Dependencies, options Options) *Gate
 	options.Watch.GetListRate = cursors.getListRate
 	g := &Gateway{
 		loop: loop, dependencies: dependencies, options: options, admission: newAdmission(loop, options, dependencies.Shards),
-		cursors: cursors, scopeBounds: newScopeBoundReader(loop, dependencies.Bounds),
+		cursors: cursors, scopeBounds: newScopeBoundReader(loop, dependencies.Bounds), headerFetcher: watch.NewRevisionFetcher(dependencies.Revisions),
 		watches: watch.NewHub(loop, dependencies.View, dependencies.Shards, dependencies.Revisions, options.Watch),
 	}
 	dependencies.View.AddListener(func(*cluster.State) {

@@ -8,6 +8,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/gateway/watch"
 )
 
 // streamWindow is the number of unacknowledged chunks at which a stream stops prefetching.
@@ -80,6 +81,7 @@ type List struct {
 	resumeTask func()
 	// headerRevision is zero until the sequencer has answered, which then calls resumeFlush.
 	headerRevision domain.Revision
+	headerFetch    watch.RevisionFetch
 	resumeFlush    func()
 	// start.skipCount is zero once request.Span.Start is the start of the list.
 	start pageStart
@@ -131,7 +133,8 @@ func (l *List) isLong() bool {
 func (l *List) isSpeculative() bool { return l.sink == nil }
 
 func (l *List) fetchHeaderRevision() {
-	l.gateway.dependencies.Revisions.FetchRevision(func(revision domain.Revision) {
+	l.headerFetch.Cancel()
+	l.headerFetch = l.gateway.headerFetcher.FetchRevision(func(revision domain.Revision) {
 		if l.headerRevision = max(l.headerRevision, revision); l.resumeFlush != nil {
 			l.resumeFlush()
 		}
@@ -160,6 +163,7 @@ func (l *List) Close() {
 	if !l.isClosed {
 		l.isClosed = true
 		l.task.Cancel()
+		l.headerFetch.Cancel()
 		l.account.close()
 	}
 }

@@ -3,8 +3,10 @@ package gateway
 import (
 	"cmp"
 	"math"
+	"runtime"
 	"testing"
 	"time"
+	"weak"
 
 	"github.com/stretchr/testify/require"
 
@@ -103,4 +105,24 @@ func TestRequestsWaitForTheFirstRoutingTable(t *testing.T) {
 
 	s.updateState(func(state *cluster.State) { state.IsIngesting = true })
 	require.ErrorContains(t, s.runList(ListRequest{Span: podsSpan}).err, "restore or an import")
+}
+
+func TestClosedPageIsNotRetainedWhileTheSequencerIsDown(t *testing.T) {
+	s := newSyntheticStore(t, Options{}, make([]byte, 100))
+	s.RunFor(time.Second)
+	s.fetchDelay = time.Hour
+	var closed []weak.Pointer[List]
+	for range 100 {
+		call := s.startList(ListRequest{Span: getNamespaceSpan(smallNamespace), Revision: syntheticRevision}, 0)
+		s.RunFor(100 * time.Millisecond)
+		require.False(t, call.isDone)
+		s.node.Run(call.Close)
+		closed = append(closed, weak.Make(call.List))
+	}
+	s.RunFor(time.Minute)
+	runtime.GC()
+	for index, l := range closed {
+		require.True(t, l.Value() == nil, "list %d is reachable", index)
+	}
+	s.requireIdle()
 }

@@ -52,6 +52,8 @@ type syntheticStore struct {
 	countError int64
 	// scanDelay is added to the duration of every scan.
 	scanDelay time.Duration
+	// fetchDelay is added to the duration of every sequencer read.
+	fetchDelay time.Duration
 	// skippedCount sums the SkipCount of all scans.
 	skippedCount int64
 
@@ -101,7 +103,7 @@ func (s *syntheticStore) GetCompactRevision() domain.Revision { return 0 }
 func (s *syntheticStore) GetKnownRevision() domain.Revision { return syntheticRevision }
 
 func (s *syntheticStore) FetchRevision(done func(domain.Revision)) {
-	s.node.Loop.RunAfter(time.Millisecond, func() { done(syntheticRevision) })
+	s.node.Loop.RunAfter(time.Millisecond+s.fetchDelay, func() { done(syntheticRevision) })
 }
 
 func (s *syntheticStore) selectKeyValues(span keyspace.Span) []domain.KeyValue {

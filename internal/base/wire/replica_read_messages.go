@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"bytes"
 	"time"
 
 	"github.com/rovana-cloud/kshard/internal/base/codec"
@@ -88,7 +89,10 @@ func (m *ReplicaRead) Code(c *codec.Codec) {
 	codec.CodeInt(c, &m.Index)
 	codec.CodeInt(c, &m.Outcome)
 	codec.CodeInt(c, &m.Closed)
-	m.KeyValue.Code(c)
+	// An unread response would otherwise retain the values of the whole reply, but be charged only for its own.
+	if m.KeyValue.Code(c); c.IsDecoding() {
+		m.KeyValue.Value = bytes.Clone(m.KeyValue.Value)
+	}
 }
 
 // ReplicaReadReply answers some keys of a ReplicaReadRequest.

@@ -124,7 +124,9 @@ type Hub struct {
 	// topics and feeds are in creation order, which keeps iteration deterministic.
 	topics       []*topic
 	topicsBySpan map[keyspace.Span][]*topic
-	feeds        []*feed
+	// excessSourceBytes is the sum of getExcessSourceBytes over the topics.
+	excessSourceBytes int64
+	feeds             []*feed
 	// feedsByID holds each feed under the ID of its subscription, and under that of its source switch.
 	feedsByID     map[uint64]*feed
 	feedIndex     spanIndex[*feed]
@@ -152,7 +154,7 @@ type Hub struct {
 	windowBytes int64
 	// streams holds the open streams.
 	streams     list.List
-	fetcher     revisionFetcher
+	fetcher     *RevisionFetcher
 	watchMemory *watchMemory
 	timeline    revisionTimeline
 }
@@ -170,7 +172,7 @@ func NewHub(loop *eventloop.Loop, view *cluster.View, shards ShardClient, revisi
 	h.urgentReads, h.bulkReads = newReadScheduler(loop, true), newReadScheduler(loop, false)
 	h.overlapReads = newReadScheduler(loop, false)
 	h.scheduleMerge, h.scheduleMemoryGrants = loop.NewTrigger(h.mergeChangedTopics), loop.NewTrigger(h.grantMemory)
-	h.fetcher.revisions = revisions
+	h.fetcher = NewRevisionFetcher(revisions)
 	eventloop.Handle(loop, func(caller eventloop.Caller, update *wire.FeedUpdate) {
 		shardclient.RefuseAlteredReply(loop, caller.Node, update)
 		switch f := h.feedsByID[update.Feed]; {

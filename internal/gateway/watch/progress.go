@@ -23,7 +23,7 @@ type progressRound struct {
 	// whole stream while it still holds the canceled watch (etcd issue 21969).
 	isPerWatch bool
 	// target is the result of fetch, the round's sequencer read.
-	fetch  revisionFetch
+	fetch  RevisionFetch
 	target domain.Revision
 	// waitingCount is the number of watchers with isInProgressRound.
 	waitingCount int
@@ -49,7 +49,7 @@ func (s *Stream) startProgressRound() {
 		return
 	}
 	round.isRequested, round.isRunning = false, true
-	round.fetch = s.hub.fetcher.fetchRevision(func(revision domain.Revision) {
+	round.fetch = s.hub.fetcher.FetchRevision(func(revision domain.Revision) {
 		round.target = revision
 		round.timer = s.hub.loop.RunAfter(progressRoundTimeout, s.finishProgressRound)
 		for _, w := range s.watchers {

@@ -8,32 +8,37 @@ import (
 
 const maxOpenFetchCount = 32
 
-// revisionFetcher makes sequencer reads cancellable. During an outage of the coordinators, those of closed streams
-// would otherwise accumulate.
-type revisionFetcher struct {
+// RevisionFetcher makes sequencer reads cancellable. During an outage of the coordinators, those of closed streams
+// and lists would otherwise accumulate.
+type RevisionFetcher struct {
 	revisions RevisionSource
 	openCount int
 	// waiting holds the callbacks of the next read, or is nil.
 	waiting *list.List
 }
 
-// revisionFetch is one callback of a read. The zero value is none.
-type revisionFetch struct {
+// NewRevisionFetcher returns a fetcher that reads from revisions.
+func NewRevisionFetcher(revisions RevisionSource) *RevisionFetcher {
+	return &RevisionFetcher{revisions: revisions}
+}
+
+// RevisionFetch is one callback of a read. The zero value is none.
+type RevisionFetch struct {
 	callbacks *list.List
 	element   *list.Element
 }
 
-// fetchRevision is like RevisionSource.FetchRevision.
-func (f *revisionFetcher) fetchRevision(done func(domain.Revision)) revisionFetch {
+// FetchRevision is like RevisionSource.FetchRevision.
+func (f *RevisionFetcher) FetchRevision(done func(domain.Revision)) RevisionFetch {
 	if f.waiting == nil {
 		f.waiting = list.New()
 	}
-	fetch := revisionFetch{f.waiting, f.waiting.PushBack(done)}
+	fetch := RevisionFetch{f.waiting, f.waiting.PushBack(done)}
 	f.startRead()
 	return fetch
 }
 
-func (f *revisionFetcher) startRead() {
+func (f *RevisionFetcher) startRead() {
 	callbacks := f.waiting
 	if callbacks == nil || f.openCount >= maxOpenFetchCount {
 		return
@@ -49,8 +54,8 @@ func (f *revisionFetcher) startRead() {
 	})
 }
 
-// cancel does nothing once the callback has run.
-func (f revisionFetch) cancel() {
+// Cancel does nothing once the callback has run.
+func (f RevisionFetch) Cancel() {
 	if f.callbacks != nil {
 		f.callbacks.Remove(f.element)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/flowcontrol"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
 	"github.com/rovana-cloud/kshard/internal/gateway/etcdwire"
 )
@@ -62,7 +63,7 @@ type Stream struct {
 	// commands holds the client's requests from the oldest unfinished one. Clients match create
 	// responses by order, so a create that awaits the sequencer delays the requests after it.
 	commands    []command
-	createFetch revisionFetch
+	createFetch RevisionFetch
 	// freshRevision is from a sequencer read that started after the first freshCount of createCount creates had arrived.
 	freshRevision           domain.Revision
 	freshCount, createCount uint64
@@ -103,8 +104,8 @@ func (s *Stream) Create(request Request) {
 		case number <= s.freshCount:
 			start(s.freshRevision)
 		default:
-			s.createFetch = s.hub.fetcher.fetchRevision(func(revision domain.Revision) {
-				s.freshRevision, s.freshCount, s.createFetch = revision, createCount, revisionFetch{}
+			s.createFetch = s.hub.fetcher.FetchRevision(func(revision domain.Revision) {
+				s.freshRevision, s.freshCount, s.createFetch = revision, createCount, RevisionFetch{}
 				start(revision)
 			})
 		}
@@ -122,6 +123,25 @@ func (s *Stream) Cancel(watchID int64) {
 		}
 		s.finishRequest(w != nil)
 	}})
+}
+
+// removeWatcher also releases the capacity for a former number of watchers, which nothing is charged for.
+func (s *Stream) removeWatcher(w *watcher) {
+	const maxIdleCapacity = 8
+	s.watchers[len(s.watchers)-1].streamIndex = w.streamIndex
+	s.watchers = removeUnordered(s.watchers, w.streamIndex)
+	delete(s.watchersByID, w.ID)
+	s.window.blocked.Remove(w.blockedItem)
+	if cap(s.watchers) <= max(4*len(s.watchers), maxIdleCapacity) {
+		return
+	}
+	s.watchers, s.watchersByID = append([]*watcher(nil), s.watchers...), make(map[int64]*watcher, len(s.watchers))
+	for _, remaining := range s.watchers {
+		s.watchersByID[remaining.ID] = remaining
+	}
+	if s.window.blocked.GetLength() == 0 {
+		s.window.blocked = flowcontrol.FairQueue[*watcher, *watcher]{}
+	}
 }
 
 func isEnded(w *watcher) bool { return w.state == stateEnded }
@@ -149,15 +169,15 @@ func (s *Stream) Close() {
 	}
 	s.releaseResponses(s.window.unread.GetUsed())
 	s.window.retryTimer.Stop()
-	s.createFetch.cancel()
-	s.progress.fetch.cancel()
+	s.createFetch.Cancel()
+	s.progress.fetch.Cancel()
 	s.output, s.commands = nil, nil
 	s.hub.streams.Remove(s.element)
 	s.hub.scheduleMemoryGrants()
 }
 
 // findRefusalReason returns why the watch cannot be created, or an empty string.
-func (s *Stream) findRefusalReason(request Request) string {
+func (s *Stream) findRefusalReason(request Request, hasTopicMemory bool) string {
 	switch {
 	case request.Span.IsEmpty():
 		return "mvcc: watcher range is empty"
@@ -167,13 +187,17 @@ func (s *Stream) findRefusalReason(request Request) string {
 		return fmt.Sprintf("kshard: watch_id %d and start_revision %d must not be negative", request.ID, request.StartRevision)
 	case !s.hub.watchMemory.hasHeadroom(s.findOwner(request), request.getCost()):
 		return fmt.Sprintf("kshard: the gateway has reached its limit of %d watches; raise its --memory-limit or add gateways", s.hub.options.MaxWatches)
+	case !hasTopicMemory:
+		return "kshard: the gateway has reached its limit of watches on ranges with many parts; raise its --memory-limit or add gateways"
 	}
 	return ""
 }
 
 func (s *Stream) startWatcher(request Request, headerRevision domain.Revision) {
 	response := etcdwire.WatchResponse{Header: etcdwire.Header{Revision: headerRevision}, IsCreated: true}
-	if reason := s.findRefusalReason(request); reason != "" {
+	h, startRevision := s.hub, cmp.Or(request.StartRevision, headerRevision+1)
+	t, hasTopicMemory := h.findStartTopic(request.Span, startRevision-1)
+	if reason := s.findRefusalReason(request, hasTopicMemory); reason != "" {
 		response.WatchID, response.IsCanceled, response.CancelReason = NoWatchID, true, reason
 		s.send(response, controlResponseBytes)
 		return
@@ -188,9 +212,10 @@ func (s *Stream) startWatcher(request Request, headerRevision domain.Revision) {
 	response.WatchID = request.ID
 	s.send(response, controlResponseBytes)
 
-	h, isResumed := s.hub, request.StartRevision != 0
-	request.StartRevision = cmp.Or(request.StartRevision, headerRevision+1)
-	t := h.openTopic(request.Span, request.StartRevision-1)
+	isResumed := request.StartRevision != 0
+	if request.StartRevision = startRevision; t == nil {
+		t = h.openTopic(request.Span, startRevision-1)
+	}
 	t.merge()
 	w := &watcher{
 		Request: request, stream: s, streamIndex: len(s.watchers),

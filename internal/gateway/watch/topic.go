@@ -58,7 +58,12 @@ func (t *topic) close() {
 		s.discardEvents()
 	}
 	t.trimLog(t.log.endOffset)
-	t.sources = nil
+	t.setSources(nil)
+}
+
+func (t *topic) setSources(sources []*source) {
+	t.hub.excessSourceBytes += getExcessSourceBytes(len(sources)) - getExcessSourceBytes(len(t.sources))
+	t.sources = sources
 }
 
 // attach adapts the sources to the current routing table, and replaces their closed feeds.
@@ -85,7 +90,7 @@ func (t *topic) attach() {
 			s.disconnect()
 		}
 	}
-	t.sources = sources
+	t.setSources(sources)
 	t.setSuspended(t.isSuspended)
 }
 

@@ -16,22 +16,34 @@ func (t *topic) canServe(position domain.Revision) bool {
 	return t.log.after <= position && (position <= t.log.through || t.isCurrent())
 }
 
-// openTopic returns the most advanced topic of span that can serve position, or a new one that starts there.
-func (h *Hub) openTopic(span keyspace.Span, position domain.Revision) (selected *topic) {
+func (h *Hub) listSearchedTopics(span keyspace.Span) []*topic {
 	siblings := h.topicsBySpan[span]
-	writes := writeMeter{intervalStart: writeCount{time: h.loop.GetTime()}}
-	for _, t := range siblings[max(len(siblings)-maxSearchedTopics, 0):] {
-		if t.canServe(position) && (selected == nil || t.log.through > selected.log.through) {
+	return siblings[max(len(siblings)-maxSearchedTopics, 0):]
+}
+
+// findTopic returns the most advanced topic of span that is eligible, or nil.
+func (h *Hub) findTopic(span keyspace.Span, isEligible func(*topic) bool) (selected *topic) {
+	for _, t := range h.listSearchedTopics(span) {
+		if isEligible(t) && (selected == nil || t.log.through > selected.log.through) {
 			selected = t
 		}
-		writes.rate = max(writes.rate, t.writes.rate)
-	}
-	if selected == nil {
-		selected = &topic{hub: h, span: span, log: eventLog{after: position, through: position}, writes: writes}
-		h.topics, h.topicsBySpan[span] = append(h.topics, selected), append(siblings, selected)
-		selected.attach()
 	}
 	return selected
+}
+
+// openTopic returns the most advanced topic of span that can serve position, or a new one that starts there.
+func (h *Hub) openTopic(span keyspace.Span, position domain.Revision) *topic {
+	if selected := h.findTopic(span, func(t *topic) bool { return t.canServe(position) }); selected != nil {
+		return selected
+	}
+	writes := writeMeter{intervalStart: writeCount{time: h.loop.GetTime()}}
+	for _, t := range h.listSearchedTopics(span) {
+		writes.rate = max(writes.rate, t.writes.rate)
+	}
+	opened := &topic{hub: h, span: span, log: eventLog{after: position, through: position}, writes: writes}
+	h.topics, h.topicsBySpan[span] = append(h.topics, opened), append(h.topicsBySpan[span], opened)
+	opened.attach()
+	return opened
 }
 
 // mergeTopics moves watchers between topics of one span, so that those whose logs have met become one.

@@ -48,7 +48,7 @@ type watcher struct {
 	compactRevision domain.Revision
 	// isFetchingCompaction is true until compactionFetch has confirmed compactRevision. No event is sent before.
 	isFetchingCompaction bool
-	compactionFetch      revisionFetch
+	compactionFetch      RevisionFetch
 
 	// blockedItem is queued in stateBlocked. hasTurn is true from the end of that wait until the next
 	// response, which may first have to wait for history.
@@ -217,7 +217,7 @@ func (w *watcher) filterEvents(events []*etcdwire.Event) []*etcdwire.Event {
 func (w *watcher) fetchCompaction() {
 	h := w.stream.hub
 	w.isFetchingCompaction = true
-	w.compactionFetch = h.fetcher.fetchRevision(func(domain.Revision) {
+	w.compactionFetch = h.fetcher.FetchRevision(func(domain.Revision) {
 		w.isFetchingCompaction, w.compactRevision = false, max(w.compactRevision, h.revisions.GetCompactRevision())
 		if w.state == stateAwaitingCompaction {
 			w.resume()
@@ -267,16 +267,13 @@ func (w *watcher) end() {
 	w.state = stateEnded
 	w.pace.timer.Stop()
 	w.progressTimer.Stop()
-	w.compactionFetch.cancel()
+	w.compactionFetch.Cancel()
 	w.cancelMemoryRequest()
 	w.leaveProgressRound()
 	w.leaveTopic()
 	s := w.stream
-	s.watchers[len(s.watchers)-1].streamIndex = w.streamIndex
-	s.watchers = removeUnordered(s.watchers, w.streamIndex)
-	delete(s.watchersByID, w.ID)
+	s.removeWatcher(w)
 	s.hub.statistics.Watches--
-	s.window.blocked.Remove(w.blockedItem)
 	w.stream.hub.watchMemory.addUsage(w.owner, -w.getCost())
 }
 

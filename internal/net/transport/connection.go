@@ -118,7 +118,7 @@ func (c *connection) serveMessages() {
 func (c *connection) readMessages(events []event, scratch []byte) (extended []event, size int, err error) {
 	frames, err := c.reader.readFrames(scratch)
 	if err == nil {
-		extended, err = decodeFrames(events, c, frames)
+		extended, err = decodeFrames(events, c, frames, len(frames) > 0 && &frames[0] != &scratch[0])
 	}
 	if err != nil {
 		return events, 0, err

@@ -229,7 +229,7 @@ func FuzzReadFrames(f *testing.F) {
 				break
 			}
 			received = append(received, frames...)
-			_, _ = decodeFrames(nil, nil, frames) // It may fail, but must not panic.
+			_, _ = decodeFrames(nil, nil, frames, false) // It may fail, but must not panic.
 		}
 		require.True(t, bytes.HasPrefix(stream, received))
 	})

@@ -38,8 +38,8 @@ func growPartial(partial []byte, frameSize int) []byte {
 	return append(make([]byte, 0, capacity), partial...)
 }
 
-// readFrames reads once, by way of scratch. It returns the frames that this completes, if any, in a new
-// slice, which decoded messages may alias.
+// readFrames reads once, by way of scratch. It returns the frames that this completes, if any: a part of
+// scratch, or one frame in a new slice.
 func (r *frameReader) readFrames(scratch []byte) (frames []byte, err error) {
 	if length := len(r.partial); length >= frameHeaderSize {
 		count, err := r.source.Read(r.partial[length:cap(r.partial)])
@@ -72,16 +72,21 @@ func (r *frameReader) readFrames(scratch []byte) (frames []byte, err error) {
 		end += frameHeaderSize + int(size)
 	}
 	r.partial = growPartial(data[end:], partialFrameSize)
-	return slices.Clone(data[:end]), nil
+	return data[:end], nil
 }
 
-// decodeFrames appends the messages of whole frames to events.
-func decodeFrames(events []event, source *connection, frames []byte) ([]event, error) {
+// decodeFrames appends the messages of whole frames to events. Each aliases a copy of its own frame, so that it retains
+// no other. With isOwnBuffer, frames is a single one that needs no copy.
+func decodeFrames(events []event, source *connection, frames []byte, isOwnBuffer bool) ([]event, error) {
 	for len(frames) > 0 {
 		end := frameHeaderSize + int(binary.LittleEndian.Uint32(frames))
 		if end > frameHeaderSize {
+			body := frames[frameHeaderSize:end]
+			if !isOwnBuffer {
+				body = slices.Clone(body)
+			}
 			events = append(events, event{source: source})
-			if err := codec.Decode(frames[frameHeaderSize:end], &events[len(events)-1].envelope); err != nil {
+			if err := codec.Decode(body, &events[len(events)-1].envelope); err != nil {
 				return nil, err
 			}
 		}

@@ -140,7 +140,7 @@ func (d *Driver) flushLink(l *link) {
 	d.Statistics.SentByteCount.Add(uint64(len(l.frames)))
 	isRetained := cap(l.frames) <= maxRetainedBufferSize
 	if l.id.peer == d.options.ID {
-		events, err := decodeFrames(nil, nil, slices.Clone(l.frames))
+		events, err := decodeFrames(nil, nil, l.frames, false)
 		if err != nil {
 			d.Halt(err)
 		}
