@@ -74,11 +74,12 @@ type Gateway struct {
 	counts       countCache
 	cursors      *cursorTable
 	scopeBounds  *scopeBoundReader
-	// headerFetcher reads the header revisions of pinned lists.
-	headerFetcher *watch.RevisionFetcher
-	watches       *watch.Hub
-	freeCalls     flowcontrol.FreeList[pointCall]
-	viewChanges   eventloop.Signal
+	// fetcher makes the sequencer reads that a closed list cancels. openAwaitCount is the number of the others.
+	fetcher        *watch.RevisionFetcher
+	openAwaitCount int
+	watches        *watch.Hub
+	freeCalls      flowcontrol.FreeList[pointCall]
+	viewChanges    eventloop.Signal
 
 	// startupQueue holds the requests that arrived before the gateway could route them.
 	startupQueue []queuedRequest
@@ -98,7 +99,7 @@ func New(loop *eventloop.Loop, dependencies Dependencies, options Options) *Gate
 	options.Watch.GetListRate = cursors.getListRate
 	g := &Gateway{
 		loop: loop, dependencies: dependencies, options: options, admission: newAdmission(loop, options, dependencies.Shards),
-		cursors: cursors, scopeBounds: newScopeBoundReader(loop, dependencies.Bounds), headerFetcher: watch.NewRevisionFetcher(dependencies.Revisions),
+		cursors: cursors, scopeBounds: newScopeBoundReader(loop, dependencies.Bounds), fetcher: watch.NewRevisionFetcher(dependencies.Revisions),
 		watches: watch.NewHub(loop, dependencies.View, dependencies.Shards, dependencies.Revisions, options.Watch),
 	}
 	dependencies.View.AddListener(func(*cluster.State) {

@@ -134,7 +134,7 @@ func (l *List) isSpeculative() bool { return l.sink == nil }
 
 func (l *List) fetchHeaderRevision() {
 	l.headerFetch.Cancel()
-	l.headerFetch = l.gateway.headerFetcher.FetchRevision(func(revision domain.Revision) {
+	l.headerFetch = l.gateway.fetcher.FetchRevision(func(revision domain.Revision) {
 		if l.headerRevision = max(l.headerRevision, revision); l.resumeFlush != nil {
 			l.resumeFlush()
 		}

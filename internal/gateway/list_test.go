@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 	"weak"
@@ -125,4 +126,26 @@ func TestClosedPageIsNotRetainedWhileTheSequencerIsDown(t *testing.T) {
 		require.True(t, l.Value() == nil, "list %d is reachable", index)
 	}
 	s.requireIdle()
+}
+
+func TestFewClosedListsAreRetainedWhileTheSequencerIsDown(t *testing.T) {
+	s := newSyntheticStore(t, Options{}, make([]byte, 100))
+	s.RunFor(time.Second)
+	s.fetchDelay = revisionTimeout / 2
+	request := ListRequest{Span: getNamespaceSpan(smallNamespace)}
+	var closed []weak.Pointer[List]
+	for range 2000 {
+		var l *List
+		s.node.Run(func() { l = s.gateway.StartList(request, func(*Chunk, error) {}) })
+		s.RunFor(time.Millisecond)
+		s.node.Run(l.Close)
+		closed = append(closed, weak.Make(l))
+	}
+	runtime.GC()
+	require.Less(t, len(slices.DeleteFunc(closed, func(l weak.Pointer[List]) bool { return l.Value() == nil })), 1100)
+	call := s.startList(request, 0)
+	s.fetchDelay = 0
+	s.waitForLists(call)
+	require.NoError(t, call.err)
+	require.Equal(t, smallNamespaceKeys, call.keyCount)
 }

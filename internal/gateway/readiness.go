@@ -7,6 +7,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/gateway/watch"
 )
 
 const (
@@ -17,6 +18,8 @@ const (
 	startupTimeout = 10 * time.Second
 	// revisionTimeout is how long a request waits for the sequencer. It equals the wait for a shard.
 	revisionTimeout = 20 * time.Second
+	// maxOpenAwaitCount bounds the calls of awaitRevision whose read retains their task, even a canceled one, until it ends.
+	maxOpenAwaitCount = 1024
 )
 
 var (
@@ -113,11 +116,33 @@ func (g *Gateway) fetchRevision(span keyspace.Span, done func(freshRevision, err
 
 // awaitRevision is readSpanRevision for a task.
 func (g *Gateway) awaitRevision(task *eventloop.Task, span keyspace.Span) (revision freshRevision, err error) {
+	if g.openAwaitCount >= maxOpenAwaitCount && g.IsReady() {
+		return g.awaitCancellableRevision(task)
+	}
 	task.Wait(func(resolve func()) {
+		g.openAwaitCount++
 		g.readSpanRevision(span, func(result freshRevision, readErr error) {
+			g.openAwaitCount--
 			revision, err = result, readErr
 			resolve()
 		})
 	})
 	return revision, err
+}
+
+// awaitCancellableRevision reads no bound, and leaves nothing behind if task is canceled.
+func (g *Gateway) awaitCancellableRevision(task *eventloop.Task) (freshRevision, error) {
+	var fetch watch.RevisionFetch
+	var timer *eventloop.Timer
+	defer func() {
+		fetch.Cancel()
+		timer.Stop()
+	}()
+	revision := eventloop.Await(task, func(resolve func(domain.Revision)) {
+		fetch, timer = g.fetcher.FetchRevision(resolve), g.loop.RunAfter(revisionTimeout, func() { resolve(0) })
+	})
+	if revision == 0 {
+		return freshRevision{}, errNoSequencer
+	}
+	return freshRevision{current: revision}, nil
 }

@@ -59,7 +59,9 @@ type connection struct {
 
 	// partialFrame is the start of a frame, or of the preface, that spans reads.
 	partialFrame []byte
-	headerTable  headerTable
+	// readTime is when the socket last had input, or could not be read.
+	readTime    time.Duration
+	headerTable headerTable
 	// partialHeaders is set between a HEADERS frame and its last CONTINUATION.
 	partialHeaders *headerBlock
 	// unacknowledgedInput counts the DATA bytes received since the last WINDOW_UPDATE.
@@ -101,7 +103,7 @@ type connection struct {
 func newConnection(w *worker, descriptor int, session *tlsSession) *connection {
 	return &connection{
 		worker: w, id: w.server.lastConnectionID.Add(1), descriptor: descriptor, session: session,
-		phaseTime: w.now, budgets: w.budgets.newShares(),
+		phaseTime: w.now, readTime: w.now, budgets: w.budgets.newShares(),
 		headerTable: headerTable{maxSize: headerTableSize}, sendWindow: defaultWindow, initialStreamWindow: defaultWindow,
 	}
 }
@@ -129,6 +131,7 @@ func (c *connection) handleReadiness() (hasMoreInput bool) {
 	length, err := poller.ReadSocket(c.descriptor, c.worker.readBuffer)
 	switch {
 	case length > 0:
+		c.readTime = c.worker.now
 		c.worker.tick.hasTransfer = c.worker.tick.hasTransfer || length >= readBufferSize/2
 		c.consumeSocketData(c.worker.readBuffer[:length])
 		c.worker.options.ThrottleTransfer(length)

@@ -252,6 +252,7 @@ func (w *worker) scheduleSweep() {
 			for _, c := range w.connections {
 				c.checkTimeouts()
 			}
+			w.closeStalledFrames()
 			w.scheduleSweep()
 		})
 	})

@@ -3,8 +3,8 @@ package transport
 import (
 	"bytes"
 	"encoding/binary"
-	"slices"
 	"runtime"
+	"slices"
 	"testing"
 	"weak"
 
