@@ -82,7 +82,10 @@ func (c *reconciler) followRecoveries(task *eventloop.Task, state *cluster.State
 		index := slices.IndexFunc(assigned, func(s replicaSpecification) bool { return isSource && s.source == recovery.Source })
 		if index < 0 {
 			result := c.compareWithSuccessor(task, state, recovery, record.ID)
-			if recovery.Source == 0 && recovery.Successor == 0 {
+			if recovery.Successor == 0 && c.isLosslessRecovery(recovery.Revision) {
+				// Every key has an owner with all its writes, so the replica has missed the removal of its shard.
+				err = c.preserveUndrainedReplica(task, record)
+			} else if recovery.Source == 0 && recovery.Successor == 0 {
 				// The plan has removed a shard without known keys, such as one that was being created.
 				err = c.forkArchiver.preserveAsFork(task, record, DetachedMachine.HasStoredSpans)
 			} else if result.IsForked {
@@ -187,6 +190,10 @@ func (s *OfflineStore) SetLosslessRecovery(revision domain.Revision, isLossless 
 	s.SetValue(losslessRevisionKey, value)
 }
 
+func (c *reconciler) isLosslessRecovery(revision domain.Revision) bool {
+	return string(c.host.getLog().GetValue(losslessRevisionKey)) == fmt.Sprint(revision)
+}
+
 // createSuccessor creates nothing if source is damaged. The successor then elects no leader.
 // It first preserves a source with keys that the successor lacks, unless the plan has found their owner intact.
 func (c *reconciler) createSuccessor(task *eventloop.Task, source replicaRecord, specification replicaSpecification, revision domain.Revision) (err error) {
@@ -200,7 +207,7 @@ func (c *reconciler) createSuccessor(task *eventloop.Task, source replicaRecord,
 			return errors.Join(err, db.Set(appliedKey, codec.Append(nil, &applied)), db.Set(seedKey, specification.seed))
 		})
 	})
-	if err == nil && hasDeletedKeys && string(c.host.getLog().GetValue(losslessRevisionKey)) != fmt.Sprint(revision) {
+	if err == nil && hasDeletedKeys && !c.isLosslessRecovery(revision) {
 		err = c.forkArchiver.preserveReplacedReplica(task, source)
 	}
 	if err == nil {

@@ -103,7 +103,7 @@ func (m *ingestCommand) resetShard(a *applier, writer *mvcc.Writer, result *appl
 	s.IngestID, s.ResetRevision, s.IngestedRevision, s.DiscardedRevision, s.CompleteRevision = m.ID, s.LastRevision, 0, 0, 0
 	s.ReleaseCount++
 	result.hasNewDeletions = s.deletions.discardIntervals(cluster.MaxRevision)
-	result.hasNewOwnership = true
+	result.hasNewOwnership, result.hasGarbage = true, true
 	return writer.Clear(keyspace.Span{})
 }
 

@@ -94,3 +94,10 @@ func TestLateBatchDoesNotRecreateDiscardedKey(t *testing.T) {
 	creation.ID = 2
 	require.True(t, hasKeyAfterCreation(), "the next ingest may store any revision")
 }
+
+func TestResetOfAnIngestReportsGarbage(t *testing.T) {
+	a := newTestApplier(t)
+	a.applyCommand(&ingestCommand{ID: 1, IsChecked: true})
+	require.False(t, a.applyCommand(&ingestCommand{ID: 1, IsChecked: true, Versions: newLeasedVersion(time.Second, 0)}).hasGarbage)
+	require.True(t, a.applyCommand(&ingestCommand{ID: 2, IsChecked: true}).hasGarbage)
+}

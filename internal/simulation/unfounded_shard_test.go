@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/rovana-cloud/kshard/internal/base/admin"
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
@@ -29,5 +30,23 @@ func TestRecoveryDuringTheCreationOfAShardLeavesNoFork(t *testing.T) {
 			return founders[0].process.Host.GetDisk() != 0 && founders[0].process.Host.FindGroup(id) == nil
 		})
 		assert.False(t, hasFileWithPrefix(founders[0], dataDirectory, "fork-"))
+	})
+}
+
+func TestLosslessRecoveryLeavesNoForkOfARemovedShard(t *testing.T) {
+	runLossySeedSequence(t, 1, 1, 1, func(w *lossyWorkload, task *eventloop.Task) {
+		shard := w.getState().FindShard(w.getState().Routing.FindRoute(keys[0]).Shard)
+		absent := w.listReplicaMachines(shard)[0]
+		w.crashMachines(absent)
+		w.waitUntil(task, "the removal", func() bool {
+			_ = w.callController(task, w.drawProcess(cluster.RoleGateway), admin.MethodRemoveShard, admin.ShardRequest{Shard: shard.ID}, new(any))
+			return w.getState().FindShard(shard.ID) == nil
+		})
+		w.isPaused = true
+		task.Sleep(10 * time.Second)
+		assert.False(t, w.recoverAfterPowerLoss(task).MayLoseKeys)
+		w.restartMachines(w.machines...)
+		w.waitUntil(task, "the replica to be kept without an alarm", func() bool { return hasFileWithPrefix(absent, dataDirectory, "removed-shard-") })
+		assert.False(t, hasFileWithPrefix(absent, dataDirectory, "fork-"))
 	})
 }

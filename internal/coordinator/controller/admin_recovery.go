@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -179,7 +180,23 @@ func (c *adminController) planRecovery(state *cluster.State, shard *cluster.Shar
 			hosts[index].Penalty = backoff.Penalty{}
 		}
 	}
+	if !request.IsEmpty || request.IsFilling {
+		hosts = c.omitSmallHosts(state, shard, hosts, survivorIDs)
+	}
 	var err error
 	plan.Nodes, err = placement.SelectSuccessorNodes(hosts, sourceHost, holders, len(shard.ListVoters()))
 	return plan, source.Log, err
+}
+
+// omitSmallHosts omits the hosts on which a copy of shard is known not to fit, the smallest first, while enough remain.
+// A survivor's node reuses the space of its replica.
+func (c *adminController) omitSmallHosts(state *cluster.State, shard *cluster.Shard, hosts []placement.Node, survivors []domain.ReplicaID) []placement.Node {
+	usableBytes := c.listUsableBytes(state)
+	small := slices.DeleteFunc(slices.Clone(hosts), func(host placement.Node) bool {
+		byteCount, isKnown := usableBytes[host.ID]
+		return !isKnown || byteCount >= c.getReplicaBytes(shard.ID) || slices.ContainsFunc(survivors, func(id domain.ReplicaID) bool { return id.GetNode() == host.ID })
+	})
+	slices.SortStableFunc(small, func(a, b placement.Node) int { return cmp.Compare(usableBytes[a.ID], usableBytes[b.ID]) })
+	small = small[:min(len(small), max(len(hosts)-len(shard.ListVoters()), 0))]
+	return slices.DeleteFunc(hosts, func(host placement.Node) bool { return slices.Contains(small, host) })
 }

@@ -2,6 +2,7 @@ package controller_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -59,4 +60,26 @@ func TestRemovalOfARecoveredShardWaitsForItsSuccessor(t *testing.T) {
 	successor := c.recoverEmptyShard(2).Successor
 	c.waitForGoal(goal)
 	require.Nil(t, c.nodes[gatewayID].View.GetState().FindShard(successor))
+	c.waitForGoal(admin.Goal{AddedShard: successor}) // That is the goal of a repeated recovery.
+}
+
+func TestRecoverySelectsNodesOnWhichTheShardFits(t *testing.T) {
+	c := startCluster(t, 1, 7)
+	c.storePods()
+	replicas := c.getStatus().Shards[0].Replicas
+	var plan admin.ShardRecovery
+	requestPlan := func() bool {
+		return c.callAdmin(admin.MethodRecoverShard, admin.RecoverShardRequest{Shard: 1}, &plan) == nil
+	}
+	c.RunFor(5 * time.Second)
+	c.stopNode(replicas[0])
+	c.stopNode(replicas[1])
+	c.waitUntil("there is a plan", requestPlan)
+	smallNodes := plan.Nodes[1:]
+	c.setFreeSpace(almostNearFullPercent, smallNodes...)
+	c.RunFor(5 * time.Second)
+	plan = admin.ShardRecovery{}
+	require.True(t, requestPlan())
+	require.NotContains(t, plan.Nodes, smallNodes[0])
+	require.NotContains(t, plan.Nodes, smallNodes[1])
 }

@@ -69,7 +69,9 @@ func TestIdleKeysMoveToDistantReplicas(t *testing.T) {
 		c := startCluster(t, 2, 6)
 		c.putKey(podKey, 10)
 		destination := c.getState().FindShard(2)
-		c.delayLinks(roundTrip, func(from, to domain.NodeID) bool { return destination.HasReplicaOn(from) && destination.HasReplicaOn(to) })
+		c.delayLinks(roundTrip, func(from, to domain.NodeID) bool {
+			return destination.HasReplicaOn(from) && destination.HasReplicaOn(to)
+		})
 		c.requireMovedPodsWithin(30 * time.Second)
 	}
 }
@@ -95,7 +97,9 @@ func TestDistantFollowersOfTheDestinationAllowTheMinimumCopyRate(t *testing.T) {
 		c.putKey(fmt.Sprint(podKey, index), 128<<10)
 	}
 	destination := c.getState().FindShard(2)
-	c.delayLinks(roundTrip, func(from, to domain.NodeID) bool { return destination.HasReplicaOn(from) && destination.HasReplicaOn(to) })
+	c.delayLinks(roundTrip, func(from, to domain.NodeID) bool {
+		return destination.HasReplicaOn(from) && destination.HasReplicaOn(to)
+	})
 	// The steps before and after the copy take a few round trips.
 	c.requireMovedPodsWithin(mebibyteCount/minMebibytesPerSecond*time.Second + 4*roundTrip)
 }

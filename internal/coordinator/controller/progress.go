@@ -19,7 +19,11 @@ func (c *adminController) getProgress(task *eventloop.Task, goal admin.Goal) (ad
 	switch {
 	case goal.AddedShard != 0:
 		shard, err := findDataShard(state, goal.AddedShard)
-		if err != nil {
+		if replaced := state.FindReplacement(goal.AddedShard); replaced != nil {
+			return admin.Progress{}, fmt.Errorf("shard %d has replaced shard %d; continue with `kshard recover shard %[2]d`", replaced.Successor, goal.AddedShard)
+		} else if err != nil && state.FindOrigin(goal.AddedShard) != nil {
+			return admin.Progress{IsDone: true}, nil // The successor has passed its keys on, since it inherits a removal.
+		} else if err != nil {
 			return admin.Progress{}, errGoalAbandoned
 		}
 		c.groups.probeGroups(task, []cluster.Shard{*shard})

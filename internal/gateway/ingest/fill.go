@@ -99,7 +99,7 @@ func (s Server) fillKey(task *eventloop.Task, object *domain.KeyValue) error {
 	case wire.StatusNotOwner:
 		return newSealedError(object.Key)
 	case wire.StatusNoSpace:
-		return fmt.Errorf("the owner of key %q is nearly full; add disk space, and repeat the command", object.Key)
+		return newUnavailableError("the owner of key %q is nearly full; add disk space, and repeat the command", object.Key)
 	default:
 		return newUnavailableError("the owner of key %q answered %q", object.Key, status)
 	}

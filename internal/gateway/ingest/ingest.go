@@ -211,7 +211,8 @@ func (s Server) callShards(task *eventloop.Task, shards []domain.ShardID, newReq
 		case wire.StatusNotEmpty:
 			isNotEmpty = true
 		case wire.StatusNoSpace:
-			err = fmt.Errorf("shard %d is nearly full; add disk space or shards, and repeat the command", shards[index])
+			// That may last only while the majority needs a full node, so the command retries.
+			err = newUnavailableError("shard %d is nearly full; add disk space and repeat the command, or add shards, run it with --abort, and then repeat it", shards[index])
 		default:
 			err = cmp.Or(err, newUnavailableError("shard %d answered %q", shards[index], status))
 		}

@@ -22,7 +22,7 @@ const restartMargin = 256 * cluster.CeilingStep
 
 // Record describes one restore or plan. The file has one in each line, as JSON.
 type Record struct {
-	// ClusterIDs has the new cluster and the sources of its data.
+	// ClusterIDs has the new cluster and then the sources of its data.
 	ClusterIDs    []uint64        `json:"cluster_ids"`
 	Floor         domain.Revision `json:"floor"`
 	Time          time.Time       `json:"time"`
@@ -71,16 +71,11 @@ func ReadFloor(clusterIDs []uint64, now time.Time) (domain.Revision, error) {
 	return computeFloor(contents, clusterIDs, now), err
 }
 
-// IsSuperseded reports whether the last record with one of sourceIDs is that of a cluster other than clusterID.
-func IsSuperseded(clusterID uint64, sourceIDs []uint64) (isSuperseded bool) {
+// IsSuperseded reports whether the last record that ReadFloor would use for sourceIDs is that of a cluster other than clusterID.
+func IsSuperseded(clusterID uint64, sourceIDs []uint64) bool {
 	contents, _ := readContents() // ReadFloor reports the error.
-	for line := range bytes.Lines(contents) {
-		var record Record
-		if json.Unmarshal(line, &record) == nil && slices.ContainsFunc(record.ClusterIDs, func(id uint64) bool { return slices.Contains(sourceIDs, id) }) {
-			isSuperseded = !slices.Contains(record.ClusterIDs, clusterID)
-		}
-	}
-	return isSuperseded
+	records := listRelatedRecords(contents, sourceIDs)
+	return len(records) > 0 && records[len(records)-1].ClusterIDs[0] != clusterID
 }
 
 func readContents() (contents []byte, err error) {
@@ -95,25 +90,35 @@ func readContents() (contents []byte, err error) {
 }
 
 func computeFloor(contents []byte, clusterIDs []uint64, now time.Time) (floor domain.Revision) {
-	records := map[uint64][]Record{}
+	for _, record := range listRelatedRecords(contents, clusterIDs) {
+		if record.FormatVersion < codec.Version5 {
+			record.Floor += restartMargin
+		}
+		floor = max(floor, cluster.ExtrapolateRevision(record.Floor, record.Time, now))
+	}
+	return floor
+}
+
+// listRelatedRecords returns the records that a chain of shared IDs links to clusterIDs, in the order of contents.
+func listRelatedRecords(contents []byte, clusterIDs []uint64) (records []Record) {
+	links := map[uint64][]uint64{}
 	for line := range bytes.Lines(contents) {
 		var record Record
 		if json.Unmarshal(line, &record) != nil || record.Floor > cluster.MaxRevision {
 			continue
 		}
+		records = append(records, record)
 		for _, id := range record.ClusterIDs {
-			records[id] = append(records[id], record)
+			links[id] = append(links[id], record.ClusterIDs...)
 		}
 	}
-	delete(records, 0) // The ID of an empty disk links no clusters.
+	isRelated := map[uint64]bool{}
 	for pending := slices.Clone(clusterIDs); len(pending) > 0; pending = pending[1:] {
-		for _, record := range records[pending[0]] {
-			if record.FormatVersion < codec.Version5 {
-				record.Floor += restartMargin
-			}
-			floor, pending = max(floor, cluster.ExtrapolateRevision(record.Floor, record.Time, now)), append(pending, record.ClusterIDs...)
+		if id := pending[0]; id != 0 && !isRelated[id] { // The ID of an empty disk links no clusters.
+			isRelated[id], pending = true, append(pending, links[id]...)
 		}
-		delete(records, pending[0])
 	}
-	return floor
+	return slices.DeleteFunc(records, func(record Record) bool {
+		return !slices.ContainsFunc(record.ClusterIDs, func(id uint64) bool { return isRelated[id] })
+	})
 }

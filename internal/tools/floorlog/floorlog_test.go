@@ -40,6 +40,17 @@ func TestFloorCoversOnlyRelatedClusters(t *testing.T) {
 	require.Zero(t, readFloor(6, time.Second))
 }
 
+func TestPlanIsSupersededByEachRelatedRestore(t *testing.T) {
+	const originalID, restoredID, plannedID, laterID = 1, 2, 3, 4
+	for sourceID, expected := range map[uint64]bool{originalID: true, restoredID: true, plannedID: true, 9: false} {
+		t.Setenv("XDG_STATE_HOME", t.TempDir())
+		for _, clusterIDs := range [][]uint64{{restoredID, originalID}, {plannedID, restoredID}, {laterID, sourceID}} {
+			require.NoError(t, AppendRecord(Record{ClusterIDs: clusterIDs}))
+		}
+		require.Equal(t, expected, IsSuperseded(plannedID, []uint64{restoredID}), "after a restore of cluster %d", sourceID)
+	}
+}
+
 func FuzzFloorStaysInRange(f *testing.F) {
 	f.Add([]byte(`{"cluster_ids":[1,2],"floor":7,"time":"2027-01-01T00:00:00Z"}` + "\n" + `{"cluster_ids":[2,1],"floor":9223372036854775807}`))
 	f.Fuzz(func(t *testing.T, contents []byte) {

@@ -3,6 +3,7 @@ package transfer
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -21,7 +22,7 @@ func (c *Cluster) Restore(ctx context.Context, file *File, minRevision domain.Re
 	if err := cluster.CheckMinRevision(minRevision); err != nil {
 		return result, err
 	}
-	clusterIDs := []uint64{file.Manifest.ClusterID, c.GetID()}
+	clusterIDs := []uint64{c.GetID(), file.Manifest.ClusterID}
 	floor, err := floorlog.ReadFloor(clusterIDs, now)
 	if err != nil {
 		reporter.ReportMessage("warning: %v", err)
@@ -107,12 +108,15 @@ func (c *Cluster) prepareIngest(ctx context.Context, source pages, reporter Repo
 	if err != nil {
 		return 0, err
 	}
+	routes := sizes.planRoutes(c.state)
 	if c.state.IsIngesting {
-		// The earlier attempt has spread the types, and no span can move until an ingest finishes.
+		// No span can move until an ingest finishes. Finishing it here would show an empty cluster to any running API server.
 		reporter.ReportMessage("replacing an unfinished restore or import")
+		if slices.ContainsFunc(routes, func(route keyspace.Route) bool { return len(c.state.ListShardSpans(route.Shard)) == 0 }) {
+			reporter.ReportMessage("warning: the added shards get no keys; to use them, stop all API servers, run this command with --abort, and then repeat it")
+		}
 		return c.beginIngest(ctx)
 	}
-	routes := sizes.planRoutes(c.state)
 	if len(routes) > 0 {
 		reporter.ReportMessage("assigning %d spans of large types to shards", len(routes))
 	}

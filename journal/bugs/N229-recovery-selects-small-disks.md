@@ -1,0 +1,10 @@
+# N229: `recover shard` selected nodes on which the shard does not fit
+
+**Found by** a model tester of the operator's procedures. **State:** fixed in part.
+
+- **How it showed:** the successor had no leader, although other nodes had space.
+- **Cause:** the selection ignored disk space.
+- **Fix:** it omits such nodes while enough others remain.
+  The size is unknown to a controller that has started since the shard lost its leader, and to `recover catalog plan`. Those two cases are open, by reading.
+- **Cost:** none.
+- **Test:** `TestRecoverySelectsNodesOnWhichTheShardFits` (controller), which fails without the fix.
