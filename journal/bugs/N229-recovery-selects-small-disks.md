@@ -5,6 +5,6 @@
 - **How it showed:** the successor had no leader, although other nodes had space.
 - **Cause:** the selection ignored disk space.
 - **Fix:** it omits such nodes while enough others remain.
-  The size is unknown to a controller that has started since the shard lost its leader, and to `recover catalog plan`. Those two cases are open, by reading.
+  The size is unknown to a controller that has started since the shard lost its leader, and to `recover catalog plan`. Those two cases are open. Free space in a report would change the confirmation code at each inspection.
 - **Cost:** none.
-- **Test:** `TestRecoverySelectsNodesOnWhichTheShardFits` (controller), which fails without the fix.
+- **Test:** `TestRecoverySelectsNodesOnWhichTheShardFits` (controller), which fails without the fix. `TestNewControllerSelectsNodesOnWhichALostShardFits` is the expected failure.

@@ -1,13 +1,17 @@
 package controller_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/base/admin"
+	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 )
 
 // stopReplicaNodes returns the nodes of shard.
@@ -64,6 +68,14 @@ func TestRemovalOfARecoveredShardWaitsForItsSuccessor(t *testing.T) {
 }
 
 func TestRecoverySelectsNodesOnWhichTheShardFits(t *testing.T) {
+	require.NoError(t, checkRecoveryAvoidsSmallNodes(t, false))
+}
+
+func TestNewControllerSelectsNodesOnWhichALostShardFits(t *testing.T) {
+	knownissue.ExpectFailure(t, checkRecoveryAvoidsSmallNodes(t, true), "lack the space")
+}
+
+func checkRecoveryAvoidsSmallNodes(t *testing.T, shouldRestartCoordinators bool) error {
 	c := startCluster(t, 1, 7)
 	c.storePods()
 	replicas := c.getStatus().Shards[0].Replicas
@@ -77,9 +89,17 @@ func TestRecoverySelectsNodesOnWhichTheShardFits(t *testing.T) {
 	c.waitUntil("there is a plan", requestPlan)
 	smallNodes := plan.Nodes[1:]
 	c.setFreeSpace(almostNearFullPercent, smallNodes...)
-	c.RunFor(5 * time.Second)
+	for _, node := range c.options.Nodes {
+		if shouldRestartCoordinators && node.HasRole(cluster.RoleCoordinator) {
+			c.stopNode(node.ID)
+			c.startNode(node.ID)
+		}
+	}
+	c.RunFor(10 * time.Second)
 	plan = admin.ShardRecovery{}
 	require.True(t, requestPlan())
-	require.NotContains(t, plan.Nodes, smallNodes[0])
-	require.NotContains(t, plan.Nodes, smallNodes[1])
+	if slices.Contains(plan.Nodes, smallNodes[0]) || slices.Contains(plan.Nodes, smallNodes[1]) {
+		return fmt.Errorf("the plan has nodes %v, but nodes %v lack the space", plan.Nodes, smallNodes)
+	}
+	return nil
 }
