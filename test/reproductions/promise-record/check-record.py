@@ -23,13 +23,14 @@ FAULTS = "kill,term,pause,isolate,oneway,link,delay,loss,reset,wipe,power,torn,r
 MINORITY_FAULTS = ["wipe", "rollback", "replace", "hidden", "corrupt"]
 TYPES = ["/registry/pods", "/registry/events", "/registry/leases", "/registry/example.com/sandboxes"]
 NAMESPACES = ["default", "default", "a", "a-b", "a.b", "a0", "kube-system", "m"]
+EVENTS_SHARD = 2
 parser = argparse.ArgumentParser(allow_abbrev=False, add_help=False)
 parser.add_argument("--layout", default="c,c,c,s,s,s,s,g,g")
 parser.add_argument("--seconds", type=int, default=120)
 parser.add_argument("--shards", type=int, default=3)
 parser.add_argument("--replicas", type=int, default=3)
 parser.add_argument("--faults", default=FAULTS)
-parser.add_argument("--scopes", default="node,node,node,node,two,all", help="also: zone, coordinators")
+parser.add_argument("--scopes", default="node,node,node,node,two,all", help="also: zone, coordinators, events")
 parser.add_argument("--durations", default="0,0.3,0.7,1.5,3,6,14")
 parser.add_argument("--commands", default="move,move,move,split,cancel,shard,drain")
 parser.add_argument("--settings", default="dead_node_timeout: 10s")
@@ -37,6 +38,7 @@ parser.add_argument("--node-flags", default="--memory-limit 768MiB")
 parser.add_argument("--interval", type=float, default=2)
 parser.add_argument("--command-interval", type=float, default=1)
 parser.add_argument("--delay-ms", type=int, default=0, help="upper bound of each link's constant one-way delay")
+parser.add_argument("--min-delay-ms", type=int, default=0, help="lower bound of that delay")
 parser.add_argument("--overlap", action="store_true", help="also disturb links all the time; checks no stall")
 parser.add_argument("--minority-scopes", default="node,zone", help="the scopes that are a minority of each group")
 options, load_flags = parser.parse_known_args()
@@ -45,9 +47,10 @@ settings = f"settings: {{min_retention: 0s, progress_notify_interval: 1s, {optio
 has_disks = bool({"power", "torn", "rollback", "freeze", "hidden"} & set(faults))
 cluster = Cluster(options.layout, f"shards: {options.shards}\nreplicas: {options.replicas}\n{settings}", has_disks, 12)
 links = list(itertools.permutations(range(1, cluster.device_count), 2))
-base_delays = {link: int(options.delay_ms * random.random() ** 2) for link in links}
+base_delays = {link: max(options.min_delay_ms, int(options.delay_ms * random.random() ** 2)) for link in links}
 problems: list[str] = []
 start_time = time.time()
+is_rebuilding = False  # A node may still lack replicas, so one further fault can cost a majority.
 
 
 def log_action(text: str) -> None:
@@ -67,7 +70,12 @@ def require_safe_status() -> bool:
 
 def restore_links() -> None:
     for (source, target), delay_ms in base_delays.items():
-        cluster.set_link(source, target, delay_ms, delay_ms // 2)
+        cluster.set_link(
+            source,
+            target,
+            delay_ms,
+            (options.delay_ms - options.min_delay_ms) * delay_ms // max(2 * options.delay_ms, 1),
+        )
 
 
 def restart_crashed_nodes() -> None:
@@ -267,6 +275,7 @@ def stop_targets(fault: str, targets: list[int]) -> None:
 
 
 def run_random_fault() -> None:
+    global is_rebuilding
     fault, duration = random.choice(faults), float(random.choice(options.durations.split(",")))
     scope, minority_scopes = random.choice(options.scopes.split(",")), options.minority_scopes.split(",")
     if fault in MINORITY_FAULTS and scope not in minority_scopes:
@@ -276,11 +285,17 @@ def run_random_fault() -> None:
     nodes = random.sample(list(cluster.roles), len(cluster.roles))
     zone_nodes = [node for node in nodes if cluster.zones[node] == cluster.zones[nodes[0]]]
     scopes = {"node": nodes[:1], "two": nodes[:2], "all": nodes, "zone": zone_nodes}
+    if scope == "events":  # A majority of shard 2, whose nodes must have no other replica.
+        replicas = next(shard["replicas"] for shard in cluster.get_status()["shards"] if shard["id"] == EVENTS_SHARD)
+        scopes[scope] = random.sample(replicas, random.choice([2, 3]))
     targets, fault_time = scopes.get(scope, cluster.list_nodes("c")), time.time()
+    is_rebuilding = is_rebuilding and cluster.run_kshard("status --wait-until-safe 100ms").returncode != 0
+    is_minority = scope in minority_scopes and fault not in ("hidden", "resize") and not is_rebuilding
+    is_rebuilding |= fault in MINORITY_FAULTS
     log_action(f"fault {fault} {targets} {duration}")
     inject_fault(fault, targets, duration)
     with open("outages.txt", "a") as file:
-        for gateway in targets if scope in minority_scopes and fault not in ("hidden", "resize") else [0]:
+        for gateway in targets if is_minority else [-1 if scope == "events" else 0]:
             print(fault_time, time.time(), gateway, file=file)
 
 
@@ -291,6 +306,8 @@ def run_commands(deadline: float) -> None:
         if not (shards := [shard["id"] for shard in cluster.get_status().get("shards", [])]):
             continue
         prefix, namespace, shard = random.choice(TYPES), random.choice(NAMESPACES), random.choice(shards)
+        if "events" in options.scopes and (prefix == "/registry/events" or shard == EVENTS_SHARD):
+            continue
         boundaries = random.choice(["--parts 3", f"--at-key {prefix}/{namespace}/p{int(3000 ** random.random()):05}"])
         commands = {
             "move": f"move {prefix} --to {shard} --no-wait " + random.choice(["", f"-n {namespace}"]),
@@ -324,7 +341,8 @@ def run_check() -> int:
     if not wait_until(lambda: cluster.get_status().get("is_ready"), 60):
         raise TimeoutError("the new cluster is not ready after 60 s: " + Path("node-1.log").read_text()[-900:])
     start_time, gateways = time.time(), ",".join(map(str, cluster.list_nodes("g")))
-    command = ["record-check", f"-gateways={gateways}", f"-has-faults={bool(faults)}", *load_flags]
+    command = ["record-check", f"-gateways={gateways}", f"-has-faults={bool(faults)}"]
+    command += [f"-old-format={PROGRAM != 'kshard'}", f"-round-trip={options.delay_ms / 500}", *load_flags]
     load = subprocess.Popen(command, stdin=subprocess.PIPE)
     wait_until(Path("load-started").exists, 60)
     restore_links()

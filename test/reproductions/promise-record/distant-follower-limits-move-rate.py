@@ -1,5 +1,8 @@
 #!/usr/bin/env python3
-"""Moves 100 MiB to a near shard, from a shard whose replicas are ROUND_TRIP_MS apart. CONTROL=1 omits the delay."""
+"""Moves 100 MiB to a near shard, from a shard whose replicas are ROUND_TRIP_MS apart. CONTROL=1 omits the delay.
+
+DISTANT_DESTINATION=1 delays the links between the replicas of the destination instead.
+"""
 
 import itertools
 import os
@@ -28,7 +31,8 @@ with ThreadPoolExecutor(4) as pool:
     list(pool.map(put_key, range(KEY_COUNT)))
 source_nodes, destination_nodes = (shard["replicas"] for shard in cluster.get_status()["shards"])
 assert not set(source_nodes) & set(destination_nodes)
-for source, target in itertools.permutations(source_nodes, 2):
+distant_nodes = destination_nodes if os.environ.get("DISTANT_DESTINATION") else source_nodes
+for source, target in itertools.permutations(distant_nodes, 2):
     cluster.set_link(source, target, ROUND_TRIP_MS // 2)
 time.sleep(10)
 start_time = time.monotonic()

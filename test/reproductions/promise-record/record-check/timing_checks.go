@@ -9,10 +9,13 @@ import (
 )
 
 // Outage is an interval without a liveness promise for Gateway, or for all gateways if that is 0.
+// With eventsOutage as Gateway, it covers only the requests that include Events.
 type Outage struct {
 	StartTime, EndTime float64
 	Gateway            int
 }
+
+const eventsOutage = -1
 
 var (
 	processStartTime = time.Now()
@@ -22,6 +25,13 @@ var (
 )
 
 func getTime() float64 { return time.Since(processStartTime).Seconds() }
+
+func addRoundTrips(duration time.Duration, count float64) time.Duration {
+	return duration + time.Duration(count**roundTrip*1e9)
+}
+
+// getStallLimit returns the seconds that LV1 allows.
+func getStallLimit() float64 { return 10 + 20**roundTrip }
 
 func getEndpoint(gateway int) string { return fmt.Sprintf("10.9.0.%d:2379", 100+gateway) }
 
@@ -44,12 +54,13 @@ func loadOutages() {
 	}
 }
 
-// getUnexcusedDuration returns the longest part of [startTime, endTime] without an Outage for gateway.
-func getUnexcusedDuration(startTime, endTime float64, gateway int) (longest float64) {
+// getUnexcusedDuration returns the longest part of [startTime, endTime] without an Outage for gateway and span.
+func getUnexcusedDuration(startTime, endTime float64, gateway int, span Span) (longest float64) {
 	partStartTime := startTime
 	for now := startTime; now < endTime; now += 0.05 {
 		if slices.ContainsFunc(outages, func(o Outage) bool {
-			return o.StartTime <= now && now <= o.EndTime && (o.Gateway == 0 || o.Gateway == gateway)
+			return o.StartTime <= now && now <= o.EndTime && (o.Gateway == 0 || o.Gateway == gateway ||
+				o.Gateway == eventsOutage && span.overlapsSpan(getPrefixSpan("/registry/events/")))
 		}) {
 			partStartTime = now
 		}
@@ -59,11 +70,11 @@ func getUnexcusedDuration(startTime, endTime float64, gateway int) (longest floa
 }
 
 // getAcknowledgedCompaction returns the highest revision of the Compact calls that returned before startTime.
-// It returns 0 in a run with faults, where a gateway may learn of a compaction late.
+// It returns 0 in a run with faults before format version 5, where a gateway may learn of a compaction late.
 func (c *Checker) getAcknowledgedCompaction(startTime float64) (revision int64) {
 	c.runLocked(func() {
 		for _, compaction := range compactions {
-			if !*hasFaults && compaction.EndTime < startTime {
+			if (!*hasFaults || !*hasOldFormat) && compaction.EndTime < startTime {
 				revision = max(revision, compaction.Revision)
 			}
 		}
@@ -85,9 +96,9 @@ func (c *Checker) checkCompactedDelivery(d *Delivery) {
 
 // checkExpiryDelay checks that version, which was written at writeTime and still present at presentTime, expired in time.
 func (c *Checker) checkExpiryDelay(version Version, writeTime, ttl, presentTime float64) {
-	delay, limit := getUnexcusedDuration(writeTime, presentTime, 0)-ttl, 3.0
+	delay, limit := getUnexcusedDuration(writeTime, presentTime, 0, Span{Start: version.Key})-ttl, 3.0
 	if *hasFaults {
-		limit = 15
+		limit = 5 + getStallLimit()
 	}
 	c.counts["max expiry delay ms"] = max(c.counts["max expiry delay ms"], int(delay*1000))
 	if delay > limit {
