@@ -112,3 +112,36 @@ func TestDamagedReplicaOfARemovedShardIsKept(t *testing.T) {
 	require.NoError(t, err)
 	require.NotZero(t, entries.Size())
 }
+
+// The lagging replica has missed the entry that passed the keys on.
+func TestLaggingReplicaOfARemovedShardIsDeletedIfAPeerWasDrained(t *testing.T) {
+	for name, test := range map[string]struct{ isPeerDrained, hasMissedTerm bool }{
+		"a peer was drained": {isPeerDrained: true}, "all replicas have keys": {}, "it has missed a term": {true, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			hasSpans := true
+			c := startCluster(t, 3, Options{OpenDetachedMachine: func(domain.ShardID, *engine.DB, []byte) (DetachedMachine, error) {
+				return spanMachine{hasSpans: hasSpans}, nil
+			}})
+			leader, followers := c.waitForLeader(c.nodes)
+			lagging, peers := followers[0], []*testNode{leader, followers[1]}
+			c.waitUntilApplied(lagging, c.commitEntry(leader, []byte("acknowledged")))
+			if c.isolateNode(lagging); test.hasMissedTerm {
+				leader.Crash()
+				c.restartNodes(leader)
+				leader, _ = c.waitForLeader(peers)
+			}
+			c.commitEntry(leader, []byte("release"))
+			for _, node := range append([]*testNode{lagging}, peers...) {
+				node.Run(func() { node.host.Reconcile(&cluster.State{Version: 100, LastShardID: testShard}) })
+				c.waitUntil("the replica is deleted", func() bool { return len(node.host.manifest.Replicas) == 0 })
+				hasSpans = !test.isPeerDrained
+			}
+			c.Filter = nil
+			c.RunFor(testTimeout)
+			names, err := lagging.host.files.listNames(testDirectory, "removed-shard-")
+			require.NoError(t, err)
+			require.Equal(t, test.isPeerDrained && !test.hasMissedTerm, len(names) == 0)
+		})
+	}
+}

@@ -1,7 +1,6 @@
 package raftgroup
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -15,8 +14,6 @@ import (
 const (
 	deletionQueryTimeout  = 2 * time.Second
 	deletionRetryInterval = 100 * time.Millisecond
-	// undrainedNameFormat names a database in Options.Directory by its shard and its replica. Only the operator deletes it.
-	undrainedNameFormat = "removed-shard-%d-%x"
 )
 
 // deletionQuery asks a voter whether its group can do without Replica, whose last applied entry is Last.
@@ -100,16 +97,4 @@ func (c *reconciler) canDeleteReplica(task *eventloop.Task, shard *cluster.Shard
 	}
 	c.loop.RunAfter(deletionRetryInterval, c.host.wakeLifecycle)
 	return false
-}
-
-// preserveUndrainedReplica stops a replica of a removed shard, and keeps its data unless its own log has passed all keys on.
-// It has either missed those moves, or a fork of the catalog has removed another shard with the same ID. No voter is left to ask.
-func (c *reconciler) preserveUndrainedReplica(task *eventloop.Task, record replicaRecord) error {
-	c.host.stopReplicaForDeletion(task, record.Shard)
-	task.Wait(c.writer.addCallback) // The stopped group's last writes may include a snapshot.
-	c.databases.waitForRetiredDatabases(task, record.ID)
-	if record = *c.manifest.findReplica(record.Shard); c.host.describeLog(record.ID, nil).LastIndex == 0 {
-		return nil
-	}
-	return c.forkArchiver.preserveReplica(task, record, fmt.Sprintf(undrainedNameFormat, record.Shard, uint64(record.ID)), DetachedMachine.HasStoredSpans)
 }

@@ -133,6 +133,7 @@ func NewHost(loop *eventloop.Loop, options Options) (*Host, error) {
 	h.startWitness()
 	h.inbox.registerPeerHandlers()
 	eventloop.Handle(loop, h.reconciler.handleRankQuery)
+	eventloop.Handle(loop, h.reconciler.handleDrainQuery)
 	h.inbox.registerAdminHandlers()
 	loop.AddDisconnectListener(func(node domain.NodeID) {
 		for _, group := range h.listActiveGroups() {

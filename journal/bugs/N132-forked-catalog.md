@@ -8,5 +8,5 @@
 - **Rejected by reasoning:** A hash chain in the state, because replicas that replay different parts of an existing log would differ. Replacing the view in place, because its users rely on its never moving backward.
 - **Notes:** A replica remembers 8,192 checksums, and none from before its start. A node with an older version and no higher counter takes the whole new state without a restart. An unverified catalog replica still answers polls, because joining nodes need that before they can answer its check.
 - **Scripts:** The tester's script with `OLD_FILE=1` first failed, because nodes 2 and 3 share the former file and could not restart. It now returns to the current file and restarts node 1, and passes. `gateway-keeps-discarded-catalog.py` covers the exit.
-- **Cost:** A checksum in each catalog message, and three counters in each heartbeat. One checkpoint for each replica of a removed shard. A node that was down during the moves keeps that data until the operator deletes it.
+- **Cost:** A checksum in each catalog message, and three counters in each heartbeat. One checkpoint for each replica of a removed shard. A node that was down during the moves may keep that data; see N225.
 - **Test:** `catalog_fork_test.go` (raftgroup), `fork_test.go` (catalog). `TestNodeHaltsWithTheStateOfADiscardedHistory` and `TestDamagedReplicaOfARemovedShardIsKept` fail without their fixes.

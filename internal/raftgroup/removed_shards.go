@@ -1,0 +1,134 @@
+package raftgroup
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/rovana-cloud/kshard/internal/base/codec"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/wire"
+)
+
+const (
+	// undrainedNameFormat names a database in Options.Directory by its shard and its replica.
+	undrainedNameFormat = "removed-shard-%d-%x"
+	// drainedReplicasKey holds a drainedReplicaList.
+	drainedReplicasKey     = "replication/drained-replicas"
+	maxDrainedReplicaCount = 64
+	// drainQueryDuration is how long a node asks for evidence that it may delete an undrained database. Afterward, only the operator does.
+	drainQueryDuration = 10 * time.Minute
+)
+
+// drainedReplica describes a deleted replica of a removed shard, whose log had passed all keys on when it ended at Last.
+type drainedReplica struct {
+	Shard   domain.ShardID
+	Members []domain.ReplicaID
+	Last    historyPoint
+}
+
+// Code implements codec.Coder.
+func (m *drainedReplica) Code(c *codec.Codec) {
+	codec.CodeInt(c, &m.Shard)
+	codec.CodeList(c, &m.Members, (*domain.ReplicaID).Code)
+	m.Last.Code(c)
+}
+
+// drainedReplicaList holds the latest ones of a disk, newest first.
+type drainedReplicaList struct {
+	Replicas []drainedReplica
+}
+
+// Code implements codec.Coder.
+func (m *drainedReplicaList) Code(c *codec.Codec) {
+	c.RequireVersion(codec.Version5, true)
+	codec.CodeList(c, &m.Replicas, (*drainedReplica).Code)
+}
+
+// drainQuery asks whether a drainedReplica had the log of Replica, which ends at Last. The reply is a deletionReply.
+type drainQuery struct {
+	deletionQuery
+	// Term is the last one of which Replica knows. A later one may have begun without its committed entries.
+	Term uint64
+}
+
+// Code implements codec.Coder.
+func (m *drainQuery) Code(c *codec.Codec) {
+	c.RequireVersion(codec.Version5, true)
+	m.deletionQuery.Code(c)
+	codec.CodeInt(c, &m.Term)
+}
+
+// GetKind implements wire.Message.
+func (*drainQuery) GetKind() wire.Kind { return 54 }
+
+func init() { wire.Register[drainQuery]() }
+
+// listDrainedReplicas returns nil if the record is missing or unreadable.
+func (c *reconciler) listDrainedReplicas() []drainedReplica {
+	var list drainedReplicaList
+	if codec.Decode(c.host.getLog().GetValue(drainedReplicasKey), &list) != nil {
+		return nil
+	}
+	return list.Replicas
+}
+
+func (c *reconciler) handleDrainQuery(caller eventloop.Caller, query *drainQuery) {
+	c.loop.Reply(caller, &deletionReply{IsRedundant: !c.host.isStopping() && slices.ContainsFunc(c.listDrainedReplicas(), func(r drainedReplica) bool {
+		return r.Shard == query.Shard && slices.Contains(r.Members, query.Replica) &&
+			r.Last.Index >= query.Last.Index && r.Last.Term >= query.Last.Term && r.Last.Term <= query.Term
+	})})
+}
+
+// preserveUndrainedReplica stops a replica of a removed shard, and keeps its data unless its own log has passed all keys on.
+// It has either missed those moves, or a fork of the catalog has removed a shard that still has keys.
+func (c *reconciler) preserveUndrainedReplica(task *eventloop.Task, record replicaRecord) error {
+	var members []domain.ReplicaID
+	if group := c.host.FindGroup(record.Shard); group != nil {
+		members = group.applied.listMembers()
+	}
+	c.host.stopReplicaForDeletion(task, record.Shard)
+	task.Wait(c.writer.addCallback) // The stopped group's last writes may include a snapshot.
+	c.databases.waitForRetiredDatabases(task, record.ID)
+	record = *c.manifest.findReplica(record.Shard)
+	log := c.host.describeLog(record.ID, nil)
+	if log.LastIndex == 0 {
+		return nil
+	}
+	name, last, isDrained := fmt.Sprintf(undrainedNameFormat, record.Shard, uint64(record.ID)), historyPoint{Index: log.LastIndex, Term: log.LastTerm}, false
+	err := c.forkArchiver.preserveReplica(task, record, name, func(machine DetachedMachine) bool {
+		isDrained = !machine.HasStoredSpans()
+		return !isDrained
+	})
+	switch {
+	case err != nil || len(members) == 0 || !c.loop.IsVersionActive(codec.Version5):
+	case isDrained:
+		earlier := c.listDrainedReplicas()
+		list := drainedReplicaList{Replicas: append([]drainedReplica{{record.Shard, members, last}}, earlier[:min(len(earlier), maxDrainedReplicaCount-1)]...)}
+		c.writer.addValue(drainedReplicasKey, codec.Append(nil, &list))
+	default:
+		query := &drainQuery{deletionQuery{Shard: record.Shard, Replica: record.ID, Last: last}, c.host.getLog().GetHardState(record.ID).GetTerm()}
+		c.loop.StartTask(func(task *eventloop.Task) { c.deleteIfDrained(task, name, query, members) })
+	}
+	return err
+}
+
+// deleteIfDrained deletes the kept database name once one of members confirms query. Each can do so only after deleting its own replica.
+func (c *reconciler) deleteIfDrained(task *eventloop.Task, name string, query *drainQuery, members []domain.ReplicaID) {
+	for deadline := c.loop.GetTime() + drainQueryDuration; c.loop.GetTime() < deadline && !c.host.isStopping(); task.Sleep(maintenanceInterval) {
+		for _, member := range members {
+			message, _ := task.Call(member.GetNode(), query, deletionQueryTimeout)
+			if reply, ok := message.(*deletionReply); !ok || !reply.IsRedundant || c.host.isStopping() {
+				continue
+			}
+			var err error
+			task.RunInBackground(func() {
+				err = errors.Join(c.files.fs.RemoveAll(c.files.fs.PathJoin(c.files.directory, name)), c.files.syncDirectory(c.files.directory))
+			})
+			c.loop.Logger.Info("deleted the kept data of a removed shard, whose keys another replica has passed on", "directory", name, "error", err)
+			return
+		}
+	}
+}
