@@ -114,6 +114,7 @@ No run lost an acknowledged write or returned a wrong value. The machine was hea
 - Import, move, backup, `recover shard --backup` and restore of binary keys, empty values and objects of 1.9 and 3 MB. One of 9 MB is refused.
 - Restore and import into a cluster that a range delete or `recover shard --empty` had emptied.
 - 3 undos of 24,600 keys, and several backups and `recover shard --backup`, during kills and pauses.
+- 3 loads of 40,000 objects into etcd with `--allow-lower-revisions`, two with a pause or a kill of etcd, and an import of the result.
 - 255 `backup --time` during kills and pauses of coordinators: none selected a later state.
 - Partial backups and recoveries beside a dead shard under load. Drains, shard removals and a recovery from nodes with 3% free.
 
@@ -125,4 +126,4 @@ No run lost an acknowledged write or returned a wrong value. The machine was hea
 - After `recover shard --backup`, the warning says to repeat the command for the check of owners, but that needs `--empty` instead.
 - By reading: disk pressure shortens no history during an import, so a long one can fill a disk that a serving cluster would not.
 - By reading: `--namespace` misses the objects of an aggregated API server whose prefix is below `key_prefix`.
-- Not run: kube-apiserver, TLS, zones, slow links, and the return to etcd.
+- Not run: kube-apiserver, TLS, zones, slow links, and the return to etcd with a raised revision.
