@@ -1,0 +1,1 @@
+../clients/http2_frames.py
