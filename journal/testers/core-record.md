@@ -3,6 +3,8 @@
 Paths are under `internal/`. Scripts are in `test/reproductions/promise-record/`, whose harness and checker they share, unless another directory is named.
 Causes come from reading the code and the logs. Other work loaded the machine heavily. N206 and N207 need no fault.
 
+At 0b57356, after the first fixes, the scripts of N201 to N205 passed once each (N204 with 4.5 MiB/s). N206 and N208 still failed, and N207 was not run again.
+
 ## N201: a snapshot from a cluster of one node serves if later nodes reuse removed IDs (a remainder of N131)
 
 - **Severity:** lost write, wrong answer. **Promise:** P1, AP2, DU3, DU4.
