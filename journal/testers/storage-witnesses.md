@@ -34,3 +34,5 @@ Power loss here means SIGKILL and an emptied /dev/shm. Unsynced data was kept.
 - The read quorum needs all but one domain of the stale list of N171. One replaced storage node and a zone outage should thus stop a returning, restarted coordinator.
 - A smaller catalog gets its marks only from the unacknowledged reports of `sendPeriodicReports`. Try packet loss during the drain.
 - Not run: load with random faults and a history checker, zones, changes of roles, and the quorum check of 084bf83.
+
+The first lead became [N233](../bugs/N233-successor-misses-marks.md), and the fix of N171 should cover the second, which was not run. The third was neither reproduced nor refuted.
