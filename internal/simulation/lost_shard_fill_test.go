@@ -151,7 +151,7 @@ func TestFillAfterALostMajorityWaitsForTheUpgrade(t *testing.T) {
 	})
 }
 
-func TestLateFillIsRefusedInFormatVersion3WithUpgradedGateways(t *testing.T) {
+func TestLateFillAfterALostMajorityIsRefusedInFormatVersion3(t *testing.T) {
 	runLossySeedSequence(t, 2, 16, *recoverySeedCount/4, func(w *lossyWorkload, task *eventloop.Task) {
 		limited := w.listMachines(cluster.RoleCoordinator)[0]
 		limited.maxVersion = codec.Version3

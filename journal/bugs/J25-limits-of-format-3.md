@@ -27,4 +27,4 @@
 - **Wrong guesses:** that the whole shard had to move, and that the move would compact the other shard.
 - **Cost:** in format 3, the end of a fill needs another shard that serves, also with `--empty` after an interrupted `--backup`.
 - **Open:** the fill is refused unless every gateway answers and runs this release. One of v0.4.0 would confirm the seal without any effect, and a silent one may be such a gateway.
-- **Test:** `TestLateFillIsRefusedInFormatVersion3WithUpgradedGateways` (simulation) passed 100 seeds, and fails all 6 of its own without the moves. `TestFillFinishesInFormatVersion3` is the expected failure.
+- **Test:** `TestLateFillAfterALostMajorityIsRefusedInFormatVersion3` (simulation) passed 100 seeds, and fails all 6 of its own without the moves. `TestFillFinishesInFormatVersion3` is the expected failure.

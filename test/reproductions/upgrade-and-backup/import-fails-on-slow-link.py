@@ -58,4 +58,6 @@ time.sleep(2)
 Path("cutover").touch()
 exit_status = importer.wait(800)
 run_command("tail", "-n", "8", "import.log")
-report_result(exit_status == 0, "exit status 0", f"exit status {exit_status} after {time.monotonic() - start_time:.0f} s")
+report_result(
+    exit_status == 0, "exit status 0", f"exit status {exit_status} after {time.monotonic() - start_time:.0f} s"
+)
