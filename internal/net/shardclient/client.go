@@ -38,6 +38,8 @@ type Client struct {
 	suspended       []*operation
 	suspensionTime  time.Duration
 	suspensionTimer *eventloop.Timer
+	// lastLargeWrite is the large write with the latest reply.
+	lastLargeWrite answeredWrite
 }
 
 // New returns a client. getKnownRevision returns a recent revision that the sequencer has issued;

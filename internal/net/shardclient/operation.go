@@ -8,6 +8,15 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
+// The replies to large writes that share a slow link are at most maxDrainInterval apart. Writes that were sent within
+// maxReorderTime of each other may be answered in any order.
+const (
+	maxDrainInterval = 2 * time.Second
+	maxReorderTime   = 500 * time.Millisecond
+)
+
+type answeredWrite struct{ sendTime, replyTime time.Duration }
+
 // operation is an unfinished point read or write.
 //
 // A write has at most one open attempt, which is bound to a shard, a term and a routing version.
@@ -26,8 +35,9 @@ type operation struct {
 
 	shard   *shardState
 	element *list.Element
-	// term is the term of the leader that the last call went to.
-	term uint64
+	// term is the term of the leader that the last call went to, at sendTime.
+	term     uint64
+	sendTime time.Duration
 	// callNumber identifies the only call whose failure counts. isSent is true until its first result.
 	callNumber int
 	isSent     bool
@@ -129,9 +139,27 @@ func (op *operation) dispatch() {
 		op.retryLater()
 	} else if op.getAttempt() == 0 && !op.isFill && c.view.GetState().IsDeletingKey(op.key) {
 		c.suspendOperation(op)
+	} else if op.shouldDelayCopy() {
+		op.retryLater()
 	} else if op.shard.leader != 0 {
 		op.send()
 	}
+}
+
+// shouldDelayCopy reports whether a large write may still wait in the queue of its path, where a copy would only delay
+// the other requests. The delay is bounded, because a queue that never empties may also have dropped the write.
+func (op *operation) shouldDelayCopy() bool {
+	loop, nextHop := op.client.loop, op.shard.leader
+	if op.getLargeBytes() == 0 || op.getAttempt() == 0 || op.write.Term != op.shard.term || nextHop == 0 || loop.GetTime() >= op.deadline-RequestTimeout/4 {
+		return false
+	}
+	if peer := loop.GetPeer(nextHop); peer.IsRelayed {
+		nextHop = peer.Relay
+	}
+	// The kernel's buffers are invisible, but the queue still drains while no later write has overtaken this one.
+	last := op.client.lastLargeWrite
+	isDraining := last.sendTime <= op.sendTime+maxReorderTime && op.sendTime < last.replyTime && loop.GetTime() < last.replyTime+maxDrainInterval
+	return isDraining || loop.GetUnsentBytes(nextHop) >= op.getLargeBytes()
 }
 
 func (op *operation) send() {
@@ -158,16 +186,23 @@ func (op *operation) send() {
 	if op.term != shard.term {
 		op.retry = eventloop.Retry{}
 	}
-	op.isSent, op.term = true, shard.term
+	op.isSent, op.term, op.sendTime = true, shard.term, c.loop.GetTime()
 	node, term, callNumber, sendTime := shard.leader, shard.term, op.callNumber, c.loop.GetTime()
 	// Copies would add to the load of a leader that is slow because it is overloaded.
 	path := c.loop.GetPath(node)
 	timeout, attempt := max(op.retry.GetTimeout(path), min(4*shard.latency, maxReplyTimeout)), op.getAttempt()
-	c.loop.CallWithLateReply(node, request, timeout, maxReplyTimeout, func(message wire.Message, err error) {
+	lateReplyTimeout, isLarge := maxReplyTimeout, op.getLargeBytes() > 0
+	if isLarge {
+		lateReplyTimeout = RequestTimeout
+	}
+	c.loop.CallWithLateReply(node, request, timeout, lateReplyTimeout, func(message wire.Message, err error) {
 		// A deposed leader refuses all its old requests, and their age says nothing about its successor.
 		if err == nil && term == shard.term {
 			shard.latency = c.loop.GetTime() - sendTime
 			c.bulk.recordLatency(shard.latency, op.write != nil)
+		}
+		if err == nil && isLarge {
+			c.lastLargeWrite = answeredWrite{sendTime, c.loop.GetTime()}
 		}
 		reply := shard.observeResult(node, message, err)
 		if callNumber != op.callNumber {

@@ -1,6 +1,7 @@
 package shardclient
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -39,4 +40,46 @@ func checkScansOnSaturatedLink(t *testing.T, limit int64) {
 	s.RunUntil(2*scanCount*transferTime, func() bool { return successCount == scanCount })
 	require.Equal(t, scanCount, successCount)
 	require.Less(t, idleTime, 3*scanCount*transferTime/2, "retries have occupied the link")
+}
+
+func TestLargeWritesAreNotCopiedOntoASaturatedLink(t *testing.T) {
+	const writeCount, transferTime = 30, 400 * time.Millisecond
+	w, successCount := startWrite(t, slices.Repeat([]wire.Status{wire.StatusOK}, 1000)...), 0
+	w.RunFor(time.Second)
+	var idleTime time.Duration
+	w.GetExtraDelay = func(_, _ domain.NodeID, message wire.Message) time.Duration {
+		if _, isWrite := message.(*wire.WriteRequest); !isWrite {
+			return 0
+		}
+		idleTime = max(idleTime, w.GetTime()) + transferTime
+		return idleTime - w.GetTime()
+	}
+	w.gateway.Run(func() {
+		for range writeCount {
+			w.client.Write(wire.Write{Key: "key", Mutation: wire.MutationPut, Value: make([]byte, 100<<10)}, func(reply *wire.WriteReply) {
+				if reply.Status == wire.StatusOK {
+					successCount++
+				}
+			})
+		}
+	})
+	w.RunFor(time.Minute)
+	require.Equal(t, writeCount, successCount)
+	require.Less(t, len(w.requests), 3*writeCount/2)
+}
+
+func TestCopyOfALargeWriteWaitsForTheSendQueueButNotUntilItsDeadline(t *testing.T) {
+	w := startWrite(t, wire.StatusOK)
+	w.RunFor(time.Second)
+	w.gateway.UnsentBytes, w.requests = 1<<20, nil
+	w.gateway.Run(func() {
+		w.client.Write(wire.Write{Key: "key", Mutation: wire.MutationPut, Value: make([]byte, 100<<10)}, func(reply *wire.WriteReply) {
+			w.results = append(w.results, reply.Status)
+		})
+	})
+	w.RunFor(RequestTimeout / 2)
+	require.Len(t, w.requests, 1)
+	w.statuses = []wire.Status{wire.StatusOK}
+	w.RunFor(RequestTimeout / 2)
+	require.Equal(t, []wire.Status{wire.StatusOK, wire.StatusOK}, w.results)
 }
