@@ -30,7 +30,7 @@ const (
 )
 
 // abortedCallPattern matches what a client reports when HAProxy has lost the server before, within or after a response.
-var abortedCallPattern = regexp.MustCompile("REFUSED_STREAM|unexpected EOF|without sending trailers|502 \\(Bad Gateway\\)")
+var abortedCallPattern = regexp.MustCompile(`REFUSED_STREAM|unexpected EOF|without sending trailers|502 \(Bad Gateway\)`)
 
 // proxyTarget is a gateway, with the files that a client needs if it uses TLS.
 type proxyTarget struct {
