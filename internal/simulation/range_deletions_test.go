@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"testing"
@@ -377,6 +378,39 @@ func TestRangeDeletionSucceedsOverSlowLinks(t *testing.T) {
 		if err := d.deleteRange(); err != nil {
 			d.failTask(d.task, ruleRecovery, "delete %v: %v", deletedSpan, err)
 		}
+	})
+}
+
+func TestLongRangeDeletionsOnSeveralShardsStarveNoList(t *testing.T) {
+	runDeletionTest(t, func(d *deletionTest) {
+		const deletionDuration = 2 * time.Second
+		filter, commitTimes, isStopped := d.world.Filter, map[uint64]time.Duration{}, false
+		d.world.Filter = func(from, to domain.NodeID, message wire.Message) bool {
+			if request, isStep := message.(*wire.DeletionRequest); isStep && request.Step == wire.DeletionCommit {
+				if commitTimes[request.ID] = cmp.Or(commitTimes[request.ID], d.world.GetTime()); d.world.GetTime() < commitTimes[request.ID]+deletionDuration {
+					return false
+				}
+			}
+			return filter(from, to, message)
+		}
+		for index, key := range []string{earlyKey, lateKey} {
+			d.runRequestTask(d.getGateway(index).process, func(task *eventloop.Task, p *process) {
+				for !isStopped {
+					_ = eventloop.Await(task, func(resolve func(error)) { d.sendRequest(p, key, wire.MutationPut, resolve) })
+					d.history.AddRangeDeletion(keyspace.NewKeySpan(key))
+					_, _ = p.Deleter.DeleteRange(task, 0, keyspace.NewKeySpan(key), func() bool { return false })
+				}
+			})
+			d.task.Sleep(deletionDuration / 2)
+		}
+		for range 4 {
+			if _, err := d.countKeys(deletedSpan, 0); err != nil {
+				d.failTask(d.task, ruleRecovery, "count %v: %v", deletedSpan, err)
+			}
+			d.task.Sleep(deletionDuration / 2)
+		}
+		isStopped = true
+		d.waitUntil(d.task, "the deletions to end", func() bool { return isSettled(d.simulation) })
 	})
 }
 

@@ -25,9 +25,6 @@ const (
 	// fenceTimeout bounds how long shards stay fenced for one that does not answer. It allows for an election,
 	// and fenceRoundTripCount for slow links.
 	fenceTimeout, fenceRoundTripCount = 3 * time.Second, 8
-	// No deletion starts while another is younger than exclusiveDuration. Short deletions on several shards
-	// would otherwise leave no revision that is inside none of them, which a list of all those shards needs.
-	exclusiveDuration = 500 * time.Millisecond
 	// checkInterval is the period in which a waiting call checks its client and its shards.
 	checkInterval = time.Second
 )
@@ -46,19 +43,18 @@ type Deleter struct {
 	gateway   *gateway.Gateway
 	// isStarting limits the gateway to one open catalog.StartDeletion, since most concurrent ones would conflict.
 	isStarting bool
-	// newestID is the highest deletion that the view has shown, since newestTime.
-	newestID   uint64
-	newestTime time.Duration
-	// changed is broadcast when the view or isStarting changes.
+	pacer      pacer
+	// changed is broadcast when the view or isStarting changes, and at the end of the pacer's gap.
 	changed eventloop.Signal
 }
 
 // NewDeleter returns the deleter of a node with the given components.
 func NewDeleter(loop *eventloop.Loop, view *cluster.View, catalogClient *catalog.Client, sequencerClient *sequencer.Client, shards *shardclient.Client, g *gateway.Gateway) *Deleter {
-	d := &Deleter{view: view, catalog: catalogClient, sequencer: sequencerClient, shards: shards, gateway: g}
+	d := &Deleter{view: view, catalog: catalogClient, sequencer: sequencerClient, shards: shards, gateway: g, pacer: pacer{startTimes: map[uint64]time.Duration{}}}
 	view.AddListener(func(state *cluster.State) {
-		if count := len(state.Deletions); count > 0 && state.Deletions[count-1].ID > d.newestID {
-			d.newestID, d.newestTime = state.Deletions[count-1].ID, loop.GetTime()
+		now, previousGapEnd := loop.GetTime(), d.pacer.gapEnd
+		if d.pacer.observeState(state, now); d.pacer.gapEnd != previousGapEnd {
+			loop.RunAfter(d.pacer.gapEnd-now, d.changed.Broadcast)
 		}
 		d.changed.Broadcast()
 	})
@@ -131,7 +127,7 @@ func (d *Deleter) checkLeaders(task *eventloop.Task, shards []domain.ShardID) (e
 // startDeletion returns catalog.ErrConflict if the view does not allow command within checkInterval.
 func (d *Deleter) startDeletion(task *eventloop.Task, command catalog.StartDeletion) (id uint64, err error) {
 	if !d.waitUntil(task, func() bool {
-		if d.isStarting || d.view.GetState().FindDeletion(d.newestID) != nil && task.Loop.GetTime()-d.newestTime < exclusiveDuration {
+		if d.isStarting || !d.pacer.canStart(d.view.GetState(), command.Span.Span, task.Loop.GetTime()) {
 			return false
 		}
 		_, _, err := catalog.ApplyCommand(d.view.GetState(), command)
