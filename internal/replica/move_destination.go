@@ -16,7 +16,8 @@ const (
 	maxPendingBytes     = 1 << 20
 	maxPendingScanCount = 16
 	maxPendingTailCount = 3
-	// With distant followers, the bytes of slowCommitBytesPerSecond during a commit may be pending, up to maxDistantPendingBytes.
+	// With distant followers, the bytes of slowCommitBytesPerSecond during a commit may be pending, up to
+	// maxDistantPendingBytes. The count of a scan grows with them.
 	slowCommitBytesPerSecond, maxDistantPendingBytes = 2 * minBytesPerSecond, 8 << 20
 	// A copy that has caught up waits tailInterval after a chunk, and idleInterval after an empty one.
 	tailInterval = 2 * time.Millisecond
@@ -109,6 +110,7 @@ func (d *moveDestination) copySpan(task *eventloop.Task, exports *exportPipeline
 		}
 		if reply.Progress.Through == 0 {
 			exports.throttle.recordLatencies(d.loop.GetTime(), reply.CommitLatency, d.probeCommitLatency())
+			maxPendingCount = int(maxPendingScanCount * window.getByteLimit() / maxPendingBytes)
 		} else {
 			maxPendingCount = maxPendingTailCount
 		}

@@ -91,7 +91,7 @@ func TestIdleKeysMoveFromADistantShard(t *testing.T) {
 }
 
 func TestDistantFollowersOfTheDestinationAllowTheMinimumCopyRate(t *testing.T) {
-	const mebibyteCount, minMebibytesPerSecond, roundTrip = 24, 4, 600 * time.Millisecond
+	const mebibyteCount, minMebibytesPerSecond, roundTrip = 32, 4, 1200 * time.Millisecond
 	c := startCluster(t, 2, 6)
 	for index := range 8 * mebibyteCount {
 		c.putKey(fmt.Sprint(podKey, index), 128<<10)
