@@ -1,4 +1,4 @@
-# N202: a move to or from distant replicas never ends
+# N202, N205: a move to or from distant replicas never ends
 
 **Found by** a model tester of the promise record. **State:** fixed.
 
