@@ -13,7 +13,11 @@ import (
 	"github.com/rovana-cloud/kshard/internal/coordinator/controller/balancer"
 )
 
-const minPlanInterval = 10 * time.Millisecond
+const (
+	minPlanInterval = 10 * time.Millisecond
+	// lastStepTimeout is how long a drained shard may take to finish its last move. After a removal without that step, its nodes keep their data.
+	lastStepTimeout = 2 * unreachableTimeout
+)
 
 // spanController decides which spans move, and records that in the catalog.
 type spanController struct {
@@ -24,6 +28,8 @@ type spanController struct {
 	// planLock is held from reading the rules until the resulting commands have executed, so that
 	// no move starts from rules that an operator has just replaced.
 	planLock *taskLock
+	// drainTimes holds since when each draining shard could have been removed.
+	drainTimes map[domain.ShardID]time.Duration
 }
 
 // placeSpans starts the moves that the rules, shard removals and the balancer call for.
@@ -153,10 +159,15 @@ func listCopyingMoves(state *cluster.State) []cluster.Move {
 }
 
 func (c *spanController) removeDrainedShards(task *eventloop.Task) {
-	state := c.View.GetState()
+	state, previousTimes := c.View.GetState(), c.drainTimes
+	c.drainTimes = map[domain.ShardID]time.Duration{}
 	for _, shard := range listDataShards(state) {
 		command := catalog.RemoveShard{Shard: shard.ID}
-		if shard.IsDraining && isApplicable(state, command) {
+		if !shard.IsDraining || !isApplicable(state, command) {
+			continue
+		}
+		c.drainTimes[shard.ID] = cmp.Or(previousTimes[shard.ID], c.loop.GetTime())
+		if state.FindActiveMove(shard.ID) == nil || c.loop.GetTime()-c.drainTimes[shard.ID] >= lastStepTimeout {
 			c.tryCommand(task, command)
 		}
 	}
