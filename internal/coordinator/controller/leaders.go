@@ -163,6 +163,11 @@ func (c *leaderController) listSuccessors(state *cluster.State, shard cluster.Sh
 		if !isCurrent || node == nil || node.ID == group.Leader || node.IsDraining || !contact.HasReport || lacksMajority(shard, contact.Report.UnreachablePeers) {
 			continue
 		}
+		// A distant follower may be the only successor of a catalog leader that lacks the shards. Data shards replace a
+		// distant leader by themselves, and a transfer over links that are all slow would only stall them.
+		if shard.ID != domain.CatalogShard && c.loop.GetPath(node.ID).RoundTrip >= probeTimeout {
+			continue
+		}
 		if cost := c.getCost(state, shard, node.ID); cost < minCost {
 			successors, minCost = []domain.NodeID{node.ID}, cost
 		} else if cost == minCost {

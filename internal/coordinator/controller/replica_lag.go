@@ -21,11 +21,9 @@ const (
 // markLaggingReplicas sets IsCaughtUp of each active follower from what that has applied. The leader
 // knows only the follower's log, of which gigabytes may be unapplied. roundTrip is that to the leader.
 func (m *groupMonitor) markLaggingReplicas(task *eventloop.Task, shard domain.ShardID, group *wire.GroupReply, roundTrip time.Duration) {
-	// A distant follower may be the only successor of a catalog leader that lacks the shards. Data shards replace a
-	// distant leader by themselves, and a transfer over links that are all slow would only stall them.
 	var followerRoundTrip time.Duration
 	for _, replica := range group.Replicas {
-		if path := m.loop.GetPath(replica.ID.GetNode()); shard == domain.CatalogShard && replica.IsActive && path.RoundTrip <= maxFollowerRoundTrip {
+		if path := m.loop.GetPath(replica.ID.GetNode()); replica.IsActive && path.RoundTrip <= maxFollowerRoundTrip {
 			followerRoundTrip = max(followerRoundTrip, path.RoundTrip)
 		}
 	}

@@ -152,6 +152,16 @@ func TestStatusNamesAReplicaThatHasNotAppliedItsLog(t *testing.T) {
 	c.waitUntilHealthy()
 }
 
+func TestStatusDoesNotTakeADistantFollowerForALaggingOne(t *testing.T) {
+	c := startCluster(t, 1, 3)
+	shard := c.getStatus().Shards[0]
+	follower := slices.DeleteFunc(shard.Replicas, func(id domain.NodeID) bool { return id == shard.Leader })[0]
+	c.putKey(podKey, 10)
+	c.delayLinks(time.Second, func(from, to domain.NodeID) bool { return from == follower || to == follower })
+	require.Nil(t, c.findProblem("lagging replica"))
+	require.NotEqual(t, follower, c.getStatus().Shards[0].Leader)
+}
+
 func TestStatusNamesAShardWithOneReplica(t *testing.T) {
 	c := startCluster(t, 1, 3)
 	require.NoError(t, c.callAdmin(admin.MethodSettings, admin.SettingsRequest{ReplicaCount: new(1)}, nil))
