@@ -116,6 +116,24 @@ func TestMajorityElectsALeaderWithoutOtherNodes(t *testing.T) {
 	}
 }
 
+// Before format 5, node 4 replaces node 2 as a witness before it does so as a voter. Nodes 1 and 4 are down.
+func TestMajorityElectsALeaderWithoutTheSuccessorOfAVoter(t *testing.T) {
+	witnesses := &Witnesses{}
+	c, _ := startCoordinators(t, witnesses)
+	c.nodes[1].bootRecord, c.nodes[2].bootRecord = &world.BootRecord{}, &world.BootRecord{}
+	c.restartNodes(c.nodes[1:]...)
+	c.RunFor(3 * time.Second)
+	c.waitForLeader(c.nodes)
+	crashNodes(c.nodes...)
+	*witnesses = Witnesses{Coordinators: []domain.NodeID{1, 3, 4}, LeavingCoordinators: []domain.NodeID{2}}
+	c.restartNodes(c.nodes[1:]...)
+	var violation error
+	if !c.electsLeader(c.nodes[1:]) {
+		violation = errors.New("the majority has no leader")
+	}
+	knownissue.ExpectFailure(t, violation, "has no leader")
+}
+
 // The snapshot of the witness lacks no Raft state, since it has no replica.
 func TestWitnessThatLosesOnlyMarksIsSuspect(t *testing.T) {
 	c, witnesses := startWitnessedCluster(t)

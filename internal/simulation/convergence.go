@@ -101,7 +101,6 @@ func checkAllKeysWritable(s *simulation, task *eventloop.Task) {
 // yield to the last two, because they can overload it, and a gateway then refuses its oldest requests.
 func checkWritable(s *simulation, task *eventloop.Task, p *process, key string) {
 	err, attemptCount := errors.New("no answer"), 1
-	hasSmallWindow, recoveryDeadline := s.tuning.ShardClient != tuning.NewDefault().ShardClient, s.world.GetTime()+recoveryTimeout
 	if !s.isStopping || s.clients.isCompacting {
 		attemptCount = 3
 	}
@@ -116,14 +115,12 @@ func checkWritable(s *simulation, task *eventloop.Task, p *process, key string) 
 					done()
 				})
 			})
-			// Requests from before the end of an outage can fill a small window until their next retry.
-			isQueueExpired := err != nil && hasSmallWindow && s.world.GetTime() < recoveryDeadline
-			return !errors.Is(err, gateway.ErrShardDown) && !isQueueExpired
+			return !errors.Is(err, gateway.ErrShardDown)
 		})
 		if err == nil && putCount > 1 && s.world.GetTime() > deadline {
 			err = fmt.Errorf("a refused put succeeded only after RequestTimeout (%v)", shardclient.RequestTimeout)
 		}
-		if hasSmallWindow {
+		if s.tuning.ShardClient != tuning.NewDefault().ShardClient {
 			s.clients.repeatedCheckCount++
 			defer func() { s.clients.repeatedCheckCount-- }()
 		}

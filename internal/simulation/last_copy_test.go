@@ -169,6 +169,11 @@ func (w *lossyWorkload) recoverAfterPowerLoss(task *eventloop.Task) *recovery.Pl
 		}
 		m.bootRecord.RestartMachine()
 	}
+	return w.recoverStoppedCluster(task)
+}
+
+// recoverStoppedCluster applies one plan to all disks.
+func (w *lossyWorkload) recoverStoppedCluster(task *eventloop.Task) *recovery.Plan {
 	w.world.Filter, w.network.sentSteps = w.network.filterMessage, nil
 	disks := slices.Concat(w.listMachines(cluster.RoleCoordinator), w.listMachines(cluster.RoleStorage))
 	plan := w.buildPlan(task, disks)
@@ -189,7 +194,8 @@ func (w *lossyWorkload) recoverWithoutSource(task *eventloop.Task, prepareLogs f
 	w.isPaused = true
 	task.Sleep(3 * time.Second)
 	prepareLogs(w.getState().FindShard(shard))
-	source := w.machines[slices.Index(listIDs(w.machines), w.recoverAfterPowerLoss(task).State.FindRecovery(shard).Source.GetNode())]
+	w.crashMachines(w.machines...)
+	source := w.machines[slices.Index(listIDs(w.machines), w.recoverStoppedCluster(task).State.FindRecovery(shard).Source.GetNode())]
 	w.restartMachines(excludeMachines(w.machines, source)...)
 	return source
 }

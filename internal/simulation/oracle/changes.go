@@ -70,9 +70,7 @@ func (h *History) buildChangeLog() *changeLog {
 		for _, unwatched := range h.gaps {
 			if slices.ContainsFunc(line.writes, func(write *Write) bool {
 				return write.floor < unwatched.end.Revision && (write.reply == nil || write.request.TTL > 0)
-			}) || slices.ContainsFunc(h.rangeCommits, func(commit spanRevision) bool {
-				return commit.revision < unwatched.end.Revision && commit.span.ContainsKey(key)
-			}) {
+			}) || l.mayBeRangeDeleted(key, unwatched) {
 				line.gaps = append(line.gaps, unwatched)
 			}
 		}

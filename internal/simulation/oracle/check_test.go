@@ -44,6 +44,21 @@ func (f *fixture) deliverDelete() {
 	f.AddEvent(f.watch, domain.Event{Current: domain.KeyValue{Key: "a", ModRevision: 20}, Previous: f.created})
 }
 
+// putWithoutTTL records an acknowledged and delivered creation of key "b".
+func (f *fixture) putWithoutTTL(revision domain.Revision) domain.KeyValue {
+	version := domain.KeyValue{Key: "b", Value: []byte("third"), CreateRevision: revision, ModRevision: revision, Version: 1}
+	f.AddWriteReply(f.AddWrite(wire.Write{Key: "b", Mutation: wire.MutationPut, Value: version.Value}), wire.WriteReply{Revision: revision, Succeeded: true})
+	f.AddEvent(f.watch, domain.Event{Current: version})
+	return version
+}
+
+// commitRangeDeletion records an unanswered deletion of the key of version, which was sent before all other requests.
+func (f *fixture) commitRangeDeletion(version domain.KeyValue, previousRevision domain.Revision) {
+	span := keyspace.NewKeySpan(version.Key)
+	f.AddRangeDeletion(span).floor = 0
+	f.AddRangeCommit(span, previousRevision)
+}
+
 func TestCheck(t *testing.T) {
 	for _, test := range []struct {
 		name string
@@ -61,6 +76,30 @@ func TestCheck(t *testing.T) {
 		{"key that returns after a gap", checker.RuleWrongRead, func(f *fixture) {
 			f.AddGap(10, Page{Revision: 30})
 			f.AddRead("a", 10, &wire.ReadReply{Revision: 40, KeyValue: f.created})
+		}},
+		{"unseen range deletion in a gap", "", func(f *fixture) {
+			f.commitRangeDeletion(f.putWithoutTTL(20), 25)
+			f.AddGap(27, Page{Revision: 40})
+			f.AddRead("b", 20, &wire.ReadReply{Revision: 30})
+		}},
+		{"write that is lost in a gap after a range deletion", checker.RuleWrongList, func(f *fixture) {
+			f.commitRangeDeletion(f.putWithoutTTL(20), 15)
+			f.AddGap(27, Page{Revision: 40})
+			f.AddPage(Page{Revision: 40})
+		}},
+		{"range deletion of a later version", checker.RulePhantomWrite, func(f *fixture) {
+			version := f.putWithoutTTL(20)
+			f.commitRangeDeletion(version, 15)
+			f.AddEvent(f.watch, domain.Event{Current: domain.KeyValue{Key: "b", ModRevision: 30}, Previous: version})
+		}},
+		{"range deletion that nobody sent", checker.RulePhantomWrite, func(f *fixture) { f.AddRangeCommit(keyspace.Span{}, 15); f.deliverDelete() }},
+		{"key that survives a range deletion", RulePartialDeletion, func(f *fixture) {
+			f.commitRangeDeletion(f.created, 15)
+			f.AddPage(Page{Revision: 20, KeyValues: []domain.KeyValue{f.created}, Count: 1})
+		}},
+		{"hidden revision before a range deletion", checker.RuleFalseExpiry, func(f *fixture) {
+			f.commitRangeDeletion(f.created, 15)
+			f.AddHiddenRevision(keyspace.Span{}, 15)
 		}},
 		{"early expiry", checker.RuleEarlyExpiry, func(f *fixture) { f.deliverDelete() }},
 		{"write that nobody sent", checker.RulePhantomWrite, func(f *fixture) { f.deliverUpdate(f.created, 20) }},

@@ -71,6 +71,15 @@ func (h *History) isRangeDeleted(event *timedEvent) bool {
 	})
 }
 
+// mayBeRangeDeleted reports whether a commit can delete key inside unwatched. The key's timeline must have its earlier gaps.
+func (l *changeLog) mayBeRangeDeleted(key string, unwatched gap) bool {
+	state, isKnown := l.getState(key, unwatched.after)
+	return slices.ContainsFunc(l.rangeCommits, func(commit spanRevision) bool {
+		isPending := unwatched.after < commit.revision || !isKnown || state.IsLive() && state.ModRevision <= commit.revision
+		return isPending && commit.revision < unwatched.end.Revision && commit.span.ContainsKey(key)
+	})
+}
+
 func (l *changeLog) checkRangeDeletions() {
 	for _, commit := range l.rangeCommits {
 		// The earliest commit takes the earliest request, which leaves the most requests to the later ones.
