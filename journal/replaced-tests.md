@@ -58,15 +58,33 @@ Checked by a second model reviewer, by reading.
 | `TestPlanThatNoNodeHasRunCausesNoFurtherJump` | Weaker, since it had replaced its input. It now runs both. |
 | `startIncompletePuts` | Setup only. |
 
-## Changes from 46b2496 to 01081dc
+## Changes since 46b2496
 
-A model reviewer read the changed lines, and ran nothing. It judged most changes as strict, and these as weaker.
+One model reviewer read the changes up to 01081dc, and another the rest, up to c670073. Neither built a mutant of the product.
 
-| Check | What it newly accepts |
+### Weaker than before
+
+| Check | What it newly accepted | Now |
+|---|---|---|
+| `checkWritable` | With a small window, any failed put for 10 s. 79a74a0 was meant to restore it, but reverted only a later restriction. | Restored to its text of 46b2496, with [a fix](bugs/seed-103116-write-after-rollback.md). Seeds 1 to 600 pass. |
+| The oracle's gaps | After one range delete, a lost write in its span during any later range of unwatched revisions. | Only a key that the deletion may still delete is exempt. A new case of `TestCheck` fails with the former rule. The same 600 seeds pass. |
+| `recoverWithoutSource` | It rebooted every machine, so no boot record survived. | Restored: each survives with a probability of 30%. Its tests pass, and those of `last_copy_test.go` also passed with all records kept. |
+| "the successor of a voter is down" | That expected failure was deleted, but its fix needs format 5. | Restored as `TestMajorityElectsALeaderWithoutTheSuccessorOfAVoter`, which still fails as expected. |
+| `TestSuccessorOfEqualLogsNeedsNoSpaceForACopy` | A copy into the space of a deleted replica. | Restored; it passes. |
+| `hasWitnessQuorum` | A stall if the connected storage nodes are all in one of three zones. | [Open](storage-witnesses.md#cost). `TestCatalogCommitsWithHalfOfTheStorageNodesInOneZone` expects that failure. |
+| `TestProxiesWithTLS`, `TestProxiesWithoutTLS` | An aborted call behind HAProxy with default buffers, whoever caused it. | [A defect of HAProxy](bugs/N143-haproxy-truncates-responses.md). The strict checks run with nginx, and with large buffers. |
+| `TestHiddenIntervalsAreMergedAboveTheirSizeLimit` | A record of 832 KiB instead of 264 KiB. | That is the recorded cost of N166. The test also demands an exact count. |
+| `check-record.py` | A stall during a further fault while a node is rebuilt, and longer stalls with `--delay-ms`. | Kept: that fault can cost a majority. Without delays, its limits are the same. |
+
+### As strict, or stricter
+
+| Test | Verdict |
 |---|---|
-| `hasWitnessQuorum` | A stall if the connected storage nodes are all in one of three zones. `TestCatalogCommitsWithHalfOfTheStorageNodesInOneZone` now expects that failure at the former strength; see [storage-witnesses.md](storage-witnesses.md#cost). |
-| `checkWritable` | A failed put that began without a leader, with any tuning of the shard client. Since restored, with [a fix](bugs/seed-103116-write-after-rollback.md). |
-| `TestRangeDeletion` | Compacted revisions inside the deletion, which is the fix's design. It now demands those, and accepts no others. |
-| Two fixtures of the free-space tests | They ran without background compactions. Restored; see [N261](bugs/N261-leader-floods-a-full-follower.md). |
-
-Nobody has checked the oracle's exemptions for range deletes, the reboot in `recoverWithoutSource`, or the changed input in 4296164.
+| `TestRangeDeletion`, the fixtures of the free-space tests | Restored. The first demands compacted revisions inside the deletion and accepts no others. The fixtures run with compactions; see [N261](bugs/N261-leader-floods-a-full-follower.md). |
+| The oracle's other exemptions for range deletes | A delete needs a commit, and a commit or a hidden revision needs a request. Four new cases of `TestCheck` show that it reports violations. |
+| `TestDeletionOfAReplicaKeepsItsDivergedDatabase` (4296164) | Its former input must now delete nothing, which `TestStateThatNeverCreatedAShardDeletesNoReplica` demands. |
+| Tests that left `known_issues_test.go`, `liveness_issues_test.go` and `witness_quorum_test.go`, `TestCopiedDirectory...` | Each scenario remains, as an ordinary test or an expected failure. |
+| `TestSuccessorSurvivesTheLossOfASourceWithALongerLog` | It demanded an unsafe election, and now demands the status and the recovery. |
+| `TestSuccessorOfUnequalLogsNeedsNoSpaceForACopy` | The former disk never returned the space of a deleted replica. The test fails on that disk. |
+| `TestDistantFollowersOfTheDestinationAllowTheMinimumCopyRate` | Twice the round trip, with the same formula for its limit. The former input passed one run. |
+| `TestStoreMatchesModel`, `checkLateFill`, `readBesideFlood`, `checkExited`, hazards, tests of formats, `revision_floor_test.go` | Additions, setup or comments only. Only golden files of the unreleased format 5 changed. |

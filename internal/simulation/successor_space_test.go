@@ -20,7 +20,7 @@ import (
 type smallDisk struct {
 	vfs.FS
 	isEnlarged *atomic.Bool
-	// replacedPrefix starts the name of the replaced replica's directory. It is empty on a node without one.
+	// replacedPrefix starts the name of the replaced replica's directory. If it is empty, no deletion frees space.
 	replacedPrefix string
 }
 
@@ -38,12 +38,12 @@ func (w *lossyWorkload) recoverOnSmallDisks(task *eventloop.Task, hasLongerLog b
 	var isEnlarged atomic.Bool
 	defer isEnlarged.Store(true)
 	w.restartMachines(w.recoverWithoutSource(task, func(shard *cluster.Shard) {
+		prefixesByNode := map[domain.NodeID]string{}
 		if replacedID = shard.ID; hasLongerLog {
 			w.appendOnlyToLeader(task, shard)
-		}
-		prefixesByNode := map[domain.NodeID]string{}
-		for _, replica := range shard.Replicas {
-			prefixesByNode[replica.ID.GetNode()] = fmt.Sprintf("replica-%x-", uint64(replica.ID))
+			for _, replica := range shard.Replicas {
+				prefixesByNode[replica.ID.GetNode()] = fmt.Sprintf("replica-%x-", uint64(replica.ID))
+			}
 		}
 		for _, m := range w.listMachines(cluster.RoleStorage) {
 			m.wrapFS = func(fs vfs.FS) vfs.FS { return smallDisk{fs, &isEnlarged, prefixesByNode[m.ID]} }

@@ -8,6 +8,6 @@
   them with an unknown outcome, although they had never been sent.
 - **Wrong guess:** that a power loss had dropped synced log records. The run's summary omits the fault that is still active, here a deliberate rollback.
 - **Second wrong guess:** that the check's own parallel puts filled the window. Limiting them changed nothing.
-- **Third wrong guess:** that the puts had expired in the queue, and that the check was wrong. It was weakened, and is restored.
+- **Third wrong guess:** that the puts had expired in the queue, and that the check was wrong. It was weakened, and is restored; see [replaced-tests.md](../replaced-tests.md#changes-since-46b2496).
 - **Fix:** a queued request that cannot have applied gets the definite refusal of a new one, `ResourceExhausted`. With the default window, that concerns large values and the first 8 s of an outage.
 - **Test:** `TestQueuedOperationsForAShardThatIsDownGetADefiniteRefusal`. `kshard-sim replay --seed 103116` at bbd6de0 fails, and passes with the fix applied there.
