@@ -1,0 +1,18 @@
+#!/usr/bin/env python3
+"""In format version 3, `recover shard --backup` must finish for a shard to which `kshard move` has pinned three types.
+
+CONTROL=1 omits the moves.
+"""
+
+import time
+
+from format_3_fill import COORDINATOR, GATEWAY, check_recovery, start_mixed_cluster
+from operator_harness import IS_CONTROL
+
+cluster = start_mixed_cluster(COORDINATOR, GATEWAY)
+if not IS_CONTROL:
+    for resource in ("nodes", "pods", "secrets"):
+        cluster.run_kshard("move", resource, "--to=2").check_returncode()
+cluster.kill_nodes(*cluster.list_replica_nodes(2))
+time.sleep(8)
+check_recovery(cluster)
