@@ -60,7 +60,7 @@ Checked by a second model reviewer, by reading.
 
 ## Changes since 46b2496
 
-One model reviewer read the changes up to 01081dc, and another the rest, up to c670073. Neither built a mutant of the product.
+One model reviewer read the changes up to 01081dc, and another the rest, up to 6ddb126. Neither built a mutant of the product.
 
 ### Weaker than before
 
