@@ -143,11 +143,13 @@ func (b *bootstrapper) findFounding(task *eventloop.Task) *foundCluster {
 	}
 	founding.FormatVersion = findCommonVersion(replies)
 	founding.TracksLeases = founding.FormatVersion >= codec.Version5
+	// A pause of this process can expire the reports of this round.
+	hasClusterReply := slices.ContainsFunc(replies, func(reply *probeReply) bool { return reply != nil && reply.ClusterID != 0 })
 	switch report := cmp.Or(b.findReport(coordinators...), b.findReport()); {
-	case isFounder && report.clusterID == 0 && b.loop.GetClusterID() == 0:
+	case isFounder && !hasClusterReply && report.clusterID == 0 && b.loop.GetClusterID() == 0:
 		b.loop.Logger.Info("founding a cluster", "cluster", fmt.Sprintf("%x", founding.ClusterID), "coordinators", coordinators)
 		return founding
-	case uptime < warningInterval:
+	case uptime < warningInterval || hasClusterReply && report.clusterID == 0:
 	case report.clusterID != 0 || b.loop.GetClusterID() != 0:
 		b.client.logThrottled("not founding a cluster, because another node belongs to one; start a majority of its coordinators, or stop its gateways if all its disks are lost",
 			"cluster", fmt.Sprintf("%x", cmp.Or(report.clusterID, b.loop.GetClusterID())), "reporting_node", report.node)

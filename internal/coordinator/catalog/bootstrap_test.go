@@ -191,3 +191,27 @@ func TestFormerNodePreventsFoundingOnlyWhileItReports(t *testing.T) {
 		c.waitUntil("node 1 is registered", c.nodes[1].client.IsRegistered)
 	}
 }
+
+// Each round of probes waits for the stopped gateway 10, after node 20 has reported its cluster.
+func TestPausedFounderKeepsTheRepliesOfItsRound(t *testing.T) {
+	c := newTestCluster(t, 1)
+	c.addShards(c.startCluster())
+	c.otherNodes = []domain.NodeID{10, 20}
+	c.nodes[10].Pause(time.Hour)
+	c.Filter = func(from, _ domain.NodeID, message wire.Message) bool {
+		_, isProbeReply := message.(*probeReply)
+		return from != 20 || isProbeReply
+	}
+	for _, id := range c.coordinators {
+		c.eraseDisk(id)
+	}
+	for _, id := range c.coordinators {
+		c.startNode(id, cluster.RoleCoordinator).client.options.DisklessNodes = []domain.NodeID{10}
+	}
+	for range 5 {
+		c.RunFor(time.Second + probeTimeout/2)
+		c.nodes[1].Pause(reportTimeout + time.Second)
+		c.RunFor(reportTimeout + time.Second)
+	}
+	require.Nil(t, c.nodes[1].client.bootstrapper.founding)
+}
