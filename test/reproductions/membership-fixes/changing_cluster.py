@@ -1,0 +1,1 @@
+../storage-witnesses/changing_cluster.py

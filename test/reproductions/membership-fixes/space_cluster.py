@@ -1,0 +1,1 @@
+../disk-fixes/space_cluster.py
