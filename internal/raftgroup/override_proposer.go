@@ -28,8 +28,6 @@ func (p *overrideProposer) updateOverrides(list storageWitnessList) {
 	h := p.host
 	witnesses, now := h.witnessView.getWitnesses(), h.loop.GetTime()
 	isReachable := func(node domain.NodeID) bool { return node == h.loop.ID || !h.loop.GetPath(node).IsSilent() }
-	// A list that is short only because of silent nodes would take the read quorum from a disk that returns together with them.
-	isUsable := len(list.Domains) >= min(len(groupByFailureDomain(witnesses.StorageNodes, witnesses.ZonesByNode).Domains), getMajority(cluster.MinRedundantCount))
 	for _, owner := range witnesses.Coordinators {
 		presence, isKnown := p.presenceByNode[owner]
 		if !isKnown || isReachable(owner) {
@@ -46,12 +44,23 @@ func (p *overrideProposer) updateOverrides(list storageWitnessList) {
 		case owner == h.loop.ID || disk == 0 || !witnesses.hasMajority(owner, false, func(node domain.NodeID) bool { return node != owner && isReachable(node) }):
 		case !last.IsFinal:
 			p.completeOverride(owner, last)
-		case isOutdated && isUsable:
+		case isOutdated && canReplaceList(presence.list, list, witnesses):
 			presence.list, presence.hasOverride = list, true
 			p.completeOverride(owner, witnessOverride{Disk: disk, Epoch: (last.Epoch>>32+1)<<32 | uint64(h.loop.Random.Uint32()), List: list})
 		}
 		p.presenceByNode[owner] = presence
 	}
+}
+
+// canReplaceList reports whether next may override previous, the presumed list of an absent owner. A read quorum of two domains needs both,
+// so a list that is short only because of silent nodes would take the read quorum from a disk that returns together with them.
+// If previous has a removed node, it has already lost that tolerance.
+func canReplaceList(previous, next storageWitnessList, witnesses Witnesses) bool {
+	requiredCount := cluster.MinRedundantCount
+	if slices.ContainsFunc(previous.listNodes(), func(node domain.NodeID) bool { return !slices.Contains(witnesses.StorageNodes, node) }) {
+		requiredCount = getMajority(requiredCount)
+	}
+	return len(next.Domains) >= min(len(groupByFailureDomain(witnesses.StorageNodes, witnesses.ZonesByNode).Domains), requiredCount)
 }
 
 // completeOverride makes one attempt to make pending final. Any coordinator that has stored pending repeats it.
