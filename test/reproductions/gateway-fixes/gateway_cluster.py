@@ -1,0 +1,1 @@
+../clients/gateway_cluster.py

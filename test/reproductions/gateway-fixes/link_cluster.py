@@ -1,0 +1,1 @@
+../connection-fixes/link_cluster.py

@@ -1,0 +1,1 @@
+../../connection-fixes/transfer-client/main.go
