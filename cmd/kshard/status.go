@@ -139,6 +139,7 @@ func printStatus(output io.Writer, status admin.Status, rowLimit int) {
 		printRules(output, status.Rules)
 	}
 	printResolvedAlarms(output, status.Nodes)
+	printRemovedShardDirectories(output, status.Nodes)
 	fmt.Fprintln(output, selectText(len(status.Problems) == 0, "\nno problems"+describeSoleGateway(status), "\nPROBLEMS"))
 	for _, problem := range status.Problems {
 		fmt.Fprintln(output, "-", problem.Description)
@@ -159,6 +160,13 @@ func printResolvedAlarms(output io.Writer, nodes []admin.Node) {
 		}
 	}
 	printTable(output, "RESOLVED ALARM\tNODE\tSHARD\tCAUSE", rows, len(rows), func(row string) string { return row })
+}
+
+func printRemovedShardDirectories(output io.Writer, nodes []admin.Node) {
+	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node admin.Node) bool { return len(node.RemovedShardDirectories) == 0 })
+	printTable(output, "NODE\tKEPT DATA OF REMOVED SHARDS (see docs/disks.md)", nodes, len(nodes), func(node admin.Node) string {
+		return fmt.Sprintf("%d\t%s", node.ID, quoteName(strings.Join(node.RemovedShardDirectories, ", ")))
+	})
 }
 
 func printVersions(output io.Writer, status admin.Status) {

@@ -17,3 +17,9 @@ func TestStatusNamesASoleGateway(t *testing.T) {
 		require.Contains(t, output.String(), expected)
 	}
 }
+
+func TestStatusNamesTheDirectoriesOfRemovedShards(t *testing.T) {
+	var output strings.Builder
+	printStatus(&output, admin.Status{Nodes: []admin.Node{{ID: 1}, {ID: 2, RemovedShardDirectories: []string{"removed-shard-3-a"}}}}, 10)
+	require.Regexp(t, `REMOVED SHARDS.*\n2\s+removed-shard-3-a\n`, output.String())
+}

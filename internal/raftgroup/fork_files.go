@@ -43,6 +43,8 @@ type forkArchiver struct {
 		ListGroups() []*Group
 		stopReplica(shard domain.ShardID, policy retention)
 	}
+	// undrainedNames holds the kept databases of removed shards. Its elements are immutable.
+	undrainedNames []string
 }
 
 // preserveForkedReplicas moves the database of each forked replica out of the store, and then rebuilds
@@ -72,7 +74,7 @@ func (a *forkArchiver) preserveForkedReplicas(task *eventloop.Task) (err error) 
 			return err
 		}
 		a.rebuilder.startRebuild(record, fmt.Errorf("its database has been moved to %q", name))
-		a.loop.StartTask(a.raiseForkAlarms)
+		a.loop.StartTask(a.reportPreservedDatabases)
 	}
 	return nil
 }
@@ -111,27 +113,29 @@ func (s *databaseSet) applyLog(id domain.ReplicaID, db *engine.DB, machine Appli
 	return state, nil
 }
 
-// raiseForkAlarms keeps an alarm active for each preserved database, until none is left.
-func (a *forkArchiver) raiseForkAlarms(task *eventloop.Task) {
+// reportPreservedDatabases keeps an alarm active for each fork, and updates undrainedNames, until no preserved database is left.
+func (a *forkArchiver) reportPreservedDatabases(task *eventloop.Task) {
 	for shards := []domain.ShardID(nil); ; task.Sleep(maintenanceInterval) {
 		var names []string
 		var err error
-		task.RunInBackground(func() { names, err = a.files.listNames(a.files.directory, forkPrefix) })
+		task.RunInBackground(func() { names, err = a.files.listNames(a.files.directory, "") })
 		if err != nil {
 			continue
 		}
 		for _, shard := range shards {
 			a.alarms.resolveAlarms(shard, cluster.AlarmUnknownEntries)
 		}
-		shards = nil
+		shards, a.undrainedNames = nil, nil
 		for _, name := range names {
 			var shard domain.ShardID
 			if _, err := fmt.Sscanf(name, forkNameFormat, &shard, new(uint64), new(uint64)); err == nil {
 				a.alarms.raiseAlarm(shard, cluster.AlarmUnknownEntries, fmt.Sprintf("its database is kept as %s in the data directory", name))
 				shards = append(shards, shard)
+			} else if strings.HasPrefix(name, undrainedPrefix) {
+				a.undrainedNames = append(a.undrainedNames, name)
 			}
 		}
-		if len(shards) == 0 {
+		if len(shards) == 0 && len(a.undrainedNames) == 0 {
 			return
 		}
 	}
@@ -148,7 +152,7 @@ func (a *forkArchiver) preserveAsFork(task *eventloop.Task, record replicaRecord
 		return nil
 	}
 	err := a.preserveReplica(task, record, fmt.Sprintf(forkNameFormat, record.Shard, last.LastTerm, last.LastIndex), isNeeded)
-	a.loop.StartTask(a.raiseForkAlarms)
+	a.loop.StartTask(a.reportPreservedDatabases)
 	return err
 }
 

@@ -82,7 +82,7 @@ func (h *Host) startDisk(task *eventloop.Task) (err error) {
 	if err := h.forkArchiver.moveLastFork(); err != nil {
 		return err
 	}
-	h.loop.StartTask(h.forkArchiver.raiseForkAlarms)
+	h.loop.StartTask(h.forkArchiver.reportPreservedDatabases)
 	if description := h.log.GetValue(wal.LostTailKey); description != nil {
 		h.loop.Logger.Error("the end of the log is damaged; its replicas vote only after they have caught up", "error", string(description))
 		h.alarms.raiseAlarm(0, cluster.AlarmDamagedLog, string(description))

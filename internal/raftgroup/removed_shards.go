@@ -14,7 +14,10 @@ import (
 
 const (
 	// undrainedNameFormat names a database in Options.Directory by its shard and its replica.
-	undrainedNameFormat = "removed-shard-%d-%x"
+	undrainedPrefix     = "removed-shard-"
+	undrainedNameFormat = undrainedPrefix + "%d-%x"
+	// maxListedUndrainedCount bounds the names in each heartbeat.
+	maxListedUndrainedCount = 16
 	// drainedReplicasKey holds a drainedReplicaList.
 	drainedReplicasKey     = "replication/drained-replicas"
 	maxDrainedReplicaCount = 64
@@ -66,6 +69,12 @@ func (*drainQuery) GetKind() wire.Kind { return 54 }
 
 func init() { wire.Register[drainQuery]() }
 
+// ListRemovedShardDirectories returns the first maxListedUndrainedCount names of the kept databases of removed shards.
+func (h *Host) ListRemovedShardDirectories() []string {
+	names := h.forkArchiver.undrainedNames
+	return names[:min(len(names), maxListedUndrainedCount)]
+}
+
 // listDrainedReplicas returns nil if the record is missing or unreadable.
 func (c *reconciler) listDrainedReplicas() []drainedReplica {
 	var list drainedReplicaList
@@ -102,6 +111,9 @@ func (c *reconciler) preserveUndrainedReplica(task *eventloop.Task, record repli
 		isDrained = !machine.HasStoredSpans()
 		return !isDrained
 	})
+	if err == nil && !isDrained {
+		c.loop.StartTask(c.forkArchiver.reportPreservedDatabases)
+	}
 	switch {
 	case err != nil || len(members) == 0 || !c.loop.IsVersionActive(codec.Version5):
 	case isDrained:

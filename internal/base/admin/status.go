@@ -52,6 +52,9 @@ type Node struct {
 	IsPenalized bool `json:"is_penalized,omitempty"`
 	// Alarms are the defects that the node has found in its data, including those repaired in the last day.
 	Alarms []cluster.Alarm `json:"alarms,omitempty"`
+	// RemovedShardDirectories names kept replicas of removed shards in DataDirectory. They are no element of
+	// Status.Problems, because a script that waits for an empty list would never end.
+	RemovedShardDirectories []string `json:"removed_shard_directories,omitempty"`
 	// MaxFormatVersion is the highest version that the node is known to accept.
 	MaxFormatVersion codec.Version `json:"max_format_version"`
 }

@@ -200,6 +200,8 @@ type Report struct {
 	WatchLag time.Duration
 	// LacksMarks reports that the node does not yet count as a witness. It is false before format version 5.
 	LacksMarks bool
+	// RemovedShardDirectories names kept replicas of removed shards. It is empty before format version 5.
+	RemovedShardDirectories []string
 }
 
 // Code implements codec.Coder.
@@ -225,6 +227,7 @@ func (m *Report) Code(c *codec.Codec) {
 	if c.HasVersion(codec.Version5) {
 		codec.CodeInt(c, &m.UsableBytes)
 		c.CodeBool(&m.LacksMarks)
+		codec.CodeList(c, &m.RemovedShardDirectories, func(name *string, c *codec.Codec) { c.CodeString(name) })
 	}
 }
 

@@ -31,3 +31,28 @@ func TestRemovalOfAShardWaitsForItsLastRelease(t *testing.T) {
 		require.Equal(t, delay == time.Hour, strings.Contains(strings.Join(names, " "), "removed-shard-"), "delay=%v", delay)
 	}
 }
+
+func TestStatusListsTheKeptReplicaOfARemovedShardUntilItIsDeleted(t *testing.T) {
+	c := startCluster(t, 2, 3)
+	c.putKey(podKey, 10)
+	c.GetExtraDelay = func(_, _ domain.NodeID, message wire.Message) time.Duration {
+		if request, isMove := message.(*wire.MoveRequest); isMove && request.Step == wire.StepRelease && len(c.getState().ListShardSpans(request.Shard)) == 0 {
+			return time.Hour
+		}
+		return 0
+	}
+	c.waitForGoal(c.submitCommand(admin.MethodRemoveShard, admin.ShardRequest{Shard: c.findOwner(podKey)}))
+	listDirectories := func() []string {
+		c.RunFor(5 * time.Second)
+		c.waitUntilHealthy()
+		return c.getStatus().Nodes[firstStorageID-1].RemovedShardDirectories
+	}
+	names := listDirectories()
+	require.Len(t, names, 1)
+	c.stopNode(firstStorageID)
+	c.startNode(firstStorageID)
+	require.Equal(t, names, listDirectories())
+	disk := c.disks[firstStorageID]
+	require.NoError(t, disk.RemoveAll(disk.PathJoin(c.options.Directory, names[0])))
+	require.Empty(t, listDirectories())
+}

@@ -91,6 +91,7 @@ func (r *statusReporter) describeNode(node cluster.Node) admin.Node {
 		ID: node.ID, PID: report.ProcessID, DataDirectory: report.DataDirectory, Command: report.Command, Zone: node.Zone,
 		PeerAddress: node.PeerAddress, ClientAddress: node.ClientAddress, IsLive: r.nodes.isLive(node.ID), IsDraining: node.IsDraining,
 		SlowResource: string(node.SlowResource), Alarms: report.Alarms, FailureCount: penalty.FailureCount, IsPenalized: penalty.IsActive,
+		RemovedShardDirectories: report.RemovedShardDirectories,
 	}
 	described.Utilization = r.groups.usage.nodeUsages[node.ID].ListUtilizations()
 	for _, role := range node.Roles {

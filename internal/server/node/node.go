@@ -192,6 +192,7 @@ func (n *Node) createReport() catalog.Report {
 		report.SpareBytes, report.UsableBytes = n.Host.GetDiskUsage().GetSpareBytes(), n.Host.GetDiskUsage().GetUsableBytes()
 		report.Latencies, report.LacksMarks = n.meter.GetSample(), n.Host.LacksMarks()
 		report.Alarms, report.IsCold = n.Host.ListAlarms(), !n.service.IsWarm()
+		report.RemovedShardDirectories = n.Host.ListRemovedShardDirectories()
 	}
 	if n.Gateway != nil {
 		report.WatchLag = n.Gateway.MeasureWatchLag().History
