@@ -113,35 +113,49 @@ func TestDamagedReplicaOfARemovedShardIsKept(t *testing.T) {
 	require.NotZero(t, entries.Size())
 }
 
-// The lagging replica has missed the entry that passed the keys on.
 func TestLaggingReplicaOfARemovedShardIsDeletedIfAPeerWasDrained(t *testing.T) {
-	for name, test := range map[string]struct{ isPeerDrained, hasMissedTerm bool }{
-		"a peer was drained": {isPeerDrained: true}, "all replicas have keys": {}, "it has missed a term": {true, true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			hasSpans := true
-			c := startCluster(t, 3, Options{OpenDetachedMachine: func(domain.ShardID, *engine.DB, []byte) (DetachedMachine, error) {
-				return spanMachine{hasSpans: hasSpans}, nil
-			}})
-			leader, followers := c.waitForLeader(c.nodes)
-			lagging, peers := followers[0], []*testNode{leader, followers[1]}
-			c.waitUntilApplied(lagging, c.commitEntry(leader, []byte("acknowledged")))
-			if c.isolateNode(lagging); test.hasMissedTerm {
-				leader.Crash()
-				c.restartNodes(leader)
-				leader, _ = c.waitForLeader(peers)
-			}
-			c.commitEntry(leader, []byte("release"))
-			for _, node := range append([]*testNode{lagging}, peers...) {
-				node.Run(func() { node.host.Reconcile(&cluster.State{Version: 100, LastShardID: testShard}) })
-				c.waitUntil("the replica is deleted", func() bool { return len(node.host.manifest.Replicas) == 0 })
-				hasSpans = !test.isPeerDrained
-			}
-			c.Filter = nil
-			c.RunFor(testTimeout)
-			names, err := lagging.host.files.listNames(testDirectory, "removed-shard-")
-			require.NoError(t, err)
-			require.Equal(t, test.isPeerDrained && !test.hasMissedTerm, len(names) == 0)
-		})
+	require.NoError(t, checkLaggingReplicaIsDeleted(t, shardRemoval{isPeerDrained: true}))
+	require.Error(t, checkLaggingReplicaIsDeleted(t, shardRemoval{}))
+}
+
+func TestKnownIssueReplicaOfARemovedShardStaysAfterAnElectionOrARestart(t *testing.T) {
+	for _, removal := range []shardRemoval{{isPeerDrained: true, hasMissedTerm: true}, {isPeerDrained: true, isRestarted: true}} {
+		knownissue.ExpectFailure(t, checkLaggingReplicaIsDeleted(t, removal), "has kept")
 	}
+}
+
+type shardRemoval struct{ isPeerDrained, hasMissedTerm, isRestarted bool }
+
+// checkLaggingReplicaIsDeleted removes the shard of a replica that has missed the entry that passed the keys on.
+func checkLaggingReplicaIsDeleted(t *testing.T, removal shardRemoval) error {
+	hasSpans := true
+	c := startCluster(t, 3, Options{OpenDetachedMachine: func(domain.ShardID, *engine.DB, []byte) (DetachedMachine, error) {
+		return spanMachine{hasSpans: hasSpans}, nil
+	}})
+	leader, followers := c.waitForLeader(c.nodes)
+	lagging, peers := followers[0], []*testNode{leader, followers[1]}
+	c.waitUntilApplied(lagging, c.commitEntry(leader, []byte("acknowledged")))
+	if c.isolateNode(lagging); removal.hasMissedTerm {
+		leader.Crash()
+		c.restartNodes(leader)
+		leader, _ = c.waitForLeader(peers)
+	}
+	c.commitEntry(leader, []byte("release"))
+	for _, node := range append([]*testNode{lagging}, peers...) {
+		node.Run(func() { node.host.Reconcile(&cluster.State{Version: 100, LastShardID: testShard}) })
+		c.waitUntil("the replica is deleted", func() bool { return len(node.host.manifest.Replicas) == 0 })
+		hasSpans = !removal.isPeerDrained
+	}
+	if removal.isRestarted {
+		lagging.Crash()
+		c.restartNodes(lagging)
+	}
+	c.Filter = nil
+	c.RunFor(testTimeout)
+	names, err := lagging.host.files.listNames(testDirectory, undrainedPrefix)
+	require.NoError(t, err)
+	if len(names) > 0 {
+		return fmt.Errorf("node %d has kept %v", lagging.id, names)
+	}
+	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
 )
@@ -157,4 +158,25 @@ func TestStalledSnapshotDelaysNoWrites(t *testing.T) {
 	writeEntries(transferTimeout + keepaliveInterval + 2*maintenanceInterval)
 	require.Zero(t, writeEntries(5*time.Second))
 	require.Nil(t, leader.getGroup().truncator.retained.log)
+}
+
+// The entries of moves, imports and range deletes bypass ShouldDelayWrites.
+func TestKnownIssueUndelayedEntriesCostAFurtherSnapshot(t *testing.T) {
+	c, leader, _, _ := startRepeatedSnapshot(t)
+	transfers := map[uint64]bool{}
+	c.Filter = func(_, _ domain.NodeID, message wire.Message) bool {
+		if request, ok := message.(*chunkRequest); ok && len(request.Cursor) > 0 {
+			transfers[request.Transfer] = true
+		}
+		return true
+	}
+	for range 30 * time.Second / tickInterval {
+		c.commitEntry(leader, append([]byte(unstoredEntryPrefix), make([]byte, 32<<10)...))
+		c.RunFor(tickInterval)
+	}
+	var violation error
+	if len(transfers) > 2 {
+		violation = fmt.Errorf("the follower has started %d snapshots, expected at most 2", len(transfers))
+	}
+	knownissue.ExpectFailure(t, violation, "expected at most 2")
 }

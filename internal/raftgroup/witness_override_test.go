@@ -1,6 +1,7 @@
 package raftgroup
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
+	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 	"github.com/rovana-cloud/kshard/internal/simulation/world"
 )
@@ -47,6 +49,13 @@ func (c overrideTest) dropMessages(isDropped func(from, to domain.NodeID, messag
 
 // replaceStorageNodes changes the view once the other coordinators have noticed the absence of c.owner.
 func (c overrideTest) replaceStorageNodes() {
+	c.waitForSilence()
+	c.witnesses.StorageNodes = []domain.NodeID{7, 8, 9}
+	c.RunFor(5 * maintenanceInterval)
+}
+
+// waitForSilence lets the other coordinators notice the absence of c.owner.
+func (c overrideTest) waitForSilence() {
 	for _, node := range c.nodes[:2] {
 		loop := node.Loop
 		node.Run(func() {
@@ -54,8 +63,17 @@ func (c overrideTest) replaceStorageNodes() {
 		})
 	}
 	c.RunFor(witnessProbeInterval + 3*maintenanceInterval)
-	c.witnesses.StorageNodes = []domain.NodeID{7, 8, 9}
-	c.RunFor(5 * maintenanceInterval)
+}
+
+// checkReturnWithoutFormerNodes restarts c.owner beside only node 2 and c.added.
+func (c overrideTest) checkReturnWithoutFormerNodes() error {
+	crashNodes(slices.Concat(c.nodes[:2], c.former)...)
+	c.dropMessages(func(_, _ domain.NodeID, _ wire.Message) bool { return false })
+	c.restartNodes(c.nodes[1:]...)
+	if !c.electsLeader(c.nodes[1:]) {
+		return errors.New("the group has no leader")
+	}
+	return nil
 }
 
 // requireRefusal restarts c.owner on disk beside only runningNodes, and requires that it never passes its check.
@@ -115,11 +133,8 @@ func TestOverrideCarriesTheMarksOfTheFormerStorageNodes(t *testing.T) {
 	c.requireRefusal(disk, append(c.added[:3:3], c.nodes[1])...)
 }
 
-// The override is final on node 1 and pending on node 2, beside which the owner continues with its former list.
-func TestPendingOverrideIsPartOfEachWriteQuorum(t *testing.T) {
-	c := startOverrideTest(t)
-	c.owner.Crash()
-	disk := c.owner.copyDisk()
+// interruptOverride replaces the storage nodes, and crashes node 1 while the override is final there and pending on node 2.
+func (c overrideTest) interruptOverride() {
 	c.dropMessages(func(from, _ domain.NodeID, message wire.Message) bool {
 		report, isReport := message.(*witnessReport)
 		query, isQuery := message.(*witnessQuery)
@@ -127,8 +142,16 @@ func TestPendingOverrideIsPartOfEachWriteQuorum(t *testing.T) {
 	})
 	c.replaceStorageNodes()
 	c.nodes[0].Crash()
-	require.True(t, c.nodes[0].host.witness.listOverrides(c.witnesses.findDisk(3))[0].IsFinal)
-	require.False(t, c.nodes[1].host.witness.listOverrides(c.witnesses.findDisk(3))[0].IsFinal)
+	require.True(c.t, c.nodes[0].host.witness.listOverrides(c.witnesses.findDisk(3))[0].IsFinal)
+	require.False(c.t, c.nodes[1].host.witness.listOverrides(c.witnesses.findDisk(3))[0].IsFinal)
+}
+
+// The owner continues with its former list beside node 2.
+func TestPendingOverrideIsPartOfEachWriteQuorum(t *testing.T) {
+	c := startOverrideTest(t)
+	c.owner.Crash()
+	disk := c.owner.copyDisk()
+	c.interruptOverride()
 	c.dropMessages(func(_, to domain.NodeID, message wire.Message) bool {
 		query, isQuery := message.(*witnessQuery)
 		return isQuery && query.Disk == c.witnesses.findDisk(3) && to >= 7
@@ -138,4 +161,26 @@ func TestPendingOverrideIsPartOfEachWriteQuorum(t *testing.T) {
 	c.dropMessages(func(_, _ domain.NodeID, _ wire.Message) bool { return false })
 	require.True(t, c.electsLeader(c.nodes[1:]))
 	c.requireRefusal(disk, append(c.added[:3:3], c.nodes[0])...)
+}
+
+func TestKnownIssueListThatChangesBeforeTheSilenceIsOverriddenLate(t *testing.T) {
+	checkReturnAfter := func(absence time.Duration) error {
+		c := startOverrideTest(t)
+		c.owner.Pause(time.Hour) // A crash would close its connections, so that it counts as silent at once.
+		c.witnesses.StorageNodes = []domain.NodeID{7, 8, 9}
+		c.RunFor(3 * maintenanceInterval)
+		c.owner.Crash()
+		c.waitForSilence()
+		c.RunFor(absence)
+		return c.checkReturnWithoutFormerNodes()
+	}
+	require.NoError(t, checkReturnAfter(witnessSilenceTimeout))
+	knownissue.ExpectFailure(t, checkReturnAfter(5*maintenanceInterval), "has no leader")
+}
+
+func TestKnownIssuePendingOverrideNeedsTheFormerStorageNodes(t *testing.T) {
+	c := startOverrideTest(t)
+	c.owner.Crash()
+	c.interruptOverride()
+	knownissue.ExpectFailure(t, c.checkReturnWithoutFormerNodes(), "has no leader")
 }

@@ -3,6 +3,7 @@ package simulation
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -37,14 +38,18 @@ type deletionTest struct {
 
 func runDeletionTest(t *testing.T, body func(*deletionTest)) {
 	runLossySeeds(t, *recoverySeedCount/8, func(w *lossyWorkload, task *eventloop.Task) {
-		d := &deletionTest{w, task, w.getState().Shards[1].ID, w.getState().Shards[2].ID}
-		d.moveSpan(keyspace.Span{}, d.earlyShard)
-		d.moveSpan(lateSpan, d.lateShard)
-		w.recordReplicatedRevisions(task)
-		w.isPaused = true
-		w.allowLoss([]keyspace.Span{deletedSpan}, nil)
-		body(d)
+		body(startDeletionTest(w, task))
 	})
+}
+
+func startDeletionTest(w *lossyWorkload, task *eventloop.Task) *deletionTest {
+	d := &deletionTest{w, task, w.getState().Shards[1].ID, w.getState().Shards[2].ID}
+	d.moveSpan(keyspace.Span{}, d.earlyShard)
+	d.moveSpan(lateSpan, d.lateShard)
+	w.recordReplicatedRevisions(task)
+	w.isPaused = true
+	w.allowLoss([]keyspace.Span{deletedSpan}, nil)
+	return d
 }
 
 func (d *deletionTest) getGateway(index int) *machine {
@@ -381,36 +386,57 @@ func TestRangeDeletionSucceedsOverSlowLinks(t *testing.T) {
 	})
 }
 
+// countDuringDeletions counts span four times, while each gateway repeats deletions of one of deletedKeys that take deletionDuration.
+func (d *deletionTest) countDuringDeletions(span keyspace.Span, deletionDuration time.Duration, deletedKeys ...string) (violation error) {
+	filter, commitTimes, isStopped := d.world.Filter, map[uint64]time.Duration{}, false
+	d.world.Filter = func(from, to domain.NodeID, message wire.Message) bool {
+		if request, isStep := message.(*wire.DeletionRequest); isStep && request.Step == wire.DeletionCommit {
+			if commitTimes[request.ID] = cmp.Or(commitTimes[request.ID], d.world.GetTime()); d.world.GetTime() < commitTimes[request.ID]+deletionDuration {
+				return false
+			}
+		}
+		return filter(from, to, message)
+	}
+	for index, key := range deletedKeys {
+		d.runRequestTask(d.getGateway(index).process, func(task *eventloop.Task, p *process) {
+			for !isStopped {
+				_ = eventloop.Await(task, func(resolve func(error)) { d.sendRequest(p, key, wire.MutationPut, resolve) })
+				d.history.AddRangeDeletion(keyspace.NewKeySpan(key))
+				_, _ = p.Deleter.DeleteRange(task, 0, keyspace.NewKeySpan(key), func() bool { return false })
+			}
+		})
+		d.task.Sleep(deletionDuration / 2)
+	}
+	for range 4 {
+		if _, err := d.countKeys(span, 0); err != nil {
+			violation = fmt.Errorf("count %v: %w", span, err)
+		}
+		d.task.Sleep(deletionDuration / 2)
+	}
+	isStopped = true
+	d.waitUntil(d.task, "the deletions to end", func() bool { return isSettled(d.simulation) })
+	return violation
+}
+
 func TestLongRangeDeletionsOnSeveralShardsStarveNoList(t *testing.T) {
 	runDeletionTest(t, func(d *deletionTest) {
-		const deletionDuration = 2 * time.Second
-		filter, commitTimes, isStopped := d.world.Filter, map[uint64]time.Duration{}, false
-		d.world.Filter = func(from, to domain.NodeID, message wire.Message) bool {
-			if request, isStep := message.(*wire.DeletionRequest); isStep && request.Step == wire.DeletionCommit {
-				if commitTimes[request.ID] = cmp.Or(commitTimes[request.ID], d.world.GetTime()); d.world.GetTime() < commitTimes[request.ID]+deletionDuration {
-					return false
-				}
-			}
-			return filter(from, to, message)
+		if err := d.countDuringDeletions(deletedSpan, 2*time.Second, earlyKey, lateKey); err != nil {
+			d.failTask(d.task, ruleRecovery, "%v", err)
 		}
-		for index, key := range []string{earlyKey, lateKey} {
-			d.runRequestTask(d.getGateway(index).process, func(task *eventloop.Task, p *process) {
-				for !isStopped {
-					_ = eventloop.Await(task, func(resolve func(error)) { d.sendRequest(p, key, wire.MutationPut, resolve) })
-					d.history.AddRangeDeletion(keyspace.NewKeySpan(key))
-					_, _ = p.Deleter.DeleteRange(task, 0, keyspace.NewKeySpan(key), func() bool { return false })
-				}
-			})
-			d.task.Sleep(deletionDuration / 2)
-		}
-		for range 4 {
-			if _, err := d.countKeys(deletedSpan, 0); err != nil {
-				d.failTask(d.task, ruleRecovery, "count %v: %v", deletedSpan, err)
-			}
-			d.task.Sleep(deletionDuration / 2)
-		}
-		isStopped = true
-		d.waitUntil(d.task, "the deletions to end", func() bool { return isSettled(d.simulation) })
+	})
+}
+
+func TestKnownIssueRangeDeletionsAboveTheExclusiveDurationStarveAList(t *testing.T) {
+	expectLossyFailure(t, 1, gateway.ErrUnavailable.Error(), func(w *lossyWorkload, task *eventloop.Task) error {
+		return startDeletionTest(w, task).countDuringDeletions(deletedSpan, 15*time.Second, earlyKey, lateKey)
+	})
+}
+
+func TestKnownIssueRangeDeletionsOfSeveralTypesStarveAList(t *testing.T) {
+	expectLossyFailure(t, 1, gateway.ErrUnavailable.Error(), func(w *lossyWorkload, task *eventloop.Task) error {
+		d := startDeletionTest(w, task)
+		d.allowLoss([]keyspace.Span{keyspace.NewKeySpan(keys[0])}, nil)
+		return d.countDuringDeletions(keyspace.Span{}, 4*time.Second, keys[0], lateKey)
 	})
 }
 

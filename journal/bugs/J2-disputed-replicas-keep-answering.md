@@ -37,3 +37,4 @@ A checksum can reject only the bytes that a read visits, and only if they change
 | The metadata of a record from before format 5 | It gets a checksum with its next write or move. | A rewrite of all records |
 
 `TestKnownIssueAlteredRecordIsServedUntilAComparison` shows the first, and `TestKnownIssueRecordWithAnAlteredKeyIsAbsentUntilAComparison` the second.
+In `mvcc`, `TestKnownIssueAlteredBlockCountIsServed` shows the third for a count, and `TestKnownIssueAlteredMetadataWithoutAKeyChecksumIsServed` the fourth.

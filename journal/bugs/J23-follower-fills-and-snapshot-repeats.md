@@ -1,6 +1,6 @@
 # J23: a follower fills up, and a snapshot does not converge
 
-**Found by** the project's earlier reviews and runs. **State:** fixed.
+**Found by** the project's earlier reviews and runs. **State:** fixed in part.
 
 - **How it showed:** by reading. Both are now reproduced by tests in simulated time.
 - **Cause:** a leader knew only its own free space. It kept at most a quarter of that as log for a snapshot, and none while it was near full.
@@ -19,5 +19,6 @@
 - **Cost:** a replica without space lags, so its shard survives no further failure. On a tight disk the longer log can shorten the history. During a repeated
   snapshot the leader writes each entry twice, and a slow follower can limit its shard's write rate until it has caught up.
 - **Limits:** the first snapshot is lost. Moves, imports and range deletes are not delayed, so one of them can cost a further snapshot. So does a change of the leader.
+  `TestKnownIssueUndelayedEntriesCostAFurtherSnapshot` is the expected failure, with entries that bypass the delay as theirs do.
 - **Test:** `TestGroupContinuesWithoutAReplicaThatIsOutOfSpace`, `TestSnapshotConvergesIfItsWritesExceedTheFreeSpace`,
   `TestLeaderDelaysItsOwnWritesUntilARepeatedSnapshotConverges` and `TestStalledSnapshotDelaysNoWrites` in `raftgroup`. The second and third fail without the separate log.

@@ -14,5 +14,6 @@
 
 - **Wrong guess:** that the limit of bytes sufficed. The test passed with it alone, but real processes copied 3.2 MiB/s at 0.4 s.
 - **Cost:** with distant followers, the destination's own writes can wait behind 8 MiB.
-- **What remains:** one connection carries about 2.3 MiB for each round trip with the default buffer, which is below the minimum from about 0.6 s. It has no test, because the simulation has no socket buffers.
+- **What remains:** one connection carries about 2.3 MiB for each round trip with the default buffer, which is below the minimum from about 0.6 s. It has no test.
+  The simulation has no socket buffers, and a delaying proxy acknowledges the bytes itself, so only a delay in the kernel shows it. That needs root, and a rate in real time is not deterministic.
 - **Test:** `TestDistantFollowersOfTheDestinationAllowTheMinimumCopyRate` fails without the fix.

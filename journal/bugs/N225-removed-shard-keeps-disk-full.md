@@ -1,6 +1,6 @@
 # N225: removing a shard does not free the disk of an almost full node
 
-**Found by** a model tester of the operator's procedures. **State:** fixed. It was a regression of the fix of N132.
+**Found by** a model tester of the operator's procedures. **State:** fixed in part. It was a regression of the fix of N132.
 
 - **How it showed:** after `shard remove` and `node drain`, 0 MiB were freed, and `removed-shard-1-*` held the whole database. The script now frees 125 MiB.
 - **Cause:** an almost full node receives no entries, so its own log never shows that the keys were passed on.
@@ -8,5 +8,7 @@
   and deletes it if one of them had its whole log, in a term that it knows.
 - **Rejected by reasoning:** trusting a catalog state in which the shard owned no keys. That is what a forked catalog shows too.
 - **Cost:** one record and one message in format 5.
-- **Limits:** the database stays for the operator if the node has missed an election, restarts before an answer, or runs in format 4. Only the log names it, and status does not.
+- **Limits:** the database stays for the operator if the node has missed an election, restarts before an answer, or runs in format 4. `TestKnownIssueReplicaOfARemovedShardStaysAfterAnElectionOrARestart` is the expected failure.
+- **Status:** from format 5, each heartbeat names such directories, and status prints them. As a problem they would block scripts that wait for an empty list, and as an alarm
+  they would make a controller of v0.4.0 call the cluster unsafe. `TestStatusListsTheKeptReplicaOfARemovedShardUntilItIsDeleted` (controller) covers that.
 - **Test:** `TestLaggingReplicaOfARemovedShardIsDeletedIfAPeerWasDrained` in `internal/raftgroup`, which fails without the fix.

@@ -1,10 +1,10 @@
 # N226: a failed restore gave advice that could not work
 
-**Found by** a model tester of the operator's procedures. **State:** fixed.
+**Found by** a model tester of the operator's procedures. **State:** the advice is corrected. A repetition still uses no added shard.
 
 - **How it showed:** after "add disk space or shards, and repeat the command", added shards got no keys.
 - **Cause:** no span moves while a restore or an import is unfinished.
 - **Fix:** the error names `--abort` as the step between, and a repetition warns of shards that it cannot use.
   An automatic abort was rejected: running API servers would see an empty cluster.
 - **Cost:** none.
-- **Test:** none for the text. The control of the tester's script runs the advised steps.
+- **Test:** none for the text. `TestKnownIssueRepeatedRestoreAssignsNoKeysToAddedShards` (tools/transfer) is the expected failure. The control of the tester's script runs the advised steps.

@@ -2,12 +2,14 @@ package mvcc
 
 import (
 	"bytes"
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
 
@@ -71,4 +73,48 @@ func TestFlippedBitInACacheEntryChangesNoResult(t *testing.T) {
 		}
 		require.ErrorIs(t, s.TakeCacheStep()(), ErrAlteredCache)
 	}
+}
+
+func TestKnownIssueAlteredBlockCountIsServed(t *testing.T) {
+	s := newTestStore(t, 4, nil)
+	t.Cleanup(s.closeDatabase)
+	s.addsKeyChecksums = true
+	const keyCount = 40
+	for index := range keyCount {
+		s.writeValue(fmt.Sprintf("%s%02d", checkedKey, index), domain.Revision(1000+index), []byte("value"))
+	}
+	records := s.dumpRecords(newTableRange(tableBlocks))
+	record := records[len(records)/2]
+	altered := []byte(record[1])
+	altered[0] ^= 1 // block.liveCount
+	require.NoError(t, s.db.Set([]byte(record[0]), altered))
+	s.reopenDatabase()
+	var violation error
+	reply, err := s.Scan(&wire.ScanRequest{Span: keyspace.NewPrefixSpan("/r/"), Revision: 1000 + keyCount, WithCount: true})
+	if err == nil && reply.Count != keyCount {
+		violation = fmt.Errorf("the count is %d, expected %d", reply.Count, keyCount)
+	}
+	knownissue.ExpectFailure(t, violation, "the count is")
+}
+
+func TestKnownIssueAlteredMetadataWithoutAKeyChecksumIsServed(t *testing.T) {
+	s := newTestStore(t, 0, nil)
+	t.Cleanup(s.closeDatabase)
+	s.addsKeyChecksums = false
+	s.writeValue(checkedKey, 1000, []byte("value"))
+	s.addsKeyChecksums = true
+	version, err := s.Get(checkedKey, 1000)
+	require.NoError(t, err)
+	record := s.dumpRecords(newTableRange(tableVersions))[0]
+	version.Version++
+	batch := s.db.NewBatch()
+	batch.Delete([]byte(record[0]))
+	batch.Set(EncodeRecordKey(&version), []byte(record[1]))
+	require.NoError(t, batch.Commit())
+	require.NoError(t, batch.Close())
+	var violation error
+	if actual, err := s.Get(checkedKey, 1000); err == nil && actual.Version != 1 {
+		violation = fmt.Errorf("the key has version %d after one put", actual.Version)
+	}
+	knownissue.ExpectFailure(t, violation, "version 2")
 }

@@ -39,11 +39,8 @@ func (ingestCodec) Unmarshal(data []byte, request any) error {
 	return codec.Decode(slices.Clone(data), request.(*ingest.Request))
 }
 
-// writePartialBackup saves revision of a cluster at revision 100, whose shard 2 starts at the key "m".
-// Its gateway passes all calls except Describe to handleCall.
-func writePartialBackup(t *testing.T, state cluster.State, revision domain.Revision, handleCall func(*ingest.Request) (ingest.Reply, error)) backup.Manifest {
-	state.ClusterID, state.Sequencer.Ceiling = 1, 200
-	state.Shards, state.Routing = []cluster.Shard{{ID: 1}, {ID: 2}}, keyspace.Table{{Shard: 1}}.Assign(keyspace.Span{Start: "m"}, 2)
+// connectToFakeGateway describes state at revision 100, and passes all other calls to handleCall.
+func connectToFakeGateway(t *testing.T, state cluster.State, handleCall func(*ingest.Request) (ingest.Reply, error)) *Cluster {
 	server := grpc.NewServer(grpc.ForceServerCodec(ingestCodec{}), grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
 		if method, _ := grpc.MethodFromServerStream(stream); method == pb.Cluster_MemberList_FullMethodName {
 			return stream.SendMsg(&pb.MemberListResponse{Header: &pb.ResponseHeader{ClusterId: state.ClusterID}})
@@ -61,14 +58,22 @@ func writePartialBackup(t *testing.T, state cluster.State, revision domain.Revis
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	go func() { _ = server.Serve(listener) }()
-	defer server.Stop()
+	t.Cleanup(server.Stop)
 	gateways, err := admin.NewClient([]string{listener.Addr().String()}, nil)
 	require.NoError(t, err)
 	c, err := Connect(t.Context(), gateways, time.Minute)
 	require.NoError(t, err)
-	defer c.Close()
+	t.Cleanup(func() { c.Close() })
+	return c
+}
+
+// writePartialBackup saves revision of a cluster at revision 100, whose shard 2 starts at the key "m".
+func writePartialBackup(t *testing.T, state cluster.State, revision domain.Revision, handleCall func(*ingest.Request) (ingest.Reply, error)) backup.Manifest {
+	state.ClusterID, state.Sequencer.Ceiling = 1, 200
+	state.Shards, state.Routing = []cluster.Shard{{ID: 1}, {ID: 2}}, keyspace.Table{{Shard: 1}}.Assign(keyspace.Span{Start: "m"}, 2)
+	c := connectToFakeGateway(t, state, handleCall)
 	path := filepath.Join(t.TempDir(), "partial.backup")
-	_, err = c.WriteBackup(t.Context(), path, BackupOptions{Revision: revision, SkipsUnreachableShards: true}, silentReporter{})
+	_, err := c.WriteBackup(t.Context(), path, BackupOptions{Revision: revision, SkipsUnreachableShards: true}, silentReporter{})
 	require.NoError(t, err)
 	file, err := OpenFile(path)
 	require.NoError(t, err)
