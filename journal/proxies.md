@@ -28,3 +28,15 @@ All sizes then passed through both proxies, with and without TLS, 3 times of 3.
 
 A request that was complete before its admission ran at once with the charge of its prefix. Its admission timer stayed armed, so by reading, a
 write that was still open after 12 s could get a definite refusal and apply later. A request now waits for its admission even if it is complete.
+
+## nginx's limits on a client's connection
+
+A model tester saw 18 writes of an API server fail with `the connection is draining`, once. With nginx 1.22.1, 200 concurrent callers of one client ran for 5 s:
+
+| Settings | Puts | Connections |
+|---|---|---|
+| Defaults | 25,253 | 26 |
+| `keepalive_requests 4000000000`, `keepalive_time 1s` | 32,776 | 5 |
+| `keepalive_requests 4000000000`, `keepalive_time 365d` | 34,599 | 1 |
+
+No put failed in these runs, so the reconnections are only the probable cause of those failures.

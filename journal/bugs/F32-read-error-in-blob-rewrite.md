@@ -9,5 +9,5 @@
   functions.
 - **Rejected:** serving the rewrite from verified bytes in memory, which takes 64 MiB or more for each database.
 - **Cost:** after a lasting error, the old database's open files keep their space until the node restarts.
-- **Limits:** bytes that change between the verification and the rewrite can still cause the panic.
+- **Limits:** bytes that change between the verification and the rewrite can still cause the panic. That has no test: a panic in a goroutine of Pebble ends the test program.
 - **Test:** `TestReadErrorInABlobFileRewriteDoesNotPanic` in `storage/engine`.

@@ -9,5 +9,5 @@
   Queries are now timed by the clock: every third tick was too rare for a throttled process.
 - **Rejected:** withdrawing whenever the controller calls the node's CPU slow. A merely busy gateway would pass its load to the next one, and that to the next.
 - **Cost:** a gateway whose event loop is over 100 ms late at every tick for another reason, such as swapping or overload, withdraws too.
-- **Not covered:** pauses below about 0.2 s. Such a gateway counts as overloaded, and its clients wait.
+- **Not covered:** pauses below about 0.2 s. Such a gateway counts as overloaded, and its clients wait. `TestKnownIssueGatewayWithShortPausesKeepsItsClients` is the expected failure.
 - **Tests:** `TestThrottledGatewayWithdrawsOnce` fails without the fix. `TestSinglePausesAndEqualThrottlingCauseNoWithdrawal` is its control. Both are in `internal/simulation`.

@@ -7,3 +7,4 @@
 - **Fix:** the probe allows for the round trip, and the choice of a new leader has the limit instead.
 - **Cost:** a status takes longer by that round trip.
 - **Test:** `TestStatusDoesNotTakeADistantFollowerForALaggingOne`, which fails without the fix, and the script `distant-follower-is-never-safe.py`.
+  `TestKnownIssueStatusTakesAVeryDistantFollowerForALaggingOne` is the expected failure for 2 s.

@@ -7,5 +7,5 @@
 - **Fix:** the slots of [N21](N21-peer-port-exhausts-descriptors.md), on all three ports. Their number follows from the memory limit, and each may read 32 KiB.
   A client connection takes its slot at its first byte. The peaks are now 119 and 149 MiB.
 - **Cost:** a client's certificate chain must fit in those 32 KiB.
-- **Not fixed:** silent connections without a certificate still count toward a gateway's connection limit for a minute.
+- **Not fixed:** silent connections without a certificate still count toward a gateway's connection limit for a minute. `TestKnownIssueSilentConnectionsExhaustTheConnectionLimit` is the expected failure.
 - **Tests:** `TestClientEvictsStalledHandshake` in `internal/gateway/grpcserver`, and `TestInputIsLimitedUntilTheHandshakeFinishes` in `internal/net/handshake`.

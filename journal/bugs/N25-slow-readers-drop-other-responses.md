@@ -7,5 +7,5 @@
 - **Fix:** a connection that holds few responses may exceed its share, and one that holds none may exceed it further. A connection that has had
   large responses queued for 2 s gets no such reserve for a minute, so that slow readers do not fill it. Now 0 of 141 calls fail.
 - **Cost:** responses of one kind may hold three quarters of the free message memory, instead of half.
-- **Limit:** connections that all start to stall within the same 2 s can still exhaust the reserve for that time.
+- **Limit:** connections that all start to stall within the same 2 s can still exhaust the reserve for that time. `TestKnownIssueReadersThatStallTogetherExhaustTheResponseReserve` is the expected failure.
 - **Test:** `TestSlowReadersLeaveMemoryForTheResponsesOfOthers` in `internal/gateway/grpcserver`.

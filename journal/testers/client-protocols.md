@@ -113,4 +113,4 @@ The causes come from reading the code and from the controls; no patched build ha
 - By reading: `source.fillGap` does not copy the values of history reads either, so an unread replay may retain the pages of concurrent lists.
 - By reading: a pinned page waits for its header revision without a timeout (`listReader.flush`), and holds its list memory for the whole outage of the coordinators.
 - A replay of 36 MB in events of 900 KB took 45 s over a link of 2 MB/s, and the same events live made the gateway withdraw (one run each).
-- docs/api-servers.md still omits nginx's `keepalive_requests`; see the leads of kubernetes-clients.
+- docs/api-servers.md omitted nginx's `keepalive_requests`; see the leads of kubernetes-clients. It has been added.

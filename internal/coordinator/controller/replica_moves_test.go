@@ -1,6 +1,7 @@
 package controller_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"github.com/rovana-cloud/kshard/internal/base/admin"
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
+	"github.com/rovana-cloud/kshard/internal/base/knownissue"
 )
 
 func (c *testCluster) startNewNode(role cluster.Role, zone string) domain.NodeID {
@@ -153,13 +155,24 @@ func TestStatusNamesAReplicaThatHasNotAppliedItsLog(t *testing.T) {
 }
 
 func TestStatusDoesNotTakeADistantFollowerForALaggingOne(t *testing.T) {
+	require.NoError(t, checkDistantFollowerIsCurrent(t, time.Second))
+}
+
+func TestKnownIssueStatusTakesAVeryDistantFollowerForALaggingOne(t *testing.T) {
+	knownissue.ExpectFailure(t, checkDistantFollowerIsCurrent(t, 2*time.Second), "lagging replica")
+}
+
+func checkDistantFollowerIsCurrent(t *testing.T, roundTrip time.Duration) error {
 	c := startCluster(t, 1, 3)
 	shard := c.getStatus().Shards[0]
 	follower := slices.DeleteFunc(shard.Replicas, func(id domain.NodeID) bool { return id == shard.Leader })[0]
 	c.putKey(podKey, 10)
-	c.delayLinks(time.Second, func(from, to domain.NodeID) bool { return from == follower || to == follower })
-	require.Nil(t, c.findProblem("lagging replica"))
+	c.delayLinks(roundTrip, func(from, to domain.NodeID) bool { return from == follower || to == follower })
+	if problem := c.findProblem("lagging replica"); problem != nil {
+		return errors.New(problem.Description)
+	}
 	require.NotEqual(t, follower, c.getStatus().Shards[0].Leader)
+	return nil
 }
 
 func TestStatusNamesAShardWithOneReplica(t *testing.T) {
