@@ -53,6 +53,7 @@ type Credentials struct {
 	authorities *x509.CertPool
 	// verifications that the certificate in use passes must succeed for its replacement too.
 	verifications []x509.VerifyOptions
+	isPeer        bool
 }
 
 // LoadCredentials reads files, whose certificate must pass checks. After a later invalid change, the last valid contents stay in use.
@@ -87,8 +88,10 @@ func (c *Credentials) readFiles() (hasChanged bool, err error) {
 	if !authorities.AppendCertsFromPEM(contents[2]) {
 		return false, fmt.Errorf("CA file %s contains no PEM certificate", c.files.TrustedAuthorities)
 	}
+	// The client port's CA file names the issuers of its clients, which need not include the port's own.
+	hasNewClientAuthorities := !c.isPeer && !authorities.Equal(c.authorities)
 	for _, options := range c.verifications {
-		if verifyChain(c.certificate, c.authorities, options) != nil {
+		if hasNewClientAuthorities || verifyChain(c.certificate, c.authorities, options) != nil {
 			continue
 		}
 		if err := verifyChain(certificate, authorities, options); err != nil {
@@ -134,6 +137,7 @@ func (c *Credentials) getCurrent() (tls.Certificate, *x509.CertPool) {
 func (c *Credentials) SetPeerHost(host string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.isPeer = true
 	c.verifications = append(c.verifications,
 		x509.VerifyOptions{DNSName: host}, x509.VerifyOptions{KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}})
 }

@@ -79,3 +79,32 @@ func TestClientPortAcceptsAnotherAuthorityOnlyOnceItIsTrusted(t *testing.T) {
 		require.NoError(t, credentials.GetCertificate().CheckSignatureFrom(other.pair.Leaf))
 	})
 }
+
+func TestClientPortReloadsAChangedAuthorityFile(t *testing.T) {
+	for name, isRenewed := range map[string]bool{"alone": false, "with a renewed certificate": true} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				server := Subject{Name: "node", Unit: NodeUnit, Hosts: []string{"127.0.0.1"}}
+				directory := t.TempDir()
+				authority, err := OpenAuthority(directory, "test")
+				require.NoError(t, err)
+				require.NoError(t, authority.IssueCertificate(server, time.Hour))
+				files := GetFiles(directory, server.Name)
+				credentials, err := LoadCredentials(files, slog.New(slog.DiscardHandler), CheckServerUsage)
+				require.NoError(t, err)
+
+				if isRenewed {
+					require.NoError(t, authority.IssueCertificate(server, 2*time.Hour))
+				}
+				other, err := OpenAuthority(t.TempDir(), "test")
+				require.NoError(t, err)
+				require.NoError(t, os.Rename(GetFiles(other.directory, server.Name).TrustedAuthorities, files.TrustedAuthorities))
+				time.Sleep(2 * reloadInterval)
+
+				expected := x509.NewCertPool()
+				expected.AddCert(other.pair.Leaf)
+				require.True(t, expected.Equal(credentials.createConfig(nil).ClientCAs), "the client port trusts the previous CA")
+			})
+		})
+	}
+}
