@@ -686,3 +686,17 @@ This table is from after v0.2.0.
 | `catalog` | 87% | `flowcontrol` | 90% |
 | `controller/placement` | 100% | `ingest`, with the gateway's side of backups | 49% |
 | `controller/balancer` | 75% | `controller`, with status and the operator commands | 49% |
+
+## bbd6de0 beside v0.4.0
+
+The method is that of [the current comparison](../docs/performance.md#this-release-beside-v040).
+
+| Measure | v0.4.0 | bbd6de0 |
+|---|---|---|
+| One writer, p50 | 1.47 (1.46 to 1.69) | 1.62 (1.55 to 1.64) |
+| Paused | 1.38 (1.38 to 1.63) | 2.36 (2.34 to 2.57) |
+| 512 writers, writes/s | 45,900 (45,200 to 46,300) | 44,300 (43,800 to 44,300) |
+| Paused | 47,100 (46,700 to 47,400) | 43,800 (42,900 to 45,500) |
+| 30,000 reads/s and 5,000 writes/s, write p50 | 6.09 (5.70 to 6.49) | 6.59 (6.23 to 7.14) |
+| Paused | 6.23 (6.16 to 6.55) | 7.73 (7.31 to 8.59) |
+| CPU-seconds for all six, with the generator | 254 (251 to 259) | 276 (261 to 277) |
