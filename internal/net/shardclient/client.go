@@ -40,6 +40,8 @@ type Client struct {
 	suspensionTimer *eventloop.Timer
 	// lastLargeWrite is the large write with the latest reply.
 	lastLargeWrite answeredWrite
+	// answeredSendTimes holds the send time of the large write with the latest reply, for each next hop.
+	answeredSendTimes map[domain.NodeID]time.Duration
 }
 
 // New returns a client. getKnownRevision returns a recent revision that the sequencer has issued;
@@ -48,7 +50,7 @@ func New(loop *eventloop.Loop, view *cluster.View, getKnownRevision func() domai
 	c := &Client{
 		loop: loop, view: view, getKnownRevision: getKnownRevision, bulk: newBulkWindow(loop),
 		lastRequest: domain.RequestID{Session: loop.Random.Uint64() | 1},
-		shards:      map[domain.ShardID]*shardState{},
+		shards:      map[domain.ShardID]*shardState{}, answeredSendTimes: map[domain.NodeID]time.Duration{},
 	}
 	view.AddListener(func(*cluster.State) {
 		for _, id := range slices.Sorted(maps.Keys(c.shards)) {

@@ -2,8 +2,10 @@ package shardclient
 
 import (
 	"container/list"
+	"errors"
 	"time"
 
+	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
 )
@@ -38,6 +40,9 @@ type operation struct {
 	// term is the term of the leader that the last call went to, at sendTime.
 	term     uint64
 	sendTime time.Duration
+	// mayBeQueued is true from sendTime until that call has ended, and accepts no late reply either.
+	// hasResult is true from its first result on.
+	mayBeQueued, hasResult bool
 	// callNumber identifies the only call whose failure counts. isSent is true until its first result.
 	callNumber int
 	isSent     bool
@@ -149,17 +154,23 @@ func (op *operation) dispatch() {
 // shouldDelayCopy reports whether a large write may still wait in the queue of its path, where a copy would only delay
 // the other requests. The delay is bounded, because a queue that never empties may also have dropped the write.
 func (op *operation) shouldDelayCopy() bool {
-	loop, nextHop := op.client.loop, op.shard.leader
-	if op.getLargeBytes() == 0 || op.getAttempt() == 0 || op.write.Term != op.shard.term || nextHop == 0 || loop.GetTime() >= op.deadline-RequestTimeout/4 {
+	loop := op.client.loop
+	if op.getLargeBytes() == 0 || !op.mayBeQueued || op.getAttempt() == 0 || op.write.Term != op.shard.term || op.shard.leader == 0 || loop.GetTime() >= op.deadline-RequestTimeout/4 {
 		return false
 	}
-	if peer := loop.GetPeer(nextHop); peer.IsRelayed {
-		nextHop = peer.Relay
-	}
+	nextHop := op.client.getNextHop(op.shard.leader)
+	isOvertaken := op.client.answeredSendTimes[nextHop] > op.sendTime+maxReorderTime
 	// The kernel's buffers are invisible, but the queue still drains while no later write has overtaken this one.
 	last := op.client.lastLargeWrite
 	isDraining := last.sendTime <= op.sendTime+maxReorderTime && op.sendTime < last.replyTime && loop.GetTime() < last.replyTime+maxDrainInterval
-	return isDraining || loop.GetUnsentBytes(nextHop) >= op.getLargeBytes()
+	return isDraining || (!isOvertaken && loop.GetUnsentBytes(nextHop) >= op.getLargeBytes())
+}
+
+func (c *Client) getNextHop(node domain.NodeID) domain.NodeID {
+	if peer := c.loop.GetPeer(node); peer.IsRelayed {
+		return peer.Relay
+	}
+	return node
 }
 
 func (op *operation) send() {
@@ -186,8 +197,9 @@ func (op *operation) send() {
 	if op.term != shard.term {
 		op.retry = eventloop.Retry{}
 	}
+	op.mayBeQueued, op.hasResult = true, false
 	op.isSent, op.term, op.sendTime = true, shard.term, c.loop.GetTime()
-	node, term, callNumber, sendTime := shard.leader, shard.term, op.callNumber, c.loop.GetTime()
+	node, term, callNumber, sendTime := shard.leader, shard.term, op.callNumber, op.sendTime
 	// Copies would add to the load of a leader that is slow because it is overloaded.
 	path := c.loop.GetPath(node)
 	timeout, attempt := max(op.retry.GetTimeout(path), min(4*shard.latency, maxReplyTimeout)), op.getAttempt()
@@ -195,6 +207,7 @@ func (op *operation) send() {
 	if isLarge {
 		lateReplyTimeout = RequestTimeout
 	}
+	nextHop := c.getNextHop(node)
 	c.loop.CallWithLateReply(node, request, timeout, lateReplyTimeout, func(message wire.Message, err error) {
 		// A deposed leader refuses all its old requests, and their age says nothing about its successor.
 		if err == nil && term == shard.term {
@@ -202,7 +215,11 @@ func (op *operation) send() {
 			c.bulk.recordLatency(shard.latency, op.write != nil)
 		}
 		if err == nil && isLarge {
-			c.lastLargeWrite = answeredWrite{sendTime, c.loop.GetTime()}
+			c.lastLargeWrite, c.answeredSendTimes[nextHop] = answeredWrite{sendTime, c.loop.GetTime()}, sendTime
+		}
+		// A second timeout ends the wait for a late reply. Two changes of the route can cause both at once.
+		if sendTime == op.sendTime {
+			op.mayBeQueued, op.hasResult = !op.hasResult && errors.Is(err, eventloop.ErrTimeout), true
 		}
 		reply := shard.observeResult(node, message, err)
 		if callNumber != op.callNumber {

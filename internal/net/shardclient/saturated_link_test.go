@@ -83,3 +83,48 @@ func TestCopyOfALargeWriteWaitsForTheSendQueueButNotUntilItsDeadline(t *testing.
 	w.RunFor(RequestTimeout / 2)
 	require.Equal(t, []wire.Status{wire.StatusOK, wire.StatusOK}, w.results)
 }
+
+func TestLargeWriteOfALostConnectionIsRepeatedAtOnce(t *testing.T) {
+	checkPromptCopy(t, func(loop *eventloop.Loop) { loop.DeliverDisconnect(1) })
+}
+
+func TestLargeWriteIsRepeatedAtOnceAfterTwoRouteChanges(t *testing.T) {
+	checkPromptCopy(t, func(loop *eventloop.Loop) {
+		loop.AbandonCalls(1)
+		loop.AbandonCalls(1)
+	})
+}
+
+func checkPromptCopy(t *testing.T, endCalls func(*eventloop.Loop)) {
+	for _, delay := range []time.Duration{10 * time.Millisecond, 5 * time.Second} {
+		w := startWrite(t, wire.StatusOK)
+		w.RunFor(time.Second)
+		w.gateway.UnsentBytes = 1 << 20
+		w.gateway.Run(func() {
+			w.client.Write(wire.Write{Key: "key", Mutation: wire.MutationPut, Value: make([]byte, 100<<10)}, func(reply *wire.WriteReply) {
+				w.results = append(w.results, reply.Status)
+			})
+		})
+		w.RunFor(delay)
+		w.statuses = []wire.Status{wire.StatusOK}
+		w.gateway.Run(func() { endCalls(w.gateway.Loop) })
+		w.RunFor(time.Second)
+		require.Equal(t, []wire.Status{wire.StatusOK, wire.StatusOK}, w.results, "end of the call after %v", delay)
+	}
+}
+
+func TestLostLargeWriteIsRepeatedOnceALaterOneIsAnswered(t *testing.T) {
+	w := startWrite(t, wire.StatusOK)
+	w.RunFor(time.Second)
+	w.gateway.UnsentBytes = 1 << 20
+	for _, statuses := range [][]wire.Status{nil, {wire.StatusOK, wire.StatusOK}} {
+		w.statuses = statuses
+		w.gateway.Run(func() {
+			w.client.Write(wire.Write{Key: "key", Mutation: wire.MutationPut, Value: make([]byte, 100<<10)}, func(reply *wire.WriteReply) {
+				w.results = append(w.results, reply.Status)
+			})
+		})
+		w.RunFor(2 * time.Second)
+	}
+	require.Equal(t, []wire.Status{wire.StatusOK, wire.StatusOK, wire.StatusOK}, w.results)
+}
