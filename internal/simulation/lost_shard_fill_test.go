@@ -6,11 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
-
 	"github.com/rovana-cloud/kshard/internal/base/admin"
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
-	"github.com/rovana-cloud/kshard/internal/base/codec"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/eventloop"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
@@ -116,7 +113,7 @@ func (w *lossyWorkload) checkLateFill(task *eventloop.Task, fill ingest.Request,
 	})))
 	task.Loop.StartTask(func(task *eventloop.Task) { _, _ = w.sendDataCall(task, staleGateway.process, fill) })
 	task.Sleep(time.Second)
-	if w.drawChance(0.5) && w.getState().GetFormatVersion() >= codec.Version4 { // Format 3 accepts no fill while a gateway is silent.
+	if w.drawChance(0.5) {
 		w.requireDataCall(task, fill)
 	}
 	w.requireDataCall(task, ingest.Request{Operation: ingest.FinishFill, Shard: fill.Shard})
@@ -148,21 +145,6 @@ func TestFillAfterALostMajorityWaitsForTheUpgrade(t *testing.T) {
 		})
 		w.waitUntil(task, "the next sequencer epoch", func() bool { return !w.getState().NeedsChecksumRevision() && isSettled(w.simulation) })
 		w.checkLateFill(task, fill, spans)
-	})
-}
-
-func TestLateFillAfterALostMajorityIsRefusedInFormatVersion3(t *testing.T) {
-	runLossySeedSequence(t, 2, 16, *recoverySeedCount/4, func(w *lossyWorkload, task *eventloop.Task) {
-		limited := w.listMachines(cluster.RoleCoordinator)[0]
-		limited.maxVersion = codec.Version3
-		w.crashMachines(limited)
-		w.restartMachines(limited)
-		w.liftVersionLimit(task)
-		fill, spans := w.startFill(task)
-		routing := w.getState().Routing
-		w.checkLateFill(task, fill, spans)
-		assert.Equal(t, codec.Version3, w.getState().GetFormatVersion())
-		assert.Equal(t, routing, w.getState().Routing)
 	})
 }
 

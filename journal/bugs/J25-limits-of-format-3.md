@@ -1,6 +1,6 @@
 # J25: three operations do not finish in format 3
 
-**Found by** the project's earlier reviews and [simulation runs](../rare-seed-failures.md). **State:** two cases are fixed, and the third in part.
+**Found by** the project's earlier reviews and [simulation runs](../rare-seed-failures.md). **State:** two cases are fixed, and the third is open.
 
 ## A leader without the coordinators stayed (fixed)
 
@@ -19,12 +19,11 @@
 - **Cost:** one transfer for each shard of the copy. It needs all other members, and two other voters.
 - **Test:** `TestCopiedDirectoryRejoinsPeersOfTheThirdRelease` (test/upgrade), with real nodes of v0.3.0. It was the expected failure. The simulation has no such nodes.
 
-## `recover shard --backup` waits for the activation (open beside a gateway that is down or not upgraded)
+## `recover shard --backup` waits for the activation (open)
 
-- **Cause:** a shard of format 3 has no entry that seals a fill, so a late write could create a deleted key again.
-- **Fix:** the first key of each span moves to another shard and back. v0.3.0 joins it with the rest of the span, whose routing version then refuses the fill's writes.
-  With coordinators and storage nodes of v0.3.0, a recovery of two spans took 1.6 s (`fill-beside-nodes-of-v0.3.0.py`).
-- **Wrong guesses:** that the whole shard had to move, and that the move would compact the other shard.
-- **Cost:** in format 3, the end of a fill needs another shard that serves, also with `--empty` after an interrupted `--backup`.
-- **Open:** the fill is refused unless every gateway answers and runs this release. One of v0.4.0 would confirm the seal without any effect, and a silent one may be such a gateway.
-- **Test:** `TestLateFillAfterALostMajorityIsRefusedInFormatVersion3` (simulation) passed 100 seeds, and fails all 6 of its own without the moves. `TestFillFinishesInFormatVersion3` is the expected failure.
+- **Cause:** a shard of format 3 has no entry that seals a fill, so a late write could create a deleted key again. The command therefore stops before its first write.
+- **Failed attempt:** the first key of each span moved to another shard and back. v0.3.0 joins it with the rest of the span, whose routing version then refuses the fill's writes.
+  That passed 100 simulated seeds, and took 1.6 s with coordinators and storage nodes of v0.3.0. It needed every gateway on this release, and another shard that serves.
+- **Why it was undone:** a placement rule ([N294](N294-pin-rule-blocks-seal.md)) or a move by a controller of v0.3.0 ([N295](N295-pending-move-blocks-fill.md)) kept the seal from ending,
+  after the objects had been written. Then `--empty` failed too. No check before the first write excludes that, since such a controller can start a move at any time.
+- **Test:** `TestFillFinishesInFormatVersion3` (simulation) is the expected failure. `fill-beside-nodes-of-v0.3.0.py` shows it with real nodes.

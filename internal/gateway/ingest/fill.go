@@ -36,8 +36,9 @@ func (s Server) fillKeys(task *eventloop.Task, request *Request) error {
 			return fmt.Errorf("key %q did not belong to shard %d", object.Key, request.Shard)
 		}
 	}
-	if err := s.checkSealability(task, state); err != nil {
-		return err
+	if state.GetFormatVersion() < codec.Version4 {
+		return fmt.Errorf("in format version %d, a late write of the backup could recreate a deleted key; "+
+			"upgrade all nodes, start the lost ones empty or remove them, and run `kshard finish-upgrade`", state.GetFormatVersion())
 	}
 	refused := map[string]*domain.KeyValue{}
 	task.RunParallel(fillConcurrency, func(task *eventloop.Task, index int) {
@@ -108,18 +109,12 @@ func (s Server) fillKey(task *eventloop.Task, object *domain.KeyValue) error {
 // sealFill returns nil once no write of a Fill call for the replaced shard can apply.
 func (s Server) sealFill(task *eventloop.Task, shard domain.ShardID) error {
 	state, err := s.fetchState(task)
-	if err != nil {
+	if err != nil || state.GetFormatVersion() < codec.Version4 {
 		return err
 	}
 	recovery := state.FindReplacement(shard)
 	if recovery == nil {
 		return fmt.Errorf("shard %d has not been replaced", shard)
-	}
-	if state.GetFormatVersion() < codec.Version4 {
-		if !recovery.IsFilling || len(state.Shards) <= 2 {
-			return nil // checkSealability accepts no fill of the only data shard.
-		}
-		return s.sealByMoves(task, recovery.Spans)
 	}
 	for _, owner := range state.Shards {
 		// A late call must not seal the fill of a later recovery of the same keys.
