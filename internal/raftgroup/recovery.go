@@ -82,7 +82,7 @@ func (c *reconciler) followRecoveries(task *eventloop.Task, state *cluster.State
 		index := slices.IndexFunc(assigned, func(s replicaSpecification) bool { return isSource && s.source == recovery.Source })
 		if index < 0 {
 			result := c.compareWithSuccessor(task, state, recovery, record.ID)
-			if recovery.Successor == 0 && c.isLosslessRecovery(recovery.Revision) {
+			if recovery.Successor == 0 && c.isLosslessRecovery(recovery.Revision) && !hasEarlierRecovery(state, recovery) {
 				// Every key has an owner with all its writes, so the replica has missed the removal of its shard.
 				err = c.preserveUndrainedReplica(task, record)
 			} else if recovery.Source == 0 && recovery.Successor == 0 {
@@ -105,6 +105,15 @@ func (c *reconciler) followRecoveries(task *eventloop.Task, state *cluster.State
 		}
 	}
 	return nil
+}
+
+// hasEarlierRecovery reports whether a recovery before last may have given up writes of last.Shard. That includes a
+// catalog's plan with keys that no report had, since it could not name their shard.
+func hasEarlierRecovery(state *cluster.State, last *cluster.Recovery) bool {
+	return slices.ContainsFunc(state.Recoveries, func(r cluster.Recovery) bool {
+		isShardUnknown := r.Successor != 0 && r.Source == 0 && len(r.Nodes) == 0
+		return r.Revision < last.Revision && (r.Shard == last.Shard || isShardUnknown)
+	})
 }
 
 // mayOutvoteFounder reports whether the source has received entries since its selection, while another replica may found the

@@ -50,3 +50,26 @@ func TestLosslessRecoveryLeavesNoForkOfARemovedShard(t *testing.T) {
 		assert.False(t, hasFileWithPrefix(absent, dataDirectory, "fork-"))
 	})
 }
+
+func TestLosslessRecoveryKeepsTheForksOfAShardReplacedAfterALostMajority(t *testing.T) {
+	runLossySeedSequence(t, 1, 1, 1, func(w *lossyWorkload, task *eventloop.Task) {
+		replicated := w.recordReplicatedRevisions(task)
+		shard := w.getState().FindShard(w.getState().Routing.FindRoute(keys[0]).Shard)
+		members := w.listReplicaMachines(shard)
+		survivor, absent := members[0], members[1:]
+		w.crashMachines(survivor)
+		task.Sleep(3 * time.Second)
+		w.crashMachines(absent...)
+		w.restartMachines(survivor)
+		task.Sleep(6 * time.Second) // The controller must not select the absent nodes.
+		w.replaceShard(task, admin.RecoverShardRequest{Shard: shard.ID}, replicated, []*machine{survivor})
+		w.isPaused = true
+		task.Sleep(10 * time.Second)
+		assert.False(t, w.recoverAfterPowerLoss(task).MayLoseKeys)
+		w.restartMachines(w.machines...)
+		for _, m := range absent {
+			w.waitUntil(task, "a returned node to remove its replica from the store", func() bool { return !hasReplicaDirectory(m, shard) })
+			assert.True(t, hasFileWithPrefix(m, dataDirectory, "fork-shard-"), "node %d has no fork", m.ID)
+		}
+	})
+}

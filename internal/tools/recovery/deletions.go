@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
 )
 
 // decideDeletions ends the unfinished range deletions. Each is committed if any disk has seen its commit,
@@ -47,7 +48,23 @@ func (p *planner) decideDeletions(groups []*group) {
 // hasMissedDeletion reports whether g continues with keys of deletion, from a state before it. A surviving catalog
 // may be stale, so the revision must prove that g has no key which was written after the commit.
 func (p *planner) hasMissedDeletion(g *group, deletion cluster.Deletion) bool {
-	return g.best.CatalogVersion < deletion.ID && g.best.LastRevision <= deletion.Revision && slices.ContainsFunc(g.best.OwnedSpans, deletion.Span.Overlaps)
+	revision := max(g.best.LastRevision, p.findEmptyOriginRevision(g.id))
+	return g.best.CatalogVersion < deletion.ID && revision <= deletion.Revision && slices.ContainsFunc(g.best.OwnedSpans, deletion.Span.Overlaps)
+}
+
+// findEmptyOriginRevision returns the revision at which shard, or a shard whose data it has inherited, began as an empty
+// successor, or zero. Such a shard has no revision of its own until its first write.
+func (p *planner) findEmptyOriginRevision(shard domain.ShardID) domain.Revision {
+	for _, recovery := range slices.Backward(p.previous.Recoveries) {
+		if recovery.Successor != shard {
+			continue
+		}
+		if recovery.Source == 0 {
+			return recovery.Revision
+		}
+		shard = recovery.Shard
+	}
+	return 0
 }
 
 // addDeletion makes the shard that continues g, if any, take part in deletion.

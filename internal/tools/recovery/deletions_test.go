@@ -44,3 +44,25 @@ func TestCommittedDeletionReachesShardsWithoutItsFence(t *testing.T) {
 		})
 	}
 }
+
+func TestStaleDeletionSkipsALaterEmptySuccessor(t *testing.T) {
+	for name, test := range map[string]struct {
+		recoveries     []cluster.Recovery
+		expectedShards []domain.ShardID
+	}{
+		"empty after the deletion":  {[]cluster.Recovery{{Shard: 8, Successor: 2, Revision: 200, IsFilling: true}}, []domain.ShardID{1}},
+		"copy of such a successor":  {[]cluster.Recovery{{Shard: 8, Successor: 9, Revision: 200, IsFilling: true}, {Shard: 9, Successor: 2, Source: 7, Revision: 300}}, []domain.ShardID{1}},
+		"empty before the deletion": {[]cluster.Recovery{{Shard: 8, Successor: 2, Revision: 90}}, []domain.ShardID{1, 2}},
+		"copy of a stale replica":   {[]cluster.Recovery{{Shard: 8, Successor: 2, Source: 7, Revision: 200}}, []domain.ShardID{1, 2}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			reports, options := buildInput(replica.Summary{OwnedSpans: lowerSpans, CatalogVersion: 5}, replica.Summary{OwnedSpans: upperSpans})
+			deletion := cluster.Deletion{ID: 5, Phase: cluster.DeletionCommitted, Revision: 100, PendingShards: []domain.ShardID{1}}
+			reports[0].Catalog = &cluster.State{Version: 6, Settings: options.Settings, Deletions: []cluster.Deletion{deletion}}
+			reports[1].Recoveries = test.recoveries
+			plan, err := BuildPlan(reports, options)
+			require.NoError(t, err)
+			require.ElementsMatch(t, test.expectedShards, plan.State.FindDeletion(5).PendingShards)
+		})
+	}
+}

@@ -430,7 +430,11 @@ func (p *planner) addSuccessor(g *group, spans []keyspace.Span) error {
 			holders = append(holders, survivor.Log.ID.GetNode())
 		}
 	}
-	nodes, err := placement.SelectSuccessorNodes(p.hosts, source, holders, replicaCount)
+	hosts, err := p.listFounderHosts(replicaCount)
+	if err != nil {
+		return err
+	}
+	nodes, err := placement.SelectSuccessorNodes(hosts, source, holders, replicaCount)
 	if err != nil {
 		return err
 	}

@@ -243,6 +243,28 @@ func TestIntactMajorityContinuesWithoutARolledBackDisk(t *testing.T) {
 	require.Empty(t, plan.State.Recoveries)
 }
 
+func TestSuccessorHasAMajorityWithoutRefusedDisks(t *testing.T) {
+	for spareCount, expectedNodes := range [][]domain.NodeID{nil, {2, 3, 5}, {2, 5, 6}} {
+		reports, options := buildRollbackInput(4)
+		reports[0].WitnessedSequences[3] = 9
+		for node := domain.NodeID(5); int(node) < 5+spareCount; node++ {
+			reports = append(reports, Report{Node: node, Disk: domain.DiskID(node)})
+			options.Nodes = append(options.Nodes, cluster.Node{ID: node, Roles: []cluster.Role{cluster.RoleStorage}})
+		}
+		plan, err := BuildPlan(reports, options)
+		if expectedNodes == nil {
+			require.ErrorContains(t, err, "node 3 has a rolled-back disk")
+			continue
+		}
+		require.NoError(t, err)
+		var nodes []domain.NodeID
+		for _, founder := range plan.State.FindShard(2).Founders {
+			nodes = append(nodes, founder.GetNode())
+		}
+		require.ElementsMatch(t, expectedNodes, nodes)
+	}
+}
+
 // Nodes 2 and 4 have acknowledged entry 6, and only the lost coordinators have the mark of node 4.
 func TestUnwitnessedRollbackCannotOutvoteTheLongestLog(t *testing.T) {
 	reports, options := buildRollbackInput(5)

@@ -1,11 +1,13 @@
 package recovery
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
 	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/wire"
+	"github.com/rovana-cloud/kshard/internal/coordinator/controller/placement"
 )
 
 // isRolledBack reports whether one of reports has seen a later state of the disk of report.
@@ -29,6 +31,23 @@ func (p *planner) acceptRollbacks(reports []Report, groups []*group) {
 			p.RefusedRollbacks[report.Disk] = report.Sequence + 1
 		}
 	}
+}
+
+// listFounderHosts omits the hosts with a refused disk, which create no replica of the plan, while replicaCount hosts remain.
+func (p *planner) listFounderHosts(replicaCount int) ([]placement.Node, error) {
+	var hosts, refusedHosts []placement.Node
+	for _, host := range p.hosts {
+		if p.RefusedRollbacks[p.State.FindNode(host.ID).Disk] == 0 {
+			hosts = append(hosts, host)
+		} else {
+			refusedHosts = append(refusedHosts, host)
+		}
+	}
+	if len(refusedHosts) > 0 && 2*len(hosts) <= replicaCount {
+		return nil, fmt.Errorf("a new shard would have no majority, because node %d has a rolled-back disk; move its data directory aside and inspect an empty one",
+			refusedHosts[0].ID)
+	}
+	return slices.Concat(hosts, refusedHosts)[:max(len(hosts), min(replicaCount, len(p.hosts)))], nil
 }
 
 // findRequiredLog returns the longest log of the voters, unless each shorter one is known to be current. Its disk may

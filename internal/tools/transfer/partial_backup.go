@@ -41,6 +41,10 @@ func (c *Cluster) findUnreachableSpans(ctx context.Context, request ingest.Reque
 			continue
 		}
 		if probe.Span = selectProbeSpan(spans[0]); c.state.IsDeletingSpan(probe.Span, request.Revision) {
+			if c.state.FindShardFill(shard.ID) != nil {
+				unreachable[index] = spans // The range deletion waits for the end of the fill.
+				continue
+			}
 			// A read would wait for the range deletion, also on a healthy shard.
 			probe = ingest.Request{Operation: ingest.CheckLeader, ID: request.ID, Shard: shard.ID}
 		}

@@ -5,9 +5,13 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/rovana-cloud/kshard/internal/base/cluster"
+	"github.com/rovana-cloud/kshard/internal/base/domain"
 	"github.com/rovana-cloud/kshard/internal/base/keyspace"
+	"github.com/rovana-cloud/kshard/internal/gateway/ingest"
 )
 
 func TestBackupFromBeforeARecoveryOmitsTheRecoveredKeys(t *testing.T) {
@@ -24,4 +28,19 @@ func TestBackupFromBeforeARecoveryOmitsTheRecoveredKeys(t *testing.T) {
 	require.NoError(t, err)
 	defer file.Close()
 	require.Equal(t, spans, file.Manifest.MissingSpans)
+}
+
+func TestPartialBackupOmitsADeletingShardWithAnUnfinishedFill(t *testing.T) {
+	filling := []keyspace.Span{{Start: "m"}}
+	state := cluster.State{
+		Recoveries: []cluster.Recovery{{Successor: 2, Spans: filling, Revision: 80, IsFilling: true}},
+		Deletions:  []cluster.Deletion{{Phase: cluster.DeletionCommitted, Revision: 50, PendingShards: []domain.ShardID{2}}},
+	}
+	manifest := writePartialBackup(t, state, 100, func(request *ingest.Request) (reply ingest.Reply, err error) {
+		if request.Operation == ingest.ReadPage && request.Span.Overlaps(filling[0]) {
+			err = status.Error(codes.FailedPrecondition, "the keys are refused until the fill ends")
+		}
+		return reply, err
+	})
+	require.Equal(t, filling, manifest.MissingSpans)
 }
