@@ -28,8 +28,12 @@ func (p *planner) decideDeletions(groups []*group) {
 		}
 	}
 	for _, deletion := range known {
+		if !slices.Contains(committedIDs, deletion.ID) {
+			continue
+		}
+		p.addDeletionToFills(deletion)
 		for _, g := range groups {
-			if slices.Contains(committedIDs, deletion.ID) && (slices.Contains(deletion.PendingShards, g.id) || p.hasMissedDeletion(g, deletion)) {
+			if slices.Contains(deletion.PendingShards, g.id) || p.hasMissedDeletion(g, deletion) {
 				p.addDeletion(g, deletion)
 			}
 		}
@@ -65,6 +69,18 @@ func (p *planner) findEmptyOriginRevision(shard domain.ShardID) domain.Revision 
 		shard = recovery.Shard
 	}
 	return 0
+}
+
+// addDeletionToFills records the committed deletion in each unfinished fill of its keys, with its highest known revision.
+func (p *planner) addDeletionToFills(deletion cluster.Deletion) {
+	deletion.Phase, deletion.PendingShards = cluster.DeletionCommitted, nil
+	isRecorded := func(d cluster.Deletion) bool { return d.ID == deletion.ID && d.Revision >= deletion.Revision }
+	for index := range p.State.Recoveries {
+		fill := &p.State.Recoveries[index]
+		if fill.IsFilling && slices.ContainsFunc(fill.Spans, deletion.Span.Overlaps) && !slices.ContainsFunc(fill.Deletions, isRecorded) {
+			fill.Deletions = append(slices.DeleteFunc(slices.Clone(fill.Deletions), func(d cluster.Deletion) bool { return d.ID == deletion.ID }), deletion)
+		}
+	}
 }
 
 // addDeletion makes the shard that continues g, if any, take part in deletion.

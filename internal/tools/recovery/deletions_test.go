@@ -66,3 +66,28 @@ func TestStaleDeletionSkipsALaterEmptySuccessor(t *testing.T) {
 		})
 	}
 }
+
+func TestFillOfALostShardReceivesOnlyCommittedDeletions(t *testing.T) {
+	fencing := cluster.Deletion{ID: 5, Phase: cluster.DeletionFencing, Revision: 90, PendingShards: []domain.ShardID{1, 2}}
+	committed := cluster.Deletion{ID: 5, Phase: cluster.DeletionCommitted, Revision: 100}
+	for name, test := range map[string]struct {
+		catalog  []cluster.Deletion
+		fence    *cluster.Deletion
+		expected []cluster.Deletion
+	}{
+		"the catalog has the commit":        {[]cluster.Deletion{committed}, nil, []cluster.Deletion{committed}},
+		"the catalog has missed the commit": {[]cluster.Deletion{fencing}, &committed, []cluster.Deletion{committed}},
+		"only a shard has the commit":       {nil, &committed, []cluster.Deletion{committed}},
+		"no disk has the commit":            {[]cluster.Deletion{fencing}, nil, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			reports, options := buildInput(replica.Summary{OwnedSpans: lowerSpans, Deletion: test.fence})
+			reports[0].Catalog = &cluster.State{Version: 6, Settings: options.Settings, LastShardID: 2, Deletions: test.catalog}
+			plan, err := BuildPlan(reports, options)
+			require.NoError(t, err)
+			fill := plan.State.FindFill(upperSpans[0])
+			require.Equal(t, test.expected, fill.Deletions)
+			require.False(t, plan.State.HasPendingDeletion(fill.Successor, upperSpans[0]), "a backup may have later writes")
+		})
+	}
+}

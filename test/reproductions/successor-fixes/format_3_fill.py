@@ -1,5 +1,6 @@
 """Runs `recover shard --backup` in a cluster that has not finished its upgrade from v0.3.0."""
 
+import time
 from typing import NoReturn
 
 from operator_harness import DISJOINT_ROLES, Cluster, find_confirmation, report_result, run_command, wait_until
@@ -29,9 +30,16 @@ def run_recovery(cluster: Cluster, flag: str) -> int:
 
 
 def check_recovery(cluster: Cluster) -> NoReturn:
+    """Follows docs/recovery.md: the command is refused, and succeeds after `kshard finish-upgrade`."""
     exit_statuses = [run_recovery(cluster, "--backup=kshard.backup")]
-    if exit_statuses != [0]:
-        exit_statuses += [run_recovery(cluster, flag) for flag in ("--backup=kshard.backup", "--empty")]
+    time.sleep(10)
+    cluster.erase_disks(*(node for node in cluster.roles if node not in cluster.processes))
+    cluster.kill_nodes(*cluster.processes)
+    cluster.start_all_nodes()
+    wait_until(lambda: cluster.run_kshard("finish-upgrade").returncode == 0, "the activation")
+    exit_statuses.append(run_recovery(cluster, "--backup=kshard.backup"))
+    if exit_statuses[-1] != 0:
+        exit_statuses.append(run_recovery(cluster, "--empty"))
     values = cluster.read_values("/registry/")
-    is_correct = exit_statuses == [0] and values == OBJECTS
-    report_result(is_correct, f"exit statuses [0] and {OBJECTS}", f"{exit_statuses} and {values}")
+    is_correct = exit_statuses == [1, 0] and values == OBJECTS
+    report_result(is_correct, f"exit statuses [1, 0] and {OBJECTS}", f"{exit_statuses} and {values}")

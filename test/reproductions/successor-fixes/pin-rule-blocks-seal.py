@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""In format version 3, `recover shard --backup` must finish for a shard to which `kshard move` has pinned three types.
+"""A shard with three pinned types is lost in format version 3. `recover shard --backup` must finish.
 
 CONTROL=1 omits the moves.
 """
