@@ -128,7 +128,7 @@ func checkCoordinatorsForFill(nodes []admin.Node) error {
 	for _, node := range nodes {
 		if node.IsLive && slices.Contains(node.Roles, string(cluster.RoleCoordinator)) && node.MaxFormatVersion < codec.Version5 {
 			return fmt.Errorf("--backup needs format version %d, and coordinator %d could move the shard's keys before that; "+
-				"run this release on all coordinators, without --max-format-version, and repeat the command", codec.Version4, node.ID)
+				"start the lost nodes empty, run this release on all coordinators without --max-format-version, and repeat the command", codec.Version4, node.ID)
 		}
 	}
 	return nil

@@ -22,9 +22,21 @@ def start_mixed_cluster(*upgraded_nodes: int) -> Cluster:
     return cluster
 
 
+def start_lost_nodes(cluster: Cluster) -> None:
+    lost_nodes = [node for node in cluster.roles if node not in cluster.processes]
+    cluster.erase_disks(*lost_nodes)
+    cluster.start_nodes(*lost_nodes)
+    time.sleep(5)
+
+
 def run_recovery(cluster: Cluster, flag: str) -> int:
     """Returns the exit status of the recovery of shard 2, which is 124 after 30 s."""
     command = ["timeout", 30, "kshard", "recover", "shard", 2, flag, "--endpoints", cluster.endpoints]
+    if "run this release on all coordinators" in run_command(*command).stdout:
+        start_lost_nodes(cluster)
+        cluster.kill_nodes(COORDINATOR)
+        cluster.start_nodes(COORDINATOR)
+        time.sleep(8)
     confirmation = wait_until(lambda: find_confirmation(run_command(*command, is_quiet=True)), "a plan")
     return run_command(*command, "--confirm", confirmation).returncode
 
@@ -33,7 +45,7 @@ def check_recovery(cluster: Cluster) -> NoReturn:
     """Follows docs/recovery.md: the command is refused, and succeeds after `kshard finish-upgrade`."""
     exit_statuses = [run_recovery(cluster, "--backup=kshard.backup")]
     time.sleep(10)
-    cluster.erase_disks(*(node for node in cluster.roles if node not in cluster.processes))
+    start_lost_nodes(cluster)
     cluster.kill_nodes(*cluster.processes)
     cluster.start_all_nodes()
     wait_until(lambda: cluster.run_kshard("finish-upgrade").returncode == 0, "the activation")

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""`recover shard --backup` must finish in format version 3, while only the gateway has been upgraded from v0.3.0.
+"""`recover shard --backup` must finish in format version 3, while the storage nodes run v0.3.0.
 
 CONTROL=1 upgrades all nodes, and activates the new format version.
 """
@@ -8,13 +8,13 @@ import time
 
 from operator_harness import DISJOINT_ROLES, IS_CONTROL, Cluster, report_result
 
-GATEWAY = 8
+COORDINATOR, GATEWAY = 1, 8
 cluster = Cluster(DISJOINT_ROLES)
 program = "kshard" if IS_CONTROL else "kshard-v0.3.0"
 cluster.start_nodes(*cluster.roles, program=program)
 cluster.wait_until_ready()
-cluster.kill_nodes(GATEWAY)
-cluster.start_nodes(GATEWAY)
+cluster.kill_nodes(COORDINATOR, GATEWAY)
+cluster.start_nodes(COORDINATOR, GATEWAY)
 expected = {f"/registry/{kind}/default/a": kind for kind in ("events", "leases", "pods")}
 for key, value in expected.items():
     cluster.put_key(key, value)
