@@ -1,6 +1,7 @@
 package raftgroup
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -53,15 +54,12 @@ func (m *drainedReplicaList) Code(c *codec.Codec) {
 // drainQuery asks whether a drainedReplica had the log of Replica, which ends at Last. The reply is a deletionReply.
 type drainQuery struct {
 	deletionQuery
-	// Term is the last one of which Replica knows. A later one may have begun without its committed entries.
-	Term uint64
 }
 
 // Code implements codec.Coder.
 func (m *drainQuery) Code(c *codec.Codec) {
 	c.RequireVersion(codec.Version5, true)
 	m.deletionQuery.Code(c)
-	codec.CodeInt(c, &m.Term)
 }
 
 // GetKind implements wire.Message.
@@ -84,10 +82,13 @@ func (c *reconciler) listDrainedReplicas() []drainedReplica {
 	return list.Replicas
 }
 
+// handleDrainQuery requires that both logs end with entries of one leader, which only TermChecksum identifies.
+// After a rollback, another leader of the same or a later term may have begun without committed entries.
 func (c *reconciler) handleDrainQuery(caller eventloop.Caller, query *drainQuery) {
 	c.loop.Reply(caller, &deletionReply{IsRedundant: !c.host.isStopping() && slices.ContainsFunc(c.listDrainedReplicas(), func(r drainedReplica) bool {
 		return r.Shard == query.Shard && slices.Contains(r.Members, query.Replica) &&
-			r.Last.Index >= query.Last.Index && r.Last.Term >= query.Last.Term && r.Last.Term <= query.Term
+			r.Last.Index >= query.Last.Index && r.Last.Term == query.Last.Term &&
+			len(r.Last.TermChecksum) > 0 && bytes.Equal(r.Last.TermChecksum, query.Last.TermChecksum)
 	})})
 }
 
@@ -95,8 +96,11 @@ func (c *reconciler) handleDrainQuery(caller eventloop.Caller, query *drainQuery
 // It has either missed those moves, or a fork of the catalog has removed a shard that still has keys.
 func (c *reconciler) preserveUndrainedReplica(task *eventloop.Task, record replicaRecord) error {
 	var members []domain.ReplicaID
+	var applied historyPoint
 	if group := c.host.FindGroup(record.Shard); group != nil {
-		members = group.applied.listMembers()
+		if point, isRead := group.forkDetector.readHistoryPoint(task); isRead {
+			members, applied = group.applied.listMembers(), point
+		}
 	}
 	c.host.stopReplicaForDeletion(task, record.Shard)
 	task.Wait(c.writer.addCallback) // The stopped group's last writes may include a snapshot.
@@ -107,6 +111,9 @@ func (c *reconciler) preserveUndrainedReplica(task *eventloop.Task, record repli
 		return nil
 	}
 	name, last, isDrained := fmt.Sprintf(undrainedNameFormat, record.Shard, uint64(record.ID)), historyPoint{Index: log.LastIndex, Term: log.LastTerm}, false
+	if applied.Term == last.Term {
+		last.TermChecksum = applied.TermChecksum
+	}
 	err := c.forkArchiver.preserveReplica(task, record, name, func(machine DetachedMachine) bool {
 		isDrained = !machine.HasStoredSpans()
 		return !isDrained
@@ -121,7 +128,7 @@ func (c *reconciler) preserveUndrainedReplica(task *eventloop.Task, record repli
 		list := drainedReplicaList{Replicas: append([]drainedReplica{{record.Shard, members, last}}, earlier[:min(len(earlier), maxDrainedReplicaCount-1)]...)}
 		c.writer.addValue(drainedReplicasKey, codec.Append(nil, &list))
 	default:
-		query := &drainQuery{deletionQuery{Shard: record.Shard, Replica: record.ID, Last: last}, c.host.getLog().GetHardState(record.ID).GetTerm()}
+		query := &drainQuery{deletionQuery{Shard: record.Shard, Replica: record.ID, Last: last}}
 		c.loop.StartTask(func(task *eventloop.Task) { c.deleteIfDrained(task, name, query, members) })
 	}
 	return err

@@ -5,7 +5,7 @@
 - **How it showed:** after `shard remove` and `node drain`, 0 MiB were freed, and `removed-shard-1-*` held the whole database. The script now frees 125 MiB.
 - **Cause:** an almost full node receives no entries, so its own log never shows that the keys were passed on.
 - **Fix:** from format 5, a node records the last 64 replicas that it has deleted as drained. A node that has kept a database asks the group's members for 10 minutes,
-  and deletes it if one of them had its whole log, in a term that it knows.
+  and deletes it if one of them had its whole log, and the same last leader (N282).
 - **Rejected by reasoning:** trusting a catalog state in which the shard owned no keys. That is what a forked catalog shows too.
 - **Cost:** one record and one message in format 5.
 - **Limits:** the database stays for the operator if the node has missed an election, restarts before an answer, or runs in format 4. `TestKnownIssueReplicaOfARemovedShardStaysAfterAnElectionOrARestart` is the expected failure.
