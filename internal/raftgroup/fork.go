@@ -48,15 +48,16 @@ func (f *forkDetector) checkHistory(message *raftMessage) bool {
 	return !f.isForked
 }
 
-// findForkIndex returns an index at which the append of a current leader differs from a committed
-// entry, or zero. It uses the durable commit index, since the log may lack newer entries.
+// findForkIndex returns an index at which the append of a current leader differs from a committed entry, or from any
+// stored entry of the same term, or zero. It uses the durable commit index, since the log may lack newer entries.
 func (f *forkDetector) findForkIndex(message *raftMessage, current *raftpb.HardState) uint64 {
+	_, storedIndex := f.log.GetBounds(f.core.ID)
 	switch {
 	case message.Term < current.GetTerm():
 		return 0
 	case message.LogChecksum != 0 && f.hasOtherData(message.Index, message.LogTerm, message.LogChecksum):
 		return message.Index
-	case message.Index > current.GetCommit():
+	case message.Index > current.GetCommit() && message.Index >= storedIndex:
 		return 0
 	}
 	log := f.log
@@ -73,10 +74,10 @@ func (f *forkDetector) findForkIndex(message *raftMessage, current *raftpb.HardS
 		return message.Index
 	}
 	for _, entry := range message.Entries {
-		if entry.Index > commitIndex {
+		if entry.Index > max(commitIndex, storedIndex) {
 			break
 		}
-		if hasOtherTerm(entry.Index, entry.Term) || f.hasOtherData(entry.Index, entry.Term, computeEntryChecksum(entry.Data)) {
+		if entry.Index <= commitIndex && hasOtherTerm(entry.Index, entry.Term) || f.hasOtherData(entry.Index, entry.Term, computeEntryChecksum(entry.Data)) {
 			return entry.Index
 		}
 	}

@@ -246,3 +246,30 @@ func TestDeletionOfAReplicaKeepsItsDivergedDatabase(t *testing.T) {
 		})
 	}
 }
+
+// Both histories have an entry with the same index and term, which Raft takes for the same entry.
+func TestForkIsFoundInAnEntryThatIsNotKnownToBeCommitted(t *testing.T) {
+	c := &forkedCluster{testCluster: startCluster(t, 3, Options{})}
+	c.intact, c.majority = c.nodes[2], c.nodes[:2]
+	c.waitForLeader(c.nodes)
+	c.RunFor(time.Second)
+	crashNodes(c.nodes...)
+	firstDisk, secondDisk := c.majority[0].copyDisk(), c.majority[1].copyDisk()
+	c.restartNodes(c.majority...)
+	leader, _ := c.waitForLeader(c.majority)
+	c.restartNodes(c.intact)
+	c.RunFor(time.Second)
+	term, commitIndex := leader.getGroup().GetTerm(), leader.getGroup().GetAppliedIndex()
+	c.Filter = func(_, to domain.NodeID, message wire.Message) bool {
+		decoded, ok := message.(*raftMessage)
+		return to != c.intact.id || !ok || decoded.SenderCommit <= commitIndex
+	}
+	c.lostIndex = c.commitEntry(leader, []byte("lost"))
+	c.crashWithoutMarks()
+	require.NoError(t, c.restartNode(c.majority[0], firstDisk))
+	require.NoError(t, c.restartNode(c.majority[1], secondDisk))
+	require.Equal(t, c.lostIndex, c.commitOtherEntries(1, 1))
+	require.Equal(t, term, c.majority[0].getGroup().GetTerm())
+	require.NoError(t, c.restartNode(c.intact, c.intact.copyDisk()))
+	c.requirePreservedEntries()
+}

@@ -60,3 +60,10 @@ The tested commit is d5c4e30. Scripts are in `test/reproductions/membership-fixe
   In the runs of N282 the witnesses stopped the other nodes first.
 - `preserveUndrainedReplica` asks for evidence only in the process that kept the directory, so a restart within those 10 minutes leaves it to the operator.
 - `removeDatabases` deletes by the prefix that the retained log shares, and does not wait for a copy in progress.
+
+### Results of the leads
+
+- **The first is a bug, and is fixed:** [N282b](../bugs/N282b-fork-in-an-entry-above-the-commit-index.md).
+- **The second loses no data.** The directory stays, and status names it. It is a limit of N225, and has an expected failure there.
+- **The third loses no data (by reading).** The retained log holds only copies of applied entries, and is never opened again. Both callers of `removeDatabases` have stopped the group before, so nothing reads it.
+  A copy in progress deletes the directory itself when it ends. If it creates a segment during the removal, that removal could fail with an error, after the manifest has been stored. That was not reproduced, and is unchanged.
