@@ -3,6 +3,7 @@ package raftgroup
 import (
 	"cmp"
 	"math"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
@@ -12,6 +13,9 @@ import (
 	"github.com/rovana-cloud/kshard/internal/storage/diskspace"
 	"github.com/rovana-cloud/kshard/internal/storage/wal"
 )
+
+// maxWriteDelay is how long a follower may stop all ordinary writes. The leader then drops the entries for its current snapshot.
+const maxWriteDelay = 5 * time.Second
 
 // logTruncator flushes the database of one replica, and releases the entries that nothing needs any more.
 type logTruncator struct {
@@ -30,6 +34,8 @@ type logTruncator struct {
 	retained retainedLog
 	// pacingBytes is the size of retained at which writes wait, or zero if they do not.
 	pacingBytes int64
+	// admissionTime is the last time at which an ordinary write did not have to wait.
+	admissionTime time.Duration
 }
 
 // truncateLog releases the entries that are old, flushed, and not needed by a lagging follower.
@@ -97,11 +103,17 @@ func (t *logTruncator) isCatchingUp(follower *peer) bool {
 // updateRetainedLog serves the followers for which the shared log has once been too short.
 func (t *logTruncator) updateRetainedLog() {
 	baseIndex, size := uint64(math.MaxUint64), t.retained.getSize()
+	isStalled := t.shouldDelayWrites(false) && t.loop.GetTime()-t.admissionTime >= maxWriteDelay
 	t.pacingBytes = 0
 	t.core.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		follower := t.peers.getPeer(domain.ReplicaID(id))
 		needed, maxBytes := max(progress.Match, follower.snapshotIndex), t.getSnapshotLogBytes(follower, size)
 		if !t.core.isRaftLeader || !follower.hasExceededLogLimit || !t.isCatchingUp(follower) || needed < t.retained.getBaseIndex() || size > maxBytes {
+			return
+		}
+		if isStalled {
+			t.loop.Logger.Warn("a follower is too slow for the write rate, and will need another snapshot", "shard", t.core.Shard, "node", domain.ReplicaID(id).GetNode())
+			follower.snapshotIndex = 0
 			return
 		}
 		baseIndex = min(baseIndex, needed)
@@ -124,13 +136,19 @@ func (t *logTruncator) updateRetainedLog() {
 
 // ShouldDelayWrites reports whether the leader lacks the space to keep more entries for a follower's repeated
 // snapshot. An urgent write has a further eighth of that space.
-func (g *Group) ShouldDelayWrites(isUrgent bool) bool {
-	t := &g.truncator
+func (g *Group) ShouldDelayWrites(isUrgent bool) bool { return g.truncator.shouldDelayWrites(isUrgent) }
+
+// shouldDelayWrites also updates admissionTime.
+func (t *logTruncator) shouldDelayWrites(isUrgent bool) bool {
 	maxBytes := t.pacingBytes
 	if isUrgent {
 		maxBytes += maxBytes / 8
 	}
-	return maxBytes > 0 && t.retained.log != nil && t.retained.getSize()+t.retained.uncopiedBytes >= maxBytes
+	shouldDelay := maxBytes > 0 && t.retained.log != nil && t.retained.getSize()+t.retained.uncopiedBytes >= maxBytes
+	if !shouldDelay && !isUrgent {
+		t.admissionTime = t.loop.GetTime()
+	}
+	return shouldDelay
 }
 
 // getSnapshotLogBytes returns how large a log of usedBytes may become for the snapshot of follower: a quarter of the space that it could

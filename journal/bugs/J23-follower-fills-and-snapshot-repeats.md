@@ -13,7 +13,7 @@
 - **Writes above the free space:** the shared log retires segments in order, so the entries for one snapshot retained the writes of all shards. For a repeated
   snapshot the leader now copies that shard's applied entries to a log of their own (`retainedLog`), from which Raft reads what the shared log has dropped. It admits
   clients' writes up to a quarter of the available space, rising to three quarters with the snapshot's progress, and answers `Busy` above that. Leases get an eighth more.
-  A follower that has made no progress for 10 s delays nothing, and gets another snapshot.
+  A follower that has made no progress for 10 s, or has stopped all writes for 5 s (N284), delays nothing, and gets another snapshot.
 - **Rejected:** refusing the entries of other shards, whose replicas would then need snapshots too. Writing the entries again at the end of the shared log, which
   must be one record and so holds only some megabytes.
 - **Cost:** a replica without space lags, so its shard survives no further failure. On a tight disk the longer log can shorten the history. During a repeated
