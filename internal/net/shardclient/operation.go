@@ -40,9 +40,8 @@ type operation struct {
 	// term is the term of the leader that the last call went to, at sendTime.
 	term     uint64
 	sendTime time.Duration
-	// mayBeQueued is true from sendTime until that call has ended, and accepts no late reply either.
-	// hasResult is true from its first result on.
-	mayBeQueued, hasResult bool
+	// mayBeQueued is true from sendTime until the reply to that call, or the loss of its connection.
+	mayBeQueued bool
 	// callNumber identifies the only call whose failure counts. isSent is true until its first result.
 	callNumber int
 	isSent     bool
@@ -197,8 +196,7 @@ func (op *operation) send() {
 	if op.term != shard.term {
 		op.retry = eventloop.Retry{}
 	}
-	op.mayBeQueued, op.hasResult = true, false
-	op.isSent, op.term, op.sendTime = true, shard.term, c.loop.GetTime()
+	op.isSent, op.mayBeQueued, op.term, op.sendTime = true, true, shard.term, c.loop.GetTime()
 	node, term, callNumber, sendTime := shard.leader, shard.term, op.callNumber, op.sendTime
 	// Copies would add to the load of a leader that is slow because it is overloaded.
 	path := c.loop.GetPath(node)
@@ -217,9 +215,8 @@ func (op *operation) send() {
 		if err == nil && isLarge {
 			c.lastLargeWrite, c.answeredSendTimes[nextHop] = answeredWrite{sendTime, c.loop.GetTime()}, sendTime
 		}
-		// A second timeout ends the wait for a late reply. Two changes of the route can cause both at once.
-		if sendTime == op.sendTime {
-			op.mayBeQueued, op.hasResult = !op.hasResult && errors.Is(err, eventloop.ErrTimeout), true
+		if sendTime == op.sendTime && !errors.Is(err, eventloop.ErrTimeout) {
+			op.mayBeQueued = false
 		}
 		reply := shard.observeResult(node, message, err)
 		if callNumber != op.callNumber {

@@ -85,17 +85,6 @@ func TestCopyOfALargeWriteWaitsForTheSendQueueButNotUntilItsDeadline(t *testing.
 }
 
 func TestLargeWriteOfALostConnectionIsRepeatedAtOnce(t *testing.T) {
-	checkPromptCopy(t, func(loop *eventloop.Loop) { loop.DeliverDisconnect(1) })
-}
-
-func TestLargeWriteIsRepeatedAtOnceAfterTwoRouteChanges(t *testing.T) {
-	checkPromptCopy(t, func(loop *eventloop.Loop) {
-		loop.AbandonCalls(1)
-		loop.AbandonCalls(1)
-	})
-}
-
-func checkPromptCopy(t *testing.T, endCalls func(*eventloop.Loop)) {
 	for _, delay := range []time.Duration{10 * time.Millisecond, 5 * time.Second} {
 		w := startWrite(t, wire.StatusOK)
 		w.RunFor(time.Second)
@@ -107,9 +96,9 @@ func checkPromptCopy(t *testing.T, endCalls func(*eventloop.Loop)) {
 		})
 		w.RunFor(delay)
 		w.statuses = []wire.Status{wire.StatusOK}
-		w.gateway.Run(func() { endCalls(w.gateway.Loop) })
+		w.gateway.Run(func() { w.gateway.Loop.DeliverDisconnect(1) })
 		w.RunFor(time.Second)
-		require.Equal(t, []wire.Status{wire.StatusOK, wire.StatusOK}, w.results, "end of the call after %v", delay)
+		require.Equal(t, []wire.Status{wire.StatusOK, wire.StatusOK}, w.results, "disconnect after %v", delay)
 	}
 }
 
@@ -124,7 +113,15 @@ func TestLostLargeWriteIsRepeatedOnceALaterOneIsAnswered(t *testing.T) {
 				w.results = append(w.results, reply.Status)
 			})
 		})
+		if statuses == nil {
+			// A saturated link also causes this, so it is no evidence of a loss.
+			w.gateway.Run(func() {
+				w.gateway.Loop.AbandonCalls(1)
+				w.gateway.Loop.AbandonCalls(1)
+			})
+		}
 		w.RunFor(2 * time.Second)
 	}
+	require.Len(t, w.requests, 4)
 	require.Equal(t, []wire.Status{wire.StatusOK, wire.StatusOK, wire.StatusOK}, w.results)
 }
