@@ -68,6 +68,8 @@ type Writer struct {
 	lookup    latestVersion
 	lookupKey string
 	hasLookup bool
+	// requestIndexes holds what FindRequest has read, by key.
+	requestIndexes map[string]*requestIndex
 
 	hasChanges bool
 	isImport   bool
@@ -241,52 +243,6 @@ func (w *Writer) setVersionRecord(version *domain.StoredVersion) {
 
 // RepairVersion replaces the altered value of a stored version with its original. It leaves the cache unchanged.
 func (w *Writer) RepairVersion(version *domain.StoredVersion) { w.setVersionRecord(version) }
-
-// FindRequest returns the change that request id made to key above since, this Writer's included.
-// A miss is conclusive only if since is at or above the compaction revision minus one.
-// needsPrevious selects the value of the version that the change replaced.
-func (w *Writer) FindRequest(key string, id domain.RequestID, since domain.Revision, needsPrevious ValueSelector) (event domain.Event, found bool, err error) {
-	if w.err != nil || id == (domain.RequestID{}) {
-		return event, false, w.err
-	}
-	// visit takes the versions newest first, and reports whether it needs the next one.
-	visit := func(version domain.StoredVersion) bool {
-		if found = version.ModRevision > since && version.Request == id; found {
-			version.Value = new(arena).copyBytes(version.Value)
-			event.Current = version.KeyValue
-		}
-		return version.ModRevision > since
-	}
-	if index, isPending := w.latest[key]; isPending {
-		for ; index >= 0; index = w.pending[index].previous {
-			version := w.pending[index].StoredVersion
-			if found {
-				event.Previous, err = selectValue(&latestVersion{version.KeyValue, len(version.Value)}, nil, needsPrevious)
-				return event, true, err
-			}
-			if !visit(version) {
-				return event, false, nil
-			}
-		}
-	}
-	versions, err := w.view.seekLatest(key)
-	for ; versions != nil && versions.Valid(); versions.Next() {
-		if found {
-			metadata, err := versions.readMetadata(key)
-			if err == nil {
-				event.Previous, err = selectValue(&latestVersion{metadata, versions.getValueSize()}, versions, needsPrevious)
-			}
-			return event, true, w.finishCall(err)
-		}
-		if version, err := versions.readVersion(key); err != nil || !visit(version) {
-			return event, false, w.finishCall(err)
-		}
-	}
-	if versions != nil {
-		err = versions.Error()
-	}
-	return event, found, w.finishCall(err)
-}
 
 // Commit commits the batch and then updates the cache.
 func (w *Writer) Commit() error {
